@@ -1,0 +1,3 @@
+module bunting.example/wqkv
+
+go 1.26
