@@ -1,0 +1,59 @@
+package command
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/google/uuid"
+)
+
+// RequestID is the UUIDv7 that identifies a write across retries.
+type RequestID [16]byte
+
+// NewRequestID returns an ID with the current time and 74 random bits. Unlike
+// uuid.NewV7 it takes no lock: math/rand/v2 is a per-thread ChaCha8 generator
+// seeded by the operating system.
+func NewRequestID() RequestID {
+	return BuildRequestID(time.Now().UnixMilli(), rand.Uint64(), rand.Uint64())
+}
+
+// BuildRequestID returns the ID with timestamp unixMilli, the low 12 bits of
+// randomHigh and the low 62 bits of randomLow.
+func BuildRequestID(unixMilli int64, randomHigh, randomLow uint64) RequestID {
+	var id RequestID
+	binary.BigEndian.PutUint64(id[:8], uint64(unixMilli)<<16|0x7000|randomHigh&0x0fff)
+	binary.BigEndian.PutUint64(id[8:], 1<<63|randomLow&(1<<62-1))
+	return id
+}
+
+// ParseRequestID parses the text form of a UUIDv7.
+func ParseRequestID(text string) (RequestID, error) {
+	if text == "" {
+		return RequestID{}, errMissingRequestID
+	}
+	parsed, err := uuid.Parse(text)
+	if err != nil {
+		return RequestID{}, fmt.Errorf("request_id is not a UUID: %w", err)
+	}
+	return RequestID(parsed), RequestID(parsed).validate()
+}
+
+// UnixMilli returns the timestamp of id.
+func (id RequestID) UnixMilli() int64 { return int64(binary.BigEndian.Uint64(id[:8]) >> 16) }
+
+func (id RequestID) String() string { return uuid.UUID(id).String() }
+
+var errMissingRequestID = errors.New("request_id is required on every write; expected a UUIDv7")
+
+func (id RequestID) validate() error {
+	if id == (RequestID{}) {
+		return errMissingRequestID
+	}
+	if version := id[6] >> 4; version != 7 {
+		return fmt.Errorf("request_id is a version %d UUID; expected version 7", version)
+	}
+	return nil
+}

@@ -1,0 +1,119 @@
+package command
+
+import (
+	"encoding/binary"
+
+	"bunting.example/wqkv/internal/codec"
+	"bunting.example/wqkv/internal/quorum"
+)
+
+// Status classifies a Result.
+type Status uint8
+
+const (
+	// StatusOK means that the key was found or the write was applied.
+	StatusOK Status = iota
+	// StatusNotFound answers a Get of a missing key.
+	StatusNotFound
+	// StatusRejected means that the condition of a write failed; see Reason.
+	StatusRejected
+	// StatusExpired means that the request ID is older than the horizon. An
+	// earlier attempt may have been applied.
+	StatusExpired
+	// StatusReused means that the request ID was used on this key with other arguments.
+	StatusReused
+
+	// An attempt that gets one of the next five statuses never takes effect.
+
+	StatusInvalid
+	StatusDenied
+	StatusUnavailable
+	StatusExhausted
+	// StatusRedirect means "ask Leader", or Members if Leader is 0.
+	StatusRedirect
+
+	// StatusUnknown means that the write may have been applied.
+	StatusUnknown
+)
+
+var statusNames = []string{
+	"ok", "not_found", "rejected", "expired", "reused", "invalid_argument",
+	"permission_denied", "unavailable", "resource_exhausted", "redirect", "unknown",
+}
+
+func (s Status) String() string { return formatEnum(statusNames, "status", uint8(s)) }
+
+// Reason explains StatusRejected. Its numeric values are a stored format.
+type Reason uint8
+
+const (
+	ReasonNone Reason = iota
+	// ReasonVersionMismatch rejects a Put or Delete; a missing key has version 0.
+	ReasonVersionMismatch
+	// ReasonNotFound rejects an Add without Create.
+	ReasonNotFound
+	ReasonBelowMinBalance
+	ReasonAboveMaxBalance
+	ReasonOverflow
+	ReasonNotANumber
+)
+
+var reasonNames = []string{
+	"none", "version_mismatch", "not_found", "below_min_balance", "above_max_balance", "overflow", "not_a_number",
+}
+
+func (r Reason) String() string { return formatEnum(reasonNames, "reason", uint8(r)) }
+
+// maxMemberHints bounds the allocation that a malformed result can cause.
+const maxMemberHints = 256
+
+// Result is the answer to a Command.
+type Result struct {
+	Status Status
+	Reason Reason
+	// Version is the version that a write created, and otherwise the key's
+	// current version (0 if it is missing).
+	Version uint64
+	// Balance is the balance after an Add, unchanged if the Add was rejected.
+	Balance int64
+	// Value is the value of a Get or a rejected Put, or the encoded page of a Scan.
+	Value []byte
+	// Message describes an error status.
+	Message string
+	// Leader is a routing hint that may accompany any status; 0 if none.
+	Leader quorum.NodeID
+	// Members is a routing hint that accompanies errors and redirects.
+	Members []quorum.NodeID
+}
+
+// AppendTo appends the encoding of r.
+func (r *Result) AppendTo(dst []byte) []byte {
+	dst = binary.AppendUvarint(append(dst, byte(r.Status), byte(r.Reason)), r.Version)
+	dst = codec.AppendBytes(binary.AppendVarint(dst, r.Balance), r.Value)
+	dst = binary.AppendUvarint(codec.AppendBytes(dst, r.Message), uint64(r.Leader))
+	dst = binary.AppendUvarint(dst, uint64(len(r.Members)))
+	for _, member := range r.Members {
+		dst = codec.AppendUint64(dst, uint64(member))
+	}
+	return dst
+}
+
+// Decode overwrites r with the result in src. Value aliases src, or is nil if empty.
+func (r *Result) Decode(src []byte) error {
+	reader := codec.NewReader(src)
+	*r = Result{Status: Status(reader.Byte()), Reason: Reason(reader.Byte())}
+	r.Version = reader.Uvarint()
+	r.Balance = reader.Varint()
+	if value := reader.Bytes(); len(value) > 0 {
+		r.Value = value
+	}
+	r.Message = string(reader.Bytes())
+	r.Leader = quorum.NodeID(reader.Uvarint())
+	for range reader.Count(maxMemberHints) {
+		r.Members = append(r.Members, quorum.NodeID(reader.Uint64()))
+	}
+	if r.Status > StatusUnknown {
+		reader.Fail()
+	}
+	return reader.Finish()
+}
