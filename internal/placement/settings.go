@@ -1,0 +1,70 @@
+package placement
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+)
+
+// Defaults for the zero fields of Settings.
+const (
+	DefaultReplicaCount     = 6
+	DefaultCellSize         = 15
+	DefaultRequestRetention = 10 * time.Minute
+	DefaultRebuildDelay     = time.Minute
+)
+
+// Limits of a cluster map.
+const (
+	MinReplicaCount = 5
+	MaxReplicaCount = 7
+	MinCellSize     = 8
+	MaxCellSize     = 60
+	MaxShardCount   = 1 << 16
+	MaxNodeCount    = 1 << 14 // removed nodes included
+	MaxCapacity     = 1000
+	MaxLabelBytes   = 255
+
+	maxPreviousMembers = 12
+)
+
+// Settings are the cluster-wide parameters, fixed at init.
+type Settings struct {
+	ReplicaCount     int
+	MinWriteCopies   int           // 0: a majority of ReplicaCount, rounded as in the default vote policy
+	FailureMargin    int           // 0: the default rule
+	CellSize         int           // target node count of a cell
+	RequestRetention time.Duration // how long the outcome of a write is kept
+	RebuildDelay     time.Duration // how long a node is down before its replicas are rebuilt elsewhere
+}
+
+func (s Settings) applyDefaults() Settings {
+	s.ReplicaCount = cmp.Or(s.ReplicaCount, DefaultReplicaCount)
+	s.CellSize = cmp.Or(s.CellSize, DefaultCellSize)
+	s.RequestRetention = cmp.Or(s.RequestRetention, DefaultRequestRetention)
+	s.RebuildDelay = cmp.Or(s.RebuildDelay, DefaultRebuildDelay)
+	return s
+}
+
+func (s Settings) validate() error {
+	maxMargin := (s.ReplicaCount - 1) / 2
+	maxCopies := s.ReplicaCount - max(s.FailureMargin, 1)
+	switch {
+	case s.ReplicaCount < MinReplicaCount || s.ReplicaCount > MaxReplicaCount:
+		return fmt.Errorf("replica count is %d, expected %d to %d", s.ReplicaCount, MinReplicaCount, MaxReplicaCount)
+	case s.FailureMargin < 0 || s.FailureMargin > maxMargin:
+		return fmt.Errorf("failure_margin is %d, expected 1 to %d with %d replicas", s.FailureMargin, maxMargin, s.ReplicaCount)
+	case s.MinWriteCopies < 0 || s.MinWriteCopies > maxCopies:
+		return fmt.Errorf("min_write_copies is %d, expected 1 to %d (replica count minus failure_margin)", s.MinWriteCopies, maxCopies)
+	case s.CellSize < MinCellSize || s.CellSize > MaxCellSize:
+		return fmt.Errorf("cell size is %d, expected %d to %d", s.CellSize, MinCellSize, MaxCellSize)
+	case s.RequestRetention < time.Second:
+		return fmt.Errorf("request_retention is %v, expected at least 1s", s.RequestRetention)
+	case s.RebuildDelay < 0:
+		return fmt.Errorf("rebuild delay is %v, expected a positive duration", s.RebuildDelay)
+	}
+	return nil
+}
+
+// ChooseShardCount returns the default number of data shards: 8 per node, and at least 128.
+func ChooseShardCount(nodeCount int) int { return min(max(128, 8*nodeCount), MaxShardCount) }
