@@ -1,0 +1,82 @@
+package transport
+
+import (
+	"bufio"
+	"bytes"
+	"crypto/tls"
+	"io"
+	"net"
+	"slices"
+	"time"
+)
+
+// A connection is closed if the other end accepts less than writeChunkBytes in writeTimeout.
+const (
+	writeTimeout    = 10 * time.Second
+	writeChunkBytes = 1 << 20
+)
+
+// Conn is a framed connection. Send and Close are safe for concurrent use; Receive has one caller.
+type Conn struct {
+	queue  *sendQueue
+	reader frameReader
+	stream io.Closer
+}
+
+// newConn takes over stream, and the bytes that the handshake read ahead into buffered.
+func newConn(stream net.Conn, buffered *bufio.Reader) *Conn {
+	readAhead, _ := buffered.Peek(buffered.Buffered())
+	conn := &Conn{queue: newSendQueue(), reader: frameReader{source: stream, buffer: bytes.Clone(readAhead)}, stream: stream}
+	// Closing a TLS connection writes an alert, which can block. Frames detect truncation themselves.
+	if secure, ok := stream.(*tls.Conn); ok {
+		conn.stream = secure.NetConn()
+	}
+	go conn.writeBatches(stream)
+	return conn
+}
+
+// Pipe returns the two ends of an in-memory connection. It starts no goroutine.
+func Pipe() (*Conn, *Conn) {
+	forward, backward := newSendQueue(), newSendQueue()
+	return &Conn{queue: forward, reader: frameReader{source: backward}, stream: backward},
+		&Conn{queue: backward, reader: frameReader{source: forward}, stream: forward}
+}
+
+// Send copies payload into the send queue and never blocks. It returns false, and sends
+// nothing of payload, if the connection is closed, the queue is full or payload
+// exceeds MaxFrameBytes.
+func (c *Conn) Send(payload []byte) bool { return c.queue.pushFrame(payload) }
+
+// CountQueuedBytes returns the size of the frames that wait behind the write in progress.
+func (c *Conn) CountQueuedBytes() int { return int(c.queue.pendingBytes.Load()) }
+
+// Receive returns the next payload, which is valid until the next call.
+// After an error the connection is closed.
+func (c *Conn) Receive() ([]byte, error) {
+	payload, err := c.reader.readFrame()
+	if err != nil {
+		c.Close()
+	}
+	return payload, err
+}
+
+// Close discards unsent frames and interrupts Receive. It never blocks and may be repeated.
+func (c *Conn) Close() error {
+	c.queue.Close()
+	c.stream.Close()
+	return nil
+}
+
+func (c *Conn) writeBatches(stream net.Conn) {
+	defer c.Close()
+	for batch := c.queue.takeBatch(); batch != nil; batch = c.queue.takeBatch() {
+		for chunk := range slices.Chunk(batch, writeChunkBytes) {
+			if err := stream.SetWriteDeadline(time.Now().Add(writeTimeout)); err != nil {
+				return
+			}
+			if _, err := stream.Write(chunk); err != nil {
+				return
+			}
+		}
+	}
+}
