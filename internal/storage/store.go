@@ -1,0 +1,73 @@
+// Package storage makes a node's state durable: one log of opaque atomic batches, checkpoint
+// blobs and the cluster map, all in one directory. docs/formats.md specifies the files.
+package storage
+
+import (
+	"errors"
+	"io"
+)
+
+// Errors that callers distinguish with errors.Is.
+var (
+	ErrCorrupt          = errors.New("stored data is corrupt")
+	ErrNewerFormat      = errors.New("stored data has a newer format version")
+	ErrLocked           = errors.New("data directory is locked by another process")
+	ErrForeignDirectory = errors.New("data directory belongs to another cluster or node")
+	ErrClosed           = errors.New("store is closed")
+	// ErrDiskFull means that the call had no effect and may be repeated once space is freed.
+	ErrDiskFull = errors.New("disk is full")
+)
+
+// Store is the durable state of one node.
+type Store interface {
+	// Replay visits the log in order. Call it once, before Append and Truncate. batch is borrowed.
+	// It may begin before the Truncate point. Every visited batch is durable.
+	Replay(visit func(sequence uint64, batch []byte) error) (ReplayReport, error)
+	// Append writes batch atomically and returns once it is durable. It has one caller, which uses
+	// consecutive sequences. After an I/O error other than ErrDiskFull, all later calls fail.
+	Append(sequence uint64, batch []byte) error
+	// Truncate may drop the batches with a sequence below before. It may run concurrently with Append.
+	Truncate(before uint64) error
+
+	// WriteCheckpoint stores source atomically and returns its length once it is durable.
+	// The checkpoint methods may run concurrently with every other method.
+	WriteCheckpoint(id uint64, source io.WriterTo) (sizeBytes int64, err error)
+	// ReadCheckpoint passes only verified bytes to read. A corrupt or missing checkpoint is ErrCorrupt.
+	ReadCheckpoint(id uint64, read func(io.Reader) error) (sizeBytes int64, err error)
+	// DeleteCheckpoint succeeds if the checkpoint is absent. A crash may undo the deletion.
+	DeleteCheckpoint(id uint64) error
+	// ListCheckpoints returns the IDs in ascending order.
+	ListCheckpoints() ([]uint64, error)
+
+	// SaveClusterMap replaces the stored cluster map atomically and durably.
+	SaveClusterMap(encoded []byte) error
+	// LoadClusterMap returns nil if the map is absent or corrupt.
+	LoadClusterMap() ([]byte, error)
+
+	// FreeBytes returns the space available on the file system.
+	FreeBytes() (int64, error)
+	// Close releases the directory. Append must have returned.
+	Close() error
+}
+
+// ReplayReport describes the log. Damaged and Copied are reported again after every restart until
+// one Append has succeeded, so that the caller can record them in that batch.
+type ReplayReport struct {
+	// NextSequence is the sequence for the next Append, at least 1.
+	NextSequence uint64
+	// Damaged reports corruption other than a torn tail: only the intact prefix was visited.
+	Damaged bool
+	// Copied reports that the files were recreated by a copy, so they may be out of date.
+	Copied bool
+}
+
+// Options configures Open.
+type Options struct {
+	Directory   string
+	ClusterName string
+	NodeName    string
+	// FS replaces the operating system's file system. The store is then deterministic and starts no goroutine.
+	FS FS
+	// SegmentBytes is the capacity of a full-size log segment; 0 selects 8 MiB. It may change between runs.
+	SegmentBytes int64
+}
