@@ -1,0 +1,181 @@
+package security
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"slices"
+	"sync"
+	"time"
+)
+
+// NodeServerName is a DNS name in every node certificate and in no client certificate.
+// wqkv's own dialers verify it instead of the host, so a node can change its address.
+const NodeServerName = "node.wqkv.internal"
+
+// reloadInterval is the shortest time between two reads of the files.
+const reloadInterval = time.Second
+
+// Files are the paths of a credential, in PEM format. The zero value means no TLS.
+type Files struct {
+	// CA holds one or more trusted certificates.
+	CA          string
+	Certificate string
+	Key         string
+}
+
+// IsSet reports whether any path is given.
+func (f Files) IsSet() bool { return f != Files{} }
+
+type material struct {
+	roots       *x509.CertPool
+	certificate tls.Certificate
+}
+
+func (f Files) load() (*material, error) {
+	if f.CA == "" || f.Certificate == "" || f.Key == "" {
+		return nil, fmt.Errorf("TLS requires a CA, a certificate and a key; got CA %q, certificate %q, key %q", f.CA, f.Certificate, f.Key)
+	}
+	encodedRoots, err := os.ReadFile(f.CA)
+	if err != nil {
+		return nil, fmt.Errorf("load CA: %w", err)
+	}
+	loaded := &material{roots: x509.NewCertPool()}
+	if !loaded.roots.AppendCertsFromPEM(encodedRoots) {
+		return nil, fmt.Errorf("load CA: %s holds no PEM certificate", f.CA)
+	}
+	if loaded.certificate, err = tls.LoadX509KeyPair(f.Certificate, f.Key); err != nil {
+		return nil, fmt.Errorf("load certificate %s with key %s: %w", f.Certificate, f.Key, err)
+	}
+	return loaded, nil
+}
+
+func (m *material) verifyNodeChain(chain []*x509.Certificate) error {
+	if len(chain) == 0 {
+		return errors.New("the node presented no certificate")
+	}
+	options := x509.VerifyOptions{Roots: m.roots, DNSName: NodeServerName, Intermediates: x509.NewCertPool()}
+	for _, intermediate := range chain[1:] {
+		options.Intermediates.AddCert(intermediate)
+	}
+	if unit := RoleNode.formatUnit(); !slices.Equal(chain[0].Subject.OrganizationalUnit, []string{unit}) {
+		return fmt.Errorf("certificate %q is not a node certificate: expected OU=%s", chain[0].Subject, unit)
+	}
+	_, err := chain[0].Verify(options)
+	return err
+}
+
+func (m *material) verifyOwnNodeChain() error {
+	chain, err := x509.ParseCertificates(slices.Concat(m.certificate.Certificate...))
+	if err != nil {
+		return err
+	}
+	return m.verifyNodeChain(chain)
+}
+
+// Credential is a certificate and the CAs that it trusts. New connections use
+// changed files without a restart; established connections are not affected.
+type Credential struct {
+	load   func() (*material, error)
+	logger *slog.Logger
+
+	mutex    sync.Mutex
+	current  *material
+	loadedAt time.Time
+}
+
+// LoadClientCredential loads the credential of a client.
+func LoadClientCredential(files Files) (*Credential, error) {
+	return newCredential(files.load, slog.Default())
+}
+
+// LoadNodeCredential loads the credential of a node, which must be a valid node certificate of its own CA.
+func LoadNodeCredential(files Files, logger *slog.Logger) (*Credential, error) {
+	return newCredential(func() (*material, error) {
+		loaded, err := files.load()
+		if err != nil {
+			return nil, err
+		}
+		if err := loaded.verifyOwnNodeChain(); err != nil {
+			return nil, fmt.Errorf("verify certificate %s against CA %s: %w", files.Certificate, files.CA, err)
+		}
+		return loaded, nil
+	}, logger)
+}
+
+func newCredential(load func() (*material, error), logger *slog.Logger) (*Credential, error) {
+	loaded, err := load()
+	if err != nil {
+		return nil, err
+	}
+	return &Credential{load: load, logger: logger, current: loaded, loadedAt: time.Now()}, nil
+}
+
+// getMaterial reloads stale files. Only the caller that claims the reload waits
+// for the disk, so a stalled disk blocks at most one handshake per reloadInterval.
+func (c *Credential) getMaterial() *material {
+	c.mutex.Lock()
+	current, stale := c.current, time.Since(c.loadedAt) >= reloadInterval
+	if stale {
+		c.loadedAt = time.Now()
+	}
+	c.mutex.Unlock()
+	if !stale {
+		return current
+	}
+	loaded, err := c.load()
+	if err != nil {
+		c.logger.Warn("certificate reload failed; the previous certificate stays in use", "error", err)
+		return current
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.current = loaded
+	return loaded
+}
+
+// BuildServerConfig returns the TLS configuration of a node's listener. A client
+// certificate is optional so that health checks need none; see Identify.
+func (c *Credential) BuildServerConfig() *tls.Config {
+	return &tls.Config{GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) {
+		current := c.getMaterial()
+		return &tls.Config{
+			MinVersion:             tls.VersionTLS12,
+			NextProtos:             []string{"h2", "http/1.1"},
+			Certificates:           []tls.Certificate{current.certificate},
+			ClientAuth:             tls.VerifyClientCertIfGiven,
+			ClientCAs:              current.roots,
+			SessionTicketsDisabled: true,
+		}, nil
+	}}
+}
+
+// BuildClientConfig returns the TLS configuration for dialing nodes.
+func (c *Credential) BuildClientConfig() *tls.Config {
+	return &tls.Config{
+		MinVersion: tls.VersionTLS13,
+		// RootCAs cannot change after first use, so VerifyConnection replaces the built-in verification.
+		InsecureSkipVerify: true,
+		VerifyConnection: func(state tls.ConnectionState) error {
+			return c.getMaterial().verifyNodeChain(state.PeerCertificates)
+		},
+		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
+			return &c.getMaterial().certificate, nil
+		},
+	}
+}
+
+// LoadClientConfig returns the TLS configuration of a client, or nil if files is not set.
+func LoadClientConfig(files Files) (*tls.Config, error) {
+	if !files.IsSet() {
+		return nil, nil
+	}
+	credential, err := LoadClientCredential(files)
+	if err != nil {
+		return nil, err
+	}
+	return credential.BuildClientConfig(), nil
+}

@@ -1,0 +1,62 @@
+// Package security issues and loads certificates, maps them to roles, and guards
+// the HTTP port against browsers. A credential is a client certificate whose
+// organizational unit names its role.
+package security
+
+import (
+	"crypto/tls"
+	"fmt"
+	"slices"
+)
+
+// Role is a level of access. Each role includes the ones before it.
+type Role uint8
+
+const (
+	// RoleNone is a caller without a credential. It reaches only the health checks.
+	RoleNone Role = iota
+	// RoleRead reads keys and cluster status.
+	RoleRead
+	// RoleWrite also writes keys.
+	RoleWrite
+	// RoleAdmin also operates the cluster.
+	RoleAdmin
+	// RoleNode also speaks the replication protocol.
+	RoleNode
+)
+
+var roleNames = []string{"none", "read", "write", "admin", "node"}
+
+func (r Role) String() string { return roleNames[r] }
+
+// ParseClientRole parses read, write or admin.
+func ParseClientRole(name string) (Role, error) {
+	index := slices.Index(roleNames, name)
+	if index < int(RoleRead) || index > int(RoleAdmin) {
+		return RoleNone, fmt.Errorf("role is %q, expected read, write or admin", name)
+	}
+	return Role(index), nil
+}
+
+// formatUnit returns the organizational unit that grants r. The prefix keeps an
+// unrelated certificate of a shared CA, such as one with OU=admin, from granting a role.
+func (r Role) formatUnit() string { return "wqkv-" + r.String() }
+
+// Identify returns the name and role of the verified client certificate of a connection.
+func Identify(state *tls.ConnectionState) (name string, role Role) {
+	if state == nil || len(state.VerifiedChains) == 0 {
+		return "", RoleNone
+	}
+	subject := state.VerifiedChains[0][0].Subject
+	if len(subject.OrganizationalUnit) == 1 {
+		role = rolesByUnit[subject.OrganizationalUnit[0]]
+	}
+	return subject.CommonName, role
+}
+
+var rolesByUnit = map[string]Role{
+	RoleRead.formatUnit():  RoleRead,
+	RoleWrite.formatUnit(): RoleWrite,
+	RoleAdmin.formatUnit(): RoleAdmin,
+	RoleNode.formatUnit():  RoleNode,
+}

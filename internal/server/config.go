@@ -1,0 +1,66 @@
+// Package server runs one node and serves its port: the data and admin APIs as
+// gRPC and JSON, framed client and peer connections, and health checks.
+package server
+
+import (
+	"log/slog"
+	"net"
+	"time"
+
+	"bunting.example/wqkv/internal/engine"
+	"bunting.example/wqkv/internal/security"
+)
+
+// Config holds the settings of `wqkv server`. Start from DefaultConfig.
+type Config struct {
+	// Name identifies the node in its cluster. It is required.
+	Name        string
+	ClusterName string
+	// DataDirectory is required.
+	DataDirectory string
+	// ListenAddress is host:port. The address that others dial is given to Init or AddNodes.
+	ListenAddress string
+	// Listener, if set, is used instead of ListenAddress. Run closes it.
+	Listener net.Listener
+
+	// Zone, Machine and Capacity are recorded when the node joins its cluster.
+	Zone string
+	// Machine is shared by the nodes of one machine; empty means a machine of its own.
+	Machine string
+	// Capacity is the node's relative share of replicas and leaders.
+	Capacity int
+
+	// TLS is the node's credential. When set, every caller needs a client certificate.
+	TLS security.Files
+	// Insecure allows listening beyond loopback without TLS. It is off because
+	// every caller then has full access; turn it on only on an isolated test
+	// network. See journal/security.md.
+	Insecure bool
+	// EnableFaultInjection allows Admin.SetFault. It is off because a fault degrades
+	// the node until cleared; turn it on for tests and drills. See journal/security.md.
+	EnableFaultInjection bool
+
+	Engine engine.Options
+	// MemoryLimitBytes and MinFreeDiskBytes are the limits at which the node refuses
+	// new data. Zero selects the defaults of node.Config.
+	MemoryLimitBytes int64
+	MinFreeDiskBytes int64
+	// RequestTimeout bounds a data request, whether or not its caller sets a deadline.
+	RequestTimeout time.Duration
+	// ShutdownTimeout bounds the leadership handover, and then the wait for requests in flight.
+	ShutdownTimeout time.Duration
+	// Logger defaults to slog.Default.
+	Logger *slog.Logger
+}
+
+// DefaultConfig returns the production settings, without Name and DataDirectory.
+func DefaultConfig() Config {
+	return Config{
+		ClusterName:     "wqkv",
+		ListenAddress:   "127.0.0.1:7400",
+		Capacity:        1,
+		Engine:          engine.DefaultOptions(),
+		RequestTimeout:  5 * time.Second,
+		ShutdownTimeout: 5 * time.Second,
+	}
+}
