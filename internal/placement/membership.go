@@ -174,13 +174,9 @@ func (m *Map) rebalance(previous *Map) (*Map, error) {
 	if len(active) < m.ReplicaCount {
 		return nil, fmt.Errorf("the cluster would have %d active nodes, and %d replicas need at least %d", len(active), m.ReplicaCount, m.ReplicaCount)
 	}
-	for index := range m.Shards {
-		m.Shards[index].Members = nil
-		for offset := range m.ReplicaCount {
-			node := active[(index+offset)%len(active)]
-			node.Cell = 0
-			m.Shards[index].Members = append(m.Shards[index].Members, node.ID)
-		}
+	cells := assignCells(m)
+	for cellIndex, shardIDs := range assignShards(m, cells) {
+		balanceCell(m, cells[cellIndex], shardIDs)
 	}
 	if previous != nil {
 		m.recordPreviousMembers(previous)
