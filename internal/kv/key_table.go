@@ -1,0 +1,243 @@
+package kv
+
+// The key table is a sorted directory of pages. Page i holds the hashes in
+// [lowerBounds[i], lowerBounds[i+1]), and lowerBounds[0] is 0. An operation
+// modifies one page and may split or merge it, so nothing rehashes or compacts
+// the whole table and no dead record remains.
+//
+// A snapshot copies the directory and increments generation. While any snapshot
+// is live, a page of an earlier generation is copied before it is modified.
+
+import (
+	"slices"
+	"sync/atomic"
+	"unsafe"
+)
+
+const directoryEntryBytes = int64(8 + unsafe.Sizeof(page{}))
+
+type keyTable struct {
+	lowerBounds []uint64
+	pages       []page
+	// pagesPerHash is the directory's mean density, for interpolation search.
+	pagesPerHash  float64
+	keyCount      int64
+	pageBytes     int64
+	generation    uint32
+	liveSnapshots atomic.Int32
+}
+
+// keyLocation is valid until the table is modified.
+type keyLocation struct {
+	probeResult
+	hash      uint64
+	pageIndex int
+}
+
+func (l *keyLocation) getVersion() uint64 {
+	if l.record == nil {
+		return 0
+	}
+	return l.record.version()
+}
+
+// findPage returns the index of the page that covers hash. Hashes are uniform
+// within the shard's range, so interpolation usually ends within a few entries.
+func (t *keyTable) findPage(hash uint64) int {
+	bounds := t.lowerBounds
+	last := len(bounds) - 1
+	if last <= 0 || hash < bounds[1] {
+		return 0
+	}
+	if hash >= bounds[last] {
+		return last
+	}
+	index := 1
+	for range 2 {
+		distance := int64(hash>>1) - int64(bounds[index]>>1)
+		index = min(max(index+int(2*float64(distance)*t.pagesPerHash), 1), last-1)
+	}
+	for range 8 {
+		switch {
+		case hash < bounds[index]:
+			index--
+		case hash >= bounds[index+1]:
+			index++
+		default:
+			return index
+		}
+	}
+	index, _ = slices.BinarySearch(bounds, hash+1)
+	return index - 1
+}
+
+func (t *keyTable) findKey(hash uint64, key []byte) keyLocation {
+	if len(t.pages) == 0 {
+		return keyLocation{probeResult: probeResult{slot: int(hash % slotCount)}, hash: hash}
+	}
+	index := t.findPage(hash)
+	return keyLocation{probeResult: t.pages[index].findKey(hash, key), hash: hash, pageIndex: index}
+}
+
+// putKey inserts or replaces the key at location.
+func (t *keyTable) putKey(location *keyLocation, key, value []byte, version uint64) {
+	if len(t.pages) == 0 {
+		t.insertPage(0, 0, t.allocatePage(0))
+	}
+	oldSize, newSize := len(location.record), recordHeaderBytes+len(key)+len(value)
+	target := t.prepareWrite(location.pageIndex, newSize-oldSize)
+	if location.record == nil {
+		target.setSlot(location.slot, getHashTag(location.hash)|uint32(len(target.data)))
+		target.keyCount++
+		t.keyCount++
+	}
+	offset := int(target.getSlot(location.slot) & offsetMask)
+	target.resizeRecord(offset, oldSize, newSize)
+	record(target.data[offset:]).encode(key, value, version)
+	if newSize > oldSize {
+		t.splitPage(location.pageIndex)
+	} else if newSize < oldSize {
+		t.shrinkPage(location.pageIndex)
+	}
+}
+
+// deleteKey removes the key at location, which must exist.
+func (t *keyTable) deleteKey(location *keyLocation) {
+	t.keyCount--
+	if t.pages[location.pageIndex].keyCount == 1 {
+		t.removePage(location.pageIndex)
+		return
+	}
+	target := t.prepareWrite(location.pageIndex, 0)
+	target.resizeRecord(int(target.getSlot(location.slot)&offsetMask), len(location.record), 0)
+	target.rebuildSlots()
+	t.shrinkPage(location.pageIndex)
+}
+
+// prepareWrite returns the page at index, unshared and with room for extraBytes.
+func (t *keyTable) prepareWrite(index, extraBytes int) *page {
+	target := &t.pages[index]
+	size := len(target.data) + max(extraBytes, 0)
+	if size > cap(target.data) {
+		t.reallocatePage(target, size+min(size, maxPageBytes)/8)
+	} else if target.generation != t.generation && t.liveSnapshots.Load() > 0 {
+		t.reallocatePage(target, size)
+	}
+	return target
+}
+
+func (t *keyTable) reallocatePage(target *page, capacity int) {
+	data := reallocateBytes(target.data, capacity)
+	t.pageBytes += int64(cap(data) - cap(target.data))
+	target.data, target.generation = data, t.generation
+}
+
+func (t *keyTable) allocatePage(recordBytes int) page {
+	return page{data: allocateBytes(slotTableBytes + recordBytes)[:slotTableBytes], generation: t.generation}
+}
+
+// splitPage halves the page at index until its parts are within the limits.
+func (t *keyTable) splitPage(index int) {
+	source := t.pages[index]
+	if source.keyCount == 1 || source.keyCount <= maxPageKeys && len(source.data) <= maxPageBytes {
+		return
+	}
+	var buffer [slotCount]recordReference
+	references := source.sortRecords(&buffer, nil, 0)
+	middle := findSplitIndex(references)
+	if middle == 0 {
+		return
+	}
+	t.replacePage(index, t.buildPage(&source, references[:middle]))
+	t.insertPage(index+1, references[middle].hash, t.buildPage(&source, references[middle:]))
+	t.splitPage(index + 1)
+	t.splitPage(index)
+}
+
+// findSplitIndex returns an index near the middle at which the hash changes, or 0 if none.
+func findSplitIndex(references []recordReference) int {
+	splitIndex := 0
+	for index := 1; index < len(references) && splitIndex < len(references)/2; index++ {
+		if references[index].hash != references[index-1].hash {
+			splitIndex = index
+		}
+	}
+	return splitIndex
+}
+
+func (t *keyTable) buildPage(source *page, references []recordReference) page {
+	recordBytes := 0
+	for _, reference := range references {
+		recordBytes += len(source.getRecord(reference.offset))
+	}
+	built := t.allocatePage(recordBytes)
+	for _, reference := range references {
+		current := source.getRecord(reference.offset)
+		built.indexRecord(reference.hash, current.key(), len(built.data))
+		built.data = append(built.data, current...)
+	}
+	return built
+}
+
+// shrinkPage frees the memory that the page at index no longer needs. Pages merge
+// at half the split limits, so that a workload cannot alternate between the two.
+func (t *keyTable) shrinkPage(index int) {
+	for leftIndex := max(index-1, 0); leftIndex <= index && leftIndex+1 < len(t.pages); leftIndex++ {
+		left, right := &t.pages[leftIndex], &t.pages[leftIndex+1]
+		if left.keyCount+right.keyCount > maxPageKeys/2 || len(left.data)+len(right.data) > maxPageBytes/2 {
+			continue
+		}
+		records := right.data[slotTableBytes:]
+		t.reallocatePage(left, len(left.data)+len(records))
+		left.data = append(left.data, records...)
+		left.rebuildSlots()
+		t.removePage(leftIndex + 1)
+		return
+	}
+	if target := &t.pages[index]; cap(target.data) > len(target.data)*3/2 {
+		t.reallocatePage(target, len(target.data))
+	}
+}
+
+func (t *keyTable) replacePage(index int, replacement page) {
+	t.pageBytes += int64(cap(replacement.data) - cap(t.pages[index].data))
+	t.pages[index] = replacement
+}
+
+func (t *keyTable) insertPage(index int, lowerBound uint64, inserted page) {
+	t.pageBytes += int64(cap(inserted.data))
+	t.pages = slices.Insert(t.pages, index, inserted)
+	t.lowerBounds = slices.Insert(t.lowerBounds, index, lowerBound)
+	t.updateDirectory()
+}
+
+// removePage gives the hash range of the page at index to a neighbor.
+func (t *keyTable) removePage(index int) {
+	t.pageBytes -= int64(cap(t.pages[index].data))
+	t.pages = deleteElements(t.pages, index, index+1)
+	t.lowerBounds = deleteElements(t.lowerBounds, index, index+1)
+	t.updateDirectory()
+}
+
+func (t *keyTable) updateDirectory() {
+	last := len(t.lowerBounds) - 1
+	if last >= 0 {
+		t.lowerBounds[0] = 0
+	}
+	if last >= 2 {
+		t.pagesPerHash = float64(last-1) / float64(t.lowerBounds[last]-t.lowerBounds[1])
+	}
+}
+
+func (t *keyTable) getMemoryBytes() int64 {
+	return t.pageBytes + int64(cap(t.pages))*directoryEntryBytes
+}
+
+// deleteElements is slices.Delete that also frees mostly unused capacity.
+func deleteElements[T any](elements []T, start, end int) []T {
+	elements = slices.Delete(elements, start, end)
+	if len(elements) <= cap(elements)/4 {
+		return append([]T(nil), elements...)
+	}
+	return elements
+}

@@ -1,0 +1,105 @@
+package kv
+
+import (
+	"slices"
+	"sync/atomic"
+
+	"github.com/zeebo/xxh3"
+
+	"bunting.example/wqkv/internal/codec"
+)
+
+// Snapshot is an immutable view of a Store. Any goroutine may use it until Release.
+type Snapshot struct {
+	horizonMs     int64
+	versionOffset uint64
+	pages         []page
+	buckets       []bucketView
+	liveSnapshots *atomic.Int32
+	released      atomic.Bool
+}
+
+type bucketView struct {
+	number   int64
+	segments [][]byte
+}
+
+// Snapshot captures s by copying one slice header per few KiB of data. Until
+// Release, the first write to each page of s copies that page.
+func (s *Store) Snapshot() *Snapshot {
+	s.keys.generation++
+	s.keys.liveSnapshots.Add(1)
+	segmentCount := 0
+	for index := range s.outcomes.buckets {
+		segmentCount += len(s.outcomes.buckets[index].segments)
+	}
+	segments := make([][]byte, 0, segmentCount)
+	buckets := make([]bucketView, len(s.outcomes.buckets))
+	for index, source := range s.outcomes.buckets {
+		start := len(segments)
+		for _, current := range source.segments {
+			segments = append(segments, current.data)
+		}
+		buckets[index] = bucketView{number: source.number, segments: segments[start:]}
+	}
+	return &Snapshot{
+		horizonMs:     s.horizonMs,
+		versionOffset: s.versionOffset,
+		pages:         slices.Clone(s.keys.pages),
+		buckets:       buckets,
+		liveSnapshots: &s.keys.liveSnapshots,
+	}
+}
+
+// Release lets the store modify its pages without copying. Later calls do nothing.
+func (s *Snapshot) Release() {
+	if !s.released.Swap(true) {
+		s.liveSnapshots.Add(-1)
+	}
+}
+
+// Range visits the keys in (hash, key) order until visit returns false. The
+// slices must not be modified, and are valid until Release.
+func (s *Snapshot) Range(visit func(key, value []byte, version uint64) bool) {
+	s.assertLive()
+	var buffer [slotCount]recordReference
+	for _, source := range s.pages {
+		for _, reference := range source.sortRecords(&buffer, nil, 0) {
+			if current := source.getRecord(reference.offset); !visit(current.key(), current.value(), current.version()) {
+				return
+			}
+		}
+	}
+}
+
+// Digest hashes the keys, outcomes, horizon and version offset. It adds up the
+// hashes of the records, so it does not depend on their order or their pages.
+func (s *Snapshot) Digest() uint64 {
+	s.assertLive()
+	var keySum, outcomeSum uint64
+	for _, source := range s.pages {
+		for offset := slotTableBytes; offset < len(source.data); {
+			current := source.getRecord(offset)
+			keySum += xxh3.Hash(current)
+			offset += len(current)
+		}
+	}
+	for _, source := range s.buckets {
+		for _, data := range source.segments {
+			for current := range iterateOutcomes(data) {
+				outcomeSum += xxh3.Hash(current)
+			}
+		}
+	}
+	var encoded []byte
+	for _, field := range []uint64{keySum, outcomeSum, uint64(s.horizonMs), s.versionOffset} {
+		encoded = codec.AppendUint64(encoded, field)
+	}
+	return xxh3.Hash(encoded)
+}
+
+func (s *Snapshot) assertLive() {
+	if s.released.Load() {
+		panic(errReleased)
+	}
+}
