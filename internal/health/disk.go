@@ -1,0 +1,83 @@
+package health
+
+import "time"
+
+const (
+	// recentFlushAge is the age up to which a flush latency is used in predictions.
+	recentFlushAge = 2 * time.Second
+	// Idle time before a probe: while a suspicion is being confirmed, while this
+	// node's disk is Slow or on probation, and while a peer's disk is Slow.
+	confirmProbeInterval   = 20 * time.Millisecond
+	recoveryProbeInterval  = 200 * time.Millisecond
+	referenceProbeInterval = time.Second
+)
+
+// diskReport is the state of a node's disk as its headers carry it.
+type diskReport struct {
+	// minimum is the lowest recent flush latency; zero before the first flush.
+	minimum time.Duration
+	// latest is the larger of the last flush's latency and the age of the flush in flight.
+	latest         time.Duration
+	failed, recent bool
+}
+
+// diskState measures the local disk.
+type diskState struct {
+	window             minimumWindow
+	latest             time.Duration
+	startedAt, endedAt time.Duration
+	inFlight, failed   bool
+	// probeInterval is zero when no probe is needed.
+	probeInterval time.Duration
+}
+
+func (d *diskState) buildReport(now time.Duration) diskReport {
+	report := diskReport{minimum: d.window.getMinimum(), latest: d.latest, failed: d.failed}
+	report.recent = d.latest > 0 && now-d.endedAt < recentFlushAge
+	if d.inFlight {
+		report.latest = max(report.latest, now-d.startedAt)
+	}
+	return report
+}
+
+// NoteFlushStart records that a log write began. One is in flight at a time.
+func (m *Monitor) NoteFlushStart(now time.Duration) { m.disk.startedAt, m.disk.inFlight = now, true }
+
+// NoteFlushEnd records that the log write in flight is durable.
+func (m *Monitor) NoteFlushEnd(now time.Duration) {
+	if disk := &m.disk; disk.inFlight {
+		disk.latest, disk.endedAt, disk.inFlight = max(now-disk.startedAt, time.Microsecond), now, false
+		disk.window.addSample(disk.latest, now)
+	}
+}
+
+// NoteDiskFailure makes this node Down, here and at its peers, until it restarts.
+func (m *Monitor) NoteDiskFailure() { m.disk.failed, m.disk.inFlight = true, false }
+
+// NeedsFlushProbe reports that the caller should write an empty batch, because
+// a verdict depends on a flush latency that an idle disk does not refresh.
+// It is false in a healthy cell.
+func (m *Monitor) NeedsFlushProbe(now time.Duration) bool {
+	disk := &m.disk
+	return disk.probeInterval > 0 && !disk.inFlight && !disk.failed && now-disk.endedAt >= disk.probeInterval
+}
+
+// chooseProbeInterval also probes for a peer's sake: a peer is compared with this
+// node's latency, and an outdated one would hide that all disks are slow.
+func (m *Monitor) chooseProbeInterval() time.Duration {
+	var interval time.Duration
+	if m.self.history.diskFault && !m.self.verdict.IsPromotable() {
+		interval = recoveryProbeInterval
+	}
+	for _, state := range m.nodes {
+		isSuspect := state.flush.active || state.disk.latest > m.config.StallTimeout/2
+		switch {
+		case !state.link.reachable:
+		case state.flush.confirmed || state.stalled:
+			interval = pickLowerKnown(interval, referenceProbeInterval)
+		case isSuspect && m.disk.latest < m.config.StallTimeout/2:
+			return confirmProbeInterval
+		}
+	}
+	return interval
+}

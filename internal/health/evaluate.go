@@ -1,0 +1,122 @@
+package health
+
+import "time"
+
+const (
+	// connectTimeout is the time that a new peer has to connect and echo a timestamp.
+	connectTimeout = time.Second
+	// settleTimeout is how long a peer that returns with a much higher round trip
+	// stays Down while the reports that decide between Slow and Healthy arrive.
+	settleTimeout = time.Second
+	// unsettledDuration covers settleTimeout and one delay of the same length.
+	unsettledDuration = 2 * time.Second
+	compareInterval   = 35 * time.Millisecond
+	// pauseTolerance is the part of a gap between Evaluate calls that is never a pause.
+	pauseTolerance = 10 * time.Millisecond
+)
+
+const (
+	causeNoFrames    = "no frames received"
+	causeNoEcho      = "does not receive our frames"
+	causeDiskFailure = "disk failure"
+	causeSlowNetwork = "slow network"
+	causeSlowDisk    = "slow disk"
+)
+
+// Evaluate updates all verdicts and reports whether any State changed.
+// The caller invokes it at least every HeartbeatInterval; a longer gap is a local pause.
+func (m *Monitor) Evaluate(now time.Duration) (changed bool) {
+	m.discountPause(now)
+	m.self.disk = m.disk.buildReport(now)
+	for _, node := range m.nodes {
+		if node != m.self {
+			m.updateReachability(node, now)
+		}
+	}
+	if now-m.comparedAt >= compareInterval {
+		m.comparedAt = now
+		m.compareNetworks(now)
+		m.compareDisks(now)
+		m.disk.probeInterval = m.chooseProbeInterval()
+	}
+	downCount := 0
+	for _, node := range m.nodes {
+		state, cause := m.classifyNode(node, now)
+		changed = m.applyState(node, state, cause, now) || changed
+		if state == Down {
+			downCount++
+		}
+	}
+	if isolated := 2*downCount > len(m.nodes); isolated != m.isolated {
+		m.isolated, m.unsettledUntil = isolated, now+unsettledDuration
+	}
+	return changed
+}
+
+// discountPause excludes a local pause from every peer's silence: their frames may
+// still be in the socket buffers. A dead peer is still detected under repeated pauses.
+func (m *Monitor) discountPause(now time.Duration) {
+	gap := now - m.evaluatedAt
+	m.evaluatedAt = now
+	if gap <= m.config.HeartbeatInterval+pauseTolerance {
+		return
+	}
+	if now-m.resumedAt > gap+m.config.DownTimeout {
+		m.pauseDuration = 0
+	}
+	m.pauseDuration, m.resumedAt = max(m.pauseDuration, gap), now
+	for _, node := range m.nodes {
+		if link := &node.link; link.reachable || link.connectDeadline > 0 {
+			link.heardAt = min(link.heardAt+gap-pauseTolerance, now)
+			link.echoedAt = min(link.echoedAt+gap-pauseTolerance, now)
+		}
+	}
+}
+
+func (m *Monitor) updateReachability(node *nodeState, now time.Duration) {
+	link := &node.link
+	roundTrip, hold := link.window.getMinimum(), link.hold
+	// For one round trip after a local pause, echoes report our own silence.
+	if link.reachable && now-m.resumedAt < m.config.DownTimeout+roundTrip {
+		hold -= m.pauseDuration
+	}
+	reachable := link.connectDeadline == 0 && max(now-link.echoedAt, hold) <= m.config.DownTimeout
+	if reachable != link.reachable {
+		link.reachable, link.reachableAt = reachable, now
+		if !reachable && node.verdict.State == Healthy {
+			link.roundTripBeforeDown = roundTrip
+		}
+	}
+	if !reachable {
+		roundTrip = 0
+	}
+	m.self.links[node.index] = roundTrip
+}
+
+func (m *Monitor) classifyNode(node *nodeState, now time.Duration) (State, string) {
+	link := &node.link
+	switch {
+	case node.disk.failed:
+		return Down, causeDiskFailure
+	case now < link.connectDeadline:
+		return Healthy, ""
+	case !link.reachable && now-link.heardAt > m.config.DownTimeout:
+		return Down, causeNoFrames
+	case !link.reachable:
+		return Down, causeNoEcho
+	case node.network.confirmed:
+		return Slow, causeSlowNetwork
+	case node.flush.confirmed || node.stalled:
+		return Slow, causeSlowDisk
+	case node.verdict.State == Down && node != m.self && m.isSettling(node, now):
+		return Down, causeSlowNetwork
+	}
+	return Healthy, ""
+}
+
+// isSettling reports that a peer's frames flow again, but so late that it may turn out to be Slow.
+func (m *Monitor) isSettling(node *nodeState, now time.Duration) bool {
+	link := &node.link
+	isLate := link.latest > link.roundTripBeforeDown+m.config.DownTimeout/2
+	return isLate && (now-link.reachableAt < settleTimeout || node.network.active)
+}

@@ -1,0 +1,201 @@
+// Package health judges a node and its peers from the headers of the frames that
+// they exchange. It is deterministic, reads no clock and is not safe for concurrent use.
+//
+// Down is a local observation: frames do not flow in one direction. Slow is a
+// comparison with the other nodes, computed from latencies that all of them
+// report, so a slow link or a uniformly slow cell makes no node Slow.
+package health
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"bunting.example/wqkv/internal/quorum"
+)
+
+// Config holds the timing parameters. Start from DefaultConfig.
+type Config struct {
+	// BootID offsets the timestamps in headers, so that an echo of an earlier
+	// boot's timestamp is not taken for a round trip.
+	BootID uint64
+	// HeartbeatInterval is the longest interval between frames to a peer.
+	HeartbeatInterval time.Duration
+	// DownTimeout is the time without a frame, in either direction, after which a peer is Down.
+	DownTimeout time.Duration
+	// SlowMargin is the absolute part of the threshold for Slow.
+	SlowMargin time.Duration
+	// StallTimeout is the absolute part of the threshold for a single flush.
+	StallTimeout time.Duration
+	// SustainedAfter is the duration after which a fault moves votes and starts the full probation.
+	SustainedAfter time.Duration
+	// Probation follows a sustained fault, and doubles on a relapse.
+	Probation time.Duration
+}
+
+// DefaultConfig returns the production settings.
+func DefaultConfig() Config {
+	return Config{
+		HeartbeatInterval: 40 * time.Millisecond,
+		DownTimeout:       120 * time.Millisecond,
+		SlowMargin:        10 * time.Millisecond,
+		StallTimeout:      200 * time.Millisecond,
+		SustainedAfter:    500 * time.Millisecond,
+		Probation:         16 * time.Second,
+	}
+}
+
+// nodeState is what the monitor knows of one node, itself included.
+type nodeState struct {
+	id quorum.NodeID
+	// index is the position in Monitor.nodes and in every links slice.
+	index int
+	link  linkState
+	disk  diskReport
+	// links holds this node's reported round trips; zero is unknown or unreachable.
+	links []time.Duration
+	// nearestForeign is the lowest reported round trip to a node that is not our peer.
+	nearestForeign time.Duration
+	// declinesPromotion is the node's own report that it is unhealthy or on probation.
+	declinesPromotion bool
+
+	network, flush suspicion
+	stalled        bool
+	history        faultHistory
+	verdict        Verdict
+}
+
+// Monitor holds one node's view of itself and its peers.
+type Monitor struct {
+	config Config
+	self   *nodeState
+	// nodes is sorted by ID and includes self.
+	nodes []*nodeState
+	byID  map[quorum.NodeID]*nodeState
+	disk  diskState
+
+	startedAt, evaluatedAt, comparedAt time.Duration
+	// pauseDuration is the length of the local pause that ended at resumedAt.
+	pauseDuration, resumedAt time.Duration
+	// isolated is true while most peers are Down.
+	isolated       bool
+	unsettledUntil time.Duration
+	generation     uint64
+
+	latencyScratch []time.Duration
+	nearestScratch []time.Duration
+	rankScratch    []rankedPeer
+}
+
+// NewMonitor returns a monitor with no peers.
+func NewMonitor(self quorum.NodeID, config Config, now time.Duration) *Monitor {
+	m := &Monitor{config: config, byID: map[quorum.NodeID]*nodeState{}, startedAt: now, evaluatedAt: now}
+	m.AddPeer(self, now)
+	m.self = m.byID[self]
+	m.self.link.reachable = true
+	return m
+}
+
+// AddPeer starts to monitor node, which is Healthy until connectTimeout has passed without a frame.
+func (m *Monitor) AddPeer(node quorum.NodeID, now time.Duration) {
+	if m.byID[node] != nil {
+		return
+	}
+	index, _ := slices.BinarySearchFunc(m.nodes, node, func(state *nodeState, id quorum.NodeID) int {
+		return cmp.Compare(state.id, id)
+	})
+	added := &nodeState{id: node, links: make([]time.Duration, len(m.nodes)), verdict: Verdict{Since: now}}
+	added.link.heardAt, added.link.connectDeadline = now, now+connectTimeout
+	m.byID[node] = added
+	m.nodes = slices.Insert(m.nodes, index, added)
+	for position, state := range m.nodes {
+		state.index, state.links = position, slices.Insert(state.links, index, 0)
+	}
+	m.generation++
+}
+
+// RemovePeer deletes all state about node.
+func (m *Monitor) RemovePeer(node quorum.NodeID) {
+	removed := m.findPeer(node)
+	if removed == nil {
+		return
+	}
+	index := removed.index
+	delete(m.byID, node)
+	m.nodes = slices.Delete(m.nodes, index, index+1)
+	for position, state := range m.nodes {
+		state.index, state.links = position, slices.Delete(state.links, index, index+1)
+	}
+	m.generation++
+}
+
+// NotePeerRestart discards the timestamps and reports of node's previous boot. Its fault history remains.
+func (m *Monitor) NotePeerRestart(node quorum.NodeID, now time.Duration) {
+	if peer := m.findPeer(node); peer != nil {
+		peer.link.hasStamp, peer.link.reportDueAt = false, now
+		peer.disk, peer.declinesPromotion, peer.nearestForeign = diskReport{}, false, 0
+		clear(peer.links)
+	}
+}
+
+func (m *Monitor) findPeer(node quorum.NodeID) *nodeState {
+	if state := m.byID[node]; state != m.self {
+		return state
+	}
+	return nil
+}
+
+// GetVerdict returns the result of the last Evaluate for node. An unknown node is Healthy.
+func (m *Monitor) GetVerdict(node quorum.NodeID) Verdict {
+	if state := m.byID[node]; state != nil {
+		return state.verdict
+	}
+	return Verdict{}
+}
+
+// GetGeneration returns a counter that increases when the set of peers or any
+// verdict's State, Sustained or Probation changes.
+func (m *Monitor) GetGeneration() uint64 { return m.generation }
+
+// AppendNodes appends the monitored nodes, self included, in ID order.
+func (m *Monitor) AppendNodes(dst []quorum.NodeID) []quorum.NodeID {
+	for _, state := range m.nodes {
+		dst = append(dst, state.id)
+	}
+	return dst
+}
+
+// IsUnsettled reports that contact with most peers was just lost or regained.
+// Verdicts then change one peer at a time, and no decision should depend on their order.
+func (m *Monitor) IsUnsettled() bool { return m.evaluatedAt < m.unsettledUntil }
+
+// IsLost reports that node is Down and that a bad link does not explain it:
+// its disk has failed, or no reachable peer reaches it.
+func (m *Monitor) IsLost(node quorum.NodeID) bool {
+	state := m.byID[node]
+	if state == nil || state.verdict.State != Down {
+		return false
+	}
+	return state.disk.failed || !slices.ContainsFunc(m.nodes, func(other *nodeState) bool {
+		return other.link.reachable && other.links[state.index] > 0
+	})
+}
+
+// GetRoundTrip returns the round trip between any two monitored nodes, or false
+// if it is unknown or they do not reach each other.
+func (m *Monitor) GetRoundTrip(from, to quorum.NodeID) (time.Duration, bool) {
+	first, second := m.byID[from], m.byID[to]
+	if first == nil || second == nil {
+		return 0, false
+	}
+	roundTrip := getLink(first, second)
+	return roundTrip, roundTrip > 0 || from == to
+}
+
+// GetRecentFlush returns node's flush latency without transient noise, or false if it has not flushed recently.
+func (m *Monitor) GetRecentFlush(node quorum.NodeID) (time.Duration, bool) {
+	if state := m.byID[node]; state != nil && state.disk.recent {
+		return state.disk.minimum, true
+	}
+	return 0, false
+}

@@ -1,0 +1,104 @@
+package health
+
+import "time"
+
+// State classifies a node.
+type State uint8
+
+const (
+	// Healthy is the state of a node that is neither Slow nor Down.
+	Healthy State = iota
+	// Slow means that the node's network or disk is slow against its peers.
+	Slow
+	// Down means that frames between the node and this one do not flow, or that its disk has failed.
+	Down
+)
+
+func (s State) String() string { return [...]string{"healthy", "slow", "down"}[s] }
+
+// Verdict is the judgement of one node.
+type Verdict struct {
+	State State
+	// Sustained is true once the node has been Slow or Down for Config.SustainedAfter.
+	Sustained bool
+	// Probation is true for a node that is Healthy again but must not gain votes or leadership yet.
+	Probation bool
+	// Since is the monotonic time at which State began.
+	Since time.Duration
+	// RoundTrip (from this node) and Flush are recent latencies; zero if unknown.
+	RoundTrip, Flush time.Duration
+	// Cause explains a State other than Healthy.
+	Cause string
+}
+
+// IsPromotable reports whether the node may gain votes, leadership or replicas.
+func (v Verdict) IsPromotable() bool { return v.State == Healthy && !v.Probation }
+
+const (
+	// A fault that is not sustained starts a probation shorter by this factor.
+	transientProbationDivisor = 8
+	// maxProbationFactor bounds the doubling.
+	maxProbationFactor = 8
+	// relapseFactor times the initial probation is the fault-free time that resets the doubling.
+	relapseFactor = 16
+)
+
+// backoff is a probation that doubles if the fault returns soon after it has ended.
+// A fault during the probation only restarts it: that probation was long enough.
+type backoff struct {
+	duration, until time.Duration
+}
+
+func (b *backoff) startProbation(initial, faultStart, now time.Duration) {
+	switch {
+	case b.duration == 0 || faultStart > b.until+relapseFactor*initial:
+		b.duration = initial
+	case faultStart >= b.until:
+		b.duration = min(2*b.duration, maxProbationFactor*initial)
+	}
+	b.until = now + b.duration
+}
+
+// faultHistory holds a node's current or last fault, and the probation that follows.
+type faultHistory struct {
+	faultStart time.Duration
+	// diskFault is true if the disk caused the fault.
+	diskFault bool
+	// excused is true if this node was isolated during the fault, so the peer was probably healthy.
+	excused              bool
+	sustained, transient backoff
+}
+
+// applyState updates node's verdict and reports whether its State changed.
+func (m *Monitor) applyState(node *nodeState, state State, cause string, now time.Duration) bool {
+	previous, history := node.verdict, &node.history
+	verdict := Verdict{State: state, Cause: cause, Since: previous.Since, RoundTrip: node.link.average, Flush: node.disk.latest}
+	if state != previous.State {
+		verdict.Since = now
+	}
+	switch {
+	case state != Healthy:
+		if previous.State == Healthy {
+			history.faultStart, history.diskFault, history.excused = now, false, false
+		}
+		history.diskFault = history.diskFault || cause == causeSlowDisk
+		history.excused = state == Down && (history.excused || m.isolated)
+		verdict.Sustained = now-history.faultStart >= m.config.SustainedAfter
+	case previous.State == Healthy || history.excused:
+	case previous.Sustained:
+		history.sustained.startProbation(m.config.Probation, history.faultStart, now)
+	default:
+		history.transient.startProbation(m.config.Probation/transientProbationDivisor, history.faultStart, now)
+		// Short faults must not let a sustained probation expire unnoticed.
+		if now < history.sustained.until {
+			history.sustained.until = now + history.sustained.duration
+		}
+	}
+	verdict.Probation = state == Healthy &&
+		(now < max(history.sustained.until, history.transient.until) || node.declinesPromotion)
+	if state != previous.State || verdict.Sustained != previous.Sustained || verdict.Probation != previous.Probation {
+		m.generation++
+	}
+	node.verdict = verdict
+	return state != previous.State
+}
