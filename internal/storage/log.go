@@ -1,0 +1,177 @@
+package storage
+
+// Append overwrites blocks that are already allocated, written and listed in the manifest, so a
+// flush changes no file system metadata and cannot run out of space. segments.go keeps such
+// blocks ahead of it.
+//
+// Lock order: manifestMutex, then stateMutex. Only manifestMutex is held during I/O, and Append
+// takes it only when it has run out of blocks.
+
+import (
+	"errors"
+	"fmt"
+	"sort"
+	"sync"
+)
+
+// maxRetainedBufferBytes bounds the memory that one large batch leaves allocated.
+const maxRetainedBufferBytes = 1 << 20
+
+var errNotReplayed = errors.New("storage: Replay must succeed before Append or Truncate")
+
+// segment is a file of one header block and the log blocks from firstBlock up to endBlock.
+type segment struct {
+	firstBlock, endBlock uint64
+	// firstBatch is the first batch that starts in this segment; its sequence is 0 if there is none.
+	firstBatch logPosition
+}
+
+type segmentedLog struct {
+	*directory
+	ownerHash         uint64
+	fullSegmentBlocks uint64
+
+	manifestMutex sync.Mutex
+	manifest      *manifestFile
+
+	stateMutex sync.Mutex
+	segments   []segment
+	endBlock   uint64
+	// next is the position of the next batch; its sequence is 0 until Replay succeeds.
+	next logPosition
+
+	// Only Append uses these after Replay.
+	epoch          uint32
+	buffer         []byte
+	openFile       File
+	openFirstBlock uint64
+
+	// extendRequests wakes the goroutine that prepares segments; it is nil with an injected FS.
+	extendRequests chan struct{}
+}
+
+func (l *segmentedLog) getPosition() (next logPosition, endBlock uint64) {
+	l.stateMutex.Lock()
+	defer l.stateMutex.Unlock()
+	return l.next, l.endBlock
+}
+
+// findSegment returns the segment that holds block. The caller holds stateMutex.
+func (l *segmentedLog) findSegment(block uint64) *segment {
+	return &l.segments[sort.Search(len(l.segments), func(i int) bool { return l.segments[i].endBlock > block })]
+}
+
+// noteBatch records that a durable batch starts at start. The caller holds stateMutex.
+func (l *segmentedLog) noteBatch(start logPosition) {
+	if holder := l.findSegment(start.block); holder.firstBatch.sequence == 0 {
+		holder.firstBatch = start
+	}
+}
+
+func (l *segmentedLog) computeOffset(holder segment, block uint64) int64 {
+	return int64(1+block-holder.firstBlock) * int64(l.blockBytes)
+}
+
+func (l *segmentedLog) Append(sequence uint64, batch []byte) error {
+	if err := l.getFailure(); err != nil {
+		return err
+	}
+	start, endBlock := l.getPosition()
+	switch {
+	case start.sequence == 0:
+		return errNotReplayed
+	case sequence != start.sequence:
+		return fmt.Errorf("storage: batch has sequence %d, expected %d", sequence, start.sequence)
+	case len(batch) > maxBatchBytes:
+		return fmt.Errorf("storage: batch of %d bytes exceeds the limit of %d", len(batch), maxBatchBytes)
+	}
+	blockCount := countBlocks(len(batch), l.blockBytes)
+	next := logPosition{block: start.block + uint64(blockCount), sequence: sequence + 1}
+	if next.block > endBlock {
+		if err := l.extendTo(next.block); err != nil {
+			return err
+		}
+	}
+	blocks := l.getBuffer(blockCount * l.blockBytes)
+	encodeBlocks(blocks, l.blockBytes, blockHeader{tag: l.ownerHash + start.block, sequence: sequence, epoch: l.epoch}, batch)
+	if err := l.writeBlocks(start.block, blocks); err != nil {
+		return l.recordFailure(fmt.Errorf("flush batch %d to the log in %s: %w", sequence, l.path, err))
+	}
+	l.stateMutex.Lock()
+	l.noteBatch(start)
+	l.next = next
+	l.stateMutex.Unlock()
+	l.requestExtension()
+	return nil
+}
+
+func (l *segmentedLog) getBuffer(sizeBytes int) []byte {
+	if sizeBytes > maxRetainedBufferBytes {
+		return allocateAligned(sizeBytes, l.blockBytes)
+	}
+	if sizeBytes > len(l.buffer) {
+		l.buffer = allocateAligned(2*sizeBytes, l.blockBytes)
+	}
+	return l.buffer[:sizeBytes]
+}
+
+// writeBlocks makes blocks durable, with one flush for each segment that they touch.
+func (l *segmentedLog) writeBlocks(block uint64, blocks []byte) error {
+	for len(blocks) > 0 {
+		l.stateMutex.Lock()
+		holder := *l.findSegment(block)
+		l.stateMutex.Unlock()
+		if err := l.openSegment(holder.firstBlock); err != nil {
+			return err
+		}
+		byteCount := min(len(blocks), int(holder.endBlock-block)*l.blockBytes)
+		if err := writeAndSync(l.openFile, blocks[:byteCount], l.computeOffset(holder, block)); err != nil {
+			return err
+		}
+		block, blocks = holder.endBlock, blocks[byteCount:]
+	}
+	return nil
+}
+
+func (l *segmentedLog) openSegment(firstBlock uint64) error {
+	if l.openFile != nil && l.openFirstBlock == firstBlock {
+		return nil
+	}
+	if err := l.closeSegment(); err != nil {
+		return err
+	}
+	file, err := l.fs.OpenFile(l.joinPath(formatName(segmentPrefix, firstBlock)), ModeOverwrite)
+	if err == nil {
+		l.openFile, l.openFirstBlock = file, firstBlock
+	}
+	return err
+}
+
+func (l *segmentedLog) closeSegment() error {
+	file := l.openFile
+	if file == nil {
+		return nil
+	}
+	l.openFile = nil
+	return file.Close()
+}
+
+// saveManifest applies update and records how far the log is durable. The caller holds manifestMutex.
+func (l *segmentedLog) saveManifest(update func(*manifest)) error {
+	next, _ := l.getPosition()
+	updated := l.manifest.current
+	updated.durableSequence = next.sequence
+	update(&updated)
+	return l.manifest.save(updated)
+}
+
+// closeLog records the end of the log, so that corruption of the last batch is not taken for a torn tail.
+func (l *segmentedLog) closeLog() (err error) {
+	l.manifestMutex.Lock()
+	defer l.manifestMutex.Unlock()
+	if next, _ := l.getPosition(); next.sequence > l.manifest.current.durableSequence && l.getFailure() == nil {
+		err = l.saveManifest(func(*manifest) {})
+	}
+	_ = l.recordFailure(ErrClosed)
+	return errors.Join(err, l.closeSegment())
+}

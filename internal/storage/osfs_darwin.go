@@ -1,0 +1,22 @@
+package storage
+
+import (
+	"os"
+
+	"golang.org/x/sys/unix"
+)
+
+// On macOS, osFile inherits os.File.Sync, which uses F_FULLFSYNC.
+
+func disableCaching(file *os.File) error {
+	_, err := unix.FcntlInt(file.Fd(), unix.F_NOCACHE, 1)
+	return err
+}
+
+func (f osFile) Stat() (FileInfo, error) {
+	var stat unix.Stat_t
+	if err := unix.Fstat(int(f.Fd()), &stat); err != nil {
+		return FileInfo{}, os.NewSyscallError("fstat", err)
+	}
+	return FileInfo{SizeBytes: stat.Size, Identity: FileIdentity{Inode: stat.Ino, BirthTimeNs: stat.Btim.Nano()}}, nil
+}

@@ -1,0 +1,126 @@
+package storage
+
+// Replay changes nothing until it has read the whole log. It then commits its result with one
+// manifest update, which needs no free space: the new epoch invalidates everything after the
+// intact prefix, and the same update stores the damaged and copied flags.
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+)
+
+func (l *segmentedLog) Replay(visit func(sequence uint64, batch []byte) error) (ReplayReport, error) {
+	l.manifestMutex.Lock()
+	defer l.manifestMutex.Unlock()
+	if next, _ := l.getPosition(); next.sequence != 0 {
+		return ReplayReport{}, errors.New("storage: Replay was already called")
+	}
+	names, err := l.fs.ListDirectory(l.path)
+	if err != nil {
+		return ReplayReport{}, err
+	}
+	firstBlocks := parseNames(names, segmentPrefix)
+	stored := l.manifest.current
+	decoder := logDecoder{ownerHash: l.ownerHash, epoch: uint32(stored.epoch), epochSequence: stored.epochSequence, next: stored.start}
+	decoder.visit = func(start logPosition, batch []byte) error {
+		l.stateMutex.Lock()
+		l.noteBatch(start)
+		l.stateMutex.Unlock()
+		return visit(start.sequence, batch)
+	}
+	unlisted, err := l.scanSegments(firstBlocks, &decoder)
+	if err != nil {
+		return ReplayReport{}, err
+	}
+
+	next := decoder.next
+	flagsPending := next.sequence <= stored.epochSequence
+	updated := stored
+	updated.damaged = stored.damaged && flagsPending ||
+		decoder.foundLaterBatch || next.sequence < stored.durableSequence || l.endBlock != stored.endBlock
+	updated.copied = stored.copied && flagsPending || stored.identity != l.manifest.actualIdentity
+	if len(l.segments) == 0 {
+		l.endBlock, next.block = stored.endBlock, stored.endBlock
+		updated.firstBlock, updated.start = next.block, next
+	}
+	updated.endBlock, updated.identity = l.endBlock, l.manifest.actualIdentity
+	updated.epoch, updated.epochSequence, updated.durableSequence = stored.epoch+1, next.sequence, next.sequence
+	if err := l.manifest.save(updated); err != nil {
+		return ReplayReport{}, err
+	}
+	if len(unlisted) > 0 {
+		// The removals must be durable before the manifest covers these block numbers again.
+		if err := errors.Join(l.removeFiles(segmentPrefix, unlisted), l.syncEntries()); err != nil {
+			return ReplayReport{}, l.recordFailure(err)
+		}
+	}
+
+	l.epoch = uint32(updated.epoch)
+	l.stateMutex.Lock()
+	l.next = next
+	l.stateMutex.Unlock()
+	l.requestExtension()
+	return ReplayReport{NextSequence: next.sequence, Damaged: updated.damaged, Copied: updated.copied}, nil
+}
+
+// scanSegments decodes the listed segments up to the first gap, and sets l.segments and l.endBlock
+// to them. It returns the first blocks of all other segment files.
+func (l *segmentedLog) scanSegments(firstBlocks []uint64, decoder *logDecoder) (unlisted []uint64, err error) {
+	stored := l.manifest.current
+	l.segments, l.endBlock = nil, stored.firstBlock
+	for index, firstBlock := range firstBlocks {
+		if firstBlock != l.endBlock || firstBlock >= stored.endBlock {
+			unlisted = append(unlisted, firstBlock)
+			continue
+		}
+		limitBlock := stored.endBlock
+		if index+1 < len(firstBlocks) {
+			limitBlock = min(limitBlock, firstBlocks[index+1])
+		}
+		name := formatName(segmentPrefix, firstBlock)
+		err := l.useFile(name, ModeRead, func(file File) error { return l.scanSegment(file, limitBlock, decoder) })
+		if err != nil {
+			return nil, fmt.Errorf("replay %s: %w", l.joinPath(name), err)
+		}
+		if l.endBlock == firstBlock {
+			unlisted = append(unlisted, firstBlock)
+		}
+	}
+	return unlisted, nil
+}
+
+// scanSegment adds file as the segment at l.endBlock, unless its header is corrupt or it ends
+// before the start of the log. A truncated file becomes a shorter segment.
+func (l *segmentedLog) scanSegment(file File, limitBlock uint64, decoder *logDecoder) error {
+	buffer := transferBuffers.Get().(*transferBuffer)
+	defer transferBuffers.Put(buffer)
+	header, info, err := syncAndRead(file, buffer[:l.blockBytes])
+	if err != nil {
+		return err
+	}
+	err = checkFileHeader(header, segmentMagic)
+	if errors.Is(err, ErrNewerFormat) {
+		return err
+	}
+	blockCount := max(0, info.SizeBytes/int64(l.blockBytes)-1)
+	scanned := segment{firstBlock: l.endBlock, endBlock: min(limitBlock, l.endBlock+uint64(blockCount))}
+	block := max(scanned.firstBlock, decoder.next.block)
+	if err != nil || block >= scanned.endBlock {
+		return nil
+	}
+	l.segments, l.endBlock = append(l.segments, scanned), scanned.endBlock
+	for block < scanned.endBlock {
+		blocks := buffer[:min(transferBytes, int(scanned.endBlock-block)*l.blockBytes)]
+		if _, err := file.ReadAt(blocks, l.computeOffset(scanned, block)); err != nil {
+			return err
+		}
+		for content := range slices.Chunk(blocks, l.blockBytes) {
+			if err := decoder.consumeBlock(block, content); err != nil {
+				return err
+			}
+			block++
+		}
+	}
+	return nil
+}

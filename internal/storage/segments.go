@@ -1,0 +1,184 @@
+package storage
+
+// A segment file is durable under its final name before the manifest lists it, and the manifest
+// drops it before it is renamed or removed. So every listed segment exists after any crash, and
+// Replay may delete every other one.
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+)
+
+const (
+	defaultSegmentBytes = 8 << 20
+	// Segments start at minSegmentBlocks and double, so that an idle node uses little disk.
+	minSegmentBlocks = 64
+	// maxSpareSegments bounds the recycled capacity ahead of the log.
+	maxSpareSegments = 32
+)
+
+// computeSegmentBlocks returns the capacity of a new segment once the log has reached nextBlock.
+func (l *segmentedLog) computeSegmentBlocks(nextBlock uint64) uint64 {
+	return min(l.fullSegmentBlocks, max(minSegmentBlocks, nextBlock))
+}
+
+// getTargetBlock returns how far the segments should reach, and whether they fall short of that.
+func (l *segmentedLog) getTargetBlock() (targetBlock uint64, needed bool) {
+	next, endBlock := l.getPosition()
+	targetBlock = next.block + l.computeSegmentBlocks(next.block)
+	return targetBlock, targetBlock > endBlock
+}
+
+func (l *segmentedLog) requestExtension() {
+	if _, needed := l.getTargetBlock(); needed {
+		select {
+		case l.extendRequests <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// runExtender keeps one segment's capacity ahead of Append until ctx ends.
+func (l *segmentedLog) runExtender(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-l.extendRequests:
+			targetBlock, _ := l.getTargetBlock()
+			_ = l.extendTo(targetBlock) // Append reports a permanent failure at once, and a full disk when it needs the blocks.
+		}
+	}
+}
+
+// extendTo creates segments until they reach targetBlock. Every error but ErrDiskFull is permanent.
+func (l *segmentedLog) extendTo(targetBlock uint64) error {
+	l.manifestMutex.Lock()
+	defer l.manifestMutex.Unlock()
+	for {
+		_, endBlock := l.getPosition()
+		if endBlock >= targetBlock {
+			return nil
+		}
+		added := segment{firstBlock: endBlock, endBlock: endBlock + l.computeSegmentBlocks(endBlock)}
+		err := l.createSegment(added)
+		if errors.Is(err, ErrDiskFull) {
+			return err
+		}
+		if err == nil {
+			err = l.publishSegments([]segment{added})
+		}
+		if err != nil {
+			return l.recordFailure(err)
+		}
+	}
+}
+
+// createSegment writes every block: with fallocate alone, each flush would also journal an extent conversion.
+func (l *segmentedLog) createSegment(added segment) error {
+	sizeBytes := l.computeOffset(added, added.endBlock)
+	freeBytes, err := l.fs.FreeBytes(l.path)
+	if err != nil {
+		return err
+	}
+	if freeBytes < sizeBytes {
+		return fmt.Errorf("%w: a log segment needs %d bytes and %s has %d free", ErrDiskFull, sizeBytes, l.path, freeBytes)
+	}
+	return l.createFile(formatName(segmentPrefix, added.firstBlock), func(file File) error {
+		buffer := transferBuffers.Get().(*transferBuffer)
+		defer transferBuffers.Put(buffer)
+		clear(buffer[:min(transferBytes, sizeBytes)])
+		putFileHeader(buffer[:], segmentMagic, formatVersion)
+		for offset := int64(0); offset < sizeBytes; offset += transferBytes {
+			if _, err := file.WriteAt(buffer[:min(transferBytes, sizeBytes-offset)], offset); err != nil {
+				return err
+			}
+			clear(buffer[:fileHeaderBytes])
+		}
+		return nil
+	})
+}
+
+// publishSegments hands durable segment files to Append. The caller holds manifestMutex.
+func (l *segmentedLog) publishSegments(added []segment) error {
+	endBlock := added[len(added)-1].endBlock
+	if err := l.saveManifest(func(m *manifest) { m.endBlock = endBlock }); err != nil {
+		return err
+	}
+	l.stateMutex.Lock()
+	defer l.stateMutex.Unlock()
+	l.segments, l.endBlock = append(l.segments, added...), endBlock
+	return nil
+}
+
+func (l *segmentedLog) Truncate(before uint64) error {
+	obsolete, err := l.dropSegments(before)
+	if err != nil {
+		return err
+	}
+	// Removal can be slow, so it runs outside manifestMutex.
+	return l.removeFiles(segmentPrefix, obsolete)
+}
+
+// dropSegments drops the segments that only hold batches below before, and returns the first
+// blocks of those that it did not recycle.
+func (l *segmentedLog) dropSegments(before uint64) (obsolete []uint64, err error) {
+	l.manifestMutex.Lock()
+	defer l.manifestMutex.Unlock()
+	if err := l.getFailure(); err != nil {
+		return nil, err
+	}
+	if next, _ := l.getPosition(); next.sequence == 0 {
+		return nil, errNotReplayed
+	}
+	dropped, retained := l.detachSegments(before)
+	if len(dropped) == 0 {
+		return nil, nil
+	}
+	if err := l.saveManifest(func(m *manifest) { m.firstBlock, m.start = retained.firstBlock, retained.firstBatch }); err != nil {
+		return nil, err
+	}
+	return l.recycleSegments(dropped)
+}
+
+// detachSegments removes the droppable prefix of l.segments, and returns it and the segment after it.
+func (l *segmentedLog) detachSegments(before uint64) (dropped []segment, retained segment) {
+	l.stateMutex.Lock()
+	defer l.stateMutex.Unlock()
+	for index, candidate := range slices.Backward(l.segments) {
+		if sequence := candidate.firstBatch.sequence; sequence != 0 && sequence <= before {
+			dropped, l.segments = l.segments[:index], l.segments[index:]
+			return dropped, candidate
+		}
+	}
+	return nil, segment{}
+}
+
+// recycleSegments renames full-size segments to the end of the log, which saves writing zeros.
+func (l *segmentedLog) recycleSegments(dropped []segment) (obsolete []uint64, err error) {
+	next, endBlock := l.getPosition()
+	var recycled []segment
+	for _, candidate := range dropped {
+		if candidate.endBlock-candidate.firstBlock == l.fullSegmentBlocks && endBlock-next.block < maxSpareSegments*l.fullSegmentBlocks {
+			err := l.renameFile(formatName(segmentPrefix, candidate.firstBlock), formatName(segmentPrefix, endBlock))
+			if err == nil {
+				recycled = append(recycled, segment{firstBlock: endBlock, endBlock: endBlock + l.fullSegmentBlocks})
+				endBlock += l.fullSegmentBlocks
+				continue
+			}
+			if !isOutOfSpace(err) {
+				return nil, l.recordFailure(err)
+			}
+		}
+		obsolete = append(obsolete, candidate.firstBlock)
+	}
+	if len(recycled) == 0 {
+		return obsolete, nil
+	}
+	if err := l.syncEntries(); err != nil {
+		return nil, err
+	}
+	return obsolete, l.publishSegments(recycled)
+}
