@@ -1,0 +1,42 @@
+package client
+
+import (
+	"time"
+
+	"bunting.example/wqkv/internal/command"
+)
+
+// GetAsync is Get without a waiting goroutine, limited by Config.Timeout.
+//
+// Every asynchronous method calls callback exactly once: on one of the client's
+// goroutines, or before it returns if the request is refused at once. The
+// callback must not block. It may start further asynchronous calls. The Value
+// that it receives is valid only until it returns.
+func (c *Client) GetAsync(key string, callback func(Entry, error)) {
+	request := command.Command{Kind: command.Get, Key: []byte(key)}
+	c.router.Submit(c.router.FindShard(request.Key), &request, time.Time{}, func(result *command.Result) {
+		callback(buildEntry(key, result), checkResult(result, command.RequestID{}))
+	})
+}
+
+// PutAsync is the asynchronous Put; see [Client.GetAsync]. It does not retain request.Value.
+func (c *Client) PutAsync(request PutRequest, callback func(WriteResult, error)) {
+	c.writeAsync(request.buildCommand(), callback)
+}
+
+// DeleteAsync is the asynchronous Delete; see [Client.GetAsync].
+func (c *Client) DeleteAsync(request DeleteRequest, callback func(WriteResult, error)) {
+	c.writeAsync(request.buildCommand(), callback)
+}
+
+// AddAsync is the asynchronous Add; see [Client.GetAsync].
+func (c *Client) AddAsync(request AddRequest, callback func(WriteResult, error)) {
+	c.writeAsync(request.buildCommand(), callback)
+}
+
+func (c *Client) writeAsync(request command.Command, callback func(WriteResult, error)) {
+	id := request.RequestID
+	c.router.Submit(c.router.FindShard(request.Key), &request, time.Time{}, func(result *command.Result) {
+		callback(buildWriteResult(result, id), checkResult(result, id))
+	})
+}

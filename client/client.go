@@ -1,0 +1,116 @@
+// Package client is the Go client of wqkv, a replicated, linearizable key-value store.
+//
+// A [Client] sends each operation straight to the replicas of its key, batches
+// concurrent operations per node, hedges slow reads and retries writes under
+// one request ID, so that a write is applied at most once. Share one Client
+// across the process.
+//
+// A write whose condition fails is not an error: check Applied. Errors belong to
+// one of the classes in [ErrUnavailable] and its siblings. Only [ErrUnknown]
+// leaves open whether the call took effect.
+package client
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"sync"
+	"time"
+
+	"bunting.example/wqkv/internal/command"
+	"bunting.example/wqkv/internal/router"
+	"bunting.example/wqkv/internal/transport"
+)
+
+// Limits of the data API.
+const (
+	MaxKeyBytes   = command.MaxKeyBytes
+	MaxValueBytes = command.MaxValueBytes
+	MaxBatchKeys  = router.MaxBatchKeys
+	MaxScanLimit  = command.MaxScanLimit
+)
+
+// Config configures a Client. Only Endpoints is required.
+type Config struct {
+	// Endpoints lists some nodes, as URLs or host:port. The client learns the rest from them.
+	Endpoints []string
+	// TLS configures TLS. If it is nil, https endpoints use the system roots and others use no TLS.
+	TLS *tls.Config
+	// Token is sent as a bearer token. Nodes ignore it and authenticate the
+	// certificate in TLS; it is for a proxy in front of them.
+	Token string
+	// Timeout limits a call whose context has no deadline, and every asynchronous call. Default: 5 s.
+	Timeout time.Duration
+	// MaxInFlight bounds the unfinished operations; further ones fail with
+	// ErrResourceExhausted. Each KiB of a value counts as one more. Default: 131,072.
+	MaxInFlight int
+	// DisableHedging sends reads to the leader however slow it is. It saves the
+	// hedged requests and exposes reads to a slow node, so it is for comparisons
+	// only: see journal/client-routing.md.
+	DisableHedging bool
+}
+
+// Client is a connection pool to one cluster. It is safe for concurrent use.
+type Client struct {
+	router  *router.Router
+	timeout time.Duration
+
+	updateMutex  sync.Mutex
+	updateQueues map[string]*updateQueue
+	updaters     sync.WaitGroup
+	closed       chan struct{}
+}
+
+// New fetches the cluster map from config.Endpoints and returns a Client. ctx
+// limits only that fetch.
+func New(ctx context.Context, config Config) (*Client, error) {
+	if len(config.Endpoints) == 0 {
+		return nil, &Error{Class: ErrInvalidArgument, Message: "Config.Endpoints is empty"}
+	}
+	if config.Timeout < 0 || config.MaxInFlight < 0 {
+		message := fmt.Sprintf("Config.Timeout is %v and Config.MaxInFlight is %d; neither may be negative", config.Timeout, config.MaxInFlight)
+		return nil, &Error{Class: ErrInvalidArgument, Message: message}
+	}
+	if config.Timeout == 0 {
+		config.Timeout = router.DefaultTimeout
+	}
+	c := &Client{
+		router: router.New(router.Config{
+			Endpoints:      config.Endpoints,
+			Dialer:         transport.Dialer{TLS: config.TLS, Token: config.Token},
+			Timeout:        config.Timeout,
+			MaxInFlight:    config.MaxInFlight,
+			DisableHedging: config.DisableHedging,
+		}),
+		timeout:      config.Timeout,
+		updateQueues: make(map[string]*updateQueue),
+		closed:       make(chan struct{}),
+	}
+	if _, err := c.router.LoadMap(ctx); err != nil {
+		c.router.Close()
+		return nil, convertError(err)
+	}
+	return c, nil
+}
+
+// Close ends unfinished calls, with ErrUnknown for writes already sent, and
+// releases the connections. A callback or an UpdateFunc must not call it.
+func (c *Client) Close() error {
+	c.updateMutex.Lock()
+	if !c.isClosed() {
+		close(c.closed)
+	}
+	c.updateMutex.Unlock()
+	c.router.Close()
+	c.updaters.Wait()
+	return nil
+}
+
+func (c *Client) isClosed() bool {
+	select {
+	case <-c.closed:
+		return true
+	default:
+		return false
+	}
+}

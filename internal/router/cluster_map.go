@@ -1,0 +1,208 @@
+package router
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"net/url"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"bunting.example/wqkv/internal/command"
+	"bunting.example/wqkv/internal/placement"
+	"bunting.example/wqkv/internal/transport"
+	"bunting.example/wqkv/internal/wire"
+)
+
+const (
+	// Routes are corrected by responses, so only an unknown node makes a map urgent.
+	urgentRefreshInterval     = 500 * time.Millisecond
+	backgroundRefreshInterval = 10 * time.Second
+	// fetchStagger is the head start of each source over the next one.
+	fetchStagger    = 100 * time.Millisecond
+	maxRefreshNodes = 3
+
+	noMapMessage = "the cluster map is not available; has the cluster been initialized?"
+)
+
+// mapFetcher holds the map of a router that has no Config.GetMap.
+type mapFetcher struct {
+	current   atomic.Pointer[placement.Map]
+	mutex     sync.Mutex
+	running   *mapFetch // nil if none
+	lastEndAt time.Duration
+}
+
+// mapFetch is the single fetch that all callers share.
+type mapFetch struct {
+	done chan struct{}
+	err  *Error // valid once done is closed
+}
+
+// GetMap returns the current map, or nil if there is none yet.
+func (r *Router) GetMap() *placement.Map {
+	if r.config.GetMap != nil {
+		return r.config.GetMap()
+	}
+	return r.fetcher.current.Load()
+}
+
+// LoadMap returns the current map, first fetching it from the endpoints if there
+// is none. It fails once every endpoint has failed. The error is an *Error.
+func (r *Router) LoadMap(ctx context.Context) (*placement.Map, error) {
+	if clusterMap := r.GetMap(); clusterMap != nil {
+		return clusterMap, nil
+	}
+	fetch := r.requestMapRefresh(0)
+	if fetch == nil {
+		return nil, &Error{Status: command.StatusUnavailable, Message: noMapMessage}
+	}
+	select {
+	case <-fetch.done:
+		if fetch.err != nil {
+			return nil, fetch.err
+		}
+		return r.GetMap(), nil
+	case <-ctx.Done():
+		message := fmt.Sprintf("none of the endpoints %s returned the cluster map: %v", strings.Join(r.config.Endpoints, ", "), ctx.Err())
+		return nil, &Error{Status: command.StatusUnavailable, Message: message, Cause: ctx.Err()}
+	case <-r.ctx.Done():
+		return nil, &Error{Status: command.StatusUnavailable, Message: closedMessage}
+	}
+}
+
+// requestMapRefresh returns the running fetch, or starts one unless the last
+// ended less than minInterval ago. Operations do not wait for it.
+func (r *Router) requestMapRefresh(minInterval time.Duration) *mapFetch {
+	if r.config.GetMap != nil {
+		return nil
+	}
+	fetcher := &r.fetcher
+	fetcher.mutex.Lock()
+	defer fetcher.mutex.Unlock()
+	if fetcher.running == nil && r.now()-fetcher.lastEndAt >= minInterval {
+		fetch := &mapFetch{done: make(chan struct{})}
+		fetcher.running = fetch
+		r.startWorker(func() {
+			fetch.err = r.fetchMap()
+			fetcher.mutex.Lock()
+			fetcher.running, fetcher.lastEndAt = nil, r.now()
+			fetcher.mutex.Unlock()
+			close(fetch.done)
+		})
+	}
+	return fetcher.running
+}
+
+// fetchMap adopts the first map that a source returns, unless it is older.
+// Sources start one after another, so a dead or slow one costs one fetchStagger.
+func (r *Router) fetchMap() *Error {
+	addresses, err := r.listMapSources()
+	if err != nil {
+		return &Error{Status: command.StatusInvalid, Message: err.Error()}
+	}
+	ctx, cancel := context.WithTimeout(r.ctx, max(r.config.Timeout, dialTimeout))
+	var requests sync.WaitGroup
+	defer requests.Wait()
+	defer cancel()
+	outcomes := make(chan error, len(addresses))
+	failure := &Error{Status: command.StatusUnavailable}
+	for startedCount, failedCount := 0, 0; failedCount < len(addresses); {
+		var stagger <-chan time.Time
+		if startedCount < len(addresses) {
+			address := addresses[startedCount]
+			requests.Go(func() { outcomes <- r.fetchMapFrom(ctx, address) })
+			startedCount++
+			stagger = time.After(fetchStagger)
+		}
+		select {
+		case <-stagger:
+		case err := <-outcomes:
+			if err == nil {
+				return nil
+			}
+			failedCount++
+			if failure.Status != command.StatusDenied {
+				failure.Message = fmt.Sprintf("fetch the cluster map (%d addresses tried): %v", len(addresses), err)
+			}
+			if refusal, isRefusal := errors.AsType[*transport.RefusalError](err); isRefusal &&
+				(refusal.StatusCode == http.StatusUnauthorized || refusal.StatusCode == http.StatusForbidden) {
+				failure.Status = command.StatusDenied
+			}
+		}
+	}
+	return failure
+}
+
+func (r *Router) fetchMapFrom(ctx context.Context, address string) error {
+	encoded, err := r.config.Dialer.Fetch(ctx, address, transport.Request{Path: wire.MapPath}, wire.MaxMapBytes)
+	if err != nil {
+		return err
+	}
+	fetched, err := placement.Decode(encoded)
+	if err != nil {
+		return fmt.Errorf("cluster map from %s: %w", address, err)
+	}
+	r.fetcher.mutex.Lock()
+	defer r.fetcher.mutex.Unlock()
+	current := r.fetcher.current.Load()
+	if current != nil && (fetched.ClusterID != current.ClusterID || len(fetched.Shards) != len(current.Shards)) {
+		return fmt.Errorf("%s belongs to cluster %x; expected %x", address, fetched.ClusterID, current.ClusterID)
+	}
+	if current == nil || fetched.Version > current.Version {
+		r.fetcher.current.Store(fetched)
+	}
+	return nil
+}
+
+// listMapSources returns a few known nodes and then the endpoints, each in
+// random order, so that clients that refresh together spread over the cluster.
+func (r *Router) listMapSources() ([]string, error) {
+	var addresses []string
+	if clusterMap := r.GetMap(); clusterMap != nil {
+		for _, index := range rand.Perm(len(clusterMap.Nodes)) {
+			if node := &clusterMap.Nodes[index]; node.State != placement.Removed && len(addresses) < maxRefreshNodes {
+				addresses = append(addresses, node.Address)
+			}
+		}
+	}
+	for _, index := range rand.Perm(len(r.config.Endpoints)) {
+		address, err := parseEndpoint(r.config.Endpoints[index])
+		if err != nil {
+			return nil, err
+		}
+		addresses = append(addresses, address)
+	}
+	if len(addresses) == 0 {
+		return nil, errors.New("no endpoints are configured")
+	}
+	return addresses, nil
+}
+
+// parseEndpoint returns the host:port of an endpoint.
+func parseEndpoint(endpoint string) (string, error) {
+	address := endpoint
+	if parsed, err := url.Parse(endpoint); err == nil && (parsed.Scheme == "http" || parsed.Scheme == "https") {
+		address = parsed.Host
+	}
+	if host, port, err := net.SplitHostPort(address); err != nil || host == "" || port == "" || strings.Contains(port, "/") {
+		return "", fmt.Errorf("endpoint %q is not host:port, http://host:port or https://host:port", endpoint)
+	}
+	return address, nil
+}
+
+// selectTLS makes sure that an https endpoint is never contacted in plain text.
+func selectTLS(config *Config) *tls.Config {
+	for _, endpoint := range config.Endpoints {
+		if config.Dialer.TLS == nil && strings.HasPrefix(strings.ToLower(endpoint), "https://") {
+			return &tls.Config{MinVersion: tls.VersionTLS13}
+		}
+	}
+	return config.Dialer.TLS
+}

@@ -1,0 +1,205 @@
+package router
+
+// A node is silent only when it leaves a ping unanswered. An unanswered operation
+// merely triggers that ping, since a healthy node may hold an operation for as
+// long as its shard has no leader.
+
+import (
+	"cmp"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"bunting.example/wqkv/internal/wire"
+)
+
+type health uint32
+
+const (
+	healthy health = iota
+	// degraded: silent for a few round trips, or much slower than other nodes. Reads avoid it.
+	degraded
+	// unresponsive: silent for so long that a write would probably end as unknown.
+	unresponsive
+)
+
+const (
+	// A node is slow above slowLatencyFactor times the baseline plus slowLatencyMargin.
+	slowLatencyFactor = 4
+	slowLatencyMargin = 5 * time.Millisecond
+	// slowProbation keeps a node that answers pings quickly and reads slowly from flapping.
+	slowProbation     = 500 * time.Millisecond
+	minUnresponsive   = 100 * time.Millisecond
+	baselineInterval  = 20 * time.Millisecond
+	maxDegradedWait   = 50 * time.Millisecond
+	minPingInterval   = 10 * time.Millisecond
+	maxPingInterval   = time.Second
+	maxSilentDuration = 4 * time.Second // then reconnect, rather than wait out TCP's retransmission backoff
+)
+
+// latencyEstimate is a moving average. Updates race benignly: a lost one is a lost sample.
+type latencyEstimate struct{ atomicDuration }
+
+// add ignores a zero sample, and clips an outlier so that it alone cannot make a node slow.
+func (e *latencyEstimate) add(sample time.Duration) {
+	if sample <= 0 {
+		return
+	}
+	average := cmp.Or(e.Load(), min(sample, slowLatencyMargin))
+	e.Store(average + (min(sample, 4*average+time.Millisecond)-average)/8)
+}
+
+func computeHedgeDelay(latency time.Duration) time.Duration { return 3*latency + 3*time.Millisecond }
+
+// connectionHealth holds the measurements of one connection.
+type connectionHealth struct {
+	state          atomic.Uint32 // a health
+	readLatency    latencyEstimate
+	writeLatency   latencyEstimate
+	lastReceivedAt atomicDuration
+	awaitingSince  atomicDuration // first send since the last received frame, or zero
+	pingSentAt     atomicDuration // zero unless a ping is in flight
+	pingAnsweredAt atomicDuration
+
+	// The monitor owns the remaining fields.
+	lastUsedAt     time.Duration
+	degradedAt     time.Duration
+	probationEndAt time.Duration
+}
+
+func (h *connectionHealth) getHealth() health { return health(h.state.Load()) }
+
+func (h *connectionHealth) getHedgeDelay() time.Duration {
+	return computeHedgeDelay(h.readLatency.Load())
+}
+
+// getWriteDelay returns the age at which a write on this connection is overdue.
+func (h *connectionHealth) getWriteDelay() time.Duration {
+	delay := 3*max(h.writeLatency.Load(), h.readLatency.Load()) + 8*time.Millisecond
+	if h.getHealth() != healthy {
+		return min(delay, maxDegradedWait)
+	}
+	return delay
+}
+
+// getSilence returns how long the node has sent nothing while a ping was in flight.
+func (h *connectionHealth) getSilence(now time.Duration) time.Duration {
+	if sentAt := h.pingSentAt.Load(); sentAt != 0 {
+		return now - max(sentAt, h.lastReceivedAt.Load())
+	}
+	return 0
+}
+
+func (h *connectionHealth) estimateDelay(now time.Duration) time.Duration {
+	return max(h.readLatency.Load(), h.getSilence(now))
+}
+
+func (c *connection) sendPing(now time.Duration) {
+	if c.pingSentAt.value.CompareAndSwap(0, int64(now)) && !c.enqueue(&wire.Request{ID: pingID, Flags: wire.FlagPing}) {
+		c.pingSentAt.Store(0)
+	}
+}
+
+func (h *connectionHealth) notePingResponse(now time.Duration) {
+	sentAt := h.pingSentAt.Load()
+	if sentAt == 0 {
+		return
+	}
+	roundTrip := max(now-sentAt, 1)
+	// A degraded node gets no reads, so pings are its only samples.
+	if h.getHealth() != healthy || h.readLatency.Load() == 0 {
+		h.readLatency.Store(roundTrip)
+	}
+	h.pingAnsweredAt.Store(now)
+	h.pingSentAt.Store(0)
+}
+
+// confirmAlive reports whether the node sent a frame recently, and pings it if not.
+func (c *connection) confirmAlive(now time.Duration) bool {
+	if now-c.lastReceivedAt.Load() <= maxProbeSilence {
+		return true
+	}
+	c.sendPing(now)
+	return false
+}
+
+// connectionMonitor judges the open connections. The tick goroutine owns it.
+type connectionMonitor struct {
+	connections    []*connection
+	latencies      []time.Duration
+	nextBaselineAt time.Duration
+}
+
+func (m *connectionMonitor) checkConnections(r *Router, now time.Duration) {
+	r.sessionMutex.Lock()
+	m.connections, r.unmonitored = append(m.connections, r.unmonitored...), nil
+	r.sessionMutex.Unlock()
+	m.connections = slices.DeleteFunc(m.connections, func(conn *connection) bool { return conn.isClosed.Load() })
+	if now >= m.nextBaselineAt {
+		m.nextBaselineAt = now + baselineInterval
+		r.baseline.Store(m.computeBaseline())
+	}
+	for _, conn := range m.connections {
+		if conn.isUsed.Load() {
+			conn.isUsed.Store(false)
+			conn.lastUsedAt = now
+		}
+		silence := conn.getSilence(now)
+		if silence > maxSilentDuration || now-conn.lastUsedAt > r.config.IdleTimeout {
+			conn.stream.Close()
+			continue
+		}
+		conn.updateHealth(now, silence, r.baseline.Load())
+	}
+}
+
+// computeBaseline returns the read latency at the first tercile, which holds
+// while up to two thirds of the nodes are slow.
+func (m *connectionMonitor) computeBaseline() time.Duration {
+	m.latencies = m.latencies[:0]
+	for _, conn := range m.connections {
+		if latency := conn.readLatency.Load(); latency > 0 {
+			m.latencies = append(m.latencies, latency)
+		}
+	}
+	if len(m.latencies) == 0 {
+		return 0
+	}
+	slices.Sort(m.latencies)
+	return m.latencies[len(m.latencies)/3]
+}
+
+func (c *connection) updateHealth(now, silence, baseline time.Duration) {
+	latency, previous := c.readLatency.Load(), c.getHealth()
+	isSlow := baseline > 0 && latency > slowLatencyFactor*baseline+slowLatencyMargin
+	if isSlow && previous == healthy {
+		c.probationEndAt = now + slowProbation
+	}
+	next := healthy
+	switch {
+	case silence > max(minUnresponsive, 2*computeHedgeDelay(latency)):
+		next = unresponsive
+	case isSlow || silence > computeHedgeDelay(latency) || now < c.probationEndAt:
+		next = degraded
+	case previous != healthy && c.pingAnsweredAt.Load() < c.degradedAt:
+		next = degraded // frames flow again, but may be old ones
+	}
+	if next != previous {
+		c.state.Store(uint32(next))
+		if previous == healthy {
+			c.degradedAt = now
+		}
+		if next == unresponsive {
+			c.session.markUnreachable(now - silence)
+		} else {
+			c.session.unreachableSince.Store(0)
+		}
+	}
+
+	awaitingSince := c.awaitingSince.Load()
+	isOverdue := awaitingSince != 0 && now-awaitingSince > computeHedgeDelay(latency)/2
+	pingInterval := min(max((now-c.degradedAt)/4, minPingInterval), maxPingInterval)
+	if isOverdue || (next != healthy && now-c.pingAnsweredAt.Load() > pingInterval) {
+		c.sendPing(now)
+	}
+}

@@ -1,0 +1,164 @@
+package router
+
+// The error classes rest on one invariant: every attempt of a write that left
+// this process is in op.attempts, or was answered with a status that means
+// "never takes effect", or has set op.isUncertain. All failures pass through
+// fail, which reports unknown unless only the second kind remains.
+
+import (
+	"fmt"
+	"math/bits"
+	"math/rand/v2"
+	"time"
+
+	"bunting.example/wqkv/internal/command"
+	"bunting.example/wqkv/internal/wire"
+)
+
+const (
+	// immediateRetryCount refusals are retried with no backoff, enough to follow a stale route.
+	immediateRetryCount   = 2
+	maxRedirectBackoff    = 10 * time.Millisecond
+	maxUnavailableBackoff = 200 * time.Millisecond
+)
+
+type attemptRole uint8
+
+const (
+	rolePrimary attemptRole = iota // a read, or a write sent to the presumed leader
+	roleProbe                      // a write sent to another replica to discover the leader
+	roleRelay                      // a write that another replica passes to the leader
+)
+
+type attempt struct {
+	conn   *connection
+	sentAt time.Duration
+	role   attemptRole
+}
+
+// operation is a reusable slot for one call.
+type operation struct {
+	slot        uint32
+	generation  uint32
+	activeIndex int
+	body        []byte // the encoded command
+	operationState
+	attempts [maxAttempts]attempt // valid where attemptMask has a bit
+}
+
+// operationState is the part of an operation that is cleared on release.
+type operationState struct {
+	callback            Callback
+	route               *route
+	weight              int64
+	startedAt, deadline time.Duration
+	lastSentAt          time.Duration
+	isRead, canRelay    bool
+	isUncertain         bool // an attempt that is no longer in flight may take effect
+	attemptMask         uint8
+	sendCount           int
+
+	refusalCount   int
+	refusedBy      *session      // source of the latest refusal
+	redirectTarget *session      // for a read: the replica that is ahead
+	retryAt        time.Duration // end of the backoff
+	slowestRefusal time.Duration // longest time that a node took to refuse
+	finalStatus    command.Status
+	hasFinalStatus bool   // finalStatus ends the call once no attempt is in flight
+	message        string // the latest explanation from a node
+}
+
+func (op *operation) countAttempts() int { return bits.OnesCount8(op.attemptMask) }
+
+// findAttempt returns the index of the attempt in flight on conn, or -1.
+func (op *operation) findAttempt(conn *connection) int {
+	for mask := op.attemptMask; mask != 0; mask &= mask - 1 {
+		if index := bits.TrailingZeros8(mask); op.attempts[index].conn == conn {
+			return index
+		}
+	}
+	return -1
+}
+
+// iterateAttempts yields the attempts in flight.
+func (op *operation) iterateAttempts(yield func(*attempt) bool) {
+	for mask := op.attemptMask; mask != 0; mask &= mask - 1 {
+		if !yield(&op.attempts[bits.TrailingZeros8(mask)]) {
+			return
+		}
+	}
+}
+
+func (op *operation) removeAttempt(index int) { op.attemptMask &^= 1 << index }
+
+// noteRefusal starts a jittered exponential backoff from base to limit.
+func (op *operation) noteRefusal(source *session, now, base, limit time.Duration) {
+	op.refusalCount++
+	op.refusedBy = source
+	if op.refusalCount > immediateRetryCount {
+		backoff := min(base<<min(op.refusalCount-immediateRetryCount, 16), limit)
+		op.retryAt = now + backoff/2 + rand.N(backoff/2)
+	}
+}
+
+// send starts an attempt on conn and reports whether it could.
+func (p *partition) send(op *operation, conn *connection, role attemptRole, now time.Duration) bool {
+	index := bits.TrailingZeros8(^op.attemptMask)
+	if index == maxAttempts {
+		return false
+	}
+	request := wire.Request{ID: uint64(p.buildAttemptID(op, index)), Shard: op.route.shard, Body: op.body}
+	if role == roleRelay {
+		request.Flags = wire.FlagRelay
+	}
+	if !conn.enqueue(&request) {
+		return false
+	}
+	op.attempts[index] = attempt{conn: conn, sentAt: now, role: role}
+	op.attemptMask |= 1 << index
+	op.lastSentAt = now
+	op.sendCount++
+	return true
+}
+
+// advance sends what op needs now and sets its next wake time, or ends it.
+func (p *partition) advance(op *operation, now time.Duration) {
+	wakeAt := op.deadline
+	switch {
+	case op.hasFinalStatus && (op.attemptMask == 0 || op.isRead):
+		p.fail(op, op.finalStatus, op.message)
+		return
+	case now >= op.deadline:
+		p.expire(op, "deadline exceeded")
+		return
+	case op.hasFinalStatus: // an attempt in flight may still succeed
+	case op.isRead:
+		wakeAt = p.advanceRead(op, now)
+	default:
+		wakeAt = p.advanceWrite(op, now)
+	}
+	p.active[op.activeIndex].wakeAt = min(wakeAt, op.deadline)
+}
+
+// expire ends op for a reason of the caller's side, with the best available explanation.
+func (p *partition) expire(op *operation, reason string) {
+	detail := op.message
+	if detail == "" {
+		detail = op.route.describeFailure()
+	}
+	p.fail(op, command.StatusUnavailable, fmt.Sprintf("%s (%s after %d attempts)", detail, reason, op.sendCount))
+}
+
+func (p *partition) fail(op *operation, status command.Status, message string) {
+	isUncertain := op.isUncertain || op.attemptMask != 0
+	var result command.Result
+	if op.isRead || status == command.StatusReused {
+		// An ID that is recorded with other arguments cannot apply these.
+		result = command.Result{Status: status, Message: message}
+	} else if command.PeekKind(op.body).IsWrite() || !isUncertain {
+		result = p.router.classifyFailure(command.PeekRequestID(op.body), isUncertain, status, message)
+	} else {
+		result = command.Result{Status: command.StatusUnknown, Message: message} // Fence has no request ID
+	}
+	p.failures = append(p.failures, failure{callback: p.releaseOperation(op), result: result})
+}

@@ -1,0 +1,156 @@
+package router
+
+import (
+	"sync"
+	"time"
+
+	"bunting.example/wqkv/internal/command"
+)
+
+// attemptID is the wire ID of an attempt. From the low bits up it holds the
+// partition, the attempt's index, the operation's slot and the slot's
+// generation, so a response finds its operation without a hash lookup and a
+// late response finds none. An attempt index is reused only after its response
+// has arrived or its connection has delivered its last frame.
+type attemptID uint64
+
+const (
+	partitionBits  = 4
+	attemptBits    = 3
+	slotBits       = 24
+	partitionCount = 1 << partitionBits
+	maxAttempts    = 1 << attemptBits // in flight at once, per operation
+
+	// maxRetainedBodyBytes bounds the buffer that a free slot keeps.
+	maxRetainedBodyBytes = 1 << 10
+
+	closedMessage = "the client is closed"
+)
+
+func (id attemptID) getPartition() uint64 { return uint64(id) % partitionCount }
+func (id attemptID) getIndex() uint64     { return uint64(id) >> partitionBits % maxAttempts }
+func (id attemptID) getSlot() uint64 {
+	return uint64(id) >> (partitionBits + attemptBits) % (1 << slotBits)
+}
+func (id attemptID) getGeneration() uint32 {
+	return uint32(id >> (partitionBits + attemptBits + slotBits))
+}
+
+// partition holds the operations and routes of the shards with one remainder
+// modulo partitionCount. Its mutex guards all of them.
+type partition struct {
+	mutex       sync.Mutex
+	router      *Router
+	index       uint64
+	isClosed    bool
+	hedgeCredit int
+	routes      []*route // indexed by shard / partitionCount
+	slots       []*operation
+	freeSlots   []*operation
+	active      []timerEntry // dense, so that a tick scans it in microseconds
+	failures    []failure    // reported by unlockAndComplete
+	_           [64]byte     // keeps neighboring mutexes on separate cache lines
+}
+
+type timerEntry struct {
+	wakeAt time.Duration
+	op     *operation
+}
+
+type failure struct {
+	callback Callback
+	result   command.Result
+}
+
+func (p *partition) buildAttemptID(op *operation, index int) attemptID {
+	return attemptID(((uint64(op.generation)<<slotBits|uint64(op.slot))<<attemptBits|uint64(index))<<partitionBits | p.index)
+}
+
+// findOperation returns the unfinished operation that id belongs to, or nil.
+func (p *partition) findOperation(id attemptID) *operation {
+	if slot := id.getSlot(); slot < uint64(len(p.slots)) {
+		if op := p.slots[slot]; op.generation == id.getGeneration() && op.callback != nil {
+			return op
+		}
+	}
+	return nil
+}
+
+func (p *partition) allocateOperation() *operation {
+	var op *operation
+	if last := len(p.freeSlots) - 1; last >= 0 {
+		op, p.freeSlots = p.freeSlots[last], p.freeSlots[:last]
+	} else {
+		op = &operation{slot: uint32(len(p.slots)), generation: 1}
+		p.slots = append(p.slots, op)
+	}
+	op.activeIndex = len(p.active)
+	p.active = append(p.active, timerEntry{op: op})
+	return op
+}
+
+// releaseOperation frees the slot of op and returns its callback.
+func (p *partition) releaseOperation(op *operation) Callback {
+	last := len(p.active) - 1
+	if op.activeIndex != last {
+		p.active[op.activeIndex] = p.active[last]
+		p.active[last].op.activeIndex = op.activeIndex
+	}
+	p.active = p.active[:last]
+	p.router.inFlight.Add(-op.weight)
+
+	callback := op.callback
+	op.operationState = operationState{}
+	op.generation = max(op.generation+1, 1) // the zero attemptID names no operation
+	if op.body = op.body[:0]; cap(op.body) > maxRetainedBodyBytes {
+		op.body = nil
+	}
+	p.freeSlots = append(p.freeSlots, op)
+	return callback
+}
+
+// unlockAndComplete releases the mutex, then reports the operations that failed under it.
+func (p *partition) unlockAndComplete() {
+	failures := p.failures
+	p.failures = nil
+	p.mutex.Unlock()
+	for index := range failures {
+		failures[index].callback(&failures[index].result)
+	}
+}
+
+// advanceDue advances the operations whose wake time has passed. Like every
+// loop over p.active it runs backward, because a release moves the last entry.
+func (p *partition) advanceDue(now time.Duration) {
+	p.mutex.Lock()
+	for index := len(p.active) - 1; index >= 0; index-- {
+		if entry := p.active[index]; entry.wakeAt <= now {
+			p.advance(entry.op, now)
+		}
+	}
+	p.unlockAndComplete()
+}
+
+// dropAttempts records that the attempts on conn will never be answered.
+func (p *partition) dropAttempts(conn *connection, now time.Duration) {
+	p.mutex.Lock()
+	for index := len(p.active) - 1; index >= 0; index-- {
+		op := p.active[index].op
+		if attemptIndex := op.findAttempt(conn); attemptIndex >= 0 {
+			op.removeAttempt(attemptIndex)
+			op.isUncertain = true
+			op.noteRefusal(conn.session, now, time.Millisecond, maxRedirectBackoff)
+			p.advance(op, now)
+		}
+	}
+	p.unlockAndComplete()
+}
+
+func (p *partition) close() {
+	p.mutex.Lock()
+	p.isClosed = true
+	for len(p.active) > 0 {
+		p.expire(p.active[0].op, closedMessage)
+	}
+	p.unlockAndComplete()
+}

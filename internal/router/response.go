@@ -1,0 +1,94 @@
+package router
+
+import (
+	"time"
+
+	"bunting.example/wqkv/internal/command"
+)
+
+// latencySample holds the shortest read and write round trips of one frame, or
+// zero. The minimum excludes operations that waited for their key or shard.
+type latencySample struct{ read, write time.Duration }
+
+func (s *latencySample) add(isRead bool, elapsed time.Duration) {
+	shortest := &s.write
+	if isRead {
+		shortest = &s.read
+	}
+	if *shortest == 0 || elapsed < *shortest {
+		*shortest = max(elapsed, 1)
+	}
+}
+
+// handleResponse applies the answer to one attempt on conn.
+func (r *Router) handleResponse(conn *connection, id attemptID, result *command.Result, now time.Duration, sample *latencySample) {
+	p := &r.partitions[id.getPartition()]
+	p.mutex.Lock()
+	op := p.findOperation(id)
+	if op == nil || op.findAttempt(conn) != int(id.getIndex()) {
+		p.mutex.Unlock()
+		return
+	}
+	answered := op.attempts[id.getIndex()]
+	op.removeAttempt(int(id.getIndex()))
+	sharedRoute := op.route
+	hasNewLeader := r.applyHints(op, &answered, result, now)
+
+	var callback Callback
+	if IsFailure(result.Status) {
+		r.recordFailure(op, &answered, result, now)
+		p.advance(op, now)
+	} else {
+		if answered.role == rolePrimary {
+			sample.add(op.isRead, now-answered.sentAt)
+		}
+		for overtaken := range op.iterateAttempts {
+			// Its response will find no operation, so take the lower bound now.
+			if op.isRead && overtaken.sentAt < answered.sentAt {
+				overtaken.conn.readLatency.add(now - overtaken.sentAt)
+			}
+		}
+		callback = p.releaseOperation(op)
+	}
+	if hasNewLeader {
+		p.redirectWaitingWrites(sharedRoute, now)
+	}
+	p.unlockAndComplete()
+	if callback != nil {
+		callback(result)
+	}
+}
+
+// recordFailure updates the retry state of op from an attempt that gave no answer.
+func (r *Router) recordFailure(op *operation, answered *attempt, result *command.Result, now time.Duration) {
+	source, status := answered.conn.session, result.Status
+	if status == command.StatusUnknown {
+		op.isUncertain = true
+	}
+	if result.Message != "" && !op.hasFinalStatus && (status != command.StatusRedirect || op.message == "") {
+		op.message = result.Message
+	}
+	op.slowestRefusal = max(op.slowestRefusal, now-answered.sentAt)
+
+	base, limit := 4*time.Millisecond, maxUnavailableBackoff
+	switch status {
+	case command.StatusRedirect:
+		base, limit = time.Millisecond, maxRedirectBackoff
+		if op.isRead && result.Leader != 0 {
+			op.redirectTarget = r.getSession(result.Leader)
+		}
+	case command.StatusUnavailable, command.StatusUnknown:
+	case command.StatusExhausted:
+		// Retrying would add to the overload. It is still worth it when the
+		// alternative is to report unknown, and an overloaded follower or hedge
+		// target says nothing about the attempt that matters.
+		if answered.role != roleProbe && op.attemptMask == 0 && (op.isRead || !op.isUncertain) {
+			op.finalStatus, op.hasFinalStatus = status, true
+		}
+	default:
+		op.finalStatus, op.hasFinalStatus = status, true
+	}
+	if answered.role != roleProbe {
+		op.noteRefusal(source, now, base, limit)
+	}
+}

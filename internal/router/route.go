@@ -1,0 +1,148 @@
+package router
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"bunting.example/wqkv/internal/command"
+	"bunting.example/wqkv/internal/placement"
+	"bunting.example/wqkv/internal/quorum"
+)
+
+// maxHintedMembers bounds a Members hint: both halves of a joint table.
+const maxHintedMembers = 32
+
+// route is what the router believes about one shard. It only selects where
+// attempts go, so a wrong route costs time and never a wrong answer.
+type route struct {
+	shard      quorum.ShardID
+	mapVersion uint64
+	// candidates holds the memberCount presumed members, then the last resorts:
+	// the map's other intended members and its previous ones.
+	candidates  []*session
+	memberCount int
+	rotation    int // spreads hedges and probes over the candidates
+
+	leader            *session
+	leaderChangedAt   time.Duration
+	leaderConfirmedAt time.Duration // send time of the latest attempt whose answer named leader
+	nextProbeAt       time.Duration
+}
+
+func (p *partition) getRoute(clusterMap *placement.Map, shard quorum.ShardID) *route {
+	index := int(shard / partitionCount)
+	if index >= len(p.routes) {
+		p.routes = append(p.routes, make([]*route, index+1-len(p.routes))...)
+	}
+	if p.routes[index] == nil {
+		p.routes[index] = &route{shard: shard}
+	}
+	shardRoute := p.routes[index]
+	if shardRoute.mapVersion != clusterMap.Version {
+		shardRoute.mapVersion = clusterMap.Version
+		p.router.setMembers(shardRoute, clusterMap.Shards[shard].Members)
+		if shardRoute.leader == nil {
+			shardRoute.leader = shardRoute.candidates[0]
+		}
+	}
+	return shardRoute
+}
+
+func (r *Router) setMembers(shardRoute *route, members []quorum.NodeID) {
+	candidates := shardRoute.candidates[:0]
+	appendNew := func(ids []quorum.NodeID) {
+		for _, id := range ids {
+			if candidate := r.getSession(id); !slices.Contains(candidates, candidate) {
+				candidates = append(candidates, candidate)
+			}
+		}
+	}
+	appendNew(members)
+	shardRoute.memberCount = len(candidates)
+	intended := r.GetMap().Shards[shardRoute.shard]
+	appendNew(intended.Members)
+	appendNew(intended.Previous)
+	shardRoute.candidates = candidates
+}
+
+// applyHints corrects the route of op from a result and reports whether its leader changed.
+func (r *Router) applyHints(op *operation, answered *attempt, result *command.Result, now time.Duration) bool {
+	shardRoute, source := op.route, answered.conn.session
+	if answered.sentAt < shardRoute.leaderChangedAt {
+		return false // the route is newer than this answer may be
+	}
+	hint := result.Leader
+	switch {
+	case op.isRead && result.Status == command.StatusRedirect && source != shardRoute.leader:
+		hint = 0 // names a replica that is ahead, not necessarily the leader
+	case hint == 0 && !op.isRead && answered.role != roleRelay && !IsFailure(result.Status):
+		hint = source.id
+	}
+	if members := result.Members; len(members) > 0 && len(members) <= maxHintedMembers {
+		isUnchanged := slices.EqualFunc(shardRoute.candidates[:shardRoute.memberCount], members,
+			func(member *session, id quorum.NodeID) bool { return member.id == id })
+		if !isUnchanged {
+			r.setMembers(shardRoute, members)
+		}
+		if hint == 0 && !slices.Contains(members, shardRoute.leader.id) {
+			hint = members[0]
+		}
+	}
+	if hint == 0 {
+		return false
+	}
+	if hint == shardRoute.leader.id {
+		shardRoute.leaderConfirmedAt = max(shardRoute.leaderConfirmedAt, answered.sentAt)
+		return false
+	}
+	named := r.getSession(hint)
+	// A lagging follower may still name a failed leader after its successor is known.
+	if source != shardRoute.leader && named != source && shardRoute.leader.isHealthy() && named.hasFailed() {
+		return false
+	}
+	shardRoute.leader, shardRoute.leaderChangedAt, shardRoute.leaderConfirmedAt = named, now, answered.sentAt
+	return true
+}
+
+// selectReplica returns a connection for another attempt of op, or nil. It takes
+// the next healthy member; unless requireHealthy is set, it falls back on the
+// fastest responsive one. It dials the members that it had to skip.
+func (op *operation) selectReplica(now time.Duration, requireHealthy bool) *connection {
+	shardRoute := op.route
+	candidates := shardRoute.candidates
+	if op.sendCount < shardRoute.memberCount && now-op.startedAt < lastResortDelay {
+		candidates = candidates[:shardRoute.memberCount]
+	}
+	var fallback *connection
+	for offset := range candidates {
+		index := (shardRoute.rotation + offset) % len(candidates)
+		conn := candidates[index].getConnection(now)
+		if conn == nil || op.findAttempt(conn) >= 0 || (!op.isRead && conn.session == shardRoute.leader) {
+			continue
+		}
+		health := conn.getHealth()
+		if health == healthy && conn.session != op.refusedBy {
+			shardRoute.rotation = index + 1
+			return conn
+		}
+		if health == healthy || (!requireHealthy && health != unresponsive) {
+			if fallback == nil || conn.estimateDelay(now) < fallback.estimateDelay(now) {
+				fallback = conn
+			}
+		}
+	}
+	return fallback
+}
+
+// lastResortDelay is the age at which an operation also tries nodes that are not presumed members.
+const lastResortDelay = 300 * time.Millisecond
+
+// describeFailure explains a timeout for which no node gave a message.
+func (r *route) describeFailure() string {
+	description := fmt.Sprintf("no replica of shard %d completed the request", r.shard)
+	if err := r.leader.dialError.Load(); err != nil {
+		description += ": " + (*err).Error()
+	}
+	return description
+}

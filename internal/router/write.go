@@ -1,0 +1,85 @@
+package router
+
+import "time"
+
+const (
+	// A shard sends one probe per interval, however many of its writes wait. The
+	// interval is a sixteenth of the waiting time, within these bounds.
+	minProbeInterval = 4 * time.Millisecond
+	maxProbeInterval = 100 * time.Millisecond
+	// relayDelay exceeds the time in which followers replace a failed leader: one
+	// that they still name after it is unreachable only from here.
+	relayDelay = 400 * time.Millisecond
+	// maxProbeSilence is how recently a node must have sent a frame to receive a
+	// probe or a relay. A write sent into a partition could only end as unknown.
+	maxProbeSilence = 250 * time.Millisecond
+)
+
+// advanceWrite sends op to the leader if it can, and otherwise, or when the
+// leader is overdue, asks another replica. It returns the next wake time.
+func (p *partition) advanceWrite(op *operation, now time.Duration) time.Duration {
+	shardRoute := op.route
+	leader := shardRoute.leader
+	// An attempt that the deadline cuts off would turn unavailable into unknown.
+	reserve := min(2*op.slowestRefusal+50*time.Millisecond, (op.deadline-op.startedAt)/2)
+	isEnding := op.slowestRefusal > 0 && now > op.deadline-reserve
+
+	conn := leader.getConnection(now)
+	isReachable := conn != nil && conn.getHealth() != unresponsive
+	if isReachable {
+		if index := op.findAttempt(conn); index >= 0 {
+			if overdueAt := op.attempts[index].sentAt + conn.getWriteDelay(); now < overdueAt {
+				return overdueAt
+			}
+		} else if now >= op.retryAt && (!isEnding || op.refusalCount <= immediateRetryCount) && p.send(op, conn, rolePrimary, now) {
+			return now + conn.getWriteDelay()
+		}
+	} else if conn == nil && leader.isDialingSince(now-dialGracePeriod) {
+		return now
+	}
+	if isEnding {
+		return op.getPollTime(now)
+	}
+
+	role := roleProbe
+	if !isReachable && op.shouldRelay(now) {
+		role = roleRelay
+	} else if now < shardRoute.nextProbeAt {
+		return max(op.getPollTime(now), min(shardRoute.nextProbeAt, now+minProbeInterval))
+	}
+	if target := op.selectReplica(now, false); target != nil {
+		if !target.confirmAlive(now) {
+			return now
+		}
+		if p.send(op, target, role, now) && role == roleProbe {
+			shardRoute.nextProbeAt = now + min(max((now-op.startedAt)/16, minProbeInterval), maxProbeInterval)
+		}
+	}
+	return op.getPollTime(now)
+}
+
+// shouldRelay reports whether other replicas still name the unreachable leader
+// and op has no relay in flight on a responsive node.
+func (op *operation) shouldRelay(now time.Duration) bool {
+	confirmedAt, failedAt := op.route.leaderConfirmedAt, op.route.leader.unreachableSince.Load()
+	if !op.canRelay || now < op.retryAt || failedAt == 0 || confirmedAt < failedAt+relayDelay || now-confirmedAt > relayDelay {
+		return false
+	}
+	for pending := range op.iterateAttempts {
+		if pending.role == roleRelay && pending.conn.getHealth() != unresponsive {
+			return false
+		}
+	}
+	return true
+}
+
+// redirectWaitingWrites moves the writes of a shard to its new leader.
+func (p *partition) redirectWaitingWrites(shardRoute *route, now time.Duration) {
+	for index := len(p.active) - 1; index >= 0; index-- {
+		if op := p.active[index].op; op.route == shardRoute && !op.isRead {
+			// A nonzero backoff keeps nodes that name each other from causing a busy loop.
+			op.retryAt = min(op.retryAt, now+tickInterval)
+			p.advance(op, now)
+		}
+	}
+}
