@@ -1,0 +1,197 @@
+package planner
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"bunting.example/wqkv/internal/health"
+	"bunting.example/wqkv/internal/quorum"
+)
+
+const (
+	transferRetryInterval = time.Second
+	// A new home must be predicted better at every check for this long.
+	returnPersistence = 3 * time.Second
+	leavePersistence  = 10 * time.Second
+	// unreachableLatency is the prediction for a member that reaches no write quorum.
+	unreachableLatency = 24 * time.Hour
+)
+
+// tolerance is a latency loss that counts only if it is both relative and absolute.
+type tolerance struct {
+	percent  time.Duration
+	absolute time.Duration
+}
+
+// The gap between the two absorbs the differences between two leaders' views.
+var (
+	returnTolerance = tolerance{percent: 5, absolute: 1500 * time.Microsecond}
+	leaveTolerance  = tolerance{percent: 10, absolute: 3 * time.Millisecond}
+)
+
+func (t tolerance) acceptsLatency(latency, best time.Duration) bool {
+	return latency < unreachableLatency && latency-best <= max(best*t.percent/100, t.absolute)
+}
+
+// latencyTable holds the predicted write latency under each member as leader.
+type latencyTable [quorum.MaxMembers]time.Duration
+
+// predictWriteLatencies adds, for each possible leader, the commit time on its fastest
+// write quorum to the round trip from clients, which are assumed to be near the replicas.
+func (s *shardPlan) predictWriteLatencies() (latencies latencyTable) {
+	var flushes latencyTable
+	for index := range s.members {
+		flush, recent := s.monitor.GetRecentFlush(s.members[index].id)
+		if flushes[index] = flush; !recent && s.members[index].isFast() {
+			// An idle disk must not look faster than a busy one.
+			flushes = latencyTable{}
+			break
+		}
+	}
+	followerCount := max(CountWriteCopies(s.view.Table)-1, 1)
+	for leader := range s.members {
+		var commitBuffer latencyTable
+		var roundTripSum, maxRoundTrip time.Duration
+		commits := commitBuffer[:0]
+		for follower := range s.members {
+			roundTrip, known := s.monitor.GetRoundTrip(s.members[leader].id, s.members[follower].id)
+			if known && follower != leader && s.members[follower].isFast() {
+				commits = append(commits, roundTrip+flushes[follower])
+				roundTripSum, maxRoundTrip = roundTripSum+roundTrip, max(maxRoundTrip, roundTrip)
+			}
+		}
+		latencies[leader] = unreachableLatency
+		if slices.Sort(commits); len(commits) >= followerCount {
+			// The slowest link is left out, so that one bad link does not disqualify both its ends.
+			latencies[leader] = max(flushes[leader], commits[followerCount-1]) + (roundTripSum-maxRoundTrip)/time.Duration(len(commits))
+		}
+	}
+	return latencies
+}
+
+func (s *shardPlan) canBeHome(m *member) bool {
+	return m.class == classHealthy && m.ready && m.intended &&
+		(m.votes > 0 || len(s.members) <= len(s.intended) && !s.isManualInForce())
+}
+
+// chooseHome marks and returns the member that should lead, or nil.
+func (s *shardPlan) chooseHome() *member {
+	home := s.findIncumbent()
+	if s.mechanisms.MoveLeaders {
+		home = s.improveHome(home)
+	}
+	if home != nil {
+		home.isHome = true
+	}
+	return home
+}
+
+// findIncumbent returns the only holder of the most votes, which the last plan chose
+// as the home, or else this node. An election alone therefore moves no votes.
+func (s *shardPlan) findIncumbent() *member {
+	for index := range s.members {
+		m := &s.members[index]
+		isHeaviest := countMembers(s.members, func(other *member) bool { return other.votes >= m.votes }) == 1
+		if isHeaviest && m.isFast() && s.mechanisms.MoveVotes && !s.isManualInForce() {
+			return m
+		}
+	}
+	return findMember(s.members, s.self)
+}
+
+// improveHome returns the preferred leader unless another member is predicted to be much faster.
+func (s *shardPlan) improveHome(incumbent *member) *member {
+	latencies, best := s.predictWriteLatencies(), unreachableLatency
+	for index := range s.members {
+		if s.canBeHome(&s.members[index]) {
+			best = min(best, latencies[index])
+		}
+	}
+	getLatency := func(m *member) time.Duration { return latencies[s.view.Table.FindMember(m.id)] }
+	isCandidate := func(m *member, limit tolerance) bool {
+		return m != nil && m != incumbent && s.canBeHome(m) && limit.acceptsLatency(getLatency(m), best)
+	}
+	var candidate *member
+	persistence := returnPersistence
+	switch preferred := findMember(s.members, s.intended[0]); {
+	case isCandidate(preferred, leaveTolerance) && preferred.votes == 0:
+		// Its promotion is due now; deciding later would cost a second reweight.
+		return preferred
+	case isCandidate(preferred, returnTolerance):
+		candidate = preferred
+	case incumbent != nil && incumbent.class == classHealthy && !leaveTolerance.acceptsLatency(getLatency(incumbent), best):
+		persistence = leavePersistence
+		if candidate = findMember(s.members, s.state.candidate); !isCandidate(candidate, returnTolerance) {
+			candidate = s.pickMember(func(m *member) bool { return isCandidate(m, returnTolerance) })
+		}
+	}
+	switch {
+	case candidate == nil:
+		s.state.candidate = 0
+	case candidate.id != s.state.candidate:
+		s.state.candidate, s.state.candidateSince = candidate.id, s.now
+	case s.now-s.state.candidateSince >= persistence:
+		return candidate
+	}
+	return incumbent
+}
+
+// pickMember returns a matching member, chosen by a hash of the shard, or nil.
+func (s *shardPlan) pickMember(matches func(*member) bool) *member {
+	var picked *member
+	for index := range s.members {
+		if m := &s.members[index]; matches(m) && (picked == nil || mixHash(s.view.ID, m.id) > mixHash(s.view.ID, picked.id)) {
+			picked = m
+		}
+	}
+	return picked
+}
+
+// planHandover transfers leadership to a healthy voter at once, if there is one.
+func (s *shardPlan) planHandover(reason string) Action {
+	if s.now < s.state.transferAfter {
+		return Action{}
+	}
+	for _, isSuitable := range []func(*member) bool{
+		func(m *member) bool { return m.class == classHealthy && m.id == s.intended[0] },
+		func(m *member) bool { return m.class == classHealthy && m.intended },
+		func(m *member) bool { return m.verdict.State == health.Healthy && m.isActive() },
+	} {
+		target := s.pickMember(func(m *member) bool { return m.id != s.self && m.ready && m.votes > 0 && isSuitable(m) })
+		if target != nil {
+			return s.buildTransfer(target, reason)
+		}
+	}
+	return Action{}
+}
+
+func (s *shardPlan) buildTransfer(target *member, reason string) Action {
+	s.state.transferAfter = s.now + transferRetryInterval
+	s.scheduleRetry()
+	return Action{Kind: Transfer, Target: target.id, Reason: reason}
+}
+
+// planEvacuation hands over leadership that this node should not hold at all.
+func (s *shardPlan) planEvacuation() Action {
+	self := s.describeNode(s.self, s.intended)
+	switch {
+	case s.mechanisms.MoveLeaders && self.verdict.State != health.Healthy:
+		return s.planHandover(self.describeStatus())
+	case s.view.Table.GetVotes(s.self) == 0:
+		return s.planHandover(self.getName() + " has no votes")
+	}
+	return Action{}
+}
+
+// planReturn moves leadership to the home, at the pace of optional changes.
+func (s *shardPlan) planReturn(home *member) Action {
+	if !s.mechanisms.MoveLeaders || home == nil || home.id == s.self || home.votes == 0 || !s.canBeHome(home) ||
+		s.now < s.state.transferAfter || !s.admitAction(optional) {
+		return Action{}
+	}
+	if home.id == s.intended[0] {
+		return s.buildTransfer(home, home.getName()+" is the preferred leader")
+	}
+	return s.buildTransfer(home, fmt.Sprintf("%s has a lower predicted latency or holds the extra vote", home.getName()))
+}

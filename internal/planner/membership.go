@@ -1,0 +1,152 @@
+package planner
+
+import (
+	"fmt"
+	"slices"
+	"time"
+)
+
+// A move has two steps: a member joins with zero votes, then the least useful member
+// leaves. The table does not record which member is which; both steps derive it.
+
+const (
+	// joinTimeout cancels a join whose replica does not catch up.
+	joinTimeout = 2 * time.Minute
+	// joinBackoff delays the next join after a cancelled one.
+	joinBackoff = 30 * time.Second
+)
+
+func (s *shardPlan) planMembership() Action {
+	// A responsive member that the map does not list was added under a newer map than ours.
+	if countMembers(s.members, func(m *member) bool { return m.node == nil && m.class != classDown }) > 0 {
+		return Action{}
+	}
+	if len(s.members) > len(s.intended) {
+		s.budget.holdJoinSlot(s.view.ID, s.now)
+		return s.planLeave()
+	}
+	s.budget.releaseJoinSlot(s.view.ID)
+	return s.planJoin()
+}
+
+func (s *shardPlan) planJoin() Action {
+	if s.now < s.state.joinAfter {
+		return Action{}
+	}
+	leaver, level := s.findMemberToReplace()
+	joiner, found := s.findMissingMember()
+	reason := ""
+	switch {
+	case found:
+		reason = joiner.getName() + " joins as an intended replica"
+	case leaver != nil:
+		if joiner, found = s.findSubstitute(leaver); found {
+			reason = fmt.Sprintf("%s; %s joins to replace it", leaver.describeStatus(), joiner.getName())
+		}
+	}
+	if !found {
+		return Action{}
+	}
+	search := s.buildSearch(append(slices.Clone(s.members), joiner))
+	table, _, feasible := search.findBestTable()
+	if !feasible || !s.budget.hasJoinSlot(level) || !s.admitAction(level) {
+		s.scheduleRetry()
+		return Action{}
+	}
+	s.budget.holdJoinSlot(s.view.ID, s.now)
+	return Action{Kind: Reweight, Table: table, Reason: reason}
+}
+
+// findMissingMember returns an intended member that is not in the table and may join now.
+func (s *shardPlan) findMissingMember() (member, bool) {
+	for _, id := range s.intended {
+		if findMember(s.members, id) != nil {
+			continue
+		}
+		missing := s.describeNode(id, s.intended)
+		if missing.class == classHealthy && (len(s.members) < len(s.intended) || s.canReplaceAny(&missing)) {
+			return missing, true
+		}
+	}
+	return member{}, false
+}
+
+// canReplaceAny reports that joiner can replace an unintended member without harming the spread.
+func (s *shardPlan) canReplaceAny(joiner *member) bool {
+	return countMembers(s.members, func(m *member) bool { return !m.intended && s.keepsSpread(m, joiner) }) > 0
+}
+
+func (s *shardPlan) planLeave() Action {
+	leaver := s.chooseLeaver()
+	if leaver == nil {
+		return Action{}
+	}
+	if leaver.id == s.self {
+		if action := s.planHandover(leaver.describeStatus()); action.Kind != None {
+			return action
+		}
+	}
+	remaining := slices.DeleteFunc(slices.Clone(s.members), func(m member) bool { return m.id == leaver.id })
+	s.markNextHome(remaining, leaver)
+	before, after := s.buildSearch(s.members), s.buildSearch(remaining)
+	current := before.scoreTable(s.view.Table, before.buildLimits())
+	table, best, found := after.findBestTable()
+	if !found || current.isBetterThan(&best, marginDeficit) || !s.admitAction(corrective) {
+		return Action{}
+	}
+	if leaver.votes == 0 && !leaver.ready && s.monitor.GetVerdict(leaver.id).Since >= s.now-s.view.TableAge || isCatchingUp(leaver) {
+		s.state.joinAfter = s.now + joinBackoff
+	}
+	s.budget.releaseJoinSlot(s.view.ID)
+	return Action{Kind: Reweight, Table: table, Reason: explainLeave(leaver)}
+}
+
+// markNextHome gives the extra vote to a preferred leader that has just caught up,
+// or to this node if the home leaves, so that no further reweight follows.
+func (s *shardPlan) markNextHome(remaining []member, leaver *member) {
+	home := findMember(remaining, s.intended[0])
+	if !s.mechanisms.MoveLeaders || home == nil || home.class != classHealthy || !home.ready || home.votes > 0 && !leaver.isHome {
+		if home = findMember(remaining, s.self); !leaver.isHome {
+			return
+		}
+	}
+	for index := range remaining {
+		remaining[index].isHome = &remaining[index] == home
+	}
+}
+
+func explainLeave(leaver *member) string {
+	if isCatchingUp(leaver) {
+		return leaver.getName() + " did not catch up and leaves"
+	}
+	return leaver.describeStatus() + " and leaves"
+}
+
+func isCatchingUp(m *member) bool { return m.votes == 0 && !m.ready && m.isFast() }
+
+// chooseLeaver returns the member to remove, or nil while the joining member catches up.
+func (s *shardPlan) chooseLeaver() *member {
+	isWaiting := countMembers(s.members, isCatchingUp) > 0
+	if isWaiting && s.view.TableAge < joinTimeout {
+		return nil
+	}
+	var leaver *member
+	var leaverKey [7]int
+	for index := range s.members {
+		m := &s.members[index]
+		isUnhealthy := !m.isFast() && (s.mechanisms.MoveReplicas || m.votes == 0)
+		if isWaiting && !isCatchingUp(m) || !isWaiting && m.intended && !isUnhealthy {
+			continue
+		}
+		// The highest key leaves. A failed join is cancelled before anything else.
+		key := [...]int{
+			countIf(!m.isFast() && m.votes == 0 && !m.ready && m.verdict.Since >= s.now-s.view.TableAge),
+			-s.measureCrowding(m, nil), countIf(isUnhealthy) * int(m.class), countIf(!m.isActive()),
+			countIf(!m.intended), countIf(m.votes == 0), countIf(m.id != s.self),
+		}
+		if leaver == nil || slices.Compare(key[:], leaverKey[:]) > 0 {
+			leaver, leaverKey = m, key
+		}
+	}
+	return leaver
+}

@@ -1,0 +1,89 @@
+package planner
+
+import (
+	"strings"
+	"time"
+
+	"bunting.example/wqkv/internal/quorum"
+)
+
+// manualLifetime bounds how long an operator's table overrides the planner.
+const manualLifetime = 10 * time.Minute
+
+func (s *shardPlan) buildSearch(members []member) tableSearch {
+	return tableSearch{
+		settings: s.clusterMap.Settings, members: members,
+		weighted: s.mechanisms.MoveVotes, joining: len(members) > len(s.intended),
+	}
+}
+
+// isManualInForce reports that an operator set the table recently and that all its voters are fast.
+func (s *shardPlan) isManualInForce() bool {
+	return s.view.Manual && s.view.TableAge < manualLifetime &&
+		(!s.mechanisms.MoveVotes || countMembers(s.members, func(m *member) bool { return m.votes > 0 && !m.isFast() }) == 0)
+}
+
+// planVotes reweights the current members. pending is true if a better table
+// exists, even if the budget delays it.
+func (s *shardPlan) planVotes() (action Action, pending bool) {
+	search := s.buildSearch(s.members)
+	current := search.scoreTable(s.view.Table, search.buildLimits())
+	table, best, found := search.findBestTable()
+	if !found || !best.isBetterThan(&current, homeNotHeaviest) {
+		return Action{}, false
+	}
+	level := optional
+	switch {
+	case s.isManualInForce():
+		// The operator's table was checked against the health of that time.
+		if !best.isBetterThan(&current, zoneViolation) || s.checkCurrentTable() == nil {
+			return Action{}, false
+		}
+		level = mandatory
+	case best.isBetterThan(&current, downVotes) && !s.isOnlyPromotion(table):
+		level = mandatory
+	case best[slowVotes] < current[slowVotes]:
+		level = corrective
+	}
+	if !s.admitAction(level) {
+		return Action{}, true
+	}
+	return Action{Kind: Reweight, Table: table, Reason: s.explainVotes(table)}, true
+}
+
+func (s *shardPlan) checkCurrentTable() error {
+	return CheckTable(s.view.Table, s.clusterMap, func(id quorum.NodeID) bool {
+		return findMember(s.members, id).class != classHealthy
+	})
+}
+
+// isOnlyPromotion reports that all members are healthy and that table takes no vote away.
+// The end of a probation raises the required margin of every shard of that node at once.
+func (s *shardPlan) isOnlyPromotion(table quorum.Table) bool {
+	return countMembers(s.members, func(m *member) bool {
+		return m.class != classHealthy || table.GetVotes(m.id) < m.votes
+	}) == 0
+}
+
+func (s *shardPlan) explainVotes(table quorum.Table) string {
+	if !s.mechanisms.MoveVotes {
+		return "reweighting is off: equal votes"
+	}
+	var clauses []string
+	for index := range s.members {
+		switch m, votes := &s.members[index], table.Members[index].Votes; {
+		case votes < m.votes && !m.isFast():
+			clauses = append(clauses, m.describeStatus())
+		case votes > 0 && m.votes == 0 && m.class == classHealthy:
+			clauses = append(clauses, m.getName()+" is healthy and regains its vote")
+		case votes > 0 && m.votes == 0:
+			clauses = append(clauses, m.getName()+" regains its vote to restore the failure margin")
+		case votes > m.votes && m.isHome:
+			clauses = append(clauses, m.getName()+" should lead and holds the extra vote")
+		}
+	}
+	if len(clauses) == 0 {
+		return "votes return to the automatic table"
+	}
+	return strings.Join(clauses, "; ")
+}
