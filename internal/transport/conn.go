@@ -60,6 +60,9 @@ func (c *Conn) Receive() ([]byte, error) {
 	return payload, err
 }
 
+// TakeReadProgress reports whether any byte arrived since the last call, even part of a frame.
+func (c *Conn) TakeReadProgress() bool { return c.reader.progress.Swap(false) }
+
 // Close discards unsent frames and interrupts Receive. It never blocks and may be repeated.
 func (c *Conn) Close() error {
 	c.queue.Close()

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"sync/atomic"
 )
 
 const (
@@ -62,6 +63,7 @@ type frameReader struct {
 	buffer   []byte
 	offset   int // buffer[offset:] is unread
 	recycler Recycler
+	progress atomic.Bool
 }
 
 func (r *frameReader) readFrame() ([]byte, error) {
@@ -91,6 +93,7 @@ func (r *frameReader) fillBuffer(size int) error {
 		count, err := r.source.Read(r.buffer[len(r.buffer):cap(r.buffer)])
 		r.buffer = r.buffer[:len(r.buffer)+count]
 		if err == nil || count > 0 {
+			r.progress.Store(true)
 			continue
 		}
 		if errors.Is(err, io.EOF) && len(r.buffer) > 0 {

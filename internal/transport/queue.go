@@ -82,6 +82,7 @@ func (q *sendQueue) Read(dst []byte) (int, error) {
 func (q *sendQueue) Close() error {
 	q.mutex.Lock()
 	q.closed, q.pending = true, nil
+	q.pendingBytes.Store(0)
 	q.mutex.Unlock()
 	q.nonEmpty.Signal()
 	return nil

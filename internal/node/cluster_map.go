@@ -1,0 +1,164 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"bunting.example/wqkv/internal/engine"
+	"bunting.example/wqkv/internal/placement"
+	"bunting.example/wqkv/internal/quorum"
+	"bunting.example/wqkv/internal/transport"
+	"bunting.example/wqkv/internal/wire"
+)
+
+const (
+	mapFetchTimeout = 5 * time.Second
+	// mapFetchInterval spaces fetches, because the engine asks again for every frame.
+	mapFetchInterval = 50 * time.Millisecond
+)
+
+// ErrForeignMap reports a cluster map of another cluster, or one that does not name this node.
+var ErrForeignMap = errors.New("cluster map does not belong to this node")
+
+var errNotInitialized = errors.New("node has no cluster map: run `wqkv init`, or `wqkv node add` to join a cluster")
+
+// encodedMap keeps the encoding, so that serving the map to many clients costs no CPU.
+type encodedMap struct {
+	decoded *placement.Map
+	encoded []byte
+}
+
+type mapState struct {
+	// current is saved and known to the engine before it is published here.
+	current    atomic.Pointer[encodedMap]
+	adoptMutex sync.Mutex
+	fetching   atomic.Bool
+}
+
+// ClusterMap returns the newest map that the node has saved, or nil before init.
+func (n *Node) ClusterMap() *placement.Map {
+	if current := n.maps.current.Load(); current != nil {
+		return current.decoded
+	}
+	return nil
+}
+
+// AdoptMap saves next and then uses it. A map that is not newer than the current one is ignored.
+func (n *Node) AdoptMap(next *placement.Map) error {
+	if !n.beginTask() {
+		return ErrClosed
+	}
+	defer n.tasks.Done()
+	n.maps.adoptMutex.Lock()
+	defer n.maps.adoptMutex.Unlock()
+	switch current := n.ClusterMap(); {
+	case next.ClusterName != n.config.ClusterName:
+		return fmt.Errorf("%w: its cluster name is %q, expected %q", ErrForeignMap, next.ClusterName, n.config.ClusterName)
+	case current != nil && next.ClusterID != current.ClusterID:
+		return fmt.Errorf("%w: its cluster ID is %x, expected %x", ErrForeignMap, next.ClusterID, current.ClusterID)
+	case current != nil && next.Version <= current.Version:
+		return nil
+	case next.FindNode(n.id) == nil:
+		return fmt.Errorf("%w: version %d has no node %q", ErrForeignMap, next.Version, n.config.Name)
+	}
+	adopted := &encodedMap{next, next.Encode()}
+	if err := n.store.SaveClusterMap(adopted.encoded); err != nil {
+		return fmt.Errorf("save cluster map version %d: %w", next.Version, err)
+	}
+	n.logger.Info("adopted cluster map", "version", next.Version, "node_count", len(next.Nodes))
+	return n.runOnLoop(n.ctx, func(e *engine.Engine) { n.installMap(e, adopted) })
+}
+
+func (n *Node) loadMap() (*encodedMap, error) {
+	encoded, err := n.store.LoadClusterMap()
+	if encoded == nil || err != nil {
+		return nil, err
+	}
+	decoded, err := placement.Decode(encoded)
+	if err != nil {
+		return nil, fmt.Errorf("decode the cluster map in %s: %w", n.config.DataDirectory, err)
+	}
+	return &encodedMap{decoded, encoded}, nil
+}
+
+// installMap runs on the event loop, so no request that was checked against next precedes SetMap.
+func (n *Node) installMap(e *engine.Engine, next *encodedMap) {
+	n.maps.current.Store(next)
+	e.SetMap(next.decoded)
+	for _, member := range next.decoded.Nodes {
+		switch {
+		case member.State != placement.Removed:
+		case member.ID == n.id:
+			n.logger.Error("this node was removed from the cluster; stop it", "map_version", next.decoded.Version)
+		default:
+			n.mesh.Disconnect(member.ID)
+		}
+	}
+}
+
+func (n *Node) findNode(id quorum.NodeID) *placement.Node {
+	if clusterMap := n.ClusterMap(); clusterMap != nil {
+		return clusterMap.FindNode(id)
+	}
+	return nil
+}
+
+func (n *Node) getNodeName(id quorum.NodeID) string {
+	if member := n.findNode(id); member != nil {
+		return member.Name
+	}
+	return strconv.FormatUint(uint64(id), 16)
+}
+
+// FetchMap implements engine.Host.
+func (l *eventLoop) FetchMap(from quorum.NodeID) {
+	if source := l.node.findNode(from); source != nil {
+		l.node.startMapFetch(source)
+	}
+}
+
+// startMapFetch fetches the map in the background, unless a fetch is running.
+func (n *Node) startMapFetch(source *placement.Node) {
+	if n.config.Faults.DropsTo(source.ID) || !n.maps.fetching.CompareAndSwap(false, true) {
+		return
+	}
+	n.startTask(func() {
+		defer n.maps.fetching.Store(false)
+		if err := n.fetchMap(source); err != nil {
+			n.logPeerError("cannot fetch the cluster map", source.Name, err)
+		}
+		sleepContext(n.ctx, mapFetchInterval)
+	})
+}
+
+func (n *Node) fetchMap(source *placement.Node) error {
+	ctx, cancel := context.WithTimeout(n.ctx, mapFetchTimeout)
+	defer cancel()
+	request := transport.Request{Path: peerMapPath, Header: n.buildPeerHeader(source.Name)}
+	encoded, err := n.getDialer(source.ID).Fetch(ctx, source.Address, request, wire.MaxMapBytes)
+	if err != nil {
+		return err
+	}
+	fetched, err := placement.Decode(encoded)
+	if err != nil {
+		return err
+	}
+	return n.AdoptMap(fetched)
+}
+
+func (n *Node) serveMap(writer http.ResponseWriter) {
+	current := n.maps.current.Load()
+	if current == nil {
+		http.Error(writer, errNotInitialized.Error(), http.StatusServiceUnavailable)
+		return
+	}
+	writer.Header().Set("Content-Type", "application/octet-stream")
+	writer.Header().Set("Content-Length", strconv.Itoa(len(current.encoded)))
+	_, _ = writer.Write(current.encoded) // the client detects a short body
+}

@@ -1,0 +1,153 @@
+package node
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"bunting.example/wqkv/internal/command"
+	"bunting.example/wqkv/internal/engine"
+	"bunting.example/wqkv/internal/kv"
+	"bunting.example/wqkv/internal/quorum"
+	"bunting.example/wqkv/internal/wire"
+)
+
+// pollInterval is the period at which operator commands check the engine for their effect.
+const pollInterval = 2 * time.Millisecond
+
+// queryLoop runs query on the event loop and returns its result. If ctx ends first, query may still run.
+func queryLoop[T any](ctx context.Context, n *Node, query func(*engine.Engine) (T, error)) (T, error) {
+	var value, zero T
+	done := make(chan error, 1)
+	n.inbox.pushCall(func(e *engine.Engine) {
+		var err error
+		value, err = query(e)
+		done <- err
+	})
+	select {
+	case err := <-done:
+		return value, err
+	case <-n.loop.stopped:
+		return zero, ErrClosed
+	case <-ctx.Done():
+		return zero, ctx.Err()
+	}
+}
+
+func (n *Node) runOnLoop(ctx context.Context, call func(*engine.Engine)) error {
+	_, err := queryLoop(ctx, n, func(e *engine.Engine) (struct{}, error) {
+		call(e)
+		return struct{}{}, nil
+	})
+	return err
+}
+
+// waitUntil polls isDone on the event loop until it returns true or an error.
+func (n *Node) waitUntil(ctx context.Context, isDone func(*engine.Engine) (bool, error)) error {
+	for {
+		if done, err := queryLoop(ctx, n, isDone); done || err != nil {
+			return err
+		}
+		if !sleepContext(ctx, pollInterval) {
+			return ctx.Err()
+		}
+	}
+}
+
+// GetStatus returns the state of the engine.
+func (n *Node) GetStatus(ctx context.Context) (engine.Status, error) {
+	return queryLoop(ctx, n, func(e *engine.Engine) (engine.Status, error) { return e.GetStatus(), nil })
+}
+
+// GetShardStatus returns the state of the local replica, or engine.ErrNoReplica.
+func (n *Node) GetShardStatus(ctx context.Context, shard quorum.ShardID) (engine.ShardStatus, error) {
+	return queryLoop(ctx, n, func(e *engine.Engine) (engine.ShardStatus, error) {
+		status, found := e.GetShardStatus(shard)
+		if !found {
+			return status, engine.ErrNoReplica
+		}
+		return status, nil
+	})
+}
+
+// Reweight changes the votes of a shard that this node leads, and waits until the change
+// is committed. It returns the errors of engine.Reweight, ErrBusy included.
+func (n *Node) Reweight(ctx context.Context, shard quorum.ShardID, members []quorum.Member) error {
+	epoch, err := queryLoop(ctx, n, func(e *engine.Engine) (uint64, error) { return e.Reweight(shard, members) })
+	if err != nil {
+		return err
+	}
+	err = n.waitUntil(ctx, func(e *engine.Engine) (bool, error) {
+		status, found := e.GetShardStatus(shard)
+		switch {
+		case !found || status.Table.Epoch > epoch:
+			// Only a committed change deletes a replica or lets a later change begin.
+			return true, nil
+		case status.Table.Epoch < epoch || !status.Manual:
+			return false, engine.ErrNotLeader
+		}
+		return !status.Changing, nil
+	})
+	if err != nil {
+		return fmt.Errorf("wait for epoch %d of shard %d to commit: %w", epoch, shard, err)
+	}
+	return nil
+}
+
+// CaptureShard returns the applied state of the local replica. The caller releases snapshot.
+func (n *Node) CaptureShard(ctx context.Context, shard quorum.ShardID) (appliedIndex uint64, snapshot *kv.Snapshot, err error) {
+	// An abandoned call would leave a snapshot that nobody releases.
+	snapshot, err = queryLoop(context.WithoutCancel(ctx), n, func(e *engine.Engine) (captured *kv.Snapshot, err error) {
+		appliedIndex, captured, err = e.CaptureShard(shard)
+		return captured, err
+	})
+	return appliedIndex, snapshot, err
+}
+
+// ClearLostState declares that the node's data is current although its files were copied.
+func (n *Node) ClearLostState(ctx context.Context) error {
+	return n.runOnLoop(ctx, func(e *engine.Engine) { e.ClearLostState() })
+}
+
+// HandOverLeadership begins a graceful shutdown and waits until the node leads no shard.
+func (n *Node) HandOverLeadership(ctx context.Context) error {
+	if err := n.runOnLoop(ctx, func(e *engine.Engine) { e.BeginShutdown() }); err != nil {
+		return err
+	}
+	return n.waitUntil(ctx, func(e *engine.Engine) (bool, error) { return e.CountLeaders() == 0, nil })
+}
+
+// resultChannel is the responder of SubmitLocal.
+type resultChannel chan command.Result
+
+func (c resultChannel) deliverResult(_ *eventLoop, _ replyTarget, result *command.Result) {
+	owned := *result
+	owned.Value, owned.Members = bytes.Clone(result.Value), slices.Clone(result.Members)
+	c <- owned
+}
+
+// SubmitLocal runs cmd on this node's replica with admin access and no routing or retry.
+// A refusal or redirect is a result; after an error, a write may still take effect.
+func (n *Node) SubmitLocal(ctx context.Context, shard quorum.ShardID, cmd *command.Command) (command.Result, error) {
+	request := wire.Request{Shard: shard, Body: cmd.AppendTo(nil)}
+	var decoded command.Command
+	checked, refusal := checkRequest(&request, &decoded, AccessAdmin, n.ClusterMap())
+	if refusal != nil {
+		return *refusal, nil
+	}
+	results := make(resultChannel, 1)
+	checked.responder = results
+	if !n.inbox.pushRequests([]clientRequest{checked}, request.Body) {
+		return *overloadResult, nil
+	}
+	select {
+	case result := <-results:
+		return result, nil
+	case <-n.loop.stopped:
+		return command.Result{}, ErrClosed
+	case <-ctx.Done():
+		return command.Result{}, ctx.Err()
+	}
+}

@@ -1,0 +1,114 @@
+package node
+
+import (
+	"errors"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"bunting.example/wqkv/internal/engine"
+	"bunting.example/wqkv/internal/kv"
+	"bunting.example/wqkv/internal/storage"
+)
+
+const (
+	// maxCheckpointWriters is small because checkpoints compete with flushes for the disk.
+	maxCheckpointWriters  = 2
+	diskFullRetryInterval = 200 * time.Millisecond
+)
+
+type logBatch struct {
+	sequence uint64
+	data     []byte
+}
+
+type diskQueues struct {
+	// batches never blocks: the engine has one batch in flight.
+	batches                chan logBatch
+	checkpoints, deletions *semaphore.Weighted
+}
+
+func newDiskQueues() diskQueues {
+	return diskQueues{make(chan logBatch, 1), semaphore.NewWeighted(maxCheckpointWriters), semaphore.NewWeighted(1)}
+}
+
+// WriteBatch implements engine.Host.
+func (l *eventLoop) WriteBatch(sequence uint64, batch []byte) {
+	l.node.disk.batches <- logBatch{sequence, batch}
+}
+
+func (n *Node) runFlusher() {
+	for {
+		select {
+		case batch := <-n.disk.batches:
+			n.config.Faults.DelayFlush(n.ctx)
+			err := n.appendBatch(batch)
+			if err != nil && n.ctx.Err() == nil {
+				n.logger.Error("log flush failed; this node answers only reads until it is restarted", "sequence", batch.sequence, "error", err)
+			}
+			n.inbox.pushCall(func(e *engine.Engine) { e.CompleteBatch(err) })
+		case <-n.ctx.Done():
+			return
+		}
+	}
+}
+
+// appendBatch waits for free space when the disk is full: that error precedes any write, so
+// a repeat is safe, and peers treat the wait as a stalled disk. No other error is retried.
+func (n *Node) appendBatch(batch logBatch) error {
+	err := n.store.Append(batch.sequence, batch.data)
+	if errors.Is(err, storage.ErrDiskFull) {
+		n.logger.Error("log flush is waiting for free disk space", "directory", n.config.DataDirectory, "error", err)
+	}
+	for errors.Is(err, storage.ErrDiskFull) && sleepContext(n.ctx, diskFullRetryInterval) {
+		err = n.store.Append(batch.sequence, batch.data)
+	}
+	return err
+}
+
+// startLimitedTask runs task in the background once limit admits it, unless the node closes first.
+func (n *Node) startLimitedTask(limit *semaphore.Weighted, task func()) {
+	n.startTask(func() {
+		if limit.Acquire(n.ctx, 1) == nil {
+			defer limit.Release(1)
+			task()
+		}
+	})
+}
+
+// WriteCheckpoint implements engine.Host.
+func (l *eventLoop) WriteCheckpoint(id uint64, snapshot *kv.Snapshot) {
+	n := l.node
+	n.startLimitedTask(n.disk.checkpoints, func() {
+		sizeBytes, err := n.saveCheckpoint(id, snapshot)
+		n.inbox.pushCall(func(e *engine.Engine) { e.CompleteCheckpoint(id, sizeBytes, err) })
+	})
+}
+
+func (n *Node) saveCheckpoint(id uint64, snapshot *kv.Snapshot) (sizeBytes int64, err error) {
+	defer snapshot.Release()
+	sizeBytes, err = n.store.WriteCheckpoint(id, snapshot)
+	if err != nil && n.diskErrors.allowEntry() {
+		n.logger.Error("cannot write checkpoint", "checkpoint", id, "error", err)
+	}
+	return sizeBytes, err
+}
+
+// DeleteCheckpoint implements engine.Host.
+func (l *eventLoop) DeleteCheckpoint(id uint64) {
+	l.node.startDeletion(func() error { return l.node.store.DeleteCheckpoint(id) })
+}
+
+// TruncateLog implements engine.Host.
+func (l *eventLoop) TruncateLog(sequence uint64) {
+	l.node.startDeletion(func() error { return l.node.store.Truncate(sequence) })
+}
+
+// startDeletion only logs an error: an obsolete file costs space, never correctness.
+func (n *Node) startDeletion(deleteFiles func() error) {
+	n.startLimitedTask(n.disk.deletions, func() {
+		if err := deleteFiles(); err != nil && n.diskErrors.allowEntry() {
+			n.logger.Warn("cannot delete obsolete files", "error", err)
+		}
+	})
+}

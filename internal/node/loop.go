@@ -1,0 +1,117 @@
+package node
+
+import (
+	"time"
+
+	"bunting.example/wqkv/internal/command"
+	"bunting.example/wqkv/internal/engine"
+	"bunting.example/wqkv/internal/quorum"
+)
+
+// replyTarget says where the result of a request goes.
+type replyTarget struct {
+	responder responder
+	id        uint64
+	isRead    bool
+}
+
+// responder receives results on the event loop. result is borrowed.
+type responder interface {
+	deliverResult(loop *eventLoop, target replyTarget, result *command.Result)
+}
+
+// eventLoop owns the engine and implements engine.Host. Only its goroutine uses its fields.
+type eventLoop struct {
+	node      *Node
+	engine    *engine.Engine
+	startTime time.Time
+	stopped   chan struct{}
+
+	// targets is indexed by ticket minus one, so that no ticket is zero.
+	targets     []replyTarget
+	freeTickets []engine.Ticket
+	// answeredSessions holds the sessions with responses from this iteration.
+	answeredSessions []*session
+}
+
+func (l *eventLoop) readClock() engine.Time {
+	now := time.Now()
+	return engine.Time{Monotonic: now.Sub(l.startTime) + time.Nanosecond, UnixMs: now.UnixMilli()}
+}
+
+func (l *eventLoop) run() {
+	defer close(l.stopped)
+	timer := time.AfterFunc(0, l.node.inbox.wakeLoop)
+	defer timer.Stop()
+	var batch inputs
+	var timerDeadline time.Duration
+	for l.node.inbox.exchangeInputs(&batch) {
+		now := l.readClock()
+		l.engine.SetTime(now)
+		l.applyInputs(&batch)
+		deadline := l.engine.Flush()
+		l.sendResponses()
+		// A timer that fires early costs one empty iteration, less than a Reset in every iteration.
+		if deadline < timerDeadline || timerDeadline <= now.Monotonic {
+			timerDeadline = deadline
+			timer.Reset(deadline - time.Since(l.startTime))
+		}
+	}
+}
+
+func (l *eventLoop) applyInputs(batch *inputs) {
+	for _, call := range batch.calls {
+		call(l.engine)
+	}
+	data := batch.frameBytes
+	for _, frame := range batch.frames {
+		if err := l.engine.ReceiveFrame(frame.from, data[:frame.size:frame.size]); err != nil {
+			l.node.logPeerError("closing the connection after a malformed frame", l.node.getNodeName(frame.from), err)
+			l.node.mesh.Disconnect(frame.from)
+		}
+		data = data[frame.size:]
+	}
+	l.node.traffic.peerReceived.addFrames(len(batch.frames), len(batch.frameBytes))
+	data = batch.requestBytes
+	for index := range batch.requests {
+		request := &batch.requests[index]
+		l.engine.Submit(l.allocateTicket(request.replyTarget), request.shard, request.keyHash, data[:request.size:request.size])
+		data = data[request.size:]
+	}
+}
+
+func (l *eventLoop) allocateTicket(target replyTarget) engine.Ticket {
+	if last := len(l.freeTickets) - 1; last >= 0 {
+		ticket := l.freeTickets[last]
+		l.freeTickets, l.targets[ticket-1] = l.freeTickets[:last], target
+		return ticket
+	}
+	l.targets = append(l.targets, target)
+	return engine.Ticket(len(l.targets))
+}
+
+func (l *eventLoop) sendResponses() {
+	for _, answered := range l.answeredSessions {
+		answered.sendLoopResponses()
+		answered.isAnswered = false
+	}
+	clear(l.answeredSessions)
+	l.answeredSessions = l.answeredSessions[:0]
+}
+
+// Respond implements engine.Host.
+func (l *eventLoop) Respond(ticket engine.Ticket, result *command.Result) {
+	target := l.targets[ticket-1]
+	l.targets[ticket-1] = replyTarget{}
+	l.freeTickets = append(l.freeTickets, ticket)
+	target.responder.deliverResult(l, target, result)
+}
+
+// SendFrame implements engine.Host.
+func (l *eventLoop) SendFrame(to quorum.NodeID, frame []byte) {
+	if l.node.mesh.Send(to, frame) {
+		l.node.traffic.peerSent.addFrames(1, len(frame))
+	} else {
+		l.node.traffic.droppedPeerFrames.Add(1)
+	}
+}

@@ -1,0 +1,198 @@
+// Package node drives one engine with real clocks, disks and sockets.
+//
+// One goroutine, the event loop, owns the engine and never blocks on I/O. Every other
+// goroutine reaches the engine through the inbox.
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"math/rand/v2"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"bunting.example/wqkv/internal/engine"
+	"bunting.example/wqkv/internal/fault"
+	"bunting.example/wqkv/internal/placement"
+	"bunting.example/wqkv/internal/quorum"
+	"bunting.example/wqkv/internal/router"
+	"bunting.example/wqkv/internal/storage"
+	"bunting.example/wqkv/internal/transport"
+	"bunting.example/wqkv/internal/transport/mesh"
+)
+
+// ErrClosed reports a call on a node that is shutting down.
+var ErrClosed = errors.New("node is closed")
+
+// Config configures Open.
+type Config struct {
+	Name, ClusterName, DataDirectory string
+	// FS replaces the operating system's file system in tests.
+	FS storage.FS
+	// Dialer holds the credentials for other nodes. Its Wrap is ignored.
+	Dialer transport.Dialer
+	// Faults is nil unless fault injection is enabled.
+	Faults *fault.Injector
+	Engine engine.Options
+	// The node refuses new data near MemoryLimitBytes and below MinFreeDiskBytes. Zero disables a limit.
+	MemoryLimitBytes, MinFreeDiskBytes int64
+	// SnapshotBytesPerSecond throttles all outgoing snapshots together; 0 selects 128 MiB/s.
+	SnapshotBytesPerSecond int
+	// Logger defaults to slog.Default().
+	Logger *slog.Logger
+}
+
+// Node is one running member of a cluster. Its methods are safe for concurrent use.
+type Node struct {
+	config Config
+	id     quorum.NodeID
+	bootID uint64
+	logger *slog.Logger
+	store  storage.Store
+	mesh   *mesh.Mesh
+	router *router.Router
+	inbox  *inbox
+	loop   *eventLoop
+
+	maps      mapState
+	disk      diskQueues
+	snapshots snapshotLimits
+	traffic   trafficCounters
+	// relayCount is the number of relayed requests in flight.
+	relayCount                           atomic.Int64
+	peerErrors, clientErrors, diskErrors logLimiter
+
+	// ctx ends when Close begins.
+	ctx    context.Context
+	cancel context.CancelFunc
+	// tasks counts the goroutines that Close waits for; taskMutex orders additions before the wait.
+	tasks     sync.WaitGroup
+	taskMutex sync.Mutex
+	closeOnce func() error
+}
+
+// Open restores the node from its data directory and starts it. It opens no listener:
+// serve SessionHandler and PeerHandler.
+func Open(config Config) (*Node, error) {
+	store, err := storage.Open(storage.Options{
+		Directory: config.DataDirectory, ClusterName: config.ClusterName, NodeName: config.Name, FS: config.FS,
+	})
+	if err != nil {
+		return nil, err
+	}
+	n := &Node{
+		config:    config,
+		id:        placement.DeriveNodeID(config.Name),
+		bootID:    drawNonzeroID(),
+		logger:    cmp.Or(config.Logger, slog.Default()),
+		store:     store,
+		inbox:     newInbox(),
+		disk:      newDiskQueues(),
+		snapshots: newSnapshotLimits(config.SnapshotBytesPerSecond),
+	}
+	if err := n.start(); err != nil {
+		return nil, errors.Join(err, store.Close())
+	}
+	return n, nil
+}
+
+func (n *Node) start() error {
+	stored, err := n.loadMap()
+	if err != nil {
+		return err
+	}
+	restored, err := engine.Restore(n.store, runtime.GOMAXPROCS(0))
+	if err != nil {
+		return fmt.Errorf("restore data directory %s: %w", n.config.DataDirectory, err)
+	}
+	n.ctx, n.cancel = context.WithCancel(context.Background())
+	n.closeOnce = sync.OnceValue(n.shutDown)
+	n.mesh = mesh.New(mesh.Config{
+		Self:          n.id,
+		Dial:          n.dialPeer,
+		DropsTo:       n.config.Faults.DropsTo,
+		Deliver:       n.inbox.pushFrame,
+		NoteConnected: func(peer quorum.NodeID) { n.inbox.pushCall(func(e *engine.Engine) { e.NoteConnectionReset(peer) }) },
+		GetName:       n.getNodeName,
+		TickInterval:  time.Second,
+		Logger:        n.logger,
+	})
+	n.loop = &eventLoop{node: n, startTime: time.Now(), stopped: make(chan struct{})}
+	n.loop.engine = engine.New(engine.Config{Self: n.id, BootID: n.bootID, Options: n.config.Engine}, n.loop, restored, n.loop.readClock())
+	if stored != nil {
+		n.installMap(n.loop.engine, stored)
+	}
+	n.router = n.newRouter()
+	n.startTask(n.loop.run)
+	n.startTask(n.runFlusher)
+	n.startTask(n.watchResources)
+	return nil
+}
+
+// BootID returns the random ID of this run of the node.
+func (n *Node) BootID() uint64 { return n.bootID }
+
+// Router returns the embedded routing client, which has admin access.
+func (n *Node) Router() *router.Router { return n.router }
+
+// Close stops the node and releases its data directory. Call HandOverLeadership first
+// for a graceful shutdown.
+func (n *Node) Close() error { return n.closeOnce() }
+
+func (n *Node) shutDown() error {
+	n.taskMutex.Lock()
+	n.cancel()
+	n.taskMutex.Unlock()
+	n.inbox.close()
+	n.router.Close()
+	n.mesh.Close()
+	n.tasks.Wait()
+	return n.store.Close()
+}
+
+// beginTask makes Close wait for a call of n.tasks.Done. It returns false if Close has begun.
+func (n *Node) beginTask() bool {
+	n.taskMutex.Lock()
+	defer n.taskMutex.Unlock()
+	if n.ctx.Err() != nil {
+		return false
+	}
+	n.tasks.Add(1)
+	return true
+}
+
+// startTask runs task on a goroutine that Close waits for, unless Close has begun.
+func (n *Node) startTask(task func()) {
+	if n.beginTask() {
+		go func() {
+			defer n.tasks.Done()
+			task()
+		}()
+	}
+}
+
+func drawNonzeroID() uint64 { return 1 + rand.Uint64N(math.MaxUint64) }
+
+// sleepContext returns false if ctx ends before duration has passed.
+func sleepContext(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-time.After(duration):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// logLimiter lets a recurring error through once in 10 seconds.
+type logLimiter struct{ nextUnix atomic.Int64 }
+
+func (l *logLimiter) allowEntry() bool {
+	now, next := time.Now().Unix(), l.nextUnix.Load()
+	return now >= next && l.nextUnix.CompareAndSwap(next, now+10)
+}

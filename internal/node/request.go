@@ -1,0 +1,77 @@
+package node
+
+import (
+	"fmt"
+
+	"bunting.example/wqkv/internal/command"
+	"bunting.example/wqkv/internal/placement"
+	"bunting.example/wqkv/internal/quorum"
+	"bunting.example/wqkv/internal/wire"
+)
+
+// Access is the role of a client. Each level includes the lower ones.
+type Access uint8
+
+// The zero Access permits nothing.
+const (
+	AccessNone Access = iota
+	AccessRead
+	AccessWrite
+	AccessAdmin
+)
+
+func (a Access) String() string { return [...]string{"none", "read", "write", "admin"}[a] }
+
+var overloadResult = &command.Result{Status: command.StatusExhausted, Message: "node is overloaded: its request queue is full"}
+
+func buildRefusal(status command.Status, format string, arguments ...any) *command.Result {
+	return &command.Result{Status: status, Message: fmt.Sprintf(format, arguments...)}
+}
+
+// checkRequest decodes request into decoded and makes every check that needs no shard
+// state, so that the event loop sees only valid requests. refusal is nil if they pass.
+func checkRequest(request *wire.Request, decoded *command.Command, access Access, clusterMap *placement.Map) (checked clientRequest, refusal *command.Result) {
+	if request.Flags&^wire.KnownFlags != 0 {
+		return checked, buildRefusal(command.StatusInvalid, "unknown request flags %#x", request.Flags)
+	}
+	if err := decoded.Decode(request.Body); err != nil {
+		return checked, buildRefusal(command.StatusInvalid, "decode command: %v", err)
+	}
+	required, maxValueBytes := AccessWrite, command.MaxValueBytes
+	switch {
+	case decoded.Kind == command.Expire:
+		return checked, buildRefusal(command.StatusInvalid, "only a shard's leader may propose %s", decoded.Kind)
+	case request.Shard == quorum.SystemShard:
+		required, maxValueBytes = AccessAdmin, command.MaxSystemValueBytes
+	case decoded.Kind == command.Fence:
+		required = AccessAdmin
+	case decoded.Kind.IsRead():
+		required = AccessRead
+	}
+	if access < required {
+		return checked, buildRefusal(command.StatusDenied, "%s on shard %d requires the %s role; the credential has the %s role", decoded.Kind, request.Shard, required, access)
+	}
+	if err := decoded.Validate(maxValueBytes); err != nil {
+		return checked, buildRefusal(command.StatusInvalid, "%v", err)
+	}
+	if clusterMap == nil {
+		return checked, buildRefusal(command.StatusUnavailable, "%v", errNotInitialized)
+	}
+	checked = clientRequest{
+		replyTarget: replyTarget{id: request.ID, isRead: decoded.Kind.IsRead()},
+		keyHash:     command.HashKey(decoded.Key),
+		size:        len(request.Body),
+		shard:       request.Shard,
+		cost:        1,
+	}
+	switch {
+	case int(request.Shard) >= len(clusterMap.Shards):
+		return checked, buildRefusal(command.StatusInvalid, "shard %d does not exist; the last shard is %d", request.Shard, len(clusterMap.Shards)-1)
+	case decoded.Kind == command.Scan:
+		checked.cost = scanCost
+	case decoded.Kind == command.Fence || request.Shard == quorum.SystemShard:
+	case clusterMap.FindShard(checked.keyHash) != request.Shard:
+		return checked, buildRefusal(command.StatusInvalid, "key belongs to shard %d, not shard %d", clusterMap.FindShard(checked.keyHash), request.Shard)
+	}
+	return checked, nil
+}

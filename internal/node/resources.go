@@ -1,0 +1,70 @@
+package node
+
+import (
+	"fmt"
+	"os"
+	"runtime/debug"
+	"runtime/metrics"
+	"time"
+
+	"bunting.example/wqkv/internal/engine"
+)
+
+const (
+	// New data is refused above this share of MemoryLimitBytes; the rest is for garbage and buffers.
+	maxLiveHeapPercent = 75
+	// hysteresisPercent keeps a node at a limit from switching every second.
+	hysteresisPercent = 5
+
+	// The heap is mostly pointer-free tables, which cost little to mark, so a large heap
+	// is collected after 20% growth. A small one may grow by gcHeadroomBytes.
+	minGCPercent, maxGCPercent = 20, 800
+	gcHeadroomBytes            = 48 << 20
+)
+
+// watchResources tunes the garbage collector, and tells the engine when memory or disk runs short.
+func (n *Node) watchResources() {
+	if n.config.MemoryLimitBytes > 0 {
+		debug.SetMemoryLimit(n.config.MemoryLimitBytes)
+	}
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/gogc:percent"}}
+	wasLimited := false
+	for running := true; running; running = sleepContext(n.ctx, time.Second) {
+		metrics.Read(samples)
+		liveBytes, gcPercent := int64(samples[0].Value.Uint64()), int64(samples[1].Value.Uint64())
+		// SetGCPercent stops the world, so small corrections are skipped.
+		if target := computeGCPercent(liveBytes); os.Getenv("GOGC") == "" && 4*max(target-gcPercent, gcPercent-target) > target {
+			debug.SetGCPercent(int(target))
+		}
+		message := n.describeResourceLimit(liveBytes, wasLimited)
+		if isLimited := message != ""; isLimited != wasLimited {
+			wasLimited = isLimited
+			n.logger.Warn("resource limit changed", "refusing_new_data", isLimited, "reason", message)
+			n.inbox.pushCall(func(e *engine.Engine) { e.SetResourceLimit(message) })
+		}
+	}
+}
+
+func computeGCPercent(liveBytes int64) int64 {
+	return min(max(100*gcHeadroomBytes/max(liveBytes, 1), minGCPercent), maxGCPercent)
+}
+
+// describeResourceLimit returns the reason to refuse new data, or "".
+func (n *Node) describeResourceLimit(liveBytes int64, wasLimited bool) string {
+	maxLiveBytes, minFreeBytes := n.config.MemoryLimitBytes/100*maxLiveHeapPercent, n.config.MinFreeDiskBytes
+	if wasLimited {
+		maxLiveBytes -= maxLiveBytes / 100 * hysteresisPercent
+		minFreeBytes += minFreeBytes / 100 * hysteresisPercent
+	}
+	if n.config.MemoryLimitBytes > 0 && liveBytes > maxLiveBytes {
+		return fmt.Sprintf("node %s holds %d MiB in memory, near its limit of %d MiB", n.config.Name, liveBytes>>20, n.config.MemoryLimitBytes>>20)
+	}
+	freeBytes, err := n.store.FreeBytes()
+	if err != nil && n.diskErrors.allowEntry() {
+		n.logger.Warn("cannot read the free disk space", "error", err)
+	}
+	if err == nil && freeBytes < minFreeBytes {
+		return fmt.Sprintf("node %s has %d MiB of free disk space, below its minimum of %d MiB", n.config.Name, freeBytes>>20, n.config.MinFreeDiskBytes>>20)
+	}
+	return ""
+}

@@ -1,0 +1,184 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"time"
+
+	"bunting.example/wqkv/internal/codec"
+	"bunting.example/wqkv/internal/command"
+	"bunting.example/wqkv/internal/placement"
+	"bunting.example/wqkv/internal/transport"
+	"bunting.example/wqkv/internal/wire"
+)
+
+const (
+	// callerHeader names the node whose embedded router opens a session, for fault injection.
+	callerHeader = "Wqkv-Caller"
+
+	// A large frame is handed to the event loop, and answered, in parts of about this size.
+	maxPartRequests = 512
+	maxPartBytes    = 256 << 10
+	// While pauseBacklogBytes of responses are unsent, the session's requests are not read.
+	pauseBacklogBytes = 4 << 20
+	// Above shedBacklogBytes, results with a value above shedValueBytes are replaced by a
+	// retryable error, so that a burst of large reads does not overflow the send queue.
+	shedBacklogBytes = transport.MaxQueuedBytes / 2
+	shedValueBytes   = 256
+)
+
+// session serves one client connection.
+type session struct {
+	node   *Node
+	conn   *transport.Conn
+	access Access
+
+	// The receiving goroutine owns these fields.
+	decoded        command.Command
+	requests       []clientRequest
+	bodies         []byte
+	bodiesRecycler transport.Recycler
+	// replies holds the responses that need no engine.
+	replies []byte
+
+	// The event loop owns these fields.
+	responses         []byte
+	responsesRecycler transport.Recycler
+	isAnswered        bool
+}
+
+// SessionHandler serves wire.SessionPath and wire.MapPath. getAccess authenticates a request.
+func (n *Node) SessionHandler(getAccess func(*http.Request) Access) http.Handler {
+	return n.trackHandler(func(writer http.ResponseWriter, request *http.Request) {
+		access := getAccess(request)
+		if access == AccessNone {
+			http.Error(writer, "missing or invalid credential", http.StatusUnauthorized)
+			return
+		}
+		if request.URL.Path == wire.MapPath {
+			n.serveMap(writer)
+			return
+		}
+		if caller := request.Header.Get(callerHeader); caller != "" {
+			n.config.Faults.BindPeer(request.RemoteAddr, placement.DeriveNodeID(caller))
+		}
+		conn, err := transport.Accept(writer, request, http.Header{wire.NodeHeader: {n.config.Name}})
+		if err != nil {
+			return
+		}
+		err = n.serveSession(conn, access)
+		if (errors.Is(err, transport.ErrMalformedFrame) || errors.Is(err, codec.ErrMalformed)) && n.clientErrors.allowEntry() {
+			n.logger.Warn("closed a client connection after a malformed frame", "client", request.RemoteAddr, "error", err)
+		}
+	})
+}
+
+// serveSession answers requests until conn fails or the node closes.
+func (n *Node) serveSession(conn *transport.Conn, access Access) error {
+	defer conn.Close()
+	defer context.AfterFunc(n.ctx, func() { conn.Close() })()
+	n.traffic.clientSessions.Add(1)
+	defer n.traffic.clientSessions.Add(-1)
+	s := &session{node: n, conn: conn, access: access}
+	for {
+		frame, err := conn.Receive()
+		if err != nil {
+			return err
+		}
+		n.traffic.clientReceived.addFrames(1, len(frame))
+		if err := s.handleFrame(frame); err != nil {
+			return err
+		}
+	}
+}
+
+func (s *session) handleFrame(frame []byte) error {
+	clusterMap := s.node.ClusterMap()
+	var request wire.Request
+	for reader := codec.NewReader(frame); reader.Len() > 0; {
+		if err := request.Decode(&reader); err != nil {
+			return err
+		}
+		if reply := s.handleRequest(&request, clusterMap); reply != nil {
+			s.replies = wire.AppendResponse(s.replies, request.ID, reply)
+		}
+		if reader.Len() == 0 || len(s.requests) >= maxPartRequests || len(s.bodies)+len(s.replies) >= maxPartBytes {
+			s.submitRequests()
+		}
+	}
+	return nil
+}
+
+// handleRequest returns the result if it is known at once, and nil otherwise.
+func (s *session) handleRequest(request *wire.Request, clusterMap *placement.Map) *command.Result {
+	if request.Flags == wire.FlagPing {
+		if clusterMap == nil {
+			return &command.Result{}
+		}
+		return &command.Result{Version: clusterMap.Version}
+	}
+	checked, refusal := checkRequest(request, &s.decoded, s.access, clusterMap)
+	switch {
+	case refusal != nil:
+		return refusal
+	case request.Flags&wire.FlagRelay != 0:
+		return s.relayRequest(request.Shard, &s.decoded, checked.replyTarget)
+	}
+	checked.responder = s
+	s.requests, s.bodies = append(s.requests, checked), append(s.bodies, request.Body...)
+	return nil
+}
+
+// submitRequests passes the collected requests to the event loop and sends the replies.
+func (s *session) submitRequests() {
+	if len(s.requests) > 0 && !s.node.inbox.pushRequests(s.requests, s.bodies) {
+		s.node.traffic.overloadRefusals.Add(uint64(len(s.requests)))
+		for _, request := range s.requests {
+			s.replies = wire.AppendResponse(s.replies, request.id, overloadResult)
+		}
+	}
+	s.requests, s.bodies = s.requests[:0], s.bodiesRecycler.Recycle(s.bodies)
+	s.sendFrame(s.replies)
+	s.replies = s.replies[:0]
+	// The transport's write timeout ends this wait if the client never reads.
+	for s.conn.CountQueuedBytes() > pauseBacklogBytes {
+		time.Sleep(time.Millisecond)
+	}
+}
+
+// sendFrame closes the connection if frame cannot be queued: a response is never lost silently.
+func (s *session) sendFrame(frame []byte) {
+	switch {
+	case len(frame) == 0:
+	case s.conn.Send(frame):
+		s.node.traffic.clientSent.addFrames(1, len(frame))
+	default:
+		s.conn.Close()
+	}
+}
+
+func (s *session) appendResponse(frame []byte, target replyTarget, result *command.Result) []byte {
+	if len(result.Value) > shedValueBytes && s.conn.CountQueuedBytes() > shedBacklogBytes {
+		result = &command.Result{Status: command.StatusUnknown, Message: "response dropped: the connection's send queue is full"}
+		if target.isRead {
+			result.Status = command.StatusExhausted
+		}
+	}
+	return wire.AppendResponse(frame, target.id, result)
+}
+
+func (s *session) deliverResult(loop *eventLoop, target replyTarget, result *command.Result) {
+	if !s.isAnswered {
+		s.isAnswered = true
+		loop.answeredSessions = append(loop.answeredSessions, s)
+	}
+	if s.responses = s.appendResponse(s.responses, target, result); len(s.responses) >= maxPartBytes {
+		s.sendLoopResponses()
+	}
+}
+
+func (s *session) sendLoopResponses() {
+	s.sendFrame(s.responses)
+	s.responses = s.responsesRecycler.Recycle(s.responses)
+}

@@ -1,0 +1,177 @@
+package node
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"time"
+
+	"github.com/zeebo/xxh3"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
+
+	"bunting.example/wqkv/internal/engine"
+	"bunting.example/wqkv/internal/kv"
+	"bunting.example/wqkv/internal/quorum"
+	"bunting.example/wqkv/internal/transport"
+)
+
+// A snapshot is the body of one POST: a snapshotPrefix, the engine's header, then the kv stream.
+type snapshotPrefix struct {
+	HeaderBytes    uint16
+	HeaderChecksum uint64
+}
+
+const (
+	defaultSnapshotBytesPerSecond = 128 << 20
+	snapshotChunkBytes            = 32 << 10
+	// The limit per peer keeps one stalled peer from occupying every transfer.
+	maxSnapshotSends, maxSnapshotSendsPerPeer = 8, 2
+	maxSnapshotReceives                       = 8
+	snapshotProgressTimeout                   = 15 * time.Second
+)
+
+var errSnapshotStalled = fmt.Errorf("snapshot transfer made no progress for %s", snapshotProgressTimeout)
+
+type snapshotLimits struct {
+	bandwidth       *rate.Limiter
+	sends, receives *semaphore.Weighted
+	// sendsByPeer belongs to the event loop.
+	sendsByPeer map[quorum.NodeID]*semaphore.Weighted
+}
+
+func newSnapshotLimits(bytesPerSecond int) snapshotLimits {
+	return snapshotLimits{
+		bandwidth:   rate.NewLimiter(rate.Limit(cmp.Or(bytesPerSecond, defaultSnapshotBytesPerSecond)), 16*snapshotChunkBytes),
+		sends:       semaphore.NewWeighted(maxSnapshotSends),
+		receives:    semaphore.NewWeighted(maxSnapshotReceives),
+		sendsByPeer: map[quorum.NodeID]*semaphore.Weighted{},
+	}
+}
+
+// readerFunc adapts a function to io.Reader.
+type readerFunc func([]byte) (int, error)
+
+func (f readerFunc) Read(dst []byte) (int, error) { return f(dst) }
+
+// SendSnapshot implements engine.Host.
+func (l *eventLoop) SendSnapshot(transferID uint64, to quorum.NodeID, header []byte, snapshot *kv.Snapshot) {
+	n := l.node
+	if n.snapshots.sendsByPeer[to] == nil {
+		n.snapshots.sendsByPeer[to] = semaphore.NewWeighted(maxSnapshotSendsPerPeer)
+	}
+	n.startLimitedTask(n.snapshots.sendsByPeer[to], func() {
+		err := n.sendSnapshot(to, header, snapshot)
+		snapshot.Release()
+		if err != nil {
+			n.logPeerError("cannot send a snapshot", n.getNodeName(to), err)
+		}
+		n.inbox.pushCall(func(e *engine.Engine) { e.CompleteSnapshotSend(transferID, err) })
+	})
+}
+
+func (n *Node) sendSnapshot(to quorum.NodeID, header []byte, snapshot io.WriterTo) error {
+	peer, err := n.findPeer(to)
+	if err != nil {
+		return err
+	}
+	prefix, err := binary.Append(nil, binary.LittleEndian, snapshotPrefix{uint16(len(header)), xxh3.Hash(header)})
+	if err != nil {
+		return err
+	}
+	if err := n.snapshots.sends.Acquire(n.ctx, 1); err != nil {
+		return err
+	}
+	defer n.snapshots.sends.Release(1)
+
+	ctx, cancel := context.WithCancelCause(n.ctx)
+	defer cancel(nil)
+	watchdog := time.AfterFunc(snapshotProgressTimeout, func() { cancel(errSnapshotStalled) })
+	defer watchdog.Stop()
+	stream, streamWriter := io.Pipe()
+	var encoder errgroup.Group
+	encoder.Go(func() error {
+		_, err := snapshot.WriteTo(streamWriter)
+		return streamWriter.CloseWithError(err)
+	})
+	throttled := readerFunc(func(dst []byte) (int, error) {
+		count, err := stream.Read(dst[:min(len(dst), snapshotChunkBytes)])
+		watchdog.Reset(snapshotProgressTimeout)
+		return count, cmp.Or(n.snapshots.bandwidth.WaitN(ctx, count), err)
+	})
+	_, err = n.getDialer(to).Fetch(ctx, peer.Address, transport.Request{
+		Path:   peerSnapshotPath,
+		Header: n.buildPeerHeader(peer.Name),
+		Body:   io.MultiReader(bytes.NewReader(append(prefix, header...)), throttled),
+	}, 0)
+	stream.Close()
+	return errors.Join(err, encoder.Wait())
+}
+
+func (n *Node) serveSnapshot(writer http.ResponseWriter, request *http.Request, from quorum.NodeID) {
+	controller := http.NewResponseController(writer)
+	defer context.AfterFunc(n.ctx, func() { _ = controller.SetReadDeadline(time.Now()) })()
+	body := readerFunc(func(dst []byte) (int, error) {
+		// The context is checked after the deadline is set, which may have replaced that of Close.
+		if err := cmp.Or(controller.SetReadDeadline(time.Now().Add(snapshotProgressTimeout)), n.ctx.Err()); err != nil {
+			return 0, err
+		}
+		return request.Body.Read(dst)
+	})
+	if err := n.receiveSnapshot(from, body); err != nil {
+		http.Error(writer, err.Error(), http.StatusConflict)
+	}
+}
+
+// receiveSnapshot makes the snapshot durable before the engine sees it, so that the
+// engine can refer to the checkpoint in its next batch.
+func (n *Node) receiveSnapshot(from quorum.NodeID, body io.Reader) error {
+	ctx, cancel := context.WithTimeout(n.ctx, snapshotProgressTimeout)
+	defer cancel()
+	if err := n.snapshots.receives.Acquire(ctx, 1); err != nil {
+		return fmt.Errorf("wait for one of %d snapshot receivers: %w", maxSnapshotReceives, err)
+	}
+	defer n.snapshots.receives.Release(1)
+	header, err := readSnapshotHeader(body)
+	if err != nil {
+		return fmt.Errorf("read snapshot header: %w", err)
+	}
+	store, err := kv.ReadStore(body)
+	if err != nil {
+		return fmt.Errorf("read snapshot: %w", err)
+	}
+	checkpointID := drawNonzeroID()
+	sizeBytes, err := n.saveCheckpoint(checkpointID, store.Snapshot())
+	if err != nil {
+		return err
+	}
+	_, err = queryLoop(n.ctx, n, func(e *engine.Engine) (struct{}, error) {
+		err := e.ReceiveSnapshot(from, header, store, checkpointID, sizeBytes)
+		if err != nil {
+			n.loop.DeleteCheckpoint(checkpointID)
+		}
+		return struct{}{}, err
+	})
+	return err
+}
+
+func readSnapshotHeader(body io.Reader) ([]byte, error) {
+	var prefix snapshotPrefix
+	if err := binary.Read(body, binary.LittleEndian, &prefix); err != nil {
+		return nil, err
+	}
+	header := make([]byte, prefix.HeaderBytes)
+	if _, err := io.ReadFull(body, header); err != nil {
+		return nil, err
+	}
+	if xxh3.Hash(header) != prefix.HeaderChecksum {
+		return nil, errors.New("checksum mismatch")
+	}
+	return header, nil
+}
