@@ -1,0 +1,67 @@
+package engine
+
+import (
+	"bunting.example/wqkv/internal/health"
+	"bunting.example/wqkv/internal/planner"
+	"bunting.example/wqkv/internal/quorum"
+)
+
+// planShards lets the planner move the votes, leadership and replicas of the shards that this node leads.
+func (e *Engine) planShards() {
+	if e.clusterMap == nil || e.shuttingDown {
+		return
+	}
+	changesInFlight := 0
+	for _, shard := range e.shardList {
+		if shard.IsLeader() && shard.IsChanging() {
+			changesInFlight++
+		}
+	}
+	e.planner.BeginRound(e.now.Monotonic, changesInFlight)
+	view := &e.scratch.view
+	for _, shard := range e.shardList {
+		if !shard.IsLeader() || shard.IsChanging() || !shard.HasCommittedInTerm() {
+			continue
+		}
+		view.ID, view.Ready = shard.GetShard(), view.Ready[:0]
+		view.Table, view.Manual, view.TableAge = shard.GetTable()
+		for _, member := range view.Table.Members {
+			view.Ready = append(view.Ready, shard.IsReady(member.Node))
+		}
+		// A refused action is planned again in the next round.
+		switch action := e.planner.Plan(view); action.Kind {
+		case planner.Reweight:
+			_, _ = shard.Reweight(action.Table, action.Reason, false)
+		case planner.Transfer:
+			_ = shard.TransferLeadership(action.Target)
+		}
+	}
+}
+
+// Reweight starts an operator's change of votes on the shard's leader, and returns the new epoch.
+func (e *Engine) Reweight(id quorum.ShardID, members []quorum.Member) (epoch uint64, err error) {
+	target := e.findShard(id)
+	if target == nil || !target.HasData() || e.clusterMap == nil {
+		return 0, ErrNoReplica
+	}
+	if !target.IsLeader() {
+		return 0, ErrNotLeader
+	}
+	table, err := planner.BuildTable(members, e.clusterMap, func(node quorum.NodeID) bool {
+		return e.monitor.GetVerdict(node).State != health.Healthy
+	})
+	if err != nil {
+		return 0, err
+	}
+	return e.ForceTable(id, table)
+}
+
+// ForceTable is like Reweight for any valid table, whether or not policy allows it. No API exposes it; the simulator uses it.
+func (e *Engine) ForceTable(id quorum.ShardID, table quorum.Table) (epoch uint64, err error) {
+	target := e.findShard(id)
+	if target == nil {
+		return 0, ErrNoReplica
+	}
+	e.markDirty(target)
+	return target.Reweight(table, "set by an operator", true)
+}

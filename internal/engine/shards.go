@@ -1,0 +1,115 @@
+package engine
+
+import (
+	"cmp"
+	"slices"
+
+	"bunting.example/wqkv/internal/placement"
+	"bunting.example/wqkv/internal/planner"
+	"bunting.example/wqkv/internal/quorum"
+	"bunting.example/wqkv/internal/replica"
+)
+
+// shard is a replica and its membership of the engine's work lists.
+type shard struct {
+	*replica.Replica
+	isDirty, isFastTicked, isFlushWaiter bool
+}
+
+type shardSet struct {
+	// shardsByID is sparse; shardList holds its non-nil elements in order.
+	shardsByID, shardList []*shard
+	// dirtyShards had input in this iteration, and flushWaiters hold replies for a flush.
+	dirtyShards, fastTickShards, flushWaiters []*shard
+}
+
+func (e *Engine) findShard(id quorum.ShardID) *shard {
+	if int(id) < len(e.shardsByID) {
+		return e.shardsByID[id]
+	}
+	return nil
+}
+
+// findOrCreateShard gives a node without a replica an empty one, because some quorums
+// need an answer from every member. It returns nil for a shard that cannot exist.
+func (e *Engine) findOrCreateShard(id quorum.ShardID) *shard {
+	if found := e.findShard(id); found != nil {
+		return found
+	}
+	// Before the first map, an empty replica could vote and then be overwritten by createShards.
+	if e.clusterMap == nil || int(id) >= len(e.clusterMap.Shards) || id > placement.MaxShardCount {
+		return nil
+	}
+	return e.addShard(replica.New(&e.env, id))
+}
+
+func (e *Engine) addShard(added *replica.Replica) *shard {
+	id := added.GetShard()
+	if missing := int(id) + 1 - len(e.shardsByID); missing > 0 {
+		e.shardsByID = append(e.shardsByID, make([]*shard, missing)...)
+	}
+	wrapper := &shard{Replica: added}
+	e.shardsByID[id] = wrapper
+	index, _ := slices.BinarySearchFunc(e.shardList, id, func(s *shard, id quorum.ShardID) int { return cmp.Compare(s.GetShard(), id) })
+	e.shardList = slices.Insert(e.shardList, index, wrapper)
+	e.setPreferredLeader(wrapper)
+	return wrapper
+}
+
+func (e *Engine) setPreferredLeader(target *shard) {
+	if id := int(target.GetShard()); e.clusterMap != nil && id < len(e.clusterMap.Shards) {
+		target.PreferredLeader = e.clusterMap.Shards[id].Members[0]
+	}
+}
+
+func (e *Engine) createShards() {
+	for index, intended := range e.clusterMap.Shards {
+		if id := quorum.ShardID(index); slices.Contains(intended.Members, e.self) {
+			e.addShard(replica.Create(&e.env, id, planner.BuildInitialTable(e.clusterMap, id)))
+		}
+	}
+	e.env.BatchUrgent = true
+}
+
+func (e *Engine) markDirty(target *shard) {
+	if !target.isDirty {
+		target.isDirty = true
+		e.dirtyShards = append(e.dirtyShards, target)
+	}
+}
+
+func (e *Engine) flushShards() {
+	for _, dirty := range e.dirtyShards {
+		dirty.isDirty = false
+		dirty.Flush()
+		if !dirty.isFastTicked && dirty.NeedsFastTick() {
+			dirty.isFastTicked = true
+			e.fastTickShards = append(e.fastTickShards, dirty)
+		}
+		if !dirty.isFlushWaiter && dirty.HasDeferredReplies() {
+			dirty.isFlushWaiter = true
+			e.flushWaiters = append(e.flushWaiters, dirty)
+		}
+	}
+	e.dirtyShards = e.dirtyShards[:0]
+}
+
+func (e *Engine) fastTickShardSet() {
+	for _, ticked := range e.fastTickShards {
+		ticked.isFastTicked = false
+		if ticked.NeedsFastTick() {
+			ticked.FastTick()
+			e.markDirty(ticked)
+		}
+	}
+	e.fastTickShards = e.fastTickShards[:0]
+}
+
+func (e *Engine) notifyFlushWaiters() {
+	for _, waiter := range e.flushWaiters {
+		waiter.isFlushWaiter = false
+		waiter.NoteFlush()
+		e.markDirty(waiter)
+	}
+	e.flushWaiters = e.flushWaiters[:0]
+}

@@ -1,0 +1,102 @@
+package engine
+
+import (
+	"errors"
+
+	"bunting.example/wqkv/internal/health"
+	"bunting.example/wqkv/internal/kv"
+	"bunting.example/wqkv/internal/quorum"
+	"bunting.example/wqkv/internal/replica"
+)
+
+// Errors of Reweight and CaptureShard. Any other Reweight error means that the table is forbidden.
+var (
+	ErrNoReplica = errors.New("this node holds no replica of the shard")
+	ErrNotLeader = replica.ErrNotLeader
+	// ErrBusy is temporary: a change is in flight or a member is still catching up.
+	ErrBusy = replica.ErrBusy
+)
+
+// ShardStatus describes one local replica.
+type ShardStatus = replica.Status
+
+// PeerStatus is this node's verdict on a peer or on itself.
+type PeerStatus struct {
+	Node    quorum.NodeID
+	Verdict health.Verdict
+}
+
+// Counters count events since the node started.
+type Counters struct {
+	replica.Counters
+	Reads, Writes, Refusals    uint64
+	FramesSent, FramesReceived uint64
+	Flushes, FlushedBytes      uint64
+	Checkpoints                uint64
+}
+
+// Status is a copy of the engine's state, for operators.
+type Status struct {
+	// Shards lists the replicas that hold data, in shard order.
+	Shards []ShardStatus
+	// Peers includes this node.
+	Peers           []PeerStatus
+	Counters        Counters
+	PendingRequests int
+	LogBytes        int64
+	// DiskError is the flush error after which the node answers only reads.
+	DiskError string
+	// ResourceLimit is the reason for which the node refuses new data.
+	ResourceLimit string
+}
+
+// GetStatus returns the state of the node.
+func (e *Engine) GetStatus() Status {
+	status := Status{
+		Peers:           []PeerStatus{{e.self, e.monitor.GetVerdict(e.self)}},
+		Counters:        e.counters,
+		PendingRequests: e.env.PendingRequests,
+		LogBytes:        e.log.countBytes(),
+		DiskError:       e.diskError,
+		ResourceLimit:   e.resourceLimit,
+	}
+	status.Counters.Counters = e.env.Counters
+	for _, shard := range e.shardList {
+		if shard.HasData() {
+			status.Shards = append(status.Shards, shard.GetStatus())
+		}
+	}
+	for _, peer := range e.peerList {
+		status.Peers = append(status.Peers, PeerStatus{peer.id, e.monitor.GetVerdict(peer.id)})
+	}
+	return status
+}
+
+// GetShardStatus returns the state of the local replica, or false if it holds no data.
+func (e *Engine) GetShardStatus(id quorum.ShardID) (ShardStatus, bool) {
+	if shard := e.findShard(id); shard != nil && shard.HasData() {
+		return shard.GetStatus(), true
+	}
+	return ShardStatus{}, false
+}
+
+// CaptureShard returns the applied state of the local replica. The caller releases snapshot.
+func (e *Engine) CaptureShard(id quorum.ShardID) (appliedIndex uint64, snapshot *kv.Snapshot, err error) {
+	shard := e.findShard(id)
+	if shard == nil || !shard.HasData() {
+		return 0, nil, ErrNoReplica
+	}
+	base, snapshot := shard.Capture()
+	return base.Position.Index, snapshot, nil
+}
+
+// CountLeaders returns the number of shards that this node leads.
+func (e *Engine) CountLeaders() int {
+	count := 0
+	for _, shard := range e.shardList {
+		if shard.IsLeader() {
+			count++
+		}
+	}
+	return count
+}

@@ -1,0 +1,98 @@
+package engine
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"bunting.example/wqkv/internal/codec"
+	"bunting.example/wqkv/internal/quorum"
+)
+
+// Witnesses expose a disk rollback that leaves no local sign. A node numbers its
+// flushes, its peers store the latest number that they saw, and after a restart it
+// compares their numbers with the one on its disk.
+type witnessState struct {
+	// startNumber is what the disk held at start, flushedNumber the last completed
+	// flush, and lastNumber the last one assigned or skipped.
+	startNumber, flushedNumber, lastNumber uint64
+	// stored holds the numbers seen from peers. Every batch records all of them.
+	stored []witnessedNumber
+	// waited counts ticks, not time, so that a pause of this process makes no peer silent.
+	waited    time.Duration
+	hasRaised bool
+}
+
+type witnessedNumber struct {
+	node   quorum.NodeID
+	number uint64
+}
+
+func (w *witnessState) findStored(node quorum.NodeID) *witnessedNumber {
+	index := slices.IndexFunc(w.stored, func(stored witnessedNumber) bool { return stored.node == node })
+	if index < 0 {
+		index, w.stored = len(w.stored), append(w.stored, witnessedNumber{node: node})
+	}
+	return &w.stored[index]
+}
+
+func (w *witnessState) forget(node quorum.NodeID) {
+	w.stored = slices.DeleteFunc(w.stored, func(stored witnessedNumber) bool { return stored.node == node })
+}
+
+func (w *witnessState) appendTo(dst []byte) []byte {
+	dst = binary.AppendUvarint(binary.AppendUvarint(dst, w.lastNumber), uint64(len(w.stored)))
+	for _, stored := range w.stored {
+		dst = binary.AppendUvarint(codec.AppendUint64(dst, uint64(stored.node)), stored.number)
+	}
+	return dst
+}
+
+func (w *witnessState) decode(reader *codec.Reader) {
+	number := reader.Uvarint()
+	*w = witnessState{startNumber: number, flushedNumber: number, lastNumber: number, stored: w.stored[:0]}
+	for range reader.Count(reader.Len()) {
+		w.stored = append(w.stored, witnessedNumber{quorum.NodeID(reader.Uint64()), reader.Uvarint()})
+	}
+}
+
+func (e *Engine) fillWitnessFields(receiver *peer, header *frameHeader) {
+	if receiver.hasWitnessed {
+		header.flushNumber = e.witnesses.flushedNumber
+	} else {
+		// A number sent now could overwrite the evidence before it is compared.
+		header.flags |= witnessRequestFlag
+	}
+	if receiver.flags&witnessRequestFlag != 0 {
+		header.flags |= witnessReplyFlag
+		header.witnessedBootID, header.witnessedNumber = receiver.bootID, e.witnesses.findStored(receiver.id).number
+	}
+}
+
+func (e *Engine) acceptWitnessFields(sender *peer, header *frameHeader) {
+	stored := e.witnesses.findStored(sender.id)
+	stored.number = max(stored.number, header.flushNumber)
+	if header.flags&witnessReplyFlag == 0 || header.witnessedBootID != e.bootID || sender.hasWitnessed {
+		return
+	}
+	sender.hasWitnessed = true
+	if header.witnessedNumber > e.witnesses.startNumber && !e.witnesses.hasRaised {
+		e.setLostState(true)
+	}
+	e.witnesses.lastNumber = max(e.witnesses.lastNumber, header.witnessedNumber)
+}
+
+func (e *Engine) tickWitnesses() {
+	if !e.env.Verified {
+		e.witnesses.waited += tickInterval
+		timeout := e.options.RecoveryTimeout
+		e.env.Verified = timeout > 0 && e.witnesses.waited > timeout ||
+			!slices.ContainsFunc(e.peerList, func(known *peer) bool { return !known.hasWitnessed })
+	}
+	if !e.witnesses.hasRaised && !slices.ContainsFunc(e.shardList, func(s *shard) bool { return s.HasData() && s.IsRecovering() }) {
+		// Without this, a peer that is away now would later mark a replaced disk for its predecessor's number.
+		e.witnesses.hasRaised = true
+		e.witnesses.lastNumber = max(e.witnesses.lastNumber, uint64(max(e.now.UnixMs, 0))*1000)
+		e.log.needsWrite = e.log.needsWrite || len(e.shardList) > 0
+	}
+}

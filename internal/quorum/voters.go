@@ -1,0 +1,151 @@
+package quorum
+
+import (
+	"math/bits"
+	"slices"
+)
+
+// Kind selects the threshold that a quorum needs. Commits and elections use Write.
+type Kind uint8
+
+// The kinds of quorum.
+const (
+	Read Kind = iota
+	Write
+)
+
+// Set is a bit mask over the indexes of Voters.Nodes.
+type Set uint32
+
+// With returns the set plus index.
+func (s Set) With(index int) Set { return s | 1<<index }
+
+// Has reports whether index is in the set.
+func (s Set) Has(index int) bool { return s&(1<<index) != 0 }
+
+// Flags describe the state of a replica at the moment it sent a reply.
+type Flags uint8
+
+const (
+	// Recovering: the replica has started since it last caught up, so its disk may be old.
+	Recovering Flags = 1 << iota
+	// Lost: the replica is known to have forgotten state.
+	Lost
+	// Unverified: the witnesses of a recovering replica have not all answered.
+	Unverified
+)
+
+// Replies is the evidence of one round.
+type Replies struct {
+	Accepted, Recovering, Lost, Unverified Set
+	// Silent members have left requests unanswered for the recovery timeout.
+	Silent Set
+}
+
+// Add records an accepting reply with the flags that it carried.
+func (r *Replies) Add(index int, flags Flags) {
+	r.Accepted = r.Accepted.With(index)
+	if flags&Recovering != 0 {
+		r.Recovering = r.Recovering.With(index)
+	}
+	if flags&Lost != 0 {
+		r.Lost = r.Lost.With(index)
+	}
+	if flags&Unverified != 0 {
+		r.Unverified = r.Unverified.With(index)
+	}
+}
+
+// Voters is one table, or the two of a joint change, in a form that is fast to count.
+type Voters struct {
+	// Nodes is the union of the tables' members.
+	Nodes  []NodeID
+	tables []indexedTable
+}
+
+type indexedTable struct {
+	votes      [2 * MaxMembers]uint8
+	withVotes  Set
+	thresholds [2]int
+}
+
+// NewVoters combines up to two tables. Tables without members are skipped.
+func NewVoters(tables ...Table) Voters {
+	var voters Voters
+	for _, table := range tables {
+		if len(table.Members) == 0 {
+			continue
+		}
+		indexed := indexedTable{thresholds: [2]int{Read: table.ReadThreshold, Write: table.WriteThreshold}}
+		for _, member := range table.Members {
+			if !slices.Contains(voters.Nodes, member.Node) {
+				voters.Nodes = append(voters.Nodes, member.Node)
+			}
+			if member.Votes > 0 {
+				index := slices.Index(voters.Nodes, member.Node)
+				indexed.votes[index] = uint8(member.Votes)
+				indexed.withVotes = indexed.withVotes.With(index)
+			}
+		}
+		voters.tables = append(voters.tables, indexed)
+	}
+	return voters
+}
+
+// WithVotes returns the members that hold votes in any table.
+func (v *Voters) WithVotes() Set {
+	var set Set
+	for index := range v.tables {
+		set |= v.tables[index].withVotes
+	}
+	return set
+}
+
+// HoldsThreshold reports whether set holds the threshold in every table, whatever its flags.
+func (v *Voters) HoldsThreshold(kind Kind, set Set) bool {
+	return v.HasQuorum(kind, Replies{Accepted: set})
+}
+
+// HasQuorum reports whether replies are a quorum in every table.
+func (v *Voters) HasQuorum(kind Kind, replies Replies) bool {
+	for index := range v.tables {
+		if !v.tables[index].hasQuorum(kind, replies) {
+			return false
+		}
+	}
+	return len(v.tables) > 0
+}
+
+// CountVotes returns the votes of set and the threshold, in the table where set is furthest from it.
+func (v *Voters) CountVotes(kind Kind, set Set) (reached, needed int) {
+	for index := range v.tables {
+		table := &v.tables[index]
+		votes := table.sumVotes(set)
+		if index == 0 || table.thresholds[kind]-votes > needed-reached {
+			reached, needed = votes, table.thresholds[kind]
+		}
+	}
+	return reached, needed
+}
+
+// hasQuorum never lets a recovering replica stand in for another member: its
+// reply counts only in addition to those of all the others that can answer.
+func (t *indexedTable) hasQuorum(kind Kind, replies Replies) bool {
+	threshold := t.thresholds[kind]
+	if t.sumVotes(replies.Accepted&^replies.Recovering) >= threshold {
+		return true
+	}
+	missing := t.withVotes &^ replies.Accepted
+	if missing == 0 && t.sumVotes(replies.Lost) < t.thresholds[Write] {
+		return true
+	}
+	return missing&^replies.Silent == 0 && t.sumVotes(replies.Accepted&^replies.Lost&^replies.Unverified) >= threshold
+}
+
+func (t *indexedTable) sumVotes(set Set) int {
+	total := 0
+	for set &= t.withVotes; set != 0; set &= set - 1 {
+		total += int(t.votes[bits.TrailingZeros32(uint32(set))])
+	}
+	return total
+}

@@ -1,0 +1,54 @@
+package replica
+
+const (
+	minCompactionBytes = 4 << 10
+	// snapshotRetentionFactor extends RetainedLogBytes for a member that is catching up from a snapshot.
+	snapshotRetentionFactor = 16
+)
+
+func (r *Replica) applyCommitted() {
+	if r.appliedIndex == r.commitIndex {
+		return
+	}
+	answeredCount := 0
+	for r.appliedIndex < r.commitIndex {
+		r.appliedIndex++
+		switch next := r.log.getEntry(r.appliedIndex); next.kind {
+		case commandEntry:
+			r.store.Apply(r.appliedIndex, next.payload, r.log.getSlot(r.appliedIndex).keyHash, &r.env.result)
+			if answeredCount < len(r.proposals) && r.proposals[answeredCount].index == r.appliedIndex {
+				r.respond(r.proposals[answeredCount].request)
+				answeredCount++
+			}
+		case configEntry:
+			r.applyConfig()
+		}
+	}
+	r.proposals = r.proposals[:copy(r.proposals, r.proposals[answeredCount:])]
+	r.answerWaitingReads()
+}
+
+// compactLog drops applied entries from memory once every member has them, or once
+// they exceed RetainedLogBytes; a member that lags further gets a snapshot.
+func (r *Replica) compactLog() {
+	retainedBytes := r.env.RetainedLogBytes
+	threshold := min(minCompactionBytes, retainedBytes)
+	if len(r.log.data) <= threshold {
+		return
+	}
+	if r.isSendingSnapshot() {
+		retainedBytes *= snapshotRetentionFactor
+	}
+	index := r.replicatedIndex
+	if len(r.log.data) > retainedBytes {
+		index = max(index, r.log.findIndexAtOffset(len(r.log.data)-retainedBytes))
+	}
+	index = min(index, r.appliedIndex, r.savedIndex)
+	if r.pendingBase != nil {
+		index = min(index, r.pendingBase.Position.Index)
+	}
+	// Compaction moves the remaining entries, so it waits until it frees a comparable amount.
+	if index > r.log.base.Index && r.log.getEnd(index) >= max(threshold, r.log.countBytesAfter(index)/2) {
+		r.log.compactThrough(index)
+	}
+}

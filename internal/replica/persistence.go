@@ -1,0 +1,229 @@
+package replica
+
+import (
+	"encoding/binary"
+	"time"
+
+	"bunting.example/wqkv/internal/codec"
+	"bunting.example/wqkv/internal/kv"
+	"bunting.example/wqkv/internal/quorum"
+)
+
+// A replica's durable state is its last base record and the records after it. A base
+// record names a checkpoint that is already durable, and shares a batch with the
+// entries after that checkpoint, so the log alone decides atomically what the state is.
+type recordKind uint8
+
+const (
+	baseRecord recordKind = iota + 1
+	stateRecord
+	entriesRecord
+)
+
+// maxDeferredReplies bounds the replies that wait for a stalled disk. Senders retransmit.
+const maxDeferredReplies = 1024
+
+type hardState struct {
+	Term        uint64
+	VotedFor    quorum.NodeID
+	VotedBootID uint64
+	Lost        bool
+	// Tombstone is the position of the latest entry that removed this replica.
+	Tombstone Position
+}
+
+func (s *hardState) appendTo(dst []byte) []byte {
+	dst = codec.AppendUint64(binary.AppendUvarint(dst, s.Term), uint64(s.VotedFor))
+	return s.Tombstone.appendTo(codec.AppendBool(codec.AppendUint64(dst, s.VotedBootID), s.Lost))
+}
+
+func readHardState(reader *codec.Reader) hardState {
+	return hardState{
+		Term: reader.Uvarint(), VotedFor: quorum.NodeID(reader.Uint64()), VotedBootID: reader.Uint64(),
+		Lost: reader.Bool(), Tombstone: readPosition(reader),
+	}
+}
+
+// Base describes the applied state in a checkpoint or snapshot.
+type Base struct {
+	Position, ConfigPosition Position
+	Config                   Config
+}
+
+func (b *Base) appendTo(dst []byte) []byte {
+	return b.Config.appendTo(b.ConfigPosition.appendTo(b.Position.appendTo(dst)))
+}
+
+func readBase(reader *codec.Reader) Base {
+	return Base{Position: readPosition(reader), ConfigPosition: readPosition(reader), Config: readConfig(reader)}
+}
+
+// Checkpoint is a durable copy of a store. The zero value is the empty store.
+type Checkpoint struct {
+	ID        uint64
+	SizeBytes int64
+	Store     *kv.Store
+}
+
+type deferredReply struct {
+	batch   uint64
+	to      quorum.NodeID
+	message Message
+}
+
+type persistence struct {
+	checkpointID, checkpointIndex uint64
+	checkpointBytes               int64
+	// pendingBase is the state of a checkpoint that is being written.
+	pendingBase *Base
+	// baseBatch and lastBatch hold this replica's base record and its latest record; 0 if there is none.
+	baseBatch, lastBatch uint64
+	savedIndex           uint64
+	savedCommit          uint64
+	savedAt              time.Duration
+	deferred             []deferredReply
+}
+
+func (r *Replica) beginRecord(kind recordKind) []byte {
+	r.lastBatch = r.env.OpenBatch
+	return binary.AppendUvarint(append(r.env.Batch, byte(kind)), uint64(r.shard))
+}
+
+func (r *Replica) saveState() {
+	if r.baseBatch == 0 {
+		r.saveBase(r.getAppliedBase(), Checkpoint{})
+		return
+	}
+	r.env.Batch = r.state.appendTo(r.beginRecord(stateRecord))
+}
+
+// saveEntries records the entries after savedIndex, which replace any saved there before, and the commit index.
+func (r *Replica) saveEntries() {
+	record := binary.AppendUvarint(binary.AppendUvarint(r.beginRecord(entriesRecord), r.savedIndex), r.commitIndex)
+	r.env.Batch = codec.AppendBytes(record, r.log.getRange(r.savedIndex, r.log.last.Index))
+	r.savedIndex, r.savedCommit, r.savedAt = r.log.last.Index, r.commitIndex, r.env.Now
+}
+
+func (r *Replica) saveIdleCommit() {
+	if r.savedCommit < r.commitIndex && r.env.Now-r.savedAt >= commitFlushDelay && r.lastBatch <= r.env.FlushedBatch {
+		r.saveEntries()
+	}
+}
+
+func (r *Replica) saveBase(base Base, checkpoint Checkpoint) {
+	if r.checkpointID != 0 && r.checkpointID != checkpoint.ID {
+		r.env.Node.ReleaseCheckpoint(r.checkpointID)
+	}
+	r.checkpointID, r.checkpointIndex, r.checkpointBytes = checkpoint.ID, base.Position.Index, checkpoint.SizeBytes
+	r.env.Batch = r.state.appendTo(base.appendTo(codec.AppendUint64(r.beginRecord(baseRecord), checkpoint.ID)))
+	r.baseBatch, r.savedIndex = r.env.OpenBatch, base.Position.Index
+	r.saveEntries()
+}
+
+// loadBase discards the log and the store.
+func (r *Replica) loadBase(base Base, checkpoint Checkpoint) {
+	r.log = entryLog{base: base.Position, last: base.Position}
+	r.commitIndex, r.appliedIndex = base.Position.Index, base.Position.Index
+	if r.store = checkpoint.Store; r.store == nil {
+		r.store = kv.NewStore()
+	}
+	r.pendingBase = nil
+	r.configs = []loggedConfig{{base.Config, base.ConfigPosition}}
+	r.activateConfig()
+	r.restartWaitingReads(0)
+}
+
+func (r *Replica) replaceState(base Base, checkpoint Checkpoint) {
+	r.loadBase(base, checkpoint)
+	r.saveBase(base, checkpoint)
+}
+
+func (r *Replica) getAppliedBase() Base {
+	return Base{Position: r.log.getPosition(r.appliedIndex), ConfigPosition: r.configs[0].position, Config: r.configs[0].Config}
+}
+
+// Capture returns the applied state. The caller releases the snapshot.
+func (r *Replica) Capture() (Base, *kv.Snapshot) { return r.getAppliedBase(), r.store.Snapshot() }
+
+// GetDiskUsage returns the oldest batch that the replica needs (0 if none) and the size of its checkpoint.
+func (r *Replica) GetDiskUsage() (baseBatch uint64, checkpointBytes int64) {
+	return r.baseBatch, r.checkpointBytes
+}
+
+// BeginCheckpoint returns the state to save and pass to FinishCheckpoint. If the
+// current checkpoint is up to date, it renews the base record and returns nil.
+func (r *Replica) BeginCheckpoint() *kv.Snapshot {
+	if r.appliedIndex == r.checkpointIndex {
+		r.saveBase(r.getAppliedBase(), Checkpoint{ID: r.checkpointID, SizeBytes: r.checkpointBytes})
+		return nil
+	}
+	base, snapshot := r.Capture()
+	r.pendingBase = &base
+	return snapshot
+}
+
+// FinishCheckpoint makes a durable checkpoint the replica's base. A zero ID abandons the attempt.
+func (r *Replica) FinishCheckpoint(checkpoint Checkpoint) {
+	base := r.pendingBase
+	r.pendingBase = nil
+	switch {
+	case checkpoint.ID == 0:
+	case base == nil: // a snapshot or a removal replaced the state meanwhile
+		r.env.Node.ReleaseCheckpoint(checkpoint.ID)
+	default:
+		r.saveBase(*base, checkpoint)
+	}
+}
+
+// replyAfterFlush sends message, with the replica's present term and flags, once its records so far are durable.
+func (r *Replica) replyAfterFlush(to quorum.NodeID, message Message) {
+	message.Term, message.BootID, message.Flags = r.state.Term, r.bootID, r.getFlags()
+	if r.lastBatch <= r.env.FlushedBatch && len(r.deferred) == 0 {
+		r.deliverReply(to, &message)
+		return
+	}
+	if message.Urgent && r.lastBatch == r.env.OpenBatch {
+		r.env.BatchUrgent = true
+	}
+	if count := len(r.deferred); count > 0 && message.Kind == AppendReply && message.Accepted {
+		// A later acknowledgement covers an earlier one that waits for the same flush.
+		last := &r.deferred[count-1]
+		if last.batch == r.lastBatch && last.message.Kind == AppendReply && last.message.Accepted &&
+			last.message.Term == message.Term && last.message.Position.Index <= message.Position.Index {
+			message.Urgent = message.Urgent || last.message.Urgent
+			last.message = message
+			return
+		}
+	}
+	if len(r.deferred) < maxDeferredReplies {
+		r.deferred = append(r.deferred, deferredReply{r.lastBatch, to, message})
+	}
+}
+
+// HasDeferredReplies reports whether the replica waits for NoteFlush.
+func (r *Replica) HasDeferredReplies() bool { return len(r.deferred) > 0 }
+
+// NoteFlush sends the replies that waited for batches up to Env.FlushedBatch.
+func (r *Replica) NoteFlush() {
+	count := 0
+	// Delivering a vote to this replica itself can append to r.deferred.
+	for ; count < len(r.deferred) && r.deferred[count].batch <= r.env.FlushedBatch; count++ {
+		reply := r.deferred[count]
+		r.deliverReply(reply.to, &reply.message)
+	}
+	r.deferred = r.deferred[:copy(r.deferred, r.deferred[count:])]
+}
+
+func (r *Replica) deliverReply(to quorum.NodeID, message *Message) {
+	if message.Kind == AppendReply && message.Accepted && message.Term == r.state.Term {
+		r.flushedIndex = max(r.flushedIndex, message.Position.Index)
+	}
+	switch {
+	case to != r.env.Self:
+		r.transmit(to, message)
+	case message.Kind == AppendReply:
+		r.handleOwnAcknowledgement(message)
+	default:
+		r.handleVoteReply(to, message)
+	}
+}

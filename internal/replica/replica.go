@@ -1,0 +1,211 @@
+// Package replica is the replication protocol of one shard: weighted commit and
+// election, reads, reweighting and recovery. docs/protocol.md has the safety argument.
+//
+// A Replica does no I/O. Its driver calls any number of inputs (Receive, Submit,
+// Tick, ...) and then Flush; effects go to Env.Batch and Env.Node.
+//
+// Invariants:
+//   - log.base.Index <= appliedIndex <= commitIndex <= log.last.Index.
+//   - configs[0] is the newest applied configuration; the rest are in the log after appliedIndex.
+//   - peers is parallel to voters.Nodes.
+//   - No reply but a read reply leaves before every earlier record of this replica is flushed.
+package replica
+
+import (
+	"time"
+
+	"bunting.example/wqkv/internal/kv"
+	"bunting.example/wqkv/internal/quorum"
+)
+
+type role uint8
+
+const (
+	follower role = iota
+	preCandidate
+	candidate
+	leader
+)
+
+// Replica is one node's copy of a shard.
+type Replica struct {
+	// PreferredLeader campaigns first when the shard has no leader.
+	PreferredLeader quorum.NodeID
+
+	env   *Env
+	shard quorum.ShardID
+	role  role
+	// leader is a routing hint and the reason to refuse pre-votes; safety never depends on it.
+	leader quorum.NodeID
+
+	state                     hardState
+	log                       entryLog
+	store                     *kv.Store
+	commitIndex, appliedIndex uint64
+	// replicatedIndex is committed on every member, so no peer needs the entries up to it.
+	replicatedIndex uint64
+
+	configs      []loggedConfig
+	configSeenAt time.Duration
+	voters       quorum.Voters
+	peers        []peer
+	// selfIndex is -1 while this replica is not a member.
+	selfIndex int
+	selection selection
+
+	recovery
+	persistence
+	election
+	leadership
+	reads
+	writes
+}
+
+// New returns a replica without data. It answers as one that has lost its state until a leader has caught it up.
+func New(env *Env, shard quorum.ShardID) *Replica {
+	r := &Replica{env: env, shard: shard, state: hardState{Lost: true}}
+	r.beginRecovery()
+	r.loadBase(Base{}, Checkpoint{})
+	return r
+}
+
+// Create returns a replica of a new shard. All its members must be created with the same table.
+func Create(env *Env, shard quorum.ShardID, table quorum.Table) *Replica {
+	r := New(env, shard)
+	first := Position{Term: 1, Index: 1}
+	r.state = hardState{Term: first.Term}
+	r.replaceState(Base{Position: first, ConfigPosition: first, Config: Config{Table: table, Reason: "created"}}, Checkpoint{})
+	return r
+}
+
+// GetShard returns the shard that the replica belongs to.
+func (r *Replica) GetShard() quorum.ShardID { return r.shard }
+
+// HasData is false for a replica that is removed or still waits for its first snapshot.
+func (r *Replica) HasData() bool { return r.log.last.Index > 0 }
+
+// IsLeader reports whether the replica believes that it leads.
+func (r *Replica) IsLeader() bool { return r.role == leader }
+
+// Receive handles a message from another replica.
+func (r *Replica) Receive(from quorum.NodeID, message *Message) {
+	switch message.Kind {
+	case ReadRequest:
+		r.handleReadRequest(from, message)
+		return
+	case ReadReply:
+		r.handleReadReply(from, message)
+		return
+	}
+	if r.env.DiskFailed {
+		if message.Kind == LeaderCheck {
+			r.handleLeaderCheck(from)
+		}
+		return
+	}
+	r.observeTerm(message.Term)
+	switch message.Kind {
+	case Append:
+		r.handleAppend(from, message)
+	case AppendReply:
+		r.handleAppendReply(from, message)
+	case PreVote:
+		r.handlePreVote(from, message)
+	case Vote:
+		r.handleVote(from, message)
+	case PreVoteReply, VoteReply:
+		r.handleVoteReply(from, message)
+	case CampaignHint:
+		r.handleCampaignHint()
+	case Transfer:
+		r.handleTransfer(message)
+	case LeaderCheck:
+		r.handleLeaderCheck(from)
+	case NotLeader:
+		r.forgetLeader(from)
+	case Remove:
+		r.handleRemove(message)
+	}
+}
+
+// Flush acts on the inputs since the last call, so that they share messages and records.
+func (r *Replica) Flush() {
+	if r.IsLeader() {
+		r.advanceCommit()
+	}
+	r.applyCommitted()
+	r.finishRecovery()
+	r.releaseHeldWrites()
+	if r.IsLeader() {
+		r.finishChange()
+		r.replicate()
+		r.advanceTransfer()
+	}
+	r.advanceReads()
+}
+
+// Tick does the periodic work: deferred replication, retransmission and timeouts. Call it about every 20 ms.
+func (r *Replica) Tick() {
+	if !r.HasData() {
+		return
+	}
+	if r.IsLeader() {
+		r.tickLeader()
+	}
+	r.checkLeader()
+	r.expireWrites()
+	r.expireReads()
+	r.saveIdleCommit()
+	r.compactLog()
+}
+
+// NeedsFastTick reports whether a round or an election is in flight.
+func (r *Replica) NeedsFastTick() bool {
+	return len(r.rounds) > 0 || r.campaignAt != 0 || r.IsLeader() && r.commitIndex < r.log.last.Index
+}
+
+// FastTick hedges late rounds and runs election timers. Call it about every millisecond while NeedsFastTick.
+func (r *Replica) FastTick() {
+	r.hedgeReads()
+	if r.IsLeader() {
+		r.hedgeWrites()
+	} else {
+		r.tickElection()
+	}
+}
+
+// observeTerm follows a later term, whose leader is not yet known.
+func (r *Replica) observeTerm(term uint64) {
+	if term > r.state.Term {
+		r.setTerm(term)
+		r.saveState()
+		r.becomeFollower(0)
+	}
+}
+
+func (r *Replica) setTerm(term uint64) {
+	r.state.Term, r.state.VotedFor, r.state.VotedBootID = term, 0, 0
+	// Both refer to the log of the previous term's leader.
+	r.recoveryIndex, r.flushedIndex = 0, 0
+}
+
+func (r *Replica) becomeFollower(newLeader quorum.NodeID) {
+	wasLeader := r.IsLeader()
+	r.role, r.leader = follower, newLeader
+	r.campaignAt = 0
+	if wasLeader {
+		r.leadership = leadership{}
+		r.abandonProposals()
+	}
+}
+
+func (r *Replica) send(to quorum.NodeID, message Message) {
+	message.Term = r.state.Term
+	r.transmit(to, &message)
+}
+
+func (r *Replica) transmit(to quorum.NodeID, message *Message) {
+	r.env.message = *message
+	r.env.message.Shard = r.shard
+	r.env.Node.Send(to, &r.env.message)
+}

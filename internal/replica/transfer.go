@@ -1,0 +1,54 @@
+package replica
+
+import (
+	"fmt"
+
+	"bunting.example/wqkv/internal/quorum"
+)
+
+// TransferLeadership holds new writes, completes those in flight and then makes target campaign.
+func (r *Replica) TransferLeadership(target quorum.NodeID) error {
+	if !r.IsLeader() {
+		return ErrNotLeader
+	}
+	if r.IsChanging() || target == r.env.Self || !r.IsReady(target) || r.env.Node.GetHealth(target).Resigning {
+		return fmt.Errorf("%w: a change is in flight or the transfer target has not caught up", ErrBusy)
+	}
+	r.transferTarget = target
+	r.transferDeadline = r.env.Now + holdTimeout/3 + 4*r.getLatency(quorum.Write)
+	r.broadcastIndex = r.log.last.Index
+	return nil
+}
+
+// handOver starts a transfer to the best ready member, if there is one.
+func (r *Replica) handOver() {
+	var target quorum.NodeID
+	for _, node := range r.voters.Nodes {
+		if node != r.env.Self && r.IsReady(node) && (target == 0 || r.getPriority(node) > r.getPriority(target)) {
+			target = node
+		}
+	}
+	_ = r.TransferLeadership(target) // the next tick retries
+}
+
+func (r *Replica) advanceTransfer() {
+	target := r.findPeer(r.transferTarget)
+	if target == nil {
+		return
+	}
+	settled := target.matchIndex == r.log.last.Index && r.commitIndex == r.log.last.Index
+	// A slow leader would block writes for a whole slow round trip, so it relies on message order instead.
+	if settled || target.nextIndex > r.log.last.Index && r.env.Node.GetHealth(r.env.Self).Suspect {
+		r.send(target.node, Message{Kind: Transfer, Urgent: true, Position: r.log.last})
+		r.env.Counters.Transfers++
+		r.becomeFollower(target.node)
+		r.VerifyLeader()
+		r.releaseHeldWrites()
+	}
+}
+
+func (r *Replica) handleTransfer(message *Message) {
+	if message.Term == r.state.Term && message.Position == r.log.last && !r.IsLeader() {
+		r.startElection()
+	}
+}
