@@ -47,7 +47,7 @@ func (m *Monitor) Evaluate(now time.Duration) (changed bool) {
 			downCount++
 		}
 	}
-	if isolated := 2*downCount > len(m.nodes); isolated != m.isolated {
+	if isolated := 2*downCount > len(m.nodes); isolated != m.isolated || isolated && changed {
 		m.isolated, m.unsettledUntil = isolated, now+unsettledDuration
 	}
 	return changed
@@ -114,9 +114,10 @@ func (m *Monitor) classifyNode(node *nodeState, now time.Duration) (State, strin
 	return Healthy, ""
 }
 
-// isSettling reports that a peer's frames flow again, but so late that it may turn out to be Slow.
+// isSettling reports that a peer's frames flow again, but so late that it may turn out to be Slow,
+// unless the delay is known to be our own.
 func (m *Monitor) isSettling(node *nodeState, now time.Duration) bool {
 	link := &node.link
 	isLate := link.latest > link.roundTripBeforeDown+m.config.DownTimeout/2
-	return isLate && (now-link.reachableAt < settleTimeout || node.network.active)
+	return isLate && !m.self.network.confirmed && (now-link.reachableAt < settleTimeout || node.network.active)
 }

@@ -12,7 +12,8 @@ import (
 const (
 	// joinTimeout cancels a join whose replica does not catch up.
 	joinTimeout = 2 * time.Minute
-	// joinBackoff delays the next join after a cancelled one.
+	// joinBackoff delays the next join of an intended member after a cancelled join.
+	// A node that is not a peer looks healthy, so only a join shows that it is down.
 	joinBackoff = 30 * time.Second
 )
 
@@ -30,9 +31,6 @@ func (s *shardPlan) planMembership() Action {
 }
 
 func (s *shardPlan) planJoin() Action {
-	if s.now < s.state.joinAfter {
-		return Action{}
-	}
 	leaver, level := s.findMemberToReplace()
 	joiner, found := s.findMissingMember()
 	reason := ""
@@ -60,7 +58,7 @@ func (s *shardPlan) planJoin() Action {
 // findMissingMember returns an intended member that is not in the table and may join now.
 func (s *shardPlan) findMissingMember() (member, bool) {
 	for _, id := range s.intended {
-		if findMember(s.members, id) != nil {
+		if s.now < s.state.joinAfter || findMember(s.members, id) != nil {
 			continue
 		}
 		missing := s.describeNode(id, s.intended)
@@ -94,7 +92,7 @@ func (s *shardPlan) planLeave() Action {
 	if !found || current.isBetterThan(&best, marginDeficit) || !s.admitAction(corrective) {
 		return Action{}
 	}
-	if leaver.votes == 0 && !leaver.ready && s.monitor.GetVerdict(leaver.id).Since >= s.now-s.view.TableAge || isCatchingUp(leaver) {
+	if s.hasFailedDuringJoin(leaver) || isCatchingUp(leaver) {
 		s.state.joinAfter = s.now + joinBackoff
 	}
 	s.budget.releaseJoinSlot(s.view.ID)
@@ -124,6 +122,10 @@ func explainLeave(leaver *member) string {
 
 func isCatchingUp(m *member) bool { return m.votes == 0 && !m.ready && m.isFast() }
 
+func (s *shardPlan) hasFailedDuringJoin(m *member) bool {
+	return m.votes == 0 && m.class == classDown && m.verdict.Since >= s.now-s.view.TableAge
+}
+
 // chooseLeaver returns the member to remove, or nil while the joining member catches up.
 func (s *shardPlan) chooseLeaver() *member {
 	isWaiting := countMembers(s.members, isCatchingUp) > 0
@@ -131,7 +133,7 @@ func (s *shardPlan) chooseLeaver() *member {
 		return nil
 	}
 	var leaver *member
-	var leaverKey [7]int
+	var leaverKey [8]int
 	for index := range s.members {
 		m := &s.members[index]
 		isUnhealthy := !m.isFast() && (s.mechanisms.MoveReplicas || m.votes == 0)
@@ -140,8 +142,8 @@ func (s *shardPlan) chooseLeaver() *member {
 		}
 		// The highest key leaves. A failed join is cancelled before anything else.
 		key := [...]int{
-			countIf(!m.isFast() && m.votes == 0 && !m.ready && m.verdict.Since >= s.now-s.view.TableAge),
-			-s.measureCrowding(m, nil), countIf(isUnhealthy) * int(m.class), countIf(!m.isActive()),
+			countIf(s.hasFailedDuringJoin(m)), -s.measureCrowding(m, nil),
+			countIf(isUnhealthy && m.class == classDown), countIf(!m.isActive()), countIf(isUnhealthy),
 			countIf(!m.intended), countIf(m.votes == 0), countIf(m.id != s.self),
 		}
 		if leaver == nil || slices.Compare(key[:], leaverKey[:]) > 0 {

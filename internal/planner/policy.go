@@ -20,10 +20,10 @@ type policy struct {
 // buildPolicy returns the limits for a shard with degradedCount slow or down members.
 func buildPolicy(settings placement.Settings, degradedCount int) policy {
 	minority := (settings.ReplicaCount - 1) / 2
-	return policy{
-		minWriteCopies: cmp.Or(settings.MinWriteCopies, minority+1),
-		failureMargin:  cmp.Or(settings.FailureMargin, min(minority, max(minority-degradedCount, 1))),
-	}
+	copies := cmp.Or(settings.MinWriteCopies, minority+1)
+	// No table has a margin above ReplicaCount - copies.
+	margin := min(max(minority-degradedCount, 1), minority, settings.ReplicaCount-copies)
+	return policy{minWriteCopies: copies, failureMargin: cmp.Or(settings.FailureMargin, margin)}
 }
 
 // countHeaviest returns the fewest members that hold at least votes.

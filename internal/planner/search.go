@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"math/bits"
 	"slices"
 
 	"bunting.example/wqkv/internal/placement"
@@ -26,6 +27,7 @@ const (
 	negatedMargin
 	readQuorumSize
 	totalVotes
+	heaviestVotes
 	// homeNotHeaviest is 1 if some member has more votes than the one that should lead.
 	homeNotHeaviest
 	changedMembers
@@ -51,15 +53,13 @@ type tableSearch struct {
 	members  []member
 	// weighted is false if votes must be equal regardless of health.
 	weighted bool
-	// joining is true while the shard has an extra member, which must not gain votes yet.
-	joining bool
 }
 
 func (s *tableSearch) buildLimits() policy {
 	downCount := countMembers(s.members, func(m *member) bool { return m.class == classDown })
 	// While a member is down, slow voters are part of the remaining margin and keep their votes.
 	degradedCount := countMembers(s.members, func(m *member) bool {
-		return m.class == classDown || m.votes == 0 && !s.canPromote(m) ||
+		return m.class == classDown || m.votes == 0 && !m.ready ||
 			downCount == 0 && (m.class == classSlow || m.class == classProbation && m.votes == 0)
 	})
 	if s.settings.ReplicaCount%2 == 0 {
@@ -67,10 +67,6 @@ func (s *tableSearch) buildLimits() policy {
 		degradedCount = 0
 	}
 	return buildPolicy(s.settings, degradedCount)
-}
-
-func (s *tableSearch) canPromote(m *member) bool {
-	return m.ready && !(s.joining && m.votes == 0 && (!m.intended || m.class == classHealthy))
 }
 
 func (s *tableSearch) scoreTable(table quorum.Table, limits policy) score {
@@ -100,7 +96,7 @@ func (s *tableSearch) scoreTable(table quorum.Table, limits policy) score {
 	result[marginDeficit] = max(limits.failureMargin-margin, 0)
 	result[zoneViolation] = countIf(findCriticalZone(table, zones[:len(s.members)]) >= 0)
 	result[needsSlowVoter] = countIf(fastVotes < table.WriteThreshold)
-	result[totalVotes] = table.SumVotes()
+	result[totalVotes], result[heaviestVotes] = table.SumVotes(), maxVotes
 	if s.weighted {
 		result[writeQuorumSize], result[negatedMargin] = copies, -margin
 		result[readQuorumSize] = countHeaviest(table.Members, table.ReadThreshold)
@@ -126,11 +122,16 @@ func (s *tableSearch) findBestTable() (best quorum.Table, bestScore score, found
 			demotable |= 1 << index
 		}
 	}
+	// A joining member does not raise the replica count, so it does not add a voter.
+	maxVoters := max(s.settings.ReplicaCount, countMembers(s.members, func(m *member) bool { return m.votes > 0 }))
 	for nonVoters := demotable; ; nonVoters = (nonVoters - 1) & demotable {
 		for _, shape := range shapes {
 			readyVotes, valid := s.assignVotes(candidate, nonVoters, shape, heavyOrder)
+			if !valid || len(s.members)-bits.OnesCount(uint(nonVoters)) > maxVoters {
+				continue
+			}
 			table := chooseThresholds(candidate, limits.minWriteCopies)
-			if !valid || readyVotes < table.WriteThreshold {
+			if readyVotes < table.WriteThreshold {
 				continue
 			}
 			if tableScore := s.scoreTable(table, limits); !found || tableScore.isBetterThan(&bestScore, changedMembers) {
@@ -151,11 +152,11 @@ func (s *tableSearch) assignVotes(candidate []quorum.Member, nonVoters int, shap
 		m, votes := &s.members[index], 1
 		if nonVoters&(1<<index) != 0 {
 			votes = 0
-		} else if shape.heavyCount > 0 && (s.canPromote(m) || m.votes >= shape.heavyVotes) {
+		} else if shape.heavyCount > 0 && (m.ready || m.votes >= shape.heavyVotes) {
 			votes = shape.heavyVotes
 			shape.heavyCount--
 		}
-		if votes > m.votes && !s.canPromote(m) {
+		if votes > m.votes && !m.ready {
 			return 0, false
 		}
 		candidate[index] = quorum.Member{Node: m.id, Votes: votes}

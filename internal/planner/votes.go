@@ -11,10 +11,7 @@ import (
 const manualLifetime = 10 * time.Minute
 
 func (s *shardPlan) buildSearch(members []member) tableSearch {
-	return tableSearch{
-		settings: s.clusterMap.Settings, members: members,
-		weighted: s.mechanisms.MoveVotes, joining: len(members) > len(s.intended),
-	}
+	return tableSearch{settings: s.clusterMap.Settings, members: members, weighted: s.mechanisms.MoveVotes}
 }
 
 // isManualInForce reports that an operator set the table recently and that all its voters are fast.
