@@ -9,7 +9,7 @@ import (
 )
 
 // Ticket identifies a client request. A replica only hands it back.
-type Ticket struct{ Session, Request uint64 }
+type Ticket uint64
 
 // PeerHealth is the node's opinion of a peer. It steers timing and the choice of
 // whom to ask first; no answer's correctness depends on it.
