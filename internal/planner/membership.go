@@ -45,8 +45,7 @@ func (s *shardPlan) planJoin() Action {
 	if !found {
 		return Action{}
 	}
-	search := s.buildSearch(append(slices.Clone(s.members), joiner))
-	table, _, feasible := search.findBestTable()
+	table, _, _, feasible := s.findNextTable(append(slices.Clone(s.members), joiner))
 	if !feasible || !s.budget.hasJoinSlot(level) || !s.admitAction(level) {
 		s.scheduleRetry()
 		return Action{}
@@ -86,10 +85,8 @@ func (s *shardPlan) planLeave() Action {
 	}
 	remaining := slices.DeleteFunc(slices.Clone(s.members), func(m member) bool { return m.id == leaver.id })
 	s.markNextHome(remaining, leaver)
-	before, after := s.buildSearch(s.members), s.buildSearch(remaining)
-	current := before.scoreTable(s.view.Table, before.buildLimits())
-	table, best, found := after.findBestTable()
-	if !found || current.isBetterThan(&best, marginDeficit) || !s.admitAction(corrective) {
+	table, _, _, found := s.findNextTable(remaining)
+	if !found || !s.admitAction(corrective) {
 		return Action{}
 	}
 	if s.hasFailedDuringJoin(leaver) || isCatchingUp(leaver) {

@@ -143,7 +143,8 @@ func TestDrainDoesNotWaitForDeadSuccessor(t *testing.T) {
 
 // The harness checks every proposal; after the faults end, the planner must undo all that it did.
 func TestRandomFaultsEndInIntendedState(t *testing.T) {
-	for seed := range uint64(6) {
+	// Under seeds 35, 36 and 67, the only feasible tables violate the policy at some point.
+	for _, seed := range []uint64{1, 2, 35, 36, 67} {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			random, settings := rand.New(rand.NewPCG(seed, 0)), shortRebuild

@@ -13,8 +13,8 @@ import (
 // constant inputs the search reaches a fixed point in one step.
 const (
 	copiesDeficit = iota
-	marginDeficit
 	zoneViolation
+	marginDeficit
 	// needsSlowVoter is 1 if no write quorum consists of fast members.
 	needsSlowVoter
 	downVotes
@@ -39,6 +39,12 @@ type score [criterionCount]int
 // isBetterThan compares the criteria up to and including last.
 func (s *score) isBetterThan(other *score, last int) bool {
 	return slices.Compare(s[:last+1], other[:last+1]) < 0
+}
+
+// weakensPolicy reports that s violates some rule of the policy by more than current does.
+func (s *score) weakensPolicy(current *score) bool {
+	return s[copiesDeficit] > current[copiesDeficit] || s[zoneViolation] > current[zoneViolation] ||
+		s[marginDeficit] > current[marginDeficit]
 }
 
 // voteShape gives heavyVotes to heavyCount voters, and one vote to the other voters.

@@ -14,6 +14,16 @@ func (s *shardPlan) buildSearch(members []member) tableSearch {
 	return tableSearch{settings: s.clusterMap.Settings, members: members, weighted: s.mechanisms.MoveVotes}
 }
 
+// findNextTable returns the best table for members, its score and the current table's score.
+// Every proposal comes from here: with few Ready members, the best feasible table can
+// violate the policy, and then found is false.
+func (s *shardPlan) findNextTable(members []member) (table quorum.Table, best, current score, found bool) {
+	before, after := s.buildSearch(s.members), s.buildSearch(members)
+	current = before.scoreTable(s.view.Table, before.buildLimits())
+	table, best, found = after.findBestTable()
+	return table, best, current, found && !best.weakensPolicy(&current)
+}
+
 // isManualInForce reports that an operator set the table recently and that all its voters are fast.
 func (s *shardPlan) isManualInForce() bool {
 	return s.view.Manual && s.view.TableAge < manualLifetime &&
@@ -23,9 +33,7 @@ func (s *shardPlan) isManualInForce() bool {
 // planVotes reweights the current members. pending is true if a better table
 // exists, even if the budget delays it.
 func (s *shardPlan) planVotes() (action Action, pending bool) {
-	search := s.buildSearch(s.members)
-	current := search.scoreTable(s.view.Table, search.buildLimits())
-	table, best, found := search.findBestTable()
+	table, best, current, found := s.findNextTable(s.members)
 	if !found || !best.isBetterThan(&current, homeNotHeaviest) {
 		return Action{}, false
 	}
@@ -33,7 +41,7 @@ func (s *shardPlan) planVotes() (action Action, pending bool) {
 	switch {
 	case s.isManualInForce():
 		// The operator's table was checked against the health of that time.
-		if !best.isBetterThan(&current, zoneViolation) || s.checkCurrentTable() == nil {
+		if !best.isBetterThan(&current, marginDeficit) || s.checkCurrentTable() == nil {
 			return Action{}, false
 		}
 		level = mandatory
