@@ -40,7 +40,8 @@ type Config struct {
 	// Faults is nil unless fault injection is enabled.
 	Faults *fault.Injector
 	Engine engine.Options
-	// The node refuses new data near MemoryLimitBytes and below MinFreeDiskBytes. Zero disables a limit.
+	// The node refuses new data near MemoryLimitBytes and below MinFreeDiskBytes. Zero selects
+	// the default: 90% of the container's or machine's memory, and 256 MiB.
 	MemoryLimitBytes, MinFreeDiskBytes int64
 	// SnapshotBytesPerSecond throttles all outgoing snapshots together; 0 selects 128 MiB/s.
 	SnapshotBytesPerSecond int
@@ -80,6 +81,9 @@ type Node struct {
 // Open restores the node from its data directory and starts it. It opens no listener:
 // serve SessionHandler and PeerHandler.
 func Open(config Config) (*Node, error) {
+	if err := config.applyResourceDefaults(); err != nil {
+		return nil, err
+	}
 	store, err := storage.Open(storage.Options{
 		Directory: config.DataDirectory, ClusterName: config.ClusterName, NodeName: config.Name, FS: config.FS,
 	})

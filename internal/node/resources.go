@@ -1,16 +1,22 @@
 package node
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
 
+	"github.com/KimMachineGun/automemlimit/memlimit"
+
 	"bunting.example/wqkv/internal/engine"
 )
 
 const (
+	defaultMemoryRatio      = 0.9
+	defaultMinFreeDiskBytes = 256 << 20
+
 	// New data is refused above this share of MemoryLimitBytes; the rest is for garbage and buffers.
 	maxLiveHeapPercent = 75
 	// hysteresisPercent keeps a node at a limit from switching every second.
@@ -22,11 +28,24 @@ const (
 	gcHeadroomBytes            = 48 << 20
 )
 
+func (c *Config) applyResourceDefaults() error {
+	if c.MemoryLimitBytes < 0 || c.MinFreeDiskBytes < 0 {
+		return fmt.Errorf("memory limit is %d and minimum free disk space is %d bytes; neither may be negative", c.MemoryLimitBytes, c.MinFreeDiskBytes)
+	}
+	c.MinFreeDiskBytes = cmp.Or(c.MinFreeDiskBytes, defaultMinFreeDiskBytes)
+	if c.MemoryLimitBytes == 0 {
+		limitBytes, err := memlimit.ApplyRatio(memlimit.ApplyFallback(memlimit.FromCgroup, memlimit.FromSystem), defaultMemoryRatio)()
+		if err != nil {
+			return fmt.Errorf("read the memory size for the default memory limit: %w", err)
+		}
+		c.MemoryLimitBytes = int64(limitBytes)
+	}
+	return nil
+}
+
 // watchResources tunes the garbage collector, and tells the engine when memory or disk runs short.
 func (n *Node) watchResources() {
-	if n.config.MemoryLimitBytes > 0 {
-		debug.SetMemoryLimit(n.config.MemoryLimitBytes)
-	}
+	debug.SetMemoryLimit(min(n.config.MemoryLimitBytes, debug.SetMemoryLimit(-1)))
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/gogc:percent"}}
 	wasLimited := false
 	for running := true; running; running = sleepContext(n.ctx, time.Second) {
@@ -56,7 +75,7 @@ func (n *Node) describeResourceLimit(liveBytes int64, wasLimited bool) string {
 		maxLiveBytes -= maxLiveBytes / 100 * hysteresisPercent
 		minFreeBytes += minFreeBytes / 100 * hysteresisPercent
 	}
-	if n.config.MemoryLimitBytes > 0 && liveBytes > maxLiveBytes {
+	if liveBytes > maxLiveBytes {
 		return fmt.Sprintf("node %s holds %d MiB in memory, near its limit of %d MiB", n.config.Name, liveBytes>>20, n.config.MemoryLimitBytes>>20)
 	}
 	freeBytes, err := n.store.FreeBytes()

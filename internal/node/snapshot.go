@@ -31,27 +31,22 @@ type snapshotPrefix struct {
 const (
 	defaultSnapshotBytesPerSecond = 128 << 20
 	snapshotChunkBytes            = 32 << 10
-	// The limit per peer keeps one stalled peer from occupying every transfer.
-	maxSnapshotSends, maxSnapshotSendsPerPeer = 8, 2
-	maxSnapshotReceives                       = 8
-	snapshotProgressTimeout                   = 15 * time.Second
+	// The engine bounds the outgoing transfers.
+	maxSnapshotReceives     = 8
+	snapshotProgressTimeout = 15 * time.Second
 )
 
 var errSnapshotStalled = fmt.Errorf("snapshot transfer made no progress for %s", snapshotProgressTimeout)
 
 type snapshotLimits struct {
-	bandwidth       *rate.Limiter
-	sends, receives *semaphore.Weighted
-	// sendsByPeer belongs to the event loop.
-	sendsByPeer map[quorum.NodeID]*semaphore.Weighted
+	bandwidth *rate.Limiter
+	receives  *semaphore.Weighted
 }
 
 func newSnapshotLimits(bytesPerSecond int) snapshotLimits {
 	return snapshotLimits{
-		bandwidth:   rate.NewLimiter(rate.Limit(cmp.Or(bytesPerSecond, defaultSnapshotBytesPerSecond)), 16*snapshotChunkBytes),
-		sends:       semaphore.NewWeighted(maxSnapshotSends),
-		receives:    semaphore.NewWeighted(maxSnapshotReceives),
-		sendsByPeer: map[quorum.NodeID]*semaphore.Weighted{},
+		bandwidth: rate.NewLimiter(rate.Limit(cmp.Or(bytesPerSecond, defaultSnapshotBytesPerSecond)), 16*snapshotChunkBytes),
+		receives:  semaphore.NewWeighted(maxSnapshotReceives),
 	}
 }
 
@@ -63,10 +58,7 @@ func (f readerFunc) Read(dst []byte) (int, error) { return f(dst) }
 // SendSnapshot implements engine.Host.
 func (l *eventLoop) SendSnapshot(transferID uint64, to quorum.NodeID, header []byte, snapshot *kv.Snapshot) {
 	n := l.node
-	if n.snapshots.sendsByPeer[to] == nil {
-		n.snapshots.sendsByPeer[to] = semaphore.NewWeighted(maxSnapshotSendsPerPeer)
-	}
-	n.startLimitedTask(n.snapshots.sendsByPeer[to], func() {
+	n.startTask(func() {
 		err := n.sendSnapshot(to, header, snapshot)
 		snapshot.Release()
 		if err != nil {
@@ -85,11 +77,6 @@ func (n *Node) sendSnapshot(to quorum.NodeID, header []byte, snapshot io.WriterT
 	if err != nil {
 		return err
 	}
-	if err := n.snapshots.sends.Acquire(n.ctx, 1); err != nil {
-		return err
-	}
-	defer n.snapshots.sends.Release(1)
-
 	ctx, cancel := context.WithCancelCause(n.ctx)
 	defer cancel(nil)
 	watchdog := time.AfterFunc(snapshotProgressTimeout, func() { cancel(errSnapshotStalled) })
@@ -152,11 +139,7 @@ func (n *Node) receiveSnapshot(from quorum.NodeID, body io.Reader) error {
 		return err
 	}
 	_, err = queryLoop(n.ctx, n, func(e *engine.Engine) (struct{}, error) {
-		err := e.ReceiveSnapshot(from, header, store, checkpointID, sizeBytes)
-		if err != nil {
-			n.loop.DeleteCheckpoint(checkpointID)
-		}
-		return struct{}{}, err
+		return struct{}{}, e.ReceiveSnapshot(from, header, store, checkpointID, sizeBytes)
 	})
 	return err
 }

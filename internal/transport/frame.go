@@ -47,9 +47,10 @@ type Recycler struct{ smallUseCount int }
 
 // Recycle returns buffer with length zero, or nil if it has long been mostly unused.
 func (r *Recycler) Recycle(buffer []byte) []byte {
-	if cap(buffer) <= retainedBufferBytes || len(buffer) > cap(buffer)/8 {
+	isLarge := cap(buffer) > retainedBufferBytes
+	if isLarge && len(buffer) > cap(buffer)/8 {
 		r.smallUseCount = 0
-	} else if r.smallUseCount++; r.smallUseCount >= shrinkAfterUses {
+	} else if r.smallUseCount++; isLarge && r.smallUseCount >= shrinkAfterUses {
 		// The count stays, so that the other half of a double buffer is freed as well.
 		return nil
 	}
