@@ -61,13 +61,31 @@ func (w *workload) encodeRequest(kind command.Kind, number int) (keyHash uint64)
 	return command.HashKey(w.key)
 }
 
+func (w *workload) findShard(keyHash uint64) *Store {
+	index, _ := bits.Mul64(keyHash, uint64(len(w.shards)))
+	return w.shards[index]
+}
+
+// executePrefetched generates each key twice, so it overstates the cost.
+func (w *workload) executePrefetched(b *testing.B, kind command.Kind) {
+	var prefetcher Prefetcher
+	var numbers [PrefetchBatchSize]int
+	for position := 0; b.Loop(); position = (position + 1) % len(numbers) {
+		for index := 0; position == 0 && index < len(numbers); index++ {
+			numbers[index] = w.random.IntN(w.keyCount)
+			keyHash := w.encodeRequest(command.Get, numbers[index])
+			prefetcher.AddKey(w.findShard(keyHash), keyHash)
+		}
+		w.execute(kind, numbers[position])
+	}
+}
+
 func (w *workload) execute(kind command.Kind, number int) {
 	keyHash := w.encodeRequest(kind, number)
-	shardIndex, _ := bits.Mul64(keyHash, uint64(len(w.shards)))
 	if kind.IsRead() {
-		w.shards[shardIndex].Read(w.encoded, keyHash, &w.result)
+		w.findShard(keyHash).Read(w.encoded, keyHash, &w.result)
 	} else {
-		w.shards[shardIndex].Apply(w.index, w.encoded, keyHash, &w.result)
+		w.findShard(keyHash).Apply(w.index, w.encoded, keyHash, &w.result)
 	}
 	if w.result.Status != command.StatusOK {
 		panic(fmt.Sprintf("%v: status %v", kind, w.result.Status))
@@ -117,6 +135,7 @@ func BenchmarkNode(b *testing.B) {
 				w.executeRandom(kind)
 			}
 		})
+		b.Run(kind.String()+"-prefetched", func(b *testing.B) { w.executePrefetched(b, kind) })
 	}
 }
 

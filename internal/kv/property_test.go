@@ -33,6 +33,7 @@ type storeMachine struct {
 	nowMs            int64
 	history          []command.Command
 	captures         []capturedState
+	prefetcher       Prefetcher
 }
 
 func pickOne[T any](random *rand.Rand, choices ...T) T { return choices[random.IntN(len(choices))] }
@@ -92,6 +93,7 @@ func (m *storeMachine) applyBatch(t *rapid.T) {
 	for range rapid.SampledFrom([]int{600, 1, 30}).Draw(t, "writeCount") {
 		request := m.generateWrite(random, kind, keyCount)
 		m.history = append(m.history, request)
+		m.prefetcher.AddKey(m.shard.Store, command.HashKey(request.Key))
 		m.executeAll(t, request)
 		m.executeAll(t, command.Command{Kind: command.Get, Key: request.Key})
 	}

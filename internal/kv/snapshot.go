@@ -58,6 +58,9 @@ func (s *Snapshot) Release() {
 	}
 }
 
+// GetVersionOffset returns the difference between a version and its log index.
+func (s *Snapshot) GetVersionOffset() uint64 { return s.versionOffset }
+
 // Range visits the keys in (hash, key) order until visit returns false. The
 // slices must not be modified, and are valid until Release.
 func (s *Snapshot) Range(visit func(key, value []byte, version uint64) bool) {

@@ -100,6 +100,15 @@ func TestWriteToReportsErrors(t *testing.T) {
 	}
 }
 
+func TestVersionOffsetSurvivesRoundTrip(t *testing.T) {
+	shard := buildSampleShard()
+	shard.Store = decodeStore(t, encodeSnapshot(t, shard.Snapshot()))
+	assertResult(t, shard.overwriteKey([]byte("key"), nil), command.Result{Version: 1001})
+	if actual, expected := shard.Snapshot().GetVersionOffset(), 1001-shard.index; actual != expected {
+		t.Fatalf("GetVersionOffset = %d, expected %d", actual, expected)
+	}
+}
+
 // A change of the hashes or of the record layout would make replicas of two
 // releases disagree, and must come with a new formatVersion.
 func TestDigestIsStableAcrossReleases(t *testing.T) {
