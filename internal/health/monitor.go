@@ -56,7 +56,7 @@ type nodeState struct {
 	links []time.Duration
 	// nearestForeign is the lowest reported round trip to a node that is not our peer.
 	nearestForeign time.Duration
-	// declinesPromotion is the node's own report that it is unhealthy or on probation.
+	// declinesPromotion is the node's own report that it is unhealthy, on probation or resigning.
 	declinesPromotion bool
 
 	network, flush suspicion
@@ -137,6 +137,10 @@ func (m *Monitor) NotePeerRestart(node quorum.NodeID, now time.Duration) {
 		clear(peer.links)
 	}
 }
+
+// SetResigning puts this node on probation, here and at its peers, while it shuts down or
+// is at a resource limit, so that no planner gives it leadership or replicas.
+func (m *Monitor) SetResigning(resigning bool) { m.self.declinesPromotion = resigning }
 
 func (m *Monitor) findPeer(node quorum.NodeID) *nodeState {
 	if state := m.byID[node]; state != m.self {

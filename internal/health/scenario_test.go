@@ -13,7 +13,7 @@ import (
 
 const ms = time.Millisecond
 
-// recorder is a settled cluster of nodes 1..n that records each observer's sequence of states for each node.
+// recorder is a settled cluster of nodes 1..7 that records each observer's sequence of states for each node.
 type recorder struct {
 	*healthtest.Cluster
 	t         *testing.T
@@ -22,12 +22,9 @@ type recorder struct {
 	sustained bool
 }
 
-func startCluster(t *testing.T, nodeCount int) *recorder {
+func startCluster(t *testing.T) *recorder {
 	t.Parallel()
-	var ids []quorum.NodeID
-	for index := range nodeCount {
-		ids = append(ids, quorum.NodeID(index+1))
-	}
+	ids := []quorum.NodeID{1, 2, 3, 4, 5, 6, 7}
 	r := &recorder{Cluster: healthtest.NewCluster(ids, 1), t: t, states: map[[2]quorum.NodeID][]health.State{}}
 	r.ConnectNodes(ids...)
 	r.AfterEvaluate = func(observer *healthtest.Node) {
@@ -87,7 +84,7 @@ func TestSlowNodeIsSlowEverywhere(t *testing.T) {
 		{"stalled disk", 0, time.Hour, slow, 350 * ms},
 	} {
 		t.Run(test.name, func(t *testing.T) {
-			r := startCluster(t, 7)
+			r := startCluster(t)
 			onset := r.Now
 			r.Nodes[0].SendDelay, r.Nodes[0].DiskDelay = test.sendDelay, test.diskDelay
 			r.AdvanceTime(10 * time.Second)
@@ -111,7 +108,7 @@ func TestSlowNodeIsSlowEverywhere(t *testing.T) {
 }
 
 func TestRampBecomesSlowOnce(t *testing.T) {
-	r := startCluster(t, 7)
+	r := startCluster(t)
 	for range 100 {
 		r.Nodes[0].SendDelay += ms
 		r.AdvanceTime(300 * ms)
@@ -122,7 +119,7 @@ func TestRampBecomesSlowOnce(t *testing.T) {
 func TestSlowMajorityIsRecognized(t *testing.T) {
 	for _, fault := range []string{"network", "disk"} {
 		t.Run(fault, func(t *testing.T) {
-			r := startCluster(t, 7)
+			r := startCluster(t)
 			for _, node := range r.Nodes[:4] {
 				if node.SendDelay = 50 * ms; fault == "disk" {
 					node.SendDelay, node.DiskDelay = 0, 50*ms
@@ -166,7 +163,7 @@ func TestNoNodeIsSlow(t *testing.T) {
 		"noise on rare flushes":  func(r *recorder) { r.NoisePercent, r.FlushInterval = 30, time.Second },
 	} {
 		t.Run(name, func(t *testing.T) {
-			r := startCluster(t, 7)
+			r := startCluster(t)
 			inject(r)
 			r.AdvanceTime(2 * time.Minute)
 			r.expectNoChanges()
@@ -177,7 +174,7 @@ func TestNoNodeIsSlow(t *testing.T) {
 func TestLocalPauseMakesNoPeerDown(t *testing.T) {
 	for _, pause := range []time.Duration{200 * ms, 3 * time.Second} {
 		t.Run(fmt.Sprint(pause), func(t *testing.T) {
-			r := startCluster(t, 7)
+			r := startCluster(t)
 			r.Nodes[0].Paused = true
 			r.AdvanceTime(pause)
 			r.Nodes[0].Paused = false
@@ -192,7 +189,7 @@ func TestLocalPauseMakesNoPeerDown(t *testing.T) {
 }
 
 func TestDeadNodeIsDownAndLost(t *testing.T) {
-	r := startCluster(t, 7)
+	r := startCluster(t)
 	onset := r.Now
 	r.Nodes[0].Dead = true
 	r.AdvanceTime(time.Second)
@@ -207,7 +204,7 @@ func TestDeadNodeIsDownAndLost(t *testing.T) {
 }
 
 func TestOneWayCutIsDownAtBothEndsButNotLost(t *testing.T) {
-	r := startCluster(t, 7)
+	r := startCluster(t)
 	r.LinkDelay = func(from, to quorum.NodeID) time.Duration {
 		if from == 1 && to == 2 {
 			return healthtest.Unreachable
@@ -221,7 +218,7 @@ func TestOneWayCutIsDownAtBothEndsButNotLost(t *testing.T) {
 }
 
 func TestDiskFailureIsDownEverywhere(t *testing.T) {
-	r := startCluster(t, 7)
+	r := startCluster(t)
 	r.Nodes[0].Monitor.NoteDiskFailure()
 	r.AdvanceTime(100 * ms)
 	r.expectStates(1, []health.State{health.Down})
@@ -231,7 +228,7 @@ func TestDiskFailureIsDownEverywhere(t *testing.T) {
 }
 
 func TestIdleDiskIsProbedOnlyWhileNeeded(t *testing.T) {
-	r := startCluster(t, 7)
+	r := startCluster(t)
 	r.Nodes[0].DiskDelay = 800 * ms
 	r.AdvanceTime(time.Second)
 	r.FlushInterval = 0
@@ -248,7 +245,7 @@ func TestIdleDiskIsProbedOnlyWhileNeeded(t *testing.T) {
 }
 
 func TestProbationDoublesOnRelapse(t *testing.T) {
-	r := startCluster(t, 7)
+	r := startCluster(t)
 	for _, expected := range []time.Duration{16 * time.Second, 32 * time.Second, 64 * time.Second} {
 		r.Nodes[0].Paused = true
 		r.AdvanceTime(time.Second)
@@ -263,8 +260,33 @@ func TestProbationDoublesOnRelapse(t *testing.T) {
 	}
 }
 
+func TestResigningNodeIsNotPromotable(t *testing.T) {
+	r := startCluster(t)
+	for _, resigning := range []bool{true, false} {
+		r.Nodes[0].Monitor.SetResigning(resigning)
+		r.AdvanceTime(100 * ms)
+		if verdict := r.getVerdict(2, 1); verdict.State != health.Healthy || verdict.Probation != resigning {
+			t.Errorf("resigning=%v: verdict %+v, expected Healthy with Probation=%v", resigning, verdict, resigning)
+		}
+	}
+}
+
+func TestLateFirstConnectionStartsNoProbation(t *testing.T) {
+	r := startCluster(t)
+	r.AddNode(8)
+	r.Nodes[7].Paused = true
+	r.ConnectNodes(1, 8)
+	r.AdvanceTime(3 * time.Second)
+	before := r.getVerdict(1, 8)
+	r.Nodes[7].Paused = false
+	r.AdvanceTime(3 * time.Second)
+	if after := r.getVerdict(1, 8); before.State != health.Down || !after.IsPromotable() {
+		t.Errorf("verdicts %+v then %+v, expected Down then promotable", before, after)
+	}
+}
+
 func TestRankPeers(t *testing.T) {
-	r := startCluster(t, 7)
+	r := startCluster(t)
 	monitor := r.Nodes[0].Monitor
 	expectRanking := func(forWrites bool, expected ...quorum.NodeID) {
 		t.Helper()

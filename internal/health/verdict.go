@@ -64,7 +64,8 @@ type faultHistory struct {
 	faultStart time.Duration
 	// diskFault is true if the disk caused the fault.
 	diskFault bool
-	// excused is true if this node was isolated during the fault, so the peer was probably healthy.
+	// excused is true if the fault is no evidence against the peer: this node was
+	// isolated, or the peer had not connected yet. No probation follows.
 	excused              bool
 	sustained, transient backoff
 }
@@ -82,7 +83,7 @@ func (m *Monitor) applyState(node *nodeState, state State, cause string, now tim
 			history.faultStart, history.diskFault, history.excused = now, false, false
 		}
 		history.diskFault = history.diskFault || cause == causeSlowDisk
-		history.excused = state == Down && (history.excused || m.isolated)
+		history.excused = state == Down && (history.excused || m.isolated || node.link.connectDeadline > 0)
 		verdict.Sustained = now-history.faultStart >= m.config.SustainedAfter
 	case previous.State == Healthy || history.excused:
 	case previous.Sustained:
