@@ -1,0 +1,165 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+)
+
+const (
+	// ratePerPacer is the rate at which one pacing goroutine is still mostly idle.
+	ratePerPacer = 200_000
+	// minPacerSleep batches sends at high rates. The delay counts as latency.
+	minPacerSleep = 200 * time.Microsecond
+	maxPacerSleep = 100 * time.Millisecond
+)
+
+// generator issues the operations of one run. All its times are ledger times.
+type generator struct {
+	ctx    context.Context
+	config *Config
+	store  Store
+	ledger *ledger
+	// start is the beginning of the warm-up.
+	start    time.Duration
+	recorder recorder
+
+	readRanks, writeRanks *zipfSampler
+	permutation           rankPermutation
+	operations            sync.Pool
+	inFlight              atomic.Int64
+
+	conflictCount, resentCount, unresolvedCount atomic.Int64
+	hotSuccessCounts                            []atomic.Int64
+	failureMutex                                sync.Mutex
+	failureCounts                               map[string]int64
+}
+
+func newGenerator(ctx context.Context, config *Config, store Store, ledger *ledger, start time.Duration) *generator {
+	g := &generator{
+		ctx: ctx, config: config, store: store, ledger: ledger, start: start,
+		readRanks:        newZipfSampler(config.KeyCount, readExponent),
+		writeRanks:       newZipfSampler(config.KeyCount, writeExponent),
+		permutation:      newRankPermutation(config.KeyCount),
+		hotSuccessCounts: make([]atomic.Int64, len(config.HotStores)),
+		failureCounts:    map[string]int64{},
+	}
+	g.recorder.start = start + config.WarmUp
+	g.recorder.end = g.recorder.start + config.Duration
+	g.operations.New = func() any { return newOperation(g) }
+	return g
+}
+
+// generateLoad returns when every operation has a definite outcome or has exceeded resolveTimeout.
+func (g *generator) generateLoad() error {
+	if err := g.sleepUntil(g.start); err != nil {
+		return err
+	}
+	var group errgroup.Group
+	group.Go(g.reportSeconds)
+	g.startStream(&group, g.config.Rate, false)
+	if g.config.Workload == Merchant {
+		g.startStream(&group, g.config.HotRate, true)
+	}
+	err := group.Wait()
+	for err == nil && g.inFlight.Load() > 0 {
+		err = g.sleepUntil(g.ledger.getTime() + 5*time.Millisecond)
+	}
+	g.recorder.collect(countSeconds(g.config.Duration))
+	return err
+}
+
+func (g *generator) sleepUntil(wakeTime time.Duration) error {
+	return sleepContext(g.ctx, wakeTime-g.ledger.getTime())
+}
+
+func sleepContext(ctx context.Context, duration time.Duration) error {
+	select {
+	case <-time.After(duration):
+	case <-ctx.Done():
+	}
+	return ctx.Err()
+}
+
+func (g *generator) startStream(group *errgroup.Group, totalRate float64, isHot bool) {
+	if totalRate == 0 {
+		for sequence := range g.config.Concurrency {
+			g.acquireOperation(isHot, true, sequence).begin(g.ledger.getTime(), g.ledger.getTime())
+		}
+		return
+	}
+	generatorCount := g.config.GeneratorCount
+	pacerCount := min(int(math.Ceil(totalRate/float64(generatorCount)/ratePerPacer)), runtime.GOMAXPROCS(0))
+	for pacerIndex := range pacerCount {
+		// The pacers of all generators interleave into one evenly spaced schedule.
+		group.Go(func() error {
+			return g.paceOperations(totalRate, pacerIndex*generatorCount+g.config.GeneratorIndex, pacerCount*generatorCount, isHot)
+		})
+	}
+}
+
+// paceOperations starts operations firstPosition, firstPosition+stride, ... of
+// the schedule. It never waits for an answer and never skips a late operation.
+func (g *generator) paceOperations(totalRate float64, firstPosition, stride int, isHot bool) error {
+	timer, err := newPreciseTimer()
+	if err != nil {
+		return err
+	}
+	defer timer.close()
+	for sequence := 0; ; sequence++ {
+		offset := float64(firstPosition+sequence*stride) * float64(time.Second) / totalRate
+		if offset >= float64(g.recorder.end-g.start) || g.ctx.Err() != nil {
+			return g.ctx.Err()
+		}
+		intended, now := g.start+time.Duration(offset), g.ledger.getTime()
+		hasSlept := now < intended
+		for ; now < intended && g.ctx.Err() == nil; now = g.ledger.getTime() {
+			if err := timer.sleep(min(max(intended-now, minPacerSleep), maxPacerSleep)); err != nil {
+				return err
+			}
+		}
+		if hasSlept || sequence%256 == 0 {
+			g.recorder.record(sequence, sample{classSendDelay, intended, now, now - intended, true})
+		}
+		g.acquireOperation(isHot, false, sequence).begin(intended, now)
+	}
+}
+
+func (g *generator) acquireOperation(isHot, isClosedLoop bool, sequence int) *operation {
+	g.inFlight.Add(1)
+	o := g.operations.Get().(*operation)
+	o.isHot, o.isClosedLoop, o.sequence = isHot, isClosedLoop, sequence
+	return o
+}
+
+// drawAccount returns the index of an account that the workload may use.
+func (o *operation) drawAccount(ranks *zipfSampler) int {
+	for {
+		if index := o.generator.permutation.mapRank(ranks.drawRank(o.random)); !o.generator.ledger.excluded[index] {
+			return index
+		}
+	}
+}
+
+// reportSeconds reports each second as it ends. Operations still in flight appear only in the final timeline.
+func (g *generator) reportSeconds() error {
+	for second := range countSeconds(g.config.Duration) {
+		if err := g.sleepUntil(min(g.recorder.start+time.Duration(second+1)*time.Second, g.recorder.end)); err != nil {
+			return err
+		}
+		g.recorder.collect(second + 1)
+		report := buildSecondReport(&g.config.Plan, g.recorder.timeline, second)
+		if g.config.OnSecond != nil {
+			g.config.OnSecond(report)
+		} else {
+			fmt.Fprintf(g.config.Progress, "%4ds %s  in flight %d\n", second+1, report.Summary, g.inFlight.Load())
+		}
+	}
+	return nil
+}
