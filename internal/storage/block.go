@@ -67,10 +67,12 @@ type logDecoder struct {
 	next logPosition
 	// ended is set at the first block that does not continue the log.
 	ended bool
-	// foundLaterBatch is set if a batch after next was written.
-	foundLaterBatch bool
-	previous        blockHeader
-	batch           []byte
+	// foundLoss is set if a block proves that the log once reached further.
+	foundLoss bool
+	// highestEpoch exceeds epoch if the manifest was replaced by an older one.
+	highestEpoch uint32
+	previous     blockHeader
+	batch        []byte
 }
 
 // consumeBlock must be called for every block from next.block to the end of the last segment, in order.
@@ -79,7 +81,9 @@ func (d *logDecoder) consumeBlock(number uint64, block []byte) error {
 	payload := block[blockHeaderBytes:]
 	if d.ended || !valid || !d.continuesLog(header, len(payload)) {
 		d.ended = true
-		d.foundLaterBatch = d.foundLaterBatch || valid && header.epoch == d.epoch && header.sequence > d.next.sequence
+		if valid {
+			d.noteUnreachableBlock(header, header.sequence > d.next.sequence)
+		}
 		return nil
 	}
 	d.previous = header
@@ -90,6 +94,13 @@ func (d *logDecoder) consumeBlock(number uint64, block []byte) error {
 	start, batch := d.next, d.batch
 	d.next, d.batch = logPosition{block: number + 1, sequence: start.sequence + 1}, batch[:0]
 	return d.visit(start, batch)
+}
+
+// noteUnreachableBlock examines a valid block outside the intact prefix. provesLoss is false if a
+// torn batch of the current epoch could have left it.
+func (d *logDecoder) noteUnreachableBlock(header blockHeader, provesLoss bool) {
+	d.foundLoss = d.foundLoss || header.epoch > d.epoch || header.epoch == d.epoch && provesLoss
+	d.highestEpoch = max(d.highestEpoch, header.epoch)
 }
 
 func (d *logDecoder) continuesLog(header blockHeader, payloadBytes int) bool {

@@ -110,6 +110,20 @@ func TestManifestSurvivesOneCorruptSlot(t *testing.T) {
 	}
 }
 
+func TestOnlyValidManifestSlotIsOverwrittenLast(t *testing.T) {
+	for seed := range uint64(16) {
+		for operationCount, completed := 0, false; !completed; operationCount++ {
+			disk, m := createLog(t, 3)
+			disk.KillProcess()
+			flipBit(disk, manifestPath, int(seed%2)*640)
+			disk.CrashAfter(operationCount)
+			completed = m.reopen(makeOptions(disk)) == nil
+			disk.Crash(seed)
+			m.requireReopen(makeOptions(disk), false, false)
+		}
+	}
+}
+
 func TestLostManifestIsDamage(t *testing.T) {
 	disk, m := createLog(t, 10)
 	disk.EditFile(manifestPath, func(data []byte) []byte { return data[:100] })
@@ -117,6 +131,22 @@ func TestLostManifestIsDamage(t *testing.T) {
 	requireNoError(t, disk.Remove(manifestPath))
 	requireNoError(t, disk.SyncDirectory(testDirectory))
 	m.requireRecovery(disk, true, false, 0)
+}
+
+func TestOlderManifestIsDamage(t *testing.T) {
+	for _, restart := range []bool{false, true} {
+		disk, m := createLog(t, 3)
+		older := readFile(disk, manifestPath)
+		appendCount, expectedCount := 20, 8 // The older manifest lists one segment.
+		if restart {
+			disk.KillProcess()
+			m.requireReopen(makeOptions(disk), false, false)
+			appendCount, expectedCount = 3, 3
+		}
+		m.requireAppends(appendCount, blockPayloadBytes)
+		disk.EditFile(manifestPath, func([]byte) []byte { return older })
+		m.requireRecovery(disk, true, false, expectedCount)
+	}
 }
 
 func TestFlagsSurviveCrashAtEveryRecoveryOperation(t *testing.T) {

@@ -38,22 +38,21 @@ func (l *segmentedLog) Replay(visit func(sequence uint64, batch []byte) error) (
 	flagsPending := next.sequence <= stored.epochSequence
 	updated := stored
 	updated.damaged = stored.damaged && flagsPending ||
-		decoder.foundLaterBatch || next.sequence < stored.durableSequence || l.endBlock != stored.endBlock
+		decoder.foundLoss || next.sequence < stored.durableSequence || l.endBlock != stored.endBlock
 	updated.copied = stored.copied && flagsPending || stored.identity != l.manifest.actualIdentity
 	if len(l.segments) == 0 {
 		l.endBlock, next.block = stored.endBlock, stored.endBlock
 		updated.firstBlock, updated.start = next.block, next
 	}
 	updated.endBlock, updated.identity = l.endBlock, l.manifest.actualIdentity
-	updated.epoch, updated.epochSequence, updated.durableSequence = stored.epoch+1, next.sequence, next.sequence
+	updated.epoch = max(stored.epoch, uint64(decoder.highestEpoch)) + 1
+	updated.epochSequence, updated.durableSequence = next.sequence, next.sequence
 	if err := l.manifest.save(updated); err != nil {
 		return ReplayReport{}, err
 	}
-	if len(unlisted) > 0 {
-		// The removals must be durable before the manifest covers these block numbers again.
-		if err := errors.Join(l.removeFiles(segmentPrefix, unlisted), l.syncEntries()); err != nil {
-			return ReplayReport{}, l.recordFailure(err)
-		}
+	// The directory sync that precedes every extension makes these removals durable in time.
+	if err := l.removeFiles(segmentPrefix, unlisted); err != nil {
+		return ReplayReport{}, l.recordFailure(err)
 	}
 
 	l.epoch = uint32(updated.epoch)
@@ -70,24 +69,41 @@ func (l *segmentedLog) scanSegments(firstBlocks []uint64, decoder *logDecoder) (
 	stored := l.manifest.current
 	l.segments, l.endBlock = nil, stored.firstBlock
 	for index, firstBlock := range firstBlocks {
-		if firstBlock != l.endBlock || firstBlock >= stored.endBlock {
-			unlisted = append(unlisted, firstBlock)
-			continue
-		}
+		isListed := firstBlock == l.endBlock && firstBlock < stored.endBlock
 		limitBlock := stored.endBlock
 		if index+1 < len(firstBlocks) {
 			limitBlock = min(limitBlock, firstBlocks[index+1])
 		}
 		name := formatName(segmentPrefix, firstBlock)
-		err := l.useFile(name, ModeRead, func(file File) error { return l.scanSegment(file, limitBlock, decoder) })
+		err := l.useFile(name, ModeRead, func(file File) error {
+			if isListed {
+				return l.scanSegment(file, limitBlock, decoder)
+			}
+			if firstBlock >= stored.endBlock {
+				return l.probeSegment(file, firstBlock, decoder)
+			}
+			return nil
+		})
 		if err != nil {
 			return nil, fmt.Errorf("replay %s: %w", l.joinPath(name), err)
 		}
-		if l.endBlock == firstBlock {
+		if !isListed || l.endBlock == firstBlock {
 			unlisted = append(unlisted, firstBlock)
 		}
 	}
 	return unlisted, nil
+}
+
+// probeSegment examines a segment beyond the manifest's end. Append never writes to one, so a valid
+// block there means that older files were restored over this directory.
+func (l *segmentedLog) probeSegment(file File, firstBlock uint64, decoder *logDecoder) error {
+	block, err := readAvailable(file, l.getBuffer(l.blockBytes), int64(l.blockBytes))
+	if len(block) == l.blockBytes {
+		if header, valid := decodeBlock(block, l.ownerHash+firstBlock); valid {
+			decoder.noteUnreachableBlock(header, true)
+		}
+	}
+	return err
 }
 
 // scanSegment adds file as the segment at l.endBlock, unless its header is corrupt or it ends
