@@ -1269,7 +1269,9 @@ type ShowShardRequest struct {
 	//
 	//	*ShowShardRequest_Key
 	//	*ShowShardRequest_Shard
-	Target        isShowShardRequest_Target `protobuf_oneof:"target"`
+	Target isShowShardRequest_Target `protobuf_oneof:"target"`
+	// Return the replica of the node that is asked, leader or not.
+	Local         bool `protobuf:"varint,3,opt,name=local,proto3" json:"local,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1329,6 +1331,13 @@ func (x *ShowShardRequest) GetShard() uint32 {
 	return 0
 }
 
+func (x *ShowShardRequest) GetLocal() bool {
+	if x != nil {
+		return x.Local
+	}
+	return false
+}
+
 type isShowShardRequest_Target interface {
 	isShowShardRequest_Target()
 }
@@ -1353,7 +1362,9 @@ type ReweightRequest struct {
 	//	*ReweightRequest_Shard
 	Target isReweightRequest_Target `protobuf_oneof:"target"`
 	// The members of the new table.
-	Members       []*Member `protobuf:"bytes,3,rep,name=members,proto3" json:"members,omitempty"`
+	Members []*Member `protobuf:"bytes,3,rep,name=members,proto3" json:"members,omitempty"`
+	// Do not forward: fail with aborted unless the node that is asked can make the change now.
+	Local         bool `protobuf:"varint,4,opt,name=local,proto3" json:"local,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1418,6 +1429,13 @@ func (x *ReweightRequest) GetMembers() []*Member {
 		return x.Members
 	}
 	return nil
+}
+
+func (x *ReweightRequest) GetLocal() bool {
+	if x != nil {
+		return x.Local
+	}
+	return false
 }
 
 type isReweightRequest_Target interface {
@@ -1949,8 +1967,10 @@ func (x *GetShardDigestsResponse) GetDigests() []*ShardDigest {
 }
 
 type ExportShardRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	// Do not forward to the leader: export the replica of the node that is asked.
+	Local         bool `protobuf:"varint,2,opt,name=local,proto3" json:"local,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1990,6 +2010,13 @@ func (x *ExportShardRequest) GetShard() uint32 {
 		return x.Shard
 	}
 	return 0
+}
+
+func (x *ExportShardRequest) GetLocal() bool {
+	if x != nil {
+		return x.Local
+	}
+	return false
 }
 
 // Every stream has at least one message. It is complete only if it ends without an error.
@@ -2364,15 +2391,17 @@ const file_wqkv_v1_admin_proto_rawDesc = "" +
 	"\rshards_moving\x18\t \x03(\rR\fshardsMoving\x12\x1b\n" +
 	"\tkey_count\x18\n" +
 	" \x01(\x04R\bkeyCount\x12,\n" +
-	"\x06shards\x18\v \x03(\v2\x14.wqkv.v1.ShardStatusR\x06shards\"H\n" +
+	"\x06shards\x18\v \x03(\v2\x14.wqkv.v1.ShardStatusR\x06shards\"^\n" +
 	"\x10ShowShardRequest\x12\x12\n" +
 	"\x03key\x18\x01 \x01(\tH\x00R\x03key\x12\x16\n" +
-	"\x05shard\x18\x02 \x01(\rH\x00R\x05shardB\b\n" +
-	"\x06target\"r\n" +
+	"\x05shard\x18\x02 \x01(\rH\x00R\x05shard\x12\x14\n" +
+	"\x05local\x18\x03 \x01(\bR\x05localB\b\n" +
+	"\x06target\"\x88\x01\n" +
 	"\x0fReweightRequest\x12\x12\n" +
 	"\x03key\x18\x01 \x01(\tH\x00R\x03key\x12\x16\n" +
 	"\x05shard\x18\x02 \x01(\rH\x00R\x05shard\x12)\n" +
-	"\amembers\x18\x03 \x03(\v2\x0f.wqkv.v1.MemberR\amembersB\b\n" +
+	"\amembers\x18\x03 \x03(\v2\x0f.wqkv.v1.MemberR\amembers\x12\x14\n" +
+	"\x05local\x18\x04 \x01(\bR\x05localB\b\n" +
 	"\x06target\"/\n" +
 	"\x0fAddNodesRequest\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\"&\n" +
@@ -2407,9 +2436,10 @@ const file_wqkv_v1_admin_proto_rawDesc = "" +
 	"\rapplied_index\x18\x02 \x01(\x04R\fappliedIndex\x12\x16\n" +
 	"\x06digest\x18\x03 \x01(\x06R\x06digest\"I\n" +
 	"\x17GetShardDigestsResponse\x12.\n" +
-	"\adigests\x18\x01 \x03(\v2\x14.wqkv.v1.ShardDigestR\adigests\"*\n" +
+	"\adigests\x18\x01 \x03(\v2\x14.wqkv.v1.ShardDigestR\adigests\"@\n" +
 	"\x12ExportShardRequest\x12\x14\n" +
-	"\x05shard\x18\x01 \x01(\rR\x05shard\"\x85\x01\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
+	"\x05local\x18\x02 \x01(\bR\x05local\"\x85\x01\n" +
 	"\x13ExportShardResponse\x12#\n" +
 	"\rapplied_index\x18\x01 \x01(\x04R\fappliedIndex\x12(\n" +
 	"\aentries\x18\x02 \x03(\v2\x0e.wqkv.v1.EntryR\aentries\x12\x1f\n" +

@@ -129,7 +129,7 @@ func (x *GetResponse) GetVersion() uint64 {
 
 type BatchGetRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// At most 1,000 keys.
+	// At most 10,000 keys.
 	Keys          []string `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -716,7 +716,7 @@ type ScanRequest struct {
 	Prefix string                 `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
 	// Empty for the first page, then the cursor of the previous response.
 	Cursor string `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
-	// The most entries to return. Default: 100.
+	// The page size, at most 10,000. Default: 1,000.
 	Limit         uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -1,0 +1,179 @@
+package server
+
+import (
+	"context"
+	"math"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
+	"bunting.example/wqkv/api/wqkv/v1/wqkvv1connect"
+	"bunting.example/wqkv/internal/engine"
+	"bunting.example/wqkv/internal/fault"
+	"bunting.example/wqkv/internal/placement"
+	"bunting.example/wqkv/internal/quorum"
+)
+
+const (
+	maxFaultDelay = 24 * time.Hour
+	// faultControlPeer labels the connection of a SetFault call, whose response is not delayed.
+	faultControlPeer quorum.NodeID = math.MaxUint64
+)
+
+func (s *server) GetNodeInfo(context.Context, *connect.Request[wqkvv1.GetNodeInfoRequest]) (*connect.Response[wqkvv1.NodeInfo], error) {
+	return connect.NewResponse(s.buildNodeInfo(s.node.ClusterMap())), nil
+}
+
+func (s *server) buildNodeInfo(clusterMap *placement.Map) *wqkvv1.NodeInfo {
+	info := &wqkvv1.NodeInfo{
+		Name: s.config.Name, Zone: s.config.Zone, Machine: s.config.Machine, Capacity: uint32(s.config.Capacity),
+		BootId: s.node.BootID(), ClusterName: s.config.ClusterName,
+	}
+	if clusterMap != nil {
+		info.Initialized, info.ClusterId = true, clusterMap.ClusterID
+		info.MapVersion, info.ShardCount = clusterMap.Version, uint32(clusterMap.CountDataShards())
+	}
+	return info
+}
+
+func (s *server) GetNodeStatus(ctx context.Context, request *connect.Request[wqkvv1.GetNodeStatusRequest]) (*connect.Response[wqkvv1.NodeStatus], error) {
+	if !s.isLocal(request.Msg.Node) {
+		return forwardRequest(ctx, s, request.Msg.Node, wqkvv1connect.AdminClient.GetNodeStatus, request)
+	}
+	// The map is read first, so the engine's status is at least as new as the reported map version.
+	clusterMap := s.node.ClusterMap()
+	status, err := s.node.GetStatus(ctx)
+	if err != nil {
+		return nil, connect.NewError(connect.CodeUnavailable, err)
+	}
+	response := &wqkvv1.NodeStatus{
+		Info:            s.buildNodeInfo(clusterMap),
+		ReplicaCount:    uint32(len(status.Shards)),
+		PendingRequests: uint32(status.PendingRequests),
+		LogBytes:        uint64(status.LogBytes),
+		DiskError:       status.DiskError,
+		ResourceLimit:   status.ResourceLimit,
+		Counters:        convertCounters(status.Counters),
+	}
+	for _, shard := range status.Shards {
+		if shard.Recovering {
+			response.RecoveringCount++
+		}
+		if shard.LostState {
+			response.LostStateCount++
+		}
+		if shard.IsLeader || !request.Msg.LeadersOnly {
+			response.Shards = append(response.Shards, s.convertShardStatus(shard))
+		}
+	}
+	for _, peer := range status.Peers {
+		response.Peers = append(response.Peers, &wqkvv1.PeerHealth{
+			Node: s.getNodeName(peer.Node), Health: peer.Verdict.State.String(), Cause: peer.Verdict.Cause, Probation: peer.Verdict.Probation,
+			RoundTripMs: 1000 * peer.Verdict.RoundTrip.Seconds(), FlushMs: 1000 * peer.Verdict.Flush.Seconds(),
+		})
+	}
+	return connect.NewResponse(response), nil
+}
+
+func convertCounters(counters engine.Counters) map[string]uint64 {
+	return map[string]uint64{
+		"reads": counters.Reads, "writes": counters.Writes, "refusals": counters.Refusals,
+		"frames_sent": counters.FramesSent, "frames_received": counters.FramesReceived,
+		"flushes": counters.Flushes, "flushed_bytes": counters.FlushedBytes, "checkpoints": counters.Checkpoints,
+		"elections": counters.Elections, "transfers": counters.Transfers, "reweights": counters.Reweights,
+		"read_rounds": counters.ReadRounds, "hedges": counters.Hedges,
+		"snapshots_sent": counters.SnapshotsSent, "snapshots_installed": counters.SnapshotsInstalled,
+	}
+}
+
+// SetFault travels outside the peer connections, so DropTo never blocks it.
+func (s *server) SetFault(ctx context.Context, request *connect.Request[wqkvv1.SetFaultRequest]) (*connect.Response[wqkvv1.SetFaultResponse], error) {
+	if !s.isLocal(request.Msg.Node) {
+		return forwardRequest(ctx, s, request.Msg.Node, wqkvv1connect.AdminClient.SetFault, request)
+	}
+	if s.faults == nil {
+		return nil, newError(connect.CodeFailedPrecondition, "fault injection is off: start node %q with --enable-fault-injection", s.config.Name)
+	}
+	settings, err := s.parseFault(request.Msg)
+	if err != nil {
+		return nil, err
+	}
+	s.config.Logger.Warn("fault settings changed", "network_delay", settings.NetworkDelay, "disk_delay", settings.DiskDelay,
+		"drop_to", request.Msg.DropTo, "link_delay_count", len(settings.LinkDelays))
+	// The caller learns of the onset at once, however long the delay. Its connection is
+	// then closed, so that no later request escapes the fault.
+	settings.LinkDelays[faultControlPeer] = -settings.NetworkDelay
+	s.faults.BindPeer(request.Peer().Addr, faultControlPeer)
+	s.faults.Set(settings)
+	response := connect.NewResponse(&wqkvv1.SetFaultResponse{})
+	response.Header().Set("Connection", "close")
+	return response, nil
+}
+
+func (s *server) parseFault(message *wqkvv1.SetFaultRequest) (settings fault.Settings, err error) {
+	if settings.NetworkDelay, err = parseDelay("network_delay", message.NetworkDelay); err != nil {
+		return settings, err
+	}
+	if settings.DiskDelay, err = parseDelay("disk_delay", message.DiskDelay); err != nil {
+		return settings, err
+	}
+	for _, name := range message.DropTo {
+		id, err := s.resolveNodeName(name)
+		if err != nil {
+			return settings, err
+		}
+		settings.DropTo = append(settings.DropTo, id)
+	}
+	settings.LinkDelays = map[quorum.NodeID]time.Duration{}
+	for name, delay := range message.LinkDelays {
+		id, err := s.resolveNodeName(name)
+		if err != nil {
+			return settings, err
+		}
+		if settings.LinkDelays[id], err = parseDelay("link_delays", delay); err != nil {
+			return settings, err
+		}
+	}
+	return settings, nil
+}
+
+func parseDelay(field string, encoded *durationpb.Duration) (time.Duration, error) {
+	delay := encoded.AsDuration()
+	if delay < 0 || delay > maxFaultDelay {
+		return 0, newError(connect.CodeInvalidArgument, "%s is %v, expected 0 to %v", field, delay, maxFaultDelay)
+	}
+	return delay, nil
+}
+
+func (s *server) ClearLostState(ctx context.Context, request *connect.Request[wqkvv1.ClearLostStateRequest]) (*connect.Response[wqkvv1.ClearLostStateResponse], error) {
+	switch name := request.Msg.Node; {
+	case request.Msg.AllNodes && name != "":
+		return nil, newError(connect.CodeInvalidArgument, "node and all_nodes are mutually exclusive")
+	case request.Msg.AllNodes:
+		return s.clearAllLostState(ctx)
+	case !s.isLocal(name):
+		return forwardRequest(ctx, s, name, wqkvv1connect.AdminClient.ClearLostState, request)
+	}
+	if err := s.node.ClearLostState(ctx); err != nil {
+		return nil, connect.NewError(connect.CodeUnknown, err)
+	}
+	s.config.Logger.Warn("lost-state marks cleared by an operator")
+	return connect.NewResponse(&wqkvv1.ClearLostStateResponse{Nodes: []string{s.config.Name}}), nil
+}
+
+func (s *server) clearAllLostState(ctx context.Context) (*connect.Response[wqkvv1.ClearLostStateResponse], error) {
+	clusterMap, err := s.getMap()
+	if err != nil {
+		return nil, err
+	}
+	names, callErrors := callEach(ctx, listCurrentNodes(clusterMap), actionTimeout, func(ctx context.Context, target placement.Node) (string, error) {
+		_, err := s.ClearLostState(ctx, connect.NewRequest(&wqkvv1.ClearLostStateRequest{Node: target.Name}))
+		return target.Name, err
+	})
+	if err := joinErrors(callErrors); err != nil {
+		return nil, err
+	}
+	return connect.NewResponse(&wqkvv1.ClearLostStateResponse{Nodes: names}), nil
+}

@@ -1,0 +1,57 @@
+package server
+
+import (
+	"context"
+	"fmt"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+)
+
+// minCompressedBytes keeps gzip off small responses, where it only costs CPU.
+const minCompressedBytes = 16 << 10
+
+func buildHandlerOptions(maxRequestBytes int) connect.HandlerOption {
+	return connect.WithHandlerOptions(
+		connect.WithCodec(jsonCodec("json")),
+		connect.WithCodec(jsonCodec("json; charset=utf-8")),
+		connect.WithReadMaxBytes(maxRequestBytes),
+		connect.WithCompressMinBytes(minCompressedBytes),
+	)
+}
+
+// jsonCodec replaces connect's JSON codec, which omits "applied": false and drops
+// unknown fields, such as a misspelled condition. Its value is the content subtype.
+type jsonCodec string
+
+func (c jsonCodec) Name() string { return string(c) }
+
+func (jsonCodec) Marshal(value any) ([]byte, error) {
+	message, isMessage := value.(proto.Message)
+	if !isMessage {
+		return nil, fmt.Errorf("%T is not a protobuf message", value)
+	}
+	return protojson.MarshalOptions{UseProtoNames: true, EmitDefaultValues: true}.Marshal(message)
+}
+
+func (jsonCodec) Unmarshal(encoded []byte, value any) error {
+	message, isMessage := value.(proto.Message)
+	if !isMessage {
+		return fmt.Errorf("%T is not a protobuf message", value)
+	}
+	return protojson.Unmarshal(encoded, message)
+}
+
+// rejectUnknownFields does for binary requests what jsonCodec does for JSON: a
+// condition that a newer client sends must not be ignored.
+func rejectUnknownFields(next connect.UnaryFunc) connect.UnaryFunc {
+	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
+		if unknown := request.Any().(proto.Message).ProtoReflect().GetUnknown(); len(unknown) > 0 {
+			number, _, _ := protowire.ConsumeTag(unknown)
+			return nil, newError(connect.CodeInvalidArgument, "request has unknown field number %d", number)
+		}
+		return next(ctx, request)
+	}
+}

@@ -1,0 +1,101 @@
+package server
+
+import (
+	"fmt"
+	"net/http"
+
+	"connectrpc.com/connect"
+	"golang.org/x/sync/semaphore"
+
+	"bunting.example/wqkv/internal/node"
+	"bunting.example/wqkv/internal/security"
+)
+
+// envelopeBytes is the prefix of a gRPC message.
+const envelopeBytes = 5
+
+var errorWriter = connect.NewErrorWriter()
+
+// writeError answers in the caller's protocol, and in JSON for plain HTTP.
+func writeError(writer http.ResponseWriter, request *http.Request, err error) {
+	_ = errorWriter.Write(writer, request, err) // It fails only if the caller has disconnected.
+}
+
+// identifyCaller returns the caller's name and role. Without TLS, reaching the port is the credential.
+func (s *server) identifyCaller(request *http.Request) (string, security.Role) {
+	if !s.config.TLS.IsSet() {
+		return "", security.RoleNode
+	}
+	return security.Identify(request.TLS)
+}
+
+func (s *server) getSessionAccess(request *http.Request) node.Access {
+	switch _, role := s.identifyCaller(request); {
+	case role >= security.RoleAdmin:
+		return node.AccessAdmin
+	case role == security.RoleWrite:
+		return node.AccessWrite
+	}
+	return node.AccessRead
+}
+
+func (s *server) requireRole(required security.Role, next http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		name, role := s.identifyCaller(request)
+		switch {
+		case role >= required:
+			if required == security.RoleAdmin && role == security.RoleAdmin {
+				s.config.Logger.Info("admin request", "caller", name, "path", request.URL.Path, "remote", request.RemoteAddr)
+			}
+			next.ServeHTTP(writer, request)
+		case role == security.RoleNone:
+			writeError(writer, request, newError(connect.CodeUnauthenticated, "a client certificate with role %s is required", required))
+		default:
+			writeError(writer, request, newError(connect.CodePermissionDenied, "certificate %q has role %s; this request requires role %s", name, role, required))
+		}
+	})
+}
+
+func (s *server) guardAgainstBrowsers(next http.Handler) http.Handler {
+	// With TLS, a rebound name fails the browser's certificate check instead.
+	checkHost := s.config.isLoopback() && !s.config.TLS.IsSet()
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		err := security.CheckOrigin(request)
+		if err == nil && checkHost {
+			err = security.CheckLoopbackHost(request)
+		}
+		if err != nil {
+			writeError(writer, request, connect.NewError(connect.CodePermissionDenied, err))
+			return
+		}
+		next.ServeHTTP(writer, request)
+	})
+}
+
+// limitBody refuses a declared oversized body unread, and stops reading an undeclared one at the limit.
+func limitBody(next http.Handler, limitBytes int64) http.Handler {
+	next = http.MaxBytesHandler(next, limitBytes+envelopeBytes)
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.ContentLength > limitBytes+envelopeBytes {
+			writeError(writer, request, newError(connect.CodeInvalidArgument, "request has %d bytes; the limit is %d", request.ContentLength, limitBytes))
+			return
+		}
+		next.ServeHTTP(writer, request)
+	})
+}
+
+func limitConcurrency(next http.Handler, limit int) http.Handler {
+	slots := semaphore.NewWeighted(int64(limit))
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if !slots.TryAcquire(1) {
+			writeError(writer, request, newError(connect.CodeResourceExhausted, "node is overloaded: %d requests are in flight", limit))
+			return
+		}
+		defer slots.Release(1)
+		next.ServeHTTP(writer, request)
+	})
+}
+
+func newError(code connect.Code, format string, arguments ...any) *connect.Error {
+	return connect.NewError(code, fmt.Errorf(format, arguments...))
+}

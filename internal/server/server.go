@@ -1,0 +1,156 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"bunting.example/wqkv/internal/fault"
+	"bunting.example/wqkv/internal/node"
+	"bunting.example/wqkv/internal/placement"
+	"bunting.example/wqkv/internal/security"
+	"bunting.example/wqkv/internal/transport"
+)
+
+const (
+	readHeaderTimeout = 30 * time.Second
+	idleTimeout       = 5 * time.Minute
+	maxHeaderBytes    = 32 << 10
+	// maxStreamsPerConnection lets one gRPC channel keep enough requests in flight to fill frames.
+	maxStreamsPerConnection = 2048
+)
+
+// server is a running node and its handlers. It implements wqkv.v1.Admin.
+type server struct {
+	config Config
+	node   *node.Node
+	dialer transport.Dialer
+	// adminClient carries Admin calls to other nodes.
+	adminClient *http.Client
+	// faults is nil unless fault injection is enabled.
+	faults *fault.Injector
+	// recovered is set once the replicas found at startup have caught up.
+	recovered atomic.Bool
+	stopping  atomic.Bool
+}
+
+// Run serves until ctx ends, then hands over leadership, drains requests and closes the node.
+func Run(ctx context.Context, config Config) (err error) {
+	if config.Listener == nil {
+		// Listening comes first, so that a port in use leaves the data directory untouched.
+		if config.Listener, err = net.Listen("tcp", config.ListenAddress); err != nil {
+			return fmt.Errorf("cannot listen on %s: %w", config.ListenAddress, err)
+		}
+	}
+	defer config.Listener.Close()
+	if err := config.validate(); err != nil {
+		return err
+	}
+	config.Logger = cmp.Or(config.Logger, slog.Default()).With("node", config.Name)
+
+	s := &server{config: config}
+	if config.EnableFaultInjection {
+		s.faults = &fault.Injector{}
+	}
+	listener := s.faults.WrapListener(config.Listener)
+	if config.TLS.IsSet() {
+		credential, err := security.LoadNodeCredential(config.TLS, config.Logger)
+		if err != nil {
+			return err
+		}
+		s.dialer.TLS = credential.BuildClientConfig()
+		listener = tls.NewListener(listener, credential.BuildServerConfig())
+	}
+	s.adminClient = newAdminClient(s.dialer.TLS)
+	defer s.adminClient.CloseIdleConnections()
+
+	s.node, err = node.Open(node.Config{
+		Name:             config.Name,
+		ClusterName:      config.ClusterName,
+		DataDirectory:    config.DataDirectory,
+		Dialer:           s.dialer,
+		Faults:           s.faults,
+		Engine:           config.Engine,
+		MemoryLimitBytes: config.MemoryLimitBytes,
+		MinFreeDiskBytes: config.MinFreeDiskBytes,
+		Logger:           config.Logger,
+	})
+	if err != nil {
+		return err
+	}
+	err = errors.Join(s.serve(ctx, listener), s.node.Close())
+	config.Logger.Info("stopped")
+	return err
+}
+
+func (c *Config) isLoopback() bool {
+	address, isTCP := c.Listener.Addr().(*net.TCPAddr)
+	return isTCP && address.IP.IsLoopback()
+}
+
+func (c *Config) validate() error {
+	switch {
+	case c.DataDirectory == "":
+		return errors.New("data directory is required")
+	case c.ClusterName == "":
+		return errors.New("cluster name is required")
+	case c.Capacity < 1 || c.Capacity > placement.MaxCapacity:
+		return fmt.Errorf("capacity is %d, expected 1 to %d", c.Capacity, placement.MaxCapacity)
+	case c.RequestTimeout <= 0 || c.ShutdownTimeout <= 0:
+		return fmt.Errorf("request timeout %v and shutdown timeout %v must be positive", c.RequestTimeout, c.ShutdownTimeout)
+	case !c.isLoopback() && !c.TLS.IsSet() && !c.Insecure:
+		return fmt.Errorf("refusing to listen on %s without TLS: configure certificates, listen on loopback, or pass --insecure", c.Listener.Addr())
+	}
+	return placement.ValidateNodeName(c.Name)
+}
+
+func (s *server) serve(ctx context.Context, listener net.Listener) error {
+	logger := s.config.Logger
+	httpServer := &http.Server{
+		Handler:           s.buildHandler(),
+		ReadHeaderTimeout: readHeaderTimeout,
+		IdleTimeout:       idleTimeout,
+		MaxHeaderBytes:    maxHeaderBytes,
+		Protocols:         new(http.Protocols),
+		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: maxStreamsPerConnection},
+		ErrorLog:          slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
+	}
+	httpServer.Protocols.SetHTTP1(true)
+	httpServer.Protocols.SetHTTP2(true)
+	httpServer.Protocols.SetUnencryptedHTTP2(true)
+	defer httpServer.Close()
+
+	logger.Info("listening", "address", listener.Addr().String(), "tls", s.config.TLS.IsSet(), "initialized", s.node.ClusterMap() != nil)
+	if !s.config.isLoopback() && !s.config.TLS.IsSet() {
+		logger.Warn("TLS is off: every caller that reaches this address has full access")
+	}
+	serveError := make(chan error, 1)
+	go func() { serveError <- httpServer.Serve(listener) }()
+	select {
+	case err := <-serveError:
+		return fmt.Errorf("serve %s: %w", listener.Addr(), err)
+	case <-ctx.Done():
+	}
+
+	logger.Info("shutting down")
+	s.stopping.Store(true)
+	s.runShutdownStep("leadership handover", s.node.HandOverLeadership)
+	s.runShutdownStep("request drain", httpServer.Shutdown)
+	return nil
+}
+
+// runShutdownStep only logs a failure: the cluster tolerates an abrupt stop.
+func (s *server) runShutdownStep(name string, step func(context.Context) error) {
+	ctx, cancel := context.WithTimeout(context.Background(), s.config.ShutdownTimeout)
+	defer cancel()
+	if err := step(ctx); err != nil {
+		s.config.Logger.Warn("shutdown step incomplete", "step", name, "error", err)
+	}
+}
