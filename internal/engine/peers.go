@@ -113,6 +113,7 @@ func (e *Engine) NoteConnectionReset(id quorum.NodeID) {
 // evaluateHealth turns the monitor's verdicts into what the replicas see.
 func (e *Engine) evaluateHealth() {
 	now := e.now.Monotonic
+	e.monitor.SetResigning(e.getOwnFlags() != 0)
 	if e.monitor.Evaluate(now) {
 		e.planAt = 0
 	}
