@@ -92,7 +92,10 @@ func (r *Router) requestMapRefresh(minInterval time.Duration) *mapFetch {
 		r.startWorker(func() {
 			fetch.err = r.fetchMap()
 			fetcher.mutex.Lock()
-			fetcher.running, fetcher.lastEndAt = nil, r.now()
+			fetcher.running = nil
+			if minInterval > 0 { // the first load does not delay a refresh
+				fetcher.lastEndAt = r.now()
+			}
 			fetcher.mutex.Unlock()
 			close(fetch.done)
 		})

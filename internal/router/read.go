@@ -3,10 +3,10 @@ package router
 import "time"
 
 const (
-	// Each read earns one credit, so at most one read in hedgeCost is hedged away
-	// from a node that looks healthy. That covers one node in seven going silent.
+	// Each read earns one credit, so over time at most one read in hedgeCost is
+	// hedged. That covers one node in seven going silent.
 	hedgeCost      = 5
-	maxHedgeCredit = 128 * hedgeCost
+	maxHedgeCredit = 256 * hedgeCost
 	// maxReadAttempts bounds the attempts in flight on healthy nodes.
 	maxReadAttempts = 2
 	// stalledReadDelay is the interval at which a read exceeds both limits, so that
@@ -28,9 +28,11 @@ func (p *partition) advanceRead(op *operation, now time.Duration) time.Duration 
 		if isHedgingDisabled {
 			return op.deadline
 		}
-		healthyCount := 0
+		healthyCount, isAnswerExpected := 0, false
 		for pending := range op.iterateAttempts {
-			if pending.conn.getHealth() != healthy {
+			state := pending.conn.getHealth()
+			isAnswerExpected = isAnswerExpected || state != unresponsive
+			if state != healthy {
 				continue
 			}
 			healthyCount++
@@ -38,9 +40,9 @@ func (p *partition) advanceRead(op *operation, now time.Duration) time.Duration 
 				return hedgeAt
 			}
 		}
-		// Leaving a degraded node for a healthy one is failover, and is free.
-		// Uniform slowness leaves no healthy target, or is limited by the credit.
-		if healthyCount > 0 && now-op.lastSentAt < stalledReadDelay {
+		// Leaving an unresponsive node is free. Leaving a degraded one is not: under
+		// overload nodes degrade in turn, and each would duplicate its whole queue.
+		if isAnswerExpected && now-op.lastSentAt < stalledReadDelay {
 			cost = hedgeCost
 			if p.hedgeCredit < cost || healthyCount >= maxReadAttempts {
 				return op.getPollTime(now)

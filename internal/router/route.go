@@ -118,7 +118,10 @@ func (op *operation) selectReplica(now time.Duration, requireHealthy bool) *conn
 	for offset := range candidates {
 		index := (shardRoute.rotation + offset) % len(candidates)
 		conn := candidates[index].getConnection(now)
-		if conn == nil || op.findAttempt(conn) >= 0 || (!op.isRead && conn.session == shardRoute.leader) {
+		if conn == nil || op.findAttempt(conn) >= 0 {
+			continue
+		}
+		if !op.isRead && (conn.session == shardRoute.leader || !conn.confirmAlive(now)) {
 			continue
 		}
 		health := conn.getHealth()

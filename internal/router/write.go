@@ -48,9 +48,6 @@ func (p *partition) advanceWrite(op *operation, now time.Duration) time.Duration
 		return max(op.getPollTime(now), min(shardRoute.nextProbeAt, now+minProbeInterval))
 	}
 	if target := op.selectReplica(now, false); target != nil {
-		if !target.confirmAlive(now) {
-			return now
-		}
 		if p.send(op, target, role, now) && role == roleProbe {
 			shardRoute.nextProbeAt = now + min(max((now-op.startedAt)/16, minProbeInterval), maxProbeInterval)
 		}

@@ -1,0 +1,244 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"bunting.example/wqkv/client"
+	"bunting.example/wqkv/internal/command"
+	"bunting.example/wqkv/internal/router/routertest"
+)
+
+func increment(value []byte, _ bool) ([]byte, error) {
+	balance, _ := strconv.Atoi(string(value))
+	return strconv.AppendInt(nil, int64(balance+1), 10), nil
+}
+
+// holdWrites makes the leader of testKey pass its writes to the returned channel.
+func holdWrites(cluster *routertest.Cluster) <-chan *routertest.Call {
+	writes := make(chan *routertest.Call, 16)
+	cluster.ListReplicas(testKey)[0].SetScript(func(call *routertest.Call) {
+		if call.IsRead() {
+			call.Reply(call.Execute())
+		} else {
+			writes <- call
+		}
+	})
+	return writes
+}
+
+func startUpdate(ctx context.Context, c *client.Client, update client.UpdateFunc) <-chan error {
+	errs := make(chan error, 1)
+	go func() {
+		_, err := c.Update(ctx, testKey, update)
+		errs <- err
+	}()
+	return errs
+}
+
+func addDirectly(cluster *routertest.Cluster, delta int64) {
+	cluster.Apply(command.Command{
+		Kind: command.Add, Key: []byte(testKey), Delta: delta, Create: true,
+		MaxBalance: command.NoMaxBalance, RequestID: command.NewRequestID(),
+	})
+}
+
+func TestUpdateIsExactlyOnceUnderContentionAndLostResponses(t *testing.T) {
+	cluster := routertest.NewCluster(t, 7, 16)
+	leader := cluster.ListReplicas(testKey)[0]
+	var requestCount atomic.Int64
+	leader.SetScript(func(call *routertest.Call) {
+		result := call.Execute()
+		switch count := requestCount.Add(1); {
+		case count%41 == 0:
+			call.Disconnect()
+		case count%5 == 0:
+			call.Reply(command.Result{Status: command.StatusUnknown, Message: "leadership lost"})
+		default:
+			call.Reply(result)
+		}
+	})
+	const clientCount, callerCount, updateCount = 4, 32, 10
+	var callers sync.WaitGroup
+	var results sync.Map
+	for range clientCount {
+		c := openClient(t, cluster)
+		for range callerCount {
+			callers.Go(func() {
+				for range updateCount {
+					entry, err := c.Update(t.Context(), testKey, increment)
+					if _, isDuplicate := results.LoadOrStore(string(entry.Value), true); err != nil || isDuplicate {
+						t.Errorf("Update returned %q, %v; expected a unique value", entry.Value, err)
+					}
+				}
+			})
+		}
+	}
+	callers.Wait()
+	const total = clientCount * callerCount * updateCount
+	expectValue(t, openClient(t, cluster), fmt.Sprint(total))
+	if count := leader.WriteCount.Load(); count >= total {
+		t.Errorf("%d updates took %d writes; expected merging", total, count)
+	}
+}
+
+func TestUpdateCanceledInFlightIsUnknownAndNotReapplied(t *testing.T) {
+	cluster, c := startCluster(t)
+	writes := holdWrites(cluster)
+	ctx, cancel := context.WithCancel(t.Context())
+	canceled := startUpdate(ctx, c, increment)
+	write := <-writes
+	cancel()
+	err := <-canceled
+	expectError(t, err, client.ErrUnknown)
+	expectError(t, err, context.Canceled)
+
+	addDirectly(cluster, 100)
+	cluster.ListReplicas(testKey)[0].SetScript(nil)
+	write.Reply(write.Execute())
+	expectError(t, <-startUpdate(t.Context(), c, increment), nil)
+	expectValue(t, c, "101")
+}
+
+func TestUpdateThatTimesOutInQueueNeverRuns(t *testing.T) {
+	cluster, c := startCluster(t)
+	writes := holdWrites(cluster)
+	first := startUpdate(t.Context(), c, increment)
+	write := <-writes
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Millisecond)
+	defer cancel()
+	expectError(t, <-startUpdate(ctx, c, func([]byte, bool) ([]byte, error) {
+		t.Error("the function ran after its Update had returned")
+		return nil, nil
+	}), client.ErrUnavailable)
+
+	cluster.ListReplicas(testKey)[0].SetScript(nil)
+	write.Reply(write.Execute())
+	expectError(t, <-first, nil)
+	expectError(t, <-startUpdate(t.Context(), c, increment), nil)
+	expectValue(t, c, "2")
+}
+
+func TestUpdateOutlivesAnotherCallersTimeout(t *testing.T) {
+	cluster, c := startCluster(t)
+	writes := holdWrites(cluster)
+	first := startUpdate(t.Context(), c, increment)
+	write := <-writes
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	short, long := startUpdate(ctx, c, increment), startUpdate(t.Context(), c, increment)
+	routertest.WaitUntil(t, "both calls are queued", func() bool { return c.CountQueuedUpdates(testKey) == 2 })
+	write.Reply(write.Execute())
+	expectError(t, <-first, nil)
+
+	(<-writes).Execute() // applied, and never answered
+	cluster.ListReplicas(testKey)[0].SetScript(nil)
+	expectError(t, <-short, client.ErrUnknown)
+	expectError(t, <-long, nil)
+	expectValue(t, c, "3")
+}
+
+func TestUpdateErrorIsNotBasedOnStaleValue(t *testing.T) {
+	cluster, c := startCluster(t)
+	writes := holdWrites(cluster)
+	first := startUpdate(t.Context(), c, increment)
+	write := <-writes
+	result := write.Execute()
+	addDirectly(cluster, 100)
+	errInsufficient := errors.New("insufficient funds")
+	withdraw := func(value []byte, _ bool) ([]byte, error) {
+		if string(value) != "101" {
+			return nil, errInsufficient
+		}
+		return []byte("0"), nil
+	}
+	second := startUpdate(t.Context(), c, withdraw)
+	routertest.WaitUntil(t, "the call is queued", func() bool { return c.CountQueuedUpdates(testKey) == 1 })
+	cluster.ListReplicas(testKey)[0].SetScript(nil)
+	write.Reply(result)
+	expectError(t, <-first, nil)
+	expectError(t, <-second, nil)
+	expectError(t, <-startUpdate(t.Context(), c, withdraw), errInsufficient)
+	expectValue(t, c, "0")
+}
+
+func TestUpdatePanicReachesOnlyItsCaller(t *testing.T) {
+	_, c := startCluster(t)
+	defer func() {
+		if value := recover(); value != "bug" {
+			t.Errorf("recovered %v; expected the function's panic", value)
+		}
+		expectError(t, <-startUpdate(t.Context(), c, increment), nil)
+		expectValue(t, c, "1")
+	}()
+	_, err := c.Update(t.Context(), testKey, func([]byte, bool) ([]byte, error) { panic("bug") })
+	t.Errorf("Update returned %v; expected a panic", err)
+}
+
+func TestCloseEndsUpdates(t *testing.T) {
+	cluster, c := startCluster(t)
+	writes := holdWrites(cluster)
+	inFlight := startUpdate(t.Context(), c, increment)
+	<-writes
+	queued := startUpdate(t.Context(), c, increment)
+	c.Close()
+	expectError(t, <-inFlight, client.ErrUnknown)
+	expectError(t, <-queued, client.ErrUnavailable)
+}
+
+// BenchmarkHotKeyUpdate runs clients in closed loop on one key for 3 s. A round
+// trip takes two timers of 1.25 ms, and for the first client slowFactor times as long.
+func BenchmarkHotKeyUpdate(b *testing.B) {
+	for _, load := range []struct{ clientCount, callerCount, slowFactor int }{{1, 1, 1}, {2, 1, 1}, {2, 1, 3}, {8, 32, 1}, {8, 64, 1}, {8, 64, 3}, {2, 64, 3}} {
+		b.Run(fmt.Sprintf("clients=%d/callers=%d/slow=%d", load.clientCount, load.callerCount, load.slowFactor), func(b *testing.B) {
+			cluster := routertest.NewCluster(b, 7, 16)
+			var firstSession atomic.Value
+			cluster.ListReplicas(testKey)[0].SetScript(func(call *routertest.Call) {
+				delay := 1250 * time.Microsecond
+				if firstSession.CompareAndSwap(nil, call.GetSession()); firstSession.Load() == call.GetSession() {
+					delay *= time.Duration(load.slowFactor)
+				}
+				time.AfterFunc(delay, func() {
+					result := call.Execute()
+					time.AfterFunc(delay, func() { call.Reply(result) })
+				})
+			})
+			const duration = 3 * time.Second
+			var mutex sync.Mutex
+			var callers sync.WaitGroup
+			var maxLatency time.Duration
+			counts, total := make([]int, load.clientCount), 0
+			clients := make([]*client.Client, load.clientCount)
+			for index := range clients {
+				clients[index] = openClient(b, cluster)
+				expectValue(b, clients[index], "")
+			}
+			endTime := time.Now().Add(duration)
+			for caller := range load.clientCount * load.callerCount {
+				callers.Go(func() {
+					for startTime := time.Now(); startTime.Before(endTime); startTime = time.Now() {
+						if _, err := clients[caller%load.clientCount].Update(b.Context(), testKey, increment); err != nil {
+							b.Error(err)
+						}
+						mutex.Lock()
+						counts[caller%load.clientCount]++
+						total, maxLatency = total+1, max(maxLatency, time.Since(startTime))
+						mutex.Unlock()
+					}
+				})
+			}
+			callers.Wait()
+			expectValue(b, clients[0], fmt.Sprint(total))
+			b.ReportMetric(float64(total)/duration.Seconds(), "updates/s")
+			b.ReportMetric(float64(slices.Min(counts))/duration.Seconds(), "slowest-client/s")
+			b.ReportMetric(maxLatency.Seconds()*1000, "max-ms")
+		})
+	}
+}

@@ -1,0 +1,144 @@
+package routertest
+
+import (
+	"bytes"
+	"context"
+	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
+	"time"
+
+	"bunting.example/wqkv/internal/codec"
+	"bunting.example/wqkv/internal/command"
+	"bunting.example/wqkv/internal/quorum"
+	"bunting.example/wqkv/internal/transport"
+	"bunting.example/wqkv/internal/wire"
+)
+
+// Call is one request as a Script sees it.
+type Call struct {
+	Request wire.Request
+	node    *Node
+	conn    *transport.Conn
+}
+
+// IsRead reports whether the request is a Get or a Scan.
+func (c *Call) IsRead() bool { return command.PeekKind(c.Request.Body).IsRead() }
+
+// Execute returns the answer of a correct node, applying a write if this node leads.
+func (c *Call) Execute() command.Result { return c.node.cluster.execute(c.node.ID, &c.Request) }
+
+// Reply sends result. It may be called later, from any goroutine.
+func (c *Call) Reply(result command.Result) {
+	c.node.sendFrame(c.conn, wire.AppendResponse(nil, c.Request.ID, &result))
+}
+
+// GetSession identifies the connection of the request.
+func (c *Call) GetSession() *transport.Conn { return c.conn }
+
+// Disconnect closes the connection of the request.
+func (c *Call) Disconnect() { c.conn.Close() }
+
+// Script handles every request of a node except pings.
+type Script func(call *Call)
+
+// Node is one fake node.
+type Node struct {
+	ID quorum.NodeID
+	// The counters exclude pings.
+	ReadCount, WriteCount atomic.Int64
+	// SessionCount is the number of open connections.
+	SessionCount atomic.Int64
+	// IsSilent discards all requests, pings included, like a network partition.
+	IsSilent atomic.Bool
+
+	name    string
+	cluster *Cluster
+	server  *httptest.Server
+	ctx     context.Context
+	stop    context.CancelFunc
+	delay   atomic.Int64
+	script  atomic.Pointer[Script]
+}
+
+// SetScript replaces the node's behavior; nil restores it.
+func (n *Node) SetScript(script Script) { n.script.Store(&script) }
+
+// SetDelay delays every response frame.
+func (n *Node) SetDelay(delay time.Duration) { n.delay.Store(int64(delay)) }
+
+// Kill closes the node's listener and connections.
+func (n *Node) Kill() {
+	n.stop()
+	n.server.Close()
+}
+
+func (n *Node) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	if request.URL.Path == wire.MapPath {
+		n.cluster.MapFetchCount.Add(1)
+		select {
+		case <-time.After(time.Duration(n.cluster.MapDelay.Load())):
+			writer.Write(n.cluster.GetMap().Encode()) //nolint:errcheck // the client may have gone
+		case <-request.Context().Done():
+		}
+		return
+	}
+	conn, err := transport.Accept(writer, request, http.Header{wire.NodeHeader: {n.name}})
+	if err != nil {
+		return
+	}
+	defer context.AfterFunc(n.ctx, func() { conn.Close() })()
+	n.SessionCount.Add(1)
+	defer n.SessionCount.Add(-1)
+	var responses []byte
+	for {
+		frame, err := conn.Receive()
+		if err != nil {
+			return
+		}
+		if !n.IsSilent.Load() {
+			responses = n.handleFrame(conn, frame, responses[:0])
+			n.sendFrame(conn, responses)
+		}
+	}
+}
+
+func (n *Node) handleFrame(conn *transport.Conn, frame, responses []byte) []byte {
+	var request wire.Request
+	for reader := codec.NewReader(frame); reader.Len() > 0; {
+		if err := request.Decode(&reader); err != nil {
+			n.cluster.t.Errorf("node %s received a malformed frame: %v", n.name, err)
+			break
+		}
+		if request.Flags&wire.FlagPing != 0 {
+			responses = wire.AppendResponse(responses, request.ID, &command.Result{Version: n.cluster.GetMap().Version})
+			continue
+		}
+		if command.PeekKind(request.Body).IsRead() {
+			n.ReadCount.Add(1)
+		} else {
+			n.WriteCount.Add(1)
+		}
+		if script := n.script.Load(); script != nil && *script != nil {
+			call := &Call{Request: request, node: n, conn: conn}
+			call.Request.Body = bytes.Clone(request.Body)
+			(*script)(call)
+			continue
+		}
+		result := n.cluster.execute(n.ID, &request)
+		responses = wire.AppendResponse(responses, request.ID, &result)
+	}
+	return responses
+}
+
+func (n *Node) sendFrame(conn *transport.Conn, frame []byte) {
+	if len(frame) == 0 {
+		return
+	}
+	if delay := time.Duration(n.delay.Load()); delay > 0 {
+		delayed := bytes.Clone(frame)
+		time.AfterFunc(delay, func() { conn.Send(delayed) })
+		return
+	}
+	conn.Send(frame)
+}
