@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"fmt"
+	"math"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/encoding/protojson"
@@ -10,15 +11,13 @@ import (
 	"google.golang.org/protobuf/proto"
 )
 
-// minCompressedBytes keeps gzip off small responses, where it only costs CPU.
-const minCompressedBytes = 16 << 10
-
 func buildHandlerOptions(maxRequestBytes int) connect.HandlerOption {
 	return connect.WithHandlerOptions(
 		connect.WithCodec(jsonCodec("json")),
 		connect.WithCodec(jsonCodec("json; charset=utf-8")),
 		connect.WithReadMaxBytes(maxRequestBytes),
-		connect.WithCompressMinBytes(minCompressedBytes),
+		// Go clients accept gzip by default; responses stay uncompressed to save the node's CPU.
+		connect.WithCompressMinBytes(math.MaxInt),
 	)
 }
 

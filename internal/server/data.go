@@ -3,6 +3,8 @@ package server
 import (
 	"context"
 	"errors"
+	"fmt"
+	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -12,8 +14,13 @@ import (
 	"bunting.example/wqkv/internal/router"
 )
 
-// maxDeadlineMargin is the most time reserved for a response to reach the caller.
-const maxDeadlineMargin = 100 * time.Millisecond
+const (
+	// maxDeadlineMargin is the most time reserved for a response to reach the caller.
+	maxDeadlineMargin = 100 * time.Millisecond
+	// A BatchGet is read in chunks, so that it stops soon after its values pass maxBatchValueBytes.
+	batchChunkKeys     = 1000
+	maxBatchValueBytes = 64 << 20
+)
 
 // dataService implements wqkv.v1.KV on the node's embedded routing client.
 type dataService struct {
@@ -88,16 +95,27 @@ func (d *dataService) Get(ctx context.Context, request *connect.Request[wqkvv1.G
 }
 
 func (d *dataService) BatchGet(ctx context.Context, request *connect.Request[wqkvv1.BatchGetRequest]) (*connect.Response[wqkvv1.BatchGetResponse], error) {
+	if count := len(request.Msg.Keys); count > router.MaxBatchKeys {
+		return nil, newError(connect.CodeInvalidArgument, "keys has %d entries; the limit is %d", count, router.MaxBatchKeys)
+	}
 	ctx, cancel := shortenDeadline(ctx, d.timeout)
 	defer cancel()
-	results, err := d.router.BatchGet(ctx, request.Msg.Keys)
-	if err != nil {
-		return nil, convertRouterError(err)
-	}
-	response := &wqkvv1.BatchGetResponse{Results: make([]*wqkvv1.BatchGetResult, len(results))}
-	for index, result := range results {
-		response.Results[index] = &wqkvv1.BatchGetResult{
-			Key: request.Msg.Keys[index], Found: result.Status == command.StatusOK, Value: result.Value, Version: result.Version,
+	response, valueBytes := &wqkvv1.BatchGetResponse{}, 0
+	for keys := range slices.Chunk(request.Msg.Keys, batchChunkKeys) {
+		results, err := d.router.BatchGet(ctx, keys)
+		if err != nil && len(response.Results) > 0 {
+			return nil, annotateError(convertRouterError(err), fmt.Sprintf("after the first %d keys", len(response.Results)))
+		} else if err != nil {
+			return nil, convertRouterError(err)
+		}
+		for index, result := range results {
+			valueBytes += len(result.Value)
+			response.Results = append(response.Results, &wqkvv1.BatchGetResult{
+				Key: keys[index], Found: result.Status == command.StatusOK, Value: result.Value, Version: result.Version,
+			})
+		}
+		if valueBytes > maxBatchValueBytes {
+			return nil, newError(connect.CodeInvalidArgument, "the values exceed the limit of %d bytes per response; request fewer keys", maxBatchValueBytes)
 		}
 	}
 	return connect.NewResponse(response), nil

@@ -1,0 +1,75 @@
+package server
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
+	"bunting.example/wqkv/internal/placement"
+)
+
+// buildReports returns a map of five nodes and two shards, and reports in which n1 leads both.
+func buildReports(t *testing.T) (*placement.Map, []*wqkvv1.NodeStatus) {
+	var nodes []placement.Node
+	var reports []*wqkvv1.NodeStatus
+	for index := range 5 {
+		name := fmt.Sprintf("n%d", index+1)
+		nodes = append(nodes, placement.Node{Name: name, Address: name + ":1"})
+		reports = append(reports, &wqkvv1.NodeStatus{Info: &wqkvv1.NodeInfo{Name: name, MapVersion: 1}})
+	}
+	for shard := range uint32(2) {
+		status := &wqkvv1.ShardStatus{Shard: shard, Term: 2, Leader: "n1", Serving: true, WriteThreshold: 3}
+		for _, node := range nodes {
+			status.Members = append(status.Members, &wqkvv1.Member{Node: node.Name, Votes: 1})
+		}
+		reports[0].Shards = append(reports[0].Shards, status)
+	}
+	clusterMap, err := buildInitialMap("test", &wqkvv1.ClusterSettings{ReplicaCount: 5, ShardCount: 1}, nodes)
+	requireNoError(t, err)
+	return clusterMap, reports
+}
+
+func TestSummaryUsesMedianVerdictsAndNewestLeader(t *testing.T) {
+	clusterMap, reports := buildReports(t)
+	for index, report := range reports[:3] {
+		verdictOnN2 := []string{"down", "healthy", "healthy"}[index]
+		report.Peers = []*wqkvv1.PeerHealth{{Node: "n2", Health: verdictOnN2}, {Node: "n4", Health: "slow"}, {Node: "n5", Health: "down"}}
+	}
+	reports[1].Shards = []*wqkvv1.ShardStatus{{Shard: 0, Term: 1, Leader: "n2"}}
+	reports[0].Shards[1].Members = []*wqkvv1.Member{{Node: "n1", Votes: 1}, {Node: "n2", Votes: 1}, {Node: "n3", Votes: 1}}
+	reports[0].Shards[1].WriteThreshold, reports[0].Shards[1].Serving = 1, false
+
+	summary := mergeReports(clusterMap, reports, make([]error, 5)).summarize(false)
+	var verdicts []string
+	for _, node := range summary.Nodes {
+		verdicts = append(verdicts, node.Health)
+	}
+	if expected := []string{"healthy", "healthy", "healthy", "slow", "down"}; !slices.Equal(verdicts, expected) {
+		t.Errorf("verdicts are %v, expected %v", verdicts, expected)
+	}
+	if summary.Nodes[0].LeaderCount != 2 || summary.AllShardsServing || !slices.Equal(summary.ShardsNotServing, []uint32{1}) ||
+		!slices.Equal(summary.ShardsBelowMargin, []uint32{0}) || !slices.Equal(summary.ShardsMoving, []uint32{1}) {
+		t.Errorf("summary is {%v}", summary)
+	}
+}
+
+func TestRemovalWaitsForEveryUncertainShard(t *testing.T) {
+	for name, test := range map[string]struct {
+		modify        func(leader *wqkvv1.NodeStatus)
+		expectedCount int
+	}{
+		"absent from all tables": {func(*wqkvv1.NodeStatus) {}, 0},
+		"member without votes":   {func(leader *wqkvv1.NodeStatus) { leader.Shards[0].Members[0] = &wqkvv1.Member{Node: "old"} }, 1},
+		"joint table":            {func(leader *wqkvv1.NodeStatus) { leader.Shards[0].Changing = true }, 1},
+		"leader without quorum":  {func(leader *wqkvv1.NodeStatus) { leader.Shards[0].Serving = false }, 1},
+		"no leader":              {func(leader *wqkvv1.NodeStatus) { leader.Shards = nil }, 2},
+		"leader with an old map": {func(leader *wqkvv1.NodeStatus) { leader.Info.MapVersion = 0 }, 2},
+	} {
+		clusterMap, reports := buildReports(t)
+		test.modify(reports[0])
+		if count := mergeReports(clusterMap, reports, nil).countDependentShards("old"); count != test.expectedCount {
+			t.Errorf("%s: %d dependent shards, expected %d", name, count, test.expectedCount)
+		}
+	}
+}
