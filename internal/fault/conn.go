@@ -124,7 +124,7 @@ func (c *conn) deliverWrites() {
 	closed := c.closed
 	c.mutex.Unlock()
 	if closed {
-		c.closeSocket()
+		_ = c.closeSocket() // Close has already returned
 	}
 }
 

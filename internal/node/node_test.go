@@ -3,6 +3,7 @@ package node
 import (
 	"errors"
 	"fmt"
+	"log/slog"
 	"net/http"
 	"strconv"
 	"strings"
@@ -16,6 +17,7 @@ import (
 	"bunting.example/wqkv/internal/placement"
 	"bunting.example/wqkv/internal/quorum"
 	"bunting.example/wqkv/internal/router"
+	"bunting.example/wqkv/internal/storage"
 	"bunting.example/wqkv/internal/storage/memfs"
 	"bunting.example/wqkv/internal/transport"
 )
@@ -80,13 +82,16 @@ func TestWipedNodeRecoversFromSnapshots(t *testing.T) {
 		result, err := wiped.SubmitLocal(t.Context(), shard, buildGet(key))
 		return err == nil && string(result.Value) == "5"
 	})
-	var digests [2]uint64
-	for index, n := range []*testNode{wiped, c.nodes[0]} {
-		_, snapshot, err := n.CaptureShard(t.Context(), shard)
-		requireNoError(t, err)
-		digests[index] = snapshot.Digest()
-		snapshot.Release()
-	}
+	var appliedIndexes, digests [2]uint64
+	waitUntil(t, "both replicas are captured at one index", func() bool {
+		for index, n := range []*testNode{wiped, c.nodes[0]} {
+			appliedIndex, snapshot, err := n.CaptureShard(t.Context(), shard)
+			requireNoError(t, err)
+			appliedIndexes[index], digests[index] = appliedIndex, snapshot.Digest()
+			snapshot.Release()
+		}
+		return appliedIndexes[0] == appliedIndexes[1]
+	})
 	if digests[0] != digests[1] {
 		t.Fatalf("replica digests differ: %x", digests)
 	}
@@ -136,6 +141,23 @@ func TestLowDiskSpaceRefusesWritesUntilFreed(t *testing.T) {
 		_, err := runCommand(t, c.client, buildAdd(buildKey(0)))
 		return err == nil
 	})
+}
+
+func TestFlushIsRepeatedWhileDiskIsFull(t *testing.T) {
+	disk := memfs.New()
+	store, err := storage.Open(storage.Options{Directory: "/data", FS: disk, SegmentBytes: 64 << 10})
+	requireNoError(t, err)
+	defer store.Close()
+	report, err := store.Replay(func(uint64, []byte) error { return nil })
+	requireNoError(t, err)
+	batch := logBatch{report.NextSequence, make([]byte, 1<<20)}
+	disk.SetCapacity(disk.UsedBytes() + 1)
+	if err := store.Append(batch.sequence, batch.data); !errors.Is(err, storage.ErrDiskFull) {
+		t.Fatalf("error is %v, expected ErrDiskFull", err)
+	}
+	time.AfterFunc(diskFullRetryInterval/2, func() { disk.SetCapacity(0) })
+	flusher := &Node{ctx: t.Context(), store: store, logger: slog.New(slog.DiscardHandler)}
+	requireNoError(t, flusher.appendBatch(batch))
 }
 
 func TestReweightWaitsForCommit(t *testing.T) {
