@@ -2,6 +2,7 @@ package storage
 
 // A blob (a checkpoint or the cluster map) is a series of chunks, each verified before any of its
 // bytes is returned. Every chunk but the last is full, so truncation at a chunk boundary is detected.
+// One direct write is in flight at a time, which paces a checkpoint and leaves no writeback burst.
 
 import (
 	"cmp"

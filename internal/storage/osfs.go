@@ -65,7 +65,7 @@ func (osFS) SyncDirectory(path string) error {
 }
 
 func (osFS) OpenFile(path string, mode OpenMode) (File, error) {
-	flags := [...]int{ModeRead: os.O_RDONLY, ModeOverwrite: os.O_WRONLY, ModeCreate: os.O_WRONLY | os.O_CREATE | os.O_TRUNC}[mode]
+	flags := [...]int{ModeRead: os.O_RDONLY, ModeOverwrite: overwriteFlags, ModeCreate: os.O_WRONLY | os.O_CREATE | os.O_TRUNC}[mode]
 	file, err := os.OpenFile(path, flags, 0o600)
 	if err != nil {
 		return nil, err
@@ -73,7 +73,7 @@ func (osFS) OpenFile(path string, mode OpenMode) (File, error) {
 	if err := disableCaching(file); err != nil {
 		return nil, errors.Join(&fs.PathError{Op: "fcntl", Path: path, Err: err}, file.Close())
 	}
-	return osFile{file}, nil
+	return osFile{file, flags}, nil
 }
 
 func (osFS) Rename(oldPath, newPath string) error { return os.Rename(oldPath, newPath) }
@@ -88,7 +88,10 @@ func (osFS) FreeBytes(path string) (int64, error) {
 	return int64(stat.Bavail * uint64(stat.Bsize)), nil
 }
 
-type osFile struct{ *os.File }
+type osFile struct {
+	*os.File
+	openFlags int
+}
 
 // ReadAt stops at the end of the file: os.File would continue from there, and XFS rejects a direct
 // read at the unaligned end of a truncated file.

@@ -6,7 +6,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// On macOS, osFile inherits os.File.Sync, which uses F_FULLFSYNC.
+// O_DSYNC does not flush the drive's cache on macOS. osFile inherits os.File.Sync, whose F_FULLFSYNC does.
+const overwriteFlags = os.O_WRONLY
 
 func disableCaching(file *os.File) error {
 	_, err := unix.FcntlInt(file.Fd(), unix.F_NOCACHE, 1)

@@ -7,6 +7,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// O_DSYNC makes a log flush one system call (journal/storage.md).
+const overwriteFlags = os.O_WRONLY | unix.O_DSYNC
+
 // disableCaching leaves the file buffered where direct I/O is unsupported, as on tmpfs before Linux 6.6.
 func disableCaching(file *os.File) error {
 	if _, err := unix.FcntlInt(file.Fd(), unix.F_SETFL, unix.O_DIRECT); !errors.Is(err, unix.EINVAL) {
@@ -17,6 +20,9 @@ func disableCaching(file *os.File) error {
 
 // Sync uses fdatasync, which does not wait for a journal commit of the modification time.
 func (f osFile) Sync() error {
+	if f.openFlags&unix.O_DSYNC != 0 {
+		return nil
+	}
 	for {
 		if err := unix.Fdatasync(int(f.Fd())); !errors.Is(err, unix.EINTR) {
 			return os.NewSyscallError("fdatasync", err)
