@@ -19,9 +19,6 @@ const (
 	blockPayloadBytes = memfs.BlockBytes - 32
 )
 
-// openStore is replaced by the comparison module.
-var openStore = storage.Open
-
 func makeOptions(disk *memfs.FS) storage.Options {
 	return storage.Options{Directory: testDirectory, ClusterName: "wallet", NodeName: "n1", FS: disk, SegmentBytes: testSegmentBytes}
 }
@@ -79,7 +76,7 @@ func newModel(t testing.TB) *model {
 // reopen opens and replays the store, and fails the test on a wrong batch or an unreported loss.
 func (m *model) reopen(options storage.Options) (err error) {
 	m.t.Helper()
-	if m.store, err = openStore(options); err != nil {
+	if m.store, err = storage.Open(options); err != nil {
 		return err
 	}
 	var expectedSequence uint64
