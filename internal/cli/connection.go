@@ -1,0 +1,162 @@
+package cli
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+	"strings"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
+	"bunting.example/wqkv/api/wqkv/v1/wqkvv1connect"
+	"bunting.example/wqkv/client"
+	"bunting.example/wqkv/internal/devcluster"
+	"bunting.example/wqkv/internal/security"
+)
+
+const defaultClientTimeout = 10 * time.Second
+
+// clientFlags are the connection settings of a client command. They are complete when its RunE starts.
+type clientFlags struct {
+	endpoints  []string // URLs
+	timeout    time.Duration
+	tlsConfig  *tls.Config // nil: no TLS
+	httpClient *http.Client
+}
+
+// addClientFlags adds the connection flags to command, and sets its PreRunE.
+func addClientFlags(command *cobra.Command) *clientFlags {
+	f := &clientFlags{}
+	var files security.Files
+	flags := pflag.NewFlagSet("", pflag.ContinueOnError)
+	flags.StringSliceVar(&f.endpoints, "endpoints", nil, "`URLs` of one or more nodes (default: the local dev cluster)")
+	flags.DurationVar(&f.timeout, "timeout", defaultClientTimeout, "timeout of each request")
+	addTLSFlags(flags, &files)
+	command.Flags().AddFlagSet(flags)
+	command.PreRunE = func(*cobra.Command, []string) (err error) {
+		if err := loadUnsetFlags(flags); err != nil {
+			return err
+		}
+		if f.timeout <= 0 {
+			return newUsageError("--timeout is %v, expected a positive duration", f.timeout)
+		}
+		if len(f.endpoints) == 0 {
+			if flags.Changed("endpoints") {
+				return newUsageError("--endpoints is empty")
+			}
+			f.endpoints = devcluster.ListDefaultEndpoints()
+		}
+		if f.tlsConfig, err = security.LoadClientConfig(files); err != nil {
+			return err
+		}
+		f.httpClient = &http.Client{Transport: &http.Transport{TLSClientConfig: f.tlsConfig, IdleConnTimeout: time.Minute}}
+		f.endpoints, err = f.normalizeEndpoints(f.endpoints)
+		return err
+	}
+	return f
+}
+
+// normalizeEndpoints converts URLs and host:port addresses to URLs whose scheme matches the TLS flags.
+func (f *clientFlags) normalizeEndpoints(endpoints []string) ([]string, error) {
+	scheme := "http"
+	if f.tlsConfig != nil {
+		scheme = "https"
+	}
+	urls := make([]string, len(endpoints))
+	for index, endpoint := range endpoints {
+		if !strings.Contains(endpoint, "://") {
+			endpoint = scheme + "://" + endpoint
+		}
+		parsed, err := url.Parse(endpoint)
+		if err != nil || parsed.Hostname() == "" || parsed.Port() == "" || strings.Trim(parsed.Path, "/") != "" {
+			return nil, newUsageError("endpoint is %q, expected %s://HOST:PORT or HOST:PORT", endpoints[index], scheme)
+		}
+		if parsed.Scheme != scheme {
+			return nil, newUsageError("endpoint is %q, expected https:// with --tls-ca, --tls-cert and --tls-key, and http:// without them", endpoint)
+		}
+		urls[index] = scheme + "://" + parsed.Host
+	}
+	return urls, nil
+}
+
+// buildClientConfig returns the settings of a data client.
+func (f *clientFlags) buildClientConfig() client.Config {
+	return client.Config{Endpoints: f.endpoints, TLS: f.tlsConfig, Timeout: f.timeout}
+}
+
+// openClient returns a data client, which the caller closes.
+func (f *clientFlags) openClient(ctx context.Context) (*client.Client, error) {
+	ctx, cancel := context.WithTimeout(ctx, f.timeout)
+	defer cancel()
+	return client.New(ctx, f.buildClientConfig())
+}
+
+// openAdmin returns an admin client of the endpoint that answers first, so that a slow or
+// dead node does not delay a command. A node that is in a cluster is preferred to an empty one.
+func (f *clientFlags) openAdmin(ctx context.Context) (wqkvv1connect.AdminClient, error) {
+	ctx, cancel := context.WithTimeout(ctx, f.timeout)
+	defer cancel()
+	type probeResult struct {
+		admin         wqkvv1connect.AdminClient
+		isInitialized bool
+		err           error
+	}
+	results := make(chan probeResult, len(f.endpoints))
+	for _, endpoint := range f.endpoints {
+		go func() {
+			admin := wqkvv1connect.NewAdminClient(f.httpClient, endpoint)
+			info, err := admin.GetNodeInfo(ctx, connect.NewRequest(&wqkvv1.GetNodeInfoRequest{}))
+			results <- probeResult{admin, err == nil && info.Msg.GetInitialized(), err}
+		}()
+	}
+	var emptyNode wqkvv1connect.AdminClient
+	var refusal, lastError error
+	for range f.endpoints {
+		switch result := <-results; {
+		case result.isInitialized:
+			return result.admin, nil
+		case result.err == nil:
+			emptyNode = result.admin
+		case connect.IsWireError(result.err):
+			refusal = result.err
+		default:
+			lastError = errors.Unwrap(result.err)
+		}
+	}
+	switch {
+	case emptyNode != nil:
+		return emptyNode, nil
+	case refusal != nil:
+		return nil, refusal
+	}
+	return nil, connect.NewError(connect.CodeUnavailable, fmt.Errorf("none of %d endpoints answered; check --endpoints, or start a local cluster with 'wqkv dev': %w", len(f.endpoints), lastError))
+}
+
+// adminMethod is a method expression of the admin client, such as wqkvv1connect.AdminClient.ShowShard.
+type adminMethod[Request, Response any] func(wqkvv1connect.AdminClient, context.Context, *connect.Request[Request]) (*connect.Response[Response], error)
+
+// callAdmin calls method on the endpoint that answers first.
+func callAdmin[Request, Response any](ctx context.Context, flags *clientFlags, method adminMethod[Request, Response], request *Request) (*Response, error) {
+	admin, err := flags.openAdmin(ctx)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, flags.timeout)
+	defer cancel()
+	response, err := method(admin, ctx, connect.NewRequest(request))
+	if err != nil {
+		return nil, err
+	}
+	return response.Msg, nil
+}
+
+func (f *clientFlags) getClusterStatus(ctx context.Context) (*wqkvv1.ClusterStatus, error) {
+	return callAdmin(ctx, f, wqkvv1connect.AdminClient.GetClusterStatus, &wqkvv1.GetClusterStatusRequest{})
+}

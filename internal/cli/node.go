@@ -1,0 +1,112 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
+	"bunting.example/wqkv/api/wqkv/v1/wqkvv1connect"
+)
+
+// membershipCall is an admin call that is repeated until its response is done.
+type membershipCall func(ctx context.Context, flags *clientFlags, arguments []string) (*wqkvv1.MembershipResponse, error)
+
+func newNodeCommand() *cobra.Command {
+	add := addMembershipAction(&cobra.Command{
+		Use:     "add ADDRESS...",
+		Short:   "Add running, empty nodes and move their share of replicas to them",
+		Example: "  wqkv node add 10.0.0.8:7400 10.0.0.9:7400",
+		Args:    cobra.MinimumNArgs(1),
+	}, "The nodes are added and hold their replicas.", func(ctx context.Context, flags *clientFlags, arguments []string) (*wqkvv1.MembershipResponse, error) {
+		addresses, err := flags.parseNodeAddresses(arguments)
+		if err != nil {
+			return nil, err
+		}
+		return callAdmin(ctx, flags, wqkvv1connect.AdminClient.AddNodes, &wqkvv1.AddNodesRequest{Addresses: addresses})
+	})
+	drain := addMembershipAction(&cobra.Command{
+		Use:     "drain NODE",
+		Short:   "Move all replicas off a node",
+		Example: "  wqkv node drain n3",
+		Args:    expectArguments("NODE"),
+	}, "The node holds no replicas.", func(ctx context.Context, flags *clientFlags, arguments []string) (*wqkvv1.MembershipResponse, error) {
+		return callAdmin(ctx, flags, wqkvv1connect.AdminClient.DrainNode, &wqkvv1.DrainNodeRequest{Node: arguments[0]})
+	})
+	remove := addMembershipAction(&cobra.Command{
+		Use:     "remove NODE",
+		Short:   "Drain a running or dead node, then retire its name",
+		Example: "  wqkv node remove n3",
+		Args:    expectArguments("NODE"),
+	}, "The node is removed and can be stopped.", func(ctx context.Context, flags *clientFlags, arguments []string) (*wqkvv1.MembershipResponse, error) {
+		return callAdmin(ctx, flags, wqkvv1connect.AdminClient.RemoveNode, &wqkvv1.RemoveNodeRequest{Node: arguments[0]})
+	})
+	replace := addMembershipAction(&cobra.Command{
+		Use:     "replace NODE ADDRESS",
+		Short:   "Give a node's replicas to an empty node with a new name, then remove it",
+		Example: "  wqkv node replace n3 10.0.0.8:7400",
+		Args:    expectArguments("NODE", "ADDRESS"),
+	}, "The node is replaced and can be stopped.", func(ctx context.Context, flags *clientFlags, arguments []string) (*wqkvv1.MembershipResponse, error) {
+		addresses, err := flags.parseNodeAddresses(arguments[1:])
+		if err != nil {
+			return nil, err
+		}
+		if len(addresses) != 1 {
+			return nil, newUsageError("got %d addresses, expected 1", len(addresses))
+		}
+		return callAdmin(ctx, flags, wqkvv1connect.AdminClient.ReplaceNode, &wqkvv1.ReplaceNodeRequest{Node: arguments[0], Address: addresses[0]})
+	})
+	return newParentCommand("node", "Add, drain, remove or replace nodes", add, drain, remove, replace)
+}
+
+// addMembershipAction makes command start a change with call, and show progress until the moves finish.
+func addMembershipAction(command *cobra.Command, doneMessage string, call membershipCall) *cobra.Command {
+	command.Long = command.Short + ".\nThe moves go on if the command is interrupted; repeat it to finish the change."
+	flags := addClientFlags(command)
+	skipsWait := command.Flags().Bool("no-wait", false, "return once the moves have started")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		ctx := command.Context()
+		response, err := call(ctx, flags, arguments)
+		if err != nil {
+			return err
+		}
+		if *skipsWait {
+			return printResult(command, response, func(output io.Writer) {
+				fmt.Fprintln(output, "The change has started; 'wqkv status' shows the moves. Repeat the command to wait for them and finish it.")
+			})
+		}
+		if err := pollUntilDone(ctx, command, func() (string, error) {
+			if !response.GetDone() {
+				if response, err = call(ctx, flags, arguments); err != nil {
+					return "", err
+				}
+			}
+			if !response.GetDone() {
+				return fmt.Sprintf("%d shards have yet to leave the node", response.GetShardsRemaining()), nil
+			}
+			return describeRemainingMoves(ctx, flags, response.GetMapVersion())
+		}); err != nil {
+			return err
+		}
+		return printResult(command, response, func(output io.Writer) { fmt.Fprintln(output, doneMessage) })
+	}
+	return command
+}
+
+// describeRemainingMoves returns "" once every shard has the members that the map intends.
+func describeRemainingMoves(ctx context.Context, flags *clientFlags, mapVersion uint64) (string, error) {
+	status, err := flags.getClusterStatus(ctx)
+	switch {
+	case err != nil:
+		return "", err
+	case status.GetMapVersion() < mapVersion:
+		return fmt.Sprintf("waiting for cluster map version %d", mapVersion), nil
+	case len(status.GetShardsMoving()) > 0:
+		return fmt.Sprintf("%d shards are moving", len(status.GetShardsMoving())), nil
+	case !status.GetAllShardsServing():
+		return fmt.Sprintf("%d shards are not serving", len(status.GetShardsNotServing())), nil
+	}
+	return "", nil
+}

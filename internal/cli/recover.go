@@ -1,0 +1,44 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
+	"bunting.example/wqkv/api/wqkv/v1/wqkvv1connect"
+)
+
+func newRecoverCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "clear-lost-state [NODE]",
+		Short: "Declare that copied data directories are complete and current",
+		Long: `A node whose data directory is empty, damaged or recreated by a copy marks its replicas as having
+lost state, and they recover from their peers. If too many replicas of a shard are marked, it stays unavailable.
+
+This command clears the marks on NODE, or on every node. Use it after moving a stopped cluster's
+directories by copy. If a directory is in fact old or incomplete, acknowledged writes can be lost.`,
+		Example: `  wqkv recover clear-lost-state
+  wqkv recover clear-lost-state n3`,
+		Args: cobra.MaximumNArgs(1),
+	}
+	flags := addClientFlags(command)
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		request := &wqkvv1.ClearLostStateRequest{AllNodes: len(arguments) == 0}
+		if !request.AllNodes {
+			if request.Node = arguments[0]; request.Node == "" {
+				return newUsageError("NODE is empty")
+			}
+		}
+		response, err := callAdmin(command.Context(), flags, wqkvv1connect.AdminClient.ClearLostState, request)
+		if err != nil {
+			return err
+		}
+		return printResult(command, response, func(output io.Writer) {
+			fmt.Fprintf(output, "Cleared the lost-state marks on %s.\n", escapeText(strings.Join(response.GetNodes(), ", ")))
+		})
+	}
+	return newParentCommand("recover", "Override automatic recovery", command)
+}

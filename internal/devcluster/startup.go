@@ -1,0 +1,87 @@
+package devcluster
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
+	"bunting.example/wqkv/api/wqkv/v1/wqkvv1connect"
+)
+
+const pollInterval = 50 * time.Millisecond
+
+// initializeCluster waits for the nodes to listen, calls Init on a new cluster, and waits for all shards to serve.
+func (c *Cluster) initializeCluster(ctx context.Context) error {
+	httpClient := &http.Client{Transport: &http.Transport{DisableKeepAlives: true}}
+	request := &wqkvv1.InitRequest{Settings: c.config.Settings}
+	for _, p := range c.processes {
+		request.Addresses = append(request.Addresses, p.node.GetAddress())
+		admin := wqkvv1connect.NewAdminClient(httpClient, p.node.APIURL)
+		if err := c.waitUntil(ctx, func() error {
+			if _, err := admin.GetNodeInfo(ctx, connect.NewRequest(&wqkvv1.GetNodeInfoRequest{})); err != nil {
+				return fmt.Errorf("node %s does not answer: %w", p.node.ID, err)
+			}
+			return nil
+		}); err != nil {
+			return err
+		}
+	}
+
+	admin := wqkvv1connect.NewAdminClient(httpClient, c.processes[0].node.APIURL)
+	if !c.layout.IsInitialized {
+		c.reportProgress("initializing the cluster")
+		if _, err := admin.Init(ctx, connect.NewRequest(request)); err != nil {
+			return fmt.Errorf("initialize the cluster: %w", err)
+		}
+		c.layout.IsInitialized = true
+		if err := c.saveLayout(); err != nil {
+			return err
+		}
+	}
+
+	var settings *wqkvv1.ClusterSettings
+	if err := c.waitUntil(ctx, func() error {
+		status, err := admin.GetClusterStatus(ctx, connect.NewRequest(&wqkvv1.GetClusterStatusRequest{}))
+		if err != nil {
+			return err
+		}
+		if settings = status.Msg.GetSettings(); !status.Msg.GetAllShardsServing() {
+			c.reportProgress("waiting for all shards to serve")
+			return fmt.Errorf("%d shards are not serving", len(status.Msg.GetShardsNotServing()))
+		}
+		return nil
+	}); err != nil {
+		return err
+	}
+	requested := proto.CloneOf(settings)
+	if proto.Merge(requested, c.config.Settings); !proto.Equal(requested, settings) {
+		return fmt.Errorf("%s holds a cluster with the settings {%v}, which cannot change to {%v}; use another data directory",
+			c.config.DataDirectory, settings, c.config.Settings)
+	}
+	return nil
+}
+
+// waitUntil repeats check until it returns nil, a node exits or ctx ends.
+func (c *Cluster) waitUntil(ctx context.Context, check func() error) error {
+	for {
+		for _, p := range c.processes {
+			if err := p.checkRunning(); err != nil {
+				return err
+			}
+		}
+		err := check()
+		if err == nil {
+			return nil
+		}
+		select {
+		case <-time.After(pollInterval):
+		case <-ctx.Done():
+			return fmt.Errorf("startup ended (%w): %w; the node logs are in %s", ctx.Err(), err, c.config.DataDirectory)
+		}
+	}
+}
