@@ -44,7 +44,8 @@ type updateCall struct {
 //
 // An error of update is returned as it is, once the value that caused it is known
 // to be real. ErrUnknown means that the call ended while its write was
-// unresolved; with any other error the change is never applied.
+// unresolved, and cannot be repeated safely; with any other error the change is
+// never applied.
 func (c *Client) Update(ctx context.Context, key string, update UpdateFunc) (Entry, error) {
 	if _, hasDeadline := ctx.Deadline(); !hasDeadline {
 		var cancel context.CancelFunc

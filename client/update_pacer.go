@@ -13,17 +13,17 @@ const (
 	// maxCycleRoundTrips bounds the interval between a process's commits.
 	maxCycleRoundTrips = 16
 	maxUpdatePause     = 100 * time.Millisecond
-	// A process that always wins sees no conflict, so after yieldInterval commits
-	// without a pause it leaves a gap for competitors that it cannot observe.
+	// A process that always wins sees no conflict, so after one commit in
+	// yieldInterval it leaves a gap for competitors that it cannot observe. The
+	// choice is random because a key's pacer does not outlive its queue.
 	yieldInterval   = 32
-	yieldRoundTrips = 4
+	yieldRoundTrips = 6
 )
 
 // contentionPacer computes the pause after each commit of one key.
 type contentionPacer struct {
 	cycleRoundTrips float64 // target interval between commits
 	conflictCount   int     // since the last commit
-	unpausedCount   int     // commits since the last pause
 }
 
 func (p *contentionPacer) noteConflict() { p.conflictCount++ }
@@ -39,11 +39,10 @@ func (p *contentionPacer) noteCommit(roundTrip time.Duration) time.Duration {
 	pauseRoundTrips := p.cycleRoundTrips - float64(p.conflictCount+1)
 	p.conflictCount = 0
 	if pauseRoundTrips <= 0 {
-		if p.unpausedCount++; p.unpausedCount < yieldInterval {
+		if rand.N(yieldInterval) != 0 {
 			return 0
 		}
 		pauseRoundTrips = yieldRoundTrips
 	}
-	p.unpausedCount = 0
 	return min(time.Duration(pauseRoundTrips*(0.5+rand.Float64())*float64(roundTrip)), maxUpdatePause)
 }

@@ -56,7 +56,7 @@ func (r *Router) Do(ctx context.Context, request *command.Command) (command.Resu
 func (r *Router) DoOnShard(ctx context.Context, shard quorum.ShardID, request *command.Command) (command.Result, error) {
 	var result command.Result
 	if ctx.Err() != nil {
-		result = r.classifyFailure(request.RequestID, false, command.StatusUnavailable, ctx.Err().Error())
+		result = r.classifyFailure(getRequestID(request), false, command.StatusUnavailable, ctx.Err().Error())
 	} else {
 		done := make(chan struct{})
 		deadline, _ := ctx.Deadline()
@@ -72,9 +72,17 @@ func (r *Router) DoOnShard(ctx context.Context, shard quorum.ShardID, request *c
 		}
 	}
 	if IsFailure(result.Status) {
-		return result, &Error{Status: result.Status, Message: result.Message, RequestID: request.RequestID, Cause: ctx.Err()}
+		return result, &Error{Status: result.Status, Message: result.Message, RequestID: getRequestID(request), Cause: ctx.Err()}
 	}
 	return result, nil
+}
+
+// getRequestID returns the ID of a write, and zero for other kinds.
+func getRequestID(request *command.Command) command.RequestID {
+	if !request.Kind.IsWrite() {
+		return command.RequestID{}
+	}
+	return request.RequestID
 }
 
 func cloneResult(result *command.Result) command.Result {
@@ -90,7 +98,7 @@ func (r *Router) submit(shard quorum.ShardID, request *command.Command, deadline
 		maxValueBytes = command.MaxSystemValueBytes
 	}
 	refuse := func(status command.Status, message string) attemptID {
-		result := r.classifyFailure(request.RequestID, false, status, message)
+		result := r.classifyFailure(getRequestID(request), false, status, message)
 		callback(&result)
 		return 0
 	}

@@ -93,7 +93,7 @@ func TestUncertainAttemptMakesEveryRefusalUnknown(t *testing.T) {
 				request := buildAdd(testKey)
 				failure := f.expectFailure(request, 400*time.Millisecond, command.StatusUnknown)
 				if failure.RequestID != request.RequestID || !strings.Contains(failure.Error(), request.RequestID.String()) {
-					t.Errorf("error %q does not carry request ID %s", failure, request.RequestID)
+					t.Errorf("error %q does not carry request ID %s", failure.Error(), request.RequestID)
 				}
 			})
 		}
@@ -129,7 +129,7 @@ func TestReadIsNeverUnknown(t *testing.T) {
 	for _, script := range []routertest.Script{func(*routertest.Call) {}, replyWith(command.StatusUnknown, "timeout")} {
 		f := newFixture(t, Config{})
 		setScripts(f.replicas, script)
-		f.expectFailure(buildGet(testKey), 100*time.Millisecond, command.StatusUnavailable)
+		f.expectFailure(buildGet(), 100*time.Millisecond, command.StatusUnavailable)
 	}
 }
 
@@ -171,7 +171,7 @@ func TestInFlightLimitAndClose(t *testing.T) {
 	f := newFixture(t, Config{MaxInFlight: 2})
 	calls := holdCalls(f.replicas[0])
 	setScripts(f.replicas[1:], func(*routertest.Call) {})
-	write, read := f.submit(buildAdd(testKey)), f.submit(buildGet(testKey))
+	write, read := f.submit(buildAdd(testKey)), f.submit(buildGet())
 	f.expectStatus(f.submit(buildAdd(testKey)), command.StatusExhausted)
 	for (<-calls).IsRead() {
 	}

@@ -52,8 +52,8 @@ func buildAdd(key string) *command.Command {
 	}
 }
 
-func buildGet(key string) *command.Command {
-	return &command.Command{Kind: command.Get, Key: []byte(key)}
+func buildGet() *command.Command {
+	return &command.Command{Kind: command.Get, Key: []byte(testKey)}
 }
 
 func (f *fixture) mustDo(request *command.Command) command.Result {
@@ -66,7 +66,7 @@ func (f *fixture) mustDo(request *command.Command) command.Result {
 }
 
 // expectFailure runs request with timeout and checks its error class.
-func (f *fixture) expectFailure(request *command.Command, timeout time.Duration, expected command.Status) *Error {
+func (f *fixture) expectFailure(request *command.Command, timeout time.Duration, expected command.Status) Error {
 	f.t.Helper()
 	ctx, cancel := context.WithTimeout(f.t.Context(), timeout)
 	defer cancel()
@@ -75,12 +75,12 @@ func (f *fixture) expectFailure(request *command.Command, timeout time.Duration,
 	if !isFailure || failure.Status != expected || result.Status != expected {
 		f.t.Fatalf("%s returned status %s and error %v; expected %s", request.Kind, result.Status, err, expected)
 	}
-	return failure
+	return *failure
 }
 
 func (f *fixture) expectBalance(expected string) {
 	f.t.Helper()
-	if actual := string(f.cluster.Apply(*buildGet(testKey)).Value); actual != expected {
+	if actual := string(f.cluster.Apply(*buildGet()).Value); actual != expected {
 		f.t.Fatalf("balance is %q; expected %q", actual, expected)
 	}
 }

@@ -68,8 +68,6 @@ type operationState struct {
 	message        string // the latest explanation from a node
 }
 
-func (op *operation) countAttempts() int { return bits.OnesCount8(op.attemptMask) }
-
 // findAttempt returns the index of the attempt in flight on conn, or -1.
 func (op *operation) findAttempt(conn *connection) int {
 	for mask := op.attemptMask; mask != 0; mask &= mask - 1 {

@@ -35,7 +35,7 @@ func TestOperationsSurviveLeaderFault(t *testing.T) {
 			f := newFixture(t, Config{})
 			f.mustDo(buildAdd(testKey))
 			injectFault(f.replicas[0])
-			f.mustDo(buildGet(testKey))
+			f.mustDo(buildGet())
 			var writes []<-chan command.Status
 			for range 1000 {
 				writes = append(writes, f.submit(buildAdd(testKey)))
@@ -90,7 +90,7 @@ func TestReadHintCorrectsLeader(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, Config{})
 	f.setLeader(f.replicas[2])
-	f.mustDo(buildGet(testKey))
+	f.mustDo(buildGet())
 	if leader := f.getPresumedLeader(); leader != f.replicas[2].ID {
 		t.Fatalf("presumed leader is %d; expected %d", leader, f.replicas[2].ID)
 	}
@@ -130,7 +130,7 @@ func TestReadsAvoidSlowNodeUntilItRecovers(t *testing.T) {
 	reachesLeader := func() bool {
 		countBefore := leader.ReadCount.Load()
 		for range 50 {
-			f.mustDo(buildGet(testKey))
+			f.mustDo(buildGet())
 		}
 		return leader.ReadCount.Load() > countBefore
 	}
@@ -150,7 +150,7 @@ func TestHedgesAreBudgeted(t *testing.T) {
 		startTime := time.Now()
 		var reads []<-chan command.Status
 		for range readCount {
-			reads = append(reads, f.submit(buildGet(testKey)))
+			reads = append(reads, f.submit(buildGet()))
 		}
 		for _, statuses := range reads {
 			f.expectStatus(statuses, command.StatusNotFound)
