@@ -39,7 +39,7 @@ the first gap. The crash tests settle the choice regardless. Both stores were ch
 | A bit flipped in an acknowledged batch that has successors | Always `Damaged` | 99 of 99: that batch and its successors vanish with no error |
 
 The last row (100 batches of 1 KB in the newest WAL) means that Pebble would need our own record of the log's end
-anyway. We kept the segmented log. Its price is about 1,300 lines that we must get right, and padding each batch to 4 KiB.
+anyway. We kept the segmented log. Its price is about 1,600 lines that we must get right, and padding each batch to 4 KiB.
 
 ## Flush method
 
