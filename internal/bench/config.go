@@ -89,6 +89,8 @@ type Config struct {
 	Progress io.Writer
 	// OnSecond, if set, replaces the line per second.
 	OnSecond func(SecondReport)
+	// ReportDelay postpones the report of each second, so that it includes slower operations.
+	ReportDelay time.Duration
 }
 
 // DefaultConfig returns a short wallet run that a small machine sustains.

@@ -150,7 +150,7 @@ func (o *operation) drawAccount(ranks *zipfSampler) int {
 // reportSeconds reports each second as it ends. Operations still in flight appear only in the final timeline.
 func (g *generator) reportSeconds() error {
 	for second := range countSeconds(g.config.Duration) {
-		if err := g.sleepUntil(min(g.recorder.start+time.Duration(second+1)*time.Second, g.recorder.end)); err != nil {
+		if err := g.sleepUntil(min(g.recorder.start+time.Duration(second+1)*time.Second, g.recorder.end) + g.config.ReportDelay); err != nil {
 			return err
 		}
 		g.recorder.collect(second + 1)

@@ -1,0 +1,70 @@
+package main
+
+import (
+	"fmt"
+	"os/exec"
+	"strconv"
+	"strings"
+
+	"github.com/prometheus/procfs"
+)
+
+// cpuAssignment gives each server process its own CPUs, and the generator the remainder.
+type cpuAssignment struct {
+	servers   [replicaCount][]string
+	generator []string
+}
+
+// assignCPUs divides the CPUs that this process may use. With cpusPerServer 0 nothing is pinned.
+func assignCPUs(cpusPerServer int) (assignment cpuAssignment, err error) {
+	if cpusPerServer == 0 {
+		return assignment, nil
+	}
+	self, err := procfs.Self()
+	if err != nil {
+		return assignment, err
+	}
+	status, err := self.NewStatus()
+	if err != nil {
+		return assignment, err
+	}
+	if cpusPerServer < 0 || cpusPerServer*replicaCount >= len(status.CpusAllowedList) {
+		return assignment, fmt.Errorf("--cpus-per-server %d must be between 0 and %d", cpusPerServer, (len(status.CpusAllowedList)-1)/replicaCount)
+	}
+	for position, cpu := range status.CpusAllowedList {
+		list := &assignment.generator
+		if server := position / cpusPerServer; server < replicaCount {
+			list = &assignment.servers[server]
+		}
+		*list = append(*list, strconv.FormatUint(cpu, 10))
+	}
+	return assignment, nil
+}
+
+// pinProcess restricts all threads of a process to cpus. The Go runtime then adjusts GOMAXPROCS within a second.
+func pinProcess(processID int, cpus []string) error {
+	if len(cpus) == 0 {
+		return nil
+	}
+	output, err := exec.Command("taskset", "--all-tasks", "--pid", "--cpu-list", strings.Join(cpus, ","), strconv.Itoa(processID)).CombinedOutput()
+	if err != nil {
+		return fmt.Errorf("taskset: %w: %s", err, output)
+	}
+	return nil
+}
+
+// sumCPUSeconds returns the user and system time of the processes so far.
+func sumCPUSeconds(processIDs []int) (seconds float64, err error) {
+	for _, processID := range processIDs {
+		process, err := procfs.NewProc(processID)
+		if err != nil {
+			return 0, err
+		}
+		stat, err := process.Stat()
+		if err != nil {
+			return 0, err
+		}
+		seconds += stat.CPUTime()
+	}
+	return seconds, nil
+}

@@ -1,0 +1,173 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"strconv"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"bunting.example/wqkv/internal/bench"
+)
+
+const (
+	maxHotClients   = 1000
+	benchWindowHelp = "also report the seconds `[NAME=]FROM-TO`; repeatable"
+)
+
+// benchOptions are the flags of bench.
+type benchOptions struct {
+	config         bench.Config
+	connection     *clientFlags
+	interfaceName  string
+	isHedging      switchValue
+	hotClientCount int
+	resultPath     string
+	windowTexts    []string
+}
+
+func newBenchCommand() *cobra.Command {
+	options := &benchOptions{config: bench.DefaultConfig(), isHedging: true}
+	command := &cobra.Command{
+		Use:   "bench",
+		Short: "Run a workload, measure its latency and verify every balance",
+		Long: `Load accounts, run a workload, and verify that every balance equals what the
+acknowledged writes imply. Latency runs from the intended send time and includes
+retries; a failed operation counts as taking --timeout. Exit code 3: not verified.
+
+Keys that hold other data are left alone unless --overwrite is given.`,
+		Example: `  wqkv bench --workload wallet --keys 100000 --rate 20000 --duration 30s
+  wqkv bench --workload merchant --hot-key merchant/1 --hot-rate 5000 --json
+  wqkv bench --rate 0 --concurrency 4096 --interface grpc`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return options.runBenchmark(command) },
+	}
+	options.connection = addClientFlags(command)
+	options.addFlags(command.Flags())
+	command.AddCommand(newBenchMergeCommand())
+	return command
+}
+
+func (o *benchOptions) addFlags(flags *pflag.FlagSet) {
+	config := &o.config
+	flags.StringVar((*string)(&config.Workload), "workload", string(config.Workload), "wallet, merchant, batch-get or scan")
+	flags.IntVar(&config.KeyCount, "keys", config.KeyCount, "number of accounts")
+	flags.StringVar(&config.KeyPrefix, "key-prefix", config.KeyPrefix, "prefix of the account keys")
+	flags.Float64Var(&config.Rate, "rate", config.Rate, "operations per second, over all generators; 0: closed loop")
+	flags.IntVar(&config.Concurrency, "concurrency", config.Concurrency, "operations in flight in a closed loop")
+	flags.DurationVar(&config.Duration, "duration", config.Duration, "length of the measured interval")
+	flags.DurationVar(&config.WarmUp, "warm-up", 0, "unmeasured load before the measured interval")
+	flags.IntVar(&config.WritePercent, "write-percent", config.WritePercent, "percentage of operations that are writes")
+	flags.IntVar(&config.ValueSize, "value-size", 0, "pad values to this many `bytes`; all writes are then compare-and-set")
+	flags.IntVar(&config.BatchSize, "batch-size", config.BatchSize, "keys per call in the batch-get and scan workloads")
+	flags.StringVar(&o.interfaceName, "interface", "go", "go, grpc or json")
+	flags.Var(&o.isHedging, "hedging", "hedge the Go client's reads")
+	flags.StringVar(&config.HotKey, "hot-key", config.HotKey, "merchant: the key to which each update adds 1")
+	flags.Float64Var(&config.HotRate, "hot-rate", config.HotRate, "merchant: updates per second, over all generators; 0: closed loop")
+	flags.IntVar(&o.hotClientCount, "hot-clients", 8, "merchant: independent clients of the hot key in this generator")
+	flags.StringVar((*string)(&config.HotOperation), "hot-operation", string(config.HotOperation), "merchant: add, update or compare-and-set")
+	flags.BoolVar(&config.SkipLoad, "skip-load", false, "create no key; only read the initial balances")
+	flags.BoolVar(&config.Overwrite, "overwrite", false, "replace values that bench did not create")
+	flags.IntVar(&config.HistoryKeyCount, "history-keys", config.HistoryKeyCount, "accounts whose histories are checked for linearizability")
+	flags.IntVar(&config.HistoryLimit, "history-limit", config.HistoryLimit, "operations recorded per key; later ones are not checked")
+	flags.StringArrayVar(&o.windowTexts, "window", nil, benchWindowHelp)
+	flags.IntVar(&config.GeneratorCount, "generator-count", config.GeneratorCount, "number of generators in a distributed run")
+	flags.IntVar(&config.GeneratorIndex, "generator-index", 0, "index of this generator, from 0")
+	flags.Func("start-at", "start `time` common to all generators, as Unix seconds or RFC 3339", func(text string) error {
+		if seconds, err := strconv.ParseInt(text, 10, 64); err == nil {
+			config.StartAt = time.Unix(seconds, 0)
+			return nil
+		}
+		return config.StartAt.UnmarshalText([]byte(text))
+	})
+	flags.StringVar(&o.resultPath, "result-file", "", "write histograms, checksums and histories to this new `file`, for 'bench merge'")
+	flags.BoolVar(&config.RecordDeltas, "record-deltas", false, "add per-key deltas to the result file, so that a merge can name a wrong key")
+}
+
+func (o *benchOptions) validate() error {
+	switch {
+	case o.interfaceName != "go" && o.interfaceName != "grpc" && o.interfaceName != "json":
+		return fmt.Errorf("--interface %q must be go, grpc or json", o.interfaceName)
+	case o.hotClientCount < 1 || o.hotClientCount > maxHotClients:
+		return fmt.Errorf("--hot-clients %d must be between 1 and %d", o.hotClientCount, maxHotClients)
+	case o.config.GeneratorCount > 1 && o.resultPath == "":
+		return errors.New("--result-file is required when --generator-count exceeds 1")
+	}
+	return o.config.Validate()
+}
+
+func (o *benchOptions) runBenchmark(command *cobra.Command) error {
+	o.config.Timeout, o.config.Progress = o.connection.timeout, command.ErrOrStderr()
+	if err := o.validate(); err != nil {
+		return usageError{err}
+	}
+	windows, err := bench.ParseWindows(o.windowTexts, o.config.Duration)
+	if err != nil {
+		return usageError{err}
+	}
+	// The file is created first, so that a bad path does not cost a whole run.
+	var resultFile *os.File
+	if o.resultPath != "" {
+		if resultFile, err = os.OpenFile(o.resultPath, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644); err != nil {
+			return err
+		}
+		defer resultFile.Close()
+	}
+	result, err := o.generateLoad(command.Context())
+	if resultFile != nil {
+		if err != nil {
+			return errors.Join(err, os.Remove(o.resultPath))
+		}
+		err = errors.Join(result.Encode(resultFile), resultFile.Sync())
+	}
+	if err != nil {
+		return err
+	}
+	report, err := bench.Merge(command.Context(), []*bench.Result{result}, bench.MergeOptions{Windows: windows})
+	if err != nil {
+		return err
+	}
+	if err := printBenchReport(command, &report); err != nil || o.config.GeneratorCount > 1 && report.ViolationCount == 0 {
+		return err // one generator of several leaves the verdict to the merge
+	}
+	return checkBenchVerified(&report)
+}
+
+func (o *benchOptions) generateLoad(ctx context.Context) (*bench.Result, error) {
+	// Keys are loaded and verified through the Go client, whichever interface is measured.
+	interfaceNames := []string{"go", o.interfaceName}
+	for index := 0; o.config.Workload == bench.Merchant && index < o.hotClientCount; index++ {
+		interfaceNames = append(interfaceNames, o.interfaceName)
+	}
+	var stores []bench.Store
+	for _, interfaceName := range interfaceNames {
+		store, err := o.openStore(ctx, interfaceName)
+		if err != nil {
+			return nil, err
+		}
+		defer store.Close()
+		stores = append(stores, store)
+	}
+	o.config.BulkStore, o.config.HotStores = stores[0], stores[2:]
+	if o.interfaceName == "go" {
+		o.config.BulkStore = stores[1] // the load then opens the measured client's connections
+	}
+	return bench.Generate(ctx, o.config, stores[1])
+}
+
+func (o *benchOptions) openStore(ctx context.Context, interfaceName string) (bench.Store, error) {
+	switch interfaceName {
+	case "grpc":
+		return bench.NewGRPCStore(o.connection.endpoints, o.connection.tlsConfig), nil
+	case "json":
+		return bench.NewJSONStore(o.connection.endpoints, o.connection.tlsConfig), nil
+	default:
+		config := o.connection.buildClientConfig()
+		config.DisableHedging = !bool(o.isHedging)
+		return bench.OpenClientStore(ctx, config)
+	}
+}

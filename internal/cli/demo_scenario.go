@@ -1,0 +1,152 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
+	"bunting.example/wqkv/api/wqkv/v1/wqkvv1connect"
+	"bunting.example/wqkv/internal/bench"
+	"bunting.example/wqkv/internal/devcluster"
+)
+
+const (
+	demoKey          = "account/00000001"
+	demoDelay        = 800 * time.Millisecond
+	demoFaultSecond  = 5
+	demoSteadySecond = 8
+	demoEndSecond    = 14
+)
+
+// demoRun slows the leader of demoKey's shard during a wallet run.
+type demoRun struct {
+	command *cobra.Command
+	// output is stdout, or stderr under --json.
+	output     io.Writer
+	config     bench.Config
+	connection *clientFlags
+	slowNode   string
+	// nodeSummary is the latest status of slowNode.
+	nodeSummary atomic.Pointer[wqkvv1.NodeSummary]
+}
+
+func newDemoRun(command *cobra.Command, rate float64) *demoRun {
+	d := &demoRun{command: command, output: command.OutOrStdout(), config: bench.DefaultConfig()}
+	if isJSONOutput(command) {
+		d.output = command.ErrOrStderr()
+	}
+	d.config.KeyCount, d.config.Rate = 10_000, rate
+	d.config.WarmUp, d.config.Duration, d.config.ReportDelay = time.Second, demoEndSecond*time.Second, time.Second
+	return d
+}
+
+func (d *demoRun) runScenario(cluster *devcluster.Cluster) error {
+	ctx := d.command.Context()
+	d.connection = &clientFlags{endpoints: cluster.ListEndpoints(), timeout: defaultClientTimeout, httpClient: &http.Client{Transport: &http.Transport{}}}
+	before, err := d.showShard(ctx)
+	if err != nil {
+		return err
+	}
+	d.slowNode = before.GetLeader()
+	fmt.Fprintf(d.output, "Wallet workload: %d accounts, %.0f operations/s, 20%% of them balance updates.\n", d.config.KeyCount, d.config.Rate)
+	d.printVoteTable("before", before)
+
+	result, err := d.generateLoad(ctx)
+	if err != nil {
+		return err
+	}
+	after, err := d.showShard(ctx)
+	if err != nil {
+		return err
+	}
+	d.printVoteTable("after", after)
+	report, err := bench.Merge(ctx, []*bench.Result{result}, bench.MergeOptions{Windows: []bench.Window{
+		{Name: "healthy", FromSecond: 0, ToSecond: demoFaultSecond},
+		{Name: "fault onset", FromSecond: demoFaultSecond, ToSecond: demoSteadySecond},
+		{Name: d.slowNode + " still slow", FromSecond: demoSteadySecond, ToSecond: demoEndSecond},
+	}})
+	if err != nil {
+		return err
+	}
+	if err := printBenchReport(d.command, &report); err != nil {
+		return err
+	}
+	return checkBenchVerified(&report)
+}
+
+// generateLoad runs the workload, the fault and the status polling together.
+func (d *demoRun) generateLoad(ctx context.Context) (*bench.Result, error) {
+	store, err := bench.OpenClientStore(ctx, d.connection.buildClientConfig())
+	if err != nil {
+		return nil, err
+	}
+	defer store.Close()
+	pollContext, stopPolling := context.WithCancel(ctx)
+	defer stopPolling()
+	group, groupContext := errgroup.WithContext(ctx)
+	group.Go(func() error {
+		d.pollNodeSummary(pollContext)
+		return nil
+	})
+	fmt.Fprintf(d.output, "SECOND  BALANCES UPDATED  READ P99 MS  WRITE P99 MS  FAILED  %-10s  VOTES  LEADERS\n", "NODE "+d.slowNode)
+	var updateCount int64
+	d.config.OnSecond = func(second bench.SecondReport) {
+		if second.Second == demoFaultSecond {
+			fmt.Fprintf(d.output, "------  all that %s sends is now delayed by %v\n", d.slowNode, demoDelay)
+		}
+		updateCount += second.Write.Succeeded
+		node := d.nodeSummary.Load()
+		fmt.Fprintf(d.output, "%6d  %16d  %11.2f  %12.2f  %6d  %-10s  %5d  %7d\n", second.Second, updateCount,
+			second.Read.P99Ms, second.Write.P99Ms, second.Failed, node.GetHealth(), node.GetVotes(), node.GetLeaderCount())
+		// With ReportDelay, second N is reported at the start of second N+2.
+		if second.Second+2 == demoFaultSecond {
+			group.Go(func() error {
+				request := &wqkvv1.SetFaultRequest{Node: d.slowNode, NetworkDelay: durationpb.New(demoDelay)}
+				_, err := callAdmin(groupContext, d.connection, wqkvv1connect.AdminClient.SetFault, request)
+				return err
+			})
+		}
+	}
+	result, err := bench.Generate(groupContext, d.config, store)
+	stopPolling()
+	return result, cmp.Or(group.Wait(), err)
+}
+
+// pollNodeSummary skips failed polls: the next one follows shortly.
+func (d *demoRun) pollNodeSummary(ctx context.Context) {
+	ticker := time.NewTicker(500 * time.Millisecond)
+	defer ticker.Stop()
+	for {
+		status, _ := d.connection.getClusterStatus(ctx)
+		for _, node := range status.GetNodes() {
+			if node.GetName() == d.slowNode {
+				d.nodeSummary.Store(node)
+			}
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+	}
+}
+
+func (d *demoRun) showShard(ctx context.Context) (*wqkvv1.ShardStatus, error) {
+	request := &wqkvv1.ShowShardRequest{Target: &wqkvv1.ShowShardRequest_Key{Key: demoKey}}
+	return callAdmin(ctx, d.connection, wqkvv1connect.AdminClient.ShowShard, request)
+}
+
+func (d *demoRun) printVoteTable(label string, shard *wqkvv1.ShardStatus) {
+	fmt.Fprintf(d.output, "\nShard of %s, %s: leader %s, votes %s, read threshold %d, write threshold %d\n",
+		demoKey, label, shard.GetLeader(), formatVotes(shard.GetMembers()), shard.GetReadThreshold(), shard.GetWriteThreshold())
+	fmt.Fprintf(d.output, "Epoch %d, reason: %s\n\n", shard.GetEpoch(), escapeText(cmp.Or(shard.GetReason(), "none")))
+}
