@@ -1,6 +1,6 @@
 # Client routing
 
-All figures: the fake nodes of `internal/router/routertest` on loopback, in the benchmark's process, on a
+Unless stated, figures come from the fake nodes of `internal/router/routertest` on loopback, in the benchmark's process, on a
 32-vCPU EPYC VM that other jobs kept at a load average of 10 to 16. They measure the client, not a cluster.
 
 ## Problem
@@ -35,6 +35,10 @@ ops/s, leaders moved after 150 ms. Three runs with hedging, one without. No oper
 
 Hedging gains nothing for a killed process, whose connection closes at once. The slowest write ends within
 10 ms of the leader change.
+
+One run against seven real processes (`wqkv dev`, `wallet`, 50,000 keys, 50,000 ops/s for 14 s, load average up
+to 27) agreed. In the second in which a node turned 800 ms slow, read p99 was 4.1 ms and the slowest write took
+150 ms; when another was killed, 3.3 ms and 144 ms. No operation failed and the balances verified.
 
 **A wrong guess.** At first a hedge from a degraded node to a healthy one was free, as "failover". The budget test
 then saw 1,980 hedges for a burst of 2,000 reads: the burst itself delayed the node's ping, and its whole queue
