@@ -38,7 +38,7 @@ type testNode struct {
 func buildTestConfig(t testing.TB, name string) Config {
 	config := DefaultConfig()
 	config.Name, config.DataDirectory, config.ListenAddress = name, t.TempDir(), "127.0.0.1:0"
-	config.EnableFaultInjection, config.MinFreeDiskBytes = true, 0
+	config.EnableFaultInjection, config.MinFreeDiskBytes = true, 1
 	config.ShutdownTimeout, config.RequestTimeout = 200*time.Millisecond, 20*time.Second
 	config.Logger = slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{Level: slog.LevelError}))
 	return config
@@ -136,8 +136,9 @@ func waitUntil(t testing.TB, description string, isDone func() bool) {
 	}
 }
 
-func waitForStatus(t testing.TB, node *testNode, description string, isDone func(*wqkvv1.ClusterStatus) bool) (status *wqkvv1.ClusterStatus) {
+func waitForStatus(t testing.TB, node *testNode, description string, isDone func(*wqkvv1.ClusterStatus) bool) {
 	t.Helper()
+	var status *wqkvv1.ClusterStatus
 	defer func() {
 		if t.Failed() {
 			t.Logf("last status: %v", status)
@@ -147,7 +148,6 @@ func waitForStatus(t testing.TB, node *testNode, description string, isDone func
 		status = mustCall(t, node.admin.GetClusterStatus, &wqkvv1.GetClusterStatusRequest{IncludeShards: true})
 		return isDone(status)
 	})
-	return status
 }
 
 // sendHTTP makes a GET request, or a JSON POST if body is not empty.

@@ -42,7 +42,7 @@ type Config struct {
 
 	Engine engine.Options
 	// MemoryLimitBytes and MinFreeDiskBytes are the limits at which the node refuses
-	// new data. Zero disables a limit.
+	// new data. Zero selects the defaults of node.Config.
 	MemoryLimitBytes int64
 	MinFreeDiskBytes int64
 	// RequestTimeout bounds a data request, whether or not its caller sets a deadline.
@@ -56,12 +56,11 @@ type Config struct {
 // DefaultConfig returns the production settings, without Name and DataDirectory.
 func DefaultConfig() Config {
 	return Config{
-		ClusterName:      "wqkv",
-		ListenAddress:    "127.0.0.1:7400",
-		Capacity:         1,
-		Engine:           engine.DefaultOptions(),
-		MinFreeDiskBytes: 256 << 20,
-		RequestTimeout:   5 * time.Second,
-		ShutdownTimeout:  5 * time.Second,
+		ClusterName:     "wqkv",
+		ListenAddress:   "127.0.0.1:7400",
+		Capacity:        1,
+		Engine:          engine.DefaultOptions(),
+		RequestTimeout:  5 * time.Second,
+		ShutdownTimeout: 5 * time.Second,
 	}
 }

@@ -125,7 +125,7 @@ func TestInvalidDataRequests(t *testing.T) {
 		{"Put", `{"key":"k","overwrite":true,"request_id":"` + id + `","value":"` + strings.Repeat("AAAA", 22000) + `"}`, "value has 66000 bytes"},
 		{"Put", `{"value":"` + strings.Repeat("A", maxDataRequestBytes) + `"}`, "the limit is"},
 		{"Delete", `{"key":"k","request_id":"` + id + `"}`, "exactly one"},
-		{"Add", `{"key":"k","delta":1,"max_balanse":5,"request_id":"` + id + `"}`, "max_balanse"},
+		{"Add", `{"key":"k","delta":1,"maximum":5,"request_id":"` + id + `"}`, "maximum"},
 		{"Add", `{"key":"k","delta":"9223372036854775808","request_id":"` + id + `"}`, "delta"},
 		{"Get", `{"key":"` + strings.Repeat("k", 513) + `"}`, "key has 513 bytes"},
 		{"Get", `{}`, "key is empty"},
@@ -136,6 +136,14 @@ func TestInvalidDataRequests(t *testing.T) {
 		if statusCode != http.StatusBadRequest || !strings.Contains(body, "invalid_argument") || !strings.Contains(body, test.substring) {
 			t.Errorf("%s %.80s returned %d %s, expected invalid_argument containing %q", test.method, test.body, statusCode, body, test.substring)
 		}
+	}
+
+	expectCallError(t, node.kv.Put, buildOverwrite("k", strings.Repeat("v", maxDataRequestBytes)), connect.CodeInvalidArgument, "the limit is")
+	response, err := node.httpClient.PostForm(node.url+"/wqkv.v1.KV/Get", nil)
+	requireNoError(t, err)
+	response.Body.Close()
+	if response.StatusCode != http.StatusBadRequest {
+		t.Errorf("a form returned status %d, expected 400", response.StatusCode)
 	}
 
 	extended := buildOverwrite("k", "v")

@@ -1,8 +1,12 @@
 package server
 
 import (
+	"bufio"
+	"encoding/binary"
 	"fmt"
+	"io"
 	"net/http"
+	"strings"
 
 	"connectrpc.com/connect"
 	"golang.org/x/sync/semaphore"
@@ -11,7 +15,7 @@ import (
 	"bunting.example/wqkv/internal/security"
 )
 
-// envelopeBytes is the prefix of a gRPC message.
+// envelopeBytes is the prefix of a gRPC message: a flag byte and the length.
 const envelopeBytes = 5
 
 var errorWriter = connect.NewErrorWriter()
@@ -72,16 +76,36 @@ func (s *server) guardAgainstBrowsers(next http.Handler) http.Handler {
 	})
 }
 
-// limitBody refuses a declared oversized body unread, and stops reading an undeclared one at the limit.
-func limitBody(next http.Handler, limitBytes int64) http.Handler {
+// checkBody guards a service whose requests hold one message. It answers invalid_argument
+// where connect would answer an empty 415, or resource_exhausted, which invites a retry.
+func checkBody(next http.Handler, limitBytes int64) http.Handler {
 	next = http.MaxBytesHandler(next, limitBytes+envelopeBytes)
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if request.ContentLength > limitBytes+envelopeBytes {
-			writeError(writer, request, newError(connect.CodeInvalidArgument, "request has %d bytes; the limit is %d", request.ContentLength, limitBytes))
-			return
+		if request.Header.Get("Content-Type") == "application/x-www-form-urlencoded" {
+			writeError(writer, request, newError(connect.CodeInvalidArgument, "Content-Type is a form, expected application/json; use curl --json"))
+		} else if sizeBytes := peekMessageSize(request); sizeBytes > limitBytes {
+			writeError(writer, request, newError(connect.CodeInvalidArgument, "request has %d bytes; the limit is %d", sizeBytes, limitBytes))
+		} else {
+			next.ServeHTTP(writer, request)
 		}
-		next.ServeHTTP(writer, request)
 	})
+}
+
+// peekMessageSize returns the declared size of the request's message, or -1.
+func peekMessageSize(request *http.Request) int64 {
+	if !strings.HasPrefix(request.Header.Get("Content-Type"), "application/grpc") {
+		return request.ContentLength
+	}
+	reader := bufio.NewReaderSize(request.Body, envelopeBytes)
+	request.Body = struct {
+		io.Reader
+		io.Closer
+	}{reader, request.Body}
+	envelope, err := reader.Peek(envelopeBytes)
+	if err != nil {
+		return -1
+	}
+	return int64(binary.BigEndian.Uint32(envelope[1:]))
 }
 
 func limitConcurrency(next http.Handler, limit int) http.Handler {

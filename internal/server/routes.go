@@ -33,13 +33,13 @@ func (s *server) buildHandler() http.Handler {
 
 	dataPath, data := wqkvv1connect.NewKVHandler(&dataService{s.node.Router(), s.config.RequestTimeout},
 		buildHandlerOptions(maxDataRequestBytes), connect.WithInterceptors(connect.UnaryInterceptorFunc(rejectUnknownFields)))
-	data = limitConcurrency(limitBody(data, maxDataRequestBytes), s.config.Engine.MaxPendingRequests)
+	data = limitConcurrency(checkBody(data, maxDataRequestBytes), s.config.Engine.MaxPendingRequests)
 	route(security.RoleWrite, data, dataPath)
 	route(security.RoleRead, data,
 		wqkvv1connect.KVGetProcedure, wqkvv1connect.KVBatchGetProcedure, wqkvv1connect.KVScanProcedure)
 
 	adminPath, admin := wqkvv1connect.NewAdminHandler(s, buildHandlerOptions(maxAdminRequestBytes))
-	admin = limitBody(admin, maxAdminRequestBytes)
+	admin = checkBody(admin, maxAdminRequestBytes)
 	route(security.RoleAdmin, admin, adminPath)
 	route(security.RoleNode, admin, wqkvv1connect.AdminInstallMapProcedure)
 	route(security.RoleRead, admin,
@@ -57,7 +57,7 @@ func (s *server) buildHandler() http.Handler {
 	route(security.RoleRead, reflection, reflectionPath)
 
 	healthPath, health := grpchealth.NewHandler(healthChecker{s}, probeOptions)
-	route(security.RoleNone, limitBody(health, maxProbeRequestBytes), healthPath)
+	route(security.RoleNone, checkBody(health, maxProbeRequestBytes), healthPath)
 	route(security.RoleNone, http.HandlerFunc(serveLiveness), "GET /healthz")
 	route(security.RoleNone, http.HandlerFunc(s.serveReadiness), "GET /readyz")
 
