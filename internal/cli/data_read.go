@@ -2,7 +2,7 @@ package cli
 
 import (
 	"bufio"
-	"cmp"
+	"encoding/json"
 	"fmt"
 	"io"
 	"unicode/utf8"
@@ -111,7 +111,10 @@ func newScanCommand() *cobra.Command {
 		defer store.Close()
 		printer := scanPrinter{output: bufio.NewWriter(command.OutOrStdout()), isJSON: isJSONOutput(command)}
 		for {
-			request.Limit = min(cmp.Or(max(int(*limit)-printer.entryCount, 0), client.MaxScanLimit), client.MaxScanLimit)
+			request.Limit = client.MaxScanLimit
+			if *limit > 0 {
+				request.Limit = min(request.Limit, int(*limit)-printer.entryCount)
+			}
 			page, err := store.Scan(command.Context(), request)
 			if err != nil {
 				return err
@@ -153,9 +156,11 @@ func (p *scanPrinter) printPage(page client.ScanPage, isLast bool) error {
 		if p.entryCount > 1 {
 			fmt.Fprint(p.output, ",")
 		}
-		if err := printJSON(p.output, buildJSONEntry(entry)); err != nil {
+		encoded, err := json.Marshal(buildJSONEntry(entry))
+		if err != nil {
 			return err
 		}
+		fmt.Fprintf(p.output, "%s", encoded)
 	}
 	if p.isJSON && isLast {
 		fmt.Fprintf(p.output, "],\"cursor\":%q}\n", page.Cursor) // a cursor is ASCII

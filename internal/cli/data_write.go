@@ -45,6 +45,11 @@ func (f *writeFlags) runWrite(
 		if id, err = client.ParseRequestID(f.requestID); err != nil {
 			return err
 		}
+		defer func() {
+			if errors.Is(err, client.ErrUnavailable) || errors.Is(err, client.ErrResourceExhausted) {
+				err = fmt.Errorf("%w\nThis attempt had no effect; an earlier one with request ID %s may have been applied", err, id)
+			}
+		}()
 	}
 	store, err := f.openClient(command.Context())
 	if err != nil {

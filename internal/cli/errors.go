@@ -26,7 +26,7 @@ const exitCodeHelp = `Exit codes:
   1  any other failure
   2  invalid usage or argument
   3  the key was not found, or a write's condition failed
-  4  unavailable or overloaded; a write had no effect
+  4  unavailable or overloaded; this attempt had no effect
   5  unknown outcome; resend the write with the printed --request-id
   6  failed precondition, such as an expired or reused request ID`
 

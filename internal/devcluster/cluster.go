@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -78,8 +77,8 @@ func (c *Cluster) startNodes(ctx context.Context) (err error) {
 	}
 	nodes := c.layout.buildNodes(c.config)
 	for _, node := range nodes {
-		if err := checkPort(node); err != nil {
-			return err
+		if err := checkAddress(node.GetAddress()); err != nil {
+			return fmt.Errorf("node %s: %w", node.ID, err)
 		}
 	}
 	if err := c.saveLayout(); err != nil {
@@ -97,16 +96,6 @@ func (c *Cluster) startNodes(ctx context.Context) (err error) {
 		return err
 	}
 	return c.writeClusterFile()
-}
-
-func checkPort(node Node) error {
-	listener, err := net.Listen("tcp", node.GetAddress())
-	if errors.Is(err, syscall.EADDRINUSE) {
-		return fmt.Errorf("address %s of node %s is already in use; stop the process that listens there, or choose another base port", node.GetAddress(), node.ID)
-	} else if err != nil {
-		return fmt.Errorf("node %s: %w", node.ID, err)
-	}
-	return listener.Close()
 }
 
 // Describe returns the content of cluster.json.

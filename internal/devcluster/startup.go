@@ -19,9 +19,11 @@ const pollInterval = 50 * time.Millisecond
 func (c *Cluster) initializeCluster(ctx context.Context) error {
 	httpClient := &http.Client{Transport: &http.Transport{DisableKeepAlives: true}}
 	request := &wqkvv1.InitRequest{Settings: c.config.Settings}
+	var admins []wqkvv1connect.AdminClient
 	for _, p := range c.processes {
 		request.Addresses = append(request.Addresses, p.node.GetAddress())
 		admin := wqkvv1connect.NewAdminClient(httpClient, p.node.APIURL)
+		admins = append(admins, admin)
 		if err := c.waitUntil(ctx, func() error {
 			if _, err := admin.GetNodeInfo(ctx, connect.NewRequest(&wqkvv1.GetNodeInfoRequest{})); err != nil {
 				return fmt.Errorf("node %s does not answer: %w", p.node.ID, err)
@@ -32,10 +34,9 @@ func (c *Cluster) initializeCluster(ctx context.Context) error {
 		}
 	}
 
-	admin := wqkvv1connect.NewAdminClient(httpClient, c.processes[0].node.APIURL)
 	if !c.layout.IsInitialized {
 		c.reportProgress("initializing the cluster")
-		if _, err := admin.Init(ctx, connect.NewRequest(request)); err != nil {
+		if _, err := admins[0].Init(ctx, connect.NewRequest(request)); err != nil {
 			return fmt.Errorf("initialize the cluster: %w", err)
 		}
 		c.layout.IsInitialized = true
@@ -45,8 +46,11 @@ func (c *Cluster) initializeCluster(ctx context.Context) error {
 	}
 
 	var settings *wqkvv1.ClusterSettings
+	attemptCount := 0
 	if err := c.waitUntil(ctx, func() error {
-		status, err := admin.GetClusterStatus(ctx, connect.NewRequest(&wqkvv1.GetClusterStatusRequest{}))
+		// The nodes are asked in turn, because one that was removed from the cluster has an old map.
+		attemptCount++
+		status, err := admins[attemptCount%len(admins)].GetClusterStatus(ctx, connect.NewRequest(&wqkvv1.GetClusterStatusRequest{}))
 		if err != nil {
 			return err
 		}
