@@ -1,0 +1,48 @@
+#!/usr/bin/env bash
+# Runs `wqkv bench` against a temporary seven-node cluster, and adds the servers' CPU time
+# per operation, peak memory and disk use to its figures. Needs Linux and jq.
+#
+#   [DEV_FLAGS=...] [AT_SECOND_30='command'] bench/run-local.sh WQKV_BINARY [bench flags]
+#
+# AT_SECOND_n runs in the background after second n, with WQKV and WQKV_ENDPOINTS set.
+set -euo pipefail
+export WQKV=$1
+shift
+base_port=${BASE_PORT:-7400}
+export WQKV_ENDPOINTS=http://127.0.0.1:$base_port
+directory=$(mktemp -d)
+export CLUSTER_FILE=$directory/cluster.json
+
+# shellcheck disable=SC2086
+"$WQKV" dev --data-dir "$directory" --base-port "$base_port" ${DEV_FLAGS:-} >"$directory/dev.log" 2>&1 &
+dev_pid=$!
+trap 'kill $dev_pid; wait $dev_pid; rm -rf "$directory"' EXIT
+until [ -f "$CLUSTER_FILE" ]; do
+  kill -0 $dev_pid || { cat "$directory/dev.log"; exit 1; }
+  sleep 0.2
+done
+pids=$(jq '.nodes[].pid' "$CLUSTER_FILE")
+
+sum_proc_fields() { for pid in $pids; do cat "/proc/$pid/$1" 2>/dev/null; done | awk "$2 END {print sum + 0}"; }
+
+# bench prints one progress line per second; the CPU time is sampled at each.
+sample_cpu() {
+  while read -r second rest; do
+    [[ $second =~ ^[0-9]+s$ ]] || { [[ $rest == *keys/s* ]] || echo "$second $rest" >&2; continue; }
+    sum_proc_fields stat '{sum += $14 + $15}' >>"$directory/cpu_ticks"
+    action=AT_SECOND_${second%s}
+    [ -z "${!action:-}" ] || bash -c "${!action}" >&2 &
+  done
+}
+{ "$WQKV" bench --json "$@" 2>&1 >"$directory/report.json" || true; } | sample_cpu
+
+[ -z "${REPORT_FILE:-}" ] || cp "$directory/report.json" "$REPORT_FILE"
+jq -c --slurpfile ticks "$directory/cpu_ticks" --argjson ticks_per_second "$(getconf CLK_TCK)" \
+  --argjson memory_kib "$(sum_proc_fields status '/^VmHWM/ {sum += $2}')" --argjson disk_mib "$(du -sm "$directory" | cut -f1)" '
+  def percentiles: if . then [.p50_ms, .p99_ms, .p999_ms] else null end;
+  (($ticks[-1] - $ticks[0]) / $ticks_per_second / ($ticks | length - 1)) as $cores
+  | {ops_per_second: (.ops_per_second | round), failed, verified, server_cores: ($cores * 100 | round / 100),
+     server_cpu_us_per_op: ($cores * 1e8 / (.ops_per_second + (.hot.ops_per_second // 0)) | round / 100),
+     read_ms: (.read | percentiles), write_ms: (.write | percentiles), hot_ops_per_second: .hot.ops_per_second,
+     hot_ms: (.hot | percentiles), peak_memory_mib: ($memory_kib / 1024 | round), $disk_mib}
+  | del(.[] | nulls)' "$directory/report.json"
