@@ -6,6 +6,7 @@ import (
 
 	"bunting.example/wqkv/internal/codec"
 	"bunting.example/wqkv/internal/command"
+	"bunting.example/wqkv/internal/kv"
 	"bunting.example/wqkv/internal/planner"
 	"bunting.example/wqkv/internal/quorum"
 	"bunting.example/wqkv/internal/replica"
@@ -62,13 +63,14 @@ func readFrameHeader(reader *codec.Reader) frameHeader {
 
 // scratch holds buffers that the engine reuses so that it does not allocate.
 type scratch struct {
-	frame   []byte
-	reader  codec.Reader
-	message replica.Message
-	result  command.Result
-	ranking [2][]quorum.NodeID
-	clocks  []int64
-	view    planner.ShardView
+	frame      []byte
+	reader     codec.Reader
+	message    replica.Message
+	result     command.Result
+	ranking    [2][]quorum.NodeID
+	clocks     []int64
+	view       planner.ShardView
+	prefetcher kv.Prefetcher
 }
 
 // ReceiveFrame handles a frame from a peer. The messages before a malformed one take effect.

@@ -80,6 +80,10 @@ func (e *Engine) markDirty(target *shard) {
 
 func (e *Engine) flushShards() {
 	for _, dirty := range e.dirtyShards {
+		dirty.Prefetch(&e.scratch.prefetcher)
+	}
+	e.scratch.prefetcher.Flush()
+	for _, dirty := range e.dirtyShards {
 		dirty.isDirty = false
 		dirty.Flush()
 		if !dirty.isFastTicked && dirty.NeedsFastTick() {

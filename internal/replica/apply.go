@@ -1,10 +1,33 @@
 package replica
 
+import "bunting.example/wqkv/internal/kv"
+
 const (
 	minCompactionBytes = 4 << 10
 	// snapshotRetentionFactor extends RetainedLogBytes for a member that is catching up from a snapshot.
 	snapshotRetentionFactor = 16
 )
+
+// maxPrefetchedEntries keeps the keys of a long catch-up from evicting each other before they are used.
+const maxPrefetchedEntries = 256
+
+// Prefetch queues the keys that the next Flush is likely to read or write.
+func (r *Replica) Prefetch(prefetcher *kv.Prefetcher) {
+	if r.IsLeader() {
+		r.advanceCommit()
+	}
+	for index := r.appliedIndex + 1; index <= min(r.commitIndex, r.appliedIndex+maxPrefetchedEntries); index++ {
+		prefetcher.AddKey(r.store, r.log.getSlot(index).keyHash)
+	}
+	for _, round := range r.rounds {
+		if !round.isPrefetched && len(round.replies) >= round.askedCount {
+			round.isPrefetched = true
+			for index := range round.reads {
+				prefetcher.AddKey(r.store, round.reads[index].keyHash)
+			}
+		}
+	}
+}
 
 func (r *Replica) applyCommitted() {
 	if r.appliedIndex == r.commitIndex {

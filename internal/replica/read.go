@@ -27,9 +27,12 @@ const maxRoundsInFlight = 32
 type readRound struct {
 	rpcID             uint64
 	sentAt, widenedAt time.Duration
-	replies           []readReply
-	reads             []pendingRead
-	bodies            []byte
+	// askedCount is the size of the first set of members asked, without this replica.
+	askedCount   int
+	isPrefetched bool
+	replies      []readReply
+	reads        []pendingRead
+	bodies       []byte
 }
 
 type readReply struct {
@@ -93,7 +96,7 @@ func (r *Replica) advanceReads() {
 		round.rpcID, round.sentAt = r.env.newRPCID(), r.env.Now
 		r.openRound, r.rounds = nil, append(r.rounds, round)
 		r.env.Counters.ReadRounds++
-		if r.askForPositions(round, r.getSelection().first[quorum.Read]) == 0 {
+		if round.askedCount = r.askForPositions(round, r.getSelection().first[quorum.Read]); round.askedCount == 0 {
 			r.retireRounds(r.completeRound)
 		}
 	}
