@@ -33,7 +33,7 @@ func newTuningFlags(config *server.Config) *tuningFlags {
 	flags.Var((*sizeValue)(&config.Engine.MinLogBytes), "min-log-size", "log size below which no checkpoint is written")
 	flags.IntVar(&config.Engine.MaxPendingRequests, "max-pending-requests", config.Engine.MaxPendingRequests, "unanswered requests above which a node refuses new ones")
 	flags.DurationVar(&config.RequestTimeout, "request-timeout", config.RequestTimeout, "timeout of a gRPC or JSON data request")
-	flags.DurationVar(&config.ShutdownTimeout, "shutdown-timeout", config.ShutdownTimeout, "timeout of the leadership handover at shutdown")
+	flags.DurationVar(&config.ShutdownTimeout, "shutdown-timeout", config.ShutdownTimeout, "timeout of the leadership handover at shutdown; 1s under dev")
 	flags.IntVar(&f.maxProcs, "max-procs", 0, "GOMAXPROCS of a node (default: all cores; under dev, an equal share)")
 	flags.TextVar(&f.logLevel, "log-level", slog.LevelInfo, "minimum `level`: debug, info, warn or error")
 	return f

@@ -37,6 +37,10 @@ func newStatusCommand() *cobra.Command {
 		if *isCheck && !status.GetAllShardsServing() {
 			return connect.NewError(connect.CodeUnavailable, fmt.Errorf("shards not serving: %s", formatShardList(status.GetShardsNotServing())))
 		}
+		// Shorter names first, so that n2 precedes n10.
+		slices.SortFunc(status.Nodes, func(a, b *wqkvv1.NodeSummary) int {
+			return cmp.Or(cmp.Compare(len(a.GetName()), len(b.GetName())), cmp.Compare(a.GetName(), b.GetName()))
+		})
 		return printResult(command, status, func(output io.Writer) { printClusterStatus(output, status) })
 	}
 	return command

@@ -129,6 +129,8 @@ func (l layout) buildNodes(config Config) []Node {
 			Command: slices.Concat([]string{
 				config.BinaryPath, "server", "--name", id, "--cluster-name", l.ClusterName, "--data-dir", directory,
 				"--listen", address, "--zone", zone, "--max-procs", strconv.Itoa(maxProcs), "--enable-fault-injection",
+				// Stop ends all nodes at once, so no leadership handover can succeed and each waits out this timeout.
+				"--shutdown-timeout", "1s",
 			}, config.ServerArguments),
 		}
 	}
