@@ -11,7 +11,7 @@ answer, also when it runs on many machines from which only about 60 MB can be co
 An operation is a pooled state machine driven by the routing core's callbacks. Key ranks come from rejection-inversion
 sampling (the standard library's Zipf needs an exponent above 1, and a table for 40 million ranks would add a cache miss
 to every draw). `go test ./internal/bench -run '^$' -bench Generator -benchtime 1x` runs reads against a store that does
-nothing, over 40 million keys. On a 32-vCPU EPYC VM with a load average of 10 to 15:
+nothing, over 40 million keys. With four pacers, on a 32-vCPU EPYC VM with a load average of 10 to 15:
 
 | Rate | CPU per operation | Send delay p50 / p99 | Allocations in 5 s |
 |---|---|---|---|
@@ -26,6 +26,18 @@ cache miss), the histograms (0.3 µs, cache lines moving between cores) and the 
 - Pacers sleep on a timerfd, because an idle Go runtime rounds its timers up to a millisecond, which is the size of the
   latencies being measured. At high rates a pacer sleeps at least 200 µs and sends a batch. That delay is counted as
   latency and is also reported as `send_delay`.
+
+With the real client and a seven-node cluster on the same, oversubscribed machine (load average 25 to 45) the process uses 11 to 13 µs
+per operation at 750,000/s, about 9 cores, far more than the figure above. A profile gives a fifth to `write` system calls, an eighth to the
+scheduler, and spreads the rest over cache misses and mutexes in the routing core and the generator.
+
+- **Wrong guess:** one pacer per 200,000 operations a second. Four pacers fell behind: 681,000 and 673,000 ops/s with a send delay
+  p99 of 440 and 496 ms. With one per 64,000, one run held 749,586 ops/s with a send delay p99 of 1.07 ms; the other reached 621,000, and later runs
+  at a load average near 40 reached 667,000 to 729,000. These need repeating on an idle machine.
+- **Tried and dropped:** waking all pacers together every 400 µs, for fuller frames. CPU seconds of three alternating runs: 39 / 39 / 46
+  without, 39 / 47 / 46 with. No gain was visible through the noise, and it adds latency.
+- The gRPC client is limited to two connections per endpoint, as etcd's is. It changed nothing: 38,868 and 39,574 ops/s with up to
+  1,024 connections, 39,467 and 39,168 with two.
 
 ## Not flattering the store
 
@@ -70,3 +82,6 @@ etcd has no `Add`. Emulating it with a read and a transaction would give etcd mo
 systems is a compare-and-set. A first check of the harness on the loaded machine (one 5 s run, 3 CPUs per member, 2,048 in flight) gave etcd
 45,169 ops/s at 176 µs of server CPU per operation, in line with the 44,000 to 60,000 ops/s and 199 to 247 µs measured earlier with
 another generator.
+
+The first side-by-side run (one round of 5 s, load average 25 to 35, so only indicative): etcd 39,588 ops/s at 186 µs, wqkv 467,713 at
+15.8 µs, wqkv through plain gRPC 27,658 at 293 µs.

@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// ratePerPacer is the rate at which one pacing goroutine is still mostly idle.
-	ratePerPacer = 200_000
+	// ratePerPacer leaves a pacing goroutine 15 µs per operation, several times the cost of a Submit.
+	ratePerPacer = 64_000
 	// minPacerSleep batches sends at high rates. The delay counts as latency.
 	minPacerSleep = 200 * time.Microsecond
 	maxPacerSleep = 100 * time.Millisecond

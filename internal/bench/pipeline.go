@@ -57,6 +57,7 @@ func (p *pipeline) visitKeys(ctx context.Context, first, end int) error {
 	defer p.cancel(nil)
 	p.nextIndex.Store(int64(first))
 	p.endIndex = end
+	startTime := time.Now()
 	for range min(pipelineDepth, pipelineBytes/max(p.ledger.plan.ValueSize, 1), end-first) {
 		slot := &pipelineSlot{pipeline: p}
 		slot.callback = slot.handleResult
@@ -69,9 +70,8 @@ func (p *pipeline) visitKeys(ctx context.Context, first, end int) error {
 		close(finished)
 	}()
 	bar := progressbar.NewOptions(max(end-first, 1), progressbar.OptionSetWriter(p.progress),
-		progressbar.OptionSetDescription(p.title), progressbar.OptionShowCount(), progressbar.OptionShowIts(),
-		progressbar.OptionSetItsString("keys"), progressbar.OptionSetWidth(20))
-	defer fmt.Fprintln(p.progress)
+		progressbar.OptionSetDescription(p.title), progressbar.OptionShowCount(), progressbar.OptionSetWidth(20))
+	defer func() { fmt.Fprintf(p.progress, " in %v\n", time.Since(startTime).Round(time.Millisecond)) }()
 	ticker := time.NewTicker(500 * time.Millisecond)
 	defer ticker.Stop()
 	for {

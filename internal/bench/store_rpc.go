@@ -14,6 +14,12 @@ import (
 	"bunting.example/wqkv/internal/command"
 )
 
+const (
+	// Without a low limit, net/http dials a connection for each call of the first burst.
+	grpcConnectionsPerEndpoint = 2
+	jsonConnectionsPerEndpoint = 1024
+)
+
 // rpcStore is a client with no knowledge of shards: one unary call per request, to each endpoint in turn.
 type rpcStore struct {
 	transport *http.Transport
@@ -26,21 +32,20 @@ func NewGRPCStore(endpoints []string, tlsConfig *tls.Config) Store {
 	var protocols http.Protocols
 	protocols.SetHTTP2(true)
 	protocols.SetUnencryptedHTTP2(true)
-	return newRPCStore(endpoints, tlsConfig, protocols, connect.WithGRPC())
+	return newRPCStore(endpoints, tlsConfig, protocols, grpcConnectionsPerEndpoint, connect.WithGRPC())
 }
 
 // NewJSONStore returns a Store that uses JSON over HTTP/1.1. Endpoints are URLs.
 func NewJSONStore(endpoints []string, tlsConfig *tls.Config) Store {
 	var protocols http.Protocols
 	protocols.SetHTTP1(true)
-	return newRPCStore(endpoints, tlsConfig, protocols, connect.WithProtoJSON())
+	return newRPCStore(endpoints, tlsConfig, protocols, jsonConnectionsPerEndpoint, connect.WithProtoJSON())
 }
 
-func newRPCStore(endpoints []string, tlsConfig *tls.Config, protocols http.Protocols, encoding connect.ClientOption) *rpcStore {
-	const maxConnectionsPerEndpoint = 1024
+func newRPCStore(endpoints []string, tlsConfig *tls.Config, protocols http.Protocols, maxConnections int, encoding connect.ClientOption) *rpcStore {
 	s := &rpcStore{transport: &http.Transport{
 		Protocols: &protocols, TLSClientConfig: tlsConfig.Clone(), DisableCompression: true,
-		MaxIdleConnsPerHost: maxConnectionsPerEndpoint, MaxConnsPerHost: maxConnectionsPerEndpoint,
+		MaxIdleConnsPerHost: maxConnections, MaxConnsPerHost: maxConnections,
 	}}
 	// connect asks for gzip by default, unlike other gRPC clients.
 	disableGzip := connect.WithAcceptCompression("gzip", nil, nil)
@@ -58,30 +63,51 @@ func (s *rpcStore) Submit(request *command.Command, deadline time.Time, done fun
 	go func() {
 		ctx, cancel := context.WithDeadline(context.Background(), deadline)
 		defer cancel()
-		result, err := s.callMethod(ctx, request)
-		if err != nil {
-			result = command.Result{Status: classifyRPCError(err, request.Kind), Message: err.Error()}
-		}
+		result := s.callWithFailover(ctx, request)
 		done(&result)
 	}()
 }
 
-func (s *rpcStore) callMethod(ctx context.Context, request *command.Command) (command.Result, error) {
+// callWithFailover moves to the next endpoint when a connection fails, as a load balancer would.
+// connect reports that as unavailable, although a write may have been applied.
+func (s *rpcStore) callWithFailover(ctx context.Context, request *command.Command) command.Result {
+	firstIndex, isUnknown := s.callCount.Add(1), false
+	for attempt := uint64(1); ; attempt++ {
+		result, err := callMethod(ctx, s.clients[(firstIndex+attempt)%uint64(len(s.clients))], request)
+		if err == nil {
+			return result
+		}
+		status, isRefusal := statusByCode[connect.CodeOf(err)]
+		isRefusal = isRefusal && connect.IsWireError(err)
+		isUnknown = isUnknown || !isRefusal && request.Kind.IsWrite()
+		switch {
+		case !connect.IsWireError(err) && ctx.Err() == nil && attempt < uint64(len(s.clients)):
+			continue
+		case isUnknown:
+			status = command.StatusUnknown
+		case !isRefusal:
+			status = command.StatusUnavailable
+		}
+		return command.Result{Status: status, Message: err.Error()}
+	}
+}
+
+func callMethod(ctx context.Context, client wqkvv1connect.KVClient, request *command.Command) (command.Result, error) {
 	key := string(request.Key)
 	switch request.Kind {
 	case command.Put:
-		response, err := callUnary(ctx, s.selectClient().Put, &wqkvv1.PutRequest{
+		response, err := callUnary(ctx, client.Put, &wqkvv1.PutRequest{
 			Key: key, Value: request.Value, RequestId: request.RequestID.String(), ExpectedVersion: new(request.ExpectedVersion),
 		})
 		return buildWriteResult(response.GetApplied(), response.GetVersion(), 0), err
 	case command.Add:
-		response, err := callUnary(ctx, s.selectClient().Add, &wqkvv1.AddRequest{
+		response, err := callUnary(ctx, client.Add, &wqkvv1.AddRequest{
 			Key: key, Delta: request.Delta, RequestId: request.RequestID.String(),
 			MinBalance: new(request.MinBalance), MaxBalance: new(request.MaxBalance), Create: request.Create,
 		})
 		return buildWriteResult(response.GetApplied(), response.GetVersion(), response.GetBalance()), err
 	default:
-		response, err := callUnary(ctx, s.selectClient().Get, &wqkvv1.GetRequest{Key: key})
+		response, err := callUnary(ctx, client.Get, &wqkvv1.GetRequest{Key: key})
 		return buildReadResult(response.GetFound(), response.GetValue(), response.GetVersion()), err
 	}
 }
@@ -116,17 +142,6 @@ var statusByCode = map[connect.Code]command.Status{
 	connect.CodeUnavailable:        command.StatusUnavailable,
 	connect.CodeResourceExhausted:  command.StatusExhausted,
 	connect.CodeFailedPrecondition: command.StatusExpired,
-}
-
-// classifyRPCError trusts only a code that the server sent: connect also reports a broken connection as unavailable.
-func classifyRPCError(err error, kind command.Kind) command.Status {
-	if status, found := statusByCode[connect.CodeOf(err)]; found && connect.IsWireError(err) {
-		return status
-	}
-	if kind.IsRead() {
-		return command.StatusUnavailable
-	}
-	return command.StatusUnknown
 }
 
 func (s *rpcStore) BatchGet(ctx context.Context, keys []string) ([]command.Result, error) {

@@ -131,8 +131,12 @@ func (o *benchOptions) runBenchmark(command *cobra.Command) error {
 	if err != nil {
 		return err
 	}
-	if err := printBenchReport(command, &report); err != nil || o.config.GeneratorCount > 1 && report.ViolationCount == 0 {
-		return err // one generator of several leaves the verdict to the merge
+	if o.config.GeneratorCount > 1 && report.ViolationCount == 0 {
+		report.Inconclusive = "this is one generator's share; pass all result files to 'wqkv bench merge'"
+		return printBenchReport(command, &report)
+	}
+	if err := printBenchReport(command, &report); err != nil {
+		return err
 	}
 	return checkBenchVerified(&report)
 }

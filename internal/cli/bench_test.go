@@ -1,0 +1,42 @@
+package cli
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+// All cases fail before any connection is opened.
+func TestBenchRefusesInvalidInput(t *testing.T) {
+	existingPath := filepath.Join(t.TempDir(), "existing")
+	if err := os.WriteFile(existingPath, []byte("content"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	for _, test := range []struct {
+		arguments        []string
+		expectedExitCode int
+		expectedMessage  string
+	}{
+		{[]string{"--workload", "other"}, exitUsage, "--workload"},
+		{[]string{"--keys", "0"}, exitUsage, "--keys"},
+		{[]string{"--rate", "NaN"}, exitUsage, "--rate"},
+		{[]string{"--value-size", "65537"}, exitUsage, "--value-size"},
+		{[]string{"--interface", "other"}, exitUsage, "--interface"},
+		{[]string{"--window", "5-11"}, exitUsage, "--window"},
+		{[]string{"--start-at", "other"}, exitUsage, "--start-at"},
+		{[]string{"--generator-count", "2", "--start-at", "1"}, exitUsage, "--result-file"},
+		{[]string{"--result-file", existingPath}, exitFailure, "file exists"},
+		{[]string{"merge", existingPath}, exitFailure, "not a valid result file"},
+	} {
+		var stdout, stderr bytes.Buffer
+		exitCode := Run(t.Context(), append([]string{"bench"}, test.arguments...), nil, &stdout, &stderr)
+		if exitCode != test.expectedExitCode || !strings.Contains(stderr.String(), test.expectedMessage) {
+			t.Errorf("bench %v: exit code %d, stderr %q", test.arguments, exitCode, stderr.String())
+		}
+	}
+	if content, err := os.ReadFile(existingPath); string(content) != "content" {
+		t.Errorf("the existing file now holds %q, error %v", content, err)
+	}
+}
