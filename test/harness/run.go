@@ -1,0 +1,187 @@
+package harness
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+
+	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
+	"bunting.example/wqkv/internal/placement"
+	"bunting.example/wqkv/test/history"
+	"bunting.example/wqkv/test/workload"
+)
+
+const checkTimeout = 5 * time.Minute
+
+// RunConfig describes a recorded run.
+type RunConfig struct {
+	// Workload needs no Endpoints or TLS.
+	Workload workload.Config
+	// ReweightInterval is the mean time between forced vote changes; 0 forces none.
+	ReweightInterval time.Duration
+	// OutputDirectory receives the history, and the visualization of a violation.
+	OutputDirectory string
+	Logf            func(format string, arguments ...any)
+}
+
+// Run is a workload in progress.
+type Run struct {
+	RunConfig
+	clients    *workload.Workload
+	clusterMap *placement.Map
+}
+
+// Report is the result of a run.
+type Report struct {
+	history.Summary
+	ReweightCount int
+}
+
+// RecordRun runs scenario under load. It then checks the history and the replicas' digests, for which the cluster must be healed.
+func (r *Remote) RecordRun(ctx context.Context, config RunConfig, scenario func(*Run) error) (report Report, err error) {
+	config.Workload.Endpoints, config.Workload.TLS = r.Endpoints, r.TLS
+	run := &Run{RunConfig: config}
+	if run.clusterMap, err = r.FetchMap(ctx); err != nil {
+		return report, err
+	}
+	if run.clients, err = workload.Start(ctx, config.Workload); err != nil {
+		return report, err
+	}
+	defer run.clients.Close()
+	reweightContext, stopReweights := context.WithCancel(ctx)
+	defer stopReweights()
+	reweightCounts := make(chan int, 1)
+	if config.ReweightInterval > 0 {
+		go func() {
+			reweightCounts <- r.ForceReweights(reweightContext, run.clusterMap, config.Workload.Seed, config.ReweightInterval)
+		}()
+	} else {
+		reweightCounts <- 0
+	}
+	scenarioErr := scenario(run)
+	stopReweights()
+	report.ReweightCount = <-reweightCounts
+
+	finishContext, cancel := context.WithTimeout(ctx, ProgressTimeout)
+	defer cancel()
+	recorded, err := run.clients.Finish(finishContext)
+	report.Summary = recorded.Summarize()
+	config.Logf("%d forced reweights, %v", report.ReweightCount, report.Summary)
+	if err = errors.Join(scenarioErr, err, saveHistory(recorded, config.OutputDirectory)); err != nil {
+		return report, err
+	}
+	if config.ReweightInterval > 0 && report.ReweightCount == 0 {
+		err = errors.New("no forced reweight was committed")
+	}
+	return report, errors.Join(err, recorded.Check(checkTimeout, config.OutputDirectory), r.CompareDigests(ctx))
+}
+
+func saveHistory(recorded history.History, outputDirectory string) error {
+	file, err := os.Create(filepath.Join(outputDirectory, "history.jsonl"))
+	if err != nil {
+		return err
+	}
+	writer := bufio.NewWriter(file)
+	return errors.Join(recorded.WriteJSONLines(writer), writer.Flush(), file.Close())
+}
+
+// WaitForProgress requires new answers from every data shard and through every interface within ProgressTimeout.
+func (r *Run) WaitForProgress(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, ProgressTimeout)
+	defer cancel()
+	return r.clients.WaitForProgress(ctx, r.clusterMap)
+}
+
+// InjectFaults injects each of kinds once, in a seeded order, and repeats that until minDuration has passed.
+// A fault of one node is joined by random faults of others, up to a minority of the replicas.
+func (l *Local) InjectFaults(ctx context.Context, run *Run, kinds []FaultKind, minDuration time.Duration) error {
+	random, deadline := rand.New(rand.NewPCG(run.Workload.Seed, 1<<32)), time.Now().Add(minDuration)
+	for isFirstCycle := true; ; isFirstCycle = false {
+		for _, index := range random.Perm(len(kinds)) {
+			if !isFirstCycle && time.Now().After(deadline) {
+				return nil
+			}
+			if err := l.runFaultRound(ctx, run, kinds[index], random); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+func (l *Local) runFaultRound(ctx context.Context, run *Run, kind FaultKind, random *rand.Rand) error {
+	round := l.newFaultRound(random, time.Duration(100+random.IntN(1200))*time.Millisecond)
+	victimCount := 1
+	if slices.Contains(nodeFaultKinds, kind) {
+		victimCount += random.IntN((run.clusterMap.Settings.ReplicaCount - 1) / 2)
+	}
+	startTime := time.Now()
+	var names []string
+	var err error
+	for _, index := range random.Perm(len(l.Nodes))[:victimCount] {
+		names = append(names, fmt.Sprint(kind, " ", l.Nodes[index].ID))
+		err = errors.Join(err, round.injectFault(ctx, kind, l.Nodes[index]))
+		kind = nodeFaultKinds[random.IntN(len(nodeFaultKinds))]
+	}
+	err = errors.Join(err, round.applySettings(ctx))
+	injectedTime, result := time.Now(), "progress"
+	if err == nil {
+		if err = round.waitForProgress(ctx, run); errors.Is(err, errNoQuorum) {
+			result, err = "no quorum", nil
+		}
+	}
+	progressDelay := time.Since(injectedTime)
+	workload.Sleep(ctx, round.holdTime)
+	err = errors.Join(err, round.healFaults(ctx))
+	healedTime := time.Now()
+	if err = errors.Join(err, l.WaitForRecovery(ctx)); err != nil {
+		return fmt.Errorf("%s %q: %w", startTime.Format("15:04:05.000"), names, err)
+	}
+	run.Logf("%s %q: %s after %v, recovered in %v", startTime.Format("15:04:05.000"), names, result,
+		progressDelay.Round(time.Millisecond), time.Since(healedTime).Round(time.Millisecond))
+	return nil
+}
+
+var errNoQuorum = errors.New("the victims hold too many votes of a table")
+
+// waitForProgress returns errNoQuorum if progress is not promised: forced or automatic changes can leave a table that tolerates only one failure.
+func (r *faultRound) waitForProgress(ctx context.Context, run *Run) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	go func() {
+		for workload.Sleep(ctx, adminTimeout) {
+			if r.hasBlockedShard(ctx) {
+				cancel(errNoQuorum)
+			}
+		}
+	}()
+	return run.WaitForProgress(ctx)
+}
+
+func (r *faultRound) hasBlockedShard(ctx context.Context) bool {
+	for _, node := range r.ListOtherNodes(r.victims...) {
+		response, err := r.ConnectAdmin(node.APIURL).GetNodeStatus(ctx, connect.NewRequest(&wqkvv1.GetNodeStatusRequest{}))
+		if err != nil {
+			continue
+		}
+		for _, shard := range response.Msg.Shards {
+			var votes uint32
+			for _, member := range shard.Members {
+				if !slices.Contains(ListNames(r.victims), member.Node) {
+					votes += member.Votes
+				}
+			}
+			if votes < shard.WriteThreshold {
+				return true
+			}
+		}
+	}
+	return false
+}

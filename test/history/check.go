@@ -1,0 +1,137 @@
+package history
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"path/filepath"
+	"time"
+
+	"github.com/anishathalye/porcupine"
+
+	"bunting.example/wqkv/client"
+)
+
+// The violations. Test for them with errors.Is.
+var (
+	ErrNotLinearizable = errors.New("not linearizable")
+	ErrCheckerTimeout  = errors.New("the linearizability check timed out")
+	ErrMoneyChanged    = errors.New("money is not conserved")
+	ErrAppliedTwice    = errors.New("a resend changed the outcome")
+	ErrRefusedVisible  = errors.New("a refused write is visible")
+	ErrIncomplete      = errors.New("the history is incomplete")
+)
+
+// Check returns the first violation of each kind. If outputDirectory is set, a key
+// that is not linearizable is visualized there.
+func (h History) Check(timeout time.Duration, outputDirectory string) error {
+	return errors.Join(h.checkCompleteness(), h.checkResends(), h.checkRefusedWrites(), h.checkBalances(), h.checkLinearizability(timeout, outputDirectory))
+}
+
+func (h History) checkCompleteness() error {
+	appliedCount := 0
+	for _, operation := range h {
+		// Only Update has no request ID to resend.
+		if operation.Outcome == Unknown && operation.Request.Kind != Update && !operation.IsResend {
+			return fmt.Errorf("%w: a write was never resolved: %v", ErrIncomplete, operation)
+		}
+		if operation.Request.Kind != Get && operation.Response.OK {
+			appliedCount++
+		}
+	}
+	if appliedCount == 0 {
+		return fmt.Errorf("%w: no write was applied", ErrIncomplete)
+	}
+	return nil
+}
+
+func (h History) checkResends() error {
+	answers := map[client.RequestID]Operation{}
+	for _, operation := range h {
+		id := operation.Request.RequestID
+		if operation.Outcome != Answered || id == (client.RequestID{}) {
+			continue
+		}
+		if other, found := answers[id]; found && other.Response != operation.Response {
+			return fmt.Errorf("%w:\n%v\n%v", ErrAppliedTwice, other, operation)
+		}
+		answers[id] = operation
+	}
+	return nil
+}
+
+// checkRefusedWrites covers Puts. A refused Add, Delete or Update that takes effect fails the other checks.
+func (h History) checkRefusedWrites() error {
+	refusedPuts := map[int64]Operation{}
+	for _, operation := range h {
+		isRefused := operation.Outcome == Refused || operation.Outcome == Answered && !operation.Response.OK
+		if operation.Request.Kind == Put && isRefused && !operation.IsResend {
+			refusedPuts[operation.Request.Value/PutStride] = operation
+		}
+	}
+	for _, operation := range h {
+		if put, found := refusedPuts[operation.Response.Value/PutStride]; found && put.Request.Key == operation.Request.Key {
+			return fmt.Errorf("%w:\n%v\n%v", ErrRefusedVisible, put, operation)
+		}
+	}
+	return nil
+}
+
+// checkBalances compares each account's last read with its applied Adds. Accounts start at zero.
+func (h History) checkBalances() error {
+	expectedBalances, lastReads := map[string]int64{}, map[string]Operation{}
+	for _, operation := range h {
+		key := operation.Request.Key
+		switch {
+		case !operation.IsAccount || operation.IsResend || operation.Outcome != Answered:
+		case operation.Request.Kind == Get && operation.Call >= lastReads[key].Call:
+			lastReads[key] = operation
+		case operation.Request.Kind == Add && operation.Response.OK:
+			expectedBalances[key] += operation.Request.Delta
+		}
+	}
+	var total int64
+	for key, expected := range expectedBalances {
+		actual := lastReads[key].Response.Value
+		if actual != expected {
+			return fmt.Errorf("%w: %s holds %d, and its acknowledged writes sum to %d", ErrMoneyChanged, key, actual, expected)
+		}
+		total += actual
+	}
+	if total != 0 {
+		return fmt.Errorf("%w: the accounts sum to %d, expected 0", ErrMoneyChanged, total)
+	}
+	return nil
+}
+
+func (h History) checkLinearizability(timeout time.Duration, outputDirectory string) error {
+	operationsByKey := map[string][]porcupine.Operation{}
+	for index := range h {
+		operation := &h[index]
+		recorded := porcupine.Operation{ClientId: operation.Client, Input: operation, Call: int64(operation.Call), Return: int64(operation.Return)}
+		if operation.Outcome == Unknown && operation.Request.Kind == Update {
+			recorded.Return = math.MaxInt64
+		} else if operation.Outcome != Answered || operation.IsResend {
+			continue
+		}
+		operationsByKey[operation.Request.Key] = append(operationsByKey[operation.Request.Key], recorded)
+	}
+	deadline := time.Now().Add(timeout)
+	for key, operations := range operationsByKey {
+		result := porcupine.Unknown
+		if remaining := time.Until(deadline); remaining > 0 {
+			result = porcupine.CheckOperationsTimeout(keyModel, operations, remaining)
+		}
+		switch {
+		case result == porcupine.Unknown:
+			return fmt.Errorf("%w after %v, at key %s", ErrCheckerTimeout, timeout, key)
+		case result == porcupine.Illegal && outputDirectory == "":
+			return fmt.Errorf("%w: key %s", ErrNotLinearizable, key)
+		case result == porcupine.Illegal:
+			path := filepath.Join(outputDirectory, "violation.html")
+			_, details := porcupine.CheckOperationsVerbose(keyModel, operations, timeout)
+			return errors.Join(fmt.Errorf("%w: key %s; see %s", ErrNotLinearizable, key, path), porcupine.VisualizePath(keyModel, details, path))
+		}
+	}
+	return nil
+}

@@ -1,0 +1,69 @@
+package history
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"bunting.example/wqkv/client"
+)
+
+// buildHistory makes the operations sequential.
+func buildHistory(operations ...Operation) History {
+	for index := range operations {
+		operations[index].Call, operations[index].Return = time.Duration(2*index), time.Duration(2*index+1)
+	}
+	return operations
+}
+
+func buildPut(value int64, version uint64) Operation {
+	request := Request{Kind: Put, Key: "k", Value: value * PutStride, Overwrite: true, RequestID: client.NewRequestID()}
+	return Operation{Request: request, Outcome: Answered, Response: Response{OK: true, Version: version}}
+}
+
+func buildGet(key string, value int64, version uint64) Operation {
+	return Operation{Request: Request{Kind: Get, Key: key}, IsAccount: key != "k", Outcome: Answered, Response: Response{version != 0, value, version}}
+}
+
+func TestCheckFindsEachViolation(t *testing.T) {
+	first, second := buildPut(1, 5), buildPut(2, 6)
+	refused, unresolved, repeated, staleCondition := second, second, first, second
+	refused.Outcome, refused.Response = Refused, Response{}
+	unresolved.Outcome, unresolved.Response = Unknown, Response{}
+	repeated.IsResend, repeated.Response.Version = true, 7
+	staleCondition.Request.Overwrite, staleCondition.Request.ExpectedVersion = false, 4
+	unknownUpdate := Operation{Request: Request{Kind: Update, Key: "k", Delta: 3}, Outcome: Unknown}
+	credit := Operation{Request: Request{Kind: Add, Key: "a", Delta: 7, Create: true}, IsAccount: true, Outcome: Answered, Response: Response{true, 7, 3}}
+	debit := Operation{Request: Request{Kind: Add, Key: "b", Delta: -7, MinBalance: -9, Create: true}, IsAccount: true, Outcome: Answered, Response: Response{true, -7, 3}}
+
+	for name, testCase := range map[string]struct {
+		history  History
+		expected error
+	}{
+		"correct":                      {buildHistory(first, second, buildGet("k", 2*PutStride, 6)), nil},
+		"unknown update applied":       {buildHistory(first, unknownUpdate, buildGet("k", PutStride+3, 9)), nil},
+		"unknown update dropped":       {buildHistory(first, unknownUpdate, buildGet("k", PutStride, 5)), nil},
+		"transfer":                     {buildHistory(debit, credit, buildGet("a", 7, 3), buildGet("b", -7, 3)), nil},
+		"unknown update applied twice": {buildHistory(first, unknownUpdate, buildGet("k", PutStride+6, 9)), ErrNotLinearizable},
+		"stale read":                   {buildHistory(first, second, buildGet("k", PutStride, 5)), ErrNotLinearizable},
+		"lost write":                   {buildHistory(first, buildGet("k", 0, 0)), ErrNotLinearizable},
+		"repeated version":             {buildHistory(first, buildPut(2, 5)), ErrNotLinearizable},
+		"stale condition applied":      {buildHistory(first, staleCondition), ErrNotLinearizable},
+		"refused write visible":        {buildHistory(first, refused, buildGet("k", 2*PutStride, 6)), ErrRefusedVisible},
+		"resend applied":               {buildHistory(first, repeated), ErrAppliedTwice},
+		"credit applied twice":         {buildHistory(debit, credit, buildGet("a", 14, 4), buildGet("b", -7, 3)), ErrMoneyChanged},
+		"credit without debit":         {buildHistory(credit, buildGet("a", 7, 3)), ErrMoneyChanged},
+		"unresolved write":             {buildHistory(first, unresolved), ErrIncomplete},
+		"empty":                        {nil, ErrIncomplete},
+	} {
+		if err := testCase.history.Check(time.Minute, t.TempDir()); !errors.Is(err, testCase.expected) {
+			t.Errorf("%s: Check returned %v, expected %v", name, err, testCase.expected)
+		}
+	}
+}
+
+func TestCheckerTimeoutFails(t *testing.T) {
+	if err := buildHistory(buildPut(1, 5)).Check(0, ""); !errors.Is(err, ErrCheckerTimeout) {
+		t.Fatalf("Check returned %v, expected %v", err, ErrCheckerTimeout)
+	}
+}

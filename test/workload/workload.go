@@ -1,0 +1,196 @@
+// Package workload drives concurrent clients through every public interface and records their history.
+//
+// Registers take every method. Accounts take only transfers, so they sum to zero. A write
+// with an unknown outcome is resent under its request ID until it is answered, which bounds
+// its interval for the checker. A refused write is never resent, so it must never appear.
+package workload
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"maps"
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"bunting.example/wqkv/client"
+	"bunting.example/wqkv/internal/command"
+	"bunting.example/wqkv/internal/placement"
+	"bunting.example/wqkv/internal/quorum"
+	"bunting.example/wqkv/test/history"
+)
+
+// Config describes a workload. Zero values select the defaults.
+type Config struct {
+	Endpoints []string
+	TLS       *tls.Config
+	Seed      uint64
+	// ClientCount is 12 by default.
+	ClientCount int
+	// Rate limits the steps per second of all clients, 500 by default. A step is one or two operations.
+	Rate int
+	// Timeout limits an attempt, 2 s by default.
+	Timeout time.Duration
+}
+
+// Workload is a running set of clients.
+type Workload struct {
+	config Config
+	// keyPrefix is random, so that runs on one cluster do not share keys.
+	keyPrefix   string
+	startTime   time.Time
+	drivers     []driver
+	goClient    *client.Client
+	httpClients []*http.Client
+	stepCount   atomic.Int64
+	putCount    atomic.Int64
+
+	// stopSteps lets each client complete its step; abortSteps ends its attempts and resends too.
+	stopSteps, abortSteps context.CancelFunc
+	attemptContext        context.Context
+	clients               sync.WaitGroup
+
+	mutex      sync.Mutex
+	operations history.History
+	// lastWriteCalls holds, per interface, the latest call time of an answered write.
+	lastWriteCalls map[string]time.Duration
+	err            error
+}
+
+// Start connects and starts the clients. ctx limits only the connection.
+func Start(ctx context.Context, config Config) (*Workload, error) {
+	config.ClientCount, config.Rate, config.Timeout = cmp.Or(config.ClientCount, 12), cmp.Or(config.Rate, 500), cmp.Or(config.Timeout, 2*time.Second)
+	goClient, err := client.New(ctx, client.Config{Endpoints: config.Endpoints, TLS: config.TLS})
+	if err != nil {
+		return nil, err
+	}
+	w := &Workload{
+		config: config, keyPrefix: "faultrun/" + rand.Text()[:8], startTime: time.Now(), goClient: goClient,
+		httpClients: []*http.Client{NewHTTPClient(config.TLS, true), NewHTTPClient(config.TLS, false)},
+
+		lastWriteCalls: map[string]time.Duration{},
+	}
+	w.drivers = []driver{
+		goDriver{goClient},
+		newRPCDriver("grpc", w.httpClients[0], config.Endpoints, connect.WithGRPC()),
+		newRPCDriver("json", w.httpClients[1], config.Endpoints, connect.WithProtoJSON()),
+	}
+	attemptContext, abortSteps := context.WithCancel(context.Background())
+	stepContext, stopSteps := context.WithCancel(attemptContext)
+	w.stopSteps, w.abortSteps, w.attemptContext = stopSteps, abortSteps, attemptContext
+	for index := range config.ClientCount {
+		w.clients.Go(func() { w.newSession(index).runSteps(stepContext, attemptContext) })
+	}
+	return w, nil
+}
+
+func (w *Workload) getElapsed() time.Duration { return time.Since(w.startTime) }
+
+func (w *Workload) recordOperation(operation history.Operation) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.operations = append(w.operations, operation)
+	if operation.Request.Kind != history.Get && operation.Outcome == history.Answered {
+		w.lastWriteCalls[operation.Interface] = max(w.lastWriteCalls[operation.Interface], operation.Call)
+	}
+}
+
+func (w *Workload) recordError(err error) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.err = cmp.Or(w.err, err)
+}
+
+// FindKey returns a key with prefix that clusterMap assigns to a data shard.
+func FindKey(clusterMap *placement.Map, prefix string, shard quorum.ShardID) string {
+	for suffix := 0; ; suffix++ {
+		if key := fmt.Sprint(prefix, suffix); clusterMap.FindShard(command.HashKey([]byte(key))) == shard {
+			return key
+		}
+	}
+}
+
+// WaitForProgress returns once each data shard has answered a new write and a new read,
+// and each interface a new write.
+func (w *Workload) WaitForProgress(ctx context.Context, clusterMap *placement.Map) error {
+	startTime := w.getElapsed()
+	for shard := 1; shard <= clusterMap.CountDataShards(); shard++ {
+		key, results := FindKey(clusterMap, w.keyPrefix+"/probe/", quorum.ShardID(shard)), make(chan error, 1)
+		// A probe outlives ctx, because its write must be resolved for the checker.
+		w.clients.Go(func() {
+			probe := w.newSession(w.config.ClientCount)
+			results <- errors.Join(
+				probe.repeatUntilAnswered(w.attemptContext, history.Request{Kind: history.Add, Key: key, Delta: 1, Create: true}),
+				probe.repeatUntilAnswered(w.attemptContext, history.Request{Kind: history.Get, Key: key}))
+		})
+		select {
+		case err := <-results:
+			if err != nil {
+				return err
+			}
+		case <-ctx.Done():
+			return fmt.Errorf("shard %d did not answer a write and a read of %s: %w", shard, key, context.Cause(ctx))
+		}
+	}
+	for _, driver := range w.drivers {
+		for !w.hasWriteAfter(driver.getName(), startTime) {
+			if !Sleep(ctx, retryDelay) {
+				return fmt.Errorf("no write was answered over %s: %w", driver.getName(), context.Cause(ctx))
+			}
+		}
+	}
+	return nil
+}
+
+func (w *Workload) hasWriteAfter(interfaceName string, startTime time.Duration) bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.lastWriteCalls[interfaceName] > startTime
+}
+
+// Finish resolves the writes in flight, reads every key and closes the workload. The cluster must
+// become available before ctx ends. The history is returned even with an error.
+func (w *Workload) Finish(ctx context.Context) (history.History, error) {
+	defer w.Close()
+	defer context.AfterFunc(ctx, w.abortSteps)()
+	w.stopSteps()
+	w.clients.Wait()
+	keys, reader := map[string]bool{}, w.newSession(w.config.ClientCount)
+	for _, operation := range w.operations {
+		keys[operation.Request.Key] = true
+	}
+	for _, key := range slices.Sorted(maps.Keys(keys)) {
+		if err := reader.repeatUntilAnswered(ctx, history.Request{Kind: history.Get, Key: key}); err != nil {
+			return w.operations, errors.Join(w.err, fmt.Errorf("final read: %w", err))
+		}
+	}
+	return w.operations, w.err
+}
+
+// Close ends the clients at once. A repeat does nothing.
+func (w *Workload) Close() {
+	w.abortSteps()
+	w.clients.Wait()
+	_ = w.goClient.Close() // always nil
+	for _, httpClient := range w.httpClients {
+		httpClient.CloseIdleConnections()
+	}
+}
+
+// Sleep returns true after duration, or false once ctx ends.
+func Sleep(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(duration):
+		return ctx.Err() == nil
+	}
+}
