@@ -57,6 +57,7 @@ func newRootCommand() *cobra.Command {
 	addCommandGroup(root, "Data", newGetCommand(), newPutCommand(), newAddCommand(), newDeleteCommand(), newScanCommand(), newRequestIDCommand())
 	addCommandGroup(root, "Cluster", newDevCommand(), newServerCommand(), newInitCommand(), newCertsCommand(),
 		newStatusCommand(), newShardCommand(), newNodeCommand(), newRecoverCommand())
+	addCommandGroup(root, "Bulk data", newImportCommand(), newExportCommand(), newBackupCommand(), newRestoreCommand())
 	addCommandGroup(root, "Testing", newDemoCommand(), newBenchCommand(), newFaultCommand())
 	root.AddCommand(newVersionCommand())
 	return root

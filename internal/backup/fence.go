@@ -1,0 +1,64 @@
+package backup
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"bunting.example/wqkv/internal/bulk"
+	"bunting.example/wqkv/internal/command"
+	"bunting.example/wqkv/internal/quorum"
+)
+
+const (
+	fenceParallelism = 64
+	// maxBackupLead is how far the clock of the backup's machine may be ahead of this one's.
+	maxBackupLead = time.Minute
+)
+
+// computeVersionFloor returns a version above any that the old cluster, or an earlier restore,
+// has issued by now. It assumes that a shard averages under one log entry per microsecond, so
+// that versions never overtake the clock. The result stays exact in a float64 until 2255.
+func computeVersionFloor(manifest *Manifest, now time.Time) uint64 {
+	floor := uint64(now.UnixMicro())
+	elapsed := uint64(max(now.Sub(manifest.StartedAt).Microseconds(), 0))
+	for _, shard := range manifest.Shards {
+		floor = max(floor, shard.MaxVersion+elapsed)
+	}
+	return floor
+}
+
+// waitForHorizon waits until the present is later than every request ID in the backup.
+// Fencing at a future time instead would refuse the writes of clients with correct clocks.
+func (b *Backup) waitForHorizon(ctx context.Context, maxClockSkew time.Duration) error {
+	if lead := time.Until(b.Manifest.FinishedAt); lead > maxBackupLead {
+		return fmt.Errorf("the backup finished %v in the future; check this machine's clock", lead.Round(time.Second))
+	}
+	horizon := b.Manifest.FinishedAt.Add(maxClockSkew + time.Millisecond)
+	for total := time.Until(horizon); time.Now().Before(horizon); {
+		if err := bulk.Sleep(ctx, min(time.Until(horizon), time.Second)); err != nil {
+			return err
+		}
+		b.progress("waiting for --max-clock-skew", 1-max(time.Until(horizon), 0).Seconds()/total.Seconds())
+	}
+	return nil
+}
+
+// fenceShards makes every data shard issue only new versions and refuse request IDs from before now.
+func (b *Backup) fenceShards(ctx context.Context, cluster bulk.Cluster) error {
+	now := time.Now()
+	fence := &command.Command{Kind: command.Fence, VersionFloor: computeVersionFloor(b.Manifest, now), HorizonMs: now.UnixMilli()}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(fenceParallelism)
+	for index := range cluster.Router.GetMap().CountDataShards() {
+		group.Go(func() error {
+			return cluster.RetryCall(ctx, func() error {
+				_, err := cluster.Router.DoOnShard(ctx, quorum.ShardID(index+1), fence)
+				return err
+			})
+		})
+	}
+	return group.Wait()
+}

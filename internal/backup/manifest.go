@@ -1,0 +1,108 @@
+// Package backup copies a running cluster to a directory, and restores it into a new cluster.
+//
+// A backup is one file per data shard and a manifest. The manifest gets its name last,
+// after everything else is flushed, so a directory without it is incomplete. It holds
+// the SHA-256 of every shard file and of itself.
+package backup
+
+import (
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+)
+
+const (
+	formatVersion       = 1
+	manifestName        = "manifest.json"
+	partialManifestName = "manifest.json.partial"
+	// Balances are readable only by the user who made the backup.
+	fileMode      = 0o600
+	directoryMode = 0o700
+)
+
+// Manifest describes a complete backup.
+type Manifest struct {
+	FormatVersion int       `json:"format_version"`
+	ClusterName   string    `json:"cluster_name"`
+	StartedAt     time.Time `json:"started_at"`
+	FinishedAt    time.Time `json:"finished_at"`
+	// Shards[i] describes data shard i+1.
+	Shards []ShardFile `json:"shards"`
+	// Checksum is the SHA-256 of the manifest's compact JSON with an empty Checksum. It identifies the backup.
+	Checksum string `json:"checksum"`
+}
+
+// ShardFile describes one shard at one log index.
+type ShardFile struct {
+	AppliedIndex uint64 `json:"applied_index"`
+	MaxVersion   uint64 `json:"max_version"`
+	KeyCount     int64  `json:"key_count"`
+	SHA256       string `json:"sha256"`
+}
+
+// CountKeys returns the number of keys in the backup.
+func (m *Manifest) CountKeys() (keyCount int64) {
+	for _, shard := range m.Shards {
+		keyCount += shard.KeyCount
+	}
+	return keyCount
+}
+
+func (m *Manifest) computeChecksum() (string, error) {
+	unsigned := *m
+	unsigned.Checksum = ""
+	encoded, err := json.Marshal(unsigned)
+	return fmt.Sprintf("%x", sha256.Sum256(encoded)), err
+}
+
+// commitManifest writes manifest to the open partial manifest and renames it, which completes the backup.
+func commitManifest(partial *os.File, manifest *Manifest) (err error) {
+	if manifest.Checksum, err = manifest.computeChecksum(); err != nil {
+		return err
+	}
+	encoder := json.NewEncoder(partial)
+	encoder.SetIndent("", "  ")
+	directory := filepath.Dir(partial.Name())
+	if err := errors.Join(encoder.Encode(manifest), partial.Sync(), syncDirectory(directory)); err != nil {
+		return err
+	}
+	if err := os.Rename(partial.Name(), filepath.Join(directory, manifestName)); err != nil {
+		return err
+	}
+	return errors.Join(syncDirectory(directory), syncDirectory(filepath.Join(directory, "..")))
+}
+
+func syncDirectory(path string) error {
+	directory, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer directory.Close()
+	return directory.Sync()
+}
+
+func readManifest(directory string) (*Manifest, error) {
+	path := filepath.Join(directory, manifestName)
+	encoded, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%s does not exist: the directory is not a backup, or the backup is incomplete", path)
+	} else if err != nil {
+		return nil, err
+	}
+	manifest := &Manifest{}
+	err = json.Unmarshal(encoded, manifest)
+	if manifest.FormatVersion > formatVersion {
+		return nil, fmt.Errorf("%s has format version %d, and this wqkv reads up to %d; use a newer wqkv", path, manifest.FormatVersion, formatVersion)
+	} else if err != nil {
+		return nil, fmt.Errorf("%s is corrupt: %w", path, err)
+	}
+	if checksum, err := manifest.computeChecksum(); err != nil || checksum != manifest.Checksum {
+		return nil, fmt.Errorf("%s is corrupt: its checksum does not match its content", path)
+	}
+	return manifest, nil
+}

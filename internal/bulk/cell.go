@@ -1,0 +1,123 @@
+package bulk
+
+// A CSV cell has no type, and a spreadsheet rewrites whatever resembles a number, a
+// date or a formula. Import refuses cells that show signs of that. Export escapes every
+// cell that a spreadsheet would rewrite or that import would refuse, so it round-trips.
+
+import (
+	"errors"
+	"fmt"
+	"net/url"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+)
+
+// maxExactKeyDigits is the length up to which a spreadsheet saves a number without an exponent.
+const maxExactKeyDigits = 11
+
+var (
+	reformattedKeyPattern = regexp.MustCompile(`^([0-9]+[.,]0+|[0-9]{1,3}([,\pZ][0-9]{3})+([.,]0+)?|[0-9]+([.,][0-9]+)?[eE][-+][0-9]+)$`)
+	missingValuePattern   = regexp.MustCompile(`(?i)^(#[A-Z/0]+[!?]|#N/A|#+|N/?A|NaN|null|none|[-–—])$`)
+	// convertedWordPattern matches text that starts with a letter and still becomes a date, a Boolean or an amount.
+	convertedWordPattern = regexp.MustCompile(`(?i)^(true|false|(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*[-/., ]*[0-9][-/., 0-9:]*)$`)
+	reservedKeys         = []string{"key", "total", "totals", "subtotal", "grand total", "sum"}
+)
+
+func isInvisible(character rune) bool { return character == ' ' || !strconv.IsPrint(character) }
+
+// checkKeyCell returns an error, which completes the sentence "key X ...", if cell is probably not the intended key.
+func checkKeyCell(cell string) error {
+	switch {
+	case cell == "":
+		return nil // refused with the other limits
+	case strings.TrimFunc(cell, isInvisible) != cell:
+		return errors.New("starts or ends with a space or an invisible character")
+	case cell[0] == '\'' || cell[0] == '=':
+		return errors.New("starts with a spreadsheet's text marker or formula sign")
+	case cell[0] == '#' && missingValuePattern.MatchString(cell):
+		return errors.New("is a spreadsheet's error marker")
+	case isDigits(cell[:1]) && !isDigits(cell) && reformattedKeyPattern.MatchString(cell):
+		return errors.New("was reformatted as a number (scientific notation, decimals or digit grouping); export the column from its source as text")
+	case slices.ContainsFunc(reservedKeys, func(reserved string) bool { return len(cell) == len(reserved) && strings.EqualFold(cell, reserved) }):
+		return errors.New("marks a repeated header or a total row; delete the row")
+	}
+	return nil
+}
+
+// parseValueCell returns the value of a cell: the canonical form of an amount, or else the text itself.
+func parseValueCell(cell string, amounts AmountOptions) (string, error) {
+	trimmed := strings.TrimSpace(cell)
+	switch {
+	case amounts.isRequired():
+		return amounts.parseAmount(cell)
+	case isCanonicalInteger(trimmed):
+		return trimmed, nil
+	case isDigits(strings.TrimPrefix(trimmed, "-")) && strings.HasPrefix(strings.TrimPrefix(trimmed, "-"), "0"):
+		return "", errors.New("has leading zeros, so it could be an amount or a code; pass --integers if all values are amounts")
+	case trimmed == "" || scientificPattern.MatchString(trimmed) || formattedNumberPattern.MatchString(trimmed):
+		return amounts.parseAmount(cell)
+	case missingValuePattern.MatchString(trimmed):
+		return "", errors.New("marks a missing value or a spreadsheet error")
+	case isCanonicalInteger(strings.TrimFunc(cell, isInvisible)):
+		return "", errors.New("is an integer next to an invisible character")
+	}
+	return cell, nil
+}
+
+// isPlainText reports whether a spreadsheet, in any locale, reads text as one unchanged text cell.
+func isPlainText(text string) bool {
+	first, _ := utf8.DecodeRuneInString(text)
+	return (unicode.IsLetter(first) || strings.ContainsRune("{[_/", first)) && !strings.HasSuffix(text, " ") &&
+		!strings.ContainsFunc(text, needsPercentEncoding) && !convertedWordPattern.MatchString(text)
+}
+
+// needsPercentEncoding includes the semicolon, at which some locales start a new cell.
+func needsPercentEncoding(character rune) bool {
+	return character == ';' || character == utf8.RuneError || !strconv.IsPrint(character)
+}
+
+func isPlainKey(key string) bool {
+	isShortNumber := len(key) <= maxExactKeyDigits && isDigits(key) && isCanonicalInteger(key)
+	return isShortNumber || isPlainText(key) && checkKeyCell(key) == nil
+}
+
+func isPlainValue(value string) bool {
+	if isCanonicalInteger(value) {
+		return true
+	}
+	parsed, err := parseValueCell(value, AmountOptions{})
+	return err == nil && parsed == value && isPlainText(value)
+}
+
+// escapeCell returns an apostrophe, which makes a spreadsheet treat the cell as text, and then percent-encoded text.
+func escapeCell(text string) string {
+	escaped := []byte{'\''}
+	for len(text) > 0 {
+		character, size := utf8.DecodeRuneInString(text)
+		if needsPercentEncoding(character) || character == '%' || character == '\'' || text == " " {
+			for _, encodedByte := range []byte(text[:size]) {
+				escaped = fmt.Appendf(escaped, "%%%02X", encodedByte)
+			}
+		} else {
+			escaped = append(escaped, text[:size]...)
+		}
+		text = text[size:]
+	}
+	return string(escaped)
+}
+
+// unescapeCell reverses escapeCell. The apostrophe is optional, because some spreadsheets remove it.
+func unescapeCell(cell string) (string, error) {
+	text, err := url.PathUnescape(strings.TrimPrefix(cell, "'"))
+	if err != nil {
+		return "", errors.New("is marked as escaped, but is not valid percent-encoding")
+	}
+	return text, nil
+}
+
+// quoteCell returns the start of a cell for an error message.
+func quoteCell(cell string) string { return fmt.Sprintf("%.60q", cell) }

@@ -1,0 +1,62 @@
+package bulk
+
+import (
+	"fmt"
+	"strings"
+)
+
+// The first name of each list wins. Among the others, more than one match is ambiguous.
+var (
+	defaultKeyNames   = []string{"key", "account", "account_id", "id"}
+	defaultValueNames = []string{"value", "balance", "amount"}
+)
+
+// columnSelector finds the key or the value among the names of a CSV header or a JSON object.
+type columnSelector struct {
+	names []string
+	flag  string
+}
+
+func (o ReadOptions) buildSelectors() (key, value columnSelector) {
+	key, value = columnSelector{defaultKeyNames, "--key-column"}, columnSelector{defaultValueNames, "--value-column"}
+	if o.KeyColumn != "" {
+		key.names = []string{normalizeName(o.KeyColumn)}
+	}
+	if o.ValueColumn != "" {
+		value.names = []string{normalizeName(o.ValueColumn)}
+	}
+	return key, value
+}
+
+func normalizeName(name string) string {
+	return strings.ReplaceAll(strings.ToLower(strings.TrimSpace(name)), " ", "_")
+}
+
+// findColumn returns the index of the selected name among normalizedNames, or -1 if there is none.
+func (s columnSelector) findColumn(normalizedNames []string) (int, error) {
+	for _, candidates := range [][]string{s.names[:1], s.names[1:]} {
+		foundIndex := -1
+		for index, name := range normalizedNames {
+			for _, candidate := range candidates {
+				if name == candidate && foundIndex >= 0 {
+					return index, fmt.Errorf("columns %q and %q are ambiguous; rename one, or choose with %s", normalizedNames[foundIndex], name, s.flag)
+				} else if name == candidate {
+					foundIndex = index
+				}
+			}
+		}
+		if foundIndex >= 0 {
+			return foundIndex, nil
+		}
+	}
+	return -1, nil
+}
+
+func (s columnSelector) String() string {
+	return fmt.Sprintf("%s (or set %s)", strings.Join(s.names, ", "), s.flag)
+}
+
+// isAmountColumn reports whether a value column's name implies integers.
+func isAmountColumn(normalizedName string) bool {
+	return normalizedName == "balance" || normalizedName == "amount"
+}

@@ -1,0 +1,38 @@
+package bulk
+
+import (
+	"slices"
+	"sync"
+)
+
+// HashSet collects 64-bit hashes at about 8 bytes each, a quarter of the cost of a map.
+// It is partitioned so that growth copies little and sorting is parallel.
+type HashSet struct{ partitions [256][]uint64 }
+
+// AddHash appends hash. It must not be called after SortHashes.
+func (s *HashSet) AddHash(hash uint64) { s.partitions[hash>>56] = append(s.partitions[hash>>56], hash) }
+
+// SortHashes prepares ContainsHash, and returns the hashes that were added more than once.
+func (s *HashSet) SortHashes() (repeated *HashSet, repeatCount int) {
+	var group sync.WaitGroup
+	for _, partition := range &s.partitions {
+		group.Go(func() { slices.Sort(partition) })
+	}
+	group.Wait()
+	repeated = &HashSet{}
+	for _, partition := range &s.partitions {
+		for index := 1; index < len(partition); index++ {
+			if partition[index] == partition[index-1] {
+				repeated.AddHash(partition[index])
+				repeatCount++
+			}
+		}
+	}
+	return repeated, repeatCount
+}
+
+// ContainsHash reports whether hash is in the sorted set.
+func (s *HashSet) ContainsHash(hash uint64) bool {
+	_, found := slices.BinarySearch(s.partitions[hash>>56], hash)
+	return found
+}

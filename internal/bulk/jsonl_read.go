@@ -1,0 +1,137 @@
+package bulk
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/go-json-experiment/json/jsontext"
+)
+
+const base64FieldName = "value_base64"
+
+// jsonRowParser uses jsontext because encoding/json silently accepts a repeated
+// field and replaces invalid UTF-8, either of which would change a key.
+type jsonRowParser struct {
+	keySelector, valueSelector columnSelector
+	options                    ReadOptions
+	decoder                    jsontext.Decoder
+	input                      bytes.Buffer
+	names                      []string
+	fields                     []jsonField
+}
+
+type jsonField struct {
+	kind jsontext.Kind
+	text string // a string's content, or a number's literal
+}
+
+func readJSONLines(source io.Reader, options ReadOptions, visit func(Record) error) error {
+	parser := &jsonRowParser{options: options}
+	parser.keySelector, parser.valueSelector = options.buildSelectors()
+	scanner := bufio.NewScanner(source)
+	scanner.Buffer(make([]byte, readBufferBytes), maxRowBytes)
+	line := 1
+	for ; scanner.Scan(); line++ {
+		if len(bytes.TrimSpace(scanner.Bytes())) == 0 {
+			continue
+		}
+		key, value, err := parser.parseRow(scanner.Bytes())
+		if err != nil {
+			return &LineError{line, err}
+		}
+		if err := visit(Record{Key: []byte(key), Value: []byte(value), Line: line}); err != nil {
+			return err
+		}
+	}
+	if errors.Is(scanner.Err(), bufio.ErrTooLong) {
+		return &LineError{line, fmt.Errorf("the line exceeds %d bytes", maxRowBytes)}
+	}
+	return scanner.Err()
+}
+
+func (p *jsonRowParser) parseRow(row []byte) (key, value string, err error) {
+	if err := p.splitFields(row); err != nil {
+		return "", "", fmt.Errorf("expected one complete JSON object per line, in UTF-8 unless --encoding is set: %w", err)
+	}
+	keyIndex, keyError := p.keySelector.findColumn(p.names)
+	valueIndex, valueError := p.valueSelector.findColumn(p.names)
+	base64Index := slices.Index(p.names, base64FieldName)
+	switch {
+	case keyError != nil || valueError != nil:
+		return "", "", errors.Join(keyError, valueError)
+	case keyIndex < 0:
+		return "", "", fmt.Errorf("expected a field named %v", p.keySelector)
+	case (valueIndex < 0) == (base64Index < 0):
+		return "", "", fmt.Errorf("expected either %s or a field named %v", base64FieldName, p.valueSelector)
+	}
+	keyField, valueField := p.fields[keyIndex], p.fields[max(valueIndex, base64Index)]
+	if keyField.kind != '"' && (keyField.kind != '0' || !isDigits(keyField.text)) {
+		return "", "", fmt.Errorf("key %s is neither a string nor a number of plain digits", quoteCell(keyField.text))
+	}
+	value = valueField.text
+	switch {
+	case valueField.kind != '"' && (valueField.kind != '0' || base64Index >= 0):
+		err = errors.New("is neither a string nor an integer")
+	case base64Index >= 0:
+		var decoded []byte
+		if decoded, err = base64.StdEncoding.DecodeString(value); err != nil {
+			err = errors.New("is not valid base64")
+		}
+		value = string(decoded)
+	}
+	isAmount := valueField.kind == '0' || p.options.Amounts.isRequired() || valueIndex >= 0 && isAmountColumn(p.names[valueIndex])
+	if err == nil && isAmount && !p.options.Verbatim {
+		value, err = p.options.Amounts.parseAmount(value)
+	}
+	if err != nil {
+		return "", "", fmt.Errorf("value %s %w", quoteCell(valueField.text), err)
+	}
+	return keyField.text, value, nil
+}
+
+// splitFields sets p.names and p.fields to the members of the object in row.
+func (p *jsonRowParser) splitFields(row []byte) error {
+	p.input, p.names, p.fields = *bytes.NewBuffer(row), p.names[:0], p.fields[:0]
+	p.decoder.Reset(&p.input)
+	if token, err := p.decoder.ReadToken(); err != nil {
+		return err
+	} else if token.Kind() != '{' {
+		return fmt.Errorf("the line starts with %s", quoteCell(token.String()))
+	}
+	for {
+		name, err := p.decoder.ReadToken()
+		if err != nil {
+			return err
+		} else if name.Kind() == '}' {
+			break
+		}
+		p.names = append(p.names, normalizeName(name.String()))
+		field, err := p.readField()
+		if err != nil {
+			return err
+		}
+		p.fields = append(p.fields, field)
+	}
+	if len(bytes.TrimSpace(row[p.decoder.InputOffset():])) > 0 {
+		return errors.New("text follows the object")
+	}
+	return nil
+}
+
+func (p *jsonRowParser) readField() (jsonField, error) {
+	kind := p.decoder.PeekKind()
+	if kind != '"' {
+		literal, err := p.decoder.ReadValue()
+		return jsonField{kind, string(literal)}, err
+	}
+	token, err := p.decoder.ReadToken()
+	if err != nil {
+		return jsonField{}, err
+	}
+	return jsonField{kind, token.String()}, nil
+}

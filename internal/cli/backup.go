@@ -1,0 +1,109 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"bunting.example/wqkv/api/wqkv/v1/wqkvv1connect"
+	"bunting.example/wqkv/internal/backup"
+	"bunting.example/wqkv/internal/bulk"
+)
+
+type backupResult struct {
+	Status     string    `json:"status"`
+	Checksum   string    `json:"checksum"`
+	KeyCount   int64     `json:"keys"`
+	StartedAt  time.Time `json:"started_at"`
+	FinishedAt time.Time `json:"finished_at"`
+}
+
+func printBackupResult(command *cobra.Command, status string, manifest *backup.Manifest) error {
+	result := backupResult{status, manifest.Checksum, manifest.CountKeys(), manifest.StartedAt, manifest.FinishedAt}
+	return printResult(command, result, func(output io.Writer) {
+		fmt.Fprintf(output, "backup:\t%.12s\nstatus:\t%s\nkeys:\t%d\ntaken:\t%s to %s\n", result.Checksum, status, result.KeyCount,
+			result.StartedAt.Format(time.RFC3339), result.FinishedAt.Format(time.RFC3339))
+	})
+}
+
+func newBackupCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "backup DIRECTORY",
+		Short: "Copy a running cluster's data to a new directory",
+		Long: `Copy a running cluster's data to a new or empty directory. It requires the admin role.
+
+The backup holds every write acknowledged before it started. Each shard is copied at one instant,
+but different shards at different instants, so it can hold one half of a concurrent transfer.`,
+		Example: `  wqkv backup /backups/2027-01-07
+  wqkv restore /backups/2027-01-07 --dry-run   # verify it`,
+		Args: expectArguments("DIRECTORY"),
+	}
+	flags := addBulkFlags(command)
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		progress := newPhaseProgress(command)
+		defer progress.endLine()
+		scheme, _, _ := strings.Cut(flags.endpoints[0], "://")
+		return flags.runOnCluster(command.Context(), func(cluster bulk.Cluster) error {
+			source := backup.Source{Map: cluster.Router.GetMap(), RetryTimeout: flags.retryTimeout}
+			source.BuildClient = func(address string) wqkvv1connect.AdminClient {
+				return wqkvv1connect.NewAdminClient(flags.httpClient, scheme+"://"+address)
+			}
+			manifest, err := backup.Create(command.Context(), source, arguments[0], progress.reportProgress)
+			if err != nil {
+				return fmt.Errorf("no backup was made: %w", err)
+			}
+			progress.endLine()
+			return printBackupResult(command, "created", manifest)
+		})
+	}
+	return command
+}
+
+func newRestoreCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "restore DIRECTORY",
+		Short: "Load a backup into a new cluster of any size",
+		Long: `Load a backup into a new cluster of any size. It requires the admin role.
+
+Every checksum is verified before anything is written, and a cluster with other data is refused.
+Keep clients away until it ends. After an interruption, run the same command again.
+Every key gets a new version, and request IDs from before the restore are refused as expired.`,
+		Example: `  wqkv restore /backups/2027-01-07 --endpoints new1:7400,new2:7400`,
+		Args:    expectArguments("DIRECTORY"),
+	}
+	flags := addBulkFlags(command)
+	flags.addMaxInFlightFlag(command)
+	isDryRun := command.Flags().Bool("dry-run", false, "verify the backup without contacting a cluster")
+	maxClockSkew := command.Flags().Duration("max-clock-skew", 5*time.Second, "how far a client's clock may have been ahead; the restore waits until the backup is this old")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		if *maxClockSkew < 0 {
+			return newUsageError("--max-clock-skew is %v, expected 0 or more", *maxClockSkew)
+		}
+		progress := newPhaseProgress(command)
+		defer progress.endLine()
+		verified, err := backup.Open(command.Context(), arguments[0], progress.reportProgress)
+		if err != nil {
+			return err
+		}
+		status := "verified"
+		if !*isDryRun {
+			status = "restored"
+			err = flags.runOnCluster(command.Context(), func(cluster bulk.Cluster) error {
+				_, err := verified.Restore(command.Context(), cluster, backup.RestoreOptions{MaxClockSkew: *maxClockSkew, MaxInFlight: int(flags.maxInFlight)})
+				return err
+			})
+		}
+		if errors.Is(err, backup.ErrAlreadyRestored) {
+			status = "already_restored"
+		} else if err != nil {
+			return err
+		}
+		progress.endLine()
+		return printBackupResult(command, status, verified.Manifest)
+	}
+	return command
+}
