@@ -28,7 +28,7 @@ sum_proc_fields() { for pid in $pids; do cat "/proc/$pid/$1" 2>/dev/null; done |
 # bench prints one progress line per second; the CPU time is sampled at each.
 sample_cpu() {
   while read -r second rest; do
-    [[ $second =~ ^[0-9]+s$ ]] || { [[ $rest == *keys/s* ]] || echo "$second $rest" >&2; continue; }
+    [[ $second =~ ^[0-9]+s$ ]] || { [[ $second == *loading || $second == *verifying ]] || echo "$second $rest" >&2; continue; }
     sum_proc_fields stat '{sum += $14 + $15}' >>"$directory/cpu_ticks"
     action=AT_SECOND_${second%s}
     [ -z "${!action:-}" ] || bash -c "${!action}" >&2 &
