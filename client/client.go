@@ -36,9 +36,6 @@ type Config struct {
 	Endpoints []string
 	// TLS configures TLS. If it is nil, https endpoints use the system roots and others use no TLS.
 	TLS *tls.Config
-	// Token is sent as a bearer token. Nodes ignore it and authenticate the
-	// certificate in TLS; it is for a proxy in front of them.
-	Token string
 	// Timeout limits a call whose context has no deadline, and every asynchronous call. Default: 5 s.
 	Timeout time.Duration
 	// MaxInFlight bounds the unfinished operations; further ones fail with
@@ -77,7 +74,7 @@ func New(ctx context.Context, config Config) (*Client, error) {
 	c := &Client{
 		router: router.New(router.Config{
 			Endpoints:      config.Endpoints,
-			Dialer:         transport.Dialer{TLS: config.TLS, Token: config.Token},
+			Dialer:         transport.Dialer{TLS: config.TLS},
 			Timeout:        config.Timeout,
 			MaxInFlight:    config.MaxInFlight,
 			DisableHedging: config.DisableHedging,

@@ -23,7 +23,7 @@ func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 // startEchoServer returns a dialer for a server that sends every frame back.
 func startEchoServer(t testing.TB, useTLS bool) (Dialer, string) {
 	server := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		conn, err := Accept(writer, request, http.Header{"Echo": {request.Header.Get("Authorization")}})
+		conn, err := Accept(writer, request, http.Header{"Echo": {request.Header.Get("Echo")}})
 		if err != nil {
 			return
 		}
@@ -32,7 +32,7 @@ func startEchoServer(t testing.TB, useTLS bool) (Dialer, string) {
 		}
 	}))
 	t.Cleanup(server.Close)
-	dialer := Dialer{Token: "secret"}
+	var dialer Dialer
 	if useTLS {
 		server.TLS = &tls.Config{NextProtos: []string{"h2", "http/1.1"}}
 		server.StartTLS()
@@ -44,8 +44,8 @@ func startEchoServer(t testing.TB, useTLS bool) (Dialer, string) {
 }
 
 func dialEcho(t testing.TB, dialer Dialer, address string) *Conn {
-	conn, header, err := dialer.Dial(t.Context(), address, "/", nil)
-	if err != nil || header.Get("Echo") != "Bearer secret" {
+	conn, header, err := dialer.Dial(t.Context(), address, "/", http.Header{"Echo": {"value"}})
+	if err != nil || header.Get("Echo") != "value" {
 		t.Fatalf("Dial returned header %v, error %v", header, err)
 	}
 	t.Cleanup(func() { conn.Close() })

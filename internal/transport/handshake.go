@@ -37,8 +37,6 @@ func (e *RefusalError) Error() string {
 type Dialer struct {
 	// TLS enables TLS. An empty ServerName defaults to the host of the address.
 	TLS *tls.Config
-	// Token is sent as a bearer token.
-	Token string
 	// Wrap, if set, is applied to each TCP connection, below TLS.
 	Wrap func(net.Conn) net.Conn
 }
@@ -124,9 +122,6 @@ func (d Dialer) roundTrip(stream io.Writer, reader *bufio.Reader, address string
 		return nil, err
 	}
 	maps.Copy(message.Header, request.Header)
-	if d.Token != "" {
-		message.Header.Set("Authorization", "Bearer "+d.Token)
-	}
 	if err := message.Write(stream); err != nil {
 		return nil, fmt.Errorf("send request %s to %s: %w", request.Path, address, err)
 	}
