@@ -41,12 +41,17 @@ func (n *Node) runFlusher() {
 	for {
 		select {
 		case batch := <-n.disk.batches:
+			startTime := time.Now()
 			n.config.Faults.DelayFlush(n.ctx)
 			err := n.appendBatch(batch)
 			if err != nil && n.ctx.Err() == nil {
 				n.logger.Error("log flush failed; this node answers only reads until it is restarted", "sequence", batch.sequence, "error", err)
 			}
-			n.inbox.pushCall(func(e *engine.Engine) { e.CompleteBatch(err) })
+			duration := time.Since(startTime)
+			n.inbox.pushCall(func(e *engine.Engine) {
+				n.loop.measurements.FlushLatency.observe(duration)
+				e.CompleteBatch(err)
+			})
 		case <-n.ctx.Done():
 			return
 		}

@@ -12,7 +12,9 @@ import (
 type replyTarget struct {
 	responder responder
 	id        uint64
-	isRead    bool
+	kind      command.Kind
+	// admittedAt is the time of the iteration that passed the request to the engine.
+	admittedAt time.Duration
 }
 
 // responder receives results on the event loop. result is borrowed.
@@ -26,6 +28,9 @@ type eventLoop struct {
 	engine    *engine.Engine
 	startTime time.Time
 	stopped   chan struct{}
+	// iterationTime is the monotonic time at the start of this iteration.
+	iterationTime time.Duration
+	measurements  Measurements
 
 	// targets is indexed by ticket minus one, so that no ticket is zero.
 	targets     []replyTarget
@@ -48,6 +53,7 @@ func (l *eventLoop) run() {
 	for l.node.inbox.exchangeInputs(&batch) {
 		now := l.readClock()
 		l.engine.SetTime(now)
+		l.iterationTime = now.Monotonic
 		l.applyInputs(&batch)
 		deadline := l.engine.Flush()
 		l.sendResponses()
@@ -81,6 +87,7 @@ func (l *eventLoop) applyInputs(batch *inputs) {
 }
 
 func (l *eventLoop) allocateTicket(target replyTarget) engine.Ticket {
+	target.admittedAt = l.iterationTime
 	if last := len(l.freeTickets) - 1; last >= 0 {
 		ticket := l.freeTickets[last]
 		l.freeTickets, l.targets[ticket-1] = l.freeTickets[:last], target
@@ -104,6 +111,7 @@ func (l *eventLoop) Respond(ticket engine.Ticket, result *command.Result) {
 	target := l.targets[ticket-1]
 	l.targets[ticket-1] = replyTarget{}
 	l.freeTickets = append(l.freeTickets, ticket)
+	l.measurements.recordRequest(target.kind, result.Status, l.iterationTime-target.admittedAt)
 	target.responder.deliverResult(l, target, result)
 }
 

@@ -58,7 +58,7 @@ func checkRequest(request *wire.Request, decoded *command.Command, access Access
 		return checked, buildRefusal(command.StatusUnavailable, "%v", errNotInitialized)
 	}
 	checked = clientRequest{
-		replyTarget: replyTarget{id: request.ID, isRead: decoded.Kind.IsRead()},
+		replyTarget: replyTarget{id: request.ID, kind: decoded.Kind},
 		keyHash:     command.HashKey(decoded.Key),
 		size:        len(request.Body),
 		shard:       request.Shard,

@@ -161,7 +161,7 @@ func (s *session) sendFrame(frame []byte) {
 func (s *session) appendResponse(frame []byte, target replyTarget, result *command.Result) []byte {
 	if len(result.Value) > shedValueBytes && s.conn.CountQueuedBytes() > shedBacklogBytes {
 		result = &command.Result{Status: command.StatusUnknown, Message: "response dropped: the connection's send queue is full"}
-		if target.isRead {
+		if target.kind.IsRead() {
 			result.Status = command.StatusExhausted
 		}
 	}

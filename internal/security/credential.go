@@ -137,6 +137,9 @@ func (c *Credential) getMaterial() *material {
 	return loaded
 }
 
+// GetExpiry returns the end of the validity of the certificate that new connections use.
+func (c *Credential) GetExpiry() time.Time { return c.getMaterial().certificate.Leaf.NotAfter }
+
 // BuildServerConfig returns the TLS configuration of a node's listener. A client
 // certificate is optional so that health checks need none; see Identify.
 func (c *Credential) BuildServerConfig() *tls.Config {

@@ -9,8 +9,10 @@ import (
 	"connectrpc.com/grpcreflect"
 
 	"bunting.example/wqkv/api/wqkv/v1/wqkvv1connect"
+	"bunting.example/wqkv/internal/metrics"
 	"bunting.example/wqkv/internal/node"
 	"bunting.example/wqkv/internal/security"
+	"bunting.example/wqkv/internal/statuspage"
 	"bunting.example/wqkv/internal/wire"
 )
 
@@ -60,6 +62,8 @@ func (s *server) buildHandler() http.Handler {
 	route(security.RoleNone, checkBody(health, maxProbeRequestBytes), healthPath)
 	route(security.RoleNone, http.HandlerFunc(serveLiveness), "GET /healthz")
 	route(security.RoleNone, http.HandlerFunc(s.serveReadiness), "GET /readyz")
+	route(security.RoleRead, metrics.NewHandler(s.takeMetricsSnapshot), "GET /metrics")
+	route(security.RoleRead, statuspage.NewHandler(s.config.Name, s.getStatusWithShards), "GET /{$}")
 
 	route(security.RoleAdmin, http.HandlerFunc(pprof.Index), "/debug/pprof/")
 	route(security.RoleAdmin, http.HandlerFunc(pprof.Profile), "/debug/pprof/profile")

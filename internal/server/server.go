@@ -32,6 +32,8 @@ type server struct {
 	config Config
 	node   *node.Node
 	dialer transport.Dialer
+	// credential is nil without TLS.
+	credential *security.Credential
 	// adminClient carries Admin calls to other nodes.
 	adminClient *http.Client
 	// faults is nil unless fault injection is enabled.
@@ -65,7 +67,7 @@ func Run(ctx context.Context, config Config) (err error) {
 		if err != nil {
 			return err
 		}
-		s.dialer.TLS = credential.BuildClientConfig()
+		s.credential, s.dialer.TLS = credential, credential.BuildClientConfig()
 		listener = tls.NewListener(listener, credential.BuildServerConfig())
 	}
 	s.adminClient = newAdminClient(s.dialer.TLS)

@@ -1,0 +1,60 @@
+package server
+
+import (
+	"context"
+	"fmt"
+
+	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
+	"bunting.example/wqkv/internal/engine"
+	"bunting.example/wqkv/internal/metrics"
+	"bunting.example/wqkv/internal/placement"
+)
+
+// takeMetricsSnapshot contacts no other node, so a scrape costs the same at any cluster size.
+func (s *server) takeMetricsSnapshot(ctx context.Context) (snapshot *metrics.Snapshot, err error) {
+	snapshot = &metrics.Snapshot{
+		Self: placement.DeriveNodeID(s.config.Name), ClusterName: s.config.ClusterName, Zone: s.config.Zone,
+		GetNodeName: s.getNodeName, Traffic: s.node.GetTraffic(),
+	}
+	if snapshot.Status, err = s.node.GetStatus(ctx); err != nil {
+		return nil, err
+	}
+	if snapshot.Measurements, err = s.node.GetMeasurements(ctx); err != nil {
+		return nil, err
+	}
+	if snapshot.FreeDiskBytes, err = s.node.GetFreeDiskBytes(); err != nil {
+		return nil, fmt.Errorf("read the free disk space: %w", err)
+	}
+	snapshot.MemoryLimitBytes, snapshot.MinFreeDiskBytes = s.node.GetResourceLimits()
+	if clusterMap := s.node.ClusterMap(); clusterMap != nil {
+		snapshot.MapVersion, snapshot.ShardCount = clusterMap.Version, len(clusterMap.Shards)
+		snapshot.BelowMarginCount = s.countLedShardsBelowMargin(&snapshot.Status, clusterMap.Settings)
+	}
+	if s.credential != nil {
+		snapshot.CertificateNotAfter = s.credential.GetExpiry()
+	}
+	return snapshot, nil
+}
+
+// countLedShardsBelowMargin uses this node's own verdicts, as its planner does.
+func (s *server) countLedShardsBelowMargin(status *engine.Status, settings placement.Settings) int {
+	nodesByName := map[string]*wqkvv1.NodeSummary{}
+	for _, peer := range status.Peers {
+		nodesByName[s.getNodeName(peer.Node)] = &wqkvv1.NodeSummary{Health: peer.Verdict.State.String()}
+	}
+	count := 0
+	for _, shard := range status.Shards {
+		if shard.IsLeader && isBelowMargin(s.convertShardStatus(shard), settings, nodesByName) {
+			count++
+		}
+	}
+	return count
+}
+
+func (s *server) getStatusWithShards(ctx context.Context) (*wqkvv1.ClusterStatus, error) {
+	clusterMap := s.node.ClusterMap()
+	if clusterMap == nil {
+		return nil, errNotInitialized
+	}
+	return s.collectStatus(ctx, clusterMap).summarize(true), nil
+}
