@@ -180,3 +180,14 @@ func (s Summary) String() string {
 	}
 	return fmt.Sprintf("%s  failed %d", line, s.Failed)
 }
+
+// SummarizeInterval describes seconds [fromSecond, toSecond) of one run's results, without verifying them.
+func SummarizeInterval(results []*Result, fromSecond, toSecond int) Summary {
+	timeline := make([]Second, toSecond)
+	for _, result := range results {
+		for second := fromSecond; second < min(len(result.Timeline), toSecond); second++ {
+			timeline[second].merge(&result.Timeline[second])
+		}
+	}
+	return summarizeWindow(&results[0].Plan, timeline, fromSecond, toSecond)
+}

@@ -1,0 +1,110 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+
+	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
+	"bunting.example/wqkv/internal/command"
+)
+
+const (
+	hotKey           = "merchant/1"
+	hotRate          = 5000
+	reweightInterval = 0.1 // seconds
+)
+
+// startHotClients starts processes that each have one client of the hot key, and next to no other load.
+func (r *run) startHotClients(processCount, seconds int, arguments ...string) *load {
+	return r.startProcesses(processCount, seconds, append([]string{
+		"--workload", "merchant", "--hot-key", hotKey, "--hot-clients", "1", "--key-prefix", "unused/", "--keys", "1000", "--rate", "1",
+	}, arguments...)...)
+}
+
+func measureHotKey(r *run) error {
+	const processCount, reweightSecond, slowSecond, lastSecond = 48, faultSecond, 2 * faultSecond, 3*faultSecond + 1
+	rate, err := r.chooseRate(defaultLoadFraction)
+	if err != nil {
+		return err
+	}
+	r.chooseOrigin(processCount)
+	hot, wallet := r.startHotClients(processCount, lastSecond, "--hot-rate", fmt.Sprint(hotRate)), r.startWalletAt(rate, lastSecond)
+	shard := uint32(r.clusterMap.FindShard(command.HashKey([]byte(hotKey))))
+	getStatus := func(second float64) *wqkvv1.ShardStatus { return r.observer.findState(r.getTime(second)).shards[shard] }
+	r.scheduleAction(reweightSecond, func() error {
+		firstLeader := getStatus(reweightSecond).Leader
+		r.scheduleAction(slowSecond, func() error { return r.setFault(delayOutbound(grayDelay, firstLeader)) })
+		for step := 0; float64(step)*reweightInterval < lastSecond-reweightSecond; step++ {
+			second := reweightSecond + float64(step)*reweightInterval
+			if err := r.sleepUntil(second); err != nil {
+				return err
+			}
+			r.moveExtraVote(getStatus(second), step, firstLeader, second >= slowSecond)
+		}
+		return nil
+	})
+	if err := r.finishRun(hot, wallet); err != nil {
+		return err
+	}
+	fixed := printInterval("fixed", hot, 0, reweightSecond)
+	reweighted := printInterval("reweight", hot, reweightSecond, slowSecond-1)
+	printInterval("onset", hot, slowSecond, slowSecond+1)
+	slowed := printInterval("slowed", hot, slowSecond+1, lastSecond)
+	others := printInterval("others", wallet, 0, reweightSecond)
+	fmt.Printf("reweights: %d before the fault, %d after\n",
+		getStatus(slowSecond).Epoch-getStatus(reweightSecond).Epoch, getStatus(lastSecond).Epoch-getStatus(slowSecond).Epoch)
+	checkNoFailure(hot, wallet)
+	checkRatio("hot p99, reweighted", reweighted.Hot.P99Ms, 2, fixed.Hot.P99Ms)
+	checkRatio("hot p99, reweighted and slowed", slowed.Hot.P99Ms, 2, fixed.Hot.P99Ms)
+	checkRatio("other keys' write p99, reweighted", wallet.summarize(reweightSecond, slowSecond-1).Write.P99Ms, 1.5, others.Write.P99Ms)
+	checkRatio("other keys' write p99, slowed", wallet.summarize(slowSecond+1, lastSecond).Write.P99Ms, 1.5, others.Write.P99Ms)
+	return nil
+}
+
+// moveExtraVote gives every member two votes, and three to a different one at each step. Once
+// firstLeader is slow it has none. A change that a failover refuses is not repeated: the epochs count the rest.
+func (r *run) moveExtraVote(shard *wqkvv1.ShardStatus, step int, firstLeader string, isSlow bool) {
+	request := &wqkvv1.ReweightRequest{Target: &wqkvv1.ReweightRequest_Shard{Shard: shard.Shard}, Local: true}
+	var voters []*wqkvv1.Member
+	for _, member := range shard.Members {
+		next := &wqkvv1.Member{Node: member.Node}
+		if request.Members = append(request.Members, next); !isSlow || member.Node != firstLeader {
+			next.Votes, voters = 2, append(voters, next)
+		}
+	}
+	voters[step%len(voters)].Votes++
+	ctx, cancel := context.WithTimeout(r.ctx, 100*time.Millisecond)
+	defer cancel()
+	_, _ = r.admins[shard.Leader].Reweight(ctx, connect.NewRequest(request))
+}
+
+func measureHotCeiling(r *run) error {
+	const processCount, seconds = 8, 6
+	r.chooseOrigin(processCount)
+	hot := r.startHotClients(processCount, seconds, "--hot-rate", "0", "--concurrency", "256", "--history-limit", "50000")
+	if err := r.finishRun(hot); err != nil {
+		return err
+	}
+	summary := printInterval("all", hot, 0, seconds)
+	checkNoFailure(hot)
+	checkAtLeast("successful updates/s", summary.Hot.OpsPerSecond, 100_000)
+	return nil
+}
+
+func measureHotUpdate(r *run) error {
+	const processCount, seconds = 8, 10
+	r.chooseOrigin(processCount)
+	hot := r.startHotClients(processCount, seconds, "--hot-operation", "update", "--hot-rate", fmt.Sprint(hotRate))
+	if err := r.finishRun(hot); err != nil {
+		return err
+	}
+	summary := printInterval("all", hot, 0, seconds)
+	checkNoFailure(hot)
+	checkAtLeast("successful updates/s", float64(summary.Hot.Succeeded)/seconds, hotRate)
+	checkAtLeast("updates/s of the slowest process", float64(slices.Min(hot.report.HotClientSuccesses))/seconds, hotRate/processCount)
+	return nil
+}

@@ -1,0 +1,116 @@
+package main
+
+import (
+	"context"
+	"maps"
+	"sort"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+
+	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
+	"bunting.example/wqkv/api/wqkv/v1/wqkvv1connect"
+)
+
+const pollInterval = 200 * time.Millisecond
+
+// clusterState holds the newest leader's report of each shard.
+type clusterState struct {
+	time   time.Time
+	shards map[uint32]*wqkvv1.ShardStatus
+}
+
+func (s clusterState) sumVotes(node string) (votes int) {
+	for _, shard := range s.shards {
+		for _, member := range shard.Members {
+			if member.Node == node {
+				votes += int(member.Votes)
+			}
+		}
+	}
+	return votes
+}
+
+func (s clusterState) countLeaders(node string) (count int) {
+	for _, shard := range s.shards {
+		if shard.Leader == node {
+			count++
+		}
+	}
+	return count
+}
+
+// observer polls each node separately, so that a slow node delays no other's report.
+type observer struct {
+	mutex sync.Mutex
+	// states has an entry for each change, in time order.
+	states []clusterState
+}
+
+func startObserver(ctx context.Context, admins map[string]wqkvv1connect.AdminClient) *observer {
+	o := &observer{states: []clusterState{{shards: map[uint32]*wqkvv1.ShardStatus{}}}}
+	for _, admin := range admins {
+		go func() {
+			for ctx.Err() == nil {
+				// A node that is down has nothing to report.
+				if response, err := admin.GetNodeStatus(ctx, connect.NewRequest(&wqkvv1.GetNodeStatusRequest{LeadersOnly: true})); err == nil {
+					o.recordShards(response.Msg.Shards)
+				}
+				time.Sleep(pollInterval)
+			}
+		}()
+	}
+	return o
+}
+
+func (o *observer) recordShards(reports []*wqkvv1.ShardStatus) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	current := o.states[len(o.states)-1].shards
+	var next map[uint32]*wqkvv1.ShardStatus
+	for _, report := range reports {
+		if known := current[report.Shard]; report.Term > known.GetTerm() || report.Term == known.GetTerm() && report.Epoch > known.GetEpoch() {
+			if next == nil {
+				next = maps.Clone(current)
+			}
+			next[report.Shard] = report
+		}
+	}
+	if next != nil {
+		o.states = append(o.states, clusterState{time.Now(), next})
+	}
+}
+
+// findState returns what was known at a time.
+func (o *observer) findState(at time.Time) clusterState {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	return o.states[sort.Search(len(o.states), func(index int) bool { return o.states[index].time.After(at) })-1]
+}
+
+// changeCounts are the table changes and terms of an interval.
+type changeCounts struct {
+	reweights, maxShardReweights, elections int
+}
+
+func (r *run) countChanges(fromSecond, toSecond float64) (counts changeCounts) {
+	before, after := r.observer.findState(r.getTime(fromSecond)), r.observer.findState(r.getTime(toSecond))
+	for id, shard := range after.shards {
+		reweights := int(shard.Epoch) - int(before.shards[id].GetEpoch())
+		counts.reweights += reweights
+		counts.maxShardReweights = max(counts.maxShardReweights, reweights)
+		counts.elections += int(shard.Term - before.shards[id].GetTerm())
+	}
+	return counts
+}
+
+// findFirstSecond returns how long after fromSecond the state first matched, or infinity if it did not by toSecond.
+func (r *run) findFirstSecond(fromSecond, toSecond float64, matches func(clusterState) bool) float64 {
+	for second := fromSecond; second <= toSecond; second += 0.05 {
+		if matches(r.observer.findState(r.getTime(second))) {
+			return second - fromSecond
+		}
+	}
+	return never
+}

@@ -1,0 +1,136 @@
+package main
+
+import (
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/HdrHistogram/hdrhistogram-go"
+	"github.com/prometheus/procfs"
+
+	"bunting.example/wqkv/internal/bench"
+	"bunting.example/wqkv/internal/command"
+)
+
+const (
+	overloadFactor = 5
+	// immediateRetryCount retries follow a refusal without any delay.
+	immediateRetryCount = 3
+	overloadClientCount = 8
+	maxRefusalMs        = 100
+	// maxMemoryGrowth is the ratio of the peak resident memory in the overload to that at saturation.
+	maxMemoryGrowth = 2
+)
+
+// retryingStore resends a refused request at once, and times the refusals.
+type retryingStore struct {
+	bench.Store
+	mutex         sync.Mutex
+	refusalMicros *hdrhistogram.Histogram
+}
+
+func newRefusalHistogram() *hdrhistogram.Histogram {
+	return hdrhistogram.New(1, time.Minute.Microseconds(), 2)
+}
+
+func (s *retryingStore) Submit(request *command.Command, deadline time.Time, done func(*command.Result)) {
+	sentAt, retryCount := time.Now(), 0
+	var handleResult func(*command.Result)
+	handleResult = func(result *command.Result) {
+		if result.Status == command.StatusExhausted {
+			now := time.Now()
+			s.mutex.Lock()
+			_ = s.refusalMicros.RecordValue(now.Sub(sentAt).Microseconds())
+			s.mutex.Unlock()
+			if sentAt = now; retryCount < immediateRetryCount {
+				retryCount++
+				s.Store.Submit(request, deadline, handleResult)
+				return
+			}
+		}
+		done(result)
+	}
+	s.Store.Submit(request, deadline, handleResult)
+}
+
+// startSurge runs retrying clients from fromSecond, on their own keys.
+func (r *run) startSurge(rate float64, fromSecond, seconds int) (*load, []*retryingStore, error) {
+	surge := &load{results: make([]*bench.Result, overloadClientCount)}
+	var stores []*retryingStore
+	for index := range overloadClientCount {
+		inner, err := r.openStore()
+		if err != nil {
+			return nil, nil, err
+		}
+		store, config := &retryingStore{Store: inner, refusalMicros: newRefusalHistogram()}, bench.DefaultConfig()
+		config.KeyPrefix, config.KeyCount, config.Rate, config.BulkStore = "surge/", r.keyCount, rate, inner
+		config.GeneratorCount, config.GeneratorIndex = overloadClientCount, index
+		config.StartAt, config.Duration = r.getTime(float64(fromSecond)), time.Duration(seconds)*time.Second
+		config.Timeout = time.Second
+		stores = append(stores, store)
+		r.tasks.Go(func() (err error) {
+			defer inner.Close()
+			surge.results[index], err = bench.Generate(r.ctx, config, store)
+			return err
+		})
+	}
+	return surge, stores, nil
+}
+
+// readPeakMemoryMiB returns the highest peak resident memory of any node.
+func (r *run) readPeakMemoryMiB() (peakMiB float64, err error) {
+	for _, node := range r.cluster.Describe().Nodes {
+		process, err := procfs.NewProc(node.PID)
+		if err != nil {
+			return 0, err
+		}
+		status, err := process.NewStatus()
+		if err != nil {
+			return 0, err
+		}
+		peakMiB = max(peakMiB, float64(status.VmHWM>>20))
+	}
+	return peakMiB, nil
+}
+
+func measureOverload(r *run) error {
+	const surgeSeconds, surgeEnd, lastSecond = 8, faultSecond + 8, faultSecond + 16
+	peak, err := r.measureSaturation()
+	if err != nil {
+		return err
+	}
+	peakMemoryMiB, err := r.readPeakMemoryMiB()
+	if err != nil {
+		return err
+	}
+	r.chooseOrigin(overloadClientCount)
+	wallet := r.startWalletAt(peak*defaultLoadFraction, lastSecond)
+	surge, stores, err := r.startSurge(peak*(overloadFactor-defaultLoadFraction), faultSecond, surgeSeconds)
+	if err != nil {
+		return err
+	}
+	if err := r.finishRun(wallet, surge); err != nil {
+		return err
+	}
+	surgeMemoryMiB, err := r.readPeakMemoryMiB()
+	if err != nil {
+		return err
+	}
+	refusals := newRefusalHistogram()
+	for _, store := range stores {
+		refusals.Merge(store.refusalMicros)
+	}
+	goodput := surge.summarize(0, surgeSeconds).OpsPerSecond + wallet.summarize(faultSecond, surgeEnd).OpsPerSecond
+	changes := r.countChanges(0, lastSecond)
+	fmt.Printf("peak %.0f/s, goodput %.0f/s, refusals %d/s, send delay p99 %.0f ms, failures %v\n",
+		peak, goodput, refusals.TotalCount()/surgeSeconds, surge.report.SendDelay.P99Ms, surge.report.FailureCounts)
+	healthy := printInterval("healthy", wallet, 0, faultSecond-1)
+	after := printInterval("after", wallet, surgeEnd+2, lastSecond)
+	checkAtLeast("goodput, % of peak", 100*goodput/peak, 80)
+	checkAtMost("refusal p99, ms", float64(refusals.ValueAtPercentile(99))/1000, maxRefusalMs)
+	checkAtMost("peak memory of a node, MiB", surgeMemoryMiB, maxMemoryGrowth*peakMemoryMiB)
+	checkRatio("write p99 from 2 s after", after.Write.P99Ms, 1.5, healthy.Write.P99Ms)
+	checkAtMost("reweights", float64(changes.reweights), 0)
+	checkAtMost("elections", float64(changes.elections), 0)
+	return nil
+}

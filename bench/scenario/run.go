@@ -1,0 +1,145 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"syscall"
+	"time"
+
+	"github.com/prometheus/procfs"
+	"golang.org/x/sync/errgroup"
+
+	"bunting.example/wqkv/api/wqkv/v1/wqkvv1connect"
+	"bunting.example/wqkv/internal/devcluster"
+	"bunting.example/wqkv/internal/placement"
+	"bunting.example/wqkv/internal/router"
+)
+
+// run is one case on its own cluster.
+type run struct {
+	*options
+	title      string
+	ctx        context.Context
+	cluster    *devcluster.Cluster
+	clusterMap *placement.Map
+	admins     map[string]wqkvv1connect.AdminClient
+	observer   *observer
+
+	// origin is second 0. tasks are the load generators and the scheduled faults.
+	origin time.Time
+	tasks  errgroup.Group
+}
+
+func runScenario(ctx context.Context, o *options, selected scenario) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	directory := filepath.Join(o.directory, selected.name)
+	defer os.RemoveAll(directory)
+	startContext, cancelStart := context.WithTimeout(ctx, time.Minute)
+	defer cancelStart()
+	cluster, err := devcluster.Start(startContext, devcluster.Config{
+		BinaryPath: o.binaryPath, DataDirectory: directory, BasePort: o.basePort, Settings: &o.settings,
+		NodeCount: selected.nodeCount, ZoneCount: selected.zoneCount, ServerArguments: []string{"--mechanisms=" + o.mechanisms},
+	})
+	if err != nil {
+		return err
+	}
+	r := &run{options: o, title: selected.description, ctx: ctx, cluster: cluster, admins: map[string]wqkvv1connect.AdminClient{}}
+	defer r.killCluster()
+	for _, node := range cluster.Describe().Nodes {
+		r.admins[node.ID] = wqkvv1connect.NewAdminClient(&http.Client{Transport: &http.Transport{}}, node.APIURL)
+		if o.serverCPUs == "" {
+			continue
+		}
+		if output, err := exec.Command("taskset", "--all-tasks", "--pid", "--cpu-list", o.serverCPUs, strconv.Itoa(node.PID)).CombinedOutput(); err != nil {
+			return fmt.Errorf("taskset: %w: %s", err, output)
+		}
+	}
+	mapSource := router.New(router.Config{Endpoints: cluster.ListEndpoints()})
+	r.clusterMap, err = mapSource.LoadMap(startContext)
+	mapSource.Close()
+	if err != nil {
+		return err
+	}
+	r.observer = startObserver(ctx, r.admins)
+	fmt.Printf("== %s: replicas %d, load average %.0f\n", selected.name, o.settings.ReplicaCount, readLoadAverage())
+	return selected.measure(r)
+}
+
+// killCluster skips the graceful shutdown, which a paused node or a stalled disk would delay. The data is discarded.
+func (r *run) killCluster() {
+	for node := range r.admins {
+		_ = r.cluster.SignalNode(node, syscall.SIGKILL)
+	}
+	_ = r.cluster.Stop()
+}
+
+// readLoadAverage returns zero where /proc is missing.
+func readLoadAverage() float64 {
+	if proc, err := procfs.NewDefaultFS(); err == nil {
+		if average, err := proc.LoadAvg(); err == nil {
+			return average.Load1
+		}
+	}
+	return 0
+}
+
+// getTime returns the time of a second of the run.
+func (r *run) getTime(second float64) time.Time {
+	return r.origin.Add(time.Duration(second * float64(time.Second)))
+}
+
+func (r *run) sleepUntil(second float64) error {
+	select {
+	case <-time.After(time.Until(r.getTime(second))):
+	case <-r.ctx.Done():
+	}
+	return r.ctx.Err()
+}
+
+// scheduleAction runs action at a second of the run.
+func (r *run) scheduleAction(second float64, action func() error) {
+	r.tasks.Go(func() error {
+		if err := r.sleepUntil(second); err != nil {
+			return err
+		}
+		return action()
+	})
+}
+
+// finishRun waits for all tasks, verifies each load's answers and reports the timeline of the first.
+func (r *run) finishRun(loads ...*load) error {
+	err := r.tasks.Wait()
+	for index := 0; err == nil && index < len(loads); index++ {
+		err = loads[index].verifyAnswers(r.ctx)
+	}
+	if err != nil {
+		return cmp.Or(r.ctx.Err(), err)
+	}
+	if r.printsTimeline {
+		r.printTimeline(loads[0])
+	}
+	if r.plotPath != "" {
+		return r.drawPlot(loads[0])
+	}
+	return err
+}
+
+func (r *run) printTimeline(measured *load) {
+	for _, second := range measured.report.Timeline {
+		from, to := float64(second.Second), float64(second.Second+1)
+		state, changes := r.observer.findState(r.getTime(to)), r.countChanges(from, to)
+		fmt.Printf("%3d %7.0f/s  read %s  write %s", second.Second, second.OpsPerSecond, formatPercentiles(second.Read), formatPercentiles(second.Write))
+		if second.Hot != nil {
+			fmt.Printf("  hot %s", formatPercentiles(*second.Hot))
+		}
+		fmt.Printf("  send p99 %4.1f  failed %d  %s votes %d leaders %d  reweights %d elections %d\n", second.SendDelay.P99Ms,
+			second.Failed, victim, state.sumVotes(victim), state.countLeaders(victim), changes.reweights, changes.elections)
+	}
+}
