@@ -1,0 +1,115 @@
+# Prometheus alert rules. One job is one cluster.
+groups:
+  - name: wqkv
+    rules:
+      - alert: WqkvShardsNotServing
+        expr: max by (job) (wqkv_cluster_shards) - sum by (job) (wqkv_shards_serving) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} shards of {{ $labels.job }} have no leader with a write quorum."
+          runbook: docs/runbook.md#shards-not-serving
+
+      - alert: WqkvRequestsFailing
+        expr: |
+          sum by (job) (rate(wqkv_requests_total{status=~"unavailable|unknown|resource_exhausted"}[2m]))
+          / sum by (job) (rate(wqkv_requests_total[2m])) > 0.01
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of the attempts on {{ $labels.job }} fail."
+          runbook: docs/runbook.md#shards-not-serving
+
+      - alert: WqkvShardsBelowMargin
+        expr: sum by (job) (wqkv_shards_below_margin) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} shards of {{ $labels.job }} are below their failure margin."
+          runbook: docs/runbook.md#dead-node
+
+      - alert: WqkvDiskFailed
+        expr: wqkv_disk_failed == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "A flush failed on {{ $labels.instance }}; it answers only reads."
+          runbook: docs/runbook.md#lost-disk
+
+      - alert: WqkvResourceLimited
+        expr: wqkv_resource_limited == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} is at its memory or disk limit and refuses new data."
+          runbook: docs/runbook.md#full-disk-or-memory
+
+      - alert: WqkvScrapeFailing
+        expr: up{job=~"wqkv.*"} == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "Prometheus cannot scrape {{ $labels.instance }}."
+          runbook: docs/runbook.md#dead-node
+
+      - alert: WqkvNodeDown
+        expr: quantile by (job, peer) (0.5, wqkv_peer_health) == 2
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "Most peers of {{ $labels.peer }} find it down."
+          runbook: docs/runbook.md#dead-node
+
+      - alert: WqkvNodeSlow
+        expr: quantile by (job, peer) (0.5, wqkv_peer_health) == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Most peers of {{ $labels.peer }} find it slow."
+          runbook: docs/runbook.md#slow-node
+
+      - alert: WqkvWriteLatencyHigh
+        expr: histogram_quantile(0.99, sum by (job, le) (rate(wqkv_request_duration_seconds_bucket{class="write"}[5m]))) > 0.1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Write p99 of {{ $labels.job }} is {{ $value | humanizeDuration }}."
+          runbook: docs/runbook.md#slow-node
+
+      - alert: WqkvVotesFlapping
+        expr: sum by (job) (increase(wqkv_reweights_total[15m])) > 4 * max by (job) (wqkv_cluster_shards)
+        for: 20m
+        labels: {severity: warning}
+        annotations:
+          summary: "The vote tables of {{ $labels.job }} keep changing."
+          runbook: docs/runbook.md#slow-node
+
+      - alert: WqkvRecoveryStalled
+        expr: wqkv_replicas_recovering > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} replicas on {{ $labels.instance }} are still recovering."
+          runbook: docs/runbook.md#lost-disk
+
+      - alert: WqkvDiskLow
+        expr: wqkv_disk_free_bytes < 4 * wqkv_disk_min_free_bytes
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has {{ $value | humanize1024 }}B of free disk space."
+          runbook: docs/runbook.md#full-disk-or-memory
+
+      - alert: WqkvMemoryHigh
+        expr: wqkv_memory_live_bytes / wqkv_memory_limit_bytes > 0.6
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} uses {{ $value | humanizePercentage }} of its memory limit; it refuses new data at 75%."
+          runbook: docs/runbook.md#full-disk-or-memory
+
+      - alert: WqkvCertificateExpiring
+        expr: wqkv_certificate_expiry_timestamp_seconds - time() < 21 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}."
+          runbook: docs/runbook.md#expiring-certificate
