@@ -12,6 +12,7 @@ import (
 
 	"bunting.example/wqkv/internal/codec"
 	"bunting.example/wqkv/internal/kv"
+	"bunting.example/wqkv/internal/placement"
 	"bunting.example/wqkv/internal/quorum"
 	"bunting.example/wqkv/internal/replica"
 	"bunting.example/wqkv/internal/storage"
@@ -40,6 +41,9 @@ func Restore(store storage.Store, parallelism int) (*Restored, error) {
 	restored.Report = report
 
 	shards := slices.Sorted(maps.Keys(images))
+	if count := len(shards); count > 0 && shards[count-1] > placement.MaxShardCount {
+		return nil, fmt.Errorf("the log names shard %d, and the limit is %d: %w", shards[count-1], placement.MaxShardCount, codec.ErrMalformed)
+	}
 	restored.replicas = make([]replica.Restored, len(shards))
 	checkpoints := make([]*replica.Checkpoint, len(shards))
 	var group errgroup.Group

@@ -85,6 +85,8 @@ func (e *Engine) flushShards() {
 	e.scratch.prefetcher.Flush()
 	for _, dirty := range e.dirtyShards {
 		dirty.isDirty = false
+		// A reply deferred in this iteration is not in flushWaiters yet, and its batch may have completed since.
+		dirty.NoteFlush()
 		dirty.Flush()
 		if !dirty.isFastTicked && dirty.NeedsFastTick() {
 			dirty.isFastTicked = true

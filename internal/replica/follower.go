@@ -76,7 +76,8 @@ func (r *Replica) ReceiveSnapshot(from quorum.NodeID, message *Message, checkpoi
 	}()
 	reader := codec.NewReader(message.Payload)
 	base := readBase(&reader)
-	if err := reader.Finish(); err != nil || r.env.DiskFailed {
+	// A snapshot from before the replica's removal is a delayed duplicate, and must not revive it.
+	if err := reader.Finish(); err != nil || r.env.DiskFailed || base.Position.Index < r.state.Tombstone.Index {
 		return err
 	}
 	r.observeTerm(message.Term)

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"encoding/binary"
+	"math"
 	"time"
 
 	"bunting.example/wqkv/internal/codec"
@@ -55,7 +56,12 @@ func (b *Base) appendTo(dst []byte) []byte {
 }
 
 func readBase(reader *codec.Reader) Base {
-	return Base{Position: readPosition(reader), ConfigPosition: readPosition(reader), Config: readConfig(reader)}
+	base := Base{Position: readPosition(reader), ConfigPosition: readPosition(reader), Config: readConfig(reader)}
+	// A truncation would delete a table that is after the state. Only a replica without data has one.
+	if index := base.Position.Index; index > math.MaxInt64 || index > 0 && base.ConfigPosition.Index > index {
+		reader.Fail()
+	}
+	return base
 }
 
 // Checkpoint is a durable copy of a store. The zero value is the empty store.

@@ -1,0 +1,159 @@
+package engine_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"bunting.example/wqkv/internal/command"
+	"bunting.example/wqkv/internal/quorum"
+	"bunting.example/wqkv/internal/storage/memfs"
+)
+
+// writeKeys writes count distinct keys through node 1, slowly enough for checkpoints to keep up.
+func (c *cluster) writeKeys(count int) {
+	c.t.Helper()
+	for index := range count {
+		put := c.buildPut(strings.Repeat("x", 100))
+		put.Key = fmt.Appendf(nil, "filler/%d", index)
+		c.expectStatus(c.submit(1, put), command.StatusOK)
+		c.advance(10 * stepInterval)
+	}
+}
+
+// etcd issue 13766.
+func TestCrashAtEveryDiskOperationLeavesReplicasEqual(t *testing.T) {
+	for operationCount, finished := 0, false; !finished; operationCount++ {
+		c := startCluster(t, enableFrequentCheckpoints)
+		// Node 3 installs a snapshot, appends, writes checkpoints and truncates its log.
+		c.partition(3)
+		c.writeKeys(12)
+		disk := c.nodes[3].disk
+		lastOperation := disk.CountOperations() + operationCount
+		disk.CrashAfter(operationCount)
+		c.heal()
+		c.writeKeys(20)
+		counters := c.nodes[3].engine.GetStatus().Counters
+		if finished = disk.CountOperations() <= lastOperation; finished && (counters.SnapshotsInstalled == 0 || counters.Checkpoints == 0) {
+			t.Fatalf("counters are %+v, expected a snapshot and a checkpoint", counters)
+		}
+
+		c.start(3)
+		if restored := c.nodes[3].restored; restored.Report.Damaged || len(restored.CorruptShards) > 0 {
+			t.Fatalf("a crash after %d operations was reported as corruption", operationCount)
+		}
+		c.expectEqualReplicas()
+	}
+}
+
+// Redis issue 8111.
+func TestNodeAcknowledgesNothingAfterFailedFlush(t *testing.T) {
+	for _, failing := range []quorum.NodeID{1, 3} {
+		c := startCluster(t)
+		c.partition(1, 2, 3)
+		c.nodes[failing].disk.FailAfter(1) // the write succeeds and the sync fails
+		for range 3 {
+			if result := c.waitForResult(c.submit(1, c.buildPut("unacknowledged"))); result.Status == command.StatusOK {
+				t.Fatalf("a write was acknowledged with the failed disk of node %d in its quorum", failing)
+			}
+		}
+		operationCount := c.nodes[failing].disk.CountOperations()
+
+		c.heal()
+		c.put(c.waitForLeader(allNodes...), "new")
+		c.advance(settleDelay)
+		if status := c.nodes[failing].engine.GetStatus(); status.DiskError == "" || c.nodes[failing].disk.CountOperations() != operationCount {
+			t.Fatalf("node %d reports disk error %q, expected an error and no further disk operation", failing, status.DiskError)
+		}
+		c.expectReadsRefused(failing)
+		c.start(failing)
+		c.expectEqualReplicas()
+	}
+}
+
+func TestCorruptFileIsDetectedNeverServedAndRepaired(t *testing.T) {
+	for name, test := range map[string]struct {
+		marker     string
+		isDetected func(*node) bool
+	}{
+		"log":        {"value in the log", func(n *node) bool { return n.restored.Report.Damaged }},
+		"checkpoint": {"value in the checkpoint", func(n *node) bool { return slices.Contains(n.restored.CorruptShards, dataShard) }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t)
+			c.partition(4, 5)
+			c.put(1, test.marker)
+			if name == "checkpoint" {
+				// The snapshot that restores node 3 becomes its checkpoint.
+				c.heal()
+				c.replaceDisk(3, memfs.New())
+				c.waitForRecovery(3)
+			}
+			c.writeKeys(3) // so that the corrupt batch is not the tail of the log
+			c.advance(settleDelay)
+			c.crash(3)
+			disk := c.nodes[3].disk
+			for _, path := range disk.ListPaths() {
+				disk.EditFile(path, func(data []byte) []byte {
+					return []byte(strings.ReplaceAll(string(data), "value in", "VALUE IN"))
+				})
+			}
+			c.partition(3, 4, 5)
+			c.start(3)
+			if !test.isDetected(c.nodes[3]) {
+				t.Fatal("the corruption was not detected")
+			}
+			c.expectReadsRefused(3)
+			c.expectReadsRefused(5)
+
+			c.heal()
+			c.expectValue(test.marker, 3)
+			c.expectEqualReplicas()
+			c.start(3)
+			if test.isDetected(c.nodes[3]) {
+				t.Fatal("the disk is still corrupt after the repair")
+			}
+		})
+	}
+}
+
+func TestRandomBitFlipNeverChangesAnswer(t *testing.T) {
+	for seed := range uint64(40) {
+		c := startCluster(t, enableFrequentCheckpoints)
+		c.writeKeys(20)
+		c.put(1, "new")
+		c.advance(settleDelay)
+		c.nodes[3].disk.Corrupt(seed)
+		c.start(3)
+		c.expectValue("new", 3)
+		c.expectEqualReplicas()
+	}
+}
+
+// The reply is deferred and its batch completes in one iteration of the event loop, on an otherwise idle node.
+func TestReplyDeferredInSameIterationAsItsFlushIsSent(t *testing.T) {
+	c := startCluster(t)
+	c.partition(1, 2, 3)
+	c.put(1, "new")
+	follower := c.nodes[3]
+	c.advance(100 * stepInterval)
+	follower.diskStalled = true
+	c.waitUntil("node 3 flushes its commit index", func() bool { return len(follower.diskTasks) > 0 })
+
+	// Node 1 probes node 3, whose reply needs no new record.
+	var probe []frame
+	c.intercept = func(sent frame) bool {
+		if sent.to == 3 {
+			probe = append(probe, sent)
+		}
+		return sent.to == 3
+	}
+	follower.engine.NoteConnectionReset(1)
+	c.advance(160 * stepInterval)
+	c.inFlight, c.intercept, follower.diskStalled = append(c.inFlight, probe...), nil, false
+	c.advance(settleDelay)
+	if ready := c.getStatus(1).Ready; !slices.Contains(ready, 3) {
+		t.Fatalf("ready members are %v, expected node 3 to have answered the probe", ready)
+	}
+}

@@ -1,0 +1,60 @@
+package replica_test
+
+import (
+	"strings"
+	"testing"
+
+	"bunting.example/wqkv/internal/replica"
+)
+
+func TestLostMessageOfAnyKindOnlyDelaysFailover(t *testing.T) {
+	for _, kind := range []replica.MessageKind{
+		replica.PreVote, replica.PreVoteReply, replica.Vote, replica.VoteReply, replica.Append, replica.AppendReply, replica.Snapshot,
+	} {
+		c := startCluster(t, majorityTable)
+		lost := c.drop(filter{kind: kind})
+		c.crash(1)
+		c.wipe(5)
+		c.waitUntil("a message is lost", func() bool { return len(lost.captured) > 0 })
+		c.advance(settleDelay)
+		lost.remove()
+		c.waitForRecovery(5)
+		c.put(c.waitForLeader(2, 3, 4, 5), "new")
+	}
+}
+
+func TestLostTransferLeavesShardWithLeader(t *testing.T) {
+	c := startCluster(t, majorityTable)
+	c.drop(filter{kind: replica.Transfer})
+	if err := c.nodes[1].replica.TransferLeadership(2); err != nil {
+		t.Fatal(err)
+	}
+	c.waitUntil("node 1 steps down", func() bool { return !c.getStatus(1).IsLeader })
+	c.put(c.waitForLeader(1, 2, 3, 4, 5), "new")
+}
+
+// TiKV issue 424.
+func TestSlowSnapshotConvergesUnderWrites(t *testing.T) {
+	const retainedBytes = 8 << 10
+	c := startCluster(t, majorityTable)
+	c.nodes[1].env.RetainedLogBytes = retainedBytes
+	writeBytes := func(count int) {
+		for range count >> 10 {
+			c.put(1, strings.Repeat("x", 1<<10))
+			c.advance(tickInterval)
+		}
+	}
+	c.partition(5)
+	writeBytes(4 * retainedBytes)
+	transfer := c.drop(filter{kind: replica.Snapshot})
+	transfer.keepsTransferOpen = true
+	c.heal()
+	writeBytes(10 * retainedBytes)
+	transfer.release()
+	c.nodes[1].replica.NoteSnapshotEnd(5, true)
+	writeBytes(4 * retainedBytes)
+	c.advance(settleDelay)
+	if count := c.nodes[1].env.Counters.SnapshotsSent; count != 1 || c.getStatus(5).Last != c.getStatus(1).Last {
+		t.Fatalf("node 5 is at %v after %d snapshots, expected %v after one", c.getStatus(5).Last, count, c.getStatus(1).Last)
+	}
+}

@@ -1,0 +1,122 @@
+package replica_test
+
+import (
+	"slices"
+
+	"bunting.example/wqkv/internal/quorum"
+	"bunting.example/wqkv/internal/replica"
+)
+
+type envelope struct {
+	replica.Message
+	from, to quorum.NodeID
+	// snapshot is the encoded store that follows a Snapshot header.
+	snapshot []byte
+}
+
+// filter selects messages. A zero field matches every message.
+type filter struct {
+	from, to  nodeIDs
+	kind      replica.MessageKind
+	predicate func(*envelope) bool
+}
+
+func (f *filter) matches(sent *envelope) bool {
+	return (f.from == nil || slices.Contains(f.from, sent.from)) && (f.to == nil || slices.Contains(f.to, sent.to)) &&
+		(f.kind == 0 || f.kind == sent.Kind) && (f.predicate == nil || f.predicate(sent))
+}
+
+// rule captures the messages that match its filter until it is removed.
+type rule struct {
+	filter
+	cluster   *cluster
+	withholds bool
+	captured  []*envelope
+	// keepsTransferOpen leaves NoteSnapshotEnd for a withheld snapshot to the script.
+	keepsTransferOpen bool
+}
+
+type network struct {
+	inFlight []*envelope
+	rules    []*rule
+	// sides holds each node's side of the partition.
+	sides [nodeCount + 1]int
+}
+
+// drop withholds matching messages. They are lost unless the script calls release or replay.
+func (c *cluster) drop(selected filter) *rule {
+	added := c.record(selected)
+	added.withholds = true
+	return added
+}
+
+// record delivers matching messages and keeps a duplicate of each for replay.
+func (c *cluster) record(selected filter) *rule {
+	added := &rule{filter: selected, cluster: c}
+	c.rules = append(c.rules, added)
+	return added
+}
+
+func (r *rule) remove() {
+	r.cluster.rules = slices.DeleteFunc(r.cluster.rules, func(active *rule) bool { return active == r })
+}
+
+// replay delivers the captured messages, regardless of partitions and rules.
+func (r *rule) replay() {
+	r.cluster.t.Helper()
+	if len(r.captured) == 0 {
+		r.cluster.t.Fatal("the rule captured no message to replay")
+	}
+	for _, sent := range r.captured {
+		r.cluster.nodes[sent.to].receive(sent)
+	}
+	r.cluster.deliverAll()
+}
+
+func (r *rule) release() {
+	r.cluster.t.Helper()
+	r.remove()
+	r.replay()
+}
+
+// partition disconnects ids from all other nodes, and ends the previous partition.
+func (c *cluster) partition(ids ...quorum.NodeID) {
+	c.sides = [nodeCount + 1]int{}
+	for _, id := range ids {
+		c.sides[id] = 1
+	}
+	c.deliverAll()
+}
+
+func (c *cluster) heal() { c.partition() }
+
+// dropAcross is like partition, except that no node detects it, so that a leader does not step down.
+func (c *cluster) dropAcross(ids ...quorum.NodeID) *rule {
+	return c.drop(filter{predicate: func(sent *envelope) bool {
+		return slices.Contains(ids, sent.from) != slices.Contains(ids, sent.to)
+	}})
+}
+
+func (c *cluster) isConnected(a, b quorum.NodeID) bool { return c.sides[a] == c.sides[b] }
+
+func (c *cluster) routeMessages() (progressed bool) {
+	routed := c.inFlight
+	c.inFlight = nil
+	for _, sent := range routed {
+		delivered, endsTransfer := c.isConnected(sent.from, sent.to), sent.Kind == replica.Snapshot
+		for _, active := range c.rules {
+			if active.matches(sent) {
+				active.captured = append(active.captured, sent)
+				delivered = delivered && !active.withholds
+				endsTransfer = endsTransfer && !active.keepsTransferOpen
+			}
+		}
+		if delivered {
+			c.nodes[sent.to].receive(sent)
+		}
+		if endsTransfer {
+			c.nodes[sent.from].replica.NoteSnapshotEnd(sent.to, delivered && c.nodes[sent.to].isRunning())
+		}
+	}
+	return len(routed) > 0
+}

@@ -1,0 +1,230 @@
+package replica_test
+
+import (
+	"testing"
+	"time"
+
+	"bunting.example/wqkv/internal/command"
+	"bunting.example/wqkv/internal/quorum"
+	"bunting.example/wqkv/internal/replica"
+)
+
+// The rules A, B and C are those of docs/protocol.md.
+
+// pollReads reads through a node for the given duration, or until a read is not refused.
+func (c *cluster) pollReads(id quorum.NodeID, duration time.Duration) (result command.Result) {
+	c.t.Helper()
+	for end := c.now + duration; c.now < end; c.advance(tickInterval) {
+		if result = c.waitForResult(c.submit(id, buildGet())); result.Status == command.StatusOK {
+			break
+		}
+	}
+	return result
+}
+
+func (c *cluster) expectReadsRefused(id quorum.NodeID, duration time.Duration) {
+	c.t.Helper()
+	if result := c.pollReads(id, duration); result.Status == command.StatusOK {
+		c.t.Fatalf("read through node %d gave %q, expected refusals for %v", id, result.Value, duration)
+	}
+}
+
+// TigerBeetle issue 2767.
+func TestNodeWithEmptyOrOldDiskDoesNotCompleteQuorum(t *testing.T) {
+	// Without a witness, a rollback is safe only until the other voters are silent.
+	for fault, duration := range map[string]time.Duration{"empty disk": 2 * recoveryTimeout, "old disk": recoveryTimeout / 3} {
+		t.Run(fault, func(t *testing.T) {
+			c := startCluster(t, majorityTable)
+			image := c.copyDisk(3)
+			c.partition(4, 5)
+			c.put(1, "new")
+			if fault == "empty disk" {
+				image = disk{}
+			}
+			c.rollBack(3, image)
+			c.partition(3, 4, 5)
+			c.expectReadsRefused(5, duration)
+			c.expectNoLeader(duration, 3, 4, 5)
+
+			c.heal()
+			c.waitForRecovery(3)
+			c.expectValue("new", 3, 4, 5)
+		})
+	}
+}
+
+func TestRecoveringMemberDoesNotCompleteCommit(t *testing.T) {
+	c := startCluster(t, majorityTable)
+	c.dropAcross(4, 5)
+	c.start(3)
+	c.expectStatus(c.submit(1, c.buildPut("new")), command.StatusUnknown)
+}
+
+func TestRuleBRestartsShardWithEveryVoter(t *testing.T) {
+	c := startCluster(t, buildTable(3, 3, 1, 1, 1, 1, 1, 0))
+	c.partition(4, 5, 6)
+	c.put(1, "new")
+	c.crash(3, 6)
+	c.heal()
+	c.wipe(1, 2)
+	c.start(4, 5)
+	c.expectNoLeader(2*recoveryTimeout, 1, 2, 4, 5)
+
+	// The last copy returns, still recovering. The member with zero votes is not needed.
+	c.start(3)
+	startedAt := c.now
+	c.waitForLeader(3)
+	c.waitForRecovery(1, 2, 3, 4, 5)
+	if elapsed := c.now - startedAt; elapsed >= recoveryTimeout {
+		t.Fatalf("recovery took %v, expected less than recovery_timeout", elapsed)
+	}
+	c.expectValue("new", 1, 2, 3, 4, 5)
+}
+
+func TestRuleBRefusesWhenLostMembersHoldWriteQuorum(t *testing.T) {
+	c := startCluster(t, majorityTable)
+	c.partition(4, 5)
+	c.put(1, "new")
+	c.wipe(1, 2, 3)
+	c.heal()
+	c.expectReadsRefused(5, 2*recoveryTimeout)
+	c.expectNoLeader(recoveryTimeout, 1, 2, 3, 4, 5)
+}
+
+func TestRuleBAppliesToEachHalfOfJointTable(t *testing.T) {
+	c := startCluster(t, buildTable(3, 3, 1, 1, 1, 1, 1, 0))
+	next := buildTable(3, 3, 1, 1, 1, 1, 0, 1)
+	c.drop(filter{kind: replica.AppendReply})
+	c.beginReweight(1, next)
+	c.rules = nil
+	for _, absent := range (nodeIDs{5, 6}) {
+		c.start(1, 2, 3, 4, 5, 6)
+		c.crash(absent)
+		c.expectNoLeader(recoveryTimeout/2, 1, 2, 3, 4)
+	}
+	c.start(6)
+	c.waitForRecovery(1, 2, 3, 4, 5, 6)
+	c.advance(settleDelay)
+	c.expectTable(1, next)
+}
+
+// startWithTwoDeadVoters restarts nodes 1 to 3 while nodes 4 and 5 are dead, so that only rule C can apply.
+func startWithTwoDeadVoters(t *testing.T) *cluster {
+	c := startCluster(t, majorityTable)
+	c.crash(4, 5)
+	c.start(1, 2, 3)
+	return c
+}
+
+func TestRuleCServesOnceDeadVotersAreSilent(t *testing.T) {
+	c := startWithTwoDeadVoters(t)
+	c.expectNoLeader(recoveryTimeout-tickInterval, 1, 2, 3)
+	c.put(c.waitForLeader(1, 2, 3), "new")
+	c.waitForRecovery(1, 2, 3)
+}
+
+func TestRuleCServesReadsWithoutLeader(t *testing.T) {
+	c := startWithTwoDeadVoters(t)
+	c.suppressCampaigns()
+	c.expectReadsRefused(1, recoveryTimeout-time.Second)
+	if result := c.pollReads(1, recoveryTimeout); string(result.Value) != "old" {
+		t.Fatalf("read gave %v %q, expected old", result.Status, result.Value)
+	}
+}
+
+func TestRuleCNeedsEveryVoterThatIsNotSilent(t *testing.T) {
+	c := startCluster(t, majorityTable)
+	image := c.copyDisk(3)
+	c.partition(4, 5)
+	c.put(1, "new")
+	c.crash(1)
+	c.rollBack(3, image)
+	c.heal()
+	// Nodes 3, 4 and 5 hold the threshold, and node 2 answers that it is ahead.
+	c.suppressCampaigns(3, 4, 5)
+	c.expectReadsRefused(5, 2*recoveryTimeout)
+	c.expectNoLeader(recoveryTimeout, 3, 4, 5)
+}
+
+func TestRuleCIgnoresMemberThatIsLostOrUnverified(t *testing.T) {
+	for name, mark := range map[string]func(*node, bool){
+		"lost":       func(n *node, marked bool) { n.replica.SetLostState(marked) },
+		"unverified": func(n *node, marked bool) { n.env.Verified = !marked },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startWithTwoDeadVoters(t)
+			mark(c.nodes[3], true)
+			c.expectNoLeader(2*recoveryTimeout, 1, 2, 3)
+			mark(c.nodes[3], false)
+			c.waitForLeader(1, 2, 3)
+		})
+	}
+}
+
+func TestRecoveryTimeoutOffWaitsForEveryVoter(t *testing.T) {
+	c := startWithTwoDeadVoters(t)
+	for _, member := range c.nodes[1:] {
+		member.env.RecoveryTimeout = 0
+	}
+	c.expectNoLeader(3*recoveryTimeout, 1, 2, 3)
+	c.start(4, 5)
+	c.waitForLeader(1, 2, 3, 4, 5)
+}
+
+func TestNewBootIDRestartsSilenceTimers(t *testing.T) {
+	for _, source := range []string{"reply", "heartbeat"} {
+		t.Run(source, func(t *testing.T) {
+			c := startWithTwoDeadVoters(t)
+			c.suppressCampaigns(1)
+			c.advance(recoveryTimeout - time.Second)
+			if source == "reply" {
+				c.start(3)
+				c.nodes[1].seenIncarnations[3] = c.nodes[3].incarnation
+			} else {
+				c.nodes[1].replica.NotePeerRestart(3)
+			}
+			c.expectNoLeader(recoveryTimeout-tickInterval, 1)
+			c.waitForLeader(1)
+		})
+	}
+}
+
+func TestPauseOfCoordinatorMakesNoMemberSilent(t *testing.T) {
+	c := startWithTwoDeadVoters(t)
+	c.suppressCampaigns(1)
+	c.advance(time.Second)
+	c.pause(1)
+	c.advance(2 * recoveryTimeout)
+	c.resume(1)
+	c.expectNoLeader(recoveryTimeout-tickInterval, 1)
+	c.waitForLeader(1)
+}
+
+func TestReadReplyDoesNotEndSilenceForElectionsAndCommits(t *testing.T) {
+	for _, fault := range []string{"stalled disk", "failed disk"} {
+		t.Run(fault, func(t *testing.T) {
+			c := startCluster(t, majorityTable)
+			c.start(1, 2, 3, 4)
+			c.setDiskStalled(true, 5)
+			c.nodes[5].env.DiskFailed = fault == "failed disk"
+			c.suppressCampaigns(1)
+			// Under rule B, each of these reads needs the reply of node 5.
+			for end := c.now + 3*recoveryTimeout; c.findLeader(1) == 0; c.advance(5 * tickInterval) {
+				if c.expectValue("old", 1); c.now > end {
+					t.Fatal("node 1 was not elected")
+				}
+			}
+			c.put(1, "new")
+		})
+	}
+}
+
+func TestRoundEndsAtItsDeadline(t *testing.T) {
+	c := startCluster(t, majorityTable)
+	c.dropAcross(1)
+	read, write := c.submit(1, buildGet()), c.submit(1, c.buildPut("new"))
+	c.advance(3 * time.Second)
+	if read.Status != command.StatusUnavailable || write.Status != command.StatusUnknown {
+		t.Fatalf("statuses after 3 s are %v and %v, expected unavailable and unknown", read.Status, write.Status)
+	}
+}
