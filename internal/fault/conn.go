@@ -8,12 +8,14 @@ import (
 	"sync/atomic"
 	"time"
 
+	"bunting.example/wqkv/internal/poll"
 	"bunting.example/wqkv/internal/quorum"
 )
 
 const (
 	// maxDelayedBytes bounds the delayed data of one connection; Write blocks above it.
-	maxDelayedBytes = 64 << 20
+	// It exceeds the transport's own bound, so that an event loop never blocks here.
+	maxDelayedBytes = 80 << 20
 	// deliveryTimeout replaces the caller's write deadline, which assumes no delay.
 	deliveryTimeout = 10 * time.Second
 )
@@ -63,6 +65,23 @@ func (c *conn) applySettings(settings *Settings) {
 	case c.changed <- struct{}{}:
 	default:
 	}
+}
+
+// NetConn returns the wrapped connection.
+func (c *conn) NetConn() net.Conn { return c.Conn }
+
+// CountQueuedBytes returns the delayed bytes plus those that the socket holds.
+func (c *conn) CountQueuedBytes() int {
+	count := 0
+	if socket, isPolled := c.Conn.(*poll.Socket); isPolled {
+		count = socket.CountQueuedBytes()
+	}
+	if c.intercepted.Load() {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		count += c.queuedBytes
+	}
+	return count
 }
 
 func (c *conn) updateIntercepted() {

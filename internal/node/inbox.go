@@ -4,13 +4,14 @@ import (
 	"sync"
 
 	"bunting.example/wqkv/internal/engine"
+	"bunting.example/wqkv/internal/poll"
 	"bunting.example/wqkv/internal/quorum"
 	"bunting.example/wqkv/internal/transport"
 )
 
 // Each kind of input has its own bound, so clients cannot starve peers or the disk.
 const (
-	// maxInboxFrameBytes blocks the peers' readers, which pushes back through TCP.
+	// Above maxInboxFrameBytes, peer frames are dropped and later retransmitted.
 	maxInboxFrameBytes = 32 << 20
 	// Above maxInboxRequestCost or maxInboxRequestBytes, requests are refused.
 	maxInboxRequestCost  = 16 << 10
@@ -47,35 +48,17 @@ type inputs struct {
 
 // inbox is a double buffer: producers copy into one half while the event loop reads the other.
 type inbox struct {
-	mutex    sync.Mutex
-	ready    sync.Cond
-	drained  sync.Cond
-	pending  inputs
-	signaled bool
-	closed   bool
+	poller  *poll.Poller
+	mutex   sync.Mutex
+	pending inputs
+	closed  bool
 
 	frameRecycler, requestRecycler transport.Recycler
 }
 
-func newInbox() *inbox {
-	box := &inbox{}
-	box.ready.L, box.drained.L = &box.mutex, &box.mutex
-	return box
-}
-
 func (b *inbox) signalAndUnlock() {
-	wasSignaled := b.signaled
-	b.signaled = true
 	b.mutex.Unlock()
-	if !wasSignaled {
-		b.ready.Signal()
-	}
-}
-
-// wakeLoop starts an iteration with no input.
-func (b *inbox) wakeLoop() {
-	b.mutex.Lock()
-	b.signalAndUnlock()
+	b.poller.Wake()
 }
 
 func (b *inbox) pushCall(call func(*engine.Engine)) {
@@ -88,11 +71,10 @@ func (b *inbox) pushCall(call func(*engine.Engine)) {
 
 func (b *inbox) pushFrame(from quorum.NodeID, frame []byte) {
 	b.mutex.Lock()
-	for len(b.pending.frameBytes) >= maxInboxFrameBytes && !b.closed {
-		b.drained.Wait()
+	if len(b.pending.frameBytes) < maxInboxFrameBytes {
+		b.pending.frames = append(b.pending.frames, peerFrame{from, len(frame)})
+		b.pending.frameBytes = append(b.pending.frameBytes, frame...)
 	}
-	b.pending.frames = append(b.pending.frames, peerFrame{from, len(frame)})
-	b.pending.frameBytes = append(b.pending.frameBytes, frame...)
 	b.signalAndUnlock()
 }
 
@@ -113,7 +95,7 @@ func (b *inbox) pushRequests(requests []clientRequest, bodies []byte) bool {
 	return accepted
 }
 
-// exchangeInputs waits for a signal and swaps the processed batch for the pending
+// exchangeInputs swaps the processed batch for the pending
 // inputs. It returns false once the inbox is closed.
 func (b *inbox) exchangeInputs(batch *inputs) bool {
 	clear(batch.calls)
@@ -127,17 +109,12 @@ func (b *inbox) exchangeInputs(batch *inputs) bool {
 	}
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	for !b.signaled {
-		b.ready.Wait()
-	}
-	*batch, b.pending, b.signaled = b.pending, empty, false
-	b.drained.Broadcast()
+	*batch, b.pending = b.pending, empty
 	return !b.closed
 }
 
 func (b *inbox) close() {
 	b.mutex.Lock()
 	b.closed = true
-	b.drained.Broadcast()
 	b.signalAndUnlock()
 }

@@ -46,10 +46,7 @@ func (l *eventLoop) readClock() engine.Time {
 
 func (l *eventLoop) run() {
 	defer close(l.stopped)
-	timer := time.AfterFunc(0, l.node.inbox.wakeLoop)
-	defer timer.Stop()
 	var batch inputs
-	var timerDeadline time.Duration
 	for l.node.inbox.exchangeInputs(&batch) {
 		now := l.readClock()
 		l.engine.SetTime(now)
@@ -57,11 +54,7 @@ func (l *eventLoop) run() {
 		l.applyInputs(&batch)
 		deadline := l.engine.Flush()
 		l.sendResponses()
-		// A timer that fires early costs one empty iteration, less than a Reset in every iteration.
-		if deadline < timerDeadline || timerDeadline <= now.Monotonic {
-			timerDeadline = deadline
-			timer.Reset(deadline - time.Since(l.startTime))
-		}
+		l.node.inbox.poller.Wait(deadline - time.Since(l.startTime))
 	}
 }
 

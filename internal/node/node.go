@@ -20,6 +20,7 @@ import (
 	"bunting.example/wqkv/internal/engine"
 	"bunting.example/wqkv/internal/fault"
 	"bunting.example/wqkv/internal/placement"
+	"bunting.example/wqkv/internal/poll"
 	"bunting.example/wqkv/internal/quorum"
 	"bunting.example/wqkv/internal/router"
 	"bunting.example/wqkv/internal/storage"
@@ -96,7 +97,6 @@ func Open(config Config) (*Node, error) {
 		bootID:    drawNonzeroID(),
 		logger:    cmp.Or(config.Logger, slog.Default()),
 		store:     store,
-		inbox:     newInbox(),
 		disk:      newDiskQueues(),
 		snapshots: newSnapshotLimits(config.SnapshotBytesPerSecond),
 	}
@@ -115,6 +115,11 @@ func (n *Node) start() error {
 	if err != nil {
 		return fmt.Errorf("restore data directory %s: %w", n.config.DataDirectory, err)
 	}
+	poller, err := poll.New()
+	if err != nil {
+		return err
+	}
+	n.inbox = &inbox{poller: poller}
 	n.ctx, n.cancel = context.WithCancel(context.Background())
 	n.closeOnce = sync.OnceValue(n.shutDown)
 	n.mesh = mesh.New(mesh.Config{
@@ -157,6 +162,7 @@ func (n *Node) shutDown() error {
 	n.router.Close()
 	n.mesh.Close()
 	n.tasks.Wait()
+	n.inbox.poller.Close()
 	return n.store.Close()
 }
 

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"bunting.example/wqkv/internal/placement"
+	"bunting.example/wqkv/internal/poll"
 	"bunting.example/wqkv/internal/quorum"
 	"bunting.example/wqkv/internal/transport"
 )
@@ -54,7 +55,7 @@ func (n *Node) buildPeerHeader(to string) http.Header {
 // getDialer returns a dialer whose connections obey the faults for peer.
 func (n *Node) getDialer(peer quorum.NodeID) transport.Dialer {
 	dialer := n.config.Dialer
-	dialer.Wrap = func(socket net.Conn) net.Conn { return n.config.Faults.WrapConn(socket, peer) }
+	dialer.Wrap = func(socket net.Conn) net.Conn { return n.config.Faults.WrapConn(poll.WrapConn(socket), peer) }
 	return dialer
 }
 
@@ -86,6 +87,7 @@ func (n *Node) dialPeer(ctx context.Context, id quorum.NodeID) (*transport.Conn,
 		conn.Close()
 		return nil, 0, fmt.Errorf("parse response header %s: %w", bootIDHeader, err)
 	}
+	conn.Attach(n.inbox.poller)
 	return conn, bootID, nil
 }
 
@@ -111,6 +113,7 @@ func (n *Node) PeerHandler() http.Handler {
 				n.logPeerError("refused a peer", caller.From, err)
 				return
 			}
+			conn.Attach(n.inbox.poller)
 			n.mesh.AddAccepted(from, caller.BootID, conn)
 		case peerMapPath:
 			n.serveMap(writer)

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"net/http"
-	"time"
 
 	"bunting.example/wqkv/internal/codec"
 	"bunting.example/wqkv/internal/command"
@@ -76,24 +75,16 @@ func (n *Node) SessionHandler(getAccess func(*http.Request) Access) http.Handler
 
 // serveSession answers requests until conn fails or the node closes.
 func (n *Node) serveSession(conn *transport.Conn, access Access) error {
-	defer conn.Close()
+	conn.Attach(n.inbox.poller)
 	defer context.AfterFunc(n.ctx, func() { conn.Close() })()
 	n.traffic.clientSessions.Add(1)
 	defer n.traffic.clientSessions.Add(-1)
 	s := &session{node: n, conn: conn, access: access}
-	for {
-		frame, err := conn.Receive()
-		if err != nil {
-			return err
-		}
-		n.traffic.clientReceived.addFrames(1, len(frame))
-		if err := s.handleFrame(frame); err != nil {
-			return err
-		}
-	}
+	return conn.Serve(pauseBacklogBytes, s.handleFrame)
 }
 
 func (s *session) handleFrame(frame []byte) error {
+	s.node.traffic.clientReceived.addFrames(1, len(frame))
 	clusterMap := s.node.ClusterMap()
 	var request wire.Request
 	for reader := codec.NewReader(frame); reader.Len() > 0; {
@@ -141,10 +132,6 @@ func (s *session) submitRequests() {
 	s.requests, s.bodies = s.requests[:0], s.bodiesRecycler.Recycle(s.bodies)
 	s.sendFrame(s.replies)
 	s.replies = s.replies[:0]
-	// The transport's write timeout ends this wait if the client never reads.
-	for s.conn.CountQueuedBytes() > pauseBacklogBytes {
-		time.Sleep(time.Millisecond)
-	}
 }
 
 // sendFrame closes the connection if frame cannot be queued: a response is never lost silently.

@@ -15,6 +15,7 @@ import (
 	"bunting.example/wqkv/internal/fault"
 	"bunting.example/wqkv/internal/node"
 	"bunting.example/wqkv/internal/placement"
+	"bunting.example/wqkv/internal/poll"
 	"bunting.example/wqkv/internal/security"
 	"bunting.example/wqkv/internal/transport"
 )
@@ -61,7 +62,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	if config.EnableFaultInjection {
 		s.faults = &fault.Injector{}
 	}
-	listener := s.faults.WrapListener(config.Listener)
+	listener := s.faults.WrapListener(poll.WrapListener(config.Listener))
 	if config.TLS.IsSet() {
 		credential, err := security.LoadNodeCredential(config.TLS, config.Logger)
 		if err != nil {

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"slices"
+	"sync"
 	"time"
 )
 
@@ -21,17 +22,20 @@ type Conn struct {
 	queue  *sendQueue
 	reader frameReader
 	stream io.Closer
+	// network is nil for a Pipe, and polled is nil unless Attach has succeeded.
+	network     net.Conn
+	polled      *polledStream
+	startWriter sync.Once
 }
 
 // newConn takes over stream, and the bytes that the handshake read ahead into buffered.
 func newConn(stream net.Conn, buffered *bufio.Reader) *Conn {
 	readAhead, _ := buffered.Peek(buffered.Buffered())
-	conn := &Conn{queue: newSendQueue(), reader: frameReader{source: stream, buffer: bytes.Clone(readAhead)}, stream: stream}
+	conn := &Conn{queue: newSendQueue(), reader: frameReader{source: stream, buffer: bytes.Clone(readAhead)}, stream: stream, network: stream}
 	// Closing a TLS connection writes an alert, which can block. Frames detect truncation themselves.
 	if secure, ok := stream.(*tls.Conn); ok {
 		conn.stream = secure.NetConn()
 	}
-	go conn.writeBatches(stream)
 	return conn
 }
 
@@ -45,10 +49,23 @@ func Pipe() (*Conn, *Conn) {
 // Send copies payload into the send queue and never blocks. It returns false, and sends
 // nothing of payload, if the connection is closed, the queue is full or payload
 // exceeds MaxFrameBytes.
-func (c *Conn) Send(payload []byte) bool { return c.queue.pushFrame(payload) }
+func (c *Conn) Send(payload []byte) bool {
+	if c.polled != nil {
+		return c.polled.sendFrame(payload)
+	}
+	if c.network != nil {
+		c.startWriter.Do(func() { go c.writeBatches(c.network) })
+	}
+	return c.queue.pushFrame(payload)
+}
 
 // CountQueuedBytes returns the size of the frames that wait behind the write in progress.
-func (c *Conn) CountQueuedBytes() int { return int(c.queue.pendingBytes.Load()) }
+func (c *Conn) CountQueuedBytes() int {
+	if c.polled != nil {
+		return c.polled.topQueue.CountQueuedBytes()
+	}
+	return int(c.queue.pendingBytes.Load())
+}
 
 // Receive returns the next payload, which is valid until the next call.
 // After an error the connection is closed.

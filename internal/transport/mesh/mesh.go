@@ -34,7 +34,7 @@ type Config struct {
 	Dial func(ctx context.Context, peer quorum.NodeID) (conn *transport.Conn, bootID uint64, err error)
 	// DropsTo reports an injected fault. Dropping whole frames keeps the other direction intact.
 	DropsTo func(peer quorum.NodeID) bool
-	// Deliver borrows frame. While it blocks, the connection is not read.
+	// Deliver borrows frame and must not block.
 	Deliver func(from quorum.NodeID, frame []byte)
 	// NoteConnected reports a new connection: frames sent before it may have been lost.
 	NoteConnected func(peer quorum.NodeID)
@@ -187,13 +187,13 @@ func (m *Mesh) addLink(id quorum.NodeID, added *link) {
 func (m *Mesh) receiveFrames(id quorum.NodeID, state *peer, current *link) {
 	defer context.AfterFunc(m.ctx, func() { current.conn.Close() })()
 	m.config.NoteConnected(id)
-	frame, err := current.conn.Receive()
-	for ; err == nil; frame, err = current.conn.Receive() {
+	err := current.conn.Serve(0, func(frame []byte) error {
 		if len(frame) > 0 {
 			current.used.Store(true)
 			m.config.Deliver(id, frame)
 		}
-	}
+		return nil
+	})
 	m.mutex.Lock()
 	isCurrent := state.link == current
 	if isCurrent {

@@ -1,0 +1,36 @@
+//go:build !linux
+
+package poll
+
+import (
+	"net"
+	"time"
+)
+
+// Poller only waits for Wake on this system.
+type Poller struct{ woken chan struct{} }
+
+// Socket is never created on this system.
+type Socket struct{ net.Conn }
+
+func New() (*Poller, error)                       { return &Poller{woken: make(chan struct{}, 1)}, nil }
+func WrapConn(conn net.Conn) net.Conn             { return conn }
+func Sleep(duration time.Duration)                { time.Sleep(duration) }
+func (*Poller) Attach(net.Conn) *Socket           { return nil }
+func (*Poller) Close()                            {}
+func (*Socket) Watch(func(), int) <-chan struct{} { return nil }
+func (*Socket) CountQueuedBytes() int             { return 0 }
+
+func (p *Poller) Wake() {
+	select {
+	case p.woken <- struct{}{}:
+	default:
+	}
+}
+
+func (p *Poller) Wait(timeout time.Duration) {
+	select {
+	case <-p.woken:
+	case <-time.After(timeout):
+	}
+}
