@@ -5,6 +5,7 @@ import (
 
 	"bunting.example/wqkv/internal/command"
 	"bunting.example/wqkv/internal/engine"
+	"bunting.example/wqkv/internal/poll"
 	"bunting.example/wqkv/internal/quorum"
 )
 
@@ -47,6 +48,7 @@ func (l *eventLoop) readClock() engine.Time {
 func (l *eventLoop) run() {
 	defer close(l.stopped)
 	var batch inputs
+	var pacing pacer
 	for l.node.inbox.exchangeInputs(&batch) {
 		now := l.readClock()
 		l.engine.SetTime(now)
@@ -54,6 +56,7 @@ func (l *eventLoop) run() {
 		l.applyInputs(&batch)
 		deadline := l.engine.Flush()
 		l.sendResponses()
+		poll.Sleep(now.Monotonic + pacing.getInterval(now.Monotonic) - time.Since(l.startTime))
 		l.node.inbox.poller.Wait(deadline - time.Since(l.startTime))
 	}
 }
