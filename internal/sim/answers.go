@@ -1,0 +1,110 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/anishathalye/porcupine"
+
+	"bunting.example/wqkv/internal/command"
+)
+
+const checkerTimeout = 20 * time.Second
+
+func isDefinite(status command.Status) bool {
+	return status == command.StatusOK || status == command.StatusNotFound || status == command.StatusRejected
+}
+
+func (a *attempt) noteSubmission() {
+	a.oldestState = len(a.operation.key.states) - 1
+	a.operation.addAttemptBalance(1)
+}
+
+// addAttemptBalance checks that each log entry of a write comes from an attempt that was not refused.
+func (o *operation) addAttemptBalance(delta int) {
+	if o.attemptBalance += delta; o.attemptBalance < 0 {
+		failf("request %v has more log entries than attempts that were not refused", o.command.RequestID)
+	}
+}
+
+// handleAnswer checks a response against the committed log.
+func (c *cluster) handleAnswer(responder *process, answered *attempt, result *command.Result) {
+	subject := answered.operation
+	kind, actual := subject.command.Kind, extractOutcome(subject.command.Kind, result)
+	c.hashEvent([]byte{byte(actual.status), byte(actual.version), byte(actual.balance)})
+	c.count(answerCountNames[result.Status])
+	if c.trace != nil {
+		c.tracef("shard %d %s answers %v %s #%d: %+v %s", subject.key.shard.id, responder.name, kind, subject.key.name, subject.invokedAt, actual, result.Message)
+	}
+	switch {
+	case result.Status == command.StatusReused:
+		failf("%s reports that request %v was reused", responder.name, subject.command.RequestID)
+	case result.Status == command.StatusUnknown || result.Status == command.StatusExpired:
+	case !isDefinite(result.Status):
+		subject.addAttemptBalance(-1)
+	case kind.IsRead():
+		allowed := subject.key.states[answered.oldestState:]
+		if !slices.Contains(allowed, keyState{actual.balance, actual.version}) {
+			failf("shard %d: %s answered read #%d of %s with %+v, expected one of %+v",
+				subject.key.shard.id, responder.name, subject.invokedAt, subject.key.name, actual, allowed)
+		}
+	case subject.committedAt == 0:
+		failf("%s acknowledged request %v, which is not committed", responder.name, subject.command.RequestID)
+	case actual != subject.committedOutcome:
+		failf("%s answered request %v with %+v, expected %+v", responder.name, subject.command.RequestID, actual, subject.committedOutcome)
+	}
+	if isDefinite(result.Status) && subject.answeredAt == 0 {
+		subject.answeredAt, subject.answeredOutcome, subject.key.seenVersion = c.takeTimestamp(), actual, actual.version
+	}
+	answered.onAnswer(result)
+}
+
+var answerCountNames = func() (names [command.StatusUnknown + 1]string) {
+	for status := range names {
+		names[status] = "answer: " + command.Status(status).String()
+	}
+	return names
+}()
+
+// registerModel is one key. lastVersion outlives a delete, because versions never repeat.
+var registerModel = func() porcupine.Model {
+	type register struct {
+		keyState
+		lastVersion uint64
+	}
+	return porcupine.Model{
+		Init: func() any { return register{} },
+		Step: func(state, input, output any) (bool, any) {
+			current, request, actual := state.(register), input.(*command.Command), output.(outcome)
+			next, expected := current.applyCommand(request, actual.version)
+			if request.Kind.IsWrite() && expected.status == command.StatusOK {
+				return actual == expected && actual.version > current.lastVersion, register{next, actual.version}
+			}
+			return actual == expected, current
+		},
+	}
+}()
+
+// checkLinearizability checks what the clients saw. It narrows each write to the instant of its commit,
+// which lies between its invocation and its answer. That only makes the check stricter, and keeps the
+// search linear: a stalled shard leaves dozens of writes open at once.
+func (c *cluster) checkLinearizability() {
+	histories := map[*key][]porcupine.Operation{}
+	for _, recorded := range c.operations {
+		entry := porcupine.Operation{Input: &recorded.command, Call: recorded.invokedAt, Output: recorded.answeredOutcome, Return: recorded.answeredAt}
+		if recorded.command.Kind.IsWrite() {
+			entry.Call, entry.Return = recorded.committedAt, recorded.committedAt
+		}
+		if recorded.answeredAt == 0 {
+			entry.Output = recorded.committedOutcome
+		}
+		if entry.Return != 0 {
+			histories[recorded.key] = append(histories[recorded.key], entry)
+		}
+	}
+	for _, checked := range c.keys {
+		if verdict := porcupine.CheckOperationsTimeout(registerModel, histories[checked], checkerTimeout); verdict != porcupine.Ok {
+			failf("the linearizability check of %d operations on %s gave %v", len(histories[checked]), checked.name, verdict)
+		}
+	}
+}

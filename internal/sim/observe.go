@@ -1,0 +1,104 @@
+package sim
+
+import (
+	"bunting.example/wqkv/internal/replica"
+)
+
+// observedReplica is a replica's state at the end of the last iteration.
+type observedReplica struct {
+	replica.Inspection
+	// last is nil for a replica without data.
+	last *logEntry
+}
+
+func (p *process) observeReplicas() {
+	for _, shard := range p.cluster.shards {
+		if source := p.engine.InspectReplica(shard.id); source != nil {
+			if state := source.Inspect(); state != p.replicas[shard.id].Inspection {
+				p.observeReplica(shard, source, &state)
+			}
+		}
+	}
+}
+
+func (p *process) observeReplica(shard *shardOracle, source *replica.Replica, state *replica.Inspection) {
+	c, previous := p.cluster, p.replicas[shard.id]
+	if c.trace != nil {
+		c.tracef("shard %d %s %+v", shard.id, p.name, *state)
+	}
+	p.replicas[shard.id] = observedReplica{Inspection: *state}
+	if state.Term < previous.Term {
+		failf("shard %d: the term of %s fell from %d to %d", shard.id, p.name, previous.Term, state.Term)
+	}
+	if state.Last.Index == 0 {
+		if previous.last != nil {
+			c.count("replica removed")
+		}
+		return
+	}
+	if state.IsLeader && (!previous.IsLeader || previous.Term != state.Term) {
+		shard.recordLeader(state.Term, p)
+		p.countTransitions(state)
+	}
+	if state.Last != previous.Last {
+		// The entries up to the previous commit index cannot have changed.
+		for index := max(state.Base.Index, previous.Committed.Index) + 1; index <= state.Last.Index; index++ {
+			shard.recordEntry(p, index, source.InspectEntry(index))
+		}
+	}
+	last := shard.findEntry(state.Last)
+	p.replicas[shard.id].last = last
+	if previous.last != nil && !isAncestor(previous.last, last) {
+		c.count("uncommitted entries truncated")
+		if previous.last.config != last.config && !isAncestor(shard.findEntry(previous.last.config.position), last) {
+			c.count("uncommitted configuration truncated")
+		}
+	}
+	if state.Committed != previous.Committed {
+		shard.recordCommit(p, state)
+	}
+	if state.AppliedIndex != previous.AppliedIndex {
+		_, snapshot := source.Capture()
+		if digest, expected := computeDigest(snapshot), shard.committed[state.AppliedIndex-1].digest; digest != expected {
+			failf("shard %d: the digest of %s at index %d is %x, expected %x", shard.id, p.name, state.AppliedIndex, digest, expected)
+		}
+	}
+	if previous.Lost && !state.Lost {
+		c.count("recovery from lost state")
+	}
+}
+
+func (p *process) countTransitions(newLeader *replica.Inspection) {
+	if newLeader.Recovering {
+		p.cluster.count("leader elected while recovering")
+	}
+	if newLeader.Lost {
+		p.cluster.count("leader elected with lost state")
+	}
+}
+
+func isAncestor(ancestor, entry *logEntry) bool {
+	for entry.position.Index > ancestor.position.Index {
+		entry = entry.parent
+	}
+	return entry == ancestor
+}
+
+// listSavedEntries returns each replica's last entry that is in a batch.
+func (p *process) listSavedEntries() []*logEntry {
+	saved := make([]*logEntry, 0, len(p.replicas))
+	for id := range p.replicas {
+		if state := &p.replicas[id]; state.last != nil {
+			saved = append(saved, p.cluster.shards[id].findEntry(state.Saved))
+		}
+	}
+	return saved
+}
+
+func (p *process) markFlushed(saved []*logEntry) {
+	for _, entry := range saved {
+		for ; entry != nil && !entry.flushedOn.has(p.node); entry = entry.parent {
+			entry.flushedOn |= p.bit
+		}
+	}
+}

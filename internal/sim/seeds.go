@@ -1,0 +1,52 @@
+package sim
+
+import (
+	"sync"
+	"sync/atomic"
+)
+
+// Total sums one entry of Result.Counts over many runs.
+type Total struct{ EventCount, SeedCount int }
+
+// Summary describes the runs of a range of seeds.
+type Summary struct {
+	RunCount int
+	Totals   map[string]Total
+	Failures []error
+}
+
+// RunSeeds runs seedCount seeds from firstSeed on workerCount goroutines. It starts no run after maxFailures failures.
+func RunSeeds(firstSeed, seedCount uint64, workerCount, maxFailures int) Summary {
+	summary := Summary{Totals: map[string]Total{}}
+	var mutex sync.Mutex
+	var startedCount atomic.Uint64
+	var workers sync.WaitGroup
+	for range workerCount {
+		workers.Go(func() {
+			for isStopped := false; !isStopped; {
+				offset := startedCount.Add(1) - 1
+				if offset >= seedCount {
+					return
+				}
+				result, err := Run(firstSeed+offset, nil)
+				mutex.Lock()
+				summary.addRun(result, err)
+				isStopped = len(summary.Failures) >= maxFailures
+				mutex.Unlock()
+			}
+		})
+	}
+	workers.Wait()
+	return summary
+}
+
+func (s *Summary) addRun(result Result, err error) {
+	s.RunCount++
+	if err != nil {
+		s.Failures = append(s.Failures, err)
+	}
+	for name, count := range result.Counts {
+		total := s.Totals[name]
+		s.Totals[name] = Total{total.EventCount + count, total.SeedCount + min(count, 1)}
+	}
+}

@@ -1,0 +1,58 @@
+package sim
+
+import (
+	"bytes"
+	"runtime"
+	"testing"
+)
+
+const fixedSeedCount = 1500
+
+// TestFixedSeeds stops at the first failure, and otherwise proves that the seeds reached the rare states.
+func TestFixedSeeds(t *testing.T) {
+	summary := RunSeeds(1, fixedSeedCount, min(runtime.GOMAXPROCS(0), 4), 1)
+	if len(summary.Failures) > 0 {
+		t.Fatal(summary.Failures[0])
+	}
+	expected := []string{
+		"answer: unknown", "answer: unavailable", "answer: expired", "answer: resource_exhausted",
+		"checkpoints", "log truncations", "snapshots installed", "horizon raised", "repeated request in the log",
+		"crash during a disk operation", "crash during start", "flush failed", "flush delayed by a full disk",
+		"disks wiped", "disks restored from a copy", "disks rolled back without a sign", "start with a damaged log or checkpoint",
+		"forced tables with R < W", "uncommitted configuration truncated", "replica removed", "maps published",
+		"leader elected with lost state", "progress with only a read quorum", "progress with only a write quorum",
+	}
+	for _, candidate := range faults {
+		expected = append(expected, "fault: "+candidate.name)
+	}
+	for _, name := range expected {
+		if summary.Totals[name].SeedCount == 0 {
+			t.Errorf("no seed reached %q", name)
+		}
+	}
+}
+
+func TestSeedDeterminesTrace(t *testing.T) {
+	seenHashes := map[uint64]bool{}
+	for seed := range uint64(12) {
+		var first, second bytes.Buffer
+		untraced, _ := Run(seed, nil)
+		traced, _ := Run(seed, &first)
+		_, _ = Run(seed, &second)
+		if untraced.TraceHash != traced.TraceHash || !bytes.Equal(first.Bytes(), second.Bytes()) {
+			t.Fatalf("seed %d gave different traces: hashes %x and %x", seed, untraced.TraceHash, traced.TraceHash)
+		}
+		if seenHashes[traced.TraceHash] {
+			t.Fatalf("seed %d repeats the trace hash %x of another seed", seed, traced.TraceHash)
+		}
+		seenHashes[traced.TraceHash] = true
+	}
+}
+
+func BenchmarkRun(b *testing.B) {
+	for seed := uint64(1); b.Loop(); seed++ {
+		if _, err := Run(seed, nil); err != nil {
+			b.Error(err)
+		}
+	}
+}
