@@ -14,6 +14,8 @@ import (
 	"strings"
 	"unicode"
 	"unicode/utf8"
+
+	"golang.org/x/text/unicode/norm"
 )
 
 // maxExactKeyDigits is the length up to which a spreadsheet saves a number without an exponent.
@@ -22,12 +24,16 @@ const maxExactKeyDigits = 11
 var (
 	reformattedKeyPattern = regexp.MustCompile(`^([0-9]+[.,]0+|[0-9]{1,3}([,\pZ][0-9]{3})+([.,]0+)?|[0-9]+([.,][0-9]+)?[eE][-+][0-9]+)$`)
 	missingValuePattern   = regexp.MustCompile(`(?i)^(#[A-Z/0]+[!?]|#N/A|#+|N/?A|NaN|null|none|[-–—])$`)
-	// convertedWordPattern matches text that starts with a letter and still becomes a date, a Boolean or an amount.
+	// convertedWordPattern matches text that starts with a letter and still becomes a date or a Boolean.
 	convertedWordPattern = regexp.MustCompile(`(?i)^(true|false|(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*[-/., ]*[0-9][-/., 0-9:]*)$`)
 	reservedKeys         = []string{"key", "total", "totals", "subtotal", "grand total", "sum"}
 )
 
 func isInvisible(character rune) bool { return character == ' ' || !strconv.IsPrint(character) }
+
+func isSpaceLookalike(character rune) bool {
+	return character > unicode.MaxASCII && (unicode.Is(unicode.Zs, character) || strings.ContainsRune("\u200b\u2060\ufeff", character))
+}
 
 // checkKeyCell returns an error, which completes the sentence "key X ...", if cell is probably not the intended key.
 func checkKeyCell(cell string) error {
@@ -36,6 +42,10 @@ func checkKeyCell(cell string) error {
 		return nil // refused with the other limits
 	case strings.TrimFunc(cell, isInvisible) != cell:
 		return errors.New("starts or ends with a space or an invisible character")
+	case strings.ContainsFunc(cell, isSpaceLookalike):
+		return errors.New("contains a no-break or zero-width space")
+	case !norm.NFC.IsNormalString(cell):
+		return errors.New("is not in Unicode normalization form C, so it differs from the same key as typed")
 	case cell[0] == '\'' || cell[0] == '=':
 		return errors.New("starts with a spreadsheet's text marker or formula sign")
 	case cell[0] == '#' && missingValuePattern.MatchString(cell):

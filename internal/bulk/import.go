@@ -47,7 +47,9 @@ func (s *Source) ValidateRows(ctx context.Context) (summary FileSummary, err err
 	if err != nil {
 		return summary, err
 	}
-	if summary.TextCount > 0 {
+	if summary.RowCount == 0 {
+		summary.Notes = append(summary.Notes, "the file has no rows")
+	} else if summary.TextCount > 0 {
 		summary.Notes = append(summary.Notes, fmt.Sprintf("%d of %d values are text, not integers, first on line %d; --integers refuses them", summary.TextCount, summary.RowCount, firstTextLine))
 	}
 	if repeated, repeatCount := keyHashes.SortHashes(); repeatCount > 0 {
