@@ -15,6 +15,8 @@ type Status struct {
 	Serving bool
 	// Table is the newest table in the log; during a change, the new one.
 	Table quorum.Table
+	// PreviousTable has members while the change is joint, and quorums need its threshold too.
+	PreviousTable quorum.Table
 	// Changing is true until the entry that ends a change is known to be committed.
 	Changing bool
 	// Reason explains the last table change.
@@ -39,21 +41,22 @@ type Counters struct {
 func (r *Replica) GetStatus() Status {
 	config := r.getConfig()
 	status := Status{
-		Shard:        r.shard,
-		Term:         r.state.Term,
-		Leader:       r.leader,
-		IsLeader:     r.IsLeader(),
-		Serving:      r.HasCommittedInTerm() && r.reachesWriteQuorum(),
-		Table:        config.Table,
-		Changing:     r.IsChanging(),
-		Reason:       config.Reason,
-		Manual:       config.Manual,
-		Recovering:   r.recovering,
-		LostState:    r.state.Lost,
-		Last:         r.log.last,
-		CommitIndex:  r.commitIndex,
-		AppliedIndex: r.appliedIndex,
-		Store:        r.store.Stats(),
+		Shard:         r.shard,
+		Term:          r.state.Term,
+		Leader:        r.leader,
+		IsLeader:      r.IsLeader(),
+		Serving:       r.HasCommittedInTerm() && r.reachesWriteQuorum(),
+		Table:         config.Table,
+		PreviousTable: config.Old,
+		Changing:      r.IsChanging(),
+		Reason:        config.Reason,
+		Manual:        config.Manual,
+		Recovering:    r.recovering,
+		LostState:     r.state.Lost,
+		Last:          r.log.last,
+		CommitIndex:   r.commitIndex,
+		AppliedIndex:  r.appliedIndex,
+		Store:         r.store.Stats(),
 	}
 	for _, member := range config.Table.Members {
 		if r.IsReady(member.Node) {

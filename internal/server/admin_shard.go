@@ -61,14 +61,20 @@ func (s *server) convertShardStatus(status engine.ShardStatus) *wqkvv1.ShardStat
 		Reason: status.Reason, Manual: status.Manual, Changing: status.Changing, Serving: status.Serving,
 		Term: status.Term, CommitIndex: status.CommitIndex, AppliedIndex: status.AppliedIndex,
 		KeyCount: uint64(status.Store.KeyCount), Recovering: status.Recovering, LostState: status.LostState,
-	}
-	for _, member := range status.Table.Members {
-		converted.Members = append(converted.Members, &wqkvv1.Member{Node: s.getNodeName(member.Node), Votes: uint32(member.Votes)})
+		Members: s.convertMembers(status.Table), PreviousMembers: s.convertMembers(status.PreviousTable),
+		PreviousWriteThreshold: uint32(status.PreviousTable.WriteThreshold),
 	}
 	for _, id := range status.Ready {
 		converted.Ready = append(converted.Ready, s.getNodeName(id))
 	}
 	return converted
+}
+
+func (s *server) convertMembers(table quorum.Table) (members []*wqkvv1.Member) {
+	for _, member := range table.Members {
+		members = append(members, &wqkvv1.Member{Node: s.getNodeName(member.Node), Votes: uint32(member.Votes)})
+	}
+	return members
 }
 
 func (s *server) ShowShard(ctx context.Context, request *connect.Request[wqkvv1.ShowShardRequest]) (*shardResponse, error) {

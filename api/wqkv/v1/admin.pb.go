@@ -474,9 +474,12 @@ type ShardStatus struct {
 	Recovering   bool   `protobuf:"varint,15,opt,name=recovering,proto3" json:"recovering,omitempty"`
 	LostState    bool   `protobuf:"varint,16,opt,name=lost_state,json=lostState,proto3" json:"lost_state,omitempty"`
 	// On the leader: the members that are caught up and not recovering.
-	Ready         []string `protobuf:"bytes,17,rep,name=ready,proto3" json:"ready,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Ready []string `protobuf:"bytes,17,rep,name=ready,proto3" json:"ready,omitempty"`
+	// While a change is joint: the table being replaced, whose threshold every quorum also needs.
+	PreviousMembers        []*Member `protobuf:"bytes,18,rep,name=previous_members,json=previousMembers,proto3" json:"previous_members,omitempty"`
+	PreviousWriteThreshold uint32    `protobuf:"varint,19,opt,name=previous_write_threshold,json=previousWriteThreshold,proto3" json:"previous_write_threshold,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *ShardStatus) Reset() {
@@ -626,6 +629,20 @@ func (x *ShardStatus) GetReady() []string {
 		return x.Ready
 	}
 	return nil
+}
+
+func (x *ShardStatus) GetPreviousMembers() []*Member {
+	if x != nil {
+		return x.PreviousMembers
+	}
+	return nil
+}
+
+func (x *ShardStatus) GetPreviousWriteThreshold() uint32 {
+	if x != nil {
+		return x.PreviousWriteThreshold
+	}
+	return 0
 }
 
 type PeerHealth struct {
@@ -2301,7 +2318,7 @@ const file_wqkv_v1_admin_proto_rawDesc = "" +
 	"\aresumed\x18\x04 \x01(\bR\aresumed\"2\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
-	"\x05votes\x18\x02 \x01(\rR\x05votes\"\x80\x04\n" +
+	"\x05votes\x18\x02 \x01(\rR\x05votes\"\xf6\x04\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +
@@ -2323,7 +2340,9 @@ const file_wqkv_v1_admin_proto_rawDesc = "" +
 	"recovering\x12\x1d\n" +
 	"\n" +
 	"lost_state\x18\x10 \x01(\bR\tlostState\x12\x14\n" +
-	"\x05ready\x18\x11 \x03(\tR\x05ready\"\xab\x01\n" +
+	"\x05ready\x18\x11 \x03(\tR\x05ready\x12:\n" +
+	"\x10previous_members\x18\x12 \x03(\v2\x0f.wqkv.v1.MemberR\x0fpreviousMembers\x128\n" +
+	"\x18previous_write_threshold\x18\x13 \x01(\rR\x16previousWriteThreshold\"\xab\x01\n" +
 	"\n" +
 	"PeerHealth\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x16\n" +
@@ -2529,55 +2548,56 @@ var file_wqkv_v1_admin_proto_depIdxs = []int32{
 	0,  // 2: wqkv.v1.InitRequest.settings:type_name -> wqkv.v1.ClusterSettings
 	0,  // 3: wqkv.v1.InitResponse.settings:type_name -> wqkv.v1.ClusterSettings
 	5,  // 4: wqkv.v1.ShardStatus.members:type_name -> wqkv.v1.Member
-	2,  // 5: wqkv.v1.NodeStatus.info:type_name -> wqkv.v1.NodeInfo
-	6,  // 6: wqkv.v1.NodeStatus.shards:type_name -> wqkv.v1.ShardStatus
-	7,  // 7: wqkv.v1.NodeStatus.peers:type_name -> wqkv.v1.PeerHealth
-	31, // 8: wqkv.v1.NodeStatus.counters:type_name -> wqkv.v1.NodeStatus.CountersEntry
-	0,  // 9: wqkv.v1.ClusterStatus.settings:type_name -> wqkv.v1.ClusterSettings
-	11, // 10: wqkv.v1.ClusterStatus.nodes:type_name -> wqkv.v1.NodeSummary
-	6,  // 11: wqkv.v1.ClusterStatus.shards:type_name -> wqkv.v1.ShardStatus
-	5,  // 12: wqkv.v1.ReweightRequest.members:type_name -> wqkv.v1.Member
-	33, // 13: wqkv.v1.SetFaultRequest.network_delay:type_name -> google.protobuf.Duration
-	33, // 14: wqkv.v1.SetFaultRequest.disk_delay:type_name -> google.protobuf.Duration
-	32, // 15: wqkv.v1.SetFaultRequest.link_delays:type_name -> wqkv.v1.SetFaultRequest.LinkDelaysEntry
-	23, // 16: wqkv.v1.GetShardDigestsResponse.digests:type_name -> wqkv.v1.ShardDigest
-	34, // 17: wqkv.v1.ExportShardResponse.entries:type_name -> wqkv.v1.Entry
-	33, // 18: wqkv.v1.SetFaultRequest.LinkDelaysEntry.value:type_name -> google.protobuf.Duration
-	1,  // 19: wqkv.v1.Admin.GetNodeInfo:input_type -> wqkv.v1.GetNodeInfoRequest
-	3,  // 20: wqkv.v1.Admin.Init:input_type -> wqkv.v1.InitRequest
-	8,  // 21: wqkv.v1.Admin.GetNodeStatus:input_type -> wqkv.v1.GetNodeStatusRequest
-	10, // 22: wqkv.v1.Admin.GetClusterStatus:input_type -> wqkv.v1.GetClusterStatusRequest
-	13, // 23: wqkv.v1.Admin.ShowShard:input_type -> wqkv.v1.ShowShardRequest
-	14, // 24: wqkv.v1.Admin.Reweight:input_type -> wqkv.v1.ReweightRequest
-	15, // 25: wqkv.v1.Admin.AddNodes:input_type -> wqkv.v1.AddNodesRequest
-	16, // 26: wqkv.v1.Admin.DrainNode:input_type -> wqkv.v1.DrainNodeRequest
-	17, // 27: wqkv.v1.Admin.RemoveNode:input_type -> wqkv.v1.RemoveNodeRequest
-	18, // 28: wqkv.v1.Admin.ReplaceNode:input_type -> wqkv.v1.ReplaceNodeRequest
-	20, // 29: wqkv.v1.Admin.SetFault:input_type -> wqkv.v1.SetFaultRequest
-	22, // 30: wqkv.v1.Admin.GetShardDigests:input_type -> wqkv.v1.GetShardDigestsRequest
-	25, // 31: wqkv.v1.Admin.ExportShard:input_type -> wqkv.v1.ExportShardRequest
-	27, // 32: wqkv.v1.Admin.ClearLostState:input_type -> wqkv.v1.ClearLostStateRequest
-	29, // 33: wqkv.v1.Admin.InstallMap:input_type -> wqkv.v1.InstallMapRequest
-	2,  // 34: wqkv.v1.Admin.GetNodeInfo:output_type -> wqkv.v1.NodeInfo
-	4,  // 35: wqkv.v1.Admin.Init:output_type -> wqkv.v1.InitResponse
-	9,  // 36: wqkv.v1.Admin.GetNodeStatus:output_type -> wqkv.v1.NodeStatus
-	12, // 37: wqkv.v1.Admin.GetClusterStatus:output_type -> wqkv.v1.ClusterStatus
-	6,  // 38: wqkv.v1.Admin.ShowShard:output_type -> wqkv.v1.ShardStatus
-	6,  // 39: wqkv.v1.Admin.Reweight:output_type -> wqkv.v1.ShardStatus
-	19, // 40: wqkv.v1.Admin.AddNodes:output_type -> wqkv.v1.MembershipResponse
-	19, // 41: wqkv.v1.Admin.DrainNode:output_type -> wqkv.v1.MembershipResponse
-	19, // 42: wqkv.v1.Admin.RemoveNode:output_type -> wqkv.v1.MembershipResponse
-	19, // 43: wqkv.v1.Admin.ReplaceNode:output_type -> wqkv.v1.MembershipResponse
-	21, // 44: wqkv.v1.Admin.SetFault:output_type -> wqkv.v1.SetFaultResponse
-	24, // 45: wqkv.v1.Admin.GetShardDigests:output_type -> wqkv.v1.GetShardDigestsResponse
-	26, // 46: wqkv.v1.Admin.ExportShard:output_type -> wqkv.v1.ExportShardResponse
-	28, // 47: wqkv.v1.Admin.ClearLostState:output_type -> wqkv.v1.ClearLostStateResponse
-	30, // 48: wqkv.v1.Admin.InstallMap:output_type -> wqkv.v1.InstallMapResponse
-	34, // [34:49] is the sub-list for method output_type
-	19, // [19:34] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	5,  // 5: wqkv.v1.ShardStatus.previous_members:type_name -> wqkv.v1.Member
+	2,  // 6: wqkv.v1.NodeStatus.info:type_name -> wqkv.v1.NodeInfo
+	6,  // 7: wqkv.v1.NodeStatus.shards:type_name -> wqkv.v1.ShardStatus
+	7,  // 8: wqkv.v1.NodeStatus.peers:type_name -> wqkv.v1.PeerHealth
+	31, // 9: wqkv.v1.NodeStatus.counters:type_name -> wqkv.v1.NodeStatus.CountersEntry
+	0,  // 10: wqkv.v1.ClusterStatus.settings:type_name -> wqkv.v1.ClusterSettings
+	11, // 11: wqkv.v1.ClusterStatus.nodes:type_name -> wqkv.v1.NodeSummary
+	6,  // 12: wqkv.v1.ClusterStatus.shards:type_name -> wqkv.v1.ShardStatus
+	5,  // 13: wqkv.v1.ReweightRequest.members:type_name -> wqkv.v1.Member
+	33, // 14: wqkv.v1.SetFaultRequest.network_delay:type_name -> google.protobuf.Duration
+	33, // 15: wqkv.v1.SetFaultRequest.disk_delay:type_name -> google.protobuf.Duration
+	32, // 16: wqkv.v1.SetFaultRequest.link_delays:type_name -> wqkv.v1.SetFaultRequest.LinkDelaysEntry
+	23, // 17: wqkv.v1.GetShardDigestsResponse.digests:type_name -> wqkv.v1.ShardDigest
+	34, // 18: wqkv.v1.ExportShardResponse.entries:type_name -> wqkv.v1.Entry
+	33, // 19: wqkv.v1.SetFaultRequest.LinkDelaysEntry.value:type_name -> google.protobuf.Duration
+	1,  // 20: wqkv.v1.Admin.GetNodeInfo:input_type -> wqkv.v1.GetNodeInfoRequest
+	3,  // 21: wqkv.v1.Admin.Init:input_type -> wqkv.v1.InitRequest
+	8,  // 22: wqkv.v1.Admin.GetNodeStatus:input_type -> wqkv.v1.GetNodeStatusRequest
+	10, // 23: wqkv.v1.Admin.GetClusterStatus:input_type -> wqkv.v1.GetClusterStatusRequest
+	13, // 24: wqkv.v1.Admin.ShowShard:input_type -> wqkv.v1.ShowShardRequest
+	14, // 25: wqkv.v1.Admin.Reweight:input_type -> wqkv.v1.ReweightRequest
+	15, // 26: wqkv.v1.Admin.AddNodes:input_type -> wqkv.v1.AddNodesRequest
+	16, // 27: wqkv.v1.Admin.DrainNode:input_type -> wqkv.v1.DrainNodeRequest
+	17, // 28: wqkv.v1.Admin.RemoveNode:input_type -> wqkv.v1.RemoveNodeRequest
+	18, // 29: wqkv.v1.Admin.ReplaceNode:input_type -> wqkv.v1.ReplaceNodeRequest
+	20, // 30: wqkv.v1.Admin.SetFault:input_type -> wqkv.v1.SetFaultRequest
+	22, // 31: wqkv.v1.Admin.GetShardDigests:input_type -> wqkv.v1.GetShardDigestsRequest
+	25, // 32: wqkv.v1.Admin.ExportShard:input_type -> wqkv.v1.ExportShardRequest
+	27, // 33: wqkv.v1.Admin.ClearLostState:input_type -> wqkv.v1.ClearLostStateRequest
+	29, // 34: wqkv.v1.Admin.InstallMap:input_type -> wqkv.v1.InstallMapRequest
+	2,  // 35: wqkv.v1.Admin.GetNodeInfo:output_type -> wqkv.v1.NodeInfo
+	4,  // 36: wqkv.v1.Admin.Init:output_type -> wqkv.v1.InitResponse
+	9,  // 37: wqkv.v1.Admin.GetNodeStatus:output_type -> wqkv.v1.NodeStatus
+	12, // 38: wqkv.v1.Admin.GetClusterStatus:output_type -> wqkv.v1.ClusterStatus
+	6,  // 39: wqkv.v1.Admin.ShowShard:output_type -> wqkv.v1.ShardStatus
+	6,  // 40: wqkv.v1.Admin.Reweight:output_type -> wqkv.v1.ShardStatus
+	19, // 41: wqkv.v1.Admin.AddNodes:output_type -> wqkv.v1.MembershipResponse
+	19, // 42: wqkv.v1.Admin.DrainNode:output_type -> wqkv.v1.MembershipResponse
+	19, // 43: wqkv.v1.Admin.RemoveNode:output_type -> wqkv.v1.MembershipResponse
+	19, // 44: wqkv.v1.Admin.ReplaceNode:output_type -> wqkv.v1.MembershipResponse
+	21, // 45: wqkv.v1.Admin.SetFault:output_type -> wqkv.v1.SetFaultResponse
+	24, // 46: wqkv.v1.Admin.GetShardDigests:output_type -> wqkv.v1.GetShardDigestsResponse
+	26, // 47: wqkv.v1.Admin.ExportShard:output_type -> wqkv.v1.ExportShardResponse
+	28, // 48: wqkv.v1.Admin.ClearLostState:output_type -> wqkv.v1.ClearLostStateResponse
+	30, // 49: wqkv.v1.Admin.InstallMap:output_type -> wqkv.v1.InstallMapResponse
+	35, // [35:50] is the sub-list for method output_type
+	20, // [20:35] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_wqkv_v1_admin_proto_init() }
