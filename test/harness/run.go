@@ -14,6 +14,7 @@ import (
 	"connectrpc.com/connect"
 
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
+	"bunting.example/wqkv/internal/devcluster"
 	"bunting.example/wqkv/internal/placement"
 	"bunting.example/wqkv/test/history"
 	"bunting.example/wqkv/test/workload"
@@ -135,6 +136,8 @@ func (l *Local) runFaultRound(ctx context.Context, run *Run, kind FaultKind, ran
 	if err == nil {
 		if err = round.waitForProgress(ctx, run); errors.Is(err, errNoQuorum) {
 			result, err = "no quorum", nil
+		} else if err != nil {
+			round.logReplicas(ctx, run)
 		}
 	}
 	progressDelay := time.Since(injectedTime)
@@ -165,23 +168,43 @@ func (r *faultRound) waitForProgress(ctx context.Context, run *Run) error {
 	return run.WaitForProgress(ctx)
 }
 
-func (r *faultRound) hasBlockedShard(ctx context.Context) bool {
-	for _, node := range r.ListOtherNodes(r.victims...) {
-		response, err := r.ConnectAdmin(node.APIURL).GetNodeStatus(ctx, connect.NewRequest(&wqkvv1.GetNodeStatusRequest{}))
-		if err != nil {
-			continue
+// listReplicas returns the replicas of each node that answers.
+func (r *faultRound) listReplicas(ctx context.Context, nodes []devcluster.Node) map[string][]*wqkvv1.ShardStatus {
+	replicas := map[string][]*wqkvv1.ShardStatus{}
+	for _, node := range nodes {
+		ctx, cancel := context.WithTimeout(ctx, adminTimeout)
+		if response, err := r.ConnectAdmin(node.APIURL).GetNodeStatus(ctx, connect.NewRequest(&wqkvv1.GetNodeStatusRequest{})); err == nil {
+			replicas[node.ID] = response.Msg.Shards
 		}
-		for _, shard := range response.Msg.Shards {
-			var votes uint32
-			for _, member := range shard.Members {
-				if !slices.Contains(ListNames(r.victims), member.Node) {
-					votes += member.Votes
-				}
-			}
-			if votes < shard.WriteThreshold {
+		cancel()
+	}
+	return replicas
+}
+
+func (r *faultRound) logReplicas(ctx context.Context, run *Run) {
+	for name, replicas := range r.listReplicas(ctx, r.Nodes) {
+		for _, replica := range replicas {
+			run.Logf("node %s: %v", name, replica)
+		}
+	}
+}
+
+func (r *faultRound) hasBlockedShard(ctx context.Context) bool {
+	for _, replicas := range r.listReplicas(ctx, r.ListOtherNodes(r.victims...)) {
+		for _, replica := range replicas {
+			if r.sumSurvivingVotes(replica.Members) < replica.WriteThreshold || r.sumSurvivingVotes(replica.PreviousMembers) < replica.PreviousWriteThreshold {
 				return true
 			}
 		}
 	}
 	return false
+}
+
+func (r *faultRound) sumSurvivingVotes(members []*wqkvv1.Member) (votes uint32) {
+	for _, member := range members {
+		if !slices.Contains(ListNames(r.victims), member.Node) {
+			votes += member.Votes
+		}
+	}
+	return votes
 }

@@ -32,7 +32,7 @@ func (h History) checkCompleteness() error {
 	appliedCount := 0
 	for _, operation := range h {
 		// Only Update has no request ID to resend.
-		if operation.Outcome == Unknown && operation.Request.Kind != Update && !operation.IsResend {
+		if operation.Outcome == Unknown && operation.Request.Kind != Get && operation.Request.Kind != Update && !operation.IsResend {
 			return fmt.Errorf("%w: a write was never resolved: %v", ErrIncomplete, operation)
 		}
 		if operation.Request.Kind != Get && operation.Response.OK {

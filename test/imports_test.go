@@ -1,0 +1,56 @@
+package test
+
+import (
+	"os/exec"
+	"slices"
+	"strings"
+	"testing"
+)
+
+const modulePrefix = "bunting.example/wqkv/"
+
+// listPackages maps each package of the module to a field of `go list`, without the module prefix.
+func listPackages(t *testing.T, field string) map[string][]string {
+	output, err := exec.Command("go", "list", "-f", `{{.ImportPath}} {{join .`+field+` " "}}`, modulePrefix+"...").Output()
+	requireNoError(t, err)
+	packages := map[string][]string{}
+	for line := range strings.Lines(strings.ReplaceAll(string(output), modulePrefix, "")) {
+		names := strings.Fields(line)
+		packages[names[0]] = names[1:]
+	}
+	return packages
+}
+
+func requireNoImport(t *testing.T, packages map[string][]string, importer string, forbidden ...string) {
+	t.Helper()
+	imports, found := packages[importer]
+	if !found {
+		t.Errorf("package %s does not exist", importer)
+	}
+	for _, name := range forbidden {
+		if slices.Contains(imports, name) {
+			t.Errorf("%s must not depend on %s", importer, name)
+		}
+	}
+}
+
+func TestImportsPointOneWay(t *testing.T) {
+	dependencies := listPackages(t, "Deps")
+	layers := [][]string{
+		{"internal/quorum"}, {"internal/replica", "internal/planner"}, {"internal/engine"}, {"internal/node"}, {"internal/server"}, {"internal/cli"},
+	}
+	for index, layer := range layers {
+		for _, name := range layer {
+			requireNoImport(t, dependencies, name, slices.Concat(layers[index:]...)...)
+		}
+	}
+	requireNoImport(t, dependencies, "client", append(slices.Concat(layers[1:]...), "internal/storage", "internal/kv")...)
+	requireNoImport(t, dependencies, "cmd/wqkv", "testing", "internal/sim", "internal/storage/memfs", "test/harness")
+}
+
+func TestDeterministicCoreImportsNoIO(t *testing.T) {
+	imports := listPackages(t, "Imports")
+	for _, name := range []string{"quorum", "replica", "kv", "health", "planner", "engine"} {
+		requireNoImport(t, imports, "internal/"+name, "os", "net", "net/http", "syscall", "crypto/rand", "internal/transport")
+	}
+}

@@ -1,0 +1,137 @@
+package test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
+	"bunting.example/wqkv/client"
+)
+
+// requireDiskRefusal writes new keys until one is refused for lack of disk space, and returns that key.
+func (c *testCluster) requireDiskRefusal() (key string) {
+	writer := c.openClient()
+	c.waitUntil(func(ctx context.Context) error {
+		key = "refused/" + client.NewRequestID().String()
+		_, err := writer.Put(ctx, client.PutRequest{Key: key, Value: make([]byte, client.MaxValueBytes)})
+		if errors.Is(err, client.ErrResourceExhausted) && strings.Contains(err.Error(), "disk") {
+			return nil
+		}
+		return errors.Join(errors.New("expected resource_exhausted that names the disk"), err)
+	})
+	return key
+}
+
+func (c *testCluster) requireRecoveryFromFullDisk(data dataSet, refusedKey string) {
+	goClient := c.openClient()
+	for shard := range c.Config.Settings.ShardCount {
+		c.requireWriteAndRead(goClient, c.findKey("after/", shard+1))
+	}
+	if entry, err := goClient.Get(c.t.Context(), refusedKey); err != nil || entry.Found {
+		c.t.Fatalf("the refused key has found=%v, error %v", entry.Found, err)
+	}
+	c.verifyData(data)
+	requireNoError(c.t, errors.Join(c.WaitForRecovery(c.t.Context()), c.CompareDigests(c.t.Context())))
+}
+
+func TestFullDiskRefusesAndRecovers(t *testing.T) {
+	c, config := prepareCluster(t, 5, 5)
+	config.ServerArguments = append(config.ServerArguments, "--min-free-disk", "4MiB")
+	var fillerPaths []string
+	for index := range config.NodeCount {
+		directory := filepath.Join(config.DataDirectory, fmt.Sprint("n", index+1))
+		requireNoError(t, os.MkdirAll(directory, 0o700))
+		if err := syscall.Mount("tmpfs", directory, "tmpfs", 0, "size=32m"); err != nil {
+			t.Skipf("cannot mount a tmpfs (%v); TestFreeSpaceLimitRefusesAndRecovers covers the refusal", err)
+		}
+		t.Cleanup(func() { requireNoError(t, syscall.Unmount(directory, syscall.MNT_DETACH)) })
+		fillerPaths = append(fillerPaths, filepath.Join(directory, "filler"))
+	}
+	c.startNodes(config)
+	data := dataSet{"key", 100, 1000}
+	c.writeData(data)
+	for _, path := range fillerPaths {
+		if err := os.WriteFile(path, make([]byte, 32<<20), 0o600); !errors.Is(err, syscall.ENOSPC) {
+			t.Fatalf("filling the disk returned %v", err)
+		}
+	}
+	refusedKey := c.requireDiskRefusal()
+	c.verifyData(data)
+	requireNoError(t, errors.Join(c.KillNodes(c.Nodes...), c.RestartNodes(t.Context(), c.Nodes...)))
+	for _, path := range fillerPaths {
+		requireNoError(t, os.Remove(path))
+	}
+	c.requireRecoveryFromFullDisk(data, refusedKey)
+}
+
+func TestFreeSpaceLimitRefusesAndRecovers(t *testing.T) {
+	c := startCluster(t, 5, 5)
+	data, config := dataSet{"key", 100, 1000}, c.Config
+	c.writeData(data)
+	requireNoError(t, c.Close())
+	limited := config
+	limited.ServerArguments = append([]string{"--min-free-disk", "1000TiB"}, config.ServerArguments...)
+	c.startNodes(limited)
+	refusedKey := c.requireDiskRefusal()
+	c.verifyData(data)
+	requireNoError(t, c.Close())
+	c.startNodes(config)
+	c.requireRecoveryFromFullDisk(data, refusedKey)
+}
+
+func TestSlowCatchUpConvergesInBoundedSpace(t *testing.T) {
+	// The writes exceed both bounds, so a log or a queue that grew with them would fail.
+	const minWrittenBytes, maxDiskBytes, maxMemoryBytes = 256 << 20, 128 << 20, 224 << 20
+	c := startCluster(t, 5, 5)
+	data, victim, ctx := dataSet{"key", 256, 16 << 10}, c.Nodes[0], t.Context()
+	c.writeData(data)
+	requireNoError(t, errors.Join(c.KillNodes(victim), os.RemoveAll(victim.DataDirectory)))
+	delay := durationpb.New(100 * time.Millisecond)
+	requireNoError(t, c.SetFault(ctx, &wqkvv1.SetFaultRequest{LinkDelays: map[string]*durationpb.Duration{victim.ID: delay}}, c.Nodes[1:]...))
+	requireNoError(t, c.RestartNodes(ctx, victim))
+	requireNoError(t, c.SetFault(ctx, &wqkvv1.SetFaultRequest{NetworkDelay: delay, DiskDelay: delay}, victim))
+
+	recoveries := make(chan error, 1)
+	go func() { recoveries <- c.WaitForRecovery(ctx) }()
+	for writtenBytes := 0; writtenBytes < minWrittenBytes || len(recoveries) == 0; writtenBytes += data.keyCount * data.valueBytes {
+		c.writeData(data)
+	}
+	requireNoError(t, <-recoveries)
+	requireNoError(t, c.CompareDigests(ctx))
+	for _, node := range c.Describe().Nodes {
+		diskBytes, memoryBytes := measureDirectory(t, node.DataDirectory), readPeakMemory(t, node.PID)
+		t.Logf("node %s: %d MiB on disk, %d MiB of peak memory", node.ID, diskBytes>>20, memoryBytes>>20)
+		if diskBytes > maxDiskBytes || memoryBytes > maxMemoryBytes {
+			t.Errorf("node %s exceeds %d MiB on disk or %d MiB of memory", node.ID, maxDiskBytes>>20, maxMemoryBytes>>20)
+		}
+	}
+}
+
+func measureDirectory(t *testing.T, directory string) (sizeBytes int64) {
+	entries, err := os.ReadDir(directory)
+	requireNoError(t, err)
+	for _, entry := range entries {
+		if info, err := entry.Info(); err == nil { // the node may have deleted the file
+			sizeBytes += info.Size()
+		}
+	}
+	return sizeBytes
+}
+
+func readPeakMemory(t *testing.T, pid int) (sizeBytes int64) {
+	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
+	requireNoError(t, err)
+	_, field, _ := strings.Cut(string(status), "VmHWM:")
+	_, err = fmt.Sscan(field, &sizeBytes)
+	requireNoError(t, err)
+	return sizeBytes << 10
+}
