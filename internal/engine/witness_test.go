@@ -94,7 +94,8 @@ func TestReplicaDoesNotCountTowardRuleCUntilWitnessesAnswerOrAreSilent(t *testin
 	c.crash(1, 2)
 	c.start(3)
 	// Node 5 sees the new boot ID, and its own timers expire while node 3 is paused and cannot count silence.
-	c.advance(10 * stepInterval)
+	c.submit(5, getCommand)
+	c.advance(50 * stepInterval)
 	c.crash(3)
 	c.expectReadsRefused(5)
 	c.nodes[3].crashed = false
@@ -106,11 +107,12 @@ func TestReplicaDoesNotCountTowardRuleCUntilWitnessesAnswerOrAreSilent(t *testin
 
 func TestReplacedDiskIsNotMarkedAgainByAbsentWitness(t *testing.T) {
 	c := startCluster(t)
-	// Only node 5 sees the last flush numbers of the first disk.
-	c.isCut[3][1], c.isCut[3][2], c.isCut[3][4] = true, true, true
-	for range 100 {
-		c.put(1, "new")
-		c.advance(50 * stepInterval)
+	c.writeKeys(100)
+	c.crash(3)
+	// Afterwards, only node 5 remembers a flush number of node 3.
+	for _, id := range []quorum.NodeID{1, 2, 4} {
+		c.replaceDisk(id, memfs.New())
+		c.waitForRecovery(id)
 	}
 	c.partition(5)
 	c.replaceDisk(3, memfs.New())

@@ -80,9 +80,9 @@ func (c *cluster) expectReadRefusal(ids ...quorum.NodeID) {
 	}
 }
 
-func (c *cluster) put(id quorum.NodeID, value string) (version uint64) {
+func (c *cluster) put(id quorum.NodeID, value string) {
 	c.t.Helper()
-	return c.expectStatus(c.submit(id, c.buildPut(value)), command.StatusOK).Version
+	c.expectStatus(c.submit(id, c.buildPut(value)), command.StatusOK)
 }
 
 // get reads through a coordinator and follows its redirects to a replica that is ahead.
