@@ -47,10 +47,17 @@ func (jsonCodec) Unmarshal(encoded []byte, value any) error {
 // condition that a newer client sends must not be ignored.
 func rejectUnknownFields(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
-		if unknown := request.Any().(proto.Message).ProtoReflect().GetUnknown(); len(unknown) > 0 {
-			number, _, _ := protowire.ConsumeTag(unknown)
-			return nil, newError(connect.CodeInvalidArgument, "request has unknown field number %d", number)
+		if err := checkUnknownFields(request.Any().(proto.Message)); err != nil {
+			return nil, connect.NewError(connect.CodeInvalidArgument, err)
 		}
 		return next(ctx, request)
 	}
+}
+
+func checkUnknownFields(request proto.Message) error {
+	if unknown := request.ProtoReflect().GetUnknown(); len(unknown) > 0 {
+		number, _, _ := protowire.ConsumeTag(unknown)
+		return fmt.Errorf("request has unknown field number %d", number)
+	}
+	return nil
 }

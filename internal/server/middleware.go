@@ -7,9 +7,9 @@ import (
 	"io"
 	"net/http"
 	"strings"
+	"sync/atomic"
 
 	"connectrpc.com/connect"
-	"golang.org/x/sync/semaphore"
 
 	"bunting.example/wqkv/internal/node"
 	"bunting.example/wqkv/internal/security"
@@ -60,15 +60,18 @@ func (s *server) requireRole(required security.Role, next http.Handler) http.Han
 	})
 }
 
-func (s *server) guardAgainstBrowsers(next http.Handler) http.Handler {
+func (s *server) checkBrowserRequest(request *http.Request) error {
+	err := security.CheckOrigin(request)
 	// With TLS, a rebound name fails the browser's certificate check instead.
-	checkHost := s.config.isLoopback() && !s.config.TLS.IsSet()
+	if err == nil && s.config.isLoopback() && !s.config.TLS.IsSet() {
+		return security.CheckLoopbackHost(request)
+	}
+	return err
+}
+
+func (s *server) guardAgainstBrowsers(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		err := security.CheckOrigin(request)
-		if err == nil && checkHost {
-			err = security.CheckLoopbackHost(request)
-		}
-		if err != nil {
+		if err := s.checkBrowserRequest(request); err != nil {
 			writeError(writer, request, connect.NewError(connect.CodePermissionDenied, err))
 			return
 		}
@@ -108,14 +111,29 @@ func peekMessageSize(request *http.Request) int64 {
 	return int64(binary.BigEndian.Uint32(envelope[1:]))
 }
 
-func limitConcurrency(next http.Handler, limit int) http.Handler {
-	slots := semaphore.NewWeighted(int64(limit))
+// requestLimiter bounds the data requests in flight.
+type requestLimiter struct {
+	limit         int64
+	inFlightCount atomic.Int64
+}
+
+func (l *requestLimiter) acquire() *connect.Error {
+	if l.inFlightCount.Add(1) > l.limit {
+		l.release()
+		return newError(connect.CodeResourceExhausted, "node is overloaded: %d requests are in flight", l.limit)
+	}
+	return nil
+}
+
+func (l *requestLimiter) release() { l.inFlightCount.Add(-1) }
+
+func limitConcurrency(next http.Handler, limiter *requestLimiter) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if !slots.TryAcquire(1) {
-			writeError(writer, request, newError(connect.CodeResourceExhausted, "node is overloaded: %d requests are in flight", limit))
+		if err := limiter.acquire(); err != nil {
+			writeError(writer, request, err)
 			return
 		}
-		defer slots.Release(1)
+		defer limiter.release()
 		next.ServeHTTP(writer, request)
 	})
 }

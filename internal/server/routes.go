@@ -3,12 +3,14 @@ package server
 import (
 	"net/http"
 	"net/http/pprof"
+	"slices"
 
 	"connectrpc.com/connect"
 	"connectrpc.com/grpchealth"
 	"connectrpc.com/grpcreflect"
 
 	"bunting.example/wqkv/api/wqkv/v1/wqkvv1connect"
+	"bunting.example/wqkv/internal/h2server"
 	"bunting.example/wqkv/internal/metrics"
 	"bunting.example/wqkv/internal/node"
 	"bunting.example/wqkv/internal/security"
@@ -23,9 +25,32 @@ const (
 	maxProbeRequestBytes = 4 << 10
 )
 
+var readProcedures = []string{wqkvv1connect.KVGetProcedure, wqkvv1connect.KVBatchGetProcedure, wqkvv1connect.KVScanProcedure}
+
+// buildUnarySelector selects the gRPC calls that bypass buildHandler's handler. It leaves
+// to that handler every request that must be refused.
+func (s *server) buildUnarySelector(service *dataService) h2server.UnarySelector {
+	handlers := map[string]h2server.UnaryHandler{
+		wqkvv1connect.KVGetProcedure:    getMethod.buildUnaryHandler(service),
+		wqkvv1connect.KVPutProcedure:    putMethod.buildUnaryHandler(service),
+		wqkvv1connect.KVDeleteProcedure: deleteMethod.buildUnaryHandler(service),
+		wqkvv1connect.KVAddProcedure:    addMethod.buildUnaryHandler(service),
+	}
+	return func(request *http.Request) h2server.UnaryHandler {
+		required := security.RoleWrite
+		if slices.Contains(readProcedures, request.RequestURI) {
+			required = security.RoleRead
+		}
+		if _, role := s.identifyCaller(request); role < required || s.checkBrowserRequest(request) != nil {
+			return nil
+		}
+		return handlers[request.RequestURI]
+	}
+}
+
 // buildHandler lists every path with the lowest role that may call it. A service's
 // prefix has the service's highest role, so a new method is not exposed by omission.
-func (s *server) buildHandler() http.Handler {
+func (s *server) buildHandler(service *dataService) http.Handler {
 	mux := http.NewServeMux()
 	route := func(role security.Role, handler http.Handler, patterns ...string) {
 		for _, pattern := range patterns {
@@ -33,12 +58,11 @@ func (s *server) buildHandler() http.Handler {
 		}
 	}
 
-	dataPath, data := wqkvv1connect.NewKVHandler(&dataService{s.node.Router(), s.config.RequestTimeout},
+	dataPath, data := wqkvv1connect.NewKVHandler(service,
 		buildHandlerOptions(maxDataRequestBytes), connect.WithInterceptors(connect.UnaryInterceptorFunc(rejectUnknownFields)))
-	data = limitConcurrency(checkBody(data, maxDataRequestBytes), s.config.Engine.MaxPendingRequests)
+	data = limitConcurrency(checkBody(data, maxDataRequestBytes), service.limiter)
 	route(security.RoleWrite, data, dataPath)
-	route(security.RoleRead, data,
-		wqkvv1connect.KVGetProcedure, wqkvv1connect.KVBatchGetProcedure, wqkvv1connect.KVScanProcedure)
+	route(security.RoleRead, data, readProcedures...)
 
 	adminPath, admin := wqkvv1connect.NewAdminHandler(s, buildHandlerOptions(maxAdminRequestBytes))
 	admin = checkBody(admin, maxAdminRequestBytes)

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"bunting.example/wqkv/internal/fault"
+	"bunting.example/wqkv/internal/h2server"
 	"bunting.example/wqkv/internal/node"
 	"bunting.example/wqkv/internal/placement"
 	"bunting.example/wqkv/internal/poll"
@@ -24,8 +25,6 @@ const (
 	readHeaderTimeout = 30 * time.Second
 	idleTimeout       = 5 * time.Minute
 	maxHeaderBytes    = 32 << 10
-	// maxStreamsPerConnection lets one gRPC channel keep enough requests in flight to fill frames.
-	maxStreamsPerConnection = 2048
 )
 
 // server is a running node and its handlers. It implements wqkv.v1.Admin.
@@ -116,19 +115,16 @@ func (c *Config) validate() error {
 
 func (s *server) serve(ctx context.Context, listener net.Listener) error {
 	logger := s.config.Logger
+	service := &dataService{s.node.Router(), s.config.RequestTimeout, &requestLimiter{limit: int64(s.config.Engine.MaxPendingRequests)}}
 	httpServer := &http.Server{
-		Handler:           s.buildHandler(),
+		Handler:           s.buildHandler(service),
 		ReadHeaderTimeout: readHeaderTimeout,
 		IdleTimeout:       idleTimeout,
 		MaxHeaderBytes:    maxHeaderBytes,
-		Protocols:         new(http.Protocols),
-		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: maxStreamsPerConnection},
 		ErrorLog:          slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
 	}
-	httpServer.Protocols.SetHTTP1(true)
-	httpServer.Protocols.SetHTTP2(true)
-	httpServer.Protocols.SetUnencryptedHTTP2(true)
-	defer httpServer.Close()
+	combinedServer := h2server.Attach(httpServer, s.buildUnarySelector(service), logger)
+	defer combinedServer.Close()
 
 	logger.Info("listening", "address", listener.Addr().String(), "tls", s.config.TLS.IsSet(), "initialized", s.node.ClusterMap() != nil)
 	if !s.config.isLoopback() && !s.config.TLS.IsSet() {
@@ -145,7 +141,7 @@ func (s *server) serve(ctx context.Context, listener net.Listener) error {
 	logger.Info("shutting down")
 	s.stopping.Store(true)
 	s.runShutdownStep("leadership handover", s.node.HandOverLeadership)
-	s.runShutdownStep("request drain", httpServer.Shutdown)
+	s.runShutdownStep("request drain", combinedServer.Shutdown)
 	return nil
 }
 

@@ -1,0 +1,166 @@
+package h2server
+
+// A connection has one goroutine that reads frames and one that writes the output buffer
+// to the socket. Invariants:
+//   - The mutex guards the streams, the windows, the HPACK encoder and the output, and is
+//     never held during I/O or a call of a handler. So any goroutine may respond without blocking.
+//   - Methods without "takes the mutex" in their comment require it.
+//   - Input is bounded by maxStreams × streamWindowBytes, and output by maxOutputBytes plus
+//     one unsent response per stream.
+//   - A reset stream counts in handlerCount until its handler ends, so resets cannot multiply work.
+
+import (
+	"bufio"
+	"bytes"
+	"container/list"
+	"crypto/tls"
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"sync"
+	"time"
+
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
+)
+
+const (
+	// maxStreams lets one gRPC channel keep enough requests in flight to fill frames.
+	maxStreams  = 2048
+	maxHandlers = 2 * maxStreams
+	// streamWindowBytes admits a request with the largest value without a WINDOW_UPDATE.
+	streamWindowBytes     = 128 << 10
+	connectionWindowBytes = 16 << 20
+	readBufferBytes       = 32 << 10
+	// lingerTimeout lets the peer read the last frames, which closing with unread input could discard.
+	lingerTimeout = time.Second
+
+	// Initial values and limits of RFC 9113.
+	initialWindowBytes      = 65535
+	initialMaxFrameBytes    = 16 << 10
+	initialHeaderTableBytes = 4096
+	maxWindowBytes          = 1<<31 - 1
+)
+
+type connection struct {
+	server   *Server
+	socket   net.Conn
+	tlsState *tls.ConnectionState
+	handler  http.Handler
+
+	// Used only by the reading goroutine.
+	unaryRoutes         map[unaryRoute]UnaryHandler
+	unacknowledgedBytes uint32 // of the connection's receive window
+
+	mutex        sync.Mutex
+	streams      map[uint32]*stream
+	lastStreamID uint32
+	handlerCount int
+	isDraining   bool // GOAWAY has been queued
+	isLingering  bool // the drain is complete
+	isClosed     bool
+
+	output        *bytes.Buffer
+	framer        *http2.Framer // writes to output
+	headerBlock   bytes.Buffer
+	headerEncoder *hpack.Encoder // writes to headerBlock
+	hasOutput     sync.Cond
+	hasCapacity   sync.Cond
+	// sendQueue holds the streams that wait for sendWindow or for capacity in output.
+	sendQueue         list.List
+	sendWindow        int
+	initialSendWindow int
+}
+
+func newConnection(server *Server, socket net.Conn, tlsState *tls.ConnectionState, handler http.Handler) *connection {
+	c := &connection{
+		server: server, socket: socket, tlsState: tlsState, handler: handler,
+		unaryRoutes: map[unaryRoute]UnaryHandler{}, streams: map[uint32]*stream{},
+		output: new(bytes.Buffer), sendWindow: initialWindowBytes, initialSendWindow: initialWindowBytes,
+	}
+	c.hasOutput.L, c.hasCapacity.L = &c.mutex, &c.mutex
+	c.framer, c.headerEncoder = http2.NewFramer(outputWriter{c}, nil), hpack.NewEncoder(&c.headerBlock)
+	_ = socket.SetReadDeadline(time.Now().Add(server.httpServer.ReadHeaderTimeout)) // It fails only on a closed socket.
+	mustQueue(c.framer.WriteSettings(
+		http2.Setting{ID: http2.SettingMaxConcurrentStreams, Val: maxStreams},
+		http2.Setting{ID: http2.SettingInitialWindowSize, Val: streamWindowBytes},
+		http2.Setting{ID: http2.SettingMaxHeaderListSize, Val: uint32(server.httpServer.MaxHeaderBytes)},
+	))
+	mustQueue(c.framer.WriteWindowUpdate(0, connectionWindowBytes-initialWindowBytes))
+	return c
+}
+
+// serve returns when the connection has ended. It takes the mutex.
+func (c *connection) serve(input io.Reader, preface string) {
+	ended := make(chan struct{})
+	var workers sync.WaitGroup
+	workers.Go(c.writeOutput)
+	workers.Go(func() { c.drainWhenIdle(ended) })
+	err := c.readFrames(bufio.NewReaderSize(input, readBufferBytes), preface)
+	if errors.Is(err, http2.ErrFrameTooLarge) {
+		err = http2.ConnectionError(http2.ErrCodeFrameSize)
+	}
+	code, isProtocolError := errors.AsType[http2.ConnectionError](err)
+
+	c.mutex.Lock()
+	if isProtocolError {
+		mustQueue(c.framer.WriteGoAway(c.lastStreamID, http2.ErrCode(code), nil))
+	}
+	if !c.isClosed {
+		_ = c.socket.SetDeadline(time.Now().Add(lingerTimeout)) // It fails only on a closed socket.
+	}
+	c.close()
+	c.mutex.Unlock()
+	close(ended)
+	workers.Wait()
+	if socket, canHalfClose := c.socket.(interface{ CloseWrite() error }); isProtocolError && canHalfClose && socket.CloseWrite() == nil {
+		_, _ = io.Copy(io.Discard, input) // The peer's close or the deadline ends it.
+	}
+}
+
+// close cancels every stream and ends writeOutput after the queued frames.
+func (c *connection) close() {
+	c.isClosed = true
+	for _, s := range c.streams {
+		s.close()
+	}
+	c.hasOutput.Signal()
+	c.hasCapacity.Signal()
+}
+
+// drainWhenIdle drains the connection after an IdleTimeout without a request. It takes the mutex.
+func (c *connection) drainWhenIdle(ended <-chan struct{}) {
+	for previousStreamID := uint32(0); ; {
+		select {
+		case <-ended:
+			return
+		case <-time.After(c.server.httpServer.IdleTimeout):
+		}
+		c.mutex.Lock()
+		isIdle := len(c.streams) == 0 && c.lastStreamID == previousStreamID
+		previousStreamID = c.lastStreamID
+		c.mutex.Unlock()
+		if isIdle {
+			c.beginDrain()
+		}
+	}
+}
+
+// beginDrain tells the peer that later streams are not processed, so it can resend them. It takes the mutex.
+func (c *connection) beginDrain() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if !c.isDraining {
+		c.isDraining = true
+		mustQueue(c.framer.WriteGoAway(c.lastStreamID, http2.ErrCodeNo, nil))
+	}
+}
+
+// lingerIfDrained ends readFrames unless the peer closes first. Call it when all output is written.
+func (c *connection) lingerIfDrained() {
+	if c.isDraining && !c.isClosed && len(c.streams) == 0 && !c.isLingering {
+		c.isLingering = true
+		_ = c.socket.SetReadDeadline(time.Now().Add(lingerTimeout)) // It fails only on a closed socket.
+	}
+}

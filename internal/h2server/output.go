@@ -1,0 +1,170 @@
+package h2server
+
+import (
+	"bytes"
+	"net"
+	"runtime"
+	"time"
+
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
+)
+
+const (
+	// DATA frames wait at maxDataOutputBytes. Other frames answer input, which waits at maxOutputBytes.
+	maxDataOutputBytes = 256 << 10
+	maxOutputBytes     = 4 << 20
+	// minBatchBytes is the output below which the writer yields once, so that more responses share a write.
+	minBatchBytes = 2 << 10
+)
+
+// outputWriter is the destination of a connection's framer.
+type outputWriter struct{ *connection }
+
+func (w outputWriter) Write(frame []byte) (int, error) {
+	if w.isClosed {
+		return len(frame), nil
+	}
+	if w.output.Len() == 0 {
+		w.hasOutput.Signal()
+	}
+	return w.output.Write(frame)
+}
+
+// mustQueue checks a write to memory, which fails only for invalid arguments.
+func mustQueue(err error) {
+	if err != nil {
+		panic(err)
+	}
+}
+
+// writeOutput writes all queued frames with each system call. It takes the mutex.
+func (c *connection) writeOutput() {
+	batch := new(bytes.Buffer)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for {
+		for c.output.Len() == 0 {
+			if c.isClosed {
+				return
+			}
+			c.lingerIfDrained()
+			c.hasOutput.Wait()
+		}
+		if c.output.Len() < minBatchBytes {
+			c.mutex.Unlock()
+			runtime.Gosched()
+			c.mutex.Lock()
+		}
+		batch, c.output = c.output, batch
+		c.resumeStreams()
+		c.hasCapacity.Signal()
+		c.mutex.Unlock()
+		_, err := batch.WriteTo(c.socket)
+		c.mutex.Lock()
+		if err != nil {
+			c.close()
+			_ = c.socket.SetReadDeadline(time.Now()) // It fails only on a closed socket.
+			return
+		}
+	}
+}
+
+// waitForCapacity stops input while the peer does not read its output.
+func (c *connection) waitForCapacity() error {
+	for c.output.Len() >= maxOutputBytes && !c.isClosed {
+		c.hasCapacity.Wait()
+	}
+	if c.isClosed {
+		return net.ErrClosed
+	}
+	return nil
+}
+
+func (c *connection) canSendData() bool {
+	return c.sendWindow > 0 && c.output.Len() < maxDataOutputBytes
+}
+
+// resumeStreams serves sendQueue in order.
+func (c *connection) resumeStreams() {
+	for c.sendQueue.Len() > 0 && c.canSendData() {
+		s := c.sendQueue.Front().Value.(*stream)
+		s.leaveSendQueue()
+		s.sendPending()
+	}
+}
+
+func (s *stream) leaveSendQueue() {
+	if s.queueElement != nil {
+		s.connection.sendQueue.Remove(s.queueElement)
+		s.queueElement = nil
+	}
+}
+
+// growSendWindow reports whether the window is still valid.
+func (s *stream) growSendWindow(deltaBytes int) bool {
+	if s.sendWindow += deltaBytes; s.sendWindow > maxWindowBytes {
+		return false
+	}
+	if len(s.pendingData) > 0 {
+		s.sendPending()
+	}
+	return true
+}
+
+func (s *stream) sendHeaders(fields []hpack.HeaderField, endsStream bool) {
+	if s.isClosed {
+		return
+	}
+	c := s.connection
+	for _, field := range fields {
+		mustQueue(c.headerEncoder.WriteField(field))
+	}
+	fragment := c.headerBlock.Next(initialMaxFrameBytes)
+	mustQueue(c.framer.WriteHeaders(http2.HeadersFrameParam{
+		StreamID: s.id, BlockFragment: fragment, EndStream: endsStream, EndHeaders: c.headerBlock.Len() == 0,
+	}))
+	for c.headerBlock.Len() > 0 {
+		fragment = c.headerBlock.Next(initialMaxFrameBytes)
+		mustQueue(c.framer.WriteContinuation(s.id, c.headerBlock.Len() == 0, fragment))
+	}
+	if endsStream {
+		s.endResponse()
+	}
+}
+
+// sendPending queues as much of pendingData as the windows allow, and then the end of a complete response.
+func (s *stream) sendPending() {
+	c := s.connection
+	for len(s.pendingData) > 0 && !s.isClosed {
+		if s.sendWindow <= 0 {
+			return
+		}
+		if !c.canSendData() {
+			if s.queueElement == nil {
+				s.queueElement = c.sendQueue.PushBack(s)
+			}
+			return
+		}
+		sizeBytes := min(len(s.pendingData), s.sendWindow, c.sendWindow, initialMaxFrameBytes)
+		mustQueue(c.framer.WriteData(s.id, false, s.pendingData[:sizeBytes]))
+		s.pendingData, s.sendWindow, c.sendWindow = s.pendingData[sizeBytes:], s.sendWindow-sizeBytes, c.sendWindow-sizeBytes
+	}
+	s.pendingData = nil
+	s.changed.Broadcast()
+	switch {
+	case s.isClosed || !s.isResponseComplete:
+	case len(s.trailers) > 0:
+		s.sendHeaders(s.trailers, true)
+	default:
+		mustQueue(c.framer.WriteData(s.id, true, nil))
+		s.endResponse()
+	}
+}
+
+func (s *stream) endResponse() {
+	if !s.isRequestComplete {
+		mustQueue(s.connection.framer.WriteRSTStream(s.id, http2.ErrCodeNo))
+	}
+	s.close()
+}

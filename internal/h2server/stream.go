@@ -1,0 +1,183 @@
+package h2server
+
+import (
+	"bytes"
+	"container/list"
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
+)
+
+var errStreamClosed = errors.New("the HTTP/2 stream is closed")
+
+// stream is one request and its response. The connection's mutex guards it.
+type stream struct {
+	connection *connection
+	id         uint32
+	fields     []hpack.HeaderField
+	// changed signals a change of body, pendingData or isClosed to the handler's goroutines.
+	changed  sync.Cond
+	isClosed bool
+
+	// unaryHandler is set until the request turns out not to be one plain message.
+	unaryHandler UnaryHandler
+	deadline     time.Time
+	// request and cancel are for an http.Handler.
+	request *http.Request
+	cancel  context.CancelFunc
+
+	body              bytes.Buffer
+	receiveWindow     int
+	contentLength     int64 // -1 if not declared
+	receivedBytes     int64
+	isRequestComplete bool
+
+	sendWindow         int
+	pendingData        []byte
+	trailers           []hpack.HeaderField
+	isResponseComplete bool
+	queueElement       *list.Element
+}
+
+func (s *stream) close() {
+	c := s.connection
+	s.isClosed, s.pendingData = true, nil
+	s.leaveSendQueue()
+	s.changed.Broadcast()
+	if s.cancel != nil {
+		s.cancel()
+	}
+	if delete(c.streams, s.id); c.isDraining {
+		c.hasOutput.Signal()
+	}
+}
+
+// parseHeaders sets unaryHandler or request, and reports whether the fields are a valid request.
+func (s *stream) parseHeaders() bool {
+	s.contentLength = -1
+	for _, field := range s.fields {
+		switch field.Name {
+		case "connection", "keep-alive", "proxy-connection", "transfer-encoding", "upgrade", ":status", ":protocol":
+			return false
+		case "te":
+			if field.Value != "trailers" {
+				return false
+			}
+		case "content-length":
+			length, err := strconv.ParseUint(field.Value, 10, 63)
+			if s.contentLength = int64(length); err != nil {
+				return false
+			}
+		}
+	}
+	return s.findUnaryHandler() || s.buildRequest()
+}
+
+// buildRequest sets request, and reports whether the pseudo-header fields are valid.
+func (s *stream) buildRequest() bool {
+	c := s.connection
+	request := &http.Request{
+		Proto: "HTTP/2.0", ProtoMajor: 2, Header: make(http.Header, len(s.fields)), Body: (*requestBody)(s),
+		ContentLength: s.contentLength, RemoteAddr: c.socket.RemoteAddr().String(), TLS: c.tlsState,
+	}
+	var scheme string
+	for _, field := range s.fields {
+		switch field.Name {
+		case ":method":
+			request.Method = field.Value
+		case ":scheme":
+			scheme = field.Value
+		case ":path":
+			request.RequestURI = field.Value
+		case ":authority":
+			request.Host = field.Value
+		default:
+			request.Header.Add(field.Name, field.Value)
+		}
+	}
+	if request.Host == "" {
+		request.Host = request.Header.Get("Host")
+	}
+	var err error
+	request.URL, err = url.ParseRequestURI(request.RequestURI)
+	s.request = request
+	return err == nil && request.Method != "" && scheme != "" && strings.HasPrefix(request.RequestURI, "/")
+}
+
+// receiveBody returns the message, which may alias data, if data completes a unary call.
+func (s *stream) receiveBody(data []byte, isLast bool) (message []byte, err error) {
+	if s.isRequestComplete {
+		return nil, http2.StreamError{StreamID: s.id, Code: http2.ErrCodeStreamClosed}
+	}
+	s.receivedBytes += int64(len(data))
+	if s.contentLength >= 0 && (s.receivedBytes > s.contentLength || isLast && s.receivedBytes < s.contentLength) {
+		return nil, http2.StreamError{StreamID: s.id, Code: http2.ErrCodeProtocol}
+	}
+	s.isRequestComplete = isLast
+	if s.unaryHandler == nil {
+		s.body.Write(data)
+		s.changed.Broadcast()
+		s.returnWindow()
+		return nil, nil
+	}
+	if s.body.Len() == 0 && isLast {
+		if message = unwrapMessage(data); message != nil {
+			s.connection.handlerCount++
+			return message, nil
+		}
+	}
+	if s.body.Len() == 0 {
+		s.body.Grow(min(getEnvelopeSize(data), streamWindowBytes))
+	}
+	s.body.Write(data)
+	if message = unwrapMessage(s.body.Bytes()); message != nil && isLast {
+		s.connection.handlerCount++
+		s.body = bytes.Buffer{}
+		return message, nil
+	}
+	if isLast || s.receiveWindow < initialMaxFrameBytes {
+		s.startHandler()
+	}
+	return nil, nil
+}
+
+// returnWindow lets the peer replace the bytes that the handler has read, and padding.
+func (s *stream) returnWindow() {
+	freeBytes := streamWindowBytes - s.receiveWindow - s.body.Len()
+	if freeBytes >= streamWindowBytes/4 && !s.isRequestComplete && !s.isClosed {
+		s.receiveWindow += freeBytes
+		mustQueue(s.connection.framer.WriteWindowUpdate(s.id, uint32(freeBytes)))
+	}
+}
+
+// requestBody is the Body of a stream's request.
+type requestBody stream
+
+func (b *requestBody) Read(destination []byte) (int, error) {
+	s := (*stream)(b)
+	s.connection.mutex.Lock()
+	defer s.connection.mutex.Unlock()
+	for s.body.Len() == 0 && !s.isRequestComplete && !s.isClosed {
+		s.changed.Wait()
+	}
+	switch {
+	case s.isClosed:
+		return 0, errStreamClosed
+	case s.body.Len() == 0:
+		return 0, io.EOF
+	}
+	defer s.returnWindow()
+	return s.body.Read(destination)
+}
+
+// Close does nothing: the end of the response discards the unread body.
+func (*requestBody) Close() error { return nil }

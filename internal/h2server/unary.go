@@ -1,0 +1,157 @@
+package h2server
+
+import (
+	"bytes"
+	"encoding/binary"
+	"net/http"
+	"net/url"
+	"strconv"
+	"sync"
+	"time"
+
+	"golang.org/x/net/http2/hpack"
+	"google.golang.org/protobuf/proto"
+)
+
+const (
+	// envelopeBytes is the prefix of a gRPC message: a compression flag and the length.
+	envelopeBytes = 5
+	// maxUnaryRoutes bounds a connection's cache of UnarySelector results.
+	maxUnaryRoutes = 64
+)
+
+// UnarySelector returns the handler of a gRPC request, or nil to leave it to the http.Handler.
+// Its result is cached per connection, so it may depend only on the request's TLS, Host and
+// RequestURI. A request with Origin or Sec-Fetch-Site always goes to the http.Handler, and so
+// does one that is compressed, malformed or larger than about 100 KiB.
+type UnarySelector func(request *http.Request) UnaryHandler
+
+// UnaryHandler starts a call, which any goroutine ends with exactly one Reply or Fail.
+// It runs on the connection's reading goroutine, so it must not block or retain message.
+type UnaryHandler func(call *Call, message []byte)
+
+type unaryRoute struct{ authority, path string }
+
+// findUnaryHandler sets unaryHandler and deadline if the stream is a plain gRPC request for a selected method.
+func (s *stream) findUnaryHandler() bool {
+	var route unaryRoute
+	var isPost, hasScheme, isGRPC bool
+	for _, field := range s.fields {
+		switch field.Name {
+		case ":method":
+			isPost = field.Value == http.MethodPost
+		case ":scheme":
+			hasScheme = field.Value != ""
+		case ":authority":
+			route.authority = field.Value
+		case ":path":
+			route.path = field.Value
+		case "content-type":
+			isGRPC = field.Value == "application/grpc" || field.Value == "application/grpc+proto"
+		case "grpc-timeout":
+			timeout, isValid := parseTimeout(field.Value)
+			if !isValid {
+				return false
+			}
+			s.deadline = time.Now().Add(timeout)
+		case "origin", "sec-fetch-site", "host":
+			return false
+		}
+	}
+	if !isPost || !hasScheme || !isGRPC {
+		return false
+	}
+	c := s.connection
+	handler, found := c.unaryRoutes[route]
+	if !found && s.buildRequest() {
+		if len(c.unaryRoutes) >= maxUnaryRoutes {
+			clear(c.unaryRoutes)
+		}
+		handler = c.server.selectUnary(s.request)
+		c.unaryRoutes[route] = handler
+	}
+	s.unaryHandler = handler
+	return handler != nil
+}
+
+var timeoutUnits = [256]time.Duration{
+	'n': time.Nanosecond, 'u': time.Microsecond, 'm': time.Millisecond, 'S': time.Second, 'M': time.Minute, 'H': time.Hour,
+}
+
+// parseTimeout parses a grpc-timeout: up to eight digits and a unit.
+func parseTimeout(text string) (timeout time.Duration, isValid bool) {
+	if len(text) < 2 || len(text) > 9 {
+		return 0, false
+	}
+	unit := timeoutUnits[text[len(text)-1]]
+	count, err := strconv.ParseUint(text[:len(text)-1], 10, 32)
+	if err != nil || unit == 0 {
+		return 0, false
+	}
+	const maxTimeout = 24 * time.Hour // Eight digits of hours overflow a Duration.
+	return min(time.Duration(count), maxTimeout/unit) * unit, true
+}
+
+// getEnvelopeSize returns the declared size of the first message of body with its prefix, or 0.
+func getEnvelopeSize(body []byte) int {
+	if len(body) < envelopeBytes {
+		return 0
+	}
+	return envelopeBytes + int(binary.BigEndian.Uint32(body[1:]))
+}
+
+// unwrapMessage returns nil unless body is exactly one uncompressed message.
+func unwrapMessage(body []byte) []byte {
+	if len(body) < envelopeBytes || body[0] != 0 || getEnvelopeSize(body) != len(body) {
+		return nil
+	}
+	return body[envelopeBytes:]
+}
+
+// Call is a unary gRPC call in progress. Its methods do not block.
+type Call stream
+
+// GetDeadline returns the caller's deadline, or the zero time.
+func (call *Call) GetDeadline() time.Time { return call.deadline }
+
+var (
+	grpcHeaders     = []hpack.HeaderField{{Name: ":status", Value: "200"}, {Name: "content-type", Value: "application/grpc"}}
+	successTrailers = []hpack.HeaderField{{Name: "grpc-status", Value: "0"}}
+	messageBuffers  = sync.Pool{New: func() any { return new([]byte) }}
+)
+
+// Reply ends the call with response, which it does not retain.
+func (call *Call) Reply(response proto.Message) {
+	buffer := messageBuffers.Get().(*[]byte)
+	defer messageBuffers.Put(buffer)
+	encoded, err := proto.MarshalOptions{}.MarshalAppend(append((*buffer)[:0], 0, 0, 0, 0, 0), response)
+	if err != nil {
+		const codeInternal = 13
+		call.Fail(codeInternal, err.Error())
+		return
+	}
+	*buffer = encoded
+	binary.BigEndian.PutUint32(encoded[1:], uint32(len(encoded)-envelopeBytes))
+
+	s, c := (*stream)(call), call.connection
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.handlerCount--
+	s.sendHeaders(grpcHeaders, false)
+	s.pendingData, s.trailers, s.isResponseComplete = encoded, successTrailers, true
+	s.sendPending()
+	s.pendingData = bytes.Clone(s.pendingData)
+}
+
+// Fail ends the call with a gRPC status code.
+func (call *Call) Fail(code uint32, message string) {
+	fields := []hpack.HeaderField{
+		grpcHeaders[0], grpcHeaders[1],
+		{Name: "grpc-status", Value: strconv.Itoa(int(code))}, {Name: "grpc-message", Value: url.PathEscape(message)},
+	}
+	c := call.connection
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.handlerCount--
+	(*stream)(call).sendHeaders(fields, true)
+}
