@@ -1,9 +1,15 @@
 package engine
 
-import "slices"
+import (
+	"slices"
+	"time"
+)
 
-// clockToleranceMs is the difference up to which two clocks agree.
-const clockToleranceMs = 60_000
+const (
+	// clockToleranceMs is the difference up to which two clocks agree.
+	clockToleranceMs   = 60_000
+	maxClockReadingAge = 2 * time.Second
+)
 
 // clusterClock is the median of the wall clocks of this node and its peers. The
 // request horizon never falls, so a minority of wrong clocks must not raise it.
@@ -16,7 +22,8 @@ type clusterClock struct {
 func (e *Engine) updateClock() {
 	offsets := append(e.scratch.clocks[:0], e.now.UnixMs-e.now.Monotonic.Milliseconds())
 	for _, known := range e.peerList {
-		if known.receivedAt != 0 {
+		// An unreachable peer's last reading would outvote clocks that were corrected since.
+		if known.receivedAt != 0 && e.now.Monotonic-known.receivedAt <= maxClockReadingAge {
 			offsets = append(offsets, known.unixMs-known.receivedAt.Milliseconds())
 		}
 	}

@@ -150,7 +150,12 @@ func (r *Replica) applyConfig() {
 func (r *Replica) notifyIfRemoved(node quorum.NodeID) {
 	committed := &r.configs[0]
 	if node != r.env.Self && committed.position.Index > 0 && !r.isInAnyConfig(node) {
-		r.send(node, Message{Kind: Remove, Urgent: true, Position: committed.position, Payload: committed.appendTo(nil)})
+		// The applied position also outranks a configuration that node holds from a leader that was deposed since.
+		position := r.log.getPosition(r.appliedIndex)
+		if committed.position.IsAfter(position) { // this replica is itself removed
+			position = committed.position
+		}
+		r.send(node, Message{Kind: Remove, Urgent: true, Position: position, Payload: committed.appendTo(nil)})
 	}
 }
 

@@ -82,6 +82,9 @@ func (r *Replica) checkLeader() {
 		r.role, r.campaignAt, r.attemptCount = follower, 0, 0
 		r.VerifyLeader()
 	}
+	if r.recovering {
+		r.VerifyLeader() // a snapshot that arrives after the removal leaves a replica that no leader contacts
+	}
 	if r.leaderCheckAt != 0 && r.env.Now >= r.leaderCheckAt && r.leader != 0 {
 		r.leaderCheckAt = r.env.Now + retransmitInterval
 		r.send(r.leader, Message{Kind: LeaderCheck})

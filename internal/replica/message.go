@@ -39,7 +39,7 @@ const (
 	LeaderCheck
 	// NotLeader denies that the sender leads.
 	NotLeader
-	// Remove names the Position of a committed Config (Payload) that excludes the receiver.
+	// Remove names a committed Position and the Config (Payload) in force there, which excludes the receiver.
 	Remove
 	messageKindLimit
 )

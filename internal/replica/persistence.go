@@ -29,7 +29,7 @@ type hardState struct {
 	VotedFor    quorum.NodeID
 	VotedBootID uint64
 	Lost        bool
-	// Tombstone is the position of the latest entry that removed this replica.
+	// Tombstone is a committed position at or after the latest entry that removed this replica.
 	Tombstone Position
 }
 

@@ -1,0 +1,151 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"bunting.example/wqkv/internal/engine"
+	"bunting.example/wqkv/internal/placement"
+)
+
+const (
+	grayDelay    = 800 * millisecond
+	settlingTime = 5 * time.Second
+)
+
+// runProductionCluster runs script on seven settled nodes with the production options, under light load.
+func runProductionCluster(t *testing.T, name string, replicaCount int, script func(*cluster)) {
+	t.Run(name, func(t *testing.T) {
+		t.Parallel()
+		c := newCluster(1, nil)
+		err := c.catchViolation(func() {
+			c.start(scenario{
+				nodeCount: 7, zoneCount: 1, dataShardCount: 6, options: engine.DefaultOptions(),
+				settings:       placement.Settings{ReplicaCount: replicaCount},
+				networkLatency: millisecond / 2, diskLatency: millisecond, wakeLatency: millisecond / 2,
+				clientCount: 1, keyCount: 6, readPercent: 60, requestInterval: 100 * millisecond,
+			})
+			c.runFor(settlingTime)
+			script(c)
+			c.checkLinearizability()
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+	})
+}
+
+// limitReweights runs script and fails if any shard's epoch rises by more than limit meanwhile.
+func (c *cluster) limitReweights(limit uint64, script func()) {
+	var epochs []uint64
+	for _, shard := range c.shards {
+		epochs = append(epochs, shard.getLastCommitted().config.Table.Epoch)
+	}
+	script()
+	for id, shard := range c.shards {
+		if config := shard.getLastCommitted().config; config.Table.Epoch-epochs[id] > limit {
+			failf("shard %d was reweighted %d times, expected at most %d; last reason: %s", id, config.Table.Epoch-epochs[id], limit, config.Reason)
+		}
+	}
+}
+
+// share is what one node holds of all shards.
+type share struct{ replicaCount, voteCount, leaderCount int }
+
+func (c *cluster) measureShare(n *node) (measured share) {
+	for _, shard := range c.shards {
+		table := shard.getLastCommitted().config.Table
+		if table.FindMember(n.id) >= 0 {
+			measured.replicaCount++
+		}
+		measured.voteCount += table.GetVotes(n.id)
+		if leader := c.findLeader(shard); leader != nil && leader.node == n {
+			measured.leaderCount++
+		}
+	}
+	return measured
+}
+
+func (c *cluster) waitForShare(n *node, timeout time.Duration, isExpected func(share) bool) {
+	c.runUntil(timeout, func() string {
+		if measured := c.measureShare(n); !isExpected(measured) {
+			return fmt.Sprintf("%s holds %+v", n.name, measured)
+		}
+		return ""
+	})
+}
+
+func (c *cluster) findFirstLeader() *node { return c.findLeader(c.shards[1]).node }
+
+var slowdowns = map[string]func(n *node, delay time.Duration){
+	"network": func(n *node, delay time.Duration) { n.sendDelay = delay },
+	"disk":    func(n *node, delay time.Duration) { n.diskDelay = delay },
+}
+
+func TestAlternatingNodeCausesAtMostFourReweights(t *testing.T) {
+	for name, setDelay := range slowdowns {
+		for _, seconds := range []time.Duration{1, 3, 10, 20, 30} {
+			// period is the length of each slow and each healthy interval.
+			period := seconds * time.Second
+			runProductionCluster(t, fmt.Sprint(name, " ", period), 6, func(c *cluster) {
+				victim := c.findFirstLeader()
+				c.limitReweights(4, func() {
+					for range 5 * time.Minute / (2 * period) {
+						setDelay(victim, grayDelay)
+						c.runFor(period)
+						setDelay(victim, 0)
+						c.runFor(period)
+					}
+				})
+			})
+		}
+	}
+}
+
+func TestUniformConditionsCauseNoReweights(t *testing.T) {
+	runProductionCluster(t, "healthy", 6, func(c *cluster) {
+		c.limitReweights(0, func() { c.runFor(10 * time.Minute) })
+	})
+	for name, setDelay := range slowdowns {
+		for _, delay := range []time.Duration{50 * millisecond, grayDelay} {
+			runProductionCluster(t, fmt.Sprint(name, " ", delay), 6, func(c *cluster) {
+				for _, n := range c.nodes {
+					setDelay(n, delay)
+				}
+				c.runFor(time.Minute)
+				c.limitReweights(0, func() { c.runFor(2 * time.Minute) })
+			})
+		}
+	}
+}
+
+func TestSlowNodeLosesAndRegainsVotesAndLeaders(t *testing.T) {
+	for name, setDelay := range slowdowns {
+		for replicaCount := 5; replicaCount <= 7; replicaCount++ {
+			runProductionCluster(t, fmt.Sprint(name, " ", replicaCount), replicaCount, func(c *cluster) {
+				victim := c.findFirstLeader()
+				initial := c.measureShare(victim)
+				setDelay(victim, grayDelay)
+				c.waitForShare(victim, 3*time.Second, func(s share) bool { return s.voteCount == 0 && s.leaderCount == 0 })
+				c.runFor(settlingTime)
+				setDelay(victim, 0)
+				c.waitForShare(victim, time.Minute, func(s share) bool { return s == initial })
+			})
+		}
+	}
+}
+
+func TestReplicasOfDeadNodeAreRebuilt(t *testing.T) {
+	runProductionCluster(t, "six replicas", 6, func(c *cluster) {
+		victim := c.findFirstLeader()
+		victim.stop(powerLoss)
+		c.waitForShare(victim, c.clusterMap.RebuildDelay+20*time.Second, func(s share) bool { return s == share{} })
+		c.runFor(settlingTime)
+		for _, n := range c.nodes {
+			if measured := c.measureShare(n); n != victim && (measured.replicaCount != len(c.shards) || measured.voteCount < len(c.shards)) {
+				failf("%s holds %+v, expected a voting replica of all %d shards", n.name, measured, len(c.shards))
+			}
+		}
+	})
+}
