@@ -1,0 +1,13 @@
+module bunting.example/wallet
+
+go 1.26.0
+
+require bunting.example/wqkv v0.0.0
+
+require (
+	github.com/google/uuid v1.6.0 // indirect
+	github.com/zeebo/xxh3 v1.2.1 // indirect
+	golang.org/x/sys v0.51.0 // indirect
+)
+
+replace bunting.example/wqkv => ../..
