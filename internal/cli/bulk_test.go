@@ -61,7 +61,7 @@ func expectPrivateFile(t *testing.T, path string) {
 }
 
 func TestImportAndExport(t *testing.T) {
-	cluster := startTestCluster(t, 5)
+	cluster := startTestCluster(t, 6)
 	content := generateBalancesCSV()
 	path := writeImportFile(t, content)
 

@@ -1,0 +1,84 @@
+# Backup, restore and import
+
+## Problem
+
+A restore must not let old versions or old request IDs act on new data, and an import must load 40 million
+balances in 5 minutes (133,000 rows/s) without ever storing a misread amount.
+
+## Measurements
+
+Seven nodes, six replicas, 128 shards and the command on one 32-core machine that ran other work (load average
+22 to 27). One run each, 4 million rows like `account/00001234,9772046`.
+
+| Step | Time |
+|---|---|
+| Validate CSV / JSON Lines | 2.7 s / 4.3 s |
+| Import CSV, validation included | 15.6 s (256,000 rows/s), no retries |
+| Export CSV / JSON Lines | 9.9 s / 7.9 s |
+| Backup (124 MiB) | 1.6 s |
+| Restore into five nodes with five replicas | 11.0 s; its export is byte-identical |
+
+The import window, with 1 million rows and `--overwrite`, alternating runs, load average 75 to 125:
+
+| `--max-in-flight` | Three runs |
+|---|---|
+| 1,024 | 7.2, 6.5, 5.9 s |
+| 16,384 (chosen) | 4.0, 3.7, 3.8 s |
+| 65,535 | 3.9, 3.8, 4.0 s |
+
+A backup of those million keys took 0.5 s, and 1.5 s with one node delayed by 800 ms (one run each).
+
+## Decisions
+
+The alternatives below were rejected by reasoning and not built.
+
+**Restore through ordinary writes.** Installing snapshots would be faster, but needs a path around the log and a
+way to re-split shards. Create-only Puts work for any shard count and are idempotent, which makes resuming trivial.
+A shard file covers one hash range and so one or two new leaders; 32 files are read at once to use them all.
+
+**The version floor is a time.** The first idea, the backup's highest version plus a fixed gap, fails twice: the old
+cluster may run on past any gap, and two restores of one backup get the same floor. The floor is now the time in
+microseconds, or the highest version plus the microseconds since the backup if that is more. Nanoseconds would
+pass 2^53 and be rounded by JavaScript.
+
+**The horizon is the time of the restore.** Nodes accept request IDs up to 10 minutes ahead, so the fully safe
+horizon is the backup's end plus 10 minutes. For a fresh backup that lies in the future, and the new cluster would refuse
+every correct client until then. Restore instead waits until the backup is `--max-clock-skew` old. This leaves a
+gap: a client more than 5 s ahead, and a restore within that lead. Exporting each shard's newest request
+timestamp would close it.
+
+**Restore state lives in the system shard.** A local state file can be lost, or used with the wrong cluster.
+"Finished" is recorded because a repeat would otherwise bring back deleted keys.
+
+**A shard is never continued from another node,** whose log index may differ. An attempt with no data for 1 s
+(doubling) is dropped, and nodes are ranked by their longest wait, so a slow node costs about one timeout.
+
+**Import reads the file twice.** One pass would leave half a file imported at a bad row, and the first or last
+duplicate would win according to the timing of 16,384 parallel writes. Validation is a sixth of the time. Duplicates
+are found from sorted 8-byte key hashes, and confirmed on the keys by a further pass only if hashes repeat.
+
+**Request IDs are created per write, when it is sent.** IDs derived from the file would make reruns exact, but expire
+after 10 minutes. A rejected create-only Put returns the current value, which tells "already imported" from
+"conflict" at any age. A write keeps its window slot while it backs off, so overload slows the reader.
+
+**Formatted amounts are refused by default.** `1,234.00` is one number, but 1234 or 123400 depending on whether
+balances are in cents, and `1.234` depends on the locale. The operator says which.
+
+**Escaping is marked in a column.** A leading apostrophe alone cannot be reversed, since a key may start with one,
+and encoding/csv turns CRLF inside a quoted cell into LF. Hence percent-encoding and the `escaped` column.
+
+**jsontext, not encoding/json,** which accepts a repeated field and replaces invalid UTF-8 without an error.
+
+## What mutated files showed
+
+Three samples were saved in 150 variant forms (encodings, delimiters, number formats, extra rows). Two were
+misread silently: a no-break space inside a key, and decomposed accents. Both created a second account that looks
+like the first; CSV import now refuses them. An empty JSON Lines file imported nothing without comment, and now gives a
+note. Lone carriage returns as line endings stay refused, with a message.
+
+## The wallet example
+
+The obvious transfer stores two request IDs and replays two `Add`s. It breaks after `request_retention`, when a
+replay is refused and nobody can tell whether the debit happened. The example stores the decision in the account's
+own value instead. Removing that decision later opens a race with a paused worker, which is closed by reading the
+account before the transfer's state.
