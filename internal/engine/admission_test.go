@@ -2,6 +2,7 @@ package engine_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -124,6 +125,23 @@ func TestLimitedNodeHandsOverAndWritesContinue(t *testing.T) {
 	c.nodes[1].engine.SetResourceLimit("memory is low")
 	c.put(c.waitForLeader(2, 3, 4, 5), "newer")
 	c.nodes[1].engine.SetResourceLimit("")
+	c.expectEqualReplicas()
+}
+
+func TestLimitedNodeReceivesNoNewDataUntilLimitEnds(t *testing.T) {
+	c := startCluster(t)
+	c.nodes[5].engine.SetResourceLimit("memory is low")
+	c.advance(settleDelay)
+	last := c.getStatus(5).Last
+	// This passes both the lag at which a member catches up by itself and the lag at which it needs a snapshot.
+	for range 2 * c.options.RetainedLogBytes / command.MaxValueBytes {
+		c.put(1, strings.Repeat("x", command.MaxValueBytes))
+		c.advance(20 * stepInterval)
+	}
+	if c.advance(settleDelay); c.getStatus(5).Last != last {
+		t.Fatalf("the limited node is at %v, expected it to stay at %v", c.getStatus(5).Last, last)
+	}
+	c.nodes[5].engine.SetResourceLimit("")
 	c.expectEqualReplicas()
 }
 

@@ -186,7 +186,7 @@ func (r *Replica) handleAppendReply(from quorum.NodeID, reply *Message) {
 		}
 		r.hasNewAcknowledgement = true
 		if r.log.countBytesAfter(member.nextIndex-1) >= maxAppendBytes {
-			r.sendEntries(member, true) // a member that is far behind catches up at its own pace
+			r.sendCatchUp(member) // a member that is far behind catches up at its own pace
 		}
 	}
 }
@@ -212,7 +212,15 @@ func (r *Replica) rewind(member *peer, reply *Message) {
 	member.firstIndex = max(member.matchIndex, min(reply.Position.Index, r.log.last.Index))
 	member.nextIndex, member.urgentIndex, member.snapshotIndex = member.firstIndex+1, 0, 0
 	member.rewoundRPCID = r.env.LastRPCID
-	r.sendEntries(member, true)
+	r.sendCatchUp(member)
+}
+
+// sendCatchUp withholds entries and snapshots from a member at a resource limit, unless a write quorum needs it.
+func (r *Replica) sendCatchUp(member *peer) {
+	selected := r.getSelection()
+	if (selected.reachable | selected.first[quorum.Write]).Has(slices.Index(r.voters.Nodes, member.node)) || !r.env.Node.GetHealth(member.node).Limited {
+		r.sendEntries(member, true)
+	}
 }
 
 func (r *Replica) sendSnapshot(member *peer) {
