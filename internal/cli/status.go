@@ -51,9 +51,9 @@ func printClusterStatus(output io.Writer, status *wqkvv1.ClusterStatus) {
 		len(status.GetNodes()), status.GetSettings().GetShardCount(), status.GetSettings().GetReplicaCount(), status.GetKeyCount(), status.GetMapVersion())
 	fmt.Fprintln(output, "NODE\tADDRESS\tZONE\tCELL\tHEALTH\tRTT\tFLUSH\tLEADERS\tREPLICAS\tVOTES\tNOTES")
 	for _, node := range status.GetNodes() {
-		fmt.Fprintf(output, "%s\t%s\t%s\t%d\t%s\t%.1fms\t%.1fms\t%d\t%d\t%d\t%s\n",
+		fmt.Fprintf(output, "%s\t%s\t%s\t%d\t%s\t%s\t%s\t%d\t%d\t%d\t%s\n",
 			escapeText(node.GetName()), escapeText(node.GetAddress()), escapeText(cmp.Or(node.GetZone(), "-")), node.GetCell(), node.GetHealth(),
-			node.GetRoundTripMs(), node.GetFlushMs(), node.GetLeaderCount(), node.GetReplicaCount(), node.GetVotes(), formatNodeNotes(node))
+			formatLatency(node.GetRoundTripMs()), formatLatency(node.GetFlushMs()), node.GetLeaderCount(), node.GetReplicaCount(), node.GetVotes(), formatNodeNotes(node))
 	}
 	fmt.Fprintf(output, "\nShards not serving:\t%s\nShards below margin:\t%s\nShards moving:\t%s\n",
 		formatShardList(status.GetShardsNotServing()), formatShardList(status.GetShardsBelowMargin()), formatShardList(status.GetShardsMoving()))
@@ -64,6 +64,14 @@ func printClusterStatus(output io.Writer, status *wqkvv1.ClusterStatus) {
 		fmt.Fprintf(output, "%d\t%d\t%s\t%d\t%d\t%s\t%s\n", shard.GetShard(), shard.GetEpoch(), escapeText(shard.GetLeader()),
 			shard.GetReadThreshold(), shard.GetWriteThreshold(), formatVotes(shard.GetMembers()), escapeText(shard.GetReason()))
 	}
+}
+
+// formatLatency returns "-" for zero, which means unknown.
+func formatLatency(milliseconds float64) string {
+	if milliseconds == 0 {
+		return "-"
+	}
+	return fmt.Sprintf("%.1fms", milliseconds)
 }
 
 func formatNodeNotes(node *wqkvv1.NodeSummary) string {

@@ -143,8 +143,14 @@ func (v *clusterView) summarizeNodes() []*wqkvv1.NodeSummary {
 		if verdicts := verdictsByNode[node.Name]; len(verdicts) > 0 {
 			median := findMedian(verdicts, func(verdict *wqkvv1.PeerHealth) int { return slices.Index(healthOrder, verdict.Health) })
 			summary.Health, summary.Cause = median.Health, median.Cause
-			summary.RoundTripMs = findMedian(verdicts, (*wqkvv1.PeerHealth).GetRoundTripMs).RoundTripMs
-			summary.FlushMs = findMedian(verdicts, (*wqkvv1.PeerHealth).GetFlushMs).FlushMs
+			if median.Probation {
+				summary.Cause = "on probation"
+			}
+			// The latencies of a node that is down predate its fault.
+			if summary.Health != health.Down.String() {
+				summary.RoundTripMs = findMedian(verdicts, (*wqkvv1.PeerHealth).GetRoundTripMs).RoundTripMs
+				summary.FlushMs = findMedian(verdicts, (*wqkvv1.PeerHealth).GetFlushMs).FlushMs
+			}
 		}
 		summaries[index] = summary
 	}

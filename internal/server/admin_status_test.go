@@ -54,6 +54,15 @@ func TestSummaryUsesMedianVerdictsAndNewestLeader(t *testing.T) {
 	}
 }
 
+func TestSummaryNotesProbationAndOmitsStaleLatency(t *testing.T) {
+	clusterMap, reports := buildReports(t)
+	reports[0].Peers = []*wqkvv1.PeerHealth{{Node: "n2", Health: "healthy", Probation: true, RoundTripMs: 1}, {Node: "n3", Health: "down", RoundTripMs: 1}}
+	nodes := mergeReports(clusterMap, reports, make([]error, 5)).summarize(false).Nodes
+	if nodes[1].Cause != "on probation" || nodes[1].RoundTripMs != 1 || nodes[2].RoundTripMs != 0 {
+		t.Errorf("n2 is {%v} and n3 is {%v}", nodes[1], nodes[2])
+	}
+}
+
 func TestRemovalWaitsForEveryUncertainShard(t *testing.T) {
 	for name, test := range map[string]struct {
 		modify        func(leader *wqkvv1.NodeStatus)
