@@ -1,0 +1,37 @@
+# Metrics and the status page
+
+## Timing requests on the event loop
+
+One goroutine handles every request of a node, so its cost per request bounds throughput.
+
+| Option | Result |
+|---|---|
+| Two clock readings and a Prometheus histogram per request | Not built: atomics and clock calls on the one critical goroutine. |
+| Time one request in 64 | Not built: at low rates the histogram is nearly empty, and p99.9 needs 64 times the traffic. |
+| Reuse the iteration's clock reading; plain counters owned by the loop (chosen) | 4.0, 9.2 and 7.4 ns per request (`BenchmarkRecordRequest`, on a busy machine). The end-to-end cost was not measured. |
+
+The price is that the histogram omits the wait in the inbox and the last iteration's own duration, so it understates latency
+under overload. Redirects and overload refusals are left out of it, because their zero durations would lower the quantiles just when the
+cluster is in trouble. A scrape copies the counters through the inbox: 176 series on a node with 8 peers, 14 ms with the TLS handshake.
+
+Labels hold no shard. A scrape asks no other node, since 300 nodes each asking 300 would be quadratic. So "shards not serving" is the
+map's count minus the sum of the leaders' reports. In a drill, that alert went pending because a replacement node was missing from the
+Prometheus targets; the manual now says so.
+
+## The status page
+
+It is rendered on the server by `html/template` and has no script, so the policy is `default-src 'none'` and escaping is the library's job.
+Bars are `<progress>` elements, because the policy forbids style attributes. At 300 nodes a table is too long to scan, so above 20 nodes
+the page shows a tile per node, one row per cell, and lists only the 20 worst.
+
+## What operator drills found
+
+Nine processes in three zones with TLS, at 2,000 operations/s: a rolling restart, a slow node, a wiped disk, a dead node replaced and a
+lost zone, one after another. No operation failed, balances verified, and the slowest write took 131 ms.
+
+- A node on probation showed as healthy with no votes and no explanation, and a dead node showed its last round trip. The cluster status now
+  notes the probation and drops the stale latencies.
+- For a node delayed by 800 ms the recorded reason is "down (no frames received)": votes move at 0.5 s, before the first delayed frame
+  arrives. It was true when it was written, so it stays, and the runbook explains it.
+- A node restarted below `--min-free-disk` never became ready. The first guess was a lost probe on idle shards, but plain restarts of an idle
+  cluster recover. Leaders send no entries to a member at its limit while the others hold a write quorum, so it cannot finish recovery.
