@@ -11,7 +11,7 @@ type Status struct {
 	Term     uint64
 	Leader   quorum.NodeID
 	IsLeader bool
-	// Serving is true on a leader that has committed in its term and reaches a write quorum.
+	// Serving is true on a leader that has committed in its term, reaches a write quorum and has no overdue commit.
 	Serving bool
 	// Table is the newest table in the log; during a change, the new one.
 	Table quorum.Table
@@ -45,7 +45,7 @@ func (r *Replica) GetStatus() Status {
 		Term:          r.state.Term,
 		Leader:        r.leader,
 		IsLeader:      r.IsLeader(),
-		Serving:       r.HasCommittedInTerm() && r.reachesWriteQuorum(),
+		Serving:       r.HasCommittedInTerm() && r.canCommit(),
 		Table:         config.Table,
 		PreviousTable: config.Old,
 		Changing:      r.IsChanging(),

@@ -55,8 +55,12 @@ func (r *Replica) routeWrite(admitted request, body []byte) bool {
 }
 
 func (r *Replica) canPropose() bool {
-	return r.IsLeader() && r.transferTarget == 0 && r.reachesWriteQuorum() &&
-		!r.isCommitLate(roundTimeout+4*r.getLatency(quorum.Write))
+	return r.IsLeader() && r.transferTarget == 0 && r.canCommit()
+}
+
+// canCommit is false also when the reachable members hold a quorum only with some that recover or cannot flush.
+func (r *Replica) canCommit() bool {
+	return r.reachesWriteQuorum() && !r.isCommitLate(roundTimeout+4*r.getLatency(quorum.Write))
 }
 
 func (r *Replica) releaseHeldWrites() {
