@@ -102,7 +102,7 @@ func (c *testCluster) checkMalformedJSON() {
 		{"Put", `{"key":"key/0","request_id":"` + id + `"}`, "expected_version"},
 		{"Add", `{"key":"key/0","delta":"9223372036854775808","request_id":"` + id + `"}`, "delta"},
 		// An ignored misspelled bound would let a balance pass it.
-		{"Add", `{"key":"key/0","delta":"1","max_balanse":"0","request_id":"` + id + `"}`, "max_balanse"},
+		{"Add", `{"key":"key/0","delta":"1","maximum_balance":"0","request_id":"` + id + `"}`, "maximum_balance"},
 	} {
 		response, err := c.HTTPClient.Post(c.Endpoints[0]+"/wqkv.v1.KV/"+testCase.method, "application/json", strings.NewReader(testCase.body))
 		requireNoError(c.t, err)

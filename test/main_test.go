@@ -18,6 +18,8 @@ import (
 
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
 	"bunting.example/wqkv/client"
+	// Only a child process compiles the binary; this import makes a change in it invalidate the cached test result.
+	_ "bunting.example/wqkv/internal/cli"
 	"bunting.example/wqkv/internal/devcluster"
 	"bunting.example/wqkv/test/harness"
 )
@@ -94,16 +96,15 @@ func (c *testCluster) startNodes(config devcluster.Config) {
 }
 
 // startProcess runs a node outside the local cluster's control until the test ends.
-func (c *testCluster) startProcess(node devcluster.Node, extraArguments ...string) *exec.Cmd {
+func (c *testCluster) startProcess(node devcluster.Node) {
 	logFile, err := os.Create(node.LogFile)
 	requireNoError(c.t, err)
 	defer logFile.Close()
-	process := exec.CommandContext(c.t.Context(), binaryPath, slices.Concat(node.Command[1:], extraArguments)...)
+	process := exec.CommandContext(c.t.Context(), binaryPath, node.Command[1:]...)
 	process.Stdout, process.Stderr = logFile, logFile
 	requireNoError(c.t, process.Start())
 	c.t.Cleanup(func() { _ = process.Wait() }) // the test's context has killed it
 	requireNoError(c.t, c.WaitForListener(c.t.Context(), node.APIURL))
-	return process
 }
 
 // buildSpareNode describes an empty node with a new name and port.

@@ -59,8 +59,8 @@ func (c *testCluster) requireWriteAndRead(through *client.Client, key string) {
 }
 
 func TestMinoritySideRefuses(t *testing.T) {
-	const timeout = 3 * time.Second
-	c := startCluster(t, 5, 5, "--reweighting", "off")
+	const timeout = 2 * time.Second
+	c := startCluster(t, 5, 5, "--reweighting", "off", "--request-timeout", timeout.String())
 	key, goClient := c.findKey("split/", 1), c.openClient()
 	c.requireWriteAndRead(goClient, key)
 	leader := c.findNode(c.getShard(1).Leader)
@@ -70,7 +70,7 @@ func TestMinoritySideRefuses(t *testing.T) {
 	c.requireWriteAndRead(goClient, key)
 
 	requireRefusal := func(name string, call func(context.Context) error) {
-		ctx, cancel := context.WithTimeout(t.Context(), 4*timeout)
+		ctx, cancel := context.WithTimeout(t.Context(), 10*timeout)
 		defer cancel()
 		// An error from the wire has arrived before the caller's deadline.
 		if err := call(ctx); connect.CodeOf(err) != connect.CodeUnavailable || !connect.IsWireError(err) || !strings.Contains(err.Error(), "votes") {

@@ -21,8 +21,9 @@ import (
 )
 
 // Ports are reserved in blocks below the ephemeral range, so that no outgoing connection takes the port of a killed node.
+// The range is apart from that of devcluster.FindFreeBasePort, which reserves nothing.
 const (
-	firstPort      = 12000
+	firstPort      = 25600
 	portBlockSize  = 32
 	portBlockCount = 200
 )

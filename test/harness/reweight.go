@@ -55,7 +55,7 @@ func (r *Remote) reweightShard(ctx context.Context, clusterMap *placement.Map, r
 // drops a random member when there is an extra one, so that replicas move too.
 func drawMembers(members []*wqkvv1.Member, clusterMap *placement.Map, random *rand.Rand) []*wqkvv1.Member {
 	random.Shuffle(len(members), func(a, b int) { members[a], members[b] = members[b], members[a] })
-	replicaCount := clusterMap.Settings.ReplicaCount
+	replicaCount := clusterMap.ReplicaCount
 	candidate := clusterMap.Nodes[random.IntN(len(clusterMap.Nodes))].Name
 	if len(members) == replicaCount && !slices.ContainsFunc(members, func(member *wqkvv1.Member) bool { return member.Node == candidate }) {
 		return append(members, &wqkvv1.Member{Node: candidate})

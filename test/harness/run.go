@@ -121,7 +121,7 @@ func (l *Local) runFaultRound(ctx context.Context, run *Run, kind FaultKind, ran
 	round := l.newFaultRound(random, time.Duration(100+random.IntN(1200))*time.Millisecond)
 	victimCount := 1
 	if slices.Contains(nodeFaultKinds, kind) {
-		victimCount += random.IntN((run.clusterMap.Settings.ReplicaCount - 1) / 2)
+		victimCount += random.IntN((run.clusterMap.ReplicaCount - 1) / 2)
 	}
 	startTime := time.Now()
 	var names []string
