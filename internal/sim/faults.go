@@ -31,6 +31,7 @@ var faults = []fault{
 	{"crash of one node", func(c *cluster) { c.crashNodes(c.drawVictim().bit) }},
 	{"crash of several nodes", func(c *cluster) { c.crashNodes(c.drawVictims()) }},
 	{"crash of all nodes", func(c *cluster) { c.crashNodes(^nodeSet(0)) }},
+	{"replies delivered to the next boot", (*cluster).deliverRepliesAcrossRestart},
 	{"graceful restart", (*cluster).restartGracefully},
 	{"disk stall", func(c *cluster) { setTemporarily(c, &c.drawVictim().diskDelay, c.drawDuration(600*millisecond)) }},
 	{"disk error", (*cluster).injectDiskError},
@@ -140,11 +141,37 @@ func (c *cluster) injectOneWayPartition() {
 
 // filterMessages lets heartbeats pass, so the receivers do not suspect the sender.
 func (c *cluster) filterMessages(kind replica.MessageKind, receivers nodeSet) {
-	filter := &messageFilter{kind: kind, receivers: receivers, releaseAt: pick(c.random, 0, c.now+c.drawFaultDuration())}
+	c.scheduleRepair(c.addFilter(&messageFilter{kind: kind, receivers: receivers, releaseAt: pick(c.random, 0, c.now+c.drawFaultDuration())}))
+}
+
+func (c *cluster) addFilter(filter *messageFilter) (remove func()) {
 	c.filters = append(c.filters, filter)
-	c.scheduleRepair(func() {
+	return func() {
 		c.filters = slices.DeleteFunc(c.filters, func(other *messageFilter) bool { return other == filter })
-	})
+	}
+}
+
+// deliverRepliesAcrossRestart boots a node twice, so that both boots send similar requests, and
+// gives the second boot the read replies of the first while its log stays behind.
+func (c *cluster) deliverRepliesAcrossRestart() {
+	const bootDuration = 150 * millisecond
+	victim := pick(c.random, c.nodes...)
+	restart := func() {
+		if c.isInjecting && victim.process != nil {
+			victim.stop(processKill)
+			victim.boot()
+		}
+	}
+	restart()
+	c.schedule(bootDuration, restart)
+	for _, filter := range []*messageFilter{
+		{kind: replica.Append, receivers: victim.bit},
+		{kind: replica.ReadReply, receivers: victim.bit, releaseAt: c.now + 2*bootDuration},
+	} {
+		remove := c.addFilter(filter)
+		c.repairs = append(c.repairs, remove)
+		c.schedule(2*bootDuration, remove)
+	}
 }
 
 func (c *cluster) withholdMessageKind() {

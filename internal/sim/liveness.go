@@ -32,6 +32,9 @@ func (c *cluster) runQuorumPhase() {
 		}
 	}
 	c.tracef("only the %s quorum %v of shard %d is connected", name, c.describeNodes(core), shard.id)
+	if slices.ContainsFunc(c.nodes, func(n *node) bool { return core.has(n) && n.process.replicas[shard.id].Recovering }) {
+		c.count("quorum phase starts with a recovering member")
+	}
 	isolate := func(delta int) {
 		c.changeBlockCounts(^core, ^nodeSet(0), delta)
 		c.changeBlockCounts(core, ^core, delta)

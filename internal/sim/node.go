@@ -83,7 +83,10 @@ func (n *node) startProcess() error {
 	}
 	p := &process{node: n, store: store, bootID: c.random.Uint64() | 1, startedAt: c.now, wakeAt: c.now, replicas: make([]observedReplica, c.dataShardCount+1)}
 	p.engine = engine.New(engine.Config{Self: n.id, BootID: p.bootID, Options: c.options}, p, restored, p.readClock())
-	n.process = p
+	n.process, p.commitIndexesAtBoot = p, make([]uint64, len(p.replicas))
+	for id, shard := range c.shards {
+		p.commitIndexesAtBoot[id] = shard.getLastCommitted().position.Index
+	}
 	if encodedMap != nil {
 		p.clusterMap, err = placement.Decode(encodedMap)
 		requireNoError("decode the stored map", err)

@@ -38,7 +38,7 @@ func (p *process) observeReplica(shard *shardOracle, source *replica.Replica, st
 	}
 	if state.IsLeader && (!previous.IsLeader || previous.Term != state.Term) {
 		shard.recordLeader(state.Term, p)
-		p.countTransitions(state)
+		p.countElection(state)
 	}
 	if state.Last != previous.Last {
 		// The entries up to the previous commit index cannot have changed.
@@ -63,12 +63,16 @@ func (p *process) observeReplica(shard *shardOracle, source *replica.Replica, st
 			failf("shard %d: the digest of %s at index %d is %x, expected %x", shard.id, p.name, state.AppliedIndex, digest, expected)
 		}
 	}
+	// The entry at index commitIndexesAtBoot+1 has that offset in shard.committed.
+	if offset := p.commitIndexesAtBoot[shard.id]; !state.Recovering && (state.Committed.Index <= offset || !shard.committed[offset].flushedOn.has(p.node)) {
+		failf("shard %d: %s ended its recovery before it flushed a committed entry after index %d", shard.id, p.name, offset)
+	}
 	if previous.Lost && !state.Lost {
 		c.count("recovery from lost state")
 	}
 }
 
-func (p *process) countTransitions(newLeader *replica.Inspection) {
+func (p *process) countElection(newLeader *replica.Inspection) {
 	if newLeader.Recovering {
 		p.cluster.count("leader elected while recovering")
 	}

@@ -5,6 +5,7 @@ package sim
 //   - A term has one leader, and a position one entry.
 //   - Every replica's committed prefix lies on the trunk.
 //   - An entry commits only in its own term or below such an entry, once it is flushed on a write quorum.
+//   - Recovery ends only after the replica has flushed an entry that committed after its boot.
 //   - Replicas at the same applied index have the same digest.
 //   - The state machine agrees with the model, which applies a request ID at most once.
 // observe.go feeds it, and answers.go checks each response against it.

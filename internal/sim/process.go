@@ -30,6 +30,8 @@ type process struct {
 	diskState
 	isFetchingMap bool
 	replicas      []observedReplica
+	// commitIndexesAtBoot holds the end of each shard's committed log when the process started.
+	commitIndexesAtBoot []uint64
 }
 
 type answer struct {

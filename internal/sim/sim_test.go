@@ -20,7 +20,8 @@ func TestFixedSeeds(t *testing.T) {
 		"crash during a disk operation", "crash during start", "flush failed", "flush delayed by a full disk",
 		"disks wiped", "disks restored from a copy", "disks rolled back without a sign", "start with a damaged log or checkpoint",
 		"forced tables with R < W", "uncommitted configuration truncated", "replica removed", "maps published",
-		"leader elected with lost state", "progress with only a read quorum", "progress with only a write quorum",
+		"leader elected with lost state", "quorum phase starts with a recovering member",
+		"progress with only a read quorum", "progress with only a write quorum",
 	}
 	for _, candidate := range faults {
 		expected = append(expected, "fault: "+candidate.name)
