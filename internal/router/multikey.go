@@ -6,20 +6,45 @@ import (
 	"strconv"
 	"sync/atomic"
 
+	"golang.org/x/sync/semaphore"
+
 	"bunting.example/wqkv/internal/command"
-	"bunting.example/wqkv/internal/placement"
-	"bunting.example/wqkv/internal/quorum"
 )
 
 // Limits of the calls that span shards.
 const (
 	MaxBatchKeys     = 10000
 	DefaultScanLimit = 1000
-	// A Scan call returns early at either bound, so that its size and duration
-	// do not depend on the values or on how rare the prefix is.
-	maxScanBytes    = 2 << 20
-	maxScanRequests = 256
 )
+
+const (
+	maxChunkBytes       = 4 << 20
+	maxBatchWindowBytes = 16 << 20
+	resultOverheadBytes = 32
+)
+
+// batchWindow bounds the expected size of the responses that a router's BatchGet calls have
+// requested. Without it, large values fill the nodes' send queues, and shed reads are retried
+// until their deadline. Small values do not reach the bound, so a call takes one round trip.
+type batchWindow struct {
+	capacity *semaphore.Weighted
+	// resultBytes is the expected size of a result. It rises at once and falls gradually.
+	resultBytes atomic.Int64
+}
+
+func newBatchWindow() *batchWindow {
+	window := &batchWindow{capacity: semaphore.NewWeighted(maxBatchWindowBytes)}
+	window.resultBytes.Store(command.MaxValueBytes)
+	return window
+}
+
+func (w *batchWindow) updateEstimate(results []command.Result) {
+	var valueBytes int
+	for index := range results {
+		valueBytes += len(results[index].Value)
+	}
+	w.resultBytes.Store(max(int64(valueBytes/len(results)+resultOverheadBytes), w.resultBytes.Load()/4))
+}
 
 // BatchGet returns one result per key, with status OK or NotFound. It fails
 // with an *Error if any read fails.
@@ -33,7 +58,33 @@ func (r *Router) BatchGet(ctx context.Context, keys []string) ([]command.Result,
 	if _, err := r.LoadMap(ctx); err != nil {
 		return nil, err
 	}
+	if _, hasDeadline := ctx.Deadline(); !hasDeadline {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, r.config.Timeout)
+		defer cancel()
+	}
 	results := make([]command.Result, len(keys))
+	for start, end := 0, 0; start < len(keys); start = end {
+		resultBytes := r.batchWindow.resultBytes.Load()
+		end = min(start+int(maxChunkBytes/resultBytes), len(keys))
+		expectedBytes := int64(end-start) * resultBytes
+		if err := r.batchWindow.capacity.Acquire(ctx, expectedBytes); err != nil {
+			return nil, &Error{Status: command.StatusUnavailable, Message: fmt.Sprintf("keys[%d]: not read in time: %v", start, err), Cause: err}
+		}
+		r.readChunk(ctx, keys[start:end], results[start:end])
+		r.batchWindow.updateEstimate(results[start:end])
+		r.batchWindow.capacity.Release(expectedBytes)
+		for index := start; index < end; index++ {
+			if result := &results[index]; IsFailure(result.Status) {
+				return nil, &Error{Status: result.Status, Message: fmt.Sprintf("keys[%d]: %s", index, result.Message), Cause: ctx.Err()}
+			}
+		}
+	}
+	return results, nil
+}
+
+// readChunk reads all keys at once, into results.
+func (r *Router) readChunk(ctx context.Context, keys []string, results []command.Result) {
 	handles := make([]attemptID, len(keys))
 	deadline, _ := ctx.Deadline()
 	done := make(chan struct{})
@@ -55,12 +106,6 @@ func (r *Router) BatchGet(ctx context.Context, keys []string) ([]command.Result,
 		}
 		<-done
 	}
-	for index := range results {
-		if result := &results[index]; IsFailure(result.Status) {
-			return nil, &Error{Status: result.Status, Message: fmt.Sprintf("keys[%d]: %s", index, result.Message), Cause: ctx.Err()}
-		}
-	}
-	return results, nil
 }
 
 // Scan returns about limit keys (0: DefaultScanLimit) that start with prefix,
@@ -73,49 +118,18 @@ func (r *Router) Scan(ctx context.Context, prefix, cursor string, limit int) (en
 	if limit == 0 {
 		limit = DefaultScanLimit
 	}
-	request := command.Command{Kind: command.Scan, Key: []byte(prefix)}
+	scan := scanCall{router: r, prefix: []byte(prefix), limit: limit}
 	if cursor != "" {
-		if request.Cursor, err = strconv.ParseUint(cursor, 16, 64); err != nil || len(cursor) != 16 {
+		if scan.firstCursor, err = strconv.ParseUint(cursor, 16, 64); err != nil || len(cursor) != 16 {
 			return nil, "", &Error{Status: command.StatusInvalid, Message: "cursor is not one that Scan returned"}
 		}
 	}
-	clusterMap, mapErr := r.LoadMap(ctx)
-	if mapErr != nil {
-		return nil, "", mapErr
+	if scan.clusterMap, err = r.LoadMap(ctx); err != nil {
+		return nil, "", err
 	}
-	var page command.ScanPage
-	for requestCount, sizeBytes := 0, 0; len(entries) < limit && requestCount < maxScanRequests && sizeBytes < maxScanBytes; requestCount++ {
-		shard := clusterMap.FindShard(request.Cursor)
-		request.Limit = uint32(limit - len(entries))
-		result, err := r.DoOnShard(ctx, shard, &request)
-		if err != nil {
-			return nil, "", err
-		}
-		if err := page.Decode(result.Value); err != nil {
-			return nil, "", &Error{Status: command.StatusUnavailable, Message: fmt.Sprintf("scan page of shard %d: %v", shard, err)}
-		}
-		entries = append(entries, page.Entries...)
-		sizeBytes += len(result.Value)
-		switch {
-		case !page.Done:
-			request.Cursor = page.NextCursor
-		case int(shard) == clusterMap.CountDataShards():
-			return entries, "", nil
-		default:
-			request.Cursor = findFirstHash(clusterMap, shard+1)
-		}
+	merged, err := scan.run(ctx)
+	if err != nil || merged.isDone {
+		return merged.entries, "", err
 	}
-	return entries, fmt.Sprintf("%016x", request.Cursor), nil
-}
-
-// findFirstHash returns the lowest key hash of shard, which must be 2 or more.
-// It sets one bit at a time, because FindShard is monotonic.
-func findFirstHash(clusterMap *placement.Map, shard quorum.ShardID) uint64 {
-	var lastHashBefore uint64
-	for bit := uint64(1) << 63; bit != 0; bit >>= 1 {
-		if clusterMap.FindShard(lastHashBefore|bit) < shard {
-			lastHashBefore |= bit
-		}
-	}
-	return lastHashBefore + 1
+	return merged.entries, fmt.Sprintf("%016x", merged.nextCursor), nil
 }

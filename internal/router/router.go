@@ -73,8 +73,9 @@ type Router struct {
 	unmonitored  []*connection  // opened since the last tick
 	baseline     atomicDuration // read latency of the faster nodes
 
-	fetcher    mapFetcher
-	unknownIDs requestIDSet
+	fetcher     mapFetcher
+	unknownIDs  requestIDSet
+	batchWindow *batchWindow
 }
 
 // New returns a Router. It does no I/O: the map is fetched by LoadMap or by the
@@ -85,10 +86,11 @@ func New(config Config) *Router {
 	config.IdleTimeout = cmp.Or(config.IdleTimeout, DefaultIdleTimeout)
 	config.Dialer.TLS = selectTLS(&config)
 	r := &Router{
-		config:    config,
-		startTime: time.Now(),
-		unpark:    make(chan struct{}, 1),
-		sessions:  make(map[quorum.NodeID]*session),
+		config:      config,
+		startTime:   time.Now(),
+		unpark:      make(chan struct{}, 1),
+		sessions:    make(map[quorum.NodeID]*session),
+		batchWindow: newBatchWindow(),
 	}
 	r.ctx, r.cancel = context.WithCancel(context.Background())
 	for index := range r.partitions {

@@ -9,13 +9,14 @@ import (
 	"testing"
 	"time"
 
-	"connectrpc.com/connect"
+	"golang.org/x/sync/errgroup"
 
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
+	"bunting.example/wqkv/client"
+	"bunting.example/wqkv/internal/bench"
 	"bunting.example/wqkv/internal/command"
 	"bunting.example/wqkv/internal/router"
 	"bunting.example/wqkv/internal/security"
-	"bunting.example/wqkv/internal/transport"
 )
 
 const benchmarkCallerCount = 256
@@ -27,15 +28,22 @@ func getProcessCPU(b *testing.B) time.Duration {
 }
 
 // runMix makes one write per four reads. cpu-µs/op covers five nodes and the callers.
-func runMix(b *testing.B, execute func(key string, isWrite bool) error) {
+func runMix(b *testing.B, store bench.Store) {
 	var sequence atomic.Int64
 	b.SetParallelism(max(benchmarkCallerCount/runtime.GOMAXPROCS(0), 1))
 	startCPU := getProcessCPU(b)
 	b.RunParallel(func(iterations *testing.PB) {
+		statuses := make(chan command.Status, 1)
 		for iterations.Next() {
 			number := sequence.Add(1)
-			if err := execute(fmt.Sprintf("account/%08d", number%9973), number%5 == 0); err != nil {
-				b.Error(err)
+			request := &command.Command{Kind: command.Get, Key: fmt.Appendf(nil, "account/%08d", number%9973)}
+			if number%5 == 0 {
+				request.Kind, request.RequestID = command.Add, command.NewRequestID()
+				request.Delta, request.MaxBalance, request.Create = 1, command.NoMaxBalance, true
+			}
+			store.Submit(request, time.Now().Add(waitTimeout), func(result *command.Result) { statuses <- result.Status })
+			if status := <-statuses; router.IsFailure(status) {
+				b.Errorf("%s returned %s", request.Kind, status)
 				return
 			}
 		}
@@ -43,7 +51,7 @@ func runMix(b *testing.B, execute func(key string, isWrite bool) error) {
 	b.ReportMetric(float64((getProcessCPU(b)-startCPU).Microseconds())/float64(b.N), "cpu-µs/op")
 }
 
-// BenchmarkInterfaces measures the cost of TLS and of gRPC against the framed protocol.
+// BenchmarkInterfaces measures the cost of TLS and of gRPC and JSON against the framed protocol.
 func BenchmarkInterfaces(b *testing.B) {
 	b.Run("plaintext", func(b *testing.B) { measureInterfaces(b, initCluster(b, startNodes(b, 5)), nil) })
 	b.Run("tls", func(b *testing.B) {
@@ -54,27 +62,53 @@ func BenchmarkInterfaces(b *testing.B) {
 }
 
 func measureInterfaces(b *testing.B, nodes []*testNode, clientTLS *tls.Config) {
-	framed := router.New(router.Config{Endpoints: []string{nodes[0].url}, Dialer: transport.Dialer{TLS: clientTLS}})
+	var endpoints []string
+	for _, node := range nodes {
+		endpoints = append(endpoints, node.url)
+	}
+	framed, err := bench.OpenClientStore(b.Context(), client.Config{Endpoints: endpoints, TLS: clientTLS})
+	requireNoError(b, err)
+	for name, store := range map[string]bench.Store{
+		"framed": framed, "grpc": bench.NewGRPCStore(endpoints, clientTLS), "json": bench.NewJSONStore(endpoints, clientTLS),
+	} {
+		b.Run(name, func(b *testing.B) { runMix(b, store) })
+		store.Close()
+	}
+}
+
+// BenchmarkScan times one pass over a million keys in 64 shards.
+func BenchmarkScan(b *testing.B) {
+	const keyCount = 1_000_000
+	nodes := startNodes(b, 5)
+	request := buildInitRequest(nodes)
+	request.Settings.ShardCount = 64
+	mustCall(b, nodes[0].admin.Init, request)
+	waitForStatus(b, nodes[0], "all shards serve", (*wqkvv1.ClusterStatus).GetAllShardsServing)
+	framed := router.New(router.Config{Endpoints: []string{nodes[0].url}})
 	defer framed.Close()
-	b.Run("framed", func(b *testing.B) {
-		runMix(b, func(key string, isWrite bool) error {
-			request := &command.Command{Kind: command.Get, Key: []byte(key)}
-			if isWrite {
-				request.Kind, request.Value, request.Overwrite, request.RequestID = command.Put, []byte("100"), true, command.NewRequestID()
-			}
-			_, err := framed.Do(b.Context(), request)
+	var loaders errgroup.Group
+	loaders.SetLimit(4096)
+	for index := range keyCount {
+		loaders.Go(func() error {
+			_, err := framed.Do(b.Context(), &command.Command{
+				Kind: command.Put, Key: fmt.Appendf(nil, "account/%08d", index), Value: []byte("100"), RequestID: command.NewRequestID(),
+			})
 			return err
 		})
-	})
-	b.Run("grpc", func(b *testing.B) {
-		runMix(b, func(key string, isWrite bool) (err error) {
-			client := nodes[int(key[len(key)-1])%len(nodes)].kv
-			if isWrite {
-				_, err = client.Put(b.Context(), connect.NewRequest(buildOverwrite(key, "100")))
-			} else {
-				_, err = client.Get(b.Context(), connect.NewRequest(&wqkvv1.GetRequest{Key: key}))
+	}
+	requireNoError(b, loaders.Wait())
+	for prefix, expectedCount := range map[string]int{"account/": keyCount, "account/000012": 100} {
+		b.Run(fmt.Sprint("matches=", expectedCount), func(b *testing.B) {
+			for b.Loop() {
+				entryCount, request := 0, &wqkvv1.ScanRequest{Prefix: prefix}
+				for isFirst := true; isFirst || request.Cursor != ""; isFirst = false {
+					page := mustCall(b, nodes[0].kv.Scan, request)
+					entryCount, request.Cursor = entryCount+len(page.Entries), page.Cursor
+				}
+				if entryCount != expectedCount {
+					b.Fatalf("Scan returned %d keys, expected %d", entryCount, expectedCount)
+				}
 			}
-			return err
 		})
-	})
+	}
 }

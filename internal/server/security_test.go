@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"os"
@@ -89,6 +90,8 @@ func TestRolesApplyToEveryInterface(t *testing.T) {
 		framed.Close()
 	}
 	expectCallError(t, connectNode(t, nodes[0].config, credentials[security.RoleRead]).kv.Put, buildOverwrite("k", "v"), connect.CodePermissionDenied, "role write")
+	expectCallError(t, connectNode(t, nodes[0].config, credentials[security.RoleNone]).kv.Get, &wqkvv1.GetRequest{Key: "k"}, connect.CodeUnauthenticated, "role read")
+	mustCall(t, connectNode(t, nodes[0].config, credentials[security.RoleRead]).kv.Get, &wqkvv1.GetRequest{Key: "k"})
 }
 
 func TestBrowserRequestsAreRefused(t *testing.T) {
@@ -108,6 +111,19 @@ func TestBrowserRequestsAreRefused(t *testing.T) {
 	} {
 		if statusCode, body := node.sendHTTP(t, "/wqkv.v1.Admin/GetNodeInfo", "{}", test.header); statusCode != test.expectedStatus {
 			t.Errorf("headers %v: status %d %s, expected %d", test.header, statusCode, body, test.expectedStatus)
+		}
+	}
+	for _, header := range []http.Header{{"Host": {"page.example:" + port}}, {"Origin": {"http://page.example"}}} {
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, node.url+"/wqkv.v1.KV/Get", strings.NewReader("\x00\x00\x00\x00\x00"))
+		requireNoError(t, err)
+		request.Header, request.Host = header, header.Get("Host")
+		request.Header.Set("Content-Type", "application/grpc")
+		response, err := node.httpClient.Do(request)
+		requireNoError(t, err)
+		_, err = io.Copy(io.Discard, response.Body)
+		requireNoError(t, errors.Join(err, response.Body.Close()))
+		if code := response.Trailer.Get("Grpc-Status"); code != fmt.Sprint(uint32(connect.CodePermissionDenied)) {
+			t.Errorf("gRPC with headers %v: status %q, expected permission_denied", header, code)
 		}
 	}
 	_, _, err := transport.Dialer{}.Dial(t.Context(), node.address, wire.SessionPath, http.Header{"Origin": {"http://page.example"}})

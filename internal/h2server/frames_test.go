@@ -1,0 +1,153 @@
+package h2server
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"net"
+	"os"
+	"testing"
+	"time"
+
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
+	"google.golang.org/protobuf/types/known/wrapperspb"
+)
+
+// frameClient sends frames that a library client would not.
+type frameClient struct {
+	*http2.Framer
+	t       testing.TB
+	socket  net.Conn
+	block   bytes.Buffer
+	encoder *hpack.Encoder
+}
+
+func (s *testServer) dialFrames(t testing.TB, settings ...http2.Setting) *frameClient {
+	socket, err := net.Dial("tcp", s.address)
+	requireNoError(t, err)
+	t.Cleanup(func() { socket.Close() })
+	requireNoError(t, socket.SetDeadline(time.Now().Add(time.Minute)))
+	_, err = io.WriteString(socket, http2.ClientPreface)
+	requireNoError(t, err)
+	c := &frameClient{Framer: http2.NewFramer(socket, socket), t: t, socket: socket}
+	c.encoder = hpack.NewEncoder(&c.block)
+	requireNoError(t, c.WriteSettings(settings...))
+	return c
+}
+
+func (c *frameClient) sendCall(id uint32, path string, extraFields ...hpack.HeaderField) {
+	c.block.Reset()
+	for _, field := range append([]hpack.HeaderField{
+		{Name: ":method", Value: "POST"}, {Name: ":scheme", Value: "http"}, {Name: ":path", Value: path},
+		{Name: ":authority", Value: "localhost"}, grpcHeaders[1],
+	}, extraFields...) {
+		requireNoError(c.t, c.encoder.WriteField(field))
+	}
+	requireNoError(c.t, c.WriteHeaders(http2.HeadersFrameParam{StreamID: id, BlockFragment: c.block.Bytes(), EndHeaders: true}))
+	requireNoError(c.t, c.WriteData(id, true, make([]byte, envelopeBytes)))
+}
+
+// readNext skips frames of other types.
+func readNext[Frame http2.Frame](c *frameClient) Frame {
+	for {
+		frame, err := c.ReadFrame()
+		requireNoError(c.t, err)
+		if expected, isExpected := frame.(Frame); isExpected {
+			return expected
+		}
+	}
+}
+
+func (c *frameClient) expectReset(id uint32, code http2.ErrCode) {
+	c.t.Helper()
+	if reset := readNext[*http2.RSTStreamFrame](c); reset.StreamID != id || reset.ErrCode != code {
+		c.t.Errorf("stream %d was reset with %v, expected stream %d and %v", reset.StreamID, reset.ErrCode, id, code)
+	}
+}
+
+func TestInvalidRequestsResetOnlyTheirStream(t *testing.T) {
+	c := startServer(t, time.Minute).dialFrames(t)
+	c.sendCall(1, "no-slash")
+	c.expectReset(1, http2.ErrCodeProtocol)
+	c.sendCall(3, "/unary/Echo", hpack.HeaderField{Name: "content-length", Value: "6"})
+	c.expectReset(3, http2.ErrCodeProtocol)
+	c.sendCall(5, "/unary/Echo", hpack.HeaderField{Name: "Upper-Case", Value: "1"})
+	c.expectReset(5, http2.ErrCodeProtocol)
+	c.sendCall(7, "/panic")
+	c.expectReset(7, http2.ErrCodeInternal)
+	c.sendCall(9, "/unary/Echo")
+	if data := readNext[*http2.DataFrame](c); data.StreamID != 9 {
+		t.Errorf("stream %d has a response, expected stream 9", data.StreamID)
+	}
+}
+
+func TestInvalidFramesEndTheConnection(t *testing.T) {
+	server := startServer(t, time.Minute)
+	for code, send := range map[http2.ErrCode]func(*frameClient) error{
+		http2.ErrCodeProtocol:    func(c *frameClient) error { return c.WriteData(1, true, nil) },
+		http2.ErrCodeFlowControl: func(c *frameClient) error { return c.WriteWindowUpdate(0, maxWindowBytes) },
+		http2.ErrCodeFrameSize:   func(c *frameClient) error { return c.WriteData(1, true, make([]byte, initialMaxFrameBytes+1)) },
+	} {
+		c := server.dialFrames(t)
+		requireNoError(t, send(c))
+		if actual := readNext[*http2.GoAwayFrame](c).ErrCode; actual != code {
+			t.Errorf("GOAWAY has code %v, expected %v", actual, code)
+		}
+	}
+}
+
+func TestStreamsAndResetCallsAreBounded(t *testing.T) {
+	for limit, isReset := range map[uint32]bool{maxStreams: false, maxHandlers: true} {
+		server := startServer(t, time.Minute)
+		c := server.dialFrames(t)
+		for index := range limit + 1 {
+			if c.sendCall(2*index+1, "/unary/Hold"); isReset {
+				requireNoError(t, c.WriteRSTStream(2*index+1, http2.ErrCodeCancel))
+			}
+		}
+		c.expectReset(2*limit+1, http2.ErrCodeRefusedStream)
+		(<-server.heldCalls).Reply(wrapperspb.Bytes(nil))
+		c.sendCall(2*limit+3, "/unary/Echo")
+		for readNext[*http2.DataFrame](c).StreamID != 2*limit+3 {
+			continue
+		}
+	}
+}
+
+func TestResponseRespectsTheStreamWindow(t *testing.T) {
+	c := startServer(t, time.Minute).dialFrames(t, http2.Setting{ID: http2.SettingInitialWindowSize, Val: 1})
+	c.sendCall(1, "/unary/Echo")
+	sizes := [3]uint32{readNext[*http2.DataFrame](c).Length}
+	requireNoError(t, c.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize, Val: 3}))
+	sizes[1] = readNext[*http2.DataFrame](c).Length
+	requireNoError(t, c.WriteWindowUpdate(1, 100))
+	sizes[2] = readNext[*http2.DataFrame](c).Length
+	if sizes != [3]uint32{1, 2, 2} || !readNext[*http2.HeadersFrame](c).StreamEnded() {
+		t.Errorf("DATA frames have sizes %v, expected 1, 2 and 2 and then trailers", sizes)
+	}
+}
+
+func TestInputStopsWhileOutputIsNotRead(t *testing.T) {
+	c := startServer(t, time.Minute).dialFrames(t)
+	var pings bytes.Buffer
+	for framer := http2.NewFramer(&pings, nil); pings.Len() < 1<<20; {
+		requireNoError(t, framer.WritePing(false, [8]byte{}))
+	}
+	for range 128 {
+		requireNoError(t, c.socket.SetWriteDeadline(time.Now().Add(500*time.Millisecond)))
+		if _, err := c.socket.Write(pings.Bytes()); errors.Is(err, os.ErrDeadlineExceeded) {
+			return
+		}
+	}
+	t.Error("the server accepted 128 MiB of PING frames whose answers were not read")
+}
+
+func TestIdleConnectionIsClosed(t *testing.T) {
+	c := startServer(t, 10*time.Millisecond).dialFrames(t)
+	if code := readNext[*http2.GoAwayFrame](c).ErrCode; code != http2.ErrCodeNo {
+		t.Errorf("GOAWAY has code %v, expected NO_ERROR", code)
+	}
+	_, err := io.Copy(io.Discard, c.socket)
+	requireNoError(t, err)
+}
