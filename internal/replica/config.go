@@ -164,11 +164,13 @@ func (r *Replica) notifyIfRemoved(node quorum.NodeID) {
 func (r *Replica) handleRemove(message *Message) {
 	config, err := decodeConfig(message.Payload)
 	// A later configuration in the log means that the notice is stale: it may have added this replica again.
-	if err != nil || !r.HasData() || r.IsLeader() || r.getConfig().position.IsAfter(message.Position) {
+	if err != nil || r.IsLeader() || r.getConfig().position.IsAfter(message.Position) {
 		return
 	}
 	if message.Position.IsAfter(r.state.Tombstone) {
 		r.state.Tombstone = message.Position
+	} else if !r.HasData() {
+		return
 	}
 	r.becomeFollower(0)
 	r.beginRecovery()

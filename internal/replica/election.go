@@ -82,8 +82,9 @@ func (r *Replica) checkLeader() {
 		r.role, r.campaignAt, r.attemptCount = follower, 0, 0
 		r.VerifyLeader()
 	}
-	if r.recovering {
-		r.VerifyLeader() // a snapshot that arrives after the removal leaves a replica that no leader contacts
+	if r.recovering || r.IsChanging() || r.state.Tombstone.IsAfter(r.log.last) {
+		// A leader owes this replica more. If none sends it, the replica was removed and missed the notice.
+		r.VerifyLeader()
 	}
 	if r.leaderCheckAt != 0 && r.env.Now >= r.leaderCheckAt && r.leader != 0 {
 		r.leaderCheckAt = r.env.Now + retransmitInterval

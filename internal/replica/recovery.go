@@ -82,7 +82,8 @@ func (r *Replica) NotePeerRestart(node quorum.NodeID) {
 
 // NoteConnectionReset makes up for lost messages: the only ones never retransmitted tell a follower of a change.
 func (r *Replica) NoteConnectionReset(node quorum.NodeID) {
-	if r.leader == node {
+	// Another member may have become leader and removed this replica meanwhile.
+	if r.leader == node || r.findPeer(node) != nil {
 		r.VerifyLeader()
 	}
 }

@@ -1,0 +1,69 @@
+# The simulator
+
+## Problem
+
+The abstract model of the protocol had one shard per node and no snapshots, log truncation, torn writes or request
+deduplication. The production engine has all of them. `internal/sim` runs that engine and the real storage log over a
+simulated network, disk and clock, on one goroutine, from one seed.
+
+    go test ./internal/sim                                          # fixed seeds and the damping cases
+    go run ./internal/sim/cmd/simulate -first 1 -count 1000000      # many seeds, with counts of rare states
+    go run ./internal/sim/cmd/simulate -first 264 -count 1 -trace   # one seed, every message and state change
+
+A seed replays only at the commit where it was found, since any change to the engine or the fault list changes the schedule.
+
+## Decisions
+
+**An oracle of all log entries, not only a history check.** After every iteration the simulator reads each replica's
+positions and adds new entries to a tree whose trunk is the committed log. Answers are checked against it at once, so a
+failure stops at the event that caused it. A read must reflect every write committed before it was submitted, even an
+unacknowledged one, which is stricter than linearizability.
+
+**Porcupine gets each write as an instant.** The first version gave it the interval from the first attempt to the answer.
+Open-loop clients leave dozens of writes open on a stalled shard, and all eight workers were stuck in the checker within
+the first 100 seeds. Narrowing a write to its commit is sound, because a smaller interval allows fewer orders.
+
+**Disk losses stay within the protocol's limits.** A node may lose data only if all damaged nodes hold fewer than W votes
+of every table that can still be used. Rollbacks without a sign run only with `recovery_timeout` off. If the planner
+proposes a table that breaks the bound, the run ends early and is counted (1% of seeds).
+
+**Frames may be duplicated, reordered and delivered to a later boot**, which TCP does not do. A loss is followed by a
+connection reset, as with TCP, because idle shards rely on that signal.
+
+**Cost.** 20 to 25 ms of CPU per seed for about 3 virtual seconds, on a loaded machine. The profile is flat: three
+quarters is in the iterations, of which health evaluation is the largest part (17% of the total).
+
+## Bugs found
+
+None gave a wrong answer or lost a write. Seeds of rows 1 to 3 belong to the commit "Add the seeded simulator", the others
+to "Fix two replica leaks and a stale cluster clock".
+
+| # | Seeds | Symptom | Cause | Fix |
+|---|---|---|---|---|
+| 1 | 620, 1188 | A connected write quorum refused every write as "ahead of the cluster's time" | The median clock kept the last reading of unreachable peers forever, so it outvoted corrected clocks | Readings count for 2 s |
+| 2 | 264, 804 | A non-member kept its data and sent pre-votes forever | It held an uncommitted table from a deposed leader. `Remove` named the older position of the committed table, so it looked stale | `Remove` names the sender's applied position, which becomes the tombstone |
+| 3 | 1179, 3904 | A removed replica came back and stayed | A snapshot arrived after `Remove`, and its sender was healthy, so the replica never asked | A recovering replica keeps sending `LeaderCheck` |
+| 4 | 25746 | The same, with a delayed append that also ended recovery | `Remove` was ignored by a replica without data | It records the tombstone; a replica behind its tombstone keeps sending `LeaderCheck` |
+| 5 | 13078 | A removed replica stayed in a joint table | `Remove` was lost, and a delayed append cancelled the check | A replica in an unfinished change keeps sending `LeaderCheck` |
+| 6 | 17187, 20626 | A removed replica followed a deposed but healthy leader | All messages of the new leader were lost, and only a reset of the connection to the old one caused a check | A reset of the connection to any member causes it |
+
+## Sensitivity
+
+Seeds run until the first failure, with one-line mutants:
+
+| Mutant | Seeds |
+|---|---|
+| No joint phase | 2 |
+| Recovering members count toward the threshold | 19 |
+| A read joins a round in flight | 84 |
+| Rule 4c counts members with lost state | 362 |
+| Recovery ends on any flushed entry | 249, and only as a leak; 1 after adding an invariant for the end of recovery |
+| RPC IDs repeat after a restart | not within 1,500; 33 after adding a fault that gives one boot's replies to the next |
+| No tombstone | not within 1,500; it needs a scripted schedule |
+
+## Damping
+
+With the default settings, a node that alternates between 800 ms and healthy every 1, 3, 10, 20 or 30 s causes at most 4
+reweights per shard in 5 minutes. The first version of the test set the rebuild delay to 10 s instead of the default 60 s.
+At 20 s and 30 s the replica then moved away and back, which made 8. The bound holds only while the rebuild delay exceeds
+the slow interval.
