@@ -61,7 +61,7 @@ func (c *cluster) start(s scenario) {
 		n := &node{cluster: c, index: index, bit: 1 << index, name: name, id: placement.DeriveNodeID(name), fs: memfs.New()}
 		c.nodes = append(c.nodes, n)
 	}
-	c.network.initialize(s.nodeCount)
+	c.createLinks(s.nodeCount)
 	for _, n := range c.nodes {
 		n.boot()
 		if n.index < s.nodeCount-s.spareCount {

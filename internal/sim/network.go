@@ -47,7 +47,7 @@ type frame struct {
 	data     []byte
 }
 
-func (w *network) initialize(nodeCount int) {
+func (w *network) createLinks(nodeCount int) {
 	for range nodeCount {
 		w.links = append(w.links, make([]link, nodeCount))
 	}
