@@ -54,6 +54,9 @@ func (l *eventLoop) run() {
 		l.engine.SetTime(now)
 		l.iterationTime = now.Monotonic
 		l.applyInputs(&batch)
+		if l.node.inbox.requests.drainRequests(now.Monotonic, l.submitRequest) {
+			l.node.inbox.poller.Wake()
+		}
 		deadline := l.engine.Flush()
 		l.sendResponses()
 		poll.Sleep(now.Monotonic + pacing.getInterval(now.Monotonic) - time.Since(l.startTime))
@@ -74,12 +77,10 @@ func (l *eventLoop) applyInputs(batch *inputs) {
 		data = data[frame.size:]
 	}
 	l.node.traffic.peerReceived.addFrames(len(batch.frames), len(batch.frameBytes))
-	data = batch.requestBytes
-	for index := range batch.requests {
-		request := &batch.requests[index]
-		l.engine.Submit(l.allocateTicket(request.replyTarget), request.shard, request.keyHash, data[:request.size:request.size])
-		data = data[request.size:]
-	}
+}
+
+func (l *eventLoop) submitRequest(request *clientRequest, body []byte) {
+	l.engine.Submit(l.allocateTicket(request.replyTarget), request.shard, request.keyHash, body)
 }
 
 func (l *eventLoop) allocateTicket(target replyTarget) engine.Ticket {

@@ -22,7 +22,7 @@ const (
 
 func (a Access) String() string { return [...]string{"none", "read", "write", "admin"}[a] }
 
-var overloadResult = &command.Result{Status: command.StatusExhausted, Message: "node is overloaded: its request queue is full"}
+var overloadResult = &command.Result{Status: command.StatusExhausted, Message: wire.OverloadMessage}
 
 func buildRefusal(status command.Status, format string, arguments ...any) *command.Result {
 	return &command.Result{Status: status, Message: fmt.Sprintf(format, arguments...)}

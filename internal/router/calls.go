@@ -9,6 +9,7 @@ import (
 
 	"bunting.example/wqkv/internal/command"
 	"bunting.example/wqkv/internal/quorum"
+	"bunting.example/wqkv/internal/wire"
 )
 
 // Callback receives the final result of an operation, exactly once. The result
@@ -128,9 +129,15 @@ func (r *Router) submit(shard quorum.ShardID, request *command.Command, deadline
 		r.inFlight.Add(-weight)
 		return refuse(command.StatusUnavailable, closedMessage)
 	}
+	shardRoute := p.getRoute(clusterMap, shard)
+	if conn := shardRoute.leader.conn.Load(); conn != nil && !conn.admitRequest(now) {
+		p.mutex.Unlock()
+		r.inFlight.Add(-weight)
+		return refuse(command.StatusExhausted, wire.OverloadMessage)
+	}
 	op := p.allocateOperation()
 	op.body = request.AppendTo(op.body)
-	op.route, op.callback, op.weight = p.getRoute(clusterMap, shard), callback, weight
+	op.route, op.callback, op.weight = shardRoute, callback, weight
 	op.isRead, op.canRelay = request.Kind.IsRead(), canRelay
 	// Ending early lets the caller see the classified error, not its own timeout.
 	op.startedAt, op.deadline = now, now+timeout-min(timeout/20, 25*time.Millisecond)

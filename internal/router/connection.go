@@ -28,6 +28,7 @@ type connection struct {
 	session *session
 	stream  *transport.Conn
 	connectionHealth
+	throttle
 
 	mutex      sync.Mutex
 	pending    []byte
@@ -125,11 +126,17 @@ func (c *connection) readFrames() {
 		c.lastReceivedAt.Store(now)
 		c.awaitingSince.Store(0)
 		var sample latencySample
+		answerCount := 0
 		for reader := codec.NewReader(frame); reader.Len() > 0; {
 			if response.Decode(&reader) != nil || result.Decode(response.Body) != nil {
 				return
 			}
 			if response.ID != pingID {
+				if result.Status == command.StatusExhausted && result.Message == wire.OverloadMessage {
+					c.noteOverload(now)
+				} else {
+					answerCount++
+				}
 				r.handleResponse(c, attemptID(response.ID), &result, now, &sample)
 				continue
 			}
@@ -138,6 +145,7 @@ func (c *connection) readFrames() {
 				r.requestMapRefresh(backgroundRefreshInterval)
 			}
 		}
+		c.noteAnswers(answerCount, now)
 		c.readLatency.add(sample.read)
 		c.writeLatency.add(sample.write)
 	}

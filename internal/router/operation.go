@@ -87,6 +87,15 @@ func (op *operation) iterateAttempts(yield func(*attempt) bool) {
 	}
 }
 
+func (op *operation) isAnswerExpected() bool {
+	for pending := range op.iterateAttempts {
+		if pending.conn.getHealth() != unresponsive {
+			return true
+		}
+	}
+	return false
+}
+
 func (op *operation) removeAttempt(index int) { op.attemptMask &^= 1 << index }
 
 // noteRefusal starts a jittered exponential backoff from base to limit.

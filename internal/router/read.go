@@ -28,11 +28,9 @@ func (p *partition) advanceRead(op *operation, now time.Duration) time.Duration 
 		if isHedgingDisabled {
 			return op.deadline
 		}
-		healthyCount, isAnswerExpected := 0, false
+		healthyCount := 0
 		for pending := range op.iterateAttempts {
-			state := pending.conn.getHealth()
-			isAnswerExpected = isAnswerExpected || state != unresponsive
-			if state != healthy {
+			if pending.conn.getHealth() != healthy {
 				continue
 			}
 			healthyCount++
@@ -42,7 +40,7 @@ func (p *partition) advanceRead(op *operation, now time.Duration) time.Duration 
 		}
 		// Leaving an unresponsive node is free. Leaving a degraded one is not: under
 		// overload nodes degrade in turn, and each would duplicate its whole queue.
-		if isAnswerExpected && now-op.lastSentAt < stalledReadDelay {
+		if op.isAnswerExpected() && now-op.lastSentAt < stalledReadDelay {
 			cost = hedgeCost
 			if p.hedgeCredit < cost || healthyCount >= maxReadAttempts {
 				return op.getPollTime(now)

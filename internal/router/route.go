@@ -124,6 +124,10 @@ func (op *operation) selectReplica(now time.Duration, requireHealthy bool) *conn
 		if !op.isRead && (conn.session == shardRoute.leader || !conn.confirmAlive(now)) {
 			continue
 		}
+		// An overloaded node gets no extra attempt while an earlier one is likely to be answered.
+		if conn.isThrottled(now) && op.isAnswerExpected() {
+			continue
+		}
 		health := conn.getHealth()
 		if health == healthy && conn.session != op.refusedBy {
 			shardRoute.rotation = index + 1

@@ -20,6 +20,8 @@ const (
 	MaxMapBytes = command.MaxSystemValueBytes
 	// NodeHeader holds the answering node's name in the response of SessionPath.
 	NodeHeader = "Wqkv-Node"
+	// OverloadMessage marks the StatusExhausted results after which a client should send that node less.
+	OverloadMessage = "the node is overloaded: its request queue is full"
 )
 
 // Flags modify a request.

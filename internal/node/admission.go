@@ -1,0 +1,110 @@
+package node
+
+import (
+	"sync"
+	"time"
+
+	"bunting.example/wqkv/internal/quorum"
+	"bunting.example/wqkv/internal/transport"
+)
+
+// An iteration takes a bounded number of requests, so peers are answered promptly at any
+// load and an overloaded node is not judged slow or down. The remainder waits here. A burst may
+// fill the whole queue; a backlog that persists is cut to what drains within maxQueueDelay.
+// Requests are refused on arrival, before any work is spent on them. journal/overload.md has the measurements.
+const (
+	maxIterationCost = 1024
+	maxQueueCost     = 32 << 10
+	maxQueueBytes    = 32 << 20
+	// scanCost is the event loop time of a Scan in units of a single-key request.
+	scanCost = 64
+
+	maxBurstDuration = 250 * time.Millisecond
+	maxQueueDelay    = 30 * time.Millisecond
+)
+
+// clientRequest is a validated request. Its body is the next size bytes of a shared buffer.
+type clientRequest struct {
+	replyTarget
+	keyHash uint64
+	size    int
+	shard   quorum.ShardID
+	cost    int32
+}
+
+type requestBuffer struct {
+	requests []clientRequest
+	bodies   []byte
+}
+
+// requestQueue is a double buffer: sessions fill one half while the event loop drains the other.
+type requestQueue struct {
+	mutex   sync.Mutex
+	filling requestBuffer
+	// queuedCost covers both halves.
+	queuedCost int
+	// overloadCost replaces maxQueueCost if it is not zero.
+	overloadCost int
+
+	// The event loop owns the rest. remaining is the end of draining.
+	draining, remaining requestBuffer
+	recycler            transport.Recycler
+	// backlogSince is zero unless the last iteration left requests behind.
+	backlogSince, drainedAt time.Duration
+	// iterationDuration is a moving average over the iterations of the backlog.
+	iterationDuration time.Duration
+}
+
+// pushRequests queues all of requests, whose bodies are concatenated in bodies, or none.
+func (q *requestQueue) pushRequests(requests []clientRequest, bodies []byte) bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.queuedCost >= maxQueueCost || q.overloadCost > 0 && q.queuedCost >= q.overloadCost || len(q.filling.bodies) >= maxQueueBytes {
+		return false
+	}
+	for index := range requests {
+		q.queuedCost += int(requests[index].cost)
+	}
+	q.filling.requests = append(q.filling.requests, requests...)
+	q.filling.bodies = append(q.filling.bodies, bodies...)
+	return true
+}
+
+// drainRequests passes one iteration's requests to submit, which borrows them, and reports whether more are queued.
+func (q *requestQueue) drainRequests(now time.Duration, submit func(request *clientRequest, body []byte)) (hasBacklog bool) {
+	cost := 0
+	for cost < maxIterationCost && (len(q.remaining.requests) > 0 || q.swapBuffers()) {
+		request := &q.remaining.requests[0]
+		submit(request, q.remaining.bodies[:request.size:request.size])
+		q.remaining = requestBuffer{q.remaining.requests[1:], q.remaining.bodies[request.size:]}
+		cost += int(request.cost)
+	}
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.queuedCost -= cost
+	hasBacklog = cost >= maxIterationCost && q.queuedCost > 0
+	switch {
+	case !hasBacklog:
+		q.backlogSince, q.overloadCost = 0, 0
+	case q.backlogSince == 0:
+		q.backlogSince = now
+	default:
+		q.iterationDuration += (now - q.drainedAt - q.iterationDuration) / 8
+		if now-q.backlogSince > maxBurstDuration {
+			q.overloadCost = maxIterationCost * max(int(maxQueueDelay/max(q.iterationDuration, time.Microsecond)), 2)
+		}
+	}
+	q.drainedAt = now
+	return hasBacklog
+}
+
+// swapBuffers replaces the drained half, and reports whether the other holds any request.
+func (q *requestQueue) swapBuffers() bool {
+	clear(q.draining.requests)
+	empty := requestBuffer{q.draining.requests[:0], q.recycler.Recycle(q.draining.bodies)}
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.draining, q.filling = q.filling, empty
+	q.remaining = q.draining
+	return len(q.remaining.requests) > 0
+}
