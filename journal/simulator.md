@@ -47,6 +47,9 @@ to "Fix two replica leaks and a stale cluster clock".
 | 5 | 13078 | A removed replica stayed in a joint table | `Remove` was lost, and a delayed append cancelled the check | A replica in an unfinished change keeps sending `LeaderCheck` |
 | 6 | 17187, 20626 | A removed replica followed a deposed but healthy leader | All messages of the new leader were lost, and only a reset of the connection to the old one caused a check | A reset of the connection to any member causes it |
 
+After these fixes, seeds 1 to 55,000 passed. In the last 35,000 of them, 14,879 made progress with only a read quorum and
+13,297 with only a write quorum; 6,387 skipped that phase because every quorum needed a damaged or recovering node.
+
 ## Sensitivity
 
 Seeds run until the first failure, with one-line mutants:
