@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// ratePerPacer leaves a pacing goroutine 15 µs per operation, several times the cost of a Submit.
-	ratePerPacer = 64_000
+	// ratePerPacer leaves a pacing goroutine 8 µs per operation, several times the cost of a Submit.
+	ratePerPacer = 125_000
 	// minPacerSleep batches sends at high rates. The delay counts as latency.
 	minPacerSleep = 200 * time.Microsecond
 	maxPacerSleep = 100 * time.Millisecond
@@ -125,7 +125,7 @@ func (g *generator) paceOperations(totalRate float64, firstPosition, stride int,
 			}
 		}
 		if hasSlept || sequence%256 == 0 {
-			g.recorder.record(sequence, sample{classSendDelay, intended, now, now - intended, true})
+			g.recorder.record(sample{classSendDelay, intended, now, now - intended, true})
 		}
 		g.acquireOperation(isHot, false, sequence).begin(intended, now)
 	}

@@ -30,7 +30,7 @@ type operation struct {
 	callback  func(*command.Result)
 
 	isHot, isClosedLoop bool
-	// sequence selects the recorder shard and the hot key's client.
+	// sequence selects the hot key's client.
 	sequence int
 	store    Store
 	class    latencyClass
@@ -181,7 +181,7 @@ func (o *operation) record(now time.Duration, failure string) {
 	if failure != "" {
 		latency = max(latency, g.config.Timeout)
 	}
-	g.recorder.record(o.sequence, sample{o.class, o.intended, now, latency, failure == ""})
+	g.recorder.record(sample{o.class, o.intended, now, latency, failure == ""})
 	switch {
 	case o.intended < g.recorder.start:
 	case failure != "":

@@ -2,6 +2,7 @@ package bench
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/HdrHistogram/hdrhistogram-go"
@@ -82,6 +83,9 @@ type recorder struct {
 	start, end time.Duration
 	shards     [recorderShards]recorderShard
 	timeline   []Second
+	// localShards keeps a shard's cache lines on one processor.
+	localShards   sync.Pool
+	assignedCount atomic.Uint32
 }
 
 type recorderShard struct {
@@ -115,8 +119,12 @@ type sample struct {
 	isSuccess           bool
 }
 
-func (r *recorder) record(shardIndex int, s sample) {
-	shard := &r.shards[shardIndex%recorderShards]
+func (r *recorder) record(s sample) {
+	shard, isCached := r.localShards.Get().(*recorderShard)
+	if !isCached {
+		shard = &r.shards[r.assignedCount.Add(1)%recorderShards]
+	}
+	defer r.localShards.Put(shard)
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
 	if s.isSuccess && s.completed >= r.start && s.completed < r.end {

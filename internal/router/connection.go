@@ -18,6 +18,10 @@ const (
 	maxBacklogBytes = 8 << 20
 	// maxRetainedFrameBytes bounds the buffers that a connection keeps between frames.
 	maxRetainedFrameBytes = 256 << 10
+	// With minPacedOperations in flight, a connection pauses after each frame. Without the pause,
+	// a busy client sends five requests per frame: see journal/event-loop.md.
+	minPacedOperations = 256
+	pacedFrameInterval = 250 * time.Microsecond
 	// pingID is no attemptID, because generations start at 1.
 	pingID = 0
 )
@@ -102,12 +106,14 @@ func (c *connection) writeFrames(ctx context.Context) {
 			continue
 		}
 		c.awaitingSince.value.CompareAndSwap(0, int64(c.session.router.now()))
-		if !c.stream.Send(frame) {
+		if !c.stream.Write(frame) {
 			c.stream.Close()
 			return
 		}
 		if cap(frame) > maxRetainedFrameBytes {
 			frame = nil
+		} else if c.session.router.inFlight.Load() >= minPacedOperations {
+			time.Sleep(pacedFrameInterval)
 		}
 	}
 }

@@ -26,6 +26,9 @@ type Conn struct {
 	network     net.Conn
 	polled      *polledStream
 	startWriter sync.Once
+
+	writeBuffer   []byte
+	writeRecycler Recycler
 }
 
 // newConn takes over stream, and the bytes that the handshake read ahead into buffered.
@@ -54,9 +57,20 @@ func (c *Conn) Send(payload []byte) bool {
 		return c.polled.sendFrame(payload)
 	}
 	if c.network != nil {
-		c.startWriter.Do(func() { go c.writeBatches(c.network) })
+		c.startWriter.Do(func() { go c.writeBatches() })
 	}
 	return c.queue.pushFrame(payload)
+}
+
+// Write is Send for a caller that has a goroutine to block, which saves a wake-up. It has
+// one caller, which never uses Send. After an error the connection is closed.
+func (c *Conn) Write(payload []byte) bool {
+	if c.network == nil || len(payload) > MaxFrameBytes {
+		return c.Send(payload)
+	}
+	frame := appendFrame(c.writeBuffer, payload, computeChecksum(payload))
+	c.writeBuffer = c.writeRecycler.Recycle(frame)
+	return c.writeChunks(frame)
 }
 
 // CountQueuedBytes returns the size of the frames that wait behind the write in progress.
@@ -87,16 +101,22 @@ func (c *Conn) Close() error {
 	return nil
 }
 
-func (c *Conn) writeBatches(stream net.Conn) {
-	defer c.Close()
-	for batch := c.queue.takeBatch(); batch != nil; batch = c.queue.takeBatch() {
-		for chunk := range slices.Chunk(batch, writeChunkBytes) {
-			if err := stream.SetWriteDeadline(time.Now().Add(writeTimeout)); err != nil {
-				return
-			}
-			if _, err := stream.Write(chunk); err != nil {
-				return
-			}
+func (c *Conn) writeBatches() {
+	for batch := c.queue.takeBatch(); batch != nil && c.writeChunks(batch); {
+		batch = c.queue.takeBatch()
+	}
+}
+
+func (c *Conn) writeChunks(data []byte) bool {
+	for chunk := range slices.Chunk(data, writeChunkBytes) {
+		err := c.network.SetWriteDeadline(time.Now().Add(writeTimeout))
+		if err == nil {
+			_, err = c.network.Write(chunk)
+		}
+		if err != nil {
+			c.Close()
+			return false
 		}
 	}
+	return true
 }
