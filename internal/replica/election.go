@@ -16,12 +16,16 @@ const (
 	// suspectCampaignDelay lets healthy members win before a slow one tries.
 	suspectCampaignDelay = 500 * time.Millisecond
 	leaderCheckInterval  = 100 * time.Millisecond
+	// suspectRefusalDuration is how long a healthy member that campaigns refuses a slow rival.
+	suspectRefusalDuration = 3 * time.Second
 )
 
 type election struct {
 	// campaignAt is when the next attempt starts, replacing any in flight; 0 while none is needed.
 	campaignAt   time.Duration
 	attemptCount int
+	// firstAttemptAt is when the first of these attempts began.
+	firstAttemptAt time.Duration
 	// yielded is true once this attempt has been postponed for another candidate.
 	yielded bool
 	// leaderCheckAt is when to ask the presumed leader whether it leads; 0 once it has shown that.
@@ -32,9 +36,11 @@ type election struct {
 
 // ballot is one round of pre-votes or votes.
 type ballot struct {
-	rpcID   uint64
-	replies quorum.Replies
-	refused quorum.Set
+	// Replies to firstRPCID through rpcID count. They differ only for pre-votes, which bind
+	// nobody: a member that answers later than the retry interval would otherwise never count.
+	firstRPCID, rpcID uint64
+	replies           quorum.Replies
+	refused           quorum.Set
 	// flushed is true once the candidate has flushed its own term, so a stalled disk never takes the lead.
 	flushed      bool
 	retransmitAt time.Duration
@@ -148,8 +154,15 @@ func (r *Replica) tickElection() {
 }
 
 func (r *Replica) startPreVote() {
+	if r.attemptCount == 0 {
+		r.firstAttemptAt = r.env.Now
+	}
+	isRetry, firstRPCID := r.role == preCandidate, r.ballot.firstRPCID
 	r.role, r.yielded = preCandidate, false
 	r.startBallot(minCampaignRetry)
+	if isRetry {
+		r.ballot.firstRPCID = firstRPCID
+	}
 	r.attemptCount++
 }
 
@@ -164,7 +177,8 @@ func (r *Replica) startElection() {
 func (r *Replica) startBallot(timeout time.Duration) {
 	timeout = timeout<<min(r.attemptCount, maxRetryDoublings) + 4*r.getLatency(quorum.Write)
 	r.campaignAt = r.env.Now + timeout + r.env.drawJitter(timeout/2)
-	r.ballot = ballot{rpcID: r.env.newRPCID()}
+	rpcID := r.env.newRPCID()
+	r.ballot = ballot{firstRPCID: rpcID, rpcID: rpcID}
 	r.requestVotes()
 	kind := PreVoteReply
 	if r.role == candidate {
@@ -192,7 +206,7 @@ func (r *Replica) handlePreVote(from quorum.NodeID, message *Message) {
 	r.notifyIfRemoved(from)
 	position := r.getReportedPosition()
 	leaderless := r.acceptsCandidate(from)
-	accepted := leaderless && message.Term == r.state.Term && !position.IsAfter(message.Position)
+	accepted := leaderless && message.Term == r.state.Term && !position.IsAfter(message.Position) && !r.outranksSuspect(from, message.Position)
 	if member := r.findPeer(from); r.IsLeader() && member != nil {
 		r.requestProbe(member)
 	} else if !leaderless {
@@ -206,6 +220,13 @@ func (r *Replica) handlePreVote(from quorum.NodeID, message *Message) {
 	r.replyAfterFlush(from, Message{
 		Kind: PreVoteReply, Urgent: true, RPCID: message.RPCID, Accepted: accepted, Leaderless: leaderless && r.HasData(), Position: position,
 	})
+}
+
+// outranksSuspect reports that this replica is healthy and campaigns with a log as good as a slow
+// rival's. Electing the rival would cost several slow round trips, and then a second election.
+func (r *Replica) outranksSuspect(rival quorum.NodeID, rivalPosition Position) bool {
+	return r.campaignAt != 0 && r.attemptCount > 0 && r.env.Now-r.firstAttemptAt < suspectRefusalDuration &&
+		!rivalPosition.IsAfter(r.log.last) && r.env.Node.GetHealth(rival).Suspect && !r.env.Node.GetHealth(r.env.Self).Suspect
 }
 
 func (r *Replica) handleVote(from quorum.NodeID, message *Message) {
@@ -227,7 +248,7 @@ func (r *Replica) handleVoteReply(from quorum.NodeID, reply *Message) {
 	if index >= 0 && from != r.env.Self {
 		r.noteReply(&r.peers[index], quorum.Write, reply)
 	}
-	if r.role != preCandidate && r.role != candidate || reply.RPCID != r.ballot.rpcID {
+	if r.role != preCandidate && r.role != candidate || reply.RPCID < r.ballot.firstRPCID || reply.RPCID > r.ballot.rpcID {
 		return
 	}
 	if from == r.env.Self {

@@ -107,7 +107,7 @@ func (r *Replica) tickLeader() {
 		r.quorumLostAt = 0
 	} else if r.quorumLostAt == 0 {
 		r.quorumLostAt = r.env.Now
-	} else if r.env.Now-r.quorumLostAt > roundTimeout {
+	} else if r.env.Now-r.quorumLostAt > roundTimeout+2*r.getLatency(quorum.Write) {
 		// Members that still hear this leader refuse pre-votes until it steps down.
 		r.becomeFollower(0)
 		return

@@ -123,9 +123,12 @@ func (r *Replica) selectQuorums() {
 		slices.SortFunc(order, func(a, b int) int { return health[a].Rank[kind] - health[b].Rank[kind] })
 		fastest := r.findMinimalQuorum(kind, order)
 		for index := range r.peers {
-			if (fastest & r.selection.reachable).Has(index) {
+			// An unreachable member is here only if it is needed, and may be merely late.
+			if fastest.Has(index) {
 				latency := health[index].RoundTrip
-				if kind == quorum.Write {
+				if health[index].Down {
+					latency = min(latency, roundTimeout)
+				} else if kind == quorum.Write {
 					latency += health[index].Flush
 				}
 				r.selection.latency[kind] = max(r.selection.latency[kind], latency)
