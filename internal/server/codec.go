@@ -27,12 +27,20 @@ type jsonCodec string
 
 func (c jsonCodec) Name() string { return string(c) }
 
-func (jsonCodec) Marshal(value any) ([]byte, error) {
+var jsonOptions = protojson.MarshalOptions{UseProtoNames: true, EmitDefaultValues: true}
+
+func (c jsonCodec) Marshal(value any) ([]byte, error) { return c.MarshalAppend(nil, value) }
+
+// MarshalAppend lets connect reuse its buffers.
+func (jsonCodec) MarshalAppend(buffer []byte, value any) ([]byte, error) {
 	message, isMessage := value.(proto.Message)
 	if !isMessage {
 		return nil, fmt.Errorf("%T is not a protobuf message", value)
 	}
-	return protojson.MarshalOptions{UseProtoNames: true, EmitDefaultValues: true}.Marshal(message)
+	if encoded, isReadResponse := appendReadResponse(buffer, message); isReadResponse {
+		return encoded, nil
+	}
+	return jsonOptions.MarshalAppend(buffer, message)
 }
 
 func (jsonCodec) Unmarshal(encoded []byte, value any) error {
