@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"runtime"
 	"time"
 )
 
@@ -18,8 +19,13 @@ func Run(ctx context.Context, config Config, store Store) (Report, error) {
 	return Merge(ctx, []*Result{result}, MergeOptions{})
 }
 
+// ballastBytes makes the generator's collections rare. With a small heap, a gRPC client's
+// garbage starts dozens a second, and the generator limits the throughput that it measures.
+const ballastBytes = 256 << 20
+
 // Generate performs one generator's share of a run.
 func Generate(ctx context.Context, config Config, store Store) (*Result, error) {
+	defer runtime.KeepAlive(make([]byte, ballastBytes))
 	if err := config.prepare(store); err != nil {
 		return nil, err
 	}
