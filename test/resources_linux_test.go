@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
@@ -100,10 +101,23 @@ func TestSlowCatchUpConvergesInBoundedSpace(t *testing.T) {
 	requireNoError(t, c.RestartNodes(ctx, victim))
 	requireNoError(t, c.SetFault(ctx, &wqkvv1.SetFaultRequest{NetworkDelay: delay, DiskDelay: delay}, victim))
 
+	// Unpaced writes can exceed the victim's throughput, one send window per round trip. Its recovery must end even so.
+	for range minWrittenBytes / (data.keyCount * data.valueBytes) {
+		c.writeData(data)
+	}
+	c.waitUntil(func(ctx context.Context) error {
+		c.writeData(data)
+		status, err := c.ConnectAdmin(victim.APIURL).GetNodeStatus(ctx, connect.NewRequest(&wqkvv1.GetNodeStatusRequest{}))
+		if err == nil && (status.Msg.RecoveringCount > 0 || len(status.Msg.Shards) <= int(c.Config.Settings.ShardCount)) {
+			err = fmt.Errorf("the victim has not recovered: %v", status.Msg.Shards)
+		}
+		return err
+	})
+	// Below that throughput, it must also catch up with every leader while the writes continue.
 	recoveries := make(chan error, 1)
 	go func() { recoveries <- c.WaitForRecovery(ctx) }()
-	for writtenBytes := 0; writtenBytes < minWrittenBytes || len(recoveries) == 0; writtenBytes += data.keyCount * data.valueBytes {
-		c.writeData(data)
+	for pacer := time.Tick(100 * time.Millisecond); len(recoveries) == 0; <-pacer {
+		c.writeData(dataSet{data.prefix, 32, data.valueBytes})
 	}
 	requireNoError(t, <-recoveries)
 	requireNoError(t, c.CompareDigests(ctx))

@@ -59,7 +59,8 @@ func WaitUntil(ctx context.Context, check func(ctx context.Context) error) error
 		if err == nil {
 			return nil
 		}
-		if lastErr == nil || ctx.Err() == nil {
+		// An attempt near the deadline fails for that reason alone, and would hide the cause.
+		if deadline, _ := ctx.Deadline(); lastErr == nil || time.Until(deadline) > adminTimeout {
 			lastErr = err
 		}
 		if !workload.Sleep(ctx, pollInterval) {

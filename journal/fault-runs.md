@@ -1,0 +1,59 @@
+# Fault runs on real processes
+
+## Problem
+
+The simulator runs the deterministic core only. Sockets, the routing client, the gRPC and JSON servers, files, signals and
+restarts can break a promise too, so the same checks must run on histories recorded from real processes.
+
+## Design of the check
+
+| Choice | Why | Rejected |
+|---|---|---|
+| An `unknown` write is resent under its ID until it is answered | Its interval closes, and the resend tests at-most-once | Leaving it open to infinity: each open write doubles Porcupine's search |
+| A refused write is never resent | Only then can its later appearance be seen | |
+| The model holds values and versions | Catches a repeated version and a stale condition | A plain register |
+| Six active keys, advancing every 300 steps | Contention with short histories per key; old keys are still read | Fixed keys: the checker's memory is quadratic in a key's history |
+| All clients start a step at the same instant | Operations overlap at 500 steps/s | Independent pacing |
+| One first attempt in 20 times out within 3 ms | A resend races with its original even with no fault | |
+| A transport error counts as `unknown` | connect-go, like gRPC, gives it the code `unavailable`; `IsWireError` tells them apart | Trusting the code, which would call an applied write refused |
+| Progress is required during a fault, unless its nodes hold too many votes | Promise 5 counts votes | Counting nodes: see finding 2 |
+
+The runner fails on two mutants, each in one 8 s run: a read that skips its quorum (not linearizable), and no request
+deduplication (resend, refusal, money and linearizability checks).
+
+## Results
+
+Nine runs of 50 to 60 s with 5, 6 and 7 replicas, one of them with 12 nodes in three zones: 361,422 operations, 2,720
+forced vote changes and 217 fault rounds. No check failed. Ten rounds were exempt from progress, all with two or more faulty nodes.
+After the leader of a key was slowed by 800 ms, isolated, paused or killed, one client's write plus read took 1 to 6 ms at
+the median and at most 158 ms, on a shared machine. Progress after `kill-all`, which leaves one node dead, takes the recovery timeout plus 0.4 to 1 s.
+
+## Findings
+
+1. **The status hid the old half of a joint table.** Four runs stalled for the whole minute with two faulty nodes, while
+   every replica showed a table in which the others held W votes. The first guess was a liveness bug in recovery.
+   A dump of all replicas showed `changing`: the planner had seen the first failure and appended a joint entry that returned a
+   vote to a member on probation, and the second failure blocked the old half. That is within promise 5, but an operator could
+   not have seen it either. Fixed: `ShardStatus` has `previous_members` and `previous_write_threshold`.
+2. **Probation lowers fault tolerance with 5 or 7 replicas. Not changed.** A healed member keeps zero votes for up to 128 s, so
+   seven responsive replicas can have `1 1 1 1 1 0 0` with W = 4, and two simultaneous failures block the shard. The planner returns
+   votes once a voter is down, which is too late for a simultaneous second failure. Returning them at once would make a
+   flapping node cause a reweight per cycle. docs/guarantees.md states the limit.
+3. **A blocked shard was reported as serving.** The leader reached W votes, but one of them had lost state and could not
+   recover, so every write was refused while `wqkv status` showed no problem. Fixed: a leader whose commit is overdue
+   does not report `serving`. `TestBlockedShardIsNotReportedAsServing` fails without the fix.
+4. **A replica's throughput is one 1 MiB send window per shard and round trip. Not changed.** With a round trip plus flush of 300 ms that is
+   3.4 MB/s. At about 6 MB/s of writes to a shard, the replica ends its recovery and then follows by repeated snapshots (85
+   in under a minute over nine shards), in bounded memory and disk, and is never ready for votes.
+
+## Mistakes in the tests
+
+- The checker took a read with a broken connection for an unresolved write.
+- `TestSlowCatchUpConvergesInBoundedSpace` required readiness under unpaced writes. It passed until the writes outran the
+  window of finding 4. It now requires the end of recovery and the space bounds under unpaced writes, and readiness under 5 MB/s.
+- In one early run a paused node exited without output at the moment that the launching shell exited. The cause is unconfirmed;
+  it did not recur in runs with their own session.
+
+## Not covered
+
+`kill -9` keeps the page cache, so these runs cannot show a missing flush. That needs the simulator, or `-endpoints` and real power loss.
