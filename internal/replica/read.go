@@ -65,12 +65,24 @@ func (r *Replica) submitRead(admitted request, keyHash uint64, body []byte) {
 }
 
 func (r *Replica) handleReadRequest(from quorum.NodeID, request *Message) {
+	r.catchUpCoordinator(from)
 	r.transmit(from, &Message{
 		Kind: ReadReply, Urgent: true, RPCID: request.RPCID,
 		BootID: r.bootID, Flags: r.getFlags(), Position: r.getReportedPosition(),
 	})
 	if from != r.leader && !r.env.DiskFailed {
 		r.notifyIfRemoved(from)
+	}
+}
+
+// catchUpCoordinator sends the entries that a follower would otherwise get on the next
+// tick, ahead of the position that it must reach. Under steady writes it is always behind.
+func (r *Replica) catchUpCoordinator(node quorum.NodeID) {
+	if index := slices.Index(r.voters.Nodes, node); r.IsLeader() && index >= 0 && r.getSelection().reachable.Has(index) {
+		member := &r.peers[index]
+		if !r.sendEntries(member, false) && member.sentCommit < r.commitIndex && member.nextIndex > r.log.last.Index {
+			r.sendAppend(member, 0, false)
+		}
 	}
 }
 
@@ -98,6 +110,9 @@ func (r *Replica) advanceReads() {
 		r.env.Counters.ReadRounds++
 		if round.askedCount = r.askForPositions(round, r.getSelection().first[quorum.Read]); round.askedCount == 0 {
 			r.retireRounds(r.completeRound)
+		} else if index := slices.Index(r.voters.Nodes, r.leader); index >= 0 && !r.IsLeader() {
+			// The leader's reply brings the log, but the round does not depend on it.
+			r.askForPositions(round, quorum.Set(0).With(index)&^r.getSelection().first[quorum.Read])
 		}
 	}
 }
