@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"bunting.example/wqkv/internal/quorum"
 )
 
 // A move has two steps: a member joins with zero votes, then the least useful member
@@ -45,13 +47,28 @@ func (s *shardPlan) planJoin() Action {
 	if !found {
 		return Action{}
 	}
-	table, _, _, feasible := s.findNextTable(append(slices.Clone(s.members), joiner))
+	table, _, _, feasible := s.findNextTable(s.listMembersAfterJoin(joiner, level))
 	if !feasible || !s.budget.hasJoinSlot(level) || !s.admitAction(level) {
 		s.scheduleRetry()
 		return Action{}
 	}
 	s.budget.holdJoinSlot(s.view.ID, s.now)
 	return Action{Kind: Reweight, Table: table, Reason: reason}
+}
+
+// listMembersAfterJoin adds joiner. If a fast write quorum lacks more members, it adds
+// substitutes for them as well, because each change takes two slow round trips.
+func (s shardPlan) listMembersAfterJoin(joiner member, level priority) []member {
+	s.members = append(slices.Clone(s.members), joiner)
+	for level == corrective && len(s.members) < quorum.MaxMembers {
+		leaver, nextLevel := s.findMemberToReplace()
+		if nextLevel != corrective {
+			break
+		}
+		substitute, _ := s.findSubstitute(leaver)
+		s.members = append(s.members, substitute)
+	}
+	return s.members
 }
 
 // findMissingMember returns an intended member that is not in the table and may join now.
