@@ -52,6 +52,7 @@ func (r *run) checkNoReweights(fromSecond, seconds int, schedule func()) error {
 	fmt.Printf("%d s, elections %d\n", seconds, changes.elections)
 	printInterval("all", wallet, 0, seconds)
 	checkNoFailure(wallet)
+	r.observer.printCauses()
 	checkAtMost("reweights", float64(changes.reweights), 0)
 	return nil
 }

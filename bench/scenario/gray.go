@@ -10,11 +10,12 @@ import (
 )
 
 const (
-	// The seconds before faultSecond are the healthy reference.
-	faultSecond   = 6
-	endSecond     = faultSecond + 9
-	maxOnsetRead  = 25
-	maxFailoverMs = 200
+	faultSecond = 6
+	// The healthy reference omits the last second, whose operations may be in flight at the fault.
+	healthySeconds = faultSecond - 1
+	endSecond      = faultSecond + 9
+	maxOnsetRead   = 25
+	maxFailoverMs  = 200
 )
 
 // runWallet measures seconds of the wallet workload with the faults that schedule sets up.
@@ -58,7 +59,7 @@ func (r *run) runSingleFault(addFault fault) (*load, error) {
 	if err != nil {
 		return nil, err
 	}
-	healthy := printInterval("healthy", wallet, 0, faultSecond)
+	healthy := printInterval("healthy", wallet, 0, healthySeconds)
 	printInterval("onset", wallet, faultSecond, faultSecond+1)
 	checkSteadyState(wallet, healthy, faultSecond, endSecond)
 	return wallet, nil
@@ -74,7 +75,7 @@ func measureRamp(r *run) error {
 	if err != nil {
 		return err
 	}
-	healthy := printInterval("healthy", wallet, 0, faultSecond)
+	healthy := printInterval("healthy", wallet, 0, healthySeconds)
 	printInterval("ramp", wallet, faultSecond, faultSecond+rampSeconds)
 	checkSteadyState(wallet, healthy, faultSecond+rampSeconds, endSecond+rampSeconds)
 	return nil
@@ -99,7 +100,7 @@ func measureSlowMajority(slowCount int) func(*run) error {
 			return err
 		}
 		fmt.Printf("slow nodes %v, changes %+v\n", slowNodes, r.countChanges(0, steadySecond+6))
-		healthy := printInterval("healthy", wallet, 0, faultSecond)
+		healthy := printInterval("healthy", wallet, 0, healthySeconds)
 		printInterval("onset", wallet, faultSecond, steadySecond)
 		steady := printInterval("steady", wallet, steadySecond, steadySecond+6)
 		checkNoFailure(wallet)
@@ -122,7 +123,7 @@ func measureFailover(signal syscall.Signal, loadFraction float64) func(*run) err
 		if err := r.finishRun(wallet, readOnly); err != nil {
 			return err
 		}
-		printInterval("healthy", wallet, 0, faultSecond-1)
+		printInterval("healthy", wallet, 0, healthySeconds)
 		// Operations in flight at the fault were sent in the second before it.
 		onset := printInterval("onset", wallet, faultSecond-1, faultSecond+1)
 		printInterval("steady", wallet, faultSecond+1, lastSecond)
@@ -142,7 +143,7 @@ func measureRecovery(r *run) error {
 	if err != nil {
 		return err
 	}
-	healthy := printInterval("healthy", wallet, 0, faultSecond)
+	healthy := printInterval("healthy", wallet, 0, healthySeconds)
 	recovering := printInterval("recovery", wallet, recoverySecond, lastSecond)
 	before := r.observer.findState(r.getTime(faultSecond))
 	checkNoFailure(wallet)
@@ -156,7 +157,7 @@ func measureRecovery(r *run) error {
 		return worstMs
 	}
 	timeline := wallet.report.Timeline
-	checkRatio("write p99 of the worst second", findWorstP99(timeline[recoverySecond:]), 1.5, findWorstP99(timeline[:faultSecond]))
+	checkRatio("write p99 of the worst second", findWorstP99(timeline[recoverySecond:]), 1.5, findWorstP99(timeline[:healthySeconds]))
 	checkRatio("write p99.9", recovering.Write.P999Ms, 2, healthy.Write.P999Ms)
 	return nil
 }

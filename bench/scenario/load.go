@@ -18,7 +18,7 @@ const (
 	defaultLoadFraction = 1.0 / 3
 	warmUp              = 2 * time.Second
 	// loadKeysPerSecond is a lower bound, from which the start of a run is chosen.
-	loadKeysPerSecond = 50_000
+	loadKeysPerSecond = 200_000
 	// saturationProcesses generators with saturationConcurrency operations each keep all nodes busy.
 	saturationProcesses   = 4
 	saturationConcurrency = 2048
@@ -46,7 +46,7 @@ func (l *load) summarize(fromSecond, toSecond int) bench.Summary {
 
 // chooseOrigin sets second 0 so that generators have time to start, load their keys and warm up.
 func (r *run) chooseOrigin(processCount int) {
-	lead := 2*time.Second + time.Duration(r.keyCount)*time.Second/loadKeysPerSecond + time.Duration(processCount)*50*time.Millisecond
+	lead := 3*time.Second + time.Duration(r.keyCount)*time.Second/loadKeysPerSecond + time.Duration(processCount)*50*time.Millisecond
 	r.origin = time.Now().Add(lead + warmUp)
 }
 

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"sort"
 	"sync"
@@ -46,16 +47,18 @@ type observer struct {
 	mutex sync.Mutex
 	// states has an entry for each change, in time order.
 	states []clusterState
+	// causeCounts counts the polled verdicts other than healthy.
+	causeCounts map[string]int
 }
 
 func startObserver(ctx context.Context, admins map[string]wqkvv1connect.AdminClient) *observer {
-	o := &observer{states: []clusterState{{shards: map[uint32]*wqkvv1.ShardStatus{}}}}
+	o := &observer{states: []clusterState{{shards: map[uint32]*wqkvv1.ShardStatus{}}}, causeCounts: map[string]int{}}
 	for _, admin := range admins {
 		go func() {
 			for ctx.Err() == nil {
 				// A node that is down has nothing to report.
 				if response, err := admin.GetNodeStatus(ctx, connect.NewRequest(&wqkvv1.GetNodeStatusRequest{LeadersOnly: true})); err == nil {
-					o.recordShards(response.Msg.Shards)
+					o.recordStatus(response.Msg)
 				}
 				time.Sleep(pollInterval)
 			}
@@ -64,12 +67,17 @@ func startObserver(ctx context.Context, admins map[string]wqkvv1connect.AdminCli
 	return o
 }
 
-func (o *observer) recordShards(reports []*wqkvv1.ShardStatus) {
+func (o *observer) recordStatus(status *wqkvv1.NodeStatus) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
+	for _, peer := range status.Peers {
+		if peer.Cause != "" {
+			o.causeCounts[peer.Health+": "+peer.Cause]++
+		}
+	}
 	current := o.states[len(o.states)-1].shards
 	var next map[uint32]*wqkvv1.ShardStatus
-	for _, report := range reports {
+	for _, report := range status.Shards {
 		if known := current[report.Shard]; report.Term > known.GetTerm() || report.Term == known.GetTerm() && report.Epoch > known.GetEpoch() {
 			if next == nil {
 				next = maps.Clone(current)
@@ -79,6 +87,14 @@ func (o *observer) recordShards(reports []*wqkvv1.ShardStatus) {
 	}
 	if next != nil {
 		o.states = append(o.states, clusterState{time.Now(), next})
+	}
+}
+
+func (o *observer) printCauses() {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	if len(o.causeCounts) > 0 {
+		fmt.Println("verdicts polled:", o.causeCounts)
 	}
 }
 

@@ -124,8 +124,9 @@ func measureOverload(r *run) error {
 	changes := r.countChanges(0, lastSecond)
 	fmt.Printf("peak %.0f/s, goodput %.0f/s, refusals %d/s, send delay p99 %.0f ms, failures %v\n",
 		peak, goodput, refusals.TotalCount()/surgeSeconds, surge.report.SendDelay.P99Ms, surge.report.FailureCounts)
-	healthy := printInterval("healthy", wallet, 0, faultSecond-1)
+	healthy := printInterval("healthy", wallet, 0, healthySeconds)
 	after := printInterval("after", wallet, surgeEnd+2, lastSecond)
+	r.observer.printCauses()
 	checkAtLeast("goodput, % of peak", 100*goodput/peak, 80)
 	checkAtMost("refusal p99, ms", float64(refusals.ValueAtPercentile(99))/1000, maxRefusalMs)
 	checkAtMost("peak memory of a node, MiB", surgeMemoryMiB, maxMemoryGrowth*peakMemoryMiB)

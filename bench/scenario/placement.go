@@ -39,7 +39,7 @@ func measurePlacement(addFault fault) func(*run) error {
 		if err != nil {
 			return err
 		}
-		healthy := printInterval("no delay", wallet, 0, faultSecond)
+		healthy := printInterval("no delay", wallet, 0, healthySeconds)
 		printInterval("initial", wallet, faultSecond+1, faultSecond+6)
 		printInterval("settled", wallet, settledSecond, lastSecond)
 		model := delayModel{r.buildFaultSet(addFault), r.clusterMap}
