@@ -39,6 +39,9 @@ func (r *Replica) handleAppend(from quorum.NodeID, message *Message) {
 	if !checkEntries(message.Payload) || !r.acceptLeader(from, message) {
 		return
 	}
+	if len(message.Payload) > 0 {
+		r.receivesBatches = !message.Urgent
+	}
 	index := message.Position.Index
 	if !r.HasData() || index > r.log.last.Index {
 		r.replyToLeader(from, message, false, r.log.last.Index)

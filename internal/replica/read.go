@@ -20,6 +20,8 @@ type reads struct {
 	// freeRounds are reused so that reads do not allocate.
 	freeRounds   []*readRound
 	waitingReads []waitingRead
+	// receivesBatches is true if the leader's last entries came without urgency.
+	receivesBatches bool
 }
 
 const maxRoundsInFlight = 32
@@ -187,8 +189,9 @@ func (r *Replica) completeRound(round *readRound) bool {
 }
 
 // redirectIfBehind passes a late round to the fastest replica whose log would have satisfied it.
+// A replica outside the write quorum does so at once: the entries that it lacks are a tick away.
 func (r *Replica) redirectIfBehind(round *readRound) bool {
-	if round.widenedAt == 0 {
+	if round.widenedAt == 0 && !r.receivesBatches {
 		return false
 	}
 	var target quorum.NodeID

@@ -12,6 +12,10 @@ const (
 	// stalledReadDelay is the interval at which a read exceeds both limits, so that
 	// replicas that cannot reach a quorum do not hold it until its deadline.
 	stalledReadDelay = 250 * time.Millisecond
+	// A node is busy if its read latency exceeds another's by half plus busyMargin.
+	busyMargin = 2 * time.Millisecond
+	// spillBackoff follows a redirect, which a follower outside the write quorum usually gives.
+	spillBackoff = 20 * time.Millisecond
 )
 
 // advanceRead starts the first attempt, a retry or a hedge, and returns the next wake time.
@@ -23,7 +27,12 @@ func (p *partition) advanceRead(op *operation, now time.Duration) time.Duration 
 	var target *connection
 	cost := 0
 	if op.attemptMask == 0 {
-		target = op.selectFirstReplica(now, isHedgingDisabled)
+		if op.sendCount == 0 && !isHedgingDisabled {
+			target = op.route.selectSpillReplica(now, p.router.baseline.Load())
+		}
+		if target == nil {
+			target = op.selectFirstReplica(now, isHedgingDisabled)
+		}
 	} else {
 		if isHedgingDisabled {
 			return op.deadline
@@ -71,6 +80,36 @@ func (op *operation) selectFirstReplica(now time.Duration, acceptDegraded bool) 
 		return conn
 	}
 	return op.selectReplica(now, false)
+}
+
+// selectSpillReplica returns a follower that should take this read from a busy leader, or nil.
+// Popular keys, and the shards of a failed node, would otherwise saturate one node before the others.
+func (r *route) selectSpillReplica(now, baseline time.Duration) *connection {
+	leader := r.leader.conn.Load()
+	isBusy := func(reference time.Duration) bool {
+		return reference > 0 && leader.readLatency.Load() > reference*3/2+busyMargin
+	}
+	if leader == nil || now < r.spillAt || !isBusy(baseline) {
+		return nil
+	}
+	if r.isSpillDue = !r.isSpillDue; !r.isSpillDue {
+		return nil
+	}
+	r.spillIndex %= r.memberCount
+	conn := r.candidates[r.spillIndex].conn.Load()
+	if conn == nil || conn.getHealth() != healthy || conn.isThrottled(now) || !isBusy(conn.readLatency.Load()) {
+		r.spillIndex++
+		return nil
+	}
+	return conn
+}
+
+// noteReadRedirect stops spilling to a follower that could not answer.
+func (r *route) noteReadRedirect(source *session, now time.Duration) {
+	if r.candidates[r.spillIndex%r.memberCount] == source {
+		r.spillIndex++
+		r.spillAt = now + spillBackoff
+	}
 }
 
 // getPollTime returns when to look again at an operation that cannot send now.

@@ -76,6 +76,7 @@ func (r *Router) recordFailure(op *operation, answered *attempt, result *command
 		base, limit = time.Millisecond, maxRedirectBackoff
 		if op.isRead && result.Leader != 0 {
 			op.redirectTarget = r.getSession(result.Leader)
+			op.route.noteReadRedirect(source, now)
 		}
 	case command.StatusUnavailable, command.StatusUnknown:
 	case command.StatusExhausted:

@@ -28,6 +28,11 @@ type route struct {
 	leaderChangedAt   time.Duration
 	leaderConfirmedAt time.Duration // send time of the latest attempt whose answer named leader
 	nextProbeAt       time.Duration
+
+	// Every other read goes to candidates[spillIndex] while the leader is the busier node.
+	spillIndex int
+	spillAt    time.Duration
+	isSpillDue bool
 }
 
 func (p *partition) getRoute(clusterMap *placement.Map, shard quorum.ShardID) *route {
