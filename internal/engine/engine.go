@@ -93,6 +93,9 @@ func (e *Engine) SetMap(clusterMap *placement.Map) {
 		e.setPreferredLeader(shard)
 	}
 	e.updatePeerSet()
+	for id, affinity := range clusterMap.ComputeAffinities(e.self) {
+		e.monitor.SetAffinity(id, affinity)
+	}
 }
 
 // SetResourceLimit makes the node refuse new data for the given reason, or accept it again if that is empty.

@@ -58,6 +58,7 @@ type nodeState struct {
 	nearestForeign time.Duration
 	// declinesPromotion is the node's own report that it is unhealthy, on probation or resigning.
 	declinesPromotion bool
+	affinity          int
 
 	network, flush suspicion
 	stalled        bool

@@ -22,16 +22,24 @@ type rankedPeer struct {
 	latency time.Duration
 	// ringOrder is twice the distance on the ring of node IDs, plus one if counterclockwise.
 	ringOrder int
+	affinity  int
+}
+
+// SetAffinity makes RankPeers prefer node to near-equal peers of lower affinity.
+func (m *Monitor) SetAffinity(node quorum.NodeID, affinity int) {
+	if peer := m.findPeer(node); peer != nil {
+		peer.affinity = affinity
+	}
 }
 
 // RankPeers appends all peers to dst, fastest first as of the last Evaluate.
-// Near-equal peers are ordered by ring distance, which is symmetric and balanced:
+// Near-equal peers are ordered by affinity and ring distance, which are symmetric and balanced:
 // two nodes tend to choose each other, so requests and replies share frames.
 func (m *Monitor) RankPeers(forWrites bool, dst []quorum.NodeID) []quorum.NodeID {
 	peers, nodeCount := m.rankScratch[:0], len(m.nodes)
 	for offset := 1; offset < nodeCount; offset++ {
 		node := m.nodes[(m.self.index+offset)%nodeCount]
-		peers = append(peers, rankedPeer{node.id, m.predictLatency(node, forWrites), min(2*offset, 2*(nodeCount-offset)+1)})
+		peers = append(peers, rankedPeer{node.id, m.predictLatency(node, forWrites), min(2*offset, 2*(nodeCount-offset)+1), node.affinity})
 	}
 	m.rankScratch = peers
 	slices.SortFunc(peers, func(a, b rankedPeer) int { return cmp.Compare(a.latency, b.latency) })
@@ -40,7 +48,9 @@ func (m *Monitor) RankPeers(forWrites bool, dst []quorum.NodeID) []quorum.NodeID
 		for count < len(peers) && peers[count].latency <= limit {
 			count++
 		}
-		slices.SortFunc(peers[:count], func(a, b rankedPeer) int { return cmp.Compare(a.ringOrder, b.ringOrder) })
+		slices.SortFunc(peers[:count], func(a, b rankedPeer) int {
+			return cmp.Or(cmp.Compare(b.affinity, a.affinity), cmp.Compare(a.ringOrder, b.ringOrder))
+		})
 		for _, peer := range peers[:count] {
 			dst = append(dst, peer.node)
 		}

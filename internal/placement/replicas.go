@@ -12,7 +12,6 @@ package placement
 import (
 	"cmp"
 	"math"
-	"math/rand/v2"
 	"slices"
 
 	"bunting.example/wqkv/internal/quorum"
@@ -70,8 +69,9 @@ func newCellBalancer(m *Map, c *cell, shardIDs []quorum.ShardID) *cellBalancer {
 		}
 		b.pairCosts = append(b.pairCosts, costs)
 	}
+	triples := groupTriples(c.nodes)
 	for _, shardID := range shardIDs {
-		shard := shardReplicas{leader: -1, order: rand.New(rand.NewPCG(uint64(shardID), 0)).Perm(len(c.nodes))}
+		shard := shardReplicas{leader: -1, order: shuffleTriples(triples, shardID)}
 		for memberIndex, id := range m.Shards[shardID].Members {
 			if node := slices.Index(c.nodes, m.FindNode(id)); node >= 0 {
 				shard.members = append(shard.members, node)
