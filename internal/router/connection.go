@@ -93,12 +93,15 @@ func (c *connection) serve() {
 
 func (c *connection) writeFrames(ctx context.Context) {
 	var frame []byte
+	var pacer framePacer
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-c.hasPending:
 		}
+		r := c.session.router
+		time.Sleep(pacer.reserveFrame(r.now(), c.readLatency.Load(), r.baseline.Load()))
 		c.mutex.Lock()
 		frame, c.pending = c.pending, frame[:0]
 		c.mutex.Unlock()
