@@ -51,7 +51,10 @@ func addClientFlags(command *cobra.Command) *clientFlags {
 			if flags.Changed("endpoints") {
 				return newUsageError("--endpoints is empty")
 			}
-			f.endpoints = devcluster.ListDefaultEndpoints()
+			// Without a scheme the default also passes validation with TLS, as init needs.
+			for _, endpoint := range devcluster.ListDefaultEndpoints() {
+				f.endpoints = append(f.endpoints, strings.TrimPrefix(endpoint, "http://"))
+			}
 		}
 		if f.tlsConfig, err = security.LoadClientConfig(files); err != nil {
 			return err
