@@ -59,7 +59,7 @@ func (l *eventLoop) run() {
 		}
 		deadline := l.engine.Flush()
 		l.sendResponses()
-		poll.Sleep(now.Monotonic + pacing.getInterval(now.Monotonic) - time.Since(l.startTime))
+		poll.Sleep(now.Monotonic + max(pacing.getInterval(now.Monotonic), l.node.config.MinIterationInterval) - time.Since(l.startTime))
 		l.node.inbox.poller.Wait(deadline - time.Since(l.startTime))
 	}
 }

@@ -18,6 +18,8 @@ const (
 	pacingCores        = 0.35
 	pacingMachineShare = 0.2
 	fullPacingFactor   = 1.75
+	// iterationIntervalLimit bounds Config.MinIterationInterval well below the heartbeat interval.
+	iterationIntervalLimit = 10 * time.Millisecond
 )
 
 type pacer struct {

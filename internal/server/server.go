@@ -82,7 +82,9 @@ func Run(ctx context.Context, config Config) (err error) {
 		Engine:           config.Engine,
 		MemoryLimitBytes: config.MemoryLimitBytes,
 		MinFreeDiskBytes: config.MinFreeDiskBytes,
-		Logger:           config.Logger,
+
+		MinIterationInterval: config.MinIterationInterval,
+		Logger:               config.Logger,
 	})
 	if err != nil {
 		return err
