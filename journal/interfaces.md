@@ -1,0 +1,127 @@
+# The speed of the public interfaces
+
+## Problem
+
+Plain gRPC had to reach twice etcd's throughput. It reached 0.9 to 1.0 times, at 190 to 210 µs of server CPU per
+operation, where the framed protocol costs 5 to 6. The handlers were a fifth of the profile; the rest was net/http's
+HTTP/2 server, which hands each frame between goroutines and writes each response in several pieces.
+
+All figures are from 32-core AMD EPYC machines. "Busy" marks those taken beside other work, where only CPU per
+operation and large ratios mean anything.
+
+## Which HTTP/2 server
+
+`go test -run '^$' -bench Echo -cpu 3 ./internal/h2server`: an empty unary call with a deadline, 128 at a time on one
+connection, from a client that writes raw frames. CPU includes that client. Three runs.
+
+| Server | CPU µs per call | Allocations |
+|---|---|---|
+| net/http and connect | 132, 118, 118 | 87 |
+| grpc-go | 35, 32, 30 | 60 |
+| grpc-go with 256 stream workers and static windows (no BDP pings) | 39, 36, 31 | 60 |
+| `internal/h2server` | 9.8, 10.3, 8.2 | 17 |
+
+Stream workers and static windows were expected to help grpc-go and did not.
+
+grpc-go was the first plan, and was measured only in this benchmark. It takes whole connections, so the port would
+have to classify a connection by its first request. But a proxy, or one Go `http.Client`, sends gRPC and JSON on the
+same HTTP/2 connection, and grpc-go refuses the JSON. Admin, health, reflection, the roles and the browser guard would
+each need a second form. Its `ServeHTTP` mode avoids that and keeps net/http's server, which is the cost.
+
+So `internal/h2server` holds the connection state, on the framer and HPACK of `golang.org/x/net/http2`, as grpc-go does.
+A plain gRPC `Get`, `Put`, `Delete` or `Add` goes from the frame reader to `Router.Submit`, and the router's callback
+appends the response to the connection's output: no goroutine, context or timer per call, and one write for all
+responses that are ready. Everything else, every refusal by role or origin included, goes to the one `http.Handler`.
+Each method is defined once, in `internal/server/key_method.go`.
+
+The price is about 1,100 lines of protocol code that we maintain, flow control and the bounds on resets and unread
+output included. h2spec 2.2.1 passes 135 of 145 cases and skips one. Of the nine others, six expect an error for a frame on
+a closed or skipped stream, which we discard; two concern priorities, which RFC 9113 deprecates; one sends an invalid
+preface, which the port answers as HTTP/1.1.
+
+vtprotobuf was not tried: decoding and validating a request was under 6% of a node's profile.
+
+## Against etcd
+
+`go run -C bench .`: five replicas on 3 CPUs each, 2,048 operations in flight, grpc-go clients with two connections
+per node on both sides. Three alternating runs of 7 s.
+
+| | ops/s | Server CPU µs/op |
+|---|---|---|
+| etcd | 59,300, 64,200, 76,500 | 174, 168, 149 |
+| gRPC on net/http | 58,600, 61,900, 69,000 | 213, 209, 192 |
+| gRPC on `h2server` | 134,600, 119,400, 154,000 | 57, 60, 54 |
+| Go client | 511,000, 528,800, 611,200 | 5.9, 5.6, 4.6 |
+
+The load generator first used connect on net/http, which made the comparison unfair to us; it now uses grpc-go.
+After the change the nodes used only about half of their 15 CPUs, so the generator was the limit.
+With a small heap, grpc-go's garbage kept its collector running. A 256 MiB ballast in the generator, for both systems,
+gave this in three runs of 6 s. The event loop was tuned between the two tables, so the gain is not the ballast's alone.
+
+| | ops/s | Server CPU µs/op | Read p99, ms | Write p99, ms |
+|---|---|---|---|---|
+| etcd | 69,100, 75,200, 78,100 | 163, 154, 151 | 57 to 59 | 86 to 90 |
+| wqkv, plain gRPC | 220,100, 241,900, 248,900 | 42, 41, 40 | 18 to 20 | 31 to 35 |
+
+That is 3.2 times etcd. The nodes still use only 10 of 15 CPUs. Of the 40 µs, the echo benchmark explains at most 10 and
+the framed path 6. The rest is not attributed. The likely cause is small frames: a node's router spreads its share
+of the calls over five nodes, and system calls lead the profile.
+
+## Each interface, on small and large inputs
+
+`DURATION=3s bench/run-interfaces.sh`: seven nodes, closed loop, one run each. No operation failed, and all were verified.
+
+| Calls per second (server CPU µs per call) | Go client | gRPC | JSON |
+|---|---|---|---|
+| `wallet` | 458,000 (8.8) | 133,000 (51) | 47,000 (170) |
+| Values of 1 KiB | 239,000 (19) | 106,000 (67) | 40,000 (199) |
+| Values of 64 KiB | 10,300 (605) | 10,400 (827) | 8,600 (1,029) |
+| `BatchGet`, 10 keys | 149,000 (21) | 48,000 (148) | 39,000 (187) |
+| `BatchGet`, 1,000 keys | 1,480 (1,904) | 1,180 (5,243) | 930 (6,469) |
+| `Scan`, 1,000 keys | 7,560 (370) | 4,320 (1,320) | 2,860 (1,458) |
+
+Three gaps were fixed before that table.
+
+**`BatchGet` of large values failed.** 16 callers of 1,000 values of 64 KiB requested 1 GB at once. The nodes shed the
+responses, the router retried them, and 183 operations failed in a 5 s run, writes among them. The router now requests
+chunks of 4 MiB, 16 MiB in all, sized by the values that it last saw: no failure, and read p99 2.7 s instead of the
+10 s timeout (busy, one run each). A fixed chunk size was rejected because it costs small values extra round trips.
+
+**A rare prefix took one round trip per 24 pages.** `Scan` now reads up to 16 shards ahead when the density so far
+says that they fit in the page. It also stops by time instead of after 256 requests, which at 80 ms each would outlast
+the deadline. `go test -run '^$' -bench Scan ./internal/server`, a million keys over gRPC, busy; "before" is also on net/http:
+
+| One pass | Before, ms | After, ms |
+|---|---|---|
+| 100 keys match | 796, 927, 825 | 102, 103, 98 |
+| All match | 3,211, 3,102, 2,851 | 2,933, 2,745, 2,988 |
+
+**protojson was 37% of a node with 64 KiB values**, mostly searching base64 for characters to escape. The three read
+responses are now written directly, and a property test compares them with protojson. Server CPU µs per call, busy:
+
+| JSON | protojson | Direct |
+|---|---|---|
+| `Get`, 64 KiB | 670, 722, 738 | 447, 518, 431 |
+| `BatchGet`, 1,000 keys | 7,897, 8,905, 8,505 | 6,040, 6,392, 5,652 |
+
+With 1,000 values of 64 KiB at 1,500 ops/s for 45 s, the seven nodes' disk use was 1.8 GiB at 15, 30 and 45 s, nothing
+failed, and every node ended healthy. Peak memory was 535 MiB per node, with a live heap of 104 MB at the end.
+
+## TLS
+
+`go test -run '^$' -bench Interfaces -cpu 8 ./internal/server`, 256 callers, three runs. TLS adds 5 to 17% for the
+Go client and 5 to 10% for JSON; for gRPC the difference is within the noise.
+
+| CPU µs/op, nodes and callers | Plaintext | TLS |
+|---|---|---|
+| Go client | 27, 24, 26 | 29, 28, 27 |
+| gRPC | 115, 97, 94 | 114, 92, 105 |
+| JSON | 227, 206, 213 | 250, 222, 224 |
+
+## Left as it is
+
+- A small JSON call costs 170 µs. HTTP/1.1 has one request in flight per connection, so it cannot share system calls.
+- `BatchGet` and `Scan` over gRPC go through connect, on a goroutine. Ten keys cost 148 µs, against 21 with the Go client.
+- A `BatchGet` response is built in memory, up to 64 MiB. Only the number of requests in flight bounds their sum.
+- With 64 KiB values and 2,048 operations in flight, write p99 was 6.8 s and the logs reached 5.6 GiB in 5 s (busy), with no
+  failure. Growing the log batch's buffer was a sixth of the profile.
