@@ -2,7 +2,6 @@ package router
 
 import (
 	"context"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -34,7 +33,7 @@ type connection struct {
 	connectionHealth
 	throttle
 
-	mutex      sync.Mutex
+	mutex      spinMutex
 	pending    []byte
 	hasPending chan struct{}
 	isClosed   atomic.Bool // set under mutex

@@ -1,7 +1,6 @@
 package router
 
 import (
-	"sync"
 	"time"
 
 	"bunting.example/wqkv/internal/command"
@@ -15,7 +14,7 @@ import (
 type attemptID uint64
 
 const (
-	partitionBits  = 4
+	partitionBits  = 6
 	attemptBits    = 3
 	slotBits       = 24
 	partitionCount = 1 << partitionBits
@@ -39,7 +38,7 @@ func (id attemptID) getGeneration() uint32 {
 // partition holds the operations and routes of the shards with one remainder
 // modulo partitionCount. Its mutex guards all of them.
 type partition struct {
-	mutex       sync.Mutex
+	mutex       spinMutex
 	router      *Router
 	index       uint64
 	isClosed    bool
