@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// ratePerPacer leaves a pacing goroutine 8 µs per operation, several times the cost of a Submit.
-	ratePerPacer = 125_000
+	// ratePerPacer leaves a pacing goroutine 12 µs per operation, several times the cost of a Submit.
+	ratePerPacer = 85_000
 	// minPacerSleep batches sends at high rates. The delay counts as latency.
 	minPacerSleep = 200 * time.Microsecond
 	maxPacerSleep = 100 * time.Millisecond
@@ -24,7 +24,8 @@ const (
 type generator struct {
 	ctx    context.Context
 	config *Config
-	store  Store
+	// stores are equivalent clients of the system under test.
+	stores []Store
 	ledger *ledger
 	// start is the beginning of the warm-up.
 	start    time.Duration
@@ -41,9 +42,9 @@ type generator struct {
 	failureCounts                               map[string]int64
 }
 
-func newGenerator(ctx context.Context, config *Config, store Store, ledger *ledger, start time.Duration) *generator {
+func newGenerator(ctx context.Context, config *Config, stores []Store, ledger *ledger, start time.Duration) *generator {
 	g := &generator{
-		ctx: ctx, config: config, store: store, ledger: ledger, start: start,
+		ctx: ctx, config: config, stores: stores, ledger: ledger, start: start,
 		readRanks:        newZipfSampler(config.KeyCount, readExponent),
 		writeRanks:       newZipfSampler(config.KeyCount, writeExponent),
 		permutation:      newRankPermutation(config.KeyCount),
@@ -90,7 +91,7 @@ func sleepContext(ctx context.Context, duration time.Duration) error {
 func (g *generator) startStream(group *errgroup.Group, totalRate float64, isHot bool) {
 	if totalRate == 0 {
 		for sequence := range g.config.Concurrency {
-			g.acquireOperation(isHot, true, sequence).begin(g.ledger.getTime(), g.ledger.getTime())
+			g.acquireOperation(isHot, true, sequence, sequence).begin(g.ledger.getTime(), g.ledger.getTime())
 		}
 		return
 	}
@@ -127,14 +128,15 @@ func (g *generator) paceOperations(totalRate float64, firstPosition, stride int,
 		if hasSlept || sequence%256 == 0 {
 			g.recorder.record(sample{classSendDelay, intended, now, now - intended, true})
 		}
-		g.acquireOperation(isHot, false, sequence).begin(intended, now)
+		g.acquireOperation(isHot, false, sequence, firstPosition/g.config.GeneratorCount).begin(intended, now)
 	}
 }
 
-func (g *generator) acquireOperation(isHot, isClosedLoop bool, sequence int) *operation {
+func (g *generator) acquireOperation(isHot, isClosedLoop bool, sequence, clientIndex int) *operation {
 	g.inFlight.Add(1)
 	o := g.operations.Get().(*operation)
 	o.isHot, o.isClosedLoop, o.sequence = isHot, isClosedLoop, sequence
+	o.accountStore = g.stores[clientIndex%len(g.stores)]
 	return o
 }
 

@@ -32,11 +32,12 @@ type operation struct {
 	isHot, isClosedLoop bool
 	// sequence selects the hot key's client.
 	sequence int
-	store    Store
-	class    latencyClass
-	intended time.Duration
-	call     invocation
-	request  command.Command
+	// store is accountStore, unless the operation is on the hot key.
+	store, accountStore Store
+	class               latencyClass
+	intended            time.Duration
+	call                invocation
+	request             command.Command
 	// delta is 0 for a read; balance is the value of the Put in flight.
 	delta, balance        int64
 	isUnknown, isRecorded bool
@@ -60,10 +61,10 @@ func (o *operation) begin(intended, now time.Duration) {
 		o.store, o.class, o.delta = config.HotStores[o.sequence%len(config.HotStores)], classHot, 1
 		index, isAdd = config.KeyCount, config.HotOperation == HotAdd
 	case o.random.IntN(100) < config.WritePercent:
-		o.store, o.class, o.delta = g.store, classWrite, (1+o.random.Int64N(maxAccountDelta))*(2*o.random.Int64N(2)-1)
+		o.store, o.class, o.delta = o.accountStore, classWrite, (1+o.random.Int64N(maxAccountDelta))*(2*o.random.Int64N(2)-1)
 		index, isAdd = o.drawAccount(g.writeRanks), config.ValueSize == 0 && o.random.IntN(2) == 0
 	default:
-		o.store, o.class, o.delta = g.store, classRead, 0
+		o.store, o.class, o.delta = o.accountStore, classRead, 0
 		index = o.drawAccount(g.readRanks)
 	}
 	o.call = g.ledger.beginInvocation(index, now)

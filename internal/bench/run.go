@@ -39,6 +39,13 @@ func Generate(ctx context.Context, config Config, store Store) (*Result, error) 
 	if count := len(ledger.excluded); count > 0 {
 		fmt.Fprintf(config.Progress, "accounts excluded because they hold other data: %d\n", count)
 	}
+	extraClients, err := openExtraClients(ctx, &config, store)
+	for _, extra := range extraClients {
+		defer extra.Close()
+	}
+	if err != nil {
+		return nil, err
+	}
 	if config.StartAt.IsZero() {
 		config.StartAt = time.Now()
 	} else if delay := time.Until(config.StartAt); delay < 0 {
@@ -46,7 +53,7 @@ func Generate(ctx context.Context, config Config, store Store) (*Result, error) 
 	} else {
 		fmt.Fprintf(config.Progress, "starting in %v\n", delay.Round(time.Millisecond))
 	}
-	g := newGenerator(ctx, &config, store, ledger, ledger.getTime()+time.Until(config.StartAt))
+	g := newGenerator(ctx, &config, append(extraClients, store), ledger, ledger.getTime()+time.Until(config.StartAt))
 	if err := g.generateLoad(); err != nil {
 		return nil, err
 	}

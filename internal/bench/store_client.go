@@ -16,6 +16,7 @@ import (
 type clientStore struct {
 	*router.Router
 	updater *client.Client
+	config  client.Config
 }
 
 // OpenClientStore returns a Store with its own connections, over the framed protocol.
@@ -26,7 +27,7 @@ func OpenClientStore(ctx context.Context, config client.Config) (Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &clientStore{updater: updater, Router: router.New(router.Config{
+	s := &clientStore{updater: updater, config: config, Router: router.New(router.Config{
 		Endpoints: config.Endpoints, Dialer: transport.Dialer{TLS: config.TLS},
 		MaxInFlight: maxInFlight, DisableHedging: config.DisableHedging,
 	})}
@@ -34,6 +35,10 @@ func OpenClientStore(ctx context.Context, config client.Config) (Store, error) {
 		return nil, errors.Join(err, s.Close())
 	}
 	return s, nil
+}
+
+func (s *clientStore) clone(ctx context.Context) (Store, error) {
+	return OpenClientStore(ctx, s.config)
 }
 
 func (s *clientStore) Submit(request *command.Command, deadline time.Time, done func(*command.Result)) {
