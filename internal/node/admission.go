@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"sync"
 	"time"
 
@@ -9,8 +10,8 @@ import (
 )
 
 // An iteration takes a bounded number of requests, so peers are answered promptly at any
-// load and an overloaded node is not judged slow or down. The remainder waits here. A burst may
-// fill the whole queue; a backlog that persists is cut to what drains within maxQueueDelay.
+// load and an overloaded node is not judged slow or down. The remainder waits here. The queue
+// holds what drains within maxBurstDelay, and once a backlog has persisted, within maxOverloadDelay.
 // Requests are refused on arrival, before any work is spent on them. journal/overload.md has the measurements.
 const (
 	maxIterationCost = 1024
@@ -19,8 +20,10 @@ const (
 	// scanCost is the event loop time of a Scan in units of a single-key request.
 	scanCost = 64
 
-	maxBurstDuration = 250 * time.Millisecond
-	maxQueueDelay    = 30 * time.Millisecond
+	maxBurstDelay    = 150 * time.Millisecond
+	maxOverloadDelay = 30 * time.Millisecond
+	// An overload begins with a backlog of this duration, and ends after as long without one.
+	overloadThreshold = 250 * time.Millisecond
 )
 
 // clientRequest is a validated request. Its body is the next size bytes of a shared buffer.
@@ -43,14 +46,14 @@ type requestQueue struct {
 	filling requestBuffer
 	// queuedCost covers both halves.
 	queuedCost int
-	// overloadCost replaces maxQueueCost if it is not zero.
-	overloadCost int
+	// costLimit applies in addition to maxQueueCost, unless it is zero.
+	costLimit int
 
 	// The event loop owns the rest. remaining is the end of draining.
 	draining, remaining requestBuffer
 	recycler            transport.Recycler
 	// backlogSince is zero unless the last iteration left requests behind.
-	backlogSince, drainedAt time.Duration
+	backlogSince, drainedAt, overloadEndAt time.Duration
 	// iterationDuration is a moving average over the iterations of the backlog.
 	iterationDuration time.Duration
 }
@@ -59,7 +62,7 @@ type requestQueue struct {
 func (q *requestQueue) pushRequests(requests []clientRequest, bodies []byte) bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if q.queuedCost >= maxQueueCost || q.overloadCost > 0 && q.queuedCost >= q.overloadCost || len(q.filling.bodies) >= maxQueueBytes {
+	if q.queuedCost >= maxQueueCost || q.costLimit > 0 && q.queuedCost >= q.costLimit || len(q.filling.bodies) >= maxQueueBytes {
 		return false
 	}
 	for index := range requests {
@@ -83,19 +86,29 @@ func (q *requestQueue) drainRequests(now time.Duration, submit func(request *cli
 	defer q.mutex.Unlock()
 	q.queuedCost -= cost
 	hasBacklog = cost >= maxIterationCost && q.queuedCost > 0
-	switch {
-	case !hasBacklog:
-		q.backlogSince, q.overloadCost = 0, 0
-	case q.backlogSince == 0:
-		q.backlogSince = now
-	default:
-		q.iterationDuration += (now - q.drainedAt - q.iterationDuration) / 8
-		if now-q.backlogSince > maxBurstDuration {
-			q.overloadCost = maxIterationCost * max(int(maxQueueDelay/max(q.iterationDuration, time.Microsecond)), 2)
-		}
+	q.updateLimit(hasBacklog, now)
+	return hasBacklog
+}
+
+func (q *requestQueue) updateLimit(hasBacklog bool, now time.Duration) {
+	if elapsed := now - q.drainedAt; q.backlogSince != 0 {
+		q.iterationDuration = (7*cmp.Or(q.iterationDuration, elapsed) + elapsed) / 8
 	}
 	q.drainedAt = now
-	return hasBacklog
+	if !hasBacklog {
+		q.backlogSince = 0
+	} else if q.backlogSince = cmp.Or(q.backlogSince, now); now-q.backlogSince > overloadThreshold || now < q.overloadEndAt {
+		q.overloadEndAt = now + overloadThreshold
+	}
+	delay := maxBurstDelay
+	if now < q.overloadEndAt {
+		delay = maxOverloadDelay
+	} else if !hasBacklog {
+		q.iterationDuration = 0
+	}
+	if q.costLimit = 0; q.iterationDuration > 0 {
+		q.costLimit = maxIterationCost * max(int(delay/q.iterationDuration), 2)
+	}
 }
 
 // swapBuffers replaces the drained half, and reports whether the other holds any request.

@@ -61,9 +61,11 @@ func TestPersistentBacklogIsCutToTheDelayLimit(t *testing.T) {
 	start := d.now
 	for d.runIteration() {
 	}
-	if delay := d.now - start; delay > maxQueueDelay {
-		t.Fatalf("the backlog took %v to drain, expected at most %v", delay, maxQueueDelay)
+	if delay := d.now - start; delay > maxOverloadDelay {
+		t.Fatalf("the backlog took %v to drain, expected at most %v", delay, maxOverloadDelay)
 	}
+	d.now += overloadThreshold
+	d.runIteration()
 	if count := d.pushRequests(maxQueueCost); count != maxQueueCost {
 		t.Fatalf("accepted %d requests of a burst after the overload, expected %d", count, maxQueueCost)
 	}

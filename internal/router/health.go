@@ -149,6 +149,7 @@ func (m *connectionMonitor) checkConnections(r *Router, now time.Duration) {
 			conn.stream.Close()
 			continue
 		}
+		conn.grantProbe(now)
 		conn.updateHealth(now, silence, r.baseline.Load())
 	}
 }

@@ -14,13 +14,12 @@ const (
 	answerTokens  = 9
 	// initialTokens let a client with few requests in flight continue.
 	initialTokens = 16 * requestTokens
-	// throttleDuration is counted from the latest refusal.
+	// throttleDuration is counted from the latest refusal, by the node or by the throttle.
 	throttleDuration = 250 * time.Millisecond
 )
 
 // throttle limits the requests to an overloaded node. Updates race benignly: the limit is approximate.
 type throttle struct {
-	// endAt is zero while the node is not overloaded.
 	endAt  atomicDuration
 	tokens atomic.Int64
 }
@@ -40,12 +39,23 @@ func (t *throttle) noteAnswers(count int, now time.Duration) {
 	}
 }
 
+// grantProbe admits one request, once per tick, so that a throttle with none in flight can recover.
+func (t *throttle) grantProbe(now time.Duration) {
+	if t.isThrottled(now) && t.tokens.Load() < requestTokens {
+		t.tokens.Store(requestTokens)
+	}
+}
+
 // admitRequest reports whether an operation's first attempt may be sent.
 func (t *throttle) admitRequest(now time.Duration) bool {
 	if !t.isThrottled(now) {
 		return true
 	}
 	if t.tokens.Load() < requestTokens {
+		// Ending the throttle under excess demand would release all of it at once.
+		if t.endAt.Load() < now+throttleDuration-tickInterval {
+			t.endAt.Store(now + throttleDuration)
+		}
 		return false
 	}
 	t.tokens.Add(-requestTokens)

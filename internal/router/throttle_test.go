@@ -25,6 +25,11 @@ func TestThrottleFollowsTheAnswersOfAnOverloadedNode(t *testing.T) {
 	expectAdmitted(0)
 	limiter.noteAnswers(80, now)
 	expectAdmitted(90)
+	now += throttleDuration / 2
+	expectAdmitted(0)
+	now += throttleDuration / 2
+	limiter.grantProbe(now)
+	expectAdmitted(1)
 	now += throttleDuration
 	expectAdmitted(1000)
 }
