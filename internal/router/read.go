@@ -37,6 +37,10 @@ func (p *partition) advanceRead(op *operation, now time.Duration) time.Duration 
 		if isHedgingDisabled {
 			return op.deadline
 		}
+		// A hedge that was redirected continues at the replica that is ahead.
+		if conn := op.takeRedirect(now); conn != nil && p.send(op, conn, rolePrimary, now) {
+			return now + conn.getHedgeDelay()
+		}
 		healthyCount := 0
 		for pending := range op.iterateAttempts {
 			if pending.conn.getHealth() != healthy {
@@ -80,6 +84,18 @@ func (op *operation) selectFirstReplica(now time.Duration, acceptDegraded bool) 
 		return conn
 	}
 	return op.selectReplica(now, false)
+}
+
+// takeRedirect returns the replica that the latest redirect named, if it is healthy and has no attempt of op.
+func (op *operation) takeRedirect(now time.Duration) *connection {
+	target := op.redirectTarget
+	if op.redirectTarget = nil; target == nil {
+		return nil
+	}
+	if conn := target.getConnection(now); conn != nil && conn.getHealth() == healthy && op.findAttempt(conn) < 0 {
+		return conn
+	}
+	return nil
 }
 
 // selectSpillReplica returns a follower that should take this read from a busy leader, or nil.
