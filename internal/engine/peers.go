@@ -155,7 +155,7 @@ func (e *Engine) judgeNode(id quorum.NodeID, flags frameFlags) replica.PeerHealt
 		RoundTrip: verdict.RoundTrip, Flush: verdict.Flush,
 	}
 	if !e.options.Mechanisms.MoveLeaders {
-		judged.Suspect = judged.Down && e.now.Monotonic-verdict.Since >= fixedLeaderTimeout
+		judged.Suspect = judged.Down && !verdict.IsSettling() && e.now.Monotonic-verdict.Since >= fixedLeaderTimeout
 	}
 	return judged
 }

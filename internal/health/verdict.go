@@ -34,6 +34,9 @@ type Verdict struct {
 // IsPromotable reports whether the node may gain votes, leadership or replicas.
 func (v Verdict) IsPromotable() bool { return v.State == Healthy && !v.Probation }
 
+// IsSettling reports that a Down node's frames flow again, but so late that it may turn out to be Slow.
+func (v Verdict) IsSettling() bool { return v.State == Down && v.Cause == causeSlowNetwork }
+
 const (
 	// A fault that is not sustained starts a probation shorter by this factor.
 	transientProbationDivisor = 8
