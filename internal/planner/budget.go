@@ -23,9 +23,10 @@ const (
 	maxCorrectiveChanges = 32
 	maxOptionalChanges   = 4
 	optionalInterval     = 100 * time.Millisecond
-	// A join copies a whole shard, so few run at once on one leader.
+	// A join copies a whole shard, so few run at once on one leader. A corrective
+	// one spends most of its time waiting for slow voters.
 	maxOptionalJoins   = 2
-	maxCorrectiveJoins = 8
+	maxCorrectiveJoins = 24
 	// joinExpiry frees the slot of a join whose shard this node no longer plans.
 	joinExpiry = 5 * time.Second
 )
