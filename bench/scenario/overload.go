@@ -120,7 +120,8 @@ func measureOverload(r *run) error {
 	for _, store := range stores {
 		refusals.Merge(store.refusalMicros)
 	}
-	goodput := surge.summarize(0, surgeSeconds).OpsPerSecond + wallet.summarize(faultSecond, surgeEnd).OpsPerSecond
+	surging, steady := surge.summarize(0, surgeSeconds), wallet.summarize(faultSecond, surgeEnd)
+	goodput, writeGoodput := surging.OpsPerSecond+steady.OpsPerSecond, surging.Write.OpsPerSecond+steady.Write.OpsPerSecond
 	changes := r.countChanges(0, lastSecond)
 	fmt.Printf("peak %.0f/s, goodput %.0f/s, refusals %d/s, send delay p99 %.0f ms, failures %v\n",
 		peak, goodput, refusals.TotalCount()/surgeSeconds, surge.report.SendDelay.P99Ms, surge.report.FailureCounts)
@@ -128,6 +129,8 @@ func measureOverload(r *run) error {
 	after := printInterval("after", wallet, surgeEnd+2, lastSecond)
 	r.observer.printCauses()
 	checkAtLeast("goodput, % of peak", 100*goodput/peak, 80)
+	// A compare-and-set must be admitted twice, so cheap reads could hide a loss of writes.
+	checkAtLeast("write goodput, % of peak", 100*writeGoodput/(peak*float64(bench.DefaultConfig().WritePercent)/100), 80)
 	checkAtMost("refusal p99, ms", float64(refusals.ValueAtPercentile(99))/1000, maxRefusalMs)
 	checkAtMost("peak memory of a node, MiB", surgeMemoryMiB, maxMemoryGrowth*peakMemoryMiB)
 	checkRatio("write p99 from 2 s after", after.Write.P99Ms, 1.5, healthy.Write.P99Ms)
