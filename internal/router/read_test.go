@@ -1,0 +1,63 @@
+package router
+
+import (
+	"testing"
+	"time"
+)
+
+// buildRoute returns a route whose members have these read latencies. The first is the leader.
+func buildRoute(latenciesMs ...time.Duration) *route {
+	built := &route{memberCount: len(latenciesMs)}
+	for _, latencyMs := range latenciesMs {
+		member := &session{}
+		conn := &connection{session: member}
+		conn.readLatency.Store(latencyMs * time.Millisecond)
+		member.conn.Store(conn)
+		built.candidates = append(built.candidates, member)
+	}
+	built.leader = built.candidates[0]
+	return built
+}
+
+func TestBusyLeaderSharesReadsWithOneIdleFollower(t *testing.T) {
+	const baseline = 2 * time.Millisecond
+	now := time.Hour
+	expectSpills := func(shardRoute *route, memberIndex, expectedCount int) {
+		t.Helper()
+		count := 0
+		for range 100 {
+			if conn := shardRoute.selectSpillReplica(now, baseline); conn == shardRoute.candidates[memberIndex].conn.Load() {
+				count++
+			} else if conn != nil {
+				t.Fatalf("a read went to a member other than %d", memberIndex)
+			}
+		}
+		if count != expectedCount {
+			t.Fatalf("member %d got %d of 100 reads, expected %d", memberIndex, count, expectedCount)
+		}
+	}
+	expectSpills(buildRoute(4, 2, 2), 1, 0)
+
+	// The first two turns find the leader itself and a follower that is as busy.
+	busy := buildRoute(10, 9, 2, 2)
+	expectSpills(busy, 2, 48)
+	busy.noteReadRedirect(busy.candidates[2], now)
+	expectSpills(busy, 3, 0)
+	now += spillBackoff
+	expectSpills(busy, 3, 50)
+}
+
+func TestRedirectedHedgeContinuesAtTheNamedReplica(t *testing.T) {
+	shardRoute := buildRoute(2, 2, 2)
+	op := &operation{}
+	op.attempts[0], op.attemptMask = attempt{conn: shardRoute.leader.conn.Load()}, 1
+	if op.redirectTarget = shardRoute.leader; op.takeRedirect(time.Hour) != nil {
+		t.Error("the redirect led to a replica that already has an attempt")
+	}
+	if op.redirectTarget = shardRoute.candidates[2]; op.takeRedirect(time.Hour) != shardRoute.candidates[2].conn.Load() {
+		t.Error("the redirect was not followed")
+	}
+	if op.takeRedirect(time.Hour) != nil {
+		t.Error("the redirect was followed twice")
+	}
+}
