@@ -32,16 +32,20 @@ func computeVersionFloor(manifest *Manifest, now time.Time) uint64 {
 
 // waitForHorizon waits until the present is later than every request ID in the backup.
 // Fencing at a future time instead would refuse the writes of clients with correct clocks.
-func (b *Backup) waitForHorizon(ctx context.Context, maxClockSkew time.Duration) error {
+func (b *Backup) waitForHorizon(ctx context.Context) error {
 	if lead := time.Until(b.Manifest.FinishedAt); lead > maxBackupLead {
 		return fmt.Errorf("the backup finished %v in the future; check this machine's clock", lead.Round(time.Second))
 	}
-	horizon := b.Manifest.FinishedAt.Add(maxClockSkew + time.Millisecond)
+	var horizonMs int64
+	for _, shard := range b.Manifest.Shards {
+		horizonMs = max(horizonMs, shard.RequestHorizonMs)
+	}
+	horizon := time.UnixMilli(horizonMs)
 	for total := time.Until(horizon); time.Now().Before(horizon); {
 		if err := bulk.Sleep(ctx, min(time.Until(horizon), time.Second)); err != nil {
 			return err
 		}
-		b.progress("waiting for --max-clock-skew", 1-max(time.Until(horizon), 0).Seconds()/total.Seconds())
+		b.progress("waiting until "+horizon.Format(time.DateTime)+", the time of the newest request ID", 1-max(time.Until(horizon), 0).Seconds()/total.Seconds())
 	}
 	return nil
 }

@@ -41,8 +41,10 @@ type Manifest struct {
 type ShardFile struct {
 	AppliedIndex uint64 `json:"applied_index"`
 	MaxVersion   uint64 `json:"max_version"`
-	KeyCount     int64  `json:"key_count"`
-	SHA256       string `json:"sha256"`
+	// RequestHorizonMs is after the timestamp of every request ID that the shard had applied.
+	RequestHorizonMs int64  `json:"request_horizon_ms"`
+	KeyCount         int64  `json:"key_count"`
+	SHA256           string `json:"sha256"`
 }
 
 // CountKeys returns the number of keys in the backup.

@@ -15,7 +15,6 @@ import (
 	"fmt"
 	"strings"
 	"sync/atomic"
-	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -41,8 +40,6 @@ var (
 
 // RestoreOptions configure Restore.
 type RestoreOptions struct {
-	// MaxClockSkew is how far a client's clock may have been ahead of that of the backup's machine.
-	MaxClockSkew time.Duration
 	// MaxInFlight is that of bulk.WriteOptions.
 	MaxInFlight int
 }
@@ -52,7 +49,7 @@ func (b *Backup) Restore(ctx context.Context, cluster bulk.Cluster, options Rest
 	if err := b.claimCluster(ctx, cluster); err != nil {
 		return summary, err
 	}
-	if err := b.waitForHorizon(ctx, options.MaxClockSkew); err != nil {
+	if err := b.waitForHorizon(ctx); err != nil {
 		return summary, err
 	}
 	if err := b.fenceShards(ctx, cluster); err != nil {

@@ -31,6 +31,7 @@ func writeShardFile(path string, produce func(write func(*wqkvv1.ExportShardResp
 	hasher := sha256.New()
 	err = produce(func(message *wqkvv1.ExportShardResponse) error {
 		description.AppliedIndex, description.MaxVersion = message.GetAppliedIndex(), message.GetMaxVersion()
+		description.RequestHorizonMs = message.GetRequestHorizonMs()
 		description.KeyCount += int64(len(message.GetEntries()))
 		_, err := protodelim.MarshalTo(io.MultiWriter(file, hasher), message)
 		return err

@@ -78,11 +78,7 @@ Every key gets a new version, and request IDs from before the restore are refuse
 	flags := addBulkFlags(command)
 	flags.addMaxInFlightFlag(command)
 	isDryRun := command.Flags().Bool("dry-run", false, "verify the backup without contacting a cluster")
-	maxClockSkew := command.Flags().Duration("max-clock-skew", 5*time.Second, "how far a client's clock may have been ahead; the restore waits until the backup is this old")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		if *maxClockSkew < 0 {
-			return newUsageError("--max-clock-skew is %v, expected 0 or more", *maxClockSkew)
-		}
 		progress := newPhaseProgress(command)
 		defer progress.endLine()
 		verified, err := backup.Open(command.Context(), arguments[0], progress.reportProgress)
@@ -93,7 +89,7 @@ Every key gets a new version, and request IDs from before the restore are refuse
 		if !*isDryRun {
 			status = "restored"
 			err = flags.runOnCluster(command.Context(), func(cluster bulk.Cluster) error {
-				_, err := verified.Restore(command.Context(), cluster, backup.RestoreOptions{MaxClockSkew: *maxClockSkew, MaxInFlight: int(flags.maxInFlight)})
+				_, err := verified.Restore(command.Context(), cluster, backup.RestoreOptions{MaxInFlight: int(flags.maxInFlight)})
 				return err
 			})
 		}

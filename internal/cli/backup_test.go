@@ -15,6 +15,7 @@ import (
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
 	"bunting.example/wqkv/client"
 	"bunting.example/wqkv/internal/backup"
+	"bunting.example/wqkv/internal/command"
 	"bunting.example/wqkv/internal/devcluster"
 )
 
@@ -63,6 +64,10 @@ func TestBackupAndRestore(t *testing.T) {
 	}()
 	acknowledged, err := oldStore.Add(t.Context(), increment)
 	failOnError(t, err)
+	// This client's clock is ahead, so the restore must wait before it sets the horizon.
+	fromFastClock := client.AddRequest{Key: "counter", Delta: 1, RequestID: command.BuildRequestID(time.Now().Add(8*time.Second).UnixMilli(), 1, 2)}
+	_, err = oldStore.Add(t.Context(), fromFastClock)
+	failOnError(t, err)
 	directory := filepath.Join(t.TempDir(), "backup")
 	if result := runJSONCommand[backupResult](t, exitSuccess, "backup", directory); result.KeyCount != bulkRowCount+1 {
 		t.Fatalf("the backup has %d keys, expected %d", result.KeyCount, bulkRowCount+1)
@@ -87,15 +92,17 @@ func TestBackupAndRestore(t *testing.T) {
 	runCommand(t, exitSuccess, "put", "foreign", "1", "--overwrite")
 	requireSubstring(t, runCommand(t, exitFailure, "restore", directory).stderr, "1 keys were written since")
 	runCommand(t, exitSuccess, "delete", "foreign", "--overwrite")
-	runCommand(t, exitSuccess, "restore", directory, "--max-clock-skew=0")
+	runCommand(t, exitSuccess, "restore", directory)
 
 	if runCommand(t, exitSuccess, "export", "--prefix=account/").stdout != expectedRows {
 		t.Error("the restored accounts differ from the original ones")
 	}
 	newStore := openBackupTestClient(t, newCluster)
 	increment.RequestID = beforeBackup.RequestID
-	if _, err := newStore.Add(t.Context(), increment); !errors.Is(err, client.ErrFailedPrecondition) {
-		t.Errorf("a request from before the backup returned %v, expected failed_precondition", err)
+	for _, request := range []client.AddRequest{fromFastClock, increment} {
+		if _, err := newStore.Add(t.Context(), request); !errors.Is(err, client.ErrFailedPrecondition) {
+			t.Errorf("request %v from before the backup returned %v, expected failed_precondition", request.RequestID, err)
+		}
 	}
 	for entry, err := range newStore.ScanAll(t.Context(), "") {
 		if err != nil || entry.Version <= afterBackup.Version+1e9 {

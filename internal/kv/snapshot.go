@@ -61,6 +61,14 @@ func (s *Snapshot) Release() {
 // GetVersionOffset returns the difference between a version and its log index.
 func (s *Snapshot) GetVersionOffset() uint64 { return s.versionOffset }
 
+// GetRequestHorizonMs returns a time after the timestamp of every request ID that was ever applied.
+func (s *Snapshot) GetRequestHorizonMs() int64 {
+	if len(s.buckets) == 0 {
+		return s.horizonMs
+	}
+	return max(s.horizonMs, (s.buckets[len(s.buckets)-1].number+1)*bucketWidthMs)
+}
+
 // Range visits the keys in (hash, key) order until visit returns false. The
 // slices must not be modified, and are valid until Release.
 func (s *Snapshot) Range(visit func(key, value []byte, version uint64) bool) {

@@ -52,7 +52,9 @@ func (s *server) captureCurrentShard(ctx context.Context, shard quorum.ShardID) 
 }
 
 func sendSnapshot(stream *exportStream, appliedIndex uint64, snapshot *kv.Snapshot) (err error) {
-	message := &wqkvv1.ExportShardResponse{AppliedIndex: appliedIndex, MaxVersion: appliedIndex + snapshot.GetVersionOffset()}
+	message := &wqkvv1.ExportShardResponse{
+		AppliedIndex: appliedIndex, MaxVersion: appliedIndex + snapshot.GetVersionOffset(), RequestHorizonMs: snapshot.GetRequestHorizonMs(),
+	}
 	sizeBytes := 0
 	snapshot.Range(func(key, value []byte, version uint64) bool {
 		message.Entries = append(message.Entries, &wqkvv1.Entry{Key: string(key), Value: value, Version: version})

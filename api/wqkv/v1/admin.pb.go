@@ -648,7 +648,7 @@ func (x *ShardStatus) GetPreviousWriteThreshold() uint32 {
 type PeerHealth struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Node  string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
-	// healthy, slow or down.
+	// healthy, limited, slow or down.
 	Health      string  `protobuf:"bytes,2,opt,name=health,proto3" json:"health,omitempty"`
 	Cause       string  `protobuf:"bytes,3,opt,name=cause,proto3" json:"cause,omitempty"`
 	RoundTripMs float64 `protobuf:"fixed64,4,opt,name=round_trip_ms,json=roundTripMs,proto3" json:"round_trip_ms,omitempty"`
@@ -967,7 +967,7 @@ type NodeSummary struct {
 	Cell     uint32                 `protobuf:"varint,6,opt,name=cell,proto3" json:"cell,omitempty"`
 	// active or draining.
 	State string `protobuf:"bytes,7,opt,name=state,proto3" json:"state,omitempty"`
-	// healthy, slow or down: the median verdict of the node's peers.
+	// healthy, limited, slow or down: the median verdict of the node's peers.
 	Health string `protobuf:"bytes,8,opt,name=health,proto3" json:"health,omitempty"`
 	Cause  string `protobuf:"bytes,9,opt,name=cause,proto3" json:"cause,omitempty"`
 	// Medians over the node's peers.
@@ -2043,9 +2043,11 @@ type ExportShardResponse struct {
 	AppliedIndex uint64   `protobuf:"varint,1,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
 	Entries      []*Entry `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"`
 	// No version issued by the shard up to applied_index is higher; equal in all messages.
-	MaxVersion    uint64 `protobuf:"varint,3,opt,name=max_version,json=maxVersion,proto3" json:"max_version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MaxVersion uint64 `protobuf:"varint,3,opt,name=max_version,json=maxVersion,proto3" json:"max_version,omitempty"`
+	// Every request ID applied up to applied_index has an earlier timestamp, in Unix milliseconds; equal in all messages.
+	RequestHorizonMs int64 `protobuf:"varint,4,opt,name=request_horizon_ms,json=requestHorizonMs,proto3" json:"request_horizon_ms,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ExportShardResponse) Reset() {
@@ -2095,6 +2097,13 @@ func (x *ExportShardResponse) GetEntries() []*Entry {
 func (x *ExportShardResponse) GetMaxVersion() uint64 {
 	if x != nil {
 		return x.MaxVersion
+	}
+	return 0
+}
+
+func (x *ExportShardResponse) GetRequestHorizonMs() int64 {
+	if x != nil {
+		return x.RequestHorizonMs
 	}
 	return 0
 }
@@ -2458,12 +2467,13 @@ const file_wqkv_v1_admin_proto_rawDesc = "" +
 	"\adigests\x18\x01 \x03(\v2\x14.wqkv.v1.ShardDigestR\adigests\"@\n" +
 	"\x12ExportShardRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
-	"\x05local\x18\x02 \x01(\bR\x05local\"\x85\x01\n" +
+	"\x05local\x18\x02 \x01(\bR\x05local\"\xb3\x01\n" +
 	"\x13ExportShardResponse\x12#\n" +
 	"\rapplied_index\x18\x01 \x01(\x04R\fappliedIndex\x12(\n" +
 	"\aentries\x18\x02 \x03(\v2\x0e.wqkv.v1.EntryR\aentries\x12\x1f\n" +
 	"\vmax_version\x18\x03 \x01(\x04R\n" +
-	"maxVersion\"H\n" +
+	"maxVersion\x12,\n" +
+	"\x12request_horizon_ms\x18\x04 \x01(\x03R\x10requestHorizonMs\"H\n" +
 	"\x15ClearLostStateRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x1b\n" +
 	"\tall_nodes\x18\x02 \x01(\bR\ballNodes\".\n" +
