@@ -53,7 +53,7 @@ func newShardReweightCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "reweight",
 		Short: "Set a shard's votes manually",
-		Long: "Set a shard's votes and wait for the change to commit. --votes lists every member of the new table;\n" +
+		Long: "Set a shard's votes and wait for the change to commit. --votes lists every current member, and no other node;\n" +
 			"the thresholds are derived from it. A table that policy forbids is refused with the name of the rule.",
 		Example: "  wqkv shard reweight --key account/1 --votes n1=2,n2=1,n3=1,n4=1,n5=1,n6=1",
 		Args:    cobra.NoArgs,

@@ -59,6 +59,9 @@ func (e *Engine) checkAdmission(target *shard, kind command.Kind, body []byte) (
 	if len(e.env.Batch) > maxOpenBatchBytes && target.IsLeader() {
 		return command.StatusExhausted, "the node is overloaded: its disk is behind"
 	}
+	if target.CheckBackpressure(len(body)) {
+		return command.StatusExhausted, "the key's shard is overloaded: a replica must first catch up from a snapshot"
+	}
 	// Deletes free space, and the system shard must accept the new nodes that end a shortage.
 	if kind != command.Delete && target.IsLeader() && target.GetShard() != quorum.SystemShard {
 		if e.resourceLimit != "" && !target.HasCapacity() {

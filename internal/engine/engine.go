@@ -101,7 +101,7 @@ func (e *Engine) SetMap(clusterMap *placement.Map) {
 // SetResourceLimit makes the node refuse new data for the given reason, or accept it again if that is empty.
 func (e *Engine) SetResourceLimit(message string) { e.resourceLimit = message }
 
-// BeginShutdown makes the node hand over the shards that it leads. CountLeaders shows the progress.
+// BeginShutdown makes the node hand over the shards that it leads. IsHandoverDone reports the end.
 func (e *Engine) BeginShutdown() { e.shuttingDown = true }
 
 // ClearLostState removes the lost-state marks, on an operator's word that the data is complete.

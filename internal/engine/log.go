@@ -15,6 +15,8 @@ const (
 	batchPrefixBytes = 5
 	// checkpointRetryDelay follows a failed checkpoint, which usually means a full disk.
 	checkpointRetryDelay = time.Second
+	// limitedLogDivisor shortens the log of a node at a resource limit.
+	limitedLogDivisor = 8
 	// sizeMarkCount is about how many points of the log have a recorded size.
 	sizeMarkCount = 1024
 )
@@ -150,14 +152,26 @@ func (e *Engine) startCheckpoint() {
 		return
 	}
 	limit, logBytes := max(e.options.MinLogBytes, stateBytes/2), e.log.countBytes()
+	if e.resourceLimit != "" {
+		// Few writes arrive at a resource limit, so the log's growth would not free the space of deleted data.
+		if index := slices.IndexFunc(e.shardList, (*shard).HasOversizedCheckpoint); index >= 0 {
+			e.beginCheckpoint(e.shardList[index])
+			return
+		}
+		limit /= limitedLogDivisor
+	}
 	isPaced := e.log.writtenBytes-e.log.checkpointedBytes >= limit/int64(len(e.shardList))
 	if logBytes < limit/2 || logBytes < 3*limit/2 && !isPaced {
 		return
 	}
+	e.beginCheckpoint(oldest)
+}
+
+func (e *Engine) beginCheckpoint(target *shard) {
 	e.log.checkpointedBytes = e.log.writtenBytes
-	e.markDirty(oldest)
-	if snapshot := oldest.BeginCheckpoint(); snapshot != nil {
-		e.log.checkpointID, e.log.checkpointShard = e.env.Rand.Uint64()|1, oldest
+	e.markDirty(target)
+	if snapshot := target.BeginCheckpoint(); snapshot != nil {
+		e.log.checkpointID, e.log.checkpointShard = e.env.Rand.Uint64()|1, target
 		e.host.WriteCheckpoint(e.log.checkpointID, snapshot)
 	}
 }

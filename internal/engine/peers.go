@@ -114,6 +114,7 @@ func (e *Engine) NoteConnectionReset(id quorum.NodeID) {
 func (e *Engine) evaluateHealth() {
 	now := e.now.Monotonic
 	e.monitor.SetResigning(e.getOwnFlags() != 0)
+	e.monitor.SetLimited(e.self, e.resourceLimit != "")
 	if e.monitor.Evaluate(now) {
 		e.planAt = 0
 	}
@@ -150,7 +151,7 @@ func (e *Engine) evaluateHealth() {
 func (e *Engine) judgeNode(id quorum.NodeID, flags frameFlags) replica.PeerHealth {
 	verdict := e.monitor.GetVerdict(id)
 	judged := replica.PeerHealth{
-		Down: verdict.State == health.Down, Suspect: verdict.State != health.Healthy,
+		Down: verdict.State == health.Down, Suspect: verdict.State == health.Slow || verdict.State == health.Down,
 		Resigning: flags&(shuttingDownFlag|limitedFlag) != 0, Limited: flags&limitedFlag != 0,
 		RoundTrip: verdict.RoundTrip, Flush: verdict.Flush,
 	}

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 
 	"bunting.example/wqkv/internal/placement"
@@ -21,6 +22,8 @@ type shardSet struct {
 	shardsByID, shardList []*shard
 	// dirtyShards had input in this iteration, and flushWaiters hold replies for a flush.
 	dirtyShards, fastTickShards, flushWaiters []*shard
+	// creationBatch holds the records of createShards; 0 if this process created none.
+	creationBatch uint64
 }
 
 func (e *Engine) findShard(id quorum.ShardID) *shard {
@@ -68,7 +71,15 @@ func (e *Engine) createShards() {
 			e.addShard(replica.Create(&e.env, id, planner.BuildInitialTable(e.clusterMap, id)))
 		}
 	}
-	e.env.BatchUrgent = true
+	e.env.BatchUrgent, e.creationBatch = true, e.env.OpenBatch
+}
+
+// IsCreationFlushed reports whether the shards that init created in this process, if any, are durable.
+func (e *Engine) IsCreationFlushed() (bool, error) {
+	if e.env.FlushedBatch < e.creationBatch && e.env.DiskFailed {
+		return false, errors.New("flush the new shards: " + e.diskError)
+	}
+	return e.env.FlushedBatch >= e.creationBatch, nil
 }
 
 func (e *Engine) markDirty(target *shard) {

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"errors"
+	"slices"
 
 	"bunting.example/wqkv/internal/health"
 	"bunting.example/wqkv/internal/kv"
@@ -90,13 +91,7 @@ func (e *Engine) CaptureShard(id quorum.ShardID) (appliedIndex uint64, snapshot 
 	return base.Position.Index, snapshot, nil
 }
 
-// CountLeaders returns the number of shards that this node leads.
-func (e *Engine) CountLeaders() int {
-	count := 0
-	for _, shard := range e.shardList {
-		if shard.IsLeader() {
-			count++
-		}
-	}
-	return count
+// IsHandoverDone reports whether no shard that this node leads has a member that could take over.
+func (e *Engine) IsHandoverDone() bool {
+	return !slices.ContainsFunc(e.shardList, (*shard).HasSuccessor)
 }

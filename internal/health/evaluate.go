@@ -21,6 +21,7 @@ const (
 	causeDiskFailure = "disk failure"
 	causeSlowNetwork = "slow network"
 	causeSlowDisk    = "slow disk"
+	causeLimit       = "memory or disk limit"
 )
 
 // Evaluate updates all verdicts and reports whether any State changed.
@@ -110,6 +111,8 @@ func (m *Monitor) classifyNode(node *nodeState, now time.Duration) (State, strin
 		return Slow, causeSlowDisk
 	case node.verdict.State == Down && node != m.self && m.isSettling(node, now):
 		return Down, causeSlowNetwork
+	case node.isLimited:
+		return Limited, causeLimit
 	}
 	return Healthy, ""
 }

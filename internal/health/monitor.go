@@ -58,6 +58,7 @@ type nodeState struct {
 	nearestForeign time.Duration
 	// declinesPromotion is the node's own report that it is unhealthy, on probation or resigning.
 	declinesPromotion bool
+	isLimited         bool
 	affinity          int
 
 	network, flush suspicion
@@ -142,6 +143,13 @@ func (m *Monitor) NotePeerRestart(node quorum.NodeID, now time.Duration) {
 // SetResigning puts this node on probation, here and at its peers, while it shuts down or
 // is at a resource limit, so that no planner gives it leadership or replicas.
 func (m *Monitor) SetResigning(resigning bool) { m.self.declinesPromotion = resigning }
+
+// SetLimited records a node's own report of whether it is at its memory or disk limit.
+func (m *Monitor) SetLimited(node quorum.NodeID, isLimited bool) {
+	if state := m.byID[node]; state != nil {
+		state.isLimited = isLimited
+	}
+}
 
 func (m *Monitor) findPeer(node quorum.NodeID) *nodeState {
 	if state := m.byID[node]; state != m.self {

@@ -70,6 +70,9 @@ func (m *Monitor) predictLatency(node *nodeState, forWrites bool) time.Duration 
 		latency += silence
 	}
 	state := node.verdict.State
+	if state == Limited {
+		state = Slow // It answers, unlike a node that is Down.
+	}
 	if forWrites {
 		// One slow flush is noise unless it exceeds the tolerance.
 		latency += max(node.disk.minimum, node.disk.latest-overdueTolerance)

@@ -6,20 +6,22 @@ import "time"
 type State uint8
 
 const (
-	// Healthy is the state of a node that is neither Slow nor Down.
+	// Healthy is the state of a node that is not Slow, Down or Limited.
 	Healthy State = iota
 	// Slow means that the node's network or disk is slow against its peers.
 	Slow
 	// Down means that frames between the node and this one do not flow, or that its disk has failed.
 	Down
+	// Limited means that the node reports to be at its memory or disk limit.
+	Limited
 )
 
-func (s State) String() string { return [...]string{"healthy", "slow", "down"}[s] }
+func (s State) String() string { return [...]string{"healthy", "slow", "down", "limited"}[s] }
 
 // Verdict is the judgement of one node.
 type Verdict struct {
 	State State
-	// Sustained is true once the node has been Slow or Down for Config.SustainedAfter.
+	// Sustained is true once the node has not been Healthy for Config.SustainedAfter.
 	Sustained bool
 	// Probation is true for a node that is Healthy again but must not gain votes or leadership yet.
 	Probation bool

@@ -23,6 +23,7 @@ type keyTable struct {
 	pagesPerHash  float64
 	keyCount      int64
 	pageBytes     int64
+	recordBytes   int64
 	generation    uint32
 	liveSnapshots atomic.Int32
 }
@@ -85,6 +86,7 @@ func (t *keyTable) putKey(location *keyLocation, key, value []byte, version uint
 		t.insertPage(0, 0, t.allocatePage(0))
 	}
 	oldSize, newSize := len(location.record), recordHeaderBytes+len(key)+len(value)
+	t.recordBytes += int64(newSize - oldSize)
 	target := t.prepareWrite(location.pageIndex, newSize-oldSize)
 	if location.record == nil {
 		target.setSlot(location.slot, getHashTag(location.hash)|uint32(len(target.data)))
@@ -104,6 +106,7 @@ func (t *keyTable) putKey(location *keyLocation, key, value []byte, version uint
 // deleteKey removes the key at location, which must exist.
 func (t *keyTable) deleteKey(location *keyLocation) {
 	t.keyCount--
+	t.recordBytes -= int64(len(location.record))
 	if t.pages[location.pageIndex].keyCount == 1 {
 		t.removePage(location.pageIndex)
 		return

@@ -123,6 +123,7 @@ type outcomeTable struct {
 	buckets      []bucket
 	outcomeCount int64
 	bucketBytes  int64
+	dataBytes    int64
 }
 
 func (t *outcomeTable) findBucket(number int64) (index int, found bool) {
@@ -166,6 +167,7 @@ func (t *outcomeTable) addOutcome(bucketNumber int64, prefix outcome, value []by
 	target.appendOutcome(prefix, value)
 	owner.memoryBytes += target.getMemoryBytes()
 	owner.dataBytes += int64(len(prefix) + len(value))
+	t.dataBytes += int64(len(prefix) + len(value))
 	if owner.dataBytes > int64(len(owner.segments))*meanSegmentBytes {
 		owner.splitSegment()
 	}
@@ -178,6 +180,7 @@ func (t *outcomeTable) insertBucket(index int, inserted bucket) {
 	t.buckets = slices.Insert(t.buckets, index, inserted)
 	t.outcomeCount += inserted.outcomeCount
 	t.bucketBytes += inserted.memoryBytes
+	t.dataBytes += inserted.dataBytes
 }
 
 // countExpiredBuckets counts the buckets whose timestamps are all below horizonMs.
@@ -191,6 +194,7 @@ func (t *outcomeTable) dropExpiredBuckets(horizonMs int64) {
 	for _, expired := range t.buckets[:count] {
 		t.outcomeCount -= expired.outcomeCount
 		t.bucketBytes -= expired.memoryBytes
+		t.dataBytes -= expired.dataBytes
 	}
 	t.buckets = deleteElements(t.buckets, 0, count)
 }

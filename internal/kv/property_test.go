@@ -110,6 +110,9 @@ func (m *storeMachine) advanceHorizon(t *rapid.T) {
 	if freed := m.shard.Stats().OutcomeBytes < before.OutcomeBytes; freed != predicted {
 		t.Fatalf("HasOutcomesBefore = %v, but memory freed = %v", predicted, freed)
 	}
+	if actual, expected := m.shard.CountDataBytes(), m.reference.CountDataBytes(); actual != expected {
+		t.Fatalf("CountDataBytes = %d, expected %d as on a replica that loaded no snapshot", actual, expected)
+	}
 }
 
 func (m *storeMachine) captureSnapshot(*rapid.T) {

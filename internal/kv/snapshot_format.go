@@ -136,6 +136,7 @@ func (t *keyTable) readPages(reader *blockReader, pageCount int64) error {
 		}
 		t.insertPage(index, minHash, loaded)
 		t.keyCount += int64(loaded.keyCount)
+		t.recordBytes += int64(len(data) - slotTableBytes)
 		previousMaxHash = maxHash
 	}
 	return nil

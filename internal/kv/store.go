@@ -73,6 +73,9 @@ func (s *Store) HasOutcomesBefore(horizonMs int64) bool {
 	return len(s.outcomes.buckets) > 0 && s.outcomes.buckets[0].number < horizonMs/bucketWidthMs
 }
 
+// CountDataBytes returns the size of the keys, values and outcomes. Unlike Stats, it is equal on equal replicas.
+func (s *Store) CountDataBytes() int64 { return s.keys.recordBytes + s.outcomes.dataBytes }
+
 // Stats returns the size of s in constant time.
 func (s *Store) Stats() Stats {
 	return Stats{

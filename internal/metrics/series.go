@@ -73,7 +73,7 @@ func (s *Snapshot) collectPeers(e emitter) {
 			continue
 		}
 		name := s.GetNodeName(peer.Node)
-		e.emitGauge("peer_health", "This node's verdict on a peer: 0 healthy, 1 slow, 2 down.", float64(peer.Verdict.State), "peer", name)
+		e.emitGauge("peer_health", "This node's verdict on a peer: 0 healthy, 1 slow, 2 down, 3 at its memory or disk limit.", float64(peer.Verdict.State), "peer", name)
 		e.emitGauge("peer_round_trip_seconds", "Recent round trip to a peer; 0 if unknown.", peer.Verdict.RoundTrip.Seconds(), "peer", name)
 	}
 	emitFrames := func(link, direction string, count node.FrameCount) {

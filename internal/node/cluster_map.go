@@ -49,7 +49,8 @@ func (n *Node) ClusterMap() *placement.Map {
 	return nil
 }
 
-// AdoptMap saves next and then uses it. A map that is not newer than the current one is ignored.
+// AdoptMap saves next, uses it, and waits for the flush of any shards that it creates.
+// A map that is not newer than the current one is ignored.
 func (n *Node) AdoptMap(next *placement.Map) error {
 	if !n.beginTask() {
 		return ErrClosed
@@ -72,7 +73,11 @@ func (n *Node) AdoptMap(next *placement.Map) error {
 		return fmt.Errorf("save cluster map version %d: %w", next.Version, err)
 	}
 	n.logger.Info("adopted cluster map", "version", next.Version, "node_count", len(next.Nodes))
-	return n.runOnLoop(n.ctx, func(e *engine.Engine) { n.installMap(e, adopted) })
+	if err := n.runOnLoop(n.ctx, func(e *engine.Engine) { n.installMap(e, adopted) }); err != nil {
+		return err
+	}
+	// No later process can create the shards, so init must not succeed before they are durable.
+	return n.waitUntil(n.ctx, (*engine.Engine).IsCreationFlushed)
 }
 
 func (n *Node) loadMap() (*encodedMap, error) {

@@ -111,12 +111,12 @@ func (n *Node) ClearLostState(ctx context.Context) error {
 	return n.runOnLoop(ctx, func(e *engine.Engine) { e.ClearLostState() })
 }
 
-// HandOverLeadership begins a graceful shutdown and waits until the node leads no shard.
+// HandOverLeadership begins a graceful shutdown and waits until the node leads no shard that a peer could take over.
 func (n *Node) HandOverLeadership(ctx context.Context) error {
 	if err := n.runOnLoop(ctx, func(e *engine.Engine) { e.BeginShutdown() }); err != nil {
 		return err
 	}
-	return n.waitUntil(ctx, func(e *engine.Engine) (bool, error) { return e.CountLeaders() == 0, nil })
+	return n.waitUntil(ctx, func(e *engine.Engine) (bool, error) { return e.IsHandoverDone(), nil })
 }
 
 // resultChannel is the responder of SubmitLocal.

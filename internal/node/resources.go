@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"os"
+	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
@@ -19,8 +20,11 @@ const (
 
 	// New data is refused above this share of MemoryLimitBytes; the rest is for garbage and buffers.
 	maxLiveHeapPercent = 75
-	// hysteresisPercent keeps a node at a limit from switching every second.
+	// hysteresisPercent keeps a node at a limit from switching at every check.
 	hysteresisPercent = 5
+	// resourceCheckInterval bounds what is admitted between reaching a limit and noticing it.
+	resourceCheckInterval     = 100 * time.Millisecond
+	limitedCollectionInterval = 3 * time.Second
 
 	// The heap is mostly pointer-free tables, which cost little to mark, so a large heap
 	// is collected after 20% growth. A small one may grow by gcHeadroomBytes.
@@ -51,7 +55,13 @@ func (n *Node) watchResources() {
 	debug.SetMemoryLimit(min(n.config.MemoryLimitBytes, debug.SetMemoryLimit(-1)))
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/gogc:percent"}}
 	wasLimited := false
-	for running := true; running; running = sleepContext(n.ctx, time.Second) {
+	var collectedAt time.Time
+	for running := true; running; running = sleepContext(n.ctx, resourceCheckInterval) {
+		// Only a collection lowers the live heap, and a node at its limit allocates too little to start one.
+		if wasLimited && time.Since(collectedAt) >= limitedCollectionInterval {
+			runtime.GC()
+			collectedAt = time.Now()
+		}
 		metrics.Read(samples)
 		liveBytes, gcPercent := int64(samples[0].Value.Uint64()), int64(samples[1].Value.Uint64())
 		// SetGCPercent stops the world, so small corrections are skipped.

@@ -26,7 +26,7 @@ func classifyVerdict(verdict health.Verdict) class {
 		return classHealthy
 	case !verdict.Sustained:
 		return classProbation
-	case verdict.State == health.Slow:
+	case verdict.State != health.Down: // a Limited member too can still vote if the margin needs it
 		return classSlow
 	}
 	return classDown

@@ -18,7 +18,7 @@ const (
 	ReadReply
 	// Append has the Position before its entries (Payload), Commit, Replicated and the recovery fields.
 	Append
-	// AppendReply has BootID, Flags, Commit and, in Position.Index, the last matching
+	// AppendReply has BootID, Flags, Commit, DataBytes and, in Position.Index, the last matching
 	// index or, if not Accepted, the index after which to retry.
 	AppendReply
 	// Snapshot is the header of a state transfer. Payload is a Base.
@@ -59,7 +59,9 @@ type Message struct {
 	Replicated uint64
 	// RecoveryIndex, if nonzero, is an entry that the leader appended after it saw the receiver's BootID.
 	RecoveryIndex uint64
-	Payload       []byte
+	// DataBytes is the size of the sender's applied state.
+	DataBytes uint64
+	Payload   []byte
 }
 
 const (
@@ -97,6 +99,9 @@ func (m *Message) AppendTo(dst []byte) []byte {
 	dst = binary.AppendUvarint(dst, m.Commit)
 	dst = binary.AppendUvarint(dst, m.Replicated)
 	dst = binary.AppendUvarint(dst, m.RecoveryIndex)
+	if m.Kind == AppendReply {
+		dst = binary.AppendUvarint(dst, m.DataBytes)
+	}
 	return codec.AppendBytes(dst, m.Payload)
 }
 
@@ -128,6 +133,9 @@ func (m *Message) Decode(reader *codec.Reader) {
 	m.Commit = reader.Uvarint()
 	m.Replicated = reader.Uvarint()
 	m.RecoveryIndex = reader.Uvarint()
+	if m.Kind == AppendReply {
+		m.DataBytes = reader.Uvarint()
+	}
 	m.Payload = reader.Bytes()
 }
 

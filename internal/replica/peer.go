@@ -77,7 +77,7 @@ func (r *Replica) hasQuorum(kind quorum.Kind, replies quorum.Replies) bool {
 type selection struct {
 	valid       bool
 	healthEpoch uint64
-	// reachable omits the members at a resource limit if the others hold a write quorum.
+	// reachable omits the members at a resource limit, except voters while the others hold no write quorum.
 	reachable quorum.Set
 	// hasCapacity is false if a write would need a member that is at a resource limit.
 	hasCapacity bool
@@ -108,6 +108,8 @@ func (r *Replica) selectQuorums() {
 	}
 	if r.selection.hasCapacity = limited == 0 || r.voters.HoldsThreshold(quorum.Write, r.selection.reachable&^limited); r.selection.hasCapacity {
 		r.selection.reachable &^= limited
+	} else {
+		r.selection.reachable &^= limited &^ r.voters.WithVotes()
 	}
 	order := orderArray[:0]
 	for index := range r.peers {
@@ -165,9 +167,6 @@ func (r *Replica) getLatency(kind quorum.Kind) time.Duration { return r.getSelec
 func (r *Replica) getHedgeDelay(kind quorum.Kind) time.Duration {
 	return minHedgeDelay + 2*r.getLatency(kind)
 }
-
-// HasCapacity reports whether a write quorum of members is below its memory and disk limits.
-func (r *Replica) HasCapacity() bool { return r.getSelection().hasCapacity }
 
 func (r *Replica) reachesWriteQuorum() bool {
 	return r.voters.HoldsThreshold(quorum.Write, r.getSelection().reachable)

@@ -41,6 +41,12 @@ type progress struct {
 	snapshotIndex   uint64
 	sendingSnapshot bool
 	snapshotRetryAt time.Duration
+	// wasOverrun is true from a snapshot whose successor entries were compacted until the member has
+	// caught up. needsBackpressure is then set once the log after a snapshot passes largeWriteBacklogFactor.
+	wasOverrun, needsBackpressure bool
+
+	// dataBytes is the size of the member's state in its last reply.
+	dataBytes uint64
 }
 
 func (r *Replica) newProgress() progress {
@@ -88,10 +94,11 @@ func (r *Replica) tickReplication() {
 		if index == r.selfIndex || r.isUpToDate(member) {
 			continue
 		}
-		if reachable.Has(index) && r.sendEntries(member, false) {
+		receivesLog := reachable.Has(index) || r.canCatchUpWithinLimit(member)
+		if receivesLog && r.sendEntries(member, false) {
 			continue
 		}
-		hasNewCommit := reachable.Has(index) && member.sentCommit < r.commitIndex && member.nextIndex > r.log.last.Index
+		hasNewCommit := receivesLog && member.sentCommit < r.commitIndex && member.nextIndex > r.log.last.Index
 		if hasNewCommit || r.env.Now >= member.retransmitAt {
 			// The member rejects this if it has missed anything. Unreachable members get
 			// it too, because only unanswered requests make them silent.
@@ -164,6 +171,7 @@ func (r *Replica) handleAppendReply(from quorum.NodeID, reply *Message) {
 		return
 	}
 	r.noteReply(member, quorum.Write, reply)
+	member.dataBytes = reply.DataBytes
 	if reply.BootID != member.bootID {
 		r.resetIncarnation(member, reply)
 	}
@@ -182,7 +190,7 @@ func (r *Replica) handleAppendReply(from quorum.NodeID, reply *Message) {
 			member.retransmitAt = 0 // it recovered with the flush that followed this reply's creation
 		}
 		if index >= member.snapshotIndex && r.log.countBytesAfter(index) <= r.env.RetainedLogBytes {
-			member.snapshotIndex = 0
+			member.snapshotIndex, member.wasOverrun = 0, false
 		}
 		r.hasNewAcknowledgement = true
 		if r.log.countBytesAfter(member.nextIndex-1) >= maxAppendBytes {
@@ -215,10 +223,12 @@ func (r *Replica) rewind(member *peer, reply *Message) {
 	r.sendCatchUp(member)
 }
 
-// sendCatchUp withholds entries and snapshots from a member at a resource limit, unless a write quorum needs it.
+// sendCatchUp withholds entries and snapshots from a member at a resource limit,
+// unless a write quorum needs it or they do not enlarge its state.
 func (r *Replica) sendCatchUp(member *peer) {
 	selected := r.getSelection()
-	if (selected.reachable | selected.first[quorum.Write]).Has(slices.Index(r.voters.Nodes, member.node)) || !r.env.Node.GetHealth(member.node).Limited {
+	if (selected.reachable | selected.first[quorum.Write]).Has(slices.Index(r.voters.Nodes, member.node)) ||
+		!r.env.Node.GetHealth(member.node).Limited || r.canCatchUpWithinLimit(member) {
 		r.sendEntries(member, true)
 	}
 }
@@ -232,7 +242,8 @@ func (r *Replica) sendSnapshot(member *peer) {
 	message.Payload = base.appendTo(nil)
 	r.env.message = message
 	if r.env.Node.StartSnapshot(r, member.node, &r.env.message) {
-		member.sendingSnapshot, member.snapshotIndex = true, base.Position.Index
+		member.wasOverrun = member.wasOverrun || member.snapshotIndex != 0
+		member.sendingSnapshot, member.snapshotIndex, member.needsBackpressure = true, base.Position.Index, false
 		r.env.Counters.SnapshotsSent++
 	} else {
 		member.snapshotRetryAt = r.env.Now + retransmitInterval/20
@@ -248,6 +259,7 @@ func (r *Replica) NoteSnapshotEnd(to quorum.NodeID, delivered bool) {
 	member.sendingSnapshot, member.rewoundRPCID = false, r.env.LastRPCID
 	if delivered {
 		member.nextIndex = max(member.nextIndex, member.snapshotIndex+1)
+		member.wasOverrun = member.wasOverrun || member.snapshotIndex < r.log.base.Index
 	} else {
 		member.snapshotIndex, member.snapshotRetryAt = 0, r.env.Now+retransmitInterval
 	}

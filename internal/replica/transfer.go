@@ -2,6 +2,7 @@ package replica
 
 import (
 	"fmt"
+	"slices"
 
 	"bunting.example/wqkv/internal/quorum"
 )
@@ -18,6 +19,14 @@ func (r *Replica) TransferLeadership(target quorum.NodeID) error {
 	r.transferDeadline = r.env.Now + holdTimeout/3 + 4*r.getLatency(quorum.Write)
 	r.broadcastIndex = r.log.last.Index
 	return nil
+}
+
+// HasSuccessor reports whether the replica leads and another member may become able to take over.
+func (r *Replica) HasSuccessor() bool {
+	return r.IsLeader() && r.reachesWriteQuorum() && slices.ContainsFunc(r.voters.Nodes, func(node quorum.NodeID) bool {
+		health := r.env.Node.GetHealth(node)
+		return node != r.env.Self && !health.Down && !health.Resigning
+	})
 }
 
 // handOver starts a transfer to the best ready member, if there is one.

@@ -47,6 +47,11 @@ func (s *server) Init(ctx context.Context, request *connect.Request[wqkvv1.InitR
 			return nil, annotateError(err, "init is incomplete and can be repeated")
 		}
 	}
+	if existing != nil && existing.Version == 1 {
+		if err := s.checkShardsCanStart(ctx, clusterMap); err != nil {
+			return nil, err
+		}
+	}
 	return connect.NewResponse(&wqkvv1.InitResponse{
 		ClusterId: clusterMap.ClusterID,
 		NodeCount: uint32(len(nodes)),

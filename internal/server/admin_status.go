@@ -15,7 +15,7 @@ import (
 )
 
 // healthOrder lists the verdicts from best to worst.
-var healthOrder = []string{health.Healthy.String(), health.Slow.String(), health.Down.String()}
+var healthOrder = []string{health.Healthy.String(), health.Limited.String(), health.Slow.String(), health.Down.String()}
 
 // clusterView merges the reports of the nodes that answered.
 type clusterView struct {

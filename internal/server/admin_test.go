@@ -42,8 +42,8 @@ func TestInitRefusesInvalidAndConflictingCalls(t *testing.T) {
 	})
 }
 
-func TestInitResumesAfterPartialPush(t *testing.T) {
-	nodes := startNodes(t, 5)
+// interruptInit installs the map of cluster 42 on the first node only, after restartCount others have restarted.
+func interruptInit(t *testing.T, nodes []*testNode, restartCount int) *wqkvv1.InitRequest {
 	request := buildInitRequest(nodes)
 	var members []placement.Node
 	for _, node := range nodes {
@@ -53,7 +53,38 @@ func TestInitResumesAfterPartialPush(t *testing.T) {
 	clusterMap, err := buildInitialMap(nodes[0].config.ClusterName, request.Settings, members)
 	requireNoError(t, err)
 	clusterMap.ClusterID = 42
+	for index := 1; index <= restartCount; index++ {
+		nodes[index].stop()
+		nodes[index] = startNode(t, nodes[index].config, nil)
+	}
 	mustCall(t, nodes[0].admin.InstallMap, &wqkvv1.InstallMapRequest{EncodedMap: clusterMap.Encode()})
+	return request
+}
+
+func TestInitResumesOrExplainsAfterRestarts(t *testing.T) {
+	for _, restartCount := range []int{2, 3} {
+		nodes := startNodes(t, 5)
+		request := interruptInit(t, nodes, restartCount)
+		if restartCount == 2 {
+			initCluster(t, nodes)
+		} else {
+			expectCallError(t, nodes[0].admin.Init, request, connect.CodeFailedPrecondition, "empty their data directories")
+		}
+	}
+}
+
+func TestReweightRefusesNewMember(t *testing.T) {
+	nodes := initCluster(t, startNodes(t, 6))
+	request := &wqkvv1.ReweightRequest{Target: &wqkvv1.ReweightRequest_Shard{Shard: 1}}
+	for _, node := range nodes {
+		request.Members = append(request.Members, &wqkvv1.Member{Node: node.config.Name, Votes: 1})
+	}
+	expectCallError(t, nodes[0].admin.Reweight, request, connect.CodeInvalidArgument, "is not a member of the shard")
+}
+
+func TestInitResumesAfterPartialPush(t *testing.T) {
+	nodes := startNodes(t, 5)
+	request := interruptInit(t, nodes, 0)
 	if response := mustCall(t, nodes[4].admin.Init, request); response.ClusterId != 42 || !response.Resumed {
 		t.Errorf("init returned {%v}, expected it to resume cluster 42", response)
 	}

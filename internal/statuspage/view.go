@@ -124,7 +124,7 @@ func buildNodeView(summary *wqkvv1.NodeSummary) *nodeView {
 	switch {
 	case summary.Health == "down":
 		node.Severity = severityDown
-	case summary.Health == "slow":
+	case summary.Health == "slow" || summary.Health == "limited":
 		node.Severity = severitySlow
 	case node.Notes != "":
 		node.Severity = severityNotice

@@ -1,0 +1,175 @@
+package engine_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"bunting.example/wqkv/internal/command"
+	"bunting.example/wqkv/internal/engine"
+	"bunting.example/wqkv/internal/health"
+	"bunting.example/wqkv/internal/quorum"
+)
+
+var largeValue = strings.Repeat("x", command.MaxValueBytes)
+
+func (c *cluster) deleteKey(leader quorum.NodeID) {
+	c.t.Helper()
+	deletion := c.buildPut("")
+	deletion.Kind = command.Delete
+	c.expectStatus(c.submit(leader, deletion), command.StatusOK)
+}
+
+func TestLimitedNodeLosesVotesAndRegainsThem(t *testing.T) {
+	c := startCluster(t, enablePlanner)
+	c.nodes[5].engine.SetResourceLimit("memory is low")
+	c.waitUntil("node 5 has no votes", func() bool { return c.getStatus(1).Table.GetVotes(5) == 0 && !c.getStatus(1).Changing })
+	if reason := c.getStatus(1).Reason; !strings.Contains(reason, "5 is limited (memory or disk limit)") {
+		t.Errorf("reason is %q, expected it to name the limit", reason)
+	}
+	for _, peer := range c.nodes[2].engine.GetStatus().Peers {
+		if (peer.Verdict.State == health.Limited) != (peer.Node == 5) {
+			t.Errorf("node %d is %v, expected only node 5 to be limited", peer.Node, peer.Verdict.State)
+		}
+	}
+	members := []quorum.Member{{Node: 1, Votes: 1}, {Node: 2, Votes: 1}, {Node: 3, Votes: 1}, {Node: 4, Votes: 1}, {Node: 5, Votes: 1}}
+	if _, err := c.nodes[1].engine.Reweight(dataShard, members); err == nil || !strings.Contains(err.Error(), "cannot gain votes") {
+		t.Errorf("Reweight returned %v, expected a refusal of the votes of node 5", err)
+	}
+	c.put(1, "new")
+	c.nodes[5].engine.SetResourceLimit("")
+	c.advance(health.DefaultConfig().Probation)
+	c.waitUntil("node 5 has a vote", func() bool { return c.getStatus(1).Table.GetVotes(5) > 0 })
+	c.expectEqualReplicas()
+}
+
+func TestLimitedNodeReceivesDeletes(t *testing.T) {
+	for name, missedCount := range map[string]int{"from the log": 0, "from a snapshot": 100} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t)
+			c.put(1, largeValue)
+			c.advance(settleDelay)
+			c.nodes[5].engine.SetResourceLimit("memory is low")
+			c.advance(settleDelay)
+			for range missedCount {
+				c.put(1, largeValue)
+			}
+			c.deleteKey(1)
+			c.waitUntil("node 5 has deleted the key", func() bool { return c.getStatus(5).Store.KeyCount == 0 })
+			if count := c.nodes[5].engine.GetStatus().Counters.SnapshotsInstalled; (count > 0) != (missedCount > 0) {
+				t.Errorf("node 5 installed %d snapshots after %d missed writes", count, missedCount)
+			}
+		})
+	}
+}
+
+func TestLimitedNodeExpiresOutcomesOfRejectedPuts(t *testing.T) {
+	c := startCluster(t)
+	c.put(1, largeValue)
+	const rejectedCount = 20
+	for range rejectedCount {
+		create := c.buildPut("")
+		create.Overwrite = false
+		c.expectStatus(c.submit(1, create), command.StatusRejected)
+	}
+	c.advance(settleDelay)
+	if size := c.getStatus(5).Store.OutcomeBytes; size < rejectedCount*command.MaxValueBytes {
+		t.Fatalf("outcomes take %d bytes, expected a copy of the value in each of %d", size, rejectedCount)
+	}
+	c.nodes[5].engine.SetResourceLimit("memory is low")
+	c.waitUntil("node 5 has no outcomes", func() bool { return c.getStatus(5).Store.OutcomeCount == 0 })
+}
+
+func TestLimitedNodeRecoversAfterRestart(t *testing.T) {
+	c := startCluster(t)
+	c.start(5)
+	c.nodes[5].engine.SetResourceLimit("memory is low")
+	c.waitForRecovery(5)
+}
+
+func TestLimitedNodeRewritesCheckpointOfDeletedData(t *testing.T) {
+	c := startCluster(t, func(options *engine.Options) { options.MinLogBytes = 1 << 20 })
+	getCheckpointCount := func() uint64 { return c.nodes[5].engine.GetStatus().Counters.Checkpoints }
+	for key := range 40 {
+		put := c.buildPut(largeValue)
+		put.Key = []byte{'k', byte(key % 4)}
+		c.expectStatus(c.submit(1, put), command.StatusOK)
+		c.advance(50 * stepInterval)
+	}
+	c.nodes[5].engine.SetResourceLimit("disk is nearly full")
+	c.advance(settleDelay)
+	countBefore := getCheckpointCount()
+	for key := range 4 {
+		deletion := c.buildPut("")
+		deletion.Kind, deletion.Key = command.Delete, []byte{'k', byte(key)}
+		c.expectStatus(c.submit(1, deletion), command.StatusOK)
+	}
+	c.advance(2 * retention)
+	if count := getCheckpointCount() - countBefore; count < 1 || count > 4 {
+		t.Fatalf("node 5 wrote %d checkpoints after 4 deletes, expected 1 to 4", count)
+	}
+}
+
+func TestCatchUpConvergesUnderLargeWrites(t *testing.T) {
+	const retainedBytes = 4 * command.MaxValueBytes
+	c := startCluster(t, func(options *engine.Options) { options.RetainedLogBytes = retainedBytes })
+	c.partition(5)
+	for range 20 {
+		c.put(1, largeValue)
+	}
+	c.advance(settleDelay)
+	c.nodes[1].snapshotsStalled = true
+	c.heal()
+	c.advance(settleDelay)
+
+	// During each transfer, clients write twice the log that the leader keeps for it.
+	for _, expectsRefusals := range []bool{false, true} {
+		refusedCount := 0
+		for range 32 * retainedBytes / command.MaxValueBytes {
+			if c.waitForResult(c.submit(1, c.buildPut(largeValue))).Status == command.StatusExhausted {
+				refusedCount++
+			}
+			c.put(1, "small")
+		}
+		if (refusedCount > 0) != expectsRefusals {
+			t.Fatalf("%d writes were refused, expected refusals only during the second transfer", refusedCount)
+		}
+		runTasks(&c.nodes[1].snapshotTasks)
+		c.advance(50 * stepInterval)
+	}
+	c.expectEqualReplicas()
+	if count := c.nodes[1].engine.GetStatus().Counters.SnapshotsSent; count != 2 {
+		t.Fatalf("the leader sent %d snapshots, expected 2", count)
+	}
+	c.put(1, largeValue)
+}
+
+func TestHandoverEndsWhenNoPeerCanTakeOver(t *testing.T) {
+	c := startCluster(t)
+	c.nodes[1].engine.BeginShutdown()
+	if c.nodes[1].engine.IsHandoverDone() {
+		t.Fatal("the handover is done although healthy peers can take over")
+	}
+	for _, id := range allNodes {
+		c.nodes[id].engine.BeginShutdown()
+	}
+	c.advance(200 * time.Millisecond)
+	for _, id := range allNodes {
+		if !c.nodes[id].engine.IsHandoverDone() {
+			t.Errorf("node %d waits for a handover although every peer is shutting down", id)
+		}
+	}
+}
+
+func TestCreationIsFlushedOnlyAfterItsBatch(t *testing.T) {
+	c := createCluster(t)
+	c.nodes[1].diskStalled = true
+	c.sendMap(allNodes...)
+	for _, expected := range []bool{false, true} {
+		c.advance(settleDelay)
+		if isFlushed, err := c.nodes[1].engine.IsCreationFlushed(); isFlushed != expected || err != nil {
+			t.Fatalf("IsCreationFlushed returned %t and %v, expected %t", isFlushed, err, expected)
+		}
+		c.nodes[1].diskStalled = false
+	}
+}

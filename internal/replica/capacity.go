@@ -1,0 +1,53 @@
+package replica
+
+// A member that lags is bounded in two ways: at a resource limit it receives nothing that
+// enlarges its state, and during a snapshot transfer the writes that it misses must fit in memory.
+
+const (
+	// The backlog, in units of RetainedLogBytes, from which a leader refuses large writes and all
+	// writes. Both are below snapshotRetentionFactor, beyond which the snapshot would be useless.
+	largeWriteBacklogFactor = 8
+	anyWriteBacklogFactor   = 12
+	maxSmallWriteBytes      = 1 << 10
+)
+
+// HasCapacity reports whether a write quorum of members is below its memory and disk limits.
+func (r *Replica) HasCapacity() bool { return r.getSelection().hasCapacity }
+
+// canCatchUpWithinLimit reports that member is at a resource limit and that the leader's state is no larger
+// than its own. Deletes and expiry thus reach it, and it recovers after a restart if the shard has not grown.
+func (r *Replica) canCatchUpWithinLimit(member *peer) bool {
+	health := r.env.Node.GetHealth(member.node)
+	return health.Limited && !health.Down &&
+		uint64(r.store.CountDataBytes())+uint64(r.log.countBytesAfter(r.appliedIndex)) <= member.dataBytes
+}
+
+// CheckBackpressure reports whether a leader must refuse a write of sizeBytes so that a member can catch up
+// from its snapshot. Neither a first transfer nor an unhealthy member delays any write.
+func (r *Replica) CheckBackpressure(sizeBytes int) bool {
+	if !r.IsLeader() || len(r.log.data) <= r.env.RetainedLogBytes {
+		return false
+	}
+	for index := range r.peers {
+		member := &r.peers[index]
+		if member.snapshotIndex == 0 || !member.wasOverrun {
+			continue
+		}
+		if health := r.env.Node.GetHealth(member.node); health.Down || health.Suspect || health.Limited {
+			continue
+		}
+		backlogBytes := r.log.countBytesAfter(max(member.snapshotIndex, member.matchIndex))
+		// Large writes stay refused until the member has caught up, or the backlog would never drain.
+		member.needsBackpressure = member.needsBackpressure || backlogBytes > largeWriteBacklogFactor*r.env.RetainedLogBytes
+		if member.needsBackpressure && sizeBytes > maxSmallWriteBytes || backlogBytes > anyWriteBacklogFactor*r.env.RetainedLogBytes {
+			return true
+		}
+	}
+	return false
+}
+
+// HasOversizedCheckpoint reports whether a new checkpoint would free a quarter of the current one's disk space.
+func (r *Replica) HasOversizedCheckpoint() bool {
+	const minFreedBytes = 64 << 10
+	return r.appliedIndex != r.checkpointIndex && r.checkpointBytes-r.store.CountDataBytes() > max(r.checkpointBytes/4, minFreedBytes)
+}
