@@ -65,7 +65,8 @@ func TestBackupAndRestore(t *testing.T) {
 	acknowledged, err := oldStore.Add(t.Context(), increment)
 	failOnError(t, err)
 	// This client's clock is ahead, so the restore must wait before it sets the horizon.
-	fromFastClock := client.AddRequest{Key: "counter", Delta: 1, RequestID: command.BuildRequestID(time.Now().Add(8*time.Second).UnixMilli(), 1, 2)}
+	fastID := command.BuildRequestID(time.Now().Add(8*time.Second).UnixMilli(), 1, 2)
+	fromFastClock := client.AddRequest{Key: "counter", Delta: 1, RequestID: client.RequestID(fastID)}
 	_, err = oldStore.Add(t.Context(), fromFastClock)
 	failOnError(t, err)
 	directory := filepath.Join(t.TempDir(), "backup")

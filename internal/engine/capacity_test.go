@@ -80,6 +80,23 @@ func TestLimitedNodeExpiresOutcomesOfRejectedPuts(t *testing.T) {
 	c.waitUntil("node 5 has no outcomes", func() bool { return c.getStatus(5).Store.OutcomeCount == 0 })
 }
 
+func TestLimitedNodeSkipsOutcomesThatHaveExpired(t *testing.T) {
+	c := startCluster(t)
+	c.put(1, largeValue)
+	c.advance(settleDelay)
+	c.nodes[5].engine.SetResourceLimit("memory is low")
+	c.advance(settleDelay)
+	for range 100 {
+		create := c.buildPut("")
+		create.Overwrite = false
+		c.expectStatus(c.submit(1, create), command.StatusRejected)
+	}
+	c.waitUntil("node 5 has no outcomes", func() bool { return c.getStatus(5).Store.OutcomeCount == 0 })
+	if count := c.nodes[5].engine.GetStatus().Counters.SnapshotsInstalled; count != 1 {
+		t.Fatalf("node 5 installed %d snapshots, expected 1 instead of the entries that create 100 large outcomes", count)
+	}
+}
+
 func TestLimitedNodeRecoversAfterRestart(t *testing.T) {
 	c := startCluster(t)
 	c.start(5)

@@ -21,7 +21,8 @@ const (
 	// New data is refused above this share of MemoryLimitBytes; the rest is for garbage and buffers.
 	maxLiveHeapPercent = 75
 	// hysteresisPercent keeps a node at a limit from switching at every check.
-	hysteresisPercent = 5
+	hysteresisPercent      = 5
+	maxDiskHysteresisBytes = 64 << 20
 	// resourceCheckInterval bounds what is admitted between reaching a limit and noticing it.
 	resourceCheckInterval     = 100 * time.Millisecond
 	limitedCollectionInterval = 3 * time.Second
@@ -86,7 +87,7 @@ func (n *Node) describeResourceLimit(liveBytes int64, wasLimited bool) string {
 	maxLiveBytes, minFreeBytes := n.config.MemoryLimitBytes/100*maxLiveHeapPercent, n.config.MinFreeDiskBytes
 	if wasLimited {
 		maxLiveBytes -= maxLiveBytes / 100 * hysteresisPercent
-		minFreeBytes += minFreeBytes / 100 * hysteresisPercent
+		minFreeBytes += min(minFreeBytes/100*hysteresisPercent, maxDiskHysteresisBytes)
 	}
 	if liveBytes > maxLiveBytes {
 		return fmt.Sprintf("node %s holds %d MiB in memory, near its limit of %d MiB", n.config.Name, liveBytes>>20, n.config.MemoryLimitBytes>>20)

@@ -49,6 +49,7 @@ func (r *Replica) applyCommitted() {
 	}
 	r.proposals = r.proposals[:copy(r.proposals, r.proposals[answeredCount:])]
 	r.answerWaitingReads()
+	r.compactThroughPeak()
 }
 
 // compactLog drops applied entries from memory once every member has them, or once
@@ -66,12 +67,17 @@ func (r *Replica) compactLog() {
 	if len(r.log.data) > retainedBytes {
 		index = max(index, r.log.findIndexAtOffset(len(r.log.data)-retainedBytes))
 	}
-	index = min(index, r.appliedIndex, r.savedIndex)
-	if r.pendingBase != nil {
-		index = min(index, r.pendingBase.Position.Index)
-	}
+	index = min(index, r.getCompactionLimit())
 	// Compaction moves the remaining entries, so it waits until it frees a comparable amount.
 	if index > r.log.base.Index && r.log.getEnd(index) >= max(threshold, r.log.countBytesAfter(index)/2) {
 		r.log.compactThrough(index)
 	}
+}
+
+func (r *Replica) getCompactionLimit() uint64 {
+	limit := min(r.appliedIndex, r.savedIndex)
+	if r.pendingBase != nil {
+		limit = min(limit, r.pendingBase.Position.Index)
+	}
+	return limit
 }

@@ -1,5 +1,7 @@
 package replica
 
+import "time"
+
 // A member that lags is bounded in two ways: at a resource limit it receives nothing that
 // enlarges its state, and during a snapshot transfer the writes that it misses must fit in memory.
 
@@ -50,4 +52,24 @@ func (r *Replica) CheckBackpressure(sizeBytes int) bool {
 func (r *Replica) HasOversizedCheckpoint() bool {
 	const minFreedBytes = 64 << 10
 	return r.appliedIndex != r.checkpointIndex && r.checkpointBytes-r.store.CountDataBytes() > max(r.checkpointBytes/4, minFreedBytes)
+}
+
+// statePeak is the largest state that the entries in the log have produced.
+type statePeak struct {
+	dataBytes int64
+	index     uint64
+	reachedAt time.Duration
+}
+
+// compactThroughPeak drops the entries up to a state much larger than the present one, so that a lagging member
+// gets a snapshot instead of passing through that state. A rejected Put of 40 bytes can add 64 KiB to it.
+func (r *Replica) compactThroughPeak() {
+	const minPeakAge = time.Second // healthy members have the peak's entries by then
+	dataBytes := r.store.CountDataBytes()
+	if dataBytes > r.peak.dataBytes || r.peak.index <= r.log.base.Index {
+		r.peak = statePeak{dataBytes, r.appliedIndex, r.env.Now}
+	} else if r.peak.dataBytes-dataBytes > int64(r.env.RetainedLogBytes) && r.env.Now-r.peak.reachedAt >= minPeakAge &&
+		r.peak.index <= r.getCompactionLimit() && !r.isSendingSnapshot() {
+		r.log.compactThrough(r.peak.index)
+	}
 }

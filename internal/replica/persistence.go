@@ -133,7 +133,7 @@ func (r *Replica) loadBase(base Base, checkpoint Checkpoint) {
 	if r.store = checkpoint.Store; r.store == nil {
 		r.store = kv.NewStore()
 	}
-	r.pendingBase = nil
+	r.pendingBase, r.peak = nil, statePeak{}
 	r.configs = []loggedConfig{{base.Config, base.ConfigPosition}}
 	r.activateConfig()
 	r.restartWaitingReads(0)

@@ -44,6 +44,7 @@ type Replica struct {
 	commitIndex, appliedIndex uint64
 	// replicatedIndex is committed on every member, so no peer needs the entries up to it.
 	replicatedIndex uint64
+	peak            statePeak
 
 	configs      []loggedConfig
 	configSeenAt time.Duration
