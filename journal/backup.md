@@ -43,9 +43,10 @@ pass 2^53 and be rounded by JavaScript.
 
 **The horizon is the time of the restore.** Nodes accept request IDs up to 10 minutes ahead, so the fully safe
 horizon is the backup's end plus 10 minutes. For a fresh backup that lies in the future, and the new cluster would refuse
-every correct client until then. Restore instead waits until the backup is `--max-clock-skew` old. This leaves a
-gap: a client more than 5 s ahead, and a restore within that lead. Exporting each shard's newest request
-timestamp would close it.
+every correct client until then. The first version waited until the backup was `--max-clock-skew` (5 s) old, so a request
+of a client further ahead could be applied twice. Now each shard exports the end of its newest outcome bucket (1,024 ms wide),
+or its horizon if that is later, and restore waits until the latest of them has passed. With correct clocks that is about
+1 s after the backup at most. The option is gone.
 
 **Restore state lives in the system shard.** A local state file can be lost, or used with the wrong cluster.
 "Finished" is recorded because a repeat would otherwise bring back deleted keys.

@@ -39,10 +39,9 @@ so that damage to the state has time to show. That is little coverage; run them 
   each new number would produce a new number, and two idle nodes would flush for ever.
 - A rolled-back node that flushes before any witness answers, and then restarts again, may have passed the witnesses' numbers.
   Both cases are within the documented limit of rule C: no reachable peer shows a sign.
-- A limited node that is outside the write quorum receives no log, so it redirects reads. It also misses deletes and
-  request expiry, so its memory does not shrink by itself.
-- A snapshot is useless if the shard writes more than 16 times `RetainedLogBytes` (32 MiB) during the transfer. The leader then sends another.
-  Catch-up converges only if one transfer is faster than that.
+- A limited node that was outside the write quorum received no log, so it missed deletes and request expiry and could not shrink.
+- A snapshot is useless if the shard writes more than 16 times `RetainedLogBytes` (32 MiB) during the transfer, and catch-up
+  converged only if one transfer was faster than that. [resource-limits.md](resource-limits.md) has the fixes for both.
 
 ## Mutants
 
