@@ -154,6 +154,9 @@ func (c *connection) readFrames() {
 			}
 		}
 		c.noteAnswers(answerCount, now)
+		if sample.read > 0 {
+			c.readAnsweredAt.Store(now)
+		}
 		c.readLatency.add(sample.read)
 		c.writeLatency.add(sample.write)
 	}

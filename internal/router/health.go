@@ -57,6 +57,7 @@ type connectionHealth struct {
 	readLatency    latencyEstimate
 	writeLatency   latencyEstimate
 	lastReceivedAt atomicDuration
+	readAnsweredAt atomicDuration
 	awaitingSince  atomicDuration // first send since the last received frame, or zero
 	pingSentAt     atomicDuration // zero unless a ping is in flight
 	pingAnsweredAt atomicDuration

@@ -43,8 +43,9 @@ func (r *Router) handleResponse(conn *connection, id attemptID, result *command.
 			sample.add(op.isRead, now-answered.sentAt)
 		}
 		for overtaken := range op.iterateAttempts {
-			// Its response will find no operation, so take the lower bound now.
-			if op.isRead && overtaken.sentAt < answered.sentAt {
+			// Its response will find no operation, so take the lower bound now. If the node
+			// has answered other reads meanwhile, this one waited for its key, as it would anywhere.
+			if op.isRead && overtaken.sentAt < answered.sentAt && overtaken.conn.readAnsweredAt.Load() < answered.sentAt {
 				overtaken.conn.readLatency.add(now - overtaken.sentAt)
 			}
 		}
