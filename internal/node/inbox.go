@@ -51,13 +51,15 @@ func (b *inbox) pushCall(call func(*engine.Engine)) {
 	b.signalAndUnlock()
 }
 
-func (b *inbox) pushFrame(from quorum.NodeID, frame []byte) {
+func (b *inbox) pushFrame(from quorum.NodeID, frame []byte) bool {
 	b.mutex.Lock()
-	if len(b.pending.frameBytes) < maxInboxFrameBytes {
+	isAccepted := len(b.pending.frameBytes) < maxInboxFrameBytes
+	if isAccepted {
 		b.pending.frames = append(b.pending.frames, peerFrame{from, len(frame)})
 		b.pending.frameBytes = append(b.pending.frameBytes, frame...)
 	}
 	b.signalAndUnlock()
+	return isAccepted
 }
 
 func (b *inbox) pushRequests(requests []clientRequest, bodies []byte) bool {

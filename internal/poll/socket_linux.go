@@ -227,6 +227,7 @@ func (s *Socket) closeAttached() {
 		s.poller.Load().removeSocket(s.descriptor)
 		unix.Close(s.descriptor)
 		s.descriptor, s.backlog = -1, nil
+		s.backlogBytes.Store(0)
 		close(s.closed)
 	}
 }

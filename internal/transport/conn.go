@@ -98,6 +98,9 @@ func (c *Conn) TakeReadProgress() bool { return c.reader.progress.Swap(false) }
 func (c *Conn) Close() error {
 	c.queue.Close()
 	c.stream.Close()
+	if c.polled != nil {
+		c.polled.socket.Close() // a fault injector delays its own Close
+	}
 	return nil
 }
 

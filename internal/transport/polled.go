@@ -70,7 +70,6 @@ func (c *Conn) Serve(pauseBytes int, handleFrame func(payload []byte) error) err
 			failure := err
 			cause.CompareAndSwap(nil, &failure)
 			c.Close()
-			c.polled.socket.Close() // a fault injector delays its own Close
 		}
 	}, pauseBytes)
 	if err := cause.Load(); err != nil {

@@ -2,6 +2,7 @@
 //
 // Invariants:
 //   - Delivery is best effort. A frame for an unconnected peer is dropped and starts a dial.
+//   - A connection that has lost a frame is replaced, because some messages are repeated only after NoteConnected.
 //   - When both nodes dial at once, both keep the connection that the lower node ID dialed.
 //   - Both ends send at least one frame in two ticks, an empty one if need be, so silence means
 //     that the connection is dead. Silence is counted in ticks, not time, so that a process
@@ -25,6 +26,8 @@ const (
 	maxIdleTicks   = 60
 	minBackoff     = 10 * time.Millisecond
 	maxBackoff     = 200 * time.Millisecond
+	// A connection with a gap is replaced only once its queue is below maxDiscardedBytes.
+	maxDiscardedBytes = 1 << 20
 )
 
 // Config connects a Mesh to its node. The functions are called concurrently.
@@ -34,8 +37,8 @@ type Config struct {
 	Dial func(ctx context.Context, peer quorum.NodeID) (conn *transport.Conn, bootID uint64, err error)
 	// DropsTo reports an injected fault. Dropping whole frames keeps the other direction intact.
 	DropsTo func(peer quorum.NodeID) bool
-	// Deliver borrows frame and must not block.
-	Deliver func(from quorum.NodeID, frame []byte)
+	// Deliver borrows frame, must not block, and returns false if it drops frame.
+	Deliver func(from quorum.NodeID, frame []byte) bool
 	// NoteConnected reports a new connection: frames sent before it may have been lost.
 	NoteConnected func(peer quorum.NodeID)
 	// GetName returns the name of peer for the log.
@@ -53,6 +56,8 @@ type link struct {
 	// Since the last tick: sent covers outgoing frames, used both directions. Neither counts keepalives.
 	sent, used             atomic.Bool
 	silentTicks, idleTicks int
+	// hasGap is set once a frame in either direction has been dropped.
+	hasGap atomic.Bool
 }
 
 type peer struct {
@@ -84,13 +89,11 @@ func New(config Config) *Mesh {
 
 // Send queues a nonempty frame without blocking, and reports whether it was queued.
 func (m *Mesh) Send(to quorum.NodeID, frame []byte) bool {
-	if m.config.DropsTo(to) {
-		return false
-	}
+	isDropped := m.config.DropsTo(to)
 	m.mutex.Lock()
 	state := m.getPeer(to)
 	current := state.link
-	if current == nil && !state.dialing && time.Now().After(state.nextDial) && m.ctx.Err() == nil {
+	if current == nil && !isDropped && !state.dialing && time.Now().After(state.nextDial) && m.ctx.Err() == nil {
 		state.dialing = true
 		m.goroutines.Go(func() { m.dialPeer(to, state) })
 	}
@@ -98,9 +101,13 @@ func (m *Mesh) Send(to quorum.NodeID, frame []byte) bool {
 	if current == nil {
 		return false
 	}
+	if isDropped || !current.conn.Send(frame) {
+		current.hasGap.Store(true)
+		return false
+	}
 	current.sent.Store(true)
 	current.used.Store(true)
-	return current.conn.Send(frame)
+	return true
 }
 
 // AddAccepted takes over a connection that the peer dialed.
@@ -190,7 +197,9 @@ func (m *Mesh) receiveFrames(id quorum.NodeID, state *peer, current *link) {
 	err := current.conn.Serve(0, func(frame []byte) error {
 		if len(frame) > 0 {
 			current.used.Store(true)
-			m.config.Deliver(id, frame)
+			if !m.config.Deliver(id, frame) {
+				current.hasGap.Store(true)
+			}
 		}
 		return nil
 	})
@@ -218,7 +227,7 @@ func (m *Mesh) runTicker() {
 	}
 }
 
-// checkLinks closes dead and idle connections and sends keepalives on the others.
+// checkLinks closes connections that are dead, idle or have a gap, and sends keepalives on the others.
 func (m *Mesh) checkLinks() {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
@@ -233,9 +242,11 @@ func (m *Mesh) checkLinks() {
 		if current.idleTicks++; current.used.Swap(false) {
 			current.idleTicks = 0
 		}
-		if current.silentTicks >= maxSilentTicks || current.idleTicks >= maxIdleTicks {
+		isDropping := m.config.DropsTo(id)
+		needsReset := current.hasGap.Load() && !isDropping && current.conn.CountQueuedBytes() < maxDiscardedBytes
+		if needsReset || current.silentTicks >= maxSilentTicks || current.idleTicks >= maxIdleTicks {
 			current.conn.Close()
-		} else if !current.sent.Swap(false) && !m.config.DropsTo(id) {
+		} else if !current.sent.Swap(false) && !isDropping {
 			current.conn.Send(nil)
 		}
 	}

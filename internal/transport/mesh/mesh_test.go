@@ -16,10 +16,10 @@ import (
 // testNode is one of two nodes that are connected by pipes, in virtual time.
 type testNode struct {
 	*Mesh
-	id                        quorum.NodeID
-	other                     *testNode
-	refusesDials, dropsFrames atomic.Bool
-	dialCount, frameCount     atomic.Int64
+	id                                       quorum.NodeID
+	other                                    *testNode
+	refusesDials, dropsFrames, refusesFrames atomic.Bool
+	dialCount, frameCount, connectionCount   atomic.Int64
 }
 
 func (n *testNode) dialOther(context.Context, quorum.NodeID) (*transport.Conn, uint64, error) {
@@ -31,6 +31,11 @@ func (n *testNode) dialOther(context.Context, quorum.NodeID) (*transport.Conn, u
 	n.other.AddAccepted(n.id, 1, remote)
 	time.Sleep(time.Millisecond)
 	return local, 1, nil
+}
+
+func (n *testNode) deliverFrame(quorum.NodeID, []byte) bool {
+	n.frameCount.Add(1)
+	return !n.refusesFrames.Load()
 }
 
 // sendFrames sends a frame every 10 ms and returns how many arrived.
@@ -52,8 +57,8 @@ func runWithPair(t *testing.T, test func(t *testing.T, low, high *testNode)) {
 				Self:          node.id,
 				Dial:          node.dialOther,
 				DropsTo:       func(quorum.NodeID) bool { return node.dropsFrames.Load() },
-				Deliver:       func(quorum.NodeID, []byte) { node.frameCount.Add(1) },
-				NoteConnected: func(quorum.NodeID) {},
+				Deliver:       node.deliverFrame,
+				NoteConnected: func(quorum.NodeID) { node.connectionCount.Add(1) },
 				GetName:       func(quorum.NodeID) string { return "other" },
 				TickInterval:  time.Second,
 				Logger:        slog.New(slog.DiscardHandler),
@@ -135,4 +140,21 @@ func TestInjectedDropIsOneWay(t *testing.T) {
 		low.dropsFrames.Store(false)
 		expectCount(t, "frame count after the fault", low.sendFrames(5), 5)
 	})
+}
+
+func TestLostFrameIsFollowedByANewConnection(t *testing.T) {
+	for _, isLostBySender := range []bool{true, false} {
+		runWithPair(t, func(t *testing.T, low, high *testNode) {
+			low.sendFrames(5)
+			loss := &high.refusesFrames
+			if isLostBySender {
+				loss = &low.dropsFrames
+			}
+			loss.Store(true)
+			low.sendFrames(1)
+			loss.Store(false)
+			low.sendFrames(500)
+			expectCount(t, "receiver's connection count", high.connectionCount.Load(), 2)
+		})
+	}
 }
