@@ -61,6 +61,7 @@ func New(config Config, host Host, restored *Restored, now Time) *Engine {
 		Node: (*replicaHost)(e), Self: e.self, Now: now.Monotonic, Rand: random,
 		RecoveryTimeout:  e.options.RecoveryTimeout,
 		RetainedLogBytes: e.options.RetainedLogBytes,
+		DeferApply:       true,
 		Hedging:          e.options.Hedging,
 		LastRPCID:        random.Uint64() >> 1,
 	}
@@ -113,8 +114,8 @@ func (e *Engine) setLostState(lost bool) {
 	}
 }
 
-// Flush runs the timers that are due, emits all effects, and returns the time at which to call it again.
-func (e *Engine) Flush() time.Duration {
+// Emit runs the timers that are due, emits all effects, and returns the time at which to call it again.
+func (e *Engine) Emit() time.Duration {
 	now := e.now.Monotonic
 	ticked := isDue(&e.tickAt, now, tickInterval)
 	if isDue(&e.evaluateAt, now, evaluateInterval) || ticked {

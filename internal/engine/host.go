@@ -3,7 +3,7 @@
 // I/O and reads no clock, so the server and the simulator run the same code.
 //
 // A driver repeats three steps on one goroutine: SetTime, any number of inputs,
-// then Flush. Inputs borrow their slices only for the call.
+// then Flush (or its two parts, Emit and ApplyBacklog). Inputs borrow their slices only for the call.
 package engine
 
 import (

@@ -9,6 +9,9 @@ import (
 	"bunting.example/wqkv/internal/quorum"
 )
 
+// An iteration applies at least one in backlogShare of the entries that no request waits for.
+const backlogShare = 16
+
 // replyTarget says where the result of a request goes.
 type replyTarget struct {
 	responder responder
@@ -57,11 +60,27 @@ func (l *eventLoop) run() {
 		if l.node.inbox.requests.drainRequests(now.Monotonic, l.submitRequest) {
 			l.node.inbox.poller.Wake()
 		}
-		deadline := l.engine.Flush()
+		deadline := l.engine.Emit()
 		l.sendResponses()
-		poll.Sleep(now.Monotonic + max(pacing.getInterval(now.Monotonic), l.node.config.MinIterationInterval) - time.Since(l.startTime))
+		nextStart := now.Monotonic + max(pacing.getInterval(now.Monotonic), l.node.config.MinIterationInterval)
+		if l.applyBacklog(nextStart) {
+			l.node.inbox.poller.Wake()
+		}
+		poll.Sleep(nextStart - time.Since(l.startTime))
 		l.node.inbox.poller.Wait(deadline - time.Since(l.startTime))
 	}
+}
+
+// applyBacklog uses the time until deadline, and reports whether a backlog remains. It
+// applies a share of the backlog even after deadline, so that a saturated node keeps up.
+func (l *eventLoop) applyBacklog(deadline time.Duration) bool {
+	requiredSteps := l.engine.CountBacklog() / backlogShare / engine.ApplyStepEntries
+	for step := 0; l.engine.ApplyBacklog(); step++ {
+		if step >= requiredSteps && time.Since(l.startTime) >= deadline {
+			return true
+		}
+	}
+	return false
 }
 
 func (l *eventLoop) applyInputs(batch *inputs) {

@@ -11,7 +11,7 @@ import (
 // interval follows the process's CPU use, which makes it zero at low load on any
 // hardware. journal/event-loop.md has the measurements.
 const (
-	maxIterationInterval = 700 * time.Microsecond
+	maxIterationInterval = 400 * time.Microsecond
 	cpuSampleInterval    = 50 * time.Millisecond
 	// Pacing starts at a CPU use of pacingCores, or of pacingMachineShare on a machine
 	// so small that this is less, and reaches its maximum at fullPacingFactor times that.

@@ -16,8 +16,8 @@ func (r *Replica) Prefetch(prefetcher *kv.Prefetcher) {
 	if r.IsLeader() {
 		r.advanceCommit()
 	}
-	for index := r.appliedIndex + 1; index <= min(r.commitIndex, r.appliedIndex+maxPrefetchedEntries); index++ {
-		prefetcher.AddKey(r.store, r.log.getSlot(index).keyHash)
+	if r.mustApply() {
+		r.PrefetchEntries(prefetcher, maxPrefetchedEntries)
 	}
 	for _, round := range r.rounds {
 		if !round.isPrefetched && len(round.replies) >= round.askedCount {
@@ -29,12 +29,29 @@ func (r *Replica) Prefetch(prefetcher *kv.Prefetcher) {
 	}
 }
 
-func (r *Replica) applyCommitted() {
-	if r.appliedIndex == r.commitIndex {
-		return
+// PrefetchEntries queues the keys that ApplyEntries(limit) would write, and returns the number of entries.
+func (r *Replica) PrefetchEntries(prefetcher *kv.Prefetcher, limit int) int {
+	count := min(limit, r.CountUnapplied())
+	for offset := range uint64(count) {
+		prefetcher.AddKey(r.store, r.log.getSlot(r.appliedIndex+1+offset).keyHash)
 	}
-	answeredCount := 0
-	for r.appliedIndex < r.commitIndex {
+	return count
+}
+
+// CountUnapplied returns the number of committed entries that are not applied.
+func (r *Replica) CountUnapplied() int { return int(r.commitIndex - r.appliedIndex) }
+
+func (r *Replica) mustApply() bool {
+	return !r.env.DeferApply || r.IsLeader() || len(r.rounds) > 0 || len(r.waitingReads) > 0 || r.openRound != nil
+}
+
+// ApplyEntries applies up to limit committed entries, and returns their number.
+func (r *Replica) ApplyEntries(limit int) int {
+	count, answeredCount := min(limit, r.CountUnapplied()), 0
+	if count == 0 {
+		return 0
+	}
+	for range count {
 		r.appliedIndex++
 		switch next := r.log.getEntry(r.appliedIndex); next.kind {
 		case commandEntry:
@@ -50,6 +67,7 @@ func (r *Replica) applyCommitted() {
 	r.proposals = r.proposals[:copy(r.proposals, r.proposals[answeredCount:])]
 	r.answerWaitingReads()
 	r.compactThroughPeak()
+	return count
 }
 
 // compactLog drops applied entries from memory once every member has them, or once

@@ -134,7 +134,9 @@ func (r *Replica) Flush() {
 	if r.IsLeader() {
 		r.advanceCommit()
 	}
-	r.applyCommitted()
+	if r.mustApply() {
+		r.ApplyEntries(r.CountUnapplied())
+	}
 	r.finishRecovery()
 	r.releaseHeldWrites()
 	if r.IsLeader() {

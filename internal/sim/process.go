@@ -65,7 +65,11 @@ func (p *process) runIteration() {
 		c.freeFrames = append(c.freeFrames, received)
 	}
 	p.calls, p.frames = p.calls[:0], p.frames[:0]
-	p.wakeAt = max(p.startedAt+p.engine.Flush(), c.now+time.Microsecond)
+	p.wakeAt = max(p.startedAt+p.engine.Emit(), c.now+time.Microsecond)
+	// Followers' applied state lags at random, as on a busy node.
+	if c.random.IntN(3) == 0 {
+		p.engine.ApplyBacklog()
+	}
 	p.observeReplicas()
 	p.startAppend()
 	for index := range p.answers {
