@@ -7,6 +7,7 @@ package h2server
 //   - Methods without "takes the mutex" in their comment require it.
 //   - Input is bounded by maxStreams × streamWindowBytes, and output by maxOutputBytes plus
 //     one unsent response per stream.
+//   - A peer that stops reading or writing holds them only until a timeout: see timeouts.go.
 //   - A reset stream counts in handlerCount until its handler ends, so resets cannot multiply work.
 
 import (
@@ -58,6 +59,7 @@ type connection struct {
 	lastStreamID uint32
 	handlerCount int
 	isDraining   bool // GOAWAY has been queued
+	wasIdle      bool // endIfIdle has set the write deadline
 	isLingering  bool // the drain is complete
 	isClosed     bool
 
@@ -96,7 +98,7 @@ func (c *connection) serve(input io.Reader, preface string) {
 	ended := make(chan struct{})
 	var workers sync.WaitGroup
 	workers.Go(c.writeOutput)
-	workers.Go(func() { c.drainWhenIdle(ended) })
+	workers.Go(func() { c.enforceTimeouts(ended) })
 	err := c.readFrames(bufio.NewReaderSize(input, readBufferBytes), preface)
 	if errors.Is(err, http2.ErrFrameTooLarge) {
 		err = http2.ConnectionError(http2.ErrCodeFrameSize)
@@ -129,28 +131,14 @@ func (c *connection) close() {
 	c.hasCapacity.Signal()
 }
 
-// drainWhenIdle drains the connection after an IdleTimeout without a request. It takes the mutex.
-func (c *connection) drainWhenIdle(ended <-chan struct{}) {
-	for previousStreamID := uint32(0); ; {
-		select {
-		case <-ended:
-			return
-		case <-time.After(c.server.httpServer.IdleTimeout):
-		}
-		c.mutex.Lock()
-		isIdle := len(c.streams) == 0 && c.lastStreamID == previousStreamID
-		previousStreamID = c.lastStreamID
-		c.mutex.Unlock()
-		if isIdle {
-			c.beginDrain()
-		}
-	}
-}
-
 // beginDrain tells the peer that later streams are not processed, so it can resend them. It takes the mutex.
 func (c *connection) beginDrain() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	c.queueGoAway()
+}
+
+func (c *connection) queueGoAway() {
 	if !c.isDraining {
 		c.isDraining = true
 		mustQueue(c.framer.WriteGoAway(c.lastStreamID, http2.ErrCodeNo, nil))

@@ -6,6 +6,8 @@ import (
 	"io"
 	"net"
 	"os"
+	"runtime"
+	"strings"
 	"testing"
 	"time"
 
@@ -36,7 +38,7 @@ func (s *testServer) dialFrames(t testing.TB, settings ...http2.Setting) *frameC
 	return c
 }
 
-func (c *frameClient) sendCall(id uint32, path string, extraFields ...hpack.HeaderField) {
+func (c *frameClient) encodeHeaders(path string, extraFields ...hpack.HeaderField) []byte {
 	c.block.Reset()
 	for _, field := range append([]hpack.HeaderField{
 		{Name: ":method", Value: "POST"}, {Name: ":scheme", Value: "http"}, {Name: ":path", Value: path},
@@ -44,7 +46,15 @@ func (c *frameClient) sendCall(id uint32, path string, extraFields ...hpack.Head
 	}, extraFields...) {
 		requireNoError(c.t, c.encoder.WriteField(field))
 	}
-	requireNoError(c.t, c.WriteHeaders(http2.HeadersFrameParam{StreamID: id, BlockFragment: c.block.Bytes(), EndHeaders: true}))
+	return c.block.Bytes()
+}
+
+func (c *frameClient) sendHeaders(id uint32, path string, extraFields ...hpack.HeaderField) {
+	requireNoError(c.t, c.WriteHeaders(http2.HeadersFrameParam{StreamID: id, BlockFragment: c.encodeHeaders(path, extraFields...), EndHeaders: true}))
+}
+
+func (c *frameClient) sendCall(id uint32, path string, extraFields ...hpack.HeaderField) {
+	c.sendHeaders(id, path, extraFields...)
 	requireNoError(c.t, c.WriteData(id, true, make([]byte, envelopeBytes)))
 }
 
@@ -128,15 +138,20 @@ func TestResponseRespectsTheStreamWindow(t *testing.T) {
 	}
 }
 
-func TestInputStopsWhileOutputIsNotRead(t *testing.T) {
-	c := startServer(t, time.Minute).dialFrames(t)
+// buildPings returns 1 MiB of PING frames.
+func buildPings(t *testing.T) []byte {
 	var pings bytes.Buffer
 	for framer := http2.NewFramer(&pings, nil); pings.Len() < 1<<20; {
 		requireNoError(t, framer.WritePing(false, [8]byte{}))
 	}
+	return pings.Bytes()
+}
+
+func TestInputStopsWhileOutputIsNotRead(t *testing.T) {
+	c, pings := startServer(t, time.Minute).dialFrames(t), buildPings(t)
 	for range 128 {
 		requireNoError(t, c.socket.SetWriteDeadline(time.Now().Add(500*time.Millisecond)))
-		if _, err := c.socket.Write(pings.Bytes()); errors.Is(err, os.ErrDeadlineExceeded) {
+		if _, err := c.socket.Write(pings); errors.Is(err, os.ErrDeadlineExceeded) {
 			return
 		}
 	}
@@ -150,4 +165,89 @@ func TestIdleConnectionIsClosed(t *testing.T) {
 	}
 	_, err := io.Copy(io.Discard, c.socket)
 	requireNoError(t, err)
+}
+
+func TestStreamsThatWaitForThePeerAreReset(t *testing.T) {
+	server := startServerWithTimeouts(t, time.Minute, 250*time.Millisecond)
+	c := server.dialFrames(t, http2.Setting{ID: http2.SettingInitialWindowSize, Val: 0})
+	c.sendCall(1, "/unary/Hold")
+	c.sendCall(3, "/unary/Echo") // Its response waits for a window.
+	c.expectReset(3, http2.ErrCodeInternal)
+	c.sendHeaders(5, "/unary/Echo") // Its request never ends.
+	c.expectReset(5, http2.ErrCodeInternal)
+	c.sendCall(7, "/deadline")
+	c.expectReset(7, http2.ErrCodeInternal)
+
+	requireNoError(t, c.WriteWindowUpdate(1, 100))
+	(<-server.heldCalls).Reply(wrapperspb.Bytes(nil))
+	if data := readNext[*http2.DataFrame](c); data.StreamID != 1 {
+		t.Errorf("stream %d has a response, expected stream 1, which waited only for its handler", data.StreamID)
+	}
+}
+
+func TestIdleConnectionIsClosedAlthoughItsOutputIsNotRead(t *testing.T) {
+	c := startServer(t, 100*time.Millisecond).dialFrames(t)
+	pings := buildPings(t)
+	var err error
+	for err == nil {
+		_, err = c.socket.Write(pings)
+	}
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Error("the server kept the connection open")
+	}
+}
+
+func TestDeclaredMessageSizeReservesBoundedMemory(t *testing.T) {
+	c := startServer(t, time.Minute).dialFrames(t)
+	measureHeap := func() int64 {
+		requireNoError(t, c.WritePing(false, [8]byte{}))
+		readNext[*http2.PingFrame](c)
+		runtime.GC()
+		var stats runtime.MemStats
+		runtime.ReadMemStats(&stats)
+		return int64(stats.HeapAlloc)
+	}
+	initialBytes := measureHeap()
+	for index := range uint32(maxStreams) {
+		c.sendHeaders(2*index+1, "/unary/Echo")
+		requireNoError(t, c.WriteData(2*index+1, false, []byte{0, 0xff, 0xff, 0xff, 0xff}))
+	}
+	if grownBytes := measureHeap() - initialBytes; grownBytes > 16<<20 {
+		t.Errorf("%d requests of %d bytes hold %d MiB, expected at most 16", maxStreams, envelopeBytes, grownBytes>>20)
+	}
+}
+
+func TestHeaderBlocksAreJoinedAndBounded(t *testing.T) {
+	c := startServer(t, time.Minute).dialFrames(t)
+	sendSplitCall := func(id uint32, paddingBytes int) {
+		block := c.encodeHeaders("/unary/Echo", hpack.HeaderField{Name: "padding", Value: strings.Repeat("\t", paddingBytes)})
+		requireNoError(t, c.WriteHeaders(http2.HeadersFrameParam{StreamID: id, BlockFragment: block[:1]}))
+		requireNoError(t, c.WriteContinuation(id, false, block[1:2]))
+		requireNoError(t, c.WriteContinuation(id, true, block[2:]))
+		requireNoError(t, c.WriteData(id, true, make([]byte, envelopeBytes)))
+	}
+	sendSplitCall(1, 4<<10)
+	readNext[*http2.DataFrame](c)
+	sendSplitCall(3, 8<<10-50)
+	c.expectReset(3, http2.ErrCodeProtocol)
+	sendSplitCall(5, 12<<10)
+	if code := readNext[*http2.GoAwayFrame](c).ErrCode; code == http2.ErrCodeNo {
+		t.Errorf("GOAWAY has code %v, expected an error", code)
+	}
+}
+
+func TestStreamAfterGoAwayNeverRuns(t *testing.T) {
+	server := startServer(t, time.Minute)
+	c := server.dialFrames(t)
+	c.sendCall(1, "/unary/Hold")
+	call := <-server.heldCalls
+	server.stopConnections((*connection).beginDrain)
+	lastStreamID := readNext[*http2.GoAwayFrame](c).LastStreamID
+	c.sendCall(3, "/unary/Hold")
+	requireNoError(t, c.WritePing(false, [8]byte{}))
+	readNext[*http2.PingFrame](c)
+	call.Reply(wrapperspb.Bytes(nil))
+	if data := readNext[*http2.DataFrame](c); lastStreamID != 1 || data.StreamID != 1 || len(server.heldCalls) > 0 {
+		t.Errorf("GOAWAY names stream %d, stream %d has a response and %d later calls ran; expected 1, 1 and 0", lastStreamID, data.StreamID, len(server.heldCalls))
+	}
 }

@@ -9,7 +9,6 @@ import (
 	"strings"
 
 	"golang.org/x/net/http/httpguts"
-	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
 )
 
@@ -41,9 +40,8 @@ func (s *stream) runHandler(request *http.Request) {
 		}
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
-		if c.handlerCount--; cause != nil && !s.isClosed {
-			mustQueue(c.framer.WriteRSTStream(s.id, http2.ErrCodeInternal))
-			s.close()
+		if c.handlerCount--; cause != nil {
+			s.reset()
 		}
 	}()
 	writer := &responseWriter{stream: s, header: http.Header{}, isHead: request.Method == http.MethodHead}

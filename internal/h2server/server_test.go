@@ -38,6 +38,10 @@ type testServer struct {
 }
 
 func startServer(t testing.TB, idleTimeout time.Duration) *testServer {
+	return startServerWithTimeouts(t, idleTimeout, time.Minute)
+}
+
+func startServerWithTimeouts(t testing.TB, idleTimeout, readHeaderTimeout time.Duration) *testServer {
 	listener := listenOnLoopback(t)
 	s := &testServer{address: listener.Addr().String(), heldCalls: make(chan *Call, 2*maxHandlers)}
 	handlers := map[string]UnaryHandler{
@@ -50,7 +54,7 @@ func startServer(t testing.TB, idleTimeout time.Duration) *testServer {
 			call.Reply(&request)
 		},
 	}
-	httpServer := &http.Server{Handler: http.HandlerFunc(echoBody), ReadHeaderTimeout: time.Minute, IdleTimeout: idleTimeout, MaxHeaderBytes: 8 << 10}
+	httpServer := &http.Server{Handler: http.HandlerFunc(echoBody), ReadHeaderTimeout: readHeaderTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: 8 << 10}
 	s.Server = Attach(httpServer, func(request *http.Request) UnaryHandler { return handlers[request.RequestURI] }, slog.New(slog.DiscardHandler))
 	go httpServer.Serve(listener) //nolint:errcheck // Close ends it.
 	t.Cleanup(func() { s.Close() })
@@ -60,6 +64,10 @@ func startServer(t testing.TB, idleTimeout time.Duration) *testServer {
 func echoBody(writer http.ResponseWriter, request *http.Request) {
 	if request.URL.Path == "/panic" {
 		panic("requested by the test")
+	}
+	if request.URL.Path == "/deadline" {
+		_ = http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(10 * time.Millisecond)) // The test expects its effect.
+		_, _ = writer.Write(make([]byte, 1<<20))
 	}
 	writer.Header().Set("Content-Type", "application/grpc")
 	writer.Header().Set("Served-By", "handler")

@@ -34,6 +34,10 @@ type stream struct {
 	// request and cancel are for an http.Handler.
 	request *http.Request
 	cancel  context.CancelFunc
+	// resetTimer enforces the deadline that an http.Handler has set.
+	resetTimer *time.Timer
+	// wasWaitingForPeer is the result of the last call of resetStalledStreams.
+	wasWaitingForPeer bool
 
 	body              bytes.Buffer
 	receiveWindow     int
@@ -56,8 +60,19 @@ func (s *stream) close() {
 	if s.cancel != nil {
 		s.cancel()
 	}
+	if s.resetTimer != nil {
+		s.resetTimer.Stop()
+	}
 	if delete(c.streams, s.id); c.isDraining {
 		c.hasOutput.Signal()
+	}
+}
+
+// reset aborts the stream with a code that, unlike REFUSED_STREAM, leaves open whether the request took effect.
+func (s *stream) reset() {
+	if !s.isClosed {
+		mustQueue(s.connection.framer.WriteRSTStream(s.id, http2.ErrCodeInternal))
+		s.close()
 	}
 }
 
@@ -136,7 +151,8 @@ func (s *stream) receiveBody(data []byte, isLast bool) (message []byte, err erro
 		}
 	}
 	if s.body.Len() == 0 {
-		s.body.Grow(min(getEnvelopeSize(data), streamWindowBytes))
+		// The declared size is trusted only in proportion to the bytes that have arrived.
+		s.body.Grow(min(getEnvelopeSize(data), len(data)*(streamWindowBytes/initialMaxFrameBytes)))
 	}
 	s.body.Write(data)
 	if message = unwrapMessage(s.body.Bytes()); message != nil && isLast {

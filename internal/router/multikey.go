@@ -2,6 +2,7 @@ package router
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strconv"
 	"sync/atomic"
@@ -38,17 +39,22 @@ func newBatchWindow() *batchWindow {
 	return window
 }
 
-func (w *batchWindow) updateEstimate(results []command.Result) {
-	var valueBytes int
-	for index := range results {
-		valueBytes += len(results[index].Value)
-	}
-	w.resultBytes.Store(max(int64(valueBytes/len(results)+resultOverheadBytes), w.resultBytes.Load()/4))
+func (w *batchWindow) updateEstimate(valueBytes int64, resultCount int) {
+	w.resultBytes.Store(max(valueBytes/int64(resultCount)+resultOverheadBytes, w.resultBytes.Load()/4))
 }
+
+// ErrNotReserved reports that the reserveBytes function of BatchGetWithin refused a value.
+var ErrNotReserved = errors.New("a value exceeds the caller's memory limit")
 
 // BatchGet returns one result per key, with status OK or NotFound. It fails
 // with an *Error if any read fails.
 func (r *Router) BatchGet(ctx context.Context, keys []string) ([]command.Result, error) {
+	return r.BatchGetWithin(ctx, keys, func(int) bool { return true })
+}
+
+// BatchGetWithin is BatchGet that copies a value only if reserveBytes accepts its size, and otherwise
+// fails with ErrNotReserved. reserveBytes is called concurrently and must not block.
+func (r *Router) BatchGetWithin(ctx context.Context, keys []string, reserveBytes func(sizeBytes int) bool) ([]command.Result, error) {
 	if len(keys) > MaxBatchKeys {
 		return nil, &Error{Status: command.StatusInvalid, Message: fmt.Sprintf("keys has %d entries; the limit is %d", len(keys), MaxBatchKeys)}
 	}
@@ -71,9 +77,12 @@ func (r *Router) BatchGet(ctx context.Context, keys []string) ([]command.Result,
 		if err := r.batchWindow.capacity.Acquire(ctx, expectedBytes); err != nil {
 			return nil, &Error{Status: command.StatusUnavailable, Message: fmt.Sprintf("keys[%d]: not read in time: %v", start, err), Cause: err}
 		}
-		r.readChunk(ctx, keys[start:end], results[start:end])
-		r.batchWindow.updateEstimate(results[start:end])
+		valueBytes, isReserved := r.readChunk(ctx, keys[start:end], results[start:end], reserveBytes)
+		r.batchWindow.updateEstimate(valueBytes, end-start)
 		r.batchWindow.capacity.Release(expectedBytes)
+		if !isReserved {
+			return nil, ErrNotReserved
+		}
 		for index := start; index < end; index++ {
 			if result := &results[index]; IsFailure(result.Status) {
 				return nil, &Error{Status: result.Status, Message: fmt.Sprintf("keys[%d]: %s", index, result.Message), Cause: ctx.Err()}
@@ -83,16 +92,22 @@ func (r *Router) BatchGet(ctx context.Context, keys []string) ([]command.Result,
 	return results, nil
 }
 
-// readChunk reads all keys at once, into results.
-func (r *Router) readChunk(ctx context.Context, keys []string, results []command.Result) {
+// readChunk reads all keys at once, into results. It returns the size of their values, and whether reserveBytes accepted all.
+func (r *Router) readChunk(ctx context.Context, keys []string, results []command.Result, reserveBytes func(int) bool) (valueBytes int64, isReserved bool) {
 	handles := make([]attemptID, len(keys))
 	deadline, _ := ctx.Deadline()
 	done := make(chan struct{})
-	var finishedCount atomic.Int64
+	var finishedCount, receivedBytes atomic.Int64
+	var isRefused atomic.Bool
 	for index, key := range keys {
 		request := command.Command{Kind: command.Get, Key: []byte(key)}
 		handles[index] = r.submit(r.FindShard(request.Key), &request, deadline, false, func(result *command.Result) {
-			results[index] = cloneResult(result)
+			receivedBytes.Add(int64(len(result.Value)))
+			if reserveBytes(len(result.Value)) {
+				results[index] = cloneResult(result)
+			} else {
+				isRefused.Store(true)
+			}
 			if finishedCount.Add(1) == int64(len(results)) {
 				close(done)
 			}
@@ -106,6 +121,7 @@ func (r *Router) readChunk(ctx context.Context, keys []string, results []command
 		}
 		<-done
 	}
+	return receivedBytes.Load(), !isRefused.Load()
 }
 
 // Scan returns about limit keys (0: DefaultScanLimit) that start with prefix,

@@ -53,6 +53,10 @@ type Config struct {
 	ShutdownTimeout time.Duration
 	// Logger defaults to slog.Default.
 	Logger *slog.Logger
+
+	// Tests lower these limits. Zero selects defaultMaxResponseBytes and defaultTransferTimeout.
+	maxResponseBytes int64
+	transferTimeout  time.Duration
 }
 
 // DefaultConfig returns the production settings, without Name and DataDirectory.

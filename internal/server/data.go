@@ -88,22 +88,21 @@ func (d *dataService) BatchGet(ctx context.Context, request *connect.Request[wqk
 	}
 	ctx, cancel := shortenDeadline(ctx, d.timeout)
 	defer cancel()
-	response, valueBytes := &wqkvv1.BatchGetResponse{}, 0
+	response, charge := &wqkvv1.BatchGetResponse{}, getResponseCharge(ctx)
 	for keys := range slices.Chunk(request.Msg.Keys, batchChunkKeys) {
-		results, err := d.router.BatchGet(ctx, keys)
-		if err != nil && len(response.Results) > 0 {
+		results, err := d.router.BatchGetWithin(ctx, keys, charge.reserveBytes)
+		switch {
+		case errors.Is(err, router.ErrNotReserved):
+			return nil, charge.describeRefusal()
+		case err != nil && len(response.Results) > 0:
 			return nil, annotateError(convertRouterError(err), fmt.Sprintf("after the first %d keys", len(response.Results)))
-		} else if err != nil {
+		case err != nil:
 			return nil, convertRouterError(err)
 		}
 		for index, result := range results {
-			valueBytes += len(result.Value)
 			response.Results = append(response.Results, &wqkvv1.BatchGetResult{
 				Key: keys[index], Found: result.Status == command.StatusOK, Value: result.Value, Version: result.Version,
 			})
-		}
-		if valueBytes > maxBatchValueBytes {
-			return nil, newError(connect.CodeInvalidArgument, "the values exceed the limit of %d bytes per response; request fewer keys", maxBatchValueBytes)
 		}
 	}
 	return connect.NewResponse(response), nil
@@ -117,8 +116,13 @@ func (d *dataService) Scan(ctx context.Context, request *connect.Request[wqkvv1.
 		return nil, convertRouterError(err)
 	}
 	response := &wqkvv1.ScanResponse{Entries: make([]*wqkvv1.Entry, len(entries)), Cursor: cursor}
+	sizeBytes := 0
 	for index, entry := range entries {
 		response.Entries[index] = &wqkvv1.Entry{Key: string(entry.Key), Value: entry.Value, Version: entry.Version}
+		sizeBytes += len(entry.Key) + len(entry.Value)
+	}
+	if charge := getResponseCharge(ctx); !charge.reserveBytes(sizeBytes) {
+		return nil, charge.describeRefusal()
 	}
 	return connect.NewResponse(response), nil
 }

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"net/http"
 	"net/http/pprof"
 	"slices"
@@ -60,7 +61,9 @@ func (s *server) buildHandler(service *dataService) http.Handler {
 
 	dataPath, data := wqkvv1connect.NewKVHandler(service,
 		buildHandlerOptions(maxDataRequestBytes), connect.WithInterceptors(connect.UnaryInterceptorFunc(rejectUnknownFields)))
-	data = limitConcurrency(checkBody(data, maxDataRequestBytes), service.limiter)
+	budget := &responseBudget{limitBytes: cmp.Or(s.config.maxResponseBytes, defaultMaxResponseBytes)}
+	data = limitResponses(checkBody(data, maxDataRequestBytes), budget, s.config.RequestTimeout+cmp.Or(s.config.transferTimeout, defaultTransferTimeout))
+	data = limitConcurrency(data, service.limiter)
 	route(security.RoleWrite, data, dataPath)
 	route(security.RoleRead, data, readProcedures...)
 

@@ -1,0 +1,78 @@
+package server
+
+import (
+	"context"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"bunting.example/wqkv/internal/command"
+)
+
+const (
+	// defaultMaxResponseBytes admits two of the largest responses. Encoding them takes as much again, or a third more for JSON.
+	defaultMaxResponseBytes = 2 * maxBatchValueBytes
+	// unchargedResponseBytes is the size of a Get, so that large responses never cause the refusal of small ones.
+	unchargedResponseBytes = command.MaxValueBytes
+	// defaultTransferTimeout is added to the request timeout for reading the request and writing the response.
+	defaultTransferTimeout = 30 * time.Second
+)
+
+// responseBudget bounds the values that BatchGet and Scan responses hold until they are written.
+// A response is charged as its values arrive and never waits, so responses cannot deadlock.
+type responseBudget struct {
+	limitBytes int64
+	usedBytes  atomic.Int64
+}
+
+// responseCharge is the share of one response. Its methods are safe for concurrent use.
+type responseCharge struct {
+	budget *responseBudget
+	// valueBytes includes refused and uncharged values.
+	valueBytes, chargedBytes atomic.Int64
+}
+
+type responseChargeKey struct{}
+
+func getResponseCharge(ctx context.Context) *responseCharge {
+	return ctx.Value(responseChargeKey{}).(*responseCharge)
+}
+
+// reserveBytes reports whether the response may hold sizeBytes more.
+func (c *responseCharge) reserveBytes(sizeBytes int) bool {
+	size := int64(sizeBytes)
+	switch totalBytes := c.valueBytes.Add(size); {
+	case totalBytes <= unchargedResponseBytes:
+		return true
+	case totalBytes > maxBatchValueBytes:
+		return false
+	case c.budget.usedBytes.Add(size) > c.budget.limitBytes:
+		c.budget.usedBytes.Add(-size)
+		return false
+	}
+	c.chargedBytes.Add(size)
+	return true
+}
+
+// describeRefusal returns the error for a response whose reserveBytes has failed.
+func (c *responseCharge) describeRefusal() *connect.Error {
+	if c.valueBytes.Load() > maxBatchValueBytes {
+		return newError(connect.CodeInvalidArgument, "the values exceed the limit of %d bytes per response; request fewer keys", maxBatchValueBytes)
+	}
+	return newError(connect.CodeResourceExhausted, "node is overloaded: unsent responses have reached their limit of %d bytes", c.budget.limitBytes)
+}
+
+// limitResponses gives each request a responseCharge, and aborts it after timeout, so that a
+// caller that stops reading or writing holds neither the budget nor a requestLimiter slot.
+func limitResponses(next http.Handler, budget *responseBudget, timeout time.Duration) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		controller, deadline := http.NewResponseController(writer), time.Now().Add(timeout)
+		// HTTP/2 has no read deadline, because its write deadline resets the whole stream.
+		_, _ = controller.SetReadDeadline(deadline), controller.SetWriteDeadline(deadline)
+		charge := &responseCharge{budget: budget}
+		defer func() { budget.usedBytes.Add(-charge.chargedBytes.Load()) }()
+		next.ServeHTTP(writer, request.WithContext(context.WithValue(request.Context(), responseChargeKey{}, charge)))
+	})
+}
