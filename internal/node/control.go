@@ -56,9 +56,15 @@ func (n *Node) waitUntil(ctx context.Context, isDone func(*engine.Engine) (bool,
 	}
 }
 
-// GetStatus returns the state of the engine.
+// GetStatus returns the state of the engine. It visits every shard, and a readiness check needs no
+// credential, so an iteration of the event loop serves only one call.
 func (n *Node) GetStatus(ctx context.Context) (engine.Status, error) {
-	return queryLoop(ctx, n, func(e *engine.Engine) (engine.Status, error) { return e.GetStatus(), nil })
+	if err := n.statusLimit.Acquire(ctx, 1); err != nil {
+		return engine.Status{}, err
+	}
+	defer n.statusLimit.Release(1)
+	// An abandoned call would still run, outside the limit.
+	return queryLoop(context.WithoutCancel(ctx), n, func(e *engine.Engine) (engine.Status, error) { return e.GetStatus(), nil })
 }
 
 // GetShardStatus returns the state of the local replica, or engine.ErrNoReplica.

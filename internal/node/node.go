@@ -17,6 +17,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"bunting.example/wqkv/internal/engine"
 	"bunting.example/wqkv/internal/fault"
 	"bunting.example/wqkv/internal/placement"
@@ -66,10 +68,11 @@ type Node struct {
 	inbox  *inbox
 	loop   *eventLoop
 
-	maps      mapState
-	disk      diskQueues
-	snapshots snapshotLimits
-	traffic   trafficCounters
+	maps        mapState
+	disk        diskQueues
+	snapshots   snapshotLimits
+	traffic     trafficCounters
+	statusLimit *semaphore.Weighted
 	// relayCount is the number of relayed requests in flight.
 	relayCount                           atomic.Int64
 	peerErrors, clientErrors, diskErrors logLimiter
@@ -96,13 +99,14 @@ func Open(config Config) (*Node, error) {
 		return nil, err
 	}
 	n := &Node{
-		config:    config,
-		id:        placement.DeriveNodeID(config.Name),
-		bootID:    drawNonzeroID(),
-		logger:    cmp.Or(config.Logger, slog.Default()),
-		store:     store,
-		disk:      newDiskQueues(),
-		snapshots: newSnapshotLimits(config.SnapshotBytesPerSecond),
+		config:      config,
+		id:          placement.DeriveNodeID(config.Name),
+		bootID:      drawNonzeroID(),
+		logger:      cmp.Or(config.Logger, slog.Default()),
+		store:       store,
+		disk:        newDiskQueues(),
+		statusLimit: semaphore.NewWeighted(1),
+		snapshots:   newSnapshotLimits(config.SnapshotBytesPerSecond),
 	}
 	if err := n.start(); err != nil {
 		return nil, errors.Join(err, store.Close())
