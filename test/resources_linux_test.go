@@ -101,12 +101,29 @@ func TestSlowCatchUpConvergesInBoundedSpace(t *testing.T) {
 	requireNoError(t, c.RestartNodes(ctx, victim))
 	requireNoError(t, c.SetFault(ctx, &wqkvv1.SetFaultRequest{NetworkDelay: delay, DiskDelay: delay}, victim))
 
+	// The disk is measured after every batch, because it shrinks again once the victim has caught up.
+	peakDiskBytes := map[string]int64{}
+	writeBatch := func(batch dataSet) {
+		c.writeData(batch)
+		for _, node := range c.Nodes {
+			peakDiskBytes[node.ID] = max(peakDiskBytes[node.ID], measureDirectory(t, node.DataDirectory))
+		}
+	}
+	writeUntilReady := func(batch dataSet, pause time.Duration) {
+		recoveries := make(chan error, 1)
+		go func() { recoveries <- c.WaitForRecovery(ctx) }()
+		for ; len(recoveries) == 0; time.Sleep(pause) {
+			writeBatch(batch)
+		}
+		requireNoError(t, <-recoveries)
+	}
+
 	// Unpaced writes can exceed the victim's throughput, one send window per round trip. Its recovery must end even so.
 	for range minWrittenBytes / (data.keyCount * data.valueBytes) {
-		c.writeData(data)
+		writeBatch(data)
 	}
 	c.waitUntil(func(ctx context.Context) error {
-		c.writeData(data)
+		writeBatch(data)
 		status, err := c.ConnectAdmin(victim.APIURL).GetNodeStatus(ctx, connect.NewRequest(&wqkvv1.GetNodeStatusRequest{}))
 		if err == nil && (status.Msg.RecoveringCount > 0 || len(status.Msg.Shards) <= int(c.Config.Settings.ShardCount)) {
 			err = fmt.Errorf("the victim has not recovered: %v", status.Msg.Shards)
@@ -114,16 +131,17 @@ func TestSlowCatchUpConvergesInBoundedSpace(t *testing.T) {
 		return err
 	})
 	// Below that throughput, it must also catch up with every leader while the writes continue.
-	recoveries := make(chan error, 1)
-	go func() { recoveries <- c.WaitForRecovery(ctx) }()
-	for pacer := time.Tick(100 * time.Millisecond); len(recoveries) == 0; <-pacer {
-		c.writeData(dataSet{data.prefix, 32, data.valueBytes})
+	writeUntilReady(dataSet{data.prefix, 32, data.valueBytes}, 100*time.Millisecond)
+	// Once the delay ends, it must catch up under unpaced writes too.
+	for range minWrittenBytes / 2 / (data.keyCount * data.valueBytes) {
+		writeBatch(data)
 	}
-	requireNoError(t, <-recoveries)
+	requireNoError(t, c.SetFault(ctx, &wqkvv1.SetFaultRequest{}, c.Nodes...))
+	writeUntilReady(data, 0)
 	requireNoError(t, c.CompareDigests(ctx))
 	for _, node := range c.Describe().Nodes {
-		diskBytes, memoryBytes := measureDirectory(t, node.DataDirectory), readPeakMemory(t, node.PID)
-		t.Logf("node %s: %d MiB on disk, %d MiB of peak memory", node.ID, diskBytes>>20, memoryBytes>>20)
+		diskBytes, memoryBytes := peakDiskBytes[node.ID], readPeakMemory(t, node.PID)
+		t.Logf("node %s: peaks of %d MiB on disk and %d MiB of memory", node.ID, diskBytes>>20, memoryBytes>>20)
 		if diskBytes > maxDiskBytes || memoryBytes > maxMemoryBytes {
 			t.Errorf("node %s exceeds %d MiB on disk or %d MiB of memory", node.ID, maxDiskBytes>>20, maxMemoryBytes>>20)
 		}

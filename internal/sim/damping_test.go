@@ -85,17 +85,16 @@ var slowdowns = map[string]func(n *node, delay time.Duration){
 
 func TestAlternatingNodeCausesAtMostFourReweights(t *testing.T) {
 	for name, setDelay := range slowdowns {
-		for _, seconds := range []time.Duration{1, 3, 10, 20, 30} {
+		// 17 s is just above the first probation, so the node relapses as its votes return.
+		for _, test := range []struct{ seconds, replicaCount int }{{1, 6}, {3, 6}, {10, 6}, {17, 5}, {17, 7}, {20, 6}, {30, 5}, {30, 6}, {30, 7}} {
 			// period is the length of each slow and each healthy interval.
-			period := seconds * time.Second
-			runProductionCluster(t, fmt.Sprint(name, " ", period), 6, func(c *cluster) {
+			period := time.Duration(test.seconds) * time.Second
+			runProductionCluster(t, fmt.Sprint(name, " ", period, " ", test.replicaCount), test.replicaCount, func(c *cluster) {
 				victim := c.findFirstLeader()
 				c.limitReweights(4, func() {
-					for range 5 * time.Minute / (2 * period) {
-						setDelay(victim, grayDelay)
-						c.runFor(period)
-						setDelay(victim, 0)
-						c.runFor(period)
+					for elapsed := time.Duration(0); elapsed < 5*time.Minute; elapsed += period {
+						setDelay(victim, [...]time.Duration{grayDelay, 0}[elapsed/period%2])
+						c.runFor(min(period, 5*time.Minute-elapsed))
 					}
 				})
 			})
