@@ -68,6 +68,9 @@ func (r *Reader) Uint64() uint64 {
 
 // Uvarint reads an unsigned variable-length integer.
 func (r *Reader) Uvarint() uint64 {
+	if len(r.data) > 0 && r.data[0] < 0x80 {
+		return uint64(r.Byte()) // most fields are small
+	}
 	value, size := binary.Uvarint(r.data)
 	if size <= 0 {
 		r.Fail()

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 
+	"bunting.example/wqkv/internal/kv"
 	"bunting.example/wqkv/internal/placement"
 	"bunting.example/wqkv/internal/planner"
 	"bunting.example/wqkv/internal/quorum"
@@ -89,12 +90,21 @@ func (e *Engine) markDirty(target *shard) {
 	}
 }
 
+// flushShards prefetches for a few shards at a time: the keys of a whole iteration can exceed the TLB.
 func (e *Engine) flushShards() {
-	for _, dirty := range e.dirtyShards {
-		dirty.Prefetch(&e.scratch.prefetcher)
+	start, keyCount := 0, 0
+	for index, dirty := range e.dirtyShards {
+		if keyCount += dirty.Prefetch(&e.scratch.prefetcher); keyCount >= kv.PrefetchBatchSize || index == len(e.dirtyShards)-1 {
+			e.scratch.prefetcher.Flush()
+			e.flushShardGroup(e.dirtyShards[start : index+1])
+			start, keyCount = index+1, 0
+		}
 	}
-	e.scratch.prefetcher.Flush()
-	for _, dirty := range e.dirtyShards {
+	e.dirtyShards = e.dirtyShards[:0]
+}
+
+func (e *Engine) flushShardGroup(group []*shard) {
+	for _, dirty := range group {
 		dirty.isDirty = false
 		// A reply deferred in this iteration is not in flushWaiters yet, and its batch may have completed since.
 		dirty.NoteFlush()
@@ -112,7 +122,6 @@ func (e *Engine) flushShards() {
 			e.flushWaiters = append(e.flushWaiters, dirty)
 		}
 	}
-	e.dirtyShards = e.dirtyShards[:0]
 }
 
 func (e *Engine) fastTickShardSet() {

@@ -53,11 +53,7 @@ func (t *keyTable) findPage(hash uint64) int {
 	if hash >= bounds[last] {
 		return last
 	}
-	index := 1
-	for range 2 {
-		distance := int64(hash>>1) - int64(bounds[index]>>1)
-		index = min(max(index+int(2*float64(distance)*t.pagesPerHash), 1), last-1)
-	}
+	index := t.interpolatePage(t.interpolatePage(1, hash), hash)
 	for range 8 {
 		switch {
 		case hash < bounds[index]:
@@ -70,6 +66,12 @@ func (t *keyTable) findPage(hash uint64) int {
 	}
 	index, _ = slices.BinarySearch(bounds, hash+1)
 	return index - 1
+}
+
+// interpolatePage estimates the page of hash from its distance to the page at index. It needs three pages or more.
+func (t *keyTable) interpolatePage(index int, hash uint64) int {
+	distance := int64(hash>>1) - int64(t.lowerBounds[index]>>1)
+	return min(max(index+int(2*float64(distance)*t.pagesPerHash), 1), len(t.lowerBounds)-2)
 }
 
 func (t *keyTable) findKey(hash uint64, key []byte) keyLocation {

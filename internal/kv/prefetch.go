@@ -22,12 +22,14 @@ type Prefetcher struct {
 type prefetchTarget struct {
 	table *keyTable
 	hash  uint64
-	page  *page
+	// estimate is an index of the directory.
+	estimate int
+	page     *page
 }
 
 // AddKey queues the key with keyHash, and calls Flush if the batch is full.
 func (p *Prefetcher) AddKey(store *Store, keyHash uint64) {
-	p.targets[p.count] = prefetchTarget{table: &store.keys, hash: keyHash}
+	p.targets[p.count] = prefetchTarget{table: &store.keys, hash: keyHash, estimate: 1}
 	if p.count++; p.count == len(p.targets) {
 		p.Flush()
 	}
@@ -35,6 +37,15 @@ func (p *Prefetcher) AddKey(store *Store, keyHash uint64) {
 
 // Flush loads the queued keys.
 func (p *Prefetcher) Flush() {
+	// findPage repeats these two steps from the cache; its mispredicted branches would keep their misses from overlapping.
+	for range 2 {
+		for index := range p.count {
+			if target := &p.targets[index]; len(target.table.pages) >= 3 {
+				target.estimate = target.table.interpolatePage(target.estimate, target.hash)
+				p.sink += uint32(target.table.lowerBounds[target.estimate]) + target.table.pages[target.estimate].keyCount
+			}
+		}
+	}
 	targets := p.targets[:0]
 	for _, target := range p.targets[:p.count] {
 		if len(target.table.pages) > 0 {

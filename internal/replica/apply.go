@@ -11,22 +11,23 @@ const (
 // maxPrefetchedEntries keeps the keys of a long catch-up from evicting each other before they are used.
 const maxPrefetchedEntries = 256
 
-// Prefetch queues the keys that the next Flush is likely to read or write.
-func (r *Replica) Prefetch(prefetcher *kv.Prefetcher) {
+// Prefetch queues the keys that the next Flush is likely to read or write, and returns their number.
+func (r *Replica) Prefetch(prefetcher *kv.Prefetcher) (keyCount int) {
 	if r.IsLeader() {
 		r.advanceCommit()
 	}
 	if r.mustApply() {
-		r.PrefetchEntries(prefetcher, maxPrefetchedEntries)
+		keyCount = r.PrefetchEntries(prefetcher, maxPrefetchedEntries)
 	}
 	for _, round := range r.rounds {
 		if !round.isPrefetched && len(round.replies) >= round.askedCount {
-			round.isPrefetched = true
+			round.isPrefetched, keyCount = true, keyCount+len(round.reads)
 			for index := range round.reads {
 				prefetcher.AddKey(r.store, round.reads[index].keyHash)
 			}
 		}
 	}
+	return keyCount
 }
 
 // PrefetchEntries queues the keys that ApplyEntries(limit) would write, and returns the number of entries.

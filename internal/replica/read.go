@@ -167,6 +167,9 @@ func (r *Replica) completeRound(round *readRound) bool {
 		r.redirectRound(round, 0)
 		return true
 	}
+	if len(round.replies) == 0 && round.askedCount > 0 && round.widenedAt == 0 {
+		return false
+	}
 	if !r.hasQuorum(quorum.Read, r.collectPositions(round, r.log.last)) {
 		return r.redirectIfBehind(round)
 	}
