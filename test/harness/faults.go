@@ -57,6 +57,8 @@ type faultRound struct {
 	settings map[string]*wqkvv1.SetFaultRequest
 	// victims do not count toward the quorum from which progress is required.
 	victims, killed, paused []devcluster.Node
+	restarted               []devcluster.Node
+	hasPartialPartition     bool
 }
 
 func (l *Local) newFaultRound(random *rand.Rand, holdTime time.Duration) *faultRound {
@@ -69,7 +71,17 @@ func (l *Local) newFaultRound(random *rand.Rand, holdTime time.Duration) *faultR
 
 // injectFault acts on processes and disks at once. Network and disk delays wait for applySettings.
 func (r *faultRound) injectFault(ctx context.Context, kind FaultKind, victim devcluster.Node) error {
-	r.victims = append(r.victims, victim)
+	switch kind {
+	case SlowNetwork, SlowDisk: // The node is responsive, so progress is promised even if a quorum needs it.
+	case Restart:
+		r.restarted = append(r.restarted, victim)
+	default:
+		r.victims = append(r.victims, victim)
+	}
+	// Only a partial partition may keep a restarted node recovering beyond the recovery timeout.
+	if r.hasPartialPartition = r.hasPartialPartition || kind == DropLinks; r.hasPartialPartition {
+		r.victims, r.restarted = append(r.victims, r.restarted...), nil
+	}
 	delay := durationpb.New([]time.Duration{20, 100, 800}[r.random.IntN(3)] * time.Millisecond)
 	switch kind {
 	case Kill:

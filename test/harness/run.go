@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -16,6 +17,7 @@ import (
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
 	"bunting.example/wqkv/internal/devcluster"
 	"bunting.example/wqkv/internal/placement"
+	"bunting.example/wqkv/internal/quorum"
 	"bunting.example/wqkv/test/history"
 	"bunting.example/wqkv/test/workload"
 )
@@ -96,9 +98,14 @@ func saveHistory(recorded history.History, outputDirectory string) error {
 
 // WaitForProgress requires new answers from every data shard and through every interface within ProgressTimeout.
 func (r *Run) WaitForProgress(ctx context.Context) error {
+	_, err := r.waitForUnblockedShards(ctx, func(context.Context) []quorum.ShardID { return nil })
+	return err
+}
+
+func (r *Run) waitForUnblockedShards(ctx context.Context, listBlockedShards func(context.Context) []quorum.ShardID) (skipped []quorum.ShardID, err error) {
 	ctx, cancel := context.WithTimeout(ctx, ProgressTimeout)
 	defer cancel()
-	return r.clients.WaitForProgress(ctx, r.clusterMap)
+	return r.clients.WaitForProgress(ctx, r.clusterMap, listBlockedShards)
 }
 
 // InjectFaults injects each of kinds once, in a seeded order, and repeats that until minDuration has passed.
@@ -134,10 +141,11 @@ func (l *Local) runFaultRound(ctx context.Context, run *Run, kind FaultKind, ran
 	err = errors.Join(err, round.applySettings(ctx))
 	injectedTime, result := time.Now(), "progress"
 	if err == nil {
-		if err = round.waitForProgress(ctx, run); errors.Is(err, errNoQuorum) {
-			result, err = "no quorum", nil
-		} else if err != nil {
+		var skipped []quorum.ShardID
+		if skipped, err = run.waitForUnblockedShards(ctx, round.listBlockedShards); err != nil {
 			round.logReplicas(ctx, run)
+		} else if len(skipped) > 0 {
+			result = fmt.Sprint("no quorum in shards ", skipped)
 		}
 	}
 	progressDelay := time.Since(injectedTime)
@@ -150,22 +158,6 @@ func (l *Local) runFaultRound(ctx context.Context, run *Run, kind FaultKind, ran
 	run.Logf("%s %q: %s after %v, recovered in %v", startTime.Format("15:04:05.000"), names, result,
 		progressDelay.Round(time.Millisecond), time.Since(healedTime).Round(time.Millisecond))
 	return nil
-}
-
-var errNoQuorum = errors.New("the victims hold too many votes of a table")
-
-// waitForProgress returns errNoQuorum if progress is not promised: forced or automatic changes can leave a table that tolerates only one failure.
-func (r *faultRound) waitForProgress(ctx context.Context, run *Run) error {
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	go func() {
-		for workload.Sleep(ctx, adminTimeout) {
-			if r.hasBlockedShard(ctx) {
-				cancel(errNoQuorum)
-			}
-		}
-	}()
-	return run.WaitForProgress(ctx)
 }
 
 // listReplicas returns the replicas of each node that answers.
@@ -189,15 +181,29 @@ func (r *faultRound) logReplicas(ctx context.Context, run *Run) {
 	}
 }
 
-func (r *faultRound) hasBlockedShard(ctx context.Context) bool {
-	for _, replicas := range r.listReplicas(ctx, r.ListOtherNodes(r.victims...)) {
-		for _, replica := range replicas {
-			if r.sumSurvivingVotes(replica.Members) < replica.WriteThreshold || r.sumSurvivingVotes(replica.PreviousMembers) < replica.PreviousWriteThreshold {
-				return true
-			}
+// listBlockedShards returns the data shards whose progress is not promised: forced or automatic
+// changes can leave a table that tolerates only one failure.
+func (r *faultRound) listBlockedShards(ctx context.Context) []quorum.ShardID {
+	return r.findBlockedShards(slices.Concat(slices.Collect(maps.Values(r.listReplicas(ctx, r.ListOtherNodes(r.victims...))))...))
+}
+
+// findBlockedShards ignores the older table of a lagging or removed replica.
+func (r *faultRound) findBlockedShards(replicas []*wqkvv1.ShardStatus) (blocked []quorum.ShardID) {
+	if len(r.victims) < 2 {
+		return nil
+	}
+	newestEpochs := map[uint32]uint64{}
+	for _, replica := range replicas {
+		newestEpochs[replica.Shard] = max(newestEpochs[replica.Shard], replica.Epoch)
+	}
+	for _, replica := range replicas {
+		shard := quorum.ShardID(replica.Shard)
+		lacksVotes := r.sumSurvivingVotes(replica.Members) < replica.WriteThreshold || r.sumSurvivingVotes(replica.PreviousMembers) < replica.PreviousWriteThreshold
+		if lacksVotes && shard != quorum.SystemShard && replica.Epoch == newestEpochs[replica.Shard] && !slices.Contains(blocked, shard) {
+			blocked = append(blocked, shard)
 		}
 	}
-	return false
+	return blocked
 }
 
 func (r *faultRound) sumSurvivingVotes(members []*wqkvv1.Member) (votes uint32) {

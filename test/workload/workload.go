@@ -118,36 +118,60 @@ func FindKey(clusterMap *placement.Map, prefix string, shard quorum.ShardID) str
 	}
 }
 
-// WaitForProgress returns once each data shard has answered a new write and a new read,
-// and each interface a new write.
-func (w *Workload) WaitForProgress(ctx context.Context, clusterMap *placement.Map) error {
+// exemptionDelay is the interval at which WaitForProgress asks whether a stall is allowed.
+const exemptionDelay = 5 * time.Second
+
+// WaitForProgress returns once each data shard has answered a new write and a new read, and each
+// interface a new write. It skips and returns the stalled shards that listBlockedShards names.
+// The clients step together, so such a shard excuses the interfaces too.
+func (w *Workload) WaitForProgress(ctx context.Context, clusterMap *placement.Map, listBlockedShards func(context.Context) []quorum.ShardID) (skipped []quorum.ShardID, err error) {
 	startTime := w.getElapsed()
-	for shard := 1; shard <= clusterMap.CountDataShards(); shard++ {
-		key, results := FindKey(clusterMap, w.keyPrefix+"/probe/", quorum.ShardID(shard)), make(chan error, 1)
-		// A probe outlives ctx, because its write must be resolved for the checker.
-		w.clients.Go(func() {
-			probe := w.newSession(w.config.ClientCount)
-			results <- errors.Join(
-				probe.repeatUntilAnswered(w.attemptContext, history.Request{Kind: history.Add, Key: key, Delta: 1, Create: true}),
-				probe.repeatUntilAnswered(w.attemptContext, history.Request{Kind: history.Get, Key: key}))
-		})
-		select {
-		case err := <-results:
-			if err != nil {
-				return err
+	var blocked []quorum.ShardID
+	checks := time.Tick(exemptionDelay)
+	for shard := quorum.ShardID(1); int(shard) <= clusterMap.CountDataShards(); shard++ {
+		key := FindKey(clusterMap, w.keyPrefix+"/probe/", shard)
+		results := w.startProbe(key)
+		for isPending := true; isPending; {
+			if slices.Contains(blocked, shard) {
+				skipped = append(skipped, shard)
+				break
 			}
-		case <-ctx.Done():
-			return fmt.Errorf("shard %d did not answer a write and a read of %s: %w", shard, key, context.Cause(ctx))
+			select {
+			case err := <-results:
+				if isPending = false; err != nil {
+					return skipped, err
+				}
+			case <-checks:
+				blocked = listBlockedShards(ctx)
+			case <-ctx.Done():
+				return skipped, fmt.Errorf("shard %d did not answer a write and a read of %s: %w", shard, key, context.Cause(ctx))
+			}
 		}
 	}
 	for _, driver := range w.drivers {
-		for !w.hasWriteAfter(driver.getName(), startTime) {
-			if !Sleep(ctx, retryDelay) {
-				return fmt.Errorf("no write was answered over %s: %w", driver.getName(), context.Cause(ctx))
+		for len(skipped) == 0 && !w.hasWriteAfter(driver.getName(), startTime) {
+			select {
+			case <-time.After(retryDelay):
+			case <-checks:
+				skipped = listBlockedShards(ctx)
+			case <-ctx.Done():
+				return nil, fmt.Errorf("no write was answered over %s: %w", driver.getName(), context.Cause(ctx))
 			}
 		}
 	}
-	return nil
+	return skipped, nil
+}
+
+// startProbe writes and reads key. It outlives its caller, because its write must be resolved for the checker.
+func (w *Workload) startProbe(key string) <-chan error {
+	results := make(chan error, 1)
+	w.clients.Go(func() {
+		probe := w.newSession(w.config.ClientCount)
+		results <- errors.Join(
+			probe.repeatUntilAnswered(w.attemptContext, history.Request{Kind: history.Add, Key: key, Delta: 1, Create: true}),
+			probe.repeatUntilAnswered(w.attemptContext, history.Request{Kind: history.Get, Key: key}))
+	})
+	return results
 }
 
 func (w *Workload) hasWriteAfter(interfaceName string, startTime time.Duration) bool {
