@@ -23,6 +23,8 @@ func (s *series) addPoint(x, y float64) { s.points = append(s.points, plotter.XY
 func buildPanel(label string, seconds int, lines ...series) (*plot.Plot, error) {
 	panel := plot.New()
 	panel.Y.Label.Text, panel.Legend.Top = label, true
+	// Labels follow their lines, because a viewer's substitute font may be wider.
+	panel.Legend.Left, panel.Legend.XOffs, panel.Legend.Padding = true, 3*vg.Inch, vg.Points(3)
 	panel.Add(plotter.NewGrid())
 	for index, drawn := range lines {
 		line, err := plotter.NewLine(drawn.points)
@@ -58,7 +60,7 @@ func (r *run) drawPlot(measured *load) error {
 		return err
 	}
 	latency.Title.Text = fmt.Sprintf("%s, at %.0f operations/s", r.title, measured.report.OpsPerSecond)
-	latency.Y.Scale, latency.Y.Tick.Marker, latency.Y.Min, latency.Y.Max = plot.LogScale{}, plot.LogTicks{Prec: -1}, 0.5, max(latency.Y.Max, 1000)
+	latency.Y.Scale, latency.Y.Tick.Marker, latency.Y.Min, latency.Y.Max = plot.LogScale{}, plot.LogTicks{Prec: -1}, min(max(latency.Y.Min, 0.1), 1), max(latency.Y.Max, 2000)
 	weights, err := buildPanel("node "+victim, len(timeline), votes, leaders)
 	if err != nil {
 		return err
