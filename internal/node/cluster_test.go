@@ -17,6 +17,7 @@ import (
 	"bunting.example/wqkv/internal/engine"
 	"bunting.example/wqkv/internal/fault"
 	"bunting.example/wqkv/internal/placement"
+	"bunting.example/wqkv/internal/poll"
 	"bunting.example/wqkv/internal/router"
 	"bunting.example/wqkv/internal/storage/memfs"
 	"bunting.example/wqkv/internal/wire"
@@ -65,7 +66,7 @@ func startNode(t testing.TB, name string) *testNode {
 		n.handler <- handler
 		handler.ServeHTTP(writer, request)
 	})}
-	go func() { _ = server.Serve(n.faults.WrapListener(listener)) }()
+	go func() { _ = server.Serve(n.faults.WrapListener(poll.WrapListener(listener))) }()
 	t.Cleanup(func() {
 		n.Close()
 		server.Close()

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 
 	"bunting.example/wqkv/internal/codec"
@@ -87,7 +88,11 @@ func (s *session) handleFrame(frame []byte) error {
 	s.node.traffic.clientReceived.addFrames(1, len(frame))
 	clusterMap := s.node.ClusterMap()
 	var request wire.Request
-	for reader := codec.NewReader(frame); reader.Len() > 0; {
+	reader := codec.NewReader(frame)
+	for requestCount := 0; reader.Len() > 0; requestCount++ {
+		if requestCount == wire.MaxFrameRequests {
+			return fmt.Errorf("%w: more than %d requests", transport.ErrMalformedFrame, wire.MaxFrameRequests)
+		}
 		if err := request.Decode(&reader); err != nil {
 			return err
 		}

@@ -114,10 +114,26 @@ func TestMalformedFrameClosesOnlyItsConnection(t *testing.T) {
 	expectStatus(t, "read before init", bystander, wire.Request{Shard: 1, Body: buildGet(buildKey(0)).AppendTo(nil)}, command.StatusUnavailable)
 }
 
+func TestRequestsPerFrameAreBounded(t *testing.T) {
+	conn := startNode(t, "n1").openSession(transport.Dialer{}, AccessRead)
+	sendRequests(conn, pingRequest, wire.MaxFrameRequests)
+	countStatuses(t, conn, wire.MaxFrameRequests)
+	sendRequests(conn, pingRequest, wire.MaxFrameRequests+1)
+	var err error
+	for err == nil {
+		_, err = conn.Receive()
+	}
+	if errors.Is(err, net.ErrClosed) {
+		t.Error("the node kept the connection open")
+	}
+}
+
 func TestFullInboxRefusesWithoutTheEventLoop(t *testing.T) {
 	c := startCluster(t)
 	n := c.nodes[0]
-	conn := n.openSession(transport.Dialer{}, AccessRead)
+	// The event loop reads sockets itself, but not the embedded router's session.
+	conn, err := n.dialSession(t.Context(), n.findNode(n.id))
+	requireNoError(t, err)
 	blocked := make(chan struct{})
 	n.inbox.pushCall(func(*engine.Engine) {
 		blocked <- struct{}{}
@@ -125,7 +141,8 @@ func TestFullInboxRefusesWithoutTheEventLoop(t *testing.T) {
 	})
 	<-blocked
 	defer close(blocked)
-	sendRequests(conn, c.buildRequest(buildGet(buildKey(0))), maxQueueCost+1000)
+	sendRequests(conn, c.buildRequest(buildGet(buildKey(0))), maxQueueCost)
+	sendRequests(conn, c.buildRequest(buildGet(buildKey(0))), 1000)
 	if counts := countStatuses(t, conn, 1000); counts[command.StatusExhausted] != 1000 {
 		t.Fatalf("statuses are %v, expected 1000 refusals", counts)
 	}

@@ -33,11 +33,12 @@ type connection struct {
 	connectionHealth
 	throttle
 
-	mutex      spinMutex
-	pending    []byte
-	hasPending chan struct{}
-	isClosed   atomic.Bool // set under mutex
-	isUsed     atomic.Bool // carried an operation since the monitor last looked
+	mutex        spinMutex
+	pending      []byte
+	pendingCount int
+	hasPending   chan struct{}
+	isClosed     atomic.Bool // set under mutex
+	isUsed       atomic.Bool // carried an operation since the monitor last looked
 }
 
 func newConnection(owner *session, stream *transport.Conn, now time.Duration) *connection {
@@ -51,9 +52,10 @@ func newConnection(owner *session, stream *transport.Conn, now time.Duration) *c
 func (c *connection) enqueue(request *wire.Request) bool {
 	c.mutex.Lock()
 	backlogBytes := len(c.pending)
-	isAccepted := !c.isClosed.Load() && backlogBytes+c.stream.CountQueuedBytes() < maxBacklogBytes
+	isAccepted := !c.isClosed.Load() && c.pendingCount < wire.MaxFrameRequests && backlogBytes+c.stream.CountQueuedBytes() < maxBacklogBytes
 	if isAccepted {
 		c.pending = request.AppendTo(c.pending)
+		c.pendingCount++
 	}
 	c.mutex.Unlock()
 	if isAccepted && backlogBytes == 0 {
@@ -102,7 +104,7 @@ func (c *connection) writeFrames(ctx context.Context) {
 		r := c.session.router
 		time.Sleep(pacer.reserveFrame(r.now(), c.readLatency.Load(), r.baseline.Load()))
 		c.mutex.Lock()
-		frame, c.pending = c.pending, frame[:0]
+		frame, c.pending, c.pendingCount = c.pending, frame[:0], 0
 		c.mutex.Unlock()
 		if len(frame) == 0 {
 			continue

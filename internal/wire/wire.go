@@ -1,5 +1,5 @@
-// Package wire defines the client protocol. A frame holds any number of requests, or
-// of responses, back to back. Responses arrive in any order and echo the request's ID.
+// Package wire defines the client protocol. A frame holds requests, or
+// responses, back to back. Responses arrive in any order and echo the request's ID.
 package wire
 
 import (
@@ -18,6 +18,8 @@ const (
 	MapPath = "/cluster-map"
 	// MaxMapBytes bounds the response of MapPath.
 	MaxMapBytes = command.MaxSystemValueBytes
+	// MaxFrameRequests bounds the requests of one frame, which a node's event loop decodes without a pause.
+	MaxFrameRequests = 1 << 15
 	// NodeHeader holds the answering node's name in the response of SessionPath.
 	NodeHeader = "Wqkv-Node"
 	// OverloadMessage marks the StatusExhausted results after which a client should send that node less.
