@@ -14,7 +14,7 @@ at low load.
   writes it whole. The event loop's inbox is the same double buffer. A batch is whatever arrived during the
   previous write or iteration.
 - **A length is never trusted.** The read buffer doubles only when received bytes fill it.
-- **Separate inbox bounds.** Peer frames block their reader, client requests are refused, and completions are
+- **Separate inbox bounds.** Peer frames are dropped, client requests are refused, and completions are
   bounded by their producers, so client overload cannot shut out replication.
 - **Dead connections** are found by three ticks (3 s) with no byte received. Ticks are counted instead of time,
   so a paused process does not drop healthy peers on resuming; bytes instead of frames, so an 8 MiB entry on a
@@ -63,7 +63,7 @@ A profile at 20,000/s has 53% of the samples in system calls (socket writes 33%,
 
 - **The writer goroutine's wake-up was expected to be a large cost.** Writing inside `Send`, blocking and so the
   best case of a non-blocking version, gained nothing outside the noise at low load, and about 15% at high load by
-  making the loop slower and the batches larger. The writer goroutine stays, and the loop never touches a socket.
+  making the loop slower and the batches larger. The writer goroutine stayed until the loop took over reading too ([event-loop.md](event-loop.md)).
 - **Halving the frames was expected to halve the CPU.** A `nanosleep` that keeps iterations 250 µs apart halved them
   at 50,000/s and saved under 10%, while read p50 rose from 0.5 to 1.4 ms; 750 µs saved 30% at 2.5 ms. The
   sleep probably costs a thread hand-off of its own. It did lower read p99 at the highest rate (5 to 8 ms against 19 to

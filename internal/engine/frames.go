@@ -173,9 +173,9 @@ func (e *Engine) sendFrame(receiver *peer) {
 	receiver.isUrgent, receiver.sentAt = false, e.now.Monotonic
 }
 
-// recycleBuffer empties a buffer, and frees it if a burst has made it large.
+// recycleBuffer empties a buffer, and frees it if a burst has left it large and mostly unused.
 func recycleBuffer(buffer []byte) []byte {
-	if cap(buffer) > 4*maxFrameMessageBytes {
+	if cap(buffer) > 4*maxFrameMessageBytes && len(buffer) < cap(buffer)/16 {
 		return nil
 	}
 	return buffer[:0]
