@@ -206,7 +206,7 @@ func (v decimalValue[T]) Set(text string) (err error) {
 }
 
 func newRequestIDCommand() *cobra.Command {
-	return &cobra.Command{
+	command := &cobra.Command{
 		Use:   "request-id",
 		Short: "Print a new request ID",
 		Long:  "Print a new request ID. A write that is repeated with one ID is applied at most once.",
@@ -218,4 +218,7 @@ func newRequestIDCommand() *cobra.Command {
 			return printResult(command, map[string]client.RequestID{"request_id": id}, func(output io.Writer) { fmt.Fprintln(output, id) })
 		},
 	}
+	// A script can then pass the same flags to every data command.
+	addClientFlags(command)
+	return command
 }

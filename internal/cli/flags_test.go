@@ -106,6 +106,8 @@ func TestUsageErrorsSendNoRequest(t *testing.T) {
 	} {
 		requireSubstring(t, runCommand(t, exitUsage, strings.Fields(commandLine)...).stderr, expected)
 	}
+	requireSubstring(t, runCommand(t, exitUsage, "scan", "--limit", "x", "--json").stdout, `"error":"invalid_argument"`)
+	requireSubstring(t, runCommand(t, exitSuccess, "request-id", "--endpoints", node.URL, "--json").stdout, `"request_id"`)
 	if count := requestCount.Load(); count > 0 {
 		t.Errorf("the node received %d requests, expected none", count)
 	}

@@ -36,6 +36,10 @@ func Run(ctx context.Context, arguments []string, stdin io.Reader, stdout, stder
 	}
 	if !isParsed {
 		err = usageError{err}
+		// Flag parsing stops at the first invalid flag, which can precede --json.
+		if slices.Contains(arguments, "--json") {
+			cobra.CheckErr(root.PersistentFlags().Set("json", "true"))
+		}
 	}
 	return reportError(command, err)
 }
