@@ -53,6 +53,7 @@ A node that exits is not restarted: run its command. Node logs are DIR/n1.log an
 			return err
 		}
 		config.ServerArguments = tuning.listArguments()
+		config.WaitForEqualVotes = !serverConfig.Engine.Mechanisms.MoveVotes
 		return runDevCluster(command, config, *startTimeout)
 	}
 	return command

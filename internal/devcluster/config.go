@@ -47,6 +47,9 @@ type Config struct {
 	Settings *wqkvv1.ClusterSettings
 	// ServerArguments are appended to every node's command, so they override its other flags.
 	ServerArguments []string
+	// WaitForEqualVotes is for nodes that do not move votes. They replace the weighted tables
+	// of a new cluster within seconds, and Start then returns only after that.
+	WaitForEqualVotes bool
 	// OnProgress, if set, is called during Start with the current step.
 	OnProgress func(step string)
 	// OnNodeExit, if set, is called on another goroutine when a node exits before Stop.

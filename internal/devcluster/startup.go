@@ -2,8 +2,10 @@ package devcluster
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -34,6 +36,8 @@ func (c *Cluster) initializeCluster(ctx context.Context) error {
 		}
 	}
 
+	// An existing cluster can have a manual table, which stays unequal.
+	statusRequest := &wqkvv1.GetClusterStatusRequest{IncludeShards: c.config.WaitForEqualVotes && !c.layout.IsInitialized}
 	if !c.layout.IsInitialized {
 		c.reportProgress("initializing the cluster")
 		if _, err := admins[0].Init(ctx, connect.NewRequest(request)); err != nil {
@@ -50,13 +54,17 @@ func (c *Cluster) initializeCluster(ctx context.Context) error {
 	if err := c.waitUntil(ctx, func() error {
 		// The nodes are asked in turn, because one that was removed from the cluster has an old map.
 		attemptCount++
-		status, err := admins[attemptCount%len(admins)].GetClusterStatus(ctx, connect.NewRequest(&wqkvv1.GetClusterStatusRequest{}))
+		status, err := admins[attemptCount%len(admins)].GetClusterStatus(ctx, connect.NewRequest(statusRequest))
 		if err != nil {
 			return err
 		}
 		if settings = status.Msg.GetSettings(); !status.Msg.GetAllShardsServing() {
 			c.reportProgress("waiting for all shards to serve")
 			return fmt.Errorf("%d shards are not serving", len(status.Msg.GetShardsNotServing()))
+		}
+		if slices.ContainsFunc(status.Msg.GetShards(), hasUnequalVotes) {
+			c.reportProgress("waiting for equal votes")
+			return errors.New("a shard has unequal votes")
 		}
 		return nil
 	}); err != nil {
@@ -68,6 +76,10 @@ func (c *Cluster) initializeCluster(ctx context.Context) error {
 			c.config.DataDirectory, settings, c.config.Settings)
 	}
 	return nil
+}
+
+func hasUnequalVotes(shard *wqkvv1.ShardStatus) bool {
+	return shard.GetChanging() || slices.ContainsFunc(shard.GetMembers(), func(member *wqkvv1.Member) bool { return member.GetVotes() != 1 })
 }
 
 // waitUntil repeats check until it returns nil, a node exits or ctx ends.
