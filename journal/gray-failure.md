@@ -60,3 +60,12 @@ read meanwhile. The case then had no failure, and read p99 of 15 ms in the first
 - "Writes resume within 200 ms" was first judged by the wallet's slowest write, which is a chain of compare-and-set conflicts on a popular key
   and reaches 200 to 400 ms with no fault at 80% load. A separate stream of uncontended writes now measures it.
 - Running five clusters side by side made healthy p99 100 ms. Ratios to the healthy latency need a machine with one cluster on it.
+
+## Still missed
+
+- The slowest read of an unwritten key after a pause or kill was 21 to 35 ms at a third of saturation, and 24 to 55 ms at 80%, against a target of 25 ms.
+  It is the client's hedge delay (three latencies plus 3 ms) and one or two further attempts. At 80% the healthy maximum is itself 35 to 41 ms.
+- A delay of 100 ms stays under the 120 ms heartbeat timeout, so it is detected as slow, after about 0.7 s. Read p99 in that second was 99 ms.
+- Before the fix for overtaken reads, one of two runs at 80% refused 11,595 operations. Three runs after it refused none.
+- At five and seven replicas, a node on probation keeps zero votes although it is healthy, which holds the failure margin one lower for up to 128 s.
+  Promoting it at once would break the bound on reweights under flapping.

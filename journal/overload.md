@@ -44,3 +44,6 @@ raise that count without any overload.
 Some runs still have elections. Seven nodes share two CPUs, and one is occasionally silent for 120 ms or flushes late, so its peers
 judge it down or slow; they were not traced further. The changes stop by themselves, and latency was normal 2 s after the overload.
 Plain gRPC and JSON callers pass through a node's own client, which throttles in the same way, but were not measured under overload.
+
+Two later runs of the final code gave 140% with 83 reweights and 26 elections on two CPUs, and 176% with no reweight and 4 elections on three.
+On three CPUs the offered load was only 2.8 times the goodput, so the closed loop understates the peak.

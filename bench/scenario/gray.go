@@ -42,7 +42,7 @@ func measureGrayFailure(addFault fault) func(*run) error {
 			return err
 		}
 		checkAtMost("read p99 in the first second, ms", wallet.summarize(faultSecond, faultSecond+1).Read.P99Ms, maxOnsetRead)
-		checkAtMost("votes moved after, s", r.findFirstSecond(faultSecond, endSecond, func(s clusterState) bool { return s.sumVotes(victim) == 0 }), 3)
+		checkAtMost("votes moved after, s", r.findFirstSecond(faultSecond, endSecond, func(s clusterState) bool { return s.sumVictimVotes() == 0 }), 3)
 		return nil
 	}
 }
@@ -150,7 +150,7 @@ func measureRecovery(r *run) error {
 	before := r.observer.findState(r.getTime(faultSecond))
 	checkNoFailure(wallet)
 	checkAtMost("votes and leaders regained after, s", r.findFirstSecond(recoverySecond, lastSecond, func(s clusterState) bool {
-		return s.sumVotes(victim) >= before.sumVotes(victim) && s.countLeaders(victim) >= before.countLeaders(victim)
+		return s.sumVictimVotes() >= before.sumVictimVotes() && s.countVictimLeaders() >= before.countVictimLeaders()
 	}), lastSecond-recoverySecond)
 	findWorstP99 := func(seconds []bench.SecondReport) (worstMs float64) {
 		for _, second := range seconds {

@@ -22,10 +22,10 @@ type clusterState struct {
 	shards map[uint32]*wqkvv1.ShardStatus
 }
 
-func (s clusterState) sumVotes(node string) (votes int) {
+func (s clusterState) sumVictimVotes() (votes int) {
 	for _, shard := range s.shards {
 		for _, member := range shard.Members {
-			if member.Node == node {
+			if member.Node == victim {
 				votes += int(member.Votes)
 			}
 		}
@@ -33,9 +33,9 @@ func (s clusterState) sumVotes(node string) (votes int) {
 	return votes
 }
 
-func (s clusterState) countLeaders(node string) (count int) {
+func (s clusterState) countVictimLeaders() (count int) {
 	for _, shard := range s.shards {
-		if shard.Leader == node {
+		if shard.Leader == victim {
 			count++
 		}
 	}

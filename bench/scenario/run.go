@@ -140,6 +140,6 @@ func (r *run) printTimeline(measured *load) {
 			fmt.Printf("  hot %s", formatPercentiles(*second.Hot))
 		}
 		fmt.Printf("  send p99 %4.1f  failed %d  %s votes %d leaders %d  reweights %d elections %d\n", second.SendDelay.P99Ms,
-			second.Failed, victim, state.sumVotes(victim), state.countLeaders(victim), changes.reweights, changes.elections)
+			second.Failed, victim, state.sumVictimVotes(), state.countVictimLeaders(), changes.reweights, changes.elections)
 	}
 }

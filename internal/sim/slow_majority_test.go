@@ -13,7 +13,7 @@ import (
 func (c *cluster) describeSlowShard() string {
 	for _, shard := range c.shards {
 		leader := c.findLeader(shard)
-		if leader == nil || leader.node.sendDelay > 0 {
+		if leader == nil || leader.sendDelay > 0 {
 			return fmt.Sprintf("shard %d has no fast leader", shard.id)
 		}
 		table, fastVotes := shard.getLastCommitted().config.Table, 0
