@@ -27,6 +27,10 @@ candidate refuses a slow rival with no better log for 3 s. The changes were meas
 `TestSlowMajorityRegainsAFastWriteQuorum` holds these under 10 s. What remains is slow round trips that the protocol requires: two to
 elect, one to commit in the new term, three to replace a member. With five slow members it took 10 to 22 s.
 
+The test later failed at 10.2 s on a changed build: a shard's first election failed, the 3 s had passed, and its slow former leader won.
+The table above is one seed, and was lucky. Over six seeds of each case, 6 of 36 runs exceeded 10 s. With the refusal extended by six quorum
+round trips, 1 of 36 did (10.1 s); the others took at most 9.0 s.
+
 ## A failover at 80% of saturation overloaded one node
 
 Losing one node of seven raises the others to 93% on average, and the one that inherits the most popular shard further. Reads went only to

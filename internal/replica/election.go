@@ -16,7 +16,8 @@ const (
 	// suspectCampaignDelay lets healthy members win before a slow one tries.
 	suspectCampaignDelay = 500 * time.Millisecond
 	leaderCheckInterval  = 100 * time.Millisecond
-	// suspectRefusalDuration is how long a healthy member that campaigns refuses a slow rival.
+	// suspectRefusalDuration is how long a healthy member that campaigns refuses a slow rival,
+	// plus the quorum round trips of one failed election and a second one.
 	suspectRefusalDuration = 3 * time.Second
 )
 
@@ -225,7 +226,7 @@ func (r *Replica) handlePreVote(from quorum.NodeID, message *Message) {
 // outranksSuspect reports that this replica is healthy and campaigns with a log as good as a slow
 // rival's. Electing the rival would cost several slow round trips, and then a second election.
 func (r *Replica) outranksSuspect(rival quorum.NodeID, rivalPosition Position) bool {
-	return r.campaignAt != 0 && r.attemptCount > 0 && r.env.Now-r.firstAttemptAt < suspectRefusalDuration &&
+	return r.campaignAt != 0 && r.attemptCount > 0 && r.env.Now-r.firstAttemptAt < suspectRefusalDuration+6*r.getLatency(quorum.Write) &&
 		!rivalPosition.IsAfter(r.log.last) && r.env.Node.GetHealth(rival).Suspect && !r.env.Node.GetHealth(r.env.Self).Suspect
 }
 
