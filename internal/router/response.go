@@ -1,6 +1,7 @@
 package router
 
 import (
+	"slices"
 	"time"
 
 	"bunting.example/wqkv/internal/command"
@@ -78,6 +79,8 @@ func (r *Router) recordFailure(op *operation, answered *attempt, result *command
 		if op.isRead && result.Leader != 0 {
 			op.redirectTarget = r.getSession(result.Leader)
 			op.route.noteReadRedirect(source, now)
+		} else if result.Leader == 0 && (op.isRead || len(result.Members) > 0 && !slices.Contains(result.Members, source.id)) {
+			op.route.noteNonMember(source, now)
 		}
 	case command.StatusUnavailable, command.StatusUnknown:
 	case command.StatusExhausted:

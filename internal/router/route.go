@@ -23,6 +23,9 @@ type route struct {
 	candidates  []*session
 	memberCount int
 	rotation    int // spreads hedges and probes over the candidates
+	// skippedUntil holds the nodes that recently had no replica. Their quick redirects, with
+	// members from different times, would otherwise keep every attempt from the slower members.
+	skippedUntil map[*session]time.Duration
 
 	leader            *session
 	leaderChangedAt   time.Duration
@@ -122,6 +125,9 @@ func (op *operation) selectReplica(now time.Duration, requireHealthy bool) *conn
 	var fallback *connection
 	for offset := range candidates {
 		index := (shardRoute.rotation + offset) % len(candidates)
+		if now < shardRoute.skippedUntil[candidates[index]] {
+			continue
+		}
 		conn := candidates[index].getConnection(now)
 		if conn == nil || op.findAttempt(conn) >= 0 {
 			continue
@@ -145,6 +151,16 @@ func (op *operation) selectReplica(now time.Duration, requireHealthy bool) *conn
 		}
 	}
 	return fallback
+}
+
+// nonMemberBackoff is how long selectReplica skips a node without a replica. A redirect can still name it.
+const nonMemberBackoff = 250 * time.Millisecond
+
+func (r *route) noteNonMember(source *session, now time.Duration) {
+	if r.skippedUntil == nil {
+		r.skippedUntil = map[*session]time.Duration{}
+	}
+	r.skippedUntil[source] = now + nonMemberBackoff
 }
 
 // lastResortDelay is the age at which an operation also tries nodes that are not presumed members.
