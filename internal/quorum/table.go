@@ -80,7 +80,7 @@ func (t Table) Validate() error {
 	case read < 1 || write < 1 || read > total || write > total:
 		return fmt.Errorf("thresholds R=%d and W=%d must be between 1 and the total votes T=%d", read, write, total)
 	case read+write <= total:
-		return fmt.Errorf("R + W must exceed T: R=%d, W=%d, T=%d", read, write, total)
+		return fmt.Errorf("the sum R + W must exceed T: R=%d, W=%d, T=%d", read, write, total)
 	case 2*write <= total:
 		return fmt.Errorf("2W must exceed T: W=%d, T=%d", write, total)
 	}
