@@ -24,7 +24,7 @@ Each was reproduced before its fix.
 | 7 | Peer frames were dropped with no connection reset: full inbox, full send queue, or a short injected drop. Replicas repeat some messages only after a reset, and the simulator always gives one | No new connection after a loss | The mesh replaces a connection with a gap at its next tick |
 | 8 | An injected network delay, of up to 24 h, blocked shutdown for its duration | 15.0 s with a delay of 15 s | `Conn.Close` closes an attached socket itself |
 | 9 | A closed socket still reported its backlog | The new tests of `poll` | Reset the count |
-| 10 | The router could livelock among former members. They redirect at once, with members from different times, and were preferred to current members that were slow or not yet dialed | `TestStaleMapsWithSlowSystemShard` failed now and then: 6,222 attempts in 60 s. The reading had missed it | A node without a replica is skipped for 250 ms; 19 of 19 runs then passed |
+| 10 | The router could livelock among former members. They redirect at once, with members from different times, and were preferred to current members that were slow or not yet dialed | `TestStaleMapsWithSlowSystemShard` failed now and then: 6,222 attempts in 60 s. The reading had missed it | A node without a replica is skipped for 250 ms; 19 of 19 runs then passed. A unit test found a second cycle, through the presumed leader, which now skips it too |
 
 For defect 1, reserving the worst case before each read was rejected without a measurement: 1,000 keys would reserve 64 MiB, so
 two batches of small values would fill the budget. Waiting for the budget was rejected because partial responses would deadlock.

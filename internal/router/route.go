@@ -93,7 +93,7 @@ func (r *Router) applyHints(op *operation, answered *attempt, result *command.Re
 		if !isUnchanged {
 			r.setMembers(shardRoute, members)
 		}
-		if hint == 0 && !slices.Contains(members, shardRoute.leader.id) {
+		if hint == 0 && !slices.Contains(members, shardRoute.leader.id) && now >= shardRoute.skippedUntil[shardRoute.candidates[0]] {
 			hint = members[0]
 		}
 	}
