@@ -70,3 +70,15 @@ With the default settings, a node that alternates between 800 ms and healthy eve
 reweights per shard in 5 minutes. The first version of the test set the rebuild delay to 10 s instead of the default 60 s.
 At 20 s and 30 s the replica then moved away and back, which made 8. The bound holds only while the rebuild delay exceeds
 the slow interval.
+
+## Seeds 100,001 to 300,000: four shards without progress
+
+No seed gave a wrong answer. Four made no progress, all because an idle shard sends nothing and so kept a wrong belief. The seeds belong to
+commit `02757b9`; each is now a schedule in `internal/replica/stale_leader_test.go` that fails without its fix.
+
+| Seed | Cause | Fix |
+|---|---|---|
+| 222,065 | A wiped voter had heard of a leader, never checked on it because it had no data, and refused every pre-vote. Its vote was needed, so the shard was down for good. | A replica without data defends no leader. |
+| 224,849 | A removed leader's `Transfer` was lost, and the others went on believing in it until a write arrived. | A `LeaderCheck` shows that its sender does not lead. |
+| 268,000 | A leader was deposed and removed during a 700 ms partition, and stayed an idle leader. | A leader probes a member after a connection reset. |
+| 285,164 | A removed replica's table named nobody who could tell it so. | After six failed campaigns it asks the map's intended members. |

@@ -91,7 +91,7 @@ func (e *Engine) SetMap(clusterMap *placement.Map) {
 	}
 	e.isFirstStart = false
 	for _, shard := range e.shardList {
-		e.setPreferredLeader(shard)
+		e.setIntendedMembers(shard)
 	}
 	e.updatePeerSet()
 	for id, affinity := range clusterMap.ComputeAffinities(e.self) {

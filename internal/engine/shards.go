@@ -56,13 +56,14 @@ func (e *Engine) addShard(added *replica.Replica) *shard {
 	e.shardsByID[id] = wrapper
 	index, _ := slices.BinarySearchFunc(e.shardList, id, func(s *shard, id quorum.ShardID) int { return cmp.Compare(s.GetShard(), id) })
 	e.shardList = slices.Insert(e.shardList, index, wrapper)
-	e.setPreferredLeader(wrapper)
+	e.setIntendedMembers(wrapper)
 	return wrapper
 }
 
-func (e *Engine) setPreferredLeader(target *shard) {
+func (e *Engine) setIntendedMembers(target *shard) {
 	if id := int(target.GetShard()); e.clusterMap != nil && id < len(e.clusterMap.Shards) {
-		target.PreferredLeader = e.clusterMap.Shards[id].Members[0]
+		target.IntendedMembers = e.clusterMap.Shards[id].Members
+		target.PreferredLeader = target.IntendedMembers[0]
 	}
 }
 

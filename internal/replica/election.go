@@ -69,8 +69,9 @@ func (r *Replica) getPriority(node quorum.NodeID) uint64 {
 // acceptsCandidate reports whether this replica would let node replace its leader.
 // Each voter decides from its own view, so one bad link deposes nobody.
 func (r *Replica) acceptsCandidate(node quorum.NodeID) bool {
-	if r.leader == 0 || r.IsLeader() {
-		return r.leader == 0
+	// A replica without data never checks its leader, so it must not defend one.
+	if r.leader == 0 || r.IsLeader() || !r.HasData() {
+		return !r.IsLeader()
 	}
 	health := r.env.Node.GetHealth(r.leader)
 	return health.Suspect && (health.Down || !r.env.Node.GetHealth(node).Suspect)
@@ -125,6 +126,7 @@ func (r *Replica) VerifyLeader() {
 }
 
 func (r *Replica) handleLeaderCheck(from quorum.NodeID) {
+	r.forgetLeader(from) // only followers ask
 	if member := r.findPeer(from); !r.IsLeader() {
 		r.send(from, Message{Kind: NotLeader, Urgent: true})
 	} else if member != nil {
@@ -165,6 +167,14 @@ func (r *Replica) startPreVote() {
 		r.ballot.firstRPCID = firstRPCID
 	}
 	r.attemptCount++
+	if r.attemptCount > maxRetryDoublings {
+		// If this replica was removed long ago, no member of its table may be left to say so.
+		for _, node := range r.IntendedMembers {
+			if node != r.env.Self && !r.isInAnyConfig(node) {
+				r.send(node, Message{Kind: LeaderCheck})
+			}
+		}
+	}
 }
 
 func (r *Replica) startElection() {

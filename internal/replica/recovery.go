@@ -80,10 +80,12 @@ func (r *Replica) NotePeerRestart(node quorum.NodeID) {
 	}
 }
 
-// NoteConnectionReset makes up for lost messages: the only ones never retransmitted tell a follower of a change.
+// NoteConnectionReset makes up for lost messages: the only ones never retransmitted tell a replica of a change.
 func (r *Replica) NoteConnectionReset(node quorum.NodeID) {
 	// Another member may have become leader and removed this replica meanwhile.
-	if r.leader == node || r.findPeer(node) != nil {
+	if member := r.findPeer(node); member != nil && r.IsLeader() {
+		member.retransmitAt, member.mustProbe = 0, true
+	} else if r.leader == node || member != nil {
 		r.VerifyLeader()
 	}
 }

@@ -31,6 +31,8 @@ const (
 type Replica struct {
 	// PreferredLeader campaigns first when the shard has no leader.
 	PreferredLeader quorum.NodeID
+	// IntendedMembers are the shard's members according to the cluster map.
+	IntendedMembers []quorum.NodeID
 
 	env   *Env
 	shard quorum.ShardID

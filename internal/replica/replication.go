@@ -32,6 +32,8 @@ type progress struct {
 	// confirmed is true once the member has accepted a request sent after probeRPCID.
 	confirmed  bool
 	probeRPCID uint64
+	// mustProbe asks for one more reply without doubting the last.
+	mustProbe bool
 
 	sentCommit, acknowledgedCommit uint64
 	// retransmitAt is when to probe the member if it still owes a reply.
@@ -109,7 +111,7 @@ func (r *Replica) tickReplication() {
 }
 
 func (r *Replica) isUpToDate(member *peer) bool {
-	return member.confirmed && member.flags == 0 && member.matchIndex == r.log.last.Index && member.acknowledgedCommit >= r.commitIndex
+	return member.confirmed && !member.mustProbe && member.flags == 0 && member.matchIndex == r.log.last.Index && member.acknowledgedCommit >= r.commitIndex
 }
 
 // sendEntries sends what the member lacks, as far as its window allows, and reports whether it sent anything.
@@ -171,6 +173,7 @@ func (r *Replica) handleAppendReply(from quorum.NodeID, reply *Message) {
 		return
 	}
 	r.noteReply(member, quorum.Write, reply)
+	member.mustProbe = false
 	member.dataBytes = reply.DataBytes
 	if reply.BootID != member.bootID {
 		r.resetIncarnation(member, reply)

@@ -1,0 +1,61 @@
+package replica_test
+
+import (
+	"testing"
+
+	"bunting.example/wqkv/internal/quorum"
+	"bunting.example/wqkv/internal/replica"
+)
+
+// An idle shard sends nothing, so each belief about its leader needs an event that corrects it.
+
+func TestReplicaWithoutDataDoesNotDefendFormerLeader(t *testing.T) {
+	c := startCluster(t, majorityTable)
+	c.drop(filter{kind: replica.Snapshot})
+	c.wipe(5)
+	c.waitUntil("node 5 follows node 1", func() bool { return c.getStatus(5).Leader == 1 })
+	replies := c.record(filter{from: nodeIDs{5}, kind: replica.PreVoteReply})
+	candidate := c.getStatus(2)
+	c.nodes[5].replica.Receive(2, &replica.Message{Kind: replica.PreVote, Urgent: true, Term: candidate.Term, Position: candidate.Last})
+	c.advance(settleDelay)
+	if len(replies.captured) != 1 || !replies.captured[0].Accepted {
+		t.Fatalf("node 5 sent %d pre-vote replies, expected one that accepts", len(replies.captured))
+	}
+}
+
+func TestRemovedLeaderIsReplacedWhenItsTransferIsLost(t *testing.T) {
+	c := startCluster(t, majorityTable)
+	c.drop(filter{kind: replica.Transfer})
+	c.beginReweight(1, buildTable(2, 3, -1, 1, 1, 1, 1))
+	c.waitUntil("node 1 steps down", func() bool { return !c.getStatus(1).IsLeader })
+	c.waitForLeader(2, 3, 4, 5)
+}
+
+func TestIdleLeaderLearnsOfRemovalAfterConnectionReset(t *testing.T) {
+	c := startCluster(t, majorityTable)
+	c.advance(settleDelay)
+	c.pause(1)
+	lost := c.dropAcross(1)
+	c.elect(2)
+	c.reweight(2, buildTable(2, 3, -1, 1, 1, 1, 1))
+	c.advance(settleDelay)
+	lost.remove()
+	c.resume(1)
+	c.nodes[1].replica.NoteConnectionReset(2)
+	c.advance(settleDelay)
+	c.expectNoData(1)
+}
+
+func TestRemovedReplicaAsksIntendedMembersWhenItsPeersAreGone(t *testing.T) {
+	c := startCluster(t, buildTable(2, 2, 1, 1, 1, 0, 0))
+	c.reweight(1, buildTable(2, 2, 1, 1, 1))
+	c.crash(3)
+	c.reweight(1, buildTable(2, 2, 1, 1, -1, 0, 0))
+	c.advance(settleDelay)
+	c.reweight(1, buildTable(1, 2, -1, -1, -1, 1, 1))
+	c.waitForLeader(4, 5)
+	c.crash(1, 2)
+	c.start(3)
+	c.nodes[3].replica.IntendedMembers = []quorum.NodeID{4, 5}
+	c.waitUntil("node 3 deletes its data", func() bool { return !c.nodes[3].replica.HasData() })
+}
