@@ -8,9 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"os/exec"
 	"os/signal"
-	"path/filepath"
 	"runtime"
 	"syscall"
 	"time"
@@ -19,6 +17,7 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdmain"
 
 	"bunting.example/wqkv/internal/bench"
+	"bunting.example/wqkv/internal/devcluster"
 )
 
 const (
@@ -92,11 +91,8 @@ func compareSystems(ctx context.Context, s *settings) (err error) {
 	}
 	defer os.RemoveAll(s.directory)
 	if s.binaryPath == "" {
-		if s.binaryPath, err = filepath.Abs(filepath.Join(s.directory, "wqkv")); err != nil {
+		if s.binaryPath, err = devcluster.BuildBinary(ctx, "..", s.directory); err != nil {
 			return err
-		}
-		if output, err := exec.CommandContext(ctx, "go", "build", "-C", "..", "-o", s.binaryPath, "./cmd/wqkv").CombinedOutput(); err != nil {
-			return fmt.Errorf("build wqkv: %w: %s", err, output)
 		}
 	}
 	if err := pinProcess(os.Getpid(), s.cpus.generator); err != nil {

@@ -18,6 +18,7 @@ import (
 
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
 	"bunting.example/wqkv/client"
+
 	// Only a child process compiles the binary; this import makes a change in it invalidate the cached test result.
 	_ "bunting.example/wqkv/internal/cli"
 	"bunting.example/wqkv/internal/devcluster"
@@ -35,7 +36,7 @@ func TestMain(m *testing.M) {
 		log.Fatal(err)
 	}
 	defer os.RemoveAll(directory)
-	if binaryPath, err = harness.BuildBinary(directory); err != nil {
+	if binaryPath, err = devcluster.BuildBinary(context.Background(), ".", directory); err != nil {
 		log.Panic(err)
 	}
 	m.Run()

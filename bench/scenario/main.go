@@ -7,9 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"os/exec"
 	"os/signal"
-	"path/filepath"
 	"slices"
 	"syscall"
 	"time"
@@ -17,6 +15,7 @@ import (
 	"github.com/spf13/pflag"
 
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
+	"bunting.example/wqkv/internal/devcluster"
 )
 
 type options struct {
@@ -94,11 +93,8 @@ func runCommand(ctx context.Context) (err error) {
 	}
 	defer os.RemoveAll(o.directory)
 	if o.binaryPath == "" {
-		if o.binaryPath, err = filepath.Abs(filepath.Join(o.directory, "wqkv")); err != nil {
+		if o.binaryPath, err = devcluster.BuildBinary(ctx, "..", o.directory); err != nil {
 			return err
-		}
-		if output, err := exec.CommandContext(ctx, "go", "build", "-C", "..", "-o", o.binaryPath, "./cmd/wqkv").CombinedOutput(); err != nil {
-			return fmt.Errorf("build wqkv: %w: %s", err, output)
 		}
 	}
 	// A missed target is a result. Only a failure to measure, or an unverified answer, is an error.

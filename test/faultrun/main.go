@@ -117,7 +117,7 @@ func (o *options) runLocal(ctx context.Context) (err error) {
 		return err
 	}
 	if o.cluster.BinaryPath == "" {
-		if o.cluster.BinaryPath, err = harness.BuildBinary(o.run.OutputDirectory); err != nil {
+		if o.cluster.BinaryPath, err = devcluster.BuildBinary(context.Background(), ".", o.run.OutputDirectory); err != nil {
 			return err
 		}
 	}

@@ -8,7 +8,6 @@ import (
 	"math/rand/v2"
 	"net"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -30,15 +29,6 @@ const (
 
 // ServerArguments keep a test cluster small, and make it write checkpoints and truncate its log within seconds.
 var ServerArguments = []string{"--max-procs", "2", "--min-log-size", "1MiB"}
-
-// BuildBinary compiles the wqkv of the current module into outputDirectory.
-func BuildBinary(outputDirectory string) (string, error) {
-	path := filepath.Join(outputDirectory, "wqkv")
-	if output, err := exec.Command("go", "build", "-o", path, "bunting.example/wqkv/cmd/wqkv").CombinedOutput(); err != nil {
-		return "", fmt.Errorf("build wqkv: %w\n%s", err, output)
-	}
-	return path, nil
-}
 
 // ReservePorts returns the first of 31 free loopback ports. Other callers, in any process, skip them until the reservation is closed.
 func ReservePorts() (basePort int, reservation io.Closer, err error) {
