@@ -1,0 +1,80 @@
+# Independent check of the promises
+
+This check is model-written, by an author who wrote none of the system. It is a separate Go module, kept outside this
+repository, and shares no code with `test/` or `internal/bench`. It builds a clean export of a commit and uses only the
+documented commands, `cluster.json`, JSON, grpc-go and the Go client.
+
+## Promises and method
+
+Three `wqkv dev` clusters (7 nodes; 5, 6 and 7 replicas) run at once on 4 cores. Twelve clients per cluster send `Get`, `BatchGet`,
+`Put`, `Delete` and `Add` to all nodes, faulty ones too, with deadlines of 3 ms to 1.2 s. One write in eight is sent twice at once.
+Four more clients call `Update`, and two force random vote tables. Every attempt is recorded.
+
+The 19 phases: f nodes killed, paused, split off, cut off in each direction, or with stalled, empty, copied or rolled-back disks;
+one node at 800 ms (network, disk); random one-way links; a majority killed; all killed, also with f disks wiped; a rolling restart.
+In the disk phases one minority misses the newest writes, another loses them, and the rest pause.
+
+| Promise | Check |
+|---|---|
+| 1. A write is flushed on W votes and survives | With all but f disks delayed by 300 ms, no write is faster. Every key is read after every phase |
+| 2. Each key is linearizable; versions never repeat | Porcupine on values, versions, balances and rejection reasons. A timeout fails |
+| 3. Vote changes hide no write | The same history, under forced and automatic changes |
+| 4. Without a quorum, an explicit error | The store's own error arrives within a 2 s deadline and names the votes |
+| 5. A quorum makes progress; one slow replica does not set latency | 72 probes per fault must complete in 12 s, unless the replicas' tables show no quorum. The slow node has no votes, and p99 is under 400 ms |
+| 6. At most once; a refusal never takes effect | Resends return the first outcome. Refused writes are left out of the history, and their IDs must be unused afterwards. An `Update` counter is exact |
+| 7. Old and empty disks cause no wrong answer | The history of the disk phases |
+| Design: restoring `failure_margin` is never damped | Two nodes pause and heal; 6 s later two others are killed |
+| Commands, fields, limits and error classes | 176 checks written from the interface tables, with bad input, malformed frames, backup, membership and `--reweighting=off` |
+
+Not checked: TLS and roles, power loss (`kill -9` keeps the page cache), corrupt files, overload, zone outages, `Scan` and membership
+changes under faults, and speed. The load is light, about 150 answered operations per second per cluster.
+
+The check detects faults: it failed three builds with one line broken each (no request deduplication; recovering replicas count toward
+the threshold; a read quorum of one vote), and every run must reject three corrupted histories.
+
+## Verdicts
+
+Commit `e1cf25c`, one run of under 4 minutes on a machine with a load average near 40. An earlier run, on `242d005`, passed all seven promises.
+
+| Promise | Verdict | Evidence at 5 / 6 / 7 replicas |
+|---|---|---|
+| 1 | Holds | 48 timed flushes each; no write lost |
+| 2 | Holds | 26,280 / 23,381 / 27,152 answered operations |
+| 3 | Holds | 119 / 154 / 73 forced vote changes |
+| 4 | No wrong answer, but **late** at 5 replicas | 37 / 0 / 0 of 120 calls reached their deadline before the store's error |
+| 5 | Holds | 2,643 / 2,664 / 2,625 probes answered, 21 / 0 / 39 without a quorum; p99 173 / 118 / 142 ms |
+| 6 | Holds | 5,769 / 5,278 / 6,127 resent and 246 / 204 / 281 refused writes |
+| 7 | Holds | 6 / 6 / 9 lost disks |
+| Undamped margin | **Broken** at 5 and 7 | See below |
+| Interfaces | Hold | 176 of 176, after the fixes below |
+
+## Findings
+
+**Probation delays the failure margin at 5 and 7 replicas.** With all nodes reported healthy, two kills blocked 36 of 36 probe writes
+at 7 replicas, 9 and 21 of 36 at 5 (two runs) and none at 6. Reads went on and nothing was lost. Promise 1 is about the survival of writes and promise 5
+counts votes, so neither is broken. The design's rule is: the margin is f minus the members now slow or down, a member on probation is
+neither, and `status` itself listed all 129 shards as below their margin.
+
+| Option | Reweights per shard in 5 minutes of flapping (limit 4) | Blocked writes |
+|---|---|---|
+| As checked | At most 3 | 36 of 36 at 7 replicas |
+| `buildLimits` does not count a member on probation as degraded (one line) | 10 to 298 | Not run |
+| That, and a voter keeps its vote from its third recent fault on (15 lines) | At most 4 | 0 of 36 at 5, 6 and 7 replicas |
+
+With an odd replica count, taking a vote leaves W unchanged, so the third option costs a flapping node's shards only the smaller read quorum.
+
+**A node with an empty disk is ready too early.** `/readyz` succeeded with 0 of 129 replicas, because readiness and the recovering count
+ignore replicas without data. The check first trusted `/readyz` between phases. In one run at 7 replicas, on the build of the third option, it wiped three
+disks, saw all nodes ready, isolated two of those nodes and rolled back three disks. One shard then refused for the remaining 4 minutes with
+"lost state". The likely cause is four replicas with lost state, one more than promise 7 allows; the node logs were lost, so that is
+unproven. The check now waits until every member of every shard has caught up, and the runbook warns of the gap.
+
+**Refusals can miss the caller's deadline.** On a minority side, 2 calls in that run and 37 in the last one got their own timeout
+at 2 s. The node answers about 100 ms early, and 30 processes shared four cores, so scheduling is the likely cause; it is unproven. One cluster
+alone refused all 120 calls in time. The check's limit is unchanged.
+
+**Fixed:** `request-id` refused `--endpoints`. `--json` printed nothing after an invalid flag. `dev --reweighting=off` wrote `cluster.json`
+about 5 s before the votes were equal.
+
+**Documented:** a request whose deadline has already passed can get `deadline_exceeded`; the check failed on that once and now accepts it
+only after the deadline. A refusal names no votes if no replica is reachable.
