@@ -71,5 +71,3 @@ read meanwhile. The case then had no failure, and read p99 of 15 ms in the first
   It is the client's hedge delay (three latencies plus 3 ms) and one or two further attempts. At 80% the healthy maximum is itself 35 to 41 ms.
 - A delay of 100 ms stays under the 120 ms heartbeat timeout, so it is detected as slow, after about 0.7 s. Read p99 in that second was 99 ms.
 - Before the fix for overtaken reads, one of two runs at 80% refused 11,595 operations. Three runs after it refused none.
-- At five and seven replicas, a node on probation keeps zero votes although it is healthy, which holds the failure margin one lower for up to 128 s.
-  Promoting it at once would break the bound on reweights under flapping.

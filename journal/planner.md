@@ -57,3 +57,14 @@ Each part removed by itself:
 - At six replicas a second slow member keeps its vote. Taking it would lower the margin and leave the write quorum at three.
 - A replica moves one member at a time, in two reweights: up to 12 for a shard that changes cell.
 - A down node is rebuilt only if no reachable peer reaches it, so a cut link moves a vote but no data.
+
+## Probation delayed the failure margin
+
+With 5 or 7 replicas, a healed member kept zero votes through its probation, for up to 128 s. The independent check showed the cost: with
+every node reported healthy, two kills blocked 36 of 36 writes at 7 replicas and 9 to 21 at 5.
+
+| Option | Result |
+|---|---|
+| Leave it and document it | Breaks the rule that damping never delays the margin. |
+| Return the vote at once | Up to 298 reweights of a shard under flapping, against a limit of 4. |
+| Return it at once, and let a voter keep its vote from its third recent fault on (chosen) | No blocked write at 5, 6 or 7 replicas, and at most 4 reweights. With an odd replica count, taking one vote does not lower W anyway. |

@@ -25,6 +25,8 @@ type Verdict struct {
 	Sustained bool
 	// Probation is true for a node that is Healthy again but must not gain votes or leadership yet.
 	Probation bool
+	// Flapping is true during a fault that follows at least flappingFaultCount recent sustained faults.
+	Flapping bool
 	// Since is the monotonic time at which State began.
 	Since time.Duration
 	// RoundTrip (from this node) and Flush are recent latencies; zero if unknown.
@@ -46,22 +48,31 @@ const (
 	maxProbationFactor = 8
 	// relapseFactor times the initial probation is the fault-free time that resets the doubling.
 	relapseFactor = 16
+	// flappingFaultCount faults cost two reweights each, which is the limit of 4 in 5 minutes.
+	flappingFaultCount = 2
 )
 
 // backoff is a probation that doubles if the fault returns soon after it has ended.
 // A fault during the probation only restarts it: that probation was long enough.
 type backoff struct {
 	duration, until time.Duration
+	// faultCount counts the ended faults since the last reset.
+	faultCount int
+}
+
+func (b *backoff) isRelapse(initial, faultStart time.Duration) bool {
+	return b.duration > 0 && faultStart <= b.until+relapseFactor*initial
 }
 
 func (b *backoff) startProbation(initial, faultStart, now time.Duration) {
 	switch {
-	case b.duration == 0 || faultStart > b.until+relapseFactor*initial:
-		b.duration = initial
+	case !b.isRelapse(initial, faultStart):
+		b.duration, b.faultCount = initial, 0
 	case faultStart >= b.until:
 		b.duration = min(2*b.duration, maxProbationFactor*initial)
 	}
 	b.until = now + b.duration
+	b.faultCount++
 }
 
 // faultHistory holds a node's current or last fault, and the probation that follows.
@@ -90,6 +101,8 @@ func (m *Monitor) applyState(node *nodeState, state State, cause string, now tim
 		history.diskFault = history.diskFault || cause == causeSlowDisk
 		history.excused = state == Down && (history.excused || m.isolated || node.link.connectDeadline > 0)
 		verdict.Sustained = now-history.faultStart >= m.config.SustainedAfter
+		verdict.Flapping = history.sustained.faultCount >= flappingFaultCount &&
+			history.sustained.isRelapse(m.config.Probation, history.faultStart)
 	case previous.State == Healthy || history.excused:
 	case previous.Sustained:
 		history.sustained.startProbation(m.config.Probation, history.faultStart, now)

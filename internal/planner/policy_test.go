@@ -61,7 +61,7 @@ func TestSearchChoosesDocumentedTables(t *testing.T) {
 		{zones: "aaabbcc", classes: "hhshhhs", votes: "1111111", expected: "1101111 W4 R3"},
 		{zones: "aabbcc", classes: "hhhhhs", votes: "211111", expected: "111110 W3 R3"},
 		// Probation delays a promotion, except one that restores the margin or a fast quorum.
-		{zones: "aaaaaaa", classes: "hhhhhhp", votes: "1111110", expected: "1111110 W4 R3"},
+		{zones: "aaaaaaa", classes: "hhhhhhp", votes: "1111110", expected: "1111111 W4 R4"},
 		{zones: "aaaaaa", classes: "hhhhsp", votes: "111110", expected: "111110 W3 R3"},
 		{zones: "aaaaaaa", classes: "hhhhhdp", votes: "1111110", expected: "1111101 W4 R3"},
 		{zones: "aaaaaa", classes: "hhhhdp", votes: "111110", expected: "111101 W3 R3"},

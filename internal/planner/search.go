@@ -64,9 +64,11 @@ type tableSearch struct {
 func (s *tableSearch) buildLimits() policy {
 	downCount := countMembers(s.members, func(m *member) bool { return m.class == classDown })
 	// While a member is down, slow voters are part of the remaining margin and keep their votes.
+	// A recovered member raises the required margin at once, so damping cannot delay its promotion.
+	// Instead a flapping voter keeps its vote: with an odd replica count, taking it leaves W unchanged.
 	degradedCount := countMembers(s.members, func(m *member) bool {
-		return m.class == classDown || m.votes == 0 && !m.ready ||
-			downCount == 0 && (m.class == classSlow || m.class == classProbation && m.votes == 0)
+		isFaulty := m.class == classDown || downCount == 0 && m.class == classSlow
+		return m.votes == 0 && !m.ready || isFaulty && (m.votes == 0 || !m.verdict.Flapping)
 	})
 	if s.settings.ReplicaCount%2 == 0 {
 		// An even count keeps the full margin with one non-voter, and a second one would not shrink the write quorum.
