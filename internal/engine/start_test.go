@@ -120,3 +120,16 @@ func TestReplyToEarlierIncarnationDoesNotConfirmRead(t *testing.T) {
 	c.inFlight = append(c.inFlight, delayed...)
 	c.expectStatus(read, command.StatusUnavailable)
 }
+
+func TestWipedNodeAwaitsItsReplicas(t *testing.T) {
+	c := startCluster(t)
+	expected := len(c.nodes[5].engine.GetStatus().Shards)
+	c.partition(5)
+	c.replaceDisk(5, memfs.New())
+	if count := c.nodes[5].engine.GetStatus().AwaitedReplicas; count != expected || count == 0 {
+		t.Fatalf("the wiped node awaits %d replicas, expected %d", count, expected)
+	}
+	c.heal()
+	c.waitUntil("the replicas arrive", func() bool { return c.nodes[5].engine.GetStatus().AwaitedReplicas == 0 })
+	c.expectEqualReplicas()
+}

@@ -40,6 +40,8 @@ type Counters struct {
 type Status struct {
 	// Shards lists the replicas that hold data, in shard order.
 	Shards []ShardStatus
+	// AwaitedReplicas counts the replicas that the map assigns to this node and that have not arrived.
+	AwaitedReplicas int
 	// Peers includes this node.
 	Peers           []PeerStatus
 	Counters        Counters
@@ -61,6 +63,7 @@ func (e *Engine) GetStatus() Status {
 		DiskError:       e.diskError,
 		ResourceLimit:   e.resourceLimit,
 	}
+	status.AwaitedReplicas = e.countAwaitedReplicas()
 	status.Counters.Counters = e.env.Counters
 	for _, shard := range e.shardList {
 		if shard.HasData() {

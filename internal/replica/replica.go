@@ -87,6 +87,11 @@ func (r *Replica) GetShard() quorum.ShardID { return r.shard }
 // HasData is false for a replica that is removed or still waits for its first snapshot.
 func (r *Replica) HasData() bool { return r.log.last.Index > 0 }
 
+// IsAwaitingData is true for a replica without data, unless it was removed and has heard from no leader since.
+func (r *Replica) IsAwaitingData() bool {
+	return !r.HasData() && (r.state.Tombstone.Index == 0 || r.leader != 0)
+}
+
 // IsLeader reports whether the replica believes that it leads.
 func (r *Replica) IsLeader() bool { return r.role == leader }
 

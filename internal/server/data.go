@@ -16,7 +16,7 @@ import (
 
 const (
 	// maxDeadlineMargin is the most time reserved for a response to reach the caller.
-	maxDeadlineMargin = 100 * time.Millisecond
+	maxDeadlineMargin = 500 * time.Millisecond
 	// A BatchGet is read in chunks, so that it stops soon after its values pass maxBatchValueBytes.
 	batchChunkKeys     = 1000
 	maxBatchValueBytes = 64 << 20
@@ -35,7 +35,7 @@ func computeDeadline(callerDeadline time.Time, timeout time.Duration) time.Time 
 	now := time.Now()
 	if !callerDeadline.IsZero() {
 		remaining := callerDeadline.Sub(now)
-		timeout = min(timeout, remaining-min(remaining/10, maxDeadlineMargin))
+		timeout = min(timeout, remaining-min(remaining/5, maxDeadlineMargin))
 	}
 	return now.Add(timeout)
 }

@@ -30,6 +30,9 @@ func (s *server) checkReadiness(ctx context.Context) error {
 		return errors.New("the log cannot be flushed")
 	}
 	// Replicas that join later also recover, which must not take the node out of a load balancer.
+	if !s.recovered.Load() && status.AwaitedReplicas > 0 {
+		return fmt.Errorf("%d replicas have not arrived", status.AwaitedReplicas)
+	}
 	if !s.recovered.Load() && slices.ContainsFunc(status.Shards, func(shard engine.ShardStatus) bool { return shard.Recovering }) {
 		return errors.New("replicas are recovering")
 	}
