@@ -97,6 +97,7 @@ func (s *shardPlan) planLeave() Action {
 	}
 	if leaver.id == s.self {
 		if action := s.planHandover(leaver.describeStatus()); action.Kind != None {
+			s.budget.releaseJoinSlot(s.view.ID) // the copy is complete, and the next leader ends the move
 			return action
 		}
 	}
