@@ -48,3 +48,8 @@ kept the slot until that expired after 5 s. Releasing it at the handover, in alt
 |---|---|---|
 | Add an eighth node | 8.1 s, 11.2 s | 3.6 s, 3.6 s |
 | Drain one of eight | 10.7 s, 10.7 s | 4.6 s, 4.6 s |
+
+**The same script found a stall.** With one node left in a zone, shards are spread 3+2+1, and the zone rule needs the extra vote outside the largest zone. The
+table search offered it only to the member that should lead, so some moves had no allowed table: adding six nodes left 4 to 8 of 129 shards
+moving after 50 s, in all four runs. The search now tries the other members when the zone rule is violated. The step takes 10.8 s, and
+`TestMovesFinishFromUnevenZones` fails without the change. The growth to 42 nodes was not repeated after either fix.

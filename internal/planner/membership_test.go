@@ -166,3 +166,17 @@ func TestRandomFaultsEndInIntendedState(t *testing.T) {
 		})
 	}
 }
+
+// With three replicas in one zone, the zone rule needs the extra vote elsewhere, whichever member should lead.
+func TestMovesFinishFromUnevenZones(t *testing.T) {
+	nodes := buildNodes(1, 14, 3)
+	s := startSimulation(t, nodes[:8], placement.Settings{}, allMechanisms)
+	s.setMap(s.clusterMap.DrainNode(nodes[2].Name))
+	s.runFor(time.Minute)
+	if idle := s.Now - s.lastAction; idle < 20*time.Second {
+		t.Errorf("the last action was %v ago, expected none in 20s", idle)
+	}
+	s.setMap(s.clusterMap.AddNodes(nodes[8:]...))
+	s.runFor(time.Minute)
+	s.expectIntendedState()
+}

@@ -116,8 +116,22 @@ func (s *tableSearch) scoreTable(table quorum.Table, limits policy) score {
 // findBestTable returns the best table in which ready members hold W votes and
 // only they gain votes. It returns false if there is none.
 func (s *tableSearch) findBestTable() (best quorum.Table, bestScore score, found bool) {
+	heavyOrder := s.listHeavyOrder()
+	best, bestScore, found = s.searchTables(heavyOrder)
+	// If the home's zone holds half the members, the zone rule needs the extra vote in another zone.
+	for count := 1; count < len(heavyOrder) && found && bestScore[zoneViolation] > 0; count++ {
+		table, tableScore, isFeasible := s.searchTables(slices.Concat(heavyOrder[count:], heavyOrder[:count]))
+		if isFeasible && tableScore.isBetterThan(&bestScore, zoneViolation) {
+			best, bestScore = table, tableScore
+		}
+	}
+	return best, bestScore, found
+}
+
+// searchTables is findBestTable for one order in which members receive extra votes.
+func (s *tableSearch) searchTables(heavyOrder []int) (best quorum.Table, bestScore score, found bool) {
 	var buffer [quorum.MaxMembers]quorum.Member
-	candidate, limits, heavyOrder := buffer[:len(s.members)], s.buildLimits(), s.listHeavyOrder()
+	candidate, limits := buffer[:len(s.members)], s.buildLimits()
 	shapes := voteShapes
 	if !s.weighted {
 		shapes = shapes[:1]
