@@ -102,6 +102,9 @@ func (e *Engine) SetMap(clusterMap *placement.Map) {
 // SetResourceLimit makes the node refuse new data for the given reason, or accept it again if that is empty.
 func (e *Engine) SetResourceLimit(message string) { e.resourceLimit = message }
 
+// NoteOverload reports a standing backlog of requests, during which moderate latencies make no node slow.
+func (e *Engine) NoteOverload() { e.monitor.NoteOverload(e.now.Monotonic) }
+
 // BeginShutdown makes the node hand over the shards that it leads. IsHandoverDone reports the end.
 func (e *Engine) BeginShutdown() { e.shuttingDown = true }
 

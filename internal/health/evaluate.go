@@ -13,6 +13,9 @@ const (
 	compareInterval   = 35 * time.Millisecond
 	// pauseTolerance is the part of a gap between Evaluate calls that is never a pause.
 	pauseTolerance = 10 * time.Millisecond
+	// A local pause widens the margins for noiseRetention, by maxSchedulingNoise at most.
+	noiseRetention     = 2 * time.Second
+	maxSchedulingNoise = 150 * time.Millisecond
 )
 
 const (
@@ -27,6 +30,7 @@ const (
 // Evaluate updates all verdicts and reports whether any State changed.
 // The caller invokes it at least every HeartbeatInterval; a longer gap is a local pause.
 func (m *Monitor) Evaluate(now time.Duration) (changed bool) {
+	m.trackSchedulingNoise(now)
 	m.discountPause(now)
 	m.self.disk = m.disk.buildReport(now)
 	for _, node := range m.nodes {
@@ -52,6 +56,23 @@ func (m *Monitor) Evaluate(now time.Duration) (changed bool) {
 		m.isolated, m.unsettledUntil = isolated, now+unsettledDuration
 	}
 	return changed
+}
+
+// trackSchedulingNoise records local pauses. In an overloaded cell all nodes wait for a CPU, and a
+// latency that this node suffers too is no evidence against a peer. DownTimeout is not affected.
+func (m *Monitor) trackSchedulingNoise(now time.Duration) {
+	if now-m.noiseAt > noiseRetention {
+		m.schedulingNoise = 0
+	}
+	if gap := now - m.evaluatedAt; gap > m.config.HeartbeatInterval+pauseTolerance {
+		m.schedulingNoise, m.noiseAt = max(m.schedulingNoise, min(gap, maxSchedulingNoise)), now
+	}
+}
+
+// NoteOverload records that this node has a standing backlog of requests. Its loop then never
+// pauses, but its flushes and those of its equally loaded peers wait for a CPU.
+func (m *Monitor) NoteOverload(now time.Duration) {
+	m.schedulingNoise, m.noiseAt = maxSchedulingNoise, now
 }
 
 // discountPause excludes a local pause from every peer's silence: their frames may
@@ -121,6 +142,6 @@ func (m *Monitor) classifyNode(node *nodeState, now time.Duration) (State, strin
 // unless the delay is known to be our own.
 func (m *Monitor) isSettling(node *nodeState, now time.Duration) bool {
 	link := &node.link
-	isLate := link.latest > link.roundTripBeforeDown+m.config.DownTimeout/2
+	isLate := link.latest > link.roundTripBeforeDown+m.config.DownTimeout/2+m.schedulingNoise
 	return isLate && !m.self.network.confirmed && (now-link.reachableAt < settleTimeout || node.network.active)
 }

@@ -79,6 +79,8 @@ type Monitor struct {
 	startedAt, evaluatedAt, comparedAt time.Duration
 	// pauseDuration is the length of the local pause that ended at resumedAt.
 	pauseDuration, resumedAt time.Duration
+	// schedulingNoise is the longest recent local pause, which ended at noiseAt. It widens every margin for Slow.
+	schedulingNoise, noiseAt time.Duration
 	// isolated is true while most peers are Down.
 	isolated       bool
 	unsettledUntil time.Duration

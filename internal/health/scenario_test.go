@@ -307,3 +307,41 @@ func TestRankPeers(t *testing.T) {
 	monitor.Evaluate(r.Now + 10*ms)
 	expectRanking(false, 2, 3, 6, 4, 5, 7)
 }
+
+func TestOverloadWidensTheMarginsForSlow(t *testing.T) {
+	r := startCluster(t)
+	advanceOverloaded := func(duration time.Duration) {
+		for range duration / (100 * ms) {
+			for _, node := range r.Nodes {
+				node.Monitor.NoteOverload(r.Now)
+			}
+			r.AdvanceTime(100 * ms)
+		}
+	}
+	r.FindNode(2).DiskDelay, r.FindNode(3).SendDelay = 100*ms, 50*ms
+	advanceOverloaded(3 * time.Second)
+	r.expectNoChanges()
+
+	r.FindNode(4).DiskDelay = 800 * ms
+	advanceOverloaded(700 * ms)
+	r.expectStates(4, []health.State{health.Slow})
+
+	r.AdvanceTime(3 * time.Second)
+	r.expectStates(2, []health.State{health.Slow})
+	r.expectStates(3, []health.State{health.Slow})
+}
+
+func TestLocalPausesWidenTheMarginsForSlow(t *testing.T) {
+	r := startCluster(t)
+	r.FindNode(2).DiskDelay = 40 * ms
+	for range 10 {
+		r.FindNode(1).Paused = true
+		r.AdvanceTime(60 * ms)
+		r.FindNode(1).Paused = false
+		r.AdvanceTime(240 * ms)
+	}
+	r.expectStates(2, []health.State{health.Slow}, 1)
+	if state := r.FindNode(1).Monitor.GetVerdict(2).State; state != health.Healthy {
+		t.Errorf("node 1 pauses for 60 ms and sees a 40 ms disk as %v, expected healthy", state)
+	}
+}

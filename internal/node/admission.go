@@ -111,6 +111,9 @@ func (q *requestQueue) updateLimit(hasBacklog bool, now time.Duration) {
 	}
 }
 
+// isOverloaded reports a backlog that has persisted. Only the event loop calls it.
+func (q *requestQueue) isOverloaded() bool { return q.drainedAt < q.overloadEndAt }
+
 // swapBuffers replaces the drained half, and reports whether the other holds any request.
 func (q *requestQueue) swapBuffers() bool {
 	clear(q.draining.requests)

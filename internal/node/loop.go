@@ -60,6 +60,9 @@ func (l *eventLoop) run() {
 		if l.node.inbox.requests.drainRequests(now.Monotonic, l.submitRequest) {
 			l.node.inbox.poller.Wake()
 		}
+		if l.node.inbox.requests.isOverloaded() {
+			l.engine.NoteOverload()
+		}
 		deadline := l.engine.Emit()
 		l.sendResponses()
 		nextStart := now.Monotonic + max(pacing.getInterval(now.Monotonic), l.node.config.MinIterationInterval)
