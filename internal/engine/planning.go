@@ -51,8 +51,9 @@ func (e *Engine) Reweight(id quorum.ShardID, members []quorum.Member) (epoch uin
 	}
 	current, _, _ := target.GetTable()
 	for _, member := range members {
-		if err := e.checkManualVotes(member, current); err != nil {
-			return 0, err
+		// The map decides who is a member, so the planner would remove a replica that an operator had added.
+		if node := e.clusterMap.FindNode(member.Node); node != nil && current.FindMember(member.Node) < 0 {
+			return 0, fmt.Errorf("node %s is not a member of the shard: a reweight sets only the votes of the members in `wqkv shard show`, and the `wqkv node` commands move replicas", node.Name)
 		}
 	}
 	table, err := planner.BuildTable(members, e.clusterMap, func(node quorum.NodeID) bool {
@@ -61,21 +62,14 @@ func (e *Engine) Reweight(id quorum.ShardID, members []quorum.Member) (epoch uin
 	if err != nil {
 		return 0, err
 	}
-	return e.ForceTable(id, table)
-}
-
-// checkManualVotes refuses votes that waiting would not make possible. The cluster map decides
-// who is a member, so the planner would remove a replica that an operator had added.
-func (e *Engine) checkManualVotes(member quorum.Member, current quorum.Table) error {
-	node, verdict := e.clusterMap.FindNode(member.Node), e.monitor.GetVerdict(member.Node)
-	switch {
-	case node == nil: // BuildTable reports it
-	case current.FindMember(member.Node) < 0:
-		return fmt.Errorf("node %s is not a member of the shard: a reweight sets only the votes of the members in `wqkv shard show`, and the `wqkv node` commands move replicas", node.Name)
-	case member.Votes > current.GetVotes(member.Node) && (verdict.State == health.Down || verdict.State == health.Limited):
-		return fmt.Errorf("node %s is %s (%s) and cannot gain votes", node.Name, verdict.State, verdict.Cause)
+	// Health comes last, so that a table that is never allowed gets the same error at any time.
+	for _, member := range members {
+		verdict := e.monitor.GetVerdict(member.Node)
+		if member.Votes > current.GetVotes(member.Node) && (verdict.State == health.Down || verdict.State == health.Limited) {
+			return 0, fmt.Errorf("node %s is %s (%s) and cannot gain votes", e.clusterMap.FindNode(member.Node).Name, verdict.State, verdict.Cause)
+		}
 	}
-	return nil
+	return e.ForceTable(id, table)
 }
 
 // ForceTable is like Reweight for any valid table, whether or not policy allows it. No API exposes it; the simulator uses it.
