@@ -79,6 +79,15 @@ commit `02757b9`; each is now a schedule in `internal/replica/stale_leader_test.
 | Seed | Cause | Fix |
 |---|---|---|
 | 222,065 | A wiped voter had heard of a leader, never checked on it because it had no data, and refused every pre-vote. Its vote was needed, so the shard was down for good. | A replica without data defends no leader. |
-| 224,849 | A removed leader's `Transfer` was lost, and the others went on believing in it until a write arrived. | A `LeaderCheck` shows that its sender does not lead. |
+| 224,849 | A removed leader's `Transfer` was lost, and the others went on believing in it until a write arrived. | A `LeaderCheck` shows that its sender does not lead. This was only half of the cause: see below. |
 | 268,000 | A leader was deposed and removed during a 700 ms partition, and stayed an idle leader. | A leader probes a member after a connection reset. |
 | 285,164 | A removed replica's table named nobody who could tell it so. | After six failed campaigns it asks the map's intended members. |
+
+Seeds 1 to 350,000 on `e1cf25c` then had four more such failures, 224,849 among them: the first fix had been checked against a script, not against the seed.
+
+| Seeds | Cause | Fix |
+|---|---|---|
+| 65,106, 198,504, 224,849 | A delayed append made followers believe in a former leader again. | A replica that does not lead answers an acknowledgement with `NotLeader`. |
+| 327,296 | A deposed leader caught up a follower that had been removed, and then went quiet. | A deposed leader tells its members. |
+
+With these two fixes added to that commit, all four seeds pass.

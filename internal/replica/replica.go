@@ -189,6 +189,14 @@ func (r *Replica) observeTerm(term uint64) {
 	if term > r.state.Term {
 		r.setTerm(term)
 		r.saveState()
+		if r.IsLeader() {
+			// The new leader does not contact a follower that has been removed meanwhile.
+			for _, node := range r.voters.Nodes {
+				if node != r.env.Self {
+					r.send(node, Message{Kind: NotLeader})
+				}
+			}
+		}
 		r.becomeFollower(0)
 	}
 }

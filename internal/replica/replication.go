@@ -167,6 +167,10 @@ func (r *Replica) newLeaderRequest(member *peer, kind MessageKind, urgent bool) 
 }
 
 func (r *Replica) handleAppendReply(from quorum.NodeID, reply *Message) {
+	if isTransferring := r.leader != 0 && r.leaderCheckAt != 0; !r.IsLeader() && !isTransferring {
+		// A delayed append has made the sender follow this replica again. During a transfer, the vote request corrects it.
+		r.send(from, Message{Kind: NotLeader})
+	}
 	member := r.findPeer(from)
 	index := reply.Position.Index
 	if !r.IsLeader() || member == nil || reply.Term != r.state.Term || reply.RPCID <= member.staleRPCID || reply.RPCID > r.env.LastRPCID {

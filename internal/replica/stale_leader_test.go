@@ -31,6 +31,33 @@ func TestRemovedLeaderIsReplacedWhenItsTransferIsLost(t *testing.T) {
 	c.waitForLeader(2, 3, 4, 5)
 }
 
+func TestDelayedAppendDoesNotReviveRemovedLeader(t *testing.T) {
+	c := startCluster(t, majorityTable)
+	c.drop(filter{kind: replica.Transfer})
+	campaigns := c.suppressCampaigns()
+	delayed := c.record(filter{from: nodeIDs{1}, kind: replica.Append})
+	c.beginReweight(1, buildTable(2, 3, -1, 1, 1, 1, 1))
+	c.waitUntil("node 1 deletes its data", func() bool { return !c.nodes[1].replica.HasData() })
+	delayed.release()
+	campaigns.remove()
+	c.waitForLeader(2, 3, 4, 5)
+}
+
+func TestDeposedLeaderReleasesRemovedFollower(t *testing.T) {
+	c := startCluster(t, majorityTable)
+	c.advance(settleDelay)
+	c.pause(1)
+	c.pause(5)
+	lost := c.dropAcross(1, 5)
+	c.elect(2)
+	c.reweight(2, buildTable(2, 3, 1, 1, 1, 1))
+	c.advance(settleDelay)
+	lost.remove()
+	c.resume(1)
+	c.resume(5)
+	c.waitUntil("node 5 deletes its data", func() bool { return !c.nodes[5].replica.HasData() })
+}
+
 func TestIdleLeaderLearnsOfRemovalAfterConnectionReset(t *testing.T) {
 	c := startCluster(t, majorityTable)
 	c.advance(settleDelay)
