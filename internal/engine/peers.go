@@ -138,6 +138,7 @@ func (e *Engine) evaluateHealth() {
 	}
 	own := e.judgeNode(e.self, e.getOwnFlags())
 	own.RoundTrip = 0
+	own.Isolated = !slices.ContainsFunc(e.peerList, func(known *peer) bool { return !known.health.Down })
 	if e.monitor.GetVerdict(e.self).State != health.Healthy {
 		own.Rank[quorum.Write] = len(e.peerList) + 1
 	}
@@ -153,7 +154,7 @@ func (e *Engine) judgeNode(id quorum.NodeID, flags frameFlags) replica.PeerHealt
 	judged := replica.PeerHealth{
 		Down: verdict.State == health.Down, Suspect: verdict.State == health.Slow || verdict.State == health.Down,
 		Resigning: flags&(shuttingDownFlag|limitedFlag) != 0, Limited: flags&limitedFlag != 0,
-		RoundTrip: verdict.RoundTrip, Flush: verdict.Flush,
+		OutboundCut: verdict.IsOutboundCut(), RoundTrip: verdict.RoundTrip, Flush: verdict.Flush,
 	}
 	if !e.options.Mechanisms.MoveLeaders {
 		judged.Suspect = judged.Down && !verdict.IsSettling() && e.now.Monotonic-verdict.Since >= fixedLeaderTimeout

@@ -41,6 +41,9 @@ func (v Verdict) IsPromotable() bool { return v.State == Healthy && !v.Probation
 // IsSettling reports that a Down node's frames flow again, but so late that it may turn out to be Slow.
 func (v Verdict) IsSettling() bool { return v.State == Down && v.Cause == causeSlowNetwork }
 
+// IsOutboundCut reports that a Down node's frames arrive, and show that it does not receive this node's.
+func (v Verdict) IsOutboundCut() bool { return v.Cause == causeNoEcho }
+
 const (
 	// A fault that is not sustained starts a probation shorter by this factor.
 	transientProbationDivisor = 8

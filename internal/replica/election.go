@@ -141,12 +141,20 @@ func (r *Replica) forgetLeader(node quorum.NodeID) {
 	}
 }
 
+// isIsolated reports that every peer is Down, as in the first 2 s of a long delay of this node's
+// own frames. The fault is then probably local, so the replica votes but does not campaign.
+func (r *Replica) isIsolated() bool {
+	return r.env.Node.GetHealth(r.env.Self).Isolated && !r.reachesWriteQuorum()
+}
+
 func (r *Replica) tickElection() {
 	r.checkLeader()
 	switch {
 	case r.campaignAt == 0:
 	case r.env.DiskFailed || !r.HasData():
 		r.campaignAt = 0
+	case r.role != candidate && r.isIsolated():
+		r.campaignAt = max(r.campaignAt, r.env.Now+r.getCampaignDelay())
 	case r.env.Now >= r.campaignAt:
 		r.sendCampaignHint()
 		r.startPreVote()
@@ -215,6 +223,7 @@ func (r *Replica) requestVotes() {
 func (r *Replica) handlePreVote(from quorum.NodeID, message *Message) {
 	r.forgetLeader(from)
 	r.notifyIfRemoved(from)
+	r.yieldToCandidate(from, message.Term)
 	position := r.getReportedPosition()
 	leaderless := r.acceptsCandidate(from)
 	accepted := leaderless && message.Term == r.state.Term && !position.IsAfter(message.Position) && !r.outranksSuspect(from, message.Position)
@@ -237,7 +246,7 @@ func (r *Replica) handlePreVote(from quorum.NodeID, message *Message) {
 // rival's. Electing the rival would cost several slow round trips, and then a second election.
 func (r *Replica) outranksSuspect(rival quorum.NodeID, rivalPosition Position) bool {
 	return r.campaignAt != 0 && r.attemptCount > 0 && r.env.Now-r.firstAttemptAt < suspectRefusalDuration+6*r.getLatency(quorum.Write) &&
-		!rivalPosition.IsAfter(r.log.last) && r.env.Node.GetHealth(rival).Suspect && !r.env.Node.GetHealth(r.env.Self).Suspect
+		!rivalPosition.IsAfter(r.log.last) && r.env.Node.GetHealth(rival).Suspect && !r.env.Node.GetHealth(r.env.Self).Suspect && !r.isIsolated()
 }
 
 func (r *Replica) handleVote(from quorum.NodeID, message *Message) {
@@ -286,6 +295,9 @@ func (r *Replica) countVotes() {
 		}
 	case r.role == candidate:
 		r.becomeLeader()
+	case r.isIsolated():
+		// Delayed members grant each other's late pre-votes, and would depose a healthy leader.
+		r.role = follower
 	case r.isInAnyConfig(r.env.Self):
 		// A replica that knows of its removal only asks, so that it is told to delete its data.
 		r.startElection()

@@ -15,6 +15,10 @@ type Ticket uint64
 // whom to ask first; no answer's correctness depends on it.
 type PeerHealth struct {
 	Down bool
+	// OutboundCut peers are Down because this node's frames do not reach them in time.
+	OutboundCut bool
+	// Isolated is set for the local node while all its peers are Down.
+	Isolated bool
 	// Suspect peers should not lead: followers campaign against them.
 	Suspect bool
 	// Resigning peers hand their shards over and are given none: they are shutting down or Limited.

@@ -56,6 +56,21 @@ func (r *Replica) advanceTransfer() {
 	}
 }
 
+// yieldToCandidate makes a leader step down on a pre-vote if its outbound frames are late and it has no
+// write quorum. It first sends its whole log to every member. Otherwise it would refuse the pre-vote,
+// resume proposing once its frames arrive, and leave the healthy candidate's log behind its own.
+func (r *Replica) yieldToCandidate(node quorum.NodeID, term uint64) {
+	if !r.IsLeader() || term != r.state.Term || r.findPeer(node) == nil || !r.env.Node.GetHealth(node).OutboundCut || r.reachesWriteQuorum() {
+		return
+	}
+	for index := range r.peers {
+		if member := &r.peers[index]; index != r.selfIndex && member.nextIndex > r.log.base.Index {
+			r.sendEntries(member, true)
+		}
+	}
+	r.becomeFollower(0)
+}
+
 func (r *Replica) handleTransfer(message *Message) {
 	if message.Term == r.state.Term && message.Position == r.log.last && !r.IsLeader() {
 		r.startElection()
