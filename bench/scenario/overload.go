@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"sync"
 	"time"
@@ -54,7 +55,7 @@ func (s *retryingStore) Submit(request *command.Command, deadline time.Time, don
 }
 
 // startSurge runs retrying clients from fromSecond, on their own keys.
-func (r *run) startSurge(rate float64, fromSecond, seconds int) (*load, []*retryingStore, error) {
+func (r *run) startSurge(keyPrefix string, rate float64, fromSecond, seconds int) (*load, []*retryingStore, error) {
 	surge := &load{results: make([]*bench.Result, overloadClientCount)}
 	var stores []*retryingStore
 	for index := range overloadClientCount {
@@ -63,7 +64,7 @@ func (r *run) startSurge(rate float64, fromSecond, seconds int) (*load, []*retry
 			return nil, nil, err
 		}
 		store, config := &retryingStore{Store: inner, refusalMicros: newRefusalHistogram()}, bench.DefaultConfig()
-		config.KeyPrefix, config.KeyCount, config.Rate, config.BulkStore = "surge/", r.keyCount, rate, inner
+		config.KeyPrefix, config.KeyCount, config.Rate, config.BulkStore = keyPrefix, r.keyCount, rate, inner
 		config.GeneratorCount, config.GeneratorIndex = overloadClientCount, index
 		config.StartAt, config.Duration = r.getTime(float64(fromSecond)), time.Duration(seconds)*time.Second
 		config.Timeout = time.Second
@@ -93,9 +94,26 @@ func (r *run) readPeakMemoryMiB() (peakMiB float64, err error) {
 	return peakMiB, nil
 }
 
+// measurePeak returns the highest goodput of all operations and of writes. A closed loop
+// understates both, because its batches are small, so an open loop at twice its rate follows.
+func (r *run) measurePeak(closedLoopRate float64) (peak, writePeak float64, err error) {
+	const seconds = 3
+	r.chooseOrigin(overloadClientCount)
+	probe, _, err := r.startSurge("peak/", 2*closedLoopRate, 0, seconds)
+	if err = errors.Join(err, r.tasks.Wait()); err != nil {
+		return 0, 0, err
+	}
+	summary, writeShare := probe.summarize(0, seconds), float64(bench.DefaultConfig().WritePercent)/100
+	return max(closedLoopRate, summary.OpsPerSecond), max(closedLoopRate*writeShare, summary.Write.OpsPerSecond), nil
+}
+
 func measureOverload(r *run) error {
 	const surgeSeconds, surgeEnd, lastSecond = 8, faultSecond + 8, faultSecond + 16
-	peak, err := r.measureSaturation()
+	closedLoopRate, err := r.measureSaturation()
+	if err != nil {
+		return err
+	}
+	peak, writePeak, err := r.measurePeak(closedLoopRate)
 	if err != nil {
 		return err
 	}
@@ -104,8 +122,9 @@ func measureOverload(r *run) error {
 		return err
 	}
 	r.chooseOrigin(overloadClientCount)
-	wallet := r.startWalletAt(peak*defaultLoadFraction, lastSecond)
-	surge, stores, err := r.startSurge(peak*(overloadFactor-defaultLoadFraction), faultSecond, surgeSeconds)
+	steadyRate := closedLoopRate * defaultLoadFraction
+	wallet := r.startWalletAt(steadyRate, lastSecond)
+	surge, stores, err := r.startSurge("surge/", peak*overloadFactor-steadyRate, faultSecond, surgeSeconds)
 	if err != nil {
 		return err
 	}
@@ -123,14 +142,14 @@ func measureOverload(r *run) error {
 	surging, steady := surge.summarize(0, surgeSeconds), wallet.summarize(faultSecond, surgeEnd)
 	goodput, writeGoodput := surging.OpsPerSecond+steady.OpsPerSecond, surging.Write.OpsPerSecond+steady.Write.OpsPerSecond
 	changes := r.countChanges(0, lastSecond)
-	fmt.Printf("peak %.0f/s, goodput %.0f/s, refusals %d/s, send delay p99 %.0f ms, failures %v\n",
-		peak, goodput, refusals.TotalCount()/surgeSeconds, surge.report.SendDelay.P99Ms, surge.report.FailureCounts)
+	fmt.Printf("closed loop %.0f/s, peak %.0f/s, goodput %.0f/s, refusals %d/s, send delay p99 %.0f ms, failures %v\n",
+		closedLoopRate, peak, goodput, refusals.TotalCount()/surgeSeconds, surge.report.SendDelay.P99Ms, surge.report.FailureCounts)
 	healthy := printInterval("healthy", wallet, 0, healthySeconds)
 	after := printInterval("after", wallet, surgeEnd+2, lastSecond)
 	r.observer.printCauses()
 	checkAtLeast("goodput, % of peak", 100*goodput/peak, 80)
 	// A compare-and-set must be admitted twice, so cheap reads could hide a loss of writes.
-	checkAtLeast("write goodput, % of peak", 100*writeGoodput/(peak*float64(bench.DefaultConfig().WritePercent)/100), 80)
+	checkAtLeast("write goodput, % of peak", 100*writeGoodput/writePeak, 80)
 	checkAtMost("refusal p99, ms", float64(refusals.ValueAtPercentile(99))/1000, maxRefusalMs)
 	checkAtMost("peak memory of a node, MiB", surgeMemoryMiB, maxMemoryGrowth*peakMemoryMiB)
 	checkRatio("write p99 from 2 s after", after.Write.P99Ms, 1.5, healthy.Write.P99Ms)
