@@ -31,6 +31,38 @@ The test later failed at 10.2 s on a changed build: a shard's first election fai
 The table above is one seed, and was lucky. Over six seeds of each case, 6 of 36 runs exceeded 10 s. With the refusal extended by six quorum
 round trips, 1 of 36 did (10.1 s); the others took at most 9.0 s.
 
+### Delayed nodes no longer campaign
+
+Traces of the runs over 10 s showed that a delayed node takes 2 s to learn that it is the slow one, and meanwhile sees every peer as Down. It then
+refuses the healthy candidate as a slow rival; as leader it resumes proposing, so that the candidate's log falls behind; and delayed followers grant each other's late pre-votes.
+
+- A: a leader without a write quorum, on a pre-vote from a member that does not receive its frames, sends its log to all members and steps down.
+- B: a node whose peers are all Down refuses no rival as slow.
+- C: it starts no pre-vote.
+- D: it does not turn a granted pre-vote into an election.
+
+| Rules | Worst of 7 or 8 seeds, 4 of 5 | 4 of 6 |
+|---|---|---|
+| None | 9.0 s | 10.2 s |
+| A | 13.9 s | 9.6 s |
+| B | 9.0 s | 8.2 s |
+| A, B | over 20 s | 8.2 s |
+| B, C | 10.2 s | 10.1 s |
+| A, B, C | 9.0 s | 9.0 s |
+| B, C, D | 7.5 s | 10.1 s |
+| A, B, D | 9.8 s | 12.2 s |
+| All four | 7.0 s | 6.9 s |
+
+Only all four together give a margin. Asking again those who refused a pre-vote added nothing to them, and was dropped. Over 24 seeds of each of the six cases
+the worst run took 7.0 s; the test runs three seeds. 7,500 seeds of the fault simulator passed afterward.
+
+## Writes timed out with all nodes slowed alike
+
+With 30 ms added to every link and disk at 30,000 operations a second, 1, 14 and 4 operations failed in three runs. In the traced run, all four failures and all 50 other
+operations with over 12 conflicts were on one key, and each failure followed 33 compare-and-set conflicts in 10 s. The most popular account gets about
+9.5 writes a second, and a read with its conditional write then takes 300 ms, so most attempts lose. No request was stuck. This is the limit of an optimistic update on
+a popular key, which `Add` does not have. Nothing was changed, and `all-slow` reports these failures as a miss.
+
 ## A failover at 80% of saturation overloaded one node
 
 Losing one node of seven raises the others to 93% on average, and the one that inherits the most popular shard further. Reads went only to

@@ -6,7 +6,7 @@ At five times the peak, with refused requests retried at once, a cluster must re
 and be normal 2 s later. The first version bounded its queues by count only: 16,384 requests per iteration and 32,768 pending.
 
 `go run ./scenario --server-cpus 0-1 overload` confines seven nodes to two CPUs, so that the other 30 can generate the
-overload. Eight clients retry each refusal three times with no delay, so up to 20 times the peak is attempted. The peak is that of a
+overload. Eight clients retry each refusal three times with no delay, so up to 20 times the peak is attempted. The peak was at first that of a
 closed loop with 8,192 operations in flight. One run per row unless stated, on a 32-vCPU EPYC VM.
 
 ## Attempts
@@ -39,11 +39,40 @@ raise that count without any overload.
   compare-and-set must be admitted twice. Writes alone reached 111% and 94% of their peak, so the benchmark checks them separately.
   Measured against the goodput itself, the offered load is 3.5 to 4 times the capacity.
 
-## Not solved
+## Elections remained
 
 Some runs still have elections. Seven nodes share two CPUs, and one is occasionally silent for 120 ms or flushes late, so its peers
-judge it down or slow; they were not traced further. The changes stop by themselves, and latency was normal 2 s after the overload.
+judge it down or slow. The changes stop by themselves, and latency was normal 2 s after the overload.
 Plain gRPC and JSON callers pass through a node's own client, which throttles in the same way, but were not measured under overload.
 
 Two later runs of the final code gave 140% with 83 reweights and 26 elections on two CPUs, and 176% with no reweight and 4 elections on three.
 On three CPUs the offered load was only 2.8 times the goodput, so the closed loop understates the peak.
+
+## Tracing the verdicts
+
+Every change of verdict was logged with its numbers, on a machine with other load (load average 14 to 52).
+
+- The elections follow real silences. At the surge's onset, nodes sent no frame for 120 to over 250 ms, and their own loops showed gaps of up to 172 ms.
+  Of 43 verdicts in one run (10 came from the final kill), 35 were Down, 6 a slow disk and 2 a slow network. Pause discounting was not at fault.
+- A flush that waits for a CPU is read as a slow disk: 275 ms against a minimum of 0.5 ms.
+- A peer that returns with a round trip 60 ms higher stays Down for up to 1 s. That can pass the 500 ms after which votes move.
+- Other processes on the same CPUs make the nodes unequal. In one such run four nodes had round trips and flushes of 100 to 200 ms, and three mostly under 20 ms.
+
+The margins for Slow, and for staying Down, now grow by the node's own longest pause of the last 2 s, and by 150 ms while it has a standing backlog.
+A fault of 800 ms is still seen under overload; one under about 150 ms is seen only 2 s after it. The 120 ms timeout is unchanged, because a starved node cannot be
+told from a paused one, so **a silence that long still causes elections**. After the change the slowest write was 140 ms for a kill and 154 ms for a pause (30,000/s).
+
+The scenario now takes the peak from an open loop at twice the closed loop's rate, which gives 28 to 66% more (12% in the contended run), and offers five times that.
+
+| Build; two CPUs | Peak | Goodput, writes, % of peak | Reweights, elections | Polled verdicts: Down, Slow |
+|---|---|---|---|---|
+| Before, with the closed-loop peak, load average 52 | 214,000/s | 166, 126 | 0, 34 | 21, 3 |
+| Before, two runs | 426,000, 306,000/s | 116, 95; 156, 125 | 0, 0; 0, 0 | 3, 0; 10, 6 |
+| Own pauses only; CPUs shared with other load, two threads per node | 98,000/s | 170, 162 | 141, 128 | 195, 101 |
+| Pauses and backlog, four runs | 316,000 to 383,000/s | 115 to 147, 99 to 120 | 0, 0 in each | 1 to 5, 0 |
+
+A fifth run of the last build, at load average 42, did not end within its limit of 80 s (others took 49 s) and was not diagnosed. In one of the four, over 0.1% of the
+steady operations failed later than 2 s after the surge. The old build also passed twice, so these runs do not prove the change's gain; much of the earlier
+count may have come from other load on CPUs 0 and 1. Goodput still exceeds the peak, as the mix shifts toward reads: the offered load is 3.4 to 4.3 times the goodput.
+
+On three CPUs (one run) the peak was 504,000/s against 270,000/s in the closed loop, goodput 126% (writes 96%), with no reweight and no election.
