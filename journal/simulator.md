@@ -91,3 +91,15 @@ Seeds 1 to 350,000 on `e1cf25c` then had four more such failures, 224,849 among 
 | 327,296 | A deposed leader caught up a follower that had been removed, and then went quiet. | A deposed leader tells its members. |
 
 With these two fixes added to that commit, all four seeds pass.
+
+## The first million
+
+Seeds 1 to 1,000,000 on `d12067e`, on 160 cores for three minutes: no wrong answer, and five seeds that did not settle.
+
+| Seeds | Cause | Outcome |
+|---|---|---|
+| 638,501, 873,601, 995,519 | A removed replica missed the notice, and its late acknowledgement was ignored. | The leader answers it with the notice. |
+| 941,871 | A rolled-back replica asked only the intended members outside all its tables, and its newest table named only itself. | It asks those outside the newest table. |
+| 37,936 | A leader resumed from a pause and, before reading its frames, was forced to a table in which one member held W votes. That member had lost its disk meanwhile. | Not a fault: the vote policy forbids the table, and the loss exceeds the protocol's limit. The simulator had stopped counting the node as damaged too early, and was left as it is. |
+
+With the two fixes added to that commit the first four seeds pass.

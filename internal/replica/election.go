@@ -178,7 +178,7 @@ func (r *Replica) startPreVote() {
 	if r.attemptCount > maxRetryDoublings {
 		// If this replica was removed long ago, no member of its table may be left to say so.
 		for _, node := range r.IntendedMembers {
-			if node != r.env.Self && !r.isInAnyConfig(node) {
+			if node != r.env.Self && r.findPeer(node) == nil {
 				r.send(node, Message{Kind: LeaderCheck})
 			}
 		}

@@ -172,6 +172,9 @@ func (r *Replica) handleAppendReply(from quorum.NodeID, reply *Message) {
 		r.send(from, Message{Kind: NotLeader})
 	}
 	member := r.findPeer(from)
+	if member == nil {
+		r.notifyIfRemoved(from)
+	}
 	index := reply.Position.Index
 	if !r.IsLeader() || member == nil || reply.Term != r.state.Term || reply.RPCID <= member.staleRPCID || reply.RPCID > r.env.LastRPCID {
 		return
