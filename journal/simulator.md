@@ -103,3 +103,53 @@ Seeds 1 to 1,000,000 on `d12067e`, on 160 cores for three minutes: no wrong answ
 | 37,936 | A leader resumed from a pause and, before reading its frames, was forced to a table in which one member held W votes. That member had lost its disk meanwhile. | Not a fault: the vote policy forbids the table, and the loss exceeds the protocol's limit. The simulator had stopped counting the node as damaged too early, and was left as it is. |
 
 With the two fixes added to that commit the first four seeds pass.
+
+## The second million
+
+Seeds 1 to 1,000,000 on `774eaf1` all pass. Seed 37,936 passes because its schedule changed, so its case can return. The states reached, fault counts omitted:
+
+| State | Events | Seeds |
+|---|---|---|
+| answer: expired | 6410727 | 213451 |
+| answer: invalid_argument | 138278 | 27550 |
+| answer: not_found | 24377868 | 950943 |
+| answer: ok | 156290376 | 999934 |
+| answer: redirect | 192230797 | 996429 |
+| answer: rejected | 34754839 | 857645 |
+| answer: resource_exhausted | 90522454 | 286193 |
+| answer: unavailable | 42421830 | 611139 |
+| answer: unknown | 3748427 | 240318 |
+| checkpoints | 41779874 | 660907 |
+| configurations committed | 31549838 | 723424 |
+| crash during a disk operation | 1417948 | 472113 |
+| crash during start | 733363 | 368017 |
+| disks corrupted | 530277 | 227232 |
+| disks restored from a copy | 270061 | 116449 |
+| disks rolled back without a sign | 82778 | 40043 |
+| disks wiped | 547544 | 229884 |
+| elections | 7326266 | 999955 |
+| expired request in the log | 13228 | 1157 |
+| flush delayed by a full disk | 585026 | 83720 |
+| flush failed | 300563 | 153696 |
+| forced tables with R < W | 4797595 | 597440 |
+| forced tables | 10022651 | 661863 |
+| hedged rounds | 97758254 | 985118 |
+| horizon raised | 501756 | 336666 |
+| leader elected while recovering | 3916069 | 1000000 |
+| leader elected with lost state | 53763 | 47142 |
+| leadership transfers | 2317163 | 616296 |
+| log truncations | 81639601 | 1000000 |
+| maps published | 240661 | 122898 |
+| progress with only a read quorum | 423881 | 423881 |
+| progress with only a write quorum | 383273 | 383273 |
+| quorum phase ended: a new table needs an isolated node | 10725 | 10725 |
+| quorum phase skipped: every quorum needs a damaged or recovering node | 179223 | 179223 |
+| quorum phase starts with a recovering member | 307500 | 307500 |
+| recovery from lost state | 7355561 | 780460 |
+| repeated request in the log | 13725344 | 746659 |
+| replica removed | 6298045 | 603327 |
+| run ended early: the planner's table does not tolerate the disk losses | 11550 | 11550 |
+| snapshots installed | 8016694 | 817471 |
+| start with a damaged log or checkpoint | 339947 | 180949 |
+| uncommitted configuration truncated | 89727 | 56310 |
+| uncommitted entries truncated | 238732 | 141830 |
