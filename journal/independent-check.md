@@ -34,6 +34,56 @@ the threshold; a read quorum of one vote), and every run must reject three corru
 
 ## Verdicts
 
+Commit `774eaf1`, checked by a second model that also wrote none of the system. Each check ran once, with its limits unchanged.
+**The independent module passed, but the fault runner broke promise 5 at 7 replicas.** No run showed a wrong answer or a lost write.
+The seven promises above still match `docs/guarantees.md`.
+
+The module ran with seed 31931, for 2.5 minutes at a load average of up to about 26.
+
+| Promise | Verdict | Evidence of the module at 5 / 6 / 7 replicas |
+|---|---|---|
+| 1 | Holds | 48 timed flushes each; no write lost |
+| 2 | Holds | 26,739 / 28,468 / 23,709 answered operations |
+| 3 | Holds | 163 / 214 / 73 forced vote changes |
+| 4 | Holds | 0 of 120 calls late in each; 6 refusals at 5 replicas named no votes |
+| 5 | **Broken** in the fault runner, see below | 2,664 probes answered in each, none without a quorum; p99 68 / 32 / 84 ms |
+| 6 | Holds | 4,789 / 5,104 / 4,548 resent and 161 / 183 / 179 refused writes |
+| 7 | Holds | 6 / 6 / 9 lost disks |
+| Undamped margin | Holds | 0 of 36 writes blocked in each |
+| Readiness of a wiped node | Holds | 129 of 129 replicas at the first successful `/readyz`; one trial at 7 replicas |
+| Interfaces | Hold | 176 of 176 |
+
+The load was lower than in the run with late refusals, so this run does not isolate the gain of the larger deadline margin
+(a fifth of the deadline, at most 500 ms).
+
+The project's own runner, which is not independent, ran as `go run ./test/faultrun -seed N -duration 2m -replicas R`, on separate ports:
+
+| Replicas | Seed | Verdict | Operations | Forced vote changes | Fault rounds |
+|---|---|---|---|---|---|
+| 5 | 101 | Pass | 115,677 | 278 | 58; 4 exempted shards without a quorum |
+| 6 | 102 | Pass | 145,178 | 867 | 64 |
+| 7 | 103 | **Fail**: no progress for 60 s | 14,020 | 54 | Stopped in round 5 |
+
+### A leader that cannot commit keeps its leadership
+
+The round was `drop-links n3`, `restore-copy n5` and `drop-outbound n6`. Shard 2 had seven members with one vote each, W = 4 and leader n3.
+Nodes n1, n2, n4 and n7 were healthy and fully connected, so promise 5 requires progress. The shard answered no probe write until the faults were healed
+60 s later. Shard 6, also led by n3, refused writes too. The error was "reached 4 votes, needed 4, but an election, a recovery or a flush has not finished".
+
+The cause is inferred from the status dump and the source; no deterministic test confirms it yet:
+
+1. n3 exchanged messages only with n1, n2 and n5. With its own, that is four votes.
+2. n5 had lost state, so those four could not commit, and n5 could not recover without a commit.
+3. `reachesWriteQuorum` counts every reachable member, n5 included, so `tickLeader` never stepped down.
+4. n1, n2 and n5 still heard n3 and refused pre-votes (`acceptsCandidate`), so n4 and n7 could not elect another leader.
+
+The documented exception for a partial partition does not apply: the healthy quorum needed no restarted replica.
+
+The runner skips its history checks after a progress failure. `History.Check` was therefore run on the saved history, and passed:
+linearizability, balances, resends and refusals. The replicas' digests were not compared in that run.
+
+## Earlier verdicts
+
 Commit `e1cf25c`, one run of under 4 minutes on a machine with a load average near 40. An earlier run, on `242d005`, passed all seven promises.
 
 | Promise | Verdict | Evidence at 5 / 6 / 7 replicas |
@@ -48,7 +98,9 @@ Commit `e1cf25c`, one run of under 4 minutes on a machine with a load average ne
 | Undamped margin | **Broken** at 5 and 7 | See below |
 | Interfaces | Hold | 176 of 176, after the fixes below |
 
-## Findings
+## Earlier findings
+
+These describe `e1cf25c`. Commit `abe4b23` fixed the first with the third option, and `9c936fa` addressed the next two.
 
 **Probation delays the failure margin at 5 and 7 replicas.** With all nodes reported healthy, two kills blocked 36 of 36 probe writes
 at 7 replicas, 9 and 21 of 36 at 5 (two runs) and none at 6. Reads went on and nothing was lost. Promise 1 is about the survival of writes and promise 5
