@@ -57,3 +57,13 @@ the median and at most 158 ms, on a shared machine. Progress after `kill-all`, w
 ## Not covered
 
 `kill -9` keeps the page cache, so these runs cannot show a missing flush. That needs the simulator, or `-endpoints` and real power loss.
+
+## A leader that needed a wiped member never stepped down
+
+Seed 103 at 7 replicas stalled two shards for the whole minute of a round. The leader reached exactly W votes, one of them on a member with lost
+state, so it could not commit, and that member could not recover without a commit. The leader's check counted only votes, so it stayed, and
+the followers that still heard it refused pre-votes, although four healthy members were connected. The simulator had not found this: its
+progress phase isolates every node outside the chosen quorum.
+
+A leader whose commit is late now applies the quorum rules to the members that it reaches, and steps down if they can never suffice.
+`TestLeaderThatNeedsWipedMemberStepsDown` fails without that. The runner also checks the history after a stall now, which it had skipped.

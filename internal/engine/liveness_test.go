@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"bunting.example/wqkv/internal/quorum"
+	"bunting.example/wqkv/internal/storage/memfs"
 )
 
 // PD issue 8204.
@@ -91,4 +92,15 @@ func TestThrottledCatchUpConvergesInBoundedDisk(t *testing.T) {
 	if count := c.nodes[5].engine.GetStatus().Counters.SnapshotsInstalled; count != 2 {
 		t.Fatalf("node 5 installed %d snapshots, expected 2", count)
 	}
+}
+
+func TestLeaderThatNeedsWipedMemberStepsDown(t *testing.T) {
+	c := startCluster(t, enablePlanner)
+	for _, id := range []quorum.NodeID{3, 4} {
+		c.isCut[1][id], c.isCut[id][1] = true, true
+	}
+	// Node 1 reaches three votes, but one has lost state. Nodes 2, 3 and 4 are a healthy quorum.
+	c.replaceDisk(5, memfs.New())
+	c.advance(3 * time.Second)
+	c.put(c.waitForLeader(2, 3, 4, 5), "new")
 }

@@ -103,7 +103,7 @@ func (r *Replica) isCommitLate(delay time.Duration) bool {
 
 func (r *Replica) tickLeader() {
 	r.hasNewAcknowledgement = true // a member may have become silent
-	if r.reachesWriteQuorum() {
+	if r.reachesWriteQuorum() && (!r.isCommitLate(holdTimeout) || r.canEverCommit()) {
 		r.quorumLostAt = 0
 	} else if r.quorumLostAt == 0 {
 		r.quorumLostAt = r.env.Now

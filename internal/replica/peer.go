@@ -10,10 +10,10 @@ import (
 // peer is what a replica knows of one member, itself included.
 type peer struct {
 	node quorum.NodeID
-	// lastBootID and lastRecovering come from the latest reply of any kind. They restart
+	// lastBootID and lastFlags come from the latest reply of any kind. They restart
 	// timers and steer the selection; quorums use the flags stored with each reply.
-	lastBootID     uint64
-	lastRecovering bool
+	lastBootID uint64
+	lastFlags  quorum.Flags
 	// silence is indexed by quorum.Kind: a member that cannot flush still answers reads.
 	silence [2]silenceTimer
 	progress
@@ -48,8 +48,8 @@ func (r *Replica) noteReply(member *peer, kind quorum.Kind, reply *Message) {
 		member.lastBootID = reply.BootID
 		r.restartSilenceTimers()
 	}
-	if recovering := reply.Flags&quorum.Recovering != 0; recovering != member.lastRecovering {
-		member.lastRecovering = recovering
+	if reply.Flags != member.lastFlags {
+		member.lastFlags = reply.Flags
 		r.selection.valid = false
 	}
 }
@@ -113,7 +113,7 @@ func (r *Replica) selectQuorums() {
 	}
 	order := orderArray[:0]
 	for index := range r.peers {
-		recovering := r.peers[index].lastRecovering
+		recovering := r.peers[index].lastFlags&quorum.Recovering != 0
 		if index == r.selfIndex {
 			recovering = r.recovering
 		}
@@ -166,6 +166,24 @@ func (r *Replica) getLatency(kind quorum.Kind) time.Duration { return r.getSelec
 
 func (r *Replica) getHedgeDelay(kind quorum.Kind) time.Duration {
 	return minHedgeDelay + 2*r.getLatency(kind)
+}
+
+// canEverCommit reports whether the reachable members would be a write quorum once the others are silent.
+// They can hold the threshold and still not be one, because members with lost state do not count.
+func (r *Replica) canEverCommit() bool {
+	var replies quorum.Replies
+	for index := range r.peers {
+		flags := r.peers[index].lastFlags
+		if index == r.selfIndex {
+			flags = r.getFlags()
+		}
+		if r.getSelection().reachable.Has(index) {
+			replies.Add(index, flags&^quorum.Unverified)
+		} else if r.env.RecoveryTimeout > 0 {
+			replies.Silent = replies.Silent.With(index)
+		}
+	}
+	return r.voters.HasQuorum(quorum.Write, replies)
 }
 
 func (r *Replica) reachesWriteQuorum() bool {

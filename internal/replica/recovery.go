@@ -74,7 +74,7 @@ func (r *Replica) NotePeerRestart(node quorum.NodeID) {
 	r.forgetLeader(node)
 	if member := r.findPeer(node); member != nil {
 		r.restartSilenceTimers()
-		member.lastRecovering = true
+		member.lastFlags = quorum.Recovering
 		r.selection.valid = false
 		r.requestProbe(member)
 	}

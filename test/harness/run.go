@@ -78,13 +78,14 @@ func (r *Remote) RecordRun(ctx context.Context, config RunConfig, scenario func(
 	recorded, err := run.clients.Finish(finishContext)
 	report.Summary = recorded.Summarize()
 	config.Logf("%d forced reweights, %v", report.ReweightCount, report.Summary)
-	if err = errors.Join(scenarioErr, err, saveHistory(recorded, config.OutputDirectory)); err != nil {
-		return report, err
+	if err = errors.Join(err, saveHistory(recorded, config.OutputDirectory)); err != nil {
+		return report, errors.Join(scenarioErr, err)
 	}
+	// A stall must not hide a wrong answer, so the history is checked after a failed scenario too.
 	if config.ReweightInterval > 0 && report.ReweightCount == 0 {
 		err = errors.New("no forced reweight was committed")
 	}
-	return report, errors.Join(err, recorded.Check(checkTimeout, config.OutputDirectory), r.CompareDigests(ctx))
+	return report, errors.Join(scenarioErr, err, recorded.Check(checkTimeout, config.OutputDirectory), r.CompareDigests(ctx))
 }
 
 func saveHistory(recorded history.History, outputDirectory string) error {
