@@ -34,6 +34,50 @@ the threshold; a read quorum of one vote), and every run must reject three corru
 
 ## Verdicts
 
+Commit `6c7f1fd`, checked by a third model that also wrote none of the system. Each check ran once, with its limits unchanged, and all four ran at once.
+**The independent module and the three fault runs passed.** No run showed a wrong answer or a lost write.
+
+The module ran with seed 17222, for about 2 minutes. The load average was 50 at the end.
+
+| Promise | Verdict | Evidence of the module at 5 / 6 / 7 replicas |
+|---|---|---|
+| 1 | Holds | 48 timed flushes each; no write lost |
+| 2 | Holds | 32,376 / 32,895 / 33,711 answered operations |
+| 3 | Holds | 203 / 170 / 104 forced vote changes |
+| 4 | Holds | 0 of 120 calls late in each; 11 refusals at 5 replicas named no votes |
+| 5 | Holds | 2,664 / 2,664 / 2,661 probes answered, 0 / 0 / 3 without a quorum; p99 25 / 18 / 23 ms |
+| 6 | Holds | 4,966 / 5,336 / 5,566 resent and 159 / 166 / 199 refused writes |
+| 7 | Holds | 6 / 6 / 9 lost disks |
+| Undamped margin | Holds | 0 of 36 writes blocked in each |
+| Interfaces | Hold | 176 of 176 |
+
+The separate trial of a wiped node's readiness was not repeated.
+
+The project's own runner, which is not independent, ran as `go run ./test/faultrun -seed N -duration 2m -replicas R`, on 16 shared cores.
+An exempt round had two or three faulty nodes and one shard whose table left the other nodes without a write quorum.
+
+| Replicas | Seed | Verdict | Operations | Forced vote changes | Fault rounds | Exempt rounds |
+|---|---|---|---|---|---|---|
+| 5 | 101 | Pass | 119,482 | 312 | 59 | 4 |
+| 6 | 102 | Pass | 127,625 | 815 | 60 | 2 |
+| 7 | 103 | Pass | 121,802 | 393 | 57 | 1 |
+
+Round 5 of seed 103, which stalled on `774eaf1`, had the same three faults and made progress after 1.5 s. A seed does not fix timing or leadership,
+so the stronger evidence is `TestLeaderThatNeedsWipedMemberStepsDown`: it passes on `6c7f1fd` and fails on the parent commit.
+
+Progress after `kill-all` took 5.5 to 6.0 s. One other round took 6.4 s (seed 103: `drop-inbound n6`, `restore-copy n7`, `slow-disk n5`).
+That is within the limit of 60 s; its cause was not investigated.
+
+### Review of the runner's change
+
+The change to `test/harness/run.go` in `6c7f1fd` is at least as strict as before. Both returns after the scenario include the scenario's error,
+no limit changed, and a run whose scenario succeeds gets the same checks. A run with a stall now also gets the history and digest checks.
+
+One gap remains, which is older than the change. If `Finish` fails, for example because a shard still refuses the final reads, the history is saved
+but not checked. The run still fails, but a stall that outlasts the healing could hide a wrong answer in the same run.
+
+## Verdicts on `774eaf1`
+
 Commit `774eaf1`, checked by a second model that also wrote none of the system. Each check ran once, with its limits unchanged.
 **The independent module passed, but the fault runner broke promise 5 at 7 replicas.** No run showed a wrong answer or a lost write.
 The seven promises above still match `docs/guarantees.md`.
@@ -66,11 +110,13 @@ The project's own runner, which is not independent, ran as `go run ./test/faultr
 
 ### A leader that cannot commit keeps its leadership
 
+This describes `774eaf1`. Commit `6c7f1fd` fixed the stall, added a deterministic test and made the runner check the history after a stall.
+
 The round was `drop-links n3`, `restore-copy n5` and `drop-outbound n6`. Shard 2 had seven members with one vote each, W = 4 and leader n3.
 Nodes n1, n2, n4 and n7 were healthy and fully connected, so promise 5 requires progress. The shard answered no probe write until the faults were healed
 60 s later. Shard 6, also led by n3, refused writes too. The error was "reached 4 votes, needed 4, but an election, a recovery or a flush has not finished".
 
-The cause is inferred from the status dump and the source; no deterministic test confirms it yet:
+The cause was inferred from the status dump and the source; no deterministic test confirmed it at the time:
 
 1. n3 exchanged messages only with n1, n2 and n5. With its own, that is four votes.
 2. n5 had lost state, so those four could not commit, and n5 could not recover without a commit.
@@ -79,7 +125,7 @@ The cause is inferred from the status dump and the source; no deterministic test
 
 The documented exception for a partial partition does not apply: the healthy quorum needed no restarted replica.
 
-The runner skips its history checks after a progress failure. `History.Check` was therefore run on the saved history, and passed:
+The runner skipped its history checks after a progress failure. `History.Check` was therefore run on the saved history, and passed:
 linearizability, balances, resends and refusals. The replicas' digests were not compared in that run.
 
 ## Earlier verdicts
