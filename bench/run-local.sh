@@ -23,7 +23,7 @@ until [ -f "$CLUSTER_FILE" ]; do
 done
 pids=$(jq '.nodes[].pid' "$CLUSTER_FILE")
 
-sum_proc_fields() { for pid in $pids; do cat "/proc/$pid/$1" 2>/dev/null; done | awk "$2 END {print sum + 0}"; }
+sum_proc_fields() { for pid in $pids; do cat "/proc/$pid/$1" 2>/dev/null || true; done | awk "$2 END {print sum + 0}"; }
 
 # bench prints one progress line per second; the CPU time is sampled at each.
 sample_cpu() {

@@ -70,3 +70,10 @@ Write p99 at the full peak over 40 million keys is 14 ms against a target of 10.
 of about 0.55 ms and two passes through the generator, whose own send delay is 1.5 ms at p99. A shorter interval lowers the median and raises the
 tail, because the loop's fixed cost then takes its slack. A profile of the nodes at that load has 20% in applying entries, 13% in prefetching
 keys, 13% in socket calls, and the rest spread over decoding and quorum counting. The untried step is a second loop per node.
+
+At low load a read takes 2.3 times two raw round trips and an `Add` 2.8 times those plus a flush, against a target of 1.5. The figures include the
+generator's own wake-up (about 0.1 ms) and the client's two goroutine hand-offs, and a write also wakes the flusher's thread and then the loop again on each
+replica, at 45 to 60 µs each. That is a count of wake-ups, not a profile. Untried: writing on the caller's goroutine in an idle client, and submitting the flush asynchronously from the loop.
+
+Asking only the fastest quorum, against asking every voter, gave 1.56, 1.75 and 1.97 million operations/s against 1.19, 1.62 and 1.86 in three paired runs.
+An earlier single pair had favoured asking everyone.

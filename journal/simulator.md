@@ -106,7 +106,7 @@ With the two fixes added to that commit the first four seeds pass.
 
 ## The second million
 
-Seeds 1 to 1,000,000 on `774eaf1` all pass. Seed 37,936 passes because its schedule changed, so its case can return. The states reached, fault counts omitted:
+Seeds 1 to 1,000,000 all pass on `774eaf1`, and again on `6c7f1fd`. Seed 37,936 passes because its schedule changed, so its case can return. The states reached on `774eaf1`, fault counts omitted:
 
 | State | Events | Seeds |
 |---|---|---|
