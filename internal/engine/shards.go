@@ -63,7 +63,6 @@ func (e *Engine) addShard(added *replica.Replica) *shard {
 func (e *Engine) setIntendedMembers(target *shard) {
 	if id := int(target.GetShard()); e.clusterMap != nil && id < len(e.clusterMap.Shards) {
 		target.IntendedMembers = e.clusterMap.Shards[id].Members
-		target.PreferredLeader = target.IntendedMembers[0]
 	}
 }
 

@@ -15,12 +15,9 @@ const (
 	maxRetryDoublings = 6
 	// suspectCampaignDelay lets healthy members win before a slow one tries.
 	suspectCampaignDelay = 500 * time.Millisecond
-	leaderCheckInterval  = 100 * time.Millisecond
-	// suspectRefusalDuration is how long a healthy member that campaigns refuses a slow rival,
-	// plus the quorum round trips of one failed election and a second one.
-	suspectRefusalDuration = 3 * time.Second
 )
 
+// election is the candidate's side of an election; vote.go has the voter's.
 type election struct {
 	// campaignAt is when the next attempt starts, replacing any in flight; 0 while none is needed.
 	campaignAt   time.Duration
@@ -54,7 +51,7 @@ type ballot struct {
 func (r *Replica) getPriority(node quorum.NodeID) uint64 {
 	priority := (uint64(node) ^ uint64(r.shard+1)*0x9e3779b97f4a7c15) * 0xbf58476d1ce4e5b9
 	priority = (priority ^ priority>>29) * 0x94d049bb133111eb >> 3
-	if node == r.PreferredLeader {
+	if len(r.IntendedMembers) > 0 && node == r.IntendedMembers[0] {
 		priority |= 1 << 61
 	}
 	if r.getConfig().Table.GetVotes(node) > 0 {
@@ -64,40 +61,6 @@ func (r *Replica) getPriority(node quorum.NodeID) uint64 {
 		priority |= 1 << 63
 	}
 	return priority
-}
-
-// acceptsCandidate reports whether this replica would let node replace its leader.
-// Each voter decides from its own view, so one bad link deposes nobody.
-func (r *Replica) acceptsCandidate(node quorum.NodeID) bool {
-	// A replica without data never checks its leader, so it must not defend one.
-	if r.leader == 0 || r.IsLeader() || !r.HasData() {
-		return !r.IsLeader()
-	}
-	health := r.env.Node.GetHealth(r.leader)
-	return health.Suspect && (health.Down || !r.env.Node.GetHealth(node).Suspect)
-}
-
-// checkLeader starts or cancels the election timer to match the leader's health.
-func (r *Replica) checkLeader() {
-	if r.IsLeader() || r.env.DiskFailed || !r.HasData() {
-		return
-	}
-	if r.acceptsCandidate(r.env.Self) {
-		if r.campaignAt == 0 {
-			r.campaignAt = r.env.Now + r.getCampaignDelay()
-		}
-	} else if r.campaignAt != 0 {
-		r.role, r.campaignAt, r.attemptCount = follower, 0, 0
-		r.VerifyLeader()
-	}
-	if r.recovering || r.IsChanging() || r.state.Tombstone.IsAfter(r.log.last) {
-		// A leader owes this replica more. If none sends it, the replica was removed and missed the notice.
-		r.VerifyLeader()
-	}
-	if r.leaderCheckAt != 0 && r.env.Now >= r.leaderCheckAt && r.leader != 0 {
-		r.leaderCheckAt = r.env.Now + retransmitInterval
-		r.send(r.leader, Message{Kind: LeaderCheck})
-	}
 }
 
 func (r *Replica) getCampaignDelay() time.Duration {
@@ -116,29 +79,6 @@ func (r *Replica) getCampaignDelay() time.Duration {
 		delay += suspectCampaignDelay
 	}
 	return delay
-}
-
-// VerifyLeader makes a follower ask its leader for a sign of leadership, unless one arrives soon.
-func (r *Replica) VerifyLeader() {
-	if r.leaderCheckAt == 0 {
-		r.leaderCheckAt = r.env.Now + leaderCheckInterval
-	}
-}
-
-func (r *Replica) handleLeaderCheck(from quorum.NodeID) {
-	r.forgetLeader(from) // only followers ask
-	if member := r.findPeer(from); !r.IsLeader() {
-		r.send(from, Message{Kind: NotLeader, Urgent: true})
-	} else if member != nil {
-		r.requestProbe(member)
-	}
-	r.notifyIfRemoved(from)
-}
-
-func (r *Replica) forgetLeader(node quorum.NodeID) {
-	if r.leader == node && !r.IsLeader() {
-		r.leader = 0
-	}
 }
 
 // isIsolated reports that every peer is Down, as in the first 2 s of a long delay of this node's
@@ -218,49 +158,6 @@ func (r *Replica) requestVotes() {
 			r.send(member.node, Message{Kind: kind, Urgent: true, RPCID: r.ballot.rpcID, BootID: r.bootID, Position: r.log.last})
 		}
 	}
-}
-
-func (r *Replica) handlePreVote(from quorum.NodeID, message *Message) {
-	r.forgetLeader(from)
-	r.notifyIfRemoved(from)
-	r.yieldToCandidate(from, message.Term)
-	position := r.getReportedPosition()
-	leaderless := r.acceptsCandidate(from)
-	accepted := leaderless && message.Term == r.state.Term && !position.IsAfter(message.Position) && !r.outranksSuspect(from, message.Position)
-	if member := r.findPeer(from); r.IsLeader() && member != nil {
-		r.requestProbe(member)
-	} else if !leaderless {
-		r.VerifyLeader()
-	}
-	if accepted && !r.yielded && r.HasData() && r.role != candidate &&
-		(r.role == follower || message.Position.IsAfter(position) || r.getPriority(from) > r.getPriority(r.env.Self)) {
-		r.role, r.yielded = follower, true
-		r.campaignAt = max(r.campaignAt, r.env.Now+campaignStagger+r.getCampaignDelay())
-	}
-	r.replyAfterFlush(from, Message{
-		Kind: PreVoteReply, Urgent: true, RPCID: message.RPCID, Accepted: accepted, Leaderless: leaderless && r.HasData(), Position: position,
-	})
-}
-
-// outranksSuspect reports that this replica is healthy and campaigns with a log as good as a slow
-// rival's. Electing the rival would cost several slow round trips, and then a second election.
-func (r *Replica) outranksSuspect(rival quorum.NodeID, rivalPosition Position) bool {
-	return r.campaignAt != 0 && r.attemptCount > 0 && r.env.Now-r.firstAttemptAt < suspectRefusalDuration+6*r.getLatency(quorum.Write) &&
-		!rivalPosition.IsAfter(r.log.last) && r.env.Node.GetHealth(rival).Suspect && !r.env.Node.GetHealth(r.env.Self).Suspect && !r.isIsolated()
-}
-
-func (r *Replica) handleVote(from quorum.NodeID, message *Message) {
-	position := r.getReportedPosition()
-	// The vote names an incarnation: a candidate that forgot its term must not win it twice.
-	unused := r.state.VotedFor == 0 || r.state.VotedFor == from && r.state.VotedBootID == message.BootID
-	accepted := message.Term == r.state.Term && unused && !position.IsAfter(message.Position)
-	if accepted && r.state.VotedFor == 0 {
-		r.state.VotedFor, r.state.VotedBootID = from, message.BootID
-		r.saveState()
-	}
-	r.replyAfterFlush(from, Message{
-		Kind: VoteReply, Urgent: true, RPCID: message.RPCID, Accepted: accepted, Leaderless: r.HasData(), Position: position,
-	})
 }
 
 func (r *Replica) handleVoteReply(from quorum.NodeID, reply *Message) {

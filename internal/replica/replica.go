@@ -29,9 +29,8 @@ const (
 
 // Replica is one node's copy of a shard.
 type Replica struct {
-	// PreferredLeader campaigns first when the shard has no leader.
-	PreferredLeader quorum.NodeID
 	// IntendedMembers are the shard's members according to the cluster map.
+	// The first is the preferred leader, which campaigns first.
 	IntendedMembers []quorum.NodeID
 
 	env   *Env

@@ -83,7 +83,7 @@ var mutants = []mutant{
 		testPackage: "replica", testName: "TestRetriedWriteAppliesOnce",
 	},
 	{
-		name: "vote_ignores_boot_id", file: "replica/election.go",
+		name: "vote_ignores_boot_id", file: "replica/vote.go",
 		original: " && r.state.VotedBootID == message.BootID", replacement: "",
 		testPackage: "replica", testName: "TestVoteIsRecordedForCandidateBootID",
 	},
