@@ -107,6 +107,22 @@ groups:
           summary: "{{ $labels.instance }} uses {{ $value | humanizePercentage }} of its memory limit; it refuses new data at 75%."
           runbook: docs/runbook.md#full-disk-or-memory
 
+      - alert: WqkvConnectionsHigh
+        expr: wqkv_client_connections / wqkv_client_connections_limit > 0.8
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} uses {{ $value | humanizePercentage }} of its client connections."
+          runbook: docs/runbook.md#too-many-connections
+
+      - alert: WqkvDenyListInconsistent
+        expr: max by (job) (wqkv_deny_list_invalid) == 1 or max by (job) (wqkv_denied_names) > min by (job) (wqkv_denied_names)
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "A node of {{ $labels.job }} cannot load its deny list, or has fewer names than another."
+          runbook: docs/runbook.md#leaked-credential
+
       - alert: WqkvCertificateExpiring
         expr: wqkv_certificate_expiry_timestamp_seconds - time() < 21 * 86400
         labels: {severity: warning}

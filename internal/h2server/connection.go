@@ -14,6 +14,7 @@ import (
 	"bufio"
 	"bytes"
 	"container/list"
+	"context"
 	"crypto/tls"
 	"errors"
 	"io"
@@ -49,6 +50,8 @@ type connection struct {
 	socket   net.Conn
 	tlsState *tls.ConnectionState
 	handler  http.Handler
+	// ctx is the parent of each request's context.
+	ctx context.Context
 
 	// Used only by the reading goroutine.
 	unaryRoutes         map[unaryRoute]UnaryHandler
@@ -77,9 +80,12 @@ type connection struct {
 
 func newConnection(server *Server, socket net.Conn, tlsState *tls.ConnectionState, handler http.Handler) *connection {
 	c := &connection{
-		server: server, socket: socket, tlsState: tlsState, handler: handler,
+		server: server, socket: socket, tlsState: tlsState, handler: handler, ctx: context.Background(),
 		unaryRoutes: map[unaryRoute]UnaryHandler{}, streams: map[uint32]*stream{},
 		output: new(bytes.Buffer), sendWindow: initialWindowBytes, initialSendWindow: initialWindowBytes,
+	}
+	if buildContext := server.httpServer.ConnContext; buildContext != nil {
+		c.ctx = buildContext(c.ctx, socket)
 	}
 	c.hasOutput.L, c.hasCapacity.L = &c.mutex, &c.mutex
 	c.framer, c.headerEncoder = http2.NewFramer(outputWriter{c}, nil), hpack.NewEncoder(&c.headerBlock)

@@ -24,7 +24,7 @@ func (s *stream) startHandler() {
 		s.request.ContentLength = s.receivedBytes
 	}
 	var ctx context.Context
-	ctx, s.cancel = context.WithCancel(context.Background())
+	ctx, s.cancel = context.WithCancel(s.connection.ctx)
 	s.unaryHandler = nil
 	s.connection.handlerCount++
 	go s.runHandler(s.request.WithContext(ctx))

@@ -21,6 +21,7 @@ import (
 // Server serves the HTTP/2 connections of one http.Server.
 type Server struct {
 	// Handler, MaxHeaderBytes, ReadHeaderTimeout and IdleTimeout of httpServer apply. All must be set.
+	// ConnContext applies if it is set.
 	httpServer  *http.Server
 	selectUnary UnarySelector
 	logger      *slog.Logger

@@ -21,7 +21,7 @@ const (
 )
 
 // UnarySelector returns the handler of a gRPC request, or nil to leave it to the http.Handler.
-// Its result is cached per connection, so it may depend only on the request's TLS, Host and
+// Its result is cached per connection, so it may depend only on the request's connection, Host and
 // RequestURI. A request with Origin or Sec-Fetch-Site always goes to the http.Handler, and so
 // does one that is compressed, malformed or larger than about 100 KiB.
 type UnarySelector func(request *http.Request) UnaryHandler
@@ -67,7 +67,7 @@ func (s *stream) findUnaryHandler() bool {
 		if len(c.unaryRoutes) >= maxUnaryRoutes {
 			clear(c.unaryRoutes)
 		}
-		handler = c.server.selectUnary(s.request)
+		handler = c.server.selectUnary(s.request.WithContext(c.ctx))
 		c.unaryRoutes[route] = handler
 	}
 	s.unaryHandler = handler

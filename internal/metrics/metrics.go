@@ -15,6 +15,7 @@ import (
 	"bunting.example/wqkv/internal/engine"
 	"bunting.example/wqkv/internal/node"
 	"bunting.example/wqkv/internal/quorum"
+	"bunting.example/wqkv/internal/security"
 )
 
 // Snapshot is the state of a node at one scrape.
@@ -31,7 +32,8 @@ type Snapshot struct {
 	MemoryLimitBytes    int64
 	FreeDiskBytes       int64
 	MinFreeDiskBytes    int64
-	CertificateNotAfter time.Time // zero without TLS
+	CertificateNotAfter time.Time                 // zero without TLS
+	Connections         *security.ConnectionStats // nil without TLS
 }
 
 // NewHandler serves the result of takeSnapshot, with the standard go_ and process_ metrics.
@@ -59,6 +61,9 @@ func (s *Snapshot) Collect(output chan<- prometheus.Metric) {
 	s.collectShards(output)
 	s.collectPeers(output)
 	s.collectResources(output)
+	if s.Connections != nil {
+		s.collectConnections(output)
+	}
 }
 
 // emitter sends metrics under the prefix wqkv_.

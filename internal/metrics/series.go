@@ -108,3 +108,11 @@ func (s *Snapshot) collectResources(e emitter) {
 		e.emitGauge("certificate_expiry_timestamp_seconds", "Expiry of the node's certificate, as Unix time.", float64(s.CertificateNotAfter.Unix()))
 	}
 }
+
+func (s *Snapshot) collectConnections(e emitter) {
+	e.emitGauge("client_connections", "Connections of the read and write roles, on every interface.", float64(s.Connections.ClientCount))
+	e.emitGauge("client_connections_limit", "Value of --max-client-connections.", float64(s.Connections.MaxClientCount))
+	e.emitCounter("connection_refusals_total", "Refusals at the client connection limit, and evictions of unauthenticated connections.", s.Connections.RefusalCount)
+	e.emitGauge("denied_names", "Certificate names on the deny list in use.", float64(s.Connections.DeniedNameCount))
+	e.emitGauge("deny_list_invalid", "1 while the deny list file cannot be loaded.", convertBool(s.Connections.IsDenyListInvalid))
+}

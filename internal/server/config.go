@@ -32,6 +32,10 @@ type Config struct {
 
 	// TLS is the node's credential. When set, every caller needs a client certificate.
 	TLS security.Files
+	// DenyListFile names the revoked certificates; see security.ReadDenyList. It requires TLS.
+	DenyListFile string
+	// MaxClientConnections limits the connections of the read and write roles. It applies only with TLS.
+	MaxClientConnections int
 	// Insecure allows listening beyond loopback without TLS. It is off because
 	// every caller then has full access; turn it on only on an isolated test
 	// network. See journal/security.md.
@@ -62,11 +66,12 @@ type Config struct {
 // DefaultConfig returns the production settings, without Name and DataDirectory.
 func DefaultConfig() Config {
 	return Config{
-		ClusterName:     "wqkv",
-		ListenAddress:   "127.0.0.1:7400",
-		Capacity:        1,
-		Engine:          engine.DefaultOptions(),
-		RequestTimeout:  5 * time.Second,
-		ShutdownTimeout: 5 * time.Second,
+		ClusterName:          "wqkv",
+		ListenAddress:        "127.0.0.1:7400",
+		Capacity:             1,
+		MaxClientConnections: 10_000,
+		Engine:               engine.DefaultOptions(),
+		RequestTimeout:       5 * time.Second,
+		ShutdownTimeout:      5 * time.Second,
 	}
 }

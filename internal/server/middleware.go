@@ -46,7 +46,14 @@ func (s *server) getSessionAccess(request *http.Request) node.Access {
 func (s *server) requireRole(required security.Role, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		name, role := s.identifyCaller(request)
+		var refusal *connect.Error
+		if required > security.RoleNone {
+			refusal = s.admitConnection(request, name, role)
+		}
 		switch {
+		case refusal != nil:
+			writer.Header().Set("Connection", "close")
+			writeError(writer, request, refusal)
 		case role >= required:
 			if required == security.RoleAdmin && role == security.RoleAdmin {
 				s.config.Logger.Info("admin request", "caller", name, "path", request.URL.Path, "remote", request.RemoteAddr)

@@ -32,6 +32,7 @@ func (s *server) takeMetricsSnapshot(ctx context.Context) (snapshot *metrics.Sna
 	}
 	if s.credential != nil {
 		snapshot.CertificateNotAfter = s.credential.GetExpiry()
+		snapshot.Connections = new(s.connections.GetStats())
 	}
 	return snapshot, nil
 }

@@ -42,7 +42,8 @@ func (s *server) buildUnarySelector(service *dataService) h2server.UnarySelector
 		if slices.Contains(readProcedures, request.RequestURI) {
 			required = security.RoleRead
 		}
-		if _, role := s.identifyCaller(request); role < required || s.checkBrowserRequest(request) != nil {
+		name, role := s.identifyCaller(request)
+		if role < required || s.checkBrowserRequest(request) != nil || s.admitConnection(request, name, role) != nil {
 			return nil
 		}
 		return handlers[request.RequestURI]

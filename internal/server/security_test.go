@@ -29,11 +29,14 @@ func issueCredential(t testing.TB, directory, name string, role security.Role) (
 	return files, config
 }
 
-func startTLSCluster(t testing.TB, directory string, adminTLS *tls.Config) []*testNode {
+func startTLSCluster(t testing.TB, directory string, adminTLS *tls.Config, modifiers ...func(*Config)) []*testNode {
 	var nodes []*testNode
 	for index := range 5 {
 		config := buildTestConfig(t, fmt.Sprintf("n%d", index+1))
 		config.TLS, _ = issueCredential(t, directory, config.Name, security.RoleNode)
+		for _, modify := range modifiers {
+			modify(&config)
+		}
 		nodes = append(nodes, startNode(t, config, adminTLS))
 	}
 	return initCluster(t, nodes)

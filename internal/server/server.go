@@ -32,8 +32,9 @@ type server struct {
 	config Config
 	node   *node.Node
 	dialer transport.Dialer
-	// credential is nil without TLS.
-	credential *security.Credential
+	// credential and connections are nil without TLS.
+	credential  *security.Credential
+	connections *security.ConnectionTable
 	// adminClient carries Admin calls to other nodes.
 	adminClient *http.Client
 	// faults is nil unless fault injection is enabled.
@@ -68,6 +69,11 @@ func Run(ctx context.Context, config Config) (err error) {
 			return err
 		}
 		s.credential, s.dialer.TLS = credential, credential.BuildClientConfig()
+		watchCtx, stopWatching := context.WithCancel(ctx)
+		defer stopWatching()
+		if listener, err = s.trackConnections(watchCtx, listener); err != nil {
+			return err
+		}
 		listener = tls.NewListener(listener, credential.BuildServerConfig())
 	}
 	s.adminClient = newAdminClient(s.dialer.TLS)
@@ -109,6 +115,10 @@ func (c *Config) validate() error {
 		return fmt.Errorf("capacity is %d, expected 1 to %d", c.Capacity, placement.MaxCapacity)
 	case c.RequestTimeout <= 0 || c.ShutdownTimeout <= 0:
 		return fmt.Errorf("request timeout %v and shutdown timeout %v must be positive", c.RequestTimeout, c.ShutdownTimeout)
+	case c.MaxClientConnections < 1:
+		return fmt.Errorf("--max-client-connections is %d, expected a positive number", c.MaxClientConnections)
+	case c.DenyListFile != "" && !c.TLS.IsSet():
+		return errors.New("--tls-deny-list requires --tls-ca, --tls-cert and --tls-key")
 	case !c.isLoopback() && !c.TLS.IsSet() && !c.Insecure:
 		return fmt.Errorf("refusing to listen on %s without TLS: configure certificates, listen on loopback, or pass --insecure", c.Listener.Addr())
 	}
@@ -123,7 +133,10 @@ func (s *server) serve(ctx context.Context, listener net.Listener) error {
 		ReadHeaderTimeout: readHeaderTimeout,
 		IdleTimeout:       idleTimeout,
 		MaxHeaderBytes:    maxHeaderBytes,
-		ErrorLog:          slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
+		ErrorLog:          newHTTPErrorLog(logger),
+	}
+	if s.connections != nil {
+		httpServer.ConnContext = security.BuildConnContext
 	}
 	combinedServer := h2server.Attach(httpServer, s.buildUnarySelector(service), logger)
 	defer combinedServer.Close()

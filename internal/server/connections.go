@@ -1,0 +1,71 @@
+package server
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"log"
+	"log/slog"
+	"net"
+	"net/http"
+	"time"
+
+	"connectrpc.com/connect"
+	"golang.org/x/time/rate"
+
+	"bunting.example/wqkv/internal/security"
+)
+
+// minPendingConnections leaves room for the handshakes of peers under a low client limit.
+const minPendingConnections = 1024
+
+// trackConnections applies the connection limit to listener, and the deny list until ctx ends.
+func (s *server) trackConnections(ctx context.Context, listener net.Listener) (net.Listener, error) {
+	limit := s.config.MaxClientConnections
+	s.connections = security.NewConnectionTable(limit, max(limit, minPendingConnections))
+	if path := s.config.DenyListFile; path != "" {
+		names, err := security.ReadDenyList(path)
+		if err != nil {
+			return nil, err
+		}
+		s.connections.SetDeniedNames(names)
+		go s.connections.WatchDenyList(ctx, path, s.config.Logger)
+	}
+	return s.connections.WrapListener(listener), nil
+}
+
+// admitConnection applies the deny list and the connection limit to an authenticated request.
+// Refusing a request instead of the handshake gives every kind of client a readable error.
+func (s *server) admitConnection(request *http.Request, name string, role security.Role) *connect.Error {
+	if s.connections == nil || role == security.RoleNone {
+		return nil
+	}
+	switch err := s.connections.Admit(request.Context(), name, role); {
+	case err == nil:
+		return nil
+	case errors.Is(err, security.ErrDenied):
+		return connect.NewError(connect.CodePermissionDenied, err)
+	default:
+		return connect.NewError(connect.CodeResourceExhausted, err)
+	}
+}
+
+// handshakeLogLimiter passes one failed handshake per interval: any caller can cause them, as does a TCP health check.
+type handshakeLogLimiter struct {
+	output  io.Writer
+	limiter rate.Sometimes
+}
+
+func (l *handshakeLogLimiter) Write(line []byte) (int, error) {
+	if !bytes.Contains(line, []byte("TLS handshake error")) {
+		return l.output.Write(line)
+	}
+	l.limiter.Do(func() { _, _ = l.output.Write(line) }) // A failure to log has no remedy.
+	return len(line), nil
+}
+
+func newHTTPErrorLog(logger *slog.Logger) *log.Logger {
+	output := slog.NewLogLogger(logger.Handler(), slog.LevelWarn).Writer()
+	return log.New(&handshakeLogLimiter{output: output, limiter: rate.Sometimes{Interval: 10 * time.Second}}, "", 0)
+}

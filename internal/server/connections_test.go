@@ -1,0 +1,109 @@
+package server
+
+import (
+	"bytes"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"connectrpc.com/connect"
+
+	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
+	"bunting.example/wqkv/internal/security"
+	"bunting.example/wqkv/internal/transport"
+	"bunting.example/wqkv/internal/wire"
+)
+
+func dialSession(t *testing.T, node *testNode, credential *tls.Config) (*transport.Conn, error) {
+	conn, _, err := transport.Dialer{TLS: credential}.Dial(t.Context(), node.address, wire.SessionPath, nil)
+	if err == nil {
+		t.Cleanup(func() { conn.Close() })
+	}
+	return conn, err
+}
+
+func expectSessionRefusal(t *testing.T, node *testNode, credential *tls.Config, statusCode int) {
+	t.Helper()
+	_, err := dialSession(t, node, credential)
+	if refusal, _ := errors.AsType[*transport.RefusalError](err); refusal == nil || refusal.StatusCode != statusCode {
+		t.Errorf("the framed dial returned %v, expected status %d", err, statusCode)
+	}
+}
+
+func TestDenyListEndsOpenConnections(t *testing.T) {
+	directory := t.TempDir()
+	path := filepath.Join(directory, "deny-list.txt")
+	writeDenyList := func(content string) { requireNoError(t, os.WriteFile(path, []byte(content), 0o600)) }
+	writeDenyList("old\n")
+	_, adminTLS := issueCredential(t, directory, "admin", security.RoleAdmin)
+	_, oldTLS := issueCredential(t, directory, "old", security.RoleAdmin)
+	_, leakedTLS := issueCredential(t, directory, "leaked", security.RoleWrite)
+	nodes := startTLSCluster(t, directory, adminTLS, func(config *Config) { config.DenyListFile = path })
+	expectSessionRefusal(t, nodes[0], oldTLS, http.StatusForbidden)
+
+	// The gRPC connection has cached its handler, so only closing it can end its access.
+	leaked := connectNode(t, nodes[0].config, leakedTLS)
+	mustCall(t, leaked.kv.Put, buildOverwrite("k", "v"))
+	session, err := dialSession(t, nodes[0], leakedTLS)
+	requireNoError(t, err)
+	writeDenyList("old\nleaked\n")
+	if _, err := session.Receive(); err == nil {
+		t.Error("the framed session received a frame, expected it to close")
+	}
+	waitUntil(t, "gRPC is refused", func() bool {
+		_, err := leaked.kv.Put(t.Context(), connect.NewRequest(buildOverwrite("k", "v")))
+		return connect.CodeOf(err) == connect.CodePermissionDenied
+	})
+	expectSessionRefusal(t, nodes[0], leakedTLS, http.StatusForbidden)
+
+	requireNoError(t, os.Remove(path))
+	waitUntil(t, "the reload fails", func() bool { return sumMetric(t, nodes[:1], "wqkv_deny_list_invalid ") == 1 })
+	expectCallError(t, leaked.kv.Get, &wqkvv1.GetRequest{Key: "k"}, connect.CodePermissionDenied, `"leaked" is on the node's deny list`)
+	mustCall(t, nodes[0].kv.Put, buildOverwrite("k", "v"))
+
+	writeDenyList("")
+	waitUntil(t, "the list is empty", func() bool { return sumMetric(t, nodes[:1], "wqkv_denied_names ") == 0 })
+	mustCall(t, leaked.kv.Put, buildOverwrite("k", "v"))
+}
+
+func TestConnectionLimitSparesTheCluster(t *testing.T) {
+	directory := t.TempDir()
+	_, adminTLS := issueCredential(t, directory, "admin", security.RoleAdmin)
+	_, clientTLS := issueCredential(t, directory, "app", security.RoleWrite)
+	nodes := startTLSCluster(t, directory, adminTLS, func(config *Config) { config.MaxClientConnections = 1 })
+	session, err := dialSession(t, nodes[0], clientTLS)
+	requireNoError(t, err)
+
+	client := connectNode(t, nodes[0].config, clientTLS)
+	expectCallError(t, client.kv.Put, buildOverwrite("k", "v"), connect.CodeResourceExhausted, "--max-client-connections is 1")
+	expectSessionRefusal(t, nodes[0], clientTLS, http.StatusTooManyRequests)
+	if statusCode, body := client.sendHTTP(t, "/healthz", "", nil); statusCode != http.StatusOK {
+		t.Errorf("/healthz at the limit returned %d %s", statusCode, body)
+	}
+	nodes[1].stop()
+	nodes[1] = startNode(t, nodes[1].config, adminTLS)
+	waitUntil(t, "the restarted peer has reconnected", func() bool {
+		return sumMetric(t, nodes[:1], `wqkv_connections{link="peer"}`) == float64(len(nodes)-1)
+	})
+
+	session.Close()
+	waitUntil(t, "the session is released", func() bool { return sumMetric(t, nodes[:1], "wqkv_client_connections ") == 0 })
+	mustCall(t, client.kv.Put, buildOverwrite("k", "v"))
+}
+
+func TestFailedHandshakesCannotFillTheLog(t *testing.T) {
+	var output bytes.Buffer
+	errorLog := newHTTPErrorLog(slog.New(slog.NewTextHandler(&output, nil)))
+	for range 3 {
+		errorLog.Print("http: TLS handshake error from 127.0.0.1:1: EOF")
+		errorLog.Print("http: Accept error")
+	}
+	if text := output.String(); strings.Count(text, "handshake") != 1 || strings.Count(text, "Accept") != 3 {
+		t.Errorf("expected 1 handshake error and 3 accept errors:\n%s", text)
+	}
+}
