@@ -43,8 +43,10 @@ type Status struct {
 	// AwaitedReplicas counts the replicas that the map assigns to this node and that have not arrived.
 	AwaitedReplicas int
 	// Peers includes this node.
-	Peers           []PeerStatus
-	Counters        Counters
+	Peers    []PeerStatus
+	Counters Counters
+	// ReasonCounters counts faults by cause, and reweights and transfers by trigger.
+	ReasonCounters  map[string]uint64
 	PendingRequests int
 	LogBytes        int64
 	// DiskError is the flush error after which the node answers only reads.
@@ -58,6 +60,7 @@ func (e *Engine) GetStatus() Status {
 	status := Status{
 		Peers:           []PeerStatus{{e.self, e.monitor.GetVerdict(e.self)}},
 		Counters:        e.counters,
+		ReasonCounters:  map[string]uint64{},
 		PendingRequests: e.env.PendingRequests,
 		LogBytes:        e.log.countBytes(),
 		DiskError:       e.diskError,
@@ -65,6 +68,8 @@ func (e *Engine) GetStatus() Status {
 	}
 	status.AwaitedReplicas = e.countAwaitedReplicas()
 	status.Counters.Counters = e.env.Counters
+	e.monitor.ExportCounters(status.ReasonCounters)
+	e.planner.ExportCounters(status.ReasonCounters)
 	for _, shard := range e.shardList {
 		if shard.HasData() {
 			status.Shards = append(status.Shards, shard.GetStatus())

@@ -85,6 +85,7 @@ type Monitor struct {
 	isolated       bool
 	unsettledUntil time.Duration
 	generation     uint64
+	faultCounts    map[faultKind]uint64
 
 	latencyScratch []time.Duration
 	nearestScratch []time.Duration
@@ -93,7 +94,7 @@ type Monitor struct {
 
 // NewMonitor returns a monitor with no peers.
 func NewMonitor(self quorum.NodeID, config Config, now time.Duration) *Monitor {
-	m := &Monitor{config: config, byID: map[quorum.NodeID]*nodeState{}, startedAt: now, evaluatedAt: now}
+	m := &Monitor{config: config, byID: map[quorum.NodeID]*nodeState{}, faultCounts: map[faultKind]uint64{}, startedAt: now, evaluatedAt: now}
 	m.AddPeer(self, now)
 	m.self = m.byID[self]
 	m.self.link.reachable = true

@@ -1,6 +1,9 @@
 package health
 
-import "time"
+import (
+	"strings"
+	"time"
+)
 
 // State classifies a node.
 type State uint8
@@ -100,6 +103,7 @@ func (m *Monitor) applyState(node *nodeState, state State, cause string, now tim
 	case state != Healthy:
 		if previous.State == Healthy {
 			history.faultStart, history.diskFault, history.excused = now, false, false
+			m.faultCounts[faultKind{isOwn: node == m.self, cause: cause}]++
 		}
 		history.diskFault = history.diskFault || cause == causeSlowDisk
 		history.excused = state == Down && (history.excused || m.isolated || node.link.connectDeadline > 0)
@@ -123,4 +127,20 @@ func (m *Monitor) applyState(node *nodeState, state State, cause string, now tim
 	}
 	node.verdict = verdict
 	return state != previous.State
+}
+
+type faultKind struct {
+	isOwn bool
+	cause string
+}
+
+// ExportCounters stores the number of faults by their first cause, such as "own_faults_slow_disk" and "peer_faults_slow_disk".
+func (m *Monitor) ExportCounters(counters map[string]uint64) {
+	for kind, count := range m.faultCounts {
+		prefix := "peer_faults_"
+		if kind.isOwn {
+			prefix = "own_faults_"
+		}
+		counters[prefix+strings.ReplaceAll(kind.cause, " ", "_")] = count
+	}
 }

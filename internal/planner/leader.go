@@ -149,7 +149,7 @@ func (s *shardPlan) pickMember(matches func(*member) bool) *member {
 }
 
 // planHandover transfers leadership to a healthy voter at once, if there is one.
-func (s *shardPlan) planHandover(reason string) Action {
+func (s *shardPlan) planHandover(cause trigger, reason string) Action {
 	if s.now < s.state.transferAfter {
 		return Action{}
 	}
@@ -160,16 +160,16 @@ func (s *shardPlan) planHandover(reason string) Action {
 	} {
 		target := s.pickMember(func(m *member) bool { return m.id != s.self && m.ready && m.votes > 0 && isSuitable(m) })
 		if target != nil {
-			return s.buildTransfer(target, reason)
+			return s.buildTransfer(target, cause, reason)
 		}
 	}
 	return Action{}
 }
 
-func (s *shardPlan) buildTransfer(target *member, reason string) Action {
+func (s *shardPlan) buildTransfer(target *member, cause trigger, reason string) Action {
 	s.state.transferAfter = s.now + transferRetryInterval
 	s.scheduleRetry()
-	return Action{Kind: Transfer, Target: target.id, Reason: reason}
+	return Action{Kind: Transfer, Target: target.id, Reason: reason, trigger: cause}
 }
 
 // planEvacuation hands over leadership that this node should not hold at all.
@@ -177,9 +177,9 @@ func (s *shardPlan) planEvacuation() Action {
 	self := s.describeNode(s.self, s.intended)
 	switch {
 	case s.mechanisms.MoveLeaders && self.verdict.State != health.Healthy:
-		return s.planHandover(self.describeStatus())
+		return s.planHandover(triggerFault, self.describeStatus())
 	case s.view.Table.GetVotes(s.self) == 0:
-		return s.planHandover(self.getName() + " has no votes")
+		return s.planHandover(triggerPolicy, self.getName()+" has no votes")
 	}
 	return Action{}
 }
@@ -191,7 +191,7 @@ func (s *shardPlan) planReturn(home *member) Action {
 		return Action{}
 	}
 	if home.id == s.intended[0] {
-		return s.buildTransfer(home, home.getName()+" is the preferred leader")
+		return s.buildTransfer(home, triggerPreferredLeader, home.getName()+" is the preferred leader")
 	}
-	return s.buildTransfer(home, fmt.Sprintf("%s has a lower predicted latency or holds the extra vote", home.getName()))
+	return s.buildTransfer(home, triggerLatency, fmt.Sprintf("%s has a lower predicted latency or holds the extra vote", home.getName()))
 }

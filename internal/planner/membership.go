@@ -53,7 +53,7 @@ func (s *shardPlan) planJoin() Action {
 		return Action{}
 	}
 	s.budget.holdJoinSlot(s.view.ID, s.now)
-	return Action{Kind: Reweight, Table: table, Reason: reason}
+	return Action{Kind: Reweight, Table: table, Reason: reason, trigger: triggerMembership}
 }
 
 // listMembersAfterJoin adds joiner. If a fast write quorum lacks more members, it adds
@@ -96,7 +96,7 @@ func (s *shardPlan) planLeave() Action {
 		return Action{}
 	}
 	if leaver.id == s.self {
-		if action := s.planHandover(leaver.describeStatus()); action.Kind != None {
+		if action := s.planHandover(triggerMembership, leaver.describeStatus()); action.Kind != None {
 			s.budget.releaseJoinSlot(s.view.ID) // the copy is complete, and the next leader ends the move
 			return action
 		}
@@ -111,7 +111,7 @@ func (s *shardPlan) planLeave() Action {
 		s.state.joinAfter = s.now + joinBackoff
 	}
 	s.budget.releaseJoinSlot(s.view.ID)
-	return Action{Kind: Reweight, Table: table, Reason: explainLeave(leaver)}
+	return Action{Kind: Reweight, Table: table, Reason: explainLeave(leaver), trigger: triggerMembership}
 }
 
 // markNextHome gives the extra vote to a preferred leader that has just caught up,

@@ -54,7 +54,8 @@ type Action struct {
 	Table  quorum.Table
 	Target quorum.NodeID
 	// Reason is a short explanation for operators.
-	Reason string
+	Reason  string
+	trigger trigger
 }
 
 const (
@@ -98,6 +99,7 @@ type Planner struct {
 	now, pruneAt time.Duration
 	budget       budget
 	shards       map[quorum.ShardID]*shardState
+	actionCounts [Transfer + 1][triggerCount]uint64
 
 	memberScratch []member
 	nodeScratch   []quorum.NodeID
@@ -147,7 +149,9 @@ func (p *Planner) Plan(shard *ShardView) Action {
 	}
 	state.inputs, state.recheckAt = inputs, p.now+recheckInterval
 	plan := p.preparePlan(shard, state)
-	return plan.chooseAction()
+	action := plan.chooseAction()
+	p.actionCounts[action.Kind][action.trigger]++
+	return action
 }
 
 // shardPlan is one evaluation of one shard.

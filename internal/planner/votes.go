@@ -53,7 +53,7 @@ func (s *shardPlan) planVotes() (action Action, pending bool) {
 	if !s.admitAction(level) {
 		return Action{}, true
 	}
-	return Action{Kind: Reweight, Table: table, Reason: s.explainVotes(table)}, true
+	return Action{Kind: Reweight, Table: table, Reason: s.explainVotes(table), trigger: s.findTrigger(table)}, true
 }
 
 func (s *shardPlan) checkCurrentTable() error {

@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"maps"
 	"math"
 	"time"
 
@@ -57,6 +58,7 @@ func (s *server) GetNodeStatus(ctx context.Context, request *connect.Request[wqk
 		ResourceLimit:   status.ResourceLimit,
 		Counters:        convertCounters(status.Counters),
 	}
+	maps.Copy(response.Counters, status.ReasonCounters)
 	for _, shard := range status.Shards {
 		if shard.Recovering {
 			response.RecoveringCount++
