@@ -175,6 +175,8 @@ func (c *cluster) releaseRecoveredNodes() {
 	}
 }
 
+// hasRecovered is false while a member lacks its data, even without votes: a leader that
+// has not seen the new boot ID still takes it for caught up, and may give it votes.
 func (p *process) hasRecovered() bool {
 	return !slices.ContainsFunc(p.cluster.shards, func(shard *shardOracle) bool {
 		state := &p.replicas[shard.id]
@@ -182,7 +184,7 @@ func (p *process) hasRecovered() bool {
 			return state.Recovering
 		}
 		return slices.ContainsFunc(shard.listLiveConfigs(), func(config *configEntry) bool {
-			return config.Table.GetVotes(p.id)+config.Old.GetVotes(p.id) > 0
+			return config.Table.FindMember(p.id) >= 0 || config.Old.FindMember(p.id) >= 0
 		})
 	})
 }
