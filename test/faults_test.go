@@ -1,12 +1,16 @@
 package test
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
+	"bunting.example/wqkv/client"
 	"bunting.example/wqkv/test/harness"
+	"bunting.example/wqkv/test/history"
 	"bunting.example/wqkv/test/workload"
 )
 
@@ -63,6 +67,29 @@ func TestKillOfAllNodesLosesNoAcknowledgedWrite(t *testing.T) {
 		}
 		return err
 	})
+}
+
+// The runner itself is under test: a write from outside the workload stands in for a wrong answer.
+func TestHistoryIsCheckedWhenFinalReadsFail(t *testing.T) {
+	c := startCluster(t, 5, 5)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	_, err := c.RecordRun(ctx, harness.RunConfig{OutputDirectory: c.directory, Logf: t.Logf}, func(run *harness.Run) error {
+		defer cancel()
+		requireNoError(t, run.WaitForProgress(ctx))
+		outsider := c.openClient()
+		for entry, err := range outsider.ScanAll(ctx, "faultrun/") {
+			requireNoError(t, err)
+			if strings.Contains(entry.Key, "/probe/") {
+				_, err = outsider.Add(ctx, client.AddRequest{Key: entry.Key, Delta: 1000})
+				requireNoError(t, err)
+			}
+		}
+		return run.WaitForProgress(ctx)
+	})
+	if !errors.Is(err, workload.ErrFinalRead) || !errors.Is(err, history.ErrNotLinearizable) {
+		t.Fatalf("RecordRun returned %v, expected %q and %q", err, workload.ErrFinalRead, history.ErrNotLinearizable)
+	}
 }
 
 func TestRollingRestartFailsNoOperation(t *testing.T) {

@@ -25,14 +25,19 @@ var (
 // Check returns the first violation of each kind. If outputDirectory is set, a key
 // that is not linearizable is visualized there.
 func (h History) Check(timeout time.Duration, outputDirectory string) error {
-	return errors.Join(h.checkCompleteness(), h.checkResends(), h.checkRefusedWrites(), h.checkBalances(), h.checkLinearizability(timeout, outputDirectory))
+	return errors.Join(h.checkCompleteness(), h.checkBalances(), h.CheckAnswers(timeout, outputDirectory))
+}
+
+// CheckAnswers is the part of Check that also holds for a history with unresolved writes or without final reads.
+func (h History) CheckAnswers(timeout time.Duration, outputDirectory string) error {
+	return errors.Join(h.checkResends(), h.checkRefusedWrites(), h.checkLinearizability(timeout, outputDirectory))
 }
 
 func (h History) checkCompleteness() error {
 	appliedCount := 0
 	for _, operation := range h {
 		// Only Update has no request ID to resend.
-		if operation.Outcome == Unknown && operation.Request.Kind != Get && operation.Request.Kind != Update && !operation.IsResend {
+		if operation.isUnresolvedWrite() && operation.Request.Kind != Update {
 			return fmt.Errorf("%w: a write was never resolved: %v", ErrIncomplete, operation)
 		}
 		if operation.Request.Kind != Get && operation.Response.OK {
@@ -109,7 +114,7 @@ func (h History) checkLinearizability(timeout time.Duration, outputDirectory str
 	for index := range h {
 		operation := &h[index]
 		recorded := porcupine.Operation{ClientId: operation.Client, Input: operation, Call: int64(operation.Call), Return: int64(operation.Return)}
-		if operation.Outcome == Unknown && operation.Request.Kind == Update {
+		if operation.isUnresolvedWrite() {
 			recorded.Return = math.MaxInt64
 		} else if operation.Outcome != Answered || operation.IsResend {
 			continue

@@ -62,6 +62,41 @@ func TestCheckFindsEachViolation(t *testing.T) {
 	}
 }
 
+func TestCheckAnswersAllowsOnlyPossibleEffectsOfUnresolvedWrites(t *testing.T) {
+	first := buildPut(1, 5)
+	buildUnresolved := func(request Request) Operation {
+		request.Key = "k"
+		return Operation{Request: request, Outcome: Unknown}
+	}
+	put := buildUnresolved(Request{Kind: Put, Value: 2 * PutStride, ExpectedVersion: 5})
+	stalePut := buildUnresolved(Request{Kind: Put, Value: 2 * PutStride, ExpectedVersion: 4})
+	deletion := buildUnresolved(Request{Kind: Delete, Overwrite: true})
+	add := buildUnresolved(Request{Kind: Add, Delta: 3})
+	overdraft := buildUnresolved(Request{Kind: Add, Delta: -PutStride - 1})
+	readFirst, readSecond := buildGet("k", PutStride, 5), buildGet("k", 2*PutStride, 9)
+
+	for name, testCase := range map[string]struct {
+		history  History
+		expected error
+	}{
+		"no final read":           {buildHistory(first, put), nil},
+		"put dropped":             {buildHistory(first, put, readFirst), nil},
+		"put applied late":        {buildHistory(first, put, readFirst, readSecond), nil},
+		"delete applied":          {buildHistory(first, deletion, buildGet("k", 0, 0)), nil},
+		"add applied":             {buildHistory(first, add, buildGet("k", PutStride+3, 9)), nil},
+		"put undone":              {buildHistory(first, put, readSecond, readFirst), ErrNotLinearizable},
+		"put seen before call":    {buildHistory(first, readSecond, put), ErrNotLinearizable},
+		"stale condition applied": {buildHistory(first, stalePut, readSecond), ErrNotLinearizable},
+		"add applied twice":       {buildHistory(first, add, buildGet("k", PutStride+6, 9)), ErrNotLinearizable},
+		"overdraft applied":       {buildHistory(first, overdraft, buildGet("k", -1, 9)), ErrNotLinearizable},
+		"lost write":              {buildHistory(first, add, buildGet("k", 0, 0)), ErrNotLinearizable},
+	} {
+		if err := testCase.history.CheckAnswers(time.Minute, ""); !errors.Is(err, testCase.expected) {
+			t.Errorf("%s: CheckAnswers returned %v, expected %v", name, err, testCase.expected)
+		}
+	}
+}
+
 func TestCheckerTimeoutFails(t *testing.T) {
 	if err := buildHistory(buildPut(1, 5)).Check(0, ""); !errors.Is(err, ErrCheckerTimeout) {
 		t.Fatalf("Check returned %v, expected %v", err, ErrCheckerTimeout)

@@ -85,11 +85,15 @@ type Operation struct {
 	Return    time.Duration `json:"return_ns"`
 }
 
+func (o Operation) isUnresolvedWrite() bool {
+	return o.Outcome == Unknown && o.Request.Kind != Get && !o.IsResend
+}
+
 func (o Operation) String() string {
 	return fmt.Sprintf("client %d, %s, %v to %v: %+v %s %+v", o.Client, o.Interface, o.Call, o.Return, o.Request, o.Outcome, o.Response)
 }
 
-// History is in no particular order. It ends with a read of every key after all writes.
+// History is in no particular order. A complete one ends with a read of every key after all writes.
 type History []Operation
 
 // WriteJSONLines writes one operation per line.

@@ -180,6 +180,9 @@ func (w *Workload) hasWriteAfter(interfaceName string, startTime time.Duration) 
 	return w.lastWriteCalls[interfaceName] > startTime
 }
 
+// ErrFinalRead reports that the history from Finish lacks final reads and may have unresolved writes.
+var ErrFinalRead = errors.New("a final read failed")
+
 // Finish resolves the writes in flight, reads every key and closes the workload. The cluster must
 // become available before ctx ends. The history is returned even with an error.
 func (w *Workload) Finish(ctx context.Context) (history.History, error) {
@@ -193,7 +196,7 @@ func (w *Workload) Finish(ctx context.Context) (history.History, error) {
 	}
 	for _, key := range slices.Sorted(maps.Keys(keys)) {
 		if err := reader.repeatUntilAnswered(ctx, history.Request{Kind: history.Get, Key: key}); err != nil {
-			return w.operations, errors.Join(w.err, fmt.Errorf("final read: %w", err))
+			return w.operations, errors.Join(w.err, fmt.Errorf("%w: %w", ErrFinalRead, err))
 		}
 	}
 	return w.operations, w.err
