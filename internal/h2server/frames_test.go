@@ -92,6 +92,26 @@ func TestInvalidRequestsResetOnlyTheirStream(t *testing.T) {
 	}
 }
 
+func TestEarlyResponseResetsOnlyAnUnfinishedRequest(t *testing.T) {
+	c := startServer(t, time.Minute).dialFrames(t)
+	c.sendHeaders(1, "/refuse")
+	readNext[*http2.DataFrame](c)
+	requireNoError(t, c.WriteData(1, true, []byte("late")))
+	c.sendHeaders(3, "/refuse")
+	c.expectReset(3, http2.ErrCodeNo)
+}
+
+func TestExpectContinueIsAnsweredBeforeTheBody(t *testing.T) {
+	c := startServer(t, time.Minute).dialFrames(t)
+	c.ReadMetaHeaders = hpack.NewDecoder(initialHeaderTableBytes, nil)
+	c.sendHeaders(1, "/echo", hpack.HeaderField{Name: "expect", Value: "100-continue"})
+	interim := readNext[*http2.MetaHeadersFrame](c).PseudoValue("status")
+	requireNoError(t, c.WriteData(1, true, []byte("body")))
+	if final := readNext[*http2.MetaHeadersFrame](c).PseudoValue("status"); interim != "100" || final != "200" {
+		t.Errorf("the statuses are %s and %s, expected 100 and 200", interim, final)
+	}
+}
+
 func TestInvalidFramesEndTheConnection(t *testing.T) {
 	server := startServer(t, time.Minute)
 	for code, send := range map[http2.ErrCode]func(*frameClient) error{

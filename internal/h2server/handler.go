@@ -22,6 +22,8 @@ func (s *stream) startHandler() {
 	}
 	if s.isRequestComplete {
 		s.request.ContentLength = s.receivedBytes
+	} else if strings.EqualFold(s.request.Header.Get("Expect"), "100-continue") {
+		s.sendHeaders([]hpack.HeaderField{{Name: ":status", Value: "100"}}, false)
 	}
 	var ctx context.Context
 	ctx, s.cancel = context.WithCancel(s.connection.ctx)

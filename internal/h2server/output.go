@@ -162,9 +162,13 @@ func (s *stream) sendPending() {
 	}
 }
 
+// endResponse closes the stream, or discards the rest of its request for up to lingerTimeout.
+// RFC 9113 allows an immediate RST_STREAM, but curl 7.88 then drops the response.
 func (s *stream) endResponse() {
-	if !s.isRequestComplete {
-		mustQueue(s.connection.framer.WriteRSTStream(s.id, http2.ErrCodeNo))
+	if s.isRequestComplete {
+		s.close()
+		return
 	}
-	s.close()
+	s.isDiscarding, s.body = true, bytes.Buffer{}
+	s.scheduleReset(time.Now().Add(lingerTimeout), http2.ErrCodeNo)
 }

@@ -65,6 +65,10 @@ func echoBody(writer http.ResponseWriter, request *http.Request) {
 	if request.URL.Path == "/panic" {
 		panic("requested by the test")
 	}
+	if request.URL.Path == "/refuse" {
+		writer.WriteHeader(http.StatusForbidden)
+		return
+	}
 	if request.URL.Path == "/deadline" {
 		_ = http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(10 * time.Millisecond)) // The test expects its effect.
 		_, _ = writer.Write(make([]byte, 1<<20))

@@ -34,7 +34,7 @@ type stream struct {
 	// request and cancel are for an http.Handler.
 	request *http.Request
 	cancel  context.CancelFunc
-	// resetTimer enforces the deadline that an http.Handler has set.
+	// resetTimer enforces the deadline that an http.Handler has set, or ends isDiscarding.
 	resetTimer *time.Timer
 	// wasWaitingForPeer is the result of the last call of resetStalledStreams.
 	wasWaitingForPeer bool
@@ -44,6 +44,8 @@ type stream struct {
 	contentLength     int64 // -1 if not declared
 	receivedBytes     int64
 	isRequestComplete bool
+	// isDiscarding is set if the response ended before the request.
+	isDiscarding bool
 
 	sendWindow         int
 	pendingData        []byte
@@ -69,9 +71,11 @@ func (s *stream) close() {
 }
 
 // reset aborts the stream with a code that, unlike REFUSED_STREAM, leaves open whether the request took effect.
-func (s *stream) reset() {
+func (s *stream) reset() { s.resetWithCode(http2.ErrCodeInternal) }
+
+func (s *stream) resetWithCode(code http2.ErrCode) {
 	if !s.isClosed {
-		mustQueue(s.connection.framer.WriteRSTStream(s.id, http2.ErrCodeInternal))
+		mustQueue(s.connection.framer.WriteRSTStream(s.id, code))
 		s.close()
 	}
 }
@@ -132,6 +136,12 @@ func (s *stream) buildRequest() bool {
 func (s *stream) receiveBody(data []byte, isLast bool) (message []byte, err error) {
 	if s.isRequestComplete {
 		return nil, http2.StreamError{StreamID: s.id, Code: http2.ErrCodeStreamClosed}
+	}
+	if s.isDiscarding {
+		if isLast {
+			s.close()
+		}
+		return nil, nil
 	}
 	s.receivedBytes += int64(len(data))
 	if s.contentLength >= 0 && (s.receivedBytes > s.contentLength || isLast && s.receivedBytes < s.contentLength) {

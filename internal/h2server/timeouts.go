@@ -1,6 +1,10 @@
 package h2server
 
-import "time"
+import (
+	"time"
+
+	"golang.org/x/net/http2"
+)
 
 // enforceTimeouts runs until ended is closed. Sampling keeps timers off the path of a unary call,
 // so each timeout takes effect after one to two periods. It takes the mutex.
@@ -51,6 +55,12 @@ func (w *responseWriter) SetWriteDeadline(deadline time.Time) error {
 	s := w.stream
 	s.connection.mutex.Lock()
 	defer s.connection.mutex.Unlock()
+	s.scheduleReset(deadline, http2.ErrCodeInternal)
+	return nil
+}
+
+// scheduleReset replaces the stream's pending reset. A zero deadline only cancels it.
+func (s *stream) scheduleReset(deadline time.Time, code http2.ErrCode) {
 	if s.resetTimer != nil {
 		s.resetTimer.Stop()
 	}
@@ -58,8 +68,7 @@ func (w *responseWriter) SetWriteDeadline(deadline time.Time) error {
 		s.resetTimer = time.AfterFunc(time.Until(deadline), func() {
 			s.connection.mutex.Lock()
 			defer s.connection.mutex.Unlock()
-			s.reset()
+			s.resetWithCode(code)
 		})
 	}
-	return nil
 }
