@@ -15,6 +15,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"time"
 
@@ -47,6 +48,7 @@ type IssueOptions struct {
 	// Validity defaults to DefaultValidity.
 	Validity time.Duration
 	// Renew allows existing node and client certificates to be replaced. The CA never is.
+	// A node without Hosts keeps those of its previous certificate.
 	Renew bool
 }
 
@@ -61,6 +63,14 @@ func GetFiles(directory, name string) Files {
 func CreateCertificates(options IssueOptions) error {
 	if err := options.validate(); err != nil {
 		return err
+	}
+	if options.Renew {
+		options.Subjects = slices.Clone(options.Subjects)
+		for index := range options.Subjects {
+			if err := options.Subjects[index].prepareRenewal(options.Directory); err != nil {
+				return fmt.Errorf("renew certificate %q: %w", options.Subjects[index].Name, err)
+			}
+		}
 	}
 	if err := os.MkdirAll(options.Directory, 0o700); err != nil {
 		return err
@@ -97,7 +107,36 @@ func (o IssueOptions) validate() error {
 		case !o.Renew && files.exist():
 			return fmt.Errorf("%s or its key already exists; request renewal to replace it", files.Certificate)
 		}
+		for _, host := range subject.Hosts {
+			if net.ParseIP(host) == nil && !hostNamePattern.MatchString(host) {
+				return fmt.Errorf("host of certificate %q is %q, expected a DNS name or an IP address, without a port", subject.Name, host)
+			}
+		}
 		names[subject.Name] = true
+	}
+	return nil
+}
+
+var hostNamePattern = regexp.MustCompile(`^(\*\.)?[\w.-]+$`)
+
+// prepareRenewal keeps the previous hosts if s has none. It requires the CA, so
+// that a mistyped directory does not yield a certificate that no node trusts.
+func (s *Subject) prepareRenewal(directory string) error {
+	if authority := GetFiles(directory, caName); !authority.exist() {
+		return fmt.Errorf("%s does not exist, expected the directory of the cluster's CA", authority.Certificate)
+	}
+	encoded, _ := os.ReadFile(GetFiles(directory, s.Name).Certificate) // A lost or damaged certificate has no hosts to keep.
+	block, _ := pem.Decode(encoded)
+	if block == nil || len(s.Hosts) > 0 || s.Role != RoleNode {
+		return nil
+	}
+	previous, err := x509.ParseCertificate(block.Bytes)
+	if err != nil {
+		return err
+	}
+	s.Hosts = previous.DNSNames
+	for _, address := range previous.IPAddresses {
+		s.Hosts = append(s.Hosts, address.String())
 	}
 	return nil
 }
@@ -120,7 +159,9 @@ func (s Subject) buildTemplate(validity time.Duration) *x509.Certificate {
 		return template
 	}
 	template.ExtKeyUsage = append(template.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
-	for _, host := range append([]string{NodeServerName, "localhost", "127.0.0.1", "::1"}, s.Hosts...) {
+	hosts := append([]string{NodeServerName, "localhost", "127.0.0.1", "::1"}, s.Hosts...)
+	slices.Sort(hosts)
+	for _, host := range slices.Compact(hosts) {
 		if address := net.ParseIP(host); address != nil {
 			template.IPAddresses = append(template.IPAddresses, address)
 		} else {

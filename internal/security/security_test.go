@@ -110,12 +110,25 @@ func TestReloadReplacesCertificateAndCA(t *testing.T) {
 	expectHandshake(serverConfig, peerConfig, true)
 }
 
+func TestRenewalKeepsHostsAndRequiresTheCA(t *testing.T) {
+	options := IssueOptions{Directory: createDirectory(t), Renew: true, Subjects: []Subject{{Name: "n1", Role: RoleNode}}}
+	requireNoError(t, CreateCertificates(options))
+	renewed := loadCredential(t, GetFiles(options.Directory, "n1")).getMaterial().certificate.Leaf
+	requireNoError(t, errors.Join(renewed.VerifyHostname("n1.example"), renewed.VerifyHostname("192.0.2.1")))
+
+	options.Directory = t.TempDir()
+	if err := CreateCertificates(options); err == nil || GetFiles(options.Directory, caName).exist() {
+		t.Errorf("renewal in an empty directory returned %v, expected an error and no new CA", err)
+	}
+}
+
 func TestCreateCertificatesProtectsExistingFiles(t *testing.T) {
 	directory := createDirectory(t)
 	for substring, subject := range map[string]Subject{
 		"already exists": {Name: "n1", Role: RoleNode},
 		"reserved":       {Name: "ca", Role: RoleNode},
 		"invalid":        {Name: "../n2", Role: RoleNode},
+		"without a port": {Name: "n2", Role: RoleNode, Hosts: []string{"192.0.2.2:7400"}},
 		"no valid role":  {Name: "n2"},
 		"cannot have":    {Name: "n2", Role: RoleRead, Hosts: []string{NodeServerName}},
 	} {
