@@ -114,10 +114,14 @@ func openImportFile(path string, stdin io.Reader) (_ *os.File, sizeBytes int64, 
 		if err != nil {
 			return nil, 0, err
 		}
-		if info, err := file.Stat(); err == nil && info.Mode().IsRegular() {
+		info, err := file.Stat()
+		if err == nil && info.Mode().IsRegular() {
 			return file, info.Size(), nil
 		}
 		defer file.Close()
+		if err == nil && info.IsDir() {
+			return nil, 0, newUsageError("%s is a directory, expected a CSV or JSON Lines file; for a backup, use 'wqkv restore'", path)
+		}
 		stream = file
 	}
 	spool, err := os.CreateTemp("", "wqkv-import-")

@@ -148,3 +148,7 @@ func TestImportRetriesUnderOverload(t *testing.T) {
 		t.Errorf("the output directory has %v with error %v, expected no file", entries, err)
 	}
 }
+
+func TestImportOfADirectoryNamesRestore(t *testing.T) {
+	requireSubstring(t, runCommand(t, exitUsage, "import", t.TempDir(), "--dry-run").stderr, "wqkv restore")
+}

@@ -139,7 +139,7 @@ func (f *clientFlags) openAdmin(ctx context.Context) (wqkvv1connect.AdminClient,
 	case refusal != nil:
 		return nil, refusal
 	}
-	return nil, connect.NewError(connect.CodeUnavailable, fmt.Errorf("none of %d endpoints answered; check --endpoints, or start a local cluster with 'wqkv dev': %w", len(f.endpoints), lastError))
+	return nil, connect.NewError(connect.CodeUnavailable, fmt.Errorf("none of %d endpoints answered; check --endpoints and the --tls flags, or start a local cluster with 'wqkv dev': %w", len(f.endpoints), lastError))
 }
 
 // adminMethod is a method expression of the admin client, such as wqkvv1connect.AdminClient.ShowShard.

@@ -41,10 +41,20 @@ func TestServerSettingsComeFromFlagsThenEnvironmentThenFile(t *testing.T) {
 		config.MemoryLimitBytes != 2<<30 || config.Engine.RecoveryTimeout != 0 || config.Insecure || config.EnableFaultInjection {
 		t.Errorf("config is %+v, error %v", config, err)
 	}
-	for content, expected := range map[string]string{"data-directory = 'x'": "data-directory", "capacity = 'many'": "capacity", "mechanisms = 'vote'": `"vote"`} {
+	for content, expected := range map[string]string{
+		"data-directory = 'x'": "data-directory", "capacity = 'many'": "capacity", "mechanisms = 'vote'": `"vote"`,
+		"memory-limit = '1,5GiB'": "1.5GiB", "memory-limit = 12": "12 bytes",
+	} {
 		if _, err := parseServerConfig(t, content); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("file %q gave error %v, expected it to name %s", content, err, expected)
 		}
+	}
+}
+
+// The systemd unit does not restart a node after exitUsage.
+func TestInvalidServerSettingsAreUsageErrors(t *testing.T) {
+	for flag, expected := range map[string]string{"--capacity=0": "capacity is 0", "--max-client-connections=0": "is 0", "--tls-deny-list=x": "requires --tls-ca"} {
+		requireSubstring(t, runCommand(t, exitUsage, "server", "--name=n1", "--listen=127.0.0.1:0", "--data-dir", t.TempDir(), flag).stderr, expected)
 	}
 }
 

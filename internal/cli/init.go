@@ -49,7 +49,11 @@ func refuseZeroFlags(command *cobra.Command, names ...string) error {
 
 // parseNodeAddresses converts arguments, each a comma-separated list of URLs or host:port, to host:port.
 func (f *clientFlags) parseNodeAddresses(arguments []string) ([]string, error) {
-	addresses, err := f.normalizeEndpoints(strings.Split(strings.Join(arguments, ","), ","))
+	var endpoints []string
+	for _, argument := range arguments {
+		endpoints = append(endpoints, strings.Split(argument, ",")...)
+	}
+	addresses, err := f.normalizeEndpoints(endpoints)
 	for index, address := range addresses {
 		_, addresses[index], _ = strings.Cut(address, "://")
 	}

@@ -4,15 +4,18 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/spf13/cobra"
 
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
 	"bunting.example/wqkv/api/wqkv/v1/wqkvv1connect"
+	"bunting.example/wqkv/internal/health"
 )
 
-// membershipCall is an admin call that is repeated until its response is done.
-type membershipCall func(ctx context.Context, flags *clientFlags, arguments []string) (*wqkvv1.MembershipResponse, error)
+// membershipCall is an admin call that is repeated until its response is done. name is
+// the node that leaves, and addresses are those of the nodes that join.
+type membershipCall func(ctx context.Context, flags *clientFlags, name string, addresses []string) (*wqkvv1.MembershipResponse, error)
 
 func newNodeCommand() *cobra.Command {
 	add := addMembershipAction(&cobra.Command{
@@ -20,11 +23,7 @@ func newNodeCommand() *cobra.Command {
 		Short:   "Add running, empty nodes and move their share of replicas to them",
 		Example: "  wqkv node add 10.0.0.8:7400 10.0.0.9:7400",
 		Args:    cobra.MinimumNArgs(1),
-	}, "The nodes are added and hold their replicas.", func(ctx context.Context, flags *clientFlags, arguments []string) (*wqkvv1.MembershipResponse, error) {
-		addresses, err := flags.parseNodeAddresses(arguments)
-		if err != nil {
-			return nil, err
-		}
+	}, "The nodes are added and hold their replicas.", func(ctx context.Context, flags *clientFlags, _ string, addresses []string) (*wqkvv1.MembershipResponse, error) {
 		return callAdmin(ctx, flags, wqkvv1connect.AdminClient.AddNodes, &wqkvv1.AddNodesRequest{Addresses: addresses})
 	})
 	drain := addMembershipAction(&cobra.Command{
@@ -32,31 +31,27 @@ func newNodeCommand() *cobra.Command {
 		Short:   "Move all replicas off a node",
 		Example: "  wqkv node drain n3",
 		Args:    expectArguments("NODE"),
-	}, "The node holds no replicas.", func(ctx context.Context, flags *clientFlags, arguments []string) (*wqkvv1.MembershipResponse, error) {
-		return callAdmin(ctx, flags, wqkvv1connect.AdminClient.DrainNode, &wqkvv1.DrainNodeRequest{Node: arguments[0]})
+	}, "The node holds no replicas.", func(ctx context.Context, flags *clientFlags, name string, _ []string) (*wqkvv1.MembershipResponse, error) {
+		return callAdmin(ctx, flags, wqkvv1connect.AdminClient.DrainNode, &wqkvv1.DrainNodeRequest{Node: name})
 	})
 	remove := addMembershipAction(&cobra.Command{
 		Use:     "remove NODE",
 		Short:   "Drain a running or dead node, then retire its name",
 		Example: "  wqkv node remove n3",
 		Args:    expectArguments("NODE"),
-	}, "The node is removed and can be stopped.", func(ctx context.Context, flags *clientFlags, arguments []string) (*wqkvv1.MembershipResponse, error) {
-		return callAdmin(ctx, flags, wqkvv1connect.AdminClient.RemoveNode, &wqkvv1.RemoveNodeRequest{Node: arguments[0]})
+	}, "The node is removed and can be stopped.", func(ctx context.Context, flags *clientFlags, name string, _ []string) (*wqkvv1.MembershipResponse, error) {
+		return callAdmin(ctx, flags, wqkvv1connect.AdminClient.RemoveNode, &wqkvv1.RemoveNodeRequest{Node: name})
 	})
 	replace := addMembershipAction(&cobra.Command{
 		Use:     "replace NODE ADDRESS",
 		Short:   "Give a node's replicas to an empty node with a new name, then remove it",
 		Example: "  wqkv node replace n3 10.0.0.8:7400",
 		Args:    expectArguments("NODE", "ADDRESS"),
-	}, "The node is replaced and can be stopped.", func(ctx context.Context, flags *clientFlags, arguments []string) (*wqkvv1.MembershipResponse, error) {
-		addresses, err := flags.parseNodeAddresses(arguments[1:])
-		if err != nil {
-			return nil, err
-		}
+	}, "The node is replaced and can be stopped.", func(ctx context.Context, flags *clientFlags, name string, addresses []string) (*wqkvv1.MembershipResponse, error) {
 		if len(addresses) != 1 {
 			return nil, newUsageError("got %d addresses, expected 1", len(addresses))
 		}
-		return callAdmin(ctx, flags, wqkvv1connect.AdminClient.ReplaceNode, &wqkvv1.ReplaceNodeRequest{Node: arguments[0], Address: addresses[0]})
+		return callAdmin(ctx, flags, wqkvv1connect.AdminClient.ReplaceNode, &wqkvv1.ReplaceNodeRequest{Node: name, Address: addresses[0]})
 	})
 	return newParentCommand("node", "Add, drain, remove or replace nodes", add, drain, remove, replace)
 }
@@ -68,7 +63,15 @@ func addMembershipAction(command *cobra.Command, doneMessage string, call member
 	skipsWait := command.Flags().Bool("no-wait", false, "return once the moves have started")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		ctx := command.Context()
-		response, err := call(ctx, flags, arguments)
+		var name string
+		if command.Name() != "add" {
+			name, arguments = arguments[0], arguments[1:]
+		}
+		addresses, err := flags.parseNodeAddresses(arguments)
+		if err != nil {
+			return err
+		}
+		response, err := call(ctx, flags, name, addresses)
 		if err != nil {
 			return err
 		}
@@ -79,14 +82,15 @@ func addMembershipAction(command *cobra.Command, doneMessage string, call member
 		}
 		if err := pollUntilDone(ctx, command, func() (string, error) {
 			if !response.GetDone() {
-				if response, err = call(ctx, flags, arguments); err != nil {
+				if response, err = call(ctx, flags, name, addresses); err != nil {
 					return "", err
 				}
 			}
 			if !response.GetDone() {
 				return fmt.Sprintf("%d shards have yet to leave the node", response.GetShardsRemaining()), nil
 			}
-			return describeRemainingMoves(ctx, flags, response.GetMapVersion())
+			status, err := flags.getClusterStatus(ctx)
+			return describeRemainingMoves(status, response.GetMapVersion(), addresses), err
 		}); err != nil {
 			return err
 		}
@@ -95,18 +99,22 @@ func addMembershipAction(command *cobra.Command, doneMessage string, call member
 	return command
 }
 
-// describeRemainingMoves returns "" once every shard has the members that the map intends.
-func describeRemainingMoves(ctx context.Context, flags *clientFlags, mapVersion uint64) (string, error) {
-	status, err := flags.getClusterStatus(ctx)
-	switch {
-	case err != nil:
-		return "", err
-	case status.GetMapVersion() < mapVersion:
-		return fmt.Sprintf("waiting for cluster map version %d", mapVersion), nil
-	case len(status.GetShardsMoving()) > 0:
-		return fmt.Sprintf("%d shards are moving", len(status.GetShardsMoving())), nil
-	case !status.GetAllShardsServing():
-		return fmt.Sprintf("%d shards are not serving", len(status.GetShardsNotServing())), nil
+// describeRemainingMoves returns "" once the nodes at joiningAddresses have their replicas and no shard is moving.
+func describeRemainingMoves(status *wqkvv1.ClusterStatus, mapVersion uint64, joiningAddresses []string) string {
+	if status.GetMapVersion() < mapVersion {
+		return fmt.Sprintf("waiting for cluster map version %d", mapVersion)
 	}
-	return "", nil
+	// The shards that wait for an unhealthy node do not count as moving.
+	for _, node := range status.GetNodes() {
+		if slices.Contains(joiningAddresses, node.GetAddress()) && node.GetHealth() != health.Healthy.String() {
+			return fmt.Sprintf("waiting for node %s, which is %s", node.GetName(), node.GetHealth())
+		}
+	}
+	switch {
+	case len(status.GetShardsMoving()) > 0:
+		return fmt.Sprintf("%d shards are moving", len(status.GetShardsMoving()))
+	case !status.GetAllShardsServing():
+		return fmt.Sprintf("%d shards are not serving", len(status.GetShardsNotServing()))
+	}
+	return ""
 }

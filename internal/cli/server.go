@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"log/slog"
 	"runtime"
 
@@ -31,7 +32,10 @@ else from the TOML file named by --config (data-dir = "..."). An unknown key in 
 			return err
 		}
 		runtime.GOMAXPROCS(maxProcs) // zero changes nothing
-		return server.Run(command.Context(), config)
+		if err = server.Run(command.Context(), config); errors.Is(err, server.ErrInvalidConfig) {
+			return usageError{err}
+		}
+		return err
 	}
 	return command
 }

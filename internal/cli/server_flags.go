@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/dustin/go-humanize"
 	"github.com/spf13/pflag"
 
 	"bunting.example/wqkv/internal/planner"
@@ -60,6 +61,8 @@ func (f *tuningFlags) applyToConfig(config *server.Config) error {
 	switch {
 	case f.maxProcs < 0:
 		return newUsageError("--max-procs is %d, expected a positive number", f.maxProcs)
+	case config.MemoryLimitBytes > 0 && config.MemoryLimitBytes < humanize.MiByte:
+		return newUsageError("--memory-limit is %d bytes, expected a size with a unit, such as 12GiB", config.MemoryLimitBytes)
 	case config.Engine.MaxPendingRequests < 1:
 		return newUsageError("--max-pending-requests is %d, expected a positive number", config.Engine.MaxPendingRequests)
 	case config.RequestTimeout <= 0 || config.ShutdownTimeout <= 0:

@@ -3,6 +3,7 @@ package cli
 import (
 	"flag"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -96,8 +97,9 @@ func (v *sizeValue) String() string {
 
 func (v *sizeValue) Set(text string) error {
 	size, err := humanize.ParseBytes(text)
-	if err != nil || int64(size) < 0 {
-		return fmt.Errorf("value is %q, expected a size such as 512MiB", text)
+	// ParseBytes drops commas, so it would read 1,5GiB as 15GiB.
+	if err != nil || int64(size) < 0 || strings.Contains(text, ",") {
+		return fmt.Errorf("value is %q, expected a size such as 512MiB or 1.5GiB", text)
 	}
 	*v = sizeValue(size)
 	return nil

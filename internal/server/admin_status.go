@@ -75,8 +75,7 @@ func mergeReports(clusterMap *placement.Map, reports []*wqkvv1.NodeStatus, repor
 func (v *clusterView) countDependentShards(name string) int {
 	count := 0
 	for _, leader := range v.leaders {
-		if !leader.status.GetServing() || leader.status.Changing || leader.mapVersion < v.clusterMap.Version ||
-			slices.ContainsFunc(leader.status.Members, func(member *wqkvv1.Member) bool { return member.Node == name }) {
+		if !leader.status.GetServing() || leader.status.Changing || leader.mapVersion < v.clusterMap.Version || hasMember(leader.status, name) {
 			count++
 		}
 	}
@@ -104,7 +103,7 @@ func (v *clusterView) summarize(includeShards bool) *wqkvv1.ClusterStatus {
 		if isBelowMargin(status, v.clusterMap.Settings, nodesByName) {
 			summary.ShardsBelowMargin = append(summary.ShardsBelowMargin, shard)
 		}
-		if !hasIntendedMembers(status, v.clusterMap.Shards[index]) {
+		if v.isMoving(status, nodesByName) {
 			summary.ShardsMoving = append(summary.ShardsMoving, shard)
 		}
 		if quorum.ShardID(shard) != quorum.SystemShard {
@@ -188,8 +187,18 @@ func isBelowMargin(status *wqkvv1.ShardStatus, settings placement.Settings, node
 	return planner.ComputeFailureMargin(healthy) < required
 }
 
-func hasIntendedMembers(status *wqkvv1.ShardStatus, intended placement.Shard) bool {
-	return len(status.Members) == len(intended.Members) && !slices.ContainsFunc(status.Members, func(member *wqkvv1.Member) bool {
-		return !slices.Contains(intended.Members, placement.DeriveNodeID(member.Node))
-	})
+// isMoving reports whether the shard's members are still to change. A substitute for a
+// node that is not healthy is no move: it stays for as long as that node's fault lasts.
+func (v *clusterView) isMoving(status *wqkvv1.ShardStatus, nodesByName map[string]*wqkvv1.NodeSummary) bool {
+	intended := v.clusterMap.Shards[status.Shard].Members
+	isLeaving := func(member *wqkvv1.Member) bool { return !hasState(v.clusterMap, member.Node, placement.Active) }
+	isAwaited := func(id quorum.NodeID) bool {
+		name := v.clusterMap.FindNode(id).Name
+		return nodesByName[name].GetHealth() == health.Healthy.String() && !hasMember(status, name)
+	}
+	return len(status.Members) != len(intended) || slices.ContainsFunc(status.Members, isLeaving) || slices.ContainsFunc(intended, isAwaited)
+}
+
+func hasMember(status *wqkvv1.ShardStatus, name string) bool {
+	return slices.ContainsFunc(status.Members, func(member *wqkvv1.Member) bool { return member.Node == name })
 }

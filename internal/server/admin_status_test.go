@@ -63,6 +63,25 @@ func TestSummaryNotesProbationAndOmitsStaleLatency(t *testing.T) {
 	}
 }
 
+func TestSubstituteForAnUnhealthyNodeIsNoMove(t *testing.T) {
+	for _, test := range []struct {
+		health        string
+		state         placement.NodeState
+		expectedCount int
+	}{{"down", placement.Active, 0}, {"slow", placement.Active, 0}, {"healthy", placement.Active, 1}, {"down", placement.Draining, 1}} {
+		clusterMap, reports := buildReports(t)
+		intended := clusterMap.Shards
+		clusterMap, err := clusterMap.AddNodes(placement.Node{Name: "spare", Address: "spare:1"})
+		requireNoError(t, err)
+		clusterMap.Shards, clusterMap.FindNodeByName("spare").State = intended, test.state
+		reports[0].Shards[1].Members[4].Node = "spare"
+		reports[0].Peers = []*wqkvv1.PeerHealth{{Node: "n5", Health: test.health}}
+		if moving := mergeReports(clusterMap, append(reports, nil), make([]error, 6)).summarize(false).ShardsMoving; len(moving) != test.expectedCount {
+			t.Errorf("%+v: the moving shards are %v", test, moving)
+		}
+	}
+}
+
 func TestRemovalWaitsForEveryUncertainShard(t *testing.T) {
 	for name, test := range map[string]struct {
 		modify        func(leader *wqkvv1.NodeStatus)

@@ -1,9 +1,12 @@
 package server
 
 import (
+	"compress/gzip"
 	"context"
 	"fmt"
+	"io"
 	"math"
+	"net/http"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/encoding/protojson"
@@ -16,9 +19,24 @@ func buildHandlerOptions(maxRequestBytes int) connect.HandlerOption {
 		connect.WithCodec(jsonCodec("json")),
 		connect.WithCodec(jsonCodec("json; charset=utf-8")),
 		connect.WithReadMaxBytes(maxRequestBytes),
+		connect.WithCompression("gzip",
+			func() connect.Decompressor { return &limitedDecompressor{limitBytes: int64(maxRequestBytes)} },
+			func() connect.Compressor { return gzip.NewWriter(nil) }),
 		// Go clients accept gzip by default; responses stay uncompressed to save the node's CPU.
 		connect.WithCompressMinBytes(math.MaxInt),
 	)
+}
+
+// limitedDecompressor stops at limitBytes. connect's own decompresses all of an oversized message to report its size.
+type limitedDecompressor struct {
+	limitedBody
+	reader     gzip.Reader
+	limitBytes int64
+}
+
+func (d *limitedDecompressor) Reset(source io.Reader) error {
+	d.limitedBody = limitedBody{http.MaxBytesReader(nil, &d.reader, d.limitBytes)}
+	return d.reader.Reset(source)
 }
 
 // jsonCodec replaces connect's JSON codec, which omits "applied": false and drops

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"io"
 	"maps"
 	"net/http"
 	"slices"
@@ -16,6 +17,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
+	"bunting.example/wqkv/api/wqkv/v1/wqkvv1connect"
 	"bunting.example/wqkv/internal/command"
 )
 
@@ -139,7 +141,19 @@ func TestInvalidDataRequests(t *testing.T) {
 	}
 
 	expectCallError(t, node.kv.Put, buildOverwrite("k", strings.Repeat("v", maxDataRequestBytes)), connect.CodeInvalidArgument, "the limit is")
-	response, err := node.httpClient.PostForm(node.url+"/wqkv.v1.KV/Get", nil)
+	for _, protocol := range []connect.ClientOption{connect.WithGRPC(), connect.WithProtoJSON()} {
+		compressing := wqkvv1connect.NewKVClient(node.httpClient, node.url, protocol, connect.WithSendGzip())
+		expectCallError(t, compressing.Put, buildOverwrite("k", strings.Repeat("v", maxDataRequestBytes)), connect.CodeInvalidArgument, "the limit is")
+		expectCallError(t, compressing.Get, &wqkvv1.GetRequest{Key: strings.Repeat("k", 513)}, connect.CodeInvalidArgument, "key has 513 bytes")
+	}
+	// MultiReader hides the length, so the request declares none.
+	response, err := node.httpClient.Post(node.url+"/wqkv.v1.KV/Get", "application/json", io.MultiReader(strings.NewReader(strings.Repeat(" ", maxDataRequestBytes+1))))
+	requireNoError(t, err)
+	response.Body.Close()
+	if response.StatusCode != http.StatusBadRequest {
+		t.Errorf("an oversized body of undeclared length returned status %d, expected 400", response.StatusCode)
+	}
+	response, err = node.httpClient.PostForm(node.url+"/wqkv.v1.KV/Get", nil)
 	requireNoError(t, err)
 	response.Body.Close()
 	if response.StatusCode != http.StatusBadRequest {

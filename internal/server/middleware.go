@@ -3,6 +3,7 @@ package server
 import (
 	"bufio"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -89,21 +90,41 @@ func (s *server) guardAgainstBrowsers(next http.Handler) http.Handler {
 // checkBody guards a service whose requests hold one message. It answers invalid_argument
 // where connect would answer an empty 415, or resource_exhausted, which invites a retry.
 func checkBody(next http.Handler, limitBytes int64) http.Handler {
-	next = http.MaxBytesHandler(next, limitBytes+envelopeBytes)
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if request.Header.Get("Content-Type") == "application/x-www-form-urlencoded" {
 			writeError(writer, request, newError(connect.CodeInvalidArgument, "Content-Type is a form, expected application/json; use curl --json"))
 		} else if sizeBytes := peekMessageSize(request); sizeBytes > limitBytes {
 			writeError(writer, request, newError(connect.CodeInvalidArgument, "request has %d bytes; the limit is %d", sizeBytes, limitBytes))
 		} else {
-			next.ServeHTTP(writer, request)
+			bodyLimitBytes := limitBytes
+			if isGRPC(request) {
+				bodyLimitBytes += envelopeBytes
+			}
+			limited := *request
+			limited.Body = limitedBody{http.MaxBytesReader(writer, request.Body, bodyLimitBytes)}
+			next.ServeHTTP(writer, &limited)
 		}
 	})
 }
 
+// limitedBody reports the error of an http.MaxBytesReader as invalid_argument.
+type limitedBody struct{ io.ReadCloser }
+
+func (b limitedBody) Read(buffer []byte) (int, error) {
+	count, err := b.ReadCloser.Read(buffer)
+	if tooLarge, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
+		return count, newError(connect.CodeInvalidArgument, "request is too large; the limit is %d bytes", tooLarge.Limit)
+	}
+	return count, err
+}
+
+func isGRPC(request *http.Request) bool {
+	return strings.HasPrefix(request.Header.Get("Content-Type"), "application/grpc")
+}
+
 // peekMessageSize returns the declared size of the request's message, or -1.
 func peekMessageSize(request *http.Request) int64 {
-	if !strings.HasPrefix(request.Header.Get("Content-Type"), "application/grpc") {
+	if !isGRPC(request) {
 		return request.ContentLength
 	}
 	reader := bufio.NewReaderSize(request.Body, envelopeBytes)

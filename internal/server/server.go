@@ -27,6 +27,9 @@ const (
 	maxHeaderBytes    = 32 << 10
 )
 
+// ErrInvalidConfig marks an error of Run that a restart with the same settings repeats.
+var ErrInvalidConfig = errors.New("invalid configuration")
+
 // server is a running node and its handlers. It implements wqkv.v1.Admin.
 type server struct {
 	config Config
@@ -54,7 +57,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	}
 	defer config.Listener.Close()
 	if err := config.validate(); err != nil {
-		return err
+		return fmt.Errorf("%w: %w", ErrInvalidConfig, err)
 	}
 	config.Logger = cmp.Or(config.Logger, slog.Default()).With("node", config.Name)
 

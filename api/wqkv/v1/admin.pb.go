@@ -1163,7 +1163,7 @@ type ClusterStatus struct {
 	ShardsNotServing []uint32 `protobuf:"varint,7,rep,packed,name=shards_not_serving,json=shardsNotServing,proto3" json:"shards_not_serving,omitempty"`
 	// Shards whose healthy voters tolerate fewer further failures than the failure margin.
 	ShardsBelowMargin []uint32 `protobuf:"varint,8,rep,packed,name=shards_below_margin,json=shardsBelowMargin,proto3" json:"shards_below_margin,omitempty"`
-	// Shards whose members differ from the intended placement.
+	// Shards whose members are still to change. A substitute for an unhealthy node is no move.
 	ShardsMoving []uint32 `protobuf:"varint,9,rep,packed,name=shards_moving,json=shardsMoving,proto3" json:"shards_moving,omitempty"`
 	// Keys in the data shards whose leader answered.
 	KeyCount uint64 `protobuf:"varint,10,opt,name=key_count,json=keyCount,proto3" json:"key_count,omitempty"`
