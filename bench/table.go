@@ -5,16 +5,19 @@ import (
 	"io"
 	"slices"
 	"text/tabwriter"
+
+	"bunting.example/wqkv/internal/bench"
 )
 
 // printComparison prints every run, and then each system's medians with their ratios to the first system's.
 func printComparison(output io.Writer, systemNames []string, measurements []measurement) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "SYSTEM\tROUND\tOPS/S\tSERVER CPU US/OP\tREAD P50 / P99 MS\tWRITE P50 / P99 MS\tFAILED\tVERIFIED")
+	fmt.Fprintln(table, "SYSTEM\tROUND\tOPS/S\tSERVER CPU US/OP\tREAD P50 / P99 MS\tWRITE P50 / P99 MS\tCONFLICT TIMEOUTS\tOTHER FAILURES\tVERIFIED")
 	throughputs, costs := map[string][]float64{}, map[string][]float64{}
 	for _, m := range measurements {
-		fmt.Fprintf(table, "%s\t%d\t%.0f\t%.1f\t%.2f / %.2f\t%.2f / %.2f\t%d\t%v\n", m.System, m.Round, m.OpsPerSecond,
-			m.ServerCPUMicros, m.Read.P50Ms, m.Read.P99Ms, m.Write.P50Ms, m.Write.P99Ms, m.Failed, m.Verified)
+		conflictTimeoutCount := m.FailureCounts[bench.FailureConflictTimeout]
+		fmt.Fprintf(table, "%s\t%d\t%.0f\t%.1f\t%.2f / %.2f\t%.2f / %.2f\t%d\t%d\t%v\n", m.System, m.Round, m.OpsPerSecond,
+			m.ServerCPUMicros, m.Read.P50Ms, m.Read.P99Ms, m.Write.P50Ms, m.Write.P99Ms, conflictTimeoutCount, m.Failed-conflictTimeoutCount, m.Verified)
 		throughputs[m.System] = append(throughputs[m.System], m.OpsPerSecond)
 		costs[m.System] = append(costs[m.System], m.ServerCPUMicros)
 	}

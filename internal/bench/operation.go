@@ -10,11 +10,13 @@ import (
 
 // Causes of failure, apart from the names of error statuses.
 const (
-	failureTimeout     = "timeout"
-	failureOverflow    = "generator_overflow"
-	failureWrongAnswer = "wrong_answer"
-	failureBatchRead   = "batch_read_error"
-	failureUpdate      = "update_error"
+	failureTimeout = "timeout"
+	// FailureConflictTimeout is a compare-and-set that was answered promptly and lost every race until its timeout.
+	FailureConflictTimeout = "conflict_timeout"
+	failureOverflow        = "generator_overflow"
+	failureWrongAnswer     = "wrong_answer"
+	failureBatchRead       = "batch_read_error"
+	failureUpdate          = "update_error"
 )
 
 // operation is one logical read or update: a pooled state machine driven by the store's callbacks.
@@ -36,8 +38,10 @@ type operation struct {
 	store, accountStore Store
 	class               latencyClass
 	intended            time.Duration
-	call                invocation
-	request             command.Command
+	// longestStep is the longest delay of the start or of a finished request.
+	longestStep time.Duration
+	call        invocation
+	request     command.Command
 	// delta is 0 for a read; balance is the value of the Put in flight.
 	delta, balance        int64
 	isUnknown, isRecorded bool
@@ -53,7 +57,7 @@ func newOperation(g *generator) *operation {
 // begin draws the next operation of the workload and starts it.
 func (o *operation) begin(intended, now time.Duration) {
 	g, config := o.generator, o.generator.config
-	o.intended, o.isUnknown, o.isRecorded = intended, false, false
+	o.intended, o.longestStep, o.isUnknown, o.isRecorded = intended, now-intended, false, false
 	var index int
 	var isAdd bool
 	switch {
@@ -142,6 +146,7 @@ func (o *operation) continueWith(kind command.Kind) {
 		o.finish(failureTimeout)
 		return
 	}
+	o.longestStep = max(o.longestStep, now-o.call.time)
 	o.call = o.generator.ledger.beginInvocation(o.call.index, now)
 	o.submit(kind)
 }
@@ -168,6 +173,13 @@ func (o *operation) handleError(status command.Status) {
 	time.AfterFunc(retryDelay, func() { o.store.Submit(&o.request, time.Now().Add(attemptTimeout), o.callback) })
 }
 
+// isStarvedByConflicts reports that the timeout was used up by requests of at most a tenth of it each,
+// which only conflicts can cause. The deadline cuts the last one short, with a status that depends on the store.
+func (o *operation) isStarvedByConflicts(now time.Duration) bool {
+	longestStep := max(o.longestStep, now-o.call.time)
+	return longestStep <= o.generator.config.Timeout/10 && now+longestStep >= o.getDeadline()
+}
+
 // record counts the operation once. A failure enters the histogram at no less
 // than the timeout, so that quick refusals cannot improve a percentile.
 func (o *operation) record(now time.Duration, failure string) {
@@ -181,6 +193,9 @@ func (o *operation) record(now time.Duration, failure string) {
 	}
 	if failure != "" {
 		latency = max(latency, g.config.Timeout)
+		if failure != failureWrongAnswer && o.isStarvedByConflicts(now) {
+			failure = FailureConflictTimeout
+		}
 	}
 	g.recorder.record(sample{o.class, o.intended, now, latency, failure == ""})
 	switch {
