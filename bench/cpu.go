@@ -2,9 +2,7 @@ package main
 
 import (
 	"fmt"
-	"os/exec"
 	"strconv"
-	"strings"
 
 	"github.com/prometheus/procfs"
 )
@@ -39,18 +37,6 @@ func assignCPUs(cpusPerServer int) (assignment cpuAssignment, err error) {
 		*list = append(*list, strconv.FormatUint(cpu, 10))
 	}
 	return assignment, nil
-}
-
-// pinProcess restricts all threads of a process to cpus. The Go runtime then adjusts GOMAXPROCS within a second.
-func pinProcess(processID int, cpus []string) error {
-	if len(cpus) == 0 {
-		return nil
-	}
-	output, err := exec.Command("taskset", "--all-tasks", "--pid", "--cpu-list", strings.Join(cpus, ","), strconv.Itoa(processID)).CombinedOutput()
-	if err != nil {
-		return fmt.Errorf("taskset: %w: %s", err, output)
-	}
-	return nil
 }
 
 // sumCPUSeconds returns the user and system time of the processes so far.

@@ -16,6 +16,10 @@ import (
 // connectionsPerMember keeps a single HTTP/2 connection from limiting etcd.
 const connectionsPerMember = 2
 
+// writeResolveTimeout lets a transaction outlive its operation's timeout. It cannot be resent,
+// so cancelling it would leave its outcome unknown and the run unverified.
+const writeResolveTimeout = 30 * time.Second
+
 // etcdStore maps Get to a linearizable range and Put to a transaction on the
 // key's modification revision. Requests go to each member in turn.
 type etcdStore struct {
@@ -38,6 +42,9 @@ func openEtcdStore(endpoints []string) (*etcdStore, error) {
 func (s *etcdStore) Submit(request *command.Command, deadline time.Time, done func(*command.Result)) {
 	client := s.clients[s.callCount.Add(1)%uint64(len(s.clients))]
 	go func() {
+		if request.Kind == command.Put {
+			deadline = deadline.Add(writeResolveTimeout)
+		}
 		ctx, cancel := context.WithDeadline(context.Background(), deadline)
 		defer cancel()
 		result := command.Result{Status: command.StatusInvalid, Message: "etcd supports only Get and Put"}

@@ -10,12 +10,14 @@ import (
 	"os"
 	"os/signal"
 	"runtime"
+	"strings"
 	"syscall"
 	"time"
 
 	"github.com/spf13/pflag"
 	"go.etcd.io/etcd/server/v3/etcdmain"
 
+	"bunting.example/wqkv/bench/internal/affinity"
 	"bunting.example/wqkv/internal/bench"
 	"bunting.example/wqkv/internal/devcluster"
 )
@@ -95,7 +97,7 @@ func compareSystems(ctx context.Context, s *settings) (err error) {
 			return err
 		}
 	}
-	if err := pinProcess(os.Getpid(), s.cpus.generator); err != nil {
+	if err := affinity.PinProcess(os.Getpid(), strings.Join(s.cpus.generator, ",")); err != nil {
 		return err
 	}
 	var measurements []measurement
@@ -108,7 +110,7 @@ func compareSystems(ctx context.Context, s *settings) (err error) {
 			}
 			result.System, result.Round = name, round
 			measurements = append(measurements, result)
-			fmt.Fprintf(os.Stderr, "round %d %-9s %s\n", round, name, result.Summary)
+			fmt.Fprintf(os.Stderr, "round %d %-9s %s  causes %v\n", round, name, result.Summary, result.FailureCounts)
 			if !result.Verified {
 				verificationErr = fmt.Errorf("%s, round %d, was not verified: %s %q", name, round, result.Inconclusive, result.Violations)
 			}

@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"os"
+	"strings"
 
+	"bunting.example/wqkv/bench/internal/affinity"
 	"bunting.example/wqkv/internal/bench"
 )
 
@@ -43,7 +45,7 @@ func measureSystem(ctx context.Context, settings *settings, start startFunc) (me
 		return measurement{}, err
 	}
 	for index, processID := range cluster.processIDs {
-		if err := pinProcess(processID, settings.cpus.servers[index]); err != nil {
+		if err := affinity.PinProcess(processID, strings.Join(settings.cpus.servers[index], ",")); err != nil {
 			return measurement{}, err
 		}
 	}

@@ -21,14 +21,14 @@ const (
 	blockBytes  = 4 << 10
 )
 
-func check(err error) {
+func exitOnError(err error) {
 	if err != nil {
 		log.Fatal(err)
 	}
 }
 
-func require[T any](value T, err error) T {
-	check(err)
+func unwrapResult[T any](value T, err error) T {
+	exitOnError(err)
 	return value
 }
 
@@ -48,39 +48,39 @@ func printMedians(name string, operation func()) {
 
 // takeBlockingSocket bypasses the Go runtime's poller, which is not part of the floor.
 func takeBlockingSocket(conn net.Conn) int {
-	file := require(conn.(*net.TCPConn).File())
+	file := unwrapResult(conn.(*net.TCPConn).File())
 	defer file.Close()
 	defer conn.Close()
-	socket := require(unix.Dup(int(file.Fd())))
-	check(unix.SetNonblock(socket, false))
+	socket := unwrapResult(unix.Dup(int(file.Fd())))
+	exitOnError(unix.SetNonblock(socket, false))
 	return socket
 }
 
 func measureRoundTrip() {
-	listener := require(net.Listen("tcp", "127.0.0.1:0"))
-	client := takeBlockingSocket(require(net.Dial("tcp", listener.Addr().String())))
-	server := takeBlockingSocket(require(listener.Accept()))
+	listener := unwrapResult(net.Listen("tcp", "127.0.0.1:0"))
+	client := takeBlockingSocket(unwrapResult(net.Dial("tcp", listener.Addr().String())))
+	server := takeBlockingSocket(unwrapResult(listener.Accept()))
 	request, echo := []byte{0}, []byte{0}
 	go func() {
 		for {
-			require(unix.Read(server, echo))
-			require(unix.Write(server, echo))
+			unwrapResult(unix.Read(server, echo))
+			unwrapResult(unix.Write(server, echo))
 		}
 	}()
 	printMedians("round trip", func() {
-		require(unix.Write(client, request))
-		require(unix.Read(client, request))
+		unwrapResult(unix.Write(client, request))
+		unwrapResult(unix.Read(client, request))
 	})
 }
 
 func measureFlush() {
-	file := require(os.CreateTemp("", "roofline"))
+	file := unwrapResult(os.CreateTemp("", "roofline"))
 	defer os.Remove(file.Name())
-	require(file.Write(make([]byte, blockBytes)))
-	check(file.Sync())
-	direct := require(unix.Open(file.Name(), unix.O_WRONLY|unix.O_DIRECT|unix.O_DSYNC, 0))
-	alignedBlock := require(unix.Mmap(-1, 0, blockBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE))
-	printMedians("flush", func() { require(unix.Pwrite(direct, alignedBlock, 0)) })
+	unwrapResult(file.Write(make([]byte, blockBytes)))
+	exitOnError(file.Sync())
+	direct := unwrapResult(unix.Open(file.Name(), unix.O_WRONLY|unix.O_DIRECT|unix.O_DSYNC, 0))
+	alignedBlock := unwrapResult(unix.Mmap(-1, 0, blockBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE))
+	printMedians("flush", func() { unwrapResult(unix.Pwrite(direct, alignedBlock, 0)) })
 }
 
 func main() {

@@ -14,7 +14,7 @@ const (
 	// The healthy reference omits the last second, whose operations may be in flight at the fault.
 	healthySeconds = faultSecond - 1
 	endSecond      = faultSecond + 9
-	maxOnsetRead   = 25
+	maxOnsetReadMs = 25
 	maxFailoverMs  = 200
 )
 
@@ -41,7 +41,7 @@ func measureGrayFailure(addFault fault) func(*run) error {
 		if err != nil {
 			return err
 		}
-		checkAtMost("read p99 in the first second, ms", wallet.summarize(faultSecond, faultSecond+1).Read.P99Ms, maxOnsetRead)
+		checkAtMost("read p99 in the first second, ms", wallet.summarize(faultSecond, faultSecond+1).Read.P99Ms, maxOnsetReadMs)
 		checkAtMost("votes moved after, s", r.findFirstSecond(faultSecond, endSecond, func(s clusterState) bool { return s.sumVictimVotes() == 0 }), 3)
 		return nil
 	}
@@ -131,7 +131,7 @@ func measureFailover(signal syscall.Signal, loadFraction float64) func(*run) err
 		printInterval("steady", wallet, faultSecond+1, lastSecond)
 		checkNoFailure(wallet, readOnly, writeOnly)
 		checkAtMost("slowest uncontended write, ms", writeOnly.summarize(faultSecond-1, faultSecond+1).Write.MaxMs, maxFailoverMs)
-		checkAtMost("slowest read of an unwritten key, ms", readOnly.summarize(faultSecond-1, faultSecond+1).Read.MaxMs, maxOnsetRead)
+		checkAtMost("slowest read of an unwritten key, ms", readOnly.summarize(faultSecond-1, faultSecond+1).Read.MaxMs, maxOnsetReadMs)
 		return nil
 	}
 }

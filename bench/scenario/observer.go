@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"math"
 	"sort"
 	"sync"
 	"time"
@@ -128,5 +129,5 @@ func (r *run) findFirstSecond(fromSecond, toSecond float64, matches func(cluster
 			return second - fromSecond
 		}
 	}
-	return never
+	return math.Inf(1)
 }

@@ -6,9 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"os"
-	"os/exec"
 	"path/filepath"
-	"strconv"
 	"syscall"
 	"time"
 
@@ -16,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"bunting.example/wqkv/api/wqkv/v1/wqkvv1connect"
+	"bunting.example/wqkv/bench/internal/affinity"
 	"bunting.example/wqkv/internal/devcluster"
 	"bunting.example/wqkv/internal/placement"
 	"bunting.example/wqkv/internal/router"
@@ -54,11 +53,8 @@ func runScenario(ctx context.Context, o *options, selected scenario) error {
 	defer r.killCluster()
 	for _, node := range cluster.Describe().Nodes {
 		r.admins[node.ID] = wqkvv1connect.NewAdminClient(&http.Client{Transport: &http.Transport{}}, node.APIURL)
-		if o.serverCPUs == "" {
-			continue
-		}
-		if output, err := exec.Command("taskset", "--all-tasks", "--pid", "--cpu-list", o.serverCPUs, strconv.Itoa(node.PID)).CombinedOutput(); err != nil {
-			return fmt.Errorf("taskset: %w: %s", err, output)
+		if err := affinity.PinProcess(node.PID, o.serverCPUs); err != nil {
+			return err
 		}
 	}
 	mapSource := router.New(router.Config{Endpoints: cluster.ListEndpoints()})
@@ -128,7 +124,7 @@ func (r *run) finishRun(loads ...*load) error {
 	if r.plotPath != "" {
 		return r.drawPlot(loads[0])
 	}
-	return err
+	return nil
 }
 
 func (r *run) printTimeline(measured *load) {

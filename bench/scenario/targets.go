@@ -10,8 +10,6 @@ import (
 // latencyAllowanceMs is the least increase that a ratio to the healthy latency allows.
 const latencyAllowanceMs = 2
 
-var never = math.Inf(1)
-
 func printTarget(name string, isMet bool, measured float64, relation string, limit float64) {
 	verdict := map[bool]string{true: "met", false: "MISSED"}[isMet]
 	round := func(value float64) float64 { return math.Round(value*10) / 10 }
