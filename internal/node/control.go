@@ -81,17 +81,24 @@ func (n *Node) GetShardStatus(ctx context.Context, shard quorum.ShardID) (engine
 // Reweight changes the votes of a shard that this node leads, and waits until the change
 // is committed. It returns the errors of engine.Reweight, ErrBusy included.
 func (n *Node) Reweight(ctx context.Context, shard quorum.ShardID, members []quorum.Member) error {
-	epoch, err := queryLoop(ctx, n, func(e *engine.Engine) (uint64, error) { return e.Reweight(shard, members) })
+	proposed, err := queryLoop(ctx, n, func(e *engine.Engine) (engine.ShardStatus, error) {
+		_, err := e.Reweight(shard, members)
+		status, _ := e.GetShardStatus(shard)
+		return status, err
+	})
 	if err != nil {
 		return err
 	}
+	epoch := proposed.Table.Epoch
 	err = n.waitUntil(ctx, func(e *engine.Engine) (bool, error) {
 		status, found := e.GetShardStatus(shard)
 		switch {
-		case !found || status.Table.Epoch > epoch:
-			// Only a committed change deletes a replica or lets a later change begin.
+		case !found:
+			return false, engine.ErrNoReplica
+		case status.Term == proposed.Term && status.Table.Epoch > epoch:
+			// Only a committed change lets its leader begin another. A later leader may have discarded it and reused its epoch.
 			return true, nil
-		case status.Table.Epoch < epoch || !status.Manual:
+		case status.Table.Epoch != epoch || !status.Manual || !slices.Equal(status.Table.Members, members):
 			return false, engine.ErrNotLeader
 		}
 		return !status.Changing, nil
