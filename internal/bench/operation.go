@@ -106,7 +106,7 @@ func (o *operation) submit(kind command.Kind) {
 func (o *operation) handleResult(result *command.Result) {
 	ledger, kind := o.generator.ledger, o.request.Kind
 	switch {
-	case !isDefinite(result.Status):
+	case !result.Status.IsDefinite():
 		o.handleError(result.Status)
 	case kind == command.Get:
 		o.handleRead(result)

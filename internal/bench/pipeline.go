@@ -115,7 +115,7 @@ func (s *pipelineSlot) handleResult(result *command.Result) {
 	var hasNext bool
 	var err error
 	switch {
-	case isDefinite(result.Status):
+	case result.Status.IsDefinite():
 		hasNext, err = p.handle(s, result)
 	case isRetriable(result.Status) && p.ledger.getTime()-s.call.time < resolveTimeout:
 		time.AfterFunc(retryDelay, s.submit)

@@ -34,11 +34,6 @@ type Updater interface {
 	Update(ctx context.Context, key string, modify func(value []byte) ([]byte, error)) (isUnknown bool, err error)
 }
 
-// isDefinite reports whether status is the outcome of the request, rather than of one attempt.
-func isDefinite(status command.Status) bool {
-	return status == command.StatusOK || status == command.StatusNotFound || status == command.StatusRejected
-}
-
 // isRetriable reports whether a further attempt can yield a definite outcome.
 func isRetriable(status command.Status) bool {
 	return status == command.StatusUnknown || status == command.StatusUnavailable || status == command.StatusExhausted

@@ -102,7 +102,7 @@ func awaitGenerators(ctx context.Context, config *Config) error {
 // checkConnectivity fails after one attempt, so that a wrong endpoint is not retried for resolveTimeout.
 func checkConnectivity(store Store, plan *Plan) error {
 	result := execute(store, &command.Command{Kind: command.Get, Key: plan.appendKey(nil, 0)})
-	if !isDefinite(result.Status) {
+	if !result.Status.IsDefinite() {
 		return errors.New(result.Status.String() + ": " + result.Message)
 	}
 	return nil

@@ -43,6 +43,9 @@ var statusNames = []string{
 
 func (s Status) String() string { return formatEnum(statusNames, "status", uint8(s)) }
 
+// IsDefinite reports whether s is an answer to the request, rather than an error.
+func (s Status) IsDefinite() bool { return s == StatusOK || s == StatusNotFound || s == StatusRejected }
+
 // Reason explains StatusRejected. Its numeric values are a stored format.
 type Reason uint8
 

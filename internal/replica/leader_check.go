@@ -39,11 +39,11 @@ func (r *Replica) checkLeader() {
 		}
 	} else if r.campaignAt != 0 {
 		r.role, r.campaignAt, r.attemptCount = follower, 0, 0
-		r.VerifyLeader()
+		r.verifyLeader()
 	}
 	if r.recovering || r.IsChanging() || r.state.Tombstone.IsAfter(r.log.last) {
 		// A leader owes this replica more. If none sends it, the replica was removed and missed the notice.
-		r.VerifyLeader()
+		r.verifyLeader()
 	}
 	if r.leaderCheckAt != 0 && r.env.Now >= r.leaderCheckAt && r.leader != 0 {
 		r.leaderCheckAt = r.env.Now + retransmitInterval
@@ -51,8 +51,8 @@ func (r *Replica) checkLeader() {
 	}
 }
 
-// VerifyLeader makes a follower ask its leader for a sign of leadership, unless one arrives soon.
-func (r *Replica) VerifyLeader() {
+// verifyLeader makes a follower ask its leader for a sign of leadership, unless one arrives soon.
+func (r *Replica) verifyLeader() {
 	if r.leaderCheckAt == 0 {
 		r.leaderCheckAt = r.env.Now + leaderCheckDelay
 	}

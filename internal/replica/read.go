@@ -183,7 +183,7 @@ func (r *Replica) completeRound(round *readRound) bool {
 		}
 		if index > r.appliedIndex {
 			r.waitingReads = append(r.waitingReads, waitingRead{read, slices.Clone(body), index})
-			r.VerifyLeader()
+			r.verifyLeader()
 		} else {
 			r.answerRead(read, body)
 		}

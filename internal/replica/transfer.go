@@ -51,7 +51,7 @@ func (r *Replica) advanceTransfer() {
 		r.send(target.node, Message{Kind: Transfer, Urgent: true, Position: r.log.last})
 		r.env.Counters.Transfers++
 		r.becomeFollower(target.node)
-		r.VerifyLeader()
+		r.verifyLeader()
 		r.releaseHeldWrites()
 	}
 }

@@ -20,7 +20,7 @@ func (r *Replica) handlePreVote(from quorum.NodeID, message *Message) {
 	if member := r.findPeer(from); r.IsLeader() && member != nil {
 		r.requestProbe(member)
 	} else if !leaderless {
-		r.VerifyLeader()
+		r.verifyLeader()
 	}
 	if accepted && !r.yielded && r.HasData() && r.role != candidate &&
 		(r.role == follower || message.Position.IsAfter(position) || r.getPriority(from) > r.getPriority(r.env.Self)) {

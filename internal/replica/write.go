@@ -48,7 +48,7 @@ func (r *Replica) routeWrite(admitted request, body []byte) bool {
 		r.env.result = command.Result{Status: command.StatusUnavailable, Members: r.voters.Nodes, Message: r.describeWriteShortfall()}
 		r.respond(admitted)
 	default:
-		r.VerifyLeader()
+		r.verifyLeader()
 		r.redirect(admitted, r.leader)
 	}
 	return true

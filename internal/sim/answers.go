@@ -11,10 +11,6 @@ import (
 
 const checkerTimeout = 20 * time.Second
 
-func isDefinite(status command.Status) bool {
-	return status == command.StatusOK || status == command.StatusNotFound || status == command.StatusRejected
-}
-
 func (a *attempt) noteSubmission() {
 	a.oldestState = len(a.operation.key.states) - 1
 	a.operation.addAttemptBalance(1)
@@ -40,7 +36,7 @@ func (c *cluster) handleAnswer(responder *process, answered *attempt, result *co
 	case result.Status == command.StatusReused:
 		failf("%s reports that request %v was reused", responder.name, subject.command.RequestID)
 	case result.Status == command.StatusUnknown || result.Status == command.StatusExpired:
-	case !isDefinite(result.Status):
+	case !result.Status.IsDefinite():
 		subject.addAttemptBalance(-1)
 	case kind.IsRead():
 		allowed := subject.key.states[answered.oldestState:]
@@ -53,7 +49,7 @@ func (c *cluster) handleAnswer(responder *process, answered *attempt, result *co
 	case actual != subject.committedOutcome:
 		failf("%s answered request %v with %+v, expected %+v", responder.name, subject.command.RequestID, actual, subject.committedOutcome)
 	}
-	if isDefinite(result.Status) && subject.answeredAt == 0 {
+	if result.Status.IsDefinite() && subject.answeredAt == 0 {
 		subject.answeredAt, subject.answeredOutcome, subject.key.seenVersion = c.takeTimestamp(), actual, actual.version
 	}
 	answered.onAnswer(result)

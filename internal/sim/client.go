@@ -155,7 +155,7 @@ func (c *cluster) sendWithRetries(sent *operation, receiver *node) {
 		case result.Status == command.StatusRedirect && hinted != nil:
 			retry(c.networkLatency, hinted)
 		case sent.command.Kind.IsRead() || result.Status == command.StatusExpired:
-		case !isDefinite(result.Status):
+		case !result.Status.IsDefinite():
 			retry(c.drawDuration(100*millisecond), pick(c.random, c.nodes...))
 		case c.drawPercent(10):
 			retry(c.drawDuration(1500*millisecond), pick(c.random, c.nodes...))

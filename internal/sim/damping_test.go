@@ -14,18 +14,24 @@ const (
 	settlingTime = 5 * time.Second
 )
 
+// buildProductionScenario has the production options, one zone, and no clients or faults.
+func buildProductionScenario(nodeCount, replicaCount, dataShardCount int) scenario {
+	return scenario{
+		nodeCount: nodeCount, zoneCount: 1, dataShardCount: dataShardCount, options: engine.DefaultOptions(),
+		settings:       placement.Settings{ReplicaCount: replicaCount},
+		networkLatency: millisecond / 2, diskLatency: millisecond, wakeLatency: millisecond / 2,
+	}
+}
+
 // runProductionCluster runs script on seven settled nodes with the production options, under light load.
 func runProductionCluster(t *testing.T, name string, replicaCount int, script func(*cluster)) {
 	t.Run(name, func(t *testing.T) {
 		t.Parallel()
 		c := newCluster(1, nil)
 		err := c.catchViolation(func() {
-			c.start(scenario{
-				nodeCount: 7, zoneCount: 1, dataShardCount: 6, options: engine.DefaultOptions(),
-				settings:       placement.Settings{ReplicaCount: replicaCount},
-				networkLatency: millisecond / 2, diskLatency: millisecond, wakeLatency: millisecond / 2,
-				clientCount: 1, keyCount: 6, readPercent: 60, requestInterval: 100 * millisecond,
-			})
+			s := buildProductionScenario(7, replicaCount, 6)
+			s.clientCount, s.keyCount, s.readPercent, s.requestInterval = 1, 6, 60, 100*millisecond
+			c.start(s)
 			c.runFor(settlingTime)
 			script(c)
 			c.checkLinearizability()

@@ -85,7 +85,7 @@ func (c *cluster) startProbe(target *key, kind quorum.Kind, receivers nodeSet) (
 		}
 		for _, n := range c.nodes {
 			if receivers.has(n) && (kind == quorum.Read || n.process.replicas[target.shard.id].IsLeader) {
-				c.sendAttempt(c.newOperation(target, request), n, func(result *command.Result) { *isDone = *isDone || isDefinite(result.Status) })
+				c.sendAttempt(c.newOperation(target, request), n, func(result *command.Result) { *isDone = *isDone || result.Status.IsDefinite() })
 			}
 		}
 		c.schedule(probeInterval, send)

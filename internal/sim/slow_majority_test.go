@@ -4,9 +4,6 @@ import (
 	"fmt"
 	"testing"
 	"time"
-
-	"bunting.example/wqkv/internal/engine"
-	"bunting.example/wqkv/internal/placement"
 )
 
 // describeSlowShard names a shard whose leader is slow, or whose newest table needs a slow voter.
@@ -32,7 +29,7 @@ func (c *cluster) describeSlowShard() string {
 func TestSlowMajorityRegainsAFastWriteQuorum(t *testing.T) {
 	for replicaCount := 5; replicaCount <= 7; replicaCount++ {
 		for _, slowCount := range []int{3, 4} {
-			// Seeds 5 and 7 each elected a slow former leader with 4 of 6.
+			// With 4 of 6, seeds 5 and 7 give a slow former leader the chance to be elected.
 			for _, seed := range []uint64{1, 5, 7} {
 				t.Run(fmt.Sprint(slowCount, " of ", replicaCount, " seed ", seed), func(t *testing.T) {
 					t.Parallel()
@@ -46,12 +43,9 @@ func TestSlowMajorityRegainsAFastWriteQuorum(t *testing.T) {
 func checkSlowMajority(t *testing.T, seed uint64, replicaCount, slowCount int) {
 	c := newCluster(seed, nil)
 	err := c.catchViolation(func() {
-		c.start(scenario{
-			nodeCount: 14, zoneCount: 1, dataShardCount: 60, options: engine.DefaultOptions(),
-			settings:       placement.Settings{ReplicaCount: replicaCount},
-			networkLatency: millisecond / 2, diskLatency: millisecond, wakeLatency: millisecond / 2,
-			clientCount: 8, keyCount: 200, readPercent: 20, requestInterval: 10 * millisecond,
-		})
+		s := buildProductionScenario(14, replicaCount, 60)
+		s.clientCount, s.keyCount, s.readPercent, s.requestInterval = 8, 200, 20, 10*millisecond
+		c.start(s)
 		c.runFor(2 * time.Second)
 		for _, id := range c.clusterMap.Shards[1].Members[:slowCount] {
 			c.findNode(id).sendDelay = grayDelay

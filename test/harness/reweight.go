@@ -18,9 +18,9 @@ import (
 // reweightWorkerCount keeps changes going while some calls wait for a failed node.
 const reweightWorkerCount = 4
 
-// ForceReweights proposes a random vote table for a random shard about once per interval
+// forceReweights proposes a random vote table for a random shard about once per interval
 // until ctx ends, and returns the number of committed changes. Policy refuses some tables.
-func (r *Remote) ForceReweights(ctx context.Context, clusterMap *placement.Map, seed uint64, interval time.Duration) int {
+func (r *Remote) forceReweights(ctx context.Context, clusterMap *placement.Map, seed uint64, interval time.Duration) int {
 	var committedCount atomic.Int64
 	var workers sync.WaitGroup
 	for index := range uint64(reweightWorkerCount) {

@@ -56,7 +56,7 @@ func (r *Remote) RecordRun(ctx context.Context, config RunConfig, scenario func(
 	reweightCounts := make(chan int, 1)
 	if config.ReweightInterval > 0 {
 		go func() {
-			reweightCounts <- r.ForceReweights(reweightContext, run.clusterMap, config.Workload.Seed, config.ReweightInterval)
+			reweightCounts <- r.forceReweights(reweightContext, run.clusterMap, config.Workload.Seed, config.ReweightInterval)
 		}()
 	} else {
 		reweightCounts <- 0

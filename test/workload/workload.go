@@ -35,7 +35,7 @@ type Config struct {
 	Seed      uint64
 	// ClientCount is 12 by default.
 	ClientCount int
-	// Rate limits the steps per second of all clients, 500 by default. A step is one or two operations.
+	// Rate limits the steps per second of all clients, 500 by default. A step is one to three operations.
 	Rate int
 	// Timeout limits an attempt, 2 s by default.
 	Timeout time.Duration
