@@ -61,7 +61,6 @@ func New(config Config, host Host, restored *Restored, now Time) *Engine {
 		Node: (*replicaHost)(e), Self: e.self, Now: now.Monotonic, Rand: random,
 		RecoveryTimeout:  e.options.RecoveryTimeout,
 		RetainedLogBytes: e.options.RetainedLogBytes,
-		DeferApply:       true,
 		Hedging:          e.options.Hedging,
 		LastRPCID:        random.Uint64() >> 1,
 	}

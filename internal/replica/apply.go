@@ -42,8 +42,9 @@ func (r *Replica) PrefetchEntries(prefetcher *kv.Prefetcher, limit int) int {
 // CountUnapplied returns the number of committed entries that are not applied.
 func (r *Replica) CountUnapplied() int { return int(r.commitIndex - r.appliedIndex) }
 
+// mustApply is false while no request waits for an entry. The driver then calls ApplyEntries when it has time.
 func (r *Replica) mustApply() bool {
-	return !r.env.DeferApply || r.IsLeader() || len(r.rounds) > 0 || len(r.waitingReads) > 0 || r.openRound != nil
+	return r.IsLeader() || len(r.rounds) > 0 || len(r.waitingReads) > 0 || r.openRound != nil
 }
 
 // ApplyEntries applies up to limit committed entries, and returns their number.

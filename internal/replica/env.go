@@ -56,8 +56,6 @@ type Env struct {
 	RetainedLogBytes int
 	// Hedging asks the fastest quorum first. Without it, every round goes to every member.
 	Hedging bool
-	// DeferApply leaves the entries that no request waits for to ApplyEntries.
-	DeferApply bool
 
 	// HealthEpoch changes whenever GetHealth may return something new.
 	HealthEpoch uint64

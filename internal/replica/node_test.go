@@ -111,6 +111,7 @@ func (n *node) flush() bool {
 	n.env.Now = n.cluster.now
 	n.env.HealthEpoch++
 	n.replica.Flush()
+	n.replica.ApplyEntries(n.replica.CountUnapplied())
 	if n.replica.IsLeader() {
 		term := n.replica.GetStatus().Term
 		if first := n.cluster.leadersByTerm[term]; first != nil && first != n.replica {

@@ -2,7 +2,8 @@
 // election, reads, reweighting and recovery. docs/protocol.md has the safety argument.
 //
 // A Replica does no I/O. Its driver calls any number of inputs (Receive, Submit,
-// Tick, ...) and then Flush; effects go to Env.Batch and Env.Node.
+// Tick, ...) and then Flush; effects go to Env.Batch and Env.Node. Flush leaves the
+// committed entries that no request waits for to ApplyEntries.
 //
 // Invariants:
 //   - log.base.Index <= appliedIndex <= commitIndex <= log.last.Index.
