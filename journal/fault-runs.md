@@ -67,3 +67,10 @@ progress phase isolates every node outside the chosen quorum.
 
 A leader whose commit is late now applies the quorum rules to the members that it reaches, and steps down if they can never suffice.
 `TestLeaderThatNeedsWipedMemberStepsDown` fails without that. The runner also checks the history after a stall now, which it had skipped.
+
+## A history without final reads
+
+If the final reads failed, the runner saved the history and checked nothing, so a lasting stall could hide a wrong answer. The full check cannot simply run then:
+it would report an unresolved write that took effect as a violation, and the balances need the final reads. The model now lets an unresolved `Put`, `Delete` or `Add`
+take effect once, at any time after its call, if its condition can hold. Such a history gets the checks of linearizability, resends and refusals. A complete
+history still fails on any unresolved write with a request ID. `TestHistoryIsCheckedWhenFinalReadsFail` plants a wrong answer and makes the final reads fail.

@@ -85,3 +85,17 @@ another generator.
 
 The first side-by-side run (one round of 5 s, load average 25 to 35, so only indicative): etcd 39,588 ops/s at 186 µs, wqkv 467,713 at
 15.8 µs, wqkv through plain gRPC 27,658 at 293 µs.
+
+## Failures at 8,192 in flight
+
+The comparison once reported 18 to 36 failures in 6 million wqkv operations. A build that printed every failure, those of the warm-up included, had 394 in three
+runs of 6 s on 8 shared CPUs. All were compare-and-sets on three keys, 345 of them on one. Each had lost 439 to 718 races in its 10 s, and no request
+of any took more than 56 ms. 255 were counted as `timeout` and 139 as `unavailable`, because the deadline cut their last read short. A closed loop causes this:
+workers that draw a popular key stay on it, and only one of them wins each round trip.
+
+Such a failure is now `conflict_timeout`, for every store, if no request took more than a tenth of the timeout. "Any timeout after a conflict" was rejected, since it would
+hide a stall. The rule errs the other way: when etcd's requests took over 1 s on an overloaded machine, its 3 to 6 timeouts per run were counted as other failures.
+In three later runs of 12 to 15 s, all 966 of wqkv's failures were conflict timeouts. A fourth, on CPUs shared with builds, had 67,803 other failures, whose causes
+that build did not print.
+
+etcd's runs of 15 s were unverified: a transaction that the deadline cancels has an unknown outcome, and cannot be resent. It may now finish up to 30 s late, and still counts as failed.

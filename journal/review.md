@@ -61,3 +61,13 @@ With the final exemption, two runs of 80 s with 5 and 7 replicas, each round sta
 Two rounds exempted 4 of 8 shards. Five rounds that combined a restart with cut links made progress after 5.1 to 5.3 s; the old
 check could exempt such a round at 5 s. With a rebuild delay below the slow interval the damping bound does not
 hold; [simulator.md](simulator.md) has that case.
+
+## Second review
+
+A model read the product code of the protocol, the state machine, storage, the node, the router, the clients, the admin handlers, backup and bulk data again.
+It found no wrong answer on the data path and no lost write.
+
+**`wqkv shard reweight` could confirm a change that never committed.** The leader waited until its table's epoch had passed the proposed one. If it was
+cut off after proposing, its successor discarded the entry and reused the epoch, and a second change then looked like proof. Now a later epoch counts
+only in the same term; otherwise the committed table must be the requested one, or the server retries at the new leader.
+`TestReweightThatALaterLeaderDiscardsIsNotConfirmed` failed in 3 of 3 runs before the fix.

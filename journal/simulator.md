@@ -100,13 +100,13 @@ Seeds 1 to 1,000,000 on `d12067e`, on 160 cores for three minutes: no wrong answ
 |---|---|---|
 | 638,501, 873,601, 995,519 | A removed replica missed the notice, and its late acknowledgement was ignored. | The leader answers it with the notice. |
 | 941,871 | A rolled-back replica asked only the intended members outside all its tables, and its newest table named only itself. | It asks those outside the newest table. |
-| 37,936 | A leader resumed from a pause and, before reading its frames, was forced to a table in which one member held W votes. That member had lost its disk meanwhile. | Not a fault: the vote policy forbids the table, and the loss exceeds the protocol's limit. The simulator had stopped counting the node as damaged too early, and was left as it is. |
+| 37,936 | A leader resumed from a pause and, before reading its frames, was forced to a table in which one member held W votes. That member had lost its disk meanwhile. | Not a fault: the vote policy forbids the table, and the loss exceeds the protocol's limit. The simulator had stopped counting the node as damaged too early: see [below](#the-accounting-of-seed-37936). |
 
 With the two fixes added to that commit the first four seeds pass.
 
 ## The second million
 
-Seeds 1 to 1,000,000 all pass on `774eaf1`, and again on `6c7f1fd`. Seed 37,936 passes because its schedule changed, so its case can return. The states reached on `774eaf1`, fault counts omitted:
+Seeds 1 to 1,000,000 all pass on `774eaf1`, and again on `6c7f1fd`. Seed 37,936 passed there only because its schedule had changed. The states reached on `774eaf1`, fault counts omitted:
 
 | State | Events | Seeds |
 |---|---|---|
@@ -153,3 +153,24 @@ Seeds 1 to 1,000,000 all pass on `774eaf1`, and again on `6c7f1fd`. Seed 37,936 
 | start with a damaged log or checkpoint | 339947 | 180949 |
 | uncommitted configuration truncated | 89727 | 56310 |
 | uncommitted entries truncated | 238732 | 141830 |
+
+## The accounting of seed 37,936
+
+A node stopped counting as damaged once each of its replicas had recovered, or had no data and no votes. In this seed n4 was a member of shard 0 with zero
+votes and an empty replica. The paused leader still held an acknowledgement from n4's previous boot, so it took n4 for caught up and accepted a forced table
+that gave it W votes. A member without data now stays damaged whatever its votes. A non-member need not: when it is added, the leader's record of it starts empty.
+
+With only this change, the seed passes on `d12067e`, where n4 stays damaged until 2,797 ms instead of 1,576 ms. `TestDamageAccounting` fails without it.
+The checks reach as much as before. Of seeds 1 to 10,000:
+
+| Seeds that | Before | After |
+|---|---|---|
+| made progress with only a read or only a write quorum | 8,009 | 8,013 |
+| wiped a disk | 2,269 | 2,268 |
+| ended early on a planner's table | 109 | 116 |
+
+## One trigger for a stale leader: not tried
+
+Several events correct a follower's belief about an idle shard's leader; `internal/replica/leader_check.go` lists them. A `LeaderCheck` that only its own reply
+clears might replace the `NotLeader` sent for a late acknowledgement, but not the others: they cover followers that have no check pending. It would add an RPC ID
+to the state, and the faults in question occurred in about one seed of 100,000, so only a million seeds could accept it. The triggers were left as they are.
