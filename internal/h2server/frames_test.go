@@ -92,11 +92,14 @@ func TestInvalidRequestsResetOnlyTheirStream(t *testing.T) {
 	}
 }
 
-func TestEarlyResponseResetsOnlyAnUnfinishedRequest(t *testing.T) {
+func TestEarlyResponseEndsAfterItsRequestOrATimeout(t *testing.T) {
 	c := startServer(t, time.Minute).dialFrames(t)
 	c.sendHeaders(1, "/refuse")
-	readNext[*http2.DataFrame](c)
+	readNext[*http2.HeadersFrame](c)
 	requireNoError(t, c.WriteData(1, true, []byte("late")))
+	if !readNext[*http2.DataFrame](c).StreamEnded() {
+		t.Error("the response did not end with its request")
+	}
 	c.sendHeaders(3, "/refuse")
 	c.expectReset(3, http2.ErrCodeNo)
 }

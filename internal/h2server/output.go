@@ -16,6 +16,8 @@ const (
 	maxOutputBytes     = 4 << 20
 	// minBatchBytes is the output below which the writer yields once, so that more responses share a write.
 	minBatchBytes = 2 << 10
+	// discardTimeout is how long the end of a response waits for the end of its request.
+	discardTimeout = 250 * time.Millisecond
 )
 
 // outputWriter is the destination of a connection's framer.
@@ -156,19 +158,26 @@ func (s *stream) sendPending() {
 	case s.isClosed || !s.isResponseComplete:
 	case len(s.trailers) > 0:
 		s.sendHeaders(s.trailers, true)
+	case s.isRequestComplete:
+		s.endBody()
 	default:
-		mustQueue(c.framer.WriteData(s.id, true, nil))
+		// curl 7.88 drops the response, or hangs, if it ends while the request is being sent.
+		s.isDiscarding, s.body = true, bytes.Buffer{}
+		s.setTimer(time.Now().Add(discardTimeout), s.endBody)
+	}
+}
+
+// endBody ends a response without trailers.
+func (s *stream) endBody() {
+	if !s.isClosed {
+		mustQueue(s.connection.framer.WriteData(s.id, true, nil))
 		s.endResponse()
 	}
 }
 
-// endResponse closes the stream, or discards the rest of its request for up to lingerTimeout.
-// RFC 9113 allows an immediate RST_STREAM, but curl 7.88 then drops the response.
 func (s *stream) endResponse() {
-	if s.isRequestComplete {
-		s.close()
-		return
+	if !s.isRequestComplete {
+		mustQueue(s.connection.framer.WriteRSTStream(s.id, http2.ErrCodeNo))
 	}
-	s.isDiscarding, s.body = true, bytes.Buffer{}
-	s.scheduleReset(time.Now().Add(lingerTimeout), http2.ErrCodeNo)
+	s.close()
 }

@@ -34,8 +34,8 @@ type stream struct {
 	// request and cancel are for an http.Handler.
 	request *http.Request
 	cancel  context.CancelFunc
-	// resetTimer enforces the deadline that an http.Handler has set, or ends isDiscarding.
-	resetTimer *time.Timer
+	// timer enforces the deadline that an http.Handler has set, or ends isDiscarding.
+	timer *time.Timer
 	// wasWaitingForPeer is the result of the last call of resetStalledStreams.
 	wasWaitingForPeer bool
 
@@ -44,7 +44,7 @@ type stream struct {
 	contentLength     int64 // -1 if not declared
 	receivedBytes     int64
 	isRequestComplete bool
-	// isDiscarding is set if the response ended before the request.
+	// isDiscarding is set while the end of a response waits for that of the request.
 	isDiscarding bool
 
 	sendWindow         int
@@ -62,8 +62,8 @@ func (s *stream) close() {
 	if s.cancel != nil {
 		s.cancel()
 	}
-	if s.resetTimer != nil {
-		s.resetTimer.Stop()
+	if s.timer != nil {
+		s.timer.Stop()
 	}
 	if delete(c.streams, s.id); c.isDraining {
 		c.hasOutput.Signal()
@@ -71,11 +71,9 @@ func (s *stream) close() {
 }
 
 // reset aborts the stream with a code that, unlike REFUSED_STREAM, leaves open whether the request took effect.
-func (s *stream) reset() { s.resetWithCode(http2.ErrCodeInternal) }
-
-func (s *stream) resetWithCode(code http2.ErrCode) {
+func (s *stream) reset() {
 	if !s.isClosed {
-		mustQueue(s.connection.framer.WriteRSTStream(s.id, code))
+		mustQueue(s.connection.framer.WriteRSTStream(s.id, http2.ErrCodeInternal))
 		s.close()
 	}
 }
@@ -138,8 +136,8 @@ func (s *stream) receiveBody(data []byte, isLast bool) (message []byte, err erro
 		return nil, http2.StreamError{StreamID: s.id, Code: http2.ErrCodeStreamClosed}
 	}
 	if s.isDiscarding {
-		if isLast {
-			s.close()
+		if s.isRequestComplete = isLast; isLast {
+			s.endBody()
 		}
 		return nil, nil
 	}

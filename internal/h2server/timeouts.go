@@ -1,10 +1,6 @@
 package h2server
 
-import (
-	"time"
-
-	"golang.org/x/net/http2"
-)
+import "time"
 
 // enforceTimeouts runs until ended is closed. Sampling keeps timers off the path of a unary call,
 // so each timeout takes effect after one to two periods. It takes the mutex.
@@ -55,20 +51,20 @@ func (w *responseWriter) SetWriteDeadline(deadline time.Time) error {
 	s := w.stream
 	s.connection.mutex.Lock()
 	defer s.connection.mutex.Unlock()
-	s.scheduleReset(deadline, http2.ErrCodeInternal)
+	s.setTimer(deadline, s.reset)
 	return nil
 }
 
-// scheduleReset replaces the stream's pending reset. A zero deadline only cancels it.
-func (s *stream) scheduleReset(deadline time.Time, code http2.ErrCode) {
-	if s.resetTimer != nil {
-		s.resetTimer.Stop()
+// setTimer replaces the stream's timer with one that calls expire under the mutex. A zero deadline only stops it.
+func (s *stream) setTimer(deadline time.Time, expire func()) {
+	if s.timer != nil {
+		s.timer.Stop()
 	}
 	if !deadline.IsZero() && !s.isClosed {
-		s.resetTimer = time.AfterFunc(time.Until(deadline), func() {
+		s.timer = time.AfterFunc(time.Until(deadline), func() {
 			s.connection.mutex.Lock()
 			defer s.connection.mutex.Unlock()
-			s.resetWithCode(code)
+			expire()
 		})
 	}
 }
