@@ -26,6 +26,11 @@ func buildPolicy(settings placement.Settings, degradedCount int) policy {
 	return policy{minWriteCopies: copies, failureMargin: cmp.Or(settings.FailureMargin, margin)}
 }
 
+// ComputeRequiredMargin returns the failure margin that policy requires with degradedCount slow or down members.
+func ComputeRequiredMargin(settings placement.Settings, degradedCount int) int {
+	return buildPolicy(settings, degradedCount).failureMargin
+}
+
 // countHeaviest returns the fewest members that hold at least votes.
 func countHeaviest(members []quorum.Member, votes int) int {
 	var buffer [quorum.MaxMembers]int

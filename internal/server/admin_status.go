@@ -183,8 +183,7 @@ func isBelowMargin(status *wqkvv1.ShardStatus, settings placement.Settings, node
 		}
 	}
 	degradedCount := len(status.Members) - len(healthy.Members)
-	required := cmp.Or(settings.FailureMargin, max((settings.ReplicaCount-1)/2-degradedCount, 1))
-	return planner.ComputeFailureMargin(healthy) < required
+	return planner.ComputeFailureMargin(healthy) < planner.ComputeRequiredMargin(settings, degradedCount)
 }
 
 // isMoving reports whether the shard's members are still to change. A substitute for a

@@ -63,6 +63,15 @@ func TestSummaryNotesProbationAndOmitsStaleLatency(t *testing.T) {
 	}
 }
 
+func TestMoreWriteCopiesLowerTheRequiredMargin(t *testing.T) {
+	clusterMap, reports := buildReports(t)
+	clusterMap.MinWriteCopies = 4
+	reports[0].Shards[0].WriteThreshold, reports[0].Shards[1].WriteThreshold = 4, 5
+	if below := mergeReports(clusterMap, reports, make([]error, 5)).summarize(false).ShardsBelowMargin; !slices.Equal(below, []uint32{1}) {
+		t.Errorf("the shards below margin are %v, expected only shard 1", below)
+	}
+}
+
 func TestSubstituteForAnUnhealthyNodeIsNoMove(t *testing.T) {
 	for _, test := range []struct {
 		health        string
