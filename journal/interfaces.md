@@ -37,7 +37,12 @@ Each method is defined once, in `internal/server/key_method.go`.
 The price is about 1,100 lines of protocol code that we maintain, flow control and the bounds on resets and unread
 output included. h2spec 2.2.1 passes 135 of 145 cases and skips one. Of the nine others, six expect an error for a frame on
 a closed or skipped stream, which we discard; two concern priorities, which RFC 9113 deprecates; one sends an invalid
-preface, which the port answers as HTTP/1.1.
+preface, which the port answers as HTTP/1.1. No conforming client sends any of these frames, so they stay.
+
+Real clients met two faults that h2spec does not test. `Expect: 100-continue` got no answer, which cost curl a second. And when a
+refusal preceded the end of its request, the `RST_STREAM` after it made curl 7.88 report a framing error instead of the message.
+Only delaying the reset was worse: curl hung on 9 of 80 small refused requests. Holding back `END_STREAM` until the request
+ends, for at most 250 ms, gave 120 of 120. gRPC responses end in trailers and are not held back; grpcurl read them directly and through nginx 1.22.
 
 vtprotobuf was not tried: decoding and validating a request was under 6% of a node's profile.
 

@@ -11,7 +11,7 @@ must authenticate callers while the system shard is down, and the result has to 
 |---|---|
 | Tokens stored in the system shard | Not built. Revocable, but authentication would depend on the system shard, and peers need certificates anyway. |
 | A token file per node | Not built. A second secret to distribute and reload, with no gain over a certificate. |
-| The role in the certificate's OU | Chosen. One mechanism for clients and peers, no state, one map lookup per HTTP request. Its price is revocation: only by replacing the CA. |
+| The role in the certificate's OU | Chosen. One mechanism for clients and peers, no state, one map lookup per HTTP request. Its price is that revocation needs a separate list; see below. |
 
 Framed connections start as an HTTP Upgrade on the API port, so one route table (`internal/server/routes.go`)
 holds every path and its role. A service's prefix carries its highest role and single methods are lowered, so a
@@ -28,6 +28,30 @@ equally, so the dialer asks only whether the server is a node of this CA: every 
 Files are reread during a handshake, at most once a second, instead of by a watcher or SIGHUP: no goroutine, and
 the same code serves clients. A certificate and its key are not replaced atomically, so a mismatched pair keeps
 the previous one. Session tickets are off, so that every connection is verified against the current CA.
+
+## Revocation
+
+At first a certificate could be withdrawn only by replacing the CA and restarting every node.
+
+| Option | Outcome |
+|---|---|
+| A CRL (`x509.ParseRevocationList`) | Not built. It needs `ca.key` during the incident and the serial number of the leaked certificate, which `--renew` has overwritten. Existing CAs lack the `cRLSign` usage, and a CRL expires. |
+| A list in the system shard | Not built. One write would reach all nodes, but authentication would depend on that shard. |
+| A text file of common names | Chosen. One `echo` covers every renewal of the name. The replacement needs a new name, and the files can diverge, so an alert compares their sizes. |
+
+A check per request is not enough: a framed session makes one HTTP request in its life, and the HTTP/2 server caches a connection's
+handlers. So the node closes the sockets, and polls the file instead of reading it during a handshake. With all three interfaces
+under load on nine nodes, the last success of a listed name came within a second of the change. A Go client that is already running then
+times out instead of reporting `permission_denied`, because it treats any failed dial as an unreachable node.
+
+## Connection limit
+
+`netutil.LimitListener` blocks `Accept` at the limit. Peers share the port, so clients could keep a restarted node from its
+cluster. A second port for peers would change every address. A refusal in the TLS handshake reaches the caller as "bad certificate".
+So a connection is counted at its first authenticated request, and until then sits in a bounded list that evicts its oldest entry.
+With a limit of 20, 30 client connections and 2,000 idle sockets, a node refused 10 clients and held 1,073 descriptors. A
+restarted peer reconnected, `wqkv status` answered, and a Go client read through the other nodes. A flood that opens the whole
+list's worth of sockets within one handshake can still evict a peer's; that needs a firewall.
 
 ## Browsers
 
