@@ -95,7 +95,7 @@ workers that draw a popular key stay on it, and only one of them wins each round
 
 Such a failure is now `conflict_timeout`, for every store, if no request took more than a tenth of the timeout. "Any timeout after a conflict" was rejected, since it would
 hide a stall. The rule errs the other way: when etcd's requests took over 1 s on an overloaded machine, its 3 to 6 timeouts per run were counted as other failures.
-In three later runs of 12 to 15 s, all 966 of wqkv's failures were conflict timeouts. A fourth, on CPUs shared with builds, had 67,803 other failures, whose causes
-that build did not print.
+In eight later runs of 12 to 15 s, all 3,171 of wqkv's failures were conflict timeouts. A ninth, on CPUs shared with builds, had 67,803 other failures, whose causes
+that build did not print. They did not recur.
 
 etcd's runs of 15 s were unverified: a transaction that the deadline cancels has an unknown outcome, and cannot be resent. It may now finish up to 30 s late, and still counts as failed.

@@ -51,7 +51,8 @@ func TestReweightThatALaterLeaderDiscardsIsNotConfirmed(t *testing.T) {
 			return status.Changing && status.Manual || len(results) > 0
 		})
 		select {
-		case <-results:
+		case err := <-results:
+			t.Logf("the change was not begun: %v", err)
 			return false
 		default:
 			return true
