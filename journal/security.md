@@ -50,7 +50,8 @@ times out instead of reporting `permission_denied`, because it treats any failed
 cluster. A second port for peers would change every address. A refusal in the TLS handshake reaches the caller as "bad certificate".
 So a connection is counted at its first authenticated request, and until then sits in a bounded list that evicts its oldest entry.
 With a limit of 20, 30 client connections and 2,000 idle sockets, a node refused 10 clients and held 1,073 descriptors. A
-restarted peer reconnected, `wqkv status` answered, and a Go client read through the other nodes. A flood that opens the whole
+restarted peer reconnected, `wqkv status` answered, and a Go client read through the other nodes. That run also refused
+Prometheus, which hid the cause and fired the alert for shards not serving, so `/metrics` is now exempt. A flood that opens the whole
 list's worth of sockets within one handshake can still evict a peer's; that needs a firewall.
 
 ## Browsers

@@ -122,12 +122,13 @@ func (t *ConnectionTable) Admit(ctx context.Context, name string, role Role) err
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	if err := t.checkName(name); err != nil {
+		return err
+	}
 	isClient := role < RoleAdmin
 	switch {
 	case conn.isAdmitted.Load():
 		return nil
-	case t.deniedNames[name]:
-		return fmt.Errorf("certificate %q %w", name, ErrDenied)
 	case conn.pendingElement == nil:
 		return net.ErrClosed
 	case isClient && t.clientCount >= t.maxClientCount:
@@ -139,6 +140,20 @@ func (t *ConnectionTable) Admit(ctx context.Context, name string, role Role) err
 	conn.isAdmitted.Store(true)
 	if isClient {
 		t.clientCount++
+	}
+	return nil
+}
+
+// CheckDenyList is Admit for one short request that is exempt from the limit. Its connection stays pending.
+func (t *ConnectionTable) CheckDenyList(name string) error {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.checkName(name)
+}
+
+func (t *ConnectionTable) checkName(name string) error {
+	if t.deniedNames[name] {
+		return fmt.Errorf("certificate %q %w", name, ErrDenied)
 	}
 	return nil
 }

@@ -41,7 +41,14 @@ func (s *server) admitConnection(request *http.Request, name string, role securi
 	if s.connections == nil || role == security.RoleNone {
 		return nil
 	}
-	switch err := s.connections.Admit(request.Context(), name, role); {
+	var err error
+	if request.URL.Path == metricsPath {
+		// A refused scrape would hide the limit, and count the node's shards as not serving.
+		err = s.connections.CheckDenyList(name)
+	} else {
+		err = s.connections.Admit(request.Context(), name, role)
+	}
+	switch {
 	case err == nil:
 		return nil
 	case errors.Is(err, security.ErrDenied):

@@ -61,6 +61,10 @@ func TestDenyListEndsOpenConnections(t *testing.T) {
 	})
 	expectSessionRefusal(t, nodes[0], leakedTLS, http.StatusForbidden)
 
+	if statusCode, _ := leaked.sendHTTP(t, metricsPath, "", nil); statusCode != http.StatusForbidden {
+		t.Errorf("%s returned %d, expected 403", metricsPath, statusCode)
+	}
+
 	requireNoError(t, os.Remove(path))
 	waitUntil(t, "the reload fails", func() bool { return sumMetric(t, nodes[:1], "wqkv_deny_list_invalid ") == 1 })
 	expectCallError(t, leaked.kv.Get, &wqkvv1.GetRequest{Key: "k"}, connect.CodePermissionDenied, `"leaked" is on the node's deny list`)
@@ -82,8 +86,10 @@ func TestConnectionLimitSparesTheCluster(t *testing.T) {
 	client := connectNode(t, nodes[0].config, clientTLS)
 	expectCallError(t, client.kv.Put, buildOverwrite("k", "v"), connect.CodeResourceExhausted, "--max-client-connections is 1")
 	expectSessionRefusal(t, nodes[0], clientTLS, http.StatusTooManyRequests)
-	if statusCode, body := client.sendHTTP(t, "/healthz", "", nil); statusCode != http.StatusOK {
-		t.Errorf("/healthz at the limit returned %d %s", statusCode, body)
+	for _, path := range []string{"/healthz", metricsPath} {
+		if statusCode, body := client.sendHTTP(t, path, "", nil); statusCode != http.StatusOK {
+			t.Errorf("%s at the limit returned %d %s", path, statusCode, body)
+		}
 	}
 	nodes[1].stop()
 	nodes[1] = startNode(t, nodes[1].config, adminTLS)

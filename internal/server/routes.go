@@ -26,6 +26,8 @@ const (
 	maxProbeRequestBytes = 4 << 10
 )
 
+const metricsPath = "/metrics"
+
 var readProcedures = []string{wqkvv1connect.KVGetProcedure, wqkvv1connect.KVBatchGetProcedure, wqkvv1connect.KVScanProcedure}
 
 // buildUnarySelector selects the gRPC calls that bypass buildHandler's handler. It leaves
@@ -90,7 +92,7 @@ func (s *server) buildHandler(service *dataService) http.Handler {
 	route(security.RoleNone, checkBody(health, maxProbeRequestBytes), healthPath)
 	route(security.RoleNone, http.HandlerFunc(serveLiveness), "GET /healthz")
 	route(security.RoleNone, http.HandlerFunc(s.serveReadiness), "GET /readyz")
-	route(security.RoleRead, metrics.NewHandler(s.takeMetricsSnapshot), "GET /metrics")
+	route(security.RoleRead, metrics.NewHandler(s.takeMetricsSnapshot), "GET "+metricsPath)
 	route(security.RoleRead, statuspage.NewHandler(s.config.Name, s.getStatusWithShards), "GET /{$}")
 
 	route(security.RoleAdmin, http.HandlerFunc(pprof.Index), "/debug/pprof/")
