@@ -35,3 +35,19 @@ lost zone, one after another. No operation failed, balances verified, and the sl
   arrives. It was true when it was written, so it stays, and the runbook explains it.
 - A node restarted below `--min-free-disk` never became ready. The first guess was a lost probe on idle shards, but plain restarts of an idle
   cluster recover. Leaders send no entries to a member at its limit while the others hold a write quorum, so it cannot finish recovery.
+
+## Following the manual from a release archive
+
+Nine TLS nodes in three zones ran as an unprivileged user from the shipped configuration file, scraped by Prometheus 2.42. At 1,000 to 1,500
+operations/s, no operation failed and balances verified through a rolling upgrade, certificate renewal, a CA replacement, and the runbook's
+slow node, dead node, lost disk and lost zone. Restores into five and seven nodes exported the same rows as their source.
+
+- `node add` never returned while another node was slow or down. A shard counted as moving whenever its members differed from the map's,
+  which a substitute makes true for as long as the fault lasts. Now only a move that can proceed counts, and the command also waits for
+  the joining nodes to be healthy, so that it cannot report success for a node that is down.
+- Replacing a zone without updating the Prometheus targets fired the alert for shards not serving. The runbook now has that step.
+- "Shards not serving" reached -5, because nodes are scraped at different times and a moved leadership counts twice. The panel is clamped.
+- Ten of the 16 alert rules fired on real faults. Those for write latency, low disk and flapping votes were pending when their faults
+  ended; those for a failed disk, high memory and stalled recovery were not provoked.
+- Every query of the 21 panels returned data. Grafana was not available, so their rendering is untested. So is the unit's sandboxing:
+  `systemd-analyze verify` accepts the unit, but no systemd was running.
