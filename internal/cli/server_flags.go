@@ -32,7 +32,6 @@ func newTuningFlags(config *server.Config) *tuningFlags {
 	flags.Var((*sizeValue)(&config.MemoryLimitBytes), "memory-limit", "memory budget of a node, such as 4GiB; near it, new data is refused (default: 90% of the container's or machine's memory)")
 	flags.Var((*sizeValue)(&config.MinFreeDiskBytes), "min-free-disk", "free disk space below which a node refuses new data (default 256MiB)")
 	flags.Var((*sizeValue)(&config.Engine.MinLogBytes), "min-log-size", "log size below which no checkpoint is written")
-	flags.DurationVar(&config.MinIterationInterval, "min-iteration-interval", 0, "minimum time between event loop iterations, up to 10ms; on small VMs, one round trip saves CPU")
 	flags.IntVar(&config.Engine.MaxPendingRequests, "max-pending-requests", config.Engine.MaxPendingRequests, "unanswered requests above which a node refuses new ones")
 	flags.DurationVar(&config.RequestTimeout, "request-timeout", config.RequestTimeout, "timeout of a gRPC or JSON data request")
 	flags.DurationVar(&config.ShutdownTimeout, "shutdown-timeout", config.ShutdownTimeout, "timeout of the leadership handover at shutdown; 1s under dev")

@@ -3,6 +3,7 @@ package engine
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"bunting.example/wqkv/internal/health"
 	"bunting.example/wqkv/internal/kv"
@@ -80,6 +81,9 @@ func (e *Engine) GetStatus() Status {
 	}
 	return status
 }
+
+// GetNetworkRoundTrip returns the typical round trip to a peer without queueing, or zero if unknown.
+func (e *Engine) GetNetworkRoundTrip() time.Duration { return e.monitor.GetNetworkRoundTrip() }
 
 // GetShardStatus returns the state of the local replica, or false if it holds no data.
 func (e *Engine) GetShardStatus(id quorum.ShardID) (ShardStatus, bool) {

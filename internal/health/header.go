@@ -47,6 +47,8 @@ type linkState struct {
 
 	window          minimumWindow
 	latest, average time.Duration
+	// lowest is the lowest round trip since the peer was added.
+	lowest time.Duration
 
 	// unansweredCount counts frames sent since the last one received.
 	unansweredCount int
@@ -149,6 +151,7 @@ func (l *linkState) recordEcho(elapsed, hold, now time.Duration) {
 	}
 	l.latest = max(elapsed-hold, time.Microsecond)
 	l.average = updateAverage(l.average, l.latest)
+	l.lowest = pickLowerKnown(l.lowest, l.latest)
 	l.window.addSample(l.latest, now)
 }
 

@@ -208,6 +208,21 @@ func (m *Monitor) GetRoundTrip(from, to quorum.NodeID) (time.Duration, bool) {
 	return roundTrip, roundTrip > 0 || from == to
 }
 
+// GetNetworkRoundTrip returns the median of each peer's lowest round trip ever, or zero if unknown.
+// Unlike a recent round trip it excludes queueing and pacing, since some frames meet neither.
+func (m *Monitor) GetNetworkRoundTrip() time.Duration {
+	m.latencyScratch = m.latencyScratch[:0]
+	for _, node := range m.nodes {
+		if node.link.lowest > 0 {
+			m.latencyScratch = append(m.latencyScratch, node.link.lowest)
+		}
+	}
+	if median := findQuantile(m.latencyScratch, 1, 2); median < maxLatency {
+		return median
+	}
+	return 0
+}
+
 // GetRecentFlush returns node's flush latency without transient noise, or false if it has not flushed recently.
 func (m *Monitor) GetRecentFlush(node quorum.NodeID) (time.Duration, bool) {
 	if state := m.byID[node]; state != nil && state.disk.recent {

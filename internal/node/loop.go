@@ -51,7 +51,7 @@ func (l *eventLoop) readClock() engine.Time {
 func (l *eventLoop) run() {
 	defer close(l.stopped)
 	var batch inputs
-	var pacing pacer
+	pacing := pacer{getRoundTrip: l.engine.GetNetworkRoundTrip}
 	for l.node.inbox.exchangeInputs(&batch) {
 		now := l.readClock()
 		l.engine.SetTime(now)
@@ -65,7 +65,7 @@ func (l *eventLoop) run() {
 		}
 		deadline := l.engine.Emit()
 		l.sendResponses()
-		nextStart := now.Monotonic + max(pacing.getInterval(now.Monotonic), l.node.config.MinIterationInterval)
+		nextStart := now.Monotonic + pacing.getInterval(now.Monotonic)
 		if l.applyBacklog(nextStart) {
 			l.node.inbox.poller.Wake()
 		}

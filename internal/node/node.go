@@ -46,10 +46,6 @@ type Config struct {
 	// The node refuses new data near MemoryLimitBytes and below MinFreeDiskBytes. Zero selects
 	// the default: 90% of the container's or machine's memory, and 256 MiB.
 	MemoryLimitBytes, MinFreeDiskBytes int64
-	// MinIterationInterval paces the event loop at any load. On small VMs, whose network path costs more
-	// CPU than the process that the pacer measures, 2 ms saves over half the peer frames. It is zero by
-	// default because each hop waits for it: see journal/small-machines.md.
-	MinIterationInterval time.Duration
 	// SnapshotBytesPerSecond throttles all outgoing snapshots together; 0 selects 128 MiB/s.
 	SnapshotBytesPerSecond int
 	// Logger defaults to slog.Default().

@@ -4,6 +4,8 @@ import (
 	"runtime"
 	"syscall"
 	"time"
+
+	"github.com/prometheus/procfs"
 )
 
 // A frame, a flush or a wake-up costs far more CPU than an operation, so a busy node
@@ -18,14 +20,52 @@ const (
 	pacingCores        = 0.35
 	pacingMachineShare = 0.2
 	fullPacingFactor   = 1.75
-	// iterationIntervalLimit bounds Config.MinIterationInterval well below the heartbeat interval.
-	iterationIntervalLimit = 10 * time.Millisecond
+)
+
+// On a small VM with a slow network, a frame costs several times more CPU outside the process than in
+// it, and a host that enforces a CPU quota pauses a saturated VM for up to 100 ms. There the interval
+// also follows the whole machine's CPU use, up to a limit in proportion to the round trip, which
+// every hop takes anyway. journal/small-machines.md has the measurements.
+const (
+	maxSmallMachineCPUs     = 4
+	maxSmallMachineInterval = 2 * time.Millisecond
+	machineSampleInterval   = 200 * time.Millisecond // the kernel reports units of 10 ms
+	machinePacingCores      = 0.45
 )
 
 type pacer struct {
 	sampledAt, cpuTime time.Duration
 	usedCores          float64
 	interval           time.Duration
+
+	getRoundTrip func() time.Duration
+	machine      machineUsage
+}
+
+type machineUsage struct {
+	sampledAt                 time.Duration
+	busySeconds, totalSeconds float64
+	busyShare                 float64
+}
+
+// sampleBusyShare returns the smoothed share of the machine's CPU time that is used, or withheld by its host.
+func (u *machineUsage) sampleBusyShare(now time.Duration) float64 {
+	if now-u.sampledAt < machineSampleInterval {
+		return u.busyShare
+	}
+	u.sampledAt = now
+	proc, err := procfs.NewDefaultFS()
+	if err != nil {
+		return 0 // not Linux
+	}
+	stat, _ := proc.Stat() // zero on an error, which adds no sample
+	cpu := &stat.CPUTotal
+	busySeconds := cpu.User + cpu.Nice + cpu.System + cpu.IRQ + cpu.SoftIRQ + cpu.Steal
+	if totalSeconds := busySeconds + cpu.Idle + cpu.Iowait; totalSeconds > u.totalSeconds {
+		u.busyShare += ((busySeconds-u.busySeconds)/(totalSeconds-u.totalSeconds) - u.busyShare) / 4
+		u.busySeconds, u.totalSeconds = busySeconds, totalSeconds
+	}
+	return u.busyShare
 }
 
 // getInterval returns the minimum time between the starts of two iterations.
@@ -40,11 +80,27 @@ func (p *pacer) getInterval(now time.Duration) time.Duration {
 	p.usedCores += (float64(cpuTime-p.cpuTime)/float64(now-p.sampledAt) - p.usedCores) / 4
 	p.sampledAt, p.cpuTime = now, cpuTime
 	p.interval = computeIterationInterval(p.usedCores, runtime.NumCPU())
+	if limit := computeMachineIntervalLimit(p.getRoundTrip(), runtime.NumCPU()); limit > 0 {
+		machineCores := p.machine.sampleBusyShare(now) * float64(runtime.NumCPU())
+		p.interval = max(p.interval, scaleInterval(limit, machineCores, machinePacingCores))
+	}
 	return p.interval
 }
 
 func computeIterationInterval(usedCores float64, cpuCount int) time.Duration {
-	threshold := min(pacingCores, pacingMachineShare*float64(cpuCount))
-	share := (usedCores/threshold - 1) / (fullPacingFactor - 1)
-	return time.Duration(min(max(share, 0), 1) * float64(maxIterationInterval))
+	return scaleInterval(maxIterationInterval, usedCores, min(pacingCores, pacingMachineShare*float64(cpuCount)))
+}
+
+// computeMachineIntervalLimit returns zero on a large machine or a fast network.
+func computeMachineIntervalLimit(roundTrip time.Duration, cpuCount int) time.Duration {
+	if cpuCount > maxSmallMachineCPUs || roundTrip <= maxIterationInterval {
+		return 0
+	}
+	return min(2*roundTrip, maxSmallMachineInterval)
+}
+
+// scaleInterval rises from zero at thresholdCores to limit at fullPacingFactor times that.
+func scaleInterval(limit time.Duration, usedCores, thresholdCores float64) time.Duration {
+	share := (usedCores/thresholdCores - 1) / (fullPacingFactor - 1)
+	return time.Duration(min(max(share, 0), 1) * float64(limit))
 }

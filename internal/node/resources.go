@@ -34,9 +34,6 @@ const (
 )
 
 func (c *Config) applyResourceDefaults() error {
-	if c.MinIterationInterval < 0 || c.MinIterationInterval > iterationIntervalLimit {
-		return fmt.Errorf("minimum iteration interval is %v, expected 0 to %v", c.MinIterationInterval, iterationIntervalLimit)
-	}
 	if c.MemoryLimitBytes < 0 || c.MinFreeDiskBytes < 0 {
 		return fmt.Errorf("memory limit is %d and minimum free disk space is %d bytes; neither may be negative", c.MemoryLimitBytes, c.MinFreeDiskBytes)
 	}

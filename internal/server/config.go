@@ -49,8 +49,6 @@ type Config struct {
 	// new data. Zero selects the defaults of node.Config.
 	MemoryLimitBytes int64
 	MinFreeDiskBytes int64
-	// MinIterationInterval is that of node.Config.
-	MinIterationInterval time.Duration
 	// RequestTimeout bounds a data request, whether or not its caller sets a deadline.
 	RequestTimeout time.Duration
 	// ShutdownTimeout bounds the leadership handover, and then the wait for requests in flight.

@@ -92,8 +92,7 @@ func Run(ctx context.Context, config Config) (err error) {
 		MemoryLimitBytes: config.MemoryLimitBytes,
 		MinFreeDiskBytes: config.MinFreeDiskBytes,
 
-		MinIterationInterval: config.MinIterationInterval,
-		Logger:               config.Logger,
+		Logger: config.Logger,
 	})
 	if err != nil {
 		return err
