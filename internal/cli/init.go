@@ -21,7 +21,8 @@ func addClusterSettingsFlags(command *cobra.Command) func() (*wqkvv1.ClusterSett
 	flags := command.Flags()
 	flags.Uint32Var(&settings.ReplicaCount, "replicas", 0, fmt.Sprintf("replicas of each shard: 5, 6 or 7 (default %d)", placement.DefaultReplicaCount))
 	flags.Uint32Var(&settings.ShardCount, "shards", 0, "number of data shards (default: 8 per node, at least 128)")
-	flags.Uint32Var(&settings.CellSize, "cell-size", 0, fmt.Sprintf("target number of nodes in a cell (default %d)", placement.DefaultCellSize))
+	flags.Uint32Var(&settings.CellSize, "cell-size", 0, fmt.Sprintf("target number of nodes in a cell (default %d; %d if a node has at most %d CPUs)",
+		placement.DefaultCellSize, placement.SmallNodeCellSize, placement.MaxSmallNodeCPUs))
 	flags.Uint32Var(&settings.MinWriteCopies, "min-write-copies", 0, "replicas in the smallest write quorum (default: one more than the largest minority)")
 	flags.Uint32Var(&settings.FailureMargin, "failure-margin", 0, "voters that can fail with a write quorum left (default: the largest minority, less the slow or down members)")
 	retention := flags.Duration("request-retention", 0, fmt.Sprintf("how long a request ID returns its first outcome (default %v)", placement.DefaultRequestRetention))

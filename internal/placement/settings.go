@@ -14,6 +14,12 @@ const (
 	DefaultRebuildDelay     = time.Minute
 )
 
+// A cluster that starts with a node of at most MaxSmallNodeCPUs has cells of SmallNodeCellSize by default.
+const (
+	MaxSmallNodeCPUs  = 2
+	SmallNodeCellSize = 9
+)
+
 // Limits of a cluster map.
 const (
 	MinReplicaCount = 5
@@ -68,3 +74,16 @@ func (s Settings) validate() error {
 
 // ChooseShardCount returns the default number of data shards: 8 per node, and at least 128.
 func ChooseShardCount(nodeCount int) int { return min(max(128, 8*nodeCount), MaxShardCount) }
+
+// ChooseCellSize returns the default cell size for nodes of which the smallest has minCPUCount CPUs.
+// Every peer costs a node frames whatever its share of the load, and a small machine cannot afford 14 peers.
+func ChooseCellSize(minCPUCount int) int {
+	if minCPUCount <= MaxSmallNodeCPUs {
+		return SmallNodeCellSize
+	}
+	return DefaultCellSize
+}
+
+// ChooseCapacity returns a node's default capacity. About half a core is a fixed cost,
+// and one event loop gains nothing from more than four. journal/small-machines.md has the measurements.
+func ChooseCapacity(cpuCount int) int { return 2*min(cpuCount, 4) - 1 }

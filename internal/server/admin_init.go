@@ -32,7 +32,8 @@ func (s *server) Init(ctx context.Context, request *connect.Request[wqkvv1.InitR
 		return nil, err
 	}
 	slices.SortFunc(nodes, func(a, b placement.Node) int { return cmp.Compare(a.Name, b.Name) })
-	clusterMap, err := buildInitialMap(s.config.ClusterName, request.Msg.Settings, nodes)
+	smallest := slices.MinFunc(infos, func(a, b *wqkvv1.NodeInfo) int { return cmp.Compare(a.CpuCount, b.CpuCount) })
+	clusterMap, err := buildInitialMap(s.config.ClusterName, request.Msg.Settings, nodes, placement.ChooseCellSize(int(smallest.CpuCount)))
 	if err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
 	}
@@ -111,7 +112,7 @@ func (s *server) fetchExistingMap(ctx context.Context, nodes []placement.Node, i
 	return placement.Decode(encoded)
 }
 
-func buildInitialMap(clusterName string, settings *wqkvv1.ClusterSettings, nodes []placement.Node) (*placement.Map, error) {
+func buildInitialMap(clusterName string, settings *wqkvv1.ClusterSettings, nodes []placement.Node, defaultCellSize int) (*placement.Map, error) {
 	clusterMap, err := placement.NewMap(placement.Config{
 		ClusterID:   1,
 		ClusterName: clusterName,
@@ -120,7 +121,7 @@ func buildInitialMap(clusterName string, settings *wqkvv1.ClusterSettings, nodes
 			ReplicaCount:     int(settings.GetReplicaCount()),
 			MinWriteCopies:   int(settings.GetMinWriteCopies()),
 			FailureMargin:    int(settings.GetFailureMargin()),
-			CellSize:         int(settings.GetCellSize()),
+			CellSize:         cmp.Or(int(settings.GetCellSize()), defaultCellSize),
 			RequestRetention: settings.GetRequestRetention().AsDuration(),
 			RebuildDelay:     settings.GetRebuildDelay().AsDuration(),
 		},

@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"math"
+	"runtime"
 	"time"
 
 	"connectrpc.com/connect"
@@ -30,7 +31,7 @@ func (s *server) GetNodeInfo(context.Context, *connect.Request[wqkvv1.GetNodeInf
 func (s *server) buildNodeInfo(clusterMap *placement.Map) *wqkvv1.NodeInfo {
 	info := &wqkvv1.NodeInfo{
 		Name: s.config.Name, Zone: s.config.Zone, Machine: s.config.Machine, Capacity: uint32(s.config.Capacity),
-		BootId: s.node.BootID(), ClusterName: s.config.ClusterName,
+		BootId: s.node.BootID(), ClusterName: s.config.ClusterName, CpuCount: uint32(runtime.NumCPU()),
 	}
 	if clusterMap != nil {
 		info.Initialized, info.ClusterId = true, clusterMap.ClusterID

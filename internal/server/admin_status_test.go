@@ -25,7 +25,7 @@ func buildReports(t *testing.T) (*placement.Map, []*wqkvv1.NodeStatus) {
 		}
 		reports[0].Shards = append(reports[0].Shards, status)
 	}
-	clusterMap, err := buildInitialMap("test", &wqkvv1.ClusterSettings{ReplicaCount: 5, ShardCount: 1}, nodes)
+	clusterMap, err := buildInitialMap("test", &wqkvv1.ClusterSettings{ReplicaCount: 5, ShardCount: 1}, nodes, placement.DefaultCellSize)
 	requireNoError(t, err)
 	return clusterMap, reports
 }

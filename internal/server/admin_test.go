@@ -3,6 +3,7 @@ package server
 import (
 	"maps"
 	"net/http"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -50,7 +51,7 @@ func interruptInit(t *testing.T, nodes []*testNode, restartCount int) *wqkvv1.In
 		info := mustCall(t, node.admin.GetNodeInfo, &wqkvv1.GetNodeInfoRequest{})
 		members = append(members, placement.Node{Name: info.Name, Address: node.address, InitBootID: info.BootId})
 	}
-	clusterMap, err := buildInitialMap(nodes[0].config.ClusterName, request.Settings, members)
+	clusterMap, err := buildInitialMap(nodes[0].config.ClusterName, request.Settings, members, placement.ChooseCellSize(runtime.NumCPU()))
 	requireNoError(t, err)
 	clusterMap.ClusterID = 42
 	for index := 1; index <= restartCount; index++ {

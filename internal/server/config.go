@@ -5,9 +5,11 @@ package server
 import (
 	"log/slog"
 	"net"
+	"runtime"
 	"time"
 
 	"bunting.example/wqkv/internal/engine"
+	"bunting.example/wqkv/internal/placement"
 	"bunting.example/wqkv/internal/security"
 )
 
@@ -66,7 +68,7 @@ func DefaultConfig() Config {
 	return Config{
 		ClusterName:          "wqkv",
 		ListenAddress:        "127.0.0.1:7400",
-		Capacity:             1,
+		Capacity:             placement.ChooseCapacity(runtime.NumCPU()),
 		MaxClientConnections: 10_000,
 		Engine:               engine.DefaultOptions(),
 		RequestTimeout:       5 * time.Second,

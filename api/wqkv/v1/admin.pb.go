@@ -165,6 +165,8 @@ type NodeInfo struct {
 	BootId      uint64 `protobuf:"fixed64,5,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
 	Initialized bool   `protobuf:"varint,6,opt,name=initialized,proto3" json:"initialized,omitempty"`
 	ClusterName string `protobuf:"bytes,7,opt,name=cluster_name,json=clusterName,proto3" json:"cluster_name,omitempty"`
+	// The CPUs that the process may run on.
+	CpuCount uint32 `protobuf:"varint,11,opt,name=cpu_count,json=cpuCount,proto3" json:"cpu_count,omitempty"`
 	// The remaining fields are zero before Init.
 	ClusterId  uint64 `protobuf:"fixed64,8,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	MapVersion uint64 `protobuf:"varint,9,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
@@ -251,6 +253,13 @@ func (x *NodeInfo) GetClusterName() string {
 		return x.ClusterName
 	}
 	return ""
+}
+
+func (x *NodeInfo) GetCpuCount() uint32 {
+	if x != nil {
+		return x.CpuCount
+	}
+	return 0
 }
 
 func (x *NodeInfo) GetClusterId() uint64 {
@@ -2299,7 +2308,7 @@ const file_wqkv_v1_admin_proto_rawDesc = "" +
 	"\x11request_retention\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\x10requestRetention\x12>\n" +
 	"\rrebuild_delay\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\frebuildDelay\x12\x1b\n" +
 	"\tcell_size\x18\a \x01(\rR\bcellSize\"\x14\n" +
-	"\x12GetNodeInfoRequest\"\xa7\x02\n" +
+	"\x12GetNodeInfoRequest\"\xc4\x02\n" +
 	"\bNodeInfo\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04zone\x18\x02 \x01(\tR\x04zone\x12\x18\n" +
@@ -2307,7 +2316,8 @@ const file_wqkv_v1_admin_proto_rawDesc = "" +
 	"\bcapacity\x18\x04 \x01(\rR\bcapacity\x12\x17\n" +
 	"\aboot_id\x18\x05 \x01(\x06R\x06bootId\x12 \n" +
 	"\vinitialized\x18\x06 \x01(\bR\vinitialized\x12!\n" +
-	"\fcluster_name\x18\a \x01(\tR\vclusterName\x12\x1d\n" +
+	"\fcluster_name\x18\a \x01(\tR\vclusterName\x12\x1b\n" +
+	"\tcpu_count\x18\v \x01(\rR\bcpuCount\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\b \x01(\x06R\tclusterId\x12\x1f\n" +
 	"\vmap_version\x18\t \x01(\x04R\n" +
