@@ -116,8 +116,8 @@ func (e *Engine) setLostState(lost bool) {
 	}
 }
 
-// Emit runs the timers that are due, emits all effects, and returns the time at which to call it again.
-func (e *Engine) Emit() time.Duration {
+// Flush runs the timers that are due, emits all effects, and returns the time at which to call it again.
+func (e *Engine) Flush() time.Duration {
 	now := e.now.Monotonic
 	ticked := isDue(&e.tickAt, now, tickInterval)
 	if isDue(&e.evaluateAt, now, evaluateInterval) || ticked {
@@ -149,6 +149,9 @@ func (e *Engine) tick() {
 		e.expireOutcomes()
 	}
 	for _, shard := range e.shardList {
+		if job := shard.BeginApplyJob(); job != nil {
+			e.host.StartApplyJob(job)
+		}
 		shard.Tick()
 		e.markDirty(shard)
 	}

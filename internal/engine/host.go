@@ -3,7 +3,7 @@
 // I/O and reads no clock, so the server and the simulator run the same code.
 //
 // A driver repeats three steps on one goroutine: SetTime, any number of inputs,
-// then Flush (or its two parts, Emit and ApplyBacklog). Inputs borrow their slices only for the call.
+// then Flush. Inputs borrow their slices only for the call.
 package engine
 
 import (
@@ -45,6 +45,8 @@ type Host interface {
 	// SendSnapshot delivers header and snapshot to the peer's ReceiveSnapshot,
 	// releases snapshot, then calls CompleteSnapshotSend. The host owns header.
 	SendSnapshot(transferID uint64, to quorum.NodeID, header []byte, snapshot *kv.Snapshot)
+	// StartApplyJob should call job.Run soon, on another goroutine. Otherwise the engine does the work itself.
+	StartApplyJob(job *replica.ApplyJob)
 	// FetchMap reports that a peer holds a newer cluster map. It is repeated until SetMap.
 	FetchMap(from quorum.NodeID)
 }

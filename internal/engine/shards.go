@@ -15,14 +15,14 @@ import (
 // shard is a replica and its membership of the engine's work lists.
 type shard struct {
 	*replica.Replica
-	isDirty, isFastTicked, isFlushWaiter, isBacklogged bool
+	isDirty, isFastTicked, isFlushWaiter bool
 }
 
 type shardSet struct {
 	// shardsByID is sparse; shardList holds its non-nil elements in order.
 	shardsByID, shardList []*shard
 	// dirtyShards had input in this iteration, and flushWaiters hold replies for a flush.
-	dirtyShards, fastTickShards, flushWaiters, backlogShards []*shard
+	dirtyShards, fastTickShards, flushWaiters []*shard
 	// creationBatch holds the records of createShards; 0 if this process created none.
 	creationBatch uint64
 }
@@ -112,10 +112,6 @@ func (e *Engine) flushShardGroup(group []*shard) {
 		if !dirty.isFastTicked && dirty.NeedsFastTick() {
 			dirty.isFastTicked = true
 			e.fastTickShards = append(e.fastTickShards, dirty)
-		}
-		if !dirty.isBacklogged && dirty.CountUnapplied() > 0 {
-			dirty.isBacklogged = true
-			e.backlogShards = append(e.backlogShards, dirty)
 		}
 		if !dirty.isFlushWaiter && dirty.HasDeferredReplies() {
 			dirty.isFlushWaiter = true

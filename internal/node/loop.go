@@ -9,9 +9,6 @@ import (
 	"bunting.example/wqkv/internal/quorum"
 )
 
-// An iteration applies at least one in backlogShare of the entries that no request waits for.
-const backlogShare = 16
-
 // replyTarget says where the result of a request goes.
 type replyTarget struct {
 	responder responder
@@ -63,27 +60,12 @@ func (l *eventLoop) run() {
 		if l.node.inbox.requests.isOverloaded() {
 			l.engine.NoteOverload()
 		}
-		deadline := l.engine.Emit()
+		deadline := l.engine.Flush()
 		l.sendResponses()
 		nextStart := now.Monotonic + pacing.getInterval(now.Monotonic)
-		if l.applyBacklog(nextStart) {
-			l.node.inbox.poller.Wake()
-		}
 		poll.Sleep(nextStart - time.Since(l.startTime))
 		l.node.inbox.poller.Wait(deadline - time.Since(l.startTime))
 	}
-}
-
-// applyBacklog uses the time until deadline, and reports whether a backlog remains. It
-// applies a share of the backlog even after deadline, so that a saturated node keeps up.
-func (l *eventLoop) applyBacklog(deadline time.Duration) bool {
-	requiredSteps := l.engine.CountBacklog() / backlogShare / engine.ApplyStepEntries
-	for step := 0; l.engine.ApplyBacklog(); step++ {
-		if step >= requiredSteps && time.Since(l.startTime) >= deadline {
-			return true
-		}
-	}
-	return false
 }
 
 func (l *eventLoop) applyInputs(batch *inputs) {

@@ -24,6 +24,7 @@ import (
 	"bunting.example/wqkv/internal/placement"
 	"bunting.example/wqkv/internal/poll"
 	"bunting.example/wqkv/internal/quorum"
+	"bunting.example/wqkv/internal/replica"
 	"bunting.example/wqkv/internal/router"
 	"bunting.example/wqkv/internal/storage"
 	"bunting.example/wqkv/internal/transport"
@@ -66,6 +67,7 @@ type Node struct {
 
 	maps        mapState
 	disk        diskQueues
+	applyJobs   chan *replica.ApplyJob
 	snapshots   snapshotLimits
 	traffic     trafficCounters
 	statusLimit *semaphore.Weighted
@@ -101,6 +103,7 @@ func Open(config Config) (*Node, error) {
 		logger:      cmp.Or(config.Logger, slog.Default()),
 		store:       store,
 		disk:        newDiskQueues(),
+		applyJobs:   make(chan *replica.ApplyJob, maxQueuedApplyJobs),
 		statusLimit: semaphore.NewWeighted(1),
 		snapshots:   newSnapshotLimits(config.SnapshotBytesPerSecond),
 	}
@@ -144,6 +147,7 @@ func (n *Node) start() error {
 	n.router = n.newRouter()
 	n.startTask(n.loop.run)
 	n.startTask(n.runFlusher)
+	n.startTask(n.runApplyJobs)
 	n.startTask(n.watchResources)
 	return nil
 }

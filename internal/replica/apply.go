@@ -17,47 +17,40 @@ func (r *Replica) Prefetch(prefetcher *kv.Prefetcher) (keyCount int) {
 		r.advanceCommit()
 	}
 	if r.mustApply() {
-		keyCount = r.PrefetchEntries(prefetcher, maxPrefetchedEntries)
+		keyCount = min(maxPrefetchedEntries, r.countUnapplied())
+		for offset := range uint64(keyCount) {
+			prefetcher.AddKey(r.machine.getStore(), r.log.getSlot(r.appliedIndex+1+offset).keyHash)
+		}
 	}
 	for _, round := range r.rounds {
 		if !round.isPrefetched && len(round.replies) >= round.askedCount {
 			round.isPrefetched, keyCount = true, keyCount+len(round.reads)
 			for index := range round.reads {
-				prefetcher.AddKey(r.store, round.reads[index].keyHash)
+				prefetcher.AddKey(r.machine.getStore(), round.reads[index].keyHash)
 			}
 		}
 	}
 	return keyCount
 }
 
-// PrefetchEntries queues the keys that ApplyEntries(limit) would write, and returns the number of entries.
-func (r *Replica) PrefetchEntries(prefetcher *kv.Prefetcher, limit int) int {
-	count := min(limit, r.CountUnapplied())
-	for offset := range uint64(count) {
-		prefetcher.AddKey(r.store, r.log.getSlot(r.appliedIndex+1+offset).keyHash)
-	}
-	return count
-}
+// countUnapplied returns the number of committed entries that are not applied.
+func (r *Replica) countUnapplied() int { return int(r.commitIndex - r.appliedIndex) }
 
-// CountUnapplied returns the number of committed entries that are not applied.
-func (r *Replica) CountUnapplied() int { return int(r.commitIndex - r.appliedIndex) }
-
-// mustApply is false while no request waits for an entry. The driver then calls ApplyEntries when it has time.
+// mustApply is false while the committed entries can wait for an ApplyJob.
 func (r *Replica) mustApply() bool {
-	return r.IsLeader() || len(r.rounds) > 0 || len(r.waitingReads) > 0 || r.openRound != nil
+	return r.IsLeader() || len(r.configs) > 1 || len(r.rounds) > 0 || len(r.waitingReads) > 0 || r.openRound != nil
 }
 
-// ApplyEntries applies up to limit committed entries, and returns their number.
-func (r *Replica) ApplyEntries(limit int) int {
-	count, answeredCount := min(limit, r.CountUnapplied()), 0
+func (r *Replica) applyEntries() {
+	count, answeredCount := r.countUnapplied(), 0
 	if count == 0 {
-		return 0
+		return
 	}
 	for range count {
 		r.appliedIndex++
 		switch next := r.log.getEntry(r.appliedIndex); next.kind {
 		case commandEntry:
-			r.store.Apply(r.appliedIndex, next.payload, r.log.getSlot(r.appliedIndex).keyHash, &r.env.result)
+			r.machine.getStore().Apply(r.appliedIndex, next.payload, r.log.getSlot(r.appliedIndex).keyHash, &r.env.result)
 			if answeredCount < len(r.proposals) && r.proposals[answeredCount].index == r.appliedIndex {
 				r.respond(r.proposals[answeredCount].request)
 				answeredCount++
@@ -69,7 +62,6 @@ func (r *Replica) ApplyEntries(limit int) int {
 	r.proposals = r.proposals[:copy(r.proposals, r.proposals[answeredCount:])]
 	r.answerWaitingReads()
 	r.compactThroughPeak()
-	return count
 }
 
 // compactLog drops applied entries from memory once every member has them, or once

@@ -21,7 +21,7 @@ func (r *Replica) HasCapacity() bool { return r.getSelection().hasCapacity }
 func (r *Replica) canCatchUpWithinLimit(member *peer) bool {
 	health := r.env.Node.GetHealth(member.node)
 	return health.Limited && !health.Down &&
-		uint64(r.store.CountDataBytes())+uint64(r.log.countBytesAfter(r.appliedIndex)) <= member.dataBytes
+		uint64(r.machine.getStore().CountDataBytes())+uint64(r.log.countBytesAfter(r.appliedIndex)) <= member.dataBytes
 }
 
 // CheckBackpressure reports whether a leader must refuse a write of sizeBytes so that a member can catch up
@@ -51,7 +51,7 @@ func (r *Replica) CheckBackpressure(sizeBytes int) bool {
 // HasOversizedCheckpoint reports whether a new checkpoint would free a quarter of the current one's disk space.
 func (r *Replica) HasOversizedCheckpoint() bool {
 	const minFreedBytes = 64 << 10
-	return r.appliedIndex != r.checkpointIndex && r.checkpointBytes-r.store.CountDataBytes() > max(r.checkpointBytes/4, minFreedBytes)
+	return r.appliedIndex != r.checkpointIndex && r.checkpointBytes-r.machine.getStore().CountDataBytes() > max(r.checkpointBytes/4, minFreedBytes)
 }
 
 // statePeak is the largest state that the entries in the log have produced.
@@ -65,7 +65,7 @@ type statePeak struct {
 // gets a snapshot instead of passing through that state. A rejected Put of 40 bytes can add 64 KiB to it.
 func (r *Replica) compactThroughPeak() {
 	const minPeakAge = time.Second // healthy members have the peak's entries by then
-	dataBytes := r.store.CountDataBytes()
+	dataBytes := r.machine.getStore().CountDataBytes()
 	if dataBytes > r.peak.dataBytes || r.peak.index <= r.log.base.Index {
 		r.peak = statePeak{dataBytes, r.appliedIndex, r.env.Now}
 	} else if r.peak.dataBytes-dataBytes > int64(r.env.RetainedLogBytes) && r.env.Now-r.peak.reachedAt >= minPeakAge &&

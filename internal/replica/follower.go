@@ -31,7 +31,7 @@ func (r *Replica) acceptLeader(from quorum.NodeID, message *Message) bool {
 func (r *Replica) replyToLeader(to quorum.NodeID, request *Message, accepted bool, index uint64) {
 	r.replyAfterFlush(to, Message{
 		Kind: AppendReply, Urgent: request.Urgent || !accepted, Accepted: accepted,
-		RPCID: request.RPCID, Position: Position{Index: index}, Commit: r.commitIndex, DataBytes: uint64(r.store.CountDataBytes()),
+		RPCID: request.RPCID, Position: Position{Index: index}, Commit: r.commitIndex, DataBytes: uint64(r.machine.estimateDataBytes()),
 	})
 }
 

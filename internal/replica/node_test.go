@@ -111,7 +111,7 @@ func (n *node) flush() bool {
 	n.env.Now = n.cluster.now
 	n.env.HealthEpoch++
 	n.replica.Flush()
-	n.replica.ApplyEntries(n.replica.CountUnapplied())
+	n.replica.BeginApplyJob() // left pending, so that every use of the store must finish it
 	if n.replica.IsLeader() {
 		term := n.replica.GetStatus().Term
 		if first := n.cluster.leadersByTerm[term]; first != nil && first != n.replica {

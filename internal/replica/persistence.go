@@ -130,8 +130,9 @@ func (r *Replica) saveBase(base Base, checkpoint Checkpoint) {
 func (r *Replica) loadBase(base Base, checkpoint Checkpoint) {
 	r.log = entryLog{base: base.Position, last: base.Position}
 	r.commitIndex, r.appliedIndex = base.Position.Index, base.Position.Index
-	if r.store = checkpoint.Store; r.store == nil {
-		r.store = kv.NewStore()
+	r.machine.isLent = false // a pending job keeps the old store
+	if r.machine.store = checkpoint.Store; r.machine.store == nil {
+		r.machine.store = kv.NewStore()
 	}
 	r.pendingBase, r.peak = nil, statePeak{}
 	r.configs = []loggedConfig{{base.Config, base.ConfigPosition}}
@@ -149,7 +150,9 @@ func (r *Replica) getAppliedBase() Base {
 }
 
 // Capture returns the applied state. The caller releases the snapshot.
-func (r *Replica) Capture() (Base, *kv.Snapshot) { return r.getAppliedBase(), r.store.Snapshot() }
+func (r *Replica) Capture() (Base, *kv.Snapshot) {
+	return r.getAppliedBase(), r.machine.getStore().Snapshot()
+}
 
 // GetDiskUsage returns the oldest batch that the replica needs (0 if none) and the size of its checkpoint.
 func (r *Replica) GetDiskUsage() (baseBatch uint64, checkpointBytes int64) {

@@ -217,7 +217,7 @@ func (r *Replica) redirectRound(round *readRound, target quorum.NodeID) {
 }
 
 func (r *Replica) answerRead(read pendingRead, body []byte) {
-	r.store.Read(body, read.keyHash, &r.env.result)
+	r.machine.getStore().Read(body, read.keyHash, &r.env.result)
 	if !r.IsLeader() {
 		r.env.result.Leader = r.leader
 	}

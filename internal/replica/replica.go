@@ -15,7 +15,6 @@ package replica
 import (
 	"time"
 
-	"bunting.example/wqkv/internal/kv"
 	"bunting.example/wqkv/internal/quorum"
 )
 
@@ -42,7 +41,7 @@ type Replica struct {
 
 	state                     hardState
 	log                       entryLog
-	store                     *kv.Store
+	machine                   stateMachine
 	commitIndex, appliedIndex uint64
 	// replicatedIndex is committed on every member, so no peer needs the entries up to it.
 	replicatedIndex uint64
@@ -142,7 +141,7 @@ func (r *Replica) Flush() {
 		r.advanceCommit()
 	}
 	if r.mustApply() {
-		r.ApplyEntries(r.CountUnapplied())
+		r.applyEntries()
 	}
 	r.finishRecovery()
 	r.releaseHeldWrites()

@@ -85,7 +85,7 @@ func (i *Image) Restore(shard quorum.ShardID, checkpoint *Checkpoint) Restored {
 	}
 	r.commitIndex = max(r.commitIndex, i.commitIndex)
 	r.savedIndex, r.savedCommit = r.log.last.Index, r.commitIndex
-	r.ApplyEntries(r.CountUnapplied())
+	r.applyEntries()
 	return Restored{replica: r}
 }
 

@@ -56,7 +56,7 @@ func (r *Replica) GetStatus() Status {
 		Last:          r.log.last,
 		CommitIndex:   r.commitIndex,
 		AppliedIndex:  r.appliedIndex,
-		Store:         r.store.Stats(),
+		Store:         r.machine.getStore().Stats(),
 	}
 	for _, member := range config.Table.Members {
 		if r.IsReady(member.Node) {

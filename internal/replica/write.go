@@ -104,7 +104,7 @@ func (r *Replica) abandonProposals() {
 
 // ExpireOutcomes proposes to forget the request outcomes before horizonMs, if there are any.
 func (r *Replica) ExpireOutcomes(horizonMs int64) {
-	if r.canPropose() && r.store.HasOutcomesBefore(horizonMs) {
+	if r.canPropose() && r.machine.getStore().HasOutcomesBefore(horizonMs) {
 		expire := command.Command{Kind: command.Expire, HorizonMs: horizonMs}
 		r.propose(commandEntry, expire.AppendTo(nil))
 	}

@@ -8,6 +8,7 @@ import (
 	"bunting.example/wqkv/internal/engine"
 	"bunting.example/wqkv/internal/placement"
 	"bunting.example/wqkv/internal/quorum"
+	"bunting.example/wqkv/internal/replica"
 	"bunting.example/wqkv/internal/storage"
 )
 
@@ -54,6 +55,13 @@ func (p *process) post(call func()) {
 	p.wake()
 }
 
+// StartApplyJob runs a job at once, or leaves it to the engine, as a starved thread would.
+func (p *process) StartApplyJob(job *replica.ApplyJob) {
+	if p.cluster.random.IntN(2) == 0 {
+		job.Run()
+	}
+}
+
 func (p *process) runIteration() {
 	c := p.cluster
 	p.engine.SetTime(p.readClock())
@@ -65,11 +73,7 @@ func (p *process) runIteration() {
 		c.freeFrames = append(c.freeFrames, received)
 	}
 	p.calls, p.frames = p.calls[:0], p.frames[:0]
-	p.wakeAt = max(p.startedAt+p.engine.Emit(), c.now+time.Microsecond)
-	// Followers' applied state lags at random, as on a busy node.
-	if c.random.IntN(3) == 0 {
-		p.engine.ApplyBacklog()
-	}
+	p.wakeAt = max(p.startedAt+p.engine.Flush(), c.now+time.Microsecond)
 	p.observeReplicas()
 	p.startAppend()
 	for index := range p.answers {
