@@ -20,6 +20,9 @@ const (
 	// scanCost is the event loop time of a Scan in units of a single-key request.
 	scanCost = 64
 
+	// initialIterationDuration is the estimate for a full iteration when a backlog begins.
+	initialIterationDuration = 3 * time.Millisecond
+
 	maxBurstDelay    = 150 * time.Millisecond
 	maxOverloadDelay = 30 * time.Millisecond
 	// An overload begins with a backlog of this duration, and ends after as long without one.
@@ -91,8 +94,10 @@ func (q *requestQueue) drainRequests(now time.Duration, submit func(request *cli
 }
 
 func (q *requestQueue) updateLimit(hasBacklog bool, now time.Duration) {
-	if elapsed := now - q.drainedAt; q.backlogSince != 0 {
-		q.iterationDuration = (7*cmp.Or(q.iterationDuration, elapsed) + elapsed) / 8
+	if q.backlogSince != 0 {
+		// Clipping keeps one pause of the process from passing for the rate at which the queue drains.
+		average := cmp.Or(q.iterationDuration, initialIterationDuration)
+		q.iterationDuration = (7*average + min(now-q.drainedAt, 2*average)) / 8
 	}
 	q.drainedAt = now
 	if !hasBacklog {

@@ -49,6 +49,17 @@ func TestBurstIsQueuedAndDrainedInBoundedIterations(t *testing.T) {
 	}
 }
 
+func TestPauseDuringBacklogDoesNotShortenTheQueue(t *testing.T) {
+	d := &queueDriver{t: t}
+	d.pushRequests(8 * maxIterationCost)
+	d.runIteration()
+	d.now += 90 * time.Millisecond
+	d.runIteration()
+	if count := d.pushRequests(12 * maxIterationCost); count != 12*maxIterationCost {
+		t.Fatalf("accepted %d of the %d requests that arrived during the pause", count, 12*maxIterationCost)
+	}
+}
+
 func TestPersistentBacklogIsCutToTheDelayLimit(t *testing.T) {
 	d := &queueDriver{t: t}
 	for range 200 {
