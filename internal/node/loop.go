@@ -1,6 +1,7 @@
 package node
 
 import (
+	"runtime"
 	"time"
 
 	"bunting.example/wqkv/internal/command"
@@ -47,6 +48,8 @@ func (l *eventLoop) readClock() engine.Time {
 
 func (l *eventLoop) run() {
 	defer close(l.stopped)
+	// The runtime preempts this goroutine every 10 ms. Without a thread of its own, it then waits up to 4 ms for another.
+	runtime.LockOSThread()
 	var batch inputs
 	pacing := pacer{getRoundTrip: l.engine.GetNetworkRoundTrip}
 	for l.node.inbox.exchangeInputs(&batch) {
