@@ -15,6 +15,8 @@ const (
 	overdueTolerance  = 5 * time.Millisecond
 	// Latencies within a quarter plus equalLatencyMargin of each other are near-equal.
 	equalLatencyMargin = 2 * time.Millisecond
+	// Smaller differences in affinity are rounding in the placement, and would make every node prefer the same peers.
+	affinityStep = 100
 )
 
 type rankedPeer struct {
@@ -25,7 +27,7 @@ type rankedPeer struct {
 	affinity  int
 }
 
-// SetAffinity makes RankPeers prefer node to near-equal peers of lower affinity.
+// SetAffinity makes RankPeers prefer node to near-equal peers of clearly lower affinity, in thousandths.
 func (m *Monitor) SetAffinity(node quorum.NodeID, affinity int) {
 	if peer := m.findPeer(node); peer != nil {
 		peer.affinity = affinity
@@ -36,10 +38,11 @@ func (m *Monitor) SetAffinity(node quorum.NodeID, affinity int) {
 // Near-equal peers are ordered by affinity and ring distance, which are symmetric and balanced:
 // two nodes tend to choose each other, so requests and replies share frames.
 func (m *Monitor) RankPeers(forWrites bool, dst []quorum.NodeID) []quorum.NodeID {
-	peers, nodeCount := m.rankScratch[:0], len(m.nodes)
+	peers, nodeCount, maxAffinity := m.rankScratch[:0], len(m.nodes), 0
 	for offset := 1; offset < nodeCount; offset++ {
 		node := m.nodes[(m.self.index+offset)%nodeCount]
 		peers = append(peers, rankedPeer{node.id, m.predictLatency(node, forWrites), min(2*offset, 2*(nodeCount-offset)+1), node.affinity})
+		maxAffinity = max(maxAffinity, node.affinity)
 	}
 	m.rankScratch = peers
 	slices.SortFunc(peers, func(a, b rankedPeer) int { return cmp.Compare(a.latency, b.latency) })
@@ -49,7 +52,7 @@ func (m *Monitor) RankPeers(forWrites bool, dst []quorum.NodeID) []quorum.NodeID
 			count++
 		}
 		slices.SortFunc(peers[:count], func(a, b rankedPeer) int {
-			return cmp.Or(cmp.Compare(b.affinity, a.affinity), cmp.Compare(a.ringOrder, b.ringOrder))
+			return cmp.Or(cmp.Compare((maxAffinity-a.affinity)/affinityStep, (maxAffinity-b.affinity)/affinityStep), cmp.Compare(a.ringOrder, b.ringOrder))
 		})
 		for _, peer := range peers[:count] {
 			dst = append(dst, peer.node)
