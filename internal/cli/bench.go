@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"runtime"
 	"strconv"
 	"time"
 
@@ -17,6 +18,9 @@ import (
 const (
 	maxHotClients   = 1000
 	benchWindowHelp = "also report the seconds `[NAME=]FROM-TO`; repeatable"
+	// An open loop gets no more threads than it needs. Waking idle ones doubles its own send delay: see journal/event-loop.md.
+	minGeneratorThreads    = 12
+	ratePerGeneratorThread = 60_000
 )
 
 // benchOptions are the flags of bench.
@@ -142,6 +146,10 @@ func (o *benchOptions) runBenchmark(command *cobra.Command) error {
 }
 
 func (o *benchOptions) generateLoad(ctx context.Context) (*bench.Result, error) {
+	if o.interfaceName == "go" && o.config.Rate > 0 {
+		rate := int(o.config.Rate) / o.config.GeneratorCount
+		runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), max(minGeneratorThreads, rate/ratePerGeneratorThread)))
+	}
 	// Keys are loaded and verified through the Go client, whichever interface is measured.
 	interfaceNames := []string{"go", o.interfaceName}
 	for index := 0; o.config.Workload == bench.Merchant && index < o.hotClientCount; index++ {
