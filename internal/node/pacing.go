@@ -13,7 +13,7 @@ import (
 // interval follows the process's CPU use, which makes it zero at low load on any
 // hardware. journal/event-loop.md has the measurements.
 const (
-	maxIterationInterval = 400 * time.Microsecond
+	maxIterationInterval = 200 * time.Microsecond
 	cpuSampleInterval    = 50 * time.Millisecond
 	// Pacing starts at a CPU use of pacingCores, or of pacingMachineShare on a machine
 	// so small that this is less, and reaches its maximum at fullPacingFactor times that.
@@ -29,6 +29,7 @@ const (
 const (
 	maxSmallMachineCPUs     = 4
 	maxSmallMachineInterval = 2 * time.Millisecond
+	maxFastRoundTrip        = 400 * time.Microsecond
 	machineSampleInterval   = 200 * time.Millisecond // the kernel reports units of 10 ms
 	machinePacingCores      = 0.45
 )
@@ -93,7 +94,7 @@ func computeIterationInterval(usedCores float64, cpuCount int) time.Duration {
 
 // computeMachineIntervalLimit returns zero on a large machine or a fast network.
 func computeMachineIntervalLimit(roundTrip time.Duration, cpuCount int) time.Duration {
-	if cpuCount > maxSmallMachineCPUs || roundTrip <= maxIterationInterval {
+	if cpuCount > maxSmallMachineCPUs || roundTrip <= maxFastRoundTrip {
 		return 0
 	}
 	return min(2*roundTrip, maxSmallMachineInterval)
