@@ -208,6 +208,18 @@ func (m *Monitor) GetRoundTrip(from, to quorum.NodeID) (time.Duration, bool) {
 	return roundTrip, roundTrip > 0 || from == to
 }
 
+// GetQueueingDelay returns the part of the round trip to node that load explains: its rise over the
+// lowest ever, as far as the spread of recent samples matches it. A constant delay has no spread.
+func (m *Monitor) GetQueueingDelay(node quorum.NodeID) time.Duration {
+	const spreadFactor = 2
+	peer := m.findPeer(node)
+	if peer == nil {
+		return 0
+	}
+	rise, spread := getLink(m.self, peer)-peer.link.lowest, peer.link.average-peer.link.window.getMinimum()
+	return max(min(rise, spreadFactor*spread), 0)
+}
+
 // GetNetworkRoundTrip returns the median of each peer's lowest round trip ever, or zero if unknown.
 // Unlike a recent round trip it excludes queueing and pacing, since some frames meet neither.
 func (m *Monitor) GetNetworkRoundTrip() time.Duration {

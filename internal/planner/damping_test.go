@@ -2,6 +2,8 @@ package planner
 
 import (
 	"fmt"
+	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -193,4 +195,19 @@ func BenchmarkPlan(b *testing.B) {
 			}
 		})
 	}
+}
+
+// A node that is short of CPU queues while it leads and is fast once it does not, so a move would cause the next.
+func TestQueueingMovesNoLeader(t *testing.T) {
+	s := startSimulation(t, buildNodes(0, 9, 3), placement.Settings{}, allMechanisms)
+	busy, random := s.Nodes[4].ID, rand.New(rand.NewPCG(1, 1))
+	s.LinkDelay = func(from, to quorum.NodeID) time.Duration {
+		if (from == busy || to == busy) && slices.ContainsFunc(s.shards, func(shard *modelShard) bool { return shard.leader == busy }) {
+			return 2*ms + time.Duration(random.ExpFloat64()*float64(4*ms))
+		}
+		return 0
+	}
+	s.runFor(5 * time.Minute)
+	s.expectAtMost("reweights", 0, getReweightCount)
+	s.expectAtMost("transfers", 0, getTransferCount)
 }

@@ -34,6 +34,18 @@ func (t tolerance) acceptsLatency(latency, best time.Duration) bool {
 	return latency < unreachableLatency && latency-best <= max(best*t.percent/100, t.absolute)
 }
 
+// measureQueueing returns the mean queueing delay on this node's links to the other fast members.
+func (s *shardPlan) measureQueueing() time.Duration {
+	var sum time.Duration
+	count := 0
+	for index := range s.members {
+		if m := &s.members[index]; m.id != s.self && m.isFast() {
+			sum, count = sum+s.monitor.GetQueueingDelay(m.id), count+1
+		}
+	}
+	return sum / time.Duration(max(count, 1))
+}
+
 // latencyTable holds the predicted write latency under each member as leader.
 type latencyTable [quorum.MaxMembers]time.Duration
 
@@ -112,6 +124,10 @@ func (s *shardPlan) improveHome(incumbent *member) *member {
 	isCandidate := func(m *member, limit tolerance) bool {
 		return m != nil && m != incumbent && s.canBeHome(m) && limit.acceptsLatency(getLatency(m), best)
 	}
+	// Queueing follows the leadership, so a move for its sake would be undone: see journal/scale.md.
+	// A prediction contains two round trips.
+	stayTolerance := leaveTolerance
+	stayTolerance.absolute += 2 * s.measureQueueing()
 	var candidate *member
 	persistence := returnPersistence
 	switch preferred := findMember(s.members, s.intended[0]); {
@@ -120,7 +136,7 @@ func (s *shardPlan) improveHome(incumbent *member) *member {
 		return preferred
 	case isCandidate(preferred, returnTolerance):
 		candidate = preferred
-	case incumbent != nil && incumbent.class == classHealthy && !leaveTolerance.acceptsLatency(getLatency(incumbent), best):
+	case incumbent != nil && incumbent.class == classHealthy && !stayTolerance.acceptsLatency(getLatency(incumbent), best):
 		persistence = leavePersistence
 		if candidate = findMember(s.members, s.state.candidate); !isCandidate(candidate, returnTolerance) {
 			candidate = s.pickMember(func(m *member) bool { return isCandidate(m, returnTolerance) })
