@@ -47,7 +47,8 @@ type Measurement struct {
 // Second holds a Measurement per latencyClass.
 type Second [classCount]Measurement
 
-func (s *Second) merge(other *Second) {
+// Merge adds the measurements of other.
+func (s *Second) Merge(other *Second) {
 	for class := range s {
 		s[class].Counts.add(other[class].Counts)
 		if source := other[class].Latency.packed; source != nil {

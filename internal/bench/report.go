@@ -115,7 +115,7 @@ func buildReport(results []*Result, windows []Window) (Report, error) {
 	timeline := make([]Second, countSeconds(plan.Duration))
 	for _, result := range results {
 		for second := range min(len(result.Timeline), len(timeline)) {
-			timeline[second].merge(&result.Timeline[second])
+			timeline[second].Merge(&result.Timeline[second])
 		}
 		for cause, count := range result.FailureCounts {
 			report.FailureCounts[cause] += count
@@ -147,7 +147,7 @@ func buildSecondReport(plan *Plan, timeline []Second, second int) SecondReport {
 func summarizeWindow(plan *Plan, timeline []Second, fromSecond, toSecond int) Summary {
 	var total Second
 	for second := fromSecond; second < toSecond; second++ {
-		total.merge(&timeline[second])
+		total.Merge(&timeline[second])
 	}
 	seconds := min(float64(toSecond), plan.Duration.Seconds()) - float64(fromSecond)
 	var classes [classCount]ClassSummary
@@ -186,7 +186,7 @@ func SummarizeInterval(results []*Result, fromSecond, toSecond int) Summary {
 	timeline := make([]Second, toSecond)
 	for _, result := range results {
 		for second := fromSecond; second < min(len(result.Timeline), toSecond); second++ {
-			timeline[second].merge(&result.Timeline[second])
+			timeline[second].Merge(&result.Timeline[second])
 		}
 	}
 	return summarizeWindow(&results[0].Plan, timeline, fromSecond, toSecond)

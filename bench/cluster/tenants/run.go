@@ -42,8 +42,9 @@ type schedule struct {
 
 type generator struct {
 	name, outputDirectory              string
-	echoPort, tenantSize               int
+	echoPort, tenantSize, clientCount  int
 	keyCount, concurrency, historyKeys int
+	windowStarts                       []int
 	clientConfig                       client.Config
 
 	origin                      time.Time
@@ -58,9 +59,11 @@ func runGenerator(arguments []string) (err error) {
 	flags.StringVar(&g.outputDirectory, "output", ".", "directory of the result files")
 	flags.IntVar(&g.echoPort, "echo-port", 7399, "port of the TCP echo on every node's machine")
 	flags.IntVar(&g.tenantSize, "tenant-size", 3, "generators that share keys")
+	flags.IntVar(&g.clientCount, "clients", 1, "clients in this generator, each with connections of its own")
 	flags.IntVar(&g.keyCount, "keys", 10_000, "accounts per generator and step")
 	flags.IntVar(&g.concurrency, "concurrency", 512, "operations in flight in a closed loop")
 	flags.IntVar(&g.historyKeys, "history-keys", 2, "accounts per tenant whose histories are checked")
+	flags.IntSliceVar(&g.windowStarts, "window-starts", nil, "seconds of a step at which a reported window may start; result files keep no finer timeline")
 	certificates := flags.String("certificates", "", "directory of ca.crt, admin.crt and admin.key")
 	scheduleTimeout := flags.Duration("schedule-timeout", 3*time.Minute, "how long to wait for the key "+scheduleKey)
 	stepTexts := flags.StringArray("step", nil, stepSyntax+": seconds, operations/s of this generator (0: closed loop), cells per tenant (0: all); repeatable")
@@ -127,14 +130,17 @@ func (g *generator) runSteps(steps []step, index, generatorCount int) error {
 	g.tenant, g.member = index%tenantCount, index/tenantCount
 	g.memberCount = (generatorCount - g.tenant + tenantCount - 1) / tenantCount
 
-	shared := router.New(router.Config{Endpoints: g.clientConfig.Endpoints, Dialer: transport.Dialer{TLS: g.clientConfig.TLS}})
-	defer shared.Close()
 	ctx, cancel := context.WithTimeout(context.Background(), verifyTimeout)
 	defer cancel()
-	clusterMap, err := shared.LoadMap(ctx)
-	if err != nil {
-		return err
+	routers := make([]*router.Router, max(g.clientCount, 1))
+	for position := range routers {
+		routers[position] = router.New(router.Config{Endpoints: g.clientConfig.Endpoints, Dialer: transport.Dialer{TLS: g.clientConfig.TLS}})
+		defer routers[position].Close()
+		if _, err := routers[position].LoadMap(ctx); err != nil {
+			return err
+		}
 	}
+	clusterMap := routers[0].GetMap()
 	host, _, _ := net.SplitHostPort(clusterMap.Nodes[(index+1)%len(clusterMap.Nodes)].Address)
 	g.echoAddress = net.JoinHostPort(host, strconv.Itoa(g.echoPort))
 
@@ -142,7 +148,7 @@ func (g *generator) runSteps(steps []step, index, generatorCount int) error {
 	stepErrors := make([]error, len(steps))
 	for position, current := range steps {
 		group.Go(func() {
-			if err := g.runStep(current, newTenantStore(shared, g.tenant, current.cellCount)); err != nil {
+			if err := g.runStep(current, newTenantStore(routers, g.tenant, current.cellCount)); err != nil {
 				stepErrors[position] = fmt.Errorf("step %s: %w", current.name, err)
 			}
 		})
@@ -151,7 +157,7 @@ func (g *generator) runSteps(steps []step, index, generatorCount int) error {
 	return errors.Join(stepErrors...)
 }
 
-func (g *generator) runStep(current step, store bench.Store) error {
+func (g *generator) runStep(current step, store *tenantStore) error {
 	config := bench.DefaultConfig()
 	config.KeyCount, config.KeyPrefix = g.keyCount*g.memberCount, fmt.Sprintf("%s/%d/", current.name, g.tenant)
 	config.GeneratorIndex, config.GeneratorCount = g.member, g.memberCount
@@ -164,6 +170,7 @@ func (g *generator) runStep(current step, store bench.Store) error {
 	defer cancel()
 
 	time.Sleep(time.Until(g.origin.Add(current.loadAt)))
+	store.openConnections()
 	echoResult := make(chan *hdrhistogram.Histogram, 1)
 	go func() {
 		roundTrips, err := measureEchoes(ctx, g.echoAddress, start, end)
@@ -176,7 +183,21 @@ func (g *generator) runStep(current step, store bench.Store) error {
 	if result == nil {
 		return err
 	}
+	coarsenTimeline(result.Timeline, g.windowStarts)
 	return errors.Join(err, writeResults(filepath.Join(g.outputDirectory, current.name), result, <-echoResult))
+}
+
+// coarsenTimeline moves each second into the first second of its window, which shrinks a result file severalfold.
+func coarsenTimeline(timeline []bench.Second, windowStarts []int) {
+	first := 0
+	for second := 1; second < len(timeline); second++ {
+		if slices.Contains(windowStarts, second) {
+			first = second
+			continue
+		}
+		timeline[first].Merge(&timeline[second])
+		timeline[second] = bench.Second{}
+	}
 }
 
 func writeResults(basePath string, result *bench.Result, roundTrips *hdrhistogram.Histogram) error {

@@ -1,33 +1,54 @@
 package main
 
 import (
+	"math/rand/v2"
 	"slices"
+	"strconv"
 	"time"
 
-	"bunting.example/wqkv/internal/bench"
 	"bunting.example/wqkv/internal/command"
 	"bunting.example/wqkv/internal/placement"
+	"bunting.example/wqkv/internal/quorum"
 	"bunting.example/wqkv/internal/router"
 )
 
+// connectInterval keeps a small machine from starting more TLS handshakes than it can finish in time.
+const connectInterval = 10 * time.Millisecond
+
 // tenantStore confines keys to some shards, by appending the first suffix that hashes into one of them.
 type tenantStore struct {
-	router     *router.Router
+	routers    []*router.Router
 	clusterMap *placement.Map
 	// isAllowed is indexed by shard.
 	isAllowed []bool
 }
 
 // newTenantStore selects cellCount consecutive cells, or all if it is 0. Consecutive tenants begin at consecutive cells.
-func newTenantStore(shared *router.Router, tenant, cellCount int) bench.Store {
-	clusterMap := shared.GetMap()
+func newTenantStore(routers []*router.Router, tenant, cellCount int) *tenantStore {
+	clusterMap := routers[0].GetMap()
 	totalCells := slices.MaxFunc(clusterMap.Nodes, func(a, b placement.Node) int { return a.Cell - b.Cell }).Cell + 1
-	store := &tenantStore{shared, clusterMap, make([]bool, len(clusterMap.Shards))}
+	store := &tenantStore{routers, clusterMap, make([]bool, len(clusterMap.Shards))}
 	for index, shard := range clusterMap.Shards {
 		distance := (clusterMap.FindNode(shard.Members[0]).Cell + totalCells - tenant%totalCells) % totalCells
 		store.isAllowed[index] = cellCount == 0 || distance < cellCount
 	}
 	return store
+}
+
+// openConnections sends a read to each preferred leader of the tenant's shards, and does not wait for the answers.
+func (s *tenantStore) openConnections() {
+	isVisited := map[quorum.NodeID]bool{}
+	for _, index := range rand.Perm(1 << 17) { // enough keys to reach every node
+		key := strconv.AppendInt(nil, int64(index), 10)
+		shard := s.clusterMap.FindShard(command.HashKey(key))
+		if leader := s.clusterMap.Shards[shard].Members[0]; s.isAllowed[shard] && !isVisited[leader] {
+			isVisited[leader] = true
+			for _, client := range s.routers {
+				client.Submit(shard, &command.Command{Kind: command.Get, Key: key}, time.Now().Add(verifyTimeout), func(*command.Result) {})
+			}
+			time.Sleep(connectInterval)
+		}
+	}
 }
 
 func (s *tenantStore) Submit(request *command.Command, deadline time.Time, done func(*command.Result)) {
@@ -37,11 +58,11 @@ func (s *tenantStore) Submit(request *command.Command, deadline time.Time, done 
 	for attempt := 0; ; attempt++ {
 		suffix[0], suffix[1], suffix[2] = '@'|byte(attempt&63), '@'|byte(attempt>>6&63), '@'|byte(attempt>>12&63)
 		if shard := s.clusterMap.FindShard(command.HashKey(placed.Key)); s.isAllowed[shard] {
-			s.router.Submit(shard, &placed, deadline, done)
+			s.routers[rand.N(len(s.routers))].Submit(shard, &placed, deadline, done)
 			return
 		}
 	}
 }
 
-// Close leaves the router to its owner.
+// Close leaves the routers to their owner.
 func (s *tenantStore) Close() error { return nil }
