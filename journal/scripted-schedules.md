@@ -76,6 +76,11 @@ passes. To repeat it, add `-overlay-directory DIR` and run `go run -overlay DIR/
 The simulator gives a wrong answer or breaks an invariant for 7 of the 18. The two late failures to progress were not traced to their mutants,
 and are not counted. A clean simulator run therefore says little about the recovery rules; the scripts are their evidence.
 
+A 19th mutant, `store_used_while_lent`, came with the apply job. A script sees a stale read, and the simulator a wrong digest at seed 5.
+At first neither driver kept a job pending while inputs arrived. The scripts began and finished jobs in every flush, and the simulator's digest
+check finished each job in the iteration that began it. The scripts now begin jobs on the tick, as the engine does, and the digest check waits for
+the job: 789 of seeds 1 to 1,500 append while one is pending.
+
 ## Wrong guesses
 
 - **A removed replica without a tombstone misleads any old coordinator.** It does not: it is also marked as having lost state, and so counts only

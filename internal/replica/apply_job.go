@@ -37,6 +37,12 @@ func (j *ApplyJob) Run() {
 	}
 }
 
+func (j *ApplyJob) isPending() bool {
+	j.mutex.Lock()
+	defer j.mutex.Unlock()
+	return j.store != nil
+}
+
 func (j *ApplyJob) applyPending() {
 	if j.store == nil {
 		return

@@ -36,10 +36,14 @@ func (c *cluster) buildCompareAndSet(expectedVersion uint64, value string) comma
 
 // submit starts a request and delivers its messages, without advancing the time.
 func (c *cluster) submit(id quorum.NodeID, submitted command.Command) *request {
+	defer c.deliverAll()
+	return c.submitWithoutFlush(id, submitted)
+}
+
+func (c *cluster) submitWithoutFlush(id quorum.NodeID, submitted command.Command) *request {
 	started := &request{}
 	c.requests = append(c.requests, started)
 	c.nodes[id].replica.Submit(replica.Ticket(len(c.requests)-1), command.HashKey(submitted.Key), submitted.AppendTo(nil))
-	c.deliverAll()
 	return started
 }
 

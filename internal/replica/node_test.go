@@ -30,7 +30,9 @@ type node struct {
 	incarnation      int
 	seenIncarnations [nodeCount + 1]int
 
-	crashed, paused, diskStalled bool
+	crashed, paused, diskStalled, timersStopped bool
+	// Without startApplyJob, a job stays pending until the next tick or use of the store.
+	startApplyJob func(*replica.ApplyJob)
 	// inbox holds the messages that arrive during a pause.
 	inbox []*envelope
 }
@@ -111,7 +113,6 @@ func (n *node) flush() bool {
 	n.env.Now = n.cluster.now
 	n.env.HealthEpoch++
 	n.replica.Flush()
-	n.replica.BeginApplyJob() // left pending, so that every use of the store must finish it
 	if n.replica.IsLeader() {
 		term := n.replica.GetStatus().Term
 		if first := n.cluster.leadersByTerm[term]; first != nil && first != n.replica {
@@ -129,7 +130,7 @@ func (n *node) flush() bool {
 }
 
 func (n *node) tick() {
-	if !n.isRunning() {
+	if !n.isRunning() || n.timersStopped {
 		return
 	}
 	n.env.Now = n.cluster.now
@@ -140,6 +141,9 @@ func (n *node) tick() {
 		}
 	}
 	if n.env.Now%tickInterval == 0 {
+		if job := n.replica.BeginApplyJob(); job != nil && n.startApplyJob != nil {
+			n.startApplyJob(job)
+		}
 		n.replica.Tick()
 	}
 	if n.replica.NeedsFastTick() {

@@ -3,7 +3,7 @@
 //
 // A Replica does no I/O. Its driver calls any number of inputs (Receive, Submit,
 // Tick, ...) and then Flush; effects go to Env.Batch and Env.Node. Flush leaves the
-// committed entries that no request waits for to ApplyEntries.
+// committed entries that no request waits for to BeginApplyJob.
 //
 // Invariants:
 //   - log.base.Index <= appliedIndex <= commitIndex <= log.last.Index.

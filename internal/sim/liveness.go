@@ -130,7 +130,7 @@ func (c *cluster) findDivergence() string {
 			if !isMember && state.last != nil {
 				return fmt.Sprintf("%s keeps a removed replica of shard %d", n.name, shard.id)
 			}
-			if isMember && (state.last != head || state.AppliedIndex != head.position.Index || state.Recovering) {
+			if isMember && (state.last != head || state.AppliedIndex != head.position.Index || state.HasPendingJob || state.Recovering) {
 				return fmt.Sprintf("%s has not caught up in shard %d", n.name, shard.id)
 			}
 		}

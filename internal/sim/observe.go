@@ -57,7 +57,12 @@ func (p *process) observeReplica(shard *shardOracle, source *replica.Replica, st
 	if state.Committed != previous.Committed {
 		shard.recordCommit(p, state)
 	}
-	if state.AppliedIndex != previous.AppliedIndex {
+	// Capture would finish a pending job, and so hide it from the inputs that follow.
+	if state.HasPendingJob {
+		if previous.HasPendingJob && state.Last != previous.Last {
+			c.count("append while an apply job is pending")
+		}
+	} else if state.AppliedIndex != previous.AppliedIndex || previous.HasPendingJob {
 		_, snapshot := source.Capture()
 		if digest, expected := computeDigest(snapshot), shard.committed[state.AppliedIndex-1].digest; digest != expected {
 			failf("shard %d: the digest of %s at index %d is %x, expected %x", shard.id, p.name, state.AppliedIndex, digest, expected)

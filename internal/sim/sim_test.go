@@ -17,6 +17,7 @@ func TestFixedSeeds(t *testing.T) {
 	expected := []string{
 		"answer: unknown", "answer: unavailable", "answer: expired", "answer: resource_exhausted",
 		"checkpoints", "log truncations", "snapshots installed", "horizon raised", "repeated request in the log",
+		"append while an apply job is pending",
 		"crash during a disk operation", "crash during start", "flush failed", "flush delayed by a full disk",
 		"disks wiped", "disks restored from a copy", "disks rolled back without a sign", "start with a damaged log or checkpoint",
 		"forced tables with R < W", "uncommitted configuration truncated", "replica removed", "maps published",

@@ -88,6 +88,11 @@ var mutants = []mutant{
 		testPackage: "replica", testName: "TestVoteIsRecordedForCandidateBootID",
 	},
 	{
+		name: "store_used_while_lent", file: "replica/apply_job.go",
+		original: "m.finishJob()", replacement: "",
+		testPackage: "replica", testName: "TestEveryUseOfTheStoreFinishesAPendingJob",
+	},
+	{
 		name: "init_ignores_boot_id", file: "engine/engine.go",
 		original: " && own.InitBootID == e.bootID", replacement: "",
 		testPackage: "engine", testName: "TestWipedNodesIgnoreReplayedInit",

@@ -1,0 +1,129 @@
+package replica_test
+
+import (
+	"fmt"
+	"strings"
+	"sync"
+	"testing"
+
+	"bunting.example/wqkv/internal/command"
+	"bunting.example/wqkv/internal/kv"
+	"bunting.example/wqkv/internal/replica"
+)
+
+// jobEntryCount spans several prefetch batches and a partial one.
+const jobEntryCount = 3*kv.PrefetchBatchSize + 1
+
+// lendStore returns the job that node 2 has passed to startJob in the last tick. Its last entry writes "lent".
+func (c *cluster) lendStore(startJob func(*replica.ApplyJob)) (lent *replica.ApplyJob) {
+	c.t.Helper()
+	// The same tick then compacts the job's entries out of the log.
+	c.nodes[2].env.RetainedLogBytes = 256
+	c.nodes[2].startApplyJob = func(job *replica.ApplyJob) {
+		lent = job
+		startJob(job)
+	}
+	for index := range jobEntryCount - 1 {
+		put := c.buildPut(strings.Repeat("v", index))
+		put.Key = fmt.Append(nil, "other/", index)
+		c.submitWithoutFlush(1, put)
+	}
+	c.submitWithoutFlush(1, c.buildPut("lent"))
+	c.waitUntil("node 2 lends its store", func() bool { return lent != nil })
+	return lent
+}
+
+func (c *cluster) expectLeaderDigest(snapshot *kv.Snapshot) {
+	c.t.Helper()
+	defer snapshot.Release()
+	_, expected := c.nodes[1].replica.Capture()
+	defer expected.Release()
+	if snapshot.Digest() != expected.Digest() {
+		c.t.Fatalf("the digest is %x, expected %x as on node 1", snapshot.Digest(), expected.Digest())
+	}
+}
+
+// storeUses each start while the store of node 2 is lent, and check its state before its next tick.
+var storeUses = map[string]func(*cluster){
+	"read": func(c *cluster) {
+		if result := c.expectStatus(c.submit(2, buildGet()), command.StatusOK); string(result.Value) != "lent" {
+			c.t.Fatalf("node 2 read %q, expected \"lent\"", result.Value)
+		}
+	},
+	"status": func(c *cluster) {
+		if actual := c.getStatus(2).Store.KeyCount; actual != jobEntryCount {
+			c.t.Fatalf("node 2 has %d keys, expected %d", actual, jobEntryCount)
+		}
+	},
+	"checkpoint": func(c *cluster) { c.expectLeaderDigest(c.nodes[2].replica.BeginCheckpoint()) },
+	"leadership": func(c *cluster) {
+		version := c.get(1).Version
+		if err := c.nodes[1].replica.TransferLeadership(2); err != nil {
+			c.t.Fatal(err)
+		}
+		c.waitUntil("node 2 leads", c.nodes[2].replica.HasCommittedInTerm)
+		c.expectStatus(c.submit(2, c.buildCompareAndSet(version, "next")), command.StatusOK)
+	},
+	"configuration entries": func(c *cluster) {
+		c.put(1, "next")
+		c.reweight(1, buildTable(3, 4, 2, 1, 1, 1, 1))
+		if status := c.getStatus(2); status.Changing || status.Table.WriteThreshold != 4 {
+			c.t.Fatalf("node 2 has changing=%t and table %+v, expected the final table", status.Changing, status.Table)
+		}
+	},
+	"store replaced by a snapshot": func(c *cluster) {
+		c.nodes[1].env.RetainedLogBytes = 256
+		c.partition(2)
+		c.put(1, strings.Repeat("n", 1<<10))
+		c.put(1, "next")
+		c.advance(settleDelay)
+		c.heal()
+		c.waitUntil("node 2 installs a snapshot", func() bool { return c.nodes[2].env.Counters.SnapshotsInstalled == 1 })
+	},
+}
+
+// checkStoreUses requires node 2 to equal node 1 after each use, even if the job runs once more.
+func checkStoreUses(t *testing.T, lendStore func(*cluster) *replica.ApplyJob) {
+	for name, useStore := range storeUses {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, majorityTable)
+			job := lendStore(c)
+			c.nodes[2].timersStopped = true
+			useStore(c)
+			job.Run()
+			c.nodes[2].timersStopped = false
+			c.advance(settleDelay)
+			_, snapshot := c.nodes[2].replica.Capture()
+			c.expectLeaderDigest(snapshot)
+		})
+	}
+}
+
+func TestEveryUseOfTheStoreFinishesAPendingJob(t *testing.T) {
+	checkStoreUses(t, func(c *cluster) *replica.ApplyJob {
+		job := c.lendStore(func(*replica.ApplyJob) {})
+		if state := c.nodes[2].replica.Inspect(); !state.HasPendingJob || state.Base.Index < jobEntryCount/2 {
+			c.t.Fatalf("node 2 has state %+v, expected a pending job and a compacted log", state)
+		}
+		return job
+	})
+}
+
+// Only the job's mutex orders the two goroutines, so the race detector reports a use that bypasses it.
+func TestApplyJobRacesWithEveryUseOfTheStore(t *testing.T) {
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	checkStoreUses(t, func(c *cluster) *replica.ApplyJob {
+		return c.lendStore(func(job *replica.ApplyJob) { workers.Go(job.Run) })
+	})
+}
+
+func TestAnotherGoroutineFinishesTheJob(t *testing.T) {
+	c := startCluster(t, majorityTable)
+	var workers sync.WaitGroup
+	workers.Go(c.lendStore(func(*replica.ApplyJob) {}).Run)
+	if workers.Wait(); c.nodes[2].replica.Inspect().HasPendingJob {
+		t.Fatal("the job is pending after Run")
+	}
+	storeUses["read"](c)
+}
