@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
-	"net/http"
 	"net/url"
 	"strings"
 	"sync"
@@ -134,8 +133,7 @@ func (r *Router) fetchMap() *Error {
 			if failure.Status != command.StatusDenied {
 				failure.Message = fmt.Sprintf("fetch the cluster map (%d addresses tried): %v", len(addresses), err)
 			}
-			if refusal, isRefusal := errors.AsType[*transport.RefusalError](err); isRefusal &&
-				(refusal.StatusCode == http.StatusUnauthorized || refusal.StatusCode == http.StatusForbidden) {
+			if isDenial(err) {
 				failure.Status = command.StatusDenied
 			}
 		}

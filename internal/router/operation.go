@@ -144,6 +144,13 @@ func (p *partition) advance(op *operation, now time.Duration) {
 	default:
 		wakeAt = p.advanceWrite(op, now)
 	}
+	// This follows the attempt to send, whose dials find out when a denial has ended.
+	if op.attemptMask == 0 {
+		if err := op.route.findDenial(now); err != nil {
+			p.fail(op, command.StatusDenied, err.Error())
+			return
+		}
+	}
 	p.active[op.activeIndex].wakeAt = min(wakeAt, op.deadline)
 }
 

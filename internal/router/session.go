@@ -34,6 +34,8 @@ type session struct {
 	dialStartedAt atomicDuration
 	nextDialAt    atomicDuration
 	dialError     atomic.Pointer[error] // nil if the latest dial succeeded
+	// denial is set if the node refused the credential in the latest dial.
+	denial atomic.Pointer[denial]
 	// unreachableSince is zero while the node answers.
 	unreachableSince atomicDuration
 }
@@ -82,6 +84,7 @@ func (s *session) hasFailed() bool {
 func (s *session) run() {
 	r := s.router
 	stream, err := s.dial()
+	s.recordDenial(err)
 	if err != nil {
 		s.dialError.Store(&err)
 		r.requestMapRefresh(backgroundRefreshInterval) // the address may have changed

@@ -14,6 +14,7 @@ import (
 	"connectrpc.com/connect"
 
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
+	"bunting.example/wqkv/client"
 	"bunting.example/wqkv/internal/security"
 	"bunting.example/wqkv/internal/transport"
 	"bunting.example/wqkv/internal/wire"
@@ -51,6 +52,11 @@ func TestDenyListEndsOpenConnections(t *testing.T) {
 	mustCall(t, leaked.kv.Put, buildOverwrite("k", "v"))
 	session, err := dialSession(t, nodes[0], leakedTLS)
 	requireNoError(t, err)
+	goClient, err := client.New(t.Context(), client.Config{Endpoints: []string{nodes[0].address}, TLS: leakedTLS})
+	requireNoError(t, err)
+	defer goClient.Close()
+	_, err = goClient.Get(t.Context(), "k")
+	requireNoError(t, err)
 	writeDenyList("old\nleaked\n")
 	if _, err := session.Receive(); err == nil {
 		t.Error("the framed session received a frame, expected it to close")
@@ -58,6 +64,10 @@ func TestDenyListEndsOpenConnections(t *testing.T) {
 	waitUntil(t, "gRPC is refused", func() bool {
 		_, err := leaked.kv.Put(t.Context(), connect.NewRequest(buildOverwrite("k", "v")))
 		return connect.CodeOf(err) == connect.CodePermissionDenied
+	})
+	waitUntil(t, "the Go client is refused", func() bool {
+		_, err := goClient.Get(t.Context(), "k")
+		return errors.Is(err, client.ErrPermissionDenied)
 	})
 	expectSessionRefusal(t, nodes[0], leakedTLS, http.StatusForbidden)
 
@@ -83,11 +93,11 @@ func TestConnectionLimitSparesTheCluster(t *testing.T) {
 	session, err := dialSession(t, nodes[0], clientTLS)
 	requireNoError(t, err)
 
-	client := connectNode(t, nodes[0].config, clientTLS)
-	expectCallError(t, client.kv.Put, buildOverwrite("k", "v"), connect.CodeResourceExhausted, "--max-client-connections is 1")
+	refused := connectNode(t, nodes[0].config, clientTLS)
+	expectCallError(t, refused.kv.Put, buildOverwrite("k", "v"), connect.CodeResourceExhausted, "--max-client-connections is 1")
 	expectSessionRefusal(t, nodes[0], clientTLS, http.StatusTooManyRequests)
 	for _, path := range []string{"/healthz", metricsPath} {
-		if statusCode, body := client.sendHTTP(t, path, "", nil); statusCode != http.StatusOK {
+		if statusCode, body := refused.sendHTTP(t, path, "", nil); statusCode != http.StatusOK {
 			t.Errorf("%s at the limit returned %d %s", path, statusCode, body)
 		}
 	}
@@ -99,7 +109,7 @@ func TestConnectionLimitSparesTheCluster(t *testing.T) {
 
 	session.Close()
 	waitUntil(t, "the session is released", func() bool { return sumMetric(t, nodes[:1], "wqkv_client_connections ") == 0 })
-	mustCall(t, client.kv.Put, buildOverwrite("k", "v"))
+	mustCall(t, refused.kv.Put, buildOverwrite("k", "v"))
 }
 
 func TestFailedHandshakesCannotFillTheLog(t *testing.T) {

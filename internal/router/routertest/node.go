@@ -5,6 +5,7 @@ import (
 	"context"
 	"net/http"
 	"net/http/httptest"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -59,6 +60,18 @@ type Node struct {
 	stop    context.CancelFunc
 	delay   atomic.Int64
 	script  atomic.Pointer[Script]
+
+	isDenied atomic.Bool
+	conns    sync.Map // the open *transport.Conn, as keys
+}
+
+// SetDenied makes the node close its connections and refuse new ones, as for a revoked certificate, or ends that.
+func (n *Node) SetDenied(isDenied bool) {
+	if n.isDenied.Store(isDenied); isDenied {
+		for conn := range n.conns.Range {
+			conn.(*transport.Conn).Close()
+		}
+	}
 }
 
 // SetScript replaces the node's behavior; nil restores it.
@@ -74,6 +87,10 @@ func (n *Node) Kill() {
 }
 
 func (n *Node) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	if n.isDenied.Load() {
+		http.Error(writer, "the certificate is on the deny list", http.StatusForbidden)
+		return
+	}
 	if request.URL.Path == wire.MapPath {
 		n.cluster.MapFetchCount.Add(1)
 		select {
@@ -88,6 +105,11 @@ func (n *Node) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		return
 	}
 	defer context.AfterFunc(n.ctx, func() { conn.Close() })()
+	n.conns.Store(conn, nil)
+	defer n.conns.Delete(conn)
+	if n.isDenied.Load() { // SetDenied ran during the upgrade
+		conn.Close()
+	}
 	n.SessionCount.Add(1)
 	defer n.SessionCount.Add(-1)
 	var responses []byte
