@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -10,6 +11,9 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"bunting.example/wqkv/client"
+	"bunting.example/wqkv/internal/command"
 )
 
 const (
@@ -22,7 +26,9 @@ const (
 
 // generator issues the operations of one run. All its times are ledger times.
 type generator struct {
-	ctx    context.Context
+	ctx context.Context
+	// abort ends ctx, and the run with its cause.
+	abort  context.CancelCauseFunc
 	config *Config
 	// stores are equivalent clients of the system under test.
 	stores []Store
@@ -40,17 +46,20 @@ type generator struct {
 	hotSuccessCounts                            []atomic.Int64
 	failureMutex                                sync.Mutex
 	failureCounts                               map[string]int64
+	// hasErrors asks watchCredential for a check.
+	hasErrors atomic.Bool
 }
 
 func newGenerator(ctx context.Context, config *Config, stores []Store, ledger *ledger, start time.Duration) *generator {
 	g := &generator{
-		ctx: ctx, config: config, stores: stores, ledger: ledger, start: start,
+		config: config, stores: stores, ledger: ledger, start: start,
 		readRanks:        newZipfSampler(config.KeyCount, readExponent),
 		writeRanks:       newZipfSampler(config.KeyCount, writeExponent),
 		permutation:      newRankPermutation(config.KeyCount),
 		hotSuccessCounts: make([]atomic.Int64, len(config.HotStores)),
 		failureCounts:    map[string]int64{},
 	}
+	g.ctx, g.abort = context.WithCancelCause(ctx)
 	g.recorder.start = start + config.WarmUp
 	g.recorder.end = g.recorder.start + config.Duration
 	g.operations.New = func() any { return newOperation(g) }
@@ -59,9 +68,13 @@ func newGenerator(ctx context.Context, config *Config, stores []Store, ledger *l
 
 // generateLoad returns when every operation has a definite outcome or has exceeded resolveTimeout.
 func (g *generator) generateLoad() error {
+	var watcher sync.WaitGroup
+	defer watcher.Wait()
+	defer g.abort(nil)
 	if err := g.sleepUntil(g.start); err != nil {
 		return err
 	}
+	watcher.Go(g.watchCredential)
 	var group errgroup.Group
 	group.Go(g.reportSeconds)
 	g.startStream(&group, g.config.Rate, false)
@@ -73,7 +86,24 @@ func (g *generator) generateLoad() error {
 		err = g.sleepUntil(g.ledger.getTime() + 5*time.Millisecond)
 	}
 	g.recorder.collect(countSeconds(g.config.Duration))
-	return err
+	return cmp.Or(context.Cause(g.ctx), err)
+}
+
+// watchCredential reads a key after errors that can hide a revoked credential,
+// such as the resends of an unknown write, which stay unknown.
+func (g *generator) watchCredential() {
+	for sleepContext(g.ctx, time.Second) == nil {
+		if g.hasErrors.Swap(false) {
+			result := execute(g.stores[0], &command.Command{Kind: command.Get, Key: g.config.appendKey(nil, 0)})
+			g.abortIfDenied(&result)
+		}
+	}
+}
+
+func (g *generator) abortIfDenied(result *command.Result) {
+	if result.Status == command.StatusDenied {
+		g.abort(&client.Error{Class: client.ErrPermissionDenied, Message: result.Message})
+	}
 }
 
 func (g *generator) sleepUntil(wakeTime time.Duration) error {
@@ -151,6 +181,7 @@ func (o *operation) drawAccount(ranks *zipfSampler) int {
 
 // reportSeconds reports each second as it ends. Operations still in flight appear only in the final timeline.
 func (g *generator) reportSeconds() error {
+	var reportedFailureCount int64
 	for second := range countSeconds(g.config.Duration) {
 		if err := g.sleepUntil(min(g.recorder.start+time.Duration(second+1)*time.Second, g.recorder.end) + g.config.ReportDelay); err != nil {
 			return err
@@ -160,8 +191,20 @@ func (g *generator) reportSeconds() error {
 		if g.config.OnSecond != nil {
 			g.config.OnSecond(report)
 		} else {
+			// A timeout belongs to a second that was printed long ago, so the line counts the failures since the previous one.
+			report.Failed = g.countFailures() - reportedFailureCount
+			reportedFailureCount += report.Failed
 			fmt.Fprintf(g.config.Progress, "%4ds %s  in flight %d\n", second+1, report.Summary, g.inFlight.Load())
 		}
 	}
 	return nil
+}
+
+func (g *generator) countFailures() (total int64) {
+	g.failureMutex.Lock()
+	defer g.failureMutex.Unlock()
+	for _, count := range g.failureCounts {
+		total += count
+	}
+	return total
 }

@@ -107,6 +107,7 @@ func (o *operation) handleResult(result *command.Result) {
 	ledger, kind := o.generator.ledger, o.request.Kind
 	switch {
 	case !result.Status.IsDefinite():
+		o.generator.abortIfDenied(result)
 		o.handleError(result.Status)
 	case kind == command.Get:
 		o.handleRead(result)
@@ -170,6 +171,7 @@ func (o *operation) handleError(status command.Status) {
 	if now >= o.getDeadline() {
 		o.record(now, failureTimeout)
 	}
+	g.hasErrors.Store(true)
 	time.AfterFunc(retryDelay, func() { o.store.Submit(&o.request, time.Now().Add(attemptTimeout), o.callback) })
 }
 
@@ -192,6 +194,7 @@ func (o *operation) record(now time.Duration, failure string) {
 		failure = failureTimeout
 	}
 	if failure != "" {
+		g.hasErrors.Store(true)
 		latency = max(latency, g.config.Timeout)
 		if failure != failureWrongAnswer && o.isStarvedByConflicts(now) {
 			failure = FailureConflictTimeout

@@ -24,3 +24,15 @@ func TestOnlyPromptRequestsMakeAConflictTimeout(t *testing.T) {
 		}
 	}
 }
+
+func TestConflictTimeoutIsAFailedOperation(t *testing.T) {
+	config := newTestConfig()
+	g := newGenerator(t.Context(), &config, nil, nil, 0)
+	o := operation{generator: g, class: classWrite, longestStep: time.Millisecond, call: invocation{time: config.Timeout}}
+	o.record(config.Timeout, failureTimeout)
+	g.recorder.collect(1)
+	summary := summarizeWindow(&config.Plan, g.recorder.timeline, 0, 1)
+	if g.failureCounts[FailureConflictTimeout] != 1 || summary.Failed != 1 || summary.Write.Succeeded != 0 || summary.Write.P50Ms < float64(config.Timeout.Milliseconds()) {
+		t.Errorf("the causes are %v and the summary is %+v, expected one failed write at the timeout", g.failureCounts, summary)
+	}
+}
