@@ -47,8 +47,6 @@ type Config struct {
 	// The node refuses new data near MemoryLimitBytes and below MinFreeDiskBytes. Zero selects
 	// the default: 90% of the container's or machine's memory, and 256 MiB.
 	MemoryLimitBytes, MinFreeDiskBytes int64
-	// SnapshotBytesPerSecond throttles all outgoing snapshots together; 0 selects 128 MiB/s.
-	SnapshotBytesPerSecond int
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger
 }
@@ -105,7 +103,7 @@ func Open(config Config) (*Node, error) {
 		disk:        newDiskQueues(),
 		applyJobs:   make(chan *replica.ApplyJob, maxQueuedApplyJobs),
 		statusLimit: semaphore.NewWeighted(1),
-		snapshots:   newSnapshotLimits(config.SnapshotBytesPerSecond),
+		snapshots:   newSnapshotLimits(),
 	}
 	if err := n.start(); err != nil {
 		return nil, errors.Join(err, store.Close())

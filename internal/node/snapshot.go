@@ -29,8 +29,9 @@ type snapshotPrefix struct {
 }
 
 const (
-	defaultSnapshotBytesPerSecond = 128 << 20
-	snapshotChunkBytes            = 32 << 10
+	// snapshotBytesPerSecond throttles all outgoing snapshots together.
+	snapshotBytesPerSecond = 128 << 20
+	snapshotChunkBytes     = 32 << 10
 	// The engine bounds the outgoing transfers.
 	maxSnapshotReceives     = 8
 	snapshotProgressTimeout = 15 * time.Second
@@ -43,9 +44,9 @@ type snapshotLimits struct {
 	receives  *semaphore.Weighted
 }
 
-func newSnapshotLimits(bytesPerSecond int) snapshotLimits {
+func newSnapshotLimits() snapshotLimits {
 	return snapshotLimits{
-		bandwidth: rate.NewLimiter(rate.Limit(cmp.Or(bytesPerSecond, defaultSnapshotBytesPerSecond)), 16*snapshotChunkBytes),
+		bandwidth: rate.NewLimiter(snapshotBytesPerSecond, 16*snapshotChunkBytes),
 		receives:  semaphore.NewWeighted(maxSnapshotReceives),
 	}
 }
