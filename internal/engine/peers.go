@@ -132,11 +132,11 @@ func (e *Engine) evaluateHealth() {
 		*current = next
 	}
 	for _, known := range e.peerList {
-		next := e.judgeNode(known.id, known.flags)
+		next := e.computePeerHealth(known.id, known.flags)
 		next.Rank = [2]int{slices.Index(ranking[quorum.Read], known.id) + 1, slices.Index(ranking[quorum.Write], known.id) + 1}
 		update(&known.health, next)
 	}
-	own := e.judgeNode(e.self, e.getOwnFlags())
+	own := e.computePeerHealth(e.self, e.getOwnFlags())
 	own.RoundTrip = 0
 	own.Isolated = !slices.ContainsFunc(e.peerList, func(known *peer) bool { return !known.health.Down })
 	if e.monitor.GetVerdict(e.self).State != health.Healthy {
@@ -149,15 +149,15 @@ func (e *Engine) evaluateHealth() {
 	}
 }
 
-func (e *Engine) judgeNode(id quorum.NodeID, flags frameFlags) replica.PeerHealth {
+func (e *Engine) computePeerHealth(id quorum.NodeID, flags frameFlags) replica.PeerHealth {
 	verdict := e.monitor.GetVerdict(id)
-	judged := replica.PeerHealth{
+	computed := replica.PeerHealth{
 		Down: verdict.State == health.Down, Suspect: verdict.State == health.Slow || verdict.State == health.Down,
 		Resigning: flags&(shuttingDownFlag|limitedFlag) != 0, Limited: flags&limitedFlag != 0,
 		OutboundCut: verdict.IsOutboundCut(), RoundTrip: verdict.RoundTrip, Flush: verdict.Flush,
 	}
 	if !e.options.Mechanisms.MoveLeaders {
-		judged.Suspect = judged.Down && !verdict.IsSettling() && e.now.Monotonic-verdict.Since >= fixedLeaderTimeout
+		computed.Suspect = computed.Down && !verdict.IsSettling() && e.now.Monotonic-verdict.Since >= fixedLeaderTimeout
 	}
-	return judged
+	return computed
 }

@@ -119,7 +119,7 @@ func (t *keyTable) deleteKey(location *keyLocation) {
 	t.shrinkPage(location.pageIndex)
 }
 
-// prepareWrite returns the page at index, unshared and with room for extraBytes.
+// prepareWrite returns the page at index, unshared and with capacity for extraBytes.
 func (t *keyTable) prepareWrite(index, extraBytes int) *page {
 	target := &t.pages[index]
 	size := len(target.data) + max(extraBytes, 0)

@@ -17,7 +17,7 @@ import (
 	"bunting.example/wqkv/internal/security"
 )
 
-// minPendingConnections leaves room for the handshakes of peers under a low client limit.
+// minPendingConnections reserves capacity for the handshakes of peers under a low client limit.
 const minPendingConnections = 1024
 
 // trackConnections applies the connection limit to listener, and the deny list until ctx ends.

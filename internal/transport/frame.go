@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// MaxFrameBytes bounds a payload. It leaves room beside the largest system shard entry.
+	// MaxFrameBytes bounds a payload. It exceeds the largest system shard entry plus the rest of its frame.
 	MaxFrameBytes = 32 << 20
 
 	headerBytes        = 8
