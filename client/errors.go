@@ -80,7 +80,7 @@ func convertError(err error) error {
 
 // checkResult returns the error that an asynchronous result stands for, if any.
 func checkResult(result *command.Result, id command.RequestID) error {
-	if router.IsFailure(result.Status) {
+	if !result.Status.IsDefinite() {
 		return buildError(result.Status, result.Message, id)
 	}
 	return nil

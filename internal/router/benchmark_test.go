@@ -40,7 +40,7 @@ func BenchmarkSubmit(b *testing.B) {
 		remaining := b.N/callerCount + 1
 		var submitNext Callback
 		submitNext = func(result *command.Result) {
-			if IsFailure(result.Status) {
+			if !result.Status.IsDefinite() {
 				b.Errorf("operation failed: %s", result.Message)
 				remaining = 0
 			}
@@ -99,7 +99,7 @@ func runOpenLoop(f *fixture, duration time.Duration) (reads, writes []time.Durat
 		pending.Add(1)
 		f.router.Submit(f.router.FindShard(request.Key), &request, time.Time{}, func(result *command.Result) {
 			defer pending.Done()
-			if IsFailure(result.Status) {
+			if !result.Status.IsDefinite() {
 				failures.Add(1)
 			}
 			mutex.Lock()

@@ -72,7 +72,7 @@ func (r *Router) DoOnShard(ctx context.Context, shard quorum.ShardID, request *c
 			<-done
 		}
 	}
-	if IsFailure(result.Status) {
+	if !result.Status.IsDefinite() {
 		return result, &Error{Status: result.Status, Message: result.Message, RequestID: getRequestID(request), Cause: ctx.Err()}
 	}
 	return result, nil

@@ -28,9 +28,6 @@ func (e *Error) Error() string {
 
 func (e *Error) Unwrap() error { return e.Cause }
 
-// IsFailure reports whether status is an error rather than an answer.
-func IsFailure(status command.Status) bool { return !status.IsDefinite() }
-
 // maxRememberedIDs bounds each generation of a requestIDSet.
 const maxRememberedIDs = 1 << 16
 

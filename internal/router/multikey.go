@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"strconv"
 	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
@@ -12,11 +11,8 @@ import (
 	"bunting.example/wqkv/internal/command"
 )
 
-// Limits of the calls that span shards.
-const (
-	MaxBatchKeys     = 10000
-	DefaultScanLimit = 1000
-)
+// MaxBatchKeys bounds the keys of one BatchGet call.
+const MaxBatchKeys = 10000
 
 const (
 	maxChunkBytes       = 4 << 20
@@ -84,7 +80,7 @@ func (r *Router) BatchGetWithin(ctx context.Context, keys []string, reserveBytes
 			return nil, ErrNotReserved
 		}
 		for index := start; index < end; index++ {
-			if result := &results[index]; IsFailure(result.Status) {
+			if result := &results[index]; !result.Status.IsDefinite() {
 				return nil, &Error{Status: result.Status, Message: fmt.Sprintf("keys[%d]: %s", index, result.Message), Cause: ctx.Err()}
 			}
 		}
@@ -122,30 +118,4 @@ func (r *Router) readChunk(ctx context.Context, keys []string, results []command
 		<-done
 	}
 	return receivedBytes.Load(), !isRefused.Load()
-}
-
-// Scan returns about limit keys (0: DefaultScanLimit) that start with prefix,
-// in hash order. The first cursor is empty, and so is nextCursor after the last
-// page. A page may be short or empty without being the last.
-func (r *Router) Scan(ctx context.Context, prefix, cursor string, limit int) (entries []command.ScanEntry, nextCursor string, err error) {
-	if limit < 0 || limit > command.MaxScanLimit {
-		return nil, "", &Error{Status: command.StatusInvalid, Message: fmt.Sprintf("limit is %d; expected 0 to %d", limit, command.MaxScanLimit)}
-	}
-	if limit == 0 {
-		limit = DefaultScanLimit
-	}
-	scan := scanCall{router: r, prefix: []byte(prefix), limit: limit}
-	if cursor != "" {
-		if scan.firstCursor, err = strconv.ParseUint(cursor, 16, 64); err != nil || len(cursor) != 16 {
-			return nil, "", &Error{Status: command.StatusInvalid, Message: "cursor is not one that Scan returned"}
-		}
-	}
-	if scan.clusterMap, err = r.LoadMap(ctx); err != nil {
-		return nil, "", err
-	}
-	merged, err := scan.run(ctx)
-	if err != nil || merged.isDone {
-		return merged.entries, "", err
-	}
-	return merged.entries, fmt.Sprintf("%016x", merged.nextCursor), nil
 }

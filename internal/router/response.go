@@ -36,7 +36,7 @@ func (r *Router) handleResponse(conn *connection, id attemptID, result *command.
 	hasNewLeader := r.applyHints(op, &answered, result, now)
 
 	var callback Callback
-	if IsFailure(result.Status) {
+	if !result.Status.IsDefinite() {
 		r.recordFailure(op, &answered, result, now)
 		p.advance(op, now)
 	} else {

@@ -84,7 +84,7 @@ func (r *Router) applyHints(op *operation, answered *attempt, result *command.Re
 	switch {
 	case op.isRead && result.Status == command.StatusRedirect && source != shardRoute.leader:
 		hint = 0 // names a replica that is ahead, not necessarily the leader
-	case hint == 0 && !op.isRead && answered.role != roleRelay && !IsFailure(result.Status):
+	case hint == 0 && !op.isRead && answered.role != roleRelay && result.Status.IsDefinite():
 		hint = source.id
 	}
 	if members := result.Members; len(members) > 0 && len(members) <= maxHintedMembers {

@@ -25,7 +25,7 @@ import (
 const (
 	DefaultTimeout     = 5 * time.Second
 	DefaultMaxInFlight = 1 << 17
-	DefaultIdleTimeout = time.Minute
+	defaultIdleTimeout = time.Minute
 )
 
 // tickInterval is the resolution of hedges, retries and deadlines.
@@ -83,7 +83,7 @@ type Router struct {
 func New(config Config) *Router {
 	config.Timeout = cmp.Or(config.Timeout, DefaultTimeout)
 	config.MaxInFlight = cmp.Or(config.MaxInFlight, DefaultMaxInFlight)
-	config.IdleTimeout = cmp.Or(config.IdleTimeout, DefaultIdleTimeout)
+	config.IdleTimeout = cmp.Or(config.IdleTimeout, defaultIdleTimeout)
 	config.Dialer.TLS = selectTLS(&config)
 	r := &Router{
 		config:      config,

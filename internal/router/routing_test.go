@@ -116,7 +116,7 @@ func TestUnreachableLeaderIsRelayed(t *testing.T) {
 		statuses := make(chan command.Status, 1)
 		f.router.SubmitRelayed(f.cluster.FindShard(testKey), buildAdd(testKey), time.Now().Add(100*time.Millisecond),
 			func(result *command.Result) { statuses <- result.Status })
-		if status := <-statuses; !IsFailure(status) || relayCount.Load() != countBefore {
+		if status := <-statuses; status.IsDefinite() || relayCount.Load() != countBefore {
 			t.Errorf("%s: a relayed write was relayed again, with status %s", name, status)
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"strconv"
 	"sync"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 )
 
 const (
+	defaultScanLimit = 1000
 	// A Scan call returns early at either bound, so that its size and duration do not
 	// depend on the values, on the round trip or on how rare the prefix is.
 	maxScanBytes    = 2 << 20
@@ -20,6 +22,32 @@ const (
 	// maxScanParallelism is the most shards that one call reads at a time.
 	maxScanParallelism = 16
 )
+
+// Scan returns about limit keys (0: defaultScanLimit) that start with prefix,
+// in hash order. The first cursor is empty, and so is nextCursor after the last
+// page. A page may be short or empty without being the last.
+func (r *Router) Scan(ctx context.Context, prefix, cursor string, limit int) (entries []command.ScanEntry, nextCursor string, err error) {
+	if limit < 0 || limit > command.MaxScanLimit {
+		return nil, "", &Error{Status: command.StatusInvalid, Message: fmt.Sprintf("limit is %d; expected 0 to %d", limit, command.MaxScanLimit)}
+	}
+	if limit == 0 {
+		limit = defaultScanLimit
+	}
+	scan := scanCall{router: r, prefix: []byte(prefix), limit: limit}
+	if cursor != "" {
+		if scan.firstCursor, err = strconv.ParseUint(cursor, 16, 64); err != nil || len(cursor) != 16 {
+			return nil, "", &Error{Status: command.StatusInvalid, Message: "cursor is not one that Scan returned"}
+		}
+	}
+	if scan.clusterMap, err = r.LoadMap(ctx); err != nil {
+		return nil, "", err
+	}
+	merged, err := scan.run(ctx)
+	if err != nil || merged.isDone {
+		return merged.entries, "", err
+	}
+	return merged.entries, fmt.Sprintf("%016x", merged.nextCursor), nil
+}
 
 // scanCall is one call of Router.Scan. A cursor is a single hash, so a page must cover
 // a contiguous range: a shard that was read ahead counts only if all before it are complete.

@@ -45,7 +45,7 @@ func (s *server) captureCurrentShard(ctx context.Context, shard quorum.ShardID) 
 	if err != nil {
 		return 0, nil, err
 	}
-	if router.IsFailure(result.Status) {
+	if !result.Status.IsDefinite() {
 		return 0, nil, &router.Error{Status: result.Status, Message: result.Message}
 	}
 	return s.node.CaptureShard(ctx, shard)

@@ -42,7 +42,7 @@ func runMix(b *testing.B, store bench.Store) {
 				request.Delta, request.MaxBalance, request.Create = 1, command.NoMaxBalance, true
 			}
 			store.Submit(request, time.Now().Add(waitTimeout), func(result *command.Result) { statuses <- result.Status })
-			if status := <-statuses; router.IsFailure(status) {
+			if status := <-statuses; !status.IsDefinite() {
 				b.Errorf("%s returned %s", request.Kind, status)
 				return
 			}

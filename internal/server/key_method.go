@@ -67,7 +67,7 @@ func (m keyMethod[Request, Response]) buildUnaryHandler(service *dataService) h2
 		requestID, deadline := parsed.RequestID, computeDeadline(call.GetDeadline(), service.timeout)
 		service.router.Submit(service.router.FindShard(parsed.Key), &parsed, deadline, func(result *command.Result) {
 			service.limiter.release()
-			if router.IsFailure(result.Status) {
+			if !result.Status.IsDefinite() {
 				failCall(call, convertRouterError(&router.Error{Status: result.Status, Message: result.Message, RequestID: requestID}))
 			} else {
 				call.Reply(any(m.buildResponse(result)).(proto.Message))
