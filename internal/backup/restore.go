@@ -32,8 +32,8 @@ const (
 )
 
 var (
-	// ErrOtherData reports a cluster with data that is not from the backup.
-	ErrOtherData = errors.New("the cluster has other data; restore into a new cluster")
+	// errOtherData reports a cluster with data that is not from the backup.
+	errOtherData = errors.New("the cluster has other data; restore into a new cluster")
 	// ErrAlreadyRestored reports that an earlier restore of this backup has finished.
 	ErrAlreadyRestored = errors.New("this backup has already been restored into the cluster; nothing was written")
 )
@@ -63,7 +63,7 @@ func (b *Backup) Restore(ctx context.Context, cluster bulk.Cluster, options Rest
 	if err != nil {
 		return summary, fmt.Errorf("the restore is incomplete; run the same command to resume it: %w", err)
 	} else if summary.ConflictCount > 0 {
-		return summary, fmt.Errorf("a client wrote %d keys during the restore, such as %q: %w", summary.ConflictCount, summary.FirstConflicts[0].Key, ErrOtherData)
+		return summary, fmt.Errorf("a client wrote %d keys during the restore, such as %q: %w", summary.ConflictCount, summary.FirstConflicts[0].Key, errOtherData)
 	}
 	_, err = accessState(ctx, cluster, command.Command{Kind: command.Put, Value: []byte(finishedPrefix + b.Manifest.Checksum), Overwrite: true})
 	return summary, err
@@ -78,7 +78,7 @@ func (b *Backup) claimCluster(ctx context.Context, cluster bulk.Cluster) error {
 	}
 	if state.Status == command.StatusNotFound {
 		err := cluster.ScanEntries(ctx, "", func(entry command.ScanEntry) error {
-			return fmt.Errorf("key %q exists: %w", entry.Key, ErrOtherData)
+			return fmt.Errorf("key %q exists: %w", entry.Key, errOtherData)
 		})
 		if err != nil {
 			return err
@@ -95,11 +95,11 @@ func (b *Backup) claimCluster(ctx context.Context, cluster bulk.Cluster) error {
 		return ErrAlreadyRestored
 	default:
 		step, checksum, _ := strings.Cut(value, " ")
-		return fmt.Errorf("a restore of backup %.12s has %s: %w", checksum, step, ErrOtherData)
+		return fmt.Errorf("a restore of backup %.12s has %s: %w", checksum, step, errOtherData)
 	}
 }
 
-// checkExistingKeys returns ErrOtherData unless the cluster's keys and values are a subset of the backup.
+// checkExistingKeys returns errOtherData unless the cluster's keys and values are a subset of the backup.
 func (b *Backup) checkExistingKeys(ctx context.Context, cluster bulk.Cluster) error {
 	var existing bulk.HashSet
 	var unmatchedCount atomic.Int64
@@ -119,7 +119,7 @@ func (b *Backup) checkExistingKeys(ctx context.Context, cluster bulk.Cluster) er
 		return nil
 	})
 	if err == nil && unmatchedCount.Load() > 0 {
-		return fmt.Errorf("%d keys were written since the restore was interrupted: %w", unmatchedCount.Load(), ErrOtherData)
+		return fmt.Errorf("%d keys were written since the restore was interrupted: %w", unmatchedCount.Load(), errOtherData)
 	}
 	return err
 }

@@ -23,10 +23,11 @@ const (
 	mapFetchInterval = 50 * time.Millisecond
 )
 
-// ErrForeignMap reports a cluster map of another cluster, or one that does not name this node.
-var ErrForeignMap = errors.New("cluster map does not belong to this node")
+// errForeignMap reports a cluster map of another cluster, or one that does not name this node.
+var errForeignMap = errors.New("cluster map does not belong to this node")
 
-var errNotInitialized = errors.New("node has no cluster map: run `wqkv init`, or `wqkv node add` to join a cluster")
+// ErrNotInitialized reports a node without a cluster map.
+var ErrNotInitialized = errors.New("node is not initialized: run `wqkv init`, or `wqkv node add` for an existing cluster")
 
 // encodedMap keeps the encoding, so that serving the map to many clients costs no CPU.
 type encodedMap struct {
@@ -60,13 +61,13 @@ func (n *Node) AdoptMap(next *placement.Map) error {
 	defer n.maps.adoptMutex.Unlock()
 	switch current := n.ClusterMap(); {
 	case next.ClusterName != n.config.ClusterName:
-		return fmt.Errorf("%w: its cluster name is %q, expected %q", ErrForeignMap, next.ClusterName, n.config.ClusterName)
+		return fmt.Errorf("%w: its cluster name is %q, expected %q", errForeignMap, next.ClusterName, n.config.ClusterName)
 	case current != nil && next.ClusterID != current.ClusterID:
-		return fmt.Errorf("%w: its cluster ID is %x, expected %x", ErrForeignMap, next.ClusterID, current.ClusterID)
+		return fmt.Errorf("%w: its cluster ID is %x, expected %x", errForeignMap, next.ClusterID, current.ClusterID)
 	case current != nil && next.Version <= current.Version:
 		return nil
 	case next.FindNode(n.id) == nil:
-		return fmt.Errorf("%w: version %d has no node %q", ErrForeignMap, next.Version, n.config.Name)
+		return fmt.Errorf("%w: version %d has no node %q", errForeignMap, next.Version, n.config.Name)
 	}
 	adopted := &encodedMap{next, next.Encode()}
 	if err := n.store.SaveClusterMap(adopted.encoded); err != nil {
@@ -160,7 +161,7 @@ func (n *Node) fetchMap(source *placement.Node) error {
 func (n *Node) serveMap(writer http.ResponseWriter) {
 	current := n.maps.current.Load()
 	if current == nil {
-		http.Error(writer, errNotInitialized.Error(), http.StatusServiceUnavailable)
+		http.Error(writer, ErrNotInitialized.Error(), http.StatusServiceUnavailable)
 		return
 	}
 	writer.Header().Set("Content-Type", "application/octet-stream")

@@ -195,8 +195,8 @@ func TestMapSpreadsAndRemovedNodeIsRefused(t *testing.T) {
 	requireNoError(t, added.AdoptMap(grown))
 	foreign := *shrunk
 	foreign.ClusterID, foreign.Version = 43, 100
-	if err := added.AdoptMap(&foreign); !errors.Is(err, ErrForeignMap) || added.ClusterMap().Version != shrunk.Version {
-		t.Fatalf("error is %v and map version %d, expected ErrForeignMap and %d", err, added.ClusterMap().Version, shrunk.Version)
+	if err := added.AdoptMap(&foreign); !errors.Is(err, errForeignMap) || added.ClusterMap().Version != shrunk.Version {
+		t.Fatalf("error is %v and map version %d, expected errForeignMap and %d", err, added.ClusterMap().Version, shrunk.Version)
 	}
 
 	valid := c.nodes[0].buildPeerHeader(added.name).Get(identityHeader)

@@ -55,7 +55,7 @@ func checkRequest(request *wire.Request, decoded *command.Command, access Access
 		return checked, buildRefusal(command.StatusInvalid, "%v", err)
 	}
 	if clusterMap == nil {
-		return checked, buildRefusal(command.StatusUnavailable, "%v", errNotInitialized)
+		return checked, buildRefusal(command.StatusUnavailable, "%v", ErrNotInitialized)
 	}
 	checked = clientRequest{
 		replyTarget: replyTarget{id: request.ID, kind: decoded.Kind},

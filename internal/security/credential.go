@@ -12,9 +12,9 @@ import (
 	"time"
 )
 
-// NodeServerName is a DNS name in every node certificate and in no client certificate.
+// nodeServerName is a DNS name in every node certificate and in no client certificate.
 // wqkv's own dialers verify it instead of the host, so a node can change its address.
-const NodeServerName = "node.wqkv.internal"
+const nodeServerName = "node.wqkv.internal"
 
 // reloadInterval is the shortest time between two reads of the files.
 const reloadInterval = time.Second
@@ -57,7 +57,7 @@ func (m *material) verifyNodeChain(chain []*x509.Certificate) error {
 	if len(chain) == 0 {
 		return errors.New("the node presented no certificate")
 	}
-	options := x509.VerifyOptions{Roots: m.roots, DNSName: NodeServerName, Intermediates: x509.NewCertPool()}
+	options := x509.VerifyOptions{Roots: m.roots, DNSName: nodeServerName, Intermediates: x509.NewCertPool()}
 	for _, intermediate := range chain[1:] {
 		options.Intermediates.AddCert(intermediate)
 	}
@@ -87,8 +87,8 @@ type Credential struct {
 	loadedAt time.Time
 }
 
-// LoadClientCredential loads the credential of a client.
-func LoadClientCredential(files Files) (*Credential, error) {
+// loadClientCredential loads the credential of a client.
+func loadClientCredential(files Files) (*Credential, error) {
 	return newCredential(files.load, slog.Default())
 }
 
@@ -176,7 +176,7 @@ func LoadClientConfig(files Files) (*tls.Config, error) {
 	if !files.IsSet() {
 		return nil, nil
 	}
-	credential, err := LoadClientCredential(files)
+	credential, err := loadClientCredential(files)
 	if err != nil {
 		return nil, err
 	}

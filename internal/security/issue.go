@@ -159,7 +159,7 @@ func (s Subject) buildTemplate(validity time.Duration) *x509.Certificate {
 		return template
 	}
 	template.ExtKeyUsage = append(template.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
-	hosts := append([]string{NodeServerName, "localhost", "127.0.0.1", "::1"}, s.Hosts...)
+	hosts := append([]string{nodeServerName, "localhost", "127.0.0.1", "::1"}, s.Hosts...)
 	slices.Sort(hosts)
 	for _, host := range slices.Compact(hosts) {
 		if address := net.ParseIP(host); address != nil {

@@ -130,7 +130,7 @@ func TestCreateCertificatesProtectsExistingFiles(t *testing.T) {
 		"invalid":        {Name: "../n2", Role: RoleNode},
 		"without a port": {Name: "n2", Role: RoleNode, Hosts: []string{"192.0.2.2:7400"}},
 		"no valid role":  {Name: "n2"},
-		"cannot have":    {Name: "n2", Role: RoleRead, Hosts: []string{NodeServerName}},
+		"cannot have":    {Name: "n2", Role: RoleRead, Hosts: []string{nodeServerName}},
 	} {
 		if err := CreateCertificates(IssueOptions{Directory: directory, Subjects: []Subject{subject}}); err == nil || !strings.Contains(err.Error(), substring) {
 			t.Errorf("subject %+v: error %v, expected %q", subject, err, substring)

@@ -7,6 +7,7 @@ import (
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
 	"bunting.example/wqkv/internal/engine"
 	"bunting.example/wqkv/internal/metrics"
+	"bunting.example/wqkv/internal/node"
 	"bunting.example/wqkv/internal/placement"
 )
 
@@ -55,7 +56,7 @@ func (s *server) countLedShardsBelowMargin(status *engine.Status, settings place
 func (s *server) getStatusWithShards(ctx context.Context) (*wqkvv1.ClusterStatus, error) {
 	clusterMap := s.node.ClusterMap()
 	if clusterMap == nil {
-		return nil, errNotInitialized
+		return nil, node.ErrNotInitialized
 	}
 	return s.collectStatus(ctx, clusterMap).summarize(true), nil
 }

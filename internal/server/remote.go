@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"bunting.example/wqkv/api/wqkv/v1/wqkvv1connect"
+	"bunting.example/wqkv/internal/node"
 	"bunting.example/wqkv/internal/placement"
 	"bunting.example/wqkv/internal/quorum"
 )
@@ -51,13 +52,11 @@ func (s *server) buildClient(address string) wqkvv1connect.AdminClient {
 	return wqkvv1connect.NewAdminClient(s.adminClient, scheme+address, connect.WithReadMaxBytes(maxAdminResponseBytes))
 }
 
-var errNotInitialized = errors.New("node is not initialized: run `wqkv init`, or `wqkv node add` for an existing cluster")
-
 func (s *server) getMap() (*placement.Map, error) {
 	if clusterMap := s.node.ClusterMap(); clusterMap != nil {
 		return clusterMap, nil
 	}
-	return nil, connect.NewError(connect.CodeUnavailable, errNotInitialized)
+	return nil, connect.NewError(connect.CodeUnavailable, node.ErrNotInitialized)
 }
 
 // findNode returns the node called name, unless it is unknown or removed.

@@ -51,7 +51,7 @@ func Pipe() (*Conn, *Conn) {
 
 // Send copies payload into the send queue and never blocks. It returns false, and sends
 // nothing of payload, if the connection is closed, the queue is full or payload
-// exceeds MaxFrameBytes.
+// exceeds maxFrameBytes.
 func (c *Conn) Send(payload []byte) bool {
 	if c.polled != nil {
 		return c.polled.sendFrame(payload)
@@ -65,7 +65,7 @@ func (c *Conn) Send(payload []byte) bool {
 // Write is Send for a caller that has a goroutine to block, which saves a wake-up. It has
 // one caller, which never uses Send. After an error the connection is closed.
 func (c *Conn) Write(payload []byte) bool {
-	if c.network == nil || len(payload) > MaxFrameBytes {
+	if c.network == nil || len(payload) > maxFrameBytes {
 		return c.Send(payload)
 	}
 	frame := appendFrame(c.writeBuffer, payload, computeChecksum(payload))

@@ -101,11 +101,11 @@ func TestContextEndsHandshakeWithSilentServer(t *testing.T) {
 
 func TestSendRefusesWholeFrames(t *testing.T) {
 	sender, receiver := Pipe()
-	large := make([]byte, MaxFrameBytes+1)
+	large := make([]byte, maxFrameBytes+1)
 	if sender.Send(large) || !sender.Send(large[1:]) || sender.Send(large[1:]) || !sender.Send([]byte("last")) {
 		t.Fatal("expected refusals for the oversized frame and for the one that overflows the queue")
 	}
-	for _, expected := range []int{MaxFrameBytes, len("last")} {
+	for _, expected := range []int{maxFrameBytes, len("last")} {
 		if payload, err := receiver.Receive(); err != nil || len(payload) != expected {
 			t.Fatalf("received %d bytes, error %v; expected %d bytes", len(payload), err, expected)
 		}

@@ -14,8 +14,8 @@ import (
 )
 
 const (
-	// MaxFrameBytes bounds a payload. It exceeds the largest system shard entry plus the rest of its frame.
-	MaxFrameBytes = 32 << 20
+	// maxFrameBytes bounds a payload. It exceeds the largest system shard entry plus the rest of its frame.
+	maxFrameBytes = 32 << 20
 
 	headerBytes        = 8
 	initialBufferBytes = 2 << 10
@@ -25,7 +25,7 @@ const (
 	shrinkAfterUses = 16
 )
 
-// ErrMalformedFrame reports a frame with a wrong checksum or a length above MaxFrameBytes.
+// ErrMalformedFrame reports a frame with a wrong checksum or a length above maxFrameBytes.
 var ErrMalformedFrame = errors.New("malformed frame")
 
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
@@ -72,8 +72,8 @@ func (r *frameReader) readFrame() ([]byte, error) {
 		return nil, err
 	}
 	length := binary.LittleEndian.Uint32(r.buffer[r.offset:])
-	if length > MaxFrameBytes {
-		return nil, fmt.Errorf("%w: length %d exceeds the limit of %d bytes", ErrMalformedFrame, length, MaxFrameBytes)
+	if length > maxFrameBytes {
+		return nil, fmt.Errorf("%w: length %d exceeds the limit of %d bytes", ErrMalformedFrame, length, maxFrameBytes)
 	}
 	size := headerBytes + int(length)
 	if err := r.fillBuffer(size); err != nil {

@@ -75,8 +75,8 @@ func TestReadBufferShrinksAfterLargeFrame(t *testing.T) {
 // FuzzFrameReader checks that accepted frames re-encode to the input, and that memory follows received bytes.
 func FuzzFrameReader(f *testing.F) {
 	f.Add(encodeFrames([]byte("first"), nil, []byte("second")))
-	f.Add(append(binary.LittleEndian.AppendUint32(nil, MaxFrameBytes), "checksum and a short payload"...))
-	f.Add(append(binary.LittleEndian.AppendUint32(nil, MaxFrameBytes+1), "checksum"...))
+	f.Add(append(binary.LittleEndian.AppendUint32(nil, maxFrameBytes), "checksum and a short payload"...))
+	f.Add(append(binary.LittleEndian.AppendUint32(nil, maxFrameBytes+1), "checksum"...))
 	f.Fuzz(func(t *testing.T, stream []byte) {
 		reader := frameReader{source: bytes.NewReader(stream)}
 		var accepted []byte

@@ -41,7 +41,7 @@ func (c *Conn) Attach(poller *poll.Poller) {
 func (s *polledStream) sendFrame(payload []byte) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if len(payload) > MaxFrameBytes || s.topQueue.CountQueuedBytes()+headerBytes+len(payload) > MaxQueuedBytes {
+	if len(payload) > maxFrameBytes || s.topQueue.CountQueuedBytes()+headerBytes+len(payload) > MaxQueuedBytes {
 		return false
 	}
 	s.frame = appendFrame(s.frame, payload, computeChecksum(payload))

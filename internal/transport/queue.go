@@ -7,7 +7,7 @@ import (
 )
 
 // MaxQueuedBytes bounds the frames that wait to be written on one connection.
-const MaxQueuedBytes = 2 * MaxFrameBytes
+const MaxQueuedBytes = 2 * maxFrameBytes
 
 // sendQueue holds encoded frames for one consumer, which takes all of them at once.
 // That is the whole batching mechanism: a batch is what arrived during the last write.
@@ -32,7 +32,7 @@ func newSendQueue() *sendQueue {
 }
 
 func (q *sendQueue) pushFrame(payload []byte) bool {
-	if len(payload) > MaxFrameBytes {
+	if len(payload) > maxFrameBytes {
 		return false
 	}
 	checksum := computeChecksum(payload)
