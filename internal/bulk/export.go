@@ -36,7 +36,7 @@ func encodeRows(output io.Writer, format Format, produce func(encode func(key, v
 	if format == FormatJSONLines {
 		encoder := json.NewEncoder(buffered)
 		encoder.SetEscapeHTML(false)
-		if err := produce(func(key, value []byte) error { return encoder.Encode(buildJSONRow(key, value)) }); err != nil {
+		if err := produce(func(key, value []byte) error { return encoder.Encode(jsonRow{string(key), BuildJSONValue(value)}) }); err != nil {
 			return err
 		}
 		return buffered.Flush()
@@ -56,18 +56,24 @@ func encodeRows(output io.Writer, format Format, produce func(encode func(key, v
 	return buffered.Flush()
 }
 
-// jsonRow holds an amount as a string, which parsers with floating-point numbers keep exact.
-type jsonRow struct {
-	Key         string  `json:"key"`
+// JSONValue holds a value as text if it is UTF-8, and otherwise in base64.
+type JSONValue struct {
 	Value       *string `json:"value,omitempty"`
 	ValueBase64 []byte  `json:"value_base64,omitempty"`
 }
 
-func buildJSONRow(key, value []byte) jsonRow {
+// BuildJSONValue returns the form of value in exports and command output.
+func BuildJSONValue(value []byte) JSONValue {
 	if utf8.Valid(value) {
-		return jsonRow{Key: string(key), Value: new(string(value))}
+		return JSONValue{Value: new(string(value))}
 	}
-	return jsonRow{Key: string(key), ValueBase64: value}
+	return JSONValue{ValueBase64: value}
+}
+
+// jsonRow holds an amount as a string, which parsers with floating-point numbers keep exact.
+type jsonRow struct {
+	Key string `json:"key"`
+	JSONValue
 }
 
 func buildCSVRow(key, value string) []string {

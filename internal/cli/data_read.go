@@ -5,37 +5,24 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
-	"unicode/utf8"
 
 	"github.com/spf13/cobra"
 
 	"bunting.example/wqkv/client"
+	"bunting.example/wqkv/internal/bulk"
 )
-
-// jsonValue holds a value as text if it is UTF-8, and otherwise in base64.
-type jsonValue struct {
-	Value       *string `json:"value,omitempty"`
-	ValueBase64 []byte  `json:"value_base64,omitempty"`
-}
-
-func buildJSONValue(value []byte) jsonValue {
-	if utf8.Valid(value) {
-		return jsonValue{Value: new(string(value))}
-	}
-	return jsonValue{ValueBase64: value}
-}
 
 type jsonEntry struct {
 	Key   string `json:"key"`
 	Found bool   `json:"found"`
-	jsonValue
+	bulk.JSONValue
 	Version uint64 `json:"version"`
 }
 
 func buildJSONEntry(entry client.Entry) jsonEntry {
 	result := jsonEntry{Key: entry.Key, Found: entry.Found, Version: entry.Version}
 	if entry.Found {
-		result.jsonValue = buildJSONValue(entry.Value)
+		result.JSONValue = bulk.BuildJSONValue(entry.Value)
 	}
 	return result
 }

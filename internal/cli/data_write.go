@@ -10,13 +10,14 @@ import (
 	"github.com/spf13/cobra"
 
 	"bunting.example/wqkv/client"
+	"bunting.example/wqkv/internal/bulk"
 )
 
 type jsonWriteResult struct {
 	Applied bool          `json:"applied"`
 	Reason  client.Reason `json:"reason,omitempty"`
 	Balance *int64        `json:"balance,omitempty"`
-	jsonValue
+	bulk.JSONValue
 	Version   uint64           `json:"version"`
 	RequestID client.RequestID `json:"request_id"`
 }
@@ -121,7 +122,7 @@ func newPutCommand() *cobra.Command {
 			return store.Put(ctx, request)
 		}, func(result client.WriteResult, report *jsonWriteResult) {
 			if !result.Applied && result.Version != 0 {
-				report.jsonValue = buildJSONValue(result.Value)
+				report.JSONValue = bulk.BuildJSONValue(result.Value)
 			}
 		})
 	}
