@@ -13,6 +13,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"bunting.example/wqkv/internal/command"
+	"bunting.example/wqkv/internal/timeutil"
 )
 
 const (
@@ -93,7 +94,7 @@ func awaitGenerators(ctx context.Context, config *Config) error {
 		} else if !isRetriable(result.Status) {
 			return fmt.Errorf("%v %q: %v: %s", request.Kind, request.Key, result.Status, result.Message)
 		}
-		if sleepContext(ctx, 100*time.Millisecond) != nil {
+		if !timeutil.Sleep(ctx, 100*time.Millisecond) {
 			return context.Cause(ctx)
 		}
 	}
