@@ -18,6 +18,7 @@ import (
 	"bunting.example/wqkv/internal/bulk"
 	"bunting.example/wqkv/internal/placement"
 	"bunting.example/wqkv/internal/quorum"
+	"bunting.example/wqkv/internal/timeutil"
 )
 
 const (
@@ -69,7 +70,7 @@ func (d *downloader) downloadShard(ctx context.Context, shardIndex int, path str
 			return ShardFile{}, fmt.Errorf("copy shard %d from node %s: %w", shard, node.Name, err)
 		}
 		d.updatePenalty(node.ID, func(penalty time.Duration) time.Duration { return penalty + 2*idleTimeout })
-		_ = bulk.Sleep(ctx, bulk.ComputeBackoff(failureCount)) // the loop condition checks ctx
+		timeutil.Sleep(ctx, bulk.ComputeBackoff(failureCount)) // the loop condition checks ctx
 	}
 	return ShardFile{}, context.Cause(ctx)
 }

@@ -10,6 +10,7 @@ import (
 	"bunting.example/wqkv/internal/bulk"
 	"bunting.example/wqkv/internal/command"
 	"bunting.example/wqkv/internal/quorum"
+	"bunting.example/wqkv/internal/timeutil"
 )
 
 const (
@@ -42,8 +43,8 @@ func (b *Backup) waitForHorizon(ctx context.Context) error {
 	}
 	horizon := time.UnixMilli(horizonMs)
 	for total := time.Until(horizon); time.Now().Before(horizon); {
-		if err := bulk.Sleep(ctx, min(time.Until(horizon), time.Second)); err != nil {
-			return err
+		if !timeutil.Sleep(ctx, min(time.Until(horizon), time.Second)) {
+			return context.Cause(ctx)
 		}
 		b.progress("waiting until "+horizon.Format(time.DateTime)+", the time of the newest request ID", 1-max(time.Until(horizon), 0).Seconds()/total.Seconds())
 	}

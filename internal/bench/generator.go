@@ -14,6 +14,7 @@ import (
 
 	"bunting.example/wqkv/client"
 	"bunting.example/wqkv/internal/command"
+	"bunting.example/wqkv/internal/timeutil"
 )
 
 const (
@@ -92,7 +93,7 @@ func (g *generator) generateLoad() error {
 // watchCredential reads a key after errors that can hide a revoked credential,
 // such as the resends of an unknown write, which stay unknown.
 func (g *generator) watchCredential() {
-	for sleepContext(g.ctx, time.Second) == nil {
+	for timeutil.Sleep(g.ctx, time.Second) {
 		if g.hasErrors.Swap(false) {
 			result := execute(g.stores[0], &command.Command{Kind: command.Get, Key: g.config.appendKey(nil, 0)})
 			g.abortIfDenied(&result)
@@ -107,15 +108,8 @@ func (g *generator) abortIfDenied(result *command.Result) {
 }
 
 func (g *generator) sleepUntil(wakeTime time.Duration) error {
-	return sleepContext(g.ctx, wakeTime-g.ledger.getTime())
-}
-
-func sleepContext(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-time.After(duration):
-	case <-ctx.Done():
-	}
-	return ctx.Err()
+	timeutil.Sleep(g.ctx, wakeTime-g.ledger.getTime())
+	return g.ctx.Err()
 }
 
 func (g *generator) startStream(group *errgroup.Group, totalRate float64, isHot bool) {

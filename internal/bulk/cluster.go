@@ -8,6 +8,7 @@ import (
 
 	"bunting.example/wqkv/internal/command"
 	"bunting.example/wqkv/internal/router"
+	"bunting.example/wqkv/internal/timeutil"
 )
 
 // Cluster is a connection with a retry policy. Router must have loaded its map.
@@ -31,16 +32,6 @@ func ComputeBackoff(failureCount int) time.Duration {
 	return limit/2 + rand.N(limit/2)
 }
 
-// Sleep waits for delay, or returns the cause of the end of ctx.
-func Sleep(ctx context.Context, delay time.Duration) error {
-	select {
-	case <-time.After(delay):
-		return nil
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	}
-}
-
 // RetryCall repeats an idempotent call of the router until it has an answer or RetryTimeout has passed.
 func (c Cluster) RetryCall(ctx context.Context, call func() error) error {
 	deadline := time.Now().Add(c.RetryTimeout)
@@ -49,8 +40,8 @@ func (c Cluster) RetryCall(ctx context.Context, call func() error) error {
 		if failure, isFailure := errors.AsType[*router.Error](err); !isFailure || !isTransient(failure.Status) || time.Now().After(deadline) {
 			return err
 		}
-		if err := Sleep(ctx, ComputeBackoff(failureCount)); err != nil {
-			return err
+		if !timeutil.Sleep(ctx, ComputeBackoff(failureCount)) {
+			return context.Cause(ctx)
 		}
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"bunting.example/wqkv/internal/engine"
 	"bunting.example/wqkv/internal/node"
 	"bunting.example/wqkv/internal/quorum"
+	"bunting.example/wqkv/internal/timeutil"
 )
 
 const reweightTimeout = 8 * time.Second
@@ -119,7 +120,7 @@ func (s *server) Reweight(ctx context.Context, request *connect.Request[wqkvv1.R
 	}
 	message := &wqkvv1.ReweightRequest{Target: &wqkvv1.ReweightRequest_Shard{Shard: uint32(shard)}, Members: request.Msg.Members, Local: true}
 	var refusal error
-	for trying := true; trying; trying = waitForRetry(ctx) {
+	for trying := true; trying; trying = timeutil.Sleep(ctx, retryInterval) {
 		leader, err := s.connectToLeader(ctx, shard)
 		if err != nil && refusal == nil {
 			return nil, err

@@ -11,6 +11,7 @@ import (
 	"bunting.example/wqkv/api/wqkv/v1/wqkvv1connect"
 	"bunting.example/wqkv/internal/placement"
 	"bunting.example/wqkv/internal/quorum"
+	"bunting.example/wqkv/internal/timeutil"
 )
 
 const leaderSearchTimeout = 4 * time.Second
@@ -56,7 +57,7 @@ func (s *server) findLeader(ctx context.Context, shard quorum.ShardID) (*wqkvv1.
 func (s *server) pollReplica(ctx context.Context, address string, shard quorum.ShardID, reports chan<- *wqkvv1.ShardStatus) {
 	client := s.buildClient(address)
 	message := &wqkvv1.ShowShardRequest{Target: &wqkvv1.ShowShardRequest_Shard{Shard: uint32(shard)}, Local: true}
-	for polling := true; polling; polling = waitForRetry(ctx) {
+	for polling := true; polling; polling = timeutil.Sleep(ctx, retryInterval) {
 		callContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), leaderSearchTimeout)
 		response, err := client.ShowShard(callContext, connect.NewRequest(message))
 		cancel()

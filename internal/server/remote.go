@@ -140,16 +140,6 @@ func joinErrors(callErrors []error) error {
 	return connect.NewError(connect.CodeOf(failures[0]), fmt.Errorf("%d of %d nodes failed: %w", len(failures), len(callErrors), summary))
 }
 
-// waitForRetry reports false if ctx ends within retryInterval.
-func waitForRetry(ctx context.Context) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(retryInterval):
-		return true
-	}
-}
-
 func (s *server) resolveNodeName(name string) (quorum.NodeID, error) {
 	clusterMap, err := s.getMap()
 	if err != nil {

@@ -17,8 +17,8 @@ import (
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
 	"bunting.example/wqkv/internal/devcluster"
 	"bunting.example/wqkv/internal/security"
+	"bunting.example/wqkv/internal/timeutil"
 	"bunting.example/wqkv/test/harness"
-	"bunting.example/wqkv/test/workload"
 )
 
 type options struct {
@@ -146,7 +146,7 @@ func (o *options) runRemote(ctx context.Context) error {
 	}
 	report, err := harness.NewRemote(strings.Split(o.endpoints, ","), tlsConfig).RecordRun(ctx, o.run, func(run *harness.Run) error {
 		log.Printf("recording for %v; heal all faults by then", o.duration)
-		workload.Sleep(ctx, o.duration)
+		timeutil.Sleep(ctx, o.duration)
 		return run.WaitForProgress(ctx)
 	})
 	if report.LongestStall > o.maxStall {

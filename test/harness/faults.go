@@ -11,7 +11,7 @@ import (
 
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
 	"bunting.example/wqkv/internal/devcluster"
-	"bunting.example/wqkv/test/workload"
+	"bunting.example/wqkv/internal/timeutil"
 )
 
 // FaultKind names a fault of one node, or of the whole cluster.
@@ -137,7 +137,7 @@ func (r *faultRound) rollBackDisk(ctx context.Context, kind FaultKind, victim de
 	}); err != nil {
 		return err
 	}
-	workload.Sleep(ctx, r.holdTime)
+	timeutil.Sleep(ctx, r.holdTime)
 	if kind == RestoreCopy {
 		return r.replaceDisk(ctx, victim, image.RestoreAsCopy)
 	}
@@ -155,7 +155,7 @@ func (r *faultRound) splitCluster(ctx context.Context) error {
 	}
 	err := split.applySettings(ctx)
 	// Longer than an attempt's timeout, so that writes are refused.
-	workload.Sleep(ctx, 3*time.Second)
+	timeutil.Sleep(ctx, 3*time.Second)
 	return err // the round's own settings replace the split
 }
 

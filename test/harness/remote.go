@@ -16,6 +16,7 @@ import (
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
 	"bunting.example/wqkv/api/wqkv/v1/wqkvv1connect"
 	"bunting.example/wqkv/internal/placement"
+	"bunting.example/wqkv/internal/timeutil"
 	"bunting.example/wqkv/internal/transport"
 	"bunting.example/wqkv/internal/wire"
 	"bunting.example/wqkv/test/workload"
@@ -63,7 +64,7 @@ func WaitUntil(ctx context.Context, check func(ctx context.Context) error) error
 		if deadline, _ := ctx.Deadline(); lastErr == nil || time.Until(deadline) > adminTimeout {
 			lastErr = err
 		}
-		if !workload.Sleep(ctx, pollInterval) {
+		if !timeutil.Sleep(ctx, pollInterval) {
 			return fmt.Errorf("%w: %w", context.Cause(ctx), lastErr)
 		}
 	}

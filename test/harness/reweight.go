@@ -12,7 +12,7 @@ import (
 
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
 	"bunting.example/wqkv/internal/placement"
-	"bunting.example/wqkv/test/workload"
+	"bunting.example/wqkv/internal/timeutil"
 )
 
 // reweightWorkerCount keeps changes going while some calls wait for a failed node.
@@ -26,7 +26,7 @@ func (r *Remote) forceReweights(ctx context.Context, clusterMap *placement.Map, 
 	for index := range uint64(reweightWorkerCount) {
 		random := rand.New(rand.NewPCG(seed, ^index))
 		workers.Go(func() {
-			for workload.Sleep(ctx, time.Duration(random.Int64N(int64(2*reweightWorkerCount*interval)))) {
+			for timeutil.Sleep(ctx, time.Duration(random.Int64N(int64(2*reweightWorkerCount*interval)))) {
 				if r.reweightShard(ctx, clusterMap, random) == nil {
 					committedCount.Add(1)
 				}

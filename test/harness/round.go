@@ -14,7 +14,7 @@ import (
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
 	"bunting.example/wqkv/internal/devcluster"
 	"bunting.example/wqkv/internal/quorum"
-	"bunting.example/wqkv/test/workload"
+	"bunting.example/wqkv/internal/timeutil"
 )
 
 // InjectFaults injects each of kinds once, in a seeded order, and repeats that until minDuration has passed.
@@ -58,7 +58,7 @@ func (l *Local) runFaultRound(ctx context.Context, run *Run, kind FaultKind, ran
 		}
 	}
 	progressDelay := time.Since(injectedTime)
-	workload.Sleep(ctx, round.holdTime)
+	timeutil.Sleep(ctx, round.holdTime)
 	err = errors.Join(err, round.healFaults(ctx))
 	healedTime := time.Now()
 	if err = errors.Join(err, l.WaitForRecovery(ctx)); err != nil {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"bunting.example/wqkv/client"
+	"bunting.example/wqkv/internal/timeutil"
 	"bunting.example/wqkv/test/history"
 )
 
@@ -62,7 +63,7 @@ func (s *session) executeRequest(ctx context.Context, request history.Request) h
 	s.sendAttempt(ctx, &operation, s.driver, timeout)
 	for isResendable && operation.Outcome == history.Unknown && ctx.Err() == nil {
 		if len(operation.Failures) > 1 {
-			Sleep(ctx, retryDelay)
+			timeutil.Sleep(ctx, retryDelay)
 		}
 		s.sendAttempt(ctx, &operation, s.selectDriver(), s.config.Timeout)
 	}
@@ -114,7 +115,7 @@ func (s *session) repeatUntilAnswered(ctx context.Context, request history.Reque
 		if operation.Outcome == history.Answered {
 			return nil
 		}
-		if !Sleep(ctx, retryDelay) {
+		if !timeutil.Sleep(ctx, retryDelay) {
 			return fmt.Errorf("%s %s: %w; last errors: %+v", request.Kind, request.Key, context.Cause(ctx), operation.Failures[max(len(operation.Failures)-3, 0):])
 		}
 	}

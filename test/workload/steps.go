@@ -6,6 +6,7 @@ import (
 	"math"
 	"time"
 
+	"bunting.example/wqkv/internal/timeutil"
 	"bunting.example/wqkv/test/history"
 )
 
@@ -25,7 +26,7 @@ const (
 // runSteps starts steps at multiples of one period in every session, so that they overlap even at a low rate.
 func (s *session) runSteps(stepContext, ctx context.Context) {
 	period := max(time.Duration(s.config.ClientCount)*time.Second/time.Duration(s.config.Rate), 1)
-	for Sleep(stepContext, period-s.getElapsed()%period) {
+	for timeutil.Sleep(stepContext, period-s.getElapsed()%period) {
 		s.stepCount.Add(1)
 		key := s.selectKey(registerInfix)
 		write := history.Request{Key: key, Overwrite: s.random.IntN(4) == 0}

@@ -211,13 +211,3 @@ func (w *Workload) Close() {
 		httpClient.CloseIdleConnections()
 	}
 }
-
-// Sleep returns true after duration, or false once ctx ends.
-func Sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(duration):
-		return ctx.Err() == nil
-	}
-}
