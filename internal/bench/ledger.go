@@ -53,6 +53,8 @@ type ledger struct {
 	violations Violations
 	// excluded holds accounts that the workload must not touch; read-only after the load.
 	excluded map[int]bool
+	// unresolvedIndexes holds the keys whose balance is unknown, because the outcome of a write is.
+	unresolvedIndexes sync.Map
 }
 
 func newLedger(plan *Plan, historyLimit int) *ledger {

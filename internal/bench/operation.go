@@ -164,7 +164,7 @@ func (o *operation) handleError(status command.Status) {
 	}
 	now := g.ledger.getTime()
 	if !isRetriable(status) || now > o.getDeadline()+resolveTimeout || g.ctx.Err() != nil {
-		g.unresolvedCount.Add(1)
+		o.noteUnresolved()
 		o.finish(command.StatusUnknown.String())
 		return
 	}
@@ -173,6 +173,11 @@ func (o *operation) handleError(status command.Status) {
 	}
 	g.hasErrors.Store(true)
 	time.AfterFunc(retryDelay, func() { o.store.Submit(&o.request, time.Now().Add(attemptTimeout), o.callback) })
+}
+
+func (o *operation) noteUnresolved() {
+	o.generator.unresolvedCount.Add(1)
+	o.generator.ledger.unresolvedIndexes.Store(o.call.index, nil)
 }
 
 // isStarvedByConflicts reports that the timeout was used up by requests of at most a tenth of it each,

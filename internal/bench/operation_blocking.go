@@ -27,7 +27,7 @@ func (o *operation) runUpdate() {
 		return g.config.appendValue(nil, g.config.KeyCount, balance+1), nil
 	})
 	if isUnknown {
-		g.unresolvedCount.Add(1)
+		o.noteUnresolved()
 	}
 	if err != nil {
 		o.finish(failureUpdate)

@@ -112,11 +112,8 @@ func buildReport(results []*Result, windows []Window) (Report, error) {
 		Workload: plan.Workload, KeyCount: plan.KeyCount, StartedAt: results[0].StartAt.Add(plan.WarmUp).UTC(),
 		DurationSeconds: plan.Duration.Seconds(), FailureCounts: map[string]int64{},
 	}
-	timeline := make([]Second, countSeconds(plan.Duration))
+	timeline := mergeTimelines(results, 0, countSeconds(plan.Duration))
 	for _, result := range results {
-		for second := range min(len(result.Timeline), len(timeline)) {
-			timeline[second].Merge(&result.Timeline[second])
-		}
 		for cause, count := range result.FailureCounts {
 			report.FailureCounts[cause] += count
 		}
@@ -183,11 +180,16 @@ func (s Summary) String() string {
 
 // SummarizeInterval describes seconds [fromSecond, toSecond) of one run's results, without verifying them.
 func SummarizeInterval(results []*Result, fromSecond, toSecond int) Summary {
+	return summarizeWindow(&results[0].Plan, mergeTimelines(results, fromSecond, toSecond), fromSecond, toSecond)
+}
+
+// mergeTimelines leaves the seconds before fromSecond empty.
+func mergeTimelines(results []*Result, fromSecond, toSecond int) []Second {
 	timeline := make([]Second, toSecond)
 	for _, result := range results {
 		for second := fromSecond; second < min(len(result.Timeline), toSecond); second++ {
 			timeline[second].Merge(&result.Timeline[second])
 		}
 	}
-	return summarizeWindow(&results[0].Plan, timeline, fromSecond, toSecond)
+	return timeline
 }

@@ -122,6 +122,9 @@ func TestFaultyWrites(t *testing.T) {
 			if report.Verified != test.isVerified || (report.Failed > 0) != test.hasFailures {
 				t.Errorf("verified %v with %d failures: %q", report.Verified, report.Failed, report.Violations)
 			}
+			if isInconclusive := test.status == command.StatusExpired; (report.ViolationCount == 0) != (test.isVerified || isInconclusive) {
+				t.Errorf("violations %q, inconclusive %q", report.Violations, report.Inconclusive)
+			}
 			if test.hasFailures && report.Write.P99Ms < float64(config.Timeout.Milliseconds()) {
 				t.Errorf("write p99 is %v ms although %d writes failed", report.Write.P99Ms, report.Failed)
 			}

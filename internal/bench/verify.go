@@ -67,7 +67,9 @@ func readBalances(ctx context.Context, store Store, ledger *ledger, first, end i
 			offset := balance - initialBalance
 			observed.addOffset(ledger.plan, index, offset)
 			if difference := offset - ledger.keys[index].offset.Load(); hasAllDeltas && difference != 0 {
-				ledger.reportViolation(index, "the balance differs from the acknowledged writes by %+d", difference)
+				if _, isUnresolved := ledger.unresolvedIndexes.Load(index); !isUnresolved {
+					ledger.reportViolation(index, "the balance differs from the acknowledged writes by %+d", difference)
+				}
 			}
 		}
 		return false, nil
