@@ -24,7 +24,7 @@ const (
 
 // On a small VM with a slow network, a frame costs several times more CPU outside the process than in
 // it, and a host that enforces a CPU quota pauses a saturated VM for up to 100 ms. There the interval
-// also follows the whole machine's CPU use, up to a limit in proportion to the round trip, which
+// also follows the whole machine's CPU use, in proportion to the round trip, which
 // every hop takes anyway. journal/small-machines.md has the measurements.
 const (
 	maxSmallMachineCPUs     = 4
@@ -32,6 +32,7 @@ const (
 	maxFastRoundTrip        = 400 * time.Microsecond
 	machineSampleInterval   = 200 * time.Millisecond // the kernel reports units of 10 ms
 	machinePacingCores      = 0.45
+	saturationPacingShare   = 0.5
 )
 
 type pacer struct {
@@ -82,8 +83,7 @@ func (p *pacer) getInterval(now time.Duration) time.Duration {
 	p.sampledAt, p.cpuTime = now, cpuTime
 	p.interval = computeIterationInterval(p.usedCores, runtime.NumCPU())
 	if limit := computeMachineIntervalLimit(p.getRoundTrip(), runtime.NumCPU()); limit > 0 {
-		machineCores := p.machine.sampleBusyShare(now) * float64(runtime.NumCPU())
-		p.interval = max(p.interval, scaleInterval(limit, machineCores, machinePacingCores))
+		p.interval = max(p.interval, computeMachineInterval(limit, p.machine.sampleBusyShare(now), runtime.NumCPU()))
 	}
 	return p.interval
 }
@@ -100,8 +100,13 @@ func computeMachineIntervalLimit(roundTrip time.Duration, cpuCount int) time.Dur
 	return min(2*roundTrip, maxSmallMachineInterval)
 }
 
-// scaleInterval rises from zero at thresholdCores to limit at fullPacingFactor times that.
-func scaleInterval(limit time.Duration, usedCores, thresholdCores float64) time.Duration {
-	share := (usedCores/thresholdCores - 1) / (fullPacingFactor - 1)
+// computeMachineInterval reaches limit once there is enough traffic to batch, and three times that near saturation.
+func computeMachineInterval(limit time.Duration, busyShare float64, cpuCount int) time.Duration {
+	return scaleInterval(limit, busyShare*float64(cpuCount), machinePacingCores) + scaleInterval(2*limit, busyShare, saturationPacingShare)
+}
+
+// scaleInterval rises from zero at a usage of threshold to limit at fullPacingFactor times that.
+func scaleInterval(limit time.Duration, usage, threshold float64) time.Duration {
+	share := (usage/threshold - 1) / (fullPacingFactor - 1)
 	return time.Duration(min(max(share, 0), 1) * float64(limit))
 }
