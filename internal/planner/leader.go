@@ -127,7 +127,7 @@ func (s *shardPlan) improveHome(incumbent *member) *member {
 	// Queueing follows the leadership, so a move for its sake would be undone: see journal/scale.md.
 	// A prediction contains two round trips.
 	stayTolerance := leaveTolerance
-	stayTolerance.absolute += 2 * s.measureQueueing()
+	stayTolerance.absolute = max(stayTolerance.absolute, 2*s.measureQueueing())
 	var candidate *member
 	persistence := returnPersistence
 	switch preferred := findMember(s.members, s.intended[0]); {
