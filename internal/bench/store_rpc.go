@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"errors"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -60,7 +61,7 @@ func (s *rpcStore) callWithFailover(ctx context.Context, request *command.Comman
 		case !isRefusal:
 			status = command.StatusUnavailable
 		}
-		return command.Result{Status: status, Message: err.Error()}
+		return command.Result{Status: status, Message: strings.TrimPrefix(err.Error(), status.String()+": ")}
 	}
 }
 
