@@ -2,18 +2,21 @@ package node
 
 import (
 	"errors"
+	"runtime"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
 	"bunting.example/wqkv/internal/engine"
 	"bunting.example/wqkv/internal/kv"
+	"bunting.example/wqkv/internal/poll"
 	"bunting.example/wqkv/internal/storage"
 )
 
 const (
 	// maxCheckpointWriters is small because checkpoints compete with flushes for the disk.
 	maxCheckpointWriters  = 2
+	batchPollDuration     = 5 * time.Millisecond
 	diskFullRetryInterval = 200 * time.Millisecond
 )
 
@@ -25,19 +28,23 @@ type logBatch struct {
 type diskQueues struct {
 	// batches never blocks: the engine has one batch in flight.
 	batches                chan logBatch
+	flusherPoller          *poll.Poller
 	checkpoints, deletions *semaphore.Weighted
 }
 
-func newDiskQueues() diskQueues {
-	return diskQueues{make(chan logBatch, 1), semaphore.NewWeighted(maxCheckpointWriters), semaphore.NewWeighted(1)}
+func newDiskQueues() (diskQueues, error) {
+	poller, err := poll.New()
+	return diskQueues{make(chan logBatch, 1), poller, semaphore.NewWeighted(maxCheckpointWriters), semaphore.NewWeighted(1)}, err
 }
 
 // WriteBatch implements engine.Host.
 func (l *eventLoop) WriteBatch(sequence uint64, batch []byte) {
 	l.node.disk.batches <- logBatch{sequence, batch}
+	l.node.disk.flusherPoller.Wake()
 }
 
 func (n *Node) runFlusher() {
+	runtime.LockOSThread() // as in eventLoop.run
 	for {
 		select {
 		case batch := <-n.disk.batches:
@@ -52,9 +59,18 @@ func (n *Node) runFlusher() {
 				n.loop.measurements.FlushLatency.observe(duration)
 				e.CompleteBatch(err)
 			})
+			n.disk.pollForBatch()
 		case <-n.ctx.Done():
 			return
 		}
+	}
+}
+
+// pollForBatch waits in the kernel for a batch that follows soon. A goroutine parked on the channel
+// starts about 0.1 ms later, because another thread must first steal it from the busy event loop.
+func (q *diskQueues) pollForBatch() {
+	for deadline := time.Now().Add(batchPollDuration); len(q.batches) == 0 && time.Now().Before(deadline); {
+		q.flusherPoller.Wait(time.Until(deadline))
 	}
 }
 

@@ -100,7 +100,6 @@ func Open(config Config) (*Node, error) {
 		bootID:      drawNonzeroID(),
 		logger:      cmp.Or(config.Logger, slog.Default()),
 		store:       store,
-		disk:        newDiskQueues(),
 		applyJobs:   make(chan *replica.ApplyJob, maxQueuedApplyJobs),
 		statusLimit: semaphore.NewWeighted(1),
 		snapshots:   newSnapshotLimits(),
@@ -122,6 +121,10 @@ func (n *Node) start() error {
 	}
 	poller, err := poll.New()
 	if err != nil {
+		return err
+	}
+	if n.disk, err = newDiskQueues(); err != nil {
+		poller.Close()
 		return err
 	}
 	n.inbox = &inbox{poller: poller}
@@ -169,6 +172,7 @@ func (n *Node) shutDown() error {
 	n.mesh.Close()
 	n.tasks.Wait()
 	n.inbox.poller.Close()
+	n.disk.flusherPoller.Close()
 	return n.store.Close()
 }
 
