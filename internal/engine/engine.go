@@ -123,6 +123,7 @@ func (e *Engine) Flush() time.Duration {
 	if isDue(&e.evaluateAt, now, evaluateInterval) || ticked {
 		e.evaluateHealth()
 	}
+	e.writeBatch(false) // followers have recorded their entries on receipt
 	// Replies that arrived during a pause must count before any timeout does.
 	e.flushShards()
 	if ticked {
