@@ -20,7 +20,7 @@ const (
 	// With minPacedOperations in flight, a connection pauses after each frame. Without the pause,
 	// a busy client sends five requests per frame: see journal/event-loop.md.
 	minPacedOperations = 256
-	pacedFrameInterval = 250 * time.Microsecond
+	pacedFrameInterval = 100 * time.Microsecond
 	// pingID is no attemptID, because generations start at 1.
 	pingID = 0
 )
