@@ -35,7 +35,7 @@ only CPU per operation means much. Seven nodes, `bench/run-local.sh`, every run 
 | Maximum interval 700 to 350 µs | Idle, 750,000/s: read p50 4.1 to 3.2 ms, p99 unchanged at 9; 7.2 to 8.3 µs. |
 | Followers apply after the frames are sent | Idle, 750,000/s: read p99 9.1 to 11.4 down to 6.6 to 7.2 ms, write p99 15.4 to 19.2 down to 11.6 to 12.4; 7.9 to 8.2 µs. |
 | Staged directory prefetch, a few shards at a time (`6c94da5`) | Busy, 40 million keys: lookups 20.6% to 14.7% of the profile. No change in the microbenchmark, where the directory stays cached. |
-| Maximum interval 400 against 200 µs and none | Idle, 750,000/s: write p99 12.0 to 17.3 against 12.7 to 16.2 and 15.4 to 18.9 ms; 8.2 against 9.4 and 10.4 µs. 400 is kept. |
+| Maximum interval 400 against 200 µs and none | Idle, 750,000/s: write p99 12.0 to 17.3 against 12.7 to 16.2 and 15.4 to 18.9 ms; 8.2 against 9.4 and 10.4 µs. 400 was kept until the changes in [peak-latency.md](peak-latency.md). |
 | No client pause, with three generator clients | The same latency, 0.6 µs more on the servers and a quarter more CPU on the machine; one of nine runs had refusals. The pause is kept. |
 
 The design with a goroutine per socket and direction is the tag `baseline`; [transport.md](transport.md) has its experiments.
@@ -59,21 +59,14 @@ The design with a goroutine per socket and direction is the tag `baseline`; [tra
 One loop per node. It makes the whole node deterministic, which the simulator relies on, and gives each peer one frame per iteration. At the
 design load a node coordinates 2,500 operations/s. The price is a ceiling of about 200,000 operations/s per node, less with a large state, which
 the busiest node approaches when seven nodes carry the whole peak. A larger machine should run several nodes with the same `--machine`.
-Several loops in one process were not built.
+Several loops in one process were not built; a second goroutine applies the followers' entries instead.
 
 Fewer shards mean more operations per message: 56 instead of 128 saved 8% of the CPU and 1 to 2 ms of write p99 at 750,000/s (idle). The
 default stays 128, because the count is fixed for the cluster's life and 56 cannot spread evenly over 42 nodes.
 
-## What is still missed
+## Latency
 
-Write p99 at the full peak over 40 million keys is 14 ms against a target of 10. Half the writes are a compare-and-set, which is eight iterations
-of about 0.55 ms and two passes through the generator, whose own send delay is 1.5 ms at p99. A shorter interval lowers the median and raises the
-tail, because the loop's fixed cost then takes its slack. A profile of the nodes at that load has 20% in applying entries, 13% in prefetching
-keys, 13% in socket calls, and the rest spread over decoding and quorum counting. The untried step is a second loop per node.
-
-At low load a read takes 2.3 times two raw round trips and an `Add` 2.8 times those plus a flush, against a target of 1.5. The figures include the
-generator's own wake-up (about 0.1 ms) and the client's two goroutine hand-offs, and a write also wakes the flusher's thread and then the loop again on each
-replica, at 45 to 60 µs each. That is a count of wake-ups, not a profile. Untried: writing on the caller's goroutine in an idle client, and submitting the flush asynchronously from the loop.
+These steps left write p99 at the full peak at 14 ms against a target of 10. [peak-latency.md](peak-latency.md) continues from there.
 
 Asking only the fastest quorum, against asking every voter, gave 1.56, 1.75 and 1.97 million operations/s against 1.19, 1.62 and 1.86 in three paired runs.
 An earlier single pair had favoured asking everyone.

@@ -76,3 +76,20 @@ steady operations failed later than 2 s after the surge. The old build also pass
 count may have come from other load on CPUs 0 and 1. Goodput still exceeds the peak, as the mix shifts toward reads: the offered load is 3.4 to 4.3 times the goodput.
 
 On three CPUs (one run) the peak was 504,000/s against 270,000/s in the closed loop, goodput 126% (writes 96%), with no reweight and no election.
+
+## A pause shrank the queue
+
+At the full peak on seven nodes, one run refused 53,664 operations 2 s after a node was slowed. It did not repeat: the same fault on the same commit
+refused none. Stopping one node twice for 90 ms, 12 ms apart, refused 11,318.
+
+The queue's limit is its delay divided by the mean duration of a full iteration, and the first sample of a backlog started that mean. A
+pause of the process during a backlog therefore cut the queue from 32,768 requests to 2,048, just before the requests that had arrived in the
+pause were read. The client's throttle then prolonged the refusals. Samples are now clipped to twice the mean, which starts at 3 ms.
+That this also caused the first event is an inference: it left no trace.
+
+Six such double pauses and a slow node at 750,000 operations/s, alternating runs, while other tenants slowed the host (median read 7 to 36 ms):
+
+| Build | Operations refused |
+|---|---|
+| Before | 259,402; 1,037,243; 24,431 |
+| After, with the changes of [peak-latency.md](peak-latency.md) | 4,203; 0; 0 |

@@ -18,7 +18,7 @@ import (
 const (
 	maxHotClients   = 1000
 	benchWindowHelp = "also report the seconds `[NAME=]FROM-TO`; repeatable"
-	// An open loop gets no more threads than it needs. Waking idle ones doubles its own send delay: see journal/event-loop.md.
+	// An open loop gets no more threads than it needs. Waking idle ones doubles its own send delay: see journal/peak-latency.md.
 	minGeneratorThreads    = 12
 	ratePerGeneratorThread = 60_000
 )
