@@ -208,16 +208,19 @@ func (m *Monitor) GetRoundTrip(from, to quorum.NodeID) (time.Duration, bool) {
 	return roundTrip, roundTrip > 0 || from == to
 }
 
-// GetQueueingDelay returns the part of the round trip to node that load explains: its rise over the
-// lowest ever, as far as the spread of recent samples matches it. A constant delay has no spread.
+// GetQueueingDelay returns the rise of the round trip to node over the lowest ever, if load explains it, and
+// otherwise zero. Load also spreads the recent samples, which a constant delay does not.
 func (m *Monitor) GetQueueingDelay(node quorum.NodeID) time.Duration {
-	const spreadFactor = 2
+	const spreadFactor = 4
 	peer := m.findPeer(node)
 	if peer == nil {
 		return 0
 	}
 	rise, spread := getLink(m.self, peer)-peer.link.lowest, peer.link.average-peer.link.window.getMinimum()
-	return max(min(rise, spreadFactor*spread), 0)
+	if rise > spreadFactor*spread {
+		return 0
+	}
+	return max(rise, 0)
 }
 
 // GetNetworkRoundTrip returns the median of each peer's lowest round trip ever, or zero if unknown.
