@@ -34,7 +34,7 @@ its start, the other 99 ran and then waited for it, and so that step is unverifi
 | Suspect | Evidence | Read p99 |
 |---|---|---|
 | Slow generators | The same run by generator: best 86 ms, median 93, worst 205 | 111 against 93: a small part |
-| 1-core nodes | Over a quarter were above 85% busy plus stolen, where [the host pauses them](small-machines.md#the-host-throttles-a-saturated-vm). They served 5% of the reads; no larger node was above 85% | In one cell, 27 ms at 63%, 36 at 76% and 48 to 58 at 84 to 88% |
+| 1-core nodes | Over a quarter were above 85% busy plus stolen, where [the host pauses them](small-machines.md#the-host-throttles-a-saturated-vm). They served 5% of the reads; no larger node was above 85% | In one cell, 27 ms at 63%, 36 at 76% and 34 to 58 at 84 to 88% |
 | The hottest key | 18,000 reads/s from 96 clients added to a cell of 9, two runs with three keys each | Led by a 2-core node: 60 ms for that key, and 25 to 30 became 43 for the rest. By a 4-core node: 23 to 34, and 31 to 40 |
 | The floor | One bare round trip beside the load; a read needs two | 10 to 17 ms in a healthy cell, 30 to 38 with throttled 1-core nodes |
 
@@ -103,7 +103,7 @@ table search offered it only to the member that should lead, so some moves had n
 moving after 50 s, in all four runs. The search now tries the other members when the zone rule is violated. The step takes 10.8 s, and
 `TestMovesFinishFromUnevenZones` fails without the change.
 
-After both fixes the growth to 42 nodes took 59 s instead of 111 and again left 48 or 49 replicas on each, with no failed operation. The 43 processes shared 8 busy CPUs, so that run's latencies mean nothing.
+After both fixes the growth to 42 nodes took 59 and 45 s in two runs, instead of 111, and again left 48 or 49 replicas on each, with no failed operation. The 43 processes shared 8 busy CPUs, so those runs say nothing about latency.
 
 **A zone outage on real processes** (`zone_outage.sh`, 30 nodes, 5,000 operations/s): with 10 nodes killed for six rebuild delays, and then restarted over 5 s, none of 1,446 replicas
 moved. As the control, all 49 replicas of one killed node did. No operation failed.

@@ -65,9 +65,9 @@ The cell of 18 at 45,000 operations/s again, now from 8 generators, one 30 s run
 | Pacing by the process's CPU, cells of 9, capacity = cores | 69,600 | 20.6 | 0.84 | 7.3 / 34 |
 | + the flag at 2 ms | 22,000 | 15.1 | 0.63 | 9.9 / 27 |
 | Pacing by the machine's CPU instead of the flag | 24,500 | 15.2 | 0.71 | 9.2 / 27 |
-| that + up to 4 ms more near saturation | 22,000 | 15.4 | 0.64 | 10.6 / 25 |
-| that + capacities 1, 3 and 7, without the 4 ms | 23,200 | 15.2 | 0.62 | 9.3 / 19 |
-| that + one cell of 18, without either | 27,300 | 15.7 | 0.76 | 9.6 / 36 |
+| Row 3 + up to 4 ms more near saturation | 22,000 | 15.4 | 0.64 | 10.6 / 25 |
+| Row 3 + capacities 1, 3 and 7 | 23,200 | 15.2 | 0.62 | 9.3 / 19 |
+| Row 3 with one cell of 18 | 27,300 | 15.7 | 0.76 | 9.6 / 36 |
 
 - **Pacing by the machine's CPU** starts at 0.45 cores and needs at most 4 CPUs and a round trip above 0.4 ms, so a large machine or a fast network
   is unaffected. Its limit is twice the round trip, 2 ms at most. The round trip is each link's lowest ever, which avoids the feedback that had ruled it out.
