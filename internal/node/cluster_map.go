@@ -13,6 +13,7 @@ import (
 	"bunting.example/wqkv/internal/engine"
 	"bunting.example/wqkv/internal/placement"
 	"bunting.example/wqkv/internal/quorum"
+	"bunting.example/wqkv/internal/timeutil"
 	"bunting.example/wqkv/internal/transport"
 	"bunting.example/wqkv/internal/wire"
 )
@@ -139,7 +140,7 @@ func (n *Node) startMapFetch(source *placement.Node) {
 		if err := n.fetchMap(source); err != nil {
 			n.logPeerError("cannot fetch the cluster map", source.Name, err)
 		}
-		sleepContext(n.ctx, mapFetchInterval)
+		timeutil.Sleep(n.ctx, mapFetchInterval)
 	})
 }
 

@@ -9,6 +9,7 @@ import (
 	"bunting.example/wqkv/internal/engine"
 	"bunting.example/wqkv/internal/kv"
 	"bunting.example/wqkv/internal/quorum"
+	"bunting.example/wqkv/internal/timeutil"
 )
 
 // pollInterval is the period at which operator commands check the engine for their effect.
@@ -47,7 +48,7 @@ func (n *Node) waitUntil(ctx context.Context, isDone func(*engine.Engine) (bool,
 		if done, err := queryLoop(ctx, n, isDone); done || err != nil {
 			return err
 		}
-		if !sleepContext(ctx, pollInterval) {
+		if !timeutil.Sleep(ctx, pollInterval) {
 			return ctx.Err()
 		}
 	}

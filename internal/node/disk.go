@@ -11,6 +11,7 @@ import (
 	"bunting.example/wqkv/internal/kv"
 	"bunting.example/wqkv/internal/poll"
 	"bunting.example/wqkv/internal/storage"
+	"bunting.example/wqkv/internal/timeutil"
 )
 
 const (
@@ -81,7 +82,7 @@ func (n *Node) appendBatch(batch logBatch) error {
 	if errors.Is(err, storage.ErrDiskFull) {
 		n.logger.Error("log flush is waiting for free disk space", "directory", n.config.DataDirectory, "error", err)
 	}
-	for errors.Is(err, storage.ErrDiskFull) && sleepContext(n.ctx, diskFullRetryInterval) {
+	for errors.Is(err, storage.ErrDiskFull) && timeutil.Sleep(n.ctx, diskFullRetryInterval) {
 		err = n.store.Append(batch.sequence, batch.data)
 	}
 	return err

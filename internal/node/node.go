@@ -199,16 +199,6 @@ func (n *Node) startTask(task func()) {
 
 func drawNonzeroID() uint64 { return 1 + rand.Uint64N(math.MaxUint64) }
 
-// sleepContext returns false if ctx ends before duration has passed.
-func sleepContext(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-		return true
-	case <-ctx.Done():
-		return false
-	}
-}
-
 // logLimiter lets a recurring error through once in 10 seconds.
 type logLimiter struct{ nextUnix atomic.Int64 }
 

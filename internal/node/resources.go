@@ -12,6 +12,7 @@ import (
 	"github.com/KimMachineGun/automemlimit/memlimit"
 
 	"bunting.example/wqkv/internal/engine"
+	"bunting.example/wqkv/internal/timeutil"
 )
 
 const (
@@ -54,7 +55,7 @@ func (n *Node) watchResources() {
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/gogc:percent"}}
 	wasLimited := false
 	var collectedAt time.Time
-	for running := true; running; running = sleepContext(n.ctx, resourceCheckInterval) {
+	for running := true; running; running = timeutil.Sleep(n.ctx, resourceCheckInterval) {
 		// Only a collection lowers the live heap, and a node at its limit allocates too little to start one.
 		if wasLimited && time.Since(collectedAt) >= limitedCollectionInterval {
 			runtime.GC()
