@@ -25,7 +25,7 @@ verified. Each row differs from "kept" in one setting.
 | Build | Read p50 / p99, ms | Write p50 | Write p99 | Server µs per operation |
 |---|---|---|---|---|
 | Before (`58e941d`) | 2.5 to 2.7 / 5.8 to 7.3 | 5.3 to 5.8 | 10.2 to 12.7 | 7.7 to 8.3 |
-| Kept (`26a5521`) | 1.7 / 4.6 to 4.8 | 3.8 | 7.8 to 8.4 | 9.2 to 9.4 |
+| Kept (`125ee28`) | 1.7 / 4.6 to 4.8 | 3.8 | 7.8 to 8.4 | 9.2 to 9.4 |
 | Followers' entries applied on the loop, once per tick | 2.0 to 2.1 / 6.9 to 7.4 | 4.4 to 4.8 | 11.2 to 11.5 | 8.4 to 8.6 |
 | The loop has no thread of its own | 2.0 to 2.1 / 6.0 to 6.5 | 4.4 to 4.6 | 10.2 to 11.3 | 9.0 to 9.1 |
 | Interval of 400 µs instead of 200 | 2.3 to 2.4 / 5.4 to 5.6 | 4.8 to 5.0 | 9.3 to 9.7 | 7.6 to 8.0 |

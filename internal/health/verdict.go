@@ -86,9 +86,9 @@ type faultHistory struct {
 	faultStart time.Duration
 	// diskFault is true if the disk caused the fault.
 	diskFault bool
-	// excused is true if the fault is no evidence against the peer: this node was
+	// faultIgnored is true if the fault is no evidence against the peer: this node was
 	// isolated, or the peer had not connected yet. No probation follows.
-	excused              bool
+	faultIgnored         bool
 	sustained, transient backoff
 }
 
@@ -102,15 +102,15 @@ func (m *Monitor) applyState(node *nodeState, state State, cause string, now tim
 	switch {
 	case state != Healthy:
 		if previous.State == Healthy {
-			history.faultStart, history.diskFault, history.excused = now, false, false
+			history.faultStart, history.diskFault, history.faultIgnored = now, false, false
 			m.faultCounts[faultKind{isOwn: node == m.self, cause: cause}]++
 		}
 		history.diskFault = history.diskFault || cause == causeSlowDisk
-		history.excused = state == Down && (history.excused || m.isolated || node.link.connectDeadline > 0)
+		history.faultIgnored = state == Down && (history.faultIgnored || m.isolated || node.link.connectDeadline > 0)
 		verdict.Sustained = now-history.faultStart >= m.config.SustainedAfter
 		verdict.Flapping = history.sustained.faultCount >= flappingFaultCount &&
 			history.sustained.isRelapse(m.config.Probation, history.faultStart)
-	case previous.State == Healthy || history.excused:
+	case previous.State == Healthy || history.faultIgnored:
 	case previous.Sustained:
 		history.sustained.startProbation(m.config.Probation, history.faultStart, now)
 	default:

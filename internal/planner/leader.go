@@ -11,7 +11,7 @@ import (
 
 const (
 	transferRetryInterval = time.Second
-	// A new home must be predicted better at every check for this long.
+	// A new designated leader must be predicted better at every check for this long.
 	returnPersistence = 3 * time.Second
 	leavePersistence  = 10 * time.Second
 	// unreachableLatency is the prediction for a member that reaches no write quorum.
@@ -82,25 +82,25 @@ func (s *shardPlan) predictWriteLatencies() (latencies latencyTable) {
 	return latencies
 }
 
-func (s *shardPlan) canBeHome(m *member) bool {
+func (s *shardPlan) canBeDesignated(m *member) bool {
 	return m.class == classHealthy && m.ready && m.intended &&
 		(m.votes > 0 || len(s.members) <= len(s.intended) && !s.isManualInForce())
 }
 
-// chooseHome marks and returns the member that should lead, or nil.
-func (s *shardPlan) chooseHome() *member {
-	home := s.findIncumbent()
+// designateLeader marks and returns the member that should lead, or nil.
+func (s *shardPlan) designateLeader() *member {
+	designated := s.findIncumbent()
 	if s.mechanisms.MoveLeaders {
-		home = s.improveHome(home)
+		designated = s.improveDesignation(designated)
 	}
-	if home != nil {
-		home.isHome = true
+	if designated != nil {
+		designated.isDesignated = true
 	}
-	return home
+	return designated
 }
 
 // findIncumbent returns the only holder of the most votes, which the last plan chose
-// as the home, or else this node. An election alone therefore moves no votes.
+// as the designated leader, or else this node. An election alone therefore moves no votes.
 func (s *shardPlan) findIncumbent() *member {
 	for index := range s.members {
 		m := &s.members[index]
@@ -112,17 +112,17 @@ func (s *shardPlan) findIncumbent() *member {
 	return findMember(s.members, s.self)
 }
 
-// improveHome returns the preferred leader unless another member is predicted to be much faster.
-func (s *shardPlan) improveHome(incumbent *member) *member {
+// improveDesignation returns the preferred leader unless another member is predicted to be much faster.
+func (s *shardPlan) improveDesignation(incumbent *member) *member {
 	latencies, best := s.predictWriteLatencies(), unreachableLatency
 	for index := range s.members {
-		if s.canBeHome(&s.members[index]) {
+		if s.canBeDesignated(&s.members[index]) {
 			best = min(best, latencies[index])
 		}
 	}
 	getLatency := func(m *member) time.Duration { return latencies[s.view.Table.FindMember(m.id)] }
 	isCandidate := func(m *member, limit tolerance) bool {
-		return m != nil && m != incumbent && s.canBeHome(m) && limit.acceptsLatency(getLatency(m), best)
+		return m != nil && m != incumbent && s.canBeDesignated(m) && limit.acceptsLatency(getLatency(m), best)
 	}
 	// Queueing follows the leadership, so a move for its sake would be undone: see journal/scale.md.
 	// A prediction contains two round trips.
@@ -188,8 +188,8 @@ func (s *shardPlan) buildTransfer(target *member, cause trigger, reason string) 
 	return Action{Kind: Transfer, Target: target.id, Reason: reason, trigger: cause}
 }
 
-// planEvacuation hands over leadership that this node should not hold at all.
-func (s *shardPlan) planEvacuation() Action {
+// planUrgentTransfer hands over leadership that this node should not hold at all.
+func (s *shardPlan) planUrgentTransfer() Action {
 	self := s.describeNode(s.self, s.intended)
 	switch {
 	case s.mechanisms.MoveLeaders && self.verdict.State != health.Healthy:
@@ -200,14 +200,14 @@ func (s *shardPlan) planEvacuation() Action {
 	return Action{}
 }
 
-// planReturn moves leadership to the home, at the pace of optional changes.
-func (s *shardPlan) planReturn(home *member) Action {
-	if !s.mechanisms.MoveLeaders || home == nil || home.id == s.self || home.votes == 0 || !s.canBeHome(home) ||
+// planTransferToDesignated moves leadership to the designated leader, at the pace of optional changes.
+func (s *shardPlan) planTransferToDesignated(designated *member) Action {
+	if !s.mechanisms.MoveLeaders || designated == nil || designated.id == s.self || designated.votes == 0 || !s.canBeDesignated(designated) ||
 		s.now < s.state.transferAfter || !s.admitAction(optional) {
 		return Action{}
 	}
-	if home.id == s.intended[0] {
-		return s.buildTransfer(home, triggerPreferredLeader, home.getName()+" is the preferred leader")
+	if designated.id == s.intended[0] {
+		return s.buildTransfer(designated, triggerPreferredLeader, designated.getName()+" is the preferred leader")
 	}
-	return s.buildTransfer(home, triggerLatency, fmt.Sprintf("%s has a lower predicted latency or holds the extra vote", home.getName()))
+	return s.buildTransfer(designated, triggerLatency, fmt.Sprintf("%s has a lower predicted latency or holds the extra vote", designated.getName()))
 }

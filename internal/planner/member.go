@@ -43,8 +43,8 @@ type member struct {
 	// ready is true if the replica is responsive, caught up and not recovering.
 	ready    bool
 	intended bool
-	// isHome marks the member that should lead, and so receives extra votes first.
-	isHome bool
+	// isDesignated marks the member that should lead, and so receives extra votes first.
+	isDesignated bool
 }
 
 func (p *Planner) describeNode(id quorum.NodeID, intended []quorum.NodeID) member {

@@ -102,7 +102,7 @@ func (s *shardPlan) planLeave() Action {
 		}
 	}
 	remaining := slices.DeleteFunc(slices.Clone(s.members), func(m member) bool { return m.id == leaver.id })
-	s.markNextHome(remaining, leaver)
+	s.designateNextLeader(remaining, leaver)
 	table, _, _, found := s.findNextTable(remaining)
 	if !found || !s.admitAction(corrective) {
 		return Action{}
@@ -114,17 +114,17 @@ func (s *shardPlan) planLeave() Action {
 	return Action{Kind: Reweight, Table: table, Reason: explainLeave(leaver), trigger: triggerMembership}
 }
 
-// markNextHome gives the extra vote to a preferred leader that has just caught up,
-// or to this node if the home leaves, so that no further reweight follows.
-func (s *shardPlan) markNextHome(remaining []member, leaver *member) {
-	home := findMember(remaining, s.intended[0])
-	if !s.mechanisms.MoveLeaders || home == nil || home.class != classHealthy || !home.ready || home.votes > 0 && !leaver.isHome {
-		if home = findMember(remaining, s.self); !leaver.isHome {
+// designateNextLeader gives the extra vote to a preferred leader that has just caught up,
+// or to this node if the designated leader leaves, so that no further reweight follows.
+func (s *shardPlan) designateNextLeader(remaining []member, leaver *member) {
+	designated := findMember(remaining, s.intended[0])
+	if !s.mechanisms.MoveLeaders || designated == nil || designated.class != classHealthy || !designated.ready || designated.votes > 0 && !leaver.isDesignated {
+		if designated = findMember(remaining, s.self); !leaver.isDesignated {
 			return
 		}
 	}
 	for index := range remaining {
-		remaining[index].isHome = &remaining[index] == home
+		remaining[index].isDesignated = &remaining[index] == designated
 	}
 }
 
@@ -157,7 +157,7 @@ func (s *shardPlan) chooseLeaver() *member {
 		}
 		// The highest key leaves. A failed join is cancelled before anything else.
 		key := [...]int{
-			countIf(s.hasFailedDuringJoin(m)), -s.measureCrowding(m, nil),
+			countIf(s.hasFailedDuringJoin(m)), -s.countDomainExcess(m, nil),
 			countIf(isUnhealthy && m.class == classDown), countIf(!m.isActive()), countIf(isUnhealthy),
 			countIf(!m.intended), countIf(m.votes == 0), countIf(m.id != s.self),
 		}

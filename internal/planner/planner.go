@@ -5,7 +5,7 @@
 //   - In a proposed table, responsive Ready members hold W votes, and only they gain votes.
 //   - A plan follows from the table, the map and the verdicts. Local state only delays
 //     actions, so a new leader continues a move that its predecessor began.
-//   - Extra votes go to the member that should lead (the home) before leadership does,
+//   - Extra votes go to the member that should lead (the designated leader) before leadership does,
 //     so a transfer causes no second reweight.
 package planner
 
@@ -84,7 +84,7 @@ type shardState struct {
 	recheckAt, plannedAt, leadingSince time.Duration
 	// transferAfter and joinAfter delay the repetition of a failed transfer or join.
 	transferAfter, joinAfter time.Duration
-	// candidate has been a better home than the current one since candidateSince.
+	// candidate has been a better designated leader than the current one since candidateSince.
 	candidate      quorum.NodeID
 	candidateSince time.Duration
 }
@@ -177,14 +177,14 @@ func (p *Planner) preparePlan(shard *ShardView, state *shardState) shardPlan {
 }
 
 func (s *shardPlan) chooseAction() Action {
-	if action := s.planEvacuation(); action.Kind != None {
+	if action := s.planUrgentTransfer(); action.Kind != None {
 		return action
 	}
 	if s.monitor.IsUnsettled() {
 		s.scheduleRetry()
 		return Action{}
 	}
-	home := s.chooseHome()
+	designated := s.designateLeader()
 	if action := s.planMembership(); action.Kind != None {
 		return action
 	}
@@ -192,7 +192,7 @@ func (s *shardPlan) chooseAction() Action {
 	if pending {
 		return action
 	}
-	return s.planReturn(home)
+	return s.planTransferToDesignated(designated)
 }
 
 func (s *shardPlan) scheduleRetry() { s.state.recheckAt = s.now + retryInterval }

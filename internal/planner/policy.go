@@ -147,7 +147,7 @@ func BuildInitialTable(clusterMap *placement.Map, shard quorum.ShardID) quorum.T
 	search := tableSearch{settings: clusterMap.Settings, weighted: true}
 	for index, node := range clusterMap.Shards[shard].Members {
 		search.members = append(search.members, member{
-			id: node, node: clusterMap.FindNode(node), votes: 1, ready: true, isHome: index == 0,
+			id: node, node: clusterMap.FindNode(node), votes: 1, ready: true, isDesignated: index == 0,
 		})
 	}
 	table, _, _ := search.findBestTable()

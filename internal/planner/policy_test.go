@@ -73,7 +73,7 @@ func TestSearchChoosesDocumentedTables(t *testing.T) {
 			memberClass := class(strings.IndexByte("hpsd", test.classes[index]))
 			search.members = append(search.members, member{
 				id: entry.Node, node: &clusterMap.Nodes[index], votes: entry.Votes,
-				class: memberClass, ready: memberClass != classDown, isHome: index == 0,
+				class: memberClass, ready: memberClass != classDown, isDesignated: index == 0,
 			})
 		}
 		table, _, _ := search.findBestTable()

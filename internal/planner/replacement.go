@@ -94,12 +94,12 @@ func drawWeightedRank(shard quorum.ShardID, node *placement.Node) uint64 {
 }
 
 func (s *shardPlan) keepsSpread(leaver, joiner *member) bool {
-	return s.measureCrowding(leaver, joiner) <= s.measureCrowding(nil, nil)
+	return s.countDomainExcess(leaver, joiner) <= s.countDomainExcess(nil, nil)
 }
 
-// measureCrowding counts, after leaver is replaced by joiner (either may be nil), the
+// countDomainExcess counts, after leaver is replaced by joiner (either may be nil), the
 // replicas in one zone or on one machine beyond the most that the intended placement has.
-func (s *shardPlan) measureCrowding(leaver, joiner *member) int {
+func (s *shardPlan) countDomainExcess(leaver, joiner *member) int {
 	var actualBuffer, intendedBuffer [quorum.MaxMembers + 1]*placement.Node
 	actual, intended := actualBuffer[:0], intendedBuffer[:0]
 	for index := range s.members {

@@ -28,8 +28,8 @@ const (
 	readQuorumSize
 	totalVotes
 	heaviestVotes
-	// homeNotHeaviest is 1 if some member has more votes than the one that should lead.
-	homeNotHeaviest
+	// designatedNotHeaviest is 1 if some member has more votes than the one that should lead.
+	designatedNotHeaviest
 	changedMembers
 	criterionCount
 )
@@ -80,7 +80,7 @@ func (s *tableSearch) buildLimits() policy {
 func (s *tableSearch) scoreTable(table quorum.Table, limits policy) score {
 	var result score
 	var zones [quorum.MaxMembers]string
-	fastVotes, homeVotes, maxVotes := 0, quorum.MaxVotes, 0
+	fastVotes, designatedVotes, maxVotes := 0, quorum.MaxVotes, 0
 	for index := range s.members {
 		m, votes := &s.members[index], table.Members[index].Votes
 		zones[index], maxVotes = m.getZone(), max(maxVotes, votes)
@@ -92,8 +92,8 @@ func (s *tableSearch) scoreTable(table quorum.Table, limits policy) score {
 		default:
 			result[downVotes] += votes
 		}
-		if m.isHome {
-			homeVotes = votes
+		if m.isDesignated {
+			designatedVotes = votes
 		}
 		result[probationPromotions] += countIf(s.weighted && m.class == classProbation && votes > m.votes)
 		result[healthyNonVoters] += countIf((m.class == classHealthy || !s.weighted) && votes == 0)
@@ -108,7 +108,7 @@ func (s *tableSearch) scoreTable(table quorum.Table, limits policy) score {
 	if s.weighted {
 		result[writeQuorumSize], result[negatedMargin] = copies, -margin
 		result[readQuorumSize] = countHeaviest(table.Members, table.ReadThreshold)
-		result[homeNotHeaviest] = countIf(homeVotes < maxVotes)
+		result[designatedNotHeaviest] = countIf(designatedVotes < maxVotes)
 	}
 	return result
 }
@@ -118,7 +118,7 @@ func (s *tableSearch) scoreTable(table quorum.Table, limits policy) score {
 func (s *tableSearch) findBestTable() (best quorum.Table, bestScore score, found bool) {
 	heavyOrder := s.listHeavyOrder()
 	best, bestScore, found = s.searchTables(heavyOrder)
-	// If the home's zone holds half the members, the zone rule needs the extra vote in another zone.
+	// If the designated leader's zone holds half the members, the zone rule needs the extra vote in another zone.
 	for count := 1; count < len(heavyOrder) && found && bestScore[zoneViolation] > 0; count++ {
 		table, tableScore, isFeasible := s.searchTables(slices.Concat(heavyOrder[count:], heavyOrder[:count]))
 		if isFeasible && tableScore.isBetterThan(&bestScore, zoneViolation) {
@@ -188,18 +188,18 @@ func (s *tableSearch) assignVotes(candidate []quorum.Member, nonVoters int, shap
 }
 
 // listHeavyOrder returns member indexes in the order in which they receive extra votes:
-// the home, current holders, then members of other zones than the home's.
+// the designated leader, current holders, then members of other zones than the designated leader's.
 func (s *tableSearch) listHeavyOrder() []int {
-	order, homeZone := make([]int, len(s.members)), ""
+	order, designatedZone := make([]int, len(s.members)), ""
 	for index := range s.members {
 		order[index] = index
-		if s.members[index].isHome {
-			homeZone = s.members[index].getZone()
+		if s.members[index].isDesignated {
+			designatedZone = s.members[index].getZone()
 		}
 	}
 	getKey := func(index int) []int {
 		m := &s.members[index]
-		return []int{countIf(!m.isFast()), countIf(!m.isHome), countIf(m.votes < 2), int(m.class), countIf(m.getZone() == homeZone)}
+		return []int{countIf(!m.isFast()), countIf(!m.isDesignated), countIf(m.votes < 2), int(m.class), countIf(m.getZone() == designatedZone)}
 	}
 	slices.SortStableFunc(order, func(a, b int) int { return slices.Compare(getKey(a), getKey(b)) })
 	return order

@@ -26,9 +26,9 @@ func (s *shardPlan) findTrigger(table quorum.Table) trigger {
 			return triggerFault
 		case votes > 0 && m.votes == 0:
 			result = min(result, triggerRecovery)
-		case votes > m.votes && m.isHome && m.id == s.intended[0]:
+		case votes > m.votes && m.isDesignated && m.id == s.intended[0]:
 			result = min(result, triggerPreferredLeader)
-		case votes > m.votes && m.isHome:
+		case votes > m.votes && m.isDesignated:
 			result = min(result, triggerLatency)
 		}
 	}

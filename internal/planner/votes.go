@@ -34,7 +34,7 @@ func (s *shardPlan) isManualInForce() bool {
 // exists, even if the budget delays it.
 func (s *shardPlan) planVotes() (action Action, pending bool) {
 	table, best, current, found := s.findNextTable(s.members)
-	if !found || !best.isBetterThan(&current, homeNotHeaviest) {
+	if !found || !best.isBetterThan(&current, designatedNotHeaviest) {
 		return Action{}, false
 	}
 	level := optional
@@ -83,7 +83,7 @@ func (s *shardPlan) explainVotes(table quorum.Table) string {
 			clauses = append(clauses, m.getName()+" is healthy and regains its vote")
 		case votes > 0 && m.votes == 0:
 			clauses = append(clauses, m.getName()+" regains its vote to restore the failure margin")
-		case votes > m.votes && m.isHome:
+		case votes > m.votes && m.isDesignated:
 			clauses = append(clauses, m.getName()+" should lead and holds the extra vote")
 		}
 	}

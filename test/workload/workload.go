@@ -123,7 +123,7 @@ const exemptionDelay = 5 * time.Second
 
 // WaitForProgress returns once each data shard has answered a new write and a new read, and each
 // interface a new write. It skips and returns the stalled shards that listBlockedShards names.
-// The clients step together, so such a shard excuses the interfaces too.
+// The clients step together, so such a shard exempts the interfaces too.
 func (w *Workload) WaitForProgress(ctx context.Context, clusterMap *placement.Map, listBlockedShards func(context.Context) []quorum.ShardID) (skipped []quorum.ShardID, err error) {
 	startTime := w.getElapsed()
 	var blocked []quorum.ShardID
