@@ -87,7 +87,7 @@ type Config struct {
 	HotStores []Store
 	// Progress receives progress bars and a line per second; nil: none.
 	Progress io.Writer
-	// OnSecond, if set, replaces the line per second.
+	// OnSecond, if set, replaces the line per second. Its Failed counts the failures since the previous call.
 	OnSecond func(SecondReport)
 	// ReportDelay postpones the report of each second, so that it includes slower operations.
 	ReportDelay time.Duration

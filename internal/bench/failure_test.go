@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -65,5 +66,24 @@ func TestProgressLineCountsFailuresWhenTheyOccur(t *testing.T) {
 	}
 	if lines := strings.Split(output.String(), "\n"); !strings.Contains(lines[0], "failed 1 ") || !strings.Contains(lines[1], "failed 0 ") {
 		t.Errorf("expected the failure once, in the next line to be printed:\n%s", &output)
+	}
+}
+
+func TestOnSecondCountsFailureOfSecondAlreadyReported(t *testing.T) {
+	config := newTestConfig()
+	config.Duration = 3 * time.Second
+	g := newGenerator(t.Context(), &config, nil, newLedger(&config.Plan, 0), -config.Duration)
+	var failureCounts []int64
+	config.OnSecond = func(report SecondReport) {
+		failureCounts = append(failureCounts, report.Failed)
+		if report.Second == 0 {
+			(&operation{generator: g, intended: -config.Duration}).record(0, failureTimeout)
+		}
+	}
+	if err := g.reportSeconds(); err != nil {
+		t.Fatal(err)
+	}
+	if expected := []int64{0, 1, 0}; !slices.Equal(failureCounts, expected) {
+		t.Errorf("OnSecond received the failure counts %v, expected %v", failureCounts, expected)
 	}
 }

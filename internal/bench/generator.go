@@ -182,12 +182,12 @@ func (g *generator) reportSeconds() error {
 		}
 		g.recorder.collect(second + 1)
 		report := buildSecondReport(&g.config.Plan, g.recorder.timeline, second)
+		// A timeout belongs to a second that was already reported, so each report counts the failures since the previous one.
+		report.Failed = g.countFailures() - reportedFailureCount
+		reportedFailureCount += report.Failed
 		if g.config.OnSecond != nil {
 			g.config.OnSecond(report)
 		} else {
-			// A timeout belongs to a second that was printed long ago, so the line counts the failures since the previous one.
-			report.Failed = g.countFailures() - reportedFailureCount
-			reportedFailureCount += report.Failed
 			fmt.Fprintf(g.config.Progress, "%4ds %s  in flight %d\n", second+1, report.Summary, g.inFlight.Load())
 		}
 	}

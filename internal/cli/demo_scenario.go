@@ -37,6 +37,8 @@ type demoRun struct {
 	slowNode   string
 	// nodeSummary is the latest status of slowNode.
 	nodeSummary atomic.Pointer[wqkvv1.NodeSummary]
+	// updateCount and failureCount are the totals of the rows printed so far.
+	updateCount, failureCount int64
 }
 
 func newDemoRun(command *cobra.Command, rate float64) *demoRun {
@@ -64,6 +66,7 @@ func (d *demoRun) runScenario(cluster *devcluster.Cluster) error {
 	if err != nil {
 		return err
 	}
+	d.printLateFailures(result)
 	after, err := d.showShard(ctx)
 	if err != nil {
 		return err
@@ -98,15 +101,8 @@ func (d *demoRun) generateLoad(ctx context.Context) (*bench.Result, error) {
 		return nil
 	})
 	fmt.Fprintf(d.output, "SECOND  BALANCES UPDATED  READ P99 MS  WRITE P99 MS  FAILED  %-10s  VOTES  LEADERS\n", "NODE "+d.slowNode)
-	var updateCount int64
 	d.config.OnSecond = func(second bench.SecondReport) {
-		if second.Second == demoFaultSecond {
-			fmt.Fprintf(d.output, "------  all that %s sends is now delayed by %v\n", d.slowNode, demoDelay)
-		}
-		updateCount += second.Write.Succeeded
-		node := d.nodeSummary.Load()
-		fmt.Fprintf(d.output, "%6d  %16d  %11.2f  %12.2f  %6d  %-10s  %5d  %7d\n", second.Second, updateCount,
-			second.Read.P99Ms, second.Write.P99Ms, second.Failed, node.GetHealth(), node.GetVotes(), node.GetLeaderCount())
+		d.printSecond(&second)
 		// With ReportDelay, second N is reported at the start of second N+2.
 		if second.Second+2 == demoFaultSecond {
 			group.Go(func() error {
@@ -119,6 +115,36 @@ func (d *demoRun) generateLoad(ctx context.Context) (*bench.Result, error) {
 	result, err := bench.Generate(groupContext, d.config, store)
 	stopPolling()
 	return result, cmp.Or(group.Wait(), err)
+}
+
+func (d *demoRun) printSecond(second *bench.SecondReport) {
+	if second.Second == demoFaultSecond {
+		fmt.Fprintf(d.output, "------  all that %s sends is now delayed by %v\n", d.slowNode, demoDelay)
+	}
+	d.updateCount += second.Write.Succeeded
+	d.failureCount += second.Failed
+	node := d.nodeSummary.Load()
+	fmt.Fprintf(d.output, "%6d  %16d  %11s  %12s  %6d  %-10s  %5d  %7d\n", second.Second, d.updateCount,
+		formatP99(&second.Read), formatP99(&second.Write), second.Failed, node.GetHealth(), node.GetVotes(), node.GetLeaderCount())
+}
+
+// formatP99 returns "-" if no operation of the class has finished, since 0.00 would look like a latency.
+func formatP99(class *bench.ClassSummary) string {
+	if class.Succeeded+class.Failed == 0 {
+		return "-"
+	}
+	return fmt.Sprintf("%.2f", class.P99Ms)
+}
+
+// printLateFailures completes the FAILED column: an operation can reach its timeout after the last row.
+func (d *demoRun) printLateFailures(result *bench.Result) {
+	lateCount := -d.failureCount
+	for _, count := range result.FailureCounts {
+		lateCount += count
+	}
+	if lateCount > 0 {
+		fmt.Fprintf(d.output, "------  operations that failed after the last row: %d\n", lateCount)
+	}
 }
 
 // pollNodeSummary skips failed polls: the next one follows shortly.
