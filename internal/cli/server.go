@@ -51,7 +51,7 @@ func addServerFlags(command *cobra.Command) func() (config server.Config, maxPro
 	flags.StringVar(&config.ListenAddress, "listen", config.ListenAddress, "`host:port` for clients, peers, metrics and the status page")
 	flags.StringVar(&config.Zone, "zone", "", "failure zone; a shard's replicas are spread evenly over zones")
 	flags.StringVar(&config.Machine, "machine", "", "name shared by the nodes of one machine, which then hold different shards")
-	flags.IntVar(&config.Capacity, "capacity", config.Capacity, "relative share of replicas and leaders; by default 1, 3, 5 or 7 with 1, 2, 3 or more CPUs")
+	flags.IntVar(&config.Capacity, "capacity", config.Capacity, "relative share of replicas and leaders; by default 2 * CPUs - 1, at most 7")
 	addTLSFlags(flags, &config.TLS)
 	flags.StringVar(&config.DenyListFile, "tls-deny-list", "", "`file` of revoked certificate names, one per line; reread every second")
 	flags.IntVar(&config.MaxClientConnections, "max-client-connections", config.MaxClientConnections, "with TLS, the most connections of the read and write roles")
