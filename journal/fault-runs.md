@@ -52,7 +52,7 @@ the median and at most 158 ms, on a shared machine. Progress after `kill-all`, w
 - `TestSlowCatchUpConvergesInBoundedSpace` required readiness under unpaced writes. It passed until the writes outran the
   window of finding 4. It now requires the end of recovery and the space bounds under unpaced writes, and readiness under 5 MB/s.
 - In one early run a paused node exited without output at the moment that the launching shell exited. The cause is unconfirmed;
-  it did not recur in runs with their own session.
+  it did not recur in runs that had their own Unix session ID.
 
 ## Not covered
 

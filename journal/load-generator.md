@@ -45,6 +45,9 @@ scheduler, and spreads the rest over cache misses and mutexes in the routing cor
 - Latency is assigned to the second of the intended send time, so the onset of a fault shows in the right second.
   Throughput is assigned to the second of completion: by intended time, an overloaded store would seem to keep up.
 - A live line printed when its second ends misses the slowest operations. `demo` therefore prints each second one second late.
+  That did not cover failures, which take the whole 10 s timeout: with five of seven nodes paused for 17 s, all 14 rows showed `FAILED` 0
+  and seconds without an answer showed a p99 of 0.00, while the closing report had 7,132 failures. A row now counts the failures since the
+  previous one, and a last line the rest; in a repeat they added up to the report's 7,166.
 
 ## Whose keys are these?
 

@@ -3,7 +3,7 @@
 ## Problem
 
 The simulator runs the engine only. `poll`, `transport`, `fault`, `node`, `router`, `h2server`, the data path of `server` and
-`client` were read by a reviewer who had not written them, for wrong answers, wrong error classes, crashes, deadlocks,
+`client` were read by a model that had not written them, for wrong answers, wrong error classes, crashes, deadlocks,
 races, borrowed buffers, leaks, unbounded memory and skipped role checks. Of the admin handlers, only routing, roles,
 forwarding and export were read.
 
