@@ -26,13 +26,106 @@ In the disk phases one minority misses the newest writes, another loses them, an
 | Design: restoring `failure_margin` is never damped | Two nodes pause and heal; 6 s later two others are killed |
 | Commands, fields, limits and error classes | 176 checks written from the interface tables, with bad input, malformed frames, backup, membership and `--reweighting=off` |
 
-Not checked: TLS and roles, power loss (`kill -9` keeps the page cache), corrupt files, overload, zone outages, `Scan` and membership
-changes under faults, and speed. The load is light, about 150 answered operations per second per cluster.
+The load of this base check is light, about 300 answered operations per second per cluster.
 
 The check detects faults: it failed three builds with one line broken each (no request deduplication; recovering replicas count toward
 the threshold; a read quorum of one vote), and every run must reject three corrupted histories.
 
+### Load, membership, scans and TLS
+
+A fourth model, which also wrote none of the system, added four parts. One command runs them after the base check, in about 10 minutes on 16 cores.
+Each part builds its cluster with `server` and `init`, runs the base workload with its history check, and adds:
+
+- **A background load** through the Go client, on all shards. Each of 4,000 to 16,000 keys has one sequential client that sends `Add`, conditional `Put`, `Delete` and `Get`.
+  Two more keys take concurrent `Add`s from 64 clients each. Unknown writes are resent, and refused ones are abandoned.
+  Every answer, and the final value and version of every key, must equal a replay of the acknowledged writes.
+- **Scans** whose cursor continues through random nodes and interfaces, and `wqkv export`. Keys must match the prefix, occur once and keep one order, in pages within `limit`.
+  An entry must be a state that its key held during the page's call, and an omitted key must have been missing during the scan.
+- **Digests** of all replicas, which must be equal at the end.
+
+| Part | Replicas | Faults and further checks |
+|---|---|---|
+| Load | 5, 6, 7 | About 65,000 writes/s between outages. One leader, then f leaders, are killed, paused and slowed; repeated short pauses; a wiped leader; all nodes killed. Each phase runs twice, with forced vote changes and a 16 MiB log |
+| Membership | 5, 6 | `add`, `drain`, three `remove`s (drained, running, dead) and two `replace`s (running, dead), each within 180 s. Meanwhile other nodes are killed, paused and slowed in turn. Once a command or call is done, no table names the departing node |
+| Scan | 7 | 13 phases of the base check, lost disks included |
+| TLS | 6 | Kills, pauses, empty disks and a rolling restart. Callers with the read role, a revoked certificate, another CA's or none write continuously and must never succeed. After each phase every node must give the documented code, also to 9 admin methods |
+
+Every part must reject seven corrupted records per run. Each also failed a build with one defect:
+
+| Defect | Detected as |
+|---|---|
+| The apply goroutine skips one entry in 5,000 | Wrong answers on 10 keys, 2 wrong scans, and different digests in 32 of 33 shards |
+| `Scan` omits a shard that does not answer | 13 of 40 scans and exports were wrong |
+| The gRPC path lets the read role write | 746 violations |
+| `DrainNode` reports `done` at once | 21 tables still named the node |
+
+The new parts had two errors of their own. The membership part first passed its broken build, because the command also waits for all moves; it now checks the `done` field too.
+The TLS part failed its first run with 483 violations, all correct gRPC denials: the driver took a status without further trailers for a transport error.
+It now accepts `PERMISSION_DENIED` and `UNAUTHENTICATED` as a node's answer. No limit changed.
+
+Not checked: power loss (`kill -9` keeps the page cache), corrupt files, overload and resource limits, zones and cells, certificate renewal, the connection limit,
+a failure of the joining node, membership changes at 7 replicas, backup under faults, large values under load, the error codes of `Scan`, several machines, and speed.
+
 ## Verdicts
+
+Commit `4c209df`. **No run showed a wrong answer or a lost write. One assertion of the base check failed in one of two runs**; see below.
+
+The base check ran unchanged with seed 22121 and passed. The new parts ran with seed 12683. After the correction of the gRPC driver, the whole check
+ran once more with seed 12683, and that run had the failure.
+
+| Promise | Verdict | Evidence of the base check, seed 22121, at 5 / 6 / 7 replicas |
+|---|---|---|
+| 1 | Holds | 48 timed flushes each; no write lost |
+| 2 | Holds | 39,046 / 40,469 / 36,312 answered operations |
+| 3 | Holds | 275 / 259 / 130 forced vote changes |
+| 4 | Holds | 0 of 120 calls late in each; 2 refusals at 5 replicas named no votes |
+| 5 | Holds, but **an assertion failed** with seed 12683 | 2,664 probes answered in each, none without a quorum; p99 6 ms in each |
+| 6 | Holds | 4,529 / 4,667 / 4,650 resent and 209 / 191 / 147 refused writes |
+| 7 | Holds | 6 / 6 / 9 lost disks |
+| Undamped margin | Holds | 0 of 36 writes blocked in each |
+| Interfaces | Hold | 176 of 176 |
+
+The new parts in the second run, below. In the first they had the same verdicts, apart from the driver's error, on 18.1 million writes and 7,067 scans.
+
+| Part | Replicas | Verdict | Acknowledged background writes | Mean writes/s | Operations in the history | Complete scans |
+|---|---|---|---|---|---|---|
+| Load | 5 | Pass | 4,059,076 | 54,827 | 35,641 | 611 |
+| Load | 6 | Pass | 4,200,482 | 55,999 | 37,288 | 675 |
+| Load | 7 | Pass | 4,147,333 | 54,694 | 36,471 | 599 |
+| Membership | 5 | Pass: 7 commands, 18 faults during them | 1,618,828 | 12,159 | 62,762 | 1,113 |
+| Membership | 6 | Pass: 7 commands, 18 faults during them | 2,577,735 | 12,387 | 117,357 | 2,281 |
+| Scan | 7 | Pass | 176,721 | 2,808 | 10,459 | 117 |
+| TLS | 6 | Pass: 0 of 35,714 forbidden calls succeeded | 324,941 | 4,556 | 24,844 | 416 |
+
+The project's own runner, which is not independent, ran once per row as `go run ./test/faultrun -seed N -duration 2m -replicas R`, on separate ports and 16 shared cores.
+The longest stall was 5.6 s.
+
+| Replicas | Seed | Verdict | Operations | Forced vote changes | Fault rounds | Exempt rounds |
+|---|---|---|---|---|---|---|
+| 5 | 201 | Pass | 86,099 | 288 | 54 | 5 |
+| 6 | 202 | Pass | 109,925 | 833 | 63 | 0 |
+| 7 | 203 | Pass | 87,673 | 391 | 52 | 2 |
+
+### The failed assertion: a slow node kept its vote
+
+At 5 replicas, n2 still had a vote for 2 of the 12 probe keys after 7 s with an 800 ms disk. The check requires none. p99 was 4.2 ms, and no operation failed.
+
+The seed had paused n2 in two earlier phases, so this was its third fault in 30 s. The vote policy says that with 5 or 7 replicas such a member keeps its vote.
+A separate trial confirmed the rule: in three successive disk faults, one node had 0, 0 and 92 votes in its 92 tables. That only two keys were affected
+is probably because four nodes had been restarted and lost their fault counts; the leaders were not recorded.
+
+So the system follows its documented policy, and the assertion is older than that rule. It is unchanged, and can fail with any seed that gives the slow node two earlier faults.
+A replacement should run both slow phases on a node without earlier faults, and needs its own review.
+
+### Other observations
+
+- **A starting node can miss the caller's deadline.** After all nodes were killed under load, 14 to 27 JSON probes per run got their own 2 s timeout instead of a refusal.
+  A node binds its port before it replays its log, which took about 0.6 s in the case examined, and the margin of a 2 s deadline is 0.4 s. That is the likely cause. Resends resolved every such write.
+- **Removing a dead node took 127 s and 64 s at 6 replicas**, and 34 s at 5. Other commands took at most 38 s. In the longest case the node was removed after 61 s, and the command then waited for one moving shard.
+  `shards_remaining` also counts every shard with a table change in flight, whether or not it names the node, so frequent vote changes can delay `done`.
+  The check forced about 20 a second. Their share in the delay, and that of probation, was not isolated.
+
+## Verdicts on `6c7f1fd`
 
 Commit `6c7f1fd`, checked by a third model that also wrote none of the system. Each check ran once, with its limits unchanged, and all four ran at once.
 **The independent module and the three fault runs passed.** No run showed a wrong answer or a lost write.
