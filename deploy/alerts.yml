@@ -10,6 +10,15 @@ groups:
           summary: "{{ $value }} shards of {{ $labels.job }} have no leader with a write quorum."
           runbook: docs/runbook.md#shards-not-serving
 
+      # Without any scraped node, the shard rules have no series and cannot fire.
+      - alert: WqkvClusterUnreachable
+        expr: max by (job) (up{job=~"wqkv.*"}) == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Prometheus cannot scrape any node of {{ $labels.job }}."
+          runbook: docs/runbook.md#shards-not-serving
+
       - alert: WqkvRequestsFailing
         expr: |
           sum by (job) (rate(wqkv_requests_total{status=~"unavailable|unknown|resource_exhausted"}[2m]))

@@ -51,3 +51,21 @@ slow node, dead node, lost disk and lost zone. Restores into five and seven node
   ended; those for a failed disk, high memory and stalled recovery were not provoked.
 - Every query of the 21 panels returned data. Grafana was not available, so their rendering is untested. So is the unit's sandboxing:
   `systemd-analyze verify` accepts the unit, but no systemd was running.
+
+## The remaining alert rules
+
+Prometheus 2.34 scraped one local cluster per condition, with the shipped thresholds and durations. All six rules fired.
+
+| Rule | Condition |
+|---|---|
+| `WqkvDiskFailed` | `prlimit --fsize=1` on a node under load |
+| `WqkvWriteLatencyHigh` | Every node's flushes delayed by 150 ms |
+| `WqkvDiskLow` | `--min-free-disk` above a quarter of the free space |
+| `WqkvMemoryHigh` | 22,500 values of 8,000 bytes with `--memory-limit 256MiB` |
+| `WqkvVotesFlapping` | One node delayed for 5 s after each probation: 1,340 reweights in 15 minutes, against a threshold of 516 |
+| `WqkvRecoveryStalled` | One of six nodes restarted below `--min-free-disk`. With seven nodes the alert cleared, correctly: the replicas moved to the spare |
+
+On a healthy TLS cluster no rule was even pending in 33 minutes, 17 of them at 2,000 operations/s, and all 30 dashboard queries returned data.
+
+Stopping whole clusters afterward exposed a gap: it raised only the warning for failed scrapes, because the rule for shards not serving
+has no series then. `WqkvClusterUnreachable` covers it.
