@@ -1672,7 +1672,7 @@ type MembershipResponse struct {
 	// AddNodes: the nodes are registered. DrainNode: the node is in no vote table.
 	// RemoveNode and ReplaceNode: the node is removed and can be stopped.
 	Done bool `protobuf:"varint,2,opt,name=done,proto3" json:"done,omitempty"`
-	// The number of shards that name the departing node, or whose leader did not answer.
+	// The number of shards that name the departing node, are changing their table, or whose leader did not answer.
 	ShardsRemaining uint32 `protobuf:"varint,3,opt,name=shards_remaining,json=shardsRemaining,proto3" json:"shards_remaining,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
