@@ -115,6 +115,7 @@ func (n *Node) start() error {
 	if err != nil {
 		return err
 	}
+	n.logger.Info("replaying the log", "data_directory", n.config.DataDirectory)
 	restored, err := engine.Restore(n.store, runtime.GOMAXPROCS(0))
 	if err != nil {
 		return fmt.Errorf("restore data directory %s: %w", n.config.DataDirectory, err)

@@ -7,7 +7,6 @@ import (
 	"io"
 	"log"
 	"log/slog"
-	"net"
 	"net/http"
 	"time"
 
@@ -20,19 +19,19 @@ import (
 // minPendingConnections reserves capacity for the handshakes of peers under a low client limit.
 const minPendingConnections = 1024
 
-// trackConnections applies the connection limit to listener, and the deny list until ctx ends.
-func (s *server) trackConnections(ctx context.Context, listener net.Listener) (net.Listener, error) {
+// trackConnections creates the connection table, and applies the deny list until ctx ends.
+func (s *server) trackConnections(ctx context.Context) error {
 	limit := s.config.MaxClientConnections
 	s.connections = security.NewConnectionTable(limit, max(limit, minPendingConnections))
 	if path := s.config.DenyListFile; path != "" {
 		names, err := security.ReadDenyList(path)
 		if err != nil {
-			return nil, err
+			return err
 		}
 		s.connections.SetDeniedNames(names)
 		go s.connections.WatchDenyList(ctx, path, s.config.Logger)
 	}
-	return s.connections.WrapListener(listener), nil
+	return nil
 }
 
 // admitConnection applies the deny list and the connection limit to an authenticated request.

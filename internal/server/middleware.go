@@ -71,7 +71,7 @@ func (s *server) requireRole(required security.Role, next http.Handler) http.Han
 func (s *server) checkBrowserRequest(request *http.Request) error {
 	err := security.CheckOrigin(request)
 	// With TLS, a rebound name fails the browser's certificate check instead.
-	if err == nil && s.config.isLoopback() && !s.config.TLS.IsSet() {
+	if err == nil && isLoopback(s.address) && !s.config.TLS.IsSet() {
 		return security.CheckLoopbackHost(request)
 	}
 	return err

@@ -3,7 +3,6 @@ package server
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -16,7 +15,6 @@ import (
 	"bunting.example/wqkv/internal/h2server"
 	"bunting.example/wqkv/internal/node"
 	"bunting.example/wqkv/internal/placement"
-	"bunting.example/wqkv/internal/poll"
 	"bunting.example/wqkv/internal/security"
 	"bunting.example/wqkv/internal/transport"
 )
@@ -38,6 +36,8 @@ type server struct {
 	// credential and connections are nil without TLS.
 	credential  *security.Credential
 	connections *security.ConnectionTable
+	// address is config.ListenAddress, resolved.
+	address net.Addr
 	// adminClient carries Admin calls to other nodes.
 	adminClient *http.Client
 	// faults is nil unless fault injection is enabled.
@@ -48,24 +48,23 @@ type server struct {
 }
 
 // Run serves until ctx ends, then hands over leadership, drains requests and closes the node.
-func Run(ctx context.Context, config Config) (err error) {
-	if config.Listener == nil {
-		// Listening comes first, so that a port in use leaves the data directory untouched.
-		if config.Listener, err = net.Listen("tcp", config.ListenAddress); err != nil {
-			return fmt.Errorf("cannot listen on %s: %w", config.ListenAddress, err)
-		}
+func Run(ctx context.Context, config Config) error {
+	if config.Listener != nil {
+		defer config.Listener.Close()
 	}
-	defer config.Listener.Close()
-	if err := config.validate(); err != nil {
+	address, err := config.probeAddress()
+	if err != nil {
+		return err
+	}
+	if err := config.validate(address); err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalidConfig, err)
 	}
 	config.Logger = cmp.Or(config.Logger, slog.Default()).With("node", config.Name)
 
-	s := &server{config: config}
+	s := &server{config: config, address: address}
 	if config.EnableFaultInjection {
 		s.faults = &fault.Injector{}
 	}
-	listener := s.faults.WrapListener(poll.WrapListener(config.Listener))
 	if config.TLS.IsSet() {
 		credential, err := security.LoadNodeCredential(config.TLS, config.Logger)
 		if err != nil {
@@ -74,10 +73,9 @@ func Run(ctx context.Context, config Config) (err error) {
 		s.credential, s.dialer.TLS = credential, credential.BuildClientConfig()
 		watchCtx, stopWatching := context.WithCancel(ctx)
 		defer stopWatching()
-		if listener, err = s.trackConnections(watchCtx, listener); err != nil {
+		if err := s.trackConnections(watchCtx); err != nil {
 			return err
 		}
-		listener = tls.NewListener(listener, credential.BuildServerConfig())
 	}
 	s.adminClient = newAdminClient(s.dialer.TLS)
 	defer s.adminClient.CloseIdleConnections()
@@ -97,17 +95,12 @@ func Run(ctx context.Context, config Config) (err error) {
 	if err != nil {
 		return err
 	}
-	err = errors.Join(s.serve(ctx, listener), s.node.Close())
+	err = errors.Join(s.serve(ctx), s.node.Close())
 	config.Logger.Info("stopped")
 	return err
 }
 
-func (c *Config) isLoopback() bool {
-	address, isTCP := c.Listener.Addr().(*net.TCPAddr)
-	return isTCP && address.IP.IsLoopback()
-}
-
-func (c *Config) validate() error {
+func (c *Config) validate(address net.Addr) error {
 	switch {
 	case c.DataDirectory == "":
 		return errors.New("data directory is required")
@@ -121,13 +114,18 @@ func (c *Config) validate() error {
 		return fmt.Errorf("--max-client-connections is %d, expected a positive number", c.MaxClientConnections)
 	case c.DenyListFile != "" && !c.TLS.IsSet():
 		return errors.New("--tls-deny-list requires --tls-ca, --tls-cert and --tls-key")
-	case !c.isLoopback() && !c.TLS.IsSet() && !c.Insecure:
-		return fmt.Errorf("refusing to listen on %s without TLS: configure certificates, listen on loopback, or pass --insecure", c.Listener.Addr())
+	case !isLoopback(address) && !c.TLS.IsSet() && !c.Insecure:
+		return fmt.Errorf("refusing to listen on %s without TLS: configure certificates, listen on loopback, or pass --insecure", address)
 	}
 	return placement.ValidateNodeName(c.Name)
 }
 
-func (s *server) serve(ctx context.Context, listener net.Listener) error {
+func (s *server) serve(ctx context.Context) error {
+	listener, err := s.openListener()
+	if err != nil {
+		return err
+	}
+	defer listener.Close()
 	logger := s.config.Logger
 	service := &dataService{s.node.Router(), s.config.RequestTimeout, &requestLimiter{limit: int64(s.config.Engine.MaxPendingRequests)}}
 	httpServer := &http.Server{
@@ -144,7 +142,7 @@ func (s *server) serve(ctx context.Context, listener net.Listener) error {
 	defer combinedServer.Close()
 
 	logger.Info("listening", "address", listener.Addr().String(), "tls", s.config.TLS.IsSet(), "initialized", s.node.ClusterMap() != nil)
-	if !s.config.isLoopback() && !s.config.TLS.IsSet() {
+	if !isLoopback(s.address) && !s.config.TLS.IsSet() {
 		logger.Warn("TLS is off: every caller that reaches this address has full access")
 	}
 	serveError := make(chan error, 1)
