@@ -63,6 +63,22 @@ file's deletion it had its replicas, votes and leaders back.
   In the second run the rise was from 292 to 294 MiB.
 - **A disk hysteresis of 5% of the minimum.** With a minimum near the file system's size, the node never resumed. It is now at most 64 MiB.
 
+## When every node is full
+
+Even placement makes all nodes reach their limits at about the same time. Each handed its shards to those that remained, and the last could hand them
+to nobody: it led 122 of 129 shards in one trial and 110 in another, and would have served nearly every read.
+
+A limit now affects leadership only while the shard can still accept new data. A full shard is led by its preferred leader, or by a voter chosen by a hash if that one has no vote.
+Seven nodes with 384 MiB each, six replicas, loaded with 40,000-byte values until a Put was refused; one run each:
+
+| | Leaders per node, 15 and 35 s later | Elections | Reweights | Replicas per node |
+|---|---|---|---|---|
+| Before | 110, 19 and five with none | 1,128 | 174 | 110 or 111 |
+| After | 18 or 19 | 720 | 635 | 102 to 125 |
+
+Neither count rose between the two readings. In the second run, replicas also moved to the nodes that filled last, as the policy for slow members prescribes.
+That frees nothing when all nodes are alike, and was left. At 5 and 7 replicas the same trial did not stay full, and the leaders were even again after the probation.
+
 ## Catch-up
 
 A snapshot is useless if the shard writes over 32 MiB during its transfer, and the leader repeated it without end. Retaining more

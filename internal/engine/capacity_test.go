@@ -43,6 +43,32 @@ func TestLimitedNodeLosesVotesAndRegainsThem(t *testing.T) {
 	c.expectEqualReplicas()
 }
 
+func TestFullShardLeaderIsIndependentOfTheLastLimitedNode(t *testing.T) {
+	leaders := map[quorum.NodeID]bool{}
+	for _, last := range allNodes[1:] {
+		c := startCluster(t, enablePlanner)
+		for _, id := range allNodes {
+			if id != last {
+				c.nodes[id].engine.SetResourceLimit("memory is low")
+				c.advance(2 * time.Second)
+			}
+		}
+		c.nodes[last].engine.SetResourceLimit("memory is low")
+		c.advance(5 * time.Second)
+		settled := c.getStatus(last)
+		leaders[settled.Leader] = true
+		c.advance(10 * time.Second)
+		if status := c.getStatus(last); status.Term != settled.Term || status.Table.Epoch != settled.Table.Epoch {
+			t.Errorf("last node %d: term and epoch went from %d and %d to %d and %d", last, settled.Term, settled.Table.Epoch, status.Term, status.Table.Epoch)
+		}
+		c.expectStatus(c.submit(settled.Leader, c.buildPut("new")), command.StatusExhausted)
+		c.deleteKey(settled.Leader)
+	}
+	if len(leaders) != 1 {
+		t.Errorf("the leaders were %v, expected the same node whichever reached its limit last", leaders)
+	}
+}
+
 func TestLimitedNodeReceivesDeletes(t *testing.T) {
 	for name, missedCount := range map[string]int{"from the log": 0, "from a snapshot": 100} {
 		t.Run(name, func(t *testing.T) {

@@ -153,7 +153,7 @@ func (e *Engine) computePeerHealth(id quorum.NodeID, flags frameFlags) replica.P
 	verdict := e.monitor.GetVerdict(id)
 	computed := replica.PeerHealth{
 		Down: verdict.State == health.Down, Suspect: verdict.State == health.Slow || verdict.State == health.Down,
-		Resigning: flags&(shuttingDownFlag|limitedFlag) != 0, Limited: flags&limitedFlag != 0,
+		ShuttingDown: flags&shuttingDownFlag != 0, Limited: flags&limitedFlag != 0,
 		OutboundCut: verdict.IsOutboundCut(), RoundTrip: verdict.RoundTrip, Flush: verdict.Flush,
 	}
 	if !e.options.Mechanisms.MoveLeaders {

@@ -188,11 +188,34 @@ func (s *shardPlan) buildTransfer(target *member, cause trigger, reason string) 
 	return Action{Kind: Transfer, Target: target.id, Reason: reason, trigger: cause}
 }
 
+// canLead reports that the state of m allows it to lead. A full shard refuses new data under any leader.
+func (s *shardPlan) canLead(m *member) bool {
+	return m.verdict.State == health.Healthy || m.verdict.State == health.Limited && s.view.IsFull
+}
+
+// planFullShardTransfer spreads the leaders of full shards over all voters. Nodes fill at about
+// the same time, and the last to reach its limit would otherwise serve every read.
+func (s *shardPlan) planFullShardTransfer() Action {
+	isCandidate := func(m *member) bool { return m.ready && m.votes > 0 && m.isActive() && s.canLead(m) }
+	target := findMember(s.members, s.intended[0])
+	if target == nil || !isCandidate(target) {
+		target = s.pickMember(isCandidate)
+	}
+	if !s.admitOptionalTransfer(target) {
+		return Action{}
+	}
+	return s.buildTransfer(target, triggerPolicy, "the shard is full, so limited nodes lead too")
+}
+
+func (s *shardPlan) admitOptionalTransfer(target *member) bool {
+	return s.mechanisms.MoveLeaders && target != nil && target.id != s.self && s.now >= s.state.transferAfter && s.admitAction(optional)
+}
+
 // planUrgentTransfer hands over leadership that this node should not hold at all.
 func (s *shardPlan) planUrgentTransfer() Action {
 	self := s.describeNode(s.self, s.intended)
 	switch {
-	case s.mechanisms.MoveLeaders && self.verdict.State != health.Healthy:
+	case s.mechanisms.MoveLeaders && !s.canLead(&self):
 		return s.planHandover(triggerFault, self.describeStatus())
 	case s.view.Table.GetVotes(s.self) == 0:
 		return s.planHandover(triggerPolicy, self.getName()+" has no votes")
@@ -202,8 +225,7 @@ func (s *shardPlan) planUrgentTransfer() Action {
 
 // planTransferToDesignated moves leadership to the designated leader, at the pace of optional changes.
 func (s *shardPlan) planTransferToDesignated(designated *member) Action {
-	if !s.mechanisms.MoveLeaders || designated == nil || designated.id == s.self || designated.votes == 0 || !s.canBeDesignated(designated) ||
-		s.now < s.state.transferAfter || !s.admitAction(optional) {
+	if designated == nil || designated.votes == 0 || !s.canBeDesignated(designated) || !s.admitOptionalTransfer(designated) {
 		return Action{}
 	}
 	if designated.id == s.intended[0] {

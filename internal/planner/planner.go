@@ -31,6 +31,8 @@ type ShardView struct {
 	Manual bool
 	// TableAge is the time since this replica first saw Table.
 	TableAge time.Duration
+	// IsFull is true if every write quorum includes a member at its memory or disk limit.
+	IsFull bool
 	// Ready is parallel to Table.Members: caught up, has acknowledged Table, and not recovering.
 	Ready []bool
 }
@@ -191,6 +193,9 @@ func (s *shardPlan) chooseAction() Action {
 	action, pending := s.planVotes()
 	if pending {
 		return action
+	}
+	if s.view.IsFull {
+		return s.planFullShardTransfer()
 	}
 	return s.planTransferToDesignated(designated)
 }

@@ -57,7 +57,7 @@ func (r *Replica) getPriority(node quorum.NodeID) uint64 {
 	if r.getConfig().Table.GetVotes(node) > 0 {
 		priority |= 1 << 62
 	}
-	if health := r.env.Node.GetHealth(node); !health.Suspect && !health.Down && !health.Resigning {
+	if health := r.env.Node.GetHealth(node); !health.Suspect && !health.Down && !health.ShuttingDown && !health.Limited {
 		priority |= 1 << 63
 	}
 	return priority

@@ -20,9 +20,8 @@ type PeerHealth struct {
 	// Isolated is set for the local node while all its peers are Down.
 	Isolated bool
 	// Suspect peers should not lead: followers campaign against them.
-	Suspect bool
-	// Resigning peers hand their shards over and are given none: they are shutting down or Limited.
-	Resigning bool
+	Suspect      bool
+	ShuttingDown bool
 	// Limited peers are near their memory or disk limit.
 	Limited          bool
 	RoundTrip, Flush time.Duration

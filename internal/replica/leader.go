@@ -116,7 +116,7 @@ func (r *Replica) tickLeader() {
 		r.transferTarget = 0
 	}
 	own := r.findPeer(r.env.Self)
-	if own == nil || r.env.Node.GetHealth(r.env.Self).Resigning {
+	if own == nil || r.isResigning(r.env.Self) {
 		r.handOver()
 	}
 	if own != nil && len(r.deferred) == 0 && (own.matchIndex < r.log.last.Index || own.flags != r.getFlags()) {

@@ -12,7 +12,7 @@ func (r *Replica) TransferLeadership(target quorum.NodeID) error {
 	if !r.IsLeader() {
 		return ErrNotLeader
 	}
-	if r.IsChanging() || target == r.env.Self || !r.IsReady(target) || r.env.Node.GetHealth(target).Resigning {
+	if r.IsChanging() || target == r.env.Self || !r.IsReady(target) || r.isResigning(target) {
 		return fmt.Errorf("%w: a change is in flight or the transfer target has not caught up", ErrBusy)
 	}
 	r.transferTarget = target
@@ -24,9 +24,15 @@ func (r *Replica) TransferLeadership(target quorum.NodeID) error {
 // HasSuccessor reports whether the replica leads and another member may become able to take over.
 func (r *Replica) HasSuccessor() bool {
 	return r.IsLeader() && r.reachesWriteQuorum() && slices.ContainsFunc(r.voters.Nodes, func(node quorum.NodeID) bool {
-		health := r.env.Node.GetHealth(node)
-		return node != r.env.Self && !health.Down && !health.Resigning
+		return node != r.env.Self && !r.env.Node.GetHealth(node).Down && !r.isResigning(node)
 	})
+}
+
+// isResigning reports that node must hand this shard over and must not be given it.
+// A resource limit counts only while the shard can accept new data without that node.
+func (r *Replica) isResigning(node quorum.NodeID) bool {
+	health := r.env.Node.GetHealth(node)
+	return health.ShuttingDown || health.Limited && r.HasCapacity()
 }
 
 // handOver starts a transfer to the best ready member, if there is one.
