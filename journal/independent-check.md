@@ -20,7 +20,7 @@ In the disk phases one minority misses the newest writes, another loses them, an
 | 2. Each key is linearizable; versions never repeat | Porcupine on values, versions, balances and rejection reasons. A timeout fails |
 | 3. Vote changes hide no write | The same history, under forced and automatic changes |
 | 4. Without a quorum, an explicit error | The store's own error arrives within a 2 s deadline and names the votes |
-| 5. A quorum makes progress; one slow replica does not set latency | 72 probes per fault must complete in 12 s, unless the replicas' tables show no quorum. The slow node has no votes, and p99 is under 400 ms |
+| 5. A quorum makes progress; one slow replica does not set latency | 72 probes per fault must complete in 12 s, unless the replicas' tables show no quorum. The slow node leads no probed shard and has no votes (its third fault at 5 or 7 replicas is exempt), and p99 is under 400 ms |
 | 6. At most once; a refusal never takes effect | Resends return the first outcome. Refused writes are left out of the history, and their IDs must be unused afterwards. An `Update` counter is exact |
 | 7. Old and empty disks cause no wrong answer | The history of the disk phases |
 | Design: restoring `failure_margin` is never damped | Two nodes pause and heal; 6 s later two others are killed |
@@ -68,6 +68,97 @@ a failure of the joining node, membership changes at 7 replicas, backup under fa
 
 ## Verdicts
 
+Commit `8a86ca2`, checked by a fifth model that also wrote none of the system. **The whole check and the three fault runs passed, once each.
+No run showed a wrong answer or a lost write.** One assertion was narrowed first, and a separate trial found **a loop of leader transfers**; see below.
+
+The check ran with seed 12683, which had failed on `4c209df`.
+
+| Promise | Verdict | Evidence of the base check at 5 / 6 / 7 replicas |
+|---|---|---|
+| 1 | Holds | 48 timed flushes each; no write lost |
+| 2 | Holds | 42,595 / 40,752 / 37,613 answered operations |
+| 3 | Holds | 204 / 279 / 136 forced vote changes |
+| 4 | Holds | 0 of 120 calls late in each; every refusal named its votes |
+| 5 | Holds | 2,664 probes answered in each, none without a quorum; p99 4 ms in each; 12 / 24 / 24 vote assertions and 12 / 0 / 0 exempt |
+| 6 | Holds | 4,666 / 4,491 / 4,459 resent and 164 / 157 / 187 refused writes |
+| 7 | Holds | 6 / 6 / 9 lost disks |
+| Undamped margin | Holds | 0 of 36 writes blocked in each |
+| Interfaces | Hold | 176 of 176 |
+
+| Part | Replicas | Verdict | Acknowledged background writes | Mean writes/s | Operations in the history | Complete scans |
+|---|---|---|---|---|---|---|
+| Slow disk | 5 / 7 | Pass: 12 vote assertions each | | | 9,150 / 8,922 | |
+| Load | 5 | Pass | 4,099,318 | 55,888 | 38,418 | 673 |
+| Load | 6 | Pass | 4,139,281 | 55,609 | 38,238 | 651 |
+| Load | 7 | Pass | 4,230,337 | 55,591 | 39,111 | 690 |
+| Membership | 5 | Pass: 7 commands, 16 faults during them | 2,022,692 | 12,320 | 86,639 | 1,624 |
+| Membership | 6 | Pass: 7 commands, 18 faults during them | 3,209,128 | 12,527 | 156,397 | 3,105 |
+| Scan | 7 | Pass | 202,344 | 3,048 | 11,677 | 116 |
+| TLS | 6 | Pass: 0 of 31,327 forbidden calls succeeded | 277,639 | 4,334 | 22,106 | 394 |
+
+Removing a dead node again took long: 107 s at 6 replicas and 34 s at 5.
+
+The project's own runner, which is not independent, ran as `go run ./test/faultrun -seed N -duration 2m -replicas R`. The longest stall was 5.6 s.
+
+| Replicas | Seed | Verdict | Operations | Forced vote changes | Fault rounds | Exempt rounds |
+|---|---|---|---|---|---|---|
+| 5 | 301 | Pass | 125,287 | 305 | 55 | 3 |
+| 6 | 302 | Pass | 152,268 | 884 | 62 | 1 |
+| 7 | 303 | Pass | 134,624 | 450 | 56 | 0 |
+
+### Review of the replaced assertion
+
+The assertion was that a slow node has no votes after 7 s. **It contradicted the vote policy, but not the design.** The design says without exception that votes leave
+a slow node in 0.1 to 3 s, and damps a relapse only by delaying promotion. Keeping the vote from the third fault on is a deviation from that sentence.
+It breaks no numbered promise, and it reconciles two other rules at 5 and 7 replicas: votes must not flap, and the failure margin is restored without damping.
+
+**The proposed replacement was less strict.** At 5 and 7 replicas it skipped the assertion after any two phases, whatever the slow node's own history, and repeated
+the disk phase on a new cluster. That left a disk fault on a cluster with earlier faults unchecked. Its new parts also failed as "not exercised" for promises 1, 3, 4 and 7,
+which their one phase does not test. Three changes preceded the run above; no limit, timing, workload or seed changed:
+
+- The exemption needs two earlier injected faults on the slow node itself. It applied once, to n2 at 5 replicas, the case that had failed.
+- The slow node must lead none of the probed shards, exempt or not. This assertion is new. The limit on p99 applies as before.
+- The slow-disk parts require evidence of their own phase only, the vote assertion included. Any violation still fails them.
+
+The result is as strict as the original except for the documented third fault. The changed assertions were not run against a broken build.
+
+### A starting node refuses connections (`2ab0e81`)
+
+The review found no defect. After all nodes were killed under load, 0 of 432 first probes got their own timeout; on `4c209df`, 14 to 27 per run did.
+385 got the store's refusal, and 47 gRPC calls a connection error at once. The check sends probes once a port accepts, so it does not call a node during its replay.
+
+### Leaders of full shards (`8a86ca2`)
+
+Seven nodes with `--memory-limit 384MiB` were filled with 40,000-byte values until five rounds of 200 Puts were all refused. Then one node was stopped and
+restarted under reads through the others, and half the keys were deleted. Every acknowledged and refused key was read after each step. One run each:
+
+| Replicas | Acknowledged / refused Puts | Wrong reads | Failed reads during the restart | Leaders per node after the fill | Puts after the deletes |
+|---|---|---|---|---|---|
+| 5 | 9,679 / 1,521 | 0 | 0 of 29,046 | 14 to 22 | 500 of 500 |
+| 6 | 8,069 / 1,131 | 0 | 0 of 29,120 | 19 to 23, and **0 on one node** | 500 of 500 |
+| 7 | 6,758 / 1,042 | 0 | 0 of 29,175 | Did not stay full | 500 of 500 |
+
+Every shard had a leader in every sample, and at 5 and 6 replicas no election happened in 21 s after the fill. The node without leaders had reached its limit first and
+probably lost its votes; only voters lead a full shard. In each run, 8 reads of the pass after the restart failed on the script's own stale connections and were not repeated.
+
+**Leaders that disagree on whether a shard is full transfer it in a loop.** To reproduce it, run `wqkv dev --nodes 5 --replicas 5 --shards 32`, restart n4 and n5 with a
+`--min-free-disk` above the free space, and cut the link between n2 and n3 in both directions.
+
+| Commit | Elections in 42 s, 33 shards | Puts refused during the cut | Failed reads |
+|---|---|---|---|
+| `4c209df` | 0 | 145 of 200 | 0 of 200 |
+| `8a86ca2` | 166 | 97 of 200 | 0 of 200 |
+
+In a second run, one shard had 1.3 elections per second for the whole cut of 160 s. Others stopped once n1 led them, and all stopped when the link was healed.
+The cause is inferred from the source. n2 and n3 see each other as down, find the shard full, and `planFullShardTransfer` hands it to a limited voter.
+That voter reaches all three healthy members, so `isResigning` is true and it hands the shard back. No test covers this.
+
+On both commits the refused Puts had a write quorum with capacity, which n1 reached: a leader keeps a shard that is full only in its own view.
+
+Not checked, beyond the list above: a full cluster under kills, pauses or concurrent writers, and a disk that really fills.
+
+## Verdicts on `4c209df`
+
 Commit `4c209df`. **No run showed a wrong answer or a lost write. One assertion of the base check failed in one of two runs**; see below.
 
 The base check ran unchanged with seed 22121 and passed. The new parts ran with seed 12683. After the correction of the gRPC driver, the whole check
@@ -114,8 +205,8 @@ The seed had paused n2 in two earlier phases, so this was its third fault in 30 
 A separate trial confirmed the rule: in three successive disk faults, one node had 0, 0 and 92 votes in its 92 tables. That only two keys were affected
 is probably because four nodes had been restarted and lost their fault counts; the leaders were not recorded.
 
-So the system follows its documented policy, and the assertion is older than that rule. It is unchanged, and can fail with any seed that gives the slow node two earlier faults.
-A replacement should run both slow phases on a node without earlier faults, and needs its own review.
+So the system follows its documented policy, and the assertion is older than that rule. It could fail with any seed that gave the slow node two earlier faults.
+It has since been [replaced](#review-of-the-replaced-assertion).
 
 ### Other observations
 
