@@ -79,6 +79,10 @@ Seven nodes with 384 MiB each, six replicas, loaded with 40,000-byte values unti
 Neither count rose between the two readings. In the second run, replicas also moved to the nodes that filled last, as the policy for slow members prescribes.
 That frees nothing when all nodes are alike, and was left. At 5 and 7 replicas the same trial did not stay full, and the leaders were even again after the probation.
 
+**The first version (`8a86ca2`) looped.** It called a shard full if its leader reached no write quorum with capacity. With two of five nodes limited and one link cut, a leader behind the cut
+handed the shard to a limited node, which reached such a quorum and handed it back: 166 elections in 42 s. The [independent check](independent-check.md) found it. The two conditions now exclude each other.
+A shard goes to a limited node only if the limited members alone block every write quorum, and leaves it only if a quorum with capacity is reachable. In between, the leader stays.
+
 ## Catch-up
 
 A snapshot is useless if the shard writes over 32 MiB during its transfer, and the leader repeated it without end. Retaining more
@@ -90,6 +94,7 @@ first transfer is never waited for, and neither is a slow, down or limited membe
 
 ## What remains
 
+- With limited nodes and a cut link together, a leader can refuse Puts although another member reaches a write quorum with capacity.
 - A node that is too small for its share loses its replicas, has room, gets them back and is limited again, about once per rebuild
   delay and probation. Placement does not know memory sizes; `--capacity` does that job.
 - Deletes are accepted at a limit, and each keeps a small outcome.

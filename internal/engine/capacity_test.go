@@ -1,6 +1,7 @@
 package engine_test
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -214,5 +215,26 @@ func TestCreationIsFlushedOnlyAfterItsBatch(t *testing.T) {
 			t.Fatalf("IsCreationFlushed returned %t and %v, expected %t", isFlushed, err, expected)
 		}
 		c.nodes[1].diskStalled = false
+	}
+}
+
+// A leader behind the cut link finds no write quorum with capacity, while a limited node finds one.
+func TestLeadershipSettlesWhenNodesDisagreeOnCapacity(t *testing.T) {
+	for _, first := range allNodes {
+		for _, second := range allNodes[first:] {
+			c := startCluster(t, enablePlanner)
+			others := slices.DeleteFunc(slices.Clone(allNodes), func(id quorum.NodeID) bool { return id == first || id == second })
+			for _, id := range others[:2] {
+				c.nodes[id].engine.SetResourceLimit("disk is nearly full")
+			}
+			c.advance(3 * time.Second)
+			c.isCut[first][second], c.isCut[second][first] = true, true
+			c.advance(5 * time.Second)
+			settledTerm := c.getStatus(others[2]).Term
+			c.advance(5 * time.Second)
+			if term := c.getStatus(others[2]).Term; term != settledTerm {
+				t.Errorf("link from %d to %d cut, nodes %v limited: the term rose from %d to %d", first, second, others[:2], settledTerm, term)
+			}
+		}
 	}
 }

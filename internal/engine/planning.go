@@ -25,7 +25,7 @@ func (e *Engine) planShards() {
 		if !shard.IsLeader() || shard.IsChanging() || !shard.HasCommittedInTerm() {
 			continue
 		}
-		view.ID, view.IsFull, view.Ready = shard.GetShard(), !shard.HasCapacity(), view.Ready[:0]
+		view.ID, view.LacksCapacity, view.Ready = shard.GetShard(), !shard.HasCapacity(), view.Ready[:0]
 		view.Table, view.Manual, view.TableAge = shard.GetTable()
 		for _, member := range view.Table.Members {
 			view.Ready = append(view.Ready, shard.IsReady(member.Node))

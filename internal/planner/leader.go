@@ -188,14 +188,17 @@ func (s *shardPlan) buildTransfer(target *member, cause trigger, reason string) 
 	return Action{Kind: Transfer, Target: target.id, Reason: reason, trigger: cause}
 }
 
-// canLead reports that the state of m allows it to lead. A full shard refuses new data under any leader.
+// canLead reports that the state of m allows it to lead. A shard without capacity refuses new data under any leader.
 func (s *shardPlan) canLead(m *member) bool {
-	return m.verdict.State == health.Healthy || m.verdict.State == health.Limited && s.view.IsFull
+	return m.verdict.State == health.Healthy || m.verdict.State == health.Limited && s.view.LacksCapacity
 }
 
 // planFullShardTransfer spreads the leaders of full shards over all voters. Nodes fill at about
 // the same time, and the last to reach its limit would otherwise serve every read.
 func (s *shardPlan) planFullShardTransfer() Action {
+	if !s.isFull() {
+		return Action{}
+	}
 	isCandidate := func(m *member) bool { return m.ready && m.votes > 0 && m.isActive() && s.canLead(m) }
 	target := findMember(s.members, s.intended[0])
 	if target == nil || !isCandidate(target) {
@@ -205,6 +208,18 @@ func (s *shardPlan) planFullShardTransfer() Action {
 		return Action{}
 	}
 	return s.buildTransfer(target, triggerPolicy, "the shard is full, so limited nodes lead too")
+}
+
+// isFull reports that the limited members alone block every write quorum. Unreachable members count as
+// having capacity: another leader may reach them, and would then hand the shard back.
+func (s *shardPlan) isFull() bool {
+	votes := 0
+	for index := range s.members {
+		if m := &s.members[index]; m.verdict.State != health.Limited {
+			votes += m.votes
+		}
+	}
+	return votes < s.view.Table.WriteThreshold
 }
 
 func (s *shardPlan) admitOptionalTransfer(target *member) bool {

@@ -31,8 +31,8 @@ type ShardView struct {
 	Manual bool
 	// TableAge is the time since this replica first saw Table.
 	TableAge time.Duration
-	// IsFull is true if every write quorum includes a member at its memory or disk limit.
-	IsFull bool
+	// LacksCapacity is true if every reachable write quorum includes a member at its memory or disk limit.
+	LacksCapacity bool
 	// Ready is parallel to Table.Members: caught up, has acknowledged Table, and not recovering.
 	Ready []bool
 }
@@ -194,7 +194,7 @@ func (s *shardPlan) chooseAction() Action {
 	if pending {
 		return action
 	}
-	if s.view.IsFull {
+	if s.view.LacksCapacity {
 		return s.planFullShardTransfer()
 	}
 	return s.planTransferToDesignated(designated)
