@@ -55,6 +55,18 @@ engine stays deterministic, and a starved goroutine cannot build a backlog. It r
 The first tests never met a pending job: the test harness and the simulator's digest check both finished it at once. Now half the seeds append while one is
 pending, and a mutant that uses a lent store is caught.
 
+## Ten minutes at 40 million keys
+
+The 5 s runs above promised a write p99 under 10 ms. Over 10 minutes it was 11.1 and 12.4, against 14.2 before these changes, and 8.7 in the median second of both runs.
+158 and 182 of the 600 seconds were above 10 ms. In the worst ones only writes were slow (read p99 4 to 6 ms, write p99 30 to 70), and the host withheld almost no CPU.
+The disk's mean write time rose from 0.13 to between 0.4 and 0.7 ms within about 2 s of most of the worst; the two clocks were aligned no better than that. All seven logs and their checkpoints share that disk, at about 200 MiB/s,
+so no quorum can avoid it.
+
+Under continuous reweighting, the first run had 354,971 refusals and a write p99 of 36 ms, while the host withheld 534 CPU seconds and the generator itself was up to 176 ms late.
+Its per-second figures were not kept, so the host as the cause is an inference. Two more runs refused nothing: write p99 was 16.6 ms with 1.4 CPUs withheld in the median second, and 12.8 on a quiet host.
+
+The shorter interval cost nothing at saturation: 2.0 to 2.1 million operations/s, and 11.6 to 13.5 times etcd in six runs.
+
 ## Low load
 
 Reads at 1,000/s and `Add`s at 500/s, three interleaved runs each. The host's state moved the same build's read p50 between 0.37 and 0.53 ms, more than any option did.

@@ -85,6 +85,10 @@ generator on the same core that is saturation (read p99 140 ms), and would have 
 
 Every tenant was verified. With keys on all nodes, the 68,000 new connections and the load of the keys made nodes miss heartbeats, and their votes were still returning during the measurement.
 
+**The second attempt at 1,000 machines gave no result.** The controlling machine restarted after the request for them had been sent, and nothing was collected. Its cost is unknown, and was counted at its
+upper bound, which left no machine time for a third attempt or for repeating the 300-node run. The largest loaded clusters therefore have 300 nodes, and 261 with the current defaults.
+At 1,000 nodes, 48 of 8,001 shards would have three slow members and need a replica move; at 27 and 261 none had, so that case is tested only on one machine.
+
 ## Membership
 
 Under 10,000 operations/s on one machine, growth from 7 to 42 nodes, a drain, a removal, a replacement and the rebuild of a killed node
