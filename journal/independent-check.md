@@ -68,6 +68,32 @@ a failure of the joining node, membership changes at 7 replicas, backup under fa
 
 ## Verdicts
 
+Commit `ed74923`, checked by a sixth model that also wrote none of the system. Everything ran once, and the check ran unchanged with seed 12683.
+**The check failed: at 7 replicas, Porcupine reached its 20 s timeout on one key**, which counts against promises 1, 2, 3, 6 and 7.
+A separate analysis shows that this history is linearizable. **No run showed a wrong answer or a lost write, and the loop of leader transfers is gone.**
+
+| Run | Verdict | Evidence |
+|---|---|---|
+| Base check, 5 / 6 replicas | Pass | 34,308 / 34,098 answered operations |
+| Base check, 7 replicas | **Fail**: checker timeout | 31,844 answered operations; promises 4 and 5 and the undamped margin hold |
+| Interfaces | Pass | 176 of 176 |
+| Load, 5 / 6 / 7 replicas | Pass | 4,125,672 / 4,243,942 / 4,531,599 acknowledged background writes |
+| Slow disk, membership, scan, TLS | Pass | Removing a dead node took 127 s at 6 replicas (limit 180 s) and 35 s at 5 |
+| `test/faultrun`, 2 minutes, seeds 401 / 402 / 403 at 5 / 6 / 7 replicas | Pass | 120,566 / 133,235 / 146,152 operations; 2 / 0 / 1 of 54 / 67 / 57 rounds exempt; longest stall 5.6 s |
+| Two limited nodes and a cut link | No loop | 0 elections in 42 s, down from 166. 145 of 200 Puts were refused during the cut, as on `4c209df`, and none after it |
+| The same on 7 nodes: 5 to 7 replicas, 2 to 4 limited nodes, 1 or 2 cut links | No loop | Six clusters; no election or reweight from 8 s to 64 s after the cut |
+| Random limits and cuts in the engine's test cluster, 5 / 6 / 7 nodes | No loop | 0 of 450 schedules kept changing term or epoch; on `8a86ca2`, 2 did |
+| Full memory, 6 replicas | No wrong read | 8,026 acknowledged and 1,374 refused Puts; 18 or 19 leaders per node; 0 of 24,906 reads failed during the restart, and 8 after it on the script's stale connections |
+
+**The timeout.** The key had 2,164 operations, up to 43 of them concurrent: 35 were writes with an unknown outcome from three consecutive fault phases, answered only by later resends.
+Porcupine did not decide the saved history in 60 s either. Versions fix the order of successful writes, so an order can be built without a search.
+For all 40 keys, such an order holds every operation and satisfies the check's sequential specification and real-time order. The method rejected an added duplicate write and an added stale read.
+The verdict stands and the run was not repeated. The other trials shared the base check's cores, which may have increased the overlap.
+
+Not checked, beyond the lists above and below: limited nodes together with one-way cuts, slow nodes, drains or zones.
+
+## Verdicts on `8a86ca2`
+
 Commit `8a86ca2`, checked by a fifth model that also wrote none of the system. **The whole check and the three fault runs passed, once each.
 No run showed a wrong answer or a lost write.** One assertion was narrowed first, and a separate trial found **a loop of leader transfers**; see below.
 
