@@ -62,6 +62,9 @@ The 5 s runs above promised a write p99 under 10 ms. Over 10 minutes it was 11.1
 The disk's mean write time rose from 0.13 to between 0.4 and 0.7 ms within about 2 s of most of the worst; the two clocks were aligned no better than that. All seven logs and their checkpoints share that disk, at about 200 MiB/s,
 so no quorum can avoid it.
 
+To isolate the disk, the data directories were put in memory (`tmpfs`, so no real flush), in alternating runs of 75 s. Write p99 was 8.3, 6.9 and 7.6 ms, against 10.1 and 10.8 on the disk; a third
+run on the disk did not finish while the host withheld 8 CPUs. So the disk accounts for about 3 ms, more than the miss. A disk per node was not tried.
+
 Under continuous reweighting, the first run had 354,971 refusals and a write p99 of 36 ms, while the host withheld 534 CPU seconds and the generator itself was up to 176 ms late.
 Its per-second figures were not kept, so the host as the cause is an inference. Two more runs refused nothing: write p99 was 16.6 ms with 1.4 CPUs withheld in the median second, and 12.8 on a quiet host.
 
