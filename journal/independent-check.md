@@ -90,6 +90,10 @@ Porcupine did not decide the saved history in 60 s either. Versions fix the orde
 For all 40 keys, such an order holds every operation and satisfies the check's sequential specification and real-time order. The method rejected an added duplicate write and an added stale read.
 The verdict stands and the run was not repeated. The other trials shared the base check's cores, which may have increased the overlap.
 
+**A review by another model, which wrote neither the system nor the check, confirms that the saved history is linearizable; the run's verdict remains a failure.**
+It reproduced the orders, which use the check's own history builder and specification, cover all 31,844 answered operations with the same intervals, and omit only unanswered reads and 216 refused writes.
+A separate program with its own specification also verified all eight register keys, including real-time order for every pair of the 2,164 operations on the key that timed out (`register/00`), and rejected four corrupted histories.
+
 Not checked, beyond the lists above and below: limited nodes together with one-way cuts, slow nodes, drains or zones.
 
 ## Verdicts on `8a86ca2`
