@@ -14,6 +14,11 @@ const (
 	echoBytes    = 64
 )
 
+// newEchoHistogram returns an empty histogram of round trips in microseconds.
+func newEchoHistogram() *hdrhistogram.Histogram {
+	return hdrhistogram.New(1, time.Minute.Microseconds(), 2)
+}
+
 // serveEchoes returns when listener is closed.
 func serveEchoes(listener net.Listener) {
 	for {
@@ -32,7 +37,7 @@ func serveEchoes(listener net.Listener) {
 // measureEchoes returns the microseconds of bare TCP round trips to address from start to end:
 // the part of a request's latency that the machines and the network cause.
 func measureEchoes(ctx context.Context, address string, start, end time.Time) (*hdrhistogram.Histogram, error) {
-	roundTrips := hdrhistogram.New(1, time.Minute.Microseconds(), 2)
+	roundTrips := newEchoHistogram()
 	ctx, cancel := context.WithDeadline(ctx, end)
 	defer cancel()
 	conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)

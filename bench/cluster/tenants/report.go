@@ -30,7 +30,7 @@ func printReport(arguments []string) error {
 	clockError := flags.Duration("clock-error", 50*time.Millisecond, "largest difference between two generators' clocks")
 	_ = flags.Parse(arguments) // exits on an error
 	var results []*bench.Result
-	roundTrips := hdrhistogram.New(1, time.Minute.Microseconds(), 2)
+	roundTrips := newEchoHistogram()
 	for _, directory := range flags.Args() {
 		basePath := filepath.Join(directory, *stepName)
 		if result, err := bench.ReadResultFile(basePath + resultExtension); err == nil {
