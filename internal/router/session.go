@@ -1,16 +1,11 @@
 package router
 
 import (
-	"context"
-	"fmt"
 	"math/rand/v2"
 	"sync/atomic"
 	"time"
 
-	"bunting.example/wqkv/internal/placement"
 	"bunting.example/wqkv/internal/quorum"
-	"bunting.example/wqkv/internal/transport"
-	"bunting.example/wqkv/internal/wire"
 )
 
 const (
@@ -83,7 +78,7 @@ func (s *session) hasFailed() bool {
 // run dials the node and serves the connection until it closes.
 func (s *session) run() {
 	r := s.router
-	stream, err := s.dial()
+	stream, err := r.dialNode(s.id)
 	s.recordDenial(err)
 	if err != nil {
 		s.dialError.Store(&err)
@@ -100,30 +95,4 @@ func (s *session) run() {
 	s.nextDialAt.Store(r.now() + s.dialBackoff/2 + rand.N(s.dialBackoff/2+1))
 	s.dialBackoff = min(max(2*s.dialBackoff, minDialBackoff), maxDialBackoff)
 	s.isActive.Store(false)
-}
-
-func (s *session) dial() (*transport.Conn, error) {
-	r := s.router
-	node := r.GetMap().FindNode(s.id)
-	if node == nil {
-		r.requestMapRefresh(urgentRefreshInterval)
-		return nil, fmt.Errorf("node %d is not in the cluster map", s.id)
-	}
-	if node.State == placement.Removed {
-		return nil, fmt.Errorf("node %s was removed from the cluster", node.Name)
-	}
-	ctx, cancel := context.WithTimeout(r.ctx, dialTimeout)
-	defer cancel()
-	if r.config.Dial != nil {
-		return r.config.Dial(ctx, node)
-	}
-	stream, header, err := r.config.Dialer.Dial(ctx, node.Address, wire.SessionPath, nil)
-	if err != nil {
-		return nil, fmt.Errorf("connect to node %s: %w", node.Name, err)
-	}
-	if name := header.Get(wire.NodeHeader); name != node.Name {
-		stream.Close()
-		return nil, fmt.Errorf("address %s belongs to node %q; expected %q", node.Address, name, node.Name)
-	}
-	return stream, nil
 }
