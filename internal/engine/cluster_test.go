@@ -9,6 +9,7 @@ import (
 	"bunting.example/wqkv/internal/engine"
 	"bunting.example/wqkv/internal/placement"
 	"bunting.example/wqkv/internal/planner"
+	"bunting.example/wqkv/internal/protocol"
 	"bunting.example/wqkv/internal/quorum"
 	"bunting.example/wqkv/internal/storage/memfs"
 )
@@ -62,7 +63,8 @@ func createCluster(t testing.TB, configure ...func(*engine.Options)) *cluster {
 		change(&c.options)
 	}
 	clusterMap := &placement.Map{
-		ClusterName: "test", Version: 1, Shards: []placement.Shard{{Members: allNodes}, {Members: allNodes}},
+		ProtocolVersion: protocol.Latest,
+		ClusterName:     "test", Version: 1, Shards: []placement.Shard{{Members: allNodes}, {Members: allNodes}},
 		Settings: placement.Settings{ReplicaCount: nodeCount, RequestRetention: retention, RebuildDelay: time.Hour},
 	}
 	for _, id := range allNodes {

@@ -12,6 +12,7 @@ import (
 
 	"bunting.example/wqkv/internal/engine"
 	"bunting.example/wqkv/internal/placement"
+	"bunting.example/wqkv/internal/protocol"
 	"bunting.example/wqkv/internal/quorum"
 	"bunting.example/wqkv/internal/timeutil"
 	"bunting.example/wqkv/internal/transport"
@@ -30,10 +31,19 @@ var errForeignMap = errors.New("cluster map does not belong to this node")
 // ErrNotInitialized reports a node without a cluster map.
 var ErrNotInitialized = errors.New("node is not initialized: run `wqkv init`, or `wqkv node add` for an existing cluster")
 
-// encodedMap keeps the encoding, so that serving the map to many clients costs no CPU.
+// encodedMap keeps the encodings, so that serving the map to many clients costs no CPU.
 type encodedMap struct {
 	decoded *placement.Map
-	encoded []byte
+	// encodings is indexed by the reader's protocol version.
+	encodings [protocol.Latest + 1]func() []byte
+}
+
+func newEncodedMap(decoded *placement.Map) *encodedMap {
+	result := &encodedMap{decoded: decoded}
+	for version := protocol.Version1; version <= protocol.Latest; version++ {
+		result.encodings[version] = sync.OnceValue(func() []byte { return decoded.EncodeFor(version) })
+	}
+	return result
 }
 
 type mapState struct {
@@ -70,8 +80,8 @@ func (n *Node) AdoptMap(next *placement.Map) error {
 	case next.FindNode(n.id) == nil:
 		return fmt.Errorf("%w: version %d has no node %q", errForeignMap, next.Version, n.config.Name)
 	}
-	adopted := &encodedMap{next, next.Encode()}
-	if err := n.store.SaveClusterMap(adopted.encoded); err != nil {
+	adopted := newEncodedMap(next)
+	if err := n.store.SaveClusterMap(adopted.encodings[protocol.Latest]()); err != nil {
 		return fmt.Errorf("save cluster map version %d: %w", next.Version, err)
 	}
 	n.logger.Info("adopted cluster map", "version", next.Version, "node_count", len(next.Nodes))
@@ -91,7 +101,7 @@ func (n *Node) loadMap() (*encodedMap, error) {
 	if err != nil {
 		return nil, fmt.Errorf("decode the cluster map in %s: %w", n.config.DataDirectory, err)
 	}
-	return &encodedMap{decoded, encoded}, nil
+	return newEncodedMap(decoded), nil
 }
 
 // installMap runs on the event loop, so no request that was checked against next precedes SetMap.
@@ -159,13 +169,14 @@ func (n *Node) fetchMap(source *placement.Node) error {
 	return n.AdoptMap(fetched)
 }
 
-func (n *Node) serveMap(writer http.ResponseWriter) {
+func (n *Node) serveMap(writer http.ResponseWriter, request *http.Request) {
 	current := n.maps.current.Load()
 	if current == nil {
 		http.Error(writer, ErrNotInitialized.Error(), http.StatusServiceUnavailable)
 		return
 	}
+	encoded := current.encodings[transport.NegotiateVersion(request.Header)]()
 	writer.Header().Set("Content-Type", "application/octet-stream")
-	writer.Header().Set("Content-Length", strconv.Itoa(len(current.encoded)))
-	_, _ = writer.Write(current.encoded) // the client detects a short body
+	writer.Header().Set("Content-Length", strconv.Itoa(len(encoded)))
+	_, _ = writer.Write(encoded) // the client detects a short body
 }

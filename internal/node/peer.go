@@ -116,7 +116,7 @@ func (n *Node) PeerHandler() http.Handler {
 			conn.Attach(n.inbox.poller)
 			n.mesh.AddAccepted(from, caller.BootID, conn)
 		case peerMapPath:
-			n.serveMap(writer)
+			n.serveMap(writer, request)
 		case peerSnapshotPath:
 			n.serveSnapshot(writer, request, from)
 		default:

@@ -57,7 +57,7 @@ func (n *Node) SessionHandler(getAccess func(*http.Request) Access) http.Handler
 			return
 		}
 		if request.URL.Path == wire.MapPath {
-			n.serveMap(writer)
+			n.serveMap(writer, request)
 			return
 		}
 		if caller := request.Header.Get(callerHeader); caller != "" {

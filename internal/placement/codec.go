@@ -8,17 +8,20 @@ import (
 	"time"
 
 	"bunting.example/wqkv/internal/codec"
+	"bunting.example/wqkv/internal/protocol"
 	"bunting.example/wqkv/internal/quorum"
 )
-
-const formatVersion = 1
 
 // ErrNewerFormat reports a map encoded by a newer release.
 var ErrNewerFormat = errors.New("cluster map has a newer format")
 
 // Encode returns the binary form of the map. Shards refer to nodes by index, in one or two bytes each.
-func (m *Map) Encode() []byte {
-	dst := codec.AppendUint64([]byte{formatVersion}, m.ClusterID)
+func (m *Map) Encode() []byte { return m.EncodeFor(protocol.Latest) }
+
+// EncodeFor is Encode for a client that supports only readerVersion. It omits what later versions added.
+func (m *Map) EncodeFor(readerVersion protocol.Version) []byte {
+	version := max(min(m.ProtocolVersion, readerVersion), protocol.Version1)
+	dst := codec.AppendUint64([]byte{byte(version)}, m.ClusterID)
 	dst = codec.AppendBytes(dst, m.ClusterName)
 	dst = binary.AppendUvarint(dst, m.Version)
 	dst = appendCounts(dst, m.ReplicaCount, m.MinWriteCopies, m.FailureMargin, m.CellSize)
@@ -45,6 +48,9 @@ func (m *Map) Encode() []byte {
 			}
 		}
 	}
+	if version >= protocol.Version2 {
+		dst = m.appendVersion2Fields(dst)
+	}
 	return dst
 }
 
@@ -58,16 +64,18 @@ func appendCounts(dst []byte, counts ...int) []byte {
 // Decode parses the result of Encode. The map does not alias data.
 func Decode(data []byte) (*Map, error) {
 	reader := codec.NewReader(data)
-	switch version := reader.Byte(); {
-	case version > formatVersion:
-		return nil, fmt.Errorf("%w: version %d, supported up to %d", ErrNewerFormat, version, formatVersion)
+	version := protocol.Version(reader.Byte())
+	switch {
+	case version > protocol.Latest:
+		return nil, fmt.Errorf("%w: version %d, supported up to %d", ErrNewerFormat, version, protocol.Latest)
 	case version == 0:
 		reader.Fail()
 	}
 	m := &Map{
-		ClusterID:   reader.Uint64(),
-		ClusterName: string(reader.Bytes()),
-		Version:     reader.Uvarint(),
+		ClusterID:       reader.Uint64(),
+		ClusterName:     string(reader.Bytes()),
+		Version:         reader.Uvarint(),
+		ProtocolVersion: version,
 		Settings: Settings{
 			ReplicaCount:     reader.Count(MaxReplicaCount),
 			MinWriteCopies:   reader.Count(MaxReplicaCount),
@@ -90,6 +98,9 @@ func Decode(data []byte) (*Map, error) {
 		if len(shard.Members) == 0 {
 			reader.Fail()
 		}
+	}
+	if version >= protocol.Version2 {
+		m.readVersion2Fields(&reader)
 	}
 	if m.Version == 0 || m.CountDataShards() < 1 || len(m.nodeIndex) != len(m.Nodes) || m.FindNode(0) != nil {
 		reader.Fail()

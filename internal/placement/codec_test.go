@@ -6,6 +6,7 @@ import (
 	"reflect"
 	"testing"
 
+	"bunting.example/wqkv/internal/protocol"
 	"bunting.example/wqkv/internal/quorum"
 )
 
@@ -30,6 +31,18 @@ func TestCodecRoundTripAndTruncation(t *testing.T) {
 	encoded[0]++
 	if _, err := Decode(encoded); !errors.Is(err, ErrNewerFormat) {
 		t.Errorf("error is %v, expected ErrNewerFormat", err)
+	}
+}
+
+func TestVersion1EncodingIsServedToVersion1Readers(t *testing.T) {
+	m := buildSampleMap(t)
+	encoded := m.EncodeFor(protocol.Version1)
+	decoded := requireMap(t)(Decode(encoded))
+	if encoded[0] != 1 || decoded.Supports(protocol.Version2) || !m.Supports(protocol.Version2) {
+		t.Errorf("format byte is %d and protocol version %d, expected 1", encoded[0], decoded.ProtocolVersion)
+	}
+	if !reflect.DeepEqual(decoded.Encode(), encoded) || !reflect.DeepEqual(decoded.Shards, m.Shards) {
+		t.Error("a map at protocol version 1 changed in a round trip")
 	}
 }
 

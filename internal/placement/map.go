@@ -9,6 +9,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"bunting.example/wqkv/internal/protocol"
 	"bunting.example/wqkv/internal/quorum"
 )
 
@@ -52,6 +53,8 @@ type Map struct {
 	ClusterID   uint64
 	ClusterName string
 	Version     uint64 // 1 at init
+	// ProtocolVersion is supported by every node. It never decreases.
+	ProtocolVersion protocol.Version
 	Settings
 	Nodes  []Node
 	Shards []Shard // indexed by ShardID; 0 is the system shard
@@ -62,6 +65,11 @@ type Map struct {
 // DeriveNodeID returns the nonzero ID of the node called name.
 func DeriveNodeID(name string) quorum.NodeID {
 	return quorum.NodeID(max(xxh3.HashString(name), 1))
+}
+
+// Supports reports whether every node understands version. m may be nil: a node without a map cannot tell.
+func (m *Map) Supports(version protocol.Version) bool {
+	return m != nil && m.ProtocolVersion >= version
 }
 
 // CountDataShards returns the number of shards other than the system shard.

@@ -8,6 +8,8 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
+
+	"bunting.example/wqkv/internal/protocol"
 )
 
 // unassignedCell marks a node that assignCells has yet to assign.
@@ -15,11 +17,12 @@ const unassignedCell = -1
 
 var nodeNamePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)
 
-// Config describes a new cluster. Zero fields of Settings and a zero ShardCount select the defaults.
+// Config describes a new cluster. Zero fields of Settings and a zero ShardCount or ProtocolVersion select the defaults.
 type Config struct {
-	ClusterID   uint64
-	ClusterName string
-	ShardCount  int // data shards
+	ClusterID       uint64
+	ClusterName     string
+	ShardCount      int // data shards
+	ProtocolVersion protocol.Version
 	Settings
 }
 
@@ -27,6 +30,7 @@ type Config struct {
 // and a zero Capacity means 1.
 func NewMap(config Config, nodes []Node) (*Map, error) {
 	m := &Map{ClusterID: config.ClusterID, ClusterName: config.ClusterName, Version: 1, Settings: config.applyDefaults()}
+	m.ProtocolVersion = cmp.Or(config.ProtocolVersion, protocol.Latest)
 	if err := m.validate(); err != nil {
 		return nil, err
 	}

@@ -9,6 +9,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"bunting.example/wqkv/internal/protocol"
 )
 
 // A connection is closed if the other end accepts less than writeChunkBytes in writeTimeout.
@@ -19,9 +21,10 @@ const (
 
 // Conn is a framed connection. Send and Close are safe for concurrent use; Receive has one caller.
 type Conn struct {
-	queue  *sendQueue
-	reader frameReader
-	stream io.Closer
+	queue   *sendQueue
+	reader  frameReader
+	stream  io.Closer
+	version protocol.Version
 	// network is nil for a Pipe, and polled is nil unless Attach has succeeded.
 	network     net.Conn
 	polled      *polledStream
@@ -32,9 +35,9 @@ type Conn struct {
 }
 
 // newConn takes over stream, and the bytes that the handshake read ahead into buffered.
-func newConn(stream net.Conn, buffered *bufio.Reader) *Conn {
+func newConn(stream net.Conn, buffered *bufio.Reader, version protocol.Version) *Conn {
 	readAhead, _ := buffered.Peek(buffered.Buffered())
-	conn := &Conn{queue: newSendQueue(), reader: frameReader{source: stream, buffer: bytes.Clone(readAhead)}, stream: stream, network: stream}
+	conn := &Conn{queue: newSendQueue(), reader: frameReader{source: stream, buffer: bytes.Clone(readAhead)}, stream: stream, network: stream, version: version}
 	// Closing a TLS connection writes an alert, which can block. Frames detect truncation themselves.
 	if secure, ok := stream.(*tls.Conn); ok {
 		conn.stream = secure.NetConn()
@@ -45,8 +48,8 @@ func newConn(stream net.Conn, buffered *bufio.Reader) *Conn {
 // Pipe returns the two ends of an in-memory connection. It starts no goroutine.
 func Pipe() (*Conn, *Conn) {
 	forward, backward := newSendQueue(), newSendQueue()
-	return &Conn{queue: forward, reader: frameReader{source: backward}, stream: backward},
-		&Conn{queue: backward, reader: frameReader{source: forward}, stream: forward}
+	return &Conn{queue: forward, reader: frameReader{source: backward}, stream: backward, version: protocol.Latest},
+		&Conn{queue: backward, reader: frameReader{source: forward}, stream: forward, version: protocol.Latest}
 }
 
 // Send copies payload into the send queue and never blocks. It returns false, and sends

@@ -11,10 +11,12 @@ import (
 	"net/http"
 	"strings"
 	"time"
+
+	"bunting.example/wqkv/internal/protocol"
 )
 
 const (
-	// Protocol is the value of the Upgrade header. Its version covers every frame payload.
+	// Protocol is the value of the Upgrade header. Its number covers the framing; payloads have a negotiated version.
 	Protocol = "wqkv/1"
 
 	// connectTimeout is short because the kernel's SYN backoff would delay a reconnect.
@@ -61,7 +63,7 @@ func (d Dialer) Dial(ctx context.Context, address, path string, header http.Head
 		stream.Close()
 		return nil, nil, err
 	}
-	return newConn(stream, reader), response.Header, nil
+	return newConn(stream, reader, NegotiateVersion(response.Header)), response.Header, nil
 }
 
 // Request is a plain HTTP request: a GET, or a POST if Body is set.
@@ -121,6 +123,7 @@ func (d Dialer) roundTrip(stream io.Writer, reader *bufio.Reader, address string
 	if err != nil {
 		return nil, err
 	}
+	SetVersion(message.Header, protocol.Latest)
 	maps.Copy(message.Header, request.Header)
 	if err := message.Write(stream); err != nil {
 		return nil, fmt.Errorf("send request %s to %s: %w", request.Path, address, err)
@@ -147,10 +150,12 @@ func Accept(writer http.ResponseWriter, request *http.Request, responseHeader ht
 	maps.Copy(writer.Header(), responseHeader)
 	writer.Header().Set("Connection", "Upgrade")
 	writer.Header().Set("Upgrade", Protocol)
+	version := NegotiateVersion(request.Header)
+	SetVersion(writer.Header(), version)
 	writer.WriteHeader(http.StatusSwitchingProtocols)
 	stream, buffered, err := http.NewResponseController(writer).Hijack()
 	if err != nil {
 		return nil, fmt.Errorf("upgrade connection from %s: %w", request.RemoteAddr, err)
 	}
-	return newConn(stream, buffered.Reader), nil
+	return newConn(stream, buffered.Reader, version), nil
 }

@@ -1,0 +1,13 @@
+package placement
+
+import "bunting.example/wqkv/internal/codec"
+
+// The fields that protocol version 2 adds follow the encoding of version 1. A map at version 1
+// neither stores nor spreads them, so the zero value of each must mean the behavior of version 1.
+
+func (m *Map) appendVersion2Fields(dst []byte) []byte {
+	return dst
+}
+
+func (m *Map) readVersion2Fields(reader *codec.Reader) {
+}

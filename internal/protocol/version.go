@@ -1,0 +1,22 @@
+// Package protocol numbers the versions of what nodes and clients exchange.
+//
+// Two things have a version. A cluster's is in its map: it decides what may be logged and what
+// nodes send to each other, and it rises only when every node supports the next one. A connection's
+// is the highest that both ends support: it decides what a client and a node send to each other.
+//
+// Nodes learn of a raise at different times. So a sender consults the version, and a receiver
+// decodes everything up to Latest without consulting it: every addition is marked in its encoding.
+package protocol
+
+// Version is a protocol version. It covers log commands, frames and the cluster map.
+type Version uint8
+
+const (
+	// Version1 is the protocol of commit 2b31e5e, which does not negotiate.
+	Version1 Version = 1
+	// Version2 is described in docs/formats.md.
+	Version2 Version = 2
+
+	// Latest is the highest version that this binary supports.
+	Latest = Version2
+)
