@@ -11,7 +11,7 @@ scrape_configs:
   - job_name: wqkv
     scheme: https
     tls_config:
-      # wqkv certs --dir certs --client prometheus=read
+      # wqkv certs --dir certs --client prometheus=monitor
       ca_file: ca.crt
       cert_file: prometheus.crt
       key_file: prometheus.key

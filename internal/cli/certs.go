@@ -25,7 +25,7 @@ func newCertsCommand() *cobra.Command {
 		Long: `Write NAME.crt and NAME.key for each node and client, signed by the directory's CA, which is created
 on first use. Keep ca.key off the nodes. Running nodes load renewed files without a restart.`,
 		Example: `  wqkv certs --dir certs --node n1=10.0.0.1,n1.example.com --node n2=10.0.0.2 --client admin=admin
-  wqkv certs --dir certs --node=n{3..7} --client payments=write --client reports=read
+  wqkv certs --dir certs --node=n{3..7} --client payments=write --client prometheus=monitor
   wqkv certs --dir certs --node n1 --renew`,
 		Args: cobra.NoArgs,
 	}
@@ -33,7 +33,7 @@ on first use. Keep ca.key off the nodes. Running nodes load renewed files withou
 	flags := command.Flags()
 	flags.StringVar(&options.Directory, "dir", "certs", "`directory` of the CA and the new files")
 	nodes := flags.StringArray("node", nil, "`NAME[=HOST,...]` of a node, with the hosts that curl and gRPC clients verify; repeatable")
-	clients := flags.StringArray("client", nil, "`NAME=ROLE` of a client, with the role read, write or admin; repeatable")
+	clients := flags.StringArray("client", nil, "`NAME=ROLE` of a client, with the role monitor, read, write or admin; repeatable")
 	flags.DurationVar(&options.Validity, "validity", security.DefaultValidity, "lifetime of the node and client certificates")
 	flags.BoolVar(&options.Renew, "renew", false, "replace existing certificates; a node without hosts keeps its previous ones")
 	command.MarkFlagsOneRequired("node", "client")

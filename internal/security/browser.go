@@ -28,15 +28,25 @@ func CheckOrigin(request *http.Request) error {
 	return errors.New("cross-origin request is not allowed")
 }
 
-// CheckLoopbackHost refuses a Host header that DNS rebinding can produce: any name
-// other than localhost. An IP address involves no DNS.
+// CheckLoopbackHost refuses a Host header that DNS rebinding can produce. A browser sends
+// the page's DNS name and the port that it connected to, so these forms are allowed:
+//   - none, as in HAProxy's HTTP/1.0 health check;
+//   - localhost and IP addresses, alone or in the comma-separated list of a gRPC library;
+//   - one label without a port, such as the name of an nginx upstream.
 func CheckLoopbackHost(request *http.Request) error {
-	host := (&url.URL{Host: request.Host}).Hostname()
-	if strings.EqualFold(host, "localhost") {
+	if !strings.ContainsAny(request.Host, ".:") {
 		return nil
 	}
-	if _, err := netip.ParseAddr(host); err != nil {
-		return fmt.Errorf("host %.100q is not allowed on a loopback connection without TLS; use localhost or an IP address", host)
+	// grpcio percent-encodes the separators of a list.
+	addresses, err := url.PathUnescape(request.Host)
+	if err != nil {
+		addresses = request.Host
+	}
+	for address := range strings.SplitSeq(addresses, ",") {
+		host := (&url.URL{Host: address}).Hostname()
+		if _, err := netip.ParseAddr(host); err != nil && !strings.EqualFold(host, "localhost") {
+			return fmt.Errorf("host %.100q is not allowed on a loopback connection without TLS; use localhost or an IP address", request.Host)
+		}
 	}
 	return nil
 }

@@ -4,7 +4,7 @@ package security
 // limit in Accept would also block peers. Invariants of ConnectionTable:
 //   - Accept never waits. A connection is pending until Admit succeeds, and a full
 //     pending list evicts its oldest entry, so idle sockets cannot lock out a new one.
-//   - An admitted connection is never evicted. Those of the read and write roles are limited.
+//   - An admitted connection is never evicted. Those below the admin role are limited.
 //   - No admitted connection has a denied name: Admit and SetDeniedNames hold the same mutex.
 
 import (
@@ -37,8 +37,8 @@ type ConnectionTable struct {
 	refusalCount uint64
 }
 
-// NewConnectionTable admits maxClientCount connections of the read and write
-// roles, and keeps maxPendingCount connections that have not been admitted.
+// NewConnectionTable admits maxClientCount connections below the admin
+// role, and keeps maxPendingCount connections that have not been admitted.
 func NewConnectionTable(maxClientCount, maxPendingCount int) *ConnectionTable {
 	return &ConnectionTable{maxClientCount: maxClientCount, maxPendingCount: maxPendingCount, admitted: map[*trackedConn]struct{}{}}
 }

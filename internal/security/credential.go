@@ -33,6 +33,8 @@ func (f Files) IsSet() bool { return f != Files{} }
 type material struct {
 	roots       *x509.CertPool
 	certificate tls.Certificate
+	// expiry is when the chain stops being valid. It is set only for a node.
+	expiry time.Time
 }
 
 func (f Files) load() (*material, error) {
@@ -50,30 +52,47 @@ func (f Files) load() (*material, error) {
 	if loaded.certificate, err = tls.LoadX509KeyPair(f.Certificate, f.Key); err != nil {
 		return nil, fmt.Errorf("load certificate %s with key %s: %w", f.Certificate, f.Key, err)
 	}
+	if err := CheckName(loaded.certificate.Leaf.Subject.CommonName); err != nil {
+		return nil, fmt.Errorf("load certificate %s: %w", f.Certificate, err)
+	}
 	return loaded, nil
 }
 
-func (m *material) verifyNodeChain(chain []*x509.Certificate) error {
+// verifyNodeChain returns every path from chain[0] to a trusted CA that allows usage.
+func (m *material) verifyNodeChain(chain []*x509.Certificate, usage x509.ExtKeyUsage) ([][]*x509.Certificate, error) {
 	if len(chain) == 0 {
-		return errors.New("the node presented no certificate")
+		return nil, errors.New("the node presented no certificate")
 	}
-	options := x509.VerifyOptions{Roots: m.roots, DNSName: nodeServerName, Intermediates: x509.NewCertPool()}
+	options := x509.VerifyOptions{Roots: m.roots, DNSName: nodeServerName, Intermediates: x509.NewCertPool(), KeyUsages: []x509.ExtKeyUsage{usage}}
 	for _, intermediate := range chain[1:] {
 		options.Intermediates.AddCert(intermediate)
 	}
 	if unit := RoleNode.formatUnit(); !slices.Equal(chain[0].Subject.OrganizationalUnit, []string{unit}) {
-		return fmt.Errorf("certificate %q is not a node certificate: expected OU=%s", chain[0].Subject, unit)
+		return nil, fmt.Errorf("certificate %q is not a node certificate: expected OU=%s", chain[0].Subject, unit)
 	}
-	_, err := chain[0].Verify(options)
-	return err
+	return chain[0].Verify(options)
 }
 
+// verifyOwnNodeChain sets expiry. It verifies twice because x509 accepts a chain that allows any one of several usages.
 func (m *material) verifyOwnNodeChain() error {
 	chain, err := x509.ParseCertificates(slices.Concat(m.certificate.Certificate...))
 	if err != nil {
 		return err
 	}
-	return m.verifyNodeChain(chain)
+	if _, err := m.verifyNodeChain(chain, x509.ExtKeyUsageServerAuth); err != nil {
+		return err
+	}
+	paths, err := m.verifyNodeChain(chain, x509.ExtKeyUsageClientAuth)
+	if err != nil {
+		return fmt.Errorf("a node needs the extended key usage clientAuth to connect to its peers: %w", err)
+	}
+	for _, path := range paths {
+		first := slices.MinFunc(path, func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) })
+		if first.NotAfter.After(m.expiry) {
+			m.expiry = first.NotAfter
+		}
+	}
+	return nil
 }
 
 // Credential is a certificate and the CAs that it trusts. New connections use
@@ -137,8 +156,8 @@ func (c *Credential) getMaterial() *material {
 	return loaded
 }
 
-// GetExpiry returns the end of the validity of the certificate that new connections use.
-func (c *Credential) GetExpiry() time.Time { return c.getMaterial().certificate.Leaf.NotAfter }
+// GetExpiry returns the earliest expiry in the chain that a node's new connections use, its CA included.
+func (c *Credential) GetExpiry() time.Time { return c.getMaterial().expiry }
 
 // BuildServerConfig returns the TLS configuration of a node's listener. A client
 // certificate is optional so that health checks need none; see Identify.
@@ -163,7 +182,8 @@ func (c *Credential) BuildClientConfig() *tls.Config {
 		// RootCAs cannot change after first use, so VerifyConnection replaces the built-in verification.
 		InsecureSkipVerify: true,
 		VerifyConnection: func(state tls.ConnectionState) error {
-			return c.getMaterial().verifyNodeChain(state.PeerCertificates)
+			_, err := c.getMaterial().verifyNodeChain(state.PeerCertificates, x509.ExtKeyUsageServerAuth)
+			return err
 		},
 		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
 			return &c.getMaterial().certificate, nil

@@ -34,8 +34,16 @@ func ReadDenyList(path string) (map[string]bool, error) {
 	return names, nil
 }
 
+// CheckName refuses a certificate's common name that a deny list cannot contain.
+func CheckName(name string) error {
+	if name == "" || strings.ContainsFunc(name, isInvalidInName) {
+		return fmt.Errorf("the certificate's common name is %.80q, expected a non-empty name without spaces, quotes or any of , ; = #", name)
+	}
+	return nil
+}
+
 func isInvalidInName(character rune) bool {
-	return !unicode.IsPrint(character) || character == utf8.RuneError || strings.ContainsRune(` ,;"'=`, character)
+	return !unicode.IsPrint(character) || character == utf8.RuneError || strings.ContainsRune(` ,;"'=#`, character)
 }
 
 // WatchDenyList applies the file at path to the table every reloadInterval, until ctx ends.

@@ -100,7 +100,7 @@ func (o IssueOptions) validate() error {
 		switch files := GetFiles(o.Directory, subject.Name); {
 		case names[subject.Name]:
 			return fmt.Errorf("certificate name %q is reserved or given twice", subject.Name)
-		case subject.Role < RoleRead || subject.Role > RoleNode:
+		case subject.Role < RoleMonitor || subject.Role > RoleNode:
 			return fmt.Errorf("certificate %q has no valid role", subject.Name)
 		case subject.Role != RoleNode && len(subject.Hosts) > 0:
 			return fmt.Errorf("client certificate %q cannot have hosts", subject.Name)

@@ -15,7 +15,9 @@ type Role uint8
 const (
 	// RoleNone is a caller without a credential. It reaches only the health checks.
 	RoleNone Role = iota
-	// RoleRead reads keys and cluster status.
+	// RoleMonitor reads metrics and cluster status, but no key or value.
+	RoleMonitor
+	// RoleRead also reads keys.
 	RoleRead
 	// RoleWrite also writes keys.
 	RoleWrite
@@ -25,15 +27,15 @@ const (
 	RoleNode
 )
 
-var roleNames = []string{"none", "read", "write", "admin", "node"}
+var roleNames = []string{"none", "monitor", "read", "write", "admin", "node"}
 
 func (r Role) String() string { return roleNames[r] }
 
-// ParseClientRole parses read, write or admin.
+// ParseClientRole parses monitor, read, write or admin.
 func ParseClientRole(name string) (Role, error) {
 	index := slices.Index(roleNames, name)
-	if index < int(RoleRead) || index > int(RoleAdmin) {
-		return RoleNone, fmt.Errorf("role is %q, expected read, write or admin", name)
+	if index < int(RoleMonitor) || index > int(RoleAdmin) {
+		return RoleNone, fmt.Errorf("role is %q, expected monitor, read, write or admin", name)
 	}
 	return Role(index), nil
 }
@@ -43,20 +45,22 @@ func ParseClientRole(name string) (Role, error) {
 func (r Role) formatUnit() string { return "wqkv-" + r.String() }
 
 // Identify returns the name and role of the verified client certificate of a connection.
+// A certificate that CheckName refuses has no role, because it could not be revoked.
 func Identify(state *tls.ConnectionState) (name string, role Role) {
 	if state == nil || len(state.VerifiedChains) == 0 {
 		return "", RoleNone
 	}
 	subject := state.VerifiedChains[0][0].Subject
-	if len(subject.OrganizationalUnit) == 1 {
+	if len(subject.OrganizationalUnit) == 1 && CheckName(subject.CommonName) == nil {
 		role = rolesByUnit[subject.OrganizationalUnit[0]]
 	}
 	return subject.CommonName, role
 }
 
 var rolesByUnit = map[string]Role{
-	RoleRead.formatUnit():  RoleRead,
-	RoleWrite.formatUnit(): RoleWrite,
-	RoleAdmin.formatUnit(): RoleAdmin,
-	RoleNode.formatUnit():  RoleNode,
+	RoleMonitor.formatUnit(): RoleMonitor,
+	RoleRead.formatUnit():    RoleRead,
+	RoleWrite.formatUnit():   RoleWrite,
+	RoleAdmin.formatUnit():   RoleAdmin,
+	RoleNode.formatUnit():    RoleNode,
 }

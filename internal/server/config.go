@@ -36,7 +36,7 @@ type Config struct {
 	TLS security.Files
 	// DenyListFile names the revoked certificates; see security.ReadDenyList. It requires TLS.
 	DenyListFile string
-	// MaxClientConnections limits the connections of the read and write roles. It applies only with TLS.
+	// MaxClientConnections limits the connections below the admin role. It applies only with TLS.
 	MaxClientConnections int
 	// Insecure allows listening beyond loopback without TLS. It is off because
 	// every caller then has full access; turn it on only on an isolated test

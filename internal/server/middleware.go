@@ -60,6 +60,8 @@ func (s *server) requireRole(required security.Role, next http.Handler) http.Han
 				s.config.Logger.Info("admin request", "caller", name, "path", request.URL.Path, "remote", request.RemoteAddr)
 			}
 			next.ServeHTTP(writer, request)
+		case role == security.RoleNone && len(request.TLS.VerifiedChains) > 0 && security.CheckName(name) != nil:
+			writeError(writer, request, connect.NewError(connect.CodeUnauthenticated, security.CheckName(name)))
 		case role == security.RoleNone:
 			writeError(writer, request, newError(connect.CodeUnauthenticated, "a client certificate with role %s is required", required))
 		default:

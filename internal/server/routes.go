@@ -74,7 +74,7 @@ func (s *server) buildHandler(service *dataService) http.Handler {
 	admin = checkBody(admin, maxAdminRequestBytes)
 	route(security.RoleAdmin, admin, adminPath)
 	route(security.RoleNode, admin, wqkvv1connect.AdminInstallMapProcedure)
-	route(security.RoleRead, admin,
+	route(security.RoleMonitor, admin,
 		wqkvv1connect.AdminGetNodeInfoProcedure, wqkvv1connect.AdminGetNodeStatusProcedure,
 		wqkvv1connect.AdminGetClusterStatusProcedure, wqkvv1connect.AdminShowShardProcedure)
 
@@ -84,16 +84,17 @@ func (s *server) buildHandler(service *dataService) http.Handler {
 	probeOptions := buildHandlerOptions(maxProbeRequestBytes)
 	reflector := grpcreflect.NewStaticReflector(wqkvv1connect.KVName, wqkvv1connect.AdminName, grpchealth.HealthV1ServiceName)
 	reflectionPath, reflection := grpcreflect.NewHandlerV1(reflector, probeOptions)
-	route(security.RoleRead, reflection, reflectionPath)
+	route(security.RoleMonitor, reflection, reflectionPath)
 	reflectionPath, reflection = grpcreflect.NewHandlerV1Alpha(reflector, probeOptions)
-	route(security.RoleRead, reflection, reflectionPath)
+	route(security.RoleMonitor, reflection, reflectionPath)
 
 	healthPath, health := grpchealth.NewHandler(healthChecker{s}, probeOptions)
 	route(security.RoleNone, checkBody(health, maxProbeRequestBytes), healthPath)
-	route(security.RoleNone, http.HandlerFunc(serveLiveness), "GET /healthz")
-	route(security.RoleNone, http.HandlerFunc(s.serveReadiness), "GET /readyz")
-	route(security.RoleRead, metrics.NewHandler(s.takeMetricsSnapshot), "GET "+metricsPath)
-	route(security.RoleRead, statuspage.NewHandler(s.config.Name, s.getStatusWithShards), "GET /{$}")
+	// The probes take any method: HAProxy's default is OPTIONS.
+	route(security.RoleNone, http.HandlerFunc(serveLiveness), "/healthz")
+	route(security.RoleNone, http.HandlerFunc(s.serveReadiness), "/readyz")
+	route(security.RoleMonitor, metrics.NewHandler(s.takeMetricsSnapshot), "GET "+metricsPath)
+	route(security.RoleMonitor, statuspage.NewHandler(s.config.Name, s.getStatusWithShards), "GET /{$}")
 
 	route(security.RoleAdmin, http.HandlerFunc(pprof.Index), "/debug/pprof/")
 	route(security.RoleAdmin, http.HandlerFunc(pprof.Profile), "/debug/pprof/profile")

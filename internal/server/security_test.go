@@ -45,7 +45,7 @@ func startTLSCluster(t testing.TB, directory string, adminTLS *tls.Config, modif
 func TestRolesApplyToEveryInterface(t *testing.T) {
 	directory := t.TempDir()
 	credentials := map[security.Role]*tls.Config{}
-	for role := security.RoleRead; role <= security.RoleNode; role++ {
+	for role := security.RoleMonitor; role <= security.RoleNode; role++ {
 		_, credentials[role] = issueCredential(t, directory, role.String(), role)
 	}
 	credentials[security.RoleNone] = credentials[security.RoleRead].Clone()
@@ -55,10 +55,10 @@ func TestRolesApplyToEveryInterface(t *testing.T) {
 	// Each path with the lowest role that may call it. The empty requests change nothing.
 	requiredRoles := map[security.Role][]string{
 		security.RoleNone: {"/healthz", "/readyz", "/grpc.health.v1.Health/Check"},
-		security.RoleRead: {
-			"/wqkv.v1.KV/Get", "/wqkv.v1.KV/BatchGet", "/wqkv.v1.KV/Scan", "/wqkv.v1.Admin/GetClusterStatus",
-			"/wqkv.v1.Admin/ShowShard", "/grpc.reflection.v1.ServerReflection/ServerReflectionInfo", wire.MapPath, wire.SessionPath,
+		security.RoleMonitor: {
+			"/", metricsPath, "/wqkv.v1.Admin/GetClusterStatus", "/wqkv.v1.Admin/ShowShard", "/grpc.reflection.v1.ServerReflection/ServerReflectionInfo",
 		},
+		security.RoleRead:  {"/wqkv.v1.KV/Get", "/wqkv.v1.KV/BatchGet", "/wqkv.v1.KV/Scan", wire.MapPath, wire.SessionPath},
 		security.RoleWrite: {"/wqkv.v1.KV/Put", "/wqkv.v1.KV/Delete", "/wqkv.v1.KV/Add"},
 		security.RoleAdmin: {
 			"/wqkv.v1.Admin/Init", "/wqkv.v1.Admin/Reweight", "/wqkv.v1.Admin/RemoveNode", "/wqkv.v1.Admin/SetFault",
@@ -94,6 +94,7 @@ func TestRolesApplyToEveryInterface(t *testing.T) {
 	}
 	expectCallError(t, connectNode(t, nodes[0].config, credentials[security.RoleRead]).kv.Put, buildOverwrite("k", "v"), connect.CodePermissionDenied, "role write")
 	expectCallError(t, connectNode(t, nodes[0].config, credentials[security.RoleNone]).kv.Get, &wqkvv1.GetRequest{Key: "k"}, connect.CodeUnauthenticated, "role read")
+	expectCallError(t, connectNode(t, nodes[0].config, credentials[security.RoleMonitor]).kv.Get, &wqkvv1.GetRequest{Key: "k"}, connect.CodePermissionDenied, "role read")
 	mustCall(t, connectNode(t, nodes[0].config, credentials[security.RoleRead]).kv.Get, &wqkvv1.GetRequest{Key: "k"})
 }
 
