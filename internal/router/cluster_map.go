@@ -15,6 +15,7 @@ import (
 
 	"bunting.example/wqkv/internal/command"
 	"bunting.example/wqkv/internal/placement"
+	"bunting.example/wqkv/internal/router/core"
 	"bunting.example/wqkv/internal/transport"
 	"bunting.example/wqkv/internal/wire"
 )
@@ -26,8 +27,6 @@ const (
 	// fetchStagger is the head start of each source over the next one.
 	fetchStagger    = 100 * time.Millisecond
 	maxRefreshNodes = 3
-
-	noMapMessage = "the cluster map is not available; has the cluster been initialized?"
 )
 
 // mapFetcher holds the map of a router that has no Config.GetMap.
@@ -60,7 +59,7 @@ func (r *Router) LoadMap(ctx context.Context) (*placement.Map, error) {
 	}
 	fetch := r.requestMapRefresh(0)
 	if fetch == nil {
-		return nil, &Error{Status: command.StatusUnavailable, Message: noMapMessage}
+		return nil, &Error{Status: command.StatusUnavailable, Message: core.NoMapMessage}
 	}
 	select {
 	case <-fetch.done:
@@ -72,7 +71,7 @@ func (r *Router) LoadMap(ctx context.Context) (*placement.Map, error) {
 		message := fmt.Sprintf("none of the endpoints %s returned the cluster map: %v", strings.Join(r.config.Endpoints, ", "), ctx.Err())
 		return nil, &Error{Status: command.StatusUnavailable, Message: message, Cause: ctx.Err()}
 	case <-r.ctx.Done():
-		return nil, &Error{Status: command.StatusUnavailable, Message: closedMessage}
+		return nil, &Error{Status: command.StatusUnavailable, Message: core.ClosedMessage}
 	}
 }
 

@@ -19,14 +19,14 @@ func (f *fixture) denyAt(nodes []*routertest.Node) {
 		node.SetDenied(true)
 	}
 	for _, node := range nodes {
-		routertest.WaitUntil(f.t, "the router has seen the disconnection", func() bool { return f.router.getSession(node.ID).conn.Load() == nil })
+		routertest.WaitUntil(f.t, "the router has seen the disconnection", func() bool { return !f.router.core.GetSession(node.ID).IsConnected() })
 	}
 }
 
 func TestRevokedCredentialIsDeniedAndAWriteInFlightIsUnknown(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, Config{Timeout: time.Hour})
-	calls := holdCalls(f.replicas[0])
+	calls := captureCalls(f.replicas[0])
 	inFlight := buildAdd(testKey)
 	statuses := f.submit(inFlight)
 	(<-calls).Execute()

@@ -38,7 +38,7 @@ func TestRetryAfterLostResponseAppliesOnce(t *testing.T) {
 func TestRetryOnAnotherNodeReturnsFirstOutcome(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, Config{})
-	calls := holdCalls(f.replicas[0])
+	calls := captureCalls(f.replicas[0])
 	statuses := f.submit(&command.Command{Kind: command.Put, Key: []byte(testKey), Value: []byte("5"), RequestID: command.NewRequestID()})
 	(<-calls).Execute()
 	f.cluster.Apply(*buildAdd(testKey))
@@ -103,7 +103,7 @@ func TestUncertainAttemptMakesEveryRefusalUnknown(t *testing.T) {
 func TestRefusalWaitsForOutstandingAttempt(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, Config{})
-	calls := holdCalls(f.replicas[0])
+	calls := captureCalls(f.replicas[0])
 	setScripts(f.replicas[1:], replyWith(command.StatusDenied, "read-only credential"))
 	statuses := f.submit(buildAdd(testKey))
 	call := <-calls
@@ -151,7 +151,7 @@ func TestUnsentWriteIsUnavailable(t *testing.T) {
 	f := newFixture(t, Config{})
 	for _, node := range f.replicas {
 		node.Kill()
-		routertest.WaitUntil(t, "the router has seen the disconnection", func() bool { return f.router.getSession(node.ID).conn.Load() == nil })
+		routertest.WaitUntil(t, "the router has seen the disconnection", func() bool { return !f.router.core.GetSession(node.ID).IsConnected() })
 	}
 	failure := f.expectFailure(buildAdd(testKey), 250*time.Millisecond, command.StatusUnavailable)
 	if !strings.Contains(failure.Message, "0 attempts") {
@@ -169,7 +169,7 @@ func TestExhaustedIsNotRetried(t *testing.T) {
 func TestInFlightLimitAndClose(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, Config{MaxInFlight: 2})
-	calls := holdCalls(f.replicas[0])
+	calls := captureCalls(f.replicas[0])
 	setScripts(f.replicas[1:], func(*routertest.Call) {})
 	write, read := f.submit(buildAdd(testKey)), f.submit(buildGet())
 	f.expectStatus(f.submit(buildAdd(testKey)), command.StatusExhausted)

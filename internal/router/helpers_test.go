@@ -38,8 +38,7 @@ func newFixture(t testing.TB, config Config) *fixture {
 	}
 	for _, node := range f.replicas {
 		routertest.WaitUntil(t, "the replica is connected", func() bool {
-			conn := f.router.getSession(node.ID).getConnection(f.router.now())
-			return conn != nil && conn.pingAnsweredAt.Load() != 0
+			return f.router.core.GetSession(node.ID).Connect(f.router.now())
 		})
 	}
 	return f
@@ -113,8 +112,8 @@ func replyWith(status command.Status, message string) routertest.Script {
 	return func(call *routertest.Call) { call.Reply(command.Result{Status: status, Message: message}) }
 }
 
-// holdCalls makes node pass its requests to the returned channel without answering.
-func holdCalls(node *routertest.Node) <-chan *routertest.Call {
+// captureCalls makes node pass its requests to the returned channel without answering.
+func captureCalls(node *routertest.Node) <-chan *routertest.Call {
 	calls := make(chan *routertest.Call, 4096)
 	node.SetScript(func(call *routertest.Call) { calls <- call })
 	return calls

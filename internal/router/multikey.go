@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"bunting.example/wqkv/internal/command"
+	"bunting.example/wqkv/internal/router/core"
 )
 
 // MaxBatchKeys bounds the keys of one BatchGet call.
@@ -90,7 +91,7 @@ func (r *Router) BatchGetWithin(ctx context.Context, keys []string, reserveBytes
 
 // readChunk reads all keys at once, into results. It returns the size of their values, and whether reserveBytes accepted all.
 func (r *Router) readChunk(ctx context.Context, keys []string, results []command.Result, reserveBytes func(int) bool) (valueBytes int64, isReserved bool) {
-	handles := make([]attemptID, len(keys))
+	handles := make([]core.Handle, len(keys))
 	deadline, _ := ctx.Deadline()
 	done := make(chan struct{})
 	var finishedCount, receivedBytes atomic.Int64
@@ -113,7 +114,7 @@ func (r *Router) readChunk(ctx context.Context, keys []string, results []command
 	case <-done:
 	case <-ctx.Done():
 		for _, handle := range handles {
-			r.abort(handle, ctx.Err().Error())
+			r.core.Abort(handle, ctx.Err().Error())
 		}
 		<-done
 	}

@@ -58,7 +58,7 @@ func TestBatchGetRequestsLargeValuesInChunks(t *testing.T) {
 
 	var mostInFlight atomic.Int64
 	setScripts(f.replicas, func(call *routertest.Call) {
-		mostInFlight.Store(max(mostInFlight.Load(), f.router.inFlight.Load()))
+		mostInFlight.Store(max(mostInFlight.Load(), f.router.core.CountInFlight()))
 		call.Reply(f.cluster.Apply(*buildGet()))
 	})
 	if _, err := f.router.BatchGet(t.Context(), keys); err != nil || mostInFlight.Load() > 2*chunkKeys {

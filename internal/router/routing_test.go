@@ -14,11 +14,7 @@ import (
 )
 
 func (f *fixture) getPresumedLeader() quorum.NodeID {
-	shard := f.cluster.FindShard(testKey)
-	p := &f.router.partitions[shard%partitionCount]
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	return p.getRoute(f.router.GetMap(), shard).leader.id
+	return f.router.core.GetLeader(f.cluster.FindShard(testKey))
 }
 
 var nodeFaults = map[string]func(*routertest.Node){
@@ -51,9 +47,10 @@ func TestOperationsSurviveLeaderFault(t *testing.T) {
 }
 
 func TestWaitingWritesShareProbes(t *testing.T) {
+	const minProbeInterval = 4 * time.Millisecond
 	t.Parallel()
 	f := newFixture(t, Config{})
-	holdCalls(f.replicas[0])
+	captureCalls(f.replicas[0])
 	startTime := time.Now()
 	for range 1000 {
 		f.submit(buildAdd(testKey))
@@ -70,10 +67,10 @@ func TestWaitingWritesShareProbes(t *testing.T) {
 func TestLateHintDoesNotUndoNewerOne(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, Config{})
-	calls := holdCalls(f.replicas[0])
+	calls := captureCalls(f.replicas[0])
 	f.submit(buildAdd(testKey))
 	lateCall := <-calls
-	newLeaderCalls := holdCalls(f.replicas[1])
+	newLeaderCalls := captureCalls(f.replicas[1])
 	f.setLeader(f.replicas[1])
 	routertest.WaitUntil(t, "the new leader is known", func() bool { return f.getPresumedLeader() == f.replicas[1].ID })
 	setScripts(f.replicas[2:], func(*routertest.Call) {})
@@ -146,7 +143,7 @@ func TestHedgesAreBudgeted(t *testing.T) {
 		setScripts(f.replicas, func(call *routertest.Call) {
 			time.AfterFunc(60*time.Millisecond, func() { call.Reply(call.Execute()) })
 		})
-		const readCount = 2000
+		const readCount, readsPerHedge, hedgeBurst, stalledReadDelay = 2000, 5, 256, 250 * time.Millisecond
 		startTime := time.Now()
 		var reads []<-chan command.Status
 		for range readCount {
@@ -155,7 +152,7 @@ func TestHedgesAreBudgeted(t *testing.T) {
 		for _, statuses := range reads {
 			f.expectStatus(statuses, command.StatusNotFound)
 		}
-		hedgeCount, limit := int64(-readCount), int64(readCount/hedgeCost+maxHedgeCredit/hedgeCost)
+		hedgeCount, limit := int64(-readCount), int64(readCount/readsPerHedge+hedgeBurst)
 		for _, node := range f.replicas {
 			hedgeCount += node.ReadCount.Load()
 		}
@@ -208,7 +205,7 @@ func TestUnknownNodeCausesOneMapFetch(t *testing.T) {
 	}
 }
 
-func TestPreviousMembersAreLastResort(t *testing.T) {
+func TestPreviousMembersAreTheFallback(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, Config{})
 	nodes := f.cluster.ListNodes()

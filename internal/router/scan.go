@@ -15,10 +15,9 @@ import (
 
 const (
 	defaultScanLimit = 1000
-	// A Scan call returns early at either bound, so that its size and duration do not
+	// A Scan call returns early at maxScanBytes or maxScanDuration, so that its size and duration do not
 	// depend on the values, on the round trip or on how rare the prefix is.
-	maxScanBytes    = 2 << 20
-	maxScanDuration = time.Second
+	maxScanBytes = 2 << 20
 	// maxScanParallelism is the most shards that one call reads at a time.
 	maxScanParallelism = 16
 )

@@ -1,4 +1,4 @@
-package router
+package core
 
 import (
 	"slices"
@@ -7,7 +7,7 @@ import (
 	"bunting.example/wqkv/internal/command"
 )
 
-// latencySample holds the shortest read and write round trips of one frame, or
+// latencySample contains the shortest read and write round trips of one frame, or
 // zero. The minimum excludes operations that waited for their key or shard.
 type latencySample struct{ read, write time.Duration }
 
@@ -22,7 +22,7 @@ func (s *latencySample) add(isRead bool, elapsed time.Duration) {
 }
 
 // handleResponse applies the answer to one attempt on conn.
-func (r *Router) handleResponse(conn *connection, id attemptID, result *command.Result, now time.Duration, sample *latencySample) {
+func (r *Core) handleResponse(conn *Connection, id attemptID, result *command.Result, now time.Duration, sample *latencySample) {
 	p := &r.partitions[id.getPartition()]
 	p.mutex.Lock()
 	op := p.findOperation(id)
@@ -32,28 +32,28 @@ func (r *Router) handleResponse(conn *connection, id attemptID, result *command.
 	}
 	answered := op.attempts[id.getIndex()]
 	op.removeAttempt(int(id.getIndex()))
-	sharedRoute := op.route
+	shardRoute := op.route
 	hasNewLeader := r.applyHints(op, &answered, result, now)
 
 	var callback Callback
 	if !result.Status.IsDefinite() {
-		r.recordFailure(op, &answered, result, now)
+		p.recordFailure(op, &answered, result, now)
 		p.advance(op, now)
 	} else {
 		if answered.role == rolePrimary {
 			sample.add(op.isRead, now-answered.sentAt)
 		}
-		for overtaken := range op.iterateAttempts {
+		for earlier := range op.iterateAttempts {
 			// Its response will find no operation, so take the lower bound now. If the node
 			// has answered other reads meanwhile, this one waited for its key, as it would anywhere.
-			if op.isRead && overtaken.sentAt < answered.sentAt && overtaken.conn.readAnsweredAt.Load() < answered.sentAt {
-				overtaken.conn.readLatency.add(now - overtaken.sentAt)
+			if op.isRead && earlier.sentAt < answered.sentAt && earlier.conn.readAnsweredAt.Load() < answered.sentAt {
+				earlier.conn.readLatency.add(now - earlier.sentAt)
 			}
 		}
 		callback = p.releaseOperation(op)
 	}
 	if hasNewLeader {
-		p.redirectWaitingWrites(sharedRoute, now)
+		p.redirectWaitingWrites(shardRoute, now)
 	}
 	p.unlockAndComplete()
 	if callback != nil {
@@ -62,7 +62,7 @@ func (r *Router) handleResponse(conn *connection, id attemptID, result *command.
 }
 
 // recordFailure updates the retry state of op from an attempt that gave no answer.
-func (r *Router) recordFailure(op *operation, answered *attempt, result *command.Result, now time.Duration) {
+func (p *partition) recordFailure(op *operation, answered *attempt, result *command.Result, now time.Duration) {
 	source, status := answered.conn.session, result.Status
 	if status == command.StatusUnknown {
 		op.isUncertain = true
@@ -72,12 +72,12 @@ func (r *Router) recordFailure(op *operation, answered *attempt, result *command
 	}
 	op.slowestRefusal = max(op.slowestRefusal, now-answered.sentAt)
 
-	base, limit := 4*time.Millisecond, maxUnavailableBackoff
+	base, limit := minUnavailableBackoff, maxUnavailableBackoff
 	switch status {
 	case command.StatusRedirect:
-		base, limit = time.Millisecond, maxRedirectBackoff
+		base, limit = minRedirectBackoff, maxRedirectBackoff
 		if op.isRead && result.Leader != 0 {
-			op.redirectTarget = r.getSession(result.Leader)
+			op.redirectTarget = p.core.GetSession(result.Leader)
 			op.route.noteReadRedirect(source, now)
 		} else if result.Leader == 0 && (op.isRead || len(result.Members) > 0 && !slices.Contains(result.Members, source.id)) {
 			op.route.noteNonMember(source, now)
@@ -94,6 +94,6 @@ func (r *Router) recordFailure(op *operation, answered *attempt, result *command
 		op.finalStatus, op.hasFinalStatus = status, true
 	}
 	if answered.role != roleProbe {
-		op.noteRefusal(source, now, base, limit)
+		p.noteRefusal(op, source, now, base, limit)
 	}
 }

@@ -1,4 +1,4 @@
-package router
+package core
 
 // The error classes rest on one invariant: every attempt of a write that left
 // this process is in op.attempts, or was answered with a status that means
@@ -8,19 +8,14 @@ package router
 import (
 	"fmt"
 	"math/bits"
-	"math/rand/v2"
 	"time"
 
 	"bunting.example/wqkv/internal/command"
 	"bunting.example/wqkv/internal/wire"
 )
 
-const (
-	// immediateRetryCount refusals are retried with no backoff, enough to follow a stale route.
-	immediateRetryCount   = 2
-	maxRedirectBackoff    = 10 * time.Millisecond
-	maxUnavailableBackoff = 200 * time.Millisecond
-)
+// immediateRetryCount refusals are retried with no backoff, enough to follow a stale route.
+const immediateRetryCount = 2
 
 type attemptRole uint8
 
@@ -31,7 +26,7 @@ const (
 )
 
 type attempt struct {
-	conn   *connection
+	conn   *Connection
 	sentAt time.Duration
 	role   attemptRole
 }
@@ -59,8 +54,8 @@ type operationState struct {
 	sendCount           int
 
 	refusalCount   int
-	refusedBy      *session      // source of the latest refusal
-	redirectTarget *session      // for a read: the replica that is ahead
+	refusedBy      *Session      // source of the latest refusal
+	redirectTarget *Session      // for a read: the replica that is ahead
 	retryAt        time.Duration // end of the backoff
 	slowestRefusal time.Duration // longest time that a node took to refuse
 	finalStatus    command.Status
@@ -69,7 +64,7 @@ type operationState struct {
 }
 
 // findAttempt returns the index of the attempt in flight on conn, or -1.
-func (op *operation) findAttempt(conn *connection) int {
+func (op *operation) findAttempt(conn *Connection) int {
 	for mask := op.attemptMask; mask != 0; mask &= mask - 1 {
 		if index := bits.TrailingZeros8(mask); op.attempts[index].conn == conn {
 			return index
@@ -99,17 +94,17 @@ func (op *operation) isAnswerExpected() bool {
 func (op *operation) removeAttempt(index int) { op.attemptMask &^= 1 << index }
 
 // noteRefusal starts a jittered exponential backoff from base to limit.
-func (op *operation) noteRefusal(source *session, now, base, limit time.Duration) {
+func (p *partition) noteRefusal(op *operation, source *Session, now, base, limit time.Duration) {
 	op.refusalCount++
 	op.refusedBy = source
 	if op.refusalCount > immediateRetryCount {
 		backoff := min(base<<min(op.refusalCount-immediateRetryCount, 16), limit)
-		op.retryAt = now + backoff/2 + rand.N(backoff/2)
+		op.retryAt = now + drawBackoff(&p.random, backoff)
 	}
 }
 
 // send starts an attempt on conn and reports whether it could.
-func (p *partition) send(op *operation, conn *connection, role attemptRole, now time.Duration) bool {
+func (p *partition) send(op *operation, conn *Connection, role attemptRole, now time.Duration) bool {
 	index := bits.TrailingZeros8(^op.attemptMask)
 	if index == maxAttempts {
 		return false
@@ -170,7 +165,7 @@ func (p *partition) fail(op *operation, status command.Status, message string) {
 		// An ID that is recorded with other arguments cannot apply these.
 		result = command.Result{Status: status, Message: message}
 	} else if command.PeekKind(op.body).IsWrite() || !isUncertain {
-		result = p.router.classifyFailure(command.PeekRequestID(op.body), isUncertain, status, message)
+		result = p.core.classifyFailure(command.PeekRequestID(op.body), isUncertain, status, message)
 	} else {
 		result = command.Result{Status: command.StatusUnknown, Message: message} // Fence has no request ID
 	}

@@ -1,4 +1,4 @@
-package router
+package core
 
 import (
 	"testing"
@@ -9,8 +9,8 @@ import (
 func buildRoute(latenciesMs ...time.Duration) *route {
 	built := &route{memberCount: len(latenciesMs)}
 	for _, latencyMs := range latenciesMs {
-		member := &session{}
-		conn := &connection{session: member}
+		member := &Session{}
+		conn := &Connection{session: member}
 		conn.readLatency.Store(latencyMs * time.Millisecond)
 		member.conn.Store(conn)
 		built.candidates = append(built.candidates, member)
@@ -22,11 +22,11 @@ func buildRoute(latenciesMs ...time.Duration) *route {
 func TestBusyLeaderSharesReadsWithOneIdleFollower(t *testing.T) {
 	const baseline = 2 * time.Millisecond
 	now := time.Hour
-	expectSpills := func(shardRoute *route, memberIndex, expectedCount int) {
+	expectOffloads := func(shardRoute *route, memberIndex, expectedCount int) {
 		t.Helper()
 		count := 0
 		for range 100 {
-			if conn := shardRoute.selectSpillReplica(now, baseline); conn == shardRoute.candidates[memberIndex].conn.Load() {
+			if conn := shardRoute.selectOffloadReplica(now, baseline); conn == shardRoute.candidates[memberIndex].conn.Load() {
 				count++
 			} else if conn != nil {
 				t.Fatalf("a read went to a member other than %d", memberIndex)
@@ -36,15 +36,15 @@ func TestBusyLeaderSharesReadsWithOneIdleFollower(t *testing.T) {
 			t.Fatalf("member %d got %d of 100 reads, expected %d", memberIndex, count, expectedCount)
 		}
 	}
-	expectSpills(buildRoute(4, 2, 2), 1, 0)
+	expectOffloads(buildRoute(4, 2, 2), 1, 0)
 
 	// The first two turns find the leader itself and a follower that is as busy.
 	busy := buildRoute(10, 9, 2, 2)
-	expectSpills(busy, 2, 48)
+	expectOffloads(busy, 2, 48)
 	busy.noteReadRedirect(busy.candidates[2], now)
-	expectSpills(busy, 3, 0)
-	now += spillBackoff
-	expectSpills(busy, 3, 50)
+	expectOffloads(busy, 3, 0)
+	now += offloadBackoff
+	expectOffloads(busy, 3, 50)
 }
 
 func TestRedirectedHedgeContinuesAtTheNamedReplica(t *testing.T) {

@@ -1,12 +1,11 @@
-package router
+package core
 
 // A node is silent only when it leaves a ping unanswered. An unanswered operation
-// merely triggers that ping, since a healthy node may hold an operation for as
+// merely triggers that ping, since a healthy node may queue an operation for as
 // long as its shard has no leader.
 
 import (
 	"cmp"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -23,19 +22,8 @@ const (
 	unresponsive
 )
 
-const (
-	// A node is slow above slowLatencyFactor times the baseline plus slowLatencyMargin.
-	slowLatencyFactor = 4
-	slowLatencyMargin = 5 * time.Millisecond
-	// slowProbation keeps a node that answers pings quickly and reads slowly from flapping.
-	slowProbation     = 500 * time.Millisecond
-	minUnresponsive   = 100 * time.Millisecond
-	baselineInterval  = 20 * time.Millisecond
-	maxDegradedWait   = 50 * time.Millisecond
-	minPingInterval   = 10 * time.Millisecond
-	maxPingInterval   = time.Second
-	maxSilentDuration = 4 * time.Second // then reconnect, rather than wait out TCP's retransmission backoff
-)
+// slowLatencyFactor is the multiple of the baseline at which a node is slow.
+const slowLatencyFactor = 4
 
 // latencyEstimate is a moving average. Updates race benignly: a lost one is a lost sample.
 type latencyEstimate struct{ atomicDuration }
@@ -49,9 +37,9 @@ func (e *latencyEstimate) add(sample time.Duration) {
 	e.Store(average + (min(sample, 4*average+time.Millisecond)-average)/8)
 }
 
-func computeHedgeDelay(latency time.Duration) time.Duration { return 3*latency + 3*time.Millisecond }
+func computeHedgeDelay(latency time.Duration) time.Duration { return 3*latency + hedgeMargin }
 
-// connectionHealth holds the measurements of one connection.
+// connectionHealth contains the measurements of one connection.
 type connectionHealth struct {
 	state          atomic.Uint32 // a health
 	readLatency    latencyEstimate
@@ -63,9 +51,9 @@ type connectionHealth struct {
 	pingAnsweredAt atomicDuration
 
 	// The monitor owns the remaining fields.
-	lastUsedAt     time.Duration
-	degradedAt     time.Duration
-	probationEndAt time.Duration
+	lastUsedAt time.Duration
+	degradedAt time.Duration
+	slowUntil  time.Duration
 }
 
 func (h *connectionHealth) getHealth() health { return health(h.state.Load()) }
@@ -76,7 +64,7 @@ func (h *connectionHealth) getHedgeDelay() time.Duration {
 
 // getWriteDelay returns the age at which a write on this connection is overdue.
 func (h *connectionHealth) getWriteDelay() time.Duration {
-	delay := 3*max(h.writeLatency.Load(), h.readLatency.Load()) + 8*time.Millisecond
+	delay := 3*max(h.writeLatency.Load(), h.readLatency.Load()) + overdueWriteMargin
 	if h.getHealth() != healthy {
 		return min(delay, maxDegradedWait)
 	}
@@ -95,7 +83,7 @@ func (h *connectionHealth) estimateDelay(now time.Duration) time.Duration {
 	return max(h.readLatency.Load(), h.getSilence(now))
 }
 
-func (c *connection) sendPing(now time.Duration) {
+func (c *Connection) sendPing(now time.Duration) {
 	if c.pingSentAt.value.CompareAndSwap(0, int64(now)) && !c.enqueue(&wire.Request{ID: pingID, Flags: wire.FlagPing}) {
 		c.pingSentAt.Store(0)
 	}
@@ -116,7 +104,7 @@ func (h *connectionHealth) notePingResponse(now time.Duration) {
 }
 
 // confirmAlive reports whether the node sent a frame recently, and pings it if not.
-func (c *connection) confirmAlive(now time.Duration) bool {
+func (c *Connection) confirmAlive(now time.Duration) bool {
 	if now-c.lastReceivedAt.Load() <= maxProbeSilence {
 		return true
 	}
@@ -124,64 +112,17 @@ func (c *connection) confirmAlive(now time.Duration) bool {
 	return false
 }
 
-// connectionMonitor judges the open connections. The tick goroutine owns it.
-type connectionMonitor struct {
-	connections    []*connection
-	latencies      []time.Duration
-	nextBaselineAt time.Duration
-}
-
-func (m *connectionMonitor) checkConnections(r *Router, now time.Duration) {
-	r.sessionMutex.Lock()
-	m.connections, r.unmonitored = append(m.connections, r.unmonitored...), nil
-	r.sessionMutex.Unlock()
-	m.connections = slices.DeleteFunc(m.connections, func(conn *connection) bool { return conn.isClosed.Load() })
-	if now >= m.nextBaselineAt {
-		m.nextBaselineAt = now + baselineInterval
-		r.baseline.Store(m.computeBaseline())
-	}
-	for _, conn := range m.connections {
-		if conn.isUsed.Load() {
-			conn.isUsed.Store(false)
-			conn.lastUsedAt = now
-		}
-		silence := conn.getSilence(now)
-		if silence > maxSilentDuration || now-conn.lastUsedAt > r.config.IdleTimeout {
-			conn.stream.Close()
-			continue
-		}
-		conn.grantProbe(now)
-		conn.updateHealth(now, silence, r.baseline.Load())
-	}
-}
-
-// computeBaseline returns the read latency at the first tercile, which holds
-// while up to two thirds of the nodes are slow.
-func (m *connectionMonitor) computeBaseline() time.Duration {
-	m.latencies = m.latencies[:0]
-	for _, conn := range m.connections {
-		if latency := conn.readLatency.Load(); latency > 0 {
-			m.latencies = append(m.latencies, latency)
-		}
-	}
-	if len(m.latencies) == 0 {
-		return 0
-	}
-	slices.Sort(m.latencies)
-	return m.latencies[len(m.latencies)/3]
-}
-
-func (c *connection) updateHealth(now, silence, baseline time.Duration) {
+func (c *Connection) updateHealth(now, silence, baseline time.Duration) {
 	latency, previous := c.readLatency.Load(), c.getHealth()
 	isSlow := baseline > 0 && latency > slowLatencyFactor*baseline+slowLatencyMargin
 	if isSlow && previous == healthy {
-		c.probationEndAt = now + slowProbation
+		c.slowUntil = now + minSlowDuration
 	}
 	next := healthy
 	switch {
-	case silence > max(minUnresponsive, 2*computeHedgeDelay(latency)):
+	case silence > max(minUnresponsiveSilence, 2*computeHedgeDelay(latency)):
 		next = unresponsive
-	case isSlow || silence > computeHedgeDelay(latency) || now < c.probationEndAt:
+	case isSlow || silence > computeHedgeDelay(latency) || now < c.slowUntil:
 		next = degraded
 	case previous != healthy && c.pingAnsweredAt.Load() < c.degradedAt:
 		next = degraded // frames flow again, but may be old ones

@@ -1,21 +1,14 @@
-package router
+package core
 
 import "time"
 
 const (
-	// Each read earns one credit, so over time at most one read in hedgeCost is
+	// Each read earns one token, so over time at most one read in hedgeCost is
 	// hedged. That covers one node in seven going silent.
 	hedgeCost      = 5
-	maxHedgeCredit = 256 * hedgeCost
+	maxHedgeTokens = 256 * hedgeCost
 	// maxReadAttempts bounds the attempts in flight on healthy nodes.
 	maxReadAttempts = 2
-	// stalledReadDelay is the interval at which a read exceeds both limits, so that
-	// replicas that cannot reach a quorum do not hold it until its deadline.
-	stalledReadDelay = 250 * time.Millisecond
-	// A node is busy if its read latency exceeds another's by half plus busyMargin.
-	busyMargin = 2 * time.Millisecond
-	// spillBackoff follows a redirect, which a follower outside the write quorum usually gives.
-	spillBackoff = 20 * time.Millisecond
 )
 
 // advanceRead starts the first attempt, a retry or a hedge, and returns the next wake time.
@@ -23,12 +16,12 @@ func (p *partition) advanceRead(op *operation, now time.Duration) time.Duration 
 	if now < op.retryAt {
 		return op.retryAt
 	}
-	isHedgingDisabled := p.router.config.DisableHedging
-	var target *connection
+	isHedgingDisabled := p.core.config.DisableHedging
+	var target *Connection
 	cost := 0
 	if op.attemptMask == 0 {
 		if op.sendCount == 0 && !isHedgingDisabled {
-			target = op.route.selectSpillReplica(now, p.router.baseline.Load())
+			target = op.route.selectOffloadReplica(now, p.core.baseline.Load())
 		}
 		if target == nil {
 			target = op.selectFirstReplica(now, isHedgingDisabled)
@@ -55,7 +48,7 @@ func (p *partition) advanceRead(op *operation, now time.Duration) time.Duration 
 		// overload nodes degrade in turn, and each would duplicate its whole queue.
 		if op.isAnswerExpected() && now-op.lastSentAt < stalledReadDelay {
 			cost = hedgeCost
-			if p.hedgeCredit < cost || healthyCount >= maxReadAttempts {
+			if p.hedgeTokens < cost || healthyCount >= maxReadAttempts {
 				return op.getPollTime(now)
 			}
 		}
@@ -64,13 +57,13 @@ func (p *partition) advanceRead(op *operation, now time.Duration) time.Duration 
 	if target == nil || !p.send(op, target, rolePrimary, now) {
 		return op.getPollTime(now)
 	}
-	p.hedgeCredit -= cost
+	p.hedgeTokens -= cost
 	// The baseline caps the delay, in case target is the slow one.
-	return now + min(target.getHedgeDelay(), computeHedgeDelay(slowLatencyFactor*p.router.baseline.Load()))
+	return now + min(target.getHedgeDelay(), computeHedgeDelay(slowLatencyFactor*p.core.baseline.Load()))
 }
 
 // selectFirstReplica chooses the target of a read that has no attempt in flight.
-func (op *operation) selectFirstReplica(now time.Duration, acceptDegraded bool) *connection {
+func (op *operation) selectFirstReplica(now time.Duration, acceptDegraded bool) *Connection {
 	preferred := op.route.leader
 	if op.redirectTarget != nil {
 		preferred = op.redirectTarget
@@ -87,7 +80,7 @@ func (op *operation) selectFirstReplica(now time.Duration, acceptDegraded bool) 
 }
 
 // takeRedirect returns the replica that the latest redirect named, if it is healthy and has no attempt of op.
-func (op *operation) takeRedirect(now time.Duration) *connection {
+func (op *operation) takeRedirect(now time.Duration) *Connection {
 	target := op.redirectTarget
 	if op.redirectTarget = nil; target == nil {
 		return nil
@@ -98,37 +91,37 @@ func (op *operation) takeRedirect(now time.Duration) *connection {
 	return nil
 }
 
-// selectSpillReplica returns a follower that should take this read from a busy leader, or nil.
+// selectOffloadReplica returns a follower that should take this read from a busy leader, or nil.
 // Popular keys, and the shards of a failed node, would otherwise saturate one node before the others.
-func (r *route) selectSpillReplica(now, baseline time.Duration) *connection {
+func (r *route) selectOffloadReplica(now, baseline time.Duration) *Connection {
 	leader := r.leader.conn.Load()
 	isBusy := func(reference time.Duration) bool {
 		return reference > 0 && leader.readLatency.Load() > reference*3/2+busyMargin
 	}
-	if leader == nil || now < r.spillAt || !isBusy(baseline) {
+	if leader == nil || now < r.offloadResumeAt || !isBusy(baseline) {
 		return nil
 	}
-	if r.isSpillDue = !r.isSpillDue; !r.isSpillDue {
+	if r.isOffloadDue = !r.isOffloadDue; !r.isOffloadDue {
 		return nil
 	}
-	r.spillIndex %= r.memberCount
-	conn := r.candidates[r.spillIndex].conn.Load()
+	r.offloadIndex %= r.memberCount
+	conn := r.candidates[r.offloadIndex].conn.Load()
 	if conn == nil || conn.getHealth() != healthy || conn.isThrottled(now) || !isBusy(conn.readLatency.Load()) {
-		r.spillIndex++
+		r.offloadIndex++
 		return nil
 	}
 	return conn
 }
 
-// noteReadRedirect stops spilling to a follower that could not answer.
-func (r *route) noteReadRedirect(source *session, now time.Duration) {
-	if r.candidates[r.spillIndex%r.memberCount] == source {
-		r.spillIndex++
-		r.spillAt = now + spillBackoff
+// noteReadRedirect stops offloading reads to a follower that could not answer.
+func (r *route) noteReadRedirect(source *Session, now time.Duration) {
+	if r.candidates[r.offloadIndex%r.memberCount] == source {
+		r.offloadIndex++
+		r.offloadResumeAt = now + offloadBackoff
 	}
 }
 
 // getPollTime returns when to look again at an operation that cannot send now.
 func (op *operation) getPollTime(now time.Duration) time.Duration {
-	return now + min((now-op.startedAt)/32, 20*time.Millisecond)
+	return now + min((now-op.startedAt)/32, maxPollInterval)
 }

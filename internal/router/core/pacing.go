@@ -1,4 +1,4 @@
-package router
+package core
 
 import (
 	"cmp"
@@ -8,13 +8,9 @@ import (
 // A frame costs a node far more than a request, and a hot key brings it frames from every client.
 // So a connection to a node that queues sustains one frame per queueing delay, and its batches grow
 // until the node keeps up. journal/small-machines.md has the measurements.
-const (
-	burstFrameCount  = 4
-	minFrameInterval = 5 * time.Millisecond
-	maxFrameInterval = 32 * time.Millisecond
-)
+const burstFrameCount = 4
 
-// framePacer is a token bucket. The connection's writer owns it.
+// framePacer is a token bucket. The host's sending goroutine owns it.
 type framePacer struct{ minLatency, refilledAt time.Duration }
 
 // reserveFrame returns how long the next frame must wait. The connection's lowest latency stands

@@ -1,4 +1,4 @@
-package router
+package core
 
 import (
 	"fmt"
@@ -18,24 +18,24 @@ const maxHintedMembers = 32
 type route struct {
 	shard      quorum.ShardID
 	mapVersion uint64
-	// candidates holds the memberCount presumed members, then the last resorts:
+	// candidates lists the memberCount presumed members, then the fallbacks:
 	// the map's other intended members and its previous ones.
-	candidates  []*session
+	candidates  []*Session
 	memberCount int
 	rotation    int // spreads hedges and probes over the candidates
-	// skippedUntil holds the nodes that recently had no replica. Their quick redirects, with
+	// skippedUntil contains the nodes that recently had no replica. Their quick redirects, with
 	// members from different times, would otherwise keep every attempt from the slower members.
-	skippedUntil map[*session]time.Duration
+	skippedUntil map[*Session]time.Duration
 
-	leader            *session
+	leader            *Session
 	leaderChangedAt   time.Duration
 	leaderConfirmedAt time.Duration // send time of the latest attempt whose answer named leader
 	nextProbeAt       time.Duration
 
-	// Every other read goes to candidates[spillIndex] while the leader is the busier node.
-	spillIndex int
-	spillAt    time.Duration
-	isSpillDue bool
+	// Every other read goes to candidates[offloadIndex] while the leader is the busier node.
+	offloadIndex    int
+	offloadResumeAt time.Duration
+	isOffloadDue    bool
 }
 
 func (p *partition) getRoute(clusterMap *placement.Map, shard quorum.ShardID) *route {
@@ -49,7 +49,7 @@ func (p *partition) getRoute(clusterMap *placement.Map, shard quorum.ShardID) *r
 	shardRoute := p.routes[index]
 	if shardRoute.mapVersion != clusterMap.Version {
 		shardRoute.mapVersion = clusterMap.Version
-		p.router.setMembers(shardRoute, clusterMap.Shards[shard].Members)
+		p.core.setMembers(shardRoute, clusterMap.Shards[shard].Members)
 		if shardRoute.leader == nil {
 			shardRoute.leader = shardRoute.candidates[0]
 		}
@@ -57,25 +57,33 @@ func (p *partition) getRoute(clusterMap *placement.Map, shard quorum.ShardID) *r
 	return shardRoute
 }
 
-func (r *Router) setMembers(shardRoute *route, members []quorum.NodeID) {
+// GetLeader returns the node that presumably leads shard, which must be in the current map.
+func (r *Core) GetLeader(shard quorum.ShardID) quorum.NodeID {
+	p := &r.partitions[shard%partitionCount]
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.getRoute(r.host.GetMap(), shard).leader.id
+}
+
+func (r *Core) setMembers(shardRoute *route, members []quorum.NodeID) {
 	candidates := shardRoute.candidates[:0]
 	appendNew := func(ids []quorum.NodeID) {
 		for _, id := range ids {
-			if candidate := r.getSession(id); !slices.Contains(candidates, candidate) {
+			if candidate := r.GetSession(id); !slices.Contains(candidates, candidate) {
 				candidates = append(candidates, candidate)
 			}
 		}
 	}
 	appendNew(members)
 	shardRoute.memberCount = len(candidates)
-	intended := r.GetMap().Shards[shardRoute.shard]
+	intended := r.host.GetMap().Shards[shardRoute.shard]
 	appendNew(intended.Members)
 	appendNew(intended.Previous)
 	shardRoute.candidates = candidates
 }
 
 // applyHints corrects the route of op from a result and reports whether its leader changed.
-func (r *Router) applyHints(op *operation, answered *attempt, result *command.Result, now time.Duration) bool {
+func (r *Core) applyHints(op *operation, answered *attempt, result *command.Result, now time.Duration) bool {
 	shardRoute, source := op.route, answered.conn.session
 	if answered.sentAt < shardRoute.leaderChangedAt {
 		return false // the route is newer than this answer may be
@@ -89,7 +97,7 @@ func (r *Router) applyHints(op *operation, answered *attempt, result *command.Re
 	}
 	if members := result.Members; len(members) > 0 && len(members) <= maxHintedMembers {
 		isUnchanged := slices.EqualFunc(shardRoute.candidates[:shardRoute.memberCount], members,
-			func(member *session, id quorum.NodeID) bool { return member.id == id })
+			func(member *Session, id quorum.NodeID) bool { return member.id == id })
 		if !isUnchanged {
 			r.setMembers(shardRoute, members)
 		}
@@ -104,7 +112,7 @@ func (r *Router) applyHints(op *operation, answered *attempt, result *command.Re
 		shardRoute.leaderConfirmedAt = max(shardRoute.leaderConfirmedAt, answered.sentAt)
 		return false
 	}
-	named := r.getSession(hint)
+	named := r.GetSession(hint)
 	// A lagging follower may still name a failed leader after its successor is known.
 	if source != shardRoute.leader && named != source && shardRoute.leader.isHealthy() && named.hasFailed() {
 		return false
@@ -116,13 +124,13 @@ func (r *Router) applyHints(op *operation, answered *attempt, result *command.Re
 // selectReplica returns a connection for another attempt of op, or nil. It takes
 // the next healthy member; unless requireHealthy is set, it falls back on the
 // fastest responsive one. It dials the members that it had to skip.
-func (op *operation) selectReplica(now time.Duration, requireHealthy bool) *connection {
+func (op *operation) selectReplica(now time.Duration, requireHealthy bool) *Connection {
 	shardRoute := op.route
 	candidates := shardRoute.candidates
-	if op.sendCount < shardRoute.memberCount && now-op.startedAt < lastResortDelay {
+	if op.sendCount < shardRoute.memberCount && now-op.startedAt < fallbackDelay {
 		candidates = candidates[:shardRoute.memberCount]
 	}
-	var fallback *connection
+	var fallback *Connection
 	for offset := range candidates {
 		index := (shardRoute.rotation + offset) % len(candidates)
 		if now < shardRoute.skippedUntil[candidates[index]] {
@@ -153,18 +161,12 @@ func (op *operation) selectReplica(now time.Duration, requireHealthy bool) *conn
 	return fallback
 }
 
-// nonMemberBackoff is how long selectReplica skips a node without a replica. A redirect can still name it.
-const nonMemberBackoff = 250 * time.Millisecond
-
-func (r *route) noteNonMember(source *session, now time.Duration) {
+func (r *route) noteNonMember(source *Session, now time.Duration) {
 	if r.skippedUntil == nil {
-		r.skippedUntil = map[*session]time.Duration{}
+		r.skippedUntil = map[*Session]time.Duration{}
 	}
 	r.skippedUntil[source] = now + nonMemberBackoff
 }
-
-// lastResortDelay is the age at which an operation also tries nodes that are not presumed members.
-const lastResortDelay = 300 * time.Millisecond
 
 // describeFailure explains a timeout for which no node gave a message.
 func (r *route) describeFailure() string {

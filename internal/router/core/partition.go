@@ -1,16 +1,18 @@
-package router
+package core
 
 import (
+	"math/rand/v2"
 	"time"
 
 	"bunting.example/wqkv/internal/command"
 )
 
-// attemptID is the wire ID of an attempt. From the low bits up it holds the
+// attemptID is the wire ID of an attempt. From the low bits up it contains the
 // partition, the attempt's index, the operation's slot and the slot's
 // generation, so a response finds its operation without a hash lookup and a
 // late response finds none. An attempt index is reused only after its response
-// has arrived or its connection has delivered its last frame.
+// has arrived or its connection has delivered its last frame. A slot is
+// retired after maxGeneration uses, so no two operations ever share an ID.
 type attemptID uint64
 
 const (
@@ -19,11 +21,12 @@ const (
 	slotBits       = 24
 	partitionCount = 1 << partitionBits
 	maxAttempts    = 1 << attemptBits // in flight at once, per operation
+	maxGeneration  = 1<<(64-partitionBits-attemptBits-slotBits) - 1
+	// maxInFlightLimit leaves half of the slots for retirement, which takes 2^54 operations.
+	maxInFlightLimit = 1 << (slotBits - 1)
 
 	// maxRetainedBodyBytes bounds the buffer that a free slot keeps.
 	maxRetainedBodyBytes = 1 << 10
-
-	closedMessage = "the client is closed"
 )
 
 func (id attemptID) getPartition() uint64 { return uint64(id) % partitionCount }
@@ -35,14 +38,15 @@ func (id attemptID) getGeneration() uint32 {
 	return uint32(id >> (partitionBits + attemptBits + slotBits))
 }
 
-// partition holds the operations and routes of the shards with one remainder
+// partition contains the operations and routes of the shards with one remainder
 // modulo partitionCount. Its mutex guards all of them.
 type partition struct {
 	mutex       spinMutex
-	router      *Router
+	core        *Core
+	random      rand.PCG
 	index       uint64
 	isClosed    bool
-	hedgeCredit int
+	hedgeTokens int
 	routes      []*route // indexed by shard / partitionCount
 	slots       []*operation
 	freeSlots   []*operation
@@ -80,7 +84,7 @@ func (p *partition) allocateOperation() *operation {
 	if last := len(p.freeSlots) - 1; last >= 0 {
 		op, p.freeSlots = p.freeSlots[last], p.freeSlots[:last]
 	} else {
-		op = &operation{slot: uint32(len(p.slots)), generation: 1}
+		op = &operation{slot: uint32(len(p.slots)), generation: 1} // the zero attemptID names no operation
 		p.slots = append(p.slots, op)
 	}
 	op.activeIndex = len(p.active)
@@ -96,15 +100,17 @@ func (p *partition) releaseOperation(op *operation) Callback {
 		p.active[last].op.activeIndex = op.activeIndex
 	}
 	p.active = p.active[:last]
-	p.router.inFlight.Add(-op.weight)
+	p.core.inFlight.Add(-op.weight)
 
 	callback := op.callback
 	op.operationState = operationState{}
-	op.generation = max(op.generation+1, 1) // the zero attemptID names no operation
 	if op.body = op.body[:0]; cap(op.body) > maxRetainedBodyBytes {
 		op.body = nil
 	}
-	p.freeSlots = append(p.freeSlots, op)
+	if op.generation < maxGeneration {
+		op.generation++
+		p.freeSlots = append(p.freeSlots, op)
+	}
 	return callback
 }
 
@@ -131,14 +137,14 @@ func (p *partition) advanceDue(now time.Duration) {
 }
 
 // dropAttempts records that the attempts on conn will never be answered.
-func (p *partition) dropAttempts(conn *connection, now time.Duration) {
+func (p *partition) dropAttempts(conn *Connection, now time.Duration) {
 	p.mutex.Lock()
 	for index := len(p.active) - 1; index >= 0; index-- {
 		op := p.active[index].op
 		if attemptIndex := op.findAttempt(conn); attemptIndex >= 0 {
 			op.removeAttempt(attemptIndex)
 			op.isUncertain = true
-			op.noteRefusal(conn.session, now, time.Millisecond, maxRedirectBackoff)
+			p.noteRefusal(op, conn.session, now, minRedirectBackoff, maxRedirectBackoff)
 			p.advance(op, now)
 		}
 	}
@@ -149,7 +155,7 @@ func (p *partition) close() {
 	p.mutex.Lock()
 	p.isClosed = true
 	for len(p.active) > 0 {
-		p.expire(p.active[0].op, closedMessage)
+		p.expire(p.active[0].op, ClosedMessage)
 	}
 	p.unlockAndComplete()
 }

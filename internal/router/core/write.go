@@ -1,27 +1,13 @@
-package router
+package core
 
 import "time"
-
-const (
-	// A shard sends one probe per interval, however many of its writes wait. The
-	// interval is a sixteenth of the waiting time, within these bounds.
-	minProbeInterval = 4 * time.Millisecond
-	maxProbeInterval = 100 * time.Millisecond
-	// relayDelay exceeds the time in which followers replace a failed leader: one
-	// that they still name after it is unreachable only from here.
-	relayDelay = 400 * time.Millisecond
-	// maxProbeSilence is how recently a node must have sent a frame to receive a
-	// probe or a relay. A write sent into a partition could only end as unknown.
-	maxProbeSilence = 250 * time.Millisecond
-)
 
 // advanceWrite sends op to the leader if it can, and otherwise, or when the
 // leader is overdue, asks another replica. It returns the next wake time.
 func (p *partition) advanceWrite(op *operation, now time.Duration) time.Duration {
 	shardRoute := op.route
 	leader := shardRoute.leader
-	// An attempt that the deadline cuts off would turn unavailable into unknown.
-	reserve := min(2*op.slowestRefusal+50*time.Millisecond, (op.deadline-op.startedAt)/2)
+	reserve := min(2*op.slowestRefusal+finalAttemptMargin, (op.deadline-op.startedAt)/2)
 	isEnding := op.slowestRefusal > 0 && now > op.deadline-reserve
 
 	conn := leader.getConnection(now)
@@ -75,7 +61,7 @@ func (p *partition) redirectWaitingWrites(shardRoute *route, now time.Duration) 
 	for index := len(p.active) - 1; index >= 0; index-- {
 		if op := p.active[index].op; op.route == shardRoute && !op.isRead {
 			// A nonzero backoff keeps nodes that name each other from causing a busy loop.
-			op.retryAt = min(op.retryAt, now+tickInterval)
+			op.retryAt = min(op.retryAt, now+TickInterval)
 			p.advance(op, now)
 		}
 	}

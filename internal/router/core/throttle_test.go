@@ -1,4 +1,4 @@
-package router
+package core
 
 import (
 	"testing"

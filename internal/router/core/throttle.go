@@ -1,4 +1,4 @@
-package router
+package core
 
 import (
 	"sync/atomic"
@@ -14,8 +14,6 @@ const (
 	answerTokens  = 9
 	// initialTokens let a client with few requests in flight continue.
 	initialTokens = 16 * requestTokens
-	// throttleDuration is counted from the latest refusal, by the node or by the throttle.
-	throttleDuration = 250 * time.Millisecond
 )
 
 // throttle limits the requests to an overloaded node. Updates race benignly: the limit is approximate.
@@ -53,7 +51,7 @@ func (t *throttle) admitRequest(now time.Duration) bool {
 	}
 	if t.tokens.Load() < requestTokens {
 		// Ending the throttle under excess demand would release all of it at once.
-		if t.endAt.Load() < now+throttleDuration-tickInterval {
+		if t.endAt.Load() < now+throttleDuration-TickInterval {
 			t.endAt.Store(now + throttleDuration)
 		}
 		return false

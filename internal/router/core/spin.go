@@ -1,4 +1,4 @@
-package router
+package core
 
 import "sync"
 
@@ -6,8 +6,8 @@ import "sync"
 const spinAttempts = 20_000
 
 // spinMutex spins for longer than sync.Mutex before it parks. Once a parked waiter has waited
-// 1 ms, sync.Mutex hands the lock over at every unlock, at one thread wake-up each. A busy
-// client then never recovered from one preempted holder: see journal/event-loop.md.
+// 1 ms, sync.Mutex passes the lock on at every unlock, at one thread wake-up each. A busy
+// client then never recovered from one preempted owner: see journal/event-loop.md.
 type spinMutex struct{ sync.Mutex }
 
 func (m *spinMutex) Lock() {

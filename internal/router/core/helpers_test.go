@@ -1,0 +1,128 @@
+package core
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"bunting.example/wqkv/internal/codec"
+	"bunting.example/wqkv/internal/command"
+	"bunting.example/wqkv/internal/placement"
+	"bunting.example/wqkv/internal/protocol"
+	"bunting.example/wqkv/internal/wire"
+)
+
+const (
+	testShard = 1
+	// stepDuration is the resolution of the fixture's clock.
+	stepDuration = 100 * time.Microsecond
+)
+
+// fakeLink is a node that answers each request after latency.
+type fakeLink struct {
+	conn    *Connection
+	latency time.Duration
+	// answer returns the result of a request other than a ping, or nil to leave it unanswered.
+	answer                  func(request *wire.Request) *command.Result
+	responses               []delayedResponse
+	requestCount, pingCount int
+}
+
+type delayedResponse struct {
+	dueAt time.Duration
+	frame []byte
+}
+
+func (*fakeLink) NotePendingRequests()         {}
+func (*fakeLink) CountQueuedBytes() int        { return 0 }
+func (*fakeLink) GetVersion() protocol.Version { return protocol.Latest }
+func (*fakeLink) Close()                       {}
+
+// fixture is a Core in virtual time, connected to the members of testShard.
+type fixture struct {
+	t          *testing.T
+	core       *Core
+	clusterMap *placement.Map
+	now        time.Duration
+	nextTickAt time.Duration
+	links      []*fakeLink // in the order of the members, the initial leader first
+}
+
+func (f *fixture) GetMap() *placement.Map { return f.clusterMap }
+func (f *fixture) StartDial(*Session)     {}
+func (f *fixture) NoteStaleMap()          {}
+func (f *fixture) ResumeTicks()           { f.nextTickAt = f.now }
+
+func newFixture(t *testing.T) *fixture {
+	nodes := make([]placement.Node, 6)
+	for index := range nodes {
+		nodes[index] = placement.Node{Name: fmt.Sprintf("n%d", index), Address: fmt.Sprintf("n%d:1", index)}
+	}
+	clusterMap, err := placement.NewMap(placement.Config{ClusterID: 1, ClusterName: "test", ShardCount: 1}, nodes)
+	if err != nil {
+		t.Fatal(err)
+	}
+	f := &fixture{t: t, clusterMap: clusterMap, now: MinTime}
+	f.core = New(Config{MaxInFlight: 1 << 16, IdleTimeout: time.Hour}, f)
+	for _, id := range clusterMap.Shards[testShard].Members {
+		link := &fakeLink{latency: time.Millisecond, answer: answerWith(command.Result{Status: command.StatusNotFound})}
+		link.conn = f.core.GetSession(id).Open(link, f.now)
+		f.links = append(f.links, link)
+	}
+	f.runFor(2 * baselineInterval)
+	return f
+}
+
+func answerWith(result command.Result) func(*wire.Request) *command.Result {
+	return func(*wire.Request) *command.Result { return &result }
+}
+
+func (f *fixture) runFor(duration time.Duration) {
+	for end := f.now + duration; f.now < end; f.now += stepDuration {
+		if f.now >= f.nextTickAt {
+			f.nextTickAt = f.now + f.core.Tick(f.now)
+		}
+		for _, link := range f.links {
+			f.exchangeFrames(link)
+		}
+	}
+}
+
+func (f *fixture) exchangeFrames(link *fakeLink) {
+	for ; len(link.responses) > 0 && link.responses[0].dueAt <= f.now; link.responses = link.responses[1:] {
+		if err := link.conn.ReceiveFrame(link.responses[0].frame, f.now); err != nil {
+			f.t.Fatal(err)
+		}
+	}
+	var request wire.Request
+	for reader := codec.NewReader(link.conn.TakeFrame(nil, f.now)); reader.Len() > 0; {
+		if err := request.Decode(&reader); err != nil {
+			f.t.Fatal(err)
+		}
+		result := &command.Result{}
+		if request.Flags&wire.FlagPing != 0 {
+			link.pingCount++
+		} else {
+			link.requestCount++
+			result = link.answer(&request)
+		}
+		if result != nil {
+			link.responses = append(link.responses, delayedResponse{f.now + link.latency, wire.AppendResponse(nil, request.ID, result)})
+		}
+	}
+}
+
+// expectRead runs one read to its end and checks its status.
+func (f *fixture) expectRead(expected command.Status) {
+	f.t.Helper()
+	isDone := false
+	request := command.Command{Kind: command.Get, Key: []byte("key")}
+	f.core.Submit(testShard, &request, Options{Timeout: 10 * time.Second}, f.now, func(result *command.Result) {
+		if isDone = true; result.Status != expected {
+			f.t.Errorf("the read ended with status %s (%s); expected %s", result.Status, result.Message, expected)
+		}
+	})
+	for !isDone {
+		f.runFor(stepDuration)
+	}
+}

@@ -1,0 +1,53 @@
+package core
+
+import (
+	"slices"
+	"time"
+)
+
+// connectionMonitor judges the open connections. Tick owns it.
+type connectionMonitor struct {
+	connections    []*Connection
+	latencies      []time.Duration
+	nextBaselineAt time.Duration
+}
+
+func (m *connectionMonitor) checkConnections(r *Core, now time.Duration) {
+	r.sessionMutex.Lock()
+	m.connections, r.unmonitored = append(m.connections, r.unmonitored...), nil
+	r.sessionMutex.Unlock()
+	m.connections = slices.DeleteFunc(m.connections, func(conn *Connection) bool { return conn.isClosed.Load() })
+	if now >= m.nextBaselineAt {
+		m.nextBaselineAt = now + baselineInterval
+		r.baseline.Store(m.computeBaseline())
+	}
+	for _, conn := range m.connections {
+		if conn.isUsed.Load() {
+			conn.isUsed.Store(false)
+			conn.lastUsedAt = now
+		}
+		silence := conn.getSilence(now)
+		if silence > maxSilentDuration || now-conn.lastUsedAt > r.config.IdleTimeout {
+			conn.link.Close()
+			continue
+		}
+		conn.grantProbe(now)
+		conn.updateHealth(now, silence, r.baseline.Load())
+	}
+}
+
+// computeBaseline returns the read latency at the first tercile, which stays low
+// while up to two thirds of the nodes are slow.
+func (m *connectionMonitor) computeBaseline() time.Duration {
+	m.latencies = m.latencies[:0]
+	for _, conn := range m.connections {
+		if latency := conn.readLatency.Load(); latency > 0 {
+			m.latencies = append(m.latencies, latency)
+		}
+	}
+	if len(m.latencies) == 0 {
+		return 0
+	}
+	slices.Sort(m.latencies)
+	return m.latencies[len(m.latencies)/3]
+}

@@ -1,0 +1,24 @@
+package core
+
+import (
+	"testing"
+
+	"bunting.example/wqkv/internal/command"
+	"bunting.example/wqkv/internal/wire"
+)
+
+func TestSlotAtItsLastGenerationIsRetired(t *testing.T) {
+	f, seenIDs := newFixture(t), map[uint64]bool{}
+	f.links[0].answer = func(request *wire.Request) *command.Result {
+		if seenIDs[request.ID] || request.ID == pingID {
+			t.Errorf("request ID %#x is not unique", request.ID)
+		}
+		seenIDs[request.ID] = true
+		return &command.Result{Status: command.StatusNotFound}
+	}
+	f.expectRead(command.StatusNotFound)
+	f.core.partitions[testShard].slots[0].generation = 1<<31 - 2
+	for range 4 {
+		f.expectRead(command.StatusNotFound)
+	}
+}

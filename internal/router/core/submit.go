@@ -1,0 +1,112 @@
+package core
+
+import (
+	"fmt"
+	"time"
+
+	"bunting.example/wqkv/internal/command"
+	"bunting.example/wqkv/internal/quorum"
+	"bunting.example/wqkv/internal/wire"
+)
+
+// UnknownShard stands for a key's shard while there is no map. Operations on it fail as unavailable.
+const UnknownShard = ^quorum.ShardID(0)
+
+// Messages of the refusals that the driver gives too.
+const (
+	NoMapMessage  = "the cluster map is not available; has the cluster been initialized?"
+	ClosedMessage = "the client is closed"
+)
+
+// Callback receives the final result of an operation, exactly once. The result
+// and its Value are valid only during the call. It runs inside a method of the Core,
+// which is Submit if the operation is refused at once. It must not block; it may call Submit.
+type Callback func(result *command.Result)
+
+// Options are the parameters of one Submit.
+type Options struct {
+	// Timeout is counted from Submit.
+	Timeout time.Duration
+	// CanRelay lets a write reach an unreachable leader through another replica.
+	CanRelay bool
+}
+
+// Handle names an operation for Abort. The zero Handle names none.
+type Handle attemptID
+
+// Submit starts request on shard, and does not retain request.
+func (r *Core) Submit(shard quorum.ShardID, request *command.Command, options Options, now time.Duration, callback Callback) Handle {
+	maxValueBytes := command.MaxValueBytes
+	if shard == 0 {
+		maxValueBytes = command.MaxSystemValueBytes
+	}
+	refuse := func(status command.Status, message string) Handle {
+		result := r.Refuse(request, status, message)
+		callback(&result)
+		return 0
+	}
+	if err := request.Validate(maxValueBytes); err != nil {
+		return refuse(command.StatusInvalid, err.Error())
+	}
+	clusterMap := r.host.GetMap()
+	if clusterMap == nil || shard == UnknownShard {
+		return refuse(command.StatusUnavailable, NoMapMessage)
+	}
+	if int(shard) >= len(clusterMap.Shards) {
+		return refuse(command.StatusInvalid, fmt.Sprintf("shard is %d; expected 0 to %d", shard, len(clusterMap.Shards)-1))
+	}
+	weight := 1 + int64(len(request.Key)+len(request.Value))>>10
+	if !r.admit(weight) {
+		return refuse(command.StatusExhausted, fmt.Sprintf("the client has reached its limit of %d operations in flight", r.config.MaxInFlight))
+	}
+
+	p := &r.partitions[shard%partitionCount]
+	p.mutex.Lock()
+	if p.isClosed {
+		p.mutex.Unlock()
+		r.inFlight.Add(-weight)
+		return refuse(command.StatusUnavailable, ClosedMessage)
+	}
+	shardRoute := p.getRoute(clusterMap, shard)
+	if conn := shardRoute.leader.conn.Load(); conn != nil && !conn.admitRequest(now) {
+		p.mutex.Unlock()
+		r.inFlight.Add(-weight)
+		return refuse(command.StatusExhausted, wire.OverloadMessage)
+	}
+	op := p.allocateOperation()
+	op.body = request.AppendTo(op.body)
+	op.route, op.callback, op.weight = shardRoute, callback, weight
+	op.isRead, op.canRelay = request.Kind.IsRead(), options.CanRelay
+	timeout := min(options.Timeout, maxTimeout)
+	op.startedAt, op.deadline = now, now+timeout-min(timeout/20, maxDeadlineMargin)
+	if op.isRead {
+		p.hedgeTokens = min(p.hedgeTokens+1, maxHedgeTokens)
+	}
+	handle := Handle(p.buildAttemptID(op, 0))
+	p.advance(op, now)
+	p.unlockAndComplete()
+	return handle
+}
+
+// Refuse returns the result of a call of request that ends with status before it has sent anything.
+func (r *Core) Refuse(request *command.Command, status command.Status, message string) command.Result {
+	return r.classifyFailure(GetRequestID(request), false, status, message)
+}
+
+// GetRequestID returns the ID of a write, and zero for other kinds.
+func GetRequestID(request *command.Command) command.RequestID {
+	if !request.Kind.IsWrite() {
+		return command.RequestID{}
+	}
+	return request.RequestID
+}
+
+// Abort ends the operation of handle, unless it has already ended.
+func (r *Core) Abort(handle Handle, reason string) {
+	p := &r.partitions[attemptID(handle).getPartition()]
+	p.mutex.Lock()
+	if op := p.findOperation(attemptID(handle)); op != nil {
+		p.expire(op, reason)
+	}
+	p.unlockAndComplete()
+}

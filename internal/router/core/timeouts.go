@@ -1,0 +1,104 @@
+package core
+
+import "time"
+
+// Ticks and deadlines.
+const (
+	// TickInterval is the resolution of hedges, retries and deadlines.
+	TickInterval = 2 * time.Millisecond
+	// idleTickInterval applies with no operation in flight: it only closes idle connections and pings degraded nodes.
+	idleTickInterval = time.Second
+	// maxTimeout keeps a distant deadline from overflowing a timestamp.
+	maxTimeout = 24 * time.Hour
+	// An operation ends a twentieth of its timeout early, at most maxDeadlineMargin, so
+	// that the caller sees the classified error and not its own timeout.
+	maxDeadlineMargin = 25 * time.Millisecond
+	// maxPollInterval bounds the delay with which an operation that cannot send notices that it can.
+	maxPollInterval = 20 * time.Millisecond
+)
+
+// Dials.
+const (
+	// A restarted node is found within maxDialBackoff, and a dead one costs a dial that often.
+	minDialBackoff = 10 * time.Millisecond
+	maxDialBackoff = time.Second
+	// dialGracePeriod is how long an operation waits for its preferred node's dial before it tries others.
+	dialGracePeriod = 10 * time.Millisecond
+	// denialLifetime exceeds the interval between the dials of a busy router. An idle one dials again before it fails a call.
+	denialLifetime = 2 * maxDialBackoff
+)
+
+// Retries and routes.
+const (
+	// A redirect is cheap for the node, and usually ends with an election that is in progress.
+	minRedirectBackoff = time.Millisecond
+	maxRedirectBackoff = 10 * time.Millisecond
+	// Other refusals report a lasting condition, such as a missing quorum.
+	minUnavailableBackoff = 4 * time.Millisecond
+	maxUnavailableBackoff = 200 * time.Millisecond
+	// nonMemberBackoff is how long selectReplica skips a node without a replica. A redirect can still name it.
+	nonMemberBackoff = 250 * time.Millisecond
+	// fallbackDelay is the age at which an operation also tries nodes that are not presumed members. It exceeds a failover.
+	fallbackDelay = 300 * time.Millisecond
+	// throttleDuration is counted from the latest refusal, by the node or by the throttle. It spans many round trips of an overloaded node.
+	throttleDuration = 250 * time.Millisecond
+)
+
+// Reads.
+const (
+	// A read is hedged after three times its node's latency plus hedgeMargin, which covers scheduling delays.
+	hedgeMargin = 3 * time.Millisecond
+	// stalledReadDelay is the interval at which a read exceeds the limits on hedges, so that
+	// replicas that cannot reach a quorum do not delay it until its deadline.
+	stalledReadDelay = 250 * time.Millisecond
+	// A node is busy if its read latency exceeds another's by half plus busyMargin. A follower's extra round would cancel a smaller gain.
+	busyMargin = 2 * time.Millisecond
+	// offloadBackoff follows a redirect, which a follower outside the write quorum usually gives.
+	offloadBackoff = 20 * time.Millisecond
+)
+
+// Writes.
+const (
+	// A write is overdue after three times its node's latency plus overdueWriteMargin, which covers a slow flush.
+	overdueWriteMargin = 8 * time.Millisecond
+	// maxDegradedWait caps that delay on a degraded node, whose shards probably have new leaders.
+	maxDegradedWait = 50 * time.Millisecond
+	// A shard sends one probe per interval, however many of its writes wait. The
+	// interval is a sixteenth of the waiting time, within these bounds.
+	minProbeInterval = 4 * time.Millisecond
+	maxProbeInterval = 100 * time.Millisecond
+	// relayDelay exceeds the time in which followers replace a failed leader: one
+	// that they still name after it is unreachable only from here.
+	relayDelay = 400 * time.Millisecond
+	// maxProbeSilence is how recently a node must have sent a frame to receive a
+	// probe or a relay. A write sent into a partition could only end as unknown.
+	maxProbeSilence = 250 * time.Millisecond
+	// A refused write stops sending twice its slowest refusal plus finalAttemptMargin before
+	// its deadline. An attempt that the deadline cuts off would turn unavailable into unknown.
+	finalAttemptMargin = 50 * time.Millisecond
+)
+
+// Node health.
+const (
+	// A node is slow above slowLatencyFactor times the baseline plus slowLatencyMargin, which covers scheduling delays.
+	slowLatencyMargin = 5 * time.Millisecond
+	// minSlowDuration keeps a node that answers pings quickly and reads slowly from flapping.
+	minSlowDuration = 500 * time.Millisecond
+	// minUnresponsiveSilence is close to the silence after which followers replace a leader.
+	minUnresponsiveSilence = 100 * time.Millisecond
+	// baselineInterval bounds the cost of sorting the latencies of all connections.
+	baselineInterval = 20 * time.Millisecond
+	// A degraded node is pinged at a quarter of the age of its fault, within these bounds: short faults end soon, and long ones cost little.
+	minPingInterval = 10 * time.Millisecond
+	maxPingInterval = time.Second
+	// After maxSilentDuration the router reconnects, rather than wait out TCP's retransmission backoff.
+	maxSilentDuration = 4 * time.Second
+)
+
+// Frame pacing.
+const (
+	// A node that queues for less than minFrameInterval gains too little from larger frames.
+	// One that queues for more than maxFrameInterval is slow for another reason than frames.
+	minFrameInterval = 5 * time.Millisecond
+	maxFrameInterval = 32 * time.Millisecond
+)
