@@ -5,19 +5,14 @@ import (
 	"fmt"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"bunting.example/wqkv/internal/bulk"
 	"bunting.example/wqkv/internal/command"
 	"bunting.example/wqkv/internal/quorum"
 	"bunting.example/wqkv/internal/timeutil"
 )
 
-const (
-	fenceParallelism = 64
-	// maxBackupLead is how far the clock of the backup's machine may be ahead of this one's.
-	maxBackupLead = time.Minute
-)
+// maxBackupLead is how far the clock of the backup's machine may be ahead of this one's.
+const maxBackupLead = time.Minute
 
 // computeVersionFloor returns a version above any that the old cluster, or an earlier restore,
 // has issued by now. It assumes that a shard averages under one log entry per microsecond, so
@@ -55,15 +50,16 @@ func (b *Backup) waitForHorizon(ctx context.Context) error {
 func (b *Backup) fenceShards(ctx context.Context, cluster bulk.Cluster) error {
 	now := time.Now()
 	fence := &command.Command{Kind: command.Fence, VersionFloor: computeVersionFloor(b.Manifest, now), HorizonMs: now.UnixMilli()}
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(fenceParallelism)
-	for index := range cluster.Router.GetMap().CountDataShards() {
-		group.Go(func() error {
-			return cluster.RetryCall(ctx, func() error {
-				_, err := cluster.Router.DoOnShard(ctx, quorum.ShardID(index+1), fence)
-				return err
-			})
-		})
-	}
-	return group.Wait()
+	_, err := runOnDataShards(ctx, cluster, fence)
+	return err
+}
+
+// checkClock sends a write without effect. The cluster refuses its request ID if this machine's
+// clock is far off, before that clock can set the horizon.
+func checkClock(ctx context.Context, cluster bulk.Cluster) error {
+	return cluster.RetryCall(ctx, func() error {
+		request := &command.Command{Kind: command.Delete, Key: []byte("clock check"), RequestID: command.NewRequestID()}
+		_, err := cluster.Router.DoOnShard(ctx, quorum.SystemShard, request)
+		return err
+	})
 }

@@ -14,6 +14,8 @@ import (
 	"os"
 	"path/filepath"
 	"time"
+
+	"github.com/zeebo/xxh3"
 )
 
 const (
@@ -54,6 +56,9 @@ func (m *Manifest) CountKeys() (keyCount int64) {
 	}
 	return keyCount
 }
+
+// getID returns the nonzero number by which shards know the backup.
+func (m *Manifest) getID() uint64 { return max(xxh3.HashString(m.Checksum), 1) }
 
 func (m *Manifest) computeChecksum() (string, error) {
 	unsigned := *m

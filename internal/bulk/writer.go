@@ -1,7 +1,6 @@
 package bulk
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"slices"
@@ -24,6 +23,10 @@ const (
 // WriteOptions configure WriteRecords.
 type WriteOptions struct {
 	Overwrite bool
+	// RecreateDeleted writes a key that an earlier import named and a client has deleted since.
+	RecreateDeleted bool
+	// BackupID is that of the restore in progress, or 0 for an import.
+	BackupID uint64
 	// MaxInFlight bounds the unanswered writes; each KiB counts as one more. Default: DefaultMaxInFlight.
 	MaxInFlight int
 }
@@ -36,7 +39,10 @@ type WriteSummary struct {
 	// ConflictCount records were skipped, because their key has another value.
 	ConflictCount  int64      `json:"conflicts"`
 	FirstConflicts []Conflict `json:"first_conflicts,omitempty"`
-	RetryCount     int64      `json:"retries"`
+	// DeletedCount records were skipped, because their key was deleted after an earlier import.
+	DeletedCount int64      `json:"deleted"`
+	FirstDeleted []Conflict `json:"first_deleted,omitempty"`
+	RetryCount   int64      `json:"retries"`
 }
 
 // Conflict is a record that was not written.
@@ -45,7 +51,7 @@ type Conflict struct {
 	Key  string `json:"key"`
 }
 
-// writer pipelines Puts. A write keeps its share of the window while it backs off, so
+// writer pipelines Import commands. A write keeps its share of the window while it backs off, so
 // refusals by an overloaded cluster slow the producer down.
 type writer struct {
 	cluster Cluster
@@ -56,9 +62,13 @@ type writer struct {
 
 	writtenCount, unchangedCount, retryCount atomic.Int64
 
-	mutex         sync.Mutex
-	conflictCount int64
-	conflicts     []Conflict // the lowest lines, sorted
+	conflicts, deleted conflictList
+}
+
+type conflictList struct {
+	mutex sync.Mutex
+	count int64
+	first []Conflict // the lowest lines, sorted
 }
 
 type pendingWrite struct {
@@ -91,21 +101,26 @@ func (c Cluster) WriteRecords(ctx context.Context, options WriteOptions, produce
 	_ = w.window.Acquire(context.WithoutCancel(ctx), windowSize) // fails only if its context ends
 	summary := WriteSummary{
 		WrittenCount: w.writtenCount.Load(), UnchangedCount: w.unchangedCount.Load(), RetryCount: w.retryCount.Load(),
-		ConflictCount: w.conflictCount, FirstConflicts: w.conflicts,
+		ConflictCount: w.conflicts.count, FirstConflicts: w.conflicts.first, DeletedCount: w.deleted.count, FirstDeleted: w.deleted.first,
 	}
 	return summary, context.Cause(w.ctx)
 }
 
 func (w *writer) submitWrite(write *pendingWrite) {
-	request := command.Command{Kind: command.Put, Key: write.record.Key, Value: write.record.Value, Overwrite: w.options.Overwrite, RequestID: write.requestID}
+	request := command.Command{
+		Kind: command.Import, Key: write.record.Key, Value: write.record.Value, RequestID: write.requestID,
+		Overwrite: w.options.Overwrite, Create: w.options.RecreateDeleted, BackupID: w.options.BackupID,
+	}
 	w.cluster.Router.Submit(w.cluster.Router.FindShard(request.Key), &request, time.Time{}, func(result *command.Result) {
 		switch {
 		case result.Status == command.StatusOK:
 			w.writtenCount.Add(1)
-		case result.Status == command.StatusRejected && bytes.Equal(result.Value, write.record.Value):
+		case result.Reason == command.ReasonSameValue:
 			w.unchangedCount.Add(1)
+		case result.Reason == command.ReasonDeleted:
+			w.deleted.addConflict(write.record)
 		case result.Status == command.StatusRejected:
-			w.addConflict(write.record)
+			w.conflicts.addConflict(write.record)
 		case w.scheduleRetry(write, result.Status):
 			return
 		default:
@@ -134,13 +149,13 @@ func (w *writer) scheduleRetry(write *pendingWrite, status command.Status) bool 
 	return true
 }
 
-func (w *writer) addConflict(record Record) {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	w.conflictCount++
-	index, _ := slices.BinarySearchFunc(w.conflicts, record.Line, func(conflict Conflict, line int) int { return cmp.Compare(conflict.Line, line) })
+func (l *conflictList) addConflict(record Record) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.count++
+	index, _ := slices.BinarySearchFunc(l.first, record.Line, func(conflict Conflict, line int) int { return cmp.Compare(conflict.Line, line) })
 	if index < maxReportedConflicts {
-		w.conflicts = slices.Insert(w.conflicts, index, Conflict{Line: record.Line, Key: string(record.Key)})
-		w.conflicts = w.conflicts[:min(len(w.conflicts), maxReportedConflicts)]
+		l.first = slices.Insert(l.first, index, Conflict{Line: record.Line, Key: string(record.Key)})
+		l.first = l.first[:min(len(l.first), maxReportedConflicts)]
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -90,10 +91,9 @@ func TestBackupAndRestore(t *testing.T) {
 	checkCorruptBackups(t, directory)
 	interruptRestore(t, directory, newCluster)
 	requireSubstring(t, runCommand(t, exitFailure, "restore", otherDirectory).stderr, "has started")
-	runCommand(t, exitSuccess, "put", "foreign", "1", "--overwrite")
-	requireSubstring(t, runCommand(t, exitFailure, "restore", directory).stderr, "1 keys were written since")
-	runCommand(t, exitSuccess, "delete", "foreign", "--overwrite")
+	checkClientsRefused(t, newCluster)
 	runCommand(t, exitSuccess, "restore", directory)
+	runCommand(t, exitSuccess, "status", "--check")
 
 	if runCommand(t, exitSuccess, "export", "--prefix=account/").stdout != expectedRows {
 		t.Error("the restored accounts differ from the original ones")
@@ -148,6 +148,25 @@ func checkCorruptBackups(t *testing.T, directory string) {
 	}
 	if rows := runCommand(t, exitSuccess, "export", "--format=jsonl").stdout; rows != "" {
 		t.Fatalf("a corrupt backup wrote %.100q", rows)
+	}
+}
+
+// checkClientsRefused requires that no interface serves a cluster whose restore is incomplete.
+func checkClientsRefused(t *testing.T, cluster *devcluster.Cluster) {
+	for _, arguments := range [][]string{
+		{"get", "account/1"}, {"get", "absent"}, {"scan"}, {"put", "foreign", "1", "--overwrite"}, {"add", "account/1", "1"},
+		{"export", "--retry-timeout=1ms"}, {"import", writeImportFile(t, "key,value\na,1\n"), "--retry-timeout=1ms"},
+	} {
+		requireSubstring(t, runCommand(t, exitUnavailable, append(arguments, "--timeout=2s")...).stderr, "restore of this cluster has not finished")
+	}
+	runCommand(t, exitUnavailable, "status", "--check")
+	for _, endpoint := range cluster.ListEndpoints() {
+		response, err := http.Get(endpoint + "/readyz")
+		failOnError(t, err)
+		failOnError(t, response.Body.Close())
+		if response.StatusCode != http.StatusServiceUnavailable {
+			t.Errorf("%s/readyz returned %s during the restore, expected 503", endpoint, response.Status)
+		}
 	}
 }
 

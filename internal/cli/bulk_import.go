@@ -35,6 +35,7 @@ the file's. After an interruption, run the same command again.`,
 	var options bulk.ReadOptions
 	formatName := addFormatFlag(command)
 	overwrite := command.Flags().Bool("overwrite", false, "replace the values of keys that exist")
+	recreateDeleted := command.Flags().Bool("recreate-deleted", false, "also write keys that were deleted after an earlier import")
 	isDryRun := command.Flags().Bool("dry-run", false, "validate the file without contacting the cluster")
 	command.Flags().StringVar(&options.Encoding, "encoding", "", "character encoding of a file without a byte order mark, such as windows-1252 (default: UTF-8)")
 	command.Flags().StringVar(&options.KeyColumn, "key-column", "", "`name` of the key column (default: key, account, account_id or id)")
@@ -73,7 +74,11 @@ the file's. After an interruption, run the same command again.`,
 			return printResult(command, result.FileSummary, func(output io.Writer) { fmt.Fprintf(output, "valid rows:\t%d\n", result.RowCount) })
 		}
 		err = flags.runOnCluster(ctx, func(cluster bulk.Cluster) (err error) {
-			result.WriteSummary, err = source.ImportRows(ctx, cluster, bulk.WriteOptions{Overwrite: *overwrite, MaxInFlight: int(flags.maxInFlight)})
+			if err := cluster.RequireVersion2("import"); err != nil {
+				return err
+			}
+			writeOptions := bulk.WriteOptions{Overwrite: *overwrite, RecreateDeleted: *recreateDeleted, MaxInFlight: int(flags.maxInFlight)}
+			result.WriteSummary, err = source.ImportRows(ctx, cluster, writeOptions)
 			if err != nil {
 				return fmt.Errorf("the import stopped after writing %d of %d rows; run the same command to finish it: %w", result.WrittenCount, result.RowCount, err)
 			}
@@ -94,16 +99,28 @@ func addFormatFlag(command *cobra.Command) *string {
 
 func printImportResult(command *cobra.Command, result importResult) error {
 	err := printResult(command, result, func(output io.Writer) {
-		fmt.Fprintf(output, "rows:\t%d\nwritten:\t%d\nunchanged:\t%d\nconflicts:\t%d\n", result.RowCount, result.WrittenCount, result.UnchangedCount, result.ConflictCount)
+		fmt.Fprintf(output, "rows:\t%d\nwritten:\t%d\nunchanged:\t%d\nconflicts:\t%d\ndeleted:\t%d\n",
+			result.RowCount, result.WrittenCount, result.UnchangedCount, result.ConflictCount, result.DeletedCount)
 	})
-	if err != nil || result.ConflictCount == 0 {
+	if err != nil || result.ConflictCount+result.DeletedCount == 0 {
 		return err
 	}
-	message := fmt.Sprintf("%d keys exist with another value and were not changed; --overwrite replaces them", result.ConflictCount)
-	for _, conflict := range result.FirstConflicts {
-		message += fmt.Sprintf("\n  line %d: %q", conflict.Line, conflict.Key)
+	return rejectionError{errors.Join(
+		describeSkippedRows(result.ConflictCount, "exist with another value and were not changed; --overwrite replaces them", result.FirstConflicts),
+		describeSkippedRows(result.DeletedCount, "were deleted after an earlier import and were not created again; --recreate-deleted creates them", result.FirstDeleted),
+	)}
+}
+
+// describeSkippedRows returns nil if rowCount is 0.
+func describeSkippedRows(rowCount int64, cause string, firstRows []bulk.Conflict) error {
+	if rowCount == 0 {
+		return nil
 	}
-	return rejectionError{errors.New(message)}
+	message := fmt.Sprintf("%d keys %s", rowCount, cause)
+	for _, row := range firstRows {
+		message += fmt.Sprintf("\n  line %d: %q", row.Line, row.Key)
+	}
+	return errors.New(message)
 }
 
 // openImportFile returns a file that can be read twice. A pipe is copied to an unlinked temporary file.

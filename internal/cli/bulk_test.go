@@ -95,6 +95,15 @@ func TestImportAndExport(t *testing.T) {
 	requireSubstring(t, runCommand(t, exitRejected, "import", path).stderr, `line 9: "account/7"`)
 	requireSubstring(t, runCommand(t, exitSuccess, "get", "account/7").stdout, "9223372036854775799")
 
+	// No later import brings back an account that was spent and deleted, whichever file names it.
+	runCommand(t, exitSuccess, "delete", "account/7", "--overwrite")
+	editedPath := writeImportFile(t, "key,value\naccount/7,5\n")
+	for _, arguments := range [][]string{{"import", path}, {"import", editedPath, "--overwrite"}} {
+		requireSubstring(t, runCommand(t, exitRejected, arguments...).stderr, "1 keys were deleted")
+		runCommand(t, exitRejected, "get", "account/7")
+	}
+	runCommand(t, exitSuccess, "import", editedPath, "--recreate-deleted")
+
 	// An export restores a binary value and a formula-like key, but only with --overwrite.
 	runCommand(t, exitSuccess, "import", writeImportFile(t, "key,value,escaped\n'=1+1,'%00%FF%0D%0A,both\n"))
 	for _, name := range []string{"out.csv", "out.jsonl"} {

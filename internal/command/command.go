@@ -10,6 +10,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"bunting.example/wqkv/internal/codec"
+	"bunting.example/wqkv/internal/protocol"
 )
 
 // Kind selects the operation.
@@ -27,9 +28,17 @@ const (
 	// Fence makes later versions exceed VersionFloor and raises the request
 	// horizon to HorizonMs. Only a restore proposes it.
 	Fence
+	// Import writes one row of an import or, with a BackupID, one key of a restore. It
+	// creates a missing key unless an earlier Import named that key and Create is unset.
+	Import
+	// Restore performs one RestoreStep on a whole shard.
+	Restore
+
+	// KindCount is one more than the highest Kind.
+	KindCount
 )
 
-var kindNames = []string{"", "get", "scan", "put", "delete", "add", "expire", "fence"}
+var kindNames = []string{"", "get", "scan", "put", "delete", "add", "expire", "fence", "import", "restore"}
 
 func (k Kind) String() string { return formatEnum(kindNames, "kind", uint8(k)) }
 
@@ -37,7 +46,10 @@ func (k Kind) String() string { return formatEnum(kindNames, "kind", uint8(k)) }
 func (k Kind) IsRead() bool { return k == Get || k == Scan }
 
 // IsWrite reports whether k modifies one key and carries a request ID.
-func (k Kind) IsWrite() bool { return k == Put || k == Delete || k == Add }
+func (k Kind) IsWrite() bool { return k == Put || k == Delete || k == Add || k == Import }
+
+// IsShardWide reports whether k is an administrator's command that names a shard and no key.
+func (k Kind) IsShardWide() bool { return k == Fence || k == Restore }
 
 func formatEnum(names []string, typeName string, value uint8) string {
 	if int(value) < len(names) && names[value] != "" {
@@ -49,10 +61,11 @@ func formatEnum(names []string, typeName string, value uint8) string {
 // Command is one operation. Fields that its Kind does not use are not encoded.
 type Command struct {
 	Kind Kind
-	// Overwrite makes a Put or Delete unconditional.
+	// Overwrite makes a Put or Delete unconditional, and an Import replace another value.
 	Overwrite bool
-	// Create makes an Add treat a missing key as a zero balance.
-	Create bool
+	// Create makes an Add treat a missing key as a zero balance, and an Import recreate a deleted key.
+	Create      bool
+	RestoreStep RestoreStep
 	// Limit is the maximum entry count of a Scan page, 1 to MaxScanLimit.
 	Limit uint32
 	// Key is the key, or the prefix of a Scan.
@@ -68,6 +81,16 @@ type Command struct {
 	Cursor       uint64
 	HorizonMs    int64
 	VersionFloor uint64
+	// BackupID identifies the backup of a restore. It is never 0 there.
+	BackupID uint64
+}
+
+// GetMinVersion returns the first protocol version that has c.
+func (c *Command) GetMinVersion() protocol.Version {
+	if c.Kind > Fence {
+		return protocol.Version2
+	}
+	return protocol.Version1
 }
 
 // AppendTo appends the encoding of c: kind, key, a write's request ID, arguments.
@@ -94,6 +117,12 @@ func (c *Command) AppendTo(dst []byte) []byte {
 		if c.Kind == Fence {
 			dst = binary.AppendUvarint(dst, c.VersionFloor)
 		}
+	case Import:
+		dst = codec.AppendBool(codec.AppendBool(dst, c.Overwrite), c.Create)
+		dst = codec.AppendBytes(binary.AppendUvarint(dst, c.BackupID), c.Value)
+	case Restore:
+		dst = binary.AppendUvarint(append(dst, byte(c.RestoreStep)), c.BackupID)
+		dst = codec.AppendBytes(dst, c.Value)
 	}
 	return dst
 }
@@ -127,6 +156,12 @@ func (c *Command) Decode(src []byte) error {
 		if c.Kind == Fence {
 			c.VersionFloor = reader.Uvarint()
 		}
+	case Import:
+		c.Overwrite, c.Create = reader.Bool(), reader.Bool()
+		c.BackupID, c.Value = reader.Uvarint(), reader.Bytes()
+	case Restore:
+		c.RestoreStep = RestoreStep(reader.Byte())
+		c.BackupID, c.Value = reader.Uvarint(), reader.Bytes()
 	default:
 		reader.Fail()
 	}

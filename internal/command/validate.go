@@ -23,7 +23,7 @@ const (
 // Its errors never contain the key or the value.
 func (c *Command) Validate(maxValueBytes int) error {
 	switch {
-	case c.Kind < Get || c.Kind > Fence:
+	case c.Kind < Get || c.Kind >= KindCount:
 		return fmt.Errorf("unknown command kind %d", uint8(c.Kind))
 	case len(c.Key) > MaxKeyBytes:
 		return fmt.Errorf("key has %d bytes; the limit is %d", len(c.Key), MaxKeyBytes)
@@ -31,6 +31,8 @@ func (c *Command) Validate(maxValueBytes int) error {
 		return fmt.Errorf("limit is %d; expected 1 to %d", c.Limit, MaxScanLimit)
 	case c.Kind == Fence && c.VersionFloor > MaxVersionFloor:
 		return fmt.Errorf("version floor is %d; the limit is %d", c.VersionFloor, uint64(MaxVersionFloor))
+	case c.Kind == Restore && (c.BackupID == 0 || c.RestoreStep > RestoreFinish || len(c.Value) > maxValueBytes):
+		return fmt.Errorf("restore step %d has backup ID %x and %d bytes of records; expected a known step, a nonzero ID and at most %d bytes", c.RestoreStep, c.BackupID, len(c.Value), maxValueBytes)
 	case c.Kind != Get && !c.Kind.IsWrite():
 		return nil
 	case len(c.Key) == 0:

@@ -82,8 +82,9 @@ func (t *keyTable) findKey(hash uint64, key []byte) keyLocation {
 	return keyLocation{probeResult: t.pages[index].findKey(hash, key), hash: hash, pageIndex: index}
 }
 
-// putKey inserts or replaces the key at location.
+// putKey inserts or replaces the key at location, which keeps its importedFlag.
 func (t *keyTable) putKey(location *keyLocation, key, value []byte, version uint64) {
+	version |= location.record.getImportedFlag()
 	if len(t.pages) == 0 {
 		t.insertPage(0, 0, t.allocatePage(0))
 	}

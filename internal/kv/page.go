@@ -3,7 +3,7 @@ package kv
 // A page holds the keys of one hash range in a single pointer-free allocation:
 //
 //	slots:   slotCount x uint32, a linear-probing index of (hash tag, record offset); 0 is empty
-//	records: version (8), key size (2), value size (3), key, value; unordered, without gaps
+//	records: version and importedFlag (8), key size (2), value size (3), key, value; unordered, without gaps
 //
 // Invariants between operations:
 //   - 1 <= keyCount <= maxPageKeys < slotCount, so every probe ends.
@@ -43,7 +43,15 @@ func getRecordSize(header []byte) int {
 func (r record) keyEnd() int     { return recordHeaderBytes + int(binary.LittleEndian.Uint16(r[8:])) }
 func (r record) key() []byte     { return r[recordHeaderBytes:r.keyEnd():r.keyEnd()] }
 func (r record) value() []byte   { return r[r.keyEnd():] }
-func (r record) version() uint64 { return binary.LittleEndian.Uint64(r) }
+func (r record) version() uint64 { return binary.LittleEndian.Uint64(r) &^ importedFlag }
+
+// getImportedFlag returns importedFlag or 0. r may be nil.
+func (r record) getImportedFlag() uint64 {
+	if r == nil {
+		return 0
+	}
+	return binary.LittleEndian.Uint64(r) & importedFlag
+}
 
 func (r record) encode(key, value []byte, version uint64) {
 	binary.LittleEndian.PutUint64(r, version)

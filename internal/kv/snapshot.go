@@ -15,6 +15,8 @@ type Snapshot struct {
 	versionOffset uint64
 	pages         []page
 	buckets       []bucketView
+	tombstones    []uint64
+	restore       restoreState
 	liveSnapshots *atomic.Int32
 	released      atomic.Bool
 }
@@ -47,6 +49,8 @@ func (s *Store) Snapshot() *Snapshot {
 		versionOffset: s.versionOffset,
 		pages:         slices.Clone(s.keys.pages),
 		buckets:       buckets,
+		tombstones:    s.tombstones.hashes,
+		restore:       s.restore,
 		liveSnapshots: &s.keys.liveSnapshots,
 	}
 }
@@ -83,7 +87,7 @@ func (s *Snapshot) Range(visit func(key, value []byte, version uint64) bool) {
 	}
 }
 
-// Digest hashes the keys, outcomes, horizon and version offset. It adds up the
+// Digest hashes the keys, outcomes, horizon, version offset and sections. It adds up the
 // hashes of the records, so it does not depend on their order or their pages.
 func (s *Snapshot) Digest() uint64 {
 	s.assertLive()
@@ -105,6 +109,9 @@ func (s *Snapshot) Digest() uint64 {
 	var encoded []byte
 	for _, field := range []uint64{keySum, outcomeSum, uint64(s.horizonMs), s.versionOffset} {
 		encoded = codec.AppendUint64(encoded, field)
+	}
+	for _, payload := range s.iterateSections {
+		encoded = codec.AppendUint64(encoded, xxh3.Hash(payload))
 	}
 	return xxh3.Hash(encoded)
 }

@@ -6,6 +6,7 @@ package kv
 //	horizon, version offset, page count, bucket count
 //	per page:   its records, without slots
 //	per bucket: its number and segment count, then one block per segment
+//	per section (format version 2, see snapshot_sections.go): its tag, then its payload
 //	an empty block
 //
 // Records and outcomes are stored as in memory. Loading rebuilds only the slots
@@ -24,7 +25,9 @@ import (
 
 const (
 	snapshotMagic = 0x766b7177 // "wqkv"
-	formatVersion = 1
+	formatVersion = 2
+	// A store without sections is written as this version, which every release reads.
+	plainFormatVersion = 1
 )
 
 var (
@@ -40,7 +43,12 @@ var (
 func (s *Snapshot) WriteTo(output io.Writer) (int64, error) {
 	counter := countingWriter{output: output}
 	writer := blockWriter{output: bufio.NewWriterSize(&counter, streamBufferBytes)}
-	writer.writeFields(snapshotMagic, formatVersion)
+	version := uint64(plainFormatVersion)
+	for range s.iterateSections {
+		version = formatVersion
+		break
+	}
+	writer.writeFields(snapshotMagic, version)
 	writer.writeFields(uint64(s.horizonMs), s.versionOffset, uint64(len(s.pages)), uint64(len(s.buckets)))
 	for _, source := range s.pages {
 		writer.writeBlock(source.data[slotTableBytes:])
@@ -50,6 +58,10 @@ func (s *Snapshot) WriteTo(output io.Writer) (int64, error) {
 		for _, data := range source.segments {
 			writer.writeBlock(data)
 		}
+	}
+	for tag, payload := range s.iterateSections {
+		writer.writeBlock([]byte{byte(tag)})
+		writer.writeBlock(payload)
 	}
 	// After a Release the pages may have changed; without its last block the stream is unreadable.
 	if s.released.Load() {
@@ -95,7 +107,7 @@ func ReadStore(input io.Reader) (*Store, error) {
 		return nil, fmt.Errorf("%w: magic %#x, format version %d", ErrCorrupt, magic, version)
 	}
 	if version > formatVersion {
-		return nil, fmt.Errorf("%w: version %d; this release reads version %d", ErrNewerFormat, version, formatVersion)
+		return nil, fmt.Errorf("%w: version %d; this release reads up to %d", ErrNewerFormat, version, formatVersion)
 	}
 	store := NewStore()
 	if err := reader.readFields(&store.horizonMs, &versionOffset, &pageCount, &bucketCount); err != nil {
@@ -110,7 +122,7 @@ func ReadStore(input io.Reader) (*Store, error) {
 			return nil, err
 		}
 	}
-	if err := reader.readFields(); err != nil {
+	if err := store.readSections(reader); err != nil {
 		return nil, err
 	}
 	if _, err := reader.input.ReadByte(); err == nil {

@@ -15,6 +15,8 @@ type Store struct {
 	horizonMs int64
 	// versionOffset is added to a log index to give a version. It only rises.
 	versionOffset uint64
+	tombstones    tombstoneSet
+	restore       restoreState
 	scratch       []byte
 }
 
@@ -23,6 +25,8 @@ type Stats struct {
 	KeyCount, OutcomeCount int64
 	// KeyBytes and OutcomeBytes are allocated memory, unused capacity included.
 	KeyBytes, OutcomeBytes int64
+	// IsRestoring means that the store refuses clients until a restore has finished.
+	IsRestoring bool
 }
 
 // NewStore returns an empty store.
@@ -39,6 +43,10 @@ func (s *Store) Apply(index uint64, encoded []byte, keyHash uint64, result *comm
 		setError(result, command.StatusInvalid, "log entry is not a well-formed write command")
 	case !isWithinLimits(request.Key, request.Value) || request.VersionFloor > command.MaxVersionFloor:
 		setError(result, command.StatusInvalid, "key, value or version floor exceeds its limit")
+	case request.Kind == command.Restore:
+		s.applyRestoreStep(&request, result)
+	case request.Kind.IsWrite() && request.BackupID != s.restore.getActiveID():
+		s.refuseForRestore(result)
 	case request.Kind.IsWrite():
 		s.applyWriteOnce(&request, keyHash, index+s.versionOffset, result)
 	default: // Expire, which has no VersionFloor, or Fence.
@@ -57,6 +65,8 @@ func (s *Store) Read(encoded []byte, keyHash uint64, result *command.Result) {
 	switch {
 	case request.Decode(encoded) != nil || !request.Kind.IsRead():
 		setError(result, command.StatusInvalid, "request is not a well-formed read command")
+	case s.restore.getActiveID() != 0:
+		s.refuseForRestore(result)
 	case request.Kind == command.Scan:
 		result.Value = s.keys.scanKeys(request.Key, request.Cursor, int(request.Limit))
 	default:
@@ -74,15 +84,18 @@ func (s *Store) HasOutcomesBefore(horizonMs int64) bool {
 }
 
 // CountDataBytes returns the size of the keys, values and outcomes. Unlike Stats, it is equal on equal replicas.
-func (s *Store) CountDataBytes() int64 { return s.keys.recordBytes + s.outcomes.dataBytes }
+func (s *Store) CountDataBytes() int64 {
+	return s.keys.recordBytes + s.outcomes.dataBytes + 8*int64(len(s.tombstones.hashes))
+}
 
 // Stats returns the size of s in constant time.
 func (s *Store) Stats() Stats {
 	return Stats{
 		KeyCount:     s.keys.keyCount,
 		OutcomeCount: s.outcomes.outcomeCount,
-		KeyBytes:     s.keys.getMemoryBytes(),
+		KeyBytes:     s.keys.getMemoryBytes() + s.tombstones.getMemoryBytes(),
 		OutcomeBytes: s.outcomes.getMemoryBytes(),
+		IsRestoring:  s.restore.getActiveID() != 0,
 	}
 }
 

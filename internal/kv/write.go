@@ -35,7 +35,10 @@ func (s *Store) applyWriteOnce(request *command.Command, keyHash, version uint64
 
 func (s *Store) applyWrite(request *command.Command, keyHash, version uint64, result *command.Result) {
 	location := s.keys.findKey(keyHash, request.Key)
-	if request.Kind == command.Add {
+	if request.Kind == command.Import {
+		version |= importedFlag
+		result.Reason = s.evaluateImport(request, &location)
+	} else if request.Kind == command.Add {
 		result.Balance, result.Reason = evaluateAdd(request, location.record)
 	} else if !request.Overwrite && request.ExpectedVersion != location.getVersion() {
 		result.Reason = command.ReasonVersionMismatch
@@ -47,11 +50,11 @@ func (s *Store) applyWrite(request *command.Command, keyHash, version uint64, re
 		}
 		return
 	}
-	result.Version = version
+	result.Version = version &^ importedFlag
 	switch {
 	case request.Kind == command.Delete:
 		if location.record != nil {
-			s.keys.deleteKey(&location)
+			s.deleteKey(&location)
 		}
 	case location.record == nil && location.collisionCount >= maxEqualHashKeys:
 		setError(result, command.StatusInvalid, "too many keys have the same 64-bit hash as this key")

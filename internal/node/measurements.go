@@ -32,7 +32,7 @@ func (h *Histogram) observe(duration time.Duration) {
 // request needs no atomic operation and no system call.
 type Measurements struct {
 	// RequestCounts is indexed by kind and status.
-	RequestCounts [command.Fence + 1][command.StatusUnknown + 1]uint64
+	RequestCounts [command.KindCount][command.StatusUnknown + 1]uint64
 	// The latencies omit redirects and admission refusals, which would hide the slow requests.
 	ReadLatency, WriteLatency Histogram
 	FlushLatency              Histogram

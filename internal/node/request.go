@@ -43,7 +43,7 @@ func checkRequest(request *wire.Request, decoded *command.Command, access Access
 		return checked, buildRefusal(command.StatusInvalid, "only a shard's leader may propose %s", decoded.Kind)
 	case request.Shard == quorum.SystemShard:
 		required, maxValueBytes = AccessAdmin, command.MaxSystemValueBytes
-	case decoded.Kind == command.Fence:
+	case decoded.Kind.IsShardWide() || decoded.BackupID != 0:
 		required = AccessAdmin
 	case decoded.Kind.IsRead():
 		required = AccessRead
@@ -67,9 +67,11 @@ func checkRequest(request *wire.Request, decoded *command.Command, access Access
 	switch {
 	case int(request.Shard) >= len(clusterMap.Shards):
 		return checked, buildRefusal(command.StatusInvalid, "shard %d does not exist; the last shard is %d", request.Shard, len(clusterMap.Shards)-1)
+	case !clusterMap.Supports(decoded.GetMinVersion()):
+		return checked, buildRefusal(command.StatusUnavailable, "%s requires protocol version %d, and the cluster is at %d: finish the upgrade of all nodes", decoded.Kind, decoded.GetMinVersion(), clusterMap.ProtocolVersion)
 	case decoded.Kind == command.Scan:
 		checked.cost = scanCost
-	case decoded.Kind == command.Fence || request.Shard == quorum.SystemShard:
+	case decoded.Kind.IsShardWide() || request.Shard == quorum.SystemShard:
 	case clusterMap.FindShard(checked.keyHash) != request.Shard:
 		return checked, buildRefusal(command.StatusInvalid, "key belongs to shard %d, not shard %d", clusterMap.FindShard(checked.keyHash), request.Shard)
 	}

@@ -59,7 +59,7 @@ func (s *server) convertShardStatus(status engine.ShardStatus) *wqkvv1.ShardStat
 	converted := &wqkvv1.ShardStatus{
 		Shard: uint32(status.Shard), Epoch: status.Table.Epoch, Leader: s.getNodeName(status.Leader),
 		ReadThreshold: uint32(status.Table.ReadThreshold), WriteThreshold: uint32(status.Table.WriteThreshold),
-		Reason: status.Reason, Manual: status.Manual, Changing: status.Changing, Serving: status.Serving,
+		Reason: status.Reason, Manual: status.Manual, Changing: status.Changing, Serving: status.Serving && !status.Store.IsRestoring,
 		Term: status.Term, CommitIndex: status.CommitIndex, AppliedIndex: status.AppliedIndex,
 		KeyCount: uint64(status.Store.KeyCount), Recovering: status.Recovering, LostState: status.LostState,
 		Members: s.convertMembers(status.Table), PreviousMembers: s.convertMembers(status.PreviousTable),

@@ -29,6 +29,9 @@ func (s *server) checkReadiness(ctx context.Context) error {
 	if status.DiskError != "" {
 		return errors.New("the log cannot be flushed")
 	}
+	if slices.ContainsFunc(status.Shards, func(shard engine.ShardStatus) bool { return shard.Store.IsRestoring }) {
+		return errors.New("a restore has not finished")
+	}
 	// Replicas that join later also recover, which must not take the node out of a load balancer.
 	if !s.recovered.Load() && status.AwaitedReplicas > 0 {
 		return fmt.Errorf("%d replicas have not arrived", status.AwaitedReplicas)

@@ -1,0 +1,43 @@
+package command
+
+// RestoreStep selects what a Restore command does. Its numeric values are a stored format.
+// Every step is idempotent, and is answered with the shard's RestorePhase.
+type RestoreStep uint8
+
+const (
+	// RestoreInspect changes nothing.
+	RestoreInspect RestoreStep = iota
+	// RestoreBegin makes an empty shard refuse clients and accept the backup's keys.
+	RestoreBegin
+	// RestoreAbort undoes RestoreBegin on a shard that is still empty.
+	RestoreAbort
+	// RestoreTombstones adds the key hashes in Value, 8 little-endian bytes each, to the shard's tombstones.
+	RestoreTombstones
+	// RestoreFinish makes the shard serve clients. It accepts no more of the backup's keys.
+	RestoreFinish
+)
+
+// RestorePhase is the state of a shard with respect to one backup.
+type RestorePhase uint8
+
+const (
+	// PhaseEmpty means that the shard has no data and has seen no restore.
+	PhaseEmpty RestorePhase = iota
+	// PhaseOtherData means that the shard has data of its own, or a finished restore of another backup.
+	PhaseOtherData
+	// PhaseOtherRestore means that a restore of another backup has begun and not finished.
+	PhaseOtherRestore
+	PhaseRestoring
+	PhaseRestored
+)
+
+// GetRestorePhase returns the answer to a Restore command, which travels in the Version field.
+func (r *Result) GetRestorePhase() RestorePhase { return RestorePhase(r.Version) }
+
+// The reasons of an Import. They have a range of their own, because the data API never returns them.
+const (
+	// ReasonSameValue means that the key already has the value.
+	ReasonSameValue Reason = iota + 64
+	// ReasonDeleted means that the key was deleted after an earlier Import named it.
+	ReasonDeleted
+)
