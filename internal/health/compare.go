@@ -9,9 +9,6 @@ const (
 	// slowFactor is the relative part of the threshold for Slow. At 3, the only node
 	// of a site 80 ms away is not Slow when the other sites are 30 ms apart.
 	slowFactor = 3
-	// confirmDuration exceeds reportInterval, so that a change that affects
-	// all nodes reaches the whole matrix before any verdict follows from it.
-	confirmDuration = 200 * time.Millisecond
 	// minReferenceNodes is the fewest nodes that can serve as the reference for the others.
 	minReferenceNodes = 3
 )

@@ -2,16 +2,6 @@ package health
 
 import "time"
 
-const (
-	// recentFlushAge is the age up to which a flush latency is used in predictions.
-	recentFlushAge = 2 * time.Second
-	// Idle time before a probe: while a suspicion is being confirmed, while this
-	// node's disk is Slow or on probation, and while a peer's disk is Slow.
-	confirmProbeInterval   = 20 * time.Millisecond
-	recoveryProbeInterval  = 200 * time.Millisecond
-	referenceProbeInterval = time.Second
-)
-
 // diskReport is the state of a node's disk as its headers carry it.
 type diskReport struct {
 	// minimum is the lowest recent flush latency; zero before the first flush.

@@ -3,22 +3,6 @@ package health
 import "time"
 
 const (
-	// connectTimeout is the time that a new peer has to connect and echo a timestamp.
-	connectTimeout = time.Second
-	// settleTimeout is how long a peer that returns with a much higher round trip
-	// stays Down while the reports that decide between Slow and Healthy arrive.
-	settleTimeout = time.Second
-	// unsettledDuration covers settleTimeout and one delay of the same length.
-	unsettledDuration = 2 * time.Second
-	compareInterval   = 35 * time.Millisecond
-	// pauseTolerance is the part of a gap between Evaluate calls that is never a pause.
-	pauseTolerance = 10 * time.Millisecond
-	// A local pause widens the margins for noiseRetention, by maxSchedulingNoise at most.
-	noiseRetention     = 2 * time.Second
-	maxSchedulingNoise = 150 * time.Millisecond
-)
-
-const (
 	causeNoFrames    = "no frames received"
 	causeNoEcho      = "does not receive our frames"
 	causeDiskFailure = "disk failure"
@@ -97,12 +81,12 @@ func (m *Monitor) discountPause(now time.Duration) {
 
 func (m *Monitor) updateReachability(node *nodeState, now time.Duration) {
 	link := &node.link
-	roundTrip, hold := link.window.getMinimum(), link.hold
+	roundTrip, echoDelay := link.window.getMinimum(), link.echoDelay
 	// For one round trip after a local pause, echoes report our own silence.
 	if link.reachable && now-m.resumedAt < m.config.DownTimeout+roundTrip {
-		hold -= m.pauseDuration
+		echoDelay -= m.pauseDuration
 	}
-	reachable := link.connectDeadline == 0 && max(now-link.echoedAt, hold) <= m.config.DownTimeout
+	reachable := link.connectDeadline == 0 && max(now-link.echoedAt, echoDelay) <= m.config.DownTimeout
 	if reachable != link.reachable {
 		link.reachable, link.reachableAt = reachable, now
 		if !reachable && node.verdict.State == Healthy {

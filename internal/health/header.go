@@ -22,12 +22,9 @@ const (
 )
 
 const (
-	reportInterval = 120 * time.Millisecond
 	maxReportLinks = 4096
 	// maxLatency clamps decoded latencies, so that no arithmetic on them overflows.
 	maxLatency = time.Hour
-	// maxReordering separates a reordered frame from a frame of another boot.
-	maxReordering = 10 * time.Second
 )
 
 // linkState describes the link between this node and one peer.
@@ -40,8 +37,8 @@ type linkState struct {
 	heardAt time.Duration
 	// echoedAt is the arrival of the last frame that echoed a timestamp of this boot.
 	echoedAt time.Duration
-	// hold is how long the peer had not heard from us when it sent that frame.
-	hold time.Duration
+	// echoDelay is how long the peer had not heard from us when it sent that frame.
+	echoDelay time.Duration
 	// connectDeadline is the time before which a new peer is not Down. It is zero after the first echo.
 	connectDeadline time.Duration
 
@@ -111,9 +108,9 @@ func (m *Monitor) ReadHeader(from quorum.NodeID, reader *codec.Reader, now time.
 		failed: flags&flagDiskFailed != 0, recent: flags&flagRecentFlush != 0,
 	}
 	var echo uint64
-	var hold time.Duration
+	var echoDelay time.Duration
 	if flags&flagEcho != 0 {
-		echo, hold = reader.Uint64(), readLatency(reader)
+		echo, echoDelay = reader.Uint64(), readLatency(reader)
 	}
 	report := *reader
 	if flags&flagReport != 0 {
@@ -136,20 +133,20 @@ func (m *Monitor) ReadHeader(from quorum.NodeID, reader *codec.Reader, now time.
 	link.heardAt, link.unansweredCount = now, 0
 	peer.disk, peer.declinesPromotion = disk, flags&flagDeclinesPromotion != 0
 	if sentAt := time.Duration(echo - m.config.BootID); flags&flagEcho != 0 && sentAt >= m.startedAt && sentAt <= now {
-		link.recordEcho(now-sentAt, hold, now)
+		link.recordEcho(now-sentAt, echoDelay, now)
 	}
 	if flags&flagReport != 0 {
 		m.readReport(peer, &report)
 	}
 }
 
-func (l *linkState) recordEcho(elapsed, hold, now time.Duration) {
-	l.echoedAt, l.hold, l.connectDeadline = now, hold, 0
+func (l *linkState) recordEcho(elapsed, echoDelay, now time.Duration) {
+	l.echoedAt, l.echoDelay, l.connectDeadline = now, echoDelay, 0
 	// The tolerance covers rounding and clock drift. A larger excess is not a valid sample.
-	if hold > elapsed+time.Millisecond {
+	if echoDelay > elapsed+time.Millisecond {
 		return
 	}
-	l.latest = max(elapsed-hold, time.Microsecond)
+	l.latest = max(elapsed-echoDelay, time.Microsecond)
 	l.average = updateAverage(l.average, l.latest)
 	l.lowest = pickLowerKnown(l.lowest, l.latest)
 	l.window.addSample(l.latest, now)

@@ -14,37 +14,6 @@ import (
 	"bunting.example/wqkv/internal/quorum"
 )
 
-// Config holds the timing parameters. Start from DefaultConfig.
-type Config struct {
-	// BootID offsets the timestamps in headers, so that an echo of an earlier
-	// boot's timestamp is not taken for a round trip.
-	BootID uint64
-	// HeartbeatInterval is the longest interval between frames to a peer.
-	HeartbeatInterval time.Duration
-	// DownTimeout is the time without a frame, in either direction, after which a peer is Down.
-	DownTimeout time.Duration
-	// SlowMargin is the absolute part of the threshold for Slow.
-	SlowMargin time.Duration
-	// StallTimeout is the absolute part of the threshold for a single flush.
-	StallTimeout time.Duration
-	// SustainedAfter is the duration after which a fault moves votes and starts the full probation.
-	SustainedAfter time.Duration
-	// Probation follows a sustained fault, and doubles on a relapse.
-	Probation time.Duration
-}
-
-// DefaultConfig returns the production settings.
-func DefaultConfig() Config {
-	return Config{
-		HeartbeatInterval: 40 * time.Millisecond,
-		DownTimeout:       120 * time.Millisecond,
-		SlowMargin:        10 * time.Millisecond,
-		StallTimeout:      200 * time.Millisecond,
-		SustainedAfter:    500 * time.Millisecond,
-		Probation:         16 * time.Second,
-	}
-}
-
 // nodeState is what the monitor knows of one node, itself included.
 type nodeState struct {
 	id quorum.NodeID
@@ -52,11 +21,11 @@ type nodeState struct {
 	index int
 	link  linkState
 	disk  diskReport
-	// links holds this node's reported round trips; zero is unknown or unreachable.
+	// links stores this node's reported round trips; zero is unknown or unreachable.
 	links []time.Duration
 	// nearestForeign is the lowest reported round trip to a node that is not our peer.
 	nearestForeign time.Duration
-	// declinesPromotion is the node's own report that it is unhealthy, on probation or resigning.
+	// declinesPromotion is the node's own report that it is unhealthy, on probation or shutting down.
 	declinesPromotion bool
 	isLimited         bool
 	affinity          int
@@ -67,7 +36,7 @@ type nodeState struct {
 	verdict        Verdict
 }
 
-// Monitor holds one node's view of itself and its peers.
+// Monitor is one node's view of itself and its peers.
 type Monitor struct {
 	config Config
 	self   *nodeState

@@ -12,9 +12,6 @@ const (
 	// overdueFrameCount unanswered frames are more than heartbeats and replies
 	// account for, so they probably include a request.
 	overdueFrameCount = 3
-	overdueTolerance  = 5 * time.Millisecond
-	// Latencies within a quarter plus equalLatencyMargin of each other are near-equal.
-	equalLatencyMargin = 2 * time.Millisecond
 	// Smaller differences in affinity are rounding in the placement, and would make every node prefer the same peers.
 	affinityStep = 100
 )

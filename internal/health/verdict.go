@@ -81,7 +81,7 @@ func (b *backoff) startProbation(initial, faultStart, now time.Duration) {
 	b.faultCount++
 }
 
-// faultHistory holds a node's current or last fault, and the probation that follows.
+// faultHistory records a node's current or last fault, and the probation that follows.
 type faultHistory struct {
 	faultStart time.Duration
 	// diskFault is true if the disk caused the fault.

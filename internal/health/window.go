@@ -2,8 +2,6 @@ package health
 
 import "time"
 
-const bucketDuration = 80 * time.Millisecond
-
 // minimumWindow is the minimum of recent latency samples. Scheduling noise only
 // adds latency, so the minimum rises only when every sample is slow. Buckets
 // advance on samples, so a gap does not leave one outlier as the whole window.

@@ -22,13 +22,10 @@ const (
 const (
 	maxCorrectiveChanges = 32
 	maxOptionalChanges   = 4
-	optionalInterval     = 100 * time.Millisecond
 	// A join copies a whole shard, so few run at once on one leader. A corrective
 	// one spends most of its time waiting for slow voters.
 	maxOptionalJoins   = 2
 	maxCorrectiveJoins = 24
-	// joinExpiry frees the slot of a join whose shard this node no longer plans.
-	joinExpiry = 5 * time.Second
 )
 
 type joinSlot struct {
@@ -65,7 +62,7 @@ func (b *budget) hasJoinSlot(level priority) bool {
 	return len(b.joins) < maxOptionalJoins || level != optional && len(b.joins) < maxCorrectiveJoins
 }
 
-func (b *budget) holdJoinSlot(shard quorum.ShardID, now time.Duration) {
+func (b *budget) reserveJoinSlot(shard quorum.ShardID, now time.Duration) {
 	b.releaseJoinSlot(shard)
 	b.joins = append(b.joins, joinSlot{shard, now})
 }

@@ -60,7 +60,7 @@ func TestFlappingNodeCausesFewReweights(t *testing.T) {
 					faults[name](s.Nodes[0], active)
 					s.runFor(halfPeriod)
 				}
-				t.Logf("at most %d reweights and %d transfers per shard", s.findMaximum(getReweightCount), s.findMaximum(getTransferCount))
+				t.Logf("at most %d reweights and %d handovers per shard", s.findMaximum(getReweightCount), s.findMaximum(getHandoverCount))
 				s.expectAtMost("reweights", 4, getReweightCount)
 			})
 		}
@@ -74,8 +74,8 @@ func TestShortPauseMovesNoVotes(t *testing.T) {
 	s.Nodes[0].Paused = false
 	s.runFor(5 * time.Second)
 	s.expectIntendedState()
-	if reweights, transfers := s.findMaximum(getReweightCount), s.findMaximum(getTransferCount); reweights != 0 || transfers != 1 {
-		t.Errorf("%d reweights and %d transfers per shard, expected 0 and 1", reweights, transfers)
+	if reweights, handovers := s.findMaximum(getReweightCount), s.findMaximum(getHandoverCount); reweights != 0 || handovers != 1 {
+		t.Errorf("%d reweights and %d handovers per shard, expected 0 and 1", reweights, handovers)
 	}
 }
 
@@ -116,7 +116,7 @@ func TestLeadersSettleOnFasterNodes(t *testing.T) {
 			s.expectAtMost("leaders in zone z2", 0, func(shard *modelShard) int { return countIf(s.clusterMap.FindNode(shard.leader).Zone == "z2") })
 			s.expectAtMost("missing leader votes", 0, func(shard *modelShard) int { return 2 - shard.Table.GetVotes(shard.leader) })
 			s.expectAtMost("reweights", 1, getReweightCount)
-			s.expectAtMost("transfers", 1, getTransferCount)
+			s.expectAtMost("handovers", 1, getHandoverCount)
 			s.LinkDelay, s.Nodes[2].DiskDelay, s.Nodes[5].DiskDelay = nil, 0, 0
 			s.runFor(10 * time.Second)
 			s.expectIntendedState()
@@ -133,7 +133,7 @@ func TestBadLinkBouncesNoShard(t *testing.T) {
 			}
 			s.runFor(70 * time.Second)
 			s.expectAtMost("reweights", 2, getReweightCount)
-			s.expectAtMost("transfers", 0, getTransferCount)
+			s.expectAtMost("handovers", 0, getHandoverCount)
 			s.expectAtMost("joins", 0, getJoinCount)
 		})
 	}
@@ -179,7 +179,7 @@ func TestReweightingOffKeepsEqualVotesAndLeaders(t *testing.T) {
 	s.runFor(2 * time.Minute)
 	s.expectAtMost("unequal tables", 0, func(shard *modelShard) int { return countIf(formatTable(shard.Table) != "111111 W4 R3") })
 	s.expectAtMost("reweights", 1, getReweightCount)
-	s.expectAtMost("transfers", 0, getTransferCount)
+	s.expectAtMost("handovers", 0, getHandoverCount)
 }
 
 func BenchmarkPlan(b *testing.B) {
@@ -209,5 +209,5 @@ func TestQueueingMovesNoLeader(t *testing.T) {
 	}
 	s.runFor(5 * time.Minute)
 	s.expectAtMost("reweights", 0, getReweightCount)
-	s.expectAtMost("transfers", 0, getTransferCount)
+	s.expectAtMost("handovers", 0, getHandoverCount)
 }

@@ -26,7 +26,7 @@ type modelShard struct {
 	leader                       quorum.NodeID
 	changedAt                    time.Duration
 	joinedAt                     map[quorum.NodeID]time.Duration
-	reweightCount, transferCount int
+	reweightCount, handoverCount int
 	joinCount                    int
 }
 
@@ -89,7 +89,7 @@ func (s *simulation) runFor(duration time.Duration) {
 		}
 		joiningCount := 0
 		for _, shard := range s.shards {
-			s.holdElection(shard)
+			s.runElection(shard)
 			if s.isRunning(shard.leader) {
 				s.planShard(shard)
 			}
@@ -108,8 +108,8 @@ func (s *simulation) isHealthyAt(observer, node quorum.NodeID) bool {
 	return s.FindNode(observer).Monitor.GetVerdict(node).State == health.Healthy
 }
 
-// holdElection replaces a leader that W votes consider unhealthy by a voter that W votes consider healthy.
-func (s *simulation) holdElection(shard *modelShard) {
+// runElection replaces a leader that W votes consider unhealthy by a voter that W votes consider healthy.
+func (s *simulation) runElection(shard *modelShard) {
 	if shard.Table.FindMember(shard.leader) >= 0 && s.sumVotes(shard, shard.leader, false) < shard.Table.WriteThreshold {
 		return
 	}
@@ -143,7 +143,7 @@ func (s *simulation) planShard(shard *modelShard) {
 	}
 	if action.Kind == Transfer {
 		shard.leader = action.Target
-		shard.transferCount++
+		shard.handoverCount++
 		return
 	}
 	s.checkProposal(shard, action)
@@ -186,7 +186,7 @@ func (s *simulation) findMaximum(getCount func(*modelShard) int) (maximum int) {
 }
 
 func getReweightCount(shard *modelShard) int { return shard.reweightCount }
-func getTransferCount(shard *modelShard) int { return shard.transferCount }
+func getHandoverCount(shard *modelShard) int { return shard.handoverCount }
 func getJoinCount(shard *modelShard) int     { return shard.joinCount }
 
 func (s *simulation) expectAtMost(name string, limit int, getCount func(*modelShard) int) {

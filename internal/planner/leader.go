@@ -9,14 +9,8 @@ import (
 	"bunting.example/wqkv/internal/quorum"
 )
 
-const (
-	transferRetryInterval = time.Second
-	// A new designated leader must be predicted better at every check for this long.
-	returnPersistence = 3 * time.Second
-	leavePersistence  = 10 * time.Second
-	// unreachableLatency is the prediction for a member that reaches no write quorum.
-	unreachableLatency = 24 * time.Hour
-)
+// unreachableLatency is the prediction for a member that reaches no write quorum.
+const unreachableLatency = 24 * time.Hour
 
 // tolerance is a latency loss that counts only if it is both relative and absolute.
 type tolerance struct {
@@ -46,7 +40,7 @@ func (s *shardPlan) measureQueueing() time.Duration {
 	return sum / time.Duration(max(count, 1))
 }
 
-// latencyTable holds the predicted write latency under each member as leader.
+// latencyTable contains the predicted write latency under each member as leader.
 type latencyTable [quorum.MaxMembers]time.Duration
 
 // predictWriteLatencies adds, for each possible leader, the commit time on its fastest
@@ -89,7 +83,7 @@ func (s *shardPlan) canBeDesignated(m *member) bool {
 
 // designateLeader marks and returns the member that should lead, or nil.
 func (s *shardPlan) designateLeader() *member {
-	designated := s.findIncumbent()
+	designated := s.findCurrentDesignated()
 	if s.mechanisms.MoveLeaders {
 		designated = s.improveDesignation(designated)
 	}
@@ -99,9 +93,9 @@ func (s *shardPlan) designateLeader() *member {
 	return designated
 }
 
-// findIncumbent returns the only holder of the most votes, which the last plan chose
+// findCurrentDesignated returns the only member with the most votes, which the last plan chose
 // as the designated leader, or else this node. An election alone therefore moves no votes.
-func (s *shardPlan) findIncumbent() *member {
+func (s *shardPlan) findCurrentDesignated() *member {
 	for index := range s.members {
 		m := &s.members[index]
 		isHeaviest := countMembers(s.members, func(other *member) bool { return other.votes >= m.votes }) == 1
@@ -113,7 +107,7 @@ func (s *shardPlan) findIncumbent() *member {
 }
 
 // improveDesignation returns the preferred leader unless another member is predicted to be much faster.
-func (s *shardPlan) improveDesignation(incumbent *member) *member {
+func (s *shardPlan) improveDesignation(current *member) *member {
 	latencies, best := s.predictWriteLatencies(), unreachableLatency
 	for index := range s.members {
 		if s.canBeDesignated(&s.members[index]) {
@@ -122,7 +116,7 @@ func (s *shardPlan) improveDesignation(incumbent *member) *member {
 	}
 	getLatency := func(m *member) time.Duration { return latencies[s.view.Table.FindMember(m.id)] }
 	isCandidate := func(m *member, limit tolerance) bool {
-		return m != nil && m != incumbent && s.canBeDesignated(m) && limit.acceptsLatency(getLatency(m), best)
+		return m != nil && m != current && s.canBeDesignated(m) && limit.acceptsLatency(getLatency(m), best)
 	}
 	// Queueing follows the leadership, so a move for its sake would be undone: see journal/scale.md.
 	// A prediction contains two round trips.
@@ -136,7 +130,7 @@ func (s *shardPlan) improveDesignation(incumbent *member) *member {
 		return preferred
 	case isCandidate(preferred, returnTolerance):
 		candidate = preferred
-	case incumbent != nil && incumbent.class == classHealthy && !stayTolerance.acceptsLatency(getLatency(incumbent), best):
+	case current != nil && current.class == classHealthy && !stayTolerance.acceptsLatency(getLatency(current), best):
 		persistence = leavePersistence
 		if candidate = findMember(s.members, s.state.candidate); !isCandidate(candidate, returnTolerance) {
 			candidate = s.pickMember(func(m *member) bool { return isCandidate(m, returnTolerance) })
@@ -150,7 +144,7 @@ func (s *shardPlan) improveDesignation(incumbent *member) *member {
 	case s.now-s.state.candidateSince >= persistence:
 		return candidate
 	}
-	return incumbent
+	return current
 }
 
 // pickMember returns a matching member, chosen by a hash of the shard, or nil.
@@ -164,9 +158,9 @@ func (s *shardPlan) pickMember(matches func(*member) bool) *member {
 	return picked
 }
 
-// planHandover transfers leadership to a healthy voter at once, if there is one.
+// planHandover hands leadership over to a healthy voter at once, if there is one.
 func (s *shardPlan) planHandover(cause trigger, reason string) Action {
-	if s.now < s.state.transferAfter {
+	if s.now < s.state.handoverAfter {
 		return Action{}
 	}
 	for _, isSuitable := range []func(*member) bool{
@@ -176,14 +170,14 @@ func (s *shardPlan) planHandover(cause trigger, reason string) Action {
 	} {
 		target := s.pickMember(func(m *member) bool { return m.id != s.self && m.ready && m.votes > 0 && isSuitable(m) })
 		if target != nil {
-			return s.buildTransfer(target, cause, reason)
+			return s.buildHandover(target, cause, reason)
 		}
 	}
 	return Action{}
 }
 
-func (s *shardPlan) buildTransfer(target *member, cause trigger, reason string) Action {
-	s.state.transferAfter = s.now + transferRetryInterval
+func (s *shardPlan) buildHandover(target *member, cause trigger, reason string) Action {
+	s.state.handoverAfter = s.now + handoverRetryInterval
 	s.scheduleRetry()
 	return Action{Kind: Transfer, Target: target.id, Reason: reason, trigger: cause}
 }
@@ -193,9 +187,9 @@ func (s *shardPlan) canLead(m *member) bool {
 	return m.verdict.State == health.Healthy || m.verdict.State == health.Limited && s.view.LacksCapacity
 }
 
-// planFullShardTransfer spreads the leaders of full shards over all voters. Nodes fill at about
+// planFullShardHandover spreads the leaders of full shards over all voters. Nodes fill at about
 // the same time, and the last to reach its limit would otherwise serve every read.
-func (s *shardPlan) planFullShardTransfer() Action {
+func (s *shardPlan) planFullShardHandover() Action {
 	if !s.isFull() {
 		return Action{}
 	}
@@ -204,10 +198,10 @@ func (s *shardPlan) planFullShardTransfer() Action {
 	if target == nil || !isCandidate(target) {
 		target = s.pickMember(isCandidate)
 	}
-	if !s.admitOptionalTransfer(target) {
+	if !s.admitOptionalHandover(target) {
 		return Action{}
 	}
-	return s.buildTransfer(target, triggerPolicy, "the shard is full, so limited nodes lead too")
+	return s.buildHandover(target, triggerPolicy, "the shard is full, so limited nodes lead too")
 }
 
 // isFull reports that the limited members alone block every write quorum. Unreachable members count as
@@ -222,12 +216,12 @@ func (s *shardPlan) isFull() bool {
 	return votes < s.view.Table.WriteThreshold
 }
 
-func (s *shardPlan) admitOptionalTransfer(target *member) bool {
-	return s.mechanisms.MoveLeaders && target != nil && target.id != s.self && s.now >= s.state.transferAfter && s.admitAction(optional)
+func (s *shardPlan) admitOptionalHandover(target *member) bool {
+	return s.mechanisms.MoveLeaders && target != nil && target.id != s.self && s.now >= s.state.handoverAfter && s.admitAction(optional)
 }
 
-// planUrgentTransfer hands over leadership that this node should not hold at all.
-func (s *shardPlan) planUrgentTransfer() Action {
+// planUrgentHandover hands over leadership that this node should not have at all.
+func (s *shardPlan) planUrgentHandover() Action {
 	self := s.describeNode(s.self, s.intended)
 	switch {
 	case s.mechanisms.MoveLeaders && !s.canLead(&self):
@@ -238,13 +232,13 @@ func (s *shardPlan) planUrgentTransfer() Action {
 	return Action{}
 }
 
-// planTransferToDesignated moves leadership to the designated leader, at the pace of optional changes.
-func (s *shardPlan) planTransferToDesignated(designated *member) Action {
-	if designated == nil || designated.votes == 0 || !s.canBeDesignated(designated) || !s.admitOptionalTransfer(designated) {
+// planHandoverToDesignated moves leadership to the designated leader, at the pace of optional changes.
+func (s *shardPlan) planHandoverToDesignated(designated *member) Action {
+	if designated == nil || designated.votes == 0 || !s.canBeDesignated(designated) || !s.admitOptionalHandover(designated) {
 		return Action{}
 	}
 	if designated.id == s.intended[0] {
-		return s.buildTransfer(designated, triggerPreferredLeader, designated.getName()+" is the preferred leader")
+		return s.buildHandover(designated, triggerPreferredLeader, designated.getName()+" is the preferred leader")
 	}
-	return s.buildTransfer(designated, triggerLatency, fmt.Sprintf("%s has a lower predicted latency or holds the extra vote", designated.getName()))
+	return s.buildHandover(designated, triggerLatency, fmt.Sprintf("%s has a lower predicted latency or has the extra vote", designated.getName()))
 }

@@ -3,7 +3,6 @@ package planner
 import (
 	"fmt"
 	"slices"
-	"time"
 
 	"bunting.example/wqkv/internal/quorum"
 )
@@ -11,21 +10,13 @@ import (
 // A move has two steps: a member joins with zero votes, then the least useful member
 // leaves. The table does not record which member is which; both steps derive it.
 
-const (
-	// joinTimeout cancels a join whose replica does not catch up.
-	joinTimeout = 2 * time.Minute
-	// joinBackoff delays the next join of an intended member after a cancelled join.
-	// A node that is not a peer looks healthy, so only a join shows that it is down.
-	joinBackoff = 30 * time.Second
-)
-
 func (s *shardPlan) planMembership() Action {
 	// A responsive member that the map does not list was added under a newer map than ours.
 	if countMembers(s.members, func(m *member) bool { return m.node == nil && m.class != classDown }) > 0 {
 		return Action{}
 	}
 	if len(s.members) > len(s.intended) {
-		s.budget.holdJoinSlot(s.view.ID, s.now)
+		s.budget.reserveJoinSlot(s.view.ID, s.now)
 		return s.planLeave()
 	}
 	s.budget.releaseJoinSlot(s.view.ID)
@@ -52,7 +43,7 @@ func (s *shardPlan) planJoin() Action {
 		s.scheduleRetry()
 		return Action{}
 	}
-	s.budget.holdJoinSlot(s.view.ID, s.now)
+	s.budget.reserveJoinSlot(s.view.ID, s.now)
 	return Action{Kind: Reweight, Table: table, Reason: reason, trigger: triggerMembership}
 }
 

@@ -2,11 +2,11 @@
 // and replicas move. It is deterministic and not safe for concurrent use.
 //
 // Invariants:
-//   - In a proposed table, responsive Ready members hold W votes, and only they gain votes.
+//   - In a proposed table, responsive Ready members have W votes, and only they gain votes.
 //   - A plan follows from the table, the map and the verdicts. Local state only delays
 //     actions, so a new leader continues a move that its predecessor began.
 //   - Extra votes go to the member that should lead (the designated leader) before leadership does,
-//     so a transfer causes no second reweight.
+//     so a handover causes no second reweight.
 package planner
 
 import (
@@ -60,19 +60,6 @@ type Action struct {
 	trigger trigger
 }
 
-const (
-	// recheckInterval is how often a shard with unchanged inputs is planned, for timers and latencies.
-	recheckInterval = time.Second
-	// retryInterval follows an action, or a refusal by the budget.
-	retryInterval = 200 * time.Millisecond
-	// minTenure lets a new leader learn which members are Ready before it makes optional changes.
-	minTenure = 500 * time.Millisecond
-	// tenureGap without a call of Plan means that this node did not lead the shard meanwhile.
-	tenureGap = time.Second
-	// stateRetention is how long the state of a shard that is no longer led is kept.
-	stateRetention = time.Minute
-)
-
 // planInputs identifies the inputs of a plan, apart from time and latencies.
 type planInputs struct {
 	epoch, healthGeneration uint64
@@ -80,12 +67,12 @@ type planInputs struct {
 	readyMask               int
 }
 
-// shardState holds the timers of one led shard.
+// shardState contains the timers of one led shard.
 type shardState struct {
 	inputs                             planInputs
 	recheckAt, plannedAt, leadingSince time.Duration
-	// transferAfter and joinAfter delay the repetition of a failed transfer or join.
-	transferAfter, joinAfter time.Duration
+	// handoverAfter and joinAfter delay the repetition of a failed handover or join.
+	handoverAfter, joinAfter time.Duration
 	// candidate has been a better designated leader than the current one since candidateSince.
 	candidate      quorum.NodeID
 	candidateSince time.Duration
@@ -138,7 +125,7 @@ func (p *Planner) Plan(shard *ShardView) Action {
 	if state == nil {
 		state = &shardState{leadingSince: p.now}
 		p.shards[shard.ID] = state
-	} else if p.now-state.plannedAt > tenureGap {
+	} else if p.now-state.plannedAt > leadershipGap {
 		state.leadingSince, state.candidate = p.now, 0
 	}
 	state.plannedAt = p.now
@@ -179,7 +166,7 @@ func (p *Planner) preparePlan(shard *ShardView, state *shardState) shardPlan {
 }
 
 func (s *shardPlan) chooseAction() Action {
-	if action := s.planUrgentTransfer(); action.Kind != None {
+	if action := s.planUrgentHandover(); action.Kind != None {
 		return action
 	}
 	if s.monitor.IsUnsettled() {
@@ -195,9 +182,9 @@ func (s *shardPlan) chooseAction() Action {
 		return action
 	}
 	if s.view.LacksCapacity {
-		return s.planFullShardTransfer()
+		return s.planFullShardHandover()
 	}
-	return s.planTransferToDesignated(designated)
+	return s.planHandoverToDesignated(designated)
 }
 
 func (s *shardPlan) scheduleRetry() { s.state.recheckAt = s.now + retryInterval }
@@ -205,7 +192,7 @@ func (s *shardPlan) scheduleRetry() { s.state.recheckAt = s.now + retryInterval 
 // admitAction asks the budget for an action. Whatever the answer, the shard is planned again soon.
 func (s *shardPlan) admitAction(level priority) bool {
 	s.scheduleRetry()
-	if level == optional && s.now-s.state.leadingSince < minTenure {
+	if level == optional && s.now-s.state.leadingSince < minLeadershipDuration {
 		return false
 	}
 	return s.budget.admitChange(level, s.now)

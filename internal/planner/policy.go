@@ -12,7 +12,7 @@ import (
 // minZoneCount is the number of zones from which the zone rule applies.
 const minZoneCount = 3
 
-// policy holds the limits that a table must satisfy beyond quorum intersection.
+// policy contains the limits that a table must satisfy beyond quorum intersection.
 type policy struct {
 	minWriteCopies, failureMargin int
 }
@@ -31,7 +31,7 @@ func ComputeRequiredMargin(settings placement.Settings, degradedCount int) int {
 	return buildPolicy(settings, degradedCount).failureMargin
 }
 
-// countHeaviest returns the fewest members that hold at least votes.
+// countHeaviest returns the fewest members that have at least votes.
 func countHeaviest(members []quorum.Member, votes int) int {
 	var buffer [quorum.MaxMembers]int
 	sorted := buffer[:0]

@@ -110,7 +110,7 @@ func isAllowedNaively(table quorum.Table, zones string, unhealthyCount int) bool
 	for index, zone := range zones {
 		zoneMasks[zone] |= 1 << index
 	}
-	holdsWriteQuorum := func(mask int) bool {
+	hasWriteQuorum := func(mask int) bool {
 		votes := 0
 		for index, entry := range table.Members {
 			votes += entry.Votes * (mask >> index & 1)
@@ -119,12 +119,12 @@ func isAllowedNaively(table quorum.Table, zones string, unhealthyCount int) bool
 	}
 	for mask := range 1 << len(zones) {
 		size := bits.OnesCount(uint(mask))
-		if size <= minority && holdsWriteQuorum(mask) || size <= max(minority-unhealthyCount, 1) && !holdsWriteQuorum(^mask) {
+		if size <= minority && hasWriteQuorum(mask) || size <= max(minority-unhealthyCount, 1) && !hasWriteQuorum(^mask) {
 			return false
 		}
 	}
 	for _, mask := range zoneMasks {
-		if len(zoneMasks) >= 3 && !holdsWriteQuorum(^mask) {
+		if len(zoneMasks) >= 3 && !hasWriteQuorum(^mask) {
 			return false
 		}
 	}

@@ -113,12 +113,12 @@ func (s *tableSearch) scoreTable(table quorum.Table, limits policy) score {
 	return result
 }
 
-// findBestTable returns the best table in which ready members hold W votes and
+// findBestTable returns the best table in which ready members have W votes and
 // only they gain votes. It returns false if there is none.
 func (s *tableSearch) findBestTable() (best quorum.Table, bestScore score, found bool) {
 	heavyOrder := s.listHeavyOrder()
 	best, bestScore, found = s.searchTables(heavyOrder)
-	// If the designated leader's zone holds half the members, the zone rule needs the extra vote in another zone.
+	// If the designated leader's zone has half the members, the zone rule needs the extra vote in another zone.
 	for count := 1; count < len(heavyOrder) && found && bestScore[zoneViolation] > 0; count++ {
 		table, tableScore, isFeasible := s.searchTables(slices.Concat(heavyOrder[count:], heavyOrder[:count]))
 		if isFeasible && tableScore.isBetterThan(&bestScore, zoneViolation) {
@@ -188,7 +188,7 @@ func (s *tableSearch) assignVotes(candidate []quorum.Member, nonVoters int, shap
 }
 
 // listHeavyOrder returns member indexes in the order in which they receive extra votes:
-// the designated leader, current holders, then members of other zones than the designated leader's.
+// the designated leader, those that have extra votes, then members of other zones than the designated leader's.
 func (s *tableSearch) listHeavyOrder() []int {
 	order, designatedZone := make([]int, len(s.members)), ""
 	for index := range s.members {

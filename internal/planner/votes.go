@@ -2,13 +2,9 @@ package planner
 
 import (
 	"strings"
-	"time"
 
 	"bunting.example/wqkv/internal/quorum"
 )
-
-// manualLifetime bounds how long an operator's table overrides the planner.
-const manualLifetime = 10 * time.Minute
 
 func (s *shardPlan) buildSearch(members []member) tableSearch {
 	return tableSearch{settings: s.clusterMap.Settings, members: members, weighted: s.mechanisms.MoveVotes}
@@ -84,7 +80,7 @@ func (s *shardPlan) explainVotes(table quorum.Table) string {
 		case votes > 0 && m.votes == 0:
 			clauses = append(clauses, m.getName()+" regains its vote to restore the failure margin")
 		case votes > m.votes && m.isDesignated:
-			clauses = append(clauses, m.getName()+" should lead and holds the extra vote")
+			clauses = append(clauses, m.getName()+" should lead and has the extra vote")
 		}
 	}
 	if len(clauses) == 0 {

@@ -1,0 +1,86 @@
+package health
+
+import "time"
+
+// Config contains the timing parameters that tests and the engine need. Start from DefaultConfig.
+type Config struct {
+	// BootID offsets the timestamps in headers, so that an echo of an earlier
+	// boot's timestamp is not taken for a round trip.
+	BootID uint64
+	// HeartbeatInterval is the longest interval between frames to a peer.
+	HeartbeatInterval time.Duration
+	// DownTimeout is the time without a frame, in either direction, after which a peer is Down.
+	// It spans three heartbeats, so one late heartbeat changes nothing.
+	DownTimeout time.Duration
+	// SlowMargin is the absolute part of the threshold for a constant delay. It exceeds the pacing of a busy node.
+	SlowMargin time.Duration
+	// StallTimeout is the absolute part of the threshold for a single flush, which a checkpoint can delay by 100 ms.
+	StallTimeout time.Duration
+	// SustainedAfter is the duration after which a fault moves votes and starts the full probation.
+	// A garbage collection or a VM migration ends sooner.
+	SustainedAfter time.Duration
+	// Probation follows a sustained fault, and doubles on a relapse.
+	Probation time.Duration
+}
+
+// DefaultConfig returns the production settings.
+func DefaultConfig() Config {
+	return Config{
+		HeartbeatInterval: 40 * time.Millisecond,
+		DownTimeout:       120 * time.Millisecond,
+		SlowMargin:        10 * time.Millisecond,
+		StallTimeout:      200 * time.Millisecond,
+		SustainedAfter:    500 * time.Millisecond,
+		Probation:         16 * time.Second,
+	}
+}
+
+// Reachability.
+const (
+	// connectTimeout is the time that a new peer has to connect and echo a timestamp.
+	connectTimeout = time.Second
+	// settleTimeout is how long a peer that returns with a much higher round trip
+	// stays Down while the reports that decide between Slow and Healthy arrive.
+	settleTimeout = time.Second
+	// unsettledDuration covers settleTimeout and one delay of the same length.
+	unsettledDuration = 2 * time.Second
+	// maxReordering separates a reordered frame from a frame of another boot.
+	maxReordering = 10 * time.Second
+	// pauseTolerance is the part of a gap between Evaluate calls that is never a pause.
+	pauseTolerance = 10 * time.Millisecond
+)
+
+// Constant delays.
+const (
+	// bucketDuration spans two heartbeats, so each bucket of an idle link has a sample.
+	bucketDuration = 80 * time.Millisecond
+	// reportInterval makes every third heartbeat carry the sender's round trips.
+	reportInterval = 120 * time.Millisecond
+	// compareInterval bounds the cost of the comparison, which is quadratic in the peers.
+	compareInterval = 35 * time.Millisecond
+	// confirmDuration exceeds reportInterval, so that a change that affects
+	// all nodes reaches the whole matrix before any verdict follows from it.
+	confirmDuration = 200 * time.Millisecond
+	// A local pause widens the margins for noiseRetention, by maxSchedulingNoise at most.
+	noiseRetention     = 2 * time.Second
+	maxSchedulingNoise = 150 * time.Millisecond
+)
+
+// Flushes.
+const (
+	// recentFlushAge is the age up to which a flush latency is used in predictions.
+	recentFlushAge = 2 * time.Second
+	// Idle time before a probe: while a suspicion is being confirmed, while this
+	// node's disk is Slow or on probation, and while a peer's disk is Slow.
+	confirmProbeInterval   = 20 * time.Millisecond
+	recoveryProbeInterval  = 200 * time.Millisecond
+	referenceProbeInterval = time.Second
+)
+
+// Ranking.
+const (
+	// overdueTolerance is the part of a reply's delay, or of one flush, that is noise.
+	overdueTolerance = 5 * time.Millisecond
+	// Latencies within a quarter plus equalLatencyMargin of each other are near-equal.
+	equalLatencyMargin = 2 * time.Millisecond
+)
