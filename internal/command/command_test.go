@@ -9,6 +9,7 @@ import (
 
 	"github.com/google/uuid"
 
+	"bunting.example/wqkv/internal/protocol"
 	"bunting.example/wqkv/internal/quorum"
 )
 
@@ -62,12 +63,30 @@ func TestResultRoundTrip(t *testing.T) {
 	for _, expected := range []Result{
 		{Status: StatusRejected, Reason: ReasonOverflow, Version: 9, Balance: -3, Value: []byte("value")},
 		{Status: StatusRedirect, Message: "not the leader", Leader: math.MaxUint64, Members: []quorum.NodeID{1, 2}},
+		{Status: StatusUnavailable, Refusal: RefusalNoQuorum, Members: []quorum.NodeID{1}},
+		{Version: 3, Successor: math.MaxUint64},
 		{},
 	} {
-		assertDecodesExactly(t, expected.AppendTo(nil), actual.Decode)
+		assertDecodesExactly(t, expected.AppendVersion(nil, protocol.Version2), actual.Decode)
 		if !reflect.DeepEqual(actual, expected) {
 			t.Errorf("decoded %+v, expected %+v", actual, expected)
 		}
+	}
+}
+
+func TestVersion1ResultOmitsNewFields(t *testing.T) {
+	result := Result{Status: StatusUnavailable, Refusal: RefusalNoQuorum, Message: "m", Leader: 4, Successor: 5}
+	if actual, expected := result.AppendVersion(nil, protocol.Version1), []byte{7, 0, 0, 0, 0, 1, 'm', 4, 0}; !reflect.DeepEqual(actual, expected) {
+		t.Errorf("encoded %v, expected %v", actual, expected)
+	}
+	common := Result{Version: 300, Value: []byte("12"), Leader: 4}
+	if first, second := common.AppendVersion(nil, protocol.Version1), common.AppendVersion(nil, protocol.Version2); !reflect.DeepEqual(first, second) {
+		t.Errorf("version 2 encoded %v, expected the %v of version 1", second, first)
+	}
+	result = Result{Status: StatusExhausted, Refusal: RefusalQueueFull, Message: QueueFullMessage}
+	var actual Result
+	if err := actual.Decode(result.AppendVersion(nil, protocol.Version1)); err != nil || !reflect.DeepEqual(actual, result) {
+		t.Errorf("decoded %+v, %v; expected %+v", actual, err, result)
 	}
 }
 

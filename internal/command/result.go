@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 
 	"bunting.example/wqkv/internal/codec"
+	"bunting.example/wqkv/internal/protocol"
 	"bunting.example/wqkv/internal/quorum"
 )
 
@@ -74,6 +75,8 @@ const maxMemberHints = 256
 type Result struct {
 	Status Status
 	Reason Reason
+	// Refusal is the cause of an error status.
+	Refusal Refusal
 	// Version is the version that a write created, and otherwise the key's
 	// current version (0 if it is missing).
 	Version uint64
@@ -85,26 +88,43 @@ type Result struct {
 	Message string
 	// Leader is a routing hint that may accompany any status; 0 if none.
 	Leader quorum.NodeID
+	// Successor is a routing hint: the replica that would replace Leader; 0 if none.
+	Successor quorum.NodeID
 	// Members is a routing hint that accompanies errors and redirects.
 	Members []quorum.NodeID
 }
 
-// AppendTo appends the encoding of r.
-func (r *Result) AppendTo(dst []byte) []byte {
-	dst = binary.AppendUvarint(append(dst, byte(r.Status), byte(r.Reason)), r.Version)
+// extensionFlag, in the status byte, announces the fields of protocol version 2 after those of
+// version 1. A result that sets none of them has the same encoding in both versions.
+const extensionFlag = 0x80
+
+// AppendTo appends the encoding of r in protocol version 1.
+func (r *Result) AppendTo(dst []byte) []byte { return r.AppendVersion(dst, protocol.Version1) }
+
+// AppendVersion appends the encoding of r, without the fields that version lacks.
+func (r *Result) AppendVersion(dst []byte, version protocol.Version) []byte {
+	status := byte(r.Status)
+	if version >= protocol.Version2 && (r.Refusal != RefusalNone || r.Successor != 0) {
+		status |= extensionFlag
+	}
+	dst = binary.AppendUvarint(append(dst, status, byte(r.Reason)), r.Version)
 	dst = codec.AppendBytes(binary.AppendVarint(dst, r.Balance), r.Value)
 	dst = binary.AppendUvarint(codec.AppendBytes(dst, r.Message), uint64(r.Leader))
 	dst = binary.AppendUvarint(dst, uint64(len(r.Members)))
 	for _, member := range r.Members {
 		dst = codec.AppendUint64(dst, uint64(member))
 	}
+	if status&extensionFlag != 0 {
+		dst = binary.AppendUvarint(append(dst, byte(r.Refusal)), uint64(r.Successor))
+	}
 	return dst
 }
 
-// Decode overwrites r with the result in src. Value aliases src, or is nil if empty.
+// Decode overwrites r with the result in src, of any protocol version. Value aliases src, or is nil if empty.
 func (r *Result) Decode(src []byte) error {
 	reader := codec.NewReader(src)
-	*r = Result{Status: Status(reader.Byte()), Reason: Reason(reader.Byte())}
+	status := reader.Byte()
+	*r = Result{Status: Status(status &^ extensionFlag), Reason: Reason(reader.Byte())}
 	r.Version = reader.Uvarint()
 	r.Balance = reader.Varint()
 	if value := reader.Bytes(); len(value) > 0 {
@@ -114,6 +134,11 @@ func (r *Result) Decode(src []byte) error {
 	r.Leader = quorum.NodeID(reader.Uvarint())
 	for range reader.Count(maxMemberHints) {
 		r.Members = append(r.Members, quorum.NodeID(reader.Uint64()))
+	}
+	if status&extensionFlag != 0 {
+		r.Refusal, r.Successor = Refusal(reader.Byte()), quorum.NodeID(reader.Uvarint())
+	} else if r.Status == StatusExhausted && r.Message == QueueFullMessage {
+		r.Refusal = RefusalQueueFull
 	}
 	if r.Status > StatusUnknown {
 		reader.Fail()

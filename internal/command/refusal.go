@@ -1,0 +1,53 @@
+package command
+
+// Refusal is the cause of an error status, so that no program depends on the text of
+// Result.Message. Its numeric values are a wire format: append new ones.
+type Refusal uint8
+
+const (
+	// RefusalNone means that Status is the whole classification, or that the sender speaks protocol version 1.
+	RefusalNone Refusal = iota
+	// RefusalQueueFull means that the node's request queue is full. A client should send that node less.
+	RefusalQueueFull
+	// RefusalOverload reports another limit on a node's requests or responses in flight.
+	RefusalOverload
+	// RefusalDiskBehind means that the leader's unflushed log is at its limit.
+	RefusalDiskBehind
+	// RefusalReplicaBehind means that a replica must first catch up from a snapshot.
+	RefusalReplicaBehind
+	// RefusalResourceLimit means that too many replicas are near their memory or disk limit.
+	RefusalResourceLimit
+	// RefusalNoQuorum means that the reachable replicas lack the votes, or have no leader.
+	RefusalNoQuorum
+	// RefusalLeaderChanged means that the leader stepped down with the write in its log.
+	RefusalLeaderChanged
+	// RefusalRecoveryBlocked means that restarted replicas wait for voters that may have newer writes.
+	RefusalRecoveryBlocked
+	// RefusalNotInitialized means that the node belongs to no cluster yet.
+	RefusalNotInitialized
+	// RefusalRestoring means that a restore has begun and is not complete.
+	RefusalRestoring
+	// RefusalWrongNode means that the request was meant for another cluster or node.
+	RefusalWrongNode
+	// RefusalUpgradeIncomplete means that the request needs a protocol version that some node lacks.
+	RefusalUpgradeIncomplete
+	// RefusalClockSkew means that the request ID's timestamp is too far ahead of the cluster's time.
+	RefusalClockSkew
+	// RefusalTransitLimit means that too many transfers to the destination's shard are unsettled.
+	RefusalTransitLimit
+	// RefusalClientLimit reports the client's own limit on operations in flight.
+	RefusalClientLimit
+	// RefusalTimeout means that the call ended before any node gave a cause.
+	RefusalTimeout
+)
+
+var refusalNames = []string{
+	"none", "queue_full", "overload", "disk_behind", "replica_behind", "resource_limit", "no_quorum", "leader_changed",
+	"recovery_blocked", "not_initialized", "restoring", "wrong_node", "upgrade_incomplete", "clock_skew", "transit_limit",
+	"client_limit", "timeout",
+}
+
+func (r Refusal) String() string { return formatEnum(refusalNames, "refusal", uint8(r)) }
+
+// QueueFullMessage is the Message of RefusalQueueFull. Protocol version 1 identifies that refusal by this text.
+const QueueFullMessage = "the node is overloaded: its request queue is full"
