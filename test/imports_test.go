@@ -50,7 +50,7 @@ func TestImportsPointOneWay(t *testing.T) {
 
 func TestDeterministicCoreImportsNoIO(t *testing.T) {
 	imports := listPackages(t, "Imports")
-	for _, name := range []string{"quorum", "replica", "kv", "health", "planner", "engine"} {
+	for _, name := range []string{"quorum", "replica", "kv", "health", "planner", "engine", "event"} {
 		requireNoImport(t, imports, "internal/"+name, "os", "net", "net/http", "syscall", "crypto/rand", "internal/transport")
 	}
 }
