@@ -4,9 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"slices"
+	"strings"
 	"testing"
+	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
 )
 
 // The leader reaches three of five votes, but one of them has lost its state and cannot recover.
@@ -33,4 +38,83 @@ func TestBlockedShardIsNotReportedAsServing(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+// waitForCommand waits until a client command exits with expectedCode, and returns its output.
+func (c *testCluster) waitForCommand(expectedCode int, arguments ...string) (output string) {
+	c.t.Helper()
+	c.waitUntil(func(context.Context) error {
+		var exitCode int
+		if output, exitCode = c.runBinary(append(arguments, "--endpoints", c.Endpoints[0])...); exitCode != expectedCode {
+			return fmt.Errorf("wqkv %q exited with code %d, expected %d: %s", arguments, exitCode, expectedCode, output)
+		}
+		return nil
+	})
+	return output
+}
+
+func (c *testCluster) getPage(path string) string {
+	response, err := c.HTTPClient.Get(c.Endpoints[0] + path)
+	requireNoError(c.t, err)
+	defer response.Body.Close()
+	page, err := io.ReadAll(response.Body)
+	requireNoError(c.t, err)
+	return string(page)
+}
+
+func TestStatusCheckFailsWithThreeOfSevenNodesDown(t *testing.T) {
+	c := startCluster(t, 7, 7)
+	c.waitForCommand(0, "status", "--check")
+	requireNoError(t, c.KillNodes(c.Nodes[4:]...))
+	c.Endpoints = c.Endpoints[:1]
+	c.waitUntil(func(ctx context.Context) error {
+		status, err := c.GetStatus(ctx)
+		if err == nil && !status.AllShardsServing {
+			err = fmt.Errorf("shards %v do not serve", status.ShardsNotServing)
+		}
+		return err
+	})
+	for _, arguments := range [][]string{{"status", "--check"}, {"status", "--check", "--without", "n2"}} {
+		if err := c.runCommand(arguments...); err == nil || !strings.Contains(err.Error(), "code 4") || !strings.Contains(err.Error(), "n5, n6, n7") {
+			t.Errorf("%q gave error %v, expected exit code 4 and the names of the dead nodes", arguments, err)
+		}
+	}
+	c.waitForCommand(0, "status", "--check", "--without", "n7")
+	requireNoError(t, c.RestartNodes(t.Context(), c.Nodes[4:]...))
+	c.waitForCommand(0, "status", "--check")
+}
+
+func TestStatusInAnOutage(t *testing.T) {
+	c := startCluster(t, 7, 5)
+	c.writeData(dataSet{"key", 1000, 10})
+	if output := c.waitForCommand(0, "status"); !strings.Contains(output, " 1000 keys") {
+		t.Fatalf("status lacks the key count:\n%s", output)
+	}
+	requireNoError(t, c.KillNodes(c.Nodes[2:]...))
+	c.Endpoints = c.Endpoints[:1]
+	shardCount := int(c.Config.Settings.ShardCount) + 1
+	c.waitUntil(func(ctx context.Context) error {
+		status, err := c.GetStatus(ctx)
+		if err == nil && len(status.ShardsNotServing) < shardCount {
+			err = fmt.Errorf("only shards %v do not serve", status.ShardsNotServing)
+		}
+		return err
+	})
+	if output := c.waitForCommand(0, "status"); !strings.Contains(output, "key count unknown") || strings.Contains(output, "margin:  none") {
+		t.Errorf("status states what it cannot know:\n%s", output)
+	}
+	if page := c.getPage("/"); strings.Count(page, ">state unknown<") != shardCount || !strings.Contains(page, `"keys">unknown`) || strings.Contains(page, "No vote table") {
+		t.Errorf("the page does not list the %d stopped shards, or states what it cannot know:\n%s", shardCount, page)
+	}
+}
+
+func TestPageExplainsANodeThatLostAllItsReplicas(t *testing.T) {
+	c, config := prepareCluster(t, 7, 5)
+	config.Settings.RebuildDelay = durationpb.New(time.Second)
+	c.startNodes(config)
+	requireNoError(t, c.KillNodes(c.Nodes[6]))
+	requireNoError(t, c.checkReplicas("n7", false))
+	if page := c.getPage("/?node=n7"); strings.Contains(page, "No vote table") || !strings.Contains(page, "n7 is down") {
+		t.Errorf("the page of n7 does not say why its votes moved:\n%s", page)
+	}
 }

@@ -5,63 +5,112 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"strings"
 
 	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
 
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
 	"bunting.example/wqkv/api/wqkv/v1/wqkvv1connect"
+	"bunting.example/wqkv/internal/clusterstatus"
 )
-
-const maxListedShards = 12
 
 func newStatusCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "status",
 		Short: "Show nodes, their health, and the shards that need attention",
+		Long: `Show nodes, their health, and the shards that need attention.
+
+--check is the gate for a restart or a wipe. It succeeds only if every shard serves, no node is
+still catching up, and every shard tolerates the loss of any one more node. With --without, it
+checks the loss of the named nodes instead, whether they are running or not.`,
 		Example: `  wqkv status
   wqkv status --shards --json
-  wqkv status --check > /dev/null && echo serving`,
+  wqkv status --check > /dev/null && echo "any one node can be restarted"
+  wqkv status --check --without n3 > /dev/null && echo "n3 can be wiped"`,
 		Args: cobra.NoArgs,
 	}
 	flags := addClientFlags(command)
-	request := &wqkvv1.GetClusterStatusRequest{}
-	command.Flags().BoolVar(&request.IncludeShards, "shards", false, "also show every shard's vote table")
-	isCheck := command.Flags().Bool("check", false, "exit with code 4 unless all shards are serving")
+	showsShards := command.Flags().Bool("shards", false, "also show every shard's vote table")
+	isCheck := command.Flags().Bool("check", false, "exit with code 4 unless a node can be stopped or wiped now")
+	stoppedNames := command.Flags().StringSlice("without", nil, "with --check: the `nodes` to stop or wipe, separated by commas")
 	command.RunE = func(command *cobra.Command, _ []string) error {
+		if command.Flags().Changed("without") && (!*isCheck || len(*stoppedNames) == 0) {
+			return newUsageError("--without requires --check and at least one node name")
+		}
+		request := &wqkvv1.GetClusterStatusRequest{IncludeShards: *showsShards || *isCheck}
 		status, err := callAdmin(command.Context(), flags, wqkvv1connect.AdminClient.GetClusterStatus, request)
 		if err != nil {
 			return err
 		}
-		if *isCheck && !status.GetAllShardsServing() {
-			return connect.NewError(connect.CodeUnavailable, fmt.Errorf("shards not serving: %s", formatShardList(status.GetShardsNotServing())))
+		slices.SortFunc(status.Nodes, clusterstatus.CompareNames)
+		if *isCheck {
+			if err := checkMaintenance(status, *stoppedNames); err != nil {
+				return err
+			}
 		}
-		// Shorter names first, so that n2 precedes n10.
-		slices.SortFunc(status.Nodes, func(a, b *wqkvv1.NodeSummary) int {
-			return cmp.Or(cmp.Compare(len(a.GetName()), len(b.GetName())), cmp.Compare(a.GetName(), b.GetName()))
-		})
+		if !*showsShards {
+			status.Shards = nil
+		}
 		return printResult(command, status, func(output io.Writer) { printClusterStatus(output, status) })
 	}
 	return command
 }
 
+func checkMaintenance(status *wqkvv1.ClusterStatus, stoppedNames []string) error {
+	for _, name := range stoppedNames {
+		if !slices.ContainsFunc(status.Nodes, func(node *wqkvv1.NodeSummary) bool { return node.Name == name }) {
+			return newUsageError("--without contains %q, which is not a node of the cluster", name)
+		}
+	}
+	if err := clusterstatus.CheckMaintenance(status, stoppedNames); err != nil {
+		return connect.NewError(connect.CodeUnavailable, err)
+	}
+	return nil
+}
+
 func printClusterStatus(output io.Writer, status *wqkvv1.ClusterStatus) {
-	fmt.Fprintf(output, "Cluster %s: %d nodes, %d data shards, %d replicas each, %d keys, map version %d\n\n", escapeText(status.GetClusterName()),
-		len(status.GetNodes()), status.GetSettings().GetShardCount(), status.GetSettings().GetReplicaCount(), status.GetKeyCount(), status.GetMapVersion())
+	keyCount := fmt.Sprintf("%d keys", status.GetKeyCount())
+	if clusterstatus.IsKeyCountPartial(status) {
+		keyCount = "key count unknown"
+	}
+	fmt.Fprintf(output, "Cluster %s: %d nodes, %d data shards, %d replicas each, %s, map version %d\n\n", escapeText(status.GetClusterName()),
+		len(status.GetNodes()), status.GetSettings().GetShardCount(), status.GetSettings().GetReplicaCount(), keyCount, status.GetMapVersion())
+	printNodeTable(output, status)
+	fmt.Fprintf(output, "\nShards not serving:\t%s\nShards below margin:\t%s\nShards moving:\t%s\n", clusterstatus.FormatShardList(status.GetShardsNotServing()),
+		clusterstatus.FormatShardList(status.GetShardsBelowMargin()), clusterstatus.FormatShardList(status.GetShardsMoving()))
+	for index, caveat := range clusterstatus.ListCaveats(status) {
+		if index == 0 {
+			fmt.Fprintln(output)
+		}
+		fmt.Fprintln(output, escapeMessage(caveat))
+	}
+	if len(status.GetShards()) > 0 {
+		printShardTable(output, status.GetShards())
+	}
+}
+
+func printNodeTable(output io.Writer, status *wqkvv1.ClusterStatus) {
+	lowerBoundPrefix := ""
+	if len(status.GetShardsWithoutReport()) > 0 {
+		lowerBoundPrefix = ">="
+	}
 	fmt.Fprintln(output, "NODE\tADDRESS\tZONE\tCELL\tHEALTH\tRTT\tFLUSH\tLEADERS\tREPLICAS\tVOTES\tNOTES")
 	for _, node := range status.GetNodes() {
-		fmt.Fprintf(output, "%s\t%s\t%s\t%d\t%s\t%s\t%s\t%d\t%d\t%d\t%s\n",
+		fmt.Fprintf(output, "%s\t%s\t%s\t%d\t%s\t%s\t%s\t%s\t%s\t%s\t%s\n",
 			escapeText(node.GetName()), escapeText(node.GetAddress()), escapeText(cmp.Or(node.GetZone(), "-")), node.GetCell(), node.GetHealth(),
-			formatLatency(node.GetRoundTripMs()), formatLatency(node.GetFlushMs()), node.GetLeaderCount(), node.GetReplicaCount(), node.GetVotes(), formatNodeNotes(node))
+			formatLatency(node.GetRoundTripMs()), formatLatency(node.GetFlushMs()), clusterstatus.FormatLeaderCount(status, node),
+			fmt.Sprint(lowerBoundPrefix, node.GetReplicaCount()), fmt.Sprint(lowerBoundPrefix, node.GetVotes()), escapeText(clusterstatus.DescribeNode(node)))
 	}
-	fmt.Fprintf(output, "\nShards not serving:\t%s\nShards below margin:\t%s\nShards moving:\t%s\n",
-		formatShardList(status.GetShardsNotServing()), formatShardList(status.GetShardsBelowMargin()), formatShardList(status.GetShardsMoving()))
-	if len(status.GetShards()) > 0 {
-		fmt.Fprintln(output, "\nSHARD\tEPOCH\tLEADER\tR\tW\tVOTES\tREASON")
-	}
-	for _, shard := range status.GetShards() {
-		fmt.Fprintf(output, "%d\t%d\t%s\t%d\t%d\t%s\t%s\n", shard.GetShard(), shard.GetEpoch(), escapeText(shard.GetLeader()),
+}
+
+func printShardTable(output io.Writer, shards []*wqkvv1.ShardStatus) {
+	fmt.Fprintln(output, "\nSHARD\tEPOCH\tLEADER\tR\tW\tVOTES\tREASON")
+	for _, shard := range shards {
+		if len(shard.GetMembers()) == 0 {
+			fmt.Fprintf(output, "%d\t?\t?\t?\t?\t?\tno replica answered\n", shard.GetShard())
+			continue
+		}
+		fmt.Fprintf(output, "%d\t%d\t%s\t%d\t%d\t%s\t%s\n", shard.GetShard(), shard.GetEpoch(), escapeText(cmp.Or(shard.GetLeader(), "?")),
 			shard.GetReadThreshold(), shard.GetWriteThreshold(), formatVotes(shard.GetMembers()), escapeText(shard.GetReason()))
 	}
 }
@@ -72,28 +121,4 @@ func formatLatency(milliseconds float64) string {
 		return "-"
 	}
 	return fmt.Sprintf("%.1fms", milliseconds)
-}
-
-func formatNodeNotes(node *wqkvv1.NodeSummary) string {
-	notes := []string{node.GetCause(), node.GetDiskError(), node.GetResourceLimit(), node.GetStatusError()}
-	if node.GetState() != "active" {
-		notes = slices.Insert(notes, 0, node.GetState())
-	}
-	if count := node.GetRecoveringCount(); count > 0 {
-		notes = append(notes, fmt.Sprintf("%d replicas recovering", count))
-	}
-	if count := node.GetLostStateCount(); count > 0 {
-		notes = append(notes, fmt.Sprintf("%d replicas with lost state", count))
-	}
-	return escapeText(strings.Join(slices.DeleteFunc(notes, func(note string) bool { return note == "" }), "; "))
-}
-
-func formatShardList(shards []uint32) string {
-	switch {
-	case len(shards) == 0:
-		return "none"
-	case len(shards) > maxListedShards:
-		return fmt.Sprintf("%d, the first being %v", len(shards), shards[:maxListedShards])
-	}
-	return fmt.Sprintf("%d %v", len(shards), shards)
 }

@@ -5,7 +5,9 @@ import (
 	"fmt"
 
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
+	"bunting.example/wqkv/internal/clusterstatus"
 	"bunting.example/wqkv/internal/engine"
+	"bunting.example/wqkv/internal/health"
 	"bunting.example/wqkv/internal/metrics"
 	"bunting.example/wqkv/internal/node"
 	"bunting.example/wqkv/internal/placement"
@@ -40,13 +42,13 @@ func (s *server) takeMetricsSnapshot(ctx context.Context) (snapshot *metrics.Sna
 
 // countLedShardsBelowMargin uses this node's own verdicts, as its planner does.
 func (s *server) countLedShardsBelowMargin(status *engine.Status, settings placement.Settings) int {
-	nodesByName := map[string]*wqkvv1.NodeSummary{}
+	isHealthy := map[string]bool{}
 	for _, peer := range status.Peers {
-		nodesByName[s.getNodeName(peer.Node)] = &wqkvv1.NodeSummary{Health: peer.Verdict.State.String()}
+		isHealthy[s.getNodeName(peer.Node)] = peer.Verdict.State == health.Healthy
 	}
 	count := 0
 	for _, shard := range status.Shards {
-		if shard.IsLeader && isBelowMargin(s.convertShardStatus(shard), settings, nodesByName) {
+		if shard.IsLeader && clusterstatus.IsBelowMargin(s.convertShardStatus(shard), settings, func(name string) bool { return isHealthy[name] }) {
 			count++
 		}
 	}
@@ -58,5 +60,5 @@ func (s *server) getStatusWithShards(ctx context.Context) (*wqkvv1.ClusterStatus
 	if clusterMap == nil {
 		return nil, node.ErrNotInitialized
 	}
-	return s.collectStatus(ctx, clusterMap).summarize(true), nil
+	return s.summarizeCluster(ctx, clusterMap, &wqkvv1.GetClusterStatusRequest{IncludeShards: true}), nil
 }

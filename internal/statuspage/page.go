@@ -16,6 +16,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
+	"bunting.example/wqkv/internal/clusterstatus"
 )
 
 var (
@@ -25,9 +26,10 @@ var (
 	styleSource string
 
 	pageTemplate = template.Must(template.New("page").Funcs(template.FuncMap{
-		"getStyle":      func() template.CSS { return template.CSS(styleSource) },
-		"formatLatency": formatLatency,
-		"formatCount":   func(count uint64) string { return humanize.Comma(int64(count)) },
+		"getStyle":          func() template.CSS { return template.CSS(styleSource) },
+		"formatLatency":     formatLatency,
+		"formatLeaderCount": clusterstatus.FormatLeaderCount,
+		"formatCount":       func(count uint64) string { return humanize.Comma(int64(count)) },
 	}).Parse(pageSource))
 
 	styleHash             = sha256.Sum256([]byte(styleSource))

@@ -2,13 +2,12 @@ package statuspage
 
 import (
 	"cmp"
-	"fmt"
 	"maps"
 	"regexp"
 	"slices"
-	"strings"
 
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
+	"bunting.example/wqkv/internal/clusterstatus"
 )
 
 const (
@@ -63,6 +62,10 @@ type clusterView struct {
 	*wqkvv1.ClusterStatus
 	CountByHealth map[string]int
 	MaxVotes      uint32
+	FaultyNodes   string
+	Caveats       []string
+	// UnknownTableCount counts the shards in view of which no replica answered.
+	UnknownTableCount int
 	// Cells is empty if Rows lists every node.
 	Cells   []cellView
 	Rows    limitedList[*nodeView]
@@ -75,6 +78,8 @@ type clusterView struct {
 
 func buildView(status *wqkvv1.ClusterStatus, selectedName string) *clusterView {
 	view := &clusterView{ClusterStatus: status, CountByHealth: map[string]int{}, MaxVotes: 1}
+	slices.SortFunc(status.Nodes, clusterstatus.CompareNames)
+	view.FaultyNodes, view.Caveats = clusterstatus.DescribeFaultyNodes(status), clusterstatus.ListCaveats(status)
 	var nodes []*nodeView
 	for _, summary := range status.Nodes {
 		node := buildNodeView(summary)
@@ -89,23 +94,33 @@ func buildView(status *wqkvv1.ClusterStatus, selectedName string) *clusterView {
 	if view.Selected != nil {
 		nodes = []*nodeView{view.Selected}
 		shards = filterShards(shards, func(shard *wqkvv1.ShardStatus) bool {
-			return slices.ContainsFunc(shard.Members, func(member *wqkvv1.Member) bool { return member.Node == selectedName })
+			// A node that has lost its replicas is in no vote table.
+			return clusterstatus.HasMember(shard, selectedName) || slices.Contains(shard.IntendedMembers, selectedName)
 		})
 		view.Tables = limitList(shards, maxListedShards)
 	} else {
-		view.Tables = limitList(filterShards(shards, func(shard *wqkvv1.ShardStatus) bool {
+		belowMargin := filterShards(shards, func(shard *wqkvv1.ShardStatus) bool {
 			_, isBelowMargin := slices.BinarySearch(status.ShardsBelowMargin, shard.Shard)
-			return isBelowMargin || !shard.Serving
-		}), maxReasonGroups)
+			return isBelowMargin && shard.Serving
+		})
+		stopped := filterShards(shards, func(shard *wqkvv1.ShardStatus) bool { return !shard.Serving })
+		view.Tables = limitList(append(stopped, belowMargin...), min(len(stopped)+maxReasonGroups, maxListedShards))
 	}
 	if len(nodes) > maxTableNodes {
 		view.Cells = groupByCell(nodes)
 		nodes = slices.DeleteFunc(nodes, func(node *nodeView) bool { return node.Severity == severityHealthy })
 		slices.SortStableFunc(nodes, func(a, b *nodeView) int { return cmp.Compare(b.Severity, a.Severity) })
 	}
+	view.UnknownTableCount = len(filterShards(shards, func(shard *wqkvv1.ShardStatus) bool { return len(shard.Members) == 0 }))
 	view.Rows = limitList(nodes, maxTableNodes)
 	view.Reasons = limitList(groupByReason(shards), maxReasonGroups)
 	return view
+}
+
+// IsUnknown reports whether the shard may serve among the nodes that did not answer.
+func (v *clusterView) IsUnknown(shard uint32) bool {
+	_, isFound := slices.BinarySearch(v.ShardsUnknown, shard)
+	return isFound
 }
 
 func filterShards(shards []*wqkvv1.ShardStatus, isKept func(*wqkvv1.ShardStatus) bool) []*wqkvv1.ShardStatus {
@@ -113,18 +128,11 @@ func filterShards(shards []*wqkvv1.ShardStatus, isKept func(*wqkvv1.ShardStatus)
 }
 
 func buildNodeView(summary *wqkvv1.NodeSummary) *nodeView {
-	notes := []string{summary.Cause, summary.DiskError, summary.ResourceLimit, summary.StatusError}
-	if summary.State != "active" {
-		notes = append(notes, summary.State)
-	}
-	if summary.RecoveringCount > 0 {
-		notes = append(notes, fmt.Sprintf("%d replicas recovering, %d with lost state", summary.RecoveringCount, summary.LostStateCount))
-	}
-	node := &nodeView{NodeSummary: summary, Notes: strings.Join(slices.DeleteFunc(notes, func(note string) bool { return note == "" }), "; ")}
+	node := &nodeView{NodeSummary: summary, Notes: clusterstatus.DescribeNode(summary)}
 	switch {
-	case summary.Health == "down":
+	case summary.Health == clusterstatus.Down:
 		node.Severity = severityDown
-	case summary.Health == "slow" || summary.Health == "limited":
+	case summary.Health != clusterstatus.Healthy:
 		node.Severity = severitySlow
 	case node.Notes != "":
 		node.Severity = severityNotice

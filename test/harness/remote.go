@@ -150,6 +150,9 @@ func (r *Remote) CompareDigests(ctx context.Context) error {
 			}
 		}
 		for _, shard := range status.Shards {
+			if !shard.Serving {
+				continue
+			}
 			var lag error
 			for _, member := range shard.Members {
 				if index := appliedIndexes[member.Node][shard.Shard]; index != shard.AppliedIndex {

@@ -487,8 +487,12 @@ type ShardStatus struct {
 	// While a change is joint: the table being replaced, whose threshold every quorum also needs.
 	PreviousMembers        []*Member `protobuf:"bytes,18,rep,name=previous_members,json=previousMembers,proto3" json:"previous_members,omitempty"`
 	PreviousWriteThreshold uint32    `protobuf:"varint,19,opt,name=previous_write_threshold,json=previousWriteThreshold,proto3" json:"previous_write_threshold,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// In a ClusterStatus: the node whose replica this is. Empty if no replica answered; the table is then unknown.
+	ReportedBy string `protobuf:"bytes,20,opt,name=reported_by,json=reportedBy,proto3" json:"reported_by,omitempty"`
+	// In a ClusterStatus: the nodes to which the cluster map assigns the shard.
+	IntendedMembers []string `protobuf:"bytes,21,rep,name=intended_members,json=intendedMembers,proto3" json:"intended_members,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ShardStatus) Reset() {
@@ -652,6 +656,20 @@ func (x *ShardStatus) GetPreviousWriteThreshold() uint32 {
 		return x.PreviousWriteThreshold
 	}
 	return 0
+}
+
+func (x *ShardStatus) GetReportedBy() string {
+	if x != nil {
+		return x.ReportedBy
+	}
+	return ""
+}
+
+func (x *ShardStatus) GetIntendedMembers() []string {
+	if x != nil {
+		return x.IntendedMembers
+	}
+	return nil
 }
 
 type PeerHealth struct {
@@ -977,6 +995,7 @@ type NodeSummary struct {
 	// active or draining.
 	State string `protobuf:"bytes,7,opt,name=state,proto3" json:"state,omitempty"`
 	// healthy, limited, slow or down: the median verdict of the node's peers.
+	// unknown if the node did not answer and that verdict is healthy or missing.
 	Health string `protobuf:"bytes,8,opt,name=health,proto3" json:"health,omitempty"`
 	Cause  string `protobuf:"bytes,9,opt,name=cause,proto3" json:"cause,omitempty"`
 	// Medians over the node's peers.
@@ -991,7 +1010,11 @@ type NodeSummary struct {
 	DiskError       string `protobuf:"bytes,17,opt,name=disk_error,json=diskError,proto3" json:"disk_error,omitempty"`
 	ResourceLimit   string `protobuf:"bytes,18,opt,name=resource_limit,json=resourceLimit,proto3" json:"resource_limit,omitempty"`
 	// Why the node's own status is missing. Empty if it answered.
-	StatusError   string `protobuf:"bytes,19,opt,name=status_error,json=statusError,proto3" json:"status_error,omitempty"`
+	StatusError string `protobuf:"bytes,19,opt,name=status_error,json=statusError,proto3" json:"status_error,omitempty"`
+	// How many more vote tables name the node than it has replicas, as after a wipe.
+	MissingCount uint32 `protobuf:"varint,20,opt,name=missing_count,json=missingCount,proto3" json:"missing_count,omitempty"`
+	// The version of the node's cluster map. Zero if it did not answer.
+	MapVersion    uint64 `protobuf:"varint,21,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1159,6 +1182,20 @@ func (x *NodeSummary) GetStatusError() string {
 	return ""
 }
 
+func (x *NodeSummary) GetMissingCount() uint32 {
+	if x != nil {
+		return x.MissingCount
+	}
+	return 0
+}
+
+func (x *NodeSummary) GetMapVersion() uint64 {
+	if x != nil {
+		return x.MapVersion
+	}
+	return 0
+}
+
 type ClusterStatus struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	ClusterName string                 `protobuf:"bytes,1,opt,name=cluster_name,json=clusterName,proto3" json:"cluster_name,omitempty"`
@@ -1168,18 +1205,26 @@ type ClusterStatus struct {
 	// Removed nodes are omitted.
 	Nodes []*NodeSummary `protobuf:"bytes,5,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	// Every shard, the system shard included, has a leader that reaches a write quorum.
-	AllShardsServing bool     `protobuf:"varint,6,opt,name=all_shards_serving,json=allShardsServing,proto3" json:"all_shards_serving,omitempty"`
+	AllShardsServing bool `protobuf:"varint,6,opt,name=all_shards_serving,json=allShardsServing,proto3" json:"all_shards_serving,omitempty"`
+	// Shards for which no such leader answered.
 	ShardsNotServing []uint32 `protobuf:"varint,7,rep,packed,name=shards_not_serving,json=shardsNotServing,proto3" json:"shards_not_serving,omitempty"`
-	// Shards whose healthy voters tolerate fewer further failures than the failure margin.
+	// Shards whose healthy, caught-up voters tolerate fewer further failures than the failure margin.
 	ShardsBelowMargin []uint32 `protobuf:"varint,8,rep,packed,name=shards_below_margin,json=shardsBelowMargin,proto3" json:"shards_below_margin,omitempty"`
 	// Shards whose members are still to change. A substitute for an unhealthy node is no move.
 	ShardsMoving []uint32 `protobuf:"varint,9,rep,packed,name=shards_moving,json=shardsMoving,proto3" json:"shards_moving,omitempty"`
-	// Keys in the data shards whose leader answered.
+	// Keys in the data shards that serve.
 	KeyCount uint64 `protobuf:"varint,10,opt,name=key_count,json=keyCount,proto3" json:"key_count,omitempty"`
-	// With include_shards: the leaders' views, in shard order.
-	Shards        []*ShardStatus `protobuf:"bytes,11,rep,name=shards,proto3" json:"shards,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// With include_shards: one entry per shard, in shard order. For a shard that does not
+	// serve it is the newest table that a replica reported, without leader and key_count.
+	Shards []*ShardStatus `protobuf:"bytes,11,rep,name=shards,proto3" json:"shards,omitempty"`
+	// A data shard does not serve, so key_count is only a lower bound.
+	KeyCountIsPartial bool `protobuf:"varint,12,opt,name=key_count_is_partial,json=keyCountIsPartial,proto3" json:"key_count_is_partial,omitempty"`
+	// The shards_not_serving that may serve among the nodes that did not answer.
+	ShardsUnknown []uint32 `protobuf:"varint,13,rep,packed,name=shards_unknown,json=shardsUnknown,proto3" json:"shards_unknown,omitempty"`
+	// The shards_unknown of which no replica answered. The nodes' replica_count and votes omit them.
+	ShardsWithoutReport []uint32 `protobuf:"varint,14,rep,packed,name=shards_without_report,json=shardsWithoutReport,proto3" json:"shards_without_report,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ClusterStatus) Reset() {
@@ -1285,6 +1330,27 @@ func (x *ClusterStatus) GetKeyCount() uint64 {
 func (x *ClusterStatus) GetShards() []*ShardStatus {
 	if x != nil {
 		return x.Shards
+	}
+	return nil
+}
+
+func (x *ClusterStatus) GetKeyCountIsPartial() bool {
+	if x != nil {
+		return x.KeyCountIsPartial
+	}
+	return false
+}
+
+func (x *ClusterStatus) GetShardsUnknown() []uint32 {
+	if x != nil {
+		return x.ShardsUnknown
+	}
+	return nil
+}
+
+func (x *ClusterStatus) GetShardsWithoutReport() []uint32 {
+	if x != nil {
+		return x.ShardsWithoutReport
 	}
 	return nil
 }
@@ -2337,7 +2403,7 @@ const file_wqkv_v1_admin_proto_rawDesc = "" +
 	"\aresumed\x18\x04 \x01(\bR\aresumed\"2\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
-	"\x05votes\x18\x02 \x01(\rR\x05votes\"\xf6\x04\n" +
+	"\x05votes\x18\x02 \x01(\rR\x05votes\"\xc2\x05\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +
@@ -2361,7 +2427,10 @@ const file_wqkv_v1_admin_proto_rawDesc = "" +
 	"lost_state\x18\x10 \x01(\bR\tlostState\x12\x14\n" +
 	"\x05ready\x18\x11 \x03(\tR\x05ready\x12:\n" +
 	"\x10previous_members\x18\x12 \x03(\v2\x0f.wqkv.v1.MemberR\x0fpreviousMembers\x128\n" +
-	"\x18previous_write_threshold\x18\x13 \x01(\rR\x16previousWriteThreshold\"\xab\x01\n" +
+	"\x18previous_write_threshold\x18\x13 \x01(\rR\x16previousWriteThreshold\x12\x1f\n" +
+	"\vreported_by\x18\x14 \x01(\tR\n" +
+	"reportedBy\x12)\n" +
+	"\x10intended_members\x18\x15 \x03(\tR\x0fintendedMembers\"\xab\x01\n" +
 	"\n" +
 	"PeerHealth\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x16\n" +
@@ -2392,7 +2461,7 @@ const file_wqkv_v1_admin_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"@\n" +
 	"\x17GetClusterStatusRequest\x12%\n" +
-	"\x0einclude_shards\x18\x01 \x01(\bR\rincludeShards\"\xb8\x04\n" +
+	"\x0einclude_shards\x18\x01 \x01(\bR\rincludeShards\"\xfe\x04\n" +
 	"\vNodeSummary\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -2414,7 +2483,10 @@ const file_wqkv_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"disk_error\x18\x11 \x01(\tR\tdiskError\x12%\n" +
 	"\x0eresource_limit\x18\x12 \x01(\tR\rresourceLimit\x12!\n" +
-	"\fstatus_error\x18\x13 \x01(\tR\vstatusError\"\xd0\x03\n" +
+	"\fstatus_error\x18\x13 \x01(\tR\vstatusError\x12#\n" +
+	"\rmissing_count\x18\x14 \x01(\rR\fmissingCount\x12\x1f\n" +
+	"\vmap_version\x18\x15 \x01(\x04R\n" +
+	"mapVersion\"\xdc\x04\n" +
 	"\rClusterStatus\x12!\n" +
 	"\fcluster_name\x18\x01 \x01(\tR\vclusterName\x12\x1d\n" +
 	"\n" +
@@ -2429,7 +2501,10 @@ const file_wqkv_v1_admin_proto_rawDesc = "" +
 	"\rshards_moving\x18\t \x03(\rR\fshardsMoving\x12\x1b\n" +
 	"\tkey_count\x18\n" +
 	" \x01(\x04R\bkeyCount\x12,\n" +
-	"\x06shards\x18\v \x03(\v2\x14.wqkv.v1.ShardStatusR\x06shards\"^\n" +
+	"\x06shards\x18\v \x03(\v2\x14.wqkv.v1.ShardStatusR\x06shards\x12/\n" +
+	"\x14key_count_is_partial\x18\f \x01(\bR\x11keyCountIsPartial\x12%\n" +
+	"\x0eshards_unknown\x18\r \x03(\rR\rshardsUnknown\x122\n" +
+	"\x15shards_without_report\x18\x0e \x03(\rR\x13shardsWithoutReport\"^\n" +
 	"\x10ShowShardRequest\x12\x12\n" +
 	"\x03key\x18\x01 \x01(\tH\x00R\x03key\x12\x16\n" +
 	"\x05shard\x18\x02 \x01(\rH\x00R\x05shard\x12\x14\n" +

@@ -1,0 +1,97 @@
+package clusterstatus
+
+import (
+	"cmp"
+	"fmt"
+	"strings"
+
+	"github.com/dustin/go-humanize"
+
+	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
+)
+
+const (
+	maxListedShards = 12
+	maxNamedNodes   = 8
+)
+
+// FormatShardList returns the count and the first shards of a list.
+func FormatShardList(shards []uint32) string {
+	switch {
+	case len(shards) == 0:
+		return "none"
+	case len(shards) > maxListedShards:
+		return fmt.Sprintf("%d, the first being %v", len(shards), shards[:maxListedShards])
+	}
+	return fmt.Sprintf("%d %v", len(shards), shards)
+}
+
+// CompareNames orders shorter node names first, so that n2 precedes n10.
+func CompareNames(a, b *wqkvv1.NodeSummary) int {
+	return cmp.Or(cmp.Compare(len(a.Name), len(b.Name)), cmp.Compare(a.Name, b.Name))
+}
+
+// DescribeFaultyNodes names the nodes that are not healthy, the worst first, or returns "".
+func DescribeFaultyNodes(status *wqkvv1.ClusterStatus) string {
+	var clauses []string
+	for _, health := range []string{Down, Unknown, Slow, Limited} {
+		var names []string
+		for _, node := range status.Nodes {
+			if node.Health == health {
+				names = append(names, node.Name)
+			}
+		}
+		if len(names) > 0 {
+			clauses = append(clauses, health+": "+joinNames(names))
+		}
+	}
+	return strings.Join(clauses, "; ")
+}
+
+func joinNames(names []string) string {
+	if len(names) > maxNamedNodes {
+		return fmt.Sprintf("%s and %d more", strings.Join(names[:maxNamedNodes], ", "), len(names)-maxNamedNodes)
+	}
+	return strings.Join(names, ", ")
+}
+
+// IsKeyCountPartial also serves for the status of a node with protocol version 1, which lacks KeyCountIsPartial.
+func IsKeyCountPartial(status *wqkvv1.ClusterStatus) bool {
+	// The system shard, number 0, holds no keys.
+	shards := status.ShardsNotServing
+	return len(shards) > 0 && shards[len(shards)-1] > 0
+}
+
+// FormatLeaderCount returns "?" for a silent node that may lead one of the shards in an unknown state.
+func FormatLeaderCount(status *wqkvv1.ClusterStatus, node *wqkvv1.NodeSummary) string {
+	if node.StatusError != "" && len(status.ShardsUnknown) > 0 {
+		return "?"
+	}
+	return fmt.Sprint(node.LeaderCount)
+}
+
+// ListCaveats explains which parts of status are unknown.
+func ListCaveats(status *wqkvv1.ClusterStatus) (caveats []string) {
+	answerCount := 0
+	for _, node := range status.Nodes {
+		if node.StatusError == "" {
+			answerCount++
+		}
+		if node.MapVersion > status.MapVersion && len(caveats) == 0 {
+			caveats = append(caveats, fmt.Sprintf("This status uses cluster map version %d, but node %s has version %d.", status.MapVersion, node.Name, node.MapVersion))
+		}
+	}
+	if 2*answerCount <= len(status.Nodes) {
+		caveats = append(caveats, fmt.Sprintf("Only %d of %d nodes answered. The node that was asked may be cut off from the others: ask one of them too.", answerCount, len(status.Nodes)))
+	}
+	if count := len(status.ShardsUnknown); count > 0 {
+		caveats = append(caveats, fmt.Sprintf("Of the shards listed as not serving, %d are in an unknown state: they may serve among the nodes that did not answer.", count))
+	}
+	if count := len(status.ShardsWithoutReport); count > 0 {
+		caveats = append(caveats, fmt.Sprintf("No replica reported the vote tables of %d shards, so the nodes' replica and vote counts omit them.", count))
+	}
+	if IsKeyCountPartial(status) {
+		caveats = append(caveats, fmt.Sprintf("The number of keys is unknown. The shards that serve have %s.", humanize.Comma(int64(status.KeyCount))))
+	}
+	return caveats
+}
