@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"bunting.example/wqkv/internal/command"
+	"bunting.example/wqkv/internal/identity"
 	"bunting.example/wqkv/internal/router"
 	"bunting.example/wqkv/internal/transport"
 )
@@ -34,6 +35,9 @@ const (
 type Config struct {
 	// Endpoints lists some nodes, as URLs or host:port. The client learns the rest from them.
 	Endpoints []string
+	// ClusterID, if set, is the only cluster that New accepts; `wqkv status` shows it. By default New takes the cluster
+	// that the endpoints agree on. Either way the Client then uses no node of any other cluster.
+	ClusterID string
 	// TLS configures TLS. If it is nil, https endpoints use the system roots and others use no TLS.
 	TLS *tls.Config
 	// Timeout limits a call whose context has no deadline, and every asynchronous call. Default: 5 s.
@@ -68,12 +72,17 @@ func New(ctx context.Context, config Config) (*Client, error) {
 		message := fmt.Sprintf("Config.Timeout is %v and Config.MaxInFlight is %d; neither may be negative", config.Timeout, config.MaxInFlight)
 		return nil, &Error{Class: ErrInvalidArgument, Message: message}
 	}
+	clusterID, err := identity.ParseClusterID(config.ClusterID)
+	if err != nil {
+		return nil, &Error{Class: ErrInvalidArgument, Message: "Config.ClusterID: " + err.Error()}
+	}
 	if config.Timeout == 0 {
 		config.Timeout = router.DefaultTimeout
 	}
 	c := &Client{
 		router: router.New(router.Config{
 			Endpoints:      config.Endpoints,
+			ClusterID:      clusterID,
 			Dialer:         transport.Dialer{TLS: config.TLS},
 			Timeout:        config.Timeout,
 			MaxInFlight:    config.MaxInFlight,

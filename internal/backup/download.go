@@ -16,6 +16,7 @@ import (
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
 	"bunting.example/wqkv/api/wqkv/v1/wqkvv1connect"
 	"bunting.example/wqkv/internal/bulk"
+	"bunting.example/wqkv/internal/identity"
 	"bunting.example/wqkv/internal/placement"
 	"bunting.example/wqkv/internal/quorum"
 	"bunting.example/wqkv/internal/timeutil"
@@ -33,8 +34,8 @@ const (
 // Source is the cluster to back up.
 type Source struct {
 	Map *placement.Map
-	// BuildClient returns the admin client of the node at address.
-	BuildClient func(address string) wqkvv1connect.AdminClient
+	// BuildClient returns the admin client of target.
+	BuildClient func(target identity.Target) wqkvv1connect.AdminClient
 	// RetryTimeout is how long a shard is retried after its first failure.
 	RetryTimeout time.Duration
 }
@@ -84,7 +85,7 @@ func (d *downloader) streamShard(ctx context.Context, node *placement.Node, shar
 	})
 	defer idleTimer.Stop()
 	receivedAt, longestWait := time.Now(), time.Duration(0)
-	stream, err := d.source.BuildClient(node.Address).ExportShard(ctx, connect.NewRequest(&wqkvv1.ExportShardRequest{Shard: uint32(shard)}))
+	stream, err := d.source.BuildClient(identity.NewTarget(d.source.Map, node)).ExportShard(ctx, connect.NewRequest(&wqkvv1.ExportShardRequest{Shard: uint32(shard)}))
 	if err != nil {
 		return cmp.Or(context.Cause(ctx), err)
 	}

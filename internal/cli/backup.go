@@ -4,12 +4,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
-	"bunting.example/wqkv/api/wqkv/v1/wqkvv1connect"
 	"bunting.example/wqkv/internal/backup"
 	"bunting.example/wqkv/internal/bulk"
 )
@@ -46,12 +44,8 @@ but different shards at different instants, so it can hold one half of a concurr
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		progress := newPhaseProgress(command)
 		defer progress.endLine()
-		scheme, _, _ := strings.Cut(flags.endpoints[0], "://")
 		return flags.runOnCluster(command.Context(), func(cluster bulk.Cluster) error {
-			source := backup.Source{Map: cluster.Router.GetMap(), RetryTimeout: flags.retryTimeout}
-			source.BuildClient = func(address string) wqkvv1connect.AdminClient {
-				return wqkvv1connect.NewAdminClient(flags.httpClient, scheme+"://"+address)
-			}
+			source := backup.Source{Map: cluster.Router.GetMap(), BuildClient: flags.buildAdminClient, RetryTimeout: flags.retryTimeout}
 			manifest, err := backup.Create(command.Context(), source, arguments[0], progress.reportProgress)
 			if err != nil {
 				return fmt.Errorf("no backup was made: %w", err)

@@ -39,7 +39,7 @@ func (f *bulkFlags) addMaxInFlightFlag(command *cobra.Command) {
 
 // runOnCluster connects to the cluster and calls run.
 func (f *bulkFlags) runOnCluster(ctx context.Context, run func(bulk.Cluster) error) error {
-	connection := router.New(router.Config{Endpoints: f.endpoints, Dialer: transport.Dialer{TLS: f.tlsConfig}, Timeout: f.timeout})
+	connection := router.New(router.Config{Endpoints: f.endpoints, ClusterID: f.getClusterID(), Dialer: transport.Dialer{TLS: f.tlsConfig}, Timeout: f.timeout})
 	defer connection.Close()
 	loadContext, cancel := context.WithTimeout(ctx, f.timeout)
 	defer cancel()

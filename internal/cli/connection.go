@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -18,7 +19,9 @@ import (
 	"bunting.example/wqkv/api/wqkv/v1/wqkvv1connect"
 	"bunting.example/wqkv/client"
 	"bunting.example/wqkv/internal/devcluster"
+	"bunting.example/wqkv/internal/identity"
 	"bunting.example/wqkv/internal/security"
+	"bunting.example/wqkv/internal/transport"
 )
 
 const defaultClientTimeout = 10 * time.Second
@@ -29,6 +32,8 @@ type clientFlags struct {
 	timeout    time.Duration
 	tlsConfig  *tls.Config // nil: no TLS
 	httpClient *http.Client
+	// clusterID is --cluster-id, or else that of the first admin call, so that a command stays with one cluster.
+	clusterID atomic.Uint64
 }
 
 // addClientFlags adds the connection flags to command, and sets its PreRunE.
@@ -38,12 +43,18 @@ func addClientFlags(command *cobra.Command) *clientFlags {
 	flags := pflag.NewFlagSet("", pflag.ContinueOnError)
 	flags.StringSliceVar(&f.endpoints, "endpoints", nil, "`URLs` of one or more nodes (default: the local dev cluster)")
 	flags.DurationVar(&f.timeout, "timeout", defaultClientTimeout, "timeout of each request")
+	clusterID := flags.String("cluster-id", "", "refuse every cluster but the one with this `ID`, as 'wqkv status' shows it")
 	addTLSFlags(flags, &files)
 	command.Flags().AddFlagSet(flags)
 	command.PreRunE = func(*cobra.Command, []string) (err error) {
 		if err := loadUnsetFlags(flags); err != nil {
 			return err
 		}
+		parsedID, err := identity.ParseClusterID(*clusterID)
+		if err != nil {
+			return newUsageError("--cluster-id: %v", err)
+		}
+		f.clusterID.Store(uint64(parsedID))
 		if f.timeout <= 0 {
 			return newUsageError("--timeout is %v, expected a positive duration", f.timeout)
 		}
@@ -66,12 +77,20 @@ func addClientFlags(command *cobra.Command) *clientFlags {
 	return f
 }
 
+func (f *clientFlags) getScheme() string {
+	if f.tlsConfig != nil {
+		return "https"
+	}
+	return "http"
+}
+
+func (f *clientFlags) getClusterID() identity.ClusterID {
+	return identity.ClusterID(f.clusterID.Load())
+}
+
 // normalizeEndpoints converts URLs and host:port addresses to URLs whose scheme matches the TLS flags.
 func (f *clientFlags) normalizeEndpoints(endpoints []string) ([]string, error) {
-	scheme := "http"
-	if f.tlsConfig != nil {
-		scheme = "https"
-	}
+	scheme := f.getScheme()
 	urls := make([]string, len(endpoints))
 	for index, endpoint := range endpoints {
 		if !strings.Contains(endpoint, "://") {
@@ -91,7 +110,11 @@ func (f *clientFlags) normalizeEndpoints(endpoints []string) ([]string, error) {
 
 // buildClientConfig returns the settings of a data client.
 func (f *clientFlags) buildClientConfig() client.Config {
-	return client.Config{Endpoints: f.endpoints, TLS: f.tlsConfig, Timeout: f.timeout}
+	config := client.Config{Endpoints: f.endpoints, TLS: f.tlsConfig, Timeout: f.timeout}
+	if id := f.getClusterID(); id != 0 {
+		config.ClusterID = id.String()
+	}
+	return config
 }
 
 // openClient returns a data client, which the caller closes.
@@ -101,20 +124,43 @@ func (f *clientFlags) openClient(ctx context.Context) (*client.Client, error) {
 	return client.New(ctx, f.buildClientConfig())
 }
 
-// openAdmin returns an admin client of the endpoint that answers first, so that a slow or
-// dead node does not delay a command. A node that is in a cluster is preferred to an empty one.
+// buildAdminClient returns a client that only target answers.
+func (f *clientFlags) buildAdminClient(target identity.Target) wqkvv1connect.AdminClient {
+	httpClient := identity.HTTPClient{Target: target, Client: f.httpClient, Dialer: transport.Dialer{TLS: f.tlsConfig}}
+	return wqkvv1connect.NewAdminClient(httpClient, f.getScheme()+"://"+target.Address)
+}
+
+// openAdmin returns an admin client of a fast endpoint in the cluster that the endpoints select.
 func (f *clientFlags) openAdmin(ctx context.Context) (wqkvv1connect.AdminClient, error) {
 	ctx, cancel := context.WithTimeout(ctx, f.timeout)
 	defer cancel()
+	addresses, err := f.parseNodeAddresses(f.endpoints)
+	if err != nil {
+		return nil, err
+	}
+	source, err := identity.DiscoverCluster(ctx, transport.Dialer{TLS: f.tlsConfig}, addresses, f.getClusterID())
+	switch {
+	case errors.Is(err, identity.ErrSeveralClusters):
+		return nil, usageError{err}
+	case err != nil:
+		return f.probeEndpoints(ctx, addresses)
+	}
+	f.clusterID.Store(source.Map.ClusterID)
+	return f.buildAdminClient(source.GetTarget()), nil
+}
+
+// probeEndpoints is for endpoints that serve no map: they are empty, or the role may only read status.
+// It returns the first that answers, and prefers a node that is in a cluster to an empty one.
+func (f *clientFlags) probeEndpoints(ctx context.Context, addresses []string) (wqkvv1connect.AdminClient, error) {
 	type probeResult struct {
 		admin         wqkvv1connect.AdminClient
 		isInitialized bool
 		err           error
 	}
 	results := make(chan probeResult, len(f.endpoints))
-	for _, endpoint := range f.endpoints {
+	for _, address := range addresses {
 		go func() {
-			admin := wqkvv1connect.NewAdminClient(f.httpClient, endpoint)
+			admin := f.buildAdminClient(identity.Target{Identity: identity.Identity{ClusterID: f.getClusterID()}, Address: address})
 			info, err := admin.GetNodeInfo(ctx, connect.NewRequest(&wqkvv1.GetNodeInfoRequest{}))
 			results <- probeResult{admin, err == nil && info.Msg.GetInitialized(), err}
 		}()

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"bunting.example/wqkv/internal/engine"
+	"bunting.example/wqkv/internal/identity"
 	"bunting.example/wqkv/internal/placement"
 	"bunting.example/wqkv/internal/protocol"
 	"bunting.example/wqkv/internal/quorum"
@@ -41,7 +42,7 @@ type encodedMap struct {
 func newEncodedMap(decoded *placement.Map) *encodedMap {
 	result := &encodedMap{decoded: decoded}
 	for version := protocol.Version1; version <= protocol.Latest; version++ {
-		result.encodings[version] = sync.OnceValue(func() []byte { return decoded.EncodeFor(version) })
+		result.encodings[version] = sync.OnceValue(func() []byte { return identity.EncodeClientMap(decoded, version) })
 	}
 	return result
 }
@@ -51,6 +52,8 @@ type mapState struct {
 	current    atomic.Pointer[encodedMap]
 	adoptMutex sync.Mutex
 	fetching   atomic.Bool
+	// requiredVersion is the protocol.Version of the store's binding.
+	requiredVersion atomic.Uint32
 }
 
 // ClusterMap returns the newest map that the node has saved, or nil before init.
@@ -59,6 +62,15 @@ func (n *Node) ClusterMap() *placement.Map {
 		return current.decoded
 	}
 	return nil
+}
+
+// GetIdentity returns the node's name and, once it has a map, its cluster ID.
+func (n *Node) GetIdentity() identity.Identity {
+	own := identity.Identity{NodeName: n.config.Name}
+	if clusterMap := n.ClusterMap(); clusterMap != nil {
+		own.ClusterID = identity.ClusterID(clusterMap.ClusterID)
+	}
+	return own
 }
 
 // AdoptMap saves next, uses it, and waits for the flush of any shards that it creates.
@@ -74,11 +86,14 @@ func (n *Node) AdoptMap(next *placement.Map) error {
 	case next.ClusterName != n.config.ClusterName:
 		return fmt.Errorf("%w: its cluster name is %q, expected %q", errForeignMap, next.ClusterName, n.config.ClusterName)
 	case current != nil && next.ClusterID != current.ClusterID:
-		return fmt.Errorf("%w: its cluster ID is %x, expected %x", errForeignMap, next.ClusterID, current.ClusterID)
+		return fmt.Errorf("%w: its cluster ID is %016x, expected %016x", errForeignMap, next.ClusterID, current.ClusterID)
 	case current != nil && next.Version <= current.Version:
 		return nil
 	case next.FindNode(n.id) == nil:
 		return fmt.Errorf("%w: version %d has no node %q", errForeignMap, next.Version, n.config.Name)
+	}
+	if err := n.bindStore(next.ClusterID, next.ProtocolVersion); err != nil {
+		return err
 	}
 	adopted := newEncodedMap(next)
 	if err := n.store.SaveClusterMap(adopted.encodings[protocol.Latest]()); err != nil {
@@ -101,7 +116,7 @@ func (n *Node) loadMap() (*encodedMap, error) {
 	if err != nil {
 		return nil, fmt.Errorf("decode the cluster map in %s: %w", n.config.DataDirectory, err)
 	}
-	return newEncodedMap(decoded), nil
+	return newEncodedMap(decoded), n.bindStore(decoded.ClusterID, decoded.ProtocolVersion)
 }
 
 // installMap runs on the event loop, so no request that was checked against next precedes SetMap.

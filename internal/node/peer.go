@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -11,6 +12,7 @@ import (
 
 	"bunting.example/wqkv/internal/placement"
 	"bunting.example/wqkv/internal/poll"
+	"bunting.example/wqkv/internal/protocol"
 	"bunting.example/wqkv/internal/quorum"
 	"bunting.example/wqkv/internal/transport"
 )
@@ -43,12 +45,12 @@ type peerIdentity struct {
 }
 
 func (n *Node) buildPeerHeader(to string) http.Header {
-	identity := peerIdentity{ClusterName: n.config.ClusterName, From: n.config.Name, To: to, BootID: n.bootID}
+	caller := peerIdentity{ClusterName: n.config.ClusterName, From: n.config.Name, To: to, BootID: n.bootID}
 	if clusterMap := n.ClusterMap(); clusterMap != nil {
-		identity.ClusterID, identity.MapVersion = clusterMap.ClusterID, clusterMap.Version
-		identity.Address = clusterMap.FindNode(n.id).Address
+		caller.ClusterID, caller.MapVersion = clusterMap.ClusterID, clusterMap.Version
+		caller.Address = clusterMap.FindNode(n.id).Address
 	}
-	encoded, _ := json.Marshal(identity) // strings and integers always encode
+	encoded, _ := json.Marshal(caller) // strings and integers always encode
 	return http.Header{identityHeader: {string(encoded)}}
 }
 
@@ -87,6 +89,10 @@ func (n *Node) dialPeer(ctx context.Context, id quorum.NodeID) (*transport.Conn,
 		conn.Close()
 		return nil, 0, fmt.Errorf("parse response header %s: %w", bootIDHeader, err)
 	}
+	if err := n.checkPeerVersion(conn.GetVersion()); err != nil {
+		conn.Close()
+		return nil, 0, err
+	}
 	conn.Attach(n.inbox.poller)
 	return conn, bootID, nil
 }
@@ -101,7 +107,7 @@ func (n *Node) PeerHandler() http.Handler {
 		}
 		from := placement.DeriveNodeID(caller.From)
 		n.config.Faults.BindPeer(request.RemoteAddr, from)
-		if err := n.admitPeer(caller, request.URL.Path == peerMapPath); err != nil {
+		if err := n.admitPeer(caller, transport.NegotiateVersion(request.Header), request.URL.Path == peerMapPath); err != nil {
 			n.logPeerError("refused a peer", caller.From, err)
 			http.Error(writer, err.Error(), http.StatusForbidden)
 			return
@@ -127,7 +133,27 @@ func (n *Node) PeerHandler() http.Handler {
 
 // admitPeer checks that caller is a member of this cluster and has reached the node that it
 // intended. If only the caller's newer map can tell, that map is adopted first.
-func (n *Node) admitPeer(caller peerIdentity, isMapRequest bool) error {
+func (n *Node) admitPeer(caller peerIdentity, version protocol.Version, isMapRequest bool) error {
+	if err := n.checkPeerIdentity(caller, isMapRequest); err != nil {
+		return err
+	}
+	current := n.ClusterMap()
+	source := &placement.Node{ID: placement.DeriveNodeID(caller.From), Name: caller.From, Address: caller.Address}
+	switch {
+	case isMapRequest || current != nil && caller.MapVersion <= current.Version:
+	case current != nil && current.FindNode(source.ID) != nil:
+		n.startMapFetch(source)
+	default:
+		if err := n.fetchMap(source); err != nil {
+			return fmt.Errorf("fetch cluster map version %d from the caller: %w", caller.MapVersion, err)
+		}
+	}
+	_, err := n.findPeer(source.ID)
+	// An empty node may have joined another cluster since the first check.
+	return cmp.Or(err, n.checkPeerIdentity(caller, isMapRequest), n.checkPeerVersion(version))
+}
+
+func (n *Node) checkPeerIdentity(caller peerIdentity, isMapRequest bool) error {
 	current := n.ClusterMap()
 	isJoining := isMapRequest && caller.MapVersion == 0
 	switch {
@@ -138,20 +164,9 @@ func (n *Node) admitPeer(caller peerIdentity, isMapRequest bool) error {
 	case caller.From == n.config.Name:
 		return fmt.Errorf("caller has this node's own name %q", caller.From)
 	case current != nil && !isJoining && caller.ClusterID != current.ClusterID:
-		return fmt.Errorf("caller's cluster ID is %x, but node %q belongs to %x", caller.ClusterID, n.config.Name, current.ClusterID)
+		return fmt.Errorf("caller's cluster ID is %016x, but node %q belongs to %016x", caller.ClusterID, n.config.Name, current.ClusterID)
 	}
-	source := &placement.Node{ID: placement.DeriveNodeID(caller.From), Name: caller.From, Address: caller.Address}
-	switch {
-	case isMapRequest || current != nil && caller.MapVersion <= current.Version:
-	case n.findNode(source.ID) != nil:
-		n.startMapFetch(source)
-	default:
-		if err := n.fetchMap(source); err != nil {
-			return fmt.Errorf("fetch cluster map version %d from the caller: %w", caller.MapVersion, err)
-		}
-	}
-	_, err := n.findPeer(source.ID)
-	return err
+	return nil
 }
 
 // trackHandler makes Close wait for handler, and refuses requests once Close has begun.

@@ -6,11 +6,11 @@ import (
 	"time"
 
 	"bunting.example/wqkv/internal/command"
+	"bunting.example/wqkv/internal/identity"
 	"bunting.example/wqkv/internal/placement"
 	"bunting.example/wqkv/internal/quorum"
 	"bunting.example/wqkv/internal/router"
 	"bunting.example/wqkv/internal/transport"
-	"bunting.example/wqkv/internal/wire"
 )
 
 const (
@@ -36,8 +36,7 @@ func (n *Node) dialSession(ctx context.Context, target *placement.Node) (*transp
 		n.startTask(func() { _ = n.serveSession(server, AccessAdmin) })
 		return client, nil
 	}
-	conn, _, err := n.getDialer(target.ID).Dial(ctx, target.Address, wire.SessionPath, http.Header{callerHeader: {n.config.Name}})
-	return conn, err
+	return identity.NewTarget(n.ClusterMap(), target).DialSession(ctx, n.getDialer(target.ID), http.Header{callerHeader: {n.config.Name}})
 }
 
 // relayRequest passes a checked request to the embedded router, whose result covers all

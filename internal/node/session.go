@@ -8,7 +8,9 @@ import (
 
 	"bunting.example/wqkv/internal/codec"
 	"bunting.example/wqkv/internal/command"
+	"bunting.example/wqkv/internal/identity"
 	"bunting.example/wqkv/internal/placement"
+	"bunting.example/wqkv/internal/protocol"
 	"bunting.example/wqkv/internal/transport"
 	"bunting.example/wqkv/internal/wire"
 )
@@ -63,7 +65,7 @@ func (n *Node) SessionHandler(getAccess func(*http.Request) Access) http.Handler
 		if caller := request.Header.Get(callerHeader); caller != "" {
 			n.config.Faults.BindPeer(request.RemoteAddr, placement.DeriveNodeID(caller))
 		}
-		conn, err := transport.Accept(writer, request, http.Header{wire.NodeHeader: {n.config.Name}})
+		conn, err := n.acceptSession(writer, request)
 		if err != nil {
 			return
 		}
@@ -72,6 +74,20 @@ func (n *Node) SessionHandler(getAccess func(*http.Request) Access) http.Handler
 			n.logger.Warn("closed a client connection after a malformed frame", "client", request.RemoteAddr, "error", err)
 		}
 	})
+}
+
+// acceptSession upgrades request and identifies this node to the client. If it fails, it has already answered.
+func (n *Node) acceptSession(writer http.ResponseWriter, request *http.Request) (*transport.Conn, error) {
+	own := n.GetIdentity()
+	if version := transport.NegotiateVersion(request.Header); version == protocol.Version1 {
+		// The embedded router of version 1 checks no name. After the raise it can only be another cluster's.
+		if err := n.checkPeerVersion(version); err != nil && request.Header.Get(callerHeader) != "" {
+			http.Error(writer, err.Error(), http.StatusUpgradeRequired)
+			return nil, err
+		}
+		own.NodeName = identity.GetVersion1SessionName(n.ClusterMap(), own.NodeName, request.Host)
+	}
+	return transport.Accept(writer, request, own.SetHeader(http.Header{}))
 }
 
 // serveSession answers requests until conn fails or the node closes.

@@ -1,13 +1,18 @@
 package placement
 
-import "bunting.example/wqkv/internal/codec"
+import (
+	"bunting.example/wqkv/internal/codec"
+	"bunting.example/wqkv/internal/protocol"
+)
 
 // The fields that protocol version 2 adds follow the encoding of version 1. A map at version 1
 // neither stores nor spreads them, so the zero value of each must mean the behavior of version 1.
 
 func (m *Map) appendVersion2Fields(dst []byte) []byte {
+	dst = append(dst, byte(m.InitialProtocolVersion))
 	return dst
 }
 
 func (m *Map) readVersion2Fields(reader *codec.Reader) {
+	m.InitialProtocolVersion = protocol.Version(reader.Byte())
 }

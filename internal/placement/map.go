@@ -55,6 +55,8 @@ type Map struct {
 	Version     uint64 // 1 at init
 	// ProtocolVersion is supported by every node. It never decreases.
 	ProtocolVersion protocol.Version
+	// InitialProtocolVersion is ProtocolVersion at init, or 0 if that was version 1.
+	InitialProtocolVersion protocol.Version
 	Settings
 	Nodes  []Node
 	Shards []Shard // indexed by ShardID; 0 is the system shard

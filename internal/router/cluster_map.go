@@ -14,19 +14,17 @@ import (
 	"time"
 
 	"bunting.example/wqkv/internal/command"
+	"bunting.example/wqkv/internal/identity"
 	"bunting.example/wqkv/internal/placement"
 	"bunting.example/wqkv/internal/router/core"
 	"bunting.example/wqkv/internal/transport"
-	"bunting.example/wqkv/internal/wire"
 )
 
 const (
 	// Routes are corrected by responses, so only an unknown node makes a map urgent.
 	urgentRefreshInterval     = 500 * time.Millisecond
 	backgroundRefreshInterval = 10 * time.Second
-	// fetchStagger is the head start of each source over the next one.
-	fetchStagger    = 100 * time.Millisecond
-	maxRefreshNodes = 3
+	maxRefreshNodes           = 3
 )
 
 // mapFetcher holds the map of a router that has no Config.GetMap.
@@ -101,62 +99,28 @@ func (r *Router) requestMapRefresh(minInterval time.Duration) *mapFetch {
 	return fetcher.running
 }
 
-// fetchMap adopts the first map that a source returns, unless it is older.
-// Sources start one after another, so a dead or slow one costs one fetchStagger.
+// fetchMap adopts the map that the sources return, unless it is older. The first map fixes the cluster.
 func (r *Router) fetchMap() *Error {
 	addresses, err := r.listMapSources()
 	if err != nil {
 		return &Error{Status: command.StatusInvalid, Message: err.Error()}
 	}
 	ctx, cancel := context.WithTimeout(r.ctx, max(r.config.Timeout, dialTimeout))
-	var requests sync.WaitGroup
-	defer requests.Wait()
 	defer cancel()
-	outcomes := make(chan error, len(addresses))
-	failure := &Error{Status: command.StatusUnavailable}
-	for startedCount, failedCount := 0, 0; failedCount < len(addresses); {
-		var stagger <-chan time.Time
-		if startedCount < len(addresses) {
-			address := addresses[startedCount]
-			requests.Go(func() { outcomes <- r.fetchMapFrom(ctx, address) })
-			startedCount++
-			stagger = time.After(fetchStagger)
-		}
-		select {
-		case <-stagger:
-		case err := <-outcomes:
-			if err == nil {
-				return nil
-			}
-			failedCount++
-			if failure.Status != command.StatusDenied {
-				failure.Message = fmt.Sprintf("fetch the cluster map (%d addresses tried): %v", len(addresses), err)
-			}
-			if isDenial(err) {
-				failure.Status = command.StatusDenied
-			}
-		}
+	current, clusterID := r.fetcher.current.Load(), r.config.ClusterID
+	if current != nil {
+		clusterID = identity.ClusterID(current.ClusterID)
 	}
-	return failure
-}
-
-func (r *Router) fetchMapFrom(ctx context.Context, address string) error {
-	encoded, err := r.config.Dialer.Fetch(ctx, address, transport.Request{Path: wire.MapPath}, wire.MaxMapBytes)
-	if err != nil {
-		return err
-	}
-	fetched, err := placement.Decode(encoded)
-	if err != nil {
-		return fmt.Errorf("cluster map from %s: %w", address, err)
-	}
-	r.fetcher.mutex.Lock()
-	defer r.fetcher.mutex.Unlock()
-	current := r.fetcher.current.Load()
-	if current != nil && (fetched.ClusterID != current.ClusterID || len(fetched.Shards) != len(current.Shards)) {
-		return fmt.Errorf("%s belongs to cluster %x; expected %x", address, fetched.ClusterID, current.ClusterID)
-	}
-	if current == nil || fetched.Version > current.Version {
-		r.fetcher.current.Store(fetched)
+	source, err := identity.DiscoverCluster(ctx, r.config.Dialer, addresses, clusterID)
+	switch {
+	case errors.Is(err, identity.ErrSeveralClusters):
+		return &Error{Status: command.StatusInvalid, Message: err.Error()}
+	case transport.IsDenial(err):
+		return &Error{Status: command.StatusDenied, Message: err.Error()}
+	case err != nil:
+		return &Error{Status: command.StatusUnavailable, Message: err.Error()}
+	case current == nil || source.Map.Version > current.Version && len(source.Map.Shards) == len(current.Shards):
+		r.fetcher.current.Store(source.Map)
 	}
 	return nil
 }

@@ -3,11 +3,12 @@ package router
 import (
 	"context"
 	"fmt"
+	"net/http"
 
+	"bunting.example/wqkv/internal/identity"
 	"bunting.example/wqkv/internal/placement"
 	"bunting.example/wqkv/internal/quorum"
 	"bunting.example/wqkv/internal/transport"
-	"bunting.example/wqkv/internal/wire"
 )
 
 // dialNode opens a framed connection to the node id, at its address in the current map.
@@ -25,13 +26,5 @@ func (r *Router) dialNode(id quorum.NodeID) (*transport.Conn, error) {
 	if r.config.Dial != nil {
 		return r.config.Dial(ctx, node)
 	}
-	stream, header, err := r.config.Dialer.Dial(ctx, node.Address, wire.SessionPath, nil)
-	if err != nil {
-		return nil, fmt.Errorf("connect to node %s: %w", node.Name, err)
-	}
-	if name := header.Get(wire.NodeHeader); name != node.Name {
-		stream.Close()
-		return nil, fmt.Errorf("address %s belongs to node %q; expected %q", node.Address, name, node.Name)
-	}
-	return stream, nil
+	return identity.NewTarget(r.GetMap(), node).DialSession(ctx, r.config.Dialer, http.Header{})
 }

@@ -33,7 +33,7 @@ func (r *Router) runSession(session *core.Session) {
 	if err != nil {
 		r.requestMapRefresh(backgroundRefreshInterval) // the address may have changed
 		// Config.Dial uses a node's credential: to that node's callers, a denial means that the shard is unavailable.
-		session.FailDial(err, r.config.Dial == nil && isDenial(err), r.now())
+		session.FailDial(err, r.config.Dial == nil && transport.IsDenial(err), r.now())
 		return
 	}
 	socket := &link{stream: stream, hasPending: make(chan struct{}, 1)}

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"bunting.example/wqkv/internal/identity"
 	"bunting.example/wqkv/internal/placement"
 	"bunting.example/wqkv/internal/router/core"
 	"bunting.example/wqkv/internal/transport"
@@ -22,6 +23,8 @@ const DefaultMaxInFlight = 1 << 17
 type Config struct {
 	// Endpoints are the nodes, as URLs or host:port, that serve the first cluster map.
 	Endpoints []string
+	// ClusterID, if set, is the only cluster whose map is accepted.
+	ClusterID identity.ClusterID
 	// Dialer contains the credentials for connections and map requests.
 	Dialer transport.Dialer
 	// Dial, if set, replaces Dialer for opening a session with a node.

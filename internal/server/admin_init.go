@@ -10,9 +10,8 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
+	"bunting.example/wqkv/internal/identity"
 	"bunting.example/wqkv/internal/placement"
-	"bunting.example/wqkv/internal/transport"
-	"bunting.example/wqkv/internal/wire"
 )
 
 // Init keeps no state of its own. A new map goes first to the node with the lowest
@@ -72,7 +71,7 @@ func (s *server) discoverNodes(ctx context.Context, addresses []string) ([]place
 		}
 	}
 	infos, callErrors := callEach(ctx, addresses, 3*queryTimeout, func(ctx context.Context, address string) (*wqkvv1.NodeInfo, error) {
-		response, err := s.buildClient(address).GetNodeInfo(ctx, connect.NewRequest(&wqkvv1.GetNodeInfoRequest{}))
+		response, err := s.buildClient(identity.Target{Address: address}).GetNodeInfo(ctx, connect.NewRequest(&wqkvv1.GetNodeInfoRequest{}))
 		if err != nil {
 			return nil, annotateError(err, address)
 		}
@@ -105,11 +104,11 @@ func (s *server) fetchExistingMap(ctx context.Context, nodes []placement.Node, i
 	}
 	ctx, cancel := context.WithTimeout(ctx, actionTimeout)
 	defer cancel()
-	encoded, err := s.dialer.Fetch(ctx, nodes[first].Address, transport.Request{Path: wire.MapPath}, wire.MaxMapBytes)
+	existing, err := identity.FetchMap(ctx, s.dialer, nodes[first].Address, identity.ClusterID(infos[first].ClusterId))
 	if err != nil {
 		return nil, annotateError(err, "fetch cluster map")
 	}
-	return placement.Decode(encoded)
+	return existing, nil
 }
 
 func buildInitialMap(clusterName string, settings *wqkvv1.ClusterSettings, nodes []placement.Node, defaultCellSize int) (*placement.Map, error) {
@@ -155,7 +154,9 @@ func convertSettings(clusterMap *placement.Map) *wqkvv1.ClusterSettings {
 func (s *server) pushMap(ctx context.Context, clusterMap *placement.Map, targets []placement.Node) error {
 	message := &wqkvv1.InstallMapRequest{EncodedMap: clusterMap.Encode()}
 	_, callErrors := callEach(ctx, targets, actionTimeout, func(ctx context.Context, target placement.Node) (struct{}, error) {
-		if _, err := s.buildClient(target.Address).InstallMap(ctx, connect.NewRequest(message)); err != nil {
+		// The target may be empty, so it has no cluster ID to check. It checks that of the map.
+		client := s.buildClient(identity.Target{Identity: identity.Identity{NodeName: target.Name}, Address: target.Address})
+		if _, err := client.InstallMap(ctx, connect.NewRequest(message)); err != nil {
 			return struct{}{}, annotateError(err, "node "+target.Name)
 		}
 		return struct{}{}, nil

@@ -9,6 +9,7 @@ import (
 
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
 	"bunting.example/wqkv/api/wqkv/v1/wqkvv1connect"
+	"bunting.example/wqkv/internal/identity"
 	"bunting.example/wqkv/internal/placement"
 	"bunting.example/wqkv/internal/quorum"
 	"bunting.example/wqkv/internal/timeutil"
@@ -31,7 +32,7 @@ func (s *server) findLeader(ctx context.Context, shard quorum.ShardID) (*wqkvv1.
 	addCandidate := func(candidate *placement.Node) {
 		if candidate != nil && candidate.State != placement.Removed && !polled[candidate.ID] {
 			polled[candidate.ID] = true
-			go s.pollReplica(ctx, candidate.Address, shard, reports)
+			go s.pollReplica(ctx, identity.NewTarget(clusterMap, candidate), shard, reports)
 		}
 	}
 	addCandidate(clusterMap.FindNodeByName(s.config.Name))
@@ -54,8 +55,8 @@ func (s *server) findLeader(ctx context.Context, shard quorum.ShardID) (*wqkvv1.
 }
 
 // pollReplica does not cancel a call when the search ends, because that would close its connection.
-func (s *server) pollReplica(ctx context.Context, address string, shard quorum.ShardID, reports chan<- *wqkvv1.ShardStatus) {
-	client := s.buildClient(address)
+func (s *server) pollReplica(ctx context.Context, target identity.Target, shard quorum.ShardID, reports chan<- *wqkvv1.ShardStatus) {
+	client := s.buildClient(target)
 	message := &wqkvv1.ShowShardRequest{Target: &wqkvv1.ShowShardRequest_Shard{Shard: uint32(shard)}, Local: true}
 	for polling := true; polling; polling = timeutil.Sleep(ctx, retryInterval) {
 		callContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), leaderSearchTimeout)
@@ -79,5 +80,5 @@ func (s *server) connectToLeader(ctx context.Context, shard quorum.ShardID) (wqk
 	if leader == nil {
 		return nil, newError(connect.CodeUnavailable, "leader %q of shard %d is not in this node's cluster map", status.Leader, shard)
 	}
-	return s.buildClient(leader.Address), nil
+	return s.buildClient(identity.NewTarget(s.node.ClusterMap(), leader)), nil
 }

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"bunting.example/wqkv/api/wqkv/v1/wqkvv1connect"
+	"bunting.example/wqkv/internal/identity"
 	"bunting.example/wqkv/internal/node"
 	"bunting.example/wqkv/internal/placement"
 	"bunting.example/wqkv/internal/quorum"
@@ -43,13 +44,14 @@ func newAdminClient(tlsConfig *tls.Config) *http.Client {
 	}
 }
 
-// buildClient returns an Admin client of the node at address (host:port).
-func (s *server) buildClient(address string) wqkvv1connect.AdminClient {
+// buildClient returns an Admin client that only target answers.
+func (s *server) buildClient(target identity.Target) wqkvv1connect.AdminClient {
 	scheme := "http://"
 	if s.config.TLS.IsSet() {
 		scheme = "https://"
 	}
-	return wqkvv1connect.NewAdminClient(s.adminClient, scheme+address, connect.WithReadMaxBytes(maxAdminResponseBytes))
+	httpClient := identity.HTTPClient{Target: target, Client: s.adminClient, Dialer: s.dialer}
+	return wqkvv1connect.NewAdminClient(httpClient, scheme+target.Address, connect.WithReadMaxBytes(maxAdminResponseBytes))
 }
 
 func (s *server) getMap() (*placement.Map, error) {
@@ -97,7 +99,7 @@ func forwardRequest[Request, Response any](ctx context.Context, s *server, name 
 	defer cancel()
 	forwarded := connect.NewRequest(request.Msg)
 	forwarded.Header().Set(forwardedHeader, s.config.Name)
-	response, err := method(s.buildClient(target.Address), ctx, forwarded)
+	response, err := method(s.buildClient(identity.NewTarget(clusterMap, target)), ctx, forwarded)
 	if err != nil {
 		return nil, annotateError(err, "node "+name)
 	}

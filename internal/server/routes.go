@@ -45,7 +45,7 @@ func (s *server) buildUnarySelector(service *dataService) h2server.UnarySelector
 			required = security.RoleRead
 		}
 		name, role := s.identifyCaller(request)
-		if role < required || s.checkBrowserRequest(request) != nil || s.admitConnection(request, name, role) != nil {
+		if role < required || s.checkBrowserRequest(request) != nil || s.checkTarget(request) != nil || s.admitConnection(request, name, role) != nil {
 			return nil
 		}
 		return handlers[request.RequestURI]
@@ -99,5 +99,5 @@ func (s *server) buildHandler(service *dataService) http.Handler {
 	route(security.RoleAdmin, http.HandlerFunc(pprof.Index), "/debug/pprof/")
 	route(security.RoleAdmin, http.HandlerFunc(pprof.Profile), "/debug/pprof/profile")
 	route(security.RoleAdmin, http.HandlerFunc(pprof.Trace), "/debug/pprof/trace")
-	return s.guardAgainstBrowsers(mux)
+	return s.guardAgainstBrowsers(s.requireTarget(mux))
 }

@@ -7,10 +7,14 @@ import (
 	"unsafe"
 
 	"github.com/zeebo/xxh3"
+
+	"bunting.example/wqkv/internal/protocol"
 )
 
 const (
-	formatVersion = 1
+	// formatVersion is written to segments and blobs. The manifest has the version of its Binding.
+	formatVersion    = 1
+	maxFormatVersion = uint32(protocol.Latest)
 
 	manifestMagic = "wqkv-man"
 	segmentMagic  = "wqkv-log"
@@ -38,8 +42,8 @@ func checkFileHeader(src []byte, magic string) error {
 	if len(src) < fileHeaderBytes || string(src[:8]) != magic || byteOrder.Uint32(src[12:]) != uint32(xxh3.Hash(src[:12])) {
 		return fmt.Errorf("%w: invalid file header", ErrCorrupt)
 	}
-	if version := byteOrder.Uint32(src[8:]); version > formatVersion {
-		return fmt.Errorf("%w: found version %d, this binary reads up to version %d; upgrade wqkv", ErrNewerFormat, version, formatVersion)
+	if version := byteOrder.Uint32(src[8:]); version > maxFormatVersion {
+		return fmt.Errorf("%w: found version %d, this binary reads up to version %d; upgrade wqkv", ErrNewerFormat, version, maxFormatVersion)
 	}
 	return nil
 }

@@ -12,6 +12,7 @@ import (
 	"fmt"
 
 	"bunting.example/wqkv/internal/codec"
+	"bunting.example/wqkv/internal/protocol"
 )
 
 const (
@@ -39,6 +40,7 @@ type manifest struct {
 	epoch, epochSequence uint64
 	// damaged and copied apply until the log holds the batch at epochSequence.
 	damaged, copied bool
+	binding         Binding
 }
 
 func (m *manifest) listIntegerFields() []*uint64 {
@@ -47,7 +49,7 @@ func (m *manifest) listIntegerFields() []*uint64 {
 }
 
 func (m *manifest) encodeSlot(slot []byte) {
-	putFileHeader(slot, manifestMagic, formatVersion)
+	putFileHeader(slot, manifestMagic, max(formatVersion, uint32(m.binding.ProtocolVersion)))
 	body := slot[:fileHeaderBytes+checksumBytes]
 	for _, field := range m.listIntegerFields() {
 		body = codec.AppendUint64(body, *field)
@@ -55,6 +57,7 @@ func (m *manifest) encodeSlot(slot []byte) {
 	body = codec.AppendUint64(body, uint64(m.identity.BirthTimeNs))
 	body = codec.AppendBool(codec.AppendBool(body, m.damaged), m.copied)
 	body = codec.AppendBytes(codec.AppendBytes(body, m.clusterName), m.nodeName)
+	body = append(codec.AppendUint64(body, m.binding.ClusterID), byte(m.binding.ProtocolVersion))
 	clear(slot[len(body):])
 	putChecksum(slot[fileHeaderBytes:])
 }
@@ -73,6 +76,8 @@ func decodeManifestSlot(slot []byte) (m manifest, err error) {
 	m.identity.BirthTimeNs = int64(reader.Uint64())
 	m.damaged, m.copied = reader.Bool(), reader.Bool()
 	m.clusterName, m.nodeName = string(reader.Bytes()), string(reader.Bytes())
+	// Version 1 has zeros here, and its binary ignores these bytes.
+	m.binding = Binding{reader.Uint64(), protocol.Version(reader.Byte())}
 	if reader.Err() != nil {
 		return m, ErrCorrupt
 	}

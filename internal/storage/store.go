@@ -39,6 +39,11 @@ type Store interface {
 	// ListCheckpoints returns the IDs in ascending order.
 	ListCheckpoints() ([]uint64, error)
 
+	// GetBinding returns the binding of the directory. It may be called before Replay.
+	GetBinding() Binding
+	// Bind durably sets the cluster ID, or returns ErrForeignDirectory if another is set. It never lowers the protocol version.
+	Bind(binding Binding) error
+
 	// SaveClusterMap replaces the stored cluster map atomically and durably.
 	SaveClusterMap(encoded []byte) error
 	// LoadClusterMap returns nil if the map is absent or corrupt.

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -33,6 +34,12 @@ type RefusalError struct {
 
 func (e *RefusalError) Error() string {
 	return fmt.Sprintf("%s refused the request with HTTP status %d: %s", e.Address, e.StatusCode, e.Message)
+}
+
+// IsDenial reports whether err means that a node refused the credential.
+func IsDenial(err error) bool {
+	refusal, isRefusal := errors.AsType[*RefusalError](err)
+	return isRefusal && (refusal.StatusCode == http.StatusUnauthorized || refusal.StatusCode == http.StatusForbidden)
 }
 
 // Dialer opens connections to nodes. The zero value uses plain TCP and no credential.

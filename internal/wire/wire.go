@@ -20,8 +20,9 @@ const (
 	MaxMapBytes = command.MaxSystemValueBytes
 	// MaxFrameRequests bounds the requests of one frame, which a node's event loop decodes without a pause.
 	MaxFrameRequests = 1 << 15
-	// NodeHeader holds the answering node's name in the response of SessionPath.
-	NodeHeader = "Wqkv-Node"
+	// ClusterHeader and NodeHeader name the intended node in a request, and the answering one in a response.
+	ClusterHeader = "Wqkv-Cluster-Id"
+	NodeHeader    = "Wqkv-Node"
 	// OverloadMessage marks the StatusExhausted results after which a client should send that node less.
 	OverloadMessage = "the node is overloaded: its request queue is full"
 )

@@ -11,6 +11,7 @@ import (
 
 	"bunting.example/wqkv/internal/codec"
 	"bunting.example/wqkv/internal/command"
+	"bunting.example/wqkv/internal/identity"
 	"bunting.example/wqkv/internal/quorum"
 	"bunting.example/wqkv/internal/transport"
 	"bunting.example/wqkv/internal/wire"
@@ -100,7 +101,8 @@ func (n *Node) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		}
 		return
 	}
-	conn, err := transport.Accept(writer, request, http.Header{wire.NodeHeader: {n.name}})
+	own := identity.Identity{ClusterID: identity.ClusterID(n.cluster.GetMap().ClusterID), NodeName: n.name}
+	conn, err := transport.Accept(writer, request, own.SetHeader(http.Header{}))
 	if err != nil {
 		return
 	}
