@@ -90,6 +90,9 @@ func (d *directory) writeBlob(name string, source io.WriterTo) (sizeBytes int64,
 		sizeBytes = writer.sizeBytes
 		return err
 	})
+	if err == nil {
+		d.requiredBlobs.setName(name, true)
+	}
 	return sizeBytes, err
 }
 
@@ -151,5 +154,6 @@ func (d *directory) readBlob(name string, read func(io.Reader) error) (sizeBytes
 	if err != nil {
 		return 0, fmt.Errorf("read %s: %w", d.joinPath(name), err)
 	}
+	d.requiredBlobs.setName(name, true)
 	return sizeBytes, nil
 }

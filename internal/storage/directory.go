@@ -42,15 +42,19 @@ type directory struct {
 	blockBytes     int
 	temporaryCount atomic.Uint64
 	failure        atomic.Pointer[error]
+	// manifestInfo identifies the directory. It is zero until Open has found or created the manifest.
+	manifestInfo  FileInfo
+	requiredBlobs nameSet
 }
 
-// recordFailure makes err permanent. After a failed flush the kernel may have discarded the dirty
-// pages, so a second flush could succeed without them.
+// recordFailure makes err permanent unless it is retryable. After a failed flush the kernel may have
+// discarded the dirty pages, so a second flush could succeed without them.
 func (d *directory) recordFailure(err error) error {
-	if err == nil {
-		return nil
+	if err == nil || IsRetryable(err) {
+		return err
 	}
-	d.failure.CompareAndSwap(nil, &err)
+	failure := err // only this path allocates
+	d.failure.CompareAndSwap(nil, &failure)
 	return err
 }
 
@@ -80,7 +84,7 @@ func (d *directory) useFile(name string, mode OpenMode, use func(File) error) er
 
 // createFile atomically and durably creates or replaces name with what write produces.
 func (d *directory) createFile(name string, write func(File) error) error {
-	if err := d.getFailure(); err != nil {
+	if err := d.checkWritable(); err != nil {
 		return err
 	}
 	temporaryName := formatName(temporaryPrefix, d.temporaryCount.Add(1))
@@ -104,7 +108,7 @@ func (d *directory) createFile(name string, write func(File) error) error {
 }
 
 func (d *directory) renameFile(oldName, newName string) error {
-	if err := d.getFailure(); err != nil {
+	if err := d.checkWritable(); err != nil {
 		return err
 	}
 	return d.fs.Rename(d.joinPath(oldName), d.joinPath(newName))
@@ -112,6 +116,9 @@ func (d *directory) renameFile(oldName, newName string) error {
 
 func (d *directory) removeFiles(prefix string, numbers []uint64) error {
 	for _, number := range numbers {
+		if err := d.checkWritable(); err != nil {
+			return err
+		}
 		if err := d.fs.Remove(d.joinPath(formatName(prefix, number))); err != nil {
 			return err
 		}

@@ -13,6 +13,8 @@ type FS interface {
 	// SyncDirectory makes earlier creations, renames and removals durable.
 	SyncDirectory(path string) error
 	OpenFile(path string, mode OpenMode) (File, error)
+	// StatPath describes the file that path refers to now.
+	StatPath(path string) (FileInfo, error)
 	Rename(oldPath, newPath string) error
 	Remove(path string) error
 	FreeBytes(path string) (int64, error)
@@ -40,10 +42,12 @@ type File interface {
 	Stat() (FileInfo, error)
 }
 
-// FileInfo describes an open file.
+// FileInfo describes a file.
 type FileInfo struct {
 	SizeBytes int64
-	Identity  FileIdentity
+	// Device may change at a reboot.
+	Device   uint64
+	Identity FileIdentity
 }
 
 // FileIdentity survives a rename and a reboot, but not a copy.

@@ -8,6 +8,7 @@ package storage
 // takes it only when it has run out of blocks.
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"sort"
@@ -33,18 +34,23 @@ type segmentedLog struct {
 
 	manifestMutex sync.Mutex
 	manifest      *manifestFile
+	// checkedEndBlock is where the log ended at the last CheckFiles.
+	checkedEndBlock uint64
 
 	stateMutex sync.Mutex
 	segments   []segment
 	endBlock   uint64
 	// next is the position of the next batch; its sequence is 0 until Replay succeeds.
 	next logPosition
+	markerState
 
 	// Only Append uses these after Replay.
 	epoch          uint32
 	buffer         []byte
 	openFile       File
 	openFirstBlock uint64
+	openName       string
+	openInfo       FileInfo
 
 	// extendRequests wakes the goroutine that prepares segments; it is nil with an injected FS.
 	extendRequests chan struct{}
@@ -100,6 +106,7 @@ func (l *segmentedLog) Append(sequence uint64, batch []byte) error {
 	l.stateMutex.Lock()
 	l.noteBatch(start)
 	l.next = next
+	l.marker.nextSequence.Store(next.sequence)
 	l.stateMutex.Unlock()
 	l.requestExtension()
 	return nil
@@ -128,6 +135,9 @@ func (l *segmentedLog) writeBlocks(block uint64, blocks []byte) error {
 		if err := writeAndSync(l.openFile, blocks[:byteCount], l.computeOffset(holder, block)); err != nil {
 			return err
 		}
+		if err := l.requireSameFile(l.openName, l.openInfo); err != nil {
+			return err
+		}
 		block, blocks = holder.endBlock, blocks[byteCount:]
 	}
 	return nil
@@ -140,9 +150,14 @@ func (l *segmentedLog) openSegment(firstBlock uint64) error {
 	if err := l.closeSegment(); err != nil {
 		return err
 	}
-	file, err := l.fs.OpenFile(l.joinPath(formatName(segmentPrefix, firstBlock)), ModeOverwrite)
+	name := formatName(segmentPrefix, firstBlock)
+	info, err := l.fs.StatPath(l.joinPath(name))
+	if err = cmp.Or(l.checkWritable(), err); err != nil {
+		return err
+	}
+	file, err := l.fs.OpenFile(l.joinPath(name), ModeOverwrite)
 	if err == nil {
-		l.openFile, l.openFirstBlock = file, firstBlock
+		l.openFile, l.openFirstBlock, l.openName, l.openInfo = file, firstBlock, name, info
 	}
 	return err
 }

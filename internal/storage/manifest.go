@@ -41,6 +41,8 @@ type manifest struct {
 	// damaged and copied apply until the log holds the batch at epochSequence.
 	damaged, copied bool
 	binding         Binding
+	// bootID began the epoch.
+	bootID uint64
 }
 
 func (m *manifest) listIntegerFields() []*uint64 {
@@ -58,6 +60,7 @@ func (m *manifest) encodeSlot(slot []byte) {
 	body = codec.AppendBool(codec.AppendBool(body, m.damaged), m.copied)
 	body = codec.AppendBytes(codec.AppendBytes(body, m.clusterName), m.nodeName)
 	body = append(codec.AppendUint64(body, m.binding.ClusterID), byte(m.binding.ProtocolVersion))
+	body = codec.AppendUint64(body, m.bootID)
 	clear(slot[len(body):])
 	putChecksum(slot[fileHeaderBytes:])
 }
@@ -78,6 +81,7 @@ func decodeManifestSlot(slot []byte) (m manifest, err error) {
 	m.clusterName, m.nodeName = string(reader.Bytes()), string(reader.Bytes())
 	// Version 1 has zeros here, and its binary ignores these bytes.
 	m.binding = Binding{reader.Uint64(), protocol.Version(reader.Byte())}
+	m.bootID = reader.Uint64()
 	if reader.Err() != nil {
 		return m, ErrCorrupt
 	}
@@ -144,9 +148,9 @@ func (f *manifestFile) create(clusterName, nodeName string, damaged bool) error 
 	})
 }
 
-// save makes next the current manifest. An error is permanent.
+// save makes next the current manifest. An error is permanent unless it is retryable.
 func (f *manifestFile) save(next manifest) error {
-	if err := f.directory.getFailure(); err != nil {
+	if err := f.directory.checkWritable(); err != nil {
 		return err
 	}
 	next.generation = f.current.generation + 1

@@ -46,7 +46,7 @@ func openFileStore(options Options) (*fileStore, error) {
 	if options.SegmentBytes < 0 {
 		return nil, fmt.Errorf("SegmentBytes is %d, expected 0 or more", options.SegmentBytes)
 	}
-	d := &directory{fs: options.FS, path: options.Directory}
+	d := &directory{fs: options.FS, path: options.Directory, requiredBlobs: nameSet{names: map[string]bool{}}}
 	if d.fs == nil {
 		d.fs = osFS{}
 	}
@@ -56,12 +56,16 @@ func openFileStore(options Options) (*fileStore, error) {
 		return nil, err
 	}
 	manifest, err := recoverDirectory(d, options)
+	if err == nil {
+		d.manifestInfo, err = d.fs.StatPath(d.joinPath(manifestName))
+	}
 	if err != nil {
 		return nil, errors.Join(err, lock.Close())
 	}
 	return &fileStore{lock: lock, segmentedLog: segmentedLog{
 		directory:         d,
 		manifest:          manifest,
+		markerState:       markerState{new(FlushMarker), options.BootID},
 		ownerHash:         xxh3.HashString(options.ClusterName + "\x00" + options.NodeName),
 		fullSegmentBlocks: uint64(divideRoundingUp(int(cmp.Or(options.SegmentBytes, defaultSegmentBytes)), d.blockBytes)),
 	}}, nil
@@ -95,7 +99,11 @@ func recoverDirectory(d *directory, options Options) (*manifestFile, error) {
 }
 
 func (s *fileStore) WriteCheckpoint(id uint64, source io.WriterTo) (int64, error) {
-	return s.writeBlob(formatName(checkpointPrefix, id), source)
+	sizeBytes, err := s.writeBlob(formatName(checkpointPrefix, id), source)
+	if IsRetryable(err) {
+		_ = s.DeleteCheckpoint(id) // the file exists if only the directory sync failed
+	}
+	return sizeBytes, err
 }
 
 func (s *fileStore) ReadCheckpoint(id uint64, read func(io.Reader) error) (int64, error) {
@@ -103,9 +111,7 @@ func (s *fileStore) ReadCheckpoint(id uint64, read func(io.Reader) error) (int64
 }
 
 func (s *fileStore) DeleteCheckpoint(id uint64) error {
-	if err := s.getFailure(); err != nil {
-		return err
-	}
+	s.requiredBlobs.setName(formatName(checkpointPrefix, id), false)
 	if err := s.removeFiles(checkpointPrefix, []uint64{id}); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}

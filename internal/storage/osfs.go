@@ -85,7 +85,7 @@ func (osFS) FreeBytes(path string) (int64, error) {
 	if err := unix.Statfs(path, &stat); err != nil {
 		return 0, &fs.PathError{Op: "statfs", Path: path, Err: err}
 	}
-	return int64(stat.Bavail * uint64(stat.Bsize)), nil
+	return computeFreeBytes(&stat), nil
 }
 
 type osFile struct {

@@ -2,6 +2,8 @@ package storage
 
 import (
 	"errors"
+	"fmt"
+	"io/fs"
 	"os"
 
 	"golang.org/x/sys/unix"
@@ -30,14 +32,32 @@ func (f osFile) Sync() error {
 	}
 }
 
-func (f osFile) Stat() (FileInfo, error) {
+func (f osFile) Stat() (FileInfo, error) { return statAt(int(f.Fd()), "") }
+
+func (osFS) StatPath(path string) (FileInfo, error) { return statAt(unix.AT_FDCWD, path) }
+
+func statAt(descriptor int, path string) (FileInfo, error) {
 	var stat unix.Statx_t
-	if err := unix.Statx(int(f.Fd()), "", unix.AT_EMPTY_PATH, unix.STATX_SIZE|unix.STATX_INO|unix.STATX_BTIME, &stat); err != nil {
-		return FileInfo{}, os.NewSyscallError("statx", err)
+	if err := unix.Statx(descriptor, path, unix.AT_EMPTY_PATH, unix.STATX_SIZE|unix.STATX_INO|unix.STATX_BTIME, &stat); err != nil {
+		return FileInfo{}, &fs.PathError{Op: "stat", Path: path, Err: err}
 	}
-	info := FileInfo{SizeBytes: int64(stat.Size), Identity: FileIdentity{Inode: stat.Ino}}
+	info := FileInfo{SizeBytes: int64(stat.Size), Device: unix.Mkdev(stat.Dev_major, stat.Dev_minor), Identity: FileIdentity{Inode: stat.Ino}}
 	if stat.Mask&unix.STATX_BTIME != 0 {
 		info.Identity.BirthTimeNs = stat.Btime.Sec*1e9 + int64(stat.Btime.Nsec)
 	}
 	return info, nil
+}
+
+// computeFreeBytes uses Frsize, the unit of the block counts. Bsize is the preferred size of an I/O request.
+func computeFreeBytes(stat *unix.Statfs_t) int64 { return int64(stat.Bavail * uint64(stat.Frsize)) }
+
+func requireMemoryFS(path string) error {
+	var stat unix.Statfs_t
+	if err := unix.Statfs(path, &stat); err != nil {
+		return &fs.PathError{Op: "statfs", Path: path, Err: err}
+	}
+	if stat.Type != unix.TMPFS_MAGIC {
+		return fmt.Errorf("%s is on a file system of type %#x, expected tmpfs", path, stat.Type)
+	}
+	return nil
 }

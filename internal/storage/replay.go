@@ -39,7 +39,9 @@ func (l *segmentedLog) Replay(visit func(sequence uint64, batch []byte) error) (
 	updated := stored
 	updated.damaged = stored.damaged && flagsPending ||
 		decoder.foundLoss || next.sequence < stored.durableSequence || l.endBlock != stored.endBlock
-	updated.copied = stored.copied && flagsPending || stored.identity != l.manifest.actualIdentity
+	isBehind, isVerified := l.marker.compareDisk(stored.bootID, next.sequence)
+	isVerified = isVerified && !updated.damaged
+	updated.copied = stored.copied && flagsPending || stored.identity != l.manifest.actualIdentity || isBehind
 	if len(l.segments) == 0 {
 		l.endBlock, next.block = stored.endBlock, stored.endBlock
 		updated.firstBlock, updated.start = next.block, next
@@ -47,20 +49,26 @@ func (l *segmentedLog) Replay(visit func(sequence uint64, batch []byte) error) (
 	updated.endBlock, updated.identity = l.endBlock, l.manifest.actualIdentity
 	updated.epoch = max(stored.epoch, uint64(decoder.highestEpoch)) + 1
 	updated.epochSequence, updated.durableSequence = next.sequence, next.sequence
+	updated.bootID = l.bootID
+	l.marker.beginHandover(stored.bootID, l.bootID, isVerified)
 	if err := l.manifest.save(updated); err != nil {
 		return ReplayReport{}, err
 	}
+	l.marker.finishHandover(next.sequence)
 	// The directory sync that precedes every extension makes these removals durable in time.
 	if err := l.removeFiles(segmentPrefix, unlisted); err != nil {
 		return ReplayReport{}, l.recordFailure(err)
 	}
 
 	l.epoch = uint32(updated.epoch)
+	if next.sequence > updated.start.sequence {
+		l.checkedEndBlock = next.block
+	}
 	l.stateMutex.Lock()
 	l.next = next
 	l.stateMutex.Unlock()
 	l.requestExtension()
-	return ReplayReport{NextSequence: next.sequence, Damaged: updated.damaged, Copied: updated.copied}, nil
+	return ReplayReport{NextSequence: next.sequence, Damaged: updated.damaged, Copied: updated.copied, Verified: isVerified}, nil
 }
 
 // scanSegments decodes the listed segments up to the first gap, and sets l.segments and l.endBlock

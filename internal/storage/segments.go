@@ -48,12 +48,12 @@ func (l *segmentedLog) runExtender(ctx context.Context) {
 			return
 		case <-l.extendRequests:
 			targetBlock, _ := l.getTargetBlock()
-			_ = l.extendTo(targetBlock) // Append reports a permanent failure at once, and a full disk when it needs the blocks.
+			_ = l.extendTo(targetBlock) // Append reports a permanent failure at once, and a retryable one when it needs the blocks.
 		}
 	}
 }
 
-// extendTo creates segments until they reach targetBlock. Every error but ErrDiskFull is permanent.
+// extendTo creates segments until they reach targetBlock. An error is permanent unless it is retryable.
 func (l *segmentedLog) extendTo(targetBlock uint64) error {
 	l.manifestMutex.Lock()
 	defer l.manifestMutex.Unlock()
@@ -64,9 +64,6 @@ func (l *segmentedLog) extendTo(targetBlock uint64) error {
 		}
 		added := segment{firstBlock: endBlock, endBlock: endBlock + l.computeSegmentBlocks(endBlock)}
 		err := l.createSegment(added)
-		if errors.Is(err, ErrDiskFull) {
-			return err
-		}
 		if err == nil {
 			err = l.publishSegments([]segment{added})
 		}
@@ -115,11 +112,8 @@ func (l *segmentedLog) publishSegments(added []segment) error {
 
 func (l *segmentedLog) Truncate(before uint64) error {
 	obsolete, err := l.dropSegments(before)
-	if err != nil {
-		return err
-	}
 	// Removal can be slow, so it runs outside manifestMutex.
-	return l.removeFiles(segmentPrefix, obsolete)
+	return errors.Join(err, l.removeFiles(segmentPrefix, obsolete))
 }
 
 // dropSegments drops the segments that only hold batches below before, and returns the first
@@ -133,24 +127,26 @@ func (l *segmentedLog) dropSegments(before uint64) (obsolete []uint64, err error
 	if next, _ := l.getPosition(); next.sequence == 0 {
 		return nil, errNotReplayed
 	}
-	dropped, retained := l.detachSegments(before)
+	dropped, retained := l.findDroppable(before)
 	if len(dropped) == 0 {
 		return nil, nil
 	}
 	if err := l.saveManifest(func(m *manifest) { m.firstBlock, m.start = retained.firstBlock, retained.firstBatch }); err != nil {
 		return nil, err
 	}
+	l.stateMutex.Lock()
+	l.segments = l.segments[len(dropped):]
+	l.stateMutex.Unlock()
 	return l.recycleSegments(dropped)
 }
 
-// detachSegments removes the droppable prefix of l.segments, and returns it and the segment after it.
-func (l *segmentedLog) detachSegments(before uint64) (dropped []segment, retained segment) {
+// findDroppable returns the droppable prefix of l.segments and the segment after it.
+func (l *segmentedLog) findDroppable(before uint64) (dropped []segment, retained segment) {
 	l.stateMutex.Lock()
 	defer l.stateMutex.Unlock()
 	for index, candidate := range slices.Backward(l.segments) {
 		if sequence := candidate.firstBatch.sequence; sequence != 0 && sequence <= before {
-			dropped, l.segments = l.segments[:index], l.segments[index:]
-			return dropped, candidate
+			return l.segments[:index], candidate
 		}
 	}
 	return nil, segment{}
@@ -168,7 +164,7 @@ func (l *segmentedLog) recycleSegments(dropped []segment) (obsolete []uint64, er
 				endBlock += l.fullSegmentBlocks
 				continue
 			}
-			if !isOutOfSpace(err) {
+			if !isOutOfSpace(err) && !IsRetryable(err) {
 				return nil, l.recordFailure(err)
 			}
 		}
@@ -177,8 +173,9 @@ func (l *segmentedLog) recycleSegments(dropped []segment) (obsolete []uint64, er
 	if len(recycled) == 0 {
 		return obsolete, nil
 	}
+	// After a retryable error, the next extension replaces the renamed files.
 	if err := l.syncEntries(); err != nil {
-		return nil, err
+		return obsolete, err
 	}
 	return obsolete, l.publishSegments(recycled)
 }

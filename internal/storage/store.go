@@ -5,6 +5,10 @@ package storage
 import (
 	"errors"
 	"io"
+	"io/fs"
+	"os"
+	"slices"
+	"syscall"
 )
 
 // Errors that callers distinguish with errors.Is.
@@ -14,17 +18,36 @@ var (
 	ErrLocked           = errors.New("data directory is locked by another process")
 	ErrForeignDirectory = errors.New("data directory belongs to another cluster or node")
 	ErrClosed           = errors.New("store is closed")
+	// ErrFileMissing is permanent: a restart would not find what the store has written.
+	ErrFileMissing = errors.New("a data file was deleted, replaced or unmounted while the node ran")
 	// ErrDiskFull means that the call had no effect and may be repeated once space is freed.
 	ErrDiskFull = errors.New("disk is full")
 )
 
+// IsRetryable reports an error that preceded any write and whose cause can pass, such as a full disk or
+// a shortage of file descriptors. The call may be repeated with the same arguments.
+func IsRetryable(err error) bool {
+	pathError, isPathError := errors.AsType[*fs.PathError](err)
+	_, isLinkError := errors.AsType[*os.LinkError](err)
+	precedesWrite := isLinkError || isPathError && slices.Contains([]string{"open", "stat", "statfs"}, pathError.Op)
+	errno, _ := errors.AsType[syscall.Errno](err)
+	return errors.Is(err, ErrDiskFull) || precedesWrite && slices.Contains(transientErrnos, errno)
+}
+
+var transientErrnos = []syscall.Errno{syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM, syscall.EACCES, syscall.EPERM, syscall.EAGAIN, syscall.EINTR}
+
 // Store is the durable state of one node.
 type Store interface {
+	// SetMarker makes the store keep marker up to date. Replay compares the log with a marker that is set before it.
+	SetMarker(marker *FlushMarker)
+	// MarkVerified declares that the log lacks nothing that any reply depended on, so that the next start can verify it.
+	MarkVerified()
+
 	// Replay visits the log in order. Call it once, before Append and Truncate. batch is borrowed.
 	// It may begin before the Truncate point. Every visited batch is durable.
 	Replay(visit func(sequence uint64, batch []byte) error) (ReplayReport, error)
 	// Append writes batch atomically and returns once it is durable. It has one caller, which uses
-	// consecutive sequences. After an I/O error other than ErrDiskFull, all later calls fail.
+	// consecutive sequences. After an I/O error that is not retryable, all later calls fail.
 	Append(sequence uint64, batch []byte) error
 	// Truncate may drop the batches with a sequence below before. It may run concurrently with Append.
 	Truncate(before uint64) error
@@ -49,6 +72,8 @@ type Store interface {
 	// LoadClusterMap returns nil if the map is absent or corrupt.
 	LoadClusterMap() ([]byte, error)
 
+	// CheckFiles fails the store, with ErrFileMissing, if a restart would not find all its files. Call it periodically after Replay.
+	CheckFiles() error
 	// FreeBytes returns the space available on the file system.
 	FreeBytes() (int64, error)
 	// Close releases the directory. Append must have returned.
@@ -62,8 +87,10 @@ type ReplayReport struct {
 	NextSequence uint64
 	// Damaged reports corruption other than a torn tail: only the intact prefix was visited.
 	Damaged bool
-	// Copied reports that the files were recreated by a copy, so they may be out of date.
+	// Copied reports that the files may be an old copy: they were recreated, or are behind the marker.
 	Copied bool
+	// Verified reports that the marker shows the log to be complete.
+	Verified bool
 }
 
 // Options configures Open.
@@ -71,6 +98,8 @@ type Options struct {
 	Directory   string
 	ClusterName string
 	NodeName    string
+	// BootID is random and new for every Open. With 0, the next start is never verified.
+	BootID uint64
 	// FS replaces the operating system's file system. The store is then deterministic and starts no goroutine.
 	FS FS
 	// SegmentBytes is the capacity of a full-size log segment; 0 selects 8 MiB. It may change between runs.

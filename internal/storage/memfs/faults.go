@@ -2,9 +2,11 @@ package memfs
 
 import (
 	"errors"
+	"io/fs"
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"syscall"
 )
 
 var (
@@ -49,6 +51,21 @@ func (m *FS) FailAfter(operationCount int) {
 	m.failAt = m.operationCount + operationCount + 1
 }
 
+// ExhaustDescriptors lets operationCount operations succeed. Among the next shortageCount, every open fails with EMFILE.
+func (m *FS) ExhaustDescriptors(operationCount, shortageCount int) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.shortageFrom = m.operationCount + operationCount + 1
+	m.shortageUntil = m.shortageFrom + shortageCount
+}
+
+func (m *FS) allocateDescriptor(path string) error {
+	if m.operationCount >= m.shortageFrom && m.operationCount < m.shortageUntil {
+		return &fs.PathError{Op: "open", Path: path, Err: syscall.EMFILE}
+	}
+	return nil
+}
+
 // SetCapacity limits the total size of the files; 0 removes the limit.
 func (m *FS) SetCapacity(capacityBytes int64) {
 	m.mutex.Lock()
@@ -69,7 +86,7 @@ func (m *FS) KillProcess() {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.processID++
-	m.crashed, m.crashAt, m.failAt = false, 0, 0
+	m.crashed, m.crashAt, m.failAt, m.shortageUntil = false, 0, 0, 0
 	clear(m.locks)
 }
 

@@ -60,6 +60,10 @@ func (n *inode) tearUnsyncedWrites(random *rand.Rand) {
 
 func (n *inode) markSynced() { n.durableBytes, n.undoLog = len(n.data), nil }
 
+func (n *inode) describe() storage.FileInfo {
+	return storage.FileInfo{SizeBytes: int64(len(n.data)), Identity: n.identity}
+}
+
 type file struct {
 	owner     *FS
 	node      *inode
@@ -128,7 +132,7 @@ func (f *file) Sync() error {
 
 func (f *file) Stat() (info storage.FileInfo, err error) {
 	err = f.runOperation(func() error {
-		info = storage.FileInfo{SizeBytes: int64(len(f.node.data)), Identity: f.node.identity}
+		info = f.node.describe()
 		return nil
 	})
 	return info, err

@@ -37,6 +37,8 @@ type FS struct {
 	failAt         int
 	crashAt        int
 	crashed        bool
+	// Operations from shortageFrom up to shortageUntil find no free file descriptor.
+	shortageFrom, shortageUntil int
 }
 
 // entryChange is an unsynced, atomic directory update. An empty path does not apply.
@@ -112,8 +114,11 @@ func (m *FS) ListDirectory(path string) (names []string, err error) {
 }
 
 // SyncDirectory implements storage.FS. It syncs every directory; a store has only one.
-func (m *FS) SyncDirectory(string) error {
+func (m *FS) SyncDirectory(path string) error {
 	return m.runOperation(func() error {
+		if err := m.allocateDescriptor(path); err != nil {
+			return err
+		}
 		for _, change := range m.pendingEntries {
 			change.applyTo(m.durableFiles)
 		}
@@ -125,6 +130,9 @@ func (m *FS) SyncDirectory(string) error {
 // OpenFile implements storage.FS.
 func (m *FS) OpenFile(path string, mode storage.OpenMode) (opened storage.File, err error) {
 	err = m.runOperation(func() error {
+		if err := m.allocateDescriptor(path); err != nil {
+			return err
+		}
 		if mode == storage.ModeCreate {
 			m.lastInode++
 			m.changeEntry(entryChange{addedPath: path, node: &inode{identity: storage.FileIdentity{Inode: m.lastInode}}})
@@ -136,6 +144,17 @@ func (m *FS) OpenFile(path string, mode storage.OpenMode) (opened storage.File, 
 		return err
 	})
 	return opened, err
+}
+
+// StatPath implements storage.FS. It does no I/O, so it is not counted as an operation and no fault applies.
+func (m *FS) StatPath(path string) (storage.FileInfo, error) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	node, err := m.findInode(path)
+	if err != nil {
+		return storage.FileInfo{}, err
+	}
+	return node.describe(), nil
 }
 
 // Rename implements storage.FS.

@@ -1,0 +1,68 @@
+package storage
+
+// A disk that is rolled back in place looks like one that crashed. The machine's memory can tell
+// the two apart, so a store keeps the end of its log in a FlushMarker that outlives the process.
+//
+// Invariants:
+//   - The marker covers a batch before Append or Replay returns it, and so before any reply depends on it.
+//   - The manifest names the boot that replayed the log last. Within one boot sequences only rise,
+//     so a disk of the marker's boot that reaches its sequence has every batch.
+//   - isVerified is set only if that boot began on a verified disk, or has since called MarkVerified.
+//   - The process may be killed between any two stores. No intermediate state verifies an old disk.
+
+import "sync/atomic"
+
+// FlushMarker is the layout of a marker file. The zero value is the state after a reboot.
+type FlushMarker struct {
+	bootID atomic.Uint64
+	// previousBootID is accepted too until the manifest names bootID.
+	previousBootID atomic.Uint64
+	nextSequence   atomic.Uint64
+	isVerified     atomic.Bool
+}
+
+// markerState is guarded by stateMutex.
+type markerState struct {
+	// marker is private memory until SetMarker.
+	marker *FlushMarker
+	bootID uint64
+}
+
+func (l *segmentedLog) SetMarker(marker *FlushMarker) {
+	l.stateMutex.Lock()
+	defer l.stateMutex.Unlock()
+	if l.next.sequence != 0 {
+		isVerified := l.marker.isVerified.Load()
+		marker.isVerified.Store(false)
+		marker.bootID.Store(l.bootID)
+		marker.finishHandover(l.next.sequence)
+		marker.isVerified.Store(isVerified)
+	}
+	l.marker = marker
+}
+
+func (l *segmentedLog) MarkVerified() {
+	l.stateMutex.Lock()
+	defer l.stateMutex.Unlock()
+	l.marker.isVerified.Store(true)
+}
+
+// compareDisk judges a log that ends before nextSequence and was last replayed by diskBootID.
+func (m *FlushMarker) compareDisk(diskBootID, nextSequence uint64) (isBehind, isVerified bool) {
+	isBehind = nextSequence < m.nextSequence.Load()
+	isSameBoot := diskBootID != 0 && (diskBootID == m.bootID.Load() || diskBootID == m.previousBootID.Load())
+	return isBehind, !isBehind && isSameBoot && m.isVerified.Load()
+}
+
+// beginHandover precedes the manifest update that names bootID, so that a crash during it keeps a disk verified.
+func (m *FlushMarker) beginHandover(diskBootID, bootID uint64, isVerified bool) {
+	m.isVerified.Store(isVerified)
+	m.previousBootID.Store(diskBootID)
+	m.bootID.Store(bootID)
+}
+
+// finishHandover follows that update. It may lower the sequence, because the manifest now records a rollback.
+func (m *FlushMarker) finishHandover(nextSequence uint64) {
+	m.nextSequence.Store(nextSequence)
+	m.previousBootID.Store(0)
+}

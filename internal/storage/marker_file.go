@@ -1,0 +1,90 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"syscall"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+const markerBytes = int(unsafe.Sizeof(FlushMarker{}))
+
+// MarkerFile is a FlushMarker in a shared mapping of a file on tmpfs. An update is a store
+// instruction: it needs no system call, cannot fail, and survives kill -9 but no reboot.
+type MarkerFile struct {
+	*FlushMarker
+	file    *os.File
+	mapping []byte
+}
+
+// GetDefaultRuntimeDirectory returns a directory for marker files that needs no set-up on Linux.
+func GetDefaultRuntimeDirectory() string { return fmt.Sprintf("/dev/shm/wqkv-%d", os.Geteuid()) }
+
+// OpenMarkerFile creates or opens a node's marker in directory, and locks it. After an
+// error it removes the file, which would otherwise describe a log that has since grown.
+func OpenMarkerFile(directory string, clusterID, nodeID uint64) (*MarkerFile, error) {
+	path := filepath.Join(directory, fmt.Sprintf("%016x-%016x.flush", clusterID, nodeID))
+	opened, err := mapMarkerFile(path)
+	if err != nil {
+		_ = os.Remove(path) // it may not exist
+		return nil, fmt.Errorf("open flush marker %s: %w", path, err)
+	}
+	return opened, nil
+}
+
+// createPrivateDirectory refuses a directory that another user could write to, since /dev/shm is shared.
+func createPrivateDirectory(path string) error {
+	if err := os.MkdirAll(path, 0o700); err != nil {
+		return err
+	}
+	info, err := os.Lstat(path)
+	if err != nil {
+		return err
+	}
+	if owner := int(info.Sys().(*syscall.Stat_t).Uid); !info.IsDir() || owner != os.Geteuid() || info.Mode().Perm()&0o022 != 0 {
+		return fmt.Errorf("%s has mode %v and owner %d, expected a directory that only user %d can write to", path, info.Mode(), owner, os.Geteuid())
+	}
+	// A file that survives a reboot could be rolled back together with the data directory.
+	return requireMemoryFS(path)
+}
+
+func mapMarkerFile(path string) (_ *MarkerFile, err error) {
+	if err := createPrivateDirectory(filepath.Dir(path)); err != nil {
+		return nil, err
+	}
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	defer func() {
+		if err != nil {
+			err = errors.Join(err, file.Close())
+		}
+	}()
+	if err := unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
+		return nil, fmt.Errorf("another process may run under the same cluster ID and node name: %w", os.NewSyscallError("flock", err))
+	}
+	// The write allocates the page. On a full tmpfs, a store to a hole would raise SIGBUS.
+	if _, err := file.WriteAt([]byte{0}, int64(markerBytes)); err != nil {
+		return nil, err
+	}
+	mapping, err := unix.Mmap(int(file.Fd()), 0, markerBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	if err != nil {
+		return nil, os.NewSyscallError("mmap", err)
+	}
+	return &MarkerFile{(*FlushMarker)(unsafe.Pointer(unsafe.SliceData(mapping))), file, mapping}, nil
+}
+
+// IsLinked reports whether the next process would find this file.
+func (f *MarkerFile) IsLinked() bool {
+	opened, openedErr := f.file.Stat()
+	named, namedErr := os.Stat(f.file.Name())
+	return openedErr == nil && namedErr == nil && os.SameFile(opened, named)
+}
+
+// Close leaves the file for the next process. No store may use the marker any more.
+func (f *MarkerFile) Close() error { return errors.Join(unix.Munmap(f.mapping), f.file.Close()) }
