@@ -38,29 +38,40 @@ func (c *cluster) handleAnswer(responder *process, answered *attempt, result *co
 	case result.Status == command.StatusUnknown || result.Status == command.StatusExpired:
 	case !result.Status.IsDefinite():
 		subject.addAttemptBalance(-1)
-	case kind.IsRead():
-		allowed := subject.key.states[answered.oldestState:]
-		if !slices.Contains(allowed, keyState{actual.balance, actual.version}) {
-			failf("shard %d: %s answered read #%d of %s with %+v, expected one of %+v",
-				subject.key.shard.id, responder.name, subject.invokedAt, subject.key.name, actual, allowed)
-		}
-	case subject.committedAt == 0:
-		failf("%s acknowledged request %v, which is not committed", responder.name, subject.command.RequestID)
-	case actual != subject.committedOutcome:
-		failf("%s answered request %v with %+v, expected %+v", responder.name, subject.command.RequestID, actual, subject.committedOutcome)
-	}
-	if result.Status.IsDefinite() && subject.answeredAt == 0 {
-		subject.answeredAt, subject.answeredOutcome, subject.key.seenVersion = c.takeTimestamp(), actual, actual.version
+	default:
+		c.checkDefiniteAnswer(responder.name, subject, answered.oldestState, result)
 	}
 	answered.onAnswer(result)
 }
 
-var answerCountNames = func() (names [command.StatusUnknown + 1]string) {
+// checkDefiniteAnswer checks and records a result. oldestState is as in attempt.
+func (c *cluster) checkDefiniteAnswer(responderName string, subject *operation, oldestState int, result *command.Result) {
+	actual := extractOutcome(subject.command.Kind, result)
+	switch {
+	case subject.command.Kind.IsRead():
+		allowed := subject.key.states[oldestState:]
+		if !slices.Contains(allowed, keyState{actual.balance, actual.version}) {
+			failf("shard %d: %s answered read #%d of %s with %+v, expected one of %+v",
+				subject.key.shard.id, responderName, subject.invokedAt, subject.key.name, actual, allowed)
+		}
+	case subject.committedAt == 0:
+		failf("%s acknowledged request %v, which is not committed", responderName, subject.command.RequestID)
+	case actual != subject.committedOutcome:
+		failf("%s answered request %v with %+v, expected %+v", responderName, subject.command.RequestID, actual, subject.committedOutcome)
+	}
+	if subject.answeredAt == 0 {
+		subject.answeredAt, subject.answeredOutcome, subject.key.seenVersion = c.takeTimestamp(), actual, actual.version
+	}
+}
+
+var answerCountNames = buildStatusCountNames("answer: ")
+
+func buildStatusCountNames(prefix string) (names [command.StatusUnknown + 1]string) {
 	for status := range names {
-		names[status] = "answer: " + command.Status(status).String()
+		names[status] = prefix + command.Status(status).String()
 	}
 	return names
-}()
+}
 
 // registerModel is one key. lastVersion outlives a delete, because versions never repeat.
 var registerModel = func() porcupine.Model {

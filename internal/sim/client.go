@@ -19,6 +19,7 @@ type workload struct {
 	lastTimestamp       int64
 	clientClockOffsetMs int64
 	areClientsStopped   bool
+	routerWorkload
 }
 
 type key struct {
@@ -49,7 +50,8 @@ type operation struct {
 
 	attemptCount int
 	// attemptBalance is the submitted attempts, less the refused ones and the log entries.
-	attemptBalance int
+	attemptBalance         int
+	isReportedNeverApplied bool
 }
 
 // attempt is one Submit.
@@ -84,9 +86,10 @@ func (c *cluster) startClients() {
 	for range c.clientCount {
 		c.scheduleOperation()
 	}
+	c.startRouterClients()
 }
 
-// scheduleOperation is one client. It is open loop, so operations overlap while a shard is slow.
+// scheduleOperation is one client that sends to any replica, as no router would. It is open loop, so operations overlap while a shard is slow.
 func (c *cluster) scheduleOperation() {
 	c.schedule(c.drawDuration(2*c.requestInterval), func() {
 		if c.areClientsStopped {

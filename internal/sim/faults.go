@@ -26,6 +26,7 @@ var faults = []fault{
 	{"partial partition", func(c *cluster) { c.blockLinks(c.drawVictims(), c.drawVictims(), c.drawPercent(50)) }},
 	{"coordinator held on an old table", func(c *cluster) { c.filterMessages(replica.Append, c.drawVictims()) }},
 	{"message kind withheld", (*cluster).withholdMessageKind},
+	{"client connections reset", (*cluster).resetRouterLinks},
 	{"pause", (*cluster).injectPause},
 	{clockJumpName, (*cluster).injectClockJump},
 	{"crash of one node", func(c *cluster) { c.crashNodes(c.drawVictim().bit) }},

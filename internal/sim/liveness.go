@@ -71,13 +71,14 @@ func (c *cluster) holdsLiveQuorums(shard *shardOracle, kind quorum.Kind, set nod
 	return !slices.ContainsFunc(shard.listLiveConfigs(), func(config *configEntry) bool { return !c.holdsQuorum(&config.Config, kind, set) })
 }
 
+var probeCommands = [...]command.Command{
+	quorum.Read:  {Kind: command.Get},
+	quorum.Write: {Kind: command.Add, Create: true, Delta: 1, MaxBalance: command.NoMaxBalance},
+}
+
 // startProbe sends operations to the receivers until one has a definite answer or the caller sets isDone.
 func (c *cluster) startProbe(target *key, kind quorum.Kind, receivers nodeSet) (isDone *bool) {
 	isDone = new(bool)
-	request := command.Command{Kind: command.Get}
-	if kind == quorum.Write {
-		request = command.Command{Kind: command.Add, Create: true, Delta: 1, MaxBalance: command.NoMaxBalance}
-	}
 	var send func()
 	send = func() {
 		if *isDone {
@@ -85,7 +86,7 @@ func (c *cluster) startProbe(target *key, kind quorum.Kind, receivers nodeSet) (
 		}
 		for _, n := range c.nodes {
 			if receivers.has(n) && (kind == quorum.Read || n.process.replicas[target.shard.id].IsLeader) {
-				c.sendAttempt(c.newOperation(target, request), n, func(result *command.Result) { *isDone = *isDone || result.Status.IsDefinite() })
+				c.sendAttempt(c.newOperation(target, probeCommands[kind]), n, func(result *command.Result) { *isDone = *isDone || result.Status.IsDefinite() })
 			}
 		}
 		c.schedule(probeInterval, send)
@@ -104,10 +105,16 @@ func (c *cluster) runConvergencePhase() {
 	var probes []*bool
 	for _, target := range c.keys[:c.keyCount] {
 		probes = append(probes, c.startProbe(target, quorum.Write, ^nodeSet(0)), c.startProbe(target, quorum.Read, ^nodeSet(0)))
+		for _, r := range c.routers {
+			probes = append(probes, c.startRouterProbe(r, target, probeCommands[quorum.Write]), c.startRouterProbe(r, target, probeCommands[quorum.Read]))
+		}
 	}
 	c.runUntil(progressTimeout, func() string {
 		if slices.ContainsFunc(probes, func(isDone *bool) bool { return !*isDone }) {
 			return "the healed cluster does not serve every key"
+		}
+		if c.hasRoutedOperations() {
+			return "a router has unfinished operations"
 		}
 		if c.now-c.lastMessageAt < idleDuration {
 			return "replicas still exchange messages"

@@ -167,6 +167,7 @@ func (o *shardOracle) applyCommand(entry *logEntry) {
 		expected = write.committedOutcome
 	default:
 		write.committedOutcome, write.committedAt = write.key.applyWrite(&request, index), o.cluster.takeTimestamp()
+		write.checkNeverApplied()
 		expected = write.committedOutcome
 	}
 	if actual := extractOutcome(request.Kind, &result); actual != expected {

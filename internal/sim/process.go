@@ -28,6 +28,9 @@ type process struct {
 	// attempts is indexed by ticket minus one; an answered attempt is nil.
 	attempts []*attempt
 
+	// router is the embedded router, which the first relay creates.
+	router *routerHost
+
 	diskState
 	isFetchingMap bool
 	replicas      []observedReplica
@@ -99,7 +102,7 @@ func (p *process) Respond(ticket engine.Ticket, result *command.Result) {
 	}
 	p.attempts[ticket-1] = nil
 	owned := *result
-	owned.Value, owned.Members = slices.Clone(result.Value), nil
+	owned.Value, owned.Members = slices.Clone(result.Value), slices.Clone(result.Members)
 	p.answers = append(p.answers, answer{answered, owned})
 }
 

@@ -28,7 +28,9 @@ type scenario struct {
 	wakeLatency time.Duration
 
 	clientCount, keyCount, readPercent int
-	requestInterval                    time.Duration
+	// routerCount clients use the production router, in addition to clientCount.
+	routerCount     int
+	requestInterval time.Duration
 
 	faults                       []fault
 	faultDuration, faultInterval time.Duration
@@ -60,6 +62,7 @@ func drawScenario(random *rand.Rand) scenario {
 		faultInterval:    pick(random, 30*millisecond, 100*millisecond, 300*millisecond),
 		reweightInterval: pick(random, 0, 15*millisecond, 50*millisecond, 200*millisecond),
 	}
+	s.routerCount = pick(random, 1, 2, 3)
 	s.nodeCount = s.settings.ReplicaCount + pick(random, 0, 0, 1) + s.spareCount
 	s.options.RecoveryTimeout = pick(random, 0, shortRecoveryTimeout, shortRecoveryTimeout)
 	s.options.Hedging = random.IntN(4) > 0

@@ -16,6 +16,7 @@ func TestFixedSeeds(t *testing.T) {
 	}
 	expected := []string{
 		"answer: unknown", "answer: unavailable", "answer: expired", "answer: resource_exhausted",
+		"router: write reported as never applied", "router: unknown write resent", "router: write relayed",
 		"checkpoints", "log truncations", "snapshots installed", "horizon raised", "repeated request in the log",
 		"append while an apply job is pending",
 		"crash during a disk operation", "crash during start", "flush failed", "flush delayed by a full disk",

@@ -115,7 +115,7 @@ func (c *Connection) ReceiveFrame(frame []byte, now time.Duration) error {
 			}
 			continue
 		}
-		if result.Status == command.StatusExhausted && result.Message == wire.OverloadMessage {
+		if result.Refusal == command.RefusalQueueFull {
 			c.noteOverload(now)
 		} else {
 			answerCount++
