@@ -5,9 +5,8 @@ package h2server
 //   - The mutex guards the streams, the windows, the HPACK encoder and the output, and is
 //     never held during I/O or a call of a handler. So any goroutine may respond without blocking.
 //   - Methods without "takes the mutex" in their comment require it.
-//   - Input is bounded by maxStreams × streamWindowBytes, and output by maxOutputBytes plus
-//     one unsent response per stream.
-//   - A peer that stops reading or writing holds them only until a timeout: see timeouts.go.
+//   - All memory that waits for the peer is charged to the connection's account: see memory.go.
+//   - A peer that stops reading or writing keeps that memory only until a timeout: see timeouts.go.
 //   - A reset stream counts in handlerCount until its handler ends, so resets cannot multiply work.
 
 import (
@@ -25,6 +24,8 @@ import (
 
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
+
+	"bunting.example/wqkv/internal/bufferlimit"
 )
 
 const (
@@ -61,10 +62,17 @@ type connection struct {
 	streams      map[uint32]*stream
 	lastStreamID uint32
 	handlerCount int
-	isDraining   bool // GOAWAY has been queued
-	wasIdle      bool // endIfIdle has set the write deadline
-	isLingering  bool // the drain is complete
+	drainTimer   *time.Timer // set once the first GOAWAY has been queued
+	isDraining   bool        // the final GOAWAY has been queued
+	wasIdle      bool        // endIfIdle has set the write deadline
+	isLingering  bool        // the drain is complete
 	isClosed     bool
+
+	account *bufferlimit.Account
+	// bufferedBytes is the sum of the streams' chargedBytes. outputBytes includes the write in progress.
+	bufferedBytes, outputBytes int
+	// writeAge counts the stall checks since the write in progress began.
+	writeAge int
 
 	output        *bytes.Buffer
 	framer        *http2.Framer // writes to output
@@ -87,6 +95,8 @@ func newConnection(server *Server, socket net.Conn, tlsState *tls.ConnectionStat
 	if buildContext := server.httpServer.ConnContext; buildContext != nil {
 		c.ctx = buildContext(c.ctx, socket)
 	}
+	c.account = server.options.SelectBudget(tlsState).NewAccount(c.abortLocking)
+	c.ctx = bufferlimit.WithAccount(c.ctx, c.account)
 	c.hasOutput.L, c.hasCapacity.L = &c.mutex, &c.mutex
 	c.framer, c.headerEncoder = http2.NewFramer(outputWriter{c}, nil), hpack.NewEncoder(&c.headerBlock)
 	_ = socket.SetReadDeadline(time.Now().Add(server.httpServer.ReadHeaderTimeout)) // It fails only on a closed socket.
@@ -122,6 +132,7 @@ func (c *connection) serve(input io.Reader, preface string) {
 	c.mutex.Unlock()
 	close(ended)
 	workers.Wait()
+	c.account.Release(roundCharge(c.outputBytes))
 	if socket, canHalfClose := c.socket.(interface{ CloseWrite() error }); isProtocolError && canHalfClose && socket.CloseWrite() == nil {
 		_, _ = io.Copy(io.Discard, input) // The peer's close or the deadline ends it.
 	}
@@ -130,6 +141,9 @@ func (c *connection) serve(input io.Reader, preface string) {
 // close cancels every stream and ends writeOutput after the queued frames.
 func (c *connection) close() {
 	c.isClosed = true
+	if c.drainTimer != nil {
+		c.drainTimer.Stop()
+	}
 	for _, s := range c.streams {
 		s.close()
 	}
@@ -137,24 +151,15 @@ func (c *connection) close() {
 	c.hasCapacity.Signal()
 }
 
-// beginDrain tells the peer that later streams are not processed, so it can resend them. It takes the mutex.
-func (c *connection) beginDrain() {
+// abort ends both goroutines of the connection through an expired deadline: closing a TLS socket could block.
+func (c *connection) abort() {
+	c.close()
+	_ = c.socket.SetDeadline(time.Now()) // It fails only on a closed socket.
+}
+
+// abortLocking is abort that takes the mutex.
+func (c *connection) abortLocking() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.queueGoAway()
-}
-
-func (c *connection) queueGoAway() {
-	if !c.isDraining {
-		c.isDraining = true
-		mustQueue(c.framer.WriteGoAway(c.lastStreamID, http2.ErrCodeNo, nil))
-	}
-}
-
-// lingerIfDrained ends readFrames unless the peer closes first. Call it when all output is written.
-func (c *connection) lingerIfDrained() {
-	if c.isDraining && !c.isClosed && len(c.streams) == 0 && !c.isLingering {
-		c.isLingering = true
-		_ = c.socket.SetReadDeadline(time.Now().Add(lingerTimeout)) // It fails only on a closed socket.
-	}
+	c.abort()
 }

@@ -6,7 +6,6 @@ import (
 	"io"
 	"net"
 	"os"
-	"runtime"
 	"strings"
 	"testing"
 	"time"
@@ -198,8 +197,13 @@ func TestStreamsThatWaitForThePeerAreReset(t *testing.T) {
 	c.expectReset(3, http2.ErrCodeInternal)
 	c.sendHeaders(5, "/unary/Echo") // Its request never ends.
 	c.expectReset(5, http2.ErrCodeInternal)
-	c.sendCall(7, "/deadline")
-	c.expectReset(7, http2.ErrCodeInternal)
+	c.sendHeaders(7, "/stream") // It is exempt.
+	c.sendCall(9, "/large")     // Its handler waits for a window.
+	c.expectReset(9, http2.ErrCodeInternal)
+	c.sendCall(11, "/echo") // Its handler has returned.
+	c.expectReset(11, http2.ErrCodeInternal)
+	c.sendHeaders(13, "/echo") // Its handler waits for the request.
+	c.expectReset(13, http2.ErrCodeInternal)
 
 	requireNoError(t, c.WriteWindowUpdate(1, 100))
 	(<-server.heldCalls).Reply(wrapperspb.Bytes(nil))
@@ -222,20 +226,12 @@ func TestIdleConnectionIsClosedAlthoughItsOutputIsNotRead(t *testing.T) {
 
 func TestDeclaredMessageSizeReservesBoundedMemory(t *testing.T) {
 	c := startServer(t, time.Minute).dialFrames(t)
-	measureHeap := func() int64 {
-		requireNoError(t, c.WritePing(false, [8]byte{}))
-		readNext[*http2.PingFrame](c)
-		runtime.GC()
-		var stats runtime.MemStats
-		runtime.ReadMemStats(&stats)
-		return int64(stats.HeapAlloc)
-	}
-	initialBytes := measureHeap()
+	initialBytes := c.measureHeap()
 	for index := range uint32(maxStreams) {
 		c.sendHeaders(2*index+1, "/unary/Echo")
 		requireNoError(t, c.WriteData(2*index+1, false, []byte{0, 0xff, 0xff, 0xff, 0xff}))
 	}
-	if grownBytes := measureHeap() - initialBytes; grownBytes > 16<<20 {
+	if grownBytes := c.measureHeap() - initialBytes; grownBytes > 16<<20 {
 		t.Errorf("%d requests of %d bytes hold %d MiB, expected at most 16", maxStreams, envelopeBytes, grownBytes>>20)
 	}
 }
@@ -259,18 +255,25 @@ func TestHeaderBlocksAreJoinedAndBounded(t *testing.T) {
 	}
 }
 
-func TestStreamAfterGoAwayNeverRuns(t *testing.T) {
+func TestDrainRunsStreamsUntilThePeerHasSeenItsStart(t *testing.T) {
 	server := startServer(t, time.Minute)
 	c := server.dialFrames(t)
 	c.sendCall(1, "/unary/Hold")
 	call := <-server.heldCalls
 	server.stopConnections((*connection).beginDrain)
-	lastStreamID := readNext[*http2.GoAwayFrame](c).LastStreamID
+	if lastStreamID := readNext[*http2.GoAwayFrame](c).LastStreamID; lastStreamID != maxStreamID {
+		t.Errorf("the first GOAWAY names stream %d, expected the highest ID", lastStreamID)
+	}
+	pingData := readNext[*http2.PingFrame](c).Data
 	c.sendCall(3, "/unary/Hold")
+	<-server.heldCalls
+	requireNoError(t, c.WritePing(true, pingData))
+	lastStreamID := readNext[*http2.GoAwayFrame](c).LastStreamID
+	c.sendCall(5, "/unary/Hold")
 	requireNoError(t, c.WritePing(false, [8]byte{}))
 	readNext[*http2.PingFrame](c)
 	call.Reply(wrapperspb.Bytes(nil))
-	if data := readNext[*http2.DataFrame](c); lastStreamID != 1 || data.StreamID != 1 || len(server.heldCalls) > 0 {
-		t.Errorf("GOAWAY names stream %d, stream %d has a response and %d later calls ran; expected 1, 1 and 0", lastStreamID, data.StreamID, len(server.heldCalls))
+	if data := readNext[*http2.DataFrame](c); lastStreamID != 3 || data.StreamID != 1 || len(server.heldCalls) > 0 {
+		t.Errorf("GOAWAY names stream %d, stream %d has a response and %d later calls ran; expected 3, 1 and 0", lastStreamID, data.StreamID, len(server.heldCalls))
 	}
 }

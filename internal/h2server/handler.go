@@ -1,6 +1,7 @@
 package h2server
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"net/http"
@@ -20,6 +21,10 @@ func (s *stream) startHandler() {
 	if s.request == nil {
 		s.buildRequest() // The same route was valid when findUnaryHandler cached it.
 	}
+	s.unaryHandler = nil
+	if s.updateCharge(); s.isClosed {
+		return
+	}
 	if s.isRequestComplete {
 		s.request.ContentLength = s.receivedBytes
 	} else if strings.EqualFold(s.request.Header.Get("Expect"), "100-continue") {
@@ -27,7 +32,7 @@ func (s *stream) startHandler() {
 	}
 	var ctx context.Context
 	ctx, s.cancel = context.WithCancel(s.connection.ctx)
-	s.unaryHandler = nil
+	s.isStarted = true
 	s.connection.handlerCount++
 	go s.runHandler(s.request.WithContext(ctx))
 }
@@ -38,7 +43,7 @@ func (s *stream) runHandler(request *http.Request) {
 	defer func() {
 		cause := recover()
 		if cause != nil && cause != http.ErrAbortHandler { //nolint:errorlint // net/http defines the sentinel as a panic value.
-			c.server.logger.Error("handler panicked", "path", request.URL.Path, "cause", cause, "stack", string(debug.Stack()))
+			c.server.options.Logger.Error("handler panicked", "path", request.URL.Path, "cause", cause, "stack", string(debug.Stack()))
 		}
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
@@ -155,6 +160,7 @@ func (w *responseWriter) finish() {
 	s := w.stream
 	s.connection.mutex.Lock()
 	defer s.connection.mutex.Unlock()
-	s.trailers, s.isResponseComplete = trailers, true
+	s.trailers, s.isResponseComplete, s.body = trailers, true, bytes.Buffer{}
+	s.updateCharge()
 	w.startSending(w.buffer)
 }

@@ -106,7 +106,7 @@ func (c *connection) processData(frame *http2.DataFrame) (call *stream, message 
 		return nil, nil, http2.StreamError{StreamID: s.id, Code: http2.ErrCodeFlowControl}
 	}
 	message, err = s.receiveBody(frame.Data(), frame.StreamEnded())
-	if message == nil {
+	if s.updateCharge(); message == nil {
 		return nil, nil, err
 	}
 	return s, message, nil
@@ -122,6 +122,8 @@ func (c *connection) processControlFrame(frame http2.Frame) error {
 	case *http2.PingFrame:
 		if !frame.IsAck() {
 			mustQueue(c.framer.WritePing(true, frame.Data))
+		} else if frame.Data == drainPingData {
+			c.queueFinalGoAway()
 		}
 	case *http2.WindowUpdateFrame:
 		return c.processWindowUpdate(frame)
@@ -196,7 +198,9 @@ func (c *connection) processHeaders(frame *http2.MetaHeadersFrame) error {
 		if open.unaryHandler != nil {
 			open.startHandler()
 		}
-		_, err = open.receiveBody(nil, true)
+		if !open.isClosed {
+			_, err = open.receiveBody(nil, true)
+		}
 	case open != nil:
 		err = http2.StreamError{StreamID: s.id, Code: http2.ErrCodeProtocol}
 	case s.id <= c.lastStreamID || c.isDraining || c.isClosed:
@@ -209,9 +213,10 @@ func (c *connection) processHeaders(frame *http2.MetaHeadersFrame) error {
 		if frame.StreamEnded() {
 			_, err = s.receiveBody(nil, true)
 		}
-		if err == nil && s.unaryHandler == nil && s.cancel == nil {
+		if err == nil && s.unaryHandler == nil && !s.isStarted && !s.isClosed {
 			s.startHandler()
 		}
+		s.updateCharge()
 	}
 	if err != nil {
 		_ = c.resetOnStreamError(err) // err is a StreamError.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"net"
 	"runtime"
+	"sync"
 	"time"
 
 	"golang.org/x/net/http2"
@@ -13,12 +14,15 @@ import (
 const (
 	// DATA frames wait at maxDataOutputBytes. Other frames answer input, which waits at maxOutputBytes.
 	maxDataOutputBytes = 256 << 10
-	maxOutputBytes     = 4 << 20
+	maxOutputBytes     = 1 << 20
 	// minBatchBytes is the output below which the writer yields once, so that more responses share a write.
 	minBatchBytes = 2 << 10
 	// discardTimeout is how long the end of a response waits for the end of its request.
 	discardTimeout = 250 * time.Millisecond
 )
+
+// outputBuffers keeps idle connections from retaining the capacity of their largest write.
+var outputBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 
 // outputWriter is the destination of a connection's framer.
 type outputWriter struct{ *connection }
@@ -30,6 +34,7 @@ func (w outputWriter) Write(frame []byte) (int, error) {
 	if w.output.Len() == 0 {
 		w.hasOutput.Signal()
 	}
+	w.addOutputBytes(len(frame))
 	return w.output.Write(frame)
 }
 
@@ -42,7 +47,6 @@ func mustQueue(err error) {
 
 // writeOutput writes all queued frames with each system call. It takes the mutex.
 func (c *connection) writeOutput() {
-	batch := new(bytes.Buffer)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for {
@@ -51,6 +55,10 @@ func (c *connection) writeOutput() {
 				return
 			}
 			c.lingerIfDrained()
+			if c.output.Cap() > chargeUnitBytes {
+				outputBuffers.Put(c.output)
+				c.output = new(bytes.Buffer)
+			}
 			c.hasOutput.Wait()
 		}
 		if c.output.Len() < minBatchBytes {
@@ -58,15 +66,18 @@ func (c *connection) writeOutput() {
 			runtime.Gosched()
 			c.mutex.Lock()
 		}
-		batch, c.output = c.output, batch
+		batch, sizeBytes := c.output, c.output.Len()
+		c.output = outputBuffers.Get().(*bytes.Buffer)
 		c.resumeStreams()
 		c.hasCapacity.Signal()
 		c.mutex.Unlock()
 		_, err := batch.WriteTo(c.socket)
+		batch.Reset()
+		outputBuffers.Put(batch)
 		c.mutex.Lock()
-		if err != nil {
-			c.close()
-			_ = c.socket.SetReadDeadline(time.Now()) // It fails only on a closed socket.
+		c.writeAge = 0
+		if c.addOutputBytes(-sizeBytes); err != nil {
+			c.abort()
 			return
 		}
 	}
@@ -152,7 +163,7 @@ func (s *stream) sendPending() {
 		mustQueue(c.framer.WriteData(s.id, false, s.pendingData[:sizeBytes]))
 		s.pendingData, s.sendWindow, c.sendWindow = s.pendingData[sizeBytes:], s.sendWindow-sizeBytes, c.sendWindow-sizeBytes
 	}
-	s.pendingData = nil
+	s.pendingData, s.writeAge = nil, 0
 	s.changed.Broadcast()
 	switch {
 	case s.isClosed || !s.isResponseComplete:
@@ -162,8 +173,11 @@ func (s *stream) sendPending() {
 		s.endBody()
 	default:
 		// curl 7.88 drops the response, or hangs, if it ends while the request is being sent.
-		s.isDiscarding, s.body = true, bytes.Buffer{}
-		s.setTimer(time.Now().Add(discardTimeout), s.endBody)
+		s.discardTimer = time.AfterFunc(discardTimeout, func() {
+			c.mutex.Lock()
+			defer c.mutex.Unlock()
+			s.endBody()
+		})
 	}
 }
 

@@ -13,18 +13,26 @@ import (
 	"net"
 	"net/http"
 	"sync"
-	"time"
 
 	"golang.org/x/net/http2"
+
+	"bunting.example/wqkv/internal/bufferlimit"
 )
+
+// Options are the settings that an http.Server lacks. All are required.
+type Options struct {
+	SelectUnary UnarySelector
+	// SelectBudget returns the budget of a new connection. tlsState is nil without TLS.
+	SelectBudget func(tlsState *tls.ConnectionState) *bufferlimit.Budget
+	Logger       *slog.Logger
+}
 
 // Server serves the HTTP/2 connections of one http.Server.
 type Server struct {
-	// Handler, MaxHeaderBytes, ReadHeaderTimeout and IdleTimeout of httpServer apply. All must be set.
-	// ConnContext applies if it is set.
-	httpServer  *http.Server
-	selectUnary UnarySelector
-	logger      *slog.Logger
+	// Handler, MaxHeaderBytes, ReadHeaderTimeout, ReadTimeout and IdleTimeout of httpServer apply. All must be set.
+	// ReadTimeout also bounds each write of a response. ConnContext applies if it is set.
+	httpServer *http.Server
+	options    Options
 
 	mutex       sync.Mutex
 	connections map[*connection]struct{}
@@ -34,8 +42,8 @@ type Server struct {
 
 // Attach replaces the HTTP/2 server of httpServer, with and without TLS.
 // Call it after setting httpServer.Handler and before Serve.
-func Attach(httpServer *http.Server, selectUnary UnarySelector, logger *slog.Logger) *Server {
-	s := &Server{httpServer: httpServer, selectUnary: selectUnary, logger: logger, connections: map[*connection]struct{}{}}
+func Attach(httpServer *http.Server, options Options) *Server {
+	s := &Server{httpServer: httpServer, options: options, connections: map[*connection]struct{}{}}
 	handler := httpServer.Handler
 	httpServer.Protocols = new(http.Protocols)
 	httpServer.Protocols.SetHTTP1(true)
@@ -106,13 +114,7 @@ func (s *Server) Shutdown(ctx context.Context) error {
 
 // Close is http.Server.Close that also closes the HTTP/2 connections.
 func (s *Server) Close() error {
-	// An expired deadline ends both goroutines of a connection; closing a TLS socket could block.
-	s.stopConnections(func(c *connection) {
-		c.mutex.Lock()
-		defer c.mutex.Unlock()
-		c.close()
-		_ = c.socket.SetDeadline(time.Now()) // It fails only on a closed socket.
-	})
+	s.stopConnections((*connection).abortLocking)
 	err := s.httpServer.Close()
 	s.running.Wait()
 	return err

@@ -3,6 +3,7 @@ package h2server
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
 	"fmt"
 	"io"
 	"log/slog"
@@ -19,6 +20,8 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/wrapperspb"
+
+	"bunting.example/wqkv/internal/bufferlimit"
 )
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
@@ -30,20 +33,23 @@ func requireNoError(t testing.TB, err error) {
 	}
 }
 
+const testBudgetBytes = 64 << 20
+
 // testServer serves the unary methods /unary/Echo and /unary/Hold, and echoes any other request's body.
 type testServer struct {
 	*Server
 	address   string
 	heldCalls chan *Call
+	budget    *bufferlimit.Budget
 }
 
 func startServer(t testing.TB, idleTimeout time.Duration) *testServer {
 	return startServerWithTimeouts(t, idleTimeout, time.Minute)
 }
 
-func startServerWithTimeouts(t testing.TB, idleTimeout, readHeaderTimeout time.Duration) *testServer {
+func startServerWithTimeouts(t testing.TB, idleTimeout, readTimeout time.Duration) *testServer {
 	listener := listenOnLoopback(t)
-	s := &testServer{address: listener.Addr().String(), heldCalls: make(chan *Call, 2*maxHandlers)}
+	s := &testServer{address: listener.Addr().String(), heldCalls: make(chan *Call, 2*maxHandlers), budget: bufferlimit.NewBudget(testBudgetBytes)}
 	handlers := map[string]UnaryHandler{
 		"/unary/Hold": func(call *Call, _ []byte) { s.heldCalls <- call },
 		"/unary/Echo": func(call *Call, message []byte) {
@@ -54,10 +60,18 @@ func startServerWithTimeouts(t testing.TB, idleTimeout, readHeaderTimeout time.D
 			call.Reply(&request)
 		},
 	}
-	httpServer := &http.Server{Handler: http.HandlerFunc(echoBody), ReadHeaderTimeout: readHeaderTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: 8 << 10}
-	s.Server = Attach(httpServer, func(request *http.Request) UnaryHandler { return handlers[request.RequestURI] }, slog.New(slog.DiscardHandler))
+	httpServer := &http.Server{Handler: http.HandlerFunc(echoBody), ReadHeaderTimeout: time.Minute, ReadTimeout: readTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: 8 << 10}
+	s.Server = Attach(httpServer, Options{
+		SelectUnary:  func(request *http.Request) UnaryHandler { return handlers[request.RequestURI] },
+		SelectBudget: func(*tls.ConnectionState) *bufferlimit.Budget { return s.budget },
+		Logger:       slog.New(slog.DiscardHandler),
+	})
 	go httpServer.Serve(listener) //nolint:errcheck // Close ends it.
-	t.Cleanup(func() { s.Close() })
+	t.Cleanup(func() {
+		if s.Close(); s.budget.GetStats().UsedBytes != 0 {
+			t.Errorf("the closed server's budget has %+v, expected no used bytes", s.budget.GetStats())
+		}
+	})
 	return s
 }
 
@@ -69,9 +83,14 @@ func echoBody(writer http.ResponseWriter, request *http.Request) {
 		writer.WriteHeader(http.StatusForbidden)
 		return
 	}
-	if request.URL.Path == "/deadline" {
-		_ = http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(10 * time.Millisecond)) // The test expects its effect.
+	if request.URL.Path == "/large" {
 		_, _ = writer.Write(make([]byte, 1<<20))
+	}
+	if request.URL.Path == "/stream" {
+		_ = http.NewResponseController(writer).SetReadDeadline(time.Time{}) // The test expects its effect.
+	}
+	if request.URL.Path == "/wait" {
+		<-request.Context().Done()
 	}
 	writer.Header().Set("Content-Type", "application/grpc")
 	writer.Header().Set("Served-By", "handler")

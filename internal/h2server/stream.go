@@ -24,6 +24,10 @@ type stream struct {
 	connection *connection
 	id         uint32
 	fields     []hpack.HeaderField
+	// headerBytes is the size of fields as HPACK defines it.
+	headerBytes, chargedBytes int
+	// isStarted means that a handler has the request, so it may take effect.
+	isStarted bool
 	// changed signals a change of body, pendingData or isClosed to the handler's goroutines.
 	changed  sync.Cond
 	isClosed bool
@@ -34,18 +38,17 @@ type stream struct {
 	// request and cancel are for an http.Handler.
 	request *http.Request
 	cancel  context.CancelFunc
-	// timer enforces the deadline that an http.Handler has set, or ends isDiscarding.
-	timer *time.Timer
-	// wasWaitingForPeer is the result of the last call of resetStalledStreams.
-	wasWaitingForPeer bool
+	// requestAge and writeAge count the stall checks that found the request incomplete, and pendingData unsent.
+	requestAge, writeAge int
+	isRequestUnbounded   bool
 
 	body              bytes.Buffer
 	receiveWindow     int
 	contentLength     int64 // -1 if not declared
 	receivedBytes     int64
 	isRequestComplete bool
-	// isDiscarding is set while the end of a response waits for that of the request.
-	isDiscarding bool
+	// discardTimer is set while the end of a response waits for that of the request.
+	discardTimer *time.Timer
 
 	sendWindow         int
 	pendingData        []byte
@@ -56,14 +59,15 @@ type stream struct {
 
 func (s *stream) close() {
 	c := s.connection
-	s.isClosed, s.pendingData = true, nil
+	s.isClosed, s.pendingData, s.body = true, nil, bytes.Buffer{}
+	s.updateCharge()
 	s.leaveSendQueue()
 	s.changed.Broadcast()
 	if s.cancel != nil {
 		s.cancel()
 	}
-	if s.timer != nil {
-		s.timer.Stop()
+	if s.discardTimer != nil {
+		s.discardTimer.Stop()
 	}
 	if delete(c.streams, s.id); c.isDraining {
 		c.hasOutput.Signal()
@@ -71,9 +75,11 @@ func (s *stream) close() {
 }
 
 // reset aborts the stream with a code that, unlike REFUSED_STREAM, leaves open whether the request took effect.
-func (s *stream) reset() {
+func (s *stream) reset() { s.resetWithCode(http2.ErrCodeInternal) }
+
+func (s *stream) resetWithCode(code http2.ErrCode) {
 	if !s.isClosed {
-		mustQueue(s.connection.framer.WriteRSTStream(s.id, http2.ErrCodeInternal))
+		mustQueue(s.connection.framer.WriteRSTStream(s.id, code))
 		s.close()
 	}
 }
@@ -82,6 +88,7 @@ func (s *stream) reset() {
 func (s *stream) parseHeaders() bool {
 	s.contentLength = -1
 	for _, field := range s.fields {
+		s.headerBytes += int(field.Size())
 		switch field.Name {
 		case "connection", "keep-alive", "proxy-connection", "transfer-encoding", "upgrade", ":status", ":protocol":
 			return false
@@ -135,8 +142,8 @@ func (s *stream) receiveBody(data []byte, isLast bool) (message []byte, err erro
 	if s.isRequestComplete {
 		return nil, http2.StreamError{StreamID: s.id, Code: http2.ErrCodeStreamClosed}
 	}
-	if s.isDiscarding {
-		if s.isRequestComplete = isLast; isLast {
+	if s.isResponseComplete {
+		if s.isRequestComplete = isLast; isLast && s.discardTimer != nil {
 			s.endBody()
 		}
 		return nil, nil
@@ -154,7 +161,7 @@ func (s *stream) receiveBody(data []byte, isLast bool) (message []byte, err erro
 	}
 	if s.body.Len() == 0 && isLast {
 		if message = unwrapMessage(data); message != nil {
-			s.connection.handlerCount++
+			s.startCall()
 			return message, nil
 		}
 	}
@@ -164,14 +171,19 @@ func (s *stream) receiveBody(data []byte, isLast bool) (message []byte, err erro
 	}
 	s.body.Write(data)
 	if message = unwrapMessage(s.body.Bytes()); message != nil && isLast {
-		s.connection.handlerCount++
-		s.body = bytes.Buffer{}
+		s.startCall()
 		return message, nil
 	}
 	if isLast || s.receiveWindow < initialMaxFrameBytes {
 		s.startHandler()
 	}
 	return nil, nil
+}
+
+// startCall drops what only an http.Handler would have needed.
+func (s *stream) startCall() {
+	s.connection.handlerCount++
+	s.isStarted, s.fields, s.request, s.body = true, nil, nil, bytes.Buffer{}
 }
 
 // returnWindow lets the peer replace the bytes that the handler has read, and padding.

@@ -1,17 +1,22 @@
 package h2server
 
-import "time"
+import (
+	"errors"
+	"time"
+)
 
-// enforceTimeouts runs until ended is closed. Sampling keeps timers off the path of a unary call,
-// so each timeout takes effect after one to two periods. It takes the mutex.
+// stallCheckCount is the number of checks per ReadTimeout. Sampling keeps timers off the path of a call.
+const stallCheckCount = 4
+
+// enforceTimeouts runs until ended is closed. It takes the mutex.
 func (c *connection) enforceTimeouts(ended <-chan struct{}) {
-	idleTicks, stallTicks := time.Tick(c.server.httpServer.IdleTimeout), time.Tick(c.server.httpServer.ReadHeaderTimeout)
+	idleTicks, stallTicks := time.Tick(c.server.httpServer.IdleTimeout), time.Tick(c.server.httpServer.ReadTimeout/stallCheckCount)
 	for previousStreamID := uint32(0); ; {
 		select {
 		case <-ended:
 			return
 		case <-stallTicks:
-			c.resetStalledStreams()
+			c.endStalledTransmissions()
 		case <-idleTicks:
 			previousStreamID = c.endIfIdle(previousStreamID)
 		}
@@ -22,49 +27,49 @@ func (c *connection) enforceTimeouts(ended <-chan struct{}) {
 // It returns the last stream ID and takes the mutex.
 func (c *connection) endIfIdle(previousStreamID uint32) uint32 {
 	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if len(c.streams) == 0 && c.lastStreamID == previousStreamID && !c.wasIdle && !c.isClosed {
+	lastStreamID, isIdle := c.lastStreamID, len(c.streams) == 0 && c.lastStreamID == previousStreamID
+	if isIdle && !c.wasIdle && !c.isClosed {
 		c.wasIdle = true
-		c.queueGoAway()
 		// The peer may never read the GOAWAY.
-		_ = c.socket.SetWriteDeadline(time.Now().Add(lingerTimeout)) // It fails only on a closed socket.
+		_ = c.socket.SetWriteDeadline(time.Now().Add(drainPingTimeout + c.server.httpServer.IdleTimeout)) // It fails only on a closed socket.
 	}
-	return c.lastStreamID
+	c.mutex.Unlock()
+	if isIdle {
+		c.beginDrain()
+	}
+	return lastStreamID
 }
 
-// resetStalledStreams resets the unary calls that wait for the peer to send their request or to
-// accept their response, and did so at the last check too. It takes the mutex.
-func (c *connection) resetStalledStreams() {
+// endStalledTransmissions resets each stream whose request, or one write of whose response, has waited for
+// the peer for ReadTimeout. It closes the connection if a write to the socket has. It takes the mutex.
+func (c *connection) endStalledTransmissions() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	if c.outputBytes > 0 {
+		if c.writeAge++; c.writeAge > stallCheckCount {
+			c.abort()
+		}
+	}
 	for _, s := range c.streams {
-		isWaiting := s.unaryHandler != nil && (s.isResponseComplete || !s.isRequestComplete)
-		if isWaiting && s.wasWaitingForPeer {
+		if !s.isRequestComplete && !s.isRequestUnbounded {
+			s.requestAge++
+		}
+		if len(s.pendingData) > 0 {
+			s.writeAge++
+		}
+		if max(s.requestAge, s.writeAge) > stallCheckCount {
 			s.reset()
 		}
-		s.wasWaitingForPeer = isWaiting
 	}
 }
 
-// SetWriteDeadline resets the stream at deadline, unless that is zero. The reset also ends a read of the request body.
-func (w *responseWriter) SetWriteDeadline(deadline time.Time) error {
-	s := w.stream
-	s.connection.mutex.Lock()
-	defer s.connection.mutex.Unlock()
-	s.setTimer(deadline, s.reset)
+// SetReadDeadline takes only the zero time, with which a handler exempts a streaming request from ReadTimeout.
+func (w *responseWriter) SetReadDeadline(deadline time.Time) error {
+	if !deadline.IsZero() {
+		return errors.ErrUnsupported
+	}
+	w.stream.connection.mutex.Lock()
+	defer w.stream.connection.mutex.Unlock()
+	w.stream.isRequestUnbounded = true
 	return nil
-}
-
-// setTimer replaces the stream's timer with one that calls expire under the mutex. A zero deadline only stops it.
-func (s *stream) setTimer(deadline time.Time, expire func()) {
-	if s.timer != nil {
-		s.timer.Stop()
-	}
-	if !deadline.IsZero() && !s.isClosed {
-		s.timer = time.AfterFunc(time.Until(deadline), func() {
-			s.connection.mutex.Lock()
-			defer s.connection.mutex.Unlock()
-			expire()
-		})
-	}
 }

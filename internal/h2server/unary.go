@@ -21,8 +21,8 @@ const (
 )
 
 // UnarySelector returns the handler of a gRPC request, or nil to leave it to the http.Handler.
-// Its result is cached per connection, so it may depend only on the request's connection, Host and
-// RequestURI. A request with Origin or Sec-Fetch-Site always goes to the http.Handler, and so
+// Its result is cached per connection, so it may depend only on the request's connection, Host,
+// RequestURI, Wqkv-Cluster-Id and Wqkv-Node. A request with Origin or Sec-Fetch-Site always goes to the http.Handler, and so
 // does one that is compressed, malformed or larger than about 100 KiB.
 type UnarySelector func(request *http.Request) UnaryHandler
 
@@ -30,7 +30,7 @@ type UnarySelector func(request *http.Request) UnaryHandler
 // It runs on the connection's reading goroutine, so it must not block or retain message.
 type UnaryHandler func(call *Call, message []byte)
 
-type unaryRoute struct{ authority, path string }
+type unaryRoute struct{ authority, path, clusterID, nodeName string }
 
 // findUnaryHandler sets unaryHandler and deadline if the stream is a plain gRPC request for a selected method.
 func (s *stream) findUnaryHandler() bool {
@@ -46,6 +46,10 @@ func (s *stream) findUnaryHandler() bool {
 			route.authority = field.Value
 		case ":path":
 			route.path = field.Value
+		case "wqkv-cluster-id":
+			route.clusterID += field.Value + ","
+		case "wqkv-node":
+			route.nodeName += field.Value + ","
 		case "content-type":
 			isGRPC = field.Value == "application/grpc" || field.Value == "application/grpc+proto"
 		case "grpc-timeout":
@@ -67,7 +71,7 @@ func (s *stream) findUnaryHandler() bool {
 		if len(c.unaryRoutes) >= maxUnaryRoutes {
 			clear(c.unaryRoutes)
 		}
-		handler = c.server.selectUnary(s.request.WithContext(c.ctx))
+		handler = c.server.options.SelectUnary(s.request.WithContext(c.ctx))
 		c.unaryRoutes[route] = handler
 	}
 	s.unaryHandler = handler
@@ -141,6 +145,7 @@ func (call *Call) Reply(response proto.Message) {
 	s.pendingData, s.trailers, s.isResponseComplete = encoded, successTrailers, true
 	s.sendPending()
 	s.pendingData = bytes.Clone(s.pendingData)
+	s.updateCharge()
 }
 
 // Fail ends the call with a gRPC status code.

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"bunting.example/wqkv/internal/command"
+	"bunting.example/wqkv/internal/quorum"
 	"bunting.example/wqkv/internal/router/routertest"
 )
 
@@ -63,5 +64,28 @@ func TestBatchGetRequestsLargeValuesInChunks(t *testing.T) {
 	})
 	if _, err := f.router.BatchGet(t.Context(), keys); err != nil || mostInFlight.Load() > 2*chunkKeys {
 		t.Errorf("BatchGet had %d reads in flight and returned %v; expected about %d", mostInFlight.Load(), err, chunkKeys)
+	}
+}
+
+// Two full shards follow empty ones, so that one call reads both ahead.
+func TestScanPageFitsInADefaultGRPCMessage(t *testing.T) {
+	f := newFixture(t, Config{})
+	missingCounts := map[quorum.ShardID]int{10: 31, 11: 40}
+	for index := 0; missingCounts[10]+missingCounts[11] > 0; index++ {
+		if key := fmt.Sprint("k/", index); missingCounts[f.cluster.FindShard(key)] > 0 {
+			missingCounts[f.cluster.FindShard(key)]--
+			f.storeKey(key, 65000)
+		}
+	}
+	entryCount := 0
+	for cursor, isFirst := "", true; isFirst || cursor != ""; isFirst = false {
+		entries, nextCursor, err := f.router.Scan(t.Context(), "k/", cursor, 0)
+		if err != nil || len(entries)*65000 > 4<<20 {
+			t.Fatalf("Scan returned %d values of 65,000 bytes and error %v; expected at most 4 MiB", len(entries), err)
+		}
+		cursor, entryCount = nextCursor, entryCount+len(entries)
+	}
+	if entryCount != 71 {
+		t.Errorf("Scan returned %d entries; expected 71", entryCount)
 	}
 }

@@ -18,6 +18,8 @@ const (
 	// A Scan call returns early at maxScanBytes or maxScanDuration, so that its size and duration do not
 	// depend on the values, on the round trip or on how rare the prefix is.
 	maxScanBytes = 2 << 20
+	// maxMergedScanBytes drops a shard that was read ahead, so that a page fits in the 4 MiB that gRPC libraries accept by default.
+	maxMergedScanBytes = 3 << 20
 	// maxScanParallelism is the most shards that one call reads at a time.
 	maxScanParallelism = 16
 )
@@ -134,6 +136,9 @@ func (s *scanCall) readShard(ctx context.Context, cursor uint64, merged *scanRan
 
 // mergeRange appends read, which starts at merged.nextCursor, and reports whether the page continues after shard.
 func (s *scanCall) mergeRange(merged, read *scanRange, shard quorum.ShardID) bool {
+	if len(merged.entries) > 0 && merged.sizeBytes+read.sizeBytes > maxMergedScanBytes {
+		return false
+	}
 	for count := s.limit - len(merged.entries); count < len(read.entries); count++ {
 		// A cursor cannot point between keys with equal hashes.
 		if hash := command.HashKey(read.entries[count].Key); hash != command.HashKey(read.entries[count-1].Key) {

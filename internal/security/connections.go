@@ -26,8 +26,8 @@ var (
 
 // ConnectionTable limits and revokes the connections of a TLS listener.
 type ConnectionTable struct {
-	maxClientCount, maxPendingCount int
-	isDenyListInvalid               atomic.Bool
+	maxClientCount    int
+	isDenyListInvalid atomic.Bool
 
 	mutex        sync.Mutex
 	pending      list.List // of *trackedConn, oldest first
@@ -37,10 +37,9 @@ type ConnectionTable struct {
 	refusalCount uint64
 }
 
-// NewConnectionTable admits maxClientCount connections below the admin
-// role, and keeps maxPendingCount connections that have not been admitted.
-func NewConnectionTable(maxClientCount, maxPendingCount int) *ConnectionTable {
-	return &ConnectionTable{maxClientCount: maxClientCount, maxPendingCount: maxPendingCount, admitted: map[*trackedConn]struct{}{}}
+// NewConnectionTable admits maxClientCount connections below the admin role.
+func NewConnectionTable(maxClientCount int) *ConnectionTable {
+	return &ConnectionTable{maxClientCount: maxClientCount, admitted: map[*trackedConn]struct{}{}}
 }
 
 type trackedConn struct {
@@ -77,12 +76,14 @@ func (t *ConnectionTable) removeConn(conn *trackedConn) {
 
 type trackedListener struct {
 	net.Listener
-	table *ConnectionTable
+	table           *ConnectionTable
+	maxPendingCount int
 }
 
-// WrapListener tracks the connections of inner. Apply it directly below tls.NewListener.
-func (t *ConnectionTable) WrapListener(inner net.Listener) net.Listener {
-	return trackedListener{inner, t}
+// WrapListener tracks the connections of inner, and keeps maxPendingCount that have not been admitted.
+// Apply it directly below tls.NewListener.
+func (t *ConnectionTable) WrapListener(inner net.Listener, maxPendingCount int) net.Listener {
+	return trackedListener{inner, t, maxPendingCount}
 }
 
 func (l trackedListener) Accept() (net.Conn, error) {
@@ -94,7 +95,7 @@ func (l trackedListener) Accept() (net.Conn, error) {
 	conn := &trackedConn{Conn: socket, table: t}
 	var evicted *trackedConn
 	t.mutex.Lock()
-	if conn.pendingElement = t.pending.PushBack(conn); t.pending.Len() > t.maxPendingCount {
+	if conn.pendingElement = t.pending.PushBack(conn); t.pending.Len() > l.maxPendingCount {
 		evicted = t.pending.Front().Value.(*trackedConn)
 		t.removeConn(evicted)
 		t.refusalCount++

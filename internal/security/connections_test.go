@@ -37,13 +37,13 @@ type acceptedConn struct {
 
 func acceptConn(t *testing.T, table *ConnectionTable) acceptedConn {
 	socket := &fakeConn{}
-	tracked, err := table.WrapListener(fakeListener{conn: socket}).Accept()
+	tracked, err := table.WrapListener(fakeListener{conn: socket}, 2).Accept()
 	requireNoError(t, err)
 	return acceptedConn{BuildConnContext(t.Context(), tls.Server(tracked, nil)), tracked, socket}
 }
 
 func TestClientLimitExemptsPeersAndAdmins(t *testing.T) {
-	table := NewConnectionTable(1, 10)
+	table := NewConnectionTable(1)
 	first, second := acceptConn(t, table), acceptConn(t, table)
 	requireNoError(t, table.Admit(first.ctx, "app", RoleWrite))
 	requireNoError(t, table.Admit(first.ctx, "app", RoleWrite))
@@ -60,7 +60,7 @@ func TestClientLimitExemptsPeersAndAdmins(t *testing.T) {
 }
 
 func TestFullPendingListEvictsOnlyItsOldestConnection(t *testing.T) {
-	table := NewConnectionTable(1, 2)
+	table := NewConnectionTable(1)
 	admitted := acceptConn(t, table)
 	requireNoError(t, table.Admit(admitted.ctx, "app", RoleWrite))
 	oldest, newer, peer := acceptConn(t, table), acceptConn(t, table), acceptConn(t, table)

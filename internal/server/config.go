@@ -58,9 +58,10 @@ type Config struct {
 	// Logger defaults to slog.Default.
 	Logger *slog.Logger
 
-	// Tests lower these limits. Zero selects defaultMaxResponseBytes and defaultTransferTimeout.
+	// Tests lower these limits. Zero selects the defaults.
 	maxResponseBytes int64
-	transferTimeout  time.Duration
+	maxBufferBytes   int
+	stallTimeout     time.Duration
 }
 
 // DefaultConfig returns the production settings, without Name and DataDirectory.

@@ -16,13 +16,22 @@ import (
 	"bunting.example/wqkv/internal/security"
 )
 
-// minPendingConnections reserves capacity for the handshakes of peers under a low client limit.
-const minPendingConnections = 1024
+const (
+	// minPendingConnections reserves capacity for the handshakes of peers under a low client or memory limit.
+	minPendingConnections = 1024
+	// pendingConnectionBytes is the memory of a connection outside its account: goroutines, TLS and read buffers, and one header block.
+	pendingConnectionBytes = 100 << 10
+)
+
+// computeMaxPendingCount keeps the connections that have shown no role within 1/bufferShare of the memory limit.
+func (s *server) computeMaxPendingCount() int {
+	memoryLimitBytes, _ := s.node.GetResourceLimits()
+	return max(min(s.config.MaxClientConnections, int(memoryLimitBytes/bufferShare/pendingConnectionBytes)), minPendingConnections)
+}
 
 // trackConnections creates the connection table, and applies the deny list until ctx ends.
 func (s *server) trackConnections(ctx context.Context) error {
-	limit := s.config.MaxClientConnections
-	s.connections = security.NewConnectionTable(limit, max(limit, minPendingConnections))
+	s.connections = security.NewConnectionTable(s.config.MaxClientConnections)
 	if path := s.config.DenyListFile; path != "" {
 		names, err := security.ReadDenyList(path)
 		if err != nil {

@@ -31,7 +31,7 @@ func (s *server) openListener() (listener net.Listener, err error) {
 	}
 	listener = s.faults.WrapListener(poll.WrapListener(listener))
 	if s.config.TLS.IsSet() {
-		listener = tls.NewListener(s.connections.WrapListener(listener), s.credential.BuildServerConfig())
+		listener = tls.NewListener(s.connections.WrapListener(listener, s.computeMaxPendingCount()), s.credential.BuildServerConfig())
 	}
 	return listener, nil
 }

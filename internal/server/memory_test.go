@@ -29,7 +29,7 @@ func TestUnreadResponsesAreBoundedInBytesAndTime(t *testing.T) {
 	var nodes []*testNode
 	for index := range 5 {
 		config := buildTestConfig(t, fmt.Sprint("n", index+1))
-		config.maxResponseBytes, config.transferTimeout = 16<<20, 3*time.Second
+		config.maxResponseBytes, config.stallTimeout = 16<<20, 3*time.Second
 		config.RequestTimeout = 3 * time.Second
 		nodes = append(nodes, startNode(t, config, nil))
 	}
@@ -62,7 +62,7 @@ func TestUnreadResponsesAreBoundedInBytesAndTime(t *testing.T) {
 
 func TestIncompleteRequestReleasesItsSlot(t *testing.T) {
 	config := buildTestConfig(t, "n1")
-	config.RequestTimeout, config.transferTimeout = 100*time.Millisecond, 100*time.Millisecond
+	config.RequestTimeout, config.stallTimeout = 100*time.Millisecond, 100*time.Millisecond
 	socket, err := net.Dial("tcp", startNode(t, config, nil).address)
 	requireNoError(t, err)
 	defer socket.Close()

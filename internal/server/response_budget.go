@@ -4,7 +4,6 @@ import (
 	"context"
 	"net/http"
 	"sync/atomic"
-	"time"
 
 	"connectrpc.com/connect"
 
@@ -16,8 +15,6 @@ const (
 	defaultMaxResponseBytes = 2 * maxBatchValueBytes
 	// unchargedResponseBytes is the size of a Get, so that large responses never cause the refusal of small ones.
 	unchargedResponseBytes = command.MaxValueBytes
-	// defaultTransferTimeout is added to the request timeout for reading the request and writing the response.
-	defaultTransferTimeout = 30 * time.Second
 )
 
 // responseBudget bounds the values that BatchGet and Scan responses hold until they are written.
@@ -64,13 +61,9 @@ func (c *responseCharge) describeRefusal() *connect.Error {
 	return newError(connect.CodeResourceExhausted, "node is overloaded: unsent responses have reached their limit of %d bytes", c.budget.limitBytes)
 }
 
-// limitResponses gives each request a responseCharge, and aborts it after timeout, so that a
-// caller that stops reading or writing holds neither the budget nor a requestLimiter slot.
-func limitResponses(next http.Handler, budget *responseBudget, timeout time.Duration) http.Handler {
+// limitResponses gives each request a responseCharge.
+func limitResponses(next http.Handler, budget *responseBudget) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		controller, deadline := http.NewResponseController(writer), time.Now().Add(timeout)
-		// HTTP/2 has no read deadline, because its write deadline resets the whole stream.
-		_, _ = controller.SetReadDeadline(deadline), controller.SetWriteDeadline(deadline)
 		charge := &responseCharge{budget: budget}
 		defer func() { budget.usedBytes.Add(-charge.chargedBytes.Load()) }()
 		next.ServeHTTP(writer, request.WithContext(context.WithValue(request.Context(), responseChargeKey{}, charge)))

@@ -65,7 +65,7 @@ func (s *server) buildHandler(service *dataService) http.Handler {
 	dataPath, data := wqkvv1connect.NewKVHandler(service,
 		buildHandlerOptions(maxDataRequestBytes), connect.WithInterceptors(connect.UnaryInterceptorFunc(rejectUnknownFields)))
 	budget := &responseBudget{limitBytes: cmp.Or(s.config.maxResponseBytes, defaultMaxResponseBytes)}
-	data = limitResponses(checkBody(data, maxDataRequestBytes), budget, s.config.RequestTimeout+cmp.Or(s.config.transferTimeout, defaultTransferTimeout))
+	data = limitResponses(checkBody(data, maxDataRequestBytes), budget)
 	data = limitConcurrency(data, service.limiter)
 	route(security.RoleWrite, data, dataPath)
 	route(security.RoleRead, data, readProcedures...)

@@ -3,6 +3,7 @@ package server
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -20,9 +21,8 @@ import (
 )
 
 const (
-	readHeaderTimeout = 30 * time.Second
-	idleTimeout       = 5 * time.Minute
-	maxHeaderBytes    = 32 << 10
+	idleTimeout    = 5 * time.Minute
+	maxHeaderBytes = 32 << 10
 )
 
 // ErrInvalidConfig marks an error of Run that a restart with the same settings repeats.
@@ -36,6 +36,7 @@ type server struct {
 	// credential and connections are nil without TLS.
 	credential  *security.Credential
 	connections *security.ConnectionTable
+	stalls      *stallGuard
 	// address is config.ListenAddress, resolved.
 	address net.Addr
 	// adminClient carries Admin calls to other nodes.
@@ -127,10 +128,16 @@ func (s *server) serve(ctx context.Context) error {
 	}
 	defer listener.Close()
 	logger := s.config.Logger
+	memoryLimitBytes, _ := s.node.GetResourceLimits()
+	s.stalls = newStallGuard(cmp.Or(s.config.maxBufferBytes, computeBufferBytes(memoryLimitBytes)), s.config.stallTimeout, func(tlsState *tls.ConnectionState) bool {
+		_, role := security.Identify(tlsState)
+		return tlsState != nil && role == security.RoleNone
+	})
 	service := &dataService{s.node.Router(), s.config.RequestTimeout, &requestLimiter{limit: int64(s.config.Engine.MaxPendingRequests)}}
 	httpServer := &http.Server{
-		Handler:           s.buildHandler(service),
-		ReadHeaderTimeout: readHeaderTimeout,
+		Handler:           s.stalls.wrapHandler(s.buildHandler(service)),
+		ReadHeaderTimeout: s.stalls.timeout,
+		ReadTimeout:       s.stalls.timeout,
 		IdleTimeout:       idleTimeout,
 		MaxHeaderBytes:    maxHeaderBytes,
 		ErrorLog:          newHTTPErrorLog(logger),
@@ -138,7 +145,7 @@ func (s *server) serve(ctx context.Context) error {
 	if s.connections != nil {
 		httpServer.ConnContext = security.BuildConnContext
 	}
-	combinedServer := h2server.Attach(httpServer, s.buildUnarySelector(service), logger)
+	combinedServer := h2server.Attach(httpServer, h2server.Options{SelectUnary: s.buildUnarySelector(service), SelectBudget: s.stalls.selectBudget, Logger: logger})
 	defer combinedServer.Close()
 
 	logger.Info("listening", "address", listener.Addr().String(), "tls", s.config.TLS.IsSet(), "initialized", s.node.ClusterMap() != nil)
