@@ -195,7 +195,7 @@ func (c *connection) processHeaders(frame *http2.MetaHeadersFrame) error {
 	switch open := c.streams[s.id]; {
 	case open != nil && frame.StreamEnded() && len(frame.PseudoFields()) == 0:
 		// No handler reads request trailers. They end the body, which a handler then reads.
-		if open.unaryHandler != nil {
+		if open.unaryHandler != nil && !open.isStarted {
 			open.startHandler()
 		}
 		if !open.isClosed {
