@@ -37,7 +37,7 @@ func (e *Engine) Submit(ticket Ticket, id quorum.ShardID, keyHash uint64, body [
 	e.markDirty(target)
 }
 
-func (e *Engine) redirectToMembers(ticket Ticket, id quorum.ShardID, removed *shard) {
+func (e *Engine) redirectToMembers(ticket Ticket, id quorum.ShardID, removed *hostedShard) {
 	result := &e.scratch.result
 	*result = command.Result{Status: command.StatusRedirect}
 	if removed != nil {
@@ -49,7 +49,7 @@ func (e *Engine) redirectToMembers(ticket Ticket, id quorum.ShardID, removed *sh
 	e.host.Respond(ticket, result)
 }
 
-func (e *Engine) checkAdmission(target *shard, kind command.Kind, body []byte) (command.Status, string) {
+func (e *Engine) checkAdmission(target *hostedShard, kind command.Kind, body []byte) (command.Status, string) {
 	if e.env.PendingRequests >= e.options.MaxPendingRequests || e.env.PendingBytes >= e.options.MaxPendingBytes {
 		return command.StatusExhausted, "the node is overloaded: too many requests are in flight"
 	}

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"bunting.example/wqkv/internal/replica"
+	"bunting.example/wqkv/internal/shard"
 )
 
 const (
@@ -35,7 +35,7 @@ func (e *Engine) maintainLog() {
 }
 
 func (e *Engine) startCheckpoint() {
-	var oldest *shard
+	var oldest *hostedShard
 	// The last flushed batch stays, for its witness numbers.
 	neededFrom, lastBase, stateBytes := e.env.FlushedBatch, uint64(0), int64(0)
 	for _, candidate := range e.shardList {
@@ -57,7 +57,7 @@ func (e *Engine) startCheckpoint() {
 	limit, logBytes := max(e.options.MinLogBytes, stateBytes/2), e.log.countBytes()
 	if e.resourceLimit != "" {
 		// Few writes arrive at a resource limit, so the log's growth would not free the space of deleted data.
-		if index := slices.IndexFunc(e.shardList, (*shard).HasOversizedCheckpoint); index >= 0 {
+		if index := slices.IndexFunc(e.shardList, (*hostedShard).HasOversizedCheckpoint); index >= 0 {
 			e.beginCheckpoint(e.shardList[index])
 			return
 		}
@@ -70,7 +70,7 @@ func (e *Engine) startCheckpoint() {
 	e.beginCheckpoint(oldest)
 }
 
-func (e *Engine) beginCheckpoint(target *shard) {
+func (e *Engine) beginCheckpoint(target *hostedShard) {
 	e.log.checkpointedBytes = e.log.writtenBytes
 	e.markDirty(target)
 	if snapshot := target.BeginCheckpoint(); snapshot != nil {
@@ -88,10 +88,10 @@ func (e *Engine) CompleteCheckpoint(id uint64, sizeBytes int64, err error) {
 	e.log.checkpointShard = nil
 	if err != nil {
 		e.log.checkpointRetryAt = e.now.Monotonic + checkpointRetryDelay
-		target.FinishCheckpoint(replica.Checkpoint{})
+		target.FinishCheckpoint(shard.Checkpoint{})
 		return
 	}
 	e.counters.Checkpoints++
-	target.FinishCheckpoint(replica.Checkpoint{ID: id, SizeBytes: sizeBytes})
+	target.FinishCheckpoint(shard.Checkpoint{ID: id, SizeBytes: sizeBytes})
 	e.markDirty(target)
 }

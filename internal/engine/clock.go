@@ -43,8 +43,8 @@ func (e *Engine) getClusterTimeMs() int64 { return e.now.Monotonic.Milliseconds(
 func (e *Engine) expireOutcomes() {
 	if e.clock.isAgreed && e.clusterMap != nil {
 		horizonMs := e.getClusterTimeMs() - e.clusterMap.RequestRetention.Milliseconds()
-		for _, shard := range e.shardList {
-			shard.ExpireOutcomes(horizonMs)
+		for _, hosted := range e.shardList {
+			hosted.ExpireOutcomes(horizonMs)
 		}
 	}
 }

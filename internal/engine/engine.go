@@ -9,12 +9,13 @@ import (
 	"bunting.example/wqkv/internal/planner"
 	"bunting.example/wqkv/internal/quorum"
 	"bunting.example/wqkv/internal/replica"
+	"bunting.example/wqkv/internal/shard"
 )
 
 const (
 	// fastTickInterval paces hedging and election timers, and runs only while one is pending.
 	fastTickInterval = time.Millisecond
-	// tickInterval is also how long a message or record that nobody waits for is held back.
+	// tickInterval is also how long a message or record that nobody waits for is delayed.
 	tickInterval     = 20 * time.Millisecond
 	evaluateInterval = 4 * time.Millisecond
 	planInterval     = 50 * time.Millisecond
@@ -29,7 +30,7 @@ type Engine struct {
 	options Options
 	host    Host
 	now     Time
-	env     replica.Env
+	env     shard.Env
 
 	clusterMap *placement.Map
 	monitor    *health.Monitor
@@ -37,10 +38,10 @@ type Engine struct {
 
 	shardSet
 	peerSet
-	log       logState
-	witnesses witnessState
-	transfers transferSet
-	clock     clusterClock
+	log           logState
+	witnesses     witnessState
+	snapshotSends snapshotSendSet
+	clock         clusterClock
 
 	// isFirstStart is true until a node that started with an empty log has seen a map.
 	isFirstStart  bool
@@ -57,7 +58,8 @@ type Engine struct {
 func New(config Config, host Host, restored *Restored, now Time) *Engine {
 	e := &Engine{self: config.Self, bootID: config.BootID, options: config.Options, host: host, now: now}
 	random := rand.New(rand.NewPCG(config.BootID, uint64(config.Self)))
-	e.env = replica.Env{
+	e.env.Host = (*replicaHost)(e)
+	e.env.Env = replica.Env{
 		Node: (*replicaHost)(e), Self: e.self, Now: now.Monotonic, Rand: random,
 		RecoveryTimeout:  e.options.RecoveryTimeout,
 		RetainedLogBytes: e.options.RetainedLogBytes,
@@ -89,8 +91,8 @@ func (e *Engine) SetMap(clusterMap *placement.Map) {
 		e.createShards()
 	}
 	e.isFirstStart = false
-	for _, shard := range e.shardList {
-		e.setIntendedMembers(shard)
+	for _, hosted := range e.shardList {
+		e.setIntendedMembers(hosted)
 	}
 	e.updatePeerSet()
 	for id, affinity := range clusterMap.ComputeAffinities(e.self) {
@@ -111,8 +113,8 @@ func (e *Engine) BeginShutdown() { e.shuttingDown = true }
 func (e *Engine) ClearLostState() { e.setLostState(false) }
 
 func (e *Engine) setLostState(lost bool) {
-	for _, shard := range e.shardList {
-		shard.SetLostState(lost)
+	for _, hosted := range e.shardList {
+		hosted.SetLostState(lost)
 	}
 }
 
@@ -149,12 +151,12 @@ func (e *Engine) tick() {
 		e.updatePeerSet()
 		e.expireOutcomes()
 	}
-	for _, shard := range e.shardList {
-		if job := shard.BeginApplyJob(); job != nil {
+	for _, hosted := range e.shardList {
+		if job := hosted.BeginApplyJob(); job != nil {
 			e.host.StartApplyJob(job)
 		}
-		shard.Tick()
-		e.markDirty(shard)
+		hosted.Tick()
+		e.markDirty(hosted)
 	}
 	if isDue(&e.planAt, now, planInterval) {
 		e.planShards()

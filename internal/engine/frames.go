@@ -149,7 +149,7 @@ func (e *Engine) queueMessage(to quorum.NodeID, message *replica.Message) {
 	}
 }
 
-// sendFrames sends what is urgent, and on a tick also the held messages and the heartbeats that are due.
+// sendFrames sends what is urgent, and on a tick also the delayed messages and the heartbeats that are due.
 func (e *Engine) sendFrames(ticked bool) {
 	for _, receiver := range e.peerList {
 		heartbeatDue := e.now.Monotonic-receiver.sentAt > e.heartbeatInterval-tickInterval/2

@@ -13,11 +13,11 @@ import (
 	"bunting.example/wqkv/internal/kv"
 	"bunting.example/wqkv/internal/planner"
 	"bunting.example/wqkv/internal/quorum"
-	"bunting.example/wqkv/internal/replica"
+	"bunting.example/wqkv/internal/shard"
 )
 
 // Ticket identifies a client request. The engine only hands it back.
-type Ticket = replica.Ticket
+type Ticket = shard.Ticket
 
 // Time is a reading of both clocks. Only request expiry and witness numbers use UnixMs.
 type Time struct {
@@ -44,9 +44,9 @@ type Host interface {
 	DeleteCheckpoint(id uint64)
 	// SendSnapshot delivers header and snapshot to the peer's ReceiveSnapshot,
 	// releases snapshot, then calls CompleteSnapshotSend. The host owns header.
-	SendSnapshot(transferID uint64, to quorum.NodeID, header []byte, snapshot *kv.Snapshot)
+	SendSnapshot(sendID uint64, to quorum.NodeID, header []byte, snapshot *kv.Snapshot)
 	// StartApplyJob should call job.Run soon, on another goroutine. Otherwise the engine does the work itself.
-	StartApplyJob(job *replica.ApplyJob)
+	StartApplyJob(job *shard.ApplyJob)
 	// FetchMap reports that a peer holds a newer cluster map. It is repeated until SetMap.
 	FetchMap(from quorum.NodeID)
 }

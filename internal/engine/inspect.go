@@ -5,12 +5,13 @@ import (
 	"bunting.example/wqkv/internal/health"
 	"bunting.example/wqkv/internal/quorum"
 	"bunting.example/wqkv/internal/replica"
+	"bunting.example/wqkv/internal/shard"
 )
 
 // InspectReplica returns the local replica, or nil, for the simulator's invariant checks. The caller only reads it.
-func (e *Engine) InspectReplica(id quorum.ShardID) *replica.Replica {
+func (e *Engine) InspectReplica(id quorum.ShardID) *shard.Shard {
 	if found := e.findShard(id); found != nil {
-		return found.Replica
+		return found.Shard
 	}
 	return nil
 }

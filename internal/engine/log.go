@@ -28,7 +28,7 @@ type logState struct {
 	released                               []releasedCheckpoint
 
 	checkpointID    uint64
-	checkpointShard *shard
+	checkpointShard *hostedShard
 	// checkpointedBytes is writtenBytes at the start of the last checkpoint.
 	checkpointedBytes int64
 	checkpointRetryAt time.Duration
@@ -92,9 +92,9 @@ func (e *Engine) CompleteBatch(err error) {
 	if err != nil {
 		e.diskError, e.env.DiskFailed = err.Error(), true
 		e.monitor.NoteDiskFailure()
-		for _, shard := range e.shardList {
-			shard.NoteDiskFailure()
-			e.markDirty(shard)
+		for _, hosted := range e.shardList {
+			hosted.NoteDiskFailure()
+			e.markDirty(hosted)
 		}
 		return
 	}

@@ -9,7 +9,7 @@ import (
 	"bunting.example/wqkv/internal/engine"
 	"bunting.example/wqkv/internal/kv"
 	"bunting.example/wqkv/internal/quorum"
-	"bunting.example/wqkv/internal/replica"
+	"bunting.example/wqkv/internal/shard"
 	"bunting.example/wqkv/internal/storage"
 	"bunting.example/wqkv/internal/storage/memfs"
 )
@@ -126,7 +126,7 @@ func (n *node) Respond(ticket engine.Ticket, result *command.Result) {
 	answered.Result, answered.Value = *result, slices.Clone(result.Value)
 }
 
-func (n *node) StartApplyJob(job *replica.ApplyJob) { go job.Run() }
+func (n *node) StartApplyJob(job *shard.ApplyJob) { go job.Run() }
 
 func (n *node) WriteBatch(sequence uint64, batch []byte) {
 	n.diskTasks = append(n.diskTasks, func() { n.engine.CompleteBatch(n.store.Append(sequence, batch)) })

@@ -6,7 +6,7 @@ import (
 
 	"bunting.example/wqkv/internal/health"
 	"bunting.example/wqkv/internal/quorum"
-	"bunting.example/wqkv/internal/replica"
+	"bunting.example/wqkv/internal/shardpolicy"
 )
 
 const (
@@ -22,7 +22,7 @@ const (
 // peer is this node's state for another node.
 type peer struct {
 	id     quorum.NodeID
-	health replica.PeerHealth
+	health shardpolicy.Health
 	// isNeeded is true for a neighbour in the map or a member of a local shard.
 	isNeeded bool
 	usedAt   time.Duration
@@ -45,7 +45,7 @@ type peerSet struct {
 	// peerIDs is parallel to peerList. A scan of it beats a map lookup at the size of a cell.
 	peerIDs           []quorum.NodeID
 	peerList          []*peer
-	ownHealth         replica.PeerHealth
+	ownHealth         shardpolicy.Health
 	heartbeatInterval time.Duration
 	refreshAt         time.Duration
 }
@@ -81,9 +81,9 @@ func (e *Engine) updatePeerSet() {
 	if e.clusterMap != nil {
 		markNeeded(e.clusterMap.ListPeers(e.self))
 	}
-	for _, shard := range e.shardList {
-		if shard.HasData() {
-			markNeeded(shard.ListMembers())
+	for _, hosted := range e.shardList {
+		if hosted.HasData() {
+			markNeeded(hosted.ListMembers())
 		}
 	}
 	for index, known := range slices.Backward(e.peerList) {
@@ -98,15 +98,15 @@ func (e *Engine) updatePeerSet() {
 }
 
 func (e *Engine) notifyPeerRestart(id quorum.NodeID) {
-	for _, shard := range e.shardList {
-		shard.NotePeerRestart(id)
+	for _, hosted := range e.shardList {
+		hosted.NotePeerRestart(id)
 	}
 }
 
 // NoteConnectionReset reports that frames to or from a peer may have been lost.
 func (e *Engine) NoteConnectionReset(id quorum.NodeID) {
-	for _, shard := range e.shardList {
-		shard.NoteConnectionReset(id)
+	for _, hosted := range e.shardList {
+		hosted.NoteConnectionReset(id)
 	}
 }
 
@@ -123,7 +123,7 @@ func (e *Engine) evaluateHealth() {
 		ranking[kind] = e.monitor.RankPeers(kind == quorum.Write, ranking[kind][:0])
 	}
 	changed := isDue(&e.refreshAt, now, latencyRefreshInterval)
-	update := func(current *replica.PeerHealth, next replica.PeerHealth) {
+	update := func(current *shardpolicy.Health, next shardpolicy.Health) {
 		if current.Suspect != next.Suspect {
 			e.tickAt = 0 // start elections without waiting for the tick
 		}
@@ -149,9 +149,9 @@ func (e *Engine) evaluateHealth() {
 	}
 }
 
-func (e *Engine) computePeerHealth(id quorum.NodeID, flags frameFlags) replica.PeerHealth {
+func (e *Engine) computePeerHealth(id quorum.NodeID, flags frameFlags) shardpolicy.Health {
 	verdict := e.monitor.GetVerdict(id)
-	computed := replica.PeerHealth{
+	computed := shardpolicy.Health{
 		Down: verdict.State == health.Down, Suspect: verdict.State == health.Slow || verdict.State == health.Down,
 		ShuttingDown: flags&shuttingDownFlag != 0, Limited: flags&limitedFlag != 0,
 		OutboundCut: verdict.IsOutboundCut(), RoundTrip: verdict.RoundTrip, Flush: verdict.Flush,

@@ -14,28 +14,28 @@ func (e *Engine) planShards() {
 		return
 	}
 	changesInFlight := 0
-	for _, shard := range e.shardList {
-		if shard.IsLeader() && shard.IsChanging() {
+	for _, hosted := range e.shardList {
+		if hosted.IsLeader() && hosted.IsChanging() {
 			changesInFlight++
 		}
 	}
 	e.planner.BeginRound(e.now.Monotonic, changesInFlight)
 	view := &e.scratch.view
-	for _, shard := range e.shardList {
-		if !shard.IsLeader() || shard.IsChanging() || !shard.HasCommittedInTerm() {
+	for _, hosted := range e.shardList {
+		if !hosted.IsLeader() || hosted.IsChanging() || !hosted.HasCommittedInTerm() {
 			continue
 		}
-		view.ID, view.LacksCapacity, view.Ready = shard.GetShard(), !shard.HasCapacity(), view.Ready[:0]
-		view.Table, view.Manual, view.TableAge = shard.GetTable()
+		view.ID, view.LacksCapacity, view.Ready = hosted.GetShard(), !hosted.HasCapacity(), view.Ready[:0]
+		view.Table, view.Manual, view.TableAge = hosted.GetTable()
 		for _, member := range view.Table.Members {
-			view.Ready = append(view.Ready, shard.IsReady(member.Node))
+			view.Ready = append(view.Ready, hosted.IsReady(member.Node))
 		}
 		// A refused action is planned again in the next round.
 		switch action := e.planner.Plan(view); action.Kind {
 		case planner.Reweight:
-			_, _ = shard.Reweight(action.Table, action.Reason, false)
+			_, _ = hosted.Reweight(action.Table, action.Reason, false)
 		case planner.Transfer:
-			_ = shard.TransferLeadership(action.Target)
+			_ = hosted.HandOverTo(action.Target)
 		}
 	}
 }

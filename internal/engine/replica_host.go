@@ -2,11 +2,14 @@ package engine
 
 import (
 	"bunting.example/wqkv/internal/command"
+	"bunting.example/wqkv/internal/planner"
 	"bunting.example/wqkv/internal/quorum"
 	"bunting.example/wqkv/internal/replica"
+	"bunting.example/wqkv/internal/shard"
+	"bunting.example/wqkv/internal/shardpolicy"
 )
 
-// replicaHost implements replica.Node without adding its methods to the Engine's API.
+// replicaHost implements replica.Node and shard.Host without adding its methods to the Engine's API.
 type replicaHost Engine
 
 func (h *replicaHost) Send(to quorum.NodeID, message *replica.Message) {
@@ -15,21 +18,25 @@ func (h *replicaHost) Send(to quorum.NodeID, message *replica.Message) {
 
 func (h *replicaHost) Respond(ticket Ticket, result *command.Result) { h.host.Respond(ticket, result) }
 
-func (h *replicaHost) GetHealth(node quorum.NodeID) replica.PeerHealth {
+func (h *replicaHost) GetHealth(node quorum.NodeID) shardpolicy.Health {
 	if node == h.self {
 		return h.ownHealth
 	}
 	if known := (*Engine)(h).findPeer(node); known != nil {
 		return known.health
 	}
-	return replica.PeerHealth{Rank: [2]int{len(h.peerList), len(h.peerList)}}
+	return shardpolicy.Health{Rank: [2]int{len(h.peerList), len(h.peerList)}}
 }
 
-func (h *replicaHost) StartSnapshot(source *replica.Replica, to quorum.NodeID, message *replica.Message) bool {
+func (h *replicaHost) StartSnapshot(source *shard.Shard, to quorum.NodeID, message *replica.Message) bool {
 	return (*Engine)(h).startSnapshot(source, to, message)
 }
 
 func (h *replicaHost) ReleaseCheckpoint(id uint64) {
 	h.log.released = append(h.log.released, releasedCheckpoint{id, h.env.OpenBatch})
 	h.log.needsWrite = true
+}
+
+func (h *replicaHost) ComputePolicy(inputs *shardpolicy.Inputs) shardpolicy.Policy {
+	return planner.ComputeShardPolicy(inputs)
 }

@@ -15,6 +15,7 @@ import (
 	"bunting.example/wqkv/internal/placement"
 	"bunting.example/wqkv/internal/quorum"
 	"bunting.example/wqkv/internal/replica"
+	"bunting.example/wqkv/internal/shard"
 	"bunting.example/wqkv/internal/storage"
 )
 
@@ -25,7 +26,7 @@ type Restored struct {
 	// CorruptShards lists the replicas whose checkpoint was unreadable. Peers restore them.
 	CorruptShards []quorum.ShardID
 
-	replicas  []replica.Restored
+	replicas  []*shard.Shard
 	log       logState
 	witnesses witnessState
 }
@@ -44,14 +45,14 @@ func Restore(store storage.Store, parallelism int) (*Restored, error) {
 	if count := len(shards); count > 0 && shards[count-1] > placement.MaxShardCount {
 		return nil, fmt.Errorf("the log names shard %d, and the limit is %d: %w", shards[count-1], placement.MaxShardCount, codec.ErrMalformed)
 	}
-	restored.replicas = make([]replica.Restored, len(shards))
-	checkpoints := make([]*replica.Checkpoint, len(shards))
+	restored.replicas = make([]*shard.Shard, len(shards))
+	checkpoints := make([]*shard.Checkpoint, len(shards))
 	var group errgroup.Group
 	group.SetLimit(max(parallelism, 1))
 	for index, id := range shards {
 		group.Go(func() (err error) {
 			checkpoints[index], err = readCheckpoint(store, images[id].CheckpointID)
-			restored.replicas[index] = images[id].Restore(id, checkpoints[index])
+			restored.replicas[index] = shard.Restore(images[id], id, checkpoints[index])
 			return err
 		})
 	}
@@ -87,8 +88,8 @@ func (r *Restored) replayBatch(images map[quorum.ShardID]*replica.Image, sequenc
 }
 
 // readCheckpoint returns nil, and no error, for a checkpoint that is corrupt or missing.
-func readCheckpoint(store storage.Store, id uint64) (*replica.Checkpoint, error) {
-	checkpoint := &replica.Checkpoint{ID: id}
+func readCheckpoint(store storage.Store, id uint64) (*shard.Checkpoint, error) {
+	checkpoint := &shard.Checkpoint{ID: id}
 	if id == 0 {
 		return checkpoint, nil
 	}
@@ -122,7 +123,8 @@ func (e *Engine) adoptRestored(restored *Restored) {
 	e.openBatch(restored.Report.NextSequence)
 	e.isFirstStart = len(restored.replicas) == 0
 	for _, detached := range restored.replicas {
-		e.addShard(detached.Attach(&e.env))
+		detached.Attach(&e.env)
+		e.addShard(detached)
 	}
 	if restored.Report.Damaged || restored.Report.Copied {
 		e.setLostState(true)

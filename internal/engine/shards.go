@@ -9,25 +9,25 @@ import (
 	"bunting.example/wqkv/internal/placement"
 	"bunting.example/wqkv/internal/planner"
 	"bunting.example/wqkv/internal/quorum"
-	"bunting.example/wqkv/internal/replica"
+	"bunting.example/wqkv/internal/shard"
 )
 
-// shard is a replica and its membership of the engine's work lists.
-type shard struct {
-	*replica.Replica
+// hostedShard is a shard and its membership of the engine's work lists.
+type hostedShard struct {
+	*shard.Shard
 	isDirty, isFastTicked, isFlushWaiter bool
 }
 
 type shardSet struct {
 	// shardsByID is sparse; shardList holds its non-nil elements in order.
-	shardsByID, shardList []*shard
+	shardsByID, shardList []*hostedShard
 	// dirtyShards had input in this iteration, and flushWaiters hold replies for a flush.
-	dirtyShards, fastTickShards, flushWaiters []*shard
+	dirtyShards, fastTickShards, flushWaiters []*hostedShard
 	// creationBatch holds the records of createShards; 0 if this process created none.
 	creationBatch uint64
 }
 
-func (e *Engine) findShard(id quorum.ShardID) *shard {
+func (e *Engine) findShard(id quorum.ShardID) *hostedShard {
 	if int(id) < len(e.shardsByID) {
 		return e.shardsByID[id]
 	}
@@ -36,7 +36,7 @@ func (e *Engine) findShard(id quorum.ShardID) *shard {
 
 // findOrCreateShard gives a node without a replica an empty one, because some quorums
 // need an answer from every member. It returns nil for a shard that cannot exist.
-func (e *Engine) findOrCreateShard(id quorum.ShardID) *shard {
+func (e *Engine) findOrCreateShard(id quorum.ShardID) *hostedShard {
 	if found := e.findShard(id); found != nil {
 		return found
 	}
@@ -44,23 +44,23 @@ func (e *Engine) findOrCreateShard(id quorum.ShardID) *shard {
 	if e.clusterMap == nil || int(id) >= len(e.clusterMap.Shards) || id > placement.MaxShardCount {
 		return nil
 	}
-	return e.addShard(replica.New(&e.env, id))
+	return e.addShard(shard.New(&e.env, id))
 }
 
-func (e *Engine) addShard(added *replica.Replica) *shard {
+func (e *Engine) addShard(added *shard.Shard) *hostedShard {
 	id := added.GetShard()
 	if missing := int(id) + 1 - len(e.shardsByID); missing > 0 {
-		e.shardsByID = append(e.shardsByID, make([]*shard, missing)...)
+		e.shardsByID = append(e.shardsByID, make([]*hostedShard, missing)...)
 	}
-	wrapper := &shard{Replica: added}
+	wrapper := &hostedShard{Shard: added}
 	e.shardsByID[id] = wrapper
-	index, _ := slices.BinarySearchFunc(e.shardList, id, func(s *shard, id quorum.ShardID) int { return cmp.Compare(s.GetShard(), id) })
+	index, _ := slices.BinarySearchFunc(e.shardList, id, func(s *hostedShard, id quorum.ShardID) int { return cmp.Compare(s.GetShard(), id) })
 	e.shardList = slices.Insert(e.shardList, index, wrapper)
 	e.setIntendedMembers(wrapper)
 	return wrapper
 }
 
-func (e *Engine) setIntendedMembers(target *shard) {
+func (e *Engine) setIntendedMembers(target *hostedShard) {
 	if id := int(target.GetShard()); e.clusterMap != nil && id < len(e.clusterMap.Shards) {
 		target.IntendedMembers = e.clusterMap.Shards[id].Members
 	}
@@ -69,7 +69,7 @@ func (e *Engine) setIntendedMembers(target *shard) {
 func (e *Engine) createShards() {
 	for index, intended := range e.clusterMap.Shards {
 		if id := quorum.ShardID(index); slices.Contains(intended.Members, e.self) {
-			e.addShard(replica.Create(&e.env, id, planner.BuildInitialTable(e.clusterMap, id)))
+			e.addShard(shard.Create(&e.env, id, planner.BuildInitialTable(e.clusterMap, id)))
 		}
 	}
 	e.env.BatchUrgent, e.creationBatch = true, e.env.OpenBatch
@@ -83,7 +83,7 @@ func (e *Engine) IsCreationFlushed() (bool, error) {
 	return e.env.FlushedBatch >= e.creationBatch, nil
 }
 
-func (e *Engine) markDirty(target *shard) {
+func (e *Engine) markDirty(target *hostedShard) {
 	if !target.isDirty {
 		target.isDirty = true
 		e.dirtyShards = append(e.dirtyShards, target)
@@ -103,7 +103,7 @@ func (e *Engine) flushShards() {
 	e.dirtyShards = e.dirtyShards[:0]
 }
 
-func (e *Engine) flushShardGroup(group []*shard) {
+func (e *Engine) flushShardGroup(group []*hostedShard) {
 	for _, dirty := range group {
 		dirty.isDirty = false
 		// A reply deferred in this iteration is not in flushWaiters yet, and its batch may have completed since.

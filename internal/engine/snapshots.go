@@ -9,50 +9,51 @@ import (
 	"bunting.example/wqkv/internal/kv"
 	"bunting.example/wqkv/internal/quorum"
 	"bunting.example/wqkv/internal/replica"
+	"bunting.example/wqkv/internal/shard"
 )
 
 // The limit per peer keeps a slow receiver from taking every slot.
 const (
-	maxTransfers        = 6
-	maxTransfersPerPeer = 2
+	maxSnapshotSends        = 6
+	maxSnapshotSendsPerPeer = 2
 )
 
-type transferSet struct {
+type snapshotSendSet struct {
 	lastID uint64
-	active []transfer
+	active []snapshotSend
 }
 
-type transfer struct {
+type snapshotSend struct {
 	id    uint64
 	shard quorum.ShardID
 	to    quorum.NodeID
 }
 
-func (e *Engine) startSnapshot(source *replica.Replica, to quorum.NodeID, message *replica.Message) bool {
+func (e *Engine) startSnapshot(source *shard.Shard, to quorum.NodeID, message *replica.Message) bool {
 	peerCount := 0
-	for _, active := range e.transfers.active {
+	for _, active := range e.snapshotSends.active {
 		if active.to == to {
 			peerCount++
 		}
 	}
-	if len(e.transfers.active) >= maxTransfers || peerCount >= maxTransfersPerPeer || e.findOrAddPeer(to).health.Down {
+	if len(e.snapshotSends.active) >= maxSnapshotSends || peerCount >= maxSnapshotSendsPerPeer || e.findOrAddPeer(to).health.Down {
 		return false
 	}
-	e.transfers.lastID++
-	e.transfers.active = append(e.transfers.active, transfer{e.transfers.lastID, source.GetShard(), to})
-	_, snapshot := source.Capture()
-	e.host.SendSnapshot(e.transfers.lastID, to, message.AppendTo(nil), snapshot)
+	e.snapshotSends.lastID++
+	e.snapshotSends.active = append(e.snapshotSends.active, snapshotSend{e.snapshotSends.lastID, source.GetShard(), to})
+	snapshot := source.Capture()
+	e.host.SendSnapshot(e.snapshotSends.lastID, to, message.AppendTo(nil), snapshot)
 	return true
 }
 
 // CompleteSnapshotSend reports the end of a SendSnapshot.
-func (e *Engine) CompleteSnapshotSend(transferID uint64, err error) {
-	index := slices.IndexFunc(e.transfers.active, func(active transfer) bool { return active.id == transferID })
+func (e *Engine) CompleteSnapshotSend(sendID uint64, err error) {
+	index := slices.IndexFunc(e.snapshotSends.active, func(active snapshotSend) bool { return active.id == sendID })
 	if index < 0 {
 		return
 	}
-	ended := e.transfers.active[index]
-	e.transfers.active = slices.Delete(e.transfers.active, index, index+1)
+	ended := e.snapshotSends.active[index]
+	e.snapshotSends.active = slices.Delete(e.snapshotSends.active, index, index+1)
 	source := e.findShard(ended.shard)
 	source.NoteSnapshotEnd(ended.to, err == nil)
 	e.markDirty(source)
@@ -65,7 +66,7 @@ func (e *Engine) ReceiveSnapshot(from quorum.NodeID, header []byte, store *kv.St
 	var message replica.Message
 	message.Decode(&reader)
 	err := reader.Finish()
-	var target *shard
+	var target *hostedShard
 	if err == nil && message.Kind == replica.Snapshot && from != e.self {
 		target = e.findOrCreateShard(message.Shard)
 	}
@@ -74,5 +75,5 @@ func (e *Engine) ReceiveSnapshot(from quorum.NodeID, header []byte, store *kv.St
 		return errors.Join(fmt.Errorf("snapshot header of %d bytes names no shard of this cluster", len(header)), err)
 	}
 	e.markDirty(target)
-	return target.ReceiveSnapshot(from, &message, replica.Checkpoint{ID: checkpointID, SizeBytes: sizeBytes, Store: store})
+	return target.ReceiveSnapshot(from, &message, shard.Checkpoint{ID: checkpointID, SizeBytes: sizeBytes, Store: store})
 }

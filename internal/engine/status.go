@@ -9,6 +9,7 @@ import (
 	"bunting.example/wqkv/internal/kv"
 	"bunting.example/wqkv/internal/quorum"
 	"bunting.example/wqkv/internal/replica"
+	"bunting.example/wqkv/internal/shard"
 )
 
 // Errors of Reweight and CaptureShard. Any other Reweight error means that the table is forbidden.
@@ -20,7 +21,7 @@ var (
 )
 
 // ShardStatus describes one local replica.
-type ShardStatus = replica.Status
+type ShardStatus = shard.Status
 
 // PeerStatus is this node's verdict on a peer or on itself.
 type PeerStatus struct {
@@ -71,9 +72,9 @@ func (e *Engine) GetStatus() Status {
 	status.Counters.Counters = e.env.Counters
 	e.monitor.ExportCounters(status.ReasonCounters)
 	e.planner.ExportCounters(status.ReasonCounters)
-	for _, shard := range e.shardList {
-		if shard.HasData() {
-			status.Shards = append(status.Shards, shard.GetStatus())
+	for _, hosted := range e.shardList {
+		if hosted.HasData() {
+			status.Shards = append(status.Shards, hosted.GetStatus())
 		}
 	}
 	for _, peer := range e.peerList {
@@ -87,23 +88,22 @@ func (e *Engine) GetNetworkRoundTrip() time.Duration { return e.monitor.GetNetwo
 
 // GetShardStatus returns the state of the local replica, or false if it holds no data.
 func (e *Engine) GetShardStatus(id quorum.ShardID) (ShardStatus, bool) {
-	if shard := e.findShard(id); shard != nil && shard.HasData() {
-		return shard.GetStatus(), true
+	if hosted := e.findShard(id); hosted != nil && hosted.HasData() {
+		return hosted.GetStatus(), true
 	}
 	return ShardStatus{}, false
 }
 
 // CaptureShard returns the applied state of the local replica. The caller releases snapshot.
 func (e *Engine) CaptureShard(id quorum.ShardID) (appliedIndex uint64, snapshot *kv.Snapshot, err error) {
-	shard := e.findShard(id)
-	if shard == nil || !shard.HasData() {
+	hosted := e.findShard(id)
+	if hosted == nil || !hosted.IsAvailable() {
 		return 0, nil, ErrNoReplica
 	}
-	base, snapshot := shard.Capture()
-	return base.Position.Index, snapshot, nil
+	return hosted.GetAppliedIndex(), hosted.Capture(), nil
 }
 
 // IsHandoverDone reports whether no shard that this node leads has a member that could take over.
 func (e *Engine) IsHandoverDone() bool {
-	return !slices.ContainsFunc(e.shardList, (*shard).HasSuccessor)
+	return !slices.ContainsFunc(e.shardList, (*hostedShard).HasSuccessor)
 }

@@ -89,7 +89,7 @@ func (e *Engine) tickWitnesses() {
 		e.env.Verified = timeout > 0 && e.witnesses.waited > timeout ||
 			!slices.ContainsFunc(e.peerList, func(known *peer) bool { return !known.hasWitnessed })
 	}
-	if !e.witnesses.hasRaised && !slices.ContainsFunc(e.shardList, func(s *shard) bool { return s.HasData() && s.IsRecovering() }) {
+	if !e.witnesses.hasRaised && !slices.ContainsFunc(e.shardList, func(s *hostedShard) bool { return s.HasData() && s.IsRecovering() }) {
 		// Without this, a peer that is away now would later mark a replaced disk for its predecessor's number.
 		e.witnesses.hasRaised = true
 		e.witnesses.lastNumber = max(e.witnesses.lastNumber, uint64(max(e.now.UnixMs, 0))*1000)

@@ -60,7 +60,7 @@ func (s *Snapshot) collectShards(e emitter) {
 	counters := s.Status.Counters
 	e.emitCounter("reweights_total", "Vote table changes started by this node.", counters.Reweights)
 	e.emitCounter("elections_total", "Elections won by this node, handovers included.", counters.Elections)
-	e.emitCounter("leader_transfers_total", "Leadership handovers started by this node.", counters.Transfers)
+	e.emitCounter("leader_transfers_total", "Leadership handovers started by this node.", counters.Handovers)
 	const snapshotHelp = "Shard snapshots sent to peers or installed from them."
 	e.emitCounter("snapshots_total", snapshotHelp, counters.SnapshotsSent, "direction", "sent")
 	e.emitCounter("snapshots_total", snapshotHelp, counters.SnapshotsInstalled, "direction", "received")

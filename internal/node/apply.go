@@ -1,12 +1,12 @@
 package node
 
-import "bunting.example/wqkv/internal/replica"
+import "bunting.example/wqkv/internal/shard"
 
 // maxQueuedApplyJobs exceeds the usual number of replicas on a node, each of which has one job per tick.
 const maxQueuedApplyJobs = 1024
 
 // StartApplyJob implements engine.Host.
-func (l *eventLoop) StartApplyJob(job *replica.ApplyJob) {
+func (l *eventLoop) StartApplyJob(job *shard.ApplyJob) {
 	select {
 	case l.node.applyJobs <- job:
 	default:

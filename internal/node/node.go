@@ -24,8 +24,8 @@ import (
 	"bunting.example/wqkv/internal/placement"
 	"bunting.example/wqkv/internal/poll"
 	"bunting.example/wqkv/internal/quorum"
-	"bunting.example/wqkv/internal/replica"
 	"bunting.example/wqkv/internal/router"
+	"bunting.example/wqkv/internal/shard"
 	"bunting.example/wqkv/internal/storage"
 	"bunting.example/wqkv/internal/transport"
 	"bunting.example/wqkv/internal/transport/mesh"
@@ -65,7 +65,7 @@ type Node struct {
 
 	maps        mapState
 	disk        diskQueues
-	applyJobs   chan *replica.ApplyJob
+	applyJobs   chan *shard.ApplyJob
 	snapshots   snapshotLimits
 	traffic     trafficCounters
 	statusLimit *semaphore.Weighted
@@ -100,7 +100,7 @@ func Open(config Config) (*Node, error) {
 		bootID:      drawNonzeroID(),
 		logger:      cmp.Or(config.Logger, slog.Default()),
 		store:       store,
-		applyJobs:   make(chan *replica.ApplyJob, maxQueuedApplyJobs),
+		applyJobs:   make(chan *shard.ApplyJob, maxQueuedApplyJobs),
 		statusLimit: semaphore.NewWeighted(1),
 		snapshots:   newSnapshotLimits(),
 	}

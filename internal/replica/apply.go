@@ -1,95 +1,71 @@
 package replica
 
-import "bunting.example/wqkv/internal/kv"
-
-const (
-	minCompactionBytes = 4 << 10
-	// snapshotRetentionFactor extends RetainedLogBytes for a member that is catching up from a snapshot.
-	snapshotRetentionFactor = 16
+import (
+	"bunting.example/wqkv/internal/codec"
+	"bunting.example/wqkv/internal/invariant"
 )
 
-// maxPrefetchedEntries keeps the keys of a long catch-up from evicting each other before they are used.
-const maxPrefetchedEntries = 256
+// GetAppliedIndex returns the last index that the application has taken.
+func (r *Replica) GetAppliedIndex() uint64 { return r.appliedIndex }
 
-// Prefetch queues the keys that the next Flush is likely to read or write, and returns their number.
-func (r *Replica) Prefetch(prefetcher *kv.Prefetcher) (keyCount int) {
-	if r.IsLeader() {
-		r.advanceCommit()
+// GetCommitIndex returns the last index that is known to be committed.
+func (r *Replica) GetCommitIndex() uint64 { return r.commitIndex }
+
+// GetLastIndex returns the index of the log's last entry.
+func (r *Replica) GetLastIndex() uint64 { return r.log.last.Index }
+
+// HasUnappliedConfig reports that a table change waits for TakeCommitted.
+func (r *Replica) HasUnappliedConfig() bool { return len(r.configs) > 1 }
+
+// GetCommand returns the payload of the unapplied entry at index, unless that is a no-op or a configuration. It is borrowed.
+func (r *Replica) GetCommand(index uint64) (payload []byte, isCommand bool) {
+	found := r.log.getEntry(index)
+	return found.payload, found.kind == commandEntry
+}
+
+// TakeCommitted counts the next committed entry as applied, and returns it as GetCommand does.
+func (r *Replica) TakeCommitted() (payload []byte, isCommand bool) {
+	r.advanceApplied(r.appliedIndex + 1)
+	next := r.log.getEntry(r.appliedIndex)
+	if next.kind == configEntry {
+		r.applyConfig()
 	}
-	if r.mustApply() {
-		keyCount = min(maxPrefetchedEntries, r.countUnapplied())
-		for offset := range uint64(keyCount) {
-			prefetcher.AddKey(r.machine.getStore(), r.log.getSlot(r.appliedIndex+1+offset).keyHash)
+	return next.payload, next.kind == commandEntry
+}
+
+// TakeCommittedRange counts the entries through index as applied, and copies them to dst. It requires that no configuration is unapplied.
+func (r *Replica) TakeCommittedRange(dst EntryRange, index uint64) EntryRange {
+	if r.HasUnappliedConfig() {
+		invariant.Failf("shard %d: a range through index %d would skip the configuration at %d", r.shard, index, r.configs[1].position.Index)
+	}
+	dst = append(dst[:0], r.log.getRange(r.appliedIndex, index)...)
+	r.advanceApplied(index)
+	return dst
+}
+
+func (r *Replica) advanceApplied(index uint64) {
+	if index < r.appliedIndex || index > r.commitIndex {
+		invariant.Failf("shard %d: applying index %d, with applied index %d and commit index %d", r.shard, index, r.appliedIndex, r.commitIndex)
+	}
+	r.appliedIndex = index
+}
+
+// commitThrough raises the commit index.
+func (r *Replica) commitThrough(index uint64) {
+	if index > r.log.last.Index {
+		invariant.Failf("shard %d: committing index %d, after the last index %d", r.shard, index, r.log.last.Index)
+	}
+	r.commitIndex = max(r.commitIndex, index)
+}
+
+// EntryRange is a copy of consecutive entries, which any goroutine may read.
+type EntryRange []byte
+
+// IterateEntries yields each entry as GetCommand returns it.
+func (e EntryRange) IterateEntries(yield func(payload []byte, isCommand bool) bool) {
+	for reader := codec.NewReader(e); reader.Len() > 0; {
+		if next := readEntry(&reader); !yield(next.payload, next.kind == commandEntry) {
+			return
 		}
 	}
-	for _, round := range r.rounds {
-		if !round.isPrefetched && len(round.replies) >= round.askedCount {
-			round.isPrefetched, keyCount = true, keyCount+len(round.reads)
-			for index := range round.reads {
-				prefetcher.AddKey(r.machine.getStore(), round.reads[index].keyHash)
-			}
-		}
-	}
-	return keyCount
-}
-
-// countUnapplied returns the number of committed entries that are not applied.
-func (r *Replica) countUnapplied() int { return int(r.commitIndex - r.appliedIndex) }
-
-// mustApply is false while the committed entries can wait for an ApplyJob.
-func (r *Replica) mustApply() bool {
-	return r.IsLeader() || len(r.configs) > 1 || len(r.rounds) > 0 || len(r.waitingReads) > 0 || r.openRound != nil
-}
-
-func (r *Replica) applyEntries() {
-	count, answeredCount := r.countUnapplied(), 0
-	if count == 0 {
-		return
-	}
-	for range count {
-		r.appliedIndex++
-		switch next := r.log.getEntry(r.appliedIndex); next.kind {
-		case commandEntry:
-			r.machine.getStore().Apply(r.appliedIndex, next.payload, r.log.getSlot(r.appliedIndex).keyHash, &r.env.result)
-			if answeredCount < len(r.proposals) && r.proposals[answeredCount].index == r.appliedIndex {
-				r.respond(r.proposals[answeredCount].request)
-				answeredCount++
-			}
-		case configEntry:
-			r.applyConfig()
-		}
-	}
-	r.proposals = r.proposals[:copy(r.proposals, r.proposals[answeredCount:])]
-	r.answerWaitingReads()
-	r.compactThroughPeak()
-}
-
-// compactLog drops applied entries from memory once every member has them, or once
-// they exceed RetainedLogBytes; a member that lags further gets a snapshot.
-func (r *Replica) compactLog() {
-	retainedBytes := r.env.RetainedLogBytes
-	threshold := min(minCompactionBytes, retainedBytes)
-	if len(r.log.data) <= threshold {
-		return
-	}
-	if r.isSendingSnapshot() {
-		retainedBytes *= snapshotRetentionFactor
-	}
-	index := r.replicatedIndex
-	if len(r.log.data) > retainedBytes {
-		index = max(index, r.log.findIndexAtOffset(len(r.log.data)-retainedBytes))
-	}
-	index = min(index, r.getCompactionLimit())
-	// Compaction moves the remaining entries, so it waits until it frees a comparable amount.
-	if index > r.log.base.Index && r.log.getEnd(index) >= max(threshold, r.log.countBytesAfter(index)/2) {
-		r.log.compactThrough(index)
-	}
-}
-
-func (r *Replica) getCompactionLimit() uint64 {
-	limit := min(r.appliedIndex, r.savedIndex)
-	if r.pendingBase != nil {
-		limit = min(limit, r.pendingBase.Position.Index)
-	}
-	return limit
 }

@@ -8,19 +8,19 @@ import (
 
 	"bunting.example/wqkv/internal/command"
 	"bunting.example/wqkv/internal/kv"
-	"bunting.example/wqkv/internal/replica"
+	"bunting.example/wqkv/internal/shard"
 )
 
 // jobEntryCount spans several prefetch batches and a partial one.
 const jobEntryCount = 3*kv.PrefetchBatchSize + 1
 
-// lendStore returns the job that node 2 has passed to startJob in the last tick. Its last entry writes "lent".
-func (c *cluster) lendStore(startJob func(*replica.ApplyJob)) (lent *replica.ApplyJob) {
+// startJobOnStore returns the job that node 2 has passed to startJob in the last tick. Its last entry writes "in job".
+func (c *cluster) startJobOnStore(startJob func(*shard.ApplyJob)) (started *shard.ApplyJob) {
 	c.t.Helper()
 	// The same tick then compacts the job's entries out of the log.
 	c.nodes[2].env.RetainedLogBytes = 256
-	c.nodes[2].startApplyJob = func(job *replica.ApplyJob) {
-		lent = job
+	c.nodes[2].startApplyJob = func(job *shard.ApplyJob) {
+		started = job
 		startJob(job)
 	}
 	for index := range jobEntryCount - 1 {
@@ -28,26 +28,26 @@ func (c *cluster) lendStore(startJob func(*replica.ApplyJob)) (lent *replica.App
 		put.Key = fmt.Append(nil, "other/", index)
 		c.submitWithoutFlush(1, put)
 	}
-	c.submitWithoutFlush(1, c.buildPut("lent"))
-	c.waitUntil("node 2 lends its store", func() bool { return lent != nil })
-	return lent
+	c.submitWithoutFlush(1, c.buildPut("in job"))
+	c.waitUntil("node 2 starts a job", func() bool { return started != nil })
+	return started
 }
 
 func (c *cluster) expectLeaderDigest(snapshot *kv.Snapshot) {
 	c.t.Helper()
 	defer snapshot.Release()
-	_, expected := c.nodes[1].replica.Capture()
+	expected := c.nodes[1].replica.Capture()
 	defer expected.Release()
 	if snapshot.Digest() != expected.Digest() {
 		c.t.Fatalf("the digest is %x, expected %x as on node 1", snapshot.Digest(), expected.Digest())
 	}
 }
 
-// storeUses each start while the store of node 2 is lent, and check its state before its next tick.
+// storeUses each start while the store of node 2 belongs to a job, and check its state before its next tick.
 var storeUses = map[string]func(*cluster){
 	"read": func(c *cluster) {
-		if result := c.expectStatus(c.submit(2, buildGet()), command.StatusOK); string(result.Value) != "lent" {
-			c.t.Fatalf("node 2 read %q, expected \"lent\"", result.Value)
+		if result := c.expectStatus(c.submit(2, buildGet()), command.StatusOK); string(result.Value) != "in job" {
+			c.t.Fatalf("node 2 read %q, expected \"in job\"", result.Value)
 		}
 	},
 	"status": func(c *cluster) {
@@ -58,7 +58,7 @@ var storeUses = map[string]func(*cluster){
 	"checkpoint": func(c *cluster) { c.expectLeaderDigest(c.nodes[2].replica.BeginCheckpoint()) },
 	"leadership": func(c *cluster) {
 		version := c.get(1).Version
-		if err := c.nodes[1].replica.TransferLeadership(2); err != nil {
+		if err := c.nodes[1].replica.HandOverTo(2); err != nil {
 			c.t.Fatal(err)
 		}
 		c.waitUntil("node 2 leads", c.nodes[2].replica.HasCommittedInTerm)
@@ -83,25 +83,25 @@ var storeUses = map[string]func(*cluster){
 }
 
 // checkStoreUses requires node 2 to equal node 1 after each use, even if the job runs once more.
-func checkStoreUses(t *testing.T, lendStore func(*cluster) *replica.ApplyJob) {
+func checkStoreUses(t *testing.T, startJobOnStore func(*cluster) *shard.ApplyJob) {
 	for name, useStore := range storeUses {
 		t.Run(name, func(t *testing.T) {
 			c := startCluster(t, majorityTable)
-			job := lendStore(c)
+			job := startJobOnStore(c)
 			c.nodes[2].timersStopped = true
 			useStore(c)
 			job.Run()
 			c.nodes[2].timersStopped = false
 			c.advance(settleDelay)
-			_, snapshot := c.nodes[2].replica.Capture()
+			snapshot := c.nodes[2].replica.Capture()
 			c.expectLeaderDigest(snapshot)
 		})
 	}
 }
 
 func TestEveryUseOfTheStoreFinishesAPendingJob(t *testing.T) {
-	checkStoreUses(t, func(c *cluster) *replica.ApplyJob {
-		job := c.lendStore(func(*replica.ApplyJob) {})
+	checkStoreUses(t, func(c *cluster) *shard.ApplyJob {
+		job := c.startJobOnStore(func(*shard.ApplyJob) {})
 		if state := c.nodes[2].replica.Inspect(); !state.HasPendingJob || state.Base.Index < jobEntryCount/2 {
 			c.t.Fatalf("node 2 has state %+v, expected a pending job and a compacted log", state)
 		}
@@ -113,15 +113,15 @@ func TestEveryUseOfTheStoreFinishesAPendingJob(t *testing.T) {
 func TestApplyJobRacesWithEveryUseOfTheStore(t *testing.T) {
 	var workers sync.WaitGroup
 	defer workers.Wait()
-	checkStoreUses(t, func(c *cluster) *replica.ApplyJob {
-		return c.lendStore(func(job *replica.ApplyJob) { workers.Go(job.Run) })
+	checkStoreUses(t, func(c *cluster) *shard.ApplyJob {
+		return c.startJobOnStore(func(job *shard.ApplyJob) { workers.Go(job.Run) })
 	})
 }
 
 func TestAnotherGoroutineFinishesTheJob(t *testing.T) {
 	c := startCluster(t, majorityTable)
 	var workers sync.WaitGroup
-	workers.Go(c.lendStore(func(*replica.ApplyJob) {}).Run)
+	workers.Go(c.startJobOnStore(func(*shard.ApplyJob) {}).Run)
 	if workers.Wait(); c.nodes[2].replica.Inspect().HasPendingJob {
 		t.Fatal("the job is pending after Run")
 	}

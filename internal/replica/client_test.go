@@ -5,7 +5,7 @@ import (
 
 	"bunting.example/wqkv/internal/command"
 	"bunting.example/wqkv/internal/quorum"
-	"bunting.example/wqkv/internal/replica"
+	"bunting.example/wqkv/internal/shard"
 )
 
 // key is the key of every command unless a script sets another.
@@ -43,7 +43,7 @@ func (c *cluster) submit(id quorum.NodeID, submitted command.Command) *request {
 func (c *cluster) submitWithoutFlush(id quorum.NodeID, submitted command.Command) *request {
 	started := &request{}
 	c.requests = append(c.requests, started)
-	c.nodes[id].replica.Submit(replica.Ticket(len(c.requests)-1), command.HashKey(submitted.Key), submitted.AppendTo(nil))
+	c.nodes[id].replica.Submit(shard.Ticket(len(c.requests)-1), command.HashKey(submitted.Key), submitted.AppendTo(nil))
 	return started
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"bunting.example/wqkv/internal/quorum"
 	"bunting.example/wqkv/internal/replica"
+	"bunting.example/wqkv/internal/shard"
 )
 
 // The tests of this package are scripted schedules: real replicas of one shard in
@@ -29,7 +30,7 @@ type cluster struct {
 	nodes [nodeCount + 1]*node
 	network
 	requests      []*request
-	leadersByTerm map[uint64]*replica.Replica
+	leadersByTerm map[uint64]*shard.Shard
 	startCount    uint64
 }
 
@@ -51,12 +52,12 @@ var majorityTable = buildTable(3, 3, 1, 1, 1, 1, 1)
 
 // createCluster returns a shard just after its creation, before any election.
 func createCluster(t *testing.T, table quorum.Table) *cluster {
-	c := &cluster{t: t, now: time.Second, leadersByTerm: map[uint64]*replica.Replica{}}
+	c := &cluster{t: t, now: time.Second, leadersByTerm: map[uint64]*shard.Shard{}}
 	for id := quorum.NodeID(1); id <= nodeCount; id++ {
 		c.nodes[id] = &node{cluster: c, id: id}
 		c.start(id)
 		if table.FindMember(id) >= 0 {
-			c.nodes[id].replica = replica.Create(c.nodes[id].env, 0, table)
+			c.nodes[id].replica = shard.Create(c.nodes[id].env, 0, table)
 		}
 	}
 	return c
@@ -104,7 +105,7 @@ func (c *cluster) waitUntil(description string, condition func() bool) {
 	}
 }
 
-func (c *cluster) getStatus(id quorum.NodeID) replica.Status { return c.nodes[id].replica.GetStatus() }
+func (c *cluster) getStatus(id quorum.NodeID) shard.Status { return c.nodes[id].replica.GetStatus() }
 
 // suppressCampaigns drops the pre-vote requests of all nodes except the given ones.
 func (c *cluster) suppressCampaigns(except ...quorum.NodeID) *rule {

@@ -7,10 +7,11 @@ import (
 	"time"
 
 	"bunting.example/wqkv/internal/codec"
+	"bunting.example/wqkv/internal/invariant"
 	"bunting.example/wqkv/internal/quorum"
 )
 
-// Errors of Reweight and TransferLeadership.
+// Errors of Reweight and HandOverTo.
 var (
 	ErrNotLeader = errors.New("this replica does not lead the shard")
 	ErrBusy      = errors.New("the shard cannot change its vote table yet")
@@ -63,9 +64,9 @@ func (r *Replica) GetTable() (table quorum.Table, manual bool, age time.Duration
 // ListMembers returns the members of the newest configuration. The caller must not modify it.
 func (r *Replica) ListMembers() []quorum.NodeID { return r.voters.Nodes }
 
-// IsChanging reports whether a table change or a leadership transfer is in flight.
+// IsChanging reports whether a table change or a handover is in flight.
 func (r *Replica) IsChanging() bool {
-	return len(r.configs) > 1 || r.getConfig().isJoint() || r.transferTarget != 0
+	return len(r.configs) > 1 || r.getConfig().isJoint() || r.handoverTarget != 0
 }
 
 func (r *Replica) isInAnyConfig(node quorum.NodeID) bool {
@@ -89,7 +90,7 @@ func (r *Replica) activateConfig() {
 	r.configSeenAt = r.env.Now
 	r.selection.valid = false
 	if r.role == preCandidate || r.role == candidate {
-		r.role = follower // the replies so far are indexed by the previous members
+		r.becomeWaitingFollower() // the replies so far are indexed by the previous members
 	}
 }
 
@@ -137,6 +138,9 @@ func (r *Replica) proposeConfig(config Config) {
 
 // applyConfig retires the previous configuration, which can no longer return through a truncation.
 func (r *Replica) applyConfig() {
+	if len(r.configs) < 2 || r.configs[1].position.Index != r.appliedIndex {
+		invariant.Failf("shard %d: the configuration entry at index %d is not the next of %d tracked ones", r.shard, r.appliedIndex, len(r.configs))
+	}
 	retired := r.configs[0]
 	r.configs = slices.Delete(r.configs, 0, 1)
 	if r.IsLeader() {
@@ -175,5 +179,6 @@ func (r *Replica) handleRemove(message *Message) {
 	r.becomeFollower(0)
 	r.beginRecovery()
 	r.state.Lost = true
-	r.replaceState(Base{Config: config, ConfigPosition: message.Position}, Checkpoint{})
+	r.application.DiscardState()
+	r.replaceState(Base{Config: config, ConfigPosition: message.Position}, 0)
 }

@@ -7,21 +7,10 @@ import (
 	"bunting.example/wqkv/internal/quorum"
 )
 
-const (
-	// campaignStagger separates the members' first attempts, so that votes rarely split.
-	campaignStagger = 30 * time.Millisecond
-	// A failed attempt is retried after minCampaignRetry, doubled maxRetryDoublings times at most.
-	minCampaignRetry  = 8 * time.Millisecond
-	maxRetryDoublings = 6
-	// suspectCampaignDelay lets healthy members win before a slow one tries.
-	suspectCampaignDelay = 500 * time.Millisecond
-)
-
 // election is the candidate's side of an election; vote.go has the voter's.
 type election struct {
-	// campaignAt is when the next attempt starts, replacing any in flight; 0 while none is needed.
-	campaignAt   time.Duration
-	attemptCount int
+	campaignTimer campaignTimer
+	attemptCount  int
 	// firstAttemptAt is when the first of these attempts began.
 	firstAttemptAt time.Duration
 	// yielded is true once this attempt has been postponed for another candidate.
@@ -31,6 +20,17 @@ type election struct {
 
 	ballot ballot
 }
+
+// campaignTimer runs while a campaign is needed. When it expires, the next attempt replaces any in flight.
+type campaignTimer struct{ expiresAt time.Duration }
+
+func (t *campaignTimer) isRunning() bool             { return t.expiresAt != 0 }
+func (t *campaignTimer) stop()                       { t.expiresAt = 0 }
+func (t *campaignTimer) reset(at time.Duration)      { t.expiresAt = at }
+func (t *campaignTimer) postponeTo(at time.Duration) { t.expiresAt = max(t.expiresAt, at) }
+
+// IsCampaignDue reports that this replica campaigns, or will unless a leader appears.
+func (r *Replica) IsCampaignDue() bool { return r.campaignTimer.isRunning() }
 
 // ballot is one round of pre-votes or votes.
 type ballot struct {
@@ -47,20 +47,12 @@ type ballot struct {
 	betterPosition  Position
 }
 
-// getPriority orders the members as leaders, in the same way on every replica and differently in every shard.
+// getPriority orders the members as leaders. A non-member comes last.
 func (r *Replica) getPriority(node quorum.NodeID) uint64 {
-	priority := (uint64(node) ^ uint64(r.shard+1)*0x9e3779b97f4a7c15) * 0xbf58476d1ce4e5b9
-	priority = (priority ^ priority>>29) * 0x94d049bb133111eb >> 3
-	if len(r.IntendedMembers) > 0 && node == r.IntendedMembers[0] {
-		priority |= 1 << 61
+	if index := slices.Index(r.voters.Nodes, node); index >= 0 {
+		return r.getSelection().policy.Priorities[index]
 	}
-	if r.getConfig().Table.GetVotes(node) > 0 {
-		priority |= 1 << 62
-	}
-	if health := r.env.Node.GetHealth(node); !health.Suspect && !health.Down && !health.ShuttingDown && !health.Limited {
-		priority |= 1 << 63
-	}
-	return priority
+	return 0
 }
 
 func (r *Replica) getCampaignDelay() time.Duration {
@@ -70,7 +62,7 @@ func (r *Replica) getCampaignDelay() time.Duration {
 			rank++
 		}
 	}
-	step := campaignStagger + 2*r.getLatency(quorum.Write)
+	step := campaignStagger + 2*r.GetLatency(quorum.Write)
 	if r.state.VotedFor != 0 && r.leader == 0 {
 		rank++ // the candidate that has our vote needs time to win
 	}
@@ -90,12 +82,12 @@ func (r *Replica) isIsolated() bool {
 func (r *Replica) tickElection() {
 	r.checkLeader()
 	switch {
-	case r.campaignAt == 0:
+	case !r.IsCampaignDue():
 	case r.env.DiskFailed || !r.HasData():
-		r.campaignAt = 0
+		r.campaignTimer.stop()
 	case r.role != candidate && r.isIsolated():
-		r.campaignAt = max(r.campaignAt, r.env.Now+r.getCampaignDelay())
-	case r.env.Now >= r.campaignAt:
+		r.campaignTimer.postponeTo(r.env.Now + r.getCampaignDelay())
+	case r.env.Now >= r.campaignTimer.expiresAt:
 		r.sendCampaignHint()
 		r.startPreVote()
 	case r.role != follower && r.env.Now >= r.ballot.retransmitAt:
@@ -109,7 +101,8 @@ func (r *Replica) startPreVote() {
 		r.firstAttemptAt = r.env.Now
 	}
 	isRetry, firstRPCID := r.role == preCandidate, r.ballot.firstRPCID
-	r.role, r.yielded = preCandidate, false
+	r.becomePreCandidate()
+	r.yielded = false
 	r.startBallot(minCampaignRetry)
 	if isRetry {
 		r.ballot.firstRPCID = firstRPCID
@@ -126,16 +119,13 @@ func (r *Replica) startPreVote() {
 }
 
 func (r *Replica) startElection() {
-	r.setTerm(r.state.Term + 1)
-	r.state.VotedFor, r.state.VotedBootID = r.env.Self, r.bootID
-	r.saveState()
-	r.role, r.leader = candidate, 0
+	r.becomeCandidate()
 	r.startBallot(4 * minCampaignRetry)
 }
 
 func (r *Replica) startBallot(timeout time.Duration) {
-	timeout = timeout<<min(r.attemptCount, maxRetryDoublings) + 4*r.getLatency(quorum.Write)
-	r.campaignAt = r.env.Now + timeout + r.env.drawJitter(timeout/2)
+	timeout = timeout<<min(r.attemptCount, maxRetryDoublings) + 4*r.GetLatency(quorum.Write)
+	r.campaignTimer.reset(r.env.Now + timeout + r.env.drawJitter(timeout/2))
 	rpcID := r.env.newRPCID()
 	r.ballot = ballot{firstRPCID: rpcID, rpcID: rpcID}
 	r.requestVotes()
@@ -187,14 +177,14 @@ func (r *Replica) handleVoteReply(from quorum.NodeID, reply *Message) {
 func (r *Replica) countVotes() {
 	switch {
 	case !r.ballot.flushed || !r.hasQuorum(quorum.Write, r.ballot.replies):
-		if !r.voters.HoldsThreshold(quorum.Write, r.getSelection().reachable&^r.ballot.refused) {
+		if !r.voters.HoldsThreshold(quorum.Write, r.getReachable()&^r.ballot.refused) {
 			r.sendCampaignHint()
 		}
 	case r.role == candidate:
 		r.becomeLeader()
 	case r.isIsolated():
 		// Delayed members grant each other's late pre-votes, and would depose a healthy leader.
-		r.role = follower
+		r.becomeWaitingFollower()
 	case r.isInAnyConfig(r.env.Self):
 		// A replica that knows of its removal only asks, so that it is told to delete its data.
 		r.startElection()
@@ -206,7 +196,7 @@ func (r *Replica) sendCampaignHint() {
 	if r.ballot.betterCandidate != 0 {
 		r.send(r.ballot.betterCandidate, Message{Kind: CampaignHint, Urgent: true})
 		r.ballot.betterCandidate = 0
-		r.campaignAt = max(r.campaignAt, r.env.Now+campaignStagger+4*r.getLatency(quorum.Write))
+		r.campaignTimer.postponeTo(r.env.Now + campaignStagger + 4*r.GetLatency(quorum.Write))
 	}
 }
 

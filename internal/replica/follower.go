@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"bunting.example/wqkv/internal/codec"
+	"bunting.example/wqkv/internal/invariant"
 	"bunting.example/wqkv/internal/quorum"
 )
 
@@ -31,7 +32,7 @@ func (r *Replica) acceptLeader(from quorum.NodeID, message *Message) bool {
 func (r *Replica) replyToLeader(to quorum.NodeID, request *Message, accepted bool, index uint64) {
 	r.replyAfterFlush(to, Message{
 		Kind: AppendReply, Urgent: request.Urgent || !accepted, Accepted: accepted,
-		RPCID: request.RPCID, Position: Position{Index: index}, Commit: r.commitIndex, DataBytes: uint64(r.machine.estimateDataBytes()),
+		RPCID: request.RPCID, Position: Position{Index: index}, Commit: r.commitIndex, DataBytes: uint64(r.application.EstimateDataBytes()),
 	})
 }
 
@@ -47,14 +48,19 @@ func (r *Replica) handleAppend(from quorum.NodeID, message *Message) {
 		r.replyToLeader(from, message, false, r.log.last.Index)
 		return
 	}
-	// Committed entries match those of every current leader, and may be compacted.
+	if !r.checkCommitted(message.Position) {
+		return
+	}
 	if index > r.commitIndex && !r.log.contains(message.Position) {
 		r.replyToLeader(from, message, false, r.commitIndex)
 		return
 	}
 	for reader := codec.NewReader(message.Payload); reader.Len() > 0; {
 		next := readEntry(&reader)
-		if index++; index <= r.commitIndex || r.log.contains(Position{next.term, index}) {
+		if index++; !r.checkCommitted(Position{next.term, index}) {
+			return
+		}
+		if index <= r.commitIndex || r.log.contains(Position{next.term, index}) {
 			continue
 		}
 		if index <= r.log.last.Index {
@@ -62,38 +68,12 @@ func (r *Replica) handleAppend(from quorum.NodeID, message *Message) {
 		}
 		r.appendEntry(next)
 	}
-	r.commitIndex = max(r.commitIndex, min(message.Commit, index))
+	r.commitThrough(min(message.Commit, index))
 	r.replicatedIndex = message.Replicated
 	if r.savedIndex < r.log.last.Index {
 		r.saveEntries()
 	}
 	r.replyToLeader(from, message, true, index)
-}
-
-// ReceiveSnapshot installs a leader's state, which the node has already saved as checkpoint.
-func (r *Replica) ReceiveSnapshot(from quorum.NodeID, message *Message, checkpoint Checkpoint) error {
-	defer func() {
-		if r.checkpointID != checkpoint.ID {
-			r.env.Node.ReleaseCheckpoint(checkpoint.ID)
-		}
-	}()
-	reader := codec.NewReader(message.Payload)
-	base := readBase(&reader)
-	// A snapshot from before the replica's removal is a delayed duplicate, and must not revive it.
-	if err := reader.Finish(); err != nil || r.env.DiskFailed || base.Position.Index < r.state.Tombstone.Index {
-		return err
-	}
-	r.observeTerm(message.Term)
-	if !r.acceptLeader(from, message) {
-		return nil
-	}
-	// Entries that follow a matching position may have been acknowledged, so they must stay.
-	if base.Position.Index > r.commitIndex && !r.log.contains(base.Position) {
-		r.replaceState(base, checkpoint)
-		r.env.Counters.SnapshotsInstalled++
-	}
-	r.replyToLeader(from, message, true, base.Position.Index)
-	return nil
 }
 
 func (r *Replica) appendEntry(next entry) {
@@ -110,11 +90,14 @@ func (r *Replica) trackConfig(next entry, index uint64) {
 }
 
 func (r *Replica) truncateAfter(index uint64) {
+	if index < r.commitIndex || r.IsLeader() {
+		invariant.Failf("shard %d: truncating after index %d, with commit index %d and role %d", r.shard, index, r.commitIndex, r.role)
+	}
 	r.log.truncateAfter(index)
 	r.savedIndex = min(r.savedIndex, index)
 	if r.getConfig().position.Index > index {
 		r.configs = slices.DeleteFunc(r.configs, func(config loggedConfig) bool { return config.position.Index > index })
 		r.activateConfig()
 	}
-	r.restartWaitingReads(index)
+	r.application.NoteTruncation(index)
 }

@@ -6,9 +6,7 @@ type Inspection struct {
 	IsLeader, Recovering, Lost bool
 	// The entries in (Base, Last] are in memory, and those up to Saved are in a batch.
 	Base, Saved, Committed, Last Position
-	AppliedIndex, CheckpointID   uint64
-	// HasPendingJob means that AppliedIndex counts entries that the store does not hold yet.
-	HasPendingJob bool
+	AppliedIndex                 uint64
 }
 
 // Inspect is a cheap subset of GetStatus with the positions of the log. It changes nothing.
@@ -16,7 +14,7 @@ func (r *Replica) Inspect() Inspection {
 	return Inspection{
 		Term: r.state.Term, IsLeader: r.IsLeader(), Recovering: r.recovering, Lost: r.state.Lost,
 		Base: r.log.base, Saved: r.log.getPosition(r.savedIndex), Committed: r.log.getPosition(r.commitIndex), Last: r.log.last,
-		AppliedIndex: r.appliedIndex, CheckpointID: r.checkpointID, HasPendingJob: r.machine.isLent && r.machine.job.isPending(),
+		AppliedIndex: r.appliedIndex,
 	}
 }
 

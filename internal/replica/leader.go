@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"bunting.example/wqkv/internal/invariant"
 	"bunting.example/wqkv/internal/quorum"
 )
 
@@ -20,24 +21,28 @@ type leadership struct {
 	// hasNewAcknowledgement avoids recounting votes when nothing has changed.
 	hasNewAcknowledgement bool
 
-	transferTarget   quorum.NodeID
-	transferDeadline time.Duration
+	handoverTarget   quorum.NodeID
+	handoverDeadline time.Duration
 }
 
-func (r *Replica) becomeLeader() {
-	r.role, r.leader = leader, r.env.Self
-	r.election = election{}
-	r.leadership = leadership{}
-	for index := range r.peers {
-		r.peers[index].progress = r.newProgress()
-	}
-	r.propose(noopEntry, nil)
-	r.termStartIndex, r.broadcastIndex = r.log.last.Index, r.log.last.Index
-	r.recoveryIndex = r.termStartIndex
-	r.env.Counters.Elections++
+// CanPropose reports that the replica leads, is not handing over, and can expect an entry to commit.
+func (r *Replica) CanPropose() bool { return r.IsLeader() && r.handoverTarget == 0 && r.canCommit() }
+
+// canCommit is false also when the reachable members have a quorum only with some that recover or cannot flush.
+func (r *Replica) canCommit() bool {
+	return r.reachesWriteQuorum() && !r.isCommitLate(RoundTimeout+4*r.GetLatency(quorum.Write))
+}
+
+// Propose appends a command to the leader's log and returns its index.
+func (r *Replica) Propose(payload []byte) uint64 {
+	r.propose(commandEntry, payload)
+	return r.log.last.Index
 }
 
 func (r *Replica) propose(kind entryKind, payload []byte) {
+	if !r.IsLeader() {
+		invariant.Failf("shard %d: proposing in term %d with role %d", r.shard, r.state.Term, r.role)
+	}
 	r.appendEntry(entry{term: r.state.Term, kind: kind, payload: payload})
 	r.timeNextCommit()
 }
@@ -59,13 +64,13 @@ func (r *Replica) acknowledgeOwnLog() {
 func (r *Replica) handleOwnAcknowledgement(reply *Message) {
 	if r.IsLeader() && reply.Term == r.state.Term && r.selfIndex >= 0 {
 		own := &r.peers[r.selfIndex]
-		own.matchIndex, own.flags, own.confirmed = reply.Position.Index, reply.Flags, true
+		own.matchIndex, own.flags, own.state = reply.Position.Index, reply.Flags, replicating
 		r.hasNewAcknowledgement = true
 	}
 }
 
-// advanceCommit commits the highest index of this term that a write quorum has flushed.
-func (r *Replica) advanceCommit() {
+// AdvanceCommit makes a leader commit the highest index of this term that a write quorum has flushed.
+func (r *Replica) AdvanceCommit() {
 	if !r.hasNewAcknowledgement {
 		return
 	}
@@ -73,7 +78,10 @@ func (r *Replica) advanceCommit() {
 	for candidate := range r.peers {
 		index := r.peers[candidate].matchIndex
 		if index > r.commitIndex && index >= r.termStartIndex && r.hasQuorum(quorum.Write, r.collectAcknowledgements(index)) {
-			r.commitIndex = index
+			if term := r.log.getTerm(index); term != r.state.Term {
+				invariant.Failf("shard %d: the leader of term %d commits index %d of term %d by counting", r.shard, r.state.Term, index, term)
+			}
+			r.commitThrough(index)
 		}
 	}
 	r.timeNextCommit()
@@ -103,20 +111,20 @@ func (r *Replica) isCommitLate(delay time.Duration) bool {
 
 func (r *Replica) tickLeader() {
 	r.hasNewAcknowledgement = true // a member may have become silent
-	if r.reachesWriteQuorum() && (!r.isCommitLate(holdTimeout) || r.canEverCommit()) {
+	if r.reachesWriteQuorum() && (!r.isCommitLate(QueueTimeout) || r.canEverCommit()) {
 		r.quorumLostAt = 0
 	} else if r.quorumLostAt == 0 {
 		r.quorumLostAt = r.env.Now
-	} else if r.env.Now-r.quorumLostAt > roundTimeout+2*r.getLatency(quorum.Write) {
+	} else if r.env.Now-r.quorumLostAt > RoundTimeout+2*r.GetLatency(quorum.Write) {
 		// Members that still hear this leader refuse pre-votes until it steps down.
 		r.becomeFollower(0)
 		return
 	}
-	if r.transferTarget != 0 && r.env.Now >= r.transferDeadline {
-		r.transferTarget = 0
+	if r.handoverTarget != 0 && r.env.Now >= r.handoverDeadline {
+		r.handoverTarget = 0
 	}
 	own := r.findPeer(r.env.Self)
-	if own == nil || r.isResigning(r.env.Self) {
+	if own == nil || !r.getSelection().policy.Eligible.Has(r.selfIndex) {
 		r.handOver()
 	}
 	if own != nil && len(r.deferred) == 0 && (own.matchIndex < r.log.last.Index || own.flags != r.getFlags()) {
@@ -142,7 +150,7 @@ func (r *Replica) isResponsive(node quorum.NodeID) bool {
 		return false
 	}
 	member := &r.peers[index]
-	return member.confirmed && member.flags == 0 && r.getSelection().reachable.Has(index)
+	return member.state == replicating && member.flags == 0 && r.getReachable().Has(index)
 }
 
 // HasCommittedInTerm reports whether the replica leads and has committed an entry of its own term.

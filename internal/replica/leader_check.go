@@ -9,13 +9,8 @@ package replica
 //     entries that it is owed. It then sends LeaderCheck until an Append, NotLeader or Remove arrives.
 
 import (
-	"time"
-
 	"bunting.example/wqkv/internal/quorum"
 )
-
-// leaderCheckDelay lets an Append that is in flight make a LeaderCheck unnecessary.
-const leaderCheckDelay = 100 * time.Millisecond
 
 // acceptsCandidate reports whether this replica would let node replace its leader.
 // Each voter decides from its own view, so one bad link deposes nobody.
@@ -30,20 +25,21 @@ func (r *Replica) acceptsCandidate(node quorum.NodeID) bool {
 
 // checkLeader starts or cancels the election timer to match the leader's health.
 func (r *Replica) checkLeader() {
-	if r.IsLeader() || r.env.DiskFailed || !r.HasData() {
+	if r.IsLeader() || r.env.DiskFailed || !r.HasData() || r.IsHalted() {
 		return
 	}
 	if r.acceptsCandidate(r.env.Self) {
-		if r.campaignAt == 0 {
-			r.campaignAt = r.env.Now + r.getCampaignDelay()
+		if !r.IsCampaignDue() {
+			r.campaignTimer.reset(r.env.Now + r.getCampaignDelay())
 		}
-	} else if r.campaignAt != 0 {
-		r.role, r.campaignAt, r.attemptCount = follower, 0, 0
-		r.verifyLeader()
+	} else if r.IsCampaignDue() {
+		r.becomeFollower(r.leader)
+		r.attemptCount = 0
+		r.VerifyLeader()
 	}
 	if r.recovering || r.IsChanging() || r.state.Tombstone.IsAfter(r.log.last) {
 		// A leader owes this replica more. If none sends it, the replica was removed and missed the notice.
-		r.verifyLeader()
+		r.VerifyLeader()
 	}
 	if r.leaderCheckAt != 0 && r.env.Now >= r.leaderCheckAt && r.leader != 0 {
 		r.leaderCheckAt = r.env.Now + retransmitInterval
@@ -51,8 +47,8 @@ func (r *Replica) checkLeader() {
 	}
 }
 
-// verifyLeader makes a follower ask its leader for a sign of leadership, unless one arrives soon.
-func (r *Replica) verifyLeader() {
+// VerifyLeader makes a follower ask its leader for a sign of leadership, unless one arrives soon.
+func (r *Replica) VerifyLeader() {
 	if r.leaderCheckAt == 0 {
 		r.leaderCheckAt = r.env.Now + leaderCheckDelay
 	}

@@ -25,8 +25,8 @@ func TestLostMessageOfAnyKindOnlyDelaysFailover(t *testing.T) {
 
 func TestLostTransferLeavesShardWithLeader(t *testing.T) {
 	c := startCluster(t, majorityTable)
-	c.drop(filter{kind: replica.Transfer})
-	if err := c.nodes[1].replica.TransferLeadership(2); err != nil {
+	c.drop(filter{kind: replica.Handover})
+	if err := c.nodes[1].replica.HandOverTo(2); err != nil {
 		t.Fatal(err)
 	}
 	c.waitUntil("node 1 steps down", func() bool { return !c.getStatus(1).IsLeader })
@@ -47,7 +47,7 @@ func TestSlowSnapshotConvergesUnderWrites(t *testing.T) {
 	c.partition(5)
 	writeBytes(4 * retainedBytes)
 	transfer := c.drop(filter{kind: replica.Snapshot})
-	transfer.keepsTransferOpen = true
+	transfer.keepsSnapshotOpen = true
 	c.heal()
 	writeBytes(10 * retainedBytes)
 	transfer.release()

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"bunting.example/wqkv/internal/codec"
-	"bunting.example/wqkv/internal/command"
 )
 
 // Position identifies a log entry. Positions compare by term, then index.
@@ -67,7 +66,7 @@ type entryLog struct {
 }
 
 type entrySlot struct {
-	term, keyHash uint64
+	term uint64
 	// end is the offset in data after the entry.
 	end int
 }
@@ -119,25 +118,10 @@ func (l *entryLog) findIndexAtOffset(offset int) uint64 {
 	return l.base.Index + uint64(count) + 1
 }
 
-// findLastWrite returns the last index after `after` whose entry may name the key, or 0.
-func (l *entryLog) findLastWrite(keyHash, after uint64) uint64 {
-	slots := l.slots[after-l.base.Index:]
-	for offset := len(slots) - 1; offset >= 0; offset-- {
-		if slots[offset].keyHash == keyHash {
-			return after + uint64(offset) + 1
-		}
-	}
-	return 0
-}
-
 func (l *entryLog) append(next entry) {
 	l.data = append(binary.AppendUvarint(l.data, next.term), byte(next.kind))
 	l.data = codec.AppendBytes(l.data, next.payload)
-	slot := entrySlot{term: next.term, end: len(l.data)}
-	if next.kind == commandEntry {
-		slot.keyHash = command.HashEncodedKey(next.payload)
-	}
-	l.slots = append(l.slots, slot)
+	l.slots = append(l.slots, entrySlot{term: next.term, end: len(l.data)})
 	l.last = Position{next.term, l.last.Index + 1}
 }
 

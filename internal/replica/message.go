@@ -21,7 +21,7 @@ const (
 	// AppendReply has BootID, Flags, Commit, DataBytes and, in Position.Index, the last matching
 	// index or, if not Accepted, the index after which to retry.
 	AppendReply
-	// Snapshot is the header of a state transfer. Payload is a Base.
+	// Snapshot is the header of a copy of the applied state. Payload is a Base.
 	Snapshot
 	// PreVote asks whether the sender, at Position, could win the term after Term.
 	PreVote
@@ -33,8 +33,8 @@ const (
 	VoteReply
 	// CampaignHint tells the replica with the newest log that it is the better candidate.
 	CampaignHint
-	// Transfer makes its receiver campaign without a pre-vote if its log ends at Position.
-	Transfer
+	// Handover makes its receiver campaign without a pre-vote if its log ends at Position.
+	Handover
 	// LeaderCheck asks the presumed leader for an Append, a NotLeader or a Remove.
 	LeaderCheck
 	// NotLeader denies that the sender leads.

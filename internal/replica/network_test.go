@@ -32,8 +32,8 @@ type rule struct {
 	cluster   *cluster
 	withholds bool
 	captured  []*envelope
-	// keepsTransferOpen leaves NoteSnapshotEnd for a withheld snapshot to the script.
-	keepsTransferOpen bool
+	// keepsSnapshotOpen leaves NoteSnapshotEnd for a withheld snapshot to the script.
+	keepsSnapshotOpen bool
 }
 
 type network struct {
@@ -103,18 +103,18 @@ func (c *cluster) routeMessages() (progressed bool) {
 	routed := c.inFlight
 	c.inFlight = nil
 	for _, sent := range routed {
-		delivered, endsTransfer := c.isConnected(sent.from, sent.to), sent.Kind == replica.Snapshot
+		delivered, endsSnapshot := c.isConnected(sent.from, sent.to), sent.Kind == replica.Snapshot
 		for _, active := range c.rules {
 			if active.matches(sent) {
 				active.captured = append(active.captured, sent)
 				delivered = delivered && !active.withholds
-				endsTransfer = endsTransfer && !active.keepsTransferOpen
+				endsSnapshot = endsSnapshot && !active.keepsSnapshotOpen
 			}
 		}
 		if delivered {
 			c.nodes[sent.to].receive(sent)
 		}
-		if endsTransfer {
+		if endsSnapshot {
 			c.nodes[sent.from].replica.NoteSnapshotEnd(sent.to, delivered && c.nodes[sent.to].isRunning())
 		}
 	}

@@ -9,8 +9,11 @@ import (
 	"bunting.example/wqkv/internal/codec"
 	"bunting.example/wqkv/internal/command"
 	"bunting.example/wqkv/internal/kv"
+	"bunting.example/wqkv/internal/planner"
 	"bunting.example/wqkv/internal/quorum"
 	"bunting.example/wqkv/internal/replica"
+	"bunting.example/wqkv/internal/shard"
+	"bunting.example/wqkv/internal/shardpolicy"
 )
 
 // disk holds only flushed data.
@@ -23,8 +26,8 @@ type disk struct {
 type node struct {
 	cluster *cluster
 	id      quorum.NodeID
-	env     *replica.Env
-	replica *replica.Replica
+	env     *shard.Env
+	replica *shard.Shard
 	disk    disk
 	// incarnation counts starts, and seenIncarnations holds the peers' counts as last seen from here.
 	incarnation      int
@@ -32,7 +35,7 @@ type node struct {
 
 	crashed, paused, diskStalled, timersStopped bool
 	// Without startApplyJob, a job stays pending until the next tick or use of the store.
-	startApplyJob func(*replica.ApplyJob)
+	startApplyJob func(*shard.ApplyJob)
 	// inbox holds the messages that arrive during a pause.
 	inbox []*envelope
 }
@@ -48,7 +51,7 @@ func (n *node) enqueue(to quorum.NodeID, message *replica.Message, snapshot []by
 	n.cluster.inFlight = append(n.cluster.inFlight, sent)
 }
 
-func (n *node) Respond(ticket replica.Ticket, result *command.Result) {
+func (n *node) Respond(ticket shard.Ticket, result *command.Result) {
 	answered := n.cluster.requests[ticket]
 	if answered.done {
 		n.cluster.t.Fatalf("request %d was answered twice", ticket)
@@ -57,16 +60,16 @@ func (n *node) Respond(ticket replica.Ticket, result *command.Result) {
 }
 
 // GetHealth reports crashes, pauses and partitions at once. Rules on messages do not affect it.
-func (n *node) GetHealth(peer quorum.NodeID) replica.PeerHealth {
+func (n *node) GetHealth(peer quorum.NodeID) shardpolicy.Health {
 	if peer == n.id {
-		return replica.PeerHealth{}
+		return shardpolicy.Health{}
 	}
 	down := !n.cluster.nodes[peer].isRunning() || !n.cluster.isConnected(n.id, peer)
-	return replica.PeerHealth{Down: down, Suspect: down, Rank: [2]int{int(peer), int(peer)}}
+	return shardpolicy.Health{Down: down, Suspect: down, Rank: [2]int{int(peer), int(peer)}}
 }
 
-func (n *node) StartSnapshot(source *replica.Replica, to quorum.NodeID, message *replica.Message) bool {
-	_, snapshot := source.Capture()
+func (n *node) StartSnapshot(source *shard.Shard, to quorum.NodeID, message *replica.Message) bool {
+	snapshot := source.Capture()
 	defer snapshot.Release()
 	var encoded bytes.Buffer
 	if _, err := snapshot.WriteTo(&encoded); err != nil {
@@ -76,17 +79,21 @@ func (n *node) StartSnapshot(source *replica.Replica, to quorum.NodeID, message 
 	return true
 }
 
+func (n *node) ComputePolicy(inputs *shardpolicy.Inputs) shardpolicy.Policy {
+	return planner.ComputeShardPolicy(inputs)
+}
+
 func (n *node) ReleaseCheckpoint(uint64) {}
 
-func (n *node) loadCheckpoint(id uint64) replica.Checkpoint {
+func (n *node) loadCheckpoint(id uint64) shard.Checkpoint {
 	if id == 0 {
-		return replica.Checkpoint{}
+		return shard.Checkpoint{}
 	}
 	store, err := kv.ReadStore(bytes.NewReader(n.disk.checkpoints[id]))
 	if err != nil {
 		n.cluster.t.Fatal(err)
 	}
-	return replica.Checkpoint{ID: id, Store: store}
+	return shard.Checkpoint{ID: id, Store: store}
 }
 
 func (n *node) receive(sent *envelope) {
@@ -158,11 +165,11 @@ func (c *cluster) start(ids ...quorum.NodeID) {
 		c.startCount++
 		random := rand.New(rand.NewPCG(c.startCount, 0))
 		batchCount := uint64(len(n.disk.batches))
-		n.env = &replica.Env{
+		n.env = &shard.Env{Host: n, Env: replica.Env{
 			Node: n, Self: id, Now: c.now, Rand: random, LastRPCID: random.Uint64() >> 1,
 			RecoveryTimeout: recoveryTimeout, RetainedLogBytes: 1 << 20, Hedging: true, Verified: true,
 			FlushedBatch: batchCount, OpenBatch: batchCount + 1,
-		}
+		}}
 		n.crashed, n.paused, n.diskStalled, n.inbox = false, false, false, nil
 		n.incarnation++
 		if n.disk.checkpoints == nil {
@@ -175,10 +182,11 @@ func (c *cluster) start(ids ...quorum.NodeID) {
 				c.t.Fatal(err)
 			}
 		}
-		n.replica = replica.New(n.env, 0)
+		n.replica = shard.New(n.env, 0)
 		if image := images[0]; image != nil {
 			checkpoint := n.loadCheckpoint(image.CheckpointID)
-			n.replica = image.Restore(0, &checkpoint).Attach(n.env)
+			n.replica = shard.Restore(image, 0, &checkpoint)
+			n.replica.Attach(n.env)
 		}
 	}
 }

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"bunting.example/wqkv/internal/codec"
-	"bunting.example/wqkv/internal/kv"
 	"bunting.example/wqkv/internal/quorum"
 )
 
@@ -64,13 +63,6 @@ func readBase(reader *codec.Reader) Base {
 	return base
 }
 
-// Checkpoint is a durable copy of a store. The zero value is the empty store.
-type Checkpoint struct {
-	ID        uint64
-	SizeBytes int64
-	Store     *kv.Store
-}
-
 type deferredReply struct {
 	batch   uint64
 	to      quorum.NodeID
@@ -78,8 +70,6 @@ type deferredReply struct {
 }
 
 type persistence struct {
-	checkpointID, checkpointIndex uint64
-	checkpointBytes               int64
 	// pendingBase is the state of a checkpoint that is being written.
 	pendingBase *Base
 	// baseBatch and lastBatch hold this replica's base record and its latest record; 0 if there is none.
@@ -97,7 +87,7 @@ func (r *Replica) beginRecord(kind recordKind) []byte {
 
 func (r *Replica) saveState() {
 	if r.baseBatch == 0 {
-		r.saveBase(r.getAppliedBase(), Checkpoint{})
+		r.saveBase(r.getAppliedBase(), 0)
 		return
 	}
 	r.env.Batch = r.state.appendTo(r.beginRecord(stateRecord))
@@ -116,73 +106,51 @@ func (r *Replica) saveIdleCommit() {
 	}
 }
 
-func (r *Replica) saveBase(base Base, checkpoint Checkpoint) {
-	if r.checkpointID != 0 && r.checkpointID != checkpoint.ID {
-		r.env.Node.ReleaseCheckpoint(r.checkpointID)
-	}
-	r.checkpointID, r.checkpointIndex, r.checkpointBytes = checkpoint.ID, base.Position.Index, checkpoint.SizeBytes
-	r.env.Batch = r.state.appendTo(base.appendTo(codec.AppendUint64(r.beginRecord(baseRecord), checkpoint.ID)))
+func (r *Replica) saveBase(base Base, checkpointID uint64) {
+	r.env.Batch = r.state.appendTo(base.appendTo(codec.AppendUint64(r.beginRecord(baseRecord), checkpointID)))
 	r.baseBatch, r.savedIndex = r.env.OpenBatch, base.Position.Index
 	r.saveEntries()
 }
 
-// loadBase discards the log and the store.
-func (r *Replica) loadBase(base Base, checkpoint Checkpoint) {
+// loadBase discards the log.
+func (r *Replica) loadBase(base Base) {
 	r.log = entryLog{base: base.Position, last: base.Position}
 	r.commitIndex, r.appliedIndex = base.Position.Index, base.Position.Index
-	r.machine.isLent = false // a pending job keeps the old store
-	if r.machine.store = checkpoint.Store; r.machine.store == nil {
-		r.machine.store = kv.NewStore()
-	}
-	r.pendingBase, r.peak = nil, statePeak{}
+	r.pendingBase = nil
 	r.configs = []loggedConfig{{base.Config, base.ConfigPosition}}
 	r.activateConfig()
-	r.restartWaitingReads(0)
 }
 
-func (r *Replica) replaceState(base Base, checkpoint Checkpoint) {
-	r.loadBase(base, checkpoint)
-	r.saveBase(base, checkpoint)
+func (r *Replica) replaceState(base Base, checkpointID uint64) {
+	r.loadBase(base)
+	r.saveBase(base, checkpointID)
+	r.application.NoteTruncation(0)
 }
 
 func (r *Replica) getAppliedBase() Base {
 	return Base{Position: r.log.getPosition(r.appliedIndex), ConfigPosition: r.configs[0].position, Config: r.configs[0].Config}
 }
 
-// Capture returns the applied state. The caller releases the snapshot.
-func (r *Replica) Capture() (Base, *kv.Snapshot) {
-	return r.getAppliedBase(), r.machine.getStore().Snapshot()
-}
+// GetBaseBatch returns the oldest batch that the replica needs, or 0.
+func (r *Replica) GetBaseBatch() uint64 { return r.baseBatch }
 
-// GetDiskUsage returns the oldest batch that the replica needs (0 if none) and the size of its checkpoint.
-func (r *Replica) GetDiskUsage() (baseBatch uint64, checkpointBytes int64) {
-	return r.baseBatch, r.checkpointBytes
-}
-
-// BeginCheckpoint returns the state to save and pass to FinishCheckpoint. If the
-// current checkpoint is up to date, it renews the base record and returns nil.
-func (r *Replica) BeginCheckpoint() *kv.Snapshot {
-	if r.appliedIndex == r.checkpointIndex {
-		r.saveBase(r.getAppliedBase(), Checkpoint{ID: r.checkpointID, SizeBytes: r.checkpointBytes})
-		return nil
-	}
-	base, snapshot := r.Capture()
+// BeginBase notes the applied state as that of a checkpoint, and retains the entries after it until FinishBase or AbandonBase.
+func (r *Replica) BeginBase() {
+	base := r.getAppliedBase()
 	r.pendingBase = &base
-	return snapshot
 }
 
-// FinishCheckpoint makes a durable checkpoint the replica's base. A zero ID abandons the attempt.
-func (r *Replica) FinishCheckpoint(checkpoint Checkpoint) {
+// FinishBase makes the durable checkpoint the replica's base. It returns false if a snapshot or a removal has replaced the state since BeginBase.
+func (r *Replica) FinishBase(checkpointID uint64) bool {
 	base := r.pendingBase
-	r.pendingBase = nil
-	switch {
-	case checkpoint.ID == 0:
-	case base == nil: // a snapshot or a removal replaced the state meanwhile
-		r.env.Node.ReleaseCheckpoint(checkpoint.ID)
-	default:
-		r.saveBase(*base, checkpoint)
+	if r.pendingBase = nil; base != nil {
+		r.saveBase(*base, checkpointID)
 	}
+	return base != nil
 }
+
+// AbandonBase ends a checkpoint that failed.
+func (r *Replica) AbandonBase() { r.pendingBase = nil }
 
 // replyAfterFlush sends message, with the replica's present term and flags, once its records so far are durable.
 func (r *Replica) replyAfterFlush(to quorum.NodeID, message Message) {

@@ -136,7 +136,7 @@ func TestNewLeaderDoesNotReadStaleData(t *testing.T) {
 	c.expectValue("after election", 5, 4, 3, 2)
 
 	c.put(2, "after reweight")
-	if err := c.nodes[2].replica.TransferLeadership(5); err != nil {
+	if err := c.nodes[2].replica.HandOverTo(5); err != nil {
 		t.Fatal(err)
 	}
 	c.expectValue("after reweight", c.waitForLeader(5), 2)

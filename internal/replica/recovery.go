@@ -86,7 +86,7 @@ func (r *Replica) NoteConnectionReset(node quorum.NodeID) {
 	if member := r.findPeer(node); member != nil && r.IsLeader() {
 		member.retransmitAt, member.mustProbe = 0, true
 	} else if r.leader == node || member != nil {
-		r.verifyLeader()
+		r.VerifyLeader()
 	}
 }
 

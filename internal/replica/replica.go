@@ -1,15 +1,18 @@
-// Package replica is the replication protocol of one shard: weighted commit and
-// election, reads, reweighting and recovery. docs/protocol.md has the safety argument.
+// Package replica is the consensus protocol of one shard: weighted commit and election, the read
+// barrier, reweighting and recovery. docs/protocol.md has the safety argument. Entries are opaque:
+// package shard proposes and applies them.
 //
-// A Replica does no I/O. Its driver calls any number of inputs (Receive, Submit,
-// Tick, ...) and then Flush; effects go to Env.Batch and Env.Node. Flush leaves the
-// committed entries that no request waits for to BeginApplyJob.
+// A Replica does no I/O, so the simulator and scripted schedules run the production code. Its driver
+// calls any number of inputs (Receive, Propose, Tick, ...), then AdvanceCommit and Flush; effects go to
+// Env.Batch, Env.Node and the Application.
 //
 // Invariants:
 //   - log.base.Index <= appliedIndex <= commitIndex <= log.last.Index.
+//   - A committed entry is never truncated, and a leader truncates nothing.
+//   - The term never falls, and no entry has a later one. The role changes only in role.go.
 //   - configs[0] is the newest applied configuration; the rest are in the log after appliedIndex.
 //   - peers is parallel to voters.Nodes.
-//   - No reply but a read reply leaves before every earlier record of this replica is flushed.
+//   - No vote or acknowledgement leaves before every earlier record of this replica is flushed.
 package replica
 
 import (
@@ -18,34 +21,26 @@ import (
 	"bunting.example/wqkv/internal/quorum"
 )
 
-type role uint8
-
-const (
-	follower role = iota
-	preCandidate
-	candidate
-	leader
-)
-
 // Replica is one node's copy of a shard.
 type Replica struct {
 	// IntendedMembers are the shard's members according to the cluster map.
 	// The first is the preferred leader, which campaigns first.
 	IntendedMembers []quorum.NodeID
 
-	env   *Env
-	shard quorum.ShardID
-	role  role
+	env         *Env
+	application Application
+	shard       quorum.ShardID
+	role        role
 	// leader is a routing hint and the reason to refuse pre-votes; safety never depends on it.
 	leader quorum.NodeID
 
 	state                     hardState
 	log                       entryLog
-	machine                   stateMachine
 	commitIndex, appliedIndex uint64
 	// replicatedIndex is committed on every member, so no peer needs the entries up to it.
 	replicatedIndex uint64
-	peak            statePeak
+	// haltReason is empty unless the replica has stopped.
+	haltReason string
 
 	configs      []loggedConfig
 	configSeenAt time.Duration
@@ -59,24 +54,23 @@ type Replica struct {
 	persistence
 	election
 	leadership
-	reads
-	writes
+	barriers
 }
 
 // New returns a replica without data. It answers as one that has lost its state until a leader has caught it up.
-func New(env *Env, shard quorum.ShardID) *Replica {
-	r := &Replica{env: env, shard: shard, state: hardState{Lost: true}}
+func New(env *Env, application Application, shard quorum.ShardID) *Replica {
+	r := &Replica{env: env, application: application, shard: shard, state: hardState{Lost: true}}
 	r.beginRecovery()
-	r.loadBase(Base{}, Checkpoint{})
+	r.loadBase(Base{})
 	return r
 }
 
 // Create returns a replica of a new shard. All its members must be created with the same table.
-func Create(env *Env, shard quorum.ShardID, table quorum.Table) *Replica {
-	r := New(env, shard)
+func Create(env *Env, application Application, shard quorum.ShardID, table quorum.Table) *Replica {
+	r := New(env, application, shard)
 	first := Position{Term: 1, Index: 1}
 	r.state = hardState{Term: first.Term}
-	r.replaceState(Base{Position: first, ConfigPosition: first, Config: Config{Table: table, Reason: "created"}}, Checkpoint{})
+	r.replaceState(Base{Position: first, ConfigPosition: first, Config: Config{Table: table, Reason: "created"}}, 0)
 	return r
 }
 
@@ -94,8 +88,14 @@ func (r *Replica) IsAwaitingData() bool {
 // IsLeader reports whether the replica believes that it leads.
 func (r *Replica) IsLeader() bool { return r.role == leader }
 
+// GetLeader returns the presumed leader, or 0.
+func (r *Replica) GetLeader() quorum.NodeID { return r.leader }
+
 // Receive handles a message from another replica.
 func (r *Replica) Receive(from quorum.NodeID, message *Message) {
+	if r.IsHalted() {
+		return
+	}
 	switch message.Kind {
 	case ReadRequest:
 		r.handleReadRequest(from, message)
@@ -124,8 +124,8 @@ func (r *Replica) Receive(from quorum.NodeID, message *Message) {
 		r.handleVoteReply(from, message)
 	case CampaignHint:
 		r.handleCampaignHint()
-	case Transfer:
-		r.handleTransfer(message)
+	case Handover:
+		r.handleHandover(message)
 	case LeaderCheck:
 		r.handleLeaderCheck(from)
 	case NotLeader:
@@ -137,82 +137,41 @@ func (r *Replica) Receive(from quorum.NodeID, message *Message) {
 
 // Flush acts on the inputs since the last call, so that they share messages and records.
 func (r *Replica) Flush() {
-	if r.IsLeader() {
-		r.advanceCommit()
-	}
-	if r.mustApply() {
-		r.applyEntries()
-	}
 	r.finishRecovery()
-	r.releaseHeldWrites()
 	if r.IsLeader() {
 		r.finishChange()
 		r.replicate()
-		r.advanceTransfer()
+		r.advanceHandover()
 	}
-	r.advanceReads()
+	r.advanceBarriers()
 }
 
 // Tick does the periodic work: deferred replication, retransmission and timeouts. Call it about every 20 ms.
 func (r *Replica) Tick() {
-	if !r.HasData() {
+	if !r.HasData() || r.IsHalted() {
 		return
 	}
 	if r.IsLeader() {
 		r.tickLeader()
 	}
 	r.checkLeader()
-	r.expireWrites()
-	r.expireReads()
+	r.expireBarriers()
 	r.saveIdleCommit()
 	r.compactLog()
 }
 
 // NeedsFastTick reports whether a round or an election is in flight.
 func (r *Replica) NeedsFastTick() bool {
-	return len(r.rounds) > 0 || r.campaignAt != 0 || r.IsLeader() && r.commitIndex < r.log.last.Index
+	return len(r.rounds) > 0 || r.IsCampaignDue() || r.IsLeader() && r.commitIndex < r.log.last.Index
 }
 
 // FastTick hedges late rounds and runs election timers. Call it about every millisecond while NeedsFastTick.
 func (r *Replica) FastTick() {
-	r.hedgeReads()
+	r.hedgeBarriers()
 	if r.IsLeader() {
 		r.hedgeWrites()
 	} else {
 		r.tickElection()
-	}
-}
-
-// observeTerm follows a later term, whose leader is not yet known.
-func (r *Replica) observeTerm(term uint64) {
-	if term > r.state.Term {
-		r.setTerm(term)
-		r.saveState()
-		if r.IsLeader() {
-			// The new leader does not contact a follower that has been removed meanwhile.
-			for _, node := range r.voters.Nodes {
-				if node != r.env.Self {
-					r.send(node, Message{Kind: NotLeader})
-				}
-			}
-		}
-		r.becomeFollower(0)
-	}
-}
-
-func (r *Replica) setTerm(term uint64) {
-	r.state.Term, r.state.VotedFor, r.state.VotedBootID = term, 0, 0
-	// Both refer to the log of the previous term's leader.
-	r.recoveryIndex, r.flushedIndex = 0, 0
-}
-
-func (r *Replica) becomeFollower(newLeader quorum.NodeID) {
-	wasLeader := r.IsLeader()
-	r.role, r.leader = follower, newLeader
-	r.campaignAt = 0
-	if wasLeader {
-		r.leadership = leadership{}
-		r.abandonProposals()
 	}
 }
 

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"slices"
-	"time"
 
 	"bunting.example/wqkv/internal/quorum"
 )
@@ -12,53 +11,6 @@ const (
 	maxInFlightBytes = 1 << 20
 	maxAppendBytes   = 256 << 10
 )
-
-// progress is the leader's record of one member, valid for one term.
-type progress struct {
-	// matchIndex is flushed on the member, and flags came in the reply that said so.
-	matchIndex uint64
-	flags      quorum.Flags
-	nextIndex  uint64
-	// firstIndex is where the send window starts until matchIndex passes it.
-	firstIndex uint64
-	// urgentIndex is the last index that the member was asked to flush at once.
-	urgentIndex uint64
-
-	// bootID is the incarnation that matchIndex refers to, and recoveryEntry ends its recovery.
-	bootID, recoveryEntry uint64
-	// Replies to requests up to staleRPCID may come from an earlier incarnation, and
-	// rejections up to rewoundRPCID have been acted on.
-	staleRPCID, rewoundRPCID uint64
-	// confirmed is true once the member has accepted a request sent after probeRPCID.
-	confirmed  bool
-	probeRPCID uint64
-	// mustProbe asks for one more reply without doubting the last.
-	mustProbe bool
-
-	sentCommit, acknowledgedCommit uint64
-	// retransmitAt is when to probe the member if it still owes a reply.
-	retransmitAt time.Duration
-
-	// snapshotIndex is nonzero from the start of a snapshot until the member has caught up from it.
-	snapshotIndex   uint64
-	sendingSnapshot bool
-	snapshotRetryAt time.Duration
-	// wasOverrun is true from a snapshot whose successor entries were compacted until the member has
-	// caught up. needsBackpressure is then set once the log after a snapshot passes largeWriteBacklogFactor.
-	wasOverrun, needsBackpressure bool
-
-	// dataBytes is the size of the member's state in its last reply.
-	dataBytes uint64
-}
-
-func (r *Replica) newProgress() progress {
-	return progress{nextIndex: r.log.last.Index + 1, firstIndex: r.log.last.Index, staleRPCID: r.env.LastRPCID}
-}
-
-// requestProbe makes the leader contact a member that may have restarted or missed its messages.
-func (r *Replica) requestProbe(member *peer) {
-	member.confirmed, member.probeRPCID, member.retransmitAt = false, r.env.LastRPCID, 0
-}
 
 // replicate sends new entries to the fastest quorum. The other members get them from tickReplication.
 func (r *Replica) replicate() {
@@ -74,7 +26,7 @@ func (r *Replica) replicate() {
 		if index == r.selfIndex || max(member.urgentIndex, member.matchIndex) >= r.log.last.Index {
 			continue
 		}
-		if selected.first[quorum.Write].Has(index) || member.urgentIndex < r.broadcastIndex && selected.reachable.Has(index) {
+		if selected.first[quorum.Write].Has(index) || member.urgentIndex < r.broadcastIndex && selected.policy.Receivers.Has(index) {
 			// An empty urgent append makes the member flush what it has received without urgency.
 			if !r.sendEntries(member, true) && member.nextIndex > r.log.last.Index {
 				r.sendAppend(member, r.log.last.Index, true)
@@ -84,7 +36,7 @@ func (r *Replica) replicate() {
 }
 
 func (r *Replica) tickReplication() {
-	reachable := r.getSelection().reachable
+	reachable := r.getReachable()
 	r.replicatedIndex = r.commitIndex
 	for index := range r.peers {
 		if index != r.selfIndex {
@@ -110,13 +62,9 @@ func (r *Replica) tickReplication() {
 	}
 }
 
-func (r *Replica) isUpToDate(member *peer) bool {
-	return member.confirmed && !member.mustProbe && member.flags == 0 && member.matchIndex == r.log.last.Index && member.acknowledgedCommit >= r.commitIndex
-}
-
 // sendEntries sends what the member lacks, as far as its window allows, and reports whether it sent anything.
 func (r *Replica) sendEntries(member *peer, urgent bool) (sent bool) {
-	if member.sendingSnapshot {
+	if member.state == sendingSnapshot {
 		return false
 	}
 	if member.nextIndex <= r.log.base.Index {
@@ -167,8 +115,8 @@ func (r *Replica) newLeaderRequest(member *peer, kind MessageKind, urgent bool) 
 }
 
 func (r *Replica) handleAppendReply(from quorum.NodeID, reply *Message) {
-	if isTransferring := r.leader != 0 && r.leaderCheckAt != 0; !r.IsLeader() && !isTransferring {
-		// A delayed append has made the sender follow this replica again. During a transfer, the vote request corrects it.
+	if isHandingOver := r.leader != 0 && r.leaderCheckAt != 0; !r.IsLeader() && !isHandingOver {
+		// A delayed append has made the sender follow this replica again. During a handover, the vote request corrects it.
 		r.send(from, Message{Kind: NotLeader})
 	}
 	member := r.findPeer(from)
@@ -192,7 +140,12 @@ func (r *Replica) handleAppendReply(from quorum.NodeID, reply *Message) {
 		member.matchIndex, member.flags = index, reply.Flags
 		member.nextIndex = max(member.nextIndex, index+1)
 		member.acknowledgedCommit = max(member.acknowledgedCommit, reply.Commit)
-		member.confirmed = member.confirmed || reply.RPCID > member.probeRPCID
+		if member.state == sendingSnapshot && index >= member.snapshotIndex {
+			r.NoteSnapshotEnd(from, true) // the reply can precede the end of the send
+		}
+		if member.state == probing && reply.RPCID > member.probeRPCID {
+			member.state = replicating
+		}
 		member.retransmitAt = r.env.Now + retransmitInterval
 		if reply.Flags == 0 {
 			member.recoveryEntry = 0
@@ -209,22 +162,8 @@ func (r *Replica) handleAppendReply(from quorum.NodeID, reply *Message) {
 	}
 }
 
-// resetIncarnation forgets what an earlier incarnation acknowledged, since its disk may be gone.
-func (r *Replica) resetIncarnation(member *peer, reply *Message) {
-	if member.bootID != 0 {
-		member.staleRPCID = reply.RPCID
-	}
-	member.bootID, member.recoveryEntry = reply.BootID, 0
-	member.matchIndex, member.acknowledgedCommit, member.confirmed = 0, 0, false
-	member.firstIndex = member.nextIndex - 1
-	if reply.Flags&quorum.Recovering != 0 {
-		r.propose(noopEntry, nil)
-		member.recoveryEntry, r.broadcastIndex = r.log.last.Index, r.log.last.Index
-	}
-}
-
 func (r *Replica) rewind(member *peer, reply *Message) {
-	if reply.RPCID <= member.rewoundRPCID || member.sendingSnapshot {
+	if reply.RPCID <= member.rewoundRPCID || member.state == sendingSnapshot {
 		return
 	}
 	member.firstIndex = max(member.matchIndex, min(reply.Position.Index, r.log.last.Index))
@@ -237,44 +176,8 @@ func (r *Replica) rewind(member *peer, reply *Message) {
 // unless a write quorum needs it or they do not enlarge its state.
 func (r *Replica) sendCatchUp(member *peer) {
 	selected := r.getSelection()
-	if (selected.reachable | selected.first[quorum.Write]).Has(slices.Index(r.voters.Nodes, member.node)) ||
+	if (selected.policy.Receivers | selected.first[quorum.Write]).Has(slices.Index(r.voters.Nodes, member.node)) ||
 		!r.env.Node.GetHealth(member.node).Limited || r.canCatchUpWithinLimit(member) {
 		r.sendEntries(member, true)
 	}
-}
-
-func (r *Replica) sendSnapshot(member *peer) {
-	if r.env.Now < member.snapshotRetryAt {
-		return
-	}
-	base := r.getAppliedBase()
-	message := r.newLeaderRequest(member, Snapshot, true)
-	message.Payload = base.appendTo(nil)
-	r.env.message = message
-	if r.env.Node.StartSnapshot(r, member.node, &r.env.message) {
-		member.wasOverrun = member.wasOverrun || member.snapshotIndex != 0
-		member.sendingSnapshot, member.snapshotIndex, member.needsBackpressure = true, base.Position.Index, false
-		r.env.Counters.SnapshotsSent++
-	} else {
-		member.snapshotRetryAt = r.env.Now + retransmitInterval/20
-	}
-}
-
-// NoteSnapshotEnd resumes replication to a member after a transfer.
-func (r *Replica) NoteSnapshotEnd(to quorum.NodeID, delivered bool) {
-	member := r.findPeer(to)
-	if !r.IsLeader() || member == nil || !member.sendingSnapshot {
-		return
-	}
-	member.sendingSnapshot, member.rewoundRPCID = false, r.env.LastRPCID
-	if delivered {
-		member.nextIndex = max(member.nextIndex, member.snapshotIndex+1)
-		member.wasOverrun = member.wasOverrun || member.snapshotIndex < r.log.base.Index
-	} else {
-		member.snapshotIndex, member.snapshotRetryAt = 0, r.env.Now+retransmitInterval
-	}
-}
-
-func (r *Replica) isSendingSnapshot() bool {
-	return r.IsLeader() && slices.ContainsFunc(r.peers, func(member peer) bool { return member.snapshotIndex != 0 })
 }

@@ -60,43 +60,31 @@ func (i *Image) replayEntries(after, commitIndex uint64, entries []byte) bool {
 	return commitIndex <= i.log.last.Index
 }
 
-// Restored is a replica that is not yet attached to a node.
-type Restored struct {
-	replica *Replica
-	// discarded is true if the checkpoint was unreadable, so that only the term and tombstone remain.
-	discarded bool
-}
-
-// Restore applies the image's committed entries to checkpoint, which is nil if it
-// could not be read. Calls for different shards may run in parallel.
-func (i *Image) Restore(shard quorum.ShardID, checkpoint *Checkpoint) Restored {
-	r := &Replica{env: &Env{}, shard: shard, state: i.state}
-	r.baseBatch = i.baseBatch
-	if checkpoint == nil {
+// Restore returns the replica with its committed entries unapplied. If its checkpoint could not be read,
+// only the term and the tombstone remain. It uses no node until Attach, so calls for different shards may run in parallel.
+func (i *Image) Restore(application Application, shard quorum.ShardID, hasCheckpoint bool) *Replica {
+	r := &Replica{env: &Env{}, application: application, shard: shard, state: i.state}
+	if !hasCheckpoint {
 		r.state.Lost = true
-		r.loadBase(Base{}, Checkpoint{})
-		return Restored{replica: r, discarded: true}
+		r.loadBase(Base{})
+		return r
 	}
-	r.loadBase(i.base, *checkpoint)
-	r.checkpointID, r.checkpointIndex, r.checkpointBytes = checkpoint.ID, i.base.Position.Index, checkpoint.SizeBytes
-	r.log = i.log
+	r.loadBase(i.base)
+	r.baseBatch, r.log = i.baseBatch, i.log
 	for index := r.log.base.Index + 1; index <= r.log.last.Index; index++ {
 		r.trackConfig(r.log.getEntry(index), index)
 	}
-	r.commitIndex = max(r.commitIndex, i.commitIndex)
+	r.commitThrough(i.commitIndex)
 	r.savedIndex, r.savedCommit = r.log.last.Index, r.commitIndex
-	r.applyEntries()
-	return Restored{replica: r}
+	return r
 }
 
-// Attach returns the replica, recovering, as part of the node that owns env.
-func (restored Restored) Attach(env *Env) *Replica {
-	r := restored.replica
+// Attach makes a restored replica, recovering, part of the node that owns env.
+func (r *Replica) Attach(env *Env) {
 	r.env = env
 	r.beginRecovery()
 	r.activateConfig()
-	if restored.discarded {
-		r.saveBase(Base{}, Checkpoint{})
+	if r.baseBatch == 0 {
+		r.saveState() // replaces the base whose checkpoint is unreadable
 	}
-	return r
 }

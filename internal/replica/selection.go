@@ -5,16 +5,14 @@ import (
 	"time"
 
 	"bunting.example/wqkv/internal/quorum"
+	"bunting.example/wqkv/internal/shardpolicy"
 )
 
-// selection caches, for each quorum.Kind, whom to ask first and how long they should take.
+// selection caches the shard's policy and, for each quorum.Kind, whom to ask first and how long they should take.
 type selection struct {
 	valid       bool
 	healthEpoch uint64
-	// reachable omits the members at a resource limit, except voters while the others hold no write quorum.
-	reachable quorum.Set
-	// hasCapacity is false if a write would need a member that is at a resource limit.
-	hasCapacity bool
+	policy      shardpolicy.Policy
 	first       [2]quorum.Set
 	latency     [2]time.Duration
 }
@@ -26,45 +24,32 @@ func (r *Replica) getSelection() *selection {
 	return &r.selection
 }
 
-// memberHealth is parallel to Replica.peers. It is an array so that a selection does not allocate.
-type memberHealth [2 * quorum.MaxMembers]PeerHealth
+// getReachable returns the members that are sent the log.
+func (r *Replica) getReachable() quorum.Set { return r.getSelection().policy.Receivers }
 
 func (r *Replica) selectQuorums() {
-	var health memberHealth
+	inputs := &r.env.policyInputs
+	inputs.Shard, inputs.Voters, inputs.Table, inputs.PreferredLeader = r.shard, &r.voters, r.getConfig().Table, 0
+	if len(r.IntendedMembers) > 0 {
+		inputs.PreferredLeader = r.IntendedMembers[0]
+	}
+	health := inputs.Health[:len(r.peers)]
 	for index := range r.peers {
 		health[index] = r.env.Node.GetHealth(r.peers[index].node)
 	}
-	r.selection = selection{valid: true, healthEpoch: r.env.HealthEpoch}
-	r.selection.reachable, r.selection.hasCapacity = r.findReachable(&health)
+	r.selection = selection{valid: true, healthEpoch: r.env.HealthEpoch, policy: r.env.Node.ComputePolicy(inputs)}
 	for _, kind := range [...]quorum.Kind{quorum.Read, quorum.Write} {
-		r.selection.first[kind] = r.findFastestQuorum(kind, r.selection.reachable, &health)
-		r.selection.latency[kind] = r.predictLatency(kind, r.selection.first[kind], &health)
+		r.selection.first[kind] = r.findFastestQuorum(kind, r.selection.policy.Receivers, health)
+		r.selection.latency[kind] = r.predictLatency(kind, r.selection.first[kind], health)
 		if !r.env.Hedging {
 			r.selection.first[kind] = r.voters.WithVotes()
 		}
 	}
 }
 
-// findReachable computes the selection's fields of the same names.
-func (r *Replica) findReachable(health *memberHealth) (reachable quorum.Set, hasCapacity bool) {
-	var limited quorum.Set
-	for index := range r.peers {
-		if !health[index].Down {
-			reachable = reachable.With(index)
-			if health[index].Limited {
-				limited = limited.With(index)
-			}
-		}
-	}
-	if limited == 0 || r.voters.HoldsThreshold(quorum.Write, reachable&^limited) {
-		return reachable &^ limited, true
-	}
-	return reachable &^ (limited &^ r.voters.WithVotes()), false
-}
-
 // findFastestQuorum chooses among the reachable members that are not recovering.
-func (r *Replica) findFastestQuorum(kind quorum.Kind, reachable quorum.Set, health *memberHealth) quorum.Set {
-	order := make([]int, 0, len(health))
+func (r *Replica) findFastestQuorum(kind quorum.Kind, reachable quorum.Set, health []shardpolicy.Health) quorum.Set {
+	order := make([]int, 0, shardpolicy.MaxMembers)
 	for index := range r.peers {
 		if reachable.Has(index) && r.getLatestFlags(index)&quorum.Recovering == 0 {
 			order = append(order, index)
@@ -75,7 +60,7 @@ func (r *Replica) findFastestQuorum(kind quorum.Kind, reachable quorum.Set, heal
 }
 
 // predictLatency returns the time in which the slowest of members should reply.
-func (r *Replica) predictLatency(kind quorum.Kind, members quorum.Set, health *memberHealth) (slowest time.Duration) {
+func (r *Replica) predictLatency(kind quorum.Kind, members quorum.Set, health []shardpolicy.Health) (slowest time.Duration) {
 	for index := range r.peers {
 		if !members.Has(index) {
 			continue
@@ -83,7 +68,7 @@ func (r *Replica) predictLatency(kind quorum.Kind, members quorum.Set, health *m
 		latency := health[index].RoundTrip
 		if health[index].Down {
 			// An unreachable member is here only if it is needed, and may be merely late.
-			latency = min(latency, roundTimeout)
+			latency = min(latency, RoundTimeout)
 		} else if kind == quorum.Write {
 			latency += health[index].Flush
 		}
@@ -110,11 +95,11 @@ func (r *Replica) findMinimalQuorum(kind quorum.Kind, order []int) quorum.Set {
 	return r.voters.WithVotes()
 }
 
-// getLatency returns the predicted time to gather a quorum.
-func (r *Replica) getLatency(kind quorum.Kind) time.Duration { return r.getSelection().latency[kind] }
+// GetLatency returns the predicted time to gather a quorum.
+func (r *Replica) GetLatency(kind quorum.Kind) time.Duration { return r.getSelection().latency[kind] }
 
 func (r *Replica) getHedgeDelay(kind quorum.Kind) time.Duration {
-	return minHedgeDelay + 2*r.getLatency(kind)
+	return minHedgeDelay + 2*r.GetLatency(kind)
 }
 
 // canEverCommit reports whether the reachable members would be a write quorum once the others are silent.
@@ -122,7 +107,7 @@ func (r *Replica) getHedgeDelay(kind quorum.Kind) time.Duration {
 func (r *Replica) canEverCommit() bool {
 	var replies quorum.Replies
 	for index := range r.peers {
-		if r.getSelection().reachable.Has(index) {
+		if r.getReachable().Has(index) {
 			replies.Add(index, r.getLatestFlags(index)&^quorum.Unverified)
 		} else if r.env.RecoveryTimeout > 0 {
 			replies.Silent = replies.Silent.With(index)
@@ -132,5 +117,5 @@ func (r *Replica) canEverCommit() bool {
 }
 
 func (r *Replica) reachesWriteQuorum() bool {
-	return r.voters.HoldsThreshold(quorum.Write, r.getSelection().reachable)
+	return r.voters.HoldsThreshold(quorum.Write, r.getReachable())
 }

@@ -25,7 +25,7 @@ func TestReplicaWithoutDataDoesNotDefendFormerLeader(t *testing.T) {
 
 func TestRemovedLeaderIsReplacedWhenItsTransferIsLost(t *testing.T) {
 	c := startCluster(t, majorityTable)
-	c.drop(filter{kind: replica.Transfer})
+	c.drop(filter{kind: replica.Handover})
 	c.beginReweight(1, buildTable(2, 3, -1, 1, 1, 1, 1))
 	c.waitUntil("node 1 steps down", func() bool { return !c.getStatus(1).IsLeader })
 	c.waitForLeader(2, 3, 4, 5)
@@ -33,7 +33,7 @@ func TestRemovedLeaderIsReplacedWhenItsTransferIsLost(t *testing.T) {
 
 func TestDelayedAppendDoesNotReviveRemovedLeader(t *testing.T) {
 	c := startCluster(t, majorityTable)
-	c.drop(filter{kind: replica.Transfer})
+	c.drop(filter{kind: replica.Handover})
 	campaigns := c.suppressCampaigns()
 	delayed := c.record(filter{from: nodeIDs{1}, kind: replica.Append})
 	c.beginReweight(1, buildTable(2, 3, -1, 1, 1, 1, 1))

@@ -1,7 +1,8 @@
 package replica
 
 import (
-	"bunting.example/wqkv/internal/kv"
+	"fmt"
+
 	"bunting.example/wqkv/internal/quorum"
 )
 
@@ -27,12 +28,13 @@ type Status struct {
 	CommitIndex, AppliedIndex uint64
 	// Ready lists, on a leader, the members that are caught up and not recovering.
 	Ready []quorum.NodeID
-	Store kv.Stats
+	// HaltReason is empty unless the replica has stopped.
+	HaltReason string
 }
 
 // Counters count protocol events on all replicas of a node.
 type Counters struct {
-	Elections, Transfers, Reweights   uint64
+	Elections, Handovers, Reweights   uint64
 	ReadRounds, Hedges                uint64
 	SnapshotsSent, SnapshotsInstalled uint64
 }
@@ -56,7 +58,7 @@ func (r *Replica) GetStatus() Status {
 		Last:          r.log.last,
 		CommitIndex:   r.commitIndex,
 		AppliedIndex:  r.appliedIndex,
-		Store:         r.machine.getStore().Stats(),
+		HaltReason:    r.haltReason,
 	}
 	for _, member := range config.Table.Members {
 		if r.IsReady(member.Node) {
@@ -64,4 +66,26 @@ func (r *Replica) GetStatus() Status {
 		}
 	}
 	return status
+}
+
+// describeShortfall names the votes that the members in set hold and the votes needed.
+func (r *Replica) describeShortfall(kind quorum.Kind, set quorum.Set) string {
+	reached, needed := r.voters.CountVotes(kind, set)
+	operation := [...]string{quorum.Read: "read", quorum.Write: "write"}[kind]
+	message := fmt.Sprintf("shard %d has no %s quorum: reached %d votes, needed %d", r.shard, operation, reached, needed)
+	if reached >= needed {
+		message += ", but an election, a recovery or a flush has not finished"
+	}
+	if r.state.Lost {
+		message += "; this replica has lost state (if all data directories were moved by copy, run `wqkv recover clear-lost-state`)"
+	}
+	return message
+}
+
+// DescribeWriteShortfall explains why a write cannot commit.
+func (r *Replica) DescribeWriteShortfall() string {
+	if r.IsLeader() && r.reachesWriteQuorum() {
+		return r.describeShortfall(quorum.Write, r.collectAcknowledgements(r.commitIndex+1).Accepted)
+	}
+	return r.describeShortfall(quorum.Write, r.getReachable())
 }

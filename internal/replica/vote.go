@@ -1,14 +1,8 @@
 package replica
 
 import (
-	"time"
-
 	"bunting.example/wqkv/internal/quorum"
 )
-
-// suspectRefusalDuration is how long a healthy member that campaigns refuses a slow rival,
-// plus the quorum round trips of one failed election and a second one.
-const suspectRefusalDuration = 3 * time.Second
 
 func (r *Replica) handlePreVote(from quorum.NodeID, message *Message) {
 	r.forgetLeader(from)
@@ -20,12 +14,13 @@ func (r *Replica) handlePreVote(from quorum.NodeID, message *Message) {
 	if member := r.findPeer(from); r.IsLeader() && member != nil {
 		r.requestProbe(member)
 	} else if !leaderless {
-		r.verifyLeader()
+		r.VerifyLeader()
 	}
 	if accepted && !r.yielded && r.HasData() && r.role != candidate &&
 		(r.role == follower || message.Position.IsAfter(position) || r.getPriority(from) > r.getPriority(r.env.Self)) {
-		r.role, r.yielded = follower, true
-		r.campaignAt = max(r.campaignAt, r.env.Now+campaignStagger+r.getCampaignDelay())
+		r.becomeWaitingFollower()
+		r.yielded = true
+		r.campaignTimer.postponeTo(r.env.Now + campaignStagger + r.getCampaignDelay())
 	}
 	r.replyAfterFlush(from, Message{
 		Kind: PreVoteReply, Urgent: true, RPCID: message.RPCID, Accepted: accepted, Leaderless: leaderless && r.HasData(), Position: position,
@@ -33,10 +28,10 @@ func (r *Replica) handlePreVote(from quorum.NodeID, message *Message) {
 }
 
 // outranksSuspect reports that this replica is healthy and campaigns with a log as good as a slow
-// rival's. Electing the rival would cost several slow round trips, and then a second election.
-func (r *Replica) outranksSuspect(rival quorum.NodeID, rivalPosition Position) bool {
-	return r.campaignAt != 0 && r.attemptCount > 0 && r.env.Now-r.firstAttemptAt < suspectRefusalDuration+6*r.getLatency(quorum.Write) &&
-		!rivalPosition.IsAfter(r.log.last) && r.env.Node.GetHealth(rival).Suspect && !r.env.Node.GetHealth(r.env.Self).Suspect && !r.isIsolated()
+// competitor's. Electing the competitor would cost several slow round trips, and then a second election.
+func (r *Replica) outranksSuspect(competitor quorum.NodeID, competitorPosition Position) bool {
+	return r.IsCampaignDue() && r.attemptCount > 0 && r.env.Now-r.firstAttemptAt < suspectRefusalDuration+6*r.GetLatency(quorum.Write) &&
+		!competitorPosition.IsAfter(r.log.last) && r.env.Node.GetHealth(competitor).Suspect && !r.env.Node.GetHealth(r.env.Self).Suspect && !r.isIsolated()
 }
 
 func (r *Replica) handleVote(from quorum.NodeID, message *Message) {

@@ -139,7 +139,7 @@ func TestRefusedWriteNeverAppears(t *testing.T) {
 		"leadership is being transferred": {1, func(c *cluster) {
 			c.drop(filter{kind: replica.AppendReply})
 			c.submit(1, c.buildPut("old"))
-			if err := c.nodes[1].replica.TransferLeadership(2); err != nil {
+			if err := c.nodes[1].replica.HandOverTo(2); err != nil {
 				c.t.Fatal(err)
 			}
 			c.partition(1, 2)

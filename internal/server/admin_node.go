@@ -85,7 +85,7 @@ func convertCounters(counters engine.Counters) map[string]uint64 {
 		"reads": counters.Reads, "writes": counters.Writes, "refusals": counters.Refusals,
 		"frames_sent": counters.FramesSent, "frames_received": counters.FramesReceived,
 		"flushes": counters.Flushes, "flushed_bytes": counters.FlushedBytes, "checkpoints": counters.Checkpoints,
-		"elections": counters.Elections, "transfers": counters.Transfers, "reweights": counters.Reweights,
+		"elections": counters.Elections, "transfers": counters.Handovers, "reweights": counters.Reweights,
 		"read_rounds": counters.ReadRounds, "hedges": counters.Hedges,
 		"snapshots_sent": counters.SnapshotsSent, "snapshots_installed": counters.SnapshotsInstalled,
 	}

@@ -12,7 +12,7 @@ import (
 var messageKindNames = map[replica.MessageKind]string{
 	replica.ReadRequest: "ReadRequest", replica.ReadReply: "ReadReply", replica.Append: "Append", replica.AppendReply: "AppendReply",
 	replica.PreVote: "PreVote", replica.PreVoteReply: "PreVoteReply", replica.Vote: "Vote", replica.VoteReply: "VoteReply",
-	replica.CampaignHint: "CampaignHint", replica.Transfer: "Transfer", replica.LeaderCheck: "LeaderCheck",
+	replica.CampaignHint: "CampaignHint", replica.Handover: "Handover", replica.LeaderCheck: "LeaderCheck",
 	replica.NotLeader: "NotLeader", replica.Remove: "Remove",
 }
 

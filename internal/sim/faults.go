@@ -177,7 +177,7 @@ func (c *cluster) deliverRepliesAcrossRestart() {
 
 func (c *cluster) withholdMessageKind() {
 	kind := pick(c.random, replica.ReadReply, replica.ReadReply, replica.AppendReply, replica.AppendReply,
-		replica.Vote, replica.VoteReply, replica.Transfer, replica.Remove)
+		replica.Vote, replica.VoteReply, replica.Handover, replica.Remove)
 	c.filterMessages(kind, pick(c.random, c.drawVictims(), ^nodeSet(0)))
 }
 

@@ -1,34 +1,32 @@
 package sim
 
-import (
-	"bunting.example/wqkv/internal/replica"
-)
+import "bunting.example/wqkv/internal/shard"
 
 // observedReplica is a replica's state at the end of the last iteration.
 type observedReplica struct {
-	replica.Inspection
+	shard.Inspection
 	// last is nil for a replica without data.
 	last *logEntry
 }
 
 func (p *process) observeReplicas() {
-	for _, shard := range p.cluster.shards {
-		if source := p.engine.InspectReplica(shard.id); source != nil {
-			if state := source.Inspect(); state != p.replicas[shard.id].Inspection {
-				p.observeReplica(shard, source, &state)
+	for _, oracle := range p.cluster.shards {
+		if source := p.engine.InspectReplica(oracle.id); source != nil {
+			if state := source.Inspect(); state != p.replicas[oracle.id].Inspection {
+				p.observeReplica(oracle, source, &state)
 			}
 		}
 	}
 }
 
-func (p *process) observeReplica(shard *shardOracle, source *replica.Replica, state *replica.Inspection) {
-	c, previous := p.cluster, p.replicas[shard.id]
+func (p *process) observeReplica(oracle *shardOracle, source *shard.Shard, state *shard.Inspection) {
+	c, previous := p.cluster, p.replicas[oracle.id]
 	if c.trace != nil {
-		c.tracef("shard %d %s %+v", shard.id, p.name, *state)
+		c.tracef("shard %d %s %+v", oracle.id, p.name, *state)
 	}
-	p.replicas[shard.id] = observedReplica{Inspection: *state}
+	p.replicas[oracle.id] = observedReplica{Inspection: *state}
 	if state.Term < previous.Term {
-		failf("shard %d: the term of %s fell from %d to %d", shard.id, p.name, previous.Term, state.Term)
+		failf("shard %d: the term of %s fell from %d to %d", oracle.id, p.name, previous.Term, state.Term)
 	}
 	if state.Last.Index == 0 {
 		if previous.last != nil {
@@ -37,25 +35,25 @@ func (p *process) observeReplica(shard *shardOracle, source *replica.Replica, st
 		return
 	}
 	if state.IsLeader && (!previous.IsLeader || previous.Term != state.Term) {
-		shard.recordLeader(state.Term, p)
+		oracle.recordLeader(state.Term, p)
 		p.countElection(state)
 	}
 	if state.Last != previous.Last {
 		// The entries up to the previous commit index cannot have changed.
 		for index := max(state.Base.Index, previous.Committed.Index) + 1; index <= state.Last.Index; index++ {
-			shard.recordEntry(p, index, source.InspectEntry(index))
+			oracle.recordEntry(p, index, source.InspectEntry(index))
 		}
 	}
-	last := shard.findEntry(state.Last)
-	p.replicas[shard.id].last = last
+	last := oracle.findEntry(state.Last)
+	p.replicas[oracle.id].last = last
 	if previous.last != nil && !isAncestor(previous.last, last) {
 		c.count("uncommitted entries truncated")
-		if previous.last.config != last.config && !isAncestor(shard.findEntry(previous.last.config.position), last) {
+		if previous.last.config != last.config && !isAncestor(oracle.findEntry(previous.last.config.position), last) {
 			c.count("uncommitted configuration truncated")
 		}
 	}
 	if state.Committed != previous.Committed {
-		shard.recordCommit(p, state)
+		oracle.recordCommit(p, state)
 	}
 	// Capture would finish a pending job, and so hide it from the inputs that follow.
 	if state.HasPendingJob {
@@ -63,21 +61,21 @@ func (p *process) observeReplica(shard *shardOracle, source *replica.Replica, st
 			c.count("append while an apply job is pending")
 		}
 	} else if state.AppliedIndex != previous.AppliedIndex || previous.HasPendingJob {
-		_, snapshot := source.Capture()
-		if digest, expected := computeDigest(snapshot), shard.committed[state.AppliedIndex-1].digest; digest != expected {
-			failf("shard %d: the digest of %s at index %d is %x, expected %x", shard.id, p.name, state.AppliedIndex, digest, expected)
+		snapshot := source.Capture()
+		if digest, expected := computeDigest(snapshot), oracle.committed[state.AppliedIndex-1].digest; digest != expected {
+			failf("shard %d: the digest of %s at index %d is %x, expected %x", oracle.id, p.name, state.AppliedIndex, digest, expected)
 		}
 	}
-	// The entry at index commitIndexesAtBoot+1 has that offset in shard.committed.
-	if offset := p.commitIndexesAtBoot[shard.id]; !state.Recovering && (state.Committed.Index <= offset || !shard.committed[offset].flushedOn.has(p.node)) {
-		failf("shard %d: %s ended its recovery before it flushed a committed entry after index %d", shard.id, p.name, offset)
+	// The entry at index commitIndexesAtBoot+1 has that offset in oracle.committed.
+	if offset := p.commitIndexesAtBoot[oracle.id]; !state.Recovering && (state.Committed.Index <= offset || !oracle.committed[offset].flushedOn.has(p.node)) {
+		failf("shard %d: %s ended its recovery before it flushed a committed entry after index %d", oracle.id, p.name, offset)
 	}
 	if previous.Lost && !state.Lost {
 		c.count("recovery from lost state")
 	}
 }
 
-func (p *process) countElection(newLeader *replica.Inspection) {
+func (p *process) countElection(newLeader *shard.Inspection) {
 	if newLeader.Recovering {
 		p.cluster.count("leader elected while recovering")
 	}

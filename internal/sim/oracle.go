@@ -18,6 +18,7 @@ import (
 	"bunting.example/wqkv/internal/kv"
 	"bunting.example/wqkv/internal/quorum"
 	"bunting.example/wqkv/internal/replica"
+	"bunting.example/wqkv/internal/shard"
 )
 
 type logEntry struct {
@@ -113,7 +114,7 @@ func (o *shardOracle) recordEntry(holder *process, index uint64, seen replica.In
 	}
 }
 
-func (o *shardOracle) recordCommit(holder *process, state *replica.Inspection) {
+func (o *shardOracle) recordCommit(holder *process, state *shard.Inspection) {
 	top := o.findEntry(state.Committed)
 	var added []*logEntry
 	ancestor := top

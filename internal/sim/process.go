@@ -8,7 +8,7 @@ import (
 	"bunting.example/wqkv/internal/engine"
 	"bunting.example/wqkv/internal/placement"
 	"bunting.example/wqkv/internal/quorum"
-	"bunting.example/wqkv/internal/replica"
+	"bunting.example/wqkv/internal/shard"
 	"bunting.example/wqkv/internal/storage"
 )
 
@@ -59,7 +59,7 @@ func (p *process) post(call func()) {
 }
 
 // StartApplyJob runs a job at once, or leaves it to the engine, as a starved thread would.
-func (p *process) StartApplyJob(job *replica.ApplyJob) {
+func (p *process) StartApplyJob(job *shard.ApplyJob) {
 	if p.cluster.random.IntN(2) == 0 {
 		job.Run()
 	}
@@ -129,7 +129,7 @@ func (p *process) FetchMap(from quorum.NodeID) {
 func (p *process) addEngineCounts() {
 	counters, counts := p.engine.GetStatus().Counters, p.cluster.counts
 	counts["elections"] += int(counters.Elections)
-	counts["leadership transfers"] += int(counters.Transfers)
+	counts["leadership transfers"] += int(counters.Handovers)
 	counts["hedged rounds"] += int(counters.Hedges)
 	counts["snapshots installed"] += int(counters.SnapshotsInstalled)
 	counts["checkpoints"] += int(counters.Checkpoints)

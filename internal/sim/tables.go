@@ -3,6 +3,7 @@ package sim
 import (
 	"slices"
 
+	"bunting.example/wqkv/internal/engine"
 	"bunting.example/wqkv/internal/quorum"
 	"bunting.example/wqkv/internal/replica"
 )
@@ -70,7 +71,7 @@ func (c *cluster) forceTable() {
 }
 
 // drawTable changes members, votes and thresholds. The result may be invalid; Table.Validate decides.
-func (c *cluster) drawTable(leader *replica.Status) quorum.Table {
+func (c *cluster) drawTable(leader *engine.ShardStatus) quorum.Table {
 	var table quorum.Table
 	removalPercent, maxVotes := pick(c.random, 0, 0, 15, 50), pick(c.random, 1, 2, 3, 9)
 	for _, n := range c.nodes {

@@ -27,18 +27,14 @@ var mutants = []mutant{
 		testPackage: "replica", testName: "TestAcknowledgedWriteSurvivesLossOfUnflushedData",
 	},
 	{
-		name: "read_joins_round_in_flight", file: "replica/read.go",
-		original: "if r.openRound == nil {",
-		replacement: `if len(r.rounds) > 0 {
-			r.rounds[0].reads = append(r.rounds[0].reads, pendingRead{admitted, keyHash})
-			r.rounds[0].bodies = append(r.rounds[0].bodies, body...)
-			return
-		} else if r.openRound == nil {`,
+		name: "read_joins_round_in_flight", file: "replica/read_barrier.go",
+		original:    "if r.openBarrier == 0 {",
+		replacement: "if len(r.rounds) > 0 {\nreturn r.rounds[0].id\n} else if r.openBarrier == 0 {",
 		testPackage: "replica", testName: "TestReadDoesNotJoinRoundInFlight",
 	},
 	{
-		name: "read_ignores_unapplied_entries", file: "replica/read.go",
-		original: "if index > r.appliedIndex {", replacement: "if false {",
+		name: "read_ignores_unapplied_entries", file: "shard/read.go",
+		original: "if index > s.GetAppliedIndex() {", replacement: "if false {",
 		testPackage: "replica", testName: "TestNewLeaderDoesNotReadStaleData",
 	},
 	{
@@ -47,7 +43,7 @@ var mutants = []mutant{
 		testPackage: "replica", testName: "TestNodeWithEmptyOrOldDiskDoesNotCompleteQuorum",
 	},
 	{
-		name: "recovery_ends_on_earlier_entry", file: "replica/replication.go",
+		name: "recovery_ends_on_earlier_entry", file: "replica/progress.go",
 		original: "r.propose(noopEntry, nil)", replacement: "",
 		testPackage: "replica", testName: "TestDeposedLeaderCannotEndRecovery",
 	},
@@ -68,8 +64,8 @@ var mutants = []mutant{
 	},
 	{
 		// A read round is such a poll: it completes once no member of a quorum is ahead of the coordinator.
-		name: "recovery_by_polling_peers", file: "replica/read.go",
-		original: "bodies := round.bodies\n", replacement: "r.recovering, r.state.Lost = false, false\nbodies := round.bodies\n",
+		name: "recovery_by_polling_peers", file: "replica/read_barrier.go",
+		original: "return BarrierResult{Status: BarrierPassed}", replacement: "r.recovering, r.state.Lost = false, false\nreturn BarrierResult{Status: BarrierPassed}",
 		testPackage: "replica", testName: "TestAcknowledgementInFlightFromLostDiskLosesNoWrite",
 	},
 	{
@@ -88,7 +84,7 @@ var mutants = []mutant{
 		testPackage: "replica", testName: "TestVoteIsRecordedForCandidateBootID",
 	},
 	{
-		name: "store_used_while_lent", file: "replica/apply_job.go",
+		name: "store_used_during_job", file: "shard/apply_job.go",
 		original: "m.finishJob()", replacement: "",
 		testPackage: "replica", testName: "TestEveryUseOfTheStoreFinishesAPendingJob",
 	},

@@ -10,6 +10,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"bunting.example/wqkv/internal/invariant"
 )
 
 var overlayDirectory = flag.String("overlay-directory", "",
@@ -34,8 +36,8 @@ func TestMutantsAreCaught(t *testing.T) {
 			switch {
 			case err == nil:
 				t.Fatalf("the mutant survived %s", current.testName)
-			case !strings.Contains(output, "--- FAIL: "+current.testName) || strings.Contains(output, "panic:"):
-				t.Fatalf("the mutant does not compile or panics, expected a failed assertion:\n%s", output)
+			case !strings.Contains(output, "--- FAIL: "+current.testName) || strings.Contains(output, "panic:") && !strings.Contains(output, "panic: "+invariant.Prefix):
+				t.Fatalf("the mutant does not compile or panics, expected a failed assertion or a violated invariant:\n%s", output)
 			}
 			t.Log(output)
 		})

@@ -1,22 +1,22 @@
-package replica
+package shard
 
 // No request waits for a follower to apply its entries, which is a quarter of a busy node's
-// work. So a follower counts them as applied and lends its store to an ApplyJob, which another
+// work. So a follower counts them as applied and passes its store to an ApplyJob, which another
 // goroutine runs. getStore finishes the job before any other use of the store, so no result
 // depends on when, or whether, that goroutine runs it.
 
 import (
 	"sync"
 
-	"bunting.example/wqkv/internal/codec"
 	"bunting.example/wqkv/internal/command"
 	"bunting.example/wqkv/internal/kv"
+	"bunting.example/wqkv/internal/replica"
 )
 
 const (
 	// minJobEntries keeps a lightly loaded node from waking a second thread.
 	minJobEntries = 4
-	// maxRetainedJobBytes bounds the buffer that a replica keeps between jobs.
+	// maxRetainedJobBytes bounds the buffer that a shard keeps between jobs.
 	maxRetainedJobBytes = 64 << 10
 )
 
@@ -26,7 +26,8 @@ type ApplyJob struct {
 	// store is nil unless the job is pending.
 	store      *kv.Store
 	firstIndex uint64
-	entries    []byte
+	entries    replica.EntryRange
+	keyHashes  []uint64
 }
 
 // Run applies the entries, unless that has been done or begun. Any goroutine may call it at any time.
@@ -49,41 +50,36 @@ func (j *ApplyJob) applyPending() {
 	}
 	var prefetcher kv.Prefetcher
 	var result command.Result
-	var batch [kv.PrefetchBatchSize]struct {
-		index, keyHash uint64
-		payload        []byte
-	}
-	for reader, index := codec.NewReader(j.entries), j.firstIndex; reader.Len() > 0; {
-		count := 0
-		for ; count < len(batch) && reader.Len() > 0; index++ {
-			if next := readEntry(&reader); next.kind == commandEntry {
-				batch[count].index, batch[count].keyHash, batch[count].payload = index, command.HashEncodedKey(next.payload), next.payload
-				prefetcher.AddKey(j.store, batch[count].keyHash)
-				count++
+	offset := 0
+	for payload, isCommand := range j.entries.IterateEntries {
+		if offset%kv.PrefetchBatchSize == 0 {
+			for _, keyHash := range j.keyHashes[offset:min(offset+kv.PrefetchBatchSize, len(j.keyHashes))] {
+				prefetcher.AddKey(j.store, keyHash)
 			}
+			prefetcher.Flush()
 		}
-		prefetcher.Flush()
-		for _, next := range batch[:count] {
-			j.store.Apply(next.index, next.payload, next.keyHash, &result)
+		if isCommand {
+			j.store.Apply(j.firstIndex+uint64(offset), payload, j.keyHashes[offset], &result)
 		}
+		offset++
 	}
 	if j.store = nil; cap(j.entries) > maxRetainedJobBytes {
-		j.entries = nil
+		j.entries, j.keyHashes = nil, nil
 	}
 }
 
-// stateMachine guards the store against use while it is lent.
+// stateMachine guards the store against use while a job owns it.
 type stateMachine struct {
 	store *kv.Store
 	job   ApplyJob
-	// isLent is true from the start of a job until the next getStore.
-	isLent bool
-	// lentDataBytes is the store's size before that job.
-	lentDataBytes int64
+	// hasJob is true from the start of a job until the next getStore.
+	hasJob bool
+	// dataBytesBeforeJob is the store's size when that job began.
+	dataBytesBeforeJob int64
 }
 
 func (m *stateMachine) getStore() *kv.Store {
-	if m.isLent {
+	if m.hasJob {
 		m.finishJob()
 	}
 	return m.store
@@ -93,34 +89,36 @@ func (m *stateMachine) finishJob() {
 	m.job.mutex.Lock()
 	defer m.job.mutex.Unlock()
 	m.job.applyPending()
-	m.isLent = false
+	m.hasJob = false
 }
 
 // estimateDataBytes never waits for a job, and so may omit one tick's entries.
 func (m *stateMachine) estimateDataBytes() int64 {
-	if m.isLent {
-		return m.lentDataBytes
+	if m.hasJob {
+		return m.dataBytesBeforeJob
 	}
 	return m.store.CountDataBytes()
 }
 
 // BeginApplyJob deals with the committed entries that Flush has left unapplied. If it returns a
 // job, the driver should run that in the background. Call it on every tick: it finishes the previous job, which bounds the backlog.
-func (r *Replica) BeginApplyJob() *ApplyJob {
-	if r.machine.isLent {
-		r.machine.finishJob()
-		r.compactThroughPeak()
+func (s *Shard) BeginApplyJob() *ApplyJob {
+	if s.machine.hasJob {
+		s.machine.finishJob()
+		s.compactThroughPeak()
 	}
-	if r.countUnapplied() < minJobEntries || r.mustApply() {
-		r.applyEntries()
+	count := s.countApplicable()
+	if count < minJobEntries || s.mustApply() {
+		s.applyEntries()
 		return nil
 	}
-	job := &r.machine.job
+	job := &s.machine.job
 	job.mutex.Lock()
 	defer job.mutex.Unlock()
-	r.machine.isLent, r.machine.lentDataBytes = true, r.machine.store.CountDataBytes()
-	job.store, job.firstIndex = r.machine.store, r.appliedIndex+1
-	job.entries = append(job.entries[:0], r.log.getRange(r.appliedIndex, r.commitIndex)...)
-	r.appliedIndex = r.commitIndex
+	s.machine.hasJob, s.machine.dataBytesBeforeJob = true, s.machine.store.CountDataBytes()
+	job.store, job.firstIndex = s.machine.store, s.GetAppliedIndex()+1
+	job.entries = s.TakeCommittedRange(job.entries, s.GetAppliedIndex()+uint64(count))
+	job.keyHashes = append(job.keyHashes[:0], s.unapplied.list()[:count]...)
+	s.unapplied.removeFirst(count)
 	return job
 }

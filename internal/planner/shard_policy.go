@@ -1,0 +1,55 @@
+package planner
+
+import (
+	"bunting.example/wqkv/internal/quorum"
+	"bunting.example/wqkv/internal/shardpolicy"
+)
+
+// The high bits of a leader's priority, most significant first. The rest is a hash, which spreads the shards over the nodes.
+const (
+	healthyPriority uint64 = 1 << (63 - iota)
+	voterPriority
+	preferredPriority
+	priorityClassBits = iota
+)
+
+// ComputeShardPolicy decides who may lead a shard, who is next and whether it is full. Every replica calls it, not only the leader.
+func ComputeShardPolicy(inputs *shardpolicy.Inputs) shardpolicy.Policy {
+	var computed shardpolicy.Policy
+	computed.Receivers, computed.HasCapacity = findReceivers(inputs)
+	for index, node := range inputs.Voters.Nodes {
+		health := &inputs.Health[index]
+		// A full shard refuses new data under any leader, so a resource limit then disqualifies nobody.
+		if !health.ShuttingDown && (!health.Limited || !computed.HasCapacity) {
+			computed.Eligible = computed.Eligible.With(index)
+		}
+		priority := mixHash(inputs.Shard, node) >> priorityClassBits
+		if node == inputs.PreferredLeader {
+			priority |= preferredPriority
+		}
+		if inputs.Table.GetVotes(node) > 0 {
+			priority |= voterPriority
+		}
+		if !health.Suspect && !health.Down && !health.ShuttingDown && !health.Limited {
+			priority |= healthyPriority
+		}
+		computed.Priorities[index] = priority
+	}
+	return computed
+}
+
+func findReceivers(inputs *shardpolicy.Inputs) (receivers quorum.Set, hasCapacity bool) {
+	var limited quorum.Set
+	for index := range inputs.Voters.Nodes {
+		if health := &inputs.Health[index]; !health.Down {
+			receivers = receivers.With(index)
+			if health.Limited {
+				limited = limited.With(index)
+			}
+		}
+	}
+	if limited == 0 || inputs.Voters.HoldsThreshold(quorum.Write, receivers&^limited) {
+		return receivers &^ limited, true
+	}
+	return receivers &^ (limited &^ inputs.Voters.WithVotes()), false
+}

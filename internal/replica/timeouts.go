@@ -1,0 +1,33 @@
+package replica
+
+import "time"
+
+// Timeouts decide only when to try something; Env.RecoveryTimeout is the one exception. Most are
+// extended by a multiple of the measured quorum latency, so that they suit any distance between nodes.
+const (
+	// minHedgeDelay exceeds the scheduling noise of a healthy node, so that few rounds go to every member.
+	minHedgeDelay = 2 * time.Millisecond
+	// retransmitInterval can be long because connections lose messages only when they are reset.
+	retransmitInterval = 200 * time.Millisecond
+	// QueueTimeout is how long a request waits for a leader or a reachable quorum. It covers one election.
+	QueueTimeout = 300 * time.Millisecond
+	// RoundTimeout bounds a read round or a commit, and with it the disk losses that one round can span.
+	RoundTimeout = time.Second
+	// handoverTimeout leaves the writes that a failed handover has queued time to commit.
+	handoverTimeout = QueueTimeout / 3
+	// commitFlushDelay is how long a commit index may stay unflushed on an idle shard.
+	commitFlushDelay = 200 * time.Millisecond
+	// leaderCheckDelay lets an Append that is in flight make a LeaderCheck unnecessary.
+	leaderCheckDelay = 100 * time.Millisecond
+
+	// campaignStagger separates the members' first attempts, so that votes rarely split.
+	campaignStagger = 30 * time.Millisecond
+	// A failed attempt is retried after minCampaignRetry, doubled maxRetryDoublings times at most.
+	minCampaignRetry  = 8 * time.Millisecond
+	maxRetryDoublings = 6
+	// suspectCampaignDelay lets healthy members win before a slow one tries.
+	suspectCampaignDelay = 500 * time.Millisecond
+	// suspectRefusalDuration is how long a healthy member that campaigns refuses a slow competitor,
+	// plus the quorum round trips of one failed election and a second one.
+	suspectRefusalDuration = 3 * time.Second
+)

@@ -1,0 +1,104 @@
+package shard
+
+import (
+	"slices"
+
+	"bunting.example/wqkv/internal/command"
+	"bunting.example/wqkv/internal/quorum"
+	"bunting.example/wqkv/internal/replica"
+)
+
+// A write that is not in the log may be refused; once it is there, only its result or "unknown" is true.
+type writes struct {
+	// proposals are in the leader's log, in index order.
+	proposals []proposal
+	// queuedWrites wait for a leader or a reachable quorum, and are in no log.
+	queuedWrites []queuedWrite
+}
+
+type proposal struct {
+	request
+	index uint64
+}
+
+type queuedWrite struct {
+	request
+	body []byte
+}
+
+func (s *Shard) submitWrite(admitted request, body []byte) {
+	if !s.routeWrite(admitted, body) {
+		s.queuedWrites = append(s.queuedWrites, queuedWrite{admitted, slices.Clone(body)})
+	}
+}
+
+// routeWrite proposes or redirects a write, and returns false if it can do neither yet.
+func (s *Shard) routeWrite(admitted request, body []byte) bool {
+	switch leader := s.GetLeader(); {
+	case s.CanPropose():
+		s.proposals = append(s.proposals, proposal{admitted, s.proposeCommand(body, admitted.keyHash)})
+	case s.IsLeader():
+		return false
+	case s.env.DiskFailed || !s.IsAvailable():
+		s.redirect(admitted, 0)
+	case leader == 0 || s.IsCampaignDue() && s.env.Node.GetHealth(leader).Down && s.env.Now-admitted.receivedAt < replica.QueueTimeout/3:
+		return false
+	case s.env.Node.GetHealth(leader).Down:
+		// Other members may still reach the leader, but a client sent there would get no answer.
+		s.env.result = command.Result{Status: command.StatusUnavailable, Refusal: command.RefusalNoQuorum, Members: s.ListMembers(), Message: s.DescribeWriteShortfall()}
+		s.respond(admitted)
+	default:
+		s.VerifyLeader()
+		s.redirect(admitted, leader)
+	}
+	return true
+}
+
+// proposeCommand returns the index of a validated command. It saves indexEntries the decoding.
+func (s *Shard) proposeCommand(body []byte, keyHash uint64) uint64 {
+	index := s.Propose(body)
+	if s.indexEntries(index-1) == index-1 {
+		s.unapplied.hashes = append(s.unapplied.hashes, keyHash)
+	}
+	return index
+}
+
+func (s *Shard) routeQueuedWrites() {
+	count := 0
+	for count < len(s.queuedWrites) && s.routeWrite(s.queuedWrites[count].request, s.queuedWrites[count].body) {
+		count++
+	}
+	s.queuedWrites = slices.Delete(s.queuedWrites, 0, count)
+}
+
+func (s *Shard) expireWrites() {
+	if len(s.queuedWrites) == 0 && len(s.proposals) == 0 {
+		return
+	}
+	allowance := 4 * s.GetLatency(quorum.Write)
+	count := 0
+	for ; count < len(s.queuedWrites) && s.env.Now-s.queuedWrites[count].receivedAt > replica.QueueTimeout+allowance; count++ {
+		s.fail(s.queuedWrites[count].request, command.StatusUnavailable, command.RefusalNoQuorum, s.DescribeWriteShortfall())
+	}
+	s.queuedWrites = slices.Delete(s.queuedWrites, 0, count)
+	for count = 0; count < len(s.proposals) && s.env.Now-s.proposals[count].receivedAt > 2*replica.RoundTimeout+allowance; count++ {
+		s.fail(s.proposals[count].request, command.StatusUnknown, command.RefusalNoQuorum, s.DescribeWriteShortfall())
+	}
+	s.proposals = slices.Delete(s.proposals, 0, count)
+}
+
+// abandonProposals answers at once, so that clients resend to the next leader, which may commit the entries too.
+func (s *Shard) abandonProposals() {
+	for _, abandoned := range s.proposals {
+		s.fail(abandoned.request, command.StatusUnknown, command.RefusalLeaderChanged, "the leader stepped down before the write committed")
+	}
+	s.proposals = s.proposals[:0]
+}
+
+// ExpireOutcomes proposes to forget the request outcomes before horizonMs, if there are any.
+func (s *Shard) ExpireOutcomes(horizonMs int64) {
+	if s.CanPropose() && s.machine.getStore().HasOutcomesBefore(horizonMs) {
+		expire := command.Command{Kind: command.Expire, HorizonMs: horizonMs}
+		s.Propose(expire.AppendTo(nil))
+	}
+}
