@@ -39,14 +39,13 @@ func Create(ctx context.Context, source Source, directory string, progress bulk.
 		}
 	}()
 
-	downloader := newDownloader(source)
 	var finishedCount atomic.Int64
 	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(shardParallelism)
 	progress("backing up", 0)
 	for index := range manifest.Shards {
 		group.Go(func() (err error) {
-			if manifest.Shards[index], err = downloader.downloadShard(groupContext, index, buildShardPath(directory, index)); err == nil {
+			if manifest.Shards[index], err = source.downloadShard(groupContext, index, buildShardPath(directory, index)); err == nil {
 				progress("backing up", float64(finishedCount.Add(1))/float64(len(manifest.Shards)))
 			}
 			return err

@@ -45,7 +45,7 @@ but different shards at different instants, so it can hold one half of a concurr
 		progress := newPhaseProgress(command)
 		defer progress.endLine()
 		return flags.runOnCluster(command.Context(), func(cluster bulk.Cluster) error {
-			source := backup.Source{Map: cluster.Router.GetMap(), BuildClient: flags.buildAdminClient, RetryTimeout: flags.retryTimeout}
+			source := backup.Source{Map: cluster.Router.GetMap(), Router: cluster.Router, BuildClient: flags.buildAdminClient, RetryTimeout: flags.retryTimeout}
 			manifest, err := backup.Create(command.Context(), source, arguments[0], progress.reportProgress)
 			if err != nil {
 				return fmt.Errorf("no backup was made: %w", err)

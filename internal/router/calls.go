@@ -18,13 +18,13 @@ type Callback = core.Callback
 // request. A zero deadline means Config.Timeout from now. A write needs a
 // RequestID, and the router needs a map: see LoadMap.
 func (r *Router) Submit(shard quorum.ShardID, request *command.Command, deadline time.Time, callback Callback) {
-	r.submit(shard, request, deadline, true, callback)
+	r.submit(shard, request, deadline, core.Options{CanRelay: true}, callback)
 }
 
 // SubmitRelayed is Submit for a request that arrived with wire.FlagRelay. It is
 // never relayed again, so relays cannot form a loop.
 func (r *Router) SubmitRelayed(shard quorum.ShardID, request *command.Command, deadline time.Time, callback Callback) {
-	r.submit(shard, request, deadline, false, callback)
+	r.submit(shard, request, deadline, core.Options{}, callback)
 }
 
 // FindShard returns the shard that owns key. Without a map it returns a shard
@@ -49,13 +49,17 @@ func (r *Router) Do(ctx context.Context, request *command.Command) (command.Resu
 
 // DoOnShard is Do on a given shard of the current map.
 func (r *Router) DoOnShard(ctx context.Context, shard quorum.ShardID, request *command.Command) (command.Result, error) {
+	return r.do(ctx, shard, request, core.Options{CanRelay: true})
+}
+
+func (r *Router) do(ctx context.Context, shard quorum.ShardID, request *command.Command, options core.Options) (command.Result, error) {
 	var result command.Result
 	if ctx.Err() != nil {
 		result = r.core.Refuse(request, command.StatusUnavailable, ctx.Err().Error())
 	} else {
 		done := make(chan struct{})
 		deadline, _ := ctx.Deadline()
-		handle := r.submit(shard, request, deadline, true, func(final *command.Result) {
+		handle := r.submit(shard, request, deadline, options, func(final *command.Result) {
 			result = cloneResult(final)
 			close(done)
 		})
@@ -78,8 +82,8 @@ func cloneResult(result *command.Result) command.Result {
 	return clone
 }
 
-func (r *Router) submit(shard quorum.ShardID, request *command.Command, deadline time.Time, canRelay bool, callback Callback) core.Handle {
-	options := core.Options{Timeout: r.config.Timeout, CanRelay: canRelay}
+func (r *Router) submit(shard quorum.ShardID, request *command.Command, deadline time.Time, options core.Options, callback Callback) core.Handle {
+	options.Timeout = r.config.Timeout
 	if !deadline.IsZero() {
 		options.Timeout = time.Until(deadline)
 	}

@@ -98,7 +98,7 @@ func (r *Router) readChunk(ctx context.Context, keys []string, results []command
 	var isRefused atomic.Bool
 	for index, key := range keys {
 		request := command.Command{Kind: command.Get, Key: []byte(key)}
-		handles[index] = r.submit(r.FindShard(request.Key), &request, deadline, false, func(result *command.Result) {
+		handles[index] = r.submit(r.FindShard(request.Key), &request, deadline, core.Options{}, func(result *command.Result) {
 			receivedBytes.Add(int64(len(result.Value)))
 			if reserveBytes(len(result.Value)) {
 				results[index] = cloneResult(result)

@@ -2,7 +2,6 @@ package server
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -10,63 +9,50 @@ import (
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
 	"bunting.example/wqkv/api/wqkv/v1/wqkvv1connect"
 	"bunting.example/wqkv/internal/identity"
-	"bunting.example/wqkv/internal/placement"
 	"bunting.example/wqkv/internal/quorum"
-	"bunting.example/wqkv/internal/timeutil"
 )
 
-const leaderSearchTimeout = 4 * time.Second
+const (
+	leaderSearchTimeout = 4 * time.Second
+	// leaderSearchInterval separates attempts, which overlap, so that a leader that has just paused delays only its own.
+	leaderSearchInterval = 100 * time.Millisecond
+)
 
-// findLeader returns the status of the first replica that reports itself a serving leader.
-// Each candidate is polled on its own, so a dead or slow one delays nothing. The members
-// that a replica names become candidates, because replicas can be outside the map's placement.
+// findLeader returns the status of the replica that reports itself a serving leader.
 func (s *server) findLeader(ctx context.Context, shard quorum.ShardID) (*wqkvv1.ShardStatus, error) {
 	if status, err := s.getLocalShard(ctx, shard); err == nil && status.Serving {
 		return status, nil
 	}
 	ctx, cancel := shortenDeadline(ctx, leaderSearchTimeout)
 	defer cancel()
-
-	clusterMap := s.node.ClusterMap()
-	reports, polled := make(chan *wqkvv1.ShardStatus), map[quorum.NodeID]bool{}
-	addCandidate := func(candidate *placement.Node) {
-		if candidate != nil && candidate.State != placement.Removed && !polled[candidate.ID] {
-			polled[candidate.ID] = true
-			go s.pollReplica(ctx, identity.NewTarget(clusterMap, candidate), shard, reports)
-		}
-	}
-	addCandidate(clusterMap.FindNodeByName(s.config.Name))
-	for _, id := range slices.Concat(clusterMap.Shards[shard].Members, clusterMap.Shards[shard].Previous) {
-		addCandidate(clusterMap.FindNode(id))
-	}
+	found := make(chan *wqkvv1.ShardStatus, 1)
 	for {
+		go s.askPresumedLeader(ctx, shard, found)
 		select {
-		case status := <-reports:
-			if status.Serving {
-				return status, nil
-			}
-			for _, member := range status.Members {
-				addCandidate(clusterMap.FindNodeByName(member.Node))
-			}
+		case status := <-found:
+			return status, nil
+		case <-time.After(leaderSearchInterval):
 		case <-ctx.Done():
-			return nil, newError(connect.CodeUnavailable, "shard %d has no leader that reaches a write quorum; asked %d nodes", shard, len(polled))
+			return nil, newError(connect.CodeUnavailable, "shard %d has no leader that reaches a write quorum", shard)
 		}
 	}
 }
 
-// pollReplica does not cancel a call when the search ends, because that would close its connection.
-func (s *server) pollReplica(ctx context.Context, target identity.Target, shard quorum.ShardID, reports chan<- *wqkvv1.ShardStatus) {
-	client := s.buildClient(target)
+// askPresumedLeader offers found the status of the node that the router names, if that node serves.
+func (s *server) askPresumedLeader(ctx context.Context, shard quorum.ShardID, found chan<- *wqkvv1.ShardStatus) {
+	location, err := s.node.Router().LocateShard(ctx, shard)
+	if err != nil {
+		return
+	}
+	// Canceling the call when the search ends would close its connection.
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), leaderSearchTimeout)
+	defer cancel()
 	message := &wqkvv1.ShowShardRequest{Target: &wqkvv1.ShowShardRequest_Shard{Shard: uint32(shard)}, Local: true}
-	for polling := true; polling; polling = timeutil.Sleep(ctx, retryInterval) {
-		callContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), leaderSearchTimeout)
-		response, err := client.ShowShard(callContext, connect.NewRequest(message))
-		cancel()
-		if err == nil {
-			select {
-			case reports <- response.Msg:
-			case <-ctx.Done():
-			}
+	response, err := s.buildClient(identity.NewTarget(s.node.ClusterMap(), location.Leader)).ShowShard(ctx, connect.NewRequest(message))
+	if err == nil && response.Msg.Serving {
+		select {
+		case found <- response.Msg:
+		default:
 		}
 	}
 }

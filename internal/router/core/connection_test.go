@@ -1,8 +1,11 @@
 package core
 
 import (
+	"encoding/binary"
 	"testing"
 
+	"bunting.example/wqkv/internal/command"
+	"bunting.example/wqkv/internal/protocol"
 	"bunting.example/wqkv/internal/wire"
 )
 
@@ -13,5 +16,26 @@ func TestFrameContainsNoMoreRequestsThanANodeAccepts(t *testing.T) {
 	}
 	if acceptedCount != wire.MaxFrameRequests {
 		t.Errorf("the frame contains %d requests, expected %d", acceptedCount, wire.MaxFrameRequests)
+	}
+}
+
+func TestThrottleFollowsTheRefusalAndNotItsText(t *testing.T) {
+	for _, test := range []struct {
+		name        string
+		version     protocol.Version
+		result      command.Result
+		isThrottled bool
+	}{
+		{"typed refusal", protocol.Version2, command.Result{Refusal: command.RefusalQueueFull, Message: "any text"}, true},
+		{"other refusal", protocol.Version2, command.Result{Refusal: command.RefusalDiskBehind, Message: command.QueueFullMessage}, false},
+		{"released node", protocol.Version1, command.Result{Message: "the node is overloaded: its request queue is full"}, true},
+	} {
+		f := newFixture(t)
+		test.result.Status = command.StatusExhausted
+		body, conn := test.result.AppendVersion(nil, test.version), f.links[0].conn
+		frame := append(binary.LittleEndian.AppendUint32([]byte{1}, uint32(len(body))), body...)
+		if err := conn.ReceiveFrame(frame, f.now); err != nil || conn.isThrottled(f.now) != test.isThrottled {
+			t.Errorf("%s: isThrottled is %t with error %v; expected %t", test.name, conn.isThrottled(f.now), err, test.isThrottled)
+		}
 	}
 }

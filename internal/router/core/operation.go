@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"bunting.example/wqkv/internal/command"
+	"bunting.example/wqkv/internal/quorum"
 	"bunting.example/wqkv/internal/wire"
 )
 
@@ -44,6 +45,7 @@ type operation struct {
 // operationState is the part of an operation that is cleared on release.
 type operationState struct {
 	callback            Callback
+	responder           *quorum.NodeID
 	route               *route
 	weight              int64
 	startedAt, deadline time.Duration

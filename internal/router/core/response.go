@@ -50,6 +50,9 @@ func (r *Core) handleResponse(conn *Connection, id attemptID, result *command.Re
 				earlier.conn.readLatency.add(now - earlier.sentAt)
 			}
 		}
+		if op.responder != nil {
+			*op.responder = conn.session.id
+		}
 		callback = p.releaseOperation(op)
 	}
 	if hasNewLeader {

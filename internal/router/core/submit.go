@@ -29,6 +29,8 @@ type Options struct {
 	Timeout time.Duration
 	// CanRelay lets a write reach an unreachable leader through another replica.
 	CanRelay bool
+	// Responder, if not nil, is set before the callback to the node that gave a definite result.
+	Responder *quorum.NodeID
 }
 
 // Handle names an operation for Abort. The zero Handle names none.
@@ -76,7 +78,7 @@ func (r *Core) Submit(shard quorum.ShardID, request *command.Command, options Op
 	op := p.allocateOperation()
 	op.body = request.AppendTo(op.body)
 	op.route, op.callback, op.weight = shardRoute, callback, weight
-	op.isRead, op.canRelay = request.Kind.IsRead(), options.CanRelay
+	op.isRead, op.canRelay, op.responder = request.Kind.IsRead(), options.CanRelay, options.Responder
 	timeout := min(options.Timeout, maxTimeout)
 	op.startedAt, op.deadline = now, now+timeout-min(timeout/20, maxDeadlineMargin)
 	if op.isRead {
