@@ -49,7 +49,7 @@ or its horizon if that is later, and restore waits until the latest of them has 
 1 s after the backup at most. The option is gone.
 
 **Restore state lives in the system shard.** A local state file can be lost, or used with the wrong cluster.
-"Finished" is recorded because a repeat would otherwise bring back deleted keys.
+"Finished" is recorded because a repeat would otherwise bring back deleted keys. It later moved into the data shards: see [import.md](import.md).
 
 **A shard is never continued from another node,** whose log index may differ. An attempt with no data for 1 s
 (doubling) is dropped, and nodes are ranked by their longest wait, so a slow node costs about one timeout.

@@ -6,6 +6,7 @@ import (
 	"regexp"
 	"strconv"
 	"strings"
+	"unicode"
 )
 
 const maxDecimalPlaces = 18
@@ -75,6 +76,10 @@ func (o AmountOptions) parseAmount(text string) (string, error) {
 		return "", errors.New("is in scientific notation, which drops digits; export the column from its source as text")
 	case !formattedNumberPattern.MatchString(text):
 		return "", errors.New("is not an integer")
+	case strings.HasSuffix(text, "-"):
+		return "", errors.New("has a trailing minus sign; put the sign before the number")
+	case strings.ContainsFunc(text, func(character rune) bool { return character > '9' && unicode.IsDigit(character) }):
+		return "", errors.New("has digits other than the ASCII digits 0 to 9")
 	case o.DecimalSeparator == "":
 		return "", errors.New("is a formatted number, expected a plain integer; for digit grouping or decimals pass --decimal-separator, and --decimal-places 2 to convert 12.34 to 1234")
 	default:

@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"net/url"
 	"regexp"
-	"slices"
 	"strconv"
 	"strings"
 	"unicode"
@@ -26,7 +25,8 @@ var (
 	missingValuePattern   = regexp.MustCompile(`(?i)^(#[A-Z/0]+[!?]|#N/A|#+|N/?A|NaN|null|none|[-–—])$`)
 	// convertedWordPattern matches text that starts with a letter and still becomes a date or a Boolean.
 	convertedWordPattern = regexp.MustCompile(`(?i)^(true|false|(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*[-/., ]*[0-9][-/., 0-9:]*)$`)
-	reservedKeys         = []string{"key", "total", "totals", "subtotal", "grand total", "sum"}
+	// amountPrefixPattern matches text that starts like an amount, such as 12O0 or 5 eur.
+	amountPrefixPattern = regexp.MustCompile(`^\s*[-+−('\p{Sc}]*\p{Nd}`)
 )
 
 func isInvisible(character rune) bool { return character == ' ' || !strconv.IsPrint(character) }
@@ -52,8 +52,12 @@ func checkKeyCell(cell string) error {
 		return errors.New("is a spreadsheet's error marker")
 	case isDigits(cell[:1]) && !isDigits(cell) && reformattedKeyPattern.MatchString(cell):
 		return errors.New("was reformatted as a number (scientific notation, decimals or digit grouping); export the column from its source as text")
-	case slices.ContainsFunc(reservedKeys, func(reserved string) bool { return len(cell) == len(reserved) && strings.EqualFold(cell, reserved) }):
-		return errors.New("marks a repeated header or a total row; delete the row")
+	case strings.ContainsFunc(cell, unicode.IsControl):
+		return errors.New("contains a line break or another control character")
+	case strings.HasPrefix(cell, "# ") || strings.HasPrefix(cell, "// "):
+		return errors.New("starts like a comment; delete the row")
+	case strings.EqualFold(cell, "key") || isSummaryLabel(cell):
+		return errors.New("marks a repeated header, a trailer or a total row; delete the row")
 	}
 	return nil
 }

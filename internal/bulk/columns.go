@@ -2,10 +2,11 @@ package bulk
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 )
 
-// The first name of each list wins. Among the others, more than one match is ambiguous.
+// More than one match in a list is ambiguous.
 var (
 	defaultKeyNames   = []string{"key", "account", "account_id", "id"}
 	defaultValueNames = []string{"value", "balance", "amount"}
@@ -34,22 +35,16 @@ func normalizeName(name string) string {
 
 // findColumn returns the index of the selected name among normalizedNames, or -1 if there is none.
 func (s columnSelector) findColumn(normalizedNames []string) (int, error) {
-	for _, candidates := range [][]string{s.names[:1], s.names[1:]} {
-		foundIndex := -1
-		for index, name := range normalizedNames {
-			for _, candidate := range candidates {
-				if name == candidate && foundIndex >= 0 {
-					return index, fmt.Errorf("columns %q and %q are ambiguous; rename one, or choose with %s", normalizedNames[foundIndex], name, s.flag)
-				} else if name == candidate {
-					foundIndex = index
-				}
-			}
+	foundIndex := -1
+	for index, name := range normalizedNames {
+		if !slices.Contains(s.names, name) {
+			continue
+		} else if foundIndex >= 0 {
+			return foundIndex, fmt.Errorf("columns %q and %q are ambiguous; rename one, or choose with %s", normalizedNames[foundIndex], name, s.flag)
 		}
-		if foundIndex >= 0 {
-			return foundIndex, nil
-		}
+		foundIndex = index
 	}
-	return -1, nil
+	return foundIndex, nil
 }
 
 func (s columnSelector) String() string {

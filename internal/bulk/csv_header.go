@@ -24,8 +24,11 @@ type csvLayout struct {
 	dataOffset, dataLine int
 	// columnCount excludes unnamed trailing columns. escapedIndex is -1 if there is no such column.
 	columnCount, keyIndex, valueIndex, escapedIndex int
-	hasAmounts                                      bool
-	notes                                           []string
+	// paddedColumnCount includes them.
+	paddedColumnCount int
+	// keyName and valueName are normalized, and empty without a header.
+	keyName, valueName string
+	remarks            fileRemarks
 }
 
 // findLayout finds the header in the first bytes of a file. The delimiter is the one that
@@ -39,19 +42,17 @@ func findLayout(start []byte, options ReadOptions) (csvLayout, error) {
 		}
 		if bytes.IndexByte(line, 0) >= 0 {
 			return csvLayout{}, errors.New("the file has NUL bytes: save a workbook as CSV, decompress an archive, or pass --encoding utf-16le for UTF-16 without a byte order mark")
-		} else if bytes.IndexByte(bytes.TrimRight(line, "\r\n"), '\r') >= 0 {
-			return csvLayout{}, &LineError{lineNumber, errors.New("the line ending is a lone carriage return (Macintosh CSV); save the file as CSV UTF-8")}
 		}
 		for _, delimiter := range csvDelimiters {
-			names := splitHeader(line, delimiter)
+			names, paddedColumnCount := splitHeader(line, delimiter)
 			keyIndex, keyError := keySelector.findColumn(names)
 			valueIndex, valueError := valueSelector.findColumn(names)
 			isHeader := keyIndex >= 0 && valueIndex >= 0 && keyIndex != valueIndex
 			switch {
 			case options.NoHeader && isHeader:
 				return csvLayout{}, &LineError{lineNumber, errors.New("the row is a header, but --no-header is set")}
-			case options.NoHeader && len(names) == 2:
-				return csvLayout{delimiter: delimiter, columnCount: 2, valueIndex: 1, escapedIndex: -1}, checkOneDelimiter(line, lineNumber)
+			case options.NoHeader && (len(names) == 2 || paddedColumnCount == 2 && len(names) == 1):
+				return csvLayout{delimiter: delimiter, columnCount: 2, paddedColumnCount: paddedColumnCount, valueIndex: 1, escapedIndex: -1}, checkOneDelimiter(line, lineNumber)
 			case !isHeader:
 				continue
 			case keyError != nil || valueError != nil:
@@ -59,9 +60,10 @@ func findLayout(start []byte, options ReadOptions) (csvLayout, error) {
 			}
 			layout := csvLayout{
 				delimiter: delimiter, dataOffset: offset, dataLine: lineNumber, columnCount: len(names), keyIndex: keyIndex,
-				valueIndex: valueIndex, escapedIndex: slices.Index(names, escapedColumnName), hasAmounts: isAmountColumn(names[valueIndex]),
+				valueIndex: valueIndex, escapedIndex: slices.Index(names, escapedColumnName), paddedColumnCount: paddedColumnCount,
+				keyName: names[keyIndex], valueName: names[valueIndex],
 			}
-			layout.notes = layout.describeIgnoredParts(names)
+			layout.remarks = fileRemarks{notes: layout.describeIgnoredParts(names), doubts: layout.findRowsAboveHeader(start[:offset-len(line)])}
 			return layout, nil
 		}
 	}
@@ -75,7 +77,7 @@ func findLayout(start []byte, options ReadOptions) (csvLayout, error) {
 func checkOneDelimiter(line []byte, lineNumber int) error {
 	matchCount := 0
 	for _, delimiter := range csvDelimiters {
-		if len(splitHeader(line, delimiter)) == 2 {
+		if names, _ := splitHeader(line, delimiter); len(names) == 2 {
 			matchCount++
 		}
 	}
@@ -85,21 +87,32 @@ func checkOneDelimiter(line []byte, lineNumber int) error {
 	return nil
 }
 
-// splitHeader returns the normalized names in line, without unnamed trailing columns.
-func splitHeader(line []byte, delimiter rune) []string {
+// splitHeader returns the normalized names in line, without unnamed trailing columns, and the count with them.
+func splitHeader(line []byte, delimiter rune) (names []string, paddedCount int) {
 	reader := csv.NewReader(bytes.NewReader(line))
 	reader.Comma, reader.TrimLeadingSpace = delimiter, delimiter != '\t'
 	names, err := reader.Read()
 	if err != nil {
-		return nil
+		return nil, 0
 	}
+	paddedCount = len(names)
 	for index, name := range names {
 		names[index] = normalizeName(name)
 	}
 	for len(names) > 0 && names[len(names)-1] == "" {
 		names = names[:len(names)-1]
 	}
-	return names
+	return names, paddedCount
+}
+
+// findRowsAboveHeader returns the title lines that could be data, as when a file was sorted with its header.
+func (l *csvLayout) findRowsAboveHeader(title []byte) (doubts []*LineError) {
+	for index, line := range slices.Collect(bytes.Lines(title)) {
+		if cells, _ := splitHeader(line, l.delimiter); l.resemblesDataRow(cells) {
+			doubts = append(doubts, &LineError{index + 1, fmt.Errorf("the line looks like a row, but is above the header on line %d; move or delete it", l.dataLine)})
+		}
+	}
+	return doubts
 }
 
 func (l *csvLayout) describeIgnoredParts(names []string) (notes []string) {

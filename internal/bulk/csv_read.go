@@ -2,6 +2,7 @@ package bulk
 
 import (
 	"bufio"
+	"bytes"
 	"encoding/csv"
 	"errors"
 	"fmt"
@@ -9,16 +10,24 @@ import (
 	"slices"
 	"strings"
 	"unicode/utf8"
+
+	"golang.org/x/text/transform"
 )
 
 const readBufferBytes = 64 << 10
 
-func readCSV(source io.Reader, options ReadOptions, visit func(Record) error) (notes []string, err error) {
+func readCSV(source io.Reader, options ReadOptions, visit func(Record) error) (*fileRemarks, error) {
 	limited := &io.LimitedReader{R: source, N: maxRowBytes}
 	buffered := bufio.NewReaderSize(limited, readBufferBytes)
 	start, err := buffered.Peek(readBufferBytes)
 	if err != nil && !errors.Is(err, io.EOF) {
 		return nil, err
+	}
+	if hasReturnLineEndings(start) && bytes.IndexByte(start, 0) < 0 {
+		buffered = bufio.NewReaderSize(transform.NewReader(buffered, &returnRewriter{endsRows: true}), readBufferBytes)
+		if start, err = buffered.Peek(readBufferBytes); err != nil && !errors.Is(err, io.EOF) {
+			return nil, err
+		}
 	}
 	layout, err := findLayout(start, options)
 	if err != nil {
@@ -27,8 +36,14 @@ func readCSV(source io.Reader, options ReadOptions, visit func(Record) error) (n
 	if _, err := buffered.Discard(layout.dataOffset); err != nil {
 		return nil, err
 	}
-	options.Amounts.Required = options.Amounts.Required || layout.hasAmounts
-	reader := csv.NewReader(buffered)
+	options.Amounts.Required = options.Amounts.Required || isAmountColumn(layout.valueName)
+	var rows io.Reader = buffered
+	if options.Verbatim {
+		rows = transform.NewReader(buffered, &returnRewriter{keepsQuoted: true})
+	}
+	shapes := shapeChecker{layout: &layout, amounts: options.Amounts}
+	layout.remarks.mayHaveDamage = !options.Verbatim && layout.escapedIndex < 0
+	reader := csv.NewReader(rows)
 	reader.Comma, reader.FieldsPerRecord, reader.ReuseRecord = layout.delimiter, -1, true
 	for line := layout.dataLine; ; {
 		limited.N = maxRowBytes
@@ -49,9 +64,13 @@ func readCSV(source io.Reader, options ReadOptions, visit func(Record) error) (n
 		case limited.N == 0:
 			return nil, &LineError{line, fmt.Errorf("the row exceeds %d bytes; is a quote not closed?", maxRowBytes)}
 		case err != nil:
-			return layout.notes, nil
+			layout.remarks.doubts = append(layout.remarks.doubts, shapes.listDoubts()...)
+			return &layout.remarks, nil
 		case !slices.ContainsFunc(cells, hasContent):
 			continue
+		}
+		if err := shapes.checkRow(cells, line, isCellQuoted(reader, cells, layout.valueIndex)); err != nil {
+			return nil, err
 		}
 		key, value, err := layout.parseRow(cells, &options)
 		if err != nil {
@@ -63,13 +82,23 @@ func readCSV(source io.Reader, options ReadOptions, visit func(Record) error) (n
 	}
 }
 
+// isCellQuoted reports whether cells[index] of the last row is quoted. It is false for the last cell.
+func isCellQuoted(reader *csv.Reader, cells []string, index int) bool {
+	if index+1 >= len(cells) {
+		return false
+	}
+	_, start := reader.FieldPos(index)
+	_, nextStart := reader.FieldPos(index + 1)
+	return nextStart != start+len(cells[index])+1
+}
+
 func hasContent(cell string) bool { return strings.TrimSpace(cell) != "" }
 
 func (l *csvLayout) parseRow(cells []string, options *ReadOptions) (key, value string, err error) {
-	if len(cells) <= max(l.keyIndex, l.valueIndex) || slices.ContainsFunc(cells[min(l.columnCount, len(cells)):], hasContent) {
-		return "", "", fmt.Errorf("the row has %d cells, expected %d; a cell that contains %q must be quoted", len(cells), l.columnCount, l.delimiter)
-	}
 	key, value = cells[l.keyIndex], cells[l.valueIndex]
+	if l.valueName != "" && l.escapedIndex < 0 && !options.Verbatim && !isCanonicalInteger(value) && normalizeName(value) == l.valueName && normalizeName(strings.TrimPrefix(key, "\ufeff")) == l.keyName {
+		return "", "", errors.New("the row repeats the header; delete it")
+	}
 	// A decoder replaces invalid input with RuneError, and ContainsRune also matches invalid UTF-8.
 	if !utf8.ValidString(key) || !utf8.ValidString(value) || !options.Verbatim && strings.ContainsRune(key+value, utf8.RuneError) {
 		return "", "", errors.New("the row is not valid text in the file's encoding; save the file as CSV UTF-8, or pass --encoding, such as windows-1252")

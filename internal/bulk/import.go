@@ -1,6 +1,7 @@
 package bulk
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,6 +17,7 @@ import (
 type Source struct {
 	File     *io.SectionReader
 	Options  ReadOptions
+	Expected Expectations
 	Progress Progress
 
 	digest uint64 // of the validated content
@@ -24,27 +26,52 @@ type Source struct {
 // FileSummary describes a valid file.
 type FileSummary struct {
 	RowCount int64 `json:"rows"`
+	// Sum is the total of the integer values, in stored units.
+	Sum string `json:"sum"`
 	// TextCount values are not integers, so Add refuses their keys.
 	TextCount int64 `json:"text_values"`
 	// Notes name what was ignored, or may be unintended.
 	Notes []string `json:"notes,omitempty"`
 }
 
-// ValidateRows checks every row, and that no key occurs twice.
+// ValidateRows checks every row, the control totals, and that no key occurs twice.
 func (s *Source) ValidateRows(ctx context.Context) (summary FileSummary, err error) {
-	var keyHashes HashSet
-	firstTextLine := 0
-	summary.Notes, s.digest, err = s.visitRecords(ctx, "validating", func(record Record) error {
+	var (
+		keyHashes      HashSet
+		sum            Sum
+		summaryRows    summaryRowFinder
+		firstTextLine  int
+		mistypedAmount *LineError
+		remarks        *fileRemarks
+	)
+	remarks, s.digest, err = s.visitRecords(ctx, "validating", func(record Record) error {
 		summary.RowCount++
 		keyHashes.AddHash(command.HashKey(record.Key))
-		if !isCanonicalInteger(string(record.Value)) {
-			if summary.TextCount++; firstTextLine == 0 {
-				firstTextLine = record.Line
+		amount, isInteger := sum.AddValue(record.Value)
+		summaryRows.observeRow(record, amount)
+		if !isInteger {
+			summary.TextCount, firstTextLine = summary.TextCount+1, cmp.Or(firstTextLine, record.Line)
+			if mistypedAmount == nil && amountPrefixPattern.Match(record.Value) {
+				mistypedAmount = &LineError{record.Line, fmt.Errorf("value %s starts like an amount, but is text among integers; correct it", quoteCell(string(record.Value)))}
 			}
 		}
 		return nil
 	})
 	if err != nil {
+		return summary, err
+	}
+	summary.Notes, summary.Sum = remarks.notes, sum.String()
+	doubts := remarks.doubts
+	if remarks.mayHaveDamage {
+		doubts = append(doubts, summaryRows.listDoubts(summary.RowCount, &sum)...)
+		if mistypedAmount != nil && 2*summary.TextCount <= summary.RowCount {
+			doubts = append(doubts, mistypedAmount)
+		}
+	}
+	if len(doubts) > 0 && s.Expected.Sum != summary.Sum {
+		return summary, fmt.Errorf("%w. If it is right as it stands, confirm that with --expect-sum and the total from the file's source", doubts[0])
+	}
+	if err := s.Expected.checkSummary(summary); err != nil {
 		return summary, err
 	}
 	if summary.RowCount == 0 {
@@ -85,14 +112,14 @@ func (s *Source) ImportRows(ctx context.Context, cluster Cluster, options WriteO
 	})
 }
 
-func (s *Source) visitRecords(ctx context.Context, phase string, visit func(Record) error) (notes []string, digest uint64, err error) {
+func (s *Source) visitRecords(ctx context.Context, phase string, visit func(Record) error) (remarks *fileRemarks, digest uint64, err error) {
 	hasher := xxh3.New()
 	reader := &progressReader{ctx: ctx, file: io.NewSectionReader(s.File, 0, s.File.Size()), phase: phase, progress: s.Progress}
-	notes, err = readRecords(io.TeeReader(reader, hasher), s.Options, visit)
+	remarks, err = readRecords(io.TeeReader(reader, hasher), s.Options, visit)
 	if ctx.Err() != nil { // a row that the cancellation truncated is not a bad row
 		err = context.Cause(ctx)
 	}
-	return notes, hasher.Sum64(), err
+	return remarks, hasher.Sum64(), err
 }
 
 type progressReader struct {

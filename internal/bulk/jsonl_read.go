@@ -86,7 +86,11 @@ func (p *jsonRowParser) parseRow(row []byte) (key, value string, err error) {
 	}
 	isAmount := valueField.kind == '0' || p.options.Amounts.isRequired() || valueIndex >= 0 && isAmountColumn(p.names[valueIndex])
 	if err == nil && isAmount && !p.options.Verbatim {
-		value, err = p.options.Amounts.parseAmount(value)
+		amounts := p.options.Amounts
+		if valueField.kind == '0' && amounts.DecimalSeparator != "" {
+			amounts.DecimalSeparator = "." // a JSON number has no locale
+		}
+		value, err = amounts.parseAmount(value)
 	}
 	if err != nil {
 		return "", "", fmt.Errorf("value %s %w", quoteCell(valueField.text), err)

@@ -43,6 +43,7 @@ func TestEquivalentFilesGiveEqualRows(t *testing.T) {
 	}{
 		"clean":           {clean, csvOptions},
 		"BOM and CRLF":    {"\ufeff" + strings.ReplaceAll(clean, "\n", "\r\n"), csvOptions},
+		"Macintosh":       {strings.ReplaceAll(clean, "\n", "\r"), csvOptions},
 		"semicolons":      {"sep=;\n" + strings.ReplaceAll(clean, ",", ";"), csvOptions},
 		"UTF-16 and tabs": {utf16Text, csvOptions},
 		"windows-1252":    {strings.ReplaceAll(clean, "ë", "\xeb"), ReadOptions{Format: FormatCSV, Encoding: "windows-1252"}},
@@ -73,6 +74,8 @@ func TestBadCSVRowNamesLineAndCause(t *testing.T) {
 	for row, cause := range map[string]string{
 		"a,1.23E+18":                          "scientific notation",
 		`a,"1,234.00"`:                        "--decimal-separator",
+		"a,300-":                              "trailing minus",
+		"a,１２":                                "ASCII digits",
 		"a,$5":                                "formatted number",
 		"a,1,234":                             "must be quoted",
 		"a":                                   "has 1 cells",
@@ -105,7 +108,7 @@ func TestBadCSVRowNamesLineAndCause(t *testing.T) {
 	expectRefusal(t, "key,amount,balance\n", csvOptions, "ambiguous")
 	expectRefusal(t, "a,1\n", csvOptions, "--no-header")
 	expectRefusal(t, "a;1,5\n", ReadOptions{Format: FormatCSV, NoHeader: true}, "delimiter is ambiguous")
-	expectRefusal(t, "key,value\ra,1\r", csvOptions, "carriage return")
+	expectRefusal(t, "key,value\ra,1\rb,1,2\r", csvOptions, "line 3: ", "must be quoted")
 	expectRefusal(t, "k\x00e\x00y\x00", csvOptions, "utf-16le")
 }
 

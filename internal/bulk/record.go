@@ -95,9 +95,19 @@ type LineError struct {
 func (e *LineError) Error() string { return fmt.Sprintf("line %d: %v", e.Line, e.Cause) }
 func (e *LineError) Unwrap() error { return e.Cause }
 
+// fileRemarks are what a reader noticed in a file whose rows it all accepted.
+type fileRemarks struct {
+	// notes name the parts of the file that were ignored.
+	notes []string
+	// doubts are rows with a second plausible reading. Only a control total can settle them.
+	doubts []*LineError
+	// mayHaveDamage is false for JSON Lines, for an export and with Verbatim, where every row is meant as it stands.
+	mayHaveDamage bool
+}
+
 // readRecords calls visit with each record of source, which visit may retain, and stops at
-// the first error. It returns notes on the parts of the file that it ignored.
-func readRecords(source io.Reader, options ReadOptions, visit func(Record) error) (notes []string, err error) {
+// the first error.
+func readRecords(source io.Reader, options ReadOptions, visit func(Record) error) (*fileRemarks, error) {
 	decoder, err := options.buildDecoder()
 	if err != nil {
 		return nil, err
@@ -110,7 +120,7 @@ func readRecords(source io.Reader, options ReadOptions, visit func(Record) error
 		return visit(record)
 	}
 	if options.Format == FormatJSONLines {
-		return nil, readJSONLines(transform.NewReader(source, decoder), options, validateAndVisit)
+		return &fileRemarks{}, readJSONLines(transform.NewReader(source, decoder), options, validateAndVisit)
 	}
 	return readCSV(transform.NewReader(source, decoder), options, validateAndVisit)
 }

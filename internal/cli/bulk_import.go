@@ -24,8 +24,12 @@ func newImportCommand() *cobra.Command {
 
 The whole file is validated first, so a bad row or a duplicate key writes nothing. A key that
 exists keeps its value unless --overwrite is set; the exit code is 3 if that value differs from
-the file's. After an interruption, run the same command again.`,
-		Example: `  wqkv import balances.csv
+the file's. A key that was deleted after an earlier import is not created again. After an
+interruption, run the same command again.
+
+The row count and the sum are printed. Pass the source's control totals as --expect-rows and
+--expect-sum: they also catch a truncated file and a wrong digit.`,
+		Example: `  wqkv import balances.csv --expect-rows 40000000 --expect-sum 912345678900
   wqkv import ledger.csv --key-column iban --value-column eur --decimal-separator , --decimal-places 2
   zcat balances.jsonl.gz | wqkv import - --format jsonl`,
 		Args: expectArguments("FILE"),
@@ -36,10 +40,12 @@ the file's. After an interruption, run the same command again.`,
 	formatName := addFormatFlag(command)
 	overwrite := command.Flags().Bool("overwrite", false, "replace the values of keys that exist")
 	recreateDeleted := command.Flags().Bool("recreate-deleted", false, "also write keys that were deleted after an earlier import")
+	expectedRowCount := command.Flags().Int64("expect-rows", 0, "import nothing unless the file has this many rows, the header excluded")
+	expectedSum := command.Flags().String("expect-sum", "", "import nothing unless the integer values have this `total`: in stored units, or with decimals as in the file")
 	isDryRun := command.Flags().Bool("dry-run", false, "validate the file without contacting the cluster")
 	command.Flags().StringVar(&options.Encoding, "encoding", "", "character encoding of a file without a byte order mark, such as windows-1252 (default: UTF-8)")
-	command.Flags().StringVar(&options.KeyColumn, "key-column", "", "`name` of the key column (default: key, account, account_id or id)")
-	command.Flags().StringVar(&options.ValueColumn, "value-column", "", "`name` of the value column (default: value, balance or amount)")
+	command.Flags().StringVar(&options.KeyColumn, "key-column", "", "`name` of the key column (default: the one of key, account, account_id and id that the file has)")
+	command.Flags().StringVar(&options.ValueColumn, "value-column", "", "`name` of the value column (default: the one of value, balance and amount that the file has)")
 	command.Flags().BoolVar(&options.NoHeader, "no-header", false, "the CSV file has no header, and two columns: key and value")
 	command.Flags().BoolVar(&options.Verbatim, "verbatim", false, "store cells unchanged, even if they look altered by a spreadsheet")
 	command.Flags().BoolVar(&options.Amounts.Required, "integers", false, "refuse values that are not integers; implied by a column named balance or amount")
@@ -54,6 +60,15 @@ the file's. After an interruption, run the same command again.`,
 		if err := options.Validate(); err != nil {
 			return usageError{err}
 		}
+		var expected bulk.Expectations
+		if command.Flags().Changed("expect-rows") {
+			expected.RowCount = expectedRowCount
+		}
+		if command.Flags().Changed("expect-sum") {
+			if expected.Sum, err = options.Amounts.ParseSum(*expectedSum); err != nil {
+				return usageError{err}
+			}
+		}
 		file, sizeBytes, err := openImportFile(path, command.InOrStdin())
 		if err != nil {
 			return err
@@ -61,7 +76,7 @@ the file's. After an interruption, run the same command again.`,
 		defer file.Close()
 		progress := newPhaseProgress(command)
 		defer progress.endLine()
-		source := bulk.Source{File: io.NewSectionReader(file, 0, sizeBytes), Options: options, Progress: progress.reportProgress}
+		source := bulk.Source{File: io.NewSectionReader(file, 0, sizeBytes), Options: options, Expected: expected, Progress: progress.reportProgress}
 		var result importResult
 		if result.FileSummary, err = source.ValidateRows(ctx); err != nil {
 			return fmt.Errorf("%s: %w\nNothing was imported", path, err)
@@ -71,7 +86,9 @@ the file's. After an interruption, run the same command again.`,
 			command.PrintErrln("note:", escapeMessage(note))
 		}
 		if *isDryRun {
-			return printResult(command, result.FileSummary, func(output io.Writer) { fmt.Fprintf(output, "valid rows:\t%d\n", result.RowCount) })
+			return printResult(command, result.FileSummary, func(output io.Writer) {
+				fmt.Fprintf(output, "valid rows:\t%d\nsum:\t%s\n", result.RowCount, result.Sum)
+			})
 		}
 		err = flags.runOnCluster(ctx, func(cluster bulk.Cluster) (err error) {
 			if err := cluster.RequireVersion2("import"); err != nil {
@@ -99,8 +116,8 @@ func addFormatFlag(command *cobra.Command) *string {
 
 func printImportResult(command *cobra.Command, result importResult) error {
 	err := printResult(command, result, func(output io.Writer) {
-		fmt.Fprintf(output, "rows:\t%d\nwritten:\t%d\nunchanged:\t%d\nconflicts:\t%d\ndeleted:\t%d\n",
-			result.RowCount, result.WrittenCount, result.UnchangedCount, result.ConflictCount, result.DeletedCount)
+		fmt.Fprintf(output, "rows:\t%d\nsum:\t%s\nwritten:\t%d\nunchanged:\t%d\nconflicts:\t%d\ndeleted:\t%d\n",
+			result.RowCount, result.Sum, result.WrittenCount, result.UnchangedCount, result.ConflictCount, result.DeletedCount)
 	})
 	if err != nil || result.ConflictCount+result.DeletedCount == 0 {
 		return err

@@ -1,0 +1,51 @@
+# An import that cannot store wrong money
+
+## Problem
+
+Commit 2b31e5e exited with 0 on five kinds of input and stored wrong balances:
+
+| Input | Stored |
+|---|---|
+| `b,1,234.56,` under `account,balance,note` | 100 for 123,456: the extra cell was empty, and so was taken for padding |
+| `Total:,198`, `TRAILER,2` | Two more accounts: only five exact words were known |
+| Both `value` and `balance` | The first name of the list won |
+| A rerun after an account was spent and deleted | The account again, with its opening balance |
+| A quoted CRLF with `--verbatim` | LF: encoding/csv drops the CR |
+
+Looking for more of each kind found: a missing cell that moves a later column into the balance, rows above the header,
+two stray quotes that swallow the rows between them, and the JSON number `1.234` read as 1234 under `--decimal-separator ,`.
+
+## Rows
+
+Requiring the header's cell count on every row was the first idea. It refuses files that people do write (a trailing comma on
+data rows only, an omitted last note), and still passes `b,1,234.56` under three columns. So there are two classes.
+A row that is damaged on any reading is refused. A row with two plausible readings is refused unless `--expect-sum` matches,
+because the two readings have different sums. That gave the ambiguous cases a way out without a flag that turns checks off.
+
+A list of labels never covers every language, so a first or last row is also tested by arithmetic. "Its value is the sum of the others"
+alone refuses `a,1 b,2 c,3`; the key must also differ in style (digits, case) from all the others. A subtotal with an unknown label
+in mid-file is still missed, except by `--expect-sum`.
+
+Validating 2 million rows, old and new alternately on a busy machine: 1.40 and 1.51 s before, 2.40 and 2.28 s after.
+
+Three samples in 141 saved forms gave no silent misread. Lone carriage returns were refused and are now read. `1.250E+03` stays refused:
+it cannot be told from a rounded amount. The messages for `300-` and full-width digits blamed digit grouping, and now name the cause.
+
+## Reruns
+
+| Option | Why not |
+|---|---|
+| Request IDs derived from the file | They expire after 10 minutes |
+| Progress in a local file or in the system shard | After a crash, the last 16,384 rows in flight are ambiguous: absent means unwritten, or written and deleted |
+| Per shard, the set of row numbers applied for a file's digest | Exact for one file, but a corrected or re-sorted file is a new import, and that is the usual rerun |
+| The hashes of all imported keys | 8 bytes and more for each of 40 million keys |
+| **A flag in the version word, and a tombstone when a flagged key is deleted** | Chosen: no cost for live keys, and independent of the file |
+
+Only the last was built. Its price is that reopening a closed account by import needs `--recreate-deleted`.
+
+## An interrupted restore
+
+The restore's state was a key in the system shard, which no data shard reads, so a partial restore served a part of the money.
+A flag in the cluster map would leave a node with an old map serving. The state is now in each shard's own store, behind its log.
+That also replaced the scan and comparison on resume, since no client can have written, and it stops a second, slower run of the
+same restore from recreating a key after the first run has finished.
