@@ -60,20 +60,24 @@ groups:
           summary: "Prometheus cannot scrape {{ $labels.instance }}."
           runbook: docs/runbook.md#dead-node
 
+      # wqkv_peer_health is an enumeration, so these rules compute the share of peers with a verdict.
       - alert: WqkvNodeDown
-        expr: quantile by (job, peer) (0.5, wqkv_peer_health) == 2
+        expr: avg by (job, peer) (wqkv_peer_health == bool 2) >= 0.5
         for: 2m
         labels: {severity: warning}
         annotations:
-          summary: "Most peers of {{ $labels.peer }} find it down."
+          summary: "At least half the peers of {{ $labels.peer }} find it down."
           runbook: docs/runbook.md#dead-node
 
+      # This also covers a node whose verdicts are split, or alternate, between slow and down.
       - alert: WqkvNodeSlow
-        expr: quantile by (job, peer) (0.5, wqkv_peer_health) == 1
+        expr: |
+          avg by (job, peer) ((wqkv_peer_health == bool 1) + (wqkv_peer_health == bool 2)) >= 0.5
+          unless on (job, peer) ALERTS{alertname="WqkvNodeDown", alertstate="firing"}
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "Most peers of {{ $labels.peer }} find it slow."
+          summary: "At least half the peers of {{ $labels.peer }} find it slow or intermittently down."
           runbook: docs/runbook.md#slow-node
 
       - alert: WqkvWriteLatencyHigh

@@ -40,13 +40,13 @@ func TestBlockedShardIsNotReportedAsServing(t *testing.T) {
 	})
 }
 
-// waitForCommand waits until a client command exits with expectedCode, and returns its output.
-func (c *testCluster) waitForCommand(expectedCode int, arguments ...string) (output string) {
+// waitForCommand waits until a client command succeeds, and returns its output.
+func (c *testCluster) waitForCommand(arguments ...string) (output string) {
 	c.t.Helper()
 	c.waitUntil(func(context.Context) error {
 		var exitCode int
-		if output, exitCode = c.runBinary(append(arguments, "--endpoints", c.Endpoints[0])...); exitCode != expectedCode {
-			return fmt.Errorf("wqkv %q exited with code %d, expected %d: %s", arguments, exitCode, expectedCode, output)
+		if output, exitCode = c.runBinary(append(arguments, "--endpoints", c.Endpoints[0])...); exitCode != 0 {
+			return fmt.Errorf("wqkv %q exited with code %d: %s", arguments, exitCode, output)
 		}
 		return nil
 	})
@@ -64,7 +64,7 @@ func (c *testCluster) getPage(path string) string {
 
 func TestStatusCheckFailsWithThreeOfSevenNodesDown(t *testing.T) {
 	c := startCluster(t, 7, 7)
-	c.waitForCommand(0, "status", "--check")
+	c.waitForCommand("status", "--check")
 	requireNoError(t, c.KillNodes(c.Nodes[4:]...))
 	c.Endpoints = c.Endpoints[:1]
 	c.waitUntil(func(ctx context.Context) error {
@@ -79,15 +79,15 @@ func TestStatusCheckFailsWithThreeOfSevenNodesDown(t *testing.T) {
 			t.Errorf("%q gave error %v, expected exit code 4 and the names of the dead nodes", arguments, err)
 		}
 	}
-	c.waitForCommand(0, "status", "--check", "--without", "n7")
+	c.waitForCommand("status", "--check", "--without", "n7")
 	requireNoError(t, c.RestartNodes(t.Context(), c.Nodes[4:]...))
-	c.waitForCommand(0, "status", "--check")
+	c.waitForCommand("status", "--check")
 }
 
 func TestStatusInAnOutage(t *testing.T) {
 	c := startCluster(t, 7, 5)
 	c.writeData(dataSet{"key", 1000, 10})
-	if output := c.waitForCommand(0, "status"); !strings.Contains(output, " 1000 keys") {
+	if output := c.waitForCommand("status"); !strings.Contains(output, " 1000 keys") {
 		t.Fatalf("status lacks the key count:\n%s", output)
 	}
 	requireNoError(t, c.KillNodes(c.Nodes[2:]...))
@@ -100,7 +100,7 @@ func TestStatusInAnOutage(t *testing.T) {
 		}
 		return err
 	})
-	if output := c.waitForCommand(0, "status"); !strings.Contains(output, "key count unknown") || strings.Contains(output, "margin:  none") {
+	if output := c.waitForCommand("status"); !strings.Contains(output, "key count unknown") || strings.Contains(output, "margin:  none") {
 		t.Errorf("status states what it cannot know:\n%s", output)
 	}
 	if page := c.getPage("/"); strings.Count(page, ">state unknown<") != shardCount || !strings.Contains(page, `"keys">unknown`) || strings.Contains(page, "No vote table") {

@@ -51,7 +51,6 @@ func TestServerSettingsComeFromFlagsThenEnvironmentThenFile(t *testing.T) {
 	}
 }
 
-// The systemd unit does not restart a node after exitUsage.
 func TestInvalidServerSettingsAreUsageErrors(t *testing.T) {
 	for flag, expected := range map[string]string{"--capacity=0": "capacity is 0", "--max-client-connections=0": "is 0", "--tls-deny-list=x": "requires --tls-ca"} {
 		requireSubstring(t, runCommand(t, exitUsage, "server", "--name=n1", "--listen=127.0.0.1:0", "--data-dir", t.TempDir(), flag).stderr, expected)

@@ -6,7 +6,6 @@ import (
 	"runtime"
 
 	"github.com/peterbourgon/ff/v3"
-	"github.com/peterbourgon/ff/v3/fftoml"
 	"github.com/spf13/cobra"
 
 	"bunting.example/wqkv/internal/server"
@@ -61,7 +60,7 @@ func addServerFlags(command *cobra.Command) func() (config server.Config, maxPro
 	flags.AddFlagSet(tuning.flagSet)
 
 	return func() (server.Config, int, error) {
-		if err := loadUnsetFlags(flags, ff.WithConfigFileVia(configPath), ff.WithConfigFileParser(fftoml.Parser)); err != nil {
+		if err := loadUnsetFlags(flags, ff.WithConfigFileVia(configPath), ff.WithConfigFileParser(parseConfigFile)); err != nil {
 			return config, 0, err
 		}
 		if config.Name == "" || config.DataDirectory == "" {

@@ -1,0 +1,55 @@
+# Run with: promtool test rules deploy/alerts_test.yml
+rule_files: [alerts.yml]
+evaluation_interval: 1m
+tests:
+  - name: peers that disagree between slow and down
+    interval: 1m
+    input_series:
+      - {series: 'wqkv_peer_health{job="wqkv",instance="1",peer="split"}', values: 1x20}
+      - {series: 'wqkv_peer_health{job="wqkv",instance="2",peer="split"}', values: 1x20}
+      - {series: 'wqkv_peer_health{job="wqkv",instance="3",peer="split"}', values: 2x20}
+      - {series: 'wqkv_peer_health{job="wqkv",instance="4",peer="split"}', values: 2x20}
+      - {series: 'wqkv_peer_health{job="wqkv",instance="1",peer="mixed"}', values: 0x20}
+      - {series: 'wqkv_peer_health{job="wqkv",instance="2",peer="mixed"}', values: 0x20}
+      - {series: 'wqkv_peer_health{job="wqkv",instance="3",peer="mixed"}', values: 1x20}
+      - {series: 'wqkv_peer_health{job="wqkv",instance="4",peer="mixed"}', values: 2x20}
+    promql_expr_test:
+      - expr: &firing count by (alertname, peer) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples:
+          - {labels: '{alertname="WqkvNodeDown",peer="split"}', value: 1}
+          - {labels: '{alertname="WqkvNodeSlow",peer="mixed"}', value: 1}
+
+  - name: a node that alternates between slow and down
+    interval: 1m
+    input_series:
+      - {series: 'wqkv_peer_health{job="wqkv",instance="1",peer="n3"}', values: 1 2 1 2 1 2 1 2 1 2 1}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 10m, exp_samples: [{labels: '{alertname="WqkvNodeSlow",peer="n3"}', value: 1}]}
+
+  - name: one bad link, and a node at its limit that one peer finds slow
+    interval: 1m
+    input_series:
+      - {series: 'wqkv_peer_health{job="wqkv",instance="1",peer="link"}', values: 0x20}
+      - {series: 'wqkv_peer_health{job="wqkv",instance="2",peer="link"}', values: 0x20}
+      - {series: 'wqkv_peer_health{job="wqkv",instance="3",peer="link"}', values: 2x20}
+      - {series: 'wqkv_peer_health{job="wqkv",instance="1",peer="limited"}', values: 1x20}
+      - {series: 'wqkv_peer_health{job="wqkv",instance="2",peer="limited"}', values: 3x20}
+      - {series: 'wqkv_peer_health{job="wqkv",instance="3",peer="limited"}', values: 3x20}
+      - {series: 'wqkv_peer_health{job="wqkv",instance="4",peer="limited"}', values: 0x20}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 10m, exp_samples: []}
+
+  - name: an outage
+    interval: 1m
+    input_series:
+      - {series: 'wqkv_cluster_shards{job="wqkv",instance="1"}', values: 9x20}
+      - {series: 'wqkv_shards_serving{job="wqkv",instance="1"}', values: 9x5 4x14}
+      - {series: 'wqkv_shards_below_margin{job="wqkv",instance="1"}', values: 0x5 4x14}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 5m, exp_samples: []}
+      - expr: *firing
+        eval_time: 10m
+        exp_samples:
+          - {labels: '{alertname="WqkvShardsNotServing"}', value: 1}
+          - {labels: '{alertname="WqkvShardsBelowMargin"}', value: 1}
