@@ -1,6 +1,6 @@
 # The baseline
 
-The tag `baseline` is commit `5ca1315`, the first at which `wqkv demo` and `wqkv bench` ran from start to finish on seven
+The baseline is commit `5ca1315`, the first at which `wqkv demo` and `wqkv bench` ran from start to finish on seven
 processes. Later versions are measured against it.
 
 An otherwise idle 32-vCPU EPYC VM, seven nodes, six replicas, real flushes, generator on the same machine, `bench/run-local.sh`.

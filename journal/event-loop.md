@@ -38,7 +38,7 @@ only CPU per operation means much. Seven nodes, `bench/run-local.sh`, every run 
 | Maximum interval 400 against 200 µs and none | Idle, 750,000/s: write p99 12.0 to 17.3 against 12.7 to 16.2 and 15.4 to 18.9 ms; 8.2 against 9.4 and 10.4 µs. 400 was kept until the changes in [peak-latency.md](peak-latency.md). |
 | No client pause, with three generator clients | The same latency, 0.6 µs more on the servers and a quarter more CPU on the machine; one of nine runs had refusals. The pause is kept. |
 
-The design with a goroutine per socket and direction is the tag `baseline`; [transport.md](transport.md) has its experiments.
+The design with a goroutine per socket and direction is commit `5ca1315`; [transport.md](transport.md) has its experiments.
 
 ## What went wrong
 

@@ -22,7 +22,8 @@ GOOS='' GOARCH='' go build -trimpath -o "$staging_directory/host-wqkv" ./cmd/wqk
 for shell in bash zsh fish; do
   "$staging_directory/host-wqkv" completion $shell >"$root/completions/wqkv.$shell"
 done
-git ls-files -z LICENSE README.md CHANGELOG.md docs deploy 'api/*.proto' | xargs -0 cp --parents -t "$root"
+# The examples and the Go client build from the source, and the docs link to it.
+git ls-files -z -- . ':!.*' | xargs -0 cp --parents -t "$root"
 
 # The binary contains these modules, and their licences require a copy.
 go list -deps -f '{{with .Module}}{{if not .Main}}{{.Path}} {{.Dir}}{{end}}{{end}}' ./cmd/wqkv | sort -u |
