@@ -34,7 +34,7 @@ func (e *Engine) planShards() {
 		switch action := e.planner.Plan(view); action.Kind {
 		case planner.Reweight:
 			_, _ = hosted.Reweight(action.Table, action.Reason, false)
-		case planner.Transfer:
+		case planner.Handover:
 			_ = hosted.HandOverTo(action.Target)
 		}
 	}

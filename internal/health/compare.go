@@ -60,20 +60,25 @@ func (m *Monitor) findNearest(node *nodeState) time.Duration {
 	return nearest
 }
 
-// compareNetworks suspects each node whose fastest link is slow against the reference.
+// compareNetworks suspects each node whose fastest link is slow against the reference, or
+// that belongs to a minority which is slow to all other nodes.
 func (m *Monitor) compareNetworks(now time.Duration) {
-	m.nearestScratch = m.nearestScratch[:0]
+	m.nearestScratch, m.majorityScratch = m.nearestScratch[:0], m.majorityScratch[:0]
 	for _, node := range m.nodes {
-		m.nearestScratch = append(m.nearestScratch, m.findNearest(node))
+		m.nearestScratch, m.majorityScratch = append(m.nearestScratch, m.findNearest(node)), append(m.majorityScratch, m.findMajorityRoundTrip(node))
 	}
-	reference := m.findReferenceRoundTrip(m.nearestScratch)
+	nearestReference, majorityReference := m.findReferenceRoundTrip(m.nearestScratch), m.findReferenceMajorityRoundTrip()
 	for index, node := range m.nodes {
-		nearest, confirmAfter := m.nearestScratch[index], confirmDuration
+		latency, reference := m.nearestScratch[index], nearestReference
+		if majority := m.majorityScratch[index]; majority-slowFactor*majorityReference > latency-slowFactor*reference && !m.isInDistantZone(node, majority) {
+			latency, reference = majority, majorityReference
+		}
+		confirmAfter := confirmDuration
 		if node == m.self {
 			// If all nodes are delayed, the reports that show it arrive one delay after our own samples.
-			confirmAfter += min(nearest, time.Second)
+			confirmAfter += min(latency, time.Second)
 		}
-		node.network.compareLatency(nearest, reference, m.config.SlowMargin+m.schedulingNoise, confirmAfter, now)
+		node.network.compareLatency(latency, reference, m.config.SlowMargin+m.schedulingNoise, confirmAfter, now)
 	}
 }
 

@@ -8,6 +8,9 @@ const (
 	causeDiskFailure = "disk failure"
 	causeSlowNetwork = "slow network"
 	causeSlowDisk    = "slow disk"
+	causeStalls      = "repeated stalls"
+	causeLateFlushes = "late flushes"
+	causeLateFrames  = "late or lost packets"
 	causeLimit       = "memory or disk limit"
 )
 
@@ -28,12 +31,21 @@ func (m *Monitor) Evaluate(now time.Duration) (changed bool) {
 		m.compareDisks(now)
 		m.disk.probeInterval = m.chooseProbeInterval()
 	}
+	if now >= m.intervalEnd {
+		m.intervalEnd = now + tailInterval
+		m.closeInterval()
+		m.judgeOwnTail()
+		m.updateTailLatencies()
+	}
 	downCount := 0
+	m.hasReachablePeer = false
 	for _, node := range m.nodes {
 		state, cause := m.classifyNode(node, now)
 		changed = m.applyState(node, state, cause, now) || changed
 		if state == Down {
 			downCount++
+		} else if node != m.self {
+			m.hasReachablePeer = true
 		}
 	}
 	if isolated := 2*downCount > len(m.nodes); isolated != m.isolated || isolated && changed {

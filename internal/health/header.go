@@ -13,12 +13,14 @@ import (
 //	flags, timestamp, flush minimum, flush latest
 //	flagEcho:   the last timestamp received from the addressee, time since its arrival
 //	flagReport: count, then (node ID, round trip) for each reachable peer
+//	flagExtension: see extension.go
 const (
 	flagEcho = 1 << iota
 	flagReport
 	flagDiskFailed
 	flagRecentFlush
 	flagDeclinesPromotion
+	flagExtension
 )
 
 const (
@@ -45,7 +47,8 @@ type linkState struct {
 	window          minimumWindow
 	latest, average time.Duration
 	// lowest is the lowest round trip since the peer was added.
-	lowest time.Duration
+	lowest   time.Duration
+	lateness linkLateness
 
 	// unansweredCount counts frames sent since the last one received.
 	unansweredCount int
@@ -66,7 +69,8 @@ func (m *Monitor) AppendHeader(dst []byte, to quorum.NodeID, now time.Duration) 
 	flags := selectFlag(flagDiskFailed, disk.failed) | selectFlag(flagRecentFlush, disk.recent) |
 		selectFlag(flagDeclinesPromotion, !m.self.verdict.IsPromotable())
 	if peer != nil {
-		flags |= selectFlag(flagEcho, peer.link.hasStamp) | selectFlag(flagReport, now >= peer.link.reportDueAt)
+		flags |= selectFlag(flagEcho, peer.link.hasStamp) | selectFlag(flagReport, now >= peer.link.reportDueAt) |
+			selectFlag(flagExtension, m.self.hasExtension)
 		if peer.link.unansweredCount++; peer.link.unansweredCount == overdueFrameCount {
 			peer.link.awaitedSince = now
 		}
@@ -79,6 +83,9 @@ func (m *Monitor) AppendHeader(dst []byte, to quorum.NodeID, now time.Duration) 
 	if flags&flagReport != 0 {
 		peer.link.reportDueAt = now + reportInterval
 		dst = m.appendReport(dst)
+	}
+	if flags&flagExtension != 0 {
+		dst = m.appendExtension(dst, peer, flags&flagReport != 0)
 	}
 	return dst
 }
@@ -119,6 +126,10 @@ func (m *Monitor) ReadHeader(from quorum.NodeID, reader *codec.Reader, now time.
 			reader.Uvarint()
 		}
 	}
+	var received extension
+	if flags&flagExtension != 0 {
+		received.decode(reader, flags&flagReport != 0)
+	}
 	peer := m.findPeer(from)
 	if peer == nil || reader.Err() != nil {
 		return
@@ -129,9 +140,16 @@ func (m *Monitor) ReadHeader(from quorum.NodeID, reader *codec.Reader, now time.
 		now-link.stampAt < m.config.DownTimeout {
 		return
 	}
+	m.recordFrameLateness(&link.lateness, stamp, now)
 	link.stamp, link.stampAt, link.hasStamp = stamp, now, true
 	link.heardAt, link.unansweredCount = now, 0
 	peer.disk, peer.declinesPromotion = disk, flags&flagDeclinesPromotion != 0
+	if disk.recent {
+		peer.slowestFlush = max(peer.slowestFlush, disk.latest)
+	}
+	if flags&flagExtension != 0 {
+		peer.acceptExtension(&received, flags&flagReport != 0)
+	}
 	if sentAt := time.Duration(echo - m.config.BootID); flags&flagEcho != 0 && sentAt >= m.startedAt && sentAt <= now {
 		link.recordEcho(now-sentAt, echoDelay, now)
 	}

@@ -3,7 +3,8 @@
 //
 // Down is a local observation: frames do not flow in one direction. Slow is a
 // comparison with the other nodes, computed from latencies that all of them
-// report, so a slow link or a uniformly slow cell makes no node Slow.
+// report, so a slow link or a uniformly slow cell makes no node Slow. A constant
+// delay shows in minimum latencies (compare.go), and an intermittent one in the tail (tail.go).
 package health
 
 import (
@@ -29,6 +30,17 @@ type nodeState struct {
 	declinesPromotion bool
 	isLimited         bool
 	affinity          int
+	// zone is empty if unknown.
+	zone string
+
+	// hasExtension is true once the node reports tailFault and extensionReport.
+	hasExtension bool
+	tailFault    tailFault
+	extensionReport
+	// slowestFlush is the highest flush latency that a peer reported in this interval.
+	slowestFlush                time.Duration
+	jitterSamples, flushSamples intervalSamples
+	jitterTail, flushTail       time.Duration
 
 	network, flush suspicion
 	stalled        bool
@@ -44,21 +56,25 @@ type Monitor struct {
 	nodes []*nodeState
 	byID  map[quorum.NodeID]*nodeState
 	disk  diskState
+	loop  loopLateness
+	tail  tailState
 
-	startedAt, evaluatedAt, comparedAt time.Duration
+	startedAt, evaluatedAt, comparedAt, intervalEnd time.Duration
 	// pauseDuration is the length of the local pause that ended at resumedAt.
 	pauseDuration, resumedAt time.Duration
 	// schedulingNoise is the longest recent local pause, which ended at noiseAt. It widens every margin for Slow.
 	schedulingNoise, noiseAt time.Duration
 	// isolated is true while most peers are Down.
-	isolated       bool
-	unsettledUntil time.Duration
-	generation     uint64
-	faultCounts    map[faultKind]uint64
+	isolated         bool
+	hasReachablePeer bool
+	unsettledUntil   time.Duration
+	generation       uint64
+	faultCounts      map[faultKind]uint64
 
-	latencyScratch []time.Duration
-	nearestScratch []time.Duration
-	rankScratch    []rankedPeer
+	latencyScratch  []time.Duration
+	nearestScratch  []time.Duration
+	majorityScratch []time.Duration
+	rankScratch     []rankedPeer
 }
 
 // NewMonitor returns a monitor with no peers.
@@ -108,13 +124,14 @@ func (m *Monitor) NotePeerRestart(node quorum.NodeID, now time.Duration) {
 	if peer := m.findPeer(node); peer != nil {
 		peer.link.hasStamp, peer.link.reportDueAt = false, now
 		peer.disk, peer.declinesPromotion, peer.nearestForeign = diskReport{}, false, 0
+		peer.hasExtension, peer.tailFault, peer.extensionReport = false, tailFault{}, extensionReport{}
 		clear(peer.links)
 	}
 }
 
 // SetResigning puts this node on probation, here and at its peers, while it shuts down or
 // is at a resource limit, so that no planner gives it leadership or replicas.
-func (m *Monitor) SetResigning(resigning bool) { m.self.declinesPromotion = resigning }
+func (m *Monitor) SetResigning(declines bool) { m.self.declinesPromotion = declines }
 
 // SetLimited records a node's own report of whether it is at its memory or disk limit.
 func (m *Monitor) SetLimited(node quorum.NodeID, isLimited bool) {
@@ -153,6 +170,19 @@ func (m *Monitor) AppendNodes(dst []quorum.NodeID) []quorum.NodeID {
 // IsUnsettled reports that contact with most peers was just lost or regained.
 // Verdicts then change one peer at a time, and no decision should depend on their order.
 func (m *Monitor) IsUnsettled() bool { return m.evaluatedAt < m.unsettledUntil }
+
+// OwnCondition is a node's verdict on itself.
+type OwnCondition struct {
+	// IsSlow includes a tail fault. It is relative to the peers, so it is never true on all nodes.
+	IsSlow bool
+	// IsIsolated is true while every peer is Down. A delay of this node's frames shows so before it shows as IsSlow.
+	IsIsolated bool
+}
+
+// GetOwnCondition returns the result of the last Evaluate for this node.
+func (m *Monitor) GetOwnCondition() OwnCondition {
+	return OwnCondition{IsSlow: m.self.verdict.State == Slow, IsIsolated: !m.hasReachablePeer}
+}
 
 // IsLost reports that node is Down and that a bad link does not explain it:
 // its disk has failed, or no reachable peer reaches it.

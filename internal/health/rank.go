@@ -62,7 +62,8 @@ func (m *Monitor) RankPeers(forWrites bool, dst []quorum.NodeID) []quorum.NodeID
 // predictLatency adds maxLatency for each State beyond Healthy, so that State decides first.
 func (m *Monitor) predictLatency(node *nodeState, forWrites bool) time.Duration {
 	link, now := &node.link, m.evaluatedAt
-	latency := link.average
+	// A request that meets a stall waits for half of it on average.
+	latency := link.average + node.typicalStall/2
 	if wait := now - link.awaitedSince; link.unansweredCount >= overdueFrameCount && wait > 2*latency+overdueTolerance {
 		latency += wait
 	}
@@ -76,7 +77,7 @@ func (m *Monitor) predictLatency(node *nodeState, forWrites bool) time.Duration 
 	if forWrites {
 		// One slow flush is noise unless it exceeds the tolerance.
 		latency += max(node.disk.minimum, node.disk.latest-overdueTolerance)
-	} else if node.verdict.Cause == causeSlowDisk {
+	} else if node.verdict.Cause == causeSlowDisk || node.verdict.Cause == causeLateFlushes {
 		state = Healthy // A read does not use the disk.
 	}
 	return min(latency, maxLatency-1) + time.Duration(state)*maxLatency

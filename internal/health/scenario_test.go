@@ -24,8 +24,12 @@ type recorder struct {
 
 func startCluster(t *testing.T) *recorder {
 	t.Parallel()
+	return startSeededCluster(t, 1)
+}
+
+func startSeededCluster(t *testing.T, seed uint64) *recorder {
 	ids := []quorum.NodeID{1, 2, 3, 4, 5, 6, 7}
-	r := &recorder{Cluster: healthtest.NewCluster(ids, 1), t: t, states: map[[2]quorum.NodeID][]health.State{}}
+	r := &recorder{Cluster: healthtest.NewCluster(ids, seed), t: t, states: map[[2]quorum.NodeID][]health.State{}}
 	r.ConnectNodes(ids...)
 	r.AfterEvaluate = func(observer *healthtest.Node) {
 		for _, id := range ids {
@@ -154,6 +158,7 @@ func TestNoNodeIsSlow(t *testing.T) {
 			r.LinkDelay = func(from, to quorum.NodeID) time.Duration { return 60 * ms * time.Duration(1/max(from+to-2, 1)) }
 		},
 		"three sites":            func(r *recorder) { r.LinkDelay = buildSiteDelays("aaabbcc") },
+		"one distant zone":       func(r *recorder) { r.separateLastTwoNodes("b", 12*ms) },
 		"site with one node":     func(r *recorder) { r.LinkDelay = buildSiteDelays("aaabbbc") },
 		"all networks delayed":   delayAll(50*ms, 0),
 		"all disks delayed":      delayAll(0, 50*ms),
@@ -260,13 +265,13 @@ func TestProbationDoublesOnRelapse(t *testing.T) {
 	}
 }
 
-func TestResigningNodeIsNotPromotable(t *testing.T) {
+func TestDecliningNodeIsNotPromotable(t *testing.T) {
 	r := startCluster(t)
-	for _, resigning := range []bool{true, false} {
-		r.Nodes[0].Monitor.SetResigning(resigning)
+	for _, declines := range []bool{true, false} {
+		r.Nodes[0].Monitor.SetResigning(declines)
 		r.AdvanceTime(100 * ms)
-		if verdict := r.getVerdict(2, 1); verdict.State != health.Healthy || verdict.Probation != resigning {
-			t.Errorf("resigning=%v: verdict %+v, expected Healthy with Probation=%v", resigning, verdict, resigning)
+		if verdict := r.getVerdict(2, 1); verdict.State != health.Healthy || verdict.Probation != declines {
+			t.Errorf("declines=%v: verdict %+v, expected Healthy with Probation=%v", declines, verdict, declines)
 		}
 	}
 }

@@ -61,6 +61,8 @@ const (
 	// confirmDuration exceeds reportInterval, so that a change that affects
 	// all nodes reaches the whole matrix before any verdict follows from it.
 	confirmDuration = 200 * time.Millisecond
+	// maxZoneRoundTrip is the longest round trip between two sites on Earth. A longer one is a fault.
+	maxZoneRoundTrip = 350 * time.Millisecond
 	// A local pause widens the margins for noiseRetention, by maxSchedulingNoise at most.
 	noiseRetention     = 2 * time.Second
 	maxSchedulingNoise = 150 * time.Millisecond
@@ -83,4 +85,19 @@ const (
 	overdueTolerance = 5 * time.Millisecond
 	// Latencies within a quarter plus equalLatencyMargin of each other are near-equal.
 	equalLatencyMargin = 2 * time.Millisecond
+)
+
+// The tail.
+const (
+	// tailInterval is long enough that one stall falls into one interval, and
+	// short enough that shortWindow intervals fit into the 5 s in which a fault must be found.
+	tailInterval = 250 * time.Millisecond
+	// firstLevelLateness makes the lowest level that counts 6 ms, which a stall of 10 ms reaches.
+	firstLevelLateness = 3 * time.Millisecond
+	// timerTolerance is the usual delay of a wake-up, which is no stall.
+	timerTolerance = 1500 * time.Microsecond
+	// The typical stall averages typicalStallIntervals intervals, each of which counts with
+	// maxTypicalStall at most, so that one long stall reorders no peers.
+	maxTypicalStall       = 20 * time.Millisecond
+	typicalStallIntervals = 8
 )

@@ -24,7 +24,7 @@ func (s State) String() string { return [...]string{"healthy", "slow", "down", "
 // Verdict is the judgement of one node.
 type Verdict struct {
 	State State
-	// Sustained is true once the node has not been Healthy for Config.SustainedAfter.
+	// Sustained is true once the node has not been Healthy for Config.SustainedAfter, or stays late without its leaders.
 	Sustained bool
 	// Probation is true for a node that is Healthy again but must not gain votes or leadership yet.
 	Probation bool
@@ -32,8 +32,13 @@ type Verdict struct {
 	Flapping bool
 	// Since is the monotonic time at which State began.
 	Since time.Duration
+	// FaultStart is the time at which the node ceased to be Healthy. A stalling node alternates between Slow and Down.
+	FaultStart time.Duration
 	// RoundTrip (from this node) and Flush are recent latencies; zero if unknown.
 	RoundTrip, Flush time.Duration
+	// RoundTripTail and FlushTail are about the 99.9th percentiles of those under load. They exclude this
+	// node's stalls, and what the node adds beyond twice the typical node's tail.
+	RoundTripTail, FlushTail time.Duration
 	// Cause explains a State other than Healthy.
 	Cause string
 }
@@ -96,6 +101,7 @@ type faultHistory struct {
 func (m *Monitor) applyState(node *nodeState, state State, cause string, now time.Duration) bool {
 	previous, history := node.verdict, &node.history
 	verdict := Verdict{State: state, Cause: cause, Since: previous.Since, RoundTrip: node.link.average, Flush: node.disk.latest}
+	verdict.RoundTripTail, verdict.FlushTail = node.link.window.getMinimum()+node.jitterTail, node.flushTail
 	if state != previous.State {
 		verdict.Since = now
 	}
@@ -108,6 +114,11 @@ func (m *Monitor) applyState(node *nodeState, state State, cause string, now tim
 		history.diskFault = history.diskFault || cause == causeSlowDisk
 		history.faultIgnored = state == Down && (history.faultIgnored || m.isolated || node.link.connectDeadline > 0)
 		verdict.Sustained = now-history.faultStart >= m.config.SustainedAfter
+		if node.tailFault.source != noTailSource && !previous.Sustained {
+			// The verdict outlasts the lateness by seconds, so its duration shows nothing.
+			verdict.Sustained = node.tailFault.isSustained || cause != tailCauses[node.tailFault.source] && now-verdict.Since >= m.config.SustainedAfter
+		}
+		verdict.FaultStart = history.faultStart
 		verdict.Flapping = history.sustained.faultCount >= flappingFaultCount &&
 			history.sustained.isRelapse(m.config.Probation, history.faultStart)
 	case previous.State == Healthy || history.faultIgnored:

@@ -141,7 +141,7 @@ func (s *simulation) planShard(shard *modelShard) {
 	if s.lastAction = s.Now; action.Reason == "" {
 		s.t.Errorf("shard %d: action %+v has no reason", shard.ID, action)
 	}
-	if action.Kind == Transfer {
+	if action.Kind == Handover {
 		shard.leader = action.Target
 		shard.handoverCount++
 		return

@@ -179,7 +179,7 @@ func (s *shardPlan) planHandover(cause trigger, reason string) Action {
 func (s *shardPlan) buildHandover(target *member, cause trigger, reason string) Action {
 	s.state.handoverAfter = s.now + handoverRetryInterval
 	s.scheduleRetry()
-	return Action{Kind: Transfer, Target: target.id, Reason: reason, trigger: cause}
+	return Action{Kind: Handover, Target: target.id, Reason: reason, trigger: cause}
 }
 
 // canLead reports that the state of m allows it to lead. A shard without capacity refuses new data under any leader.

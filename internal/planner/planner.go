@@ -45,8 +45,8 @@ const (
 	None ActionKind = iota
 	// Reweight proposes Action.Table.
 	Reweight
-	// Transfer hands leadership to Action.Target.
-	Transfer
+	// Handover hands leadership to Action.Target.
+	Handover
 )
 
 // Action is one step for a shard. If it fails, the planner repeats it after a delay.
@@ -88,7 +88,7 @@ type Planner struct {
 	now, pruneAt time.Duration
 	budget       budget
 	shards       map[quorum.ShardID]*shardState
-	actionCounts [Transfer + 1][triggerCount]uint64
+	actionCounts [Handover + 1][triggerCount]uint64
 
 	memberScratch []member
 	nodeScratch   []quorum.NodeID

@@ -40,6 +40,6 @@ func (s *shardPlan) findTrigger(table quorum.Table) trigger {
 func (p *Planner) ExportCounters(counters map[string]uint64) {
 	for index, name := range triggerNames {
 		counters["reweights_for_"+name] = p.actionCounts[Reweight][index]
-		counters["transfers_for_"+name] = p.actionCounts[Transfer][index]
+		counters["transfers_for_"+name] = p.actionCounts[Handover][index] // the released name
 	}
 }

@@ -24,10 +24,14 @@ const (
 type Node struct {
 	ID      quorum.NodeID
 	Monitor *health.Monitor
+	// Zone is read when links are made.
+	Zone string
 	// SendDelay and DiskDelay add to 1 ms for each frame and flush.
 	SendDelay, DiskDelay time.Duration
 	// A Paused node queues its incoming frames; a Dead one loses them.
 	Paused, Dead bool
+	// Stalls pauses the node at random times. LateFrames and LateFlushes delay a share of its frames and flushes.
+	Stalls, LateFrames, LateFlushes Disturbance
 	// FlushCount counts completed flushes, probes included.
 	FlushCount int
 
@@ -35,6 +39,15 @@ type Node struct {
 	inbox                   []frame
 	heartbeatAt, flushEndAt time.Duration
 	flushStartAt            time.Duration
+	stallEndAt, evaluateAt  time.Duration
+	blockedUntil            map[quorum.NodeID]time.Duration
+	isStalled               bool
+}
+
+// Disturbance affects Percent of the time or of the events, for half to one and a half times Duration each.
+type Disturbance struct {
+	Percent  float64
+	Duration time.Duration
 }
 
 type frame struct {
@@ -50,6 +63,8 @@ type Cluster struct {
 	LinkDelay func(from, to quorum.NodeID) time.Duration
 	// NoisePercent of all frames and flushes take 5 to 50 ms longer, which also reorders frames.
 	NoisePercent int
+	// FrameInterval is the time between two frames on a link.
+	FrameInterval time.Duration
 	// FlushInterval is the idle time between flushes; with zero, nodes flush only probes.
 	FlushInterval time.Duration
 	// AfterEvaluate, if set, is called after each Evaluate.
@@ -63,7 +78,7 @@ type Cluster struct {
 
 // NewCluster returns nodes with no links.
 func NewCluster(ids []quorum.NodeID, seed uint64) *Cluster {
-	c := &Cluster{FlushInterval: 10 * time.Millisecond, random: rand.New(rand.NewPCG(seed, 0))}
+	c := &Cluster{FrameInterval: health.DefaultConfig().HeartbeatInterval, FlushInterval: 10 * time.Millisecond, random: rand.New(rand.NewPCG(seed, 0))}
 	for _, id := range ids {
 		c.AddNode(id)
 	}
@@ -72,7 +87,7 @@ func NewCluster(ids []quorum.NodeID, seed uint64) *Cluster {
 
 // AddNode starts a node with no links.
 func (c *Cluster) AddNode(id quorum.NodeID) {
-	node := &Node{ID: id, heartbeatAt: c.Now + time.Duration(c.random.IntN(40))*tick}
+	node := &Node{ID: id, blockedUntil: map[quorum.NodeID]time.Duration{}, heartbeatAt: c.Now + time.Duration(c.random.IntN(40))*tick}
 	c.Nodes = append(c.Nodes, node)
 	c.RestartNode(node)
 }
@@ -82,6 +97,7 @@ func (c *Cluster) RestartNode(node *Node) {
 	config := health.DefaultConfig()
 	config.BootID = c.random.Uint64()
 	node.Monitor, node.Dead, node.flushEndAt = health.NewMonitor(node.ID, config, c.Now), false, 0
+	node.Monitor.SetExtendedHeaders(true)
 	for _, peer := range node.peers {
 		node.Monitor.AddPeer(peer.ID, c.Now)
 		peer.Monitor.NotePeerRestart(node.ID, c.Now)
@@ -102,6 +118,7 @@ func (c *Cluster) ConnectNodes(ids ...quorum.NodeID) {
 				node.peers = append(node.peers, peer)
 				node.Monitor.AddPeer(peerID, c.Now)
 			}
+			node.Monitor.SetZone(peerID, c.FindNode(peerID).Zone)
 		}
 	}
 }
@@ -118,23 +135,45 @@ func (c *Cluster) AdvanceTime(duration time.Duration) {
 		}
 		*arrivals = (*arrivals)[:0]
 		for _, node := range c.Nodes {
-			if !node.Dead && !node.Paused {
+			c.drawStall(node)
+			if node.IsRunning() {
 				c.stepNode(node)
 			}
 		}
 	}
 }
 
+// drawStall starts a stall with the probability that gives Stalls.Percent of the time.
+func (c *Cluster) drawStall(node *Node) {
+	if stalls := node.Stalls; stalls.Percent > 0 && c.Now >= node.stallEndAt {
+		stalls.Percent *= 100 / (100 - stalls.Percent) / float64(stalls.Duration/tick)
+		node.stallEndAt = c.Now + c.drawDelay(stalls)
+	}
+	node.isStalled = c.Now < node.stallEndAt
+}
+
+// IsRunning reports that the node is not dead, paused or in a stall.
+func (n *Node) IsRunning() bool { return !n.Dead && !n.Paused && !n.isStalled }
+
+func (c *Cluster) drawDelay(disturbance Disturbance) time.Duration {
+	if disturbance.Percent == 0 || 100*c.random.Float64() >= disturbance.Percent {
+		return 0
+	}
+	return (disturbance.Duration/2 + time.Duration(c.random.Int64N(int64(disturbance.Duration)))).Round(tick)
+}
+
 // stepNode evaluates before it reads frames, which is the worse order after a pause.
 func (c *Cluster) stepNode(node *Node) {
-	if c.Now%evaluateInterval == tick {
+	node.Monitor.NoteIteration(c.Now, node.evaluateAt)
+	if c.Now >= node.evaluateAt {
+		node.evaluateAt = c.Now + evaluateInterval
 		node.Monitor.Evaluate(c.Now)
 		if c.AfterEvaluate != nil {
 			c.AfterEvaluate(node)
 		}
 	}
 	if c.Now >= node.heartbeatAt {
-		node.heartbeatAt = c.Now + health.DefaultConfig().HeartbeatInterval
+		node.heartbeatAt = c.Now + c.FrameInterval
 		for _, peer := range node.peers {
 			c.sendHeartbeat(node, peer)
 		}
@@ -158,7 +197,9 @@ func (c *Cluster) sendHeartbeat(from, to *Node) {
 		linkDelay = c.LinkDelay(from.ID, to.ID)
 	}
 	if linkDelay != Unreachable {
-		arrival := (c.Now + min(tick+from.SendDelay+linkDelay+c.drawNoise(), maxDelay)) % maxDelay / tick
+		// As on TCP, a late frame delays those behind it.
+		from.blockedUntil[to.ID] = max(from.blockedUntil[to.ID], c.Now+c.drawDelay(from.LateFrames))
+		arrival := (c.Now + min(tick+from.SendDelay+linkDelay+c.drawNoise()+from.blockedUntil[to.ID]-c.Now, maxDelay)) % maxDelay / tick
 		c.inFlight[arrival] = append(c.inFlight[arrival], frame{from, to, header})
 	}
 }
@@ -167,7 +208,7 @@ func (c *Cluster) stepDisk(node *Node) {
 	switch {
 	case node.flushEndAt == 0:
 		if c.FlushInterval > 0 && c.Now >= node.flushStartAt || node.Monitor.NeedsFlushProbe(c.Now) {
-			node.flushEndAt = c.Now + tick + c.drawNoise()
+			node.flushEndAt = c.Now + tick + c.drawNoise() + c.drawDelay(node.LateFlushes)
 			node.Monitor.NoteFlushStart(c.Now)
 		}
 	case c.Now >= node.flushEndAt+node.DiskDelay:

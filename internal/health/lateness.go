@@ -1,0 +1,90 @@
+package health
+
+// Lateness is the time by which an event exceeds the recent minimum of its kind, so a constant
+// delay has none. This file measures the highest lateness in each tailInterval, from three sources:
+//   - An iteration of the event loop that starts after its deadline.
+//   - A flush.
+//   - A frame. Its arrival less its timestamp is the one-way delay plus the offset between two clocks,
+//     and the offset cancels against the minimum. A round trip cannot serve: a peer echoes only
+//     the newest timestamp, so the frames that waited during a stall yield no sample.
+//
+// Invariant: a frame that waited for a stall of its receiver is never reported to its sender as late.
+
+import "time"
+
+// linkLateness is the lateness of the frames between this node and one peer.
+type linkLateness struct {
+	// origin shifts the one-way delays in base to about maxLatency, which keeps them positive.
+	origin uint64
+	base   minimumWindow
+	// unreported is the highest inbound lateness since the last frame to the peer.
+	unreported time.Duration
+	// inbound and outbound are the highest values in this interval.
+	inbound, outbound time.Duration
+	history           lateHistory
+}
+
+// measureFrame returns the lateness of a frame with the sender's timestamp stamp.
+func (l *linkLateness) measureFrame(stamp uint64, now time.Duration) time.Duration {
+	delay, base := time.Duration(uint64(now)-stamp-l.origin), l.base.getMinimum()
+	if base == 0 || delay <= 0 || (delay-base).Abs() > maxReordering { // the first frame of a boot
+		l.origin, l.base = uint64(now)-stamp-uint64(maxLatency), minimumWindow{}
+		delay, base = maxLatency, maxLatency
+	}
+	l.base.addSample(delay, now)
+	return max(delay-base, 0)
+}
+
+// loopLateness is the lateness of this node's event loop.
+type loopLateness struct {
+	iterationAt time.Duration
+	// The last stall lay between the iterations at stallStart and stallEnd.
+	stallStart, stallEnd time.Duration
+	// stall is the highest value in this interval, and zero if the last stall belongs to an earlier one.
+	stall time.Duration
+}
+
+// NoteIteration records that the event loop started an iteration at now, and was due by deadline.
+func (m *Monitor) NoteIteration(now, deadline time.Duration) {
+	loop := &m.loop
+	if now-deadline > timerTolerance && loop.iterationAt > 0 {
+		loop.stallStart, loop.stallEnd, loop.stall = loop.iterationAt, now, max(loop.stall, now-deadline)
+	}
+	loop.iterationAt = now
+}
+
+// recordFrameLateness splits a frame's lateness between this node's stall and the link. The frame also
+// dates the start of that stall, which a deadline up to 20 ms ahead does not.
+func (m *Monitor) recordFrameLateness(link *linkLateness, stamp uint64, now time.Duration) {
+	lateness := link.measureFrame(stamp, now)
+	stall := max(m.loop.stallEnd-max(now-lateness, m.loop.stallStart), 0)
+	if m.loop.stall > 0 {
+		m.loop.stall = max(m.loop.stall, stall)
+	}
+	link.inbound, link.unreported = max(link.inbound, lateness-stall), max(link.unreported, lateness-stall)
+}
+
+// closeInterval moves the measurements of one tailInterval into the histories.
+func (m *Monitor) closeInterval() {
+	isBusy := m.self.load.BusyPercent >= busyPercent && m.self.load.WorkRate > 0
+	m.tail.busyIntervals = m.tail.busyIntervals<<1 | uint64(selectFlag(1, isBusy))
+	m.tail.stalls.addInterval(m.loop.stall)
+	m.tail.flushes.addInterval(m.disk.lateness)
+	m.self.typicalStall += (min(m.loop.stall, maxTypicalStall) - m.self.typicalStall) / typicalStallIntervals
+	m.self.flushSamples.addSample(m.disk.slowest)
+	m.loop.stall, m.disk.lateness, m.disk.slowest = 0, 0, 0
+	for _, node := range m.nodes {
+		if link := &node.link.lateness; node != m.self {
+			link.history.addInterval(max(link.inbound, link.outbound))
+			node.jitterSamples.addSample(link.inbound + link.outbound)
+			node.flushSamples.addSample(node.slowestFlush)
+			link.inbound, link.outbound, node.slowestFlush = 0, 0, 0
+		}
+	}
+}
+
+func (h *lateHistory) addInterval(lateness time.Duration) {
+	for level := range h {
+		h[level] = h[level]<<1 | uint64(selectFlag(1, lateness >= firstLevelLateness<<level))
+	}
+}
