@@ -7,27 +7,32 @@ import "bunting.example/wqkv/internal/quorum"
 // Kind classifies an event.
 type Kind uint8
 
-// The kinds of event. Each comment defines Event.Node and Event.Detail.
+// The kinds of event.
 const (
-	// HealthChanged: Node has a new state; Detail is the state and its cause.
-	HealthChanged Kind = iota
-	// LeaderElected: this node leads the shard in place of Node; Detail is the cause.
+	// NodeFaulty: this node finds Event.Node slow, down or limited.
+	NodeFaulty Kind = iota
+	// NodeHealthy: this node finds Event.Node healthy again.
+	NodeHealthy
+	// LeaderElected: this node has won an election.
 	LeaderElected
-	// HandoverStarted: this node hands over the leadership because of Node; Detail is the reason.
+	// HandoverStarted: the planner has started to hand over a leadership of this node.
 	HandoverStarted
-	// VotesChanged: this node, the leader, changes the vote table because of Node; Detail is the reason.
+	// VotesChanged: this node, as leader, has proposed other votes for the same members.
 	VotesChanged
-	// PlanRefused: the replica refused an action of the planner; Detail is the error.
+	// MembersChanged: this node, as leader, has proposed that a replica joins or leaves.
+	MembersChanged
+	// PlanRefused: the replica refused an action of the planner.
 	PlanRefused
-	// DiskRollback: the disk of Node is older than a flush that it completed; Detail is the evidence.
+	// DiskRollback: this node's disk is older than a flush that it completed.
 	DiskRollback
-	// ReplicaStopped: the replica on Node no longer takes part in its shard; Detail is the reason.
+	// ReplicaStopped: a replica of this node no longer takes part in its shard.
 	ReplicaStopped
 	kindCount
 )
 
 var kindNames = [kindCount]string{
-	"health_changed", "leader_elected", "handover_started", "votes_changed", "plan_refused", "disk_rollback", "replica_stopped",
+	"node_faulty", "node_healthy", "leader_elected", "handover_started", "votes_changed", "members_changed",
+	"plan_refused", "disk_rollback", "replica_stopped",
 }
 
 func (k Kind) String() string { return kindNames[k] }
@@ -36,7 +41,8 @@ func (k Kind) String() string { return kindNames[k] }
 type Event struct {
 	Kind Kind
 	// Node is the subject or the cause, and zero if there is none.
-	Node   quorum.NodeID
+	Node quorum.NodeID
+	// Detail states the cause.
 	Detail string
 }
 

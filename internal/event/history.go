@@ -80,16 +80,16 @@ func (h *History) appendRecord(event Event, closesAt time.Duration) *record {
 	return &records[len(records)-1]
 }
 
-// List returns a copy of the history, oldest first. It includes the summaries that are still open.
-func (h *History) List() []Summary {
-	return h.copySummaries(func(*record) bool { return true })
+// List returns a copy of the newest limitPerKind summaries of each kind, open ones included, oldest first.
+func (h *History) List(limitPerKind int) []Summary {
+	return h.copySummaries(limitPerKind, func(*record) bool { return true })
 }
 
 // TakeClosed returns, oldest first and once, the summaries whose window has ended, or all that remain if isFinal.
 // droppedCount is the number of events that were evicted untaken since the last call.
 func (h *History) TakeClosed(isFinal bool) (summaries []Summary, droppedCount int) {
 	droppedCount, h.droppedCount = h.droppedCount, 0
-	return h.copySummaries(func(candidate *record) bool {
+	return h.copySummaries(maxSummariesPerKind, func(candidate *record) bool {
 		if candidate.isTaken || h.now < candidate.closesAt && !isFinal {
 			return false
 		}
@@ -98,10 +98,10 @@ func (h *History) TakeClosed(isFinal bool) (summaries []Summary, droppedCount in
 	}), droppedCount
 }
 
-func (h *History) copySummaries(selectRecord func(*record) bool) []Summary {
+func (h *History) copySummaries(limitPerKind int, selectRecord func(*record) bool) []Summary {
 	var selected []*record
 	for _, records := range h.records {
-		for index := range records {
+		for index := max(len(records)-limitPerKind, 0); index < len(records); index++ {
 			if selectRecord(&records[index]) {
 				selected = append(selected, &records[index])
 			}

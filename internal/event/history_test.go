@@ -16,8 +16,8 @@ func TestEqualShardEventsOfOneWindowAreSummarized(t *testing.T) {
 		history.RecordShardEvent(shard, slow)
 	}
 	history.RecordShardEvent(7, down)
-	if open, _ := history.TakeClosed(false); len(open) > 0 || len(history.List()) != 2 {
-		t.Fatalf("took %v and listed %v, expected two open summaries", open, history.List())
+	if open, _ := history.TakeClosed(false); len(open) > 0 || len(history.List(maxSummariesPerKind)) != 2 {
+		t.Fatalf("took %v and listed %v, expected two open summaries", open, history.List(maxSummariesPerKind))
 	}
 
 	history.SetTime(Window, 3000)
@@ -34,7 +34,7 @@ func TestEqualShardEventsOfOneWindowAreSummarized(t *testing.T) {
 
 func TestNodeEventsKeepTheirOrderWhenTheClockStepsBack(t *testing.T) {
 	var history History
-	expected := []Event{{HealthChanged, 3, "down"}, {DiskRollback, 1, "evidence"}, {HealthChanged, 3, "healthy"}, {HealthChanged, 3, "down"}}
+	expected := []Event{{NodeFaulty, 3, "down"}, {DiskRollback, 1, "evidence"}, {NodeHealthy, 3, "healthy"}, {NodeFaulty, 3, "down"}}
 	for index, event := range expected {
 		history.SetTime(time.Duration(index), int64(-index))
 		history.RecordNodeEvent(event)
@@ -53,7 +53,7 @@ func TestOneKindCannotEvictAnother(t *testing.T) {
 	var history History
 	history.RecordNodeEvent(Event{Kind: DiskRollback})
 	for range maxSummariesPerKind + 100 {
-		history.RecordNodeEvent(Event{Kind: HealthChanged})
+		history.RecordNodeEvent(Event{Kind: NodeFaulty})
 	}
 	summaries, droppedCount := history.TakeClosed(false)
 	if len(summaries) != 1+maxSummariesPerKind || summaries[0].Kind != DiskRollback || droppedCount != 100 {
