@@ -59,7 +59,7 @@ func newRootCommand() *cobra.Command {
 	}
 	root.PersistentFlags().Bool("json", false, "print JSON")
 	addCommandGroup(root, "Data", newGetCommand(), newPutCommand(), newAddCommand(), newDeleteCommand(), newScanCommand(), newRequestIDCommand())
-	addCommandGroup(root, "Cluster", newDevCommand(), newServerCommand(), newInitCommand(), newCertsCommand(),
+	addCommandGroup(root, "Cluster", newDevCommand(), newServerCommand(), newProxyCommand(), newInitCommand(), newCertsCommand(),
 		newStatusCommand(), newShardCommand(), newNodeCommand(), newRecoverCommand())
 	addCommandGroup(root, "Bulk data", newImportCommand(), newExportCommand(), newBackupCommand(), newRestoreCommand())
 	addCommandGroup(root, "Testing", newDemoCommand(), newBenchCommand(), newFaultCommand())

@@ -62,15 +62,15 @@ type connection struct {
 	streams      map[uint32]*stream
 	lastStreamID uint32
 	handlerCount int
-	drainTimer   *time.Timer // set once the first GOAWAY has been queued
-	isDraining   bool        // the final GOAWAY has been queued
-	wasIdle      bool        // endIfIdle has set the write deadline
-	isLingering  bool        // the drain is complete
+	drainBegan   chan struct{} // closed with the first GOAWAY
+	drainTimer   *time.Timer   // set once the first GOAWAY has been queued
+	isDraining   bool          // the final GOAWAY has been queued
+	wasIdle      bool          // endIfIdle has set the write deadline
+	isLingering  bool          // the drain is complete
 	isClosed     bool
 
-	account *bufferlimit.Account
-	// bufferedBytes is the sum of the streams' chargedBytes. outputBytes includes the write in progress.
-	bufferedBytes, outputBytes int
+	// streamMeter has the sum of the streams' chargedBytes. outputMeter includes the write in progress.
+	streamMeter, outputMeter bufferlimit.Meter
 	// writeAge counts the stall checks since the write in progress began.
 	writeAge int
 
@@ -95,8 +95,9 @@ func newConnection(server *Server, socket net.Conn, tlsState *tls.ConnectionStat
 	if buildContext := server.httpServer.ConnContext; buildContext != nil {
 		c.ctx = buildContext(c.ctx, socket)
 	}
-	c.account = server.options.SelectBudget(tlsState).NewAccount(c.abortLocking)
-	c.ctx = bufferlimit.WithAccount(c.ctx, c.account)
+	account := server.options.SelectBudget(tlsState).NewAccount(c.abortLocking)
+	c.streamMeter.Account, c.outputMeter.Account, c.drainBegan = account, account, make(chan struct{})
+	c.ctx = context.WithValue(bufferlimit.WithAccount(c.ctx, account), drainSignalKey{}, c.drainBegan)
 	c.hasOutput.L, c.hasCapacity.L = &c.mutex, &c.mutex
 	c.framer, c.headerEncoder = http2.NewFramer(outputWriter{c}, nil), hpack.NewEncoder(&c.headerBlock)
 	_ = socket.SetReadDeadline(time.Now().Add(server.httpServer.ReadHeaderTimeout)) // It fails only on a closed socket.
@@ -132,7 +133,7 @@ func (c *connection) serve(input io.Reader, preface string) {
 	c.mutex.Unlock()
 	close(ended)
 	workers.Wait()
-	c.account.Release(roundCharge(c.outputBytes))
+	c.outputMeter.Clear()
 	if socket, canHalfClose := c.socket.(interface{ CloseWrite() error }); isProtocolError && canHalfClose && socket.CloseWrite() == nil {
 		_, _ = io.Copy(io.Discard, input) // The peer's close or the deadline ends it.
 	}

@@ -5,6 +5,7 @@ package h2server
 // second follows when the peer has answered a PING, and so has seen the first.
 
 import (
+	"context"
 	"time"
 
 	"golang.org/x/net/http2"
@@ -18,6 +19,15 @@ const (
 
 var drainPingData = [8]byte{'d', 'r', 'a', 'i', 'n'}
 
+type drainSignalKey struct{}
+
+// GetDrainSignal returns a channel that is closed when the request's connection begins to drain.
+// The connection lasts until its requests end, so a handler of an unbounded stream must wait for it.
+func GetDrainSignal(ctx context.Context) <-chan struct{} {
+	signal, _ := ctx.Value(drainSignalKey{}).(chan struct{})
+	return signal
+}
+
 // beginDrain tells the peer to open no more streams. It takes the mutex.
 func (c *connection) beginDrain() {
 	c.mutex.Lock()
@@ -25,6 +35,7 @@ func (c *connection) beginDrain() {
 	if c.drainTimer != nil || c.isClosed {
 		return
 	}
+	close(c.drainBegan)
 	mustQueue(c.framer.WriteGoAway(maxStreamID, http2.ErrCodeNo, nil))
 	mustQueue(c.framer.WritePing(false, drainPingData))
 	c.drainTimer = time.AfterFunc(drainPingTimeout, func() {

@@ -69,7 +69,7 @@ func serveInput(t *testing.T, frames []byte) {
 	replies.Wait()
 	for deadline := time.Now().Add(time.Minute); ; time.Sleep(10 * time.Microsecond) {
 		c.mutex.Lock()
-		handlerCount, streamCount, bufferedBytes := c.handlerCount, len(c.streams), c.bufferedBytes
+		handlerCount, streamCount, bufferedBytes := c.handlerCount, len(c.streams), c.streamMeter.GetBytes()
 		c.mutex.Unlock()
 		if handlerCount == 0 && streamCount == 0 && bufferedBytes == 0 && budget.GetStats().UsedBytes == 0 {
 			break

@@ -3,35 +3,10 @@ package h2server
 import "golang.org/x/net/http2"
 
 const (
-	// chargeUnitBytes is the precision of a connection's account. Rounding down to it keeps the
-	// budget's mutex off the path of small calls; the remainder is part of a connection's fixed cost.
-	chargeUnitBytes = 16 << 10
 	// streamOverheadBytes is a stream and its map entry; handlerOverheadBytes adds a goroutine, a request and a response buffer.
 	streamOverheadBytes  = 512
 	handlerOverheadBytes = 12 << 10
 )
-
-func roundCharge(sizeBytes int) int { return sizeBytes &^ (chargeUnitBytes - 1) }
-
-// addBufferedBytes reports whether the account allows deltaBytes more. If not, it changes nothing.
-func (c *connection) addBufferedBytes(deltaBytes int) bool {
-	switch chargeBytes := roundCharge(c.bufferedBytes+deltaBytes) - roundCharge(c.bufferedBytes); {
-	case chargeBytes < 0:
-		c.account.Release(-chargeBytes)
-	case chargeBytes > 0 && !c.account.Reserve(chargeBytes):
-		return false
-	}
-	c.bufferedBytes += deltaBytes
-	return true
-}
-
-// addOutputBytes accounts for queued frames, which cannot be refused.
-func (c *connection) addOutputBytes(deltaBytes int) {
-	if chargeBytes := roundCharge(c.outputBytes+deltaBytes) - roundCharge(c.outputBytes); chargeBytes != 0 {
-		c.account.Charge(chargeBytes)
-	}
-	c.outputBytes += deltaBytes
-}
 
 // measureBytes returns the memory that the stream keeps for its peer. A unary call in progress keeps none:
 // its handler bounds those. An http.Handler accounts for what it reads and writes.
@@ -54,7 +29,7 @@ func (s *stream) measureBytes() int {
 func (s *stream) updateCharge() {
 	sizeBytes := s.measureBytes()
 	switch {
-	case s.connection.addBufferedBytes(sizeBytes - s.chargedBytes):
+	case s.connection.streamMeter.Reserve(sizeBytes - s.chargedBytes):
 		s.chargedBytes = sizeBytes
 	case s.isStarted:
 		s.reset()

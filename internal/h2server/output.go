@@ -9,6 +9,8 @@ import (
 
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
+
+	"bunting.example/wqkv/internal/bufferlimit"
 )
 
 const (
@@ -34,7 +36,7 @@ func (w outputWriter) Write(frame []byte) (int, error) {
 	if w.output.Len() == 0 {
 		w.hasOutput.Signal()
 	}
-	w.addOutputBytes(len(frame))
+	w.outputMeter.Add(len(frame))
 	return w.output.Write(frame)
 }
 
@@ -55,7 +57,7 @@ func (c *connection) writeOutput() {
 				return
 			}
 			c.lingerIfDrained()
-			if c.output.Cap() > chargeUnitBytes {
+			if c.output.Cap() > bufferlimit.UnitBytes {
 				outputBuffers.Put(c.output)
 				c.output = new(bytes.Buffer)
 			}
@@ -76,7 +78,7 @@ func (c *connection) writeOutput() {
 		outputBuffers.Put(batch)
 		c.mutex.Lock()
 		c.writeAge = 0
-		if c.addOutputBytes(-sizeBytes); err != nil {
+		if c.outputMeter.Add(-sizeBytes); err != nil {
 			c.abort()
 			return
 		}

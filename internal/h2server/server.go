@@ -84,6 +84,17 @@ func (s *Server) serveConnection(socket net.Conn, input io.Reader, preface strin
 	c.serve(input, preface)
 }
 
+// DrainConnections tells the peers of the connections whose context isSelected accepts to reconnect. No request fails.
+func (s *Server) DrainConnections(isSelected func(context.Context) bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for c := range s.connections {
+		if isSelected(c.ctx) {
+			c.beginDrain()
+		}
+	}
+}
+
 func (s *Server) stopConnections(stop func(*connection)) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

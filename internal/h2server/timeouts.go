@@ -45,7 +45,7 @@ func (c *connection) endIfIdle(previousStreamID uint32) uint32 {
 func (c *connection) endStalledTransmissions() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.outputBytes > 0 {
+	if c.outputMeter.GetBytes() > 0 {
 		if c.writeAge++; c.writeAge > stallCheckCount {
 			c.abort()
 		}

@@ -2,6 +2,7 @@ package h2server
 
 import (
 	"bytes"
+	"encoding/base64"
 	"encoding/binary"
 	"net/http"
 	"net/url"
@@ -10,7 +11,9 @@ import (
 	"time"
 
 	"golang.org/x/net/http2/hpack"
+	"google.golang.org/genproto/googleapis/rpc/status"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/anypb"
 )
 
 const (
@@ -148,11 +151,17 @@ func (call *Call) Reply(response proto.Message) {
 	s.updateCharge()
 }
 
-// Fail ends the call with a gRPC status code.
-func (call *Call) Fail(code uint32, message string) {
+// Fail ends the call with a gRPC status.
+func (call *Call) Fail(code uint32, message string, details ...*anypb.Any) {
 	fields := []hpack.HeaderField{
 		grpcHeaders[0], grpcHeaders[1],
 		{Name: "grpc-status", Value: strconv.Itoa(int(code))}, {Name: "grpc-message", Value: url.PathEscape(message)},
+	}
+	if len(details) > 0 {
+		// Marshal fails only for a message that is not UTF-8; the code and the message then stand alone.
+		if encoded, err := proto.Marshal(&status.Status{Code: int32(code), Message: message, Details: details}); err == nil {
+			fields = append(fields, hpack.HeaderField{Name: "grpc-status-details-bin", Value: base64.RawStdEncoding.EncodeToString(encoded)})
+		}
 	}
 	c := call.connection
 	c.mutex.Lock()

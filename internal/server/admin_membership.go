@@ -15,6 +15,7 @@ import (
 
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
 	"bunting.example/wqkv/internal/command"
+	"bunting.example/wqkv/internal/dataapi"
 	"bunting.example/wqkv/internal/placement"
 	"bunting.example/wqkv/internal/quorum"
 )
@@ -158,7 +159,7 @@ func (s *server) changeMap(ctx context.Context, change mapChange) (*placement.Ma
 				Kind: command.Put, Key: []byte(mapKey), Value: next.Encode(), RequestID: command.NewRequestID(), ExpectedVersion: keyVersion,
 			})
 			if err != nil {
-				return nil, annotateError(convertRouterError(err), "write the cluster map")
+				return nil, annotateError(dataapi.ConvertRouterError(err), "write the cluster map")
 			}
 			if result.Status == command.StatusRejected {
 				continue
@@ -177,7 +178,7 @@ func (s *server) readCommittedMap(ctx context.Context) (clusterMap *placement.Ma
 	}
 	result, err := s.node.Router().DoOnShard(ctx, quorum.SystemShard, &command.Command{Kind: command.Get, Key: []byte(mapKey)})
 	if err != nil {
-		return nil, 0, annotateError(convertRouterError(err), "read the cluster map")
+		return nil, 0, annotateError(dataapi.ConvertRouterError(err), "read the cluster map")
 	}
 	if result.Status == command.StatusNotFound {
 		return local, 0, nil

@@ -1,18 +1,13 @@
 package server
 
 import (
-	"bytes"
 	"context"
 	"errors"
-	"io"
-	"log"
-	"log/slog"
 	"net/http"
-	"time"
 
 	"connectrpc.com/connect"
-	"golang.org/x/time/rate"
 
+	"bunting.example/wqkv/internal/port"
 	"bunting.example/wqkv/internal/security"
 )
 
@@ -23,10 +18,10 @@ const (
 	pendingConnectionBytes = 100 << 10
 )
 
-// computeMaxPendingCount keeps the connections that have shown no role within 1/bufferShare of the memory limit.
+// computeMaxPendingCount keeps the connections that have shown no role within 1/port.BufferShare of the memory limit.
 func (s *server) computeMaxPendingCount() int {
 	memoryLimitBytes, _ := s.node.GetResourceLimits()
-	return max(min(s.config.MaxClientConnections, int(memoryLimitBytes/bufferShare/pendingConnectionBytes)), minPendingConnections)
+	return max(min(s.config.MaxClientConnections, int(memoryLimitBytes/port.BufferShare/pendingConnectionBytes)), minPendingConnections)
 }
 
 // trackConnections creates the connection table, and applies the deny list until ctx ends.
@@ -64,23 +59,4 @@ func (s *server) admitConnection(request *http.Request, name string, role securi
 	default:
 		return connect.NewError(connect.CodeResourceExhausted, err)
 	}
-}
-
-// handshakeLogLimiter passes one failed handshake per interval: any caller can cause them, as does a TCP health check.
-type handshakeLogLimiter struct {
-	output  io.Writer
-	limiter rate.Sometimes
-}
-
-func (l *handshakeLogLimiter) Write(line []byte) (int, error) {
-	if !bytes.Contains(line, []byte("TLS handshake error")) {
-		return l.output.Write(line)
-	}
-	l.limiter.Do(func() { _, _ = l.output.Write(line) }) // A failure to log has no remedy.
-	return len(line), nil
-}
-
-func newHTTPErrorLog(logger *slog.Logger) *log.Logger {
-	output := slog.NewLogLogger(logger.Handler(), slog.LevelWarn).Writer()
-	return log.New(&handshakeLogLimiter{output: output, limiter: rate.Sometimes{Interval: 10 * time.Second}}, "", 0)
 }

@@ -1,14 +1,11 @@
 package server
 
 import (
-	"bytes"
 	"crypto/tls"
 	"errors"
-	"log/slog"
 	"net/http"
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 
 	"connectrpc.com/connect"
@@ -110,16 +107,4 @@ func TestConnectionLimitSparesTheCluster(t *testing.T) {
 	session.Close()
 	waitUntil(t, "the session is released", func() bool { return sumMetric(t, nodes[:1], "wqkv_client_connections ") == 0 })
 	mustCall(t, refused.kv.Put, buildOverwrite("k", "v"))
-}
-
-func TestFailedHandshakesCannotFillTheLog(t *testing.T) {
-	var output bytes.Buffer
-	errorLog := newHTTPErrorLog(slog.New(slog.NewTextHandler(&output, nil)))
-	for range 3 {
-		errorLog.Print("http: TLS handshake error from 127.0.0.1:1: EOF")
-		errorLog.Print("http: Accept error")
-	}
-	if text := output.String(); strings.Count(text, "handshake") != 1 || strings.Count(text, "Accept") != 3 {
-		t.Errorf("expected 1 handshake error and 3 accept errors:\n%s", text)
-	}
 }

@@ -19,6 +19,7 @@ import (
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
 	"bunting.example/wqkv/api/wqkv/v1/wqkvv1connect"
 	"bunting.example/wqkv/internal/command"
+	"bunting.example/wqkv/internal/dataapi"
 )
 
 func expectMessage(t *testing.T, actual, expected proto.Message) {
@@ -84,9 +85,10 @@ func TestDataAPI(t *testing.T) {
 	})
 
 	t.Run("large batches", func(t *testing.T) {
+		const chunkKeys = 1000
 		mustCall(t, first.Put, buildOverwrite("large", strings.Repeat("v", command.MaxValueBytes)))
-		keys := append(slices.Repeat([]string{"missing"}, batchChunkKeys), "large")
-		if results := mustCall(t, first.BatchGet, &wqkvv1.BatchGetRequest{Keys: keys}).Results; len(results) != len(keys) || !results[batchChunkKeys].Found {
+		keys := append(slices.Repeat([]string{"missing"}, chunkKeys), "large")
+		if results := mustCall(t, first.BatchGet, &wqkvv1.BatchGetRequest{Keys: keys}).Results; len(results) != len(keys) || !results[chunkKeys].Found {
 			t.Errorf("BatchGet returned %d results, expected %d with the last one found", len(results), len(keys))
 		}
 		expectCallError(t, first.BatchGet, &wqkvv1.BatchGetRequest{Keys: slices.Repeat([]string{"large"}, 1025)}, connect.CodeInvalidArgument, "fewer keys")
@@ -125,7 +127,7 @@ func TestInvalidDataRequests(t *testing.T) {
 		{"Put", `{"key":"k","overwrite":true}`, "request_id"},
 		{"Put", `{"key":"k","overwrite":true,"request_id":"7c9e6679-7425-40de-944b-e07fc1f90ae7"}`, "version 7"},
 		{"Put", `{"key":"k","overwrite":true,"request_id":"` + id + `","value":"` + strings.Repeat("AAAA", 22000) + `"}`, "value has 66000 bytes"},
-		{"Put", `{"value":"` + strings.Repeat("A", maxDataRequestBytes) + `"}`, "the limit is"},
+		{"Put", `{"value":"` + strings.Repeat("A", dataapi.MaxRequestBytes) + `"}`, "the limit is"},
 		{"Delete", `{"key":"k","request_id":"` + id + `"}`, "exactly one"},
 		{"Add", `{"key":"k","delta":1,"maximum":5,"request_id":"` + id + `"}`, "maximum"},
 		{"Add", `{"key":"k","delta":"9223372036854775808","request_id":"` + id + `"}`, "delta"},
@@ -140,14 +142,14 @@ func TestInvalidDataRequests(t *testing.T) {
 		}
 	}
 
-	expectCallError(t, node.kv.Put, buildOverwrite("k", strings.Repeat("v", maxDataRequestBytes)), connect.CodeInvalidArgument, "the limit is")
+	expectCallError(t, node.kv.Put, buildOverwrite("k", strings.Repeat("v", dataapi.MaxRequestBytes)), connect.CodeInvalidArgument, "the limit is")
 	for _, protocol := range []connect.ClientOption{connect.WithGRPC(), connect.WithProtoJSON()} {
 		compressing := wqkvv1connect.NewKVClient(node.httpClient, node.url, protocol, connect.WithSendGzip())
-		expectCallError(t, compressing.Put, buildOverwrite("k", strings.Repeat("v", maxDataRequestBytes)), connect.CodeInvalidArgument, "the limit is")
+		expectCallError(t, compressing.Put, buildOverwrite("k", strings.Repeat("v", dataapi.MaxRequestBytes)), connect.CodeInvalidArgument, "the limit is")
 		expectCallError(t, compressing.Get, &wqkvv1.GetRequest{Key: strings.Repeat("k", 513)}, connect.CodeInvalidArgument, "key has 513 bytes")
 	}
 	// MultiReader hides the length, so the request declares none.
-	response, err := node.httpClient.Post(node.url+"/wqkv.v1.KV/Get", "application/json", io.MultiReader(strings.NewReader(strings.Repeat(" ", maxDataRequestBytes+1))))
+	response, err := node.httpClient.Post(node.url+"/wqkv.v1.KV/Get", "application/json", io.MultiReader(strings.NewReader(strings.Repeat(" ", dataapi.MaxRequestBytes+1))))
 	requireNoError(t, err)
 	response.Body.Close()
 	if response.StatusCode != http.StatusBadRequest {

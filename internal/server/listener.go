@@ -2,10 +2,10 @@ package server
 
 import (
 	"crypto/tls"
-	"fmt"
 	"net"
 
 	"bunting.example/wqkv/internal/poll"
+	"bunting.example/wqkv/internal/port"
 )
 
 // probeAddress resolves the listen address and checks that it is free, before the data directory
@@ -15,7 +15,7 @@ func (c *Config) probeAddress() (net.Addr, error) {
 	if c.Listener != nil {
 		return c.Listener.Addr(), nil
 	}
-	listener, err := listenTCP(c.ListenAddress)
+	listener, err := port.ListenTCP(c.ListenAddress)
 	if err != nil {
 		return nil, err
 	}
@@ -25,7 +25,7 @@ func (c *Config) probeAddress() (net.Addr, error) {
 // openListener returns the node's listener, with injected faults, the connection limit and TLS.
 func (s *server) openListener() (listener net.Listener, err error) {
 	if listener = s.config.Listener; listener == nil {
-		if listener, err = listenTCP(s.address.String()); err != nil {
+		if listener, err = port.ListenTCP(s.address.String()); err != nil {
 			return nil, err
 		}
 	}
@@ -34,17 +34,4 @@ func (s *server) openListener() (listener net.Listener, err error) {
 		listener = tls.NewListener(s.connections.WrapListener(listener, s.computeMaxPendingCount()), s.credential.BuildServerConfig())
 	}
 	return listener, nil
-}
-
-func listenTCP(address string) (net.Listener, error) {
-	listener, err := net.Listen("tcp", address)
-	if err != nil {
-		return nil, fmt.Errorf("cannot listen on %s: %w", address, err)
-	}
-	return listener, nil
-}
-
-func isLoopback(address net.Addr) bool {
-	tcpAddress, isTCP := address.(*net.TCPAddr)
-	return isTCP && tcpAddress.IP.IsLoopback()
 }

@@ -54,11 +54,11 @@ func TestRolesApplyToEveryInterface(t *testing.T) {
 
 	// Each path with the lowest role that may call it. The empty requests change nothing.
 	requiredRoles := map[security.Role][]string{
-		security.RoleNone: {"/healthz", "/readyz", "/grpc.health.v1.Health/Check"},
+		security.RoleNone: {"/healthz", "/startupz", "/readyz", "/grpc.health.v1.Health/Check"},
 		security.RoleMonitor: {
 			"/", metricsPath, "/wqkv.v1.Admin/GetClusterStatus", "/wqkv.v1.Admin/ShowShard", "/grpc.reflection.v1.ServerReflection/ServerReflectionInfo",
 		},
-		security.RoleRead:  {"/wqkv.v1.KV/Get", "/wqkv.v1.KV/BatchGet", "/wqkv.v1.KV/Scan", wire.MapPath, wire.SessionPath},
+		security.RoleRead:  {"/wqkv.v1.KV/Get", "/wqkv.v1.KV/BatchGet", "/wqkv.v1.KV/Scan", "/wqkv.v1.KVStream/Execute", wire.MapPath, wire.SessionPath},
 		security.RoleWrite: {"/wqkv.v1.KV/Put", "/wqkv.v1.KV/Delete", "/wqkv.v1.KV/Add"},
 		security.RoleAdmin: {
 			"/wqkv.v1.Admin/Init", "/wqkv.v1.Admin/Reweight", "/wqkv.v1.Admin/RemoveNode", "/wqkv.v1.Admin/SetFault",

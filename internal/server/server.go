@@ -3,26 +3,21 @@ package server
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
 	"net"
 	"net/http"
 	"sync/atomic"
-	"time"
 
+	"bunting.example/wqkv/api/wqkv/v1/wqkvv1connect"
+	"bunting.example/wqkv/internal/dataapi"
 	"bunting.example/wqkv/internal/fault"
-	"bunting.example/wqkv/internal/h2server"
 	"bunting.example/wqkv/internal/node"
 	"bunting.example/wqkv/internal/placement"
+	"bunting.example/wqkv/internal/port"
 	"bunting.example/wqkv/internal/security"
 	"bunting.example/wqkv/internal/transport"
-)
-
-const (
-	idleTimeout    = 5 * time.Minute
-	maxHeaderBytes = 32 << 10
 )
 
 // ErrInvalidConfig marks an error of Run that a restart with the same settings repeats.
@@ -36,7 +31,8 @@ type server struct {
 	// credential and connections are nil without TLS.
 	credential  *security.Credential
 	connections *security.ConnectionTable
-	stalls      *stallGuard
+	port        *port.Server
+	health      *port.Health
 	// address is config.ListenAddress, resolved.
 	address net.Addr
 	// adminClient carries Admin calls to other nodes.
@@ -45,7 +41,6 @@ type server struct {
 	faults *fault.Injector
 	// recovered is set once the replicas found at startup have caught up.
 	recovered atomic.Bool
-	stopping  atomic.Bool
 }
 
 // Run serves until ctx ends, then hands over leadership, drains requests and closes the node.
@@ -115,7 +110,7 @@ func (c *Config) validate(address net.Addr) error {
 		return fmt.Errorf("--max-client-connections is %d, expected a positive number", c.MaxClientConnections)
 	case c.DenyListFile != "" && !c.TLS.IsSet():
 		return errors.New("--tls-deny-list requires --tls-ca, --tls-cert and --tls-key")
-	case !isLoopback(address) && !c.TLS.IsSet() && !c.Insecure:
+	case !port.IsLoopback(address) && !c.TLS.IsSet() && !c.Insecure:
 		return fmt.Errorf("refusing to listen on %s without TLS: configure certificates, listen on loopback, or pass --insecure", address)
 	}
 	return placement.ValidateNodeName(c.Name)
@@ -128,42 +123,21 @@ func (s *server) serve(ctx context.Context) error {
 	}
 	defer listener.Close()
 	logger := s.config.Logger
-	memoryLimitBytes, _ := s.node.GetResourceLimits()
-	s.stalls = newStallGuard(cmp.Or(s.config.maxBufferBytes, computeBufferBytes(memoryLimitBytes)), s.config.stallTimeout, func(tlsState *tls.ConnectionState) bool {
-		_, role := security.Identify(tlsState)
-		return tlsState != nil && role == security.RoleNone
-	})
-	service := &dataService{s.node.Router(), s.config.RequestTimeout, &requestLimiter{limit: int64(s.config.Engine.MaxPendingRequests)}}
-	httpServer := &http.Server{
-		Handler:           s.stalls.wrapHandler(s.buildHandler(service)),
-		ReadHeaderTimeout: s.stalls.timeout,
-		ReadTimeout:       s.stalls.timeout,
-		IdleTimeout:       idleTimeout,
-		MaxHeaderBytes:    maxHeaderBytes,
-		ErrorLog:          newHTTPErrorLog(logger),
-	}
-	if s.connections != nil {
-		httpServer.ConnContext = security.BuildConnContext
-	}
-	combinedServer := h2server.Attach(httpServer, h2server.Options{SelectUnary: s.buildUnarySelector(service), SelectBudget: s.stalls.selectBudget, Logger: logger})
-	defer combinedServer.Close()
+	s.health = port.NewHealth(s.checkStartup, dataapi.ServiceNames, []string{wqkvv1connect.AdminName}, logger)
+	s.port = port.New(s.buildPortConfig())
+	defer s.port.Close()
 
 	logger.Info("listening", "address", listener.Addr().String(), "tls", s.config.TLS.IsSet(), "initialized", s.node.ClusterMap() != nil)
-	if !isLoopback(s.address) && !s.config.TLS.IsSet() {
+	if !port.IsLoopback(s.address) && !s.config.TLS.IsSet() {
 		logger.Warn("TLS is off: every caller that reaches this address has full access")
 	}
-	serveError := make(chan error, 1)
-	go func() { serveError <- httpServer.Serve(listener) }()
-	select {
-	case err := <-serveError:
+	if err := s.port.Serve(ctx, listener); err != nil {
 		return fmt.Errorf("serve %s: %w", listener.Addr(), err)
-	case <-ctx.Done():
 	}
 
 	logger.Info("shutting down")
-	s.stopping.Store(true)
 	s.runShutdownStep("leadership handover", s.node.HandOverLeadership)
-	s.runShutdownStep("request drain", combinedServer.Shutdown)
+	s.runShutdownStep("request drain", s.port.Shutdown)
 	return nil
 }
 

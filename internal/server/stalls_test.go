@@ -18,6 +18,8 @@ import (
 	"bunting.example/wqkv/internal/command"
 )
 
+const minBufferBytes = 16 << 20
+
 func dialRaw(t *testing.T, node *testNode) net.Conn {
 	socket, err := net.Dial("tcp", node.address)
 	requireNoError(t, err)

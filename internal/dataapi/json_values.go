@@ -1,4 +1,4 @@
-package server
+package dataapi
 
 import (
 	"encoding/base64"

@@ -1,4 +1,4 @@
-package server
+package dataapi
 
 import (
 	"encoding/json"
@@ -9,6 +9,7 @@ import (
 	"pgregory.net/rapid"
 
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
+	"bunting.example/wqkv/internal/port"
 )
 
 func TestReadResponsesMatchProtoJSON(t *testing.T) {
@@ -21,7 +22,7 @@ func TestReadResponsesMatchProtoJSON(t *testing.T) {
 			&wqkvv1.ScanResponse{Entries: []*wqkvv1.Entry{{Key: key, Value: value, Version: version}, {}}[:count], Cursor: key},
 		} {
 			actual, _ := appendReadResponse(nil, message)
-			expected, err := jsonOptions.Marshal(message)
+			expected, err := port.JSONOptions.Marshal(message)
 			var actualFields, expectedFields map[string]any
 			if err != nil || json.Unmarshal(actual, &actualFields) != nil || json.Unmarshal(expected, &expectedFields) != nil || !reflect.DeepEqual(actualFields, expectedFields) {
 				t.Fatalf("%T is encoded as %s, expected %s (error %v)", message, actual, expected, err)

@@ -1,59 +1,71 @@
-package server
+package port
 
 import (
 	"bufio"
 	"cmp"
 	"crypto/tls"
+	"errors"
 	"io"
 	"net"
 	"net/http"
 	"strings"
+	"sync"
 	"time"
 
 	"connectrpc.com/connect"
 
 	"bunting.example/wqkv/internal/bufferlimit"
-	"bunting.example/wqkv/internal/node"
 )
 
 const (
-	// defaultStallTimeout bounds the upload of a request, and each write of a response.
 	defaultStallTimeout = 30 * time.Second
 
-	// The buffers of identified callers may take 1/bufferShare of the memory limit, within these bounds.
-	bufferShare                    = 8
+	// BufferShare divides the memory limit into the buffers of callers with a role, within these bounds.
+	BufferShare                    = 8
 	minBufferBytes, maxBufferBytes = 16 << 20, 256 << 20
 	// anonymousBufferBytes is for callers without a role, who need only the health checks.
 	anonymousBufferBytes = 8 << 20
 
 	// unchargedBytes of a request or a write are part of a connection's fixed cost.
 	unchargedBytes = 4 << 10
-	// maxChargedWriteBytes covers the keys that a BatchGet echoes. Its values are in the responseBudget.
-	maxChargedWriteBytes = maxDataRequestBytes
+	// maxChargedWriteBytes covers the keys that a BatchGet echoes. Its values have a budget of their own.
+	maxChargedWriteBytes = 1 << 20
 )
+
+// ErrUploadRefused is the cause of a failed read of a request's body that the budget has no room for.
+var ErrUploadRefused = errors.New("overloaded: incomplete uploads have reached their memory limit")
 
 // stallGuard bounds the memory and the time that slow callers take. h2server does so for its own buffers.
 type stallGuard struct {
 	timeout time.Duration
 	// Separate budgets keep callers without a credential from evicting those with one.
 	identified, anonymous *bufferlimit.Budget
-	isAnonymous           func(*tls.ConnectionState) bool
+	unchargedPathPrefix   string
 }
 
-func computeBufferBytes(memoryLimitBytes int64) int {
-	return int(min(max(memoryLimitBytes/bufferShare, minBufferBytes), maxBufferBytes))
+// ComputeBufferBytes returns Config.BufferBytes for a process with memoryLimitBytes.
+func ComputeBufferBytes(memoryLimitBytes int64) int {
+	return int(min(max(memoryLimitBytes/BufferShare, minBufferBytes), maxBufferBytes))
 }
 
-// newStallGuard selects defaultStallTimeout for a zero timeout.
-func newStallGuard(limitBytes int, timeout time.Duration, isAnonymous func(*tls.ConnectionState) bool) *stallGuard {
+func newStallGuard(config *Config) *stallGuard {
 	return &stallGuard{
-		timeout: cmp.Or(timeout, defaultStallTimeout), isAnonymous: isAnonymous,
-		identified: bufferlimit.NewBudget(limitBytes), anonymous: bufferlimit.NewBudget(anonymousBufferBytes),
+		timeout: cmp.Or(config.StallTimeout, defaultStallTimeout), unchargedPathPrefix: config.UnchargedPathPrefix,
+		identified: bufferlimit.NewBudget(config.BufferBytes), anonymous: bufferlimit.NewBudget(anonymousBufferBytes),
+	}
+}
+
+// GetBufferStats returns the sum of both budgets.
+func (s *Server) GetBufferStats() bufferlimit.Stats {
+	first, second := s.stalls.identified.GetStats(), s.stalls.anonymous.GetStats()
+	return bufferlimit.Stats{
+		UsedBytes: first.UsedBytes + second.UsedBytes, RefusalCount: first.RefusalCount + second.RefusalCount,
+		EvictionCount: first.EvictionCount + second.EvictionCount,
 	}
 }
 
 func (g *stallGuard) selectBudget(tlsState *tls.ConnectionState) *bufferlimit.Budget {
-	if g.isAnonymous(tlsState) {
+	if isAnonymous(tlsState) {
 		return g.anonymous
 	}
 	return g.identified
@@ -70,9 +82,10 @@ func (g *stallGuard) wrapHandler(next http.Handler) http.Handler {
 			// net/http writes the end of the response after the handler has returned.
 			defer guarded.extendDeadline()
 		}
-		if (request.ContentLength < 0 || request.ContentLength > unchargedBytes) && !isStreamingUpload(request) {
-			body := &guardedBody{ReadCloser: request.Body, account: guarded.account}
-			defer body.release()
+		isUncharged := g.unchargedPathPrefix != "" && strings.HasPrefix(request.URL.Path, g.unchargedPathPrefix)
+		if (request.ContentLength < 0 || request.ContentLength > unchargedBytes) && !isUncharged {
+			body := &guardedBody{ReadCloser: request.Body, meter: bufferlimit.Meter{Account: guarded.account}}
+			defer body.end()
 			request = new(*request)
 			request.Body = body
 		}
@@ -80,36 +93,48 @@ func (g *stallGuard) wrapHandler(next http.Handler) http.Handler {
 	})
 }
 
-// isStreamingUpload reports whether the request's handler consumes its body piece by piece, and accounts for it itself.
-func isStreamingUpload(request *http.Request) bool {
-	return strings.HasPrefix(request.URL.Path, node.PeerPathPrefix)
+// BeginStreamingUpload exempts an HTTP/2 request from the timeout of an upload. Its body stays charged, so
+// the handler calls release after each message. It must be called before any wrapper replaces the body.
+func BeginStreamingUpload(writer http.ResponseWriter, request *http.Request) (release func()) {
+	_ = http.NewResponseController(writer).SetReadDeadline(time.Time{}) // h2server supports the zero time.
+	if body, isGuarded := request.Body.(*guardedBody); isGuarded {
+		return body.release
+	}
+	return func() {}
 }
 
 type guardedBody struct {
 	io.ReadCloser
-	account                 *bufferlimit.Account
-	readBytes, chargedBytes int
+	// mutex allows a Read on another goroutine than the handler's, even after its end.
+	mutex   sync.Mutex
+	meter   bufferlimit.Meter
+	isEnded bool
 }
 
 func (b *guardedBody) Read(buffer []byte) (int, error) {
 	count, err := b.ReadCloser.Read(buffer)
-	if b.readBytes += count; err != nil {
-		b.release()
-	} else if b.readBytes > max(b.chargedBytes, unchargedBytes) {
-		// Doubling follows the growth of the reader's buffer.
-		if !b.account.Reserve(2*b.readBytes - b.chargedBytes) {
-			return count, newError(connect.CodeResourceExhausted, "overloaded: incomplete uploads have reached their memory limit")
-		}
-		b.chargedBytes = 2 * b.readBytes
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	// Doubling allows for the growth of the reader's buffer.
+	if err != nil || b.isEnded {
+		b.meter.Clear()
+	} else if !b.meter.Reserve(2 * count) {
+		return 0, connect.NewError(connect.CodeResourceExhausted, ErrUploadRefused)
 	}
 	return count, err
 }
 
 func (b *guardedBody) release() {
-	if b.chargedBytes > 0 {
-		b.account.Release(b.chargedBytes)
-	}
-	b.readBytes, b.chargedBytes = 0, 0
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.meter.Clear()
+}
+
+func (b *guardedBody) end() {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.isEnded = true
+	b.meter.Clear()
 }
 
 type guardedWriter struct {

@@ -1,0 +1,87 @@
+package port
+
+import (
+	"bufio"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+
+	"connectrpc.com/connect"
+)
+
+const (
+	// maxProbeRequestBytes limits a message to the health and reflection services.
+	maxProbeRequestBytes = 4 << 10
+	// envelopeBytes is the prefix of a gRPC message: a flag byte and the length.
+	envelopeBytes = 5
+)
+
+var errorWriter = connect.NewErrorWriter()
+
+// WriteError answers in the caller's protocol, and in JSON for plain HTTP.
+func WriteError(writer http.ResponseWriter, request *http.Request, err error) {
+	_ = errorWriter.Write(writer, request, err) // It fails only if the caller has disconnected.
+}
+
+func newError(code connect.Code, format string, arguments ...any) *connect.Error {
+	return connect.NewError(code, fmt.Errorf(format, arguments...))
+}
+
+// CheckBody guards a service whose requests hold one message. It answers invalid_argument
+// where connect would answer an empty 415, or resource_exhausted, which invites a retry.
+func CheckBody(next http.Handler, limitBytes int64) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.Header.Get("Content-Type") == "application/x-www-form-urlencoded" {
+			WriteError(writer, request, newError(connect.CodeInvalidArgument, "Content-Type is a form, expected application/json; use curl --json"))
+		} else if sizeBytes := peekMessageSize(request); sizeBytes > limitBytes {
+			WriteError(writer, request, newError(connect.CodeInvalidArgument, "request has %d bytes; the limit is %d", sizeBytes, limitBytes))
+		} else {
+			bodyLimitBytes := limitBytes
+			if isGRPC(request) {
+				bodyLimitBytes += envelopeBytes
+			}
+			limited := *request
+			limited.Body = LimitBody(writer, request.Body, bodyLimitBytes)
+			next.ServeHTTP(writer, &limited)
+		}
+	})
+}
+
+// LimitBody is http.MaxBytesReader whose error is invalid_argument.
+func LimitBody(writer http.ResponseWriter, body io.ReadCloser, limitBytes int64) io.ReadCloser {
+	return limitedBody{http.MaxBytesReader(writer, body, limitBytes)}
+}
+
+type limitedBody struct{ io.ReadCloser }
+
+func (b limitedBody) Read(buffer []byte) (int, error) {
+	count, err := b.ReadCloser.Read(buffer)
+	if tooLarge, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
+		return count, newError(connect.CodeInvalidArgument, "request is too large; the limit is %d bytes", tooLarge.Limit)
+	}
+	return count, err
+}
+
+func isGRPC(request *http.Request) bool {
+	return strings.HasPrefix(request.Header.Get("Content-Type"), "application/grpc")
+}
+
+// peekMessageSize returns the declared size of the request's message, or -1.
+func peekMessageSize(request *http.Request) int64 {
+	if !isGRPC(request) {
+		return request.ContentLength
+	}
+	reader := bufio.NewReaderSize(request.Body, envelopeBytes)
+	request.Body = struct {
+		io.Reader
+		io.Closer
+	}{reader, request.Body}
+	envelope, err := reader.Peek(envelopeBytes)
+	if err != nil {
+		return -1
+	}
+	return int64(binary.BigEndian.Uint32(envelope[1:]))
+}
