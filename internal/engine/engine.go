@@ -7,6 +7,7 @@ import (
 	"bunting.example/wqkv/internal/health"
 	"bunting.example/wqkv/internal/placement"
 	"bunting.example/wqkv/internal/planner"
+	"bunting.example/wqkv/internal/protocol"
 	"bunting.example/wqkv/internal/quorum"
 	"bunting.example/wqkv/internal/replica"
 	"bunting.example/wqkv/internal/shard"
@@ -50,8 +51,8 @@ type Engine struct {
 	resourceLimit string
 	counters      Counters
 
-	fastTickAt, tickAt, evaluateAt, planAt, maintainAt time.Duration
-	scratch                                            scratch
+	wakeAt, fastTickAt, tickAt, evaluateAt, planAt, maintainAt time.Duration
+	scratch                                                    scratch
 }
 
 // New returns an engine whose replicas are all recovering.
@@ -86,6 +87,8 @@ func (e *Engine) SetMap(clusterMap *placement.Map) {
 	}
 	e.clusterMap = clusterMap
 	e.planner.SetMap(clusterMap)
+	e.env.FastTakeover = e.options.Mechanisms.MoveLeaders && clusterMap.Supports(protocol.Version2)
+	e.env.HealthEpoch++
 	// Only the process that init contacted creates shards: a wiped node must never initialize itself again.
 	if own := clusterMap.FindNode(e.self); e.isFirstStart && clusterMap.Version == 1 && own != nil && own.InitBootID == e.bootID {
 		e.createShards()
@@ -126,6 +129,7 @@ func (e *Engine) Flush() time.Duration {
 		e.evaluateHealth()
 	}
 	e.writeBatch(false) // followers have recorded their entries on receipt
+	e.advanceProbes(now - e.wakeAt)
 	// Replies that arrived during a pause must count before any timeout does.
 	e.flushShards()
 	if ticked {
@@ -137,10 +141,12 @@ func (e *Engine) Flush() time.Duration {
 	e.flushShards()
 	e.writeBatch(ticked)
 	e.sendFrames(ticked)
+	e.wakeAt = e.tickAt
 	if len(e.fastTickShards) > 0 {
-		return max(min(e.fastTickAt, e.tickAt), now+fastTickInterval/2)
+		e.wakeAt = max(min(e.fastTickAt, e.tickAt), now+fastTickInterval/2)
 	}
-	return e.tickAt
+	e.wakeAt = e.limitToProbeDeadlines(e.wakeAt)
+	return e.wakeAt
 }
 
 func (e *Engine) tick() {

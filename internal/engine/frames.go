@@ -90,7 +90,9 @@ func (e *Engine) ReceiveFrame(from quorum.NodeID, frame []byte) error {
 		if message.Decode(reader); reader.Err() != nil {
 			break
 		}
-		if target := e.findOrCreateShard(message.Shard); target != nil {
+		if message.Kind == replica.Probe {
+			e.handleProbeMessage(e.findOrAddPeer(from), message)
+		} else if target := e.findOrCreateShard(message.Shard); target != nil {
 			target.Receive(from, message)
 			e.markDirty(target)
 		}

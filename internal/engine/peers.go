@@ -37,14 +37,17 @@ type peer struct {
 	flags      frameFlags
 	unixMs     int64
 	receivedAt time.Duration
+	probe      probe
 	// hasWitnessed is true once the peer has returned the flush number that it stored for this node.
 	hasWitnessed bool
 }
 
 type peerSet struct {
 	// peerIDs is parallel to peerList. A scan of it beats a map lookup at the size of a cell.
-	peerIDs           []quorum.NodeID
-	peerList          []*peer
+	peerIDs  []quorum.NodeID
+	peerList []*peer
+	// probedPeers may have a probe in flight.
+	probedPeers       []*peer
 	ownHealth         shardpolicy.Health
 	heartbeatInterval time.Duration
 	refreshAt         time.Duration
@@ -134,6 +137,7 @@ func (e *Engine) evaluateHealth() {
 	for _, known := range e.peerList {
 		next := e.computePeerHealth(known.id, known.flags)
 		next.Rank = [2]int{slices.Index(ranking[quorum.Read], known.id) + 1, slices.Index(ranking[quorum.Write], known.id) + 1}
+		next.Stalled = known.health.Stalled
 		update(&known.health, next)
 	}
 	own := e.computePeerHealth(e.self, e.getOwnFlags())

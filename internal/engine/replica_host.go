@@ -1,6 +1,8 @@
 package engine
 
 import (
+	"time"
+
 	"bunting.example/wqkv/internal/command"
 	"bunting.example/wqkv/internal/planner"
 	"bunting.example/wqkv/internal/quorum"
@@ -39,4 +41,8 @@ func (h *replicaHost) ReleaseCheckpoint(id uint64) {
 
 func (h *replicaHost) ComputePolicy(inputs *shardpolicy.Inputs) shardpolicy.Policy {
 	return planner.ComputeShardPolicy(inputs)
+}
+
+func (h *replicaHost) Probe(node quorum.NodeID, since time.Duration) replica.ProbeState {
+	return (*Engine)(h).probePeer(node, since)
 }

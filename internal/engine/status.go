@@ -35,7 +35,9 @@ type Counters struct {
 	Reads, Writes, Refusals    uint64
 	FramesSent, FramesReceived uint64
 	Flushes, FlushedBytes      uint64
-	Checkpoints                uint64
+	// Stalls counts the probes, or runs of them, that a peer left unanswered for the stall timeout.
+	Probes, Stalls uint64
+	Checkpoints    uint64
 }
 
 // Status is a copy of the engine's state, for operators.

@@ -40,11 +40,21 @@ type ballot struct {
 	replies           quorum.Replies
 	refused           quorum.Set
 	// flushed is true once the candidate has flushed its own term, so a stalled disk never takes the lead.
-	flushed      bool
-	retransmitAt time.Duration
-	// betterCandidate is the leaderless voter whose log is furthest ahead of ours.
-	betterCandidate quorum.NodeID
-	betterPosition  Position
+	flushed         bool
+	retransmitAt    time.Duration
+	betterCandidate candidateChoice
+}
+
+// candidateChoice is the leaderless voter whose log is furthest ahead of this replica's.
+type candidateChoice struct {
+	node     quorum.NodeID
+	position Position
+}
+
+func (c *candidateChoice) consider(voter quorum.NodeID, refusal *Message, own Position) {
+	if refusal.Leaderless && refusal.Position.IsAfter(own) && refusal.Position.IsAfter(c.position) {
+		*c = candidateChoice{voter, refusal.Position}
+	}
 }
 
 // getPriority orders the members as leaders. A non-member comes last.
@@ -153,6 +163,12 @@ func (r *Replica) requestVotes() {
 func (r *Replica) handleVoteReply(from quorum.NodeID, reply *Message) {
 	index := slices.Index(r.voters.Nodes, from)
 	if index >= 0 && from != r.env.Self {
+		r.peers[index].electionPosition = reply.Position
+	}
+	if r.handlePollReply(from, reply) {
+		return
+	}
+	if index >= 0 && from != r.env.Self {
 		r.noteReply(&r.peers[index], quorum.Write, reply)
 	}
 	if r.role != preCandidate && r.role != candidate || reply.RPCID < r.ballot.firstRPCID || reply.RPCID > r.ballot.rpcID {
@@ -167,9 +183,7 @@ func (r *Replica) handleVoteReply(from quorum.NodeID, reply *Message) {
 		r.ballot.replies.Add(index, reply.Flags)
 	case !reply.Accepted:
 		r.ballot.refused = r.ballot.refused.With(index)
-		if reply.Leaderless && reply.Position.IsAfter(r.log.last) && reply.Position.IsAfter(r.ballot.betterPosition) {
-			r.ballot.betterCandidate, r.ballot.betterPosition = from, reply.Position
-		}
+		r.ballot.betterCandidate.consider(from, reply, r.log.last)
 	}
 	r.countVotes()
 }
@@ -177,7 +191,7 @@ func (r *Replica) handleVoteReply(from quorum.NodeID, reply *Message) {
 func (r *Replica) countVotes() {
 	switch {
 	case !r.ballot.flushed || !r.hasQuorum(quorum.Write, r.ballot.replies):
-		if !r.voters.HoldsThreshold(quorum.Write, r.getReachable()&^r.ballot.refused) {
+		if !r.voters.HoldsThreshold(quorum.Write, r.getSelection().responsive&^r.ballot.refused) {
 			r.sendCampaignHint()
 		}
 	case r.role == candidate:
@@ -193,15 +207,19 @@ func (r *Replica) countVotes() {
 
 // sendCampaignHint passes a lost attempt to one better candidate, instead of letting all of them race.
 func (r *Replica) sendCampaignHint() {
-	if r.ballot.betterCandidate != 0 {
-		r.send(r.ballot.betterCandidate, Message{Kind: CampaignHint, Urgent: true})
-		r.ballot.betterCandidate = 0
+	if r.ballot.betterCandidate.node != 0 {
+		r.send(r.ballot.betterCandidate.node, Message{Kind: CampaignHint, Urgent: true})
+		r.ballot.betterCandidate.node = 0
 		r.campaignTimer.postponeTo(r.env.Now + campaignStagger + 4*r.GetLatency(quorum.Write))
 	}
 }
 
-func (r *Replica) handleCampaignHint() {
-	if r.role == follower && r.HasData() && r.acceptsCandidate(r.env.Self) {
+func (r *Replica) handleCampaignHint(message *Message) {
+	if message.Leaderless {
+		if message.Term == r.state.Term && r.role == follower {
+			r.takeover.successor = r.env.Self
+		}
+	} else if r.role == follower && r.HasData() && r.acceptsCandidate(r.env.Self) {
 		r.startPreVote()
 	}
 }

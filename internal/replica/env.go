@@ -14,6 +14,8 @@ type Node interface {
 	Send(to quorum.NodeID, message *Message)
 	// GetHealth works for the local node too.
 	GetHealth(node quorum.NodeID) shardpolicy.Health
+	// Probe reports whether node has answered a probe in time since the given time, and sends one if necessary.
+	Probe(node quorum.NodeID, since time.Duration) ProbeState
 	ComputePolicy(inputs *shardpolicy.Inputs) shardpolicy.Policy
 }
 
@@ -48,6 +50,8 @@ type Env struct {
 	// Hedging asks the fastest quorum first. Without it, every round goes to every member.
 	Hedging bool
 
+	// FastTakeover makes leaders name a successor; see takeover.go.
+	FastTakeover bool
 	// HealthEpoch changes whenever GetHealth may return something new.
 	HealthEpoch uint64
 	// Verified is true once every witness has answered or is silent.

@@ -40,6 +40,7 @@ func (r *Replica) handleAppend(from quorum.NodeID, message *Message) {
 	if !checkEntries(message.Payload) || !r.acceptLeader(from, message) {
 		return
 	}
+	r.noteSuccessor(message)
 	if len(message.Payload) > 0 {
 		r.receivesBatches = !message.Urgent
 	}

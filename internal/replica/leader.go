@@ -99,8 +99,9 @@ func (r *Replica) collectAcknowledgements(index uint64) quorum.Replies {
 
 // hedgeWrites sends the uncommitted entries to every member once the fastest quorum is late.
 func (r *Replica) hedgeWrites() {
-	if r.broadcastIndex < r.log.last.Index && r.isCommitLate(r.getHedgeDelay(quorum.Write)) {
+	if r.broadcastIndex < r.log.last.Index && r.isCommitLate(r.GetHedgeDelay(quorum.Write)) {
 		r.broadcastIndex = r.log.last.Index
+		r.probeMembers(r.getSelection().first[quorum.Write] &^ r.collectAcknowledgements(r.timedIndex).Accepted)
 		r.env.Counters.Hedges++
 	}
 }

@@ -20,7 +20,9 @@ func (r *Replica) acceptsCandidate(node quorum.NodeID) bool {
 		return !r.IsLeader()
 	}
 	health := r.env.Node.GetHealth(r.leader)
-	return health.Suspect && (health.Down || !r.env.Node.GetHealth(node).Suspect)
+	// A verdict can lapse when a delayed leader's frames begin to arrive, which must not cancel its replacement.
+	isSuspect := health.Suspect || health.Stalled && r.IsCampaignDue()
+	return isSuspect && (health.Down || !r.env.Node.GetHealth(node).Suspect)
 }
 
 // checkLeader starts or cancels the election timer to match the leader's health.

@@ -16,14 +16,14 @@ const (
 	ReadRequest MessageKind = iota + 1
 	// ReadReply has Position, BootID and Flags, and no Term.
 	ReadReply
-	// Append has the Position before its entries (Payload), Commit, Replicated and the recovery fields.
+	// Append has the Position before its entries (Payload), Commit, Replicated, SuccessorNumber and the recovery fields.
 	Append
 	// AppendReply has BootID, Flags, Commit, DataBytes and, in Position.Index, the last matching
 	// index or, if not Accepted, the index after which to retry.
 	AppendReply
 	// Snapshot is the header of a copy of the applied state. Payload is a Base.
 	Snapshot
-	// PreVote asks whether the sender, at Position, could win the term after Term.
+	// PreVote asks whether the sender, at Position, could win the term after Term. With Leaderless it is a successor's poll.
 	PreVote
 	// PreVoteReply has Position, BootID and Flags. Leaderless is set if only Position can have prevented acceptance.
 	PreVoteReply
@@ -31,7 +31,7 @@ const (
 	Vote
 	// VoteReply is like PreVoteReply.
 	VoteReply
-	// CampaignHint tells the replica with the newest log that it is the better candidate.
+	// CampaignHint tells the replica with the newest log that it is the better candidate; with Leaderless, the better successor.
 	CampaignHint
 	// Handover makes its receiver campaign without a pre-vote if its log ends at Position.
 	Handover
@@ -41,7 +41,8 @@ const (
 	NotLeader
 	// Remove names a committed Position and the Config (Payload) in force there, which excludes the receiver.
 	Remove
-	messageKindLimit
+	// Probe is between nodes, which answer it at once with Accepted and the same RPCID. It has no shard and no Term.
+	Probe
 )
 
 // Message is a request or reply between two replicas of a shard.
@@ -59,6 +60,8 @@ type Message struct {
 	Replicated uint64
 	// RecoveryIndex, if nonzero, is an entry that the leader appended after it saw the receiver's BootID.
 	RecoveryIndex uint64
+	// SuccessorNumber is one more than the successor's index in the leader's members, or 0. It is announced by the Leaderless bit.
+	SuccessorNumber uint8
 	// DataBytes is the size of the sender's applied state.
 	DataBytes uint64
 	Payload   []byte
@@ -82,10 +85,10 @@ func selectBit(condition bool, bit byte) byte {
 // AppendTo appends the encoding of the message. Read messages, the most frequent, stop early.
 func (m *Message) AppendTo(dst []byte) []byte {
 	dst = append(dst, byte(m.Kind)|selectBit(m.Urgent, urgentBit)|selectBit(m.Accepted, acceptedBit)|
-		selectBit(m.Leaderless, leaderlessBit)|selectBit(m.BootID != 0, bootIDBit))
+		selectBit(m.Leaderless || m.SuccessorNumber != 0, leaderlessBit)|selectBit(m.BootID != 0, bootIDBit))
 	dst = binary.AppendUvarint(dst, uint64(m.Shard))
 	dst = codec.AppendUint64(dst, m.RPCID)
-	if m.Kind == ReadRequest {
+	if m.Kind == ReadRequest || m.Kind == Probe {
 		return dst
 	}
 	if m.BootID != 0 {
@@ -102,6 +105,9 @@ func (m *Message) AppendTo(dst []byte) []byte {
 	if m.Kind == AppendReply {
 		dst = binary.AppendUvarint(dst, m.DataBytes)
 	}
+	if m.SuccessorNumber != 0 {
+		dst = append(dst, m.SuccessorNumber)
+	}
 	return codec.AppendBytes(dst, m.Payload)
 }
 
@@ -116,10 +122,10 @@ func (m *Message) Decode(reader *codec.Reader) {
 		Shard:      readShardID(reader),
 		RPCID:      reader.Uint64(),
 	}
-	if m.Kind == 0 || m.Kind >= messageKindLimit {
+	if m.Kind == 0 {
 		reader.Fail()
 	}
-	if m.Kind == ReadRequest {
+	if m.Kind == ReadRequest || m.Kind == Probe {
 		return
 	}
 	if header&bootIDBit != 0 {
@@ -135,6 +141,9 @@ func (m *Message) Decode(reader *codec.Reader) {
 	m.RecoveryIndex = reader.Uvarint()
 	if m.Kind == AppendReply {
 		m.DataBytes = reader.Uvarint()
+	}
+	if m.Kind == Append && m.Leaderless {
+		m.Leaderless, m.SuccessorNumber = false, reader.Byte()
 	}
 	m.Payload = reader.Bytes()
 }

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"bunting.example/wqkv/internal/codec"
 	"bunting.example/wqkv/internal/command"
@@ -82,6 +83,8 @@ func (n *node) StartSnapshot(source *shard.Shard, to quorum.NodeID, message *rep
 func (n *node) ComputePolicy(inputs *shardpolicy.Inputs) shardpolicy.Policy {
 	return planner.ComputeShardPolicy(inputs)
 }
+
+func (n *node) Probe(quorum.NodeID, time.Duration) replica.ProbeState { return replica.ProbeAnswered }
 
 func (n *node) ReleaseCheckpoint(uint64) {}
 

@@ -13,6 +13,8 @@ type peer struct {
 	// timers and steer the selection; quorums use the flags stored with each reply.
 	lastBootID uint64
 	lastFlags  quorum.Flags
+	// electionPosition is the log position in the latest reply to a vote request or a poll.
+	electionPosition Position
 	// silence is indexed by quorum.Kind: a member that cannot flush still answers reads.
 	silence [2]silenceTimer
 	progress

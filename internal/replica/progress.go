@@ -89,3 +89,12 @@ func (r *Replica) resetIncarnation(member *peer, reply *Message) {
 		member.recoveryEntry, r.broadcastIndex = r.log.last.Index, r.log.last.Index
 	}
 }
+
+// seedProgress starts a new leader's first append where the member's log ended during the election.
+// A member that receives the log in batches would otherwise reject it, at the cost of a round trip.
+func (r *Replica) seedProgress(member *peer) {
+	if position := member.electionPosition; position.Index > 0 && r.log.contains(position) {
+		member.firstIndex, member.nextIndex = position.Index, position.Index+1
+	}
+	member.electionPosition = Position{}
+}

@@ -6,6 +6,7 @@ package replica
 // that was committed before the request, though perhaps not as committed or applied.
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -214,9 +215,10 @@ func (r *Replica) findReplicaAhead(round *readRound) (target quorum.NodeID) {
 // hedgeBarriers asks every voter once the fastest quorum is late, and repeats lost requests.
 func (r *Replica) hedgeBarriers() {
 	for _, round := range r.rounds {
-		if round.widenedAt == 0 && r.env.Now-round.sentAt >= r.getHedgeDelay(quorum.Read) ||
+		if round.widenedAt == 0 && r.env.Now-round.sentAt >= r.GetHedgeDelay(quorum.Read) ||
 			round.widenedAt != 0 && r.env.Now-round.widenedAt >= retransmitInterval {
 			round.widenedAt = r.env.Now
+			r.probeMembers(r.getSelection().first[quorum.Read] &^ r.collectPositions(round, Position{Term: math.MaxUint64}).Accepted)
 			r.askForPositions(round, r.voters.WithVotes())
 			r.env.Counters.Hedges++
 		}

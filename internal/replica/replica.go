@@ -54,6 +54,7 @@ type Replica struct {
 	persistence
 	election
 	leadership
+	takeover takeover
 	barriers
 }
 
@@ -123,7 +124,7 @@ func (r *Replica) Receive(from quorum.NodeID, message *Message) {
 	case PreVoteReply, VoteReply:
 		r.handleVoteReply(from, message)
 	case CampaignHint:
-		r.handleCampaignHint()
+		r.handleCampaignHint(message)
 	case Handover:
 		r.handleHandover(message)
 	case LeaderCheck:
@@ -138,6 +139,7 @@ func (r *Replica) Receive(from quorum.NodeID, message *Message) {
 // Flush acts on the inputs since the last call, so that they share messages and records.
 func (r *Replica) Flush() {
 	r.finishRecovery()
+	r.advanceTakeover()
 	if r.IsLeader() {
 		r.finishChange()
 		r.replicate()
@@ -162,7 +164,8 @@ func (r *Replica) Tick() {
 
 // NeedsFastTick reports whether a round or an election is in flight.
 func (r *Replica) NeedsFastTick() bool {
-	return len(r.rounds) > 0 || r.IsCampaignDue() || r.IsLeader() && r.commitIndex < r.log.last.Index
+	return len(r.rounds) > 0 || r.IsCampaignDue() || r.takeover.poll.rpcID != 0 || r.takeover.request.from != 0 ||
+		r.IsLeader() && r.commitIndex < r.log.last.Index
 }
 
 // FastTick hedges late rounds and runs election timers. Call it about every millisecond while NeedsFastTick.

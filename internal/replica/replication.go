@@ -87,7 +87,7 @@ func (r *Replica) sendEntries(member *peer, urgent bool) (sent bool) {
 func (r *Replica) sendAppend(member *peer, through uint64, urgent bool) {
 	after := max(member.nextIndex-1, r.log.base.Index)
 	message := r.newLeaderRequest(member, Append, urgent)
-	message.Position = r.log.getPosition(after)
+	message.Position, message.SuccessorNumber = r.log.getPosition(after), uint8(r.getSelection().successorIndex+1)
 	if through > after {
 		message.Payload = r.log.getRange(after, through)
 		member.nextIndex = through + 1

@@ -21,6 +21,9 @@ const (
 
 func (r *Replica) becomeFollower(newLeader quorum.NodeID) {
 	wasLeader := r.IsLeader()
+	if newLeader == 0 || newLeader != r.leader {
+		r.takeover = takeover{}
+	}
 	r.role, r.leader = follower, newLeader
 	r.campaignTimer.stop()
 	if wasLeader {
@@ -45,7 +48,7 @@ func (r *Replica) becomeCandidate() {
 	r.setTerm(r.state.Term + 1)
 	r.state.VotedFor, r.state.VotedBootID = r.env.Self, r.bootID
 	r.saveState()
-	r.role, r.leader = candidate, 0
+	r.role, r.leader, r.takeover = candidate, 0, takeover{}
 }
 
 func (r *Replica) becomeLeader() {
@@ -57,6 +60,7 @@ func (r *Replica) becomeLeader() {
 	r.leadership = leadership{}
 	for index := range r.peers {
 		r.peers[index].progress = r.newProgress()
+		r.seedProgress(&r.peers[index])
 	}
 	r.propose(noopEntry, nil)
 	r.termStartIndex, r.broadcastIndex = r.log.last.Index, r.log.last.Index

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -13,8 +14,12 @@ type selection struct {
 	valid       bool
 	healthEpoch uint64
 	policy      shardpolicy.Policy
-	first       [2]quorum.Set
-	latency     [2]time.Duration
+	// responsive are the members that are sent the log and have not stalled.
+	responsive quorum.Set
+	// successorIndex is the member that this replica names while it leads, or -1.
+	successorIndex int
+	first          [2]quorum.Set
+	latency        [2]time.Duration
 }
 
 func (r *Replica) getSelection() *selection {
@@ -38,6 +43,11 @@ func (r *Replica) selectQuorums() {
 		health[index] = r.env.Node.GetHealth(r.peers[index].node)
 	}
 	r.selection = selection{valid: true, healthEpoch: r.env.HealthEpoch, policy: r.env.Node.ComputePolicy(inputs)}
+	for index := range health {
+		if r.selection.policy.Receivers.Has(index) && !health[index].Stalled {
+			r.selection.responsive = r.selection.responsive.With(index)
+		}
+	}
 	for _, kind := range [...]quorum.Kind{quorum.Read, quorum.Write} {
 		r.selection.first[kind] = r.findFastestQuorum(kind, r.selection.policy.Receivers, health)
 		r.selection.latency[kind] = r.predictLatency(kind, r.selection.first[kind], health)
@@ -45,9 +55,14 @@ func (r *Replica) selectQuorums() {
 			r.selection.first[kind] = r.voters.WithVotes()
 		}
 	}
+	r.selection.successorIndex = -1
+	if r.env.FastTakeover && r.selfIndex >= 0 {
+		candidates := r.selection.first[quorum.Write] & r.selection.responsive
+		r.selection.successorIndex = r.selection.policy.SelectSuccessor(candidates &^ quorum.Set(0).With(r.selfIndex))
+	}
 }
 
-// findFastestQuorum chooses among the reachable members that are not recovering.
+// findFastestQuorum chooses among the reachable members that are not recovering. Stalled ones come last.
 func (r *Replica) findFastestQuorum(kind quorum.Kind, reachable quorum.Set, health []shardpolicy.Health) quorum.Set {
 	order := make([]int, 0, shardpolicy.MaxMembers)
 	for index := range r.peers {
@@ -55,7 +70,13 @@ func (r *Replica) findFastestQuorum(kind quorum.Kind, reachable quorum.Set, heal
 			order = append(order, index)
 		}
 	}
-	slices.SortFunc(order, func(a, b int) int { return health[a].Rank[kind] - health[b].Rank[kind] })
+	getRank := func(index int) int {
+		if health[index].Stalled {
+			return health[index].Rank[kind] + math.MaxInt32
+		}
+		return health[index].Rank[kind]
+	}
+	slices.SortFunc(order, func(a, b int) int { return getRank(a) - getRank(b) })
 	return r.findMinimalQuorum(kind, order)
 }
 
@@ -98,7 +119,8 @@ func (r *Replica) findMinimalQuorum(kind quorum.Kind, order []int) quorum.Set {
 // GetLatency returns the predicted time to gather a quorum.
 func (r *Replica) GetLatency(kind quorum.Kind) time.Duration { return r.getSelection().latency[kind] }
 
-func (r *Replica) getHedgeDelay(kind quorum.Kind) time.Duration {
+// GetHedgeDelay returns the age at which a round is late.
+func (r *Replica) GetHedgeDelay(kind quorum.Kind) time.Duration {
 	return minHedgeDelay + 2*r.GetLatency(kind)
 }
 

@@ -34,7 +34,9 @@ type Status struct {
 
 // Counters count protocol events on all replicas of a node.
 type Counters struct {
-	Elections, Handovers, Reweights   uint64
+	Elections, Handovers, Reweights uint64
+	// TakeoverPolls counts the polls of a successor, and Takeovers those that led to a campaign.
+	TakeoverPolls, Takeovers          uint64
 	ReadRounds, Hedges                uint64
 	SnapshotsSent, SnapshotsInstalled uint64
 }

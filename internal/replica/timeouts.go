@@ -20,6 +20,11 @@ const (
 	// leaderCheckDelay lets an Append that is in flight make a LeaderCheck unnecessary.
 	leaderCheckDelay = 100 * time.Millisecond
 
+	// pollTimeout ends a takeover that a second stalled voter blocks. The health verdicts then start an ordinary election.
+	pollTimeout = 50 * time.Millisecond
+	// pollRetryInterval keeps a successor with a bad link from polling for every request.
+	pollRetryInterval = 10 * time.Millisecond
+
 	// campaignStagger separates the members' first attempts, so that votes rarely split.
 	campaignStagger = 30 * time.Millisecond
 	// A failed attempt is retried after minCampaignRetry, doubled maxRetryDoublings times at most.

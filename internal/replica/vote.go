@@ -5,6 +5,10 @@ import (
 )
 
 func (r *Replica) handlePreVote(from quorum.NodeID, message *Message) {
+	if message.Leaderless {
+		r.handlePoll(from, message)
+		return
+	}
 	r.forgetLeader(from)
 	r.notifyIfRemoved(from)
 	r.yieldToCandidate(from, message.Term)
@@ -42,6 +46,9 @@ func (r *Replica) handleVote(from quorum.NodeID, message *Message) {
 	if accepted && r.state.VotedFor == 0 {
 		r.state.VotedFor, r.state.VotedBootID = from, message.BootID
 		r.saveState()
+	} else if message.Term == r.state.Term && r.role == follower && r.leader == 0 && r.HasData() {
+		// The candidate may win without this vote, and sends a CampaignHint if it cannot.
+		r.campaignTimer.postponeTo(r.env.Now + campaignStagger + r.getCampaignDelay())
 	}
 	r.replyAfterFlush(from, Message{
 		Kind: VoteReply, Urgent: true, RPCID: message.RPCID, Accepted: accepted, Leaderless: r.HasData(), Position: position,

@@ -49,6 +49,7 @@ func (s *Shard) applyEntries() {
 		}
 		store.Apply(s.GetAppliedIndex(), payload, keyHash, &s.env.result)
 		if answeredCount < len(s.proposals) && s.proposals[answeredCount].index == s.GetAppliedIndex() {
+			s.env.result.Successor = s.GetSuccessor()
 			s.respond(s.proposals[answeredCount].request)
 			answeredCount++
 		}

@@ -128,3 +128,19 @@ func (s *Shard) expireReads() {
 		return isExpired
 	})
 }
+
+// routeWaitingReads keeps a follower's reads from waiting for a stalled leader, which alone can settle their keys.
+func (s *Shard) routeWaitingReads() {
+	leader := s.GetLeader()
+	if len(s.waitingReads) == 0 || leader == 0 {
+		return
+	}
+	// The leader may have answered a probe and stalled since.
+	since := max(s.waitingReads[0].receivedAt, s.env.Now-s.GetHedgeDelay(quorum.Write))
+	if target := s.RouteToLeader(since); target != 0 && target != leader {
+		for _, read := range s.waitingReads {
+			s.redirect(read.request, target)
+		}
+		s.waitingReads = slices.Delete(s.waitingReads, 0, len(s.waitingReads))
+	}
+}

@@ -97,8 +97,14 @@ func (s *Shard) Flush() {
 	s.routeQueuedWrites()
 	s.Replica.Flush()
 	if !s.IsLeader() {
-		s.routeQueuedWrites() // the replica may just have handed over
+		s.routeQueuedWrites() // the replica may just have handed over, or given up a takeover
+		s.routeWaitingReads()
 	}
+}
+
+// NeedsFastTick reports whether a round or an election is in flight, or a request waits for another node.
+func (s *Shard) NeedsFastTick() bool {
+	return len(s.queuedWrites) > 0 || len(s.waitingReads) > 0 || s.Replica.NeedsFastTick()
 }
 
 // Tick does the periodic work. Call it about every 20 ms.

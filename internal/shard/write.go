@@ -34,22 +34,33 @@ func (s *Shard) submitWrite(admitted request, body []byte) {
 
 // routeWrite proposes or redirects a write, and returns false if it can do neither yet.
 func (s *Shard) routeWrite(admitted request, body []byte) bool {
-	switch leader := s.GetLeader(); {
+	switch {
 	case s.CanPropose():
 		s.proposals = append(s.proposals, proposal{admitted, s.proposeCommand(body, admitted.keyHash)})
 	case s.IsLeader():
 		return false
 	case s.env.DiskFailed || !s.IsAvailable():
 		s.redirect(admitted, 0)
-	case leader == 0 || s.IsCampaignDue() && s.env.Node.GetHealth(leader).Down && s.env.Now-admitted.receivedAt < replica.QueueTimeout/3:
+	case s.GetLeader() == 0:
 		return false
-	case s.env.Node.GetHealth(leader).Down:
+	default:
+		return s.redirectWrite(admitted)
+	}
+	return true
+}
+
+// redirectWrite passes a write from a follower to its leader or the leader's successor, or returns false while a new leader may be imminent.
+func (s *Shard) redirectWrite(admitted request) bool {
+	switch leader, target := s.GetLeader(), s.RouteToLeader(admitted.receivedAt); {
+	case target == 0 || target == leader && s.IsCampaignDue() && s.env.Node.GetHealth(leader).Down && s.env.Now-admitted.receivedAt < replica.QueueTimeout/3:
+		return false
+	case target == leader && s.env.Node.GetHealth(leader).Down:
 		// Other members may still reach the leader, but a client sent there would get no answer.
 		s.env.result = command.Result{Status: command.StatusUnavailable, Refusal: command.RefusalNoQuorum, Members: s.ListMembers(), Message: s.DescribeWriteShortfall()}
 		s.respond(admitted)
 	default:
 		s.VerifyLeader()
-		s.redirect(admitted, leader)
+		s.redirect(admitted, target)
 	}
 	return true
 }

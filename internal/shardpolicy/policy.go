@@ -16,7 +16,9 @@ type Health struct {
 	// Isolated is set for the local node while all its peers are Down.
 	Isolated bool
 	// Suspect peers should not lead: followers campaign against them.
-	Suspect      bool
+	Suspect bool
+	// Stalled peers have left a probe unanswered for the stall timeout, a few milliseconds, and have not answered in time since.
+	Stalled      bool
 	ShuttingDown bool
 	// Limited peers are near their memory or disk limit.
 	Limited          bool

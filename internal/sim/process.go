@@ -130,6 +130,7 @@ func (p *process) addEngineCounts() {
 	counters, counts := p.engine.GetStatus().Counters, p.cluster.counts
 	counts["elections"] += int(counters.Elections)
 	counts["leadership transfers"] += int(counters.Handovers)
+	counts["takeovers"] += int(counters.Takeovers)
 	counts["hedged rounds"] += int(counters.Hedges)
 	counts["snapshots installed"] += int(counters.SnapshotsInstalled)
 	counts["checkpoints"] += int(counters.Checkpoints)

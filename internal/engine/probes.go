@@ -1,0 +1,138 @@
+package engine
+
+// The health monitor needs many frames for a verdict. A probe asks one question, at once and for all
+// shards: does this peer answer now? Its RPC ID is its send time, so an answer that was
+// delayed cannot pass for a fresh one. A peer is stalled from the stall timeout until a timely answer.
+
+import (
+	"slices"
+	"time"
+
+	"bunting.example/wqkv/internal/quorum"
+	"bunting.example/wqkv/internal/replica"
+)
+
+const (
+	// minStallTimeout exceeds the wake-up latency of an idle machine.
+	minStallTimeout = 2 * time.Millisecond
+	// probeRetryInterval replaces a probe that a reset connection has lost.
+	probeRetryInterval = 100 * time.Millisecond
+	// stallTimeoutLifetime outlasts the monitor's verdict on a node that has become slow. The
+	// timeout then follows the round trip again, so that a longer route does not stall a peer for good.
+	stallTimeoutLifetime = time.Second
+)
+
+// probe is the state of the probes to one peer.
+type probe struct {
+	state replica.ProbeState
+	// startedAt is the first probe since the last timely answer, advanced by this node's own pauses.
+	startedAt, sentAt, answeredAt time.Duration
+	timeout, timeoutSetAt         time.Duration
+}
+
+// probePeer implements replica.Node.Probe.
+func (e *Engine) probePeer(id quorum.NodeID, since time.Duration) replica.ProbeState {
+	target := e.findPeer(id)
+	if target == nil || !e.env.FastTakeover {
+		return replica.ProbeAnswered
+	}
+	if p := &target.probe; p.state == replica.ProbeAnswered && p.answeredAt < since {
+		p.state, p.startedAt = replica.ProbePending, e.now.Monotonic
+		p.timeout, p.timeoutSetAt = e.computeStallTimeout(target), e.now.Monotonic
+		e.probedPeers = append(e.probedPeers, target)
+		e.sendProbe(target)
+	}
+	return target.probe.state
+}
+
+// computeStallTimeout is at least the duration of an election, so that waiting costs no more than acting too early.
+func (e *Engine) computeStallTimeout(target *peer) time.Duration {
+	return max(minStallTimeout, 2*(target.health.RoundTrip+e.ownHealth.Flush))
+}
+
+func (e *Engine) sendProbe(target *peer) {
+	now := e.now.Monotonic
+	if p := &target.probe; now-p.timeoutSetAt >= stallTimeoutLifetime {
+		p.timeout, p.timeoutSetAt = e.computeStallTimeout(target), now
+	}
+	target.probe.sentAt = now
+	e.counters.Probes++
+	e.queueProbeMessage(target, replica.Message{RPCID: e.bootID + uint64(now)})
+}
+
+func (e *Engine) queueProbeMessage(target *peer, message replica.Message) {
+	message.Kind, message.Urgent = replica.Probe, true
+	target.messages, target.isUrgent = message.AppendTo(target.messages), true
+}
+
+func (e *Engine) handleProbeMessage(sender *peer, message *replica.Message) {
+	now, p := e.now.Monotonic, &sender.probe
+	switch sentAt := time.Duration(message.RPCID - e.bootID); {
+	case !message.Accepted:
+		e.queueProbeMessage(sender, replica.Message{RPCID: message.RPCID, Accepted: true})
+	case p.state == replica.ProbeAnswered || sentAt < 0 || sentAt > p.sentAt:
+	case now-sentAt <= p.timeout || p.state != replica.ProbeStalled:
+		p.answeredAt = now
+		e.setProbeState(sender, replica.ProbeAnswered)
+	case sentAt == p.sentAt:
+		e.sendProbe(sender)
+	}
+}
+
+func (e *Engine) setProbeState(target *peer, state replica.ProbeState) {
+	if isStalled := state == replica.ProbeStalled; isStalled != target.health.Stalled {
+		target.health.Stalled = isStalled
+		e.env.HealthEpoch++
+		if isStalled {
+			e.counters.Stalls++
+		}
+	}
+	target.probe.state = state
+	e.fastTickAt = 0 // the shards that wait for this peer act in this iteration
+}
+
+// advanceProbes runs after the iteration's frames have been read. pause is the time
+// by which this iteration is later than the engine asked for, which says nothing about a peer.
+func (e *Engine) advanceProbes(pause time.Duration) {
+	now, remaining := e.now.Monotonic, e.probedPeers[:0]
+	for index, target := range e.probedPeers {
+		p := &target.probe
+		if p.state == replica.ProbeAnswered || e.findPeer(target.id) != target || slices.Contains(e.probedPeers[index+1:], target) {
+			continue
+		}
+		remaining = append(remaining, target)
+		if pause > p.timeout/2 {
+			p.startedAt = min(p.startedAt+pause, now)
+		}
+		if p.state != replica.ProbeStalled && now >= p.getDeadline() {
+			state := replica.ProbeLate
+			if now-p.startedAt >= p.timeout {
+				state = replica.ProbeStalled
+			}
+			e.setProbeState(target, state)
+		}
+		if now-p.sentAt >= max(probeRetryInterval, p.timeout) {
+			e.sendProbe(target)
+		}
+	}
+	clear(e.probedPeers[len(remaining):])
+	e.probedPeers = remaining
+}
+
+// getDeadline returns when a pending probe becomes late, or a late one stalled.
+func (p *probe) getDeadline() time.Duration {
+	if p.state == replica.ProbePending {
+		return p.startedAt + p.timeout/2
+	}
+	return p.startedAt + p.timeout
+}
+
+// limitToProbeDeadlines returns deadline, or the earlier time at which a probe changes its state.
+func (e *Engine) limitToProbeDeadlines(deadline time.Duration) time.Duration {
+	for _, target := range e.probedPeers {
+		if p := &target.probe; p.state == replica.ProbePending || p.state == replica.ProbeLate {
+			deadline = min(deadline, p.getDeadline())
+		}
+	}
+	return deadline
+}
