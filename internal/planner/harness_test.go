@@ -40,6 +40,7 @@ type simulation struct {
 	shards     []*modelShard
 	maxJoining int
 	lastAction time.Duration
+	actions    []Action
 }
 
 func buildNodes(first, count, zoneCount int) (nodes []placement.Node) {
@@ -138,6 +139,7 @@ func (s *simulation) planShard(shard *modelShard) {
 	if action.Kind == None {
 		return
 	}
+	s.actions = append(s.actions, action)
 	if s.lastAction = s.Now; action.Reason == "" {
 		s.t.Errorf("shard %d: action %+v has no reason", shard.ID, action)
 	}

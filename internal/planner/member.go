@@ -77,9 +77,11 @@ func (m *member) getName() string {
 func (m *member) describeStatus() string {
 	switch {
 	case m.verdict.State != health.Healthy:
-		return fmt.Sprintf("%s is %s (%s)", m.getName(), m.verdict.State, m.verdict.Cause)
+		return m.getName() + " is " + m.verdict.Describe()
 	case m.node != nil && !m.isActive():
 		return fmt.Sprintf("%s is %s", m.getName(), m.node.State)
+	case m.verdict.Probation:
+		return m.getName() + " is on probation after a fault"
 	case !m.intended:
 		return m.getName() + " is not an intended replica"
 	}

@@ -56,8 +56,11 @@ type Action struct {
 	Table  quorum.Table
 	Target quorum.NodeID
 	// Reason is a short explanation for operators.
-	Reason  string
-	trigger trigger
+	Reason string
+	// Cause is the part of Reason that many shards share, and CauseNode is the node that it names, or 0.
+	Cause     string
+	CauseNode quorum.NodeID
+	trigger   trigger
 }
 
 // planInputs identifies the inputs of a plan, apart from time and latencies.
@@ -139,6 +142,9 @@ func (p *Planner) Plan(shard *ShardView) Action {
 	state.inputs, state.recheckAt = inputs, p.now+recheckInterval
 	plan := p.preparePlan(shard, state)
 	action := plan.chooseAction()
+	if action.Kind != None {
+		plan.attributeAction(&action)
+	}
 	p.actionCounts[action.Kind][action.trigger]++
 	return action
 }
