@@ -28,7 +28,10 @@ const (
 	compareAndSetValueSize = 13
 )
 
-var systems = map[string]startFunc{"etcd": startEtcd, "wqkv": startWqkvWithClient, "wqkv-grpc": startWqkvWithGRPC}
+var systems = map[string]startFunc{
+	"etcd": startEtcd, "wqkv": startWqkvWithClient,
+	"wqkv-grpc": buildHTTPStarter("grpc"), "wqkv-stream": buildHTTPStarter("stream"), "wqkv-json": buildHTTPStarter("json"),
+}
 
 type settings struct {
 	config      bench.Config
@@ -61,7 +64,7 @@ func main() {
 
 func parseSettings() (s *settings, err error) {
 	s = &settings{config: bench.DefaultConfig()}
-	pflag.StringSliceVar(&s.systemNames, "systems", []string{"etcd", "wqkv", "wqkv-grpc"}, "systems to run; ratios are to the first")
+	pflag.StringSliceVar(&s.systemNames, "systems", []string{"etcd", "wqkv", "wqkv-grpc", "wqkv-stream"}, "systems to run; ratios are to the first")
 	pflag.IntVar(&s.roundCount, "rounds", 3, "runs of each system")
 	pflag.IntVar(&s.config.KeyCount, "keys", s.config.KeyCount, "number of accounts")
 	pflag.Float64Var(&s.config.Rate, "rate", 0, "operations per second; 0: closed loop")
@@ -77,7 +80,7 @@ func parseSettings() (s *settings, err error) {
 	pflag.Parse()
 	for _, name := range s.systemNames {
 		if systems[name] == nil {
-			return nil, fmt.Errorf("--systems names %q, expected etcd, wqkv or wqkv-grpc", name)
+			return nil, fmt.Errorf("--systems names %q, expected etcd, wqkv, wqkv-grpc, wqkv-stream or wqkv-json", name)
 		}
 	}
 	if s.roundCount < 1 || s.config.ValueSize == 0 || s.config.Duration < 2*time.Second || s.config.Duration%time.Second != 0 {
@@ -110,7 +113,7 @@ func compareSystems(ctx context.Context, s *settings) (err error) {
 			}
 			result.System, result.Round = name, round
 			measurements = append(measurements, result)
-			fmt.Fprintf(os.Stderr, "round %d %-9s %s  causes %v\n", round, name, result.Summary, result.FailureCounts)
+			fmt.Fprintf(os.Stderr, "round %d %-11s %s  causes %v\n", round, name, result.Summary, result.FailureCounts)
 			if !result.Verified {
 				verificationErr = fmt.Errorf("%s, round %d, was not verified: %s %q", name, round, result.Inconclusive, result.Violations)
 			}

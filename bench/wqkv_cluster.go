@@ -16,10 +16,12 @@ func startWqkvWithClient(ctx context.Context, settings *settings, directory stri
 	})
 }
 
-func startWqkvWithGRPC(ctx context.Context, settings *settings, directory string) (*deployment, error) {
-	return startWqkv(ctx, settings, directory, func(endpoints []string) (bench.Store, error) {
-		return bench.NewGRPCStore(endpoints, nil), nil
-	})
+func buildHTTPStarter(interfaceName string) startFunc {
+	return func(ctx context.Context, settings *settings, directory string) (*deployment, error) {
+		return startWqkv(ctx, settings, directory, func(endpoints []string) (bench.Store, error) {
+			return bench.HTTPStores[interfaceName](endpoints, nil), nil
+		})
+	}
 }
 
 func startWqkv(ctx context.Context, settings *settings, directory string, openStore func(endpoints []string) (bench.Store, error)) (*deployment, error) {

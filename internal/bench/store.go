@@ -4,6 +4,7 @@ package bench
 
 import (
 	"context"
+	"crypto/tls"
 	"time"
 
 	"bunting.example/wqkv/internal/command"
@@ -37,4 +38,9 @@ type Updater interface {
 // isRetriable reports whether a further attempt can yield a definite outcome.
 func isRetriable(status command.Status) bool {
 	return status == command.StatusUnknown || status == command.StatusUnavailable || status == command.StatusExhausted
+}
+
+// HTTPStores has the constructor of each interface of a node's or a proxy's port, by name. Endpoints are URLs.
+var HTTPStores = map[string]func(endpoints []string, tlsConfig *tls.Config) Store{
+	"grpc": NewGRPCStore, "grpc-health": NewHealthCheckedGRPCStore, "stream": NewStreamStore, "json": NewJSONStore,
 }

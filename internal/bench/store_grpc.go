@@ -14,7 +14,10 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
+	_ "google.golang.org/grpc/health" // The import enables healthCheckConfig.
 	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/resolver"
+	"google.golang.org/grpc/resolver/manual"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 )
@@ -29,23 +32,44 @@ type grpcChannel struct {
 	setupError error
 }
 
-// NewGRPCStore returns a Store that uses gRPC. Endpoints are URLs.
+// healthCheckedConfig is the service config with which a stock client balances its calls over the ready servers.
+const healthCheckedConfig = `{"loadBalancingConfig": [{"round_robin": {}}], "healthCheckConfig": {"serviceName": ""}}`
+
+// NewGRPCStore returns a Store that makes unary gRPC calls to each endpoint in turn. Endpoints are URLs.
 func NewGRPCStore(endpoints []string, tlsConfig *tls.Config) Store {
-	reconnect := backoff.DefaultConfig
-	reconnect.BaseDelay, reconnect.MaxDelay = 50*time.Millisecond, time.Second
 	s := &rpcStore{}
 	for index := range len(endpoints) * grpcConnectionsPerEndpoint {
-		scheme, address, _ := strings.Cut(endpoints[index%len(endpoints)], "://")
-		security := insecure.NewCredentials()
-		if scheme == "https" {
-			security = credentials.NewTLS(tlsConfig)
-		}
-		connection, err := grpc.NewClient("passthrough:///"+address, grpc.WithTransportCredentials(security), grpc.WithNoProxy(),
-			grpc.WithConnectParams(grpc.ConnectParams{Backoff: reconnect, MinConnectTimeout: 5 * time.Second}),
-			grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(math.MaxInt32)))
-		s.channels = append(s.channels, &grpcChannel{connection, err})
+		s.channels = append(s.channels, newGRPCChannel(endpoints[index%len(endpoints):][:1], tlsConfig, "{}"))
 	}
 	return s
+}
+
+// NewHealthCheckedGRPCStore is NewGRPCStore that leaves the choice of the endpoint to grpc-go and its health checks.
+func NewHealthCheckedGRPCStore(endpoints []string, tlsConfig *tls.Config) Store {
+	s := &rpcStore{}
+	for range grpcConnectionsPerEndpoint {
+		s.channels = append(s.channels, newGRPCChannel(endpoints, tlsConfig, healthCheckedConfig))
+	}
+	return s
+}
+
+func newGRPCChannel(endpoints []string, tlsConfig *tls.Config, serviceConfig string) *grpcChannel {
+	security, addresses := insecure.NewCredentials(), manual.NewBuilderWithScheme("endpoints")
+	var state resolver.State
+	for _, endpoint := range endpoints {
+		scheme, address, _ := strings.Cut(endpoint, "://")
+		if state.Addresses = append(state.Addresses, resolver.Address{Addr: address, ServerName: address}); scheme == "https" {
+			security = credentials.NewTLS(tlsConfig)
+		}
+	}
+	addresses.InitialState(state)
+	reconnect := backoff.DefaultConfig
+	reconnect.BaseDelay, reconnect.MaxDelay = 50*time.Millisecond, time.Second
+	connection, err := grpc.NewClient("endpoints:///"+state.Addresses[0].Addr, grpc.WithResolvers(addresses),
+		grpc.WithTransportCredentials(security), grpc.WithNoProxy(), grpc.WithDefaultServiceConfig(serviceConfig),
+		grpc.WithConnectParams(grpc.ConnectParams{Backoff: reconnect, MinConnectTimeout: 5 * time.Second}),
+		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(math.MaxInt32)))
+	return &grpcChannel{connection, err}
 }
 
 func (c *grpcChannel) invoke(ctx context.Context, procedure string, request, response proto.Message) error {

@@ -33,18 +33,23 @@ func (s *rpcStore) selectChannel() rpcChannel {
 }
 
 func (s *rpcStore) Submit(request *command.Command, deadline time.Time, done func(*command.Result)) {
+	s.startCall(request, deadline, false, done)
+}
+
+// startCall takes isUnknown if an earlier attempt of request may have been applied.
+func (s *rpcStore) startCall(request *command.Command, deadline time.Time, isUnknown bool, done func(*command.Result)) {
 	go func() {
 		ctx, cancel := context.WithDeadline(context.Background(), deadline)
 		defer cancel()
-		result := s.callWithFailover(ctx, request)
+		result := s.callWithFailover(ctx, request, isUnknown)
 		done(&result)
 	}()
 }
 
 // callWithFailover moves to the next endpoint when a connection fails, as a load balancer would.
 // A write may then have been applied.
-func (s *rpcStore) callWithFailover(ctx context.Context, request *command.Command) command.Result {
-	firstIndex, isUnknown := s.callCount.Add(1), false
+func (s *rpcStore) callWithFailover(ctx context.Context, request *command.Command, isUnknown bool) command.Result {
+	firstIndex := s.callCount.Add(1)
 	for attempt := uint64(1); ; attempt++ {
 		result, err := callMethod(ctx, s.channels[(firstIndex+attempt)%uint64(len(s.channels))], request)
 		if err == nil {
@@ -66,25 +71,32 @@ func (s *rpcStore) callWithFailover(ctx context.Context, request *command.Comman
 }
 
 func callMethod(ctx context.Context, channel rpcChannel, request *command.Command) (command.Result, error) {
-	key := string(request.Key)
 	switch request.Kind {
 	case command.Put:
 		var response wqkvv1.PutResponse
-		err := channel.invoke(ctx, wqkvv1connect.KVPutProcedure, &wqkvv1.PutRequest{
-			Key: key, Value: request.Value, RequestId: request.RequestID.String(), ExpectedVersion: new(request.ExpectedVersion),
-		}, &response)
+		err := channel.invoke(ctx, wqkvv1connect.KVPutProcedure, buildPutRequest(request), &response)
 		return buildWriteResult(response.Applied, response.Version, 0), err
 	case command.Add:
 		var response wqkvv1.AddResponse
-		err := channel.invoke(ctx, wqkvv1connect.KVAddProcedure, &wqkvv1.AddRequest{
-			Key: key, Delta: request.Delta, RequestId: request.RequestID.String(),
-			MinBalance: new(request.MinBalance), MaxBalance: new(request.MaxBalance), Create: request.Create,
-		}, &response)
+		err := channel.invoke(ctx, wqkvv1connect.KVAddProcedure, buildAddRequest(request), &response)
 		return buildWriteResult(response.Applied, response.Version, response.Balance), err
 	default:
 		var response wqkvv1.GetResponse
-		err := channel.invoke(ctx, wqkvv1connect.KVGetProcedure, &wqkvv1.GetRequest{Key: key}, &response)
+		err := channel.invoke(ctx, wqkvv1connect.KVGetProcedure, &wqkvv1.GetRequest{Key: string(request.Key)}, &response)
 		return buildReadResult(response.Found, response.Value, response.Version), err
+	}
+}
+
+func buildPutRequest(request *command.Command) *wqkvv1.PutRequest {
+	return &wqkvv1.PutRequest{
+		Key: string(request.Key), Value: request.Value, RequestId: request.RequestID.String(), ExpectedVersion: new(request.ExpectedVersion),
+	}
+}
+
+func buildAddRequest(request *command.Command) *wqkvv1.AddRequest {
+	return &wqkvv1.AddRequest{
+		Key: string(request.Key), Delta: request.Delta, RequestId: request.RequestID.String(),
+		MinBalance: new(request.MinBalance), MaxBalance: new(request.MaxBalance), Create: request.Create,
 	}
 }
 

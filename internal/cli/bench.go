@@ -7,6 +7,7 @@ import (
 	"os"
 	"runtime"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -28,6 +29,7 @@ type benchOptions struct {
 	config         bench.Config
 	connection     *clientFlags
 	interfaceName  string
+	proxyAddresses []string
 	isHedging      switchValue
 	hotClientCount int
 	resultPath     string
@@ -68,7 +70,8 @@ func (o *benchOptions) addFlags(flags *pflag.FlagSet) {
 	flags.IntVar(&config.WritePercent, "write-percent", config.WritePercent, "percentage of operations that are writes")
 	flags.IntVar(&config.ValueSize, "value-size", 0, "pad values to this many `bytes`; all writes are then compare-and-set")
 	flags.IntVar(&config.BatchSize, "batch-size", config.BatchSize, "keys per call in the batch-get and scan workloads")
-	flags.StringVar(&o.interfaceName, "interface", "go", "go, grpc or json")
+	flags.StringVar(&o.interfaceName, "interface", "go", "go, grpc, grpc-health (balanced by the library, with health checks), stream or json")
+	flags.StringSliceVar(&o.proxyAddresses, "proxy", nil, "`host:port` of each 'wqkv proxy' that gets the measured load; loading and verifying still use --endpoints")
 	flags.Var(&o.isHedging, "hedging", "hedge the Go client's reads")
 	flags.StringVar(&config.HotKey, "hot-key", config.HotKey, "merchant: the key to which each update adds 1")
 	flags.Float64Var(&config.HotRate, "hot-rate", config.HotRate, "merchant: updates per second, over all generators; 0: closed loop")
@@ -94,8 +97,10 @@ func (o *benchOptions) addFlags(flags *pflag.FlagSet) {
 
 func (o *benchOptions) validate() error {
 	switch {
-	case o.interfaceName != "go" && o.interfaceName != "grpc" && o.interfaceName != "json":
-		return fmt.Errorf("--interface %q must be go, grpc or json", o.interfaceName)
+	case o.interfaceName != "go" && bench.HTTPStores[o.interfaceName] == nil:
+		return fmt.Errorf("--interface %q must be go, grpc, grpc-health, stream or json", o.interfaceName)
+	case o.interfaceName == "go" && len(o.proxyAddresses) > 0:
+		return errors.New("--proxy requires --interface grpc, grpc-health, stream or json")
 	case o.hotClientCount < 1 || o.hotClientCount > maxHotClients:
 		return fmt.Errorf("--hot-clients %d must be between 1 and %d", o.hotClientCount, maxHotClients)
 	case o.config.GeneratorCount > 1 && o.resultPath == "":
@@ -172,14 +177,17 @@ func (o *benchOptions) generateLoad(ctx context.Context) (*bench.Result, error) 
 }
 
 func (o *benchOptions) openStore(ctx context.Context, interfaceName string) (bench.Store, error) {
-	switch interfaceName {
-	case "grpc":
-		return bench.NewGRPCStore(o.connection.endpoints, o.connection.tlsConfig), nil
-	case "json":
-		return bench.NewJSONStore(o.connection.endpoints, o.connection.tlsConfig), nil
-	default:
+	if interfaceName == "go" {
 		config := o.connection.buildClientConfig()
 		config.DisableHedging = !bool(o.isHedging)
 		return bench.OpenClientStore(ctx, config)
 	}
+	if len(o.proxyAddresses) == 0 {
+		return bench.HTTPStores[interfaceName](o.connection.endpoints, o.connection.tlsConfig), nil
+	}
+	var urls []string
+	for _, address := range o.proxyAddresses {
+		urls = append(urls, "http://"+strings.TrimPrefix(address, "http://"))
+	}
+	return bench.HTTPStores[interfaceName](urls, nil), nil
 }

@@ -24,6 +24,7 @@ func TestBenchRefusesInvalidInput(t *testing.T) {
 		{[]string{"--rate", "NaN"}, exitUsage, "--rate"},
 		{[]string{"--value-size", "65537"}, exitUsage, "--value-size"},
 		{[]string{"--interface", "other"}, exitUsage, "--interface"},
+		{[]string{"--proxy", "127.0.0.1:1"}, exitUsage, "--interface"},
 		{[]string{"--window", "5-11"}, exitUsage, "--window"},
 		{[]string{"--start-at", "other"}, exitUsage, "--start-at"},
 		{[]string{"--generator-count", "2", "--start-at", "1"}, exitUsage, "--result-file"},
