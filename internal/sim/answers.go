@@ -4,9 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/anishathalye/porcupine"
-
 	"bunting.example/wqkv/internal/command"
+	"bunting.example/wqkv/internal/keymodel"
 )
 
 const checkerTimeout = 20 * time.Second
@@ -50,7 +49,10 @@ func (c *cluster) checkDefiniteAnswer(responderName string, subject *operation, 
 	switch {
 	case subject.command.Kind.IsRead():
 		allowed := subject.key.states[oldestState:]
-		if !slices.Contains(allowed, keyState{actual.balance, actual.version}) {
+		if !slices.ContainsFunc(allowed, func(state keymodel.State) bool {
+			_, predicted := predictOutcome(state, &subject.command, 0)
+			return predicted == actual
+		}) {
 			failf("shard %d: %s answered read #%d of %s with %+v, expected one of %+v",
 				subject.key.shard.id, responderName, subject.invokedAt, subject.key.name, actual, allowed)
 		}
@@ -73,45 +75,28 @@ func buildStatusCountNames(prefix string) (names [command.StatusUnknown + 1]stri
 	return names
 }
 
-// registerModel is one key. lastVersion outlives a delete, because versions never repeat.
-var registerModel = func() porcupine.Model {
-	type register struct {
-		keyState
-		lastVersion uint64
-	}
-	return porcupine.Model{
-		Init: func() any { return register{} },
-		Step: func(state, input, output any) (bool, any) {
-			current, request, actual := state.(register), input.(*command.Command), output.(outcome)
-			next, expected := current.applyCommand(request, actual.version)
-			if request.Kind.IsWrite() && expected.status == command.StatusOK {
-				return actual == expected && actual.version > current.lastVersion, register{next, actual.version}
-			}
-			return actual == expected, current
-		},
-	}
-}()
-
 // checkLinearizability checks what the clients saw. It narrows each write to the instant of its commit,
 // which lies between its invocation and its answer. That only makes the check stricter, and keeps the
 // search linear: a stalled shard leaves dozens of writes open at once.
 func (c *cluster) checkLinearizability() {
-	histories := map[*key][]porcupine.Operation{}
+	histories := map[*key][]keymodel.Operation{}
 	for _, recorded := range c.operations {
-		entry := porcupine.Operation{Input: &recorded.command, Call: recorded.invokedAt, Output: recorded.answeredOutcome, Return: recorded.answeredAt}
+		entry := keymodel.Operation{
+			Request: convertRequest(&recorded.command), Response: recorded.answeredOutcome.convertToResponse(), Call: recorded.invokedAt, Return: recorded.answeredAt,
+		}
 		if recorded.command.Kind.IsWrite() {
 			entry.Call, entry.Return = recorded.committedAt, recorded.committedAt
 		}
 		if recorded.answeredAt == 0 {
-			entry.Output = recorded.committedOutcome
+			entry.Response = recorded.committedOutcome.convertToResponse()
 		}
 		if entry.Return != 0 {
 			histories[recorded.key] = append(histories[recorded.key], entry)
 		}
 	}
 	for _, checked := range c.keys {
-		if verdict := porcupine.CheckOperationsTimeout(registerModel, histories[checked], checkerTimeout); verdict != porcupine.Ok {
-			failf("the linearizability check of %d operations on %s gave %v", len(histories[checked]), checked.name, verdict)
+		if err := keymodel.Check(histories[checked], checkerTimeout); err != nil {
+			failf("the linearizability check of %d operations on %s failed: %v", len(histories[checked]), checked.name, err)
 		}
 	}
 }

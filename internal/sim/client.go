@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"bunting.example/wqkv/internal/command"
+	"bunting.example/wqkv/internal/keymodel"
 )
 
 const maxAttemptCount = 8
@@ -27,13 +28,13 @@ type key struct {
 	hash  uint64
 	shard *shardOracle
 	// states holds every state of the key in the committed log.
-	states []keyState
+	states []keymodel.State
 	// seenVersion is the version in the latest answer, for compare-and-set.
 	seenVersion uint64
 }
 
 func (k *key) applyWrite(request *command.Command, version uint64) outcome {
-	next, result := k.states[len(k.states)-1].applyCommand(request, version)
+	next, result := predictOutcome(k.states[len(k.states)-1], request, version)
 	k.states = append(k.states, next)
 	return result
 }
@@ -72,7 +73,7 @@ func (c *cluster) addKey(shard *shardOracle) *key {
 	for suffix := 0; ; suffix++ {
 		name := fmt.Appendf(nil, "k%d.%d", len(c.keys), suffix)
 		if hash := command.HashKey(name); c.clusterMap.FindShard(hash) == shard.id {
-			c.keys = append(c.keys, &key{name: name, hash: hash, shard: shard, states: []keyState{{}}})
+			c.keys = append(c.keys, &key{name: name, hash: hash, shard: shard, states: []keymodel.State{{}}})
 			return c.keys[len(c.keys)-1]
 		}
 	}

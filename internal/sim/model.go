@@ -4,26 +4,20 @@ import (
 	"strconv"
 
 	"bunting.example/wqkv/internal/command"
+	"bunting.example/wqkv/internal/keymodel"
 )
-
-// keyState is the specification of one key, written without internal/kv. Every value is a decimal number.
-type keyState struct {
-	balance int64
-	// version is zero while the key is missing.
-	version uint64
-}
 
 // outcome is what a client learns from a definite answer.
 type outcome struct {
 	status  command.Status
 	version uint64
-	// balance is the value of a Get or the balance of an Add.
+	// balance is the value of a Get or a rejected Put, or the balance of an Add. Every value is a decimal number.
 	balance int64
 }
 
 func extractOutcome(kind command.Kind, result *command.Result) outcome {
 	extracted := outcome{status: result.Status, version: result.Version, balance: result.Balance}
-	if kind == command.Get && result.Status == command.StatusOK {
+	if kind != command.Add && len(result.Value) > 0 {
 		extracted.balance = parseValue(result.Value)
 	}
 	return extracted
@@ -35,22 +29,33 @@ func parseValue(value []byte) int64 {
 	return balance
 }
 
-// applyCommand returns the next state and the outcome. A successful write creates version.
-func (s keyState) applyCommand(request *command.Command, version uint64) (keyState, outcome) {
-	switch {
-	case request.Kind == command.Get && s.version == 0:
-		return s, outcome{status: command.StatusNotFound}
-	case request.Kind == command.Get:
-		return s, outcome{command.StatusOK, s.version, s.balance}
-	case request.Kind == command.Add && s.balance+request.Delta < request.MinBalance:
-		return s, outcome{command.StatusRejected, s.version, s.balance}
-	case request.Kind == command.Add:
-		return keyState{s.balance + request.Delta, version}, outcome{command.StatusOK, version, s.balance + request.Delta}
-	case !request.Overwrite && request.ExpectedVersion != s.version:
-		return s, outcome{status: command.StatusRejected, version: s.version}
-	case request.Kind == command.Delete:
-		return keyState{}, outcome{version: version}
-	default:
-		return keyState{parseValue(request.Value), version}, outcome{version: version}
+var modelKinds = map[command.Kind]keymodel.Kind{
+	command.Get: keymodel.Get, command.Put: keymodel.Put, command.Delete: keymodel.Delete, command.Add: keymodel.Add,
+}
+
+func convertRequest(request *command.Command) keymodel.Request {
+	converted := keymodel.Request{
+		Kind: modelKinds[request.Kind], ExpectedVersion: request.ExpectedVersion, Overwrite: request.Overwrite,
+		Delta: request.Delta, MinBalance: request.MinBalance, Create: request.Create,
 	}
+	if request.Kind == command.Put {
+		converted.Value = parseValue(request.Value)
+	}
+	return converted
+}
+
+// predictOutcome returns the next state and the outcome. A successful write creates version.
+func predictOutcome(state keymodel.State, request *command.Command, version uint64) (keymodel.State, outcome) {
+	next, response := state.Apply(convertRequest(request), version)
+	predicted := outcome{command.StatusOK, response.Version, response.Value}
+	if !response.OK && request.Kind == command.Get {
+		predicted.status = command.StatusNotFound
+	} else if !response.OK {
+		predicted.status = command.StatusRejected
+	}
+	return next, predicted
+}
+
+func (o outcome) convertToResponse() keymodel.Response {
+	return keymodel.Response{OK: o.status == command.StatusOK, Value: o.balance, Version: o.version}
 }

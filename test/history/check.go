@@ -3,27 +3,25 @@ package history
 import (
 	"errors"
 	"fmt"
-	"math"
 	"path/filepath"
 	"time"
 
-	"github.com/anishathalye/porcupine"
-
 	"bunting.example/wqkv/client"
+	"bunting.example/wqkv/internal/keymodel"
 )
 
 // The violations. Test for them with errors.Is.
 var (
-	ErrNotLinearizable = errors.New("not linearizable")
-	ErrCheckerTimeout  = errors.New("the linearizability check timed out")
+	ErrNotLinearizable = keymodel.ErrNotLinearizable
+	ErrCheckerTimeout  = keymodel.ErrUndecided
 	ErrMoneyChanged    = errors.New("money is not conserved")
 	ErrAppliedTwice    = errors.New("a resend changed the outcome")
 	ErrRefusedVisible  = errors.New("a refused write is visible")
 	ErrIncomplete      = errors.New("the history is incomplete")
 )
 
-// Check returns the first violation of each kind. If outputDirectory is set, a key
-// that is not linearizable is visualized there.
+// Check returns the first violation of each kind. timeout bounds the search for one key.
+// If outputDirectory is set, a key that is not linearizable is visualized there.
 func (h History) Check(timeout time.Duration, outputDirectory string) error {
 	return errors.Join(h.checkCompleteness(), h.checkBalances(), h.CheckAnswers(timeout, outputDirectory))
 }
@@ -110,32 +108,19 @@ func (h History) checkBalances() error {
 }
 
 func (h History) checkLinearizability(timeout time.Duration, outputDirectory string) error {
-	operationsByKey := map[string][]porcupine.Operation{}
-	for index := range h {
-		operation := &h[index]
-		recorded := porcupine.Operation{ClientId: operation.Client, Input: operation, Call: int64(operation.Call), Return: int64(operation.Return)}
-		if operation.isUnresolvedWrite() {
-			recorded.Return = math.MaxInt64
-		} else if operation.Outcome != Answered || operation.IsResend {
-			continue
+	operationsByKey := map[string][]keymodel.Operation{}
+	for _, operation := range h {
+		if operation.isUnresolvedWrite() || operation.Outcome == Answered && !operation.IsResend {
+			operationsByKey[operation.Request.Key] = append(operationsByKey[operation.Request.Key], operation.convertToModel())
 		}
-		operationsByKey[operation.Request.Key] = append(operationsByKey[operation.Request.Key], recorded)
 	}
-	deadline := time.Now().Add(timeout)
 	for key, operations := range operationsByKey {
-		result := porcupine.Unknown
-		if remaining := time.Until(deadline); remaining > 0 {
-			result = porcupine.CheckOperationsTimeout(keyModel, operations, remaining)
-		}
-		switch {
-		case result == porcupine.Unknown:
-			return fmt.Errorf("%w after %v, at key %s", ErrCheckerTimeout, timeout, key)
-		case result == porcupine.Illegal && outputDirectory == "":
-			return fmt.Errorf("%w: key %s", ErrNotLinearizable, key)
-		case result == porcupine.Illegal:
+		err := keymodel.Check(operations, timeout)
+		if errors.Is(err, ErrNotLinearizable) && outputDirectory != "" && timeout > 0 {
 			path := filepath.Join(outputDirectory, "violation.html")
-			_, details := porcupine.CheckOperationsVerbose(keyModel, operations, timeout)
-			return errors.Join(fmt.Errorf("%w: key %s; see %s", ErrNotLinearizable, key, path), porcupine.VisualizePath(keyModel, details, path))
+			return errors.Join(fmt.Errorf("key %s: %w; see %s", key, err, path), keymodel.Visualize(operations, timeout, path))
+		} else if err != nil {
+			return fmt.Errorf("key %s: %w", key, err)
 		}
 	}
 	return nil

@@ -22,7 +22,7 @@ func buildPut(value int64, version uint64) Operation {
 }
 
 func buildGet(key string, value int64, version uint64) Operation {
-	return Operation{Request: Request{Kind: Get, Key: key}, IsAccount: key != "k", Outcome: Answered, Response: Response{version != 0, value, version}}
+	return Operation{Request: Request{Kind: Get, Key: key}, IsAccount: key != "k", Outcome: Answered, Response: Response{OK: version != 0, Value: value, Version: version}}
 }
 
 func TestCheckFindsEachViolation(t *testing.T) {
@@ -33,8 +33,8 @@ func TestCheckFindsEachViolation(t *testing.T) {
 	repeated.IsResend, repeated.Response.Version = true, 7
 	staleCondition.Request.Overwrite, staleCondition.Request.ExpectedVersion = false, 4
 	unknownUpdate := Operation{Request: Request{Kind: Update, Key: "k", Delta: 3}, Outcome: Unknown}
-	credit := Operation{Request: Request{Kind: Add, Key: "a", Delta: 7, Create: true}, IsAccount: true, Outcome: Answered, Response: Response{true, 7, 3}}
-	debit := Operation{Request: Request{Kind: Add, Key: "b", Delta: -7, MinBalance: -9, Create: true}, IsAccount: true, Outcome: Answered, Response: Response{true, -7, 3}}
+	credit := Operation{Request: Request{Kind: Add, Key: "a", Delta: 7, Create: true}, IsAccount: true, Outcome: Answered, Response: Response{OK: true, Value: 7, Version: 3}}
+	debit := Operation{Request: Request{Kind: Add, Key: "b", Delta: -7, MinBalance: -9, Create: true}, IsAccount: true, Outcome: Answered, Response: Response{OK: true, Value: -7, Version: 3}}
 
 	for name, testCase := range map[string]struct {
 		history  History
@@ -97,8 +97,10 @@ func TestCheckAnswersAllowsOnlyPossibleEffectsOfUnresolvedWrites(t *testing.T) {
 	}
 }
 
+// Only a search can find where an unresolved write took effect.
 func TestCheckerTimeoutFails(t *testing.T) {
-	if err := buildHistory(buildPut(1, 5)).Check(0, ""); !errors.Is(err, ErrCheckerTimeout) {
+	unknownUpdate := Operation{Request: Request{Kind: Update, Key: "k", Delta: 3}, Outcome: Unknown}
+	if err := buildHistory(buildPut(1, 5), unknownUpdate, buildGet("k", PutStride+3, 9)).Check(0, ""); !errors.Is(err, ErrCheckerTimeout) {
 		t.Fatalf("Check returned %v, expected %v", err, ErrCheckerTimeout)
 	}
 }

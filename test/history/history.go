@@ -8,18 +8,19 @@ import (
 	"time"
 
 	"bunting.example/wqkv/client"
+	"bunting.example/wqkv/internal/keymodel"
 )
 
 // Kind is a method of the data API. A BatchGet is recorded as one Get per key.
-type Kind string
+type Kind = keymodel.Kind
 
 // The recorded methods. Update adds Request.Delta by compare-and-set.
 const (
-	Get    Kind = "get"
-	Put    Kind = "put"
-	Delete Kind = "delete"
-	Add    Kind = "add"
-	Update Kind = "update"
+	Get    = keymodel.Get
+	Put    = keymodel.Put
+	Delete = keymodel.Delete
+	Add    = keymodel.Add
+	Update = keymodel.Update
 )
 
 // Outcome is what the client knows of an operation after its last attempt.
@@ -53,13 +54,7 @@ type Request struct {
 }
 
 // Response is the store's answer.
-type Response struct {
-	// OK is "found" for a Get and "applied" for a write.
-	OK bool `json:"ok"`
-	// Value is the value or balance in the response, or 0 if it has none.
-	Value   int64  `json:"value"`
-	Version uint64 `json:"version"`
-}
+type Response = keymodel.Response
 
 // Failure is an attempt that returned an error.
 type Failure struct {
@@ -87,6 +82,16 @@ type Operation struct {
 
 func (o Operation) isUnresolvedWrite() bool {
 	return o.Outcome == Unknown && o.Request.Kind != Get && !o.IsResend
+}
+
+func (o Operation) convertToModel() keymodel.Operation {
+	r := o.Request
+	request := keymodel.Request{
+		Kind: r.Kind, Value: r.Value, ExpectedVersion: r.ExpectedVersion, Overwrite: r.Overwrite, Delta: r.Delta, MinBalance: r.MinBalance, Create: r.Create,
+	}
+	return keymodel.Operation{
+		Client: o.Client, Request: request, Response: o.Response, IsUnresolved: o.isUnresolvedWrite(), Call: int64(o.Call), Return: int64(o.Return),
+	}
 }
 
 func (o Operation) String() string {
