@@ -37,11 +37,34 @@ groups:
           summary: "{{ $value }} shards of {{ $labels.job }} are below their failure margin."
           runbook: docs/runbook.md#dead-node
 
+      - alert: WqkvShardsAwaitVoter
+        expr: max by (job, voter) (wqkv_shards_awaiting_voter) > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "Shards of {{ $labels.job }} wait for {{ $labels.voter }}. Start it or, if no disk was rolled back, run `wqkv recover trust-disks`."
+          runbook: docs/runbook.md#shards-wait-for-a-voter
+
+      - alert: WqkvReplicaHalted
+        expr: wqkv_replicas_halted > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} replicas on {{ $labels.instance }} have halted. They may have writes that their shards lost."
+          runbook: docs/runbook.md#halted-replica
+
+      - alert: WqkvFlushMarkerMissing
+        expr: wqkv_flush_marker_missing == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has no flush marker, so every restart counts as a reboot. Set --runtime-dir to a directory on tmpfs."
+          runbook: docs/runbook.md#shards-wait-for-a-voter
+
       - alert: WqkvDiskFailed
         expr: wqkv_disk_failed == 1
         labels: {severity: critical}
         annotations:
-          summary: "A flush failed on {{ $labels.instance }}; it answers only reads."
+          summary: "A flush failed or a data file disappeared on {{ $labels.instance }}; it answers only reads."
           runbook: docs/runbook.md#lost-disk
 
       - alert: WqkvResourceLimited

@@ -53,3 +53,20 @@ tests:
         exp_samples:
           - {labels: '{alertname="WqkvShardsNotServing"}', value: 1}
           - {labels: '{alertname="WqkvShardsBelowMargin"}', value: 1}
+
+  - name: a power loss with a dead voter, a halted replica and no flush marker
+    interval: 1m
+    input_series:
+      - {series: 'wqkv_shards_awaiting_voter{job="wqkv",instance="1",voter="n4"}', values: 9x20}
+      - {series: 'wqkv_shards_awaiting_voter{job="wqkv",instance="2",voter="n4"}', values: 8x20}
+      - {series: 'wqkv_replicas_halted{job="wqkv",instance="1"}', values: 1x20}
+      - {series: 'wqkv_replicas_halted{job="wqkv",instance="2"}', values: 0x20}
+      - {series: 'wqkv_flush_marker_missing{job="wqkv",instance="1"}', values: 0x20}
+      - {series: 'wqkv_flush_marker_missing{job="wqkv",instance="2"}', values: 1x20}
+    promql_expr_test:
+      - expr: count by (alertname, voter, instance) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples:
+          - {labels: '{alertname="WqkvShardsAwaitVoter",voter="n4"}', value: 1}
+          - {labels: '{alertname="WqkvReplicaHalted",instance="1"}', value: 1}
+          - {labels: '{alertname="WqkvFlushMarkerMissing",instance="2"}', value: 1}

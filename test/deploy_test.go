@@ -25,7 +25,10 @@ func TestAlertRules(t *testing.T) {
 func TestSystemdUnitRestartsAfterEveryExit(t *testing.T) {
 	unit, err := os.ReadFile("../deploy/wqkv.service")
 	requireNoError(t, err)
-	for pattern, isExpected := range map[string]bool{`Restart=always$`: true, `StartLimitIntervalSec=0$`: true, `RestartPreventExitStatus=`: false} {
+	for pattern, isExpected := range map[string]bool{
+		`Restart=always$`: true, `StartLimitIntervalSec=0$`: true, `RestartPreventExitStatus=`: false,
+		`RuntimeDirectory=wqkv$`: true, `RuntimeDirectoryPreserve=yes$`: true, `Environment=WQKV_RUNTIME_DIR=%t/wqkv$`: true,
+	} {
 		if isFound := regexp.MustCompile(`(?m)^` + pattern).Match(unit); isFound != isExpected {
 			t.Errorf("the unit matches %s: %t, expected %t", pattern, isFound, isExpected)
 		}

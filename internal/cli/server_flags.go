@@ -29,6 +29,7 @@ func newTuningFlags(config *server.Config) *tuningFlags {
 	flags.Var(&f.reweighting, "reweighting", "off keeps equal votes and leaves leaders and replicas where they are, for comparisons")
 	flags.StringVar(&f.mechanisms, "mechanisms", allMechanisms, "`list` of the enabled responses to a slow node, or none, for comparisons")
 	flags.Var((*timeoutValue)(&config.Engine.RecoveryTimeout), "recovery-timeout", "how long restarted replicas wait for an unresponsive voter; off waits for every voter")
+	flags.StringVar(&config.RuntimeDirectory, "runtime-dir", config.RuntimeDirectory, "`directory` on tmpfs that outlives the process; its file shows a restarted node that its disk is current")
 	flags.Var((*sizeValue)(&config.MemoryLimitBytes), "memory-limit", "memory budget of a node, such as 4GiB; near it, new data is refused (default: 90% of the container's or machine's memory)")
 	flags.Var((*sizeValue)(&config.MinFreeDiskBytes), "min-free-disk", "free disk space below which a node refuses new data (default 256MiB)")
 	flags.Var((*sizeValue)(&config.Engine.MinLogBytes), "min-log-size", "log size below which no checkpoint is written")

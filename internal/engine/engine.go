@@ -113,7 +113,10 @@ func (e *Engine) NoteOverload() { e.monitor.NoteOverload(e.now.Monotonic) }
 func (e *Engine) BeginShutdown() { e.shuttingDown = true }
 
 // ClearLostState removes the lost-state marks, on an operator's word that the data is complete.
-func (e *Engine) ClearLostState() { e.setLostState(false) }
+func (e *Engine) ClearLostState() {
+	e.setLostState(false)
+	e.TrustDisk()
+}
 
 func (e *Engine) setLostState(lost bool) {
 	for _, hosted := range e.shardList {

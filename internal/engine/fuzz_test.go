@@ -41,7 +41,7 @@ func collectSamples(f testing.TB) samples {
 	c.nodes[1].engine.BeginShutdown()
 	c.advance(settleDelay)
 
-	store, err := openStore(c.copyDisk(2, memfs.AsImage))
+	store, err := openStore(c.copyDisk(2, memfs.AsImage), 0)
 	if err == nil {
 		_, err = store.Replay(func(_ uint64, batch []byte) error {
 			collected.batches = append(collected.batches, append([]byte(nil), batch...))
@@ -96,7 +96,7 @@ func FuzzReceiveSnapshot(f *testing.F) {
 // restoreBatches returns a disk whose log holds batches, and the error of Restore on it.
 func restoreBatches(t *testing.T, batches ...[]byte) (*memfs.FS, error) {
 	disk := memfs.New()
-	store, err := openStore(disk)
+	store, err := openStore(disk, 0)
 	if err == nil {
 		_, err = engine.Restore(store, 1)
 	}
@@ -106,7 +106,7 @@ func restoreBatches(t *testing.T, batches ...[]byte) (*memfs.FS, error) {
 		}
 	}
 	if disk.KillProcess(); err == nil {
-		store, err = openStore(disk)
+		store, err = openStore(disk, 0)
 	}
 	if err != nil {
 		t.Fatal(err)

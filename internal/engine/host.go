@@ -36,6 +36,8 @@ type Host interface {
 	// WriteBatch appends batch to the log and then calls CompleteBatch. One batch
 	// is in flight at a time, and it stays valid until CompleteBatch.
 	WriteBatch(sequence uint64, batch []byte)
+	// MarkDiskVerified calls storage.Store.MarkVerified.
+	MarkDiskVerified()
 	// TruncateLog allows the batches below sequence to be dropped.
 	TruncateLog(sequence uint64)
 	// WriteCheckpoint saves and releases snapshot, then calls CompleteCheckpoint.

@@ -75,13 +75,16 @@ func (e *Engine) writeBatch(ticked bool) {
 	}
 	batch, sequence := e.env.Batch, e.env.OpenBatch
 	binary.LittleEndian.PutUint32(batch[1:], uint32(len(batch)-batchPrefixBytes))
-	e.witnesses.lastNumber++
-	e.log.inFlight, e.log.inFlightNumber = e.witnesses.appendTo(batch), e.witnesses.lastNumber
+	e.log.inFlightNumber = e.witnesses.numberBatch(len(batch) > batchPrefixBytes)
+	e.log.inFlight = e.witnesses.appendTo(batch)
 	e.log.addBatch(sequence, len(e.log.inFlight))
 	e.openBatch(sequence + 1)
 	e.monitor.NoteFlushStart(e.now.Monotonic)
 	e.host.WriteBatch(sequence, e.log.inFlight)
 }
+
+// RequestFlush starts a batch by the next tick, so that an idle node learns of a failure of its store.
+func (e *Engine) RequestFlush() { e.log.needsWrite = true }
 
 // CompleteBatch reports the end of a WriteBatch. After an error the state of the
 // file is unknown, so the node acknowledges nothing more until it restarts.

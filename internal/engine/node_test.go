@@ -23,25 +23,36 @@ type node struct {
 	restored *engine.Restored
 	disk     *memfs.FS
 	store    storage.Store
+	marker   *storage.FlushMarker
 
-	crashed, diskStalled, snapshotsStalled bool
-	clockErrorMs                           int64
+	crashed, diskStalled, snapshotsStalled, refusesSnapshots bool
+	clockErrorMs                                             int64
 	// diskTasks and snapshotTasks run in the next step that does not find them stalled.
 	diskTasks, snapshotTasks []func()
 }
 
-func openStore(disk *memfs.FS) (storage.Store, error) {
-	return storage.Open(storage.Options{Directory: "/data", ClusterName: "test", NodeName: "node", FS: disk, SegmentBytes: 2 << 10})
+func openStore(disk *memfs.FS, bootID uint64) (storage.Store, error) {
+	return storage.Open(storage.Options{Directory: "/data", ClusterName: "test", NodeName: "node", BootID: bootID, FS: disk, SegmentBytes: 2 << 10})
 }
 
 // start replaces each node's process, after a power loss, by one that has only what is on its disk.
 func (c *cluster) start(ids ...quorum.NodeID) {
 	c.t.Helper()
 	for _, id := range ids {
-		n := &node{cluster: c, id: id, bootID: c.newID(), disk: c.nodes[id].disk, clockErrorMs: c.nodes[id].clockErrorMs}
+		c.nodes[id].marker = new(storage.FlushMarker)
+	}
+	c.restartProcess(ids...)
+}
+
+// restartProcess is like start, except that each machine keeps its flush marker.
+func (c *cluster) restartProcess(ids ...quorum.NodeID) {
+	c.t.Helper()
+	for _, id := range ids {
+		n := &node{cluster: c, id: id, bootID: c.newID(), disk: c.nodes[id].disk, marker: c.nodes[id].marker, clockErrorMs: c.nodes[id].clockErrorMs}
 		n.disk.Crash(n.bootID)
 		var err error
-		if n.store, err = openStore(n.disk); err == nil {
+		if n.store, err = openStore(n.disk, n.bootID); err == nil {
+			n.store.SetMarker(n.marker)
 			n.restored, err = engine.Restore(n.store, 1)
 		}
 		if err != nil {
@@ -132,6 +143,8 @@ func (n *node) WriteBatch(sequence uint64, batch []byte) {
 	n.diskTasks = append(n.diskTasks, func() { n.engine.CompleteBatch(n.store.Append(sequence, batch)) })
 }
 
+func (n *node) MarkDiskVerified() { n.store.MarkVerified() }
+
 // TruncateLog and DeleteCheckpoint fail only by injection, and then leave garbage that the next start removes.
 func (n *node) TruncateLog(sequence uint64) { _ = n.store.Truncate(sequence) }
 
@@ -160,6 +173,9 @@ func (n *node) SendSnapshot(transferID uint64, to quorum.NodeID, header []byte, 
 }
 
 func (n *node) receiveSnapshot(from quorum.NodeID, header []byte, snapshot *kv.Snapshot) error {
+	if n.refusesSnapshots {
+		return storage.ErrDiskFull
+	}
 	var encoded bytes.Buffer
 	if _, err := snapshot.WriteTo(&encoded); err != nil {
 		return err

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"strconv"
 	"time"
 
 	"bunting.example/wqkv/internal/command"
@@ -19,6 +20,13 @@ func (h *replicaHost) Send(to quorum.NodeID, message *replica.Message) {
 }
 
 func (h *replicaHost) Respond(ticket Ticket, result *command.Result) { h.host.Respond(ticket, result) }
+
+func (h *replicaHost) GetName(node quorum.NodeID) string {
+	if h.clusterMap != nil && h.clusterMap.FindNode(node) != nil {
+		return h.clusterMap.FindNode(node).Name
+	}
+	return strconv.FormatUint(uint64(node), 16)
+}
 
 func (h *replicaHost) GetHealth(node quorum.NodeID) shardpolicy.Health {
 	if node == h.self {

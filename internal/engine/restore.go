@@ -119,6 +119,7 @@ func deleteOtherCheckpoints(store storage.Store, referenced map[uint64]bool) err
 
 func (e *Engine) adoptRestored(restored *Restored) {
 	e.log, e.witnesses = restored.log, restored.witnesses
+	e.env.IsDiskVerified = restored.Report.Verified
 	e.env.FlushedBatch = restored.Report.NextSequence - 1
 	e.openBatch(restored.Report.NextSequence)
 	e.isFirstStart = len(restored.replicas) == 0

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 	"time"
@@ -21,6 +22,20 @@ type witnessState struct {
 	// waited counts ticks, not time, so that a pause of this process makes no peer silent.
 	waited    time.Duration
 	hasRaised bool
+	// saveAt is when to flush stored, if no batch has done so by then; 0 while the disk has all of it.
+	saveAt time.Duration
+}
+
+// witnessFlushDelay bounds the flushes that a node without records of its own spends on its peers' numbers.
+const witnessFlushDelay = 200 * time.Millisecond
+
+// numberBatch returns the flush number of a batch. One without records has none of its own,
+// or two idle peers would flush each other's numbers for ever.
+func (w *witnessState) numberBatch(hasRecords bool) uint64 {
+	if w.saveAt = 0; hasRecords {
+		w.lastNumber++
+	}
+	return w.lastNumber
 }
 
 type witnessedNumber struct {
@@ -70,8 +85,9 @@ func (e *Engine) fillWitnessFields(receiver *peer, header *frameHeader) {
 }
 
 func (e *Engine) acceptWitnessFields(sender *peer, header *frameHeader) {
-	stored := e.witnesses.findStored(sender.id)
-	stored.number = max(stored.number, header.flushNumber)
+	if stored := e.witnesses.findStored(sender.id); header.flushNumber > stored.number {
+		stored.number, e.witnesses.saveAt = header.flushNumber, cmp.Or(e.witnesses.saveAt, e.now.Monotonic+witnessFlushDelay)
+	}
 	if header.flags&witnessReplyFlag == 0 || header.witnessedBootID != e.bootID || sender.hasWitnessed {
 		return
 	}
@@ -83,10 +99,13 @@ func (e *Engine) acceptWitnessFields(sender *peer, header *frameHeader) {
 }
 
 func (e *Engine) tickWitnesses() {
-	if !e.env.Verified {
+	if saveAt := e.witnesses.saveAt; saveAt != 0 && e.now.Monotonic >= saveAt {
+		e.log.needsWrite = true
+	}
+	if !e.env.HasHeardWitnesses {
 		e.witnesses.waited += tickInterval
 		timeout := e.options.RecoveryTimeout
-		e.env.Verified = timeout > 0 && e.witnesses.waited > timeout ||
+		e.env.HasHeardWitnesses = timeout > 0 && e.witnesses.waited > timeout ||
 			!slices.ContainsFunc(e.peerList, func(known *peer) bool { return !known.hasWitnessed })
 	}
 	if !e.witnesses.hasRaised && !slices.ContainsFunc(e.shardList, func(s *hostedShard) bool { return s.HasData() && s.IsRecovering() }) {
@@ -94,5 +113,13 @@ func (e *Engine) tickWitnesses() {
 		e.witnesses.hasRaised = true
 		e.witnesses.lastNumber = max(e.witnesses.lastNumber, uint64(max(e.now.UnixMs, 0))*1000)
 		e.log.needsWrite = e.log.needsWrite || len(e.shardList) > 0
+		e.TrustDisk()
 	}
+}
+
+// TrustDisk makes the disk verified, for this process and the next. It follows the recovery of
+// every replica, or an operator's word that the disk is current. Lost-state marks stay.
+func (e *Engine) TrustDisk() {
+	e.env.IsDiskVerified = true
+	e.host.MarkDiskVerified()
 }

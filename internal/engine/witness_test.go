@@ -73,7 +73,7 @@ func TestCrashWithUnfinishedFlushIsNotTakenForRollback(t *testing.T) {
 	c.put(1, "new")
 	c.advance(settleDelay)
 	c.crash(1, 2)
-	c.start(3)
+	c.restartProcess(3)
 	c.advance(settleDelay)
 	c.expectLostState(3, false)
 	c.expectValue("new", 3, 4, 5)
@@ -92,7 +92,7 @@ func TestNodeContinuesFromWitnessNumber(t *testing.T) {
 func TestReplicaDoesNotCountTowardRuleCUntilWitnessesAnswerOrAreSilent(t *testing.T) {
 	c := startCluster(t)
 	c.crash(1, 2)
-	c.start(3)
+	c.restartProcess(3)
 	// Node 5 sees the new boot ID, and its own timers expire while node 3 is paused and cannot count silence.
 	c.submit(5, getCommand)
 	c.advance(50 * stepInterval)

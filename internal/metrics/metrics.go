@@ -31,6 +31,7 @@ type Snapshot struct {
 	BelowMarginCount    int
 	MemoryLimitBytes    int64
 	FreeDiskBytes       int64
+	HasFlushMarker      bool
 	MinFreeDiskBytes    int64
 	CertificateNotAfter time.Time                 // zero without TLS
 	Connections         *security.ConnectionStats // nil without TLS
@@ -59,6 +60,7 @@ func (*Snapshot) Describe(chan<- *prometheus.Desc) {}
 func (s *Snapshot) Collect(output chan<- prometheus.Metric) {
 	s.collectRequests(output)
 	s.collectShards(output)
+	s.collectRecovery(output)
 	s.collectPeers(output)
 	s.collectResources(output)
 	if s.Connections != nil {

@@ -16,9 +16,11 @@ import (
 
 const (
 	// maxCheckpointWriters is small because checkpoints compete with flushes for the disk.
-	maxCheckpointWriters  = 2
-	batchPollDuration     = 5 * time.Millisecond
-	diskFullRetryInterval = 200 * time.Millisecond
+	maxCheckpointWriters = 2
+	batchPollDuration    = 5 * time.Millisecond
+	flushRetryInterval   = 200 * time.Millisecond
+	// fileCheckInterval bounds how long a node stays ready without a file that it is not writing to.
+	fileCheckInterval = time.Second
 )
 
 type logBatch struct {
@@ -75,17 +77,28 @@ func (q *diskQueues) pollForBatch() {
 	}
 }
 
-// appendBatch waits for free space when the disk is full: that error precedes any write, so
-// a repeat is safe, and peers treat the wait as a stalled disk. No other error is retried.
+// appendBatch waits out a retryable error, such as a full disk. Peers treat the wait as a stalled disk.
 func (n *Node) appendBatch(batch logBatch) error {
 	err := n.store.Append(batch.sequence, batch.data)
 	if errors.Is(err, storage.ErrDiskFull) {
 		n.logger.Error("log flush is waiting for free disk space", "directory", n.config.DataDirectory, "error", err)
+	} else if storage.IsRetryable(err) {
+		n.logger.Error("log flush is waiting to open a file", "directory", n.config.DataDirectory, "error", err)
 	}
-	for errors.Is(err, storage.ErrDiskFull) && timeutil.Sleep(n.ctx, diskFullRetryInterval) {
+	for storage.IsRetryable(err) && timeutil.Sleep(n.ctx, flushRetryInterval) {
 		err = n.store.Append(batch.sequence, batch.data)
 	}
 	return err
+}
+
+// watchFiles notices the deletion or replacement of data files, and replaces a deleted flush marker.
+func (n *Node) watchFiles() {
+	for timeutil.Sleep(n.ctx, fileCheckInterval) {
+		n.attachMarker()
+		if err := n.store.CheckFiles(); err != nil && !storage.IsRetryable(err) {
+			n.inbox.pushCall((*engine.Engine).RequestFlush)
+		}
+	}
 }
 
 // startLimitedTask runs task in the background once limit admits it, unless the node closes first.

@@ -59,5 +59,8 @@ func (n *Node) GetResourceLimits() (memoryLimitBytes, minFreeDiskBytes int64) {
 	return n.config.MemoryLimitBytes, n.config.MinFreeDiskBytes
 }
 
-// GetFreeDiskBytes returns the free space of the data directory's file system.
-func (n *Node) GetFreeDiskBytes() (int64, error) { return n.store.FreeBytes() }
+// GetFreeDiskBytes returns the free space of the data directory's file system, or 0 if the directory is gone.
+func (n *Node) GetFreeDiskBytes() int64 {
+	freeBytes, _ := n.store.FreeBytes() // watchResources logs the error
+	return freeBytes
+}

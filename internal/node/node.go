@@ -37,6 +37,8 @@ var ErrClosed = errors.New("node is closed")
 // Config configures Open.
 type Config struct {
 	Name, ClusterName, DataDirectory string
+	// RuntimeDirectory is on tmpfs and receives the flush marker. If it is empty, no start is verified.
+	RuntimeDirectory string
 	// FS replaces the operating system's file system in tests.
 	FS storage.FS
 	// Dialer holds the credentials for other nodes. Its Wrap is ignored.
@@ -65,6 +67,7 @@ type Node struct {
 
 	maps        mapState
 	disk        diskQueues
+	marker      markerState
 	applyJobs   chan *shard.ApplyJob
 	snapshots   snapshotLimits
 	traffic     trafficCounters
@@ -88,8 +91,9 @@ func Open(config Config) (*Node, error) {
 	if err := config.applyResourceDefaults(); err != nil {
 		return nil, err
 	}
+	bootID := drawNonzeroID()
 	store, err := storage.Open(storage.Options{
-		Directory: config.DataDirectory, ClusterName: config.ClusterName, NodeName: config.Name, FS: config.FS,
+		Directory: config.DataDirectory, ClusterName: config.ClusterName, NodeName: config.Name, BootID: bootID, FS: config.FS,
 	})
 	if err != nil {
 		return nil, err
@@ -97,7 +101,7 @@ func Open(config Config) (*Node, error) {
 	n := &Node{
 		config:      config,
 		id:          placement.DeriveNodeID(config.Name),
-		bootID:      drawNonzeroID(),
+		bootID:      bootID,
 		logger:      cmp.Or(config.Logger, slog.Default()),
 		store:       store,
 		applyJobs:   make(chan *shard.ApplyJob, maxQueuedApplyJobs),
@@ -105,7 +109,7 @@ func Open(config Config) (*Node, error) {
 		snapshots:   newSnapshotLimits(),
 	}
 	if err := n.start(); err != nil {
-		return nil, errors.Join(err, store.Close())
+		return nil, errors.Join(err, n.closeStore())
 	}
 	return n, nil
 }
@@ -115,11 +119,13 @@ func (n *Node) start() error {
 	if err != nil {
 		return err
 	}
+	n.attachMarker() // the store may be bound although its map is lost
 	n.logger.Info("replaying the log", "data_directory", n.config.DataDirectory)
 	restored, err := engine.Restore(n.store, runtime.GOMAXPROCS(0))
 	if err != nil {
 		return fmt.Errorf("restore data directory %s: %w", n.config.DataDirectory, err)
 	}
+	n.logger.Info("replayed the log", "verified", restored.Report.Verified, "old_or_copied", restored.Report.Copied, "damaged", restored.Report.Damaged)
 	poller, err := poll.New()
 	if err != nil {
 		return err
@@ -151,6 +157,7 @@ func (n *Node) start() error {
 	n.startTask(n.runFlusher)
 	n.startTask(n.runApplyJobs)
 	n.startTask(n.watchResources)
+	n.startTask(n.watchFiles)
 	return nil
 }
 
@@ -174,7 +181,7 @@ func (n *Node) shutDown() error {
 	n.tasks.Wait()
 	n.inbox.poller.Close()
 	n.disk.flusherPoller.Close()
-	return n.store.Close()
+	return n.closeStore()
 }
 
 // beginTask makes Close wait for a call of n.tasks.Done. It returns false if Close has begun.

@@ -155,7 +155,7 @@ func TestFlushIsRepeatedWhileDiskIsFull(t *testing.T) {
 	if err := store.Append(batch.sequence, batch.data); !errors.Is(err, storage.ErrDiskFull) {
 		t.Fatalf("error is %v, expected ErrDiskFull", err)
 	}
-	time.AfterFunc(diskFullRetryInterval/2, func() { disk.SetCapacity(0) })
+	time.AfterFunc(flushRetryInterval/2, func() { disk.SetCapacity(0) })
 	flusher := &Node{ctx: t.Context(), store: store, logger: slog.New(slog.DiscardHandler)}
 	requireNoError(t, flusher.appendBatch(batch))
 }

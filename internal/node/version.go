@@ -13,6 +13,7 @@ func (n *Node) bindStore(clusterID uint64, version protocol.Version) error {
 	if err := n.store.Bind(storage.Binding{ClusterID: clusterID, ProtocolVersion: version}); err != nil {
 		return err
 	}
+	n.attachMarker()
 	n.maps.requiredVersion.Store(uint32(n.store.GetBinding().ProtocolVersion))
 	return nil
 }

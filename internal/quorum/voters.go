@@ -31,14 +31,17 @@ const (
 	Recovering Flags = 1 << iota
 	// Lost: the replica is known to have forgotten state.
 	Lost
-	// Unverified: the witnesses of a recovering replica have not all answered.
-	Unverified
+	// Waiting: a recovering replica has not yet heard from every witness, or waited the recovery timeout.
+	Waiting
+	// Verified: the machine's memory, or an operator, says that the disk of a recovering replica is current.
+	// The flag is positive, so that a release without it never looks verified.
+	Verified
 )
 
 // Replies is the evidence of one round.
 type Replies struct {
-	Accepted, Recovering, Lost, Unverified Set
-	// Silent members have left requests unanswered for the recovery timeout.
+	Accepted, Recovering, Lost, Waiting, Verified Set
+	// Silent members have been of no use for the recovery timeout.
 	Silent Set
 }
 
@@ -51,8 +54,11 @@ func (r *Replies) Add(index int, flags Flags) {
 	if flags&Lost != 0 {
 		r.Lost = r.Lost.With(index)
 	}
-	if flags&Unverified != 0 {
-		r.Unverified = r.Unverified.With(index)
+	if flags&Waiting != 0 {
+		r.Waiting = r.Waiting.With(index)
+	}
+	if flags&Verified != 0 {
+		r.Verified = r.Verified.With(index)
 	}
 }
 
@@ -139,7 +145,19 @@ func (t *indexedTable) hasQuorum(kind Kind, replies Replies) bool {
 	if missing == 0 && t.sumVotes(replies.Lost) < t.thresholds[Write] {
 		return true
 	}
-	return missing&^replies.Silent == 0 && t.sumVotes(replies.Accepted&^replies.Lost&^replies.Unverified) >= threshold
+	return missing&^replies.Silent == 0 && t.sumVotes(replies.Accepted&^replies.Lost&^replies.Waiting) >= threshold &&
+		t.toleratesOldDisk(missing|replies.Lost, replies.Recovering&^replies.Verified)
+}
+
+// toleratesOldDisk reports that no write quorum consists of the absent members and one unverified member.
+// Whichever of those has an old disk, another member that replied then remembers every committed write.
+func (t *indexedTable) toleratesOldDisk(absent, unverified Set) bool {
+	for ; unverified != 0; unverified &= unverified - 1 {
+		if t.sumVotes(absent.With(bits.TrailingZeros32(uint32(unverified)))) >= t.thresholds[Write] {
+			return false
+		}
+	}
+	return true
 }
 
 func (t *indexedTable) sumVotes(set Set) int {

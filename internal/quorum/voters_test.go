@@ -35,27 +35,34 @@ func hasQuorumNaively(table Table, kind Kind, states map[NodeID]memberState) boo
 	if kind == Write {
 		threshold = table.WriteThreshold
 	}
-	normalVotes, lostVotes, trustedVotes := 0, 0, 0
+	normalVotes, lostVotes, trustedVotes, missingVotes, maxUnverifiedVotes := 0, 0, 0, 0, 0
 	allAccepted, allButSilentAccepted := true, true
 	for _, member := range table.Members {
-		switch state := states[member.Node]; {
+		state := states[member.Node]
+		if state.accepted && state.flags&(Recovering|Lost|Verified) == Recovering {
+			maxUnverifiedVotes = max(maxUnverifiedVotes, member.Votes)
+		}
+		switch {
 		case member.Votes == 0:
 		case !state.accepted:
 			allAccepted, allButSilentAccepted = false, allButSilentAccepted && state.silent
+			missingVotes += member.Votes
 		case state.flags == 0:
 			normalVotes, trustedVotes = normalVotes+member.Votes, trustedVotes+member.Votes
-		case state.flags == Recovering:
+		case state.flags&^Verified == Recovering:
 			trustedVotes += member.Votes
 		case state.flags&Lost != 0:
 			lostVotes += member.Votes
 		}
 	}
-	return normalVotes >= threshold || allAccepted && lostVotes < table.WriteThreshold || allButSilentAccepted && trustedVotes >= threshold
+	return normalVotes >= threshold || allAccepted && lostVotes < table.WriteThreshold ||
+		allButSilentAccepted && trustedVotes >= threshold && maxUnverifiedVotes+missingVotes+lostVotes < table.WriteThreshold
 }
 
 func TestHasQuorumMatchesNaiveVersion(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
-	allFlags := []Flags{0, 0, Recovering, Recovering | Lost, Recovering | Unverified, Recovering | Lost | Unverified}
+	allFlags := []Flags{0, 0, Recovering, Recovering | Lost, Recovering | Waiting, Recovering | Lost | Waiting,
+		Recovering | Verified, Recovering | Verified | Lost, Recovering | Verified | Waiting}
 	outcomeCounts := map[bool]int{}
 	for range 50_000 {
 		tables := []Table{drawTable(random), drawTable(random)}[:1+random.IntN(2)]
@@ -91,6 +98,33 @@ func TestEveryQuorumIntersectsEveryWriteQuorum(t *testing.T) {
 				t.Fatalf("table %v has a quorum that is disjoint from the write quorum %b", table, set)
 			}
 		}
+	}
+}
+
+// With rule C in use, every write quorum has a member that replied, has not lost state, and is not the one old disk.
+func TestQuorumWithSilentMembersSurvivesAnyOneOldDisk(t *testing.T) {
+	random, quorumCount := rand.New(rand.NewPCG(4, 4)), 0
+	for range 20_000 {
+		voters, kind := NewVoters(drawTable(random)), Kind(random.IntN(2))
+		replies := Replies{Silent: ^Set(0)}
+		for index := range voters.Nodes {
+			if random.IntN(4) > 0 {
+				replies.Add(index, []Flags{0, Recovering, Recovering, Recovering | Verified, Recovering | Lost}[random.IntN(5)])
+			}
+		}
+		if voters.WithVotes()&^replies.Accepted == 0 || !voters.HasQuorum(kind, replies) {
+			continue
+		}
+		quorumCount++
+		for index := range voters.Nodes {
+			oldDisk := Set(0).With(index) & replies.Recovering &^ replies.Verified
+			if voters.HoldsThreshold(Write, ^replies.Accepted|replies.Lost|oldDisk) {
+				t.Fatalf("replies %+v are a quorum of %+v, which misses a write if member %d has an old disk", replies, voters, index)
+			}
+		}
+	}
+	if quorumCount < 1000 {
+		t.Fatalf("only %d cases were quorums", quorumCount)
 	}
 }
 

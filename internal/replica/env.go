@@ -12,6 +12,8 @@ import (
 // calls back into the replica, and pointers are borrowed for the call.
 type Node interface {
 	Send(to quorum.NodeID, message *Message)
+	// GetName returns a node's name for messages.
+	GetName(node quorum.NodeID) string
 	// GetHealth works for the local node too.
 	GetHealth(node quorum.NodeID) shardpolicy.Health
 	// Probe reports whether node has answered a probe in time since the given time, and sends one if necessary.
@@ -54,8 +56,10 @@ type Env struct {
 	FastTakeover bool
 	// HealthEpoch changes whenever GetHealth may return something new.
 	HealthEpoch uint64
-	// Verified is true once every witness has answered or is silent.
-	Verified bool
+	// HasHeardWitnesses is true once every witness has answered or is silent.
+	HasHeardWitnesses bool
+	// IsDiskVerified is true if the disk is known to lack nothing that an earlier reply depended on.
+	IsDiskVerified bool
 	// DiskFailed is true after a failed flush; replicas then answer only reads.
 	DiskFailed bool
 

@@ -2,6 +2,7 @@ package replica_test
 
 import (
 	"bytes"
+	"fmt"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -59,6 +60,8 @@ func (n *node) Respond(ticket shard.Ticket, result *command.Result) {
 	}
 	answered.done, answered.Result, answered.Value = true, *result, slices.Clone(result.Value)
 }
+
+func (n *node) GetName(peer quorum.NodeID) string { return fmt.Sprint("n", peer) }
 
 // GetHealth reports crashes, pauses and partitions at once. Rules on messages do not affect it.
 func (n *node) GetHealth(peer quorum.NodeID) shardpolicy.Health {
@@ -170,7 +173,7 @@ func (c *cluster) start(ids ...quorum.NodeID) {
 		batchCount := uint64(len(n.disk.batches))
 		n.env = &shard.Env{Host: n, Env: replica.Env{
 			Node: n, Self: id, Now: c.now, Rand: random, LastRPCID: random.Uint64() >> 1,
-			RecoveryTimeout: recoveryTimeout, RetainedLogBytes: 1 << 20, Hedging: true, Verified: true,
+			RecoveryTimeout: recoveryTimeout, RetainedLogBytes: 1 << 20, Hedging: true, HasHeardWitnesses: true, IsDiskVerified: true,
 			FlushedBatch: batchCount, OpenBatch: batchCount + 1,
 		}}
 		n.crashed, n.paused, n.diskStalled, n.inbox = false, false, false, nil

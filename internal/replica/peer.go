@@ -1,10 +1,6 @@
 package replica
 
-import (
-	"time"
-
-	"bunting.example/wqkv/internal/quorum"
-)
+import "bunting.example/wqkv/internal/quorum"
 
 // peer is what a replica knows of one member, itself included.
 type peer struct {
@@ -15,13 +11,9 @@ type peer struct {
 	lastFlags  quorum.Flags
 	// electionPosition is the log position in the latest reply to a vote request or a poll.
 	electionPosition Position
-	// silence is indexed by quorum.Kind: a member that cannot flush still answers reads.
-	silence [2]silenceTimer
+	silence          silenceTimers
 	progress
 }
-
-// silenceTimer measures an unbroken run of unanswered requests.
-type silenceTimer struct{ firstRequestAt, lastRequestAt time.Duration }
 
 func (r *Replica) findPeer(node quorum.NodeID) *peer {
 	for index := range r.peers {
@@ -38,46 +30,4 @@ func (r *Replica) getLatestFlags(index int) quorum.Flags {
 		return r.getFlags()
 	}
 	return r.peers[index].lastFlags
-}
-
-// noteRequest restarts the timer after a gap in our own requests: one lost request,
-// or a pause of this process, says nothing about the member.
-func (r *Replica) noteRequest(member *peer, kind quorum.Kind) {
-	timer := &member.silence[kind]
-	if timer.firstRequestAt == 0 || r.env.Now-timer.lastRequestAt > r.env.RecoveryTimeout/2 {
-		timer.firstRequestAt = r.env.Now
-	}
-	timer.lastRequestAt = r.env.Now
-}
-
-func (r *Replica) noteReply(member *peer, kind quorum.Kind, reply *Message) {
-	member.silence[kind] = silenceTimer{}
-	member.silence[quorum.Read] = silenceTimer{}
-	if reply.BootID != member.lastBootID {
-		member.lastBootID = reply.BootID
-		r.restartSilenceTimers()
-	}
-	if reply.Flags != member.lastFlags {
-		member.lastFlags = reply.Flags
-		r.selection.valid = false
-	}
-}
-
-func (r *Replica) restartSilenceTimers() {
-	for index := range r.peers {
-		r.peers[index].silence = [2]silenceTimer{}
-	}
-}
-
-// hasQuorum adds the silent members to replies, which matter only if a recovering member replied.
-func (r *Replica) hasQuorum(kind quorum.Kind, replies quorum.Replies) bool {
-	if timeout := r.env.RecoveryTimeout; replies.Recovering != 0 && timeout > 0 {
-		for index := range r.peers {
-			timer := r.peers[index].silence[kind]
-			if timer.lastRequestAt-timer.firstRequestAt >= timeout && r.env.Now-timer.lastRequestAt <= timeout/2 {
-				replies.Silent = replies.Silent.With(index)
-			}
-		}
-	}
-	return r.voters.HasQuorum(kind, replies)
 }

@@ -42,8 +42,11 @@ func (r *Replica) getFlags() quorum.Flags {
 	if r.state.Lost {
 		flags |= quorum.Lost
 	}
-	if !r.env.Verified {
-		flags |= quorum.Unverified
+	if !r.env.HasHeardWitnesses {
+		flags |= quorum.Waiting
+	}
+	if r.env.IsDiskVerified {
+		flags |= quorum.Verified
 	}
 	return flags
 }
@@ -73,8 +76,8 @@ func (r *Replica) SetLostState(lost bool) {
 func (r *Replica) NotePeerRestart(node quorum.NodeID) {
 	r.forgetLeader(node)
 	if member := r.findPeer(node); member != nil {
-		r.restartSilenceTimers()
-		member.lastFlags = quorum.Recovering
+		r.noteRestart(member)
+		member.lastFlags = quorum.Recovering | quorum.Waiting
 		r.selection.valid = false
 		r.requestProbe(member)
 	}

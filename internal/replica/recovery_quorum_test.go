@@ -146,10 +146,11 @@ func TestRuleCNeedsEveryVoterThatIsNotSilent(t *testing.T) {
 	c.expectNoLeader(recoveryTimeout, 3, 4, 5)
 }
 
-func TestRuleCIgnoresMemberThatIsLostOrUnverified(t *testing.T) {
+func TestRuleCIgnoresMemberThatIsLostWaitingOrUnverified(t *testing.T) {
 	for name, mark := range map[string]func(*node, bool){
 		"lost":       func(n *node, marked bool) { n.replica.SetLostState(marked) },
-		"unverified": func(n *node, marked bool) { n.env.Verified = !marked },
+		"waiting":    func(n *node, marked bool) { n.env.HasHeardWitnesses = !marked },
+		"unverified": func(n *node, marked bool) { n.env.IsDiskVerified = !marked },
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := startWithTwoDeadVoters(t)

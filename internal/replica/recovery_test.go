@@ -17,7 +17,7 @@ func TestEveryIncarnationDrawsBootIDAndRecovers(t *testing.T) {
 		t.Helper()
 		c.nodes[5].replica.Receive(1, &replica.Message{Kind: replica.ReadRequest})
 		reply := c.inFlight[len(c.inFlight)-1]
-		if bootIDs[reply.BootID] || reply.Flags != expected {
+		if bootIDs[reply.BootID] || reply.Flags != expected|quorum.Verified {
 			t.Fatalf("reply has boot ID %x and flags %b, expected a new ID and flags %b", reply.BootID, reply.Flags, expected)
 		}
 		bootIDs[reply.BootID] = true

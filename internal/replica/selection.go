@@ -130,7 +130,7 @@ func (r *Replica) canEverCommit() bool {
 	var replies quorum.Replies
 	for index := range r.peers {
 		if r.getReachable().Has(index) {
-			replies.Add(index, r.getLatestFlags(index)&^quorum.Unverified)
+			replies.Add(index, r.getLatestFlags(index)&^quorum.Waiting)
 		} else if r.env.RecoveryTimeout > 0 {
 			replies.Silent = replies.Silent.With(index)
 		}

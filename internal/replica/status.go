@@ -2,6 +2,8 @@ package replica
 
 import (
 	"fmt"
+	"slices"
+	"strings"
 
 	"bunting.example/wqkv/internal/quorum"
 )
@@ -28,6 +30,8 @@ type Status struct {
 	CommitIndex, AppliedIndex uint64
 	// Ready lists, on a leader, the members that are caught up and not recovering.
 	Ready []quorum.NodeID
+	// AwaitedVoters is the result of ListAwaitedVoters for writes.
+	AwaitedVoters []quorum.NodeID
 	// HaltReason is empty unless the replica has stopped.
 	HaltReason string
 }
@@ -60,6 +64,7 @@ func (r *Replica) GetStatus() Status {
 		Last:          r.log.last,
 		CommitIndex:   r.commitIndex,
 		AppliedIndex:  r.appliedIndex,
+		AwaitedVoters: r.ListAwaitedVoters(quorum.Write),
 		HaltReason:    r.haltReason,
 	}
 	for _, member := range config.Table.Members {
@@ -75,13 +80,25 @@ func (r *Replica) describeShortfall(kind quorum.Kind, set quorum.Set) string {
 	reached, needed := r.voters.CountVotes(kind, set)
 	operation := [...]string{quorum.Read: "read", quorum.Write: "write"}[kind]
 	message := fmt.Sprintf("shard %d has no %s quorum: reached %d votes, needed %d", r.shard, operation, reached, needed)
-	if reached >= needed {
+	if awaited := r.ListAwaitedVoters(kind); len(awaited) > 0 {
+		message += ", but " + r.describeAwaitedVoters(awaited)
+	} else if reached >= needed {
 		message += ", but an election, a recovery or a flush has not finished"
 	}
 	if r.state.Lost {
 		message += "; this replica has lost state (if all data directories were moved by copy, run `wqkv recover clear-lost-state`)"
 	}
 	return message
+}
+
+func (r *Replica) describeAwaitedVoters(awaited []quorum.NodeID) string {
+	names := make([]string, len(awaited))
+	for index, node := range awaited {
+		names[index] = r.env.Node.GetName(node)
+	}
+	slices.Sort(names)
+	return fmt.Sprintf("restarted replicas cannot show that their disks are current, so it waits for %s;"+
+		" if no disk was rolled back, `wqkv recover trust-disks` ends the wait", strings.Join(names, ", "))
 }
 
 // DescribeWriteShortfall explains why a write cannot commit.

@@ -11,6 +11,7 @@ import (
 	"bunting.example/wqkv/internal/engine"
 	"bunting.example/wqkv/internal/placement"
 	"bunting.example/wqkv/internal/security"
+	"bunting.example/wqkv/internal/storage"
 )
 
 // Config holds the settings of `wqkv server`. Start from DefaultConfig.
@@ -20,6 +21,8 @@ type Config struct {
 	ClusterName string
 	// DataDirectory is required.
 	DataDirectory string
+	// RuntimeDirectory is on tmpfs and outlives the process. It receives the flush marker.
+	RuntimeDirectory string
 	// ListenAddress is host:port. The address that others dial is given to Init or AddNodes.
 	ListenAddress string
 	// Listener, if set, is used instead of ListenAddress. Run closes it.
@@ -68,6 +71,7 @@ type Config struct {
 func DefaultConfig() Config {
 	return Config{
 		ClusterName:          "wqkv",
+		RuntimeDirectory:     storage.GetDefaultRuntimeDirectory(),
 		ListenAddress:        "127.0.0.1:7400",
 		Capacity:             placement.ChooseCapacity(runtime.NumCPU()),
 		MaxClientConnections: 10_000,

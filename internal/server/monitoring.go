@@ -2,7 +2,6 @@ package server
 
 import (
 	"context"
-	"fmt"
 
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
 	"bunting.example/wqkv/internal/clusterstatus"
@@ -25,9 +24,7 @@ func (s *server) takeMetricsSnapshot(ctx context.Context) (snapshot *metrics.Sna
 	if snapshot.Measurements, err = s.node.GetMeasurements(ctx); err != nil {
 		return nil, err
 	}
-	if snapshot.FreeDiskBytes, err = s.node.GetFreeDiskBytes(); err != nil {
-		return nil, fmt.Errorf("read the free disk space: %w", err)
-	}
+	snapshot.FreeDiskBytes, snapshot.HasFlushMarker = s.node.GetFreeDiskBytes(), s.node.HasFlushMarker()
 	snapshot.MemoryLimitBytes, snapshot.MinFreeDiskBytes = s.node.GetResourceLimits()
 	if clusterMap := s.node.ClusterMap(); clusterMap != nil {
 		snapshot.MapVersion, snapshot.ShardCount = clusterMap.Version, len(clusterMap.Shards)

@@ -80,6 +80,7 @@ func Run(ctx context.Context, config Config) error {
 		Name:             config.Name,
 		ClusterName:      config.ClusterName,
 		DataDirectory:    config.DataDirectory,
+		RuntimeDirectory: config.RuntimeDirectory,
 		Dialer:           s.dialer,
 		Faults:           s.faults,
 		Engine:           config.Engine,

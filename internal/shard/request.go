@@ -46,6 +46,9 @@ func (s *Shard) redirect(answered request, target quorum.NodeID) {
 }
 
 func (s *Shard) fail(answered request, status command.Status, refusal command.Refusal, message string) {
+	if refusal == command.RefusalNoQuorum && len(s.ListAwaitedVoters(quorum.Write)) > 0 {
+		refusal = command.RefusalRecoveryBlocked
+	}
 	s.env.result = command.Result{Status: status, Refusal: refusal, Message: message, Members: s.ListMembers()}
 	if !s.IsLeader() {
 		s.env.result.Leader = s.GetLeader()

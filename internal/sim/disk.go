@@ -21,6 +21,7 @@ type diskState struct {
 	// batch is what WriteBatch received in this iteration.
 	batch         []byte
 	batchSequence uint64
+	isVerified    bool
 	// hasDiskError means that the process needs a restart to be fully functional.
 	hasDiskError bool
 	// hasUnrecordedLogEnd is true after a shutdown that could not record where the log ends.
@@ -81,6 +82,12 @@ func (p *process) appendBatch(latency time.Duration, sequence uint64, batch []by
 		}
 		p.post(func() { p.engine.CompleteBatch(err) })
 	})
+}
+
+// MarkDiskVerified implements engine.Host.
+func (p *process) MarkDiskVerified() {
+	p.isVerified = true
+	p.store.MarkVerified()
 }
 
 // TruncateLog implements engine.Host.

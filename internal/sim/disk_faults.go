@@ -2,6 +2,8 @@ package sim
 
 import (
 	"slices"
+	"sync"
+	"time"
 
 	"bunting.example/wqkv/internal/storage/memfs"
 )
@@ -80,8 +82,8 @@ func (c *cluster) restartFailedNodes() {
 
 // admitDamage reports whether n may lose data now, and records that it does.
 func (c *cluster) admitDamage(n *node, leavesNoSign bool) bool {
-	// Rule 4c can mistake such a rollback for a crash; that is its documented limit.
-	if n.process == nil || leavesNoSign && c.options.RecoveryTimeout != 0 {
+	// Rule C tolerates one such rollback, whatever else is silent. Several are its documented limit.
+	if n.process == nil || leavesNoSign && c.options.RecoveryTimeout != 0 && c.rolledBack&^n.bit != 0 {
 		return false
 	}
 	for _, shard := range c.shards {
@@ -115,13 +117,11 @@ func (c *cluster) wipeDisk() {
 // rollBackDisk returns one disk to its saved image, and saves new images of some.
 func (c *cluster) rollBackDisk() {
 	victim, mode := c.drawVictim(), memfs.AsCopy
-	if c.options.RecoveryTimeout == 0 && c.drawPercent(80) {
+	if c.drawPercent(70) {
 		mode = memfs.AsImage
 	}
 	if victim.image != nil && c.admitDamage(victim, mode == memfs.AsImage) {
-		c.count([...]string{memfs.AsCopy: "disks restored from a copy", memfs.AsImage: "disks rolled back without a sign"}[mode])
-		victim.stop(powerLoss)
-		victim.fs = victim.image.Clone(mode)
+		c.restoreImage(victim, victim.image, mode)
 		c.scheduleRestart(victim)
 	}
 	for _, n := range c.nodes {
@@ -132,10 +132,59 @@ func (c *cluster) rollBackDisk() {
 	}
 }
 
+func (c *cluster) restoreImage(victim *node, image *memfs.FS, mode memfs.CloneMode) {
+	stop := pick(c.random, powerLoss, processKill)
+	switch {
+	case mode == memfs.AsCopy:
+		c.count("disks restored from a copy")
+	case stop == powerLoss:
+		c.count("disks rolled back without a sign")
+	default:
+		c.count("disks rolled back under a flush marker")
+	}
+	victim.stop(stop)
+	victim.fs = image.Clone(mode)
+}
+
+// hideLastCopies lets a minority miss some writes, then rolls back one node that has them and silences the
+// others for longer than the recovery timeout. Independent faults would almost never line up like this.
+func (c *cluster) hideLastCopies() {
+	const writeDuration, silenceDuration = 150 * millisecond, 3 * shortRecoveryTimeout
+	victim := c.drawVictim()
+	if victim.process == nil {
+		return
+	}
+	image, behind := victim.fs.Clone(memfs.AsImage), nodeSet(0)
+	image.SetCapacity(0)
+	for _, index := range c.random.Perm(len(c.nodes))[:len(c.nodes)/2] {
+		behind |= c.nodes[index].bit &^ victim.bit
+	}
+	c.isolateNodes(behind, writeDuration)
+	c.schedule(writeDuration, func() {
+		if c.isInjecting && c.admitDamage(victim, true) {
+			c.isolateNodes(behind|victim.bit, silenceDuration)
+			c.restoreImage(victim, image, memfs.AsImage)
+			victim.boot()
+		}
+	})
+}
+
+func (c *cluster) isolateNodes(side nodeSet, duration time.Duration) {
+	change := func(delta int) {
+		c.changeBlockCounts(side, ^side, delta)
+		c.changeBlockCounts(^side, side, delta)
+	}
+	c.tracef("%v are isolated for %v", c.describeNodes(side), duration)
+	change(1)
+	reconnect := sync.OnceFunc(func() { change(-1) })
+	c.repairs = append(c.repairs, reconnect)
+	c.schedule(duration, reconnect)
+}
+
 // corruptDisk flips bits. After a crash, a flip in the last batch is a rollback without a sign.
 func (c *cluster) corruptDisk() {
 	victim, mode := c.drawVictim(), cleanShutdown
-	if c.options.RecoveryTimeout == 0 && c.drawPercent(50) {
+	if c.drawPercent(50) {
 		mode = powerLoss
 	}
 	p := victim.process

@@ -39,6 +39,7 @@ var faults = []fault{
 	{"full disk", (*cluster).fillDisk},
 	{"empty disk", (*cluster).wipeDisk},
 	{"rolled-back disk", (*cluster).rollBackDisk},
+	{"last copies hidden", (*cluster).hideLastCopies},
 	{"corrupt disk", (*cluster).corruptDisk},
 	{"resource limit", (*cluster).injectResourceLimit},
 	{"map change", (*cluster).changeMap},

@@ -44,6 +44,7 @@ func (c *cluster) runQuorumPhase() {
 	// A key with an unsettled write needs a write quorum, so the probe uses a new one.
 	isDone := c.startProbe(c.addKey(shard), kind, core)
 	c.runUntil(progressTimeout, func() string {
+		c.overrideIfAsked(shard, kind, core)
 		switch {
 		case *isDone:
 			c.count("progress with only a " + name + " quorum")
@@ -55,6 +56,23 @@ func (c *cluster) runQuorumPhase() {
 		return ""
 	})
 	*isDone = true
+}
+
+// overrideIfAsked acts as an operator who knows that the disks of core are current, and only when a replica asks for that.
+func (c *cluster) overrideIfAsked(shard *shardOracle, kind quorum.Kind, core nodeSet) {
+	isAsking := func(n *node) bool {
+		local := n.process.engine.InspectReplica(shard.id)
+		return core.has(n) && local != nil && len(local.ListAwaitedVoters(kind)) > 0
+	}
+	if !slices.ContainsFunc(c.nodes, isAsking) {
+		return
+	}
+	for _, n := range c.nodes {
+		if p := n.process; core.has(n) && !p.isVerified {
+			c.count("operator trusts the disks")
+			p.post(p.engine.TrustDisk)
+		}
+	}
 }
 
 // listDependableNodes omits the nodes that count as failed for the promise of progress.

@@ -20,6 +20,8 @@ type node struct {
 	name    string
 	id      quorum.NodeID
 	fs      *memfs.FS
+	// marker is in the machine's memory, which a power loss clears.
+	marker storage.FlushMarker
 	// process is nil while the node is down.
 	process *process
 
@@ -50,7 +52,7 @@ func (n *node) boot() {
 		n.isCorrupted = false
 	case errors.Is(err, memfs.ErrCrashed):
 		c.count("crash during start")
-		n.fs.Crash(c.random.Uint64())
+		n.loseUnflushedData(pick(c.random, powerLoss, processKill))
 	case n.isCorrupted && errors.Is(err, storage.ErrNewerFormat):
 		c.count("start refused: corrupt format version")
 		n.fs, n.isCorrupted = memfs.New(), false
@@ -61,11 +63,14 @@ func (n *node) boot() {
 }
 
 func (n *node) startProcess() error {
-	c := n.cluster
-	store, err := storage.Open(storage.Options{Directory: "/data", ClusterName: clusterName, NodeName: n.name, FS: n.fs, SegmentBytes: c.segmentBytes})
+	c, bootID := n.cluster, n.cluster.random.Uint64()|1
+	store, err := storage.Open(storage.Options{
+		Directory: "/data", ClusterName: clusterName, NodeName: n.name, BootID: bootID, FS: n.fs, SegmentBytes: c.segmentBytes,
+	})
 	if err != nil {
 		return err
 	}
+	store.SetMarker(&n.marker)
 	encodedMap, err := store.LoadClusterMap()
 	if err != nil {
 		return err
@@ -75,13 +80,17 @@ func (n *node) startProcess() error {
 		return err
 	}
 	c.tracef("%s starts: %+v, corrupt shards %v", n.name, restored.Report, restored.CorruptShards)
+	if restored.Report.Copied && !c.damaged.has(n) {
+		failf("%s takes a disk that only crashed for an old one", n.name)
+	}
 	if restored.Report.Damaged || len(restored.CorruptShards) > 0 {
 		c.count("start with a damaged log or checkpoint")
 		if !c.damaged.has(n) {
 			failf("%s reports damage to a disk that only crashed: %+v, corrupt shards %v", n.name, restored.Report, restored.CorruptShards)
 		}
 	}
-	p := &process{node: n, store: store, bootID: c.random.Uint64() | 1, startedAt: c.now, wakeAt: c.now, replicas: make([]observedReplica, c.dataShardCount+1)}
+	p := &process{node: n, store: store, bootID: bootID, startedAt: c.now, wakeAt: c.now, replicas: make([]observedReplica, c.dataShardCount+1)}
+	p.isVerified = restored.Report.Verified
 	p.engine = engine.New(engine.Config{Self: n.id, BootID: p.bootID, Options: c.options}, p, restored, p.readClock())
 	n.process, p.commitIndexesAtBoot = p, make([]uint64, len(p.replicas))
 	for id, shard := range c.shards {
@@ -120,13 +129,18 @@ func (n *node) stop(mode stopMode) {
 		n.fs.CrashAfter(c.random.IntN(6))
 		_ = pick(c.random, p.diskOperations...).perform() // its process does not live to see the result
 	}
+	n.loseUnflushedData(mode)
+	p.addEngineCounts()
+	n.process = nil
+}
+
+func (n *node) loseUnflushedData(mode stopMode) {
 	if mode == powerLoss {
-		n.fs.Crash(c.random.Uint64())
+		n.fs.Crash(n.cluster.random.Uint64())
+		n.marker = storage.FlushMarker{}
 	} else {
 		n.fs.KillProcess()
 	}
-	p.addEngineCounts()
-	n.process = nil
 }
 
 // adoptMap saves next before the engine sees it, as a real node does.
