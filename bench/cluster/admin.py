@@ -9,6 +9,18 @@ class AdminError(Exception):
     """A call failed, or the node answered with an error."""
 
 
+class NodeConnection(http.client.HTTPConnection):
+    """Verifies the name that every node certificate has, so that the certificates need not list their hosts."""
+
+    def __init__(self, address, timeout_s, tls_context):
+        super().__init__(address, timeout=timeout_s)
+        self.tls_context = tls_context
+
+    def connect(self):
+        super().connect()
+        self.sock = self.tls_context.wrap_socket(self.sock, server_hostname="node.wqkv.internal")
+
+
 class AdminClient:
     """Keeps one connection per address. Not safe for concurrent use."""
 
@@ -23,7 +35,7 @@ class AdminClient:
 
     def open_connection(self, address):
         if self.tls_context:
-            return http.client.HTTPSConnection(address, timeout=self.timeout_s, context=self.tls_context)
+            return NodeConnection(address, self.timeout_s, self.tls_context)
         return http.client.HTTPConnection(address, timeout=self.timeout_s)
 
     def call_method(self, address, method, request):

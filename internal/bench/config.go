@@ -22,7 +22,7 @@ const (
 	Scan     Workload = "scan"
 )
 
-// HotOperation names the way in which the hot key is updated.
+// HotOperation names the way in which the hot key is used.
 type HotOperation string
 
 // Operations on the hot key.
@@ -30,6 +30,7 @@ const (
 	HotAdd           HotOperation = "add"
 	HotUpdate        HotOperation = "update"
 	HotCompareAndSet HotOperation = "compare-and-set"
+	HotGet           HotOperation = "get"
 )
 
 const (
@@ -78,6 +79,8 @@ type Config struct {
 	GeneratorIndex int
 	// StartAt is the start of the warm-up; zero: as soon as the keys are loaded.
 	StartAt time.Time
+	// WaitForStart, if set, is called once the keys are loaded, and returns StartAt.
+	WaitForStart func() (time.Time, error)
 	// RecordDeltas keeps per-key deltas in the Result, so that a merge can name a wrong key.
 	RecordDeltas bool
 
@@ -89,6 +92,8 @@ type Config struct {
 	Progress io.Writer
 	// OnSecond, if set, replaces the line per second. Its Failed counts the failures since the previous call.
 	OnSecond func(SecondReport)
+	// OnTimeline, if set, borrows the timeline so far after each second.
+	OnTimeline func(second int, timeline []Second)
 	// ReportDelay postpones the report of each second, so that it includes slower operations.
 	ReportDelay time.Duration
 }
@@ -126,7 +131,7 @@ func (c *Config) Validate() error {
 		return fmt.Errorf("--history-limit %d must not be negative", c.HistoryLimit)
 	case c.GeneratorIndex < 0 || c.GeneratorIndex >= c.GeneratorCount:
 		return fmt.Errorf("--generator-index %d must be between 0 and %d", c.GeneratorIndex, c.GeneratorCount-1)
-	case c.GeneratorCount > 1 && c.StartAt.IsZero():
+	case c.GeneratorCount > 1 && c.StartAt.IsZero() && c.WaitForStart == nil:
 		return errors.New("--start-at is required when --generator-count exceeds 1")
 	case c.SkipLoad && c.Overwrite:
 		return errors.New("--skip-load and --overwrite are mutually exclusive")
@@ -138,8 +143,8 @@ func (p *Plan) validatePlan() error {
 	switch {
 	case !slices.Contains([]Workload{Wallet, Merchant, BatchGet, Scan}, p.Workload):
 		return fmt.Errorf("--workload %q must be wallet, merchant, batch-get or scan", p.Workload)
-	case !slices.Contains([]HotOperation{HotAdd, HotUpdate, HotCompareAndSet}, p.HotOperation):
-		return fmt.Errorf("--hot-operation %q must be add, update or compare-and-set", p.HotOperation)
+	case !slices.Contains([]HotOperation{HotAdd, HotUpdate, HotCompareAndSet, HotGet}, p.HotOperation):
+		return fmt.Errorf("--hot-operation %q must be add, update, compare-and-set or get", p.HotOperation)
 	case p.KeyCount < 1 || p.KeyCount > maxKeyCount:
 		return fmt.Errorf("--keys %d must be between 1 and %d", p.KeyCount, maxKeyCount)
 	case len(p.KeyPrefix) > command.MaxKeyBytes-maxIndexDigits || !utf8.ValidString(p.KeyPrefix):

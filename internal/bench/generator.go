@@ -181,6 +181,9 @@ func (g *generator) reportSeconds() error {
 			return err
 		}
 		g.recorder.collect(second + 1)
+		if g.config.OnTimeline != nil {
+			g.config.OnTimeline(second, g.recorder.timeline)
+		}
 		report := buildSecondReport(&g.config.Plan, g.recorder.timeline, second)
 		// A timeout belongs to a second that was already reported, so each report counts the failures since the previous one.
 		report.Failed = g.countFailures() - reportedFailureCount

@@ -64,6 +64,9 @@ func (o *operation) begin(intended, now time.Duration) {
 	case o.isHot:
 		o.store, o.class, o.delta = config.HotStores[o.sequence%len(config.HotStores)], classHot, 1
 		index, isAdd = config.KeyCount, config.HotOperation == HotAdd
+		if config.HotOperation == HotGet {
+			o.delta = 0
+		}
 	case o.random.IntN(100) < config.WritePercent:
 		o.store, o.class, o.delta = o.accountStore, classWrite, (1+o.random.Int64N(maxAccountDelta))*(2*o.random.Int64N(2)-1)
 		index, isAdd = o.drawAccount(g.writeRanks), config.ValueSize == 0 && o.random.IntN(2) == 0

@@ -46,6 +46,11 @@ func Generate(ctx context.Context, config Config, store Store) (*Result, error) 
 	if err != nil {
 		return nil, err
 	}
+	if config.WaitForStart != nil {
+		if config.StartAt, err = config.WaitForStart(); err != nil {
+			return nil, err
+		}
+	}
 	if config.StartAt.IsZero() {
 		config.StartAt = time.Now()
 	} else if delay := time.Until(config.StartAt); delay < 0 {

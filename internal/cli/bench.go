@@ -76,7 +76,7 @@ func (o *benchOptions) addFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&config.HotKey, "hot-key", config.HotKey, "merchant: the key to which each update adds 1")
 	flags.Float64Var(&config.HotRate, "hot-rate", config.HotRate, "merchant: updates per second, over all generators; 0: closed loop")
 	flags.IntVar(&o.hotClientCount, "hot-clients", 8, "merchant: independent clients of the hot key in this generator")
-	flags.StringVar((*string)(&config.HotOperation), "hot-operation", string(config.HotOperation), "merchant: add, update or compare-and-set")
+	flags.StringVar((*string)(&config.HotOperation), "hot-operation", string(config.HotOperation), "merchant: add, update, compare-and-set or get")
 	flags.BoolVar(&config.SkipLoad, "skip-load", false, "create no key; only read the initial balances")
 	flags.BoolVar(&config.Overwrite, "overwrite", false, "replace values that bench did not create")
 	flags.IntVar(&config.HistoryKeyCount, "history-keys", config.HistoryKeyCount, "accounts whose histories are checked for linearizability")

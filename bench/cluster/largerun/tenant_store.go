@@ -17,17 +17,18 @@ const connectInterval = 10 * time.Millisecond
 
 // tenantStore confines keys to some shards, by appending the first suffix that hashes into one of them.
 type tenantStore struct {
-	routers    []*router.Router
+	router     *router.Router
 	clusterMap *placement.Map
 	// isAllowed is indexed by shard.
-	isAllowed []bool
+	isAllowed  []bool
+	isConfined bool
 }
 
 // newTenantStore selects cellCount consecutive cells, or all if it is 0. Consecutive tenants begin at consecutive cells.
-func newTenantStore(routers []*router.Router, tenant, cellCount int) *tenantStore {
-	clusterMap := routers[0].GetMap()
+func newTenantStore(client *router.Router, tenant, cellCount int) *tenantStore {
+	clusterMap := client.GetMap()
 	totalCells := slices.MaxFunc(clusterMap.Nodes, func(a, b placement.Node) int { return a.Cell - b.Cell }).Cell + 1
-	store := &tenantStore{routers, clusterMap, make([]bool, len(clusterMap.Shards))}
+	store := &tenantStore{client, clusterMap, make([]bool, len(clusterMap.Shards)), cellCount > 0}
 	for index, shard := range clusterMap.Shards {
 		distance := (clusterMap.FindNode(shard.Members[0]).Cell + totalCells - tenant%totalCells) % totalCells
 		store.isAllowed[index] = cellCount == 0 || distance < cellCount
@@ -43,26 +44,28 @@ func (s *tenantStore) openConnections() {
 		shard := s.clusterMap.FindShard(command.HashKey(key))
 		if leader := s.clusterMap.Shards[shard].Members[0]; s.isAllowed[shard] && !isVisited[leader] {
 			isVisited[leader] = true
-			for _, client := range s.routers {
-				client.Submit(shard, &command.Command{Kind: command.Get, Key: key}, time.Now().Add(verifyTimeout), func(*command.Result) {})
-			}
+			s.router.Submit(shard, &command.Command{Kind: command.Get, Key: key}, time.Now().Add(verifyTimeout), func(*command.Result) {})
 			time.Sleep(connectInterval)
 		}
 	}
 }
 
 func (s *tenantStore) Submit(request *command.Command, deadline time.Time, done func(*command.Result)) {
+	if !s.isConfined {
+		s.router.Submit(s.router.FindShard(request.Key), request, deadline, done)
+		return
+	}
 	placed := *request
 	placed.Key = append(slices.Clip(request.Key), '/', '@', '@', '@')
 	suffix := placed.Key[len(request.Key)+1:]
 	for attempt := 0; ; attempt++ {
 		suffix[0], suffix[1], suffix[2] = '@'|byte(attempt&63), '@'|byte(attempt>>6&63), '@'|byte(attempt>>12&63)
 		if shard := s.clusterMap.FindShard(command.HashKey(placed.Key)); s.isAllowed[shard] {
-			s.routers[rand.N(len(s.routers))].Submit(shard, &placed, deadline, done)
+			s.router.Submit(shard, &placed, deadline, done)
 			return
 		}
 	}
 }
 
-// Close leaves the routers to their owner.
+// Close leaves the router to its owner.
 func (s *tenantStore) Close() error { return nil }

@@ -1,0 +1,183 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log"
+	"os"
+	"path/filepath"
+	"runtime/debug"
+	"slices"
+	"time"
+
+	"bunting.example/wqkv/client"
+	"bunting.example/wqkv/internal/bench"
+	"bunting.example/wqkv/internal/command"
+)
+
+const (
+	resultExtension = ".result"
+	// verifyTimeout, plus a second for every verifiedKeysPerSecond keys of a generator, follows a step.
+	verifyTimeout         = 20 * time.Second
+	verifiedKeysPerSecond = 5000
+	operationTimeout      = 5 * time.Second
+	// maxHistoryEntries, per key over all generators of a tenant, keeps the result files small.
+	maxHistoryEntries = 400_000
+	// gcPercent applies to bench's ballast too; the default would touch gigabytes of new pages.
+	gcPercent = 10
+)
+
+// generator is a machine's share of the load. Its router is shared by all steps, so that connections stay open.
+type generator struct{ schedule }
+
+// runGenerator continues after a step that failed.
+func (m *machine) runGenerator(ctx context.Context) error {
+	debug.SetGCPercent(gcPercent)
+	g := &generator{schedule{m, m.newRouter()}}
+	defer g.router.Close()
+	isCoordinator := m.getGeneratorIndex() == 0
+	if isCoordinator {
+		if err := m.formCluster(ctx); err != nil {
+			return err
+		}
+	}
+	if err := pollUntil(ctx, func() bool { _, err := g.router.LoadMap(ctx); return err == nil }); err != nil {
+		return fmt.Errorf("wait for the cluster map: %w", err)
+	}
+	var stepErrors []error
+	for index := range m.plan.Steps {
+		current, run := &m.plan.Steps[index], g.runBench
+		if current.Interface == "echo" {
+			run = g.runEcho
+		}
+		if err := run(ctx, current); err != nil {
+			log.Printf("step %s failed: %v", current.Name, err)
+			stepErrors = append(stepErrors, fmt.Errorf("step %s: %w", current.Name, err))
+			g.skipStep(ctx, current)
+		}
+		if isCoordinator && current.Interface != "echo" {
+			m.logCommand(ctx, "status")
+		}
+	}
+	_, err := g.joinStep(ctx, &step{Name: endStepName})
+	return errors.Join(append(stepErrors, err)...)
+}
+
+// skipStep lets the others start a step that this generator failed to join, and waits for its end.
+func (g *generator) skipStep(ctx context.Context, skipped *step) {
+	wait := func() (time.Time, error) { return g.waitForStart(ctx, skipped.Name) }
+	if g.readNumber(ctx, skipped.Name, "start") == 0 {
+		wait = func() (time.Time, error) { return g.joinStep(ctx, skipped) }
+	}
+	if start, err := wait(); err == nil {
+		sleepUntil(ctx, skipped.getTime(start, skipped.countSeconds()))
+	}
+}
+
+// buildConfig returns this generator's part of its tenant's run.
+func (g *generator) buildConfig(current *step) (config bench.Config, tenant int) {
+	index, generatorCount := g.getGeneratorIndex(), g.countGenerators()
+	tenantCount := max(generatorCount/cmp.Or(current.TenantSize, generatorCount), 1)
+	config, tenant = bench.DefaultConfig(), index%tenantCount
+	config.GeneratorIndex, config.GeneratorCount = index/tenantCount, (generatorCount-tenant+tenantCount-1)/tenantCount
+	machineShare := float64(g.storageCount*config.GeneratorCount) / float64(generatorCount)
+	config.KeyCount, config.Rate = int(float64(current.KeyCount)*machineShare), current.Rate*machineShare
+	config.KeyPrefix = current.KeySet + "/"
+	if tenantCount > 1 {
+		config.KeyPrefix += fmt.Sprint(tenant, "/")
+	}
+	config.Concurrency, config.Timeout = cmp.Or(current.Concurrency, config.Concurrency), operationTimeout
+	config.WarmUp, config.Duration = time.Duration(current.WarmUpSeconds)*time.Second, time.Duration(current.countSeconds())*time.Second
+	config.HistoryKeyCount, config.HistoryLimit = 2, maxHistoryEntries/config.GeneratorCount
+	if current.HotRate > 0 {
+		config.Workload, config.HotKey, config.HotOperation, config.HotRate = bench.Merchant, current.HotKey, current.HotOperation, current.HotRate
+	}
+	return config, tenant
+}
+
+func (g *generator) runBench(ctx context.Context, current *step) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	config, tenant := g.buildConfig(current)
+	direct := newTenantStore(g.router, tenant, current.CellCount)
+	direct.openConnections()
+	store := bench.Store(direct)
+	if config.BulkStore = direct; current.Interface == "proxy" {
+		address := "127.0.0.1:" + g.getPort(g.index, g.getProxyOffset())
+		proxy := g.buildCommand(ctx, "admin", "proxy", "--listen", address, "--endpoints", g.listEndpoints()[0])
+		if err := g.startLogged(proxy, "proxy"); err != nil {
+			return err
+		}
+		defer stopProcess(proxy)
+		store = bench.NewGRPCStore([]string{"http://" + address}, nil)
+		defer store.Close()
+		if err := waitUntilServing(ctx, store); err != nil {
+			return fmt.Errorf("wait for the proxy: %w", err)
+		}
+	}
+	for range (current.HotClientCount + g.countGenerators() - 1) / g.countGenerators() {
+		hotStore, err := bench.OpenClientStore(ctx, client.Config{Endpoints: g.listEndpoints(), TLS: g.tls})
+		if err != nil {
+			return err
+		}
+		defer hotStore.Close()
+		config.HotStores = append(config.HotStores, hotStore)
+	}
+
+	partial := &bench.Result{Plan: config.Plan, GeneratorIndex: config.GeneratorIndex, ReadBackError: "the step did not finish"}
+	config.WaitForStart = func() (start time.Time, err error) {
+		if start, err = g.joinStep(ctx, current); err == nil {
+			verifyDuration := verifyTimeout + time.Duration(config.KeyCount/config.GeneratorCount/verifiedKeysPerSecond)*time.Second
+			time.AfterFunc(time.Until(current.getTime(start, current.countSeconds()))+verifyDuration, cancel)
+			if g.getGeneratorIndex() == 0 {
+				go g.coordinatePhases(ctx, current, start)
+			}
+		}
+		partial.StartAt = start
+		return start, err
+	}
+	config.OnTimeline = func(second int, timeline []bench.Second) {
+		if slices.ContainsFunc(current.listWindows(), func(window bench.Window) bool { return window.ToSecond == second }) {
+			if err := g.saveResult(current, *partial, timeline); err != nil {
+				log.Print(err)
+			}
+		}
+	}
+	result, err := bench.Generate(ctx, config, store)
+	if result == nil {
+		return err
+	}
+	return errors.Join(err, g.saveResult(current, *result, result.Timeline))
+}
+
+func waitUntilServing(ctx context.Context, store bench.Store) error {
+	ctx, cancel := context.WithTimeout(ctx, verifyTimeout)
+	defer cancel()
+	return pollUntil(ctx, func() bool {
+		isDefinite := make(chan bool, 1)
+		request := &command.Command{Kind: command.Get, Key: buildScheduleKey(endStepName, "start")}
+		store.Submit(request, time.Now().Add(operationTimeout), func(result *command.Result) { isDefinite <- result.Status.IsDefinite() })
+		return <-isDefinite
+	})
+}
+
+// saveResult replaces the step's result file. Each phase is merged into its first second, which shrinks the file severalfold.
+func (g *generator) saveResult(current *step, result bench.Result, timeline []bench.Second) error {
+	result.Timeline = make([]bench.Second, len(timeline))
+	for _, window := range current.listWindows() {
+		for second := window.FromSecond; second < min(window.ToSecond, len(timeline)); second++ {
+			result.Timeline[window.FromSecond].Merge(&timeline[second])
+		}
+	}
+	path := filepath.Join(g.outputDirectory, current.Name+resultExtension)
+	file, err := os.Create(path + ".new")
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(result.Encode(file), file.Close()); err != nil {
+		return err
+	}
+	return os.Rename(file.Name(), path)
+}

@@ -1,0 +1,97 @@
+package main
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/pelletier/go-toml/v2"
+
+	"bunting.example/wqkv/internal/bench"
+)
+
+// plan is the TOML file that all machines share. Rates and key counts are per storage machine, so a plan fits any size.
+type plan struct {
+	NodesPerMachine int      `toml:"nodes_per_machine"`
+	InitFlags       []string `toml:"init_flags"`
+	Steps           []step   `toml:"step"`
+}
+
+// step is one verified bench run of every tenant, or one run of the echo.
+type step struct {
+	Name string `toml:"name"`
+	// Interface is "go" (the default), "proxy" or "echo".
+	Interface string `toml:"interface"`
+	// Rate is in operations per second; 0: closed loop, with Concurrency in flight per generator.
+	Rate        float64 `toml:"rate"`
+	Concurrency int     `toml:"concurrency"`
+	// Steps with equal KeySet, KeyCount, TenantSize and CellCount use the same keys.
+	KeySet   string `toml:"key_set"`
+	KeyCount int    `toml:"keys"`
+	// A tenant is TenantSize generators that share keys, and is verified by itself; 0: all generators.
+	TenantSize int `toml:"tenant_size"`
+	// CellCount confines a tenant's keys to that many cells, as a sharded service would; 0: all.
+	CellCount int `toml:"cells"`
+
+	// HotRate is the rate of the hot key, summed over HotClientCount clients in all; 0: no hot key.
+	HotRate        float64            `toml:"hot_rate"`
+	HotClientCount int                `toml:"hot_clients"`
+	HotOperation   bench.HotOperation `toml:"hot_operation"`
+	HotKey         string             `toml:"hot_key"`
+
+	// WaitsForSignal delays the start until the key largerun/NAME/signal exists. Whoever writes
+	// that key knows the start to a second, and can time faults from outside the machines.
+	WaitsForSignal bool    `toml:"wait_for_signal"`
+	WarmUpSeconds  int     `toml:"warm_up_seconds"`
+	Phases         []phase `toml:"phases"`
+}
+
+// phase is an interval of a step that is reported by itself. Its faults apply to the machines with --faulty.
+type phase struct {
+	Name    string `toml:"name"`
+	Seconds int    `toml:"seconds"`
+	// Pauses of PauseMs begin at random intervals with the mean PauseIntervalMs.
+	PauseMs         int `toml:"pause_ms"`
+	PauseIntervalMs int `toml:"pause_interval_ms"`
+	NetworkDelayMs  int `toml:"network_delay_ms"`
+	// ReweightRate is the forced vote changes per second and storage machine. The hot key's shard gets ten more.
+	ReweightRate float64 `toml:"reweight_rate"`
+}
+
+func readPlan(path string) (parsed plan, err error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return parsed, err
+	}
+	if err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(&parsed); err != nil {
+		return parsed, fmt.Errorf("plan %s: %w", path, err)
+	}
+	parsed.NodesPerMachine = cmp.Or(parsed.NodesPerMachine, 1)
+	for index := range parsed.Steps {
+		s := &parsed.Steps[index]
+		s.HotOperation, s.HotKey, s.KeySet = cmp.Or(s.HotOperation, bench.HotAdd), cmp.Or(s.HotKey, "bench/merchant"), cmp.Or(s.KeySet, "account")
+		if s.Name == "" || len(s.Phases) == 0 || s.HotRate > 0 && s.TenantSize > 0 {
+			return parsed, fmt.Errorf("plan %s: step %d needs a name and phases, and cannot have both hot_rate and tenant_size", path, index+1)
+		}
+	}
+	return parsed, nil
+}
+
+// listWindows returns the phases as seconds after the warm-up.
+func (s *step) listWindows() (windows []bench.Window) {
+	second := 0
+	for _, current := range s.Phases {
+		windows = append(windows, bench.Window{Name: current.Name, FromSecond: second, ToSecond: second + current.Seconds})
+		second += current.Seconds
+	}
+	return windows
+}
+
+// getTime returns the time of a second of the timeline, for a step whose warm-up begins at start.
+func (s *step) getTime(start time.Time, second int) time.Time {
+	return start.Add(time.Duration(s.WarmUpSeconds+second) * time.Second)
+}
+
+func (s *step) countSeconds() int { return s.listWindows()[len(s.Phases)-1].ToSecond }

@@ -1,0 +1,157 @@
+package main
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/HdrHistogram/hdrhistogram-go"
+	"github.com/spf13/pflag"
+
+	"bunting.example/wqkv/internal/bench"
+)
+
+// printReport merges every step over the machines' output directories. A wrong answer is an error.
+func printReport(arguments []string) error {
+	flags := pflag.NewFlagSet("largerun report", pflag.ExitOnError)
+	planPath := flags.String("plan", "", "TOML file of the steps")
+	clockError := flags.Duration("clock-error", 100*time.Millisecond, "largest difference between two generators' clocks")
+	_ = flags.Parse(arguments) // exits on an error
+	reported, err := readPlan(*planPath)
+	if err != nil {
+		return err
+	}
+	samples := readSamples(flags.Args())
+	fmt.Println("Latencies are p50 / p99 / p99.9 in ms.")
+	for _, current := range reported.Steps {
+		results, roundTrips := readResults(flags.Args(), current.Name)
+		fmt.Printf("%s: %d results\n", current.Name, len(results))
+		for _, window := range current.listWindows() {
+			opsPerSecond := float64(roundTrips.TotalCount()) / float64(current.countSeconds())
+			if len(results) > 0 {
+				opsPerSecond = printWindow(results, window)
+			} else if opsPerSecond > 0 {
+				getMs := func(percentile float64) float64 { return float64(roundTrips.ValueAtPercentile(percentile)) / 1000 }
+				fmt.Printf("  %-12s %.0f round trips/s; %.1f / %.1f / %.1f\n", window.Name, opsPerSecond, getMs(50), getMs(99), getMs(99.9))
+			}
+			printSamples(slices.DeleteFunc(slices.Clone(samples), func(s sample) bool { return s.Step != current.Name || s.Phase != window.Name }), opsPerSecond)
+		}
+		if len(results) > 0 {
+			err = errors.Join(err, verifyTenants(results, *clockError))
+		}
+	}
+	return err
+}
+
+func readResults(directories []string, stepName string) (results []*bench.Result, roundTrips *hdrhistogram.Histogram) {
+	roundTrips = newEchoHistogram()
+	for _, directory := range directories {
+		basePath := filepath.Join(directory, stepName)
+		if result, err := bench.ReadResultFile(basePath + resultExtension); err == nil {
+			results = append(results, result)
+		} else if !os.IsNotExist(err) {
+			fmt.Println(err)
+		}
+		if encoded, err := os.ReadFile(basePath + echoExtension); err == nil {
+			if decoded, err := hdrhistogram.Decode(encoded); err == nil {
+				roundTrips.Merge(decoded)
+			}
+		}
+	}
+	return results, roundTrips
+}
+
+// readSamples skips missing files, and lines that a power loss has damaged.
+func readSamples(directories []string) (samples []sample) {
+	for _, directory := range directories {
+		text, _ := os.ReadFile(filepath.Join(directory, samplesFileName))
+		for line := range bytes.Lines(text) {
+			var decoded sample
+			if json.Unmarshal(line, &decoded) == nil {
+				samples = append(samples, decoded)
+			}
+		}
+	}
+	return samples
+}
+
+// printSamples describes the storage machines during one phase. Their CPU use is as seen from inside.
+func printSamples(samples []sample, opsPerSecond float64) {
+	if len(samples) == 0 || opsPerSecond == 0 {
+		return
+	}
+	totals, busyShares := map[string]float64{}, map[int][]float64{}
+	for _, current := range samples {
+		for name, rate := range current.Rates {
+			totals[name] += rate
+		}
+		busyShares[current.CPUCount] = append(busyShares[current.CPUCount], current.Rates["busy_share"])
+	}
+	fmt.Printf("  %-12s CPU %% median/max", "")
+	for _, cpuCount := range slices.Sorted(maps.Keys(busyShares)) {
+		shares := slices.Sorted(slices.Values(busyShares[cpuCount]))
+		fmt.Printf(" %d-core %.0f/%.0f", cpuCount, 100*shares[len(shares)/2], 100*shares[len(shares)-1])
+	}
+	fmt.Printf("; per op: %.0f µs, %.2f segments, %.2f peer frames, %.2f switches; per s: %.0f hedges, %.1f elections, %.1f handovers, %.1f reweights\n",
+		1e6*totals["node_cores"]/opsPerSecond, totals["segments_sent"]/opsPerSecond, totals["frames_sent"]/opsPerSecond, totals["context_switches"]/opsPerSecond,
+		totals["hedges"], totals["elections"], totals["transfers"]+totals["handovers"], totals["reweights"])
+}
+
+func printWindow(results []*bench.Result, window bench.Window) (opsPerSecond float64) {
+	total := bench.SummarizeInterval(results, window.FromSecond, window.ToSecond)
+	format := func(p bench.Percentiles) string {
+		return fmt.Sprintf("%.1f / %.1f / %.1f", p.P50Ms, p.P99Ms, p.P999Ms)
+	}
+	fmt.Printf("  %-12s %.0f ops/s, failed %d; read %s; write %s", window.Name, total.OpsPerSecond, total.Failed, format(total.Read.Percentiles), format(total.Write.Percentiles))
+	if total.Hot != nil {
+		fmt.Printf("; hot %.0f/s %s", total.Hot.OpsPerSecond, format(total.Hot.Percentiles))
+	}
+	readP99s := make([]float64, len(results))
+	for index := range results {
+		readP99s[index] = bench.SummarizeInterval(results[index:index+1], window.FromSecond, window.ToSecond).Read.P99Ms
+	}
+	slices.Sort(readP99s)
+	fmt.Printf("; send delay p99 %.1f; read p99 of the median and worst generator %.0f, %.0f\n", total.SendDelay.P99Ms, readP99s[len(results)/2], readP99s[len(results)-1])
+	return total.OpsPerSecond
+}
+
+func verifyTenants(results []*bench.Result, clockError time.Duration) error {
+	tenants := map[string][]*bench.Result{}
+	for _, result := range results {
+		tenants[result.Plan.KeyPrefix] = append(tenants[result.Plan.KeyPrefix], result)
+	}
+	var verifiedCount, balanceCount, historyCount int
+	var violations []string
+	var firstInconclusive string
+	failureCounts := map[string]int64{}
+	for _, prefix := range slices.Sorted(maps.Keys(tenants)) {
+		report, err := bench.Merge(context.Background(), tenants[prefix], bench.MergeOptions{ClockError: clockError})
+		if err != nil {
+			return err
+		}
+		if report.Verified {
+			verifiedCount, balanceCount, historyCount = verifiedCount+1, balanceCount+report.KeyCount, historyCount+report.HistoryOperations
+		} else if report.Inconclusive != "" {
+			firstInconclusive = cmp.Or(firstInconclusive, "; inconclusive, such as "+prefix+": "+report.Inconclusive)
+		}
+		violations = append(violations, report.Violations...)
+		for cause, count := range report.FailureCounts {
+			failureCounts[cause] += count
+		}
+	}
+	fmt.Printf("  verified %d of %d tenants: %d balances, %d operations in histories; failures %v%s\n",
+		verifiedCount, len(tenants), balanceCount, historyCount, failureCounts, firstInconclusive)
+	if len(violations) > 0 {
+		return fmt.Errorf("violations:\n%s", strings.Join(violations, "\n"))
+	}
+	return nil
+}
