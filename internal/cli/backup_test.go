@@ -161,13 +161,17 @@ func checkClientsRefused(t *testing.T, cluster *devcluster.Cluster) {
 	}
 	runCommand(t, exitUnavailable, "status", "--check")
 	for _, endpoint := range cluster.ListEndpoints() {
-		response, err := http.Get(endpoint + "/readyz")
-		failOnError(t, err)
-		failOnError(t, response.Body.Close())
-		if response.StatusCode != http.StatusServiceUnavailable {
-			t.Errorf("%s/readyz returned %s during the restore, expected 503", endpoint, response.Status)
+		if code := getStatusCode(t, endpoint+"/readyz"); code != http.StatusServiceUnavailable {
+			t.Errorf("%s/readyz returned %d during the restore, expected 503", endpoint, code)
 		}
 	}
+}
+
+func getStatusCode(t *testing.T, url string) int {
+	response, err := http.Get(url)
+	failOnError(t, err)
+	failOnError(t, response.Body.Close())
+	return response.StatusCode
 }
 
 func buildReplacer(original, replacement string) func([]byte) []byte {

@@ -1,7 +1,7 @@
 package fault
 
 import (
-	"bytes"
+	"math/rand/v2"
 	"net"
 	"slices"
 	"sync"
@@ -12,17 +12,27 @@ import (
 	"bunting.example/wqkv/internal/quorum"
 )
 
-const (
-	// maxDelayedBytes bounds the delayed data of one connection; Write blocks above it.
-	// It exceeds the transport's own bound, so that an event loop never blocks here.
-	maxDelayedBytes = 80 << 20
-	// deliveryTimeout replaces the caller's write deadline, which assumes no delay.
-	deliveryTimeout = 10 * time.Second
-)
+// maxDelayedBytes bounds the delayed data of one connection; Write blocks above it.
+// It exceeds the transport's own bound, so that an event loop never blocks here.
+const maxDelayedBytes = 80 << 20
 
-type delayedWrite struct {
-	data    []byte
-	written time.Time
+// connFaults are the Settings that apply to one connection.
+type connFaults struct {
+	delay         time.Duration
+	dropping      bool
+	lateMessages  Lateness
+	lossPercent   float64
+	bitsPerSecond uint64
+}
+
+func (s *Settings) selectFaults(peer quorum.NodeID) connFaults {
+	if slices.Contains(s.ExemptPeers, peer) {
+		return connFaults{}
+	}
+	return connFaults{
+		delay: s.NetworkDelay + s.LinkDelays[peer], dropping: peer != 0 && slices.Contains(s.DropTo, peer),
+		lateMessages: s.LateMessages, lossPercent: s.LossPercent, bitsPerSecond: s.BitsPerSecond,
+	}
 }
 
 // conn applies the network faults to one byte stream. Invariants:
@@ -42,8 +52,8 @@ type conn struct {
 
 	mutex         sync.Mutex
 	hasCapacity   sync.Cond
-	delay         time.Duration
-	dropping      bool
+	faults        connFaults
+	random        *rand.Rand
 	hasGap        bool
 	closed        bool
 	delivering    bool // deliverWrites is running
@@ -55,12 +65,19 @@ type conn struct {
 func (c *conn) applySettings(settings *Settings) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.delay = settings.NetworkDelay + settings.LinkDelays[c.peer]
-	c.dropping = c.peer != 0 && slices.Contains(settings.DropTo, c.peer)
-	if c.hasGap && !c.dropping {
+	c.faults = settings.selectFaults(c.peer)
+	if c.hasGap && !c.faults.dropping {
 		c.Conn.Close()
 	}
+	for index := range c.queue {
+		c.queue[index].randomDelay = 0
+	}
 	c.updateIntercepted()
+	c.signalChange()
+}
+
+// signalChange makes deliverWrites compute its waiting time again.
+func (c *conn) signalChange() {
 	select {
 	case c.changed <- struct{}{}:
 	default:
@@ -85,7 +102,7 @@ func (c *conn) CountQueuedBytes() int {
 }
 
 func (c *conn) updateIntercepted() {
-	c.intercepted.Store(c.delay > 0 || c.dropping || c.delivering)
+	c.intercepted.Store(c.faults != connFaults{} || c.delivering)
 }
 
 func (c *conn) Write(data []byte) (int, error) {
@@ -100,62 +117,24 @@ func (c *conn) Write(data []byte) (int, error) {
 	switch {
 	case c.closed:
 		return 0, net.ErrClosed
-	case c.dropping:
+	case c.faults.dropping:
 		c.hasGap = true
 		return len(data), nil
 	}
-	c.queue = append(c.queue, delayedWrite{bytes.Clone(data), time.Now()})
-	c.queuedBytes += len(data)
+	c.queueWrite(data)
+	if !c.delivering && c.faults.bitsPerSecond == 0 && c.getDueTime(&c.queue[0]).Equal(c.queue[0].written) {
+		// Most writes escape a random fault, and must not pay for a goroutine.
+		c.queue, c.queuedBytes = c.queue[:0], 0
+		c.mutex.Unlock()
+		defer c.mutex.Lock()
+		return c.Conn.Write(data)
+	}
 	if !c.delivering {
 		c.delivering = true
 		c.updateIntercepted()
 		go c.deliverWrites()
 	}
 	return len(data), nil
-}
-
-// deliverWrites passes each queued write to the socket when its delay has passed.
-func (c *conn) deliverWrites() {
-	timer := time.NewTimer(0)
-	defer timer.Stop()
-	c.mutex.Lock()
-	for len(c.queue) > 0 {
-		due := c.takeDueWrites()
-		if len(due) == 0 {
-			timer.Reset(c.delay - time.Since(c.queue[0].written))
-			c.mutex.Unlock()
-			select {
-			case <-timer.C:
-			case <-c.changed:
-			}
-		} else {
-			c.mutex.Unlock()
-			_ = c.Conn.SetWriteDeadline(time.Now().Add(deliveryTimeout)) // fails only if WriteTo does
-			if _, err := due.WriteTo(c.Conn); err != nil {
-				c.Conn.Close()
-			}
-		}
-		c.mutex.Lock()
-	}
-	_ = c.Conn.SetWriteDeadline(c.writeDeadline) // fails only on a closed socket
-	c.delivering = false
-	c.updateIntercepted()
-	closed := c.closed
-	c.mutex.Unlock()
-	if closed {
-		_ = c.closeSocket() // Close has already returned
-	}
-}
-
-func (c *conn) takeDueWrites() net.Buffers {
-	var due net.Buffers
-	for cutoff := time.Now().Add(-c.delay); len(c.queue) > 0 && !c.queue[0].written.After(cutoff); c.queue = c.queue[1:] {
-		due = append(due, c.queue[0].data)
-		c.queuedBytes -= len(c.queue[0].data)
-		c.queue[0].data = nil
-	}
-	c.hasCapacity.Broadcast()
-	return due
 }
 
 func (c *conn) SetWriteDeadline(deadline time.Time) error {

@@ -1,4 +1,4 @@
-// Package fault delays or drops what a node sends, and delays its flushes.
+// Package fault delays, limits or drops what a node sends, delays its flushes and stalls its process.
 // A nil *Injector injects nothing.
 package fault
 
@@ -24,18 +24,30 @@ type Settings struct {
 	DropTo []quorum.NodeID
 	// LinkDelays adds to NetworkDelay for single nodes.
 	LinkDelays map[quorum.NodeID]time.Duration
+	// LateMessages delays single writes and, since a stream keeps its order, those behind them.
+	LateMessages Lateness
+	LateFlushes  Lateness
+	// LossPercent of the packets that the node sends are lost, and delivered late: see DrawLossDelay.
+	LossPercent float64
+	// BitsPerSecond limits all that the node sends, unless it is 0.
+	BitsPerSecond uint64
+	// ExemptPeers lists the nodes to which no network fault applies.
+	ExemptPeers []quorum.NodeID
+	// Stalls stop the whole process, unless Percent is 0.
+	Stalls StallPattern
 }
 
 func (s Settings) clone() Settings {
-	s.DropTo, s.LinkDelays = slices.Clone(s.DropTo), maps.Clone(s.LinkDelays)
+	s.DropTo, s.LinkDelays, s.ExemptPeers = slices.Clone(s.DropTo), maps.Clone(s.LinkDelays), slices.Clone(s.ExemptPeers)
 	return s
 }
 
 // generation is one immutable value of the settings.
 type generation struct {
 	Settings
-	// replaced is closed by the next Set.
-	replaced chan struct{}
+	// replaced is closed by the next Set, through cancel.
+	replaced <-chan struct{}
+	cancel   context.CancelFunc
 }
 
 // Injector holds a node's faults. The zero value is ready for use and has none.
@@ -47,6 +59,7 @@ type Injector struct {
 	conns map[*conn]struct{}
 	// accepted indexes the accepted connections by remote address.
 	accepted map[string]*conn
+	link     sharedLink
 }
 
 var noFaults = &generation{}
@@ -60,17 +73,27 @@ func (i *Injector) loadGeneration() *generation {
 	return noFaults
 }
 
-// Set replaces the faults. Data and flushes that are already delayed follow the new values at once.
-func (i *Injector) Set(settings Settings) {
+// Set replaces the faults. Data and flushes that are already delayed follow the new constant
+// delays at once, and their random delays end. After an error the previous faults remain.
+func (i *Injector) Set(settings Settings) error {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
-	next := &generation{settings.clone(), make(chan struct{})}
-	if previous := i.current.Swap(next); previous != nil {
-		close(previous.replaced)
+	ctx, cancel := context.WithCancel(context.Background())
+	next := &generation{settings.clone(), ctx.Done(), cancel}
+	if settings.Stalls.Percent > 0 {
+		if err := settings.Stalls.startStalls(ctx); err != nil {
+			cancel()
+			return err
+		}
 	}
+	if previous := i.current.Swap(next); previous != nil {
+		previous.cancel()
+	}
+	i.link.clearReservations()
 	for c := range i.conns {
 		c.applySettings(&next.Settings)
 	}
+	return nil
 }
 
 // Get returns the active faults.
@@ -81,16 +104,20 @@ func (i *Injector) DropsTo(node quorum.NodeID) bool {
 	return slices.Contains(i.loadGeneration().DropTo, node)
 }
 
-// DelayFlush returns once DiskDelay has passed since the call, or ctx has ended.
+// DelayFlush returns once DiskDelay and a draw of LateFlushes have passed since the call, or ctx has ended.
 func (i *Injector) DelayFlush(ctx context.Context) {
 	current := i.loadGeneration()
-	if current.DiskDelay <= 0 {
+	var randomDelay time.Duration
+	if current.LateFlushes.Percent > 0 {
+		randomDelay = current.LateFlushes.DrawDelay(newRandom())
+	}
+	if current.DiskDelay+randomDelay <= 0 {
 		return
 	}
-	for start := time.Now(); ; current = i.loadGeneration() {
+	for start := time.Now(); ; current, randomDelay = i.loadGeneration(), 0 {
 		select {
 		case <-current.replaced:
-		case <-time.After(current.DiskDelay - time.Since(start)):
+		case <-time.After(current.DiskDelay + randomDelay - time.Since(start)):
 			return
 		case <-ctx.Done():
 			return
@@ -129,7 +156,7 @@ func (i *Injector) BindPeer(remoteAddress string, peer quorum.NodeID) {
 }
 
 func (i *Injector) addConn(socket net.Conn, peer quorum.NodeID, acceptedFrom string) *conn {
-	c := &conn{Conn: socket, injector: i, peer: peer, acceptedFrom: acceptedFrom, changed: make(chan struct{}, 1)}
+	c := &conn{Conn: socket, injector: i, peer: peer, acceptedFrom: acceptedFrom, random: newRandom(), changed: make(chan struct{}, 1)}
 	c.hasCapacity.L = &c.mutex
 	i.mutex.Lock()
 	defer i.mutex.Unlock()

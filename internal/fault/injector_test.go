@@ -20,9 +20,15 @@ func runWithLink(t *testing.T, settings Settings, test func(t *testing.T, inject
 		socket, remote := net.Pipe()
 		local := injector.WrapConn(socket, testPeer)
 		defer local.Close()
-		injector.Set(settings)
+		setFaults(t, injector, settings)
 		test(t, injector, local, remote)
 	})
+}
+
+func setFaults(t *testing.T, injector *Injector, settings Settings) {
+	if err := injector.Set(settings); err != nil {
+		t.Errorf("set %+v: %v", settings, err)
+	}
 }
 
 func writeText(t *testing.T, conn net.Conn, text string) {
@@ -65,7 +71,7 @@ func TestClearReleasesDelayedWritesInOrder(t *testing.T) {
 	runWithLink(t, Settings{NetworkDelay: time.Hour}, func(t *testing.T, injector *Injector, local, remote net.Conn) {
 		writeText(t, local, "delayed")
 		time.Sleep(time.Minute)
-		injector.Set(Settings{})
+		setFaults(t, injector, Settings{})
 		go writeText(t, local, "direct")
 		expectText(t, remote, "delayeddirect", time.Now())
 		synctest.Wait()
@@ -83,7 +89,7 @@ func TestStreamWithDroppedBytesClosesOnClear(t *testing.T) {
 		writeText(t, local, "dropped")
 		go writeText(t, remote, "inbound")
 		expectText(t, local, "inbound", time.Now())
-		injector.Set(Settings{})
+		setFaults(t, injector, Settings{})
 		if received, err := io.ReadAll(remote); len(received) > 0 || err != nil {
 			t.Fatalf("received %q with error %v, expected only EOF", received, err)
 		}
@@ -94,7 +100,7 @@ func TestFlushDelayFollowsChanges(t *testing.T) {
 	for changed, expected := range map[time.Duration]time.Duration{0: time.Second, time.Minute: time.Minute, time.Hour: time.Hour} {
 		runWithLink(t, Settings{DiskDelay: time.Hour}, func(t *testing.T, injector *Injector, _, _ net.Conn) {
 			start := time.Now()
-			time.AfterFunc(time.Second, func() { injector.Set(Settings{DiskDelay: changed}) })
+			time.AfterFunc(time.Second, func() { setFaults(t, injector, Settings{DiskDelay: changed}) })
 			if injector.DelayFlush(t.Context()); time.Since(start) != expected {
 				t.Fatalf("flush took %v after a change to %v, expected %v", time.Since(start), changed, expected)
 			}

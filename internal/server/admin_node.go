@@ -3,25 +3,14 @@ package server
 import (
 	"context"
 	"maps"
-	"math"
 	"runtime"
-	"time"
 
 	"connectrpc.com/connect"
-	"google.golang.org/protobuf/types/known/durationpb"
 
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
 	"bunting.example/wqkv/api/wqkv/v1/wqkvv1connect"
 	"bunting.example/wqkv/internal/engine"
-	"bunting.example/wqkv/internal/fault"
 	"bunting.example/wqkv/internal/placement"
-	"bunting.example/wqkv/internal/quorum"
-)
-
-const (
-	maxFaultDelay = 24 * time.Hour
-	// faultControlPeer labels the connection of a SetFault call, whose response is not delayed.
-	faultControlPeer quorum.NodeID = math.MaxUint64
 )
 
 func (s *server) GetNodeInfo(context.Context, *connect.Request[wqkvv1.GetNodeInfoRequest]) (*connect.Response[wqkvv1.NodeInfo], error) {
@@ -89,65 +78,6 @@ func convertCounters(counters engine.Counters) map[string]uint64 {
 		"read_rounds": counters.ReadRounds, "hedges": counters.Hedges,
 		"snapshots_sent": counters.SnapshotsSent, "snapshots_installed": counters.SnapshotsInstalled,
 	}
-}
-
-// SetFault travels outside the peer connections, so DropTo never blocks it.
-func (s *server) SetFault(ctx context.Context, request *connect.Request[wqkvv1.SetFaultRequest]) (*connect.Response[wqkvv1.SetFaultResponse], error) {
-	if !s.isLocal(request.Msg.Node) {
-		return forwardRequest(ctx, s, request.Msg.Node, wqkvv1connect.AdminClient.SetFault, request)
-	}
-	if s.faults == nil {
-		return nil, newError(connect.CodeFailedPrecondition, "fault injection is off: start node %q with --enable-fault-injection", s.config.Name)
-	}
-	settings, err := s.parseFault(request.Msg)
-	if err != nil {
-		return nil, err
-	}
-	s.config.Logger.Warn("fault settings changed", "network_delay", settings.NetworkDelay, "disk_delay", settings.DiskDelay,
-		"drop_to", request.Msg.DropTo, "link_delay_count", len(settings.LinkDelays))
-	// The caller learns of the onset at once, however long the delay. Its connection is
-	// then closed, so that no later request escapes the fault.
-	settings.LinkDelays[faultControlPeer] = -settings.NetworkDelay
-	s.faults.BindPeer(request.Peer().Addr, faultControlPeer)
-	s.faults.Set(settings)
-	response := connect.NewResponse(&wqkvv1.SetFaultResponse{})
-	response.Header().Set("Connection", "close")
-	return response, nil
-}
-
-func (s *server) parseFault(message *wqkvv1.SetFaultRequest) (settings fault.Settings, err error) {
-	if settings.NetworkDelay, err = parseDelay("network_delay", message.NetworkDelay); err != nil {
-		return settings, err
-	}
-	if settings.DiskDelay, err = parseDelay("disk_delay", message.DiskDelay); err != nil {
-		return settings, err
-	}
-	for _, name := range message.DropTo {
-		id, err := s.resolveNodeName(name)
-		if err != nil {
-			return settings, err
-		}
-		settings.DropTo = append(settings.DropTo, id)
-	}
-	settings.LinkDelays = map[quorum.NodeID]time.Duration{}
-	for name, delay := range message.LinkDelays {
-		id, err := s.resolveNodeName(name)
-		if err != nil {
-			return settings, err
-		}
-		if settings.LinkDelays[id], err = parseDelay("link_delays", delay); err != nil {
-			return settings, err
-		}
-	}
-	return settings, nil
-}
-
-func parseDelay(field string, encoded *durationpb.Duration) (time.Duration, error) {
-	delay := encoded.AsDuration()
-	if delay < 0 || delay > maxFaultDelay {
-		return 0, newError(connect.CodeInvalidArgument, "%s is %v, expected 0 to %v", field, delay, maxFaultDelay)
-	}
-	return delay, nil
 }
 
 func (s *server) ClearLostState(ctx context.Context, request *connect.Request[wqkvv1.ClearLostStateRequest]) (*connect.Response[wqkvv1.ClearLostStateResponse], error) {

@@ -1804,7 +1804,24 @@ type SetFaultRequest struct {
 	// The nodes to which frames are dropped.
 	DropTo []string `protobuf:"bytes,4,rep,name=drop_to,json=dropTo,proto3" json:"drop_to,omitempty"`
 	// Additional delay toward single nodes, by node name.
-	LinkDelays    map[string]*durationpb.Duration `protobuf:"bytes,5,rep,name=link_delays,json=linkDelays,proto3" json:"link_delays,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	LinkDelays map[string]*durationpb.Duration `protobuf:"bytes,5,rep,name=link_delays,json=linkDelays,proto3" json:"link_delays,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// Stops the whole process for this percentage of the time, below 100, at random moments.
+	StallPercent float64 `protobuf:"fixed64,6,opt,name=stall_percent,json=stallPercent,proto3" json:"stall_percent,omitempty"`
+	// Default: 10 to 100 ms.
+	StallDuration *DurationRange `protobuf:"bytes,7,opt,name=stall_duration,json=stallDuration,proto3" json:"stall_duration,omitempty"`
+	// Lets the process run for only this percentage of the time, in slices of milliseconds. Excludes stall_percent.
+	CpuPercent float64 `protobuf:"fixed64,8,opt,name=cpu_percent,json=cpuPercent,proto3" json:"cpu_percent,omitempty"`
+	// The percentages of the messages sent and of the flushes that are delayed by late_delay.
+	LateMessagePercent float64 `protobuf:"fixed64,9,opt,name=late_message_percent,json=lateMessagePercent,proto3" json:"late_message_percent,omitempty"`
+	LateFlushPercent   float64 `protobuf:"fixed64,10,opt,name=late_flush_percent,json=lateFlushPercent,proto3" json:"late_flush_percent,omitempty"`
+	// Default: 10 to 100 ms.
+	LateDelay *DurationRange `protobuf:"bytes,11,opt,name=late_delay,json=lateDelay,proto3" json:"late_delay,omitempty"`
+	// The percentage of sent packets that are lost. They arrive when TCP would have retransmitted them.
+	LossPercent float64 `protobuf:"fixed64,12,opt,name=loss_percent,json=lossPercent,proto3" json:"loss_percent,omitempty"`
+	// Limits all that the node sends, packet headers included. 0: no limit.
+	BitsPerSecond uint64 `protobuf:"varint,13,opt,name=bits_per_second,json=bitsPerSecond,proto3" json:"bits_per_second,omitempty"`
+	// The nodes to which no network fault applies.
+	ExemptPeers   []string `protobuf:"bytes,14,rep,name=exempt_peers,json=exemptPeers,proto3" json:"exempt_peers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1874,15 +1891,133 @@ func (x *SetFaultRequest) GetLinkDelays() map[string]*durationpb.Duration {
 	return nil
 }
 
-type SetFaultResponse struct {
+func (x *SetFaultRequest) GetStallPercent() float64 {
+	if x != nil {
+		return x.StallPercent
+	}
+	return 0
+}
+
+func (x *SetFaultRequest) GetStallDuration() *DurationRange {
+	if x != nil {
+		return x.StallDuration
+	}
+	return nil
+}
+
+func (x *SetFaultRequest) GetCpuPercent() float64 {
+	if x != nil {
+		return x.CpuPercent
+	}
+	return 0
+}
+
+func (x *SetFaultRequest) GetLateMessagePercent() float64 {
+	if x != nil {
+		return x.LateMessagePercent
+	}
+	return 0
+}
+
+func (x *SetFaultRequest) GetLateFlushPercent() float64 {
+	if x != nil {
+		return x.LateFlushPercent
+	}
+	return 0
+}
+
+func (x *SetFaultRequest) GetLateDelay() *DurationRange {
+	if x != nil {
+		return x.LateDelay
+	}
+	return nil
+}
+
+func (x *SetFaultRequest) GetLossPercent() float64 {
+	if x != nil {
+		return x.LossPercent
+	}
+	return 0
+}
+
+func (x *SetFaultRequest) GetBitsPerSecond() uint64 {
+	if x != nil {
+		return x.BitsPerSecond
+	}
+	return 0
+}
+
+func (x *SetFaultRequest) GetExemptPeers() []string {
+	if x != nil {
+		return x.ExemptPeers
+	}
+	return nil
+}
+
+// A uniform distribution.
+type DurationRange struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	Min           *durationpb.Duration   `protobuf:"bytes,1,opt,name=min,proto3" json:"min,omitempty"`
+	Max           *durationpb.Duration   `protobuf:"bytes,2,opt,name=max,proto3" json:"max,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
+func (x *DurationRange) Reset() {
+	*x = DurationRange{}
+	mi := &file_wqkv_v1_admin_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DurationRange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DurationRange) ProtoMessage() {}
+
+func (x *DurationRange) ProtoReflect() protoreflect.Message {
+	mi := &file_wqkv_v1_admin_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DurationRange.ProtoReflect.Descriptor instead.
+func (*DurationRange) Descriptor() ([]byte, []int) {
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *DurationRange) GetMin() *durationpb.Duration {
+	if x != nil {
+		return x.Min
+	}
+	return nil
+}
+
+func (x *DurationRange) GetMax() *durationpb.Duration {
+	if x != nil {
+		return x.Max
+	}
+	return nil
+}
+
+type SetFaultResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// False from the first release, which silently ignores the fields of the request from 6 on.
+	SupportsRandomFaults bool `protobuf:"varint,1,opt,name=supports_random_faults,json=supportsRandomFaults,proto3" json:"supports_random_faults,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
+}
+
 func (x *SetFaultResponse) Reset() {
 	*x = SetFaultResponse{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[21]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1894,7 +2029,7 @@ func (x *SetFaultResponse) String() string {
 func (*SetFaultResponse) ProtoMessage() {}
 
 func (x *SetFaultResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[21]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1907,7 +2042,14 @@ func (x *SetFaultResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetFaultResponse.ProtoReflect.Descriptor instead.
 func (*SetFaultResponse) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{21}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *SetFaultResponse) GetSupportsRandomFaults() bool {
+	if x != nil {
+		return x.SupportsRandomFaults
+	}
+	return false
 }
 
 type GetShardDigestsRequest struct {
@@ -1919,7 +2061,7 @@ type GetShardDigestsRequest struct {
 
 func (x *GetShardDigestsRequest) Reset() {
 	*x = GetShardDigestsRequest{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[22]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1931,7 +2073,7 @@ func (x *GetShardDigestsRequest) String() string {
 func (*GetShardDigestsRequest) ProtoMessage() {}
 
 func (x *GetShardDigestsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[22]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1944,7 +2086,7 @@ func (x *GetShardDigestsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetShardDigestsRequest.ProtoReflect.Descriptor instead.
 func (*GetShardDigestsRequest) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{22}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GetShardDigestsRequest) GetNode() string {
@@ -1965,7 +2107,7 @@ type ShardDigest struct {
 
 func (x *ShardDigest) Reset() {
 	*x = ShardDigest{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[23]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1977,7 +2119,7 @@ func (x *ShardDigest) String() string {
 func (*ShardDigest) ProtoMessage() {}
 
 func (x *ShardDigest) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[23]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1990,7 +2132,7 @@ func (x *ShardDigest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardDigest.ProtoReflect.Descriptor instead.
 func (*ShardDigest) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{23}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ShardDigest) GetShard() uint32 {
@@ -2023,7 +2165,7 @@ type GetShardDigestsResponse struct {
 
 func (x *GetShardDigestsResponse) Reset() {
 	*x = GetShardDigestsResponse{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[24]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2035,7 +2177,7 @@ func (x *GetShardDigestsResponse) String() string {
 func (*GetShardDigestsResponse) ProtoMessage() {}
 
 func (x *GetShardDigestsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[24]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2048,7 +2190,7 @@ func (x *GetShardDigestsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetShardDigestsResponse.ProtoReflect.Descriptor instead.
 func (*GetShardDigestsResponse) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{24}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *GetShardDigestsResponse) GetDigests() []*ShardDigest {
@@ -2069,7 +2211,7 @@ type ExportShardRequest struct {
 
 func (x *ExportShardRequest) Reset() {
 	*x = ExportShardRequest{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[25]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2081,7 +2223,7 @@ func (x *ExportShardRequest) String() string {
 func (*ExportShardRequest) ProtoMessage() {}
 
 func (x *ExportShardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[25]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2094,7 +2236,7 @@ func (x *ExportShardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportShardRequest.ProtoReflect.Descriptor instead.
 func (*ExportShardRequest) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{25}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ExportShardRequest) GetShard() uint32 {
@@ -2127,7 +2269,7 @@ type ExportShardResponse struct {
 
 func (x *ExportShardResponse) Reset() {
 	*x = ExportShardResponse{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[26]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2139,7 +2281,7 @@ func (x *ExportShardResponse) String() string {
 func (*ExportShardResponse) ProtoMessage() {}
 
 func (x *ExportShardResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[26]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2152,7 +2294,7 @@ func (x *ExportShardResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportShardResponse.ProtoReflect.Descriptor instead.
 func (*ExportShardResponse) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{26}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ExportShardResponse) GetAppliedIndex() uint64 {
@@ -2194,7 +2336,7 @@ type ClearLostStateRequest struct {
 
 func (x *ClearLostStateRequest) Reset() {
 	*x = ClearLostStateRequest{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[27]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2206,7 +2348,7 @@ func (x *ClearLostStateRequest) String() string {
 func (*ClearLostStateRequest) ProtoMessage() {}
 
 func (x *ClearLostStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[27]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2219,7 +2361,7 @@ func (x *ClearLostStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClearLostStateRequest.ProtoReflect.Descriptor instead.
 func (*ClearLostStateRequest) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{27}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ClearLostStateRequest) GetNode() string {
@@ -2245,7 +2387,7 @@ type ClearLostStateResponse struct {
 
 func (x *ClearLostStateResponse) Reset() {
 	*x = ClearLostStateResponse{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[28]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2257,7 +2399,7 @@ func (x *ClearLostStateResponse) String() string {
 func (*ClearLostStateResponse) ProtoMessage() {}
 
 func (x *ClearLostStateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[28]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2270,7 +2412,7 @@ func (x *ClearLostStateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClearLostStateResponse.ProtoReflect.Descriptor instead.
 func (*ClearLostStateResponse) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{28}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ClearLostStateResponse) GetNodes() []string {
@@ -2289,7 +2431,7 @@ type InstallMapRequest struct {
 
 func (x *InstallMapRequest) Reset() {
 	*x = InstallMapRequest{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[29]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2301,7 +2443,7 @@ func (x *InstallMapRequest) String() string {
 func (*InstallMapRequest) ProtoMessage() {}
 
 func (x *InstallMapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[29]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2314,7 +2456,7 @@ func (x *InstallMapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InstallMapRequest.ProtoReflect.Descriptor instead.
 func (*InstallMapRequest) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{29}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *InstallMapRequest) GetEncodedMap() []byte {
@@ -2332,7 +2474,7 @@ type InstallMapResponse struct {
 
 func (x *InstallMapResponse) Reset() {
 	*x = InstallMapResponse{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[30]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2344,7 +2486,7 @@ func (x *InstallMapResponse) String() string {
 func (*InstallMapResponse) ProtoMessage() {}
 
 func (x *InstallMapResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[30]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2357,7 +2499,7 @@ func (x *InstallMapResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InstallMapResponse.ProtoReflect.Descriptor instead.
 func (*InstallMapResponse) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{30}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{31}
 }
 
 var File_wqkv_v1_admin_proto protoreflect.FileDescriptor
@@ -2529,7 +2671,7 @@ const file_wqkv_v1_admin_proto_rawDesc = "" +
 	"\vmap_version\x18\x01 \x01(\x04R\n" +
 	"mapVersion\x12\x12\n" +
 	"\x04done\x18\x02 \x01(\bR\x04done\x12)\n" +
-	"\x10shards_remaining\x18\x03 \x01(\rR\x0fshardsRemaining\"\xdd\x02\n" +
+	"\x10shards_remaining\x18\x03 \x01(\rR\x0fshardsRemaining\"\xe7\x05\n" +
 	"\x0fSetFaultRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12>\n" +
 	"\rnetwork_delay\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\fnetworkDelay\x128\n" +
@@ -2537,11 +2679,27 @@ const file_wqkv_v1_admin_proto_rawDesc = "" +
 	"disk_delay\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\tdiskDelay\x12\x17\n" +
 	"\adrop_to\x18\x04 \x03(\tR\x06dropTo\x12I\n" +
 	"\vlink_delays\x18\x05 \x03(\v2(.wqkv.v1.SetFaultRequest.LinkDelaysEntryR\n" +
-	"linkDelays\x1aX\n" +
+	"linkDelays\x12#\n" +
+	"\rstall_percent\x18\x06 \x01(\x01R\fstallPercent\x12=\n" +
+	"\x0estall_duration\x18\a \x01(\v2\x16.wqkv.v1.DurationRangeR\rstallDuration\x12\x1f\n" +
+	"\vcpu_percent\x18\b \x01(\x01R\n" +
+	"cpuPercent\x120\n" +
+	"\x14late_message_percent\x18\t \x01(\x01R\x12lateMessagePercent\x12,\n" +
+	"\x12late_flush_percent\x18\n" +
+	" \x01(\x01R\x10lateFlushPercent\x125\n" +
+	"\n" +
+	"late_delay\x18\v \x01(\v2\x16.wqkv.v1.DurationRangeR\tlateDelay\x12!\n" +
+	"\floss_percent\x18\f \x01(\x01R\vlossPercent\x12&\n" +
+	"\x0fbits_per_second\x18\r \x01(\x04R\rbitsPerSecond\x12!\n" +
+	"\fexempt_peers\x18\x0e \x03(\tR\vexemptPeers\x1aX\n" +
 	"\x0fLinkDelaysEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12/\n" +
-	"\x05value\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x05value:\x028\x01\"\x12\n" +
-	"\x10SetFaultResponse\",\n" +
+	"\x05value\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x05value:\x028\x01\"i\n" +
+	"\rDurationRange\x12+\n" +
+	"\x03min\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\x03min\x12+\n" +
+	"\x03max\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x03max\"H\n" +
+	"\x10SetFaultResponse\x124\n" +
+	"\x16supports_random_faults\x18\x01 \x01(\bR\x14supportsRandomFaults\",\n" +
 	"\x16GetShardDigestsRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\"`\n" +
 	"\vShardDigest\x12\x14\n" +
@@ -2599,7 +2757,7 @@ func file_wqkv_v1_admin_proto_rawDescGZIP() []byte {
 	return file_wqkv_v1_admin_proto_rawDescData
 }
 
-var file_wqkv_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_wqkv_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_wqkv_v1_admin_proto_goTypes = []any{
 	(*ClusterSettings)(nil),         // 0: wqkv.v1.ClusterSettings
 	(*GetNodeInfoRequest)(nil),      // 1: wqkv.v1.GetNodeInfoRequest
@@ -2622,24 +2780,25 @@ var file_wqkv_v1_admin_proto_goTypes = []any{
 	(*ReplaceNodeRequest)(nil),      // 18: wqkv.v1.ReplaceNodeRequest
 	(*MembershipResponse)(nil),      // 19: wqkv.v1.MembershipResponse
 	(*SetFaultRequest)(nil),         // 20: wqkv.v1.SetFaultRequest
-	(*SetFaultResponse)(nil),        // 21: wqkv.v1.SetFaultResponse
-	(*GetShardDigestsRequest)(nil),  // 22: wqkv.v1.GetShardDigestsRequest
-	(*ShardDigest)(nil),             // 23: wqkv.v1.ShardDigest
-	(*GetShardDigestsResponse)(nil), // 24: wqkv.v1.GetShardDigestsResponse
-	(*ExportShardRequest)(nil),      // 25: wqkv.v1.ExportShardRequest
-	(*ExportShardResponse)(nil),     // 26: wqkv.v1.ExportShardResponse
-	(*ClearLostStateRequest)(nil),   // 27: wqkv.v1.ClearLostStateRequest
-	(*ClearLostStateResponse)(nil),  // 28: wqkv.v1.ClearLostStateResponse
-	(*InstallMapRequest)(nil),       // 29: wqkv.v1.InstallMapRequest
-	(*InstallMapResponse)(nil),      // 30: wqkv.v1.InstallMapResponse
-	nil,                             // 31: wqkv.v1.NodeStatus.CountersEntry
-	nil,                             // 32: wqkv.v1.SetFaultRequest.LinkDelaysEntry
-	(*durationpb.Duration)(nil),     // 33: google.protobuf.Duration
-	(*Entry)(nil),                   // 34: wqkv.v1.Entry
+	(*DurationRange)(nil),           // 21: wqkv.v1.DurationRange
+	(*SetFaultResponse)(nil),        // 22: wqkv.v1.SetFaultResponse
+	(*GetShardDigestsRequest)(nil),  // 23: wqkv.v1.GetShardDigestsRequest
+	(*ShardDigest)(nil),             // 24: wqkv.v1.ShardDigest
+	(*GetShardDigestsResponse)(nil), // 25: wqkv.v1.GetShardDigestsResponse
+	(*ExportShardRequest)(nil),      // 26: wqkv.v1.ExportShardRequest
+	(*ExportShardResponse)(nil),     // 27: wqkv.v1.ExportShardResponse
+	(*ClearLostStateRequest)(nil),   // 28: wqkv.v1.ClearLostStateRequest
+	(*ClearLostStateResponse)(nil),  // 29: wqkv.v1.ClearLostStateResponse
+	(*InstallMapRequest)(nil),       // 30: wqkv.v1.InstallMapRequest
+	(*InstallMapResponse)(nil),      // 31: wqkv.v1.InstallMapResponse
+	nil,                             // 32: wqkv.v1.NodeStatus.CountersEntry
+	nil,                             // 33: wqkv.v1.SetFaultRequest.LinkDelaysEntry
+	(*durationpb.Duration)(nil),     // 34: google.protobuf.Duration
+	(*Entry)(nil),                   // 35: wqkv.v1.Entry
 }
 var file_wqkv_v1_admin_proto_depIdxs = []int32{
-	33, // 0: wqkv.v1.ClusterSettings.request_retention:type_name -> google.protobuf.Duration
-	33, // 1: wqkv.v1.ClusterSettings.rebuild_delay:type_name -> google.protobuf.Duration
+	34, // 0: wqkv.v1.ClusterSettings.request_retention:type_name -> google.protobuf.Duration
+	34, // 1: wqkv.v1.ClusterSettings.rebuild_delay:type_name -> google.protobuf.Duration
 	0,  // 2: wqkv.v1.InitRequest.settings:type_name -> wqkv.v1.ClusterSettings
 	0,  // 3: wqkv.v1.InitResponse.settings:type_name -> wqkv.v1.ClusterSettings
 	5,  // 4: wqkv.v1.ShardStatus.members:type_name -> wqkv.v1.Member
@@ -2647,52 +2806,56 @@ var file_wqkv_v1_admin_proto_depIdxs = []int32{
 	2,  // 6: wqkv.v1.NodeStatus.info:type_name -> wqkv.v1.NodeInfo
 	6,  // 7: wqkv.v1.NodeStatus.shards:type_name -> wqkv.v1.ShardStatus
 	7,  // 8: wqkv.v1.NodeStatus.peers:type_name -> wqkv.v1.PeerHealth
-	31, // 9: wqkv.v1.NodeStatus.counters:type_name -> wqkv.v1.NodeStatus.CountersEntry
+	32, // 9: wqkv.v1.NodeStatus.counters:type_name -> wqkv.v1.NodeStatus.CountersEntry
 	0,  // 10: wqkv.v1.ClusterStatus.settings:type_name -> wqkv.v1.ClusterSettings
 	11, // 11: wqkv.v1.ClusterStatus.nodes:type_name -> wqkv.v1.NodeSummary
 	6,  // 12: wqkv.v1.ClusterStatus.shards:type_name -> wqkv.v1.ShardStatus
 	5,  // 13: wqkv.v1.ReweightRequest.members:type_name -> wqkv.v1.Member
-	33, // 14: wqkv.v1.SetFaultRequest.network_delay:type_name -> google.protobuf.Duration
-	33, // 15: wqkv.v1.SetFaultRequest.disk_delay:type_name -> google.protobuf.Duration
-	32, // 16: wqkv.v1.SetFaultRequest.link_delays:type_name -> wqkv.v1.SetFaultRequest.LinkDelaysEntry
-	23, // 17: wqkv.v1.GetShardDigestsResponse.digests:type_name -> wqkv.v1.ShardDigest
-	34, // 18: wqkv.v1.ExportShardResponse.entries:type_name -> wqkv.v1.Entry
-	33, // 19: wqkv.v1.SetFaultRequest.LinkDelaysEntry.value:type_name -> google.protobuf.Duration
-	1,  // 20: wqkv.v1.Admin.GetNodeInfo:input_type -> wqkv.v1.GetNodeInfoRequest
-	3,  // 21: wqkv.v1.Admin.Init:input_type -> wqkv.v1.InitRequest
-	8,  // 22: wqkv.v1.Admin.GetNodeStatus:input_type -> wqkv.v1.GetNodeStatusRequest
-	10, // 23: wqkv.v1.Admin.GetClusterStatus:input_type -> wqkv.v1.GetClusterStatusRequest
-	13, // 24: wqkv.v1.Admin.ShowShard:input_type -> wqkv.v1.ShowShardRequest
-	14, // 25: wqkv.v1.Admin.Reweight:input_type -> wqkv.v1.ReweightRequest
-	15, // 26: wqkv.v1.Admin.AddNodes:input_type -> wqkv.v1.AddNodesRequest
-	16, // 27: wqkv.v1.Admin.DrainNode:input_type -> wqkv.v1.DrainNodeRequest
-	17, // 28: wqkv.v1.Admin.RemoveNode:input_type -> wqkv.v1.RemoveNodeRequest
-	18, // 29: wqkv.v1.Admin.ReplaceNode:input_type -> wqkv.v1.ReplaceNodeRequest
-	20, // 30: wqkv.v1.Admin.SetFault:input_type -> wqkv.v1.SetFaultRequest
-	22, // 31: wqkv.v1.Admin.GetShardDigests:input_type -> wqkv.v1.GetShardDigestsRequest
-	25, // 32: wqkv.v1.Admin.ExportShard:input_type -> wqkv.v1.ExportShardRequest
-	27, // 33: wqkv.v1.Admin.ClearLostState:input_type -> wqkv.v1.ClearLostStateRequest
-	29, // 34: wqkv.v1.Admin.InstallMap:input_type -> wqkv.v1.InstallMapRequest
-	2,  // 35: wqkv.v1.Admin.GetNodeInfo:output_type -> wqkv.v1.NodeInfo
-	4,  // 36: wqkv.v1.Admin.Init:output_type -> wqkv.v1.InitResponse
-	9,  // 37: wqkv.v1.Admin.GetNodeStatus:output_type -> wqkv.v1.NodeStatus
-	12, // 38: wqkv.v1.Admin.GetClusterStatus:output_type -> wqkv.v1.ClusterStatus
-	6,  // 39: wqkv.v1.Admin.ShowShard:output_type -> wqkv.v1.ShardStatus
-	6,  // 40: wqkv.v1.Admin.Reweight:output_type -> wqkv.v1.ShardStatus
-	19, // 41: wqkv.v1.Admin.AddNodes:output_type -> wqkv.v1.MembershipResponse
-	19, // 42: wqkv.v1.Admin.DrainNode:output_type -> wqkv.v1.MembershipResponse
-	19, // 43: wqkv.v1.Admin.RemoveNode:output_type -> wqkv.v1.MembershipResponse
-	19, // 44: wqkv.v1.Admin.ReplaceNode:output_type -> wqkv.v1.MembershipResponse
-	21, // 45: wqkv.v1.Admin.SetFault:output_type -> wqkv.v1.SetFaultResponse
-	24, // 46: wqkv.v1.Admin.GetShardDigests:output_type -> wqkv.v1.GetShardDigestsResponse
-	26, // 47: wqkv.v1.Admin.ExportShard:output_type -> wqkv.v1.ExportShardResponse
-	28, // 48: wqkv.v1.Admin.ClearLostState:output_type -> wqkv.v1.ClearLostStateResponse
-	30, // 49: wqkv.v1.Admin.InstallMap:output_type -> wqkv.v1.InstallMapResponse
-	35, // [35:50] is the sub-list for method output_type
-	20, // [20:35] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	34, // 14: wqkv.v1.SetFaultRequest.network_delay:type_name -> google.protobuf.Duration
+	34, // 15: wqkv.v1.SetFaultRequest.disk_delay:type_name -> google.protobuf.Duration
+	33, // 16: wqkv.v1.SetFaultRequest.link_delays:type_name -> wqkv.v1.SetFaultRequest.LinkDelaysEntry
+	21, // 17: wqkv.v1.SetFaultRequest.stall_duration:type_name -> wqkv.v1.DurationRange
+	21, // 18: wqkv.v1.SetFaultRequest.late_delay:type_name -> wqkv.v1.DurationRange
+	34, // 19: wqkv.v1.DurationRange.min:type_name -> google.protobuf.Duration
+	34, // 20: wqkv.v1.DurationRange.max:type_name -> google.protobuf.Duration
+	24, // 21: wqkv.v1.GetShardDigestsResponse.digests:type_name -> wqkv.v1.ShardDigest
+	35, // 22: wqkv.v1.ExportShardResponse.entries:type_name -> wqkv.v1.Entry
+	34, // 23: wqkv.v1.SetFaultRequest.LinkDelaysEntry.value:type_name -> google.protobuf.Duration
+	1,  // 24: wqkv.v1.Admin.GetNodeInfo:input_type -> wqkv.v1.GetNodeInfoRequest
+	3,  // 25: wqkv.v1.Admin.Init:input_type -> wqkv.v1.InitRequest
+	8,  // 26: wqkv.v1.Admin.GetNodeStatus:input_type -> wqkv.v1.GetNodeStatusRequest
+	10, // 27: wqkv.v1.Admin.GetClusterStatus:input_type -> wqkv.v1.GetClusterStatusRequest
+	13, // 28: wqkv.v1.Admin.ShowShard:input_type -> wqkv.v1.ShowShardRequest
+	14, // 29: wqkv.v1.Admin.Reweight:input_type -> wqkv.v1.ReweightRequest
+	15, // 30: wqkv.v1.Admin.AddNodes:input_type -> wqkv.v1.AddNodesRequest
+	16, // 31: wqkv.v1.Admin.DrainNode:input_type -> wqkv.v1.DrainNodeRequest
+	17, // 32: wqkv.v1.Admin.RemoveNode:input_type -> wqkv.v1.RemoveNodeRequest
+	18, // 33: wqkv.v1.Admin.ReplaceNode:input_type -> wqkv.v1.ReplaceNodeRequest
+	20, // 34: wqkv.v1.Admin.SetFault:input_type -> wqkv.v1.SetFaultRequest
+	23, // 35: wqkv.v1.Admin.GetShardDigests:input_type -> wqkv.v1.GetShardDigestsRequest
+	26, // 36: wqkv.v1.Admin.ExportShard:input_type -> wqkv.v1.ExportShardRequest
+	28, // 37: wqkv.v1.Admin.ClearLostState:input_type -> wqkv.v1.ClearLostStateRequest
+	30, // 38: wqkv.v1.Admin.InstallMap:input_type -> wqkv.v1.InstallMapRequest
+	2,  // 39: wqkv.v1.Admin.GetNodeInfo:output_type -> wqkv.v1.NodeInfo
+	4,  // 40: wqkv.v1.Admin.Init:output_type -> wqkv.v1.InitResponse
+	9,  // 41: wqkv.v1.Admin.GetNodeStatus:output_type -> wqkv.v1.NodeStatus
+	12, // 42: wqkv.v1.Admin.GetClusterStatus:output_type -> wqkv.v1.ClusterStatus
+	6,  // 43: wqkv.v1.Admin.ShowShard:output_type -> wqkv.v1.ShardStatus
+	6,  // 44: wqkv.v1.Admin.Reweight:output_type -> wqkv.v1.ShardStatus
+	19, // 45: wqkv.v1.Admin.AddNodes:output_type -> wqkv.v1.MembershipResponse
+	19, // 46: wqkv.v1.Admin.DrainNode:output_type -> wqkv.v1.MembershipResponse
+	19, // 47: wqkv.v1.Admin.RemoveNode:output_type -> wqkv.v1.MembershipResponse
+	19, // 48: wqkv.v1.Admin.ReplaceNode:output_type -> wqkv.v1.MembershipResponse
+	22, // 49: wqkv.v1.Admin.SetFault:output_type -> wqkv.v1.SetFaultResponse
+	25, // 50: wqkv.v1.Admin.GetShardDigests:output_type -> wqkv.v1.GetShardDigestsResponse
+	27, // 51: wqkv.v1.Admin.ExportShard:output_type -> wqkv.v1.ExportShardResponse
+	29, // 52: wqkv.v1.Admin.ClearLostState:output_type -> wqkv.v1.ClearLostStateResponse
+	31, // 53: wqkv.v1.Admin.InstallMap:output_type -> wqkv.v1.InstallMapResponse
+	39, // [39:54] is the sub-list for method output_type
+	24, // [24:39] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_wqkv_v1_admin_proto_init() }
@@ -2715,7 +2878,7 @@ func file_wqkv_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wqkv_v1_admin_proto_rawDesc), len(file_wqkv_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   33,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
