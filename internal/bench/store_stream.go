@@ -8,13 +8,13 @@ import (
 	"sync/atomic"
 	"time"
 
-	"connectrpc.com/connect"
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
 	"bunting.example/wqkv/api/wqkv/v1/wqkvv1connect"
 	"bunting.example/wqkv/internal/command"
+	"bunting.example/wqkv/internal/rpcclient"
 	"bunting.example/wqkv/internal/timeutil"
 )
 
@@ -58,12 +58,12 @@ func NewStreamStore(endpoints []string, tlsConfig *tls.Config) Store {
 	ctx, cancel := context.WithCancel(context.Background())
 	s := &streamStore{rpcStore: &rpcStore{}, cancel: cancel}
 	for index := range len(endpoints) * grpcConnectionsPerEndpoint {
-		channel := newGRPCChannel(endpoints[index%len(endpoints):][:1], tlsConfig, healthCheckedConfig)
+		channel := rpcclient.NewGRPCChannel(endpoints[index%len(endpoints):][:1], tlsConfig, true)
 		stream := &operationStream{hasWork: make(chan struct{}, 1), pending: map[uint64]pendingOperation{}}
 		s.channels, s.streams = append(s.channels, channel), append(s.streams, stream)
 		s.workers.Go(func() {
-			for isRunning := channel.setupError == nil; isRunning; isRunning = timeutil.Sleep(ctx, retryDelay) {
-				stream.run(ctx, channel.connection)
+			for isRunning := channel.GetConnection() != nil; isRunning; isRunning = timeutil.Sleep(ctx, retryDelay) {
+				stream.run(ctx, channel.GetConnection())
 				s.resendPending(stream)
 			}
 		})
@@ -92,15 +92,7 @@ func (s *operationStream) enqueue(request *command.Command, deadline time.Time, 
 	if !s.isOpen.Load() {
 		return false
 	}
-	operation := &wqkvv1.StreamOperation{}
-	switch request.Kind {
-	case command.Put:
-		operation.Request = &wqkvv1.StreamOperation_Put{Put: buildPutRequest(request)}
-	case command.Add:
-		operation.Request = &wqkvv1.StreamOperation_Add{Add: buildAddRequest(request)}
-	default:
-		operation.Request = &wqkvv1.StreamOperation_Get{Get: &wqkvv1.GetRequest{Key: string(request.Key)}}
-	}
+	operation := rpcclient.BuildOperation(request)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if !s.isOpen.Load() {
@@ -152,7 +144,7 @@ func (s *operationStream) run(ctx context.Context, connection *grpc.ClientConn) 
 		}
 		s.mutex.Unlock()
 		for index, operation := range finished {
-			operation.done(new(convertStreamResult(response.Results[index])))
+			operation.done(new(rpcclient.ConvertResult(response.Results[index])))
 		}
 	}
 }
@@ -205,20 +197,4 @@ func (s *streamStore) resendPending(stream *operationStream) {
 	}
 	clear(stream.pending)
 	stream.unsent = nil
-}
-
-func convertStreamResult(result *wqkvv1.StreamResult) command.Result {
-	switch outcome := result.Outcome.(type) {
-	case *wqkvv1.StreamResult_Get:
-		return buildReadResult(outcome.Get.Found, outcome.Get.Value, outcome.Get.Version)
-	case *wqkvv1.StreamResult_Put:
-		return buildWriteResult(outcome.Put.Applied, outcome.Put.Version, 0)
-	case *wqkvv1.StreamResult_Add:
-		return buildWriteResult(outcome.Add.Applied, outcome.Add.Version, outcome.Add.Balance)
-	}
-	status, isRefusal := statusByCode[connect.Code(result.GetError().GetCode())]
-	if !isRefusal {
-		status = command.StatusUnknown
-	}
-	return command.Result{Status: status, Message: result.GetError().GetMessage()}
 }

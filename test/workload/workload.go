@@ -13,18 +13,16 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"net/http"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"connectrpc.com/connect"
-
 	"bunting.example/wqkv/client"
 	"bunting.example/wqkv/internal/command"
 	"bunting.example/wqkv/internal/placement"
 	"bunting.example/wqkv/internal/quorum"
+	"bunting.example/wqkv/internal/rpcclient"
 	"bunting.example/wqkv/test/history"
 )
 
@@ -45,13 +43,13 @@ type Config struct {
 type Workload struct {
 	config Config
 	// keyPrefix is random, so that runs on one cluster do not share keys.
-	keyPrefix   string
-	startTime   time.Time
-	drivers     []driver
-	goClient    *client.Client
-	httpClients []*http.Client
-	stepCount   atomic.Int64
-	putCount    atomic.Int64
+	keyPrefix string
+	startTime time.Time
+	drivers   []driver
+	goClient  *client.Client
+	channels  []rpcclient.Channel
+	stepCount atomic.Int64
+	putCount  atomic.Int64
 
 	// stopSteps lets each client complete its step; abortSteps ends its attempts and resends too.
 	stopSteps, abortSteps context.CancelFunc
@@ -74,15 +72,14 @@ func Start(ctx context.Context, config Config) (*Workload, error) {
 	}
 	w := &Workload{
 		config: config, keyPrefix: "faultrun/" + rand.Text()[:8], startTime: time.Now(), goClient: goClient,
-		httpClients: []*http.Client{NewHTTPClient(config.TLS, true), NewHTTPClient(config.TLS, false)},
-
 		lastWriteCalls: map[string]time.Duration{},
 	}
-	w.drivers = []driver{
-		goDriver{goClient},
-		newRPCDriver("grpc", w.httpClients[0], config.Endpoints, connect.WithGRPC()),
-		newRPCDriver("json", w.httpClients[1], config.Endpoints, connect.WithProtoJSON()),
+	grpcDriver, jsonDriver := &rpcDriver{name: "grpc"}, &rpcDriver{name: "json"}
+	for _, endpoint := range config.Endpoints {
+		grpcDriver.channels = append(grpcDriver.channels, rpcclient.NewGRPCChannel([]string{endpoint}, config.TLS, false))
+		jsonDriver.channels = append(jsonDriver.channels, rpcclient.NewJSONChannel(endpoint, config.TLS))
 	}
+	w.drivers, w.channels = []driver{goDriver{goClient}, grpcDriver, jsonDriver}, slices.Concat(grpcDriver.channels, jsonDriver.channels)
 	attemptContext, abortSteps := context.WithCancel(context.Background())
 	stepContext, stopSteps := context.WithCancel(attemptContext)
 	w.stopSteps, w.abortSteps, w.attemptContext = stopSteps, abortSteps, attemptContext
@@ -207,7 +204,7 @@ func (w *Workload) Close() {
 	w.abortSteps()
 	w.clients.Wait()
 	_ = w.goClient.Close() // always nil
-	for _, httpClient := range w.httpClients {
-		httpClient.CloseIdleConnections()
+	for _, channel := range w.channels {
+		_ = channel.Close() // It fails only on a repeat.
 	}
 }

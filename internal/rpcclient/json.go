@@ -1,4 +1,4 @@
-package bench
+package rpcclient
 
 import (
 	"bytes"
@@ -24,19 +24,15 @@ type jsonChannel struct {
 	transport *http.Transport
 }
 
-// NewJSONStore returns a Store that uses JSON over HTTP/1.1. Endpoints are URLs.
-func NewJSONStore(endpoints []string, tlsConfig *tls.Config) Store {
-	s := &rpcStore{}
-	for _, endpoint := range endpoints {
-		s.channels = append(s.channels, &jsonChannel{endpoint, &http.Transport{
-			TLSClientConfig: tlsConfig.Clone(), DisableCompression: true,
-			MaxIdleConnsPerHost: jsonConnectionsPerEndpoint, MaxConnsPerHost: jsonConnectionsPerEndpoint,
-		}})
-	}
-	return s
+// NewJSONChannel does no I/O. endpoint is a URL.
+func NewJSONChannel(endpoint string, tlsConfig *tls.Config) Channel {
+	return &jsonChannel{endpoint, &http.Transport{
+		TLSClientConfig: tlsConfig.Clone(), DisableCompression: true,
+		MaxIdleConnsPerHost: jsonConnectionsPerEndpoint, MaxConnsPerHost: jsonConnectionsPerEndpoint,
+	}}
 }
 
-func (c *jsonChannel) invoke(ctx context.Context, procedure string, request, response proto.Message) error {
+func (c *jsonChannel) Invoke(ctx context.Context, procedure string, request, response proto.Message) error {
 	body, err := protojson.Marshal(request)
 	if err != nil {
 		return err
@@ -67,7 +63,7 @@ func (c *jsonChannel) invoke(ctx context.Context, procedure string, request, res
 	return connect.NewWireError(failure.Code, errors.New(failure.Message))
 }
 
-func (c *jsonChannel) close() error {
+func (c *jsonChannel) Close() error {
 	c.transport.CloseIdleConnections()
 	return nil
 }

@@ -1,4 +1,4 @@
-package bench
+package rpcclient
 
 import (
 	"context"
@@ -22,11 +22,8 @@ import (
 	"google.golang.org/protobuf/proto"
 )
 
-// grpcConnectionsPerEndpoint equals the number of connections in the etcd comparison.
-const grpcConnectionsPerEndpoint = 2
-
-// grpcChannel uses grpc-go, as etcd's client does.
-type grpcChannel struct {
+// GRPCChannel uses grpc-go, as etcd's client does.
+type GRPCChannel struct {
 	connection *grpc.ClientConn
 	// setupError is the result of a malformed endpoint; every call reports it.
 	setupError error
@@ -35,25 +32,12 @@ type grpcChannel struct {
 // healthCheckedConfig is the service config with which a stock client balances its calls over the ready servers.
 const healthCheckedConfig = `{"loadBalancingConfig": [{"round_robin": {}}], "healthCheckConfig": {"serviceName": ""}}`
 
-// NewGRPCStore returns a Store that makes unary gRPC calls to each endpoint in turn. Endpoints are URLs.
-func NewGRPCStore(endpoints []string, tlsConfig *tls.Config) Store {
-	s := &rpcStore{}
-	for index := range len(endpoints) * grpcConnectionsPerEndpoint {
-		s.channels = append(s.channels, newGRPCChannel(endpoints[index%len(endpoints):][:1], tlsConfig, "{}"))
+// NewGRPCChannel does no I/O. Endpoints are URLs. With checksHealth, calls go to the ready endpoints in turn.
+func NewGRPCChannel(endpoints []string, tlsConfig *tls.Config, checksHealth bool) *GRPCChannel {
+	serviceConfig := "{}"
+	if checksHealth {
+		serviceConfig = healthCheckedConfig
 	}
-	return s
-}
-
-// NewHealthCheckedGRPCStore is NewGRPCStore that leaves the choice of the endpoint to grpc-go and its health checks.
-func NewHealthCheckedGRPCStore(endpoints []string, tlsConfig *tls.Config) Store {
-	s := &rpcStore{}
-	for range grpcConnectionsPerEndpoint {
-		s.channels = append(s.channels, newGRPCChannel(endpoints, tlsConfig, healthCheckedConfig))
-	}
-	return s
-}
-
-func newGRPCChannel(endpoints []string, tlsConfig *tls.Config, serviceConfig string) *grpcChannel {
 	security, addresses := insecure.NewCredentials(), manual.NewBuilderWithScheme("endpoints")
 	var state resolver.State
 	for _, endpoint := range endpoints {
@@ -69,10 +53,11 @@ func newGRPCChannel(endpoints []string, tlsConfig *tls.Config, serviceConfig str
 		grpc.WithTransportCredentials(security), grpc.WithNoProxy(), grpc.WithDefaultServiceConfig(serviceConfig),
 		grpc.WithConnectParams(grpc.ConnectParams{Backoff: reconnect, MinConnectTimeout: 5 * time.Second}),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(math.MaxInt32)))
-	return &grpcChannel{connection, err}
+	return &GRPCChannel{connection, err}
 }
 
-func (c *grpcChannel) invoke(ctx context.Context, procedure string, request, response proto.Message) error {
+// Invoke implements Channel.
+func (c *GRPCChannel) Invoke(ctx context.Context, procedure string, request, response proto.Message) error {
 	if c.setupError != nil {
 		return c.setupError
 	}
@@ -93,7 +78,11 @@ func (c *grpcChannel) invoke(ctx context.Context, procedure string, request, res
 	return connect.NewWireError(connect.Code(failure.Code()), errors.New(failure.Message()))
 }
 
-func (c *grpcChannel) close() error {
+// GetConnection returns the connection, for streams. It is nil if an endpoint is malformed.
+func (c *GRPCChannel) GetConnection() *grpc.ClientConn { return c.connection }
+
+// Close implements Channel.
+func (c *GRPCChannel) Close() error {
 	if c.setupError != nil {
 		return nil
 	}

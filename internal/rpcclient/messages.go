@@ -1,0 +1,85 @@
+package rpcclient
+
+import (
+	"connectrpc.com/connect"
+
+	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
+	"bunting.example/wqkv/internal/command"
+)
+
+// BuildOperation converts a Get, Put, Delete or Add. The result has no Id.
+func BuildOperation(request *command.Command) *wqkvv1.StreamOperation {
+	key := string(request.Key)
+	if request.Kind == command.Get {
+		return &wqkvv1.StreamOperation{Request: &wqkvv1.StreamOperation_Get{Get: &wqkvv1.GetRequest{Key: key}}}
+	}
+	operation, id, expectedVersion := &wqkvv1.StreamOperation{}, request.RequestID.String(), new(request.ExpectedVersion)
+	if request.Overwrite {
+		expectedVersion = nil
+	}
+	switch request.Kind {
+	case command.Put:
+		operation.Request = &wqkvv1.StreamOperation_Put{Put: &wqkvv1.PutRequest{
+			Key: key, Value: request.Value, RequestId: id, ExpectedVersion: expectedVersion, Overwrite: request.Overwrite,
+		}}
+	case command.Delete:
+		operation.Request = &wqkvv1.StreamOperation_Delete{Delete: &wqkvv1.DeleteRequest{
+			Key: key, RequestId: id, ExpectedVersion: expectedVersion, Overwrite: request.Overwrite,
+		}}
+	case command.Add:
+		operation.Request = &wqkvv1.StreamOperation_Add{Add: &wqkvv1.AddRequest{
+			Key: key, Delta: request.Delta, RequestId: id, MinBalance: new(request.MinBalance), MaxBalance: new(request.MaxBalance), Create: request.Create,
+		}}
+	default:
+		panic("rpcclient: no method for the command kind " + request.Kind.String())
+	}
+	return operation
+}
+
+// ConvertResult converts the response to an operation. An error that is no refusal has StatusUnknown.
+func ConvertResult(result *wqkvv1.StreamResult) command.Result {
+	switch outcome := result.Outcome.(type) {
+	case *wqkvv1.StreamResult_Get:
+		return buildReadResult(outcome.Get.Found, outcome.Get.Value, outcome.Get.Version)
+	case *wqkvv1.StreamResult_Put:
+		return command.Result{Status: getWriteStatus(outcome.Put.Applied), Version: outcome.Put.Version, Value: outcome.Put.Value}
+	case *wqkvv1.StreamResult_Delete:
+		return command.Result{Status: getWriteStatus(outcome.Delete.Applied), Version: outcome.Delete.Version}
+	case *wqkvv1.StreamResult_Add:
+		return command.Result{Status: getWriteStatus(outcome.Add.Applied), Version: outcome.Add.Version, Balance: outcome.Add.Balance}
+	}
+	status, isRefusal := FindRefusalStatus(connect.Code(result.GetError().GetCode()))
+	if !isRefusal {
+		status = command.StatusUnknown
+	}
+	return command.Result{Status: status, Message: result.GetError().GetMessage()}
+}
+
+func getWriteStatus(isApplied bool) command.Status {
+	if isApplied {
+		return command.StatusOK
+	}
+	return command.StatusRejected
+}
+
+func buildReadResult(isFound bool, value []byte, version uint64) command.Result {
+	if !isFound {
+		return command.Result{Status: command.StatusNotFound}
+	}
+	return command.Result{Value: value, Version: version}
+}
+
+var statusByCode = map[connect.Code]command.Status{
+	connect.CodeInvalidArgument:    command.StatusInvalid,
+	connect.CodeUnauthenticated:    command.StatusDenied,
+	connect.CodePermissionDenied:   command.StatusDenied,
+	connect.CodeUnavailable:        command.StatusUnavailable,
+	connect.CodeResourceExhausted:  command.StatusExhausted,
+	connect.CodeFailedPrecondition: command.StatusExpired,
+}
+
+// FindRefusalStatus returns the status of a node's error code, if that code means that the attempt had no effect.
+func FindRefusalStatus(code connect.Code) (status command.Status, isRefusal bool) {
+	status, isRefusal = statusByCode[code]
+	return status, isRefusal
+}
