@@ -2,7 +2,6 @@
 package examples_test
 
 import (
-	"context"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -15,6 +14,7 @@ import (
 	// The import makes a change to the server invalidate cached test results.
 	_ "bunting.example/wqkv/internal/cli"
 	"bunting.example/wqkv/internal/devcluster"
+	"bunting.example/wqkv/internal/devcluster/clustertest"
 )
 
 func requireNoError(t *testing.T, err error) {
@@ -38,15 +38,6 @@ func buildBinary(t *testing.T, directory string) string {
 
 func startCluster(t *testing.T, requestRetention time.Duration) *devcluster.Cluster {
 	t.Helper()
-	config := devcluster.Config{BinaryPath: buildBinary(t, "../cmd/wqkv"), DataDirectory: t.TempDir(), NodeCount: 5, ServerArguments: []string{"--shutdown-timeout=200ms"}}
-	config.Settings = &wqkvv1.ClusterSettings{ReplicaCount: 5, ShardCount: 4, RequestRetention: durationpb.New(requestRetention)}
-	var err error
-	config.BasePort, err = devcluster.FindFreeBasePort(config.NodeCount)
-	requireNoError(t, err)
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-	defer cancel()
-	cluster, err := devcluster.Start(ctx, config)
-	requireNoError(t, err)
-	t.Cleanup(func() { requireNoError(t, cluster.Stop()) })
-	return cluster
+	settings := &wqkvv1.ClusterSettings{RequestRetention: durationpb.New(requestRetention)}
+	return clustertest.Start(t, devcluster.Config{BinaryPath: buildBinary(t, "../cmd/wqkv"), Settings: settings})
 }

@@ -22,6 +22,7 @@ import (
 	// Only a child process compiles the binary; this import makes a change in it invalidate the cached test result.
 	_ "bunting.example/wqkv/internal/cli"
 	"bunting.example/wqkv/internal/devcluster"
+	"bunting.example/wqkv/internal/devcluster/clustertest"
 	"bunting.example/wqkv/test/harness"
 )
 
@@ -65,10 +66,8 @@ func prepareCluster(t *testing.T, nodeCount int, replicaCount uint32) (*testClus
 	t.Cleanup(func() { <-clusterSlots })
 	directory, err := os.MkdirTemp("", "wqkv-"+filepath.Base(t.Name())+"-")
 	requireNoError(t, err)
-	basePort, reservation, err := harness.ReservePorts()
-	requireNoError(t, err)
+	basePort := clustertest.ReservePorts(t)
 	t.Cleanup(func() {
-		reservation.Close()
 		if t.Failed() {
 			t.Logf("the node logs and the history are in %s", directory)
 		} else {

@@ -18,20 +18,13 @@ import (
 	"bunting.example/wqkv/internal/backup"
 	"bunting.example/wqkv/internal/command"
 	"bunting.example/wqkv/internal/devcluster"
+	"bunting.example/wqkv/internal/devcluster/clustertest"
 )
 
 // startRestoreTarget starts a cluster of another size than startTestCluster's, and makes it the default endpoints.
 func startRestoreTarget(t *testing.T) *devcluster.Cluster {
 	t.Helper()
-	basePort, err := devcluster.FindFreeBasePort(6)
-	failOnError(t, err)
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-	defer cancel()
-	config := devcluster.Config{BinaryPath: os.Args[0], DataDirectory: t.TempDir(), NodeCount: 6, BasePort: basePort}
-	config.Settings, config.ServerArguments = &wqkvv1.ClusterSettings{ShardCount: 7}, []string{"--shutdown-timeout=200ms"}
-	cluster, err := devcluster.Start(ctx, config)
-	failOnError(t, err)
-	t.Cleanup(func() { failOnError(t, cluster.Stop()) })
+	cluster := clustertest.Start(t, devcluster.Config{BinaryPath: os.Args[0], NodeCount: 6, Settings: &wqkvv1.ClusterSettings{ReplicaCount: 6, ShardCount: 7}})
 	t.Setenv("WQKV_ENDPOINTS", strings.Join(cluster.ListEndpoints(), ","))
 	return cluster
 }

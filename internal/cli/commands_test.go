@@ -9,7 +9,7 @@ import (
 	"sync"
 	"testing"
 
-	"bunting.example/wqkv/internal/devcluster"
+	"bunting.example/wqkv/internal/devcluster/clustertest"
 	"bunting.example/wqkv/internal/security"
 )
 
@@ -86,10 +86,7 @@ func TestShardCommands(t *testing.T) {
 
 func TestInitAndMembershipOverTLS(t *testing.T) {
 	const nodeCount = 7
-	basePort, err := devcluster.FindFreeBasePort(nodeCount)
-	if err != nil {
-		t.Fatal(err)
-	}
+	basePort := clustertest.ReservePorts(t)
 	directory := t.TempDir()
 	runCommand(t, exitSuccess, "certs", "--dir", directory, "--client", "admin=admin", "--client", "reports=read")
 	listTLSFlags := func(name string) []string {

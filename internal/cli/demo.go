@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
-	"net"
 	"os"
 	"time"
 
@@ -52,34 +50,7 @@ func startDemoCluster(ctx context.Context, directory string) (*devcluster.Cluste
 	if err != nil {
 		return nil, err
 	}
-	basePort, err := findFreePorts(devcluster.DefaultNodeCount)
-	if err != nil {
-		return nil, err
-	}
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
-	return devcluster.Start(ctx, devcluster.Config{BinaryPath: binaryPath, DataDirectory: directory, BasePort: basePort})
-}
-
-// findFreePorts returns the first of count consecutive free loopback ports, below the
-// ephemeral range, so that the demo runs beside a dev cluster or another demo.
-func findFreePorts(count int) (basePort int, err error) {
-	for range 100 {
-		basePort = 20000 + rand.IntN(10000)
-		if err = checkPortsFree(basePort, count); err == nil {
-			return basePort, nil
-		}
-	}
-	return 0, fmt.Errorf("find %d free ports: %w", count, err)
-}
-
-func checkPortsFree(basePort, count int) error {
-	for port := basePort; port < basePort+count; port++ {
-		listener, err := net.Listen("tcp", fmt.Sprintf("127.0.0.1:%d", port))
-		if err != nil {
-			return err
-		}
-		listener.Close()
-	}
-	return nil
+	return devcluster.Start(ctx, devcluster.Config{BinaryPath: binaryPath, DataDirectory: directory, BasePort: devcluster.AnyBasePort})
 }

@@ -11,8 +11,8 @@ import (
 	"testing"
 	"time"
 
-	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
 	"bunting.example/wqkv/internal/devcluster"
+	"bunting.example/wqkv/internal/devcluster/clustertest"
 )
 
 // TestMain lets the test binary stand in for wqkv as a node's executable.
@@ -58,24 +58,7 @@ func requireSubstring(t *testing.T, text, expected string) {
 // startTestCluster starts nodeCount processes with 5 replicas, and makes them the default endpoints.
 func startTestCluster(t *testing.T, nodeCount int) *devcluster.Cluster {
 	t.Helper()
-	basePort, err := devcluster.FindFreeBasePort(nodeCount)
-	if err != nil {
-		t.Fatal(err)
-	}
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-	defer cancel()
-	cluster, err := devcluster.Start(ctx, devcluster.Config{
-		BinaryPath: os.Args[0], DataDirectory: t.TempDir(), NodeCount: nodeCount, BasePort: basePort,
-		Settings: &wqkvv1.ClusterSettings{ReplicaCount: 5, ShardCount: 4}, ServerArguments: []string{"--shutdown-timeout=200ms"},
-	})
-	if err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(func() {
-		if err := cluster.Stop(); err != nil {
-			t.Error(err)
-		}
-	})
+	cluster := clustertest.Start(t, devcluster.Config{BinaryPath: os.Args[0], NodeCount: nodeCount})
 	t.Setenv("WQKV_ENDPOINTS", strings.Join(cluster.ListEndpoints(), ","))
 	t.Setenv("WQKV_TIMEOUT", "1m")
 	return cluster

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"os/exec"
@@ -25,6 +26,8 @@ type Cluster struct {
 	config Config
 	layout layout
 	lock   *flock.Flock
+	// portReservation is nil unless Config.BasePort is AnyBasePort.
+	portReservation io.Closer
 
 	mutex     sync.Mutex
 	processes []*process
@@ -71,6 +74,11 @@ func Start(ctx context.Context, config Config) (_ *Cluster, err error) {
 func (c *Cluster) startNodes(ctx context.Context) (err error) {
 	if err := c.removeClusterFile(); err != nil {
 		return err
+	}
+	if c.config.BasePort == AnyBasePort {
+		if err := c.reservePorts(); err != nil {
+			return err
+		}
 	}
 	if c.layout, err = resolveLayout(c.config); err != nil {
 		return err
@@ -180,6 +188,9 @@ func (c *Cluster) Stop() error {
 		group.Go(func() { p.stopProcess(stopTimeout) })
 	}
 	group.Wait()
+	if c.portReservation != nil {
+		err = errors.Join(err, c.portReservation.Close())
+	}
 	return errors.Join(err, c.lock.Unlock())
 }
 

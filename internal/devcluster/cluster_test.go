@@ -19,6 +19,7 @@ import (
 	"bunting.example/wqkv/client"
 	"bunting.example/wqkv/internal/cli"
 	"bunting.example/wqkv/internal/devcluster"
+	"bunting.example/wqkv/internal/devcluster/clustertest"
 )
 
 // TestMain lets the test binary stand in for wqkv as a node's executable.
@@ -32,8 +33,7 @@ func TestMain(m *testing.M) {
 
 func buildConfig(t *testing.T) devcluster.Config {
 	t.Helper()
-	basePort, err := devcluster.FindFreeBasePort(5)
-	requireNoError(t, err)
+	basePort := clustertest.ReservePorts(t)
 	return devcluster.Config{
 		BinaryPath: os.Args[0], DataDirectory: t.TempDir(), NodeCount: 5, BasePort: basePort,
 		Settings: &wqkvv1.ClusterSettings{ReplicaCount: 5, ShardCount: 4}, ServerArguments: []string{"--shutdown-timeout=200ms"},

@@ -3,30 +3,48 @@ package devcluster
 import (
 	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"net"
 	"syscall"
 )
 
-// Random base ports lie below the ephemeral range, where outgoing connections cannot take them.
+// AnyBasePort as Config.BasePort reserves free ports until Stop. Such a cluster cannot be reopened with it.
+const AnyBasePort = -1
+
+// Ports are reserved in blocks below the ephemeral range, so that no outgoing connection takes the port of a killed node.
 const (
-	minRandomPort   = 10_000
-	randomPortCount = 10_000
-	maxPortAttempts = 100
+	firstReservedPort = 12_800
+	portBlockSize     = 32
+	portBlockCount    = 600
+	// ReservedPortCount is one less than a block, whose last port is its lock.
+	ReservedPortCount = portBlockSize - 1
 )
 
-// FindFreeBasePort returns the first of nodeCount consecutive loopback ports that are free now.
-func FindFreeBasePort(nodeCount int) (basePort int, err error) {
-	for range maxPortAttempts {
-		basePort, err = minRandomPort+rand.IntN(randomPortCount), nil
-		for index := 0; index < nodeCount && err == nil; index++ {
+// ReservePorts returns the first of ReservedPortCount free loopback ports. Other callers, in any process, skip them until the reservation is closed.
+func ReservePorts() (basePort int, reservation io.Closer, err error) {
+	for _, block := range rand.Perm(portBlockCount) {
+		basePort = firstReservedPort + block*portBlockSize
+		if reservation, err = net.Listen("tcp", formatAddress(basePort+ReservedPortCount)); err != nil {
+			continue
+		}
+		for index := 0; index < ReservedPortCount && err == nil; index++ {
 			err = checkAddress(formatAddress(basePort + index))
 		}
 		if err == nil {
-			return basePort, nil
+			return basePort, reservation, nil
 		}
+		reservation.Close()
 	}
-	return 0, fmt.Errorf("find %d consecutive free ports: %w", nodeCount, err)
+	return 0, nil, fmt.Errorf("no block of %d ports is free: %w", portBlockSize, err)
+}
+
+func (c *Cluster) reservePorts() (err error) {
+	if c.config.NodeCount > ReservedPortCount {
+		return fmt.Errorf("node count is %d, expected a base port for more than %d nodes", c.config.NodeCount, ReservedPortCount)
+	}
+	c.config.BasePort, c.portReservation, err = ReservePorts()
+	return err
 }
 
 func checkAddress(address string) error {

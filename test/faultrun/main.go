@@ -2,6 +2,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"flag"
@@ -121,14 +122,7 @@ func (o *options) runLocal(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	if o.cluster.BasePort == 0 {
-		basePort, reservation, err := harness.ReservePorts()
-		if err != nil {
-			return err
-		}
-		defer reservation.Close()
-		o.cluster.BasePort = basePort
-	}
+	o.cluster.BasePort = cmp.Or(o.cluster.BasePort, devcluster.AnyBasePort)
 	o.cluster.Settings = &wqkvv1.ClusterSettings{ReplicaCount: uint32(o.replicaCount), ShardCount: uint32(o.shardCount)}
 	o.cluster.ServerArguments = harness.ServerArguments
 	local, err := harness.StartLocal(ctx, o.cluster)

@@ -4,9 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
-	"math/rand/v2"
-	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -19,42 +16,8 @@ import (
 	"bunting.example/wqkv/internal/devcluster"
 )
 
-// Ports are reserved in blocks below the ephemeral range, so that no outgoing connection takes the port of a killed node.
-// The range is apart from that of devcluster.FindFreeBasePort, which reserves nothing.
-const (
-	firstPort      = 25600
-	portBlockSize  = 32
-	portBlockCount = 200
-)
-
 // ServerArguments keep a test cluster small, and make it write checkpoints and truncate its log within seconds.
 var ServerArguments = []string{"--max-procs", "2", "--min-log-size", "1MiB"}
-
-// ReservePorts returns the first of 31 free loopback ports. Other callers, in any process, skip them until the reservation is closed.
-func ReservePorts() (basePort int, reservation io.Closer, err error) {
-	for _, block := range rand.Perm(portBlockCount) {
-		basePort = firstPort + block*portBlockSize
-		// The last port of the block is its lock.
-		if reservation, err = listenOnPort(basePort + portBlockSize - 1); err != nil {
-			continue
-		}
-		for port := basePort; port < basePort+portBlockSize-1 && err == nil; port++ {
-			var probe io.Closer
-			if probe, err = listenOnPort(port); err == nil {
-				err = probe.Close()
-			}
-		}
-		if err == nil {
-			return basePort, reservation, nil
-		}
-		reservation.Close()
-	}
-	return 0, nil, fmt.Errorf("no block of %d ports is free: %w", portBlockSize, err)
-}
-
-func listenOnPort(port int) (io.Closer, error) {
-	return net.Listen("tcp", fmt.Sprint("127.0.0.1:", port))
-}
 
 // Local is a cluster of child processes.
 type Local struct {
