@@ -2,7 +2,6 @@ package cli
 
 import (
 	"errors"
-	"log/slog"
 	"runtime"
 
 	"github.com/peterbourgon/ff/v3"
@@ -66,11 +65,7 @@ func addServerFlags(command *cobra.Command) func() (config server.Config, maxPro
 		if config.Name == "" || config.DataDirectory == "" {
 			return config, 0, newUsageError("--name and --data-dir are required")
 		}
-		options := &slog.HandlerOptions{Level: tuning.logLevel}
-		config.Logger = slog.New(slog.NewTextHandler(command.ErrOrStderr(), options))
-		if isJSONOutput(command) {
-			config.Logger = slog.New(slog.NewJSONHandler(command.ErrOrStderr(), options))
-		}
+		config.Logger = newLogger(command, tuning.logLevel)
 		err := tuning.applyToConfig(&config)
 		return config, tuning.maxProcs, err
 	}

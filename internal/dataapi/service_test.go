@@ -5,11 +5,18 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"os"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"connectrpc.com/connect"
 	"go.uber.org/goleak"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
@@ -87,6 +94,25 @@ func TestEveryMethodIsServedOnEveryPath(t *testing.T) {
 		declared, requestField := methods.ByName(protoreflect.Name(method.name)), requestOneof.Fields().ByNumber(number)
 		if declared.Input() != requestField.Message() || declared.Output() != method.resultField.Message() || requestField.Name() != method.resultField.Name() {
 			t.Errorf("field %d of StreamOperation and StreamResult is not the request and the response of %s", number, method.name)
+		}
+	}
+}
+
+func TestGRPCLibraryRetriesARefusalOfEveryMethod(t *testing.T) {
+	f := newFixture(t, security.RoleWrite)
+	var attemptCount atomic.Int64
+	f.service.config.MaxPendingRequests, f.service.config.ObserveCall = 0, func(string, string, time.Duration) { attemptCount.Add(1) }
+	serviceConfig, err := os.ReadFile("../../examples/service_config.json")
+	requireNoError(t, err)
+	client, err := grpc.NewClient(strings.TrimPrefix(f.url, "http://"),
+		grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithNoProxy(), grpc.WithDefaultServiceConfig(string(serviceConfig)))
+	requireNoError(t, err)
+	defer client.Close()
+	for _, name := range []string{"Get", "Scan"} {
+		// The key is also a valid prefix.
+		err := client.Invoke(t.Context(), formatProcedure(name), &wqkvv1.GetRequest{Key: "k"}, new(wqkvv1.GetResponse))
+		if count := attemptCount.Swap(0); status.Code(err) != codes.ResourceExhausted || count != 4 {
+			t.Errorf("%s returned %v after %d attempts, expected resource_exhausted after 4", name, err, count)
 		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"context"
 	"net/http"
 	"runtime/debug"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -116,10 +117,18 @@ func (w *responseWriter) Flush() { _ = w.FlushError() } // The request's context
 
 // FlushError is the form of Flush that http.ResponseController prefers.
 func (w *responseWriter) FlushError() error {
-	w.WriteHeader(http.StatusOK)
+	if w.WriteHeader(http.StatusOK); w.isRetryableFailure() {
+		return nil
+	}
 	err := w.sendData(w.buffer)
 	w.buffer = w.buffer[:0]
 	return err
+}
+
+// isRetryableFailure reports a gRPC response of nothing but the status unknown, resource_exhausted or unavailable.
+// It must be one HEADERS frame, because gRPC libraries do not retry a call once they have received separate headers.
+func (w *responseWriter) isRetryableFailure() bool {
+	return w.unsentHeaders != nil && len(w.buffer) == 0 && slices.Contains([]string{"2", "8", "14"}, w.header.Get(http.TrailerPrefix+"Grpc-Status"))
 }
 
 // sendData returns once the connection has copied data to its output.
@@ -156,6 +165,9 @@ func (w *responseWriter) finish() {
 		} else if httpguts.HeaderValuesContainsToken(w.header["Trailer"], name) {
 			trailers = appendFields(trailers, name, values)
 		}
+	}
+	if w.isRetryableFailure() {
+		trailers, w.unsentHeaders = append(w.unsentHeaders, trailers...), nil
 	}
 	s := w.stream
 	s.connection.mutex.Lock()

@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"bunting.example/wqkv/internal/bufferlimit"
 	"bunting.example/wqkv/internal/engine"
 	"bunting.example/wqkv/internal/node"
 	"bunting.example/wqkv/internal/quorum"
@@ -33,6 +34,8 @@ type Snapshot struct {
 	FreeDiskBytes       int64
 	HasFlushMarker      bool
 	MinFreeDiskBytes    int64
+	IsReady             bool
+	Buffers             bufferlimit.Stats
 	CertificateNotAfter time.Time                 // zero without TLS
 	Connections         *security.ConnectionStats // nil without TLS
 }
@@ -63,6 +66,7 @@ func (s *Snapshot) Collect(output chan<- prometheus.Metric) {
 	s.collectRecovery(output)
 	s.collectPeers(output)
 	s.collectResources(output)
+	emitter(output).collectPort(s.IsReady, s.Buffers)
 	if s.Connections != nil {
 		s.collectConnections(output)
 	}

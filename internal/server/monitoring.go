@@ -17,6 +17,7 @@ func (s *server) takeMetricsSnapshot(ctx context.Context) (snapshot *metrics.Sna
 	snapshot = &metrics.Snapshot{
 		Self: placement.DeriveNodeID(s.config.Name), ClusterName: s.config.ClusterName, Zone: s.config.Zone,
 		GetNodeName: s.getNodeName, Traffic: s.node.GetTraffic(),
+		IsReady: s.health.CheckReadiness(ctx) == nil, Buffers: s.port.GetBufferStats(),
 	}
 	if snapshot.Status, err = s.node.GetStatus(ctx); err != nil {
 		return nil, err

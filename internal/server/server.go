@@ -127,6 +127,9 @@ func (s *server) serve(ctx context.Context) error {
 	s.health = port.NewHealth(s.checkStartup, dataapi.ServiceNames, []string{wqkvv1connect.AdminName}, logger)
 	s.port = port.New(s.buildPortConfig())
 	defer s.port.Close()
+	watchCtx, stopWatching := context.WithCancel(ctx)
+	defer stopWatching()
+	go s.node.WatchReadiness(watchCtx, s.health.SetFault)
 
 	logger.Info("listening", "address", listener.Addr().String(), "tls", s.config.TLS.IsSet(), "initialized", s.node.ClusterMap() != nil)
 	if !port.IsLoopback(s.address) && !s.config.TLS.IsSet() {
