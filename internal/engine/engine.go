@@ -78,7 +78,10 @@ func New(config Config, host Host, restored *Restored, now Time) *Engine {
 }
 
 // SetTime starts an iteration.
-func (e *Engine) SetTime(now Time) { e.now, e.env.Now = now, now.Monotonic }
+func (e *Engine) SetTime(now Time) {
+	e.now, e.env.Now = now, now.Monotonic
+	e.monitor.NoteIteration(now.Monotonic, e.wakeAt)
+}
 
 // SetMap adopts a cluster map that is newer than the current one.
 func (e *Engine) SetMap(clusterMap *placement.Map) {
@@ -101,6 +104,10 @@ func (e *Engine) SetMap(clusterMap *placement.Map) {
 	for id, affinity := range clusterMap.ComputeAffinities(e.self) {
 		e.monitor.SetAffinity(id, affinity)
 	}
+	for index := range clusterMap.Nodes {
+		e.monitor.SetZone(clusterMap.Nodes[index].ID, clusterMap.Nodes[index].Zone)
+	}
+	e.monitor.SetExtendedHeaders(clusterMap.Supports(protocol.Version2))
 }
 
 // SetResourceLimit makes the node refuse new data for the given reason, or accept it again if that is empty.

@@ -113,7 +113,7 @@ func (e *Engine) acceptHeader(sender *peer, header *frameHeader) {
 		sender.bootID, sender.isUrgent = header.bootID, true
 	}
 	sender.flags, sender.unixMs, sender.receivedAt = header.flags, header.unixMs, now
-	e.monitor.SetLimited(sender.id, header.flags&limitedFlag != 0)
+	e.monitor.SetAnnouncements(sender.id, header.flags&shuttingDownFlag != 0, header.flags&limitedFlag != 0)
 	if header.flags&neededFlag != 0 {
 		sender.usedAt = now
 	}

@@ -116,8 +116,7 @@ func (e *Engine) NoteConnectionReset(id quorum.NodeID) {
 // evaluateHealth turns the monitor's verdicts into what the replicas see.
 func (e *Engine) evaluateHealth() {
 	now := e.now.Monotonic
-	e.monitor.SetResigning(e.getOwnFlags() != 0)
-	e.monitor.SetLimited(e.self, e.resourceLimit != "")
+	e.monitor.SetAnnouncements(e.self, e.shuttingDown, e.resourceLimit != "")
 	if e.monitor.Evaluate(now) {
 		e.planAt = 0
 	}
@@ -131,6 +130,7 @@ func (e *Engine) evaluateHealth() {
 			e.tickAt = 0 // start elections without waiting for the tick
 		}
 		current.RoundTrip, current.Flush = next.RoundTrip, next.Flush
+		current.RoundTripTail, current.FlushTail = next.RoundTripTail, next.FlushTail
 		changed = changed || *current != next
 		*current = next
 	}
@@ -141,8 +141,7 @@ func (e *Engine) evaluateHealth() {
 		update(&known.health, next)
 	}
 	own := e.computePeerHealth(e.self, e.getOwnFlags())
-	own.RoundTrip = 0
-	own.Isolated = !slices.ContainsFunc(e.peerList, func(known *peer) bool { return !known.health.Down })
+	own.RoundTrip, own.Isolated = 0, e.monitor.GetOwnCondition().IsIsolated
 	if e.monitor.GetVerdict(e.self).State != health.Healthy {
 		own.Rank[quorum.Write] = len(e.peerList) + 1
 	}
@@ -153,12 +152,16 @@ func (e *Engine) evaluateHealth() {
 	}
 }
 
+// GetOwnCondition returns this node's verdict on itself.
+func (e *Engine) GetOwnCondition() health.OwnCondition { return e.monitor.GetOwnCondition() }
+
 func (e *Engine) computePeerHealth(id quorum.NodeID, flags frameFlags) shardpolicy.Health {
 	verdict := e.monitor.GetVerdict(id)
 	computed := shardpolicy.Health{
-		Down: verdict.State == health.Down, Suspect: verdict.State == health.Slow || verdict.State == health.Down,
+		Down: verdict.State == health.Down, Suspect: verdict.IsSuspect(),
 		ShuttingDown: flags&shuttingDownFlag != 0, Limited: flags&limitedFlag != 0,
 		OutboundCut: verdict.IsOutboundCut(), RoundTrip: verdict.RoundTrip, Flush: verdict.Flush,
+		RoundTripTail: verdict.RoundTripTail, FlushTail: verdict.FlushTail,
 	}
 	if !e.options.Mechanisms.MoveLeaders {
 		computed.Suspect = computed.Down && !verdict.IsSettling() && e.now.Monotonic-verdict.Since >= fixedLeaderTimeout

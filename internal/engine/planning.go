@@ -2,42 +2,98 @@ package engine
 
 import (
 	"fmt"
+	"slices"
 
 	"bunting.example/wqkv/internal/health"
 	"bunting.example/wqkv/internal/planner"
 	"bunting.example/wqkv/internal/quorum"
 )
 
+// planningState is what the engine tracks of one shard for the planner.
+type planningState struct {
+	isQueuedForPlanning, isLed bool
+	// seenTable is the newest table that the planner knows of.
+	seenTable quorum.Table
+	// followedLeader is the last leader other than this node.
+	followedLeader quorum.NodeID
+	// work is counted since the last planning round.
+	work int
+}
+
+func (e *Engine) queueForPlanning(hosted *hostedShard) {
+	if !hosted.isQueuedForPlanning {
+		hosted.isQueuedForPlanning = true
+		e.planQueue = append(e.planQueue, hosted)
+	}
+}
+
+// SetResources reports the node's CPU use, and the bytes that it can add before it reaches a limit.
+func (e *Engine) SetResources(busyPercent uint8, freeBytes uint64) {
+	e.planner.SetResources(busyPercent, freeBytes)
+}
+
 // planShards lets the planner move the votes, leadership and replicas of the shards that this node leads.
 func (e *Engine) planShards() {
-	if e.clusterMap == nil || e.shuttingDown {
-		return
-	}
 	changesInFlight := 0
-	for _, hosted := range e.shardList {
+	for _, hosted := range e.planQueue {
 		if hosted.IsLeader() && hosted.IsChanging() {
 			changesInFlight++
 		}
 	}
-	e.planner.BeginRound(e.now.Monotonic, changesInFlight)
-	view := &e.scratch.view
-	for _, hosted := range e.shardList {
-		if !hosted.IsLeader() || hosted.IsChanging() || !hosted.HasCommittedInTerm() {
-			continue
-		}
-		view.ID, view.LacksCapacity, view.Ready = hosted.GetShard(), !hosted.HasCapacity(), view.Ready[:0]
-		view.Table, view.Manual, view.TableAge = hosted.GetTable()
-		for _, member := range view.Table.Members {
-			view.Ready = append(view.Ready, hosted.IsReady(member.Node))
-		}
-		// A refused action is planned again in the next round.
-		switch action := e.planner.Plan(view); action.Kind {
-		case planner.Reweight:
-			_, _ = hosted.Reweight(action.Table, action.Reason, false)
-		case planner.Handover:
-			_ = hosted.HandOverTo(action.Target)
+	if e.planner.BeginRound(e.now.Monotonic, changesInFlight) {
+		for _, hosted := range e.shardList {
+			if hosted.isLed {
+				e.queueForPlanning(hosted)
+			}
 		}
 	}
+	e.planQueue = slices.DeleteFunc(e.planQueue, func(hosted *hostedShard) bool {
+		e.reportShardChanges(hosted)
+		hosted.isQueuedForPlanning = hosted.isLed && !e.planShard(hosted)
+		return !hosted.isQueuedForPlanning
+	})
+}
+
+func (e *Engine) reportShardChanges(hosted *hostedShard) {
+	if table, isManual, _ := hosted.GetTable(); hosted.HasData() && table.Epoch != hosted.seenTable.Epoch {
+		if !isManual {
+			e.planner.NoteTableChange(hosted.GetShard(), hosted.seenTable, table)
+		}
+		hosted.seenTable = table
+	}
+	if leader := hosted.GetLeader(); leader != 0 && leader != e.self {
+		hosted.followedLeader = leader
+	}
+	if hosted.IsLeader() {
+		e.planner.RecordWork(hosted.GetShard(), hosted.work)
+	} else if hosted.isLed {
+		e.planner.ForgetShard(hosted.GetShard())
+	}
+	hosted.isLed, hosted.work = hosted.IsLeader(), 0
+}
+
+// planShard performs the next action for a led shard, and reports whether the shard is settled.
+func (e *Engine) planShard(hosted *hostedShard) bool {
+	if e.shuttingDown || hosted.IsChanging() || !hosted.HasCommittedInTerm() {
+		return false
+	}
+	view := &e.scratch.view
+	view.ID, view.Policy, view.PreviousLeader, view.DataBytes = hosted.GetShard(), hosted.GetPolicy(), hosted.followedLeader, hosted.EstimateDataBytes()
+	view.Table, view.Manual, view.TableAge = hosted.GetTable()
+	view.Ready = view.Ready[:0]
+	for _, member := range view.Table.Members {
+		view.Ready = append(view.Ready, hosted.IsReady(member.Node))
+	}
+	// A refused action is planned again soon.
+	switch action := e.planner.Plan(view); action.Kind {
+	case planner.Reweight:
+		_, _ = hosted.Reweight(action.Table, action.Reason, false)
+		e.markDirty(hosted)
+	case planner.Handover:
+		_ = hosted.HandOverTo(action.Target)
+		e.markDirty(hosted)
+	}
+	return e.planner.IsSettled(view.ID)
 }
 
 // Reweight starts an operator's change of votes on the shard's leader, and returns the new epoch.

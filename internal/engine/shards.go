@@ -16,6 +16,7 @@ import (
 type hostedShard struct {
 	*shard.Shard
 	isDirty, isFastTicked, isFlushWaiter bool
+	planningState
 }
 
 type shardSet struct {
@@ -23,6 +24,8 @@ type shardSet struct {
 	shardsByID, shardList []*hostedShard
 	// dirtyShards had input in this iteration, and flushWaiters hold replies for a flush.
 	dirtyShards, fastTickShards, flushWaiters []*hostedShard
+	// planQueue lists the shards that had input since the last planning round, or are not settled.
+	planQueue []*hostedShard
 	// creationBatch holds the records of createShards; 0 if this process created none.
 	creationBatch uint64
 }
@@ -109,6 +112,7 @@ func (e *Engine) flushShardGroup(group []*hostedShard) {
 		// A reply deferred in this iteration is not in flushWaiters yet, and its batch may have completed since.
 		dirty.NoteFlush()
 		dirty.Flush()
+		e.queueForPlanning(dirty)
 		if !dirty.isFastTicked && dirty.NeedsFastTick() {
 			dirty.isFastTicked = true
 			e.fastTickShards = append(e.fastTickShards, dirty)

@@ -19,7 +19,7 @@ func (m *Monitor) SetOwnLoad(load Load) { m.self.load = load }
 
 // GetLoad returns the last report of node, or false if there is none.
 func (m *Monitor) GetLoad(node quorum.NodeID) (Load, bool) {
-	if state := m.byID[node]; state != nil && state.hasExtension {
+	if state := m.byID[node]; state != nil && state.load.CapacityPercent > 0 {
 		return state.load, true
 	}
 	return Load{}, false

@@ -27,9 +27,9 @@ type nodeState struct {
 	// nearestForeign is the lowest reported round trip to a node that is not our peer.
 	nearestForeign time.Duration
 	// declinesPromotion is the node's own report that it is unhealthy, on probation or shutting down.
-	declinesPromotion bool
-	isLimited         bool
-	affinity          int
+	declinesPromotion         bool
+	isShuttingDown, isLimited bool
+	affinity                  int
 	// zone is empty if unknown.
 	zone string
 
@@ -129,14 +129,14 @@ func (m *Monitor) NotePeerRestart(node quorum.NodeID, now time.Duration) {
 	}
 }
 
-// SetResigning puts this node on probation, here and at its peers, while it shuts down or
-// is at a resource limit, so that no planner gives it leadership or replicas.
-func (m *Monitor) SetResigning(declines bool) { m.self.declinesPromotion = declines }
-
-// SetLimited records a node's own report of whether it is at its memory or disk limit.
-func (m *Monitor) SetLimited(node quorum.NodeID, isLimited bool) {
+// SetAnnouncements records a node's own report of whether it shuts down, or is at its memory or disk limit.
+// Either puts this node on probation at its peers, so that no planner gives it leadership or replicas.
+func (m *Monitor) SetAnnouncements(node quorum.NodeID, isShuttingDown, isLimited bool) {
 	if state := m.byID[node]; state != nil {
-		state.isLimited = isLimited
+		state.isShuttingDown, state.isLimited = isShuttingDown, isLimited
+		if state == m.self {
+			state.declinesPromotion = isShuttingDown || isLimited
+		}
 	}
 }
 

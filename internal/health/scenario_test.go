@@ -268,7 +268,7 @@ func TestProbationDoublesOnRelapse(t *testing.T) {
 func TestDecliningNodeIsNotPromotable(t *testing.T) {
 	r := startCluster(t)
 	for _, declines := range []bool{true, false} {
-		r.Nodes[0].Monitor.SetResigning(declines)
+		r.Nodes[0].Monitor.SetAnnouncements(1, declines, false)
 		r.AdvanceTime(100 * ms)
 		if verdict := r.getVerdict(2, 1); verdict.State != health.Healthy || verdict.Probation != declines {
 			t.Errorf("declines=%v: verdict %+v, expected Healthy with Probation=%v", declines, verdict, declines)

@@ -28,11 +28,11 @@ type Verdict struct {
 	Sustained bool
 	// Probation is true for a node that is Healthy again but must not gain votes or leadership yet.
 	Probation bool
-	// Flapping is true during a fault that follows at least flappingFaultCount recent sustained faults.
-	Flapping bool
+	// FollowsShutdown is true if the current or last fault began after the node had announced its shutdown.
+	FollowsShutdown bool
 	// Since is the monotonic time at which State began.
 	Since time.Duration
-	// FaultStart is the time at which the node ceased to be Healthy. A stalling node alternates between Slow and Down.
+	// FaultStart is the time at which the node last ceased to be Healthy, or zero. A stalling node alternates between Slow and Down.
 	FaultStart time.Duration
 	// RoundTrip (from this node) and Flush are recent latencies; zero if unknown.
 	RoundTrip, Flush time.Duration
@@ -45,6 +45,9 @@ type Verdict struct {
 
 // IsPromotable reports whether the node may gain votes, leadership or replicas.
 func (v Verdict) IsPromotable() bool { return v.State == Healthy && !v.Probation }
+
+// IsSuspect reports that the node should not lead, whatever the shard.
+func (v Verdict) IsSuspect() bool { return v.State == Slow || v.State == Down }
 
 // IsSettling reports that a Down node's frames flow again, but so late that it may turn out to be Slow.
 func (v Verdict) IsSettling() bool { return v.State == Down && v.Cause == causeSlowNetwork }
@@ -59,16 +62,12 @@ const (
 	maxProbationFactor = 8
 	// relapseFactor times the initial probation is the fault-free time that resets the doubling.
 	relapseFactor = 16
-	// flappingFaultCount faults cost two reweights each, which is the limit of 4 in 5 minutes.
-	flappingFaultCount = 2
 )
 
 // backoff is a probation that doubles if the fault returns soon after it has ended.
 // A fault during the probation only restarts it: that probation was long enough.
 type backoff struct {
 	duration, until time.Duration
-	// faultCount counts the ended faults since the last reset.
-	faultCount int
 }
 
 func (b *backoff) isRelapse(initial, faultStart time.Duration) bool {
@@ -78,12 +77,11 @@ func (b *backoff) isRelapse(initial, faultStart time.Duration) bool {
 func (b *backoff) startProbation(initial, faultStart, now time.Duration) {
 	switch {
 	case !b.isRelapse(initial, faultStart):
-		b.duration, b.faultCount = initial, 0
+		b.duration = initial
 	case faultStart >= b.until:
 		b.duration = min(2*b.duration, maxProbationFactor*initial)
 	}
 	b.until = now + b.duration
-	b.faultCount++
 }
 
 // faultHistory records a node's current or last fault, and the probation that follows.
@@ -93,8 +91,8 @@ type faultHistory struct {
 	diskFault bool
 	// faultIgnored is true if the fault is no evidence against the peer: this node was
 	// isolated, or the peer had not connected yet. No probation follows.
-	faultIgnored         bool
-	sustained, transient backoff
+	faultIgnored, followsShutdown bool
+	sustained, transient          backoff
 }
 
 // applyState updates node's verdict and reports whether its State changed.
@@ -108,7 +106,7 @@ func (m *Monitor) applyState(node *nodeState, state State, cause string, now tim
 	switch {
 	case state != Healthy:
 		if previous.State == Healthy {
-			history.faultStart, history.diskFault, history.faultIgnored = now, false, false
+			history.faultStart, history.diskFault, history.faultIgnored, history.followsShutdown = now, false, false, node.isShuttingDown
 			m.faultCounts[faultKind{isOwn: node == m.self, cause: cause}]++
 		}
 		history.diskFault = history.diskFault || cause == causeSlowDisk
@@ -118,9 +116,6 @@ func (m *Monitor) applyState(node *nodeState, state State, cause string, now tim
 			// The verdict outlasts the lateness by seconds, so its duration shows nothing.
 			verdict.Sustained = node.tailFault.isSustained || cause != tailCauses[node.tailFault.source] && now-verdict.Since >= m.config.SustainedAfter
 		}
-		verdict.FaultStart = history.faultStart
-		verdict.Flapping = history.sustained.faultCount >= flappingFaultCount &&
-			history.sustained.isRelapse(m.config.Probation, history.faultStart)
 	case previous.State == Healthy || history.faultIgnored:
 	case previous.Sustained:
 		history.sustained.startProbation(m.config.Probation, history.faultStart, now)
@@ -131,6 +126,7 @@ func (m *Monitor) applyState(node *nodeState, state State, cause string, now tim
 			history.sustained.until = now + history.sustained.duration
 		}
 	}
+	verdict.FaultStart, verdict.FollowsShutdown = history.faultStart, history.followsShutdown
 	verdict.Probation = state == Healthy &&
 		(now < max(history.sustained.until, history.transient.until) || node.declinesPromotion)
 	if state != previous.State || verdict.Sustained != previous.Sustained || verdict.Probation != previous.Probation {

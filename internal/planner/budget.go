@@ -31,6 +31,9 @@ const (
 type joinSlot struct {
 	shard  quorum.ShardID
 	seenAt time.Duration
+	// Each of receivers is being sent dataBytes.
+	receivers []quorum.NodeID
+	dataBytes int64
 }
 
 // budget limits the changes that one node starts.
@@ -62,9 +65,18 @@ func (b *budget) hasJoinSlot(level priority) bool {
 	return len(b.joins) < maxOptionalJoins || level != optional && len(b.joins) < maxCorrectiveJoins
 }
 
-func (b *budget) reserveJoinSlot(shard quorum.ShardID, now time.Duration) {
-	b.releaseJoinSlot(shard)
-	b.joins = append(b.joins, joinSlot{shard, now})
+func (b *budget) reserveJoinSlot(slot joinSlot) {
+	b.releaseJoinSlot(slot.shard)
+	b.joins = append(b.joins, slot)
+}
+
+func (b *budget) sumJoinBytes(receiver quorum.NodeID) (sumBytes int64) {
+	for _, slot := range b.joins {
+		if slices.Contains(slot.receivers, receiver) {
+			sumBytes += slot.dataBytes
+		}
+	}
+	return sumBytes
 }
 
 func (b *budget) releaseJoinSlot(shard quorum.ShardID) {

@@ -24,7 +24,7 @@ var faults = map[string]func(node *healthtest.Node, active bool){
 	"pause":         func(node *healthtest.Node, active bool) { node.Paused = active },
 }
 
-func TestFaultAndRecoveryCostOneReweightEach(t *testing.T) {
+func TestFaultAndRecoveryCostOneChangeEach(t *testing.T) {
 	for name, setFault := range faults {
 		for replicaCount := 5; replicaCount <= 7; replicaCount++ {
 			t.Run(fmt.Sprint(name, " replicas ", replicaCount), func(t *testing.T) {
@@ -40,7 +40,7 @@ func TestFaultAndRecoveryCostOneReweightEach(t *testing.T) {
 				setFault(node, false)
 				s.runFor(25 * time.Second)
 				s.expectIntendedState()
-				s.expectAtMost("reweights", 2, getReweightCount)
+				s.expectAtMost("changes", 2, getChangeCount)
 			})
 		}
 	}
@@ -72,7 +72,9 @@ func TestShortPauseMovesNoVotes(t *testing.T) {
 	s.Nodes[0].Paused = true
 	s.runFor(400 * ms)
 	s.Nodes[0].Paused = false
-	s.runFor(5 * time.Second)
+	s.runFor(9 * time.Second)
+	s.expectAtMost("handovers", 0, getHandoverCount)
+	s.runFor(3 * time.Second)
 	s.expectIntendedState()
 	if reweights, handovers := s.findMaximum(getReweightCount), s.findMaximum(getHandoverCount); reweights != 0 || handovers != 1 {
 		t.Errorf("%d reweights and %d handovers per shard, expected 0 and 1", reweights, handovers)
@@ -206,6 +208,10 @@ func TestQueueingMovesNoLeader(t *testing.T) {
 			return 2*ms + time.Duration(random.ExpFloat64()*float64(4*ms))
 		}
 		return 0
+	}
+	s.planners[busy].SetResources(80, 1<<30)
+	for _, shard := range s.shards {
+		shard.workRate = 100
 	}
 	s.runFor(5 * time.Minute)
 	s.expectAtMost("reweights", 0, getReweightCount)

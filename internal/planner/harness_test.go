@@ -10,6 +10,7 @@ import (
 	"bunting.example/wqkv/internal/health/healthtest"
 	"bunting.example/wqkv/internal/placement"
 	"bunting.example/wqkv/internal/quorum"
+	"bunting.example/wqkv/internal/shardpolicy"
 )
 
 const (
@@ -28,19 +29,24 @@ type modelShard struct {
 	joinedAt                     map[quorum.NodeID]time.Duration
 	reweightCount, handoverCount int
 	joinCount                    int
+	// changeTimes lists the table changes, without the join that begins a replacement.
+	changeTimes  []time.Duration
+	seenTables   map[quorum.NodeID]quorum.Table
+	plannedEpoch uint64
+	workRate     int
 }
 
 // simulation runs real monitors and planners over modelShards.
 type simulation struct {
 	*healthtest.Cluster
-	t          testing.TB
-	clusterMap *placement.Map
-	mechanisms Mechanisms
-	planners   map[quorum.NodeID]*Planner
-	shards     []*modelShard
-	maxJoining int
-	lastAction time.Duration
-	actions    []Action
+	t                     testing.TB
+	clusterMap            *placement.Map
+	mechanisms            Mechanisms
+	planners              map[quorum.NodeID]*Planner
+	shards                []*modelShard
+	maxJoining, planCount int
+	lastAction            time.Duration
+	actions               []Action
 }
 
 func buildNodes(first, count, zoneCount int) (nodes []placement.Node) {
@@ -57,7 +63,7 @@ func startSimulation(t testing.TB, nodes []placement.Node, settings placement.Se
 	s.setMap(placement.NewMap(placement.Config{ClusterName: "test", ShardCount: 4 * len(nodes), Settings: settings}, nodes))
 	for id, shard := range s.clusterMap.Shards {
 		view := ShardView{ID: quorum.ShardID(id), Table: BuildInitialTable(s.clusterMap, quorum.ShardID(id))}
-		s.shards = append(s.shards, &modelShard{ShardView: view, leader: shard.Members[0], joinedAt: map[quorum.NodeID]time.Duration{}})
+		s.shards = append(s.shards, &modelShard{ShardView: view, leader: shard.Members[0], joinedAt: map[quorum.NodeID]time.Duration{}, seenTables: map[quorum.NodeID]quorum.Table{}})
 	}
 	s.runFor(2 * time.Second)
 	return s
@@ -71,6 +77,7 @@ func (s *simulation) setMap(clusterMap *placement.Map, err error) {
 	for _, node := range clusterMap.Nodes {
 		if s.planners[node.ID] == nil {
 			s.AddNode(node.ID)
+			s.FindNode(node.ID).Zone = node.Zone
 			s.planners[node.ID] = New(node.ID, s.mechanisms, s.FindNode(node.ID).Monitor)
 		}
 		s.planners[node.ID].SetMap(clusterMap)
@@ -85,14 +92,17 @@ func (s *simulation) setMap(clusterMap *placement.Map, err error) {
 func (s *simulation) runFor(duration time.Duration) {
 	for end := s.Now + duration; s.Now < end; {
 		s.AdvanceTime(roundInterval)
+		affectsAll := map[quorum.NodeID]bool{}
 		for _, node := range s.Nodes {
-			s.planners[node.ID].BeginRound(s.Now, 0)
+			if node.IsRunning() {
+				affectsAll[node.ID] = s.planners[node.ID].BeginRound(s.Now, 0)
+			}
 		}
 		joiningCount := 0
 		for _, shard := range s.shards {
 			s.runElection(shard)
 			if s.isRunning(shard.leader) {
-				s.planShard(shard)
+				s.planShard(shard, affectsAll[shard.leader])
 			}
 			joiningCount += countIf(len(shard.Table.Members) > s.clusterMap.ReplicaCount)
 		}
@@ -101,8 +111,7 @@ func (s *simulation) runFor(duration time.Duration) {
 }
 
 func (s *simulation) isRunning(id quorum.NodeID) bool {
-	node := s.FindNode(id)
-	return !node.Dead && !node.Paused
+	return s.FindNode(id).IsRunning()
 }
 
 func (s *simulation) isHealthyAt(observer, node quorum.NodeID) bool {
@@ -117,7 +126,7 @@ func (s *simulation) runElection(shard *modelShard) {
 	for offset := range shard.Table.Members {
 		candidate := shard.Table.Members[(int(shard.ID)+offset)%len(shard.Table.Members)]
 		if candidate.Votes > 0 && s.isRunning(candidate.Node) && s.sumVotes(shard, candidate.Node, true) >= shard.Table.WriteThreshold {
-			shard.leader = candidate.Node
+			s.setLeader(shard, candidate.Node)
 			return
 		}
 	}
@@ -130,12 +139,37 @@ func (s *simulation) sumVotes(shard *modelShard, subject quorum.NodeID, asHealth
 	return votes
 }
 
-func (s *simulation) planShard(shard *modelShard) {
-	shard.TableAge, shard.Ready = s.Now-shard.changedAt, shard.Ready[:0]
-	for _, entry := range shard.Table.Members {
-		shard.Ready = append(shard.Ready, s.isRunning(entry.Node) && s.Now >= shard.joinedAt[entry.Node]+catchUpTime)
+func (s *simulation) setLeader(shard *modelShard, leader quorum.NodeID) {
+	if leader != shard.leader {
+		s.planners[shard.leader].ForgetShard(shard.ID)
+		shard.PreviousLeader, shard.leader = shard.leader, leader
 	}
-	action := s.planners[shard.leader].Plan(&shard.ShardView)
+}
+
+func (s *simulation) computePolicy(shard *modelShard) *shardpolicy.Policy {
+	voters := quorum.NewVoters(shard.Table)
+	inputs := shardpolicy.Inputs{Shard: shard.ID, Voters: &voters, Table: shard.Table, PreferredLeader: s.clusterMap.Shards[shard.ID].Members[0]}
+	for index, id := range voters.Nodes {
+		verdict := s.FindNode(shard.leader).Monitor.GetVerdict(id)
+		inputs.Health[index] = shardpolicy.Health{Down: verdict.State == health.Down, Suspect: verdict.IsSuspect(), Limited: verdict.State == health.Limited}
+	}
+	return new(ComputeShardPolicy(&inputs))
+}
+
+// planShard calls Plan no more often than the engine does.
+func (s *simulation) planShard(shard *modelShard, hasInput bool) {
+	var ready []bool
+	for _, entry := range shard.Table.Members {
+		ready = append(ready, s.isRunning(entry.Node) && s.Now >= shard.joinedAt[entry.Node]+catchUpTime)
+	}
+	planner := s.planners[shard.leader]
+	if !hasInput && shard.workRate == 0 && shard.plannedEpoch == shard.Table.Epoch && slices.Equal(ready, shard.Ready) && planner.IsSettled(shard.ID) {
+		return
+	}
+	s.planCount++
+	shard.TableAge, shard.Ready, shard.Policy, shard.plannedEpoch = s.Now-shard.changedAt, ready, s.computePolicy(shard), shard.Table.Epoch
+	planner.RecordWork(shard.ID, int(float64(shard.workRate)*roundInterval.Seconds()))
+	action := planner.Plan(&shard.ShardView)
 	if action.Kind == None {
 		return
 	}
@@ -144,7 +178,7 @@ func (s *simulation) planShard(shard *modelShard) {
 		s.t.Errorf("shard %d: action %+v has no reason", shard.ID, action)
 	}
 	if action.Kind == Handover {
-		shard.leader = action.Target
+		s.setLeader(shard, action.Target)
 		shard.handoverCount++
 		return
 	}
@@ -158,6 +192,16 @@ func (s *simulation) planShard(shard *modelShard) {
 	}
 	s.ConnectNodes(ids...)
 	action.Table.Epoch = shard.Table.Epoch + 1
+	if len(action.Table.Members) <= len(shard.Table.Members) {
+		shard.changeTimes = append(shard.changeTimes, s.Now)
+	}
+	for _, id := range ids {
+		if shard.Table.FindMember(id) >= 0 {
+			shard.seenTables[id] = shard.Table
+		}
+		s.planners[id].NoteTableChange(shard.ID, shard.seenTables[id], action.Table)
+		shard.seenTables[id] = action.Table
+	}
 	shard.Table, shard.Manual, shard.changedAt = action.Table, false, s.Now
 	shard.reweightCount++
 }
@@ -189,6 +233,7 @@ func (s *simulation) findMaximum(getCount func(*modelShard) int) (maximum int) {
 
 func getReweightCount(shard *modelShard) int { return shard.reweightCount }
 func getHandoverCount(shard *modelShard) int { return shard.handoverCount }
+func getChangeCount(shard *modelShard) int   { return len(shard.changeTimes) }
 func getJoinCount(shard *modelShard) int     { return shard.joinCount }
 
 func (s *simulation) expectAtMost(name string, limit int, getCount func(*modelShard) int) {

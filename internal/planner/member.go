@@ -3,6 +3,7 @@ package planner
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"bunting.example/wqkv/internal/health"
 	"bunting.example/wqkv/internal/placement"
@@ -45,6 +46,12 @@ type member struct {
 	intended bool
 	// isDesignated marks the member that should lead, and so receives extra votes first.
 	isDesignated bool
+	// isEligible comes from the shard's policy.
+	isEligible bool
+	// keepsVote is true for a faulty voter whose vote the failure margin still counts on.
+	keepsVote bool
+	// latency is the predicted write latency if the member led the shard.
+	latency time.Duration
 }
 
 func (p *Planner) describeNode(id quorum.NodeID, intended []quorum.NodeID) member {
@@ -56,6 +63,13 @@ func (p *Planner) describeNode(id quorum.NodeID, intended []quorum.NodeID) membe
 }
 
 func (m *member) isFast() bool { return m.class < classSlow }
+
+func (m *member) isSuspect() bool { return m.verdict.IsSuspect() }
+
+// needsReplacement reports a lasting fault of a node that still answers. A node that is down may only be restarting.
+func (m *member) needsReplacement() bool {
+	return m.class == classSlow && m.verdict.State == health.Slow
+}
 
 func (m *member) isActive() bool { return m.node != nil && m.node.State == placement.Active }
 

@@ -16,7 +16,7 @@ func (s *shardPlan) planMembership() Action {
 		return Action{}
 	}
 	if len(s.members) > len(s.intended) {
-		s.budget.reserveJoinSlot(s.view.ID, s.now)
+		s.reserveJoinSlot(s.members)
 		return s.planLeave()
 	}
 	s.budget.releaseJoinSlot(s.view.ID)
@@ -25,7 +25,7 @@ func (s *shardPlan) planMembership() Action {
 
 func (s *shardPlan) planJoin() Action {
 	leaver, level := s.findMemberToReplace()
-	joiner, found := s.findMissingMember()
+	joiner, found := s.findMissingMember(level)
 	reason := ""
 	switch {
 	case found:
@@ -38,17 +38,28 @@ func (s *shardPlan) planJoin() Action {
 	if !found {
 		return Action{}
 	}
-	table, _, _, feasible := s.findNextTable(s.listMembersAfterJoin(joiner, level))
+	members := s.listMembersAfterJoin(joiner, level)
+	table, _, _, feasible := s.findNextTable(members)
 	if !feasible || !s.budget.hasJoinSlot(level) || !s.admitAction(level) {
 		s.scheduleRetry()
 		return Action{}
 	}
-	s.budget.reserveJoinSlot(s.view.ID, s.now)
+	s.reserveJoinSlot(members)
 	return Action{Kind: Reweight, Table: table, Reason: reason, trigger: triggerMembership}
 }
 
-// listMembersAfterJoin adds joiner. If a fast write quorum lacks more members, it adds
-// substitutes for them as well, because each change takes two slow round trips.
+func (s *shardPlan) reserveJoinSlot(members []member) {
+	slot := joinSlot{shard: s.view.ID, seenAt: s.now, dataBytes: s.view.DataBytes}
+	for index := range members {
+		if isCatchingUp(&members[index]) {
+			slot.receivers = append(slot.receivers, members[index].id)
+		}
+	}
+	s.budget.reserveJoinSlot(slot)
+}
+
+// listMembersAfterJoin adds joiner. If more slow members must be replaced, it adds
+// substitutes for them as well, because each change can take two slow round trips.
 func (s shardPlan) listMembersAfterJoin(joiner member, level priority) []member {
 	s.members = append(slices.Clone(s.members), joiner)
 	for level == corrective && len(s.members) < quorum.MaxMembers {
@@ -63,13 +74,16 @@ func (s shardPlan) listMembersAfterJoin(joiner member, level priority) []member 
 }
 
 // findMissingMember returns an intended member that is not in the table and may join now.
-func (s *shardPlan) findMissingMember() (member, bool) {
+func (s *shardPlan) findMissingMember(level priority) (member, bool) {
 	for _, id := range s.intended {
 		if s.now < s.state.joinAfter || findMember(s.members, id) != nil {
 			continue
 		}
 		missing := s.describeNode(id, s.intended)
-		if missing.class == classHealthy && (len(s.members) < len(s.intended) || s.canReplaceAny(&missing)) {
+		// A node that had a fault recently may have another, and must then be replaced again.
+		mayFlap := level == optional && s.hadRecentFault(missing.verdict)
+		if missing.class == classHealthy && s.fitsOn(id) &&
+			(len(s.members) < len(s.intended) || s.canReplaceAny(&missing) && (!mayFlap || s.hasChangesLeft(2))) {
 			return missing, true
 		}
 	}

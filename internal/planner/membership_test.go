@@ -161,7 +161,7 @@ func TestRandomFaultsEndInIntendedState(t *testing.T) {
 			for _, node := range s.Nodes {
 				node.SendDelay, node.DiskDelay, node.Paused = 0, 0, false
 			}
-			s.runFor(3 * time.Minute)
+			s.runFor(changeWindow + 30*time.Second)
 			s.expectIntendedState()
 		})
 	}

@@ -7,14 +7,19 @@
 //     actions, so a new leader continues a move that its predecessor began.
 //   - Extra votes go to the member that should lead (the designated leader) before leadership does,
 //     so a handover causes no second reweight.
+//   - Every delay schedules its own recheck. A shard without one is settled, and costs nothing until an input changes.
 package planner
 
 import (
+	"maps"
+	"math"
+	"slices"
 	"time"
 
 	"bunting.example/wqkv/internal/health"
 	"bunting.example/wqkv/internal/placement"
 	"bunting.example/wqkv/internal/quorum"
+	"bunting.example/wqkv/internal/shardpolicy"
 )
 
 // Mechanisms selects the reactions to health. With none, the planner keeps
@@ -31,8 +36,12 @@ type ShardView struct {
 	Manual bool
 	// TableAge is the time since this replica first saw Table.
 	TableAge time.Duration
-	// LacksCapacity is true if every reachable write quorum includes a member at its memory or disk limit.
-	LacksCapacity bool
+	// Policy is the result of ComputeShardPolicy for Table.
+	Policy *shardpolicy.Policy
+	// PreviousLeader led the shard before this node, or is 0.
+	PreviousLeader quorum.NodeID
+	// DataBytes is the size of the shard's state.
+	DataBytes int64
 	// Ready is parallel to Table.Members: caught up, has acknowledged Table, and not recovering.
 	Ready []bool
 }
@@ -63,22 +72,37 @@ type Action struct {
 	trigger   trigger
 }
 
-// planInputs identifies the inputs of a plan, apart from time and latencies.
+// never is the recheck time of a settled shard.
+const never time.Duration = math.MaxInt64
+
+// sharedInputs identifies the inputs that all shards share.
+type sharedInputs struct {
+	healthGeneration, latencyGeneration uint64
+	clusterMap                          *placement.Map
+}
+
+// planInputs identifies the inputs of a plan, apart from time, latencies and load.
 type planInputs struct {
 	epoch, healthGeneration uint64
 	clusterMap              *placement.Map
-	readyMask               int
+	ready, eligible         quorum.Set
 }
 
-// shardState contains the timers of one led shard.
+// shardState contains the timers and the work of one led shard.
 type shardState struct {
-	inputs                             planInputs
-	recheckAt, plannedAt, leadingSince time.Duration
+	inputs                  planInputs
+	latencyGeneration       uint64
+	recheckAt, leadingSince time.Duration
+	// firstEpoch is the table's epoch at leadingSince.
+	firstEpoch uint64
 	// handoverAfter and joinAfter delay the repetition of a failed handover or join.
 	handoverAfter, joinAfter time.Duration
 	// candidate has been a better designated leader than the current one since candidateSince.
 	candidate      quorum.NodeID
 	candidateSince time.Duration
+	// work is counted since the last measurement, which gave the rates.
+	work                     int
+	workRate, latestWorkRate float64
 }
 
 // Planner plans the shards that one node leads.
@@ -87,10 +111,16 @@ type Planner struct {
 	mechanisms Mechanisms
 	monitor    *health.Monitor
 	clusterMap *placement.Map
+	// cellNodes lists the active nodes of this node's cell.
+	cellNodes []quorum.NodeID
 
-	now, pruneAt time.Duration
+	now          time.Duration
+	shared       sharedInputs
 	budget       budget
+	survey       latencySurvey
+	load         loadTracker
 	shards       map[quorum.ShardID]*shardState
+	histories    map[quorum.ShardID]changeHistory
 	actionCounts [Handover + 1][triggerCount]uint64
 
 	memberScratch []member
@@ -99,47 +129,81 @@ type Planner struct {
 
 // New returns a planner that does nothing until SetMap.
 func New(self quorum.NodeID, mechanisms Mechanisms, monitor *health.Monitor) *Planner {
-	return &Planner{self: self, mechanisms: mechanisms, monitor: monitor, shards: map[quorum.ShardID]*shardState{}}
+	return &Planner{
+		self: self, mechanisms: mechanisms, monitor: monitor,
+		survey: latencySurvey{clientRoundTrips: map[quorum.NodeID]time.Duration{}},
+		load:   loadTracker{capacityShare: 1, own: health.Load{FreeBytes: math.MaxInt64}},
+		shards: map[quorum.ShardID]*shardState{}, histories: map[quorum.ShardID]changeHistory{},
+	}
 }
 
 // SetMap sets the cluster map.
-func (p *Planner) SetMap(clusterMap *placement.Map) { p.clusterMap = clusterMap }
-
-// BeginRound precedes the calls of Plan for each led shard that has no change in flight.
-func (p *Planner) BeginRound(now time.Duration, changesInFlight int) {
-	p.now = now
-	p.budget.beginRound(now, changesInFlight)
-	if now >= p.pruneAt {
-		p.pruneAt = now + stateRetention
-		for id, state := range p.shards {
-			if now-state.plannedAt > stateRetention {
-				delete(p.shards, id)
-			}
+func (p *Planner) SetMap(clusterMap *placement.Map) {
+	// A shard that the map moves starts anew: its next changes are no flapping.
+	maps.DeleteFunc(p.histories, func(id quorum.ShardID, _ changeHistory) bool {
+		return !slices.Equal(p.clusterMap.Shards[id].Members, clusterMap.Shards[id].Members)
+	})
+	p.clusterMap, p.cellNodes = clusterMap, p.cellNodes[:0]
+	own := clusterMap.FindNode(p.self)
+	for index := range clusterMap.Nodes {
+		if node := &clusterMap.Nodes[index]; own != nil && node.Cell == own.Cell && node.State == placement.Active {
+			p.cellNodes = append(p.cellNodes, node.ID)
 		}
 	}
 }
 
-// Plan returns the next step for a shard. It retains no part of shard.
+func (p *Planner) hasShard(id quorum.ShardID) bool {
+	return p.clusterMap != nil && int(id) < len(p.clusterMap.Shards)
+}
+
+// BeginRound precedes the calls of Plan. It reports whether an input of all shards has changed.
+// If not, Plan is needed only for the shards that had input or are not settled.
+func (p *Planner) BeginRound(now time.Duration, changesInFlight int) (affectsAll bool) {
+	p.now = now
+	p.budget.beginRound(now, changesInFlight)
+	p.surveyLatencies()
+	p.measureLoad()
+	previous := p.shared
+	p.shared = sharedInputs{p.monitor.GetGeneration(), p.survey.generation, p.clusterMap}
+	return p.shared != previous
+}
+
+// IsSettled reports that time alone changes nothing for a shard.
+func (p *Planner) IsSettled(id quorum.ShardID) bool {
+	state := p.shards[id]
+	return state != nil && state.recheckAt == never
+}
+
+// ForgetShard records that this node no longer leads a shard.
+func (p *Planner) ForgetShard(id quorum.ShardID) {
+	if state := p.shards[id]; state != nil {
+		delete(p.shards, id)
+		p.load.working = slices.DeleteFunc(p.load.working, func(working *shardState) bool { return working == state })
+	}
+}
+
+// Plan returns the next step for a led shard that has no change in flight. It retains no part of shard.
 func (p *Planner) Plan(shard *ShardView) Action {
-	if p.clusterMap == nil || int(shard.ID) >= len(p.clusterMap.Shards) {
+	if !p.hasShard(shard.ID) {
 		return Action{}
 	}
 	state := p.shards[shard.ID]
 	if state == nil {
-		state = &shardState{leadingSince: p.now}
+		state = &shardState{leadingSince: p.now, firstEpoch: shard.Table.Epoch}
 		p.shards[shard.ID] = state
-	} else if p.now-state.plannedAt > leadershipGap {
-		state.leadingSince, state.candidate = p.now, 0
 	}
-	state.plannedAt = p.now
-	inputs := planInputs{epoch: shard.Table.Epoch, healthGeneration: p.monitor.GetGeneration(), clusterMap: p.clusterMap}
+	inputs := planInputs{epoch: shard.Table.Epoch, healthGeneration: p.monitor.GetGeneration(), clusterMap: p.clusterMap, eligible: shard.Policy.Eligible}
 	for index, ready := range shard.Ready {
-		inputs.readyMask |= countIf(ready) << index
+		inputs.ready |= quorum.Set(countIf(ready)) << index
+	}
+	if state.latencyGeneration != p.survey.generation || state.work > 0 && p.load.overloadedSince > 0 {
+		// The offset spreads thousands of shards over several rounds.
+		state.recheckAt = min(state.recheckAt, p.now+time.Duration(mixHash(shard.ID, p.self)%uint64(retryInterval)))
 	}
 	if inputs == state.inputs && p.now < state.recheckAt {
 		return Action{}
 	}
-	state.inputs, state.recheckAt = inputs, p.now+recheckInterval
+	state.inputs, state.latencyGeneration, state.recheckAt = inputs, p.survey.generation, never
 	plan := p.preparePlan(shard, state)
 	action := plan.chooseAction()
 	if action.Kind != None {
@@ -147,59 +211,4 @@ func (p *Planner) Plan(shard *ShardView) Action {
 	}
 	p.actionCounts[action.Kind][action.trigger]++
 	return action
-}
-
-// shardPlan is one evaluation of one shard.
-type shardPlan struct {
-	*Planner
-	view     *ShardView
-	state    *shardState
-	intended []quorum.NodeID
-	// members is parallel to view.Table.Members.
-	members []member
-}
-
-func (p *Planner) preparePlan(shard *ShardView, state *shardState) shardPlan {
-	intended, members := p.clusterMap.Shards[shard.ID].Members, p.memberScratch[:0]
-	for index, entry := range shard.Table.Members {
-		m := p.describeNode(entry.Node, intended)
-		m.votes = entry.Votes
-		m.ready = state.inputs.readyMask&(1<<index) != 0 && m.verdict.State != health.Down
-		members = append(members, m)
-	}
-	p.memberScratch = members
-	return shardPlan{Planner: p, view: shard, state: state, intended: intended, members: members}
-}
-
-func (s *shardPlan) chooseAction() Action {
-	if action := s.planUrgentHandover(); action.Kind != None {
-		return action
-	}
-	if s.monitor.IsUnsettled() {
-		s.scheduleRetry()
-		return Action{}
-	}
-	designated := s.designateLeader()
-	if action := s.planMembership(); action.Kind != None {
-		return action
-	}
-	action, pending := s.planVotes()
-	if pending {
-		return action
-	}
-	if s.view.LacksCapacity {
-		return s.planFullShardHandover()
-	}
-	return s.planHandoverToDesignated(designated)
-}
-
-func (s *shardPlan) scheduleRetry() { s.state.recheckAt = s.now + retryInterval }
-
-// admitAction asks the budget for an action. Whatever the answer, the shard is planned again soon.
-func (s *shardPlan) admitAction(level priority) bool {
-	s.scheduleRetry()
-	if level == optional && s.now-s.state.leadingSince < minLeadershipDuration {
-		return false
-	}
-	return s.budget.admitChange(level, s.now)
 }

@@ -12,12 +12,21 @@ import (
 // a split usually ends sooner than the copying would, and the survivors need their capacity.
 const outageDelayFactor = 30
 
+// copyOverheadPercent covers a replica's indexes and its log, which DataBytes omits.
+const copyOverheadPercent = 150
+
 // findMemberToReplace returns a member whose replica should move even if the map names no successor.
 func (s *shardPlan) findMemberToReplace() (*member, priority) {
 	if s.mechanisms.MoveReplicas {
 		fastCount := countMembers(s.members, (*member).isFast)
 		if fastCount < buildPolicy(s.clusterMap.Settings, 0).minWriteCopies {
 			if slow := s.pickReplaceable(func(m *member) bool { return m.class == classSlow }); slow != nil {
+				return slow, corrective
+			}
+		}
+		// With an odd replica count a slow member's vote moves only with its replica: see protectVotes.
+		if s.mechanisms.MoveVotes && s.clusterMap.ReplicaCount%2 == 1 && countMembers(s.members, (*member).needsReplacement) > len(s.members)-len(s.intended) {
+			if slow := s.pickReplaceable((*member).needsReplacement); slow != nil && s.hasChangesLeft(1) {
 				return slow, corrective
 			}
 		}
@@ -42,12 +51,23 @@ func (s *shardPlan) pickReplaceable(matches func(*member) bool) *member {
 	})
 }
 
+// pickMember returns a matching member, chosen by a hash of the shard, or nil.
+func (s *shardPlan) pickMember(matches func(*member) bool) *member {
+	var picked *member
+	for index := range s.members {
+		if m := &s.members[index]; matches(m) && (picked == nil || mixHash(s.view.ID, m.id) > mixHash(s.view.ID, picked.id)) {
+			picked = m
+		}
+	}
+	return picked
+}
+
 func (s *shardPlan) needsRebuild(m *member) bool {
 	delay := s.clusterMap.RebuildDelay
-	if m.isFast() || s.now-m.verdict.Since < delay || m.class == classDown && !s.monitor.IsLost(m.id) {
+	if m.isFast() || s.now-m.verdict.FaultStart < delay || m.class == classDown && !s.monitor.IsLost(m.id) {
 		return false
 	}
-	return s.now-m.verdict.Since >= outageDelayFactor*delay || !s.isOutage(m.getZone())
+	return s.now-m.verdict.FaultStart >= outageDelayFactor*delay || !s.isOutage(m.getZone())
 }
 
 // isOutage reports that several peers are unhealthy, and that they are over a quarter of all or the whole of zone.
@@ -72,7 +92,7 @@ func (s *shardPlan) findSubstitute(leaver *member) (best member, found bool) {
 	s.nodeScratch = s.monitor.AppendNodes(s.nodeScratch[:0])
 	for _, id := range s.nodeScratch {
 		peer := s.describeNode(id, s.intended)
-		if peer.class != classHealthy || !peer.isActive() || findMember(s.members, id) != nil || !s.keepsSpread(leaver, &peer) {
+		if peer.class != classHealthy || !peer.isActive() || findMember(s.members, id) != nil || !s.keepsSpread(leaver, &peer) || !s.fitsOn(id) {
 			continue
 		}
 		rank := drawWeightedRank(s.view.ID, peer.node)>>1 | uint64(countIf(peer.node.Cell == preferred.Cell))<<63
@@ -81,6 +101,17 @@ func (s *shardPlan) findSubstitute(leaver *member) (best member, found bool) {
 		}
 	}
 	return best, found
+}
+
+// fitsOn reports that a copy of the shard leaves node below its limits, together with the copies that this node is
+// sending to it. Other leaders may be sending too, so the receiver checks again.
+func (s *shardPlan) fitsOn(node quorum.NodeID) bool {
+	load, isKnown := s.monitor.GetLoad(node)
+	if !isKnown {
+		// A shard that has filled a member would fill the next node too.
+		return countMembers(s.members, func(m *member) bool { return m.verdict.State == health.Limited && m.intended }) == 0
+	}
+	return uint64(copyOverheadPercent*(s.view.DataBytes+s.budget.sumJoinBytes(node))/100) <= load.FreeBytes
 }
 
 // drawWeightedRank returns the highest of Capacity hashes, so that a node ranks first in proportion to its capacity.

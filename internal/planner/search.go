@@ -65,11 +65,12 @@ func (s *tableSearch) buildLimits() policy {
 	downCount := countMembers(s.members, func(m *member) bool { return m.class == classDown })
 	// While a member is down, slow voters are part of the remaining margin and keep their votes.
 	// A recovered member raises the required margin at once, so damping cannot delay its promotion.
-	// Instead a flapping voter keeps its vote: with an odd replica count, taking it leaves W unchanged.
 	degradedCount := countMembers(s.members, func(m *member) bool {
 		isFaulty := m.class == classDown || downCount == 0 && m.class == classSlow
-		return m.votes == 0 && !m.ready || isFaulty && (m.votes == 0 || !m.verdict.Flapping)
+		return m.votes == 0 && !m.ready || isFaulty && !m.keepsVote
 	})
+	// A joining member is no reason to lower the margin.
+	degradedCount = max(degradedCount-max(len(s.members)-s.settings.ReplicaCount, 0), 0)
 	if s.settings.ReplicaCount%2 == 0 {
 		// An even count keeps the full margin with one non-voter, and a second one would not shrink the write quorum.
 		degradedCount = 0

@@ -16,7 +16,7 @@ const (
 // ComputeShardPolicy decides who may lead a shard, who is next and whether it is full. Every replica calls it, not only the leader.
 func ComputeShardPolicy(inputs *shardpolicy.Inputs) shardpolicy.Policy {
 	var computed shardpolicy.Policy
-	computed.Receivers, computed.HasCapacity = findReceivers(inputs)
+	computed.Receivers, computed.HasCapacity, computed.IsFull = assessCapacity(inputs)
 	for index, node := range inputs.Voters.Nodes {
 		health := &inputs.Health[index]
 		// A full shard refuses new data under any leader, so a resource limit then disqualifies nobody.
@@ -30,7 +30,7 @@ func ComputeShardPolicy(inputs *shardpolicy.Inputs) shardpolicy.Policy {
 		if inputs.Table.GetVotes(node) > 0 {
 			priority |= voterPriority
 		}
-		if !health.Suspect && !health.Down && !health.ShuttingDown && !health.Limited {
+		if !health.Suspect && !health.Down && !health.ShuttingDown && (!health.Limited || computed.IsFull) {
 			priority |= healthyPriority
 		}
 		computed.Priorities[index] = priority
@@ -38,7 +38,8 @@ func ComputeShardPolicy(inputs *shardpolicy.Inputs) shardpolicy.Policy {
 	return computed
 }
 
-func findReceivers(inputs *shardpolicy.Inputs) (receivers quorum.Set, hasCapacity bool) {
+// assessCapacity computes the fields of shardpolicy.Policy with the same names.
+func assessCapacity(inputs *shardpolicy.Inputs) (receivers quorum.Set, hasCapacity, isFull bool) {
 	var limited quorum.Set
 	for index := range inputs.Voters.Nodes {
 		if health := &inputs.Health[index]; !health.Down {
@@ -49,7 +50,8 @@ func findReceivers(inputs *shardpolicy.Inputs) (receivers quorum.Set, hasCapacit
 		}
 	}
 	if limited == 0 || inputs.Voters.HoldsThreshold(quorum.Write, receivers&^limited) {
-		return receivers &^ limited, true
+		return receivers &^ limited, true, false
 	}
-	return receivers &^ (limited &^ inputs.Voters.WithVotes()), false
+	voters := inputs.Voters.WithVotes()
+	return receivers &^ (limited &^ voters), false, !inputs.Voters.HoldsThreshold(quorum.Write, voters&^limited)
 }

@@ -4,16 +4,16 @@ import "time"
 
 // Planning.
 const (
-	// recheckInterval is how often a shard with unchanged inputs is planned, for timers and latencies.
+	// recheckInterval is how often a shard that is not settled is planned while its inputs do not change.
 	recheckInterval = time.Second
 	// retryInterval follows an action, or a refusal by the budget. A healthy shard completes a change sooner.
 	retryInterval = 200 * time.Millisecond
 	// optionalInterval paces a node's optional changes, so that a recovery causes no burst.
 	optionalInterval = 100 * time.Millisecond
-	// leadershipGap without a call of Plan means that this node did not lead the shard meanwhile.
-	leadershipGap = time.Second
-	// stateRetention is how long the state of a shard that is no longer led is kept.
-	stateRetention = time.Minute
+	// changeWindow is the period over which a shard's changes are limited.
+	changeWindow = 5 * time.Minute
+	// surveyInterval is about the time in which a changed round trip reaches all nodes.
+	surveyInterval = 250 * time.Millisecond
 	// manualLifetime bounds how long an operator's table overrides the planner.
 	manualLifetime = 10 * time.Minute
 )
@@ -28,10 +28,29 @@ const (
 	// Leaving the preferred leader takes longer, because it unbalances the placement.
 	returnPersistence = 3 * time.Second
 	leavePersistence  = 10 * time.Second
+	// urgentPersistence applies instead beyond urgentTolerance. It outlasts a delay that makes a node Slow.
+	urgentPersistence = time.Second
+	// takeoverBackoff keeps a shard from the leader that it has just replaced.
+	takeoverBackoff = 10 * time.Second
+)
+
+// Load.
+const (
+	// loadInterval counts at least 500 units of work on an overloaded node, so chance changes the rate by under 5%.
+	loadInterval = 500 * time.Millisecond
+	// overloadPersistence spans three measurements, so one burst moves nothing.
+	overloadPersistence = time.Second
+	// loadReportDelay is the time until the report of a new leader includes the shard.
+	loadReportDelay = 3 * loadInterval
+	// hotShardPersistence keeps the votes from following a key that is hot for a moment only.
+	hotShardPersistence = 2 * time.Second
 )
 
 // Replicas.
 const (
+	// downVoterDelay is how long a Down voter keeps a vote that could move to a new replica instead.
+	// A node with a long delay is Down for up to 1.5 s before it is Slow.
+	downVoterDelay = 2 * time.Second
 	// joinTimeout cancels a join whose replica does not catch up.
 	joinTimeout = 2 * time.Minute
 	// joinBackoff delays the next join of an intended member after a cancelled join.

@@ -10,12 +10,13 @@ const (
 	triggerRecovery
 	triggerPreferredLeader
 	triggerLatency
+	triggerLoad
 	triggerMembership
 	triggerPolicy
 	triggerCount
 )
 
-var triggerNames = [triggerCount]string{"fault", "recovery", "preferred_leader", "latency", "membership", "policy"}
+var triggerNames = [triggerCount]string{"fault", "recovery", "preferred_leader", "latency", "load", "membership", "policy"}
 
 // findTrigger classifies the change of the current members' votes to table.
 func (s *shardPlan) findTrigger(table quorum.Table) trigger {
@@ -28,6 +29,8 @@ func (s *shardPlan) findTrigger(table quorum.Table) trigger {
 			result = min(result, triggerRecovery)
 		case votes > m.votes && m.isDesignated && m.id == s.intended[0]:
 			result = min(result, triggerPreferredLeader)
+		case votes > m.votes && m.isDesignated && m.id == s.self && s.state.workRate > 0:
+			result = min(result, triggerLoad)
 		case votes > m.votes && m.isDesignated:
 			result = min(result, triggerLatency)
 		}

@@ -26,6 +26,39 @@ func (s *shardPlan) isManualInForce() bool {
 		(!s.mechanisms.MoveVotes || countMembers(s.members, func(m *member) bool { return m.votes > 0 && !m.isFast() }) == 0)
 }
 
+// protectVotes marks the faulty voters whose votes must stay. With an odd replica count, taking a vote
+// leaves W unchanged and costs one failure of the margin, so the vote waits for a new replica if one is possible.
+func (s *shardPlan) protectVotes() {
+	if s.clusterMap.ReplicaCount%2 == 0 || s.needsDemotionForSpeed() {
+		return
+	}
+	for index := range s.members {
+		if m := &s.members[index]; m.votes > 0 && !m.isFast() {
+			// The vote returns as soon as the member recovers, which is a second change.
+			m.keepsVote = !s.hasChangesLeft(2) || s.expectsReplacement(m)
+		}
+	}
+}
+
+// needsDemotionForSpeed reports that the fast members could form a write quorum and do not, as with a lowered min_write_copies.
+func (s *shardPlan) needsDemotionForSpeed() bool {
+	fastVotes := 0
+	for index := range s.members {
+		fastVotes += s.members[index].votes * countIf(s.members[index].isFast())
+	}
+	fastCount := countMembers(s.members, func(m *member) bool { return m.isFast() && m.ready })
+	return fastVotes < s.view.Table.WriteThreshold && fastCount >= buildPolicy(s.clusterMap.Settings, 0).minWriteCopies && len(s.members) <= len(s.intended)
+}
+
+func (s *shardPlan) expectsReplacement(m *member) bool {
+	if !s.mechanisms.MoveReplicas || !m.needsReplacement() && (m.class != classDown || s.now-m.verdict.FaultStart >= downVoterDelay) {
+		return false
+	}
+	s.scheduleRetry()
+	_, found := s.findSubstitute(m)
+	return found || len(s.members) > len(s.intended)
+}
+
 // planVotes reweights the current members. pending is true if a better table
 // exists, even if the budget delays it.
 func (s *shardPlan) planVotes() (action Action, pending bool) {
@@ -33,7 +66,7 @@ func (s *shardPlan) planVotes() (action Action, pending bool) {
 	if !found || !best.isBetterThan(&current, designatedNotHeaviest) {
 		return Action{}, false
 	}
-	level := optional
+	level, preferred := optional, findMember(s.members, s.intended[0])
 	switch {
 	case s.isManualInForce():
 		// The operator's table was checked against the health of that time.
@@ -44,7 +77,16 @@ func (s *shardPlan) planVotes() (action Action, pending bool) {
 	case best.isBetterThan(&current, downVotes) && !s.isOnlyPromotion(table):
 		level = mandatory
 	case best[slowVotes] < current[slowVotes]:
+		if level = corrective; !s.hasChangesLeft(1) {
+			return Action{}, false
+		}
+	case best.isBetterThan(&current, marginDeficit): // paced, but never withheld
+	case !s.hasChangesLeft(2):
+		return Action{}, false
+	case s.isFarTooSlow:
 		level = corrective
+	case preferred != nil && preferred.class == classProbation:
+		return Action{}, false // the extra vote would have to move again when the probation ends
 	}
 	if !s.admitAction(level) {
 		return Action{}, true

@@ -23,6 +23,8 @@ type Health struct {
 	// Limited peers are near their memory or disk limit.
 	Limited          bool
 	RoundTrip, Flush time.Duration
+	// RoundTripTail and FlushTail are about the 99.9th percentiles, without the stalls of either node. Zero is unknown.
+	RoundTripTail, FlushTail time.Duration
 	// Rank orders peers by predicted latency for each quorum.Kind; lower is faster.
 	Rank [2]int
 }
@@ -50,6 +52,8 @@ type Policy struct {
 	Receivers quorum.Set
 	// HasCapacity is false if a write would need a member that is at a resource limit.
 	HasCapacity bool
+	// IsFull is true if that would be so even if every member were reachable, so that all leaders agree on it.
+	IsFull bool
 	// Priorities orders the members as leaders, highest first. Nodes with equal verdicts compute equal orders.
 	Priorities [MaxMembers]uint64
 }

@@ -42,16 +42,23 @@ func runProductionCluster(t *testing.T, name string, replicaCount int, script fu
 	})
 }
 
-// limitReweights runs script and fails if any shard's epoch rises by more than limit meanwhile.
-func (c *cluster) limitReweights(limit uint64, script func()) {
-	var epochs []uint64
+// limitReweights runs script and fails if any shard's table changes more than limit times meanwhile.
+// The table with which a replica joins does not count, so a replacement is one change.
+func (c *cluster) limitReweights(limit int, script func()) {
+	var startIndexes []int
 	for _, shard := range c.shards {
-		epochs = append(epochs, shard.getLastCommitted().config.Table.Epoch)
+		startIndexes = append(startIndexes, len(shard.committed))
 	}
 	script()
 	for id, shard := range c.shards {
-		if config := shard.getLastCommitted().config; config.Table.Epoch-epochs[id] > limit {
-			failf("shard %d was reweighted %d times, expected at most %d; last reason: %s", id, config.Table.Epoch-epochs[id], limit, config.Reason)
+		changeCount := 0
+		for _, entry := range shard.committed[startIndexes[id]:] {
+			if config := entry.config; config.position == entry.position && len(config.Table.Members) <= len(config.Old.Members) {
+				changeCount++
+			}
+		}
+		if changeCount > limit || limit == 0 && shard.getLastCommitted().config.Table.Epoch != shard.committed[startIndexes[id]-1].config.Table.Epoch {
+			failf("shard %d changed %d times, expected at most %d; last reason: %s", id, changeCount, limit, shard.getLastCommitted().config.Reason)
 		}
 	}
 }
