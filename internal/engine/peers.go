@@ -141,7 +141,7 @@ func (e *Engine) evaluateHealth() {
 		update(&known.health, next)
 	}
 	own := e.computePeerHealth(e.self, e.getOwnFlags())
-	own.RoundTrip, own.Isolated = 0, e.monitor.GetOwnCondition().IsIsolated
+	own.RoundTrip, own.Isolated = 0, e.monitor.IsIsolated()
 	if e.monitor.GetVerdict(e.self).State != health.Healthy {
 		own.Rank[quorum.Write] = len(e.peerList) + 1
 	}
@@ -151,9 +151,6 @@ func (e *Engine) evaluateHealth() {
 		e.env.HealthEpoch++
 	}
 }
-
-// GetOwnCondition returns this node's verdict on itself.
-func (e *Engine) GetOwnCondition() health.OwnCondition { return e.monitor.GetOwnCondition() }
 
 func (e *Engine) computePeerHealth(id quorum.NodeID, flags frameFlags) shardpolicy.Health {
 	verdict := e.monitor.GetVerdict(id)

@@ -171,18 +171,8 @@ func (m *Monitor) AppendNodes(dst []quorum.NodeID) []quorum.NodeID {
 // Verdicts then change one peer at a time, and no decision should depend on their order.
 func (m *Monitor) IsUnsettled() bool { return m.evaluatedAt < m.unsettledUntil }
 
-// OwnCondition is a node's verdict on itself.
-type OwnCondition struct {
-	// IsSlow includes a tail fault. It is relative to the peers, so it is never true on all nodes.
-	IsSlow bool
-	// IsIsolated is true while every peer is Down. A delay of this node's frames shows so before it shows as IsSlow.
-	IsIsolated bool
-}
-
-// GetOwnCondition returns the result of the last Evaluate for this node.
-func (m *Monitor) GetOwnCondition() OwnCondition {
-	return OwnCondition{IsSlow: m.self.verdict.State == Slow, IsIsolated: !m.hasReachablePeer}
-}
+// IsIsolated reports that every peer is Down. A delay of this node's frames shows so before the node is Slow.
+func (m *Monitor) IsIsolated() bool { return !m.hasReachablePeer }
 
 // IsLost reports that node is Down and that a bad link does not explain it:
 // its disk has failed, or no reachable peer reaches it.

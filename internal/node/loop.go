@@ -2,12 +2,10 @@ package node
 
 import (
 	"runtime"
-	"sync/atomic"
 	"time"
 
 	"bunting.example/wqkv/internal/command"
 	"bunting.example/wqkv/internal/engine"
-	"bunting.example/wqkv/internal/health"
 	"bunting.example/wqkv/internal/poll"
 	"bunting.example/wqkv/internal/quorum"
 )
@@ -35,8 +33,6 @@ type eventLoop struct {
 	// iterationTime is the monotonic time at the start of this iteration.
 	iterationTime time.Duration
 	measurements  Measurements
-	// ownCondition is the one field that other goroutines read.
-	ownCondition atomic.Pointer[health.OwnCondition]
 
 	// targets is indexed by ticket minus one, so that no ticket is zero.
 	targets     []replyTarget
@@ -69,7 +65,6 @@ func (l *eventLoop) run() {
 		}
 		deadline := l.engine.Flush()
 		l.sendResponses()
-		l.publishOwnCondition()
 		nextStart := now.Monotonic + pacing.getInterval(now.Monotonic)
 		poll.Sleep(nextStart - time.Since(l.startTime))
 		l.node.inbox.poller.Wait(deadline - time.Since(l.startTime))
