@@ -12,6 +12,38 @@ import (
 )
 
 func newRecoverCommand() *cobra.Command {
+	return newParentCommand("recover", "Override automatic recovery", newClearLostStateCommand(), newTrustDisksCommand())
+}
+
+func newTrustDisksCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "trust-disks",
+		Short: "Declare that no disk of a restarted node was rolled back",
+		Long: `After a reboot a node cannot show that its disk is current. If that disk could be the only one
+with a write, apart from nodes that are down, the shard waits for one of those nodes.
+
+This command ends the wait, on every node that answers. Prefer starting the nodes that are down: if a disk
+was in fact restored from a snapshot or an image, acknowledged writes can be lost.`,
+		Example: "  wqkv recover trust-disks",
+		Args:    cobra.NoArgs,
+	}
+	flags := addClientFlags(command)
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		response, err := callAdmin(command.Context(), flags, wqkvv1connect.AdminClient.TrustDisks, &wqkvv1.TrustDisksRequest{AllNodes: true})
+		if err != nil {
+			return err
+		}
+		return printResult(command, response, func(output io.Writer) {
+			fmt.Fprintf(output, "Trusted the disks of %s.\n", escapeText(strings.Join(response.GetNodes(), ", ")))
+			if unconfirmed := response.GetUnconfirmedNodes(); len(unconfirmed) > 0 {
+				fmt.Fprintf(output, "No confirmation from %s.\n", escapeText(strings.Join(unconfirmed, ", ")))
+			}
+		})
+	}
+	return command
+}
+
+func newClearLostStateCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "clear-lost-state [NODE]",
 		Short: "Declare that copied data directories are complete and current",
@@ -40,5 +72,5 @@ directories by copy. If a directory is in fact old or incomplete, acknowledged w
 			fmt.Fprintf(output, "Cleared the lost-state marks on %s.\n", escapeText(strings.Join(response.GetNodes(), ", ")))
 		})
 	}
-	return newParentCommand("recover", "Override automatic recovery", command)
+	return command
 }

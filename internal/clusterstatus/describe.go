@@ -3,6 +3,7 @@ package clusterstatus
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/dustin/go-humanize"
@@ -73,7 +74,9 @@ func FormatLeaderCount(status *wqkvv1.ClusterStatus, node *wqkvv1.NodeSummary) s
 // ListCaveats explains which parts of status are unknown.
 func ListCaveats(status *wqkvv1.ClusterStatus) (caveats []string) {
 	answerCount := 0
+	var awaited []string
 	for _, node := range status.Nodes {
+		awaited = append(awaited, node.AwaitedVoters...)
 		if node.StatusError == "" {
 			answerCount++
 		}
@@ -83,6 +86,10 @@ func ListCaveats(status *wqkvv1.ClusterStatus) (caveats []string) {
 	}
 	if 2*answerCount <= len(status.Nodes) {
 		caveats = append(caveats, fmt.Sprintf("Only %d of %d nodes answered. The node that was asked may be cut off from the others: ask one of them too.", answerCount, len(status.Nodes)))
+	}
+	if slices.Sort(awaited); len(awaited) > 0 {
+		caveats = append(caveats, fmt.Sprintf("Restarted nodes cannot show that their disks are current, so shards wait for %s. "+
+			"Start these nodes. If you cannot, and no disk was rolled back, run `wqkv recover trust-disks`.", joinNames(slices.Compact(awaited))))
 	}
 	if count := len(status.ShardsUnknown); count > 0 {
 		caveats = append(caveats, fmt.Sprintf("Of the shards listed as not serving, %d are in an unknown state: they may serve among the nodes that did not answer.", count))

@@ -80,6 +80,7 @@ func summarizeNode(report Report, verdicts []*wqkvv1.PeerHealth) *wqkvv1.NodeSum
 		Name: node.Name, Address: node.Address, Zone: node.Zone, Machine: node.Machine,
 		Capacity: uint32(node.Capacity), Cell: uint32(node.Cell), State: node.State.String(), Health: Healthy,
 		RecoveringCount: status.GetRecoveringCount(), LostStateCount: status.GetLostStateCount(),
+		HaltedCount: status.GetHaltedCount(), HaltReason: status.GetHaltReason(), AwaitedVoters: status.GetAwaitedVoters(),
 		DiskError: status.GetDiskError(), ResourceLimit: status.GetResourceLimit(), MapVersion: status.GetInfo().GetMapVersion(),
 	}
 	if len(verdicts) > 0 {
@@ -116,7 +117,7 @@ func DescribeNode(node *wqkvv1.NodeSummary) string {
 	if node.State != placement.Active.String() {
 		notes = slices.Insert(notes, 0, node.State)
 	}
-	notes = append(notes, describeRecovery(node)...)
+	notes = append(append(notes, describeRecovery(node)...), node.HaltReason)
 	return strings.Join(slices.DeleteFunc(notes, func(note string) bool { return note == "" }), "; ")
 }
 
@@ -125,7 +126,7 @@ func describeRecovery(node *wqkvv1.NodeSummary) (notes []string) {
 	for _, entry := range []struct {
 		count     uint32
 		condition string
-	}{{node.RecoveringCount, "recovering"}, {node.LostStateCount, "with lost state"}, {node.MissingCount, "missing"}} {
+	}{{node.RecoveringCount, "recovering"}, {node.LostStateCount, "with lost state"}, {node.MissingCount, "missing"}, {node.HaltedCount, "halted"}} {
 		if entry.count > 0 {
 			notes = append(notes, fmt.Sprintf("%d replicas %s", entry.count, entry.condition))
 		}

@@ -2,8 +2,10 @@ package server
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"runtime"
+	"slices"
 
 	"connectrpc.com/connect"
 
@@ -55,6 +57,15 @@ func (s *server) GetNodeStatus(ctx context.Context, request *connect.Request[wqk
 		}
 		if shard.LostState {
 			response.LostStateCount++
+		}
+		if shard.HaltReason != "" {
+			response.HaltedCount++
+			response.HaltReason = fmt.Sprintf("shard %d: %s", shard.Shard, shard.HaltReason)
+		}
+		for _, voter := range shard.AwaitedVoters {
+			if name := s.getNodeName(voter); !slices.Contains(response.AwaitedVoters, name) {
+				response.AwaitedVoters = append(response.AwaitedVoters, name)
+			}
 		}
 		if shard.IsLeader || !request.Msg.LeadersOnly {
 			response.Shards = append(response.Shards, s.convertShardStatus(shard))

@@ -827,7 +827,12 @@ type NodeStatus struct {
 	// The reason for which the node refuses new data.
 	ResourceLimit string `protobuf:"bytes,10,opt,name=resource_limit,json=resourceLimit,proto3" json:"resource_limit,omitempty"`
 	// Event counts since the node started.
-	Counters      map[string]uint64 `protobuf:"bytes,11,rep,name=counters,proto3" json:"counters,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	Counters map[string]uint64 `protobuf:"bytes,11,rep,name=counters,proto3" json:"counters,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// The replicas that have stopped, and the reason of one of them.
+	HaltedCount uint32 `protobuf:"varint,12,opt,name=halted_count,json=haltedCount,proto3" json:"halted_count,omitempty"`
+	HaltReason  string `protobuf:"bytes,13,opt,name=halt_reason,json=haltReason,proto3" json:"halt_reason,omitempty"`
+	// The silent voters that the node's shards wait for because restarted replicas are unverified.
+	AwaitedVoters []string `protobuf:"bytes,14,rep,name=awaited_voters,json=awaitedVoters,proto3" json:"awaited_voters,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -939,6 +944,27 @@ func (x *NodeStatus) GetCounters() map[string]uint64 {
 	return nil
 }
 
+func (x *NodeStatus) GetHaltedCount() uint32 {
+	if x != nil {
+		return x.HaltedCount
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetHaltReason() string {
+	if x != nil {
+		return x.HaltReason
+	}
+	return ""
+}
+
+func (x *NodeStatus) GetAwaitedVoters() []string {
+	if x != nil {
+		return x.AwaitedVoters
+	}
+	return nil
+}
+
 type GetClusterStatusRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Also return each shard's vote table.
@@ -1014,7 +1040,12 @@ type NodeSummary struct {
 	// How many more vote tables name the node than it has replicas, as after a wipe.
 	MissingCount uint32 `protobuf:"varint,20,opt,name=missing_count,json=missingCount,proto3" json:"missing_count,omitempty"`
 	// The version of the node's cluster map. Zero if it did not answer.
-	MapVersion    uint64 `protobuf:"varint,21,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
+	MapVersion uint64 `protobuf:"varint,21,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
+	// The replicas that have stopped, and the reason of one of them.
+	HaltedCount uint32 `protobuf:"varint,22,opt,name=halted_count,json=haltedCount,proto3" json:"halted_count,omitempty"`
+	HaltReason  string `protobuf:"bytes,23,opt,name=halt_reason,json=haltReason,proto3" json:"halt_reason,omitempty"`
+	// The silent voters that the node's shards wait for because restarted replicas are unverified.
+	AwaitedVoters []string `protobuf:"bytes,24,rep,name=awaited_voters,json=awaitedVoters,proto3" json:"awaited_voters,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1194,6 +1225,27 @@ func (x *NodeSummary) GetMapVersion() uint64 {
 		return x.MapVersion
 	}
 	return 0
+}
+
+func (x *NodeSummary) GetHaltedCount() uint32 {
+	if x != nil {
+		return x.HaltedCount
+	}
+	return 0
+}
+
+func (x *NodeSummary) GetHaltReason() string {
+	if x != nil {
+		return x.HaltReason
+	}
+	return ""
+}
+
+func (x *NodeSummary) GetAwaitedVoters() []string {
+	if x != nil {
+		return x.AwaitedVoters
+	}
+	return nil
 }
 
 type ClusterStatus struct {
@@ -2422,6 +2474,112 @@ func (x *ClearLostStateResponse) GetNodes() []string {
 	return nil
 }
 
+type TrustDisksRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Node  string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	// Trust the disk of every node that answers, instead of one.
+	AllNodes      bool `protobuf:"varint,2,opt,name=all_nodes,json=allNodes,proto3" json:"all_nodes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TrustDisksRequest) Reset() {
+	*x = TrustDisksRequest{}
+	mi := &file_wqkv_v1_admin_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TrustDisksRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TrustDisksRequest) ProtoMessage() {}
+
+func (x *TrustDisksRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_wqkv_v1_admin_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TrustDisksRequest.ProtoReflect.Descriptor instead.
+func (*TrustDisksRequest) Descriptor() ([]byte, []int) {
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *TrustDisksRequest) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *TrustDisksRequest) GetAllNodes() bool {
+	if x != nil {
+		return x.AllNodes
+	}
+	return false
+}
+
+type TrustDisksResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Nodes []string               `protobuf:"bytes,1,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	// With all_nodes: the nodes that did not answer or do not support the call.
+	UnconfirmedNodes []string `protobuf:"bytes,2,rep,name=unconfirmed_nodes,json=unconfirmedNodes,proto3" json:"unconfirmed_nodes,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *TrustDisksResponse) Reset() {
+	*x = TrustDisksResponse{}
+	mi := &file_wqkv_v1_admin_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TrustDisksResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TrustDisksResponse) ProtoMessage() {}
+
+func (x *TrustDisksResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_wqkv_v1_admin_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TrustDisksResponse.ProtoReflect.Descriptor instead.
+func (*TrustDisksResponse) Descriptor() ([]byte, []int) {
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *TrustDisksResponse) GetNodes() []string {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
+func (x *TrustDisksResponse) GetUnconfirmedNodes() []string {
+	if x != nil {
+		return x.UnconfirmedNodes
+	}
+	return nil
+}
+
 type InstallMapRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	EncodedMap    []byte                 `protobuf:"bytes,1,opt,name=encoded_map,json=encodedMap,proto3" json:"encoded_map,omitempty"`
@@ -2431,7 +2589,7 @@ type InstallMapRequest struct {
 
 func (x *InstallMapRequest) Reset() {
 	*x = InstallMapRequest{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[30]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2443,7 +2601,7 @@ func (x *InstallMapRequest) String() string {
 func (*InstallMapRequest) ProtoMessage() {}
 
 func (x *InstallMapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[30]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2456,7 +2614,7 @@ func (x *InstallMapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InstallMapRequest.ProtoReflect.Descriptor instead.
 func (*InstallMapRequest) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{30}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *InstallMapRequest) GetEncodedMap() []byte {
@@ -2474,7 +2632,7 @@ type InstallMapResponse struct {
 
 func (x *InstallMapResponse) Reset() {
 	*x = InstallMapResponse{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[31]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2486,7 +2644,7 @@ func (x *InstallMapResponse) String() string {
 func (*InstallMapResponse) ProtoMessage() {}
 
 func (x *InstallMapResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[31]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2499,7 +2657,7 @@ func (x *InstallMapResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InstallMapResponse.ProtoReflect.Descriptor instead.
 func (*InstallMapResponse) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{31}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{33}
 }
 
 var File_wqkv_v1_admin_proto protoreflect.FileDescriptor
@@ -2583,7 +2741,7 @@ const file_wqkv_v1_admin_proto_rawDesc = "" +
 	"\tprobation\x18\x06 \x01(\bR\tprobation\"M\n" +
 	"\x14GetNodeStatusRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12!\n" +
-	"\fleaders_only\x18\x02 \x01(\bR\vleadersOnly\"\x90\x04\n" +
+	"\fleaders_only\x18\x02 \x01(\bR\vleadersOnly\"\xfb\x04\n" +
 	"\n" +
 	"NodeStatus\x12%\n" +
 	"\x04info\x18\x01 \x01(\v2\x11.wqkv.v1.NodeInfoR\x04info\x12,\n" +
@@ -2598,12 +2756,16 @@ const file_wqkv_v1_admin_proto_rawDesc = "" +
 	"disk_error\x18\t \x01(\tR\tdiskError\x12%\n" +
 	"\x0eresource_limit\x18\n" +
 	" \x01(\tR\rresourceLimit\x12=\n" +
-	"\bcounters\x18\v \x03(\v2!.wqkv.v1.NodeStatus.CountersEntryR\bcounters\x1a;\n" +
+	"\bcounters\x18\v \x03(\v2!.wqkv.v1.NodeStatus.CountersEntryR\bcounters\x12!\n" +
+	"\fhalted_count\x18\f \x01(\rR\vhaltedCount\x12\x1f\n" +
+	"\vhalt_reason\x18\r \x01(\tR\n" +
+	"haltReason\x12%\n" +
+	"\x0eawaited_voters\x18\x0e \x03(\tR\rawaitedVoters\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"@\n" +
 	"\x17GetClusterStatusRequest\x12%\n" +
-	"\x0einclude_shards\x18\x01 \x01(\bR\rincludeShards\"\xfe\x04\n" +
+	"\x0einclude_shards\x18\x01 \x01(\bR\rincludeShards\"\xe9\x05\n" +
 	"\vNodeSummary\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -2628,7 +2790,11 @@ const file_wqkv_v1_admin_proto_rawDesc = "" +
 	"\fstatus_error\x18\x13 \x01(\tR\vstatusError\x12#\n" +
 	"\rmissing_count\x18\x14 \x01(\rR\fmissingCount\x12\x1f\n" +
 	"\vmap_version\x18\x15 \x01(\x04R\n" +
-	"mapVersion\"\xdc\x04\n" +
+	"mapVersion\x12!\n" +
+	"\fhalted_count\x18\x16 \x01(\rR\vhaltedCount\x12\x1f\n" +
+	"\vhalt_reason\x18\x17 \x01(\tR\n" +
+	"haltReason\x12%\n" +
+	"\x0eawaited_voters\x18\x18 \x03(\tR\rawaitedVoters\"\xdc\x04\n" +
 	"\rClusterStatus\x12!\n" +
 	"\fcluster_name\x18\x01 \x01(\tR\vclusterName\x12\x1d\n" +
 	"\n" +
@@ -2721,11 +2887,17 @@ const file_wqkv_v1_admin_proto_rawDesc = "" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x1b\n" +
 	"\tall_nodes\x18\x02 \x01(\bR\ballNodes\".\n" +
 	"\x16ClearLostStateResponse\x12\x14\n" +
-	"\x05nodes\x18\x01 \x03(\tR\x05nodes\"4\n" +
+	"\x05nodes\x18\x01 \x03(\tR\x05nodes\"D\n" +
+	"\x11TrustDisksRequest\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\x12\x1b\n" +
+	"\tall_nodes\x18\x02 \x01(\bR\ballNodes\"W\n" +
+	"\x12TrustDisksResponse\x12\x14\n" +
+	"\x05nodes\x18\x01 \x03(\tR\x05nodes\x12+\n" +
+	"\x11unconfirmed_nodes\x18\x02 \x03(\tR\x10unconfirmedNodes\"4\n" +
 	"\x11InstallMapRequest\x12\x1f\n" +
 	"\vencoded_map\x18\x01 \x01(\fR\n" +
 	"encodedMap\"\x14\n" +
-	"\x12InstallMapResponse2\x9d\b\n" +
+	"\x12InstallMapResponse2\xe4\b\n" +
 	"\x05Admin\x12=\n" +
 	"\vGetNodeInfo\x12\x1b.wqkv.v1.GetNodeInfoRequest\x1a\x11.wqkv.v1.NodeInfo\x123\n" +
 	"\x04Init\x12\x14.wqkv.v1.InitRequest\x1a\x15.wqkv.v1.InitResponse\x12C\n" +
@@ -2743,6 +2915,8 @@ const file_wqkv_v1_admin_proto_rawDesc = "" +
 	"\vExportShard\x12\x1b.wqkv.v1.ExportShardRequest\x1a\x1c.wqkv.v1.ExportShardResponse0\x01\x12Q\n" +
 	"\x0eClearLostState\x12\x1e.wqkv.v1.ClearLostStateRequest\x1a\x1f.wqkv.v1.ClearLostStateResponse\x12E\n" +
 	"\n" +
+	"TrustDisks\x12\x1a.wqkv.v1.TrustDisksRequest\x1a\x1b.wqkv.v1.TrustDisksResponse\x12E\n" +
+	"\n" +
 	"InstallMap\x12\x1a.wqkv.v1.InstallMapRequest\x1a\x1b.wqkv.v1.InstallMapResponseB)Z'bunting.example/wqkv/api/wqkv/v1;wqkvv1b\x06proto3"
 
 var (
@@ -2757,7 +2931,7 @@ func file_wqkv_v1_admin_proto_rawDescGZIP() []byte {
 	return file_wqkv_v1_admin_proto_rawDescData
 }
 
-var file_wqkv_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_wqkv_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_wqkv_v1_admin_proto_goTypes = []any{
 	(*ClusterSettings)(nil),         // 0: wqkv.v1.ClusterSettings
 	(*GetNodeInfoRequest)(nil),      // 1: wqkv.v1.GetNodeInfoRequest
@@ -2789,16 +2963,18 @@ var file_wqkv_v1_admin_proto_goTypes = []any{
 	(*ExportShardResponse)(nil),     // 27: wqkv.v1.ExportShardResponse
 	(*ClearLostStateRequest)(nil),   // 28: wqkv.v1.ClearLostStateRequest
 	(*ClearLostStateResponse)(nil),  // 29: wqkv.v1.ClearLostStateResponse
-	(*InstallMapRequest)(nil),       // 30: wqkv.v1.InstallMapRequest
-	(*InstallMapResponse)(nil),      // 31: wqkv.v1.InstallMapResponse
-	nil,                             // 32: wqkv.v1.NodeStatus.CountersEntry
-	nil,                             // 33: wqkv.v1.SetFaultRequest.LinkDelaysEntry
-	(*durationpb.Duration)(nil),     // 34: google.protobuf.Duration
-	(*Entry)(nil),                   // 35: wqkv.v1.Entry
+	(*TrustDisksRequest)(nil),       // 30: wqkv.v1.TrustDisksRequest
+	(*TrustDisksResponse)(nil),      // 31: wqkv.v1.TrustDisksResponse
+	(*InstallMapRequest)(nil),       // 32: wqkv.v1.InstallMapRequest
+	(*InstallMapResponse)(nil),      // 33: wqkv.v1.InstallMapResponse
+	nil,                             // 34: wqkv.v1.NodeStatus.CountersEntry
+	nil,                             // 35: wqkv.v1.SetFaultRequest.LinkDelaysEntry
+	(*durationpb.Duration)(nil),     // 36: google.protobuf.Duration
+	(*Entry)(nil),                   // 37: wqkv.v1.Entry
 }
 var file_wqkv_v1_admin_proto_depIdxs = []int32{
-	34, // 0: wqkv.v1.ClusterSettings.request_retention:type_name -> google.protobuf.Duration
-	34, // 1: wqkv.v1.ClusterSettings.rebuild_delay:type_name -> google.protobuf.Duration
+	36, // 0: wqkv.v1.ClusterSettings.request_retention:type_name -> google.protobuf.Duration
+	36, // 1: wqkv.v1.ClusterSettings.rebuild_delay:type_name -> google.protobuf.Duration
 	0,  // 2: wqkv.v1.InitRequest.settings:type_name -> wqkv.v1.ClusterSettings
 	0,  // 3: wqkv.v1.InitResponse.settings:type_name -> wqkv.v1.ClusterSettings
 	5,  // 4: wqkv.v1.ShardStatus.members:type_name -> wqkv.v1.Member
@@ -2806,21 +2982,21 @@ var file_wqkv_v1_admin_proto_depIdxs = []int32{
 	2,  // 6: wqkv.v1.NodeStatus.info:type_name -> wqkv.v1.NodeInfo
 	6,  // 7: wqkv.v1.NodeStatus.shards:type_name -> wqkv.v1.ShardStatus
 	7,  // 8: wqkv.v1.NodeStatus.peers:type_name -> wqkv.v1.PeerHealth
-	32, // 9: wqkv.v1.NodeStatus.counters:type_name -> wqkv.v1.NodeStatus.CountersEntry
+	34, // 9: wqkv.v1.NodeStatus.counters:type_name -> wqkv.v1.NodeStatus.CountersEntry
 	0,  // 10: wqkv.v1.ClusterStatus.settings:type_name -> wqkv.v1.ClusterSettings
 	11, // 11: wqkv.v1.ClusterStatus.nodes:type_name -> wqkv.v1.NodeSummary
 	6,  // 12: wqkv.v1.ClusterStatus.shards:type_name -> wqkv.v1.ShardStatus
 	5,  // 13: wqkv.v1.ReweightRequest.members:type_name -> wqkv.v1.Member
-	34, // 14: wqkv.v1.SetFaultRequest.network_delay:type_name -> google.protobuf.Duration
-	34, // 15: wqkv.v1.SetFaultRequest.disk_delay:type_name -> google.protobuf.Duration
-	33, // 16: wqkv.v1.SetFaultRequest.link_delays:type_name -> wqkv.v1.SetFaultRequest.LinkDelaysEntry
+	36, // 14: wqkv.v1.SetFaultRequest.network_delay:type_name -> google.protobuf.Duration
+	36, // 15: wqkv.v1.SetFaultRequest.disk_delay:type_name -> google.protobuf.Duration
+	35, // 16: wqkv.v1.SetFaultRequest.link_delays:type_name -> wqkv.v1.SetFaultRequest.LinkDelaysEntry
 	21, // 17: wqkv.v1.SetFaultRequest.stall_duration:type_name -> wqkv.v1.DurationRange
 	21, // 18: wqkv.v1.SetFaultRequest.late_delay:type_name -> wqkv.v1.DurationRange
-	34, // 19: wqkv.v1.DurationRange.min:type_name -> google.protobuf.Duration
-	34, // 20: wqkv.v1.DurationRange.max:type_name -> google.protobuf.Duration
+	36, // 19: wqkv.v1.DurationRange.min:type_name -> google.protobuf.Duration
+	36, // 20: wqkv.v1.DurationRange.max:type_name -> google.protobuf.Duration
 	24, // 21: wqkv.v1.GetShardDigestsResponse.digests:type_name -> wqkv.v1.ShardDigest
-	35, // 22: wqkv.v1.ExportShardResponse.entries:type_name -> wqkv.v1.Entry
-	34, // 23: wqkv.v1.SetFaultRequest.LinkDelaysEntry.value:type_name -> google.protobuf.Duration
+	37, // 22: wqkv.v1.ExportShardResponse.entries:type_name -> wqkv.v1.Entry
+	36, // 23: wqkv.v1.SetFaultRequest.LinkDelaysEntry.value:type_name -> google.protobuf.Duration
 	1,  // 24: wqkv.v1.Admin.GetNodeInfo:input_type -> wqkv.v1.GetNodeInfoRequest
 	3,  // 25: wqkv.v1.Admin.Init:input_type -> wqkv.v1.InitRequest
 	8,  // 26: wqkv.v1.Admin.GetNodeStatus:input_type -> wqkv.v1.GetNodeStatusRequest
@@ -2835,24 +3011,26 @@ var file_wqkv_v1_admin_proto_depIdxs = []int32{
 	23, // 35: wqkv.v1.Admin.GetShardDigests:input_type -> wqkv.v1.GetShardDigestsRequest
 	26, // 36: wqkv.v1.Admin.ExportShard:input_type -> wqkv.v1.ExportShardRequest
 	28, // 37: wqkv.v1.Admin.ClearLostState:input_type -> wqkv.v1.ClearLostStateRequest
-	30, // 38: wqkv.v1.Admin.InstallMap:input_type -> wqkv.v1.InstallMapRequest
-	2,  // 39: wqkv.v1.Admin.GetNodeInfo:output_type -> wqkv.v1.NodeInfo
-	4,  // 40: wqkv.v1.Admin.Init:output_type -> wqkv.v1.InitResponse
-	9,  // 41: wqkv.v1.Admin.GetNodeStatus:output_type -> wqkv.v1.NodeStatus
-	12, // 42: wqkv.v1.Admin.GetClusterStatus:output_type -> wqkv.v1.ClusterStatus
-	6,  // 43: wqkv.v1.Admin.ShowShard:output_type -> wqkv.v1.ShardStatus
-	6,  // 44: wqkv.v1.Admin.Reweight:output_type -> wqkv.v1.ShardStatus
-	19, // 45: wqkv.v1.Admin.AddNodes:output_type -> wqkv.v1.MembershipResponse
-	19, // 46: wqkv.v1.Admin.DrainNode:output_type -> wqkv.v1.MembershipResponse
-	19, // 47: wqkv.v1.Admin.RemoveNode:output_type -> wqkv.v1.MembershipResponse
-	19, // 48: wqkv.v1.Admin.ReplaceNode:output_type -> wqkv.v1.MembershipResponse
-	22, // 49: wqkv.v1.Admin.SetFault:output_type -> wqkv.v1.SetFaultResponse
-	25, // 50: wqkv.v1.Admin.GetShardDigests:output_type -> wqkv.v1.GetShardDigestsResponse
-	27, // 51: wqkv.v1.Admin.ExportShard:output_type -> wqkv.v1.ExportShardResponse
-	29, // 52: wqkv.v1.Admin.ClearLostState:output_type -> wqkv.v1.ClearLostStateResponse
-	31, // 53: wqkv.v1.Admin.InstallMap:output_type -> wqkv.v1.InstallMapResponse
-	39, // [39:54] is the sub-list for method output_type
-	24, // [24:39] is the sub-list for method input_type
+	30, // 38: wqkv.v1.Admin.TrustDisks:input_type -> wqkv.v1.TrustDisksRequest
+	32, // 39: wqkv.v1.Admin.InstallMap:input_type -> wqkv.v1.InstallMapRequest
+	2,  // 40: wqkv.v1.Admin.GetNodeInfo:output_type -> wqkv.v1.NodeInfo
+	4,  // 41: wqkv.v1.Admin.Init:output_type -> wqkv.v1.InitResponse
+	9,  // 42: wqkv.v1.Admin.GetNodeStatus:output_type -> wqkv.v1.NodeStatus
+	12, // 43: wqkv.v1.Admin.GetClusterStatus:output_type -> wqkv.v1.ClusterStatus
+	6,  // 44: wqkv.v1.Admin.ShowShard:output_type -> wqkv.v1.ShardStatus
+	6,  // 45: wqkv.v1.Admin.Reweight:output_type -> wqkv.v1.ShardStatus
+	19, // 46: wqkv.v1.Admin.AddNodes:output_type -> wqkv.v1.MembershipResponse
+	19, // 47: wqkv.v1.Admin.DrainNode:output_type -> wqkv.v1.MembershipResponse
+	19, // 48: wqkv.v1.Admin.RemoveNode:output_type -> wqkv.v1.MembershipResponse
+	19, // 49: wqkv.v1.Admin.ReplaceNode:output_type -> wqkv.v1.MembershipResponse
+	22, // 50: wqkv.v1.Admin.SetFault:output_type -> wqkv.v1.SetFaultResponse
+	25, // 51: wqkv.v1.Admin.GetShardDigests:output_type -> wqkv.v1.GetShardDigestsResponse
+	27, // 52: wqkv.v1.Admin.ExportShard:output_type -> wqkv.v1.ExportShardResponse
+	29, // 53: wqkv.v1.Admin.ClearLostState:output_type -> wqkv.v1.ClearLostStateResponse
+	31, // 54: wqkv.v1.Admin.TrustDisks:output_type -> wqkv.v1.TrustDisksResponse
+	33, // 55: wqkv.v1.Admin.InstallMap:output_type -> wqkv.v1.InstallMapResponse
+	40, // [40:56] is the sub-list for method output_type
+	24, // [24:40] is the sub-list for method input_type
 	24, // [24:24] is the sub-list for extension type_name
 	24, // [24:24] is the sub-list for extension extendee
 	0,  // [0:24] is the sub-list for field type_name
@@ -2878,7 +3056,7 @@ func file_wqkv_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wqkv_v1_admin_proto_rawDesc), len(file_wqkv_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   34,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -61,6 +61,8 @@ const (
 	AdminExportShardProcedure = "/wqkv.v1.Admin/ExportShard"
 	// AdminClearLostStateProcedure is the fully-qualified name of the Admin's ClearLostState RPC.
 	AdminClearLostStateProcedure = "/wqkv.v1.Admin/ClearLostState"
+	// AdminTrustDisksProcedure is the fully-qualified name of the Admin's TrustDisks RPC.
+	AdminTrustDisksProcedure = "/wqkv.v1.Admin/TrustDisks"
 	// AdminInstallMapProcedure is the fully-qualified name of the Admin's InstallMap RPC.
 	AdminInstallMapProcedure = "/wqkv.v1.Admin/InstallMap"
 )
@@ -100,6 +102,9 @@ type AdminClient interface {
 	ExportShard(context.Context, *connect.Request[v1.ExportShardRequest]) (*connect.ServerStreamForClient[v1.ExportShardResponse], error)
 	// ClearLostState declares that data directories moved by a copy are complete and current.
 	ClearLostState(context.Context, *connect.Request[v1.ClearLostStateRequest]) (*connect.Response[v1.ClearLostStateResponse], error)
+	// TrustDisks declares that the disks of restarted nodes were not rolled back, so that
+	// their shards stop waiting for silent voters. Lost-state marks stay.
+	TrustDisks(context.Context, *connect.Request[v1.TrustDisksRequest]) (*connect.Response[v1.TrustDisksResponse], error)
 	// InstallMap delivers a cluster map. Only nodes may call it.
 	InstallMap(context.Context, *connect.Request[v1.InstallMapRequest]) (*connect.Response[v1.InstallMapResponse], error)
 }
@@ -199,6 +204,12 @@ func NewAdminClient(httpClient connect.HTTPClient, baseURL string, opts ...conne
 			connect.WithSchema(adminMethods.ByName("ClearLostState")),
 			connect.WithClientOptions(opts...),
 		),
+		trustDisks: connect.NewClient[v1.TrustDisksRequest, v1.TrustDisksResponse](
+			httpClient,
+			baseURL+AdminTrustDisksProcedure,
+			connect.WithSchema(adminMethods.ByName("TrustDisks")),
+			connect.WithClientOptions(opts...),
+		),
 		installMap: connect.NewClient[v1.InstallMapRequest, v1.InstallMapResponse](
 			httpClient,
 			baseURL+AdminInstallMapProcedure,
@@ -224,6 +235,7 @@ type adminClient struct {
 	getShardDigests  *connect.Client[v1.GetShardDigestsRequest, v1.GetShardDigestsResponse]
 	exportShard      *connect.Client[v1.ExportShardRequest, v1.ExportShardResponse]
 	clearLostState   *connect.Client[v1.ClearLostStateRequest, v1.ClearLostStateResponse]
+	trustDisks       *connect.Client[v1.TrustDisksRequest, v1.TrustDisksResponse]
 	installMap       *connect.Client[v1.InstallMapRequest, v1.InstallMapResponse]
 }
 
@@ -297,6 +309,11 @@ func (c *adminClient) ClearLostState(ctx context.Context, req *connect.Request[v
 	return c.clearLostState.CallUnary(ctx, req)
 }
 
+// TrustDisks calls wqkv.v1.Admin.TrustDisks.
+func (c *adminClient) TrustDisks(ctx context.Context, req *connect.Request[v1.TrustDisksRequest]) (*connect.Response[v1.TrustDisksResponse], error) {
+	return c.trustDisks.CallUnary(ctx, req)
+}
+
 // InstallMap calls wqkv.v1.Admin.InstallMap.
 func (c *adminClient) InstallMap(ctx context.Context, req *connect.Request[v1.InstallMapRequest]) (*connect.Response[v1.InstallMapResponse], error) {
 	return c.installMap.CallUnary(ctx, req)
@@ -337,6 +354,9 @@ type AdminHandler interface {
 	ExportShard(context.Context, *connect.Request[v1.ExportShardRequest], *connect.ServerStream[v1.ExportShardResponse]) error
 	// ClearLostState declares that data directories moved by a copy are complete and current.
 	ClearLostState(context.Context, *connect.Request[v1.ClearLostStateRequest]) (*connect.Response[v1.ClearLostStateResponse], error)
+	// TrustDisks declares that the disks of restarted nodes were not rolled back, so that
+	// their shards stop waiting for silent voters. Lost-state marks stay.
+	TrustDisks(context.Context, *connect.Request[v1.TrustDisksRequest]) (*connect.Response[v1.TrustDisksResponse], error)
 	// InstallMap delivers a cluster map. Only nodes may call it.
 	InstallMap(context.Context, *connect.Request[v1.InstallMapRequest]) (*connect.Response[v1.InstallMapResponse], error)
 }
@@ -432,6 +452,12 @@ func NewAdminHandler(svc AdminHandler, opts ...connect.HandlerOption) (string, h
 		connect.WithSchema(adminMethods.ByName("ClearLostState")),
 		connect.WithHandlerOptions(opts...),
 	)
+	adminTrustDisksHandler := connect.NewUnaryHandler(
+		AdminTrustDisksProcedure,
+		svc.TrustDisks,
+		connect.WithSchema(adminMethods.ByName("TrustDisks")),
+		connect.WithHandlerOptions(opts...),
+	)
 	adminInstallMapHandler := connect.NewUnaryHandler(
 		AdminInstallMapProcedure,
 		svc.InstallMap,
@@ -468,6 +494,8 @@ func NewAdminHandler(svc AdminHandler, opts ...connect.HandlerOption) (string, h
 			adminExportShardHandler.ServeHTTP(w, r)
 		case AdminClearLostStateProcedure:
 			adminClearLostStateHandler.ServeHTTP(w, r)
+		case AdminTrustDisksProcedure:
+			adminTrustDisksHandler.ServeHTTP(w, r)
 		case AdminInstallMapProcedure:
 			adminInstallMapHandler.ServeHTTP(w, r)
 		default:
@@ -533,6 +561,10 @@ func (UnimplementedAdminHandler) ExportShard(context.Context, *connect.Request[v
 
 func (UnimplementedAdminHandler) ClearLostState(context.Context, *connect.Request[v1.ClearLostStateRequest]) (*connect.Response[v1.ClearLostStateResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("wqkv.v1.Admin.ClearLostState is not implemented"))
+}
+
+func (UnimplementedAdminHandler) TrustDisks(context.Context, *connect.Request[v1.TrustDisksRequest]) (*connect.Response[v1.TrustDisksResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("wqkv.v1.Admin.TrustDisks is not implemented"))
 }
 
 func (UnimplementedAdminHandler) InstallMap(context.Context, *connect.Request[v1.InstallMapRequest]) (*connect.Response[v1.InstallMapResponse], error) {

@@ -1,0 +1,171 @@
+package test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"bunting.example/wqkv/client"
+	"bunting.example/wqkv/internal/devcluster"
+	"bunting.example/wqkv/internal/placement"
+	"bunting.example/wqkv/internal/storage"
+	"bunting.example/wqkv/test/harness"
+)
+
+// listMarkerPaths returns the flush marker of each node by name. Deleting it is what a reboot does.
+func (c *testCluster) listMarkerPaths() map[string]string {
+	clusterMap, err := c.FetchMap(c.t.Context())
+	requireNoError(c.t, err)
+	paths := map[string]string{}
+	for _, node := range c.Nodes {
+		name := fmt.Sprintf("%016x-%016x.flush", clusterMap.ClusterID, uint64(placement.DeriveNodeID(node.ID)))
+		paths[node.ID] = filepath.Join(storage.GetDefaultRuntimeDirectory(), name)
+	}
+	return paths
+}
+
+// waitForMetric waits until the node's metrics contain line.
+func (c *testCluster) waitForMetric(node devcluster.Node, line string) {
+	c.t.Helper()
+	c.waitUntil(func(context.Context) error {
+		if _, body := c.fetchPage(node, "/metrics"); !strings.Contains(body, "\n"+line) {
+			return fmt.Errorf("the metrics of %s lack %s", node.ID, line)
+		}
+		return nil
+	})
+}
+
+func (c *testCluster) fetchPage(node devcluster.Node, path string) (statusCode int, body string) {
+	response, err := c.HTTPClient.Get(node.APIURL + path)
+	requireNoError(c.t, err)
+	defer response.Body.Close()
+	content, err := io.ReadAll(response.Body)
+	requireNoError(c.t, err)
+	return response.StatusCode, string(content)
+}
+
+// requireReadsRefused returns the last refusal.
+func (c *testCluster) requireReadsRefused(key string, duration time.Duration, nodes ...devcluster.Node) (refusal error) {
+	c.t.Helper()
+	reader, err := client.New(c.t.Context(), client.Config{Endpoints: []string{nodes[0].APIURL}, Timeout: 3 * time.Second})
+	requireNoError(c.t, err)
+	defer reader.Close()
+	for end := time.Now().Add(duration); time.Now().Before(end); {
+		var entry client.Entry
+		if entry, refusal = reader.Get(c.t.Context(), key); !errors.Is(refusal, client.ErrUnavailable) {
+			c.t.Fatalf("read %+v, error %v; expected unavailable", entry, refusal)
+		}
+	}
+	return refusal
+}
+
+// The two replicas that remember the write are paused for longer than the default recovery timeout.
+func TestOneOldDiskLosesNoWrite(t *testing.T) {
+	for name, isRebooted := range map[string]bool{"process restart": false, "reboot": true} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, 5, 5)
+			victim, current, behind := c.Nodes[0], c.Nodes[1:3], c.Nodes[3:]
+			data, ctx, markerPaths := dataSet{"key", 20, 20}, t.Context(), c.listMarkerPaths()
+			c.writeData(dataSet{"key", 20, 10})
+			requireNoError(t, errors.Join(c.KillNodes(behind...), c.SignalNodes(syscall.SIGSTOP, victim)))
+			image, err := harness.ReadDiskImage(victim.DataDirectory)
+			requireNoError(t, errors.Join(err, c.SignalNodes(syscall.SIGCONT, victim)))
+			c.writeData(data)
+			requireNoError(t, errors.Join(c.SignalNodes(syscall.SIGSTOP, current...), c.KillNodes(victim), image.RestoreInPlace(victim.DataDirectory)))
+			if isRebooted {
+				requireNoError(t, os.Remove(markerPaths[victim.ID]))
+			}
+			requireNoError(t, c.RestartNodes(ctx, c.ListOtherNodes(current...)...))
+
+			_ = c.requireReadsRefused(data.getKey(0), 12*time.Second, victim)
+			requireNoError(t, c.SignalNodes(syscall.SIGCONT, current...))
+			c.verifyData(data)
+			requireNoError(t, errors.Join(c.WaitForRecovery(ctx), c.CompareDigests(ctx)))
+		})
+	}
+}
+
+func TestRestartBesideDeadVotersNeedsOperatorOnlyAfterReboot(t *testing.T) {
+	c := startCluster(t, 5, 5, "--recovery-timeout", "1s", "--reweighting", "off")
+	survivors, data, ctx, markerPaths := c.Nodes[:3], dataSet{"key", 20, 20}, t.Context(), c.listMarkerPaths()
+	c.writeData(data)
+	// A running node replaces a marker that something has deleted.
+	requireNoError(t, os.Remove(markerPaths["n1"]))
+	c.waitUntil(func(context.Context) error { return unix.Access(markerPaths["n1"], unix.F_OK) })
+	c.waitForMetric(c.Nodes[0], "wqkv_flush_marker_missing 0")
+	requireNoError(t, errors.Join(c.KillNodes(c.Nodes...), c.RestartNodes(ctx, survivors...)))
+	c.verifyData(data)
+	c.writeData(data)
+
+	requireNoError(t, c.KillNodes(survivors...))
+	for _, node := range survivors {
+		requireNoError(t, os.Remove(markerPaths[node.ID]))
+	}
+	requireNoError(t, c.RestartNodes(ctx, survivors...))
+	c.waitForMetric(survivors[0], `wqkv_shards_awaiting_voter{voter="n4"} 9`)
+	refusal := c.requireReadsRefused(data.getKey(0), time.Second, survivors...).Error()
+	status, _ := c.runBinary("status", "--endpoints", survivors[0].APIURL)
+	for _, text := range []string{refusal, status} {
+		if !strings.Contains(text, "n4, n5") || !strings.Contains(text, "wqkv recover trust-disks") {
+			t.Fatalf("expected the awaited voters and the override in: %s", text)
+		}
+	}
+	requireNoError(t, c.runCommand("recover", "trust-disks"))
+	c.verifyData(data)
+	c.writeData(data)
+}
+
+func TestDeletedDataDirectoriesAcknowledgeNoWrite(t *testing.T) {
+	c := startCluster(t, 5, 5)
+	data := dataSet{"key", 20, 20}
+	c.writeData(data)
+	writer, err := client.New(t.Context(), client.Config{Endpoints: c.Endpoints, Timeout: 2 * time.Second})
+	requireNoError(t, err)
+	defer writer.Close()
+	for _, node := range c.Nodes {
+		requireNoError(t, os.RemoveAll(node.DataDirectory))
+	}
+	if _, err := writer.Put(t.Context(), client.PutRequest{Key: "lost", Value: []byte("1"), Overwrite: true}); err == nil {
+		t.Fatal("a write was acknowledged after every data directory was deleted")
+	}
+	for _, node := range c.Nodes {
+		c.waitForMetric(node, "wqkv_disk_failed 1")
+		if statusCode, body := c.fetchPage(node, "/readyz"); statusCode == http.StatusOK {
+			t.Fatalf("%s is ready: %s", node.ID, body)
+		}
+	}
+}
+
+func TestIdleNodeNoticesDeletedDataDirectory(t *testing.T) {
+	c := startCluster(t, 5, 5)
+	data, victim := dataSet{"key", 20, 20}, c.Nodes[0]
+	c.writeData(data)
+	time.Sleep(time.Second) // the commit indexes reach the disks
+	requireNoError(t, os.RemoveAll(victim.DataDirectory))
+	c.waitForMetric(victim, "wqkv_disk_failed 1")
+	c.writeData(data)
+	requireNoError(t, errors.Join(c.RestartNodes(t.Context(), victim), c.WaitForRecovery(t.Context()), c.CompareDigests(t.Context())))
+}
+
+func TestDescriptorShortageIsNoDiskFailure(t *testing.T) {
+	c := startCluster(t, 5, 5)
+	victim := c.Nodes[0]
+	var original unix.Rlimit
+	requireNoError(t, unix.Prlimit(victim.PID, unix.RLIMIT_NOFILE, nil, &original))
+	requireNoError(t, unix.Prlimit(victim.PID, unix.RLIMIT_NOFILE, &unix.Rlimit{Cur: 3, Max: original.Max}, nil))
+	c.writeData(dataSet{"key", 500, 8000}) // more than the log segments that are prepared
+	c.waitForLogText(victim.LogFile, "too many open files")
+	requireNoError(t, unix.Prlimit(victim.PID, unix.RLIMIT_NOFILE, &original, nil))
+	requireNoError(t, errors.Join(c.WaitForRecovery(t.Context()), c.CompareDigests(t.Context())))
+	c.waitForMetric(victim, "wqkv_disk_failed 0")
+}
