@@ -38,19 +38,3 @@ func assignCPUs(cpusPerServer int) (assignment cpuAssignment, err error) {
 	}
 	return assignment, nil
 }
-
-// sumCPUSeconds returns the user and system time of the processes so far.
-func sumCPUSeconds(processIDs []int) (seconds float64, err error) {
-	for _, processID := range processIDs {
-		process, err := procfs.NewProc(processID)
-		if err != nil {
-			return 0, err
-		}
-		stat, err := process.Stat()
-		if err != nil {
-			return 0, err
-		}
-		seconds += stat.CPUTime()
-	}
-	return seconds, nil
-}

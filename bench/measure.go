@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"bunting.example/wqkv/bench/internal/affinity"
+	"bunting.example/wqkv/bench/internal/cputime"
 	"bunting.example/wqkv/internal/bench"
 )
 
@@ -54,7 +55,7 @@ func measureSystem(ctx context.Context, settings *settings, start startFunc) (me
 	var samplingErr error
 	config := settings.config
 	config.OnSecond = func(bench.SecondReport) {
-		seconds, err := sumCPUSeconds(cluster.processIDs)
+		seconds, err := cputime.SumSeconds(cluster.processIDs)
 		cpuSeconds, samplingErr = append(cpuSeconds, seconds), errors.Join(samplingErr, err)
 	}
 	report, err := bench.Run(ctx, config, cluster.store)

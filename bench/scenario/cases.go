@@ -16,6 +16,8 @@ type scenario struct {
 	name, description    string
 	measure              func(*run) error
 	nodeCount, zoneCount int
+	// hasOneSpare selects one node more than the replica count.
+	hasOneSpare bool
 }
 
 var scenarios = []scenario{
@@ -31,7 +33,6 @@ var scenarios = []scenario{
 	{name: "ramp", description: "one node's output delay grows from 0 to 100 ms over 10 s", measure: measureRamp},
 	{name: "slow-link", description: "the link between two nodes delayed by 800 ms", measure: measureSteadyState(delayLink(grayDelay, victim, "n4"))},
 	{name: "slow-link-50ms", description: "the link between two nodes delayed by 50 ms", measure: measureSteadyState(delayLink(50*time.Millisecond, victim, "n4"))},
-	{name: "six-of-42", description: "6 of 42 nodes at 800 ms, four of them in one shard", measure: measureSlowMajority(6), nodeCount: 42},
 	{name: "four-of-7", description: "4 of 7 nodes at 800 ms: a slow majority with no spare node", measure: measureSlowMajority(4)},
 	{name: "three-of-7", description: "3 of 7 nodes at 800 ms", measure: measureSlowMajority(3)},
 	{name: "kill", description: "one node killed", measure: measureFailover(syscall.SIGKILL, defaultLoadFraction)},

@@ -26,7 +26,7 @@ func measureFlapping(r *run) error {
 	fmt.Printf("phases of %v for %d s, changes %+v\n", r.flapPeriod, seconds, changes)
 	printInterval("all", wallet, 0, seconds)
 	checkNoFailure(wallet)
-	checkAtMost("reweights of any one shard", float64(changes.maxShardReweights), 4)
+	checkAtMost("vote changes of any one shard", float64(r.observer.countMaxVoteChanges(r.origin)), 4)
 	return nil
 }
 

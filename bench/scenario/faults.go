@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"time"
 
 	"connectrpc.com/connect"
@@ -40,6 +41,24 @@ func delayDisk(delay time.Duration, nodes ...string) fault {
 	}
 }
 
+// modifyFault applies modify to the request of each of nodes.
+func modifyFault(modify func(*wqkvv1.SetFaultRequest), nodes ...string) fault {
+	return func(set faultSet) {
+		for _, node := range nodes {
+			modify(set[node])
+		}
+	}
+}
+
+// delayLinks delays what each of senders sends to each of receivers.
+func delayLinks(delay time.Duration, senders, receivers []string) fault {
+	return modifyFault(func(request *wqkvv1.SetFaultRequest) {
+		for _, receiver := range receivers {
+			request.LinkDelays[receiver] = durationpb.New(delay)
+		}
+	}, senders...)
+}
+
 func delayInbound(delay time.Duration, node string) fault {
 	return func(set faultSet) {
 		for name, request := range set {
@@ -71,7 +90,11 @@ func (r *run) setFault(addFault fault) error {
 	var group errgroup.Group
 	for node, request := range r.buildFaultSet(addFault) {
 		group.Go(func() error {
-			_, err := r.admins[node].SetFault(r.ctx, connect.NewRequest(request))
+			response, err := r.admins[node].SetFault(r.ctx, connect.NewRequest(request))
+			isRandom := request.LateMessagePercent+request.LateFlushPercent+request.LossPercent+float64(request.BitsPerSecond) > 0
+			if err == nil && isRandom && !response.Msg.SupportsRandomFaults {
+				return errors.New("the server cannot inject this fault; build it with bench/build-first-release.sh")
+			}
 			return err
 		})
 	}

@@ -42,7 +42,7 @@ func measureGrayFailure(addFault fault) func(*run) error {
 			return err
 		}
 		checkAtMost("read p99 in the first second, ms", wallet.summarize(faultSecond, faultSecond+1).Read.P99Ms, maxOnsetReadMs)
-		checkAtMost("votes moved after, s", r.findFirstSecond(faultSecond, endSecond, func(s clusterState) bool { return s.sumVictimVotes() == 0 }), 3)
+		checkAtMost("votes moved after, s", r.findFirstSecond(faultSecond, endSecond, func(s clusterState) bool { return s.sumVotes(victim) == 0 }), 3)
 		return nil
 	}
 }
@@ -104,6 +104,7 @@ func measureSlowMajority(slowCount int) func(*run) error {
 		printInterval("onset", wallet, faultSecond, steadySecond)
 		steady := printInterval("steady", wallet, steadySecond, steadySecond+6)
 		checkNoFailure(wallet)
+		checkRatio("write p99 after 6 s", wallet.summarize(faultSecond+6, steadySecond+6).Write.P99Ms, 2, healthy.Write.P99Ms)
 		checkRatio("read p99.9 after 10 s", steady.Read.P999Ms, 2, healthy.Read.P999Ms)
 		checkRatio("write p99.9 after 10 s", steady.Write.P999Ms, 2, healthy.Write.P999Ms)
 		return nil
@@ -150,7 +151,7 @@ func measureRecovery(r *run) error {
 	before := r.observer.findState(r.getTime(faultSecond))
 	checkNoFailure(wallet)
 	checkAtMost("votes and leaders regained after, s", r.findFirstSecond(recoverySecond, lastSecond, func(s clusterState) bool {
-		return s.sumVictimVotes() >= before.sumVictimVotes() && s.countVictimLeaders() >= before.countVictimLeaders()
+		return s.sumVotes(victim) >= before.sumVotes(victim) && s.countLeaders(victim) >= before.countLeaders(victim)
 	}), lastSecond-recoverySecond)
 	findWorstP99 := func(seconds []bench.SecondReport) (worstMs float64) {
 		for _, second := range seconds {

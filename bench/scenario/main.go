@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"path"
 	"slices"
 	"syscall"
 	"time"
@@ -23,11 +24,16 @@ type options struct {
 	mechanisms    string
 	clientHedging bool
 	// rate is in operations per second; 0 selects the case's fraction of the measured saturation.
-	rate       float64
-	keyCount   int
-	seconds    int
-	flapPeriod time.Duration
-	serverCPUs string
+	rate float64
+	// replicaCounts and rates are run in every combination, which sets settings.ReplicaCount and rate.
+	replicaCounts          []uint
+	rates                  []float64
+	nodeCount, repeatCount int
+	isShort, hasEqualVotes bool
+	keyCount               int
+	seconds                int
+	flapPeriod             time.Duration
+	serverCPUs             string
 
 	basePort                        int
 	directory, binaryPath, plotPath string
@@ -46,43 +52,61 @@ func main() {
 
 func parseOptions() *options {
 	o := &options{}
-	pflag.Uint32Var(&o.settings.ReplicaCount, "replicas", 6, "replicas per shard")
+	pflag.UintSliceVar(&o.replicaCounts, "replicas", []uint{6}, "replicas per shard; each case runs with each")
+	pflag.IntVar(&o.nodeCount, "nodes", 0, "number of nodes; 0: the case's own")
+	pflag.IntVar(&o.repeatCount, "repeat", 1, "runs of each case")
+	pflag.BoolVar(&o.isShort, "short", false, "shorten the cases in the group tail to about 15 s of load")
+	pflag.BoolVar(&o.hasEqualVotes, "equal-votes", false, "keep votes equal and fixed, and the other mechanisms on")
 	pflag.Uint32Var(&o.settings.MinWriteCopies, "min-write-copies", 0, "vote policy; 0: the default")
 	pflag.Uint32Var(&o.settings.FailureMargin, "failure-margin", 0, "vote policy; 0: the default")
 	pflag.StringVar(&o.mechanisms, "mechanisms", "votes,leaders,replicas,hedging", "the servers' --mechanisms")
 	pflag.BoolVar(&o.clientHedging, "client-hedging", true, "hedge the client's reads")
-	pflag.Float64Var(&o.rate, "rate", 0, "operations per second; 0: the case's fraction of the measured saturation")
+	pflag.Float64SliceVar(&o.rates, "rate", []float64{0}, "operations per second; each case runs at each; 0: the case's own rate or fraction of saturation")
 	pflag.IntVar(&o.keyCount, "keys", 100_000, "number of accounts")
 	pflag.IntVar(&o.seconds, "seconds", 0, "length of the healthy and flapping cases; 0: 600 and 300")
 	pflag.DurationVar(&o.flapPeriod, "flap-period", 10*time.Second, "length of each slow and each healthy phase of the flapping case")
 	pflag.StringVar(&o.serverCPUs, "server-cpus", "", "CPU `list` for taskset, shared by all nodes; empty: no pinning")
-	pflag.IntVar(&o.basePort, "base-port", 7600, "first loopback port; one per node")
+	pflag.IntVar(&o.basePort, "base-port", 0, "first loopback port, one per node; 0: a free range")
 	pflag.StringVar(&o.directory, "data-dir", "", "parent of the data directories (default: the temporary directory)")
-	pflag.StringVar(&o.binaryPath, "binary", "", "wqkv binary (default: built from the parent directory)")
+	pflag.StringVar(&o.binaryPath, "binary", "", "wqkv binary of the nodes and the load generators (default: built from the parent directory)")
 	pflag.StringVar(&o.plotPath, "plot", "", "SVG `file` for latency and votes over time")
 	pflag.BoolVar(&o.printsTimeline, "timeline", false, "print each second")
 	isList := pflag.Bool("list", false, "list the cases")
 	pflag.Parse()
 	if *isList {
-		for _, listed := range scenarios {
-			fmt.Printf("%-16s %s\n", listed.name, listed.description)
+		for _, listed := range slices.Concat(scenarios, tailScenarios) {
+			fmt.Printf("%-20s %s\n", listed.name, listed.description)
 		}
 		os.Exit(0)
+	}
+	if o.hasEqualVotes {
+		o.mechanisms = "leaders,replicas,hedging"
 	}
 	return o
 }
 
+// selectScenarios returns the cases that match a name or a pattern such as "stall-*". The name "tail" is a group.
+func selectScenarios(patterns []string) (selected []scenario, err error) {
+	for _, pattern := range patterns {
+		count := len(selected)
+		for index, candidate := range slices.Concat(scenarios, tailScenarios) {
+			if isMatch, _ := path.Match(pattern, candidate.name); isMatch || pattern == "tail" && index >= len(scenarios) {
+				selected = append(selected, candidate)
+			}
+		}
+		if len(selected) == count {
+			return nil, fmt.Errorf("no case matches %q; see --list", pattern)
+		}
+	}
+	return selected, nil
+}
+
 func runCommand(ctx context.Context) (err error) {
 	o := parseOptions()
-	var selected []scenario
-	for _, name := range pflag.Args() {
-		index := slices.IndexFunc(scenarios, func(s scenario) bool { return s.name == name })
-		if index < 0 {
-			return fmt.Errorf("case %q does not exist; see --list", name)
-		}
-		selected = append(selected, scenarios[index])
-	}
+	selected, err := selectScenarios(pflag.Args())
 	switch {
+	case err != nil:
+		return err
 	case len(selected) == 0:
 		return errors.New("expected at least one case; see --list")
 	case o.flapPeriod <= 0 || o.seconds != 0 && o.seconds <= 2*settleSeconds:
@@ -98,9 +122,17 @@ func runCommand(ctx context.Context) (err error) {
 		}
 	}
 	// A missed target is a result. Only a failure to measure, or an unverified answer, is an error.
+	defer results.printTable()
 	for _, next := range selected {
-		if caseErr := runScenario(ctx, o, next); caseErr != nil {
-			err = errors.Join(err, fmt.Errorf("%s: %w", next.name, caseErr))
+		for _, replicaCount := range o.replicaCounts {
+			for _, o.rate = range o.rates {
+				o.settings.ReplicaCount = uint32(replicaCount)
+				for run := 0; run < o.repeatCount && ctx.Err() == nil; run++ {
+					if caseErr := runScenario(ctx, o, next); caseErr != nil {
+						err = errors.Join(err, fmt.Errorf("%s with %d replicas: %w", next.name, replicaCount, caseErr))
+					}
+				}
+			}
 		}
 	}
 	return err

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"math"
+	"slices"
 	"sort"
 	"sync"
 	"time"
@@ -21,12 +22,27 @@ const pollInterval = 200 * time.Millisecond
 type clusterState struct {
 	time   time.Time
 	shards map[uint32]*wqkvv1.ShardStatus
+	// suspects holds, by reporting node, the peers that it does not judge healthy.
+	suspects map[string][]string
+	// takeoverCounts holds each node's counter.
+	takeoverCounts map[string]uint64
 }
 
-func (s clusterState) sumVictimVotes() (votes int) {
+// isNamed reports whether most other nodes judge node faulty, which is when `wqkv status` does.
+func (s clusterState) isNamed(node string) bool {
+	count := 0
+	for reporter, suspects := range s.suspects {
+		if reporter != node && slices.Contains(suspects, node) {
+			count++
+		}
+	}
+	return 2*count > len(s.suspects)-1
+}
+
+func (s clusterState) sumVotes(nodes ...string) (votes int) {
 	for _, shard := range s.shards {
 		for _, member := range shard.Members {
-			if member.Node == victim {
+			if slices.Contains(nodes, member.Node) {
 				votes += int(member.Votes)
 			}
 		}
@@ -34,9 +50,9 @@ func (s clusterState) sumVictimVotes() (votes int) {
 	return votes
 }
 
-func (s clusterState) countVictimLeaders() (count int) {
+func (s clusterState) countLeaders(nodes ...string) (count int) {
 	for _, shard := range s.shards {
-		if shard.Leader == victim {
+		if slices.Contains(nodes, shard.Leader) {
 			count++
 		}
 	}
@@ -46,14 +62,16 @@ func (s clusterState) countVictimLeaders() (count int) {
 // observer polls each node separately, so that a slow node delays no other's report.
 type observer struct {
 	mutex sync.Mutex
-	// states has an entry for each change, in time order.
-	states []clusterState
+	// states has an entry for each report, in time order.
+	states      []clusterState
+	voteChanges []voteChange
 	// causeCounts counts the polled verdicts other than healthy.
 	causeCounts map[string]int
 }
 
 func startObserver(ctx context.Context, admins map[string]wqkvv1connect.AdminClient) *observer {
-	o := &observer{states: []clusterState{{shards: map[uint32]*wqkvv1.ShardStatus{}}}, causeCounts: map[string]int{}}
+	initial := clusterState{shards: map[uint32]*wqkvv1.ShardStatus{}, suspects: map[string][]string{}, takeoverCounts: map[string]uint64{}}
+	o := &observer{states: []clusterState{initial}, causeCounts: map[string]int{}}
 	for _, admin := range admins {
 		go func() {
 			for ctx.Err() == nil {
@@ -71,24 +89,61 @@ func startObserver(ctx context.Context, admins map[string]wqkvv1connect.AdminCli
 func (o *observer) recordStatus(status *wqkvv1.NodeStatus) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
+	current, reporter := o.states[len(o.states)-1], status.GetInfo().GetName()
+	next := clusterState{time.Now(), current.shards, maps.Clone(current.suspects), maps.Clone(current.takeoverCounts)}
+	next.suspects[reporter], next.takeoverCounts[reporter] = nil, status.Counters["takeovers"]
 	for _, peer := range status.Peers {
 		if peer.Cause != "" {
 			o.causeCounts[peer.Health+": "+peer.Cause]++
 		}
-	}
-	current := o.states[len(o.states)-1].shards
-	var next map[uint32]*wqkvv1.ShardStatus
-	for _, report := range status.Shards {
-		if known := current[report.Shard]; report.Term > known.GetTerm() || report.Term == known.GetTerm() && report.Epoch > known.GetEpoch() {
-			if next == nil {
-				next = maps.Clone(current)
-			}
-			next[report.Shard] = report
+		if peer.Health != "healthy" {
+			next.suspects[reporter] = append(next.suspects[reporter], peer.Node)
 		}
 	}
-	if next != nil {
-		o.states = append(o.states, clusterState{time.Now(), next})
+	isCloned := false
+	for _, report := range status.Shards {
+		if known := current.shards[report.Shard]; report.Term > known.GetTerm() || report.Term == known.GetTerm() && report.Epoch > known.GetEpoch() {
+			if !isCloned {
+				next.shards, isCloned = maps.Clone(current.shards), true
+			}
+			next.shards[report.Shard] = report
+			if known != nil && !maps.Equal(collectVotes(known), collectVotes(report)) {
+				o.voteChanges = append(o.voteChanges, voteChange{next.time, report.Shard})
+			}
+		}
 	}
+	o.states = append(o.states, next)
+}
+
+// voteChange is a change of a shard's voters or their votes. The replacement of a replica is one,
+// since the steps that add and remove a member without votes are none.
+type voteChange struct {
+	time  time.Time
+	shard uint32
+}
+
+func collectVotes(shard *wqkvv1.ShardStatus) map[string]uint32 {
+	votes := map[string]uint32{}
+	for _, member := range shard.Members {
+		if member.Votes > 0 {
+			votes[member.Node] = member.Votes
+		}
+	}
+	return votes
+}
+
+// countMaxVoteChanges returns the most vote changes that any one shard has had since a time.
+func (o *observer) countMaxVoteChanges(since time.Time) (maxCount int) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	counts := map[uint32]int{}
+	for _, change := range o.voteChanges {
+		if change.time.After(since) {
+			counts[change.shard]++
+			maxCount = max(maxCount, counts[change.shard])
+		}
+	}
+	return maxCount
 }
 
 func (o *observer) printCauses() {
@@ -108,16 +163,17 @@ func (o *observer) findState(at time.Time) clusterState {
 
 // changeCounts are the table changes and terms of an interval.
 type changeCounts struct {
-	reweights, maxShardReweights, elections int
+	reweights, elections, takeovers int
 }
 
 func (r *run) countChanges(fromSecond, toSecond float64) (counts changeCounts) {
 	before, after := r.observer.findState(r.getTime(fromSecond)), r.observer.findState(r.getTime(toSecond))
 	for id, shard := range after.shards {
-		reweights := int(shard.Epoch) - int(before.shards[id].GetEpoch())
-		counts.reweights += reweights
-		counts.maxShardReweights = max(counts.maxShardReweights, reweights)
+		counts.reweights += int(shard.Epoch) - int(before.shards[id].GetEpoch())
 		counts.elections += int(shard.Term - before.shards[id].GetTerm())
+	}
+	for node, count := range after.takeoverCounts {
+		counts.takeovers += int(count - before.takeoverCounts[node])
 	}
 	return counts
 }

@@ -52,8 +52,8 @@ func (r *run) drawPlot(measured *load) error {
 	votes, leaders := series{name: "votes, all shards"}, series{name: "shards led"}
 	for second := 0.0; second <= float64(len(timeline)); second += pollInterval.Seconds() {
 		state := r.observer.findState(r.getTime(second))
-		votes.addPoint(second, float64(state.sumVictimVotes()))
-		leaders.addPoint(second, float64(state.countVictimLeaders()))
+		votes.addPoint(second, float64(state.sumVotes(victim)))
+		leaders.addPoint(second, float64(state.countLeaders(victim)))
 	}
 	latency, err := buildPanel("latency (ms)", len(timeline), writeP999, writeP99, readP99)
 	if err != nil {

@@ -20,6 +20,9 @@ import (
 	"bunting.example/wqkv/internal/router"
 )
 
+// largeClusterBasePort is the default for more nodes than devcluster reserves ports for.
+const largeClusterBasePort = 7600
+
 // run is one case on its own cluster.
 type run struct {
 	*options
@@ -42,9 +45,16 @@ func runScenario(ctx context.Context, o *options, selected scenario) error {
 	defer os.RemoveAll(directory)
 	startContext, cancelStart := context.WithTimeout(ctx, time.Minute)
 	defer cancelStart()
+	nodeCount, basePort := cmp.Or(o.nodeCount, selected.nodeCount, devcluster.DefaultNodeCount), o.basePort
+	if selected.hasOneSpare && o.nodeCount == 0 {
+		nodeCount = int(o.settings.ReplicaCount) + 1
+	}
+	if basePort == 0 && nodeCount <= devcluster.ReservedPortCount {
+		basePort = devcluster.AnyBasePort
+	}
 	cluster, err := devcluster.Start(startContext, devcluster.Config{
-		BinaryPath: o.binaryPath, DataDirectory: directory, BasePort: o.basePort, Settings: &o.settings,
-		NodeCount: selected.nodeCount, ZoneCount: selected.zoneCount, ServerArguments: []string{"--mechanisms=" + o.mechanisms},
+		BinaryPath: o.binaryPath, DataDirectory: directory, BasePort: cmp.Or(basePort, largeClusterBasePort), Settings: &o.settings, WaitForEqualVotes: o.hasEqualVotes,
+		NodeCount: nodeCount, ZoneCount: selected.zoneCount, ServerArguments: []string{"--mechanisms=" + o.mechanisms},
 	})
 	if err != nil {
 		return err
@@ -64,7 +74,11 @@ func runScenario(ctx context.Context, o *options, selected scenario) error {
 		return err
 	}
 	r.observer = startObserver(ctx, r.admins)
-	fmt.Printf("== %s: replicas %d, load average %.0f\n", selected.name, o.settings.ReplicaCount, readLoadAverage())
+	results.currentCase = fmt.Sprintf("%s, %d replicas", selected.name, o.settings.ReplicaCount)
+	if o.rate > 0 {
+		results.currentCase += fmt.Sprintf(", %.0f/s", o.rate)
+	}
+	fmt.Printf("== %s, load average %.0f\n", results.currentCase, readLoadAverage())
 	return selected.measure(r)
 }
 
@@ -136,6 +150,6 @@ func (r *run) printTimeline(measured *load) {
 			fmt.Printf("  hot %s", formatPercentiles(*second.Hot))
 		}
 		fmt.Printf("  send p99 %4.1f  failed %d  %s votes %d leaders %d  reweights %d elections %d\n", second.SendDelay.P99Ms,
-			second.Failed, victim, state.sumVictimVotes(), state.countVictimLeaders(), changes.reweights, changes.elections)
+			second.Failed, victim, state.sumVotes(victim), state.countLeaders(victim), changes.reweights, changes.elections)
 	}
 }

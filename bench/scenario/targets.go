@@ -12,9 +12,17 @@ const latencyAllowanceMs = 2
 
 func printTarget(name string, isMet bool, measured float64, relation string, limit float64) {
 	verdict := map[bool]string{true: "met", false: "MISSED"}[isMet]
-	round := func(value float64) float64 { return math.Round(value*10) / 10 }
-	fmt.Printf("%-6s %s: %v %s %v\n", verdict, name, round(measured), relation, round(limit))
+	fmt.Printf("%-6s %s: %v %s %v\n", verdict, name, roundFigure(measured), relation, roundFigure(limit))
+	results.addResult(name, result{roundFigure(measured), roundFigure(limit), true, isMet})
 }
+
+// printFigure reports a measurement whose target is a comparison with another run.
+func printFigure(name string, measured float64) {
+	fmt.Printf("%-6s %s: %v\n", "", name, roundFigure(measured))
+	results.addResult(name, result{measured: roundFigure(measured)})
+}
+
+func roundFigure(value float64) float64 { return math.Round(value*10) / 10 }
 
 func checkAtMost(name string, measured, limit float64) {
 	printTarget(name, measured <= limit, measured, "/ max", limit)
