@@ -96,6 +96,7 @@ func (c *Connection) TakeFrame(spare []byte, now time.Duration) (frame []byte) {
 // ReceiveFrame handles the responses in frame. After an error the host must close the link.
 func (c *Connection) ReceiveFrame(frame []byte, now time.Duration) error {
 	r, result := c.session.core, &c.result
+	silence := now - c.lastReceivedAt.Load()
 	c.lastReceivedAt.Store(now)
 	c.awaitingSince.Store(0)
 	var response wire.Response
@@ -127,6 +128,9 @@ func (c *Connection) ReceiveFrame(frame []byte, now time.Duration) error {
 		c.readAnsweredAt.Store(now)
 	}
 	c.readLatency.add(sample.read)
+	if sample.write > 0 {
+		r.writeMargin.addFrame(min(silence, sample.longestWrite) > c.getWriteSilenceLimit())
+	}
 	c.writeLatency.add(sample.write)
 	return nil
 }

@@ -58,6 +58,7 @@ type Core struct {
 	unmonitored  []*Connection // opened since the last tick
 	monitor      connectionMonitor
 	baseline     atomicDuration // read latency of the faster nodes
+	writeMargin  writeMargin
 
 	unknownIDs requestIDSet
 }
@@ -84,6 +85,9 @@ func (r *Core) Tick(now time.Duration) time.Duration {
 	r.areTicksSuspended.Store(true)
 	if r.inFlight.Load() > 0 {
 		r.areTicksSuspended.Store(false)
+		if r.baseline.Load() < fastTickInterval {
+			return fastTickInterval
+		}
 		return TickInterval
 	}
 	return min(idleTickInterval, r.config.IdleTimeout)

@@ -49,10 +49,10 @@ type connectionHealth struct {
 	awaitingSince  atomicDuration // first send since the last received frame, or zero
 	pingSentAt     atomicDuration // zero unless a ping is in flight
 	pingAnsweredAt atomicDuration
+	degradedAt     atomicDuration
 
 	// The monitor owns the remaining fields.
 	lastUsedAt time.Duration
-	degradedAt time.Duration
 	slowUntil  time.Duration
 }
 
@@ -124,13 +124,13 @@ func (c *Connection) updateHealth(now, silence, baseline time.Duration) {
 		next = unresponsive
 	case isSlow || silence > computeHedgeDelay(latency) || now < c.slowUntil:
 		next = degraded
-	case previous != healthy && c.pingAnsweredAt.Load() < c.degradedAt:
+	case previous != healthy && c.pingAnsweredAt.Load() < c.degradedAt.Load():
 		next = degraded // frames flow again, but may be old ones
 	}
 	if next != previous {
 		c.state.Store(uint32(next))
 		if previous == healthy {
-			c.degradedAt = now
+			c.degradedAt.Store(now)
 		}
 		if next == unresponsive {
 			c.session.markUnreachable(now - silence)
@@ -141,7 +141,7 @@ func (c *Connection) updateHealth(now, silence, baseline time.Duration) {
 
 	awaitingSince := c.awaitingSince.Load()
 	isOverdue := awaitingSince != 0 && now-awaitingSince > computeHedgeDelay(latency)/2
-	pingInterval := min(max((now-c.degradedAt)/4, minPingInterval), maxPingInterval)
+	pingInterval := min(max((now-c.degradedAt.Load())/4, minPingInterval), maxPingInterval)
 	if isOverdue || (next != healthy && now-c.pingAnsweredAt.Load() > pingInterval) {
 		c.sendPing(now)
 	}

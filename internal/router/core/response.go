@@ -9,12 +9,17 @@ import (
 
 // latencySample contains the shortest read and write round trips of one frame, or
 // zero. The minimum excludes operations that waited for their key or shard.
-type latencySample struct{ read, write time.Duration }
+type latencySample struct {
+	read, write  time.Duration
+	longestWrite time.Duration
+}
 
 func (s *latencySample) add(isRead bool, elapsed time.Duration) {
 	shortest := &s.write
 	if isRead {
 		shortest = &s.read
+	} else {
+		s.longestWrite = max(s.longestWrite, elapsed)
 	}
 	if *shortest == 0 || elapsed < *shortest {
 		*shortest = max(elapsed, 1)
@@ -34,6 +39,7 @@ func (r *Core) handleResponse(conn *Connection, id attemptID, result *command.Re
 	op.removeAttempt(int(id.getIndex()))
 	shardRoute := op.route
 	hasNewLeader := r.applyHints(op, &answered, result, now)
+	r.noteSuccessor(op, &answered, result)
 
 	var callback Callback
 	if !result.Status.IsDefinite() {

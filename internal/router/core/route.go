@@ -30,7 +30,10 @@ type route struct {
 	leader            *Session
 	leaderChangedAt   time.Duration
 	leaderConfirmedAt time.Duration // send time of the latest attempt whose answer named leader
-	nextProbeAt       time.Duration
+	// successor is the replica that would replace leader, or nil. leaderVerifiedAt is the send time of its latest redirect to leader.
+	successor        *Session
+	leaderVerifiedAt time.Duration
+	nextProbeAt      time.Duration
 
 	// Every other read goes to candidates[offloadIndex] while the leader is the busier node.
 	offloadIndex    int
@@ -118,6 +121,7 @@ func (r *Core) applyHints(op *operation, answered *attempt, result *command.Resu
 		return false
 	}
 	shardRoute.leader, shardRoute.leaderChangedAt, shardRoute.leaderConfirmedAt = named, now, answered.sentAt
+	shardRoute.leaderVerifiedAt, shardRoute.nextProbeAt = 0, min(shardRoute.nextProbeAt, now+fastTickInterval)
 	return true
 }
 

@@ -6,6 +6,8 @@ import "time"
 const (
 	// TickInterval is the resolution of hedges, retries and deadlines.
 	TickInterval = 2 * time.Millisecond
+	// fastTickInterval replaces it while reads take less than that, where it would be most of a hedge's delay.
+	fastTickInterval = time.Millisecond
 	// idleTickInterval applies with no operation in flight: it only closes idle connections and pings degraded nodes.
 	idleTickInterval = time.Second
 	// maxTimeout keeps a distant deadline from overflowing a timestamp.
@@ -61,6 +63,9 @@ const (
 const (
 	// A write is overdue after three times its node's latency plus overdueWriteMargin, which covers a slow flush.
 	overdueWriteMargin = 8 * time.Millisecond
+	// minWriteMargin and maxWriteMargin bound the writeMargin: an idle machine's wake-up latency, and a stall that hedging should hide.
+	minWriteMargin = 500 * time.Microsecond
+	maxWriteMargin = 50 * time.Millisecond
 	// maxDegradedWait caps that delay on a degraded node, whose shards probably have new leaders.
 	maxDegradedWait = 50 * time.Millisecond
 	// A shard sends one probe per interval, however many of its writes wait. The

@@ -1,6 +1,18 @@
 package core
 
-import "time"
+// A write goes to the presumed leader. Once it is overdue, the same request goes to the leader's successor, which
+// either replaces the leader and executes it, or confirms the leader. A leader that is confirmed and still silent
+// is unreachable only from here, so the write is then relayed. The request ID makes every copy harmless.
+
+import (
+	"cmp"
+	"time"
+
+	"bunting.example/wqkv/internal/command"
+)
+
+// maxEagerProbes bounds the attempts of a write that follow successor hints without a pause.
+const maxEagerProbes = 4
 
 // advanceWrite sends op to the leader if it can, and otherwise, or when the
 // leader is overdue, asks another replica. It returns the next wake time.
@@ -13,14 +25,16 @@ func (p *partition) advanceWrite(op *operation, now time.Duration) time.Duration
 	conn := leader.getConnection(now)
 	isReachable := conn != nil && conn.getHealth() != unresponsive
 	if isReachable {
-		if index := op.findAttempt(conn); index >= 0 {
-			if overdueAt := op.attempts[index].sentAt + conn.getWriteDelay(); now < overdueAt {
+		index := op.findAttempt(conn)
+		if index < 0 && now >= op.retryAt && (!isEnding || op.refusalCount <= immediateRetryCount) && p.send(op, conn, rolePrimary, now) {
+			index = op.findAttempt(conn)
+		}
+		if index >= 0 {
+			if overdueAt := shardRoute.getOverdueTime(conn, op.attempts[index].sentAt); now < overdueAt {
 				return overdueAt
 			}
-		} else if now >= op.retryAt && (!isEnding || op.refusalCount <= immediateRetryCount) && p.send(op, conn, rolePrimary, now) {
-			return now + conn.getWriteDelay()
 		}
-	} else if conn == nil && leader.isDialingSince(now-dialGracePeriod) {
+	} else if conn == nil && leader.isDialingSince(now-dialGracePeriod) && op.selectSuccessor(now) == nil {
 		return now
 	}
 	if isEnding {
@@ -28,24 +42,69 @@ func (p *partition) advanceWrite(op *operation, now time.Duration) time.Duration
 	}
 
 	role := roleProbe
-	if !isReachable && op.shouldRelay(now) {
+	if op.shouldRelay(conn, now) {
 		role = roleRelay
 	} else if now < shardRoute.nextProbeAt {
 		return max(op.getPollTime(now), min(shardRoute.nextProbeAt, now+minProbeInterval))
 	}
-	if target := op.selectReplica(now, false); target != nil {
-		if p.send(op, target, role, now) && role == roleProbe {
-			shardRoute.nextProbeAt = now + min(max((now-op.startedAt)/16, minProbeInterval), maxProbeInterval)
-		}
+	target := op.selectSuccessor(now)
+	if target == nil {
+		target = op.selectReplica(now, false)
+	}
+	if target != nil && p.send(op, target, role, now) && role == roleProbe {
+		shardRoute.nextProbeAt = now + min(max((now-op.startedAt)/16, minProbeInterval), maxProbeInterval)
 	}
 	return op.getPollTime(now)
 }
 
-// shouldRelay reports whether other replicas still name the unreachable leader
-// and op has no relay in flight on a responsive node.
-func (op *operation) shouldRelay(now time.Duration) bool {
-	confirmedAt, failedAt := op.route.leaderConfirmedAt, op.route.leader.unreachableSince.Load()
-	if !op.canRelay || now < op.retryAt || failedAt == 0 || confirmedAt < failedAt+relayDelay || now-confirmedAt > relayDelay {
+// getOverdueTime returns when a write that was sent to the leader at sentAt is overdue, if no further frame arrives.
+// Silence is a sharper sign than age: a busy node that is merely slow keeps sending frames.
+func (r *route) getOverdueTime(leader *Connection, sentAt time.Duration) time.Duration {
+	if leader.getHealth() != healthy && r.leaderVerifiedAt < leader.degradedAt.Load() {
+		return sentAt
+	}
+	silentSince := leader.lastReceivedAt.Load()
+	if silentSince <= sentAt {
+		silentSince = min(sentAt, cmp.Or(leader.awaitingSince.Load(), sentAt))
+	}
+	return min(silentSince+leader.getWriteSilenceLimit(), sentAt+leader.getWriteDelay())
+}
+
+// selectSuccessor returns the connection to the successor, unless it is unfit. Later attempts take turns with the other replicas.
+func (op *operation) selectSuccessor(now time.Duration) *Connection {
+	successor := op.route.successor
+	if successor == nil || successor == op.route.leader || op.sendCount >= maxEagerProbes && op.sendCount%2 == 0 {
+		return nil
+	}
+	conn := successor.getConnection(now)
+	if conn == nil || conn.getHealth() == unresponsive || op.findAttempt(conn) >= 0 || conn.isThrottled(now) || !conn.confirmAlive(now) {
+		return nil
+	}
+	return conn
+}
+
+// noteSuccessor records the successor that result names. A redirect from the successor itself verifies the leader, which it has probed.
+func (r *Core) noteSuccessor(op *operation, answered *attempt, result *command.Result) {
+	shardRoute, source := op.route, answered.conn.session
+	if result.Successor == 0 || answered.role == roleRelay {
+		return
+	}
+	if shardRoute.successor == nil || shardRoute.successor.id != result.Successor {
+		shardRoute.successor = r.GetSession(result.Successor)
+	}
+	switch {
+	case op.isRead || result.Status != command.StatusRedirect || result.Leader != shardRoute.leader.id:
+	case source == shardRoute.successor:
+		shardRoute.leaderVerifiedAt = max(shardRoute.leaderVerifiedAt, answered.sentAt)
+	case op.sendCount < maxEagerProbes:
+		shardRoute.nextProbeAt = 0
+	}
+}
+
+// shouldRelay reports whether other replicas still name a leader that is silent
+// here, and op has no relay in flight on a responsive node. conn is the leader's, or nil.
+func (op *operation) shouldRelay(conn *Connection, now time.Duration) bool {
+	if !op.canRelay || now < op.retryAt || !op.route.isLeaderCutOff(conn, now) {
 		return false
 	}
 	for pending := range op.iterateAttempts {
@@ -54,6 +113,20 @@ func (op *operation) shouldRelay(now time.Duration) bool {
 		}
 	}
 	return true
+}
+
+func (r *route) isLeaderCutOff(conn *Connection, now time.Duration) bool {
+	if conn != nil {
+		silence := conn.getSilence(now)
+		if silence > conn.getHedgeDelay() && r.leaderVerifiedAt >= now-min(silence, relayDelay) {
+			return true
+		}
+		if conn.getHealth() != unresponsive {
+			return false
+		}
+	}
+	failedAt := r.leader.unreachableSince.Load()
+	return failedAt != 0 && r.leaderConfirmedAt >= failedAt+relayDelay && now-r.leaderConfirmedAt <= relayDelay
 }
 
 // redirectWaitingWrites moves the writes of a shard to its new leader.
