@@ -47,7 +47,7 @@ func (e *Engine) probePeer(id quorum.NodeID, since time.Duration) replica.ProbeS
 
 // computeStallTimeout is at least the duration of an election, so that waiting costs no more than acting too early.
 func (e *Engine) computeStallTimeout(target *peer) time.Duration {
-	return max(minStallTimeout, 2*(target.health.RoundTrip+e.ownHealth.Flush))
+	return max(minStallTimeout, 2*(target.health.RoundTrip+e.ownHealth.Flush), target.health.RoundTripTail)
 }
 
 func (e *Engine) sendProbe(target *peer) {

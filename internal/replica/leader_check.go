@@ -56,10 +56,13 @@ func (r *Replica) VerifyLeader() {
 	}
 }
 
-func (r *Replica) handleLeaderCheck(from quorum.NodeID) {
+func (r *Replica) handleLeaderCheck(from quorum.NodeID, message *Message) {
 	r.forgetLeader(from) // only followers ask
 	if member := r.findPeer(from); !r.IsLeader() {
 		r.send(from, Message{Kind: NotLeader, Urgent: true})
+	} else if member != nil && message.Commit != 0 {
+		member.awaitedCommit = min(message.Commit, r.log.last.Index)
+		r.hasCommitWaiters = true
 	} else if member != nil {
 		r.requestProbe(member)
 	}
@@ -69,5 +72,36 @@ func (r *Replica) handleLeaderCheck(from quorum.NodeID) {
 func (r *Replica) forgetLeader(node quorum.NodeID) {
 	if r.leader == node && !r.IsLeader() {
 		r.leader = 0
+	}
+}
+
+// RequestCommit makes a follower ask its leader to report at once when index is committed. The commit index otherwise waits for the next append or tick.
+func (r *Replica) RequestCommit(index uint64) {
+	if r.IsLeader() || r.leader == 0 {
+		return
+	}
+	r.VerifyLeader()
+	if request := (Position{r.state.Term, index}); request != r.lastCommitRequest && r.env.FastTakeover {
+		r.lastCommitRequest = request
+		r.send(r.leader, Message{Kind: LeaderCheck, Urgent: true, Commit: index})
+	}
+}
+
+// notifyCommitWaiters answers the requests of RequestCommit.
+func (r *Replica) notifyCommitWaiters() {
+	if !r.hasCommitWaiters {
+		return
+	}
+	r.hasCommitWaiters = false
+	for index := range r.peers {
+		switch member := &r.peers[index]; {
+		case member.awaitedCommit > r.commitIndex:
+			r.hasCommitWaiters = true
+		case member.awaitedCommit > member.sentCommit && member.nextIndex > r.log.base.Index:
+			member.awaitedCommit = 0
+			r.sendAppend(member, 0, true)
+		default:
+			member.awaitedCommit = 0
+		}
 	}
 }

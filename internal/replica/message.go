@@ -35,7 +35,8 @@ const (
 	CampaignHint
 	// Handover makes its receiver campaign without a pre-vote if its log ends at Position.
 	Handover
-	// LeaderCheck asks the presumed leader for an Append, a NotLeader or a Remove.
+	// LeaderCheck asks the presumed leader for an Append, a NotLeader or a Remove. With Commit,
+	// it asks for that Append as soon as the index Commit is committed.
 	LeaderCheck
 	// NotLeader denies that the sender leads.
 	NotLeader

@@ -41,6 +41,8 @@ type progress struct {
 	mustProbe bool
 
 	sentCommit, acknowledgedCommit uint64
+	// awaitedCommit is the index that the member's reads wait for, or 0.
+	awaitedCommit uint64
 	// retransmitAt is when to probe the member if it still owes a reply.
 	retransmitAt time.Duration
 

@@ -55,6 +55,9 @@ type Replica struct {
 	election
 	leadership
 	takeover takeover
+	// lastCommitRequest is the term and index of the last RequestCommit, and hasCommitWaiters is set while a member may have made one.
+	lastCommitRequest Position
+	hasCommitWaiters  bool
 	barriers
 }
 
@@ -107,7 +110,7 @@ func (r *Replica) Receive(from quorum.NodeID, message *Message) {
 	}
 	if r.env.DiskFailed {
 		if message.Kind == LeaderCheck {
-			r.handleLeaderCheck(from)
+			r.handleLeaderCheck(from, message)
 		}
 		return
 	}
@@ -128,7 +131,7 @@ func (r *Replica) Receive(from quorum.NodeID, message *Message) {
 	case Handover:
 		r.handleHandover(message)
 	case LeaderCheck:
-		r.handleLeaderCheck(from)
+		r.handleLeaderCheck(from, message)
 	case NotLeader:
 		r.forgetLeader(from)
 	case Remove:
@@ -143,6 +146,7 @@ func (r *Replica) Flush() {
 	if r.IsLeader() {
 		r.finishChange()
 		r.replicate()
+		r.notifyCommitWaiters()
 		r.advanceHandover()
 	}
 	r.advanceBarriers()

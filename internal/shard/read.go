@@ -85,7 +85,6 @@ func (s *Shard) answerOrWait(read request, body []byte) {
 	}
 	if index > s.GetAppliedIndex() {
 		s.waitingReads = append(s.waitingReads, waitingRead{read, slices.Clone(body), index})
-		s.VerifyLeader()
 	} else {
 		s.answerRead(read, body)
 	}
@@ -135,6 +134,7 @@ func (s *Shard) routeWaitingReads() {
 	if len(s.waitingReads) == 0 || leader == 0 {
 		return
 	}
+	s.RequestCommit(s.waitingReads[0].index)
 	// The leader may have answered a probe and stalled since.
 	since := max(s.waitingReads[0].receivedAt, s.env.Now-s.GetHedgeDelay(quorum.Write))
 	if target := s.RouteToLeader(since); target != 0 && target != leader {

@@ -40,7 +40,7 @@ func (p *partition) advanceRead(op *operation, now time.Duration) time.Duration 
 				continue
 			}
 			healthyCount++
-			if hedgeAt := pending.sentAt + pending.conn.getHedgeDelay(); now < hedgeAt {
+			if hedgeAt := pending.conn.getReadHedgeTime(pending.sentAt); now < hedgeAt {
 				return hedgeAt
 			}
 		}
@@ -52,14 +52,14 @@ func (p *partition) advanceRead(op *operation, now time.Duration) time.Duration 
 				return op.getPollTime(now)
 			}
 		}
-		target = op.selectReplica(now, true)
+		target = op.selectReadReplica(now, true)
 	}
 	if target == nil || !p.send(op, target, rolePrimary, now) {
 		return op.getPollTime(now)
 	}
 	p.hedgeTokens -= cost
 	// The baseline caps the delay, in case target is the slow one.
-	return now + min(target.getHedgeDelay(), computeHedgeDelay(slowLatencyFactor*p.core.baseline.Load()))
+	return min(target.getReadHedgeTime(now), now+computeHedgeDelay(slowLatencyFactor*p.core.baseline.Load()))
 }
 
 // selectFirstReplica chooses the target of a read that has no attempt in flight.
@@ -76,7 +76,20 @@ func (op *operation) selectFirstReplica(now time.Duration, acceptDegraded bool) 
 	if conn != nil && preferred != op.refusedBy && (acceptDegraded || conn.getHealth() == healthy) {
 		return conn
 	}
-	return op.selectReplica(now, false)
+	return op.selectReadReplica(now, false)
+}
+
+// selectReadReplica is selectReplica, but tries the successor first: its log is current, and it can settle a key without the leader.
+func (op *operation) selectReadReplica(now time.Duration, requireHealthy bool) *Connection {
+	if conn := op.selectSuccessor(now); conn != nil && conn.getHealth() == healthy && conn.session != op.refusedBy {
+		return conn
+	}
+	return op.selectReplica(now, requireHealthy)
+}
+
+// getReadHedgeTime returns when a read that was sent at sentAt is overdue, if no further frame arrives.
+func (c *Connection) getReadHedgeTime(sentAt time.Duration) time.Duration {
+	return min(sentAt+c.getHedgeDelay(), c.getSilenceDeadline(sentAt))
 }
 
 // takeRedirect returns the replica that the latest redirect named, if it is healthy and has no attempt of op.

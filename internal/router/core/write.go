@@ -5,7 +5,6 @@ package core
 // is unreachable only from here, so the write is then relayed. The request ID makes every copy harmless.
 
 import (
-	"cmp"
 	"time"
 
 	"bunting.example/wqkv/internal/command"
@@ -58,16 +57,11 @@ func (p *partition) advanceWrite(op *operation, now time.Duration) time.Duration
 }
 
 // getOverdueTime returns when a write that was sent to the leader at sentAt is overdue, if no further frame arrives.
-// Silence is a sharper sign than age: a busy node that is merely slow keeps sending frames.
 func (r *route) getOverdueTime(leader *Connection, sentAt time.Duration) time.Duration {
 	if leader.getHealth() != healthy && r.leaderVerifiedAt < leader.degradedAt.Load() {
 		return sentAt
 	}
-	silentSince := leader.lastReceivedAt.Load()
-	if silentSince <= sentAt {
-		silentSince = min(sentAt, cmp.Or(leader.awaitingSince.Load(), sentAt))
-	}
-	return min(silentSince+leader.getWriteSilenceLimit(), sentAt+leader.getWriteDelay())
+	return min(leader.getSilenceDeadline(sentAt), sentAt+leader.getWriteDelay())
 }
 
 // selectSuccessor returns the connection to the successor, unless it is unfit. Later attempts take turns with the other replicas.

@@ -1,6 +1,9 @@
 package core
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 const (
 	// A late frame raises the margin by 1/marginRiseDivisor, and any other lowers it by
@@ -32,4 +35,14 @@ func (c *Connection) getWriteSilenceLimit() time.Duration {
 		return c.getWriteDelay()
 	}
 	return latency + c.session.core.writeMargin.get()
+}
+
+// getSilenceDeadline returns when the node will have been silent for the limit while it owed an answer to a request
+// sent at sentAt. Silence is a sharper sign than age: a busy node that is merely slow keeps sending frames.
+func (c *Connection) getSilenceDeadline(sentAt time.Duration) time.Duration {
+	silentSince := c.lastReceivedAt.Load()
+	if silentSince <= sentAt {
+		silentSince = min(sentAt, cmp.Or(c.awaitingSince.Load(), sentAt))
+	}
+	return silentSince + c.getWriteSilenceLimit()
 }
