@@ -18,8 +18,8 @@ func newDemoCommand() *cobra.Command {
 		Use:   "demo",
 		Short: "Show votes moving off a slow node, on a temporary cluster under load",
 		Long: `Start a temporary cluster of seven processes, run the wallet workload, delay one
-node's messages by 800 ms, show its votes and leaderships moving, verify every
-balance and remove the cluster. It takes about 20 seconds.`,
+node's messages by 800 ms, then stall another at random moments, show their votes and
+leaderships moving, verify every balance and remove the cluster. It takes about 25 seconds.`,
 		Example: "  wqkv demo\n  wqkv demo --rate 20000",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {

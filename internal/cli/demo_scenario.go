@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -17,6 +18,7 @@ import (
 	"bunting.example/wqkv/api/wqkv/v1/wqkvv1connect"
 	"bunting.example/wqkv/internal/bench"
 	"bunting.example/wqkv/internal/devcluster"
+	"bunting.example/wqkv/internal/fault"
 )
 
 const (
@@ -24,19 +26,22 @@ const (
 	demoDelay        = 800 * time.Millisecond
 	demoFaultSecond  = 5
 	demoSteadySecond = 8
-	demoEndSecond    = 14
+	demoStallSecond  = 11
+	demoStallPercent = 30
+	demoEndSecond    = 19
+	// canDemoStall follows package fault, which stalls a process only on Linux.
+	canDemoStall = runtime.GOOS == "linux"
 )
 
-// demoRun slows the leader of demoKey's shard during a wallet run.
+// demoRun slows the leader of demoKey's shard during a wallet run, and later stalls another node.
 type demoRun struct {
 	command *cobra.Command
 	// output is stdout, or stderr under --json.
-	output     io.Writer
-	config     bench.Config
-	connection *clientFlags
-	slowNode   string
-	// nodeSummary is the latest status of slowNode.
-	nodeSummary atomic.Pointer[wqkvv1.NodeSummary]
+	output                 io.Writer
+	config                 bench.Config
+	connection             *clientFlags
+	slowNode, stallingNode string
+	latestStatus           atomic.Pointer[wqkvv1.ClusterStatus]
 	// updateCount and failureCount are the totals of the rows printed so far.
 	updateCount, failureCount int64
 }
@@ -59,6 +64,11 @@ func (d *demoRun) runScenario(cluster *devcluster.Cluster) error {
 		return err
 	}
 	d.slowNode = before.GetLeader()
+	for _, node := range cluster.Describe().Nodes {
+		if node.ID != d.slowNode {
+			d.stallingNode = node.ID
+		}
+	}
 	fmt.Fprintf(d.output, "Wallet workload: %d accounts, %.0f operations/s, 20%% of them balance updates.\n", d.config.KeyCount, d.config.Rate)
 	d.printVoteTable("before", before)
 
@@ -75,7 +85,8 @@ func (d *demoRun) runScenario(cluster *devcluster.Cluster) error {
 	report, err := bench.Merge(ctx, []*bench.Result{result}, bench.MergeOptions{Windows: []bench.Window{
 		{Name: "healthy", FromSecond: 0, ToSecond: demoFaultSecond},
 		{Name: "fault onset", FromSecond: demoFaultSecond, ToSecond: demoSteadySecond},
-		{Name: d.slowNode + " still slow", FromSecond: demoSteadySecond, ToSecond: demoEndSecond},
+		{Name: d.slowNode + " still slow", FromSecond: demoSteadySecond, ToSecond: demoStallSecond},
+		{Name: d.stallingNode + " stalling too", FromSecond: demoStallSecond, ToSecond: demoEndSecond},
 	}})
 	if err != nil {
 		return err
@@ -97,16 +108,19 @@ func (d *demoRun) generateLoad(ctx context.Context) (*bench.Result, error) {
 	defer stopPolling()
 	group, groupContext := errgroup.WithContext(ctx)
 	group.Go(func() error {
-		d.pollNodeSummary(pollContext)
+		d.pollStatus(pollContext)
 		return nil
 	})
-	fmt.Fprintf(d.output, "SECOND  BALANCES UPDATED  READ P99 MS  WRITE P99 MS  FAILED  %-10s  VOTES  LEADERS\n", "NODE "+d.slowNode)
+	fmt.Fprintln(d.output, "SECOND  BALANCES UPDATED  READ P99 MS  WRITE P99 MS  FAILED  NODE  HEALTH   VOTES  LEADERS")
+	faults := map[int]*wqkvv1.SetFaultRequest{demoFaultSecond: {Node: d.slowNode, NetworkDelay: durationpb.New(demoDelay)}}
+	if canDemoStall {
+		faults[demoStallSecond] = &wqkvv1.SetFaultRequest{Node: d.stallingNode, StallPercent: demoStallPercent}
+	}
 	d.config.OnSecond = func(second bench.SecondReport) {
 		d.printSecond(&second)
 		// With ReportDelay, second N is reported at the start of second N+2.
-		if second.Second+2 == demoFaultSecond {
+		if request := faults[second.Second+2]; request != nil {
 			group.Go(func() error {
-				request := &wqkvv1.SetFaultRequest{Node: d.slowNode, NetworkDelay: durationpb.New(demoDelay)}
 				_, err := callAdmin(groupContext, d.connection, wqkvv1connect.AdminClient.SetFault, request)
 				return err
 			})
@@ -120,12 +134,22 @@ func (d *demoRun) generateLoad(ctx context.Context) (*bench.Result, error) {
 func (d *demoRun) printSecond(second *bench.SecondReport) {
 	if second.Second == demoFaultSecond {
 		fmt.Fprintf(d.output, "------  all that %s sends is now delayed by %v\n", d.slowNode, demoDelay)
+	} else if second.Second == demoStallSecond && canDemoStall {
+		fmt.Fprintf(d.output, "------  %s now also stalls, for %v at a time and %d%% of the time\n", d.stallingNode, fault.DefaultDurationRange, demoStallPercent)
+	}
+	name, node := d.slowNode, &wqkvv1.NodeSummary{}
+	if second.Second >= demoStallSecond {
+		name = d.stallingNode
+	}
+	for _, candidate := range d.latestStatus.Load().GetNodes() {
+		if candidate.GetName() == name {
+			node = candidate
+		}
 	}
 	d.updateCount += second.Write.Succeeded
 	d.failureCount += second.Failed
-	node := d.nodeSummary.Load()
-	fmt.Fprintf(d.output, "%6d  %16d  %11s  %12s  %6d  %-10s  %5d  %7d\n", second.Second, d.updateCount,
-		formatP99(&second.Read), formatP99(&second.Write), second.Failed, node.GetHealth(), node.GetVotes(), node.GetLeaderCount())
+	fmt.Fprintf(d.output, "%6d  %16d  %11s  %12s  %6d  %-4s  %-7s  %5d  %7d\n", second.Second, d.updateCount,
+		formatP99(&second.Read), formatP99(&second.Write), second.Failed, name, node.GetHealth(), node.GetVotes(), node.GetLeaderCount())
 }
 
 // formatP99 returns "-" if no operation of the class has finished, since 0.00 would look like a latency.
@@ -147,16 +171,13 @@ func (d *demoRun) printLateFailures(result *bench.Result) {
 	}
 }
 
-// pollNodeSummary skips failed polls: the next one follows shortly.
-func (d *demoRun) pollNodeSummary(ctx context.Context) {
+// pollStatus skips failed polls: the next one follows shortly.
+func (d *demoRun) pollStatus(ctx context.Context) {
 	ticker := time.NewTicker(500 * time.Millisecond)
 	defer ticker.Stop()
 	for {
-		status, _ := d.connection.getClusterStatus(ctx)
-		for _, node := range status.GetNodes() {
-			if node.GetName() == d.slowNode {
-				d.nodeSummary.Store(node)
-			}
+		if status, err := d.connection.getClusterStatus(ctx); err == nil {
+			d.latestStatus.Store(status)
 		}
 		select {
 		case <-ctx.Done():

@@ -31,7 +31,7 @@ type diskState struct {
 type diskOperation struct{ perform func() error }
 
 func (p *process) drawDiskLatency() time.Duration {
-	return p.diskDelay + p.cluster.diskLatency/2 + p.cluster.drawDuration(p.cluster.diskLatency)
+	return p.diskDelay + p.lateFlushes.DrawDelay(p.cluster.random) + p.cluster.diskLatency/2 + p.cluster.drawDuration(p.cluster.diskLatency)
 }
 
 // startDiskOperation calls complete, if it is not nil, outside the engine's iteration.

@@ -28,6 +28,17 @@ var faults = []fault{
 	{"message kind withheld", (*cluster).withholdMessageKind},
 	{"client connections reset", (*cluster).resetRouterLinks},
 	{"pause", (*cluster).injectPause},
+	{"repeated stalls", (*cluster).injectStalls},
+	{"CPU starvation", (*cluster).starveCPU},
+	{"late messages", func(c *cluster) { setForTailFault(c, &c.drawVictim().lateMessages, c.drawLateness()) }},
+	{"late flushes", func(c *cluster) { setForTailFault(c, &c.drawVictim().lateFlushes, c.drawLateness()) }},
+	{"packet loss", func(c *cluster) {
+		setForTailFault(c, &c.drawVictim().packetLossPercent, pick[float64](c.random, 1, 5, 15))
+	}},
+	{"bandwidth limit", func(c *cluster) {
+		setForTailFault(c, &c.drawVictim().bitsPerSecond, pick[uint64](c.random, 100e3, 1e6))
+	}},
+	{"one-way delay", (*cluster).injectOneWayDelay},
 	{clockJumpName, (*cluster).injectClockJump},
 	{"crash of one node", func(c *cluster) { c.crashNodes(c.drawVictim().bit) }},
 	{"crash of several nodes", func(c *cluster) { c.crashNodes(c.drawVictims()) }},
@@ -89,7 +100,9 @@ func (c *cluster) drawFaultDuration() time.Duration {
 	return c.drawDuration(pick(c.random, 20*millisecond, 300*millisecond, 300*millisecond, 1500*millisecond))
 }
 
-func (c *cluster) scheduleRepair(repair func()) {
+func (c *cluster) scheduleRepair(repair func()) { c.scheduleRepairAfter(c.drawFaultDuration(), repair) }
+
+func (c *cluster) scheduleRepairAfter(delay time.Duration, repair func()) {
 	isDone := false
 	repairOnce := func() {
 		if !isDone {
@@ -98,7 +111,7 @@ func (c *cluster) scheduleRepair(repair func()) {
 		}
 	}
 	c.repairs = append(c.repairs, repairOnce)
-	c.schedule(c.drawFaultDuration(), repairOnce)
+	c.schedule(delay, repairOnce)
 }
 
 func setTemporarily[T int | time.Duration](c *cluster, setting *T, value T) {

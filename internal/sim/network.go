@@ -32,6 +32,8 @@ type link struct {
 	// hasLostFrame makes the next delivery a connection reset, which is how TCP reports a loss.
 	hasLostFrame  bool
 	lastArrivalAt time.Duration
+	// delay applies to this direction only.
+	delay time.Duration
 }
 
 // messageFilter drops or delays the frames to some nodes that hold a message of one kind.
@@ -59,7 +61,7 @@ func (c *cluster) isConnected(a, b *node) bool {
 }
 
 func (c *cluster) drawFrameDelay(from *node) time.Duration {
-	delay := from.sendDelay + c.networkLatency/2 + c.drawDuration(c.networkLatency/2+c.reorderWindow)
+	delay := from.sendDelay + c.drawTailDelay(from) + c.networkLatency/2 + c.drawDuration(c.networkLatency/2+c.reorderWindow)
 	if c.drawPercent(c.longDelayPercent) {
 		delay += c.drawDuration(1500 * millisecond)
 	}
@@ -68,7 +70,7 @@ func (c *cluster) drawFrameDelay(from *node) time.Duration {
 
 func (c *cluster) sendFrame(from, to *node, data []byte) {
 	c.hashEvent(data)
-	route, arrivalAt := &c.links[from.index][to.index], c.now+c.drawFrameDelay(from)
+	route, arrivalAt := &c.links[from.index][to.index], c.now+c.drawFrameDelay(from)+c.reserveLink(from, to, len(data))
 	if c.reorderWindow == 0 && c.longDelayPercent == 0 {
 		arrivalAt = max(arrivalAt, route.lastArrivalAt)
 		route.lastArrivalAt = arrivalAt

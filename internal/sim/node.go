@@ -28,6 +28,7 @@ type node struct {
 	pauseCount           int
 	clockOffsetMs        int64
 	sendDelay, diskDelay time.Duration
+	tailFaults
 	// image is an earlier state of the disk, for rollbacks.
 	image *memfs.FS
 	// isCorrupted permits the next start to be refused.

@@ -24,6 +24,13 @@ const (
 	Restart         FaultKind = "restart"
 	SlowNetwork     FaultKind = "slow-network"
 	SlowDisk        FaultKind = "slow-disk"
+	Stall           FaultKind = "stall"
+	StarveCPU       FaultKind = "starve-cpu"
+	LateMessages    FaultKind = "late-messages"
+	LateFlushes     FaultKind = "late-flushes"
+	LosePackets     FaultKind = "lose-packets"
+	LimitBandwidth  FaultKind = "limit-bandwidth"
+	SlowLinks       FaultKind = "slow-links"
 	Isolate         FaultKind = "isolate"
 	DropOutbound    FaultKind = "drop-outbound"
 	DropInbound     FaultKind = "drop-inbound"
@@ -44,6 +51,7 @@ const (
 
 var nodeFaultKinds = []FaultKind{
 	Kill, Pause, Restart, SlowNetwork, SlowDisk, Isolate, DropOutbound, DropInbound, DropLinks, Wipe, RestoreCopy, RestoreSnapshot, CorruptLog,
+	Stall, StarveCPU, LateMessages, LateFlushes, LosePackets, LimitBandwidth, SlowLinks,
 }
 
 // AllFaultKinds lists every fault.
@@ -72,7 +80,8 @@ func (l *Local) newFaultRound(random *rand.Rand, holdTime time.Duration) *faultR
 // injectFault acts on processes and disks at once. Network and disk delays wait for applySettings.
 func (r *faultRound) injectFault(ctx context.Context, kind FaultKind, victim devcluster.Node) error {
 	switch kind {
-	case SlowNetwork, SlowDisk: // The node is responsive, so progress is promised even if a quorum needs it.
+	case SlowNetwork, SlowDisk, Stall, StarveCPU, LateMessages, LateFlushes, LosePackets, LimitBandwidth, SlowLinks:
+		// The node is responsive, so progress is promised even if a quorum needs it.
 	case Restart:
 		r.restarted = append(r.restarted, victim)
 	default:
@@ -101,6 +110,25 @@ func (r *faultRound) injectFault(ctx context.Context, kind FaultKind, victim dev
 		r.settings[victim.ID].NetworkDelay = delay
 	case SlowDisk:
 		r.settings[victim.ID].DiskDelay = delay
+	case Stall:
+		r.settings[victim.ID].StallPercent = r.drawPercent(5, 60)
+	case StarveCPU:
+		r.settings[victim.ID].CpuPercent = r.drawPercent(10, 50)
+	case LateMessages:
+		r.settings[victim.ID].LateMessagePercent = r.drawPercent(5, 30)
+	case LateFlushes:
+		r.settings[victim.ID].LateFlushPercent = r.drawPercent(5, 30)
+	case LosePackets:
+		r.settings[victim.ID].LossPercent = r.drawPercent(1, 15)
+	case LimitBandwidth:
+		r.settings[victim.ID].BitsPerSecond = 1e6
+	case SlowLinks:
+		r.settings[victim.ID].LinkDelays = map[string]*durationpb.Duration{}
+		for _, other := range r.ListOtherNodes(victim) {
+			if r.random.IntN(2) == 0 {
+				r.settings[victim.ID].LinkDelays[other.ID] = delay
+			}
+		}
 	case Isolate, DropOutbound, DropInbound, DropLinks:
 		for _, other := range r.ListOtherNodes(victim) {
 			if kind == Isolate || kind == DropOutbound || kind == DropLinks && r.random.IntN(3) == 0 {
@@ -118,6 +146,10 @@ func (r *faultRound) injectFault(ctx context.Context, kind FaultKind, victim dev
 		return r.rollBackDisk(ctx, kind, victim)
 	}
 	return nil
+}
+
+func (r *faultRound) drawPercent(lowest, highest float64) float64 {
+	return lowest + (highest-lowest)*r.random.Float64()
 }
 
 func (r *faultRound) dropLink(from, to devcluster.Node) {
