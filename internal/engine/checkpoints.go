@@ -12,6 +12,8 @@ const (
 	checkpointRetryDelay = time.Second
 	// limitedLogDivisor shortens the log of a node at a resource limit.
 	limitedLogDivisor = 8
+	// scannedShardsPerTick spaces the scans for the oldest shard, unless the last one began a checkpoint.
+	scannedShardsPerTick = 256
 )
 
 // maintainLog frees what flushed base records have made obsolete, and writes checkpoints one
@@ -31,7 +33,9 @@ func (e *Engine) maintainLog() {
 		e.log.truncatedTo = e.log.truncateTo
 		e.host.TruncateLog(e.log.truncateTo)
 	}
-	e.startCheckpoint()
+	if isDue(&e.log.scanAt, e.now.Monotonic, tickInterval*time.Duration(len(e.shardList)/scannedShardsPerTick)) {
+		e.startCheckpoint()
+	}
 }
 
 func (e *Engine) startCheckpoint() {
@@ -71,7 +75,7 @@ func (e *Engine) startCheckpoint() {
 }
 
 func (e *Engine) beginCheckpoint(target *hostedShard) {
-	e.log.checkpointedBytes = e.log.writtenBytes
+	e.log.checkpointedBytes, e.log.scanAt = e.log.writtenBytes, 0
 	e.markDirty(target)
 	if snapshot := target.BeginCheckpoint(); snapshot != nil {
 		e.log.checkpointID, e.log.checkpointShard = e.env.Rand.Uint64()|1, target
@@ -85,7 +89,7 @@ func (e *Engine) CompleteCheckpoint(id uint64, sizeBytes int64, err error) {
 	if target == nil || id != e.log.checkpointID {
 		return
 	}
-	e.log.checkpointShard = nil
+	e.log.checkpointShard, e.log.scanAt = nil, 0
 	if err != nil {
 		e.log.checkpointRetryAt = e.now.Monotonic + checkpointRetryDelay
 		target.FinishCheckpoint(shard.Checkpoint{})

@@ -1,5 +1,11 @@
 package engine
 
+// The request horizon never falls, which makes at-most-once independent of clocks. A horizon or a request ID
+// from the future would cause refusals until that time comes, so the time is doubted three times over:
+//   - It is the median of the clocks of this node and its peers, and unused unless most of them agree.
+//   - A jump forward, even of all clocks, counts only once it has lasted.
+//   - The horizon rises no further than the outcomes that it drops.
+
 import (
 	"slices"
 	"time"
@@ -9,14 +15,46 @@ const (
 	// clockToleranceMs is the difference up to which two clocks agree.
 	clockToleranceMs   = 60_000
 	maxClockReadingAge = 2 * time.Second
+	// maxClockStepMs exceeds the changes that drift and network delays cause in the median.
+	maxClockStepMs = 5_000
+	// admissionSettleDelay is short, because a true correction refuses writes for that long.
+	admissionSettleDelay = 10 * time.Second
+	// maxInitialSettleDelay lets NTP correct the clocks after a boot before the first expiry.
+	maxInitialSettleDelay = time.Minute
 )
 
-// clusterClock is the median of the wall clocks of this node and its peers. The
-// request horizon never falls, so a minority of wrong clocks must not raise it.
+// clusterClock holds offsets that convert the monotonic time to Unix milliseconds.
 type clusterClock struct {
-	// offsetMs converts the monotonic time. It is valid if isAgreed.
+	// offsetMs is the present median. It is valid if isAgreed.
+	offsetMs          int64
+	isAgreed          bool
+	admission, expiry settledOffset
+}
+
+// settledOffset follows an offset through small steps at once, and through a jump after a delay.
+type settledOffset struct {
 	offsetMs int64
-	isAgreed bool
+	isSet    bool
+	// candidateMs has been the offset since candidateSince, which is 0 unless a jump is pending.
+	candidateMs    int64
+	candidateSince time.Duration
+}
+
+func isWithin(a, b, limit int64) bool { return max(a-b, b-a) <= limit }
+
+func (s *settledOffset) update(offsetMs int64, now, initialDelay, jumpDelay time.Duration) {
+	delay := initialDelay
+	if s.isSet && isWithin(offsetMs, s.offsetMs, maxClockStepMs) {
+		delay = 0
+	} else if s.isSet {
+		delay = jumpDelay
+	}
+	if s.candidateSince == 0 || !isWithin(offsetMs, s.candidateMs, clockToleranceMs) {
+		s.candidateMs, s.candidateSince = offsetMs, now
+	}
+	if now-s.candidateSince >= delay {
+		*s = settledOffset{offsetMs: offsetMs, isSet: true}
+	}
 }
 
 func (e *Engine) updateClock() {
@@ -30,21 +68,28 @@ func (e *Engine) updateClock() {
 	slices.Sort(offsets)
 	median, agreeingCount := offsets[(len(offsets)-1)/2], 0
 	for _, offset := range offsets {
-		if max(offset-median, median-offset) <= clockToleranceMs {
+		if isWithin(offset, median, clockToleranceMs) {
 			agreeingCount++
 		}
 	}
-	e.clock = clusterClock{offsetMs: median, isAgreed: agreeingCount >= 3 && 2*agreeingCount > len(e.peerList)+1}
 	e.scratch.clocks = offsets
+	e.clock.offsetMs, e.clock.isAgreed = median, e.clusterMap != nil && agreeingCount >= 3 && 2*agreeingCount > len(e.peerList)+1
+	if e.clock.isAgreed {
+		retention := e.clusterMap.RequestRetention
+		e.clock.admission.update(median, e.now.Monotonic, 0, admissionSettleDelay)
+		e.clock.expiry.update(median, e.now.Monotonic, min(retention, maxInitialSettleDelay), retention)
+	}
 }
 
-func (e *Engine) getClusterTimeMs() int64 { return e.now.Monotonic.Milliseconds() + e.clock.offsetMs }
+// getClusterTimeMs returns the time against which request IDs are admitted. It is valid if e.clock.isAgreed.
+func (e *Engine) getClusterTimeMs() int64 {
+	return e.now.Monotonic.Milliseconds() + min(e.clock.offsetMs, e.clock.admission.offsetMs)
+}
 
-func (e *Engine) expireOutcomes() {
-	if e.clock.isAgreed && e.clusterMap != nil {
-		horizonMs := e.getClusterTimeMs() - e.clusterMap.RequestRetention.Milliseconds()
-		for _, hosted := range e.shardList {
-			hosted.ExpireOutcomes(horizonMs)
-		}
+// expireOutcomes drops a led shard's outcomes that are older than the retention by both the present and the settled time.
+func (e *Engine) expireOutcomes(target *hostedShard) {
+	if e.clock.isAgreed && e.clock.expiry.isSet && target.IsLeader() {
+		nowMs := e.now.Monotonic.Milliseconds() + min(e.clock.offsetMs, e.clock.expiry.offsetMs)
+		target.ExpireOutcomes(nowMs - e.clusterMap.RequestRetention.Milliseconds())
 	}
 }

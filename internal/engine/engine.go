@@ -38,6 +38,7 @@ type Engine struct {
 	planner    *planner.Planner
 
 	shardSet
+	tickSet
 	peerSet
 	log           logState
 	witnesses     witnessState
@@ -62,10 +63,11 @@ func New(config Config, host Host, restored *Restored, now Time) *Engine {
 	e.env.Host = (*replicaHost)(e)
 	e.env.Env = replica.Env{
 		Node: (*replicaHost)(e), Self: e.self, Now: now.Monotonic, Rand: random,
-		RecoveryTimeout:  e.options.RecoveryTimeout,
-		RetainedLogBytes: e.options.RetainedLogBytes,
-		Hedging:          e.options.Hedging,
-		LastRPCID:        random.Uint64() >> 1,
+		RecoveryTimeout:        e.options.RecoveryTimeout,
+		RetainedLogBytes:       e.options.RetainedLogBytes,
+		RetainedLogBudgetBytes: e.options.RetainedLogBudgetBytes,
+		Hedging:                e.options.Hedging,
+		LastRPCID:              random.Uint64() >> 1,
 	}
 	healthConfig := health.DefaultConfig()
 	healthConfig.BootID = config.BootID
@@ -100,6 +102,8 @@ func (e *Engine) SetMap(clusterMap *placement.Map) {
 	for _, hosted := range e.shardList {
 		e.setIntendedMembers(hosted)
 	}
+	e.env.MembershipEpoch++
+	e.activateAllShards()
 	e.updatePeerSet()
 	for id, affinity := range clusterMap.ComputeAffinities(e.self) {
 		e.monitor.SetAffinity(id, affinity)
@@ -165,15 +169,8 @@ func (e *Engine) tick() {
 	e.updateClock()
 	if isDue(&e.maintainAt, now, maintenanceInterval) {
 		e.updatePeerSet()
-		e.expireOutcomes()
 	}
-	for _, hosted := range e.shardList {
-		if job := hosted.BeginApplyJob(); job != nil {
-			e.host.StartApplyJob(job)
-		}
-		hosted.Tick()
-		e.markDirty(hosted)
-	}
+	e.tickShards()
 	if isDue(&e.planAt, now, planInterval) {
 		e.planShards()
 	}

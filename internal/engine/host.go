@@ -73,6 +73,8 @@ type Options struct {
 	MinLogBytes int64
 	// RetainedLogBytes bounds the applied entries that a replica keeps in memory for lagging peers.
 	RetainedLogBytes int
+	// RetainedLogBudgetBytes bounds those that all replicas together keep for peers that are not healthy.
+	RetainedLogBudgetBytes int
 	// MaxPendingRequests and MaxPendingBytes bound the admitted, unanswered requests.
 	MaxPendingRequests int
 	MaxPendingBytes    int
@@ -81,12 +83,13 @@ type Options struct {
 // DefaultOptions returns the production settings.
 func DefaultOptions() Options {
 	return Options{
-		RecoveryTimeout:    5 * time.Second,
-		Mechanisms:         planner.Mechanisms{MoveVotes: true, MoveLeaders: true, MoveReplicas: true},
-		Hedging:            true,
-		MinLogBytes:        128 << 20,
-		RetainedLogBytes:   2 << 20,
-		MaxPendingRequests: 32 << 10,
-		MaxPendingBytes:    128 << 20,
+		RecoveryTimeout:        5 * time.Second,
+		Mechanisms:             planner.Mechanisms{MoveVotes: true, MoveLeaders: true, MoveReplicas: true},
+		Hedging:                true,
+		MinLogBytes:            128 << 20,
+		RetainedLogBytes:       2 << 20,
+		RetainedLogBudgetBytes: 256 << 20,
+		MaxPendingRequests:     32 << 10,
+		MaxPendingBytes:        128 << 20,
 	}
 }

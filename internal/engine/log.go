@@ -30,8 +30,8 @@ type logState struct {
 	checkpointID    uint64
 	checkpointShard *hostedShard
 	// checkpointedBytes is writtenBytes at the start of the last checkpoint.
-	checkpointedBytes int64
-	checkpointRetryAt time.Duration
+	checkpointedBytes         int64
+	checkpointRetryAt, scanAt time.Duration
 }
 
 type sizeMark struct {

@@ -51,6 +51,8 @@ type peerSet struct {
 	ownHealth         shardpolicy.Health
 	heartbeatInterval time.Duration
 	refreshAt         time.Duration
+	// markedEpoch is the Env.MembershipEpoch that isNeeded reflects.
+	markedEpoch uint64
 }
 
 func (e *Engine) findPeer(id quorum.NodeID) *peer {
@@ -70,7 +72,7 @@ func (e *Engine) findOrAddPeer(id quorum.NodeID) *peer {
 	return found
 }
 
-func (e *Engine) updatePeerSet() {
+func (e *Engine) markNeededPeers() {
 	for _, known := range e.peerList {
 		known.isNeeded = false
 	}
@@ -89,6 +91,13 @@ func (e *Engine) updatePeerSet() {
 			markNeeded(hosted.ListMembers())
 		}
 	}
+}
+
+func (e *Engine) updatePeerSet() {
+	if e.markedEpoch != e.env.MembershipEpoch {
+		e.markedEpoch = e.env.MembershipEpoch
+		e.markNeededPeers()
+	}
 	for index, known := range slices.Backward(e.peerList) {
 		if !known.isNeeded && e.now.Monotonic-known.usedAt > peerIdleTimeout {
 			e.peerIDs, e.peerList = slices.Delete(e.peerIDs, index, index+1), slices.Delete(e.peerList, index, index+1)
@@ -103,6 +112,7 @@ func (e *Engine) updatePeerSet() {
 func (e *Engine) notifyPeerRestart(id quorum.NodeID) {
 	for _, hosted := range e.shardList {
 		hosted.NotePeerRestart(id)
+		e.activateShard(hosted)
 	}
 }
 
@@ -110,6 +120,7 @@ func (e *Engine) notifyPeerRestart(id quorum.NodeID) {
 func (e *Engine) NoteConnectionReset(id quorum.NodeID) {
 	for _, hosted := range e.shardList {
 		hosted.NoteConnectionReset(id)
+		e.activateShard(hosted)
 	}
 }
 
@@ -126,6 +137,9 @@ func (e *Engine) evaluateHealth() {
 	}
 	changed := isDue(&e.refreshAt, now, latencyRefreshInterval)
 	update := func(current *shardpolicy.Health, next shardpolicy.Health) {
+		if hasNewVerdict(*current, next) {
+			e.activateAllShards()
+		}
 		if current.Suspect != next.Suspect {
 			e.tickAt = 0 // start elections without waiting for the tick
 		}

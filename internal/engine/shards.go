@@ -17,6 +17,7 @@ type hostedShard struct {
 	*shard.Shard
 	isDirty, isFastTicked, isFlushWaiter bool
 	planningState
+	tickState
 }
 
 type shardSet struct {
@@ -60,6 +61,7 @@ func (e *Engine) addShard(added *shard.Shard) *hostedShard {
 	index, _ := slices.BinarySearchFunc(e.shardList, id, func(s *hostedShard, id quorum.ShardID) int { return cmp.Compare(s.GetShard(), id) })
 	e.shardList = slices.Insert(e.shardList, index, wrapper)
 	e.setIntendedMembers(wrapper)
+	e.activateShard(wrapper)
 	return wrapper
 }
 
@@ -86,7 +88,7 @@ func (e *Engine) IsCreationFlushed() (bool, error) {
 	return e.env.FlushedBatch >= e.creationBatch, nil
 }
 
-func (e *Engine) markDirty(target *hostedShard) {
+func (e *Engine) queueFlush(target *hostedShard) {
 	if !target.isDirty {
 		target.isDirty = true
 		e.dirtyShards = append(e.dirtyShards, target)

@@ -36,8 +36,8 @@ type Counters struct {
 	FramesSent, FramesReceived uint64
 	Flushes, FlushedBytes      uint64
 	// Stalls counts the probes, or runs of them, that a peer left unanswered for the stall timeout.
-	Probes, Stalls uint64
-	Checkpoints    uint64
+	Probes, Stalls          uint64
+	Checkpoints, ShardTicks uint64
 }
 
 // Status is a copy of the engine's state, for operators.

@@ -21,6 +21,8 @@ const (
 
 	// New data is refused above this share of MemoryLimitBytes; the rest is for garbage and buffers.
 	maxLiveHeapPercent = 75
+	// retainedLogDivisor gives the log that is kept for dead members its part of the memory limit. With slack, it takes up to three times that.
+	retainedLogDivisor = 32
 	// hysteresisPercent keeps a node at a limit from switching at every check.
 	hysteresisPercent      = 5
 	maxDiskHysteresisBytes = 64 << 20
@@ -46,6 +48,7 @@ func (c *Config) applyResourceDefaults() error {
 		}
 		c.MemoryLimitBytes = int64(limitBytes)
 	}
+	c.Engine.RetainedLogBudgetBytes = min(c.Engine.RetainedLogBudgetBytes, int(c.MemoryLimitBytes/retainedLogDivisor))
 	return nil
 }
 

@@ -8,26 +8,56 @@ const (
 	snapshotRetentionFactor = 16
 )
 
-// compactLog drops applied entries from memory once every member has them, or once
-// they exceed RetainedLogBytes; a member that lags further gets a snapshot.
+// compactLog drops applied entries from memory once every member has them, or once they exceed RetainedLogBytes or this
+// replica's share of the node's budget; a member that lags further gets a snapshot. The budget spares what healthy members need.
 func (r *Replica) compactLog() {
 	retainedBytes := r.env.RetainedLogBytes
 	threshold := min(minCompactionBytes, retainedBytes)
-	if len(r.log.data) <= threshold {
-		return
+	if len(r.log.data) > threshold {
+		if r.isSendingSnapshot() {
+			retainedBytes *= snapshotRetentionFactor
+		}
+		index := max(r.replicatedIndex, r.findIndexRetaining(retainedBytes))
+		if shareBytes := r.env.RetainedLogBudgetBytes / max(r.env.retainingCount, 1); len(r.log.data) > shareBytes {
+			index = max(index, min(r.findIndexRetaining(shareBytes), r.findIndexOfHealthyMembers()))
+		}
+		index = min(index, r.getCompactionLimit())
+		// Compaction moves the remaining entries, so it waits until it frees a comparable amount.
+		if index > r.log.base.Index && r.log.getEnd(index) >= max(threshold, r.log.countBytesAfter(index)/2) {
+			r.compactThrough(index)
+		}
 	}
-	if r.isSendingSnapshot() {
-		retainedBytes *= snapshotRetentionFactor
+	r.setRetaining(len(r.log.data) > threshold)
+}
+
+// findIndexRetaining returns the first index after which the entries take at most sizeBytes.
+func (r *Replica) findIndexRetaining(sizeBytes int) uint64 {
+	if len(r.log.data) <= sizeBytes {
+		return 0
 	}
-	index := r.replicatedIndex
-	if len(r.log.data) > retainedBytes {
-		index = max(index, r.log.findIndexAtOffset(len(r.log.data)-retainedBytes))
+	return r.log.findIndexAtOffset(len(r.log.data) - sizeBytes)
+}
+
+// findIndexOfHealthyMembers returns an index that a leader need not send to any member that is healthy or catches up from a snapshot.
+func (r *Replica) findIndexOfHealthyMembers() uint64 {
+	lowest := r.log.last.Index
+	for index := 0; r.IsLeader() && index < len(r.peers); index++ {
+		member, health := &r.peers[index], r.env.Node.GetHealth(r.peers[index].node)
+		isHealthy := !health.Suspect && !health.Limited && member.nextIndex > r.log.base.Index
+		if index != r.selfIndex && !health.Down && (isHealthy || member.snapshotIndex != 0) {
+			lowest = min(lowest, max(member.matchIndex, member.firstIndex, member.snapshotIndex))
+		}
 	}
-	index = min(index, r.getCompactionLimit())
-	// Compaction moves the remaining entries, so it waits until it frees a comparable amount.
-	if index > r.log.base.Index && r.log.getEnd(index) >= max(threshold, r.log.countBytesAfter(index)/2) {
-		r.compactThrough(index)
+	return lowest
+}
+
+func (r *Replica) setRetaining(isRetaining bool) {
+	if isRetaining && !r.log.isRetaining {
+		r.env.retainingCount++
+	} else if !isRetaining && r.log.isRetaining {
+		r.env.retainingCount--
 	}
+	r.log.isRetaining = isRetaining
 }
 
 // GetCompactedIndex returns the last index whose entry is no longer in memory.

@@ -88,6 +88,7 @@ func (r *Replica) activateConfig() {
 	r.peers = peers
 	r.selfIndex = slices.Index(r.voters.Nodes, r.env.Self)
 	r.configSeenAt = r.env.Now
+	r.env.MembershipEpoch++
 	r.selection.valid = false
 	r.takeover.poll = takeoverPoll{} // its replies are indexed by the previous members
 	if r.role == preCandidate || r.role == candidate {

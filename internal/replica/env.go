@@ -49,6 +49,8 @@ type Env struct {
 	// RecoveryTimeout is the time after which an unresponsive member is silent. Zero means never.
 	RecoveryTimeout  time.Duration
 	RetainedLogBytes int
+	// RetainedLogBudgetBytes is shared equally by the retainingCount replicas that keep entries for a lagging member.
+	RetainedLogBudgetBytes, retainingCount int
 	// Hedging asks the fastest quorum first. Without it, every round goes to every member.
 	Hedging bool
 
@@ -56,6 +58,8 @@ type Env struct {
 	FastTakeover bool
 	// HealthEpoch changes whenever GetHealth may return something new.
 	HealthEpoch uint64
+	// MembershipEpoch changes whenever some replica's members may have changed.
+	MembershipEpoch uint64
 	// HasHeardWitnesses is true once every witness has answered or is silent.
 	HasHeardWitnesses bool
 	// IsDiskVerified is true if the disk is known to lack nothing that an earlier reply depended on.

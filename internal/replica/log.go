@@ -61,8 +61,10 @@ func checkEntries(encoded []byte) bool {
 // sending or saving a range is one copy and the garbage collector has nothing to scan.
 type entryLog struct {
 	base, last Position
-	data       []byte
-	slots      []entrySlot
+	// isRetaining is true while the log counts in Env.retainingCount.
+	isRetaining bool
+	data        []byte
+	slots       []entrySlot
 }
 
 type entrySlot struct {

@@ -173,7 +173,7 @@ func (c *cluster) start(ids ...quorum.NodeID) {
 		batchCount := uint64(len(n.disk.batches))
 		n.env = &shard.Env{Host: n, Env: replica.Env{
 			Node: n, Self: id, Now: c.now, Rand: random, LastRPCID: random.Uint64() >> 1,
-			RecoveryTimeout: recoveryTimeout, RetainedLogBytes: 1 << 20, Hedging: true, HasHeardWitnesses: true, IsDiskVerified: true,
+			RecoveryTimeout: recoveryTimeout, RetainedLogBytes: 1 << 20, RetainedLogBudgetBytes: 1 << 30, Hedging: true, HasHeardWitnesses: true, IsDiskVerified: true,
 			FlushedBatch: batchCount, OpenBatch: batchCount + 1,
 		}}
 		n.crashed, n.paused, n.diskStalled, n.inbox = false, false, false, nil

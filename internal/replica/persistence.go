@@ -114,6 +114,7 @@ func (r *Replica) saveBase(base Base, checkpointID uint64) {
 
 // loadBase discards the log.
 func (r *Replica) loadBase(base Base) {
+	r.setRetaining(false)
 	r.log = entryLog{base: base.Position, last: base.Position}
 	r.commitIndex, r.appliedIndex = base.Position.Index, base.Position.Index
 	r.pendingBase = nil

@@ -106,9 +106,9 @@ func (s *Shard) abandonProposals() {
 	s.proposals = s.proposals[:0]
 }
 
-// ExpireOutcomes proposes to forget the request outcomes before horizonMs, if there are any.
-func (s *Shard) ExpireOutcomes(horizonMs int64) {
-	if s.CanPropose() && s.machine.getStore().HasOutcomesBefore(horizonMs) {
+// ExpireOutcomes proposes to forget the request outcomes before limitMs, if there are any.
+func (s *Shard) ExpireOutcomes(limitMs int64) {
+	if horizonMs, found := s.machine.getStore().FindExpiryHorizon(limitMs); found && s.CanPropose() {
 		expire := command.Command{Kind: command.Expire, HorizonMs: horizonMs}
 		s.Propose(expire.AppendTo(nil))
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"sync/atomic"
 	"syscall"
@@ -111,5 +112,23 @@ func runSharedDisk(b *testing.B, checkpointBytes int) {
 	b.ReportMetric(checkpointMegabytes/benchmarkDuration.Seconds(), "checkpoint-MB/s")
 	for unit, quantile := range map[string]float64{"p50-µs": 0.5, "p99-µs": 0.99, "p999-µs": 0.999} {
 		b.ReportMetric(float64(sorted[int(quantile*float64(len(sorted)))].Microseconds()), unit)
+	}
+}
+
+// BenchmarkAppendOverhead flushes to memory, so that the disk does not hide the cost of the marker and of the path lookup.
+func BenchmarkAppendOverhead(b *testing.B) {
+	directory, err := os.MkdirTemp("/dev/shm", "wqkv-test-")
+	if err != nil {
+		b.Skip(err)
+	}
+	defer os.RemoveAll(directory)
+	m := newModel(b)
+	requireNoError(b, m.reopen(storage.Options{Directory: directory + "/data"}))
+	defer m.store.Close()
+	for sequence := uint64(1); b.Loop(); sequence++ {
+		requireNoError(b, m.store.Append(sequence, nil))
+		if sequence%4096 == 0 {
+			requireNoError(b, m.store.Truncate(sequence))
+		}
 	}
 }

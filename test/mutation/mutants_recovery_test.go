@@ -47,5 +47,30 @@ func init() {
 			original: "l.requireSameFile(l.openName, l.openInfo)", replacement: "error(nil)",
 			testPackage: "storage", testName: "TestNothingIsWrittenAfterDirectoryIsDeletedOrReplaced",
 		},
+		{
+			name: "clock_jump_is_believed_at_once", file: "engine/clock.go",
+			original: "delay = jumpDelay", replacement: "delay = 0",
+			testPackage: "engine", testName: "TestBriefJumpOfAllClocksLeavesNoTrace",
+		},
+		{
+			name: "horizon_follows_the_clock", file: "kv/expiry_horizon.go",
+			original: "(s.outcomes.buckets[count-1].number + 1) * bucketWidthMs", replacement: "limitMs",
+			testPackage: "engine", testName: "TestLongJumpOfAllNodeClocksRefusesNoWriteAfterItEnds",
+		},
+		{
+			name: "rejected_append_ends_silence", file: "replica/silence.go",
+			original: "reply.Kind != AppendReply || reply.Accepted", replacement: "true",
+			testPackage: "engine", testName: "TestVoterThatCannotStoreSnapshotDoesNotBlockRestart",
+		},
+		{
+			name: "verdict_activates_no_idle_shard", file: "engine/ticks.go",
+			original: "return current != next", replacement: "return false",
+			testPackage: "engine", testName: "TestIdleShardsAreNotTickedAndStillReact",
+		},
+		{
+			name: "log_budget_is_ignored", file: "replica/compaction.go",
+			original: "len(r.log.data) > shareBytes", replacement: "false",
+			testPackage: "engine", testName: "TestLogForDeadMemberStaysWithinNodeBudget",
+		},
 	}...)
 }

@@ -1,0 +1,11 @@
+package kv
+
+// FindExpiryHorizon returns the lowest horizon that frees as much memory as limitMs would, or false if
+// that is none. The horizon never falls, so it should follow the request IDs and not a clock that may be wrong.
+func (s *Store) FindExpiryHorizon(limitMs int64) (horizonMs int64, found bool) {
+	count := s.outcomes.countExpiredBuckets(limitMs)
+	if count == 0 {
+		return 0, false
+	}
+	return (s.outcomes.buckets[count-1].number + 1) * bucketWidthMs, true
+}
