@@ -1,7 +1,6 @@
 package test
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"net/http"
@@ -74,8 +73,8 @@ func TestForeignNodeAtMemberAddressIsNeverUsed(t *testing.T) {
 		}
 	}
 	// gRPC and JSON callers that name the cluster.
-	for index, option := range []connect.ClientOption{connect.WithProtoJSON()} {
-		httpClient := workload.NewHTTPClient(nil, index == 1)
+	for index, option := range []connect.ClientOption{connect.WithGRPC(), connect.WithProtoJSON()} {
+		httpClient := workload.NewHTTPClient(nil, index == 0)
 		defer httpClient.CloseIdleConnections()
 		for _, endpoint := range []string{own.Endpoints[0], foreignNode.APIURL} {
 			service, request := wqkvv1connect.NewKVClient(httpClient, endpoint, option), connect.NewRequest(&wqkvv1.GetRequest{Key: data.getKey(0)})
@@ -135,26 +134,5 @@ func TestLogWithoutMapJoinsNoOtherCluster(t *testing.T) {
 	requireNoError(t, os.Remove(filepath.Join(foreign.Nodes[2].DataDirectory, "cluster-map")))
 	own.startProcess(intruder)
 	own.waitForLogLine(intruder, "has the log of cluster")
-	if status := own.getReadiness(intruder); status == http.StatusOK {
-		t.Error("a node with another cluster's log is ready")
-	}
-}
-
-func (c *testCluster) waitForLogLine(node devcluster.Node, expected string) {
-	c.t.Helper()
-	c.waitUntil(func(context.Context) error {
-		content, err := os.ReadFile(node.LogFile)
-		if err == nil && !strings.Contains(string(content), expected) {
-			err = fmt.Errorf("%s does not contain %q", node.LogFile, expected)
-		}
-		return err
-	})
-}
-
-// getReadiness returns the HTTP status of the node's /readyz.
-func (c *testCluster) getReadiness(node devcluster.Node) int {
-	response, err := c.HTTPClient.Get(node.APIURL + "/readyz")
-	requireNoError(c.t, err)
-	defer response.Body.Close()
-	return response.StatusCode
+	own.waitForReadiness(intruder, http.StatusServiceUnavailable, "not initialized")
 }

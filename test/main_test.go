@@ -96,11 +96,13 @@ func (c *testCluster) startNodes(config devcluster.Config) {
 }
 
 // startProcess runs a node outside the local cluster's control until the test ends.
-func (c *testCluster) startProcess(node devcluster.Node) {
+func (c *testCluster) startProcess(node devcluster.Node) { c.startExecutable(binaryPath, node) }
+
+func (c *testCluster) startExecutable(path string, node devcluster.Node) {
 	logFile, err := os.Create(node.LogFile)
 	requireNoError(c.t, err)
 	defer logFile.Close()
-	process := exec.CommandContext(c.t.Context(), binaryPath, node.Command[1:]...)
+	process := exec.CommandContext(c.t.Context(), path, node.Command[1:]...)
 	process.Stdout, process.Stderr = logFile, logFile
 	requireNoError(c.t, process.Start())
 	c.t.Cleanup(func() { _ = process.Wait() }) // the test's context has killed it
@@ -126,9 +128,13 @@ func (c *testCluster) startSpareNode() devcluster.Node {
 
 // runBinary returns the combined output and the exit code of wqkv.
 func (c *testCluster) runBinary(arguments ...string) (string, int) {
+	return c.runExecutable(binaryPath, arguments...)
+}
+
+func (c *testCluster) runExecutable(path string, arguments ...string) (string, int) {
 	ctx, cancel := context.WithTimeout(c.t.Context(), 2*harness.ProgressTimeout)
 	defer cancel()
-	process := exec.CommandContext(ctx, binaryPath, arguments...)
+	process := exec.CommandContext(ctx, path, arguments...)
 	output, err := process.CombinedOutput()
 	if _, isExit := errors.AsType[*exec.ExitError](err); !isExit {
 		requireNoError(c.t, err)

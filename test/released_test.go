@@ -18,6 +18,9 @@ import (
 // releasedCommit is the last commit of protocol version 1. Tests that use it need the git history.
 const releasedCommit = "2b31e5e"
 
+// releasedKeyCount is the number of workers in testdata/released_client.
+const releasedKeyCount = 32
+
 // releasedBuild contains the executables of releasedCommit.
 type releasedBuild struct{ binaryPath, clientPath string }
 
@@ -83,7 +86,7 @@ func (c *testCluster) startReleasedLoad(keyPrefix string, endpoints []string) *r
 // waitForProgress waits for several more rounds, and fails the test if the client has failed.
 func (l *releasedLoad) waitForProgress() {
 	l.cluster.t.Helper()
-	expected := l.balance.Load() + 20
+	expected := l.balance.Load() + 50
 	l.cluster.waitUntil(func(context.Context) error {
 		select {
 		case <-l.exited:

@@ -41,12 +41,15 @@ else from the TOML file named by --config (data-dir = "..."). An unknown key in 
 // addServerFlags adds the flags of `server`, and returns the function that resolves them after parsing.
 func addServerFlags(command *cobra.Command) func() (config server.Config, maxProcs int, err error) {
 	config := server.DefaultConfig()
+	config.BinaryVersion = readBuildInfo().Version
 	flags := command.Flags()
 	configPath := flags.String("config", "", "TOML `file` of settings, with the flag names as keys")
 	flags.StringVar(&config.Name, "name", "", "the node's name, never reused in a cluster (required)")
 	flags.StringVar(&config.DataDirectory, "data-dir", "", "`directory` of the node's log and checkpoints (required)")
 	flags.StringVar(&config.ClusterName, "cluster-name", config.ClusterName, "the cluster's name; another cluster's data directory is refused")
 	flags.StringVar(&config.ListenAddress, "listen", config.ListenAddress, "`host:port` for clients, peers, metrics and the status page")
+	flags.StringVar(&config.AdvertiseAddress, "advertise-address", "", "`host:port` at which others now reach the node (default: the address given to init, or a new one if the node has moved)")
+	flags.Uint8Var((*uint8)(&config.MaxProtocolVersion), "max-protocol-version", uint8(config.MaxProtocolVersion), "keep the cluster at or below this protocol `version`, so that an upgrade can be rolled back")
 	flags.StringVar(&config.Zone, "zone", "", "failure zone; a shard's replicas are spread evenly over zones")
 	flags.StringVar(&config.Machine, "machine", "", "name shared by the nodes of one machine, which then hold different shards")
 	flags.IntVar(&config.Capacity, "capacity", config.Capacity, "relative share of replicas and leaders; by default 2 * CPUs - 1, at most 7")

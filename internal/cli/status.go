@@ -12,6 +12,7 @@ import (
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
 	"bunting.example/wqkv/api/wqkv/v1/wqkvv1connect"
 	"bunting.example/wqkv/internal/clusterstatus"
+	"bunting.example/wqkv/internal/protocol"
 )
 
 func newStatusCommand() *cobra.Command {
@@ -73,8 +74,9 @@ func printClusterStatus(output io.Writer, status *wqkvv1.ClusterStatus) {
 	if clusterstatus.IsKeyCountPartial(status) {
 		keyCount = "key count unknown"
 	}
-	fmt.Fprintf(output, "Cluster %s: %d nodes, %d data shards, %d replicas each, %s, map version %d\n\n", escapeText(status.GetClusterName()),
+	fmt.Fprintf(output, "Cluster %s: %d nodes, %d data shards, %d replicas each, %s, map version %d\n", escapeText(status.GetClusterName()),
 		len(status.GetNodes()), status.GetSettings().GetShardCount(), status.GetSettings().GetReplicaCount(), keyCount, status.GetMapVersion())
+	fmt.Fprintf(output, "ID %016x, protocol version %d\n\n", status.GetClusterId(), max(status.GetProtocolVersion(), uint32(protocol.Version1)))
 	printNodeTable(output, status)
 	fmt.Fprintf(output, "\nShards not serving:\t%s\nShards below margin:\t%s\nShards moving:\t%s\n", clusterstatus.FormatShardList(status.GetShardsNotServing()),
 		clusterstatus.FormatShardList(status.GetShardsBelowMargin()), clusterstatus.FormatShardList(status.GetShardsMoving()))
@@ -94,12 +96,13 @@ func printNodeTable(output io.Writer, status *wqkvv1.ClusterStatus) {
 	if len(status.GetShardsWithoutReport()) > 0 {
 		lowerBoundPrefix = ">="
 	}
-	fmt.Fprintln(output, "NODE\tADDRESS\tZONE\tCELL\tHEALTH\tRTT\tFLUSH\tLEADERS\tREPLICAS\tVOTES\tNOTES")
+	fmt.Fprintln(output, "NODE\tADDRESS\tZONE\tCELL\tHEALTH\tRTT\tFLUSH\tLEADERS\tREPLICAS\tVOTES\tVERSION\tNOTES")
 	for _, node := range status.GetNodes() {
-		fmt.Fprintf(output, "%s\t%s\t%s\t%d\t%s\t%s\t%s\t%s\t%s\t%s\t%s\n",
+		fmt.Fprintf(output, "%s\t%s\t%s\t%d\t%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\n",
 			escapeText(node.GetName()), escapeText(node.GetAddress()), escapeText(cmp.Or(node.GetZone(), "-")), node.GetCell(), node.GetHealth(),
 			formatLatency(node.GetRoundTripMs()), formatLatency(node.GetFlushMs()), clusterstatus.FormatLeaderCount(status, node),
-			fmt.Sprint(lowerBoundPrefix, node.GetReplicaCount()), fmt.Sprint(lowerBoundPrefix, node.GetVotes()), escapeText(clusterstatus.DescribeNode(node)))
+			fmt.Sprint(lowerBoundPrefix, node.GetReplicaCount()), fmt.Sprint(lowerBoundPrefix, node.GetVotes()),
+			escapeText(clusterstatus.FormatVersion(node)), escapeText(clusterstatus.DescribeNode(node)))
 	}
 }
 

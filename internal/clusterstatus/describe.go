@@ -100,5 +100,8 @@ func ListCaveats(status *wqkvv1.ClusterStatus) (caveats []string) {
 	if IsKeyCountPartial(status) {
 		caveats = append(caveats, fmt.Sprintf("The number of keys is unknown. The shards that serve have %s.", humanize.Comma(int64(status.KeyCount))))
 	}
+	if upgrade := describeUpgrade(status); upgrade != "" {
+		caveats = append(caveats, upgrade)
+	}
 	return caveats
 }

@@ -8,6 +8,7 @@ import (
 
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
 	"bunting.example/wqkv/internal/placement"
+	"bunting.example/wqkv/internal/protocol"
 )
 
 // The values of NodeSummary.Health. All but Unknown are the names of a health.State.
@@ -82,6 +83,9 @@ func summarizeNode(report Report, verdicts []*wqkvv1.PeerHealth) *wqkvv1.NodeSum
 		RecoveringCount: status.GetRecoveringCount(), LostStateCount: status.GetLostStateCount(),
 		HaltedCount: status.GetHaltedCount(), HaltReason: status.GetHaltReason(), AwaitedVoters: status.GetAwaitedVoters(),
 		DiskError: status.GetDiskError(), ResourceLimit: status.GetResourceLimit(), MapVersion: status.GetInfo().GetMapVersion(),
+	}
+	if info := status.GetInfo(); info != nil {
+		summary.BinaryVersion, summary.MaxProtocolVersion = info.BinaryVersion, max(info.MaxProtocolVersion, uint32(protocol.Version1))
 	}
 	if len(verdicts) > 0 {
 		// The median keeps one observer with a bad link from deciding.

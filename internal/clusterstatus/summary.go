@@ -15,6 +15,7 @@ import (
 func (v *View) Summarize(includeShards bool) *wqkvv1.ClusterStatus {
 	summary := &wqkvv1.ClusterStatus{
 		ClusterName: v.clusterMap.ClusterName, ClusterId: v.clusterMap.ClusterID, MapVersion: v.clusterMap.Version, Nodes: v.summarizeNodes(),
+		ProtocolVersion: uint32(v.clusterMap.ProtocolVersion),
 	}
 	nodes := indexNodes(summary.Nodes)
 	for index := range v.shards {

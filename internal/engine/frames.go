@@ -132,7 +132,7 @@ func (e *Engine) getMapVersion() uint64 {
 
 func (e *Engine) getOwnFlags() frameFlags {
 	var flags frameFlags
-	if e.shuttingDown {
+	if e.shuttingDown || e.isUnreachable {
 		flags |= shuttingDownFlag
 	}
 	if e.resourceLimit != "" {

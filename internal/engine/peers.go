@@ -43,6 +43,8 @@ type peer struct {
 }
 
 type peerSet struct {
+	// isUnreachable is true while the peers cannot dial this node.
+	isUnreachable bool
 	// peerIDs is parallel to peerList. A scan of it beats a map lookup at the size of a cell.
 	peerIDs  []quorum.NodeID
 	peerList []*peer
@@ -115,6 +117,9 @@ func (e *Engine) notifyPeerRestart(id quorum.NodeID) {
 		e.activateShard(hosted)
 	}
 }
+
+// SetUnreachable reports whether peers and clients cannot dial this node. It then hands over its shards, as in a shutdown.
+func (e *Engine) SetUnreachable(isUnreachable bool) { e.isUnreachable = isUnreachable }
 
 // NoteConnectionReset reports that frames to or from a peer may have been lost.
 func (e *Engine) NoteConnectionReset(id quorum.NodeID) {

@@ -15,6 +15,7 @@ import (
 	"bunting.example/wqkv/internal/bufferlimit"
 	"bunting.example/wqkv/internal/engine"
 	"bunting.example/wqkv/internal/node"
+	"bunting.example/wqkv/internal/protocol"
 	"bunting.example/wqkv/internal/quorum"
 	"bunting.example/wqkv/internal/security"
 )
@@ -38,6 +39,10 @@ type Snapshot struct {
 	Buffers             bufferlimit.Stats
 	CertificateNotAfter time.Time                 // zero without TLS
 	Connections         *security.ConnectionStats // nil without TLS
+
+	BinaryVersion string
+	// ProtocolVersion is the cluster's, and MaxProtocolVersion the node's.
+	ProtocolVersion, MaxProtocolVersion protocol.Version
 }
 
 // NewHandler serves the result of takeSnapshot, with the standard go_ and process_ metrics.

@@ -43,6 +43,9 @@ func (s *Snapshot) collectShards(e emitter) {
 		outcomeBytes += float64(shard.Store.OutcomeBytes)
 	}
 	e.emitGauge("node_info", "Always 1; the labels identify the node.", 1, "node", s.GetNodeName(s.Self), "cluster_name", s.ClusterName, "zone", s.Zone)
+	e.emitGauge("build_info", "Always 1; the label is the version of the binary.", 1, "version", s.BinaryVersion)
+	e.emitGauge("protocol_version", "Protocol version in this node's cluster map; 0 before init.", float64(s.ProtocolVersion))
+	e.emitGauge("max_protocol_version", "Highest protocol version that this node supports and allows.", float64(s.MaxProtocolVersion))
 	e.emitGauge("map_version", "Version of this node's cluster map; 0 before init.", float64(s.MapVersion))
 	e.emitGauge("cluster_shards", "Shards in the cluster, the system shard included.", float64(s.ShardCount))
 	e.emitGauge("replicas", "Replicas on this node.", float64(len(s.Status.Shards)))

@@ -122,6 +122,7 @@ func (n *Node) loadMap() (*encodedMap, error) {
 // installMap runs on the event loop, so no request that was checked against next precedes SetMap.
 func (n *Node) installMap(e *engine.Engine, next *encodedMap) {
 	n.maps.current.Store(next)
+	n.mesh.SetMinVersion(n.GetRequiredVersion())
 	e.SetMap(next.decoded)
 	for _, member := range next.decoded.Nodes {
 		switch {
@@ -172,8 +173,7 @@ func (n *Node) startMapFetch(source *placement.Node) {
 func (n *Node) fetchMap(source *placement.Node) error {
 	ctx, cancel := context.WithTimeout(n.ctx, mapFetchTimeout)
 	defer cancel()
-	request := transport.Request{Path: peerMapPath, Header: n.buildPeerHeader(source.Name)}
-	encoded, err := n.getDialer(source.ID).Fetch(ctx, source.Address, request, wire.MaxMapBytes)
+	encoded, err := n.fetchFromPeer(ctx, source, peerMapPath, wire.MaxMapBytes)
 	if err != nil {
 		return err
 	}

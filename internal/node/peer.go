@@ -24,6 +24,9 @@ const (
 	peerFramesPath   = PeerPathPrefix + "frames"
 	peerMapPath      = PeerPathPrefix + "map"
 	peerSnapshotPath = PeerPathPrefix + "snapshot"
+	peerProbePath    = PeerPathPrefix + "probe"
+	peerBootIDPath   = PeerPathPrefix + "boot-id"
+	peerVersionPath  = PeerPathPrefix + "require-version"
 
 	identityHeader = "Wqkv-Peer"
 	bootIDHeader   = "Wqkv-Boot-Id"
@@ -97,6 +100,11 @@ func (n *Node) dialPeer(ctx context.Context, id quorum.NodeID) (*transport.Conn,
 	return conn, bootID, nil
 }
 
+// fetchFromPeer returns the body of the response to a GET of path.
+func (n *Node) fetchFromPeer(ctx context.Context, peer *placement.Node, path string, limitBytes int64) ([]byte, error) {
+	return n.getDialer(peer.ID).Fetch(ctx, peer.Address, transport.Request{Path: path, Header: n.buildPeerHeader(peer.Name)}, limitBytes)
+}
+
 // PeerHandler serves everything under PeerPathPrefix. The caller authenticates the requests.
 func (n *Node) PeerHandler() http.Handler {
 	return n.trackHandler(func(writer http.ResponseWriter, request *http.Request) {
@@ -125,6 +133,12 @@ func (n *Node) PeerHandler() http.Handler {
 			n.serveMap(writer, request)
 		case peerSnapshotPath:
 			n.serveSnapshot(writer, request, from)
+		case peerProbePath:
+			n.serveProbe(writer, request, caller.From)
+		case peerBootIDPath:
+			fmt.Fprint(writer, n.bootID)
+		case peerVersionPath:
+			n.serveRequiredVersion(writer, request)
 		default:
 			http.NotFound(writer, request)
 		}

@@ -85,6 +85,25 @@ func (m *Map) ReplaceNode(name string, replacement Node) (*Map, error) {
 	return next.rebalance(m)
 }
 
+// MoveNode returns the next map, in which the named node has address, or m if it has that already.
+// Another node may have the same address until it has moved too.
+func (m *Map) MoveNode(name, address string) (*Map, error) {
+	next := m.cloneNextVersion()
+	node, err := next.findCurrentNode(name)
+	if err != nil || node.Address == address {
+		return m, err
+	}
+	node.Address = address
+	return next, validateNode(*node)
+}
+
+// RaiseProtocolVersion returns the next map. Every node must support version.
+func (m *Map) RaiseProtocolVersion(version protocol.Version) *Map {
+	next := m.cloneNextVersion()
+	next.ProtocolVersion = max(m.ProtocolVersion, version)
+	return next
+}
+
 func (m *Map) retireNode(name string, state NodeState) (*Map, error) {
 	next := m.cloneNextVersion()
 	if err := next.setNodeState(name, state); err != nil {
@@ -93,16 +112,23 @@ func (m *Map) retireNode(name string, state NodeState) (*Map, error) {
 	return next.rebalance(m)
 }
 
-func (m *Map) setNodeState(name string, state NodeState) error {
+func (m *Map) findCurrentNode(name string) (*Node, error) {
 	node := m.FindNodeByName(name)
 	switch {
 	case node == nil:
-		return fmt.Errorf("node %q is not in the cluster", name)
+		return nil, fmt.Errorf("node %q is not in the cluster", name)
 	case node.State == Removed:
-		return fmt.Errorf("node %q is already removed", name)
+		return nil, fmt.Errorf("node %q is already removed", name)
 	}
-	node.State = state
-	return nil
+	return node, nil
+}
+
+func (m *Map) setNodeState(name string, state NodeState) error {
+	node, err := m.findCurrentNode(name)
+	if err == nil {
+		node.State = state
+	}
+	return err
 }
 
 func (m *Map) cloneNextVersion() *Map {

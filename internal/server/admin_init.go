@@ -12,6 +12,7 @@ import (
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
 	"bunting.example/wqkv/internal/identity"
 	"bunting.example/wqkv/internal/placement"
+	"bunting.example/wqkv/internal/protocol"
 )
 
 // Init keeps no state of its own. A new map goes first to the node with the lowest
@@ -32,7 +33,11 @@ func (s *server) Init(ctx context.Context, request *connect.Request[wqkvv1.InitR
 	}
 	slices.SortFunc(nodes, func(a, b placement.Node) int { return cmp.Compare(a.Name, b.Name) })
 	smallest := slices.MinFunc(infos, func(a, b *wqkvv1.NodeInfo) int { return cmp.Compare(a.CpuCount, b.CpuCount) })
-	clusterMap, err := buildInitialMap(s.config.ClusterName, request.Msg.Settings, nodes, placement.ChooseCellSize(int(smallest.CpuCount)))
+	version := protocol.Latest
+	for _, info := range infos {
+		version = min(version, getSupportedVersion(info))
+	}
+	clusterMap, err := buildInitialMap(s.config.ClusterName, request.Msg.Settings, nodes, placement.ChooseCellSize(int(smallest.CpuCount)), version)
 	if err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
 	}
@@ -111,11 +116,12 @@ func (s *server) fetchExistingMap(ctx context.Context, nodes []placement.Node, i
 	return existing, nil
 }
 
-func buildInitialMap(clusterName string, settings *wqkvv1.ClusterSettings, nodes []placement.Node, defaultCellSize int) (*placement.Map, error) {
+func buildInitialMap(clusterName string, settings *wqkvv1.ClusterSettings, nodes []placement.Node, defaultCellSize int, version protocol.Version) (*placement.Map, error) {
 	clusterMap, err := placement.NewMap(placement.Config{
-		ClusterID:   1,
-		ClusterName: clusterName,
-		ShardCount:  int(settings.GetShardCount()),
+		ClusterID:       1,
+		ClusterName:     clusterName,
+		ProtocolVersion: version,
+		ShardCount:      int(settings.GetShardCount()),
 		Settings: placement.Settings{
 			ReplicaCount:     int(settings.GetReplicaCount()),
 			MinWriteCopies:   int(settings.GetMinWriteCopies()),

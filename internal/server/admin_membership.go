@@ -65,6 +65,10 @@ func (s *server) discoverJoiningNodes(ctx context.Context, addresses []string) (
 		if info.Initialized && info.ClusterId != clusterMap.ClusterID {
 			return nil, newError(connect.CodeFailedPrecondition, "node %q belongs to another cluster", info.Name)
 		}
+		// If the version rises before the node is added, its peers refuse it until it is upgraded.
+		if err := checkVersion(info, s.node.GetRequiredVersion()); err != nil {
+			return nil, err
+		}
 	}
 	return nodes, err
 }
@@ -189,14 +193,16 @@ func (s *server) readCommittedMap(ctx context.Context) (clusterMap *placement.Ma
 
 // publishMap adopts a committed map, from which it spreads by gossip. The members of
 // the system shard get it first, because this node may be the one that it removes.
+// So does a node that it removes, whose peers will refuse it the map.
 func (s *server) publishMap(ctx context.Context, clusterMap *placement.Map) error {
 	if clusterMap.Version <= s.node.ClusterMap().Version {
 		return nil
 	}
-	var targets []placement.Node
-	for _, id := range clusterMap.Shards[quorum.SystemShard].Members {
-		targets = append(targets, *clusterMap.FindNode(id))
-	}
+	previous := s.node.ClusterMap()
+	targets := slices.DeleteFunc(slices.Clone(clusterMap.Nodes), func(node placement.Node) bool {
+		isNewlyRemoved := node.State == placement.Removed && !hasState(previous, node.Name, placement.Removed)
+		return !isNewlyRemoved && !slices.Contains(clusterMap.Shards[quorum.SystemShard].Members, node.ID)
+	})
 	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
 	defer cancel()
 	if err := s.pushMap(ctx, clusterMap, targets); err != nil {

@@ -16,6 +16,7 @@ import (
 
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
 	"bunting.example/wqkv/internal/placement"
+	"bunting.example/wqkv/internal/protocol"
 )
 
 func TestInitRefusesInvalidAndConflictingCalls(t *testing.T) {
@@ -51,7 +52,7 @@ func interruptInit(t *testing.T, nodes []*testNode, restartCount int) *wqkvv1.In
 		info := mustCall(t, node.admin.GetNodeInfo, &wqkvv1.GetNodeInfoRequest{})
 		members = append(members, placement.Node{Name: info.Name, Address: node.address, InitBootID: info.BootId})
 	}
-	clusterMap, err := buildInitialMap(nodes[0].config.ClusterName, request.Settings, members, placement.ChooseCellSize(runtime.NumCPU()))
+	clusterMap, err := buildInitialMap(nodes[0].config.ClusterName, request.Settings, members, placement.ChooseCellSize(runtime.NumCPU()), protocol.Latest)
 	requireNoError(t, err)
 	clusterMap.ClusterID = 42
 	for index := 1; index <= restartCount; index++ {

@@ -10,6 +10,7 @@ import (
 
 	"bunting.example/wqkv/internal/engine"
 	"bunting.example/wqkv/internal/placement"
+	"bunting.example/wqkv/internal/protocol"
 	"bunting.example/wqkv/internal/security"
 	"bunting.example/wqkv/internal/storage"
 )
@@ -25,6 +26,8 @@ type Config struct {
 	RuntimeDirectory string
 	// ListenAddress is host:port. The address that others dial is given to Init or AddNodes.
 	ListenAddress string
+	// AdvertiseAddress, if set, replaces the node's address in the cluster map once the peers reach the node there.
+	AdvertiseAddress string
 	// Listener, if set, is used instead of ListenAddress. Run closes it.
 	Listener net.Listener
 
@@ -49,6 +52,12 @@ type Config struct {
 	// the node until cleared; turn it on for tests and drills. See journal/security.md.
 	EnableFaultInjection bool
 
+	// BinaryVersion is reported in status and metrics.
+	BinaryVersion string
+	// MaxProtocolVersion below protocol.Latest keeps the cluster's version from rising, and so keeps a rollback
+	// possible. Lower it only for an upgrade, since newer features wait for it. See journal/upgrades.md.
+	MaxProtocolVersion protocol.Version
+
 	Engine engine.Options
 	// MemoryLimitBytes and MinFreeDiskBytes are the limits at which the node refuses
 	// new data. Zero selects the defaults of node.Config.
@@ -70,6 +79,7 @@ type Config struct {
 // DefaultConfig returns the production settings, without Name and DataDirectory.
 func DefaultConfig() Config {
 	return Config{
+		MaxProtocolVersion:   protocol.Latest,
 		ClusterName:          "wqkv",
 		RuntimeDirectory:     storage.GetDefaultRuntimeDirectory(),
 		ListenAddress:        "127.0.0.1:7400",

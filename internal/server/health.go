@@ -11,7 +11,14 @@ import (
 
 // checkStartup returns nil once a rolling restart may move on to the next node. Readiness includes it.
 func (s *server) checkStartup(ctx context.Context) error {
-	if _, err := s.getMap(); err != nil {
+	clusterMap, err := s.getMap()
+	if err != nil {
+		return err
+	}
+	if s.isRemoved(clusterMap) {
+		return errors.New("node was removed from the cluster")
+	}
+	if err := s.getAddressError(); err != nil {
 		return err
 	}
 	status, err := s.node.GetStatus(ctx)

@@ -18,6 +18,7 @@ func (s *server) takeMetricsSnapshot(ctx context.Context) (snapshot *metrics.Sna
 		Self: placement.DeriveNodeID(s.config.Name), ClusterName: s.config.ClusterName, Zone: s.config.Zone,
 		GetNodeName: s.getNodeName, Traffic: s.node.GetTraffic(),
 		IsReady: s.health.CheckReadiness(ctx) == nil, Buffers: s.port.GetBufferStats(),
+		BinaryVersion: s.config.BinaryVersion, MaxProtocolVersion: s.getMaxVersion(),
 	}
 	if snapshot.Status, err = s.node.GetStatus(ctx); err != nil {
 		return nil, err
@@ -29,6 +30,7 @@ func (s *server) takeMetricsSnapshot(ctx context.Context) (snapshot *metrics.Sna
 	snapshot.MemoryLimitBytes, snapshot.MinFreeDiskBytes = s.node.GetResourceLimits()
 	if clusterMap := s.node.ClusterMap(); clusterMap != nil {
 		snapshot.MapVersion, snapshot.ShardCount = clusterMap.Version, len(clusterMap.Shards)
+		snapshot.ProtocolVersion = clusterMap.ProtocolVersion
 		snapshot.BelowMarginCount = s.countLedShardsBelowMargin(&snapshot.Status, clusterMap.Settings)
 	}
 	if s.credential != nil {

@@ -9,6 +9,10 @@ import (
 	"net"
 	"net/http"
 	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
 	"bunting.example/wqkv/api/wqkv/v1/wqkvv1connect"
 	"bunting.example/wqkv/internal/dataapi"
@@ -16,6 +20,7 @@ import (
 	"bunting.example/wqkv/internal/node"
 	"bunting.example/wqkv/internal/placement"
 	"bunting.example/wqkv/internal/port"
+	"bunting.example/wqkv/internal/protocol"
 	"bunting.example/wqkv/internal/security"
 	"bunting.example/wqkv/internal/transport"
 )
@@ -41,6 +46,9 @@ type server struct {
 	faults *fault.Injector
 	// recovered is set once the replicas found at startup have caught up.
 	recovered atomic.Bool
+	// addressError is the result of the last check of the node's address; see address.go.
+	addressError atomic.Pointer[error]
+	moveErrors   rate.Sometimes
 }
 
 // Run serves until ctx ends, then hands over leadership, drains requests and closes the node.
@@ -57,7 +65,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	config.Logger = cmp.Or(config.Logger, slog.Default()).With("node", config.Name)
 
-	s := &server{config: config, address: address}
+	s := &server{config: config, address: address, moveErrors: rate.Sometimes{Interval: time.Minute}}
 	if config.EnableFaultInjection {
 		s.faults = &fault.Injector{}
 	}
@@ -107,6 +115,10 @@ func (c *Config) validate(address net.Addr) error {
 		return fmt.Errorf("capacity is %d, expected 1 to %d", c.Capacity, placement.MaxCapacity)
 	case c.RequestTimeout <= 0 || c.ShutdownTimeout <= 0:
 		return fmt.Errorf("request timeout %v and shutdown timeout %v must be positive", c.RequestTimeout, c.ShutdownTimeout)
+	case c.MaxProtocolVersion < protocol.Version1 || c.MaxProtocolVersion > protocol.Latest:
+		return fmt.Errorf("--max-protocol-version is %d, expected 1 to %d", c.MaxProtocolVersion, protocol.Latest)
+	case c.AdvertiseAddress != "" && validateAddress(c.AdvertiseAddress) != nil:
+		return fmt.Errorf("--advertise-address is %q, expected host:port", c.AdvertiseAddress)
 	case c.MaxClientConnections < 1:
 		return fmt.Errorf("--max-client-connections is %d, expected a positive number", c.MaxClientConnections)
 	case c.DenyListFile != "" && !c.TLS.IsSet():
@@ -135,8 +147,17 @@ func (s *server) serve(ctx context.Context) error {
 	if !port.IsLoopback(s.address) && !s.config.TLS.IsSet() {
 		logger.Warn("TLS is off: every caller that reaches this address has full access")
 	}
-	if err := s.port.Serve(ctx, listener); err != nil {
-		return fmt.Errorf("serve %s: %w", listener.Addr(), err)
+	tasks, taskContext := errgroup.WithContext(ctx)
+	tasks.Go(func() error { return s.watchAddress(taskContext) })
+	tasks.Go(func() error { s.watchProtocolVersion(taskContext); return nil })
+	tasks.Go(func() error {
+		if err := s.port.Serve(taskContext, listener); err != nil {
+			return fmt.Errorf("serve %s: %w", listener.Addr(), err)
+		}
+		return nil
+	})
+	if err := tasks.Wait(); err != nil {
+		return err
 	}
 
 	logger.Info("shutting down")

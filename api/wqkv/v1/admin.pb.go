@@ -167,13 +167,17 @@ type NodeInfo struct {
 	ClusterName string `protobuf:"bytes,7,opt,name=cluster_name,json=clusterName,proto3" json:"cluster_name,omitempty"`
 	// The CPUs that the process may run on.
 	CpuCount uint32 `protobuf:"varint,11,opt,name=cpu_count,json=cpuCount,proto3" json:"cpu_count,omitempty"`
-	// The remaining fields are zero before Init.
+	// The next three fields are zero before Init.
 	ClusterId  uint64 `protobuf:"fixed64,8,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	MapVersion uint64 `protobuf:"varint,9,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
 	// Data shards are numbered 1 to shard_count.
-	ShardCount    uint32 `protobuf:"varint,10,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ShardCount uint32 `protobuf:"varint,10,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
+	// As `wqkv version` prints it. Empty from a node of protocol version 1.
+	BinaryVersion string `protobuf:"bytes,12,opt,name=binary_version,json=binaryVersion,proto3" json:"binary_version,omitempty"`
+	// The highest protocol version that the node supports and allows. Zero from a node of version 1.
+	MaxProtocolVersion uint32 `protobuf:"varint,13,opt,name=max_protocol_version,json=maxProtocolVersion,proto3" json:"max_protocol_version,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *NodeInfo) Reset() {
@@ -279,6 +283,20 @@ func (x *NodeInfo) GetMapVersion() uint64 {
 func (x *NodeInfo) GetShardCount() uint32 {
 	if x != nil {
 		return x.ShardCount
+	}
+	return 0
+}
+
+func (x *NodeInfo) GetBinaryVersion() string {
+	if x != nil {
+		return x.BinaryVersion
+	}
+	return ""
+}
+
+func (x *NodeInfo) GetMaxProtocolVersion() uint32 {
+	if x != nil {
+		return x.MaxProtocolVersion
 	}
 	return 0
 }
@@ -1046,8 +1064,12 @@ type NodeSummary struct {
 	HaltReason  string `protobuf:"bytes,23,opt,name=halt_reason,json=haltReason,proto3" json:"halt_reason,omitempty"`
 	// The silent voters that the node's shards wait for because restarted replicas are unverified.
 	AwaitedVoters []string `protobuf:"bytes,24,rep,name=awaited_voters,json=awaitedVoters,proto3" json:"awaited_voters,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Empty if the node did not answer or supports only protocol version 1.
+	BinaryVersion string `protobuf:"bytes,25,opt,name=binary_version,json=binaryVersion,proto3" json:"binary_version,omitempty"`
+	// The highest protocol version that the node supports and allows. Zero if it did not answer.
+	MaxProtocolVersion uint32 `protobuf:"varint,26,opt,name=max_protocol_version,json=maxProtocolVersion,proto3" json:"max_protocol_version,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *NodeSummary) Reset() {
@@ -1248,6 +1270,20 @@ func (x *NodeSummary) GetAwaitedVoters() []string {
 	return nil
 }
 
+func (x *NodeSummary) GetBinaryVersion() string {
+	if x != nil {
+		return x.BinaryVersion
+	}
+	return ""
+}
+
+func (x *NodeSummary) GetMaxProtocolVersion() uint32 {
+	if x != nil {
+		return x.MaxProtocolVersion
+	}
+	return 0
+}
+
 type ClusterStatus struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	ClusterName string                 `protobuf:"bytes,1,opt,name=cluster_name,json=clusterName,proto3" json:"cluster_name,omitempty"`
@@ -1275,8 +1311,10 @@ type ClusterStatus struct {
 	ShardsUnknown []uint32 `protobuf:"varint,13,rep,packed,name=shards_unknown,json=shardsUnknown,proto3" json:"shards_unknown,omitempty"`
 	// The shards_unknown of which no replica answered. The nodes' replica_count and votes omit them.
 	ShardsWithoutReport []uint32 `protobuf:"varint,14,rep,packed,name=shards_without_report,json=shardsWithoutReport,proto3" json:"shards_without_report,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The protocol version in use. It rises once every node supports the next one.
+	ProtocolVersion uint32 `protobuf:"varint,15,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ClusterStatus) Reset() {
@@ -1405,6 +1443,13 @@ func (x *ClusterStatus) GetShardsWithoutReport() []uint32 {
 		return x.ShardsWithoutReport
 	}
 	return nil
+}
+
+func (x *ClusterStatus) GetProtocolVersion() uint32 {
+	if x != nil {
+		return x.ProtocolVersion
+	}
+	return 0
 }
 
 type ShowShardRequest struct {
@@ -2674,7 +2719,7 @@ const file_wqkv_v1_admin_proto_rawDesc = "" +
 	"\x11request_retention\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\x10requestRetention\x12>\n" +
 	"\rrebuild_delay\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\frebuildDelay\x12\x1b\n" +
 	"\tcell_size\x18\a \x01(\rR\bcellSize\"\x14\n" +
-	"\x12GetNodeInfoRequest\"\xc4\x02\n" +
+	"\x12GetNodeInfoRequest\"\x9d\x03\n" +
 	"\bNodeInfo\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04zone\x18\x02 \x01(\tR\x04zone\x12\x18\n" +
@@ -2690,7 +2735,9 @@ const file_wqkv_v1_admin_proto_rawDesc = "" +
 	"mapVersion\x12\x1f\n" +
 	"\vshard_count\x18\n" +
 	" \x01(\rR\n" +
-	"shardCount\"a\n" +
+	"shardCount\x12%\n" +
+	"\x0ebinary_version\x18\f \x01(\tR\rbinaryVersion\x120\n" +
+	"\x14max_protocol_version\x18\r \x01(\rR\x12maxProtocolVersion\"a\n" +
 	"\vInitRequest\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\x124\n" +
 	"\bsettings\x18\x02 \x01(\v2\x18.wqkv.v1.ClusterSettingsR\bsettings\"\x9c\x01\n" +
@@ -2765,7 +2812,7 @@ const file_wqkv_v1_admin_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"@\n" +
 	"\x17GetClusterStatusRequest\x12%\n" +
-	"\x0einclude_shards\x18\x01 \x01(\bR\rincludeShards\"\xe9\x05\n" +
+	"\x0einclude_shards\x18\x01 \x01(\bR\rincludeShards\"\xc2\x06\n" +
 	"\vNodeSummary\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -2794,7 +2841,9 @@ const file_wqkv_v1_admin_proto_rawDesc = "" +
 	"\fhalted_count\x18\x16 \x01(\rR\vhaltedCount\x12\x1f\n" +
 	"\vhalt_reason\x18\x17 \x01(\tR\n" +
 	"haltReason\x12%\n" +
-	"\x0eawaited_voters\x18\x18 \x03(\tR\rawaitedVoters\"\xdc\x04\n" +
+	"\x0eawaited_voters\x18\x18 \x03(\tR\rawaitedVoters\x12%\n" +
+	"\x0ebinary_version\x18\x19 \x01(\tR\rbinaryVersion\x120\n" +
+	"\x14max_protocol_version\x18\x1a \x01(\rR\x12maxProtocolVersion\"\x87\x05\n" +
 	"\rClusterStatus\x12!\n" +
 	"\fcluster_name\x18\x01 \x01(\tR\vclusterName\x12\x1d\n" +
 	"\n" +
@@ -2812,7 +2861,8 @@ const file_wqkv_v1_admin_proto_rawDesc = "" +
 	"\x06shards\x18\v \x03(\v2\x14.wqkv.v1.ShardStatusR\x06shards\x12/\n" +
 	"\x14key_count_is_partial\x18\f \x01(\bR\x11keyCountIsPartial\x12%\n" +
 	"\x0eshards_unknown\x18\r \x03(\rR\rshardsUnknown\x122\n" +
-	"\x15shards_without_report\x18\x0e \x03(\rR\x13shardsWithoutReport\"^\n" +
+	"\x15shards_without_report\x18\x0e \x03(\rR\x13shardsWithoutReport\x12)\n" +
+	"\x10protocol_version\x18\x0f \x01(\rR\x0fprotocolVersion\"^\n" +
 	"\x10ShowShardRequest\x12\x12\n" +
 	"\x03key\x18\x01 \x01(\tH\x00R\x03key\x12\x16\n" +
 	"\x05shard\x18\x02 \x01(\rH\x00R\x05shard\x12\x14\n" +

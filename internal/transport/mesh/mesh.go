@@ -17,6 +17,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"bunting.example/wqkv/internal/protocol"
 	"bunting.example/wqkv/internal/quorum"
 	"bunting.example/wqkv/internal/transport"
 )
@@ -75,6 +76,9 @@ type Mesh struct {
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
 
+	// minVersion is a protocol.Version.
+	minVersion atomic.Uint32
+
 	mutex sync.Mutex
 	peers map[quorum.NodeID]*peer
 }
@@ -101,7 +105,7 @@ func (m *Mesh) Send(to quorum.NodeID, frame []byte) bool {
 	if current == nil {
 		return false
 	}
-	if isDropped || !current.conn.Send(frame) {
+	if isDropped || uint32(current.conn.GetVersion()) < m.minVersion.Load() || !current.conn.Send(frame) {
 		current.hasGap.Store(true)
 		return false
 	}
@@ -109,6 +113,9 @@ func (m *Mesh) Send(to quorum.NodeID, frame []byte) bool {
 	current.used.Store(true)
 	return true
 }
+
+// SetMinVersion stops all sending on connections of a lower protocol version, which are then closed.
+func (m *Mesh) SetMinVersion(version protocol.Version) { m.minVersion.Store(uint32(version)) }
 
 // AddAccepted takes over a connection that the peer dialed.
 func (m *Mesh) AddAccepted(from quorum.NodeID, bootID uint64, conn *transport.Conn) {

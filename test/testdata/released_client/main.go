@@ -21,8 +21,8 @@ import (
 
 const (
 	workerCount = 32
-	// Half of the workers get a new client this often, so that clients start with every version of the map.
-	clientLifetime = 500 * time.Millisecond
+	// Half of the workers get a new client after this many rounds, so that clients start with every version of the map.
+	roundsPerClient = 10
 )
 
 func openClient() *client.Client {
@@ -33,20 +33,20 @@ func openClient() *client.Client {
 	return opened
 }
 
-// incrementTwice raises the balance of key from expected by 2.
+// incrementTwice raises the balance of key from expected by 2. It reads first, because any replica answers a read.
 func incrementTwice(store *client.Client, key string, expected int64) error {
 	ctx := context.Background()
-	added, err := store.Add(ctx, client.AddRequest{Key: key, Delta: 1, Create: true})
-	if err != nil || !added.Applied || added.Balance != expected+1 {
-		return fmt.Errorf("Add returned %+v, error %v; expected the balance %d", added, err, expected+1)
-	}
 	entry, err := store.Get(ctx, key)
-	if err != nil || string(entry.Value) != strconv.FormatInt(expected+1, 10) {
-		return fmt.Errorf("Get returned %+v, error %v; expected the balance %d", entry, err, expected+1)
+	if err != nil || entry.Found != (expected > 0) || entry.Found && string(entry.Value) != strconv.FormatInt(expected, 10) {
+		return fmt.Errorf("Get returned %+v, error %v; expected the balance %d", entry, err, expected)
 	}
-	written, err := store.Put(ctx, client.PutRequest{Key: key, Value: strconv.AppendInt(nil, expected+2, 10), ExpectedVersion: entry.Version})
+	written, err := store.Put(ctx, client.PutRequest{Key: key, Value: strconv.AppendInt(nil, expected+1, 10), ExpectedVersion: entry.Version})
 	if err != nil || !written.Applied {
 		return fmt.Errorf("Put returned %+v, error %v; expected it to apply", written, err)
+	}
+	added, err := store.Add(ctx, client.AddRequest{Key: key, Delta: 1})
+	if err != nil || !added.Applied || added.Balance != expected+2 {
+		return fmt.Errorf("Add returned %+v, error %v; expected the balance %d", added, err, expected+2)
 	}
 	return nil
 }
@@ -57,11 +57,11 @@ func main() {
 		io.Copy(io.Discard, os.Stdin)
 		isStopped.Store(true)
 	}()
-	clients, openedAt := [2]*client.Client{openClient(), openClient()}, time.Now()
+	clients := [2]*client.Client{openClient(), openClient()}
 	for balance := int64(0); !isStopped.Load(); balance += 2 {
-		if time.Since(openedAt) > clientLifetime {
+		if balance/2%roundsPerClient == 0 {
 			clients[1].Close()
-			clients[1], openedAt = openClient(), time.Now()
+			clients[1] = openClient()
 		}
 		var workers sync.WaitGroup
 		for index := range workerCount {
