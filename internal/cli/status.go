@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"time"
 
 	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
@@ -25,6 +26,7 @@ func newStatusCommand() *cobra.Command {
 still catching up, and every shard tolerates the loss of any one more node. With --without, it
 checks the loss of the named nodes instead, whether they are running or not.`,
 		Example: `  wqkv status
+  wqkv status --events
   wqkv status --shards --json
   wqkv status --check > /dev/null && echo "any one node can be restarted"
   wqkv status --check --without n3 > /dev/null && echo "n3 can be wiped"`,
@@ -32,13 +34,14 @@ checks the loss of the named nodes instead, whether they are running or not.`,
 	}
 	flags := addClientFlags(command)
 	showsShards := command.Flags().Bool("shards", false, "also show every shard's vote table")
+	showsEvents := command.Flags().Bool("events", false, "also show the recent elections, vote changes and faults")
 	isCheck := command.Flags().Bool("check", false, "exit with code 4 unless a node can be stopped or wiped now")
 	stoppedNames := command.Flags().StringSlice("without", nil, "with --check: the `nodes` to stop or wipe, separated by commas")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if command.Flags().Changed("without") && (!*isCheck || len(*stoppedNames) == 0) {
 			return newUsageError("--without requires --check and at least one node name")
 		}
-		request := &wqkvv1.GetClusterStatusRequest{IncludeShards: *showsShards || *isCheck}
+		request := &wqkvv1.GetClusterStatusRequest{IncludeShards: *showsShards || *isCheck, IncludeEvents: *showsEvents}
 		status, err := callAdmin(command.Context(), flags, wqkvv1connect.AdminClient.GetClusterStatus, request)
 		if err != nil {
 			return err
@@ -80,7 +83,11 @@ func printClusterStatus(output io.Writer, status *wqkvv1.ClusterStatus) {
 	printNodeTable(output, status)
 	fmt.Fprintf(output, "\nShards not serving:\t%s\nShards below margin:\t%s\nShards moving:\t%s\n", clusterstatus.FormatShardList(status.GetShardsNotServing()),
 		clusterstatus.FormatShardList(status.GetShardsBelowMargin()), clusterstatus.FormatShardList(status.GetShardsMoving()))
-	for index, caveat := range clusterstatus.ListCaveats(status) {
+	if load := status.GetLoad(); load != nil {
+		fmt.Fprintf(output, "Reads:\t%.0f/s, %s\nWrites:\t%.0f/s, %s\nFailed attempts:\t%.1f/s\n", load.GetReads().GetPerSecond(), clusterstatus.DescribeLatency(load.GetReads()),
+			load.GetWrites().GetPerSecond(), clusterstatus.DescribeLatency(load.GetWrites()), load.GetFailuresPerSecond())
+	}
+	for index, caveat := range append(clusterstatus.ListLoadWarnings(status), clusterstatus.ListCaveats(status)...) {
 		if index == 0 {
 			fmt.Fprintln(output)
 		}
@@ -88,6 +95,9 @@ func printClusterStatus(output io.Writer, status *wqkvv1.ClusterStatus) {
 	}
 	if len(status.GetShards()) > 0 {
 		printShardTable(output, status.GetShards())
+	}
+	if len(status.GetEvents()) > 0 {
+		printEventTable(output, status.GetEvents())
 	}
 }
 
@@ -102,7 +112,7 @@ func printNodeTable(output io.Writer, status *wqkvv1.ClusterStatus) {
 			escapeText(node.GetName()), escapeText(node.GetAddress()), escapeText(cmp.Or(node.GetZone(), "-")), node.GetCell(), node.GetHealth(),
 			formatLatency(node.GetRoundTripMs()), formatLatency(node.GetFlushMs()), clusterstatus.FormatLeaderCount(status, node),
 			fmt.Sprint(lowerBoundPrefix, node.GetReplicaCount()), fmt.Sprint(lowerBoundPrefix, node.GetVotes()),
-			escapeText(clusterstatus.FormatVersion(node)), escapeText(clusterstatus.DescribeNode(node)))
+			escapeText(clusterstatus.FormatVersion(node)), escapeText(describeNodeWithDuration(node)))
 	}
 }
 
@@ -115,6 +125,24 @@ func printShardTable(output io.Writer, shards []*wqkvv1.ShardStatus) {
 		}
 		fmt.Fprintf(output, "%d\t%d\t%s\t%d\t%d\t%s\t%s\n", shard.GetShard(), shard.GetEpoch(), escapeText(cmp.Or(shard.GetLeader(), "?")),
 			shard.GetReadThreshold(), shard.GetWriteThreshold(), formatVotes(shard.GetMembers()), escapeText(shard.GetReason()))
+	}
+}
+
+func describeNodeWithDuration(node *wqkvv1.NodeSummary) string {
+	notes := clusterstatus.DescribeNode(node)
+	if seconds := node.GetFaultySeconds(); seconds > 0 {
+		return fmt.Sprintf("faulty for %v: %s", time.Duration(seconds)*time.Second, notes)
+	}
+	return notes
+}
+
+// printEventTable prints the newest event last, like a log.
+func printEventTable(output io.Writer, events []*wqkvv1.Event) {
+	fmt.Fprintln(output, "\nFROM (UTC)\tUNTIL\tEVENT\tCAUSE\tWHERE")
+	for _, event := range slices.Backward(events) {
+		fmt.Fprintf(output, "%s\t%s\t%s\t%s\t%s\n", time.UnixMilli(event.GetFirstUnixMs()).UTC().Format(time.DateTime+".000"),
+			time.UnixMilli(event.GetLastUnixMs()).UTC().Format(time.TimeOnly+".000"), escapeText(event.GetKind()),
+			escapeText(event.GetDetail()), escapeText(clusterstatus.DescribeEventScope(event)))
 	}
 }
 

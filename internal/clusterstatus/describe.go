@@ -32,18 +32,20 @@ func CompareNames(a, b *wqkvv1.NodeSummary) int {
 	return cmp.Or(cmp.Compare(len(a.Name), len(b.Name)), cmp.Compare(a.Name, b.Name))
 }
 
-// DescribeFaultyNodes names the nodes that are not healthy, the worst first, or returns "".
+// DescribeFaultyNodes names the nodes that are not healthy or have halted replicas, the worst first, or returns "".
 func DescribeFaultyNodes(status *wqkvv1.ClusterStatus) string {
-	var clauses []string
-	for _, health := range []string{Down, Unknown, Slow, Limited} {
-		var names []string
-		for _, node := range status.Nodes {
-			if node.Health == health {
-				names = append(names, node.Name)
-			}
+	const halted = "with halted replicas"
+	namesByFault := map[string][]string{}
+	for _, node := range status.Nodes {
+		namesByFault[node.Health] = append(namesByFault[node.Health], node.Name)
+		if node.HaltedCount > 0 {
+			namesByFault[halted] = append(namesByFault[halted], node.Name)
 		}
-		if len(names) > 0 {
-			clauses = append(clauses, health+": "+joinNames(names))
+	}
+	var clauses []string
+	for _, fault := range []string{Down, Unknown, halted, Slow, Limited} {
+		if names := namesByFault[fault]; len(names) > 0 {
+			clauses = append(clauses, fault+": "+joinNames(names))
 		}
 	}
 	return strings.Join(clauses, "; ")
@@ -90,6 +92,9 @@ func ListCaveats(status *wqkvv1.ClusterStatus) (caveats []string) {
 	if slices.Sort(awaited); len(awaited) > 0 {
 		caveats = append(caveats, fmt.Sprintf("Restarted nodes cannot show that their disks are current, so shards wait for %s. "+
 			"Start these nodes. If you cannot, and no disk was rolled back, run `wqkv recover trust-disks`.", joinNames(slices.Compact(awaited))))
+	}
+	if count := len(status.ShardsRestoring); count > 0 {
+		caveats = append(caveats, fmt.Sprintf("%d shards refuse clients until a restore finishes. If none is running, run the same `wqkv restore` again.", count))
 	}
 	if count := len(status.ShardsUnknown); count > 0 {
 		caveats = append(caveats, fmt.Sprintf("Of the shards listed as not serving, %d are in an unknown state: they may serve among the nodes that did not answer.", count))

@@ -20,6 +20,9 @@ func CheckMaintenance(status *wqkvv1.ClusterStatus, stopped []string) error {
 	if !status.AllShardsServing {
 		reasons = append(reasons, fmt.Errorf("shards not serving: %s", FormatShardList(status.ShardsNotServing)))
 	}
+	if len(status.ShardsRestoring) > 0 {
+		reasons = append(reasons, errors.New("a restore has not finished"))
+	}
 	if exposed := listExposedShards(status, stopped); len(exposed) > 0 {
 		loss := "one more node"
 		if len(stopped) > 0 {

@@ -82,7 +82,7 @@ func summarizeNode(report Report, verdicts []*wqkvv1.PeerHealth) *wqkvv1.NodeSum
 		Capacity: uint32(node.Capacity), Cell: uint32(node.Cell), State: node.State.String(), Health: Healthy,
 		RecoveringCount: status.GetRecoveringCount(), LostStateCount: status.GetLostStateCount(),
 		HaltedCount: status.GetHaltedCount(), HaltReason: status.GetHaltReason(), AwaitedVoters: status.GetAwaitedVoters(),
-		DiskError: status.GetDiskError(), ResourceLimit: status.GetResourceLimit(), MapVersion: status.GetInfo().GetMapVersion(),
+		DiskError: status.GetDiskError(), ResourceLimit: status.GetResourceLimit(), MapVersion: status.GetInfo().GetMapVersion(), Load: status.GetLoad(),
 	}
 	if info := status.GetInfo(); info != nil {
 		summary.BinaryVersion, summary.MaxProtocolVersion = info.BinaryVersion, max(info.MaxProtocolVersion, uint32(protocol.Version1))
@@ -91,6 +91,10 @@ func summarizeNode(report Report, verdicts []*wqkvv1.PeerHealth) *wqkvv1.NodeSum
 		// The median keeps one observer with a bad link from deciding.
 		median := findMedian(verdicts, func(verdict *wqkvv1.PeerHealth) int { return slices.Index(healthOrder, verdict.Health) })
 		summary.Health, summary.Cause = median.Health, median.Cause
+		if median.Health != Healthy {
+			faulty := slices.DeleteFunc(slices.Clone(verdicts), func(verdict *wqkvv1.PeerHealth) bool { return verdict.Health == Healthy })
+			summary.FaultySeconds = findMedian(faulty, (*wqkvv1.PeerHealth).GetFaultySeconds).FaultySeconds
+		}
 		if median.Probation {
 			summary.Cause = "on probation"
 		}

@@ -17,12 +17,15 @@ func (v *View) Summarize(includeShards bool) *wqkvv1.ClusterStatus {
 		ClusterName: v.clusterMap.ClusterName, ClusterId: v.clusterMap.ClusterID, MapVersion: v.clusterMap.Version, Nodes: v.summarizeNodes(),
 		ProtocolVersion: uint32(v.clusterMap.ProtocolVersion),
 	}
+	summary.Load, summary.Events = sumLoads(summary.Nodes), v.mergeEvents()
 	nodes := indexNodes(summary.Nodes)
 	for index := range v.shards {
 		shard, status := uint32(index), v.describeShard(index)
 		if !status.Serving {
 			summary.ShardsNotServing = append(summary.ShardsNotServing, shard)
-			if v.mayServeUnobserved(status, nodes) {
+			if status.Restoring {
+				summary.ShardsRestoring = append(summary.ShardsRestoring, shard)
+			} else if v.mayServeUnobserved(status, nodes) {
 				summary.ShardsUnknown = append(summary.ShardsUnknown, shard)
 			}
 		}

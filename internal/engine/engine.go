@@ -51,6 +51,7 @@ type Engine struct {
 	diskError     string
 	resourceLimit string
 	counters      Counters
+	events        eventState
 
 	wakeAt, fastTickAt, tickAt, evaluateAt, planAt, maintainAt time.Duration
 	scratch                                                    scratch
@@ -74,6 +75,7 @@ func New(config Config, host Host, restored *Restored, now Time) *Engine {
 	e.heartbeatInterval = healthConfig.HeartbeatInterval
 	e.monitor = health.NewMonitor(e.self, healthConfig, now.Monotonic)
 	e.planner = planner.New(e.self, e.options.Mechanisms, e.monitor)
+	e.events.faults = map[quorum.NodeID]observedFault{}
 	e.adoptRestored(restored)
 	e.updatePeerSet()
 	return e
@@ -165,6 +167,7 @@ func (e *Engine) Flush() time.Duration {
 
 func (e *Engine) tick() {
 	now := e.now.Monotonic
+	e.observeHealth()
 	e.tickWitnesses()
 	e.updateClock()
 	if isDue(&e.maintainAt, now, maintenanceInterval) {

@@ -127,6 +127,9 @@ func (e *Engine) adoptRestored(restored *Restored) {
 		detached.Attach(&e.env)
 		e.addShard(detached)
 	}
+	if restored.Report.Copied {
+		e.recordDiskRollback("is a copy, or older than its last flush")
+	}
 	if restored.Report.Damaged || restored.Report.Copied {
 		e.setLostState(true)
 	}

@@ -15,6 +15,7 @@ import (
 // hostedShard is a shard and its membership of the engine's work lists.
 type hostedShard struct {
 	*shard.Shard
+	observed                             observedShard
 	isDirty, isFastTicked, isFlushWaiter bool
 	planningState
 	tickState
@@ -114,6 +115,7 @@ func (e *Engine) flushShardGroup(group []*hostedShard) {
 		// A reply deferred in this iteration is not in flushWaiters yet, and its batch may have completed since.
 		dirty.NoteFlush()
 		dirty.Flush()
+		e.observeShard(dirty)
 		e.queueForPlanning(dirty)
 		if !dirty.isFastTicked && dirty.NeedsFastTick() {
 			dirty.isFastTicked = true

@@ -27,6 +27,8 @@ type ShardStatus = shard.Status
 type PeerStatus struct {
 	Node    quorum.NodeID
 	Verdict health.Verdict
+	// FaultDuration is the time since Verdict was last Healthy.
+	FaultDuration time.Duration
 }
 
 // Counters count events since the node started.
@@ -62,7 +64,7 @@ type Status struct {
 // GetStatus returns the state of the node.
 func (e *Engine) GetStatus() Status {
 	status := Status{
-		Peers:           []PeerStatus{{e.self, e.monitor.GetVerdict(e.self)}},
+		Peers:           []PeerStatus{e.getPeerStatus(e.self)},
 		Counters:        e.counters,
 		ReasonCounters:  map[string]uint64{},
 		PendingRequests: e.env.PendingRequests,
@@ -80,7 +82,7 @@ func (e *Engine) GetStatus() Status {
 		}
 	}
 	for _, peer := range e.peerList {
-		status.Peers = append(status.Peers, PeerStatus{peer.id, e.monitor.GetVerdict(peer.id)})
+		status.Peers = append(status.Peers, e.getPeerStatus(peer.id))
 	}
 	return status
 }

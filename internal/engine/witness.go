@@ -94,6 +94,9 @@ func (e *Engine) acceptWitnessFields(sender *peer, header *frameHeader) {
 	sender.hasWitnessed = true
 	if header.witnessedNumber > e.witnesses.startNumber && !e.witnesses.hasRaised {
 		e.setLostState(true)
+		if e.witnesses.startNumber > 0 { // an empty disk is no rollback
+			e.recordDiskRollback("is older than a flush that its peers witnessed")
+		}
 	}
 	e.witnesses.lastNumber = max(e.witnesses.lastNumber, header.witnessedNumber)
 }

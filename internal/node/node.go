@@ -72,6 +72,8 @@ type Node struct {
 	snapshots   snapshotLimits
 	traffic     trafficCounters
 	statusLimit *semaphore.Weighted
+	// loadSamples belongs to the event loop. It holds the latest totals, oldest first.
+	loadSamples []RecentLoad
 	// relayCount is the number of relayed requests in flight.
 	relayCount                           atomic.Int64
 	peerErrors, clientErrors, diskErrors logLimiter
@@ -157,6 +159,7 @@ func (n *Node) start() error {
 	n.startTask(n.runFlusher)
 	n.startTask(n.runApplyJobs)
 	n.startTask(n.watchResources)
+	n.startTask(n.observeEngine)
 	n.startTask(n.watchFiles)
 	return nil
 }

@@ -96,7 +96,7 @@ func (s *server) DrainNode(ctx context.Context, request *connect.Request[wqkvv1.
 	}
 	remaining := 0
 	if hasState(clusterMap, name, placement.Draining) {
-		remaining = s.collectStatus(ctx, clusterMap).CountDependentShards(name)
+		remaining = s.collectStatus(ctx, clusterMap, 0).CountDependentShards(name)
 	}
 	return connect.NewResponse(&wqkvv1.MembershipResponse{MapVersion: clusterMap.Version, Done: remaining == 0, ShardsRemaining: uint32(remaining)}), nil
 }

@@ -75,8 +75,11 @@ func (s *server) GetNodeStatus(ctx context.Context, request *connect.Request[wqk
 	for _, peer := range status.Peers {
 		response.Peers = append(response.Peers, &wqkvv1.PeerHealth{
 			Node: s.getNodeName(peer.Node), Health: peer.Verdict.State.String(), Cause: peer.Verdict.Cause, Probation: peer.Verdict.Probation,
-			RoundTripMs: 1000 * peer.Verdict.RoundTrip.Seconds(), FlushMs: 1000 * peer.Verdict.Flush.Seconds(),
+			RoundTripMs: 1000 * peer.Verdict.RoundTrip.Seconds(), FlushMs: 1000 * peer.Verdict.Flush.Seconds(), FaultySeconds: peer.FaultDuration.Seconds(),
 		})
+	}
+	if err := s.addActivity(ctx, response, int(request.Msg.EventLimit)); err != nil {
+		return nil, connect.NewError(connect.CodeUnavailable, err)
 	}
 	return connect.NewResponse(response), nil
 }

@@ -63,7 +63,7 @@ func (s *server) convertShardStatus(status engine.ShardStatus) *wqkvv1.ShardStat
 		Term: status.Term, CommitIndex: status.CommitIndex, AppliedIndex: status.AppliedIndex,
 		KeyCount: uint64(status.Store.KeyCount), Recovering: status.Recovering, LostState: status.LostState,
 		Members: s.convertMembers(status.Table), PreviousMembers: s.convertMembers(status.PreviousTable),
-		PreviousWriteThreshold: uint32(status.PreviousTable.WriteThreshold),
+		Restoring: status.Store.IsRestoring, PreviousWriteThreshold: uint32(status.PreviousTable.WriteThreshold),
 	}
 	for _, id := range status.Ready {
 		converted.Ready = append(converted.Ready, s.getNodeName(id))

@@ -10,6 +10,12 @@ import (
 	"bunting.example/wqkv/internal/placement"
 )
 
+// In a large cluster each node returns fewer events, which bounds the traffic of a page load.
+const (
+	maxEventsPerKind     = 1000
+	minNodeEventsPerKind = 4
+)
+
 func (s *server) GetClusterStatus(ctx context.Context, request *connect.Request[wqkvv1.GetClusterStatusRequest]) (*connect.Response[wqkvv1.ClusterStatus], error) {
 	clusterMap, err := s.getMap()
 	if err != nil {
@@ -19,34 +25,39 @@ func (s *server) GetClusterStatus(ctx context.Context, request *connect.Request[
 }
 
 func (s *server) summarizeCluster(ctx context.Context, clusterMap *placement.Map, request *wqkvv1.GetClusterStatusRequest) *wqkvv1.ClusterStatus {
-	summary := s.collectStatus(ctx, clusterMap).Summarize(request.IncludeShards)
+	eventLimit := 0
+	if request.IncludeEvents {
+		eventLimit = max(maxEventsPerKind/len(clusterMap.Nodes), minNodeEventsPerKind)
+	}
+	summary := s.collectStatus(ctx, clusterMap, eventLimit).Summarize(request.IncludeShards)
 	summary.Settings = convertSettings(clusterMap)
 	return summary
 }
 
 // collectStatus asks for the followers' replicas only if a shard has no serving leader, since they multiply the responses' size.
-func (s *server) collectStatus(ctx context.Context, clusterMap *placement.Map) *clusterstatus.View {
+func (s *server) collectStatus(ctx context.Context, clusterMap *placement.Map, eventLimit int) *clusterstatus.View {
 	ctx, cancel := shortenDeadline(ctx, actionTimeout)
 	defer cancel()
 	var reports []clusterstatus.Report
 	for _, node := range listCurrentNodes(clusterMap) {
 		reports = append(reports, clusterstatus.Report{Node: node})
 	}
-	s.refreshReports(ctx, clusterMap, reports, true)
+	s.refreshReports(ctx, clusterMap, reports, eventLimit, true)
 	if view := clusterstatus.Merge(clusterMap, reports); view.AreAllShardsServing() {
 		return view
 	}
-	s.refreshReports(ctx, clusterMap, reports, false)
+	s.refreshReports(ctx, clusterMap, reports, eventLimit, false)
 	return clusterstatus.Merge(clusterMap, reports)
 }
 
 // refreshReports queries each node that has not failed yet, so that a silent node costs one timeout.
-func (s *server) refreshReports(ctx context.Context, clusterMap *placement.Map, reports []clusterstatus.Report, leadersOnly bool) {
+func (s *server) refreshReports(ctx context.Context, clusterMap *placement.Map, reports []clusterstatus.Report, eventLimit int, leadersOnly bool) {
 	statuses, callErrors := callEach(ctx, reports, queryTimeout, func(ctx context.Context, report clusterstatus.Report) (*wqkvv1.NodeStatus, error) {
 		if report.Error != nil {
 			return nil, report.Error
 		}
-		response, err := s.GetNodeStatus(ctx, connect.NewRequest(&wqkvv1.GetNodeStatusRequest{Node: report.Node.Name, LeadersOnly: leadersOnly}))
+		request := &wqkvv1.GetNodeStatusRequest{Node: report.Node.Name, LeadersOnly: leadersOnly, EventLimit: uint32(eventLimit)}
+		response, err := s.GetNodeStatus(ctx, connect.NewRequest(request))
 		if err != nil {
 			return nil, err
 		}

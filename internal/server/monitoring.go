@@ -10,6 +10,7 @@ import (
 	"bunting.example/wqkv/internal/metrics"
 	"bunting.example/wqkv/internal/node"
 	"bunting.example/wqkv/internal/placement"
+	"bunting.example/wqkv/internal/statuspage"
 )
 
 // takeMetricsSnapshot contacts no other node, so a scrape costs the same at any cluster size.
@@ -55,10 +56,15 @@ func (s *server) countLedShardsBelowMargin(status *engine.Status, settings place
 	return count
 }
 
-func (s *server) getStatusWithShards(ctx context.Context) (*wqkvv1.ClusterStatus, error) {
+func (s *server) getStatusWithShards(ctx context.Context) (*wqkvv1.ClusterStatus, statuspage.ShardFinder, error) {
 	clusterMap := s.node.ClusterMap()
 	if clusterMap == nil {
-		return nil, node.ErrNotInitialized
+		return nil, nil, node.ErrNotInitialized
 	}
-	return s.summarizeCluster(ctx, clusterMap, &wqkvv1.GetClusterStatusRequest{IncludeShards: true}), nil
+	return s.summarizeCluster(ctx, clusterMap, &wqkvv1.GetClusterStatusRequest{IncludeShards: true, IncludeEvents: true}), s.findShardOfKey, nil
+}
+
+func (s *server) findShardOfKey(key string) (uint32, error) {
+	shard, err := s.resolveShard(&wqkvv1.ShowShardRequest{Target: &wqkvv1.ShowShardRequest_Key{Key: key}}, true, true)
+	return uint32(shard), err
 }

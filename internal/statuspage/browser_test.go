@@ -39,7 +39,7 @@ func buildStatus(nodeCount int) *wqkvv1.ClusterStatus {
 			node := status.Nodes[(index+offset)%nodeCount]
 			member := &wqkvv1.Member{Node: node.Name, Votes: 1}
 			if node.Health == "slow" {
-				member.Votes, shard.Epoch, shard.Reason = 0, 2, fmt.Sprintf("%s is slow: round trip %d ms", node.Name, 800+index%5)
+				member.Votes, shard.Epoch, shard.Reason = 0, 2, fmt.Sprintf("%s is slow (slow network); n%d should lead", node.Name, index%5)
 			} else if shard.Leader == "" {
 				shard.Leader = node.Name
 				node.LeaderCount++
@@ -103,7 +103,9 @@ func TestPageInBrowser(t *testing.T) {
 		}
 	}
 	openPage := func(status *wqkvv1.ClusterStatus) {
-		server := httptest.NewServer(NewHandler("n1", func(context.Context) (*wqkvv1.ClusterStatus, error) { return status, nil }))
+		server := httptest.NewServer(NewHandler("n1", func(context.Context) (*wqkvv1.ClusterStatus, ShardFinder, error) {
+			return status, func(key string) (uint32, error) { return uint32(len(key)), nil }, nil
+		}))
 		t.Cleanup(server.Close)
 		navigate(chromedp.Navigate(server.URL + "/?paused"))
 	}
@@ -112,13 +114,23 @@ func TestPageInBrowser(t *testing.T) {
 	checkPage(browser, t, "small", map[string]string{
 		`banner.textContent`:           "All 56 shards are serving. Nodes slow: n3.",
 		`nodes.tBodies[0].rows.length`: "7",
-		`[...nodes.rows[3].cells].map(cell => cell.textContent.trim())`:                 "n3,c,slow,800 ms,1.2 ms,48,0,0,round trip 800 ms",
-		`[...reasons.tBodies[0].rows].map(row => row.cells[0].textContent)`:             "48",
-		`reasons.rows[1].cells[1].textContent`:                                          "n3 is slow: round trip 800 ms",
-		`document.querySelectorAll("meta[http-equiv=refresh], #cells, #shards").length`: "0",
+		`[...nodes.rows[3].cells].map(cell => cell.textContent.trim())`:     "n3,c,slow,,800 ms,1.2 ms,?,48,0,0,round trip 800 ms",
+		`[...reasons.tBodies[0].rows].map(row => row.cells[0].textContent)`: "48",
+		`reasons.rows[1].cells[1].textContent`:                              "n3 is slow (slow network)",
+		`document.querySelectorAll("script, #cells, #shards").length`:       "0",
 	})
 	navigate(chromedp.Click(chromedp.CSS("#reload")))
-	checkPage(browser, t, "reloading", map[string]string{`document.querySelector("meta[http-equiv=refresh]").content`: "5"})
+	// This waits for the next load, which only the page's script starts.
+	navigate(chromedp.Sleep(0))
+	checkPage(browser, t, "reloading", map[string]string{`performance.getEntriesByType("navigation")[0].type`: "reload"})
+
+	openPage(buildStatus(7))
+	navigate(chromedp.SendKeys(chromedp.CSS("input"), "a&b <i>\r"))
+	checkPage(browser, t, "key", map[string]string{
+		`document.querySelector("h2").innerText`:                             "Key a&b <i> belongs to shard 7, on these nodes",
+		`[...nodes.tBodies[0].rows].map(row => row.cells[0].innerText)`:      "n1,n2,n3,n4,n5,n6",
+		`[shards.tBodies[0].rows.length, shards.rows[1].cells[0].innerText]`: "1,7",
+	})
 
 	large := buildStatus(300)
 	large.Nodes[298].Health, large.ShardsBelowMargin = "down", []uint32{297}
@@ -138,10 +150,12 @@ func TestPageInBrowser(t *testing.T) {
 
 	withMarkup := buildStatus(7)
 	withMarkup.ClusterName, withMarkup.Nodes[0].Zone, withMarkup.Nodes[0].DiskError, withMarkup.Shards[0].Reason = markupText, markupText, markupText, markupText
+	withMarkup.Events = []*wqkvv1.Event{{Kind: markupText, Detail: markupText, Reporters: []string{markupText}}}
 	openPage(withMarkup)
 	checkPage(browser, t, "markup", map[string]string{
 		`document.images.length`:                 "0",
 		`document.querySelector("h1").innerText`: markupText,
+		`events.rows[1].cells[2].textContent`:    markupText,
 		`nodes.rows[1].cells[1].textContent`:     markupText,
 		`reasons.rows[2].cells[1].textContent`:   markupText,
 	})

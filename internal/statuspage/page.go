@@ -1,5 +1,5 @@
-// Package statuspage renders the cluster status as one HTML page. The page has no script
-// and no external asset, and html/template escapes every name and message.
+// Package statuspage renders the cluster status as one HTML page. The page has no external
+// asset and no script but its reload timer, and html/template escapes every name and message.
 package statuspage
 
 import (
@@ -24,36 +24,53 @@ var (
 	pageSource string
 	//go:embed style.css
 	styleSource string
+	//go:embed reload.js
+	scriptSource string
 
 	pageTemplate = template.Must(template.New("page").Funcs(template.FuncMap{
-		"getStyle":          func() template.CSS { return template.CSS(styleSource) },
-		"formatLatency":     formatLatency,
-		"formatLeaderCount": clusterstatus.FormatLeaderCount,
-		"formatCount":       func(count uint64) string { return humanize.Comma(int64(count)) },
+		"getStyle":           func() template.CSS { return template.CSS(styleSource) },
+		"getScript":          func() template.JS { return template.JS(scriptSource) },
+		"describeLatency":    clusterstatus.DescribeLatency,
+		"describeEventScope": clusterstatus.DescribeEventScope,
+		"formatVersion":      clusterstatus.FormatVersion,
+		"formatRate":         formatRate,
+		"formatLatency":      formatLatency,
+		"formatLeaderCount":  clusterstatus.FormatLeaderCount,
+		"formatCount":        func(count uint64) string { return humanize.Comma(int64(count)) },
 	}).Parse(pageSource))
 
-	styleHash             = sha256.Sum256([]byte(styleSource))
-	contentSecurityPolicy = "default-src 'none'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; img-src data:; " +
-		"style-src 'sha256-" + base64.StdEncoding.EncodeToString(styleHash[:]) + "'"
+	contentSecurityPolicy = "default-src 'none'; base-uri 'none'; form-action 'self'; frame-ancestors 'none'; img-src data:; " +
+		"style-src " + hashSource(styleSource) + "; script-src " + hashSource(scriptSource)
 )
+
+func hashSource(source string) string {
+	hash := sha256.Sum256([]byte(source))
+	return "'sha256-" + base64.StdEncoding.EncodeToString(hash[:]) + "'"
+}
 
 // pageData is the template's input. It has either Cluster or Error.
 type pageData struct {
 	ServedBy, Time string
 	IsPaused       bool
-	Cluster        *clusterView
-	Error          error
+	// Node and Key are the query parameters.
+	Node, Key string
+	Cluster   *clusterView
+	Error     error
 }
 
-// NewHandler serves the result of getStatus, which must include the shards. The query parameter
-// node lists that node's vote tables, and paused stops the periodic reload.
-func NewHandler(servedBy string, getStatus func(context.Context) (*wqkvv1.ClusterStatus, error)) http.Handler {
+// ShardFinder returns the shard of a key, or an error if the key is invalid.
+type ShardFinder func(key string) (uint32, error)
+
+// NewHandler serves the result of getStatus, which must include the shards and the events. The query
+// parameters node and key restrict the page to a node or to a key's shard, and paused stops the periodic reload.
+func NewHandler(servedBy string, getStatus func(context.Context) (*wqkvv1.ClusterStatus, ShardFinder, error)) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		query, statusCode := request.URL.Query(), http.StatusOK
-		status, err := getStatus(request.Context())
-		data := pageData{ServedBy: servedBy, Time: time.Now().UTC().Format("15:04:05 UTC"), IsPaused: query.Has("paused"), Error: err}
+		status, findShard, err := getStatus(request.Context())
+		now := time.Now().UTC()
+		data := pageData{ServedBy: servedBy, Time: now.Format("15:04:05 UTC"), IsPaused: query.Has("paused"), Node: query.Get("node"), Key: query.Get("key"), Error: err}
 		if err == nil {
-			data.Cluster = buildView(status, query.Get("node"))
+			data.Cluster = buildView(status, now, parseSelection(status, data.Node, data.Key, findShard))
 		} else {
 			statusCode = http.StatusServiceUnavailable
 		}
@@ -80,4 +97,11 @@ func formatLatency(milliseconds float64) string {
 		return fmt.Sprintf("%.1f ms", milliseconds)
 	}
 	return fmt.Sprintf("%.0f ms", milliseconds)
+}
+
+func formatRate(perSecond float64) string {
+	if perSecond > 0 && perSecond < 10 {
+		return fmt.Sprintf("%.1f", perSecond)
+	}
+	return humanize.Comma(int64(perSecond + 0.5))
 }

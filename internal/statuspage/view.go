@@ -3,8 +3,9 @@ package statuspage
 import (
 	"cmp"
 	"maps"
-	"regexp"
 	"slices"
+	"strings"
+	"time"
 
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
 	"bunting.example/wqkv/internal/clusterstatus"
@@ -34,6 +35,9 @@ type nodeView struct {
 	*wqkvv1.NodeSummary
 	Severity severity
 	Notes    string
+	// FaultStart is nil unless the node is faulty.
+	FaultStart        *moment
+	RequestsPerSecond float64
 }
 
 type cellView struct {
@@ -41,8 +45,9 @@ type cellView struct {
 	Nodes  []*nodeView
 }
 
-// reasonGroup holds the shards whose last table change has one reason, apart from latency figures.
+// reasonGroup holds the shards whose last table change has one cause, which is the first clause of its reason.
 type reasonGroup struct {
+	Cause      string
 	Example    *wqkvv1.ShardStatus
 	ShardCount int
 }
@@ -62,41 +67,43 @@ type clusterView struct {
 	*wqkvv1.ClusterStatus
 	CountByHealth map[string]int
 	MaxVotes      uint32
-	FaultyNodes   string
-	Caveats       []string
+	// Severity is that of the banner, which also shows FaultyNodes and Warnings.
+	Severity          severity
+	FaultyNodes       string
+	Warnings, Caveats []string
 	// UnknownTableCount counts the shards in view of which no replica answered.
 	UnknownTableCount int
 	// Cells is empty if Rows lists every node.
-	Cells   []cellView
-	Rows    limitedList[*nodeView]
-	Reasons limitedList[*reasonGroup]
-	// Selected is the node of the query parameter, or nil.
-	Selected *nodeView
-	// Tables lists the shards of Selected, or else the shards that are not serving or below their margin.
+	Cells    []cellView
+	Rows     limitedList[*nodeView]
+	Reasons  limitedList[*reasonGroup]
+	Events   limitedList[eventView]
+	Selected selection
+	// Tables lists the selected shards, or else the shards that are not serving or below their margin.
 	Tables limitedList[*wqkvv1.ShardStatus]
 }
 
-func buildView(status *wqkvv1.ClusterStatus, selectedName string) *clusterView {
-	view := &clusterView{ClusterStatus: status, CountByHealth: map[string]int{}, MaxVotes: 1}
+func buildView(status *wqkvv1.ClusterStatus, now time.Time, selected selection) *clusterView {
 	slices.SortFunc(status.Nodes, clusterstatus.CompareNames)
-	view.FaultyNodes, view.Caveats = clusterstatus.DescribeFaultyNodes(status), clusterstatus.ListCaveats(status)
+	view := &clusterView{
+		ClusterStatus: status, CountByHealth: map[string]int{}, MaxVotes: 1, Selected: selected, Events: listEvents(status.Events, now, selected),
+		FaultyNodes: clusterstatus.DescribeFaultyNodes(status), Warnings: clusterstatus.ListLoadWarnings(status), Caveats: clusterstatus.ListCaveats(status),
+	}
+	if len(status.ShardsNotServing) > 0 {
+		view.Severity = severityDown
+	} else if len(status.ShardsBelowMargin) > 0 || view.FaultyNodes != "" || len(view.Warnings) > 0 {
+		view.Severity = severitySlow
+	}
 	var nodes []*nodeView
 	for _, summary := range status.Nodes {
-		node := buildNodeView(summary)
-		nodes = append(nodes, node)
-		view.CountByHealth[node.Health]++
-		view.MaxVotes = max(view.MaxVotes, node.Votes)
-		if node.Name == selectedName {
-			view.Selected = node
+		view.CountByHealth[summary.Health]++
+		view.MaxVotes = max(view.MaxVotes, summary.Votes)
+		if selected.includesNode(summary.Name) {
+			nodes = append(nodes, buildNodeView(summary, now))
 		}
 	}
-	shards := status.Shards
-	if view.Selected != nil {
-		nodes = []*nodeView{view.Selected}
-		shards = filterShards(shards, func(shard *wqkvv1.ShardStatus) bool {
-			// A node that has lost its replicas is in no vote table.
-			return clusterstatus.HasMember(shard, selectedName) || slices.Contains(shard.IntendedMembers, selectedName)
-		})
+	shards := filterShards(status.Shards, selected.includesShard)
+	if selected.IsSet() {
 		view.Tables = limitList(shards, maxListedShards)
 	} else {
 		belowMargin := filterShards(shards, func(shard *wqkvv1.ShardStatus) bool {
@@ -127,8 +134,12 @@ func filterShards(shards []*wqkvv1.ShardStatus, isKept func(*wqkvv1.ShardStatus)
 	return slices.DeleteFunc(slices.Clone(shards), func(shard *wqkvv1.ShardStatus) bool { return !isKept(shard) })
 }
 
-func buildNodeView(summary *wqkvv1.NodeSummary) *nodeView {
+func buildNodeView(summary *wqkvv1.NodeSummary, now time.Time) *nodeView {
 	node := &nodeView{NodeSummary: summary, Notes: clusterstatus.DescribeNode(summary)}
+	node.RequestsPerSecond = summary.Load.GetReads().GetPerSecond() + summary.Load.GetWrites().GetPerSecond()
+	if summary.FaultySeconds > 0 {
+		node.FaultStart = new(describeMoment(now.Add(-time.Duration(summary.FaultySeconds*float64(time.Second))), now))
+	}
 	switch {
 	case summary.Health == clusterstatus.Down:
 		node.Severity = severityDown
@@ -152,9 +163,6 @@ func groupByCell(nodes []*nodeView) []cellView {
 	return cells
 }
 
-// latencyPattern matches the figures in which different leaders' reasons for one fault differ.
-var latencyPattern = regexp.MustCompile(`\b[0-9.]+ ?(µs|ms|s)\b`)
-
 // groupByReason returns the largest group first. It omits tables that never changed.
 func groupByReason(shards []*wqkvv1.ShardStatus) []*reasonGroup {
 	var groups []*reasonGroup
@@ -163,9 +171,9 @@ func groupByReason(shards []*wqkvv1.ShardStatus) []*reasonGroup {
 		if shard.Epoch <= 1 {
 			continue
 		}
-		key := latencyPattern.ReplaceAllString(shard.Reason, "")
+		key, _, _ := strings.Cut(shard.Reason, "; ")
 		if groupsByKey[key] == nil {
-			groupsByKey[key] = &reasonGroup{Example: shard}
+			groupsByKey[key] = &reasonGroup{Cause: key, Example: shard}
 			groups = append(groups, groupsByKey[key])
 		}
 		groupsByKey[key].ShardCount++

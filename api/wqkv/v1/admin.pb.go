@@ -509,8 +509,10 @@ type ShardStatus struct {
 	ReportedBy string `protobuf:"bytes,20,opt,name=reported_by,json=reportedBy,proto3" json:"reported_by,omitempty"`
 	// In a ClusterStatus: the nodes to which the cluster map assigns the shard.
 	IntendedMembers []string `protobuf:"bytes,21,rep,name=intended_members,json=intendedMembers,proto3" json:"intended_members,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The shard refuses clients until a restore finishes, so serving is false.
+	Restoring     bool `protobuf:"varint,22,opt,name=restoring,proto3" json:"restoring,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShardStatus) Reset() {
@@ -690,6 +692,13 @@ func (x *ShardStatus) GetIntendedMembers() []string {
 	return nil
 }
 
+func (x *ShardStatus) GetRestoring() bool {
+	if x != nil {
+		return x.Restoring
+	}
+	return false
+}
+
 type PeerHealth struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Node  string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
@@ -699,7 +708,9 @@ type PeerHealth struct {
 	RoundTripMs float64 `protobuf:"fixed64,4,opt,name=round_trip_ms,json=roundTripMs,proto3" json:"round_trip_ms,omitempty"`
 	FlushMs     float64 `protobuf:"fixed64,5,opt,name=flush_ms,json=flushMs,proto3" json:"flush_ms,omitempty"`
 	// Healthy again, but not yet eligible for votes and leadership.
-	Probation     bool `protobuf:"varint,6,opt,name=probation,proto3" json:"probation,omitempty"`
+	Probation bool `protobuf:"varint,6,opt,name=probation,proto3" json:"probation,omitempty"`
+	// How long the node has not been healthy, at most since the observer started.
+	FaultySeconds float64 `protobuf:"fixed64,7,opt,name=faulty_seconds,json=faultySeconds,proto3" json:"faulty_seconds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -776,11 +787,20 @@ func (x *PeerHealth) GetProbation() bool {
 	return false
 }
 
+func (x *PeerHealth) GetFaultySeconds() float64 {
+	if x != nil {
+		return x.FaultySeconds
+	}
+	return 0
+}
+
 type GetNodeStatusRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Node  string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
 	// Omit the shards that the node does not lead.
-	LeadersOnly   bool `protobuf:"varint,2,opt,name=leaders_only,json=leadersOnly,proto3" json:"leaders_only,omitempty"`
+	LeadersOnly bool `protobuf:"varint,2,opt,name=leaders_only,json=leadersOnly,proto3" json:"leaders_only,omitempty"`
+	// Return at most this many events of each kind.
+	EventLimit    uint32 `protobuf:"varint,3,opt,name=event_limit,json=eventLimit,proto3" json:"event_limit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -829,6 +849,13 @@ func (x *GetNodeStatusRequest) GetLeadersOnly() bool {
 	return false
 }
 
+func (x *GetNodeStatusRequest) GetEventLimit() uint32 {
+	if x != nil {
+		return x.EventLimit
+	}
+	return 0
+}
+
 type NodeStatus struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Info   *NodeInfo              `protobuf:"bytes,1,opt,name=info,proto3" json:"info,omitempty"`
@@ -851,6 +878,10 @@ type NodeStatus struct {
 	HaltReason  string `protobuf:"bytes,13,opt,name=halt_reason,json=haltReason,proto3" json:"halt_reason,omitempty"`
 	// The silent voters that the node's shards wait for because restarted replicas are unverified.
 	AwaitedVoters []string `protobuf:"bytes,14,rep,name=awaited_voters,json=awaitedVoters,proto3" json:"awaited_voters,omitempty"`
+	// Unset on a node with protocol version 1.
+	Load *Load `protobuf:"bytes,15,opt,name=load,proto3" json:"load,omitempty"`
+	// Oldest first.
+	Events        []*Event `protobuf:"bytes,16,rep,name=events,proto3" json:"events,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -983,10 +1014,26 @@ func (x *NodeStatus) GetAwaitedVoters() []string {
 	return nil
 }
 
+func (x *NodeStatus) GetLoad() *Load {
+	if x != nil {
+		return x.Load
+	}
+	return nil
+}
+
+func (x *NodeStatus) GetEvents() []*Event {
+	if x != nil {
+		return x.Events
+	}
+	return nil
+}
+
 type GetClusterStatusRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Also return each shard's vote table.
 	IncludeShards bool `protobuf:"varint,1,opt,name=include_shards,json=includeShards,proto3" json:"include_shards,omitempty"`
+	// Also return the recent events.
+	IncludeEvents bool `protobuf:"varint,2,opt,name=include_events,json=includeEvents,proto3" json:"include_events,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1024,6 +1071,13 @@ func (*GetClusterStatusRequest) Descriptor() ([]byte, []int) {
 func (x *GetClusterStatusRequest) GetIncludeShards() bool {
 	if x != nil {
 		return x.IncludeShards
+	}
+	return false
+}
+
+func (x *GetClusterStatusRequest) GetIncludeEvents() bool {
+	if x != nil {
+		return x.IncludeEvents
 	}
 	return false
 }
@@ -1068,8 +1122,12 @@ type NodeSummary struct {
 	BinaryVersion string `protobuf:"bytes,25,opt,name=binary_version,json=binaryVersion,proto3" json:"binary_version,omitempty"`
 	// The highest protocol version that the node supports and allows. Zero if it did not answer.
 	MaxProtocolVersion uint32 `protobuf:"varint,26,opt,name=max_protocol_version,json=maxProtocolVersion,proto3" json:"max_protocol_version,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The median over the peers that find the node faulty.
+	FaultySeconds float64 `protobuf:"fixed64,27,opt,name=faulty_seconds,json=faultySeconds,proto3" json:"faulty_seconds,omitempty"`
+	// Unset if the node did not report it.
+	Load          *Load `protobuf:"bytes,28,opt,name=load,proto3" json:"load,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeSummary) Reset() {
@@ -1284,6 +1342,20 @@ func (x *NodeSummary) GetMaxProtocolVersion() uint32 {
 	return 0
 }
 
+func (x *NodeSummary) GetFaultySeconds() float64 {
+	if x != nil {
+		return x.FaultySeconds
+	}
+	return 0
+}
+
+func (x *NodeSummary) GetLoad() *Load {
+	if x != nil {
+		return x.Load
+	}
+	return nil
+}
+
 type ClusterStatus struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	ClusterName string                 `protobuf:"bytes,1,opt,name=cluster_name,json=clusterName,proto3" json:"cluster_name,omitempty"`
@@ -1313,8 +1385,14 @@ type ClusterStatus struct {
 	ShardsWithoutReport []uint32 `protobuf:"varint,14,rep,packed,name=shards_without_report,json=shardsWithoutReport,proto3" json:"shards_without_report,omitempty"`
 	// The protocol version in use. It rises once every node supports the next one.
 	ProtocolVersion uint32 `protobuf:"varint,15,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The shards_not_serving that wait for a restore to finish.
+	ShardsRestoring []uint32 `protobuf:"varint,16,rep,packed,name=shards_restoring,json=shardsRestoring,proto3" json:"shards_restoring,omitempty"`
+	// The sum over the nodes that reported their load.
+	Load *Load `protobuf:"bytes,17,opt,name=load,proto3" json:"load,omitempty"`
+	// With include_events: the events of the nodes that answered, newest first.
+	Events        []*Event `protobuf:"bytes,18,rep,name=events,proto3" json:"events,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClusterStatus) Reset() {
@@ -1450,6 +1528,27 @@ func (x *ClusterStatus) GetProtocolVersion() uint32 {
 		return x.ProtocolVersion
 	}
 	return 0
+}
+
+func (x *ClusterStatus) GetShardsRestoring() []uint32 {
+	if x != nil {
+		return x.ShardsRestoring
+	}
+	return nil
+}
+
+func (x *ClusterStatus) GetLoad() *Load {
+	if x != nil {
+		return x.Load
+	}
+	return nil
+}
+
+func (x *ClusterStatus) GetEvents() []*Event {
+	if x != nil {
+		return x.Events
+	}
+	return nil
 }
 
 type ShowShardRequest struct {
@@ -2709,7 +2808,7 @@ var File_wqkv_v1_admin_proto protoreflect.FileDescriptor
 
 const file_wqkv_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x13wqkv/v1/admin.proto\x12\awqkv.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x10wqkv/v1/kv.proto\"\xcd\x02\n" +
+	"\x13wqkv/v1/admin.proto\x12\awqkv.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x10wqkv/v1/kv.proto\x1a\x18wqkv/v1/monitoring.proto\"\xcd\x02\n" +
 	"\x0fClusterSettings\x12#\n" +
 	"\rreplica_count\x18\x01 \x01(\rR\freplicaCount\x12\x1f\n" +
 	"\vshard_count\x18\x02 \x01(\rR\n" +
@@ -2750,7 +2849,7 @@ const file_wqkv_v1_admin_proto_rawDesc = "" +
 	"\aresumed\x18\x04 \x01(\bR\aresumed\"2\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
-	"\x05votes\x18\x02 \x01(\rR\x05votes\"\xc2\x05\n" +
+	"\x05votes\x18\x02 \x01(\rR\x05votes\"\xe0\x05\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +
@@ -2777,7 +2876,8 @@ const file_wqkv_v1_admin_proto_rawDesc = "" +
 	"\x18previous_write_threshold\x18\x13 \x01(\rR\x16previousWriteThreshold\x12\x1f\n" +
 	"\vreported_by\x18\x14 \x01(\tR\n" +
 	"reportedBy\x12)\n" +
-	"\x10intended_members\x18\x15 \x03(\tR\x0fintendedMembers\"\xab\x01\n" +
+	"\x10intended_members\x18\x15 \x03(\tR\x0fintendedMembers\x12\x1c\n" +
+	"\trestoring\x18\x16 \x01(\bR\trestoring\"\xd2\x01\n" +
 	"\n" +
 	"PeerHealth\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x16\n" +
@@ -2785,10 +2885,13 @@ const file_wqkv_v1_admin_proto_rawDesc = "" +
 	"\x05cause\x18\x03 \x01(\tR\x05cause\x12\"\n" +
 	"\rround_trip_ms\x18\x04 \x01(\x01R\vroundTripMs\x12\x19\n" +
 	"\bflush_ms\x18\x05 \x01(\x01R\aflushMs\x12\x1c\n" +
-	"\tprobation\x18\x06 \x01(\bR\tprobation\"M\n" +
+	"\tprobation\x18\x06 \x01(\bR\tprobation\x12%\n" +
+	"\x0efaulty_seconds\x18\a \x01(\x01R\rfaultySeconds\"n\n" +
 	"\x14GetNodeStatusRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12!\n" +
-	"\fleaders_only\x18\x02 \x01(\bR\vleadersOnly\"\xfb\x04\n" +
+	"\fleaders_only\x18\x02 \x01(\bR\vleadersOnly\x12\x1f\n" +
+	"\vevent_limit\x18\x03 \x01(\rR\n" +
+	"eventLimit\"\xc6\x05\n" +
 	"\n" +
 	"NodeStatus\x12%\n" +
 	"\x04info\x18\x01 \x01(\v2\x11.wqkv.v1.NodeInfoR\x04info\x12,\n" +
@@ -2807,12 +2910,15 @@ const file_wqkv_v1_admin_proto_rawDesc = "" +
 	"\fhalted_count\x18\f \x01(\rR\vhaltedCount\x12\x1f\n" +
 	"\vhalt_reason\x18\r \x01(\tR\n" +
 	"haltReason\x12%\n" +
-	"\x0eawaited_voters\x18\x0e \x03(\tR\rawaitedVoters\x1a;\n" +
+	"\x0eawaited_voters\x18\x0e \x03(\tR\rawaitedVoters\x12!\n" +
+	"\x04load\x18\x0f \x01(\v2\r.wqkv.v1.LoadR\x04load\x12&\n" +
+	"\x06events\x18\x10 \x03(\v2\x0e.wqkv.v1.EventR\x06events\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"@\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"g\n" +
 	"\x17GetClusterStatusRequest\x12%\n" +
-	"\x0einclude_shards\x18\x01 \x01(\bR\rincludeShards\"\xc2\x06\n" +
+	"\x0einclude_shards\x18\x01 \x01(\bR\rincludeShards\x12%\n" +
+	"\x0einclude_events\x18\x02 \x01(\bR\rincludeEvents\"\x8c\a\n" +
 	"\vNodeSummary\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -2843,7 +2949,9 @@ const file_wqkv_v1_admin_proto_rawDesc = "" +
 	"haltReason\x12%\n" +
 	"\x0eawaited_voters\x18\x18 \x03(\tR\rawaitedVoters\x12%\n" +
 	"\x0ebinary_version\x18\x19 \x01(\tR\rbinaryVersion\x120\n" +
-	"\x14max_protocol_version\x18\x1a \x01(\rR\x12maxProtocolVersion\"\x87\x05\n" +
+	"\x14max_protocol_version\x18\x1a \x01(\rR\x12maxProtocolVersion\x12%\n" +
+	"\x0efaulty_seconds\x18\x1b \x01(\x01R\rfaultySeconds\x12!\n" +
+	"\x04load\x18\x1c \x01(\v2\r.wqkv.v1.LoadR\x04load\"\xfd\x05\n" +
 	"\rClusterStatus\x12!\n" +
 	"\fcluster_name\x18\x01 \x01(\tR\vclusterName\x12\x1d\n" +
 	"\n" +
@@ -2862,7 +2970,10 @@ const file_wqkv_v1_admin_proto_rawDesc = "" +
 	"\x14key_count_is_partial\x18\f \x01(\bR\x11keyCountIsPartial\x12%\n" +
 	"\x0eshards_unknown\x18\r \x03(\rR\rshardsUnknown\x122\n" +
 	"\x15shards_without_report\x18\x0e \x03(\rR\x13shardsWithoutReport\x12)\n" +
-	"\x10protocol_version\x18\x0f \x01(\rR\x0fprotocolVersion\"^\n" +
+	"\x10protocol_version\x18\x0f \x01(\rR\x0fprotocolVersion\x12)\n" +
+	"\x10shards_restoring\x18\x10 \x03(\rR\x0fshardsRestoring\x12!\n" +
+	"\x04load\x18\x11 \x01(\v2\r.wqkv.v1.LoadR\x04load\x12&\n" +
+	"\x06events\x18\x12 \x03(\v2\x0e.wqkv.v1.EventR\x06events\"^\n" +
 	"\x10ShowShardRequest\x12\x12\n" +
 	"\x03key\x18\x01 \x01(\tH\x00R\x03key\x12\x16\n" +
 	"\x05shard\x18\x02 \x01(\rH\x00R\x05shard\x12\x14\n" +
@@ -3020,7 +3131,9 @@ var file_wqkv_v1_admin_proto_goTypes = []any{
 	nil,                             // 34: wqkv.v1.NodeStatus.CountersEntry
 	nil,                             // 35: wqkv.v1.SetFaultRequest.LinkDelaysEntry
 	(*durationpb.Duration)(nil),     // 36: google.protobuf.Duration
-	(*Entry)(nil),                   // 37: wqkv.v1.Entry
+	(*Load)(nil),                    // 37: wqkv.v1.Load
+	(*Event)(nil),                   // 38: wqkv.v1.Event
+	(*Entry)(nil),                   // 39: wqkv.v1.Entry
 }
 var file_wqkv_v1_admin_proto_depIdxs = []int32{
 	36, // 0: wqkv.v1.ClusterSettings.request_retention:type_name -> google.protobuf.Duration
@@ -3033,57 +3146,62 @@ var file_wqkv_v1_admin_proto_depIdxs = []int32{
 	6,  // 7: wqkv.v1.NodeStatus.shards:type_name -> wqkv.v1.ShardStatus
 	7,  // 8: wqkv.v1.NodeStatus.peers:type_name -> wqkv.v1.PeerHealth
 	34, // 9: wqkv.v1.NodeStatus.counters:type_name -> wqkv.v1.NodeStatus.CountersEntry
-	0,  // 10: wqkv.v1.ClusterStatus.settings:type_name -> wqkv.v1.ClusterSettings
-	11, // 11: wqkv.v1.ClusterStatus.nodes:type_name -> wqkv.v1.NodeSummary
-	6,  // 12: wqkv.v1.ClusterStatus.shards:type_name -> wqkv.v1.ShardStatus
-	5,  // 13: wqkv.v1.ReweightRequest.members:type_name -> wqkv.v1.Member
-	36, // 14: wqkv.v1.SetFaultRequest.network_delay:type_name -> google.protobuf.Duration
-	36, // 15: wqkv.v1.SetFaultRequest.disk_delay:type_name -> google.protobuf.Duration
-	35, // 16: wqkv.v1.SetFaultRequest.link_delays:type_name -> wqkv.v1.SetFaultRequest.LinkDelaysEntry
-	21, // 17: wqkv.v1.SetFaultRequest.stall_duration:type_name -> wqkv.v1.DurationRange
-	21, // 18: wqkv.v1.SetFaultRequest.late_delay:type_name -> wqkv.v1.DurationRange
-	36, // 19: wqkv.v1.DurationRange.min:type_name -> google.protobuf.Duration
-	36, // 20: wqkv.v1.DurationRange.max:type_name -> google.protobuf.Duration
-	24, // 21: wqkv.v1.GetShardDigestsResponse.digests:type_name -> wqkv.v1.ShardDigest
-	37, // 22: wqkv.v1.ExportShardResponse.entries:type_name -> wqkv.v1.Entry
-	36, // 23: wqkv.v1.SetFaultRequest.LinkDelaysEntry.value:type_name -> google.protobuf.Duration
-	1,  // 24: wqkv.v1.Admin.GetNodeInfo:input_type -> wqkv.v1.GetNodeInfoRequest
-	3,  // 25: wqkv.v1.Admin.Init:input_type -> wqkv.v1.InitRequest
-	8,  // 26: wqkv.v1.Admin.GetNodeStatus:input_type -> wqkv.v1.GetNodeStatusRequest
-	10, // 27: wqkv.v1.Admin.GetClusterStatus:input_type -> wqkv.v1.GetClusterStatusRequest
-	13, // 28: wqkv.v1.Admin.ShowShard:input_type -> wqkv.v1.ShowShardRequest
-	14, // 29: wqkv.v1.Admin.Reweight:input_type -> wqkv.v1.ReweightRequest
-	15, // 30: wqkv.v1.Admin.AddNodes:input_type -> wqkv.v1.AddNodesRequest
-	16, // 31: wqkv.v1.Admin.DrainNode:input_type -> wqkv.v1.DrainNodeRequest
-	17, // 32: wqkv.v1.Admin.RemoveNode:input_type -> wqkv.v1.RemoveNodeRequest
-	18, // 33: wqkv.v1.Admin.ReplaceNode:input_type -> wqkv.v1.ReplaceNodeRequest
-	20, // 34: wqkv.v1.Admin.SetFault:input_type -> wqkv.v1.SetFaultRequest
-	23, // 35: wqkv.v1.Admin.GetShardDigests:input_type -> wqkv.v1.GetShardDigestsRequest
-	26, // 36: wqkv.v1.Admin.ExportShard:input_type -> wqkv.v1.ExportShardRequest
-	28, // 37: wqkv.v1.Admin.ClearLostState:input_type -> wqkv.v1.ClearLostStateRequest
-	30, // 38: wqkv.v1.Admin.TrustDisks:input_type -> wqkv.v1.TrustDisksRequest
-	32, // 39: wqkv.v1.Admin.InstallMap:input_type -> wqkv.v1.InstallMapRequest
-	2,  // 40: wqkv.v1.Admin.GetNodeInfo:output_type -> wqkv.v1.NodeInfo
-	4,  // 41: wqkv.v1.Admin.Init:output_type -> wqkv.v1.InitResponse
-	9,  // 42: wqkv.v1.Admin.GetNodeStatus:output_type -> wqkv.v1.NodeStatus
-	12, // 43: wqkv.v1.Admin.GetClusterStatus:output_type -> wqkv.v1.ClusterStatus
-	6,  // 44: wqkv.v1.Admin.ShowShard:output_type -> wqkv.v1.ShardStatus
-	6,  // 45: wqkv.v1.Admin.Reweight:output_type -> wqkv.v1.ShardStatus
-	19, // 46: wqkv.v1.Admin.AddNodes:output_type -> wqkv.v1.MembershipResponse
-	19, // 47: wqkv.v1.Admin.DrainNode:output_type -> wqkv.v1.MembershipResponse
-	19, // 48: wqkv.v1.Admin.RemoveNode:output_type -> wqkv.v1.MembershipResponse
-	19, // 49: wqkv.v1.Admin.ReplaceNode:output_type -> wqkv.v1.MembershipResponse
-	22, // 50: wqkv.v1.Admin.SetFault:output_type -> wqkv.v1.SetFaultResponse
-	25, // 51: wqkv.v1.Admin.GetShardDigests:output_type -> wqkv.v1.GetShardDigestsResponse
-	27, // 52: wqkv.v1.Admin.ExportShard:output_type -> wqkv.v1.ExportShardResponse
-	29, // 53: wqkv.v1.Admin.ClearLostState:output_type -> wqkv.v1.ClearLostStateResponse
-	31, // 54: wqkv.v1.Admin.TrustDisks:output_type -> wqkv.v1.TrustDisksResponse
-	33, // 55: wqkv.v1.Admin.InstallMap:output_type -> wqkv.v1.InstallMapResponse
-	40, // [40:56] is the sub-list for method output_type
-	24, // [24:40] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	37, // 10: wqkv.v1.NodeStatus.load:type_name -> wqkv.v1.Load
+	38, // 11: wqkv.v1.NodeStatus.events:type_name -> wqkv.v1.Event
+	37, // 12: wqkv.v1.NodeSummary.load:type_name -> wqkv.v1.Load
+	0,  // 13: wqkv.v1.ClusterStatus.settings:type_name -> wqkv.v1.ClusterSettings
+	11, // 14: wqkv.v1.ClusterStatus.nodes:type_name -> wqkv.v1.NodeSummary
+	6,  // 15: wqkv.v1.ClusterStatus.shards:type_name -> wqkv.v1.ShardStatus
+	37, // 16: wqkv.v1.ClusterStatus.load:type_name -> wqkv.v1.Load
+	38, // 17: wqkv.v1.ClusterStatus.events:type_name -> wqkv.v1.Event
+	5,  // 18: wqkv.v1.ReweightRequest.members:type_name -> wqkv.v1.Member
+	36, // 19: wqkv.v1.SetFaultRequest.network_delay:type_name -> google.protobuf.Duration
+	36, // 20: wqkv.v1.SetFaultRequest.disk_delay:type_name -> google.protobuf.Duration
+	35, // 21: wqkv.v1.SetFaultRequest.link_delays:type_name -> wqkv.v1.SetFaultRequest.LinkDelaysEntry
+	21, // 22: wqkv.v1.SetFaultRequest.stall_duration:type_name -> wqkv.v1.DurationRange
+	21, // 23: wqkv.v1.SetFaultRequest.late_delay:type_name -> wqkv.v1.DurationRange
+	36, // 24: wqkv.v1.DurationRange.min:type_name -> google.protobuf.Duration
+	36, // 25: wqkv.v1.DurationRange.max:type_name -> google.protobuf.Duration
+	24, // 26: wqkv.v1.GetShardDigestsResponse.digests:type_name -> wqkv.v1.ShardDigest
+	39, // 27: wqkv.v1.ExportShardResponse.entries:type_name -> wqkv.v1.Entry
+	36, // 28: wqkv.v1.SetFaultRequest.LinkDelaysEntry.value:type_name -> google.protobuf.Duration
+	1,  // 29: wqkv.v1.Admin.GetNodeInfo:input_type -> wqkv.v1.GetNodeInfoRequest
+	3,  // 30: wqkv.v1.Admin.Init:input_type -> wqkv.v1.InitRequest
+	8,  // 31: wqkv.v1.Admin.GetNodeStatus:input_type -> wqkv.v1.GetNodeStatusRequest
+	10, // 32: wqkv.v1.Admin.GetClusterStatus:input_type -> wqkv.v1.GetClusterStatusRequest
+	13, // 33: wqkv.v1.Admin.ShowShard:input_type -> wqkv.v1.ShowShardRequest
+	14, // 34: wqkv.v1.Admin.Reweight:input_type -> wqkv.v1.ReweightRequest
+	15, // 35: wqkv.v1.Admin.AddNodes:input_type -> wqkv.v1.AddNodesRequest
+	16, // 36: wqkv.v1.Admin.DrainNode:input_type -> wqkv.v1.DrainNodeRequest
+	17, // 37: wqkv.v1.Admin.RemoveNode:input_type -> wqkv.v1.RemoveNodeRequest
+	18, // 38: wqkv.v1.Admin.ReplaceNode:input_type -> wqkv.v1.ReplaceNodeRequest
+	20, // 39: wqkv.v1.Admin.SetFault:input_type -> wqkv.v1.SetFaultRequest
+	23, // 40: wqkv.v1.Admin.GetShardDigests:input_type -> wqkv.v1.GetShardDigestsRequest
+	26, // 41: wqkv.v1.Admin.ExportShard:input_type -> wqkv.v1.ExportShardRequest
+	28, // 42: wqkv.v1.Admin.ClearLostState:input_type -> wqkv.v1.ClearLostStateRequest
+	30, // 43: wqkv.v1.Admin.TrustDisks:input_type -> wqkv.v1.TrustDisksRequest
+	32, // 44: wqkv.v1.Admin.InstallMap:input_type -> wqkv.v1.InstallMapRequest
+	2,  // 45: wqkv.v1.Admin.GetNodeInfo:output_type -> wqkv.v1.NodeInfo
+	4,  // 46: wqkv.v1.Admin.Init:output_type -> wqkv.v1.InitResponse
+	9,  // 47: wqkv.v1.Admin.GetNodeStatus:output_type -> wqkv.v1.NodeStatus
+	12, // 48: wqkv.v1.Admin.GetClusterStatus:output_type -> wqkv.v1.ClusterStatus
+	6,  // 49: wqkv.v1.Admin.ShowShard:output_type -> wqkv.v1.ShardStatus
+	6,  // 50: wqkv.v1.Admin.Reweight:output_type -> wqkv.v1.ShardStatus
+	19, // 51: wqkv.v1.Admin.AddNodes:output_type -> wqkv.v1.MembershipResponse
+	19, // 52: wqkv.v1.Admin.DrainNode:output_type -> wqkv.v1.MembershipResponse
+	19, // 53: wqkv.v1.Admin.RemoveNode:output_type -> wqkv.v1.MembershipResponse
+	19, // 54: wqkv.v1.Admin.ReplaceNode:output_type -> wqkv.v1.MembershipResponse
+	22, // 55: wqkv.v1.Admin.SetFault:output_type -> wqkv.v1.SetFaultResponse
+	25, // 56: wqkv.v1.Admin.GetShardDigests:output_type -> wqkv.v1.GetShardDigestsResponse
+	27, // 57: wqkv.v1.Admin.ExportShard:output_type -> wqkv.v1.ExportShardResponse
+	29, // 58: wqkv.v1.Admin.ClearLostState:output_type -> wqkv.v1.ClearLostStateResponse
+	31, // 59: wqkv.v1.Admin.TrustDisks:output_type -> wqkv.v1.TrustDisksResponse
+	33, // 60: wqkv.v1.Admin.InstallMap:output_type -> wqkv.v1.InstallMapResponse
+	45, // [45:61] is the sub-list for method output_type
+	29, // [29:45] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_wqkv_v1_admin_proto_init() }
@@ -3092,6 +3210,7 @@ func file_wqkv_v1_admin_proto_init() {
 		return
 	}
 	file_wqkv_v1_kv_proto_init()
+	file_wqkv_v1_monitoring_proto_init()
 	file_wqkv_v1_admin_proto_msgTypes[13].OneofWrappers = []any{
 		(*ShowShardRequest_Key)(nil),
 		(*ShowShardRequest_Shard)(nil),

@@ -1,0 +1,62 @@
+package statuspage
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
+	"bunting.example/wqkv/internal/event"
+)
+
+// maxListedEvents does not apply to events of severityDown, which an operator must see.
+const maxListedEvents = 20
+
+var eventSeverities = map[string]severity{
+	event.NodeFaulty.String(): severitySlow, event.NodeHealthy.String(): severityHealthy,
+	event.DiskRollback.String(): severityDown, event.ReplicaStopped.String(): severityDown,
+}
+
+type eventView struct {
+	*wqkvv1.Event
+	Title    string
+	Severity severity
+	Start    moment
+	// Duration is empty if the events were within a second.
+	Duration string
+}
+
+// moment is a past time, as a clock reading and relative to the page's time.
+type moment struct{ Clock, Age string }
+
+func describeMoment(past, now time.Time) moment {
+	layout := time.TimeOnly
+	if now.Sub(past) > 12*time.Hour {
+		layout = time.DateTime
+	}
+	return moment{past.UTC().Format(layout), humanize.RelTime(past, now, "ago", "ahead")}
+}
+
+func listEvents(events []*wqkvv1.Event, now time.Time, selected selection) (list limitedList[eventView]) {
+	for _, candidate := range events {
+		if !selected.includesEvent(candidate) {
+			continue
+		}
+		level, isListed := eventSeverities[candidate.Kind]
+		if !isListed {
+			level = severityNotice
+		}
+		if len(list.Items) >= maxListedEvents && level != severityDown {
+			list.OmittedCount++
+			continue
+		}
+		view := eventView{Event: candidate, Title: strings.ReplaceAll(candidate.Kind, "_", " "), Severity: level, Start: describeMoment(time.UnixMilli(candidate.FirstUnixMs), now)}
+		if seconds := (candidate.LastUnixMs - candidate.FirstUnixMs) / 1000; seconds > 0 {
+			view.Duration = fmt.Sprint(time.Duration(seconds) * time.Second)
+		}
+		list.Items = append(list.Items, view)
+	}
+	return list
+}
