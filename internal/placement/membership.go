@@ -10,6 +10,7 @@ import (
 	"strconv"
 
 	"bunting.example/wqkv/internal/protocol"
+	"bunting.example/wqkv/internal/quorum"
 )
 
 // unassignedCell marks a node that assignCells has yet to assign.
@@ -45,7 +46,26 @@ func NewMap(config Config, nodes []Node) (*Map, error) {
 	if err := m.registerNodes(nodes); err != nil {
 		return nil, err
 	}
-	return m.rebalance(nil)
+	if _, err := m.rebalance(nil); err != nil {
+		return nil, err
+	}
+	return m, m.checkReplicasPerNode()
+}
+
+// checkReplicasPerNode applies only at init: a later change, such as the removal of a dead node, must stay possible.
+func (m *Map) checkReplicasPerNode() error {
+	counts := map[quorum.NodeID]int{}
+	for _, shard := range m.Shards[1:] {
+		for _, id := range shard.Members {
+			counts[id]++
+		}
+	}
+	busiest := slices.MaxFunc(m.Nodes, func(a, b Node) int { return cmp.Compare(counts[a.ID], counts[b.ID]) })
+	if count := counts[busiest.ID]; count > MaxInitialNodeReplicas {
+		return fmt.Errorf("shard count is %d, which gives node %q %d replicas, expected at most %d: use at most about %d shards, or more nodes",
+			m.CountDataShards(), busiest.Name, count, MaxInitialNodeReplicas, m.CountDataShards()*MaxInitialNodeReplicas/count)
+	}
+	return nil
 }
 
 // AddNodes returns the next map, in which nodes hold their share of replicas and leaders.

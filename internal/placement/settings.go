@@ -31,6 +31,9 @@ const (
 	MaxCapacity     = 1000
 	MaxLabelBytes   = 255
 
+	// MaxInitialNodeReplicas bounds the data replicas that init gives one node. See journal/shard-count.md.
+	MaxInitialNodeReplicas = 1 << 14
+
 	maxPreviousMembers = 12
 )
 
