@@ -3,6 +3,7 @@ package engine
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"bunting.example/wqkv/internal/health"
 	"bunting.example/wqkv/internal/planner"
@@ -12,6 +13,8 @@ import (
 // planningState is what the engine tracks of one shard for the planner.
 type planningState struct {
 	isQueuedForPlanning, isLed bool
+	// planAt is zero after an input.
+	planAt time.Duration
 	// seenTable is the newest table that the planner knows of.
 	seenTable quorum.Table
 	// followedLeader is the last leader other than this node.
@@ -21,7 +24,7 @@ type planningState struct {
 }
 
 func (e *Engine) queueForPlanning(hosted *hostedShard) {
-	if !hosted.isQueuedForPlanning {
+	if hosted.planAt = 0; !hosted.isQueuedForPlanning {
 		hosted.isQueuedForPlanning = true
 		e.planQueue = append(e.planQueue, hosted)
 	}
@@ -36,7 +39,7 @@ func (e *Engine) SetResources(busyPercent uint8, freeBytes uint64) {
 func (e *Engine) planShards() {
 	changesInFlight := 0
 	for _, hosted := range e.planQueue {
-		if hosted.IsLeader() && hosted.IsChanging() {
+		if hosted.planAt == 0 && hosted.IsLeader() && hosted.IsChanging() {
 			changesInFlight++
 		}
 	}
@@ -48,8 +51,13 @@ func (e *Engine) planShards() {
 		}
 	}
 	e.planQueue = slices.DeleteFunc(e.planQueue, func(hosted *hostedShard) bool {
-		e.reportShardChanges(hosted)
-		hosted.isQueuedForPlanning = hosted.isLed && !e.planShard(hosted)
+		if e.now.Monotonic < hosted.planAt {
+			return false
+		}
+		if e.reportShardChanges(hosted); hosted.isLed {
+			hosted.planAt = e.planShard(hosted)
+		}
+		hosted.isQueuedForPlanning = hosted.isLed && hosted.planAt != planner.Never
 		return !hosted.isQueuedForPlanning
 	})
 }
@@ -72,10 +80,10 @@ func (e *Engine) reportShardChanges(hosted *hostedShard) {
 	hosted.isLed, hosted.work = hosted.IsLeader(), 0
 }
 
-// planShard performs the next action for a led shard, and reports whether the shard is settled.
-func (e *Engine) planShard(hosted *hostedShard) bool {
+// planShard performs the next action for a led shard, and returns when to plan it again if it has no input.
+func (e *Engine) planShard(hosted *hostedShard) time.Duration {
 	if e.shuttingDown || hosted.IsChanging() || !hosted.HasCommittedInTerm() {
-		return false
+		return 0
 	}
 	view := &e.scratch.view
 	view.ID, view.Policy, view.PreviousLeader, view.DataBytes = hosted.GetShard(), hosted.GetPolicy(), hosted.followedLeader, hosted.EstimateDataBytes()
@@ -93,7 +101,7 @@ func (e *Engine) planShard(hosted *hostedShard) bool {
 		_ = hosted.HandOverTo(action.Target)
 		e.markDirty(hosted)
 	}
-	return e.planner.IsSettled(view.ID)
+	return e.planner.GetRecheckTime(view.ID)
 }
 
 // Reweight starts an operator's change of votes on the shard's leader, and returns the new epoch.

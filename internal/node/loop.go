@@ -33,6 +33,7 @@ type eventLoop struct {
 	// iterationTime is the monotonic time at the start of this iteration.
 	iterationTime time.Duration
 	measurements  Measurements
+	usage         loopUsage
 
 	// targets is indexed by ticket minus one, so that no ticket is zero.
 	targets     []replyTarget
@@ -65,6 +66,7 @@ func (l *eventLoop) run() {
 		}
 		deadline := l.engine.Flush()
 		l.sendResponses()
+		l.reportUsage(&pacing)
 		nextStart := now.Monotonic + pacing.getInterval(now.Monotonic)
 		poll.Sleep(nextStart - time.Since(l.startTime))
 		l.node.inbox.poller.Wait(deadline - time.Since(l.startTime))

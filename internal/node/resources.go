@@ -21,6 +21,8 @@ const (
 
 	// New data is refused above this share of MemoryLimitBytes; the rest is for garbage and buffers.
 	maxLiveHeapPercent = 75
+	// Snapshots are refused above this share. A lagging replica's may exceed maxLiveHeapPercent, since it replaces the old state.
+	maxSnapshotHeapPercent = 90
 	// retainedLogDivisor gives the log that is kept for dead members its part of the memory limit. With slack, it takes up to three times that.
 	retainedLogDivisor = 32
 	// hysteresisPercent keeps a node at a limit from switching at every check.
@@ -70,7 +72,9 @@ func (n *Node) watchResources() {
 		if target := computeGCPercent(liveBytes); os.Getenv("GOGC") == "" && 4*max(target-gcPercent, gcPercent-target) > target {
 			debug.SetGCPercent(int(target))
 		}
-		message := n.describeResourceLimit(liveBytes, wasLimited)
+		freeBytes, message := n.measureFreeBytes(liveBytes, wasLimited)
+		n.snapshots.freeBytes.Store(freeBytes)
+		n.snapshots.isOutOfMemory.Store(liveBytes > n.config.MemoryLimitBytes/100*maxSnapshotHeapPercent)
 		if isLimited := message != ""; isLimited != wasLimited {
 			wasLimited = isLimited
 			n.logger.Warn("resource limit changed", "refusing_new_data", isLimited, "reason", message)
@@ -83,22 +87,25 @@ func computeGCPercent(liveBytes int64) int64 {
 	return min(max(100*gcHeadroomBytes/max(liveBytes, 1), minGCPercent), maxGCPercent)
 }
 
-// describeResourceLimit returns the reason to refuse new data, or "".
-func (n *Node) describeResourceLimit(liveBytes int64, wasLimited bool) string {
+// measureFreeBytes returns the data that the node can add, and the reason to refuse new data, or "".
+func (n *Node) measureFreeBytes(liveBytes int64, wasLimited bool) (freeBytes int64, limitMessage string) {
 	maxLiveBytes, minFreeBytes := n.config.MemoryLimitBytes/100*maxLiveHeapPercent, n.config.MinFreeDiskBytes
 	if wasLimited {
 		maxLiveBytes -= maxLiveBytes / 100 * hysteresisPercent
 		minFreeBytes += min(minFreeBytes/100*hysteresisPercent, maxDiskHysteresisBytes)
 	}
 	if liveBytes > maxLiveBytes {
-		return fmt.Sprintf("node %s holds %d MiB in memory, near its limit of %d MiB", n.config.Name, liveBytes>>20, n.config.MemoryLimitBytes>>20)
+		return 0, fmt.Sprintf("node %s holds %d MiB in memory, near its limit of %d MiB", n.config.Name, liveBytes>>20, n.config.MemoryLimitBytes>>20)
 	}
-	freeBytes, err := n.store.FreeBytes()
+	freeDiskBytes, err := n.store.FreeBytes()
 	if err != nil && n.diskErrors.allowEntry() {
 		n.logger.Warn("cannot read the free disk space", "error", err)
 	}
-	if err == nil && freeBytes < minFreeBytes {
-		return fmt.Sprintf("node %s has %d MiB of free disk space, below its minimum of %d MiB", n.config.Name, freeBytes>>20, n.config.MinFreeDiskBytes>>20)
+	if err != nil {
+		return maxLiveBytes - liveBytes, ""
 	}
-	return ""
+	if freeDiskBytes < minFreeBytes {
+		return 0, fmt.Sprintf("node %s has %d MiB of free disk space, below its minimum of %d MiB", n.config.Name, freeDiskBytes>>20, n.config.MinFreeDiskBytes>>20)
+	}
+	return min(maxLiveBytes-liveBytes, freeDiskBytes-minFreeBytes), ""
 }

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -42,6 +43,10 @@ var errSnapshotStalled = fmt.Errorf("snapshot transfer made no progress for %s",
 type snapshotLimits struct {
 	bandwidth *rate.Limiter
 	receives  *semaphore.Weighted
+	// freeBytes is what the node can add before it refuses new data.
+	freeBytes atomic.Int64
+	// isOutOfMemory is true while a snapshot that is being received could exceed the memory limit.
+	isOutOfMemory atomic.Bool
 }
 
 func newSnapshotLimits() snapshotLimits {
@@ -106,6 +111,10 @@ func (n *Node) serveSnapshot(writer http.ResponseWriter, request *http.Request, 
 	controller := http.NewResponseController(writer)
 	defer context.AfterFunc(n.ctx, func() { _ = controller.SetReadDeadline(time.Now()) })()
 	body := readerFunc(func(dst []byte) (int, error) {
+		// Each leader checks that its own snapshots fit, and several can send at once.
+		if n.snapshots.isOutOfMemory.Load() {
+			return 0, fmt.Errorf("node %s has reached its memory limit of %d MiB", n.config.Name, n.config.MemoryLimitBytes>>20)
+		}
 		// The context is checked after the deadline is set, which may have replaced that of Close.
 		if err := cmp.Or(controller.SetReadDeadline(time.Now().Add(snapshotProgressTimeout)), n.ctx.Err()); err != nil {
 			return 0, err

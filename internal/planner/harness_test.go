@@ -163,7 +163,7 @@ func (s *simulation) planShard(shard *modelShard, hasInput bool) {
 		ready = append(ready, s.isRunning(entry.Node) && s.Now >= shard.joinedAt[entry.Node]+catchUpTime)
 	}
 	planner := s.planners[shard.leader]
-	if !hasInput && shard.workRate == 0 && shard.plannedEpoch == shard.Table.Epoch && slices.Equal(ready, shard.Ready) && planner.IsSettled(shard.ID) {
+	if !hasInput && shard.workRate == 0 && shard.plannedEpoch == shard.Table.Epoch && slices.Equal(ready, shard.Ready) && s.Now < planner.GetRecheckTime(shard.ID) {
 		return
 	}
 	s.planCount++

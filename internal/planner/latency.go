@@ -23,8 +23,8 @@ var (
 	leaveTolerance  = tolerance{percent: 10, absolute: 3 * time.Millisecond}
 	// urgentTolerance is exceeded only by distance or a slow link. It is above what pacing and a busy disk add.
 	urgentTolerance = tolerance{percent: 50, absolute: 15 * time.Millisecond}
-	// replanTolerance is a change of one latency that can change no plan by itself.
-	replanTolerance = tolerance{percent: 2, absolute: 700 * time.Microsecond}
+	// replanTolerance is a change of one latency that is too small to plan the settled shards again.
+	replanTolerance = tolerance{percent: 2, absolute: time.Millisecond}
 )
 
 func (t tolerance) acceptsLatency(latency, best time.Duration) bool {
@@ -37,6 +37,7 @@ type latencySurvey struct {
 	// planned contains all round trips and flush times as of the last increase of generation.
 	planned, current []time.Duration
 	generation       uint64
+	hasChanged       bool
 	// clientRoundTrips is each node's mean round trip from clients.
 	clientRoundTrips map[quorum.NodeID]time.Duration
 }
@@ -50,14 +51,19 @@ func (p *Planner) surveyLatencies() {
 	survey.surveyAt, survey.current = p.now+surveyInterval, survey.current[:0]
 	clear(survey.clientRoundTrips)
 	for _, id := range p.cellNodes {
-		flush, _ := p.monitor.GetRecentFlush(id)
+		flush, isRecent := p.monitor.GetRecentFlush(id)
+		if index := len(survey.current); !isRecent && index < len(survey.planned) {
+			flush = survey.planned[index] // a disk that falls idle is no news
+		}
 		survey.current = append(survey.current, flush)
 		survey.clientRoundTrips[id] = p.surveyLinks(id)
 	}
 	isUnchanged := slices.EqualFunc(survey.planned, survey.current, func(before, after time.Duration) bool {
-		return replanTolerance.acceptsLatency(max(before, after), min(before, after))
+		return replanTolerance.acceptsLatency(max(before, after), max(min(before, after), replanTolerance.absolute))
 	})
-	if !isUnchanged && p.now >= survey.replanAt {
+	// A change that ends by the next survey is a burst of load, and would cost two passes over all shards.
+	isConfirmed := !isUnchanged && survey.hasChanged
+	if survey.hasChanged = !isUnchanged; isConfirmed && p.now >= survey.replanAt {
 		survey.planned, survey.replanAt = append(survey.planned[:0], survey.current...), p.now+recheckInterval
 		survey.generation++
 	}

@@ -72,8 +72,8 @@ type Action struct {
 	trigger   trigger
 }
 
-// never is the recheck time of a settled shard.
-const never time.Duration = math.MaxInt64
+// Never is the recheck time of a settled shard.
+const Never time.Duration = math.MaxInt64
 
 // sharedInputs identifies the inputs that all shards share.
 type sharedInputs struct {
@@ -157,7 +157,7 @@ func (p *Planner) hasShard(id quorum.ShardID) bool {
 }
 
 // BeginRound precedes the calls of Plan. It reports whether an input of all shards has changed.
-// If not, Plan is needed only for the shards that had input or are not settled.
+// If not, Plan is needed only for the shards that had input, and at GetRecheckTime.
 func (p *Planner) BeginRound(now time.Duration, changesInFlight int) (affectsAll bool) {
 	p.now = now
 	p.budget.beginRound(now, changesInFlight)
@@ -168,10 +168,12 @@ func (p *Planner) BeginRound(now time.Duration, changesInFlight int) (affectsAll
 	return p.shared != previous
 }
 
-// IsSettled reports that time alone changes nothing for a shard.
-func (p *Planner) IsSettled(id quorum.ShardID) bool {
-	state := p.shards[id]
-	return state != nil && state.recheckAt == never
+// GetRecheckTime returns when a shard needs Plan again if no input changes.
+func (p *Planner) GetRecheckTime(id quorum.ShardID) time.Duration {
+	if state := p.shards[id]; state != nil {
+		return state.recheckAt
+	}
+	return 0
 }
 
 // ForgetShard records that this node no longer leads a shard.
@@ -203,7 +205,7 @@ func (p *Planner) Plan(shard *ShardView) Action {
 	if inputs == state.inputs && p.now < state.recheckAt {
 		return Action{}
 	}
-	state.inputs, state.latencyGeneration, state.recheckAt = inputs, p.survey.generation, never
+	state.inputs, state.latencyGeneration, state.recheckAt = inputs, p.survey.generation, Never
 	plan := p.preparePlan(shard, state)
 	action := plan.chooseAction()
 	if action.Kind != None {
