@@ -21,22 +21,41 @@ func (c *Client) GetAsync(key string, callback func(Entry, error)) {
 
 // PutAsync is the asynchronous Put; see [Client.GetAsync]. It does not retain request.Value.
 func (c *Client) PutAsync(request PutRequest, callback func(WriteResult, error)) {
-	c.writeAsync(request.buildCommand(), callback)
+	c.writeAsync(request.prepareWrite(), callback)
 }
 
 // DeleteAsync is the asynchronous Delete; see [Client.GetAsync].
 func (c *Client) DeleteAsync(request DeleteRequest, callback func(WriteResult, error)) {
-	c.writeAsync(request.buildCommand(), callback)
+	c.writeAsync(request.prepareWrite(), callback)
 }
 
 // AddAsync is the asynchronous Add; see [Client.GetAsync].
 func (c *Client) AddAsync(request AddRequest, callback func(WriteResult, error)) {
-	c.writeAsync(request.buildCommand(), callback)
+	c.writeAsync(request.prepareWrite(), callback)
 }
 
-func (c *Client) writeAsync(request command.Command, callback func(WriteResult, error)) {
-	id := request.RequestID
-	c.router.Submit(c.router.FindShard(request.Key), &request, time.Time{}, func(result *command.Result) {
+// TransferAsync is the asynchronous Transfer; see [Client.GetAsync].
+func (c *Client) TransferAsync(request TransferRequest, callback func(WriteResult, error)) {
+	c.writeAsync(request.prepareWrite(), callback)
+}
+
+// CaptureAsync is the asynchronous Capture; see [Client.GetAsync].
+func (c *Client) CaptureAsync(request CaptureRequest, callback func(WriteResult, error)) {
+	c.writeAsync(request.prepareWrite(), callback)
+}
+
+// VoidAsync is the asynchronous Void; see [Client.GetAsync].
+func (c *Client) VoidAsync(request VoidRequest, callback func(WriteResult, error)) {
+	c.writeAsync(request.prepareWrite(), callback)
+}
+
+func (c *Client) writeAsync(request preparedWrite, callback func(WriteResult, error)) {
+	if request.err != nil {
+		callback(WriteResult{}, request.err)
+		return
+	}
+	id := request.GetRequestID()
+	c.router.Submit(c.router.FindShard(request.Key), &request.Command, time.Time{}, func(result *command.Result) {
 		callback(buildWriteResult(result, id), checkResult(result, id))
 	})
 }

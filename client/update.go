@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"sync"
 	"time"
+
+	"bunting.example/wqkv/internal/command"
 )
 
 // UpdateFunc returns the new value of a key from its current one, or an error
@@ -44,8 +46,9 @@ type updateCall struct {
 //
 // An error of update is returned as it is, once the value that caused it is known
 // to be real. ErrUnknown means that the call ended while its write was
-// unresolved, and cannot be repeated safely; with any other error the change is
-// never applied.
+// unresolved: pass key and the RequestID of the [Error] to [Client.Resolve], and
+// repeat the Update only if the outcome is rejected or canceled. With any other
+// error the change is never applied.
 func (c *Client) Update(ctx context.Context, key string, update UpdateFunc) (Entry, error) {
 	if _, hasDeadline := ctx.Deadline(); !hasDeadline {
 		var cancel context.CancelFunc
@@ -62,7 +65,7 @@ func (c *Client) Update(ctx context.Context, key string, update UpdateFunc) (Ent
 	select {
 	case <-call.done:
 	case <-ctx.Done():
-		call.fail(&Error{Class: ErrUnavailable, Message: "update was not committed: " + ctx.Err().Error(), Cause: ctx.Err()})
+		call.fail(&Error{Class: ErrUnavailable, Reason: command.RefusalTimeout.String(), Message: "update was not committed: " + ctx.Err().Error(), Cause: ctx.Err()})
 	}
 	if call.panicValue != nil {
 		panic(call.panicValue)

@@ -19,9 +19,14 @@ import (
 	"time"
 )
 
-// failureWindow is how close to the earliest deadline of a batch a call's
-// deadline must be to share its timeout error.
-const failureWindow = 50 * time.Millisecond
+const (
+	// failureWindow is how close to the deadline of an attempt a call's
+	// deadline must be to share its timeout error.
+	failureWindow = 50 * time.Millisecond
+	// minAttemptTimeout doubles with each attempt in a row that times out, up to maxTimeoutDoublings times.
+	minAttemptTimeout   = time.Second
+	maxTimeoutDoublings = 6
+)
 
 type updateMerger struct {
 	client *Client
@@ -32,6 +37,8 @@ type updateMerger struct {
 
 	base    Entry // the state that the next write expects
 	hasBase bool
+	// timeoutCount counts the attempts that have timed out since the last write with an outcome.
+	timeoutCount int
 }
 
 func (m *updateMerger) run() {
@@ -77,10 +84,14 @@ func (m *updateMerger) removeFinished() {
 }
 
 // buildContext returns a context that ends at the batch's earliest deadline, so
-// that this caller gets the cluster's explanation rather than a bare timeout.
+// that this caller gets the cluster's explanation rather than a bare timeout. If later
+// callers wait too, it lasts at least minAttemptTimeout: in a backlog the earliest deadline
+// is always imminent, and no attempt would ever last until its commit.
 func (m *updateMerger) buildContext() (context.Context, context.CancelFunc) {
-	earliest := slices.MinFunc(m.batch, func(a, b *updateCall) int { return a.deadline.Compare(b.deadline) })
-	return context.WithDeadline(context.Background(), earliest.deadline)
+	compareDeadlines := func(a, b *updateCall) int { return a.deadline.Compare(b.deadline) }
+	earliest, latest := slices.MinFunc(m.batch, compareDeadlines), slices.MaxFunc(m.batch, compareDeadlines)
+	timeout := max(time.Until(earliest.deadline), minAttemptTimeout<<min(m.timeoutCount, maxTimeoutDoublings))
+	return context.WithTimeout(context.Background(), min(timeout, time.Until(latest.deadline)))
 }
 
 func (m *updateMerger) readBase() bool {
@@ -147,6 +158,7 @@ func (m *updateMerger) commit(request PutRequest) {
 }
 
 func (m *updateMerger) handleOutcome(request PutRequest, result WriteResult, roundTrip time.Duration) {
+	m.timeoutCount = 0
 	m.base, m.hasBase = Entry{Found: result.Version != 0, Value: result.Value, Version: result.Version}, true
 	if !result.Applied {
 		m.clearPending()
@@ -173,6 +185,7 @@ func (m *updateMerger) handleFailure(ctx context.Context, failure *Error) {
 		m.failBatch(failure)
 		return
 	}
+	m.timeoutCount++
 	for _, call := range m.batch {
 		if time.Until(call.deadline) < failureWindow {
 			call.fail(classifyUnwritten(failure))
@@ -189,7 +202,7 @@ func (m *updateMerger) failBatch(failure *Error) {
 // classifyUnwritten returns failure as it concerns a call whose change is not in the write.
 func classifyUnwritten(failure *Error) *Error {
 	if errors.Is(failure, ErrUnknown) {
-		return &Error{Class: ErrUnavailable, Message: failure.Message}
+		return &Error{Class: ErrUnavailable, Reason: failure.Reason, Message: failure.Message}
 	}
 	return failure
 }

@@ -145,6 +145,58 @@ func TestUpdateOutlivesAnotherCallersTimeout(t *testing.T) {
 	expectValue(t, c, "3")
 }
 
+// After a pause, open-loop callers have a backlog whose oldest deadline is always nearer than one commit.
+func TestUpdateRecoversFromBacklog(t *testing.T) {
+	const commitLatency, callTimeout, callInterval = 100 * time.Millisecond, 500 * time.Millisecond, 5 * time.Millisecond
+	cluster, c := startCluster(t)
+	pauseEnd := time.Now().Add(callTimeout + commitLatency)
+	cluster.ListReplicas(testKey)[0].SetScript(func(call *routertest.Call) {
+		if call.IsRead() {
+			call.Reply(call.Execute())
+		} else {
+			time.AfterFunc(max(time.Until(pauseEnd), 0)+commitLatency, func() { call.Reply(call.Execute()) })
+		}
+	})
+	var callers sync.WaitGroup
+	defer callers.Wait()
+	var successCount atomic.Int64
+	for deadline := time.Now().Add(20 * time.Second); successCount.Load() < 200; time.Sleep(callInterval) {
+		if time.Now().After(deadline) {
+			t.Fatalf("%d updates succeeded after the pause, expected 200", successCount.Load())
+		}
+		callers.Go(func() {
+			ctx, cancel := context.WithTimeout(t.Context(), callTimeout)
+			defer cancel()
+			if _, err := c.Update(ctx, testKey, increment); err == nil {
+				successCount.Add(1)
+			}
+		})
+	}
+}
+
+func TestResolveSettlesUnknownUpdate(t *testing.T) {
+	for expected, expectedValue := range map[client.Outcome]string{client.OutcomeApplied: "6", client.OutcomeCanceled: "5"} {
+		cluster, c := startCluster(t)
+		addDirectly(cluster, 5)
+		writes := holdWrites(cluster)
+		ctx, cancel := context.WithCancel(t.Context())
+		abandoned := startUpdate(ctx, c, increment)
+		write := <-writes
+		cancel()
+		failure, _ := errors.AsType[*client.Error](<-abandoned)
+		cluster.ListReplicas(testKey)[0].SetScript(nil)
+		if expected == client.OutcomeApplied {
+			write.Execute()
+		}
+		result, err := c.Resolve(t.Context(), client.ResolveRequest{Key: testKey, RequestID: failure.RequestID})
+		if err != nil || result.Outcome != expected {
+			t.Errorf("Resolve returned %+v, %v; expected %s", result, err, expected)
+		}
+		write.Reply(write.Execute()) // the delayed copy
+		expectValue(t, c, expectedValue)
+	}
+}
+
 func TestUpdateErrorIsNotBasedOnStaleValue(t *testing.T) {
 	cluster, c := startCluster(t)
 	writes := holdWrites(cluster)

@@ -2,55 +2,25 @@ package client
 
 import (
 	"context"
+	"errors"
+	"strconv"
 
 	"bunting.example/wqkv/internal/command"
 )
-
-// RequestID is the UUIDv7 that identifies a write. A write that is repeated
-// with the same ID and arguments is not applied again, and returns its first outcome.
-type RequestID [16]byte
-
-// NewRequestID returns a fresh ID. Store it before the write to make the write
-// repeatable after a crash.
-func NewRequestID() RequestID { return RequestID(command.NewRequestID()) }
-
-// ParseRequestID parses the result of RequestID.String.
-func ParseRequestID(text string) (RequestID, error) {
-	id, err := command.ParseRequestID(text)
-	if err != nil {
-		return RequestID{}, &Error{Class: ErrInvalidArgument, Message: err.Error()}
-	}
-	return RequestID(id), nil
-}
-
-func (id RequestID) String() string { return command.RequestID(id).String() }
-
-// MarshalText implements encoding.TextMarshaler.
-func (id RequestID) MarshalText() ([]byte, error) { return []byte(id.String()), nil }
-
-// UnmarshalText implements encoding.TextUnmarshaler.
-func (id *RequestID) UnmarshalText(text []byte) (err error) {
-	*id, err = ParseRequestID(string(text))
-	return err
-}
-
-func (id RequestID) generateIfZero() command.RequestID {
-	if id == (RequestID{}) {
-		return command.NewRequestID()
-	}
-	return command.RequestID(id)
-}
 
 // PutRequest sets the value of a key.
 type PutRequest struct {
 	Key   string
 	Value []byte
+	// Balance, in place of Value, stores a decimal int64, as Add and Transfer need it.
+	Balance *int64
 	// ExpectedVersion is the version that the key must have; 0: the key must not exist.
 	ExpectedVersion uint64
 	// Overwrite makes the write unconditional.
 	Overwrite bool
-	// RequestID is generated if it is zero.
-	RequestID RequestID
+	// RequestID is generated if it is zero and IdempotencyKey is empty.
+	RequestID      RequestID
+	IdempotencyKey string
 }
 
 // DeleteRequest removes a key.
@@ -60,22 +30,27 @@ type DeleteRequest struct {
 	ExpectedVersion uint64
 	// Overwrite makes the write unconditional.
 	Overwrite bool
-	// RequestID is generated if it is zero.
-	RequestID RequestID
+	// RequestID is generated if it is zero and IdempotencyKey is empty.
+	RequestID      RequestID
+	IdempotencyKey string
 }
 
 // AddRequest adds Delta to a value that holds a decimal int64.
 type AddRequest struct {
 	Key   string
 	Delta int64
-	// MinBalance is the lowest balance allowed afterward.
+	// MinBalance is the lowest balance allowed afterward. The default, 0, stops only
+	// a negative Delta, so that an overdrawn account can be credited.
 	MinBalance int64
+	// HasMinBalance makes a MinBalance of 0 stop any Delta, as every other MinBalance does.
+	HasMinBalance bool
 	// MaxBalance is the highest balance allowed afterward; nil: no limit.
 	MaxBalance *int64
 	// Create treats a missing key as a zero balance.
 	Create bool
-	// RequestID is generated if it is zero.
-	RequestID RequestID
+	// RequestID is generated if it is zero and IdempotencyKey is empty.
+	RequestID      RequestID
+	IdempotencyKey string
 }
 
 // Reason explains why a write was not applied.
@@ -89,9 +64,11 @@ const (
 	ReasonAboveMaxBalance Reason = "above_max_balance"
 	ReasonOverflow        Reason = "overflow"
 	ReasonNotANumber      Reason = "not_a_number"
+	// ReasonCanceled means that a Resolve, Capture or Void named the write before it arrived.
+	ReasonCanceled Reason = "canceled"
 )
 
-// WriteResult is the outcome of a Put, Delete or Add.
+// WriteResult is the outcome of a write.
 type WriteResult struct {
 	// Applied is false if the condition failed. The write then had no effect.
 	Applied bool
@@ -99,66 +76,72 @@ type WriteResult struct {
 	Reason Reason
 	// Version is the version that the write created, or else the key's current version.
 	Version uint64
-	// Value is the current value after a Put that was not applied.
+	// Value is the current value after a Put that was not applied. A repeat of
+	// that Put returns the Value and Version at the time of the repeat.
 	Value []byte
-	// Balance is the balance after an Add, whether or not it was applied.
-	Balance   int64
+	// Balance is the balance after an Add, or that of From after a Transfer, whether or not it was applied.
+	Balance int64
+	// RequestID is zero if the write has an idempotency key.
 	RequestID RequestID
 }
 
-func (r *PutRequest) buildCommand() command.Command {
-	return command.Command{
-		Kind: command.Put, Key: []byte(r.Key), Value: r.Value,
-		ExpectedVersion: r.ExpectedVersion, Overwrite: r.Overwrite, RequestID: r.RequestID.generateIfZero(),
+func (r *PutRequest) prepareWrite() preparedWrite {
+	write := preparedWrite{Command: command.Command{
+		Kind: command.Put, Key: []byte(r.Key), Value: r.Value, ExpectedVersion: r.ExpectedVersion, Overwrite: r.Overwrite,
+	}}
+	write.setIdentity(r.RequestID, r.IdempotencyKey)
+	if r.Balance != nil && r.Value != nil {
+		write.noteError(errors.New("both Value and Balance are set; expected one of them"))
+	} else if r.Balance != nil {
+		write.Value = strconv.AppendInt(nil, *r.Balance, 10)
 	}
+	return write
 }
 
-func (r *DeleteRequest) buildCommand() command.Command {
-	return command.Command{
-		Kind: command.Delete, Key: []byte(r.Key),
-		ExpectedVersion: r.ExpectedVersion, Overwrite: r.Overwrite, RequestID: r.RequestID.generateIfZero(),
-	}
+func (r *DeleteRequest) prepareWrite() preparedWrite {
+	write := preparedWrite{Command: command.Command{Kind: command.Delete, Key: []byte(r.Key), ExpectedVersion: r.ExpectedVersion, Overwrite: r.Overwrite}}
+	write.setIdentity(r.RequestID, r.IdempotencyKey)
+	return write
 }
 
-func (r *AddRequest) buildCommand() command.Command {
-	request := command.Command{
-		Kind: command.Add, Key: []byte(r.Key), Delta: r.Delta, Create: r.Create,
-		MinBalance: r.MinBalance, MaxBalance: command.NoMaxBalance, RequestID: r.RequestID.generateIfZero(),
+func (r *AddRequest) prepareWrite() preparedWrite {
+	write := preparedWrite{Command: command.Command{Kind: command.Add, Key: []byte(r.Key), Delta: r.Delta, Create: r.Create}}
+	write.setIdentity(r.RequestID, r.IdempotencyKey)
+	if r.MinBalance != 0 || r.HasMinBalance {
+		write.SetBounds(&r.MinBalance, r.MaxBalance)
+	} else {
+		write.SetBounds(nil, r.MaxBalance)
 	}
-	if r.MaxBalance != nil {
-		request.MaxBalance = *r.MaxBalance
-	}
-	return request
+	return write
 }
 
 func buildWriteResult(result *command.Result, id command.RequestID) WriteResult {
-	outcome := WriteResult{
-		Applied: result.Status == command.StatusOK, Version: result.Version,
-		Value: result.Value, Balance: result.Balance, RequestID: RequestID(id),
+	return WriteResult{
+		Applied: result.Status == command.StatusOK, Reason: Reason(result.GetRejection()),
+		Version: result.Version, Value: result.Value, Balance: result.Balance, RequestID: RequestID(id),
 	}
-	if result.Status == command.StatusRejected {
-		outcome.Reason = Reason(result.Reason.String())
-	}
-	return outcome
 }
 
 // Put sets a key's value if its condition holds.
 func (c *Client) Put(ctx context.Context, request PutRequest) (WriteResult, error) {
-	return c.write(ctx, request.buildCommand())
+	return c.write(ctx, request.prepareWrite())
 }
 
 // Delete removes a key if its condition holds.
 func (c *Client) Delete(ctx context.Context, request DeleteRequest) (WriteResult, error) {
-	return c.write(ctx, request.buildCommand())
+	return c.write(ctx, request.prepareWrite())
 }
 
 // Add changes a balance if the result is within its bounds. The replicas
 // evaluate the bounds, so concurrent Adds to one key never conflict.
 func (c *Client) Add(ctx context.Context, request AddRequest) (WriteResult, error) {
-	return c.write(ctx, request.buildCommand())
+	return c.write(ctx, request.prepareWrite())
 }
 
-func (c *Client) write(ctx context.Context, request command.Command) (WriteResult, error) {
-	result, err := c.router.Do(ctx, &request)
-	return buildWriteResult(&result, request.RequestID), convertError(err)
+func (c *Client) write(ctx context.Context, request preparedWrite) (WriteResult, error) {
+	if request.err != nil {
+		return WriteResult{}, request.err
+	}
+	result, err := c.router.Do(ctx, &request.Command)
+	return buildWriteResult(&result, request.GetRequestID()), convertError(err)
 }

@@ -84,7 +84,7 @@ func TestMinoritySideRefuses(t *testing.T) {
 			return err
 		})
 		requireRefusal("Add on "+minority[index].ID, func(ctx context.Context) error {
-			request := &wqkvv1.AddRequest{Key: c.findKey("refused/", 1), Delta: 1, Create: true, RequestId: client.NewRequestID().String()}
+			request := &wqkvv1.AddRequest{Key: c.findKey("refused/", 1), Delta: new(int64(1)), Create: true, RequestId: client.NewRequestID().String()}
 			_, err := service.Add(ctx, connect.NewRequest(request))
 			return err
 		})

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"strconv"
@@ -14,71 +13,62 @@ import (
 )
 
 type jsonWriteResult struct {
-	Applied bool          `json:"applied"`
-	Reason  client.Reason `json:"reason,omitempty"`
-	Balance *int64        `json:"balance,omitempty"`
+	Applied     bool          `json:"applied"`
+	Reason      client.Reason `json:"reason,omitempty"`
+	Balance     *int64        `json:"balance,omitempty"`
+	FromBalance *int64        `json:"from_balance,omitempty"`
 	bulk.JSONValue
-	Version   uint64           `json:"version"`
-	RequestID client.RequestID `json:"request_id"`
+	Version uint64 `json:"version"`
+	writeIdentity
 }
 
-// writeFlags are the flags that put, add and delete share.
-type writeFlags struct {
-	*clientFlags
-	requestID string
-}
-
-func addWriteFlags(command *cobra.Command) *writeFlags {
-	flags := &writeFlags{clientFlags: addClientFlags(command)}
-	command.Flags().StringVar(&flags.requestID, "request-id", "", "`UUIDv7` of the write; a repeat returns the first outcome (default: a new one)")
-	return flags
-}
-
-// runWrite calls write and prints its result, to which addDetails adds the fields of one kind of write.
+// runWrite calls write and prints its result, in which addDetails sets the fields of one kind of write.
 func (f *writeFlags) runWrite(
 	command *cobra.Command,
-	write func(context.Context, *client.Client, client.RequestID) (client.WriteResult, error),
+	write func(context.Context, *client.Client, writeIdentity) (client.WriteResult, error),
 	addDetails func(client.WriteResult, *jsonWriteResult),
-) (err error) {
-	id := client.NewRequestID()
-	// An empty --request-id is refused: a new ID in its place would apply a resent write twice.
-	if command.Flags().Changed("request-id") {
-		if id, err = client.ParseRequestID(f.requestID); err != nil {
-			return err
-		}
-		defer func() {
-			if errors.Is(err, client.ErrUnavailable) || errors.Is(err, client.ErrResourceExhausted) {
-				err = fmt.Errorf("%w\nThis attempt had no effect; an earlier one with request ID %s may have been applied", err, id)
-			}
-		}()
-	}
-	store, err := f.openClient(command.Context())
+) error {
+	id, err := f.readIdentity(command)
 	if err != nil {
 		return err
 	}
+	store, err := f.openClient(command.Context())
+	if err != nil {
+		return f.explainFailure(command, id, err)
+	}
 	defer store.Close()
 	result, err := write(command.Context(), store, id)
-	if errors.Is(err, client.ErrUnknown) {
-		return fmt.Errorf("%w\nTo learn the outcome, repeat the command with --request-id %s", err, id)
-	} else if err != nil {
-		return err
+	if err != nil {
+		return f.explainFailure(command, id, err)
 	}
-	report := jsonWriteResult{Applied: result.Applied, Reason: result.Reason, Version: result.Version, RequestID: id}
+	report := jsonWriteResult{Applied: result.Applied, Reason: result.Reason, Version: result.Version, writeIdentity: id}
 	addDetails(result, &report)
 	err = printResult(command, report, func(output io.Writer) {
 		fmt.Fprintf(output, "applied:\t%t\n", result.Applied)
 		if report.Balance != nil {
 			fmt.Fprintf(output, "balance:\t%d\n", result.Balance)
 		}
+		if report.FromBalance != nil {
+			fmt.Fprintf(output, "from balance:\t%d\n", result.Balance)
+		}
 		if report.Value != nil || report.ValueBase64 != nil {
 			fmt.Fprintf(output, "value:\t%s\n", escapeText(string(result.Value)))
 		}
 		fmt.Fprintf(output, "version:\t%d\n", result.Version)
+		if command.Flags().Changed("hold-timeout") && id.IdempotencyKey == "" {
+			fmt.Fprintf(output, "request id:\t%s\n", id.RequestID) // capture and void need it
+		}
 	})
 	if err == nil && !result.Applied {
 		return rejectionError{fmt.Errorf("%s rejected: %s", command.Name(), result.Reason)}
 	}
 	return err
+}
+
+func addNoDetails(client.WriteResult, *jsonWriteResult) {}
+
+func hasBalance(result client.WriteResult) bool {
+	return result.Reason != client.ReasonNotFound && result.Reason != client.ReasonNotANumber
 }
 
 func addConditionFlags(command *cobra.Command, expectedVersion *uint64, overwrite *bool) {
@@ -117,8 +107,8 @@ func newPutCommand() *cobra.Command {
 		if len(request.Value) > client.MaxValueBytes {
 			return newUsageError("the value exceeds the limit of %d bytes", client.MaxValueBytes)
 		}
-		return flags.runWrite(command, func(ctx context.Context, store *client.Client, id client.RequestID) (client.WriteResult, error) {
-			request.RequestID = id
+		return flags.runWrite(command, func(ctx context.Context, store *client.Client, id writeIdentity) (client.WriteResult, error) {
+			request.RequestID, request.IdempotencyKey = id.RequestID, id.IdempotencyKey
 			return store.Put(ctx, request)
 		}, func(result client.WriteResult, report *jsonWriteResult) {
 			if !result.Applied && result.Version != 0 {
@@ -143,10 +133,10 @@ func newDeleteCommand() *cobra.Command {
 	addConditionFlags(command, &request.ExpectedVersion, &request.Overwrite)
 	command.MarkFlagsOneRequired("expected-version", "overwrite")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		return flags.runWrite(command, func(ctx context.Context, store *client.Client, id client.RequestID) (client.WriteResult, error) {
-			request.Key, request.RequestID = arguments[0], id
+		return flags.runWrite(command, func(ctx context.Context, store *client.Client, id writeIdentity) (client.WriteResult, error) {
+			request.Key, request.RequestID, request.IdempotencyKey = arguments[0], id.RequestID, id.IdempotencyKey
 			return store.Delete(ctx, request)
-		}, func(client.WriteResult, *jsonWriteResult) {})
+		}, addNoDetails)
 	}
 	return command
 }
@@ -165,21 +155,22 @@ func newAddCommand() *cobra.Command {
 	flags := addWriteFlags(command)
 	var request client.AddRequest
 	var maxBalance int64
-	command.Flags().Var(decimalValue[int64]{&request.MinBalance}, "min-balance", "lowest allowed result (default 0)")
+	command.Flags().Var(decimalValue[int64]{&request.MinBalance}, "min-balance", "lowest allowed result (default: 0 for a negative DELTA, and otherwise none)")
 	command.Flags().Var(decimalValue[int64]{&maxBalance}, "max-balance", "highest allowed result (default: no limit)")
 	command.Flags().BoolVar(&request.Create, "create", false, "treat a missing key as a balance of 0")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		if err := (decimalValue[int64]{&request.Delta}).Set(arguments[1]); err != nil {
 			return newUsageError("DELTA: %w", err)
 		}
+		request.HasMinBalance = command.Flags().Changed("min-balance")
 		if command.Flags().Changed("max-balance") {
 			request.MaxBalance = &maxBalance
 		}
-		return flags.runWrite(command, func(ctx context.Context, store *client.Client, id client.RequestID) (client.WriteResult, error) {
-			request.Key, request.RequestID = arguments[0], id
+		return flags.runWrite(command, func(ctx context.Context, store *client.Client, id writeIdentity) (client.WriteResult, error) {
+			request.Key, request.RequestID, request.IdempotencyKey = arguments[0], id.RequestID, id.IdempotencyKey
 			return store.Add(ctx, request)
 		}, func(result client.WriteResult, report *jsonWriteResult) {
-			if result.Reason != client.ReasonNotFound && result.Reason != client.ReasonNotANumber {
+			if hasBalance(result) {
 				report.Balance = &result.Balance
 			}
 		})

@@ -27,7 +27,7 @@ const exitCodeHelp = `Exit codes:
   2  invalid usage or argument
   3  the key was not found, or a write's condition failed
   4  unavailable or overloaded; this attempt had no effect
-  5  unknown outcome; resend the write with the printed --request-id
+  5  unknown outcome; resend or resolve the write with the printed --request-id
   6  failed precondition, such as an expired or reused request ID`
 
 // usageError is an error in the command line.
@@ -41,6 +41,12 @@ func newUsageError(format string, arguments ...any) error {
 
 // rejectionError is a negative answer whose result has already been printed.
 type rejectionError struct{ error }
+
+// printedOutcomeError is like rejectionError, with another exit code.
+type printedOutcomeError struct {
+	error
+	exitCode int
+}
 
 // errorClasses maps the error classes of both client libraries to exit codes.
 var errorClasses = []struct {
@@ -79,15 +85,18 @@ func reportError(command *cobra.Command, err error) int {
 	}
 	if _, isRejection := errors.AsType[rejectionError](err); isRejection {
 		return exitRejected
+	} else if printed, isPrinted := errors.AsType[printedOutcomeError](err); isPrinted {
+		return printed.exitCode
 	}
 	class, exitCode := classifyError(err)
 	report := struct {
 		Error     string           `json:"error"`
+		Reason    string           `json:"reason,omitempty"`
 		Message   string           `json:"message"`
 		RequestID client.RequestID `json:"request_id,omitzero"`
 	}{Error: class, Message: err.Error()}
 	if clientError, isClientError := errors.AsType[*client.Error](err); isClientError {
-		report.RequestID = clientError.RequestID
+		report.Reason, report.RequestID = clientError.Reason, clientError.RequestID
 	}
 	if _, isUsageError := errors.AsType[usageError](err); isUsageError {
 		command.PrintErrf("Run '%s --help' for usage.\n", command.CommandPath())

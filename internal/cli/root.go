@@ -58,7 +58,8 @@ func newRootCommand() *cobra.Command {
 		SilenceUsage:  true,
 	}
 	root.PersistentFlags().Bool("json", false, "print JSON")
-	addCommandGroup(root, "Data", newGetCommand(), newPutCommand(), newAddCommand(), newDeleteCommand(), newScanCommand(), newRequestIDCommand())
+	addCommandGroup(root, "Data", newGetCommand(), newPutCommand(), newAddCommand(), newDeleteCommand(), newScanCommand(),
+		newTransferCommand(), newCaptureCommand(), newVoidCommand(), newResolveCommand(), newRequestIDCommand())
 	addCommandGroup(root, "Cluster", newDevCommand(), newServerCommand(), newProxyCommand(), newInitCommand(), newCertsCommand(),
 		newStatusCommand(), newShardCommand(), newNodeCommand(), newRecoverCommand())
 	addCommandGroup(root, "Bulk data", newImportCommand(), newExportCommand(), newBackupCommand(), newRestoreCommand())

@@ -25,6 +25,16 @@ var (
 		{Kind: Add, Key: sampleKey, RequestID: sampleID, Create: true, Delta: 5, MinBalance: -9, MaxBalance: -1},
 		{Kind: Expire, Key: []byte{}, HorizonMs: 1 << 41},
 		{Kind: Fence, Key: []byte{}, HorizonMs: 7, VersionFloor: MaxVersionFloor},
+		{Kind: Add, Flags: FlagDefaultMinimum | FlagIdempotencyKey, Key: sampleKey, RequestID: RequestID{1}, Delta: 5, MaxBalance: -1},
+		{Kind: Resolve, Key: sampleKey, RequestID: sampleID, UnixMs: 1 << 41},
+		{Kind: Transfer, Key: sampleKey, RequestID: sampleID, ShardCount: 128, Destination: []byte("b"), Amount: math.MaxInt64, MinBalance: -5, HoldTimeoutMs: 9},
+		{Kind: Capture, Key: sampleKey, RequestID: sampleID, ShardCount: 1 << 16, Amount: 3},
+		{Kind: Void, Key: sampleKey, RequestID: sampleID},
+		{Kind: Credit, Key: sampleKey, Amount: 3, Delivery: Delivery{Peer: 7, Sequence: 1 << 40, Floor: 1<<40 - MaxLinkTransfers + 1}},
+		{Kind: Refund, Key: sampleKey, Delivery: Delivery{Peer: 7, Sequence: 3, Reason: ReasonDestinationOverflow, IsUnanswered: true}},
+		{Kind: Settle, Key: []byte{}, Value: AppendSettlement(nil, Delivery{Peer: 7, Sequence: 3})},
+		{Kind: Release, Key: sampleKey, Value: []byte("identity")},
+		{Kind: Advance, Key: []byte{}, ClockMs: 5, RetentionMs: 6, UnixMs: 7},
 	}
 )
 
@@ -58,6 +68,24 @@ func TestCommandRoundTrip(t *testing.T) {
 	}
 }
 
+func TestAppendForClusterAdaptsToVersion1(t *testing.T) {
+	released := Command{Kind: Add, Key: sampleKey, RequestID: sampleID, Delta: 30, MaxBalance: NoMaxBalance}
+	credit := released
+	credit.SetBounds(nil, nil)
+	if encoded, isSupported := credit.AppendForCluster(nil, protocol.Version1, 8), credit.IsSupported(protocol.Version1); !isSupported || !reflect.DeepEqual(encoded, released.AppendTo(nil)) {
+		t.Errorf("encoded %v (supported: %v), expected the encoding of version 1", encoded, isSupported)
+	}
+	if encoded := credit.AppendForCluster(nil, protocol.Version2, 8); PeekFlags(encoded) != FlagDefaultMinimum {
+		t.Errorf("flags = %#x, expected FlagDefaultMinimum", PeekFlags(encoded))
+	}
+	if err := credit.SetIdempotencyKey("payment-1"); err != nil {
+		t.Fatal(err)
+	}
+	if credit.IsSupported(protocol.Version1) {
+		t.Error("version 1 accepted an idempotency key")
+	}
+}
+
 func TestResultRoundTrip(t *testing.T) {
 	var actual Result
 	for _, expected := range []Result{
@@ -67,7 +95,7 @@ func TestResultRoundTrip(t *testing.T) {
 		{Version: 3, Successor: math.MaxUint64},
 		{},
 	} {
-		assertDecodesExactly(t, expected.AppendVersion(nil, protocol.Version2), actual.Decode)
+		assertDecodesExactly(t, expected.AppendTo(nil, protocol.Version2), actual.Decode)
 		if !reflect.DeepEqual(actual, expected) {
 			t.Errorf("decoded %+v, expected %+v", actual, expected)
 		}
@@ -76,16 +104,16 @@ func TestResultRoundTrip(t *testing.T) {
 
 func TestVersion1ResultOmitsNewFields(t *testing.T) {
 	result := Result{Status: StatusUnavailable, Refusal: RefusalNoQuorum, Message: "m", Leader: 4, Successor: 5}
-	if actual, expected := result.AppendVersion(nil, protocol.Version1), []byte{7, 0, 0, 0, 0, 1, 'm', 4, 0}; !reflect.DeepEqual(actual, expected) {
+	if actual, expected := result.AppendTo(nil, protocol.Version1), []byte{7, 0, 0, 0, 0, 1, 'm', 4, 0}; !reflect.DeepEqual(actual, expected) {
 		t.Errorf("encoded %v, expected %v", actual, expected)
 	}
 	common := Result{Version: 300, Value: []byte("12"), Leader: 4}
-	if first, second := common.AppendVersion(nil, protocol.Version1), common.AppendVersion(nil, protocol.Version2); !reflect.DeepEqual(first, second) {
+	if first, second := common.AppendTo(nil, protocol.Version1), common.AppendTo(nil, protocol.Version2); !reflect.DeepEqual(first, second) {
 		t.Errorf("version 2 encoded %v, expected the %v of version 1", second, first)
 	}
 	result = Result{Status: StatusExhausted, Refusal: RefusalQueueFull, Message: QueueFullMessage}
 	var actual Result
-	if err := actual.Decode(result.AppendVersion(nil, protocol.Version1)); err != nil || !reflect.DeepEqual(actual, result) {
+	if err := actual.Decode(result.AppendTo(nil, protocol.Version1)); err != nil || !reflect.DeepEqual(actual, result) {
 		t.Errorf("decoded %+v, %v; expected %+v", actual, err, result)
 	}
 }
@@ -114,6 +142,12 @@ func TestValidateNamesInvalidArgument(t *testing.T) {
 		"mutually exclusive":   {Kind: Put, Key: sampleKey, RequestID: sampleID, Overwrite: true, ExpectedVersion: 1},
 		"exceeds max_balance":  {Kind: Add, Key: sampleKey, RequestID: sampleID, MinBalance: 1},
 		"request_id is req":    {Kind: Delete, Key: sampleKey},
+		"from is empty":        {Kind: Void, RequestID: sampleID},
+		"to has 0 bytes":       {Kind: Transfer, Key: sampleKey, RequestID: sampleID, Amount: 1},
+		"the same key":         {Kind: Transfer, Key: sampleKey, RequestID: sampleID, Destination: sampleKey, Amount: 1},
+		"amount is 0":          {Kind: Transfer, Key: sampleKey, RequestID: sampleID, Destination: []byte("b")},
+		"amount is -1":         {Kind: Transfer, Key: sampleKey, RequestID: sampleID, Destination: []byte("b"), Amount: -1},
+		"amount is -2":         {Kind: Capture, Key: sampleKey, RequestID: sampleID, Amount: -2},
 		"version 4 UUID":       {Kind: Delete, Key: sampleKey, RequestID: RequestID(uuid.New())},
 	} {
 		if err := invalid.Validate(MaxValueBytes); err == nil || !strings.Contains(err.Error(), expected) {

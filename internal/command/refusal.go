@@ -39,12 +39,16 @@ const (
 	RefusalClientLimit
 	// RefusalTimeout means that the call ended before any node gave a cause.
 	RefusalTimeout
+	// RefusalTransferPending means that the source is debited, and that the credit or the refund will follow.
+	RefusalTransferPending
+	// RefusalDestinationUnavailable means that the shard of a transfer's destination has stopped answering credits.
+	RefusalDestinationUnavailable
 )
 
 var refusalNames = []string{
 	"none", "queue_full", "overload", "disk_behind", "replica_behind", "resource_limit", "no_quorum", "leader_changed",
 	"recovery_blocked", "not_initialized", "restoring", "wrong_node", "upgrade_incomplete", "clock_skew", "transit_limit",
-	"client_limit", "timeout",
+	"client_limit", "timeout", "transfer_pending", "destination_unavailable",
 }
 
 func (r Refusal) String() string { return formatEnum(refusalNames, "refusal", uint8(r)) }

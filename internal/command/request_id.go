@@ -46,7 +46,7 @@ func (id RequestID) UnixMilli() int64 { return int64(binary.BigEndian.Uint64(id[
 
 func (id RequestID) String() string { return uuid.UUID(id).String() }
 
-var errMissingRequestID = errors.New("request_id is required on every write; expected a UUIDv7")
+var errMissingRequestID = errors.New("request_id is required on a write without an idempotency_key; expected a UUIDv7")
 
 func (id RequestID) validate() error {
 	if id == (RequestID{}) {

@@ -15,6 +15,8 @@ const (
 	RestoreTombstones
 	// RestoreFinish makes the shard serve clients. It accepts no more of the backup's keys.
 	RestoreFinish
+	// RestoreRecords adds the kv.Records in Value, back to back, and raises the idempotency horizon to HorizonMs.
+	RestoreRecords
 )
 
 // RestorePhase is the state of a shard with respect to one backup.

@@ -14,7 +14,7 @@ type Status uint8
 const (
 	// StatusOK means that the key was found or the write was applied.
 	StatusOK Status = iota
-	// StatusNotFound answers a Get of a missing key.
+	// StatusNotFound answers a Get of a missing key, and a Resolve that has no outcome; see Reason.
 	StatusNotFound
 	// StatusRejected means that the condition of a write failed; see Reason.
 	StatusRejected
@@ -47,23 +47,41 @@ func (s Status) String() string { return formatEnum(statusNames, "status", uint8
 // IsDefinite reports whether s is an answer to the request, rather than an error.
 func (s Status) IsDefinite() bool { return s == StatusOK || s == StatusNotFound || s == StatusRejected }
 
-// Reason explains StatusRejected. Its numeric values are a stored format.
+// Reason explains StatusRejected, and the StatusNotFound of a Resolve. Its numeric values are a stored format.
 type Reason uint8
 
 const (
 	ReasonNone Reason = iota
 	// ReasonVersionMismatch rejects a Put or Delete; a missing key has version 0.
 	ReasonVersionMismatch
-	// ReasonNotFound rejects an Add without Create.
+	// ReasonNotFound rejects an Add without Create, or a Transfer from a missing key.
 	ReasonNotFound
 	ReasonBelowMinBalance
 	ReasonAboveMaxBalance
 	ReasonOverflow
 	ReasonNotANumber
+	// ReasonCanceled means that a Resolve, Capture or Void named the write before it arrived.
+	ReasonCanceled
+	// The next three reasons reject a Transfer or a Capture whose debit has been refunded.
+	ReasonDestinationNotFound
+	ReasonDestinationNotANumber
+	ReasonDestinationOverflow
+	// The next five reasons reject a Capture or a Void.
+	ReasonHoldNotFound
+	ReasonHoldExpired
+	ReasonHoldVoided
+	ReasonHoldCaptured
+	ReasonAmountExceedsHold
+	// ReasonPending answers a Resolve of a transfer that is in transit.
+	ReasonPending
+	// ReasonExpired answers a Resolve of a write whose outcome may have been forgotten.
+	ReasonExpired
 )
 
 var reasonNames = []string{
 	"none", "version_mismatch", "not_found", "below_min_balance", "above_max_balance", "overflow", "not_a_number",
+	"canceled", "destination_not_found", "destination_not_a_number", "destination_overflow",
+	"hold_not_found", "hold_expired", "hold_voided", "hold_captured", "amount_exceeds_hold", "pending", "expired",
 }
 
 func (r Reason) String() string { return formatEnum(reasonNames, "reason", uint8(r)) }
@@ -80,7 +98,7 @@ type Result struct {
 	// Version is the version that a write created, and otherwise the key's
 	// current version (0 if it is missing).
 	Version uint64
-	// Balance is the balance after an Add, unchanged if the Add was rejected.
+	// Balance is the balance after an Add or after the debit of a Transfer, unchanged if it was rejected.
 	Balance int64
 	// Value is the value of a Get or a rejected Put, or the encoded page of a Scan.
 	Value []byte
@@ -94,15 +112,39 @@ type Result struct {
 	Members []quorum.NodeID
 }
 
+// GetRejection returns the API's name of the reason for StatusRejected, and otherwise "".
+func (r *Result) GetRejection() string {
+	if r.Status != StatusRejected {
+		return ""
+	}
+	return r.Reason.String()
+}
+
+// GetResolveOutcome returns the API's name of a Resolve's definite result: applied, rejected, canceled, pending or expired.
+func (r *Result) GetResolveOutcome() string {
+	switch {
+	case r.Status == StatusOK:
+		return "applied"
+	case r.Status == StatusRejected && r.Reason != ReasonCanceled:
+		return "rejected"
+	}
+	return r.Reason.String()
+}
+
+// GetCause returns the most specific name for an error status: that of Refusal, or else of Status.
+func GetCause(status Status, refusal Refusal) string {
+	if refusal != RefusalNone {
+		return refusal.String()
+	}
+	return status.String()
+}
+
 // extensionFlag, in the status byte, announces the fields of protocol version 2 after those of
 // version 1. A result that sets none of them has the same encoding in both versions.
 const extensionFlag = 0x80
 
-// AppendTo appends the encoding of r in protocol version 1.
-func (r *Result) AppendTo(dst []byte) []byte { return r.AppendVersion(dst, protocol.Version1) }
-
-// AppendVersion appends the encoding of r, without the fields that version lacks.
-func (r *Result) AppendVersion(dst []byte, version protocol.Version) []byte {
+// AppendTo appends the encoding of r, without the fields that version lacks.
+func (r *Result) AppendTo(dst []byte, version protocol.Version) []byte {
 	status := byte(r.Status)
 	if version >= protocol.Version2 && (r.Refusal != RefusalNone || r.Successor != 0) {
 		status |= extensionFlag

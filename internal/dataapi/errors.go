@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"connectrpc.com/connect"
+	"google.golang.org/genproto/googleapis/rpc/errdetails"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/anypb"
@@ -31,14 +32,49 @@ var codesByStatus = map[command.Status]connect.Code{
 
 // ConvertRouterError maps anything unclassified to unknown, the only code that promises nothing.
 // It drops the error chain, because connect would report a wrapped context error under its own code.
-func ConvertRouterError(err error) *connect.Error {
-	if failure, isFailure := errors.AsType[*router.Error](err); isFailure {
-		if code, found := codesByStatus[failure.Status]; found {
-			return newError(code, "%s", failure.Message)
-		}
-		return newError(connect.CodeUnknown, "%s; resend with request_id %s", failure.Message, failure.RequestID)
+func ConvertRouterError(err error) *connect.Error { return convertFailure(err, "") }
+
+func convertFailure(err error, prefix string) *connect.Error {
+	failure, isFailure := errors.AsType[*router.Error](err)
+	if !isFailure {
+		return newError(connect.CodeUnknown, "%s%v", prefix, err)
 	}
-	return newError(connect.CodeUnknown, "%v", err)
+	code, isRefusal := codesByStatus[failure.Status]
+	message, effect := prefix+failure.Message, "none"
+	if !isRefusal {
+		advice := "; resend it unchanged"
+		if failure.RequestID != (command.RequestID{}) {
+			advice = "; resend with request_id " + failure.RequestID.String() + ", or call Resolve"
+		}
+		code, message, effect = connect.CodeUnknown, message+advice, "unknown"
+	}
+	converted := newError(code, "%s", message)
+	// The node knows only this attempt, so the detail claims nothing about the write.
+	info := &errdetails.ErrorInfo{
+		Domain: errorDomain, Reason: strings.ToUpper(command.GetCause(failure.Status, failure.Refusal)), Metadata: map[string]string{"attempt_effect": effect},
+	}
+	detail, _ := connect.NewErrorDetail(info) // fails only for invalid UTF-8
+	converted.AddDetail(detail)
+	return converted
+}
+
+// errorDomain marks an error as the store's, as opposed to a library's or a proxy's with the same code.
+const errorDomain = "wqkv"
+
+func newOverloadError(format string, arguments ...any) *connect.Error {
+	message := "overloaded: " + fmt.Sprintf(format, arguments...)
+	return ConvertRouterError(&router.Error{Status: command.StatusExhausted, Refusal: command.RefusalOverload, Message: message})
+}
+
+// getReason returns the reason of the error's ErrorInfo, or "".
+func getReason(err *connect.Error) string {
+	for _, detail := range err.Details() {
+		value, _ := detail.Value() // nil if its type is unknown
+		if info, isInfo := value.(*errdetails.ErrorInfo); isInfo {
+			return info.Reason
+		}
+	}
+	return ""
 }
 
 // formatMessage returns the message of err as a protobuf string requires it.

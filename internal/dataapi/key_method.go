@@ -68,10 +68,13 @@ func (s *Service) submit(method *keyMethod, request proto.Message, callerDeadlin
 		err = parsed.Validate(command.MaxValueBytes)
 	}
 	if err != nil {
-		done(nil, connect.NewError(connect.CodeInvalidArgument, err))
+		done(nil, ConvertRouterError(&router.Error{Status: command.StatusInvalid, Message: err.Error()}))
 		return
 	}
-	startTime, requestID := time.Now(), parsed.RequestID
+	startTime, requestID := time.Now(), parsed.GetRequestID()
+	if parsed.Kind.NamesEarlierWrite() {
+		requestID = command.RequestID{} // a Resolve of it would not settle this call
+	}
 	if err := s.beginRequest(); err != nil {
 		s.observeCall(method.name, startTime, err)
 		done(nil, err)
@@ -80,7 +83,7 @@ func (s *Service) submit(method *keyMethod, request proto.Message, callerDeadlin
 	s.config.Router.Submit(s.config.Router.FindShard(parsed.Key), &parsed, ComputeDeadline(startTime, callerDeadline, s.config.Timeout), func(result *command.Result) {
 		var err *connect.Error
 		if !result.Status.IsDefinite() {
-			err = ConvertRouterError(&router.Error{Status: result.Status, Message: result.Message, RequestID: requestID})
+			err = ConvertRouterError(&router.Error{Status: result.Status, Refusal: result.Refusal, Message: result.Message, RequestID: requestID})
 		}
 		s.endRequest(method.name, startTime, err)
 		done(result, err)

@@ -2,6 +2,7 @@ package dataapi
 
 import (
 	"errors"
+	"strconv"
 
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
 	"bunting.example/wqkv/internal/command"
@@ -14,20 +15,37 @@ var keyMethods = []*keyMethod{
 	defineMethod("Put", security.RoleWrite, buildPutCommand, buildPutResponse),
 	defineMethod("Delete", security.RoleWrite, buildDeleteCommand, buildDeleteResponse),
 	defineMethod("Add", security.RoleWrite, buildAddCommand, buildAddResponse),
+	defineMethod("Resolve", security.RoleWrite, buildResolveCommand, buildResolveResponse),
+	defineMethod("Transfer", security.RoleWrite, buildTransferCommand, buildTransferResponse),
+	defineMethod("Capture", security.RoleWrite, buildCaptureCommand, buildCaptureResponse),
+	defineMethod("Void", security.RoleWrite, buildVoidCommand, buildVoidResponse),
+}
+
+// identifiedRequest is the request of a write, or one that names a write.
+type identifiedRequest interface {
+	GetRequestId() string
+	GetIdempotencyKey() string
+}
+
+func buildWrite(kind command.Kind, key string, request identifiedRequest) (write command.Command, err error) {
+	write.Kind, write.Key = kind, []byte(key)
+	err = write.ParseIdentity(request.GetRequestId(), request.GetIdempotencyKey())
+	return write, err
 }
 
 // buildConditionalWrite returns a Put without its value, or a Delete.
-func buildConditionalWrite(kind command.Kind, key, requestID string, expectedVersion *uint64, overwrite bool) (write command.Command, err error) {
+func buildConditionalWrite(kind command.Kind, key string, request identifiedRequest, expectedVersion *uint64, overwrite bool) (write command.Command, err error) {
 	if (expectedVersion != nil) == overwrite {
 		return write, errors.New("exactly one of expected_version (0: the key must not exist) and overwrite is required")
 	}
-	write = command.Command{Kind: kind, Key: []byte(key), Overwrite: overwrite}
-	if expectedVersion != nil {
+	write, err = buildWrite(kind, key, request)
+	if write.Overwrite = overwrite; expectedVersion != nil {
 		write.ExpectedVersion = *expectedVersion
 	}
-	write.RequestID, err = command.ParseRequestID(requestID)
 	return write, err
 }
+
+func isApplied(result *command.Result) bool { return result.Status == command.StatusOK }
 
 func buildGetCommand(request *wqkvv1.GetRequest) (command.Command, error) {
 	return command.Command{Kind: command.Get, Key: []byte(request.Key)}, nil
@@ -38,39 +56,92 @@ func buildGetResponse(result *command.Result) *wqkvv1.GetResponse {
 }
 
 func buildPutCommand(request *wqkvv1.PutRequest) (command.Command, error) {
-	put, err := buildConditionalWrite(command.Put, request.Key, request.RequestId, request.ExpectedVersion, request.Overwrite)
-	put.Value = request.Value
+	put, err := buildConditionalWrite(command.Put, request.Key, request, request.ExpectedVersion, request.Overwrite)
+	switch hasValue, hasBinaryValue, hasBalance := request.Value != nil, request.BinaryValue != nil, request.Balance != nil; {
+	case err != nil:
+	case hasValue && !hasBinaryValue && !hasBalance:
+		put.Value = request.Value
+	case hasBinaryValue && !hasValue && !hasBalance:
+		put.Value = request.BinaryValue
+	case hasBalance && !hasValue && !hasBinaryValue:
+		put.Value = strconv.AppendInt(nil, *request.Balance, 10)
+	default:
+		err = errors.New("exactly one of value, binary_value and balance is required; an empty value must be explicit")
+	}
 	return put, err
 }
 
 func buildPutResponse(result *command.Result) *wqkvv1.PutResponse {
-	return &wqkvv1.PutResponse{Applied: result.Status == command.StatusOK, Version: result.Version, Value: result.Value}
+	return &wqkvv1.PutResponse{Applied: isApplied(result), Version: result.Version, Value: result.Value, Reason: result.GetRejection()}
 }
 
 func buildDeleteCommand(request *wqkvv1.DeleteRequest) (command.Command, error) {
-	return buildConditionalWrite(command.Delete, request.Key, request.RequestId, request.ExpectedVersion, request.Overwrite)
+	return buildConditionalWrite(command.Delete, request.Key, request, request.ExpectedVersion, request.Overwrite)
 }
 
 func buildDeleteResponse(result *command.Result) *wqkvv1.DeleteResponse {
-	return &wqkvv1.DeleteResponse{Applied: result.Status == command.StatusOK, Version: result.Version}
+	return &wqkvv1.DeleteResponse{Applied: isApplied(result), Version: result.Version, Reason: result.GetRejection()}
 }
 
 func buildAddCommand(request *wqkvv1.AddRequest) (add command.Command, err error) {
-	add = command.Command{
-		Kind: command.Add, Key: []byte(request.Key), Delta: request.Delta, Create: request.Create,
-		MinBalance: request.GetMinBalance(), MaxBalance: command.NoMaxBalance,
+	if request.Delta == nil {
+		return add, errors.New("delta is required; a delta of 0 must be explicit")
 	}
-	if request.MaxBalance != nil {
-		add.MaxBalance = *request.MaxBalance
-	}
-	add.RequestID, err = command.ParseRequestID(request.RequestId)
+	add, err = buildWrite(command.Add, request.Key, request)
+	add.Delta, add.Create = *request.Delta, request.Create
+	add.SetBounds(request.MinBalance, request.MaxBalance)
 	return add, err
 }
 
 func buildAddResponse(result *command.Result) *wqkvv1.AddResponse {
-	response := &wqkvv1.AddResponse{Applied: result.Status == command.StatusOK, Balance: result.Balance, Version: result.Version}
-	if !response.Applied {
-		response.Reason = result.Reason.String()
+	return &wqkvv1.AddResponse{Applied: isApplied(result), Balance: result.Balance, Version: result.Version, Reason: result.GetRejection()}
+}
+
+func buildResolveCommand(request *wqkvv1.ResolveRequest) (command.Command, error) {
+	resolve, err := buildWrite(command.Resolve, request.Key, request)
+	if err == nil && request.FirstSentAt != nil {
+		resolve.UnixMs, err = request.FirstSentAt.AsTime().UnixMilli(), request.FirstSentAt.CheckValid()
+	}
+	return resolve, err
+}
+
+func buildResolveResponse(result *command.Result) *wqkvv1.ResolveResponse {
+	response := &wqkvv1.ResolveResponse{Outcome: result.GetResolveOutcome(), Reason: result.GetRejection(), Version: result.Version, Balance: result.Balance}
+	if result.Status != command.StatusNotFound {
+		response.Applied = new(isApplied(result))
 	}
 	return response
+}
+
+func buildTransferCommand(request *wqkvv1.TransferRequest) (command.Command, error) {
+	transfer, err := buildWrite(command.Transfer, request.From, request)
+	transfer.Destination, transfer.Amount, transfer.MinBalance = []byte(request.To), request.Amount, request.MinBalance
+	if err == nil && request.HoldTimeout != nil {
+		err = transfer.SetHoldTimeout(request.HoldTimeout.AsDuration())
+	}
+	return transfer, err
+}
+
+func buildTransferResponse(result *command.Result) *wqkvv1.TransferResponse {
+	return &wqkvv1.TransferResponse{Applied: isApplied(result), FromBalance: result.Balance, Reason: result.GetRejection()}
+}
+
+func buildCaptureCommand(request *wqkvv1.CaptureRequest) (command.Command, error) {
+	capture, err := buildWrite(command.Capture, request.From, request)
+	if err == nil {
+		err = capture.SetCaptureAmount(request.Amount)
+	}
+	return capture, err
+}
+
+func buildCaptureResponse(result *command.Result) *wqkvv1.CaptureResponse {
+	return &wqkvv1.CaptureResponse{Applied: isApplied(result), Reason: result.GetRejection()}
+}
+
+func buildVoidCommand(request *wqkvv1.VoidRequest) (command.Command, error) {
+	return buildWrite(command.Void, request.From, request)
+}
+
+func buildVoidResponse(result *command.Result) *wqkvv1.VoidResponse {
+	return &wqkvv1.VoidResponse{Applied: isApplied(result), Reason: result.GetRejection()}
 }

@@ -3,6 +3,7 @@ package dataapi
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"slices"
 	"time"
@@ -53,8 +54,7 @@ func (s *Service) serveBatchGet(ctx context.Context, request *wqkvv1.BatchGetReq
 		case errors.Is(err, router.ErrNotReserved):
 			return nil, charge.describeRefusal()
 		case err != nil && len(response.Results) > 0:
-			failure := ConvertRouterError(err)
-			return nil, newError(failure.Code(), "after the first %d keys: %s", len(response.Results), failure.Message())
+			return nil, convertFailure(err, fmt.Sprintf("after the first %d keys: ", len(response.Results)))
 		case err != nil:
 			return nil, ConvertRouterError(err)
 		}

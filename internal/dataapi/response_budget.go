@@ -58,7 +58,7 @@ func (c *responseCharge) describeRefusal() *connect.Error {
 	if c.valueBytes.Load() > maxBatchValueBytes {
 		return newError(connect.CodeInvalidArgument, "the values exceed the limit of %d bytes per response; request fewer keys", maxBatchValueBytes)
 	}
-	return newError(connect.CodeResourceExhausted, "overloaded: unsent responses have reached their limit of %d bytes", c.budget.limitBytes)
+	return newOverloadError("unsent responses have reached their limit of %d bytes", c.budget.limitBytes)
 }
 
 // limitResponses gives each request a responseCharge.

@@ -62,7 +62,8 @@ func formatProcedure(methodName string) string { return "/" + wqkvv1connect.KVNa
 // AddRoutes routes each method with the lowest role that may call it.
 func (s *Service) AddRoutes(route port.RouteFunc) {
 	options := connect.WithHandlerOptions(
-		port.BuildHandlerOptions(MaxRequestBytes, appendReadResponse), connect.WithInterceptors(connect.UnaryInterceptorFunc(rejectUnknownFields)))
+		port.BuildHandlerOptions(MaxRequestBytes, port.JSONHooks{AppendResponse: appendReadResponse, CheckRequest: checkJSONRequest}),
+		connect.WithInterceptors(connect.UnaryInterceptorFunc(rejectUnknownFields)))
 	for _, method := range keyMethods {
 		route(method.role, port.CheckBody(method.buildHandler(s, options), MaxRequestBytes), formatProcedure(method.name))
 	}
@@ -85,7 +86,7 @@ func (s *Service) SelectUnary(request *http.Request) h2server.UnaryHandler {
 func (s *Service) beginRequest() *connect.Error {
 	if limit := s.config.MaxPendingRequests; s.pendingCount.Add(1) > int64(limit) {
 		s.pendingCount.Add(-1)
-		return newError(connect.CodeResourceExhausted, "overloaded: %d requests are in flight", limit)
+		return newOverloadError("%d requests are in flight", limit)
 	}
 	return nil
 }

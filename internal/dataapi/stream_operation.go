@@ -11,6 +11,7 @@ import (
 
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
 	"bunting.example/wqkv/internal/command"
+	"bunting.example/wqkv/internal/router"
 	"bunting.example/wqkv/internal/security"
 )
 
@@ -92,7 +93,7 @@ type finishedOperation struct {
 
 // startOperation waits for the window. It fails only if the stream is ending.
 func (s *operationStream) startOperation(operation *wqkvv1.StreamOperation, deadline time.Time) error {
-	shareBytes, err := s.acquireWindow(len(operation.GetPut().GetValue()))
+	shareBytes, err := s.acquireWindow(len(operation.GetPut().GetValue()) + len(operation.GetPut().GetBinaryValue()))
 	if err != nil {
 		return err
 	}
@@ -127,9 +128,9 @@ func (s *operationStream) queueResult(finished finishedOperation, method *keyMet
 	if finished.sizeBytes <= maxUnrefusedResultBytes {
 		s.meter.Add(finished.sizeBytes)
 	} else if !s.meter.Reserve(finished.sizeBytes) {
-		err := newError(connect.CodeResourceExhausted, "overloaded: unsent results have reached their memory limit")
+		err := newOverloadError("unsent results have reached their memory limit")
 		if method.role > security.RoleRead {
-			err = newError(connect.CodeUnknown, "the result was dropped because unsent results have reached their memory limit; resend the write unchanged")
+			err = ConvertRouterError(&router.Error{Status: command.StatusUnknown, Refusal: command.RefusalOverload, Message: "the result was dropped because unsent results have reached their memory limit"})
 		}
 		finished.result.Outcome, finished.sizeBytes = buildStreamError(err), 0
 	}
@@ -139,5 +140,5 @@ func (s *operationStream) queueResult(finished finishedOperation, method *keyMet
 }
 
 func buildStreamError(err *connect.Error) *wqkvv1.StreamResult_Error {
-	return &wqkvv1.StreamResult_Error{Error: &wqkvv1.StreamError{Code: uint32(err.Code()), Message: formatMessage(err)}}
+	return &wqkvv1.StreamResult_Error{Error: &wqkvv1.StreamError{Code: uint32(err.Code()), Message: formatMessage(err), Reason: getReason(err)}}
 }

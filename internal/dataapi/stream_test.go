@@ -36,7 +36,7 @@ func buildGetOperation(id uint64, key string) *wqkvv1.StreamOperation {
 }
 
 func buildAddOperation(id uint64, key string) *wqkvv1.StreamOperation {
-	add := &wqkvv1.AddRequest{Key: key, Delta: 1, Create: true, RequestId: command.NewRequestID().String()}
+	add := &wqkvv1.AddRequest{Key: key, Delta: new(int64(1)), Create: true, RequestId: command.NewRequestID().String()}
 	return &wqkvv1.StreamOperation{Id: id, Request: &wqkvv1.StreamOperation_Add{Add: add}}
 }
 

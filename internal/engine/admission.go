@@ -1,10 +1,12 @@
 package engine
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
 	"bunting.example/wqkv/internal/command"
+	"bunting.example/wqkv/internal/protocol"
 	"bunting.example/wqkv/internal/quorum"
 )
 
@@ -22,9 +24,8 @@ func (e *Engine) Submit(ticket Ticket, id quorum.ShardID, keyHash uint64, body [
 		e.redirectToMembers(ticket, id, target)
 		return
 	}
-	if status, message := e.checkAdmission(target, kind, body); status != command.StatusOK {
+	if !e.checkAdmission(target, kind, body, &e.scratch.result) {
 		e.counters.Refusals++
-		e.scratch.result = command.Result{Status: status, Message: message}
 		e.host.Respond(ticket, &e.scratch.result)
 		return
 	}
@@ -32,6 +33,12 @@ func (e *Engine) Submit(ticket Ticket, id quorum.ShardID, keyHash uint64, body [
 		e.counters.Reads++
 	} else {
 		e.counters.Writes++
+	}
+	// The flag is set here, not by the client, so that it also bounds the outcomes of a released client.
+	if kind == command.Put && e.clusterMap.Supports(protocol.Version2) {
+		flags := command.PeekFlags(body)
+		command.SetEncodedFlags(body, flags|command.FlagSmallOutcome)
+		defer command.SetEncodedFlags(body, flags)
 	}
 	target.Submit(ticket, keyHash, body)
 	e.markDirty(target)
@@ -49,35 +56,60 @@ func (e *Engine) redirectToMembers(ticket Ticket, id quorum.ShardID, removed *ho
 	e.host.Respond(ticket, result)
 }
 
-func (e *Engine) checkAdmission(target *hostedShard, kind command.Kind, body []byte) (command.Status, string) {
-	if e.env.PendingRequests >= e.options.MaxPendingRequests || e.env.PendingBytes >= e.options.MaxPendingBytes {
-		return command.StatusExhausted, "the node is overloaded: too many requests are in flight"
+func buildExhausted(refusal command.Refusal, message string) command.Result {
+	return command.Result{Status: command.StatusExhausted, Refusal: refusal, Message: message}
+}
+
+// checkAdmission reports whether a request may start, and otherwise sets *refusal.
+func (e *Engine) checkAdmission(target *hostedShard, kind command.Kind, body []byte, refusal *command.Result) bool {
+	maxPendingRequests := e.options.MaxPendingRequests
+	if kind == command.Credit {
+		maxPendingRequests *= 2 // the pending requests may be transfers that wait for this credit
 	}
-	if !kind.IsWrite() {
-		return command.StatusOK, ""
+	// Deletes free space, credits settle transfers, and the system shard must accept the new nodes that end a shortage.
+	needsCapacity := kind != command.Delete && kind != command.Credit && target.GetShard() != quorum.SystemShard
+	switch {
+	case e.env.PendingRequests >= maxPendingRequests || e.env.PendingBytes >= e.options.MaxPendingBytes:
+		*refusal = buildExhausted(command.RefusalOverload, "the node is overloaded: too many requests are in flight")
+	case kind.IsRead() || kind.IsShardWide():
+		return true
+	case len(e.env.Batch) > maxOpenBatchBytes && target.IsLeader():
+		*refusal = buildExhausted(command.RefusalDiskBehind, "the node is overloaded: its disk is behind")
+	case target.CheckBackpressure(len(body)):
+		*refusal = buildExhausted(command.RefusalReplicaBehind, "the key's shard is overloaded: a replica must first catch up from a snapshot")
+	case needsCapacity && target.IsLeader() && !target.HasCapacity():
+		*refusal = buildExhausted(command.RefusalResourceLimit, cmp.Or(e.resourceLimit, "too many replicas of the key are near their memory or disk limit"))
+	case kind == command.Transfer && target.FindStalledDestination(body) != 0:
+		message := fmt.Sprintf("shard %d, which has the key `to`, is not answering, so `from` was not debited", target.FindStalledDestination(body))
+		*refusal = command.Result{Status: command.StatusUnavailable, Refusal: command.RefusalDestinationUnavailable, Message: message}
+	default:
+		return kind == command.Credit || e.checkIdentityTime(kind, body, refusal)
 	}
-	if len(e.env.Batch) > maxOpenBatchBytes && target.IsLeader() {
-		return command.StatusExhausted, "the node is overloaded: its disk is behind"
+	return false
+}
+
+// checkIdentityTime compares the timestamp of a write's request ID, or the first send that a Resolve
+// names, with the cluster's time. Without agreement on the time, the horizon in the log decides alone.
+func (e *Engine) checkIdentityTime(kind command.Kind, body []byte, refusal *command.Result) bool {
+	if !e.clock.isAgreed || e.clusterMap == nil {
+		return true
 	}
-	if target.CheckBackpressure(len(body)) {
-		return command.StatusExhausted, "the key's shard is overloaded: a replica must first catch up from a snapshot"
-	}
-	// Deletes free space, and the system shard must accept the new nodes that end a shortage.
-	if kind != command.Delete && target.IsLeader() && target.GetShard() != quorum.SystemShard {
-		if e.resourceLimit != "" && !target.HasCapacity() {
-			return command.StatusExhausted, e.resourceLimit
-		} else if !target.HasCapacity() {
-			return command.StatusExhausted, "too many replicas of the key are near their memory or disk limit"
+	name, unixMs := "request_id", command.PeekRequestID(body).UnixMilli()
+	if command.PeekFlags(body)&command.FlagIdempotencyKey != 0 {
+		var resolve command.Command
+		if kind != command.Resolve || resolve.Decode(body) != nil {
+			return true
 		}
+		name, unixMs = "first_sent_at", max(resolve.UnixMs, 0)
 	}
-	// Without agreement on the time, the horizon in the log decides alone.
-	if e.clock.isAgreed && e.clusterMap != nil {
-		age := e.getClusterTimeMs() - command.PeekRequestID(body).UnixMilli()
-		if retention := e.clusterMap.RequestRetention; age > retention.Milliseconds() {
-			return command.StatusExpired, fmt.Sprintf("request_id is %d ms old, and request_retention is %v", age, retention)
-		} else if -age > maxRequestIDLead.Milliseconds() {
-			return command.StatusInvalid, fmt.Sprintf("request_id is %d ms ahead of the cluster's time, and the limit is %v: check the client's clock", -age, maxRequestIDLead)
-		}
+	switch age, retention := e.getClusterTimeMs()-unixMs, e.clusterMap.RequestRetention; {
+	case age > retention.Milliseconds() && !kind.NamesEarlierWrite():
+		*refusal = command.Result{Status: command.StatusExpired, Message: fmt.Sprintf("request_id is %d ms old, and request_retention is %v", age, retention)}
+	case -age > maxRequestIDLead.Milliseconds():
+		message := fmt.Sprintf("%s is %d ms ahead of the cluster's time, and the limit is %v: check the client's clock", name, -age, maxRequestIDLead)
+		*refusal = command.Result{Status: command.StatusInvalid, Refusal: command.RefusalClockSkew, Message: message}
+	default:
+		return true
 	}
-	return command.StatusOK, ""
+	return false
 }

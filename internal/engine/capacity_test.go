@@ -9,6 +9,7 @@ import (
 	"bunting.example/wqkv/internal/command"
 	"bunting.example/wqkv/internal/engine"
 	"bunting.example/wqkv/internal/health"
+	"bunting.example/wqkv/internal/protocol"
 	"bunting.example/wqkv/internal/quorum"
 )
 
@@ -90,8 +91,33 @@ func TestLimitedNodeReceivesDeletes(t *testing.T) {
 	}
 }
 
-func TestLimitedNodeExpiresOutcomesOfRejectedPuts(t *testing.T) {
+func TestRejectedPutsDoNotStoreValue(t *testing.T) {
 	c := startCluster(t)
+	c.put(1, largeValue)
+	for range 100 {
+		create := c.buildPut("")
+		create.Overwrite = false
+		for range 2 {
+			if result := c.expectStatus(c.submit(1, create), command.StatusRejected); string(result.Value) != largeValue {
+				t.Fatalf("the rejection has a value of %d bytes, expected %d", len(result.Value), len(largeValue))
+			}
+		}
+	}
+	c.expectEqualReplicas()
+	if size := c.getStatus(5).Store.OutcomeBytes; size > 10<<10 {
+		t.Fatalf("100 outcomes take %d bytes, expected at most 10 KiB", size)
+	}
+}
+
+// startVersion1Cluster returns a cluster whose upgrade has not finished, so that a rejected Put stores the value.
+func startVersion1Cluster(t *testing.T) *cluster {
+	c := startCluster(t)
+	c.clusterMap.ProtocolVersion = protocol.Version1
+	return c
+}
+
+func TestLimitedNodeExpiresOutcomesOfRejectedPuts(t *testing.T) {
+	c := startVersion1Cluster(t)
 	c.put(1, largeValue)
 	const rejectedCount = 20
 	for range rejectedCount {
@@ -108,7 +134,7 @@ func TestLimitedNodeExpiresOutcomesOfRejectedPuts(t *testing.T) {
 }
 
 func TestLimitedNodeSkipsOutcomesThatHaveExpired(t *testing.T) {
-	c := startCluster(t)
+	c := startVersion1Cluster(t)
 	c.put(1, largeValue)
 	c.advance(settleDelay)
 	c.nodes[5].engine.SetResourceLimit("memory is low")

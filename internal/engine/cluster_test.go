@@ -51,6 +51,7 @@ type cluster struct {
 	// observeSnapshot, if set, sees the header of every snapshot.
 	observeSnapshot func(header []byte)
 	requests        []*request
+	credits         []sentCredit
 	lastID          uint64
 }
 

@@ -33,6 +33,9 @@ type Host interface {
 	SendFrame(to quorum.NodeID, frame []byte)
 	// Respond answers a request. It is called exactly once for each Submit.
 	Respond(ticket Ticket, result *command.Result)
+	// SendCredit sends credit to the leader of a shard in any cell, as a client's router would, and then
+	// calls CompleteCredit, exactly once. Any status other than OK and Rejected makes the engine send it again.
+	SendCredit(destination quorum.ShardID, credit *command.Command)
 	// WriteBatch appends batch to the log and then calls CompleteBatch. One batch
 	// is in flight at a time, and it stays valid until CompleteBatch.
 	WriteBatch(sequence uint64, batch []byte)

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"bunting.example/wqkv/internal/command"
+	"bunting.example/wqkv/internal/protocol"
 )
 
 // reporter is the part of testing.TB that rapid.T also implements.
@@ -116,7 +117,7 @@ func assertEntries(t reporter, actual, expected []command.ScanEntry) {
 func assertResult(t reporter, actual, expected command.Result) {
 	t.Helper()
 	actual.Message = ""
-	if !bytes.Equal(actual.AppendTo(nil), expected.AppendTo(nil)) {
+	if !bytes.Equal(actual.AppendTo(nil, protocol.Version1), expected.AppendTo(nil, protocol.Version1)) {
 		t.Fatalf("result = %+.40v, expected %+.40v", actual, expected)
 	}
 }

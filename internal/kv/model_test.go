@@ -48,7 +48,8 @@ func (m *model) execute(request command.Command) command.Result {
 	if request.RequestID.UnixMilli() < m.horizonMs {
 		return command.Result{Status: command.StatusExpired}
 	}
-	requestKey, encoded := modelRequestKey{request.RequestID, string(request.Key)}, request.AppendTo(nil)
+	// The first byte has the flags, which are not arguments.
+	requestKey, encoded := modelRequestKey{request.RequestID, string(request.Key)}, append(request.AppendTo(nil)[1:], byte(request.Kind))
 	first, found := m.outcomes[requestKey]
 	if !found {
 		first = modelOutcome{encoded, m.applyWrite(request)}
@@ -56,6 +57,9 @@ func (m *model) execute(request command.Command) command.Result {
 	}
 	if !bytes.Equal(first.encoded, encoded) {
 		return command.Result{Status: command.StatusReused}
+	}
+	if current := m.entries[string(request.Key)]; request.Kind == command.Put && first.result.Status == command.StatusRejected {
+		first.result.Version, first.result.Value = current.Version, current.Value
 	}
 	return first.result
 }
@@ -74,7 +78,7 @@ func (m *model) applyWrite(request command.Command) command.Result {
 			rejection.Reason, balance = command.ReasonNotANumber, 0
 		case !sum.IsInt64():
 			rejection.Reason = command.ReasonOverflow
-		case sum.Int64() < request.MinBalance:
+		case sum.Int64() < request.MinBalance && (request.Delta < 0 || request.Flags&command.FlagDefaultMinimum == 0):
 			rejection.Reason = command.ReasonBelowMinBalance
 		case sum.Int64() > request.MaxBalance:
 			rejection.Reason = command.ReasonAboveMaxBalance

@@ -30,7 +30,11 @@ const (
 type bloomFilter [64]uint64
 
 func (f *bloomFilter) locateBits(identity uint64) (word *uint64, mask uint64) {
-	return &f[identity>>58], 1<<(identity>>52&63) | 1<<(identity>>46&63) | 1<<(identity>>40&63) | 1<<(identity>>34&63)
+	return &f[identity>>58], getFilterMask(identity)
+}
+
+func getFilterMask(identity uint64) uint64 {
+	return 1<<(identity>>52&63) | 1<<(identity>>46&63) | 1<<(identity>>40&63) | 1<<(identity>>34&63)
 }
 
 func (f *bloomFilter) addIdentity(identity uint64) {
@@ -136,18 +140,18 @@ func (t *outcomeTable) findBucket(number int64) (index int, found bool) {
 }
 
 // findOutcome returns the outcome with the identity of digest, or nil.
-func (t *outcomeTable) findOutcome(digest requestDigest) outcome {
-	index, found := t.findBucket(digest.bucketNumber)
+func (t *outcomeTable) findOutcome(digest *requestDigest) outcome {
+	index, found := t.findBucket(digest.requestMs / bucketWidthMs)
 	if !found {
 		return nil
 	}
 	segments := t.buckets[index].segments
-	candidates := &segments[findSegmentIndex(digest.identity, len(segments))]
-	if candidates.filter != nil && !candidates.filter.mayContain(digest.identity) {
+	candidates := &segments[findSegmentIndex(digest.hash, len(segments))]
+	if candidates.filter != nil && !candidates.filter.mayContain(digest.hash) {
 		return nil
 	}
 	for current := range iterateOutcomes(candidates.data) {
-		if current.identity() == digest.identity {
+		if current.identity() == digest.hash {
 			return current
 		}
 	}

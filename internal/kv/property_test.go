@@ -54,6 +54,8 @@ func (m *storeMachine) generateWrite(random *rand.Rand, kind command.Kind, keyCo
 			repeated.Key = formatAccountKey(random.IntN(keyCount))
 		case 1:
 			repeated.Value, repeated.Delta = generateValue(random), 3
+		case 2:
+			repeated.Flags = 0
 		}
 		return repeated
 	}
@@ -63,6 +65,7 @@ func (m *storeMachine) generateWrite(random *rand.Rand, kind command.Kind, keyCo
 	}
 	timestampMs := m.nowMs + pickOne[int64](random, 0, 0, 0, -1, -1500, 4000)
 	request := command.Command{Kind: kind, Key: key, RequestID: command.BuildRequestID(timestampMs, 0, random.Uint64())}
+	request.Flags = pickOne(random, 0, command.FlagSmallOutcome, command.FlagDefaultMinimum)
 	if kind == command.Add {
 		request.Create = random.IntN(4) > 0
 		request.Delta = pickOne[int64](random, 0, 1, -1, 995, -1000, math.MaxInt64, math.MinInt64)

@@ -36,7 +36,9 @@ func (s *Store) getRestorePhase(backupID uint64) command.RestorePhase {
 	return command.PhaseEmpty
 }
 
-func (s *Store) isEmpty() bool { return s.keys.keyCount == 0 }
+func (s *Store) isEmpty() bool {
+	return s.keys.keyCount+s.holds.totals.count+s.transit.totals.count == 0
+}
 
 func (s *Store) applyRestoreStep(request *command.Command, result *command.Result) {
 	switch phase, step := s.getRestorePhase(request.BackupID), request.RestoreStep; {
@@ -47,6 +49,11 @@ func (s *Store) applyRestoreStep(request *command.Command, result *command.Resul
 		s.restore = restoreState{}
 	case step == command.RestoreTombstones:
 		s.tombstones.addEncodedHashes(request.Value)
+	case step == command.RestoreRecords:
+		if !s.restoreRecords(request) {
+			setError(result, command.StatusInvalid, "a record of the backup is malformed")
+			return
+		}
 	case step == command.RestoreFinish:
 		s.restore.isFinished = true
 	}
@@ -61,4 +68,5 @@ func (s *Store) refuseForRestore(result *command.Result) {
 		return
 	}
 	setError(result, command.StatusUnavailable, "a restore of this cluster has not finished; if it was interrupted, run the same `wqkv restore` again")
+	result.Refusal = command.RefusalRestoring
 }

@@ -17,6 +17,7 @@ type Snapshot struct {
 	buckets       []bucketView
 	tombstones    []uint64
 	restore       restoreState
+	payments      paymentsView
 	liveSnapshots *atomic.Int32
 	released      atomic.Bool
 }
@@ -51,6 +52,7 @@ func (s *Store) Snapshot() *Snapshot {
 		buckets:       buckets,
 		tombstones:    s.tombstones.hashes,
 		restore:       s.restore,
+		payments:      s.capturePayments(),
 		liveSnapshots: &s.keys.liveSnapshots,
 	}
 }

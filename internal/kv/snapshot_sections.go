@@ -18,6 +18,11 @@ type sectionTag uint8
 const (
 	restoreSection sectionTag = iota + 1
 	tombstoneSection
+	clockSection
+	idempotencySection
+	linkSection
+	transferSection
+	holdSection
 )
 
 const maxSectionTombstones = 4096
@@ -33,14 +38,17 @@ func (s *Snapshot) iterateSections(yield func(tag sectionTag, payload []byte) bo
 			return
 		}
 	}
+	s.payments.iterateSections(yield)
 }
 
 // readSections reads sections up to and including the empty block.
 func (s *Store) readSections(reader *blockReader) error {
 	for {
 		tag, err := reader.readBlock(0)
-		if err != nil || len(tag) == 0 {
+		if err != nil {
 			return err
+		} else if len(tag) == 0 {
+			return s.checkLoadedPayments()
 		}
 		payload, err := reader.readBlock(0)
 		if err != nil {
@@ -61,6 +69,6 @@ func (s *Store) loadSection(tag sectionTag, fields *codec.Reader) {
 	case tombstoneSection:
 		s.tombstones.addEncodedHashes(fields.Take(fields.Len() / 8 * 8))
 	default:
-		fields.Fail()
+		s.loadPaymentSection(tag, fields)
 	}
 }

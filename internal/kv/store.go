@@ -1,9 +1,11 @@
 // Package kv is the state machine of one shard: its keys, the conditions of
-// writes and the outcomes of recent requests. The same log gives the same
+// writes, their outcomes, and the money that is held or in transit. The same log gives the same
 // results and the same digest on every replica.
 package kv
 
 import (
+	"math"
+
 	"bunting.example/wqkv/internal/command"
 )
 
@@ -17,7 +19,12 @@ type Store struct {
 	versionOffset uint64
 	tombstones    tombstoneSet
 	restore       restoreState
-	scratch       []byte
+	// clockMs is the monotonic time that leaders have logged. It never runs faster than real time.
+	clockMs     int64
+	idempotency idempotencyTable
+	holds       holdTable
+	transit     transitState
+	scratch     []byte
 }
 
 // Stats describes the size of a Store.
@@ -25,8 +32,18 @@ type Stats struct {
 	KeyCount, OutcomeCount int64
 	// KeyBytes and OutcomeBytes are allocated memory, unused capacity included.
 	KeyBytes, OutcomeBytes int64
+	Payments               PaymentStats
 	// IsRestoring means that the store refuses clients until a restore has finished.
 	IsRestoring bool
+}
+
+// PaymentStats describes the records of idempotency keys, holds and transfers. Amounts stop at math.MaxInt64.
+type PaymentStats struct {
+	IdempotencyCount int64
+	// HoldCount and HeldAmount include the deferred refunds, which wait for their key to be a balance again.
+	HoldCount, HeldAmount, DeferredRefundCount int64
+	// TransitCount and TransitAmount cover the transfers that are debited and not settled.
+	TransitCount, TransitAmount int64
 }
 
 // NewStore returns an empty store.
@@ -41,20 +58,43 @@ func (s *Store) Apply(index uint64, encoded []byte, keyHash uint64, result *comm
 	switch {
 	case request.Decode(encoded) != nil || request.Kind.IsRead():
 		setError(result, command.StatusInvalid, "log entry is not a well-formed write command")
-	case !isWithinLimits(request.Key, request.Value) || request.VersionFloor > command.MaxVersionFloor:
+	case !isWithinLimits(request.Key, request.Value) || len(request.Destination) > command.MaxKeyBytes || request.VersionFloor > command.MaxVersionFloor:
 		setError(result, command.StatusInvalid, "key, value or version floor exceeds its limit")
 	case request.Kind == command.Restore:
 		s.applyRestoreStep(&request, result)
-	case request.Kind.IsWrite() && request.BackupID != s.restore.getActiveID():
-		s.refuseForRestore(result)
-	case request.Kind.IsWrite():
-		s.applyWriteOnce(&request, keyHash, index+s.versionOffset, result)
-	default: // Expire, which has no VersionFloor, or Fence.
+	case request.Kind == command.Expire || request.Kind == command.Fence:
 		if request.VersionFloor > index+s.versionOffset {
 			s.versionOffset = request.VersionFloor - index
 		}
 		s.horizonMs = max(s.horizonMs, request.HorizonMs)
 		s.outcomes.dropExpiredBuckets(s.horizonMs)
+	case request.BackupID != s.restore.getActiveID():
+		s.refuseForRestore(result)
+	case request.Kind < command.Resolve || request.Kind == command.Transfer:
+		s.applyWriteOnce(&request, keyHash, index+s.versionOffset, result)
+	default:
+		s.applyPaymentStep(&request, keyHash, index+s.versionOffset, result)
+	}
+}
+
+func (s *Store) applyPaymentStep(request *command.Command, keyHash, version uint64, result *command.Result) {
+	switch request.Kind {
+	case command.Resolve:
+		s.resolveWrite(s.digestRequest(request, keyHash), request.UnixMs, result)
+	case command.Capture, command.Void:
+		s.applyClosing(request, keyHash, version, result)
+	case command.Credit:
+		s.applyCredit(request, keyHash, version, result)
+	case command.Settle:
+		s.applySettle(request.Value)
+	case command.Refund:
+		s.applyRefund(request, keyHash, version, result)
+	case command.Release:
+		s.applyRelease(request, keyHash, version)
+	case command.Advance:
+		s.clockMs = max(s.clockMs, request.ClockMs)
+		s.holds.startTimeouts(s.clockMs)
+		s.idempotency.advance(s.clockMs, request.RetentionMs, request.UnixMs)
 	}
 }
 
@@ -83,9 +123,24 @@ func (s *Store) HasOutcomesBefore(horizonMs int64) bool {
 	return len(s.outcomes.buckets) > 0 && s.outcomes.buckets[0].number < horizonMs/bucketWidthMs
 }
 
-// CountDataBytes returns the size of the keys, values and outcomes. Unlike Stats, it is equal on equal replicas.
+// GetClockMs returns the ClockMs of the latest Advance.
+func (s *Store) GetClockMs() int64 { return s.clockMs }
+
+// GetNextDeadlineMs returns the lowest ClockMs at which an Advance has an effect, if there is one.
+func (s *Store) GetNextDeadlineMs(retentionMs int64) (deadlineMs int64, hasDeadline bool) {
+	deadlineMs = min(s.holds.getNextDeadlineMs(), s.idempotency.getNextDeadlineMs(retentionMs))
+	return deadlineMs, deadlineMs != noDeadline && !s.IsRestoring()
+}
+
+const noDeadline = math.MaxInt64
+
+// IsRestoring reports that the store refuses clients, deliveries and expiry until a restore has finished.
+func (s *Store) IsRestoring() bool { return s.restore.getActiveID() != 0 }
+
+// CountDataBytes returns the size of the keys, values, outcomes, holds and transfers. Unlike Stats, it is equal on equal replicas.
 func (s *Store) CountDataBytes() int64 {
-	return s.keys.recordBytes + s.outcomes.dataBytes + 8*int64(len(s.tombstones.hashes))
+	return s.keys.recordBytes + s.outcomes.dataBytes + 8*int64(len(s.tombstones.hashes)) +
+		s.idempotency.dataBytes + s.holds.totals.dataBytes + s.transit.totals.dataBytes
 }
 
 // Stats returns the size of s in constant time.
@@ -94,8 +149,13 @@ func (s *Store) Stats() Stats {
 		KeyCount:     s.keys.keyCount,
 		OutcomeCount: s.outcomes.outcomeCount,
 		KeyBytes:     s.keys.getMemoryBytes() + s.tombstones.getMemoryBytes(),
-		OutcomeBytes: s.outcomes.getMemoryBytes(),
-		IsRestoring:  s.restore.getActiveID() != 0,
+		OutcomeBytes: s.outcomes.getMemoryBytes() + s.idempotency.getMemoryBytes() + s.holds.totals.getMemoryBytes() + s.transit.totals.getMemoryBytes(),
+		Payments: PaymentStats{
+			IdempotencyCount: s.idempotency.recordCount,
+			HoldCount:        s.holds.totals.count, HeldAmount: s.holds.totals.getAmount(), DeferredRefundCount: s.holds.refundCount,
+			TransitCount: s.transit.totals.count, TransitAmount: s.transit.totals.getAmount(),
+		},
+		IsRestoring: s.IsRestoring(),
 	}
 }
 

@@ -1,6 +1,7 @@
 package kv
 
 import (
+	"math"
 	"strconv"
 
 	"bunting.example/wqkv/internal/command"
@@ -8,30 +9,6 @@ import (
 
 // maxBalanceBytes is the length of the decimal form of math.MinInt64.
 const maxBalanceBytes = 20
-
-// applyWriteOnce executes a write, unless its request ID is expired or already has an outcome.
-func (s *Store) applyWriteOnce(request *command.Command, keyHash, version uint64, result *command.Result) {
-	if request.RequestID.UnixMilli() < s.horizonMs {
-		setError(result, command.StatusExpired,
-			"request_id is older than request_retention; an earlier attempt may have been applied")
-		return
-	}
-	var digest requestDigest
-	digest, s.scratch = digestRequest(request, s.scratch)
-	if first := s.outcomes.findOutcome(digest); first != nil {
-		if first.fingerprint() == digest.fingerprint {
-			first.decodeResult(result)
-		} else {
-			setError(result, command.StatusReused, "request_id was already used on this key with other arguments")
-		}
-		return
-	}
-	s.applyWrite(request, keyHash, version, result)
-	if result.Status == command.StatusOK || result.Status == command.StatusRejected {
-		s.scratch = appendOutcomePrefix(s.scratch[:0], digest, result)
-		s.outcomes.addOutcome(digest.bucketNumber, s.scratch, result.Value)
-	}
-}
 
 func (s *Store) applyWrite(request *command.Command, keyHash, version uint64, result *command.Result) {
 	location := s.keys.findKey(keyHash, request.Key)
@@ -44,10 +21,7 @@ func (s *Store) applyWrite(request *command.Command, keyHash, version uint64, re
 		result.Reason = command.ReasonVersionMismatch
 	}
 	if result.Reason != command.ReasonNone {
-		result.Status, result.Version = command.StatusRejected, location.getVersion()
-		if request.Kind == command.Put && location.record != nil && len(location.record.value()) > 0 {
-			result.Value = location.record.value()
-		}
+		rejectWrite(request.Kind, &location, result)
 		return
 	}
 	result.Version = version &^ importedFlag
@@ -56,37 +30,78 @@ func (s *Store) applyWrite(request *command.Command, keyHash, version uint64, re
 		if location.record != nil {
 			s.deleteKey(&location)
 		}
-	case location.record == nil && location.collisionCount >= maxEqualHashKeys:
+	case !location.isWritable():
 		setError(result, command.StatusInvalid, "too many keys have the same 64-bit hash as this key")
 	case request.Kind == command.Add:
-		s.scratch = strconv.AppendInt(s.scratch[:0], result.Balance, 10)
-		s.keys.putKey(&location, request.Key, s.scratch, version)
+		s.putBalance(&location, request.Key, result.Balance, version)
 	default:
 		s.keys.putKey(&location, request.Key, request.Value, version)
 	}
 }
 
+// rejectWrite adds the key's current version to result and, for a Put, its value. Callers use the two as their next base.
+func rejectWrite(kind command.Kind, location *keyLocation, result *command.Result) {
+	result.Status, result.Version = command.StatusRejected, location.getVersion()
+	if kind == command.Put && location.record != nil && len(location.record.value()) > 0 {
+		result.Value = location.record.value()
+	}
+}
+
+func (l *keyLocation) isWritable() bool {
+	return l.record != nil || l.collisionCount < maxEqualHashKeys
+}
+
+func (s *Store) putBalance(location *keyLocation, key []byte, balance int64, version uint64) {
+	s.scratch = strconv.AppendInt(s.scratch[:0], balance, 10)
+	s.keys.putKey(location, key, s.scratch, version)
+}
+
 // evaluateAdd returns the new balance, or the unchanged balance and the reason for the rejection.
 func evaluateAdd(request *command.Command, current record) (int64, command.Reason) {
+	change := balanceChange{request.Delta, request.MinBalance, request.MaxBalance, request.Create}
+	if request.Flags&command.FlagDefaultMinimum != 0 && request.Delta >= 0 {
+		change.minBalance = math.MinInt64
+	}
+	return change.evaluate(current)
+}
+
+// balanceChange is the condition that Add and every step of a transfer share.
+type balanceChange struct {
+	delta, minBalance, maxBalance int64
+	// createsKey treats a missing key as a zero balance.
+	createsKey bool
+}
+
+func buildCredit(amount int64, createsKey bool) balanceChange {
+	return balanceChange{amount, math.MinInt64, command.NoMaxBalance, createsKey}
+}
+
+func (c balanceChange) evaluate(current record) (int64, command.Reason) {
 	var balance int64
 	if current != nil {
 		var valid bool
 		if balance, valid = parseBalance(current.value()); !valid {
 			return 0, command.ReasonNotANumber
 		}
-	} else if !request.Create {
+	} else if !c.createsKey {
 		return 0, command.ReasonNotFound
 	}
-	switch sum := balance + request.Delta; {
-	case (sum < balance) != (request.Delta < 0):
+	switch sum := balance + c.delta; {
+	case (sum < balance) != (c.delta < 0):
 		return balance, command.ReasonOverflow
-	case sum < request.MinBalance:
+	case sum < c.minBalance:
 		return balance, command.ReasonBelowMinBalance
-	case sum > request.MaxBalance:
+	case sum > c.maxBalance:
 		return balance, command.ReasonAboveMaxBalance
 	default:
 		return sum, command.ReasonNone
 	}
+}
+
+// getBalance returns the key's balance, or 0 if it has none.
+func (l *keyLocation) getBalance() int64 {
+	balance, _ := buildCredit(0, true).evaluate(l.record)
+	return balance
 }
 
 // parseBalance accepts only the form that Add writes: no plus sign, leading zero or "-0".

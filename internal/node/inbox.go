@@ -36,6 +36,7 @@ type inbox struct {
 	frameRecycler transport.Recycler
 	// requests has its own bound, so clients cannot starve peers or the disk.
 	requests requestQueue
+	credits  creditResults
 }
 
 func (b *inbox) signalAndUnlock() {

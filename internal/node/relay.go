@@ -19,7 +19,7 @@ const (
 	relayTimeout = 2 * time.Second
 )
 
-var relayLimitResult = &command.Result{Status: command.StatusExhausted, Message: "node is overloaded: too many relayed requests are in flight"}
+var relayLimitResult = &command.Result{Status: command.StatusExhausted, Refusal: command.RefusalOverload, Message: "node is overloaded: too many relayed requests are in flight"}
 
 func (n *Node) newRouter() *router.Router {
 	return router.New(router.Config{GetMap: n.ClusterMap, Dial: n.dialSession})

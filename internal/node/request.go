@@ -22,7 +22,7 @@ const (
 
 func (a Access) String() string { return [...]string{"none", "read", "write", "admin"}[a] }
 
-var overloadResult = &command.Result{Status: command.StatusExhausted, Message: wire.OverloadMessage}
+var overloadResult = &command.Result{Status: command.StatusExhausted, Refusal: command.RefusalQueueFull, Message: command.QueueFullMessage}
 
 func buildRefusal(status command.Status, format string, arguments ...any) *command.Result {
 	return &command.Result{Status: status, Message: fmt.Sprintf(format, arguments...)}
@@ -39,11 +39,13 @@ func checkRequest(request *wire.Request, decoded *command.Command, access Access
 	}
 	required, maxValueBytes := AccessWrite, command.MaxValueBytes
 	switch {
-	case decoded.Kind == command.Expire:
+	case decoded.Kind.IsLeaderOnly():
 		return checked, buildRefusal(command.StatusInvalid, "only a shard's leader may propose %s", decoded.Kind)
+	case request.Shard == quorum.SystemShard && decoded.Kind > command.Resolve:
+		return checked, buildRefusal(command.StatusInvalid, "the system shard has no balances, so it does not accept %s", decoded.Kind)
 	case request.Shard == quorum.SystemShard:
 		required, maxValueBytes = AccessAdmin, command.MaxSystemValueBytes
-	case decoded.Kind.IsShardWide() || decoded.BackupID != 0:
+	case decoded.Kind.IsShardWide() || decoded.BackupID != 0 || decoded.Kind == command.Credit:
 		required = AccessAdmin
 	case decoded.Kind.IsRead():
 		required = AccessRead
@@ -55,7 +57,7 @@ func checkRequest(request *wire.Request, decoded *command.Command, access Access
 		return checked, buildRefusal(command.StatusInvalid, "%v", err)
 	}
 	if clusterMap == nil {
-		return checked, buildRefusal(command.StatusUnavailable, "%v", ErrNotInitialized)
+		return checked, &command.Result{Status: command.StatusUnavailable, Refusal: command.RefusalNotInitialized, Message: ErrNotInitialized.Error()}
 	}
 	checked = clientRequest{
 		replyTarget: replyTarget{id: request.ID, kind: decoded.Kind},
@@ -68,7 +70,9 @@ func checkRequest(request *wire.Request, decoded *command.Command, access Access
 	case int(request.Shard) >= len(clusterMap.Shards):
 		return checked, buildRefusal(command.StatusInvalid, "shard %d does not exist; the last shard is %d", request.Shard, len(clusterMap.Shards)-1)
 	case !clusterMap.Supports(decoded.GetMinVersion()):
-		return checked, buildRefusal(command.StatusUnavailable, "%s requires protocol version %d, and the cluster is at %d: finish the upgrade of all nodes", decoded.Kind, decoded.GetMinVersion(), clusterMap.ProtocolVersion)
+		return checked, decoded.RefuseVersion(clusterMap.ProtocolVersion)
+	case decoded.Kind.NeedsShardCount() && int(decoded.ShardCount) != clusterMap.CountDataShards():
+		return checked, buildRefusal(command.StatusInvalid, "the request is for a cluster with %d data shards; this one has %d", decoded.ShardCount, clusterMap.CountDataShards())
 	case decoded.Kind == command.Scan:
 		checked.cost = scanCost
 	case decoded.Kind.IsShardWide() || request.Shard == quorum.SystemShard:

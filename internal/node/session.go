@@ -113,7 +113,7 @@ func (s *session) handleFrame(frame []byte) error {
 			return err
 		}
 		if reply := s.handleRequest(&request, clusterMap); reply != nil {
-			s.replies = wire.AppendResponse(s.replies, request.ID, reply)
+			s.replies = wire.AppendResponse(s.replies, request.ID, reply, s.conn.GetVersion())
 		}
 		if reader.Len() == 0 || len(s.requests) >= maxPartRequests || len(s.bodies)+len(s.replies) >= maxPartBytes {
 			s.submitRequests()
@@ -147,7 +147,7 @@ func (s *session) submitRequests() {
 	if len(s.requests) > 0 && !s.node.inbox.pushRequests(s.requests, s.bodies) {
 		s.node.traffic.overloadRefusals.Add(uint64(len(s.requests)))
 		for _, request := range s.requests {
-			s.replies = wire.AppendResponse(s.replies, request.id, overloadResult)
+			s.replies = wire.AppendResponse(s.replies, request.id, overloadResult, s.conn.GetVersion())
 		}
 	}
 	s.requests, s.bodies = s.requests[:0], s.bodiesRecycler.Recycle(s.bodies)
@@ -168,12 +168,12 @@ func (s *session) sendFrame(frame []byte) {
 
 func (s *session) appendResponse(frame []byte, target replyTarget, result *command.Result) []byte {
 	if len(result.Value) > shedValueBytes && s.conn.CountQueuedBytes() > shedBacklogBytes {
-		result = &command.Result{Status: command.StatusUnknown, Message: "response dropped: the connection's send queue is full"}
+		result = &command.Result{Status: command.StatusUnknown, Refusal: command.RefusalOverload, Message: "response dropped: the connection's send queue is full"}
 		if target.kind.IsRead() {
 			result.Status = command.StatusExhausted
 		}
 	}
-	return wire.AppendResponse(frame, target.id, result)
+	return wire.AppendResponse(frame, target.id, result, s.conn.GetVersion())
 }
 
 func (s *session) deliverResult(loop *eventLoop, target replyTarget, result *command.Result) {

@@ -1,6 +1,9 @@
 package placement
 
 import (
+	"encoding/binary"
+	"time"
+
 	"bunting.example/wqkv/internal/codec"
 	"bunting.example/wqkv/internal/protocol"
 )
@@ -10,9 +13,11 @@ import (
 
 func (m *Map) appendVersion2Fields(dst []byte) []byte {
 	dst = append(dst, byte(m.InitialProtocolVersion))
+	dst = binary.AppendVarint(dst, int64(m.IdempotencyRetention))
 	return dst
 }
 
 func (m *Map) readVersion2Fields(reader *codec.Reader) {
 	m.InitialProtocolVersion = protocol.Version(reader.Byte())
+	m.IdempotencyRetention = time.Duration(reader.Varint())
 }

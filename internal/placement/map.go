@@ -4,11 +4,11 @@
 package placement
 
 import (
-	"math/bits"
 	"slices"
 
 	"github.com/zeebo/xxh3"
 
+	"bunting.example/wqkv/internal/command"
 	"bunting.example/wqkv/internal/protocol"
 	"bunting.example/wqkv/internal/quorum"
 )
@@ -77,10 +77,9 @@ func (m *Map) Supports(version protocol.Version) bool {
 // CountDataShards returns the number of shards other than the system shard.
 func (m *Map) CountDataShards() int { return len(m.Shards) - 1 }
 
-// FindShard returns the data shard that owns keyHash. Data shards are equal, ascending ranges of the hash.
+// FindShard returns the data shard that owns keyHash.
 func (m *Map) FindShard(keyHash uint64) quorum.ShardID {
-	index, _ := bits.Mul64(keyHash, uint64(m.CountDataShards()))
-	return quorum.ShardID(index + 1)
+	return command.FindDataShard(keyHash, m.CountDataShards())
 }
 
 // FindNode returns the node with the given ID, in any state, or nil.

@@ -8,10 +8,11 @@ import (
 
 // Defaults for the zero fields of Settings.
 const (
-	DefaultReplicaCount     = 6
-	DefaultCellSize         = 15
-	DefaultRequestRetention = 10 * time.Minute
-	DefaultRebuildDelay     = time.Minute
+	DefaultReplicaCount         = 6
+	DefaultCellSize             = 15
+	DefaultRequestRetention     = 10 * time.Minute
+	DefaultIdempotencyRetention = 24 * time.Hour
+	DefaultRebuildDelay         = time.Minute
 )
 
 // A cluster that starts with a node of at most MaxSmallNodeCPUs has cells of SmallNodeCellSize by default.
@@ -45,6 +46,13 @@ type Settings struct {
 	CellSize         int           // target node count of a cell
 	RequestRetention time.Duration // how long the outcome of a write is kept
 	RebuildDelay     time.Duration // how long a node is down before its replicas are rebuilt elsewhere
+	// IdempotencyRetention is 0 for the default, as in a cluster that began at protocol version 1: see GetIdempotencyRetention.
+	IdempotencyRetention time.Duration
+}
+
+// GetIdempotencyRetention returns how long the outcome of a write with an idempotency key is kept.
+func (s Settings) GetIdempotencyRetention() time.Duration {
+	return cmp.Or(s.IdempotencyRetention, DefaultIdempotencyRetention)
 }
 
 func (s Settings) applyDefaults() Settings {
@@ -69,6 +77,8 @@ func (s Settings) validate() error {
 		return fmt.Errorf("cell size is %d, expected %d to %d", s.CellSize, MinCellSize, MaxCellSize)
 	case s.RequestRetention < time.Second:
 		return fmt.Errorf("request_retention is %v, expected at least 1s", s.RequestRetention)
+	case s.GetIdempotencyRetention() < time.Second:
+		return fmt.Errorf("idempotency_retention is %v, expected at least 1s", s.IdempotencyRetention)
 	case s.RebuildDelay < 0:
 		return fmt.Errorf("rebuild delay is %v, expected a positive duration", s.RebuildDelay)
 	}

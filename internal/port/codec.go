@@ -14,11 +14,18 @@ import (
 // JSONAppender writes the JSON of the messages that it knows faster than protojson, and reports whether message is one.
 type JSONAppender func(encoded []byte, message proto.Message) ([]byte, bool)
 
-// BuildHandlerOptions returns the codecs and limits of a connect handler. appendJSON may be nil.
-func BuildHandlerOptions(maxRequestBytes int, appendJSON JSONAppender) connect.HandlerOption {
+// JSONHooks adapt the JSON codec to one service. A nil field does nothing.
+type JSONHooks struct {
+	AppendResponse JSONAppender
+	// CheckRequest can refuse a decoded message for something that only its text shows.
+	CheckRequest func(encoded []byte, message proto.Message) error
+}
+
+// BuildHandlerOptions returns the codecs and limits of a connect handler.
+func BuildHandlerOptions(maxRequestBytes int, hooks JSONHooks) connect.HandlerOption {
 	return connect.WithHandlerOptions(
-		connect.WithCodec(jsonCodec{"json", appendJSON}),
-		connect.WithCodec(jsonCodec{"json; charset=utf-8", appendJSON}),
+		connect.WithCodec(jsonCodec{"json", hooks}),
+		connect.WithCodec(jsonCodec{"json; charset=utf-8", hooks}),
 		connect.WithReadMaxBytes(maxRequestBytes),
 		connect.WithCompression("gzip",
 			func() connect.Decompressor { return &limitedDecompressor{limitBytes: int64(maxRequestBytes)} },
@@ -44,7 +51,7 @@ func (d *limitedDecompressor) Reset(source io.Reader) error {
 // unknown fields, such as a misspelled condition.
 type jsonCodec struct {
 	contentSubtype string
-	appendJSON     JSONAppender
+	hooks          JSONHooks
 }
 
 func (c jsonCodec) Name() string { return c.contentSubtype }
@@ -60,18 +67,21 @@ func (c jsonCodec) MarshalAppend(buffer []byte, value any) ([]byte, error) {
 	if !isMessage {
 		return nil, fmt.Errorf("%T is not a protobuf message", value)
 	}
-	if c.appendJSON != nil {
-		if encoded, isKnown := c.appendJSON(buffer, message); isKnown {
+	if c.hooks.AppendResponse != nil {
+		if encoded, isKnown := c.hooks.AppendResponse(buffer, message); isKnown {
 			return encoded, nil
 		}
 	}
 	return JSONOptions.MarshalAppend(buffer, message)
 }
 
-func (jsonCodec) Unmarshal(encoded []byte, value any) error {
+func (c jsonCodec) Unmarshal(encoded []byte, value any) error {
 	message, isMessage := value.(proto.Message)
 	if !isMessage {
 		return fmt.Errorf("%T is not a protobuf message", value)
 	}
-	return protojson.Unmarshal(encoded, message)
+	if err := protojson.Unmarshal(encoded, message); err != nil || c.hooks.CheckRequest == nil {
+		return err
+	}
+	return c.hooks.CheckRequest(encoded, message)
 }

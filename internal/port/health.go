@@ -142,7 +142,7 @@ func (h *Health) AddRoutes(mux *http.ServeMux) {
 			}
 		})
 	}
-	path, handler := grpchealth.NewHandler(grpcHealth{h}, BuildHandlerOptions(maxProbeRequestBytes, nil))
+	path, handler := grpchealth.NewHandler(grpcHealth{h}, BuildHandlerOptions(maxProbeRequestBytes, JSONHooks{}))
 	mux.Handle(path, CheckBody(handler, maxProbeRequestBytes))
 }
 

@@ -55,7 +55,7 @@ func (r *Router) DoOnShard(ctx context.Context, shard quorum.ShardID, request *c
 func (r *Router) do(ctx context.Context, shard quorum.ShardID, request *command.Command, options core.Options) (command.Result, error) {
 	var result command.Result
 	if ctx.Err() != nil {
-		result = r.core.Refuse(request, command.StatusUnavailable, ctx.Err().Error())
+		result = r.core.Refuse(request, command.StatusUnavailable, command.RefusalTimeout, ctx.Err().Error())
 	} else {
 		done := make(chan struct{})
 		deadline, _ := ctx.Deadline()
@@ -71,7 +71,7 @@ func (r *Router) do(ctx context.Context, shard quorum.ShardID, request *command.
 		}
 	}
 	if !result.Status.IsDefinite() {
-		return result, &Error{Status: result.Status, Message: result.Message, RequestID: core.GetRequestID(request), Cause: ctx.Err()}
+		return result, &Error{Status: result.Status, Refusal: result.Refusal, Message: result.Message, RequestID: request.GetRequestID(), Cause: ctx.Err()}
 	}
 	return result, nil
 }

@@ -11,15 +11,16 @@ import (
 type Error struct {
 	// Status is never OK, NotFound, Rejected or Redirect, and never Unknown for a read.
 	Status  command.Status
+	Refusal command.Refusal
 	Message string
-	// RequestID is zero for a read.
+	// RequestID is zero for a read, and for a write with an idempotency key.
 	RequestID command.RequestID
 	// Cause is the context's error if the context ended the call.
 	Cause error
 }
 
 func (e *Error) Error() string {
-	if e.Status == command.StatusUnknown {
+	if e.Status == command.StatusUnknown && e.RequestID != (command.RequestID{}) {
 		return fmt.Sprintf("%s: %s; resend with request_id %s", e.Status, e.Message, e.RequestID)
 	}
 	return fmt.Sprintf("%s: %s", e.Status, e.Message)

@@ -20,7 +20,7 @@ func BuildOperation(request *command.Command) *wqkvv1.StreamOperation {
 	switch request.Kind {
 	case command.Put:
 		operation.Request = &wqkvv1.StreamOperation_Put{Put: &wqkvv1.PutRequest{
-			Key: key, Value: request.Value, RequestId: id, ExpectedVersion: expectedVersion, Overwrite: request.Overwrite,
+			Key: key, Value: append([]byte{}, request.Value...), RequestId: id, ExpectedVersion: expectedVersion, Overwrite: request.Overwrite,
 		}}
 	case command.Delete:
 		operation.Request = &wqkvv1.StreamOperation_Delete{Delete: &wqkvv1.DeleteRequest{
@@ -28,7 +28,7 @@ func BuildOperation(request *command.Command) *wqkvv1.StreamOperation {
 		}}
 	case command.Add:
 		operation.Request = &wqkvv1.StreamOperation_Add{Add: &wqkvv1.AddRequest{
-			Key: key, Delta: request.Delta, RequestId: id, MinBalance: new(request.MinBalance), MaxBalance: new(request.MaxBalance), Create: request.Create,
+			Key: key, Delta: new(request.Delta), RequestId: id, MinBalance: new(request.MinBalance), MaxBalance: new(request.MaxBalance), Create: request.Create,
 		}}
 	default:
 		panic("rpcclient: no method for the command kind " + request.Kind.String())

@@ -43,13 +43,13 @@ func TestDataAPI(t *testing.T) {
 		create.Value = []byte("b")
 		expectCallError(t, last.Put, create, connect.CodeFailedPrecondition, "request_id")
 		create.RequestId = newRequestID()
-		expectMessage(t, mustCall(t, last.Put, create), &wqkvv1.PutResponse{Version: created.Version, Value: []byte("a")})
+		expectMessage(t, mustCall(t, last.Put, create), &wqkvv1.PutResponse{Version: created.Version, Value: []byte("a"), Reason: "version_mismatch"})
 		expectMessage(t, mustCall(t, last.BatchGet, &wqkvv1.BatchGetRequest{Keys: []string{"missing", "k"}}), &wqkvv1.BatchGetResponse{
 			Results: []*wqkvv1.BatchGetResult{{Key: "missing"}, {Key: "k", Found: true, Value: []byte("a"), Version: created.Version}},
 		})
 
 		stale := &wqkvv1.DeleteRequest{Key: "k", ExpectedVersion: new(created.Version + 1), RequestId: newRequestID()}
-		expectMessage(t, mustCall(t, first.Delete, stale), &wqkvv1.DeleteResponse{Version: created.Version})
+		expectMessage(t, mustCall(t, first.Delete, stale), &wqkvv1.DeleteResponse{Version: created.Version, Reason: "version_mismatch"})
 		if !mustCall(t, first.Delete, &wqkvv1.DeleteRequest{Key: "k", ExpectedVersion: &created.Version, RequestId: newRequestID()}).Applied {
 			t.Error("delete at the current version was not applied")
 		}
@@ -62,12 +62,12 @@ func TestDataAPI(t *testing.T) {
 			balance int64
 			reason  string
 		}{
-			{&wqkvv1.AddRequest{Delta: 10}, 0, "not_found"},
-			{&wqkvv1.AddRequest{Delta: 10, Create: true}, 10, ""},
-			{&wqkvv1.AddRequest{Delta: -11}, 10, "below_min_balance"},
-			{&wqkvv1.AddRequest{Delta: -1, MaxBalance: new(int64(0))}, 10, "above_max_balance"},
-			{&wqkvv1.AddRequest{Delta: command.NoMaxBalance}, 10, "overflow"},
-			{&wqkvv1.AddRequest{Delta: -11, MinBalance: new(int64(-1))}, -1, ""},
+			{&wqkvv1.AddRequest{Delta: new(int64(10))}, 0, "not_found"},
+			{&wqkvv1.AddRequest{Delta: new(int64(10)), Create: true}, 10, ""},
+			{&wqkvv1.AddRequest{Delta: new(int64(-11))}, 10, "below_min_balance"},
+			{&wqkvv1.AddRequest{Delta: new(int64(-1)), MaxBalance: new(int64(0))}, 10, "above_max_balance"},
+			{&wqkvv1.AddRequest{Delta: new(int64(command.NoMaxBalance))}, 10, "overflow"},
+			{&wqkvv1.AddRequest{Delta: new(int64(-11)), MinBalance: new(int64(-1))}, -1, ""},
 		} {
 			step.request.Key, step.request.RequestId = "balance", newRequestID()
 			response := mustCall(t, first.Add, step.request)
@@ -95,10 +95,10 @@ func TestDataAPI(t *testing.T) {
 	})
 
 	t.Run("JSON has proto names and zero fields", func(t *testing.T) {
-		_, body := nodes[0].sendHTTP(t, "/wqkv.v1.KV/Put", fmt.Sprintf(`{"key":"j","expected_version":9,"request_id":%q}`, newRequestID()), nil)
+		_, body := nodes[0].sendHTTP(t, "/wqkv.v1.KV/Put", fmt.Sprintf(`{"key":"j","value":"","expected_version":9,"request_id":%q}`, newRequestID()), nil)
 		var fields map[string]any
 		requireNoError(t, json.Unmarshal([]byte(body), &fields))
-		if expected := (map[string]any{"applied": false, "version": "0", "value": ""}); !maps.Equal(fields, expected) {
+		if expected := (map[string]any{"applied": false, "version": "0", "value": "", "reason": "version_mismatch"}); !maps.Equal(fields, expected) {
 			t.Errorf("response is %s, expected %v", body, expected)
 		}
 		if _, body := nodes[0].sendHTTP(t, "/wqkv.v1.Admin/ShowShard", `{"key":"j"}`, nil); !strings.Contains(body, `"write_threshold"`) {

@@ -55,7 +55,7 @@ func (s *server) buildHandler(service *dataapi.Service) http.Handler {
 
 	service.AddRoutes(route)
 
-	adminPath, admin := wqkvv1connect.NewAdminHandler(s, port.BuildHandlerOptions(maxAdminRequestBytes, nil))
+	adminPath, admin := wqkvv1connect.NewAdminHandler(s, port.BuildHandlerOptions(maxAdminRequestBytes, port.JSONHooks{}))
 	admin = port.CheckBody(admin, maxAdminRequestBytes)
 	route(security.RoleAdmin, admin, adminPath)
 	route(security.RoleNode, admin, wqkvv1connect.AdminInstallMapProcedure)

@@ -17,7 +17,11 @@ func (a *application) NoteTruncation(index uint64) {
 	(*Shard)(a).restartWaitingReads(index)
 }
 
-func (a *application) NoteStepDown() { (*Shard)(a).abandonProposals() }
+func (a *application) NoteStepDown() {
+	(*Shard)(a).abandonProposals()
+	(*Shard)(a).abandonDeliveries()
+	a.clock = leaderClock{}
+}
 
 func (a *application) DiscardState() { (*Shard)(a).replaceStore(Checkpoint{}) }
 

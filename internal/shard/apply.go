@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"bunting.example/wqkv/internal/command"
 	"bunting.example/wqkv/internal/invariant"
 	"bunting.example/wqkv/internal/kv"
 )
@@ -49,9 +50,15 @@ func (s *Shard) applyEntries() {
 		}
 		store.Apply(s.GetAppliedIndex(), payload, keyHash, &s.env.result)
 		if answeredCount < len(s.proposals) && s.proposals[answeredCount].index == s.GetAppliedIndex() {
-			s.env.result.Successor = s.GetSuccessor()
-			s.respond(s.proposals[answeredCount].request)
+			if s.env.result.Refusal == command.RefusalTransferPending {
+				s.awaitDelivery(s.proposals[answeredCount].request, payload)
+			} else {
+				s.env.result.Successor = s.GetSuccessor()
+				s.respond(s.proposals[answeredCount].request)
+			}
 			answeredCount++
+		} else if len(s.deliveries.list) > 0 && command.PeekKind(payload) == command.Refund {
+			s.reportRefund(payload)
 		}
 	}
 	s.unapplied.removeFirst(count)

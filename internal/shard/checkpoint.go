@@ -98,7 +98,7 @@ type statePeak struct {
 }
 
 // compactThroughPeak drops the entries up to a state much larger than the present one, so that a lagging member
-// gets a snapshot instead of passing through that state. A rejected Put of 40 bytes can add 64 KiB to it.
+// gets a snapshot instead of passing through that state. At protocol version 1 a rejected Put of 40 bytes can add 64 KiB to it.
 func (s *Shard) compactThroughPeak() {
 	const minPeakAge = time.Second // healthy members have the peak's entries by then
 	dataBytes := s.machine.getStore().CountDataBytes()

@@ -9,6 +9,8 @@
 package shard
 
 import (
+	"time"
+
 	"bunting.example/wqkv/internal/command"
 	"bunting.example/wqkv/internal/kv"
 	"bunting.example/wqkv/internal/quorum"
@@ -19,6 +21,12 @@ import (
 // back into the shard, and pointers other than snapshots are borrowed for the call.
 type Host interface {
 	Respond(ticket Ticket, result *command.Result)
+	// SendCredit is that of engine.Host.
+	SendCredit(destination quorum.ShardID, credit *command.Command)
+	// GetIdempotencyRetention returns 0 until the node has a map.
+	GetIdempotencyRetention() time.Duration
+	// GetUnixMs returns the node's best estimate of the wall-clock time.
+	GetUnixMs() int64
 	// StartSnapshot streams source.Capture() to a peer, after header. It returns false if the node has no capacity for it.
 	StartSnapshot(source *Shard, to quorum.NodeID, header *replica.Message) bool
 	// ReleaseCheckpoint deletes a checkpoint once the open batch is flushed.
@@ -31,9 +39,12 @@ type Env struct {
 	Host Host
 	// PendingRequests and PendingBytes measure the requests that are submitted and not answered.
 	PendingRequests, PendingBytes int
+	// CreditsInFlight counts the calls of Host.SendCredit without a result. The driver decrements it.
+	CreditsInFlight int
 
-	// result lives here because it would otherwise escape to the heap.
+	// result and credit live here because they would otherwise escape to the heap.
 	result command.Result
+	credit command.Command
 }
 
 // Shard is one node's copy of a shard.
@@ -45,6 +56,8 @@ type Shard struct {
 	unapplied  unappliedKeys
 	checkpoint checkpointState
 	peak       statePeak
+	deliveries deliveries
+	clock      leaderClock
 	reads
 	writes
 }
@@ -112,6 +125,7 @@ func (s *Shard) Tick() {
 	s.Replica.Tick()
 	s.expireWrites()
 	s.expireReads()
+	s.tickPayments()
 }
 
 // Status is a copy of a shard's state.

@@ -58,6 +58,9 @@ func (c *cluster) checkDefiniteAnswer(responderName string, subject *operation, 
 		}
 	case subject.committedAt == 0:
 		failf("%s acknowledged request %v, which is not committed", responderName, subject.command.RequestID)
+	case slices.Contains(subject.replayedOutcomes, actual):
+		c.count("replayed rejection")
+		actual = subject.committedOutcome
 	case actual != subject.committedOutcome:
 		failf("%s answered request %v with %+v, expected %+v", responderName, subject.command.RequestID, actual, subject.committedOutcome)
 	}

@@ -48,6 +48,8 @@ type operation struct {
 	// The timestamps are zero until the event.
 	invokedAt, committedAt, answeredAt int64
 	committedOutcome, answeredOutcome  outcome
+	// replayedOutcomes are those of the later entries of a rejected Put, which describe the key at their own index.
+	replayedOutcomes []outcome
 
 	attemptCount int
 	// attemptBalance is the submitted attempts, less the refused ones and the log entries.

@@ -165,7 +165,11 @@ func (o *shardOracle) applyCommand(entry *logEntry) {
 		o.cluster.count("expired request in the log")
 	case write.committedAt != 0:
 		o.cluster.count("repeated request in the log")
-		expected = write.committedOutcome
+		if expected = write.committedOutcome; request.Kind == command.Put && expected.status == command.StatusRejected {
+			_, expected = predictOutcome(write.key.states[len(write.key.states)-1], &command.Command{Kind: command.Get}, 0)
+			expected.status = command.StatusRejected
+			write.replayedOutcomes = append(write.replayedOutcomes, expected)
+		}
 	default:
 		write.committedOutcome, write.committedAt = write.key.applyWrite(&request, index), o.cluster.takeTimestamp()
 		write.checkNeverApplied()

@@ -136,7 +136,7 @@ func (p *process) relay(sent *operation, respond core.Callback) {
 }
 
 func (l *routerLink) sendResponse(id uint64, result *command.Result) {
-	r, frame := l.router, wire.AppendResponse(nil, id, result)
+	r, frame := l.router, wire.AppendResponse(nil, id, result, protocol.Latest)
 	r.cluster.sendInOrder(&l.responses, l.server.node, r.home, func() {
 		r.schedule(0, func() {
 			if !l.isClosed {

@@ -8,6 +8,7 @@ import (
 
 	"bunting.example/wqkv/internal/codec"
 	"bunting.example/wqkv/internal/command"
+	"bunting.example/wqkv/internal/protocol"
 	"bunting.example/wqkv/internal/quorum"
 )
 
@@ -23,8 +24,6 @@ const (
 	// ClusterHeader and NodeHeader name the intended node in a request, and the answering one in a response.
 	ClusterHeader = "Wqkv-Cluster-Id"
 	NodeHeader    = "Wqkv-Node"
-	// OverloadMessage marks the StatusExhausted results after which a client should send that node less.
-	OverloadMessage = "the node is overloaded: its request queue is full"
 )
 
 // Flags modify a request.
@@ -73,12 +72,12 @@ type Response struct {
 	Body []byte
 }
 
-// AppendResponse appends a response to a frame. The length has a fixed width so that
+// AppendResponse appends a response to a frame of a session at version. The length has a fixed width so that
 // result is encoded in place.
-func AppendResponse(frame []byte, id uint64, result *command.Result) []byte {
+func AppendResponse(frame []byte, id uint64, result *command.Result, version protocol.Version) []byte {
 	frame = append(binary.AppendUvarint(frame, id), 0, 0, 0, 0)
 	start := len(frame)
-	frame = result.AppendTo(frame)
+	frame = result.AppendTo(frame, version)
 	binary.LittleEndian.PutUint32(frame[start-4:], uint32(len(frame)-start))
 	return frame
 }

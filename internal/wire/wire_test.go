@@ -6,13 +6,14 @@ import (
 
 	"bunting.example/wqkv/internal/codec"
 	"bunting.example/wqkv/internal/command"
+	"bunting.example/wqkv/internal/protocol"
 )
 
 func TestResponsesRoundTrip(t *testing.T) {
 	results := []command.Result{{Version: 7, Value: []byte("100")}, {Status: command.StatusRedirect, Leader: 3}}
 	var frame []byte
 	for index := range results {
-		frame = AppendResponse(frame, uint64(index)<<60, &results[index])
+		frame = AppendResponse(frame, uint64(index)<<60, &results[index], protocol.Latest)
 	}
 	reader := codec.NewReader(frame)
 	for index, expected := range results {
@@ -30,7 +31,7 @@ func TestResponsesRoundTrip(t *testing.T) {
 // FuzzDecode checks that both decoders terminate and that a decoded request survives a round trip.
 func FuzzDecode(f *testing.F) {
 	f.Add((&Request{ID: 1 << 40, Shard: 9, Flags: FlagRelay, Body: []byte("body")}).AppendTo(nil))
-	f.Add(AppendResponse(nil, 5, &command.Result{Message: "text"}))
+	f.Add(AppendResponse(nil, 5, &command.Result{Message: "text"}, protocol.Latest))
 	f.Fuzz(func(t *testing.T, frame []byte) {
 		for reader := codec.NewReader(frame); reader.Len() > 0; {
 			_ = new(Response).Decode(&reader)

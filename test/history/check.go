@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"bunting.example/wqkv/client"
@@ -55,7 +56,7 @@ func (h History) checkResends() error {
 		if operation.Outcome != Answered || id == (client.RequestID{}) {
 			continue
 		}
-		if other, found := answers[id]; found && other.Response != operation.Response {
+		if other, found := answers[id]; found && other.Response != operation.Response && !(other.isRejectedPut() && operation.isRejectedPut()) {
 			return fmt.Errorf("%w:\n%v\n%v", ErrAppliedTwice, other, operation)
 		}
 		answers[id] = operation
@@ -107,9 +108,25 @@ func (h History) checkBalances() error {
 	return nil
 }
 
+// mayBeReplayedRejection selects the rejected Puts that are checked as reads, because a replay returns the key's current
+// state: a resend, and a create-only Put that reports a missing key, if a Delete can lie between two of its attempts.
+func (h History) mayBeReplayedRejection(put Operation) bool {
+	if !put.isRejectedPut() || put.IsResend {
+		return put.isRejectedPut()
+	}
+	return put.Request.ExpectedVersion == 0 && put.Response.Version == 0 && !put.Request.Overwrite && slices.ContainsFunc(h, func(other Operation) bool {
+		return other.Request.Kind == Delete && other.Request.Key == put.Request.Key && other.Call <= put.Return &&
+			(other.isUnresolvedWrite() || other.Response.OK && other.Return >= put.Call)
+	})
+}
+
 func (h History) checkLinearizability(timeout time.Duration, outputDirectory string) error {
 	operationsByKey := map[string][]keymodel.Operation{}
 	for _, operation := range h {
+		if h.mayBeReplayedRejection(operation) {
+			operation.Request, operation.IsResend = Request{Kind: Get, Key: operation.Request.Key}, false
+			operation.Response.OK = operation.Response.Version != 0
+		}
 		if operation.isUnresolvedWrite() || operation.Outcome == Answered && !operation.IsResend {
 			operationsByKey[operation.Request.Key] = append(operationsByKey[operation.Request.Key], operation.convertToModel())
 		}

@@ -94,6 +94,10 @@ func (o Operation) convertToModel() keymodel.Operation {
 	}
 }
 
+func (o Operation) isRejectedPut() bool {
+	return o.Request.Kind == Put && o.Outcome == Answered && !o.Response.OK
+}
+
 func (o Operation) String() string {
 	return fmt.Sprintf("client %d, %s, %v to %v: %+v %s %+v", o.Client, o.Interface, o.Call, o.Return, o.Request, o.Outcome, o.Response)
 }

@@ -9,6 +9,8 @@ package wqkvv1
 import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+	durationpb "google.golang.org/protobuf/types/known/durationpb"
+	timestamppb "google.golang.org/protobuf/types/known/timestamppb"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
@@ -285,18 +287,24 @@ func (x *BatchGetResult) GetVersion() uint64 {
 	return 0
 }
 
-// Exactly one of expected_version and overwrite is required.
+// Exactly one of value, binary_value and balance is required, and one of expected_version and overwrite.
 type PutRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Key   string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	// At most 64 KiB.
-	Value []byte `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	// At most 64 KiB. In JSON it is base64, and text that is also a decimal number, such as "1250", is refused.
+	Value []byte `protobuf:"bytes,2,opt,name=value,proto3,oneof" json:"value,omitempty"`
 	// A UUIDv7. A repeat returns the first outcome.
 	RequestId string `protobuf:"bytes,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// Apply only if the key has this version. 0: only if the key does not exist.
 	ExpectedVersion *uint64 `protobuf:"varint,4,opt,name=expected_version,json=expectedVersion,proto3,oneof" json:"expected_version,omitempty"`
 	// Apply at any version.
-	Overwrite     bool `protobuf:"varint,5,opt,name=overwrite,proto3" json:"overwrite,omitempty"`
+	Overwrite bool `protobuf:"varint,5,opt,name=overwrite,proto3" json:"overwrite,omitempty"`
+	// 1 to 255 bytes, scoped to key, in place of request_id. It is kept for idempotency_retention.
+	IdempotencyKey string `protobuf:"bytes,6,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
+	// Stores a decimal int64, as Add and Transfer need it.
+	Balance *int64 `protobuf:"varint,7,opt,name=balance,proto3,oneof" json:"balance,omitempty"`
+	// The same as value, for a JSON caller whose base64 may consist of digits.
+	BinaryValue   []byte `protobuf:"bytes,8,opt,name=binary_value,json=binaryValue,proto3,oneof" json:"binary_value,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -366,13 +374,36 @@ func (x *PutRequest) GetOverwrite() bool {
 	return false
 }
 
+func (x *PutRequest) GetIdempotencyKey() string {
+	if x != nil {
+		return x.IdempotencyKey
+	}
+	return ""
+}
+
+func (x *PutRequest) GetBalance() int64 {
+	if x != nil && x.Balance != nil {
+		return *x.Balance
+	}
+	return 0
+}
+
+func (x *PutRequest) GetBinaryValue() []byte {
+	if x != nil {
+		return x.BinaryValue
+	}
+	return nil
+}
+
 type PutResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Applied bool                   `protobuf:"varint,1,opt,name=applied,proto3" json:"applied,omitempty"`
 	// The new version, or the current version if not applied.
 	Version uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
-	// The current value, if not applied.
-	Value         []byte `protobuf:"bytes,3,opt,name=value,proto3" json:"value,omitempty"`
+	// The current value, if not applied. A repeat returns the value and version at the time of the repeat.
+	Value []byte `protobuf:"bytes,3,opt,name=value,proto3" json:"value,omitempty"`
+	// If not applied: version_mismatch or canceled.
+	Reason        string `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -428,6 +459,13 @@ func (x *PutResponse) GetValue() []byte {
 	return nil
 }
 
+func (x *PutResponse) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
 // Exactly one of expected_version and overwrite is required.
 type DeleteRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -437,9 +475,11 @@ type DeleteRequest struct {
 	// Apply only if the key has this version.
 	ExpectedVersion *uint64 `protobuf:"varint,3,opt,name=expected_version,json=expectedVersion,proto3,oneof" json:"expected_version,omitempty"`
 	// Apply at any version.
-	Overwrite     bool `protobuf:"varint,4,opt,name=overwrite,proto3" json:"overwrite,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Overwrite bool `protobuf:"varint,4,opt,name=overwrite,proto3" json:"overwrite,omitempty"`
+	// 1 to 255 bytes, scoped to key, in place of request_id. It is kept for idempotency_retention.
+	IdempotencyKey string `protobuf:"bytes,5,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *DeleteRequest) Reset() {
@@ -500,11 +540,20 @@ func (x *DeleteRequest) GetOverwrite() bool {
 	return false
 }
 
+func (x *DeleteRequest) GetIdempotencyKey() string {
+	if x != nil {
+		return x.IdempotencyKey
+	}
+	return ""
+}
+
 type DeleteResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Applied bool                   `protobuf:"varint,1,opt,name=applied,proto3" json:"applied,omitempty"`
 	// The version of the deletion, or the current version if not applied.
-	Version       uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	Version uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	// If not applied: version_mismatch or canceled.
+	Reason        string `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -553,20 +602,30 @@ func (x *DeleteResponse) GetVersion() uint64 {
 	return 0
 }
 
+func (x *DeleteResponse) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
 type AddRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Key   string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	Delta int64                  `protobuf:"varint,2,opt,name=delta,proto3" json:"delta,omitempty"`
+	// Required.
+	Delta *int64 `protobuf:"varint,2,opt,name=delta,proto3,oneof" json:"delta,omitempty"`
 	// A UUIDv7. A repeat returns the first outcome.
 	RequestId string `protobuf:"bytes,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	// The lowest allowed result. Default: 0.
+	// The lowest allowed result. Default: 0 for a negative delta, and otherwise none.
 	MinBalance *int64 `protobuf:"varint,4,opt,name=min_balance,json=minBalance,proto3,oneof" json:"min_balance,omitempty"`
 	// The highest allowed result. Default: the largest int64.
 	MaxBalance *int64 `protobuf:"varint,5,opt,name=max_balance,json=maxBalance,proto3,oneof" json:"max_balance,omitempty"`
 	// Treat a missing key as balance 0.
-	Create        bool `protobuf:"varint,6,opt,name=create,proto3" json:"create,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Create bool `protobuf:"varint,6,opt,name=create,proto3" json:"create,omitempty"`
+	// 1 to 255 bytes, scoped to key, in place of request_id. It is kept for idempotency_retention.
+	IdempotencyKey string `protobuf:"bytes,7,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *AddRequest) Reset() {
@@ -607,8 +666,8 @@ func (x *AddRequest) GetKey() string {
 }
 
 func (x *AddRequest) GetDelta() int64 {
-	if x != nil {
-		return x.Delta
+	if x != nil && x.Delta != nil {
+		return *x.Delta
 	}
 	return 0
 }
@@ -641,13 +700,20 @@ func (x *AddRequest) GetCreate() bool {
 	return false
 }
 
+func (x *AddRequest) GetIdempotencyKey() string {
+	if x != nil {
+		return x.IdempotencyKey
+	}
+	return ""
+}
+
 type AddResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Applied bool                   `protobuf:"varint,1,opt,name=applied,proto3" json:"applied,omitempty"`
 	// The new balance, or the current balance if not applied.
 	Balance int64  `protobuf:"varint,2,opt,name=balance,proto3" json:"balance,omitempty"`
 	Version uint64 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
-	// If not applied: not_found, below_min_balance, above_max_balance, overflow or not_a_number.
+	// If not applied: not_found, below_min_balance, above_max_balance, overflow, not_a_number or canceled.
 	Reason        string `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -711,6 +777,566 @@ func (x *AddResponse) GetReason() string {
 	return ""
 }
 
+type ResolveRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The key of the write, which is from for a Transfer.
+	Key string `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	// Exactly one of these two names the write.
+	RequestId      string `protobuf:"bytes,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	IdempotencyKey string `protobuf:"bytes,3,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
+	// With idempotency_key: a time not after the write's first send. Without it, a write that has
+	// no record is reported as expired if the key's shard has ever forgotten an idempotency key.
+	FirstSentAt   *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=first_sent_at,json=firstSentAt,proto3" json:"first_sent_at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ResolveRequest) Reset() {
+	*x = ResolveRequest{}
+	mi := &file_wqkv_v1_kv_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ResolveRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ResolveRequest) ProtoMessage() {}
+
+func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_wqkv_v1_kv_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ResolveRequest.ProtoReflect.Descriptor instead.
+func (*ResolveRequest) Descriptor() ([]byte, []int) {
+	return file_wqkv_v1_kv_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *ResolveRequest) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *ResolveRequest) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
+	}
+	return ""
+}
+
+func (x *ResolveRequest) GetIdempotencyKey() string {
+	if x != nil {
+		return x.IdempotencyKey
+	}
+	return ""
+}
+
+func (x *ResolveRequest) GetFirstSentAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.FirstSentAt
+	}
+	return nil
+}
+
+type ResolveResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One of:
+	//
+	//	applied   the write took effect.
+	//	rejected  its condition failed; see reason.
+	//	canceled  it had not arrived, and never takes effect. A new attempt needs a new identity.
+	//	pending   it is a transfer whose amount is in transit. Ask again.
+	//	expired   its outcome may have been forgotten.
+	Outcome string `protobuf:"bytes,1,opt,name=outcome,proto3" json:"outcome,omitempty"`
+	// Absent if the outcome is pending or expired.
+	Applied *bool `protobuf:"varint,2,opt,name=applied,proto3,oneof" json:"applied,omitempty"`
+	// Set if applied is false.
+	Reason string `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
+	// The version and the balance of the first outcome. For a Transfer they are those of from.
+	Version       uint64 `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"`
+	Balance       int64  `protobuf:"varint,5,opt,name=balance,proto3" json:"balance,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ResolveResponse) Reset() {
+	*x = ResolveResponse{}
+	mi := &file_wqkv_v1_kv_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ResolveResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ResolveResponse) ProtoMessage() {}
+
+func (x *ResolveResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_wqkv_v1_kv_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ResolveResponse.ProtoReflect.Descriptor instead.
+func (*ResolveResponse) Descriptor() ([]byte, []int) {
+	return file_wqkv_v1_kv_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *ResolveResponse) GetOutcome() string {
+	if x != nil {
+		return x.Outcome
+	}
+	return ""
+}
+
+func (x *ResolveResponse) GetApplied() bool {
+	if x != nil && x.Applied != nil {
+		return *x.Applied
+	}
+	return false
+}
+
+func (x *ResolveResponse) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+func (x *ResolveResponse) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *ResolveResponse) GetBalance() int64 {
+	if x != nil {
+		return x.Balance
+	}
+	return 0
+}
+
+type TransferRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Two different keys. Both must exist and hold a balance.
+	From string `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
+	To   string `protobuf:"bytes,2,opt,name=to,proto3" json:"to,omitempty"`
+	// At least 1.
+	Amount int64 `protobuf:"varint,3,opt,name=amount,proto3" json:"amount,omitempty"`
+	// A UUIDv7. A repeat returns the first outcome.
+	RequestId string `protobuf:"bytes,4,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// 1 to 255 bytes, scoped to from, in place of request_id. It is kept for idempotency_retention.
+	IdempotencyKey string `protobuf:"bytes,5,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
+	// The lowest allowed balance of from. Default: 0.
+	MinBalance int64 `protobuf:"varint,6,opt,name=min_balance,json=minBalance,proto3" json:"min_balance,omitempty"`
+	// Makes the transfer a hold: from is debited, and the amount stays held until a Capture,
+	// a Void, or this much time has passed. At most 366 days.
+	HoldTimeout   *durationpb.Duration `protobuf:"bytes,7,opt,name=hold_timeout,json=holdTimeout,proto3" json:"hold_timeout,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TransferRequest) Reset() {
+	*x = TransferRequest{}
+	mi := &file_wqkv_v1_kv_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TransferRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TransferRequest) ProtoMessage() {}
+
+func (x *TransferRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_wqkv_v1_kv_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TransferRequest.ProtoReflect.Descriptor instead.
+func (*TransferRequest) Descriptor() ([]byte, []int) {
+	return file_wqkv_v1_kv_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *TransferRequest) GetFrom() string {
+	if x != nil {
+		return x.From
+	}
+	return ""
+}
+
+func (x *TransferRequest) GetTo() string {
+	if x != nil {
+		return x.To
+	}
+	return ""
+}
+
+func (x *TransferRequest) GetAmount() int64 {
+	if x != nil {
+		return x.Amount
+	}
+	return 0
+}
+
+func (x *TransferRequest) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
+	}
+	return ""
+}
+
+func (x *TransferRequest) GetIdempotencyKey() string {
+	if x != nil {
+		return x.IdempotencyKey
+	}
+	return ""
+}
+
+func (x *TransferRequest) GetMinBalance() int64 {
+	if x != nil {
+		return x.MinBalance
+	}
+	return 0
+}
+
+func (x *TransferRequest) GetHoldTimeout() *durationpb.Duration {
+	if x != nil {
+		return x.HoldTimeout
+	}
+	return nil
+}
+
+type TransferResponse struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Applied bool                   `protobuf:"varint,1,opt,name=applied,proto3" json:"applied,omitempty"`
+	// The balance of from after the debit or, if not applied, without it.
+	FromBalance int64 `protobuf:"varint,2,opt,name=from_balance,json=fromBalance,proto3" json:"from_balance,omitempty"`
+	// If not applied: not_found, not_a_number, below_min_balance or overflow for from;
+	// destination_not_found, destination_not_a_number or destination_overflow for to; or canceled.
+	Reason        string `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TransferResponse) Reset() {
+	*x = TransferResponse{}
+	mi := &file_wqkv_v1_kv_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TransferResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TransferResponse) ProtoMessage() {}
+
+func (x *TransferResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_wqkv_v1_kv_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TransferResponse.ProtoReflect.Descriptor instead.
+func (*TransferResponse) Descriptor() ([]byte, []int) {
+	return file_wqkv_v1_kv_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *TransferResponse) GetApplied() bool {
+	if x != nil {
+		return x.Applied
+	}
+	return false
+}
+
+func (x *TransferResponse) GetFromBalance() int64 {
+	if x != nil {
+		return x.FromBalance
+	}
+	return 0
+}
+
+func (x *TransferResponse) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+// A repeat returns the first outcome.
+type CaptureRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	From  string                 `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
+	// Exactly one of these two is the identity of the hold's Transfer.
+	RequestId      string `protobuf:"bytes,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	IdempotencyKey string `protobuf:"bytes,3,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
+	// From 1 to the held amount, which is the default. The rest returns to from.
+	Amount        *int64 `protobuf:"varint,4,opt,name=amount,proto3,oneof" json:"amount,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CaptureRequest) Reset() {
+	*x = CaptureRequest{}
+	mi := &file_wqkv_v1_kv_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CaptureRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CaptureRequest) ProtoMessage() {}
+
+func (x *CaptureRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_wqkv_v1_kv_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CaptureRequest.ProtoReflect.Descriptor instead.
+func (*CaptureRequest) Descriptor() ([]byte, []int) {
+	return file_wqkv_v1_kv_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *CaptureRequest) GetFrom() string {
+	if x != nil {
+		return x.From
+	}
+	return ""
+}
+
+func (x *CaptureRequest) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
+	}
+	return ""
+}
+
+func (x *CaptureRequest) GetIdempotencyKey() string {
+	if x != nil {
+		return x.IdempotencyKey
+	}
+	return ""
+}
+
+func (x *CaptureRequest) GetAmount() int64 {
+	if x != nil && x.Amount != nil {
+		return *x.Amount
+	}
+	return 0
+}
+
+type CaptureResponse struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Applied bool                   `protobuf:"varint,1,opt,name=applied,proto3" json:"applied,omitempty"`
+	// If not applied: hold_not_found, hold_expired or hold_voided; amount_exceeds_hold, which leaves the
+	// hold open; or a destination reason as in TransferResponse, after which all has returned to from.
+	Reason        string `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CaptureResponse) Reset() {
+	*x = CaptureResponse{}
+	mi := &file_wqkv_v1_kv_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CaptureResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CaptureResponse) ProtoMessage() {}
+
+func (x *CaptureResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_wqkv_v1_kv_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CaptureResponse.ProtoReflect.Descriptor instead.
+func (*CaptureResponse) Descriptor() ([]byte, []int) {
+	return file_wqkv_v1_kv_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *CaptureResponse) GetApplied() bool {
+	if x != nil {
+		return x.Applied
+	}
+	return false
+}
+
+func (x *CaptureResponse) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+// A repeat returns the first outcome.
+type VoidRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	From  string                 `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
+	// Exactly one of these two is the identity of the hold's Transfer.
+	RequestId      string `protobuf:"bytes,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	IdempotencyKey string `protobuf:"bytes,3,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *VoidRequest) Reset() {
+	*x = VoidRequest{}
+	mi := &file_wqkv_v1_kv_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VoidRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VoidRequest) ProtoMessage() {}
+
+func (x *VoidRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_wqkv_v1_kv_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VoidRequest.ProtoReflect.Descriptor instead.
+func (*VoidRequest) Descriptor() ([]byte, []int) {
+	return file_wqkv_v1_kv_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *VoidRequest) GetFrom() string {
+	if x != nil {
+		return x.From
+	}
+	return ""
+}
+
+func (x *VoidRequest) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
+	}
+	return ""
+}
+
+func (x *VoidRequest) GetIdempotencyKey() string {
+	if x != nil {
+		return x.IdempotencyKey
+	}
+	return ""
+}
+
+type VoidResponse struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Applied bool                   `protobuf:"varint,1,opt,name=applied,proto3" json:"applied,omitempty"`
+	// If not applied: hold_not_found, hold_expired or hold_captured.
+	Reason        string `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VoidResponse) Reset() {
+	*x = VoidResponse{}
+	mi := &file_wqkv_v1_kv_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VoidResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VoidResponse) ProtoMessage() {}
+
+func (x *VoidResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_wqkv_v1_kv_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VoidResponse.ProtoReflect.Descriptor instead.
+func (*VoidResponse) Descriptor() ([]byte, []int) {
+	return file_wqkv_v1_kv_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *VoidResponse) GetApplied() bool {
+	if x != nil {
+		return x.Applied
+	}
+	return false
+}
+
+func (x *VoidResponse) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
 type ScanRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Prefix string                 `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
@@ -724,7 +1350,7 @@ type ScanRequest struct {
 
 func (x *ScanRequest) Reset() {
 	*x = ScanRequest{}
-	mi := &file_wqkv_v1_kv_proto_msgTypes[11]
+	mi := &file_wqkv_v1_kv_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -736,7 +1362,7 @@ func (x *ScanRequest) String() string {
 func (*ScanRequest) ProtoMessage() {}
 
 func (x *ScanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_kv_proto_msgTypes[11]
+	mi := &file_wqkv_v1_kv_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -749,7 +1375,7 @@ func (x *ScanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanRequest.ProtoReflect.Descriptor instead.
 func (*ScanRequest) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_kv_proto_rawDescGZIP(), []int{11}
+	return file_wqkv_v1_kv_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ScanRequest) GetPrefix() string {
@@ -784,7 +1410,7 @@ type ScanResponse struct {
 
 func (x *ScanResponse) Reset() {
 	*x = ScanResponse{}
-	mi := &file_wqkv_v1_kv_proto_msgTypes[12]
+	mi := &file_wqkv_v1_kv_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -796,7 +1422,7 @@ func (x *ScanResponse) String() string {
 func (*ScanResponse) ProtoMessage() {}
 
 func (x *ScanResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_kv_proto_msgTypes[12]
+	mi := &file_wqkv_v1_kv_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -809,7 +1435,7 @@ func (x *ScanResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanResponse.ProtoReflect.Descriptor instead.
 func (*ScanResponse) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_kv_proto_rawDescGZIP(), []int{12}
+	return file_wqkv_v1_kv_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ScanResponse) GetEntries() []*Entry {
@@ -837,7 +1463,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_wqkv_v1_kv_proto_msgTypes[13]
+	mi := &file_wqkv_v1_kv_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -849,7 +1475,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_kv_proto_msgTypes[13]
+	mi := &file_wqkv_v1_kv_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -862,7 +1488,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_kv_proto_rawDescGZIP(), []int{13}
+	return file_wqkv_v1_kv_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Entry) GetKey() string {
@@ -890,7 +1516,7 @@ var File_wqkv_v1_kv_proto protoreflect.FileDescriptor
 
 const file_wqkv_v1_kv_proto_rawDesc = "" +
 	"\n" +
-	"\x10wqkv/v1/kv.proto\x12\awqkv.v1\"\x1e\n" +
+	"\x10wqkv/v1/kv.proto\x12\awqkv.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x1e\n" +
 	"\n" +
 	"GetRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\"S\n" +
@@ -906,48 +1532,106 @@ const file_wqkv_v1_kv_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05found\x18\x02 \x01(\bR\x05found\x12\x14\n" +
 	"\x05value\x18\x03 \x01(\fR\x05value\x12\x18\n" +
-	"\aversion\x18\x04 \x01(\x04R\aversion\"\xb6\x01\n" +
+	"\aversion\x18\x04 \x01(\x04R\aversion\"\xd2\x02\n" +
 	"\n" +
 	"PutRequest\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\x12\x1d\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x19\n" +
+	"\x05value\x18\x02 \x01(\fH\x00R\x05value\x88\x01\x01\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x03 \x01(\tR\trequestId\x12.\n" +
-	"\x10expected_version\x18\x04 \x01(\x04H\x00R\x0fexpectedVersion\x88\x01\x01\x12\x1c\n" +
-	"\toverwrite\x18\x05 \x01(\bR\toverwriteB\x13\n" +
-	"\x11_expected_version\"W\n" +
+	"\x10expected_version\x18\x04 \x01(\x04H\x01R\x0fexpectedVersion\x88\x01\x01\x12\x1c\n" +
+	"\toverwrite\x18\x05 \x01(\bR\toverwrite\x12'\n" +
+	"\x0fidempotency_key\x18\x06 \x01(\tR\x0eidempotencyKey\x12\x1d\n" +
+	"\abalance\x18\a \x01(\x03H\x02R\abalance\x88\x01\x01\x12&\n" +
+	"\fbinary_value\x18\b \x01(\fH\x03R\vbinaryValue\x88\x01\x01B\b\n" +
+	"\x06_valueB\x13\n" +
+	"\x11_expected_versionB\n" +
+	"\n" +
+	"\b_balanceB\x0f\n" +
+	"\r_binary_value\"o\n" +
 	"\vPutResponse\x12\x18\n" +
 	"\aapplied\x18\x01 \x01(\bR\aapplied\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x14\n" +
-	"\x05value\x18\x03 \x01(\fR\x05value\"\xa3\x01\n" +
+	"\x05value\x18\x03 \x01(\fR\x05value\x12\x16\n" +
+	"\x06reason\x18\x04 \x01(\tR\x06reason\"\xcc\x01\n" +
 	"\rDeleteRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x02 \x01(\tR\trequestId\x12.\n" +
 	"\x10expected_version\x18\x03 \x01(\x04H\x00R\x0fexpectedVersion\x88\x01\x01\x12\x1c\n" +
-	"\toverwrite\x18\x04 \x01(\bR\toverwriteB\x13\n" +
-	"\x11_expected_version\"D\n" +
+	"\toverwrite\x18\x04 \x01(\bR\toverwrite\x12'\n" +
+	"\x0fidempotency_key\x18\x05 \x01(\tR\x0eidempotencyKeyB\x13\n" +
+	"\x11_expected_version\"\\\n" +
 	"\x0eDeleteResponse\x12\x18\n" +
 	"\aapplied\x18\x01 \x01(\bR\aapplied\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\"\xd7\x01\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x16\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\"\x8f\x02\n" +
 	"\n" +
 	"AddRequest\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05delta\x18\x02 \x01(\x03R\x05delta\x12\x1d\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x19\n" +
+	"\x05delta\x18\x02 \x01(\x03H\x00R\x05delta\x88\x01\x01\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x03 \x01(\tR\trequestId\x12$\n" +
-	"\vmin_balance\x18\x04 \x01(\x03H\x00R\n" +
+	"\vmin_balance\x18\x04 \x01(\x03H\x01R\n" +
 	"minBalance\x88\x01\x01\x12$\n" +
-	"\vmax_balance\x18\x05 \x01(\x03H\x01R\n" +
+	"\vmax_balance\x18\x05 \x01(\x03H\x02R\n" +
 	"maxBalance\x88\x01\x01\x12\x16\n" +
-	"\x06create\x18\x06 \x01(\bR\x06createB\x0e\n" +
+	"\x06create\x18\x06 \x01(\bR\x06create\x12'\n" +
+	"\x0fidempotency_key\x18\a \x01(\tR\x0eidempotencyKeyB\b\n" +
+	"\x06_deltaB\x0e\n" +
 	"\f_min_balanceB\x0e\n" +
 	"\f_max_balance\"s\n" +
 	"\vAddResponse\x12\x18\n" +
 	"\aapplied\x18\x01 \x01(\bR\aapplied\x12\x18\n" +
 	"\abalance\x18\x02 \x01(\x03R\abalance\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x12\x16\n" +
-	"\x06reason\x18\x04 \x01(\tR\x06reason\"S\n" +
+	"\x06reason\x18\x04 \x01(\tR\x06reason\"\xaa\x01\n" +
+	"\x0eResolveRequest\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x02 \x01(\tR\trequestId\x12'\n" +
+	"\x0fidempotency_key\x18\x03 \x01(\tR\x0eidempotencyKey\x12>\n" +
+	"\rfirst_sent_at\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\vfirstSentAt\"\xa2\x01\n" +
+	"\x0fResolveResponse\x12\x18\n" +
+	"\aoutcome\x18\x01 \x01(\tR\aoutcome\x12\x1d\n" +
+	"\aapplied\x18\x02 \x01(\bH\x00R\aapplied\x88\x01\x01\x12\x16\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\x12\x18\n" +
+	"\aversion\x18\x04 \x01(\x04R\aversion\x12\x18\n" +
+	"\abalance\x18\x05 \x01(\x03R\abalanceB\n" +
+	"\n" +
+	"\b_applied\"\xf4\x01\n" +
+	"\x0fTransferRequest\x12\x12\n" +
+	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
+	"\x02to\x18\x02 \x01(\tR\x02to\x12\x16\n" +
+	"\x06amount\x18\x03 \x01(\x03R\x06amount\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x04 \x01(\tR\trequestId\x12'\n" +
+	"\x0fidempotency_key\x18\x05 \x01(\tR\x0eidempotencyKey\x12\x1f\n" +
+	"\vmin_balance\x18\x06 \x01(\x03R\n" +
+	"minBalance\x12<\n" +
+	"\fhold_timeout\x18\a \x01(\v2\x19.google.protobuf.DurationR\vholdTimeout\"g\n" +
+	"\x10TransferResponse\x12\x18\n" +
+	"\aapplied\x18\x01 \x01(\bR\aapplied\x12!\n" +
+	"\ffrom_balance\x18\x02 \x01(\x03R\vfromBalance\x12\x16\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\"\x94\x01\n" +
+	"\x0eCaptureRequest\x12\x12\n" +
+	"\x04from\x18\x01 \x01(\tR\x04from\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x02 \x01(\tR\trequestId\x12'\n" +
+	"\x0fidempotency_key\x18\x03 \x01(\tR\x0eidempotencyKey\x12\x1b\n" +
+	"\x06amount\x18\x04 \x01(\x03H\x00R\x06amount\x88\x01\x01B\t\n" +
+	"\a_amount\"C\n" +
+	"\x0fCaptureResponse\x12\x18\n" +
+	"\aapplied\x18\x01 \x01(\bR\aapplied\x12\x16\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\"i\n" +
+	"\vVoidRequest\x12\x12\n" +
+	"\x04from\x18\x01 \x01(\tR\x04from\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x02 \x01(\tR\trequestId\x12'\n" +
+	"\x0fidempotency_key\x18\x03 \x01(\tR\x0eidempotencyKey\"@\n" +
+	"\fVoidResponse\x12\x18\n" +
+	"\aapplied\x18\x01 \x01(\bR\aapplied\x12\x16\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\"S\n" +
 	"\vScanRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x14\n" +
@@ -958,13 +1642,17 @@ const file_wqkv_v1_kv_proto_rawDesc = "" +
 	"\x05Entry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +
-	"\aversion\x18\x03 \x01(\x04R\aversion2\xcb\x02\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion2\xbd\x04\n" +
 	"\x02KV\x120\n" +
 	"\x03Get\x12\x13.wqkv.v1.GetRequest\x1a\x14.wqkv.v1.GetResponse\x12?\n" +
 	"\bBatchGet\x12\x18.wqkv.v1.BatchGetRequest\x1a\x19.wqkv.v1.BatchGetResponse\x120\n" +
 	"\x03Put\x12\x13.wqkv.v1.PutRequest\x1a\x14.wqkv.v1.PutResponse\x129\n" +
 	"\x06Delete\x12\x16.wqkv.v1.DeleteRequest\x1a\x17.wqkv.v1.DeleteResponse\x120\n" +
-	"\x03Add\x12\x13.wqkv.v1.AddRequest\x1a\x14.wqkv.v1.AddResponse\x123\n" +
+	"\x03Add\x12\x13.wqkv.v1.AddRequest\x1a\x14.wqkv.v1.AddResponse\x12<\n" +
+	"\aResolve\x12\x17.wqkv.v1.ResolveRequest\x1a\x18.wqkv.v1.ResolveResponse\x12?\n" +
+	"\bTransfer\x12\x18.wqkv.v1.TransferRequest\x1a\x19.wqkv.v1.TransferResponse\x12<\n" +
+	"\aCapture\x12\x17.wqkv.v1.CaptureRequest\x1a\x18.wqkv.v1.CaptureResponse\x123\n" +
+	"\x04Void\x12\x14.wqkv.v1.VoidRequest\x1a\x15.wqkv.v1.VoidResponse\x123\n" +
 	"\x04Scan\x12\x14.wqkv.v1.ScanRequest\x1a\x15.wqkv.v1.ScanResponseB)Z'bunting.example/wqkv/api/wqkv/v1;wqkvv1b\x06proto3"
 
 var (
@@ -979,43 +1667,63 @@ func file_wqkv_v1_kv_proto_rawDescGZIP() []byte {
 	return file_wqkv_v1_kv_proto_rawDescData
 }
 
-var file_wqkv_v1_kv_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_wqkv_v1_kv_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_wqkv_v1_kv_proto_goTypes = []any{
-	(*GetRequest)(nil),       // 0: wqkv.v1.GetRequest
-	(*GetResponse)(nil),      // 1: wqkv.v1.GetResponse
-	(*BatchGetRequest)(nil),  // 2: wqkv.v1.BatchGetRequest
-	(*BatchGetResponse)(nil), // 3: wqkv.v1.BatchGetResponse
-	(*BatchGetResult)(nil),   // 4: wqkv.v1.BatchGetResult
-	(*PutRequest)(nil),       // 5: wqkv.v1.PutRequest
-	(*PutResponse)(nil),      // 6: wqkv.v1.PutResponse
-	(*DeleteRequest)(nil),    // 7: wqkv.v1.DeleteRequest
-	(*DeleteResponse)(nil),   // 8: wqkv.v1.DeleteResponse
-	(*AddRequest)(nil),       // 9: wqkv.v1.AddRequest
-	(*AddResponse)(nil),      // 10: wqkv.v1.AddResponse
-	(*ScanRequest)(nil),      // 11: wqkv.v1.ScanRequest
-	(*ScanResponse)(nil),     // 12: wqkv.v1.ScanResponse
-	(*Entry)(nil),            // 13: wqkv.v1.Entry
+	(*GetRequest)(nil),            // 0: wqkv.v1.GetRequest
+	(*GetResponse)(nil),           // 1: wqkv.v1.GetResponse
+	(*BatchGetRequest)(nil),       // 2: wqkv.v1.BatchGetRequest
+	(*BatchGetResponse)(nil),      // 3: wqkv.v1.BatchGetResponse
+	(*BatchGetResult)(nil),        // 4: wqkv.v1.BatchGetResult
+	(*PutRequest)(nil),            // 5: wqkv.v1.PutRequest
+	(*PutResponse)(nil),           // 6: wqkv.v1.PutResponse
+	(*DeleteRequest)(nil),         // 7: wqkv.v1.DeleteRequest
+	(*DeleteResponse)(nil),        // 8: wqkv.v1.DeleteResponse
+	(*AddRequest)(nil),            // 9: wqkv.v1.AddRequest
+	(*AddResponse)(nil),           // 10: wqkv.v1.AddResponse
+	(*ResolveRequest)(nil),        // 11: wqkv.v1.ResolveRequest
+	(*ResolveResponse)(nil),       // 12: wqkv.v1.ResolveResponse
+	(*TransferRequest)(nil),       // 13: wqkv.v1.TransferRequest
+	(*TransferResponse)(nil),      // 14: wqkv.v1.TransferResponse
+	(*CaptureRequest)(nil),        // 15: wqkv.v1.CaptureRequest
+	(*CaptureResponse)(nil),       // 16: wqkv.v1.CaptureResponse
+	(*VoidRequest)(nil),           // 17: wqkv.v1.VoidRequest
+	(*VoidResponse)(nil),          // 18: wqkv.v1.VoidResponse
+	(*ScanRequest)(nil),           // 19: wqkv.v1.ScanRequest
+	(*ScanResponse)(nil),          // 20: wqkv.v1.ScanResponse
+	(*Entry)(nil),                 // 21: wqkv.v1.Entry
+	(*timestamppb.Timestamp)(nil), // 22: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),   // 23: google.protobuf.Duration
 }
 var file_wqkv_v1_kv_proto_depIdxs = []int32{
 	4,  // 0: wqkv.v1.BatchGetResponse.results:type_name -> wqkv.v1.BatchGetResult
-	13, // 1: wqkv.v1.ScanResponse.entries:type_name -> wqkv.v1.Entry
-	0,  // 2: wqkv.v1.KV.Get:input_type -> wqkv.v1.GetRequest
-	2,  // 3: wqkv.v1.KV.BatchGet:input_type -> wqkv.v1.BatchGetRequest
-	5,  // 4: wqkv.v1.KV.Put:input_type -> wqkv.v1.PutRequest
-	7,  // 5: wqkv.v1.KV.Delete:input_type -> wqkv.v1.DeleteRequest
-	9,  // 6: wqkv.v1.KV.Add:input_type -> wqkv.v1.AddRequest
-	11, // 7: wqkv.v1.KV.Scan:input_type -> wqkv.v1.ScanRequest
-	1,  // 8: wqkv.v1.KV.Get:output_type -> wqkv.v1.GetResponse
-	3,  // 9: wqkv.v1.KV.BatchGet:output_type -> wqkv.v1.BatchGetResponse
-	6,  // 10: wqkv.v1.KV.Put:output_type -> wqkv.v1.PutResponse
-	8,  // 11: wqkv.v1.KV.Delete:output_type -> wqkv.v1.DeleteResponse
-	10, // 12: wqkv.v1.KV.Add:output_type -> wqkv.v1.AddResponse
-	12, // 13: wqkv.v1.KV.Scan:output_type -> wqkv.v1.ScanResponse
-	8,  // [8:14] is the sub-list for method output_type
-	2,  // [2:8] is the sub-list for method input_type
-	2,  // [2:2] is the sub-list for extension type_name
-	2,  // [2:2] is the sub-list for extension extendee
-	0,  // [0:2] is the sub-list for field type_name
+	22, // 1: wqkv.v1.ResolveRequest.first_sent_at:type_name -> google.protobuf.Timestamp
+	23, // 2: wqkv.v1.TransferRequest.hold_timeout:type_name -> google.protobuf.Duration
+	21, // 3: wqkv.v1.ScanResponse.entries:type_name -> wqkv.v1.Entry
+	0,  // 4: wqkv.v1.KV.Get:input_type -> wqkv.v1.GetRequest
+	2,  // 5: wqkv.v1.KV.BatchGet:input_type -> wqkv.v1.BatchGetRequest
+	5,  // 6: wqkv.v1.KV.Put:input_type -> wqkv.v1.PutRequest
+	7,  // 7: wqkv.v1.KV.Delete:input_type -> wqkv.v1.DeleteRequest
+	9,  // 8: wqkv.v1.KV.Add:input_type -> wqkv.v1.AddRequest
+	11, // 9: wqkv.v1.KV.Resolve:input_type -> wqkv.v1.ResolveRequest
+	13, // 10: wqkv.v1.KV.Transfer:input_type -> wqkv.v1.TransferRequest
+	15, // 11: wqkv.v1.KV.Capture:input_type -> wqkv.v1.CaptureRequest
+	17, // 12: wqkv.v1.KV.Void:input_type -> wqkv.v1.VoidRequest
+	19, // 13: wqkv.v1.KV.Scan:input_type -> wqkv.v1.ScanRequest
+	1,  // 14: wqkv.v1.KV.Get:output_type -> wqkv.v1.GetResponse
+	3,  // 15: wqkv.v1.KV.BatchGet:output_type -> wqkv.v1.BatchGetResponse
+	6,  // 16: wqkv.v1.KV.Put:output_type -> wqkv.v1.PutResponse
+	8,  // 17: wqkv.v1.KV.Delete:output_type -> wqkv.v1.DeleteResponse
+	10, // 18: wqkv.v1.KV.Add:output_type -> wqkv.v1.AddResponse
+	12, // 19: wqkv.v1.KV.Resolve:output_type -> wqkv.v1.ResolveResponse
+	14, // 20: wqkv.v1.KV.Transfer:output_type -> wqkv.v1.TransferResponse
+	16, // 21: wqkv.v1.KV.Capture:output_type -> wqkv.v1.CaptureResponse
+	18, // 22: wqkv.v1.KV.Void:output_type -> wqkv.v1.VoidResponse
+	20, // 23: wqkv.v1.KV.Scan:output_type -> wqkv.v1.ScanResponse
+	14, // [14:24] is the sub-list for method output_type
+	4,  // [4:14] is the sub-list for method input_type
+	4,  // [4:4] is the sub-list for extension type_name
+	4,  // [4:4] is the sub-list for extension extendee
+	0,  // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_wqkv_v1_kv_proto_init() }
@@ -1026,13 +1734,15 @@ func file_wqkv_v1_kv_proto_init() {
 	file_wqkv_v1_kv_proto_msgTypes[5].OneofWrappers = []any{}
 	file_wqkv_v1_kv_proto_msgTypes[7].OneofWrappers = []any{}
 	file_wqkv_v1_kv_proto_msgTypes[9].OneofWrappers = []any{}
+	file_wqkv_v1_kv_proto_msgTypes[12].OneofWrappers = []any{}
+	file_wqkv_v1_kv_proto_msgTypes[15].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wqkv_v1_kv_proto_rawDesc), len(file_wqkv_v1_kv_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

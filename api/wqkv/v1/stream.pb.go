@@ -86,6 +86,10 @@ type StreamOperation struct {
 	//	*StreamOperation_Put
 	//	*StreamOperation_Delete
 	//	*StreamOperation_Add
+	//	*StreamOperation_Resolve
+	//	*StreamOperation_Transfer
+	//	*StreamOperation_Capture
+	//	*StreamOperation_Void
 	Request       isStreamOperation_Request `protobuf_oneof:"request"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -171,6 +175,42 @@ func (x *StreamOperation) GetAdd() *AddRequest {
 	return nil
 }
 
+func (x *StreamOperation) GetResolve() *ResolveRequest {
+	if x != nil {
+		if x, ok := x.Request.(*StreamOperation_Resolve); ok {
+			return x.Resolve
+		}
+	}
+	return nil
+}
+
+func (x *StreamOperation) GetTransfer() *TransferRequest {
+	if x != nil {
+		if x, ok := x.Request.(*StreamOperation_Transfer); ok {
+			return x.Transfer
+		}
+	}
+	return nil
+}
+
+func (x *StreamOperation) GetCapture() *CaptureRequest {
+	if x != nil {
+		if x, ok := x.Request.(*StreamOperation_Capture); ok {
+			return x.Capture
+		}
+	}
+	return nil
+}
+
+func (x *StreamOperation) GetVoid() *VoidRequest {
+	if x != nil {
+		if x, ok := x.Request.(*StreamOperation_Void); ok {
+			return x.Void
+		}
+	}
+	return nil
+}
+
 type isStreamOperation_Request interface {
 	isStreamOperation_Request()
 }
@@ -191,6 +231,22 @@ type StreamOperation_Add struct {
 	Add *AddRequest `protobuf:"bytes,6,opt,name=add,proto3,oneof"`
 }
 
+type StreamOperation_Resolve struct {
+	Resolve *ResolveRequest `protobuf:"bytes,7,opt,name=resolve,proto3,oneof"`
+}
+
+type StreamOperation_Transfer struct {
+	Transfer *TransferRequest `protobuf:"bytes,8,opt,name=transfer,proto3,oneof"`
+}
+
+type StreamOperation_Capture struct {
+	Capture *CaptureRequest `protobuf:"bytes,9,opt,name=capture,proto3,oneof"`
+}
+
+type StreamOperation_Void struct {
+	Void *VoidRequest `protobuf:"bytes,10,opt,name=void,proto3,oneof"`
+}
+
 func (*StreamOperation_Get) isStreamOperation_Request() {}
 
 func (*StreamOperation_Put) isStreamOperation_Request() {}
@@ -198,6 +254,14 @@ func (*StreamOperation_Put) isStreamOperation_Request() {}
 func (*StreamOperation_Delete) isStreamOperation_Request() {}
 
 func (*StreamOperation_Add) isStreamOperation_Request() {}
+
+func (*StreamOperation_Resolve) isStreamOperation_Request() {}
+
+func (*StreamOperation_Transfer) isStreamOperation_Request() {}
+
+func (*StreamOperation_Capture) isStreamOperation_Request() {}
+
+func (*StreamOperation_Void) isStreamOperation_Request() {}
 
 type StreamResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -255,6 +319,10 @@ type StreamResult struct {
 	//	*StreamResult_Put
 	//	*StreamResult_Delete
 	//	*StreamResult_Add
+	//	*StreamResult_Resolve
+	//	*StreamResult_Transfer
+	//	*StreamResult_Capture
+	//	*StreamResult_Void
 	Outcome       isStreamResult_Outcome `protobuf_oneof:"outcome"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -349,6 +417,42 @@ func (x *StreamResult) GetAdd() *AddResponse {
 	return nil
 }
 
+func (x *StreamResult) GetResolve() *ResolveResponse {
+	if x != nil {
+		if x, ok := x.Outcome.(*StreamResult_Resolve); ok {
+			return x.Resolve
+		}
+	}
+	return nil
+}
+
+func (x *StreamResult) GetTransfer() *TransferResponse {
+	if x != nil {
+		if x, ok := x.Outcome.(*StreamResult_Transfer); ok {
+			return x.Transfer
+		}
+	}
+	return nil
+}
+
+func (x *StreamResult) GetCapture() *CaptureResponse {
+	if x != nil {
+		if x, ok := x.Outcome.(*StreamResult_Capture); ok {
+			return x.Capture
+		}
+	}
+	return nil
+}
+
+func (x *StreamResult) GetVoid() *VoidResponse {
+	if x != nil {
+		if x, ok := x.Outcome.(*StreamResult_Void); ok {
+			return x.Void
+		}
+	}
+	return nil
+}
+
 type isStreamResult_Outcome interface {
 	isStreamResult_Outcome()
 }
@@ -373,6 +477,22 @@ type StreamResult_Add struct {
 	Add *AddResponse `protobuf:"bytes,6,opt,name=add,proto3,oneof"`
 }
 
+type StreamResult_Resolve struct {
+	Resolve *ResolveResponse `protobuf:"bytes,7,opt,name=resolve,proto3,oneof"`
+}
+
+type StreamResult_Transfer struct {
+	Transfer *TransferResponse `protobuf:"bytes,8,opt,name=transfer,proto3,oneof"`
+}
+
+type StreamResult_Capture struct {
+	Capture *CaptureResponse `protobuf:"bytes,9,opt,name=capture,proto3,oneof"`
+}
+
+type StreamResult_Void struct {
+	Void *VoidResponse `protobuf:"bytes,10,opt,name=void,proto3,oneof"`
+}
+
 func (*StreamResult_Error) isStreamResult_Outcome() {}
 
 func (*StreamResult_Get) isStreamResult_Outcome() {}
@@ -383,12 +503,22 @@ func (*StreamResult_Delete) isStreamResult_Outcome() {}
 
 func (*StreamResult_Add) isStreamResult_Outcome() {}
 
+func (*StreamResult_Resolve) isStreamResult_Outcome() {}
+
+func (*StreamResult_Transfer) isStreamResult_Outcome() {}
+
+func (*StreamResult_Capture) isStreamResult_Outcome() {}
+
+func (*StreamResult_Void) isStreamResult_Outcome() {}
+
 // StreamError is the error with which the operation would have failed as a call of KV.
 type StreamError struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The gRPC status code, such as 14 for unavailable.
-	Code          uint32 `protobuf:"varint,1,opt,name=code,proto3" json:"code,omitempty"`
-	Message       string `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
+	Code    uint32 `protobuf:"varint,1,opt,name=code,proto3" json:"code,omitempty"`
+	Message string `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
+	// The reason of the google.rpc.ErrorInfo that the call would have carried, such as NO_QUORUM.
+	Reason        string `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -437,6 +567,13 @@ func (x *StreamError) GetMessage() string {
 	return ""
 }
 
+func (x *StreamError) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
 var File_wqkv_v1_stream_proto protoreflect.FileDescriptor
 
 const file_wqkv_v1_stream_proto_rawDesc = "" +
@@ -446,27 +583,38 @@ const file_wqkv_v1_stream_proto_rawDesc = "" +
 	"\n" +
 	"operations\x18\x01 \x03(\v2\x18.wqkv.v1.StreamOperationR\n" +
 	"operations\x123\n" +
-	"\atimeout\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\atimeout\"\xd9\x01\n" +
+	"\atimeout\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\atimeout\"\xa7\x03\n" +
 	"\x0fStreamOperation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12'\n" +
 	"\x03get\x18\x03 \x01(\v2\x13.wqkv.v1.GetRequestH\x00R\x03get\x12'\n" +
 	"\x03put\x18\x04 \x01(\v2\x13.wqkv.v1.PutRequestH\x00R\x03put\x120\n" +
 	"\x06delete\x18\x05 \x01(\v2\x16.wqkv.v1.DeleteRequestH\x00R\x06delete\x12'\n" +
-	"\x03add\x18\x06 \x01(\v2\x13.wqkv.v1.AddRequestH\x00R\x03addB\t\n" +
+	"\x03add\x18\x06 \x01(\v2\x13.wqkv.v1.AddRequestH\x00R\x03add\x123\n" +
+	"\aresolve\x18\a \x01(\v2\x17.wqkv.v1.ResolveRequestH\x00R\aresolve\x126\n" +
+	"\btransfer\x18\b \x01(\v2\x18.wqkv.v1.TransferRequestH\x00R\btransfer\x123\n" +
+	"\acapture\x18\t \x01(\v2\x17.wqkv.v1.CaptureRequestH\x00R\acapture\x12*\n" +
+	"\x04void\x18\n" +
+	" \x01(\v2\x14.wqkv.v1.VoidRequestH\x00R\x04voidB\t\n" +
 	"\arequest\"A\n" +
 	"\x0eStreamResponse\x12/\n" +
-	"\aresults\x18\x01 \x03(\v2\x15.wqkv.v1.StreamResultR\aresults\"\x88\x02\n" +
+	"\aresults\x18\x01 \x03(\v2\x15.wqkv.v1.StreamResultR\aresults\"\xda\x03\n" +
 	"\fStreamResult\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12,\n" +
 	"\x05error\x18\x02 \x01(\v2\x14.wqkv.v1.StreamErrorH\x00R\x05error\x12(\n" +
 	"\x03get\x18\x03 \x01(\v2\x14.wqkv.v1.GetResponseH\x00R\x03get\x12(\n" +
 	"\x03put\x18\x04 \x01(\v2\x14.wqkv.v1.PutResponseH\x00R\x03put\x121\n" +
 	"\x06delete\x18\x05 \x01(\v2\x17.wqkv.v1.DeleteResponseH\x00R\x06delete\x12(\n" +
-	"\x03add\x18\x06 \x01(\v2\x14.wqkv.v1.AddResponseH\x00R\x03addB\t\n" +
-	"\aoutcome\";\n" +
+	"\x03add\x18\x06 \x01(\v2\x14.wqkv.v1.AddResponseH\x00R\x03add\x124\n" +
+	"\aresolve\x18\a \x01(\v2\x18.wqkv.v1.ResolveResponseH\x00R\aresolve\x127\n" +
+	"\btransfer\x18\b \x01(\v2\x19.wqkv.v1.TransferResponseH\x00R\btransfer\x124\n" +
+	"\acapture\x18\t \x01(\v2\x18.wqkv.v1.CaptureResponseH\x00R\acapture\x12+\n" +
+	"\x04void\x18\n" +
+	" \x01(\v2\x15.wqkv.v1.VoidResponseH\x00R\x04voidB\t\n" +
+	"\aoutcome\"S\n" +
 	"\vStreamError\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\rR\x04code\x12\x18\n" +
-	"\amessage\x18\x02 \x01(\tR\amessage2J\n" +
+	"\amessage\x18\x02 \x01(\tR\amessage\x12\x16\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason2J\n" +
 	"\bKVStream\x12>\n" +
 	"\aExecute\x12\x16.wqkv.v1.StreamRequest\x1a\x17.wqkv.v1.StreamResponse(\x010\x01B)Z'bunting.example/wqkv/api/wqkv/v1;wqkvv1b\x06proto3"
 
@@ -494,10 +642,18 @@ var file_wqkv_v1_stream_proto_goTypes = []any{
 	(*PutRequest)(nil),          // 7: wqkv.v1.PutRequest
 	(*DeleteRequest)(nil),       // 8: wqkv.v1.DeleteRequest
 	(*AddRequest)(nil),          // 9: wqkv.v1.AddRequest
-	(*GetResponse)(nil),         // 10: wqkv.v1.GetResponse
-	(*PutResponse)(nil),         // 11: wqkv.v1.PutResponse
-	(*DeleteResponse)(nil),      // 12: wqkv.v1.DeleteResponse
-	(*AddResponse)(nil),         // 13: wqkv.v1.AddResponse
+	(*ResolveRequest)(nil),      // 10: wqkv.v1.ResolveRequest
+	(*TransferRequest)(nil),     // 11: wqkv.v1.TransferRequest
+	(*CaptureRequest)(nil),      // 12: wqkv.v1.CaptureRequest
+	(*VoidRequest)(nil),         // 13: wqkv.v1.VoidRequest
+	(*GetResponse)(nil),         // 14: wqkv.v1.GetResponse
+	(*PutResponse)(nil),         // 15: wqkv.v1.PutResponse
+	(*DeleteResponse)(nil),      // 16: wqkv.v1.DeleteResponse
+	(*AddResponse)(nil),         // 17: wqkv.v1.AddResponse
+	(*ResolveResponse)(nil),     // 18: wqkv.v1.ResolveResponse
+	(*TransferResponse)(nil),    // 19: wqkv.v1.TransferResponse
+	(*CaptureResponse)(nil),     // 20: wqkv.v1.CaptureResponse
+	(*VoidResponse)(nil),        // 21: wqkv.v1.VoidResponse
 }
 var file_wqkv_v1_stream_proto_depIdxs = []int32{
 	1,  // 0: wqkv.v1.StreamRequest.operations:type_name -> wqkv.v1.StreamOperation
@@ -506,19 +662,27 @@ var file_wqkv_v1_stream_proto_depIdxs = []int32{
 	7,  // 3: wqkv.v1.StreamOperation.put:type_name -> wqkv.v1.PutRequest
 	8,  // 4: wqkv.v1.StreamOperation.delete:type_name -> wqkv.v1.DeleteRequest
 	9,  // 5: wqkv.v1.StreamOperation.add:type_name -> wqkv.v1.AddRequest
-	3,  // 6: wqkv.v1.StreamResponse.results:type_name -> wqkv.v1.StreamResult
-	4,  // 7: wqkv.v1.StreamResult.error:type_name -> wqkv.v1.StreamError
-	10, // 8: wqkv.v1.StreamResult.get:type_name -> wqkv.v1.GetResponse
-	11, // 9: wqkv.v1.StreamResult.put:type_name -> wqkv.v1.PutResponse
-	12, // 10: wqkv.v1.StreamResult.delete:type_name -> wqkv.v1.DeleteResponse
-	13, // 11: wqkv.v1.StreamResult.add:type_name -> wqkv.v1.AddResponse
-	0,  // 12: wqkv.v1.KVStream.Execute:input_type -> wqkv.v1.StreamRequest
-	2,  // 13: wqkv.v1.KVStream.Execute:output_type -> wqkv.v1.StreamResponse
-	13, // [13:14] is the sub-list for method output_type
-	12, // [12:13] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	10, // 6: wqkv.v1.StreamOperation.resolve:type_name -> wqkv.v1.ResolveRequest
+	11, // 7: wqkv.v1.StreamOperation.transfer:type_name -> wqkv.v1.TransferRequest
+	12, // 8: wqkv.v1.StreamOperation.capture:type_name -> wqkv.v1.CaptureRequest
+	13, // 9: wqkv.v1.StreamOperation.void:type_name -> wqkv.v1.VoidRequest
+	3,  // 10: wqkv.v1.StreamResponse.results:type_name -> wqkv.v1.StreamResult
+	4,  // 11: wqkv.v1.StreamResult.error:type_name -> wqkv.v1.StreamError
+	14, // 12: wqkv.v1.StreamResult.get:type_name -> wqkv.v1.GetResponse
+	15, // 13: wqkv.v1.StreamResult.put:type_name -> wqkv.v1.PutResponse
+	16, // 14: wqkv.v1.StreamResult.delete:type_name -> wqkv.v1.DeleteResponse
+	17, // 15: wqkv.v1.StreamResult.add:type_name -> wqkv.v1.AddResponse
+	18, // 16: wqkv.v1.StreamResult.resolve:type_name -> wqkv.v1.ResolveResponse
+	19, // 17: wqkv.v1.StreamResult.transfer:type_name -> wqkv.v1.TransferResponse
+	20, // 18: wqkv.v1.StreamResult.capture:type_name -> wqkv.v1.CaptureResponse
+	21, // 19: wqkv.v1.StreamResult.void:type_name -> wqkv.v1.VoidResponse
+	0,  // 20: wqkv.v1.KVStream.Execute:input_type -> wqkv.v1.StreamRequest
+	2,  // 21: wqkv.v1.KVStream.Execute:output_type -> wqkv.v1.StreamResponse
+	21, // [21:22] is the sub-list for method output_type
+	20, // [20:21] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_wqkv_v1_stream_proto_init() }
@@ -532,6 +696,10 @@ func file_wqkv_v1_stream_proto_init() {
 		(*StreamOperation_Put)(nil),
 		(*StreamOperation_Delete)(nil),
 		(*StreamOperation_Add)(nil),
+		(*StreamOperation_Resolve)(nil),
+		(*StreamOperation_Transfer)(nil),
+		(*StreamOperation_Capture)(nil),
+		(*StreamOperation_Void)(nil),
 	}
 	file_wqkv_v1_stream_proto_msgTypes[3].OneofWrappers = []any{
 		(*StreamResult_Error)(nil),
@@ -539,6 +707,10 @@ func file_wqkv_v1_stream_proto_init() {
 		(*StreamResult_Put)(nil),
 		(*StreamResult_Delete)(nil),
 		(*StreamResult_Add)(nil),
+		(*StreamResult_Resolve)(nil),
+		(*StreamResult_Transfer)(nil),
+		(*StreamResult_Capture)(nil),
+		(*StreamResult_Void)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -32,7 +32,7 @@ func TestThrottleFollowsTheRefusalAndNotItsText(t *testing.T) {
 	} {
 		f := newFixture(t)
 		test.result.Status = command.StatusExhausted
-		body, conn := test.result.AppendVersion(nil, test.version), f.links[0].conn
+		body, conn := test.result.AppendTo(nil, test.version), f.links[0].conn
 		frame := append(binary.LittleEndian.AppendUint32([]byte{1}, uint32(len(body))), body...)
 		if err := conn.ReceiveFrame(frame, f.now); err != nil || conn.isThrottled(f.now) != test.isThrottled {
 			t.Errorf("%s: isThrottled is %t with error %v; expected %t", test.name, conn.isThrottled(f.now), err, test.isThrottled)

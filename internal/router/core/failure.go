@@ -31,12 +31,12 @@ func (s *requestIDSet) contains(id command.RequestID) bool {
 	return s.current[id] || s.previous[id]
 }
 
-// classifyFailure returns the result of a call that ends with status and
-// message. isUncertain means that one of its attempts may take effect.
-func (r *Core) classifyFailure(id command.RequestID, isUncertain bool, status command.Status, message string) command.Result {
+// classifyFailure returns the result of a call that ends with
+// failure. isUncertain means that one of its attempts may take effect.
+func (r *Core) classifyFailure(id command.RequestID, isUncertain bool, failure command.Result) command.Result {
 	if id != (command.RequestID{}) && (isUncertain || r.unknownIDs.contains(id)) {
 		r.unknownIDs.add(id)
-		status = command.StatusUnknown
+		failure.Status = command.StatusUnknown
 	}
-	return command.Result{Status: status, Message: message}
+	return failure
 }

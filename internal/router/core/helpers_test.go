@@ -107,7 +107,7 @@ func (f *fixture) exchangeFrames(link *fakeLink) {
 			result = link.answer(&request)
 		}
 		if result != nil {
-			link.responses = append(link.responses, delayedResponse{f.now + link.latency, wire.AppendResponse(nil, request.ID, result)})
+			link.responses = append(link.responses, delayedResponse{f.now + link.latency, wire.AppendResponse(nil, request.ID, result, protocol.Latest)})
 		}
 	}
 }

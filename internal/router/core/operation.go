@@ -6,6 +6,7 @@ package core
 // fail, which reports unknown unless only the second kind remains.
 
 import (
+	"cmp"
 	"fmt"
 	"math/bits"
 	"time"
@@ -61,8 +62,9 @@ type operationState struct {
 	retryAt        time.Duration // end of the backoff
 	slowestRefusal time.Duration // longest time that a node took to refuse
 	finalStatus    command.Status
-	hasFinalStatus bool   // finalStatus ends the call once no attempt is in flight
-	message        string // the latest explanation from a node
+	hasFinalStatus bool            // finalStatus ends the call once no attempt is in flight
+	message        string          // the latest explanation from a node
+	refusal        command.Refusal // the cause that came with message
 }
 
 // findAttempt returns the index of the attempt in flight on conn, or -1.
@@ -130,7 +132,7 @@ func (p *partition) advance(op *operation, now time.Duration) {
 	wakeAt := op.deadline
 	switch {
 	case op.hasFinalStatus && (op.attemptMask == 0 || op.isRead):
-		p.fail(op, op.finalStatus, op.message)
+		p.fail(op, op.finalStatus, op.refusal, op.message)
 		return
 	case now >= op.deadline:
 		p.expire(op, "deadline exceeded")
@@ -144,7 +146,7 @@ func (p *partition) advance(op *operation, now time.Duration) {
 	// This follows the attempt to send, whose dials find out when a denial has ended.
 	if op.attemptMask == 0 {
 		if err := op.route.findDenial(now); err != nil {
-			p.fail(op, command.StatusDenied, err.Error())
+			p.fail(op, command.StatusDenied, command.RefusalNone, err.Error())
 			return
 		}
 	}
@@ -157,19 +159,18 @@ func (p *partition) expire(op *operation, reason string) {
 	if detail == "" {
 		detail = op.route.describeFailure()
 	}
-	p.fail(op, command.StatusUnavailable, fmt.Sprintf("%s (%s after %d attempts)", detail, reason, op.sendCount))
+	p.fail(op, command.StatusUnavailable, cmp.Or(op.refusal, command.RefusalTimeout), fmt.Sprintf("%s (%s after %d attempts)", detail, reason, op.sendCount))
 }
 
-func (p *partition) fail(op *operation, status command.Status, message string) {
+func (p *partition) fail(op *operation, status command.Status, refusal command.Refusal, message string) {
 	isUncertain := op.isUncertain || op.attemptMask != 0
-	var result command.Result
-	if op.isRead || status == command.StatusReused {
-		// An ID that is recorded with other arguments cannot apply these.
-		result = command.Result{Status: status, Message: message}
-	} else if command.PeekKind(op.body).IsWrite() || !isUncertain {
-		result = p.core.classifyFailure(command.PeekRequestID(op.body), isUncertain, status, message)
-	} else {
-		result = command.Result{Status: command.StatusUnknown, Message: message} // Fence has no request ID
+	result := command.Result{Status: status, Refusal: refusal, Message: message}
+	switch {
+	case op.isRead || status == command.StatusReused: // an ID that is recorded with other arguments cannot apply these
+	case command.PeekKind(op.body).IsWrite():
+		result = p.core.classifyFailure(command.PeekRequestID(op.body), isUncertain, result)
+	case isUncertain:
+		result.Status = command.StatusUnknown // the command has no request ID
 	}
 	p.failures = append(p.failures, failure{callback: p.releaseOperation(op), result: result})
 }

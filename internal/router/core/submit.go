@@ -6,7 +6,6 @@ import (
 
 	"bunting.example/wqkv/internal/command"
 	"bunting.example/wqkv/internal/quorum"
-	"bunting.example/wqkv/internal/wire"
 )
 
 // UnknownShard stands for a key's shard while there is no map. Operations on it fail as unavailable.
@@ -42,24 +41,28 @@ func (r *Core) Submit(shard quorum.ShardID, request *command.Command, options Op
 	if shard == 0 {
 		maxValueBytes = command.MaxSystemValueBytes
 	}
-	refuse := func(status command.Status, message string) Handle {
-		result := r.Refuse(request, status, message)
+	refuse := func(status command.Status, refusal command.Refusal, message string) Handle {
+		result := r.Refuse(request, status, refusal, message)
 		callback(&result)
 		return 0
 	}
 	if err := request.Validate(maxValueBytes); err != nil {
-		return refuse(command.StatusInvalid, err.Error())
+		return refuse(command.StatusInvalid, command.RefusalNone, err.Error())
 	}
 	clusterMap := r.host.GetMap()
 	if clusterMap == nil || shard == UnknownShard {
-		return refuse(command.StatusUnavailable, NoMapMessage)
+		return refuse(command.StatusUnavailable, command.RefusalNotInitialized, NoMapMessage)
 	}
 	if int(shard) >= len(clusterMap.Shards) {
-		return refuse(command.StatusInvalid, fmt.Sprintf("shard is %d; expected 0 to %d", shard, len(clusterMap.Shards)-1))
+		return refuse(command.StatusInvalid, command.RefusalNone, fmt.Sprintf("shard is %d; expected 0 to %d", shard, len(clusterMap.Shards)-1))
+	}
+	if !request.IsSupported(clusterMap.ProtocolVersion) {
+		refusal := request.RefuseVersion(clusterMap.ProtocolVersion)
+		return refuse(refusal.Status, refusal.Refusal, refusal.Message)
 	}
 	weight := 1 + int64(len(request.Key)+len(request.Value))>>10
 	if !r.admit(weight) {
-		return refuse(command.StatusExhausted, fmt.Sprintf("the client has reached its limit of %d operations in flight", r.config.MaxInFlight))
+		return refuse(command.StatusExhausted, command.RefusalClientLimit, fmt.Sprintf("the client has reached its limit of %d operations in flight", r.config.MaxInFlight))
 	}
 
 	p := &r.partitions[shard%partitionCount]
@@ -67,16 +70,16 @@ func (r *Core) Submit(shard quorum.ShardID, request *command.Command, options Op
 	if p.isClosed {
 		p.mutex.Unlock()
 		r.inFlight.Add(-weight)
-		return refuse(command.StatusUnavailable, ClosedMessage)
+		return refuse(command.StatusUnavailable, command.RefusalNone, ClosedMessage)
 	}
 	shardRoute := p.getRoute(clusterMap, shard)
 	if conn := shardRoute.leader.conn.Load(); conn != nil && !conn.admitRequest(now) {
 		p.mutex.Unlock()
 		r.inFlight.Add(-weight)
-		return refuse(command.StatusExhausted, wire.OverloadMessage)
+		return refuse(command.StatusExhausted, command.RefusalQueueFull, command.QueueFullMessage)
 	}
 	op := p.allocateOperation()
-	op.body = request.AppendTo(op.body)
+	op.body = request.AppendForCluster(op.body, clusterMap.ProtocolVersion, clusterMap.CountDataShards())
 	op.route, op.callback, op.weight = shardRoute, callback, weight
 	op.isRead, op.canRelay, op.responder = request.Kind.IsRead(), options.CanRelay, options.Responder
 	timeout := min(options.Timeout, maxTimeout)
@@ -91,16 +94,12 @@ func (r *Core) Submit(shard quorum.ShardID, request *command.Command, options Op
 }
 
 // Refuse returns the result of a call of request that ends with status before it has sent anything.
-func (r *Core) Refuse(request *command.Command, status command.Status, message string) command.Result {
-	return r.classifyFailure(GetRequestID(request), false, status, message)
-}
-
-// GetRequestID returns the ID of a write, and zero for other kinds.
-func GetRequestID(request *command.Command) command.RequestID {
+func (r *Core) Refuse(request *command.Command, status command.Status, refusal command.Refusal, message string) command.Result {
+	failure := command.Result{Status: status, Refusal: refusal, Message: message}
 	if !request.Kind.IsWrite() {
-		return command.RequestID{}
+		return failure
 	}
-	return request.RequestID
+	return r.classifyFailure(request.RequestID, false, failure)
 }
 
 // Abort ends the operation of handle, unless it has already ended.

@@ -12,6 +12,7 @@ import (
 	"bunting.example/wqkv/internal/codec"
 	"bunting.example/wqkv/internal/command"
 	"bunting.example/wqkv/internal/identity"
+	"bunting.example/wqkv/internal/protocol"
 	"bunting.example/wqkv/internal/quorum"
 	"bunting.example/wqkv/internal/transport"
 	"bunting.example/wqkv/internal/wire"
@@ -32,7 +33,7 @@ func (c *Call) Execute() command.Result { return c.node.cluster.execute(c.node.I
 
 // Reply sends result. It may be called later, from any goroutine.
 func (c *Call) Reply(result command.Result) {
-	c.node.sendFrame(c.conn, wire.AppendResponse(nil, c.Request.ID, &result))
+	c.node.sendFrame(c.conn, wire.AppendResponse(nil, c.Request.ID, &result, protocol.Latest))
 }
 
 // GetSession identifies the connection of the request.
@@ -135,7 +136,7 @@ func (n *Node) handleFrame(conn *transport.Conn, frame, responses []byte) []byte
 			break
 		}
 		if request.Flags&wire.FlagPing != 0 {
-			responses = wire.AppendResponse(responses, request.ID, &command.Result{Version: n.cluster.GetMap().Version})
+			responses = wire.AppendResponse(responses, request.ID, &command.Result{Version: n.cluster.GetMap().Version}, protocol.Latest)
 			continue
 		}
 		if command.PeekKind(request.Body).IsRead() {
@@ -150,7 +151,7 @@ func (n *Node) handleFrame(conn *transport.Conn, frame, responses []byte) []byte
 			continue
 		}
 		result := n.cluster.execute(n.ID, &request)
-		responses = wire.AppendResponse(responses, request.ID, &result)
+		responses = wire.AppendResponse(responses, request.ID, &result, protocol.Latest)
 	}
 	return responses
 }

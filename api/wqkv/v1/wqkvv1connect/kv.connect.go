@@ -43,6 +43,14 @@ const (
 	KVDeleteProcedure = "/wqkv.v1.KV/Delete"
 	// KVAddProcedure is the fully-qualified name of the KV's Add RPC.
 	KVAddProcedure = "/wqkv.v1.KV/Add"
+	// KVResolveProcedure is the fully-qualified name of the KV's Resolve RPC.
+	KVResolveProcedure = "/wqkv.v1.KV/Resolve"
+	// KVTransferProcedure is the fully-qualified name of the KV's Transfer RPC.
+	KVTransferProcedure = "/wqkv.v1.KV/Transfer"
+	// KVCaptureProcedure is the fully-qualified name of the KV's Capture RPC.
+	KVCaptureProcedure = "/wqkv.v1.KV/Capture"
+	// KVVoidProcedure is the fully-qualified name of the KV's Void RPC.
+	KVVoidProcedure = "/wqkv.v1.KV/Void"
 	// KVScanProcedure is the fully-qualified name of the KV's Scan RPC.
 	KVScanProcedure = "/wqkv.v1.KV/Scan"
 )
@@ -59,6 +67,14 @@ type KVClient interface {
 	Delete(context.Context, *connect.Request[v1.DeleteRequest]) (*connect.Response[v1.DeleteResponse], error)
 	// Add adds delta to a value that holds a decimal int64.
 	Add(context.Context, *connect.Request[v1.AddRequest]) (*connect.Response[v1.AddResponse], error)
+	// Resolve settles a write that has no outcome: it returns the first one, or cancels the write.
+	Resolve(context.Context, *connect.Request[v1.ResolveRequest]) (*connect.Response[v1.ResolveResponse], error)
+	// Transfer moves an amount between two balances, all or nothing and exactly once, or holds it.
+	Transfer(context.Context, *connect.Request[v1.TransferRequest]) (*connect.Response[v1.TransferResponse], error)
+	// Capture moves a held amount to the hold's destination.
+	Capture(context.Context, *connect.Request[v1.CaptureRequest]) (*connect.Response[v1.CaptureResponse], error)
+	// Void returns a held amount to its source.
+	Void(context.Context, *connect.Request[v1.VoidRequest]) (*connect.Response[v1.VoidResponse], error)
 	// Scan lists keys in hash order, one page per call.
 	Scan(context.Context, *connect.Request[v1.ScanRequest]) (*connect.Response[v1.ScanResponse], error)
 }
@@ -104,6 +120,30 @@ func NewKVClient(httpClient connect.HTTPClient, baseURL string, opts ...connect.
 			connect.WithSchema(kVMethods.ByName("Add")),
 			connect.WithClientOptions(opts...),
 		),
+		resolve: connect.NewClient[v1.ResolveRequest, v1.ResolveResponse](
+			httpClient,
+			baseURL+KVResolveProcedure,
+			connect.WithSchema(kVMethods.ByName("Resolve")),
+			connect.WithClientOptions(opts...),
+		),
+		transfer: connect.NewClient[v1.TransferRequest, v1.TransferResponse](
+			httpClient,
+			baseURL+KVTransferProcedure,
+			connect.WithSchema(kVMethods.ByName("Transfer")),
+			connect.WithClientOptions(opts...),
+		),
+		capture: connect.NewClient[v1.CaptureRequest, v1.CaptureResponse](
+			httpClient,
+			baseURL+KVCaptureProcedure,
+			connect.WithSchema(kVMethods.ByName("Capture")),
+			connect.WithClientOptions(opts...),
+		),
+		void: connect.NewClient[v1.VoidRequest, v1.VoidResponse](
+			httpClient,
+			baseURL+KVVoidProcedure,
+			connect.WithSchema(kVMethods.ByName("Void")),
+			connect.WithClientOptions(opts...),
+		),
 		scan: connect.NewClient[v1.ScanRequest, v1.ScanResponse](
 			httpClient,
 			baseURL+KVScanProcedure,
@@ -120,6 +160,10 @@ type kVClient struct {
 	put      *connect.Client[v1.PutRequest, v1.PutResponse]
 	delete   *connect.Client[v1.DeleteRequest, v1.DeleteResponse]
 	add      *connect.Client[v1.AddRequest, v1.AddResponse]
+	resolve  *connect.Client[v1.ResolveRequest, v1.ResolveResponse]
+	transfer *connect.Client[v1.TransferRequest, v1.TransferResponse]
+	capture  *connect.Client[v1.CaptureRequest, v1.CaptureResponse]
+	void     *connect.Client[v1.VoidRequest, v1.VoidResponse]
 	scan     *connect.Client[v1.ScanRequest, v1.ScanResponse]
 }
 
@@ -148,6 +192,26 @@ func (c *kVClient) Add(ctx context.Context, req *connect.Request[v1.AddRequest])
 	return c.add.CallUnary(ctx, req)
 }
 
+// Resolve calls wqkv.v1.KV.Resolve.
+func (c *kVClient) Resolve(ctx context.Context, req *connect.Request[v1.ResolveRequest]) (*connect.Response[v1.ResolveResponse], error) {
+	return c.resolve.CallUnary(ctx, req)
+}
+
+// Transfer calls wqkv.v1.KV.Transfer.
+func (c *kVClient) Transfer(ctx context.Context, req *connect.Request[v1.TransferRequest]) (*connect.Response[v1.TransferResponse], error) {
+	return c.transfer.CallUnary(ctx, req)
+}
+
+// Capture calls wqkv.v1.KV.Capture.
+func (c *kVClient) Capture(ctx context.Context, req *connect.Request[v1.CaptureRequest]) (*connect.Response[v1.CaptureResponse], error) {
+	return c.capture.CallUnary(ctx, req)
+}
+
+// Void calls wqkv.v1.KV.Void.
+func (c *kVClient) Void(ctx context.Context, req *connect.Request[v1.VoidRequest]) (*connect.Response[v1.VoidResponse], error) {
+	return c.void.CallUnary(ctx, req)
+}
+
 // Scan calls wqkv.v1.KV.Scan.
 func (c *kVClient) Scan(ctx context.Context, req *connect.Request[v1.ScanRequest]) (*connect.Response[v1.ScanResponse], error) {
 	return c.scan.CallUnary(ctx, req)
@@ -165,6 +229,14 @@ type KVHandler interface {
 	Delete(context.Context, *connect.Request[v1.DeleteRequest]) (*connect.Response[v1.DeleteResponse], error)
 	// Add adds delta to a value that holds a decimal int64.
 	Add(context.Context, *connect.Request[v1.AddRequest]) (*connect.Response[v1.AddResponse], error)
+	// Resolve settles a write that has no outcome: it returns the first one, or cancels the write.
+	Resolve(context.Context, *connect.Request[v1.ResolveRequest]) (*connect.Response[v1.ResolveResponse], error)
+	// Transfer moves an amount between two balances, all or nothing and exactly once, or holds it.
+	Transfer(context.Context, *connect.Request[v1.TransferRequest]) (*connect.Response[v1.TransferResponse], error)
+	// Capture moves a held amount to the hold's destination.
+	Capture(context.Context, *connect.Request[v1.CaptureRequest]) (*connect.Response[v1.CaptureResponse], error)
+	// Void returns a held amount to its source.
+	Void(context.Context, *connect.Request[v1.VoidRequest]) (*connect.Response[v1.VoidResponse], error)
 	// Scan lists keys in hash order, one page per call.
 	Scan(context.Context, *connect.Request[v1.ScanRequest]) (*connect.Response[v1.ScanResponse], error)
 }
@@ -206,6 +278,30 @@ func NewKVHandler(svc KVHandler, opts ...connect.HandlerOption) (string, http.Ha
 		connect.WithSchema(kVMethods.ByName("Add")),
 		connect.WithHandlerOptions(opts...),
 	)
+	kVResolveHandler := connect.NewUnaryHandler(
+		KVResolveProcedure,
+		svc.Resolve,
+		connect.WithSchema(kVMethods.ByName("Resolve")),
+		connect.WithHandlerOptions(opts...),
+	)
+	kVTransferHandler := connect.NewUnaryHandler(
+		KVTransferProcedure,
+		svc.Transfer,
+		connect.WithSchema(kVMethods.ByName("Transfer")),
+		connect.WithHandlerOptions(opts...),
+	)
+	kVCaptureHandler := connect.NewUnaryHandler(
+		KVCaptureProcedure,
+		svc.Capture,
+		connect.WithSchema(kVMethods.ByName("Capture")),
+		connect.WithHandlerOptions(opts...),
+	)
+	kVVoidHandler := connect.NewUnaryHandler(
+		KVVoidProcedure,
+		svc.Void,
+		connect.WithSchema(kVMethods.ByName("Void")),
+		connect.WithHandlerOptions(opts...),
+	)
 	kVScanHandler := connect.NewUnaryHandler(
 		KVScanProcedure,
 		svc.Scan,
@@ -224,6 +320,14 @@ func NewKVHandler(svc KVHandler, opts ...connect.HandlerOption) (string, http.Ha
 			kVDeleteHandler.ServeHTTP(w, r)
 		case KVAddProcedure:
 			kVAddHandler.ServeHTTP(w, r)
+		case KVResolveProcedure:
+			kVResolveHandler.ServeHTTP(w, r)
+		case KVTransferProcedure:
+			kVTransferHandler.ServeHTTP(w, r)
+		case KVCaptureProcedure:
+			kVCaptureHandler.ServeHTTP(w, r)
+		case KVVoidProcedure:
+			kVVoidHandler.ServeHTTP(w, r)
 		case KVScanProcedure:
 			kVScanHandler.ServeHTTP(w, r)
 		default:
@@ -253,6 +357,22 @@ func (UnimplementedKVHandler) Delete(context.Context, *connect.Request[v1.Delete
 
 func (UnimplementedKVHandler) Add(context.Context, *connect.Request[v1.AddRequest]) (*connect.Response[v1.AddResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("wqkv.v1.KV.Add is not implemented"))
+}
+
+func (UnimplementedKVHandler) Resolve(context.Context, *connect.Request[v1.ResolveRequest]) (*connect.Response[v1.ResolveResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("wqkv.v1.KV.Resolve is not implemented"))
+}
+
+func (UnimplementedKVHandler) Transfer(context.Context, *connect.Request[v1.TransferRequest]) (*connect.Response[v1.TransferResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("wqkv.v1.KV.Transfer is not implemented"))
+}
+
+func (UnimplementedKVHandler) Capture(context.Context, *connect.Request[v1.CaptureRequest]) (*connect.Response[v1.CaptureResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("wqkv.v1.KV.Capture is not implemented"))
+}
+
+func (UnimplementedKVHandler) Void(context.Context, *connect.Request[v1.VoidRequest]) (*connect.Response[v1.VoidResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("wqkv.v1.KV.Void is not implemented"))
 }
 
 func (UnimplementedKVHandler) Scan(context.Context, *connect.Request[v1.ScanRequest]) (*connect.Response[v1.ScanResponse], error) {

@@ -1,0 +1,97 @@
+package client
+
+import (
+	"context"
+	"time"
+
+	"bunting.example/wqkv/internal/command"
+)
+
+// TransferRequest moves Amount between two different keys, both of which must hold a balance.
+type TransferRequest struct {
+	From, To string
+	// Amount is at least 1.
+	Amount int64
+	// MinBalance is the lowest balance of From allowed afterward.
+	MinBalance int64
+	// HoldTimeout, unless it is zero, makes the transfer a hold: From is debited, and the amount
+	// stays held until a Capture, a Void, or this much time has passed. It is at most 366 days.
+	HoldTimeout time.Duration
+	// RequestID is generated if it is zero and IdempotencyKey, which is scoped to From, is empty.
+	RequestID      RequestID
+	IdempotencyKey string
+}
+
+// CaptureRequest names a hold by From and by the identity of its Transfer.
+type CaptureRequest struct {
+	From           string
+	RequestID      RequestID
+	IdempotencyKey string
+	// Amount is from 1 to the held amount; nil: all of it. The rest returns to From.
+	Amount *int64
+}
+
+// VoidRequest names a hold by From and by the identity of its Transfer.
+type VoidRequest struct {
+	From           string
+	RequestID      RequestID
+	IdempotencyKey string
+}
+
+// The reasons for a rejected Transfer or Capture that concern To. All of the amount has returned to From.
+const (
+	ReasonDestinationNotFound   Reason = "destination_not_found"
+	ReasonDestinationNotANumber Reason = "destination_not_a_number"
+	ReasonDestinationOverflow   Reason = "destination_overflow"
+)
+
+// The reasons for a rejected Capture or Void that concern the hold.
+const (
+	// ReasonHoldNotFound also cancels the hold, if that is still on its way.
+	ReasonHoldNotFound Reason = "hold_not_found"
+	ReasonHoldExpired  Reason = "hold_expired"
+	ReasonHoldVoided   Reason = "hold_voided"
+	ReasonHoldCaptured Reason = "hold_captured"
+	// ReasonAmountExceedsHold leaves the hold open.
+	ReasonAmountExceedsHold Reason = "amount_exceeds_hold"
+)
+
+func (r *TransferRequest) prepareWrite() preparedWrite {
+	write := preparedWrite{Command: command.Command{
+		Kind: command.Transfer, Key: []byte(r.From), Destination: []byte(r.To), Amount: r.Amount, MinBalance: r.MinBalance,
+	}}
+	if write.setIdentity(r.RequestID, r.IdempotencyKey); r.HoldTimeout != 0 {
+		write.noteError(write.SetHoldTimeout(r.HoldTimeout))
+	}
+	return write
+}
+
+func (r *CaptureRequest) prepareWrite() preparedWrite {
+	write := preparedWrite{Command: command.Command{Kind: command.Capture, Key: []byte(r.From)}}
+	write.setIdentity(r.RequestID, r.IdempotencyKey)
+	write.noteError(write.SetCaptureAmount(r.Amount))
+	return write
+}
+
+func (r *VoidRequest) prepareWrite() preparedWrite {
+	write := preparedWrite{Command: command.Command{Kind: command.Void, Key: []byte(r.From)}}
+	write.setIdentity(r.RequestID, r.IdempotencyKey)
+	return write
+}
+
+// Transfer moves an amount, all or nothing and exactly once, and returns when that is final. It takes no
+// lock: a reader can see the debit before the credit, and a debit that is later refunded. The cluster
+// finishes a transfer whether or not its caller waits. The result's Balance is that of From.
+func (c *Client) Transfer(ctx context.Context, request TransferRequest) (WriteResult, error) {
+	return c.write(ctx, request.prepareWrite())
+}
+
+// Capture moves a held amount to the hold's destination. A repeat returns the first outcome, so repeat it after an error.
+func (c *Client) Capture(ctx context.Context, request CaptureRequest) (WriteResult, error) {
+	return c.write(ctx, request.prepareWrite())
+}
+
+// Void returns a held amount to its source. A repeat returns the first outcome, so repeat it after an error.
+func (c *Client) Void(ctx context.Context, request VoidRequest) (WriteResult, error) {
+	return c.write(ctx, request.prepareWrite())
+}

@@ -1,0 +1,48 @@
+package command
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+)
+
+// MaxIdempotencyKeyBytes bounds an idempotency key.
+const MaxIdempotencyKeyBytes = 255
+
+// ErrTwoIdentities refuses a write with both kinds of identity. Only one is recorded, so a Resolve of the other would be wrong.
+var ErrTwoIdentities = errors.New("request_id and idempotency_key are both set; expected one of them")
+
+// SetIdempotencyKey makes idempotencyKey the identity of a write. Only its digest is sent and stored. The
+// hash is cryptographic because the key may come from a third party.
+func (c *Command) SetIdempotencyKey(idempotencyKey string) error {
+	if size := len(idempotencyKey); size == 0 || size > MaxIdempotencyKeyBytes {
+		return fmt.Errorf("idempotency_key has %d bytes; expected 1 to %d", size, MaxIdempotencyKeyBytes)
+	}
+	var buffer [MaxIdempotencyKeyBytes]byte
+	digest := sha256.Sum256(append(buffer[:0], idempotencyKey...))
+	c.RequestID, c.Flags = RequestID(digest[:]), c.Flags|FlagIdempotencyKey
+	return nil
+}
+
+// ParseIdentity sets the identity of a write from the text of its request ID or its idempotency key. The other must be empty.
+func (c *Command) ParseIdentity(requestID, idempotencyKey string) (err error) {
+	switch {
+	case idempotencyKey == "":
+		c.RequestID, err = ParseRequestID(requestID)
+		return err
+	case requestID != "":
+		return ErrTwoIdentities
+	}
+	return c.SetIdempotencyKey(idempotencyKey)
+}
+
+// HasIdempotencyKey reports whether the identity of c is an idempotency key.
+func (c *Command) HasIdempotencyKey() bool { return c.Flags&FlagIdempotencyKey != 0 }
+
+// GetRequestID returns the request ID of a write, and zero for an idempotency key or another kind.
+func (c *Command) GetRequestID() RequestID {
+	if !c.Kind.IsWrite() || c.HasIdempotencyKey() {
+		return RequestID{}
+	}
+	return c.RequestID
+}

@@ -1,0 +1,58 @@
+package dataapi
+
+import (
+	"encoding/json"
+	"errors"
+	"regexp"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
+)
+
+// decimalPattern matches the numbers that are also base64, in the standard or the URL alphabet. The decoder skips line breaks.
+var decimalPattern = regexp.MustCompile(`^[-+]?[0-9_]+\s*$`)
+
+var errAmbiguousValue = errors.New(`value is base64, but this one is also a decimal number: ` +
+	`use "balance" to store the number, or "binary_value" if it is base64`)
+
+// mayBeDecimal saves other values the second parse: the base64 characters 0-9, + and - all start a byte of at least 0xd0.
+func mayBeDecimal(put *wqkvv1.PutRequest) bool {
+	return len(put.GetValue()) > 0 && put.Value[0] >= 0xd0
+}
+
+// checkJSONRequest refuses a Put of "value": "1250", which would replace a balance with three bytes. message is decoded from encoded.
+func checkJSONRequest(encoded []byte, message proto.Message) error {
+	switch request := message.(type) {
+	case *wqkvv1.PutRequest:
+		if !mayBeDecimal(request) {
+			return nil
+		}
+	case *wqkvv1.StreamRequest:
+		if !slices.ContainsFunc(request.Operations, func(operation *wqkvv1.StreamOperation) bool { return mayBeDecimal(operation.GetPut()) }) {
+			return nil
+		}
+	default:
+		return nil
+	}
+	type jsonPut struct {
+		Value string `json:"value"`
+	}
+	type jsonOperation struct {
+		Put jsonPut `json:"put"`
+	}
+	var text struct {
+		jsonPut
+		Operations []jsonOperation `json:"operations"`
+	}
+	if err := json.Unmarshal(encoded, &text); err != nil {
+		return err
+	}
+	for _, operation := range append(text.Operations, jsonOperation{text.jsonPut}) {
+		if decimalPattern.MatchString(operation.Put.Value) {
+			return errAmbiguousValue
+		}
+	}
+	return nil
+}

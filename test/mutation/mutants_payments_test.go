@@ -1,0 +1,69 @@
+package mutation
+
+func init() {
+	mutants = append(mutants, []mutant{
+		{
+			name: "transfer_answered_at_debit", file: "shard/delivery_waiters.go",
+			original: "pending.state >= deliveryAnswered && ", replacement: "",
+			testPackage: "engine", testName: "TestTransferIsAnsweredOnlyOnceCredited",
+		},
+		{
+			name: "credit_applied_on_every_delivery", file: "kv/transfer.go",
+			original: "if link.answers[offset] == 0 {", replacement: "{",
+			testPackage: "engine", testName: "TestNextLeaderDeliversWithoutDoublingCredit",
+		},
+		{
+			name: "credit_below_floor_applied", file: "kv/transfer.go",
+			original:    `setError(result, command.StatusExpired, "the source has already settled this transfer")` + "\n\t\treturn",
+			replacement: "link.floor, link.answers = delivery.Sequence, nil",
+			testPackage: "engine", testName: "TestNextLeaderDeliversWithoutDoublingCredit",
+		},
+		{
+			name: "next_leader_ignores_transfers", file: "shard/delivery.go",
+			original: "len(d.list) < store.CountTransfers() && ", replacement: "false && ",
+			testPackage: "engine", testName: "TestNextLeaderDeliversWithoutDoublingCredit",
+		},
+		{
+			name: "refund_after_credit_error", file: "shard/delivery.go",
+			original:    "sent.state = deliveryQueued\n\t\treturn",
+			replacement: "result.Reason = command.ReasonDestinationNotFound",
+			testPackage: "engine", testName: "TestLostAnswerToCreditCausesNoRefund",
+		},
+		{
+			name: "floor_passes_unsettled_transfer", file: "shard/delivery.go",
+			original: "BuildCredit(s.GetShard(), floor)", replacement: "BuildCredit(s.GetShard(), queued.Sequence)",
+			testPackage: "engine", testName: "TestFloorWaitsForOldestTransfer",
+		},
+		{
+			name: "refusal_reported_before_refund", file: "shard/delivery.go",
+			original:    "} else if s.CanPropose() {\n\t\ts.proposeRefund(sent)",
+			replacement: "} else {\n\t\ts.env.result = command.Result{Status: result.Status, Reason: result.Reason}\n\t\ts.answerWaiters(sent)",
+			testPackage: "engine", testName: "TestRefusalIsAnsweredAfterRefund",
+		},
+		{
+			name: "shard_clock_follows_wall_clock", file: "shard/clock.go",
+			original: "nowMs := s.env.Now.Milliseconds() + s.clock.offsetMs", replacement: "nowMs := s.env.Host.GetUnixMs()",
+			testPackage: "engine", testName: "TestHoldExpiresByElapsedTime",
+		},
+		{
+			name: "hold_timeout_starts_at_old_clock", file: "kv/hold.go",
+			original: "&hold{debit: debited, timeoutMs: timeoutMs}", replacement: "&hold{debit: debited, timeoutMs: timeoutMs, deadlineMs: s.clockMs + timeoutMs}",
+			testPackage: "engine", testName: "TestHoldExpiresByElapsedTime",
+		},
+		{
+			name: "resolve_records_nothing", file: "kv/once.go",
+			original: "s.recordOutcome(&digest, first, nil)", replacement: "",
+			testPackage: "kv", testName: "TestResolveReturnsFirstOutcomeOrCancels",
+		},
+		{
+			name: "resolve_cancels_forgotten_write", file: "kv/once.go",
+			original: "case isForgettable:", replacement: "case isForgettable && false:",
+			testPackage: "kv", testName: "TestResolveNeverCancelsForgottenWrite",
+		},
+		{
+			name: "refund_needs_existing_source", file: "kv/hold.go",
+			original: "case amount == 0:", replacement: "case amount == 0 || location.record == nil:",
+			testPackage: "kv", testName: "TestChangedSourceLosesNoMoney",
+		},
+	}...)
+}
