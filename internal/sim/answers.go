@@ -47,6 +47,10 @@ func (c *cluster) handleAnswer(responder *process, answered *attempt, result *co
 func (c *cluster) checkDefiniteAnswer(responderName string, subject *operation, oldestState int, result *command.Result) {
 	actual := extractOutcome(subject.command.Kind, result)
 	switch {
+	case subject.checkAnswer != nil:
+		subject.checkAnswer(result)
+	case subject.isCanceled && slices.Contains(subject.replayedOutcomes, actual):
+		return
 	case subject.command.Kind.IsRead():
 		allowed := subject.key.states[oldestState:]
 		if !slices.ContainsFunc(allowed, func(state keymodel.State) bool {

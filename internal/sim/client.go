@@ -21,6 +21,7 @@ type workload struct {
 	clientClockOffsetMs int64
 	areClientsStopped   bool
 	routerWorkload
+	paymentWorkload
 }
 
 type key struct {
@@ -33,8 +34,10 @@ type key struct {
 	seenVersion uint64
 }
 
+func (k *key) getState() keymodel.State { return k.states[len(k.states)-1] }
+
 func (k *key) applyWrite(request *command.Command, version uint64) outcome {
-	next, result := predictOutcome(k.states[len(k.states)-1], request, version)
+	next, result := predictOutcome(k.getState(), request, version)
 	k.states = append(k.states, next)
 	return result
 }
@@ -48,8 +51,13 @@ type operation struct {
 	// The timestamps are zero until the event.
 	invokedAt, committedAt, answeredAt int64
 	committedOutcome, answeredOutcome  outcome
-	// replayedOutcomes are those of the later entries of a rejected Put, which describe the key at their own index.
+	// replayedOutcomes are those of the entries of a canceled write, and of the later ones of a rejected Put.
 	replayedOutcomes []outcome
+	// resolvedOutcomes are those of the entries of a Resolve of the write.
+	resolvedOutcomes []string
+	isCanceled       bool
+	// checkAnswer is set if the key model does not cover the command.
+	checkAnswer func(*command.Result)
 
 	attemptCount int
 	// attemptBalance is the submitted attempts, less the refused ones and the log entries.
@@ -90,6 +98,7 @@ func (c *cluster) startClients() {
 		c.scheduleOperation()
 	}
 	c.startRouterClients()
+	c.startPaymentClients()
 }
 
 // scheduleOperation is one client that sends to any replica, as no router would. It is open loop, so operations overlap while a shard is slow.
@@ -104,6 +113,9 @@ func (c *cluster) scheduleOperation() {
 			receiver = leader.node
 		}
 		c.sendWithRetries(started, receiver)
+		if started.command.Kind.IsWrite() && c.drawPercent(5) {
+			c.schedule(c.drawDuration(pick(c.random, 5*millisecond, 1500*millisecond)), func() { c.sendResolve(started) })
+		}
 		c.scheduleOperation()
 	})
 }
@@ -122,12 +134,18 @@ func (c *cluster) drawCommand(target *key) command.Command {
 	}
 }
 
+func (c *cluster) readClientClockMs() int64 {
+	return startUnixMs + c.now.Milliseconds() + c.clientClockOffsetMs
+}
+
 func (c *cluster) newOperation(target *key, request command.Command) *operation {
 	created := &operation{key: target, command: request, invokedAt: c.takeTimestamp()}
 	created.command.Key = target.name
 	if request.Kind.IsWrite() {
-		unixMs := startUnixMs + c.now.Milliseconds() + c.clientClockOffsetMs
-		created.command.RequestID = command.BuildRequestID(unixMs, 0, uint64(len(c.operations)))
+		created.command.RequestID = command.BuildRequestID(c.readClientClockMs(), 0, uint64(len(c.operations)))
+		if c.paymentInterval > 0 && c.drawPercent(25) {
+			requireNoError("set an idempotency key", created.command.SetIdempotencyKey(created.command.RequestID.String()))
+		}
 		c.writes[created.command.RequestID] = created
 	}
 	created.body = created.command.AppendTo(nil)

@@ -134,6 +134,9 @@ func (c *cluster) runConvergencePhase() {
 		if c.hasRoutedOperations() {
 			return "a router has unfinished operations"
 		}
+		if unfinished := c.findUnfinishedPayment(); unfinished != "" {
+			return unfinished
+		}
 		if c.now-c.lastMessageAt < idleDuration {
 			return "replicas still exchange messages"
 		}

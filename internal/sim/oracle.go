@@ -109,7 +109,7 @@ func (o *shardOracle) recordEntry(holder *process, index uint64, seen replica.In
 		if !c.toleratesLoss(config.Table, c.damaged) {
 			panic(outOfLimits{})
 		}
-	} else if command.PeekKind(seen.Payload).IsWrite() {
+	} else if kind := command.PeekKind(seen.Payload); kind.IsWrite() && kind < command.Resolve {
 		c.writes[command.PeekRequestID(seen.Payload)].addAttemptBalance(-1)
 	}
 }
@@ -161,17 +161,26 @@ func (o *shardOracle) applyCommand(entry *logEntry) {
 	}
 	write, expected := o.cluster.writes[request.RequestID], outcome{status: command.StatusExpired}
 	switch {
-	case request.RequestID.UnixMilli() < o.horizonMs:
+	case write == nil:
+		o.applyPaymentCommand(&request, &result, index)
+		return
+	case request.Kind == command.Resolve:
+		o.applyResolve(write, &result)
+		return
+	case o.isExpired(&request):
 		o.cluster.count("expired request in the log")
+	case write.isCanceled:
+		o.cluster.count("canceled request in the log")
+		expected = write.predictReplayedRejection()
 	case write.committedAt != 0:
 		o.cluster.count("repeated request in the log")
 		if expected = write.committedOutcome; request.Kind == command.Put && expected.status == command.StatusRejected {
-			_, expected = predictOutcome(write.key.states[len(write.key.states)-1], &command.Command{Kind: command.Get}, 0)
-			expected.status = command.StatusRejected
-			write.replayedOutcomes = append(write.replayedOutcomes, expected)
+			expected = write.predictReplayedRejection()
 		}
 	default:
+		o.cluster.moneySupply -= write.key.getState().Value
 		write.committedOutcome, write.committedAt = write.key.applyWrite(&request, index), o.cluster.takeTimestamp()
+		o.cluster.moneySupply += write.key.getState().Value
 		write.checkNeverApplied()
 		expected = write.committedOutcome
 	}

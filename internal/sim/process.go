@@ -28,7 +28,7 @@ type process struct {
 	// attempts is indexed by ticket minus one; an answered attempt is nil.
 	attempts []*attempt
 
-	// router is the embedded router, which the first relay creates.
+	// router is the embedded router, which the first relay or credit creates.
 	router *routerHost
 
 	diskState

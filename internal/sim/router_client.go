@@ -38,13 +38,15 @@ func (c *cluster) scheduleRoutedOperation(r *routerHost) {
 	})
 }
 
-// callWithResends resends most unknown writes under the same ID, and cancels some calls.
+// callWithResends resends most unknown writes under the same ID, resolves the other failed ones, and cancels some calls.
 func (c *cluster) callWithResends(r *routerHost, called *operation) {
 	timeout := pick(c.random, 30*millisecond, 300*millisecond, 2*time.Second)
 	handle := c.callRouter(r, called, timeout, func(result *command.Result) {
 		if result.Status == command.StatusUnknown && !c.areClientsStopped && c.drawPercent(70) {
 			c.count("router: unknown write resent")
 			c.schedule(c.drawDuration(100*millisecond), func() { c.callWithResends(r, called) })
+		} else if !result.Status.IsDefinite() && c.writes[called.command.RequestID] == called {
+			c.sendResolve(called)
 		}
 	})
 	if c.drawPercent(5) {

@@ -129,10 +129,14 @@ func (p *process) buildPingResult() *command.Result {
 // relay passes a write to the embedded router of p.
 func (p *process) relay(sent *operation, respond core.Callback) {
 	p.cluster.count("router: write relayed")
+	p.getEmbeddedRouter().submit(sent.key.shard.id, &sent.command, relayTimeout, respond)
+}
+
+func (p *process) getEmbeddedRouter() *routerHost {
 	if p.router == nil {
 		p.router = p.cluster.newRouter(p.node, p, time.Minute)
 	}
-	p.router.submit(sent.key.shard.id, &sent.command, relayTimeout, respond)
+	return p.router
 }
 
 func (l *routerLink) sendResponse(id uint64, result *command.Result) {

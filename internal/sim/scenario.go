@@ -31,6 +31,8 @@ type scenario struct {
 	// routerCount clients use the production router, in addition to clientCount.
 	routerCount     int
 	requestInterval time.Duration
+	// paymentInterval is zero if no client uses transfers or idempotency keys.
+	paymentInterval time.Duration
 
 	faults                       []fault
 	faultDuration, faultInterval time.Duration
@@ -61,6 +63,9 @@ func drawScenario(random *rand.Rand) scenario {
 		faultDuration:    pick(random, time.Second, 1500*millisecond, 3*time.Second),
 		faultInterval:    pick(random, 30*millisecond, 100*millisecond, 300*millisecond),
 		reweightInterval: pick(random, 0, 15*millisecond, 50*millisecond, 200*millisecond),
+	}
+	if s.paymentInterval = pick(random, 0, 0, 0, 10*millisecond, 50*millisecond); s.paymentInterval > 0 {
+		s.dataShardCount, s.keyCount, s.settings.IdempotencyRetention = pick(random, 1, 2, 2), max(s.keyCount, 2), idempotencyRetention
 	}
 	s.routerCount = pick(random, 1, 2, 3)
 	s.nodeCount = s.settings.ReplicaCount + pick(random, 0, 0, 1) + s.spareCount

@@ -77,7 +77,7 @@ func (p *partition) recordFailure(op *operation, answered *attempt, result *comm
 		op.isUncertain = true
 	}
 	if result.Message != "" && !op.hasFinalStatus && (status != command.StatusRedirect || op.message == "") {
-		op.message = result.Message
+		op.message, op.refusal = result.Message, result.Refusal
 	}
 	op.slowestRefusal = max(op.slowestRefusal, now-answered.sentAt)
 
