@@ -31,9 +31,9 @@ func (c *cluster) takeCredit() sentCredit {
 	return taken
 }
 
-func (c *cluster) deliverCredit(sent sentCredit, receiver quorum.NodeID) command.Result {
+func (c *cluster) deliverCredit(sent sentCredit) command.Result {
 	c.t.Helper()
-	return c.waitForResult(c.submitToShard(receiver, sent.destination, sent.Command))
+	return c.waitForResult(c.submitToShard(destinationLeader, sent.destination, sent.Command))
 }
 
 func (s sentCredit) complete(result command.Result) {

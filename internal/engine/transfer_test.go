@@ -95,7 +95,7 @@ func TestTransferIsAnsweredOnlyOnceCredited(t *testing.T) {
 	if transfer.responseCount > 0 {
 		t.Fatalf("the transfer was answered with %v before its credit", transfer.Status)
 	}
-	credit.complete(c.deliverCredit(credit, destinationLeader))
+	credit.complete(c.deliverCredit(credit))
 	if result := c.expectStatus(transfer, command.StatusOK); result.Balance != 70 {
 		t.Fatalf("from_balance is %d, expected 70", result.Balance)
 	}
@@ -120,18 +120,18 @@ func TestNextLeaderDeliversWithoutDoublingCredit(t *testing.T) {
 	c := startPaymentCluster(t)
 	c.submitByKey(1, c.buildPayment(command.Transfer, "a"))
 	first := c.takeCredit()
-	c.deliverCredit(first, destinationLeader)
+	c.deliverCredit(first)
 	c.crash(1)
 	leader, second := c.waitForLeader(2, 3, 4, 5), c.takeCredit()
-	second.complete(c.deliverCredit(second, destinationLeader))
+	second.complete(c.deliverCredit(second))
 	c.waitForSettlement(leader)
 	c.expectBalances(3, "70", "130")
 
 	// The next transfer raises the floor, so that the destination forgets the first. A delayed copy of that then arrives.
 	c.submitByKey(leader, c.buildPayment(command.Transfer, "b"))
 	third := c.takeCredit()
-	third.complete(c.deliverCredit(third, destinationLeader))
-	c.deliverCredit(first, destinationLeader)
+	third.complete(c.deliverCredit(third))
+	c.deliverCredit(first)
 	c.expectStatus(c.submitByKey(leader, c.buildPayment(command.Transfer, "a")), command.StatusOK)
 	c.expectBalances(3, "40", "160")
 }
@@ -141,7 +141,7 @@ func TestLostAnswerToCreditCausesNoRefund(t *testing.T) {
 	transfer := c.submitByKey(1, c.buildPayment(command.Transfer, "a"))
 	for _, status := range []command.Status{command.StatusUnknown, command.StatusUnavailable, command.StatusInvalid, command.StatusOK} {
 		credit := c.takeCredit()
-		c.deliverCredit(credit, destinationLeader)
+		c.deliverCredit(credit)
 		credit.complete(command.Result{Status: status})
 		c.advance(100 * time.Millisecond)
 		if status != command.StatusOK && transfer.responseCount > 0 {
@@ -160,10 +160,10 @@ func TestFloorWaitsForOldestTransfer(t *testing.T) {
 	for _, name := range []string{"b", "c"} {
 		c.submitByKey(1, c.buildPayment(command.Transfer, name))
 		credit := c.takeCredit()
-		credit.complete(c.deliverCredit(credit, destinationLeader))
+		credit.complete(c.deliverCredit(credit))
 		c.advance(100 * time.Millisecond)
 	}
-	delayed.complete(c.deliverCredit(delayed, destinationLeader))
+	delayed.complete(c.deliverCredit(delayed))
 	c.expectStatus(oldest, command.StatusOK)
 	c.expectBalances(3, "10", "190")
 }
@@ -174,7 +174,7 @@ func TestRefusalIsAnsweredAfterRefund(t *testing.T) {
 	refused.Destination = c.findKey("missing", destinationShard)
 	transfer := c.submitByKey(1, refused)
 	credit := c.takeCredit()
-	credit.complete(c.deliverCredit(credit, destinationLeader))
+	credit.complete(c.deliverCredit(credit))
 	c.expectReason(transfer, command.StatusRejected, command.ReasonDestinationNotFound)
 	// A follower that has not applied the refund must wait for it, which it does only if the entry names the key.
 	for _, id := range []quorum.NodeID{2, 3, 1} {
@@ -199,10 +199,10 @@ func TestSilentDestinationStopsNewDebits(t *testing.T) {
 	if stats := c.getStatus(1).Store.Payments; stats.TransitCount != 1 || stats.TransitAmount != 30 {
 		t.Fatalf("the stats are %+v, expected one transfer of 30", stats)
 	}
-	credit.complete(c.deliverCredit(credit, destinationLeader))
+	credit.complete(c.deliverCredit(credit))
 	accepted := c.submitByKey(1, second)
 	credit = c.takeCredit()
-	credit.complete(c.deliverCredit(credit, destinationLeader))
+	credit.complete(c.deliverCredit(credit))
 	c.expectStatus(accepted, command.StatusOK)
 }
 

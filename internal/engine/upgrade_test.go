@@ -14,6 +14,7 @@ func TestReplicaHaltsAtCommandThatItCannotDecode(t *testing.T) {
 	expectedIndex := c.getStatus(oldNode).AppliedIndex
 	// To one node the write looks like a command of a later release.
 	write := c.buildPut("new")
+	write.Flags = command.FlagSmallOutcome // as the leader logs it
 	known := write.AppendTo(nil)
 	unknown := append([]byte{unknownKind}, known[1:]...)
 	c.intercept = func(sent frame) bool {

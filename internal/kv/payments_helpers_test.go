@@ -97,9 +97,10 @@ func (c *testCluster) buildCredit(sent *Transfer) command.Command {
 // settleTransfer logs the destination's answer in the source.
 func (c *testCluster) settleTransfer(sent *Transfer, answer command.Result) {
 	delivery := command.Delivery{Peer: sent.Destination, Sequence: sent.Sequence, Reason: answer.Reason}
-	if answer.Status == command.StatusOK {
+	switch answer.Status {
+	case command.StatusOK:
 		c.findShard(sent.From).execute(command.Command{Kind: command.Settle, Value: command.AppendSettlement(nil, delivery)})
-	} else if answer.Status == command.StatusRejected {
+	case command.StatusRejected:
 		c.execute(command.Command{Kind: command.Refund, Key: sent.From, Delivery: delivery})
 	}
 }

@@ -60,7 +60,7 @@ func ReadLink(reader *codec.Reader) Link {
 
 // AppendTo appends the encoding of t.
 func (t *Transfer) AppendTo(dst []byte) []byte {
-	return binary.AppendUvarint(binary.AppendUvarint(t.debit.appendTo(dst), uint64(t.Destination)), t.Sequence)
+	return binary.AppendUvarint(binary.AppendUvarint(t.appendTo(dst), uint64(t.Destination)), t.Sequence)
 }
 
 // ReadTransfer reads what Transfer.AppendTo wrote.

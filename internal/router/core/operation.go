@@ -53,6 +53,7 @@ type operationState struct {
 	lastSentAt          time.Duration
 	isRead, canRelay    bool
 	isUncertain         bool // an attempt that is no longer in flight may take effect
+	hasTwoCommits       bool // the leader answers only after another shard has committed the credit
 	attemptMask         uint8
 	sendCount           int
 

@@ -46,7 +46,9 @@ func (r *Core) handleResponse(conn *Connection, id attemptID, result *command.Re
 		p.recordFailure(op, &answered, result, now)
 		p.advance(op, now)
 	} else {
-		if answered.role == rolePrimary {
+		if answered.role == rolePrimary && op.hasTwoCommits {
+			sample.add(false, (now-answered.sentAt)/2)
+		} else if answered.role == rolePrimary {
 			sample.add(op.isRead, now-answered.sentAt)
 		}
 		for earlier := range op.iterateAttempts {

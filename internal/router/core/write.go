@@ -29,7 +29,11 @@ func (p *partition) advanceWrite(op *operation, now time.Duration) time.Duration
 			index = op.findAttempt(conn)
 		}
 		if index >= 0 {
-			if overdueAt := shardRoute.getOverdueTime(conn, op.attempts[index].sentAt); now < overdueAt {
+			overdueAt := shardRoute.getOverdueTime(conn, op.attempts[index].sentAt)
+			if op.hasTwoCommits && overdueAt > op.attempts[index].sentAt {
+				overdueAt += conn.writeLatency.Load()
+			}
+			if now < overdueAt {
 				return overdueAt
 			}
 		}
