@@ -113,6 +113,7 @@ func (e *Engine) acceptHeader(sender *peer, header *frameHeader) {
 		sender.bootID, sender.isUrgent = header.bootID, true
 	}
 	sender.flags, sender.unixMs, sender.receivedAt = header.flags, header.unixMs, now
+	sender.probe.replyDueAt = 0
 	e.monitor.SetAnnouncements(sender.id, header.flags&shuttingDownFlag != 0, header.flags&limitedFlag != 0)
 	if header.flags&neededFlag != 0 {
 		sender.usedAt = now
@@ -146,6 +147,7 @@ func (e *Engine) queueMessage(to quorum.NodeID, message *replica.Message) {
 	receiver.messages = message.AppendTo(receiver.messages)
 	receiver.isUrgent = receiver.isUrgent || message.Urgent
 	receiver.usedAt = e.now.Monotonic
+	receiver.noteRequest(message, e.now.Monotonic)
 	if len(receiver.messages) >= maxFrameMessageBytes {
 		e.sendFrame(receiver)
 	}

@@ -27,7 +27,9 @@ type probe struct {
 	state replica.ProbeState
 	// startedAt is the first probe since the last timely answer, advanced by this node's own pauses.
 	startedAt, sentAt, answeredAt time.Duration
-	timeout, timeoutSetAt         time.Duration
+	// replyDueAt is when the first request since the peer's last frame should be answered; 0 if there is none.
+	replyDueAt            time.Duration
+	timeout, timeoutSetAt time.Duration
 }
 
 // probePeer implements replica.Node.Probe.
@@ -39,10 +41,28 @@ func (e *Engine) probePeer(id quorum.NodeID, since time.Duration) replica.ProbeS
 	if p := &target.probe; p.state == replica.ProbeAnswered && p.answeredAt < since {
 		p.state, p.startedAt = replica.ProbePending, e.now.Monotonic
 		p.timeout, p.timeoutSetAt = e.computeStallTimeout(target), e.now.Monotonic
+		if p.replyDueAt != 0 {
+			// The silence so far counts, but the probe itself gets at least half the timeout.
+			p.startedAt -= min(max(p.startedAt-p.replyDueAt, 0), p.timeout/2)
+		}
+		if p.getDeadline() <= e.now.Monotonic {
+			p.state = replica.ProbeLate
+		}
 		e.probedPeers = append(e.probedPeers, target)
 		e.sendProbe(target)
 	}
 	return target.probe.state
+}
+
+// noteRequest records that message, if it is an urgent request, obliges target to send a frame.
+func (target *peer) noteRequest(message *replica.Message, now time.Duration) {
+	switch {
+	case target.probe.replyDueAt != 0 || !message.Urgent:
+	case message.Kind == replica.ReadRequest:
+		target.probe.replyDueAt = now
+	case message.Kind == replica.Append:
+		target.probe.replyDueAt = now + target.health.Flush
+	}
 }
 
 // computeStallTimeout is at least the duration of an election, so that waiting costs no more than acting too early.

@@ -62,6 +62,8 @@ func (s *Snapshot) collectShards(e emitter) {
 
 	counters := s.Status.Counters
 	e.emitCounter("reweights_total", "Vote table changes started by this node.", counters.Reweights)
+	e.emitCounter("peer_stalls_total", "Times that a peer left a probe unanswered for the stall timeout.", counters.Stalls)
+	e.emitCounter("takeovers_total", "Elections started to replace a stalled leader.", counters.Takeovers)
 	e.emitCounter("elections_total", "Elections won by this node, handovers included.", counters.Elections)
 	e.emitCounter("leader_transfers_total", "Leadership handovers started by this node.", counters.Handovers)
 	const snapshotHelp = "Shard snapshots sent to peers or installed from them."

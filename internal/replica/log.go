@@ -70,7 +70,9 @@ type entryLog struct {
 type entrySlot struct {
 	term uint64
 	// end is the offset in data after the entry.
-	end int
+	end          int
+	payloadBytes uint32
+	kind         entryKind
 }
 
 func (l *entryLog) getSlot(index uint64) *entrySlot { return &l.slots[index-l.base.Index-1] }
@@ -102,8 +104,8 @@ func (l *entryLog) getRange(after, through uint64) []byte {
 }
 
 func (l *entryLog) getEntry(index uint64) entry {
-	reader := codec.NewReader(l.getRange(index-1, index))
-	return readEntry(&reader)
+	slot := l.getSlot(index)
+	return entry{term: slot.term, kind: slot.kind, payload: l.data[slot.end-int(slot.payloadBytes) : slot.end : slot.end]}
 }
 
 // countBytesAfter returns the size of the retained entries after index.
@@ -123,7 +125,7 @@ func (l *entryLog) findIndexAtOffset(offset int) uint64 {
 func (l *entryLog) append(next entry) {
 	l.data = append(binary.AppendUvarint(l.data, next.term), byte(next.kind))
 	l.data = codec.AppendBytes(l.data, next.payload)
-	l.slots = append(l.slots, entrySlot{term: next.term, end: len(l.data)})
+	l.slots = append(l.slots, entrySlot{term: next.term, end: len(l.data), payloadBytes: uint32(len(next.payload)), kind: next.kind})
 	l.last = Position{next.term, l.last.Index + 1}
 }
 

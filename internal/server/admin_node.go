@@ -90,6 +90,7 @@ func convertCounters(counters engine.Counters) map[string]uint64 {
 		"frames_sent": counters.FramesSent, "frames_received": counters.FramesReceived,
 		"flushes": counters.Flushes, "flushed_bytes": counters.FlushedBytes, "checkpoints": counters.Checkpoints,
 		"elections": counters.Elections, "transfers": counters.Handovers, "reweights": counters.Reweights,
+		"probes": counters.Probes, "stalls": counters.Stalls, "takeover_polls": counters.TakeoverPolls, "takeovers": counters.Takeovers,
 		"read_rounds": counters.ReadRounds, "hedges": counters.Hedges,
 		"snapshots_sent": counters.SnapshotsSent, "snapshots_installed": counters.SnapshotsInstalled,
 	}

@@ -69,7 +69,7 @@ func (op *operation) selectFirstReplica(now time.Duration, acceptDegraded bool) 
 		preferred = op.redirectTarget
 	}
 	conn := preferred.getConnection(now)
-	if conn == nil && preferred.isDialingSince(now-dialGracePeriod) {
+	if conn == nil && preferred.isDialingSince(now-dialGracePeriod) && op.selectSuccessor(now) == nil {
 		return nil
 	}
 	op.redirectTarget = nil
