@@ -138,6 +138,16 @@ func (t *keyTable) reallocatePage(target *page, capacity int) {
 	target.data, target.generation = data, t.generation
 }
 
+// advanceGeneration makes every page older than the table, also when the counter wraps.
+func (t *keyTable) advanceGeneration() {
+	if t.generation++; t.generation == 0 {
+		for index := range t.pages {
+			t.pages[index].generation = 0
+		}
+		t.generation = 1
+	}
+}
+
 func (t *keyTable) allocatePage(recordBytes int) page {
 	return page{data: allocateBytes(slotTableBytes + recordBytes)[:slotTableBytes], generation: t.generation}
 }

@@ -30,7 +30,7 @@ type bucketView struct {
 // Snapshot captures s by copying one slice header per few KiB of data. Until
 // Release, the first write to each page of s copies that page.
 func (s *Store) Snapshot() *Snapshot {
-	s.keys.generation++
+	s.keys.advanceGeneration()
 	s.keys.liveSnapshots.Add(1)
 	segmentCount := 0
 	for index := range s.outcomes.buckets {

@@ -61,7 +61,8 @@ func (m *machine) runGenerator(ctx context.Context) error {
 			m.logCommand(ctx, "status")
 		}
 	}
-	_, err := g.joinStep(ctx, &step{Name: endStepName})
+	end, err := g.joinStep(ctx, &step{Name: endStepName})
+	sleepUntil(ctx, end) // a next run must not find these nodes
 	return errors.Join(append(stepErrors, err)...)
 }
 
