@@ -25,6 +25,21 @@ func TestEventsOfAllNodesAreMerged(t *testing.T) {
 	}
 }
 
+func TestVerdictsOfOneObserverAreItsOwnEvent(t *testing.T) {
+	clusterMap, reports := buildReports(t)
+	addVerdict := func(report *wqkvv1.NodeStatus, subject string) {
+		report.Events = append(report.Events, &wqkvv1.Event{Kind: "node_faulty", Node: subject, Detail: subject + " is down", Count: 1, Reporters: []string{report.Info.Name}})
+	}
+	for _, report := range reports[1:] {
+		addVerdict(report, "n1")
+		addVerdict(reports[0], report.Info.Name)
+	}
+	events := mergeStatuses(clusterMap, reports).Summarize(false).Events
+	if len(events) != 2 || events[0].Node != "n1" || events[1].Node != "n1" || events[0].Count != 4 || events[1].Count != 4 {
+		t.Errorf("the events are %v, expected two about n1", events)
+	}
+}
+
 func TestLoadWarnings(t *testing.T) {
 	buildLoad := func(perSecond, meanMs, minMs, failuresPerSecond float64) *wqkvv1.Load {
 		buckets := []*wqkvv1.LatencyBucket{{MinMs: minMs, MaxMs: 2 * minMs, PerSecond: perSecond}}

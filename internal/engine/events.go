@@ -30,6 +30,9 @@ type observedShard struct {
 	// leader is the last known leader. It remains while the shard has none.
 	leader             quorum.NodeID
 	isLeader, isHalted bool
+	// change is recorded once the table of changeEpoch is committed. changeEpoch is 0 if none is pending.
+	change      event.Event
+	changeEpoch uint64
 }
 
 // GetEvents returns the node's history, set to the current time. It is valid for this iteration.
@@ -41,10 +44,17 @@ func (e *Engine) GetEvents() *event.History {
 func (e *Engine) observeShard(hosted *hostedShard) {
 	observed := &hosted.observed
 	if hosted.IsLeader() && !observed.isLeader {
-		e.GetEvents().RecordShardEvent(hosted.GetShard(), e.explainElection(observed.leader))
+		e.GetEvents().RecordShardEvent(hosted.GetShard(), e.explainElection(hosted))
 	}
 	if hosted.IsHalted() && !observed.isHalted {
 		e.GetEvents().RecordShardEvent(hosted.GetShard(), event.Event{Kind: event.ReplicaStopped, Node: e.self, Detail: hosted.GetStatus().HaltReason})
+	}
+	if observed.changeEpoch != 0 && !hosted.IsChanging() {
+		// A later leader may have discarded the change.
+		if table, _, _ := hosted.GetTable(); table.Epoch == observed.changeEpoch {
+			e.GetEvents().RecordShardEvent(hosted.GetShard(), observed.change)
+		}
+		observed.changeEpoch = 0
 	}
 	observed.isLeader, observed.isHalted = hosted.IsLeader(), hosted.IsHalted()
 	if leader := hosted.GetLeader(); leader != 0 {
@@ -52,7 +62,8 @@ func (e *Engine) observeShard(hosted *hostedShard) {
 	}
 }
 
-func (e *Engine) explainElection(previous quorum.NodeID) event.Event {
+func (e *Engine) explainElection(hosted *hostedShard) event.Event {
+	previous := hosted.observed.leader
 	elected := event.Event{Kind: event.LeaderElected, Node: previous}
 	switch verdict, known := e.monitor.GetVerdict(previous), e.findPeer(previous); {
 	case known == nil:
@@ -61,8 +72,10 @@ func (e *Engine) explainElection(previous quorum.NodeID) event.Event {
 		elected.Detail = e.getNodeName(previous) + " is shutting down"
 	case verdict.State != health.Healthy:
 		elected.Detail = e.getNodeName(previous) + " is " + verdict.Describe()
+	case hosted.WasHandedOver():
+		elected.Node, elected.Detail = 0, "the previous leader handed over"
 	default:
-		elected.Detail = e.getNodeName(previous) + " handed over, stalled or restarted"
+		elected.Detail = e.getNodeName(previous) + " stalled, restarted or stepped down"
 	}
 	return elected
 }
@@ -114,18 +127,27 @@ func (e *Engine) recordDiskRollback(evidence string) {
 	}
 }
 
-// recordAction records an action that the shard of view accepted, or refused with err.
-func (e *Engine) recordAction(view *planner.ShardView, action planner.Action, err error) {
-	recorded := event.Event{Kind: event.VotesChanged, Node: action.CauseNode, Detail: action.Cause}
+// recordAction records an action that was planned for view, and that hosted accepted or refused with err.
+func (e *Engine) recordAction(hosted *hostedShard, view *planner.ShardView, action planner.Action, err error) {
+	buildEvent := func(kind event.Kind) event.Event {
+		return event.Event{Kind: kind, Node: action.CauseNode, Detail: action.Cause}
+	}
 	switch {
 	case err != nil:
-		recorded.Kind, recorded.Detail = event.PlanRefused, fmt.Sprintf("%s: %v", action.Cause, err)
-	case action.Kind != planner.Reweight:
-		recorded.Kind = event.HandoverStarted
-	case len(action.Table.Members) != len(view.Table.Members):
-		recorded.Kind = event.MembersChanged
+		e.GetEvents().RecordShardEvent(view.ID, event.Event{Kind: event.PlanRefused, Node: action.CauseNode, Detail: fmt.Sprintf("%s: %v", action.Cause, err)})
+	case action.Kind == planner.Handover:
+		e.GetEvents().RecordShardEvent(view.ID, buildEvent(event.HandoverStarted))
+	case len(action.Table.Members) == len(view.Table.Members):
+		hosted.deferUntilCommitted(buildEvent(event.VotesChanged))
+	default:
+		hosted.deferUntilCommitted(buildEvent(event.MembersChanged))
 	}
-	e.GetEvents().RecordShardEvent(view.ID, recorded)
+}
+
+// deferUntilCommitted attaches change to the table that was just proposed. In an outage it may never commit.
+func (s *hostedShard) deferUntilCommitted(change event.Event) {
+	table, _, _ := s.GetTable()
+	s.observed.change, s.observed.changeEpoch = change, table.Epoch
 }
 
 func (e *Engine) getNodeName(id quorum.NodeID) string {

@@ -48,6 +48,22 @@ func TestEventsNameTheFailedLeader(t *testing.T) {
 	}
 }
 
+func TestUncommittedVoteChangeIsNoEvent(t *testing.T) {
+	c := startCluster(t)
+	table := c.getStatus(1).Table
+	c.nodes[2].diskStalled, c.nodes[3].diskStalled, c.nodes[4].diskStalled = true, true, true
+	if _, err := c.nodes[1].engine.ForceTable(dataShard, table); err != nil {
+		t.Fatal(err)
+	}
+	c.advance(50 * time.Millisecond)
+	before := c.countEvents(event.VotesChanged, 0, "operator", 1)
+	c.nodes[2].diskStalled, c.nodes[3].diskStalled, c.nodes[4].diskStalled = false, false, false
+	c.advance(settleDelay)
+	if after := c.countEvents(event.VotesChanged, 0, "operator", 1); before != 0 || after != 1 {
+		t.Errorf("%d events precede the commit and %d follow it, expected 0 and 1", before, after)
+	}
+}
+
 func TestRollbackIsRecordedOnce(t *testing.T) {
 	c := startCluster(t)
 	image := c.copyDisk(3, memfs.AsImage)

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"bunting.example/wqkv/internal/event"
 	"bunting.example/wqkv/internal/health"
 	"bunting.example/wqkv/internal/planner"
 	"bunting.example/wqkv/internal/quorum"
@@ -95,10 +96,11 @@ func (e *Engine) planShard(hosted *hostedShard) time.Duration {
 	// A refused action is planned again soon.
 	switch action := e.planner.Plan(view); action.Kind {
 	case planner.Reweight:
-		_, _ = hosted.Reweight(action.Table, action.Reason, false)
+		_, err := hosted.Reweight(action.Table, action.Reason, false)
+		e.recordAction(hosted, view, action, err)
 		e.markDirty(hosted)
 	case planner.Handover:
-		_ = hosted.HandOverTo(action.Target)
+		e.recordAction(hosted, view, action, hosted.HandOverTo(action.Target))
 		e.markDirty(hosted)
 	}
 	return e.planner.GetRecheckTime(view.ID)
@@ -143,5 +145,9 @@ func (e *Engine) ForceTable(id quorum.ShardID, table quorum.Table) (epoch uint64
 		return 0, ErrNoReplica
 	}
 	e.markDirty(target)
-	return target.Reweight(table, "set by an operator", true)
+	const reason = "set by an operator"
+	if epoch, err = target.Reweight(table, reason, true); err == nil {
+		target.deferUntilCommitted(event.Event{Kind: event.VotesChanged, Detail: reason})
+	}
+	return epoch, err
 }

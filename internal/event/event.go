@@ -17,9 +17,9 @@ const (
 	LeaderElected
 	// HandoverStarted: the planner has started to hand over a leadership of this node.
 	HandoverStarted
-	// VotesChanged: this node, as leader, has proposed other votes for the same members.
+	// VotesChanged: other votes for the same members, which this node proposed, are committed.
 	VotesChanged
-	// MembersChanged: this node, as leader, has proposed that a replica joins or leaves.
+	// MembersChanged: a replica has joined or left, as this node proposed.
 	MembersChanged
 	// PlanRefused: the replica refused an action of the planner.
 	PlanRefused

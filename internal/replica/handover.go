@@ -75,8 +75,12 @@ func (r *Replica) yieldToCandidate(node quorum.NodeID, term uint64) {
 	r.becomeFollower(0)
 }
 
+// WasHandedOver reports whether this replica began the current term at its predecessor's request.
+func (r *Replica) WasHandedOver() bool { return r.handoverTerm == r.state.Term }
+
 func (r *Replica) handleHandover(message *Message) {
 	if message.Term == r.state.Term && message.Position == r.log.last && !r.IsLeader() {
 		r.startElection()
+		r.handoverTerm = r.state.Term
 	}
 }

@@ -33,6 +33,8 @@ type Replica struct {
 	role        role
 	// leader is a routing hint and the reason to refuse pre-votes; safety never depends on it.
 	leader quorum.NodeID
+	// handoverTerm is the last term that this replica began after a Handover message.
+	handoverTerm uint64
 
 	state                     hardState
 	log                       entryLog

@@ -1,7 +1,6 @@
 package statuspage
 
 import (
-	"fmt"
 	"strings"
 	"time"
 
@@ -23,9 +22,9 @@ type eventView struct {
 	*wqkvv1.Event
 	Title    string
 	Severity severity
-	Start    moment
-	// Duration is empty if the events were within a second.
-	Duration string
+	End      moment
+	// StartClock is empty if it equals End.Clock.
+	StartClock string
 }
 
 // moment is a past time, as a clock reading and relative to the page's time.
@@ -52,9 +51,9 @@ func listEvents(events []*wqkvv1.Event, now time.Time, selected selection) (list
 			list.OmittedCount++
 			continue
 		}
-		view := eventView{Event: candidate, Title: strings.ReplaceAll(candidate.Kind, "_", " "), Severity: level, Start: describeMoment(time.UnixMilli(candidate.FirstUnixMs), now)}
-		if seconds := (candidate.LastUnixMs - candidate.FirstUnixMs) / 1000; seconds > 0 {
-			view.Duration = fmt.Sprint(time.Duration(seconds) * time.Second)
+		view := eventView{Event: candidate, Title: strings.ReplaceAll(candidate.Kind, "_", " "), Severity: level, End: describeMoment(time.UnixMilli(candidate.LastUnixMs), now)}
+		if start := describeMoment(time.UnixMilli(candidate.FirstUnixMs), now); start.Clock != view.End.Clock {
+			view.StartClock = start.Clock
 		}
 		list.Items = append(list.Items, view)
 	}
