@@ -11,5 +11,5 @@ these figures. They are single runs with 7 nodes and 6 replicas, on 22 cores tha
 | 65,536 | 56,175 | Not within 41 s | |
 
 The cost follows the replicas on a node, not the shard count, so the limit is 16,384 replicas on the busiest node. That keeps 65,536 shards
-possible from 24 equal nodes on. It applies only to `init`: refusing to remove a dead node from a cluster at the limit would do more harm than the extra replicas.
+possible with 25 or more equal nodes. It applies only to `init`: refusing to remove a dead node from a cluster at the limit would do more harm than the extra replicas.
 Why the larger counts do not start was not investigated.

@@ -33,8 +33,8 @@ var buildReleasedCommit = sync.OnceValues(func() (releasedBuild, error) {
 	for _, arguments := range [][]string{
 		{"git", "-C", "..", "archive", "--output", directory + ".tar", releasedCommit},
 		{"tar", "-xf", directory + ".tar", "-C", directory},
-		// With -trimpath the build cache applies, although the directory is new.
-		{"go", "build", "-C", directory, "-trimpath", "-buildvcs=false", "-o", "bin/", "./cmd/wqkv", "./cmd/released_client"},
+		// With -trimpath the build cache applies, although the directory is new. Without cgo, test/install shares it.
+		{"env", "CGO_ENABLED=0", "go", "build", "-C", directory, "-trimpath", "-buildvcs=false", "-o", "bin/", "./cmd/wqkv", "./cmd/released_client"},
 	} {
 		if output, err := exec.Command(arguments[0], arguments[1:]...).CombinedOutput(); err != nil {
 			return releasedBuild{}, fmt.Errorf("build commit %s, which needs a clone with its history: %q: %w\n%s", releasedCommit, arguments, err, output)
