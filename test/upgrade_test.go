@@ -143,7 +143,18 @@ func TestProtocolVersionWaitsForEveryNodeAndThenExcludesOldBinaries(t *testing.T
 	c := startReleasedCluster(t, 7, 5)
 	data, dead := dataSet{"before", 50, 20}, c.Nodes[6]
 	c.writeData(data)
+	requireNoError(t, errors.Join(c.runCommand("add", "payer", "10", "--create"), c.runCommand("add", "payee", "0", "--create")))
+	newCommands := [][]string{{"transfer", "payer", "payee", "3"}, {"add", "payee", "1", "--idempotency-key", "order-1"}}
+	requireRefusals := func() {
+		for _, arguments := range newCommands {
+			if err := c.runCommand(arguments...); err == nil || !strings.Contains(err.Error(), "requires protocol version 2") {
+				t.Errorf("the error of %q is %v, expected a refusal that names the version", arguments, err)
+			}
+		}
+	}
+	requireRefusals()
 	c.restartWith(binaryPath, c.Nodes[:6]...)
+	requireRefusals()
 	requireNoError(t, c.KillNodes(dead))
 	c.Endpoints = c.Endpoints[:6]
 	importPath := filepath.Join(c.directory, "import.csv")
@@ -154,7 +165,12 @@ func TestProtocolVersionWaitsForEveryNodeAndThenExcludesOldBinaries(t *testing.T
 
 	requireNoError(t, c.runCommand("node", "remove", dead.ID))
 	c.waitForProtocolVersion(protocol.Version2, c.Nodes[:6]...)
-	requireNoError(t, c.runCommand("import", importPath))
+	for _, arguments := range append(newCommands, []string{"import", importPath}) {
+		requireNoError(t, c.runCommand(arguments...))
+	}
+	if entry, err := c.openClient().Get(t.Context(), "payee"); err != nil || string(entry.Value) != "4" {
+		t.Errorf("the payee has %+v, error %v; expected 4, since no refused command may take effect", entry, err)
+	}
 
 	spare := c.buildSpareNode()
 	c.startExecutable(c.releasedPath, spare)
