@@ -65,6 +65,8 @@ type frameReader struct {
 	offset   int // buffer[offset:] is unread
 	recycler Recycler
 	progress atomic.Bool
+	// For a BufferWatcher: the buffer's capacity, and a count that is positive while a frame is incomplete.
+	bufferBytes, incompleteAge atomic.Int64
 }
 
 func (r *frameReader) readFrame() ([]byte, error) {
@@ -81,6 +83,7 @@ func (r *frameReader) readFrame() ([]byte, error) {
 	}
 	frame := r.buffer[r.offset:][:size:size]
 	r.offset += size
+	r.incompleteAge.Store(0)
 	if computeChecksum(frame[headerBytes:]) != binary.LittleEndian.Uint32(frame[4:]) {
 		return nil, fmt.Errorf("%w: checksum mismatch in a payload of %d bytes", ErrMalformedFrame, length)
 	}
@@ -91,6 +94,9 @@ func (r *frameReader) readFrame() ([]byte, error) {
 func (r *frameReader) fillBuffer(size int) error {
 	for len(r.buffer)-r.offset < size {
 		r.compactBuffer(size)
+		if r.bufferBytes.Store(int64(cap(r.buffer))); len(r.buffer) > 0 {
+			r.incompleteAge.CompareAndSwap(0, 1)
+		}
 		count, err := r.source.Read(r.buffer[len(r.buffer):cap(r.buffer)])
 		r.buffer = r.buffer[:len(r.buffer)+count]
 		if err == nil || count > 0 {
