@@ -28,6 +28,8 @@ const (
 	// retryable error, so that a burst of large reads does not overflow the send queue.
 	shedBacklogBytes = transport.MaxQueuedBytes / 2
 	shedValueBytes   = 256
+	// sessionBufferShare divides the memory limit into the buffers of all sessions.
+	sessionBufferShare = 8
 )
 
 // session serves one client connection.
@@ -52,6 +54,7 @@ type session struct {
 
 // SessionHandler serves wire.SessionPath and wire.MapPath. getAccess authenticates a request.
 func (n *Node) SessionHandler(getAccess func(*http.Request) Access) http.Handler {
+	buffers := transport.NewBufferWatcher(int(n.config.MemoryLimitBytes / sessionBufferShare))
 	return n.trackHandler(func(writer http.ResponseWriter, request *http.Request) {
 		access := getAccess(request)
 		if access == AccessNone {
@@ -69,6 +72,8 @@ func (n *Node) SessionHandler(getAccess func(*http.Request) Access) http.Handler
 		if err != nil {
 			return
 		}
+		conn.Attach(n.inbox.poller)
+		defer buffers.Watch(conn)()
 		err = n.serveSession(conn, access)
 		if (errors.Is(err, transport.ErrMalformedFrame) || errors.Is(err, codec.ErrMalformed)) && n.clientErrors.allowEntry() {
 			n.logger.Warn("closed a client connection after a malformed frame", "client", request.RemoteAddr, "error", err)
@@ -92,7 +97,6 @@ func (n *Node) acceptSession(writer http.ResponseWriter, request *http.Request) 
 
 // serveSession answers requests until conn fails or the node closes.
 func (n *Node) serveSession(conn *transport.Conn, access Access) error {
-	conn.Attach(n.inbox.poller)
 	defer context.AfterFunc(n.ctx, func() { conn.Close() })()
 	n.traffic.clientSessions.Add(1)
 	defer n.traffic.clientSessions.Add(-1)

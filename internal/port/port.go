@@ -90,6 +90,8 @@ func (s *Server) serveHTTP(writer http.ResponseWriter, request *http.Request) {
 	if s.shedder.noteRequest(request) {
 		writer.Header().Set("Connection", "close")
 	}
+	// No response is compressed, but connect would declare gzip. That crashes the health check of grpcio 1.51.
+	delete(request.Header, "Grpc-Accept-Encoding")
 	s.config.Handler.ServeHTTP(writer, request)
 }
 

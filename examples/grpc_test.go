@@ -1,0 +1,105 @@
+package examples_test
+
+import (
+	"cmp"
+	"errors"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"bunting.example/wqkv/api/wqkv/v1/wqkvv1connect"
+	"bunting.example/wqkv/internal/devcluster"
+	"bunting.example/wqkv/internal/devcluster/clustertest"
+)
+
+// preparePython generates the stubs and returns the example's command. PYTHON selects an interpreter that has grpcio.
+func preparePython(t *testing.T) []string {
+	python, stubs := cmp.Or(os.Getenv("PYTHON"), "python3"), t.TempDir()
+	requireCommand(t, python, "-c", "import grpc, google.protobuf")
+	plugin, _ := exec.LookPath("grpc_python_plugin") // protoc reports a missing one
+	requireCommand(t, "protoc", "-I../api", "--plugin=protoc-gen-grpc="+plugin, "--python_out="+stubs, "--grpc_out="+stubs, "wqkv/v1/kv.proto", "wqkv/v1/stream.proto")
+	return []string{"env", "PYTHONPATH=" + stubs, python, "python/grpc_client.py"}
+}
+
+func prepareNode(t *testing.T) []string {
+	requireCommand(t, "npm", "ls", "--prefix=node")
+	return []string{"node", "node/grpc_client.js"}
+}
+
+// startLossyProxy forwards gRPC to address, but answers every Add with 502: after forwarding it if deliversAdd is set.
+func startLossyProxy(t *testing.T, address string, deliversAdd bool) string {
+	forwarder := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: address})
+	forwarder.Transport = newHTTP2Transport(t)
+	forwarder.ErrorHandler = func(writer http.ResponseWriter, _ *http.Request, _ error) { writer.WriteHeader(http.StatusBadGateway) }
+	forwarder.ModifyResponse = func(response *http.Response) error {
+		if response.Request.URL.Path == wqkvv1connect.KVAddProcedure {
+			return errors.New("dropped")
+		}
+		return nil
+	}
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.URL.Path == wqkvv1connect.KVAddProcedure && !deliversAdd {
+			writer.WriteHeader(http.StatusBadGateway)
+		} else {
+			forwarder.ServeHTTP(writer, request)
+		}
+	}))
+	server.Config.Protocols = new(http.Protocols)
+	server.Config.Protocols.SetUnencryptedHTTP2(true)
+	server.Start()
+	t.Cleanup(server.Close)
+	return server.Listener.Addr().String()
+}
+
+func TestGRPCClients(t *testing.T) {
+	const settled = "deposit: applied, balance 100\nrepeat: applied, balance 100\noverdraft: not applied, below_min_balance\nvalues: 100 none\n"
+	const canceled = "deposit: not applied, canceled\nrepeat: not applied, canceled\noverdraft: not applied, canceled\nvalues: none none\n"
+	binary := buildBinary(t, "../cmd/wqkv")
+	cluster := clustertest.Start(t, devcluster.Config{BinaryPath: binary})
+	addresses := listAddresses(cluster)
+	// The first address is dead, so every way to the cluster must fail over.
+	requireNoError(t, cluster.SignalNode("n1", syscall.SIGKILL))
+	startNamedBalancer := func(t *testing.T) string {
+		address, _ := startBalancer(t, filepath.Base(t.Name()), cluster)
+		return address
+	}
+	for language, prepare := range map[string]func(*testing.T) []string{"python": preparePython, "node": prepareNode} {
+		t.Run(language, func(t *testing.T) {
+			command := prepare(t)
+			for _, path := range []string{command[len(command)-1], "service_config.json"} {
+				_, err := os.Stat(path) // registers the file with the test cache
+				requireNoError(t, err)
+			}
+			for _, test := range []struct {
+				name, expected string
+				startTarget    func(*testing.T) string
+			}{
+				{"direct", settled, func(*testing.T) string { return "ipv4:" + strings.Join(addresses, ",") }},
+				{"proxy", settled, func(t *testing.T) string {
+					path := filepath.Join(t.TempDir(), "socket")
+					startListener(t, "unix", path, binary, "proxy", "--listen=unix:"+path, "--endpoints="+strings.Join(addresses, ","))
+					return "unix:" + path
+				}},
+				{"haproxy", settled, startNamedBalancer},
+				{"nginx", settled, startNamedBalancer},
+				{"lost-responses", settled, func(t *testing.T) string { return startLossyProxy(t, addresses[1], true) }},
+				{"lost-requests", canceled, func(t *testing.T) string { return startLossyProxy(t, addresses[1], false) }},
+			} {
+				t.Run(test.name, func(t *testing.T) {
+					process := exec.CommandContext(t.Context(), command[0], append(command[1:], t.Name(), test.startTarget(t))...)
+					process.Stderr = t.Output()
+					if output, err := process.Output(); err != nil || string(output) != test.expected {
+						t.Errorf("the example printed %q with error %v, expected %q", output, err, test.expected)
+					}
+				})
+			}
+		})
+	}
+}

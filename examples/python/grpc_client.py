@@ -1,0 +1,106 @@
+"""Payments over gRPC with the stock grpcio library.
+
+Generate the stubs once, in the repository root:
+
+    protoc -I api --plugin=protoc-gen-grpc="$(command -v grpc_python_plugin)" \\
+        --python_out=examples/python --grpc_out=examples/python wqkv/v1/kv.proto wqkv/v1/stream.proto
+
+Usage: python3 grpc_client.py KEY [TARGET]
+With WQKV_TLS_CA, WQKV_TLS_CERT and WQKV_TLS_KEY set, it uses TLS.
+"""
+
+import os
+import pathlib
+import sys
+import time
+import uuid
+
+import grpc
+from google.protobuf import timestamp_pb2
+
+from wqkv.v1 import kv_pb2, kv_pb2_grpc, stream_pb2, stream_pb2_grpc
+
+DEFAULT_TARGET = "ipv4:127.0.0.1:7400,127.0.0.1:7401,127.0.0.1:7402"
+CALL_TIMEOUT_SECONDS = 3
+RESOLVE_TIMEOUT_SECONDS = 60
+PERMANENT_CODES = {grpc.StatusCode.INVALID_ARGUMENT, grpc.StatusCode.PERMISSION_DENIED, grpc.StatusCode.UNAUTHENTICATED}
+
+
+class UnsettledError(Exception):
+    """The write may have been applied. Keep its idempotency key, and resolve or resend it later."""
+
+
+def open_channel(target):
+    options = [
+        ("grpc.service_config", (pathlib.Path(__file__).parent.parent / "service_config.json").read_text()),
+        ("grpc.max_receive_message_length", 65 << 20),  # the largest BatchGet response
+    ]
+    if "WQKV_TLS_CA" not in os.environ:
+        return grpc.insecure_channel(target, options)
+    files = [pathlib.Path(os.environ[name]).read_bytes() for name in ("WQKV_TLS_CA", "WQKV_TLS_KEY", "WQKV_TLS_CERT")]
+    # A list of addresses is no host name, so verify the name that every node's certificate has.
+    options.append(("grpc.default_authority", "node.wqkv.internal"))
+    return grpc.secure_channel(target, grpc.ssl_channel_credentials(*files), options)
+
+
+def add(kv, key, delta, idempotency_key):
+    """Return (applied, balance, reason). Whatever fails, the result is true or UnsettledError is raised."""
+    first_sent_at = timestamp_pb2.Timestamp()
+    first_sent_at.GetCurrentTime()
+    request = kv_pb2.AddRequest(key=key, delta=delta, create=True, idempotency_key=idempotency_key)
+    try:
+        response = kv.Add(request, timeout=CALL_TIMEOUT_SECONDS, wait_for_ready=True)
+    except grpc.RpcError as error:
+        # FAILED_PRECONDITION means that the idempotency key names another write, whose outcome is not this one's.
+        if error.code() == grpc.StatusCode.FAILED_PRECONDITION:
+            raise
+        # No other code settles the write: it describes only the last of the library's attempts.
+        response = resolve_write(kv, kv_pb2.ResolveRequest(key=key, idempotency_key=idempotency_key, first_sent_at=first_sent_at))
+    return response.applied, response.balance, response.reason
+
+
+def resolve_write(kv, request):
+    """Return the write's first outcome. If it has none, this cancels it for good."""
+    deadline = time.monotonic() + RESOLVE_TIMEOUT_SECONDS
+    while time.monotonic() < deadline:
+        try:
+            response = kv.Resolve(request, timeout=CALL_TIMEOUT_SECONDS, wait_for_ready=True)
+            if response.HasField("applied"):
+                return response
+            if response.outcome == "expired":
+                break
+        except grpc.RpcError as error:
+            if error.code() in PERMANENT_CODES:
+                raise UnsettledError(f"write {request.idempotency_key}: {error.details()}") from error
+        time.sleep(0.2)
+    raise UnsettledError(f"write {request.idempotency_key} has no known outcome")
+
+
+def read_values(channel, keys):
+    """Return the values of keys, read through one stream."""
+    operations = [stream_pb2.StreamOperation(id=index, get=kv_pb2.GetRequest(key=key)) for index, key in enumerate(keys)]
+    requests = iter([stream_pb2.StreamRequest(operations=operations)])
+    values = {}
+    for response in stream_pb2_grpc.KVStreamStub(channel).Execute(requests, timeout=CALL_TIMEOUT_SECONDS, wait_for_ready=True):
+        for result in response.results:
+            if result.HasField("error"):
+                raise RuntimeError(f"read of {keys[result.id]}: {result.error.message}")
+            values[result.id] = result.get.value.decode() if result.get.found else "none"
+    return [values[index] for index in range(len(keys))]
+
+
+def run_example(key, target):
+    with open_channel(target) as channel:
+        kv = kv_pb2_grpc.KVStub(channel)
+        # A real service uses the payment's own ID, stored before the first send.
+        deposit_id = str(uuid.uuid4())
+        for name, delta, payment_id in ("deposit", 100, deposit_id), ("repeat", 100, deposit_id), ("overdraft", -101, str(uuid.uuid4())):
+            applied, balance, reason = add(kv, key, delta, payment_id)
+            print(f"{name}: applied, balance {balance}" if applied else f"{name}: not applied, {reason}")
+        print("values:", *read_values(channel, [key, key + "/missing"]))
+
+
+if __name__ == "__main__":
+    if len(sys.argv) < 2:
+        sys.exit(__doc__)
+    run_example(sys.argv[1], sys.argv[2] if len(sys.argv) > 2 else DEFAULT_TARGET)
