@@ -46,7 +46,7 @@ func TestImportsPointOneWay(t *testing.T) {
 	}
 	requireNoImport(t, dependencies, "internal/replica", "internal/kv", "internal/command")
 	requireNoImport(t, dependencies, "client", append(slices.Concat(layers[1:]...), "internal/storage", "internal/kv")...)
-	requireNoImport(t, dependencies, "cmd/wqkv", "testing", "internal/sim", "internal/storage/memfs", "test/harness")
+	requireNoImport(t, dependencies, "cmd/wqkv", "testing", "internal/sim", "internal/scripted", "internal/storage/memfs", "test/harness")
 }
 
 func TestDeterministicCoreImportsNoIO(t *testing.T) {

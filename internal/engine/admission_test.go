@@ -9,10 +9,11 @@ import (
 	"bunting.example/wqkv/internal/command"
 	"bunting.example/wqkv/internal/engine"
 	"bunting.example/wqkv/internal/quorum"
+	"bunting.example/wqkv/internal/scripted"
 )
 
 func (c *cluster) buildIncrement() command.Command {
-	add := c.buildPut("")
+	add := c.BuildPut("")
 	add.Kind, add.Overwrite, add.Delta, add.MaxBalance = command.Add, false, 1, command.NoMaxBalance
 	return add
 }
@@ -23,20 +24,20 @@ func TestOneWrongClockNeitherExpiresRequestsNorAppliesThemTwice(t *testing.T) {
 		for _, clockError := range []time.Duration{year, -year} {
 			t.Run(fmt.Sprintf("node %d off by %v", wrong, clockError), func(t *testing.T) {
 				c := startCluster(t)
-				c.put(1, "0")
+				c.Put(1, "0")
 				first := c.buildIncrement()
-				c.expectStatus(c.submit(1, first), command.StatusOK)
+				c.ExpectStatus(c.Submit(1, first), command.StatusOK)
 				c.nodes[wrong].clockErrorMs = clockError.Milliseconds()
-				c.advance(2 * time.Second)
-				c.expectStatus(c.submit(1, first), command.StatusOK)
+				c.Advance(2 * time.Second)
+				c.ExpectStatus(c.Submit(1, first), command.StatusOK)
 
 				// After a restart, the node has heard no other clock yet.
 				c.start(allNodes...)
-				leader := c.waitForLeader(allNodes...)
-				c.advance(time.Second)
-				c.expectStatus(c.submit(leader, first), command.StatusOK)
+				leader := c.WaitForLeader(allNodes...)
+				c.Advance(time.Second)
+				c.ExpectStatus(c.Submit(leader, first), command.StatusOK)
 				c.nodes[wrong].clockErrorMs = 0
-				c.expectStatus(c.submit(leader, c.buildIncrement()), command.StatusOK)
+				c.ExpectStatus(c.Submit(leader, c.buildIncrement()), command.StatusOK)
 				c.expectValue("2", allNodes...)
 			})
 		}
@@ -45,31 +46,31 @@ func TestOneWrongClockNeitherExpiresRequestsNorAppliesThemTwice(t *testing.T) {
 
 func TestExpiredRequestIsNotAppliedAgainWhenAllClocksGoBack(t *testing.T) {
 	c := startCluster(t)
-	c.put(1, "0")
+	c.Put(1, "0")
 	increment := c.buildIncrement()
-	c.expectStatus(c.submit(1, increment), command.StatusOK)
-	startedAt := c.now
+	c.ExpectStatus(c.Submit(1, increment), command.StatusOK)
+	startedAt := c.Now
 	for c.getStatus(1).Store.OutcomeCount > 0 {
-		if c.advance(time.Second); c.now-startedAt > 10*retention {
+		if c.Advance(time.Second); c.Now-startedAt > 10*retention {
 			t.Fatal("the outcomes did not expire")
 		}
 	}
-	c.expectStatus(c.submit(1, increment), command.StatusExpired)
+	c.ExpectStatus(c.Submit(1, increment), command.StatusExpired)
 
 	for _, id := range allNodes {
-		c.nodes[id].clockErrorMs = (startedAt - c.now).Milliseconds()
+		c.nodes[id].clockErrorMs = (startedAt - c.Now).Milliseconds()
 	}
 	c.start(allNodes...)
-	c.expectStatus(c.submit(c.waitForLeader(allNodes...), increment), command.StatusExpired)
+	c.ExpectStatus(c.Submit(c.WaitForLeader(allNodes...), increment), command.StatusExpired)
 	c.expectValue("1", 1)
 }
 
 func TestRequestIDFromFutureIsRefused(t *testing.T) {
 	c := startCluster(t)
-	put := c.buildPut("refused")
+	put := c.BuildPut("refused")
 	put.RequestID = command.BuildRequestID(c.getUnixMs()+time.Hour.Milliseconds(), 0, 0)
-	c.expectStatus(c.submit(1, put), command.StatusInvalid)
-	c.put(1, "new")
+	c.ExpectStatus(c.Submit(1, put), command.StatusInvalid)
+	c.Put(1, "new")
 }
 
 func TestRequestOverAdmissionLimitIsRefusedAtOnce(t *testing.T) {
@@ -80,14 +81,14 @@ func TestRequestOverAdmissionLimitIsRefusedAtOnce(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			c := startCluster(t, configure)
 			for range 3 {
-				admitted := []*request{c.submit(1, c.buildPut("admitted")), c.submit(1, c.buildPut("admitted"))}
-				for _, refused := range []*request{c.submit(1, c.buildPut("refused")), c.submit(1, getCommand)} {
-					if refused.responseCount != 1 || refused.Status != command.StatusExhausted {
-						t.Fatalf("got %d responses with status %v, expected resource_exhausted at once", refused.responseCount, refused.Status)
+				admitted := []*scripted.Request{c.Submit(1, c.BuildPut("admitted")), c.Submit(1, c.BuildPut("admitted"))}
+				for _, refused := range []*scripted.Request{c.Submit(1, c.BuildPut("refused")), c.Submit(1, scripted.BuildGet())} {
+					if !refused.IsAnswered || refused.Status != command.StatusExhausted {
+						t.Fatalf("answered=%t with status %v, expected resource_exhausted at once", refused.IsAnswered, refused.Status)
 					}
 				}
 				for _, write := range admitted {
-					c.expectStatus(write, command.StatusOK)
+					c.ExpectStatus(write, command.StatusOK)
 				}
 				c.expectValue("admitted", 1)
 			}
@@ -97,15 +98,15 @@ func TestRequestOverAdmissionLimitIsRefusedAtOnce(t *testing.T) {
 
 func TestFailedRequestsReleaseTheirAdmission(t *testing.T) {
 	c := startCluster(t)
-	c.partition(1)
+	c.Partition(1)
 	for range 30 {
-		c.submit(1, c.buildPut("failed"))
-		c.submit(1, getCommand)
-		c.advance(50 * stepInterval)
+		c.Submit(1, c.BuildPut("failed"))
+		c.Submit(1, scripted.BuildGet())
+		c.Advance(50 * stepInterval)
 	}
-	c.advance(3 * time.Second)
-	for _, submitted := range c.requests {
-		c.waitForResult(submitted)
+	c.Advance(3 * time.Second)
+	for _, submitted := range c.Requests {
+		c.WaitForResult(submitted)
 	}
 	if count := c.nodes[1].engine.GetStatus().PendingRequests; count != 0 {
 		t.Fatalf("%d requests are pending, expected 0", count)
@@ -115,15 +116,15 @@ func TestFailedRequestsReleaseTheirAdmission(t *testing.T) {
 func TestLimitedNodeHandsOverAndWritesContinue(t *testing.T) {
 	c := startCluster(t)
 	c.nodes[1].engine.SetResourceLimit("memory is low")
-	leader := c.waitForLeader(2, 3, 4, 5)
-	c.put(leader, "new")
+	leader := c.WaitForLeader(2, 3, 4, 5)
+	c.Put(leader, "new")
 	// The limited node no longer receives the log, so it passes reads to a replica that does.
-	c.expectValue("new", c.expectStatus(c.submit(1, getCommand), command.StatusRedirect).Leader)
+	c.expectValue("new", c.ExpectStatus(c.Submit(1, scripted.BuildGet()), command.StatusRedirect).Leader)
 
 	// After a power loss, the quorum needs the limited node too.
 	c.start(allNodes...)
 	c.nodes[1].engine.SetResourceLimit("memory is low")
-	c.put(c.waitForLeader(2, 3, 4, 5), "newer")
+	c.Put(c.WaitForLeader(2, 3, 4, 5), "newer")
 	c.nodes[1].engine.SetResourceLimit("")
 	c.expectEqualReplicas()
 }
@@ -131,14 +132,14 @@ func TestLimitedNodeHandsOverAndWritesContinue(t *testing.T) {
 func TestLimitedNodeReceivesNoNewDataUntilLimitEnds(t *testing.T) {
 	c := startCluster(t)
 	c.nodes[5].engine.SetResourceLimit("memory is low")
-	c.advance(settleDelay)
+	c.Advance(settleDelay)
 	last := c.getStatus(5).Last
 	// This passes both the lag at which a member catches up by itself and the lag at which it needs a snapshot.
 	for range 2 * c.options.RetainedLogBytes / command.MaxValueBytes {
-		c.put(1, strings.Repeat("x", command.MaxValueBytes))
-		c.advance(20 * stepInterval)
+		c.Put(1, strings.Repeat("x", command.MaxValueBytes))
+		c.Advance(20 * stepInterval)
 	}
-	if c.advance(settleDelay); c.getStatus(5).Last != last {
+	if c.Advance(settleDelay); c.getStatus(5).Last != last {
 		t.Fatalf("the limited node is at %v, expected it to stay at %v", c.getStatus(5).Last, last)
 	}
 	c.nodes[5].engine.SetResourceLimit("")
@@ -150,15 +151,15 @@ func TestLimitedQuorumRefusesNewDataAndServesTheRest(t *testing.T) {
 	for _, id := range allNodes[2:] {
 		c.nodes[id].engine.SetResourceLimit("disk is nearly full")
 	}
-	c.advance(settleDelay)
-	c.expectStatus(c.submit(1, c.buildPut("refused")), command.StatusExhausted)
+	c.Advance(settleDelay)
+	c.ExpectStatus(c.Submit(1, c.BuildPut("refused")), command.StatusExhausted)
 	c.expectValue("old", allNodes...)
-	c.expectStatus(c.submitToShard(1, quorum.SystemShard, c.buildPut("cluster map")), command.StatusOK)
-	deletion := c.buildPut("")
+	c.ExpectStatus(c.SubmitToShard(1, quorum.SystemShard, c.BuildPut("cluster map")), command.StatusOK)
+	deletion := c.BuildPut("")
 	deletion.Kind = command.Delete
-	c.expectStatus(c.submit(1, deletion), command.StatusOK)
+	c.ExpectStatus(c.Submit(1, deletion), command.StatusOK)
 
 	c.nodes[3].engine.SetResourceLimit("")
-	c.advance(settleDelay)
-	c.put(1, "new")
+	c.Advance(settleDelay)
+	c.Put(1, "new")
 }

@@ -16,16 +16,16 @@ import (
 var largeValue = strings.Repeat("x", command.MaxValueBytes)
 
 func (c *cluster) deleteKey(leader quorum.NodeID) {
-	c.t.Helper()
-	deletion := c.buildPut("")
+	c.T.Helper()
+	deletion := c.BuildPut("")
 	deletion.Kind = command.Delete
-	c.expectStatus(c.submit(leader, deletion), command.StatusOK)
+	c.ExpectStatus(c.Submit(leader, deletion), command.StatusOK)
 }
 
 func TestLimitedNodeLosesVotesAndRegainsThem(t *testing.T) {
 	c := startCluster(t, enablePlanner)
 	c.nodes[5].engine.SetResourceLimit("memory is low")
-	c.waitUntil("node 5 has no votes", func() bool { return c.getStatus(1).Table.GetVotes(5) == 0 && !c.getStatus(1).Changing })
+	c.WaitUntil("node 5 has no votes", func() bool { return c.getStatus(1).Table.GetVotes(5) == 0 && !c.getStatus(1).Changing })
 	if reason := c.getStatus(1).Reason; !strings.Contains(reason, "5 is limited (memory or disk limit)") {
 		t.Errorf("reason is %q, expected it to name the limit", reason)
 	}
@@ -38,10 +38,10 @@ func TestLimitedNodeLosesVotesAndRegainsThem(t *testing.T) {
 	if _, err := c.nodes[1].engine.Reweight(dataShard, members); err == nil || !strings.Contains(err.Error(), "cannot gain votes") {
 		t.Errorf("Reweight returned %v, expected a refusal of the votes of node 5", err)
 	}
-	c.put(1, "new")
+	c.Put(1, "new")
 	c.nodes[5].engine.SetResourceLimit("")
-	c.advance(health.DefaultConfig().Probation)
-	c.waitUntil("node 5 has a vote", func() bool { return c.getStatus(1).Table.GetVotes(5) > 0 })
+	c.Advance(health.DefaultConfig().Probation)
+	c.WaitUntil("node 5 has a vote", func() bool { return c.getStatus(1).Table.GetVotes(5) > 0 })
 	c.expectEqualReplicas()
 }
 
@@ -52,18 +52,18 @@ func TestFullShardLeaderIsIndependentOfTheLastLimitedNode(t *testing.T) {
 		for _, id := range allNodes {
 			if id != last {
 				c.nodes[id].engine.SetResourceLimit("memory is low")
-				c.advance(2 * time.Second)
+				c.Advance(2 * time.Second)
 			}
 		}
 		c.nodes[last].engine.SetResourceLimit("memory is low")
-		c.advance(5 * time.Second)
+		c.Advance(5 * time.Second)
 		settled := c.getStatus(last)
 		leaders[settled.Leader] = true
-		c.advance(10 * time.Second)
+		c.Advance(10 * time.Second)
 		if status := c.getStatus(last); status.Term != settled.Term || status.Table.Epoch != settled.Table.Epoch {
 			t.Errorf("last node %d: term and epoch went from %d and %d to %d and %d", last, settled.Term, settled.Table.Epoch, status.Term, status.Table.Epoch)
 		}
-		c.expectStatus(c.submit(settled.Leader, c.buildPut("new")), command.StatusExhausted)
+		c.ExpectStatus(c.Submit(settled.Leader, c.BuildPut("new")), command.StatusExhausted)
 		c.deleteKey(settled.Leader)
 	}
 	if len(leaders) != 1 {
@@ -75,15 +75,15 @@ func TestLimitedNodeReceivesDeletes(t *testing.T) {
 	for name, missedCount := range map[string]int{"from the log": 0, "from a snapshot": 100} {
 		t.Run(name, func(t *testing.T) {
 			c := startCluster(t)
-			c.put(1, largeValue)
-			c.advance(settleDelay)
+			c.Put(1, largeValue)
+			c.Advance(settleDelay)
 			c.nodes[5].engine.SetResourceLimit("memory is low")
-			c.advance(settleDelay)
+			c.Advance(settleDelay)
 			for range missedCount {
-				c.put(1, largeValue)
+				c.Put(1, largeValue)
 			}
 			c.deleteKey(1)
-			c.waitUntil("node 5 has deleted the key", func() bool { return c.getStatus(5).Store.KeyCount == 0 })
+			c.WaitUntil("node 5 has deleted the key", func() bool { return c.getStatus(5).Store.KeyCount == 0 })
 			if count := c.nodes[5].engine.GetStatus().Counters.SnapshotsInstalled; (count > 0) != (missedCount > 0) {
 				t.Errorf("node 5 installed %d snapshots after %d missed writes", count, missedCount)
 			}
@@ -93,12 +93,12 @@ func TestLimitedNodeReceivesDeletes(t *testing.T) {
 
 func TestRejectedPutsDoNotStoreValue(t *testing.T) {
 	c := startCluster(t)
-	c.put(1, largeValue)
+	c.Put(1, largeValue)
 	for range 100 {
-		create := c.buildPut("")
+		create := c.BuildPut("")
 		create.Overwrite = false
 		for range 2 {
-			if result := c.expectStatus(c.submit(1, create), command.StatusRejected); string(result.Value) != largeValue {
+			if result := c.ExpectStatus(c.Submit(1, create), command.StatusRejected); string(result.Value) != largeValue {
 				t.Fatalf("the rejection has a value of %d bytes, expected %d", len(result.Value), len(largeValue))
 			}
 		}
@@ -118,33 +118,33 @@ func startVersion1Cluster(t *testing.T) *cluster {
 
 func TestLimitedNodeExpiresOutcomesOfRejectedPuts(t *testing.T) {
 	c := startVersion1Cluster(t)
-	c.put(1, largeValue)
+	c.Put(1, largeValue)
 	const rejectedCount = 20
 	for range rejectedCount {
-		create := c.buildPut("")
+		create := c.BuildPut("")
 		create.Overwrite = false
-		c.expectStatus(c.submit(1, create), command.StatusRejected)
+		c.ExpectStatus(c.Submit(1, create), command.StatusRejected)
 	}
-	c.advance(settleDelay)
+	c.Advance(settleDelay)
 	if size := c.getStatus(5).Store.OutcomeBytes; size < rejectedCount*command.MaxValueBytes {
 		t.Fatalf("outcomes take %d bytes, expected a copy of the value in each of %d", size, rejectedCount)
 	}
 	c.nodes[5].engine.SetResourceLimit("memory is low")
-	c.waitUntil("node 5 has no outcomes", func() bool { return c.getStatus(5).Store.OutcomeCount == 0 })
+	c.WaitUntil("node 5 has no outcomes", func() bool { return c.getStatus(5).Store.OutcomeCount == 0 })
 }
 
 func TestLimitedNodeSkipsOutcomesThatHaveExpired(t *testing.T) {
 	c := startVersion1Cluster(t)
-	c.put(1, largeValue)
-	c.advance(settleDelay)
+	c.Put(1, largeValue)
+	c.Advance(settleDelay)
 	c.nodes[5].engine.SetResourceLimit("memory is low")
-	c.advance(settleDelay)
+	c.Advance(settleDelay)
 	for range 100 {
-		create := c.buildPut("")
+		create := c.BuildPut("")
 		create.Overwrite = false
-		c.expectStatus(c.submit(1, create), command.StatusRejected)
+		c.ExpectStatus(c.Submit(1, create), command.StatusRejected)
 	}
-	c.waitUntil("node 5 has no outcomes", func() bool { return c.getStatus(5).Store.OutcomeCount == 0 })
+	c.WaitUntil("node 5 has no outcomes", func() bool { return c.getStatus(5).Store.OutcomeCount == 0 })
 	if count := c.nodes[5].engine.GetStatus().Counters.SnapshotsInstalled; count != 1 {
 		t.Fatalf("node 5 installed %d snapshots, expected 1 instead of the entries that create 100 large outcomes", count)
 	}
@@ -161,20 +161,20 @@ func TestLimitedNodeRewritesCheckpointOfDeletedData(t *testing.T) {
 	c := startCluster(t, func(options *engine.Options) { options.MinLogBytes = 1 << 20 })
 	getCheckpointCount := func() uint64 { return c.nodes[5].engine.GetStatus().Counters.Checkpoints }
 	for key := range 40 {
-		put := c.buildPut(largeValue)
+		put := c.BuildPut(largeValue)
 		put.Key = []byte{'k', byte(key % 4)}
-		c.expectStatus(c.submit(1, put), command.StatusOK)
-		c.advance(50 * stepInterval)
+		c.ExpectStatus(c.Submit(1, put), command.StatusOK)
+		c.Advance(50 * stepInterval)
 	}
 	c.nodes[5].engine.SetResourceLimit("disk is nearly full")
-	c.advance(settleDelay)
+	c.Advance(settleDelay)
 	countBefore := getCheckpointCount()
 	for key := range 4 {
-		deletion := c.buildPut("")
+		deletion := c.BuildPut("")
 		deletion.Kind, deletion.Key = command.Delete, []byte{'k', byte(key)}
-		c.expectStatus(c.submit(1, deletion), command.StatusOK)
+		c.ExpectStatus(c.Submit(1, deletion), command.StatusOK)
 	}
-	c.advance(2 * retention)
+	c.Advance(2 * retention)
 	if count := getCheckpointCount() - countBefore; count < 1 || count > 4 {
 		t.Fatalf("node 5 wrote %d checkpoints after 4 deletes, expected 1 to 4", count)
 	}
@@ -183,35 +183,35 @@ func TestLimitedNodeRewritesCheckpointOfDeletedData(t *testing.T) {
 func TestCatchUpConvergesUnderLargeWrites(t *testing.T) {
 	const retainedBytes = 4 * command.MaxValueBytes
 	c := startCluster(t, func(options *engine.Options) { options.RetainedLogBytes = retainedBytes })
-	c.partition(5)
+	c.Partition(5)
 	for range 20 {
-		c.put(1, largeValue)
+		c.Put(1, largeValue)
 	}
-	c.advance(settleDelay)
+	c.Advance(settleDelay)
 	c.nodes[1].snapshotsStalled = true
-	c.heal()
-	c.advance(settleDelay)
+	c.Heal()
+	c.Advance(settleDelay)
 
 	// During each transfer, clients write twice the log that the leader keeps for it.
 	for _, expectsRefusals := range []bool{false, true} {
 		refusedCount := 0
 		for range 32 * retainedBytes / command.MaxValueBytes {
-			if c.waitForResult(c.submit(1, c.buildPut(largeValue))).Status == command.StatusExhausted {
+			if c.WaitForResult(c.Submit(1, c.BuildPut(largeValue))).Status == command.StatusExhausted {
 				refusedCount++
 			}
-			c.put(1, "small")
+			c.Put(1, "small")
 		}
 		if (refusedCount > 0) != expectsRefusals {
 			t.Fatalf("%d writes were refused, expected refusals only during the second transfer", refusedCount)
 		}
 		runTasks(&c.nodes[1].snapshotTasks)
-		c.advance(50 * stepInterval)
+		c.Advance(50 * stepInterval)
 	}
 	c.expectEqualReplicas()
 	if count := c.nodes[1].engine.GetStatus().Counters.SnapshotsSent; count != 2 {
 		t.Fatalf("the leader sent %d snapshots, expected 2", count)
 	}
-	c.put(1, largeValue)
+	c.Put(1, largeValue)
 }
 
 func TestHandoverEndsWhenNoPeerCanTakeOver(t *testing.T) {
@@ -223,7 +223,7 @@ func TestHandoverEndsWhenNoPeerCanTakeOver(t *testing.T) {
 	for _, id := range allNodes {
 		c.nodes[id].engine.BeginShutdown()
 	}
-	c.advance(200 * time.Millisecond)
+	c.Advance(200 * time.Millisecond)
 	for _, id := range allNodes {
 		if !c.nodes[id].engine.IsHandoverDone() {
 			t.Errorf("node %d waits for a handover although every peer is shutting down", id)
@@ -236,7 +236,7 @@ func TestCreationIsFlushedOnlyAfterItsBatch(t *testing.T) {
 	c.nodes[1].diskStalled = true
 	c.sendMap(allNodes...)
 	for _, expected := range []bool{false, true} {
-		c.advance(settleDelay)
+		c.Advance(settleDelay)
 		if isFlushed, err := c.nodes[1].engine.IsCreationFlushed(); isFlushed != expected || err != nil {
 			t.Fatalf("IsCreationFlushed returned %t and %v, expected %t", isFlushed, err, expected)
 		}
@@ -253,11 +253,11 @@ func TestLeadershipSettlesWhenNodesDisagreeOnCapacity(t *testing.T) {
 			for _, id := range others[:2] {
 				c.nodes[id].engine.SetResourceLimit("disk is nearly full")
 			}
-			c.advance(3 * time.Second)
-			c.isCut[first][second], c.isCut[second][first] = true, true
-			c.advance(5 * time.Second)
+			c.Advance(3 * time.Second)
+			c.IsCut[first][second], c.IsCut[second][first] = true, true
+			c.Advance(5 * time.Second)
 			settledTerm := c.getStatus(others[2]).Term
-			c.advance(5 * time.Second)
+			c.Advance(5 * time.Second)
 			if term := c.getStatus(others[2]).Term; term != settledTerm {
 				t.Errorf("link from %d to %d cut, nodes %v limited: the term rose from %d to %d", first, second, others[:2], settledTerm, term)
 			}

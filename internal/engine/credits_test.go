@@ -24,16 +24,16 @@ func (n *node) SendCredit(destination quorum.ShardID, credit *command.Command) {
 
 // takeCredit returns the oldest credit that the script has not seen.
 func (c *cluster) takeCredit() sentCredit {
-	c.t.Helper()
-	c.waitUntil("a leader sends a credit", func() bool { return len(c.credits) > 0 })
+	c.T.Helper()
+	c.WaitUntil("a leader sends a credit", func() bool { return len(c.credits) > 0 })
 	taken := c.credits[0]
 	c.credits = slices.Delete(c.credits, 0, 1)
 	return taken
 }
 
 func (c *cluster) deliverCredit(sent sentCredit) command.Result {
-	c.t.Helper()
-	return c.waitForResult(c.submitToShard(destinationLeader, sent.destination, sent.Command))
+	c.T.Helper()
+	return c.WaitForResult(c.SubmitToShard(destinationLeader, sent.destination, sent.Command))
 }
 
 func (s sentCredit) complete(result command.Result) {

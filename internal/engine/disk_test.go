@@ -13,12 +13,12 @@ import (
 
 // writeKeys writes count distinct keys through node 1, slowly enough for checkpoints to keep up.
 func (c *cluster) writeKeys(count int) {
-	c.t.Helper()
+	c.T.Helper()
 	for index := range count {
-		put := c.buildPut(strings.Repeat("x", 100))
+		put := c.BuildPut(strings.Repeat("x", 100))
 		put.Key = fmt.Appendf(nil, "filler/%d", index)
-		c.expectStatus(c.submit(1, put), command.StatusOK)
-		c.advance(10 * stepInterval)
+		c.ExpectStatus(c.Submit(1, put), command.StatusOK)
+		c.Advance(10 * stepInterval)
 	}
 }
 
@@ -27,12 +27,12 @@ func TestCrashAtEveryDiskOperationLeavesReplicasEqual(t *testing.T) {
 	for operationCount, finished := 0, false; !finished; operationCount++ {
 		c := startCluster(t, enableFrequentCheckpoints)
 		// Node 3 installs a snapshot, appends, writes checkpoints and truncates its log.
-		c.partition(3)
+		c.Partition(3)
 		c.writeKeys(12)
 		disk := c.nodes[3].disk
 		lastOperation := disk.CountOperations() + operationCount
 		disk.CrashAfter(operationCount)
-		c.heal()
+		c.Heal()
 		c.writeKeys(20)
 		counters := c.nodes[3].engine.GetStatus().Counters
 		if finished = disk.CountOperations() <= lastOperation; finished && (counters.SnapshotsInstalled == 0 || counters.Checkpoints == 0) {
@@ -51,18 +51,18 @@ func TestCrashAtEveryDiskOperationLeavesReplicasEqual(t *testing.T) {
 func TestNodeAcknowledgesNothingAfterFailedFlush(t *testing.T) {
 	for _, failing := range []quorum.NodeID{1, 3} {
 		c := startCluster(t)
-		c.partition(1, 2, 3)
+		c.Partition(1, 2, 3)
 		c.nodes[failing].disk.FailAfter(1) // the write succeeds and the sync fails
 		for range 3 {
-			if result := c.waitForResult(c.submit(1, c.buildPut("unacknowledged"))); result.Status == command.StatusOK {
+			if result := c.WaitForResult(c.Submit(1, c.BuildPut("unacknowledged"))); result.Status == command.StatusOK {
 				t.Fatalf("a write was acknowledged with the failed disk of node %d in its quorum", failing)
 			}
 		}
 		operationCount := c.nodes[failing].disk.CountOperations()
 
-		c.heal()
-		c.put(c.waitForLeader(allNodes...), "new")
-		c.advance(settleDelay)
+		c.Heal()
+		c.Put(c.WaitForLeader(allNodes...), "new")
+		c.Advance(settleDelay)
 		if status := c.nodes[failing].engine.GetStatus(); status.DiskError == "" || c.nodes[failing].disk.CountOperations() != operationCount {
 			t.Fatalf("node %d reports disk error %q, expected an error and no further disk operation", failing, status.DiskError)
 		}
@@ -82,16 +82,16 @@ func TestCorruptFileIsDetectedNeverServedAndRepaired(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := startCluster(t)
-			c.partition(4, 5)
-			c.put(1, test.marker)
+			c.Partition(4, 5)
+			c.Put(1, test.marker)
 			if name == "checkpoint" {
 				// The snapshot that restores node 3 becomes its checkpoint.
-				c.heal()
+				c.Heal()
 				c.replaceDisk(3, memfs.New())
 				c.waitForRecovery(3)
 			}
 			c.writeKeys(3) // so that the corrupt batch is not the tail of the log
-			c.advance(settleDelay)
+			c.Advance(settleDelay)
 			c.crash(3)
 			disk := c.nodes[3].disk
 			for _, path := range disk.ListPaths() {
@@ -99,7 +99,7 @@ func TestCorruptFileIsDetectedNeverServedAndRepaired(t *testing.T) {
 					return []byte(strings.ReplaceAll(string(data), "value in", "VALUE IN"))
 				})
 			}
-			c.partition(3, 4, 5)
+			c.Partition(3, 4, 5)
 			c.start(3)
 			if !test.isDetected(c.nodes[3]) {
 				t.Fatal("the corruption was not detected")
@@ -107,7 +107,7 @@ func TestCorruptFileIsDetectedNeverServedAndRepaired(t *testing.T) {
 			c.expectReadsRefused(3)
 			c.expectReadsRefused(5)
 
-			c.heal()
+			c.Heal()
 			c.expectValue(test.marker, 3)
 			c.expectEqualReplicas()
 			c.start(3)
@@ -122,8 +122,8 @@ func TestRandomBitFlipNeverChangesAnswer(t *testing.T) {
 	for seed := range uint64(40) {
 		c := startCluster(t, enableFrequentCheckpoints)
 		c.writeKeys(20)
-		c.put(1, "new")
-		c.advance(settleDelay)
+		c.Put(1, "new")
+		c.Advance(settleDelay)
 		c.nodes[3].disk.Corrupt(seed)
 		c.start(3)
 		c.expectValue("new", 3)
@@ -134,12 +134,12 @@ func TestRandomBitFlipNeverChangesAnswer(t *testing.T) {
 // The reply is deferred and its batch completes in one iteration of the event loop, on an otherwise idle node.
 func TestReplyDeferredInSameIterationAsItsFlushIsSent(t *testing.T) {
 	c := startCluster(t)
-	c.partition(1, 2, 3)
-	c.put(1, "new")
+	c.Partition(1, 2, 3)
+	c.Put(1, "new")
 	follower := c.nodes[3]
-	c.advance(100 * stepInterval)
+	c.Advance(100 * stepInterval)
 	follower.diskStalled = true
-	c.waitUntil("node 3 flushes its commit index", func() bool { return len(follower.diskTasks) > 0 })
+	c.WaitUntil("node 3 flushes its commit index", func() bool { return len(follower.diskTasks) > 0 })
 
 	// Node 1 probes node 3, whose reply needs no new record.
 	var probe []frame
@@ -150,9 +150,9 @@ func TestReplyDeferredInSameIterationAsItsFlushIsSent(t *testing.T) {
 		return sent.to == 3
 	}
 	follower.engine.NoteConnectionReset(1)
-	c.advance(160 * stepInterval)
+	c.Advance(160 * stepInterval)
 	c.inFlight, c.intercept, follower.diskStalled = append(c.inFlight, probe...), nil, false
-	c.advance(settleDelay)
+	c.Advance(settleDelay)
 	if ready := c.getStatus(1).Ready; !slices.Contains(ready, 3) {
 		t.Fatalf("ready members are %v, expected node 3 to have answered the probe", ready)
 	}

@@ -27,7 +27,7 @@ func (c *cluster) countEvents(kind event.Kind, subject quorum.NodeID, text strin
 func TestEventsNameTheFailedLeader(t *testing.T) {
 	c, survivors := startCluster(t, enablePlanner), allNodes[1:]
 	c.crash(1)
-	c.advance(3 * time.Second)
+	c.Advance(3 * time.Second)
 	for kind, expected := range map[event.Kind]int{event.NodeFaulty: len(survivors), event.LeaderElected: len(c.clusterMap.Shards)} {
 		if count := c.countEvents(kind, 1, "1 is down", survivors...); count != expected {
 			t.Errorf("%d events of kind %v name node 1, expected %d", count, kind, expected)
@@ -39,7 +39,7 @@ func TestEventsNameTheFailedLeader(t *testing.T) {
 	}
 
 	c.start(1)
-	c.advance(time.Minute)
+	c.Advance(time.Minute)
 	if count := c.countEvents(event.NodeHealthy, 1, "", survivors...); count != len(survivors) {
 		t.Errorf("%d nodes found node 1 healthy again, expected %d", count, len(survivors))
 	}
@@ -55,10 +55,10 @@ func TestUncommittedVoteChangeIsNoEvent(t *testing.T) {
 	if _, err := c.nodes[1].engine.ForceTable(dataShard, table); err != nil {
 		t.Fatal(err)
 	}
-	c.advance(50 * time.Millisecond)
+	c.Advance(50 * time.Millisecond)
 	before := c.countEvents(event.VotesChanged, 0, "operator", 1)
 	c.nodes[2].diskStalled, c.nodes[3].diskStalled, c.nodes[4].diskStalled = false, false, false
-	c.advance(settleDelay)
+	c.Advance(settleDelay)
 	if after := c.countEvents(event.VotesChanged, 0, "operator", 1); before != 0 || after != 1 {
 		t.Errorf("%d events precede the commit and %d follow it, expected 0 and 1", before, after)
 	}
@@ -67,10 +67,10 @@ func TestUncommittedVoteChangeIsNoEvent(t *testing.T) {
 func TestRollbackIsRecordedOnce(t *testing.T) {
 	c := startCluster(t)
 	image := c.copyDisk(3, memfs.AsImage)
-	c.put(1, "new")
-	c.advance(settleDelay)
+	c.Put(1, "new")
+	c.Advance(settleDelay)
 	c.replaceDisk(3, image)
-	c.advance(settleDelay)
+	c.Advance(settleDelay)
 	if count := c.countEvents(event.DiskRollback, 3, "older", 3); count != 1 {
 		t.Errorf("node 3 recorded %d rollback events, expected 1", count)
 	}
@@ -79,8 +79,8 @@ func TestRollbackIsRecordedOnce(t *testing.T) {
 func TestHaltIsRecordedOnce(t *testing.T) {
 	c := startCluster(t)
 	c.nodes[3].engine.InspectReplica(dataShard).Halt("the reason")
-	c.put(1, "new")
-	c.advance(settleDelay)
+	c.Put(1, "new")
+	c.Advance(settleDelay)
 	if count := c.countEvents(event.ReplicaStopped, 3, "the reason", 3); count != 1 {
 		t.Errorf("node 3 recorded %d events of a stopped replica, expected 1", count)
 	}

@@ -6,6 +6,7 @@ import (
 	"bunting.example/wqkv/internal/engine"
 	"bunting.example/wqkv/internal/kv"
 	"bunting.example/wqkv/internal/quorum"
+	"bunting.example/wqkv/internal/scripted"
 	"bunting.example/wqkv/internal/storage/memfs"
 )
 
@@ -27,19 +28,19 @@ func collectSamples(f testing.TB) samples {
 		return false
 	}
 	c.observeSnapshot = func(header []byte) { collected.snapshotHeaders = append(collected.snapshotHeaders, header) }
-	c.put(1, "new")
+	c.Put(1, "new")
 	c.expectValue("new", 2)
 	c.replaceDisk(3, memfs.New())
 	c.waitForRecovery(3)
-	c.advance(settleDelay)
+	c.Advance(settleDelay)
 	table := c.getStatus(1).Table
 	table.Members, table.ReadThreshold = table.Members[:4], 2
 	if _, err := c.nodes[1].engine.ForceTable(dataShard, table); err != nil {
 		f.Fatal(err)
 	}
-	c.advance(settleDelay)
+	c.Advance(settleDelay)
 	c.nodes[1].engine.BeginShutdown()
-	c.advance(settleDelay)
+	c.Advance(settleDelay)
 
 	store, err := openStore(c.copyDisk(2, memfs.AsImage), 0)
 	if err == nil {
@@ -56,11 +57,11 @@ func collectSamples(f testing.TB) samples {
 
 // exerciseNode makes a node act on its state, and then restarts it from what it wrote.
 func (c *cluster) exerciseNode(id quorum.NodeID) {
-	c.submit(1, c.buildPut("new"))
-	c.submit(id, getCommand)
-	c.advance(settleDelay / 2)
+	c.Submit(1, c.BuildPut("new"))
+	c.Submit(id, scripted.BuildGet())
+	c.Advance(settleDelay / 2)
 	c.start(id)
-	c.advance(settleDelay / 5)
+	c.Advance(settleDelay / 5)
 }
 
 func FuzzReceiveFrame(f *testing.F) {

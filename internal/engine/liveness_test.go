@@ -13,11 +13,11 @@ import (
 func TestVotesAndLeadershipLeaveNodeWithStalledDisk(t *testing.T) {
 	c := startCluster(t, enablePlanner)
 	c.nodes[1].diskStalled = true
-	c.submit(1, c.buildPut("during the stall"))
-	leader := c.waitForLeader(2, 3, 4, 5)
-	c.waitUntil("node 1 has no votes", func() bool { return c.getStatus(leader).Table.GetVotes(1) == 0 })
-	c.advance(settleDelay)
-	c.put(c.waitForLeader(2, 3, 4, 5), "new")
+	c.Submit(1, c.BuildPut("during the stall"))
+	leader := c.WaitForLeader(2, 3, 4, 5)
+	c.WaitUntil("node 1 has no votes", func() bool { return c.getStatus(leader).Table.GetVotes(1) == 0 })
+	c.Advance(settleDelay)
+	c.Put(c.WaitForLeader(2, 3, 4, 5), "new")
 }
 
 // etcd issue 9333, with real health verdicts.
@@ -25,11 +25,11 @@ func TestReturningNodeDoesNotDeposeLeader(t *testing.T) {
 	c := startCluster(t, enablePlanner)
 	term := c.getStatus(1).Term
 	for range 5 {
-		c.partition(5)
-		c.advance(2 * time.Second)
-		c.heal()
-		c.advance(2 * time.Second)
-		c.put(1, "new")
+		c.Partition(5)
+		c.Advance(2 * time.Second)
+		c.Heal()
+		c.Advance(2 * time.Second)
+		c.Put(1, "new")
 	}
 	if actual := c.getStatus(5).Term; actual != term {
 		t.Fatalf("term is %d, expected %d", actual, term)
@@ -52,14 +52,14 @@ func TestPartialPartitionCausesNoEndlessElections(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			c := startCluster(t, enablePlanner)
 			for _, cut := range cutLinks {
-				c.isCut[cut.from][cut.to] = true
+				c.IsCut[cut.from][cut.to] = true
 			}
-			c.advance(3 * time.Second)
-			leader := c.waitForLeader(allNodes...)
+			c.Advance(3 * time.Second)
+			leader := c.WaitForLeader(allNodes...)
 			term := c.getStatus(leader).Term
 			for index := range 30 {
-				c.put(leader, fmt.Sprint(index))
-				c.advance(settleDelay)
+				c.Put(leader, fmt.Sprint(index))
+				c.Advance(settleDelay)
 			}
 			if actual := c.getStatus(leader).Term; actual != term {
 				t.Fatalf("term is %d, expected it to stay %d", actual, term)
@@ -71,10 +71,10 @@ func TestPartialPartitionCausesNoEndlessElections(t *testing.T) {
 // TiKV issue 424. The replica package tests that one slow snapshot suffices.
 func TestThrottledCatchUpConvergesInBoundedDisk(t *testing.T) {
 	c := startCluster(t, enableFrequentCheckpoints)
-	c.partition(5)
+	c.Partition(5)
 	c.writeKeys(20)
 	c.nodes[1].snapshotsStalled = true
-	c.heal()
+	c.Heal()
 	// These writes exceed what the leader retains for a snapshot, so the first one is useless when it arrives.
 	for range 50 {
 		c.writeKeys(20)
@@ -97,10 +97,10 @@ func TestThrottledCatchUpConvergesInBoundedDisk(t *testing.T) {
 func TestLeaderThatNeedsWipedMemberStepsDown(t *testing.T) {
 	c := startCluster(t, enablePlanner)
 	for _, id := range []quorum.NodeID{3, 4} {
-		c.isCut[1][id], c.isCut[id][1] = true, true
+		c.IsCut[1][id], c.IsCut[id][1] = true, true
 	}
 	// Node 1 reaches three votes, but one has lost state. Nodes 2, 3 and 4 are a healthy quorum.
 	c.replaceDisk(5, memfs.New())
-	c.advance(3 * time.Second)
-	c.put(c.waitForLeader(2, 3, 4, 5), "new")
+	c.Advance(3 * time.Second)
+	c.Put(c.WaitForLeader(2, 3, 4, 5), "new")
 }

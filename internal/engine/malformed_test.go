@@ -52,7 +52,7 @@ func TestTruncatedFrameChangesNoAnswer(t *testing.T) {
 		}
 		return false
 	}
-	c.put(1, "new")
+	c.Put(1, "new")
 	c.expectValue("new", allNodes...)
 	c.expectEqualReplicas()
 	if errorCount == 0 {

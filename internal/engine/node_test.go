@@ -37,7 +37,7 @@ func openStore(disk *memfs.FS, bootID uint64) (storage.Store, error) {
 
 // start replaces each node's process, after a power loss, by one that has only what is on its disk.
 func (c *cluster) start(ids ...quorum.NodeID) {
-	c.t.Helper()
+	c.T.Helper()
 	for _, id := range ids {
 		c.nodes[id].marker = new(storage.FlushMarker)
 	}
@@ -46,7 +46,7 @@ func (c *cluster) start(ids ...quorum.NodeID) {
 
 // restartProcess is like start, except that each machine keeps its flush marker.
 func (c *cluster) restartProcess(ids ...quorum.NodeID) {
-	c.t.Helper()
+	c.T.Helper()
 	for _, id := range ids {
 		n := &node{cluster: c, id: id, bootID: c.newID(), disk: c.nodes[id].disk, marker: c.nodes[id].marker, clockErrorMs: c.nodes[id].clockErrorMs}
 		n.disk.Crash(n.bootID)
@@ -56,7 +56,7 @@ func (c *cluster) restartProcess(ids ...quorum.NodeID) {
 			n.restored, err = engine.Restore(n.store, 1)
 		}
 		if err != nil {
-			c.t.Fatalf("start node %d: %v", id, err)
+			c.T.Fatalf("start node %d: %v", id, err)
 		}
 		n.engine = engine.New(engine.Config{Self: id, BootID: n.bootID, Options: c.options}, n, n.restored, n.getTime())
 		c.nodes[id] = n
@@ -82,16 +82,16 @@ func (c *cluster) copyDisk(id quorum.NodeID, mode memfs.CloneMode) *memfs.FS {
 }
 
 func (c *cluster) replaceDisk(id quorum.NodeID, disk *memfs.FS) {
-	c.t.Helper()
+	c.T.Helper()
 	c.nodes[id].disk = disk
 	c.start(id)
 }
 
 func (n *node) getTime() engine.Time {
-	return engine.Time{Monotonic: n.cluster.now, UnixMs: n.cluster.getUnixMs() + n.clockErrorMs}
+	return engine.Time{Monotonic: n.cluster.Now, UnixMs: n.cluster.getUnixMs() + n.clockErrorMs}
 }
 
-func (c *cluster) getUnixMs() int64 { return startUnixMs + c.now.Milliseconds() }
+func (c *cluster) getUnixMs() int64 { return startUnixMs + c.Now.Milliseconds() }
 
 // step is one iteration of the event loop: frames first, then completions.
 func (n *node) step(frames []frame) {
@@ -104,7 +104,7 @@ func (n *node) step(frames []frame) {
 			continue
 		}
 		if err := n.engine.ReceiveFrame(arrived.from, arrived.data); err != nil {
-			n.cluster.t.Fatal(err)
+			n.cluster.T.Fatal(err)
 		}
 	}
 	if !n.diskStalled {
@@ -126,15 +126,13 @@ func runTasks(queue *[]func()) {
 
 func (n *node) SendFrame(to quorum.NodeID, data []byte) {
 	c, sent := n.cluster, frame{n.id, to, slices.Clone(data)}
-	if to <= nodeCount && !c.isCut[n.id][to] && (c.intercept == nil || !c.intercept(sent)) {
+	if to <= nodeCount && !c.IsCut[n.id][to] && (c.intercept == nil || !c.intercept(sent)) {
 		c.inFlight = append(c.inFlight, sent)
 	}
 }
 
-func (n *node) Respond(ticket engine.Ticket, result *command.Result) {
-	answered := n.cluster.requests[ticket]
-	answered.responseCount++
-	answered.Result, answered.Value = *result, slices.Clone(result.Value)
+func (n *node) Respond(ticket shard.Ticket, result *command.Result) {
+	n.cluster.Respond(ticket, result)
 }
 
 func (n *node) StartApplyJob(job *shard.ApplyJob) { go job.Run() }
@@ -165,7 +163,7 @@ func (n *node) SendSnapshot(transferID uint64, to quorum.NodeID, header []byte, 
 	n.snapshotTasks = append(n.snapshotTasks, func() {
 		defer snapshot.Release()
 		err := errors.New("the receiver is unreachable")
-		if to <= nodeCount && !n.cluster.nodes[to].crashed && !n.cluster.isCut[n.id][to] {
+		if to <= nodeCount && !n.cluster.nodes[to].crashed && !n.cluster.IsCut[n.id][to] {
 			err = n.cluster.nodes[to].receiveSnapshot(n.id, header, snapshot)
 		}
 		n.engine.CompleteSnapshotSend(transferID, err)

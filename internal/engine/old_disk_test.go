@@ -17,7 +17,7 @@ func hideLastCopies(t *testing.T) *cluster {
 	c := startCluster(t)
 	c.crash(4, 5)
 	image := c.copyDisk(1, memfs.AsImage)
-	c.put(1, "new")
+	c.Put(1, "new")
 	c.crash(2, 3)
 	c.nodes[1].disk = image
 	return c
@@ -26,7 +26,7 @@ func hideLastCopies(t *testing.T) *cluster {
 func TestOldDiskBehindFlushMarkerHasLostState(t *testing.T) {
 	c := hideLastCopies(t)
 	c.restartProcess(1, 4, 5)
-	c.expectLostState(1, true)
+	c.ExpectFlags(1, true, true)
 	c.nodes[1].engine.TrustDisk()
 	c.expectReadsRefused(4)
 	c.restartProcess(2)
@@ -37,7 +37,7 @@ func TestUnverifiedDiskWaitsForVoterThatMayHaveNewerWrite(t *testing.T) {
 	c := hideLastCopies(t)
 	c.start(1)
 	c.restartProcess(4, 5)
-	read, write := c.expectReadsRefused(4), c.expectStatus(c.submit(4, c.buildPut("refused")), command.StatusUnavailable)
+	read, write := c.expectReadsRefused(4), c.ExpectStatus(c.Submit(4, c.BuildPut("refused")), command.StatusUnavailable)
 	for _, result := range []command.Result{read, write} {
 		if result.Refusal != command.RefusalRecoveryBlocked || !strings.Contains(result.Message, "waits for 2, 3") || !strings.Contains(result.Message, "wqkv recover trust-disks") {
 			t.Fatalf("the refusal is %v with message %q, expected it to name the awaited voters and the override", result.Refusal, result.Message)
@@ -56,7 +56,7 @@ func TestUnverifiedDiskWaitsForVoterThatMayHaveNewerWrite(t *testing.T) {
 func TestProcessRestartDoesNotVerifyDiskThatWasUnverified(t *testing.T) {
 	c := hideLastCopies(t)
 	c.start(1)
-	c.advance(settleDelay)
+	c.Advance(settleDelay)
 	c.restartProcess(1, 4, 5)
 	c.expectReadsRefused(4)
 }
@@ -68,7 +68,7 @@ func TestVerifiedReplicaDoesNotCountBeforeOthersAreSilent(t *testing.T) {
 	if result, answered := c.pollReads(1, recoveryTimeout/2); answered {
 		t.Fatalf("node 1 gave %v before the recovery timeout", result.Status)
 	}
-	c.put(c.waitForLeader(1, 2, 3), "new")
+	c.Put(c.WaitForLeader(1, 2, 3), "new")
 }
 
 func TestPowerLossWithOneDeadVoterRecoversAlone(t *testing.T) {
@@ -76,11 +76,11 @@ func TestPowerLossWithOneDeadVoterRecoversAlone(t *testing.T) {
 	c.crash(5)
 	c.start(1, 2, 3, 4)
 	c.waitForRecovery(1, 2, 3, 4)
-	c.advance(settleDelay)
+	c.Advance(settleDelay)
 	// The recovery has verified the disks.
 	c.crash(4)
 	c.restartProcess(1, 2, 3)
-	c.put(c.waitForLeader(1, 2, 3), "new")
+	c.Put(c.WaitForLeader(1, 2, 3), "new")
 }
 
 func TestPowerLossWithTwoDeadVotersNeedsOperator(t *testing.T) {
@@ -92,29 +92,29 @@ func TestPowerLossWithTwoDeadVotersNeedsOperator(t *testing.T) {
 		n.engine.TrustDisk()
 	}
 	c.expectValue("old", 1, 2, 3)
-	c.put(c.waitForLeader(1, 2, 3), "new")
+	c.Put(c.WaitForLeader(1, 2, 3), "new")
 }
 
 func TestIdlePeerFlushesWitnessNumber(t *testing.T) {
 	c := startCluster(t)
 	image := c.copyDisk(3, memfs.AsImage)
 	// Node 5 hears only node 3, and has nothing to flush: it neither receives entries nor reaches a quorum.
-	c.cutLinks([]quorum.NodeID{5}, []quorum.NodeID{1, 2, 4})
-	c.advance(2 * time.Second)
-	c.put(1, "new")
-	c.advance(settleDelay)
+	c.CutLinks([]quorum.NodeID{5}, []quorum.NodeID{1, 2, 4})
+	c.Advance(2 * time.Second)
+	c.Put(1, "new")
+	c.Advance(settleDelay)
 	c.crash(1, 2, 4)
 	c.start(5)
 	c.replaceDisk(3, image)
-	c.advance(settleDelay)
-	c.expectLostState(3, true)
+	c.Advance(settleDelay)
+	c.ExpectFlags(3, true, true)
 }
 
 func TestIdleNodesStopFlushingWitnessNumbers(t *testing.T) {
 	c := startCluster(t)
-	c.advance(time.Second)
+	c.Advance(time.Second)
 	flushCount := c.nodes[5].engine.GetStatus().Counters.Flushes
-	c.advance(3 * time.Second)
+	c.Advance(3 * time.Second)
 	if extraCount := c.nodes[5].engine.GetStatus().Counters.Flushes - flushCount; extraCount > 0 {
 		t.Fatalf("an idle node flushed %d times", extraCount)
 	}
@@ -123,18 +123,18 @@ func TestIdleNodesStopFlushingWitnessNumbers(t *testing.T) {
 // An operator wrongly trusts an old disk, so the shard has two histories.
 func TestReplicaHaltsWhenLeaderContradictsCommittedEntry(t *testing.T) {
 	c := startCluster(t)
-	c.partition(4, 5)
+	c.Partition(4, 5)
 	image := c.copyDisk(3, memfs.AsImage)
-	c.put(1, "new")
-	c.advance(settleDelay)
-	c.partition(3, 4, 5)
+	c.Put(1, "new")
+	c.Advance(settleDelay)
+	c.Partition(3, 4, 5)
 	c.replaceDisk(3, image)
-	c.advance(settleDelay)
+	c.Advance(settleDelay)
 	c.nodes[3].engine.TrustDisk()
-	c.put(c.waitForLeader(3, 4, 5), "other")
-	c.heal()
+	c.Put(c.WaitForLeader(3, 4, 5), "other")
+	c.Heal()
 	for range 2 {
-		c.waitUntil("nodes 1 and 2 halt", func() bool { return c.getStatus(1).HaltReason != "" && c.getStatus(2).HaltReason != "" })
+		c.WaitUntil("nodes 1 and 2 halt", func() bool { return c.getStatus(1).HaltReason != "" && c.getStatus(2).HaltReason != "" })
 		c.expectReadsRefused(1)
 		c.expectValue("other", 3, 4, 5)
 		c.restartProcess(1, 2)

@@ -28,10 +28,10 @@ func TestCrashingVoterDoesNotBlockRestart(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			c := startCluster(t)
 			if test.hasLongestLog {
-				c.partition(1)
-				c.submit(1, c.buildPut("uncommitted"))
-				c.advance(10 * stepInterval)
-				c.heal()
+				c.Partition(1)
+				c.Submit(1, c.BuildPut("uncommitted"))
+				c.Advance(10 * stepInterval)
+				c.Heal()
 			}
 			if c.crash(5); test.isPowerLoss {
 				c.start(1, 2, 3, 4)
@@ -43,13 +43,13 @@ func TestCrashingVoterDoesNotBlockRestart(t *testing.T) {
 				if crashCount == 6 {
 					t.Fatalf("nodes 2 to 4 have not recovered after %d crashes of node 1", crashCount)
 				}
-				c.advance(test.uptime)
+				c.Advance(test.uptime)
 				c.crash(1)
-				c.advance(period - test.uptime)
+				c.Advance(period - test.uptime)
 				c.restartProcess(1)
 			}
 			c.crash(1)
-			c.put(c.waitForLeader(2, 3, 4), "new")
+			c.Put(c.WaitForLeader(2, 3, 4), "new")
 		})
 	}
 }
@@ -58,14 +58,14 @@ func TestVoterThatCannotStoreSnapshotDoesNotBlockRestart(t *testing.T) {
 	for _, isEmpty := range []bool{true, false} {
 		t.Run(fmt.Sprint("empty ", isEmpty), func(t *testing.T) {
 			c := startCluster(t, enableFrequentCheckpoints)
-			c.partition(5)
+			c.Partition(5)
 			c.writeKeys(100)
-			if c.heal(); isEmpty {
+			if c.Heal(); isEmpty {
 				c.nodes[5].disk = memfs.New()
 			}
 			c.start(allNodes...)
 			c.nodes[5].refusesSnapshots = true
-			c.expectStatus(c.submit(c.waitForLeader(1, 2, 3, 4), c.buildPut("new")), command.StatusOK)
+			c.ExpectStatus(c.Submit(c.WaitForLeader(1, 2, 3, 4), c.BuildPut("new")), command.StatusOK)
 			if !c.getStatus(5).Recovering && !isEmpty {
 				t.Fatal("node 5 recovered without a snapshot")
 			}

@@ -6,21 +6,22 @@ import (
 
 	"bunting.example/wqkv/internal/command"
 	"bunting.example/wqkv/internal/quorum"
+	"bunting.example/wqkv/internal/scripted"
 	"bunting.example/wqkv/internal/storage/memfs"
 )
 
 func (c *cluster) expectNoShards(ids ...quorum.NodeID) {
-	c.t.Helper()
+	c.T.Helper()
 	for _, id := range ids {
 		if shards := c.nodes[id].engine.GetStatus().Shards; len(shards) > 0 {
-			c.t.Fatalf("node %d holds %d shards, expected none", id, len(shards))
+			c.T.Fatalf("node %d holds %d shards, expected none", id, len(shards))
 		}
 	}
 }
 
 func TestEmptyNodeNeverInitializesItself(t *testing.T) {
 	c := createCluster(t)
-	c.advance(2 * recoveryTimeout)
+	c.Advance(2 * recoveryTimeout)
 	c.expectNoShards(allNodes...)
 	// A later version of the map is not an init, even with the right boot IDs.
 	c.clusterMap.Version = 2
@@ -32,18 +33,18 @@ func TestEmptyNodeNeverInitializesItself(t *testing.T) {
 func TestInterruptedInitResumes(t *testing.T) {
 	c := createCluster(t)
 	c.sendMap(1, 2)
-	c.advance(2 * recoveryTimeout)
+	c.Advance(2 * recoveryTimeout)
 	// Node 2 restarts with its shards, and node 5 with a boot ID that the map does not name.
 	c.start(2, 5)
 	c.sendMap(allNodes...)
-	c.put(c.waitForLeader(allNodes...), "new")
+	c.Put(c.WaitForLeader(allNodes...), "new")
 	c.expectEqualReplicas()
 }
 
 // RethinkDB issue 5289.
 func TestWipedNodesIgnoreReplayedInit(t *testing.T) {
 	c := startCluster(t)
-	c.partition(3, 4, 5)
+	c.Partition(3, 4, 5)
 	for _, id := range []quorum.NodeID{3, 4, 5} {
 		c.replaceDisk(id, memfs.New()) // start delivers version 1 of the map again
 	}
@@ -61,12 +62,12 @@ func TestCopiedDirectoriesBlockUntilOperatorClearsMarks(t *testing.T) {
 	c := startCluster(t)
 	for _, id := range allNodes {
 		c.replaceDisk(id, c.copyDisk(id, memfs.AsCopy))
-		c.expectLostState(id, true)
+		c.ExpectFlags(id, true, true)
 	}
-	c.advance(settleDelay)
+	c.Advance(settleDelay)
 	c.start(allNodes...)
 	const remedy = "wqkv recover clear-lost-state"
-	read, write := c.expectReadsRefused(2), c.expectStatus(c.submit(2, c.buildPut("refused")), command.StatusUnavailable)
+	read, write := c.expectReadsRefused(2), c.ExpectStatus(c.Submit(2, c.BuildPut("refused")), command.StatusUnavailable)
 	if !strings.Contains(read.Message, remedy) || !strings.Contains(write.Message, remedy) {
 		t.Fatalf("messages are %q and %q, expected both to name %q", read.Message, write.Message, remedy)
 	}
@@ -75,24 +76,24 @@ func TestCopiedDirectoriesBlockUntilOperatorClearsMarks(t *testing.T) {
 		c.nodes[id].engine.ClearLostState()
 	}
 	c.expectValue("old", allNodes...)
-	c.put(c.waitForLeader(allNodes...), "new")
+	c.Put(c.WaitForLeader(allNodes...), "new")
 }
 
 func TestOneCopiedDirectoryRecoversWithoutOperator(t *testing.T) {
 	c := startCluster(t)
 	backup := c.copyDisk(3, memfs.AsCopy)
-	c.put(1, "new")
+	c.Put(1, "new")
 	c.replaceDisk(3, backup)
-	c.expectLostState(3, true)
+	c.ExpectFlags(3, true, true)
 	c.expectValue("new", 3)
 	c.expectEqualReplicas()
 }
 
 func TestClearingMarksDoesNotMakeEmptyNodeCount(t *testing.T) {
 	c := startCluster(t)
-	c.partition(4, 5)
-	c.put(1, "new")
-	c.partition(3, 4, 5)
+	c.Partition(4, 5)
+	c.Put(1, "new")
+	c.Partition(3, 4, 5)
 	c.replaceDisk(3, memfs.New())
 	c.expectReadsRefused(5)
 	c.nodes[3].engine.ClearLostState()
@@ -110,26 +111,26 @@ func TestReplyToEarlierIncarnationDoesNotConfirmRead(t *testing.T) {
 	}
 	// Each read is the first request of its incarnation.
 	c.start(5)
-	c.submit(5, getCommand)
-	c.advance(10 * stepInterval)
-	c.partition(5)
-	c.put(1, "new")
+	c.Submit(5, scripted.BuildGet())
+	c.Advance(10 * stepInterval)
+	c.Partition(5)
+	c.Put(1, "new")
 	c.start(5)
-	read := c.submit(5, getCommand)
-	c.advance(stepInterval)
+	read := c.Submit(5, scripted.BuildGet())
+	c.Advance(stepInterval)
 	c.inFlight = append(c.inFlight, delayed...)
-	c.expectStatus(read, command.StatusUnavailable)
+	c.ExpectStatus(read, command.StatusUnavailable)
 }
 
 func TestWipedNodeAwaitsItsReplicas(t *testing.T) {
 	c := startCluster(t)
 	expected := len(c.nodes[5].engine.GetStatus().Shards)
-	c.partition(5)
+	c.Partition(5)
 	c.replaceDisk(5, memfs.New())
 	if count := c.nodes[5].engine.GetStatus().AwaitedReplicas; count != expected || count == 0 {
 		t.Fatalf("the wiped node awaits %d replicas, expected %d", count, expected)
 	}
-	c.heal()
-	c.waitUntil("the replicas arrive", func() bool { return c.nodes[5].engine.GetStatus().AwaitedReplicas == 0 })
+	c.Heal()
+	c.WaitUntil("the replicas arrive", func() bool { return c.nodes[5].engine.GetStatus().AwaitedReplicas == 0 })
 	c.expectEqualReplicas()
 }

@@ -9,6 +9,7 @@ import (
 	"bunting.example/wqkv/internal/engine"
 	"bunting.example/wqkv/internal/quorum"
 	"bunting.example/wqkv/internal/replica"
+	"bunting.example/wqkv/internal/scripted"
 )
 
 // takeoverDuration is the stall timeout of these schedules, a poll, two flushed rounds and
@@ -29,11 +30,11 @@ type takeoverSchedule struct {
 
 func startTakeoverSchedule(t *testing.T) *takeoverSchedule {
 	s := &takeoverSchedule{cluster: startCluster(t, enablePlanner)}
-	s.successor = s.expectStatus(s.submit(1, s.buildPut("old")), command.StatusOK).Successor
+	s.successor = s.ExpectStatus(s.Submit(1, s.BuildPut("old")), command.StatusOK).Successor
 	if s.successor == 0 || s.successor == 1 {
 		t.Fatalf("the leader names node %d as its successor", s.successor)
 	}
-	s.advance(2 * stepInterval)
+	s.Advance(2 * stepInterval)
 	s.others = slices.DeleteFunc(slices.Clone(allNodes[1:]), func(id quorum.NodeID) bool { return id == s.successor })
 	s.term = s.getStatus(1).Term
 	var inspector engine.FrameInspector
@@ -63,21 +64,21 @@ func (s *takeoverSchedule) releaseFrames() {
 	s.inFlight, s.withheld = append(s.withheld, s.inFlight...), nil
 }
 
-func (s *takeoverSchedule) expectPromptly(started *request, expected command.Status) command.Result {
-	s.t.Helper()
-	startedAt := s.now
-	result := s.expectStatus(started, expected)
-	if elapsed := s.now - startedAt; elapsed > takeoverDuration {
-		s.t.Fatalf("the answer took %v of virtual time, expected at most %v", elapsed, takeoverDuration)
+func (s *takeoverSchedule) expectPromptly(started *scripted.Request, expected command.Status) command.Result {
+	s.T.Helper()
+	startedAt := s.Now
+	result := s.ExpectStatus(started, expected)
+	if elapsed := s.Now - startedAt; elapsed > takeoverDuration {
+		s.T.Fatalf("the answer took %v of virtual time, expected at most %v", elapsed, takeoverDuration)
 	}
 	return result
 }
 
 func (s *takeoverSchedule) expectUnchangedTerm() {
-	s.t.Helper()
+	s.T.Helper()
 	for _, id := range allNodes {
 		if term := s.getStatus(id).Term; term != s.term {
-			s.t.Fatalf("node %d is in term %d, expected %d", id, term, s.term)
+			s.T.Fatalf("node %d is in term %d, expected %d", id, term, s.term)
 		}
 	}
 }
@@ -88,20 +89,20 @@ func containsKind(messages []replica.Message, kind replica.MessageKind) bool {
 
 func TestSuccessorReplacesPausedLeaderAndKeepsLeading(t *testing.T) {
 	s := startTakeoverSchedule(t)
-	write := s.buildPut("new")
+	write := s.BuildPut("new")
 	s.pause(1)
-	version := s.expectPromptly(s.submit(s.successor, write), command.StatusOK).Version
+	version := s.expectPromptly(s.Submit(s.successor, write), command.StatusOK).Version
 
 	// The old leader reads its peers' frames before the copy of the write that waits in its socket.
 	s.resume(1)
-	s.advance(stepInterval)
-	if result := s.expectPromptly(s.submit(1, write), command.StatusRedirect); result.Leader != s.successor {
+	s.Advance(stepInterval)
+	if result := s.expectPromptly(s.Submit(1, write), command.StatusRedirect); result.Leader != s.successor {
 		t.Fatalf("the deposed leader redirects to node %d, expected %d", result.Leader, s.successor)
 	}
-	if result := s.expectStatus(s.submit(s.successor, write), command.StatusOK); result.Version != version {
+	if result := s.ExpectStatus(s.Submit(s.successor, write), command.StatusOK); result.Version != version {
 		t.Fatalf("the resent write has version %d, expected %d", result.Version, version)
 	}
-	s.advance(200 * time.Millisecond)
+	s.Advance(200 * time.Millisecond)
 	if status := s.getStatus(s.successor); !status.Serving || status.Term != s.term+1 || status.Table.Epoch != 1 {
 		t.Fatalf("the successor has serving=%t, term %d and epoch %d, expected true, %d and 1", status.Serving, status.Term, status.Table.Epoch, s.term+1)
 	}
@@ -111,13 +112,13 @@ func TestSuccessorReplacesPausedLeaderAndKeepsLeading(t *testing.T) {
 func TestShardWithoutRequestsKeepsPausedLeader(t *testing.T) {
 	s := startTakeoverSchedule(t)
 	s.pause(1)
-	s.advance(3 * takeoverDuration)
+	s.Advance(3 * takeoverDuration)
 	s.expectUnchangedTerm()
 }
 
 func TestLeaderThatAnswersItsProbeCostsNoPoll(t *testing.T) {
 	s := startTakeoverSchedule(t)
-	if result := s.expectPromptly(s.submit(s.successor, s.buildPut("new")), command.StatusRedirect); result.Leader != 1 || result.Successor != s.successor {
+	if result := s.expectPromptly(s.Submit(s.successor, s.BuildPut("new")), command.StatusRedirect); result.Leader != 1 || result.Successor != s.successor {
 		t.Fatalf("the redirect names leader %d and successor %d, expected 1 and %d", result.Leader, result.Successor, s.successor)
 	}
 	if counters := s.nodes[s.successor].engine.GetStatus().Counters; counters.TakeoverPolls != 0 {
@@ -127,8 +128,8 @@ func TestLeaderThatAnswersItsProbeCostsNoPoll(t *testing.T) {
 
 func TestOneBadLinkDeposesNobody(t *testing.T) {
 	s := startTakeoverSchedule(t)
-	s.cutLinks([]quorum.NodeID{1}, []quorum.NodeID{s.successor})
-	s.expectPromptly(s.submit(s.successor, s.buildPut("new")), command.StatusRedirect)
+	s.CutLinks([]quorum.NodeID{1}, []quorum.NodeID{s.successor})
+	s.expectPromptly(s.Submit(s.successor, s.BuildPut("new")), command.StatusRedirect)
 	s.expectUnchangedTerm()
 }
 
@@ -136,10 +137,10 @@ func TestSuccessorDoesNotBlameLeaderForItsOwnPause(t *testing.T) {
 	s := startTakeoverSchedule(t)
 	// The pause begins after the successor has read its clock, and before its probe leaves.
 	s.isWithheld = func(sent frame, _ []replica.Message) bool { return sent.from == s.successor }
-	write := s.submit(s.successor, s.buildPut("new"))
-	s.advance(stepInterval)
+	write := s.Submit(s.successor, s.BuildPut("new"))
+	s.Advance(stepInterval)
 	s.pause(s.successor)
-	s.advance(2 * takeoverDuration)
+	s.Advance(2 * takeoverDuration)
 	s.resume(s.successor)
 	s.expectPromptly(write, command.StatusRedirect)
 	if counters := s.nodes[s.successor].engine.GetStatus().Counters; counters.Stalls != 0 {
@@ -154,44 +155,44 @@ func TestDelayedFramesDoNotDefendTheLeader(t *testing.T) {
 	var pipeline [][]frame
 	advanceWithDelay := func(steps int) {
 		for range steps {
-			s.advance(stepInterval)
+			s.Advance(stepInterval)
 			if pipeline, s.withheld = append(pipeline, s.withheld), nil; len(pipeline) > delaySteps {
 				s.inFlight, pipeline = append(s.inFlight, pipeline[0]...), pipeline[1:]
 			}
 		}
 	}
 	advanceWithDelay(delaySteps + 5)
-	write := s.submit(s.successor, s.buildPut("new"))
-	if advanceWithDelay(delaySteps); write.responseCount != 1 || write.Status != command.StatusOK {
-		t.Fatalf("the write has %d responses and status %v, expected one and ok", write.responseCount, write.Status)
+	write := s.Submit(s.successor, s.BuildPut("new"))
+	if advanceWithDelay(delaySteps); !write.IsAnswered || write.Status != command.StatusOK {
+		t.Fatalf("the write has answered=%t and status %v, expected ok", write.IsAnswered, write.Status)
 	}
 }
 
 func TestFollowerPassesWriteToSuccessorOfStalledLeader(t *testing.T) {
 	s := startTakeoverSchedule(t)
-	s.advance(settleDelay)
+	s.Advance(settleDelay)
 	s.pause(1)
 	for _, expected := range []quorum.NodeID{1, s.successor} {
-		if result := s.expectPromptly(s.submit(s.others[0], s.buildPut("new")), command.StatusRedirect); result.Leader != expected || result.Successor != s.successor {
+		if result := s.expectPromptly(s.Submit(s.others[0], s.BuildPut("new")), command.StatusRedirect); result.Leader != expected || result.Successor != s.successor {
 			t.Fatalf("the redirect names leader %d and successor %d, expected %d and %d", result.Leader, result.Successor, expected, s.successor)
 		}
-		s.advance(takeoverDuration)
+		s.Advance(takeoverDuration)
 	}
 }
 
 func TestReadOfUnsettledKeyStartsTakeover(t *testing.T) {
 	s := startTakeoverSchedule(t)
-	s.put(1, "new") // the commit index has not left the leader yet
+	s.Put(1, "new") // the commit index has not left the leader yet
 	s.pause(1)
-	read := s.submit(s.successor, getCommand)
-	if s.advance(2 * takeoverDuration); read.responseCount != 1 || string(read.Value) != "new" || !s.getStatus(s.successor).IsLeader {
-		t.Fatalf("the read has %d responses and value %q, expected \"new\" from a new leader", read.responseCount, read.Value)
+	read := s.Submit(s.successor, scripted.BuildGet())
+	if s.Advance(2 * takeoverDuration); !read.IsAnswered || string(read.Value) != "new" || !s.getStatus(s.successor).IsLeader {
+		t.Fatalf("the read has answered=%t and value %q, expected \"new\" from a new leader", read.IsAnswered, read.Value)
 	}
 }
 
 func TestNewLeaderStartsAppendsAtTheVotersPositions(t *testing.T) {
 	s := startTakeoverSchedule(t)
-	s.put(1, "only on the eager quorum")
+	s.Put(1, "only on the eager quorum")
 	if !slices.ContainsFunc(s.others, func(id quorum.NodeID) bool { return s.getStatus(id).Last != s.getStatus(1).Last }) {
 		t.Fatal("no follower is behind, so the schedule shows nothing")
 	}
@@ -202,24 +203,24 @@ func TestNewLeaderStartsAppendsAtTheVotersPositions(t *testing.T) {
 		}
 		return false
 	}
-	s.expectPromptly(s.submit(s.successor, s.buildPut("new")), command.StatusOK)
+	s.expectPromptly(s.Submit(s.successor, s.BuildPut("new")), command.StatusOK)
 }
 
 func TestSuccessorThatIsBehindPassesTheTakeoverOn(t *testing.T) {
 	s := startTakeoverSchedule(t)
-	s.advance(settleDelay)
+	s.Advance(settleDelay)
 	// The leader's hedge commits this write without the successor, before the leader names another.
-	s.cutLinks([]quorum.NodeID{1}, []quorum.NodeID{s.successor})
-	s.put(1, "acknowledged")
+	s.CutLinks([]quorum.NodeID{1}, []quorum.NodeID{s.successor})
+	s.Put(1, "acknowledged")
 	s.pause(1)
-	write := s.buildPut("new")
+	write := s.BuildPut("new")
 	write.Key = []byte("account/2")
-	ahead := s.expectPromptly(s.submit(s.successor, write), command.StatusRedirect).Leader
+	ahead := s.expectPromptly(s.Submit(s.successor, write), command.StatusRedirect).Leader
 	if !slices.Contains(s.others, ahead) {
 		t.Fatalf("the successor redirects to node %d, expected one of %v", ahead, s.others)
 	}
-	s.advance(stepInterval) // the redirect and the resent write take at least as long as the hint
-	s.expectPromptly(s.submit(ahead, write), command.StatusOK)
+	s.Advance(stepInterval) // the redirect and the resent write take at least as long as the hint
+	s.expectPromptly(s.Submit(ahead, write), command.StatusOK)
 	s.expectValue("acknowledged", s.successor, ahead)
 }
 
@@ -230,27 +231,27 @@ func TestPollIsNoVote(t *testing.T) {
 	s.isWithheld = func(sent frame, messages []replica.Message) bool {
 		return sent.to == 1 || sent.from == s.successor && (containsKind(messages, replica.Vote) || containsKind(messages, replica.Append))
 	}
-	other := s.buildPut("other")
+	other := s.BuildPut("other")
 	other.Key = []byte("account/2")
-	s.submit(s.successor, other)
-	s.waitUntil("the successor starts a term", func() bool { return s.getStatus(s.successor).Term > s.term })
+	s.Submit(s.successor, other)
+	s.WaitUntil("the successor starts a term", func() bool { return s.getStatus(s.successor).Term > s.term })
 	s.nodes[1].crashed, s.withheld = false, slices.DeleteFunc(s.withheld, func(sent frame) bool { return sent.to == 1 })
 	s.isWithheld = func(sent frame, _ []replica.Message) bool { return sent.from == s.successor }
-	s.put(1, "acknowledged")
+	s.Put(1, "acknowledged")
 	s.resume(s.successor)
-	s.advance(settleDelay)
+	s.Advance(settleDelay)
 	s.expectValue("acknowledged", allNodes...)
 }
 
 func TestTakeoverWaitsForFlushedVotes(t *testing.T) {
 	s := startTakeoverSchedule(t)
-	s.advance(settleDelay)
+	s.Advance(settleDelay)
 	s.pause(1)
 	for _, id := range s.others {
 		s.nodes[id].diskStalled = true
 	}
-	s.submit(s.successor, s.buildPut("new"))
-	s.advance(takeoverDuration)
+	s.Submit(s.successor, s.BuildPut("new"))
+	s.Advance(takeoverDuration)
 	if status := s.getStatus(s.successor); status.IsLeader || status.Term != s.term+1 {
 		t.Fatalf("the successor has leader=%t in term %d, expected a candidate of term %d", status.IsLeader, status.Term, s.term+1)
 	}
@@ -258,11 +259,11 @@ func TestTakeoverWaitsForFlushedVotes(t *testing.T) {
 
 func TestRecoveringVotersStartNoTakeover(t *testing.T) {
 	s := startTakeoverSchedule(t)
-	s.advance(settleDelay)
+	s.Advance(settleDelay)
 	s.pause(1)
 	s.start(s.others[:2]...)
-	s.submit(s.successor, s.buildPut("new"))
-	s.advance(takeoverDuration)
+	s.Submit(s.successor, s.BuildPut("new"))
+	s.Advance(takeoverDuration)
 	if counters := s.nodes[s.successor].engine.GetStatus().Counters; counters.TakeoverPolls == 0 || counters.Takeovers != 0 {
 		t.Fatalf("the successor counts %d polls and %d takeovers, expected polls only", counters.TakeoverPolls, counters.Takeovers)
 	}
@@ -271,10 +272,10 @@ func TestRecoveringVotersStartNoTakeover(t *testing.T) {
 func TestStalledFollowerLeavesTheEagerQuorum(t *testing.T) {
 	s := startTakeoverSchedule(t)
 	s.pause(s.successor)
-	s.put(1, "hedged")
-	s.advance(takeoverDuration)
+	s.Put(1, "hedged")
+	s.Advance(takeoverDuration)
 	hedgeCount := s.nodes[1].engine.GetStatus().Counters.Hedges
-	result := s.expectStatus(s.submit(1, s.buildPut("new")), command.StatusOK)
+	result := s.ExpectStatus(s.Submit(1, s.BuildPut("new")), command.StatusOK)
 	if count := s.nodes[1].engine.GetStatus().Counters.Hedges; count != hedgeCount || !slices.Contains(s.others, result.Successor) {
 		t.Fatalf("the write took %d hedges and names successor %d, expected none and one of %v", count-hedgeCount, result.Successor, s.others)
 	}

@@ -18,13 +18,13 @@ func startManyShards(t *testing.T, shardCount int, configure ...func(*engine.Opt
 	c := createCluster(t, configure...)
 	c.clusterMap.Shards = slices.Repeat([]placement.Shard{{Members: allNodes}}, shardCount)
 	c.sendMap(allNodes...)
-	c.advance(2 * time.Second)
+	c.Advance(2 * time.Second)
 	c.waitForRecovery(allNodes...)
 	return c
 }
 
 func (c *cluster) expectAllShardsServing(ids ...quorum.NodeID) {
-	c.t.Helper()
+	c.T.Helper()
 	servingCount := 0
 	for _, id := range ids {
 		for _, shard := range c.nodes[id].engine.GetStatus().Shards {
@@ -34,18 +34,18 @@ func (c *cluster) expectAllShardsServing(ids ...quorum.NodeID) {
 		}
 	}
 	if servingCount != len(c.clusterMap.Shards) {
-		c.t.Fatalf("%d of %d shards serve with all of %v ready", servingCount, len(c.clusterMap.Shards), ids)
+		c.T.Fatalf("%d of %d shards serve with all of %v ready", servingCount, len(c.clusterMap.Shards), ids)
 	}
 }
 
 func (c *cluster) expectFewShardTicks(ids ...quorum.NodeID) {
-	c.t.Helper()
+	c.T.Helper()
 	const tickCount, maxShardsPerTick = 50, 20
 	for _, id := range ids {
 		before := c.nodes[id].engine.GetStatus().Counters.ShardTicks
-		c.advance(time.Second)
+		c.Advance(time.Second)
 		if count := c.nodes[id].engine.GetStatus().Counters.ShardTicks - before; count > tickCount*maxShardsPerTick {
-			c.t.Fatalf("node %d ticked %d idle shards in a second, expected at most %d", id, count, tickCount*maxShardsPerTick)
+			c.T.Fatalf("node %d ticked %d idle shards in a second, expected at most %d", id, count, tickCount*maxShardsPerTick)
 		}
 	}
 }
@@ -56,17 +56,17 @@ func TestIdleShardsAreNotTickedAndStillReact(t *testing.T) {
 	c.expectFewShardTicks(1, 2)
 
 	c.crash(1)
-	c.advance(2500 * time.Millisecond)
+	c.Advance(2500 * time.Millisecond)
 	c.expectAllShardsServing(2, 3, 4, 5)
 	c.expectFewShardTicks(2, 3)
 
 	c.restartProcess(1)
-	c.advance(time.Second)
+	c.Advance(time.Second)
 	c.expectAllShardsServing(allNodes...)
 	c.expectFewShardTicks(1, 2)
 
 	c.nodes[2].engine.BeginShutdown()
-	if c.advance(settleDelay); !c.nodes[2].engine.IsHandoverDone() {
+	if c.Advance(settleDelay); !c.nodes[2].engine.IsHandoverDone() {
 		t.Fatal("node 2 has not handed over its idle shards")
 	}
 }
@@ -75,15 +75,15 @@ func TestLogForDeadMemberStaysWithinNodeBudget(t *testing.T) {
 	const shardCount, budgetBytes, valueBytes = 32, 1 << 20, 8 << 10
 	c := startManyShards(t, shardCount, func(options *engine.Options) { options.RetainedLogBudgetBytes = budgetBytes })
 	c.crash(5)
-	c.advance(settleDelay)
+	c.Advance(settleDelay)
 	writeShards := func(count, roundCount int) {
 		for round := range roundCount {
 			for shard := range quorum.ShardID(count) {
-				put := c.buildPut(strings.Repeat(fmt.Sprint(round%10), valueBytes))
-				c.expectStatus(c.submitToShard(1, shard, put), command.StatusOK)
+				put := c.BuildPut(strings.Repeat(fmt.Sprint(round%10), valueBytes))
+				c.ExpectStatus(c.SubmitToShard(1, shard, put), command.StatusOK)
 			}
 		}
-		c.advance(2 * settleDelay)
+		c.Advance(2 * settleDelay)
 	}
 	countRetainedBytes := func(id quorum.NodeID) (sizeBytes int) {
 		for shard := range quorum.ShardID(shardCount) {

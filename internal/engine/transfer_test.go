@@ -9,6 +9,7 @@ import (
 	"bunting.example/wqkv/internal/engine"
 	"bunting.example/wqkv/internal/placement"
 	"bunting.example/wqkv/internal/quorum"
+	"bunting.example/wqkv/internal/scripted"
 )
 
 const (
@@ -32,11 +33,11 @@ func startPaymentCluster(t *testing.T, configure ...func(*engine.Options)) *paym
 	c.sendMap(allNodes...)
 	c.waitForRecovery(allNodes...)
 	for key, leader := range map[*[]byte]quorum.NodeID{&c.from: 1, &c.to: destinationLeader} {
-		put := c.buildPut("100")
+		put := c.BuildPut("100")
 		put.Key = *key
-		c.expectStatus(c.submitByKey(leader, put), command.StatusOK)
+		c.ExpectStatus(c.submitByKey(leader, put), command.StatusOK)
 	}
-	c.advance(settleDelay)
+	c.Advance(settleDelay)
 	return c
 }
 
@@ -48,43 +49,43 @@ func (c *paymentCluster) findKey(prefix string, shard quorum.ShardID) []byte {
 	}
 }
 
-func (c *paymentCluster) submitByKey(id quorum.NodeID, submitted command.Command) *request {
+func (c *paymentCluster) submitByKey(id quorum.NodeID, submitted command.Command) *scripted.Request {
 	submitted.ShardCount = uint32(c.clusterMap.CountDataShards())
-	return c.submitToShard(id, c.clusterMap.FindShard(command.HashKey(submitted.Key)), submitted)
+	return c.SubmitToShard(id, c.clusterMap.FindShard(command.HashKey(submitted.Key)), submitted)
 }
 
 // buildPayment returns a command of kind for a transfer of 30 with idempotencyKey.
 func (c *paymentCluster) buildPayment(kind command.Kind, idempotencyKey string) command.Command {
 	built := command.Command{Kind: kind, Key: c.from, Destination: c.to, Amount: 30}
 	if err := built.SetIdempotencyKey(idempotencyKey); err != nil {
-		c.t.Fatal(err)
+		c.T.Fatal(err)
 	}
 	return built
 }
 
-func (c *paymentCluster) expectReason(started *request, status command.Status, expected command.Reason) {
-	c.t.Helper()
-	if result := c.expectStatus(started, status); result.Reason != expected {
-		c.t.Fatalf("the reason is %v, expected %v", result.Reason, expected)
+func (c *paymentCluster) expectReason(started *scripted.Request, status command.Status, expected command.Reason) {
+	c.T.Helper()
+	if result := c.ExpectStatus(started, status); result.Reason != expected {
+		c.T.Fatalf("the reason is %v, expected %v", result.Reason, expected)
 	}
 }
 
 func (c *paymentCluster) readBalance(id quorum.NodeID, key []byte) string {
-	c.t.Helper()
-	return string(c.expectStatus(c.submitByKey(id, command.Command{Kind: command.Get, Key: key}), command.StatusOK).Value)
+	c.T.Helper()
+	return string(c.ExpectStatus(c.submitByKey(id, command.Command{Kind: command.Get, Key: key}), command.StatusOK).Value)
 }
 
 func (c *paymentCluster) expectBalances(id quorum.NodeID, expectedFrom, expectedTo string) {
-	c.t.Helper()
-	c.advance(settleDelay)
+	c.T.Helper()
+	c.Advance(settleDelay)
 	if from, to := c.readBalance(id, c.from), c.readBalance(id, c.to); from != expectedFrom || to != expectedTo {
-		c.t.Fatalf("the balances are %s and %s, expected %s and %s", from, to, expectedFrom, expectedTo)
+		c.T.Fatalf("the balances are %s and %s, expected %s and %s", from, to, expectedFrom, expectedTo)
 	}
 }
 
 func (c *paymentCluster) waitForSettlement(id quorum.NodeID) {
-	c.t.Helper()
-	c.waitUntil("no transfer is in transit", func() bool { return c.getStatus(id).Store.Payments.TransitCount == 0 })
+	c.T.Helper()
+	c.WaitUntil("no transfer is in transit", func() bool { return c.getStatus(id).Store.Payments.TransitCount == 0 })
 }
 
 func TestTransferIsAnsweredOnlyOnceCredited(t *testing.T) {
@@ -92,25 +93,25 @@ func TestTransferIsAnsweredOnlyOnceCredited(t *testing.T) {
 	transfer := c.submitByKey(1, c.buildPayment(command.Transfer, "a"))
 	credit := c.takeCredit()
 	c.expectReason(c.submitByKey(1, c.buildPayment(command.Resolve, "a")), command.StatusNotFound, command.ReasonPending)
-	if transfer.responseCount > 0 {
+	if transfer.IsAnswered {
 		t.Fatalf("the transfer was answered with %v before its credit", transfer.Status)
 	}
 	credit.complete(c.deliverCredit(credit))
-	if result := c.expectStatus(transfer, command.StatusOK); result.Balance != 70 {
+	if result := c.ExpectStatus(transfer, command.StatusOK); result.Balance != 70 {
 		t.Fatalf("from_balance is %d, expected 70", result.Balance)
 	}
 	// The settlement is not logged yet.
-	c.expectStatus(c.submitByKey(1, c.buildPayment(command.Resolve, "a")), command.StatusOK)
+	c.ExpectStatus(c.submitByKey(1, c.buildPayment(command.Resolve, "a")), command.StatusOK)
 	c.waitForSettlement(1)
 	c.expectBalances(3, "70", "130")
 }
 
 func TestUncommittedDebitIsNotDelivered(t *testing.T) {
 	c := startPaymentCluster(t)
-	c.partition(1)
+	c.Partition(1)
 	c.submitByKey(1, c.buildPayment(command.Transfer, "a"))
-	c.waitForLeader(2, 3, 4, 5)
-	c.heal()
+	c.WaitForLeader(2, 3, 4, 5)
+	c.Heal()
 	if c.expectBalances(1, "100", "100"); len(c.credits) > 0 {
 		t.Fatalf("a debit that was never committed was sent as %+v", c.credits[0].Command)
 	}
@@ -122,7 +123,7 @@ func TestNextLeaderDeliversWithoutDoublingCredit(t *testing.T) {
 	first := c.takeCredit()
 	c.deliverCredit(first)
 	c.crash(1)
-	leader, second := c.waitForLeader(2, 3, 4, 5), c.takeCredit()
+	leader, second := c.WaitForLeader(2, 3, 4, 5), c.takeCredit()
 	second.complete(c.deliverCredit(second))
 	c.waitForSettlement(leader)
 	c.expectBalances(3, "70", "130")
@@ -132,7 +133,7 @@ func TestNextLeaderDeliversWithoutDoublingCredit(t *testing.T) {
 	third := c.takeCredit()
 	third.complete(c.deliverCredit(third))
 	c.deliverCredit(first)
-	c.expectStatus(c.submitByKey(leader, c.buildPayment(command.Transfer, "a")), command.StatusOK)
+	c.ExpectStatus(c.submitByKey(leader, c.buildPayment(command.Transfer, "a")), command.StatusOK)
 	c.expectBalances(3, "40", "160")
 }
 
@@ -143,12 +144,12 @@ func TestLostAnswerToCreditCausesNoRefund(t *testing.T) {
 		credit := c.takeCredit()
 		c.deliverCredit(credit)
 		credit.complete(command.Result{Status: status})
-		c.advance(100 * time.Millisecond)
-		if status != command.StatusOK && transfer.responseCount > 0 {
+		c.Advance(100 * time.Millisecond)
+		if status != command.StatusOK && transfer.IsAnswered {
 			t.Fatalf("the transfer ended as %v after a credit with status %v", transfer.Status, status)
 		}
 	}
-	c.expectStatus(transfer, command.StatusOK)
+	c.ExpectStatus(transfer, command.StatusOK)
 	c.expectBalances(3, "70", "130")
 }
 
@@ -161,10 +162,10 @@ func TestFloorWaitsForOldestTransfer(t *testing.T) {
 		c.submitByKey(1, c.buildPayment(command.Transfer, name))
 		credit := c.takeCredit()
 		credit.complete(c.deliverCredit(credit))
-		c.advance(100 * time.Millisecond)
+		c.Advance(100 * time.Millisecond)
 	}
 	delayed.complete(c.deliverCredit(delayed))
-	c.expectStatus(oldest, command.StatusOK)
+	c.ExpectStatus(oldest, command.StatusOK)
 	c.expectBalances(3, "10", "190")
 }
 
@@ -178,7 +179,7 @@ func TestRefusalIsAnsweredAfterRefund(t *testing.T) {
 	c.expectReason(transfer, command.StatusRejected, command.ReasonDestinationNotFound)
 	// A follower that has not applied the refund must wait for it, which it does only if the entry names the key.
 	for _, id := range []quorum.NodeID{2, 3, 1} {
-		if result := c.waitForResult(c.submitByKey(id, command.Command{Kind: command.Get, Key: c.from})); result.Status == command.StatusOK && string(result.Value) != "100" {
+		if result := c.WaitForResult(c.submitByKey(id, command.Command{Kind: command.Get, Key: c.from})); result.Status == command.StatusOK && string(result.Value) != "100" {
 			t.Fatalf("node %d read %s after the refusal, expected 100", id, result.Value)
 		}
 	}
@@ -189,11 +190,11 @@ func TestSilentDestinationStopsNewDebits(t *testing.T) {
 	c := startPaymentCluster(t)
 	first := c.submitByKey(1, c.buildPayment(command.Transfer, "a"))
 	credit := c.takeCredit()
-	if result := c.expectStatus(first, command.StatusUnknown); result.Refusal != command.RefusalTransferPending {
+	if result := c.ExpectStatus(first, command.StatusUnknown); result.Refusal != command.RefusalTransferPending {
 		t.Fatalf("the refusal is %v, expected transfer_pending", result.Refusal)
 	}
 	second := c.buildPayment(command.Transfer, "b")
-	if result := c.expectStatus(c.submitByKey(1, second), command.StatusUnavailable); result.Refusal != command.RefusalDestinationUnavailable {
+	if result := c.ExpectStatus(c.submitByKey(1, second), command.StatusUnavailable); result.Refusal != command.RefusalDestinationUnavailable {
 		t.Fatalf("the refusal is %v, expected destination_unavailable", result.Refusal)
 	}
 	if stats := c.getStatus(1).Store.Payments; stats.TransitCount != 1 || stats.TransitAmount != 30 {
@@ -203,7 +204,7 @@ func TestSilentDestinationStopsNewDebits(t *testing.T) {
 	accepted := c.submitByKey(1, second)
 	credit = c.takeCredit()
 	credit.complete(c.deliverCredit(credit))
-	c.expectStatus(accepted, command.StatusOK)
+	c.ExpectStatus(accepted, command.StatusOK)
 }
 
 func (c *paymentCluster) shiftClocks(offset time.Duration) {
@@ -220,16 +221,16 @@ func TestHoldExpiresByElapsedTime(t *testing.T) {
 	// An earlier hold starts the clock, which then stands still while nothing waits for it.
 	earlier := c.buildPayment(command.Transfer, "earlier")
 	earlier.HoldTimeoutMs = 1
-	c.expectStatus(c.submitByKey(1, earlier), command.StatusOK)
-	c.advance(10 * time.Second)
-	startTime := c.now
-	c.expectStatus(c.submitByKey(1, hold), command.StatusOK)
+	c.ExpectStatus(c.submitByKey(1, earlier), command.StatusOK)
+	c.Advance(10 * time.Second)
+	startTime := c.Now
+	c.ExpectStatus(c.submitByKey(1, hold), command.StatusOK)
 	c.shiftClocks(8 * time.Hour)
-	c.advance(timeout / 2)
+	c.Advance(timeout / 2)
 	c.crash(1)
-	leader := c.waitForLeader(2, 3, 4, 5)
-	c.waitUntil("the hold has expired", func() bool { return c.getStatus(leader).Store.Payments.HoldCount == 0 })
-	if elapsed := c.now - startTime; elapsed < timeout || elapsed > timeout*5/4 {
+	leader := c.WaitForLeader(2, 3, 4, 5)
+	c.WaitUntil("the hold has expired", func() bool { return c.getStatus(leader).Store.Payments.HoldCount == 0 })
+	if elapsed := c.Now - startTime; elapsed < timeout || elapsed > timeout*5/4 {
 		t.Fatalf("the hold expired after %v, expected %v and at most a quarter more", elapsed, timeout)
 	}
 	c.expectReason(c.submitByKey(leader, c.buildPayment(command.Capture, "a")), command.StatusRejected, command.ReasonHoldExpired)
@@ -240,19 +241,19 @@ func TestIdempotencyKeySurvivesClockJumpAndRestart(t *testing.T) {
 	c := startPaymentCluster(t, enableFrequentCheckpoints)
 	add := c.buildPayment(command.Add, "a")
 	add.Delta, add.MaxBalance = 1, command.NoMaxBalance
-	first := c.expectStatus(c.submitByKey(1, add), command.StatusOK)
+	first := c.ExpectStatus(c.submitByKey(1, add), command.StatusOK)
 	c.shiftClocks(48 * time.Hour)
-	c.advance(idempotencyRetention / 2)
+	c.Advance(idempotencyRetention / 2)
 	c.start(allNodes...)
-	leader := c.waitForLeader(allNodes...)
-	c.advance(idempotencyRetention * 2 / 5)
-	if repeat := c.expectStatus(c.submitByKey(leader, add), command.StatusOK); repeat.Version != first.Version {
+	leader := c.WaitForLeader(allNodes...)
+	c.Advance(idempotencyRetention * 2 / 5)
+	if repeat := c.ExpectStatus(c.submitByKey(leader, add), command.StatusOK); repeat.Version != first.Version {
 		t.Fatalf("the repeat created version %d, expected the first outcome %d", repeat.Version, first.Version)
 	}
-	c.advance(idempotencyRetention / 2)
+	c.Advance(idempotencyRetention / 2)
 	c.expectReason(c.submitByKey(leader, c.buildPayment(command.Resolve, "a")), command.StatusNotFound, command.ReasonExpired)
 	lastIndex := c.getStatus(leader).AppliedIndex
-	if c.advance(2 * idempotencyRetention); c.getStatus(leader).AppliedIndex != lastIndex {
+	if c.Advance(2 * idempotencyRetention); c.getStatus(leader).AppliedIndex != lastIndex {
 		t.Fatalf("the log grew from %d to %d entries with nothing to expire", lastIndex, c.getStatus(leader).AppliedIndex)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"bunting.example/wqkv/internal/command"
+	"bunting.example/wqkv/internal/scripted"
 )
 
 func TestReplicaHaltsAtCommandThatItCannotDecode(t *testing.T) {
@@ -13,7 +14,7 @@ func TestReplicaHaltsAtCommandThatItCannotDecode(t *testing.T) {
 	const unknownKind, oldNode = 0x7f, 3
 	expectedIndex := c.getStatus(oldNode).AppliedIndex
 	// To one node the write looks like a command of a later release.
-	write := c.buildPut("new")
+	write := c.BuildPut("new")
 	write.Flags = command.FlagSmallOutcome // as the leader logs it
 	known := write.AppendTo(nil)
 	unknown := append([]byte{unknownKind}, known[1:]...)
@@ -23,11 +24,11 @@ func TestReplicaHaltsAtCommandThatItCannotDecode(t *testing.T) {
 		}
 		return false
 	}
-	c.expectStatus(c.submit(1, write), command.StatusOK)
-	c.put(1, "newer")
+	c.ExpectStatus(c.Submit(1, write), command.StatusOK)
+	c.Put(1, "newer")
 	for range 2 {
-		c.advance(settleDelay)
-		if result := c.waitForResult(c.submit(oldNode, getCommand)); result.Status == command.StatusOK {
+		c.Advance(settleDelay)
+		if result := c.WaitForResult(c.Submit(oldNode, scripted.BuildGet())); result.Status == command.StatusOK {
 			t.Fatalf("the replica answered %q from a state that lacks a command", result.Value)
 		}
 		if status := c.getStatus(oldNode); !strings.Contains(status.HaltReason, "cannot decode") || status.AppliedIndex > expectedIndex {

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"bunting.example/wqkv/internal/quorum"
+	"bunting.example/wqkv/internal/scripted"
 	"bunting.example/wqkv/internal/storage/memfs"
 )
 
@@ -12,9 +13,9 @@ import (
 func rollBackLastCopy(t *testing.T) *cluster {
 	c := startCluster(t)
 	image := c.copyDisk(3, memfs.AsImage)
-	c.cutLinks([]quorum.NodeID{1, 2}, []quorum.NodeID{4, 5})
-	c.put(1, "new")
-	c.advance(settleDelay)
+	c.CutLinks([]quorum.NodeID{1, 2}, []quorum.NodeID{4, 5})
+	c.Put(1, "new")
+	c.Advance(settleDelay)
 	c.crash(1, 2)
 	c.replaceDisk(3, image)
 	return c
@@ -23,70 +24,70 @@ func rollBackLastCopy(t *testing.T) *cluster {
 // TigerBeetle issue 2767.
 func TestWitnessExposesRollbackWithoutLocalSign(t *testing.T) {
 	c := rollBackLastCopy(t)
-	c.expectLostState(3, false)
+	c.ExpectFlags(3, true, false)
 	c.expectReadsRefused(5)
-	c.expectLostState(3, true)
+	c.ExpectFlags(3, true, true)
 
-	c.heal()
+	c.Heal()
 	c.start(1, 2)
 	c.expectValue("new", 3, 4, 5)
 }
 
 func TestWitnessMarkIsFlushed(t *testing.T) {
 	c := rollBackLastCopy(t)
-	c.advance(settleDelay)
-	c.partition(3)
+	c.Advance(settleDelay)
+	c.Partition(3)
 	c.start(3)
-	c.expectLostState(3, true)
+	c.ExpectFlags(3, true, true)
 }
 
 func TestWitnessNumberSurvivesRestartOfWitness(t *testing.T) {
 	c := startCluster(t)
 	image := c.copyDisk(3, memfs.AsImage)
-	c.put(1, "new")
-	c.advance(settleDelay)
+	c.Put(1, "new")
+	c.Advance(settleDelay)
 	c.crash(1, 2, 3, 4)
 	c.start(5)
 	c.replaceDisk(3, image)
-	c.advance(settleDelay)
-	c.expectLostState(3, true)
+	c.Advance(settleDelay)
+	c.ExpectFlags(3, true, true)
 }
 
 func TestNodeSendsNoFlushNumberUntilWitnessHasAnswered(t *testing.T) {
 	c := startCluster(t)
 	// Node 3 flushes no-ops that cannot commit. Node 5 hears it meanwhile, and answers late.
 	c.start(3)
-	c.isCut[5][3] = true
-	c.cutLinks([]quorum.NodeID{1}, []quorum.NodeID{2, 4, 5})
-	c.advance(settleDelay)
+	c.IsCut[5][3] = true
+	c.CutLinks([]quorum.NodeID{1}, []quorum.NodeID{2, 4, 5})
+	c.Advance(settleDelay)
 	if c.nodes[3].engine.GetStatus().Counters.Flushes == 0 {
 		t.Fatal("node 3 has not flushed since its start")
 	}
-	c.isCut[5][3] = false
-	c.advance(settleDelay / 2)
-	c.expectLostState(3, false)
+	c.IsCut[5][3] = false
+	c.Advance(settleDelay / 2)
+	c.ExpectFlags(3, true, false)
 }
 
 func TestCrashWithUnfinishedFlushIsNotTakenForRollback(t *testing.T) {
 	c := startCluster(t)
 	c.nodes[3].diskStalled = true
-	c.put(1, "new")
-	c.advance(settleDelay)
+	c.Put(1, "new")
+	c.Advance(settleDelay)
 	c.crash(1, 2)
 	c.restartProcess(3)
-	c.advance(settleDelay)
-	c.expectLostState(3, false)
+	c.Advance(settleDelay)
+	c.ExpectFlags(3, true, false)
 	c.expectValue("new", 3, 4, 5)
 }
 
 func TestNodeContinuesFromWitnessNumber(t *testing.T) {
 	c := rollBackLastCopy(t)
-	c.advance(settleDelay)
+	c.Advance(settleDelay)
 	c.nodes[3].engine.ClearLostState()
-	c.advance(settleDelay)
+	c.Advance(settleDelay)
 	c.start(3)
-	c.advance(settleDelay)
-	c.expectLostState(3, false)
+	c.Advance(settleDelay)
+	c.ExpectFlags(3, true, false)
 }
 
 func TestReplicaDoesNotCountTowardRuleCUntilWitnessesAnswerOrAreSilent(t *testing.T) {
@@ -94,8 +95,8 @@ func TestReplicaDoesNotCountTowardRuleCUntilWitnessesAnswerOrAreSilent(t *testin
 	c.crash(1, 2)
 	c.restartProcess(3)
 	// Node 5 sees the new boot ID, and its own timers expire while node 3 is paused and cannot count silence.
-	c.submit(5, getCommand)
-	c.advance(50 * stepInterval)
+	c.Submit(5, scripted.BuildGet())
+	c.Advance(50 * stepInterval)
 	c.crash(3)
 	c.expectReadsRefused(5)
 	c.nodes[3].crashed = false
@@ -114,13 +115,13 @@ func TestReplacedDiskIsNotMarkedAgainByAbsentWitness(t *testing.T) {
 		c.replaceDisk(id, memfs.New())
 		c.waitForRecovery(id)
 	}
-	c.partition(5)
+	c.Partition(5)
 	c.replaceDisk(3, memfs.New())
 	c.waitForRecovery(3)
-	c.advance(settleDelay)
+	c.Advance(settleDelay)
 
-	c.partition(3, 5)
+	c.Partition(3, 5)
 	c.start(3)
-	c.advance(settleDelay)
-	c.expectLostState(3, false)
+	c.Advance(settleDelay)
+	c.ExpectFlags(3, true, false)
 }

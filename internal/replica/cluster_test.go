@@ -5,8 +5,10 @@ import (
 	"testing"
 	"time"
 
+	"bunting.example/wqkv/internal/command"
 	"bunting.example/wqkv/internal/quorum"
 	"bunting.example/wqkv/internal/replica"
+	"bunting.example/wqkv/internal/scripted"
 	"bunting.example/wqkv/internal/shard"
 )
 
@@ -14,22 +16,19 @@ import (
 // virtual time, where messages and flushes take no time unless the script intervenes.
 
 const (
-	nodeCount       = 7
+	nodeCount       = scripted.MaxNodeID
 	tickInterval    = 20 * time.Millisecond
 	recoveryTimeout = 5 * time.Second
-	// settleDelay is enough for a commit index to reach every connected replica and its disk.
-	settleDelay = 500 * time.Millisecond
+	settleDelay     = scripted.SettleDelay
 )
 
 type nodeIDs = []quorum.NodeID
 
 type cluster struct {
-	t   *testing.T
-	now time.Duration
+	*scripted.Cluster
 	// nodes is indexed by node ID, from 1.
 	nodes [nodeCount + 1]*node
 	network
-	requests      []*request
 	leadersByTerm map[uint64]*shard.Shard
 	startCount    uint64
 }
@@ -52,7 +51,14 @@ var majorityTable = buildTable(3, 3, 1, 1, 1, 1, 1)
 
 // createCluster returns a shard just after its creation, before any election.
 func createCluster(t *testing.T, table quorum.Table) *cluster {
-	c := &cluster{t: t, now: time.Second, leadersByTerm: map[uint64]*shard.Shard{}}
+	c := &cluster{leadersByTerm: map[uint64]*shard.Shard{}}
+	c.Cluster = scripted.New(t, scripted.Nodes{
+		RunStep: c.tickAll, RunInstant: c.deliverAll, GetStatus: c.getStatus,
+		NewRequestID: func() command.RequestID { return command.BuildRequestID(1, 0, uint64(len(c.Requests))) },
+		Submit: func(id quorum.NodeID, ticket shard.Ticket, _ quorum.ShardID, keyHash uint64, body []byte) {
+			c.nodes[id].replica.Submit(ticket, keyHash, body)
+		},
+	})
 	for id := quorum.NodeID(1); id <= nodeCount; id++ {
 		c.nodes[id] = &node{cluster: c, id: id}
 		c.start(id)
@@ -68,8 +74,8 @@ func startCluster(t *testing.T, table quorum.Table) *cluster {
 	t.Helper()
 	c := createCluster(t, table)
 	c.elect(1)
-	c.put(1, "old")
-	c.advance(settleDelay)
+	c.Put(1, "old")
+	c.Advance(settleDelay)
 	return c
 }
 
@@ -84,24 +90,9 @@ func (c *cluster) deliverAll() {
 	}
 }
 
-func (c *cluster) advance(duration time.Duration) {
-	c.deliverAll()
-	for end := c.now + duration; c.now < end; {
-		c.now += time.Millisecond
-		for _, member := range c.nodes[1:] {
-			member.tick()
-		}
-		c.deliverAll()
-	}
-}
-
-func (c *cluster) waitUntil(description string, condition func() bool) {
-	c.t.Helper()
-	c.deliverAll()
-	for deadline := c.now + 4*recoveryTimeout; !condition(); c.advance(time.Millisecond) {
-		if c.now > deadline {
-			c.t.Fatalf("timeout waiting until %s", description)
-		}
+func (c *cluster) tickAll() {
+	for _, member := range c.nodes[1:] {
+		member.tick()
 	}
 }
 
@@ -114,71 +105,48 @@ func (c *cluster) suppressCampaigns(except ...quorum.NodeID) *rule {
 
 // winElection returns once id leads a new term. Its first entry may be uncommitted.
 func (c *cluster) winElection(id quorum.NodeID) {
-	c.t.Helper()
+	c.T.Helper()
 	defer c.suppressCampaigns(id).remove()
 	term := c.getStatus(id).Term
-	c.waitUntil("the candidate wins", func() bool { return c.getStatus(id).IsLeader && c.getStatus(id).Term > term })
+	c.WaitUntil("the candidate wins", func() bool { return c.getStatus(id).IsLeader && c.getStatus(id).Term > term })
 }
 
 func (c *cluster) elect(id quorum.NodeID) {
-	c.t.Helper()
+	c.T.Helper()
 	c.winElection(id)
-	c.waitUntil("the leader commits in its term", c.nodes[id].replica.HasCommittedInTerm)
-}
-
-// findLeader returns the serving leader among ids, or 0.
-func (c *cluster) findLeader(ids ...quorum.NodeID) quorum.NodeID {
-	for _, id := range ids {
-		if c.getStatus(id).Serving {
-			return id
-		}
-	}
-	return 0
-}
-
-func (c *cluster) waitForLeader(ids ...quorum.NodeID) quorum.NodeID {
-	c.t.Helper()
-	c.waitUntil("a leader serves", func() bool { return c.findLeader(ids...) != 0 })
-	return c.findLeader(ids...)
+	c.WaitUntil("the leader commits in its term", c.nodes[id].replica.HasCommittedInTerm)
 }
 
 func (c *cluster) expectNoLeader(duration time.Duration, ids ...quorum.NodeID) {
-	c.t.Helper()
-	for end := c.now + duration; c.now < end; c.advance(tickInterval) {
+	c.T.Helper()
+	for end := c.Now + duration; c.Now < end; c.Advance(tickInterval) {
 		for _, id := range ids {
 			if c.getStatus(id).IsLeader {
-				c.t.Fatalf("node %d leads, expected no leader among %v", id, ids)
+				c.T.Fatalf("node %d leads, expected no leader among %v", id, ids)
 			}
 		}
 	}
 }
 
 func (c *cluster) waitForRecovery(ids ...quorum.NodeID) {
-	c.t.Helper()
-	c.waitUntil("recovery ends", func() bool {
+	c.T.Helper()
+	c.WaitUntil("recovery ends", func() bool {
 		return !slices.ContainsFunc(ids, func(id quorum.NodeID) bool { return c.getStatus(id).Recovering })
 	})
 }
 
-func (c *cluster) expectFlags(id quorum.NodeID, recovering, lost bool) {
-	c.t.Helper()
-	if status := c.getStatus(id); status.Recovering != recovering || status.LostState != lost {
-		c.t.Fatalf("node %d has recovering=%t lost=%t, expected %t and %t", id, status.Recovering, status.LostState, recovering, lost)
-	}
-}
-
 // beginReweight appends the joint entry.
 func (c *cluster) beginReweight(leader quorum.NodeID, table quorum.Table) {
-	c.t.Helper()
+	c.T.Helper()
 	if _, err := c.nodes[leader].replica.Reweight(table, "test", true); err != nil {
-		c.t.Fatalf("Reweight on node %d: %v", leader, err)
+		c.T.Fatalf("Reweight on node %d: %v", leader, err)
 	}
 	c.deliverAll()
 }
 
 func (c *cluster) reweight(leader quorum.NodeID, table quorum.Table) {
-	c.t.Helper()
+	c.T.Helper()
 	c.beginReweight(leader, table)
-	c.waitUntil("the table change ends", func() bool { return !c.getStatus(leader).Changing })
-	c.advance(settleDelay)
+	c.WaitUntil("the table change ends", func() bool { return !c.getStatus(leader).Changing })
+	c.Advance(settleDelay)
 }

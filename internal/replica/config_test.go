@@ -14,23 +14,23 @@ import (
 var skewedTable = buildTable(3, 3, 2, 1, 1, 1, 0)
 
 func (c *cluster) expectReweightError(leader quorum.NodeID, table quorum.Table, expected error) {
-	c.t.Helper()
+	c.T.Helper()
 	if _, err := c.nodes[leader].replica.Reweight(table, "test", true); !errors.Is(err, expected) {
-		c.t.Fatalf("Reweight returned %v, expected %v", err, expected)
+		c.T.Fatalf("Reweight returned %v, expected %v", err, expected)
 	}
 }
 
 func (c *cluster) expectTable(id quorum.NodeID, expected quorum.Table) {
-	c.t.Helper()
+	c.T.Helper()
 	if status := c.getStatus(id); status.Changing || !slices.Equal(status.Table.Members, expected.Members) {
-		c.t.Fatalf("node %d has table %v (changing=%t), expected %v", id, status.Table.Members, status.Changing, expected.Members)
+		c.T.Fatalf("node %d has table %v (changing=%t), expected %v", id, status.Table.Members, status.Changing, expected.Members)
 	}
 }
 
 func (c *cluster) expectNoData(id quorum.NodeID) {
-	c.t.Helper()
+	c.T.Helper()
 	if status := c.getStatus(id); status.Last.Index != 0 || status.Store.KeyCount != 0 {
-		c.t.Fatalf("node %d has position %v and %d keys, expected no data", id, status.Last, status.Store.KeyCount)
+		c.T.Fatalf("node %d has position %v and %d keys, expected no data", id, status.Last, status.Store.KeyCount)
 	}
 }
 
@@ -38,20 +38,20 @@ func TestJointTableNeedsQuorumOfOldTableAndFallsBackWhenTruncated(t *testing.T) 
 	c := startCluster(t, majorityTable)
 	undetected := c.dropAcross(1, 4)
 	c.beginReweight(1, skewedTable)
-	write := c.submit(1, c.buildPut("on the new table's quorum"))
+	write := c.Submit(1, c.BuildPut("on the new table's quorum"))
 	c.expectPending(write, settleDelay)
 	if epoch := c.getStatus(4).Table.Epoch; epoch != 2 {
 		t.Fatalf("node 4 uses epoch %d, expected the uncommitted epoch 2", epoch)
 	}
-	c.partition(1, 4)
+	c.Partition(1, 4)
 	c.elect(2)
-	c.put(2, "new")
+	c.Put(2, "new")
 	c.expectReadRefusal(1, 4)
 	c.expectNoLeader(recoveryTimeout, 4)
 
 	undetected.remove()
-	c.heal()
-	c.advance(settleDelay)
+	c.Heal()
+	c.Advance(settleDelay)
 	c.expectTable(4, majorityTable)
 	c.expectValue("new", 1, 4)
 }
@@ -61,7 +61,7 @@ func TestJointTableNeedsQuorumOfNewTable(t *testing.T) {
 	c.drop(filter{kind: replica.AppendReply})
 	c.beginReweight(1, skewedTable)
 	c.rules = nil
-	c.partition(2, 3, 5)
+	c.Partition(2, 3, 5)
 	c.expectReadRefusal(2, 3, 5)
 	c.expectNoLeader(recoveryTimeout, 2, 3, 5)
 }
@@ -75,13 +75,13 @@ func TestChangeWaitsForCommitInTermAndForPreviousChange(t *testing.T) {
 	c.expectReweightError(2, next, replica.ErrBusy)
 	c.expectReweightError(3, next, replica.ErrNotLeader)
 	replies.release()
-	c.advance(settleDelay)
+	c.Advance(settleDelay)
 
 	replies = c.drop(filter{kind: replica.AppendReply})
 	jointIndex := c.getStatus(2).Last.Index + 1
 	c.beginReweight(2, next)
 	for _, expectedIndex := range []uint64{jointIndex, jointIndex + 1} {
-		if c.advance(settleDelay); c.getStatus(2).Last.Index != expectedIndex {
+		if c.Advance(settleDelay); c.getStatus(2).Last.Index != expectedIndex {
 			t.Fatalf("the last index is %d, expected %d", c.getStatus(2).Last.Index, expectedIndex)
 		}
 		c.expectReweightError(2, next, replica.ErrBusy)
@@ -97,7 +97,7 @@ func TestNewLeaderFinishesInheritedChange(t *testing.T) {
 	c.crash(1)
 	replies.remove()
 	c.elect(2)
-	c.put(2, "new")
+	c.Put(2, "new")
 	c.expectTable(2, skewedTable)
 }
 
@@ -109,21 +109,21 @@ func TestOnlyCaughtUpMemberGainsVotes(t *testing.T) {
 	c.reweight(1, buildTable(3, 3, 1, 1, 1, 1, 1, 0))
 	c.expectReweightError(1, voting, replica.ErrBusy)
 	snapshots.remove()
-	c.advance(settleDelay)
+	c.Advance(settleDelay)
 
 	// With the whole log, but recovering.
 	others := c.drop(filter{from: nodeIDs{2, 3, 4, 5}})
 	c.start(6)
-	c.advance(settleDelay)
+	c.Advance(settleDelay)
 	c.expectReweightError(1, voting, replica.ErrBusy)
 	others.remove()
-	c.advance(settleDelay)
+	c.Advance(settleDelay)
 	c.reweight(1, voting)
 }
 
 func TestTableWithoutResponsiveWriteQuorumIsNotProposed(t *testing.T) {
 	c := startCluster(t, majorityTable)
-	c.partition(5)
+	c.Partition(5)
 	c.expectReweightError(1, buildTable(1, 5, 1, 1, 1, 1, 1), replica.ErrBusy)
 }
 
@@ -131,18 +131,18 @@ func TestMemberWithZeroVotesCampaigns(t *testing.T) {
 	c := startCluster(t, buildTable(3, 3, 1, 1, 1, 1, 1, 0))
 	c.crash(1)
 	c.elect(6)
-	c.put(6, "new")
+	c.Put(6, "new")
 }
 
 func TestReplicaAnswersSenderThatItsTableDoesNotName(t *testing.T) {
 	c := startCluster(t, majorityTable)
-	c.partition(5)
+	c.Partition(5)
 	c.reweight(1, buildTable(3, 3, 1, 1, 1, 1, 1, 0))
 	c.reweight(1, buildTable(3, 3, 1, 0, 1, 1, 1, 1))
 	// Node 5 has never heard of node 6, whose election and commits need it.
-	c.partition(4, 5, 6)
+	c.Partition(4, 5, 6)
 	c.elect(6)
-	c.put(6, "new")
+	c.Put(6, "new")
 }
 
 func TestMemberWithUncommittedRemovalCampaignsAndHandsOver(t *testing.T) {
@@ -151,14 +151,14 @@ func TestMemberWithUncommittedRemovalCampaignsAndHandsOver(t *testing.T) {
 	jointIndex := c.getStatus(1).Last.Index + 1
 	final := c.drop(filter{kind: replica.Append, predicate: func(sent *envelope) bool { return sent.Position.Index >= jointIndex }})
 	c.beginReweight(1, next)
-	c.partition(1)
+	c.Partition(1)
 	c.suppressCampaigns(1)
-	c.waitUntil("the leader steps down", func() bool { return !c.getStatus(1).IsLeader })
+	c.WaitUntil("the leader steps down", func() bool { return !c.getStatus(1).IsLeader })
 	final.remove()
-	c.heal()
+	c.Heal()
 	c.elect(1)
-	c.put(c.waitForLeader(2, 3, 4, 5), "new")
-	c.advance(settleDelay)
+	c.Put(c.WaitForLeader(2, 3, 4, 5), "new")
+	c.Advance(settleDelay)
 	c.expectNoData(1)
 }
 
@@ -166,11 +166,11 @@ func TestTombstoneStopsCoordinatorWithOldTable(t *testing.T) {
 	c := startCluster(t, majorityTable)
 	c.reweight(1, buildTable(3, 3, 1, 1, 1, 1, 1, 0, 0))
 	image := c.copyDisk(5)
-	c.partition(1, 2)
+	c.Partition(1, 2)
 	c.elect(5)
-	c.advance(settleDelay)
+	c.Advance(settleDelay)
 	c.reweight(5, buildTable(2, 2, omitted, omitted, omitted, omitted, 1, 1, 1))
-	c.put(5, "new")
+	c.Put(5, "new")
 	c.expectNoData(3)
 	c.expectNoData(4)
 
@@ -178,7 +178,7 @@ func TestTombstoneStopsCoordinatorWithOldTable(t *testing.T) {
 	c.rollBack(5, image)
 	c.start(3, 4)
 	c.drop(filter{kind: replica.Remove})
-	c.partition(6, 7)
+	c.Partition(6, 7)
 	c.expectReadRefusal(1, 2, 5)
 	c.expectNoLeader(2*recoveryTimeout, 1, 2, 5)
 }
@@ -213,12 +213,12 @@ func TestCoordinatorPausedAtEachStepOfReweightReadsNoStaleData(t *testing.T) {
 				}
 				c.pause(coordinator)
 				replies.remove()
-				c.advance(2 * settleDelay)
-				leader := c.waitForLeader(2, 3, 4, 6-coordinator)
+				c.Advance(2 * settleDelay)
+				leader := c.WaitForLeader(2, 3, 4, 6-coordinator)
 				if step == 0 {
 					c.reweight(leader, next)
 				}
-				c.put(leader, "new")
+				c.Put(leader, "new")
 
 				// The coordinator learns nothing from the log, only from the read replies.
 				c.drop(filter{to: nodeIDs{coordinator}, predicate: func(sent *envelope) bool { return sent.Kind != replica.ReadReply }})
@@ -234,14 +234,14 @@ func TestWriteInFlightAtLeaderCrashReachesNewMembers(t *testing.T) {
 	for _, readQuorum := range []nodeIDs{{5, 6}, {5, 7}, {6, 7}} {
 		c := startCluster(t, majorityTable)
 		c.dropAcross(1, 2)
-		c.expectPending(c.submit(1, c.buildPut("in flight")), 0)
+		c.expectPending(c.Submit(1, c.BuildPut("in flight")), 0)
 		c.crash(1)
 		c.rules = nil
 		c.elect(2)
-		c.advance(settleDelay)
+		c.Advance(settleDelay)
 		c.reweight(2, buildTable(3, 3, 1, 1, 1, 1, 1, 0, 0))
 		c.reweight(2, buildTable(2, 2, omitted, omitted, omitted, omitted, 1, 1, 1))
-		c.partition(readQuorum...)
+		c.Partition(readQuorum...)
 		c.expectValue("in flight", readQuorum...)
 	}
 }
@@ -259,23 +259,23 @@ func TestReplayedMessagesDoNotReviveOrDeleteMember(t *testing.T) {
 			if order == "reversed" {
 				slices.Reverse(duplicates.captured)
 			}
-			c.put(1, "new")
+			c.Put(1, "new")
 			duplicates.replay()
-			c.advance(settleDelay)
+			c.Advance(settleDelay)
 			c.expectNoData(6)
 
 			// After it is added again, every write needs node 6.
 			c.reweight(1, joined)
 			c.reweight(1, buildTable(1, 2, 1, 0, 0, 0, 0, 1))
 			duplicates.replay()
-			c.expectFlags(6, false, false)
-			c.put(1, "newer")
+			c.ExpectFlags(6, false, false)
+			c.Put(1, "newer")
 
 			// After a wipe, the old snapshot may install, but the replica stays marked.
-			c.partition(6)
+			c.Partition(6)
 			c.wipe(6)
 			duplicates.replay()
-			c.expectFlags(6, true, true)
+			c.ExpectFlags(6, true, true)
 			c.expectReadRefusal(6)
 		})
 	}

@@ -15,11 +15,11 @@ func TestLostMessageOfAnyKindOnlyDelaysFailover(t *testing.T) {
 		lost := c.drop(filter{kind: kind})
 		c.crash(1)
 		c.wipe(5)
-		c.waitUntil("a message is lost", func() bool { return len(lost.captured) > 0 })
-		c.advance(settleDelay)
+		c.WaitUntil("a message is lost", func() bool { return len(lost.captured) > 0 })
+		c.Advance(settleDelay)
 		lost.remove()
 		c.waitForRecovery(5)
-		c.put(c.waitForLeader(2, 3, 4, 5), "new")
+		c.Put(c.WaitForLeader(2, 3, 4, 5), "new")
 	}
 }
 
@@ -29,8 +29,8 @@ func TestLostTransferLeavesShardWithLeader(t *testing.T) {
 	if err := c.nodes[1].replica.HandOverTo(2); err != nil {
 		t.Fatal(err)
 	}
-	c.waitUntil("node 1 steps down", func() bool { return !c.getStatus(1).IsLeader })
-	c.put(c.waitForLeader(1, 2, 3, 4, 5), "new")
+	c.WaitUntil("node 1 steps down", func() bool { return !c.getStatus(1).IsLeader })
+	c.Put(c.WaitForLeader(1, 2, 3, 4, 5), "new")
 }
 
 // TiKV issue 424.
@@ -40,20 +40,20 @@ func TestSlowSnapshotConvergesUnderWrites(t *testing.T) {
 	c.nodes[1].env.RetainedLogBytes = retainedBytes
 	writeBytes := func(count int) {
 		for range count >> 10 {
-			c.put(1, strings.Repeat("x", 1<<10))
-			c.advance(tickInterval)
+			c.Put(1, strings.Repeat("x", 1<<10))
+			c.Advance(tickInterval)
 		}
 	}
-	c.partition(5)
+	c.Partition(5)
 	writeBytes(4 * retainedBytes)
 	transfer := c.drop(filter{kind: replica.Snapshot})
 	transfer.keepsSnapshotOpen = true
-	c.heal()
+	c.Heal()
 	writeBytes(10 * retainedBytes)
 	transfer.release()
 	c.nodes[1].replica.NoteSnapshotEnd(5, true)
 	writeBytes(4 * retainedBytes)
-	c.advance(settleDelay)
+	c.Advance(settleDelay)
 	if count := c.nodes[1].env.Counters.SnapshotsSent; count != 1 || c.getStatus(5).Last != c.getStatus(1).Last {
 		t.Fatalf("node 5 is at %v after %d snapshots, expected %v after one", c.getStatus(5).Last, count, c.getStatus(1).Last)
 	}

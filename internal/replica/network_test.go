@@ -39,8 +39,6 @@ type rule struct {
 type network struct {
 	inFlight []*envelope
 	rules    []*rule
-	// sides holds each node's side of the partition.
-	sides [nodeCount + 1]int
 }
 
 // drop withholds matching messages. They are lost unless the script calls release or replay.
@@ -63,9 +61,9 @@ func (r *rule) remove() {
 
 // replay delivers the captured messages, regardless of partitions and rules.
 func (r *rule) replay() {
-	r.cluster.t.Helper()
+	r.cluster.T.Helper()
 	if len(r.captured) == 0 {
-		r.cluster.t.Fatal("the rule captured no message to replay")
+		r.cluster.T.Fatal("the rule captured no message to replay")
 	}
 	for _, sent := range r.captured {
 		r.cluster.nodes[sent.to].receive(sent)
@@ -74,36 +72,23 @@ func (r *rule) replay() {
 }
 
 func (r *rule) release() {
-	r.cluster.t.Helper()
+	r.cluster.T.Helper()
 	r.remove()
 	r.replay()
 }
 
-// partition disconnects ids from all other nodes, and ends the previous partition.
-func (c *cluster) partition(ids ...quorum.NodeID) {
-	c.sides = [nodeCount + 1]int{}
-	for _, id := range ids {
-		c.sides[id] = 1
-	}
-	c.deliverAll()
-}
-
-func (c *cluster) heal() { c.partition() }
-
-// dropAcross is like partition, except that no node detects it, so that a leader does not step down.
+// dropAcross is like Partition, except that no node detects it, so that a leader does not step down.
 func (c *cluster) dropAcross(ids ...quorum.NodeID) *rule {
 	return c.drop(filter{predicate: func(sent *envelope) bool {
 		return slices.Contains(ids, sent.from) != slices.Contains(ids, sent.to)
 	}})
 }
 
-func (c *cluster) isConnected(a, b quorum.NodeID) bool { return c.sides[a] == c.sides[b] }
-
 func (c *cluster) routeMessages() (progressed bool) {
 	routed := c.inFlight
 	c.inFlight = nil
 	for _, sent := range routed {
-		delivered, endsSnapshot := c.isConnected(sent.from, sent.to), sent.Kind == replica.Snapshot
+		delivered, endsSnapshot := !c.IsCut[sent.from][sent.to], sent.Kind == replica.Snapshot
 		for _, active := range c.rules {
 			if active.matches(sent) {
 				active.captured = append(active.captured, sent)

@@ -54,11 +54,7 @@ func (n *node) enqueue(to quorum.NodeID, message *replica.Message, snapshot []by
 }
 
 func (n *node) Respond(ticket shard.Ticket, result *command.Result) {
-	answered := n.cluster.requests[ticket]
-	if answered.done {
-		n.cluster.t.Fatalf("request %d was answered twice", ticket)
-	}
-	answered.done, answered.Result, answered.Value = true, *result, slices.Clone(result.Value)
+	n.cluster.Respond(ticket, result)
 }
 
 func (n *node) GetName(peer quorum.NodeID) string { return fmt.Sprint("n", peer) }
@@ -68,7 +64,7 @@ func (n *node) GetHealth(peer quorum.NodeID) shardpolicy.Health {
 	if peer == n.id {
 		return shardpolicy.Health{}
 	}
-	down := !n.cluster.nodes[peer].isRunning() || !n.cluster.isConnected(n.id, peer)
+	down := !n.cluster.nodes[peer].isRunning() || n.cluster.IsCut[n.id][peer]
 	return shardpolicy.Health{Down: down, Suspect: down, Rank: [2]int{int(peer), int(peer)}}
 }
 
@@ -77,7 +73,7 @@ func (n *node) StartSnapshot(source *shard.Shard, to quorum.NodeID, message *rep
 	defer snapshot.Release()
 	var encoded bytes.Buffer
 	if _, err := snapshot.WriteTo(&encoded); err != nil {
-		n.cluster.t.Fatal(err)
+		n.cluster.T.Fatal(err)
 	}
 	n.enqueue(to, message, encoded.Bytes())
 	return true
@@ -97,7 +93,7 @@ func (n *node) loadCheckpoint(id uint64) shard.Checkpoint {
 	}
 	store, err := kv.ReadStore(bytes.NewReader(n.disk.checkpoints[id]))
 	if err != nil {
-		n.cluster.t.Fatal(err)
+		n.cluster.T.Fatal(err)
 	}
 	return shard.Checkpoint{ID: id, Store: store}
 }
@@ -111,7 +107,7 @@ func (n *node) receive(sent *envelope) {
 		id := uint64(len(n.disk.checkpoints) + 1)
 		n.disk.checkpoints[id] = sent.snapshot
 		if err := n.replica.ReceiveSnapshot(sent.from, &sent.Message, n.loadCheckpoint(id)); err != nil {
-			n.cluster.t.Fatal(err)
+			n.cluster.T.Fatal(err)
 		}
 	default:
 		n.replica.Receive(sent.from, &sent.Message)
@@ -123,13 +119,13 @@ func (n *node) flush() bool {
 	if !n.isRunning() {
 		return false
 	}
-	n.env.Now = n.cluster.now
+	n.env.Now = n.cluster.Now
 	n.env.HealthEpoch++
 	n.replica.Flush()
 	if n.replica.IsLeader() {
 		term := n.replica.GetStatus().Term
 		if first := n.cluster.leadersByTerm[term]; first != nil && first != n.replica {
-			n.cluster.t.Fatalf("node %d is the second leader of term %d", n.id, term)
+			n.cluster.T.Fatalf("node %d is the second leader of term %d", n.id, term)
 		}
 		n.cluster.leadersByTerm[term] = n.replica
 	}
@@ -146,7 +142,7 @@ func (n *node) tick() {
 	if !n.isRunning() || n.timersStopped {
 		return
 	}
-	n.env.Now = n.cluster.now
+	n.env.Now = n.cluster.Now
 	for _, peer := range n.cluster.nodes[1:] {
 		if peer != n && n.seenIncarnations[peer.id] != peer.incarnation && !n.GetHealth(peer.id).Down {
 			n.seenIncarnations[peer.id] = peer.incarnation
@@ -172,7 +168,7 @@ func (c *cluster) start(ids ...quorum.NodeID) {
 		random := rand.New(rand.NewPCG(c.startCount, 0))
 		batchCount := uint64(len(n.disk.batches))
 		n.env = &shard.Env{Host: n, Env: replica.Env{
-			Node: n, Self: id, Now: c.now, Rand: random, LastRPCID: random.Uint64() >> 1,
+			Node: n, Self: id, Now: c.Now, Rand: random, LastRPCID: random.Uint64() >> 1,
 			RecoveryTimeout: recoveryTimeout, RetainedLogBytes: 1 << 20, RetainedLogBudgetBytes: 1 << 30, Hedging: true, HasHeardWitnesses: true, IsDiskVerified: true,
 			FlushedBatch: batchCount, OpenBatch: batchCount + 1,
 		}}
@@ -185,7 +181,7 @@ func (c *cluster) start(ids ...quorum.NodeID) {
 		for index, batch := range n.disk.batches {
 			reader := codec.NewReader(batch)
 			if err := replica.ReplayRecords(images, uint64(index+1), &reader); err != nil {
-				c.t.Fatal(err)
+				c.T.Fatal(err)
 			}
 		}
 		n.replica = shard.New(n.env, 0)
@@ -208,7 +204,7 @@ func (c *cluster) pause(id quorum.NodeID) { c.nodes[id].paused = true }
 // resume unpauses the node and delivers what arrived meanwhile.
 func (c *cluster) resume(id quorum.NodeID) {
 	n := c.nodes[id]
-	n.paused, n.env.Now = false, c.now
+	n.paused, n.env.Now = false, c.Now
 	c.inFlight, n.inbox = append(c.inFlight, n.inbox...), nil
 }
 

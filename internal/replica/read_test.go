@@ -5,6 +5,7 @@ import (
 
 	"bunting.example/wqkv/internal/command"
 	"bunting.example/wqkv/internal/replica"
+	"bunting.example/wqkv/internal/scripted"
 )
 
 func TestReadNeedsNoLeaderAndNoDisk(t *testing.T) {
@@ -16,18 +17,18 @@ func TestReadNeedsNoLeaderAndNoDisk(t *testing.T) {
 
 func TestReadOneVoteShortOfQuorumIsRefused(t *testing.T) {
 	c := startCluster(t, majorityTable)
-	c.partition(4, 5)
-	c.put(1, "new")
-	c.expectStatus(c.submit(5, buildGet()), command.StatusUnavailable)
+	c.Partition(4, 5)
+	c.Put(1, "new")
+	c.ExpectStatus(c.Submit(5, scripted.BuildGet()), command.StatusUnavailable)
 }
 
 func TestDuplicatedReadReplyCountsOnce(t *testing.T) {
 	c := startCluster(t, majorityTable)
 	c.dropAcross(4, 5)
-	c.put(1, "new")
+	c.Put(1, "new")
 	replies := c.record(filter{kind: replica.ReadReply})
-	read := c.submit(5, buildGet())
-	c.advance(tickInterval)
+	read := c.Submit(5, scripted.BuildGet())
+	c.Advance(tickInterval)
 	replies.replay()
 	c.expectRefusal(read)
 }
@@ -35,13 +36,13 @@ func TestDuplicatedReadReplyCountsOnce(t *testing.T) {
 func TestReadDoesNotJoinRoundInFlight(t *testing.T) {
 	c := startCluster(t, majorityTable)
 	replies := c.drop(filter{to: nodeIDs{5}})
-	earlier := c.submit(5, buildGet())
-	c.put(1, "new")
-	later := c.submit(5, buildGet())
+	earlier := c.Submit(5, scripted.BuildGet())
+	c.Put(1, "new")
+	later := c.Submit(5, scripted.BuildGet())
 	replies.kind = replica.Append
 	replies.captured = replies.captured[:2] // the replies to the earlier round
 	replies.replay()
-	c.expectStatus(earlier, command.StatusOK)
+	c.ExpectStatus(earlier, command.StatusOK)
 	c.expectValueOrRefusal("new", later)
 }
 
@@ -49,11 +50,11 @@ func TestReadDoesNotJoinRoundInFlight(t *testing.T) {
 func TestOldRepliesDoNotConfirmRetriedRead(t *testing.T) {
 	c := startCluster(t, majorityTable)
 	replies := c.drop(filter{to: nodeIDs{1}, kind: replica.ReadReply})
-	c.expectStatus(c.submit(1, buildGet()), command.StatusUnavailable)
-	c.partition(1)
+	c.ExpectStatus(c.Submit(1, scripted.BuildGet()), command.StatusUnavailable)
+	c.Partition(1)
 	c.elect(2)
-	c.put(2, "new")
-	retry := c.submit(1, buildGet())
+	c.Put(2, "new")
+	retry := c.Submit(1, scripted.BuildGet())
 	replies.release()
 	c.expectRefusal(retry)
 }
@@ -61,36 +62,36 @@ func TestOldRepliesDoNotConfirmRetriedRead(t *testing.T) {
 func TestCoordinatorThatIsBehindWaitsForLogOrRedirects(t *testing.T) {
 	c := startCluster(t, majorityTable)
 	appends := c.drop(filter{to: nodeIDs{5}, kind: replica.Append})
-	c.put(1, "new")
-	c.advance(2 * tickInterval)
-	read := c.submit(5, buildGet())
+	c.Put(1, "new")
+	c.Advance(2 * tickInterval)
+	read := c.Submit(5, scripted.BuildGet())
 	c.expectPending(read, 0)
 	appends.replay()
-	if result := c.expectStatus(read, command.StatusOK); string(result.Value) != "new" {
+	if result := c.ExpectStatus(read, command.StatusOK); string(result.Value) != "new" {
 		t.Fatalf("value is %q, expected new", result.Value)
 	}
 
-	c.put(1, "newer")
-	c.advance(2 * tickInterval)
+	c.Put(1, "newer")
+	c.Advance(2 * tickInterval)
 	c.crash(1)
 	c.suppressCampaigns()
-	c.expectValue("newer", c.expectStatus(c.submit(5, buildGet()), command.StatusRedirect).Leader)
+	c.expectValue("newer", c.ExpectStatus(c.Submit(5, scripted.BuildGet()), command.StatusRedirect).Leader)
 }
 
 func TestReadWaitsOnlyForUnappliedEntryOfItsKey(t *testing.T) {
 	c := startCluster(t, majorityTable)
-	c.put(1, "new")
+	c.Put(1, "new")
 	// Node 2 holds the entry, and the commit index has not reached it.
 	appends := c.drop(filter{kind: replica.Append})
-	read := c.submit(2, buildGet())
+	read := c.Submit(2, scripted.BuildGet())
 	c.expectPending(read, 5*tickInterval)
-	c.expectStatus(c.submit(2, command.Command{Kind: command.Get, Key: []byte("other")}), command.StatusNotFound)
-	scan := c.submit(2, command.Command{Kind: command.Scan, Limit: 1})
+	c.ExpectStatus(c.Submit(2, command.Command{Kind: command.Get, Key: []byte("other")}), command.StatusNotFound)
+	scan := c.Submit(2, command.Command{Kind: command.Scan, Limit: 1})
 	c.expectPending(scan, tickInterval)
 
 	appends.release()
-	c.expectStatus(scan, command.StatusOK)
-	if result := c.expectStatus(read, command.StatusOK); string(result.Value) != "new" {
+	c.ExpectStatus(scan, command.StatusOK)
+	if result := c.ExpectStatus(read, command.StatusOK); string(result.Value) != "new" {
 		t.Fatalf("value is %q, expected new", result.Value)
 	}
 }
@@ -98,15 +99,15 @@ func TestReadWaitsOnlyForUnappliedEntryOfItsKey(t *testing.T) {
 func TestReadRestartsWhenItsEntryIsTruncated(t *testing.T) {
 	c := startCluster(t, majorityTable)
 	appends := c.drop(filter{from: nodeIDs{1}, kind: replica.Append})
-	c.submit(1, c.buildPut("truncated"))
-	read := c.submit(1, buildGet())
-	c.partition(1)
+	c.Submit(1, c.BuildPut("truncated"))
+	read := c.Submit(1, scripted.BuildGet())
+	c.Partition(1)
 	c.elect(2)
-	c.put(2, "new")
+	c.Put(2, "new")
 	c.expectPending(read, 0)
 	appends.remove()
-	c.heal()
-	if result := c.expectStatus(read, command.StatusOK); string(result.Value) != "new" {
+	c.Heal()
+	if result := c.ExpectStatus(read, command.StatusOK); string(result.Value) != "new" {
 		t.Fatalf("value is %q, expected new", result.Value)
 	}
 }
@@ -121,25 +122,25 @@ func TestFlushedCommitIndexLetsReadsProceedWithoutLeaderAfterRestart(t *testing.
 // etcd issue 7331.
 func TestNewLeaderDoesNotReadStaleData(t *testing.T) {
 	c := startCluster(t, majorityTable)
-	c.put(1, "new")
+	c.Put(1, "new")
 	c.crash(1)
 	appends := c.drop(filter{kind: replica.Append})
 	c.winElection(2)
-	read := c.submit(2, buildGet())
+	read := c.Submit(2, scripted.BuildGet())
 	c.expectPending(read, tickInterval)
 	appends.release()
 	c.expectValueOrRefusal("new", read)
 
-	c.advance(settleDelay)
-	c.put(2, "after election")
+	c.Advance(settleDelay)
+	c.Put(2, "after election")
 	c.beginReweight(2, buildTable(2, 3, 0, 1, 1, 1, 1))
 	c.expectValue("after election", 5, 4, 3, 2)
 
-	c.put(2, "after reweight")
+	c.Put(2, "after reweight")
 	if err := c.nodes[2].replica.HandOverTo(5); err != nil {
 		t.Fatal(err)
 	}
-	c.expectValue("after reweight", c.waitForLeader(5), 2)
+	c.expectValue("after reweight", c.WaitForLeader(5), 2)
 }
 
 // Scylla issue 6299.
@@ -149,23 +150,23 @@ func TestReadsAgreeWhileWriteIsOnOneReplica(t *testing.T) {
 			c := startCluster(t, majorityTable)
 			version := c.get(1).Version
 			c.drop(filter{from: nodeIDs{1}, kind: replica.Append})
-			c.submit(1, c.buildPut("on one replica"))
+			c.Submit(1, c.BuildPut("on one replica"))
 			// A condition that fails only because of the uncommitted write must not be answered either.
-			dependent := c.submit(1, c.buildCompareAndSet(version, "dependent"))
-			c.partition(1)
+			dependent := c.Submit(1, c.buildCompareAndSet(version, "dependent"))
+			c.Partition(1)
 			if observer == "read" {
 				c.suppressCampaigns()
 				c.expectValue("old", 2)
 			} else {
 				c.elect(2)
-				if result := c.expectStatus(c.submit(2, c.buildCompareAndSet(0, "")), command.StatusRejected); string(result.Value) != "old" {
+				if result := c.ExpectStatus(c.Submit(2, c.buildCompareAndSet(0, "")), command.StatusRejected); string(result.Value) != "old" {
 					t.Fatalf("the rejection shows %q, expected old", result.Value)
 				}
 			}
-			c.partition(1, 2, 3)
-			c.expectValueOrRefusal("old", c.submit(1, buildGet()))
-			c.expectValueOrRefusal("old", c.submit(3, buildGet()))
-			c.expectStatus(dependent, command.StatusUnknown)
+			c.Partition(1, 2, 3)
+			c.expectValueOrRefusal("old", c.Submit(1, scripted.BuildGet()))
+			c.expectValueOrRefusal("old", c.Submit(3, scripted.BuildGet()))
+			c.ExpectStatus(dependent, command.StatusUnknown)
 		})
 	}
 }

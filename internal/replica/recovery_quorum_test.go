@@ -7,15 +7,16 @@ import (
 	"bunting.example/wqkv/internal/command"
 	"bunting.example/wqkv/internal/quorum"
 	"bunting.example/wqkv/internal/replica"
+	"bunting.example/wqkv/internal/scripted"
 )
 
 // The rules A, B and C are those of docs/protocol.md.
 
 // pollReads reads through a node for the given duration, or until a read is not refused.
 func (c *cluster) pollReads(id quorum.NodeID, duration time.Duration) (result command.Result) {
-	c.t.Helper()
-	for end := c.now + duration; c.now < end; c.advance(tickInterval) {
-		if result = c.waitForResult(c.submit(id, buildGet())); result.Status == command.StatusOK {
+	c.T.Helper()
+	for end := c.Now + duration; c.Now < end; c.Advance(tickInterval) {
+		if result = c.WaitForResult(c.Submit(id, scripted.BuildGet())); result.Status == command.StatusOK {
 			break
 		}
 	}
@@ -23,9 +24,9 @@ func (c *cluster) pollReads(id quorum.NodeID, duration time.Duration) (result co
 }
 
 func (c *cluster) expectReadsRefused(id quorum.NodeID, duration time.Duration) {
-	c.t.Helper()
+	c.T.Helper()
 	if result := c.pollReads(id, duration); result.Status == command.StatusOK {
-		c.t.Fatalf("read through node %d gave %q, expected refusals for %v", id, result.Value, duration)
+		c.T.Fatalf("read through node %d gave %q, expected refusals for %v", id, result.Value, duration)
 	}
 }
 
@@ -36,17 +37,17 @@ func TestNodeWithEmptyOrOldDiskDoesNotCompleteQuorum(t *testing.T) {
 		t.Run(fault, func(t *testing.T) {
 			c := startCluster(t, majorityTable)
 			image := c.copyDisk(3)
-			c.partition(4, 5)
-			c.put(1, "new")
+			c.Partition(4, 5)
+			c.Put(1, "new")
 			if fault == "empty disk" {
 				image = disk{}
 			}
 			c.rollBack(3, image)
-			c.partition(3, 4, 5)
+			c.Partition(3, 4, 5)
 			c.expectReadsRefused(5, duration)
 			c.expectNoLeader(duration, 3, 4, 5)
 
-			c.heal()
+			c.Heal()
 			c.waitForRecovery(3)
 			c.expectValue("new", 3, 4, 5)
 		})
@@ -57,25 +58,25 @@ func TestRecoveringMemberDoesNotCompleteCommit(t *testing.T) {
 	c := startCluster(t, majorityTable)
 	c.dropAcross(4, 5)
 	c.start(3)
-	c.expectStatus(c.submit(1, c.buildPut("new")), command.StatusUnknown)
+	c.ExpectStatus(c.Submit(1, c.BuildPut("new")), command.StatusUnknown)
 }
 
 func TestRuleBRestartsShardWithEveryVoter(t *testing.T) {
 	c := startCluster(t, buildTable(3, 3, 1, 1, 1, 1, 1, 0))
-	c.partition(4, 5, 6)
-	c.put(1, "new")
+	c.Partition(4, 5, 6)
+	c.Put(1, "new")
 	c.crash(3, 6)
-	c.heal()
+	c.Heal()
 	c.wipe(1, 2)
 	c.start(4, 5)
 	c.expectNoLeader(2*recoveryTimeout, 1, 2, 4, 5)
 
 	// The last copy returns, still recovering. The member with zero votes is not needed.
 	c.start(3)
-	startedAt := c.now
-	c.waitForLeader(3)
+	startedAt := c.Now
+	c.WaitForLeader(3)
 	c.waitForRecovery(1, 2, 3, 4, 5)
-	if elapsed := c.now - startedAt; elapsed >= recoveryTimeout {
+	if elapsed := c.Now - startedAt; elapsed >= recoveryTimeout {
 		t.Fatalf("recovery took %v, expected less than recovery_timeout", elapsed)
 	}
 	c.expectValue("new", 1, 2, 3, 4, 5)
@@ -83,10 +84,10 @@ func TestRuleBRestartsShardWithEveryVoter(t *testing.T) {
 
 func TestRuleBRefusesWhenLostMembersHoldWriteQuorum(t *testing.T) {
 	c := startCluster(t, majorityTable)
-	c.partition(4, 5)
-	c.put(1, "new")
+	c.Partition(4, 5)
+	c.Put(1, "new")
 	c.wipe(1, 2, 3)
-	c.heal()
+	c.Heal()
 	c.expectReadsRefused(5, 2*recoveryTimeout)
 	c.expectNoLeader(recoveryTimeout, 1, 2, 3, 4, 5)
 }
@@ -104,7 +105,7 @@ func TestRuleBAppliesToEachHalfOfJointTable(t *testing.T) {
 	}
 	c.start(6)
 	c.waitForRecovery(1, 2, 3, 4, 5, 6)
-	c.advance(settleDelay)
+	c.Advance(settleDelay)
 	c.expectTable(1, next)
 }
 
@@ -119,7 +120,7 @@ func startWithTwoDeadVoters(t *testing.T) *cluster {
 func TestRuleCServesOnceDeadVotersAreSilent(t *testing.T) {
 	c := startWithTwoDeadVoters(t)
 	c.expectNoLeader(recoveryTimeout-tickInterval, 1, 2, 3)
-	c.put(c.waitForLeader(1, 2, 3), "new")
+	c.Put(c.WaitForLeader(1, 2, 3), "new")
 	c.waitForRecovery(1, 2, 3)
 }
 
@@ -135,11 +136,11 @@ func TestRuleCServesReadsWithoutLeader(t *testing.T) {
 func TestRuleCNeedsEveryVoterThatIsNotSilent(t *testing.T) {
 	c := startCluster(t, majorityTable)
 	image := c.copyDisk(3)
-	c.partition(4, 5)
-	c.put(1, "new")
+	c.Partition(4, 5)
+	c.Put(1, "new")
 	c.crash(1)
 	c.rollBack(3, image)
-	c.heal()
+	c.Heal()
 	// Nodes 3, 4 and 5 hold the threshold, and node 2 answers that it is ahead.
 	c.suppressCampaigns(3, 4, 5)
 	c.expectReadsRefused(5, 2*recoveryTimeout)
@@ -157,7 +158,7 @@ func TestRuleCIgnoresMemberThatIsLostWaitingOrUnverified(t *testing.T) {
 			mark(c.nodes[3], true)
 			c.expectNoLeader(2*recoveryTimeout, 1, 2, 3)
 			mark(c.nodes[3], false)
-			c.waitForLeader(1, 2, 3)
+			c.WaitForLeader(1, 2, 3)
 		})
 	}
 }
@@ -169,7 +170,7 @@ func TestRecoveryTimeoutOffWaitsForEveryVoter(t *testing.T) {
 	}
 	c.expectNoLeader(3*recoveryTimeout, 1, 2, 3)
 	c.start(4, 5)
-	c.waitForLeader(1, 2, 3, 4, 5)
+	c.WaitForLeader(1, 2, 3, 4, 5)
 }
 
 func TestNewBootIDRestartsSilenceTimers(t *testing.T) {
@@ -177,7 +178,7 @@ func TestNewBootIDRestartsSilenceTimers(t *testing.T) {
 		t.Run(source, func(t *testing.T) {
 			c := startWithTwoDeadVoters(t)
 			c.suppressCampaigns(1)
-			c.advance(recoveryTimeout - time.Second)
+			c.Advance(recoveryTimeout - time.Second)
 			if source == "reply" {
 				c.start(3)
 				c.nodes[1].seenIncarnations[3] = c.nodes[3].incarnation
@@ -185,7 +186,7 @@ func TestNewBootIDRestartsSilenceTimers(t *testing.T) {
 				c.nodes[1].replica.NotePeerRestart(3)
 			}
 			c.expectNoLeader(recoveryTimeout-tickInterval, 1)
-			c.waitForLeader(1)
+			c.WaitForLeader(1)
 		})
 	}
 }
@@ -193,12 +194,12 @@ func TestNewBootIDRestartsSilenceTimers(t *testing.T) {
 func TestPauseOfCoordinatorMakesNoMemberSilent(t *testing.T) {
 	c := startWithTwoDeadVoters(t)
 	c.suppressCampaigns(1)
-	c.advance(time.Second)
+	c.Advance(time.Second)
 	c.pause(1)
-	c.advance(2 * recoveryTimeout)
+	c.Advance(2 * recoveryTimeout)
 	c.resume(1)
 	c.expectNoLeader(recoveryTimeout-tickInterval, 1)
-	c.waitForLeader(1)
+	c.WaitForLeader(1)
 }
 
 func TestReadReplyDoesNotEndSilenceForElectionsAndCommits(t *testing.T) {
@@ -210,12 +211,12 @@ func TestReadReplyDoesNotEndSilenceForElectionsAndCommits(t *testing.T) {
 			c.nodes[5].env.DiskFailed = fault == "failed disk"
 			c.suppressCampaigns(1)
 			// Under rule B, each of these reads needs the reply of node 5.
-			for end := c.now + 3*recoveryTimeout; c.findLeader(1) == 0; c.advance(5 * tickInterval) {
-				if c.expectValue("old", 1); c.now > end {
+			for end := c.Now + 3*recoveryTimeout; c.FindLeader(1) == 0; c.Advance(5 * tickInterval) {
+				if c.expectValue("old", 1); c.Now > end {
 					t.Fatal("node 1 was not elected")
 				}
 			}
-			c.put(1, "new")
+			c.Put(1, "new")
 		})
 	}
 }
@@ -223,8 +224,8 @@ func TestReadReplyDoesNotEndSilenceForElectionsAndCommits(t *testing.T) {
 func TestRoundEndsAtItsDeadline(t *testing.T) {
 	c := startCluster(t, majorityTable)
 	c.dropAcross(1)
-	read, write := c.submit(1, buildGet()), c.submit(1, c.buildPut("new"))
-	c.advance(3 * time.Second)
+	read, write := c.Submit(1, scripted.BuildGet()), c.Submit(1, c.BuildPut("new"))
+	c.Advance(3 * time.Second)
 	if read.Status != command.StatusUnavailable || write.Status != command.StatusUnknown {
 		t.Fatalf("statuses after 3 s are %v and %v, expected unavailable and unknown", read.Status, write.Status)
 	}

@@ -8,6 +8,7 @@ import (
 	"bunting.example/wqkv/internal/command"
 	"bunting.example/wqkv/internal/quorum"
 	"bunting.example/wqkv/internal/replica"
+	"bunting.example/wqkv/internal/scripted"
 )
 
 func TestEveryIncarnationDrawsBootIDAndRecovers(t *testing.T) {
@@ -31,7 +32,7 @@ func TestEveryIncarnationDrawsBootIDAndRecovers(t *testing.T) {
 	c.wipe(5)
 	expectNewIncarnation(quorum.Recovering | quorum.Lost)
 	c.waitForRecovery(5)
-	c.advance(settleDelay)
+	c.Advance(settleDelay)
 	c.reweight(1, buildTable(2, 3, 1, 1, 1, 1))
 	expectNewIncarnation(quorum.Recovering | quorum.Lost)
 }
@@ -40,14 +41,14 @@ func TestLostStateMarkIsFlushedAndStaysUntilRecoveryEnds(t *testing.T) {
 	c := startCluster(t, majorityTable)
 	undetected := c.dropAcross(1, 5)
 	c.wipe(5)
-	c.waitUntil("node 5 has a snapshot", c.nodes[5].replica.HasData)
+	c.WaitUntil("node 5 has a snapshot", c.nodes[5].replica.HasData)
 	c.start(5)
-	c.expectFlags(5, true, true)
+	c.ExpectFlags(5, true, true)
 
 	undetected.remove()
 	c.waitForRecovery(5)
 	c.start(5)
-	c.expectFlags(5, true, false)
+	c.ExpectFlags(5, true, false)
 }
 
 func TestRecoveryNeedsEntryThatIsBothCommittedAndFlushed(t *testing.T) {
@@ -55,22 +56,22 @@ func TestRecoveryNeedsEntryThatIsBothCommittedAndFlushed(t *testing.T) {
 	lastIndex := c.getStatus(1).Last.Index
 	undetected := c.dropAcross(1, 5)
 	c.start(5)
-	c.advance(settleDelay)
+	c.Advance(settleDelay)
 	if index := c.getStatus(5).Last.Index; index != lastIndex+1 {
 		t.Fatalf("the last index is %d, expected one no-op after %d", index, lastIndex)
 	}
-	c.expectFlags(5, true, false)
+	c.ExpectFlags(5, true, false)
 	undetected.remove()
 	c.waitForRecovery(5)
 
-	c.advance(settleDelay)
+	c.Advance(settleDelay)
 	c.start(5)
 	c.setDiskStalled(true, 5)
-	c.advance(settleDelay)
+	c.Advance(settleDelay)
 	if status := c.getStatus(5); status.CommitIndex != lastIndex+2 {
 		t.Fatalf("the commit index is %d, expected the no-op at %d", status.CommitIndex, lastIndex+2)
 	}
-	c.expectFlags(5, true, false)
+	c.ExpectFlags(5, true, false)
 	c.setDiskStalled(false, 5)
 	c.waitForRecovery(5)
 }
@@ -79,17 +80,17 @@ func TestDeposedLeaderCannotEndRecovery(t *testing.T) {
 	c := startCluster(t, majorityTable)
 	// Node 1 stays unaware of its successor, and its whole log is committed.
 	c.pause(1)
-	c.partition(2, 3, 4)
+	c.Partition(2, 3, 4)
 	c.elect(3)
-	c.put(3, "new")
+	c.Put(3, "new")
 	c.wipe(2)
-	c.heal()
+	c.Heal()
 	c.dropAcross(1, 2, 5)
 	c.resume(1)
-	c.waitUntil("node 2 has a snapshot", c.nodes[2].replica.HasData)
-	c.advance(settleDelay)
+	c.WaitUntil("node 2 has a snapshot", c.nodes[2].replica.HasData)
+	c.Advance(settleDelay)
 	c.expectReadRefusal(1, 2, 5)
-	c.expectFlags(2, true, true)
+	c.ExpectFlags(2, true, true)
 }
 
 func TestRecoveryIndexForEarlierBootIDIsIgnored(t *testing.T) {
@@ -97,10 +98,10 @@ func TestRecoveryIndexForEarlierBootIDIsIgnored(t *testing.T) {
 	duplicates := c.record(filter{to: nodeIDs{5}, kind: replica.Append})
 	c.start(5)
 	c.waitForRecovery(5)
-	c.partition(5)
+	c.Partition(5)
 	c.start(5)
 	duplicates.release()
-	c.expectFlags(5, true, false)
+	c.ExpectFlags(5, true, false)
 }
 
 // A recovery that polls its peers' positions fails here: no peer that it polls has the entry yet.
@@ -110,7 +111,7 @@ func TestAcknowledgementInFlightFromLostDiskLosesNoWrite(t *testing.T) {
 	acknowledgement := c.drop(filter{from: nodeIDs{2}, to: nodeIDs{1}, kind: replica.AppendReply})
 	appendToThird := c.drop(filter{from: nodeIDs{1}, to: nodeIDs{3}})
 	c.drop(filter{from: nodeIDs{1}, to: nodeIDs{4, 5}})
-	write := c.submit(1, c.buildPut("new"))
+	write := c.Submit(1, c.BuildPut("new"))
 
 	c.drop(filter{from: nodeIDs{1}, to: nodeIDs{2}})
 	c.rollBack(2, image)
@@ -118,13 +119,13 @@ func TestAcknowledgementInFlightFromLostDiskLosesNoWrite(t *testing.T) {
 
 	acknowledgement.release()
 	appendToThird.release()
-	c.expectStatus(write, command.StatusOK)
-	c.partition(2, 4, 5)
+	c.ExpectStatus(write, command.StatusOK)
+	c.Partition(2, 4, 5)
 	c.expectReadRefusal(2, 4, 5)
 	c.expectNoLeader(time.Second, 2, 4, 5)
 
 	c.rules = nil
-	c.heal()
+	c.Heal()
 	c.waitForRecovery(2)
 	c.expectValue("new", 2, 4, 5)
 }
@@ -134,10 +135,10 @@ func TestLeaderForgetsAcknowledgementOfEarlierIncarnation(t *testing.T) {
 	c.drop(filter{to: nodeIDs{4, 5}})
 	third := c.drop(filter{from: nodeIDs{3}})
 	duplicates := c.record(filter{from: nodeIDs{2}, kind: replica.AppendReply})
-	write := c.submit(1, c.buildPut("new"))
+	write := c.Submit(1, c.BuildPut("new"))
 	duplicates.remove()
 	c.wipe(2)
-	c.waitUntil("node 2 has a snapshot", c.nodes[2].replica.HasData)
+	c.WaitUntil("node 2 has a snapshot", c.nodes[2].replica.HasData)
 	duplicates.replay()
 	third.release()
 	c.expectPending(write, settleDelay)
@@ -146,22 +147,22 @@ func TestLeaderForgetsAcknowledgementOfEarlierIncarnation(t *testing.T) {
 func TestReplyCountsWithFlagsThatItCarried(t *testing.T) {
 	c := startCluster(t, majorityTable)
 	image := c.copyDisk(3)
-	c.partition(4, 5)
-	c.put(1, "new")
+	c.Partition(4, 5)
+	c.Put(1, "new")
 	c.rollBack(3, image)
-	c.partition(3, 4, 5)
+	c.Partition(3, 4, 5)
 	staleReply := c.drop(filter{from: nodeIDs{3}, to: nodeIDs{5}})
-	read := c.submit(5, buildGet())
-	c.advance(tickInterval)
+	read := c.Submit(5, scripted.BuildGet())
+	c.Advance(tickInterval)
 
 	// Node 3 recovers, and node 5 sees that in another round, before the reply with the old position arrives.
 	staleReply.captured = slices.DeleteFunc(staleReply.captured, func(sent *envelope) bool { return sent.Kind != replica.ReadReply })
 	staleReply.predicate = func(sent *envelope) bool { return sent.RPCID == staleReply.captured[0].RPCID }
 	c.drop(filter{from: nodeIDs{1, 2}, to: nodeIDs{5}})
-	c.heal()
+	c.Heal()
 	c.waitForRecovery(3)
-	c.submit(5, buildGet())
-	c.advance(tickInterval)
+	c.Submit(5, scripted.BuildGet())
+	c.Advance(tickInterval)
 	c.expectPending(read, 0)
 	staleReply.replay()
 	c.expectRefusal(read)
@@ -169,7 +170,7 @@ func TestReplyCountsWithFlagsThatItCarried(t *testing.T) {
 
 func TestVoteIsRecordedForCandidateBootID(t *testing.T) {
 	c := startCluster(t, majorityTable)
-	c.partition(1)
+	c.Partition(1)
 	c.drop(filter{kind: replica.Append})
 	votes := c.record(filter{to: nodeIDs{3}, kind: replica.Vote})
 	c.winElection(2)
@@ -188,22 +189,22 @@ func TestVoteIsRecordedForCandidateBootID(t *testing.T) {
 
 func TestVoteInFlightFromLostDiskElectsNobodyAfterRecovery(t *testing.T) {
 	c := startCluster(t, majorityTable)
-	c.partition(3, 4, 5)
+	c.Partition(3, 4, 5)
 	others := c.suppressCampaigns(5)
 	delayedRequest := c.drop(filter{to: nodeIDs{4}, kind: replica.Vote})
-	c.waitUntil("node 3 has voted", func() bool { return c.getStatus(3).Term > c.getStatus(1).Term })
+	c.WaitUntil("node 3 has voted", func() bool { return c.getStatus(3).Term > c.getStatus(1).Term })
 	c.pause(5)
 	others.remove()
 
 	// Node 3 forgets its vote, and recovers in the earlier term.
 	c.wipe(3)
-	c.heal()
+	c.Heal()
 	c.waitForRecovery(3)
-	c.put(1, "new")
+	c.Put(1, "new")
 	c.resume(5)
 	delayedRequest.release()
 	if c.getStatus(5).IsLeader {
 		t.Fatal("node 5 leads without the committed entries")
 	}
-	c.expectValue("new", c.waitForLeader(1, 2, 3, 4))
+	c.expectValue("new", c.WaitForLeader(1, 2, 3, 4))
 }

@@ -8,34 +8,35 @@ import (
 	"bunting.example/wqkv/internal/command"
 	"bunting.example/wqkv/internal/quorum"
 	"bunting.example/wqkv/internal/replica"
+	"bunting.example/wqkv/internal/scripted"
 )
 
 func TestCommitCountsVotesAndNotReplicas(t *testing.T) {
 	c := startCluster(t, buildTable(4, 4, 2, 1, 1, 1, 1, 1, 0))
-	c.partition(1, 2, 3)
-	c.put(1, "new")
+	c.Partition(1, 2, 3)
+	c.Put(1, "new")
 
 	undetected := c.drop(filter{to: nodeIDs{3}})
-	c.partition(1, 2, 3, 7)
-	write := c.submit(1, c.buildPut("newer"))
+	c.Partition(1, 2, 3, 7)
+	write := c.Submit(1, c.BuildPut("newer"))
 	c.expectPending(write, settleDelay)
 	if c.getStatus(7).Last != c.getStatus(1).Last {
 		t.Fatal("the member with zero votes did not receive the log")
 	}
 	undetected.remove()
-	c.expectStatus(write, command.StatusOK)
+	c.ExpectStatus(write, command.StatusOK)
 }
 
 func TestLeaderSendsBeforeItsFlushAndCountsItselfAfterIt(t *testing.T) {
 	c := startCluster(t, majorityTable)
 	c.setDiskStalled(true, 1)
-	c.put(1, "flushed on three followers")
+	c.Put(1, "flushed on three followers")
 
-	c.partition(1, 2, 3)
-	write := c.submit(1, c.buildPut("flushed on two followers"))
+	c.Partition(1, 2, 3)
+	write := c.Submit(1, c.BuildPut("flushed on two followers"))
 	c.expectPending(write, settleDelay)
 	c.setDiskStalled(false, 1)
-	c.expectStatus(write, command.StatusOK)
+	c.ExpectStatus(write, command.StatusOK)
 }
 
 // etcd issue 14370.
@@ -43,15 +44,15 @@ func TestAcknowledgedWriteSurvivesLossOfUnflushedData(t *testing.T) {
 	for _, stalled := range (nodeIDs{1, 2}) {
 		// Nodes 1 and 2 alone are a write quorum, and every write quorum includes node 1.
 		c := startCluster(t, buildTable(4, 5, 4, 1, 1, 1, 1))
-		c.partition(1, 2)
+		c.Partition(1, 2)
 		c.setDiskStalled(true, stalled)
-		write := c.submit(1, c.buildPut("new"))
+		write := c.Submit(1, c.BuildPut("new"))
 		c.expectPending(write, settleDelay)
 		c.setDiskStalled(false, stalled)
-		c.expectStatus(write, command.StatusOK)
+		c.ExpectStatus(write, command.StatusOK)
 
 		c.start(1, 2, 3, 4, 5)
-		c.heal()
+		c.Heal()
 		c.waitForRecovery(1, 2, 3, 4, 5)
 		c.expectValue("new", 1, 2, 3, 4, 5)
 	}
@@ -63,45 +64,45 @@ func TestEntryOfEarlierTermIsNotCommittedByCounting(t *testing.T) {
 	appends := c.drop(filter{kind: replica.Append})
 	// These four entries fill one Append, so the next leader's first entry travels apart from them.
 	for range 4 {
-		c.submit(1, c.buildPut(strings.Repeat("x", command.MaxValueBytes)))
+		c.Submit(1, c.BuildPut(strings.Repeat("x", command.MaxValueBytes)))
 	}
-	c.partition(3, 4, 5)
+	c.Partition(3, 4, 5)
 	c.winElection(5)
-	c.waitUntil("node 1 steps down", func() bool { return !c.getStatus(1).IsLeader })
-	c.partition(1, 2, 3)
+	c.WaitUntil("node 1 steps down", func() bool { return !c.getStatus(1).IsLeader })
+	c.Partition(1, 2, 3)
 	c.winElection(1)
 	appends.predicate = func(sent *envelope) bool { return len(sent.Payload) > 0 && len(sent.Payload) < command.MaxValueBytes }
-	c.waitUntil("a write quorum holds the four entries", func() bool {
+	c.WaitUntil("a write quorum holds the four entries", func() bool {
 		return min(c.getStatus(2).Last.Index, c.getStatus(3).Last.Index) == c.getStatus(1).Last.Index-1
 	})
 	c.expectReadRefusal(1)
 
 	appends.remove()
-	c.partition(1)
+	c.Partition(1)
 	c.elect(5)
 	c.expectValue("old", 5)
 }
 
 func TestCandidateThatLacksCommittedEntryLoses(t *testing.T) {
 	c := startCluster(t, majorityTable)
-	c.partition(4, 5)
-	c.put(1, "new")
-	c.partition(3, 4, 5)
+	c.Partition(4, 5)
+	c.Put(1, "new")
+	c.Partition(3, 4, 5)
 	others := c.suppressCampaigns(4, 5)
 	c.expectNoLeader(3*time.Second, 3, 4, 5)
 	others.remove()
-	c.expectValue("new", c.waitForLeader(3))
+	c.expectValue("new", c.WaitForLeader(3))
 }
 
 func TestVoteIsFlushedBeforeItsReply(t *testing.T) {
 	for _, stalled := range (nodeIDs{3, 5}) {
 		c := startCluster(t, majorityTable)
-		c.partition(3, 4, 5)
+		c.Partition(3, 4, 5)
 		c.setDiskStalled(true, stalled)
 		c.suppressCampaigns(5)
 		c.expectNoLeader(time.Second, 5)
 		c.setDiskStalled(false, stalled)
-		c.waitForLeader(5)
+		c.WaitForLeader(5)
 	}
 }
 
@@ -111,12 +112,12 @@ func TestReturningNodeDoesNotDeposeLeader(t *testing.T) {
 	term := c.getStatus(1).Term
 	preVotes := c.record(filter{from: nodeIDs{5}, kind: replica.PreVote})
 	for range 5 {
-		c.partition(5)
-		c.advance(2 * time.Second)
-		c.heal()
+		c.Partition(5)
+		c.Advance(2 * time.Second)
+		c.Heal()
 		preVotes.replay()
-		c.advance(settleDelay)
-		c.put(1, "new")
+		c.Advance(settleDelay)
+		c.Put(1, "new")
 	}
 	if actual := c.getStatus(5).Term; actual != term {
 		t.Fatalf("term is %d, expected %d", actual, term)
@@ -129,32 +130,32 @@ func TestRefusedWriteNeverAppears(t *testing.T) {
 		coordinator quorum.NodeID
 		cutQuorum   func(*cluster)
 	}{
-		"leader detects the partition": {1, func(c *cluster) { c.partition(1, 2) }},
-		"leader has stepped down":      {1, func(c *cluster) { c.partition(1, 2); c.advance(2 * time.Second) }},
-		"follower has no leader":       {5, func(c *cluster) { c.partition(4, 5); c.advance(settleDelay) }},
+		"leader detects the partition": {1, func(c *cluster) { c.Partition(1, 2) }},
+		"leader has stepped down":      {1, func(c *cluster) { c.Partition(1, 2); c.Advance(2 * time.Second) }},
+		"follower has no leader":       {5, func(c *cluster) { c.Partition(4, 5); c.Advance(settleDelay) }},
 		"commit is overdue": {1, func(c *cluster) {
 			c.dropAcross(1, 2)
-			c.expectStatus(c.submit(1, c.buildPut("old")), command.StatusUnknown)
+			c.ExpectStatus(c.Submit(1, c.BuildPut("old")), command.StatusUnknown)
 		}},
 		"leadership is being transferred": {1, func(c *cluster) {
 			c.drop(filter{kind: replica.AppendReply})
-			c.submit(1, c.buildPut("old"))
+			c.Submit(1, c.BuildPut("old"))
 			if err := c.nodes[1].replica.HandOverTo(2); err != nil {
-				c.t.Fatal(err)
+				c.T.Fatal(err)
 			}
-			c.partition(1, 2)
+			c.Partition(1, 2)
 		}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := startCluster(t, majorityTable)
 			phase.cutQuorum(c)
-			result := c.expectStatus(c.submit(phase.coordinator, c.buildPut("refused")), command.StatusUnavailable)
+			result := c.ExpectStatus(c.Submit(phase.coordinator, c.BuildPut("refused")), command.StatusUnavailable)
 			if !strings.Contains(result.Message, "needed 3") {
 				t.Errorf("message %q does not name the votes needed", result.Message)
 			}
 			c.rules = nil
-			c.heal()
-			c.advance(3 * time.Second)
+			c.Heal()
+			c.Advance(3 * time.Second)
 			c.expectValue("old", 1, 2, 3, 4, 5)
 		})
 	}
@@ -164,28 +165,28 @@ func TestWriteInLogIsReportedUnknownAndNeverRefused(t *testing.T) {
 	for _, lost := range []replica.MessageKind{replica.Append, replica.AppendReply} {
 		c := startCluster(t, majorityTable)
 		c.drop(filter{kind: lost})
-		write := c.submit(1, c.buildPut("new"))
-		c.partition(1)
-		c.expectStatus(write, command.StatusUnknown)
+		write := c.Submit(1, c.BuildPut("new"))
+		c.Partition(1)
+		c.ExpectStatus(write, command.StatusUnknown)
 	}
 }
 
 // etcd issue 14890.
 func TestRetriedWriteAppliesOnce(t *testing.T) {
 	c := startCluster(t, majorityTable)
-	c.put(1, "100")
-	add := c.buildWrite(command.Add)
+	c.Put(1, "100")
+	add := c.BuildWrite(command.Add)
 	add.Delta, add.MaxBalance = 5, command.NoMaxBalance
 	replies := c.drop(filter{kind: replica.AppendReply})
-	c.submit(1, add)
-	c.submit(1, add)
+	c.Submit(1, add)
+	c.Submit(1, add)
 	c.crash(1)
 	replies.remove()
 	c.elect(2)
-	first := c.expectStatus(c.submit(2, add), command.StatusOK)
+	first := c.ExpectStatus(c.Submit(2, add), command.StatusOK)
 
 	c.start(1, 2, 3, 4, 5)
-	second := c.expectStatus(c.submit(c.waitForLeader(1, 2, 3, 4, 5), add), command.StatusOK)
+	second := c.ExpectStatus(c.Submit(c.WaitForLeader(1, 2, 3, 4, 5), add), command.StatusOK)
 	if first.Balance != 105 || second.Balance != 105 || first.Version != second.Version {
 		t.Fatalf("outcomes are %+v and %+v, expected balance 105 at one version", first, second)
 	}
@@ -196,45 +197,45 @@ func TestRetriedWriteAppliesOnce(t *testing.T) {
 func TestRetryAfterAnotherWriteReturnsFirstOutcome(t *testing.T) {
 	c := startCluster(t, majorityTable)
 	applied := c.buildCompareAndSet(c.get(1).Version, "first")
-	appliedVersion := c.expectStatus(c.submit(1, applied), command.StatusOK).Version
+	appliedVersion := c.ExpectStatus(c.Submit(1, applied), command.StatusOK).Version
 	rejected := c.buildCompareAndSet(0, "rejected")
-	c.expectStatus(c.submit(1, rejected), command.StatusRejected)
+	c.ExpectStatus(c.Submit(1, rejected), command.StatusRejected)
 	// After this delete, the first condition would fail and the second would hold.
-	deletion := c.buildWrite(command.Delete)
+	deletion := c.BuildWrite(command.Delete)
 	deletion.ExpectedVersion = appliedVersion
-	c.expectStatus(c.submit(1, deletion), command.StatusOK)
+	c.ExpectStatus(c.Submit(1, deletion), command.StatusOK)
 
 	c.crash(1)
 	c.elect(2)
-	if version := c.expectStatus(c.submit(2, applied), command.StatusOK).Version; version != appliedVersion {
+	if version := c.ExpectStatus(c.Submit(2, applied), command.StatusOK).Version; version != appliedVersion {
 		t.Fatalf("version is %d, expected %d", version, appliedVersion)
 	}
-	c.expectStatus(c.submit(2, rejected), command.StatusRejected)
-	c.expectStatus(c.submit(2, buildGet()), command.StatusNotFound)
+	c.ExpectStatus(c.Submit(2, rejected), command.StatusRejected)
+	c.ExpectStatus(c.Submit(2, scripted.BuildGet()), command.StatusNotFound)
 }
 
 // Scylla issue 3560.
 func TestDeletedKeyDoesNotReturnAndVersionsNeverRepeat(t *testing.T) {
 	c := startCluster(t, majorityTable)
 	oldVersion := c.get(1).Version
-	c.partition(5)
+	c.Partition(5)
 	c.nodes[1].env.RetainedLogBytes = 1
-	deletion := c.buildWrite(command.Delete)
+	deletion := c.BuildWrite(command.Delete)
 	deletion.ExpectedVersion = oldVersion
-	c.expectStatus(c.submit(1, deletion), command.StatusOK)
-	c.advance(settleDelay)
-	c.heal()
-	c.advance(settleDelay)
+	c.ExpectStatus(c.Submit(1, deletion), command.StatusOK)
+	c.Advance(settleDelay)
+	c.Heal()
+	c.Advance(settleDelay)
 	if count := c.nodes[5].env.Counters.SnapshotsInstalled; count != 1 {
 		t.Fatalf("node 5 installed %d snapshots, expected 1 because the log was compacted", count)
 	}
 
 	c.crash(1)
 	c.elect(5)
-	c.expectStatus(c.submit(5, buildGet()), command.StatusNotFound)
-	version := c.expectStatus(c.submit(5, c.buildCompareAndSet(0, "recreated")), command.StatusOK).Version
+	c.ExpectStatus(c.Submit(5, scripted.BuildGet()), command.StatusNotFound)
+	version := c.ExpectStatus(c.Submit(5, c.buildCompareAndSet(0, "recreated")), command.StatusOK).Version
 	if index := c.getStatus(5).Last.Index; version != index || version <= oldVersion {
 		t.Fatalf("version is %d, expected the log index %d, above %d", version, index, oldVersion)
 	}
-	c.expectStatus(c.submit(5, c.buildCompareAndSet(oldVersion, "stale")), command.StatusRejected)
+	c.ExpectStatus(c.Submit(5, c.buildCompareAndSet(oldVersion, "stale")), command.StatusRejected)
 }
