@@ -34,7 +34,7 @@ func TestRouterClassifiesWritesUnderLinkFaults(t *testing.T) {
 func TestWriteOfALeaderWithoutQuorumStaysUnknown(t *testing.T) {
 	c := newCluster(1, nil)
 	s := drawScenario(c.random)
-	s.clientCount, s.routerCount = 0, 0
+	s.clientCount, s.routerCount, s.paymentInterval = 0, 0, 0
 	if err := c.catchViolation(func() {
 		c.start(s)
 		client, target := c.newRouter(c.nodes[0], nil, time.Minute), c.keys[0]

@@ -98,7 +98,7 @@ func (c *Connection) ReceiveFrame(frame []byte, now time.Duration) error {
 	r, result := c.session.core, &c.result
 	silence := now - c.lastReceivedAt.Load()
 	c.lastReceivedAt.Store(now)
-	c.awaitingSince.Store(0)
+	c.endWait(now)
 	var response wire.Response
 	var sample latencySample
 	answerCount := 0

@@ -59,6 +59,7 @@ type Core struct {
 	monitor      connectionMonitor
 	baseline     atomicDuration // read latency of the faster nodes
 	writeMargin  writeMargin
+	nodeReadRate atomic.Int64 // reads per second and connection
 
 	unknownIDs requestIDSet
 }
@@ -79,7 +80,10 @@ func New(config Config, host Host) *Core {
 func (r *Core) Tick(now time.Duration) time.Duration {
 	r.monitor.checkConnections(r, now)
 	for index := range r.partitions {
-		r.partitions[index].advanceDue(now)
+		r.monitor.reads.count += r.partitions[index].advanceDue(now)
+	}
+	if rate, isComplete := r.monitor.reads.takeRate(now); isComplete {
+		r.nodeReadRate.Store(rate / int64(max(len(r.monitor.connections), minNodeCount)))
 	}
 	// Storing before loading pairs with admit, which adds before it loads.
 	r.areTicksSuspended.Store(true)

@@ -49,7 +49,9 @@ type connectionHealth struct {
 	awaitingSince  atomicDuration // first send since the last received frame, or zero
 	pingSentAt     atomicDuration // zero unless a ping is in flight
 	pingAnsweredAt atomicDuration
-	degradedAt     atomicDuration
+	// recentStalls is a decaying sum of the waits for a frame that exceeded the hedge delay. Updates race benignly.
+	recentStalls atomicDuration
+	degradedAt   atomicDuration
 
 	// The monitor owns the remaining fields.
 	lastUsedAt time.Duration
@@ -81,6 +83,24 @@ func (h *connectionHealth) getSilence(now time.Duration) time.Duration {
 
 func (h *connectionHealth) estimateDelay(now time.Duration) time.Duration {
 	return max(h.readLatency.Load(), h.getSilence(now))
+}
+
+// estimateCost is estimateDelay plus a share of the recent stalls, which an average hides.
+func (h *connectionHealth) estimateCost(now time.Duration) time.Duration {
+	return h.estimateDelay(now) + h.recentStalls.Load()/16
+}
+
+// endWait records that a frame has arrived.
+func (h *connectionHealth) endWait(now time.Duration) {
+	if since := time.Duration(h.awaitingSince.value.Swap(0)); since != 0 && now-since > h.getHedgeDelay() {
+		h.recentStalls.Store(min(h.recentStalls.Load()+now-since, maxRecentStalls))
+	}
+}
+
+func (h *connectionHealth) decayStalls(elapsed time.Duration) {
+	if stalls := h.recentStalls.Load(); stalls > 0 {
+		h.recentStalls.Store(stalls * stallDecayTime / (stallDecayTime + min(elapsed, maxTimeout)))
+	}
 }
 
 func (c *Connection) sendPing(now time.Duration) {

@@ -10,6 +10,7 @@ type connectionMonitor struct {
 	connections    []*Connection
 	latencies      []time.Duration
 	nextBaselineAt time.Duration
+	reads          rateMeter
 }
 
 func (m *connectionMonitor) checkConnections(r *Core, now time.Duration) {
@@ -18,6 +19,10 @@ func (m *connectionMonitor) checkConnections(r *Core, now time.Duration) {
 	r.sessionMutex.Unlock()
 	m.connections = slices.DeleteFunc(m.connections, func(conn *Connection) bool { return conn.isClosed.Load() })
 	if now >= m.nextBaselineAt {
+		elapsed := now - m.nextBaselineAt + baselineInterval
+		for _, conn := range m.connections {
+			conn.decayStalls(elapsed)
+		}
 		m.nextBaselineAt = now + baselineInterval
 		r.baseline.Store(m.computeBaseline())
 	}

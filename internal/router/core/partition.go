@@ -47,6 +47,7 @@ type partition struct {
 	index       uint64
 	isClosed    bool
 	hedgeTokens int
+	readCount   int      // since the latest tick
 	routes      []*route // indexed by shard / partitionCount
 	slots       []*operation
 	freeSlots   []*operation
@@ -124,16 +125,18 @@ func (p *partition) unlockAndComplete() {
 	}
 }
 
-// advanceDue advances the operations whose wake time has passed. Like every
-// loop over p.active it runs backward, because a release moves the last entry.
-func (p *partition) advanceDue(now time.Duration) {
+// advanceDue advances the operations whose wake time has passed, and returns the number of new reads.
+// Like every loop over p.active it runs backward, because a release moves the last entry.
+func (p *partition) advanceDue(now time.Duration) (readCount int) {
 	p.mutex.Lock()
+	readCount, p.readCount = p.readCount, 0
 	for index := len(p.active) - 1; index >= 0; index-- {
 		if entry := p.active[index]; entry.wakeAt <= now {
 			p.advance(entry.op, now)
 		}
 	}
 	p.unlockAndComplete()
+	return readCount
 }
 
 // dropAttempts records that the attempts on conn will never be answered.

@@ -21,7 +21,7 @@ func (p *partition) advanceRead(op *operation, now time.Duration) time.Duration 
 	cost := 0
 	if op.attemptMask == 0 {
 		if op.sendCount == 0 && !isHedgingDisabled {
-			target = op.route.selectOffloadReplica(now, p.core.baseline.Load())
+			target = p.selectAlternateReplica(op.route, now)
 		}
 		if target == nil {
 			target = op.selectFirstReplica(now, isHedgingDisabled)
@@ -102,36 +102,6 @@ func (op *operation) takeRedirect(now time.Duration) *Connection {
 		return conn
 	}
 	return nil
-}
-
-// selectOffloadReplica returns a follower that should take this read from a busy leader, or nil.
-// Popular keys, and the shards of a failed node, would otherwise saturate one node before the others.
-func (r *route) selectOffloadReplica(now, baseline time.Duration) *Connection {
-	leader := r.leader.conn.Load()
-	isBusy := func(reference time.Duration) bool {
-		return reference > 0 && leader.readLatency.Load() > reference*3/2+busyMargin
-	}
-	if leader == nil || now < r.offloadResumeAt || !isBusy(baseline) {
-		return nil
-	}
-	if r.isOffloadDue = !r.isOffloadDue; !r.isOffloadDue {
-		return nil
-	}
-	r.offloadIndex %= r.memberCount
-	conn := r.candidates[r.offloadIndex].conn.Load()
-	if conn == nil || conn.getHealth() != healthy || conn.isThrottled(now) || !isBusy(conn.readLatency.Load()) {
-		r.offloadIndex++
-		return nil
-	}
-	return conn
-}
-
-// noteReadRedirect stops offloading reads to a follower that could not answer.
-func (r *route) noteReadRedirect(source *Session, now time.Duration) {
-	if r.candidates[r.offloadIndex%r.memberCount] == source {
-		r.offloadIndex++
-		r.offloadResumeAt = now + offloadBackoff
-	}
 }
 
 // getPollTime returns when to look again at an operation that cannot send now.

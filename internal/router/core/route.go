@@ -22,7 +22,9 @@ type route struct {
 	// the map's other intended members and its previous ones.
 	candidates  []*Session
 	memberCount int
-	rotation    int // spreads hedges and probes over the candidates
+	// capacitySums has the running total of the members' capacities.
+	capacitySums []int
+	rotation     int // spreads hedges and probes over the candidates
 	// skippedUntil contains the nodes that recently had no replica. Their quick redirects, with
 	// members from different times, would otherwise keep every attempt from the slower members.
 	skippedUntil map[*Session]time.Duration
@@ -39,6 +41,10 @@ type route struct {
 	offloadIndex    int
 	offloadResumeAt time.Duration
 	isOffloadDue    bool
+	// A hot shard's reads go to all members, except to laggingMember until offloadResumeAt.
+	reads         rateMeter
+	isHot         bool
+	laggingMember *Session
 }
 
 func (p *partition) getRoute(clusterMap *placement.Map, shard quorum.ShardID) *route {
@@ -79,7 +85,17 @@ func (r *Core) setMembers(shardRoute *route, members []quorum.NodeID) {
 	}
 	appendNew(members)
 	shardRoute.memberCount = len(candidates)
-	intended := r.host.GetMap().Shards[shardRoute.shard]
+	clusterMap, capacitySum := r.host.GetMap(), 0
+	shardRoute.capacitySums = shardRoute.capacitySums[:0]
+	for _, member := range candidates {
+		if node := clusterMap.FindNode(member.id); node != nil {
+			capacitySum += node.Capacity
+		} else {
+			capacitySum++
+		}
+		shardRoute.capacitySums = append(shardRoute.capacitySums, capacitySum)
+	}
+	intended := clusterMap.Shards[shardRoute.shard]
 	appendNew(intended.Members)
 	appendNew(intended.Previous)
 	shardRoute.candidates = candidates

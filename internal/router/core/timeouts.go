@@ -55,6 +55,13 @@ const (
 	stalledReadDelay = 250 * time.Millisecond
 	// A node is busy if its read latency exceeds another's by half plus busyMargin. A follower's extra round would cancel a smaller gain.
 	busyMargin = 2 * time.Millisecond
+	// readRateInterval is long enough to count a hot shard's reads, and short beside the life of a hot key.
+	readRateInterval = 500 * time.Millisecond
+	// Reads avoid a leader whose recent stalls add up to minAvoidedStalls: 2% of stallDecayTime, which would set the p99.
+	// maxRecentStalls lets them return within five seconds of a long outage.
+	minAvoidedStalls = 60 * time.Millisecond
+	stallDecayTime   = 3 * time.Second
+	maxRecentStalls  = 300 * time.Millisecond
 	// offloadBackoff follows a redirect, which a follower outside the write quorum usually gives.
 	offloadBackoff = 20 * time.Millisecond
 )
