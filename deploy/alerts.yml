@@ -143,6 +143,22 @@ groups:
           summary: "{{ $labels.instance }} uses {{ $value | humanizePercentage }} of its memory limit; it refuses new data at 75%."
           runbook: docs/runbook.md#full-disk-or-memory
 
+      - alert: WqkvTransfersStalled
+        expr: sum by (job) (wqkv_transfers_stalled) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} transfers of {{ $labels.job }} are debited and wait for the shard of their destination."
+          runbook: docs/runbook.md#money-in-transit-or-held
+
+      - alert: WqkvRefundsDeferred
+        expr: sum by (job) (wqkv_deferred_refunds) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} refunds of {{ $labels.job }} cannot return to their keys."
+          runbook: docs/runbook.md#money-in-transit-or-held
+
       - alert: WqkvConnectionsHigh
         expr: wqkv_client_connections / wqkv_client_connections_limit > 0.8
         for: 1m

@@ -43,7 +43,7 @@ func TestEveryFaultUnderForcedReweights(t *testing.T) {
 			c := startCluster(t, 7, replicaCount, "--recovery-timeout", "2s")
 			config := harness.RunConfig{Workload: workload.Config{Seed: uint64(replicaCount)}, ReweightInterval: 100 * time.Millisecond}
 			report := c.recordRun(config, func(run *harness.Run) error { return c.InjectFaults(t.Context(), run, harness.AllFaultKinds, 0) })
-			if report.RefusedCount == 0 || report.ResolvedCount == 0 || report.ResendCount == 0 || report.AnsweredCounts["go/update"] == 0 {
+			if report.RefusedCount == 0 || report.ResolvedCount == 0 || report.ResolveCallCount == 0 || report.ResendCount == 0 || report.AnsweredCounts["go/update"] == 0 {
 				t.Errorf("the run lacks a refusal, a resolved write, a repeat or an Update: %v", report)
 			}
 			for _, name := range []string{"go", "grpc", "json"} {

@@ -87,6 +87,10 @@ func printClusterStatus(output io.Writer, status *wqkvv1.ClusterStatus) {
 		fmt.Fprintf(output, "Reads:\t%.0f/s, %s\nWrites:\t%.0f/s, %s\nFailed attempts:\t%.1f/s\n", load.GetReads().GetPerSecond(), clusterstatus.DescribeLatency(load.GetReads()),
 			load.GetWrites().GetPerSecond(), clusterstatus.DescribeLatency(load.GetWrites()), load.GetFailuresPerSecond())
 	}
+	if status.GetPayments() != nil {
+		held, inTransit := clusterstatus.DescribePayments(status)
+		fmt.Fprintf(output, "Held:\t%s\nIn transit:\t%s\n", held, inTransit)
+	}
 	for index, caveat := range append(clusterstatus.ListLoadWarnings(status), clusterstatus.ListCaveats(status)...) {
 		if index == 0 {
 			fmt.Fprintln(output)

@@ -105,6 +105,7 @@ func ListCaveats(status *wqkvv1.ClusterStatus) (caveats []string) {
 	if IsKeyCountPartial(status) {
 		caveats = append(caveats, fmt.Sprintf("The number of keys is unknown. The shards that serve have %s.", humanize.Comma(int64(status.KeyCount))))
 	}
+	caveats = append(caveats, listPaymentCaveats(status.Payments)...)
 	if upgrade := describeUpgrade(status); upgrade != "" {
 		caveats = append(caveats, upgrade)
 	}

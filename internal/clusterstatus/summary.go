@@ -39,6 +39,7 @@ func (v *View) Summarize(includeShards bool) *wqkvv1.ClusterStatus {
 		}
 		if quorum.ShardID(shard) != quorum.SystemShard {
 			summary.KeyCount += status.KeyCount
+			summary.Payments = sumPayments(summary.Payments, status.Payments)
 			summary.KeyCountIsPartial = summary.KeyCountIsPartial || !status.Serving
 		}
 		nodes.countAssignments(status)
@@ -63,7 +64,7 @@ func (v *View) describeShard(index int) *wqkvv1.ShardStatus {
 		status.ReportedBy = shard.reporter.Name
 		if !status.Serving {
 			// The replica may name a dead leader, and may have applied only part of the log.
-			status.Leader, status.KeyCount = "", 0
+			status.Leader, status.KeyCount, status.Payments = "", 0, nil
 		}
 	}
 	for _, id := range v.clusterMap.Shards[index].Members {

@@ -69,6 +69,7 @@ func (s *Snapshot) Collect(output chan<- prometheus.Metric) {
 	s.collectRequests(output)
 	s.collectShards(output)
 	s.collectRecovery(output)
+	s.collectPayments(output)
 	s.collectPeers(output)
 	s.collectResources(output)
 	emitter(output).collectPort(s.IsReady, s.Buffers)

@@ -60,6 +60,9 @@ func (s Settings) applyDefaults() Settings {
 	s.CellSize = cmp.Or(s.CellSize, DefaultCellSize)
 	s.RequestRetention = cmp.Or(s.RequestRetention, DefaultRequestRetention)
 	s.RebuildDelay = cmp.Or(s.RebuildDelay, DefaultRebuildDelay)
+	if s.IdempotencyRetention == DefaultIdempotencyRetention {
+		s.IdempotencyRetention = 0 // equal settings must compare equal
+	}
 	return s
 }
 

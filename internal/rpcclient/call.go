@@ -19,7 +19,7 @@ type Channel interface {
 	Close() error
 }
 
-// Call sends a Get, Put, Delete or Add. Its errors are those of Channel.Invoke.
+// Call sends a command that BuildOperation converts. Its errors are those of Channel.Invoke.
 func Call(ctx context.Context, channel Channel, request *command.Command) (command.Result, error) {
 	var result wqkvv1.StreamResult
 	var err error
@@ -33,6 +33,9 @@ func Call(ctx context.Context, channel Channel, request *command.Command) (comma
 	case *wqkvv1.StreamOperation_Add:
 		response := &wqkvv1.AddResponse{}
 		result.Outcome, err = &wqkvv1.StreamResult_Add{Add: response}, channel.Invoke(ctx, wqkvv1connect.KVAddProcedure, message.Add, response)
+	case *wqkvv1.StreamOperation_Resolve:
+		response := &wqkvv1.ResolveResponse{}
+		result.Outcome, err = &wqkvv1.StreamResult_Resolve{Resolve: response}, channel.Invoke(ctx, wqkvv1connect.KVResolveProcedure, message.Resolve, response)
 	case *wqkvv1.StreamOperation_Get:
 		response := &wqkvv1.GetResponse{}
 		result.Outcome, err = &wqkvv1.StreamResult_Get{Get: response}, channel.Invoke(ctx, wqkvv1connect.KVGetProcedure, message.Get, response)

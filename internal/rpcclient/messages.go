@@ -7,29 +7,39 @@ import (
 	"bunting.example/wqkv/internal/command"
 )
 
-// BuildOperation converts a Get, Put, Delete or Add. The result has no Id.
+// BuildOperation converts a Get, Put, Delete, Add or Resolve. The result has no Id. A command has only the
+// digest of an idempotency key, so with command.FlagIdempotencyKey the text of RequestID is sent as that key.
 func BuildOperation(request *command.Command) *wqkvv1.StreamOperation {
 	key := string(request.Key)
 	if request.Kind == command.Get {
 		return &wqkvv1.StreamOperation{Request: &wqkvv1.StreamOperation_Get{Get: &wqkvv1.GetRequest{Key: key}}}
 	}
 	operation, id, expectedVersion := &wqkvv1.StreamOperation{}, request.RequestID.String(), new(request.ExpectedVersion)
+	var idempotencyKey string
+	if request.HasIdempotencyKey() {
+		id, idempotencyKey = "", id
+	}
 	if request.Overwrite {
 		expectedVersion = nil
 	}
 	switch request.Kind {
 	case command.Put:
 		operation.Request = &wqkvv1.StreamOperation_Put{Put: &wqkvv1.PutRequest{
-			Key: key, Value: append([]byte{}, request.Value...), RequestId: id, ExpectedVersion: expectedVersion, Overwrite: request.Overwrite,
+			Key: key, Value: append([]byte{}, request.Value...), RequestId: id, IdempotencyKey: idempotencyKey,
+			ExpectedVersion: expectedVersion, Overwrite: request.Overwrite,
 		}}
 	case command.Delete:
 		operation.Request = &wqkvv1.StreamOperation_Delete{Delete: &wqkvv1.DeleteRequest{
-			Key: key, RequestId: id, ExpectedVersion: expectedVersion, Overwrite: request.Overwrite,
+			Key: key, RequestId: id, IdempotencyKey: idempotencyKey,
+			ExpectedVersion: expectedVersion, Overwrite: request.Overwrite,
 		}}
 	case command.Add:
 		operation.Request = &wqkvv1.StreamOperation_Add{Add: &wqkvv1.AddRequest{
-			Key: key, Delta: new(request.Delta), RequestId: id, MinBalance: new(request.MinBalance), MaxBalance: new(request.MaxBalance), Create: request.Create,
+			Key: key, Delta: new(request.Delta), RequestId: id, IdempotencyKey: idempotencyKey,
+			MinBalance: new(request.MinBalance), MaxBalance: new(request.MaxBalance), Create: request.Create,
 		}}
+	case command.Resolve:
+		operation.Request = &wqkvv1.StreamOperation_Resolve{Resolve: &wqkvv1.ResolveRequest{Key: key, RequestId: id, IdempotencyKey: idempotencyKey}}
 	default:
 		panic("rpcclient: no method for the command kind " + request.Kind.String())
 	}
@@ -47,12 +57,24 @@ func ConvertResult(result *wqkvv1.StreamResult) command.Result {
 		return command.Result{Status: getWriteStatus(outcome.Delete.Applied), Version: outcome.Delete.Version}
 	case *wqkvv1.StreamResult_Add:
 		return command.Result{Status: getWriteStatus(outcome.Add.Applied), Version: outcome.Add.Version, Balance: outcome.Add.Balance}
+	case *wqkvv1.StreamResult_Resolve:
+		resolved := resolveResults[outcome.Resolve.Outcome]
+		resolved.Version, resolved.Balance = outcome.Resolve.Version, outcome.Resolve.Balance
+		return resolved
 	}
 	status, isRefusal := FindRefusalStatus(connect.Code(result.GetError().GetCode()))
 	if !isRefusal {
 		status = command.StatusUnknown
 	}
 	return command.Result{Status: status, Message: result.GetError().GetMessage()}
+}
+
+var resolveResults = map[string]command.Result{
+	"applied":  {Status: command.StatusOK},
+	"rejected": {Status: command.StatusRejected},
+	"canceled": {Status: command.StatusRejected, Reason: command.ReasonCanceled},
+	"pending":  {Status: command.StatusNotFound, Reason: command.ReasonPending},
+	"expired":  {Status: command.StatusNotFound, Reason: command.ReasonExpired},
 }
 
 func getWriteStatus(isApplied bool) command.Status {

@@ -3,6 +3,7 @@ package server
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 
 	"connectrpc.com/connect"
@@ -123,16 +124,20 @@ func buildInitialMap(clusterName string, settings *wqkvv1.ClusterSettings, nodes
 		ProtocolVersion: version,
 		ShardCount:      int(settings.GetShardCount()),
 		Settings: placement.Settings{
-			ReplicaCount:     int(settings.GetReplicaCount()),
-			MinWriteCopies:   int(settings.GetMinWriteCopies()),
-			FailureMargin:    int(settings.GetFailureMargin()),
-			CellSize:         cmp.Or(int(settings.GetCellSize()), defaultCellSize),
-			RequestRetention: settings.GetRequestRetention().AsDuration(),
-			RebuildDelay:     settings.GetRebuildDelay().AsDuration(),
+			ReplicaCount:         int(settings.GetReplicaCount()),
+			MinWriteCopies:       int(settings.GetMinWriteCopies()),
+			FailureMargin:        int(settings.GetFailureMargin()),
+			CellSize:             cmp.Or(int(settings.GetCellSize()), defaultCellSize),
+			RequestRetention:     settings.GetRequestRetention().AsDuration(),
+			RebuildDelay:         settings.GetRebuildDelay().AsDuration(),
+			IdempotencyRetention: settings.GetIdempotencyRetention().AsDuration(),
 		},
 	}, nodes)
 	if err != nil {
 		return nil, err
+	}
+	if clusterMap.IdempotencyRetention != 0 && !clusterMap.Supports(protocol.Version2) {
+		return nil, fmt.Errorf("idempotency_retention requires protocol version %d on every node", protocol.Version2)
 	}
 	// The boot IDs make the hash unique, and concurrent calls with equal arguments agree on it.
 	clusterMap.ClusterID = max(xxh3.Hash(clusterMap.Encode()), 1)
@@ -147,13 +152,14 @@ func haveEqualInitArguments(existing, requested *placement.Map) bool {
 
 func convertSettings(clusterMap *placement.Map) *wqkvv1.ClusterSettings {
 	return &wqkvv1.ClusterSettings{
-		ReplicaCount:     uint32(clusterMap.ReplicaCount),
-		ShardCount:       uint32(clusterMap.CountDataShards()),
-		MinWriteCopies:   uint32(clusterMap.MinWriteCopies),
-		FailureMargin:    uint32(clusterMap.FailureMargin),
-		CellSize:         uint32(clusterMap.CellSize),
-		RequestRetention: durationpb.New(clusterMap.RequestRetention),
-		RebuildDelay:     durationpb.New(clusterMap.RebuildDelay),
+		ReplicaCount:         uint32(clusterMap.ReplicaCount),
+		ShardCount:           uint32(clusterMap.CountDataShards()),
+		MinWriteCopies:       uint32(clusterMap.MinWriteCopies),
+		FailureMargin:        uint32(clusterMap.FailureMargin),
+		CellSize:             uint32(clusterMap.CellSize),
+		RequestRetention:     durationpb.New(clusterMap.RequestRetention),
+		RebuildDelay:         durationpb.New(clusterMap.RebuildDelay),
+		IdempotencyRetention: durationpb.New(clusterMap.GetIdempotencyRetention()),
 	}
 }
 

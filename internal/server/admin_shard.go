@@ -11,6 +11,7 @@ import (
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
 	"bunting.example/wqkv/internal/command"
 	"bunting.example/wqkv/internal/engine"
+	"bunting.example/wqkv/internal/kv"
 	"bunting.example/wqkv/internal/node"
 	"bunting.example/wqkv/internal/quorum"
 	"bunting.example/wqkv/internal/timeutil"
@@ -64,6 +65,13 @@ func (s *server) convertShardStatus(status engine.ShardStatus) *wqkvv1.ShardStat
 		KeyCount: uint64(status.Store.KeyCount), Recovering: status.Recovering, LostState: status.LostState,
 		Members: s.convertMembers(status.Table), PreviousMembers: s.convertMembers(status.PreviousTable),
 		Restoring: status.Store.IsRestoring, PreviousWriteThreshold: uint32(status.PreviousTable.WriteThreshold),
+	}
+	if stats := status.Store.Payments; stats != (kv.PaymentStats{}) {
+		converted.Payments = &wqkvv1.PaymentStatus{
+			HoldCount: stats.HoldCount, HeldAmount: stats.HeldAmount, DeferredRefundCount: stats.DeferredRefundCount,
+			TransitCount: stats.TransitCount, TransitAmount: stats.TransitAmount, StalledCount: int64(status.StalledTransferCount),
+			IdempotencyRecordCount: stats.IdempotencyCount,
+		}
 	}
 	for _, id := range status.Ready {
 		converted.Ready = append(converted.Ready, s.getNodeName(id))

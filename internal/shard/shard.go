@@ -132,11 +132,13 @@ func (s *Shard) Tick() {
 type Status struct {
 	replica.Status
 	Store kv.Stats
+	// StalledTransferCount, on the leader, counts the transfers whose destination has stopped answering.
+	StalledTransferCount int
 }
 
 // GetStatus returns the state of the shard.
 func (s *Shard) GetStatus() Status {
-	return Status{s.Replica.GetStatus(), s.machine.getStore().Stats()}
+	return Status{s.Replica.GetStatus(), s.machine.getStore().Stats(), s.deliveries.stalledCount}
 }
 
 // Inspection is the part of a shard's state that the simulator checks after every iteration.

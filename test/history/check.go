@@ -35,8 +35,7 @@ func (h History) CheckAnswers(timeout time.Duration, outputDirectory string) err
 func (h History) checkCompleteness() error {
 	appliedCount := 0
 	for _, operation := range h {
-		// Only Update has no request ID to resend.
-		if operation.isUnresolvedWrite() && operation.Request.Kind != Update {
+		if operation.isUnresolvedWrite() {
 			return fmt.Errorf("%w: a write was never resolved: %v", ErrIncomplete, operation)
 		}
 		if operation.Request.Kind != Get && operation.Response.OK {
@@ -52,14 +51,23 @@ func (h History) checkCompleteness() error {
 func (h History) checkResends() error {
 	answers := map[client.RequestID]Operation{}
 	for _, operation := range h {
+		if operation.IsCanceled {
+			answers[operation.Request.RequestID] = operation
+		}
+	}
+	for _, operation := range h {
 		id := operation.Request.RequestID
 		if operation.Outcome != Answered || id == (client.RequestID{}) {
 			continue
 		}
-		if other, found := answers[id]; found && other.Response != operation.Response && !(other.isRejectedPut() && operation.isRejectedPut()) {
-			return fmt.Errorf("%w:\n%v\n%v", ErrAppliedTwice, other, operation)
+		first, found := answers[id]
+		// These rejections report the key's current state.
+		isReplayedRejection := !operation.Response.OK && (first.IsCanceled || first.isRejectedPut())
+		if !found {
+			answers[id] = operation
+		} else if first.Response != operation.Response && !isReplayedRejection {
+			return fmt.Errorf("%w:\n%v\n%v", ErrAppliedTwice, first, operation)
 		}
-		answers[id] = operation
 	}
 	return nil
 }

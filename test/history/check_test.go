@@ -32,6 +32,12 @@ func TestCheckFindsEachViolation(t *testing.T) {
 	unresolved.Outcome, unresolved.Response = Unknown, Response{}
 	repeated.IsResend, repeated.Response.Version = true, 7
 	staleCondition.Request.Overwrite, staleCondition.Request.ExpectedVersion = false, 4
+	canceled, rejected, appliedResend := refused, staleCondition, second
+	canceled.IsCanceled, rejected.Response, appliedResend.IsResend = true, Response{Value: PutStride, Version: 5}, true
+	buildRejectedResend := func(put Operation, value int64, version uint64) Operation {
+		put.IsResend, put.Response = true, Response{Value: value, Version: version}
+		return put
+	}
 	unknownUpdate := Operation{Request: Request{Kind: Update, Key: "k", Delta: 3}, Outcome: Unknown}
 	credit := Operation{Request: Request{Kind: Add, Key: "a", Delta: 7, Create: true}, IsAccount: true, Outcome: Answered, Response: Response{OK: true, Value: 7, Version: 3}}
 	debit := Operation{Request: Request{Kind: Add, Key: "b", Delta: -7, MinBalance: -9, Create: true}, IsAccount: true, Outcome: Answered, Response: Response{OK: true, Value: -7, Version: 3}}
@@ -41,8 +47,12 @@ func TestCheckFindsEachViolation(t *testing.T) {
 		expected error
 	}{
 		"correct":                      {buildHistory(first, second, buildGet("k", 2*PutStride, 6)), nil},
-		"unknown update applied":       {buildHistory(first, unknownUpdate, buildGet("k", PutStride+3, 9)), nil},
-		"unknown update dropped":       {buildHistory(first, unknownUpdate, buildGet("k", PutStride, 5)), nil},
+		"unresolved update":            {buildHistory(first, unknownUpdate, buildGet("k", PutStride+3, 9)), ErrIncomplete},
+		"canceled write resent":        {buildHistory(first, canceled, buildRejectedResend(second, PutStride, 5)), nil},
+		"canceled write applied":       {buildHistory(first, canceled, appliedResend), ErrAppliedTwice},
+		"replayed rejection":           {buildHistory(first, rejected, buildPut(3, 8), buildRejectedResend(rejected, 3*PutStride, 8)), nil},
+		"stale replayed rejection":     {buildHistory(first, rejected, buildPut(3, 8), buildRejectedResend(rejected, PutStride, 5)), ErrNotLinearizable},
+		"rejected write applied":       {buildHistory(first, rejected, appliedResend), ErrAppliedTwice},
 		"transfer":                     {buildHistory(debit, credit, buildGet("a", 7, 3), buildGet("b", -7, 3)), nil},
 		"unknown update applied twice": {buildHistory(first, unknownUpdate, buildGet("k", PutStride+6, 9)), ErrNotLinearizable},
 		"stale read":                   {buildHistory(first, second, buildGet("k", PutStride, 5)), ErrNotLinearizable},
@@ -72,6 +82,7 @@ func TestCheckAnswersAllowsOnlyPossibleEffectsOfUnresolvedWrites(t *testing.T) {
 	stalePut := buildUnresolved(Request{Kind: Put, Value: 2 * PutStride, ExpectedVersion: 4})
 	deletion := buildUnresolved(Request{Kind: Delete, Overwrite: true})
 	add := buildUnresolved(Request{Kind: Add, Delta: 3})
+	update := buildUnresolved(Request{Kind: Update, Delta: 3})
 	overdraft := buildUnresolved(Request{Kind: Add, Delta: -PutStride - 1})
 	readFirst, readSecond := buildGet("k", PutStride, 5), buildGet("k", 2*PutStride, 9)
 
@@ -84,6 +95,8 @@ func TestCheckAnswersAllowsOnlyPossibleEffectsOfUnresolvedWrites(t *testing.T) {
 		"put applied late":        {buildHistory(first, put, readFirst, readSecond), nil},
 		"delete applied":          {buildHistory(first, deletion, buildGet("k", 0, 0)), nil},
 		"add applied":             {buildHistory(first, add, buildGet("k", PutStride+3, 9)), nil},
+		"update applied":          {buildHistory(first, update, buildGet("k", PutStride+3, 9)), nil},
+		"update dropped":          {buildHistory(first, update, readFirst), nil},
 		"put undone":              {buildHistory(first, put, readSecond, readFirst), ErrNotLinearizable},
 		"put seen before call":    {buildHistory(first, readSecond, put), ErrNotLinearizable},
 		"stale condition applied": {buildHistory(first, stalePut, readSecond), ErrNotLinearizable},

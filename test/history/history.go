@@ -51,6 +51,8 @@ type Request struct {
 	MinBalance      int64            `json:"min_balance,omitempty"`
 	Create          bool             `json:"create,omitempty"`
 	RequestID       client.RequestID `json:"request_id,omitzero"`
+	// UsesIdempotencyKey sends the text of RequestID as an idempotency key.
+	UsesIdempotencyKey bool `json:"idempotency_key,omitempty"`
 }
 
 // Response is the store's answer.
@@ -70,6 +72,9 @@ type Operation struct {
 	Interface string `json:"interface"`
 	// IsResend marks a repeat of a write that was already answered.
 	IsResend bool `json:"resend,omitempty"`
+	// IsResolved marks a write that Resolve settled, and IsCanceled one that it reported as never applied.
+	IsResolved bool `json:"resolved,omitempty"`
+	IsCanceled bool `json:"canceled,omitempty"`
 	// IsAccount marks a key that changes only by transfers.
 	IsAccount bool          `json:"account,omitempty"`
 	Request   Request       `json:"request"`

@@ -14,7 +14,9 @@ type Summary struct {
 	RefusedCount   int
 	// ResolvedCount is the number of writes that were answered after an attempt with an unknown outcome.
 	ResolvedCount int
-	ResendCount   int
+	// ResolveCallCount is the number of writes that Resolve settled, the canceled ones included.
+	ResolveCallCount int
+	ResendCount      int
 	// StoreFailures lists the errors that the store itself returned.
 	StoreFailures []Failure
 	// LongestStall is the longest interval in which no write was answered.
@@ -31,7 +33,11 @@ func (h History) Summarize() Summary {
 				summary.StoreFailures = append(summary.StoreFailures, failure)
 			}
 		}
+		if operation.IsResolved {
+			summary.ResolveCallCount++
+		}
 		switch {
+		case operation.IsCanceled:
 		case operation.Outcome == Refused:
 			summary.RefusedCount++
 		case operation.Outcome == Unknown:
@@ -54,6 +60,6 @@ func (h History) Summarize() Summary {
 }
 
 func (s Summary) String() string {
-	return fmt.Sprintf("%d operations, %d refused, %d writes resolved by a resend, %d repeats of answered writes, %d store errors, longest stall %v\nanswered: %v",
-		s.OperationCount, s.RefusedCount, s.ResolvedCount, s.ResendCount, len(s.StoreFailures), s.LongestStall.Round(time.Millisecond), s.AnsweredCounts)
+	return fmt.Sprintf("%d operations, %d refused, %d writes answered after an unknown outcome, %d settled by Resolve, %d repeats of answered writes, %d store errors, longest stall %v\nanswered: %v",
+		s.OperationCount, s.RefusedCount, s.ResolvedCount, s.ResolveCallCount, s.ResendCount, len(s.StoreFailures), s.LongestStall.Round(time.Millisecond), s.AnsweredCounts)
 }

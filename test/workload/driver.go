@@ -19,6 +19,7 @@ type driver interface {
 	getName() string
 	sendRequest(ctx context.Context, request history.Request) (history.Response, error)
 	sendBatchGet(ctx context.Context, keys []string) ([]history.Response, error)
+	sendResolve(ctx context.Context, write history.Request) (client.ResolveResult, error)
 }
 
 // NewHTTPClient returns a client that speaks HTTP/2, with TLS if config is set, or else only HTTP/1.1.
@@ -74,29 +75,55 @@ type goDriver struct{ client *client.Client }
 
 func (goDriver) getName() string { return "go" }
 
+func selectIdentity(write history.Request) (id client.RequestID, idempotencyKey string) {
+	if write.UsesIdempotencyKey {
+		return id, write.RequestID.String()
+	}
+	return write.RequestID, ""
+}
+
+func (d goDriver) sendResolve(ctx context.Context, write history.Request) (client.ResolveResult, error) {
+	id, idempotencyKey := selectIdentity(write)
+	return d.client.Resolve(ctx, client.ResolveRequest{Key: write.Key, RequestID: id, IdempotencyKey: idempotencyKey})
+}
+
+func (d goDriver) sendUpdate(ctx context.Context, request history.Request) (client.Entry, error) {
+	var sum int64
+	entry, err := d.client.Update(ctx, request.Key, func(value []byte, found bool) ([]byte, error) {
+		current, err := buildResponse(found, value, 0)
+		sum = current.Value + request.Delta
+		return formatValue(sum), err
+	})
+	if failure, isFailure := errors.AsType[*client.Error](err); isFailure && errors.Is(err, client.ErrUnknown) {
+		err = unresolvedUpdateError{err, failure.RequestID, sum}
+	}
+	return entry, err
+}
+
 func (d goDriver) sendRequest(ctx context.Context, request history.Request) (history.Response, error) {
 	var entry client.Entry
 	var result client.WriteResult
 	var err error
+	id, idempotencyKey := selectIdentity(request)
 	switch request.Kind {
 	case history.Get:
 		entry, err = d.client.Get(ctx, request.Key)
 	case history.Update:
-		entry, err = d.client.Update(ctx, request.Key, func(value []byte, found bool) ([]byte, error) {
-			current, err := buildResponse(found, value, 0)
-			return formatValue(current.Value + request.Delta), err
-		})
+		entry, err = d.sendUpdate(ctx, request)
 	case history.Put:
 		result, err = d.client.Put(ctx, client.PutRequest{
-			Key: request.Key, Value: formatValue(request.Value), ExpectedVersion: request.ExpectedVersion, Overwrite: request.Overwrite, RequestID: request.RequestID,
+			Key: request.Key, Value: formatValue(request.Value), ExpectedVersion: request.ExpectedVersion, Overwrite: request.Overwrite,
+			RequestID: id, IdempotencyKey: idempotencyKey,
 		})
 	case history.Delete:
 		result, err = d.client.Delete(ctx, client.DeleteRequest{
-			Key: request.Key, ExpectedVersion: request.ExpectedVersion, Overwrite: request.Overwrite, RequestID: request.RequestID,
+			Key: request.Key, ExpectedVersion: request.ExpectedVersion, Overwrite: request.Overwrite,
+			RequestID: id, IdempotencyKey: idempotencyKey,
 		})
 	case history.Add:
 		result, err = d.client.Add(ctx, client.AddRequest{
-			Key: request.Key, Delta: request.Delta, MinBalance: request.MinBalance, Create: request.Create, RequestID: request.RequestID,
+			Key: request.Key, Delta: request.Delta, MinBalance: request.MinBalance, Create: request.Create,
+			RequestID: id, IdempotencyKey: idempotencyKey,
 		})
 		result.Value = formatValue(result.Balance)
 	}

@@ -6,6 +6,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"bunting.example/wqkv/client"
 	"bunting.example/wqkv/internal/command"
 	"bunting.example/wqkv/internal/rpcclient"
 	"bunting.example/wqkv/test/history"
@@ -28,12 +29,28 @@ func (d *rpcDriver) selectChannel() rpcclient.Channel {
 	return d.channels[d.callCount.Add(1)%uint64(len(d.channels))]
 }
 
-func (d *rpcDriver) sendRequest(ctx context.Context, request history.Request) (history.Response, error) {
-	result, err := rpcclient.Call(ctx, d.selectChannel(), &command.Command{
-		Kind: commandKinds[request.Kind], Key: []byte(request.Key), RequestID: command.RequestID(request.RequestID),
+func buildCommand(kind command.Kind, request history.Request) *command.Command {
+	built := &command.Command{
+		Kind: kind, Key: []byte(request.Key), RequestID: command.RequestID(request.RequestID),
 		Value: formatValue(request.Value), ExpectedVersion: request.ExpectedVersion, Overwrite: request.Overwrite,
 		Delta: request.Delta, MinBalance: request.MinBalance, MaxBalance: command.NoMaxBalance, Create: request.Create,
-	})
+	}
+	if request.UsesIdempotencyKey {
+		built.Flags = command.FlagIdempotencyKey
+	}
+	return built
+}
+
+func (d *rpcDriver) sendResolve(ctx context.Context, write history.Request) (client.ResolveResult, error) {
+	result, err := rpcclient.Call(ctx, d.selectChannel(), buildCommand(command.Resolve, write))
+	if err != nil {
+		return client.ResolveResult{}, markTransportError(err)
+	}
+	return client.ResolveResult{Outcome: client.Outcome(result.GetResolveOutcome()), Version: result.Version, Balance: result.Balance}, nil
+}
+
+func (d *rpcDriver) sendRequest(ctx context.Context, request history.Request) (history.Response, error) {
+	result, err := rpcclient.Call(ctx, d.selectChannel(), buildCommand(commandKinds[request.Kind], request))
 	if err != nil {
 		return history.Response{}, markTransportError(err)
 	}

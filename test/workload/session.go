@@ -14,9 +14,9 @@ import (
 
 const (
 	retryDelay = 20 * time.Millisecond
-	// updateTimeout is long because an Update that times out cannot be resolved, and each one doubles the checker's search.
+	// updateTimeout covers an Update's reads and writes, and its wait for other callers' writes.
 	updateTimeout = time.Minute
-	// One first attempt in shortTimeoutPeriod is abandoned within maxShortTimeout, so that its resend races with it.
+	// One first attempt in shortTimeoutPeriod is abandoned within maxShortTimeout, so that its resend or Resolve races with it.
 	shortTimeoutPeriod = 20
 	maxShortTimeout    = 3 * time.Millisecond
 )
@@ -54,41 +54,45 @@ func (s *session) executeRequest(ctx context.Context, request history.Request) h
 	if request.Kind == history.Update {
 		timeout = updateTimeout
 	} else if isResendable {
-		request.RequestID = client.NewRequestID()
-		if s.random.IntN(shortTimeoutPeriod) == 0 {
-			timeout = time.Duration(s.random.Int64N(int64(maxShortTimeout)))
-		}
+		request.RequestID, request.UsesIdempotencyKey = client.NewRequestID(), s.random.IntN(3) == 0
+	}
+	if request.Kind != history.Get && s.random.IntN(shortTimeoutPeriod) == 0 {
+		timeout = time.Duration(s.random.Int64N(int64(maxShortTimeout)))
 	}
 	operation := s.beginOperation(request)
-	s.sendAttempt(ctx, &operation, s.driver, timeout)
+	err := s.sendAttempt(ctx, &operation, s.driver, timeout)
+	if operation.Outcome == history.Unknown && (request.Kind == history.Update || isResendable && s.random.IntN(2) == 0) {
+		s.resolveWrite(ctx, &operation, err)
+	}
 	for isResendable && operation.Outcome == history.Unknown && ctx.Err() == nil {
 		if len(operation.Failures) > 1 {
 			timeutil.Sleep(ctx, retryDelay)
 		}
-		s.sendAttempt(ctx, &operation, s.selectDriver(), s.config.Timeout)
+		_ = s.sendAttempt(ctx, &operation, s.selectDriver(), s.config.Timeout) // operation records it
 	}
 	s.recordOperation(operation)
 	if operation.Outcome == history.Answered {
 		s.versions[request.Key] = operation.Response.Version
-		if isResendable {
-			s.rememberWrite(operation)
-		}
+	}
+	if isResendable && (operation.Outcome == history.Answered || operation.IsCanceled) {
+		s.rememberWrite(operation)
 	}
 	return operation
 }
 
 func (s *session) selectDriver() driver { return s.drivers[s.random.IntN(len(s.drivers))] }
 
-func (s *session) sendAttempt(ctx context.Context, operation *history.Operation, driver driver, timeout time.Duration) {
+func (s *session) sendAttempt(ctx context.Context, operation *history.Operation, driver driver, timeout time.Duration) error {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	response, err := driver.sendRequest(ctx, operation.Request)
 	operation.Return = s.getElapsed()
 	if err == nil {
 		operation.Outcome, operation.Response = history.Answered, response
-		return
+	} else {
+		s.noteFailure(operation, driver, err, timeout >= s.config.Timeout)
 	}
-	s.noteFailure(operation, driver, err, timeout >= s.config.Timeout)
+	return err
 }
 
 func (s *session) noteFailure(operation *history.Operation, driver driver, err error, hasFullTimeout bool) {

@@ -90,7 +90,7 @@ func (s *session) rememberWrite(operation history.Operation) {
 	}
 }
 
-// resendWrite repeats an answered write through any interface, often after a failover or a restart.
+// resendWrite repeats an answered or canceled write through any interface, often after a failover or a restart.
 func (s *session) resendWrite(ctx context.Context) {
 	if len(s.answeredWrites) == 0 {
 		return
@@ -101,6 +101,6 @@ func (s *session) resendWrite(ctx context.Context) {
 	}
 	operation, driver := s.beginOperation(original.Request), s.selectDriver()
 	operation.IsResend, operation.Interface = true, driver.getName()
-	s.sendAttempt(ctx, &operation, driver, s.config.Timeout)
+	_ = s.sendAttempt(ctx, &operation, driver, s.config.Timeout) // operation records it
 	s.recordOperation(operation)
 }

@@ -1,8 +1,8 @@
 // Package workload drives concurrent clients through every public interface and records their history.
 //
 // Registers take every method. Accounts take only transfers, so they sum to zero. A write
-// with an unknown outcome is resent under its request ID until it is answered, which bounds
-// its interval for the checker. A refused write is never resent, so it must never appear.
+// with an unknown outcome is resent under its identity until it is answered, or settled by Resolve,
+// which bounds its interval for the checker. A refused write is never resent, so it must never appear.
 package workload
 
 import (

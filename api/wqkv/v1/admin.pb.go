@@ -35,9 +35,11 @@ type ClusterSettings struct {
 	// How long a node is down before its replicas are rebuilt elsewhere.
 	RebuildDelay *durationpb.Duration `protobuf:"bytes,6,opt,name=rebuild_delay,json=rebuildDelay,proto3" json:"rebuild_delay,omitempty"`
 	// The target node count of a cell.
-	CellSize      uint32 `protobuf:"varint,7,opt,name=cell_size,json=cellSize,proto3" json:"cell_size,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	CellSize uint32 `protobuf:"varint,7,opt,name=cell_size,json=cellSize,proto3" json:"cell_size,omitempty"`
+	// How long an idempotency key returns its first outcome. Default: 24 hours.
+	IdempotencyRetention *durationpb.Duration `protobuf:"bytes,8,opt,name=idempotency_retention,json=idempotencyRetention,proto3" json:"idempotency_retention,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *ClusterSettings) Reset() {
@@ -117,6 +119,13 @@ func (x *ClusterSettings) GetCellSize() uint32 {
 		return x.CellSize
 	}
 	return 0
+}
+
+func (x *ClusterSettings) GetIdempotencyRetention() *durationpb.Duration {
+	if x != nil {
+		return x.IdempotencyRetention
+	}
+	return nil
 }
 
 type GetNodeInfoRequest struct {
@@ -510,7 +519,9 @@ type ShardStatus struct {
 	// In a ClusterStatus: the nodes to which the cluster map assigns the shard.
 	IntendedMembers []string `protobuf:"bytes,21,rep,name=intended_members,json=intendedMembers,proto3" json:"intended_members,omitempty"`
 	// The shard refuses clients until a restore finishes, so serving is false.
-	Restoring     bool `protobuf:"varint,22,opt,name=restoring,proto3" json:"restoring,omitempty"`
+	Restoring bool `protobuf:"varint,22,opt,name=restoring,proto3" json:"restoring,omitempty"`
+	// Absent if every figure is zero.
+	Payments      *PaymentStatus `protobuf:"bytes,23,opt,name=payments,proto3" json:"payments,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -697,6 +708,13 @@ func (x *ShardStatus) GetRestoring() bool {
 		return x.Restoring
 	}
 	return false
+}
+
+func (x *ShardStatus) GetPayments() *PaymentStatus {
+	if x != nil {
+		return x.Payments
+	}
+	return nil
 }
 
 type PeerHealth struct {
@@ -1390,7 +1408,9 @@ type ClusterStatus struct {
 	// The sum over the nodes that reported their load.
 	Load *Load `protobuf:"bytes,17,opt,name=load,proto3" json:"load,omitempty"`
 	// With include_events: the events of the nodes that answered, newest first.
-	Events        []*Event `protobuf:"bytes,18,rep,name=events,proto3" json:"events,omitempty"`
+	Events []*Event `protobuf:"bytes,18,rep,name=events,proto3" json:"events,omitempty"`
+	// The sum over the shards that serve. Absent if every figure is zero.
+	Payments      *PaymentStatus `protobuf:"bytes,19,opt,name=payments,proto3" json:"payments,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1547,6 +1567,13 @@ func (x *ClusterStatus) GetLoad() *Load {
 func (x *ClusterStatus) GetEvents() []*Event {
 	if x != nil {
 		return x.Events
+	}
+	return nil
+}
+
+func (x *ClusterStatus) GetPayments() *PaymentStatus {
+	if x != nil {
+		return x.Payments
 	}
 	return nil
 }
@@ -2804,11 +2831,109 @@ func (*InstallMapResponse) Descriptor() ([]byte, []int) {
 	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{33}
 }
 
+// PaymentStatus describes the money that is in no key. Amounts stop at the largest int64.
+type PaymentStatus struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Open holds and deferred refunds.
+	HoldCount  int64 `protobuf:"varint,1,opt,name=hold_count,json=holdCount,proto3" json:"hold_count,omitempty"`
+	HeldAmount int64 `protobuf:"varint,2,opt,name=held_amount,json=heldAmount,proto3" json:"held_amount,omitempty"`
+	// Amounts that wait to return to a key that is not a balance or would overflow.
+	DeferredRefundCount int64 `protobuf:"varint,3,opt,name=deferred_refund_count,json=deferredRefundCount,proto3" json:"deferred_refund_count,omitempty"`
+	// Transfers that are debited and not settled. One stays here for about 20 ms after its credit.
+	TransitCount  int64 `protobuf:"varint,4,opt,name=transit_count,json=transitCount,proto3" json:"transit_count,omitempty"`
+	TransitAmount int64 `protobuf:"varint,5,opt,name=transit_amount,json=transitAmount,proto3" json:"transit_amount,omitempty"`
+	// Those of them whose destination's shard has not answered for over a second.
+	StalledCount int64 `protobuf:"varint,6,opt,name=stalled_count,json=stalledCount,proto3" json:"stalled_count,omitempty"`
+	// Outcomes that are kept for idempotency_retention.
+	IdempotencyRecordCount int64 `protobuf:"varint,7,opt,name=idempotency_record_count,json=idempotencyRecordCount,proto3" json:"idempotency_record_count,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
+}
+
+func (x *PaymentStatus) Reset() {
+	*x = PaymentStatus{}
+	mi := &file_wqkv_v1_admin_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PaymentStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PaymentStatus) ProtoMessage() {}
+
+func (x *PaymentStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_wqkv_v1_admin_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PaymentStatus.ProtoReflect.Descriptor instead.
+func (*PaymentStatus) Descriptor() ([]byte, []int) {
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{34}
+}
+
+func (x *PaymentStatus) GetHoldCount() int64 {
+	if x != nil {
+		return x.HoldCount
+	}
+	return 0
+}
+
+func (x *PaymentStatus) GetHeldAmount() int64 {
+	if x != nil {
+		return x.HeldAmount
+	}
+	return 0
+}
+
+func (x *PaymentStatus) GetDeferredRefundCount() int64 {
+	if x != nil {
+		return x.DeferredRefundCount
+	}
+	return 0
+}
+
+func (x *PaymentStatus) GetTransitCount() int64 {
+	if x != nil {
+		return x.TransitCount
+	}
+	return 0
+}
+
+func (x *PaymentStatus) GetTransitAmount() int64 {
+	if x != nil {
+		return x.TransitAmount
+	}
+	return 0
+}
+
+func (x *PaymentStatus) GetStalledCount() int64 {
+	if x != nil {
+		return x.StalledCount
+	}
+	return 0
+}
+
+func (x *PaymentStatus) GetIdempotencyRecordCount() int64 {
+	if x != nil {
+		return x.IdempotencyRecordCount
+	}
+	return 0
+}
+
 var File_wqkv_v1_admin_proto protoreflect.FileDescriptor
 
 const file_wqkv_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x13wqkv/v1/admin.proto\x12\awqkv.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x10wqkv/v1/kv.proto\x1a\x18wqkv/v1/monitoring.proto\"\xcd\x02\n" +
+	"\x13wqkv/v1/admin.proto\x12\awqkv.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x10wqkv/v1/kv.proto\x1a\x18wqkv/v1/monitoring.proto\"\x9d\x03\n" +
 	"\x0fClusterSettings\x12#\n" +
 	"\rreplica_count\x18\x01 \x01(\rR\freplicaCount\x12\x1f\n" +
 	"\vshard_count\x18\x02 \x01(\rR\n" +
@@ -2817,7 +2942,8 @@ const file_wqkv_v1_admin_proto_rawDesc = "" +
 	"\x0efailure_margin\x18\x04 \x01(\rR\rfailureMargin\x12F\n" +
 	"\x11request_retention\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\x10requestRetention\x12>\n" +
 	"\rrebuild_delay\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\frebuildDelay\x12\x1b\n" +
-	"\tcell_size\x18\a \x01(\rR\bcellSize\"\x14\n" +
+	"\tcell_size\x18\a \x01(\rR\bcellSize\x12N\n" +
+	"\x15idempotency_retention\x18\b \x01(\v2\x19.google.protobuf.DurationR\x14idempotencyRetention\"\x14\n" +
 	"\x12GetNodeInfoRequest\"\x9d\x03\n" +
 	"\bNodeInfo\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -2849,7 +2975,7 @@ const file_wqkv_v1_admin_proto_rawDesc = "" +
 	"\aresumed\x18\x04 \x01(\bR\aresumed\"2\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
-	"\x05votes\x18\x02 \x01(\rR\x05votes\"\xe0\x05\n" +
+	"\x05votes\x18\x02 \x01(\rR\x05votes\"\x94\x06\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +
@@ -2877,7 +3003,8 @@ const file_wqkv_v1_admin_proto_rawDesc = "" +
 	"\vreported_by\x18\x14 \x01(\tR\n" +
 	"reportedBy\x12)\n" +
 	"\x10intended_members\x18\x15 \x03(\tR\x0fintendedMembers\x12\x1c\n" +
-	"\trestoring\x18\x16 \x01(\bR\trestoring\"\xd2\x01\n" +
+	"\trestoring\x18\x16 \x01(\bR\trestoring\x122\n" +
+	"\bpayments\x18\x17 \x01(\v2\x16.wqkv.v1.PaymentStatusR\bpayments\"\xd2\x01\n" +
 	"\n" +
 	"PeerHealth\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x16\n" +
@@ -2951,7 +3078,7 @@ const file_wqkv_v1_admin_proto_rawDesc = "" +
 	"\x0ebinary_version\x18\x19 \x01(\tR\rbinaryVersion\x120\n" +
 	"\x14max_protocol_version\x18\x1a \x01(\rR\x12maxProtocolVersion\x12%\n" +
 	"\x0efaulty_seconds\x18\x1b \x01(\x01R\rfaultySeconds\x12!\n" +
-	"\x04load\x18\x1c \x01(\v2\r.wqkv.v1.LoadR\x04load\"\xfd\x05\n" +
+	"\x04load\x18\x1c \x01(\v2\r.wqkv.v1.LoadR\x04load\"\xb1\x06\n" +
 	"\rClusterStatus\x12!\n" +
 	"\fcluster_name\x18\x01 \x01(\tR\vclusterName\x12\x1d\n" +
 	"\n" +
@@ -2973,7 +3100,8 @@ const file_wqkv_v1_admin_proto_rawDesc = "" +
 	"\x10protocol_version\x18\x0f \x01(\rR\x0fprotocolVersion\x12)\n" +
 	"\x10shards_restoring\x18\x10 \x03(\rR\x0fshardsRestoring\x12!\n" +
 	"\x04load\x18\x11 \x01(\v2\r.wqkv.v1.LoadR\x04load\x12&\n" +
-	"\x06events\x18\x12 \x03(\v2\x0e.wqkv.v1.EventR\x06events\"^\n" +
+	"\x06events\x18\x12 \x03(\v2\x0e.wqkv.v1.EventR\x06events\x122\n" +
+	"\bpayments\x18\x13 \x01(\v2\x16.wqkv.v1.PaymentStatusR\bpayments\"^\n" +
 	"\x10ShowShardRequest\x12\x12\n" +
 	"\x03key\x18\x01 \x01(\tH\x00R\x03key\x12\x16\n" +
 	"\x05shard\x18\x02 \x01(\rH\x00R\x05shard\x12\x14\n" +
@@ -3058,7 +3186,17 @@ const file_wqkv_v1_admin_proto_rawDesc = "" +
 	"\x11InstallMapRequest\x12\x1f\n" +
 	"\vencoded_map\x18\x01 \x01(\fR\n" +
 	"encodedMap\"\x14\n" +
-	"\x12InstallMapResponse2\xe4\b\n" +
+	"\x12InstallMapResponse\"\xae\x02\n" +
+	"\rPaymentStatus\x12\x1d\n" +
+	"\n" +
+	"hold_count\x18\x01 \x01(\x03R\tholdCount\x12\x1f\n" +
+	"\vheld_amount\x18\x02 \x01(\x03R\n" +
+	"heldAmount\x122\n" +
+	"\x15deferred_refund_count\x18\x03 \x01(\x03R\x13deferredRefundCount\x12#\n" +
+	"\rtransit_count\x18\x04 \x01(\x03R\ftransitCount\x12%\n" +
+	"\x0etransit_amount\x18\x05 \x01(\x03R\rtransitAmount\x12#\n" +
+	"\rstalled_count\x18\x06 \x01(\x03R\fstalledCount\x128\n" +
+	"\x18idempotency_record_count\x18\a \x01(\x03R\x16idempotencyRecordCount2\xe4\b\n" +
 	"\x05Admin\x12=\n" +
 	"\vGetNodeInfo\x12\x1b.wqkv.v1.GetNodeInfoRequest\x1a\x11.wqkv.v1.NodeInfo\x123\n" +
 	"\x04Init\x12\x14.wqkv.v1.InitRequest\x1a\x15.wqkv.v1.InitResponse\x12C\n" +
@@ -3092,7 +3230,7 @@ func file_wqkv_v1_admin_proto_rawDescGZIP() []byte {
 	return file_wqkv_v1_admin_proto_rawDescData
 }
 
-var file_wqkv_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_wqkv_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
 var file_wqkv_v1_admin_proto_goTypes = []any{
 	(*ClusterSettings)(nil),         // 0: wqkv.v1.ClusterSettings
 	(*GetNodeInfoRequest)(nil),      // 1: wqkv.v1.GetNodeInfoRequest
@@ -3128,80 +3266,84 @@ var file_wqkv_v1_admin_proto_goTypes = []any{
 	(*TrustDisksResponse)(nil),      // 31: wqkv.v1.TrustDisksResponse
 	(*InstallMapRequest)(nil),       // 32: wqkv.v1.InstallMapRequest
 	(*InstallMapResponse)(nil),      // 33: wqkv.v1.InstallMapResponse
-	nil,                             // 34: wqkv.v1.NodeStatus.CountersEntry
-	nil,                             // 35: wqkv.v1.SetFaultRequest.LinkDelaysEntry
-	(*durationpb.Duration)(nil),     // 36: google.protobuf.Duration
-	(*Load)(nil),                    // 37: wqkv.v1.Load
-	(*Event)(nil),                   // 38: wqkv.v1.Event
-	(*Entry)(nil),                   // 39: wqkv.v1.Entry
+	(*PaymentStatus)(nil),           // 34: wqkv.v1.PaymentStatus
+	nil,                             // 35: wqkv.v1.NodeStatus.CountersEntry
+	nil,                             // 36: wqkv.v1.SetFaultRequest.LinkDelaysEntry
+	(*durationpb.Duration)(nil),     // 37: google.protobuf.Duration
+	(*Load)(nil),                    // 38: wqkv.v1.Load
+	(*Event)(nil),                   // 39: wqkv.v1.Event
+	(*Entry)(nil),                   // 40: wqkv.v1.Entry
 }
 var file_wqkv_v1_admin_proto_depIdxs = []int32{
-	36, // 0: wqkv.v1.ClusterSettings.request_retention:type_name -> google.protobuf.Duration
-	36, // 1: wqkv.v1.ClusterSettings.rebuild_delay:type_name -> google.protobuf.Duration
-	0,  // 2: wqkv.v1.InitRequest.settings:type_name -> wqkv.v1.ClusterSettings
-	0,  // 3: wqkv.v1.InitResponse.settings:type_name -> wqkv.v1.ClusterSettings
-	5,  // 4: wqkv.v1.ShardStatus.members:type_name -> wqkv.v1.Member
-	5,  // 5: wqkv.v1.ShardStatus.previous_members:type_name -> wqkv.v1.Member
-	2,  // 6: wqkv.v1.NodeStatus.info:type_name -> wqkv.v1.NodeInfo
-	6,  // 7: wqkv.v1.NodeStatus.shards:type_name -> wqkv.v1.ShardStatus
-	7,  // 8: wqkv.v1.NodeStatus.peers:type_name -> wqkv.v1.PeerHealth
-	34, // 9: wqkv.v1.NodeStatus.counters:type_name -> wqkv.v1.NodeStatus.CountersEntry
-	37, // 10: wqkv.v1.NodeStatus.load:type_name -> wqkv.v1.Load
-	38, // 11: wqkv.v1.NodeStatus.events:type_name -> wqkv.v1.Event
-	37, // 12: wqkv.v1.NodeSummary.load:type_name -> wqkv.v1.Load
-	0,  // 13: wqkv.v1.ClusterStatus.settings:type_name -> wqkv.v1.ClusterSettings
-	11, // 14: wqkv.v1.ClusterStatus.nodes:type_name -> wqkv.v1.NodeSummary
-	6,  // 15: wqkv.v1.ClusterStatus.shards:type_name -> wqkv.v1.ShardStatus
-	37, // 16: wqkv.v1.ClusterStatus.load:type_name -> wqkv.v1.Load
-	38, // 17: wqkv.v1.ClusterStatus.events:type_name -> wqkv.v1.Event
-	5,  // 18: wqkv.v1.ReweightRequest.members:type_name -> wqkv.v1.Member
-	36, // 19: wqkv.v1.SetFaultRequest.network_delay:type_name -> google.protobuf.Duration
-	36, // 20: wqkv.v1.SetFaultRequest.disk_delay:type_name -> google.protobuf.Duration
-	35, // 21: wqkv.v1.SetFaultRequest.link_delays:type_name -> wqkv.v1.SetFaultRequest.LinkDelaysEntry
-	21, // 22: wqkv.v1.SetFaultRequest.stall_duration:type_name -> wqkv.v1.DurationRange
-	21, // 23: wqkv.v1.SetFaultRequest.late_delay:type_name -> wqkv.v1.DurationRange
-	36, // 24: wqkv.v1.DurationRange.min:type_name -> google.protobuf.Duration
-	36, // 25: wqkv.v1.DurationRange.max:type_name -> google.protobuf.Duration
-	24, // 26: wqkv.v1.GetShardDigestsResponse.digests:type_name -> wqkv.v1.ShardDigest
-	39, // 27: wqkv.v1.ExportShardResponse.entries:type_name -> wqkv.v1.Entry
-	36, // 28: wqkv.v1.SetFaultRequest.LinkDelaysEntry.value:type_name -> google.protobuf.Duration
-	1,  // 29: wqkv.v1.Admin.GetNodeInfo:input_type -> wqkv.v1.GetNodeInfoRequest
-	3,  // 30: wqkv.v1.Admin.Init:input_type -> wqkv.v1.InitRequest
-	8,  // 31: wqkv.v1.Admin.GetNodeStatus:input_type -> wqkv.v1.GetNodeStatusRequest
-	10, // 32: wqkv.v1.Admin.GetClusterStatus:input_type -> wqkv.v1.GetClusterStatusRequest
-	13, // 33: wqkv.v1.Admin.ShowShard:input_type -> wqkv.v1.ShowShardRequest
-	14, // 34: wqkv.v1.Admin.Reweight:input_type -> wqkv.v1.ReweightRequest
-	15, // 35: wqkv.v1.Admin.AddNodes:input_type -> wqkv.v1.AddNodesRequest
-	16, // 36: wqkv.v1.Admin.DrainNode:input_type -> wqkv.v1.DrainNodeRequest
-	17, // 37: wqkv.v1.Admin.RemoveNode:input_type -> wqkv.v1.RemoveNodeRequest
-	18, // 38: wqkv.v1.Admin.ReplaceNode:input_type -> wqkv.v1.ReplaceNodeRequest
-	20, // 39: wqkv.v1.Admin.SetFault:input_type -> wqkv.v1.SetFaultRequest
-	23, // 40: wqkv.v1.Admin.GetShardDigests:input_type -> wqkv.v1.GetShardDigestsRequest
-	26, // 41: wqkv.v1.Admin.ExportShard:input_type -> wqkv.v1.ExportShardRequest
-	28, // 42: wqkv.v1.Admin.ClearLostState:input_type -> wqkv.v1.ClearLostStateRequest
-	30, // 43: wqkv.v1.Admin.TrustDisks:input_type -> wqkv.v1.TrustDisksRequest
-	32, // 44: wqkv.v1.Admin.InstallMap:input_type -> wqkv.v1.InstallMapRequest
-	2,  // 45: wqkv.v1.Admin.GetNodeInfo:output_type -> wqkv.v1.NodeInfo
-	4,  // 46: wqkv.v1.Admin.Init:output_type -> wqkv.v1.InitResponse
-	9,  // 47: wqkv.v1.Admin.GetNodeStatus:output_type -> wqkv.v1.NodeStatus
-	12, // 48: wqkv.v1.Admin.GetClusterStatus:output_type -> wqkv.v1.ClusterStatus
-	6,  // 49: wqkv.v1.Admin.ShowShard:output_type -> wqkv.v1.ShardStatus
-	6,  // 50: wqkv.v1.Admin.Reweight:output_type -> wqkv.v1.ShardStatus
-	19, // 51: wqkv.v1.Admin.AddNodes:output_type -> wqkv.v1.MembershipResponse
-	19, // 52: wqkv.v1.Admin.DrainNode:output_type -> wqkv.v1.MembershipResponse
-	19, // 53: wqkv.v1.Admin.RemoveNode:output_type -> wqkv.v1.MembershipResponse
-	19, // 54: wqkv.v1.Admin.ReplaceNode:output_type -> wqkv.v1.MembershipResponse
-	22, // 55: wqkv.v1.Admin.SetFault:output_type -> wqkv.v1.SetFaultResponse
-	25, // 56: wqkv.v1.Admin.GetShardDigests:output_type -> wqkv.v1.GetShardDigestsResponse
-	27, // 57: wqkv.v1.Admin.ExportShard:output_type -> wqkv.v1.ExportShardResponse
-	29, // 58: wqkv.v1.Admin.ClearLostState:output_type -> wqkv.v1.ClearLostStateResponse
-	31, // 59: wqkv.v1.Admin.TrustDisks:output_type -> wqkv.v1.TrustDisksResponse
-	33, // 60: wqkv.v1.Admin.InstallMap:output_type -> wqkv.v1.InstallMapResponse
-	45, // [45:61] is the sub-list for method output_type
-	29, // [29:45] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	37, // 0: wqkv.v1.ClusterSettings.request_retention:type_name -> google.protobuf.Duration
+	37, // 1: wqkv.v1.ClusterSettings.rebuild_delay:type_name -> google.protobuf.Duration
+	37, // 2: wqkv.v1.ClusterSettings.idempotency_retention:type_name -> google.protobuf.Duration
+	0,  // 3: wqkv.v1.InitRequest.settings:type_name -> wqkv.v1.ClusterSettings
+	0,  // 4: wqkv.v1.InitResponse.settings:type_name -> wqkv.v1.ClusterSettings
+	5,  // 5: wqkv.v1.ShardStatus.members:type_name -> wqkv.v1.Member
+	5,  // 6: wqkv.v1.ShardStatus.previous_members:type_name -> wqkv.v1.Member
+	34, // 7: wqkv.v1.ShardStatus.payments:type_name -> wqkv.v1.PaymentStatus
+	2,  // 8: wqkv.v1.NodeStatus.info:type_name -> wqkv.v1.NodeInfo
+	6,  // 9: wqkv.v1.NodeStatus.shards:type_name -> wqkv.v1.ShardStatus
+	7,  // 10: wqkv.v1.NodeStatus.peers:type_name -> wqkv.v1.PeerHealth
+	35, // 11: wqkv.v1.NodeStatus.counters:type_name -> wqkv.v1.NodeStatus.CountersEntry
+	38, // 12: wqkv.v1.NodeStatus.load:type_name -> wqkv.v1.Load
+	39, // 13: wqkv.v1.NodeStatus.events:type_name -> wqkv.v1.Event
+	38, // 14: wqkv.v1.NodeSummary.load:type_name -> wqkv.v1.Load
+	0,  // 15: wqkv.v1.ClusterStatus.settings:type_name -> wqkv.v1.ClusterSettings
+	11, // 16: wqkv.v1.ClusterStatus.nodes:type_name -> wqkv.v1.NodeSummary
+	6,  // 17: wqkv.v1.ClusterStatus.shards:type_name -> wqkv.v1.ShardStatus
+	38, // 18: wqkv.v1.ClusterStatus.load:type_name -> wqkv.v1.Load
+	39, // 19: wqkv.v1.ClusterStatus.events:type_name -> wqkv.v1.Event
+	34, // 20: wqkv.v1.ClusterStatus.payments:type_name -> wqkv.v1.PaymentStatus
+	5,  // 21: wqkv.v1.ReweightRequest.members:type_name -> wqkv.v1.Member
+	37, // 22: wqkv.v1.SetFaultRequest.network_delay:type_name -> google.protobuf.Duration
+	37, // 23: wqkv.v1.SetFaultRequest.disk_delay:type_name -> google.protobuf.Duration
+	36, // 24: wqkv.v1.SetFaultRequest.link_delays:type_name -> wqkv.v1.SetFaultRequest.LinkDelaysEntry
+	21, // 25: wqkv.v1.SetFaultRequest.stall_duration:type_name -> wqkv.v1.DurationRange
+	21, // 26: wqkv.v1.SetFaultRequest.late_delay:type_name -> wqkv.v1.DurationRange
+	37, // 27: wqkv.v1.DurationRange.min:type_name -> google.protobuf.Duration
+	37, // 28: wqkv.v1.DurationRange.max:type_name -> google.protobuf.Duration
+	24, // 29: wqkv.v1.GetShardDigestsResponse.digests:type_name -> wqkv.v1.ShardDigest
+	40, // 30: wqkv.v1.ExportShardResponse.entries:type_name -> wqkv.v1.Entry
+	37, // 31: wqkv.v1.SetFaultRequest.LinkDelaysEntry.value:type_name -> google.protobuf.Duration
+	1,  // 32: wqkv.v1.Admin.GetNodeInfo:input_type -> wqkv.v1.GetNodeInfoRequest
+	3,  // 33: wqkv.v1.Admin.Init:input_type -> wqkv.v1.InitRequest
+	8,  // 34: wqkv.v1.Admin.GetNodeStatus:input_type -> wqkv.v1.GetNodeStatusRequest
+	10, // 35: wqkv.v1.Admin.GetClusterStatus:input_type -> wqkv.v1.GetClusterStatusRequest
+	13, // 36: wqkv.v1.Admin.ShowShard:input_type -> wqkv.v1.ShowShardRequest
+	14, // 37: wqkv.v1.Admin.Reweight:input_type -> wqkv.v1.ReweightRequest
+	15, // 38: wqkv.v1.Admin.AddNodes:input_type -> wqkv.v1.AddNodesRequest
+	16, // 39: wqkv.v1.Admin.DrainNode:input_type -> wqkv.v1.DrainNodeRequest
+	17, // 40: wqkv.v1.Admin.RemoveNode:input_type -> wqkv.v1.RemoveNodeRequest
+	18, // 41: wqkv.v1.Admin.ReplaceNode:input_type -> wqkv.v1.ReplaceNodeRequest
+	20, // 42: wqkv.v1.Admin.SetFault:input_type -> wqkv.v1.SetFaultRequest
+	23, // 43: wqkv.v1.Admin.GetShardDigests:input_type -> wqkv.v1.GetShardDigestsRequest
+	26, // 44: wqkv.v1.Admin.ExportShard:input_type -> wqkv.v1.ExportShardRequest
+	28, // 45: wqkv.v1.Admin.ClearLostState:input_type -> wqkv.v1.ClearLostStateRequest
+	30, // 46: wqkv.v1.Admin.TrustDisks:input_type -> wqkv.v1.TrustDisksRequest
+	32, // 47: wqkv.v1.Admin.InstallMap:input_type -> wqkv.v1.InstallMapRequest
+	2,  // 48: wqkv.v1.Admin.GetNodeInfo:output_type -> wqkv.v1.NodeInfo
+	4,  // 49: wqkv.v1.Admin.Init:output_type -> wqkv.v1.InitResponse
+	9,  // 50: wqkv.v1.Admin.GetNodeStatus:output_type -> wqkv.v1.NodeStatus
+	12, // 51: wqkv.v1.Admin.GetClusterStatus:output_type -> wqkv.v1.ClusterStatus
+	6,  // 52: wqkv.v1.Admin.ShowShard:output_type -> wqkv.v1.ShardStatus
+	6,  // 53: wqkv.v1.Admin.Reweight:output_type -> wqkv.v1.ShardStatus
+	19, // 54: wqkv.v1.Admin.AddNodes:output_type -> wqkv.v1.MembershipResponse
+	19, // 55: wqkv.v1.Admin.DrainNode:output_type -> wqkv.v1.MembershipResponse
+	19, // 56: wqkv.v1.Admin.RemoveNode:output_type -> wqkv.v1.MembershipResponse
+	19, // 57: wqkv.v1.Admin.ReplaceNode:output_type -> wqkv.v1.MembershipResponse
+	22, // 58: wqkv.v1.Admin.SetFault:output_type -> wqkv.v1.SetFaultResponse
+	25, // 59: wqkv.v1.Admin.GetShardDigests:output_type -> wqkv.v1.GetShardDigestsResponse
+	27, // 60: wqkv.v1.Admin.ExportShard:output_type -> wqkv.v1.ExportShardResponse
+	29, // 61: wqkv.v1.Admin.ClearLostState:output_type -> wqkv.v1.ClearLostStateResponse
+	31, // 62: wqkv.v1.Admin.TrustDisks:output_type -> wqkv.v1.TrustDisksResponse
+	33, // 63: wqkv.v1.Admin.InstallMap:output_type -> wqkv.v1.InstallMapResponse
+	48, // [48:64] is the sub-list for method output_type
+	32, // [32:48] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_wqkv_v1_admin_proto_init() }
@@ -3225,7 +3367,7 @@ func file_wqkv_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wqkv_v1_admin_proto_rawDesc), len(file_wqkv_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   36,
+			NumMessages:   37,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -1,0 +1,38 @@
+package cli
+
+import "testing"
+
+func TestPaymentCommands(t *testing.T) {
+	startTestCluster(t, 5)
+	runCommand(t, exitSuccess, "put", "a", "100")
+	runCommand(t, exitSuccess, "put", "b", "--", "-100")
+	runCommand(t, exitSuccess, "add", "b", "30")
+	runCommand(t, exitRejected, "add", "b", "30", "--min-balance", "0")
+	for range 2 {
+		if result := runJSONCommand[jsonWriteResult](t, exitSuccess, "transfer", "a", "b", "30", "--idempotency-key", "first"); *result.FromBalance != 70 {
+			t.Errorf("from_balance is %d, expected 70", *result.FromBalance)
+		}
+	}
+	runCommand(t, exitFailedPrecondition, "transfer", "a", "b", "31", "--idempotency-key", "first")
+	requireSubstring(t, runCommand(t, exitRejected, "transfer", "a", "missing", "1").stderr, "destination_not_found")
+	for _, arguments := range [][]string{{"a", "a", "1"}, {"a", "b", "0"}, {"a", "b", "1", "--hold-timeout", "0"}, {"a", "b", "1", "--idempotency-key", ""}} {
+		runCommand(t, exitUsage, append([]string{"transfer"}, arguments...)...)
+	}
+
+	id := runJSONCommand[jsonWriteResult](t, exitSuccess, "transfer", "a", "b", "50", "--hold-timeout", "1h").RequestID.String()
+	runCommand(t, exitSuccess, "transfer", "a", "b", "20", "--hold-timeout", "1h", "--idempotency-key", "second")
+	requireSubstring(t, runCommand(t, exitSuccess, "status").stdout, "70 in 2 holds")
+	runCommand(t, exitUsage, "capture", "a")
+	runCommand(t, exitSuccess, "capture", "a", "--request-id", id, "--amount", "40")
+	runCommand(t, exitSuccess, "void", "a", "--idempotency-key", "second")
+	requireSubstring(t, runCommand(t, exitRejected, "capture", "a", "--idempotency-key", "second").stderr, "hold_voided")
+
+	requireSubstring(t, runCommand(t, exitSuccess, "resolve", "a", "--idempotency-key", "first").stdout, "applied")
+	requireSubstring(t, runCommand(t, exitRejected, "resolve", "a", "--idempotency-key", "lost", "--first-sent-at", "2020-01-01T00:00:00Z").stdout, "canceled")
+	requireSubstring(t, runCommand(t, exitRejected, "add", "a", "1", "--idempotency-key", "lost").stderr, "canceled")
+	for key, expected := range map[string]string{"a": "30", "b": "0"} {
+		if actual := runCommand(t, exitSuccess, "get", key, "--raw").stdout; actual != expected {
+			t.Errorf("%s is %s, expected %s", key, actual, expected)
+		}
+	}
+}

@@ -1,0 +1,22 @@
+package metrics
+
+// collectPayments reports money only for the shards that the node leads, so that the sum over all nodes counts it once.
+func (s *Snapshot) collectPayments(e emitter) {
+	var idempotencyKeys, holds, heldAmount, deferredRefunds, transfers, transitAmount, stalledTransfers float64
+	for _, shard := range s.Status.Shards {
+		stats := shard.Store.Payments
+		if idempotencyKeys += float64(stats.IdempotencyCount); shard.IsLeader {
+			holds, heldAmount = holds+float64(stats.HoldCount), heldAmount+float64(stats.HeldAmount)
+			transfers, transitAmount = transfers+float64(stats.TransitCount), transitAmount+float64(stats.TransitAmount)
+			deferredRefunds += float64(stats.DeferredRefundCount)
+			stalledTransfers += float64(shard.StalledTransferCount)
+		}
+	}
+	e.emitGauge("idempotency_records", "Outcomes that this node's replicas keep for idempotency_retention.", idempotencyKeys)
+	e.emitGauge("holds", "Open holds and deferred refunds in the shards that this node leads.", holds)
+	e.emitGauge("held_amount", "Sum of their amounts.", heldAmount)
+	e.emitGauge("deferred_refunds", "Amounts that wait to return to a key that is not a balance or would overflow.", deferredRefunds)
+	e.emitGauge("transfers_in_transit", "Transfers that are debited and not settled, in the shards that this node leads.", transfers)
+	e.emitGauge("transit_amount", "Sum of their amounts.", transitAmount)
+	e.emitGauge("transfers_stalled", "Transfers in transit whose destination's shard has not answered for over a second.", stalledTransfers)
+}

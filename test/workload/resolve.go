@@ -1,0 +1,65 @@
+package workload
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"bunting.example/wqkv/client"
+	"bunting.example/wqkv/internal/timeutil"
+	"bunting.example/wqkv/test/history"
+)
+
+// unresolvedUpdateError carries what a Resolve needs to settle an Update.
+type unresolvedUpdateError struct {
+	error
+	requestID client.RequestID
+	// value is the last result of the Update's function, which is the one in the unresolved write.
+	value int64
+}
+
+func (e unresolvedUpdateError) Unwrap() error { return e.error }
+
+// resolveWrite calls Resolve until the write of operation, whose last attempt failed with cause, is
+// settled. It never falls back to a resend: a Resolve without an answer may have canceled the write.
+func (s *session) resolveWrite(ctx context.Context, operation *history.Operation, cause error) {
+	request := operation.Request
+	update, isUpdate := errors.AsType[unresolvedUpdateError](cause)
+	if isUpdate {
+		request.RequestID = update.requestID
+	}
+	result, isResolved := s.repeatResolve(ctx, operation, request)
+	switch response := (history.Response{OK: result.Outcome == client.OutcomeApplied, Value: result.Balance, Version: result.Version}); {
+	case !isResolved:
+	case result.Outcome == client.OutcomeCanceled || isUpdate && result.Outcome == client.OutcomeRejected:
+		operation.Outcome, operation.IsCanceled = history.Refused, true
+	case result.Outcome != client.OutcomeApplied && result.Outcome != client.OutcomeRejected:
+		s.recordError(fmt.Errorf("%v: Resolve returned %s", operation, result.Outcome))
+	case request.Kind == history.Put && !response.OK: // only a resend returns the value
+	default:
+		if isUpdate {
+			response.Value = update.value
+		}
+		operation.Outcome, operation.Response = history.Answered, response
+	}
+	operation.IsResolved = isResolved
+}
+
+func (s *session) repeatResolve(ctx context.Context, operation *history.Operation, request history.Request) (client.ResolveResult, bool) {
+	for ctx.Err() == nil {
+		driver := s.selectDriver()
+		result, err := s.sendResolve(ctx, driver, request)
+		if operation.Return = s.getElapsed(); err == nil {
+			return result, true
+		}
+		s.noteFailure(operation, driver, err, true)
+		timeutil.Sleep(ctx, retryDelay)
+	}
+	return client.ResolveResult{}, false
+}
+
+func (s *session) sendResolve(ctx context.Context, driver driver, request history.Request) (client.ResolveResult, error) {
+	ctx, cancel := context.WithTimeout(ctx, s.config.Timeout)
+	defer cancel()
+	return driver.sendResolve(ctx, request)
+}
