@@ -27,8 +27,6 @@ const (
 	RefusalNotInitialized
 	// RefusalRestoring means that a restore has begun and is not complete.
 	RefusalRestoring
-	// RefusalWrongNode means that the request was meant for another cluster or node.
-	RefusalWrongNode
 	// RefusalUpgradeIncomplete means that the request needs a protocol version that some node lacks.
 	RefusalUpgradeIncomplete
 	// RefusalClockSkew means that the request ID's timestamp is too far ahead of the cluster's time.
@@ -47,7 +45,7 @@ const (
 
 var refusalNames = []string{
 	"none", "queue_full", "overload", "disk_behind", "replica_behind", "resource_limit", "no_quorum", "leader_changed",
-	"recovery_blocked", "not_initialized", "restoring", "wrong_node", "upgrade_incomplete", "clock_skew", "transit_limit",
+	"recovery_blocked", "not_initialized", "restoring", "upgrade_incomplete", "clock_skew", "transit_limit",
 	"client_limit", "timeout", "transfer_pending", "destination_unavailable",
 }
 
