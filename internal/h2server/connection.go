@@ -29,8 +29,9 @@ import (
 )
 
 const (
-	// maxStreams lets one gRPC channel keep enough requests in flight to fill frames.
-	maxStreams  = 2048
+	// maxStreams is a node's limit of pending requests, so that overload is refused here and not queued in a gRPC
+	// library, which lets new calls overtake those that wait for a stream. The account bounds the streams' memory.
+	maxStreams  = 32 << 10
 	maxHandlers = 2 * maxStreams
 	// streamWindowBytes admits a request with the largest value without a WINDOW_UPDATE.
 	streamWindowBytes     = 128 << 10

@@ -227,12 +227,12 @@ func TestIdleConnectionIsClosedAlthoughItsOutputIsNotRead(t *testing.T) {
 func TestDeclaredMessageSizeReservesBoundedMemory(t *testing.T) {
 	c := startServer(t, time.Minute).dialFrames(t)
 	initialBytes := c.measureHeap()
-	for index := range uint32(maxStreams) {
+	for index := range uint32(stalledStreamCount) {
 		c.sendHeaders(2*index+1, "/unary/Echo")
 		requireNoError(t, c.WriteData(2*index+1, false, []byte{0, 0xff, 0xff, 0xff, 0xff}))
 	}
 	if grownBytes := c.measureHeap() - initialBytes; grownBytes > 16<<20 {
-		t.Errorf("%d requests of %d bytes hold %d MiB, expected at most 16", maxStreams, envelopeBytes, grownBytes>>20)
+		t.Errorf("%d requests of %d bytes hold %d MiB, expected at most 16", stalledStreamCount, envelopeBytes, grownBytes>>20)
 	}
 }
 

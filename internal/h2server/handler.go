@@ -33,7 +33,7 @@ func (s *stream) startHandler() {
 	}
 	var ctx context.Context
 	ctx, s.cancel = context.WithCancel(s.connection.ctx)
-	s.isStarted = true
+	s.isStarted, s.isHandlerRunning = true, true
 	s.connection.handlerCount++
 	go s.runHandler(s.request.WithContext(ctx))
 }
@@ -51,6 +51,8 @@ func (s *stream) runHandler(request *http.Request) {
 		if c.handlerCount--; cause != nil {
 			s.reset()
 		}
+		s.isHandlerRunning = false
+		s.updateCharge()
 	}()
 	writer := &responseWriter{stream: s, header: http.Header{}, isHead: request.Method == http.MethodHead}
 	c.handler.ServeHTTP(writer, request)

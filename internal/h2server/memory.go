@@ -9,10 +9,10 @@ const (
 )
 
 // measureBytes returns the memory that the stream keeps for its peer. A unary call in progress keeps none:
-// its handler bounds those. An http.Handler accounts for what it reads and writes.
+// its handler bounds those. An http.Handler accounts for what it reads and writes, and stays charged after a reset.
 func (s *stream) measureBytes() int {
 	switch {
-	case s.isClosed:
+	case s.isClosed && !s.isHandlerRunning:
 		return 0
 	case s.unaryHandler == nil:
 		// The fields, and their copies in the request.

@@ -52,7 +52,7 @@ func TestStalledStreamsUseAtMostHalfOfTheBudget(t *testing.T) {
 			server := startServer(t, time.Minute)
 			c := server.dialFrames(t, http2.Setting{ID: http2.SettingInitialWindowSize, Val: 0})
 			initialBytes := c.measureHeap()
-			for index := range uint32(maxStreams) {
+			for index := range uint32(stalledStreamCount) {
 				stall(server, c, 2*index+1)
 			}
 			const maxGrowthBytes = testBudgetBytes/2 + 8<<20
@@ -61,6 +61,18 @@ func TestStalledStreamsUseAtMostHalfOfTheBudget(t *testing.T) {
 			}
 			requireNoError(t, server.dialGRPC(t).Invoke(t.Context(), "/unary/Echo", wrapperspb.Bytes(make([]byte, 64<<10)), new(wrapperspb.BytesValue)))
 		})
+	}
+}
+
+func TestResetHandlersStayCharged(t *testing.T) {
+	server := startServer(t, time.Minute)
+	c := server.dialFrames(t)
+	for index := range uint32(maxStreams / 4) {
+		c.sendHeaders(2*index+1, "/slow")
+		requireNoError(t, c.WriteRSTStream(2*index+1, http2.ErrCodeCancel))
+	}
+	if code := readNext[*http2.RSTStreamFrame](c).ErrCode; code != http2.ErrCodeEnhanceYourCalm {
+		t.Errorf("a stream was reset with %v, expected a refusal for memory", code)
 	}
 }
 
@@ -79,7 +91,7 @@ func TestConnectionWithAStreamIsClosedIfItsOutputIsNotRead(t *testing.T) {
 func TestEvictionClosesTheConnection(t *testing.T) {
 	server := startServer(t, time.Minute)
 	c := server.dialFrames(t)
-	for index := range uint32(maxStreams) {
+	for index := range uint32(stalledStreamCount) {
 		c.sendHeaders(2*index+1, "/wait")
 	}
 	c.measureHeap()

@@ -33,7 +33,10 @@ func requireNoError(t testing.TB, err error) {
 	}
 }
 
-const testBudgetBytes = 64 << 20
+const (
+	testBudgetBytes    = 64 << 20
+	stalledStreamCount = 2048
+)
 
 // testServer serves the unary methods /unary/Echo and /unary/Hold, and echoes any other request's body.
 type testServer struct {
@@ -60,7 +63,13 @@ func startServerWithTimeouts(t testing.TB, idleTimeout, readTimeout time.Duratio
 			call.Reply(&request)
 		},
 	}
-	httpServer := &http.Server{Handler: http.HandlerFunc(echoBody), ReadHeaderTimeout: time.Minute, ReadTimeout: readTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: 8 << 10}
+	handler := http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.URL.Path == "/slow" {
+			<-t.Context().Done()
+		}
+		echoBody(writer, request)
+	})
+	httpServer := &http.Server{Handler: handler, ReadHeaderTimeout: time.Minute, ReadTimeout: readTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: 8 << 10}
 	s.Server = Attach(httpServer, Options{
 		SelectUnary:  func(request *http.Request) UnaryHandler { return handlers[request.RequestURI] },
 		SelectBudget: func(*tls.ConnectionState) *bufferlimit.Budget { return s.budget },
@@ -68,8 +77,11 @@ func startServerWithTimeouts(t testing.TB, idleTimeout, readTimeout time.Duratio
 	})
 	go httpServer.Serve(listener) //nolint:errcheck // Close ends it.
 	t.Cleanup(func() {
-		if s.Close(); s.budget.GetStats().UsedBytes != 0 {
-			t.Errorf("the closed server's budget has %+v, expected no used bytes", s.budget.GetStats())
+		s.Close()
+		for deadline := time.Now().Add(time.Minute); s.budget.GetStats().UsedBytes != 0; time.Sleep(time.Millisecond) {
+			if time.Now().After(deadline) {
+				t.Fatalf("the closed server's budget has %+v, expected no used bytes", s.budget.GetStats())
+			}
 		}
 	})
 	return s

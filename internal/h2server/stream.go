@@ -27,7 +27,7 @@ type stream struct {
 	// headerBytes is the size of fields as HPACK defines it.
 	headerBytes, chargedBytes int
 	// isStarted means that a handler has the request, so it may take effect.
-	isStarted bool
+	isStarted, isHandlerRunning bool
 	// changed signals a change of body, pendingData or isClosed to the handler's goroutines.
 	changed  sync.Cond
 	isClosed bool
