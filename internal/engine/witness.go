@@ -19,9 +19,9 @@ type witnessState struct {
 	startNumber, flushedNumber, lastNumber uint64
 	// stored holds the numbers seen from peers. Every batch records all of them.
 	stored []witnessedNumber
-	// waited counts ticks, not time, so that a pause of this process makes no peer silent.
-	waited    time.Duration
-	hasRaised bool
+	// waited counts only a small part of a long gap between ticks, so that a pause of this process makes no peer silent.
+	waited, tickedAt time.Duration
+	hasRaised        bool
 	// saveAt is when to flush stored, if no batch has done so by then; 0 while the disk has all of it.
 	saveAt time.Duration
 }
@@ -106,8 +106,9 @@ func (e *Engine) tickWitnesses() {
 		e.log.needsWrite = true
 	}
 	if !e.env.HasHeardWitnesses {
-		e.witnesses.waited += tickInterval
-		timeout := e.options.RecoveryTimeout
+		timeout, now := e.options.RecoveryTimeout, e.now.Monotonic
+		e.witnesses.waited += min(now-cmp.Or(e.witnesses.tickedAt, now), timeout/10)
+		e.witnesses.tickedAt = now
 		e.env.HasHeardWitnesses = timeout > 0 && e.witnesses.waited > timeout ||
 			!slices.ContainsFunc(e.peerList, func(known *peer) bool { return !known.hasWitnessed })
 	}

@@ -211,9 +211,10 @@ func (n *Node) startTask(task func()) {
 func drawNonzeroID() uint64 { return 1 + rand.Uint64N(math.MaxUint64) }
 
 // logLimiter lets a recurring error through once in 10 seconds.
-type logLimiter struct{ nextUnix atomic.Int64 }
+// It uses the monotonic clock, so that a jump of the wall clock hides no error.
+type logLimiter struct{ nextAt atomic.Pointer[time.Time] }
 
 func (l *logLimiter) allowEntry() bool {
-	now, next := time.Now().Unix(), l.nextUnix.Load()
-	return now >= next && l.nextUnix.CompareAndSwap(next, now+10)
+	now, next := time.Now(), l.nextAt.Load()
+	return (next == nil || !now.Before(*next)) && l.nextAt.CompareAndSwap(next, new(now.Add(10*time.Second)))
 }
