@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"bunting.example/wqkv/internal/command"
+	"bunting.example/wqkv/internal/planner"
 	"bunting.example/wqkv/internal/protocol"
 	"bunting.example/wqkv/internal/quorum"
 )
@@ -31,8 +32,10 @@ func (e *Engine) Submit(ticket Ticket, id quorum.ShardID, keyHash uint64, body [
 	}
 	if kind.IsRead() {
 		e.counters.Reads++
+		target.work += planner.ReadWork
 	} else {
 		e.counters.Writes++
+		target.work += planner.WriteWork
 	}
 	// The flag is set here, not by the client, so that it also bounds the outcomes of a released client.
 	if kind == command.Put && e.clusterMap.Supports(protocol.Version2) {

@@ -126,6 +126,8 @@ func (m *Monitor) classifyNode(node *nodeState, now time.Duration) (State, strin
 		return Slow, causeSlowNetwork
 	case node.flush.confirmed || node.stalled:
 		return Slow, causeSlowDisk
+	case node.tailFault.source != noTailSource:
+		return Slow, tailCauses[node.tailFault.source]
 	case node.verdict.State == Down && node != m.self && m.isSettling(node, now):
 		return Down, causeSlowNetwork
 	case node.isLimited:

@@ -75,7 +75,10 @@ func (m *Monitor) closeInterval() {
 	m.loop.stall, m.disk.lateness, m.disk.slowest = 0, 0, 0
 	for _, node := range m.nodes {
 		if link := &node.link.lateness; node != m.self {
-			link.history.addInterval(max(link.inbound, link.outbound))
+			// The peer's fault explains this link's lateness, also once that fault has ended.
+			if link.history.addInterval(max(link.inbound, link.outbound)); node.hasKnownFault() {
+				link.history = lateHistory{}
+			}
 			node.jitterSamples.addSample(link.inbound + link.outbound)
 			node.flushSamples.addSample(node.slowestFlush)
 			link.inbound, link.outbound, node.slowestFlush = 0, 0, 0

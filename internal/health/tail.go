@@ -45,9 +45,11 @@ const (
 	// A fault is sustained once an interval at least sustainedIntervals after its start is late too. Its leaders
 	// have left by then, so a node that was late only because of their load, or by chance, keeps its votes.
 	sustainedIntervals = 2
-	// faultEvidence is a log-likelihood ratio: chance reaches it in about one window of 50,000.
+	// faultEvidence is a log-likelihood ratio: chance reaches it in at most one window of 20,000.
 	// A fault lasts until the evidence falls below recoveryEvidence.
 	faultEvidence, recoveryEvidence = 10, 3
+	// referenceOdds multiplies the odds of a late interval at the peers, whose mean omits the worst of them.
+	referenceOdds = 2
 	// firstLevelNoise is added to the peers' share of late intervals at level 0, and half as much
 	// at each further level, because few peers and a short history underestimate rare noise.
 	firstLevelNoise = 1.0 / 32
@@ -100,7 +102,7 @@ func (m *Monitor) judgeOwnTail() {
 	var next tailFault
 	for source := tailSourceCount - 1; source > noTailSource; source-- {
 		m.self.lateShares[source] = m.tail.noise[source].updateShares(&histories[source])
-		if late := m.findExcessLateness(source, &histories[source], previous.source != noTailSource); late != 0 {
+		if late := m.findExcessLateness(source, &histories[source], previous.source == source); late != 0 {
 			next.source = source
 			next.isSustained = next.isSustained || previous.isSustained || late&1 != 0 && m.tail.faultIntervals >= sustainedIntervals
 		}
@@ -145,7 +147,8 @@ func (m *Monitor) findExcessLateness(source tailSource, history *lateHistory, is
 		if countLate(intervals, shortWindow) == 0 {
 			continue
 		}
-		expected := m.findReferenceShare(source, level-1) + firstLevelNoise/float64(int(1)<<level)
+		reference := m.findReferenceShare(source, level-1)
+		expected := referenceOdds*reference/(1+(referenceOdds-1)*reference) + firstLevelNoise/float64(int(1)<<level)
 		for _, window := range [...]int{shortWindow, longWindow} {
 			// Lateness that adds up to less than firstLevelLateness per interval, about 1% of the time, harms no p99.
 			count := countLate(intervals, window)

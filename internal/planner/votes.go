@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"fmt"
 	"strings"
 
 	"bunting.example/wqkv/internal/quorum"
@@ -124,6 +125,9 @@ func (s *shardPlan) explainVotes(table quorum.Table) string {
 		case votes > m.votes && m.isDesignated:
 			clauses = append(clauses, m.getName()+" should lead and has the extra vote")
 		}
+	}
+	if margin, full := ComputeFailureMargin(table), buildPolicy(s.clusterMap.Settings, 0).failureMargin; margin < full {
+		clauses = append(clauses, fmt.Sprintf("the shard tolerates the failure of %d voters instead of %d", margin, full))
 	}
 	if len(clauses) == 0 {
 		return "votes return to the automatic table"
