@@ -20,7 +20,8 @@ Prometheus targets; the manual now says so.
 
 ## The status page
 
-It is rendered on the server by `html/template` and has no script, so the policy is `default-src 'none'` and escaping is the library's job.
+It is rendered on the server by `html/template` and had no script at first, so the policy is `default-src 'none'` and escaping is the library's job.
+[status-and-events.md](status-and-events.md) has the later changes.
 Bars are `<progress>` elements, because the policy forbids style attributes. At 300 nodes a table is too long to scan, so above 20 nodes
 the page shows a tile per node, one row per cell, and lists only the 20 worst.
 

@@ -15,7 +15,10 @@ and a set of mutants shows that the scripts can fail.
 
 A frame mixes heartbeats with the messages of all shards, so withholding one message at the engine level also changes
 health verdicts and starts elections. Witnesses, init, checksums and clocks exist only there. Hence two harnesses.
-Both use only exported names. A test for a fault that another store shipped cites the public report.
+Both use only exported names. They share the clock, the links and the client in `internal/scripted`; each keeps only the code that drives
+its replicas or engines. The simulator was not merged with them: nearly every line of its node draws a latency or a fault, or feeds the
+oracle, so only the dozen lines that open a store and restore an engine could be shared.
+ A test for a fault that another store shipped cites the public report.
 
 ## Bugs found
 

@@ -118,3 +118,20 @@ func TestPageExplainsANodeThatLostAllItsReplicas(t *testing.T) {
 		t.Errorf("the page of n7 does not say why its votes moved:\n%s", page)
 	}
 }
+
+// With too little free disk the wiped node answers, and never receives its replicas.
+func TestStatusCheckFailsUntilAWipedNodeHasCaughtUp(t *testing.T) {
+	c := startCluster(t, 6, 6)
+	c.writeData(dataSet{"key", 100, 10})
+	wiped := c.Nodes[5]
+	requireNoError(t, errors.Join(c.KillNodes(wiped), os.RemoveAll(wiped.DataDirectory)))
+	c.waitForCommand("status", "--check", "--without", wiped.ID)
+	wiped.Command = append(slices.Clone(wiped.Command), "--min-free-disk", "1PiB")
+	c.startProcess(wiped)
+	c.waitUntil(func(context.Context) error {
+		if err := c.runCommand("status", "--check"); err == nil || !strings.Contains(err.Error(), "have not caught up: "+wiped.ID) {
+			return fmt.Errorf("the check does not name the wiped node: %w", err)
+		}
+		return nil
+	})
+}

@@ -84,7 +84,7 @@ func printClusterStatus(output io.Writer, status *wqkvv1.ClusterStatus) {
 	fmt.Fprintf(output, "\nShards not serving:\t%s\nShards below margin:\t%s\nShards moving:\t%s\n", clusterstatus.FormatShardList(status.GetShardsNotServing()),
 		clusterstatus.FormatShardList(status.GetShardsBelowMargin()), clusterstatus.FormatShardList(status.GetShardsMoving()))
 	if load := status.GetLoad(); load != nil {
-		fmt.Fprintf(output, "Reads:\t%.0f/s, %s\nWrites:\t%.0f/s, %s\nFailed attempts:\t%.1f/s\n", load.GetReads().GetPerSecond(), clusterstatus.DescribeLatency(load.GetReads()),
+		fmt.Fprintf(output, "Read attempts:\t%.0f/s, %s\nWrite attempts:\t%.0f/s, %s\nFailed attempts:\t%.1f/s\n", load.GetReads().GetPerSecond(), clusterstatus.DescribeLatency(load.GetReads()),
 			load.GetWrites().GetPerSecond(), clusterstatus.DescribeLatency(load.GetWrites()), load.GetFailuresPerSecond())
 	}
 	if status.GetPayments() != nil {
@@ -127,8 +127,12 @@ func printShardTable(output io.Writer, shards []*wqkvv1.ShardStatus) {
 			fmt.Fprintf(output, "%d\t?\t?\t?\t?\t?\tno replica answered\n", shard.GetShard())
 			continue
 		}
+		reason := shard.GetReason()
+		if shard.GetChanging() {
+			reason = "not yet committed: " + reason
+		}
 		fmt.Fprintf(output, "%d\t%d\t%s\t%d\t%d\t%s\t%s\n", shard.GetShard(), shard.GetEpoch(), escapeText(cmp.Or(shard.GetLeader(), "?")),
-			shard.GetReadThreshold(), shard.GetWriteThreshold(), formatVotes(shard.GetMembers()), escapeText(shard.GetReason()))
+			shard.GetReadThreshold(), shard.GetWriteThreshold(), formatVotes(shard.GetMembers()), escapeText(reason))
 	}
 }
 

@@ -100,7 +100,7 @@ func ListCaveats(status *wqkvv1.ClusterStatus) (caveats []string) {
 		caveats = append(caveats, fmt.Sprintf("Of the shards listed as not serving, %d are in an unknown state: they may serve among the nodes that did not answer.", count))
 	}
 	if count := len(status.ShardsWithoutReport); count > 0 {
-		caveats = append(caveats, fmt.Sprintf("No replica reported the vote tables of %d shards, so the nodes' replica and vote counts omit them.", count))
+		caveats = append(caveats, fmt.Sprintf("No replica reported the vote tables of %d shards, so the counts of replicas, votes and moving shards omit them.", count))
 	}
 	if IsKeyCountPartial(status) {
 		caveats = append(caveats, fmt.Sprintf("The number of keys is unknown. The shards that serve have %s.", humanize.Comma(int64(status.KeyCount))))

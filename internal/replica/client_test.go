@@ -8,8 +8,6 @@ import (
 	"bunting.example/wqkv/internal/scripted"
 )
 
-var key = scripted.Key
-
 func (c *cluster) buildCompareAndSet(expectedVersion uint64, value string) command.Command {
 	put := c.BuildPut(value)
 	put.Overwrite, put.ExpectedVersion = false, expectedVersion

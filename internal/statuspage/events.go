@@ -10,8 +10,8 @@ import (
 	"bunting.example/wqkv/internal/event"
 )
 
-// maxListedEvents does not apply to events of severityDown, which an operator must see.
-const maxListedEvents = 20
+// maxListedEventsPerKind keeps frequent elections from hiding the vote changes and faults.
+const maxListedEventsPerKind = 5
 
 var eventSeverities = map[string]severity{
 	event.NodeFaulty.String(): severitySlow, event.NodeHealthy.String(): severityHealthy,
@@ -39,6 +39,7 @@ func describeMoment(past, now time.Time) moment {
 }
 
 func listEvents(events []*wqkvv1.Event, now time.Time, selected selection) (list limitedList[eventView]) {
+	countByKind := map[string]int{}
 	for _, candidate := range events {
 		if !selected.includesEvent(candidate) {
 			continue
@@ -47,7 +48,7 @@ func listEvents(events []*wqkvv1.Event, now time.Time, selected selection) (list
 		if !isListed {
 			level = severityNotice
 		}
-		if len(list.Items) >= maxListedEvents && level != severityDown {
+		if countByKind[candidate.Kind]++; countByKind[candidate.Kind] > maxListedEventsPerKind {
 			list.OmittedCount++
 			continue
 		}
