@@ -116,6 +116,12 @@ func (q *requestQueue) updateLimit(hasBacklog bool, now time.Duration) {
 	}
 }
 
+func (q *requestQueue) isEmpty() bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.queuedCost == 0
+}
+
 // isOverloaded reports a backlog that has persisted. Only the event loop calls it.
 func (q *requestQueue) isOverloaded() bool { return q.drainedAt < q.overloadEndAt }
 

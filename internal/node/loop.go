@@ -32,8 +32,10 @@ type eventLoop struct {
 	stopped   chan struct{}
 	// iterationTime is the monotonic time at the start of this iteration.
 	iterationTime time.Duration
-	measurements  Measurements
-	usage         loopUsage
+	// roundTime is the start of the latest iteration that admitted a client request.
+	roundTime    time.Duration
+	measurements Measurements
+	usage        loopUsage
 
 	// targets is indexed by ticket minus one, so that no ticket is zero.
 	targets     []replyTarget
@@ -53,13 +55,13 @@ func (l *eventLoop) run() {
 	runtime.LockOSThread()
 	var batch inputs
 	pacing := pacer{getRoundTrip: l.engine.GetNetworkRoundTrip}
-	for l.node.inbox.exchangeInputs(&batch) {
+	for isRoundDue := true; l.node.inbox.exchangeInputs(&batch); {
 		now := l.readClock()
 		l.engine.SetTime(now)
 		l.iterationTime = now.Monotonic
 		l.applyInputs(&batch)
-		if l.node.inbox.requests.drainRequests(now.Monotonic, l.submitRequest) {
-			l.node.inbox.poller.Wake()
+		if isRoundDue {
+			l.node.inbox.requests.drainRequests(now.Monotonic, l.submitRequest)
 		}
 		if l.node.inbox.requests.isOverloaded() {
 			l.engine.NoteOverload()
@@ -67,10 +69,25 @@ func (l *eventLoop) run() {
 		deadline := l.engine.Flush()
 		l.sendResponses()
 		l.reportUsage(&pacing)
-		nextStart := now.Monotonic + pacing.getInterval(now.Monotonic)
-		poll.Sleep(nextStart - time.Since(l.startTime))
-		l.node.inbox.poller.Wait(deadline - time.Since(l.startTime))
+		isRoundDue = l.waitForInputs(pacing.getIntervals(now.Monotonic), deadline)
 	}
+}
+
+// waitForInputs returns when the next iteration should start, and reports whether it may admit client requests.
+func (l *eventLoop) waitForInputs(intervals pacingIntervals, deadline time.Duration) (isRoundDue bool) {
+	poller := l.node.inbox.poller
+	poll.Sleep(l.iterationTime + intervals.iteration - time.Since(l.startTime))
+	if delay := l.roundTime + intervals.round - time.Since(l.startTime); delay > 0 && poller.WaitPrompt(delay) {
+		if time.Since(l.startTime) < l.roundTime+intervals.round {
+			return false
+		}
+		deadline = 0
+	}
+	if !l.node.inbox.requests.isEmpty() {
+		deadline = 0
+	}
+	poller.Wait(deadline - time.Since(l.startTime))
+	return true
 }
 
 func (l *eventLoop) applyInputs(batch *inputs) {
@@ -89,6 +106,7 @@ func (l *eventLoop) applyInputs(batch *inputs) {
 }
 
 func (l *eventLoop) submitRequest(request *clientRequest, body []byte) {
+	l.roundTime = l.iterationTime
 	l.engine.Submit(l.allocateTicket(request.replyTarget), request.shard, request.keyHash, body)
 }
 

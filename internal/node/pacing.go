@@ -23,9 +23,10 @@ const (
 )
 
 // On a small VM with a slow network, a frame costs several times more CPU outside the process than in
-// it, and a host that enforces a CPU quota pauses a saturated VM for up to 100 ms. There the interval
-// also follows the whole machine's CPU use, in proportion to the round trip, which
-// every hop takes anyway. journal/small-machines.md has the measurements.
+// it, and a host that enforces a CPU quota pauses a saturated VM for up to 100 ms. There pacing follows
+// the whole machine's CPU use, in proportion to the round trip, which every hop takes anyway. It delays
+// the start of a round, the only step that gains from waiting: peers and flushes are answered at once
+// until the machine nears saturation. journal/small-machines.md and journal/round-pacing.md have the measurements.
 const (
 	maxSmallMachineCPUs     = 4
 	maxSmallMachineInterval = 2 * time.Millisecond
@@ -35,10 +36,13 @@ const (
 	saturationPacingShare   = 0.5
 )
 
+// pacingIntervals are the minimum times between the starts of two iterations, and of two that admit client requests.
+type pacingIntervals struct{ iteration, round time.Duration }
+
 type pacer struct {
 	sampledAt, cpuTime time.Duration
 	usedCores          float64
-	interval           time.Duration
+	intervals          pacingIntervals
 
 	getRoundTrip func() time.Duration
 	machine      machineUsage
@@ -70,10 +74,9 @@ func (u *machineUsage) sampleBusyShare(now time.Duration) float64 {
 	return u.busyShare
 }
 
-// getInterval returns the minimum time between the starts of two iterations.
-func (p *pacer) getInterval(now time.Duration) time.Duration {
+func (p *pacer) getIntervals(now time.Duration) pacingIntervals {
 	if now-p.sampledAt < cpuSampleInterval {
-		return p.interval
+		return p.intervals
 	}
 	var usage syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // fails only on an invalid argument
@@ -81,11 +84,12 @@ func (p *pacer) getInterval(now time.Duration) time.Duration {
 	// Smoothing damps the feedback: a longer interval lowers the CPU use that it follows.
 	p.usedCores += (float64(cpuTime-p.cpuTime)/float64(now-p.sampledAt) - p.usedCores) / 4
 	p.sampledAt, p.cpuTime = now, cpuTime
-	p.interval = computeIterationInterval(p.usedCores, runtime.NumCPU())
 	if limit := computeMachineIntervalLimit(p.getRoundTrip(), runtime.NumCPU()); limit > 0 {
-		p.interval = max(p.interval, computeMachineInterval(limit, p.machine.sampleBusyShare(now), runtime.NumCPU()))
+		p.intervals = computeMachineIntervals(limit, p.machine.sampleBusyShare(now), runtime.NumCPU())
+	} else {
+		p.intervals = pacingIntervals{iteration: computeIterationInterval(p.usedCores, runtime.NumCPU())}
 	}
-	return p.interval
+	return p.intervals
 }
 
 func computeIterationInterval(usedCores float64, cpuCount int) time.Duration {
@@ -100,9 +104,13 @@ func computeMachineIntervalLimit(roundTrip time.Duration, cpuCount int) time.Dur
 	return min(2*roundTrip, maxSmallMachineInterval)
 }
 
-// computeMachineInterval reaches limit once there is enough traffic to batch, and three times that near saturation.
-func computeMachineInterval(limit time.Duration, busyShare float64, cpuCount int) time.Duration {
-	return scaleInterval(limit, busyShare*float64(cpuCount), machinePacingCores) + scaleInterval(2*limit, busyShare, saturationPacingShare)
+// computeMachineIntervals separates rounds by limit once there is enough traffic to batch. Near
+// saturation it separates them by three times that, and iterations by half as much.
+func computeMachineIntervals(limit time.Duration, busyShare float64, cpuCount int) pacingIntervals {
+	return pacingIntervals{
+		iteration: scaleInterval(3*limit/2, busyShare, saturationPacingShare),
+		round:     scaleInterval(limit, busyShare*float64(cpuCount), machinePacingCores) + scaleInterval(2*limit, busyShare, saturationPacingShare),
+	}
 }
 
 // scaleInterval rises from zero at a usage of threshold to limit at fullPacingFactor times that.

@@ -21,8 +21,12 @@ func TestMachinePacingNeedsASmallBusyMachineAndASlowNetwork(t *testing.T) {
 		"no peers yet":       {1, 0.9, 0, 0},
 	} {
 		limit := computeMachineIntervalLimit(test.roundTrip, test.cpuCount)
-		if interval := computeMachineInterval(limit, test.busyShare, test.cpuCount); interval != test.expected {
-			t.Errorf("%s: interval is %v, expected %v", name, interval, test.expected)
+		expected := pacingIntervals{round: test.expected}
+		if name == "saturated" {
+			expected.iteration = test.expected / 2
+		}
+		if intervals := computeMachineIntervals(limit, test.busyShare, test.cpuCount); intervals != expected {
+			t.Errorf("%s: intervals are %+v, expected %+v", name, intervals, expected)
 		}
 	}
 }

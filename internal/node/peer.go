@@ -96,7 +96,7 @@ func (n *Node) dialPeer(ctx context.Context, id quorum.NodeID) (*transport.Conn,
 		conn.Close()
 		return nil, 0, err
 	}
-	conn.Attach(n.inbox.poller)
+	conn.Attach(n.inbox.poller, poll.Prompt)
 	return conn, bootID, nil
 }
 
@@ -127,7 +127,7 @@ func (n *Node) PeerHandler() http.Handler {
 				n.logPeerError("refused a peer", caller.From, err)
 				return
 			}
-			conn.Attach(n.inbox.poller)
+			conn.Attach(n.inbox.poller, poll.Prompt)
 			n.mesh.AddAccepted(from, caller.BootID, conn)
 		case peerMapPath:
 			n.serveMap(writer, request)

@@ -10,6 +10,7 @@ import (
 	"bunting.example/wqkv/internal/command"
 	"bunting.example/wqkv/internal/identity"
 	"bunting.example/wqkv/internal/placement"
+	"bunting.example/wqkv/internal/poll"
 	"bunting.example/wqkv/internal/protocol"
 	"bunting.example/wqkv/internal/transport"
 	"bunting.example/wqkv/internal/wire"
@@ -72,7 +73,7 @@ func (n *Node) SessionHandler(getAccess func(*http.Request) Access) http.Handler
 		if err != nil {
 			return
 		}
-		conn.Attach(n.inbox.poller)
+		conn.Attach(n.inbox.poller, poll.Deferred)
 		defer buffers.Watch(conn)()
 		err = n.serveSession(conn, access)
 		if (errors.Is(err, transport.ErrMalformedFrame) || errors.Is(err, codec.ErrMalformed)) && n.clientErrors.allowEntry() {

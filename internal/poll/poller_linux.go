@@ -28,10 +28,11 @@ const (
 // takes the slot back, and its monitor thread then polls every 20 µs: a third of a lightly
 // loaded node's CPU time. The runtime's preemption signal still interrupts a raw call.
 type Poller struct {
-	epoll, wakeEvent int
-	state            atomic.Int32
-	events           [128]unix.EpollEvent
-	sweepAt          time.Time
+	// epoll has every socket, and promptEpoll those that are not deferred. Both have wakeEvent.
+	epoll, promptEpoll, wakeEvent int
+	state                         atomic.Int32
+	events                        [128]unix.EpollEvent
+	sweepAt                       time.Time
 
 	// mutex guards sockets, which is nil once the descriptors are closed.
 	mutex   sync.RWMutex
@@ -41,12 +42,13 @@ type Poller struct {
 // New returns a poller with no sockets.
 func New() (*Poller, error) {
 	epoll, epollErr := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	promptEpoll, promptErr := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	wakeEvent, eventErr := unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK)
-	p := &Poller{epoll: epoll, wakeEvent: wakeEvent, sockets: map[int32]*Socket{}}
+	p := &Poller{epoll: epoll, promptEpoll: promptEpoll, wakeEvent: wakeEvent, sockets: map[int32]*Socket{}}
 	adjustMaxProcs(1)
 	// Edge triggering reports every write, so the counter need never be read.
-	addErr := unix.EpollCtl(epoll, unix.EPOLL_CTL_ADD, wakeEvent, &unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLET, Fd: int32(wakeEvent)})
-	if err := errors.Join(epollErr, eventErr, addErr); err != nil {
+	addErr := p.control(unix.EPOLL_CTL_ADD, wakeEvent, unix.EPOLLIN|unix.EPOLLET, Prompt)
+	if err := errors.Join(epollErr, promptErr, eventErr, addErr); err != nil {
 		p.Close()
 		return nil, os.NewSyscallError("epoll", err)
 	}
@@ -88,7 +90,25 @@ func (p *Poller) Wait(timeout time.Duration) {
 	if timeout > 0 && p.state.CompareAndSwap(stateRunning, stateBlocked) {
 		timeoutMs = int((timeout + time.Millisecond - 1) / time.Millisecond)
 	}
-	count, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.epoll), uintptr(unsafe.Pointer(&p.events)), uintptr(len(p.events)), uintptr(timeoutMs), 0, 0)
+	p.serveSockets(p.epoll, timeoutMs)
+}
+
+// WaitPrompt is Wait without the deferred sockets, whose packets wake no thread meanwhile, and with microsecond
+// precision. It returns false if timeout passed with nothing to do.
+func (p *Poller) WaitPrompt(timeout time.Duration) bool {
+	if p.state.CompareAndSwap(stateRunning, stateBlocked) {
+		descriptor, timespec := unix.PollFd{Fd: int32(p.promptEpoll), Events: unix.POLLIN}, unix.NsecToTimespec(int64(max(timeout, 0)))
+		count, _, _ := unix.RawSyscall6(unix.SYS_PPOLL, uintptr(unsafe.Pointer(&descriptor)), 1, uintptr(unsafe.Pointer(&timespec)), 0, 0, 0)
+		if count == 0 && p.state.CompareAndSwap(stateBlocked, stateRunning) {
+			return false
+		}
+	}
+	p.serveSockets(p.promptEpoll, 0)
+	return true
+}
+
+func (p *Poller) serveSockets(epoll, timeoutMs int) {
+	count, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(epoll), uintptr(unsafe.Pointer(&p.events)), uintptr(len(p.events)), uintptr(timeoutMs), 0, 0)
 	if errno != 0 {
 		count = 0 // the runtime's preemption signal
 	}
@@ -122,28 +142,38 @@ func (p *Poller) addSocket(descriptor int, socket *Socket) error {
 	if p.sockets == nil {
 		return net.ErrClosed
 	}
-	err := unix.EpollCtl(p.epoll, unix.EPOLL_CTL_ADD, descriptor, &unix.EpollEvent{Fd: int32(descriptor)})
+	err := p.control(unix.EPOLL_CTL_ADD, descriptor, 0, socket.priority)
 	if err == nil {
 		p.sockets[int32(descriptor)] = socket
 	}
 	return err
 }
 
-func (p *Poller) modifySocket(descriptor int, events uint32) error {
+func (p *Poller) modifySocket(descriptor int, events uint32, priority Priority) error {
 	p.mutex.RLock()
 	defer p.mutex.RUnlock()
 	if p.sockets == nil {
 		return net.ErrClosed
 	}
-	return unix.EpollCtl(p.epoll, unix.EPOLL_CTL_MOD, descriptor, &unix.EpollEvent{Events: events, Fd: int32(descriptor)})
+	return p.control(unix.EPOLL_CTL_MOD, descriptor, events, priority)
 }
 
-func (p *Poller) removeSocket(descriptor int) {
+// control applies operation to the epoll instances that serve priority.
+func (p *Poller) control(operation, descriptor int, events uint32, priority Priority) error {
+	event := &unix.EpollEvent{Events: events, Fd: int32(descriptor)}
+	err := unix.EpollCtl(p.epoll, operation, descriptor, event)
+	if priority == Prompt {
+		err = errors.Join(err, unix.EpollCtl(p.promptEpoll, operation, descriptor, event))
+	}
+	return err
+}
+
+func (p *Poller) removeSocket(descriptor int, priority Priority) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.sockets != nil {
 		// Closing is not enough while a forked child still holds the descriptor.
-		_ = unix.EpollCtl(p.epoll, unix.EPOLL_CTL_DEL, descriptor, nil)
+		_ = p.control(unix.EPOLL_CTL_DEL, descriptor, 0, priority)
 		delete(p.sockets, int32(descriptor))
 	}
 }
@@ -155,6 +185,7 @@ func (p *Poller) Close() {
 	sockets := p.sockets
 	p.sockets = nil
 	unix.Close(p.epoll)
+	unix.Close(p.promptEpoll)
 	unix.Close(p.wakeEvent)
 	p.mutex.Unlock()
 	for _, socket := range sockets {

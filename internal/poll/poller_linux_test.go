@@ -60,7 +60,7 @@ func connectPair(t *testing.T) (local, remote net.Conn) {
 
 func attachPair(t *testing.T, poller *Poller) (socket *Socket, remote net.Conn) {
 	local, remote := connectPair(t)
-	if socket = poller.Attach(local); socket == nil {
+	if socket = poller.Attach(local, Prompt); socket == nil {
 		t.Fatal("Attach returned nil for an open socket")
 	}
 	return socket, remote
@@ -112,13 +112,42 @@ func TestNoWakeIsLost(t *testing.T) {
 	}
 }
 
+func TestWaitPromptLeavesDeferredSocketsToWait(t *testing.T) {
+	poller := newPoller(t)
+	var receivedBytes [2]int
+	var remotes [2]net.Conn
+	for _, priority := range []Priority{Prompt, Deferred} {
+		var local net.Conn
+		local, remotes[priority] = connectPair(t)
+		socket := poller.Attach(local, priority)
+		socket.Watch(func() {
+			count, _ := socket.Read(make([]byte, 8))
+			receivedBytes[priority] += count
+		}, 0)
+	}
+	for _, priority := range []Priority{Deferred, Prompt} {
+		_, err := remotes[priority].Write([]byte{1})
+		requireNoError(t, err)
+	}
+	for receivedBytes[Prompt] == 0 && poller.WaitPrompt(testTimeout) {
+		continue
+	}
+	if receivedBytes != [2]int{Prompt: 1} {
+		t.Fatalf("WaitPrompt read %v bytes by priority; expected only the prompt socket's", receivedBytes)
+	}
+	if poller.Wake(); !poller.WaitPrompt(testTimeout) {
+		t.Error("WaitPrompt missed a Wake")
+	}
+	pollUntil(t, poller, "Wait reads the deferred socket", func() bool { return receivedBytes[Deferred] == 1 })
+}
+
 func TestAttachRefusesUnusableConnections(t *testing.T) {
 	poller := newPoller(t)
 	closedConn, unwrapped := connectPair(t)
 	closedConn.Close()
 	attached, _ := attachPair(t, poller)
 	for name, conn := range map[string]net.Conn{"closed": closedConn, "unwrapped": unwrapped, "attached": attached} {
-		if poller.Attach(conn) != nil {
+		if poller.Attach(conn, Prompt) != nil {
 			t.Errorf("Attach accepted the %s connection", name)
 		}
 	}
@@ -134,7 +163,7 @@ func TestPollerCloseRacesWithItsUsers(t *testing.T) {
 			local, remote := connectPair(t)
 			workers.Go(func() {
 				poller.Wake()
-				socket := poller.Attach(local)
+				socket := poller.Attach(local, Prompt)
 				if socket == nil { // The connection must remain usable without a poller.
 					if _, err := local.Write([]byte("x")); err != nil {
 						t.Errorf("Write after a refused Attach returned %v", err)

@@ -16,7 +16,7 @@ type Socket struct{ net.Conn }
 func New() (*Poller, error)                       { return &Poller{woken: make(chan struct{}, 1)}, nil }
 func WrapConn(conn net.Conn) net.Conn             { return conn }
 func Sleep(duration time.Duration)                { time.Sleep(duration) }
-func (*Poller) Attach(net.Conn) *Socket           { return nil }
+func (*Poller) Attach(net.Conn, Priority) *Socket { return nil }
 func (*Poller) Close()                            {}
 func (*Socket) Watch(func(), int) <-chan struct{} { return nil }
 func (*Socket) CountQueuedBytes() int             { return 0 }
@@ -28,9 +28,13 @@ func (p *Poller) Wake() {
 	}
 }
 
-func (p *Poller) Wait(timeout time.Duration) {
+func (p *Poller) Wait(timeout time.Duration) { p.WaitPrompt(timeout) }
+
+func (p *Poller) WaitPrompt(timeout time.Duration) bool {
 	select {
 	case <-p.woken:
+		return true
 	case <-time.After(timeout):
+		return false
 	}
 }

@@ -15,6 +15,16 @@ import (
 // a timeout, which is the one error after which crypto/tls resumes a partial record.
 var ErrWouldBlock = os.ErrDeadlineExceeded
 
+// Priority selects the waits that serve a socket.
+type Priority uint8
+
+const (
+	// Prompt sockets are served by Poller.Wait and Poller.WaitPrompt.
+	Prompt Priority = iota
+	// Deferred sockets are served by Poller.Wait only.
+	Deferred
+)
+
 type listener struct{ net.Listener }
 
 // WrapListener applies WrapConn to every accepted connection.

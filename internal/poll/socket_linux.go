@@ -30,6 +30,7 @@ type Socket struct {
 	// mutex guards the rest, and keeps descriptor from being closed and reused during a system call.
 	mutex      sync.Mutex
 	descriptor int
+	priority   Priority
 	onReadable func()
 	pauseBytes int
 	events     uint32
@@ -44,7 +45,7 @@ func WrapConn(conn net.Conn) net.Conn { return &Socket{Conn: conn, descriptor: -
 
 // Attach takes the Socket under conn away from the Go runtime's poller, which would otherwise
 // wake a thread for every packet. No read or write may be in progress. It returns nil if conn has no open Socket.
-func (p *Poller) Attach(conn net.Conn) *Socket {
+func (p *Poller) Attach(conn net.Conn, priority Priority) *Socket {
 	s, found := FindLayer[*Socket](conn)
 	if !found {
 		return nil
@@ -63,6 +64,7 @@ func (p *Poller) Attach(conn net.Conn) *Socket {
 	if raw.Control(func(original uintptr) { descriptor, err = unix.FcntlInt(original, unix.F_DUPFD_CLOEXEC, 0) }) != nil || err != nil {
 		return nil
 	}
+	s.priority = priority
 	if p.addSocket(descriptor, s) != nil {
 		unix.Close(descriptor)
 		return nil
@@ -87,7 +89,7 @@ func (s *Socket) Watch(onReadable func(), pauseBytes int) <-chan struct{} {
 func (s *Socket) setEvents(events uint32) {
 	if events != s.events && s.descriptor >= 0 {
 		s.events = events
-		if s.poller.Load().modifySocket(s.descriptor, events) != nil {
+		if s.poller.Load().modifySocket(s.descriptor, events, s.priority) != nil {
 			s.closeAttached()
 		}
 	}
@@ -224,7 +226,7 @@ func (s *Socket) Close() error {
 
 func (s *Socket) closeAttached() {
 	if s.descriptor >= 0 {
-		s.poller.Load().removeSocket(s.descriptor)
+		s.poller.Load().removeSocket(s.descriptor, s.priority)
 		unix.Close(s.descriptor)
 		s.descriptor, s.backlog = -1, nil
 		s.backlogBytes.Store(0)

@@ -112,7 +112,7 @@ func TestTLSResumesPartialRecords(t *testing.T) {
 		poller := newPoller(t)
 		server, client, recorder := connectTLS(t)
 		input := &collector{conn: server}
-		poller.Attach(server).Watch(input.readAvailable, 0)
+		poller.Attach(server, Prompt).Watch(input.readAvailable, 0)
 		expected := buildRandomBytes(sizeBytes)
 		recorder.isRecording = true
 		for message := range slices.Chunk(expected, sizeBytes/3) {
@@ -137,14 +137,14 @@ func TestWatchDeliversBytesThatTLSReadAhead(t *testing.T) {
 	_, err := server.Read(make([]byte, 1))
 	requireNoError(t, err)
 	input := &collector{conn: server}
-	poller.Attach(server).Watch(input.readAvailable, 0)
+	poller.Attach(server, Prompt).Watch(input.readAvailable, 0)
 	pollUntil(t, poller, "the second byte is read", func() bool { return string(input.data) == "b" })
 }
 
 func TestBacklogKeepsTheOrderOfTLSRecords(t *testing.T) {
 	poller := newPoller(t)
 	server, client, _ := connectTLS(t)
-	socket := poller.Attach(server)
+	socket := poller.Attach(server, Prompt)
 	input := &collector{conn: server}
 	socket.Watch(input.readAvailable, 0)
 	expected := buildRandomBytes(16 << 20)

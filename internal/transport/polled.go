@@ -28,11 +28,11 @@ type polledStream struct {
 
 // Attach makes Send write on its caller's goroutine, and Serve read on poller's, if the
 // connection was wrapped by package poll. Call it before any other method.
-func (c *Conn) Attach(poller *poll.Poller) {
+func (c *Conn) Attach(poller *poll.Poller, priority poll.Priority) {
 	if c.network == nil {
 		return
 	}
-	if socket := poller.Attach(c.network); socket != nil {
+	if socket := poller.Attach(c.network, priority); socket != nil {
 		topQueue, _ := poll.FindLayer[queueCounter](c.network)
 		c.polled = &polledStream{socket: socket, topQueue: topQueue, stream: c.network}
 	}
