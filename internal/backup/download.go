@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"sync"
 	"time"
 
 	"connectrpc.com/connect"
@@ -16,85 +17,154 @@ import (
 	"bunting.example/wqkv/internal/command"
 	"bunting.example/wqkv/internal/identity"
 	"bunting.example/wqkv/internal/placement"
+	"bunting.example/wqkv/internal/protocol"
 	"bunting.example/wqkv/internal/quorum"
 	"bunting.example/wqkv/internal/router"
 	"bunting.example/wqkv/internal/timeutil"
 )
 
-// The idle timeout doubles with each failure of a shard, up to 16 times initialIdleTimeout.
-const initialIdleTimeout = time.Second
+const (
+	// The idle timeout doubles with every second failure of a shard, up to 16 times initialIdleTimeout.
+	initialIdleTimeout = time.Second
+	// maxMissingCount is three answers from each keeper, by which time a successor has applied the capture.
+	maxMissingCount = 6
+)
 
-// Source is the cluster to back up.
+// errSnapshotLost reports that no node has a shard of the snapshot any longer.
+var errSnapshotLost = errors.New("the nodes that kept the snapshot have restarted or reached their memory or disk limit")
+
+// Source is the cluster to back up or export.
 type Source struct {
-	Map *placement.Map
-	// Router finds a responsive replica of each shard.
-	Router *router.Router
-	// BuildClient returns the admin client of target.
-	BuildClient func(target identity.Target) wqkvv1connect.AdminClient
-	// RetryTimeout is how long a shard is retried after its first failure.
-	RetryTimeout time.Duration
+	bulk.Cluster
+	// BuildClient returns an HTTP client that only target answers, and its base URL.
+	BuildClient func(target identity.Target) (connect.HTTPClient, string)
+	// MaxPause is how long one attempt at a snapshot may defer writes.
+	MaxPause time.Duration
+	// NoSnapshot reads each shard at its own time. A cluster at protocol version 1 needs it.
+	NoSnapshot bool
+
+	// failedNodes is the set of the nodes from which a read has failed.
+	failedNodes sync.Map
 }
 
-func (s *Source) downloadShard(ctx context.Context, shardIndex int, path string) (ShardFile, error) {
-	shard := quorum.ShardID(shardIndex + 1)
+// shardReader reads one shard of a snapshot, or its current state if snapshot is nil.
+type shardReader struct {
+	*Source
+	snapshot *snapshot
+	index    int
+	// rowPrefix is nil for all that a restore needs, and otherwise selects the rows.
+	rowPrefix *string
+}
+
+// partVisitor may retain the part. Its error ends the read.
+type partVisitor func(*wqkvv1.ShardPart) error
+
+// outputError is an error of the destination, which no retry mends.
+type outputError struct{ error }
+
+func (e outputError) Unwrap() error { return e.error }
+
+// readShard calls attempt until it succeeds. Each call must start anew, with one call of stream.
+func (r *shardReader) readShard(ctx context.Context, attempt func(stream func(partVisitor) error) error) error {
 	var deadline time.Time
-	for failureCount := 0; ctx.Err() == nil; failureCount++ {
-		description, err := writeShardFile(path, func(write func(*wqkvv1.ExportShardResponse) error) error {
-			location, err := s.Router.LocateShard(ctx, shard)
+	for failureCount, missingCount := 0, 0; ctx.Err() == nil; failureCount++ {
+		startedAt := time.Now()
+		err := attempt(func(visit partVisitor) error {
+			node, err := r.selectNode(ctx, failureCount)
 			if err != nil {
 				return err
 			}
-			if err := s.streamShard(ctx, location.Reader, shard, initialIdleTimeout<<min(failureCount, 4), write); err != nil {
-				return fmt.Errorf("node %s: %w", location.Reader.Name, err)
+			if err = r.streamParts(ctx, node, initialIdleTimeout<<min(failureCount/2, 4), visit); err != nil {
+				r.failedNodes.Store(node.ID, true)
+				return fmt.Errorf("node %s: %w", node.Name, err)
 			}
 			return nil
 		})
 		if err == nil {
-			return description, nil
+			if r.snapshot != nil {
+				r.snapshot.releaseShard(r.index)
+			}
+			return nil
 		}
-		if failureCount == 0 {
-			deadline = time.Now().Add(s.RetryTimeout)
+		// An attempt that outlasts the timeout was cut off by a slow destination, such as a pager.
+		if failureCount == 0 || time.Since(startedAt) > 16*initialIdleTimeout+r.RetryTimeout {
+			deadline = time.Now().Add(r.RetryTimeout)
 		}
-		if isPermanent(err) || time.Now().After(deadline) {
-			return ShardFile{}, fmt.Errorf("copy shard %d: %w", shard, err)
+		if missingCount++; connect.CodeOf(err) != connect.CodeNotFound {
+			missingCount = 0
+		}
+		if missingCount == maxMissingCount {
+			return fmt.Errorf("read shard %d: %w", r.index+1, errSnapshotLost)
+		} else if isPermanent(err) || time.Now().After(deadline) {
+			return fmt.Errorf("read shard %d: %w", r.index+1, err)
 		}
 		timeutil.Sleep(ctx, bulk.ComputeBackoff(failureCount)) // the loop condition checks ctx
 	}
-	return ShardFile{}, context.Cause(ctx)
+	return context.Cause(ctx)
 }
 
-// streamShard is one attempt: a shard is never continued from another node, whose log index may differ.
-func (s *Source) streamShard(ctx context.Context, node *placement.Node, shard quorum.ShardID, idleTimeout time.Duration, write func(*wqkvv1.ExportShardResponse) error) error {
+// selectNode alternates between the keepers of a capture, and starts with one that has not failed for another shard.
+func (r *shardReader) selectNode(ctx context.Context, failureCount int) (*placement.Node, error) {
+	if r.snapshot == nil {
+		location, err := r.Router.LocateShard(ctx, quorum.ShardID(r.index+1))
+		return location.Reader, err
+	}
+	keepers := &r.snapshot.keepers[r.index]
+	if _, hasFailed := r.failedNodes.Load(keepers[0]); keepers[1] != 0 && (hasFailed || failureCount > 0) {
+		keepers[0], keepers[1] = keepers[1], keepers[0]
+	}
+	if node := r.Router.GetMap().FindNode(keepers[0]); node != nil {
+		return node, nil
+	}
+	return nil, fmt.Errorf("node %x is not in the cluster map", uint64(keepers[0]))
+}
+
+func (r *shardReader) streamParts(ctx context.Context, node *placement.Node, idleTimeout time.Duration, visit partVisitor) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	idleTimer := time.AfterFunc(idleTimeout, func() {
-		cancel(connect.NewError(connect.CodeUnavailable, fmt.Errorf("no data for %v; is a quorum of the shard reachable?", idleTimeout)))
+		cancel(connect.NewError(connect.CodeUnavailable, fmt.Errorf("no data for %v", idleTimeout)))
 	})
 	defer idleTimer.Stop()
-	stream, err := s.BuildClient(identity.NewTarget(s.Router.GetMap(), node)).ExportShard(ctx, connect.NewRequest(&wqkvv1.ExportShardRequest{Shard: uint32(shard)}))
+	stream, err := r.openStream(ctx, node)
 	if err != nil {
 		return cmp.Or(context.Cause(ctx), err)
 	}
 	defer stream.Close()
-	messageCount := 0
-	for ; stream.Receive(); messageCount++ {
-		idleTimer.Stop() // a slow local disk is not the node's fault
-		if err := write(stream.Msg()); err != nil {
-			return err
+	partCount := 0
+	for ; stream.Receive(); partCount++ {
+		idleTimer.Stop() // a slow destination is not the node's fault
+		if err := visit(stream.Msg()); err != nil {
+			return outputError{err}
 		}
 		idleTimer.Reset(idleTimeout)
 	}
 	if err := stream.Err(); err != nil {
 		return cmp.Or(context.Cause(ctx), err)
-	} else if messageCount == 0 {
+	} else if partCount == 0 {
 		return errors.New("the stream has no message")
 	}
 	return nil
 }
 
+func (r *shardReader) openStream(ctx context.Context, node *placement.Node) (*connect.ServerStreamForClient[wqkvv1.ShardPart], error) {
+	request, procedure := &wqkvv1.ReadShardRequest{Shard: uint32(r.index + 1)}, wqkvv1connect.SnapshotsReadShardProcedure
+	if r.snapshot != nil {
+		request.SnapshotNumber = r.snapshot.number
+	}
+	if r.rowPrefix != nil {
+		request.Prefix, procedure = *r.rowPrefix, wqkvv1connect.SnapshotsReadShardRowsProcedure
+	} else if !r.Router.GetMap().Supports(protocol.Version2) {
+		procedure = wqkvv1connect.AdminExportShardProcedure // its messages have the same encoding
+	}
+	httpClient, baseURL := r.BuildClient(identity.NewTarget(r.Router.GetMap(), node))
+	return connect.NewClient[wqkvv1.ReadShardRequest, wqkvv1.ShardPart](httpClient, baseURL+procedure).CallServerStream(ctx, connect.NewRequest(request))
+}
+
 func isPermanent(err error) bool {
 	_, isFileError := errors.AsType[*fs.PathError](err)
+	_, isOutputError := errors.AsType[outputError](err)
 	failure, isRouterError := errors.AsType[*router.Error](err)
 	code := connect.CodeOf(err)
-	return isFileError || isRouterError && failure.Status == command.StatusDenied || code == connect.CodePermissionDenied || code == connect.CodeUnauthenticated
+	return isFileError || isOutputError || isRouterError && failure.Status == command.StatusDenied || code == connect.CodePermissionDenied || code == connect.CodeUnauthenticated
 }

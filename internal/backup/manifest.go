@@ -1,6 +1,6 @@
-// Package backup copies a running cluster to a directory, and restores it into a new cluster.
+// Package backup reads a consistent snapshot of a running cluster, for a backup or an export, and restores a backup into a new cluster.
 //
-// A backup is one file per data shard and a manifest. The manifest gets its name last,
+// A backup is one file per data shard, one of the transfers in flight, and a manifest. The manifest gets its name last,
 // after everything else is flushed, so a directory without it is incomplete. It holds
 // the SHA-256 of every shard file and of itself.
 package backup
@@ -19,7 +19,9 @@ import (
 )
 
 const (
-	formatVersion       = 1
+	// formatVersion 1 has no field that the first release lacks, so a cluster can still be rolled back to that release.
+	formatVersion       = 2
+	transfersName       = "transfers.pb"
 	manifestName        = "manifest.json"
 	partialManifestName = "manifest.json.partial"
 	// Balances are readable only by the user who made the backup.
@@ -35,6 +37,10 @@ type Manifest struct {
 	FinishedAt    time.Time `json:"finished_at"`
 	// Shards[i] describes data shard i+1.
 	Shards []ShardFile `json:"shards"`
+	// Transfers, Consistency and Totals are absent in format version 1.
+	Transfers   *ShardFile  `json:"transfers,omitempty"`
+	Consistency Consistency `json:"consistency,omitempty"`
+	Totals      *Totals     `json:"totals,omitempty"`
 	// Checksum is the SHA-256 of the manifest's compact JSON with an empty Checksum. It identifies the backup.
 	Checksum string `json:"checksum"`
 }
@@ -44,9 +50,10 @@ type ShardFile struct {
 	AppliedIndex uint64 `json:"applied_index"`
 	MaxVersion   uint64 `json:"max_version"`
 	// RequestHorizonMs is after the timestamp of every request ID that the shard had applied.
-	RequestHorizonMs int64  `json:"request_horizon_ms"`
-	KeyCount         int64  `json:"key_count"`
-	SHA256           string `json:"sha256"`
+	RequestHorizonMs     int64  `json:"request_horizon_ms"`
+	IdempotencyHorizonMs int64  `json:"idempotency_horizon_ms,omitempty"`
+	KeyCount             int64  `json:"key_count"`
+	SHA256               string `json:"sha256"`
 }
 
 // CountKeys returns the number of keys in the backup.

@@ -93,17 +93,33 @@ func (b *Backup) loadShards(ctx context.Context, cluster bulk.Cluster, options R
 	if err := b.fenceShards(ctx, cluster); err != nil {
 		return summary, fmt.Errorf("fence the shards: %w", err)
 	}
+	if _, err := b.runStep(ctx, cluster, command.RestoreRecords); err != nil { // it carries the idempotency horizon
+		return summary, err
+	}
 	writeOptions := bulk.WriteOptions{MaxInFlight: options.MaxInFlight, BackupID: b.Manifest.getID(), RecreateDeleted: true}
 	return cluster.WriteRecords(ctx, writeOptions, func(write func(bulk.Record) error) error {
-		return b.visitEntries(ctx, "restoring", func(entry *wqkvv1.Entry) error {
-			return write(bulk.Record{Key: []byte(entry.GetKey()), Value: entry.GetValue()})
+		return b.visitParts(ctx, "restoring", func(part *wqkvv1.ShardPart) error {
+			for _, entry := range part.Entries {
+				if err := write(bulk.Record{Key: []byte(entry.Key), Value: entry.Value}); err != nil {
+					return err
+				}
+			}
+			return b.restoreRecords(ctx, cluster, part)
 		})
 	})
 }
 
+func (b *Backup) buildStep(step command.RestoreStep) *command.Command {
+	request := &command.Command{Kind: command.Restore, RestoreStep: step, BackupID: b.Manifest.getID()}
+	for _, shard := range b.Manifest.Shards {
+		request.HorizonMs = max(request.HorizonMs, shard.IdempotencyHorizonMs)
+	}
+	return request
+}
+
 // runStep runs step on every data shard, and returns their phases.
 func (b *Backup) runStep(ctx context.Context, cluster bulk.Cluster, step command.RestoreStep) ([]command.RestorePhase, error) {
-	results, err := runOnDataShards(ctx, cluster, &command.Command{Kind: command.Restore, RestoreStep: step, BackupID: b.Manifest.getID()})
+	results, err := runOnDataShards(ctx, cluster, b.buildStep(step))
 	phases := make([]command.RestorePhase, len(results))
 	for index := range results {
 		phases[index] = results[index].GetRestorePhase()

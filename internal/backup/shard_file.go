@@ -1,6 +1,6 @@
 package backup
 
-// A shard file is the shard's ExportShardResponse messages, each preceded by its size as a varint.
+// A shard file is a run of ShardPart messages, each preceded by its size as a varint.
 
 import (
 	"bufio"
@@ -21,7 +21,7 @@ func buildShardPath(directory string, shardIndex int) string {
 }
 
 // writeShardFile replaces the file at path with the messages that produce passes to write, and flushes it.
-func writeShardFile(path string, produce func(write func(*wqkvv1.ExportShardResponse) error) error) (ShardFile, error) {
+func writeShardFile(path string, produce func(write partVisitor) error) (ShardFile, error) {
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, fileMode)
 	if err != nil {
 		return ShardFile{}, err
@@ -29,9 +29,9 @@ func writeShardFile(path string, produce func(write func(*wqkvv1.ExportShardResp
 	defer file.Close()
 	var description ShardFile
 	hasher := sha256.New()
-	err = produce(func(message *wqkvv1.ExportShardResponse) error {
+	err = produce(func(message *wqkvv1.ShardPart) error {
 		description.AppliedIndex, description.MaxVersion = message.GetAppliedIndex(), message.GetMaxVersion()
-		description.RequestHorizonMs = message.GetRequestHorizonMs()
+		description.RequestHorizonMs, description.IdempotencyHorizonMs = message.GetRequestHorizonMs(), message.GetIdempotencyHorizonMs()
 		description.KeyCount += int64(len(message.GetEntries()))
 		_, err := protodelim.MarshalTo(io.MultiWriter(file, hasher), message)
 		return err
@@ -43,8 +43,8 @@ func writeShardFile(path string, produce func(write func(*wqkvv1.ExportShardResp
 	return description, file.Sync()
 }
 
-// readShardFile calls visit with each entry, which visit may retain, and then compares the file with expected.
-func readShardFile(path string, expected ShardFile, visit func(*wqkvv1.Entry) error) error {
+// readShardFile calls visit with each part, which visit may retain, and then compares the file with expected.
+func readShardFile(path string, expected ShardFile, visit partVisitor) error {
 	file, err := os.Open(path)
 	if err != nil {
 		return fmt.Errorf("the backup is incomplete: %w", err)
@@ -53,16 +53,14 @@ func readShardFile(path string, expected ShardFile, visit func(*wqkvv1.Entry) er
 	hasher := sha256.New()
 	reader := bufio.NewReader(io.TeeReader(file, hasher))
 	for {
-		message := &wqkvv1.ExportShardResponse{}
+		message := &wqkvv1.ShardPart{}
 		if err := protodelim.UnmarshalFrom(reader, message); errors.Is(err, io.EOF) {
 			break
 		} else if err != nil {
 			return fmt.Errorf("%s is corrupt: %w", path, err)
 		}
-		for _, entry := range message.GetEntries() {
-			if err := visit(entry); err != nil {
-				return err
-			}
+		if err := visit(message); err != nil {
+			return err
 		}
 	}
 	if checksum := fmt.Sprintf("%x", hasher.Sum(nil)); checksum != expected.SHA256 {

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"path/filepath"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -24,7 +25,7 @@ func Open(ctx context.Context, directory string, progress bulk.Progress) (*Backu
 		return nil, err
 	}
 	b := &Backup{Manifest: manifest, directory: directory, progress: progress}
-	if err := b.visitEntries(ctx, "verifying", func(*wqkvv1.Entry) error { return nil }); err != nil {
+	if err := b.visitParts(ctx, "verifying", func(*wqkvv1.ShardPart) error { return nil }); err != nil {
 		return nil, err
 	}
 	return b, nil
@@ -34,12 +35,15 @@ func Open(ctx context.Context, directory string, progress bulk.Progress) (*Backu
 // one range of the key hash, and therefore only one or two of the new shards.
 const readParallelism = 32
 
-// visitEntries calls visit concurrently with every entry.
-func (b *Backup) visitEntries(ctx context.Context, phase string, visit func(*wqkvv1.Entry) error) error {
+// visitParts calls visit concurrently with every part of every file.
+func (b *Backup) visitParts(ctx context.Context, phase string, visit partVisitor) error {
 	var finishedCount atomic.Int64
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(readParallelism)
 	b.progress(phase, 0)
+	if description := b.Manifest.Transfers; description != nil {
+		group.Go(func() error { return readShardFile(filepath.Join(b.directory, transfersName), *description, visit) })
+	}
 	for index, description := range b.Manifest.Shards {
 		group.Go(func() error {
 			if ctx.Err() != nil {

@@ -2,36 +2,14 @@ package bulk
 
 import (
 	"bufio"
-	"context"
 	"encoding/csv"
 	"encoding/json"
 	"io"
-	"math"
 	"unicode/utf8"
-
-	"bunting.example/wqkv/internal/command"
 )
 
-const progressIntervalRows = 4096
-
-// ExportRows writes the keys that start with prefix to output, in hash order, and returns their count.
-func (c Cluster) ExportRows(ctx context.Context, prefix string, format Format, output io.Writer, progress Progress) (rowCount int64, err error) {
-	err = encodeRows(output, format, func(encode func(key, value []byte) error) error {
-		return c.ScanEntries(ctx, prefix, func(entry command.ScanEntry) error {
-			if rowCount++; rowCount%progressIntervalRows == 1 {
-				progress("exporting", float64(command.HashKey(entry.Key))/math.MaxUint64)
-			}
-			return encode(entry.Key, entry.Value)
-		})
-	})
-	if err == nil {
-		progress("exporting", 1)
-	}
-	return rowCount, err
-}
-
-// encodeRows writes a file of the rows that produce passes to encode.
-func encodeRows(output io.Writer, format Format, produce func(encode func(key, value []byte) error) error) error {
+// EncodeRows writes a file of the rows that produce passes to encode.
+func EncodeRows(output io.Writer, format Format, produce func(encode func(key, value []byte) error) error) error {
 	buffered := bufio.NewWriterSize(output, 256<<10)
 	if format == FormatJSONLines {
 		encoder := json.NewEncoder(buffered)

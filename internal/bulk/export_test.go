@@ -28,7 +28,7 @@ func TestExportRoundTripsAnyKeyAndValue(t *testing.T) {
 	}
 	for _, format := range []Format{FormatCSV, FormatJSONLines} {
 		var file bytes.Buffer
-		err := encodeRows(&file, format, func(encode func(key, value []byte) error) (err error) {
+		err := EncodeRows(&file, format, func(encode func(key, value []byte) error) (err error) {
 			for index := 0; index < len(expected) && err == nil; index++ {
 				err = encode([]byte(expected[index][0]), []byte(expected[index][1]))
 			}

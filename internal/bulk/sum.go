@@ -13,6 +13,9 @@ type Sum struct{ total, scratch big.Int }
 // AddAmount adds amount to the total.
 func (s *Sum) AddAmount(amount int64) { s.total.Add(&s.total, s.scratch.SetInt64(amount)) }
 
+// AddSum adds other to the total.
+func (s *Sum) AddSum(other *Sum) { s.total.Add(&s.total, &other.total) }
+
 // AddValue adds value and returns it as amount, if it is an integer in the form that Add accepts.
 func (s *Sum) AddValue(value []byte) (amount int64, isInteger bool) {
 	if !isCanonicalInteger(string(value)) {

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -13,18 +14,21 @@ import (
 )
 
 type backupResult struct {
-	Status     string    `json:"status"`
-	Checksum   string    `json:"checksum"`
-	KeyCount   int64     `json:"keys"`
-	StartedAt  time.Time `json:"started_at"`
-	FinishedAt time.Time `json:"finished_at"`
+	Status      string             `json:"status"`
+	Checksum    string             `json:"checksum"`
+	KeyCount    int64              `json:"keys"`
+	StartedAt   time.Time          `json:"started_at"`
+	FinishedAt  time.Time          `json:"finished_at"`
+	Consistency backup.Consistency `json:"consistency"`
+	*backup.Totals
 }
 
 func printBackupResult(command *cobra.Command, status string, manifest *backup.Manifest) error {
-	result := backupResult{status, manifest.Checksum, manifest.CountKeys(), manifest.StartedAt, manifest.FinishedAt}
+	result := backupResult{status, manifest.Checksum, manifest.CountKeys(), manifest.StartedAt, manifest.FinishedAt, cmp.Or(manifest.Consistency, backup.ConsistencyNone), manifest.Totals}
 	return printResult(command, result, func(output io.Writer) {
 		fmt.Fprintf(output, "backup:\t%.12s\nstatus:\t%s\nkeys:\t%d\ntaken:\t%s to %s\n", result.Checksum, status, result.KeyCount,
 			result.StartedAt.Format(time.RFC3339), result.FinishedAt.Format(time.RFC3339))
+		printTotals(output, result.Consistency, result.Totals)
 	})
 }
 
@@ -34,23 +38,23 @@ func newBackupCommand() *cobra.Command {
 		Short: "Copy a running cluster's data to a new directory",
 		Long: `Copy a running cluster's data to a new or empty directory. It requires the admin role.
 
-The backup holds every write acknowledged before it started. Each shard is copied at one instant,
-but different shards at different instants, so it can hold one half of a concurrent transfer.`,
+The backup is a consistent snapshot, taken while clients keep writing. It has every write acknowledged
+before it started, with the idempotency keys, the holds and the transfers in flight.`,
 		Example: `  wqkv backup /backups/2027-01-07
   wqkv restore /backups/2027-01-07 --dry-run   # verify it`,
 		Args: expectArguments("DIRECTORY"),
 	}
-	flags := addBulkFlags(command)
+	flags := addSnapshotFlags(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		progress := newPhaseProgress(command)
 		defer progress.endLine()
-		return flags.runOnCluster(command.Context(), func(cluster bulk.Cluster) error {
-			source := backup.Source{Map: cluster.Router.GetMap(), Router: cluster.Router, BuildClient: flags.buildAdminClient, RetryTimeout: flags.retryTimeout}
+		return flags.runOnSource(command, func(source *backup.Source) error {
 			manifest, err := backup.Create(command.Context(), source, arguments[0], progress.reportProgress)
 			if err != nil {
 				return fmt.Errorf("no backup was made: %w", err)
 			}
 			progress.endLine()
+			noteConsistency(command, manifest.Consistency)
 			return printBackupResult(command, "created", manifest)
 		})
 	}
@@ -64,8 +68,9 @@ func newRestoreCommand() *cobra.Command {
 		Long: `Load a backup into a new cluster of any size. It requires the admin role.
 
 Every checksum is verified before anything is written, and a cluster with other data is refused.
-Keep clients away until it ends. After an interruption, run the same command again.
-Every key gets a new version, and request IDs from before the restore are refused as expired.`,
+The cluster refuses clients until it ends. After an interruption, run the same command again.
+Every key gets a new version, and request IDs from before the restore are refused as expired.
+Idempotency keys and holds carry over, and the transfers in flight are finished.`,
 		Example: `  wqkv restore /backups/2027-01-07 --endpoints new1:7400,new2:7400`,
 		Args:    expectArguments("DIRECTORY"),
 	}

@@ -127,7 +127,7 @@ func checkCorruptBackups(t *testing.T, directory string) {
 		{"shard-00004.pb", buildReplacer("92233", "92232"), "SHA-256"},
 		{"manifest.json", func(content []byte) []byte { return content[:len(content)/2] }, "corrupt"},
 		{"manifest.json", buildReplacer(`"max_version": `, `"max_version": 1`), "checksum"},
-		{"manifest.json", buildReplacer(`"format_version": 1`, `"format_version": 2`), "newer wqkv"},
+		{"manifest.json", buildReplacer(`"format_version": 2`, `"format_version": 3`), "newer wqkv"},
 	} {
 		copyDirectory := t.TempDir()
 		failOnError(t, os.CopyFS(copyDirectory, os.DirFS(directory)))

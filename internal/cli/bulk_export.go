@@ -9,12 +9,9 @@ import (
 	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
 
+	"bunting.example/wqkv/internal/backup"
 	"bunting.example/wqkv/internal/bulk"
 )
-
-type exportResult struct {
-	RowCount int64 `json:"rows"`
-}
 
 func newExportCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -22,41 +19,67 @@ func newExportCommand() *cobra.Command {
 		Short: "Write all keys and values to a CSV or JSON Lines file",
 		Long: `Write all keys and values to a CSV or JSON Lines file, or to standard output, in hash order.
 
-FILE appears only when it is complete, and is readable only by its owner. An export is not a
-snapshot: each key has a value that it held at some time during the export.`,
+FILE appears only when it is complete, and is readable only by its owner. The rows are a
+consistent snapshot, taken while clients keep writing. Amounts that are held or in transit are
+in no row; --sum includes them.`,
 		Example: `  wqkv export balances.csv --prefix account/
-  wqkv export --format jsonl | gzip > all.jsonl.gz`,
+  wqkv export --format jsonl | gzip > all.jsonl.gz
+  wqkv export --sum`,
 		Args: cobra.MaximumNArgs(1),
 	}
-	flags := addBulkFlags(command)
+	flags := addSnapshotFlags(command)
 	formatName := addFormatFlag(command)
 	prefix := command.Flags().String("prefix", "", "export only the keys that start with this")
 	overwrite := command.Flags().Bool("overwrite", false, "replace FILE if it exists")
+	isSum := command.Flags().Bool("sum", false, "print the total of the balances and of the amounts held or in transit; without FILE, print no rows")
+	command.MarkFlagsMutuallyExclusive("sum", "no-snapshot")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		path := append(arguments, "-")[0]
+		ctx, path := command.Context(), append(arguments, "-")[0]
 		format, err := bulk.ResolveFormat(*formatName, path)
 		if err != nil {
 			return usageError{err}
 		}
-		var result exportResult
-		exportRows := func(output io.Writer) error {
-			progress := newPhaseProgress(command)
+		var summary backup.ExportSummary
+		progress := newPhaseProgress(command)
+		visitRows := func(visit func(key, value []byte) error) error {
 			defer progress.endLine()
-			if isTerminal(output) {
-				progress.output = io.Discard // a bar would garble the rows
-			}
-			return flags.runOnCluster(command.Context(), func(cluster bulk.Cluster) (err error) {
-				result.RowCount, err = cluster.ExportRows(command.Context(), *prefix, format, output, progress.reportProgress)
+			return flags.runOnSource(command, func(source *backup.Source) (err error) {
+				if *isSum {
+					err = source.RequireVersion2("--sum")
+				}
+				if err == nil {
+					summary, err = source.VisitRows(ctx, *prefix, progress.reportProgress, visit)
+				}
 				return err
 			})
 		}
-		if path == "-" {
-			return exportRows(command.OutOrStdout())
+		switch {
+		case path != "-":
+			err = writeExportFile(path, *overwrite, func(output io.Writer) error { return bulk.EncodeRows(output, format, visitRows) })
+		case *isSum:
+			err = visitRows(func(_, _ []byte) error { return nil })
+		default:
+			if isTerminal(command.OutOrStdout()) {
+				progress.output = io.Discard // a bar would garble the rows
+			}
+			err = bulk.EncodeRows(command.OutOrStdout(), format, visitRows)
 		}
-		if err := writeExportFile(path, *overwrite, exportRows); err != nil {
+		if err != nil {
 			return err
 		}
-		return printResult(command, result, func(output io.Writer) { fmt.Fprintf(output, "rows:\t%d\n", result.RowCount) })
+		noteConsistency(command, summary.Consistency)
+		if !*isSum {
+			if summary.Sum != summary.Balances {
+				command.PrintErrf("note: the rows omit %s that is held and %s in transit; `wqkv backup` keeps those too\n", summary.Held, summary.InTransit)
+			}
+			if summary.Totals = nil; path == "-" {
+				return nil
+			}
+		}
+		return printResult(command, summary, func(output io.Writer) {
+			fmt.Fprintf(output, "rows:\t%d\n", summary.RowCount)
+			printTotals(output, summary.Consistency, summary.Totals)
+		})
 	}
 	return command
 }

@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"bunting.example/wqkv/internal/backup"
 	"bunting.example/wqkv/internal/bulk"
 	"bunting.example/wqkv/internal/devcluster"
 	"bunting.example/wqkv/internal/router"
@@ -108,7 +109,7 @@ func TestImportAndExport(t *testing.T) {
 	runCommand(t, exitSuccess, "import", writeImportFile(t, "key,value,escaped\n'=1+1,'%00%FF%0D%0A,both\n"))
 	for _, name := range []string{"out.csv", "out.jsonl"} {
 		exportPath := filepath.Join(t.TempDir(), name)
-		if result := runJSONCommand[exportResult](t, exitSuccess, "export", exportPath); result.RowCount != bulkRowCount+1 {
+		if result := runJSONCommand[backup.ExportSummary](t, exitSuccess, "export", exportPath); result.RowCount != bulkRowCount+1 {
 			t.Errorf("%s has %d rows, expected %d", name, result.RowCount, bulkRowCount+1)
 		}
 		expectPrivateFile(t, exportPath)

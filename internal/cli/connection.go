@@ -126,8 +126,11 @@ func (f *clientFlags) openClient(ctx context.Context) (*client.Client, error) {
 
 // buildAdminClient returns a client that only target answers.
 func (f *clientFlags) buildAdminClient(target identity.Target) wqkvv1connect.AdminClient {
-	httpClient := identity.HTTPClient{Target: target, Client: f.httpClient, Dialer: transport.Dialer{TLS: f.tlsConfig}}
-	return wqkvv1connect.NewAdminClient(httpClient, f.getScheme()+"://"+target.Address)
+	return wqkvv1connect.NewAdminClient(f.buildHTTPClient(target))
+}
+
+func (f *clientFlags) buildHTTPClient(target identity.Target) (httpClient connect.HTTPClient, baseURL string) {
+	return identity.HTTPClient{Target: target, Client: f.httpClient, Dialer: transport.Dialer{TLS: f.tlsConfig}}, f.getScheme() + "://" + target.Address
 }
 
 // openAdmin returns an admin client of a fast endpoint in the cluster that the endpoints select.

@@ -16,6 +16,9 @@ func (c *Command) AppendTo(dst []byte) []byte {
 	if c.Kind.NeedsShardCount() {
 		dst = binary.AppendUvarint(dst, uint64(c.ShardCount))
 	}
+	if c.Kind.isIn(deliveryKinds) {
+		dst = binary.AppendUvarint(dst, c.Delivery.SnapshotNumber)
+	}
 	switch c.Kind {
 	case Scan:
 		dst = binary.AppendUvarint(codec.AppendUint64(dst, c.Cursor), uint64(c.Limit))
@@ -52,7 +55,7 @@ func (c *Command) AppendTo(dst []byte) []byte {
 		dst = binary.AppendUvarint(dst, uint64(c.Amount))
 	case Refund:
 		dst = append(AppendSettlement(dst, c.Delivery), byte(c.Delivery.Reason))
-	case Settle, Release:
+	case Settle, Release, Snapshot:
 		dst = codec.AppendBytes(dst, c.Value)
 	case Advance:
 		dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(c.ClockMs)), uint64(c.RetentionMs))
@@ -74,6 +77,10 @@ func (c *Command) Decode(src []byte) error {
 	}
 	if c.Kind.NeedsShardCount() {
 		c.ShardCount = uint32(reader.Count(maxShardID))
+	}
+	var snapshotNumber uint64
+	if c.Kind.isIn(deliveryKinds) {
+		snapshotNumber = uint64(reader.Count(math.MaxInt64))
 	}
 	switch c.Kind {
 	case Get, Void:
@@ -116,15 +123,19 @@ func (c *Command) Decode(src []byte) error {
 	case Refund:
 		c.Delivery = ReadSettlement(&reader)
 		c.Delivery.Reason = Reason(reader.Byte())
-	case Settle, Release:
+	case Settle, Release, Snapshot:
 		c.Value = reader.Bytes()
 	case Advance:
 		c.ClockMs, c.RetentionMs, c.UnixMs = int64(reader.Count(maxClockMs)), int64(reader.Count(maxClockMs)), reader.Varint()
 	default:
 		reader.Fail()
 	}
+	c.Delivery.SnapshotNumber = snapshotNumber
 	return reader.Finish()
 }
+
+// deliveryKinds carry Delivery.SnapshotNumber.
+const deliveryKinds = 1<<Credit | 1<<Settle | 1<<Refund
 
 // maxClockMs keeps sums of durations from overflowing. It is 35,000 years.
 const maxClockMs = 1 << 50

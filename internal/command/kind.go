@@ -40,6 +40,8 @@ const (
 	Release
 	// Advance raises the shard's clock, which times holds and idempotency keys.
 	Advance
+	// Snapshot performs the SnapshotRequest in Value.
+	Snapshot
 
 	// KindCount is one more than the highest Kind.
 	KindCount
@@ -47,7 +49,7 @@ const (
 
 var kindNames = []string{
 	"", "get", "scan", "put", "delete", "add", "expire", "fence", "import", "restore",
-	"resolve", "transfer", "capture", "void", "credit", "settle", "refund", "release", "advance",
+	"resolve", "transfer", "capture", "void", "credit", "settle", "refund", "release", "advance", "snapshot",
 }
 
 func (k Kind) String() string { return formatEnum(kindNames, "kind", uint8(k)) }
@@ -65,8 +67,13 @@ func (k Kind) IsWrite() bool {
 // NamesEarlierWrite reports whether the identity of k is that of another write, which may be of any age.
 func (k Kind) NamesEarlierWrite() bool { return k.isIn(1<<Resolve | 1<<Capture | 1<<Void) }
 
-// IsShardWide reports whether k is an administrator's command that names a shard and no key.
-func (k Kind) IsShardWide() bool { return k == Fence || k == Restore }
+// IsShardWide reports whether k is a caller's command that names a shard and no key.
+func (k Kind) IsShardWide() bool { return k == Fence || k == Restore || k == Snapshot }
+
+// ChangesSnapshot reports whether k can change a key or an outcome that a client can read.
+func (k Kind) ChangesSnapshot() bool {
+	return !k.isIn(1<<Expire | 1<<Settle | 1<<Advance | 1<<Snapshot)
+}
 
 // IsLeaderOnly reports whether only a shard's leader may propose k.
 func (k Kind) IsLeaderOnly() bool {

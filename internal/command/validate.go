@@ -36,6 +36,9 @@ func (c *Command) Validate(maxValueBytes int) error {
 		return fmt.Errorf("version floor is %d; the limit is %d", c.VersionFloor, uint64(MaxVersionFloor))
 	case c.Kind == Restore && (c.BackupID == 0 || c.RestoreStep > RestoreRecords || len(c.Value) > maxValueBytes):
 		return fmt.Errorf("restore step %d has backup ID %x and %d bytes of records; expected a known step, a nonzero ID and at most %d bytes", c.RestoreStep, c.BackupID, len(c.Value), maxValueBytes)
+	case c.Kind == Snapshot:
+		_, err := DecodeSnapshotRequest(c.Value)
+		return err
 	case c.Kind != Get && c.Kind != Credit && !c.Kind.IsWrite():
 		return nil
 	case len(c.Key) == 0:

@@ -44,6 +44,12 @@ func (s *Snapshot) IterateRecords(yield func(Record) bool) {
 			}
 		}
 	}
+	s.IterateHolds(yield)
+}
+
+// IterateHolds yields the records of the holds alone.
+func (s *Snapshot) IterateHolds(yield func(Record) bool) {
+	var encoded []byte
 	for _, open := range s.payments.holds {
 		restarted := hold{debit: open.debit, timeoutMs: open.timeoutMs}
 		if restarted.requestMs = retained; open.deadlineMs != 0 {

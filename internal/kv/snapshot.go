@@ -20,6 +20,9 @@ type Snapshot struct {
 	payments      paymentsView
 	liveSnapshots *atomic.Int32
 	released      atomic.Bool
+	// extraReferences counts the users of a capture besides the store.
+	extraReferences atomic.Int32
+	number          uint64
 }
 
 type bucketView struct {
@@ -53,13 +56,14 @@ func (s *Store) Snapshot() *Snapshot {
 		tombstones:    s.tombstones.hashes,
 		restore:       s.restore,
 		payments:      s.capturePayments(),
+		number:        s.captures.number,
 		liveSnapshots: &s.keys.liveSnapshots,
 	}
 }
 
 // Release lets the store modify its pages without copying. Later calls do nothing.
 func (s *Snapshot) Release() {
-	if !s.released.Swap(true) {
+	if s.extraReferences.Add(-1) < 0 && !s.released.Swap(true) {
 		s.liveSnapshots.Add(-1)
 	}
 }

@@ -23,6 +23,7 @@ const (
 	linkSection
 	transferSection
 	holdSection
+	snapshotNumberSection
 )
 
 const maxSectionTombstones = 4096
@@ -30,6 +31,9 @@ const maxSectionTombstones = 4096
 // iterateSections yields each section. A payload is valid until the next one.
 func (s *Snapshot) iterateSections(yield func(tag sectionTag, payload []byte) bool) {
 	if s.restore.backupID != 0 && !yield(restoreSection, codec.AppendBool(codec.AppendUint64(nil, s.restore.backupID), s.restore.isFinished)) {
+		return
+	}
+	if s.number != 0 && !yield(snapshotNumberSection, codec.AppendUint64(nil, s.number)) {
 		return
 	}
 	for hashes := range slices.Chunk(s.tombstones, maxSectionTombstones) {
@@ -66,6 +70,8 @@ func (s *Store) loadSection(tag sectionTag, fields *codec.Reader) {
 	switch tag {
 	case restoreSection:
 		s.restore = restoreState{backupID: fields.Uint64(), isFinished: fields.Bool()}
+	case snapshotNumberSection:
+		s.captures.number = fields.Uint64()
 	case tombstoneSection:
 		s.tombstones.addEncodedHashes(fields.Take(fields.Len() / 8 * 8))
 	default:

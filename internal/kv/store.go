@@ -24,6 +24,7 @@ type Store struct {
 	idempotency idempotencyTable
 	holds       holdTable
 	transit     transitState
+	captures    captureState
 	scratch     []byte
 }
 
@@ -35,6 +36,8 @@ type Stats struct {
 	Payments               PaymentStats
 	// IsRestoring means that the store refuses clients until a restore has finished.
 	IsRestoring bool
+	// CaptureCount is the number of snapshots that this replica keeps for a backup or an export.
+	CaptureCount int
 }
 
 // PaymentStats describes the records of idempotency keys, holds and transfers. Amounts stop at math.MaxInt64.
@@ -55,9 +58,11 @@ func NewStore() *Store { return &Store{} }
 func (s *Store) Apply(index uint64, encoded []byte, keyHash uint64, result *command.Result) {
 	*result = command.Result{}
 	var request command.Command
-	switch {
-	case request.Decode(encoded) != nil || request.Kind.IsRead():
+	if request.Decode(encoded) != nil || request.Kind.IsRead() {
 		setError(result, command.StatusInvalid, "log entry is not a well-formed write command")
+		return
+	}
+	switch s.noteEntry(index, &request); {
 	case !isWithinLimits(request.Key, request.Value) || len(request.Destination) > command.MaxKeyBytes || request.VersionFloor > command.MaxVersionFloor:
 		setError(result, command.StatusInvalid, "key, value or version floor exceeds its limit")
 	case request.Kind == command.Restore:
@@ -72,6 +77,8 @@ func (s *Store) Apply(index uint64, encoded []byte, keyHash uint64, result *comm
 		s.refuseForRestore(result)
 	case request.Kind < command.Resolve || request.Kind == command.Transfer:
 		s.applyWriteOnce(&request, keyHash, index+s.versionOffset, result)
+	case request.Kind == command.Snapshot:
+		s.applySnapshotStep(index, request.Value, result)
 	default:
 		s.applyPaymentStep(&request, keyHash, index+s.versionOffset, result)
 	}
@@ -155,7 +162,7 @@ func (s *Store) Stats() Stats {
 			HoldCount:        s.holds.totals.count, HeldAmount: s.holds.totals.getAmount(), DeferredRefundCount: s.holds.refundCount,
 			TransitCount: s.transit.totals.count, TransitAmount: s.transit.totals.getAmount(),
 		},
-		IsRestoring: s.IsRestoring(),
+		IsRestoring: s.IsRestoring(), CaptureCount: s.CountCaptures(),
 	}
 }
 

@@ -187,7 +187,7 @@ func (s *Store) applyCredit(request *command.Command, keyHash, version uint64, r
 		}
 		link.answers[offset] = creditAnswer(destinationReasons[reason]) + 1
 	}
-	firstOutcome{reason: command.Reason(link.answers[offset] - 1)}.fillResult(result)
+	firstOutcome{reason: command.Reason(link.answers[offset] - 1), version: s.captures.number}.fillResult(result)
 }
 
 func (s *Store) applySettle(settlements []byte) {

@@ -70,7 +70,7 @@ func startNode(t testing.TB, name string) *testNode {
 	t.Cleanup(func() {
 		n.Close()
 		server.Close()
-		n.faults.Set(fault.Settings{})
+		_ = n.faults.Set(fault.Settings{}) // only stalls can fail
 	})
 	return n
 }
@@ -174,4 +174,10 @@ func runCommand(t testing.TB, client *router.Router, cmd *command.Command) (comm
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	defer cancel()
 	return client.Do(ctx, cmd)
+}
+
+func (c *testCluster) setFaults(n *testNode, settings fault.Settings) {
+	if err := n.faults.Set(settings); err != nil {
+		c.t.Error(err)
+	}
 }

@@ -109,12 +109,24 @@ func (n *Node) Reweight(ctx context.Context, shard quorum.ShardID, members []quo
 
 // CaptureShard returns the applied state of the local replica. The caller releases snapshot.
 func (n *Node) CaptureShard(ctx context.Context, shard quorum.ShardID) (appliedIndex uint64, snapshot *kv.Snapshot, err error) {
+	return n.querySnapshot(ctx, func(e *engine.Engine) (uint64, *kv.Snapshot, error) { return e.CaptureShard(shard) })
+}
+
+// OpenCapture returns the local replica's part of snapshot number, which the caller releases, or nil if it has none.
+func (n *Node) OpenCapture(ctx context.Context, shard quorum.ShardID, number uint64) (index uint64, snapshot *kv.Snapshot, err error) {
+	return n.querySnapshot(ctx, func(e *engine.Engine) (uint64, *kv.Snapshot, error) {
+		index, snapshot := e.OpenCapture(shard, number)
+		return index, snapshot, nil
+	})
+}
+
+func (n *Node) querySnapshot(ctx context.Context, query func(*engine.Engine) (uint64, *kv.Snapshot, error)) (index uint64, snapshot *kv.Snapshot, err error) {
 	// An abandoned call would leave a snapshot that nobody releases.
 	snapshot, err = queryLoop(context.WithoutCancel(ctx), n, func(e *engine.Engine) (captured *kv.Snapshot, err error) {
-		appliedIndex, captured, err = e.CaptureShard(shard)
+		index, captured, err = query(e)
 		return captured, err
 	})
-	return appliedIndex, snapshot, err
+	return index, snapshot, err
 }
 
 // ClearLostState declares that the node's data is current although its files were copied.

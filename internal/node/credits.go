@@ -22,7 +22,7 @@ type creditResults struct {
 func (l *eventLoop) SendCredit(destination quorum.ShardID, credit *command.Command) {
 	source, sequence, inbox := credit.Delivery.Peer, credit.Delivery.Sequence, l.node.inbox
 	l.node.router.Submit(destination, credit, l.startTime.Add(l.iterationTime+creditTimeout), func(result *command.Result) {
-		if inbox.credits.addResult(engine.CreditResult{Source: source, Destination: destination, Sequence: sequence, Status: result.Status, Reason: result.Reason}) {
+		if inbox.credits.addResult(engine.CreditResult{Source: source, Destination: destination, Sequence: sequence, Status: result.Status, Reason: result.Reason, SnapshotNumber: result.Version}) {
 			inbox.pushCall(inbox.credits.drainResults)
 		}
 	})

@@ -99,12 +99,14 @@ func TestWipedNodeRecoversFromSnapshots(t *testing.T) {
 
 func TestLeadershipLeavesFaultyNode(t *testing.T) {
 	for name, inject := range map[string]func(c *testCluster, n *testNode){
-		"network delay": func(_ *testCluster, n *testNode) { n.faults.Set(fault.Settings{NetworkDelay: 800 * time.Millisecond}) },
-		"stalled disk":  func(_ *testCluster, n *testNode) { n.faults.Set(fault.Settings{DiskDelay: time.Hour}) },
-		"failed flush":  func(_ *testCluster, n *testNode) { n.disk.CrashAfter(0) },
-		"shutdown":      func(c *testCluster, n *testNode) { requireNoError(c.t, n.HandOverLeadership(c.t.Context())) },
+		"network delay": func(c *testCluster, n *testNode) {
+			c.setFaults(n, fault.Settings{NetworkDelay: 800 * time.Millisecond})
+		},
+		"stalled disk": func(c *testCluster, n *testNode) { c.setFaults(n, fault.Settings{DiskDelay: time.Hour}) },
+		"failed flush": func(_ *testCluster, n *testNode) { n.disk.CrashAfter(0) },
+		"shutdown":     func(c *testCluster, n *testNode) { requireNoError(c.t, n.HandOverLeadership(c.t.Context())) },
 		"dropped output": func(c *testCluster, n *testNode) {
-			n.faults.Set(fault.Settings{DropTo: c.clusterMap.Shards[1].Members})
+			c.setFaults(n, fault.Settings{DropTo: c.clusterMap.Shards[1].Members})
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -117,7 +119,7 @@ func TestLeadershipLeavesFaultyNode(t *testing.T) {
 				leader, _ := c.findLeader(buildKey(0))
 				return leader != faulty
 			})
-			faulty.faults.Set(fault.Settings{})
+			c.setFaults(faulty, fault.Settings{})
 			runOnAccounts(t, faulty.Router(), buildGet, 2)
 		})
 	}

@@ -45,6 +45,8 @@ func checkRequest(request *wire.Request, decoded *command.Command, access Access
 		return checked, buildRefusal(command.StatusInvalid, "the system shard has no balances, so it does not accept %s", decoded.Kind)
 	case request.Shard == quorum.SystemShard:
 		required, maxValueBytes = AccessAdmin, command.MaxSystemValueBytes
+	case decoded.Kind == command.Snapshot: // an export needs it, and it changes no key
+		required = AccessRead
 	case decoded.Kind.IsShardWide() || decoded.BackupID != 0 || decoded.Kind == command.Credit:
 		required = AccessAdmin
 	case decoded.Kind.IsRead():

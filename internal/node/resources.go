@@ -78,7 +78,11 @@ func (n *Node) watchResources() {
 		if isLimited := message != ""; isLimited != wasLimited {
 			wasLimited = isLimited
 			n.logger.Warn("resource limit changed", "refusing_new_data", isLimited, "reason", message)
-			n.inbox.pushCall(func(e *engine.Engine) { e.SetResourceLimit(message) })
+			n.inbox.pushCall(func(e *engine.Engine) {
+				if e.SetResourceLimit(message); isLimited {
+					e.ReleaseCaptures()
+				}
+			})
 		}
 	}
 }

@@ -33,7 +33,7 @@ func TestReweightThatALaterLeaderDiscardsIsNotConfirmed(t *testing.T) {
 	results := make(chan error, 1)
 	waitUntil(t, "an isolated leader has begun a change", func() bool {
 		for _, n := range c.nodes {
-			n.faults.Set(fault.Settings{})
+			c.setFaults(n, fault.Settings{})
 		}
 		leader, followers = c.findLeader(key)
 		if len(getStatus(leader).Ready) < len(c.nodes) {
@@ -42,9 +42,9 @@ func TestReweightThatALaterLeaderDiscardsIsNotConfirmed(t *testing.T) {
 		var followerIDs []quorum.NodeID
 		for _, follower := range followers {
 			followerIDs = append(followerIDs, follower.id)
-			follower.faults.Set(fault.Settings{DropTo: []quorum.NodeID{leader.id}})
+			c.setFaults(follower, fault.Settings{DropTo: []quorum.NodeID{leader.id}})
 		}
-		leader.faults.Set(fault.Settings{DropTo: followerIDs})
+		c.setFaults(leader, fault.Settings{DropTo: followerIDs})
 		go func() { results <- leader.Reweight(t.Context(), shard, buildMembers(3, 3)) }()
 		waitUntil(t, "the change is begun or refused", func() bool {
 			status := getStatus(leader)
@@ -69,7 +69,7 @@ func TestReweightThatALaterLeaderDiscardsIsNotConfirmed(t *testing.T) {
 		return false
 	})
 	for _, n := range c.nodes {
-		n.faults.Set(fault.Settings{})
+		c.setFaults(n, fault.Settings{})
 	}
 	if err := <-results; !errors.Is(err, engine.ErrNotLeader) {
 		t.Fatalf("Reweight returned %v, expected %v: its table was never committed", err, engine.ErrNotLeader)

@@ -15,9 +15,6 @@ import (
 	"bunting.example/wqkv/internal/router"
 )
 
-// exportMessageBytes bounds the keys and values of one message, well under gRPC's default 4 MiB.
-const exportMessageBytes = 256 << 10
-
 type exportStream = connect.ServerStream[wqkvv1.ExportShardResponse]
 
 func (s *server) ExportShard(ctx context.Context, request *connect.Request[wqkvv1.ExportShardRequest], stream *exportStream) error {
@@ -51,23 +48,21 @@ func (s *server) captureCurrentShard(ctx context.Context, shard quorum.ShardID) 
 	return s.node.CaptureShard(ctx, shard)
 }
 
-func sendSnapshot(stream *exportStream, appliedIndex uint64, snapshot *kv.Snapshot) (err error) {
-	message := &wqkvv1.ExportShardResponse{
-		AppliedIndex: appliedIndex, MaxVersion: appliedIndex + snapshot.GetVersionOffset(), RequestHorizonMs: snapshot.GetRequestHorizonMs(),
+// sendSnapshot serves the backup command of the first release, which would drop all but the keys.
+func sendSnapshot(stream *exportStream, appliedIndex uint64, snapshot *kv.Snapshot) error {
+	hasPayments := len(snapshot.GetLinks()) > 0
+	for range snapshot.IterateRecords {
+		hasPayments = true
+		break
 	}
-	sizeBytes := 0
-	snapshot.Range(func(key, value []byte, version uint64) bool {
-		message.Entries = append(message.Entries, &wqkvv1.Entry{Key: string(key), Value: value, Version: version})
-		if sizeBytes += len(key) + len(value); sizeBytes >= exportMessageBytes {
-			err = stream.Send(message)
-			message.Entries, sizeBytes = message.Entries[:0], 0
-		}
-		return err == nil
+	if hasPayments {
+		return newError(connect.CodeFailedPrecondition, "the shard has transfers, holds or idempotency keys, which this call omits; make the backup with the current wqkv")
+	}
+	writer := newPartWriter(appliedIndex, snapshot, func(part *wqkvv1.ShardPart) error {
+		return stream.Send(&wqkvv1.ExportShardResponse{AppliedIndex: part.AppliedIndex, Entries: part.Entries, MaxVersion: part.MaxVersion, RequestHorizonMs: part.RequestHorizonMs})
 	})
-	if err != nil {
-		return err
-	}
-	return stream.Send(message)
+	writer.writeEntries(nil)
+	return writer.sendPart()
 }
 
 func (s *server) relayExport(ctx context.Context, shard quorum.ShardID, stream *exportStream) error {

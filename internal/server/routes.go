@@ -63,6 +63,11 @@ func (s *server) buildHandler(service *dataapi.Service) http.Handler {
 		wqkvv1connect.AdminGetNodeInfoProcedure, wqkvv1connect.AdminGetNodeStatusProcedure,
 		wqkvv1connect.AdminGetClusterStatusProcedure, wqkvv1connect.AdminShowShardProcedure)
 
+	snapshotsPath, snapshots := wqkvv1connect.NewSnapshotsHandler(s, port.BuildHandlerOptions(maxAdminRequestBytes, port.JSONHooks{}))
+	snapshots = port.CheckBody(snapshots, maxAdminRequestBytes)
+	route(security.RoleAdmin, snapshots, snapshotsPath)
+	route(security.RoleRead, snapshots, wqkvv1connect.SnapshotsReadShardRowsProcedure)
+
 	route(security.RoleRead, s.node.SessionHandler(s.getSessionAccess), wire.SessionPath, wire.MapPath)
 	route(security.RoleNode, s.node.PeerHandler(), node.PeerPathPrefix)
 

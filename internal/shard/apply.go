@@ -53,7 +53,9 @@ func (s *Shard) applyEntries() {
 			if s.env.result.Refusal == command.RefusalTransferPending {
 				s.awaitDelivery(s.proposals[answeredCount].request, payload)
 			} else {
-				s.env.result.Successor = s.GetSuccessor()
+				if s.env.result.Successor = s.GetSuccessor(); command.PeekKind(payload) == command.Snapshot {
+					s.env.result.Leader = s.env.Self // with its successor, it keeps the capture
+				}
 				s.respond(s.proposals[answeredCount].request)
 			}
 			answeredCount++
@@ -68,4 +70,5 @@ func (s *Shard) applyEntries() {
 	}
 	s.answerWaitingReads()
 	s.compactThroughPeak()
+	s.expireCaptures()
 }

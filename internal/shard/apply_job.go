@@ -106,6 +106,7 @@ func (s *Shard) BeginApplyJob() *ApplyJob {
 	if s.machine.hasJob {
 		s.machine.finishJob()
 		s.compactThroughPeak()
+		s.expireCaptures()
 	}
 	count := s.countApplicable()
 	if count < minJobEntries || s.mustApply() {

@@ -31,7 +31,7 @@ type leaderClock struct {
 func (s *Shard) tickClock(store *kv.Store) {
 	retentionMs := s.env.Host.GetIdempotencyRetention().Milliseconds()
 	deadlineMs, hasDeadline := store.GetNextDeadlineMs(retentionMs)
-	if !hasDeadline || retentionMs == 0 || !s.HasCommittedInTerm() || s.countApplicable() > 0 || s.GetAppliedIndex() < s.clock.lastIndex || !s.CanPropose() {
+	if !hasDeadline || retentionMs == 0 || !s.HasCommittedInTerm() || s.countApplicable() > 0 || s.GetAppliedIndex() < s.clock.lastIndex || !s.canProposeChange() {
 		return
 	}
 	loggedMs := store.GetClockMs()

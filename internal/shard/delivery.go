@@ -71,6 +71,8 @@ type deliveries struct {
 	links []outboundLink
 	// stalledCount counts the deliveries on stalled links, as of the last tick.
 	stalledCount int
+	// snapshotNumber is the highest in the answers so far.
+	snapshotNumber uint64
 }
 
 // findOrStartDelivery returns the delivery of an unsettled transfer.
@@ -113,6 +115,7 @@ func (s *Shard) sendCredit(queued *delivery) {
 	link.inFlightCount++
 	s.env.CreditsInFlight++
 	s.env.credit = queued.BuildCredit(s.GetShard(), floor)
+	s.env.credit.Delivery.SnapshotNumber = s.machine.getStore().GetSnapshotNumber()
 	s.env.Host.SendCredit(queued.Destination, &s.env.credit)
 }
 
@@ -122,6 +125,8 @@ type CreditResult struct {
 	Sequence            uint64
 	Status              command.Status
 	Reason              command.Reason
+	// SnapshotNumber is the result's Version.
+	SnapshotNumber uint64
 }
 
 // CompleteCredit takes the result of a credit. One from an earlier term is as good as any, since the destination's answer never changes.
@@ -136,10 +141,11 @@ func (s *Shard) CompleteCredit(result CreditResult) {
 		return
 	}
 	sent.state, sent.refusal = deliveryAnswered, result.Reason
+	s.deliveries.snapshotNumber = max(s.deliveries.snapshotNumber, result.SnapshotNumber)
 	link.openCount, link.progressAt = link.openCount-1, s.env.Now
 	if sent.refusal == command.ReasonNone {
 		s.reportCredited(sent)
-	} else if s.CanPropose() {
+	} else if s.canProposeChange() {
 		s.proposeRefund(sent)
 	}
 }
@@ -147,6 +153,7 @@ func (s *Shard) CompleteCredit(result CreditResult) {
 func (s *Shard) proposeRefund(refused *delivery) {
 	refund := command.Command{Kind: command.Refund, Key: refused.From, Delivery: command.Delivery{
 		Peer: refused.Destination, Sequence: refused.Sequence, Reason: refused.refusal, IsUnanswered: len(refused.waiters) == 0,
+		SnapshotNumber: s.deliveries.snapshotNumber,
 	}}
 	s.Propose(refund.AppendTo(nil))
 	refused.state = deliveryProposed
@@ -173,7 +180,7 @@ func (s *Shard) tickDeliveries(store *kv.Store) {
 		}
 	}
 	var settlements []byte
-	canPropose := s.CanPropose()
+	canPropose := s.canProposeChange()
 	for _, tracked := range d.list {
 		s.expireWaiters(tracked)
 		switch {
@@ -204,7 +211,7 @@ func (s *Shard) tickDeliveries(store *kv.Store) {
 // proposeSettlements returns the emptied buffer.
 func (s *Shard) proposeSettlements(settlements []byte) []byte {
 	if len(settlements) > 0 {
-		settle := command.Command{Kind: command.Settle, Value: settlements}
+		settle := command.Command{Kind: command.Settle, Value: settlements, Delivery: command.Delivery{SnapshotNumber: s.deliveries.snapshotNumber}}
 		s.Propose(settle.AppendTo(nil))
 	}
 	return settlements[:0]

@@ -12,8 +12,9 @@ import (
 type writes struct {
 	// proposals are in the leader's log, in index order.
 	proposals []proposal
-	// queuedWrites wait for a leader or a reachable quorum, and are in no log.
+	// queuedWrites wait for a leader, a reachable quorum or the end of a pause, and are in no log.
 	queuedWrites []queuedWrite
+	pause        writePause
 }
 
 type proposal struct {
@@ -35,7 +36,10 @@ func (s *Shard) submitWrite(admitted request, body []byte) {
 // routeWrite proposes or redirects a write, and returns false if it can do neither yet.
 func (s *Shard) routeWrite(admitted request, body []byte) bool {
 	switch {
-	case s.CanPropose():
+	case command.PeekKind(body) == command.Snapshot && s.CanPropose():
+		s.proposals = append(s.proposals, proposal{admitted, s.proposeCommand(body, admitted.keyHash)})
+		s.updatePause(body)
+	case s.canProposeChange():
 		s.proposals = append(s.proposals, proposal{admitted, s.proposeCommand(body, admitted.keyHash)})
 	case s.IsLeader():
 		return false

@@ -17,7 +17,7 @@ type outcome struct {
 
 func extractOutcome(kind command.Kind, result *command.Result) outcome {
 	extracted := outcome{status: result.Status, version: result.Version, balance: result.Balance}
-	if kind != command.Add && len(result.Value) > 0 {
+	if kind != command.Add && kind != command.Snapshot && len(result.Value) > 0 {
 		extracted.balance = parseValue(result.Value)
 	}
 	return extracted

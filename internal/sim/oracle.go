@@ -52,6 +52,7 @@ type shardOracle struct {
 
 	store     *kv.Store
 	horizonMs int64
+	snapshotHistory
 }
 
 func newShardOracle(c *cluster, id quorum.ShardID, table quorum.Table) *shardOracle {
@@ -140,7 +141,7 @@ func (o *shardOracle) recordCommit(holder *process, state *shard.Inspection) {
 	for _, entry := range slices.Backward(added) {
 		o.committed, entry.digest = append(o.committed, entry), entry.parent.digest
 		if entry.isCommand() {
-			o.applyCommand(entry)
+			o.observeSnapshots(entry.position.Index, func() { o.applyCommand(entry) })
 		} else if entry.config.position == entry.position {
 			o.cluster.count("configurations committed")
 		}

@@ -61,6 +61,7 @@ func (c *cluster) startPaymentClients() {
 	c.paymentsByID, c.paymentsByLink = map[command.RequestID]*payment{}, map[paymentLink][]*payment{}
 	if c.paymentInterval > 0 {
 		c.schedulePayment()
+		c.scheduleSnapshot()
 	}
 }
 
@@ -115,7 +116,7 @@ func (c *cluster) newCheckedOperation(target *key, request command.Command, chec
 }
 
 func (c *cluster) sendOperation(sent *operation) {
-	if c.drawPercent(70) {
+	if c.drawPercent(70) && len(c.routers) > 0 {
 		c.callWithResends(pick(c.random, c.routers...), sent)
 	} else {
 		c.sendWithRetries(sent, pick(c.random, c.nodes...))
@@ -183,7 +184,7 @@ func (p *process) SendCredit(destination quorum.ShardID, credit *command.Command
 			if !result.Status.IsDefinite() {
 				c.count("credit failed")
 			}
-			final := engine.CreditResult{Source: delivery.Peer, Destination: destination, Sequence: delivery.Sequence, Status: result.Status, Reason: result.Reason}
+			final := engine.CreditResult{Source: delivery.Peer, Destination: destination, Sequence: delivery.Sequence, Status: result.Status, Reason: result.Reason, SnapshotNumber: result.Version}
 			p.post(func() { p.engine.CompleteCredit(final) })
 		})
 	})

@@ -33,6 +33,8 @@ type scenario struct {
 	requestInterval time.Duration
 	// paymentInterval is zero if no client uses transfers or idempotency keys.
 	paymentInterval time.Duration
+	// snapshotInterval applies only with payments.
+	snapshotInterval time.Duration
 
 	faults                       []fault
 	faultDuration, faultInterval time.Duration
@@ -65,6 +67,7 @@ func drawScenario(random *rand.Rand) scenario {
 		reweightInterval: pick(random, 0, 15*millisecond, 50*millisecond, 200*millisecond),
 	}
 	if s.paymentInterval = pick(random, 0, 0, 0, 10*millisecond, 50*millisecond); s.paymentInterval > 0 {
+		s.snapshotInterval = pick(random, 100*millisecond, 500*millisecond)
 		s.dataShardCount, s.keyCount, s.settings.IdempotencyRetention = pick(random, 1, 2, 2), max(s.keyCount, 2), idempotencyRetention
 	}
 	s.routerCount = pick(random, 1, 2, 3)

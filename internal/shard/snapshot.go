@@ -1,0 +1,53 @@
+package shard
+
+// A shard's part in a consistent snapshot; command/snapshot.go has the protocol. Nothing here is
+// needed for safety: the pause makes an attempt likely to succeed, and the rest bounds memory.
+
+import (
+	"time"
+
+	"bunting.example/wqkv/internal/command"
+	"bunting.example/wqkv/internal/kv"
+)
+
+// writePause is the leader's deferral of writes from a Prepare to its Capture. It ends by itself, so
+// neither a slow shard nor a dead caller prolongs it.
+type writePause struct {
+	leaseID             uint64
+	startedAt, deadline time.Duration
+}
+
+func (s *Shard) isPaused() bool { return s.env.Now < s.pause.deadline }
+
+// canProposeChange reports whether the leader may now log an entry that would invalidate a snapshot.
+func (s *Shard) canProposeChange() bool { return s.CanPropose() && !s.isPaused() }
+
+// updatePause follows the proposal of an encoded Snapshot command.
+func (s *Shard) updatePause(body []byte) {
+	var proposed command.Command
+	_ = proposed.Decode(body) // it has been validated
+	request, _ := command.DecodeSnapshotRequest(proposed.Value)
+	switch p, now := &s.pause, s.env.Now; {
+	case request.Step != command.SnapshotPrepare && request.LeaseID == p.leaseID:
+		p.deadline = min(p.deadline, now)
+	case request.Step == command.SnapshotPrepare && request.LeaseID != p.leaseID && request.Pause > 0 &&
+		now >= p.deadline+command.SnapshotPauseSpacing*(p.deadline-p.startedAt):
+		*p = writePause{request.LeaseID, now, now + request.Pause}
+	}
+}
+
+// expireCaptures follows every run of applied entries; without entries a capture costs no more
+// memory. Only the leader and its successor keep one, since each copy can grow to the size of the shard.
+func (s *Shard) expireCaptures() {
+	if store := s.machine.getStore(); store.CountCaptures() > 0 {
+		store.ExpireCaptures(s.env.Now, s.env.Host != nil && (s.IsLeader() || s.GetSuccessor() == s.env.Self))
+	}
+}
+
+// OpenCapture is kv.Store.OpenCapture.
+func (s *Shard) OpenCapture(number uint64) (index uint64, snapshot *kv.Snapshot) {
+	return s.machine.getStore().OpenCapture(number)
+}
+
+// ReleaseCaptures frees the memory of all captures. The snapshots that need them fail.
+func (s *Shard) ReleaseCaptures() { s.machine.getStore().ReleaseCaptures() }
