@@ -9,19 +9,16 @@ import (
 	"bunting.example/wqkv/internal/quorum"
 )
 
-// creditTimeout bounds how long a credit to an unavailable shard occupies the router. The engine then sends it again.
-const creditTimeout = 2 * time.Second
-
 // creditResults is a double buffer between the router's goroutines and the event loop, which is woken once per batch.
 type creditResults struct {
 	mutex            sync.Mutex
 	filling, drained []engine.CreditResult
 }
 
-// SendCredit implements engine.Host.
+// SendCredit implements engine.Host. A credit has a client's default timeout, so a shard that serves clients also takes credits.
 func (l *eventLoop) SendCredit(destination quorum.ShardID, credit *command.Command) {
 	source, sequence, inbox := credit.Delivery.Peer, credit.Delivery.Sequence, l.node.inbox
-	l.node.router.Submit(destination, credit, l.startTime.Add(l.iterationTime+creditTimeout), func(result *command.Result) {
+	l.node.router.Submit(destination, credit, time.Time{}, func(result *command.Result) {
 		if inbox.credits.addResult(engine.CreditResult{Source: source, Destination: destination, Sequence: sequence, Status: result.Status, Reason: result.Reason, SnapshotNumber: result.Version}) {
 			inbox.pushCall(inbox.credits.drainResults)
 		}

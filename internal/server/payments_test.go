@@ -17,6 +17,10 @@ import (
 
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
 	"bunting.example/wqkv/api/wqkv/v1/wqkvv1connect"
+	"bunting.example/wqkv/internal/command"
+	"bunting.example/wqkv/internal/router"
+	"bunting.example/wqkv/internal/security"
+	"bunting.example/wqkv/internal/transport"
 )
 
 // expectJSON sends body to a method, and requires the response to have the fields of expected, which is a JSON object.
@@ -119,4 +123,29 @@ func TestPaymentAPI(t *testing.T) {
 			expectMessage(t, detail, &errdetails.ErrorInfo{Domain: "wqkv", Reason: "NO_QUORUM", Metadata: map[string]string{"attempt_effect": "none"}})
 		}
 	})
+}
+
+func TestOnlyNodesDeliverCreditsUnderTLS(t *testing.T) {
+	directory := t.TempDir()
+	_, adminTLS := issueCredential(t, directory, "admin", security.RoleAdmin)
+	_, writerTLS := issueCredential(t, directory, "writer", security.RoleWrite)
+	nodes := startTLSCluster(t, directory, adminTLS)
+	writer := connectNode(t, nodes[0].config, writerTLS)
+	const payeeCount = 20 // some are led by another node than the payer
+	mustCall(t, writer.kv.Put, buildOverwrite("payer", "100"))
+	for index := range payeeCount {
+		transfer := &wqkvv1.TransferRequest{From: "payer", To: fmt.Sprint("payee/", index), Amount: 1, RequestId: newRequestID()}
+		mustCall(t, writer.kv.Put, buildOverwrite(transfer.To, "0"))
+		expectMessage(t, mustCall(t, writer.kv.Transfer, transfer), &wqkvv1.TransferResponse{Applied: true, FromBalance: int64(99 - index)})
+	}
+	framed := router.New(router.Config{Endpoints: []string{nodes[0].url}, Dialer: transport.Dialer{TLS: writerTLS}})
+	defer framed.Close()
+	for kind, expected := range map[command.Kind]command.Status{
+		command.Credit: command.StatusDenied, command.Refund: command.StatusInvalid, command.Settle: command.StatusInvalid,
+		command.Release: command.StatusInvalid, command.Advance: command.StatusInvalid,
+	} {
+		if result, _ := framed.Do(t.Context(), &command.Command{Kind: kind, Key: []byte("payer"), Amount: 1}); result.Status != expected {
+			t.Errorf("a client's %v gave %v, expected %v", kind, result.Status, expected)
+		}
+	}
 }

@@ -106,9 +106,10 @@ func (s *Shard) isLinkStalled(destination quorum.ShardID) bool {
 func (s *Shard) sendCredit(queued *delivery) {
 	link := &s.deliveries.links[queued.Destination]
 	floor, _ := s.machine.getStore().GetOutbox(queued.Destination)
-	isStalled := link.inFlightCount > 0 && s.env.Now-link.progressAt > linkStallTimeout
+	// Every link may have one credit in flight, so that dead destinations cannot starve the others.
+	isLimited := link.inFlightCount > 0 && (s.env.Now-link.progressAt > linkStallTimeout || s.env.CreditsInFlight >= maxCreditsInFlight)
 	// Only a restore can make an outbox longer than the destination's window.
-	if isStalled || s.env.CreditsInFlight >= maxCreditsInFlight || queued.Sequence-floor >= command.MaxLinkTransfers {
+	if isLimited || queued.Sequence-floor >= command.MaxLinkTransfers {
 		return
 	}
 	queued.state = deliveryInFlight

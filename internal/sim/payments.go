@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// creditTimeout is that of package node.
+	// creditTimeout is shorter than that of package node, so that credits time out within a run.
 	creditTimeout = 2 * time.Second
 	// idempotencyRetention outlasts a run, so that a repeat never applies again. Scripted schedules test its end.
 	idempotencyRetention = time.Hour

@@ -1,0 +1,39 @@
+# Transfers and holds
+
+The wallet example's transfer, three compare-and-sets with recovery code, reached 92 payments/s to one merchant, where 5,000 are needed.
+
+## Protocol
+
+| Option | Verdict |
+|---|---|
+| Two-phase commit with locks | Isolated, but a lock held for two commits caps a merchant at a few hundred per second |
+| One entry for two keys in one shard | A read waits only for entries that name its key, and would skip the second. It would serve one transfer in 128 |
+| Debit, deliver, settle | Chosen, also within one shard. A reader can see the debit first |
+
+**Deduplication.** Request outcomes expire, so the destination cannot use them. In-order delivery needs only a counter per link, but the router
+retries and hedges out of order, and one batch at a time would add up to a commit of waiting. The destination keeps one byte per delivery above a floor instead.
+
+**The answer** is sent when the credit is committed, since that is final: two commits, not three. Settlements are logged once per tick, for all
+links together. A `Resolve` in between waits for the delivery, so that it does not say `pending` for a transfer that was just acknowledged.
+A refusal waits for its refund, so that the caller can spend the money again.
+
+**Transport.** Peer frames would save system calls, but a peer costs heartbeats and health state, and at 300 nodes every node would become a peer of
+every other. They would also need leader discovery, hedging and relaying again. Credits are ordinary requests of the embedded router, which has all that,
+batches per destination node, and runs in the simulator. Only this design was built.
+
+**Bounds.** A limit per link alone lets 127 shards put 8,192 transfers each into transit to a dead one. So a leader also refuses new transfers to a shard
+that has been silent for a second. Credits have twice the clients' admission limit, or waiting transfers could keep out the credits that they wait for.
+
+## Changed accounts
+
+Refusing `Delete` and `Put` while an account has holds would need a count per account on the path of every write, and a reserve against overflow. It would also
+refuse "sweep, then close" during the 20 ms before a settlement, and make an unconditional write fail for programs that never check. Instead a
+refund recreates a deleted key, or stays held until it fits.
+
+A `Capture` that overtakes its hold is rejected, and a delayed copy of it could then succeed, against promise 6. So it cancels the hold.
+
+## Checks
+
+The simulator runs payments in 40% of its seeds, on keys that other clients overwrite and delete, and checks conservation after every entry. It found no fault
+in the first 2,000 seeds, so each mutant in `test/mutation/mutants_payments_test.go` was also given to it. It caught all twelve within 200 seeds. The rarest were
+`shard_clock_follows_wall_clock` (2 seeds) and `refund_after_credit_error` (3).
