@@ -33,20 +33,7 @@ func measureHotKey(r *run) error {
 	}
 	r.chooseOrigin(processCount)
 	hot, wallet := r.startHotClients(processCount, lastSecond, "--hot-rate", fmt.Sprint(hotRate)), r.startWalletAt(rate, lastSecond)
-	shard := uint32(r.clusterMap.FindShard(command.HashKey([]byte(hotKey))))
-	getStatus := func(second float64) *wqkvv1.ShardStatus { return r.observer.findState(r.getTime(second)).shards[shard] }
-	r.scheduleAction(reweightSecond, func() error {
-		firstLeader := getStatus(reweightSecond).Leader
-		r.scheduleAction(slowSecond, func() error { return r.setFault(delayOutbound(grayDelay, firstLeader)) })
-		for step := 0; float64(step)*reweightInterval < lastSecond-reweightSecond; step++ {
-			second := reweightSecond + float64(step)*reweightInterval
-			if err := r.sleepUntil(second); err != nil {
-				return err
-			}
-			r.moveExtraVote(getStatus(second), step, firstLeader, second >= slowSecond)
-		}
-		return nil
-	})
+	r.scheduleHotReweights(reweightSecond, slowSecond, lastSecond, func(leader string) error { return r.setFault(delayOutbound(grayDelay, leader)) })
 	if err := r.finishRun(hot, wallet); err != nil {
 		return err
 	}
@@ -55,14 +42,38 @@ func measureHotKey(r *run) error {
 	printInterval("onset", hot, slowSecond, slowSecond+1)
 	slowed := printInterval("slowed", hot, slowSecond+1, lastSecond)
 	others := printInterval("others", wallet, 0, reweightSecond)
-	fmt.Printf("reweights: %d before the fault, %d after\n",
-		getStatus(slowSecond).Epoch-getStatus(reweightSecond).Epoch, getStatus(lastSecond).Epoch-getStatus(slowSecond).Epoch)
+	r.printHotReweights(reweightSecond, slowSecond, lastSecond)
 	checkNoFailure(hot, wallet)
 	checkRatio("hot p99, reweighted", reweighted.Hot.P99Ms, 2, fixed.Hot.P99Ms)
 	checkRatio("hot p99, reweighted and slowed", slowed.Hot.P99Ms, 2, fixed.Hot.P99Ms)
 	checkRatio("other keys' write p99, reweighted", wallet.summarize(reweightSecond, slowSecond-1).Write.P99Ms, 1.5, others.Write.P99Ms)
 	checkRatio("other keys' write p99, slowed", wallet.summarize(slowSecond+1, lastSecond).Write.P99Ms, 1.5, others.Write.P99Ms)
 	return nil
+}
+
+func (r *run) getHotShardStatus(second float64) *wqkvv1.ShardStatus {
+	return r.observer.findState(r.getTime(second)).shards[uint32(r.clusterMap.FindShard(command.HashKey([]byte(hotKey))))]
+}
+
+// scheduleHotReweights changes the votes of the hot key's shard from firstSecond on, and passes its first leader to inject at slowSecond.
+func (r *run) scheduleHotReweights(firstSecond, slowSecond, lastSecond float64, inject func(leader string) error) {
+	r.scheduleAction(firstSecond, func() error {
+		firstLeader := r.getHotShardStatus(firstSecond).Leader
+		r.scheduleAction(slowSecond, func() error { return inject(firstLeader) })
+		for step := 0; float64(step)*reweightInterval < lastSecond-firstSecond; step++ {
+			second := firstSecond + float64(step)*reweightInterval
+			if err := r.sleepUntil(second); err != nil {
+				return err
+			}
+			r.moveExtraVote(r.getHotShardStatus(second), step, firstLeader, second >= slowSecond)
+		}
+		return nil
+	})
+}
+
+func (r *run) printHotReweights(firstSecond, slowSecond, lastSecond float64) {
+	first, slow, last := r.getHotShardStatus(firstSecond), r.getHotShardStatus(slowSecond), r.getHotShardStatus(lastSecond)
+	fmt.Printf("reweights: %d before the fault, %d after\n", slow.Epoch-first.Epoch, last.Epoch-slow.Epoch)
 }
 
 // moveExtraVote gives every member two votes, and three to a different one at each step. Once

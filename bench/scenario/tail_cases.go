@@ -39,6 +39,7 @@ var tailScenarios = []scenario{
 	{name: "zone-slow-node", description: "one node at 800 ms in three zones", measure: measureTail(injectFault(delayOutbound(grayDelay, victim))), nodeCount: 9, zoneCount: 3},
 	{name: "slow-pair", description: "two nodes at 800 ms to all but each other", measure: measureSlowPair},
 	{name: "slow-then-kill", description: "one node at 800 ms, then a minority of the others killed; one spare node", measure: measureSlowThenKill, hasOneSpare: true},
+	{name: "hot-transfer", description: "5,000 transfers/s to one merchant, reweighted every 100 ms, then its leader stalls", measure: measureHotTransfer},
 	{name: "six-of-42", description: "6 of 42 nodes at 800 ms, four of them in one shard", measure: measureSlowMajority(6), nodeCount: 42},
 
 	{name: "quiet-low", description: "no fault for 10 minutes at 10,000/s", measure: measureQuiet(0, nil)},

@@ -14,12 +14,23 @@ import (
 // Workload names a mix of operations.
 type Workload string
 
-// BatchGet and Scan are Wallet with each read replaced by one such call.
+// BatchGet and Scan are Wallet with each read replaced by one such call, and Payments with each write replaced by a transfer.
 const (
 	Wallet   Workload = "wallet"
 	Merchant Workload = "merchant"
 	BatchGet Workload = "batch-get"
 	Scan     Workload = "scan"
+	Payments Workload = "payments"
+)
+
+// PaymentPattern selects the two keys of a transfer.
+type PaymentPattern string
+
+// The merchant and the payroll account are the hot key.
+const (
+	AmongAccounts PaymentPattern = "accounts"
+	ToMerchant    PaymentPattern = "merchant"
+	FromPayroll   PaymentPattern = "payroll"
 )
 
 // HotOperation names the way in which the hot key is used.
@@ -48,11 +59,12 @@ type Plan struct {
 	KeyPrefix string
 	// ValueSize pads values to this many bytes and makes every write a compare-and-set; 0: no padding.
 	ValueSize int
-	// HotKey is used by Merchant only. An existing balance under it is added to.
-	HotKey       string
-	HotOperation HotOperation
-	WarmUp       time.Duration
-	Duration     time.Duration
+	// HotKey is used by Merchant, ToMerchant and FromPayroll. They continue from an existing balance under it.
+	HotKey         string
+	HotOperation   HotOperation
+	PaymentPattern PaymentPattern
+	WarmUp         time.Duration
+	Duration       time.Duration
 	// HistoryKeyCount is the number of accounts whose operations are checked for linearizability.
 	HistoryKeyCount int
 	GeneratorCount  int
@@ -66,6 +78,10 @@ type Config struct {
 	// Concurrency is the number of operations that a closed loop keeps in flight in this generator.
 	Concurrency  int
 	WritePercent int
+	// AddPercent of the writes are an Add and the rest a compare-and-set. HoldPercent of the transfers are holds.
+	AddPercent, HoldPercent int
+	// UsesIdempotencyKeys identifies transfers by idempotency keys instead of request IDs.
+	UsesIdempotencyKeys bool
 	// BatchSize is the number of keys per BatchGet or Scan.
 	BatchSize int
 	// Timeout, counted from the intended send time, is the latency at which an operation fails.
@@ -103,10 +119,10 @@ func DefaultConfig() Config {
 	return Config{
 		Plan: Plan{
 			Workload: Wallet, KeyCount: 100_000, KeyPrefix: "account/",
-			HotKey: "bench/merchant", HotOperation: HotAdd,
+			HotKey: "bench/merchant", HotOperation: HotAdd, PaymentPattern: AmongAccounts,
 			Duration: 10 * time.Second, HistoryKeyCount: 16, GeneratorCount: 1,
 		},
-		Rate: 5000, HotRate: 5000, Concurrency: 1024, WritePercent: 20, BatchSize: 100,
+		Rate: 5000, HotRate: 5000, Concurrency: 1024, WritePercent: 20, AddPercent: 50, BatchSize: 100,
 		Timeout: 10 * time.Second, HistoryLimit: 4_000_000,
 	}
 }
@@ -123,6 +139,10 @@ func (c *Config) Validate() error {
 		return fmt.Errorf("--concurrency %d must be between 1 and %d", c.Concurrency, maxInFlight/2)
 	case c.WritePercent < 0 || c.WritePercent > 100:
 		return fmt.Errorf("--write-percent %d must be between 0 and 100", c.WritePercent)
+	case min(c.AddPercent, c.HoldPercent) < 0 || max(c.AddPercent, c.HoldPercent) > 100:
+		return fmt.Errorf("--add-percent %d and --hold-percent %d must be between 0 and 100", c.AddPercent, c.HoldPercent)
+	case c.Workload != Payments && (c.HoldPercent != 0 || c.UsesIdempotencyKeys || c.PaymentPattern != AmongAccounts):
+		return errors.New("--payment-pattern, --hold-percent and --idempotency-keys require --workload payments")
 	case c.BatchSize < 1 || c.BatchSize > maxBatchSize:
 		return fmt.Errorf("--batch-size %d must be between 1 and %d", c.BatchSize, maxBatchSize)
 	case c.Timeout <= 0:
@@ -141,8 +161,12 @@ func (c *Config) Validate() error {
 
 func (p *Plan) validatePlan() error {
 	switch {
-	case !slices.Contains([]Workload{Wallet, Merchant, BatchGet, Scan}, p.Workload):
-		return fmt.Errorf("--workload %q must be wallet, merchant, batch-get or scan", p.Workload)
+	case !slices.Contains([]Workload{Wallet, Merchant, Payments, BatchGet, Scan}, p.Workload):
+		return fmt.Errorf("--workload %q must be wallet, merchant, payments, batch-get or scan", p.Workload)
+	case p.Workload == Payments && !slices.Contains([]PaymentPattern{AmongAccounts, ToMerchant, FromPayroll}, p.PaymentPattern):
+		return fmt.Errorf("--payment-pattern %q must be accounts, merchant or payroll", p.PaymentPattern)
+	case p.Workload == Payments && (p.ValueSize != 0 || p.KeyCount < 2):
+		return fmt.Errorf("--workload payments requires a --value-size of 0 and at least 2 --keys, not %d and %d", p.ValueSize, p.KeyCount)
 	case !slices.Contains([]HotOperation{HotAdd, HotUpdate, HotCompareAndSet, HotGet}, p.HotOperation):
 		return fmt.Errorf("--hot-operation %q must be add, update, compare-and-set or get", p.HotOperation)
 	case p.KeyCount < 1 || p.KeyCount > maxKeyCount:

@@ -26,9 +26,13 @@ var padding = bytes.Repeat([]byte{' '}, command.MaxValueBytes)
 // Key indexes below KeyCount are accounts; KeyCount itself is the hot key.
 func (p *Plan) isHot(index int) bool { return index == p.KeyCount }
 
+func (p *Plan) hasHotKey() bool {
+	return p.Workload == Merchant || p.Workload == Payments && p.PaymentPattern != AmongAccounts
+}
+
 // countIndexes returns the number of keys, the hot key included.
 func (p *Plan) countIndexes() int {
-	if p.Workload == Merchant {
+	if p.hasHotKey() {
 		return p.KeyCount + 1
 	}
 	return p.KeyCount

@@ -62,20 +62,21 @@ func newLedger(plan *Plan, historyLimit int) *ledger {
 		plan: plan, keys: make([]keyState, plan.countIndexes()), origin: time.Now(),
 		histories: map[int]*historyRecorder{}, excluded: map[int]bool{},
 	}
+	if index, found := plan.findAccount(plan.HotKey); found && plan.hasHotKey() {
+		l.excluded[index] = true
+	}
+	if plan.Workload == Payments {
+		return l // The answer to a transfer lacks the version of its credit, by which a history is ordered.
+	}
 	// The most popular accounts would produce gigabytes of history, so the sample starts below them.
 	firstRank := min(plan.KeyCount/1000, 1000)
 	permutation := newRankPermutation(plan.KeyCount)
 	for rank := firstRank; rank < min(firstRank+plan.HistoryKeyCount, plan.KeyCount); rank++ {
 		l.histories[permutation.mapRank(rank)] = &historyRecorder{limit: historyLimit}
 	}
-	if plan.Workload == Merchant {
-		// Callers merged by Update share one version, so they form no per-operation history.
-		if plan.HotOperation != HotUpdate {
-			l.histories[plan.KeyCount] = &historyRecorder{limit: historyLimit}
-		}
-		if index, found := plan.findAccount(plan.HotKey); found {
-			l.excluded[index] = true
-		}
+	// Callers merged by Update share one version, so they form no per-operation history.
+	if plan.Workload == Merchant && plan.HotOperation != HotUpdate {
+		l.histories[plan.KeyCount] = &historyRecorder{limit: historyLimit}
 	}
 	return l
 }
@@ -123,6 +124,13 @@ func (l *ledger) recordWrite(call invocation, version uint64, balance, delta int
 	}
 	l.keys[call.index].offset.Add(delta)
 	l.recordAnswer(call, version, balance, delta)
+}
+
+// recordPayment accounts for one key's part in a payment. Its version is unknown, but above every earlier one.
+func (l *ledger) recordPayment(call invocation, delta int64) {
+	if delta != 0 {
+		l.recordWrite(call, call.minVersion+1, 0, delta)
+	}
 }
 
 func (l *ledger) recordAnswer(call invocation, version uint64, balance, delta int64) {

@@ -9,6 +9,7 @@ import (
 
 	"bunting.example/wqkv/internal/command"
 	"bunting.example/wqkv/internal/kv"
+	"bunting.example/wqkv/internal/protocol"
 )
 
 // memoryStore answers from the production state machine, on one goroutine.
@@ -36,12 +37,22 @@ func newMemoryStore(t testing.TB) *memoryStore {
 }
 
 func (s *memoryStore) apply(request *command.Command, result *command.Result) {
-	if encoded := request.AppendTo(nil); request.Kind.IsRead() {
+	if encoded := request.AppendForCluster(nil, protocol.Latest, 1); request.Kind.IsRead() {
 		s.state.Read(encoded, command.HashKey(request.Key), result)
 	} else {
 		s.index++
 		s.state.Apply(s.index, encoded, command.HashKey(request.Key), result)
 	}
+	if result.Refusal == command.RefusalTransferPending {
+		s.deliverTransfer(s.state.GetPendingTransfer(), result)
+	}
+}
+
+func (s *memoryStore) deliverTransfer(pending *kv.Transfer, result *command.Result) {
+	s.apply(new(pending.BuildCredit(1, pending.Sequence)), new(command.Result))
+	settlement := command.AppendSettlement(nil, command.Delivery{Peer: pending.Destination, Sequence: pending.Sequence})
+	s.apply(&command.Command{Kind: command.Settle, Value: settlement}, new(command.Result))
+	pending.FillResult(result)
 }
 
 func (s *memoryStore) Submit(request *command.Command, _ time.Time, done func(*command.Result)) {

@@ -46,6 +46,7 @@ type operation struct {
 	delta, balance        int64
 	isUnknown, isRecorded bool
 	scanCursor            string
+	payment               payment
 }
 
 func newOperation(g *generator) *operation {
@@ -60,6 +61,8 @@ func (o *operation) begin(intended, now time.Duration) {
 	o.intended, o.longestStep, o.isUnknown, o.isRecorded = intended, now-intended, false, false
 	var index int
 	var isAdd bool
+	isWrite := o.random.IntN(100) < config.WritePercent
+	o.request.Flags, o.payment = 0, payment{}
 	switch {
 	case o.isHot:
 		o.store, o.class, o.delta = config.HotStores[o.sequence%len(config.HotStores)], classHot, 1
@@ -67,9 +70,12 @@ func (o *operation) begin(intended, now time.Duration) {
 		if config.HotOperation == HotGet {
 			o.delta = 0
 		}
-	case o.random.IntN(100) < config.WritePercent:
+	case isWrite && config.Workload == Payments:
+		o.store, o.class = o.accountStore, classWrite
+		index = o.drawPayment(now)
+	case isWrite:
 		o.store, o.class, o.delta = o.accountStore, classWrite, (1+o.random.Int64N(maxAccountDelta))*(2*o.random.Int64N(2)-1)
-		index, isAdd = o.drawAccount(g.writeRanks), config.ValueSize == 0 && o.random.IntN(2) == 0
+		index, isAdd = o.drawAccount(g.writeRanks), config.ValueSize == 0 && o.random.IntN(100) < config.AddPercent
 	default:
 		o.store, o.class, o.delta = o.accountStore, classRead, 0
 		index = o.drawAccount(g.readRanks)
@@ -85,6 +91,8 @@ func (o *operation) begin(intended, now time.Duration) {
 		go o.runBatchGet()
 	case o.class == classRead && config.Workload == Scan:
 		go o.runScan()
+	case o.payment.amount != 0:
+		o.submit(command.Transfer)
 	case isAdd:
 		o.request.Delta, o.request.MinBalance, o.request.MaxBalance = o.delta, minBalance, maxBalance
 		if o.isHot {
@@ -100,7 +108,7 @@ func (o *operation) getDeadline() time.Duration { return o.intended + o.generato
 
 func (o *operation) submit(kind command.Kind) {
 	o.request.Kind = kind
-	if kind != command.Get {
+	if kind != command.Get && !kind.NamesEarlierWrite() {
 		o.request.RequestID = command.NewRequestID()
 	}
 	o.store.Submit(&o.request, o.generator.ledger.origin.Add(o.getDeadline()), o.callback)
@@ -114,6 +122,8 @@ func (o *operation) handleResult(result *command.Result) {
 		o.handleError(result.Status)
 	case kind == command.Get:
 		o.handleRead(result)
+	case o.payment.amount != 0:
+		o.handlePayment(result)
 	case result.Status == command.StatusOK:
 		if kind == command.Add {
 			o.balance = result.Balance
@@ -158,7 +168,9 @@ func (o *operation) continueWith(kind command.Kind) {
 func (o *operation) handleError(status command.Status) {
 	g := o.generator
 	if !o.isUnknown {
-		if status != command.StatusUnknown && status != command.StatusExpired || o.request.Kind == command.Get {
+		// An open hold must be closed whatever the error, or its amount would be missing from the final balances.
+		isRefused := status != command.StatusUnknown && status != command.StatusExpired && !o.request.Kind.NamesEarlierWrite()
+		if isRefused || o.request.Kind == command.Get {
 			o.finish(status.String())
 			return
 		}
@@ -181,13 +193,16 @@ func (o *operation) handleError(status command.Status) {
 func (o *operation) noteUnresolved() {
 	o.generator.unresolvedCount.Add(1)
 	o.generator.ledger.unresolvedIndexes.Store(o.call.index, nil)
+	if o.payment.amount != 0 {
+		o.generator.ledger.unresolvedIndexes.Store(o.payment.destination.index, nil)
+	}
 }
 
 // isStarvedByConflicts reports that the timeout was used up by requests of at most a tenth of it each,
 // which only conflicts can cause. The deadline cuts the last one short, with a status that depends on the store.
 func (o *operation) isStarvedByConflicts(now time.Duration) bool {
 	longestStep := max(o.longestStep, now-o.call.time)
-	return longestStep <= o.generator.config.Timeout/10 && now+longestStep >= o.getDeadline()
+	return o.payment.amount == 0 && longestStep <= o.generator.config.Timeout/10 && now+longestStep >= o.getDeadline()
 }
 
 // record counts the operation once. A failure enters the histogram at no less

@@ -72,12 +72,12 @@ func TestClosedLoopRetriesConflicts(t *testing.T) {
 	}
 }
 
-// injectAddFault applies fault to every fifth Add and apply to all other requests.
-func injectAddFault(store *memoryStore, fault func(*command.Command, *command.Result)) {
-	addCount := 0
+// injectFault applies fault to every fifth request of kind, and apply to all other requests.
+func injectFault(store *memoryStore, kind command.Kind, fault func(*command.Command, *command.Result)) {
+	requestCount := 0
 	store.intercept = func(request *command.Command, result *command.Result) {
-		if request.Kind == command.Add {
-			if addCount++; addCount%5 == 0 {
+		if request.Kind == kind {
+			if requestCount++; requestCount%5 == 0 {
 				fault(request, result)
 				return
 			}
@@ -104,7 +104,7 @@ func TestFaultyWrites(t *testing.T) {
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			store := newMemoryStore(t)
-			injectAddFault(store, func(request *command.Command, result *command.Result) {
+			injectFault(store, command.Add, func(request *command.Command, result *command.Result) {
 				duplicate := *request
 				for range test.applyCount {
 					store.apply(&duplicate, result)
@@ -149,7 +149,7 @@ func TestStaleReadIsDetected(t *testing.T) {
 func TestLatencyIncludesQueueing(t *testing.T) {
 	store := newMemoryStore(t)
 	hasStalled := false
-	injectAddFault(store, func(request *command.Command, result *command.Result) {
+	injectFault(store, command.Add, func(request *command.Command, result *command.Result) {
 		if !hasStalled {
 			hasStalled = true
 			time.Sleep(300 * time.Millisecond)

@@ -1,4 +1,4 @@
-// Package bench generates the wallet and merchant workloads against a Store,
+// Package bench generates the wallet, merchant and payments workloads against a Store,
 // measures their latency and verifies every answer that can be verified.
 package bench
 
@@ -12,7 +12,7 @@ import (
 
 // Store is the system under test.
 type Store interface {
-	// Submit starts a Get, Put or Add and calls done exactly once, by about the
+	// Submit starts a single-key command and calls done exactly once, by about the
 	// deadline. The caller leaves request unchanged until then. The result is
 	// borrowed, and done may call Submit. Only an error status may be delivered
 	// before Submit returns.

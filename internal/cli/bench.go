@@ -48,6 +48,7 @@ retries; a failed operation counts as taking --timeout. Exit code 3: not verifie
 Keys that hold other data are left alone unless --overwrite is given.`,
 		Example: `  wqkv bench --workload wallet --keys 100000 --rate 20000 --duration 30s
   wqkv bench --workload merchant --hot-key merchant/1 --hot-rate 5000 --json
+  wqkv bench --workload payments --payment-pattern merchant --hold-percent 10
   wqkv bench --rate 0 --concurrency 4096 --interface grpc`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error { return options.runBenchmark(command) },
@@ -60,20 +61,24 @@ Keys that hold other data are left alone unless --overwrite is given.`,
 
 func (o *benchOptions) addFlags(flags *pflag.FlagSet) {
 	config := &o.config
-	flags.StringVar((*string)(&config.Workload), "workload", string(config.Workload), "wallet, merchant, batch-get or scan")
+	flags.StringVar((*string)(&config.Workload), "workload", string(config.Workload), "wallet, merchant, payments, batch-get or scan")
 	flags.IntVar(&config.KeyCount, "keys", config.KeyCount, "number of accounts")
 	flags.StringVar(&config.KeyPrefix, "key-prefix", config.KeyPrefix, "prefix of the account keys")
 	flags.Float64Var(&config.Rate, "rate", config.Rate, "operations per second, over all generators; 0: closed loop")
 	flags.IntVar(&config.Concurrency, "concurrency", config.Concurrency, "operations in flight in a closed loop")
 	flags.DurationVar(&config.Duration, "duration", config.Duration, "length of the measured interval")
 	flags.DurationVar(&config.WarmUp, "warm-up", 0, "unmeasured load before the measured interval")
-	flags.IntVar(&config.WritePercent, "write-percent", config.WritePercent, "percentage of operations that are writes")
+	flags.IntVar(&config.WritePercent, "write-percent", config.WritePercent, "percentage of operations that are writes; 100 by default for payments")
+	flags.IntVar(&config.AddPercent, "add-percent", config.AddPercent, "percentage of writes that are an Add instead of a compare-and-set")
+	flags.StringVar((*string)(&config.PaymentPattern), "payment-pattern", string(config.PaymentPattern), "payments: accounts (among them), merchant (all to --hot-key) or payroll (all from it)")
+	flags.IntVar(&config.HoldPercent, "hold-percent", 0, "payments: percentage of transfers that are a hold followed by a capture or a void")
+	flags.BoolVar(&config.UsesIdempotencyKeys, "idempotency-keys", false, "payments: send idempotency keys instead of request IDs")
 	flags.IntVar(&config.ValueSize, "value-size", 0, "pad values to this many `bytes`; all writes are then compare-and-set")
 	flags.IntVar(&config.BatchSize, "batch-size", config.BatchSize, "keys per call in the batch-get and scan workloads")
 	flags.StringVar(&o.interfaceName, "interface", "go", "go, grpc, grpc-health (balanced by the library, with health checks), stream or json")
 	flags.StringSliceVar(&o.proxyAddresses, "proxy", nil, "`host:port` of each 'wqkv proxy' that gets the measured load; loading and verifying still use --endpoints")
 	flags.Var(&o.isHedging, "hedging", "hedge the Go client's reads")
-	flags.StringVar(&config.HotKey, "hot-key", config.HotKey, "merchant: the key to which each update adds 1")
+	flags.StringVar(&config.HotKey, "hot-key", config.HotKey, "merchant: the key to which each update adds 1; payments: the merchant or payroll account")
 	flags.Float64Var(&config.HotRate, "hot-rate", config.HotRate, "merchant: updates per second, over all generators; 0: closed loop")
 	flags.IntVar(&o.hotClientCount, "hot-clients", 8, "merchant: independent clients of the hot key in this generator")
 	flags.StringVar((*string)(&config.HotOperation), "hot-operation", string(config.HotOperation), "merchant: add, update, compare-and-set or get")
@@ -111,6 +116,9 @@ func (o *benchOptions) validate() error {
 
 func (o *benchOptions) runBenchmark(command *cobra.Command) error {
 	o.config.Timeout, o.config.Progress = o.connection.timeout, command.ErrOrStderr()
+	if o.config.Workload == bench.Payments && !command.Flags().Changed("write-percent") {
+		o.config.WritePercent = 100
+	}
 	if err := o.validate(); err != nil {
 		return usageError{err}
 	}

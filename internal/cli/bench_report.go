@@ -49,7 +49,9 @@ func printBenchVerdict(output io.Writer, report *bench.Report) {
 	if report.Inconclusive != "" {
 		fmt.Fprintln(output, "not verified:", escapeMessage(report.Inconclusive))
 	}
-	if report.Verified {
+	if report.Verified && report.Workload == bench.Payments {
+		fmt.Fprintln(output, "verified: every balance equals the acknowledged transfers, so the total is unchanged")
+	} else if report.Verified {
 		fmt.Fprintf(output, "verified: every balance equals the acknowledged writes; %d recorded operations are linearizable\n", report.HistoryOperations)
 	}
 }

@@ -36,6 +36,15 @@ func Call(ctx context.Context, channel Channel, request *command.Command) (comma
 	case *wqkvv1.StreamOperation_Resolve:
 		response := &wqkvv1.ResolveResponse{}
 		result.Outcome, err = &wqkvv1.StreamResult_Resolve{Resolve: response}, channel.Invoke(ctx, wqkvv1connect.KVResolveProcedure, message.Resolve, response)
+	case *wqkvv1.StreamOperation_Transfer:
+		response := &wqkvv1.TransferResponse{}
+		result.Outcome, err = &wqkvv1.StreamResult_Transfer{Transfer: response}, channel.Invoke(ctx, wqkvv1connect.KVTransferProcedure, message.Transfer, response)
+	case *wqkvv1.StreamOperation_Capture:
+		response := &wqkvv1.CaptureResponse{}
+		result.Outcome, err = &wqkvv1.StreamResult_Capture{Capture: response}, channel.Invoke(ctx, wqkvv1connect.KVCaptureProcedure, message.Capture, response)
+	case *wqkvv1.StreamOperation_Void:
+		response := &wqkvv1.VoidResponse{}
+		result.Outcome, err = &wqkvv1.StreamResult_Void{Void: response}, channel.Invoke(ctx, wqkvv1connect.KVVoidProcedure, message.Void, response)
 	case *wqkvv1.StreamOperation_Get:
 		response := &wqkvv1.GetResponse{}
 		result.Outcome, err = &wqkvv1.StreamResult_Get{Get: response}, channel.Invoke(ctx, wqkvv1connect.KVGetProcedure, message.Get, response)

@@ -1,13 +1,16 @@
 package rpcclient
 
 import (
+	"time"
+
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/types/known/durationpb"
 
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
 	"bunting.example/wqkv/internal/command"
 )
 
-// BuildOperation converts a Get, Put, Delete, Add or Resolve. The result has no Id. A command has only the
+// BuildOperation converts a command that KVStream carries. The result has no Id. A command has only the
 // digest of an idempotency key, so with command.FlagIdempotencyKey the text of RequestID is sent as that key.
 func BuildOperation(request *command.Command) *wqkvv1.StreamOperation {
 	key := string(request.Key)
@@ -40,6 +43,22 @@ func BuildOperation(request *command.Command) *wqkvv1.StreamOperation {
 		}}
 	case command.Resolve:
 		operation.Request = &wqkvv1.StreamOperation_Resolve{Resolve: &wqkvv1.ResolveRequest{Key: key, RequestId: id, IdempotencyKey: idempotencyKey}}
+	case command.Transfer:
+		transfer := &wqkvv1.TransferRequest{
+			From: key, To: string(request.Destination), Amount: request.Amount, MinBalance: request.MinBalance, RequestId: id, IdempotencyKey: idempotencyKey,
+		}
+		if request.HoldTimeoutMs != 0 {
+			transfer.HoldTimeout = durationpb.New(time.Duration(request.HoldTimeoutMs) * time.Millisecond)
+		}
+		operation.Request = &wqkvv1.StreamOperation_Transfer{Transfer: transfer}
+	case command.Capture:
+		capture := &wqkvv1.CaptureRequest{From: key, RequestId: id, IdempotencyKey: idempotencyKey}
+		if request.Amount != 0 {
+			capture.Amount = new(request.Amount)
+		}
+		operation.Request = &wqkvv1.StreamOperation_Capture{Capture: capture}
+	case command.Void:
+		operation.Request = &wqkvv1.StreamOperation_Void{Void: &wqkvv1.VoidRequest{From: key, RequestId: id, IdempotencyKey: idempotencyKey}}
 	default:
 		panic("rpcclient: no method for the command kind " + request.Kind.String())
 	}
@@ -60,7 +79,16 @@ func ConvertResult(result *wqkvv1.StreamResult) command.Result {
 	case *wqkvv1.StreamResult_Resolve:
 		resolved := resolveResults[outcome.Resolve.Outcome]
 		resolved.Version, resolved.Balance = outcome.Resolve.Version, outcome.Resolve.Balance
+		if resolved.Status == command.StatusRejected {
+			resolved.Reason = parseReason(outcome.Resolve.Reason)
+		}
 		return resolved
+	case *wqkvv1.StreamResult_Transfer:
+		return command.Result{Status: getWriteStatus(outcome.Transfer.Applied), Reason: parseReason(outcome.Transfer.Reason), Balance: outcome.Transfer.FromBalance}
+	case *wqkvv1.StreamResult_Capture:
+		return command.Result{Status: getWriteStatus(outcome.Capture.Applied), Reason: parseReason(outcome.Capture.Reason)}
+	case *wqkvv1.StreamResult_Void:
+		return command.Result{Status: getWriteStatus(outcome.Void.Applied), Reason: parseReason(outcome.Void.Reason)}
 	}
 	status, isRefusal := FindRefusalStatus(connect.Code(result.GetError().GetCode()))
 	if !isRefusal {
@@ -72,9 +100,19 @@ func ConvertResult(result *wqkvv1.StreamResult) command.Result {
 var resolveResults = map[string]command.Result{
 	"applied":  {Status: command.StatusOK},
 	"rejected": {Status: command.StatusRejected},
-	"canceled": {Status: command.StatusRejected, Reason: command.ReasonCanceled},
+	"canceled": {Status: command.StatusRejected},
 	"pending":  {Status: command.StatusNotFound, Reason: command.ReasonPending},
 	"expired":  {Status: command.StatusNotFound, Reason: command.ReasonExpired},
+}
+
+// parseReason returns ReasonNone for an empty or unknown name.
+func parseReason(name string) command.Reason {
+	for reason := command.ReasonNone; name != "" && reason <= command.ReasonExpired; reason++ {
+		if reason.String() == name {
+			return reason
+		}
+	}
+	return command.ReasonNone
 }
 
 func getWriteStatus(isApplied bool) command.Status {
