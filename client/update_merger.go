@@ -8,7 +8,9 @@ package client
 //     waits. After that it is abandoned, which is safe because it is conditional
 //     and its callers have been told ErrUnknown.
 //   - A function's error is reported only when the batch commits, or when the
-//     batch writes nothing and was evaluated on a read that began after it formed.
+//     batch writes nothing on a base that a read confirmed after the batch formed.
+//
+// The base comes from one replica, with no quorum, in a turn that the leader grants: the write checks it.
 
 import (
 	"bytes"
@@ -17,6 +19,9 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"bunting.example/wqkv/internal/command"
+	"bunting.example/wqkv/internal/protocol"
 )
 
 const (
@@ -33,10 +38,10 @@ type updateMerger struct {
 	key    string
 	queue  *updateQueue
 	batch  []*updateCall
-	pacer  contentionPacer
 
-	base    Entry // the state that the next write expects
-	hasBase bool
+	// base is the state that the next write expects. isRejectionBase means that the last rejection returned it.
+	base            Entry
+	isRejectionBase bool
 	// timeoutCount counts the attempts that have timed out since the last write with an outcome.
 	timeoutCount int
 }
@@ -47,21 +52,19 @@ func (m *updateMerger) run() {
 			m.failBatch(errClosed)
 			continue
 		}
-		isFresh := !m.hasBase
-		if isFresh && !m.readBase() {
+		if !m.takeTurn() {
 			continue
 		}
-		request := PutRequest{Key: m.key, ExpectedVersion: m.base.Version, RequestID: NewRequestID()}
-		var hasChange bool
-		request.Value, hasChange = m.evaluateBatch(request.RequestID)
-		if hasChange {
-			m.commit(request)
+		if !m.collectBatch() { // callers may have come and gone during the wait
+			return
+		}
+		if m.commitChanges() {
 			continue
 		}
-		if isFresh {
+		declined := m.base
+		if _, isRead := m.readBase(command.TurnEnd); isRead && (m.base.Found == declined.Found && bytes.Equal(m.base.Value, declined.Value) || !m.commitChanges()) {
 			m.finishBatch(m.base.Version)
 		}
-		m.hasBase = false
 	}
 }
 
@@ -94,16 +97,52 @@ func (m *updateMerger) buildContext() (context.Context, context.CancelFunc) {
 	return context.WithTimeout(context.Background(), min(timeout, time.Until(latest.deadline)))
 }
 
-func (m *updateMerger) readBase() bool {
+// hasTurns is false until every node of the cluster is upgraded. The base then comes from a Get.
+func (m *updateMerger) hasTurns() bool { return m.client.router.GetMap().Supports(protocol.Version2) }
+
+// takeTurn sets the base, and reports whether it could.
+func (m *updateMerger) takeTurn() bool {
+	isBusy, isRead := m.readBase(command.TurnTry)
+	if isBusy {
+		_, isRead = m.readBase(command.TurnWait)
+	}
+	return isRead
+}
+
+func (m *updateMerger) readBase(step command.TurnStep) (isBusy, isRead bool) {
 	ctx, cancel := m.buildContext()
 	defer cancel()
-	entry, err := m.client.Get(ctx, m.key)
-	if failure, isFailure := errors.AsType[*Error](err); isFailure {
-		m.handleFailure(ctx, failure)
-		return false
+	request := command.Command{Kind: command.Get, Key: []byte(m.key)}
+	if m.hasTurns() {
+		request.Kind, request.TurnStep = command.Turn, step
 	}
-	m.base, m.hasBase = entry, true
-	return true
+	result, err := m.client.router.Do(ctx, &request)
+	if failure, isFailure := errors.AsType[*Error](convertError(err)); isFailure {
+		m.handleFailure(ctx, failure)
+		return false, false
+	}
+	if result.Status == command.StatusRejected {
+		return true, false
+	}
+	// A follower may return the value that was just rejected for as long as it lags.
+	if isFollower := result.Leader != 0; !isFollower || !m.isRejectionBase || step == command.TurnEnd {
+		m.base = buildEntry(m.key, &result)
+	}
+	m.isRejectionBase = false
+	return false, true
+}
+
+// commitChanges evaluates the batch on the base. It returns false, and writes nothing, if every function declines.
+func (m *updateMerger) commitChanges() bool {
+	request := command.Command{Kind: command.Put, Key: []byte(m.key), ExpectedVersion: m.base.Version, RequestID: command.NewRequestID()}
+	if m.hasTurns() {
+		request.SetBase(m.base.Value, m.base.Found)
+	}
+	var hasChange bool
+	if request.Value, hasChange = m.evaluateBatch(RequestID(request.RequestID)); hasChange {
+		m.commit(&request)
+	}
+	return hasChange
 }
 
 // evaluateBatch runs the functions in order on the base. It marks each call
@@ -132,17 +171,15 @@ func (m *updateMerger) evaluateBatch(id RequestID) (value []byte, hasChange bool
 }
 
 // commit sends request until its outcome is known or no caller waits for it.
-func (m *updateMerger) commit(request PutRequest) {
-	m.hasBase = false
+func (m *updateMerger) commit(request *command.Command) {
 	isUncertain := false
 	for len(m.batch) > 0 {
 		ctx, cancel := m.buildContext()
-		startTime := time.Now()
-		result, err := m.client.Put(ctx, request)
+		result, err := m.client.write(ctx, preparedWrite{Command: *request})
 		failure, isFailure := errors.AsType[*Error](err)
 		if !isFailure {
 			cancel()
-			m.handleOutcome(request, result, time.Since(startTime))
+			m.handleOutcome(result)
 			return
 		}
 		if isUncertain = isUncertain || errors.Is(err, ErrUnknown); !isUncertain {
@@ -157,23 +194,14 @@ func (m *updateMerger) commit(request PutRequest) {
 	}
 }
 
-func (m *updateMerger) handleOutcome(request PutRequest, result WriteResult, roundTrip time.Duration) {
+func (m *updateMerger) handleOutcome(result WriteResult) {
 	m.timeoutCount = 0
-	m.base, m.hasBase = Entry{Found: result.Version != 0, Value: result.Value, Version: result.Version}, true
-	if !result.Applied {
-		m.clearPending()
-		m.pacer.noteConflict()
+	if result.Applied {
+		m.finishBatch(result.Version)
 		return
 	}
-	m.base.Value = request.Value
-	m.finishBatch(result.Version)
-	if pause := m.pacer.noteCommit(roundTrip); pause > 0 {
-		select {
-		case <-time.After(pause):
-		case <-m.client.closed:
-		}
-		m.hasBase = false
-	}
+	m.base, m.isRejectionBase = Entry{Found: result.Version != 0, Value: result.Value, Version: result.Version}, true
+	m.clearPending()
 }
 
 // handleFailure ends the calls that failure concerns: after a timeout those that

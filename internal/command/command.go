@@ -24,6 +24,7 @@ type Command struct {
 	// Create makes an Add treat a missing key as a zero balance, and an Import recreate a deleted key.
 	Create      bool
 	RestoreStep RestoreStep
+	TurnStep    TurnStep
 	// Limit is the maximum entry count of a Scan page, 1 to MaxScanLimit.
 	Limit uint32
 	// ShardCount is the cluster's number of data shards. AppendForCluster sets it.
@@ -35,6 +36,8 @@ type Command struct {
 	RequestID RequestID
 	// ExpectedVersion is the condition of a Put or Delete; 0: the key must not exist.
 	ExpectedVersion uint64
+	// ExpectedDigest, unless it is zero, replaces both ExpectedVersion and Overwrite in a Put.
+	ExpectedDigest ValueDigest
 	// MinBalance and MaxBalance are inclusive bounds on the balance after an Add, and MinBalance also after
 	// the debit of a Transfer. Zero is a bound like any other: set NoMaxBalance for no upper bound.
 	Delta, MinBalance, MaxBalance int64
@@ -83,7 +86,7 @@ func (c *Command) SetBounds(minBalance, maxBalance *int64) {
 
 // GetMinVersion returns the first protocol version that has c.
 func (c *Command) GetMinVersion() protocol.Version {
-	if c.Kind > Fence || c.Flags != 0 {
+	if c.Kind > Fence || c.Flags != 0 || c.HasExpectedDigest() {
 		return protocol.Version2
 	}
 	return protocol.Version1
@@ -91,7 +94,7 @@ func (c *Command) GetMinVersion() protocol.Version {
 
 // IsSupported reports whether a cluster at version can execute what AppendForCluster makes of c.
 func (c *Command) IsSupported(version protocol.Version) bool {
-	return version >= protocol.Version2 || c.Kind <= Fence && c.Flags&^FlagDefaultMinimum == 0
+	return version >= protocol.Version2 || c.Kind <= Fence && c.Flags&^FlagDefaultMinimum == 0 && !c.HasExpectedDigest()
 }
 
 // AppendForCluster appends the encoding of c for a cluster at version with shardCount

@@ -23,10 +23,12 @@ func (c *Command) AppendTo(dst []byte) []byte {
 	case Scan:
 		dst = binary.AppendUvarint(codec.AppendUint64(dst, c.Cursor), uint64(c.Limit))
 	case Put, Delete:
-		dst = binary.AppendUvarint(codec.AppendBool(dst, c.Overwrite), c.ExpectedVersion)
+		dst = c.appendCondition(dst)
 		if c.Kind == Put {
 			dst = codec.AppendBytes(dst, c.Value)
 		}
+	case Turn:
+		dst = append(dst, byte(c.TurnStep))
 	case Add:
 		dst = binary.AppendVarint(codec.AppendBool(dst, c.Create), c.Delta)
 		dst = binary.AppendVarint(dst, c.MinBalance)
@@ -88,10 +90,13 @@ func (c *Command) Decode(src []byte) error {
 		c.Cursor = reader.Uint64()
 		c.Limit = uint32(reader.Count(1<<31 - 1))
 	case Put, Delete:
-		c.Overwrite = reader.Bool()
-		c.ExpectedVersion = reader.Uvarint()
+		c.readCondition(&reader)
 		if c.Kind == Put {
 			c.Value = reader.Bytes()
+		}
+	case Turn:
+		if c.TurnStep = TurnStep(reader.Byte()); c.TurnStep > TurnEnd {
+			reader.Fail()
 		}
 	case Add:
 		c.Create = reader.Bool()
@@ -136,6 +141,28 @@ func (c *Command) Decode(src []byte) error {
 
 // deliveryKinds carry Delivery.SnapshotNumber.
 const deliveryKinds = 1<<Credit | 1<<Settle | 1<<Refund
+
+// digestCondition, instead of Overwrite, announces ExpectedDigest.
+const digestCondition = 2
+
+func (c *Command) appendCondition(dst []byte) []byte {
+	if c.HasExpectedDigest() {
+		return append(append(dst, digestCondition), c.ExpectedDigest[:]...)
+	}
+	return binary.AppendUvarint(codec.AppendBool(dst, c.Overwrite), c.ExpectedVersion)
+}
+
+func (c *Command) readCondition(reader *codec.Reader) {
+	condition := reader.Byte()
+	if condition < digestCondition {
+		c.Overwrite, c.ExpectedVersion = condition == 1, reader.Uvarint()
+		return
+	}
+	copy(c.ExpectedDigest[:], reader.Take(len(c.ExpectedDigest)))
+	if condition != digestCondition || !c.HasExpectedDigest() {
+		reader.Fail()
+	}
+}
 
 // maxClockMs keeps sums of durations from overflowing. It is 35,000 years.
 const maxClockMs = 1 << 50

@@ -42,6 +42,8 @@ const (
 	Advance
 	// Snapshot performs the SnapshotRequest in Value.
 	Snapshot
+	// Turn reads the base of a Put; see TurnStep.
+	Turn
 
 	// KindCount is one more than the highest Kind.
 	KindCount
@@ -49,7 +51,7 @@ const (
 
 var kindNames = []string{
 	"", "get", "scan", "put", "delete", "add", "expire", "fence", "import", "restore",
-	"resolve", "transfer", "capture", "void", "credit", "settle", "refund", "release", "advance", "snapshot",
+	"resolve", "transfer", "capture", "void", "credit", "settle", "refund", "release", "advance", "snapshot", "turn",
 }
 
 func (k Kind) String() string { return formatEnum(kindNames, "kind", uint8(k)) }
@@ -57,7 +59,7 @@ func (k Kind) String() string { return formatEnum(kindNames, "kind", uint8(k)) }
 func (k Kind) isIn(kinds uint32) bool { return kinds>>k&1 != 0 }
 
 // IsRead reports whether k is answered without a log entry.
-func (k Kind) IsRead() bool { return k == Get || k == Scan }
+func (k Kind) IsRead() bool { return k == Get || k == Scan || k == Turn }
 
 // IsWrite reports whether k is a client's command that may modify one key and carries an identity.
 func (k Kind) IsWrite() bool {

@@ -39,13 +39,13 @@ func (c *Command) Validate(maxValueBytes int) error {
 	case c.Kind == Snapshot:
 		_, err := DecodeSnapshotRequest(c.Value)
 		return err
-	case c.Kind != Get && c.Kind != Credit && !c.Kind.IsWrite():
+	case c.Kind != Get && c.Kind != Turn && c.Kind != Credit && !c.Kind.IsWrite():
 		return nil
 	case len(c.Key) == 0:
 		return fmt.Errorf("%s is empty", c.getKeyName())
 	case !utf8.Valid(c.Key):
 		return fmt.Errorf("%s is not valid UTF-8", c.getKeyName())
-	case c.Kind == Get || c.Kind == Credit:
+	case c.Kind == Get || c.Kind == Turn || c.Kind == Credit:
 		return nil
 	case len(c.Value) > maxValueBytes:
 		return fmt.Errorf("value has %d bytes; the limit is %d", len(c.Value), maxValueBytes)

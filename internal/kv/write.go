@@ -17,7 +17,7 @@ func (s *Store) applyWrite(request *command.Command, keyHash, version uint64, re
 		result.Reason = s.evaluateImport(request, &location)
 	} else if request.Kind == command.Add {
 		result.Balance, result.Reason = evaluateAdd(request, location.record)
-	} else if !request.Overwrite && request.ExpectedVersion != location.getVersion() {
+	} else if !location.meetsCondition(request) {
 		result.Reason = command.ReasonVersionMismatch
 	}
 	if result.Reason != command.ReasonNone {
@@ -37,6 +37,14 @@ func (s *Store) applyWrite(request *command.Command, keyHash, version uint64, re
 	default:
 		s.keys.putKey(&location, request.Key, request.Value, version)
 	}
+}
+
+// meetsCondition evaluates the condition of a Put or a Delete.
+func (l *keyLocation) meetsCondition(request *command.Command) bool {
+	if request.HasExpectedDigest() {
+		return l.record != nil && command.DigestValue(l.record.value()) == request.ExpectedDigest
+	}
+	return request.Overwrite || request.ExpectedVersion == l.getVersion()
 }
 
 // rejectWrite adds the key's current version to result and, for a Put, its value. Callers use the two as their next base.

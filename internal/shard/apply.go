@@ -50,6 +50,9 @@ func (s *Shard) applyEntries() {
 		}
 		store.Apply(s.GetAppliedIndex(), payload, keyHash, &s.env.result)
 		if answeredCount < len(s.proposals) && s.proposals[answeredCount].index == s.GetAppliedIndex() {
+			if s.proposals[answeredCount].isPredicted && s.env.result.Status != command.StatusOK {
+				s.cancelPrediction(keyHash)
+			}
 			if s.env.result.Refusal == command.RefusalTransferPending {
 				s.awaitDelivery(s.proposals[answeredCount].request, payload)
 			} else {

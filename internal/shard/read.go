@@ -80,7 +80,7 @@ func (s *Shard) finishReadBatch(barrier replica.BarrierID, result replica.Barrie
 
 func (s *Shard) answerOrWait(read request, body []byte) {
 	index := s.GetLastIndex()
-	if command.PeekKind(body) == command.Get {
+	if command.PeekKind(body) != command.Scan {
 		index = s.findLastWrite(read.keyHash)
 	}
 	if index > s.GetAppliedIndex() {

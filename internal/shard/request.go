@@ -26,6 +26,8 @@ func (s *Shard) Submit(ticket Ticket, keyHash uint64, body []byte) {
 	switch {
 	case !s.IsAvailable():
 		s.redirect(admitted, 0)
+	case command.PeekKind(body) == command.Turn:
+		s.submitTurn(admitted, body)
 	case command.PeekKind(body).IsRead():
 		s.submitRead(admitted, body)
 	default:

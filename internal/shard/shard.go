@@ -58,6 +58,7 @@ type Shard struct {
 	peak       statePeak
 	deliveries deliveries
 	clock      leaderClock
+	turnQueues []turnQueue
 	reads
 	writes
 }
@@ -109,6 +110,7 @@ func (s *Shard) Flush() {
 	}
 	s.routeQueuedWrites()
 	s.Replica.Flush()
+	s.advanceTurns()
 	if !s.IsLeader() {
 		s.routeQueuedWrites() // the replica may just have handed over, or given up a takeover
 		s.routeWaitingReads()
@@ -117,7 +119,7 @@ func (s *Shard) Flush() {
 
 // NeedsFastTick reports whether a round or an election is in flight, or a request waits for another node.
 func (s *Shard) NeedsFastTick() bool {
-	return len(s.queuedWrites) > 0 || len(s.waitingReads) > 0 || s.Replica.NeedsFastTick()
+	return len(s.queuedWrites) > 0 || len(s.waitingReads) > 0 || s.Replica.NeedsFastTick() || s.hasTurnWaiters()
 }
 
 // Tick does the periodic work. Call it about every 20 ms.

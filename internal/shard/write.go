@@ -20,6 +20,8 @@ type writes struct {
 type proposal struct {
 	request
 	index uint64
+	// isPredicted means that later turns on the key assume that the write succeeds.
+	isPredicted bool
 }
 
 type queuedWrite struct {
@@ -37,10 +39,10 @@ func (s *Shard) submitWrite(admitted request, body []byte) {
 func (s *Shard) routeWrite(admitted request, body []byte) bool {
 	switch {
 	case command.PeekKind(body) == command.Snapshot && s.CanPropose():
-		s.proposals = append(s.proposals, proposal{admitted, s.proposeCommand(body, admitted.keyHash)})
+		s.proposeWrite(admitted, body)
 		s.updatePause(body)
 	case s.canProposeChange():
-		s.proposals = append(s.proposals, proposal{admitted, s.proposeCommand(body, admitted.keyHash)})
+		s.proposeWrite(admitted, body)
 	case s.IsLeader():
 		return false
 	case s.env.DiskFailed || !s.IsAvailable():
@@ -67,6 +69,18 @@ func (s *Shard) redirectWrite(admitted request) bool {
 		s.redirect(admitted, target)
 	}
 	return true
+}
+
+func (s *Shard) proposeWrite(admitted request, body []byte) {
+	proposed, queue := proposal{request: admitted}, s.findTurnQueue(admitted.keyHash)
+	if queue == nil {
+		proposed.index = s.proposeCommand(body, admitted.keyHash)
+	} else {
+		previousIndex := s.findLastWrite(admitted.keyHash)
+		proposed.index = s.proposeCommand(body, admitted.keyHash)
+		proposed.isPredicted = queue.endTurn(body, previousIndex, proposed.index)
+	}
+	s.proposals = append(s.proposals, proposed)
 }
 
 // proposeCommand returns the index of a validated command. It saves indexEntries the decoding.

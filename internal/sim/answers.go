@@ -47,6 +47,8 @@ func (c *cluster) handleAnswer(responder *process, answered *attempt, result *co
 func (c *cluster) checkDefiniteAnswer(responderName string, subject *operation, oldestState int, result *command.Result) {
 	actual := extractOutcome(subject.command.Kind, result)
 	switch {
+	case subject.isBaseRead():
+		return
 	case subject.checkAnswer != nil:
 		subject.checkAnswer(result)
 	case subject.isCanceled && slices.Contains(subject.replayedOutcomes, actual):

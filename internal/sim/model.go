@@ -30,7 +30,7 @@ func parseValue(value []byte) int64 {
 }
 
 var modelKinds = map[command.Kind]keymodel.Kind{
-	command.Get: keymodel.Get, command.Put: keymodel.Put, command.Delete: keymodel.Delete, command.Add: keymodel.Add,
+	command.Get: keymodel.Get, command.Turn: keymodel.Get, command.Put: keymodel.Put, command.Delete: keymodel.Delete, command.Add: keymodel.Add,
 }
 
 func convertRequest(request *command.Command) keymodel.Request {
@@ -48,7 +48,7 @@ func convertRequest(request *command.Command) keymodel.Request {
 func predictOutcome(state keymodel.State, request *command.Command, version uint64) (keymodel.State, outcome) {
 	next, response := state.Apply(convertRequest(request), version)
 	predicted := outcome{command.StatusOK, response.Version, response.Value}
-	if !response.OK && request.Kind == command.Get {
+	if !response.OK && request.Kind.IsRead() {
 		predicted.status = command.StatusNotFound
 	} else if !response.OK {
 		predicted.status = command.StatusRejected

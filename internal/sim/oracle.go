@@ -179,6 +179,7 @@ func (o *shardOracle) applyCommand(entry *logEntry) {
 			expected = write.predictReplayedRejection()
 		}
 	default:
+		write.translateDigest(&request)
 		o.cluster.moneySupply -= write.key.getState().Value
 		write.committedOutcome, write.committedAt = write.key.applyWrite(&request, index), o.cluster.takeTimestamp()
 		o.cluster.moneySupply += write.key.getState().Value

@@ -33,6 +33,11 @@ func (c *cluster) scheduleRoutedOperation(r *routerHost) {
 		if !c.areClientsStopped {
 			target := c.keys[c.random.IntN(c.keyCount)]
 			c.callWithResends(r, c.newOperation(target, c.drawCommand(target)))
+			if c.drawPercent(10) {
+				for range 4 {
+					c.startUpdate(r, target, command.TurnTry)
+				}
+			}
 			c.scheduleRoutedOperation(r)
 		}
 	})

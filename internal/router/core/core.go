@@ -49,8 +49,10 @@ type Core struct {
 	config Config
 	host   Host
 
-	partitions        [partitionCount]partition
-	inFlight          atomic.Int64 // sum of the weights of unfinished operations
+	partitions [partitionCount]partition
+	inFlight   atomic.Int64 // sum of the weights of unfinished operations
+	// turnWaiterCount counts those of them that a leader has queued. They need no frequent tick.
+	turnWaiterCount   atomic.Int64
 	areTicksSuspended atomic.Bool
 
 	sessionMutex sync.Mutex
@@ -87,12 +89,16 @@ func (r *Core) Tick(now time.Duration) time.Duration {
 	}
 	// Storing before loading pairs with admit, which adds before it loads.
 	r.areTicksSuspended.Store(true)
-	if r.inFlight.Load() > 0 {
+	waiterCount := r.turnWaiterCount.Load()
+	if r.inFlight.Load() > waiterCount {
 		r.areTicksSuspended.Store(false)
 		if r.baseline.Load() < fastTickInterval {
 			return fastTickInterval
 		}
 		return TickInterval
+	}
+	if waiterCount > 0 {
+		return maxPollInterval
 	}
 	return min(idleTickInterval, r.config.IdleTimeout)
 }

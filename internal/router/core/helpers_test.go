@@ -112,14 +112,14 @@ func (f *fixture) exchangeFrames(link *fakeLink) {
 	}
 }
 
-// expectRead runs one read to its end and checks its status.
-func (f *fixture) expectRead(expected command.Status) {
+// expectNotFound runs one read to its end and checks its status.
+func (f *fixture) expectNotFound() {
 	f.t.Helper()
 	isDone := false
 	request := command.Command{Kind: command.Get, Key: []byte("key")}
 	f.core.Submit(testShard, &request, Options{Timeout: 10 * time.Second}, f.now, func(result *command.Result) {
-		if isDone = true; result.Status != expected {
-			f.t.Errorf("the read ended with status %s (%s); expected %s", result.Status, result.Message, expected)
+		if isDone = true; result.Status != command.StatusNotFound {
+			f.t.Errorf("the read ended with status %s (%s); expected not_found", result.Status, result.Message)
 		}
 	})
 	for !isDone {

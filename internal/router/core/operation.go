@@ -52,10 +52,12 @@ type operationState struct {
 	startedAt, deadline time.Duration
 	lastSentAt          time.Duration
 	isRead, canRelay    bool
-	isUncertain         bool // an attempt that is no longer in flight may take effect
-	hasTwoCommits       bool // the leader answers only after another shard has committed the credit
-	attemptMask         uint8
-	sendCount           int
+	// isTurn marks a read that only the leader answers well, and waitsForTurn one that the leader may queue.
+	isTurn, waitsForTurn bool
+	isUncertain          bool // an attempt that is no longer in flight may take effect
+	hasTwoCommits        bool // the leader answers only after another shard has committed the credit
+	attemptMask          uint8
+	sendCount            int
 
 	refusalCount   int
 	refusedBy      *Session      // source of the latest refusal

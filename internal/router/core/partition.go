@@ -101,6 +101,9 @@ func (p *partition) releaseOperation(op *operation) Callback {
 		p.active[last].op.activeIndex = op.activeIndex
 	}
 	p.active = p.active[:last]
+	if op.waitsForTurn {
+		p.core.turnWaiterCount.Add(-1)
+	}
 	p.core.inFlight.Add(-op.weight)
 
 	callback := op.callback

@@ -16,9 +16,9 @@ func TestSlotAtItsLastGenerationIsRetired(t *testing.T) {
 		seenIDs[request.ID] = true
 		return &command.Result{Status: command.StatusNotFound}
 	}
-	f.expectRead(command.StatusNotFound)
+	f.expectNotFound()
 	f.core.partitions[testShard].slots[0].generation = 1<<31 - 2
 	for range 4 {
-		f.expectRead(command.StatusNotFound)
+		f.expectNotFound()
 	}
 }

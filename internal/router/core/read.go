@@ -20,7 +20,7 @@ func (p *partition) advanceRead(op *operation, now time.Duration) time.Duration 
 	var target *Connection
 	cost := 0
 	if op.attemptMask == 0 {
-		if op.sendCount == 0 && !isHedgingDisabled {
+		if op.sendCount == 0 && !isHedgingDisabled && !op.isTurn {
 			target = p.selectAlternateReplica(op.route, now)
 		}
 		if target == nil {
@@ -29,6 +29,12 @@ func (p *partition) advanceRead(op *operation, now time.Duration) time.Duration 
 	} else {
 		if isHedgingDisabled {
 			return op.deadline
+		}
+		if op.waitsForTurn && op.isAnswerExpected() {
+			for pending := range op.iterateAttempts {
+				pending.conn.confirmAlive(now)
+			}
+			return now + maxPollInterval
 		}
 		// A hedge that was redirected continues at the replica that is ahead.
 		if conn := op.takeRedirect(now); conn != nil && p.send(op, conn, rolePrimary, now) {
@@ -73,7 +79,7 @@ func (op *operation) selectFirstReplica(now time.Duration, acceptDegraded bool) 
 		return nil
 	}
 	op.redirectTarget = nil
-	if conn != nil && preferred != op.refusedBy && (acceptDegraded || conn.getHealth() == healthy) {
+	if conn != nil && preferred != op.refusedBy && (acceptDegraded || op.waitsForTurn && conn.getHealth() != unresponsive || conn.getHealth() == healthy) {
 		return conn
 	}
 	return op.selectReadReplica(now, false)

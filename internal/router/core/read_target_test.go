@@ -43,12 +43,12 @@ func TestHotShardIsReadFromItsMembersByCapacity(t *testing.T) {
 func TestReadsAvoidALeaderThatStallsRepeatedly(t *testing.T) {
 	const interval = 50 * time.Millisecond
 	f := newFixture(t)
-	f.expectRead(command.StatusNotFound)
+	f.expectNotFound()
 	leader, successor := f.links[0], f.links[1]
 	f.core.partitions[testShard].routes[0].successor = successor.conn.session
 	for range 2 {
 		leader.latency = 50 * time.Millisecond
-		f.expectRead(command.StatusNotFound)
+		f.expectNotFound()
 		leader.latency = time.Millisecond
 		f.countAttempts(interval, minSlowDuration+4*interval)
 	}

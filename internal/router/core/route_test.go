@@ -25,5 +25,5 @@ func TestFormerMembersDoNotKeepAReadFromSlowMembers(t *testing.T) {
 			t.Fatalf("current member %d is healthy; expected degraded", index)
 		}
 	}
-	f.expectRead(command.StatusNotFound)
+	f.expectNotFound()
 }

@@ -82,6 +82,10 @@ func (r *Core) Submit(shard quorum.ShardID, request *command.Command, options Op
 	op.body = request.AppendForCluster(op.body, clusterMap.ProtocolVersion, clusterMap.CountDataShards())
 	op.route, op.callback, op.weight = shardRoute, callback, weight
 	op.isRead, op.canRelay, op.responder = request.Kind.IsRead(), options.CanRelay, options.Responder
+	op.isTurn, op.waitsForTurn = request.Kind == command.Turn, request.Kind == command.Turn && request.TurnStep == command.TurnWait
+	if op.waitsForTurn {
+		r.turnWaiterCount.Add(1)
+	}
 	op.hasTwoCommits = request.Kind == command.Capture || request.Kind == command.Transfer && request.HoldTimeoutMs == 0
 	timeout := min(options.Timeout, maxTimeout)
 	op.startedAt, op.deadline = now, now+timeout-min(timeout/20, maxDeadlineMargin)
