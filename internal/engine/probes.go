@@ -5,6 +5,7 @@ package engine
 // delayed cannot pass for a fresh one. A peer is stalled from the stall timeout until a timely answer.
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -17,9 +18,9 @@ const (
 	minStallTimeout = 2 * time.Millisecond
 	// probeRetryInterval replaces a probe that a reset connection has lost.
 	probeRetryInterval = 100 * time.Millisecond
-	// stallTimeoutLifetime outlasts the monitor's verdict on a node that has become slow. The
-	// timeout then follows the round trip again, so that a longer route does not stall a peer for good.
-	stallTimeoutLifetime = time.Second
+	// stallTimeoutWindow outlasts the monitor's verdict on a node that has become slow. The stall timeout
+	// follows a longer round trip only after that, so that a longer route does not stall a peer for good.
+	stallTimeoutWindow = time.Second
 )
 
 // probe is the state of the probes to one peer.
@@ -28,8 +29,10 @@ type probe struct {
 	// startedAt is the first probe since the last timely answer, advanced by this node's own pauses.
 	startedAt, sentAt, answeredAt time.Duration
 	// replyDueAt is when the first request since the peer's last frame should be answered; 0 if there is none.
-	replyDueAt            time.Duration
-	timeout, timeoutSetAt time.Duration
+	replyDueAt time.Duration
+	// timeouts are the lowest of the current window, which ends at windowEndAt, and of the one before.
+	timeouts    [2]time.Duration
+	windowEndAt time.Duration
 }
 
 // probePeer implements replica.Node.Probe.
@@ -40,10 +43,9 @@ func (e *Engine) probePeer(id quorum.NodeID, since time.Duration) replica.ProbeS
 	}
 	if p := &target.probe; p.state == replica.ProbeAnswered && p.answeredAt < since {
 		p.state, p.startedAt = replica.ProbePending, e.now.Monotonic
-		p.timeout, p.timeoutSetAt = e.computeStallTimeout(target), e.now.Monotonic
 		if p.replyDueAt != 0 {
 			// The silence so far counts, but the probe itself gets at least half the timeout.
-			p.startedAt -= min(max(p.startedAt-p.replyDueAt, 0), p.timeout/2)
+			p.startedAt -= min(max(p.startedAt-p.replyDueAt, 0), p.getTimeout()/2)
 		}
 		if p.getDeadline() <= e.now.Monotonic {
 			p.state = replica.ProbeLate
@@ -65,16 +67,26 @@ func (target *peer) noteRequest(message *replica.Message, now time.Duration) {
 	}
 }
 
-// computeStallTimeout is at least the duration of an election, so that waiting costs no more than acting too early.
-func (e *Engine) computeStallTimeout(target *peer) time.Duration {
-	return max(minStallTimeout, 2*(target.health.RoundTrip+e.ownHealth.Flush), target.health.RoundTripTail)
+// updateStallTimeout follows the link's tail, and is at least the duration of a poll and an election, so that waiting costs no more than
+// acting too early. The monitor's estimates rise with a delay within milliseconds, so the lowest recent value counts.
+func (e *Engine) updateStallTimeout(target *peer) {
+	health, p := &target.health, &target.probe
+	timeout := max(3*health.RoundTrip+2*e.ownHealth.Flush, health.RoundTripTail)
+	if health.RoundTrip == 0 {
+		return
+	}
+	if isDue(&p.windowEndAt, e.now.Monotonic, stallTimeoutWindow) {
+		p.timeouts = [2]time.Duration{timeout, cmp.Or(p.timeouts[0], timeout)}
+	}
+	p.timeouts[0] = min(p.timeouts[0], timeout)
+}
+
+func (p *probe) getTimeout() time.Duration {
+	return max(minStallTimeout, min(p.timeouts[0], p.timeouts[1]))
 }
 
 func (e *Engine) sendProbe(target *peer) {
 	now := e.now.Monotonic
-	if p := &target.probe; now-p.timeoutSetAt >= stallTimeoutLifetime {
-		p.timeout, p.timeoutSetAt = e.computeStallTimeout(target), now
-	}
 	target.probe.sentAt = now
 	e.counters.Probes++
 	e.queueProbeMessage(target, replica.Message{RPCID: e.bootID + uint64(now)})
@@ -91,7 +103,7 @@ func (e *Engine) handleProbeMessage(sender *peer, message *replica.Message) {
 	case !message.Accepted:
 		e.queueProbeMessage(sender, replica.Message{RPCID: message.RPCID, Accepted: true})
 	case p.state == replica.ProbeAnswered || sentAt < 0 || sentAt > p.sentAt:
-	case now-sentAt <= p.timeout || p.state != replica.ProbeStalled:
+	case now-sentAt <= p.getTimeout() || p.state != replica.ProbeStalled:
 		p.answeredAt = now
 		e.setProbeState(sender, replica.ProbeAnswered)
 	case sentAt == p.sentAt:
@@ -121,17 +133,17 @@ func (e *Engine) advanceProbes(pause time.Duration) {
 			continue
 		}
 		remaining = append(remaining, target)
-		if pause > p.timeout/2 {
+		if pause > p.getTimeout()/2 {
 			p.startedAt = min(p.startedAt+pause, now)
 		}
 		if p.state != replica.ProbeStalled && now >= p.getDeadline() {
 			state := replica.ProbeLate
-			if now-p.startedAt >= p.timeout {
+			if now-p.startedAt >= p.getTimeout() {
 				state = replica.ProbeStalled
 			}
 			e.setProbeState(target, state)
 		}
-		if now-p.sentAt >= max(probeRetryInterval, p.timeout) {
+		if now-p.sentAt >= max(probeRetryInterval, p.getTimeout()) {
 			e.sendProbe(target)
 		}
 	}
@@ -142,9 +154,9 @@ func (e *Engine) advanceProbes(pause time.Duration) {
 // getDeadline returns when a pending probe becomes late, or a late one stalled.
 func (p *probe) getDeadline() time.Duration {
 	if p.state == replica.ProbePending {
-		return p.startedAt + p.timeout/2
+		return p.startedAt + p.getTimeout()/2
 	}
-	return p.startedAt + p.timeout
+	return p.startedAt + p.getTimeout()
 }
 
 // limitToProbeDeadlines returns deadline, or the earlier time at which a probe changes its state.

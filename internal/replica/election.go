@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -57,8 +58,12 @@ func (c *candidateChoice) consider(voter quorum.NodeID, refusal *Message, own Po
 	}
 }
 
-// getPriority orders the members as leaders. A non-member comes last.
+// getPriority orders the members as leaders. A non-member comes last. A healthy successor comes
+// first, since a takeover of its own would otherwise split the vote with an ordinary campaign.
 func (r *Replica) getPriority(node quorum.NodeID) uint64 {
+	if node == r.takeover.successor && r.isFitSuccessor(node) {
+		return math.MaxUint64
+	}
 	if index := slices.Index(r.voters.Nodes, node); index >= 0 {
 		return r.getSelection().policy.Priorities[index]
 	}
@@ -216,7 +221,7 @@ func (r *Replica) sendCampaignHint() {
 
 func (r *Replica) handleCampaignHint(message *Message) {
 	if message.Leaderless {
-		if message.Term == r.state.Term && r.role == follower {
+		if message.Term == r.state.Term && !r.IsLeader() {
 			r.takeover.successor = r.env.Self
 		}
 	} else if r.role == follower && r.HasData() && r.acceptsCandidate(r.env.Self) {

@@ -39,7 +39,8 @@ type takeover struct {
 	successor quorum.NodeID
 	poll      takeoverPoll
 	// retryAt follows a poll that failed.
-	retryAt time.Duration
+	retryAt  time.Duration
+	remindAt time.Duration
 	// request is the successor's poll, while this voter's own probe is pending.
 	request takeoverRequest
 }
@@ -84,7 +85,8 @@ func (r *Replica) RouteToLeader(since time.Duration) quorum.NodeID {
 		r.takeover.poll = takeoverPoll{}
 		return r.leader
 	case successor != r.env.Self:
-		if health := r.env.Node.GetHealth(successor); state >= ProbeLate && !health.Down && !health.Stalled {
+		if state >= ProbeLate && r.isFitSuccessor(successor) {
+			r.remindSuccessor()
 			return successor
 		}
 		return r.leader
@@ -96,8 +98,21 @@ func (r *Replica) RouteToLeader(since time.Duration) quorum.NodeID {
 	return 0
 }
 
+func (r *Replica) isFitSuccessor(node quorum.NodeID) bool {
+	health := r.env.Node.GetHealth(node)
+	return !health.Down && !health.Suspect && !health.Stalled && !health.ShuttingDown && !health.Limited
+}
+
+// remindSuccessor precedes the requests that are passed to the successor. The leader may have stalled before it told that member.
+func (r *Replica) remindSuccessor() {
+	if r.env.Now >= r.takeover.remindAt {
+		r.takeover.remindAt = r.env.Now + pollRetryInterval
+		r.send(r.takeover.successor, Message{Kind: CampaignHint, Urgent: true, Leaderless: true})
+	}
+}
+
 func (r *Replica) canTakeOver() bool {
-	return r.role == follower && !r.recovering && !r.env.DiskFailed && r.env.Now >= r.takeover.retryAt &&
+	return (r.role == follower || r.role == preCandidate) && !r.recovering && !r.env.DiskFailed && r.env.Now >= r.takeover.retryAt &&
 		r.selfIndex >= 0 && r.getSelection().policy.Eligible.Has(r.selfIndex) && !r.env.Node.GetHealth(r.env.Self).Suspect
 }
 
@@ -155,8 +170,8 @@ func (r *Replica) advanceTakeover() {
 // abandonPoll passes the attempt to a voter whose log is ahead, if there is one. The waiting requests follow it.
 func (r *Replica) abandonPoll() {
 	if ahead := r.takeover.poll.ahead.node; ahead != 0 {
-		r.send(ahead, Message{Kind: CampaignHint, Urgent: true, Leaderless: true})
-		r.takeover.successor = ahead
+		r.takeover.successor, r.takeover.remindAt = ahead, 0
+		r.remindSuccessor()
 	}
 	r.takeover.poll, r.takeover.retryAt = takeoverPoll{}, r.env.Now+pollRetryInterval
 }
@@ -192,10 +207,15 @@ func (r *Replica) handlePoll(from quorum.NodeID, message *Message) {
 	r.takeover.request = takeoverRequest{from: from, rpcID: message.RPCID, position: message.Position, receivedAt: r.env.Now}
 }
 
-// noteSuccessor adopts the successor that an Append names.
+// noteSuccessor adopts the successor that an Append names. A delayed leader sees its own
+// delay in every peer, and its changes of mind would arrive in the middle of its replacement.
 func (r *Replica) noteSuccessor(message *Message) {
-	if r.takeover.successor = 0; message.SuccessorNumber > 0 && int(message.SuccessorNumber) <= len(r.voters.Nodes) {
-		r.takeover.successor = r.voters.Nodes[message.SuccessorNumber-1]
+	number := int(message.SuccessorNumber)
+	if number == 0 || number > len(r.voters.Nodes) || r.voters.Nodes[number-1] == r.takeover.successor {
+		return
+	}
+	if r.takeover.successor == 0 || !r.env.Node.GetHealth(r.leader).Stalled {
+		r.takeover.successor = r.voters.Nodes[number-1]
 	}
 }
 
