@@ -11,16 +11,14 @@ import (
 	"sync"
 	"testing"
 	"time"
-
-	"bunting.example/wqkv/client"
 )
 
 const requestRetention = 3 * time.Second
 
-// startWallet returns the URL of a new service process.
-func startWallet(t *testing.T, binary string, arguments ...string) string {
+// startWallet returns the URL of the accounts of a new service process.
+func startWallet(t *testing.T, binary string, endpoints []string) (string, *os.Process) {
 	t.Helper()
-	process := exec.CommandContext(t.Context(), binary, append(arguments, "--listen=127.0.0.1:0")...)
+	process := exec.CommandContext(t.Context(), binary, "--endpoints="+strings.Join(endpoints, ","), "--listen=127.0.0.1:0")
 	process.Stderr = os.Stderr
 	stdout, err := process.StdoutPipe()
 	requireNoError(t, err)
@@ -28,7 +26,7 @@ func startWallet(t *testing.T, binary string, arguments ...string) string {
 	t.Cleanup(func() { _ = process.Wait() }) // the end of t.Context kills it
 	url, err := bufio.NewReader(stdout).ReadString('\n')
 	requireNoError(t, err)
-	return strings.TrimSpace(url)
+	return strings.TrimSpace(url) + "/accounts/", process.Process
 }
 
 // callWallet returns the status code and the body, or the error. It repeats the request after a 503.
@@ -57,67 +55,60 @@ func expectResponse(t *testing.T, method, url, body, expected string) {
 	}
 }
 
-func TestWalletTransfers(t *testing.T) {
-	endpoints := startCluster(t, requestRetention).ListEndpoints()
-	binary, endpointsFlag := buildBinary(t, "wallet"), "--endpoints="+strings.Join(endpoints, ",")
-	store, err := client.New(t.Context(), client.Config{Endpoints: endpoints, Timeout: time.Minute})
-	requireNoError(t, err)
-	defer store.Close()
-	readAccount := func(name string) string {
-		entry, err := store.Get(t.Context(), "wallet/account/"+name)
-		requireNoError(t, err)
-		return string(entry.Value)
-	}
-	// The comparison is exact, so it also proves that no decision remains.
-	waitForBalances := func(alice, bob int) {
+func TestWalletPayments(t *testing.T) {
+	const applied, declined = `200 {"applied":true}`, `200 {"applied":false,"reason":"below_min_balance"}`
+	endpoints, binary := startCluster(t, requestRetention).ListEndpoints(), buildBinary(t, "wallet")
+	firstURL, firstProcess := startWallet(t, binary, endpoints)
+	url, _ := startWallet(t, binary, endpoints)
+	expectBalances := func(alice, bob int) {
 		t.Helper()
-		expected := fmt.Sprintf(`{"balance":%d}{"balance":%d}`, alice, bob)
-		for deadline := time.Now().Add(time.Minute); ; time.Sleep(20 * time.Millisecond) {
-			if actual := readAccount("alice") + readAccount("bob"); actual == expected {
-				return
-			} else if time.Now().After(deadline) {
-				t.Fatalf("accounts are %s, expected %s", actual, expected)
-			}
-		}
+		expectResponse(t, "GET", url+"alice", "", fmt.Sprintf(`200 {"balance":%d}`, alice))
+		expectResponse(t, "GET", url+"bob", "", fmt.Sprintf(`200 {"balance":%d}`, bob))
 	}
-
-	const order = `{"from":"alice","to":"bob","amount":30}`
-	url := startWallet(t, binary, endpointsFlag, "--crash-after-debit")
-	expectResponse(t, "PUT", url+"/accounts/alice", `{"balance":100}`, "200")
-	expectResponse(t, "PUT", url+"/accounts/bob", `{"balance":0}`, "200")
-	callWallet("PUT", url+"/transfers/t1", order)
-	if alice, bob := readAccount("alice"), readAccount("bob"); !strings.Contains(alice, `"balance":70,`) || bob != `{"balance":0}` {
-		t.Fatalf("accounts after the crash are %s and %s, expected a debit and no credit", alice, bob)
+	for _, step := range []struct{ path, body, expected string }{
+		{"alice", `{"balance":100}`, "200"},
+		{"bob", `{"balance":0}`, "200"},
+		{"alice", `{"balance":100}`, "200"},
+		{"alice", `{"balance":101}`, "409"},
+		{"alice/payments/create", `{"to":"bob","amount":10}`, applied},
+		{"alice/payments/create", `{"to":"bob","amount":11}`, "409"},
+		{"alice/payments/missing", `{"to":"nobody","amount":1}`, "destination_not_found"},
+		{"alice/payments/negative", `{"to":"bob","amount":-1}`, "400"},
+		{"alice/payments/captured", `{"to":"bob","amount":50,"hold":true}`, applied},
+		{"alice/payments/voided", `{"to":"bob","amount":40,"hold":true}`, applied},
+		{"alice/payments/uncovered", `{"to":"bob","amount":1}`, declined},
+		{"alice/payments/captured/capture", `{"amount":20}`, applied},
+		{"alice/payments/voided/void", "", applied},
+		{"alice/payments/voided/capture", "", "hold_voided"},
+	} {
+		expectResponse(t, "PUT", firstURL+step.path, step.body, step.expected)
 	}
+	expectResponse(t, "GET", url+"nobody", "", "404")
+	expectBalances(70, 30)
 
-	// Two services recover at once, after every request ID of the first has expired.
-	time.Sleep(requestRetention + time.Second)
-	urls := []string{startWallet(t, binary, endpointsFlag, "--recovery-interval=10ms"), startWallet(t, binary, endpointsFlag, "--recovery-interval=10ms")}
-	waitForBalances(70, 30)
-	expectResponse(t, "PUT", urls[0]+"/transfers/t1", order, `200 {"state":"completed"}`)
-	expectResponse(t, "PUT", urls[0]+"/transfers/t1", `{"from":"alice","to":"bob","amount":31}`, "409")
-	expectResponse(t, "PUT", urls[0]+"/transfers/t2", `{"from":"alice","to":"nobody","amount":1}`, "404")
-	expectResponse(t, "PUT", urls[0]+"/transfers/t3", `{"from":"alice","to":"bob","amount":-1}`, "400")
-	expectResponse(t, "GET", urls[1]+"/accounts/bob", "", `200 {"balance":30}`)
-
-	// Both services receive each of 20 transfers, of which the balance covers 14.
+	// Both services receive each of 20 payments, of which the balance covers 14. The first is killed at its first answer.
+	const order = `{"to":"bob","amount":5}`
 	var responses [20][2]string
 	var group sync.WaitGroup
 	for index := range responses {
-		for serviceIndex, url := range urls {
-			group.Go(func() {
-				responses[index][serviceIndex] = callWallet("PUT", fmt.Sprint(url, "/transfers/race", index), `{"from":"alice","to":"bob","amount":5}`)
-			})
-		}
+		path := fmt.Sprint("alice/payments/race", index)
+		group.Go(func() {
+			responses[index][0] = callWallet("PUT", firstURL+path, order)
+			_ = firstProcess.Kill() // fails once the process has ended
+		})
+		group.Go(func() { responses[index][1] = callWallet("PUT", url+path, order) })
 	}
 	group.Wait()
-	counts := map[[2]string]int{}
-	for _, pair := range responses {
-		counts[pair]++
+	time.Sleep(requestRetention + time.Second) // Idempotency keys outlive request IDs.
+	counts := map[string]int{}
+	for index, pair := range responses {
+		if counts[pair[1]]++; strings.HasPrefix(pair[0], "200 {") && pair[0] != pair[1] {
+			t.Errorf("payment %d has the outcomes %q", index, pair)
+		}
+		expectResponse(t, "PUT", fmt.Sprint(url, "alice/payments/race", index), order, pair[1])
 	}
-	const completed, declined = `200 {"state":"completed"}`, `200 {"state":"declined"}`
-	if counts[[2]string{completed, completed}] != 14 || counts[[2]string{declined, declined}] != 6 {
-		t.Errorf("responses are %v, expected 14 completed and 6 declined transfers", counts)
+	if counts[applied] != 14 || counts[declined] != 6 {
+		t.Errorf("responses are %v, expected 14 applied and 6 declined payments", counts)
 	}
-	waitForBalances(0, 100)
+	expectBalances(0, 100)
 }

@@ -1,4 +1,4 @@
-// Wallet is an HTTP service with accounts and transfers that survive a crash at any step.
+// Wallet is an HTTP service with accounts, payments and holds that take effect exactly once.
 package main
 
 import (
@@ -17,8 +17,6 @@ import (
 func main() {
 	endpoints := flag.String("endpoints", "127.0.0.1:7400,127.0.0.1:7401", "comma-separated addresses of wqkv nodes")
 	listenAddress := flag.String("listen", "127.0.0.1:8080", "address of this service")
-	recoveryInterval := flag.Duration("recovery-interval", time.Minute, "delay between scans for unfinished transfers")
-	crashAfterDebit := flag.Bool("crash-after-debit", false, "exit between debit and credit, to demonstrate recovery")
 	flag.Parse()
 
 	ctx, cancel := context.WithTimeout(context.Background(), 10*time.Second)
@@ -27,24 +25,13 @@ func main() {
 	if err != nil {
 		log.Fatal(err)
 	}
-	service := &wallet{store: store, afterDebit: func() {
-		if *crashAfterDebit {
-			log.Fatal("exiting between debit and credit")
-		}
-	}}
 	listener, err := net.Listen("tcp", *listenAddress)
 	if err != nil {
 		log.Fatal(err)
 	}
 	fmt.Printf("http://%s\n", listener.Addr())
 
-	go func() {
-		for ; ; time.Sleep(*recoveryInterval) {
-			if err := service.recoverTransfers(context.Background()); err != nil {
-				log.Printf("recover transfers: %v", err)
-			}
-		}
-	}()
+	service := &wallet{store}
 	server := &http.Server{Handler: service.buildHandler(), ReadTimeout: 10 * time.Second}
 	log.Fatal(server.Serve(listener))
 }
