@@ -26,7 +26,7 @@ import (
 const (
 	// The idle timeout doubles with every second failure of a shard, up to 16 times initialIdleTimeout.
 	initialIdleTimeout = time.Second
-	// maxMissingCount is three answers from each keeper, by which time a successor has applied the capture.
+	// maxMissingCount is three answers from each keeper, by which time a follower has applied the capture.
 	maxMissingCount = 6
 )
 

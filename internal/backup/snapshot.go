@@ -56,8 +56,7 @@ type snapshot struct {
 	router          *router.Router
 	leaseID, number uint64
 	consistency     Consistency
-	// keepers are the nodes that should have each capture.
-	keepers [][2]quorum.NodeID
+	keepers         []command.Keepers
 
 	mutex      sync.Mutex
 	isReleased []bool
@@ -89,7 +88,7 @@ func (s *Source) takeSnapshot(ctx context.Context) (*snapshot, error) {
 	deadline := time.Now().Add(s.RetryTimeout)
 	// This round finds the leaders, so that no later one does that while writes wait.
 	if err := s.RetryCall(ctx, func() error {
-		_, _, err := s.newSnapshot().runRound(ctx, command.SnapshotRequest{Step: command.SnapshotPrepare})
+		_, err := s.newSnapshot().runRound(ctx, command.SnapshotRequest{Step: command.SnapshotPrepare})
 		return err
 	}); err != nil {
 		return nil, err
@@ -118,19 +117,20 @@ func (s *Source) newSnapshot() *snapshot {
 
 // captureShards is one attempt.
 func (s *snapshot) captureShards(ctx context.Context, pause time.Duration) error {
-	prepared, _, err := s.runRound(ctx, command.SnapshotRequest{Step: command.SnapshotPrepare, Pause: pause})
+	prepared, err := s.runRound(ctx, command.SnapshotRequest{Step: command.SnapshotPrepare, Pause: pause})
 	if err != nil {
 		return err
 	}
 	for _, answer := range prepared {
 		s.number = max(s.number, answer.Number+1)
 	}
-	captured, keepers, err := s.runRound(ctx, command.SnapshotRequest{Step: command.SnapshotCapture, Number: s.number})
+	captured, err := s.runRound(ctx, command.SnapshotRequest{Step: command.SnapshotCapture, Number: s.number})
 	if err != nil {
 		return err
 	}
-	s.consistency, s.keepers = ConsistencySnapshot, keepers
+	s.consistency = ConsistencySnapshot
 	for index, answer := range captured {
+		s.keepers = append(s.keepers, answer.Keepers)
 		if answer.CaptureIndex == 0 {
 			return &router.Error{Status: command.StatusUnavailable, Message: fmt.Sprintf("the leader of shard %d has changed, or keeps too many snapshots already", index+1)}
 		} else if !answer.IsUnchangedSince(prepared[index]) {
@@ -140,16 +140,15 @@ func (s *snapshot) captureShards(ctx context.Context, pause time.Duration) error
 	return nil
 }
 
-// runRound sends request to all shards at once. It returns their answers, and the leader and successor that each named.
-func (s *snapshot) runRound(ctx context.Context, request command.SnapshotRequest) (answers []command.SnapshotAnswer, keepers [][2]quorum.NodeID, err error) {
-	answers, keepers = make([]command.SnapshotAnswer, len(s.isReleased)), make([][2]quorum.NodeID, len(s.isReleased))
+// runRound sends request to all shards at once.
+func (s *snapshot) runRound(ctx context.Context, request command.SnapshotRequest) (answers []command.SnapshotAnswer, err error) {
+	answers = make([]command.SnapshotAnswer, len(s.isReleased))
 	failures := make(chan error, len(answers))
 	for index := range answers {
 		s.submitStep(index, request, time.Time{}, func(result *command.Result) {
 			var failure error = &router.Error{Status: result.Status, Message: result.Message}
 			if result.Status == command.StatusOK {
 				answers[index], failure = command.DecodeSnapshotAnswer(result.Value)
-				keepers[index] = [2]quorum.NodeID{result.Leader, result.Successor}
 			}
 			failures <- failure
 		})
@@ -159,10 +158,10 @@ func (s *snapshot) runRound(ctx context.Context, request command.SnapshotRequest
 		case failure := <-failures:
 			err = cmp.Or(err, failure)
 		case <-ctx.Done():
-			return nil, nil, errors.Join(context.Cause(ctx), err)
+			return nil, errors.Join(context.Cause(ctx), err)
 		}
 	}
-	return answers, keepers, err
+	return answers, err
 }
 
 func (s *snapshot) submitStep(index int, request command.SnapshotRequest, deadline time.Time, callback router.Callback) {

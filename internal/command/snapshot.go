@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"bunting.example/wqkv/internal/codec"
+	"bunting.example/wqkv/internal/quorum"
 )
 
 // SnapshotStep selects what a Snapshot command does. Its numeric values are a stored format. Every step is idempotent.
@@ -48,12 +49,25 @@ type SnapshotRequest struct {
 	Number uint64
 	// Pause is how long the leader defers writes at most, in a Prepare. Its unit is the millisecond.
 	Pause time.Duration
+	// Keepers is set by the leader. The first Capture of a number decides.
+	Keepers Keepers
+}
+
+// Keepers are the replicas that keep a capture: the leader, and another or 0. Each copy can grow to the size of the shard.
+type Keepers [2]quorum.NodeID
+
+func (k Keepers) appendTo(dst []byte) []byte {
+	return codec.AppendUint64(codec.AppendUint64(dst, uint64(k[0])), uint64(k[1]))
+}
+
+func readKeepers(reader *codec.Reader) Keepers {
+	return Keepers{quorum.NodeID(reader.Uint64()), quorum.NodeID(reader.Uint64())}
 }
 
 // BuildCommand returns the command that carries r.
 func (r SnapshotRequest) BuildCommand() Command {
 	value := binary.AppendUvarint(codec.AppendUint64([]byte{byte(r.Step)}, r.LeaseID), r.Number)
-	return Command{Kind: Snapshot, Value: binary.AppendUvarint(value, uint64(r.Pause.Milliseconds()))}
+	return Command{Kind: Snapshot, Value: r.Keepers.appendTo(binary.AppendUvarint(value, uint64(r.Pause.Milliseconds())))}
 }
 
 // DecodeSnapshotRequest parses the Value of a Snapshot command.
@@ -61,7 +75,7 @@ func DecodeSnapshotRequest(value []byte) (SnapshotRequest, error) {
 	reader := codec.NewReader(value)
 	return SnapshotRequest{
 		Step: SnapshotStep(reader.Count(int(SnapshotRelease))), LeaseID: reader.Uint64(), Number: uint64(reader.Count(math.MaxInt64)),
-		Pause: time.Duration(reader.Count(int(MaxSnapshotPause.Milliseconds()))) * time.Millisecond,
+		Pause: time.Duration(reader.Count(int(MaxSnapshotPause.Milliseconds()))) * time.Millisecond, Keepers: readKeepers(&reader),
 	}, reader.Finish()
 }
 
@@ -75,6 +89,7 @@ type SnapshotAnswer struct {
 	ChangeIndex uint64
 	// CaptureIndex is that of the entry before which the requested capture was made, or 0 if the leader lacks the capture.
 	CaptureIndex uint64
+	Keepers      Keepers
 }
 
 // IsUnchangedSince reports whether the shard had its captured state from the answer prepared to a, the answer to Capture.
@@ -87,11 +102,11 @@ func (a SnapshotAnswer) AppendTo(dst []byte) []byte {
 	for _, field := range [...]uint64{a.Number, a.Index, a.ChangeIndex, a.CaptureIndex} {
 		dst = binary.AppendUvarint(dst, field)
 	}
-	return dst
+	return a.Keepers.appendTo(dst)
 }
 
 // DecodeSnapshotAnswer parses what SnapshotAnswer.AppendTo wrote.
 func DecodeSnapshotAnswer(value []byte) (SnapshotAnswer, error) {
 	reader := codec.NewReader(value)
-	return SnapshotAnswer{reader.Uvarint(), reader.Uvarint(), reader.Uvarint(), reader.Uvarint()}, reader.Finish()
+	return SnapshotAnswer{reader.Uvarint(), reader.Uvarint(), reader.Uvarint(), reader.Uvarint(), readKeepers(&reader)}, reader.Finish()
 }

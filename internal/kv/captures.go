@@ -10,10 +10,12 @@ package kv
 // so a replica may release them at any time. No result but a SnapshotAnswer depends on them.
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"bunting.example/wqkv/internal/command"
+	"bunting.example/wqkv/internal/quorum"
 )
 
 const (
@@ -30,7 +32,9 @@ type capture struct {
 	index                  uint64
 	snapshot               *Snapshot
 	leaseIDs               []uint64
-	// expiresAt is 0 until ExpireCaptures first sees the capture, and isRenewed lasts until it next does.
+	// keepers is zero until the first lease. Until then every replica keeps the capture.
+	keepers command.Keepers
+	// isRenewed lasts until ExpireCaptures sets expiresAt.
 	expiresAt time.Duration
 	isRenewed bool
 }
@@ -59,7 +63,7 @@ func (s *Store) noteEntry(index uint64, request *command.Command) {
 
 func (s *Store) raiseSnapshotNumber(index, number uint64) {
 	if len(s.captures.list) < maxCaptures {
-		s.captures.list = append(s.captures.list, &capture{previousNumber: s.captures.number, number: number, index: index, snapshot: s.Snapshot()})
+		s.captures.list = append(s.captures.list, &capture{previousNumber: s.captures.number, number: number, index: index, snapshot: s.Snapshot(), isRenewed: true})
 	}
 	s.captures.number = number
 }
@@ -86,7 +90,8 @@ func (s *Store) applySnapshotStep(index uint64, encoded []byte, result *command.
 			s.raiseSnapshotNumber(index, min(request.Number, s.captures.number+maxNumberStep))
 		}
 		if leased := s.findCapture(request.Number); leased != nil && leased.addLease(request.LeaseID) {
-			answer.CaptureIndex = leased.index
+			leased.keepers = cmp.Or(leased.keepers, request.Keepers)
+			answer.CaptureIndex, answer.Keepers = leased.index, leased.keepers
 		}
 	case command.SnapshotRelease:
 		s.releaseCapturesIf(func(leased *capture) bool { return leased.removeLease(request.LeaseID) && len(leased.leaseIDs) == 0 })
@@ -133,13 +138,13 @@ func (s *Store) OpenCapture(number uint64) (index uint64, snapshot *Snapshot) {
 // CountCaptures returns the number of retained captures.
 func (s *Store) CountCaptures() int { return len(s.captures.list) }
 
-// ExpireCaptures releases the captures whose lease has timed out at the monotonic time now, and the new ones unless keepsNew.
-func (s *Store) ExpireCaptures(now time.Duration, keepsNew bool) {
+// ExpireCaptures releases the captures that other nodes than self keep, and those whose lease has timed out at the monotonic time now.
+func (s *Store) ExpireCaptures(self quorum.NodeID, now time.Duration) {
 	s.releaseCapturesIf(func(candidate *capture) bool {
-		if candidate.expiresAt == 0 && keepsNew || candidate.expiresAt != 0 && candidate.isRenewed {
+		if candidate.isRenewed {
 			candidate.expiresAt, candidate.isRenewed = now+command.SnapshotLeaseTimeout, false
 		}
-		return candidate.expiresAt <= now
+		return candidate.expiresAt <= now || candidate.keepers[0] != 0 && !slices.Contains(candidate.keepers[:], self)
 	})
 }
 

@@ -56,9 +56,7 @@ func (s *Shard) applyEntries() {
 			if s.env.result.Refusal == command.RefusalTransferPending {
 				s.awaitDelivery(s.proposals[answeredCount].request, payload)
 			} else {
-				if s.env.result.Successor = s.GetSuccessor(); command.PeekKind(payload) == command.Snapshot {
-					s.env.result.Leader = s.env.Self // with its successor, it keeps the capture
-				}
+				s.env.result.Successor = s.GetSuccessor()
 				s.respond(s.proposals[answeredCount].request)
 			}
 			answeredCount++

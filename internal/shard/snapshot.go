@@ -8,6 +8,7 @@ import (
 
 	"bunting.example/wqkv/internal/command"
 	"bunting.example/wqkv/internal/kv"
+	"bunting.example/wqkv/internal/quorum"
 )
 
 // writePause is the leader's deferral of writes from a Prepare to its Capture. It ends by itself, so
@@ -22,11 +23,30 @@ func (s *Shard) isPaused() bool { return s.env.Now < s.pause.deadline }
 // canProposeChange reports whether the leader may now log an entry that would invalidate a snapshot.
 func (s *Shard) canProposeChange() bool { return s.CanPropose() && !s.isPaused() }
 
-// updatePause follows the proposal of an encoded Snapshot command.
-func (s *Shard) updatePause(body []byte) {
+// beginSnapshotStep returns the entry to propose for a validated Snapshot command.
+func (s *Shard) beginSnapshotStep(body []byte) []byte {
 	var proposed command.Command
-	_ = proposed.Decode(body) // it has been validated
+	_ = proposed.Decode(body)
 	request, _ := command.DecodeSnapshotRequest(proposed.Value)
+	s.updatePause(request)
+	request.Keepers = command.Keepers{s.env.Self, s.selectSecondKeeper()}
+	proposed = request.BuildCommand()
+	return proposed.AppendTo(nil)
+}
+
+func (s *Shard) selectSecondKeeper() quorum.NodeID {
+	if successor := s.GetSuccessor(); successor != 0 {
+		return successor
+	}
+	for _, member := range s.ListMembers() {
+		if member != s.env.Self && s.IsReady(member) && !s.env.Node.GetHealth(member).Down {
+			return member
+		}
+	}
+	return 0
+}
+
+func (s *Shard) updatePause(request command.SnapshotRequest) {
 	switch p, now := &s.pause, s.env.Now; {
 	case request.Step != command.SnapshotPrepare && request.LeaseID == p.leaseID:
 		p.deadline = min(p.deadline, now)
@@ -36,11 +56,11 @@ func (s *Shard) updatePause(body []byte) {
 	}
 }
 
-// expireCaptures follows every run of applied entries; without entries a capture costs no more
-// memory. Only the leader and its successor keep one, since each copy can grow to the size of the shard.
+// expireCaptures follows every run of applied entries; without entries a capture costs no more memory.
+// During a replay at the start, Self is still 0, so a restart ends a node's part in a snapshot.
 func (s *Shard) expireCaptures() {
 	if store := s.machine.getStore(); store.CountCaptures() > 0 {
-		store.ExpireCaptures(s.env.Now, s.env.Host != nil && (s.IsLeader() || s.GetSuccessor() == s.env.Self))
+		store.ExpireCaptures(s.env.Self, s.env.Now)
 	}
 }
 

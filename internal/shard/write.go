@@ -39,8 +39,7 @@ func (s *Shard) submitWrite(admitted request, body []byte) {
 func (s *Shard) routeWrite(admitted request, body []byte) bool {
 	switch {
 	case command.PeekKind(body) == command.Snapshot && s.CanPropose():
-		s.proposeWrite(admitted, body)
-		s.updatePause(body)
+		s.proposeWrite(admitted, s.beginSnapshotStep(body))
 	case s.canProposeChange():
 		s.proposeWrite(admitted, body)
 	case s.IsLeader():
