@@ -40,8 +40,8 @@ the time of applying a write, mostly cache misses. Writes with a request ID neve
 Expiry *forgets* a key, so an early expiry applies a payment twice, where an early expiry of a request ID only refuses one. Wall clocks were
 therefore ruled out. Leaders log their elapsed monotonic time instead, and the store keeps the sum.
 
-- A first design restarted the leader's measurement whenever it saw its last entry applied. That loses a tick per entry, up to 20% under steady holds.
-  A leader now keeps one offset for its whole term.
+- Restarting the leader's measurement whenever its last entry is applied would lose a tick per entry, by calculation up to 20% under steady holds.
+  A leader keeps one offset for its whole term.
 - Stamping a record with the current clock is wrong, because the clock stands still in an idle shard and then jumps. A record's age starts at
   the *next* entry. The mutant `hold_timeout_starts_at_old_clock` is that shortcut.
 - An entry per second would have kept every shard busy for a day after its last key. The interval is a quarter of the time to the next deadline, from 50 ms to a minute.

@@ -30,8 +30,8 @@ status byte, so a result without one has the bytes that it had before.
 refusing every value that is no balance (the store also keeps other data). JSON text that is both is refused, and `binary_value`
 serves the rare binary value whose base64 is all digits. Such text decodes to a first byte of at least 0xd0, so other values are parsed once.
 
-For `delta` a plain `int64` with a JSON-only check was written first, to keep old stubs that add 0. It left `grpcurl` with the same
-fault, and needed a rule per codec. `optional` has one rule, and costs those programs a regeneration of their stubs.
+For `delta` a plain `int64` with a JSON-only check was considered, to keep old stubs that add 0. It leaves `grpcurl` with the same
+fault, and needs a rule per codec. `optional` has one rule, and costs those programs a regeneration of their stubs.
 
 **The default minimum** could have been fixed with no new format, by sending the lowest int64 for a credit. But the arguments are in the
 outcome's fingerprint, so a resend across an upgrade, from an old node to a new one, would have been "reused with other arguments". It is a flag

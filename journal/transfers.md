@@ -1,6 +1,6 @@
 # Transfers and holds
 
-The wallet example's transfer, three compare-and-sets with recovery code, reached 92 payments/s to one merchant, where 5,000 are needed.
+The wallet example's transfer, compare-and-sets with recovery code, reached 92 payments/s to one merchant, where 5,000 are needed.
 
 ## Protocol
 
