@@ -1,0 +1,51 @@
+# Replacing a stalled leader in milliseconds
+
+## Problem
+
+A write waited 120 ms for a silent leader, and a shorter stall was never seen. With one 300 ms pause of each of six nodes in turn, at 10,000
+operations/s, write p99.9 in the second of a pause was 117 to 130 ms (2b31e5e). The target is the healthy p99.9 plus 5 ms.
+
+## The floor
+
+Two flushed rounds cannot go: the vote, and the first entry of the new term. With H the time until a client calls its write overdue, and D the
+time that the leader gets to answer a probe, the worst write takes H + D + 3.5 round trips + 2 flushes. In the simulator, with a round trip of 0.4 ms
+and flushes of up to 0.5 ms, that is 2.5 to 3 + 2 + 2.6 ms. Copilot's design removes H and D by ordering every write twice; it was not built, because the takeover met the targets.
+
+## Choices
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| Who is the successor | The policy's best member among the leader's eager write quorum | The best member overall: it would need its own stream of urgent appends, and the eager quorums are chosen so that two nodes share frames |
+| What makes a write overdue | Silence of the whole connection, for the usual latency plus a margin that tracks the 98th percentile | The write's age, which a busy node exceeds while it keeps sending frames |
+| How a hedge is marked | Not at all: a successor probes for every write that reaches it. Released clients get takeovers too | A flag would save a round trip for a write that a stale route sends to the successor. Reads correct most routes first |
+| What counts as an answer | The echo of a probe's send time, within the timeout | Any frame: a node whose output is delayed by 20 ms sends a steady stream of them |
+| Who must see the stall | Every voter that agrees, by its own probe | The successor alone: one bad link would depose leaders (mutant `voter_trusts_successors_probe`) |
+| The poll's replies | Sent without a flush, since they bind nobody | A follower outside the eager quorum always has unflushed records, so an ordinary pre-vote costs a third flush |
+
+## Steps, in the simulator
+
+Seven nodes, one router at 4,000 calls/s, half of them on four keys. The figure is the longest call in the second or more after a pause, a kill, or the onset
+of 20 or 800 ms of delay, at 5, 6 and 7 replicas. The longest healthy write takes 2.3 ms. `TestOnsetOfAFaultDelaysNoCallByMoreThanATakeover` keeps 15 such runs.
+
+| Change | Longest call, ms |
+|---|---|
+| Takeover, but the client does not know the successor and tries the followers in turn | 5.3 to 21.2 (15 runs) |
+| The client knows the successor | 5.7 to 9.9 |
+| Silence before the probe counts toward D, up to half of it | No clear gain (5.7 to 9.1, and one read of 11.6): voters that exchange few frames with the leader still need their D/2. Kept, since it costs one comparison per message |
+| A read no longer waits 10 ms for the dial of a killed leader | That read takes 5.2 |
+| The same code over 600 runs | Median 7.6, 90th percentile 9.6, **worst 62.5**; 21 runs above 11 |
+| The successor campaigns first in ordinary elections too; followers remind it of its role, and ignore a stalled leader's change of successor; the round trip in D is its lowest recent value | 6 of 450 runs above 11, worst 48.6 |
+| All of D is its lowest recent value; a successor in a pre-vote can still take over | 2 of 450 above 11; median 7.4, **worst 11.2** |
+
+Fifteen runs hid all of these; one real run of 43.5 ms (twice the 20 ms delay) led to the 600. The causes:
+
+- **D followed the fault.** The round trip and its tail rise within tens of milliseconds of a delay's onset, so a shard whose first write came later found D at 20 to 40 ms, and its slow leader
+  answered "in time". The lowest value of the last one to two seconds outlasts the health verdict. The lowest ever would stall a peer for good after a route change.
+- **The delayed leader renamed its successor.** It sees its own delay as a stall of every peer. Its followers learned the new name at different times, and passed writes to each other.
+- **Two candidates.** At 120 ms the ordinary election began beside a takeover, split the vote, and cost a 32 ms retry.
+
+Reads were at first worse than writes on real processes (16 to 24 ms). A hedged read of a key with an unsettled write waited at a follower for the commit index, which came with the next 20 ms tick.
+The follower now asks for it.
+
+One existing test failed on the way: with four of five replicas at 800 ms, a shard had no fast quorum after 10 s. A delayed leader's verdict lapsed when its frames began to arrive, which cancelled the
+fast candidate's ballot. A campaign now continues while the leader is stalled.
