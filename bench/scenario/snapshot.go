@@ -56,7 +56,7 @@ func measureSnapshots(addFault fault, killsBackup bool) func(*run) error {
 
 // runBackup returns the backup's consistency, which the first release does not report.
 func (r *run) runBackup(isKilled bool) (string, error) {
-	directory := filepath.Join(r.directory, "backup")
+	directory := filepath.Join(r.directory, "backup-output")
 	defer os.RemoveAll(directory)
 	process := exec.CommandContext(r.ctx, r.binaryPath, "backup", directory, "--json", "--endpoints", strings.Join(r.cluster.ListEndpoints(), ","))
 	if isKilled {
