@@ -37,8 +37,8 @@ find_keys() {
 # run_hot_key LABEL KEY RATE SECONDS FIRST_STEADY_SECOND
 run_hot_key() {
   run_bench --workload merchant --hot-key "$2" --hot-rate "$3" --hot-clients 64 --key-prefix "unused/$2/" --keys 1000 --rate 1 \
-    --duration "$4s" --window onset=0-2 --window "steady=$5-$4" 2>/dev/null |
-    jq -r --arg name "$1" '"\($name): p99 \([.windows[].hot.p99_ms * 10 | round / 10]) failed \(.failed) verified \(.verified)"' | tr '\n' ' '
+    --duration "$4s" --window "steady=$5-$4" 2>/dev/null |
+    jq -r --arg name "$1" '"\($name): p99 \(.windows[].hot.p99_ms * 10 | round / 10) failed \(.failed) verified \(.verified)"' | tr '\n' ' '
   echo "leader $(get_leader "$2")"
 }
 
@@ -49,7 +49,6 @@ run_bench --keys 500000 --rate "$rate" --duration 40s --window quiet=0-3 --windo
 wallet_pid=$!
 until grep -q '^ *3s' "$directory/bench.log"; do sleep 0.2; done
 
-echo "p99 in ms of the first 2 s and of the steady state:"
 run_hot_key "one key" "$steady_key" "$hot_rate" 10 5
 for key in "${moving_keys[@]}"; do run_hot_key "moving key" "$key" "$hot_rate" 4 2; done
 hot_pids=()

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"bunting.example/wqkv/internal/command"
-	"bunting.example/wqkv/internal/planner"
 	"bunting.example/wqkv/internal/quorum"
 	"bunting.example/wqkv/internal/replica"
 	"bunting.example/wqkv/internal/shard"
@@ -48,7 +47,7 @@ func (h *replicaHost) ReleaseCheckpoint(id uint64) {
 }
 
 func (h *replicaHost) ComputePolicy(inputs *shardpolicy.Inputs) shardpolicy.Policy {
-	return planner.ComputeShardPolicy(inputs)
+	return h.planner.ComputeShardPolicy(inputs)
 }
 
 func (h *replicaHost) Probe(node quorum.NodeID, since time.Duration) replica.ProbeState {

@@ -6,7 +6,12 @@ package planner
 // Invariant: a handover for load lowers the higher pressure of its two nodes by a fifth, and a return
 // raises no pressure to within returnFactor of an overload, so no two moves undo each other.
 
-import "fmt"
+import (
+	"fmt"
+
+	"bunting.example/wqkv/internal/quorum"
+	"bunting.example/wqkv/internal/shardpolicy"
+)
 
 const (
 	// A node is overloaded at overloadFactor times its cell's mean pressure. Skewed keys alone reach about 1.4.
@@ -42,11 +47,37 @@ func (s *shardPlan) acceptsLoad(m *member) bool {
 
 // attractsVotes reports that self, which may be nil, has led the shard for a while because it is too hot for a weaker member.
 func (s *shardPlan) attractsVotes(self, heaviest *member) bool {
-	if self == nil || self == heaviest || s.state.workRate == 0 || s.now-s.state.leadingSince < hotShardPersistence {
+	return self != nil && s.now-s.state.leadingSince >= hotShardPersistence && s.isTooWeak(heaviest.id, s.state.workRate)
+}
+
+// isTooWeak reports that node is weaker than this one, and that workRate alone would overload it.
+func (p *Planner) isTooWeak(node quorum.NodeID, workRate float64) bool {
+	if workRate < minPressure {
 		return false
 	}
-	weaker := s.describeLoad(heaviest.id).capacity
-	return weaker > 0 && s.describeLoad(s.self).capacity >= strongerFactor*weaker && s.load.exceedsMean(s.state.workRate/weaker, overloadFactor)
+	capacity := p.describeLoad(node).capacity
+	return capacity > 0 && p.describeLoad(p.self).capacity >= strongerFactor*capacity && p.load.exceedsMean(workRate/capacity, overloadFactor)
+}
+
+// findAvoided returns the members that are too weak for a led shard. If there
+// are any, it adds the faulty and the distant members, which are no better.
+func (p *Planner) findAvoided(inputs *shardpolicy.Inputs) (avoided quorum.Set) {
+	state := p.shards[inputs.Shard]
+	if state == nil {
+		return 0
+	}
+	nearest := unreachableLatency
+	for index, node := range inputs.Voters.Nodes {
+		if p.isTooWeak(node, state.workRate) {
+			avoided, nearest = avoided.With(index), min(nearest, inputs.Health[index].RoundTrip)
+		}
+	}
+	for index, node := range inputs.Voters.Nodes {
+		if health := &inputs.Health[index]; avoided != 0 && node != p.self && (health.Suspect || !urgentTolerance.acceptsLatency(health.RoundTrip, nearest)) {
+			avoided = avoided.With(index)
+		}
+	}
+	return avoided
 }
 
 // planLoadHandover gives the shard to the member with the most room, if this node is overloaded.

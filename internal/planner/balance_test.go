@@ -55,6 +55,12 @@ func TestHotShardMovesToAStrongNodeAndStays(t *testing.T) {
 			if s.getLeaderCapacity(hot) != 7 || replicaCount == 6 && hot.Table.GetVotes(leader) != 2 {
 				t.Errorf("leader of capacity %d with %s, expected capacity 7 and the most votes", s.getLeaderCapacity(hot), formatTable(hot.Table))
 			}
+			for index, entry := range hot.Table.Members {
+				isWeak := s.clusterMap.FindNode(entry.Node).Capacity < 7
+				if policy := s.computePolicy(hot); policy.Avoided.Has(index) != isWeak || isWeak && policy.SelectSuccessor(1<<replicaCount-1) == index {
+					t.Errorf("member %d, weak=%v: policy %+v, expected the weak members to be avoided, and none to succeed", index, isWeak, policy)
+				}
+			}
 			s.runFor(5 * time.Minute)
 			s.expectAtMost("handovers", 1, getHandoverCount)
 			s.expectAtMost("reweights of other shards", 0, func(shard *modelShard) int { return shard.reweightCount * countIf(shard != hot) })

@@ -153,7 +153,7 @@ func (s *simulation) computePolicy(shard *modelShard) *shardpolicy.Policy {
 		verdict := s.FindNode(shard.leader).Monitor.GetVerdict(id)
 		inputs.Health[index] = shardpolicy.Health{Down: verdict.State == health.Down, Suspect: verdict.IsSuspect(), Limited: verdict.State == health.Limited}
 	}
-	return new(ComputeShardPolicy(&inputs))
+	return new(s.planners[shard.leader].ComputeShardPolicy(&inputs))
 }
 
 // planShard calls Plan no more often than the engine does.

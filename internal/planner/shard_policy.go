@@ -9,13 +9,14 @@ import (
 const (
 	healthyPriority uint64 = 1 << (63 - iota)
 	voterPriority
+	strongPriority
 	preferredPriority
 	priorityClassBits = iota
 )
 
 // ComputeShardPolicy decides who may lead a shard, who is next and whether it is full. Every replica calls it, not only the leader.
-func ComputeShardPolicy(inputs *shardpolicy.Inputs) shardpolicy.Policy {
-	var computed shardpolicy.Policy
+func (p *Planner) ComputeShardPolicy(inputs *shardpolicy.Inputs) shardpolicy.Policy {
+	computed := shardpolicy.Policy{Avoided: p.findAvoided(inputs)}
 	computed.Receivers, computed.HasCapacity, computed.IsFull = assessCapacity(inputs)
 	for index, node := range inputs.Voters.Nodes {
 		health := &inputs.Health[index]
@@ -26,6 +27,9 @@ func ComputeShardPolicy(inputs *shardpolicy.Inputs) shardpolicy.Policy {
 		priority := mixHash(inputs.Shard, node) >> priorityClassBits
 		if node == inputs.PreferredLeader {
 			priority |= preferredPriority
+		}
+		if !computed.Avoided.Has(index) {
+			priority |= strongPriority
 		}
 		if inputs.Table.GetVotes(node) > 0 {
 			priority |= voterPriority

@@ -80,7 +80,7 @@ func (n *node) StartSnapshot(source *shard.Shard, to quorum.NodeID, message *rep
 }
 
 func (n *node) ComputePolicy(inputs *shardpolicy.Inputs) shardpolicy.Policy {
-	return planner.ComputeShardPolicy(inputs)
+	return new(planner.Planner).ComputeShardPolicy(inputs)
 }
 
 func (n *node) Probe(quorum.NodeID, time.Duration) replica.ProbeState { return replica.ProbeAnswered }

@@ -62,7 +62,7 @@ func (r *Replica) selectQuorums() {
 	}
 }
 
-// findFastestQuorum chooses among the reachable members that are not recovering. Stalled ones come last.
+// findFastestQuorum chooses among the reachable members that are not recovering. Avoided ones come late, and stalled ones last.
 func (r *Replica) findFastestQuorum(kind quorum.Kind, reachable quorum.Set, health []shardpolicy.Health) quorum.Set {
 	order := make([]int, 0, shardpolicy.MaxMembers)
 	for index := range r.peers {
@@ -71,8 +71,11 @@ func (r *Replica) findFastestQuorum(kind quorum.Kind, reachable quorum.Set, heal
 		}
 	}
 	getRank := func(index int) int {
-		if health[index].Stalled {
+		switch {
+		case health[index].Stalled:
 			return health[index].Rank[kind] + math.MaxInt32
+		case r.selection.policy.Avoided.Has(index):
+			return health[index].Rank[kind] + math.MaxInt16
 		}
 		return health[index].Rank[kind]
 	}

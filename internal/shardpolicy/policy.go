@@ -50,6 +50,8 @@ type Policy struct {
 	// Receivers are sent the log: the members that are not Down, without
 	// those at a resource limit, except voters while the others lack a write quorum.
 	Receivers quorum.Set
+	// Avoided members come last in the eager quorum and as successors. It is empty except on the leader of a hot shard.
+	Avoided quorum.Set
 	// HasCapacity is false if a write would need a member that is at a resource limit.
 	HasCapacity bool
 	// IsFull is true if that would be so even if every member were reachable, so that all leaders agree on it.
