@@ -1,4 +1,4 @@
-# Missing files and passing errors
+# Missing files and transient errors
 
 ## Deleted directories
 

@@ -32,7 +32,7 @@ a client of the first release between two clusters that were both created at pro
 | Bytes read are the bytes written | Corruption | Checksums; repair from peers | `TestCorruptFilesAreRepairedFromPeers` |
 | Every binary understands the log | A downgrade | Versions in the map and the manifest; a halt | `TestProtocolVersionWaitsForEveryNodeAndThenExcludesOldBinaries`, `TestReplicaHaltsAtCommandThatItCannotDecode` |
 | A failed flush can be repeated | The kernel dropped the pages | It never is | `TestFailedFlushIsNeverRetried` |
-| Any other error is a broken disk | EMFILE, ENOMEM, a brief `chmod` | Errors that precede a write are retried | `TestDescriptorShortageIsNoDiskFailure`, `TestDescriptorShortageAtEveryOperationIsNoFailure` |
+| Any other error is a broken disk | EMFILE, ENOMEM, a brief `chmod` | Errors that precede a write are retried | `TestDescriptorShortageIsNoDiskFailure`, `TestOnlyTransientErrorsBeforeAWriteAreRetryable` |
 | Free space is `Bavail` × `Bsize` | The fragment size differs | `Frsize` | `TestFreeSpaceIsCountedInFragments` |
 | The marker is in memory, private and present | A wrong directory, another user, a cleaner | Checks of type, owner and mode; it is recreated | `TestMarkerFileRequiresTmpfs`, `TestMarkerFileIsRemovedIfItCannotBeUsed`, `TestRestartBesideDeadVotersNeedsOperatorOnlyAfterReboot` |
 

@@ -108,10 +108,11 @@ func (m *storeMachine) advanceHorizon(t *rapid.T) {
 	if rapid.Bool().Draw(t, "fence") {
 		request.Kind, request.VersionFloor = command.Fence, rapid.Uint64Range(0, command.MaxVersionFloor).Draw(t, "floor")
 	}
-	predicted, before := m.shard.HasOutcomesBefore(request.HorizonMs), m.shard.Stats()
+	_, predicted := m.shard.FindExpiryHorizon(request.HorizonMs)
+	before := m.shard.Stats()
 	m.executeAll(t, request)
 	if freed := m.shard.Stats().OutcomeBytes < before.OutcomeBytes; freed != predicted {
-		t.Fatalf("HasOutcomesBefore = %v, but memory freed = %v", predicted, freed)
+		t.Fatalf("FindExpiryHorizon found = %v, but memory freed = %v", predicted, freed)
 	}
 	if actual, expected := m.shard.CountDataBytes(), m.reference.CountDataBytes(); actual != expected {
 		t.Fatalf("CountDataBytes = %d, expected %d as on a replica that loaded no snapshot", actual, expected)

@@ -125,11 +125,6 @@ func (s *Store) Read(encoded []byte, keyHash uint64, result *command.Result) {
 	}
 }
 
-// HasOutcomesBefore reports whether an Expire at horizonMs would free memory.
-func (s *Store) HasOutcomesBefore(horizonMs int64) bool {
-	return len(s.outcomes.buckets) > 0 && s.outcomes.buckets[0].number < horizonMs/bucketWidthMs
-}
-
 // GetClockMs returns the ClockMs of the latest Advance.
 func (s *Store) GetClockMs() int64 { return s.clockMs }
 

@@ -3,11 +3,13 @@ package storage_test
 import (
 	"bytes"
 	"errors"
+	"io/fs"
 	"maps"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 
 	"bunting.example/wqkv/internal/storage"
@@ -140,5 +142,21 @@ func TestDescriptorShortageAtEveryOperationIsNoFailure(t *testing.T) {
 	}
 	if refusalCount < 100 {
 		t.Fatalf("%d operations were refused, expected at least 100", refusalCount)
+	}
+}
+
+func TestOnlyTransientErrorsBeforeAWriteAreRetryable(t *testing.T) {
+	for err, expected := range map[error]bool{
+		&fs.PathError{Op: "open", Err: syscall.EACCES}:  true,
+		&fs.PathError{Op: "stat", Err: syscall.ENOMEM}:  true,
+		&os.LinkError{Op: "rename", Err: syscall.EPERM}: true,
+		&fs.PathError{Op: "open", Err: syscall.EROFS}:   false,
+		&fs.PathError{Op: "open", Err: syscall.ENOENT}:  false,
+		&fs.PathError{Op: "write", Err: syscall.ENOMEM}: false,
+		&fs.PathError{Op: "sync", Err: syscall.ENOSPC}:  false,
+	} {
+		if actual := storage.IsRetryable(err); actual != expected {
+			t.Errorf("IsRetryable(%v) = %t, expected %t", err, actual, expected)
+		}
 	}
 }
