@@ -158,7 +158,7 @@ func (e *Engine) evaluateHealth() {
 		next.Rank = [2]int{slices.Index(ranking[quorum.Read], known.id) + 1, slices.Index(ranking[quorum.Write], known.id) + 1}
 		next.Stalled = known.health.Stalled
 		update(&known.health, next)
-		e.updateStallTimeout(known)
+		known.probe.timeout.update(&known.health, e.ownHealth.Flush, now)
 	}
 	own := e.computePeerHealth(e.self, e.getOwnFlags())
 	own.RoundTrip, own.Isolated = 0, e.monitor.IsIsolated()

@@ -5,7 +5,6 @@ package engine
 // delayed cannot pass for a fresh one. A peer is stalled from the stall timeout until a timely answer.
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -13,15 +12,8 @@ import (
 	"bunting.example/wqkv/internal/replica"
 )
 
-const (
-	// minStallTimeout exceeds the wake-up latency of an idle machine.
-	minStallTimeout = 2 * time.Millisecond
-	// probeRetryInterval replaces a probe that a reset connection has lost.
-	probeRetryInterval = 100 * time.Millisecond
-	// stallTimeoutWindow outlasts the monitor's verdict on a node that has become slow. The stall timeout
-	// follows a longer round trip only after that, so that a longer route does not stall a peer for good.
-	stallTimeoutWindow = time.Second
-)
+// probeRetryInterval replaces a probe that a reset connection has lost.
+const probeRetryInterval = 100 * time.Millisecond
 
 // probe is the state of the probes to one peer.
 type probe struct {
@@ -30,9 +22,7 @@ type probe struct {
 	startedAt, sentAt, answeredAt time.Duration
 	// replyDueAt is when the first request since the peer's last frame should be answered; 0 if there is none.
 	replyDueAt time.Duration
-	// timeouts are the lowest of the current window, which ends at windowEndAt, and of the one before.
-	timeouts    [2]time.Duration
-	windowEndAt time.Duration
+	timeout    stallTimeout
 }
 
 // probePeer implements replica.Node.Probe.
@@ -45,7 +35,7 @@ func (e *Engine) probePeer(id quorum.NodeID, since time.Duration) replica.ProbeS
 		p.state, p.startedAt = replica.ProbePending, e.now.Monotonic
 		if p.replyDueAt != 0 {
 			// The silence so far counts, but the probe itself gets at least half the timeout.
-			p.startedAt -= min(max(p.startedAt-p.replyDueAt, 0), p.getTimeout()/2)
+			p.startedAt -= min(max(p.startedAt-p.replyDueAt, 0), p.timeout.get()/2)
 		}
 		if p.getDeadline() <= e.now.Monotonic {
 			p.state = replica.ProbeLate
@@ -67,24 +57,6 @@ func (target *peer) noteRequest(message *replica.Message, now time.Duration) {
 	}
 }
 
-// updateStallTimeout follows the link's tail, and is at least the duration of a poll and an election, so that waiting costs no more than
-// acting too early. The monitor's estimates rise with a delay within milliseconds, so the lowest recent value counts.
-func (e *Engine) updateStallTimeout(target *peer) {
-	health, p := &target.health, &target.probe
-	timeout := max(3*health.RoundTrip+2*e.ownHealth.Flush, health.RoundTripTail)
-	if health.RoundTrip == 0 {
-		return
-	}
-	if isDue(&p.windowEndAt, e.now.Monotonic, stallTimeoutWindow) {
-		p.timeouts = [2]time.Duration{timeout, cmp.Or(p.timeouts[0], timeout)}
-	}
-	p.timeouts[0] = min(p.timeouts[0], timeout)
-}
-
-func (p *probe) getTimeout() time.Duration {
-	return max(minStallTimeout, min(p.timeouts[0], p.timeouts[1]))
-}
-
 func (e *Engine) sendProbe(target *peer) {
 	now := e.now.Monotonic
 	target.probe.sentAt = now
@@ -103,7 +75,10 @@ func (e *Engine) handleProbeMessage(sender *peer, message *replica.Message) {
 	case !message.Accepted:
 		e.queueProbeMessage(sender, replica.Message{RPCID: message.RPCID, Accepted: true})
 	case p.state == replica.ProbeAnswered || sentAt < 0 || sentAt > p.sentAt:
-	case now-sentAt <= p.getTimeout() || p.state != replica.ProbeStalled:
+	case now-sentAt <= p.timeout.get() || p.state != replica.ProbeStalled:
+		if p.state == replica.ProbeStalled {
+			p.timeout.noteStall(now - p.startedAt)
+		}
 		p.answeredAt = now
 		e.setProbeState(sender, replica.ProbeAnswered)
 	case sentAt == p.sentAt:
@@ -133,17 +108,17 @@ func (e *Engine) advanceProbes(pause time.Duration) {
 			continue
 		}
 		remaining = append(remaining, target)
-		if pause > p.getTimeout()/2 {
+		if pause > p.timeout.get()/2 {
 			p.startedAt = min(p.startedAt+pause, now)
 		}
 		if p.state != replica.ProbeStalled && now >= p.getDeadline() {
 			state := replica.ProbeLate
-			if now-p.startedAt >= p.getTimeout() {
+			if now-p.startedAt >= p.timeout.get() {
 				state = replica.ProbeStalled
 			}
 			e.setProbeState(target, state)
 		}
-		if now-p.sentAt >= max(probeRetryInterval, p.getTimeout()) {
+		if now-p.sentAt >= max(probeRetryInterval, p.timeout.get()) {
 			e.sendProbe(target)
 		}
 	}
@@ -154,9 +129,9 @@ func (e *Engine) advanceProbes(pause time.Duration) {
 // getDeadline returns when a pending probe becomes late, or a late one stalled.
 func (p *probe) getDeadline() time.Duration {
 	if p.state == replica.ProbePending {
-		return p.startedAt + p.getTimeout()/2
+		return p.startedAt + p.timeout.get()/2
 	}
-	return p.startedAt + p.getTimeout()
+	return p.startedAt + p.timeout.get()
 }
 
 // limitToProbeDeadlines returns deadline, or the earlier time at which a probe changes its state.
