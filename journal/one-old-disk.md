@@ -45,8 +45,8 @@ The marker lives in `storage`, since only `Replay` and `Append` need it, and the
 
 The marker is below the noise. A full tmpfs would raise SIGBUS at the first store, so the page is allocated by a write when the file is opened.
 
-**Not done.** Marker files of clusters that no longer exist stay until the next reboot, 4 KiB each. No age tells such a file from that of a
-node that was stopped a moment ago, since a store through a mapping need not change the modification time.
+**Former clusters** leave their files, 4 KiB each. I first let them stay, until 40 minutes of tests had left 3,914. No age tells such a file from that of a
+node that was stopped a moment ago, since a store through a mapping need not change the modification time. So old, unlocked files are removed only once there are over 1,024.
 
 ## Idle witnesses
 

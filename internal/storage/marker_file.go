@@ -6,12 +6,18 @@ import (
 	"os"
 	"path/filepath"
 	"syscall"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
 
-const markerBytes = int(unsafe.Sizeof(FlushMarker{}))
+const (
+	markerBytes = int(unsafe.Sizeof(FlushMarker{}))
+	// Only a machine that creates clusters all day, as tests do, has more than maxMarkerFiles.
+	maxMarkerFiles     = 1024
+	minPrunedMarkerAge = time.Hour
+)
 
 // MarkerFile is a FlushMarker in a shared mapping of a file on tmpfs. An update is a store
 // instruction: it needs no system call, cannot fail, and survives kill -9 but no reboot.
@@ -33,7 +39,32 @@ func OpenMarkerFile(directory string, clusterID, nodeID uint64) (*MarkerFile, er
 		_ = os.Remove(path) // it may not exist
 		return nil, fmt.Errorf("open flush marker %s: %w", path, err)
 	}
+	pruneMarkerFiles(directory)
 	return opened, nil
+}
+
+// pruneMarkerFiles keeps the files of former clusters from filling a small tmpfs. It ignores
+// errors, and a wrong removal only leaves a disk unverified.
+func pruneMarkerFiles(directory string) {
+	paths, _ := filepath.Glob(filepath.Join(directory, "*.flush"))
+	if len(paths) <= maxMarkerFiles {
+		return
+	}
+	for _, path := range paths {
+		if info, err := os.Stat(path); err != nil || time.Since(info.ModTime()) < minPrunedMarkerAge {
+			continue
+		}
+		if file, err := os.Open(path); err == nil {
+			if lockFile(file) == nil {
+				_ = os.Remove(path)
+			}
+			_ = file.Close()
+		}
+	}
+}
+
+func lockFile(file *os.File) error {
+	return os.NewSyscallError("flock", unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB))
 }
 
 // createPrivateDirectory refuses a directory that another user could write to, since /dev/shm is shared.
@@ -65,8 +96,8 @@ func mapMarkerFile(path string) (_ *MarkerFile, err error) {
 			err = errors.Join(err, file.Close())
 		}
 	}()
-	if err := unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
-		return nil, fmt.Errorf("another process may run under the same cluster ID and node name: %w", os.NewSyscallError("flock", err))
+	if err := lockFile(file); err != nil {
+		return nil, fmt.Errorf("another process may run under the same cluster ID and node name: %w", err)
 	}
 	// The write allocates the page. On a full tmpfs, a store to a hole would raise SIGBUS.
 	if _, err := file.WriteAt([]byte{0}, int64(markerBytes)); err != nil {

@@ -1,9 +1,11 @@
 package storage_test
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -48,6 +50,27 @@ func TestMarkerFileIsRemovedIfItCannotBeUsed(t *testing.T) {
 			t.Errorf("%s: the error is %v, and the file was linked %t and is %t; expected an error and a removal", name, err, wasLinked, first.IsLinked())
 		}
 		requireNoError(t, first.Close())
+	}
+}
+
+func TestManyOldUnusedMarkerFilesArePruned(t *testing.T) {
+	directory := createMemoryDirectory(t)
+	running, err := storage.OpenMarkerFile(directory, 1, 1)
+	requireNoError(t, err)
+	defer running.Close()
+	for _, test := range []struct{ addedCount, expectedCount int }{{10, 12}, {1024, 2}} {
+		for index := range test.addedCount {
+			requireNoError(t, os.WriteFile(filepath.Join(directory, fmt.Sprint(index, ".flush")), nil, 0o600))
+		}
+		for path := range readFiles(t, directory, "*") {
+			requireNoError(t, os.Chtimes(path, time.Time{}, time.Now().Add(-2*time.Hour)))
+		}
+		opened, err := storage.OpenMarkerFile(directory, 2, 1)
+		requireNoError(t, err)
+		if count := len(readFiles(t, directory, "*")); count != test.expectedCount || !running.IsLinked() {
+			t.Fatalf("%d files remain of %d old ones, expected %d and the one in use", count, test.addedCount, test.expectedCount)
+		}
+		requireNoError(t, opened.Close())
 	}
 }
 
