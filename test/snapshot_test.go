@@ -156,3 +156,16 @@ func TestSnapshotAddsUpAndRestoresPayments(t *testing.T) {
 		t.Errorf("an import after the restore returned %v, expected it to skip the closed account", err)
 	}
 }
+
+func TestBackupBeforeTheRaiseSuitsTheReleasedCommit(t *testing.T) {
+	c := startReleasedCluster(t, 5, 5)
+	c.writeData(dataSet{"before", 50, 10})
+	directory := filepath.Join(c.directory, "backup")
+	if result := runJSONCommand[backup.ExportSummary](c.testCluster, "export", directory+".csv"); result.RowCount != 50 || result.Consistency != backup.ConsistencyNone {
+		t.Errorf("the export returned %+v, expected 50 rows and no snapshot", result)
+	}
+	requireNoError(t, c.runCommand("backup", directory))
+	if output, exitCode := c.runReleasedCommand("restore", directory, "--dry-run", "--json"); exitCode != 0 || !strings.Contains(output, `"keys":50,`) {
+		t.Errorf("the released command verified the backup with exit code %d: %s", exitCode, output)
+	}
+}

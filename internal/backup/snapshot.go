@@ -8,12 +8,10 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"net"
 	"sync"
 	"time"
 
 	"bunting.example/wqkv/internal/command"
-	"bunting.example/wqkv/internal/placement"
 	"bunting.example/wqkv/internal/quorum"
 	"bunting.example/wqkv/internal/router"
 	"bunting.example/wqkv/internal/timeutil"
@@ -34,22 +32,9 @@ const (
 const (
 	// maxPausedAttempts, about three seconds' worth, outlast the move of leaders off a slow node.
 	maxPausedAttempts = 10
-	// defaultPause leaves 10 ms of a bound of 50 ms for the backlog to drain.
-	defaultPause    = 40 * time.Millisecond
-	renewalInterval = command.SnapshotLeaseTimeout / 6
-	releaseTimeout  = time.Second
+	renewalInterval   = command.SnapshotLeaseTimeout / 6
+	releaseTimeout    = time.Second
 )
-
-// ChoosePause returns the default for Source.MaxPause. The slowest of many machines answers later than that of a few.
-func ChoosePause(clusterMap *placement.Map) time.Duration {
-	hosts := map[string]bool{}
-	for _, node := range clusterMap.Nodes {
-		if host, _, err := net.SplitHostPort(node.Address); err == nil && node.State != placement.Removed {
-			hosts[host] = true
-		}
-	}
-	return min(defaultPause+time.Duration(max(len(hosts)-10, 0))*time.Millisecond, 250*time.Millisecond)
-}
 
 // snapshot is a lease on one capture of every data shard. Index i is shard i+1.
 type snapshot struct {
@@ -141,8 +126,10 @@ func (s *snapshot) captureShards(ctx context.Context, pause time.Duration) error
 }
 
 // runRound sends request to all shards at once.
-func (s *snapshot) runRound(ctx context.Context, request command.SnapshotRequest) (answers []command.SnapshotAnswer, err error) {
-	answers = make([]command.SnapshotAnswer, len(s.isReleased))
+func (s *snapshot) runRound(ctx context.Context, request command.SnapshotRequest) ([]command.SnapshotAnswer, error) {
+	var err error
+	// After a cancellation the callbacks still write here.
+	answers := make([]command.SnapshotAnswer, len(s.isReleased))
 	failures := make(chan error, len(answers))
 	for index := range answers {
 		s.submitStep(index, request, time.Time{}, func(result *command.Result) {

@@ -1,5 +1,4 @@
-// Package bulk imports and exports CSV and JSON Lines files. Its WriteRecords, ScanEntries
-// and HashSet also serve restore.
+// Package bulk imports and exports CSV and JSON Lines files. Its WriteRecords also serves restore.
 package bulk
 
 import (

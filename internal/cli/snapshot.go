@@ -22,7 +22,7 @@ type snapshotFlags struct {
 
 func addSnapshotFlags(command *cobra.Command) *snapshotFlags {
 	f := &snapshotFlags{bulkFlags: addBulkFlags(command)}
-	command.Flags().DurationVar(&f.maxPause, "max-pause", 0, "how long an attempt at a snapshot may defer writes; with 0s it only conserves money (default: 40ms, more on over 10 machines)")
+	command.Flags().DurationVar(&f.maxPause, "max-pause", 0, "how long an attempt at a snapshot may defer writes; with 0s it only conserves money (default: 40ms, more on over 10 machines; a longer one requires the admin role)")
 	// It gains a copy of a cluster that cannot commit. It is off because totals then need not add up; see journal/snapshot.md.
 	command.Flags().BoolVar(&f.noSnapshot, "no-snapshot", false, "read each shard at its own time, which needs only a read quorum")
 	command.MarkFlagsMutuallyExclusive("max-pause", "no-snapshot")
@@ -37,7 +37,7 @@ func (f *snapshotFlags) runOnSource(command *cobra.Command, run func(*backup.Sou
 		clusterMap := cluster.Router.GetMap()
 		source := &backup.Source{Cluster: cluster, BuildClient: f.buildHTTPClient, MaxPause: f.maxPause, NoSnapshot: f.noSnapshot}
 		if !command.Flags().Changed("max-pause") {
-			source.MaxPause = backup.ChoosePause(clusterMap)
+			source.MaxPause = clusterMap.ChooseSnapshotPause()
 		}
 		if !clusterMap.Supports(protocol.Version2) {
 			command.PrintErrln("note: until all nodes are upgraded there is no snapshot, and each shard is read at its own time")

@@ -45,7 +45,7 @@ func checkRequest(request *wire.Request, decoded *command.Command, access Access
 		return checked, buildRefusal(command.StatusInvalid, "the system shard has no balances, so it does not accept %s", decoded.Kind)
 	case request.Shard == quorum.SystemShard:
 		required, maxValueBytes = AccessAdmin, command.MaxSystemValueBytes
-	case decoded.Kind == command.Snapshot: // an export needs it, and it changes no key
+	case decoded.Kind == command.Snapshot && !exceedsDefaultPause(decoded, clusterMap): // an export needs it, and it changes no key
 		required = AccessRead
 	case decoded.Kind.IsShardWide() || decoded.BackupID != 0 || decoded.Kind == command.Credit:
 		required = AccessAdmin
@@ -82,4 +82,9 @@ func checkRequest(request *wire.Request, decoded *command.Command, access Access
 		return checked, buildRefusal(command.StatusInvalid, "key belongs to shard %d, not shard %d", clusterMap.FindShard(checked.keyHash), request.Shard)
 	}
 	return checked, nil
+}
+
+func exceedsDefaultPause(step *command.Command, clusterMap *placement.Map) bool {
+	request, _ := command.DecodeSnapshotRequest(step.Value) // Validate refuses a malformed one
+	return clusterMap != nil && request.Pause > clusterMap.ChooseSnapshotPause()
 }

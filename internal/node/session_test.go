@@ -84,6 +84,7 @@ func TestRequestsAreCheckedBeforeTheEngine(t *testing.T) {
 		"write as reader":       {AccessRead, add, command.StatusDenied},
 		"relay as reader":       {AccessRead, wire.Request{Shard: add.Shard, Body: add.Body, Flags: wire.FlagRelay}, command.StatusDenied},
 		"fence as writer":       {AccessWrite, c.buildRequest(&command.Command{Kind: command.Fence}), command.StatusDenied},
+		"long pause as writer":  {AccessWrite, c.buildRequest(new(command.SnapshotRequest{Pause: time.Second}.BuildCommand())), command.StatusDenied},
 		"system read as writer": {AccessWrite, wire.Request{Body: get.Body}, command.StatusDenied},
 		"read as reader":        {AccessRead, get, command.StatusNotFound},
 	} {
