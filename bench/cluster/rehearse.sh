@@ -20,7 +20,7 @@ for ((index = 0; index < storage_count * ${NODES_PER_MACHINE:-1}; index++)); do 
 pids=()
 for ((index = 0; index < storage_count + generator_count; index++)); do
   "$directory/largerun" run --plan "$plan" --wqkv "$wqkv" --index $index --storage-machines "$storage_count" --generators "$generator_count" \
-    --base-port "$base_port" --zone "z$((index % 3))" --faulty=$((index % 7 == 3)) --certificates "$directory/certs" \
+    --base-port "$base_port" --zone "z$((index % 3))" --certificates "$directory/certs" \
     --data "$directory/data" --output "$directory/output/$index" --reweight-script "$script_directory/force_reweights.py" &
   pids+=($!)
 done

@@ -107,7 +107,7 @@ func measureHotCeiling(r *run) error {
 }
 
 func measureHotUpdate(r *run) error {
-	const processCount, seconds = 8, 10
+	const processCount, seconds = 200, 10
 	r.chooseOrigin(processCount)
 	hot := r.startHotClients(processCount, seconds, "--hot-operation", "update", "--hot-rate", fmt.Sprint(hotRate))
 	if err := r.finishRun(hot); err != nil {
@@ -117,5 +117,6 @@ func measureHotUpdate(r *run) error {
 	checkNoFailure(hot)
 	checkAtLeast("successful updates/s", float64(summary.Hot.Succeeded)/seconds, hotRate)
 	checkAtLeast("updates/s of the slowest process", float64(slices.Min(hot.report.HotClientSuccesses))/seconds, hotRate/processCount)
+	checkAtMost("p99, ms", summary.Hot.P99Ms, 250)
 	return nil
 }

@@ -82,6 +82,8 @@ type Config struct {
 	AddPercent, HoldPercent int
 	// UsesIdempotencyKeys identifies transfers by idempotency keys instead of request IDs.
 	UsesIdempotencyKeys bool
+	// UsesTurns makes each compare-and-set send the requests of Client.Update, whose read needs no quorum. It needs a routing client.
+	UsesTurns bool
 	// BatchSize is the number of keys per BatchGet or Scan.
 	BatchSize int
 	// Timeout, counted from the intended send time, is the latency at which an operation fails.

@@ -107,8 +107,11 @@ func (o *operation) begin(intended, now time.Duration) {
 func (o *operation) getDeadline() time.Duration { return o.intended + o.generator.config.Timeout }
 
 func (o *operation) submit(kind command.Kind) {
+	if kind == command.Get && o.class == classWrite && o.generator.config.UsesTurns {
+		kind, o.request.TurnStep = command.Turn, command.TurnTry
+	}
 	o.request.Kind = kind
-	if kind != command.Get && !kind.NamesEarlierWrite() {
+	if !kind.IsRead() && !kind.NamesEarlierWrite() {
 		o.request.RequestID = command.NewRequestID()
 	}
 	o.store.Submit(&o.request, o.generator.ledger.origin.Add(o.getDeadline()), o.callback)
@@ -120,6 +123,11 @@ func (o *operation) handleResult(result *command.Result) {
 	case !result.Status.IsDefinite():
 		o.generator.abortIfDenied(result)
 		o.handleError(result.Status)
+	case kind == command.Turn && result.Status == command.StatusRejected:
+		o.request.TurnStep = command.TurnWait
+		o.continueWith(command.Turn)
+	case kind == command.Turn:
+		o.handleBase(result)
 	case kind == command.Get:
 		o.handleRead(result)
 	case o.payment.amount != 0:
@@ -147,10 +155,25 @@ func (o *operation) handleRead(result *command.Result) {
 	case o.delta == 0:
 		o.finish("")
 	default:
-		o.balance, o.request.ExpectedVersion = balance+o.delta, result.Version
-		o.request.Value = o.generator.config.appendValue(o.request.Value[:0], o.call.index, o.balance)
-		o.continueWith(command.Put)
+		o.request.ExpectedVersion, o.request.ExpectedDigest = result.Version, command.ValueDigest{}
+		o.putBalance(balance + o.delta)
 	}
+}
+
+// handleBase accepts a stale value, which only makes the Put fail.
+func (o *operation) handleBase(result *command.Result) {
+	balance, isOwned := o.generator.config.parseValue(o.call.index, result.Value)
+	if !isOwned {
+		o.continueWith(command.Get) // a replica that lags may lack the key
+		return
+	}
+	o.request.SetBase(result.Value, true)
+	o.putBalance(balance + o.delta)
+}
+
+func (o *operation) putBalance(balance int64) {
+	o.balance, o.request.Value = balance, o.generator.config.appendValue(o.request.Value[:0], o.call.index, balance)
+	o.continueWith(command.Put)
 }
 
 // continueWith starts the next request of a compare-and-set, unless the timeout has elapsed.
@@ -170,7 +193,7 @@ func (o *operation) handleError(status command.Status) {
 	if !o.isUnknown {
 		// An open hold must be closed whatever the error, or its amount would be missing from the final balances.
 		isRefused := status != command.StatusUnknown && status != command.StatusExpired && !o.request.Kind.NamesEarlierWrite()
-		if isRefused || o.request.Kind == command.Get {
+		if isRefused || o.request.Kind.IsRead() {
 			o.finish(status.String())
 			return
 		}

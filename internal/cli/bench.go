@@ -73,6 +73,7 @@ func (o *benchOptions) addFlags(flags *pflag.FlagSet) {
 	flags.StringVar((*string)(&config.PaymentPattern), "payment-pattern", string(config.PaymentPattern), "payments: accounts (among them), merchant (all to --hot-key) or payroll (all from it)")
 	flags.IntVar(&config.HoldPercent, "hold-percent", 0, "payments: percentage of transfers that are a hold followed by a capture or a void")
 	flags.BoolVar(&config.UsesIdempotencyKeys, "idempotency-keys", false, "payments: send idempotency keys instead of request IDs")
+	flags.BoolVar(&config.UsesTurns, "turns", false, "with --interface go, do each compare-and-set as the client's Update does: in a turn, with no quorum read")
 	flags.IntVar(&config.ValueSize, "value-size", 0, "pad values to this many `bytes`; all writes are then compare-and-set")
 	flags.IntVar(&config.BatchSize, "batch-size", config.BatchSize, "keys per call in the batch-get and scan workloads")
 	flags.StringVar(&o.interfaceName, "interface", "go", "go, grpc, grpc-health (balanced by the library, with health checks), stream or json")
@@ -104,6 +105,8 @@ func (o *benchOptions) validate() error {
 	switch {
 	case o.interfaceName != "go" && bench.HTTPStores[o.interfaceName] == nil:
 		return fmt.Errorf("--interface %q must be go, grpc, grpc-health, stream or json", o.interfaceName)
+	case o.interfaceName != "go" && o.config.UsesTurns:
+		return errors.New("--turns requires --interface go")
 	case o.interfaceName == "go" && len(o.proxyAddresses) > 0:
 		return errors.New("--proxy requires --interface grpc, grpc-health, stream or json")
 	case o.hotClientCount < 1 || o.hotClientCount > maxHotClients:

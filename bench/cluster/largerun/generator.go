@@ -91,6 +91,7 @@ func (g *generator) buildConfig(current *step) (config bench.Config, tenant int)
 	}
 	config.Concurrency, config.Timeout = cmp.Or(current.Concurrency, config.Concurrency), operationTimeout
 	config.WarmUp, config.Duration = time.Duration(current.WarmUpSeconds)*time.Second, time.Duration(current.countSeconds())*time.Second
+	config.UsesTurns = current.UsesTurns
 	config.HistoryKeyCount, config.HistoryLimit = 2, maxHistoryEntries/config.GeneratorCount
 	if current.HotRate > 0 {
 		config.Workload, config.HotKey, config.HotOperation, config.HotRate = bench.Merchant, current.HotKey, current.HotOperation, current.HotRate

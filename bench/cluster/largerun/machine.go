@@ -23,7 +23,6 @@ type machine struct {
 	index, storageCount, generatorCount int
 	hostFormat, zone                    string
 	basePort                            int
-	isFaulty                            bool
 
 	binary, reweightScript                               string
 	certificateDirectory, dataDirectory, outputDirectory string
@@ -73,6 +72,9 @@ func (m *machine) getListenAddress(offset int) string {
 
 func (m *machine) getEchoOffset() int  { return m.plan.NodesPerMachine }
 func (m *machine) getProxyOffset() int { return m.plan.NodesPerMachine + 1 }
+
+// getFaultGroup divides the storage machines into random sevenths.
+func (m *machine) getFaultGroup() int { return m.nodeNumbers[m.index*m.plan.NodesPerMachine] % 7 }
 
 func (m *machine) getNodeName(machineIndex, offset int) string {
 	return "n" + strconv.Itoa(m.nodeNumbers[machineIndex*m.plan.NodesPerMachine+offset])

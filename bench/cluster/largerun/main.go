@@ -40,7 +40,6 @@ func runMachine(arguments []string) (err error) {
 	flags.StringVar(&m.hostFormat, "host-format", "127.0.0.1", "host name of a machine, in which {} stands for its index")
 	flags.IntVar(&m.basePort, "base-port", 7400, "first port; machines that share a host get consecutive ranges")
 	flags.StringVar(&m.zone, "zone", "", "zone of this machine's nodes")
-	flags.BoolVar(&m.isFaulty, "faulty", false, "inject the phases' pauses and delays into this machine's nodes")
 	flags.StringVar(&m.certificateDirectory, "certificates", "", "directory of `wqkv certs` with the nodes n0, n1, ... and the client admin; empty: no TLS")
 	flags.StringVar(&m.dataDirectory, "data", "", "directory for the nodes' data and logs")
 	flags.StringVar(&m.outputDirectory, "output", "", "directory for the results")

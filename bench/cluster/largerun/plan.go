@@ -27,6 +27,8 @@ type step struct {
 	// Rate is in operations per second; 0: closed loop, with Concurrency in flight per generator.
 	Rate        float64 `toml:"rate"`
 	Concurrency int     `toml:"concurrency"`
+	// UsesTurns is the flag --turns of `wqkv bench`.
+	UsesTurns bool `toml:"turns"`
 	// Steps with equal KeySet, KeyCount, TenantSize and CellCount use the same keys.
 	KeySet   string `toml:"key_set"`
 	KeyCount int    `toml:"keys"`
@@ -48,10 +50,12 @@ type step struct {
 	Phases         []phase `toml:"phases"`
 }
 
-// phase is an interval of a step that is reported by itself. Its faults apply to the machines with --faulty.
+// phase is an interval of a step that is reported by itself. Its faults apply to one storage machine in seven.
 type phase struct {
 	Name    string `toml:"name"`
 	Seconds int    `toml:"seconds"`
+	// Group, from 0 to 6, selects them. Use a new group for each fault: votes and leaders stay away from the last one for a while.
+	Group int `toml:"group"`
 	// Pauses of PauseMs begin at random intervals with the mean PauseIntervalMs.
 	PauseMs         int `toml:"pause_ms"`
 	PauseIntervalMs int `toml:"pause_interval_ms"`

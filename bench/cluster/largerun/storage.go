@@ -44,7 +44,7 @@ func (m *machine) runStorage(ctx context.Context) error {
 		}
 		var tasks sync.WaitGroup
 		tasks.Go(func() { m.recordSamples(ctx, current, start, nodes) })
-		for offset := 0; m.isFaulty && offset < len(nodes); offset++ {
+		for offset := range nodes {
 			tasks.Go(func() { m.injectFaults(ctx, current, start, offset, nodes[offset].Process) })
 		}
 		tasks.Wait()
@@ -97,6 +97,9 @@ func (m *machine) injectFaults(ctx context.Context, current *step, start time.Ti
 		active, end := &current.Phases[index], current.getTime(start, window.ToSecond)
 		if !sleepUntil(ctx, current.getTime(start, window.FromSecond)) || time.Now().After(end) {
 			continue
+		}
+		if active.Group != m.getFaultGroup() {
+			active = &phase{}
 		}
 		setDelay(active.NetworkDelayMs)
 		if active.PauseMs > 0 {
