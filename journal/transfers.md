@@ -37,3 +37,8 @@ A `Capture` that overtakes its hold is rejected, and a delayed copy of it could 
 The simulator runs payments in 40% of its seeds, on keys that other clients overwrite and delete, and checks conservation after every entry. It found no fault
 in the first 2,000 seeds, so each mutant in `test/mutation/mutants_payments_test.go` was also given to it. It caught all twelve within 200 seeds. The rarest were
 `shard_clock_follows_wall_clock` (2 seeds) and `refund_after_credit_error` (3).
+
+## Cost in the store
+
+`BenchmarkTransfer` in `internal/kv` applies a follower's three steps: 3.9 µs per transfer, against 1.5 µs for an `Add` in the same run, on a busy
+machine. Two key writes are the floor. The rest is mostly cache misses on the links and the index of transfers, which are not prefetched.
