@@ -144,6 +144,12 @@ func TestDeletedDataDirectoriesAcknowledgeNoWrite(t *testing.T) {
 			t.Fatalf("%s is ready: %s", node.ID, body)
 		}
 	}
+
+	directory := filepath.Join(c.directory, "salvage")
+	requireNoError(t, c.runCommand("backup", directory, "--salvage"))
+	restored := c.startRestoreTarget(c.Nodes...)
+	requireNoError(t, restored.runCommand("restore", directory))
+	restored.verifyData(data)
 }
 
 func TestIdleNodeNoticesDeletedDataDirectory(t *testing.T) {

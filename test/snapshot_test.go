@@ -16,6 +16,7 @@ import (
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
 	"bunting.example/wqkv/client"
 	"bunting.example/wqkv/internal/backup"
+	"bunting.example/wqkv/internal/devcluster"
 )
 
 const (
@@ -88,6 +89,15 @@ func (c *testCluster) checkExport(arguments ...string) backup.Consistency {
 	return summary.Consistency
 }
 
+// startRestoreTarget kills the running nodes of c, and starts an empty cluster with other replica and shard counts.
+func (c *testCluster) startRestoreTarget(running ...devcluster.Node) *testCluster {
+	config, restored := c.Config, &testCluster{t: c.t, directory: filepath.Join(c.directory, "restored")}
+	config.DataDirectory, config.BasePort, config.Settings = restored.directory, config.BasePort+15, &wqkvv1.ClusterSettings{ReplicaCount: 5, ShardCount: 5}
+	requireNoError(c.t, c.KillNodes(running...))
+	restored.startNodes(config)
+	return restored
+}
+
 func TestSnapshotAddsUpAndRestoresPayments(t *testing.T) {
 	c := startCluster(t, 7, 6)
 	ctx, store := t.Context(), c.openClient()
@@ -132,10 +142,7 @@ func TestSnapshotAddsUpAndRestoresPayments(t *testing.T) {
 	}
 	stopTransfers()
 
-	config, restored := c.Config, &testCluster{t: t, directory: filepath.Join(c.directory, "restored")}
-	config.DataDirectory, config.BasePort, config.Settings = restored.directory, config.BasePort+15, &wqkvv1.ClusterSettings{ReplicaCount: 5, ShardCount: 5}
-	requireNoError(t, c.KillNodes(c.ListOtherNodes(c.Nodes[2])...))
-	restored.startNodes(config)
+	restored := c.startRestoreTarget(c.ListOtherNodes(c.Nodes[2])...)
 	requireNoError(t, restored.runCommand("restore", directory))
 	store = restored.openClient()
 	if replayed, err := store.Transfer(ctx, payment); err != nil || !replayed.Applied || replayed.Balance != paid.Balance {

@@ -43,6 +43,8 @@ type Source struct {
 	// NoSnapshot reads each shard at its own time. A cluster at protocol version 1 needs it.
 	NoSnapshot bool
 
+	// salvageNodes is set by PrepareSalvage, and indexed by shard.
+	salvageNodes []*placement.Node
 	// failedNodes is the set of the nodes from which a read has failed.
 	failedNodes sync.Map
 }
@@ -105,7 +107,9 @@ func (r *shardReader) readShard(ctx context.Context, attempt func(stream func(pa
 
 // selectNode alternates between the keepers of a capture, and starts with one that has not failed for another shard.
 func (r *shardReader) selectNode(ctx context.Context, failureCount int) (*placement.Node, error) {
-	if r.snapshot == nil {
+	if r.salvageNodes != nil {
+		return r.salvageNodes[r.index+1], nil
+	} else if r.snapshot == nil {
 		location, err := r.Router.LocateShard(ctx, quorum.ShardID(r.index+1))
 		return location.Reader, err
 	}
@@ -148,7 +152,7 @@ func (r *shardReader) streamParts(ctx context.Context, node *placement.Node, idl
 }
 
 func (r *shardReader) openStream(ctx context.Context, node *placement.Node) (*connect.ServerStreamForClient[wqkvv1.ShardPart], error) {
-	request, procedure := &wqkvv1.ReadShardRequest{Shard: uint32(r.index + 1)}, wqkvv1connect.SnapshotsReadShardProcedure
+	request, procedure := &wqkvv1.ReadShardRequest{Shard: uint32(r.index + 1), Salvage: r.salvageNodes != nil}, wqkvv1connect.SnapshotsReadShardProcedure
 	if r.snapshot != nil {
 		request.SnapshotNumber = r.snapshot.number
 	}

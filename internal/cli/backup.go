@@ -45,10 +45,20 @@ before it started, with the idempotency keys, the holds and the transfers in fli
 		Args: expectArguments("DIRECTORY"),
 	}
 	flags := addSnapshotFlags(command)
+	// It saves a cluster whose disks are gone. It is off because it cannot know what a silent node has; see journal/snapshot.md.
+	isSalvage := command.Flags().Bool("salvage", false, "copy each shard from the memory of its furthest replica, when the cluster can no longer commit")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		progress := newPhaseProgress(command)
 		defer progress.endLine()
 		return flags.runOnSource(command, func(source *backup.Source) error {
+			if *isSalvage {
+				silentNames, err := source.PrepareSalvage(command.Context())
+				if err != nil {
+					return err
+				} else if len(silentNames) > 0 {
+					command.PrintErrf("note: the nodes %q did not answer; the backup may lack the last writes that they acknowledged\n", silentNames)
+				}
+			}
 			manifest, err := backup.Create(command.Context(), source, arguments[0], progress.reportProgress)
 			if err != nil {
 				return fmt.Errorf("no backup was made: %w", err)

@@ -22,6 +22,9 @@ func (r restoreState) getActiveID() uint64 {
 	return r.backupID
 }
 
+// IsRestoring reports that the snapshot has only a part of a backup.
+func (s *Snapshot) IsRestoring() bool { return s.restore.getActiveID() != 0 }
+
 func (s *Store) getRestorePhase(backupID uint64) command.RestorePhase {
 	switch {
 	case s.restore == restoreState{backupID, true}:

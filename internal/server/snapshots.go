@@ -32,10 +32,13 @@ func (s *server) streamShard(ctx context.Context, request *wqkvv1.ReadShardReque
 	}
 	var index uint64
 	var snapshot *kv.Snapshot
-	if request.SnapshotNumber == 0 {
-		index, snapshot, err = s.captureCurrentShard(ctx, shard)
-	} else {
+	switch {
+	case request.SnapshotNumber != 0:
 		index, snapshot, err = s.node.OpenCapture(ctx, shard, request.SnapshotNumber)
+	case request.Salvage && isComplete:
+		index, snapshot, err = s.node.CaptureShard(ctx, shard)
+	default:
+		index, snapshot, err = s.captureCurrentShard(ctx, shard)
 	}
 	if err != nil {
 		return newError(connect.CodeUnavailable, "shard %d: %v", shard, err)
@@ -43,6 +46,9 @@ func (s *server) streamShard(ctx context.Context, request *wqkvv1.ReadShardReque
 		return newError(connect.CodeNotFound, "this node has no copy of snapshot %d of shard %d", request.SnapshotNumber, shard)
 	}
 	defer snapshot.Release()
+	if snapshot.IsRestoring() {
+		return newError(connect.CodeFailedPrecondition, "shard %d has only a part of a backup, because its restore has not finished", shard)
+	}
 	writer := newPartWriter(index, snapshot, stream.Send)
 	writer.writeEntries([]byte(request.Prefix))
 	writer.writePayments([]byte(request.Prefix), isComplete)

@@ -27,7 +27,9 @@ type ReadShardRequest struct {
 	// 0 selects the shard's current state.
 	SnapshotNumber uint64 `protobuf:"varint,2,opt,name=snapshot_number,json=snapshotNumber,proto3" json:"snapshot_number,omitempty"`
 	// Omit the entries, and the holds, of keys that do not start with this.
-	Prefix        string `protobuf:"bytes,3,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	Prefix string `protobuf:"bytes,3,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	// With snapshot_number 0: send what this replica has applied, without asking a quorum whether that is current.
+	Salvage       bool `protobuf:"varint,4,opt,name=salvage,proto3" json:"salvage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -83,6 +85,13 @@ func (x *ReadShardRequest) GetPrefix() string {
 	return ""
 }
 
+func (x *ReadShardRequest) GetSalvage() bool {
+	if x != nil {
+		return x.Salvage
+	}
+	return false
+}
+
 // Every stream has at least one part. It is complete only if it ends without an error.
 // Fields 1 to 4 are those of ExportShardResponse, so a backup of the first release is a run of parts too.
 type ShardPart struct {
@@ -96,7 +105,7 @@ type ShardPart struct {
 	IdempotencyHorizonMs int64 `protobuf:"varint,5,opt,name=idempotency_horizon_ms,json=idempotencyHorizonMs,proto3" json:"idempotency_horizon_ms,omitempty"`
 	// The hashes of the deleted keys that an import must not create again.
 	Tombstones []uint64 `protobuf:"fixed64,6,rep,packed,name=tombstones,proto3" json:"tombstones,omitempty"`
-	// Runs of binary records: see docs/formats.md.
+	// Runs of binary records, as in internal/kv/backup_records.go and snapshot_payments.go.
 	Records       []byte `protobuf:"bytes,7,opt,name=records,proto3" json:"records,omitempty"`
 	Links         []byte `protobuf:"bytes,8,opt,name=links,proto3" json:"links,omitempty"`
 	Transfers     []byte `protobuf:"bytes,9,opt,name=transfers,proto3" json:"transfers,omitempty"`
@@ -201,11 +210,12 @@ var File_wqkv_v1_snapshot_proto protoreflect.FileDescriptor
 
 const file_wqkv_v1_snapshot_proto_rawDesc = "" +
 	"\n" +
-	"\x16wqkv/v1/snapshot.proto\x12\awqkv.v1\x1a\x10wqkv/v1/kv.proto\"i\n" +
+	"\x16wqkv/v1/snapshot.proto\x12\awqkv.v1\x1a\x10wqkv/v1/kv.proto\"\x83\x01\n" +
 	"\x10ReadShardRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12'\n" +
 	"\x0fsnapshot_number\x18\x02 \x01(\x04R\x0esnapshotNumber\x12\x16\n" +
-	"\x06prefix\x18\x03 \x01(\tR\x06prefix\"\xcd\x02\n" +
+	"\x06prefix\x18\x03 \x01(\tR\x06prefix\x12\x18\n" +
+	"\asalvage\x18\x04 \x01(\bR\asalvage\"\xcd\x02\n" +
 	"\tShardPart\x12#\n" +
 	"\rapplied_index\x18\x01 \x01(\x04R\fappliedIndex\x12(\n" +
 	"\aentries\x18\x02 \x03(\v2\x0e.wqkv.v1.EntryR\aentries\x12\x1f\n" +

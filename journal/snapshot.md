@@ -1,0 +1,55 @@
+# A backup that adds up
+
+## Problem
+
+In 2b31e5e each shard was copied at its own time. A backup taken among transfers restored to 49,999,862 of 50,000,000, and none of
+five scans gave the true total. The goal: one consistent snapshot under load, with no trust in clocks, that delays a write by at most
+50 ms even if a node is slow or the command dies.
+
+## Options
+
+Only the last was built.
+
+| Option | Why not |
+|---|---|
+| A timestamp on every write, read at one time | It trusts clocks, and needs old versions in every page |
+| A barrier: from logging it until its release, every replica withholds answers, reads and deliveries | Safety then depends on each replica, each new leader and each kind of answer obeying it, and reads wait too |
+| Only Chandy and Lamport's markers, on the deliveries | No pause, and money is conserved. But clients talk outside the store, so a write can appear without the one that caused it |
+| **Two logged rounds, a check that nothing changed between them, and the markers as well** | Chosen |
+
+The check is a double collect: if no shard logged a change between *prepare* and *capture*, and all *prepares* were answered before any *capture*
+was sent, all shards had that state at one instant. The logs prove it, so the pause is no part of safety. It is twenty lines at the leader,
+which ends it by a timer; followers, reads and new leaders know nothing of it. With the markers, every attempt is at least a cut that conserves
+money, so the fallback is the same code with another label. Without a pause (`--max-pause 0s`) a loaded cluster gives that fallback.
+
+The markers cost one byte in each credit and settlement.
+
+## Memory
+
+A capture is a copy-on-write view, and with Zipf 0.5 writes nearly every page is copied within seconds. On all six replicas that would double a
+node's keys. So the leader names itself and one other replica in the *capture* entry, the others release theirs, and each shard's is released once it
+has been read. A node that reaches its limit drops its captures: the backup starts again, and no write is refused for long on its account.
+
+## What went wrong
+
+- The second keeper was at first "whoever is the successor when it applies the entry". With `--mechanisms` lacking `leaders` there is no successor, so
+  only the leader kept a copy. A scripted test showed it, after the commit had landed.
+- A refund seemed to need no marker, since a refused credit moves no money. But the source's floor then passes a sequence that the destination's
+  capture has never seen, which cannot be told from a lost credit. Refunds carry it too.
+- A store read from a checkpoint does not know its last change. It reports the entry before its first one, which can only fail an attempt.
+- `export` needs only the read role, so at first a reader could ask for pauses of a second. A pause above the default now needs admin, and a
+  shard waits four times a pause's length before the next.
+- A cancellation during a round cleared a slice that late callbacks wrote to. The fault runner found the panic.
+- The first release's `backup` would have copied a new cluster without its holds and transfers, and exited with 0. Nodes now refuse it once they have any.
+
+## Checks
+
+The simulator takes snapshots in every seed that has payments, overlapping and abandoned ones included. In 1,500 seeds, 816 attempts were consistent
+and 2,186 only conserved money (it staggers the rounds by up to 30 ms on purpose); all added up. Mutants: no marker on credits (141 too much at seed 3),
+none on settlements, trusting the pause instead of the check, forgetting changes before a checkpoint, and a pause that the next caller extends.
+
+## Off by default
+
+`--no-snapshot` copies a cluster that has read quorums and no write quorum. `backup --salvage` needs no quorum: when every data directory has been
+deleted under running nodes, memory has the only copy, and one unsettled write blocked its shard's copy. Both give up the common instant, and `--salvage` cannot
+know what a silent node acknowledged. Both still fail if the links of the copied shards contradict each other.
