@@ -36,7 +36,7 @@ func init() {
 		},
 		{
 			name: "refusal_reported_before_refund", file: "shard/delivery.go",
-			original:    "} else if s.CanPropose() {\n\t\ts.proposeRefund(sent)",
+			original:    "} else if s.canProposeChange() {\n\t\ts.proposeRefund(sent)",
 			replacement: "} else {\n\t\ts.env.result = command.Result{Status: result.Status, Reason: result.Reason}\n\t\ts.answerWaiters(sent)",
 			testPackage: "engine", testName: "TestRefusalIsAnsweredAfterRefund",
 		},

@@ -74,8 +74,8 @@ var mutants = []mutant{
 		testPackage: "engine", testName: "TestWitnessExposesRollbackWithoutLocalSign",
 	},
 	{
-		name: "no_request_deduplication", file: "kv/write.go",
-		original: "; first != nil {", replacement: "; false {",
+		name: "no_request_deduplication", file: "kv/once.go",
+		original: "; stored != nil {", replacement: "; false {",
 		testPackage: "replica", testName: "TestRetriedWriteAppliesOnce",
 	},
 	{
