@@ -62,7 +62,9 @@ func TestFaultyPayments(t *testing.T) {
 				}
 				result.Status = test.status
 			})
-			report := runBenchmark(t, newPaymentsConfig(), store)
+			config := newPaymentsConfig()
+			config.WritePercent = 100 // A read could reveal the fault too, and would then fail.
+			report := runBenchmark(t, config, store)
 			if report.Verified != test.isVerified || (report.ViolationCount == 0) != test.isVerified || (report.Failed > 0) != test.hasFailures {
 				t.Errorf("verified %v with %d failures: %q", report.Verified, report.Failed, report.Violations)
 			}
