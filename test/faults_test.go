@@ -46,8 +46,11 @@ func TestEveryFaultUnderForcedReweights(t *testing.T) {
 			if report.RefusedCount == 0 || report.ResolvedCount == 0 || report.ResolveCallCount == 0 || report.ResendCount == 0 || report.AnsweredCounts["go/update"] == 0 {
 				t.Errorf("the run lacks a refusal, a resolved write, a repeat or an Update: %v", report)
 			}
-			for _, name := range []string{"go", "grpc", "json"} {
-				for _, method := range []string{"/get", "-batch/get", "/put", "/delete", "/add"} {
+			if report.AnsweredCounts["export-snapshot/snapshot"] == 0 || report.RejectionCounts[client.ReasonDestinationNotFound] == 0 || report.RejectionCounts[client.ReasonHoldExpired] == 0 {
+				t.Errorf("the run lacks a consistent snapshot, a refund or an expired hold: %v", report)
+			}
+			for _, name := range []string{"go", "grpc", "json", "stream"} {
+				for _, method := range []string{"/get", "-batch/get", "/put", "/delete", "/add", "/transfer", "/capture", "/void"} {
 					if report.AnsweredCounts[name+method] == 0 {
 						t.Errorf("no %s was answered", name+method)
 					}

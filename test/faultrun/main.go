@@ -40,8 +40,8 @@ func parseOptions() *options {
 	o.run.Logf = log.Printf
 	flag.Uint64Var(&o.run.Workload.Seed, "seed", 1, "seed of the fault schedule and the operations; timing is not reproduced")
 	flag.DurationVar(&o.duration, "duration", time.Minute, "length of the load; a local run injects every fault at least once")
-	flag.IntVar(&o.run.Workload.ClientCount, "clients", 12, "concurrent clients, spread over the Go client, gRPC and JSON")
-	flag.IntVar(&o.run.Workload.Rate, "rate", 2000, "maximum steps per second of all clients; a step is one to three operations")
+	flag.IntVar(&o.run.Workload.ClientCount, "clients", 12, "concurrent clients, spread over the Go client, gRPC, JSON and the gRPC stream")
+	flag.IntVar(&o.run.Workload.Rate, "rate", 2000, "maximum steps per second of all clients; a step is one to five operations")
 	flag.DurationVar(&o.run.Workload.Timeout, "timeout", 2*time.Second, "timeout of an attempt")
 	flag.DurationVar(&o.run.ReweightInterval, "reweight-interval", 0, "mean time between forced vote changes; 0 forces none (default: 50ms locally, 0 with -endpoints)")
 	flag.StringVar(&o.run.OutputDirectory, "output", "", "`directory` for the history and a local cluster's files (default: a temporary one, kept after a failure)")
@@ -75,8 +75,8 @@ func parseOptions() *options {
 	if o.endpoints == "" && !isIntervalSet {
 		o.run.ReweightInterval = 50 * time.Millisecond
 	}
-	if flag.NArg() > 0 || o.run.Workload.ClientCount < 3 || o.run.Workload.Rate < 1 || o.run.Workload.Timeout < 10*time.Millisecond {
-		log.Fatal("expected no arguments, -clients of at least 3, a positive -rate and a -timeout of at least 10ms")
+	if flag.NArg() > 0 || o.run.Workload.ClientCount < 4 || o.run.Workload.Rate < 1 || o.run.Workload.Timeout < 10*time.Millisecond {
+		log.Fatal("expected no arguments, -clients of at least 4, a positive -rate and a -timeout of at least 10ms")
 	}
 	return o
 }

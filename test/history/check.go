@@ -13,23 +13,25 @@ import (
 
 // The violations. Test for them with errors.Is.
 var (
-	ErrNotLinearizable = keymodel.ErrNotLinearizable
-	ErrCheckerTimeout  = keymodel.ErrUndecided
-	ErrMoneyChanged    = errors.New("money is not conserved")
-	ErrAppliedTwice    = errors.New("a resend changed the outcome")
-	ErrRefusedVisible  = errors.New("a refused write is visible")
-	ErrIncomplete      = errors.New("the history is incomplete")
+	ErrNotLinearizable   = keymodel.ErrNotLinearizable
+	ErrCheckerTimeout    = keymodel.ErrUndecided
+	ErrMoneyChanged      = errors.New("money is not conserved")
+	ErrAppliedTwice      = errors.New("a resend changed the outcome")
+	ErrRefusedVisible    = errors.New("a refused write is visible")
+	ErrSnapshotSum       = errors.New("a snapshot does not conserve money")
+	ErrImpossibleOutcome = errors.New("a payment has an impossible outcome")
+	ErrIncomplete        = errors.New("the history is incomplete")
 )
 
 // Check returns the first violation of each kind. timeout bounds the search for one key.
 // If outputDirectory is set, a key that is not linearizable is visualized there.
 func (h History) Check(timeout time.Duration, outputDirectory string) error {
-	return errors.Join(h.checkCompleteness(), h.checkBalances(), h.CheckAnswers(timeout, outputDirectory))
+	return errors.Join(h.checkCompleteness(), h.checkBalances(), h.checkFinalWallets(), h.CheckAnswers(timeout, outputDirectory))
 }
 
 // CheckAnswers is the part of Check that also holds for a history with unresolved writes or without final reads.
 func (h History) CheckAnswers(timeout time.Duration, outputDirectory string) error {
-	return errors.Join(h.checkResends(), h.checkRefusedWrites(), h.checkLinearizability(timeout, outputDirectory))
+	return errors.Join(h.checkResends(), h.checkRefusedWrites(), h.checkLinearizability(timeout, outputDirectory), h.checkWallets(timeout))
 }
 
 func (h History) checkCompleteness() error {
@@ -38,7 +40,7 @@ func (h History) checkCompleteness() error {
 		if operation.isUnresolvedWrite() {
 			return fmt.Errorf("%w: a write was never resolved: %v", ErrIncomplete, operation)
 		}
-		if operation.Request.Kind != Get && operation.Response.OK {
+		if operation.Request.IsWrite() && operation.Response.OK {
 			appliedCount++
 		}
 	}
@@ -49,15 +51,20 @@ func (h History) checkCompleteness() error {
 }
 
 func (h History) checkResends() error {
-	answers := map[client.RequestID]Operation{}
+	// A Capture and a Void share the identity of their hold.
+	type writeID struct {
+		requestID client.RequestID
+		kind      Kind
+	}
+	answers := map[writeID]Operation{}
 	for _, operation := range h {
 		if operation.IsCanceled {
-			answers[operation.Request.RequestID] = operation
+			answers[writeID{operation.Request.RequestID, operation.Request.Kind}] = operation
 		}
 	}
 	for _, operation := range h {
-		id := operation.Request.RequestID
-		if operation.Outcome != Answered || id == (client.RequestID{}) {
+		id := writeID{operation.Request.RequestID, operation.Request.Kind}
+		if operation.Outcome != Answered || id.requestID == (client.RequestID{}) {
 			continue
 		}
 		first, found := answers[id]
@@ -65,7 +72,7 @@ func (h History) checkResends() error {
 		isReplayedRejection := !operation.Response.OK && (first.IsCanceled || first.isRejectedPut())
 		if !found {
 			answers[id] = operation
-		} else if first.Response != operation.Response && !isReplayedRejection {
+		} else if (first.Response != operation.Response || first.Reason != operation.Reason) && !isReplayedRejection {
 			return fmt.Errorf("%w:\n%v\n%v", ErrAppliedTwice, first, operation)
 		}
 	}
@@ -89,17 +96,22 @@ func (h History) checkRefusedWrites() error {
 	return nil
 }
 
+func (h History) findLastReads() map[string]Operation {
+	lastReads := map[string]Operation{}
+	for _, operation := range h {
+		if key := operation.Request.Key; operation.Request.Kind == Get && operation.Outcome == Answered && operation.Call >= lastReads[key].Call {
+			lastReads[key] = operation
+		}
+	}
+	return lastReads
+}
+
 // checkBalances compares each account's last read with its applied Adds. Accounts start at zero.
 func (h History) checkBalances() error {
-	expectedBalances, lastReads := map[string]int64{}, map[string]Operation{}
+	expectedBalances, lastReads := map[string]int64{}, h.findLastReads()
 	for _, operation := range h {
-		key := operation.Request.Key
-		switch {
-		case !operation.IsAccount || operation.IsResend || operation.Outcome != Answered:
-		case operation.Request.Kind == Get && operation.Call >= lastReads[key].Call:
-			lastReads[key] = operation
-		case operation.Request.Kind == Add && operation.Response.OK:
-			expectedBalances[key] += operation.Request.Delta
+		if operation.IsAccount && !operation.IsResend && operation.Outcome == Answered && operation.Request.Kind == Add && operation.Response.OK {
+			expectedBalances[operation.Request.Key] += operation.Request.Delta
 		}
 	}
 	var total int64
@@ -131,6 +143,9 @@ func (h History) mayBeReplayedRejection(put Operation) bool {
 func (h History) checkLinearizability(timeout time.Duration, outputDirectory string) error {
 	operationsByKey := map[string][]keymodel.Operation{}
 	for _, operation := range h {
+		if operation.IsWallet {
+			continue
+		}
 		if h.mayBeReplayedRejection(operation) {
 			operation.Request, operation.IsResend = Request{Kind: Get, Key: operation.Request.Key}, false
 			operation.Response.OK = operation.Response.Version != 0

@@ -21,6 +21,12 @@ const (
 	Delete = keymodel.Delete
 	Add    = keymodel.Add
 	Update = keymodel.Update
+
+	Transfer Kind = "transfer"
+	Capture  Kind = "capture"
+	Void     Kind = "void"
+	// Snapshot is an export of the wallets under the prefix Key. Its Response has their sum, with the amounts held and in transit.
+	Snapshot Kind = "snapshot"
 )
 
 // Outcome is what the client knows of an operation after its last attempt.
@@ -53,7 +59,17 @@ type Request struct {
 	RequestID       client.RequestID `json:"request_id,omitzero"`
 	// UsesIdempotencyKey sends the text of RequestID as an idempotency key.
 	UsesIdempotencyKey bool `json:"idempotency_key,omitempty"`
+	// To and Amount belong to a payment from Key. A Capture or Void has the To and the identity of its hold.
+	To          string        `json:"to,omitempty"`
+	Amount      int64         `json:"amount,omitempty"`
+	HoldTimeout time.Duration `json:"hold_timeout_ns,omitempty"`
 }
+
+// IsWrite reports whether r can change a key.
+func (r Request) IsWrite() bool { return r.Kind != Get && r.Kind != Snapshot }
+
+// IsClosing reports whether r closes a hold.
+func (r Request) IsClosing() bool { return r.Kind == Capture || r.Kind == Void }
 
 // Response is the store's answer.
 type Response = keymodel.Response
@@ -75,18 +91,21 @@ type Operation struct {
 	// IsResolved marks a write that Resolve settled, and IsCanceled one that it reported as never applied.
 	IsResolved bool `json:"resolved,omitempty"`
 	IsCanceled bool `json:"canceled,omitempty"`
-	// IsAccount marks a key that changes only by transfers.
-	IsAccount bool          `json:"account,omitempty"`
-	Request   Request       `json:"request"`
-	Outcome   Outcome       `json:"outcome"`
-	Response  Response      `json:"response"`
-	Failures  []Failure     `json:"failures,omitempty"`
-	Call      time.Duration `json:"call_ns"`
-	Return    time.Duration `json:"return_ns"`
+	// IsAccount marks a key that changes only by pairs of Adds, and IsWallet one that changes only by payments.
+	IsWallet  bool     `json:"wallet,omitempty"`
+	IsAccount bool     `json:"account,omitempty"`
+	Request   Request  `json:"request"`
+	Outcome   Outcome  `json:"outcome"`
+	Response  Response `json:"response"`
+	// Reason is that of a rejected payment.
+	Reason   client.Reason `json:"reason,omitempty"`
+	Failures []Failure     `json:"failures,omitempty"`
+	Call     time.Duration `json:"call_ns"`
+	Return   time.Duration `json:"return_ns"`
 }
 
 func (o Operation) isUnresolvedWrite() bool {
-	return o.Outcome == Unknown && o.Request.Kind != Get && !o.IsResend
+	return o.Outcome == Unknown && o.Request.IsWrite() && !o.IsResend
 }
 
 func (o Operation) convertToModel() keymodel.Operation {
@@ -104,7 +123,7 @@ func (o Operation) isRejectedPut() bool {
 }
 
 func (o Operation) String() string {
-	return fmt.Sprintf("client %d, %s, %v to %v: %+v %s %+v", o.Client, o.Interface, o.Call, o.Return, o.Request, o.Outcome, o.Response)
+	return fmt.Sprintf("client %d, %s, %v to %v: %+v %s %+v %s", o.Client, o.Interface, o.Call, o.Return, o.Request, o.Outcome, o.Response, o.Reason)
 }
 
 // History is in no particular order. A complete one ends with a read of every key after all writes.

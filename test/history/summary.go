@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"bunting.example/wqkv/client"
 )
 
 // Summary counts the operations of a history.
@@ -11,7 +13,9 @@ type Summary struct {
 	OperationCount int
 	// AnsweredCounts is indexed by "interface/kind".
 	AnsweredCounts map[string]int
-	RefusedCount   int
+	// RejectionCounts counts the rejected payments by reason.
+	RejectionCounts map[client.Reason]int
+	RefusedCount    int
 	// ResolvedCount is the number of writes that were answered after an attempt with an unknown outcome.
 	ResolvedCount int
 	// ResolveCallCount is the number of writes that Resolve settled, the canceled ones included.
@@ -25,7 +29,7 @@ type Summary struct {
 
 // Summarize counts the operations.
 func (h History) Summarize() Summary {
-	summary := Summary{OperationCount: len(h), AnsweredCounts: map[string]int{}}
+	summary := Summary{OperationCount: len(h), AnsweredCounts: map[string]int{}, RejectionCounts: map[client.Reason]int{}}
 	var writeTimes []time.Duration
 	for _, operation := range h {
 		for _, failure := range operation.Failures {
@@ -45,7 +49,10 @@ func (h History) Summarize() Summary {
 			summary.ResendCount++
 		default:
 			summary.AnsweredCounts[operation.Interface+"/"+string(operation.Request.Kind)]++
-			if operation.Request.Kind != Get {
+			if operation.Reason != "" {
+				summary.RejectionCounts[operation.Reason]++
+			}
+			if operation.Request.IsWrite() {
 				writeTimes = append(writeTimes, operation.Return)
 				summary.ResolvedCount += min(len(operation.Failures), 1)
 			}
@@ -60,6 +67,6 @@ func (h History) Summarize() Summary {
 }
 
 func (s Summary) String() string {
-	return fmt.Sprintf("%d operations, %d refused, %d writes answered after an unknown outcome, %d settled by Resolve, %d repeats of answered writes, %d store errors, longest stall %v\nanswered: %v",
-		s.OperationCount, s.RefusedCount, s.ResolvedCount, s.ResolveCallCount, s.ResendCount, len(s.StoreFailures), s.LongestStall.Round(time.Millisecond), s.AnsweredCounts)
+	return fmt.Sprintf("%d operations, %d refused, %d writes answered after an unknown outcome, %d settled by Resolve, %d repeats of answered writes, %d store errors, longest stall %v\nanswered: %v\nrejected payments: %v",
+		s.OperationCount, s.RefusedCount, s.ResolvedCount, s.ResolveCallCount, s.ResendCount, len(s.StoreFailures), s.LongestStall.Round(time.Millisecond), s.AnsweredCounts, s.RejectionCounts)
 }

@@ -18,6 +18,8 @@ import (
 type driver interface {
 	getName() string
 	sendRequest(ctx context.Context, request history.Request) (history.Response, error)
+	// sendPayment sends a Transfer, Capture or Void, and fills Applied, Reason and Balance.
+	sendPayment(ctx context.Context, request history.Request) (client.WriteResult, error)
 	sendBatchGet(ctx context.Context, keys []string) ([]history.Response, error)
 	sendResolve(ctx context.Context, write history.Request) (client.ResolveResult, error)
 }
@@ -134,6 +136,25 @@ func (d goDriver) sendRequest(ctx context.Context, request history.Request) (his
 		return buildResponse(entry.Found, entry.Value, entry.Version)
 	}
 	return buildResponse(result.Applied, result.Value, result.Version)
+}
+
+func (d goDriver) sendPayment(ctx context.Context, request history.Request) (client.WriteResult, error) {
+	id, idempotencyKey := selectIdentity(request)
+	switch request.Kind {
+	case history.Capture:
+		capture := client.CaptureRequest{From: request.Key, RequestID: id, IdempotencyKey: idempotencyKey}
+		if request.Amount != 0 {
+			capture.Amount = &request.Amount
+		}
+		return d.client.Capture(ctx, capture)
+	case history.Void:
+		return d.client.Void(ctx, client.VoidRequest{From: request.Key, RequestID: id, IdempotencyKey: idempotencyKey})
+	default:
+		return d.client.Transfer(ctx, client.TransferRequest{
+			From: request.Key, To: request.To, Amount: request.Amount, MinBalance: request.MinBalance, HoldTimeout: request.HoldTimeout,
+			RequestID: id, IdempotencyKey: idempotencyKey,
+		})
+	}
 }
 
 func (d goDriver) sendBatchGet(ctx context.Context, keys []string) ([]history.Response, error) {

@@ -14,13 +14,16 @@ import (
 
 var commandKinds = map[history.Kind]command.Kind{
 	history.Get: command.Get, history.Put: command.Put, history.Delete: command.Delete, history.Add: command.Add,
+	history.Transfer: command.Transfer, history.Capture: command.Capture, history.Void: command.Void,
 }
 
-// rpcDriver uses gRPC or JSON. It takes the endpoints in turn, failed ones included.
+// rpcDriver uses gRPC, its stream or JSON. It takes the endpoints in turn, failed ones included.
 type rpcDriver struct {
 	name      string
 	channels  []rpcclient.Channel
 	callCount atomic.Uint64
+	// usesStream sends all but BatchGet over KVStream, and needs gRPC channels.
+	usesStream bool
 }
 
 func (d *rpcDriver) getName() string { return d.name }
@@ -29,11 +32,19 @@ func (d *rpcDriver) selectChannel() rpcclient.Channel {
 	return d.channels[d.callCount.Add(1)%uint64(len(d.channels))]
 }
 
+func (d *rpcDriver) sendCommand(ctx context.Context, request *command.Command) (command.Result, error) {
+	if d.usesStream {
+		return d.selectChannel().(*rpcclient.GRPCChannel).CallOnStream(ctx, request)
+	}
+	return rpcclient.Call(ctx, d.selectChannel(), request)
+}
+
 func buildCommand(kind command.Kind, request history.Request) *command.Command {
 	built := &command.Command{
 		Kind: kind, Key: []byte(request.Key), RequestID: command.RequestID(request.RequestID),
 		Value: formatValue(request.Value), ExpectedVersion: request.ExpectedVersion, Overwrite: request.Overwrite,
 		Delta: request.Delta, MinBalance: request.MinBalance, MaxBalance: command.NoMaxBalance, Create: request.Create,
+		Destination: []byte(request.To), Amount: request.Amount, HoldTimeoutMs: request.HoldTimeout.Milliseconds(),
 	}
 	if request.UsesIdempotencyKey {
 		built.Flags = command.FlagIdempotencyKey
@@ -42,15 +53,15 @@ func buildCommand(kind command.Kind, request history.Request) *command.Command {
 }
 
 func (d *rpcDriver) sendResolve(ctx context.Context, write history.Request) (client.ResolveResult, error) {
-	result, err := rpcclient.Call(ctx, d.selectChannel(), buildCommand(command.Resolve, write))
+	result, err := d.sendCommand(ctx, buildCommand(command.Resolve, write))
 	if err != nil {
 		return client.ResolveResult{}, markTransportError(err)
 	}
-	return client.ResolveResult{Outcome: client.Outcome(result.GetResolveOutcome()), Version: result.Version, Balance: result.Balance}, nil
+	return client.ResolveResult{Outcome: client.Outcome(result.GetResolveOutcome()), Reason: client.Reason(result.GetRejection()), Version: result.Version, Balance: result.Balance}, nil
 }
 
 func (d *rpcDriver) sendRequest(ctx context.Context, request history.Request) (history.Response, error) {
-	result, err := rpcclient.Call(ctx, d.selectChannel(), buildCommand(commandKinds[request.Kind], request))
+	result, err := d.sendCommand(ctx, buildCommand(commandKinds[request.Kind], request))
 	if err != nil {
 		return history.Response{}, markTransportError(err)
 	}
@@ -58,6 +69,14 @@ func (d *rpcDriver) sendRequest(ctx context.Context, request history.Request) (h
 		result.Value = formatValue(result.Balance)
 	}
 	return buildResponse(result.Status == command.StatusOK, result.Value, result.Version)
+}
+
+func (d *rpcDriver) sendPayment(ctx context.Context, request history.Request) (client.WriteResult, error) {
+	result, err := d.sendCommand(ctx, buildCommand(commandKinds[request.Kind], request))
+	if err != nil {
+		return client.WriteResult{}, markTransportError(err)
+	}
+	return client.WriteResult{Applied: result.Status == command.StatusOK, Reason: client.Reason(result.GetRejection()), Balance: result.Balance}, nil
 }
 
 func (d *rpcDriver) sendBatchGet(ctx context.Context, keys []string) ([]history.Response, error) {

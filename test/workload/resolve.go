@@ -39,6 +39,8 @@ func (s *session) resolveWrite(ctx context.Context, operation *history.Operation
 	default:
 		if isUpdate {
 			response.Value = update.value
+		} else if request.Kind == history.Transfer {
+			response.Version, operation.Reason = 0, result.Reason // as in the answer to a Transfer
 		}
 		operation.Outcome, operation.Response = history.Answered, response
 	}
@@ -49,10 +51,11 @@ func (s *session) repeatResolve(ctx context.Context, operation *history.Operatio
 	for ctx.Err() == nil {
 		driver := s.selectDriver()
 		result, err := s.sendResolve(ctx, driver, request)
-		if operation.Return = s.getElapsed(); err == nil {
+		if operation.Return = s.getElapsed(); err != nil {
+			s.noteFailure(operation, driver, err, true)
+		} else if result.Outcome != client.OutcomePending || request.Kind != history.Transfer {
 			return result, true
 		}
-		s.noteFailure(operation, driver, err, true)
 		timeutil.Sleep(ctx, retryDelay)
 	}
 	return client.ResolveResult{}, false

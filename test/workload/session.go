@@ -43,7 +43,7 @@ func (w *Workload) newSession(index int) *session {
 func (s *session) beginOperation(request history.Request) history.Operation {
 	return history.Operation{
 		Client: s.index, Interface: s.driver.getName(), Request: request, Call: s.getElapsed(),
-		IsAccount: strings.HasPrefix(request.Key, s.keyPrefix+accountInfix),
+		IsAccount: strings.HasPrefix(request.Key, s.keyPrefix+accountInfix), IsWallet: strings.HasPrefix(request.Key, s.keyPrefix+walletInfix),
 	}
 }
 
@@ -53,7 +53,7 @@ func (s *session) executeRequest(ctx context.Context, request history.Request) h
 	timeout := s.config.Timeout
 	if request.Kind == history.Update {
 		timeout = updateTimeout
-	} else if isResendable {
+	} else if isResendable && !request.IsClosing() {
 		request.RequestID, request.UsesIdempotencyKey = client.NewRequestID(), s.random.IntN(3) == 0
 	}
 	if request.Kind != history.Get && s.random.IntN(shortTimeoutPeriod) == 0 {
@@ -61,7 +61,7 @@ func (s *session) executeRequest(ctx context.Context, request history.Request) h
 	}
 	operation := s.beginOperation(request)
 	err := s.sendAttempt(ctx, &operation, s.driver, timeout)
-	if operation.Outcome == history.Unknown && (request.Kind == history.Update || isResendable && s.random.IntN(2) == 0) {
+	if operation.Outcome == history.Unknown && (request.Kind == history.Update || isResendable && !request.IsClosing() && s.random.IntN(2) == 0) {
 		s.resolveWrite(ctx, &operation, err)
 	}
 	for isResendable && operation.Outcome == history.Unknown && ctx.Err() == nil {
@@ -85,14 +85,27 @@ func (s *session) selectDriver() driver { return s.drivers[s.random.IntN(len(s.d
 func (s *session) sendAttempt(ctx context.Context, operation *history.Operation, driver driver, timeout time.Duration) error {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	response, err := driver.sendRequest(ctx, operation.Request)
+	response, reason, err := sendOnce(ctx, driver, operation.Request)
 	operation.Return = s.getElapsed()
 	if err == nil {
-		operation.Outcome, operation.Response = history.Answered, response
+		operation.Outcome, operation.Response, operation.Reason = history.Answered, response, reason
 	} else {
 		s.noteFailure(operation, driver, err, timeout >= s.config.Timeout)
 	}
 	return err
+}
+
+// sendOnce returns what all interfaces report: of a payment no version, and of a closing no balance.
+func sendOnce(ctx context.Context, driver driver, request history.Request) (history.Response, client.Reason, error) {
+	if request.To == "" {
+		response, err := driver.sendRequest(ctx, request)
+		return response, "", err
+	}
+	result, err := driver.sendPayment(ctx, request)
+	if request.IsClosing() {
+		result.Balance = 0
+	}
+	return history.Response{OK: result.Applied, Value: result.Balance}, result.Reason, err
 }
 
 func (s *session) noteFailure(operation *history.Operation, driver driver, err error, hasFullTimeout bool) {

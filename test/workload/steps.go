@@ -52,17 +52,22 @@ func (s *session) runSteps(stepContext, ctx context.Context) {
 		case choice < 72:
 			s.executeRequest(ctx, history.Request{Kind: history.Add, Key: key, Delta: s.selectAmount(), Create: s.random.IntN(2) == 0})
 		case choice < 92:
-			s.transferMoney(ctx)
+			s.sendAddPair(ctx)
 		default:
 			s.resendWrite(ctx)
+		}
+		if s.random.IntN(2) == 0 {
+			s.runPaymentStep(ctx)
 		}
 	}
 }
 
 func (s *session) selectAmount() int64 { return 1 + s.random.Int64N(100) }
 
+func (w *Workload) getWindowStart() int64 { return w.stepCount.Load() / stepsPerKey }
+
 func (s *session) selectKey(infix string) string {
-	windowStart := s.stepCount.Load() / stepsPerKey
+	windowStart := s.getWindowStart()
 	number := windowStart + s.random.Int64N(activeKeyCount)
 	if s.random.IntN(10) == 0 {
 		number = s.random.Int64N(windowStart + 1)
@@ -70,7 +75,7 @@ func (s *session) selectKey(infix string) string {
 	return fmt.Sprint(s.keyPrefix, infix, number)
 }
 
-func (s *session) transferMoney(ctx context.Context) {
+func (s *session) sendAddPair(ctx context.Context) {
 	amount := s.selectAmount()
 	debit := history.Request{Kind: history.Add, Key: s.selectKey(accountInfix), Delta: -amount, MinBalance: -overdraftLimit, Create: true}
 	if !s.executeRequest(ctx, debit).Response.OK {

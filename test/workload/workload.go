@@ -1,6 +1,7 @@
 // Package workload drives concurrent clients through every public interface and records their history.
 //
-// Registers take every method. Accounts take only transfers, so they sum to zero. A write
+// Registers take every single-key method. Accounts take only pairs of Adds, and wallets only transfers
+// and holds, so each kind sums to zero, the wallets also in every snapshot. A write
 // with an unknown outcome is resent under its identity until it is answered, or settled by Resolve,
 // which bounds its interval for the checker. A refused write is never resent, so it must never appear.
 package workload
@@ -23,6 +24,7 @@ import (
 	"bunting.example/wqkv/internal/placement"
 	"bunting.example/wqkv/internal/quorum"
 	"bunting.example/wqkv/internal/rpcclient"
+	"bunting.example/wqkv/internal/timeutil"
 	"bunting.example/wqkv/test/history"
 )
 
@@ -33,10 +35,12 @@ type Config struct {
 	Seed      uint64
 	// ClientCount is 12 by default.
 	ClientCount int
-	// Rate limits the steps per second of all clients, 500 by default. A step is one to three operations.
+	// Rate limits the steps per second of all clients, 500 by default. A step is one to five operations.
 	Rate int
 	// Timeout limits an attempt, 2 s by default.
 	Timeout time.Duration
+	// SnapshotInterval separates the snapshots of the wallets, 200 ms by default.
+	SnapshotInterval time.Duration
 }
 
 // Workload is a running set of clients.
@@ -60,12 +64,15 @@ type Workload struct {
 	operations history.History
 	// lastWriteCalls holds, per interface, the latest call time of an answered write.
 	lastWriteCalls map[string]time.Duration
-	err            error
+	// openHolds holds the Capture of each hold without an answered closing.
+	openHolds []history.Request
+	err       error
 }
 
 // Start connects and starts the clients. ctx limits only the connection.
 func Start(ctx context.Context, config Config) (*Workload, error) {
 	config.ClientCount, config.Rate, config.Timeout = cmp.Or(config.ClientCount, 12), cmp.Or(config.Rate, 500), cmp.Or(config.Timeout, 2*time.Second)
+	config.SnapshotInterval = cmp.Or(config.SnapshotInterval, 200*time.Millisecond)
 	goClient, err := client.New(ctx, client.Config{Endpoints: config.Endpoints, TLS: config.TLS})
 	if err != nil {
 		return nil, err
@@ -79,13 +86,15 @@ func Start(ctx context.Context, config Config) (*Workload, error) {
 		grpcDriver.channels = append(grpcDriver.channels, rpcclient.NewGRPCChannel([]string{endpoint}, config.TLS, false))
 		jsonDriver.channels = append(jsonDriver.channels, rpcclient.NewJSONChannel(endpoint, config.TLS))
 	}
-	w.drivers, w.channels = []driver{goDriver{goClient}, grpcDriver, jsonDriver}, slices.Concat(grpcDriver.channels, jsonDriver.channels)
+	streamDriver := &rpcDriver{name: "stream", channels: grpcDriver.channels, usesStream: true}
+	w.drivers, w.channels = []driver{goDriver{goClient}, grpcDriver, jsonDriver, streamDriver}, slices.Concat(grpcDriver.channels, jsonDriver.channels)
 	attemptContext, abortSteps := context.WithCancel(context.Background())
 	stepContext, stopSteps := context.WithCancel(attemptContext)
 	w.stopSteps, w.abortSteps, w.attemptContext = stopSteps, abortSteps, attemptContext
 	for index := range config.ClientCount {
 		w.clients.Go(func() { w.newSession(index).runSteps(stepContext, attemptContext) })
 	}
+	w.clients.Go(func() { w.newSession(config.ClientCount).runSnapshots(stepContext) })
 	return w, nil
 }
 
@@ -95,7 +104,7 @@ func (w *Workload) recordOperation(operation history.Operation) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.operations = append(w.operations, operation)
-	if operation.Request.Kind != history.Get && operation.Outcome == history.Answered {
+	if operation.Request.IsWrite() && operation.Outcome == history.Answered {
 		w.lastWriteCalls[operation.Interface] = max(w.lastWriteCalls[operation.Interface], operation.Call)
 	}
 }
@@ -180,7 +189,7 @@ func (w *Workload) hasWriteAfter(interfaceName string, startTime time.Duration) 
 // ErrFinalRead reports that the history from Finish lacks final reads and may have unresolved writes.
 var ErrFinalRead = errors.New("a final read failed")
 
-// Finish resolves the writes in flight, reads every key and closes the workload. The cluster must
+// Finish resolves the writes in flight, closes the holds, reads every key and closes the workload. The cluster must
 // become available before ctx ends. The history is returned even with an error.
 func (w *Workload) Finish(ctx context.Context) (history.History, error) {
 	defer w.Close()
@@ -188,8 +197,13 @@ func (w *Workload) Finish(ctx context.Context) (history.History, error) {
 	w.stopSteps()
 	w.clients.Wait()
 	keys, reader := map[string]bool{}, w.newSession(w.config.ClientCount)
+	for len(w.openHolds) > 0 && timeutil.Sleep(ctx, retryDelay) {
+		reader.closeHold(ctx, w.openHolds[0])
+	}
 	for _, operation := range w.operations {
-		keys[operation.Request.Key] = true
+		if request := operation.Request; request.Kind != history.Snapshot {
+			keys[request.Key], keys[cmp.Or(request.To, request.Key)] = true, true
+		}
 	}
 	for _, key := range slices.Sorted(maps.Keys(keys)) {
 		if err := reader.repeatUntilAnswered(ctx, history.Request{Kind: history.Get, Key: key}); err != nil {
