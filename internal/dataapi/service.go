@@ -28,6 +28,8 @@ const (
 // ServiceNames are the services that AddRoutes serves.
 var ServiceNames = []string{wqkvv1connect.KVName, wqkvv1connect.KVStreamName}
 
+var jsonHooks = port.JSONHooks{AppendResponse: appendReadResponse, CheckRequest: checkJSONRequest}
+
 // Config configures a Service.
 type Config struct {
 	Router *router.Router
@@ -62,10 +64,10 @@ func formatProcedure(methodName string) string { return "/" + wqkvv1connect.KVNa
 // AddRoutes routes each method with the lowest role that may call it.
 func (s *Service) AddRoutes(route port.RouteFunc) {
 	options := connect.WithHandlerOptions(
-		port.BuildHandlerOptions(MaxRequestBytes, port.JSONHooks{AppendResponse: appendReadResponse, CheckRequest: checkJSONRequest}),
+		port.BuildHandlerOptions(MaxRequestBytes, jsonHooks),
 		connect.WithInterceptors(connect.UnaryInterceptorFunc(rejectUnknownFields)))
 	for _, method := range keyMethods {
-		route(method.role, port.CheckBody(method.buildHandler(s, options), MaxRequestBytes), formatProcedure(method.name))
+		route(method.role, s.buildJSONHandler(method, port.CheckBody(method.buildHandler(s, options), MaxRequestBytes)), formatProcedure(method.name))
 	}
 	route(security.RoleRead, buildMultiKeyHandler(s, "BatchGet", s.serveBatchGet, options), wqkvv1connect.KVBatchGetProcedure)
 	route(security.RoleRead, buildMultiKeyHandler(s, "Scan", s.serveScan, options), wqkvv1connect.KVScanProcedure)

@@ -24,8 +24,8 @@ type JSONHooks struct {
 // BuildHandlerOptions returns the codecs and limits of a connect handler.
 func BuildHandlerOptions(maxRequestBytes int, hooks JSONHooks) connect.HandlerOption {
 	return connect.WithHandlerOptions(
-		connect.WithCodec(jsonCodec{"json", hooks}),
-		connect.WithCodec(jsonCodec{"json; charset=utf-8", hooks}),
+		connect.WithCodec(JSONCodec{"json", hooks}),
+		connect.WithCodec(JSONCodec{"json; charset=utf-8", hooks}),
 		connect.WithReadMaxBytes(maxRequestBytes),
 		connect.WithCompression("gzip",
 			func() connect.Decompressor { return &limitedDecompressor{limitBytes: int64(maxRequestBytes)} },
@@ -47,41 +47,41 @@ func (d *limitedDecompressor) Reset(source io.Reader) error {
 	return d.reader.Reset(source)
 }
 
-// jsonCodec replaces connect's JSON codec, which omits "applied": false and drops
+// JSONCodec replaces connect's JSON codec, which omits "applied": false and drops
 // unknown fields, such as a misspelled condition.
-type jsonCodec struct {
+type JSONCodec struct {
 	contentSubtype string
-	hooks          JSONHooks
+	Hooks          JSONHooks
 }
 
-func (c jsonCodec) Name() string { return c.contentSubtype }
+func (c JSONCodec) Name() string { return c.contentSubtype }
 
 // JSONOptions define the JSON of every response.
 var JSONOptions = protojson.MarshalOptions{UseProtoNames: true, EmitDefaultValues: true}
 
-func (c jsonCodec) Marshal(value any) ([]byte, error) { return c.MarshalAppend(nil, value) }
+func (c JSONCodec) Marshal(value any) ([]byte, error) { return c.MarshalAppend(nil, value) }
 
 // MarshalAppend lets connect reuse its buffers.
-func (c jsonCodec) MarshalAppend(buffer []byte, value any) ([]byte, error) {
+func (c JSONCodec) MarshalAppend(buffer []byte, value any) ([]byte, error) {
 	message, isMessage := value.(proto.Message)
 	if !isMessage {
 		return nil, fmt.Errorf("%T is not a protobuf message", value)
 	}
-	if c.hooks.AppendResponse != nil {
-		if encoded, isKnown := c.hooks.AppendResponse(buffer, message); isKnown {
+	if c.Hooks.AppendResponse != nil {
+		if encoded, isKnown := c.Hooks.AppendResponse(buffer, message); isKnown {
 			return encoded, nil
 		}
 	}
 	return JSONOptions.MarshalAppend(buffer, message)
 }
 
-func (c jsonCodec) Unmarshal(encoded []byte, value any) error {
+func (c JSONCodec) Unmarshal(encoded []byte, value any) error {
 	message, isMessage := value.(proto.Message)
 	if !isMessage {
 		return fmt.Errorf("%T is not a protobuf message", value)
 	}
-	if err := protojson.Unmarshal(encoded, message); err != nil || c.hooks.CheckRequest == nil {
+	if err := protojson.Unmarshal(encoded, message); err != nil || c.Hooks.CheckRequest == nil {
 		return err
 	}
-	return c.hooks.CheckRequest(encoded, message)
+	return c.Hooks.CheckRequest(encoded, message)
 }
