@@ -75,8 +75,7 @@ func (s *Service) submit(method *keyMethod, request proto.Message, callerDeadlin
 	if parsed.Kind.NamesEarlierWrite() {
 		requestID = command.RequestID{} // a Resolve of it would not settle this call
 	}
-	if err := s.beginRequest(); err != nil {
-		s.observeCall(method.name, startTime, err)
+	if err := s.beginRequest(method.name); err != nil {
 		done(nil, err)
 		return
 	}
@@ -107,12 +106,8 @@ func (s *Service) execute(method *keyMethod, request proto.Message, callerDeadli
 func (s *Service) buildUnaryHandler(method *keyMethod) h2server.UnaryHandler {
 	return func(call *h2server.Call, message []byte) {
 		request := method.newRequest()
-		err := proto.Unmarshal(message, request)
-		if err == nil {
-			err = checkUnknownFields(request)
-		}
-		if err != nil {
-			failCall(call, connect.NewError(connect.CodeInvalidArgument, err))
+		if err := decodeRequest(message, request); err != nil {
+			failCall(call, err)
 			return
 		}
 		s.submit(method, request, call.GetDeadline(), func(result *command.Result, err *connect.Error) {
@@ -123,4 +118,15 @@ func (s *Service) buildUnaryHandler(method *keyMethod) h2server.UnaryHandler {
 			}
 		})
 	}
+}
+
+func decodeRequest(message []byte, request proto.Message) *connect.Error {
+	err := proto.Unmarshal(message, request)
+	if err == nil {
+		err = checkUnknownFields(request)
+	}
+	if err != nil {
+		return connect.NewError(connect.CodeInvalidArgument, err)
+	}
+	return nil
 }

@@ -12,6 +12,7 @@ import (
 
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
 	"bunting.example/wqkv/internal/command"
+	"bunting.example/wqkv/internal/h2server"
 	"bunting.example/wqkv/internal/port"
 	"bunting.example/wqkv/internal/router"
 )
@@ -22,32 +23,74 @@ const (
 	maxBatchValueBytes = 64 << 20
 )
 
-// buildMultiKeyHandler gives each request of serve its deadline, and a responseCharge that lasts until the response is written.
-func buildMultiKeyHandler[Request, Response any](
-	s *Service, name string, serve func(context.Context, *Request) (*Response, *connect.Error), options connect.HandlerOption,
-) http.Handler {
-	handler := connect.NewUnaryHandlerSimple(formatProcedure(name), func(ctx context.Context, request *Request) (*Response, error) {
-		startTime := time.Now()
-		if err := s.beginRequest(); err != nil {
-			s.observeCall(name, startTime, err)
-			return nil, err
-		}
-		ctx, cancel := context.WithDeadline(ctx, ComputeDeadline(startTime, getDeadline(ctx), s.config.Timeout))
-		defer cancel()
-		response, err := serve(ctx, request)
-		if s.endRequest(name, startTime, err); err != nil {
-			return nil, err
-		}
-		return response, nil
-	}, options)
-	return limitResponses(port.CheckBody(handler, MaxRequestBytes), &s.responses)
+// multiKeyMethod is a read of many keys. Each call has a goroutine, and a responseCharge until its response is written.
+type multiKeyMethod struct {
+	name              string
+	buildHandler      func(*Service, connect.HandlerOption) http.Handler
+	buildUnaryHandler func(*Service) h2server.UnaryHandler
 }
 
-func (s *Service) serveBatchGet(ctx context.Context, request *wqkvv1.BatchGetRequest) (*wqkvv1.BatchGetResponse, *connect.Error) {
+var multiKeyMethods = []multiKeyMethod{
+	defineMultiKeyMethod("BatchGet", (*Service).serveBatchGet),
+	defineMultiKeyMethod("Scan", (*Service).serveScan),
+}
+
+func defineMultiKeyMethod[Request, Response any, RequestPointer messagePointer[Request], ResponsePointer messagePointer[Response]](
+	name string, serve func(*Service, context.Context, RequestPointer, *responseCharge) (ResponsePointer, *connect.Error),
+) multiKeyMethod {
+	execute := func(ctx context.Context, s *Service, request RequestPointer, callerDeadline time.Time, charge *responseCharge) (ResponsePointer, *connect.Error) {
+		startTime := time.Now()
+		ctx, cancel := context.WithDeadline(ctx, ComputeDeadline(startTime, callerDeadline, s.config.Timeout))
+		defer cancel()
+		response, err := serve(s, ctx, request, charge)
+		s.endRequest(name, startTime, err)
+		return response, err
+	}
+	return multiKeyMethod{
+		name: name,
+		buildHandler: func(s *Service, options connect.HandlerOption) http.Handler {
+			handler := connect.NewUnaryHandlerSimple(formatProcedure(name), func(ctx context.Context, request *Request) (*Response, error) {
+				if err := s.beginRequest(name); err != nil {
+					return nil, err
+				}
+				response, err := execute(ctx, s, request, getDeadline(ctx), getResponseCharge(ctx))
+				if err != nil {
+					return nil, err
+				}
+				return response, nil
+			}, options)
+			return limitResponses(port.CheckBody(handler, MaxRequestBytes), &s.responses)
+		},
+		buildUnaryHandler: func(s *Service) h2server.UnaryHandler {
+			return func(call *h2server.Call, message []byte) {
+				request := RequestPointer(new(Request))
+				err := decodeRequest(message, request)
+				if err == nil {
+					err = s.beginRequest(name)
+				}
+				if err != nil {
+					failCall(call, err)
+					return
+				}
+				go func() {
+					charge := &responseCharge{budget: &s.responses}
+					defer charge.release()
+					if response, err := execute(context.Background(), s, request, call.GetDeadline(), charge); err != nil {
+						failCall(call, err)
+					} else {
+						call.ReplyAndWait(response)
+					}
+				}()
+			}
+		},
+	}
+}
+
+func (s *Service) serveBatchGet(ctx context.Context, request *wqkvv1.BatchGetRequest, charge *responseCharge) (*wqkvv1.BatchGetResponse, *connect.Error) {
 	if count := len(request.Keys); count > router.MaxBatchKeys {
 		return nil, newError(connect.CodeInvalidArgument, "keys has %d entries; the limit is %d", count, router.MaxBatchKeys)
 	}
-	response, charge := &wqkvv1.BatchGetResponse{}, getResponseCharge(ctx)
+	response := &wqkvv1.BatchGetResponse{Results: make([]*wqkvv1.BatchGetResult, 0, len(request.Keys))}
 	for keys := range slices.Chunk(request.Keys, batchChunkKeys) {
 		results, err := s.config.Router.BatchGetWithin(ctx, keys, charge.reserveBytes)
 		switch {
@@ -58,27 +101,29 @@ func (s *Service) serveBatchGet(ctx context.Context, request *wqkvv1.BatchGetReq
 		case err != nil:
 			return nil, ConvertRouterError(err)
 		}
-		for index, result := range results {
-			response.Results = append(response.Results, &wqkvv1.BatchGetResult{
-				Key: keys[index], Found: result.Status == command.StatusOK, Value: result.Value, Version: result.Version,
-			})
+		messages := make([]wqkvv1.BatchGetResult, len(results))
+		for index := range results {
+			message, result := &messages[index], &results[index]
+			message.Key, message.Found, message.Value, message.Version = keys[index], result.Status == command.StatusOK, result.Value, result.Version
+			response.Results = append(response.Results, message)
 		}
 	}
 	return response, nil
 }
 
-func (s *Service) serveScan(ctx context.Context, request *wqkvv1.ScanRequest) (*wqkvv1.ScanResponse, *connect.Error) {
+func (s *Service) serveScan(ctx context.Context, request *wqkvv1.ScanRequest, charge *responseCharge) (*wqkvv1.ScanResponse, *connect.Error) {
 	entries, cursor, err := s.config.Router.Scan(ctx, request.Prefix, request.Cursor, int(request.Limit))
 	if err != nil {
 		return nil, ConvertRouterError(err)
 	}
 	response := &wqkvv1.ScanResponse{Entries: make([]*wqkvv1.Entry, len(entries)), Cursor: cursor}
-	sizeBytes := 0
+	messages, sizeBytes := make([]wqkvv1.Entry, len(entries)), 0
 	for index, entry := range entries {
-		response.Entries[index] = &wqkvv1.Entry{Key: string(entry.Key), Value: entry.Value, Version: entry.Version}
+		message := &messages[index]
+		message.Key, message.Value, message.Version, response.Entries[index] = string(entry.Key), entry.Value, entry.Version, message
 		sizeBytes += len(entry.Key) + len(entry.Value)
 	}
-	if charge := getResponseCharge(ctx); !charge.reserveBytes(sizeBytes) {
+	if !charge.reserveBytes(sizeBytes) {
 		return nil, charge.describeRefusal()
 	}
 	return response, nil

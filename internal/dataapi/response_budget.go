@@ -53,6 +53,8 @@ func (c *responseCharge) reserveBytes(sizeBytes int) bool {
 	return true
 }
 
+func (c *responseCharge) release() { c.budget.usedBytes.Add(-c.chargedBytes.Load()) }
+
 // describeRefusal returns the error for a response whose reserveBytes has failed.
 func (c *responseCharge) describeRefusal() *connect.Error {
 	if c.valueBytes.Load() > maxBatchValueBytes {
@@ -65,7 +67,7 @@ func (c *responseCharge) describeRefusal() *connect.Error {
 func limitResponses(next http.Handler, budget *responseBudget) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		charge := &responseCharge{budget: budget}
-		defer func() { budget.usedBytes.Add(-charge.chargedBytes.Load()) }()
+		defer charge.release()
 		next.ServeHTTP(writer, request.WithContext(context.WithValue(request.Context(), responseChargeKey{}, charge)))
 	})
 }

@@ -69,26 +69,34 @@ func (s *Service) AddRoutes(route port.RouteFunc) {
 	for _, method := range keyMethods {
 		route(method.role, s.buildJSONHandler(method, port.CheckBody(method.buildHandler(s, options), MaxRequestBytes)), formatProcedure(method.name))
 	}
-	route(security.RoleRead, buildMultiKeyHandler(s, "BatchGet", s.serveBatchGet, options), wqkvv1connect.KVBatchGetProcedure)
-	route(security.RoleRead, buildMultiKeyHandler(s, "Scan", s.serveScan, options), wqkvv1connect.KVScanProcedure)
+	for _, method := range multiKeyMethods {
+		route(security.RoleRead, method.buildHandler(s, options), formatProcedure(method.name))
+	}
 	route(security.RoleRead, s.buildStreamHandler(options), wqkvv1connect.KVStreamExecuteProcedure)
 }
 
-// SelectUnary is the h2server.UnarySelector of the single-key methods. It leaves to the routes every request that must be refused.
+// SelectUnary is the h2server.UnarySelector of wqkv.v1.KV. It leaves to the routes every request that must be refused.
 func (s *Service) SelectUnary(request *http.Request) h2server.UnaryHandler {
 	for _, method := range keyMethods {
 		if request.RequestURI == formatProcedure(method.name) && s.config.IsAllowed(request, method.role) {
 			return s.buildUnaryHandler(method)
 		}
 	}
+	for _, method := range multiKeyMethods {
+		if request.RequestURI == formatProcedure(method.name) && s.config.IsAllowed(request, security.RoleRead) {
+			return method.buildUnaryHandler(s)
+		}
+	}
 	return nil
 }
 
 // beginRequest admits a request, which endRequest must end.
-func (s *Service) beginRequest() *connect.Error {
+func (s *Service) beginRequest(methodName string) *connect.Error {
 	if limit := s.config.MaxPendingRequests; s.pendingCount.Add(1) > int64(limit) {
 		s.pendingCount.Add(-1)
-		return newOverloadError("%d requests are in flight", limit)
+		err := newOverloadError("%d requests are in flight", limit)
+		s.observeCall(methodName, time.Now(), err)
+		return err
 	}
 	return nil
 }

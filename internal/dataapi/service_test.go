@@ -16,6 +16,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/encoding/gzip"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
@@ -108,9 +109,10 @@ func TestGRPCLibraryRetriesARefusalOfEveryMethod(t *testing.T) {
 		grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithNoProxy(), grpc.WithDefaultServiceConfig(string(serviceConfig)))
 	requireNoError(t, err)
 	defer client.Close()
-	for _, name := range []string{"Get", "Scan"} {
+	// A compressed call takes connect's path.
+	for name, compressor := range map[string]string{"Get": "identity", "Scan": gzip.Name} {
 		// The key is also a valid prefix.
-		err := client.Invoke(t.Context(), formatProcedure(name), &wqkvv1.GetRequest{Key: "k"}, new(wqkvv1.GetResponse))
+		err := client.Invoke(t.Context(), formatProcedure(name), &wqkvv1.GetRequest{Key: "k"}, new(wqkvv1.GetResponse), grpc.UseCompressor(compressor))
 		if count := attemptCount.Swap(0); status.Code(err) != codes.ResourceExhausted || count != 4 {
 			t.Errorf("%s returned %v after %d attempts, expected resource_exhausted after 4", name, err, count)
 		}

@@ -3,6 +3,9 @@ package h2server
 import "golang.org/x/net/http2"
 
 const (
+	// MaxChargedWriteBytes limits the charge for a response whose handler waits for it. It covers the keys
+	// that a BatchGet echoes; the values have a budget of their own.
+	MaxChargedWriteBytes = 1 << 20
 	// streamOverheadBytes is a stream and its map entry; handlerOverheadBytes adds a goroutine, a request and a response buffer.
 	streamOverheadBytes  = 512
 	handlerOverheadBytes = 12 << 10
@@ -19,6 +22,8 @@ func (s *stream) measureBytes() int {
 		return handlerOverheadBytes + 3*s.headerBytes + s.body.Cap()
 	case !s.isRequestComplete:
 		return streamOverheadBytes + 2*s.headerBytes + s.body.Cap()
+	case len(s.pendingData) > 0 && s.isResponseBorrowed:
+		return handlerOverheadBytes + min(cap(s.pendingData), MaxChargedWriteBytes)
 	case len(s.pendingData) > 0:
 		return streamOverheadBytes + cap(s.pendingData)
 	}

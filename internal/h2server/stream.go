@@ -54,6 +54,8 @@ type stream struct {
 	pendingData        []byte
 	trailers           []hpack.HeaderField
 	isResponseComplete bool
+	// isResponseBorrowed means that pendingData belongs to a goroutine in ReplyAndWait.
+	isResponseBorrowed bool
 	queueElement       *list.Element
 }
 

@@ -19,6 +19,8 @@ import (
 const (
 	// envelopeBytes is the prefix of a gRPC message: a compression flag and the length.
 	envelopeBytes = 5
+	// maxPooledMessageBytes keeps a rare large response from staying in messageBuffers.
+	maxPooledMessageBytes = 4 << 20
 	// maxUnaryRoutes bounds a connection's cache of UnarySelector results.
 	maxUnaryRoutes = 64
 )
@@ -29,7 +31,7 @@ const (
 // does one that is compressed, malformed or larger than about 100 KiB.
 type UnarySelector func(request *http.Request) UnaryHandler
 
-// UnaryHandler starts a call, which any goroutine ends with exactly one Reply or Fail.
+// UnaryHandler starts a call, which any goroutine ends with exactly one Reply, ReplyAndWait or Fail.
 // It runs on the connection's reading goroutine, so it must not block or retain message.
 type UnaryHandler func(call *Call, message []byte)
 
@@ -115,7 +117,7 @@ func unwrapMessage(body []byte) []byte {
 	return body[envelopeBytes:]
 }
 
-// Call is a unary gRPC call in progress. Its methods do not block.
+// Call is a unary gRPC call in progress. Only ReplyAndWait blocks.
 type Call stream
 
 // GetDeadline returns the caller's deadline, or the zero time.
@@ -127,8 +129,15 @@ var (
 	messageBuffers  = sync.Pool{New: func() any { return new([]byte) }}
 )
 
-// Reply ends the call with response, which it does not retain.
-func (call *Call) Reply(response proto.Message) {
+// Reply ends the call with response, which it does not retain. What cannot be sent at once is charged
+// to the connection's account; if that refuses it, the call is reset.
+func (call *Call) Reply(response proto.Message) { call.reply(response, false) }
+
+// ReplyAndWait is Reply for a response of any size, which the caller accounts for. It returns
+// when the response has been sent or the stream has ended.
+func (call *Call) ReplyAndWait(response proto.Message) { call.reply(response, true) }
+
+func (call *Call) reply(response proto.Message, waits bool) {
 	buffer := messageBuffers.Get().(*[]byte)
 	defer messageBuffers.Put(buffer)
 	encoded, err := proto.MarshalOptions{}.MarshalAppend(append((*buffer)[:0], 0, 0, 0, 0, 0), response)
@@ -137,7 +146,9 @@ func (call *Call) Reply(response proto.Message) {
 		call.Fail(codeInternal, err.Error())
 		return
 	}
-	*buffer = encoded
+	if cap(encoded) <= maxPooledMessageBytes {
+		*buffer = encoded
+	}
 	binary.BigEndian.PutUint32(encoded[1:], uint32(len(encoded)-envelopeBytes))
 
 	s, c := (*stream)(call), call.connection
@@ -145,10 +156,15 @@ func (call *Call) Reply(response proto.Message) {
 	defer c.mutex.Unlock()
 	c.handlerCount--
 	s.sendHeaders(grpcHeaders, false)
-	s.pendingData, s.trailers, s.isResponseComplete = encoded, successTrailers, true
+	s.pendingData, s.trailers, s.isResponseComplete, s.isResponseBorrowed = encoded, successTrailers, true, waits
 	s.sendPending()
-	s.pendingData = bytes.Clone(s.pendingData)
+	if !waits {
+		s.pendingData = bytes.Clone(s.pendingData)
+	}
 	s.updateCharge()
+	for waits && len(s.pendingData) > 0 {
+		s.changed.Wait()
+	}
 }
 
 // Fail ends the call with a gRPC status.

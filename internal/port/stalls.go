@@ -15,6 +15,7 @@ import (
 	"connectrpc.com/connect"
 
 	"bunting.example/wqkv/internal/bufferlimit"
+	"bunting.example/wqkv/internal/h2server"
 )
 
 const (
@@ -28,8 +29,6 @@ const (
 
 	// unchargedBytes of a request or a write are part of a connection's fixed cost.
 	unchargedBytes = 4 << 10
-	// maxChargedWriteBytes covers the keys that a BatchGet echoes. Its values have a budget of their own.
-	maxChargedWriteBytes = 1 << 20
 )
 
 // ErrUploadRefused is the cause of a failed read of a request's body that the budget has no room for.
@@ -167,7 +166,7 @@ func (w *guardedWriter) Hijack() (net.Conn, *bufio.ReadWriter, error) {
 
 func (w *guardedWriter) Write(data []byte) (int, error) {
 	if len(data) > unchargedBytes {
-		sizeBytes := min(len(data), maxChargedWriteBytes)
+		sizeBytes := min(len(data), h2server.MaxChargedWriteBytes)
 		w.account.Charge(sizeBytes)
 		defer w.account.Release(sizeBytes)
 	}
