@@ -4,7 +4,6 @@ import (
 	"encoding/json"
 	"errors"
 	"regexp"
-	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -24,35 +23,17 @@ func mayBeDecimal(put *wqkvv1.PutRequest) bool {
 
 // checkJSONRequest refuses a Put of "value": "1250", which would replace a balance with three bytes. message is decoded from encoded.
 func checkJSONRequest(encoded []byte, message proto.Message) error {
-	switch request := message.(type) {
-	case *wqkvv1.PutRequest:
-		if !mayBeDecimal(request) {
-			return nil
-		}
-	case *wqkvv1.StreamRequest:
-		if !slices.ContainsFunc(request.Operations, func(operation *wqkvv1.StreamOperation) bool { return mayBeDecimal(operation.GetPut()) }) {
-			return nil
-		}
-	default:
+	if put, isPut := message.(*wqkvv1.PutRequest); !isPut || !mayBeDecimal(put) {
 		return nil
 	}
-	type jsonPut struct {
-		Value string `json:"value"`
-	}
-	type jsonOperation struct {
-		Put jsonPut `json:"put"`
-	}
 	var text struct {
-		jsonPut
-		Operations []jsonOperation `json:"operations"`
+		Value string `json:"value"`
 	}
 	if err := json.Unmarshal(encoded, &text); err != nil {
 		return err
 	}
-	for _, operation := range append(text.Operations, jsonOperation{text.jsonPut}) {
-		if decimalPattern.MatchString(operation.Put.Value) {
-			return errAmbiguousValue
-		}
+	if decimalPattern.MatchString(text.Value) {
+		return errAmbiguousValue
 	}
 	return nil
 }

@@ -93,7 +93,8 @@ func TestEveryMethodIsServedOnEveryPath(t *testing.T) {
 	}
 	for number, method := range streamMethods {
 		declared, requestField := methods.ByName(protoreflect.Name(method.name)), requestOneof.Fields().ByNumber(number)
-		if declared.Input() != requestField.Message() || declared.Output() != method.resultField.Message() || requestField.Name() != method.resultField.Name() {
+		resultField := new(wqkvv1.StreamResult).ProtoReflect().Descriptor().Fields().ByNumber(number)
+		if declared.Input() != requestField.Message() || declared.Output() != resultField.Message() || requestField.Name() != resultField.Name() {
 			t.Errorf("field %d of StreamOperation and StreamResult is not the request and the response of %s", number, method.name)
 		}
 	}

@@ -13,12 +13,12 @@ import (
 	"io"
 	"net/http"
 	"runtime"
+	"strings"
 	"sync"
 	"time"
 
 	"connectrpc.com/connect"
 
-	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
 	"bunting.example/wqkv/api/wqkv/v1/wqkvv1connect"
 	"bunting.example/wqkv/internal/bufferlimit"
 	"bunting.example/wqkv/internal/h2server"
@@ -35,11 +35,17 @@ const (
 	initialResultBytes = 20 << 10
 	// maxStreamResponseBytes is well below the 4 MiB that gRPC libraries accept by default.
 	maxStreamResponseBytes = 1 << 20
-	// minBatchResults is the count below which the sender yields once, so that more results share a message.
-	minBatchResults = 64
+	// maxSpareBytes bounds the buffer that an idle stream keeps.
+	maxSpareBytes = 16 << 10
 )
 
-type bidiStream = connect.BidiStream[wqkvv1.StreamRequest, wqkvv1.StreamResponse]
+type bidiStream = connect.BidiStream[encodedMessage, encodedMessage]
+
+// unsentResponse has the sums of its results' shares of the window and charges to the meter.
+type unsentResponse struct {
+	encodedMessage
+	shareBytes, chargedBytes int
+}
 
 type operationStream struct {
 	service *Service
@@ -54,7 +60,8 @@ type operationStream struct {
 	// usedBytes is the sum of the shares of the window. It is zero exactly if every result has been sent.
 	usedBytes            int
 	estimatedResultBytes int
-	unsent               []finishedOperation
+	unsent               []unsentResponse
+	spare                []byte
 	meter                bufferlimit.Meter
 	// endError is io.EOF after the caller's last message.
 	endError error
@@ -67,8 +74,12 @@ type operationStreamKey struct{}
 func (s *Service) buildStreamHandler(options connect.HandlerOption) http.Handler {
 	handler := connect.NewBidiStreamHandler(wqkvv1connect.KVStreamExecuteProcedure, func(ctx context.Context, call *bidiStream) error {
 		return ctx.Value(operationStreamKey{}).(*operationStream).serve(ctx, call)
-	}, options)
+	}, options, connect.WithCodec(encodedCodec{}))
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if strings.Contains(request.Header.Get("Content-Type"), "json") {
+			port.WriteError(writer, request, newError(connect.CodeInvalidArgument, "the stream takes binary protobuf messages, not JSON"))
+			return
+		}
 		stream := &operationStream{
 			service: s, canWrite: s.config.IsAllowed(request, security.RoleWrite), hasWork: make(chan struct{}, 1), estimatedResultBytes: initialResultBytes,
 		}
@@ -111,7 +122,7 @@ func (s *operationStream) receiveOperations(callDeadline time.Time, call *bidiSt
 		s.stop(newError(connect.CodeUnavailable, "the stream has had no complete message for %v; operations without a result were not started", port.IdleTimeout))
 	})
 	defer idleTimer.Stop()
-	for {
+	for operations := [][]byte(nil); ; {
 		request, err := call.Receive()
 		if connect.CodeOf(err) == connect.CodeResourceExhausted && !errors.Is(err, port.ErrUploadRefused) {
 			// connect's code for a message past the limit invites a retry.
@@ -120,64 +131,69 @@ func (s *operationStream) receiveOperations(callDeadline time.Time, call *bidiSt
 			return err
 		}
 		idleTimer.Reset(port.IdleTimeout)
-		deadline, err := checkStreamRequest(request, callDeadline)
-		if err != nil {
+		var timeout time.Duration
+		if operations, timeout, err = parseStreamRequest(request.data, operations[:0]); err != nil {
 			return connect.NewError(connect.CodeInvalidArgument, err)
 		}
-		for _, operation := range request.Operations {
-			if err := s.startOperation(operation, deadline); err != nil {
-				return err
-			}
+		deadline := time.Now().Add(timeout)
+		if timeout == 0 || !callDeadline.IsZero() && callDeadline.Before(deadline) {
+			deadline = callDeadline
 		}
+		if err := s.startOperations(operations, deadline); err != nil {
+			return err
+		}
+		clear(operations)
 		s.releaseUpload()
 	}
 }
 
-// acquireWindow waits for capacity, and returns the share that it has taken, or endError.
-func (s *operationStream) acquireWindow(requestBytes int) (shareBytes int, err error) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	for s.usedBytes >= windowBytes && s.endError == nil {
-		s.hasCapacity.Wait()
+// startOperations waits for the window. It fails only with endError.
+func (s *operationStream) startOperations(operations [][]byte, deadline time.Time) error {
+	for len(operations) > 0 {
+		s.mutex.Lock()
+		for s.usedBytes >= windowBytes && s.endError == nil {
+			s.hasCapacity.Wait()
+		}
+		count, baseBytes, err := 0, operationOverheadBytes+s.estimatedResultBytes, s.endError
+		for ; count < len(operations) && s.usedBytes < windowBytes && err == nil; count++ {
+			s.usedBytes += baseBytes + len(operations[count])
+		}
+		s.mutex.Unlock()
+		if err != nil {
+			return err
+		}
+		for _, operation := range operations[:count] {
+			s.startOperation(operation, baseBytes+len(operation), deadline)
+		}
+		operations = operations[count:]
 	}
-	if s.endError != nil {
-		return 0, s.endError
-	}
-	shareBytes = operationOverheadBytes + requestBytes + s.estimatedResultBytes
-	s.usedBytes += shareBytes
-	return shareBytes, nil
+	return nil
 }
 
 // sendResults sends all unsent results. It returns endError once they were the last.
 func (s *operationStream) sendResults(call *bidiStream) error {
-	s.mutex.Lock()
-	if len(s.unsent) < minBatchResults {
-		s.mutex.Unlock()
-		runtime.Gosched()
-		s.mutex.Lock()
-	}
-	finished := s.unsent
-	s.unsent = make([]finishedOperation, 0, min(len(finished), minBatchResults))
-	s.mutex.Unlock()
-
-	var response wqkvv1.StreamResponse
-	var shareBytes, sizeBytes, messageBytes int
-	for index, operation := range finished {
-		response.Results = append(response.Results, operation.result)
-		shareBytes, sizeBytes = shareBytes+operation.shareBytes, sizeBytes+operation.sizeBytes
-		if messageBytes += operation.sizeBytes; messageBytes >= maxStreamResponseBytes || index == len(finished)-1 {
-			if err := call.Send(&response); err != nil {
-				return err
-			}
-			response.Results, messageBytes = response.Results[:0], 0
-		}
-	}
-
+	runtime.Gosched() // More results then share the message.
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.meter.Add(-sizeBytes)
-	s.hasCapacity.Signal()
-	if s.usedBytes -= shareBytes; s.usedBytes > 0 {
+	responses := s.unsent
+	s.unsent = nil
+	for index := range responses {
+		response := &responses[index]
+		s.mutex.Unlock()
+		err := call.Send(&response.encodedMessage)
+		s.mutex.Lock()
+		if err != nil {
+			return err
+		}
+		s.usedBytes -= response.shareBytes
+		s.meter.Add(-response.chargedBytes)
+		s.hasCapacity.Signal()
+		if cap(response.data) <= maxSpareBytes {
+			s.spare = response.data[:0]
+		}
+		response.data = nil
+	}
+	if s.usedBytes > 0 {
 		return nil
 	}
 	return s.endError
