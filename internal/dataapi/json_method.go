@@ -10,10 +10,11 @@ import (
 	"connectrpc.com/connect"
 
 	"bunting.example/wqkv/internal/command"
+	"bunting.example/wqkv/internal/h1server"
 	"bunting.example/wqkv/internal/port"
 )
 
-// maxDirectJSONBytes is the largest body that serveJSON allocates before it has arrived.
+// maxDirectJSONBytes is the largest body that is allocated before it has arrived.
 const maxDirectJSONBytes = 4 << 10
 
 var (
@@ -22,71 +23,83 @@ var (
 	jsonCalls       = sync.Pool{New: func() any { return &jsonCall{finished: make(chan *connect.Error, 1)} }}
 )
 
-// jsonCall is the reusable state of one call of serveJSON.
+// jsonCall is the reusable state of one call of executeJSON.
 type jsonCall struct {
-	buffer   []byte
+	response []byte
 	finished chan *connect.Error
 }
 
-func getSingleValue(header http.Header, name string) string {
-	if values := header[name]; len(values) > 0 {
-		return values[0]
-	}
-	return ""
-}
-
-// parsePlainJSON reports whether request is a small, uncompressed JSON call with valid headers, and returns its deadline, which may be zero.
-func parsePlainJSON(request *http.Request) (deadline time.Time, isPlain bool) {
-	contentType, version := getSingleValue(request.Header, "Content-Type"), getSingleValue(request.Header, "Connect-Protocol-Version")
+// parsePlainJSON reports whether request is a small, uncompressed JSON call with valid headers, and returns its timeout, or zero.
+func parsePlainJSON(request *http.Request) (timeout time.Duration, isPlain bool) {
+	contentType, version := request.Header.Get("Content-Type"), request.Header.Get("Connect-Protocol-Version")
 	if request.Method != http.MethodPost || request.ContentLength <= 0 || request.ContentLength > maxDirectJSONBytes ||
 		contentType != "application/json" && contentType != "application/json; charset=utf-8" ||
-		version != "" && version != "1" || len(request.Header["Content-Encoding"]) > 0 {
-		return deadline, false
+		version != "" && version != "1" || request.Header["Content-Encoding"] != nil {
+		return 0, false
 	}
-	timeout := getSingleValue(request.Header, "Connect-Timeout-Ms")
-	if timeout == "" {
-		return deadline, true
+	text := request.Header.Get("Connect-Timeout-Ms")
+	if text == "" {
+		return 0, true
 	}
-	milliseconds, err := strconv.ParseUint(timeout, 10, 32)
-	return time.Now().Add(time.Duration(milliseconds) * time.Millisecond), err == nil
+	milliseconds, err := strconv.ParseUint(text, 10, 32)
+	return time.Duration(milliseconds) * time.Millisecond, err == nil && milliseconds > 0
+}
+
+// SelectJSON is the selector of an h1server for the single-key methods. It leaves to the routes every request that must be refused.
+func (s *Service) SelectJSON(request *http.Request) h1server.Handler {
+	method := s.findKeyMethod(request)
+	timeout, isPlain := parsePlainJSON(request)
+	if method == nil || !isPlain {
+		return nil
+	}
+	return func(body, response []byte) ([]byte, error) { return s.executeJSON(method, body, response, timeout) }
 }
 
 // buildJSONHandler serves the usual JSON call without connect, and leaves every other request to general.
 func (s *Service) buildJSONHandler(method *keyMethod, general http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		deadline, isPlain := parsePlainJSON(request)
+		timeout, isPlain := parsePlainJSON(request)
 		if !isPlain {
 			general.ServeHTTP(writer, request)
 			return
 		}
-		call := jsonCalls.Get().(*jsonCall)
-		defer jsonCalls.Put(call)
-		call.buffer = append(call.buffer[:0], make([]byte, request.ContentLength)...)
-		if _, err := io.ReadFull(request.Body, call.buffer); err != nil {
+		body := make([]byte, request.ContentLength)
+		if _, err := io.ReadFull(request.Body, body); err != nil {
 			port.WriteError(writer, request, newError(connect.CodeInvalidArgument, "read message: %v", err))
-		} else if err := s.executeJSON(method, call, deadline); err != nil {
+		} else if response, err := s.executeJSON(method, body, nil, timeout); err != nil {
 			port.WriteError(writer, request, err)
 		} else {
 			writer.Header()["Content-Type"] = jsonContentType
-			_, _ = writer.Write(call.buffer) // It fails only if the caller has disconnected.
+			_, _ = writer.Write(response) // It fails only if the caller has disconnected.
 		}
 	})
 }
 
-// executeJSON replaces the request in call.buffer with the response.
-func (s *Service) executeJSON(method *keyMethod, call *jsonCall, deadline time.Time) *connect.Error {
+// executeJSON appends the response to the request in body. timeout may be zero.
+func (s *Service) executeJSON(method *keyMethod, body, response []byte, timeout time.Duration) ([]byte, error) {
 	request := method.newRequest()
-	if err := jsonCodec.Unmarshal(call.buffer, request); err != nil {
-		return newError(connect.CodeInvalidArgument, "unmarshal message: %v", err)
+	if err := jsonCodec.Unmarshal(body, request); err != nil {
+		return nil, newError(connect.CodeInvalidArgument, "unmarshal message: %v", err)
 	}
+	var deadline time.Time
+	if timeout > 0 {
+		deadline = time.Now().Add(timeout)
+	}
+	call := jsonCalls.Get().(*jsonCall)
+	defer jsonCalls.Put(call)
+	call.response = response
 	s.submit(method, request, deadline, func(result *command.Result, failure *connect.Error) {
 		if failure == nil {
 			var err error
-			if call.buffer, err = jsonCodec.MarshalAppend(call.buffer[:0], method.buildResponse(result)); err != nil {
+			if call.response, err = jsonCodec.MarshalAppend(call.response, method.buildResponse(result)); err != nil {
 				failure = newError(connect.CodeUnknown, "marshal message: %v", err)
 			}
 		}
 		call.finished <- failure
 	})
-	return <-call.finished
+	failure := <-call.finished
+	if response, call.response = call.response, nil; failure != nil {
+		return nil, failure
+	}
+	return response, nil
 }

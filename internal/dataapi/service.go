@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"net/http"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -75,12 +76,21 @@ func (s *Service) AddRoutes(route port.RouteFunc) {
 	route(security.RoleRead, s.buildStreamHandler(options), wqkvv1connect.KVStreamExecuteProcedure)
 }
 
+// findKeyMethod returns nil unless request names a single-key method that its caller may call.
+func (s *Service) findKeyMethod(request *http.Request) *keyMethod {
+	name, isData := strings.CutPrefix(request.RequestURI, formatProcedure(""))
+	for _, method := range keyMethods {
+		if isData && name == method.name && s.config.IsAllowed(request, method.role) {
+			return method
+		}
+	}
+	return nil
+}
+
 // SelectUnary is the h2server.UnarySelector of wqkv.v1.KV. It leaves to the routes every request that must be refused.
 func (s *Service) SelectUnary(request *http.Request) h2server.UnaryHandler {
-	for _, method := range keyMethods {
-		if request.RequestURI == formatProcedure(method.name) && s.config.IsAllowed(request, method.role) {
-			return s.buildUnaryHandler(method)
-		}
+	if method := s.findKeyMethod(request); method != nil {
+		return s.buildUnaryHandler(method)
 	}
 	for _, method := range multiKeyMethods {
 		if request.RequestURI == formatProcedure(method.name) && s.config.IsAllowed(request, security.RoleRead) {

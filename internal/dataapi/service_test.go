@@ -63,7 +63,7 @@ func newFixture(t testing.TB, callerRole security.Role) *fixture {
 	mux := http.NewServeMux()
 	f.service.AddRoutes(func(_ security.Role, handler http.Handler, patterns ...string) { mux.Handle(patterns[0], handler) })
 	f.health = port.NewHealth(func(context.Context) error { return nil }, nil, nil, logger)
-	f.port = port.New(port.Config{Handler: mux, SelectUnary: f.service.SelectUnary, Health: f.health, BufferBytes: testBufferBytes, Logger: logger})
+	f.port = port.New(port.Config{Handler: mux, SelectUnary: f.service.SelectUnary, SelectJSON: f.service.SelectJSON, Health: f.health, BufferBytes: testBufferBytes, Logger: logger})
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	requireNoError(t, err)
 	go f.port.Serve(t.Context(), listener) //nolint:errcheck // Close ends it.

@@ -17,6 +17,7 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/health/grpc_health_v1"
 
+	"bunting.example/wqkv/internal/h1server"
 	"bunting.example/wqkv/internal/h2server"
 )
 
@@ -51,7 +52,8 @@ func startServer(t *testing.T) *testServer {
 	s.health.AddRoutes(mux)
 	mux.HandleFunc(dataPathPrefix+"/Get", func(http.ResponseWriter, *http.Request) {})
 	s.Server = New(Config{
-		Handler: mux, SelectUnary: func(*http.Request) h2server.UnaryHandler { return nil }, Health: s.health, BufferBytes: minBufferBytes, Logger: logger,
+		SelectJSON: func(*http.Request) h1server.Handler { return nil },
+		Handler:    mux, SelectUnary: func(*http.Request) h2server.UnaryHandler { return nil }, Health: s.health, BufferBytes: minBufferBytes, Logger: logger,
 	})
 	ctx, cancel := context.WithCancel(t.Context())
 	served := make(chan error, 1)

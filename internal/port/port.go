@@ -11,9 +11,12 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"golang.org/x/sync/errgroup"
 
+	"bunting.example/wqkv/internal/h1server"
 	"bunting.example/wqkv/internal/h2server"
 	"bunting.example/wqkv/internal/security"
+	"bunting.example/wqkv/internal/wire"
 )
 
 const (
@@ -25,8 +28,9 @@ const (
 // Config configures a Server.
 type Config struct {
 	Handler http.Handler
-	// SelectUnary selects the gRPC calls that bypass Handler. The guard against browsers precedes both.
+	// SelectUnary and SelectJSON select the gRPC and the JSON calls that bypass Handler. The guard against browsers precedes all three.
 	SelectUnary h2server.UnarySelector
+	SelectJSON  func(*http.Request) h1server.Handler
 	// Health is the one that Handler serves.
 	Health *Health
 	// ConnContext is optional.
@@ -48,6 +52,7 @@ type Config struct {
 type Server struct {
 	config     Config
 	httpServer *http.Server
+	http1      *h1server.Server
 	combined   *h2server.Server
 	stalls     *stallGuard
 	shedder    shedder
@@ -70,6 +75,9 @@ func New(config Config) *Server {
 			return s.shedder.buildConnContext(ctx)
 		},
 	}
+	s.http1 = h1server.Attach(s.httpServer, h1server.Options{
+		Select: s.selectJSON, WriteError: WriteError, ShouldClose: s.shedder.isShed, SelectBudget: s.stalls.selectBudget,
+	})
 	s.combined = h2server.Attach(s.httpServer, h2server.Options{SelectUnary: s.selectUnary, SelectBudget: s.stalls.selectBudget, Logger: config.Logger})
 	return s
 }
@@ -103,6 +111,14 @@ func (s *Server) selectUnary(request *http.Request) h2server.UnaryHandler {
 	return s.config.SelectUnary(request)
 }
 
+// selectJSON leaves a request that names its cluster to RequireTarget, which adds a header to the response.
+func (s *Server) selectJSON(request *http.Request) h1server.Handler {
+	if s.checkBrowserRequest(request) != nil || request.Header.Get(wire.ClusterHeader) != "" {
+		return nil
+	}
+	return s.config.SelectJSON(request)
+}
+
 // Serve returns nil when ctx ends, and keeps serving until Shutdown or Close.
 func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	ctx, cancel := context.WithCancel(ctx)
@@ -130,11 +146,17 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 // Shutdown closes the listener, tells callers to leave, and waits for the requests in flight.
 func (s *Server) Shutdown(ctx context.Context) error {
 	s.config.Health.endWatches()
-	return s.combined.Shutdown(ctx)
+	var group errgroup.Group
+	group.Go(func() error { return s.http1.Shutdown(ctx) })
+	group.Go(func() error { return s.combined.Shutdown(ctx) })
+	return group.Wait()
 }
 
 // Close closes the listener and every connection that no handler has taken over.
-func (s *Server) Close() error { return s.combined.Close() }
+func (s *Server) Close() error {
+	s.http1.Close()
+	return s.combined.Close()
+}
 
 func isAnonymous(tlsState *tls.ConnectionState) bool {
 	_, role := security.Identify(tlsState)

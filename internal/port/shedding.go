@@ -45,9 +45,12 @@ func (s *shedder) noteRequest(request *http.Request) (isShed bool) {
 	if !strings.HasPrefix(request.URL.Path, dataPathPrefix) {
 		return false
 	}
-	state := getConnectionState(request.Context())
-	state.hasDataRequests.Store(true)
-	return request.ProtoMajor == 1 && state.acceptedInRound != s.roundCount.Load()
+	getConnectionState(request.Context()).hasDataRequests.Store(true)
+	return request.ProtoMajor == 1 && s.isShed(request.Context())
+}
+
+func (s *shedder) isShed(ctx context.Context) bool {
+	return getConnectionState(ctx).acceptedInRound != s.roundCount.Load()
 }
 
 func (s *Server) shedCallers(isFirstRound bool) {

@@ -117,7 +117,7 @@ func (p *proxy) buildPortConfig() port.Config {
 	p.health.AddRoutes(mux)
 	mux.Handle("GET /metrics", proxyMetrics)
 	return port.Config{
-		Handler: port.RequireTarget(mux, p.getIdentity), SelectUnary: service.SelectUnary,
+		Handler: port.RequireTarget(mux, p.getIdentity), SelectUnary: service.SelectUnary, SelectJSON: service.SelectJSON,
 		// A browser cannot reach a Unix socket, and gRPC libraries send its path as the host.
 		ChecksHost: port.IsLoopback(p.config.Listener.Addr()),
 		Health:     p.health, BufferBytes: bufferBytes, Logger: p.config.Logger,

@@ -26,7 +26,7 @@ func (s *server) buildPortConfig() port.Config {
 	})
 	memoryLimitBytes, _ := s.node.GetResourceLimits()
 	config := port.Config{
-		Handler: s.buildHandler(service), SelectUnary: service.SelectUnary, Health: s.health,
+		Handler: s.buildHandler(service), SelectUnary: service.SelectUnary, SelectJSON: service.SelectJSON, Health: s.health,
 		ChecksHost:  port.IsLoopback(s.address) && !s.config.TLS.IsSet(),
 		BufferBytes: cmp.Or(s.config.maxBufferBytes, port.ComputeBufferBytes(memoryLimitBytes)), StallTimeout: s.config.stallTimeout,
 		UnchargedPathPrefix: node.PeerPathPrefix, Logger: s.config.Logger,

@@ -168,3 +168,32 @@ func TestStartupErrorsLeaveTheDataDirectoryEmpty(t *testing.T) {
 		}
 	}
 }
+
+// A connection with many JSON calls changes between net/http and h1server.
+func TestRoleAndOriginApplyToEveryRequestOfAnHTTP1Connection(t *testing.T) {
+	directory := t.TempDir()
+	_, adminTLS := issueCredential(t, directory, "admin", security.RoleAdmin)
+	_, readTLS := issueCredential(t, directory, "reports", security.RoleRead)
+	node := connectNode(t, startTLSCluster(t, directory, adminTLS)[0].config, readTLS)
+	node.httpClient = &http.Client{Transport: &http.Transport{TLSClientConfig: readTLS}}
+	defer node.httpClient.CloseIdleConnections()
+	for _, other := range []struct {
+		method, body   string
+		header         http.Header
+		expectedStatus int
+	}{
+		{"Add", `{"key":"k","delta":1,"create":true,"idempotency_key":"a"}`, nil, http.StatusForbidden},
+		{"Get", `{"key":"k"}`, http.Header{"Origin": {"http://page.example"}}, http.StatusForbidden},
+		{"Get", `{"key":""}`, nil, http.StatusBadRequest},
+		{"Scan", `{}`, nil, http.StatusOK},
+	} {
+		for range 10 {
+			if statusCode, body := node.sendHTTP(t, "/wqkv.v1.KV/Get", `{"key":"k"}`, nil); !strings.Contains(body, `"found":false`) {
+				t.Fatalf("Get returned %d %s", statusCode, body)
+			}
+		}
+		if statusCode, body := node.sendHTTP(t, "/wqkv.v1.KV/"+other.method, other.body, other.header); statusCode != other.expectedStatus {
+			t.Errorf("%s with headers %v returned %d %s, expected %d", other.method, other.header, statusCode, body, other.expectedStatus)
+		}
+	}
+}
