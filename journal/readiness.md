@@ -18,6 +18,10 @@ The verdict `slow` on itself comes too late: it needs round trips over the slow 
 Silence cannot be attributed before the delayed frames arrive, so "within a second" and "never empty the pool" conflict for uniform delays above about 800 ms. The timeout
 sits between the two. After a uniform silence the first frames report that silence, which looks like the first signal, so that one is ignored until the peers are reachable again.
 
+The verdict on repeated stalls took 0.8 to 1.8 s in the monitor's test cluster (80 ms, 30% of the time), since it needs enough evidence to move votes. Readiness also accepts
+two stalls of 48 ms within a second. The first version compared them with the trimmed mean of the peers, and on a busy host took out two healthy nodes at once, which had stalled
+together before either had reported it. Now the first stall must be old enough for every peer to have reported none. That takes at most 1 s from the first stall, in ten seeds.
+
 A probe read through the node's own router was the other option. It measures what callers see, but gives no reference: under overload it fails everywhere.
 The proxy uses it, since it has no peers, and fails only if no shard answers at all.
 

@@ -8,5 +8,5 @@ func (e *Engine) GetVerdicts() (own health.Verdict, peers []health.Verdict) {
 	for index, peer := range e.peerList {
 		peers[index] = e.monitor.GetVerdict(peer.id)
 	}
-	return e.monitor.GetVerdict(e.self), peers
+	return e.monitor.GetReadinessVerdict(), peers
 }

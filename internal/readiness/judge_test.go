@@ -1,6 +1,7 @@
 package readiness
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -43,7 +44,7 @@ func (c *judgedCluster) advanceTime(duration time.Duration) {
 					peers = append(peers, node.Monitor.GetVerdict(peer.ID))
 				}
 			}
-			if node.IsRunning() && (c.judges[index].Observe(node.Monitor.GetVerdict(node.ID), peers, c.Now) == nil) != c.isReady(index) {
+			if node.IsRunning() && (c.judges[index].Observe(node.Monitor.GetReadinessVerdict(), peers, c.Now) == nil) != c.isReady(index) {
 				c.changeTimes[index] = append(c.changeTimes[index], c.Now)
 			}
 			if c.isReady(index) {
@@ -87,11 +88,18 @@ func TestFaultyNodeLeavesOnceAndReturnsOnce(t *testing.T) {
 		"cannot send":     {cutLinks(func(from, _ quorum.NodeID) bool { return from == 1 }), 1, time.Second},
 		"cannot receive":  {cutLinks(func(_, to quorum.NodeID) bool { return to == 1 }), 1, time.Second},
 		"minority":        {cutLinks(func(from, to quorum.NodeID) bool { return (from <= 3) != (to <= 3) }), 3, time.Second},
+		"stalls": {func(c *judgedCluster) {
+			c.Nodes[0].Stalls = healthtest.Disturbance{Percent: 30, Duration: 80 * time.Millisecond}
+			// The fault begins with the first of the random stalls.
+			for c.Nodes[0].IsRunning() {
+				c.AdvanceTime(time.Millisecond)
+			}
+		}, 1, time.Second},
 	} {
 		for seed := range uint64(seedCount) {
 			c := newJudgedCluster(seed)
-			startTime := c.Now
 			test.inject(c)
+			startTime := c.Now
 			c.advanceTime(15 * time.Second)
 			endTime := c.Now
 			c.clearFaults()
@@ -150,5 +158,20 @@ func TestRecurringFaultKeepsTheNodeOut(t *testing.T) {
 	}
 	if c.advanceTime(maxProbation); !c.isReady(0) {
 		t.Error("the node did not return")
+	}
+}
+
+func TestEqualNoiseChangesNoReadiness(t *testing.T) {
+	for _, percent := range []float64{0.5, 2, 10} {
+		c := newJudgedCluster(1)
+		for _, node := range c.Nodes {
+			node.Stalls = healthtest.Disturbance{Percent: percent, Duration: 80 * time.Millisecond}
+		}
+		// The first stalls of a quiet cell cannot be told from a fault.
+		c.advanceTime(30 * time.Second)
+		c.changeTimes = [nodeCount][]time.Duration{}
+		if c.advanceTime(5 * time.Minute); len(slices.Concat(c.changeTimes[:]...)) > 0 {
+			t.Errorf("with all nodes stalled for %v%% of the time, the readiness changed at %v", percent, c.changeTimes)
+		}
 	}
 }
