@@ -42,3 +42,10 @@ in the first 2,000 seeds, so each mutant in `test/mutation/mutants_payments_test
 
 `BenchmarkTransfer` in `internal/kv` applies a follower's three steps: 3.9 µs per transfer, against 1.5 µs for an `Add` in the same run, on a busy
 machine. Two key writes are the floor. The rest is mostly cache misses on the links and the index of transfers, which are not prefetched.
+
+Both changes below were timed alternately on an overloaded machine, so only shares of a profile mean anything.
+
+| Change | Before | After | |
+|---|---|---|---|
+| The leader's tick forgets a delivery by its entry's index, not by a lookup in the store | 2.3, 2.4, 4.0% of a node's CPU | 1.3, 1.4, 1.8% | Kept. Throughput did not change beyond the noise |
+| A settlement prefetches its transfers in batches of 32 | 23 to 30% of the benchmark, in four runs | 22 to 30% | Dropped before it was committed |

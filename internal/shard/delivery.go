@@ -22,8 +22,8 @@ import (
 const (
 	// maxCreditsInFlight, per node, leaves most of the embedded router's capacity to clients.
 	maxCreditsInFlight = 32 << 10
-	// maxSettlementBytes bounds one Settle entry.
-	maxSettlementBytes = 16 << 10
+	// maxSettlements bounds one Settle entry.
+	maxSettlements = 2048
 	// linkStallTimeout exceeds an election. After it without an answer, a link sends one credit at a time and accepts no transfer.
 	linkStallTimeout = time.Second
 )
@@ -41,7 +41,11 @@ const (
 // delivery is the leader's state for one unsettled transfer.
 type delivery struct {
 	*kv.Transfer
-	state deliveryState
+	// deliveryID repeats two fields of Transfer, which has left the CPU cache by the next tick.
+	deliveryID
+	// entryIndex is that of the Settle or the Refund, in state deliveryProposed.
+	entryIndex uint64
+	state      deliveryState
 	// refusal is the destination's answer; none if it credited the amount.
 	refusal command.Reason
 	// isReported is true once a caller has been told that the transfer was applied.
@@ -87,7 +91,7 @@ func (s *Shard) findOrStartDelivery(unsettled *kv.Transfer) *delivery {
 	if missing := int(id.destination) + 1 - len(d.links); missing > 0 {
 		d.links = append(d.links, make([]outboundLink, missing)...)
 	}
-	started, link := &delivery{Transfer: unsettled}, &d.links[id.destination]
+	started, link := &delivery{Transfer: unsettled, deliveryID: id}, &d.links[id.destination]
 	d.list, d.byID[id], started.waiters = append(d.list, started), started, started.firstWaiter[:0]
 	if link.openCount++; link.openCount == 1 {
 		link.progressAt = s.env.Now
@@ -136,7 +140,7 @@ func (s *Shard) CompleteCredit(result CreditResult) {
 	if sent == nil || sent.state != deliveryInFlight {
 		return
 	}
-	link := &s.deliveries.links[sent.Destination]
+	link := &s.deliveries.links[sent.destination]
 	if link.inFlightCount--; result.Status != command.StatusOK && result.Status != command.StatusRejected {
 		sent.state = deliveryQueued
 		return
@@ -156,8 +160,7 @@ func (s *Shard) proposeRefund(refused *delivery) {
 		Peer: refused.Destination, Sequence: refused.Sequence, Reason: refused.refusal, IsUnanswered: len(refused.waiters) == 0,
 		SnapshotNumber: s.deliveries.snapshotNumber,
 	}}
-	s.Propose(refund.AppendTo(nil))
-	refused.state = deliveryProposed
+	refused.state, refused.entryIndex = deliveryProposed, s.Propose(refund.AppendTo(nil))
 }
 
 // tickDeliveries forgets the settled transfers, adopts those without a delivery, resends, and proposes the settlements.
@@ -167,7 +170,9 @@ func (s *Shard) tickDeliveries(store *kv.Store) {
 		return
 	}
 	d.list = slices.DeleteFunc(d.list, func(tracked *delivery) bool {
-		isSettled := store.FindTransfer(tracked.Destination, tracked.Sequence) == nil
+		// If an earlier leader has settled a transfer in another state, that leads to one of these two.
+		isSettled := tracked.state == deliveryProposed && tracked.entryIndex <= s.GetAppliedIndex() ||
+			tracked.state == deliveryQueued && store.FindTransfer(tracked.destination, tracked.sequence) == nil
 		if isSettled {
 			s.forgetDelivery(tracked)
 		}
@@ -180,7 +185,7 @@ func (s *Shard) tickDeliveries(store *kv.Store) {
 			}
 		}
 	}
-	var settlements []byte
+	var credited []*delivery
 	canPropose := s.canProposeChange()
 	for _, tracked := range d.list {
 		s.expireWaiters(tracked)
@@ -189,43 +194,40 @@ func (s *Shard) tickDeliveries(store *kv.Store) {
 			if tracked.state == deliveryQueued {
 				s.sendCredit(tracked)
 			}
-			if s.env.Now-d.links[tracked.Destination].progressAt > linkStallTimeout {
+			if s.env.Now-d.links[tracked.destination].progressAt > linkStallTimeout {
 				d.stalledCount++
 			}
 		case tracked.state == deliveryProposed || !canPropose:
 		case tracked.refusal != command.ReasonNone:
 			s.proposeRefund(tracked)
 		default:
-			tracked.state = deliveryProposed
-			settlements = command.AppendSettlement(settlements, command.Delivery{Peer: tracked.Destination, Sequence: tracked.Sequence, IsUnanswered: !tracked.isReported})
-			if len(settlements) >= maxSettlementBytes {
-				settlements = s.proposeSettlements(settlements)
-			}
+			credited = append(credited, tracked)
 		}
 	}
-	s.proposeSettlements(settlements)
+	for batch := range slices.Chunk(credited, maxSettlements) {
+		s.proposeSettlements(batch)
+	}
 	if len(d.list) == 0 {
 		d.list, d.byID = nil, nil // a Go map never shrinks
 	}
 }
 
-// proposeSettlements returns the emptied buffer.
-func (s *Shard) proposeSettlements(settlements []byte) []byte {
-	if len(settlements) > 0 {
-		settle := command.Command{Kind: command.Settle, Value: settlements, Delivery: command.Delivery{SnapshotNumber: s.deliveries.snapshotNumber}}
-		s.Propose(settle.AppendTo(nil))
+func (s *Shard) proposeSettlements(credited []*delivery) {
+	settle := command.Command{Kind: command.Settle, Delivery: command.Delivery{SnapshotNumber: s.deliveries.snapshotNumber}}
+	for _, settled := range credited {
+		settle.Value = command.AppendSettlement(settle.Value, command.Delivery{Peer: settled.destination, Sequence: settled.sequence, IsUnanswered: !settled.isReported})
 	}
-	return settlements[:0]
+	index := s.Propose(settle.AppendTo(nil))
+	for _, settled := range credited {
+		settled.state, settled.entryIndex = deliveryProposed, index
+	}
 }
 
-// forgetDelivery drops a settled delivery. It is unanswered only if an entry of an earlier leader settled it.
+// forgetDelivery drops a settled delivery. It is queued, or has waiters, only if an entry of an earlier leader settled it.
 func (s *Shard) forgetDelivery(settled *delivery) {
 	s.failWaiters(settled, "another leader has settled the transfer")
-	delete(s.deliveries.byID, deliveryID{settled.Destination, settled.Sequence})
-	if link := &s.deliveries.links[settled.Destination]; settled.state < deliveryAnswered {
-		if link.openCount--; settled.state == deliveryInFlight {
-			link.inFlightCount--
-		}
+	if delete(s.deliveries.byID, settled.deliveryID); settled.state == deliveryQueued {
+		s.deliveries.links[settled.destination].openCount--
 	}
 }
 
