@@ -44,6 +44,7 @@ func measureSnapshots(addFault fault, killsBackup bool) func(*run) error {
 		checkAtMost("slowest write, ms", during.Write.MaxMs, before.Write.MaxMs+maxSnapshotDelayMs)
 		printFigure("write p99 before, ms", before.Write.P99Ms)
 		printFigure("write p99, ms", during.Write.P99Ms)
+		printFigure("elections before", float64(r.countChanges(3, startSecond).elections))
 		printFigure("elections", float64(r.countChanges(startSecond, float64(lastSecond)).elections))
 		if !killsBackup {
 			printFigure("consistent snapshots", float64(counts["snapshot"]))
