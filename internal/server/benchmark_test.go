@@ -27,24 +27,36 @@ func getProcessCPU(b *testing.B) time.Duration {
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
-// runMix makes one write per four reads. cpu-µs/op covers five nodes and the callers.
-func runMix(b *testing.B, store bench.Store) {
+// buildMix returns one write per four reads.
+func buildMix(number int64) []command.Command {
+	request := command.Command{Kind: command.Get, Key: formatAccountKey(number)}
+	if number%5 == 0 {
+		request.Kind, request.RequestID = command.Add, command.NewRequestID()
+		request.Delta, request.MaxBalance, request.Create = 1, command.NoMaxBalance, true
+	}
+	return []command.Command{request}
+}
+
+const accountCount = 9973
+
+func formatAccountKey(number int64) []byte {
+	return fmt.Appendf(nil, "account/%08d", number%accountCount)
+}
+
+// runCommands runs the commands of each iteration in order. cpu-µs/op covers five nodes and the callers.
+func runCommands(b *testing.B, store bench.Store, buildCommands func(number int64) []command.Command) {
 	var sequence atomic.Int64
 	b.SetParallelism(max(benchmarkCallerCount/runtime.GOMAXPROCS(0), 1))
 	startCPU := getProcessCPU(b)
 	b.RunParallel(func(iterations *testing.PB) {
-		statuses := make(chan command.Status, 1)
+		results := make(chan command.Result, 1)
 		for iterations.Next() {
-			number := sequence.Add(1)
-			request := &command.Command{Kind: command.Get, Key: fmt.Appendf(nil, "account/%08d", number%9973)}
-			if number%5 == 0 {
-				request.Kind, request.RequestID = command.Add, command.NewRequestID()
-				request.Delta, request.MaxBalance, request.Create = 1, command.NoMaxBalance, true
-			}
-			store.Submit(request, time.Now().Add(waitTimeout), func(result *command.Result) { statuses <- result.Status })
-			if status := <-statuses; !status.IsDefinite() {
-				b.Errorf("%s returned %s", request.Kind, status)
-				return
+			for _, request := range buildCommands(sequence.Add(1)) {
+				store.Submit(&request, time.Now().Add(waitTimeout), func(result *command.Result) { results <- *result })
+				if result := <-results; !result.Status.IsDefinite() || result.Status != command.StatusOK && request.Kind != command.Get && request.Kind != command.Resolve {
+					b.Errorf("%s returned %s: %s%s", request.Kind, result.Status, result.Reason, result.Message)
+					return
+				}
 			}
 		}
 	})
@@ -71,7 +83,7 @@ func measureInterfaces(b *testing.B, nodes []*testNode, clientTLS *tls.Config) {
 	for name, store := range map[string]bench.Store{
 		"framed": framed, "grpc": bench.NewGRPCStore(endpoints, clientTLS), "json": bench.NewJSONStore(endpoints, clientTLS),
 	} {
-		b.Run(name, func(b *testing.B) { runMix(b, store) })
+		b.Run(name, func(b *testing.B) { runCommands(b, store, buildMix) })
 		store.Close()
 	}
 }
