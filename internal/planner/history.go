@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"bunting.example/wqkv/internal/health"
+	"bunting.example/wqkv/internal/placement"
 	"bunting.example/wqkv/internal/quorum"
 )
 
@@ -20,6 +21,8 @@ type changeHistory struct {
 	expiresAt [maxChanges]time.Duration
 	// hasSubstitutes is true from the replacement of an intended member until only intended members remain.
 	hasSubstitutes bool
+	// followsMap is true from a change of the intended members until the table has them. No join is delayed meanwhile.
+	followsMap bool
 }
 
 func (h *changeHistory) addChange(now time.Duration) {
@@ -31,6 +34,21 @@ func (p *Planner) hadRecentFault(verdict health.Verdict) bool {
 	return verdict.FaultStart > 0 && p.now-verdict.FaultStart < changeWindow
 }
 
+// noteMapMoves starts a new history for each local shard that next moves: its coming changes are no flapping.
+func (p *Planner) noteMapMoves(next *placement.Map) {
+	if p.clusterMap == nil {
+		return
+	}
+	for index, before := range p.clusterMap.Shards {
+		id, after := quorum.ShardID(index), next.Shards[index].Members
+		_, hasHistory := p.histories[id]
+		if !slices.Equal(before.Members, after) && (hasHistory || slices.Contains(before.Members, p.self) || slices.Contains(after, p.self)) {
+			hasNewMember := slices.ContainsFunc(after, func(node quorum.NodeID) bool { return !slices.Contains(before.Members, node) })
+			p.histories[id] = changeHistory{followsMap: hasNewMember || p.histories[id].followsMap}
+		}
+	}
+}
+
 // NoteTableChange records that a local replica, leader or not, went from one table to a later one.
 // The caller omits the tables that an operator set.
 func (p *Planner) NoteTableChange(id quorum.ShardID, previous, next quorum.Table) {
@@ -38,6 +56,11 @@ func (p *Planner) NoteTableChange(id quorum.ShardID, previous, next quorum.Table
 		return
 	}
 	history, intended := p.histories[id], p.clusterMap.Shards[id].Members
+	hasOnlyIntended := !slices.ContainsFunc(next.Members, func(entry quorum.Member) bool { return !slices.Contains(intended, entry.Node) })
+	if history.followsMap && hasOnlyIntended {
+		history.followsMap = false
+		p.histories[id] = history
+	}
 	if missedCount := p.countMissedChanges(previous, next, intended); missedCount > 0 {
 		for range missedCount {
 			history.addChange(p.now)
@@ -60,9 +83,7 @@ func (p *Planner) NoteTableChange(id quorum.ShardID, previous, next quorum.Table
 			isCounted = isCounted || history.hasSubstitutes || before.Votes == 0
 		}
 	}
-	history.hasSubstitutes = history.hasSubstitutes && slices.ContainsFunc(next.Members, func(entry quorum.Member) bool {
-		return !slices.Contains(intended, entry.Node)
-	})
+	history.hasSubstitutes = history.hasSubstitutes && !hasOnlyIntended
 	if isCounted {
 		history.addChange(p.now)
 		p.histories[id] = history
@@ -73,7 +94,7 @@ func (p *Planner) NoteTableChange(id quorum.ShardID, previous, next quorum.Table
 func (p *Planner) countMissedChanges(previous, next quorum.Table, intended []quorum.NodeID) int {
 	own := p.monitor.GetVerdict(p.self)
 	switch {
-	case next.Epoch == previous.Epoch+1:
+	case next.Epoch == previous.Epoch+1, previous.GetVotes(p.self) > 0 && next.GetVotes(p.self) > 0: // it has not been away
 		return 0
 	case !slices.Contains(intended, p.self):
 		return maxChanges // a substitute cannot know

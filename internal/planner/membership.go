@@ -81,7 +81,7 @@ func (s *shardPlan) findMissingMember(level priority) (member, bool) {
 		}
 		missing := s.describeNode(id, s.intended)
 		// A node that had a fault recently may have another, and must then be replaced again.
-		mayFlap := level == optional && s.hadRecentFault(missing.verdict)
+		mayFlap := level == optional && !s.histories[s.view.ID].followsMap && s.hadRecentFault(missing.verdict)
 		if missing.class == classHealthy && s.fitsOn(id) &&
 			(len(s.members) < len(s.intended) || s.canReplaceAny(&missing) && (!mayFlap || s.hasChangesLeft(2))) {
 			return missing, true

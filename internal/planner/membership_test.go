@@ -3,6 +3,7 @@ package planner
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -179,4 +180,23 @@ func TestMovesFinishFromUnevenZones(t *testing.T) {
 	s.setMap(s.clusterMap.AddNodes(nodes[8:]...))
 	s.runFor(time.Minute)
 	s.expectIntendedState()
+}
+
+func TestChangeLimitDelaysNoMoveOfTheMap(t *testing.T) {
+	s := startCell(t, 6, 1)
+	s.setMap(s.clusterMap.AddNodes(buildNodes(7, 1, 1)...))
+	added := s.Nodes[7]
+	for _, node := range slices.Concat([]*healthtest.Node{added}, s.Nodes[:4]) {
+		added.Paused, node.Paused = true, true
+		s.runFor(2 * time.Second)
+		node.Paused = node == added
+	}
+	added.Paused = false
+	s.runFor(time.Minute)
+	s.expectAtMost("intended members that are missing", 0, func(shard *modelShard) (count int) {
+		for _, id := range s.clusterMap.Shards[shard.ID].Members {
+			count += countIf(shard.Table.FindMember(id) < 0)
+		}
+		return count
+	})
 }

@@ -11,7 +11,6 @@
 package planner
 
 import (
-	"maps"
 	"math"
 	"slices"
 	"time"
@@ -139,10 +138,7 @@ func New(self quorum.NodeID, mechanisms Mechanisms, monitor *health.Monitor) *Pl
 
 // SetMap sets the cluster map.
 func (p *Planner) SetMap(clusterMap *placement.Map) {
-	// A shard that the map moves starts anew: its next changes are no flapping.
-	maps.DeleteFunc(p.histories, func(id quorum.ShardID, _ changeHistory) bool {
-		return !slices.Equal(p.clusterMap.Shards[id].Members, clusterMap.Shards[id].Members)
-	})
+	p.noteMapMoves(clusterMap)
 	p.clusterMap, p.cellNodes = clusterMap, p.cellNodes[:0]
 	own := clusterMap.FindNode(p.self)
 	for index := range clusterMap.Nodes {
