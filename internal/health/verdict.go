@@ -52,9 +52,6 @@ func (v Verdict) IsSuspect() bool { return v.State == Slow || v.State == Down }
 // IsSettling reports that a Down node's frames flow again, but so late that it may turn out to be Slow.
 func (v Verdict) IsSettling() bool { return v.State == Down && v.Cause == causeSlowNetwork }
 
-// IsSilent reports that no frames arrive from a Down node.
-func (v Verdict) IsSilent() bool { return v.Cause == causeNoFrames }
-
 // Describe returns the state and its cause, such as "slow (slow disk)".
 func (v Verdict) Describe() string {
 	if v.State == Healthy {
