@@ -73,10 +73,14 @@ func (s *Snapshot) GetVersionOffset() uint64 { return s.versionOffset }
 
 // GetRequestHorizonMs returns a time after the timestamp of every request ID that was ever applied.
 func (s *Snapshot) GetRequestHorizonMs() int64 {
-	if len(s.buckets) == 0 {
-		return s.horizonMs
+	horizonMs := s.horizonMs
+	if len(s.buckets) > 0 {
+		horizonMs = max(horizonMs, (s.buckets[len(s.buckets)-1].number+1)*bucketWidthMs)
 	}
-	return max(s.horizonMs, (s.buckets[len(s.buckets)-1].number+1)*bucketWidthMs)
+	for _, unsettled := range s.payments.transfers { // they have no outcome yet
+		horizonMs = max(horizonMs, unsettled.requestMs+1)
+	}
+	return horizonMs
 }
 
 // Range visits the keys in (hash, key) order until visit returns false. The
