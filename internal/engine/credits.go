@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"math"
 	"time"
 
 	"bunting.example/wqkv/internal/command"
@@ -27,16 +28,25 @@ func (e *Engine) CompleteCredit(result CreditResult) {
 	}
 }
 
+// GetIdempotencyRetention is unlimited while the clocks disagree. An expiry records for good up to which wall time
+// keys are forgotten: with a slow clock Resolve would cancel applied writes, and with a fast one none at all.
 func (h *replicaHost) GetIdempotencyRetention() time.Duration {
-	if h.clusterMap == nil {
+	switch {
+	case h.clusterMap == nil:
 		return 0
+	case !h.clock.isAgreed:
+		return math.MaxInt64
 	}
 	return h.clusterMap.GetIdempotencyRetention()
 }
 
+// GetUnixMs ignores a jump of all clocks for as long as request expiry does.
 func (h *replicaHost) GetUnixMs() int64 {
-	if h.clock.isAgreed {
-		return (*Engine)(h).getClusterTimeMs()
+	switch {
+	case !h.clock.isAgreed:
+		return 0
+	case h.clock.expiry.isSet:
+		return h.now.Monotonic.Milliseconds() + h.clock.expiry.offsetMs
 	}
-	return h.now.UnixMs
+	return (*Engine)(h).getClusterTimeMs()
 }

@@ -25,7 +25,7 @@ type Host interface {
 	SendCredit(destination quorum.ShardID, credit *command.Command)
 	// GetIdempotencyRetention returns 0 until the node has a map.
 	GetIdempotencyRetention() time.Duration
-	// GetUnixMs returns the node's best estimate of the wall-clock time.
+	// GetUnixMs returns the cluster's wall-clock time, or 0 if that is unknown.
 	GetUnixMs() int64
 	// StartSnapshot streams source.Capture() to a peer, after header. It returns false if the node has no capacity for it.
 	StartSnapshot(source *Shard, to quorum.NodeID, header *replica.Message) bool
