@@ -83,7 +83,7 @@ func (e *Engine) checkAdmission(target *hostedShard, kind command.Kind, body []b
 	case needsCapacity && target.IsLeader() && !target.HasCapacity():
 		*refusal = buildExhausted(command.RefusalResourceLimit, cmp.Or(e.resourceLimit, "too many replicas of the key are near their memory or disk limit"))
 	case kind == command.Transfer && target.FindStalledDestination(body) != 0:
-		message := fmt.Sprintf("shard %d, which has the key `to`, is not answering, so `from` was not debited", target.FindStalledDestination(body))
+		message := fmt.Sprintf("shard %d, which has the key `to`, is not answering, so this attempt did not debit `from`", target.FindStalledDestination(body))
 		*refusal = command.Result{Status: command.StatusUnavailable, Refusal: command.RefusalDestinationUnavailable, Message: message}
 	default:
 		return kind == command.Credit || e.checkIdentityTime(kind, body, refusal)

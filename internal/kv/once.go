@@ -54,6 +54,13 @@ func refuseReuse(request *command.Command, result *command.Result) {
 	}
 }
 
+// HasRecord reports whether the identity of write has a record, so that the write would not be executed again.
+func (s *Store) HasRecord(write *command.Command) bool {
+	digest := s.digestRequest(write, command.HashKey(write.Key))
+	_, _, found := s.findFirstOutcome(&digest)
+	return found
+}
+
 // findFirstOutcome returns the record of digest. If that is a transfer in transit, only the fingerprint of first is final.
 func (s *Store) findFirstOutcome(digest *requestDigest) (first firstOutcome, pending *Transfer, found bool) {
 	if len(s.transit.byIdentity) > 0 {

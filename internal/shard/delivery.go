@@ -240,6 +240,7 @@ func (s *Shard) abandonDeliveries() {
 
 // FindStalledDestination returns the destination shard of an encoded Transfer if that has stopped answering, and otherwise 0.
 // To refuse such a transfer keeps its amount in the account, instead of in transit for the length of an outage.
+// It returns 0 for a resend, which debits nothing and is owed its first outcome.
 func (s *Shard) FindStalledDestination(body []byte) quorum.ShardID {
 	if s.deliveries.stalledCount == 0 {
 		return 0
@@ -248,7 +249,8 @@ func (s *Shard) FindStalledDestination(body []byte) quorum.ShardID {
 	if transfer.Decode(body) != nil || transfer.HoldTimeoutMs > 0 {
 		return 0
 	}
-	if destination := command.FindDataShard(command.HashKey(transfer.Destination), int(transfer.ShardCount)); s.isLinkStalled(destination) {
+	destination := command.FindDataShard(command.HashKey(transfer.Destination), int(transfer.ShardCount))
+	if s.isLinkStalled(destination) && !s.machine.getStore().HasRecord(&transfer) {
 		return destination
 	}
 	return 0

@@ -51,9 +51,6 @@ func (s *Shard) fail(answered request, status command.Status, refusal command.Re
 	if refusal == command.RefusalNoQuorum && len(s.ListAwaitedVoters(quorum.Write)) > 0 {
 		refusal = command.RefusalRecoveryBlocked
 	}
-	if refusal == command.RefusalNoQuorum && len(s.ListAwaitedVoters(quorum.Write)) > 0 {
-		refusal = command.RefusalRecoveryBlocked
-	}
 	s.env.result = command.Result{Status: status, Refusal: refusal, Message: message, Members: s.ListMembers()}
 	if !s.IsLeader() {
 		s.env.result.Leader = s.GetLeader()
