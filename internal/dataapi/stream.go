@@ -34,16 +34,16 @@ const (
 	// initialResultBytes is the estimate before the first result. If it is too low, the results still fit the smallest account.
 	initialResultBytes = 20 << 10
 	// maxStreamResponseBytes is well below the 4 MiB that gRPC libraries accept by default.
-	maxStreamResponseBytes = 1 << 20
-	// maxSpareBytes bounds the buffer that an idle stream keeps.
-	maxSpareBytes = 16 << 10
+	maxStreamResponseBytes = 256 << 10
 )
 
 type bidiStream = connect.BidiStream[encodedMessage, encodedMessage]
 
+var responseBuffers = sync.Pool{New: func() any { return new(encodedMessage) }}
+
 // unsentResponse has the sums of its results' shares of the window and charges to the meter.
 type unsentResponse struct {
-	encodedMessage
+	*encodedMessage
 	shareBytes, chargedBytes int
 }
 
@@ -61,7 +61,6 @@ type operationStream struct {
 	usedBytes            int
 	estimatedResultBytes int
 	unsent               []unsentResponse
-	spare                []byte
 	meter                bufferlimit.Meter
 	// endError is io.EOF after the caller's last message.
 	endError error
@@ -180,7 +179,7 @@ func (s *operationStream) sendResults(call *bidiStream) error {
 	for index := range responses {
 		response := &responses[index]
 		s.mutex.Unlock()
-		err := call.Send(&response.encodedMessage)
+		err := call.Send(response.encodedMessage)
 		s.mutex.Lock()
 		if err != nil {
 			return err
@@ -188,10 +187,7 @@ func (s *operationStream) sendResults(call *bidiStream) error {
 		s.usedBytes -= response.shareBytes
 		s.meter.Add(-response.chargedBytes)
 		s.hasCapacity.Signal()
-		if cap(response.data) <= maxSpareBytes {
-			s.spare = response.data[:0]
-		}
-		response.data = nil
+		responseBuffers.Put(response.encodedMessage)
 	}
 	if s.usedBytes > 0 {
 		return nil

@@ -87,7 +87,8 @@ func (s *operationStream) queueResult(id uint64, shareBytes int, number protowir
 		s.wakeSender()
 	}
 	if len(s.unsent) == 0 || len(s.unsent[len(s.unsent)-1].data) >= maxStreamResponseBytes {
-		s.unsent, s.spare = append(s.unsent, unsentResponse{encodedMessage: encodedMessage{s.spare}}), nil
+		message := responseBuffers.Get().(*encodedMessage)
+		message.data, s.unsent = message.data[:0], append(s.unsent, unsentResponse{encodedMessage: message})
 	}
 	response := &s.unsent[len(s.unsent)-1]
 	response.data = appendResult(response.data, id, number, outcome, sizeBytes)

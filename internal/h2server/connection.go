@@ -76,6 +76,7 @@ type connection struct {
 	writeAge int
 
 	output        *bytes.Buffer
+	emptyOutput   bytes.Buffer  // stands for output while nothing is queued
 	framer        *http2.Framer // writes to output
 	headerBlock   bytes.Buffer
 	headerEncoder *hpack.Encoder // writes to headerBlock
@@ -91,7 +92,7 @@ func newConnection(server *Server, socket net.Conn, tlsState *tls.ConnectionStat
 	c := &connection{
 		server: server, socket: socket, tlsState: tlsState, handler: handler, ctx: context.Background(),
 		unaryRoutes: map[unaryRoute]UnaryHandler{}, streams: map[uint32]*stream{},
-		output: new(bytes.Buffer), sendWindow: initialWindowBytes, initialSendWindow: initialWindowBytes,
+		sendWindow: initialWindowBytes, initialSendWindow: initialWindowBytes,
 	}
 	if buildContext := server.httpServer.ConnContext; buildContext != nil {
 		c.ctx = buildContext(c.ctx, socket)
@@ -99,6 +100,7 @@ func newConnection(server *Server, socket net.Conn, tlsState *tls.ConnectionStat
 	account := server.options.SelectBudget(tlsState).NewAccount(c.abortLocking)
 	c.streamMeter.Account, c.outputMeter.Account, c.drainBegan = account, account, make(chan struct{})
 	c.ctx = context.WithValue(bufferlimit.WithAccount(c.ctx, account), drainSignalKey{}, c.drainBegan)
+	c.output = &c.emptyOutput
 	c.hasOutput.L, c.hasCapacity.L = &c.mutex, &c.mutex
 	c.framer, c.headerEncoder = http2.NewFramer(outputWriter{c}, nil), hpack.NewEncoder(&c.headerBlock)
 	_ = socket.SetReadDeadline(time.Now().Add(server.httpServer.ReadHeaderTimeout)) // It fails only on a closed socket.

@@ -9,8 +9,6 @@ import (
 
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
-
-	"bunting.example/wqkv/internal/bufferlimit"
 )
 
 const (
@@ -34,6 +32,7 @@ func (w outputWriter) Write(frame []byte) (int, error) {
 		return len(frame), nil
 	}
 	if w.output.Len() == 0 {
+		w.output = outputBuffers.Get().(*bytes.Buffer)
 		w.hasOutput.Signal()
 	}
 	w.outputMeter.Add(len(frame))
@@ -57,10 +56,6 @@ func (c *connection) writeOutput() {
 				return
 			}
 			c.lingerIfDrained()
-			if c.output.Cap() > bufferlimit.UnitBytes {
-				outputBuffers.Put(c.output)
-				c.output = new(bytes.Buffer)
-			}
 			c.hasOutput.Wait()
 		}
 		if c.output.Len() < minBatchBytes {
@@ -69,7 +64,7 @@ func (c *connection) writeOutput() {
 			c.mutex.Lock()
 		}
 		batch, sizeBytes := c.output, c.output.Len()
-		c.output = outputBuffers.Get().(*bytes.Buffer)
+		c.output = &c.emptyOutput
 		c.resumeStreams()
 		c.hasCapacity.Signal()
 		c.mutex.Unlock()
