@@ -4,7 +4,7 @@
 
 The simulator, the fault tests and the benchmark each had their own model of a key, and each had its own way to keep Porcupine's
 search small. The search is exponential in the number of concurrent operations, and it had timed out on a legal history:
-2,164 operations on one key, 35 of them writes that stayed open until a resend answered them (see independent-check.md).
+2,164 operations on one key, 35 of them writes that stayed open until a resend answered them (see independent-check-first-release.md).
 A timeout must count as a failure, so a correct build could fail.
 
 ## Options
@@ -47,3 +47,22 @@ Generated histories of 2,164 operations, one run each on a busy machine:
   `TestCheckerTimeoutFails` therefore uses a history that needs the search.
 - The simulator now also compares the value in a rejected Put's response.
 - The benchmark uses the order alone. Its old model was the same order.
+
+## Review
+
+A model that wrote none of this change compared it with the three models of `2b31e5e`, after it had written its own checker
+([independent-check.md](independent-check.md)). It read both versions and ran old against new on histories from a generator of its own.
+**Verdict: as strict, except in one case in the simulator, which hid a fault.**
+
+| Part | Verdict | Basis |
+|---|---|---|
+| The fault tests' model | Stricter | Of 300,000 histories of 3 to 10 operations, with unresolved writes, merged Updates and up to two corruptions, both accepted 177,933 and both rejected 112,304. Only the new one rejected 9,763. None was accepted only by the new one, or by its version order |
+| The benchmark, with the order alone | Stricter | Of 300,000 histories with clock errors, and old segments of 4 entries, both accepted 153,576 and both rejected 145,922. Only the new one rejected 502, and only the old one none. The old model allowed one order too, so its search added nothing |
+| The simulator's model | Looser in one case | By reading: the transitions are the same, `Create` and a rejected Put's value are now checked, and `checkDefiniteAnswer` still compares the exact status. But `extractOutcome` took a found key with an empty value for the balance 0, where the old one failed. With the old strictness, seed 325 failed: a turn of `Update` returned an empty value that the key had never had |
+| 1 s for Porcupine where the order accepts | As strict | An accepted order has been replayed on the model and against real time, so it is a proof. Porcupine uses the same model and can only expose an error in that replay |
+| A timeout per key | As strict for the store | The total time can now be longer, but it measures the checker. A history that stays undecided still fails |
+| `TestCheckerTimeoutFails` | As strict | Its old history is now decided without a search. The new one needs the search, and still must fail. As before, a timeout of 0 returns before Porcupine starts, so neither version tests a real expiry |
+
+A later change checks a repeated rejected `Put` as a read, since it now returns the current value. That follows the API. It also covers the first answer
+to a create-only `Put` that reports a missing key beside a concurrent `Delete`, and there nothing checks that the key ever existed.
+The independent check does require a state that justifies each rejection.

@@ -80,7 +80,7 @@ Neither count rose between the two readings. In the second run, replicas also mo
 That frees nothing when all nodes are alike, and was left. At 5 and 7 replicas the same trial did not stay full, and the leaders were even again after the probation.
 
 **The first version (`8a86ca2`) looped.** It called a shard full if its leader reached no write quorum with capacity. With two of five nodes limited and one link cut, a leader behind the cut
-handed the shard to a limited node, which reached such a quorum and handed it back: 166 elections in 42 s. The [independent check](independent-check.md) found it. The two conditions now exclude each other.
+handed the shard to a limited node, which reached such a quorum and handed it back: 166 elections in 42 s. The [independent check](independent-check-first-release.md) found it. The two conditions now exclude each other.
 A shard goes to a limited node only if the limited members alone block every write quorum, and leaves it only if a quorum with capacity is reachable. In between, the leader stays.
 
 ## Catch-up

@@ -1,0 +1,159 @@
+package check
+
+import (
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"bunting.example/independent/record"
+)
+
+func TestCorrectRecordPassesAfterSaveAndLoad(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "record.jsonl.gz")
+	if err := newFixture().Save(path); err != nil {
+		t.Fatal(err)
+	}
+	loaded, err := record.Load(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, verdict := range Judge(loaded) {
+		for _, result := range verdict.Results {
+			if !result.IsPassed() {
+				t.Errorf("%s: %+v", verdict.Promise, result)
+			}
+		}
+	}
+}
+
+func TestEmptyRecordFailsEveryPromise(t *testing.T) {
+	for _, verdict := range Judge(&record.Record{}) {
+		if verdict.IsPassed() {
+			t.Errorf("%s passed without evidence", verdict.Promise)
+		}
+	}
+}
+
+type corruption func(*fixture)
+
+func setResponse(name string, resp response) corruption {
+	return func(f *fixture) { f.getCall(name).Response = resp }
+}
+
+func setRead(name, value string, version uint64) corruption {
+	return setResponse(name, response{Found: version != 0, Value: value, Version: version})
+}
+
+// corruptionsByCheck lists, by the name of a check, wrong records that this check must reject.
+var corruptionsByCheck = map[string]map[string]corruption{
+	"ordered operations": {
+		"stale read":              setRead("read before delete", "100", 1),
+		"lost write":              setRead("read after put", "", 0),
+		"deleted key returns":     setRead("read after delete", "70", 2),
+		"read from the future":    setRead("read before put", "100", 1),
+		"wrong value":             setRead("read after put", "101", 1),
+		"canceled write is read":  setRead("read before delete", "71", 4),
+		"repeated version":        setResponse("delete", response{Applied: true, Version: 2}),
+		"stale put applies":       setResponse("stale put", response{Applied: true, Version: 4}),
+		"overdraft applies":       setResponse("overdraft", response{Applied: true, Version: 4, Balance: -1}),
+		"add applies twice":       setResponse("resolve add", response{Outcome: "applied", Applied: true, Version: 2, Balance: 40}),
+		"unjustified rejection":   func(f *fixture) { f.getCall("overdraft").Amount = -70 },
+		"wrong rejection reason":  setResponse("overdraft", response{Reason: "above_max_balance", Balance: 70, Version: 2}),
+		"stale repeat of put":     setResponse("repeat stale put", response{Reason: "version_mismatch", Value: "70", Version: 2}),
+		"refused attempt is read": setResponse("unknown add", response{Code: "unavailable", IsFromStore: true}),
+		"reads invert during write": func(f *fixture) {
+			f.getCall("delete").Start = f.getCall("read after add").Start
+			setRead("read after add", "", 0)(f)
+		},
+	},
+	"Updates": {
+		"invented base":  setResponse("second update", response{Value: "2", HasInventedBase: true}),
+		"lost update":    setResponse("second update", response{Value: "1"}),
+		"doubled update": setRead("read counter", "4", 4),
+		"lost unknown":   setRead("read counter", "2", 2),
+		"inverted order": func(f *fixture) { f.getCall("first update").Value, f.getCall("second update").Value = "2", "1" },
+	},
+	"repeated request IDs": {
+		"repeat applies again":  setResponse("repeat put", response{Applied: true, Version: 4}),
+		"canceled copy applies": setResponse("late copy", response{Applied: true, Version: 4, Balance: 71}),
+	},
+	"repeated idempotency keys": {
+		"repeat has another balance": setResponse("repeat add", response{Applied: true, Version: 2, Balance: 40}),
+		"other arguments accepted":   setResponse("reuse", response{Applied: true, Version: 2, Balance: 70}),
+	},
+	"refused writes": {"refused write applies": setResponse("cancel", response{Outcome: "applied", Applied: true, Version: 4, Balance: 71})},
+	"Resolves": {
+		"expired in retention": setResponse("resolve add", response{Outcome: "expired"}),
+		"pending add":          setResponse("resolve add", response{Outcome: "pending"}),
+		"never settled":        setResponse("delete", response{Code: "unknown"}),
+		"canceled by nobody":   setResponse("overdraft", response{Reason: "canceled"}),
+	},
+	"errors": {"valid request is invalid": setResponse("repeat put", response{Code: "invalid_argument", IsFromStore: true})},
+	"bounded balances": {
+		"credit missing after applied": setRead("read payee", "0", 1),
+		"credit doubled":               setRead("final payee", "35", 4),
+		"refund lost":                  setRead("final payer", "65", 10),
+		"expired hold not returned":    setRead("final payer", "55", 10),
+		"version decreases":            setRead("final payer", "75", 8),
+	},
+	"transfers": {
+		"missing destination credited": setResponse("refund", response{Applied: true, Balance: 80}),
+		"unjustified rejection":        func(f *fixture) { f.getCall("large transfer").Amount = 90 },
+	},
+	"reads of a debit": {"credit before debit": setRead("read source", "100", 1)},
+	"holds": {
+		"captured and voided":  setResponse("void after capture", response{Applied: true}),
+		"captured and expired": setResponse("void after capture", response{Reason: "hold_expired"}),
+		"early expiry":         func(f *fixture) { f.getCall("expiring hold").HoldTimeout = time.Hour },
+		"hold forgotten":       setResponse("void after expiry", response{Reason: "hold_not_found"}),
+	},
+	"snapshots": {
+		"money missing": func(f *fixture) { f.Snapshots[0].InTransit = 0 },
+		"effect without its cause": func(f *fixture) {
+			f.Snapshots[0].Values[firstTally], f.Snapshots[0].Values[secondTally] = "", "1"
+		},
+		"earlier write missing": func(f *fixture) { f.Snapshots[0].Interval = record.Interval{Start: time.Hour, End: time.Hour} },
+		"later write present":   func(f *fixture) { f.Snapshots[0].Interval = record.Interval{} },
+		"invented write":        func(f *fixture) { f.Snapshots[0].Values[firstTally] = "2" },
+	},
+	"restores": {"money doubled": func(f *fixture) { f.Snapshots[1].Held *= 2 }},
+	"repeats after a restore": {
+		"idempotency key forgotten": func(f *fixture) { f.RestoredCalls[0].Balance++ },
+		"request ID accepted":       func(f *fixture) { f.RestoredCalls[1].Response = response{Applied: true} },
+	},
+	"timed flushes": {"acknowledged before the flush": func(f *fixture) { f.SlowDisks[0].Delay++ }},
+	"calls without a quorum": {
+		"caller's own timeout": setResponse("refused", response{Code: "deadline_exceeded"}),
+		"minority applies":     setResponse("refused", response{Applied: true, Version: 4, Balance: 71}),
+	},
+	"probes": {
+		"timeout with a quorum": func(f *fixture) { f.ProgressProbes[1].Tables[0].Votes["n5"] = 1 },
+		"one failure stops a shard": func(f *fixture) {
+			f.ProgressProbes[1].FailedNodes, f.ProgressProbes[1].Tables[0].WriteThreshold = []string{"n1"}, 4
+		},
+	},
+	"calls during an upgrade": {"failed call": setResponse("read after put", response{Code: "unavailable", IsFromStore: true})},
+	"foreign clusters":        {"write in the wrong cluster": func(f *fixture) { f.ForeignKeyCount[0] = 1 }},
+	"compared digests":        {"replicas diverge": func(f *fixture) { f.Digests[1].Digest++ }},
+	"phases": {
+		"crash":       func(f *fixture) { f.Crashes = []string{"n1 exited"} },
+		"no recovery": func(f *fixture) { f.Failures = []string{"timeout"} },
+	},
+}
+
+func TestEachCheckRejectsWrongRecords(t *testing.T) {
+	for checkName, corruptions := range corruptionsByCheck {
+		for name, corrupt := range corruptions {
+			t.Run(checkName+"/"+name, func(t *testing.T) {
+				f := newFixture()
+				corrupt(f)
+				if !slices.ContainsFunc(Judge(&f.Record), func(verdict Verdict) bool {
+					return !verdict.IsPassed() && slices.ContainsFunc(verdict.Results, func(r *Result) bool { return r.Name == checkName && len(r.Violations) > 0 })
+				}) {
+					t.Error("no violation")
+				}
+			})
+		}
+	}
+}

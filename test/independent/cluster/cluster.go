@@ -1,0 +1,172 @@
+// Package cluster runs wqkv processes with the documented commands.
+package cluster
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"syscall"
+
+	"bunting.example/independent/driver"
+)
+
+// Config describes a cluster. Node i listens on Host, at BasePort + i.
+type Config struct {
+	Binary, Directory, Host             string
+	BasePort                            int
+	NodeCount, ReplicaCount, ShardCount int
+}
+
+// Node is a server process.
+type Node struct {
+	*Process
+	Connection                      driver.Connection
+	dataDirectory, runtimeDirectory string
+}
+
+// Cluster is a set of nodes. ListMembers may be called concurrently with changes.
+type Cluster struct {
+	Config
+	ID               string
+	runtimeDirectory string
+	processes        []*Process
+	createdNodes     []*Node
+
+	mutex   sync.Mutex
+	members []*Node
+}
+
+// Create starts and initializes a cluster. Close it after an error too.
+func Create(ctx context.Context, config Config) (c *Cluster, err error) {
+	c = &Cluster{Config: config}
+	if c.runtimeDirectory, err = os.MkdirTemp("/dev/shm", "wqkv-independent-"); err != nil {
+		return c, err
+	}
+	if err := os.MkdirAll(config.Directory, 0o755); err != nil {
+		return c, err
+	}
+	arguments := []string{"init", "--replicas", strconv.Itoa(config.ReplicaCount), "--shards", strconv.Itoa(config.ShardCount)}
+	for range config.NodeCount {
+		node := c.defineNode()
+		if err := node.Start(); err != nil {
+			return c, err
+		}
+		c.members = append(c.members, node)
+		arguments = append(arguments, node.Address)
+	}
+	if _, err := c.RunCommand(ctx, arguments...); err != nil {
+		return c, err
+	}
+	status, err := RunJSONCommand[struct {
+		ClusterID string `json:"cluster_id"`
+	}](ctx, c, "status")
+	c.ID = status.ClusterID
+	for _, node := range c.members {
+		var connectErr error
+		node.Connection, connectErr = driver.Connect(node.Address, c.ID)
+		err = errors.Join(err, connectErr)
+	}
+	return c, err
+}
+
+func (c *Cluster) defineProcess(name string, portOffset int, arguments ...string) *Process {
+	address := fmt.Sprintf("%s:%d", c.Host, c.BasePort+portOffset)
+	process := &Process{Name: name, Address: address, logPath: filepath.Join(c.Directory, name+".log"),
+		command: slices.Concat([]string{c.Binary}, arguments, []string{"--listen", address})}
+	c.processes = append(c.processes, process)
+	return process
+}
+
+func (c *Cluster) defineNode() *Node {
+	number := len(c.createdNodes) + 1
+	name := fmt.Sprintf("n%d", number)
+	node := &Node{dataDirectory: filepath.Join(c.Directory, name), runtimeDirectory: filepath.Join(c.runtimeDirectory, name)}
+	// The small log makes checkpoints and snapshots happen within a run.
+	node.Process = c.defineProcess(name, number, "server", "--name", name, "--data-dir", node.dataDirectory,
+		"--enable-fault-injection", "--min-log-size", "4MiB")
+	node.environment = []string{"WQKV_RUNTIME_DIR=" + node.runtimeDirectory} // The first release has no such flag.
+	c.createdNodes = append(c.createdNodes, node)
+	return node
+}
+
+// StartEmptyNode starts a node with a new name, which is not a member yet.
+func (c *Cluster) StartEmptyNode() (node *Node, err error) {
+	node = c.defineNode()
+	node.Connection, err = driver.Connect(node.Address, c.ID)
+	return node, errors.Join(err, node.Start())
+}
+
+// StartProxy starts `wqkv proxy` on the base port.
+func (c *Cluster) StartProxy() (*Process, error) {
+	proxy := c.defineProcess("proxy", 0, "proxy", "--endpoints", strings.Join(c.ListEndpoints(), ","), "--cluster-id", c.ID)
+	return proxy, proxy.Start()
+}
+
+// ListMembers returns a copy of the list of members.
+func (c *Cluster) ListMembers() []*Node {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return slices.Clone(c.members)
+}
+
+// SetMembers records a change of membership.
+func (c *Cluster) SetMembers(members []*Node) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.members = members
+}
+
+// ListEndpoints returns the members' addresses.
+func (c *Cluster) ListEndpoints() (endpoints []string) {
+	for _, node := range c.ListMembers() {
+		endpoints = append(endpoints, node.Address)
+	}
+	return endpoints
+}
+
+// RunCommand runs a client command against this cluster, and returns its standard output.
+func (c *Cluster) RunCommand(ctx context.Context, arguments ...string) ([]byte, error) {
+	command := exec.CommandContext(ctx, c.Binary, arguments...)
+	command.Env = []string{"GOMAXPROCS=2", "WQKV_ENDPOINTS=" + strings.Join(c.ListEndpoints(), ","), "WQKV_CLUSTER_ID=" + c.ID}
+	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	var stderr bytes.Buffer
+	command.Stderr = &stderr
+	output, err := command.Output()
+	if err != nil {
+		return nil, fmt.Errorf("wqkv %s: %w: %s %q", strings.Join(arguments, " "), err, output, stderr.Bytes()[max(0, stderr.Len()-400):])
+	}
+	return output, nil
+}
+
+// RunJSONCommand is RunCommand with --json.
+func RunJSONCommand[Output any](ctx context.Context, c *Cluster, arguments ...string) (output Output, err error) {
+	encoded, err := c.RunCommand(ctx, append(arguments, "--json")...)
+	if err == nil {
+		err = json.Unmarshal(encoded, &output)
+	}
+	return output, err
+}
+
+// Close kills all processes and returns their earlier crashes. The logs and data directories stay.
+func (c *Cluster) Close() (crashes []string) {
+	Stop(syscall.SIGKILL, c.processes...)
+	for _, process := range c.processes {
+		crashes = append(crashes, process.ListCrashes()...)
+	}
+	for _, node := range c.createdNodes {
+		if node.Connection.ClientConn != nil {
+			node.Connection.Close()
+		}
+	}
+	os.RemoveAll(c.runtimeDirectory)
+	return crashes
+}

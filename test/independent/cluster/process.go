@@ -1,0 +1,90 @@
+package cluster
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"sync"
+	"sync/atomic"
+	"syscall"
+)
+
+// Process is a restartable child process. Only one goroutine may control it.
+type Process struct {
+	Name, Address string
+	command       []string
+	environment   []string
+	logPath       string
+
+	running *exec.Cmd
+	exited  chan struct{}
+	// isStopping distinguishes a requested exit from a crash.
+	isStopping atomic.Bool
+
+	mutex   sync.Mutex
+	crashes []string
+}
+
+// Start does nothing if the process is running.
+func (p *Process) Start() error {
+	if p.running != nil {
+		return nil
+	}
+	logFile, err := os.OpenFile(p.logPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
+	if err != nil {
+		return err
+	}
+	defer logFile.Close()
+	command := exec.Command(p.command[0], p.command[1:]...)
+	command.Stdout, command.Stderr = logFile, logFile
+	command.Env = append([]string{"GOMAXPROCS=2"}, p.environment...) // No WQKV_ variable of the caller may redirect it.
+	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
+	if err := command.Start(); err != nil {
+		return err
+	}
+	exited := make(chan struct{})
+	p.running, p.exited = command, exited
+	p.isStopping.Store(false)
+	go func() {
+		defer close(exited)
+		if err := command.Wait(); !p.isStopping.Load() {
+			p.mutex.Lock()
+			defer p.mutex.Unlock()
+			p.crashes = append(p.crashes, fmt.Sprintf("%s exited by itself (%v): see %s", p.Name, err, p.logPath))
+		}
+	}()
+	return nil
+}
+
+// SetBinary takes effect at the next Start.
+func (p *Process) SetBinary(path string) {
+	p.command[0] = path
+}
+
+// Signal does nothing if the process is not running.
+func (p *Process) Signal(signal syscall.Signal) {
+	if p.running != nil {
+		_ = p.running.Process.Signal(signal) // Fails only after an exit, which Start records.
+	}
+}
+
+// Stop sends signal to all processes at once, and waits for their exits.
+func Stop(signal syscall.Signal, processes ...*Process) {
+	for _, p := range processes {
+		p.isStopping.Store(true)
+		p.Signal(signal)
+	}
+	for _, p := range processes {
+		if p.running != nil {
+			<-p.exited
+			p.running = nil
+		}
+	}
+}
+
+// ListCrashes returns the exits that Stop did not request.
+func (p *Process) ListCrashes() []string {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.crashes
+}

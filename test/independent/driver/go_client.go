@@ -1,0 +1,134 @@
+// Package driver sends a record.Request through each interface of wqkv, once, and translates the answer.
+package driver
+
+import (
+	"context"
+	"errors"
+	"strconv"
+	"sync/atomic"
+
+	"bunting.example/independent/record"
+	"bunting.example/wqkv/client"
+)
+
+// Driver is one interface at one address.
+type Driver interface {
+	Send(ctx context.Context, request record.Request) record.Response
+}
+
+// BatchReader is a Driver with BatchGet. It returns one response per key, or none after an error.
+type BatchReader interface {
+	ReadKeys(ctx context.Context, keys []string) []record.Response
+}
+
+// GoClient drives the Go client.
+type GoClient struct{ *client.Client }
+
+func getOptional(value int64) *int64 {
+	if value == 0 {
+		return nil
+	}
+	return &value
+}
+
+func convertEntry(entry client.Entry) record.Response {
+	return record.Response{Found: entry.Found, Value: string(entry.Value), Version: entry.Version}
+}
+
+func convertClientError(err error) record.Response {
+	var clientError *client.Error
+	if !errors.As(err, &clientError) {
+		return record.Response{Code: "unclassified", IsFromStore: true, Message: err.Error()}
+	}
+	return record.Response{Code: clientError.Class.Error(), IsFromStore: true, Message: clientError.Message}
+}
+
+// Send implements Driver.
+func (c GoClient) Send(ctx context.Context, r record.Request) record.Response {
+	id, _ := client.ParseRequestID(r.RequestID) // Zero if the request has none.
+	var result client.WriteResult
+	var err error
+	switch r.Method {
+	case record.Get:
+		entry, err := c.Get(ctx, r.Key)
+		if err != nil {
+			return convertClientError(err)
+		}
+		return convertEntry(entry)
+	case record.Resolve:
+		resolved, err := c.Resolve(ctx, client.ResolveRequest{Key: r.Key, RequestID: id, IdempotencyKey: r.IdempotencyKey})
+		if err != nil {
+			return convertClientError(err)
+		}
+		return record.Response{Outcome: string(resolved.Outcome), Applied: resolved.Outcome == client.OutcomeApplied,
+			Reason: string(resolved.Reason), Version: resolved.Version, Balance: resolved.Balance}
+	case record.Put:
+		result, err = c.Put(ctx, client.PutRequest{Key: r.Key, Balance: &r.Amount, ExpectedVersion: r.ExpectedVersion,
+			Overwrite: r.Overwrite, RequestID: id, IdempotencyKey: r.IdempotencyKey})
+	case record.Delete:
+		result, err = c.Delete(ctx, client.DeleteRequest{Key: r.Key, ExpectedVersion: r.ExpectedVersion,
+			Overwrite: r.Overwrite, RequestID: id, IdempotencyKey: r.IdempotencyKey})
+	case record.Add:
+		result, err = c.Add(ctx, client.AddRequest{Key: r.Key, Delta: r.Amount, MaxBalance: getOptional(r.MaxBalance),
+			Create: r.Create, RequestID: id, IdempotencyKey: r.IdempotencyKey})
+	case record.Transfer:
+		result, err = c.Transfer(ctx, client.TransferRequest{From: r.Key, To: r.To, Amount: r.Amount,
+			HoldTimeout: r.HoldTimeout, RequestID: id, IdempotencyKey: r.IdempotencyKey})
+	case record.Capture:
+		result, err = c.Capture(ctx, client.CaptureRequest{From: r.Key, Amount: getOptional(r.Amount), RequestID: id, IdempotencyKey: r.IdempotencyKey})
+	case record.Void:
+		result, err = c.Void(ctx, client.VoidRequest{From: r.Key, RequestID: id, IdempotencyKey: r.IdempotencyKey})
+	}
+	if err != nil {
+		return convertClientError(err)
+	}
+	return record.Response{Applied: result.Applied, Reason: string(result.Reason), Version: result.Version, Value: string(result.Value), Balance: result.Balance}
+}
+
+// ReadKeys implements BatchReader.
+func (c GoClient) ReadKeys(ctx context.Context, keys []string) (responses []record.Response) {
+	entries, err := c.BatchGet(ctx, keys)
+	if err != nil {
+		return nil
+	}
+	for _, entry := range entries {
+		responses = append(responses, convertEntry(entry))
+	}
+	return responses
+}
+
+// ScanKeys is ReadKeys by a Scan of prefix. A key that the scan omits is returned as missing.
+func (c GoClient) ScanKeys(ctx context.Context, prefix string, keys []string) (responses []record.Response) {
+	entries := map[string]client.Entry{}
+	for entry, err := range c.ScanAll(ctx, prefix) {
+		if err != nil {
+			return nil
+		}
+		entries[entry.Key] = entry
+	}
+	for _, key := range keys {
+		responses = append(responses, convertEntry(entries[key]))
+	}
+	return responses
+}
+
+// Increment calls Update. After an unknown outcome it also returns the request ID to resolve.
+func (c GoClient) Increment(ctx context.Context, key string) (response record.Response, requestID string) {
+	var hasInventedBase atomic.Bool
+	defer func() { response.HasInventedBase = hasInventedBase.Load() }()
+	entry, err := c.Update(ctx, key, func(value []byte, found bool) ([]byte, error) {
+		count, err := strconv.ParseInt(string(value), 10, 64) // 0 for a missing key.
+		if found && err != nil {
+			hasInventedBase.Store(true)
+		}
+		return strconv.AppendInt(nil, count+1, 10), nil
+	})
+	var clientError *client.Error
+	if errors.Is(err, client.ErrUnknown) && errors.As(err, &clientError) {
+		requestID = clientError.RequestID.String()
+	}
+	if err != nil {
+		return convertClientError(err), requestID
+	}
+	return convertEntry(entry), ""
+}

@@ -1,0 +1,82 @@
+package driver
+
+import (
+	"strings"
+
+	"google.golang.org/genproto/googleapis/rpc/code"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	"bunting.example/independent/record"
+	api "bunting.example/wqkv/api/wqkv/v1"
+)
+
+// ClusterIDHeader makes a node of another cluster refuse the request.
+const ClusterIDHeader = "wqkv-cluster-id"
+
+// buildMessages returns the request message of r, and an empty response message.
+func buildMessages(r record.Request) (request, response proto.Message) {
+	var expectedVersion *uint64
+	if !r.Overwrite {
+		expectedVersion = &r.ExpectedVersion
+	}
+	switch r.Method {
+	case record.Get:
+		return &api.GetRequest{Key: r.Key}, &api.GetResponse{}
+	case record.Put:
+		return &api.PutRequest{Key: r.Key, Balance: &r.Amount, ExpectedVersion: expectedVersion, Overwrite: r.Overwrite,
+			RequestId: r.RequestID, IdempotencyKey: r.IdempotencyKey}, &api.PutResponse{}
+	case record.Delete:
+		return &api.DeleteRequest{Key: r.Key, ExpectedVersion: expectedVersion, Overwrite: r.Overwrite,
+			RequestId: r.RequestID, IdempotencyKey: r.IdempotencyKey}, &api.DeleteResponse{}
+	case record.Add:
+		return &api.AddRequest{Key: r.Key, Delta: &r.Amount, MaxBalance: getOptional(r.MaxBalance), Create: r.Create,
+			RequestId: r.RequestID, IdempotencyKey: r.IdempotencyKey}, &api.AddResponse{}
+	case record.Transfer:
+		transfer := &api.TransferRequest{From: r.Key, To: r.To, Amount: r.Amount, RequestId: r.RequestID, IdempotencyKey: r.IdempotencyKey}
+		if r.HoldTimeout != 0 {
+			transfer.HoldTimeout = durationpb.New(r.HoldTimeout)
+		}
+		return transfer, &api.TransferResponse{}
+	case record.Capture:
+		return &api.CaptureRequest{From: r.Key, Amount: getOptional(r.Amount), RequestId: r.RequestID, IdempotencyKey: r.IdempotencyKey}, &api.CaptureResponse{}
+	case record.Void:
+		return &api.VoidRequest{From: r.Key, RequestId: r.RequestID, IdempotencyKey: r.IdempotencyKey}, &api.VoidResponse{}
+	case record.Resolve:
+		return &api.ResolveRequest{Key: r.Key, RequestId: r.RequestID, IdempotencyKey: r.IdempotencyKey}, &api.ResolveResponse{}
+	}
+	panic("no message for method " + r.Method)
+}
+
+// convertMessage relies on the responses of all methods using the same field names.
+func convertMessage(message protoreflect.Message) (response record.Response) {
+	message.Range(func(field protoreflect.FieldDescriptor, value protoreflect.Value) bool {
+		switch field.Name() {
+		case "applied":
+			response.Applied = value.Bool()
+		case "found":
+			response.Found = value.Bool()
+		case "value":
+			response.Value = string(value.Bytes())
+		case "version":
+			response.Version = value.Uint()
+		case "balance", "from_balance":
+			response.Balance = value.Int()
+		case "reason":
+			response.Reason = value.String()
+		case "outcome":
+			response.Outcome = value.String()
+		}
+		return true
+	})
+	return response
+}
+
+func formatCode(number uint32) string {
+	return strings.ToLower(code.Code(number).String())
+}
+
+func newConnectionError(err error) record.Response {
+	return record.Response{Code: "connection", Message: err.Error()}
+}

@@ -1,0 +1,119 @@
+// Command independent checks the promises of docs/guarantees.md from outside: it runs clusters of real processes under
+// faults, records every call, and judges the record. It shares no code with internal/ or the other tests.
+package main
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"log"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"os/signal"
+	"path/filepath"
+	"regexp"
+	"strconv"
+	"strings"
+	"sync"
+	"syscall"
+
+	"bunting.example/independent/record"
+)
+
+const (
+	repositoryRoot = "../.."
+	releasedCommit = "2b31e5e" // The release with protocol version 1.
+)
+
+type options struct {
+	binary, releasedBinary, outputDirectory string
+	seed                                    uint64
+	phasePattern                            *regexp.Regexp
+}
+
+func main() {
+	log.SetFlags(log.Ltime)
+	if err := runMain(); err != nil {
+		log.Fatal(err)
+	}
+}
+
+func runMain() (err error) {
+	var o options
+	flag.StringVar(&o.binary, "binary", "", "the wqkv binary (default: built from this checkout)")
+	flag.StringVar(&o.outputDirectory, "output", "", "new directory for the records, logs and report (default: a temporary one)")
+	flag.Uint64Var(&o.seed, "seed", rand.Uint64N(1e6), "selects the failing nodes; it does not fix the timing")
+	replicaCounts := flag.String("replicas", "5,6,7", "replica counts, each of which gets its own cluster")
+	phasePattern := flag.String("phases", "", "regular expression for the phases to run; a promise without evidence then fails")
+	recordPath := flag.String("judge", "", "only judge this saved record")
+	flag.Parse()
+	if *recordPath != "" {
+		saved, err := record.Load(*recordPath)
+		if err != nil {
+			return err
+		}
+		return writeReport(os.Stdout, []*record.Record{saved})
+	}
+	if o.phasePattern, err = regexp.Compile(*phasePattern); err != nil {
+		return err
+	}
+	var records []*record.Record
+	for text := range strings.SplitSeq(*replicaCounts, ",") {
+		replicaCount, err := strconv.Atoi(text)
+		if err != nil {
+			return fmt.Errorf("-replicas: %w", err)
+		}
+		records = append(records, &record.Record{ReplicaCount: replicaCount, Seed: o.seed, Counts: map[string]int{}})
+	}
+	if err := o.prepareFiles(); err != nil {
+		return err
+	}
+	log.Printf("seed %d, output in %s", o.seed, o.outputDirectory)
+
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	var group sync.WaitGroup
+	for _, r := range records {
+		group.Go(func() { executeRun(ctx, o, r) })
+	}
+	group.Wait()
+	var report strings.Builder
+	err = writeReport(&report, records)
+	fmt.Print(report.String())
+	return errors.Join(err, os.WriteFile(filepath.Join(o.outputDirectory, "report.txt"), []byte(report.String()), 0o644))
+}
+
+func (o *options) prepareFiles() (err error) {
+	if o.outputDirectory == "" {
+		o.outputDirectory, err = os.MkdirTemp("", "wqkv-independent-")
+	} else {
+		err = os.Mkdir(o.outputDirectory, 0o755)
+	}
+	if err != nil {
+		return err
+	}
+	if o.outputDirectory, err = filepath.Abs(o.outputDirectory); err != nil {
+		return err
+	}
+	var commands [][]string
+	if o.binary == "" {
+		o.binary = filepath.Join(o.outputDirectory, "wqkv")
+		commands = append(commands, []string{"go", "build", "-C", repositoryRoot, "-o", o.binary, "./cmd/wqkv"})
+	}
+	if o.phasePattern.MatchString("upgrade") {
+		o.releasedBinary = filepath.Join(o.outputDirectory, "wqkv-"+releasedCommit)
+		source, archive := o.releasedBinary+"-source", o.releasedBinary+".tar"
+		commands = append(commands,
+			[]string{"git", "-C", repositoryRoot, "archive", "--prefix", filepath.Base(source) + "/", "-o", archive, releasedCommit},
+			[]string{"tar", "-xf", archive, "-C", o.outputDirectory},
+			[]string{"go", "build", "-C", source, "-trimpath", "-buildvcs=false", "-o", o.releasedBinary, "./cmd/wqkv"})
+	}
+	for _, command := range commands {
+		if output, err := exec.Command(command[0], command[1:]...).CombinedOutput(); err != nil {
+			return fmt.Errorf("%v, which must run in test/independent: %w: %s", command, err, output)
+		}
+	}
+	return nil
+}

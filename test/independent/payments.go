@@ -1,0 +1,72 @@
+package main
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"bunting.example/independent/record"
+)
+
+// The balances are small beside the amounts, so that many debits are rejected.
+const (
+	initialBalance = 2000
+	maxAmount      = 300
+)
+
+func (r *run) createAccounts() error {
+	balances := map[string]int64{record.SourceKey: 1e9, record.SinkKey: 0}
+	for _, key := range accountKeys {
+		balances[key] = initialBalance
+	}
+	for key, balance := range balances {
+		request := addIdentity(record.Request{Method: record.Put, Key: key, Amount: balance})
+		if response := r.send(r.targets.goClient, request, 30*time.Second); !response.Applied {
+			return fmt.Errorf("put of %s: %+v", key, response)
+		}
+	}
+	return nil
+}
+
+func newTransfer() record.Request {
+	request := record.Request{Method: record.Transfer, Amount: 1 + rand.N[int64](maxAmount)}
+	for request.Key == request.To {
+		request.Key, request.To = pickSkewed(accountKeys), pickSkewed(accountKeys)
+	}
+	return addIdentity(request)
+}
+
+func (r *run) transferMoney() {
+	request := newTransfer()
+	if rand.N(12) == 0 {
+		request.To = record.MissingKey
+	}
+	r.executeWrite(request)
+}
+
+func (r *run) transferToSink() {
+	r.executeWrite(addIdentity(record.Request{Method: record.Transfer, Key: record.SourceKey, To: record.SinkKey, Amount: 1}))
+}
+
+func (r *run) readSinkThenSource() {
+	r.sendAnywhere(record.Request{Method: record.Get, Key: record.SinkKey})
+	r.sendAnywhere(record.Request{Method: record.Get, Key: record.SourceKey})
+}
+
+// openAndCloseHold lets a Capture, a Void and the expiry race. It also closes holds that were not opened.
+func (r *run) openAndCloseHold() {
+	hold := newTransfer()
+	hold.HoldTimeout = pickRandom([]time.Duration{100 * time.Millisecond, 400 * time.Millisecond, time.Second, time.Hour})
+	r.executeWrite(hold)
+	r.sleep(rand.N(500 * time.Millisecond))
+	capture, void := copyIdentity(record.Capture, hold), copyIdentity(record.Void, hold)
+	if rand.N(2) == 0 {
+		capture.Amount = 1 + rand.N(hold.Amount)
+	}
+	var closers sync.WaitGroup
+	for _, request := range pickRandom([][]record.Request{{capture}, {void}, {capture, void}}) {
+		closers.Go(func() { r.executeWrite(request) })
+	}
+	closers.Wait()
+}

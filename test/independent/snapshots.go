@@ -1,0 +1,104 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"os"
+	"strings"
+	"time"
+
+	"bunting.example/independent/cluster"
+	"bunting.example/independent/driver"
+	"bunting.example/independent/record"
+	"bunting.example/wqkv/client"
+)
+
+const restoredRepeatCount = 400
+
+// snapshotSummary is the output of `wqkv export --sum` and `wqkv backup`.
+type snapshotSummary struct {
+	Consistency string `json:"consistency"`
+	Held        int64  `json:"held,string"`
+	InTransit   int64  `json:"in_transit,string"`
+}
+
+func (r *run) exportCluster(ctx context.Context, c *cluster.Cluster, flags ...string) (record.Snapshot, error) {
+	path, start := r.getPath("export.jsonl"), r.getTime()
+	summary, err := cluster.RunJSONCommand[snapshotSummary](ctx, c, append([]string{"export", path, "--sum", "--overwrite", "--retry-timeout", "10s"}, flags...)...)
+	if err != nil {
+		return record.Snapshot{}, err
+	}
+	snapshot := record.Snapshot{Interval: record.Interval{Start: start, End: r.getTime()},
+		Consistency: summary.Consistency, Held: summary.Held, InTransit: summary.InTransit, Values: map[string]string{}}
+	content, err := os.ReadFile(path)
+	for line := range bytes.Lines(content) {
+		var row struct{ Key, Value string }
+		if err := json.Unmarshal(line, &row); err != nil {
+			return snapshot, err
+		}
+		snapshot.Values[row.Key] = row.Value
+	}
+	return snapshot, err
+}
+
+// exportSnapshot ignores a failed export, since many phases leave no quorum. With a short pause or none, it must still conserve money.
+func (r *run) exportSnapshot() {
+	if snapshot, err := r.exportCluster(r.ctx, r.cluster, pickRandom([][]string{nil, {"--max-pause", "5ms"}, {"--max-pause", "0s"}})...); err == nil {
+		r.updateRecord(func(rec *record.Record) { rec.Snapshots = append(rec.Snapshots, snapshot) })
+	}
+}
+
+// backUpBesideDeadNode takes the backup that restoreBackup checks.
+func (r *run) backUpBesideDeadNode() error {
+	cluster.KillNodes(r.shuffleMembers()[:1])
+	start := r.getTime()
+	summary, err := cluster.RunJSONCommand[snapshotSummary](r.ctx, r.cluster, "backup", r.getPath("backup"))
+	if err == nil {
+		r.backup = record.Snapshot{Interval: record.Interval{Start: start, End: r.getTime()}, Consistency: summary.Consistency}
+	}
+	return err
+}
+
+// restoreBackup restores into a cluster with another shard count, reads it, and repeats writes from before the backup.
+func (r *run) restoreBackup(ctx context.Context) error {
+	restored, err := cluster.Create(ctx, cluster.Config{Binary: r.binary, Directory: r.getPath("restored"), Host: r.cluster.Host,
+		BasePort: basePort + 100, NodeCount: 5, ReplicaCount: 5, ShardCount: 7})
+	defer func() { r.record.Crashes = append(r.record.Crashes, restored.Close()...) }()
+	if err != nil {
+		return err
+	}
+	if _, err := restored.RunCommand(ctx, "restore", r.getPath("backup")); err != nil {
+		return err
+	}
+	var snapshot record.Snapshot
+	if err := cluster.WaitUntil(ctx, 30*time.Second, func() (err error) {
+		if snapshot, err = r.exportCluster(ctx, restored); err == nil && snapshot.InTransit != 0 {
+			return fmt.Errorf("amount %d is still in transit", snapshot.InTransit)
+		}
+		return err
+	}); err != nil {
+		return err
+	}
+	snapshot.Interval, snapshot.Consistency, snapshot.IsRestored = r.backup.Interval, r.backup.Consistency, true
+	r.record.Snapshots = append(r.record.Snapshots, snapshot)
+
+	store, err := client.New(ctx, client.Config{Endpoints: restored.ListEndpoints(), ClusterID: restored.ID})
+	if err != nil {
+		return err
+	}
+	defer store.Close()
+	// The latest writes before the backup are the most likely to be missing from it.
+	for index := len(r.record.Calls) - 1; index >= 0 && len(r.record.RestoredCalls) < restoredRepeatCount; index-- {
+		call := r.record.Calls[index]
+		isRepeatable := call.Method == record.Transfer || call.Method == record.Add && strings.HasPrefix(call.Key, record.TallyPrefix)
+		if isRepeatable && call.IsFinal() && call.Reason != "canceled" && call.End < r.backup.Start {
+			callContext, cancel := context.WithTimeout(ctx, 30*time.Second)
+			call.Response = driver.GoClient{Client: store}.Send(callContext, call.Request)
+			cancel()
+			r.record.RestoredCalls = append(r.record.RestoredCalls, call)
+		}
+	}
+	return nil
+}
