@@ -1,4 +1,4 @@
-// Package api holds the protobuf definitions. The generated code is committed;
+// Package api contains the protobuf definitions. The generated code is committed;
 // `go generate ./api` rebuilds it.
 package api
 

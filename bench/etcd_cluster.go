@@ -96,7 +96,7 @@ func (c *etcdCluster) startMembers(ctx context.Context, store *etcdStore) error 
 	return nil
 }
 
-// stopMembers uses SIGKILL: a graceful stop of all members waits for a leader transfer that cannot succeed.
+// stopMembers uses SIGKILL: a graceful stop of all members waits for a leadership handover that cannot succeed.
 func (c *etcdCluster) stopMembers() {
 	for _, member := range c.members {
 		_ = member.Process.Kill() // it may have exited already

@@ -30,7 +30,7 @@ type updateCall struct {
 	// mutex is held while update runs. The fields below are final once isFinished is set.
 	mutex      sync.Mutex
 	isFinished bool
-	pendingID  RequestID // the unresolved write that holds this call's change, if any
+	pendingID  RequestID // the unresolved write that contains this call's change, if any
 	entry      Entry
 	err        error
 	panicValue any
@@ -38,7 +38,7 @@ type updateCall struct {
 
 // Update replaces the value of key with the result of update, atomically. It
 // retries on conflicts and applies the change at most once. It returns the
-// value that update produced and the version of the write that held it.
+// value that update produced and the version of the write that stored it.
 //
 // Concurrent calls on one Client and key are merged: their functions run in
 // arrival order and one compare-and-set stores the last value. They all get that

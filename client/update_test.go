@@ -21,8 +21,8 @@ func increment(value []byte, _ bool) ([]byte, error) {
 	return strconv.AppendInt(nil, int64(balance+1), 10), nil
 }
 
-// holdWrites makes the leader of testKey pass its writes to the returned channel.
-func holdWrites(cluster *routertest.Cluster) <-chan *routertest.Call {
+// interceptWrites makes the leader of testKey pass its writes to the returned channel.
+func interceptWrites(cluster *routertest.Cluster) <-chan *routertest.Call {
 	writes := make(chan *routertest.Call, 16)
 	cluster.ListReplicas(testKey)[0].SetScript(func(call *routertest.Call) {
 		if call.IsRead() {
@@ -91,7 +91,7 @@ func TestUpdateIsExactlyOnceUnderContentionAndLostResponses(t *testing.T) {
 
 func TestUpdateCanceledInFlightIsUnknownAndNotReapplied(t *testing.T) {
 	cluster, c := startCluster(t)
-	writes := holdWrites(cluster)
+	writes := interceptWrites(cluster)
 	ctx, cancel := context.WithCancel(t.Context())
 	canceled := startUpdate(ctx, c, increment)
 	write := <-writes
@@ -109,7 +109,7 @@ func TestUpdateCanceledInFlightIsUnknownAndNotReapplied(t *testing.T) {
 
 func TestUpdateThatTimesOutInQueueNeverRuns(t *testing.T) {
 	cluster, c := startCluster(t)
-	writes := holdWrites(cluster)
+	writes := interceptWrites(cluster)
 	first := startUpdate(t.Context(), c, increment)
 	write := <-writes
 	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Millisecond)
@@ -128,7 +128,7 @@ func TestUpdateThatTimesOutInQueueNeverRuns(t *testing.T) {
 
 func TestUpdateOutlivesAnotherCallersTimeout(t *testing.T) {
 	cluster, c := startCluster(t)
-	writes := holdWrites(cluster)
+	writes := interceptWrites(cluster)
 	first := startUpdate(t.Context(), c, increment)
 	write := <-writes
 	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
@@ -178,7 +178,7 @@ func TestResolveSettlesUnknownUpdate(t *testing.T) {
 	for expected, expectedValue := range map[client.Outcome]string{client.OutcomeApplied: "6", client.OutcomeCanceled: "5"} {
 		cluster, c := startCluster(t)
 		addDirectly(cluster, 5)
-		writes := holdWrites(cluster)
+		writes := interceptWrites(cluster)
 		ctx, cancel := context.WithCancel(t.Context())
 		abandoned := startUpdate(ctx, c, increment)
 		write := <-writes
@@ -199,7 +199,7 @@ func TestResolveSettlesUnknownUpdate(t *testing.T) {
 
 func TestUpdateErrorIsNotBasedOnStaleValue(t *testing.T) {
 	cluster, c := startCluster(t)
-	writes := holdWrites(cluster)
+	writes := interceptWrites(cluster)
 	first := startUpdate(t.Context(), c, increment)
 	write := <-writes
 	result := write.Execute()
@@ -236,7 +236,7 @@ func TestUpdatePanicReachesOnlyItsCaller(t *testing.T) {
 
 func TestCloseEndsUpdates(t *testing.T) {
 	cluster, c := startCluster(t)
-	writes := holdWrites(cluster)
+	writes := interceptWrites(cluster)
 	inFlight := startUpdate(t.Context(), c, increment)
 	<-writes
 	queued := startUpdate(t.Context(), c, increment)

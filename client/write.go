@@ -35,7 +35,7 @@ type DeleteRequest struct {
 	IdempotencyKey string
 }
 
-// AddRequest adds Delta to a value that holds a decimal int64.
+// AddRequest adds Delta to a value that contains a decimal int64.
 type AddRequest struct {
 	Key   string
 	Delta int64
@@ -122,12 +122,12 @@ func buildWriteResult(result *command.Result, id command.RequestID) WriteResult 
 	}
 }
 
-// Put sets a key's value if its condition holds.
+// Put sets a key's value if its condition is true.
 func (c *Client) Put(ctx context.Context, request PutRequest) (WriteResult, error) {
 	return c.write(ctx, request.prepareWrite())
 }
 
-// Delete removes a key if its condition holds.
+// Delete removes a key if its condition is true.
 func (c *Client) Delete(ctx context.Context, request DeleteRequest) (WriteResult, error) {
 	return c.write(ctx, request.prepareWrite())
 }

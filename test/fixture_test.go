@@ -20,7 +20,7 @@ var newFixturePath = flag.String("write-fixture", "", "save a new data directory
 
 const fixtureClusterName = "fixture"
 
-// A fixture holds the directories of five stopped nodes, with this data in checkpoints and in the log.
+// A fixture has the directories of five stopped nodes, with this data in checkpoints and in the log.
 var (
 	checkpointedData = dataSet{"checkpointed", 40, 200}
 	loggedData       = dataSet{"logged", 10, 20}

@@ -54,7 +54,7 @@ func requireNoError(t *testing.T, err error) {
 type testCluster struct {
 	*harness.Local
 	t *testing.T
-	// directory holds the cluster's files. It is kept after a failure.
+	// directory contains the cluster's files. It is kept after a failure.
 	directory  string
 	spareCount int
 }

@@ -54,7 +54,7 @@ func (c *testCluster) requireWriteAndRead(through *client.Client, key string) {
 		return err
 	})
 	if string(entry.Value) != string(request.Value) {
-		c.t.Fatalf("key %s holds %q, expected %q", key, entry.Value, request.Value)
+		c.t.Fatalf("key %s contains %q, expected %q", key, entry.Value, request.Value)
 	}
 }
 

@@ -25,7 +25,7 @@ class AdminClient:
     """Keeps one connection per address. Not safe for concurrent use."""
 
     def __init__(self, certificate_directory, timeout_s=2):
-        """certificate_directory holds ca.crt, admin.crt and admin.key; None selects plain HTTP."""
+        """certificate_directory contains ca.crt, admin.crt and admin.key; None selects plain HTTP."""
         self.timeout_s = timeout_s
         self.connections = {}
         self.tls_context = None

@@ -9,7 +9,7 @@ import statistics
 
 
 def compute_node_values(path, start_time, end_time):
-    """Returns the node's capacity and values, or None if the interval holds fewer than two samples of one process."""
+    """Returns the node's capacity and values, or None if the interval has fewer than two samples of one process."""
     lines = (line for line in path.read_text(errors="replace").splitlines() if line.startswith("{") and line.endswith("}"))
     samples = [sample for sample in map(json.loads, lines) if start_time <= sample["time"] <= end_time + 1]
     samples = [sample for sample in samples if sample["pid"] == samples[-1]["pid"]]

@@ -11,7 +11,7 @@ import (
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
 )
 
-// faultSet holds the faults of every node, by name.
+// faultSet contains the faults of every node, by name.
 type faultSet map[string]*wqkvv1.SetFaultRequest
 
 // fault adds to a faultSet.

@@ -18,13 +18,13 @@ import (
 
 const pollInterval = 200 * time.Millisecond
 
-// clusterState holds the newest leader's report of each shard.
+// clusterState contains the newest leader's report of each shard.
 type clusterState struct {
 	time   time.Time
 	shards map[uint32]*wqkvv1.ShardStatus
 	// suspects holds, by reporting node, the peers that it does not judge healthy.
 	suspects map[string][]string
-	// takeoverCounts holds each node's counter.
+	// takeoverCounts contains each node's counter.
 	takeoverCounts map[string]uint64
 }
 

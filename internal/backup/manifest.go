@@ -1,7 +1,7 @@
 // Package backup reads a consistent snapshot of a running cluster, for a backup or an export, and restores a backup into a new cluster.
 //
 // A backup is one file per data shard, one of the transfers in flight, and a manifest. The manifest gets its name last,
-// after everything else is flushed, so a directory without it is incomplete. It holds
+// after everything else is flushed, so a directory without it is incomplete. It contains
 // the SHA-256 of every shard file and of itself.
 package backup
 

@@ -52,7 +52,7 @@ const (
 	maxInFlight = 1 << 19
 )
 
-// Plan holds the parameters on which all generators of one run must agree.
+// Plan contains the parameters on which all generators of one run must agree.
 type Plan struct {
 	Workload  Workload
 	KeyCount  int

@@ -19,7 +19,7 @@ type HistoryEntry struct {
 	Balance, Delta int64
 }
 
-// History holds the operations on one key.
+// History contains the operations on one key.
 type History struct {
 	Entries []HistoryEntry
 	// CutoffVersion is the lowest version of an entry dropped at the limit; 0 if none was.

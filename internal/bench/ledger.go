@@ -51,9 +51,9 @@ type ledger struct {
 
 	mutex      sync.Mutex
 	violations Violations
-	// excluded holds accounts that the workload must not touch; read-only after the load.
+	// excluded contains accounts that the workload must not touch; read-only after the load.
 	excluded map[int]bool
-	// unresolvedIndexes holds the keys whose balance is unknown, because the outcome of a write is.
+	// unresolvedIndexes contains the keys whose balance is unknown, because the outcome of a write is.
 	unresolvedIndexes sync.Map
 }
 
@@ -107,7 +107,7 @@ func (l *ledger) checkRead(call invocation, result *command.Result) (balance int
 	case result.Status != command.StatusOK:
 		l.reportViolation(call.index, "read returned status %v for a loaded key", result.Status)
 	case !isOwned:
-		l.reportViolation(call.index, "version %d holds a value that this run did not write", result.Version)
+		l.reportViolation(call.index, "version %d contains a value that this run did not write", result.Version)
 	case result.Version < call.minVersion:
 		l.reportViolation(call.index, "stale read: version %d after version %d was observed", result.Version, call.minVersion)
 	default:

@@ -98,9 +98,9 @@ func (l *loader) excludeAccount(index int) error {
 	key := l.config.formatKey(index)
 	switch {
 	case l.config.isHot(index):
-		return fmt.Errorf("--hot-key %q does not hold a decimal balance: choose another key, or pass --overwrite", key)
+		return fmt.Errorf("--hot-key %q does not contain a decimal balance: choose another key, or pass --overwrite", key)
 	case l.config.GeneratorCount > 1 || len(l.ledger.excluded) >= min(l.config.KeyCount/10, maxExcludedAccounts):
-		return fmt.Errorf("key %q holds data that bench did not create: choose another --key-prefix, or pass --overwrite", key)
+		return fmt.Errorf("key %q contains data that bench did not create: choose another --key-prefix, or pass --overwrite", key)
 	}
 	l.ledger.excluded[index] = true
 	return nil

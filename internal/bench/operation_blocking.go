@@ -22,7 +22,7 @@ func (o *operation) runUpdate() {
 	isUnknown, err := o.store.(Updater).Update(ctx, g.config.HotKey, func(value []byte) ([]byte, error) {
 		balance, isOwned := g.config.parseValue(g.config.KeyCount, value)
 		if !isOwned {
-			return nil, errors.New("the hot key does not hold a decimal balance")
+			return nil, errors.New("the hot key does not contain a decimal balance")
 		}
 		return g.config.appendValue(nil, g.config.KeyCount, balance+1), nil
 	})

@@ -38,13 +38,13 @@ func (c *Counts) add(other Counts) {
 	c.Completed += other.Completed
 }
 
-// Measurement holds the counts and latencies, in microseconds, of one class in one second.
+// Measurement contains the counts and latencies, in microseconds, of one class in one second.
 type Measurement struct {
 	Counts  Counts
 	Latency Histogram
 }
 
-// Second holds a Measurement per latencyClass.
+// Second contains a Measurement per latencyClass.
 type Second [classCount]Measurement
 
 // Merge adds the measurements of other.

@@ -74,7 +74,7 @@ type Report struct {
 	Conflicts        int64            `json:"conflicts"`
 	ResentWrites     int64            `json:"resent_writes"`
 	UnresolvedWrites int64            `json:"unresolved_writes"`
-	// HotClientSuccesses holds the successful updates of each client of the hot key.
+	// HotClientSuccesses contains the successful updates of each client of the hot key.
 	HotClientSuccesses []int64 `json:"hot_client_successes,omitempty"`
 
 	Windows  []WindowReport `json:"windows,omitempty"`

@@ -32,7 +32,7 @@ type Result struct {
 	Expected      Checksums
 	Observed      *Checksums
 	ReadBackError string
-	// Offsets holds a varint per key index if Config.RecordDeltas was set.
+	// Offsets contains a varint per key index if Config.RecordDeltas was set.
 	Offsets   []byte
 	Excluded  map[int]bool
 	Histories map[int]History

@@ -37,7 +37,7 @@ func Generate(ctx context.Context, config Config, store Store) (*Result, error) 
 		return nil, fmt.Errorf("load keys: %w", err)
 	}
 	if count := len(ledger.excluded); count > 0 {
-		fmt.Fprintf(config.Progress, "accounts excluded because they hold other data: %d\n", count)
+		fmt.Fprintf(config.Progress, "accounts excluded because they contain other data: %d\n", count)
 	}
 	extraClients, err := openExtraClients(ctx, &config, store)
 	for _, extra := range extraClients {

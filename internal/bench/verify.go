@@ -55,7 +55,7 @@ func compareChecksums(plan *Plan, expected, observed *Checksums, violations *Vio
 }
 
 // readBalances reads the keys in [first, end) and returns their checksums. If
-// hasAllDeltas, the ledger holds every generator's offsets and each key is compared too.
+// hasAllDeltas, the ledger contains every generator's offsets and each key is compared too.
 func readBalances(ctx context.Context, store Store, ledger *ledger, first, end int, hasAllDeltas bool, progress io.Writer) (*Checksums, error) {
 	observed := new(Checksums)
 	compareBalance := func(slot *pipelineSlot, result *command.Result) (bool, error) {

@@ -34,7 +34,7 @@ func EncodeRows(output io.Writer, format Format, produce func(encode func(key, v
 	return buffered.Flush()
 }
 
-// JSONValue holds a value as text if it is UTF-8, and otherwise in base64.
+// JSONValue contains a value as text if it is UTF-8, and otherwise in base64.
 type JSONValue struct {
 	Value       *string `json:"value,omitempty"`
 	ValueBase64 []byte  `json:"value_base64,omitempty"`

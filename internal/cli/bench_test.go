@@ -42,6 +42,6 @@ func TestBenchRefusesInvalidInput(t *testing.T) {
 		}
 	}
 	if content, err := os.ReadFile(existingPath); string(content) != "content" {
-		t.Errorf("the existing file now holds %q, error %v", content, err)
+		t.Errorf("the existing file now contains %q, error %v", content, err)
 	}
 }

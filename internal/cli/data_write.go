@@ -145,7 +145,7 @@ func newAddCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "add KEY DELTA",
 		Short: "Add a positive or negative amount to a balance",
-		Long: "Add DELTA to a value that holds a decimal 64-bit integer. The exit code is 3 if the result would be\n" +
+		Long: "Add DELTA to a value that contains a decimal 64-bit integer. The exit code is 3 if the result would be\n" +
 			"out of bounds, the value is not a number, or the key does not exist and --create is not given.",
 		Example: `  wqkv add account/1 100 --create
   wqkv add account/1 -30

@@ -18,7 +18,7 @@ import (
 	"bunting.example/wqkv/internal/fault"
 )
 
-// faultFlags hold a SetFaultRequest, and the flags that need conversion for it.
+// faultFlags contain a SetFaultRequest, and the flags that need conversion for it.
 type faultFlags struct {
 	*clientFlags
 	request                  wqkvv1.SetFaultRequest
@@ -26,7 +26,7 @@ type faultFlags struct {
 	stallDuration, lateDelay fault.DurationRange
 	linkDelays, zoneDelays   []string
 	bandwidth, zone          string
-	// constant holds the faults that the first release has too, and random the others.
+	// constant contains the faults that the first release has too, and random the others.
 	constant, random *pflag.FlagSet
 }
 

@@ -31,7 +31,7 @@ func newNodeCommand() *cobra.Command {
 		Short:   "Move all replicas off a node",
 		Example: "  wqkv node drain n3",
 		Args:    expectArguments("NODE"),
-	}, "The node holds no replicas.", func(ctx context.Context, flags *clientFlags, name string, _ []string) (*wqkvv1.MembershipResponse, error) {
+	}, "The node has no replicas.", func(ctx context.Context, flags *clientFlags, name string, _ []string) (*wqkvv1.MembershipResponse, error) {
 		return callAdmin(ctx, flags, wqkvv1connect.AdminClient.DrainNode, &wqkvv1.DrainNodeRequest{Node: name})
 	})
 	remove := addMembershipAction(&cobra.Command{

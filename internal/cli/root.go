@@ -76,7 +76,7 @@ func addCommandGroup(root *cobra.Command, title string, commands ...*cobra.Comma
 	root.AddCommand(commands...)
 }
 
-// newParentCommand returns a command that only holds subcommands, and fails on an unknown one.
+// newParentCommand returns a command that only contains subcommands, and fails on an unknown one.
 func newParentCommand(name, description string, subcommands ...*cobra.Command) *cobra.Command {
 	command := &cobra.Command{
 		Use: name, Short: description, Args: cobra.NoArgs,

@@ -51,7 +51,7 @@ func addServerFlags(command *cobra.Command) func() (config server.Config, maxPro
 	flags.StringVar(&config.AdvertiseAddress, "advertise-address", "", "`host:port` at which others now reach the node (default: the address given to init, or a new one if the node has moved)")
 	flags.Uint8Var((*uint8)(&config.MaxProtocolVersion), "max-protocol-version", uint8(config.MaxProtocolVersion), "keep the cluster at or below this protocol `version`, so that an upgrade can be rolled back")
 	flags.StringVar(&config.Zone, "zone", "", "failure zone; a shard's replicas are spread evenly over zones")
-	flags.StringVar(&config.Machine, "machine", "", "name shared by the nodes of one machine, which then hold different shards")
+	flags.StringVar(&config.Machine, "machine", "", "name shared by the nodes of one machine, which then store different shards")
 	flags.IntVar(&config.Capacity, "capacity", config.Capacity, "relative share of replicas and leaders; by default 2 * CPUs - 1, at most 7")
 	addTLSFlags(flags, &config.TLS)
 	flags.StringVar(&config.DenyListFile, "tls-deny-list", "", "`file` of revoked certificate names, one per line; reread every second")

@@ -18,7 +18,7 @@ func newShardCommand() *cobra.Command {
 }
 
 func addShardTargetFlags(command *cobra.Command) (key *string, shard *uint32) {
-	key = command.Flags().String("key", "", "select the shard that holds this key")
+	key = command.Flags().String("key", "", "select the shard that contains this key")
 	shard = command.Flags().Uint32("shard", 0, "select the shard by `number`; 0 is the system shard")
 	command.MarkFlagsOneRequired("key", "shard")
 	command.MarkFlagsMutuallyExclusive("key", "shard")

@@ -60,7 +60,7 @@ func joinNames(names []string) string {
 
 // IsKeyCountPartial also serves for the status of a node with protocol version 1, which lacks KeyCountIsPartial.
 func IsKeyCountPartial(status *wqkvv1.ClusterStatus) bool {
-	// The system shard, number 0, holds no keys.
+	// The system shard, number 0, has no keys.
 	shards := status.ShardsNotServing
 	return len(shards) > 0 && shards[len(shards)-1] > 0
 }

@@ -20,7 +20,7 @@ type Report struct {
 	Error  error
 }
 
-// View holds the reports of all nodes of a cluster map.
+// View contains the reports of all nodes of a cluster map.
 type View struct {
 	clusterMap *placement.Map
 	reports    []Report

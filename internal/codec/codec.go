@@ -1,4 +1,4 @@
-// Package codec holds the primitives of the binary wire and disk formats.
+// Package codec contains the primitives of the binary wire and disk formats.
 package codec
 
 import (
@@ -6,7 +6,7 @@ import (
 	"errors"
 )
 
-// ErrMalformed reports input that is truncated or holds an out-of-range field.
+// ErrMalformed reports input that is truncated or contains an out-of-range field.
 var ErrMalformed = errors.New("malformed encoding")
 
 // Reader decodes fields from a byte slice. The first error is sticky and later

@@ -17,7 +17,7 @@ const (
 	unchargedResponseBytes = command.MaxValueBytes
 )
 
-// responseBudget bounds the values that BatchGet and Scan responses hold until they are written.
+// responseBudget bounds the values that BatchGet and Scan responses retain until they are written.
 // A response is charged as its values arrive and never waits, so responses cannot deadlock.
 type responseBudget struct {
 	limitBytes int64
@@ -37,7 +37,7 @@ func getResponseCharge(ctx context.Context) *responseCharge {
 	return ctx.Value(responseChargeKey{}).(*responseCharge)
 }
 
-// reserveBytes reports whether the response may hold sizeBytes more.
+// reserveBytes reports whether the response may retain sizeBytes more.
 func (c *responseCharge) reserveBytes(sizeBytes int) bool {
 	size := int64(sizeBytes)
 	switch totalBytes := c.valueBytes.Add(size); {

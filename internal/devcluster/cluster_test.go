@@ -97,7 +97,7 @@ func TestClusterSurvivesKillAndReopensWithItsData(t *testing.T) {
 	var description devcluster.Description
 	requireNoError(t, json.Unmarshal(encoded, &description))
 	if len(description.Nodes) != 5 || !reflect.DeepEqual(description, cluster.Describe()) {
-		t.Errorf("cluster.json holds %+v, expected %+v", description, cluster.Describe())
+		t.Errorf("cluster.json contains %+v, expected %+v", description, cluster.Describe())
 	}
 
 	requireNoError(t, cluster.SignalNode("n3", syscall.SIGSTOP))

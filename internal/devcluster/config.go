@@ -81,7 +81,7 @@ func ListDefaultEndpoints() []string {
 
 func formatAddress(port int) string { return "127.0.0.1:" + strconv.Itoa(port) }
 
-// layout is what a data directory remembers of its cluster. The cluster map holds
+// layout is what a data directory remembers of its cluster. The cluster map contains
 // the addresses and zones, so they cannot change once the cluster is initialized.
 type layout struct {
 	// ClusterName is random, so that a node refuses a directory from another local cluster.
@@ -108,7 +108,7 @@ func resolveLayout(config Config) (layout, error) {
 	l.BasePort = cmp.Or(config.BasePort, stored.BasePort)
 	switch {
 	case stored.IsInitialized && l != stored:
-		return l, fmt.Errorf("%s holds a cluster created with --nodes %d --zones %d --base-port %d; use those values or another data directory",
+		return l, fmt.Errorf("%s contains a cluster created with --nodes %d --zones %d --base-port %d; use those values or another data directory",
 			config.DataDirectory, stored.NodeCount, stored.ZoneCount, stored.BasePort)
 	case l.NodeCount < placement.MinReplicaCount || l.NodeCount > placement.MaxNodeCount:
 		return l, fmt.Errorf("node count is %d, expected %d to %d", l.NodeCount, placement.MinReplicaCount, placement.MaxNodeCount)

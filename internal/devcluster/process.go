@@ -41,14 +41,14 @@ func startProcess(node Node, onExit func(id string, state *os.ProcessState)) (*p
 
 	started := make(chan error)
 	go func() {
-		// The parent-death signal fires when the thread that started the child exits, so that thread is held.
+		// The parent-death signal fires when the thread that started the child exits, so that thread stays locked.
 		runtime.LockOSThread()
 		defer runtime.UnlockOSThread()
 		err := command.Start()
 		if started <- err; err != nil {
 			return
 		}
-		_ = command.Wait() // ProcessState holds the outcome
+		_ = command.Wait() // ProcessState contains the outcome
 		close(p.exited)
 		if !p.isStopping.Load() {
 			onExit(node.ID, command.ProcessState)

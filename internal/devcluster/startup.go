@@ -72,7 +72,7 @@ func (c *Cluster) initializeCluster(ctx context.Context) error {
 	}
 	requested := proto.CloneOf(settings)
 	if proto.Merge(requested, c.config.Settings); !proto.Equal(requested, settings) {
-		return fmt.Errorf("%s holds a cluster with the settings {%v}, which cannot change to {%v}; use another data directory",
+		return fmt.Errorf("%s contains a cluster with the settings {%v}, which cannot change to {%v}; use another data directory",
 			c.config.DataDirectory, settings, c.config.Settings)
 	}
 	return nil

@@ -192,7 +192,7 @@ func TestCatchUpConvergesUnderLargeWrites(t *testing.T) {
 	c.Heal()
 	c.Advance(settleDelay)
 
-	// During each transfer, clients write twice the log that the leader keeps for it.
+	// During each snapshot send, clients write twice the log that the leader keeps for it.
 	for _, expectsRefusals := range []bool{false, true} {
 		refusedCount := 0
 		for range 32 * retainedBytes / command.MaxValueBytes {
@@ -202,7 +202,7 @@ func TestCatchUpConvergesUnderLargeWrites(t *testing.T) {
 			c.Put(1, "small")
 		}
 		if (refusedCount > 0) != expectsRefusals {
-			t.Fatalf("%d writes were refused, expected refusals only during the second transfer", refusedCount)
+			t.Fatalf("%d writes were refused, expected refusals only during the second snapshot send", refusedCount)
 		}
 		runTasks(&c.nodes[1].snapshotTasks)
 		c.Advance(50 * stepInterval)

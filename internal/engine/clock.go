@@ -23,7 +23,7 @@ const (
 	maxInitialSettleDelay = time.Minute
 )
 
-// clusterClock holds offsets that convert the monotonic time to Unix milliseconds.
+// clusterClock contains offsets that convert the monotonic time to Unix milliseconds.
 type clusterClock struct {
 	// offsetMs is the present median. It is valid if isAgreed.
 	offsetMs          int64

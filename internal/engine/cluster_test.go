@@ -44,7 +44,7 @@ type cluster struct {
 	// nodes is indexed by node ID, from 1.
 	nodes    [nodeCount + 1]*node
 	inFlight []frame
-	// intercept, if set, sees every frame on a working link and withholds it by returning true.
+	// intercept, if set, sees every frame on a working link and blocks it by returning true.
 	intercept func(frame) bool
 	// observeSnapshot, if set, sees the header of every snapshot.
 	observeSnapshot func(header []byte)

@@ -61,7 +61,7 @@ func readFrameHeader(reader *codec.Reader) frameHeader {
 	return header
 }
 
-// scratch holds buffers that the engine reuses so that it does not allocate.
+// scratch contains buffers that the engine reuses so that it does not allocate.
 type scratch struct {
 	frame      []byte
 	reader     codec.Reader

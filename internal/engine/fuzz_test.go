@@ -94,7 +94,7 @@ func FuzzReceiveSnapshot(f *testing.F) {
 	})
 }
 
-// restoreBatches returns a disk whose log holds batches, and the error of Restore on it.
+// restoreBatches returns a disk whose log contains batches, and the error of Restore on it.
 func restoreBatches(t *testing.T, batches ...[]byte) (*memfs.FS, error) {
 	disk := memfs.New()
 	store, err := openStore(disk, 0)

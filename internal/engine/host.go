@@ -52,7 +52,7 @@ type Host interface {
 	SendSnapshot(sendID uint64, to quorum.NodeID, header []byte, snapshot *kv.Snapshot)
 	// StartApplyJob should call job.Run soon, on another goroutine. Otherwise the engine does the work itself.
 	StartApplyJob(job *shard.ApplyJob)
-	// FetchMap reports that a peer holds a newer cluster map. It is repeated until SetMap.
+	// FetchMap reports that a peer contains a newer cluster map. It is repeated until SetMap.
 	FetchMap(from quorum.NodeID)
 }
 

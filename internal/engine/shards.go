@@ -22,13 +22,13 @@ type hostedShard struct {
 }
 
 type shardSet struct {
-	// shardsByID is sparse; shardList holds its non-nil elements in order.
+	// shardsByID is sparse; shardList contains its non-nil elements in order.
 	shardsByID, shardList []*hostedShard
-	// dirtyShards had input in this iteration, and flushWaiters hold replies for a flush.
+	// dirtyShards had input in this iteration, and flushWaiters contain replies for a flush.
 	dirtyShards, fastTickShards, flushWaiters []*hostedShard
 	// planQueue lists the shards that had input since the last planning round, or are not settled.
 	planQueue []*hostedShard
-	// creationBatch holds the records of createShards; 0 if this process created none.
+	// creationBatch contains the records of createShards; 0 if this process created none.
 	creationBatch uint64
 }
 

@@ -14,7 +14,7 @@ func (c *cluster) expectNoShards(ids ...quorum.NodeID) {
 	c.T.Helper()
 	for _, id := range ids {
 		if shards := c.nodes[id].engine.GetStatus().Shards; len(shards) > 0 {
-			c.T.Fatalf("node %d holds %d shards, expected none", id, len(shards))
+			c.T.Fatalf("node %d has %d shards, expected none", id, len(shards))
 		}
 	}
 }

@@ -14,7 +14,7 @@ import (
 
 // Errors of Reweight and CaptureShard. Any other Reweight error means that the table is forbidden.
 var (
-	ErrNoReplica = errors.New("this node holds no replica of the shard")
+	ErrNoReplica = errors.New("this node has no replica of the shard")
 	ErrNotLeader = replica.ErrNotLeader
 	// ErrBusy is temporary: a change is in flight or a member is still catching up.
 	ErrBusy = replica.ErrBusy
@@ -44,14 +44,14 @@ type Counters struct {
 
 // Status is a copy of the engine's state, for operators.
 type Status struct {
-	// Shards lists the replicas that hold data, in shard order.
+	// Shards lists the replicas that have data, in shard order.
 	Shards []ShardStatus
 	// AwaitedReplicas counts the replicas that the map assigns to this node and that have not arrived.
 	AwaitedReplicas int
 	// Peers includes this node.
 	Peers    []PeerStatus
 	Counters Counters
-	// ReasonCounters counts faults by cause, and reweights and transfers by trigger.
+	// ReasonCounters counts faults by cause, and reweights and handovers by trigger.
 	ReasonCounters  map[string]uint64
 	PendingRequests int
 	LogBytes        int64
@@ -90,7 +90,7 @@ func (e *Engine) GetStatus() Status {
 // GetNetworkRoundTrip returns the typical round trip to a peer without queueing, or zero if unknown.
 func (e *Engine) GetNetworkRoundTrip() time.Duration { return e.monitor.GetNetworkRoundTrip() }
 
-// GetShardStatus returns the state of the local replica, or false if it holds no data.
+// GetShardStatus returns the state of the local replica, or false if it has no data.
 func (e *Engine) GetShardStatus(id quorum.ShardID) (ShardStatus, bool) {
 	if hosted := e.findShard(id); hosted != nil && hosted.HasData() {
 		return hosted.GetStatus(), true

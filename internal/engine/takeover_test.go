@@ -16,7 +16,7 @@ import (
 // some slack, in virtual time. It is far below the 120 ms after which a leader is Down.
 const takeoverDuration = 20 * stepInterval
 
-// takeoverSchedule is a cluster that node 1 leads, whose script can withhold frames.
+// takeoverSchedule is a cluster that node 1 leads, whose script can intercept frames.
 type takeoverSchedule struct {
 	*cluster
 	successor quorum.NodeID
@@ -24,8 +24,8 @@ type takeoverSchedule struct {
 	others []quorum.NodeID
 	term   uint64
 
-	isWithheld func(frame, []replica.Message) bool
-	withheld   []frame
+	isIntercepted func(frame, []replica.Message) bool
+	intercepted   []frame
 }
 
 func startTakeoverSchedule(t *testing.T) *takeoverSchedule {
@@ -39,11 +39,11 @@ func startTakeoverSchedule(t *testing.T) *takeoverSchedule {
 	s.term = s.getStatus(1).Term
 	var inspector engine.FrameInspector
 	s.intercept = func(sent frame) bool {
-		isWithheld := s.isWithheld != nil && s.isWithheld(sent, inspector.DecodeMessages(sent.data))
-		if isWithheld {
-			s.withheld = append(s.withheld, sent)
+		isIntercepted := s.isIntercepted != nil && s.isIntercepted(sent, inspector.DecodeMessages(sent.data))
+		if isIntercepted {
+			s.intercepted = append(s.intercepted, sent)
 		}
-		return isWithheld
+		return isIntercepted
 	}
 	return s
 }
@@ -51,17 +51,17 @@ func startTakeoverSchedule(t *testing.T) *takeoverSchedule {
 // pause stops a node and queues the frames for it.
 func (s *takeoverSchedule) pause(id quorum.NodeID) {
 	s.nodes[id].crashed = true
-	s.isWithheld = func(sent frame, _ []replica.Message) bool { return sent.to == id }
+	s.isIntercepted = func(sent frame, _ []replica.Message) bool { return sent.to == id }
 	s.inFlight = slices.DeleteFunc(s.inFlight, s.intercept)
 }
 
 func (s *takeoverSchedule) resume(id quorum.NodeID) {
-	s.nodes[id].crashed, s.isWithheld = false, nil
+	s.nodes[id].crashed, s.isIntercepted = false, nil
 	s.releaseFrames()
 }
 
 func (s *takeoverSchedule) releaseFrames() {
-	s.inFlight, s.withheld = append(s.withheld, s.inFlight...), nil
+	s.inFlight, s.intercepted = append(s.intercepted, s.inFlight...), nil
 }
 
 func (s *takeoverSchedule) expectPromptly(started *scripted.Request, expected command.Status) command.Result {
@@ -136,7 +136,7 @@ func TestOneBadLinkDeposesNobody(t *testing.T) {
 func TestSuccessorDoesNotBlameLeaderForItsOwnPause(t *testing.T) {
 	s := startTakeoverSchedule(t)
 	// The pause begins after the successor has read its clock, and before its probe leaves.
-	s.isWithheld = func(sent frame, _ []replica.Message) bool { return sent.from == s.successor }
+	s.isIntercepted = func(sent frame, _ []replica.Message) bool { return sent.from == s.successor }
 	write := s.Submit(s.successor, s.BuildPut("new"))
 	s.Advance(stepInterval)
 	s.pause(s.successor)
@@ -151,12 +151,12 @@ func TestSuccessorDoesNotBlameLeaderForItsOwnPause(t *testing.T) {
 func TestDelayedFramesDoNotDefendTheLeader(t *testing.T) {
 	const delaySteps = 30
 	s := startTakeoverSchedule(t)
-	s.isWithheld = func(sent frame, _ []replica.Message) bool { return sent.from == 1 }
+	s.isIntercepted = func(sent frame, _ []replica.Message) bool { return sent.from == 1 }
 	var pipeline [][]frame
 	advanceWithDelay := func(steps int) {
 		for range steps {
 			s.Advance(stepInterval)
-			if pipeline, s.withheld = append(pipeline, s.withheld), nil; len(pipeline) > delaySteps {
+			if pipeline, s.intercepted = append(pipeline, s.intercepted), nil; len(pipeline) > delaySteps {
 				s.inFlight, pipeline = append(s.inFlight, pipeline[0]...), pipeline[1:]
 			}
 		}
@@ -197,7 +197,7 @@ func TestNewLeaderStartsAppendsAtTheVotersPositions(t *testing.T) {
 		t.Fatal("no follower is behind, so the schedule shows nothing")
 	}
 	s.pause(1)
-	s.isWithheld = func(sent frame, messages []replica.Message) bool {
+	s.isIntercepted = func(sent frame, messages []replica.Message) bool {
 		if slices.ContainsFunc(messages, func(m replica.Message) bool { return m.Kind == replica.AppendReply && !m.Accepted }) {
 			t.Fatalf("node %d rejected an append", sent.from)
 		}
@@ -228,15 +228,15 @@ func TestSuccessorThatIsBehindPassesTheTakeoverOn(t *testing.T) {
 func TestPollIsNoVote(t *testing.T) {
 	s := startTakeoverSchedule(t)
 	s.pause(1)
-	s.isWithheld = func(sent frame, messages []replica.Message) bool {
+	s.isIntercepted = func(sent frame, messages []replica.Message) bool {
 		return sent.to == 1 || sent.from == s.successor && (containsKind(messages, replica.Vote) || containsKind(messages, replica.Append))
 	}
 	other := s.BuildPut("other")
 	other.Key = []byte("account/2")
 	s.Submit(s.successor, other)
 	s.WaitUntil("the successor starts a term", func() bool { return s.getStatus(s.successor).Term > s.term })
-	s.nodes[1].crashed, s.withheld = false, slices.DeleteFunc(s.withheld, func(sent frame) bool { return sent.to == 1 })
-	s.isWithheld = func(sent frame, _ []replica.Message) bool { return sent.from == s.successor }
+	s.nodes[1].crashed, s.intercepted = false, slices.DeleteFunc(s.intercepted, func(sent frame) bool { return sent.to == 1 })
+	s.isIntercepted = func(sent frame, _ []replica.Message) bool { return sent.from == s.successor }
 	s.Put(1, "acknowledged")
 	s.resume(s.successor)
 	s.Advance(settleDelay)

@@ -14,10 +14,10 @@ import (
 // flushes, its peers store the latest number that they saw, and after a restart it
 // compares their numbers with the one on its disk.
 type witnessState struct {
-	// startNumber is what the disk held at start, flushedNumber the last completed
+	// startNumber is what the disk contained at start, flushedNumber the last completed
 	// flush, and lastNumber the last one assigned or skipped.
 	startNumber, flushedNumber, lastNumber uint64
-	// stored holds the numbers seen from peers. Every batch records all of them.
+	// stored contains the numbers seen from peers. Every batch records all of them.
 	stored []witnessedNumber
 	// waited counts only a small part of a long gap between ticks, so that a pause of this process makes no peer silent.
 	waited, tickedAt time.Duration

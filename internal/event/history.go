@@ -19,7 +19,7 @@ const (
 type History struct {
 	now       time.Duration
 	nowUnixMs int64
-	// records holds each kind's summaries, oldest first.
+	// records contains each kind's summaries, oldest first.
 	records      [kindCount][]record
 	nextSequence uint64
 	// droppedCount counts the events that were evicted before TakeClosed returned them.

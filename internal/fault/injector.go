@@ -50,7 +50,7 @@ type generation struct {
 	cancel   context.CancelFunc
 }
 
-// Injector holds a node's faults. The zero value is ready for use and has none.
+// Injector contains a node's faults. The zero value is ready for use and has none.
 type Injector struct {
 	current atomic.Pointer[generation]
 

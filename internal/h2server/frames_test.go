@@ -134,12 +134,12 @@ func TestStreamsAndResetCallsAreBounded(t *testing.T) {
 		server := startServer(t, time.Minute)
 		c := server.dialFrames(t)
 		for index := range limit + 1 {
-			if c.sendCall(2*index+1, "/unary/Hold"); isReset {
+			if c.sendCall(2*index+1, "/unary/Defer"); isReset {
 				requireNoError(t, c.WriteRSTStream(2*index+1, http2.ErrCodeCancel))
 			}
 		}
 		c.expectReset(2*limit+1, http2.ErrCodeRefusedStream)
-		(<-server.heldCalls).Reply(wrapperspb.Bytes(nil))
+		(<-server.pendingCalls).Reply(wrapperspb.Bytes(nil))
 		c.sendCall(2*limit+3, "/unary/Echo")
 		for readNext[*http2.DataFrame](c).StreamID != 2*limit+3 {
 			continue
@@ -192,7 +192,7 @@ func TestIdleConnectionIsClosed(t *testing.T) {
 func TestStreamsThatWaitForThePeerAreReset(t *testing.T) {
 	server := startServerWithTimeouts(t, time.Minute, 250*time.Millisecond)
 	c := server.dialFrames(t, http2.Setting{ID: http2.SettingInitialWindowSize, Val: 0})
-	c.sendCall(1, "/unary/Hold")
+	c.sendCall(1, "/unary/Defer")
 	c.sendCall(3, "/unary/Echo") // Its response waits for a window.
 	c.expectReset(3, http2.ErrCodeInternal)
 	c.sendHeaders(5, "/unary/Echo") // Its request never ends.
@@ -206,7 +206,7 @@ func TestStreamsThatWaitForThePeerAreReset(t *testing.T) {
 	c.expectReset(13, http2.ErrCodeInternal)
 
 	requireNoError(t, c.WriteWindowUpdate(1, 100))
-	(<-server.heldCalls).Reply(wrapperspb.Bytes(nil))
+	(<-server.pendingCalls).Reply(wrapperspb.Bytes(nil))
 	if data := readNext[*http2.DataFrame](c); data.StreamID != 1 {
 		t.Errorf("stream %d has a response, expected stream 1, which waited only for its handler", data.StreamID)
 	}
@@ -232,7 +232,7 @@ func TestDeclaredMessageSizeReservesBoundedMemory(t *testing.T) {
 		requireNoError(t, c.WriteData(2*index+1, false, []byte{0, 0xff, 0xff, 0xff, 0xff}))
 	}
 	if grownBytes := c.measureHeap() - initialBytes; grownBytes > 16<<20 {
-		t.Errorf("%d requests of %d bytes hold %d MiB, expected at most 16", stalledStreamCount, envelopeBytes, grownBytes>>20)
+		t.Errorf("%d requests of %d bytes retain %d MiB, expected at most 16", stalledStreamCount, envelopeBytes, grownBytes>>20)
 	}
 }
 
@@ -258,22 +258,22 @@ func TestHeaderBlocksAreJoinedAndBounded(t *testing.T) {
 func TestDrainRunsStreamsUntilThePeerHasSeenItsStart(t *testing.T) {
 	server := startServer(t, time.Minute)
 	c := server.dialFrames(t)
-	c.sendCall(1, "/unary/Hold")
-	call := <-server.heldCalls
+	c.sendCall(1, "/unary/Defer")
+	call := <-server.pendingCalls
 	server.stopConnections((*connection).beginDrain)
 	if lastStreamID := readNext[*http2.GoAwayFrame](c).LastStreamID; lastStreamID != maxStreamID {
 		t.Errorf("the first GOAWAY names stream %d, expected the highest ID", lastStreamID)
 	}
 	pingData := readNext[*http2.PingFrame](c).Data
-	c.sendCall(3, "/unary/Hold")
-	<-server.heldCalls
+	c.sendCall(3, "/unary/Defer")
+	<-server.pendingCalls
 	requireNoError(t, c.WritePing(true, pingData))
 	lastStreamID := readNext[*http2.GoAwayFrame](c).LastStreamID
-	c.sendCall(5, "/unary/Hold")
+	c.sendCall(5, "/unary/Defer")
 	requireNoError(t, c.WritePing(false, [8]byte{}))
 	readNext[*http2.PingFrame](c)
 	call.Reply(wrapperspb.Bytes(nil))
-	if data := readNext[*http2.DataFrame](c); lastStreamID != 3 || data.StreamID != 1 || len(server.heldCalls) > 0 {
-		t.Errorf("GOAWAY names stream %d, stream %d has a response and %d later calls ran; expected 3, 1 and 0", lastStreamID, data.StreamID, len(server.heldCalls))
+	if data := readNext[*http2.DataFrame](c); lastStreamID != 3 || data.StreamID != 1 || len(server.pendingCalls) > 0 {
+		t.Errorf("GOAWAY names stream %d, stream %d has a response and %d later calls ran; expected 3, 1 and 0", lastStreamID, data.StreamID, len(server.pendingCalls))
 	}
 }

@@ -40,9 +40,9 @@ func TestStalledStreamsUseAtMostHalfOfTheBudget(t *testing.T) {
 			c.sendHeaders(id, "/wait", hpack.HeaderField{Name: "padding", Value: strings.Repeat("x", 7<<10)})
 		},
 		"unsent response": func(server *testServer, c *frameClient, id uint32) {
-			c.sendCall(id, "/unary/Hold")
+			c.sendCall(id, "/unary/Defer")
 			select {
-			case call := <-server.heldCalls:
+			case call := <-server.pendingCalls:
 				call.Reply(wrapperspb.Bytes(make([]byte, 64<<10)))
 			case <-time.After(time.Second): // The stream was refused.
 			}

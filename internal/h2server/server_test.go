@@ -38,12 +38,12 @@ const (
 	stalledStreamCount = 2048
 )
 
-// testServer serves the unary methods /unary/Echo and /unary/Hold, and echoes any other request's body.
+// testServer serves the unary methods /unary/Echo and /unary/Defer, and echoes any other request's body.
 type testServer struct {
 	*Server
-	address   string
-	heldCalls chan *Call
-	budget    *bufferlimit.Budget
+	address      string
+	pendingCalls chan *Call
+	budget       *bufferlimit.Budget
 }
 
 func startServer(t testing.TB, idleTimeout time.Duration) *testServer {
@@ -52,9 +52,9 @@ func startServer(t testing.TB, idleTimeout time.Duration) *testServer {
 
 func startServerWithTimeouts(t testing.TB, idleTimeout, readTimeout time.Duration) *testServer {
 	listener := listenOnLoopback(t)
-	s := &testServer{address: listener.Addr().String(), heldCalls: make(chan *Call, 2*maxHandlers), budget: bufferlimit.NewBudget(testBudgetBytes)}
+	s := &testServer{address: listener.Addr().String(), pendingCalls: make(chan *Call, 2*maxHandlers), budget: bufferlimit.NewBudget(testBudgetBytes)}
 	handlers := map[string]UnaryHandler{
-		"/unary/Hold": func(call *Call, _ []byte) { s.heldCalls <- call },
+		"/unary/Defer": func(call *Call, _ []byte) { s.pendingCalls <- call },
 		"/unary/Echo": func(call *Call, message []byte) {
 			var request wrapperspb.BytesValue
 			if err := proto.Unmarshal(message, &request); err != nil {
@@ -141,7 +141,7 @@ func TestCallCarriesDeadlineAndError(t *testing.T) {
 	server := startServer(t, time.Minute)
 	const message = "key \"é\" is 100% invalid\n"
 	go func() {
-		call := <-server.heldCalls
+		call := <-server.pendingCalls
 		if remaining := time.Until(call.GetDeadline()); remaining < 50*time.Minute || remaining > 61*time.Minute {
 			t.Errorf("deadline is in %v, expected an hour", remaining)
 		}
@@ -149,7 +149,7 @@ func TestCallCarriesDeadlineAndError(t *testing.T) {
 	}()
 	ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
 	defer cancel()
-	err := server.dialGRPC(t).Invoke(ctx, "/unary/Hold", wrapperspb.Bytes(nil), new(wrapperspb.BytesValue))
+	err := server.dialGRPC(t).Invoke(ctx, "/unary/Defer", wrapperspb.Bytes(nil), new(wrapperspb.BytesValue))
 	if failure := status.Convert(err); failure.Code() != codes.InvalidArgument || failure.Message() != message {
 		t.Errorf("call returned %v, expected InvalidArgument with %q", err, message)
 	}
@@ -160,9 +160,9 @@ func TestShutdownWaitsForCallsInFlight(t *testing.T) {
 	client := server.dialGRPC(t)
 	callError, shutdownError := make(chan error), make(chan error)
 	go func() {
-		callError <- client.Invoke(t.Context(), "/unary/Hold", wrapperspb.Bytes(nil), new(wrapperspb.BytesValue))
+		callError <- client.Invoke(t.Context(), "/unary/Defer", wrapperspb.Bytes(nil), new(wrapperspb.BytesValue))
 	}()
-	call := <-server.heldCalls
+	call := <-server.pendingCalls
 	stateBefore := client.GetState()
 	go func() { shutdownError <- server.Shutdown(t.Context()) }()
 	client.WaitForStateChange(t.Context(), stateBefore)

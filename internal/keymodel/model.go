@@ -14,7 +14,7 @@ const (
 	Update Kind = "update"
 )
 
-// Request holds the arguments of an operation. Every value is a decimal int64, and no sum overflows.
+// Request contains the arguments of an operation. Every value is a decimal int64, and no sum overflows.
 type Request struct {
 	Kind              Kind
 	Value             int64

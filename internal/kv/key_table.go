@@ -1,6 +1,6 @@
 package kv
 
-// The key table is a sorted directory of pages. Page i holds the hashes in
+// The key table is a sorted directory of pages. Page i contains the hashes in
 // [lowerBounds[i], lowerBounds[i+1]), and lowerBounds[0] is 0. An operation
 // modifies one page and may split or merge it, so nothing rehashes or compacts
 // the whole table and no dead record remains.

@@ -1,6 +1,6 @@
 package kv
 
-// A page holds the keys of one hash range in a single pointer-free allocation:
+// A page contains the keys of one hash range in a single pointer-free allocation:
 //
 //	slots:   slotCount x uint32, a linear-probing index of (hash tag, record offset); 0 is empty
 //	records: version and importedFlag (8), key size (2), value size (3), key, value; unordered, without gaps

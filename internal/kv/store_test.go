@@ -20,7 +20,7 @@ func TestRepeatReturnsFirstOutcomeUntilExpiry(t *testing.T) {
 	// A replayed rejection describes the key as it is now, because its caller uses that as the next base.
 	rejection.Version, rejection.Value = shard.overwriteKey(key, []byte("second")).Version, []byte("second")
 	assertResult(t, shard.execute(request), rejection)
-	shard.deleteKey(key) // The condition of request now holds.
+	shard.deleteKey(key) // The condition of request is now true.
 	shard.execute(command.Command{Kind: command.Expire, HorizonMs: 5000})
 	rejection.Version, rejection.Value = 0, nil
 	assertResult(t, shard.execute(request), rejection)

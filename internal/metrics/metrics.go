@@ -1,5 +1,5 @@
 // Package metrics exposes a node's state in the Prometheus format. It keeps no state:
-// each scrape converts one Snapshot. No label holds a key or a shard, so the series
+// each scrape converts one Snapshot. No label contains a key or a shard, so the series
 // count depends only on the number of peers, which the cell size bounds.
 package metrics
 

@@ -56,7 +56,7 @@ func (s *Snapshot) collectShards(e emitter) {
 	e.emitGauge("replicas_recovering", "Replicas that have not caught up since they started.", recovering)
 	e.emitGauge("replicas_lost_state", "Replicas whose data was empty, damaged, copied or rolled back.", lostState)
 	e.emitGauge("keys", "Keys in this node's replicas.", keys)
-	const stateHelp = "Memory that holds keys and values, or request outcomes."
+	const stateHelp = "Memory that contains keys and values, or request outcomes."
 	e.emitGauge("state_bytes", stateHelp, keyBytes, "content", "keys")
 	e.emitGauge("state_bytes", stateHelp, outcomeBytes, "content", "outcomes")
 

@@ -52,7 +52,7 @@ type testNode struct {
 	address string
 	disk    *memfs.FS
 	faults  *fault.Injector
-	handler chan http.Handler // holds the current handler
+	handler chan http.Handler // contains the current handler
 }
 
 func startNode(t testing.TB, name string) *testNode {

@@ -7,7 +7,7 @@ import (
 	"bunting.example/wqkv/internal/storage"
 )
 
-// markerState holds the file with which the next process can verify this one's disk.
+// markerState contains the file with which the next process can verify this one's disk.
 type markerState struct {
 	mutex sync.Mutex
 	// file is nil before init and after an error.

@@ -40,7 +40,7 @@ type eventLoop struct {
 	// targets is indexed by ticket minus one, so that no ticket is zero.
 	targets     []replyTarget
 	freeTickets []engine.Ticket
-	// answeredSessions holds the sessions with responses from this iteration.
+	// answeredSessions contains the sessions with responses from this iteration.
 	answeredSessions []*session
 }
 

@@ -41,7 +41,7 @@ type Config struct {
 	RuntimeDirectory string
 	// FS replaces the operating system's file system in tests.
 	FS storage.FS
-	// Dialer holds the credentials for other nodes. Its Wrap is ignored.
+	// Dialer contains the credentials for other nodes. Its Wrap is ignored.
 	Dialer transport.Dialer
 	// Faults is nil unless fault injection is enabled.
 	Faults *fault.Injector
@@ -72,7 +72,7 @@ type Node struct {
 	snapshots   snapshotLimits
 	traffic     trafficCounters
 	statusLimit *semaphore.Weighted
-	// loadSamples belongs to the event loop. It holds the latest totals, oldest first.
+	// loadSamples belongs to the event loop. It contains the latest totals, oldest first.
 	loadSamples []RecentLoad
 	// relayCount is the number of relayed requests in flight.
 	relayCount                           atomic.Int64

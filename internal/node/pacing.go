@@ -54,7 +54,7 @@ type machineUsage struct {
 	busyShare                 float64
 }
 
-// sampleBusyShare returns the smoothed share of the machine's CPU time that is used, or withheld by its host.
+// sampleBusyShare returns the smoothed share of the machine's CPU time that is used, or stolen by its host.
 func (u *machineUsage) sampleBusyShare(now time.Duration) float64 {
 	if now-u.sampledAt < machineSampleInterval {
 		return u.busyShare

@@ -99,7 +99,7 @@ func (n *Node) measureFreeBytes(liveBytes int64, wasLimited bool) (freeBytes int
 		minFreeBytes += min(minFreeBytes/100*hysteresisPercent, maxDiskHysteresisBytes)
 	}
 	if liveBytes > maxLiveBytes {
-		return 0, fmt.Sprintf("node %s holds %d MiB in memory, near its limit of %d MiB", n.config.Name, liveBytes>>20, n.config.MemoryLimitBytes>>20)
+		return 0, fmt.Sprintf("node %s uses %d MiB of memory, near its limit of %d MiB", n.config.Name, liveBytes>>20, n.config.MemoryLimitBytes>>20)
 	}
 	freeDiskBytes, err := n.store.FreeBytes()
 	if err != nil && n.diskErrors.allowEntry() {

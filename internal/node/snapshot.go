@@ -33,12 +33,12 @@ const (
 	// snapshotBytesPerSecond throttles all outgoing snapshots together.
 	snapshotBytesPerSecond = 128 << 20
 	snapshotChunkBytes     = 32 << 10
-	// The engine bounds the outgoing transfers.
+	// The engine bounds the outgoing snapshots.
 	maxSnapshotReceives     = 8
 	snapshotProgressTimeout = 15 * time.Second
 )
 
-var errSnapshotStalled = fmt.Errorf("snapshot transfer made no progress for %s", snapshotProgressTimeout)
+var errSnapshotStalled = fmt.Errorf("snapshot send made no progress for %s", snapshotProgressTimeout)
 
 type snapshotLimits struct {
 	bandwidth *rate.Limiter

@@ -44,7 +44,7 @@ type Node struct {
 type Shard struct {
 	// Members are the intended replicas. Members[0] is the preferred leader.
 	Members []quorum.NodeID
-	// Previous holds earlier intended members, newest first, to find a shard that has not moved yet.
+	// Previous contains earlier intended members, newest first, to find a shard that has not moved yet.
 	Previous []quorum.NodeID
 }
 

@@ -68,7 +68,7 @@ func (m *Map) checkReplicasPerNode() error {
 	return nil
 }
 
-// AddNodes returns the next map, in which nodes hold their share of replicas and leaders.
+// AddNodes returns the next map, in which nodes have their share of replicas and leaders.
 func (m *Map) AddNodes(nodes ...Node) (*Map, error) {
 	if len(nodes) == 0 {
 		return nil, errors.New("no nodes to add")
@@ -80,7 +80,7 @@ func (m *Map) AddNodes(nodes ...Node) (*Map, error) {
 	return next.rebalance(m)
 }
 
-// DrainNode returns the next map, in which the named node holds no replicas but stays connected.
+// DrainNode returns the next map, in which the named node has no replicas but stays connected.
 func (m *Map) DrainNode(name string) (*Map, error) { return m.retireNode(name, Draining) }
 
 // RemoveNode returns the next map, in which the named node is a tombstone.

@@ -26,14 +26,14 @@ const (
 // cellBalancer refers to nodes by their index in nodes.
 type cellBalancer struct {
 	nodes     []*Node
-	pairCosts [][]int // cost of two nodes holding the same shard
+	pairCosts [][]int // cost of two nodes sharing a shard
 	loads     []int
 	shards    []shardReplicas
 }
 
 type shardReplicas struct {
 	members []int
-	initial []int // the members that already hold a replica
+	initial []int // the members that already have a replica
 	leader  int   // -1: none
 	order   []int // pseudorandom order of all nodes: ties must not give every shard the same members
 }
@@ -119,7 +119,7 @@ func (b *cellBalancer) fillMembers(replicaCount int) {
 // balanceReplicas swaps members until no swap is an improvement. One pass swaps at most one member
 // of a shard, which spreads the moves over shards.
 func (b *cellBalancer) balanceReplicas() {
-	// Swaps of replicas that have yet to be created cost no transfer, so they are exhausted first.
+	// Swaps of replicas that have yet to be created copy no data, so they are exhausted first.
 	for _, allowTransfers := range []bool{false, true} {
 		for changed := true; changed; {
 			changed = false

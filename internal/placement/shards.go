@@ -8,7 +8,7 @@ import (
 )
 
 // assignShards returns the shards of each cell, in proportion to its usable capacity.
-// A shard goes to the cell that holds most of its members, as far as quotas allow.
+// A shard goes to the cell that has most of its members, as far as quotas allow.
 func assignShards(m *Map, cells []*cell) [][]quorum.ShardID {
 	overlaps := make([][]uint8, len(m.Shards)) // members of the shard in each cell
 	currentCounts := make([]int, len(cells))
@@ -52,7 +52,7 @@ func assignShards(m *Map, cells []*cell) [][]quorum.ShardID {
 	return cellShards
 }
 
-// computeQuotas rounds each cell's share of shardCount up or down. Cells that already hold the
+// computeQuotas rounds each cell's share of shardCount up or down. Cells that already have the
 // larger count keep it, so that rounding alone moves no shard.
 func computeQuotas(capacities, currentCounts []int, shardCount int) []int {
 	totalCapacity := 0
@@ -76,7 +76,7 @@ func computeQuotas(capacities, currentCounts []int, shardCount int) []int {
 	return quotas
 }
 
-// computeUsableCapacity returns the capacity of c, limited by its smallest zone: every zone holds
+// computeUsableCapacity returns the capacity of c, limited by its smallest zone: every zone contains
 // the same number of a shard's replicas, whatever its capacity.
 func (c *cell) computeUsableCapacity(replicaCount int) int {
 	zoneCapacities := map[string]int{}

@@ -53,9 +53,9 @@ func assessCapacity(inputs *shardpolicy.Inputs) (receivers quorum.Set, hasCapaci
 			}
 		}
 	}
-	if limited == 0 || inputs.Voters.HoldsThreshold(quorum.Write, receivers&^limited) {
+	if limited == 0 || inputs.Voters.ReachesThreshold(quorum.Write, receivers&^limited) {
 		return receivers &^ limited, true, false
 	}
 	voters := inputs.Voters.WithVotes()
-	return receivers &^ (limited &^ voters), false, !inputs.Voters.HoldsThreshold(quorum.Write, voters&^limited)
+	return receivers &^ (limited &^ voters), false, !inputs.Voters.ReachesThreshold(quorum.Write, voters&^limited)
 }

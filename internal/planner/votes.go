@@ -81,7 +81,7 @@ func (s *shardPlan) planVotes() (action Action, pending bool) {
 		if level = corrective; !s.hasChangesLeft(1) {
 			return Action{}, false
 		}
-	case best.isBetterThan(&current, marginDeficit): // paced, but never withheld
+	case best.isBetterThan(&current, marginDeficit): // paced, but never skipped
 	case !s.hasChangesLeft(2):
 		return Action{}, false
 	case s.isFarTooSlow:

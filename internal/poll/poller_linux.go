@@ -172,7 +172,7 @@ func (p *Poller) removeSocket(descriptor int, priority Priority) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.sockets != nil {
-		// Closing is not enough while a forked child still holds the descriptor.
+		// Closing is not enough while a forked child still has the descriptor.
 		_ = p.control(unix.EPOLL_CTL_DEL, descriptor, 0, priority)
 		delete(p.sockets, int32(descriptor))
 	}

@@ -143,7 +143,7 @@ func (s *Socket) Read(buffer []byte) (int, error) {
 	if s.readBudget <= 0 {
 		return 0, ErrWouldBlock
 	}
-	count, err := s.transfer(unix.SYS_RECVFROM, buffer)
+	count, err := s.performIO(unix.SYS_RECVFROM, buffer)
 	if s.readBudget -= count; count < len(buffer) {
 		s.readBudget = 0
 	}
@@ -186,15 +186,15 @@ func (s *Socket) writeNow(data []byte) int {
 	if len(data) == 0 || s.descriptor < 0 {
 		return 0
 	}
-	count, err := s.transfer(unix.SYS_SENDTO, data)
+	count, err := s.performIO(unix.SYS_SENDTO, data)
 	if err != 0 && err != unix.EAGAIN {
 		s.closeAttached()
 	}
 	return count
 }
 
-// transfer reads or writes through a raw system call, for the reason given at Poller.
-func (s *Socket) transfer(call uintptr, buffer []byte) (int, unix.Errno) {
+// performIO reads or writes through a raw system call, for the reason given at Poller.
+func (s *Socket) performIO(call uintptr, buffer []byte) (int, unix.Errno) {
 	count, _, errno := unix.RawSyscall6(call, uintptr(s.descriptor), uintptr(unsafe.Pointer(unsafe.SliceData(buffer))), uintptr(len(buffer)), unix.MSG_NOSIGNAL, 0, 0)
 	if errno != 0 {
 		return 0, errno

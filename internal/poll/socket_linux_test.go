@@ -45,7 +45,7 @@ func buildRandomBytes(sizeBytes int) []byte {
 	return data
 }
 
-// fillBacklog writes until the socket holds more than sizeBytes, and returns the number of bytes written.
+// fillBacklog writes until the socket contains more than sizeBytes, and returns the number of bytes written.
 func fillBacklog(t *testing.T, socket *Socket, sizeBytes int) (writtenBytes int) {
 	for chunk := make([]byte, 64<<10); socket.CountQueuedBytes() <= sizeBytes; writtenBytes += len(chunk) {
 		mustWrite(t, socket, chunk)
@@ -246,7 +246,7 @@ func TestCloseRacesWithEchoAndDescriptorReuse(t *testing.T) {
 	}()
 	pollUntil(t, poller, "the workers have finished", func() bool { return isClosed(finished) })
 	if count := len(poller.listSockets()); count != 0 {
-		t.Errorf("the poller holds %d sockets, expected 0", count)
+		t.Errorf("the poller contains %d sockets, expected 0", count)
 	}
 }
 

@@ -30,7 +30,7 @@ func newError(code connect.Code, format string, arguments ...any) *connect.Error
 	return connect.NewError(code, fmt.Errorf(format, arguments...))
 }
 
-// CheckBody guards a service whose requests hold one message. It answers invalid_argument
+// CheckBody guards a service whose requests contain one message. It answers invalid_argument
 // where connect would answer an empty 415, or resource_exhausted, which invites a retry.
 func CheckBody(next http.Handler, limitBytes int64) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {

@@ -15,7 +15,7 @@ type NodeID uint64
 // ShardID identifies a shard.
 type ShardID uint32
 
-// SystemShard holds the cluster map. Data shards are numbered from 1.
+// SystemShard contains the cluster map. Data shards are numbered from 1.
 const SystemShard ShardID = 0
 
 const (

@@ -98,7 +98,7 @@ func NewVoters(tables ...Table) Voters {
 	return voters
 }
 
-// WithVotes returns the members that hold votes in any table.
+// WithVotes returns the members that have votes in any table.
 func (v *Voters) WithVotes() Set {
 	var set Set
 	for index := range v.tables {
@@ -107,8 +107,8 @@ func (v *Voters) WithVotes() Set {
 	return set
 }
 
-// HoldsThreshold reports whether set holds the threshold in every table, whatever its flags.
-func (v *Voters) HoldsThreshold(kind Kind, set Set) bool {
+// ReachesThreshold reports whether set reaches the threshold in every table, whatever its flags.
+func (v *Voters) ReachesThreshold(kind Kind, set Set) bool {
 	return v.HasQuorum(kind, Replies{Accepted: set})
 }
 

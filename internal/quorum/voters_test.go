@@ -94,7 +94,7 @@ func TestEveryQuorumIntersectsEveryWriteQuorum(t *testing.T) {
 		table := drawTable(random)
 		voters := NewVoters(table)
 		for set := range Set(1) << len(voters.Nodes) {
-			if voters.HoldsThreshold(Write, set) && (voters.HoldsThreshold(Read, ^set) || voters.HoldsThreshold(Write, ^set)) {
+			if voters.ReachesThreshold(Write, set) && (voters.ReachesThreshold(Read, ^set) || voters.ReachesThreshold(Write, ^set)) {
 				t.Fatalf("table %v has a quorum that is disjoint from the write quorum %b", table, set)
 			}
 		}
@@ -118,7 +118,7 @@ func TestQuorumWithSilentMembersSurvivesAnyOneOldDisk(t *testing.T) {
 		quorumCount++
 		for index := range voters.Nodes {
 			oldDisk := Set(0).With(index) & replies.Recovering &^ replies.Verified
-			if voters.HoldsThreshold(Write, ^replies.Accepted|replies.Lost|oldDisk) {
+			if voters.ReachesThreshold(Write, ^replies.Accepted|replies.Lost|oldDisk) {
 				t.Fatalf("replies %+v are a quorum of %+v, which misses a write if member %d has an old disk", replies, voters, index)
 			}
 		}

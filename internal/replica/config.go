@@ -118,7 +118,7 @@ func (r *Replica) Reweight(table quorum.Table, reason string, manual bool) (uint
 		}
 	}
 	if responsiveVotes < table.WriteThreshold {
-		return 0, fmt.Errorf("%w: responsive members would hold %d of the %d votes needed", ErrBusy, responsiveVotes, table.WriteThreshold)
+		return 0, fmt.Errorf("%w: responsive members would have %d of the %d votes needed", ErrBusy, responsiveVotes, table.WriteThreshold)
 	}
 	table.Epoch = current.Epoch + 1
 	r.proposeConfig(Config{Table: table, Old: current, Reason: reason, Manual: manual})
@@ -156,7 +156,7 @@ func (r *Replica) applyConfig() {
 func (r *Replica) notifyIfRemoved(node quorum.NodeID) {
 	committed := &r.configs[0]
 	if node != r.env.Self && committed.position.Index > 0 && !r.isInAnyConfig(node) {
-		// The applied position also outranks a configuration that node holds from a leader that was deposed since.
+		// The applied position also outranks a configuration that node has from a leader that was deposed since.
 		position := r.log.getPosition(r.appliedIndex)
 		if committed.position.IsAfter(position) { // this replica is itself removed
 			position = committed.position

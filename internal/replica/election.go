@@ -196,7 +196,7 @@ func (r *Replica) handleVoteReply(from quorum.NodeID, reply *Message) {
 func (r *Replica) countVotes() {
 	switch {
 	case !r.ballot.flushed || !r.hasQuorum(quorum.Write, r.ballot.replies):
-		if !r.voters.HoldsThreshold(quorum.Write, r.getSelection().responsive&^r.ballot.refused) {
+		if !r.voters.ReachesThreshold(quorum.Write, r.getSelection().responsive&^r.ballot.refused) {
 			r.sendCampaignHint()
 		}
 	case r.role == candidate:

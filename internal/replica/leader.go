@@ -16,7 +16,7 @@ type leadership struct {
 	// One uncommitted entry at a time is timed: timedIndex was the last index at timedAt.
 	timedIndex uint64
 	timedAt    time.Duration
-	// quorumLostAt is when the reachable members stopped holding a write quorum; 0 if they hold one.
+	// quorumLostAt is when the reachable members stopped forming a write quorum; 0 if they form one.
 	quorumLostAt time.Duration
 	// hasNewAcknowledgement avoids recounting votes when nothing has changed.
 	hasNewAcknowledgement bool

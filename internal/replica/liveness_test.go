@@ -23,7 +23,7 @@ func TestLostMessageOfAnyKindOnlyDelaysFailover(t *testing.T) {
 	}
 }
 
-func TestLostTransferLeavesShardWithLeader(t *testing.T) {
+func TestLostHandoverLeavesShardWithLeader(t *testing.T) {
 	c := startCluster(t, majorityTable)
 	c.drop(filter{kind: replica.Handover})
 	if err := c.nodes[1].replica.HandOverTo(2); err != nil {
@@ -46,11 +46,11 @@ func TestSlowSnapshotConvergesUnderWrites(t *testing.T) {
 	}
 	c.Partition(5)
 	writeBytes(4 * retainedBytes)
-	transfer := c.drop(filter{kind: replica.Snapshot})
-	transfer.keepsSnapshotOpen = true
+	snapshotFilter := c.drop(filter{kind: replica.Snapshot})
+	snapshotFilter.keepsSnapshotOpen = true
 	c.Heal()
 	writeBytes(10 * retainedBytes)
-	transfer.release()
+	snapshotFilter.release()
 	c.nodes[1].replica.NoteSnapshotEnd(5, true)
 	writeBytes(4 * retainedBytes)
 	c.Advance(settleDelay)

@@ -57,7 +57,7 @@ func checkEntries(encoded []byte) bool {
 	return reader.Err() == nil
 }
 
-// entryLog holds the entries after base in their wire and disk encoding, so that
+// entryLog contains the entries after base in their wire and disk encoding, so that
 // sending or saving a range is one copy and the garbage collector has nothing to scan.
 type entryLog struct {
 	base, last Position

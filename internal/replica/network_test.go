@@ -29,10 +29,10 @@ func (f *filter) matches(sent *envelope) bool {
 // rule captures the messages that match its filter until it is removed.
 type rule struct {
 	filter
-	cluster   *cluster
-	withholds bool
-	captured  []*envelope
-	// keepsSnapshotOpen leaves NoteSnapshotEnd for a withheld snapshot to the script.
+	cluster  *cluster
+	blocks   bool
+	captured []*envelope
+	// keepsSnapshotOpen leaves NoteSnapshotEnd for a blocked snapshot to the script.
 	keepsSnapshotOpen bool
 }
 
@@ -41,10 +41,10 @@ type network struct {
 	rules    []*rule
 }
 
-// drop withholds matching messages. They are lost unless the script calls release or replay.
+// drop blocks matching messages. They are lost unless the script calls release or replay.
 func (c *cluster) drop(selected filter) *rule {
 	added := c.record(selected)
-	added.withholds = true
+	added.blocks = true
 	return added
 }
 
@@ -92,7 +92,7 @@ func (c *cluster) routeMessages() (progressed bool) {
 		for _, active := range c.rules {
 			if active.matches(sent) {
 				active.captured = append(active.captured, sent)
-				delivered = delivered && !active.withholds
+				delivered = delivered && !active.blocks
 				endsSnapshot = endsSnapshot && !active.keepsSnapshotOpen
 			}
 		}

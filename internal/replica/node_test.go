@@ -18,7 +18,7 @@ import (
 	"bunting.example/wqkv/internal/shardpolicy"
 )
 
-// disk holds only flushed data.
+// disk contains only flushed data.
 type disk struct {
 	batches     [][]byte
 	checkpoints map[uint64][]byte
@@ -31,14 +31,14 @@ type node struct {
 	env     *shard.Env
 	replica *shard.Shard
 	disk    disk
-	// incarnation counts starts, and seenIncarnations holds the peers' counts as last seen from here.
+	// incarnation counts starts, and seenIncarnations contains the peers' counts as last seen from here.
 	incarnation      int
 	seenIncarnations [nodeCount + 1]int
 
 	crashed, paused, diskStalled, timersStopped bool
 	// Without startApplyJob, a job stays pending until the next tick or use of the store.
 	startApplyJob func(*shard.ApplyJob)
-	// inbox holds the messages that arrive during a pause.
+	// inbox contains the messages that arrive during a pause.
 	inbox []*envelope
 }
 

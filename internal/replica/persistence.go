@@ -72,7 +72,7 @@ type deferredReply struct {
 type persistence struct {
 	// pendingBase is the state of a checkpoint that is being written.
 	pendingBase *Base
-	// baseBatch and lastBatch hold this replica's base record and its latest record; 0 if there is none.
+	// baseBatch and lastBatch contain this replica's base record and its latest record; 0 if there is none.
 	baseBatch, lastBatch uint64
 	savedIndex           uint64
 	savedCommit          uint64

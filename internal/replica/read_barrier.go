@@ -230,7 +230,7 @@ func (r *Replica) expireBarriers() {
 		return
 	}
 	timeout := RoundTimeout
-	if !r.voters.HoldsThreshold(quorum.Read, r.getReachable()) {
+	if !r.voters.ReachesThreshold(quorum.Read, r.getReachable()) {
 		timeout = QueueTimeout
 	}
 	r.retireRounds(func(round *readRound) (BarrierResult, bool) {

@@ -81,7 +81,7 @@ func TestCoordinatorThatIsBehindWaitsForLogOrRedirects(t *testing.T) {
 func TestReadWaitsOnlyForUnappliedEntryOfItsKey(t *testing.T) {
 	c := startCluster(t, majorityTable)
 	c.Put(1, "new")
-	// Node 2 holds the entry, and the commit index has not reached it.
+	// Node 2 has the entry, and the commit index has not reached it.
 	appends := c.drop(filter{kind: replica.Append})
 	read := c.Submit(2, scripted.BuildGet())
 	c.expectPending(read, 5*tickInterval)

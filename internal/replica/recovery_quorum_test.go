@@ -82,7 +82,7 @@ func TestRuleBRestartsShardWithEveryVoter(t *testing.T) {
 	c.expectValue("new", 1, 2, 3, 4, 5)
 }
 
-func TestRuleBRefusesWhenLostMembersHoldWriteQuorum(t *testing.T) {
+func TestRuleBRefusesWhenLostMembersHaveWriteQuorum(t *testing.T) {
 	c := startCluster(t, majorityTable)
 	c.Partition(4, 5)
 	c.Put(1, "new")

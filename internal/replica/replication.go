@@ -172,7 +172,7 @@ func (r *Replica) rewind(member *peer, reply *Message) {
 	r.sendCatchUp(member)
 }
 
-// sendCatchUp withholds entries and snapshots from a member at a resource limit,
+// sendCatchUp sends no entries or snapshots to a member at a resource limit,
 // unless a write quorum needs it or they do not enlarge its state.
 func (r *Replica) sendCatchUp(member *peer) {
 	selected := r.getSelection()

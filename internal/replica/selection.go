@@ -106,11 +106,11 @@ func (r *Replica) predictLatency(kind quorum.Kind, members quorum.Set, health []
 func (r *Replica) findMinimalQuorum(kind quorum.Kind, order []int) quorum.Set {
 	var set quorum.Set
 	for count, index := range order {
-		if set = set.With(index); !r.voters.HoldsThreshold(kind, set) {
+		if set = set.With(index); !r.voters.ReachesThreshold(kind, set) {
 			continue
 		}
 		for _, earlier := range slices.Backward(order[:count]) {
-			if smaller := set &^ (1 << earlier); earlier != r.selfIndex && r.voters.HoldsThreshold(kind, smaller) {
+			if smaller := set &^ (1 << earlier); earlier != r.selfIndex && r.voters.ReachesThreshold(kind, smaller) {
 				set = smaller
 			}
 		}
@@ -128,7 +128,7 @@ func (r *Replica) GetHedgeDelay(kind quorum.Kind) time.Duration {
 }
 
 // canEverCommit reports whether the reachable members would be a write quorum once the others are silent.
-// They can hold the threshold and still not be one, because members with lost state do not count.
+// They can reach the threshold and still not be one, because members with lost state do not count.
 func (r *Replica) canEverCommit() bool {
 	var replies quorum.Replies
 	for index := range r.peers {
@@ -142,5 +142,5 @@ func (r *Replica) canEverCommit() bool {
 }
 
 func (r *Replica) reachesWriteQuorum() bool {
-	return r.voters.HoldsThreshold(quorum.Write, r.getReachable())
+	return r.voters.ReachesThreshold(quorum.Write, r.getReachable())
 }

@@ -23,7 +23,7 @@ func TestReplicaWithoutDataDoesNotDefendFormerLeader(t *testing.T) {
 	}
 }
 
-func TestRemovedLeaderIsReplacedWhenItsTransferIsLost(t *testing.T) {
+func TestRemovedLeaderIsReplacedWhenItsHandoverIsLost(t *testing.T) {
 	c := startCluster(t, majorityTable)
 	c.drop(filter{kind: replica.Handover})
 	c.beginReweight(1, buildTable(2, 3, -1, 1, 1, 1, 1))

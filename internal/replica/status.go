@@ -75,7 +75,7 @@ func (r *Replica) GetStatus() Status {
 	return status
 }
 
-// describeShortfall names the votes that the members in set hold and the votes needed.
+// describeShortfall names the votes that the members in set have and the votes needed.
 func (r *Replica) describeShortfall(kind quorum.Kind, set quorum.Set) string {
 	reached, needed := r.voters.CountVotes(kind, set)
 	operation := [...]string{quorum.Read: "read", quorum.Write: "write"}[kind]

@@ -158,10 +158,10 @@ func (r *Replica) advanceTakeover() {
 	switch state := r.env.Node.Probe(r.leader, poll.startedAt); {
 	case state == ProbeAnswered:
 		*poll = takeoverPoll{}
-	case state == ProbeStalled && r.voters.HoldsThreshold(quorum.Write, poll.agreed):
+	case state == ProbeStalled && r.voters.ReachesThreshold(quorum.Write, poll.agreed):
 		r.env.Counters.Takeovers++
 		r.startElection()
-	case !r.voters.HoldsThreshold(quorum.Write, r.getSelection().responsive&^poll.refused) && (state == ProbeStalled || poll.ahead.node == 0),
+	case !r.voters.ReachesThreshold(quorum.Write, r.getSelection().responsive&^poll.refused) && (state == ProbeStalled || poll.ahead.node == 0),
 		r.env.Now-poll.startedAt > pollTimeout+4*r.GetLatency(quorum.Write):
 		r.abandonPoll()
 	}

@@ -72,7 +72,7 @@ func TestEntryOfEarlierTermIsNotCommittedByCounting(t *testing.T) {
 	c.Partition(1, 2, 3)
 	c.winElection(1)
 	appends.predicate = func(sent *envelope) bool { return len(sent.Payload) > 0 && len(sent.Payload) < command.MaxValueBytes }
-	c.WaitUntil("a write quorum holds the four entries", func() bool {
+	c.WaitUntil("a write quorum has the four entries", func() bool {
 		return min(c.getStatus(2).Last.Index, c.getStatus(3).Last.Index) == c.getStatus(1).Last.Index-1
 	})
 	c.expectReadRefusal(1)
@@ -137,7 +137,7 @@ func TestRefusedWriteNeverAppears(t *testing.T) {
 			c.dropAcross(1, 2)
 			c.ExpectStatus(c.Submit(1, c.BuildPut("old")), command.StatusUnknown)
 		}},
-		"leadership is being transferred": {1, func(c *cluster) {
+		"handover in progress": {1, func(c *cluster) {
 			c.drop(filter{kind: replica.AppendReply})
 			c.Submit(1, c.BuildPut("old"))
 			if err := c.nodes[1].replica.HandOverTo(2); err != nil {
@@ -200,7 +200,7 @@ func TestRetryAfterAnotherWriteReturnsFirstOutcome(t *testing.T) {
 	appliedVersion := c.ExpectStatus(c.Submit(1, applied), command.StatusOK).Version
 	rejected := c.buildCompareAndSet(0, "rejected")
 	c.ExpectStatus(c.Submit(1, rejected), command.StatusRejected)
-	// After this delete, the first condition would fail and the second would hold.
+	// After this delete, the first condition would fail and the second would succeed.
 	deletion := c.BuildWrite(command.Delete)
 	deletion.ExpectedVersion = appliedVersion
 	c.ExpectStatus(c.Submit(1, deletion), command.StatusOK)

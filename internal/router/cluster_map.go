@@ -27,7 +27,7 @@ const (
 	maxRefreshNodes           = 3
 )
 
-// mapFetcher holds the map of a router that has no Config.GetMap.
+// mapFetcher contains the map of a router that has no Config.GetMap.
 type mapFetcher struct {
 	current   atomic.Pointer[placement.Map]
 	mutex     sync.Mutex

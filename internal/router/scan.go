@@ -61,7 +61,7 @@ type scanCall struct {
 	stopAt      time.Time
 }
 
-// scanRange holds the entries of a contiguous range of hashes.
+// scanRange contains the entries of a contiguous range of hashes.
 type scanRange struct {
 	entries    []command.ScanEntry
 	sizeBytes  int

@@ -21,7 +21,7 @@ const reloadInterval = time.Second
 
 // Files are the paths of a credential, in PEM format. The zero value means no TLS.
 type Files struct {
-	// CA holds one or more trusted certificates.
+	// CA contains one or more trusted certificates.
 	CA          string
 	Certificate string
 	Key         string
@@ -47,7 +47,7 @@ func (f Files) load() (*material, error) {
 	}
 	loaded := &material{roots: x509.NewCertPool()}
 	if !loaded.roots.AppendCertsFromPEM(encodedRoots) {
-		return nil, fmt.Errorf("load CA: %s holds no PEM certificate", f.CA)
+		return nil, fmt.Errorf("load CA: %s has no PEM certificate", f.CA)
 	}
 	if loaded.certificate, err = tls.LoadX509KeyPair(f.Certificate, f.Key); err != nil {
 		return nil, fmt.Errorf("load certificate %s with key %s: %w", f.Certificate, f.Key, err)

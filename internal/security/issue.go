@@ -31,7 +31,7 @@ const (
 	clockSkew = time.Hour
 )
 
-// Subject is the holder of a certificate.
+// Subject is the owner of a certificate.
 type Subject struct {
 	// Name is the common name, and the base name of the files.
 	Name string

@@ -24,10 +24,10 @@ func (s *server) checkShardsCanStart(ctx context.Context, clusterMap *placement.
 	if err := joinErrors(callErrors); err != nil {
 		return err
 	}
-	holders, hasStarted := map[uint32][]quorum.NodeID{}, map[uint32]bool{}
+	replicaNodes, hasStarted := map[uint32][]quorum.NodeID{}, map[uint32]bool{}
 	for index, replicas := range reports {
 		for _, replica := range replicas {
-			holders[replica.Shard] = append(holders[replica.Shard], clusterMap.Nodes[index].ID)
+			replicaNodes[replica.Shard] = append(replicaNodes[replica.Shard], clusterMap.Nodes[index].ID)
 			// The creation is index 1.
 			hasStarted[replica.Shard] = hasStarted[replica.Shard] || replica.CommitIndex > 1
 		}
@@ -38,13 +38,13 @@ func (s *server) checkShardsCanStart(ctx context.Context, clusterMap *placement.
 		}
 		table := planner.BuildInitialTable(clusterMap, quorum.ShardID(shard))
 		missingVotes := table.SumVotes()
-		for _, holder := range holders[shard] {
-			missingVotes -= table.GetVotes(holder)
+		for _, replicaNode := range replicaNodes[shard] {
+			missingVotes -= table.GetVotes(replicaNode)
 		}
 		if missingVotes >= table.WriteThreshold {
 			return newError(connect.CodeFailedPrecondition, "init cannot be resumed: only %d of the %d members of shard %d have created it, and the others restarted "+
-				"before they could, or lost their disks. If the cluster has never held data, stop all nodes, empty their data directories, start them and run `wqkv init` again. "+
-				"Otherwise delete nothing, and restore a backup into a new cluster", len(holders[shard]), len(table.Members), shard)
+				"before they could, or lost their disks. If the cluster has never stored data, stop all nodes, empty their data directories, start them and run `wqkv init` again. "+
+				"Otherwise delete nothing, and restore a backup into a new cluster", len(replicaNodes[shard]), len(table.Members), shard)
 		}
 	}
 	return nil

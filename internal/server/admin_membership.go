@@ -20,7 +20,7 @@ import (
 	"bunting.example/wqkv/internal/quorum"
 )
 
-// mapKey holds the cluster map in the system shard. It is absent until version 2.
+// mapKey contains the cluster map in the system shard. It is absent until version 2.
 const mapKey = "cluster-map"
 
 type membershipResponse = connect.Response[wqkvv1.MembershipResponse]

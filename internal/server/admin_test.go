@@ -219,7 +219,7 @@ func TestMembershipChangesKeepData(t *testing.T) {
 	waitUntil(t, "the stopped n2 is replaced", func() bool {
 		return mustCall(t, nodes[2].admin.ReplaceNode, &wqkvv1.ReplaceNodeRequest{Node: "n2", Address: nodes[6].address}).Done
 	})
-	waitForStatus(t, nodes[6], "five nodes hold every shard", func(status *wqkvv1.ClusterStatus) bool {
+	waitForStatus(t, nodes[6], "five nodes have every shard", func(status *wqkvv1.ClusterStatus) bool {
 		return len(status.Nodes) == 5 && status.AllShardsServing && len(status.ShardsMoving) == 0 && status.KeyCount == 20
 	})
 	if actual := scanKeys(t, nodes[6], ""); !maps.Equal(actual, expected) {

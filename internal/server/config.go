@@ -15,7 +15,7 @@ import (
 	"bunting.example/wqkv/internal/storage"
 )
 
-// Config holds the settings of `wqkv server`. Start from DefaultConfig.
+// Config contains the settings of `wqkv server`. Start from DefaultConfig.
 type Config struct {
 	// Name identifies the node in its cluster. It is required.
 	Name        string

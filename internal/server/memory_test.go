@@ -25,7 +25,7 @@ func (n *testNode) startBatchGet(t *testing.T, client *http.Client, keyCount int
 }
 
 func TestUnreadResponsesAreBoundedInBytesAndTime(t *testing.T) {
-	const heldKeyCount = 240 // 15 MiB of values, which exceeds what the client and the kernel buffer
+	const unreadKeyCount = 240 // 15 MiB of values, which exceeds what the client and the kernel buffer
 	var nodes []*testNode
 	for index := range 5 {
 		config := buildTestConfig(t, fmt.Sprint("n", index+1))
@@ -41,10 +41,10 @@ func TestUnreadResponsesAreBoundedInBytesAndTime(t *testing.T) {
 		t.Run([]string{"HTTP1", "HTTP2"}[index], func(t *testing.T) {
 			t.Parallel()
 			node, largeRequest := nodes[index], &wqkvv1.BatchGetRequest{Keys: slices.Repeat([]string{"large"}, 32)}
-			held := node.startBatchGet(t, client, heldKeyCount)
-			defer held.Body.Close()
-			if held.StatusCode != http.StatusOK {
-				t.Fatalf("the first BatchGet returned status %d, expected 200", held.StatusCode)
+			unread := node.startBatchGet(t, client, unreadKeyCount)
+			defer unread.Body.Close()
+			if unread.StatusCode != http.StatusOK {
+				t.Fatalf("the first BatchGet returned status %d, expected 200", unread.StatusCode)
 			}
 			expectCallError(t, node.kv.BatchGet, largeRequest, connect.CodeResourceExhausted, "responses")
 			mustCall(t, node.kv.BatchGet, &wqkvv1.BatchGetRequest{Keys: []string{"large", "missing"}})
@@ -53,7 +53,7 @@ func TestUnreadResponsesAreBoundedInBytesAndTime(t *testing.T) {
 				_, err := node.kv.BatchGet(t.Context(), connect.NewRequest(largeRequest))
 				return err == nil
 			})
-			if _, err := io.Copy(io.Discard, held.Body); err == nil {
+			if _, err := io.Copy(io.Discard, unread.Body); err == nil {
 				t.Error("the discarded response ended without an error")
 			}
 		})

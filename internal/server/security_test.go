@@ -164,7 +164,7 @@ func TestStartupErrorsLeaveTheDataDirectoryEmpty(t *testing.T) {
 			t.Errorf("Run returned %v, expected an error containing %q", err, substring)
 		}
 		if entries, _ := os.ReadDir(config.DataDirectory); len(entries) > 0 {
-			t.Errorf("%s: the data directory holds %v", substring, entries)
+			t.Errorf("%s: the data directory contains %v", substring, entries)
 		}
 	}
 }

@@ -13,7 +13,7 @@ const maxAttemptCount = 8
 
 type workload struct {
 	keys []*key
-	// writes holds every write by its request ID, and operations every operation in start order.
+	// writes contains every write by its request ID, and operations every operation in start order.
 	writes     map[command.RequestID]*operation
 	operations []*operation
 	// lastTimestamp orders invocations, commits and responses, also within one instant.
@@ -28,7 +28,7 @@ type key struct {
 	name  []byte
 	hash  uint64
 	shard *shardOracle
-	// states holds every state of the key in the committed log.
+	// states contains every state of the key in the committed log.
 	states []keymodel.State
 	// seenVersion is the version in the latest answer, for compare-and-set.
 	seenVersion uint64

@@ -63,7 +63,7 @@ func (c *cluster) limitReweights(limit int, script func()) {
 	}
 }
 
-// share is what one node holds of all shards.
+// share is what one node has of all shards.
 type share struct{ replicaCount, voteCount, leaderCount int }
 
 func (c *cluster) measureShare(n *node) (measured share) {
@@ -83,7 +83,7 @@ func (c *cluster) measureShare(n *node) (measured share) {
 func (c *cluster) waitForShare(n *node, timeout time.Duration, isExpected func(share) bool) {
 	c.runUntil(timeout, func() string {
 		if measured := c.measureShare(n); !isExpected(measured) {
-			return fmt.Sprintf("%s holds %+v", n.name, measured)
+			return fmt.Sprintf("%s has %+v", n.name, measured)
 		}
 		return ""
 	})
@@ -156,7 +156,7 @@ func TestReplicasOfDeadNodeAreRebuilt(t *testing.T) {
 		c.runFor(settlingTime)
 		for _, n := range c.nodes {
 			if measured := c.measureShare(n); n != victim && (measured.replicaCount != len(c.shards) || measured.voteCount < len(c.shards)) {
-				failf("%s holds %+v, expected a voting replica of all %d shards", n.name, measured, len(c.shards))
+				failf("%s has %+v, expected a voting replica of all %d shards", n.name, measured, len(c.shards))
 			}
 		}
 	})

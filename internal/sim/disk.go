@@ -13,7 +13,7 @@ import (
 
 const diskFullRetryInterval = 50 * millisecond
 
-var errTransferFailed = errors.New("snapshot transfer failed")
+var errSnapshotSendFailed = errors.New("snapshot send failed")
 
 type diskState struct {
 	// diskOperations are in flight. Each takes effect at its end, or in part at a crash.
@@ -117,7 +117,7 @@ func (p *process) WriteCheckpoint(id uint64, snapshot *kv.Snapshot) {
 	})
 }
 
-// SendSnapshot implements engine.Host. A transfer that the sender gives up may still be delivered.
+// SendSnapshot implements engine.Host. A snapshot that the sender gives up may still be delivered.
 func (p *process) SendSnapshot(transferID uint64, to quorum.NodeID, header []byte, snapshot *kv.Snapshot) {
 	c, target, isComplete := p.cluster, p.cluster.findNode(to), false
 	c.tracef("%s -> %s snapshot", p.name, target.name)
@@ -127,11 +127,11 @@ func (p *process) SendSnapshot(transferID uint64, to quorum.NodeID, header []byt
 			p.post(func() { p.engine.CompleteSnapshotSend(transferID, err) })
 		}
 	}
-	c.schedule(time.Second+2*(p.sendDelay+target.diskDelay), func() { complete(errTransferFailed) })
+	c.schedule(time.Second+2*(p.sendDelay+target.diskDelay), func() { complete(errSnapshotSendFailed) })
 	c.schedule(c.drawFrameDelay(p.node)+c.drawDuration(20*millisecond), func() {
 		defer snapshot.Release()
 		if !c.isConnected(p.node, target) || c.drawPercent(c.lossPercent) {
-			complete(errTransferFailed)
+			complete(errSnapshotSendFailed)
 			return
 		}
 		var stream bytes.Buffer

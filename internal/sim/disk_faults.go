@@ -9,13 +9,13 @@ import (
 )
 
 // damageState keeps disk losses within the protocol's limits: the nodes that have lost
-// data and not recovered hold fewer than W votes of every table that can still be used.
+// data and not recovered have fewer than W votes of every table that can still be used.
 type damageState struct {
 	damaged nodeSet
-	// rolledBack holds the nodes that lost data without a local sign. A replica that was removed never
+	// rolledBack contains the nodes that lost data without a local sign. A replica that was removed never
 	// recovers, and a stale coordinator may ask it under any earlier table, so they stay damaged.
 	rolledBack nodeSet
-	// recovered holds the damaged nodes whose recovery has ended but may not be flushed yet.
+	// recovered contains the damaged nodes whose recovery has ended but may not be flushed yet.
 	recovered nodeSet
 }
 

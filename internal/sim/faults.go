@@ -24,8 +24,8 @@ var faults = []fault{
 	{"partition", func(c *cluster) { side := c.drawVictims(); c.blockLinks(side, ^side, true) }},
 	{"one-way partition", (*cluster).injectOneWayPartition},
 	{"partial partition", func(c *cluster) { c.blockLinks(c.drawVictims(), c.drawVictims(), c.drawPercent(50)) }},
-	{"coordinator held on an old table", func(c *cluster) { c.filterMessages(replica.Append, c.drawVictims()) }},
-	{"message kind withheld", (*cluster).withholdMessageKind},
+	{"coordinator kept on an old table", func(c *cluster) { c.filterMessages(replica.Append, c.drawVictims()) }},
+	{"message kind filtered", (*cluster).filterMessageKind},
 	{"client connections reset", (*cluster).resetRouterLinks},
 	{"pause", (*cluster).injectPause},
 	{"repeated stalls", (*cluster).injectStalls},
@@ -189,7 +189,7 @@ func (c *cluster) deliverRepliesAcrossRestart() {
 	}
 }
 
-func (c *cluster) withholdMessageKind() {
+func (c *cluster) filterMessageKind() {
 	kind := pick(c.random, replica.ReadReply, replica.ReadReply, replica.AppendReply, replica.AppendReply,
 		replica.Vote, replica.VoteReply, replica.Handover, replica.Remove)
 	c.filterMessages(kind, pick(c.random, c.drawVictims(), ^nodeSet(0)))

@@ -22,12 +22,12 @@ func (c *cluster) runQuorumPhase() {
 	shard, kind := pick(c.random, c.shards[1:]...), pick(c.random, quorum.Read, quorum.Write)
 	name := [...]string{quorum.Read: "read", quorum.Write: "write"}[kind]
 	core := c.listDependableNodes(shard)
-	if !c.holdsLiveQuorums(shard, kind, core) {
+	if !c.hasLiveQuorums(shard, kind, core) {
 		c.count("quorum phase skipped: every quorum needs a damaged or recovering node")
 		return
 	}
 	for _, index := range c.random.Perm(len(c.nodes)) {
-		if smaller := core &^ c.nodes[index].bit; c.holdsLiveQuorums(shard, kind, smaller) {
+		if smaller := core &^ c.nodes[index].bit; c.hasLiveQuorums(shard, kind, smaller) {
 			core = smaller
 		}
 	}
@@ -48,7 +48,7 @@ func (c *cluster) runQuorumPhase() {
 		switch {
 		case *isDone:
 			c.count("progress with only a " + name + " quorum")
-		case !c.holdsLiveQuorums(shard, kind, core):
+		case !c.hasLiveQuorums(shard, kind, core):
 			c.count("quorum phase ended: a new table needs an isolated node")
 		default:
 			return fmt.Sprintf("the %s quorum %v of shard %d completes no %s", name, c.describeNodes(core), shard.id, name)
@@ -85,8 +85,8 @@ func (c *cluster) listDependableNodes(shard *shardOracle) (nodes nodeSet) {
 	return nodes
 }
 
-func (c *cluster) holdsLiveQuorums(shard *shardOracle, kind quorum.Kind, set nodeSet) bool {
-	return !slices.ContainsFunc(shard.listLiveConfigs(), func(config *configEntry) bool { return !c.holdsQuorum(&config.Config, kind, set) })
+func (c *cluster) hasLiveQuorums(shard *shardOracle, kind quorum.Kind, set nodeSet) bool {
+	return !slices.ContainsFunc(shard.listLiveConfigs(), func(config *configEntry) bool { return !c.hasQuorum(&config.Config, kind, set) })
 }
 
 var probeCommands = [...]command.Command{

@@ -15,7 +15,7 @@ type network struct {
 	networkFaults
 	freeFrames []*frame
 	inspector  engine.FrameInspector
-	// lastMessageAt is when a frame last held more than a heartbeat; it is kept only if isWatchingIdleness.
+	// lastMessageAt is when a frame last contained more than a heartbeat; it is kept only if isWatchingIdleness.
 	lastMessageAt      time.Duration
 	isWatchingIdleness bool
 }
@@ -36,7 +36,7 @@ type link struct {
 	delay time.Duration
 }
 
-// messageFilter drops or delays the frames to some nodes that hold a message of one kind.
+// messageFilter drops or delays the frames to some nodes that contain a message of one kind.
 type messageFilter struct {
 	kind      replica.MessageKind
 	receivers nodeSet

@@ -27,7 +27,7 @@ type logEntry struct {
 	payload  []byte
 	// config is in force from this entry or an ancestor.
 	config *configEntry
-	// flushedOn holds the nodes that have ever flushed the entry.
+	// flushedOn contains the nodes that have ever flushed the entry.
 	flushedOn nodeSet
 	// digest is that of the state after the entry, once it is committed.
 	digest uint64
@@ -46,7 +46,7 @@ type shardOracle struct {
 	entries map[replica.Position]*logEntry
 	// committed is indexed by log index minus one.
 	committed []*logEntry
-	// configs holds every configuration ever appended.
+	// configs contains every configuration ever appended.
 	configs []*configEntry
 	leaders map[uint64]*process
 
@@ -76,7 +76,7 @@ func (o *shardOracle) getLastCommitted() *logEntry { return o.committed[len(o.co
 func (o *shardOracle) findEntry(position replica.Position) *logEntry {
 	found := o.entries[position]
 	if found == nil {
-		failf("shard %d: a replica holds position %v, which no leader appended", o.id, position)
+		failf("shard %d: a replica has position %v, which no leader appended", o.id, position)
 	}
 	return found
 }
@@ -88,11 +88,11 @@ func (o *shardOracle) recordLeader(term uint64, leader *process) {
 	o.leaders[term] = leader
 }
 
-func (o *shardOracle) recordEntry(holder *process, index uint64, seen replica.InspectedEntry) {
+func (o *shardOracle) recordEntry(observed *process, index uint64, seen replica.InspectedEntry) {
 	c, position := o.cluster, replica.Position{Term: seen.Term, Index: index}
 	if known := o.entries[position]; known != nil {
 		if known.parent.position.Term != seen.PreviousTerm || !bytes.Equal(known.payload, seen.Payload) {
-			failf("shard %d: %s holds a different entry at position %v", o.id, holder.name, position)
+			failf("shard %d: %s has a different entry at position %v", o.id, observed.name, position)
 		}
 		return
 	}
@@ -105,7 +105,7 @@ func (o *shardOracle) recordEntry(holder *process, index uint64, seen replica.In
 		added.config = &configEntry{config, position}
 		o.configs = append(o.configs, added.config)
 		if c.trace != nil {
-			c.tracef("shard %d %s appends %v %s: %s", o.id, holder.name, position, c.describeConfig(&config), config.Reason)
+			c.tracef("shard %d %s appends %v %s: %s", o.id, observed.name, position, c.describeConfig(&config), config.Reason)
 		}
 		if !c.toleratesLoss(config.Table, c.damaged) {
 			panic(outOfLimits{})
@@ -115,7 +115,7 @@ func (o *shardOracle) recordEntry(holder *process, index uint64, seen replica.In
 	}
 }
 
-func (o *shardOracle) recordCommit(holder *process, state *shard.Inspection) {
+func (o *shardOracle) recordCommit(observed *process, state *shard.Inspection) {
 	top := o.findEntry(state.Committed)
 	var added []*logEntry
 	ancestor := top
@@ -123,19 +123,19 @@ func (o *shardOracle) recordCommit(holder *process, state *shard.Inspection) {
 		added = append(added, ancestor)
 	}
 	if expected := o.committed[ancestor.position.Index-1]; ancestor != expected {
-		failf("shard %d: %s committed position %v, but %v was committed before", o.id, holder.name, ancestor.position, expected.position)
+		failf("shard %d: %s committed position %v, but %v was committed before", o.id, observed.name, ancestor.position, expected.position)
 	}
 	if len(added) == 0 {
 		return
 	}
-	if o.leaders[top.position.Term] != holder {
-		failf("shard %d: %s was the first to commit position %v, but did not lead that term", o.id, holder.name, top.position)
+	if o.leaders[top.position.Term] != observed {
+		failf("shard %d: %s was the first to commit position %v, but did not lead that term", o.id, observed.name, top.position)
 	}
 	// The leader counted under its newest configuration, and may have appended another since.
-	for counted := o.findEntry(state.Last); !o.cluster.holdsQuorum(&counted.config.Config, quorum.Write, top.flushedOn); counted = counted.parent {
+	for counted := o.findEntry(state.Last); !o.cluster.hasQuorum(&counted.config.Config, quorum.Write, top.flushedOn); counted = counted.parent {
 		if counted == top {
 			failf("shard %d: %s committed position %v, which is flushed only on %v under %s",
-				o.id, holder.name, top.position, o.cluster.describeNodes(top.flushedOn), o.cluster.describeConfig(&top.config.Config))
+				o.id, observed.name, top.position, o.cluster.describeNodes(top.flushedOn), o.cluster.describeConfig(&top.config.Config))
 		}
 	}
 	for _, entry := range slices.Backward(added) {

@@ -34,7 +34,7 @@ type process struct {
 	diskState
 	isFetchingMap bool
 	replicas      []observedReplica
-	// commitIndexesAtBoot holds the end of each shard's committed log when the process started.
+	// commitIndexesAtBoot contains the end of each shard's committed log when the process started.
 	commitIndexesAtBoot []uint64
 }
 
@@ -129,7 +129,7 @@ func (p *process) FetchMap(from quorum.NodeID) {
 func (p *process) addEngineCounts() {
 	counters, counts := p.engine.GetStatus().Counters, p.cluster.counts
 	counts["elections"] += int(counters.Elections)
-	counts["leadership transfers"] += int(counters.Handovers)
+	counts["leadership handovers"] += int(counters.Handovers)
 	counts["takeovers"] += int(counters.Takeovers)
 	counts["hedged rounds"] += int(counters.Hedges)
 	counts["snapshots installed"] += int(counters.SnapshotsInstalled)

@@ -12,7 +12,7 @@ import (
 
 // TestRouterClassifiesWritesUnderLinkFaults concentrates on the faults that leave a write in doubt, so that few seeds catch the router's mutants.
 func TestRouterClassifiesWritesUnderLinkFaults(t *testing.T) {
-	names := []string{"client connections reset", "partial partition", "pause", "crash of one node", "disk stall", "message kind withheld", "graceful restart", "resource limit"}
+	names := []string{"client connections reset", "partial partition", "pause", "crash of one node", "disk stall", "message kind filtered", "graceful restart", "resource limit"}
 	for seed := range uint64(40) {
 		c := newCluster(seed, nil)
 		s := drawScenario(c.random)

@@ -15,7 +15,7 @@ const (
 	shortRecoveryTimeout = 450 * millisecond
 )
 
-// scenario holds the parameters of one run.
+// scenario contains the parameters of one run.
 type scenario struct {
 	// nodeCount includes spareCount nodes that only a later map names.
 	nodeCount, spareCount, zoneCount, dataShardCount int

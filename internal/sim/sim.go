@@ -16,7 +16,7 @@ import (
 type Result struct {
 	// TraceHash covers every frame, batch and response, with its time.
 	TraceHash uint64
-	// Counts holds how often each fault was injected and each rare state was reached.
+	// Counts contains how often each fault was injected and each rare state was reached.
 	Counts map[string]int
 }
 

@@ -19,7 +19,7 @@ func (c *cluster) sumVotes(table quorum.Table, set nodeSet) int {
 	return total
 }
 
-func (c *cluster) holdsQuorum(config *replica.Config, kind quorum.Kind, set nodeSet) bool {
+func (c *cluster) hasQuorum(config *replica.Config, kind quorum.Kind, set nodeSet) bool {
 	for _, table := range [...]quorum.Table{config.Table, config.Old} {
 		if c.sumVotes(table, set) < [...]int{quorum.Read: table.ReadThreshold, quorum.Write: table.WriteThreshold}[kind] {
 			return false

@@ -45,7 +45,7 @@ type cellView struct {
 	Nodes  []*nodeView
 }
 
-// reasonGroup holds the shards whose last table change has one cause, which is the first clause of its reason.
+// reasonGroup contains the shards whose last table change has one cause, which is the first clause of its reason.
 type reasonGroup struct {
 	Cause      string
 	Example    *wqkvv1.ShardStatus

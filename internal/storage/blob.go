@@ -19,7 +19,7 @@ const (
 	chunkTagOffset    = fileHeaderBytes + checksumBytes
 	chunkLengthOffset = chunkTagOffset + 8
 	chunkHeaderBytes  = chunkLengthOffset + 4
-	chunkBlocks       = transferBytes / osBlockBytes
+	chunkBlocks       = maxIOBytes / osBlockBytes
 )
 
 // blobCursor is the position in a blob that is being written or read.
@@ -33,7 +33,7 @@ type blobCursor struct {
 	sizeBytes  int64
 }
 
-func (d *directory) newBlobCursor(name string, file File, buffer *transferBuffer) blobCursor {
+func (d *directory) newBlobCursor(name string, file File, buffer *ioBuffer) blobCursor {
 	return blobCursor{file: file, blockBytes: d.blockBytes, chunk: buffer[:chunkBlocks*d.blockBytes], tag: xxh3.HashString(name)}
 }
 
@@ -79,8 +79,8 @@ func (w *blobWriter) writeChunk() error {
 }
 
 func (d *directory) writeBlob(name string, source io.WriterTo) (sizeBytes int64, err error) {
-	buffer := transferBuffers.Get().(*transferBuffer)
-	defer transferBuffers.Put(buffer)
+	buffer := ioBuffers.Get().(*ioBuffer)
+	defer ioBuffers.Put(buffer)
 	err = d.createFile(name, func(file File) error {
 		writer := blobWriter{blobCursor: d.newBlobCursor(name, file, buffer)}
 		if _, err := source.WriteTo(&writer); err != nil || writer.err != nil {
@@ -139,8 +139,8 @@ func (r *blobReader) readChunk() (payload []byte, err error) {
 
 // readBlob verifies the whole blob, even if read stops early or does not wrap the reader's error.
 func (d *directory) readBlob(name string, read func(io.Reader) error) (sizeBytes int64, err error) {
-	buffer := transferBuffers.Get().(*transferBuffer)
-	defer transferBuffers.Put(buffer)
+	buffer := ioBuffers.Get().(*ioBuffer)
+	defer ioBuffers.Put(buffer)
 	err = d.useFile(name, ModeRead, func(file File) error {
 		reader := blobReader{blobCursor: d.newBlobCursor(name, file, buffer)}
 		readErr := read(&reader)

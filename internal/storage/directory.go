@@ -35,7 +35,7 @@ func parseNames(names []string, prefix string) (numbers []uint64) {
 	return numbers
 }
 
-// directory holds the file operations that the log and the blobs share, and the failure that stops both.
+// directory contains the file operations that the log and the blobs share, and the failure that stops both.
 type directory struct {
 	fs             FS
 	path           string
@@ -130,7 +130,7 @@ func isOutOfSpace(err error) bool {
 	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
 }
 
-// readAvailable returns the prefix of buffer that file holds at offset.
+// readAvailable returns the prefix of buffer that file contains at offset.
 func readAvailable(file File, buffer []byte, offset int64) ([]byte, error) {
 	byteCount, err := file.ReadAt(buffer, offset)
 	if errors.Is(err, io.EOF) {

@@ -26,8 +26,8 @@ const (
 	checksumBytes   = 8
 
 	osBlockBytes = 4096
-	// transferBytes is the largest bulk read or write, and so the most that a log flush queues behind.
-	transferBytes = 256 << 10
+	// maxIOBytes is the largest bulk read or write, and so the most that a log flush queues behind.
+	maxIOBytes = 256 << 10
 )
 
 var byteOrder = binary.LittleEndian
@@ -66,8 +66,8 @@ func allocateAligned(sizeBytes, blockBytes int) []byte {
 	return buffer[offset : offset+sizeBytes : offset+sizeBytes]
 }
 
-type transferBuffer = [transferBytes]byte
+type ioBuffer = [maxIOBytes]byte
 
-var transferBuffers = sync.Pool{New: func() any {
-	return (*transferBuffer)(allocateAligned(transferBytes, osBlockBytes))
+var ioBuffers = sync.Pool{New: func() any {
+	return (*ioBuffer)(allocateAligned(maxIOBytes, osBlockBytes))
 }}

@@ -69,13 +69,13 @@ func (l *segmentedLog) findSegment(block uint64) *segment {
 
 // noteBatch records that a durable batch starts at start. The caller holds stateMutex.
 func (l *segmentedLog) noteBatch(start logPosition) {
-	if holder := l.findSegment(start.block); holder.firstBatch.sequence == 0 {
-		holder.firstBatch = start
+	if target := l.findSegment(start.block); target.firstBatch.sequence == 0 {
+		target.firstBatch = start
 	}
 }
 
-func (l *segmentedLog) computeOffset(holder segment, block uint64) int64 {
-	return int64(1+block-holder.firstBlock) * int64(l.blockBytes)
+func (l *segmentedLog) computeOffset(target segment, block uint64) int64 {
+	return int64(1+block-target.firstBlock) * int64(l.blockBytes)
 }
 
 func (l *segmentedLog) Append(sequence uint64, batch []byte) error {
@@ -126,19 +126,19 @@ func (l *segmentedLog) getBuffer(sizeBytes int) []byte {
 func (l *segmentedLog) writeBlocks(block uint64, blocks []byte) error {
 	for len(blocks) > 0 {
 		l.stateMutex.Lock()
-		holder := *l.findSegment(block)
+		target := *l.findSegment(block)
 		l.stateMutex.Unlock()
-		if err := l.openSegment(holder.firstBlock); err != nil {
+		if err := l.openSegment(target.firstBlock); err != nil {
 			return err
 		}
-		byteCount := min(len(blocks), int(holder.endBlock-block)*l.blockBytes)
-		if err := writeAndSync(l.openFile, blocks[:byteCount], l.computeOffset(holder, block)); err != nil {
+		byteCount := min(len(blocks), int(target.endBlock-block)*l.blockBytes)
+		if err := writeAndSync(l.openFile, blocks[:byteCount], l.computeOffset(target, block)); err != nil {
 			return err
 		}
 		if err := l.requireSameFile(l.openName, l.openInfo); err != nil {
 			return err
 		}
-		block, blocks = holder.endBlock, blocks[byteCount:]
+		block, blocks = target.endBlock, blocks[byteCount:]
 	}
 	return nil
 }

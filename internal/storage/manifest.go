@@ -4,7 +4,7 @@ package storage
 // missing data cannot pass for a torn tail.
 //
 // It is overwritten in place, which needs no free space and keeps the file identity. It has two
-// slots, written and flushed one after the other, and nothing depends on an update until both hold
+// slots, written and flushed one after the other, and nothing depends on an update until both contain
 // it. So either slot alone is sufficient, whether the other is torn or corrupt.
 
 import (
@@ -38,7 +38,7 @@ type manifest struct {
 	durableSequence uint64
 	// Each Replay begins an epoch. Every batch from epochSequence on carries that epoch.
 	epoch, epochSequence uint64
-	// damaged and copied apply until the log holds the batch at epochSequence.
+	// damaged and copied apply until the log contains the batch at epochSequence.
 	damaged, copied bool
 	binding         Binding
 	// bootID began the epoch.
@@ -92,7 +92,7 @@ func decodeManifestSlot(slot []byte) (m manifest, err error) {
 type manifestFile struct {
 	directory *directory
 	current   manifest
-	// currentSlot holds current for certain, so it is overwritten last.
+	// currentSlot contains current for certain, so it is overwritten last.
 	currentSlot int
 	// actualIdentity differs from current.identity after a copy.
 	actualIdentity FileIdentity

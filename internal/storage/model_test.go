@@ -62,10 +62,10 @@ type model struct {
 	batches        [][]byte
 	durableCount   int
 	truncateBefore uint64
-	// checkpoints holds every attempted checkpoint; requiredCheckpoints lists those that must exist.
+	// checkpoints contains every attempted checkpoint; requiredCheckpoints lists those that must exist.
 	checkpoints         map[uint64][]byte
 	requiredCheckpoints []uint64
-	// clusterMaps holds the acceptable results of LoadClusterMap.
+	// clusterMaps contains the acceptable results of LoadClusterMap.
 	clusterMaps [][]byte
 }
 

@@ -78,7 +78,7 @@ func recoverDirectory(d *directory, options Options) (*manifestFile, error) {
 	stored := manifest.current
 	switch {
 	case loadErr == nil && (stored.clusterName != options.ClusterName || stored.nodeName != options.NodeName):
-		return nil, fmt.Errorf("%w: it holds node %q of cluster %q, but this is node %q of cluster %q",
+		return nil, fmt.Errorf("%w: it belongs to node %q of cluster %q, but this is node %q of cluster %q",
 			ErrForeignDirectory, stored.nodeName, stored.clusterName, options.NodeName, options.ClusterName)
 	case loadErr != nil && !errors.Is(loadErr, fs.ErrNotExist) && !errors.Is(loadErr, ErrCorrupt):
 		return nil, loadErr

@@ -11,7 +11,7 @@ import (
 )
 
 // osFS is the operating system's file system. Every file bypasses the page cache: the state is in
-// memory already, and after a failed flush the cache can hold bytes that the disk does not.
+// memory already, and after a failed flush the cache can contain bytes that the disk does not.
 type osFS struct{}
 
 func (osFS) BlockBytes() int { return osBlockBytes }

@@ -17,7 +17,7 @@ import (
 	"sync"
 )
 
-// nameSet holds the blobs that must exist.
+// nameSet contains the blobs that must exist.
 type nameSet struct {
 	mutex sync.Mutex
 	names map[string]bool
@@ -106,20 +106,20 @@ func (l *segmentedLog) checkManifestContent() error {
 // checkLastBlock reads the block that ended the log at the previous call: later appends would hide an overwrite.
 func (l *segmentedLog) checkLastBlock() error {
 	l.stateMutex.Lock()
-	block, holder := l.checkedEndBlock-1, segment{}
+	block, target := l.checkedEndBlock-1, segment{}
 	if len(l.segments) > 0 && l.checkedEndBlock > l.segments[0].firstBlock {
-		holder = *l.findSegment(block)
+		target = *l.findSegment(block)
 	}
 	if l.next.sequence > l.manifest.current.start.sequence {
 		l.checkedEndBlock = l.next.block
 	}
 	l.stateMutex.Unlock()
-	if holder.endBlock == 0 {
+	if target.endBlock == 0 {
 		return nil
 	}
-	name := formatName(segmentPrefix, holder.firstBlock)
+	name := formatName(segmentPrefix, target.firstBlock)
 	return l.useFile(name, ModeRead, func(file File) error {
-		content, err := readAvailable(file, allocateAligned(l.blockBytes, l.blockBytes), l.computeOffset(holder, block))
+		content, err := readAvailable(file, allocateAligned(l.blockBytes, l.blockBytes), l.computeOffset(target, block))
 		if err != nil {
 			return err
 		}

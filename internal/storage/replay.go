@@ -117,8 +117,8 @@ func (l *segmentedLog) probeSegment(file File, firstBlock uint64, decoder *logDe
 // scanSegment adds file as the segment at l.endBlock, unless its header is corrupt or it ends
 // before the start of the log. A truncated file becomes a shorter segment.
 func (l *segmentedLog) scanSegment(file File, limitBlock uint64, decoder *logDecoder) error {
-	buffer := transferBuffers.Get().(*transferBuffer)
-	defer transferBuffers.Put(buffer)
+	buffer := ioBuffers.Get().(*ioBuffer)
+	defer ioBuffers.Put(buffer)
 	header, info, err := syncAndRead(file, buffer[:l.blockBytes])
 	if err != nil {
 		return err
@@ -135,7 +135,7 @@ func (l *segmentedLog) scanSegment(file File, limitBlock uint64, decoder *logDec
 	}
 	l.segments, l.endBlock = append(l.segments, scanned), scanned.endBlock
 	for block < scanned.endBlock {
-		blocks := buffer[:min(transferBytes, int(scanned.endBlock-block)*l.blockBytes)]
+		blocks := buffer[:min(maxIOBytes, int(scanned.endBlock-block)*l.blockBytes)]
 		if _, err := file.ReadAt(blocks, l.computeOffset(scanned, block)); err != nil {
 			return err
 		}

@@ -84,12 +84,12 @@ func (l *segmentedLog) createSegment(added segment) error {
 		return fmt.Errorf("%w: a log segment needs %d bytes and %s has %d free", ErrDiskFull, sizeBytes, l.path, freeBytes)
 	}
 	return l.createFile(formatName(segmentPrefix, added.firstBlock), func(file File) error {
-		buffer := transferBuffers.Get().(*transferBuffer)
-		defer transferBuffers.Put(buffer)
-		clear(buffer[:min(transferBytes, sizeBytes)])
+		buffer := ioBuffers.Get().(*ioBuffer)
+		defer ioBuffers.Put(buffer)
+		clear(buffer[:min(maxIOBytes, sizeBytes)])
 		putFileHeader(buffer[:], segmentMagic, formatVersion)
-		for offset := int64(0); offset < sizeBytes; offset += transferBytes {
-			if _, err := file.WriteAt(buffer[:min(transferBytes, sizeBytes-offset)], offset); err != nil {
+		for offset := int64(0); offset < sizeBytes; offset += maxIOBytes {
+			if _, err := file.WriteAt(buffer[:min(maxIOBytes, sizeBytes-offset)], offset); err != nil {
 				return err
 			}
 			clear(buffer[:fileHeaderBytes])
@@ -116,7 +116,7 @@ func (l *segmentedLog) Truncate(before uint64) error {
 	return errors.Join(err, l.removeFiles(segmentPrefix, obsolete))
 }
 
-// dropSegments drops the segments that only hold batches below before, and returns the first
+// dropSegments drops the segments that only contain batches below before, and returns the first
 // blocks of those that it did not recycle.
 func (l *segmentedLog) dropSegments(before uint64) (obsolete []uint64, err error) {
 	l.manifestMutex.Lock()

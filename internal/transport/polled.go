@@ -11,13 +11,13 @@ import (
 	"bunting.example/wqkv/internal/poll"
 )
 
-// queueCounter is a layer of a connection that holds unsent bytes.
+// queueCounter is a layer of a connection that contains unsent bytes.
 type queueCounter interface{ CountQueuedBytes() int }
 
 // polledStream is the state of a connection whose socket never blocks.
 type polledStream struct {
 	socket *poll.Socket
-	// topQueue is the highest layer that holds bytes: the socket, or a fault injector, which counts the socket's too.
+	// topQueue is the highest layer that contains bytes: the socket, or a fault injector, which counts the socket's too.
 	topQueue queueCounter
 
 	mutex    sync.Mutex

@@ -9,7 +9,7 @@ import (
 // MaxQueuedBytes bounds the frames that wait to be written on one connection.
 const MaxQueuedBytes = 2 * maxFrameBytes
 
-// sendQueue holds encoded frames for one consumer, which takes all of them at once.
+// sendQueue contains encoded frames for one consumer, which takes all of them at once.
 // That is the whole batching mechanism: a batch is what arrived during the last write.
 type sendQueue struct {
 	mutex    sync.Mutex

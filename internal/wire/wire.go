@@ -1,4 +1,4 @@
-// Package wire defines the client protocol. A frame holds requests, or
+// Package wire defines the client protocol. A frame contains requests, or
 // responses, back to back. Responses arrive in any order and echo the request's ID.
 package wire
 

@@ -7,7 +7,7 @@ import (
 	"path/filepath"
 )
 
-// DiskImage holds the files of a stopped node's data directory, by name.
+// DiskImage contains the files of a stopped node's data directory, by name.
 type DiskImage map[string][]byte
 
 // ReadDiskImage copies a data directory into memory.

@@ -57,20 +57,20 @@ var nodeFaultKinds = []FaultKind{
 // AllFaultKinds lists every fault.
 var AllFaultKinds = append([]FaultKind{KillAll, Split}, nodeFaultKinds...)
 
-// faultRound holds the faults that are active together.
+// faultRound contains the faults that are active together.
 type faultRound struct {
 	*Local
-	random   *rand.Rand
-	holdTime time.Duration
-	settings map[string]*wqkvv1.SetFaultRequest
+	random        *rand.Rand
+	faultDuration time.Duration
+	settings      map[string]*wqkvv1.SetFaultRequest
 	// victims do not count toward the quorum from which progress is required.
 	victims, killed, paused []devcluster.Node
 	restarted               []devcluster.Node
 	hasPartialPartition     bool
 }
 
-func (l *Local) newFaultRound(random *rand.Rand, holdTime time.Duration) *faultRound {
-	round := &faultRound{Local: l, random: random, holdTime: holdTime, settings: map[string]*wqkvv1.SetFaultRequest{}}
+func (l *Local) newFaultRound(random *rand.Rand, faultDuration time.Duration) *faultRound {
+	round := &faultRound{Local: l, random: random, faultDuration: faultDuration, settings: map[string]*wqkvv1.SetFaultRequest{}}
 	for _, node := range l.Nodes {
 		round.settings[node.ID] = &wqkvv1.SetFaultRequest{}
 	}
@@ -160,7 +160,7 @@ func (r *faultRound) replaceDisk(ctx context.Context, victim devcluster.Node, mo
 	return errors.Join(r.KillNodes(victim), modify(victim.DataDirectory), r.RestartNodes(ctx, victim))
 }
 
-// rollBackDisk makes the victim forget what it acknowledges during holdTime.
+// rollBackDisk makes the victim forget what it acknowledges during faultDuration.
 func (r *faultRound) rollBackDisk(ctx context.Context, kind FaultKind, victim devcluster.Node) error {
 	var image DiskImage
 	if err := r.replaceDisk(ctx, victim, func(directory string) (err error) {
@@ -169,7 +169,7 @@ func (r *faultRound) rollBackDisk(ctx context.Context, kind FaultKind, victim de
 	}); err != nil {
 		return err
 	}
-	timeutil.Sleep(ctx, r.holdTime)
+	timeutil.Sleep(ctx, r.faultDuration)
 	if kind == RestoreCopy {
 		return r.replaceDisk(ctx, victim, image.RestoreAsCopy)
 	}
@@ -177,7 +177,7 @@ func (r *faultRound) rollBackDisk(ctx context.Context, kind FaultKind, victim de
 }
 
 func (r *faultRound) splitCluster(ctx context.Context) error {
-	split, sides := r.newFaultRound(r.random, r.holdTime), r.random.Perm(len(r.Nodes))
+	split, sides := r.newFaultRound(r.random, r.faultDuration), r.random.Perm(len(r.Nodes))
 	for fromIndex, from := range r.Nodes {
 		for toIndex, to := range r.Nodes {
 			if sides[fromIndex]%3 != sides[toIndex]%3 {

@@ -58,7 +58,7 @@ func (l *Local) runFaultRound(ctx context.Context, run *Run, kind FaultKind, ran
 		}
 	}
 	progressDelay := time.Since(injectedTime)
-	timeutil.Sleep(ctx, round.holdTime)
+	timeutil.Sleep(ctx, round.faultDuration)
 	err = errors.Join(err, round.healFaults(ctx))
 	healedTime := time.Now()
 	if err = errors.Join(err, l.WaitForRecovery(ctx)); err != nil {

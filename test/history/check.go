@@ -29,7 +29,7 @@ func (h History) Check(timeout time.Duration, outputDirectory string) error {
 	return errors.Join(h.checkCompleteness(), h.checkBalances(), h.checkFinalWallets(), h.CheckAnswers(timeout, outputDirectory))
 }
 
-// CheckAnswers is the part of Check that also holds for a history with unresolved writes or without final reads.
+// CheckAnswers is the part of Check that also applies to a history with unresolved writes or without final reads.
 func (h History) CheckAnswers(timeout time.Duration, outputDirectory string) error {
 	return errors.Join(h.checkResends(), h.checkRefusedWrites(), h.checkLinearizability(timeout, outputDirectory), h.checkWallets(timeout))
 }

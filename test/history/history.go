@@ -46,7 +46,7 @@ const (
 // deltas added to it are positive and small, so a value identifies the last Put.
 const PutStride = 1_000_000_000
 
-// Request holds the arguments of an operation. Every value is a decimal int64.
+// Request contains the arguments of an operation. Every value is a decimal int64.
 type Request struct {
 	Kind            Kind             `json:"kind"`
 	Key             string           `json:"key"`

@@ -66,7 +66,7 @@ func buildResponse(isOK bool, value []byte, version uint64) (history.Response, e
 	var err error
 	if len(value) > 0 {
 		if response.Value, err = strconv.ParseInt(string(value), 10, 64); err != nil {
-			err = fmt.Errorf("the response holds a value that no client wrote: %w", err)
+			err = fmt.Errorf("the response contains a value that no client wrote: %w", err)
 		}
 	}
 	return response, err

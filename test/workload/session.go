@@ -27,7 +27,7 @@ type session struct {
 	index  int
 	driver driver
 	random *rand.Rand
-	// versions holds the last version seen of each key, for compare-and-set.
+	// versions contains the last version seen of each key, for compare-and-set.
 	versions map[string]uint64
 	// answeredWrites are the candidates for a resend.
 	answeredWrites []history.Operation

@@ -487,7 +487,7 @@ func (x *Member) GetVotes() uint32 {
 // ShardStatus is one replica's view of its shard.
 type ShardStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Shard 0 is the system shard, which holds the cluster map.
+	// Shard 0 is the system shard, which contains the cluster map.
 	Shard uint32 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	Epoch uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// Empty if unknown.

@@ -1402,7 +1402,7 @@ func (x *ScanRequest) GetLimit() uint32 {
 type ScanResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Entries []*Entry               `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
-	// Empty after the last page. An earlier page may hold fewer than limit entries.
+	// Empty after the last page. An earlier page may contain fewer than limit entries.
 	Cursor        string `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -22,8 +22,8 @@ const (
 	pollInterval = 500 * time.Millisecond
 	// startDelay lets every machine poll the start time several times before it.
 	startDelay = 3 * time.Second
-	// The coordinator starts a step without the last generators once the count has not risen for stragglerTimeout.
-	stragglerTimeout = 30 * time.Second
+	// The coordinator starts a step without the last generators once the count has not risen for generatorJoinTimeout.
+	generatorJoinTimeout = 30 * time.Second
 	// stepTimeout ends a machine that hears of no next step. It covers the formation and the largest load.
 	stepTimeout = 10 * time.Minute
 	// endStepName follows the plan's steps.
@@ -92,7 +92,7 @@ func (s schedule) publishStart(ctx context.Context, started *step) error {
 		if count := s.readNumber(ctx, started.Name, "ready"); count > readyCount {
 			readyCount, changedAt = count, time.Now()
 		}
-		return readyCount >= int64(s.countGenerators()) || time.Since(changedAt) > stragglerTimeout
+		return readyCount >= int64(s.countGenerators()) || time.Since(changedAt) > generatorJoinTimeout
 	})
 	log.Printf("step %s: %d of %d generators are ready", started.Name, readyCount, s.countGenerators())
 	if err == nil && started.WaitsForSignal {

@@ -10,7 +10,7 @@ import (
 	"bunting.example/wqkv/internal/storage"
 )
 
-// inode holds a file's current content and an undo log of its unsynced writes.
+// inode contains a file's current content and an undo log of its unsynced writes.
 type inode struct {
 	identity     storage.FileIdentity
 	data         []byte
@@ -18,7 +18,7 @@ type inode struct {
 	undoLog      []undoRecord
 }
 
-// undoRecord holds the bytes that one write replaced. It is immutable.
+// undoRecord contains the bytes that one write replaced. It is immutable.
 type undoRecord struct {
 	offset   int
 	previous []byte
@@ -32,7 +32,7 @@ func (n *inode) dropUnsyncedWrites() {
 }
 
 // tearUnsyncedWrites keeps none, all or a random subset of the unsynced sectors. In a subset, a
-// sector may also hold garbage.
+// sector may also contain garbage.
 func (n *inode) tearUnsyncedWrites(random *rand.Rand) {
 	if len(n.undoLog) == 0 {
 		return

@@ -77,7 +77,7 @@ type AdminClient interface {
 	GetNodeStatus(context.Context, *connect.Request[v1.GetNodeStatusRequest]) (*connect.Response[v1.NodeStatus], error)
 	// GetClusterStatus merges the status of all nodes that answer in time.
 	GetClusterStatus(context.Context, *connect.Request[v1.GetClusterStatusRequest]) (*connect.Response[v1.ClusterStatus], error)
-	// ShowShard returns a shard's vote table, as its leader holds it.
+	// ShowShard returns a shard's vote table, as its leader has it.
 	ShowShard(context.Context, *connect.Request[v1.ShowShardRequest]) (*connect.Response[v1.ShardStatus], error)
 	// Reweight changes a shard's votes and waits for the change to commit.
 	// A table that policy forbids is invalid_argument, and the message names the rule.
@@ -329,7 +329,7 @@ type AdminHandler interface {
 	GetNodeStatus(context.Context, *connect.Request[v1.GetNodeStatusRequest]) (*connect.Response[v1.NodeStatus], error)
 	// GetClusterStatus merges the status of all nodes that answer in time.
 	GetClusterStatus(context.Context, *connect.Request[v1.GetClusterStatusRequest]) (*connect.Response[v1.ClusterStatus], error)
-	// ShowShard returns a shard's vote table, as its leader holds it.
+	// ShowShard returns a shard's vote table, as its leader has it.
 	ShowShard(context.Context, *connect.Request[v1.ShowShardRequest]) (*connect.Response[v1.ShardStatus], error)
 	// Reweight changes a shard's votes and waits for the change to commit.
 	// A table that policy forbids is invalid_argument, and the message names the rule.
