@@ -2,9 +2,11 @@ package node
 
 import (
 	"cmp"
+	"slices"
 	"sync"
 	"time"
 
+	"bunting.example/wqkv/internal/command"
 	"bunting.example/wqkv/internal/quorum"
 	"bunting.example/wqkv/internal/transport"
 )
@@ -17,6 +19,8 @@ const (
 	maxIterationCost = 1024
 	maxQueueCost     = 32 << 10
 	maxQueueBytes    = 32 << 20
+	// Credits have this limit alone. To refuse one saves no work, since it is sent again, and its caller stays in flight meanwhile.
+	maxCreditQueueCost = 2 * maxQueueCost
 	// scanCost is the event loop time of a Scan in units of a single-key request.
 	scanCost = 64
 
@@ -37,6 +41,8 @@ type clientRequest struct {
 	shard   quorum.ShardID
 	cost    int32
 }
+
+func (r clientRequest) isSheddable() bool { return r.kind != command.Credit }
 
 type requestBuffer struct {
 	requests []clientRequest
@@ -65,7 +71,8 @@ type requestQueue struct {
 func (q *requestQueue) pushRequests(requests []clientRequest, bodies []byte) bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if q.queuedCost >= maxQueueCost || q.costLimit > 0 && q.queuedCost >= q.costLimit || len(q.filling.bodies) >= maxQueueBytes {
+	isFull := q.queuedCost >= maxQueueCost || q.costLimit > 0 && q.queuedCost >= q.costLimit
+	if isFull && (q.queuedCost >= maxCreditQueueCost || slices.ContainsFunc(requests, clientRequest.isSheddable)) || len(q.filling.bodies) >= maxQueueBytes {
 		return false
 	}
 	for index := range requests {

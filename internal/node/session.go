@@ -149,15 +149,33 @@ func (s *session) handleRequest(request *wire.Request, clusterMap *placement.Map
 
 // submitRequests passes the collected requests to the event loop and sends the replies.
 func (s *session) submitRequests() {
-	if len(s.requests) > 0 && !s.node.inbox.pushRequests(s.requests, s.bodies) {
-		s.node.traffic.overloadRefusals.Add(uint64(len(s.requests)))
-		for _, request := range s.requests {
-			s.replies = wire.AppendResponse(s.replies, request.id, overloadResult, s.conn.GetVersion())
+	if !s.pushRequests() {
+		if s.refuseRequests(clientRequest.isSheddable); !s.pushRequests() {
+			s.refuseRequests(func(clientRequest) bool { return true })
 		}
 	}
 	s.requests, s.bodies = s.requests[:0], s.bodiesRecycler.Recycle(s.bodies)
 	s.sendFrame(s.replies)
 	s.replies = s.replies[:0]
+}
+
+func (s *session) pushRequests() bool {
+	return len(s.requests) == 0 || s.node.inbox.pushRequests(s.requests, s.bodies)
+}
+
+// refuseRequests answers the collected requests that isRefused selects, and keeps the others.
+func (s *session) refuseRequests(isRefused func(clientRequest) bool) {
+	kept, remainingBodies := requestBuffer{s.requests[:0], s.bodies[:0]}, s.bodies
+	for _, request := range s.requests {
+		if isRefused(request) {
+			s.replies = wire.AppendResponse(s.replies, request.id, overloadResult, s.conn.GetVersion())
+		} else {
+			kept = requestBuffer{append(kept.requests, request), append(kept.bodies, remainingBodies[:request.size]...)}
+		}
+		remainingBodies = remainingBodies[request.size:]
+	}
+	s.node.traffic.overloadRefusals.Add(uint64(len(s.requests) - len(kept.requests)))
+	s.requests, s.bodies = kept.requests, kept.bodies
 }
 
 // sendFrame closes the connection if frame cannot be queued: a response is never lost silently.

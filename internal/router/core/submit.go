@@ -73,7 +73,8 @@ func (r *Core) Submit(shard quorum.ShardID, request *command.Command, options Op
 		return refuse(command.StatusUnavailable, command.RefusalNone, ClosedMessage)
 	}
 	shardRoute := p.getRoute(clusterMap, shard)
-	if conn := shardRoute.leader.conn.Load(); conn != nil && !conn.admitRequest(now) {
+	// A node that refuses new work still takes credits.
+	if conn := shardRoute.leader.conn.Load(); conn != nil && request.Kind != command.Credit && !conn.admitRequest(now) {
 		p.mutex.Unlock()
 		r.inFlight.Add(-weight)
 		return refuse(command.StatusExhausted, command.RefusalQueueFull, command.QueueFullMessage)

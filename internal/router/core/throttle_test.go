@@ -3,6 +3,8 @@ package core
 import (
 	"testing"
 	"time"
+
+	"bunting.example/wqkv/internal/command"
 )
 
 func TestThrottleFollowsTheAnswersOfAnOverloadedNode(t *testing.T) {
@@ -32,4 +34,18 @@ func TestThrottleFollowsTheAnswersOfAnOverloadedNode(t *testing.T) {
 	expectAdmitted(1)
 	now += throttleDuration
 	expectAdmitted(1000)
+}
+
+func TestThrottlePassesCredits(t *testing.T) {
+	for kind, expectedCount := range map[command.Kind]int{command.Add: initialTokens / requestTokens, command.Credit: 100} {
+		f := newFixture(t)
+		f.links[0].conn.noteOverload(f.now)
+		for range 100 {
+			request := command.Command{Kind: kind, Key: []byte("key"), RequestID: command.NewRequestID(), Amount: 1}
+			f.core.Submit(testShard, &request, Options{Timeout: time.Second}, f.now, func(*command.Result) {})
+		}
+		if f.runFor(stepDuration); f.links[0].requestCount != expectedCount {
+			t.Errorf("%d requests of kind %v were sent, expected %d", f.links[0].requestCount, kind, expectedCount)
+		}
+	}
 }
