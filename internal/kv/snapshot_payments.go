@@ -65,7 +65,7 @@ func (t *Transfer) AppendTo(dst []byte) []byte {
 
 // ReadTransfer reads what Transfer.AppendTo wrote.
 func ReadTransfer(reader *codec.Reader) *Transfer {
-	return &Transfer{readDebit(reader), quorum.ShardID(reader.Count(maxPeerShard)), reader.Uvarint()}
+	return &Transfer{debit: readDebit(reader), Destination: quorum.ShardID(reader.Count(maxPeerShard)), Sequence: reader.Uvarint()}
 }
 
 type paymentsView struct {
@@ -176,8 +176,8 @@ func (s *Store) loadPaymentSection(tag sectionTag, fields *codec.Reader) {
 		}
 	case linkSection:
 		link := ReadLink(fields)
-		*getLinkEnd(&s.transit.outboxes, link.Peer) = outbox{link.OutboxFloor, make([]*Transfer, link.OutboxNext-link.OutboxFloor)}
-		*getLinkEnd(&s.transit.inboxes, link.Peer) = inbox{link.InboxFloor, slices.Clone(link.answers)}
+		*getLinkEnd(&s.transit.outboxes, link.Peer) = outbox{floor: link.OutboxFloor, transfers: make([]*Transfer, link.OutboxNext-link.OutboxFloor)}
+		*getLinkEnd(&s.transit.inboxes, link.Peer) = inbox{floor: link.InboxFloor, answers: slices.Clone(link.answers)}
 	case transferSection:
 		for fields.Len() > 0 {
 			loaded := ReadTransfer(fields)
@@ -220,7 +220,7 @@ func (s *Store) checkLoadedPayments() error {
 	switch table := &s.idempotency; {
 	case len(table.segments) != table.loadingCount || table.sweepCursor > len(table.segments):
 		return fmt.Errorf("%w: the idempotency table has %d segments, expected %d", ErrCorrupt, len(table.segments), table.loadingCount)
-	case len(s.holds.byIdentity) != len(s.holds.byDeadline) || len(s.transit.byIdentity) != s.CountTransfers():
+	case len(s.holds.byIdentity) != len(s.holds.byDeadline) || s.transit.byIdentity.count != s.CountTransfers():
 		return fmt.Errorf("%w: two holds or transfers have one identity", ErrCorrupt)
 	}
 	return nil

@@ -24,8 +24,9 @@ import (
 // maxShardTransfers bounds the memory of the unsettled transfers of one source shard, over all its links.
 const maxShardTransfers = 64 << 10
 
-// Transfer is an amount in transit. It is immutable.
+// Transfer is an amount in transit. It is immutable, except for nextInBucket, which no snapshot reads.
 type Transfer struct {
+	nextInBucket *Transfer
 	debit
 	Destination quorum.ShardID
 	Sequence    uint64
@@ -43,12 +44,16 @@ func (t *Transfer) FillResult(result *command.Result) { t.getOutcome().fillResul
 type outbox struct {
 	floor     uint64
 	transfers []*Transfer
+	// inline is the array of a short transfers, so that a link is one cache line.
+	inline [4]*Transfer
 }
 
 // inbox is the destination's end of a link. answers[i] is that to sequence floor+i.
 type inbox struct {
 	floor   uint64
 	answers []creditAnswer
+	// inline is the array of a short answers, so that a link is one cache line.
+	inline [32]creditAnswer
 }
 
 // creditAnswer is 0 if no Credit has arrived, and otherwise one more than its command.Reason.
@@ -60,7 +65,7 @@ type transitState struct {
 	// outboxes and inboxes are indexed by the shard at the other end.
 	outboxes   []outbox
 	inboxes    []inbox
-	byIdentity map[identity]*Transfer
+	byIdentity transferIndex
 	totals     debitTotals
 	// reported is the transfer of the last pending result.
 	reported *Transfer
@@ -69,7 +74,7 @@ type transitState struct {
 // getLinkEnd returns the element of peer, and extends ends if it has none.
 func getLinkEnd[End outbox | inbox](ends *[]End, peer quorum.ShardID) *End {
 	if missing := int(peer) + 1 - len(*ends); missing > 0 {
-		*ends = append(*ends, make([]End, missing)...)
+		*ends = append(*ends, make([]End, missing)...) // A moved element uses its old inline array until that is empty.
 	}
 	return &(*ends)[peer]
 }
@@ -77,17 +82,17 @@ func getLinkEnd[End outbox | inbox](ends *[]End, peer quorum.ShardID) *End {
 // addTransfer gives source the next sequence of the link to destination.
 func (t *transitState) addTransfer(source debit, destination quorum.ShardID) *Transfer {
 	link := getLinkEnd(&t.outboxes, destination)
-	added := &Transfer{source, destination, link.floor + uint64(len(link.transfers))}
+	added := &Transfer{debit: source, Destination: destination, Sequence: link.floor + uint64(len(link.transfers))}
+	if len(link.transfers) == 0 && cap(link.transfers) <= len(link.inline) {
+		link.transfers = link.inline[:0]
+	}
 	link.transfers = append(link.transfers, added)
 	t.indexTransfer(added)
 	return added
 }
 
 func (t *transitState) indexTransfer(added *Transfer) {
-	if t.byIdentity == nil {
-		t.byIdentity = map[identity]*Transfer{}
-	}
-	t.byIdentity[added.identity] = added
+	t.byIdentity.addTransfer(added)
 	t.totals.addDebit(&added.debit, 1)
 }
 
@@ -175,6 +180,9 @@ func (s *Store) applyCredit(request *command.Command, keyHash, version uint64, r
 		link.answers = slices.Delete(link.answers, 0, int(min(delivery.Floor-link.floor, uint64(len(link.answers)))))
 		link.floor = delivery.Floor
 	}
+	if len(link.answers) == 0 && cap(link.answers) <= len(link.inline) {
+		link.answers = link.inline[:0]
+	}
 	offset := int(delivery.Sequence - link.floor) // Decode keeps it below command.MaxLinkTransfers
 	if missing := offset + 1 - len(link.answers); missing > 0 {
 		link.answers = append(link.answers, make([]creditAnswer, missing)...)
@@ -220,7 +228,7 @@ func (s *Store) applyRefund(request *command.Command, keyHash, version uint64, r
 func (s *Store) finishTransfer(finished *Transfer, first firstOutcome, isUnanswered bool) {
 	link := &s.transit.outboxes[finished.Destination]
 	link.transfers[finished.Sequence-link.floor] = nil
-	delete(s.transit.byIdentity, finished.identity)
+	s.transit.byIdentity.removeTransfer(finished)
 	s.transit.totals.addDebit(&finished.debit, -1)
 	s.recordOutcome(&finished.requestDigest, first, nil)
 	if finished.requestMs != retained && (isUnanswered || finished.requestMs < s.horizonMs) {
