@@ -66,12 +66,12 @@ type outboundLink struct {
 	openCount, inFlightCount int32
 	// progressAt is the time of the last answer, or since which openCount is positive.
 	progressAt time.Duration
+	window     deliveryWindow
 }
 
 type deliveries struct {
-	// list has the elements of byID in a deterministic order.
+	// list has the deliveries of all links, in the order of their start.
 	list  []*delivery
-	byID  map[deliveryID]*delivery
 	links []outboundLink
 	// stalledCount counts the deliveries on stalled links, as of the last tick.
 	stalledCount int
@@ -79,20 +79,25 @@ type deliveries struct {
 	snapshotNumber uint64
 }
 
+func (d *deliveries) findDelivery(destination quorum.ShardID, sequence uint64) *delivery {
+	if int(destination) >= len(d.links) {
+		return nil
+	}
+	return d.links[destination].window.findDelivery(sequence)
+}
+
 // findOrStartDelivery returns the delivery of an unsettled transfer.
 func (s *Shard) findOrStartDelivery(unsettled *kv.Transfer) *delivery {
 	d, id := &s.deliveries, deliveryID{unsettled.Destination, unsettled.Sequence}
-	if found := d.byID[id]; found != nil {
+	if found := d.findDelivery(id.destination, id.sequence); found != nil {
 		return found
-	}
-	if d.byID == nil {
-		d.byID = map[deliveryID]*delivery{}
 	}
 	if missing := int(id.destination) + 1 - len(d.links); missing > 0 {
 		d.links = append(d.links, make([]outboundLink, missing)...)
 	}
 	started, link := &delivery{Transfer: unsettled, deliveryID: id}, &d.links[id.destination]
-	d.list, d.byID[id], started.waiters = append(d.list, started), started, started.firstWaiter[:0]
+	d.list, started.waiters = append(d.list, started), started.firstWaiter[:0]
+	link.window.addDelivery(started)
 	if link.openCount++; link.openCount == 1 {
 		link.progressAt = s.env.Now
 	}
@@ -136,7 +141,7 @@ type CreditResult struct {
 
 // CompleteCredit takes the result of a credit. One from an earlier term is as good as any, since the destination's answer never changes.
 func (s *Shard) CompleteCredit(result CreditResult) {
-	sent := s.deliveries.byID[deliveryID{result.Destination, result.Sequence}]
+	sent := s.deliveries.findDelivery(result.Destination, result.Sequence)
 	if sent == nil || sent.state != deliveryInFlight {
 		return
 	}
@@ -208,7 +213,7 @@ func (s *Shard) tickDeliveries(store *kv.Store) {
 		s.proposeSettlements(batch)
 	}
 	if len(d.list) == 0 {
-		d.list, d.byID = nil, nil // a Go map never shrinks
+		d.list = nil
 	}
 }
 
@@ -226,8 +231,9 @@ func (s *Shard) proposeSettlements(credited []*delivery) {
 // forgetDelivery drops a settled delivery. It is queued, or has waiters, only if an entry of an earlier leader settled it.
 func (s *Shard) forgetDelivery(settled *delivery) {
 	s.failWaiters(settled, "another leader has settled the transfer")
-	if delete(s.deliveries.byID, settled.deliveryID); settled.state == deliveryQueued {
-		s.deliveries.links[settled.destination].openCount--
+	link := &s.deliveries.links[settled.destination]
+	if link.window.removeDelivery(settled); settled.state == deliveryQueued {
+		link.openCount--
 	}
 }
 
