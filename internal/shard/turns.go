@@ -88,7 +88,7 @@ func (queue *turnQueue) endTurn(body []byte, previousIndex, index uint64) (isPre
 		queue.endsAt, queue.baseDigest = 0, command.ValueDigest{}
 		queue.value, queue.valueIndex = append(queue.value[:0], put.Value...), index
 		return true
-	case put.HasExpectedDigest() && queue.valueIndex == previousIndex:
+	case put.HasExpectedDigest() && previousIndex != 0 && queue.valueIndex == previousIndex:
 		queue.valueIndex = index // its turn has timed out, so it will be rejected and leave the value as it is
 	}
 	return false

@@ -17,7 +17,8 @@ type outcome struct {
 
 func extractOutcome(kind command.Kind, result *command.Result) outcome {
 	extracted := outcome{status: result.Status, version: result.Version, balance: result.Balance}
-	if kind != command.Add && kind != command.Snapshot && len(result.Value) > 0 {
+	isFoundByGet := kind == command.Get && result.Status == command.StatusOK // an empty value must not pass for 0
+	if isFoundByGet || kind != command.Add && kind != command.Snapshot && len(result.Value) > 0 {
 		extracted.balance = parseValue(result.Value)
 	}
 	return extracted
