@@ -122,6 +122,8 @@ func TestResendOfUnknownWriteStaysUnknown(t *testing.T) {
 	setScripts(f.replicas, replyWith(command.StatusExhausted, "queue is full"))
 	f.expectFailure(request, refusalTimeout, command.StatusUnknown)
 	f.expectFailure(buildAdd(testKey), refusalTimeout, command.StatusExhausted)
+	setScripts(f.replicas, replyWith(command.StatusExpired, "older than request_retention"))
+	f.expectFailure(request, refusalTimeout, command.StatusExpired)
 }
 
 func TestReadIsNeverUnknown(t *testing.T) {

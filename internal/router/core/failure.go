@@ -34,7 +34,8 @@ func (s *requestIDSet) contains(id command.RequestID) bool {
 // classifyFailure returns the result of a call that ends with
 // failure. isUncertain means that one of its attempts may take effect.
 func (r *Core) classifyFailure(id command.RequestID, isUncertain bool, failure command.Result) command.Result {
-	if id != (command.RequestID{}) && (isUncertain || r.unknownIDs.contains(id)) {
+	// Expired already allows for an earlier call's attempt, and must end the resends that unknown asks for.
+	if id != (command.RequestID{}) && (isUncertain || failure.Status != command.StatusExpired && r.unknownIDs.contains(id)) {
 		r.unknownIDs.add(id)
 		failure.Status = command.StatusUnknown
 	}
