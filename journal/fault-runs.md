@@ -74,3 +74,28 @@ If the final reads failed, the runner saved the history and checked nothing, so 
 it would report an unresolved write that took effect as a violation, and the balances need the final reads. The model now lets an unresolved `Put`, `Delete` or `Add`
 take effect once, at any time after its call, if its condition can hold. Such a history gets the checks of linearizability, resends and refusals. A complete
 history still fails on any unresolved write with a request ID. `TestHistoryIsCheckedWhenFinalReadsFail` plants a wrong answer and makes the final reads fail.
+
+## Payments
+
+The key model orders a key's operations by version, and no answer has the version of a credit. Three checks were considered:
+
+| Check | Verdict |
+|---|---|
+| Final balances equal the acknowledged payments | Kept for its clear message. It misses a credit that arrives after its answer, and a hold that expires early |
+| One Porcupine model of all accounts | Not built: it cannot be partitioned, and a transfer is not atomic anyway |
+| Split each payment into the effects that its outcome implies, and search each account as a counter | Chosen. An expiry is an effect from the hold's timeout to the first answer that reports it |
+
+Accounts are created with a balance of 0 at their first debit and may be overdrawn, so every snapshot must sum to 0 whichever accounts exist, and early credits are refunded.
+
+`TestFaultRunnerCatchesPaymentMutants` builds three mutants of the server, and kills all nodes under load until the check fails:
+
+| Mutant | Reported as | Runs needed, in two trials |
+|---|---|---|
+| `credit_applied_on_every_delivery` | Money is not conserved | 1, 1 |
+| `transfer_answered_at_debit` | Not linearizable | 1, 1 |
+| `credit_without_snapshot_number` | A snapshot does not sum to 0 | Survived 7; then 2 |
+
+The last survived at first because a snapshot's commands reach all shards within one commit, so no debit and credit fitted between two captures.
+The snapshot client now delays each of its frames by up to 20 ms.
+
+The runner found one fault: a backup or export that was canceled during a round of its snapshot panicked, because late answers wrote to a result that the return had set to nil.
