@@ -29,7 +29,7 @@ type Host interface {
 	GetMap() *placement.Map
 	// StartDial starts connecting to the session's node. The host later calls Session.Open or Session.FailDial.
 	StartDial(session *Session)
-	// NoteStaleMap reports that a node has a newer cluster map.
+	// NoteStaleMap reports that a node has, or may have, a newer cluster map.
 	NoteStaleMap()
 	// ResumeTicks asks for a Tick now, instead of at the time that the latest Tick returned.
 	ResumeTicks()

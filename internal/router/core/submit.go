@@ -57,6 +57,7 @@ func (r *Core) Submit(shard quorum.ShardID, request *command.Command, options Op
 		return refuse(command.StatusInvalid, command.RefusalNone, fmt.Sprintf("shard is %d; expected 0 to %d", shard, len(clusterMap.Shards)-1))
 	}
 	if !request.IsSupported(clusterMap.ProtocolVersion) {
+		r.host.NoteStaleMap() // without a connection, no ping would report the raise
 		refusal := request.RefuseVersion(clusterMap.ProtocolVersion)
 		return refuse(refusal.Status, refusal.Refusal, refusal.Message)
 	}

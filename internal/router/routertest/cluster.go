@@ -17,6 +17,7 @@ import (
 	"bunting.example/wqkv/internal/command"
 	"bunting.example/wqkv/internal/kv"
 	"bunting.example/wqkv/internal/placement"
+	"bunting.example/wqkv/internal/protocol"
 	"bunting.example/wqkv/internal/quorum"
 	"bunting.example/wqkv/internal/wire"
 )
@@ -78,6 +79,13 @@ func (c *Cluster) AddNode(name string) *Node {
 	}
 	c.clusterMap.Store(next)
 	return c.GetNode(placement.DeriveNodeID(name))
+}
+
+// SetProtocolVersion publishes a map with version.
+func (c *Cluster) SetProtocolVersion(version protocol.Version) {
+	next := c.GetMap().RaiseProtocolVersion(version)
+	next.ProtocolVersion = version
+	c.clusterMap.Store(next)
 }
 
 // GetMap returns the map that the nodes serve.
