@@ -1,0 +1,68 @@
+# A review of the second release
+
+A model that wrote none of the code read the changes since `2b31e5e` against the guarantees, the protocol page and the design's
+list of traps. Each finding was reproduced by a test that failed before its fix. "Ruled out" means by reading, which is no proof.
+
+## Findings
+
+| Fault | Reproduced by | Fix |
+|---|---|---|
+| `Resolve` answered `canceled` for an applied write. With two of five nodes down, the leader's slow clock left no agreed time, and it logged its own as the time up to which idempotency keys are forgotten. A fast clock instead made every unrecorded key `expired` until that time, also after a restore | `TestOneWrongClockDoesNotMoveIdempotencyHorizon` | Keys expire only while the clocks agree, as request IDs do |
+| A jump of all clocks for 20 s had the second effect, because the time came from the offset that admission believes after 10 s | `TestBriefJumpOfAllClocksDoesNotMoveIdempotencyHorizon` | It comes from the offset that request expiry believes |
+| A resend of a debited, or even finished, transfer got `unavailable`, "`from` was not debited", while its destination was silent. The router put that text into its `unknown` too | `TestSilentDestinationDoesNotRefuseResends` | A write with a record is not refused, and the text speaks of the attempt |
+| A transfer in transit has no outcome yet, so a backup's request horizon missed it. If its client's clock was ahead, a resend after the restore debited again: 40 instead of 70 | `TestRequestHorizonCoversTransfersInTransit` | The horizon covers unsettled transfers |
+| A backup without a snapshot could have a credit without its debit, or a settlement without its credit, and pass its check. That compared counts per source, in which two errors cancel | `TestJoinFindsEveryHalfCopiedTransfer` | Both ends of each link are compared. One cursor per shard avoids a map of all links |
+| A Go client that started before the version raise, and sent only transfers or idempotency keys, refused them for good. It opened no connection, and only a ping reports a new map | `TestRefusedFeatureWorksAfterVersionIsRaised` | The refusal asks for the map |
+
+All six lie between two features, and no test or simulator seed had shown them.
+
+For the first, logging "time unknown" and making the store skip the expiry would have left the deadline due, and the leader would have logged an entry
+every 50 ms. An unlimited retention needs no change to the store. Lowering the horizon once the clocks return was rejected: if they are then behind, that cancels applied writes.
+
+## Seen and left
+
+- A jump of all clocks that outlasts `request_retention`, or falls in the first minute after a start, still moves the idempotency horizon. `Resolve` then says `expired`, which is safe.
+- `backup --salvage` makes no backup if a silent node had applied a debit that its followers did not know to be committed, and the credit arrived. It has no override.
+- The event loop reads its clock before its requests. A pause between the two could shorten a hold by that pause. This was not reproduced.
+- Every restored key counts as imported, so deleting it leaves a tombstone of about 32 bytes for good.
+
+## Ruled out
+
+| Area | Examined |
+|---|---|
+| Transfers | Repeated, late and reordered credits; a result from an earlier term; a refund without a committed refusal; outboxes that a restore has merged; the identity of a deferred refund; a `Capture` or `Void` that overtakes its hold |
+| Answers without an outcome | Transit limit, restore in progress, `amount_exceeds_hold`, `hold_not_found`, `pending`, `expired`: each concerns one attempt, or every copy gets the same |
+| Idempotency table | Collisions, the wrap of generations, splits and merges during a sweep, equal digests after a reload |
+| Reads | `Settle`, `Advance`, `Snapshot` and `Restore` change no key. `Refund`, `Release` and `Capture` name the one that they change. `Update` confirms a declined base by quorum, and its write checks the base's digest |
+| Snapshots | Repeated steps, a leader change between the rounds, a store read from a checkpoint, concurrent backups |
+| Restore | Another shard count, reruns, two restores at once, a late `Fence` or abort, outcomes that the new cluster recorded before it |
+| Versions | Every entry that a leader builds decodes; no flag or section is written at version 1; a node added during the raise |
+| Disks | The arithmetic of rule C with lost, waiting and verified members; a kill between any two stores to the marker; a disk from before the upgrade; a second process under one name; no halt on a legal history |
+| Takeover and router | Poll replies against ballot IDs, a table change during a poll; every exit of a write passes through the one place that sets `unknown` |
+| Assertions | None of the 13 calls of `invariant.Failf` was found reachable from a client, a peer that follows the protocol or a legal schedule |
+
+Import's parsers and the identity checks were read once, with no finding. The HTTP servers, health and the planner were not reviewed.
+
+## Replaced tests
+
+Every function in the test files of `2b31e5e` was compared with its successor, line by line. Renames and added cases are omitted. `internal/keymodel` has its own review.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `TestCrashWithUnfinishedFlushIsNotTakenForRollback` | A process restart instead of a reboot | As strict. Unflushed data is still dropped, and the marker is now a second way to a false mark. The reboot must wait by design, which `TestUnverifiedDiskWaitsForVoterThatMayHaveNewerWrite` requires |
+| `TestReplicaDoesNotCountTowardRuleCUntilWitnessesAnswerOrAreSilent` | The same | As strict. After a reboot the refusal would no longer depend on the witnesses |
+| `TestEveryIncarnationDrawsBootIDAndRecovers` | Expects the verified flag too | As strict: still an equality |
+| The simulator's quorum phase | Trusts the disks when a replica names awaited voters | Weaker exactly where promise 5 now is. The override changes nothing on a verified disk, so other stalls still fail. It would hide a disk that wrongly stays unverified; the first two tests above catch that |
+| `TestMutantsAreCaught` | A violated invariant counts as a catch | Accepted. The named test must fail, and any other panic is still refused |
+| `TestRepeatReturnsFirstOutcomeUntilExpiry`, the store's model, the simulator's replayed outcomes | A replayed rejection has the current value | As strict for the new rule: each compares exact values |
+| The fault runner's check of resends | A replayed rejection may differ, and is checked as a read | Accepted. It can never become applied. The reason of such a resend, and the balance in that of a canceled `Add`, are not compared |
+| Two capacity tests of the engine | Run at protocol version 1 | As strict: only there are outcomes large |
+| `TestCheckerTimeoutFails` | Has an unresolved write | As strict: no other history needs a search |
+| `TestBackupAndRestore` | Clients are refused during a restore, instead of being detected after it | Stricter |
+| `TestSummaryUsesMedianVerdictsAndNewestLeader` | A shard that is not serving counts for no leader | As strict |
+| `TestFaultAndRecoveryCostOneChangeEach`, the simulator's `limitReweights` | The table with which a replica joins is not counted | Weaker in tables, and as the requirement now counts them. A limit of zero still means no table |
+| `TestShortPauseMovesNoVotes` | 12 s instead of 5, and no handover in the first 9 | Follows the design: one stall returns no leadership |
+| `TestRandomFaultsEndInIntendedState` | 5.5 minutes to settle instead of 3 | Weaker: all five seeds fail at 3. It is the price of four changes in five minutes under any pattern |
+| `TestQueueingMovesNoLeader` | The node now reports work and 80% of its CPU | **Weaker.** With the released workload a shard has 15 handovers in five minutes, where it had none: the tail verdict removes the leaders, the delay ends, and they return |
+| `TestStreamAfterGoAwayNeverRuns`, `TestResigningNodeIsNotPromotable`, `TestRuleCIgnoresMemberThatIsLostOrUnverified`, two router tests | Replaced under new names | The same assertions, for the present mechanism |
+| `TestWalletTransfers` | Removed with the example's own transfer protocol | Accepted |
