@@ -55,7 +55,7 @@ func addServerFlags(command *cobra.Command) func() (config server.Config, maxPro
 	flags.IntVar(&config.Capacity, "capacity", config.Capacity, "relative share of replicas and leaders; by default 2 * CPUs - 1, at most 7")
 	addTLSFlags(flags, &config.TLS)
 	flags.StringVar(&config.DenyListFile, "tls-deny-list", "", "`file` of revoked certificate names, one per line; reread every second")
-	flags.IntVar(&config.MaxClientConnections, "max-client-connections", config.MaxClientConnections, "with TLS, the most connections of the read and write roles")
+	flags.IntVar(&config.MaxClientConnections, "max-client-connections", config.MaxClientConnections, "with TLS, the most connections of the monitor, read and write roles")
 	flags.BoolVar(&config.Insecure, "insecure", false, "allow listening beyond loopback without TLS; every caller then has full access")
 	flags.BoolVar(&config.EnableFaultInjection, "enable-fault-injection", false, "accept 'wqkv fault', for tests and drills")
 	tuning := newTuningFlags(&config)

@@ -115,7 +115,7 @@ func (s *Snapshot) collectResources(e emitter) {
 }
 
 func (s *Snapshot) collectConnections(e emitter) {
-	e.emitGauge("client_connections", "Connections of the read and write roles, on every interface.", float64(s.Connections.ClientCount))
+	e.emitGauge("client_connections", "Connections of the monitor, read and write roles, on every interface.", float64(s.Connections.ClientCount))
 	e.emitGauge("client_connections_limit", "Value of --max-client-connections.", float64(s.Connections.MaxClientCount))
 	e.emitCounter("connection_refusals_total", "Refusals at the client connection limit, and evictions of unauthenticated connections.", s.Connections.RefusalCount)
 	e.emitGauge("denied_names", "Certificate names on the deny list in use.", float64(s.Connections.DeniedNameCount))

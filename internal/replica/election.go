@@ -1,5 +1,13 @@
 package replica
 
+// An election is a ballot of pre-votes and then one of votes, so a candidate that cannot win raises no term.
+// Members campaign in the order of getPriority, which avoids most split votes without a long random timeout.
+//
+// Invariants:
+//   - A ballot is won only by a write quorum under the rules of package quorum, and only after the
+//     candidate's own reply, which follows its flush.
+//   - A reply counts only for an RPC ID of the current ballot. Only a retried pre-vote keeps earlier IDs.
+
 import (
 	"math"
 	"slices"
