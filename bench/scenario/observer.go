@@ -22,7 +22,7 @@ const pollInterval = 200 * time.Millisecond
 type clusterState struct {
 	time   time.Time
 	shards map[uint32]*wqkvv1.ShardStatus
-	// suspects holds, by reporting node, the peers that it does not judge healthy.
+	// suspects contains, by reporting node, the peers that it does not judge healthy.
 	suspects map[string][]string
 	// takeoverCounts contains each node's counter.
 	takeoverCounts map[string]uint64

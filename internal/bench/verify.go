@@ -22,7 +22,7 @@ const (
 	barrierTimeout = resolveTimeout + time.Minute
 )
 
-// Checksums holds, per range of key indexes, the sum modulo 2^64 of weight(key) x
+// Checksums contains, per range of key indexes, the sum modulo 2^64 of weight(key) x
 // offset(key). Sums are linear, so those of the generators add up to those of the
 // final balances. Weights are odd and pseudorandom: one wrong balance always
 // changes a sum, and errors on several keys cancel with negligible probability.

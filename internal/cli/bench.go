@@ -45,7 +45,7 @@ func newBenchCommand() *cobra.Command {
 acknowledged writes imply. Latency runs from the intended send time and includes
 retries; a failed operation counts as taking --timeout. Exit code 3: not verified.
 
-Keys that hold other data are left alone unless --overwrite is given.`,
+Keys that contain other data are left alone unless --overwrite is given.`,
 		Example: `  wqkv bench --workload wallet --keys 100000 --rate 20000 --duration 30s
   wqkv bench --workload merchant --hot-key merchant/1 --hot-rate 5000 --json
   wqkv bench --workload payments --payment-pattern merchant --hold-percent 10

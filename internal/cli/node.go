@@ -23,7 +23,7 @@ func newNodeCommand() *cobra.Command {
 		Short:   "Add running, empty nodes and move their share of replicas to them",
 		Example: "  wqkv node add 10.0.0.8:7400 10.0.0.9:7400",
 		Args:    cobra.MinimumNArgs(1),
-	}, "The nodes are added and hold their replicas.", func(ctx context.Context, flags *clientFlags, _ string, addresses []string) (*wqkvv1.MembershipResponse, error) {
+	}, "The nodes are added and have their replicas.", func(ctx context.Context, flags *clientFlags, _ string, addresses []string) (*wqkvv1.MembershipResponse, error) {
 		return callAdmin(ctx, flags, wqkvv1connect.AdminClient.AddNodes, &wqkvv1.AddNodesRequest{Addresses: addresses})
 	})
 	drain := addMembershipAction(&cobra.Command{

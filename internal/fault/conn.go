@@ -87,7 +87,7 @@ func (c *conn) signalChange() {
 // NetConn returns the wrapped connection.
 func (c *conn) NetConn() net.Conn { return c.Conn }
 
-// CountQueuedBytes returns the delayed bytes plus those that the socket holds.
+// CountQueuedBytes returns the delayed bytes plus those that the socket contains.
 func (c *conn) CountQueuedBytes() int {
 	count := 0
 	if socket, isPolled := c.Conn.(*poll.Socket); isPolled {

@@ -82,7 +82,7 @@ type connection struct {
 	headerEncoder *hpack.Encoder // writes to headerBlock
 	hasOutput     sync.Cond
 	hasCapacity   sync.Cond
-	// sendQueue holds the streams that wait for sendWindow or for capacity in output.
+	// sendQueue contains the streams that wait for sendWindow or for capacity in output.
 	sendQueue         list.List
 	sendWindow        int
 	initialSendWindow int

@@ -13,7 +13,7 @@ import (
 
 // An iteration takes a bounded number of requests, so peers are answered promptly at any
 // load and an overloaded node is not judged slow or down. The remainder waits here. The queue
-// holds what drains within maxBurstDelay, and once a backlog has persisted, within maxOverloadDelay.
+// contains what drains within maxBurstDelay, and once a backlog has persisted, within maxOverloadDelay.
 // Requests are refused on arrival, before any work is spent on them. journal/overload.md has the measurements.
 const (
 	maxIterationCost = 1024
@@ -132,7 +132,7 @@ func (q *requestQueue) isEmpty() bool {
 // isOverloaded reports a backlog that has persisted. Only the event loop calls it.
 func (q *requestQueue) isOverloaded() bool { return q.drainedAt < q.overloadEndAt }
 
-// swapBuffers replaces the drained half, and reports whether the other holds any request.
+// swapBuffers replaces the drained half, and reports whether the other contains any request.
 func (q *requestQueue) swapBuffers() bool {
 	clear(q.draining.requests)
 	empty := requestBuffer{q.draining.requests[:0], q.recycler.Recycle(q.draining.bodies)}

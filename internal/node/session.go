@@ -44,7 +44,7 @@ type session struct {
 	requests       []clientRequest
 	bodies         []byte
 	bodiesRecycler transport.Recycler
-	// replies holds the responses that need no engine.
+	// replies contains the responses that need no engine.
 	replies []byte
 
 	// The event loop owns these fields.

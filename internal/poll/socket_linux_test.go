@@ -212,7 +212,7 @@ func TestOnlyAStalledReaderIsDisconnected(t *testing.T) {
 		return isClosed(closed[0])
 	})
 	if _, err := stalled.Write([]byte("x")); !errors.Is(err, net.ErrClosed) || stalled.CountQueuedBytes() != 0 {
-		t.Errorf("the closed socket returned %v and holds %d bytes, expected ErrClosed and 0", err, stalled.CountQueuedBytes())
+		t.Errorf("the closed socket returned %v and queues %d bytes, expected ErrClosed and 0", err, stalled.CountQueuedBytes())
 	}
 	if isClosed(closed[1]) || isClosed(closed[2]) {
 		t.Errorf("closed: slow socket %t, idle socket %t; expected neither", isClosed(closed[1]), isClosed(closed[2]))

@@ -141,7 +141,7 @@ func TestRuleCNeedsEveryVoterThatIsNotSilent(t *testing.T) {
 	c.crash(1)
 	c.rollBack(3, image)
 	c.Heal()
-	// Nodes 3, 4 and 5 hold the threshold, and node 2 answers that it is ahead.
+	// Nodes 3, 4 and 5 reach the threshold, and node 2 answers that it is ahead.
 	c.suppressCampaigns(3, 4, 5)
 	c.expectReadsRefused(5, 2*recoveryTimeout)
 	c.expectNoLeader(recoveryTimeout, 3, 4, 5)

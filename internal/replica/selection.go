@@ -101,7 +101,7 @@ func (r *Replica) predictLatency(kind quorum.Kind, members quorum.Set, health []
 	return slowest
 }
 
-// findMinimalQuorum returns the shortest prefix of order that holds the threshold,
+// findMinimalQuorum returns the shortest prefix of order that reaches the threshold,
 // less the members that it does not need, or every voter if there is no such prefix.
 func (r *Replica) findMinimalQuorum(kind quorum.Kind, order []int) quorum.Set {
 	var set quorum.Set

@@ -60,7 +60,7 @@ func (p *process) WriteBatch(sequence uint64, batch []byte) {
 	p.batch, p.batchSequence = batch, sequence
 }
 
-// startAppend follows the iteration, when the oracle knows the entries that the batch holds.
+// startAppend follows the iteration, when the oracle knows the entries that the batch contains.
 func (p *process) startAppend() {
 	if p.batch != nil {
 		p.appendBatch(p.drawDiskLatency(), p.batchSequence, p.batch, p.listSavedEntries())

@@ -62,7 +62,7 @@ type Workload struct {
 
 	mutex      sync.Mutex
 	operations history.History
-	// lastWriteCalls holds, per interface, the latest call time of an answered write.
+	// lastWriteCalls contains, per interface, the latest call time of an answered write.
 	lastWriteCalls map[string]time.Duration
 	// openHolds holds the Capture of each hold without an answered closing.
 	openHolds []history.Request
