@@ -5,12 +5,11 @@ import (
 	"time"
 
 	"bunting.example/wqkv/internal/command"
-	"bunting.example/wqkv/internal/quorum"
 	"bunting.example/wqkv/internal/scripted"
 )
 
-func (c *cluster) submitTurn(id quorum.NodeID, step command.TurnStep) *scripted.Request {
-	return c.Submit(id, command.Command{Kind: command.Turn, Key: scripted.Key, TurnStep: step})
+func (c *cluster) submitTurn(step command.TurnStep) *scripted.Request {
+	return c.Submit(1, command.Command{Kind: command.Turn, Key: scripted.Key, TurnStep: step})
 }
 
 func (c *cluster) expectBase(turn *scripted.Request, expected string) {
@@ -30,16 +29,16 @@ func (c *cluster) buildUpdate(base, value string) command.Command {
 func startTurns(t *testing.T, count int) (c *cluster, turns []*scripted.Request) {
 	c = startCluster(t)
 	c.Put(1, "0")
-	c.expectBase(c.submitTurn(1, command.TurnTry), "0")
-	c.ExpectStatus(c.submitTurn(1, command.TurnTry), command.StatusRejected)
+	c.expectBase(c.submitTurn(command.TurnTry), "0")
+	c.ExpectStatus(c.submitTurn(command.TurnTry), command.StatusRejected)
 	for range count {
-		turns = append(turns, c.submitTurn(1, command.TurnWait))
+		turns = append(turns, c.submitTurn(command.TurnWait))
 	}
 	c.Advance(3 * stepInterval)
 	if turns[0].IsAnswered {
 		t.Fatal("a caller was answered during another's turn")
 	}
-	c.submitTurn(1, command.TurnEnd)
+	c.submitTurn(command.TurnEnd)
 	c.Advance(stepInterval)
 	if !turns[0].IsAnswered {
 		t.Fatal("the end of a turn did not start the next")
@@ -105,8 +104,8 @@ func TestEndOfATurnIsALinearizableRead(t *testing.T) {
 	c.Put(1, "old")
 	c.Partition(1)
 	c.Put(c.WaitForLeader(2, 3, 4, 5), "new")
-	c.expectBase(c.submitTurn(1, command.TurnTry), "old")
-	end := c.submitTurn(1, command.TurnEnd)
+	c.expectBase(c.submitTurn(command.TurnTry), "old")
+	end := c.submitTurn(command.TurnEnd)
 	if c.Advance(3 * time.Second); end.Status.IsDefinite() {
 		t.Fatalf("the isolated node answered %v %q; expected a refusal", end.Status, end.Value)
 	}
