@@ -68,13 +68,13 @@ Builds of `41ace0f` with one defect from `test/mutation` each ran once, at 5 rep
 | A transfer is answered at its debit | `short-pauses` | Balances, 147 outcomes, repeats |
 | A credit is applied on every delivery | `short-pauses` | Balances, debit before credit, snapshots |
 | A snapshot trusts its pause | `short-pauses` | Missed in 17 exports. With more exports, a third of them with `--max-pause 5ms`, 1 of 61 had an inconsistent cut |
-| A credit carries no snapshot number | `short-pauses` | **Missed** twice |
+| A credit carries no snapshot number | `short-pauses`, `slow`, `one-way` | **Missed** in three runs. It probably needs a transfer that starts and ends between two shards' captures |
 
 ## Not checked
 
 Power loss (`kill -9` keeps the page cache), corrupt files, overload and resource limits, TLS and roles, zones and cells, several machines, clock jumps, the end of a retention,
 `import`, large or non-numeric values, deleted or overwritten accounts with open holds, a rollback of an upgrade, the released Go client, the length of a snapshot's pause, and all latency,
-which includes the second half of promise 5. The load is about 1,600 calls per second per cluster.
+which includes the second half of promise 5. The load is 1,000 to 2,200 calls per second per cluster.
 
 ## Results
 
@@ -82,6 +82,26 @@ Each run was on a shared 32-core machine with a load average of 60 to 130.
 
 | Commit | Seed | Calls | Verdict |
 |---|---|---|---|
-| `8b67b25` | 1 | 1.6 million | No wrong answer. **Failed** at 5, 6 and 7 replicas: `node add` did not finish in 3 minutes |
-| `41ace0f` | 1 | 1.1 million | No wrong answer. **Failed** at 5 and 7: the Go client reported 3 expired request IDs as `ErrUnknown` |
+| `8b67b25` | 1 | 1.6 million | **Failed** at 5, 6 and 7 replicas: `node add` did not finish in 3 minutes |
+| `41ace0f` | 1 | 1.1 million | **Failed** at 5 and 7: the Go client reported 3 expired request IDs as `ErrUnknown` |
+| `35d2f95` | 658919 | 0.8 million | **Failed** at 6: the same, once |
+| `4f06bb9` | 1 | 1.8 million | **Failed** at 5 and 7: `node add` did not finish in 3 minutes |
+LASTRUNS
+No run showed a wrong answer, a lost write or lost money. The first two runs had no upgrade yet.
 
+### Findings
+
+| Finding | Cause | State |
+|---|---|---|
+| After faults, a new node lacked replicas for over 4 minutes, and replacing a dead node took 61 to 63 s | The limit on a shard's changes also deferred an operator's moves | Fixed in `4306028` |
+| After faults, `node add` still waited for minutes at 5 and 7 replicas, although the new node had all its replicas | The command also waits for other shards, in which the return of a once slow member is deferred | ADDSTATE |
+| An expired request ID gave `ErrUnknown`, and by the source every resend would too | A hedged copy was in flight, and the client then remembered the ID as unknown | Since `0170d4a` a resend gets `ErrFailedPrecondition` |
+| A client that had run through an upgrade refused the new features for up to 11 s after the last restart | It refreshed its map only every 10 s | Fixed in `fcf350a` |
+| The function of an `Update` could get an empty value that the key never had | Found by the [review of the key model](key-model.md#review), not by a run | Fixed in `f8e60da` |
+
+### Changes to the check after a failure
+
+- In the second and third runs, `node add` and `node remove` came first and did not wait for all moves, because the vote policy then documented the delay. That hid the
+  second finding. The original phases are back.
+- The check of a restore first required `failed_precondition` from the first call with an old request ID. It now resends up to four times after `unknown`, which the API allows
+  for any write whose copy is in flight. This is less strict. A client that keeps answering `unknown` still fails.

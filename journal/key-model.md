@@ -58,7 +58,7 @@ A model that wrote none of this change compared it with the three models of `2b3
 |---|---|---|
 | The fault tests' model | Stricter | Of 300,000 histories of 3 to 10 operations, with unresolved writes, merged Updates and up to two corruptions, both accepted 177,933 and both rejected 112,304. Only the new one rejected 9,763. None was accepted only by the new one, or by its version order |
 | The benchmark, with the order alone | Stricter | Of 300,000 histories with clock errors, and old segments of 4 entries, both accepted 153,576 and both rejected 145,922. Only the new one rejected 502, and only the old one none. The old model allowed one order too, so its search added nothing |
-| The simulator's model | Looser in one case | By reading: the transitions are the same, `Create` and a rejected Put's value are now checked, and `checkDefiniteAnswer` still compares the exact status. But `extractOutcome` took a found key with an empty value for the balance 0, where the old one failed. With the old strictness, seed 325 failed: a turn of `Update` returned an empty value that the key had never had |
+| The simulator's model | Looser in one case | By reading: the transitions are the same, `Create` and a rejected Put's value are now checked, and `checkDefiniteAnswer` still compares the exact status. But `extractOutcome` took a found key with an empty value for the balance 0, where the old one failed. With the old strictness, seed 325 failed: a turn of `Update` returned an empty value that the key had never had. `f8e60da` fixed both |
 | 1 s for Porcupine where the order accepts | As strict | An accepted order has been replayed on the model and against real time, so it is a proof. Porcupine uses the same model and can only expose an error in that replay |
 | A timeout per key | As strict for the store | The total time can now be longer, but it measures the checker. A history that stays undecided still fails |
 | `TestCheckerTimeoutFails` | As strict | Its old history is now decided without a search. The new one needs the search, and still must fail. As before, a timeout of 0 returns before Porcupine starts, so neither version tests a real expiry |

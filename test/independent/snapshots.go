@@ -94,11 +94,22 @@ func (r *run) restoreBackup(ctx context.Context) error {
 		call := r.record.Calls[index]
 		isRepeatable := call.Method == record.Transfer || call.Method == record.Add && strings.HasPrefix(call.Key, record.TallyPrefix)
 		if isRepeatable && call.IsFinal() && call.Reason != "canceled" && call.End < r.backup.Start {
-			callContext, cancel := context.WithTimeout(ctx, 30*time.Second)
-			call.Response = driver.GoClient{Client: store}.Send(callContext, call.Request)
-			cancel()
+			call.Interface, call.Address = "go", ""
+			call.Response = resendWhileUnknown(ctx, driver.GoClient{Client: store}, call.Request)
 			r.record.RestoredCalls = append(r.record.RestoredCalls, call)
 		}
 	}
 	return nil
+}
+
+// resendWhileUnknown allows for a call that ends while its hedged copy is in flight. No node has failed, so few resends must do.
+func resendWhileUnknown(ctx context.Context, store driver.GoClient, request record.Request) (response record.Response) {
+	ctx, cancel := context.WithTimeout(ctx, 30*time.Second)
+	defer cancel()
+	for range 5 {
+		if response = store.Send(ctx, request); response.Code != "unknown" {
+			break
+		}
+	}
+	return response
 }
