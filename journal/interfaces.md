@@ -130,3 +130,27 @@ Go client and 5 to 10% for JSON; for gRPC the difference is within the noise.
 - A `BatchGet` response is built in memory, up to 64 MiB. Only the number of requests in flight bounds their sum.
 - With 64 KiB values and 2,048 operations in flight, write p99 was 6.8 s and the logs reached 5.6 GiB in 5 s (busy), with no
   failure. Growing the log batch's buffer was a sixth of the profile.
+
+## The tail, the stream and JSON
+
+The sections above describe the first release. The targets that followed: unary gRPC at 4 times etcd with a quarter of its p99, a stream at 8 times, and JSON at 100 µs.
+Unless stated, runs are on a 32-vCPU EPYC that ran nothing else: five nodes on 3 CPUs each and the generator on the other 17, or for JSON seven nodes and the generator on all 32. CPU is µs per operation.
+One whole series was discarded because the host withheld half the CPU time; check `steal` in `/proc/stat` first.
+
+### The tail was the limit of 2,048 streams
+
+At 8,192 in flight, read p50 was 4 ms and p99 over 500. A dump of the generator's goroutines showed 2,386 inside grpc-go's `NewStream`, waiting for a stream. In a closed loop the calls
+gather on whichever connection is slowest; past its limit they wait in the library, where new calls overtake them. etcd sets no limit. It is now 32,768, which the
+[buffer accounts](buffer-limits.md) make safe.
+
+| 8,192 in flight, two alternating runs | Operations/s | Server CPU | Generator CPU | Read p50 / p99 |
+|---|---|---|---|---|
+| 2,048 streams | 216,000, 219,000 | 41, 49 | 70, 70 | 12 / 406, 5 / 502 |
+| 32,768 streams | 237,000, 251,000 | 36, 39 | 69, 66 | 24 / 93, 20 / 130 |
+| That, and the generator reuses its goroutines | 242,000, 260,000 | 36, 37 | 65, 63 | 23 / 91, 14 / 157 |
+| That, and the server waits 200 µs before a write | 253,000, 256,000 | 38, 38 | 65, 65 | 19 / 155, 16 / 159 |
+| That without the wait, and `GOGC=400` in the generator; one run | 231,000 | 44 | 69 | 24 / 112 |
+
+The last three were dropped. **The roofline is the client library**: 17 CPUs at 65 µs give 260,000 calls/s, and the generator used 16.4 of them. Its profile is flat: 41% in `Invoke`, 19% in the
+writer, 15% in the reader, 9% growing stacks. The nodes used 9 of their 15 CPUs, so they would reach about 400,000. By Little's law, 8,192 in flight at 250,000/s wait 33 ms on average, so a p99 of 50 is out of reach too.
+In a node, HTTP/2 and the method take 39% (input 26, replies 7, writes 6), the router's frames 13%, the event loop and flushes 34%, and the scheduler 8%.

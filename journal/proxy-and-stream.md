@@ -23,4 +23,4 @@ entry of a table, from which the four paths follow: gRPC by callback, JSON, conn
   estimate was 8 KiB with a slow rise, and reads of 64 KiB values then overran the smallest account at the 162nd operation. It now starts at 20 KiB and rises at once.
 - **A drain ends the stream.** A GOAWAY alone would never move a stream off a slow node. The server stops starting operations, answers those that it started, and ends the call.
 
-[The speed of the interfaces](interfaces.md#second-round) has the measurements.
+[The speed of the interfaces](interfaces.md#the-tail-the-stream-and-json) has the measurements.
