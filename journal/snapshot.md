@@ -48,6 +48,24 @@ The simulator takes snapshots in every seed that has payments, overlapping and a
 and 2,186 only conserved money (it staggers the rounds by up to 30 ms on purpose); all added up. Mutants: no marker on credits (141 too much at seed 3),
 none on settlements, trusting the pause instead of the check, forgetting changes before a checkpoint, and a pause that the next caller extends.
 
+## Delay to writes
+
+`scenario --short --rate 30000 --keys 200000`: seven nodes, the generator and the backup command on 10 CPUs of a machine with other load, and backups one after the
+other for 8 s. A cell is the slowest write in ms in the 4 s before the backups / during them, for each of three runs. The target is an increase of at most 50; bold ones miss it.
+No quiet machine was measured, and nothing at the peak rate or with 40 million keys.
+
+| Case | Disk, load average 85 to 92 | Disk, earlier, load average 53 to 164 | tmpfs, load average 18 to 80 |
+|---|---|---|---|
+| 2b31e5e, alternating with the next row | | 50/60, 19/42, 25/56 | 23/24, 9/16, 9/13 |
+| Healthy | 83/44, 51/94, 60/73 | 21/54, 18/52, **78/250** | 9/19, 11/22, 14/18 |
+| One node at 800 ms | 32/68, 44/86, 60/52 | **63/118**, **86/171**, **231/346** | 38/49, 10/28, 30/37 |
+| The command killed 15 to 60 ms after its start | | 100/83, 84/74, **104/186** | 34/61, 12/12, 39/39 |
+
+The misses came when the machine was at its busiest; that it was their cause was not shown. On tmpfs, which removes the shared disk's noise and with it the real flushes, a snapshot adds
+about 5 ms to what the first release's copy cost. One backup of all these runs fell back to `transfers`. Few kills can have fallen inside a pause; the scripted test covers that in virtual time.
+
+On 2 million keys, alternately, `export` took 8.2, 8.1 and 11.9 s against 7.0, 12.9 and 10.2 s for the first release's command on the same cluster, and the files were identical.
+
 ## Off by default
 
 `--no-snapshot` copies a cluster that has read quorums and no write quorum. `backup --salvage` needs no quorum: when every data directory has been
