@@ -6,7 +6,7 @@ The project's checkers were written with the store, so they can share its mistak
 the repository and was lost. It had also failed a correct build, when Porcupine timed out on a legal history.
 
 `test/independent` replaces it. A model that wrote none of the store wrote it from the requirements, the user docs and the `.proto` files,
-before it read any of the project's checkers. It is its own module, so the compiler keeps `internal/` out of it.
+before it read any of the project's checkers. It is its own module, so the compiler keeps `internal/` out of it. Later changes to it were made with knowledge of the store's source.
 
 ## Method
 
@@ -74,11 +74,11 @@ Builds of `41ace0f` with one defect from `test/mutation` each ran once, at 5 rep
 
 Power loss (`kill -9` keeps the page cache), corrupt files, overload and resource limits, TLS and roles, zones and cells, several machines, clock jumps, the end of a retention,
 `import`, large or non-numeric values, deleted or overwritten accounts with open holds, a rollback of an upgrade, the released Go client, the length of a snapshot's pause, and all latency,
-which includes the second half of promise 5. The load is 1,000 to 2,200 calls per second per cluster.
+which includes the second half of promise 5. The load is 1,000 to 2,900 calls per second per cluster.
 
 ## Results
 
-Each run was on a shared 32-core machine with a load average of 60 to 130.
+Each run was on a shared 32-core machine, with a load average of up to 130.
 
 | Commit | Seed | Calls | Verdict |
 |---|---|---|---|
@@ -86,7 +86,11 @@ Each run was on a shared 32-core machine with a load average of 60 to 130.
 | `41ace0f` | 1 | 1.1 million | **Failed** at 5 and 7: the Go client reported 3 expired request IDs as `ErrUnknown` |
 | `35d2f95` | 658919 | 0.8 million | **Failed** at 6: the same, once |
 | `4f06bb9` | 1 | 1.8 million | **Failed** at 5 and 7: `node add` did not finish in 3 minutes |
-LASTRUNS
+| `0d4cc57` | 287399 | 2.9 million | **Failed** at 5, 6 and 7, in 6.5 minutes: `node add` did not finish in 3 minutes |
+
+A failed phase skips the later ones, and promise 3 then fails for lack of a membership change. In the last run every other promise passed, on 1.8 million ordered operations,
+239,000 transfers, 27,000 holds, 1,033 snapshots, 5,290 forced vote changes and 1,045 takeovers. The skipped phases ran on that commit at 5 and 7 replicas with `-phases`, without a violation.
+At 6 replicas, all phases passed on `4f06bb9`.
 No run showed a wrong answer, a lost write or lost money. The first two runs had no upgrade yet.
 
 ### Findings
@@ -94,9 +98,9 @@ No run showed a wrong answer, a lost write or lost money. The first two runs had
 | Finding | Cause | State |
 |---|---|---|
 | After faults, a new node lacked replicas for over 4 minutes, and replacing a dead node took 61 to 63 s | The limit on a shard's changes also deferred an operator's moves | Fixed in `4306028` |
-| After faults, `node add` still waited for minutes at 5 and 7 replicas, although the new node had all its replicas | The command also waits for other shards, in which the return of a once slow member is deferred | ADDSTATE |
+| After faults, `node add` still waited for minutes, although the new node had all its replicas | The command also waits for other shards, in which the return of a once slow member is deferred | Open on `0d4cc57` |
 | An expired request ID gave `ErrUnknown`, and by the source every resend would too | A hedged copy was in flight, and the client then remembered the ID as unknown | Since `0170d4a` a resend gets `ErrFailedPrecondition` |
-| A client that had run through an upgrade refused the new features for up to 11 s after the last restart | It refreshed its map only every 10 s | Fixed in `fcf350a` |
+| A client that had run through an upgrade refused the new features for up to 11 s after the last restart | It refreshes its map at most every 10 s | After `fcf350a` it still took 5.7 to 6.8 s, the raise included |
 | The function of an `Update` could get an empty value that the key never had | Found by the [review of the key model](key-model.md#review), not by a run | Fixed in `f8e60da` |
 
 ### Changes to the check after a failure
