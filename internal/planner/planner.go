@@ -113,8 +113,10 @@ type Planner struct {
 	// cellNodes lists the active nodes of this node's cell.
 	cellNodes []quorum.NodeID
 
-	now          time.Duration
-	shared       sharedInputs
+	now    time.Duration
+	shared sharedInputs
+	// mapMovedAt is when a new map last changed the members of any shard.
+	mapMovedAt   time.Duration
 	budget       budget
 	survey       latencySurvey
 	load         loadTracker
