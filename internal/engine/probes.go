@@ -77,7 +77,7 @@ func (e *Engine) handleProbeMessage(sender *peer, message *replica.Message) {
 	case p.state == replica.ProbeAnswered || sentAt < 0 || sentAt > p.sentAt:
 	case now-sentAt <= p.timeout.get() || p.state != replica.ProbeStalled:
 		if p.state == replica.ProbeStalled {
-			p.timeout.noteStall(now - p.startedAt)
+			noteStallEnd(e.peerList, sender, now-p.startedAt)
 		}
 		p.answeredAt = now
 		e.setProbeState(sender, replica.ProbeAnswered)

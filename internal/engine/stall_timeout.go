@@ -13,10 +13,12 @@ const (
 	// stallTimeoutWindow outlasts the monitor's verdict on a node that has become slow. The stall timeout
 	// follows a longer round trip only after that, so that a longer route does not stall a peer for good.
 	stallTimeoutWindow = time.Second
-	// A short stall lengthens the timeout by a quarter, up to maxStallBackoff times, and each window removes a sixteenth of the excess.
-	maxStallBackoff   = 8
-	stallBackoffRise  = 4
-	stallBackoffDecay = 16
+	// A short stall lengthens the peer's timeout by a quarter and, since noise is seldom one peer's, the others' by
+	// a sixteenth, up to maxStallBackoff times. Each window removes 1/stallBackoffDecay of the excess.
+	maxStallBackoff      = 8
+	ownBackoffDivisor    = 4
+	sharedBackoffDivisor = 16
+	stallBackoffDecay    = 32
 )
 
 // stallTimeout is the time in which one peer must answer a probe. journal/takeover.md has the measurements.
@@ -48,9 +50,16 @@ func (t *stallTimeout) getBase() time.Duration {
 
 func (t *stallTimeout) get() time.Duration { return t.getBase() + t.excess }
 
-// noteStall records a stall that has ended. A takeover would have finished no earlier than one of under two timeouts.
-func (t *stallTimeout) noteStall(duration time.Duration) {
-	if duration < 2*t.get() {
-		t.excess = min(t.excess+t.get()/stallBackoffRise, (maxStallBackoff-1)*t.getBase())
+// noteStallEnd lengthens the timeouts after a stall of under two timeouts, which a takeover would not have outrun.
+func noteStallEnd(peers []*peer, stalled *peer, duration time.Duration) {
+	if duration >= 2*stalled.probe.timeout.get() {
+		return
+	}
+	for _, known := range peers {
+		t, divisor := &known.probe.timeout, time.Duration(sharedBackoffDivisor)
+		if known == stalled {
+			divisor = ownBackoffDivisor
+		}
+		t.excess = min(t.excess+t.get()/divisor, (maxStallBackoff-1)*t.getBase())
 	}
 }

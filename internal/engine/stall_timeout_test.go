@@ -8,17 +8,19 @@ import (
 )
 
 type stallTimeoutFixture struct {
-	stallTimeout
+	peer
 	now time.Duration
 }
 
 // run feeds the timeout one round trip, with flushes of 1 ms, and returns its value.
 func (f *stallTimeoutFixture) run(roundTrip, duration time.Duration) time.Duration {
 	for end := f.now + duration; f.now < end; f.now += evaluateInterval {
-		f.update(&shardpolicy.Health{RoundTrip: roundTrip}, time.Millisecond, f.now)
+		f.probe.timeout.update(&shardpolicy.Health{RoundTrip: roundTrip}, time.Millisecond, f.now)
 	}
 	return f.get()
 }
+
+func (f *stallTimeoutFixture) get() time.Duration { return f.probe.timeout.get() }
 
 func TestStallTimeoutFollowsALongerRoundTripOnlyAfterAWindow(t *testing.T) {
 	var f stallTimeoutFixture
@@ -35,18 +37,22 @@ func TestStallTimeoutFollowsALongerRoundTripOnlyAfterAWindow(t *testing.T) {
 }
 
 func TestOnlyShortStallsLengthenTheStallTimeout(t *testing.T) {
-	var f stallTimeoutFixture
-	base := f.run(time.Millisecond, time.Second)
-	if f.noteStall(2 * base); f.get() != base {
+	var f, other stallTimeoutFixture
+	base, peers := f.run(time.Millisecond, time.Second), []*peer{&f.peer, &other.peer}
+	other.run(time.Millisecond, time.Second)
+	if noteStallEnd(peers, &f.peer, 2*base); f.get() != base {
 		t.Fatalf("the timeout is %v after a stall of %v, expected %v", f.get(), 2*base, base)
 	}
+	if noteStallEnd(peers, &f.peer, base); f.get() != base*5/4 || other.get() != base*17/16 {
+		t.Fatalf("the timeouts are %v and %v after one short stall, expected %v and %v", f.get(), other.get(), base*5/4, base*17/16)
+	}
 	for range 100 {
-		f.noteStall(f.get())
+		noteStallEnd(peers, &f.peer, f.get())
 	}
 	if f.get() != maxStallBackoff*base {
 		t.Fatalf("the timeout is %v after many short stalls, expected %v", f.get(), maxStallBackoff*base)
 	}
-	if actual := f.run(time.Millisecond, 2*time.Minute); actual > base*101/100 {
-		t.Fatalf("the timeout is %v after two minutes without a stall, expected about %v", actual, base)
+	if actual := f.run(time.Millisecond, 4*time.Minute); actual > base*101/100 {
+		t.Fatalf("the timeout is %v after four minutes without a stall, expected about %v", actual, base)
 	}
 }
