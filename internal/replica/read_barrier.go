@@ -10,7 +10,6 @@ import (
 	"slices"
 	"time"
 
-	"bunting.example/wqkv/internal/experiment"
 	"bunting.example/wqkv/internal/quorum"
 )
 
@@ -148,13 +147,6 @@ func (r *Replica) collectPositions(round *readRound, limit Position) quorum.Repl
 func (r *Replica) advanceBarriers() {
 	r.retireRounds(r.evaluateRound)
 	if r.openBarrier == 0 || len(r.rounds) >= maxRoundsInFlight {
-		return
-	}
-	if r.IsLeader() && experiment.Get().Lease {
-		// Unsafe: this leader may have been replaced. It shows what a lease that never lapses would gain.
-		id := r.openBarrier
-		r.openBarrier = 0
-		r.application.FinishBarrier(id, BarrierResult{Status: BarrierPassed})
 		return
 	}
 	var round *readRound

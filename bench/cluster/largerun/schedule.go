@@ -103,7 +103,7 @@ func (s schedule) publishStart(ctx context.Context, started *step) error {
 	if err != nil {
 		return err
 	}
-	start := time.Unix((time.Now().Add(startDelay).Unix()+int64(started.WarmUpSeconds)+5)/6*6-int64(started.WarmUpSeconds), 0)
+	start := time.Now().Add(startDelay).Round(time.Second)
 	log.Printf("step %s: the warm-up starts at Unix time %d", started.Name, start.Unix())
 	return s.addNumber(ctx, started.Name, "start", start.Unix())
 }
