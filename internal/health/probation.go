@@ -46,7 +46,25 @@ type faultHistory struct {
 	// faultIgnored is true if the fault is no evidence against the peer: this node was
 	// isolated, or the peer had not connected yet. No probation follows.
 	faultIgnored, followsShutdown bool
-	sustained, transient          backoff
+	// hasTailFault is true if the fault included one. lastShortTailEnd is the end of the last such fault that was not sustained.
+	hasTailFault         bool
+	lastShortTailEnd     time.Duration
+	sustained, transient backoff
+}
+
+// startTransientProbation follows a fault that was not sustained. A tail fault is so if it ends when the node's leaders
+// leave. If it also returns with them, they cause it, and each further return would only repeat it.
+func (h *faultHistory) startTransientProbation(initial, now time.Duration) {
+	previousUntil := h.transient.until
+	h.transient.startProbation(initial, h.faultStart, now)
+	h.transient.until = max(h.transient.until, previousUntil)
+	if !h.hasTailFault {
+		return
+	}
+	if h.lastShortTailEnd > 0 && h.faultStart >= previousUntil && h.faultStart-h.lastShortTailEnd < loadRelapseWindow {
+		h.transient.until = now + loadRelapseProbation
+	}
+	h.lastShortTailEnd = now
 }
 
 // applyState updates node's verdict and reports whether its State changed.
@@ -63,6 +81,7 @@ func (m *Monitor) applyState(node *nodeState, state State, cause string, now tim
 			history.faultStart, history.diskFault, history.faultIgnored, history.followsShutdown = now, false, false, node.isShuttingDown
 			m.faultCounts[faultKind{isOwn: node == m.self, cause: cause}]++
 		}
+		history.hasTailFault = history.hasTailFault && previous.State != Healthy || node.tailFault.source != noTailSource
 		history.diskFault = history.diskFault || cause == causeSlowDisk
 		history.faultIgnored = state == Down && (history.faultIgnored || m.isolated || node.link.connectDeadline > 0)
 		verdict.Sustained = now-history.faultStart >= m.config.SustainedAfter
@@ -74,7 +93,7 @@ func (m *Monitor) applyState(node *nodeState, state State, cause string, now tim
 	case previous.Sustained:
 		history.sustained.startProbation(m.config.Probation, history.faultStart, now)
 	default:
-		history.transient.startProbation(m.config.Probation/transientProbationDivisor, history.faultStart, now)
+		history.startTransientProbation(m.config.Probation/transientProbationDivisor, now)
 		// Short faults must not let a sustained probation expire unnoticed.
 		if now < history.sustained.until {
 			history.sustained.until = now + history.sustained.duration

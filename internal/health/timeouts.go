@@ -96,6 +96,10 @@ const (
 	firstLevelLateness = 3 * time.Millisecond
 	// timerTolerance is the usual delay of a wake-up, which is no stall.
 	timerTolerance = 1500 * time.Microsecond
+	// A tail fault that returns with the node's leaders keeps them away for loadRelapseProbation.
+	// loadRelapseWindow covers that probation and the return that follows it.
+	loadRelapseProbation = 5 * time.Minute
+	loadRelapseWindow    = loadRelapseProbation + time.Minute
 	// The typical stall averages typicalStallIntervals intervals, each of which counts with
 	// maxTypicalStall at most, so that one long stall reorders no peers.
 	maxTypicalStall       = 20 * time.Millisecond

@@ -199,9 +199,9 @@ func BenchmarkPlan(b *testing.B) {
 	}
 }
 
-// A node that is short of CPU queues while it leads and is fast once it does not, so a move would cause the next.
-func TestQueueingMovesNoLeader(t *testing.T) {
-	s := startSimulation(t, buildNodes(0, 9, 3), placement.Settings{}, allMechanisms)
+// startQueueingCell returns a cell with a node that queues while it leads and is fast once it does not, so a move would cause the next.
+func startQueueingCell(t *testing.T) (s *simulation, busy quorum.NodeID) {
+	s = startSimulation(t, buildNodes(0, 9, 3), placement.Settings{}, allMechanisms)
 	busy, random := s.Nodes[4].ID, rand.New(rand.NewPCG(1, 1))
 	s.LinkDelay = func(from, to quorum.NodeID) time.Duration {
 		if (from == busy || to == busy) && slices.ContainsFunc(s.shards, func(shard *modelShard) bool { return shard.leader == busy }) {
@@ -209,6 +209,11 @@ func TestQueueingMovesNoLeader(t *testing.T) {
 		}
 		return 0
 	}
+	return s, busy
+}
+
+func TestQueueingMovesNoLeader(t *testing.T) {
+	s, busy := startQueueingCell(t)
 	s.planners[busy].SetResources(80, 1<<30)
 	for _, shard := range s.shards {
 		shard.workRate = 100
@@ -216,4 +221,13 @@ func TestQueueingMovesNoLeader(t *testing.T) {
 	s.runFor(5 * time.Minute)
 	s.expectAtMost("reweights", 0, getReweightCount)
 	s.expectAtMost("handovers", 0, getHandoverCount)
+}
+
+// If CPU use does not explain the queueing, it is a tail fault. The leaders leave, return once, and then stay away.
+func TestUnexplainedQueueingBouncesNoLeader(t *testing.T) {
+	s, busy := startQueueingCell(t)
+	s.runFor(5 * time.Minute)
+	s.expectAtMost("reweights", 0, getReweightCount)
+	s.expectAtMost("handovers", 1, getHandoverCount) // the model's elections remove the leaders, so this counts the returns
+	s.expectAtMost("leaders on the queueing node", 0, func(shard *modelShard) int { return countIf(shard.leader == busy) })
 }
