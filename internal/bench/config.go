@@ -97,7 +97,8 @@ type Config struct {
 	GeneratorIndex int
 	// StartAt is the start of the warm-up; zero: as soon as the keys are loaded.
 	StartAt time.Time
-	// WaitForStart, if set, is called once the keys are loaded, and returns StartAt.
+	// WaitForStart, if set, is called once the keys are loaded, and returns StartAt. A time in the past is
+	// accepted, and delays the first operations.
 	WaitForStart func() (time.Time, error)
 	// RecordDeltas keeps per-key deltas in the Result, so that a merge can name a wrong key.
 	RecordDeltas bool

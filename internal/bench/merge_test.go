@@ -2,25 +2,49 @@ package bench
 
 import (
 	"bytes"
+	"context"
+	"errors"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"bunting.example/wqkv/internal/command"
 )
+
+// newStartBarrier returns a WaitForStart that chooses the start time once generatorCount generators have loaded their keys.
+func newStartBarrier(ctx context.Context, generatorCount int) func() (time.Time, error) {
+	var loadedCount atomic.Int64
+	var startAt time.Time
+	allLoaded := make(chan struct{})
+	return func() (time.Time, error) {
+		if loadedCount.Add(1) == int64(generatorCount) {
+			startAt = time.Now()
+			close(allLoaded)
+		}
+		select {
+		case <-allLoaded:
+			return startAt, nil
+		case <-ctx.Done():
+			return time.Time{}, ctx.Err()
+		}
+	}
+}
 
 // runGenerators runs three generators against store and passes their results through the file format.
 func runGenerators(t *testing.T, store Store) []*Result {
 	config := newTestConfig()
 	config.Workload, config.GeneratorCount, config.RecordDeltas = Merchant, 3, true
-	config.StartAt = time.Now().Add(2 * time.Second)
 	results := make([]*Result, config.GeneratorCount)
-	var group errgroup.Group
+	group, ctx := errgroup.WithContext(t.Context())
+	config.WaitForStart = newStartBarrier(ctx, config.GeneratorCount)
 	for index := range results {
 		config.GeneratorIndex = index
 		config := config
 		group.Go(func() error {
-			result, err := Generate(t.Context(), config, store)
+			result, err := Generate(ctx, config, store)
 			if err != nil {
 				return err
 			}
@@ -77,6 +101,43 @@ func TestMerge(t *testing.T) {
 	results[2].Observed.addOffset(&results[2].Plan, 199, 1)
 	if mergeResults(results, nil).Verified {
 		t.Error("a wrong balance in a generator's read-back was verified")
+	}
+}
+
+func TestStartAtInThePastIsRefused(t *testing.T) {
+	config := newTestConfig()
+	config.StartAt = time.Now()
+	if _, err := Generate(t.Context(), config, newMemoryStore(t)); err == nil || !strings.Contains(err.Error(), "after --start-at") {
+		t.Errorf("error %v, expected a refusal of --start-at", err)
+	}
+}
+
+// cancelingWriter calls cancel shortly after a write that contains text.
+type cancelingWriter struct {
+	text   string
+	cancel context.CancelFunc
+}
+
+func (w cancelingWriter) Write(output []byte) (int, error) {
+	if bytes.Contains(output, []byte(w.text)) {
+		time.AfterFunc(200*time.Millisecond, w.cancel)
+	}
+	return len(output), nil
+}
+
+func TestNoOperationPrecedesStartAt(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	config, store := newTestConfig(), newMemoryStore(t)
+	config.StartAt, config.BulkStore, config.Progress = time.Now().Add(time.Hour), newMemoryStore(t), cancelingWriter{"starting in", cancel}
+	store.intercept = func(request *command.Command, result *command.Result) {
+		if !request.Kind.IsRead() { // the connectivity check reads
+			t.Errorf("%v %q was sent before --start-at", request.Kind, request.Key)
+		}
+		store.apply(request, result)
+	}
+	if _, err := Generate(ctx, config, store); !errors.Is(err, context.Canceled) {
+		t.Errorf("error %v, expected a cancellation during the wait for --start-at", err)
 	}
 }
 

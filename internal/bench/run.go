@@ -50,8 +50,7 @@ func Generate(ctx context.Context, config Config, store Store) (*Result, error) 
 		if config.StartAt, err = config.WaitForStart(); err != nil {
 			return nil, err
 		}
-	}
-	if config.StartAt.IsZero() {
+	} else if config.StartAt.IsZero() {
 		config.StartAt = time.Now()
 	} else if delay := time.Until(config.StartAt); delay < 0 {
 		return nil, fmt.Errorf("the load finished %v after --start-at: choose a later time", -delay.Round(time.Millisecond))

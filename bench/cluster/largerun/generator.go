@@ -130,7 +130,10 @@ func (g *generator) runBench(ctx context.Context, current *step) error {
 
 	partial := &bench.Result{Plan: config.Plan, GeneratorIndex: config.GeneratorIndex, ReadBackError: "the step did not finish"}
 	config.WaitForStart = func() (start time.Time, err error) {
-		if start, err = g.joinStep(ctx, current); err == nil {
+		if start, err = g.joinStep(ctx, current); err == nil && time.Now().After(start) {
+			err = fmt.Errorf("joined the step %v after its start", time.Since(start))
+		}
+		if err == nil {
 			verifyDuration := verifyTimeout + time.Duration(config.KeyCount/config.GeneratorCount/verifiedKeysPerSecond)*time.Second
 			time.AfterFunc(time.Until(current.getTime(start, current.countSeconds()))+verifyDuration, cancel)
 			if g.getGeneratorIndex() == 0 {
