@@ -30,3 +30,19 @@ EIO, EROFS and ENOENT stay permanent: retrying them would show a broken disk as 
 
 Truncation forgot its segments before the manifest was saved, which was harmless while every error was permanent. With a retryable one it would have leaked
 the files, so the order is reversed. `TestDescriptorShortageAtEveryOperationIsNoFailure` puts the shortage at each of 300 operations.
+
+## A leader without descriptors
+
+`TestDescriptorShortageIsNoDiskFailure` failed once on a loaded machine, and then in one of three runs on six cores: writes to one shard were `unavailable`
+for their whole 20 s. Load was the first guess, and wrong. The leader could accept no connection, neither from the client nor from a replica that relayed for it.
+Its open peer connections kept it healthy, and its prepared log segment had room. The test passed only when writes to other shards filled that segment first,
+so that the node became slow.
+
+The address check exists for a leader that nobody can dial. It missed this case because the node must dial a peer to ask, and a failed dial counted as isolation,
+which moves no leadership. The check now opens a file after such a failure, and EMFILE or ENFILE makes the node unreachable. It does not then try to change its address,
+because it cannot read the recorded one.
+
+Two options were not built. The dial's own error lacks the errno if a DNS lookup failed. An `accept` error would be up to 5 s quicker, but one brief shortage would then move every leadership.
+
+`TestLeaderWithoutDescriptorsHandsOver` writes too little to fill a segment. It fails without the change, and takes 5.7 to 5.8 s with it in four runs: the check runs every 5 s.
+A shortage on all nodes at once causes no election and prevents none (`TestShardServesWhileAllNodesAreUnreachable`). A shortage in which some dials still succeed is not detected.

@@ -163,15 +163,33 @@ func TestIdleNodeNoticesDeletedDataDirectory(t *testing.T) {
 	requireNoError(t, errors.Join(c.RestartNodes(t.Context(), victim), c.WaitForRecovery(t.Context()), c.CompareDigests(t.Context())))
 }
 
+// exhaustDescriptors makes the node fail to open any file or socket until restoreLimit is called.
+func (c *testCluster) exhaustDescriptors(node devcluster.Node) (restoreLimit func()) {
+	var original unix.Rlimit
+	requireNoError(c.t, unix.Prlimit(node.PID, unix.RLIMIT_NOFILE, nil, &original))
+	requireNoError(c.t, unix.Prlimit(node.PID, unix.RLIMIT_NOFILE, &unix.Rlimit{Cur: 3, Max: original.Max}, nil))
+	return func() { requireNoError(c.t, unix.Prlimit(node.PID, unix.RLIMIT_NOFILE, &original, nil)) }
+}
+
 func TestDescriptorShortageIsNoDiskFailure(t *testing.T) {
 	c := startCluster(t, 5, 5)
 	victim := c.Nodes[0]
-	var original unix.Rlimit
-	requireNoError(t, unix.Prlimit(victim.PID, unix.RLIMIT_NOFILE, nil, &original))
-	requireNoError(t, unix.Prlimit(victim.PID, unix.RLIMIT_NOFILE, &unix.Rlimit{Cur: 3, Max: original.Max}, nil))
+	restoreLimit := c.exhaustDescriptors(victim)
 	c.writeData(dataSet{"key", 500, 8000}) // more than the log segments that are prepared
-	c.waitForLogText(victim.LogFile, "too many open files")
-	requireNoError(t, unix.Prlimit(victim.PID, unix.RLIMIT_NOFILE, &original, nil))
+	c.waitForLogText(victim.LogFile, "log flush is waiting to open a file")
+	restoreLimit()
 	requireNoError(t, errors.Join(c.WaitForRecovery(t.Context()), c.CompareDigests(t.Context())))
 	c.waitForMetric(victim, "wqkv_disk_failed 0")
+}
+
+// The leader's peer connections and prepared log segment still work, but no client or relay can connect to it.
+func TestLeaderWithoutDescriptorsHandsOver(t *testing.T) {
+	c := startCluster(t, 5, 5)
+	data, victim := dataSet{"key", 64, 20}, c.findNode(c.getShard(1).Leader)
+	restoreLimit := c.exhaustDescriptors(victim)
+	c.writeData(data)
+	c.verifyData(data)
+	c.waitForLogText(victim.LogFile, "no free file descriptor")
+	restoreLimit()
+	c.waitForLogText(victim.LogFile, "the peers reach this node again")
 }

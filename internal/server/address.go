@@ -17,6 +17,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/google/renameio/v2"
@@ -38,7 +39,10 @@ const (
 	localAddressFileName = "local-address"
 )
 
-var errAddressUnchecked = errors.New("no peer has confirmed this node's address yet")
+var (
+	errAddressUnchecked = errors.New("no peer has confirmed this node's address yet")
+	errNoDescriptor     = fmt.Errorf("%w: it has no free file descriptor", node.ErrUnreachable)
+)
 
 // getAddressError returns nil if the node's address is confirmed.
 func (s *server) getAddressError() error {
@@ -59,7 +63,7 @@ func (s *server) watchAddress(ctx context.Context) error {
 			continue
 		}
 		registered := clusterMap.FindNodeByName(s.config.Name).Address
-		sourceHost, err := s.node.CheckAddress(ctx, registered)
+		sourceHost, err := s.checkAddress(ctx, registered)
 		if ctx.Err() != nil {
 			break
 		}
@@ -83,7 +87,7 @@ func (s *server) watchAddress(ctx context.Context) error {
 
 		var candidates []string
 		switch {
-		case errors.Is(err, node.ErrIsolated):
+		case errors.Is(err, node.ErrIsolated), errors.Is(err, errNoDescriptor):
 		case s.config.AdvertiseAddress != "":
 			candidates = []string{s.config.AdvertiseAddress}
 		case err != nil && time.Since(failingSince) >= moveDelay && local != s.loadLocalAddress():
@@ -94,6 +98,24 @@ func (s *server) watchAddress(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// checkAddress tells a descriptor shortage from isolation. Neither lets the node ask a peer, but in a shortage
+// its open connections keep it a leader that no client or relay can connect to.
+func (s *server) checkAddress(ctx context.Context, address string) (sourceHost string, err error) {
+	if sourceHost, err = s.node.CheckAddress(ctx, address); errors.Is(err, node.ErrIsolated) && isOutOfDescriptors() {
+		err = errNoDescriptor
+	}
+	return sourceHost, err
+}
+
+// isOutOfDescriptors opens a file, because the error of a dial to a DNS name does not wrap its errno.
+func isOutOfDescriptors() bool {
+	file, err := os.Open(os.DevNull)
+	if err == nil {
+		_ = file.Close() // nothing was written
+	}
+	return errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE)
 }
 
 func (s *server) isRemoved(clusterMap *placement.Map) bool {
