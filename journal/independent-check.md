@@ -99,7 +99,7 @@ No run showed a wrong answer, a lost write or lost money. The first two runs had
 |---|---|---|
 | After faults, a new node lacked replicas for over 4 minutes, and replacing a dead node took 61 to 63 s | The limit on a shard's changes also deferred an operator's moves | Fixed in `4306028` |
 | After faults, `node add` still waited for minutes, although the new node had all its replicas | The command also waits for other shards, in which the return of a once slow member is deferred | Open on `0d4cc57` |
-| An expired request ID gave `ErrUnknown`, and by the source every resend would too | A hedged copy was in flight, and the client then remembered the ID as unknown | Since `0170d4a` a resend gets `ErrFailedPrecondition` |
+| An expired request ID gave `ErrUnknown`, and by the source every resend would too | An attempt's outcome was unknown, and the client then remembered the ID as unknown | Since `0170d4a` a resend gets `ErrFailedPrecondition` |
 | A client that had run through an upgrade refused the new features for up to 11 s after the last restart | It refreshes its map at most every 10 s | After `fcf350a` it still took 5.7 to 6.8 s, the raise included |
 | The function of an `Update` could get an empty value that the key never had | Found by the [review of the key model](key-model.md#review), not by a run | Fixed in `f8e60da` |
 
@@ -108,4 +108,4 @@ No run showed a wrong answer, a lost write or lost money. The first two runs had
 - In the second and third runs, `node add` and `node remove` came first and did not wait for all moves, because the vote policy then documented the delay. That hid the
   second finding. The original phases are back.
 - The check of a restore first required `failed_precondition` from the first call with an old request ID. It now resends up to four times after `unknown`, which the API allows
-  for any write whose copy is in flight. This is less strict. A client that keeps answering `unknown` still fails.
+  for any write with an attempt whose outcome is unknown. This is less strict. A client that keeps answering `unknown` still fails.

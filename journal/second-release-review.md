@@ -66,3 +66,14 @@ Every function in the test files of `2b31e5e` was compared with its successor, l
 | `TestQueueingMovesNoLeader` | The node now reports work and 80% of its CPU | **Weaker.** With the released workload a shard has 15 handovers in five minutes, where it had none: the tail verdict removes the leaders, the delay ends, and they return |
 | `TestStreamAfterGoAwayNeverRuns`, `TestResigningNodeIsNotPromotable`, `TestRuleCIgnoresMemberThatIsLostOrUnverified`, two router tests | Replaced under new names | The same assertions, for the present mechanism |
 | `TestWalletTransfers` | Removed with the example's own transfer protocol | Accepted |
+
+### Reviewed later
+
+Another model, which wrote none of these tests, compared each with its predecessor and with the code that it checks.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `resendWhileUnknown` in the independent check | Up to four resends after `unknown`, within the same 30 s, before `failed_precondition` is required | Accepted; weaker only where the original required more than the API promises. An attempt that a leader abandons is `unknown`, and a later refusal says nothing of it. A write that was wrongly applied meanwhile still fails the check, since its resend returns that outcome. So does the fault fixed in `0170d4a`, an `unknown` that never ends. A needless first `unknown` would pass here, and fails `TestBackupAndRestore`. The stated cause, a hedged copy in flight, was wrong and is corrected: the router waits for every attempt before it reports a final status |
+| `TestEquivalentFilesGiveEqualRows`, `TestBadCSVRowNamesLineAndCause` | A file with lone CRs must give the same rows as one with LFs, and a bad row in it must name line 3, instead of the file being refused | As strict for the documented format. In eight further inputs, a quoted CR was kept, and no CR in an LF file split a row. A CRLF inside a CR file counts as two lines in error messages |
+| `TestBackupAndRestore` | A foreign write during an interrupted restore must be refused, instead of being detected by the rerun | Stricter: seven commands must be refused with the cause, and no node may be ready. The exported accounts must still equal the original ones. The foreign key's absence afterward is not checked; the store refuses the write before it touches a key |
+| `checkCorruptBackups` | The newer format is version 3 instead of 2 | As strict: still the lowest unsupported version, with the same message. If the replacement matched nothing, the restore would succeed and fail the test |

@@ -102,7 +102,7 @@ func (r *run) restoreBackup(ctx context.Context) error {
 	return nil
 }
 
-// resendWhileUnknown allows for a call that ends while its hedged copy is in flight. No node has failed, so few resends must do.
+// resendWhileUnknown allows for an attempt that ends as unknown, as at a leader change. No node has failed, so few resends must do.
 func resendWhileUnknown(ctx context.Context, store driver.GoClient, request record.Request) (response record.Response) {
 	ctx, cancel := context.WithTimeout(ctx, 30*time.Second)
 	defer cancel()
