@@ -44,5 +44,6 @@ because it cannot read the recorded one.
 
 Two options were not built. The dial's own error lacks the errno if a DNS lookup failed. An `accept` error would be up to 5 s quicker, but one brief shortage would then move every leadership.
 
-`TestLeaderWithoutDescriptorsHandsOver` writes too little to fill a segment. It fails without the change, and takes 5.7 to 5.8 s with it in four runs: the check runs every 5 s.
+`TestLeaderWithoutDescriptorsHandsOver` sends one write, which is `unavailable` after 20 s without the change. With it the test takes about 6 s: the check runs every 5 s.
+A first version with 64 small writes filled the segment too, since every flush takes a block.
 A shortage on all nodes at once causes no election and prevents none (`TestShardServesWhileAllNodesAreUnreachable`). A shortage in which some dials still succeed is not detected.

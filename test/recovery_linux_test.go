@@ -185,10 +185,11 @@ func TestDescriptorShortageIsNoDiskFailure(t *testing.T) {
 // The leader's peer connections and prepared log segment still work, but no client or relay can connect to it.
 func TestLeaderWithoutDescriptorsHandsOver(t *testing.T) {
 	c := startCluster(t, 5, 5)
-	data, victim := dataSet{"key", 64, 20}, c.findNode(c.getShard(1).Leader)
+	key, victim := c.findKey("key/", 1), c.findNode(c.getShard(1).Leader)
 	restoreLimit := c.exhaustDescriptors(victim)
-	c.writeData(data)
-	c.verifyData(data)
+	// Further writes would fill the segment, and the node would hand over as a slow one.
+	_, err := c.openClient().Put(t.Context(), client.PutRequest{Key: key, Value: []byte("1"), Overwrite: true})
+	requireNoError(t, err)
 	c.waitForLogText(victim.LogFile, "no free file descriptor")
 	restoreLimit()
 	c.waitForLogText(victim.LogFile, "the peers reach this node again")
