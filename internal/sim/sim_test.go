@@ -3,10 +3,16 @@ package sim
 import (
 	"bytes"
 	"runtime"
+	"runtime/debug"
 	"testing"
 )
 
 const fixedSeedCount = 1500
+
+func TestMain(m *testing.M) {
+	debug.SetGCPercent(400) // a simulation's heap is small, and the default of 100 costs a fifth of its time
+	m.Run()
+}
 
 // TestFixedSeeds stops at the first failure, and otherwise proves that the seeds reached the rare states.
 func TestFixedSeeds(t *testing.T) {
