@@ -57,6 +57,8 @@ Each was removed by itself and the scenarios rerun.
 
 ## Limits
 
+Intermittent faults are the subject of [tail-health.md](tail-health.md).
+
 - A node that is overloaded or was just paused widens its margins by up to 150 ms for 2 s, and misses smaller faults meanwhile ([overload.md](overload.md)).
 - Across sites the threshold is three remote round trips, so +20 to +100 ms is not Slow there. Peer ranking and leader
   placement still avoid the node; it keeps its vote.

@@ -68,3 +68,22 @@ borrow one of the three fast nodes. These runs allowed 8 corrective joins per le
 - One copy fewer makes writes fast again. The cost is durability: losing that many disks loses acknowledged writes, and it is now a minority of the replicas.
 - A lower margin alone cannot shrink the write quorum below `min_write_copies`, and left p99.9 slow. Its cost is that two failures can stop writes.
 - Healthy write p50 was 2.3 to 4.7 ms under every setting, with no order that exceeded the noise. The defaults stay.
+
+## Weights against stalls and mixed hardware
+
+With one node stalling 20% of the time, equal votes and weights were within the noise of each other ([tail-health.md](tail-health.md#on-processes)). A comparison for late messages, late flushes, a bandwidth cut and
+mixed hardware ran on a host that withheld a third of its CPUs, and shows nothing. On mixed hardware two of three runs with equal votes refused operations and none with weights did, which the host alone may explain.
+
+The rest is a model: log-normal round trips and flushes, the eager quorum asked first and the others after the hedge delay. Cells are p50 / p99 in ms.
+
+| Table | Small VMs: write | With the successor stalled | Takeover, after detection | Loopback: write | Takeover |
+|---|---|---|---|---|---|
+| 1 1 1 1 1 1 | 6.7 / 15.0 | 14.4 / 19.4 | 14.6 / 23.2 | 1.3 / 3.4 | 2.6 / 4.0 |
+| The leader has 2 (chosen) | 5.9 / 14.3 | 14.0 / 17.5 | 14.6 / 23.2 | 1.2 / 3.1 | 2.6 / 4.0 |
+| The successor has 2 | 5.9 / 14.8 | 15.4 / 20.6 | 10.8 / 16.4 | 1.2 / 3.1 | 2.0 / 2.9 |
+| 1 1 1 1 1 0 | 5.9 / 14.7 | 14.4 / 19.3 | 12.7 / 20.8 | 1.2 / 3.1 | 2.3 / 3.6 |
+
+- **The extra vote stays with the leader.** A takeover then needs four of five, but so it does with equal votes. On the successor, the vote saves 1 to 7 ms per takeover, and costs at p99 of every healthy write and whenever the
+  successor stalls. It would also fix the successor, which now follows the ranking with no table change. That design was not built.
+- **Where weights gain:** at 6 replicas, about a tenth of a healthy write's p50 in this model, and everything when three of six are slow. For a hot shard on mixed hardware, the extra vote lets the cell's three strong nodes form a quorum alone.
+- **Where they do not:** against any one slow, stalling or lossy node, and for writes at 5 or 7 replicas.

@@ -68,3 +68,36 @@ every node reported healthy, two kills blocked 36 of 36 writes at 7 replicas and
 | Leave it and document it | Breaks the rule that damping never delays the margin. |
 | Return the vote at once | Up to 298 reweights of a shard under flapping, against a limit of 4. |
 | Return it at once, and let a voter keep its vote from its third recent fault on (chosen) | No blocked write at 5, 6 or 7 replicas, and at most 4 reweights. With an odd replica count, taking one vote does not lower W anyway. |
+
+## Votes that move without lowering the margin
+
+At 5 or 7 replicas, taking a slow member's vote leaves W as it is. One slow node and then two dead ones stopped every shard that equal votes would have served, and in three zones
+the zone rule kept the vote in place for a minute. The vote now moves with a replica: after 1.1 to 1.7 s in the model, and 1.8 s on processes at 5 replicas in three zones. The cost is a copy of
+the node's data after a fault of half a second, and another when it returns. A node that is down is not replaced before the rebuild delay, since it may be restarting.
+It still loses its vote, which lowers R, but only after 2 s: a delay of 800 ms looks like a death for 1.4 s.
+
+## Four changes in 5 minutes, for any pattern
+
+The earlier tests used fixed periods. By the probation's arithmetic, a node that fails again each time its vote returns gets 8 changes in 5 minutes, and slowness that rotates among the nodes more.
+Each replica now counts its shard's changes, and a change that another may have to follow needs room for both. This replaced the rule that a voter keeps its vote from its third fault on.
+
+- With rotating slowness, 5 replicas still made 7 changes. Substitutes had become leaders, and knew no history. They now assume the worst, and pass the shard to an intended member.
+- Healing a partition wasted a change: the first member to return took the vote of one that followed 50 ms later. The planner now waits 200 ms.
+- The cost: after three changes a vote returns up to 5 minutes late. A graceful restart does not count, or a rolling upgrade would end so.
+- The limit also delayed `wqkv node add` and `replace` after faults, which the independent check found. An operator's move now ends the delay.
+- Changes that restore the margin are never withheld, so nodes that *die* in turn can exceed the limit.
+
+## Distance and slow directions
+
+A gain of over 50% and 15 ms now needs 1 s, not 10. Clients are modelled at all nodes of the cell, not at the shard's members: the slowest link is left out, and with 5 replicas
+that could be the only one across the slow direction. In the model, leaders have left a distant zone after 1.5 s, and both ends of a slow direction after 1.8 to 3.0 s.
+
+## Idle shards
+
+A shard is planned after an input, at its own next deadline, or when a verdict, the map or a latency changes. With 16,384 idle shards, planning first still took 2 to 4% of a core per node:
+on a shared machine some round trip rose by 1 ms for one survey every few seconds, and each rise and fall planned all shards. A change must now last for two surveys.
+
+## A move must fit
+
+A shard that had filled six nodes was copied to the others. Nodes now publish their free memory and disk, and a leader needs 1.5 times the shard's size beyond its own copies in flight.
+Several leaders can still choose one node, so a receiver also aborts snapshots above 90% of its memory limit. `TestShardThatFillsItsMembersIsNotCopied` fails without the first check.
