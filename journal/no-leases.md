@@ -13,7 +13,7 @@ Four operations in five are reads, a stale read is missing money, and nodes paus
 | Quorum read of values with write-back | One round with values, a second and a flush on disagreement | Bytes and disk on the read path; does not combine with a log. |
 | Position round from any replica (chosen) | One round of 10-byte requests and 25-byte replies, shared by a batch | A key with an unsettled write waits for a write quorum. |
 
-The options were compared on paper; a lease was excluded by the pause requirement, not by a measurement.
+The options were compared on paper; a lease was excluded by the pause requirement, not by a measurement. [A later one](round-pacing.md#a-read-lease) shows what it would gain.
 
 ## Consequences
 

@@ -50,6 +50,6 @@ var scenarios = []scenario{
 	{name: "backup-killed", description: "each backup is killed while it takes its snapshot", measure: measureSnapshots(joinFaults(), true)},
 	{name: "hot-key", description: "5,000 Adds/s from 48 processes, reweighted every 100 ms, then the leader slowed", measure: measureHotKey},
 	{name: "hot-ceiling", description: "Adds to one key in a closed loop", measure: measureHotCeiling},
-	{name: "hot-update", description: "5,000 Updates/s of one key from 8 processes", measure: measureHotUpdate},
+	{name: "hot-update", description: "5,000 Updates/s of one key from 200 processes", measure: measureHotUpdate},
 	{name: "overload", description: "five times the peak, with immediate retries; use --server-cpus", measure: measureOverload},
 }
