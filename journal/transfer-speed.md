@@ -1,0 +1,101 @@
+# The speed of transfers
+
+The targets are 300,000 transfers/s among 40 million accounts, with a p99 within 2.5 times that of `Add` at half that rate; 100,000/s to one merchant or from
+one payroll account; and 5,000/s to a merchant under reweights and stalls with no failure and a p99 within 1.5 times healthy.
+
+Runs are `bench/run-payments.sh` on a 32-vCPU machine with seven nodes and six replicas, and all were verified. Latencies are p50 / p99 / p99.9 in ms, and a failure
+counts as the timeout. The host is shared. *Wait* is the time for which the vCPUs waited for it, as a share of the CPU time that they got.
+
+## Roofline
+
+A transfer is two replicated entries and a share of a settlement, and its caller waits for two commits in series. So its floor is twice an `Add`'s CPU time and twice its latency.
+
+| Limit | Allows |
+|---|---|
+| Seven event loops, at the measured 765,000 `Add`s/s | 382,000 transfers/s |
+| 32 cores, at twice an `Add`'s 15 µs | 1,070,000/s, less the generator's share |
+| One loop that takes only credits, as a merchant's leader does | About one key's `Add` rate |
+| The same loop for a payroll account: the debit, the credit's request and answer, and the settlement | About half of that |
+| Disk: an estimated 130 bytes on each of six replicas | 234 MB/s at 300,000/s, in flushes that are shared anyway |
+
+The loops are the limit, and 300,000/s is 79% of it. A p99 at that load is mostly queueing.
+
+## First measurements
+
+Commit 9741171, one million accounts, 4 s per cell.
+
+| Case | Rate | CPU per operation | Latency | Wait |
+|---|---|---|---|---|
+| `Add`, closed loop | 765,000, with 922 refused | 15 µs | 9.2 / 40 / 55 | 4% |
+| Transfers, closed loop | 316,000 | 51 µs | 25 / 57 / 86 | 4% |
+| `Add` at 150,000/s | | 38, 37 µs | 3.2 / 19 / 21; 4.0 / 11 / 15 | 1%, 34% |
+| Transfers at 150,000/s | | 85, 80 µs | 11 / 27 / 34; 19 / 39 / 56 | 1%, 34% |
+| Transfers at 300,000/s | **140,000, 151,000, 89,000** | 99, 82, 124 µs | Over a third failed | 1%, 37%, 34% |
+| Merchant at 100,000/s; closed loop | 383,000 | 76; 31 µs | 6.2 / 14 / 17; 20 / 43 / 58 | 4% |
+| Payroll at 100,000/s; closed loop | 158,000 | 67; 47 µs | 8.4 / 28 / 35; 47 / 177 / 224 | 4% |
+
+## Overload collapsed
+
+A closed loop reached 316,000/s, but 300,000 offered gave under half of that. In the profile, `sendCredit` took 13% of a node, nearly all of it called from the tick, and
+garbage collection 11%. A full request queue refused credits as often as new transfers, and the sender's router then throttled them. But a refused credit is not shed:
+its amount stays in transit, its caller stays in flight, and every tick sends it again.
+
+Now a full queue takes the credits of a frame and refuses the rest, up to twice its usual limit, and the throttle passes credits. They still count toward the queue's length, so they displace new transfers.
+
+A merchant's overload is different, since the sources' queues stay short. Offered 300,000/s on ten busy cores, where a closed loop reached 161,000/s, it served 182,000/s and
+refused the rest, but the admitted transfers waited half a second. Refusing at the source as soon as a link's credits are refused should shorten that. It was not built.
+
+Alternating runs on 500,000 accounts, 3 s each with a 2 s timeout, before (52d0f13) and after (434a655) this and the three changes below:
+
+| | Before | After |
+|---|---|---|
+| Served of 600,000/s offered | 123,000, 117,000, 101,000 | 312,000, 314,000, 371,000 |
+| Closed loop | 305,000, 274,000, 200,000 | 238,000, 318,000, 285,000 |
+| CPU per transfer in the closed loop, µs | 53, 54, 67 | 56, 50, 51 |
+| Wait | 7, 6, 34% | 10, 24, 14% |
+
+The closed loop's difference is within the noise, so the gain under overload is that of the admission change.
+
+## CPU time
+
+| Change | Gain by itself |
+|---|---|
+| A short link's array lies inside its struct | `BenchmarkTransfer`, five alternating runs on a busy machine: from 2.88 to 3.64 µs to 2.74 to 3.24, which is within the noise |
+| A chained table in place of the Go map of unsettled transfers, which every plain write consults too | Then 2.62 to 3.05 µs; the medians are 3.17, 3.15 and 2.70 |
+| A ring per link in place of the leader's Go map of deliveries | Map operations on the event loop took 2.0% (lookups) and 1.0% (deletes) of a node's CPU; the ring takes 1.5% |
+
+What remains of the loop is flat. As shares of a node's CPU at saturation, of which the loop has 45%: system calls 7.6, applying the leader's entries 7.2, receiving frames 4.5,
+decoding a follower's entries for their key hashes 3.3, submitting credits to the router 3.2, the tick of deliveries 1.6. The goroutine that applies for followers has 32%.
+
+Not tried: one entry for many credits. A read waits only for the entries that name its key, and with 128 shards a node has less than one credit per destination in an iteration.
+
+## Against the targets
+
+Commit 434a655, with a wait of 10 to 24%.
+
+| Case | Result | Target |
+|---|---|---|
+| 300,000/s, 40 million accounts, 10 s | 245,000/s at 57 µs; 581,253 failed; p50 117 | Missed |
+| 300,000/s, 500,000 accounts | 294,000/s; 34,920 failed; p50 71 | Missed |
+| Transfers at 150,000/s | 32 / 77 / 109 and 22 / 42 / 52 | Missed: 5.3 and 4.7 times `Add`'s p99. The one quiet run, above, had 1.4 times, beside an unusually slow `Add` |
+| `Add` at 150,000/s | 5.2 / 15 / 17 and 3.0 / 9.0 / 12 | |
+| Merchant at 100,000/s | 8.1 / 24 / 35; none failed | Met |
+| Payroll at 100,000/s | 5,071/s; 290,499 failed | Missed; the first measurement met it |
+| `hot-transfer` | None failed; p99 24 healthy, 16 reweighted, 11 stalled. At 9741171, with a wait of 51%: 46, 37, 34 | Met, but the host's noise set the healthy p99, so it shows little |
+
+A transfer costs 3.4 `Add`s of CPU at saturation against a floor of 2, and reaches 62 to 83% of the loops' limit. The effect of transfers on concurrent reads and writes was not measured.
+
+## A payroll account still collapses under overload
+
+With `--payment-pattern payroll --rate 150000 --timeout 2s` on a busy machine, a run that falls behind does not recover: about 80,000 transfers are in flight, and within seconds none
+finishes in time. Every balance was still right. In one such run the nodes used half a core each, and had over 90 elections. In two stack dumps of the generator, its router's tick held the lock of the shard's
+partition, which the reader of responses needs too. Writes with an unknown outcome are resent past the throttle, and the generator resends them again after their timeout.
+
+| Tried | Finished per second |
+|---|---|
+| Nothing | 405, 978, 11,500 |
+| The leader refuses new transfers above 16,384 in progress | 1,074, 24,200 |
+| A tick advances at most 2,048 operations of a partition | 9,051, 11,500, 1,843 |
+| Both, with a limit of 8,192 | 69,000, 2,340, 0; two more runs outlasted the wait for them |
+
+Neither was committed. The next thing to try is a limit in the router on the resends in flight to one shard.
