@@ -96,6 +96,6 @@ partition, which the reader of responses needs too. Writes with an unknown outco
 | Nothing | 405, 978, 11,500 |
 | The leader refuses new transfers above 16,384 in progress | 1,074, 24,200 |
 | A tick advances at most 2,048 operations of a partition | 9,051, 11,500, 1,843 |
-| Both, with a limit of 8,192 | 69,000, 2,340, 0; two more runs outlasted the wait for them |
+| Both, with a limit of 8,192 | 69,000, 2,340, 1,897, 0; a fifth run was stopped after 25 s |
 
 Neither was committed. The next thing to try is a limit in the router on the resends in flight to one shard.
