@@ -8,7 +8,9 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"bunting.example/wqkv/internal/invariant"
@@ -18,6 +20,7 @@ var overlayDirectory = flag.String("overlay-directory", "",
 	"write NAME.json for every mutant to this absolute path and run no test; pass one to `go run -overlay` to try the simulator on it")
 
 func TestMutantsAreCaught(t *testing.T) {
+	baselines := buildBaselines()
 	for _, current := range mutants {
 		t.Run(current.name, func(t *testing.T) {
 			if *overlayDirectory != "" {
@@ -29,10 +32,10 @@ func TestMutantsAreCaught(t *testing.T) {
 			if _, err := os.ReadDir("../../internal/" + current.testPackage); err != nil {
 				t.Fatal(err)
 			}
-			if output, err := runTest(current); err != nil || !strings.Contains(output, "--- PASS: "+current.testName) {
+			if output, err := baselines[current.testPackage](); err != nil || !strings.Contains(output, "--- PASS: "+current.testName+" ") {
 				t.Fatalf("%s does not pass without the mutant: %v\n%s", current.testName, err, output)
 			}
-			output, err := runTest(current, "-overlay", writeOverlay(t, current, t.TempDir()))
+			output, err := runTests(current.testPackage, []string{current.testName}, "-overlay", writeOverlay(t, current, t.TempDir()))
 			switch {
 			case err == nil:
 				t.Fatalf("the mutant survived %s", current.testName)
@@ -44,9 +47,23 @@ func TestMutantsAreCaught(t *testing.T) {
 	}
 }
 
-func runTest(current mutant, flags ...string) (output string, err error) {
-	arguments := append([]string{"test", "-v", "-vet=off", "-timeout=2m", "-run=^" + current.testName + "$"}, flags...)
-	combined, err := exec.Command("go", append(arguments, "../../internal/"+current.testPackage)...).CombinedOutput()
+// buildBaselines returns, by package, a function that runs the mutants' tests once, without a mutant.
+func buildBaselines() map[string]func() (output string, err error) {
+	testNames := map[string][]string{}
+	for _, current := range mutants {
+		testNames[current.testPackage] = append(testNames[current.testPackage], current.testName)
+	}
+	baselines := map[string]func() (string, error){}
+	for testPackage, names := range testNames {
+		baselines[testPackage] = sync.OnceValues(func() (string, error) { return runTests(testPackage, names) })
+	}
+	return baselines
+}
+
+func runTests(testPackage string, testNames []string, flags ...string) (output string, err error) {
+	// Most of a mutant's time is compilation, which is quicker without inlining and debug information.
+	arguments := []string{"test", "-v", "-vet=off", "-gcflags=bunting.example/wqkv/...=-l -dwarf=false", "-timeout=2m", "-run=^(" + strings.Join(testNames, "|") + ")$"}
+	combined, err := exec.Command("go", slices.Concat(arguments, flags, []string{"../../internal/" + testPackage})...).CombinedOutput()
 	return string(combined), err
 }
 
