@@ -77,3 +77,8 @@ Another model, which wrote none of these tests, compared each with its predecess
 | `TestEquivalentFilesGiveEqualRows`, `TestBadCSVRowNamesLineAndCause` | A file with lone CRs must give the same rows as one with LFs, and a bad row in it must name line 3, instead of the file being refused | As strict for the documented format. In eight further inputs, a quoted CR was kept, and no CR in an LF file split a row. A CRLF inside a CR file counts as two lines in error messages |
 | `TestBackupAndRestore` | A foreign write during an interrupted restore must be refused, instead of being detected by the rerun | Stricter: seven commands must be refused with the cause, and no node may be ready. The exported accounts must still equal the original ones. The foreign key's absence afterward is not checked; the store refuses the write before it touches a key |
 | `checkCorruptBackups` | The newer format is version 3 instead of 2 | As strict: still the lowest unsupported version, with the same message. If the replacement matched nothing, the restore would succeed and fail the test |
+| `TestQueueingMovesNoLeader`, `TestUnexplainedQueueingBouncesNoLeader` | The first has a CPU figure and work. The second has the released workload, and allows one handover per shard instead of none | **Weaker.** The first keeps the limits on an easier workload. In the second a shard can change its leader three times, where it never did: the model's elections are not counted. No vote may move, and no leader may end on that node. This replaces the 15 handovers above |
+| `TestRandomFaultsEndInIntendedState` | 5.5 minutes to settle instead of 3 | **Weaker.** A rerun at 3 minutes failed for all five seeds. The end state is the same, and the wait is the documented limit on changes |
+| `TestShortPauseMovesNoVotes` | The shard must be back after 12 s instead of 5, and not within 9 | Weaker in time and stricter in order, as the documented 10 s require. Still exactly one handover and no reweight |
+| `TestFaultAndRecoveryCostOneChangeEach`, `limitReweights` | A table that only adds a member is not counted | **Weaker:** twice as many tables can pass, and a last join that never ends is free in `limitReweights`. It is how the requirement counts a replacement. Every other table counts, since every change is joint, and a limit of zero still compares epochs |
+| `TestFormerMembersDoNotKeepAReadFromSlowMembers` | Runs the core in virtual time, without sockets | As strict: the same scripts, 500 ms and timeout. It fails if the router does not skip former members |
