@@ -154,3 +154,36 @@ gather on whichever connection is slowest; past its limit they wait in the libra
 The last three were dropped. **The roofline is the client library**: 17 CPUs at 65 µs give 260,000 calls/s, and the generator used 16.4 of them. Its profile is flat: 41% in `Invoke`, 19% in the
 writer, 15% in the reader, 9% growing stacks. The nodes used 9 of their 15 CPUs, so they would reach about 400,000. By Little's law, 8,192 in flight at 250,000/s wait 33 ms on average, so a p99 of 50 is out of reach too.
 In a node, HTTP/2 and the method take 39% (input 26, replies 7, writes 6), the router's frames 13%, the event loop and flushes 34%, and the scheduler 8%.
+
+### Frames when forwarding
+
+A node's callers share one router, so all their requests for one destination leave in one frame, and with 256 in flight the router pauses after each frame to collect more.
+That works on a small cluster. On 63 nodes at half the peak, a node forwards about 20 requests/s to each other node, so two would share a frame only after a wait of 50 ms. There a forwarded
+call costs two more frames whatever the node does; the proxy removes them.
+
+### Every method
+
+`go test -run '^$' -bench Methods -benchtime 6000x -cpu 10 ./internal/server`, one run on a busy machine. CPU covers five nodes and 256 callers in one process, so compare only within a row.
+
+| CPU µs | Go client | Stream | gRPC | JSON |
+|---|---|---|---|---|
+| `Get` | 31 | 45 | 135 | 205 |
+| `Get`, 64 KiB | 145 | 512 | 813 | 1,912 |
+| `Put` | 83 | 120 | 303 | 422 |
+| `Put`, 64 KiB | 4,928 | 3,889 | 4,172 | 4,620 |
+| `Put` and `Delete` | 191 | 255 | 682 | 900 |
+| `Add` | 117 | 98 | 310 | 441 |
+| `Resolve` | 101 | 159 | 293 | 395 |
+| `Transfer` | 165 | 316 | 457 | 484 |
+| A hold and `Capture` | 309 | 491 | 755 | 938 |
+| A hold and `Void` | 215 | 312 | 624 | 836 |
+
+The two worst gaps were fixed before that table; both were timed alternately on the busy machine.
+
+| | Before | After |
+|---|---|---|
+| `Get` of 64 KiB over gRPC: output buffers were regrown from nothing after each idle moment, and are now pooled | 1,327, 1,397, 1,183 | 922, 822, 900 |
+| The same in a stream, whose response buffer allocated five times the data | 1,113, 1,063, 1,143 | 685, 677, 639 |
+| `BatchGet` of 10 keys over gRPC, server CPU: it and `Scan` now bypass connect | 224, 242, 225 | 189, 191, 167 |
+
+A large `Get` in JSON remains the worst. Much of it is the caller's protojson and base64, which was not separated.
