@@ -22,8 +22,6 @@ const (
 	// A message stays within the server's limits of 10,000 operations and 1 MiB.
 	maxMessageOperations = 1000
 	maxMessageValueBytes = 256 << 10
-	// operationsPerTurn consecutive operations go to one stream, so that they share messages.
-	operationsPerTurn = 64
 	// overdueMargin is how long after an operation's deadline its stream counts as broken.
 	overdueMargin = 500 * time.Millisecond
 )
@@ -75,9 +73,8 @@ func NewStreamStore(endpoints []string, tlsConfig *tls.Config) Store {
 
 // Submit makes a unary call while no stream is open.
 func (s *streamStore) Submit(request *command.Command, deadline time.Time, done func(*command.Result)) {
-	turn := s.callCount.Add(1) / operationsPerTurn
-	for offset := range s.streams {
-		if s.streams[(turn+uint64(offset))%uint64(len(s.streams))].enqueue(request, deadline, done) {
+	for range s.streams {
+		if s.streams[s.callCount.Add(1)%uint64(len(s.streams))].enqueue(request, deadline, done) {
 			return
 		}
 	}
