@@ -187,3 +187,51 @@ The two worst gaps were fixed before that table; both were timed alternately on 
 | `BatchGet` of 10 keys over gRPC, server CPU: it and `Scan` now bypass connect | 224, 242, 225 | 189, 191, 167 |
 
 A large `Get` in JSON remains the worst. Much of it is the caller's protojson and base64, which was not separated.
+
+### Against etcd
+
+Alternating runs of 4 s. The host withheld about 2 CPUs on average.
+
+| | etcd | Unary gRPC | Read p99, etcd | Read p99, gRPC |
+|---|---|---|---|---|
+| 8,192 in flight | 88,000, 81,000, 66,000 | 163,000, 224,000, 172,000 | 239, 178, 230 | 152, 80, 98 |
+| 2,048 in flight | 75,000, 73,000 | 233,000, 238,000 | 53, 59 | 21, 20 |
+| 8,192, with 2 CPUs per server and 22 for the generator | 46,000 | 229,000 | 313 | 81 |
+
+Both unary targets are missed at 3 CPUs per server. The ratio follows the generator's share of the machine: 5 times in the last row.
+
+### The stream
+
+| 8,192 in flight | Operations/s | Server CPU |
+|---|---|---|
+| Generated oneofs | 536,000, 537,000 | 24, 24 |
+| That, and a wait of 200 µs before each response; dropped | 523,000, 530,000 | 24, 24 |
+| Envelopes encoded by hand, and pooled buffers (a later series) | 623,000, 585,000, 575,000 | 21, 22, 23 |
+| That, and the generator gives each stream 64 consecutive operations (`ff54c2b`); reverted | 480,000, 455,000, 468,000 | 25, 26, 26 |
+
+The last was meant to make messages larger, and was landed before it could be measured; why it lost is not known. With it, three runs beside etcd gave 178,000, 447,000 and 420,000.
+The result is about 6.5 times etcd's 88,000 to 97,000, and misses 8. That needs 720,000/s, or 21 µs on all 15 CPUs; the nodes use 13. In the first version's profile, receiving and submitting took 25%,
+the event loop 25%, the router's responses 14% and HTTP/2 12%. The Go client costs the nodes 5 µs, and its own router 6 more, which a stream moves to the node.
+
+### JSON
+
+| 2,048 in flight | Calls/s | Server CPU |
+|---|---|---|
+| connect on net/http | 77,000, 85,000; 63,000 in the later series | 189, 179; 201 |
+| A handler without connect | 89,000, 94,000 | 152, 160 |
+| `internal/h1server`, and a direct decoder for `Get` (the later series) | 101,000, 112,000 | 114, 110 |
+| That, and the router pauses 400 µs from 32 in flight; not adopted | 104,000, 114,000 | 105, 104 |
+
+`h1server` takes a connection over at its fourth request and has no parser of its own: it compares a header block with those that net/http has already parsed on that connection.
+A property test compares it with net/http on pipelined, split and malformed requests. 100 µs is missed: system calls are 47% of what remains, and HTTP/1.1 needs a read and a write for each call.
+The longer pause would delay every Go client with 32 calls in flight, and its cost in latency was not measured.
+
+### One node at 800 ms
+
+Seven nodes, three generators of 10,000/s at once, two runs. Cells are read p99 / write p99 in ms; nothing failed.
+
+| | Healthy | First 2 s | Afterwards |
+|---|---|---|---|
+| Go client | 3.0 / 6.1, 3.4 / 7.1 | 3.2 / 6.5, 3.6 / 7.0 | 2.8 / 5.9, 2.9 / 6.3 |
+| gRPC through the proxy | 4.1 / 8.2, 4.6 / 9.0 | 4.2 / 8.4, 5.2 / 9.6 | 4.2 / 8.0, 4.1 / 8.0 |
+| grpc-go with health checks | 4.1 / 7.9, 4.5 / 8.8 | 2,245 / 2,261, 2,228 / 2,245 | 3.9 / 7.7, 4.1 / 7.9 |
