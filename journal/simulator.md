@@ -174,3 +174,12 @@ The checks reach as much as before. Of seeds 1 to 10,000:
 Several events correct a follower's belief about an idle shard's leader; `internal/replica/leader_check.go` lists them. A `LeaderCheck` that only its own reply
 clears might replace the `NotLeader` sent for a late acknowledgement, but not the others: they cover followers that have no check pending. It would add an RPC ID
 to the state, and the faults in question occurred in about one seed of 100,000, so only a million seeds could accept it. The triggers were left as they are.
+
+## A third million, with routers, transfers and takeovers
+
+Seeds 1 to 1,000,020 on `31ecb34`, on 480 cores: no wrong answer, and two seeds without progress, 149,859 and 444,759. Both drew a limit of three unanswered
+requests per node. Credits for a shard without a quorum, which are resent for ever, held all three, so a healthy shard on the same node refused every write.
+A real node reaches this state when 32,768 requests wait for one shard.
+
+Exempting credits would have left the same fault to clients' requests, and a fixed share per shard would cap a hot key on an idle node. Each shard now has a reserve
+beyond the node's limit. With that change added to the commit, both seeds pass.

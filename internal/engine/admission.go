@@ -14,6 +14,8 @@ import (
 const (
 	// maxOpenBatchBytes bounds what a leader accepts while its own disk is stalled.
 	maxOpenBatchBytes = 64 << 20
+	// pendingReserveDivisor makes the reserves of all shards together a quarter of the limits on unanswered requests.
+	pendingReserveDivisor = 4
 	// maxRequestIDLead bounds how long a client's fast clock can keep an outcome in memory.
 	maxRequestIDLead = 10 * time.Minute
 )
@@ -65,14 +67,10 @@ func buildExhausted(refusal command.Refusal, message string) command.Result {
 
 // checkAdmission reports whether a request may start, and otherwise sets *refusal.
 func (e *Engine) checkAdmission(target *hostedShard, kind command.Kind, body []byte, refusal *command.Result) bool {
-	maxPendingRequests := e.options.MaxPendingRequests
-	if kind == command.Credit {
-		maxPendingRequests *= 2 // the pending requests may be transfers that wait for this credit
-	}
 	// Deletes free space, credits settle transfers, and the system shard must accept the new nodes that end a shortage.
 	needsCapacity := kind != command.Delete && kind != command.Credit && target.GetShard() != quorum.SystemShard
 	switch {
-	case e.env.PendingRequests >= maxPendingRequests || e.env.PendingBytes >= e.options.MaxPendingBytes:
+	case e.exceedsPendingLimit(target, kind):
 		*refusal = buildExhausted(command.RefusalOverload, "the node is overloaded: too many requests are in flight")
 	case kind.IsRead() || kind.IsShardWide():
 		return true
@@ -89,6 +87,22 @@ func (e *Engine) checkAdmission(target *hostedShard, kind command.Kind, body []b
 		return kind == command.Credit || e.checkIdentityTime(kind, body, refusal)
 	}
 	return false
+}
+
+// exceedsPendingLimit applies the node's limits on unanswered requests. Every shard has a reserve beyond
+// them, because the requests that wait for one shard without a quorum would otherwise block all others.
+func (e *Engine) exceedsPendingLimit(target *hostedShard, kind command.Kind) bool {
+	maxRequests, maxBytes := e.options.MaxPendingRequests, e.options.MaxPendingBytes
+	if kind == command.Credit {
+		maxRequests *= 2 // the pending requests may be transfers that wait for this credit
+	}
+	if e.env.PendingRequests < maxRequests && e.env.PendingBytes < maxBytes {
+		return false
+	}
+	requestCount, sizeBytes := target.CountPending()
+	divisor := pendingReserveDivisor * len(e.shardList)
+	// Each reserve admits at least one request of any size, so many shards need the bound on the total.
+	return requestCount > maxRequests/divisor || sizeBytes > maxBytes/divisor || e.env.PendingBytes >= 2*maxBytes
 }
 
 // checkIdentityTime compares the timestamp of a write's request ID, or the first send that a Resolve

@@ -96,6 +96,15 @@ func TestRequestOverAdmissionLimitIsRefusedAtOnce(t *testing.T) {
 	}
 }
 
+func TestShardThatFillsAdmissionLimitBlocksNoOtherShard(t *testing.T) {
+	c := startCluster(t, func(options *engine.Options) { options.MaxPendingRequests = 2 })
+	c.Submit(1, c.BuildPut("admitted"))
+	c.Submit(1, c.BuildPut("admitted"))
+	other := c.SubmitToShard(1, quorum.SystemShard, c.BuildPut("within the reserve"))
+	c.ExpectStatus(c.SubmitToShard(1, quorum.SystemShard, c.BuildPut("over the reserve")), command.StatusExhausted)
+	c.ExpectStatus(other, command.StatusOK)
+}
+
 func TestFailedRequestsReleaseTheirAdmission(t *testing.T) {
 	c := startCluster(t)
 	c.Partition(1)

@@ -20,8 +20,7 @@ type request struct {
 
 // Submit starts a validated, encoded command. Host.Respond is called exactly once for ticket.
 func (s *Shard) Submit(ticket Ticket, keyHash uint64, body []byte) {
-	s.env.PendingRequests++
-	s.env.PendingBytes += len(body)
+	s.addPending(1, len(body))
 	admitted := request{ticket: ticket, keyHash: keyHash, sizeBytes: len(body), receivedAt: s.env.Now}
 	switch {
 	case !s.IsAvailable():
@@ -35,10 +34,21 @@ func (s *Shard) Submit(ticket Ticket, keyHash uint64, body []byte) {
 	}
 }
 
+// CountPending returns the number and size of the shard's requests that are submitted and not answered.
+func (s *Shard) CountPending() (requestCount, sizeBytes int) {
+	return s.pendingRequests, s.pendingBytes
+}
+
+func (s *Shard) addPending(requestCount, sizeBytes int) {
+	s.pendingRequests += requestCount
+	s.pendingBytes += sizeBytes
+	s.env.PendingRequests += requestCount
+	s.env.PendingBytes += sizeBytes
+}
+
 // respond answers with env.result.
 func (s *Shard) respond(answered request) {
-	s.env.PendingRequests--
-	s.env.PendingBytes -= answered.sizeBytes
+	s.addPending(-1, -answered.sizeBytes)
 	s.env.Host.Respond(answered.ticket, &s.env.result)
 }
 

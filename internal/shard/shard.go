@@ -59,6 +59,8 @@ type Shard struct {
 	deliveries deliveries
 	clock      leaderClock
 	turnQueues []turnQueue
+	// pendingRequests and pendingBytes are this shard's part of the totals in Env.
+	pendingRequests, pendingBytes int
 	reads
 	writes
 }
