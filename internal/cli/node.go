@@ -4,13 +4,11 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"slices"
 
 	"github.com/spf13/cobra"
 
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
 	"bunting.example/wqkv/api/wqkv/v1/wqkvv1connect"
-	"bunting.example/wqkv/internal/health"
 )
 
 // membershipCall is an admin call that is repeated until its response is done. name is
@@ -80,6 +78,7 @@ func addMembershipAction(command *cobra.Command, doneMessage string, call member
 				fmt.Fprintln(output, "The change has started; 'wqkv status' shows the moves. Repeat the command to wait for them and finish it.")
 			})
 		}
+		moves := newMoveTracker(addresses)
 		if err := pollUntilDone(ctx, command, func() (string, error) {
 			if !response.GetDone() {
 				if response, err = call(ctx, flags, name, addresses); err != nil {
@@ -89,32 +88,12 @@ func addMembershipAction(command *cobra.Command, doneMessage string, call member
 			if !response.GetDone() {
 				return fmt.Sprintf("%d shards have yet to leave the node", response.GetShardsRemaining()), nil
 			}
-			status, err := flags.getClusterStatus(ctx)
-			return describeRemainingMoves(status, response.GetMapVersion(), addresses), err
+			status, err := callAdmin(ctx, flags, wqkvv1connect.AdminClient.GetClusterStatus, &wqkvv1.GetClusterStatusRequest{IncludeShards: true})
+			return moves.describeRemaining(status, response.GetMapVersion()), err
 		}); err != nil {
 			return err
 		}
 		return printResult(command, response, func(output io.Writer) { fmt.Fprintln(output, doneMessage) })
 	}
 	return command
-}
-
-// describeRemainingMoves returns "" once the nodes at joiningAddresses have their replicas and no shard is moving.
-func describeRemainingMoves(status *wqkvv1.ClusterStatus, mapVersion uint64, joiningAddresses []string) string {
-	if status.GetMapVersion() < mapVersion {
-		return fmt.Sprintf("waiting for cluster map version %d", mapVersion)
-	}
-	// The shards that wait for an unhealthy node do not count as moving.
-	for _, node := range status.GetNodes() {
-		if slices.Contains(joiningAddresses, node.GetAddress()) && node.GetHealth() != health.Healthy.String() {
-			return fmt.Sprintf("waiting for node %s, which is %s", node.GetName(), node.GetHealth())
-		}
-	}
-	switch {
-	case len(status.GetShardsMoving()) > 0:
-		return fmt.Sprintf("%d shards are moving", len(status.GetShardsMoving()))
-	case !status.GetAllShardsServing():
-		return fmt.Sprintf("%d shards are not serving", len(status.GetShardsNotServing()))
-	}
-	return ""
 }

@@ -10,8 +10,35 @@ func TestMembershipChangeWaitsOnlyForJoiningNodes(t *testing.T) {
 	status := &wqkvv1.ClusterStatus{MapVersion: 2, AllShardsServing: true, Nodes: []*wqkvv1.NodeSummary{
 		{Name: "n1", Address: "n1:1", Health: "down"}, {Name: "n2", Address: "n2:1", Health: "healthy"},
 	}}
-	if remaining := describeRemainingMoves(status, 2, []string{"n2:1"}); remaining != "" {
+	if remaining := newMoveTracker([]string{"n2:1"}).describeRemaining(status, 2); remaining != "" {
 		t.Errorf("adding n2 reports %q, expected it to be done", remaining)
 	}
-	requireSubstring(t, describeRemainingMoves(status, 2, []string{"n1:1"}), "n1, which is down")
+	requireSubstring(t, newMoveTracker([]string{"n1:1"}).describeRemaining(status, 2), "n1, which is down")
+}
+
+func TestMembershipChangeIgnoresMovesThatFaultsCause(t *testing.T) {
+	moves := newMoveTracker([]string{"new:1"})
+	for _, step := range []struct {
+		name string
+		// members lists the members of shard 0, which the map gives to "new", and of shard 1, which it gives to "old".
+		members  [2][]string
+		expected string
+	}{
+		{"before the join", [2][]string{{"old"}, {"substitute"}}, "1 shards are moving"},
+		{"during the copy", [2][]string{{"old", "new"}, {"substitute"}}, "1 shards are moving"},
+		{"after the move", [2][]string{{"new"}, {"substitute"}}, ""},
+		{"after a fault of the new node", [2][]string{{"substitute"}, {"substitute", "old"}}, ""},
+	} {
+		status := &wqkvv1.ClusterStatus{AllShardsServing: true, Nodes: []*wqkvv1.NodeSummary{{Name: "new", Address: "new:1", Health: "healthy"}}}
+		for index, intended := range []string{"new", "old"} {
+			shard := &wqkvv1.ShardStatus{Shard: uint32(index), IntendedMembers: []string{intended}}
+			for _, name := range step.members[index] {
+				shard.Members = append(shard.Members, &wqkvv1.Member{Node: name})
+			}
+			status.Shards = append(status.Shards, shard)
+		}
+		if remaining := moves.describeRemaining(status, 0); remaining != step.expected {
+			t.Errorf("%s: got %q, expected %q", step.name, remaining, step.expected)
+		}
+	}
 }

@@ -42,9 +42,6 @@ func (p *Planner) noteMapMoves(next *placement.Map) {
 	for index, before := range p.clusterMap.Shards {
 		id, after := quorum.ShardID(index), next.Shards[index].Members
 		_, hasHistory := p.histories[id]
-		if !slices.Equal(before.Members, after) {
-			p.mapMovedAt = p.now
-		}
 		if !slices.Equal(before.Members, after) && (hasHistory || slices.Contains(before.Members, p.self) || slices.Contains(after, p.self)) {
 			hasNewMember := slices.ContainsFunc(after, func(node quorum.NodeID) bool { return !slices.Contains(before.Members, node) })
 			p.histories[id] = changeHistory{followsMap: hasNewMember || p.histories[id].followsMap}

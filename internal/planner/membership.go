@@ -80,9 +80,8 @@ func (s *shardPlan) findMissingMember(level priority) (member, bool) {
 			continue
 		}
 		missing := s.describeNode(id, s.intended)
-		// A node that had a fault recently may have another, and must then be replaced again. An
-		// operator who has moved replicas since then waits for all moves, so its return is not deferred.
-		mayFlap := level == optional && !s.histories[s.view.ID].followsMap && s.hadRecentFault(missing.verdict) && missing.verdict.FaultStart > s.mapMovedAt
+		// A node that had a fault recently may have another, and must then be replaced again.
+		mayFlap := level == optional && !s.histories[s.view.ID].followsMap && s.hadRecentFault(missing.verdict)
 		if missing.class == classHealthy && s.fitsOn(id) &&
 			(len(s.members) < len(s.intended) || s.canReplaceAny(&missing) && (!mayFlap || s.hasChangesLeft(2))) {
 			return missing, true

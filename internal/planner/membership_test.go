@@ -200,27 +200,3 @@ func TestChangeLimitDelaysNoMoveOfTheMap(t *testing.T) {
 		return count
 	})
 }
-
-// A `wqkv node` command waits until no shard is to move, also those that it did not change.
-func TestChangeOfTheMapEndsDeferredReturns(t *testing.T) {
-	s := startCell(t, 5, 1)
-	for _, node := range slices.Concat(s.Nodes[:3], s.Nodes[:3]) {
-		node.SendDelay = 800 * ms
-		s.runFor(5 * time.Second)
-		node.SendDelay = 0
-		s.runFor(25 * time.Second)
-	}
-	countMissing := func(shard *modelShard) (count int) {
-		for _, id := range s.clusterMap.Shards[shard.ID].Members {
-			count += countIf(shard.Table.FindMember(id) < 0)
-		}
-		return count
-	}
-	s.runFor(time.Minute)
-	if !slices.ContainsFunc(s.shards, func(shard *modelShard) bool { return countMissing(shard) > 0 }) {
-		t.Fatal("no return is deferred, so the schedule shows nothing")
-	}
-	s.setMap(s.clusterMap.AddNodes(buildNodes(7, 1, 1)...))
-	s.runFor(30 * time.Second)
-	s.expectAtMost("intended members that are missing", 0, countMissing)
-}

@@ -113,10 +113,8 @@ type Planner struct {
 	// cellNodes lists the active nodes of this node's cell.
 	cellNodes []quorum.NodeID
 
-	now    time.Duration
-	shared sharedInputs
-	// mapMovedAt is when a new map last changed the members of any shard.
-	mapMovedAt   time.Duration
+	now          time.Duration
+	shared       sharedInputs
 	budget       budget
 	survey       latencySurvey
 	load         loadTracker
