@@ -85,10 +85,10 @@ Commit 434a655, with a wait of 10 to 24%.
 
 A transfer costs 3.4 `Add`s of CPU at saturation against a floor of 2, and reaches 62 to 83% of the loops' limit. The effect of transfers on concurrent reads and writes was not measured.
 
-## A payroll account still collapses under overload
+## A payroll account collapsed under overload
 
-With `--payment-pattern payroll --rate 150000 --timeout 2s` on a busy machine, a run that falls behind does not recover: about 80,000 transfers are in flight, and within seconds none
-finishes in time. Every balance was still right. In one such run the nodes used half a core each, and had over 90 elections. In two stack dumps of the generator, its router's tick held the lock of the shard's
+With `--payment-pattern payroll --rate 150000 --timeout 2s` on a busy machine, a run that falls behind did not recover: about 80,000 transfers were in flight, and within seconds none
+finished in time. Every balance was still right. In one such run the nodes used half a core each, and had over 90 elections. In two stack dumps of the generator, its router's tick held the lock of the shard's
 partition, which the reader of responses needs too. Writes with an unknown outcome are resent past the throttle, and the generator resends them again after their timeout.
 
 | Tried | Finished per second |
@@ -98,4 +98,45 @@ partition, which the reader of responses needs too. Writes with an unknown outco
 | A tick advances at most 2,048 operations of a partition | 9,051, 11,500, 1,843 |
 | Both, with a limit of 8,192 | 69,000, 2,340, 1,897, 0; a fifth run was stopped after 25 s |
 
-Neither was committed. The next thing to try is a limit in the router on the resends in flight to one shard.
+Neither was committed.
+
+### The cause
+
+The runs from here on are `CASES=payroll-100k bench/run-payments.sh WQKV_BINARY --keys 50000 --timeout 2s`, with the generator and all nodes on 12 cores of a machine whose load average was 40 to 60.
+Temporary counters in the generator's router, per half second, and its CPU profile showed three stages:
+
+| Stage | Measured |
+|---|---|
+| The shard's leader changes repeatedly. Each change makes the proposed transfers unknown, and every transfer in flight is resent | 3 to 12 changes of the route, 130,000 to 187,000 redirects, and 5,000 to 12,000 successes. Only 4,000 to 23,000 answers were refusals, so the throttle did not stop the growth to 80,000 in flight |
+| The tick polls every waiting write, under the mutex that the reader of responses needs | Up to 1.5 million calls of `advance`; the tick ran for 300 to 490 of 500 ms. The collapse outlasted the leader changes: with none, and no refusal, up to all answers arrived after their call had ended |
+| The generator resends each unknown transfer from a goroutine of its own | 43% of its CPU time was in `spinMutex.Lock`, and its schedule was 2 s late |
+
+So the resends are a consequence. Each stage costs in proportion to the transfers in flight to one shard, which only `MaxInFlight` bounded. A leader cannot bound them, since a node that redirects refuses nothing.
+
+| Tried, at 150,000/s | Finished per second |
+|---|---|
+| The writes of a shard share 100,000 polls per second, while they have an attempt in flight | 11,256, 4,202 |
+| The same for all waiting writes | 7,328, 9,343 |
+| The router refuses a shard's new writes at 8,192 in flight | 130,037, 125,037; with the shared polls 115,509 |
+| At 16,384 | 125,771; with the shared polls 96,068 |
+| At 32,768 | 123,091, 111,661 |
+
+At 300,000/s the three limits gave 153,880, 101,826 and 59,978, one run each. The shared polls gain nothing and were dropped. The limit is 16,384: it recovers at twice the rate of the
+original case, and admits twice the burst or pause that 8,192 does. The refusal takes the same path as the throttle's, so the resend of an unknown transfer stays unknown.
+
+Alternating runs of the committed change, all verified:
+
+| | Before | After |
+|---|---|---|
+| Finished of 150,000/s | 18,415, 3,611, 4,921 | 108,687, 127,419, 130,306 |
+| In the last of the five seconds | 0, 0, 0 | 121,847, 148,383, 151,331 |
+| Ended as unknown and resent | 260,549, 268,106, 291,979 | 0, 0, 219 |
+| Finished of 100,000/s | 77,905, 1,125, 8,380 | 55,851, 71,987, 83,817 |
+| In the last of the five seconds | 98,011, 0, 0 | 98,644, 101,061, 99,620 |
+
+### What remains
+
+- The first one or two seconds of every run are still slow, so no run met the target of 100,000/s without a failure. In the one run with counters the route changed up to 24 times per half second then, and the nodes
+  counted 764 takeovers over all shards. Why the takeovers repeat was not examined.
+- `Add`s to one key collapse too. With `--workload merchant --hot-clients 1 --hot-rate 600000`, 414 and 2,760 finished per second. The same limit on all writes gave 177,196 and 50,628 at 16,384, and 17,544 at 32,768;
+  the last two runs ended at 0. That is no reliable fix, and it would refuse bursts that the first release accepts, so the limit covers only transfers and captures.

@@ -104,6 +104,9 @@ func (p *partition) releaseOperation(op *operation) Callback {
 	if op.waitsForTurn {
 		p.core.turnWaiterCount.Add(-1)
 	}
+	if op.hasTwoCommits {
+		op.route.transferCount--
+	}
 	p.core.inFlight.Add(-op.weight)
 
 	callback := op.callback

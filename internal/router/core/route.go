@@ -37,6 +37,9 @@ type route struct {
 	leaderVerifiedAt time.Duration
 	nextProbeAt      time.Duration
 
+	// transferCount counts the shard's unfinished operations with hasTwoCommits.
+	transferCount int
+
 	// Every other read goes to candidates[offloadIndex] while the leader is the busier node.
 	offloadIndex    int
 	offloadResumeAt time.Duration

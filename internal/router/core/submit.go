@@ -11,6 +11,13 @@ import (
 // UnknownShard stands for a key's shard while there is no map. Operations on it fail as unavailable.
 const UnknownShard = ^quorum.ShardID(0)
 
+// maxShardTransfers bounds the unfinished transfers and captures of one shard. A node's limits cannot: a leader that
+// steps down or redirects refuses nothing, and every unfinished write is then resent. With several times as many,
+// those resends and the tick's polls starve the reader of responses. journal/transfer-speed.md has the measurements.
+const maxShardTransfers = 16 << 10
+
+var transferLimitMessage = fmt.Sprintf("the client has reached its limit of %d transfers in flight from one shard", maxShardTransfers)
+
 // Messages of the refusals that the driver gives too.
 const (
 	NoMapMessage  = "the cluster map is not available; has the cluster been initialized?"
@@ -74,6 +81,12 @@ func (r *Core) Submit(shard quorum.ShardID, request *command.Command, options Op
 		return refuse(command.StatusUnavailable, command.RefusalNone, ClosedMessage)
 	}
 	shardRoute := p.getRoute(clusterMap, shard)
+	hasTwoCommits := request.Kind == command.Capture || request.Kind == command.Transfer && request.HoldTimeoutMs == 0
+	if hasTwoCommits && shardRoute.transferCount >= maxShardTransfers {
+		p.mutex.Unlock()
+		r.inFlight.Add(-weight)
+		return refuse(command.StatusExhausted, command.RefusalClientLimit, transferLimitMessage)
+	}
 	// A node that refuses new work still takes credits.
 	if conn := shardRoute.leader.conn.Load(); conn != nil && request.Kind != command.Credit && !conn.admitRequest(now) {
 		p.mutex.Unlock()
@@ -88,7 +101,9 @@ func (r *Core) Submit(shard quorum.ShardID, request *command.Command, options Op
 	if op.waitsForTurn {
 		r.turnWaiterCount.Add(1)
 	}
-	op.hasTwoCommits = request.Kind == command.Capture || request.Kind == command.Transfer && request.HoldTimeoutMs == 0
+	if op.hasTwoCommits = hasTwoCommits; hasTwoCommits {
+		shardRoute.transferCount++
+	}
 	timeout := min(options.Timeout, maxTimeout)
 	op.startedAt, op.deadline = now, now+timeout-min(timeout/20, maxDeadlineMargin)
 	if op.isRead {
