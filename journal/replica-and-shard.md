@@ -22,8 +22,23 @@ Two cases used to be ignored, and let replicas diverge silently: a committed com
 a committed one. Both now halt the replica.
 
 A follower counts entries as applied before a background job applies them, so a decoding error inside the job would come too late: a checkpoint
-could already claim that index. `shard` therefore decodes an entry when it computes the key hash, before the entry is taken. That costs nothing overall,
-because the hash used to be computed twice on a follower (on append and in the job) and is now computed once.
+could already claim that index. `shard` therefore decodes an entry when it computes the key hash, before the entry is taken. The hash is now computed once on a follower instead of twice,
+which was expected to pay for the decoding. It did not: see [the cost](#cost).
 
 Input from peers, clients and disks is validated, never asserted: a malformed frame must not crash a node. Assertions cover only what the replica's own
 code guarantees, at commit, truncation, compaction, apply and each change of role.
+
+## Cost
+
+The target was at most 3%, and it is missed. Saturation on one machine, in alternating runs, fell from 2.21 million operations/s at 4.45 µs (2b31e5e) to 1.86 million
+at 5.2 µs. The split accounts for 6 to 10%, and the later features for the rest. No one function explains it: the decoding on the event loop is about 4%, and a
+larger `Command` and more cache lines per shard are most of the remainder.
+
+| Tried | Result |
+|---|---|
+| Prefetching the shard's struct | 1 to 2% |
+| A shorter path for `Get` | 0.8% |
+| Decoding in the background job | 4%; rejected, because a checkpoint could again claim an entry that does not decode |
+| Profile-guided optimization | 7.6% fewer instructions in `BenchmarkEventLoops`, but 1.82 and 1.85 million operations/s against 1.87 and 1.82 in the quiet runs of three alternating pairs. Not kept |
+
+Instructions in `BenchmarkEventLoops`, by cachegrind: 8,179 million before, 8,874 after the split, and 9,148 with the later features.

@@ -49,3 +49,31 @@ The follower now asks for it.
 
 One existing test failed on the way: with four of five replicas at 800 ms, a shard had no fast quorum after 10 s. A delayed leader's verdict lapsed when its frames began to arrive, which cancelled the
 fast candidate's ballot. A campaign now continues while the leader is stalled.
+
+## On real processes
+
+Seven nodes on one machine. The figure is write p99.9 in the worst second, in ms; 2b31e5e had 117 to 130. These are the runs on a quiet host.
+
+| Commits | Operations/s | Healthy | Pause | Kill | Onset of 20 ms |
+|---|---|---|---|---|---|
+| fc9f148, 94a67e6; 6 replicas | 10,000 | 3.6 to 4.8 | 5.4 to 6.7 | 6.0 to 9.3, one a narrow miss | 4.4 to 7.6, and the 43.5 above |
+| The same | 100,000 | 6.2 to 8.3 | 8.4 to 10.8 | 7.5 to 11 | 6.8 to 10.4 |
+| 8ecdbb3, half of the runs with profile-guided optimization; 5 replicas | 10,000 | 4.1 to 5.8 | 5.3, 5.4, 8.1, 9.7 | | |
+| The same, 6 replicas | 10,000 | 3.6 to 5.6 | 5.2, 7.1, 7.5, 8.5 | 6.0, 6.7, 7.2, **43** | |
+| The same, 7 replicas | 10,000 | 3.8 to 5.3 | 5.8, 5.9, 6.0, 6.2 | | |
+
+The 43 is unexplained. It would fit a failed first ballot and the 32 ms retry, but no trace was kept, and the next case of that run had a 58 ms delay of reads and writes
+with the faulty node already avoided, so the host is a suspect too. Runs on a host that withheld CPU reached 360 ms. The full peak was not measured.
+
+## False takeovers
+
+A timeout of 2 ms takes scheduling delay for a stall. A false takeover is safe, but it costs its shard two flushed rounds and a later handover back.
+
+| Healthy cluster | Rate |
+|---|---|
+| 30 one-core VMs | 8 takeovers per second |
+| 63 VMs at the peak | 18 to 24 elections per second, and up to 12 vote changes |
+| One machine with mixed CPU limits | 280 to 610 per run |
+
+A node now lengthens a peer's timeout after stalls that ended soon (610c8f1), and shares part of that backoff among all peers (b447edd), since a starved node sees every
+peer late. The effect of the shared backoff on these rates has not been measured.
