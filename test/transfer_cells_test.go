@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -42,35 +43,70 @@ func TestTransferToStoppedCellFinishesAfterRestartOfAllNodes(t *testing.T) {
 
 	isInSourceCell := func(node devcluster.Node) bool { return clusterMap.FindNodeByName(node.ID).Cell == sourceCell }
 	requireNoError(t, c.KillNodes(slices.DeleteFunc(slices.Clone(c.Nodes), isInSourceCell)...))
+	resolveOutcome := func(idempotencyKey string) client.Outcome {
+		t.Helper()
+		result, err := store.Resolve(t.Context(), client.ResolveRequest{Key: from, IdempotencyKey: idempotencyKey})
+		requireNoError(t, err)
+		return result.Outcome
+	}
+	initialTerm := c.getShard(1).GetTerm()
 	if _, err := transfer("during", 5*time.Second); !errors.Is(err, client.ErrUnknown) {
 		t.Fatalf("the transfer to the stopped cell returned %v, expected unknown", err)
 	}
-	if result, err := store.Resolve(t.Context(), client.ResolveRequest{Key: from, IdempotencyKey: "during"}); err != nil || result.Outcome != client.OutcomePending {
-		t.Fatalf("Resolve returned %+v, %v; expected pending", result, err)
+	if outcome := resolveOutcome("during"); outcome != client.OutcomePending {
+		t.Fatalf("Resolve returned %s, expected pending", outcome)
 	}
-	_, err = transfer("refused", 5*time.Second)
-	if failure, _ := errors.AsType[*client.Error](err); !errors.Is(err, client.ErrUnavailable) || failure.Reason != "destination_unavailable" {
-		t.Fatalf("a further transfer returned %v, expected destination_unavailable", err)
+	debitedKeys := []string{"during"}
+	waitForStalledTransfers := func() {
+		t.Helper()
+		expectedCount := int64(len(debitedKeys))
+		c.waitUntil(func(ctx context.Context) error {
+			status, err := c.GetStatus(ctx)
+			if payments := status.GetPayments(); err == nil && (payments.GetTransitAmount() != 10*expectedCount || payments.GetStalledCount() != expectedCount) {
+				err = fmt.Errorf("the status has {%v}, expected %d stalled transfers of 10", payments, expectedCount)
+			}
+			return err
+		})
 	}
-	c.waitUntil(func(ctx context.Context) error {
-		status, err := c.GetStatus(ctx)
-		if payments := status.GetPayments(); err == nil && (payments.GetTransitAmount() != 10 || payments.GetStalledCount() != 1) {
-			err = fmt.Errorf("the status has {%v}, expected one stalled transfer of 10", payments)
+	waitForStalledTransfers()
+
+	// A call ends as unknown if its deadline passes with an attempt in flight, so Resolve decides whether it debited.
+	// Only a new leader may debit, because it measures the destination's silence from its own election.
+	const maxCallCount = 5
+	var refusedKey string
+	for callCount := 1; ; callCount++ {
+		refusedKey = fmt.Sprintf("further-%d", callCount)
+		_, err := transfer(refusedKey, 5*time.Second)
+		if failure, _ := errors.AsType[*client.Error](err); errors.Is(err, client.ErrUnavailable) && failure.Reason == "destination_unavailable" {
+			break
 		}
-		return err
-	})
+		if callCount == maxCallCount || !errors.Is(err, client.ErrUnknown) && !errors.Is(err, client.ErrUnavailable) {
+			t.Fatalf("transfer %s returned %v, expected destination_unavailable", refusedKey, err)
+		}
+		outcome, term := resolveOutcome(refusedKey), c.getShard(1).GetTerm()
+		t.Logf("transfer %s returned %v; its outcome is %s, and the term went from %d to %d", refusedKey, err, outcome, initialTerm, term)
+		if outcome == client.OutcomePending && errors.Is(err, client.ErrUnknown) && term > initialTerm {
+			debitedKeys = append(debitedKeys, refusedKey)
+		} else if outcome != client.OutcomeCanceled {
+			t.Fatalf("the outcome of transfer %s is %s, expected canceled", refusedKey, outcome)
+		}
+		waitForStalledTransfers()
+	}
+	waitForStalledTransfers()
 
 	requireNoError(t, c.KillNodes(slices.DeleteFunc(slices.Clone(c.Nodes), func(node devcluster.Node) bool { return !isInSourceCell(node) })...))
 	requireNoError(t, c.RestartNodes(t.Context(), c.Nodes...))
 	// No caller takes part in the recovery.
+	expectedValue := strconv.Itoa(110 + 10*len(debitedKeys))
 	c.waitUntil(func(ctx context.Context) error {
 		entry, err := store.Get(ctx, to)
-		if err == nil && string(entry.Value) != "120" {
-			err = fmt.Errorf("the destination has %s, expected 120", entry.Value)
+		if err == nil && string(entry.Value) != expectedValue {
+			err = fmt.Errorf("the destination has %s, expected %s", entry.Value, expectedValue)
 		}
 		return err
 	})
 	expectApplied("before", 90)
-	expectApplied("during", 80)
-	expectApplied("refused", 70)
+	for index, idempotencyKey := range append(debitedKeys, refusedKey) {
+		expectApplied(idempotencyKey, int64(80-10*index))
+	}
 }

@@ -92,11 +92,21 @@ func TestBackupAndRestore(t *testing.T) {
 		t.Error("the restored accounts differ from the original ones")
 	}
 	newStore := openBackupTestClient(t, newCluster)
+	restoredCounter, err := newStore.Get(t.Context(), "counter")
+	failOnError(t, err)
 	increment.RequestID = beforeBackup.RequestID
 	for _, request := range []client.AddRequest{fromFastClock, increment} {
-		if _, err := newStore.Add(t.Context(), request); !errors.Is(err, client.ErrFailedPrecondition) {
+		// A leader change can leave an attempt unknown.
+		_, err := newStore.Add(t.Context(), request)
+		for resendCount := 0; errors.Is(err, client.ErrUnknown) && resendCount < 4; resendCount++ {
+			_, err = newStore.Add(t.Context(), request)
+		}
+		if !errors.Is(err, client.ErrFailedPrecondition) {
 			t.Errorf("request %v from before the backup returned %v, expected failed_precondition", request.RequestID, err)
 		}
+	}
+	if counter, err := newStore.Get(t.Context(), "counter"); err != nil || counter.Version != restoredCounter.Version {
+		t.Errorf("after the refused requests, counter has version %d with error %v, expected %d", counter.Version, err, restoredCounter.Version)
 	}
 	for entry, err := range newStore.ScanAll(t.Context(), "") {
 		if err != nil || entry.Version <= afterBackup.Version+1e9 {
