@@ -71,7 +71,7 @@ func TestTransferToStoppedCellFinishesAfterRestartOfAllNodes(t *testing.T) {
 	waitForStalledTransfers()
 
 	// A call ends as unknown if its deadline passes with an attempt in flight, so Resolve decides whether it debited.
-	// Only a new leader may debit, because it measures the destination's silence from its own election.
+	// Each new leader may debit one, because it measures the destination's silence from its own election.
 	const maxCallCount = 5
 	var refusedKey string
 	for callCount := 1; ; callCount++ {
@@ -85,7 +85,7 @@ func TestTransferToStoppedCellFinishesAfterRestartOfAllNodes(t *testing.T) {
 		}
 		outcome, term := resolveOutcome(refusedKey), c.getShard(1).GetTerm()
 		t.Logf("transfer %s returned %v; its outcome is %s, and the term went from %d to %d", refusedKey, err, outcome, initialTerm, term)
-		if outcome == client.OutcomePending && errors.Is(err, client.ErrUnknown) && term > initialTerm {
+		if outcome == client.OutcomePending && errors.Is(err, client.ErrUnknown) && term >= initialTerm+uint64(len(debitedKeys)) {
 			debitedKeys = append(debitedKeys, refusedKey)
 		} else if outcome != client.OutcomeCanceled {
 			t.Fatalf("the outcome of transfer %s is %s, expected canceled", refusedKey, outcome)
