@@ -82,3 +82,35 @@ Another model, which wrote none of these tests, compared each with its predecess
 | `TestShortPauseMovesNoVotes` | The shard must be back after 12 s instead of 5, and not within 9 | Weaker in time and stricter in order, as the documented 10 s require. Still exactly one handover and no reweight |
 | `TestFaultAndRecoveryCostOneChangeEach`, `limitReweights` | A table that only adds a member is not counted | **Weaker:** twice as many tables can pass, and a last join that never ends is free in `limitReweights`. It is how the requirement counts a replacement. Every other table counts, since every change is joint, and a limit of zero still compares epochs |
 | `TestFormerMembersDoNotKeepAReadFromSlowMembers` | Runs the core in virtual time, without sockets | As strict: the same scripts, 500 ms and timeout. It fails if the router does not skip former members |
+
+## The last changes
+
+A further model, which wrote none of this code, read three commits. It found no wrong answer to a data request and no lost write. The faults below are as of `1a2b5af`.
+
+| Commit | Verdict |
+|---|---|
+| `1f1573a`, a reserve of unanswered requests per shard | The engine's part is right: a shard's count and the node's change in one function, and a refusal precedes any effect. No test was changed; the new one covers the request count, not the bytes. **Incomplete:** gRPC and JSON requests first pass the limit in `internal/dataapi`, which has no reserve. On 16 nodes with `--max-pending-requests 64` and one cell stopped, 64 JSON reads of that cell made a node refuse a read of a healthy shard with 429. The proxy uses the same code |
+| `8ecdbb3`, a `node` command waits only for its own moves | A drain or removal still waits until no vote table names the node. The removal of `TestChangeOfTheMapEndsDeferredReturns` is accepted: it tested only the reverted code, and `TestChangeLimitDelaysNoMoveOfTheMap` remains. **New fault:** the command finds a joining node by the address that was typed, but the map follows `--advertise-address`. If the two differ, it waits for no replica. With 120 shards, `node add` reported "have their replicas" after 0.7 s, when the node had 12 of 100. With equal addresses it took 10 s, and the node had all 100 |
+| `290e205`, at most 16,384 transfers in flight from one shard | Accepted. Routes are never replaced, every operation ends in `releaseOperation`, and the refusal passes through `classifyFailure`, so the resend of an unknown transfer stays unknown. No test was changed. By reading, transfers to a stopped destination are retried until their deadline and count meanwhile, so enough of them make the client refuse that shard's transfers to healthy destinations |
+
+| Test | Change | Verdict |
+|---|---|---|
+| `TestMerge` | The generators start from a barrier instead of a time 2 s ahead | As strict: no assertion changed. Two new tests cover `--start-at`, and one of them requires that no write precedes it. The refusal of a late start from `WaitForStart` moved to the cluster generator, and that commit adds no test for it |
+| `TestFaultyPayments` | No reads, instead of 20% | As strict: the same nine faults and expectations, and the verification must now find each without the help of a read. No case shows any longer that a read reveals a lost capture; `TestStaleReadIsDetected` covers that comparison |
+| `TestDrainRunsStreamsUntilThePeerHasSeenItsStart`, for `TestStreamAfterGoAwayNeverRuns` | The drain sends two GOAWAY frames | As strict: a stream after the final GOAWAY must not run, and an earlier one must be answered. It also requires that a stream between the two runs |
+| `TestWalletPayments`, for `TestWalletTransfers` | The example calls `Transfer`. A process is killed at its first answer, instead of between debit and credit | Accepted. Still exactly 14 of 20 raced payments, exact balances, now without a wait, and repeats after the request retention. **Weaker** in that the crash has no fixed point and only the first service's successful answers are compared. The state between debit and credit is now the store's, and the next test covers it |
+
+### Two tests that a leader change could fail
+
+The same model replaced these two, so the replacements have had no independent review.
+
+`TestTransferToStoppedCellFinishesAfterRestartOfAllNodes` failed once on 2 cores: a new transfer to a stopped cell got `unknown` instead of `unavailable`. The first guess, an attempt in flight
+at the deadline, was wrong: the source's log contains that transfer. A new leader measures the destination's silence from its own election, so it accepts transfers for about a second,
+and the router's retry of a refused one reaches it. That recurred in one of nine later runs, with a change of term. The answer is right, since `Resolve` says `pending` and the transfer finishes once.
+But `docs/payments.md` promises the refusal without this exception, and the text of the `unknown` was that of the last refusal, "this attempt did not debit `from`".
+
+The test now settles such a call with `Resolve`, and tries a new key up to five times. It accepts one debit per new term, which is **weaker**, and nothing else but `canceled`.
+It still requires a `destination_unavailable`, and exact balances that include those debits. A build that never refuses failed it.
+
+`TestBackupAndRestore` required `failed_precondition` from the first call with an old request ID. It now resends up to four times after `unknown`, as the independent check does,
+and also requires that the key's version is unchanged. So a needless first `unknown` now passes both.
