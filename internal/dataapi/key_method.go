@@ -75,16 +75,17 @@ func (s *Service) submit(method *keyMethod, request proto.Message, callerDeadlin
 	if parsed.Kind.NamesEarlierWrite() {
 		requestID = command.RequestID{} // a Resolve of it would not settle this call
 	}
-	if err := s.beginRequest(method.name); err != nil {
+	shard := s.config.Router.FindShard(parsed.Key)
+	if err := s.beginRequest(method.name, shard); err != nil {
 		done(nil, err)
 		return
 	}
-	s.config.Router.Submit(s.config.Router.FindShard(parsed.Key), &parsed, ComputeDeadline(startTime, callerDeadline, s.config.Timeout), func(result *command.Result) {
+	s.config.Router.Submit(shard, &parsed, ComputeDeadline(startTime, callerDeadline, s.config.Timeout), func(result *command.Result) {
 		var err *connect.Error
 		if !result.Status.IsDefinite() {
 			err = ConvertRouterError(&router.Error{Status: result.Status, Refusal: result.Refusal, Message: result.Message, RequestID: requestID})
 		}
-		s.endRequest(method.name, startTime, err)
+		s.endRequest(method.name, shard, startTime, err)
 		done(result, err)
 	})
 }

@@ -43,14 +43,14 @@ func defineMultiKeyMethod[Request, Response any, RequestPointer messagePointer[R
 		ctx, cancel := context.WithDeadline(ctx, ComputeDeadline(startTime, callerDeadline, s.config.Timeout))
 		defer cancel()
 		response, err := serve(s, ctx, request, charge)
-		s.endRequest(name, startTime, err)
+		s.endRequest(name, multiKeyShard, startTime, err)
 		return response, err
 	}
 	return multiKeyMethod{
 		name: name,
 		buildHandler: func(s *Service, options connect.HandlerOption) http.Handler {
 			handler := connect.NewUnaryHandlerSimple(formatProcedure(name), func(ctx context.Context, request *Request) (*Response, error) {
-				if err := s.beginRequest(name); err != nil {
+				if err := s.beginRequest(name, multiKeyShard); err != nil {
 					return nil, err
 				}
 				response, err := execute(ctx, s, request, getDeadline(ctx), getResponseCharge(ctx))
@@ -66,7 +66,7 @@ func defineMultiKeyMethod[Request, Response any, RequestPointer messagePointer[R
 				request := RequestPointer(new(Request))
 				err := decodeRequest(message, request)
 				if err == nil {
-					err = s.beginRequest(name)
+					err = s.beginRequest(name, multiKeyShard)
 				}
 				if err != nil {
 					failCall(call, err)

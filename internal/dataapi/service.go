@@ -49,7 +49,9 @@ type Config struct {
 type Service struct {
 	config       Config
 	pendingCount atomic.Int64
-	responses    responseBudget
+	// pendingByShard is indexed by the shard's ID modulo its length.
+	pendingByShard [1024]atomic.Int64
+	responses      responseBudget
 }
 
 // New returns a Service, which needs no Close.
@@ -98,22 +100,6 @@ func (s *Service) SelectUnary(request *http.Request) h2server.UnaryHandler {
 		}
 	}
 	return nil
-}
-
-// beginRequest admits a request, which endRequest must end.
-func (s *Service) beginRequest(methodName string) *connect.Error {
-	if limit := s.config.MaxPendingRequests; s.pendingCount.Add(1) > int64(limit) {
-		s.pendingCount.Add(-1)
-		err := newOverloadError("%d requests are in flight", limit)
-		s.observeCall(methodName, time.Now(), err)
-		return err
-	}
-	return nil
-}
-
-func (s *Service) endRequest(methodName string, startTime time.Time, err *connect.Error) {
-	s.pendingCount.Add(-1)
-	s.observeCall(methodName, startTime, err)
 }
 
 func (s *Service) observeCall(methodName string, startTime time.Time, err *connect.Error) {
