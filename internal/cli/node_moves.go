@@ -38,9 +38,11 @@ func (t *moveTracker) describeRemaining(status *wqkvv1.ClusterStatus, mapVersion
 	if !status.GetAllShardsServing() {
 		return fmt.Sprintf("%d shards are not serving", len(status.GetShardsNotServing()))
 	}
+	// A node that advertises another address than the given one cannot be identified, so every intended member is awaited.
+	hasUnidentifiedNode := len(joiningNames) < len(t.joiningAddresses)
 	for _, shard := range status.GetShards() {
 		isAwaited := func(name string) bool {
-			return slices.Contains(joiningNames, name) && !clusterstatus.HasMember(shard, name)
+			return (hasUnidentifiedNode || slices.Contains(joiningNames, name)) && !clusterstatus.HasMember(shard, name)
 		}
 		if len(shard.GetMembers()) == len(shard.GetIntendedMembers()) && !slices.ContainsFunc(shard.GetIntendedMembers(), isAwaited) {
 			t.finishedShards[shard.GetShard()] = true

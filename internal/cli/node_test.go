@@ -42,3 +42,12 @@ func TestMembershipChangeIgnoresMovesThatFaultsCause(t *testing.T) {
 		}
 	}
 }
+
+func TestMembershipChangeWaitsForNodeThatAdvertisesAnotherAddress(t *testing.T) {
+	status := &wqkvv1.ClusterStatus{
+		AllShardsServing: true,
+		Nodes:            []*wqkvv1.NodeSummary{{Name: "new", Address: "advertised:1", Health: "healthy"}},
+		Shards:           []*wqkvv1.ShardStatus{{IntendedMembers: []string{"new"}, Members: []*wqkvv1.Member{{Node: "old"}}}},
+	}
+	requireSubstring(t, newMoveTracker([]string{"given:1"}).describeRemaining(status, 0), "1 shards are moving")
+}
