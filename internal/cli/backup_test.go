@@ -160,7 +160,11 @@ func checkClientsRefused(t *testing.T, cluster *devcluster.Cluster) {
 		{"get", "account/1"}, {"get", "absent"}, {"scan"}, {"put", "foreign", "1", "--overwrite"}, {"add", "account/1", "1"},
 		{"export", "--retry-timeout=1ms"}, {"import", writeImportFile(t, "key,value\na,1\n"), "--retry-timeout=1ms"},
 	} {
-		requireSubstring(t, runCommand(t, exitUnavailable, append(arguments, "--timeout=2s")...).stderr, "restore of this cluster has not finished")
+		exitCodes := []int{exitUnavailable}
+		if arguments[0] == "put" || arguments[0] == "add" {
+			exitCodes = append(exitCodes, exitUnknown) // an attempt can be in flight at the timeout
+		}
+		requireSubstring(t, runCommandWithExitCodes(t, exitCodes, append(arguments, "--timeout=2s")...).stderr, "restore of this cluster has not finished")
 	}
 	runCommand(t, exitUnavailable, "status", "--check")
 	for _, endpoint := range cluster.ListEndpoints() {
