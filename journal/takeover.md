@@ -63,7 +63,8 @@ Seven nodes on one machine. The figure is write p99.9 in the worst second, in ms
 | The same, 7 replicas | 10,000 | 3.8 to 5.3 | 5.8, 5.9, 6.0, 6.2 | | |
 
 The 43 is unexplained. It would fit a failed first ballot and the 32 ms retry, but no trace was kept, and the next case of that run had a 58 ms delay of reads and writes
-with the faulty node already avoided, so the host is a suspect too. Runs on a host that withheld CPU reached 360 ms. The full peak was not measured.
+with the faulty node already avoided, so the host is a suspect too. Eighteen more kills (8ecdbb3 and e2631f0) ran on a somewhat busy host, with a healthy p99.9 of 7.3 to 22.7:
+14 met the target, and the others missed it by 0.1, 0.3, 3 and 15 ms. Runs on a host that withheld CPU reached 360 ms. The full peak was not measured.
 
 ## False takeovers
 
@@ -77,3 +78,5 @@ A timeout of 2 ms takes scheduling delay for a stall. A false takeover is safe, 
 
 A node now lengthens a peer's timeout after stalls that ended soon (610c8f1), and shares part of that backoff among all peers (b447edd), since a starved node sees every
 peer late. The effect of the shared backoff on these rates has not been measured.
+
+On one machine at 10,000 operations/s, with the backoff, six healthy runs of 15 s had 0 to 4 takeovers each.
