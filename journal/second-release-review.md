@@ -85,12 +85,12 @@ Another model, which wrote none of these tests, compared each with its predecess
 
 ## The last changes
 
-A further model, which wrote none of this code, read three commits. It found no wrong answer to a data request and no lost write. The faults below are as of `1a2b5af`.
+A further model, which wrote none of this code, read three commits. It found no wrong answer to a data request and no lost write. The faults below are as of `1a2b5af`; [their fixes](#the-fixes-of-those-faults) follow.
 
 | Commit | Verdict |
 |---|---|
-| `1f1573a`, a reserve of unanswered requests per shard | The engine's part is right: a shard's count and the node's change in one function, and a refusal precedes any effect. No test was changed; the new one covers the request count, not the bytes. **Incomplete:** gRPC and JSON requests first pass the limit in `internal/dataapi`, which has no reserve. On 16 nodes with `--max-pending-requests 64` and one cell stopped, 64 JSON reads of that cell made a node refuse a read of a healthy shard with 429. The proxy uses the same code |
-| `8ecdbb3`, a `node` command waits only for its own moves | A drain or removal still waits until no vote table names the node. The removal of `TestChangeOfTheMapEndsDeferredReturns` is accepted: it tested only the reverted code, and `TestChangeLimitDelaysNoMoveOfTheMap` remains. **New fault:** the command finds a joining node by the address that was typed, but the map follows `--advertise-address`. If the two differ, it waits for no replica. With 120 shards, `node add` reported "have their replicas" after 0.7 s, when the node had 12 of 100. With equal addresses it took 10 s, and the node had all 100 |
+| `1f1573a`, a reserve of unanswered requests per shard | The engine's part is right: a shard's count and the node's change in one function, and a refusal precedes any effect. No test was changed; the new one covers the request count, not the bytes. **Incomplete, fixed for single keys in `3796776`:** gRPC and JSON requests first passed the limit in `internal/dataapi`, which had no reserve. On 16 nodes with `--max-pending-requests 64` and one cell stopped, 64 JSON reads of that cell made a node refuse a read of a healthy shard with 429. The proxy uses the same code |
+| `8ecdbb3`, a `node` command waits only for its own moves | A drain or removal still waits until no vote table names the node. The removal of `TestChangeOfTheMapEndsDeferredReturns` is accepted: it tested only the reverted code, and `TestChangeLimitDelaysNoMoveOfTheMap` remains. **New fault, fixed in `ec20141`:** the command finds a joining node by the address that was typed, but the map follows `--advertise-address`. If the two differed, it waited for no replica. With 120 shards, `node add` reported "have their replicas" after 0.7 s, when the node had 12 of 100. With equal addresses it took 10 s, and the node had all 100 |
 | `290e205`, at most 16,384 transfers in flight from one shard | Accepted. Routes are never replaced, every operation ends in `releaseOperation`, and the refusal passes through `classifyFailure`, so the resend of an unknown transfer stays unknown. No test was changed. By reading, transfers to a stopped destination are retried until their deadline and count meanwhile, so enough of them make the client refuse that shard's transfers to healthy destinations |
 
 | Test | Change | Verdict |
@@ -102,15 +102,34 @@ A further model, which wrote none of this code, read three commits. It found no 
 
 ### Two tests that a leader change could fail
 
-The same model replaced these two, so the replacements have had no independent review.
+The same model replaced these two. [Another reviewed the replacements](#the-fixes-of-those-faults).
 
 `TestTransferToStoppedCellFinishesAfterRestartOfAllNodes` failed once on 2 cores: a new transfer to a stopped cell got `unknown` instead of `unavailable`. The first guess, an attempt in flight
 at the deadline, was wrong: the source's log contains that transfer. A new leader measures the destination's silence from its own election, so it accepts transfers for about a second,
 and the router's retry of a refused one reaches it. That recurred in one of nine later runs, with a change of term. The answer is right, since `Resolve` says `pending` and the transfer finishes once.
-But `docs/payments.md` promises the refusal without this exception, and the text of the `unknown` was that of the last refusal, "this attempt did not debit `from`".
+But `docs/payments.md` promised the refusal without this exception until `fd24610`, and the text of the `unknown` was that of the last refusal, "this attempt did not debit `from`".
 
 The test now settles such a call with `Resolve`, and tries a new key up to five times. It accepts one debit per new term, which is **weaker**, and nothing else but `canceled`.
 It still requires a `destination_unavailable`, and exact balances that include those debits. A build that never refuses failed it.
 
 `TestBackupAndRestore` required `failed_precondition` from the first call with an old request ID. It now resends up to four times after `unknown`, as the independent check does,
 and also requires that the key's version is unchanged. So a needless first `unknown` now passes both.
+
+## The fixes of those faults
+
+A model that wrote none of these commits or tests reviewed them at `fd24610`, by reading only. It did not repeat the two reproductions above on real processes.
+It found no wrong answer, no lost write and no unjustified change to a test.
+
+| Commit | Verdict |
+|---|---|
+| `3796776`, the reserve in `internal/dataapi` | Fixes the fault for single-key requests through gRPC, JSON, the stream and the proxy, which all pass `submit`. A request increments and decrements the same counter, also when it is refused. **Left:** all `BatchGet` and `Scan` calls share one reserve. Once such calls to a stopped shard have filled the limit, those to healthy shards are refused too, and `docs/limits.md` does not state this exception. Shards whose IDs are equal modulo 1,024 also share one. The new test calls `beginRequest` directly, so it does not check that `submit` passes the key's shard |
+| `ec20141`, a joining node that advertises another address | Fixes the early return: if a typed address matches no node, every shard must have been seen with exactly its intended members. **Left:** in that case the command again waits for returns that the limit on a shard's changes defers, which can take minutes after faults, and it does not check that the joining node is healthy. A node's name or ID in the response would avoid both. The new test covers the wait, but not its end |
+| `dee70c1` | Changes only `TestBackupAndRestore`; see below |
+| `fd24610` | Changes only documents. The new row in `docs/payments.md` agrees with the stopped-cell test. The figures were not checked against their runs |
+
+| Test | Change | Verdict |
+|---|---|---|
+| `TestTransferToStoppedCellFinishesAfterRestartOfAllNodes` (`1a2b5af`, `7b2024c`) | Up to five new transfers instead of one, until one gets `destination_unavailable`. Each earlier one must resolve to `canceled`, or to `pending` with one new term per debit | **Weaker, justified by the documented API.** The exception for a new leader was documented only after the test failed, so the promise was narrowed and the store is unchanged. The refusal is still required, and the amount in transit and all balances are still exact. A debit is not tied to the second after an election: any term since the first transfer allows it. Up to four calls may also end as `unknown`, or as `unavailable` with another reason, without a new term, if they are `canceled` |
+| `TestBackupAndRestore` (`1a2b5af`) | Up to four resends of an old request ID after `unknown` | **Weaker, justified by the documented API,** which asks for that resend. `failed_precondition` is still required. Stricter in that the key's version must be unchanged |
+| `TestBackupAndRestore` (`dee70c1`) | During an interrupted restore, `put` and `add` may exit with `unknown` as well as `unavailable` | **Weaker, justified by the documented API:** a write that is not confirmed in time is `unknown`. The message must still name the restore, and the five other commands must still be `unavailable`. The test no longer shows that a refused write ever ends as `unavailable` during a restore. Nor does it settle an `unknown`: the export compares the key of the `add`, but nothing checks that the key of the `put` is absent. The store refuses both before it touches a key |
+| `runCommand` in `internal/cli` (`dee70c1`) | Delegates to a function that takes a list of exit codes | As strict: it passes one code |
