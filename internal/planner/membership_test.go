@@ -200,3 +200,28 @@ func TestChangeLimitDelaysNoMoveOfTheMap(t *testing.T) {
 		return count
 	})
 }
+
+func TestDrainOfSubstituteEndsDeferredReturn(t *testing.T) {
+	s := startCell(t, 5, 1)
+	for _, node := range slices.Concat(s.Nodes[:3], s.Nodes[:3]) {
+		node.SendDelay = 800 * ms
+		s.runFor(5 * time.Second)
+		node.SendDelay = 0
+		s.runFor(25 * time.Second)
+	}
+	s.runFor(time.Minute)
+	var substitute quorum.NodeID
+	for _, shard := range s.shards {
+		for _, entry := range shard.Table.Members {
+			if !slices.Contains(s.clusterMap.Shards[shard.ID].Members, entry.Node) {
+				substitute = entry.Node
+			}
+		}
+	}
+	if substitute == 0 {
+		t.Fatal("no shard has a substitute, expected a deferred return")
+	}
+	s.setMap(s.clusterMap.DrainNode(s.clusterMap.FindNode(substitute).Name))
+	s.runFor(30 * time.Second)
+	s.expectAtMost("replicas on the drained node", 0, func(shard *modelShard) int { return countIf(shard.Table.FindMember(substitute) >= 0) })
+}
