@@ -91,8 +91,9 @@ Each run was on a shared 32-core machine, with a load average of up to 130.
 | `8ecdbb3` | 287399 | 1.3 million | Passed at 5, 6 and 7. Run by the author of that commit |
 | `1a2b5af` | 104762 | 1.2 million | Passed at 5, 6 and 7, in 4.5 minutes. Run once, on a fresh clone and with a random seed, by a model that wrote none of the store |
 | `fd24610` | 643997 | 2.0 million | **Failed** at 6, in 7 minutes: `node remove` did not finish in 3 minutes. Passed at 5 and 7. Run once, on a fresh clone and with a random seed, by a model that wrote none of the store |
+| `e613984` | 643997 | 1.2 million | Passed at 5, 6 and 7. Run once, by the author of that commit. Replacing a dead node took 3 to 6 s |
 
-The latest run, on `fd24610`, failed only the recovery promise, at 6 replicas, where the last phase was then skipped. Every other promise passed in all three clusters, on 1.25 million ordered operations,
+The run on `fd24610` failed only the recovery promise, at 6 replicas, where the last phase was then skipped. Every other promise passed in all three clusters, on 1.25 million ordered operations,
 159,000 transfers, 21,000 holds, 516 snapshots, 4,542 forced vote changes, 8 membership changes and 698 takeovers. At 5 replicas, 6 probes of promise 5 were exempt; at 6 and 7 none was.
 
 The run on `1a2b5af` completed all 22 phases in each cluster, with 720,000 ordered operations, 83,000 transfers, 13,000 holds, 142 snapshots, 1,920 forced vote changes,
@@ -110,7 +111,7 @@ No run showed a wrong answer, a lost write or lost money. The first two runs had
 |---|---|---|
 | After faults, a new node lacked replicas for over 4 minutes, and replacing a dead node took 61 to 63 s | The limit on a shard's changes also deferred an operator's moves | `4306028` fixed that cause. Replacing a dead node still took 61 to 62 s in three of the six clusters of the two passing runs, and 4 to 7 s in the others. In the run on `fd24610` it took 61 to 62 s in all three. That matches the rebuild delay of 1 minute; the cause was not examined |
 | After faults, `node add` still waited for minutes, although the new node had all its replicas | The command also waits for other shards, in which the return of a once slow member is deferred | `f9c0d42` ended the deferral at an operator's move, but a pause during the command began another, so it was reverted. The command now waits only for its own moves |
-| At 6 replicas, `node remove` of a running node still reported 4 or 5 shards that had yet to leave it, from 114 s until it was killed at 3 minutes. It took 8.5 s at 5 replicas and 2.1 s at 7 | Not found. The check kept forcing vote tables meanwhile. `docs/vote-policy.md` says that the limit on a shard's changes does not delay these moves | **Open** as of `fd24610` |
+| At 6 replicas, `node remove` of a running node still reported 4 or 5 shards that had yet to leave it, from 114 s until it was killed at 3 minutes. It took 8.5 s at 5 replicas and 2.1 s at 7 | Not found. The check kept forcing vote tables meanwhile. `docs/vote-policy.md` says that the limit on a shard's changes does not delay these moves | `e613984` fixes a likely cause, which a planner test reproduces: the node was a substitute for a member whose return was deferred |
 | An expired request ID gave `ErrUnknown`, and by the source every resend would too | An attempt's outcome was unknown, and the client then remembered the ID as unknown | Since `0170d4a` a resend gets `ErrFailedPrecondition` |
 | A client that had run through an upgrade refused the new features for up to 11 s after the last restart | It refreshes its map at most every 10 s | After `fcf350a` it still took 5.7 to 6.8 s, the raise included, and 5.4 to 9.9 s in the runs on `0dd91cf`, `8ecdbb3` and `1a2b5af` |
 | The function of an `Update` could get an empty value that the key never had | Found by the [review of the key model](key-model.md#review), not by a run | Fixed in `f8e60da` |
