@@ -10,7 +10,7 @@ import (
 	"syscall"
 	"time"
 
-	"bunting.example/wqkv/internal/bench"
+	"bunting.example/wqkv/internal/tools/loadgen"
 )
 
 // etcdMemberArgument makes this binary run as an etcd server.
@@ -40,7 +40,7 @@ func startEtcd(ctx context.Context, settings *settings, directory string) (*depl
 	}
 	load := settings.config
 	load.WarmUp, load.Duration, load.Rate = 0, time.Millisecond, 1
-	if _, err := bench.Run(ctx, load, store); err != nil {
+	if _, err := loadgen.Run(ctx, load, store); err != nil {
 		return started, err
 	}
 	cluster.stopMembers()

@@ -18,8 +18,8 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdmain"
 
 	"bunting.example/wqkv/bench/internal/affinity"
-	"bunting.example/wqkv/internal/bench"
-	"bunting.example/wqkv/internal/devcluster"
+	"bunting.example/wqkv/internal/tools/devcluster"
+	"bunting.example/wqkv/internal/tools/loadgen"
 )
 
 const (
@@ -34,7 +34,7 @@ var systems = map[string]startFunc{
 }
 
 type settings struct {
-	config      bench.Config
+	config      loadgen.Config
 	systemNames []string
 	roundCount  int
 	basePort    int
@@ -63,7 +63,7 @@ func main() {
 }
 
 func parseSettings() (s *settings, err error) {
-	s = &settings{config: bench.DefaultConfig()}
+	s = &settings{config: loadgen.DefaultConfig()}
 	pflag.StringSliceVar(&s.systemNames, "systems", []string{"etcd", "wqkv", "wqkv-grpc", "wqkv-stream"}, "systems to run; ratios are to the first")
 	pflag.IntVar(&s.roundCount, "rounds", 3, "runs of each system")
 	pflag.IntVar(&s.config.KeyCount, "keys", s.config.KeyCount, "number of accounts")

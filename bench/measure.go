@@ -8,12 +8,12 @@ import (
 
 	"bunting.example/wqkv/bench/internal/affinity"
 	"bunting.example/wqkv/bench/internal/cputime"
-	"bunting.example/wqkv/internal/bench"
+	"bunting.example/wqkv/internal/tools/loadgen"
 )
 
 // deployment is a running cluster with a client.
 type deployment struct {
-	store      bench.Store
+	store      loadgen.Store
 	processIDs []int
 	stop       func()
 }
@@ -27,7 +27,7 @@ type measurement struct {
 	Round  int    `json:"round"`
 	// ServerCPUMicros is the CPU time of all five processes per successful operation.
 	ServerCPUMicros float64 `json:"server_cpu_us_per_op"`
-	bench.Report
+	loadgen.Report
 }
 
 // measureSystem runs the workload once, on a new cluster.
@@ -54,11 +54,11 @@ func measureSystem(ctx context.Context, settings *settings, start startFunc) (me
 	var cpuSeconds []float64 // at the end of each second
 	var samplingErr error
 	config := settings.config
-	config.OnSecond = func(bench.SecondReport) {
+	config.OnSecond = func(loadgen.SecondReport) {
 		seconds, err := cputime.SumSeconds(cluster.processIDs)
 		cpuSeconds, samplingErr = append(cpuSeconds, seconds), errors.Join(samplingErr, err)
 	}
-	report, err := bench.Run(ctx, config, cluster.store)
+	report, err := loadgen.Run(ctx, config, cluster.store)
 	if err := errors.Join(err, samplingErr); err != nil {
 		return measurement{}, err
 	}

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"text/tabwriter"
 
-	"bunting.example/wqkv/internal/bench"
+	"bunting.example/wqkv/internal/tools/loadgen"
 )
 
 // printComparison prints every run, and then each system's medians with their ratios to the first system's.
@@ -15,7 +15,7 @@ func printComparison(output io.Writer, systemNames []string, measurements []meas
 	fmt.Fprintln(table, "SYSTEM\tROUND\tOPS/S\tSERVER CPU US/OP\tREAD P50 / P99 MS\tWRITE P50 / P99 MS\tCONFLICT TIMEOUTS\tOTHER FAILURES\tVERIFIED")
 	throughputs, costs := map[string][]float64{}, map[string][]float64{}
 	for _, m := range measurements {
-		conflictTimeoutCount := m.FailureCounts[bench.FailureConflictTimeout]
+		conflictTimeoutCount := m.FailureCounts[loadgen.FailureConflictTimeout]
 		fmt.Fprintf(table, "%s\t%d\t%.0f\t%.1f\t%.2f / %.2f\t%.2f / %.2f\t%d\t%d\t%v\n", m.System, m.Round, m.OpsPerSecond,
 			m.ServerCPUMicros, m.Read.P50Ms, m.Read.P99Ms, m.Write.P50Ms, m.Write.P99Ms, conflictTimeoutCount, m.Failed-conflictTimeoutCount, m.Verified)
 		throughputs[m.System] = append(throughputs[m.System], m.OpsPerSecond)

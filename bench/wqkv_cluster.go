@@ -6,25 +6,25 @@ import (
 
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
 	"bunting.example/wqkv/client"
-	"bunting.example/wqkv/internal/bench"
-	"bunting.example/wqkv/internal/devcluster"
+	"bunting.example/wqkv/internal/tools/devcluster"
+	"bunting.example/wqkv/internal/tools/loadgen"
 )
 
 func startWqkvWithClient(ctx context.Context, settings *settings, directory string) (*deployment, error) {
-	return startWqkv(ctx, settings, directory, func(endpoints []string) (bench.Store, error) {
-		return bench.OpenClientStore(ctx, client.Config{Endpoints: endpoints})
+	return startWqkv(ctx, settings, directory, func(endpoints []string) (loadgen.Store, error) {
+		return loadgen.OpenClientStore(ctx, client.Config{Endpoints: endpoints})
 	})
 }
 
 func buildHTTPStarter(interfaceName string) startFunc {
 	return func(ctx context.Context, settings *settings, directory string) (*deployment, error) {
-		return startWqkv(ctx, settings, directory, func(endpoints []string) (bench.Store, error) {
-			return bench.HTTPStores[interfaceName](endpoints, nil), nil
+		return startWqkv(ctx, settings, directory, func(endpoints []string) (loadgen.Store, error) {
+			return loadgen.HTTPStores[interfaceName](endpoints, nil), nil
 		})
 	}
 }
 
-func startWqkv(ctx context.Context, settings *settings, directory string, openStore func(endpoints []string) (bench.Store, error)) (*deployment, error) {
+func startWqkv(ctx context.Context, settings *settings, directory string, openStore func(endpoints []string) (loadgen.Store, error)) (*deployment, error) {
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
 	cluster, err := devcluster.Start(ctx, devcluster.Config{

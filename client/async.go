@@ -3,7 +3,7 @@ package client
 import (
 	"time"
 
-	"bunting.example/wqkv/internal/command"
+	"bunting.example/wqkv/internal/core/command"
 )
 
 // GetAsync is Get without a waiting goroutine, limited by Config.Timeout.

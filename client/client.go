@@ -17,10 +17,10 @@ import (
 	"sync"
 	"time"
 
-	"bunting.example/wqkv/internal/command"
-	"bunting.example/wqkv/internal/identity"
+	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/network/identity"
+	"bunting.example/wqkv/internal/network/transport"
 	"bunting.example/wqkv/internal/router"
-	"bunting.example/wqkv/internal/transport"
 )
 
 // Limits of the data API.

@@ -10,7 +10,7 @@ import (
 	"go.uber.org/goleak"
 
 	"bunting.example/wqkv/client"
-	"bunting.example/wqkv/internal/command"
+	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/router/routertest"
 )
 

@@ -4,7 +4,7 @@ import (
 	"errors"
 	"fmt"
 
-	"bunting.example/wqkv/internal/command"
+	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/router"
 )
 

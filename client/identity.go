@@ -1,7 +1,7 @@
 package client
 
 import (
-	"bunting.example/wqkv/internal/command"
+	"bunting.example/wqkv/internal/core/command"
 )
 
 // MaxIdempotencyKeyBytes bounds an idempotency key.

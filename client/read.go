@@ -4,7 +4,7 @@ import (
 	"context"
 	"iter"
 
-	"bunting.example/wqkv/internal/command"
+	"bunting.example/wqkv/internal/core/command"
 )
 
 // Entry is the state of one key.

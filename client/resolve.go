@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"bunting.example/wqkv/internal/command"
+	"bunting.example/wqkv/internal/core/command"
 )
 
 // ResolveRequest names an earlier write by its key and by one of RequestID and IdempotencyKey.

@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"bunting.example/wqkv/internal/command"
+	"bunting.example/wqkv/internal/core/command"
 )
 
 // TransferRequest moves Amount between two different keys, both of which must hold a balance.

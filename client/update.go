@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"bunting.example/wqkv/internal/command"
+	"bunting.example/wqkv/internal/core/command"
 )
 
 // UpdateFunc returns the new value of a key from its current one, or an error

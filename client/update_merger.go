@@ -20,8 +20,8 @@ import (
 	"slices"
 	"time"
 
-	"bunting.example/wqkv/internal/command"
-	"bunting.example/wqkv/internal/protocol"
+	"bunting.example/wqkv/internal/base/protocol"
+	"bunting.example/wqkv/internal/core/command"
 )
 
 const (

@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"bunting.example/wqkv/client"
-	"bunting.example/wqkv/internal/command"
+	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/router/routertest"
 )
 

@@ -5,7 +5,7 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"bunting.example/wqkv/internal/command"
+	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/router/routertest"
 )
 

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"strconv"
 
-	"bunting.example/wqkv/internal/command"
+	"bunting.example/wqkv/internal/core/command"
 )
 
 // PutRequest sets the value of a key.

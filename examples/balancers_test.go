@@ -20,8 +20,8 @@ import (
 
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
 	"bunting.example/wqkv/api/wqkv/v1/wqkvv1connect"
-	"bunting.example/wqkv/internal/devcluster"
-	"bunting.example/wqkv/internal/devcluster/clustertest"
+	"bunting.example/wqkv/internal/tools/devcluster"
+	"bunting.example/wqkv/internal/tools/devcluster/clustertest"
 )
 
 // requireCommand skips the test if the command fails, unless CI is set.

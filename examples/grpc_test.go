@@ -15,8 +15,8 @@ import (
 	"testing"
 
 	"bunting.example/wqkv/api/wqkv/v1/wqkvv1connect"
-	"bunting.example/wqkv/internal/devcluster"
-	"bunting.example/wqkv/internal/devcluster/clustertest"
+	"bunting.example/wqkv/internal/tools/devcluster"
+	"bunting.example/wqkv/internal/tools/devcluster/clustertest"
 )
 
 // preparePython generates the stubs and returns the example's command. PYTHON selects an interpreter that has grpcio.

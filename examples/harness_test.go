@@ -12,9 +12,9 @@ import (
 
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
 	// The import makes a change to the server invalidate cached test results.
-	_ "bunting.example/wqkv/internal/cli"
-	"bunting.example/wqkv/internal/devcluster"
-	"bunting.example/wqkv/internal/devcluster/clustertest"
+	_ "bunting.example/wqkv/internal/tools/cli"
+	"bunting.example/wqkv/internal/tools/devcluster"
+	"bunting.example/wqkv/internal/tools/devcluster/clustertest"
 )
 
 func requireNoError(t *testing.T, err error) {

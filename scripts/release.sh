@@ -17,7 +17,7 @@ root=$staging_directory/$name
 mkdir -p "$root/completions" "$output_directory"
 
 export CGO_ENABLED=0
-go build -trimpath -ldflags "-s -X bunting.example/wqkv/internal/cli.releaseVersion=$version" -o "$root/wqkv" ./cmd/wqkv
+go build -trimpath -ldflags "-s -X bunting.example/wqkv/internal/tools/cli.releaseVersion=$version" -o "$root/wqkv" ./cmd/wqkv
 GOOS='' GOARCH='' go build -trimpath -o "$staging_directory/host-wqkv" ./cmd/wqkv
 for shell in bash zsh fish; do
   "$staging_directory/host-wqkv" completion $shell >"$root/completions/wqkv.$shell"

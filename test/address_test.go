@@ -10,7 +10,7 @@ import (
 	"strings"
 	"testing"
 
-	"bunting.example/wqkv/internal/devcluster"
+	"bunting.example/wqkv/internal/tools/devcluster"
 )
 
 func (c *testCluster) waitForAddress(node devcluster.Node) {

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"bunting.example/wqkv/client"
-	"bunting.example/wqkv/internal/devcluster"
+	"bunting.example/wqkv/internal/tools/devcluster"
 	"bunting.example/wqkv/test/harness"
 )
 

@@ -15,8 +15,8 @@ import (
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
 	"bunting.example/wqkv/api/wqkv/v1/wqkvv1connect"
 	"bunting.example/wqkv/client"
-	"bunting.example/wqkv/internal/devcluster"
-	"bunting.example/wqkv/internal/wire"
+	"bunting.example/wqkv/internal/network/wire"
+	"bunting.example/wqkv/internal/tools/devcluster"
 	"bunting.example/wqkv/test/workload"
 )
 

@@ -37,21 +37,21 @@ func requireNoImport(t *testing.T, packages map[string][]string, importer string
 func TestImportsPointOneWay(t *testing.T) {
 	dependencies := listPackages(t, "Deps")
 	layers := [][]string{
-		{"internal/quorum"}, {"internal/replica", "internal/planner"}, {"internal/shard"}, {"internal/engine"}, {"internal/node"}, {"internal/server"}, {"internal/cli"},
+		{"internal/core/quorum"}, {"internal/core/replica", "internal/core/planner"}, {"internal/core/shard"}, {"internal/core/engine"}, {"internal/daemon/node"}, {"internal/daemon/server"}, {"internal/tools/cli"},
 	}
 	for index, layer := range layers {
 		for _, name := range layer {
 			requireNoImport(t, dependencies, name, slices.Concat(layers[index:]...)...)
 		}
 	}
-	requireNoImport(t, dependencies, "internal/replica", "internal/kv", "internal/command")
-	requireNoImport(t, dependencies, "client", append(slices.Concat(layers[1:]...), "internal/storage", "internal/kv")...)
-	requireNoImport(t, dependencies, "cmd/wqkv", "testing", "internal/sim", "internal/scripted", "internal/storage/memfs", "test/harness")
+	requireNoImport(t, dependencies, "internal/core/replica", "internal/core/kv", "internal/core/command")
+	requireNoImport(t, dependencies, "client", append(slices.Concat(layers[1:]...), "internal/daemon/storage", "internal/core/kv")...)
+	requireNoImport(t, dependencies, "cmd/wqkv", "testing", "internal/testsupport/sim", "internal/testsupport/scripted", "internal/daemon/storage/memfs", "test/harness")
 }
 
 func TestDeterministicCoreImportsNoIO(t *testing.T) {
 	imports := listPackages(t, "Imports")
 	for _, name := range []string{"quorum", "replica", "shard", "kv", "health", "planner", "engine", "event"} {
-		requireNoImport(t, imports, "internal/"+name, "os", "net", "net/http", "syscall", "crypto/rand", "internal/transport")
+		requireNoImport(t, imports, "internal/core/"+name, "os", "net", "net/http", "syscall", "crypto/rand", "internal/network/transport")
 	}
 }

@@ -15,10 +15,10 @@ import (
 	"time"
 
 	"bunting.example/wqkv/client"
-	"bunting.example/wqkv/internal/codec"
-	"bunting.example/wqkv/internal/command"
-	"bunting.example/wqkv/internal/transport"
-	"bunting.example/wqkv/internal/wire"
+	"bunting.example/wqkv/internal/base/codec"
+	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/network/transport"
+	"bunting.example/wqkv/internal/network/wire"
 	"bunting.example/wqkv/test/harness"
 )
 

@@ -20,9 +20,9 @@ import (
 	"bunting.example/wqkv/client"
 
 	// Only a child process compiles the binary; this import makes a change in it invalidate the cached test result.
-	_ "bunting.example/wqkv/internal/cli"
-	"bunting.example/wqkv/internal/devcluster"
-	"bunting.example/wqkv/internal/devcluster/clustertest"
+	_ "bunting.example/wqkv/internal/tools/cli"
+	"bunting.example/wqkv/internal/tools/devcluster"
+	"bunting.example/wqkv/internal/tools/devcluster/clustertest"
 	"bunting.example/wqkv/test/harness"
 )
 

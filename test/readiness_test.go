@@ -10,7 +10,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
-	"bunting.example/wqkv/internal/devcluster"
+	"bunting.example/wqkv/internal/tools/devcluster"
 	"bunting.example/wqkv/test/harness"
 )
 

@@ -16,9 +16,9 @@ import (
 	"golang.org/x/sys/unix"
 
 	"bunting.example/wqkv/client"
-	"bunting.example/wqkv/internal/devcluster"
-	"bunting.example/wqkv/internal/placement"
-	"bunting.example/wqkv/internal/storage"
+	"bunting.example/wqkv/internal/core/placement"
+	"bunting.example/wqkv/internal/daemon/storage"
+	"bunting.example/wqkv/internal/tools/devcluster"
 	"bunting.example/wqkv/test/harness"
 )
 

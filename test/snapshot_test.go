@@ -15,8 +15,8 @@ import (
 
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
 	"bunting.example/wqkv/client"
-	"bunting.example/wqkv/internal/backup"
-	"bunting.example/wqkv/internal/devcluster"
+	"bunting.example/wqkv/internal/tools/backup"
+	"bunting.example/wqkv/internal/tools/devcluster"
 )
 
 const (

@@ -14,7 +14,7 @@ import (
 
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
 	"bunting.example/wqkv/client"
-	"bunting.example/wqkv/internal/devcluster"
+	"bunting.example/wqkv/internal/tools/devcluster"
 	"bunting.example/wqkv/test/harness"
 )
 

@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"bunting.example/wqkv/client"
-	"bunting.example/wqkv/internal/devcluster"
-	"bunting.example/wqkv/internal/placement"
+	"bunting.example/wqkv/internal/core/placement"
+	"bunting.example/wqkv/internal/tools/devcluster"
 )
 
 func TestTransferToStoppedCellFinishesAfterRestartOfAllNodes(t *testing.T) {

@@ -12,8 +12,8 @@ import (
 	"testing"
 
 	"bunting.example/wqkv/client"
-	"bunting.example/wqkv/internal/devcluster"
-	"bunting.example/wqkv/internal/protocol"
+	"bunting.example/wqkv/internal/base/protocol"
+	"bunting.example/wqkv/internal/tools/devcluster"
 )
 
 // upgradeCluster is a cluster that began with the released binary.

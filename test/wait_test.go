@@ -8,7 +8,7 @@ import (
 	"os"
 	"strings"
 
-	"bunting.example/wqkv/internal/devcluster"
+	"bunting.example/wqkv/internal/tools/devcluster"
 )
 
 // waitForText waits until the text that readText returns contains expected.

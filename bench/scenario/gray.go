@@ -6,7 +6,7 @@ import (
 	"syscall"
 	"time"
 
-	"bunting.example/wqkv/internal/bench"
+	"bunting.example/wqkv/internal/tools/loadgen"
 )
 
 const (
@@ -28,7 +28,7 @@ func (r *run) runWallet(seconds int, schedule func()) (*load, error) {
 	return wallet, r.finishRun(wallet)
 }
 
-func checkSteadyState(wallet *load, healthy bench.Summary, onsetSecond, lastSecond int) {
+func checkSteadyState(wallet *load, healthy loadgen.Summary, onsetSecond, lastSecond int) {
 	steady := printInterval("steady", wallet, onsetSecond+3, lastSecond)
 	checkNoFailure(wallet)
 	checkRatio("write p99 after 1 s", wallet.summarize(onsetSecond+1, lastSecond).Write.P99Ms, 1.5, healthy.Write.P99Ms)
@@ -153,7 +153,7 @@ func measureRecovery(r *run) error {
 	checkAtMost("votes and leaders regained after, s", r.findFirstSecond(recoverySecond, lastSecond, func(s clusterState) bool {
 		return s.sumVotes(victim) >= before.sumVotes(victim) && s.countLeaders(victim) >= before.countLeaders(victim)
 	}), lastSecond-recoverySecond)
-	findWorstP99 := func(seconds []bench.SecondReport) (worstMs float64) {
+	findWorstP99 := func(seconds []loadgen.SecondReport) (worstMs float64) {
 		for _, second := range seconds {
 			worstMs = max(worstMs, second.Write.P99Ms)
 		}

@@ -9,7 +9,7 @@ import (
 	"connectrpc.com/connect"
 
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
-	"bunting.example/wqkv/internal/command"
+	"bunting.example/wqkv/internal/core/command"
 )
 
 const (

@@ -3,7 +3,7 @@ package main
 import (
 	"fmt"
 
-	injection "bunting.example/wqkv/internal/fault"
+	injection "bunting.example/wqkv/internal/daemon/fault"
 )
 
 // measureHotTransfer stalls the merchant's leader, which as one node of seven also leads a seventh of the payers.

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"bunting.example/wqkv/client"
-	"bunting.example/wqkv/internal/bench"
+	"bunting.example/wqkv/internal/tools/loadgen"
 )
 
 const (
@@ -28,20 +28,20 @@ const (
 
 // load is a set of generators with one report.
 type load struct {
-	results []*bench.Result
-	report  bench.Report
+	results []*loadgen.Result
+	report  loadgen.Report
 }
 
 func (l *load) verifyAnswers(ctx context.Context) (err error) {
 	// All generators share one clock.
-	if l.report, err = bench.Merge(ctx, l.results, bench.MergeOptions{ClockError: time.Millisecond}); err == nil && !l.report.Verified {
+	if l.report, err = loadgen.Merge(ctx, l.results, loadgen.MergeOptions{ClockError: time.Millisecond}); err == nil && !l.report.Verified {
 		err = fmt.Errorf("the answers were not verified: %s %q", l.report.Inconclusive, l.report.Violations)
 	}
 	return err
 }
 
-func (l *load) summarize(fromSecond, toSecond int) bench.Summary {
-	return bench.SummarizeInterval(l.results, fromSecond, toSecond)
+func (l *load) summarize(fromSecond, toSecond int) loadgen.Summary {
+	return loadgen.SummarizeInterval(l.results, fromSecond, toSecond)
 }
 
 // chooseOrigin sets second 0 so that generators have time to start, load their keys and warm up.
@@ -52,7 +52,7 @@ func (r *run) chooseOrigin(processCount int) {
 
 // startProcesses runs `wqkv bench` in processCount processes, from second 0.
 func (r *run) startProcesses(processCount, seconds int, arguments ...string) *load {
-	started, identity := &load{results: make([]*bench.Result, processCount)}, time.Now().UnixNano()
+	started, identity := &load{results: make([]*loadgen.Result, processCount)}, time.Now().UnixNano()
 	hedging := map[bool]string{true: "on", false: "off"}[r.clientHedging]
 	for index := range processCount {
 		path := filepath.Join(r.directory, fmt.Sprint(identity, "-", index, ".result"))
@@ -65,7 +65,7 @@ func (r *run) startProcesses(processCount, seconds int, arguments ...string) *lo
 			if output, err := generator.CombinedOutput(); err != nil {
 				return fmt.Errorf("generator %d: %w: %s", index, err, output[max(len(output)-500, 0):])
 			}
-			started.results[index], err = bench.ReadResultFile(path)
+			started.results[index], err = loadgen.ReadResultFile(path)
 			return err
 		})
 	}
@@ -107,6 +107,6 @@ func (r *run) measureSaturation() (float64, error) {
 	return closedLoop.summarize(0, seconds).OpsPerSecond, nil
 }
 
-func (r *run) openStore() (bench.Store, error) {
-	return bench.OpenClientStore(r.ctx, client.Config{Endpoints: r.cluster.ListEndpoints(), DisableHedging: !r.clientHedging})
+func (r *run) openStore() (loadgen.Store, error) {
+	return loadgen.OpenClientStore(r.ctx, client.Config{Endpoints: r.cluster.ListEndpoints(), DisableHedging: !r.clientHedging})
 }

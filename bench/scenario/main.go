@@ -16,7 +16,7 @@ import (
 	"github.com/spf13/pflag"
 
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
-	"bunting.example/wqkv/internal/devcluster"
+	"bunting.example/wqkv/internal/tools/devcluster"
 )
 
 type options struct {

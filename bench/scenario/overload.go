@@ -9,8 +9,8 @@ import (
 	"github.com/HdrHistogram/hdrhistogram-go"
 	"github.com/prometheus/procfs"
 
-	"bunting.example/wqkv/internal/bench"
-	"bunting.example/wqkv/internal/command"
+	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/tools/loadgen"
 )
 
 const (
@@ -25,7 +25,7 @@ const (
 
 // retryingStore resends a refused request at once, and times the refusals.
 type retryingStore struct {
-	bench.Store
+	loadgen.Store
 	mutex         sync.Mutex
 	refusalMicros *hdrhistogram.Histogram
 }
@@ -56,14 +56,14 @@ func (s *retryingStore) Submit(request *command.Command, deadline time.Time, don
 
 // startSurge runs retrying clients from fromSecond, on their own keys.
 func (r *run) startSurge(keyPrefix string, rate float64, fromSecond, seconds int) (*load, []*retryingStore, error) {
-	surge := &load{results: make([]*bench.Result, overloadClientCount)}
+	surge := &load{results: make([]*loadgen.Result, overloadClientCount)}
 	var stores []*retryingStore
 	for index := range overloadClientCount {
 		inner, err := r.openStore()
 		if err != nil {
 			return nil, nil, err
 		}
-		store, config := &retryingStore{Store: inner, refusalMicros: newRefusalHistogram()}, bench.DefaultConfig()
+		store, config := &retryingStore{Store: inner, refusalMicros: newRefusalHistogram()}, loadgen.DefaultConfig()
 		config.KeyPrefix, config.KeyCount, config.Rate, config.BulkStore = keyPrefix, r.keyCount, rate, inner
 		config.GeneratorCount, config.GeneratorIndex = overloadClientCount, index
 		config.StartAt, config.Duration = r.getTime(float64(fromSecond)), time.Duration(seconds)*time.Second
@@ -71,7 +71,7 @@ func (r *run) startSurge(keyPrefix string, rate float64, fromSecond, seconds int
 		stores = append(stores, store)
 		r.tasks.Go(func() (err error) {
 			defer inner.Close()
-			surge.results[index], err = bench.Generate(r.ctx, config, store)
+			surge.results[index], err = loadgen.Generate(r.ctx, config, store)
 			return err
 		})
 	}
@@ -103,7 +103,7 @@ func (r *run) measurePeak(closedLoopRate float64) (peak, writePeak float64, err 
 	if err = errors.Join(err, r.tasks.Wait()); err != nil {
 		return 0, 0, err
 	}
-	summary, writeShare := probe.summarize(0, seconds), float64(bench.DefaultConfig().WritePercent)/100
+	summary, writeShare := probe.summarize(0, seconds), float64(loadgen.DefaultConfig().WritePercent)/100
 	return max(closedLoopRate, summary.OpsPerSecond), max(closedLoopRate*writeShare, summary.Write.OpsPerSecond), nil
 }
 

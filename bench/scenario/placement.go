@@ -7,9 +7,9 @@ import (
 	"time"
 
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
-	"bunting.example/wqkv/internal/placement"
-	"bunting.example/wqkv/internal/planner"
-	"bunting.example/wqkv/internal/quorum"
+	"bunting.example/wqkv/internal/core/placement"
+	"bunting.example/wqkv/internal/core/planner"
+	"bunting.example/wqkv/internal/core/quorum"
 )
 
 // maxSearchedVotes bounds each member's votes in the exhaustive search.

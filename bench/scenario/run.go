@@ -15,9 +15,9 @@ import (
 
 	"bunting.example/wqkv/api/wqkv/v1/wqkvv1connect"
 	"bunting.example/wqkv/bench/internal/affinity"
-	"bunting.example/wqkv/internal/devcluster"
-	"bunting.example/wqkv/internal/placement"
+	"bunting.example/wqkv/internal/core/placement"
 	"bunting.example/wqkv/internal/router"
+	"bunting.example/wqkv/internal/tools/devcluster"
 )
 
 // largeClusterBasePort is the default for more nodes than devcluster reserves ports for.

@@ -12,7 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	injection "bunting.example/wqkv/internal/fault"
+	injection "bunting.example/wqkv/internal/daemon/fault"
 )
 
 func (r *run) pauseNode(node string, duration time.Duration) error {

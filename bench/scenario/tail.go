@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 
-	"bunting.example/wqkv/internal/bench"
+	"bunting.example/wqkv/internal/tools/loadgen"
 )
 
 const (
@@ -21,7 +21,7 @@ type tailRun struct {
 	onset                   float64
 	onsetSecond, lastSecond int
 	// healthy omits the last second before the onset, whose operations may be in flight at the fault.
-	healthy bench.Summary
+	healthy loadgen.Summary
 }
 
 func (r *run) selectSeconds(short, full int) int {

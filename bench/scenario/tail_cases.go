@@ -7,7 +7,7 @@ import (
 	"time"
 
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
-	injection "bunting.example/wqkv/internal/fault"
+	injection "bunting.example/wqkv/internal/daemon/fault"
 )
 
 // tailScenarios are the faults that show only in the tail. Their onsets, lengths and phases are random.

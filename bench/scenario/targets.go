@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"math"
 
-	"bunting.example/wqkv/internal/bench"
+	"bunting.example/wqkv/internal/tools/loadgen"
 )
 
 // latencyAllowanceMs is the least increase that a ratio to the healthy latency allows.
@@ -47,12 +47,12 @@ func checkNoFailure(loads ...*load) {
 	checkAtMost("failed operations", float64(failedCount), 0)
 }
 
-func formatPercentiles(class bench.ClassSummary) string {
+func formatPercentiles(class loadgen.ClassSummary) string {
 	return fmt.Sprintf("%.1f/%.1f/%.1f/%.0f", class.P50Ms, class.P99Ms, class.P999Ms, class.MaxMs)
 }
 
 // printInterval prints p50/p99/p99.9/maximum in milliseconds, and returns the summary.
-func printInterval(name string, measured *load, fromSecond, toSecond int) bench.Summary {
+func printInterval(name string, measured *load, fromSecond, toSecond int) loadgen.Summary {
 	summary := measured.summarize(fromSecond, toSecond)
 	if summary.Hot != nil {
 		fmt.Printf("%-8s hot %s at %.0f/s\n", name, formatPercentiles(*summary.Hot), summary.Hot.OpsPerSecond)

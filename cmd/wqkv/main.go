@@ -7,7 +7,7 @@ import (
 	"os/signal"
 	"syscall"
 
-	"bunting.example/wqkv/internal/cli"
+	"bunting.example/wqkv/internal/tools/cli"
 )
 
 func main() {

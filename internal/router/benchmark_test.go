@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"bunting.example/wqkv/internal/command"
+	"bunting.example/wqkv/internal/core/command"
 )
 
 // fillWalletRequest makes request a read of a random key, or one time in five an Add.

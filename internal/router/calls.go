@@ -6,8 +6,8 @@ import (
 	"errors"
 	"time"
 
-	"bunting.example/wqkv/internal/command"
-	"bunting.example/wqkv/internal/quorum"
+	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/core/quorum"
 	"bunting.example/wqkv/internal/router/core"
 )
 

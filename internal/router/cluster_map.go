@@ -13,11 +13,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"bunting.example/wqkv/internal/command"
-	"bunting.example/wqkv/internal/identity"
-	"bunting.example/wqkv/internal/placement"
+	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/core/placement"
+	"bunting.example/wqkv/internal/network/identity"
+	"bunting.example/wqkv/internal/network/transport"
 	"bunting.example/wqkv/internal/router/core"
-	"bunting.example/wqkv/internal/transport"
 )
 
 const (

@@ -7,10 +7,10 @@ import (
 	"testing"
 	"time"
 
-	"bunting.example/wqkv/internal/command"
-	"bunting.example/wqkv/internal/placement"
+	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/core/placement"
+	"bunting.example/wqkv/internal/network/transport"
 	"bunting.example/wqkv/internal/router/routertest"
-	"bunting.example/wqkv/internal/transport"
 )
 
 // denyAt returns once the router has lost its connections to nodes.

@@ -5,10 +5,10 @@ import (
 	"fmt"
 	"net/http"
 
-	"bunting.example/wqkv/internal/identity"
-	"bunting.example/wqkv/internal/placement"
-	"bunting.example/wqkv/internal/quorum"
-	"bunting.example/wqkv/internal/transport"
+	"bunting.example/wqkv/internal/core/placement"
+	"bunting.example/wqkv/internal/core/quorum"
+	"bunting.example/wqkv/internal/network/identity"
+	"bunting.example/wqkv/internal/network/transport"
 )
 
 // dialNode opens a framed connection to the node id, at its address in the current map.

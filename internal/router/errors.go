@@ -3,7 +3,7 @@ package router
 import (
 	"fmt"
 
-	"bunting.example/wqkv/internal/command"
+	"bunting.example/wqkv/internal/core/command"
 )
 
 // Error is a failed call. Its Status covers every attempt of the call: with

@@ -4,9 +4,9 @@ import (
 	"context"
 	"time"
 
-	"bunting.example/wqkv/internal/protocol"
+	"bunting.example/wqkv/internal/base/protocol"
+	"bunting.example/wqkv/internal/network/transport"
 	"bunting.example/wqkv/internal/router/core"
-	"bunting.example/wqkv/internal/transport"
 )
 
 const (

@@ -4,9 +4,9 @@ import (
 	"context"
 	"fmt"
 
-	"bunting.example/wqkv/internal/command"
-	"bunting.example/wqkv/internal/placement"
-	"bunting.example/wqkv/internal/quorum"
+	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/core/placement"
+	"bunting.example/wqkv/internal/core/quorum"
 	"bunting.example/wqkv/internal/router/core"
 )
 

@@ -7,8 +7,8 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"bunting.example/wqkv/internal/command"
-	"bunting.example/wqkv/internal/quorum"
+	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/core/quorum"
 	"bunting.example/wqkv/internal/router/routertest"
 )
 

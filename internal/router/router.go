@@ -10,10 +10,10 @@ import (
 	"sync"
 	"time"
 
-	"bunting.example/wqkv/internal/identity"
-	"bunting.example/wqkv/internal/placement"
+	"bunting.example/wqkv/internal/core/placement"
+	"bunting.example/wqkv/internal/network/identity"
+	"bunting.example/wqkv/internal/network/transport"
 	"bunting.example/wqkv/internal/router/core"
-	"bunting.example/wqkv/internal/transport"
 )
 
 // DefaultMaxInFlight is the default of Config.MaxInFlight.

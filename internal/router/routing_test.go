@@ -7,10 +7,10 @@ import (
 	"testing"
 	"time"
 
-	"bunting.example/wqkv/internal/command"
-	"bunting.example/wqkv/internal/quorum"
+	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/core/quorum"
+	"bunting.example/wqkv/internal/network/wire"
 	"bunting.example/wqkv/internal/router/routertest"
-	"bunting.example/wqkv/internal/wire"
 )
 
 func (f *fixture) getPresumedLeader() quorum.NodeID {

@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"bunting.example/wqkv/internal/command"
-	"bunting.example/wqkv/internal/protocol"
+	"bunting.example/wqkv/internal/base/protocol"
+	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/router/routertest"
 )
 

@@ -10,8 +10,8 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
-	"bunting.example/wqkv/internal/devcluster"
-	"bunting.example/wqkv/internal/timeutil"
+	"bunting.example/wqkv/internal/base/timeutil"
+	"bunting.example/wqkv/internal/tools/devcluster"
 )
 
 // FaultKind names a fault of one node, or of the whole cluster.

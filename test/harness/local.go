@@ -13,7 +13,7 @@ import (
 	"connectrpc.com/connect"
 
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
-	"bunting.example/wqkv/internal/devcluster"
+	"bunting.example/wqkv/internal/tools/devcluster"
 )
 
 // ServerArguments keep a test cluster small, and make it write checkpoints and truncate its log within seconds.

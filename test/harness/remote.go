@@ -15,10 +15,10 @@ import (
 
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
 	"bunting.example/wqkv/api/wqkv/v1/wqkvv1connect"
-	"bunting.example/wqkv/internal/placement"
-	"bunting.example/wqkv/internal/timeutil"
-	"bunting.example/wqkv/internal/transport"
-	"bunting.example/wqkv/internal/wire"
+	"bunting.example/wqkv/internal/base/timeutil"
+	"bunting.example/wqkv/internal/core/placement"
+	"bunting.example/wqkv/internal/network/transport"
+	"bunting.example/wqkv/internal/network/wire"
 	"bunting.example/wqkv/test/workload"
 )
 

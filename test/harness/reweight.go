@@ -11,8 +11,8 @@ import (
 	"connectrpc.com/connect"
 
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
-	"bunting.example/wqkv/internal/placement"
-	"bunting.example/wqkv/internal/timeutil"
+	"bunting.example/wqkv/internal/base/timeutil"
+	"bunting.example/wqkv/internal/core/placement"
 )
 
 // reweightWorkerCount keeps changes going while some calls wait for a failed node.

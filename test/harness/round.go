@@ -12,9 +12,9 @@ import (
 	"connectrpc.com/connect"
 
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
-	"bunting.example/wqkv/internal/devcluster"
-	"bunting.example/wqkv/internal/quorum"
-	"bunting.example/wqkv/internal/timeutil"
+	"bunting.example/wqkv/internal/base/timeutil"
+	"bunting.example/wqkv/internal/core/quorum"
+	"bunting.example/wqkv/internal/tools/devcluster"
 )
 
 // InjectFaults injects each of kinds once, in a seeded order, and repeats that until minDuration has passed.

@@ -5,8 +5,8 @@ import (
 	"testing"
 
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
-	"bunting.example/wqkv/internal/devcluster"
-	"bunting.example/wqkv/internal/quorum"
+	"bunting.example/wqkv/internal/core/quorum"
+	"bunting.example/wqkv/internal/tools/devcluster"
 )
 
 func TestOnlyACurrentTableExemptsItsShard(t *testing.T) {

@@ -8,8 +8,8 @@ import (
 	"path/filepath"
 	"time"
 
-	"bunting.example/wqkv/internal/placement"
-	"bunting.example/wqkv/internal/quorum"
+	"bunting.example/wqkv/internal/core/placement"
+	"bunting.example/wqkv/internal/core/quorum"
 	"bunting.example/wqkv/test/history"
 	"bunting.example/wqkv/test/workload"
 )

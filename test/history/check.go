@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"bunting.example/wqkv/client"
-	"bunting.example/wqkv/internal/keymodel"
+	"bunting.example/wqkv/internal/tools/keymodel"
 )
 
 // The violations. Test for them with errors.Is.

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"bunting.example/wqkv/client"
-	"bunting.example/wqkv/internal/keymodel"
+	"bunting.example/wqkv/internal/tools/keymodel"
 )
 
 // Kind is a method of the data API. A BatchGet is recorded as one Get per key.

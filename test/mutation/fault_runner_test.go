@@ -9,7 +9,7 @@ import (
 	"time"
 
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
-	"bunting.example/wqkv/internal/devcluster"
+	"bunting.example/wqkv/internal/tools/devcluster"
 	"bunting.example/wqkv/test/harness"
 	"bunting.example/wqkv/test/history"
 	"bunting.example/wqkv/test/workload"

@@ -3,16 +3,16 @@ package mutation
 func init() {
 	mutants = append(mutants,
 		mutant{
-			name: "undecodable_command_is_skipped", file: "shard/unapplied.go", original: "decoded.Decode(payload) != nil", replacement: "decoded.Decode(payload) != nil && false",
-			testPackage: "engine", testName: "TestReplicaHaltsAtCommandThatItCannotDecode",
+			name: "undecodable_command_is_skipped", file: "core/shard/unapplied.go", original: "decoded.Decode(payload) != nil", replacement: "decoded.Decode(payload) != nil && false",
+			testPackage: "core/engine", testName: "TestReplicaHaltsAtCommandThatItCannotDecode",
 		},
 		mutant{
-			name: "unreachable_node_leads", file: "engine/frames.go", original: " || e.isUnreachable",
-			testPackage: "engine", testName: "TestUnreachableNodeLeadsOnlyOnceReachable",
+			name: "unreachable_node_leads", file: "core/engine/frames.go", original: " || e.isUnreachable",
+			testPackage: "core/engine", testName: "TestUnreachableNodeLeadsOnlyOnceReachable",
 		},
 		mutant{
-			name: "cluster_id_is_not_compared", file: "identity/identity.go", original: "i.ClusterID != 0 && i.ClusterID != actual.ClusterID, ",
-			testPackage: "identity", testName: "TestCallerChecksNodeOfVersion1",
+			name: "cluster_id_is_not_compared", file: "network/identity/identity.go", original: "i.ClusterID != 0 && i.ClusterID != actual.ClusterID, ",
+			testPackage: "network/identity", testName: "TestCallerChecksNodeOfVersion1",
 		},
 	)
 }

@@ -2,12 +2,12 @@ package mutation
 
 func init() {
 	mutants = append(mutants, mutant{
-		name: "base_of_a_turn_is_trusted", file: "kv/write.go",
+		name: "base_of_a_turn_is_trusted", file: "core/kv/write.go",
 		original:    " && command.DigestValue(l.record.value()) == request.ExpectedDigest",
-		testPackage: "engine", testName: "TestUpdateFromAValueThatIsNeverCommittedIsRejected",
+		testPackage: "core/engine", testName: "TestUpdateFromAValueThatIsNeverCommittedIsRejected",
 	}, mutant{
-		name: "declined_update_is_confirmed_locally", file: "shard/turns.go",
+		name: "declined_update_is_confirmed_locally", file: "core/shard/turns.go",
 		original: "s.submitRead(admitted, body)", replacement: "s.answerRead(admitted, body)",
-		testPackage: "engine", testName: "TestEndOfATurnIsALinearizableRead",
+		testPackage: "core/engine", testName: "TestEndOfATurnIsALinearizableRead",
 	})
 }

@@ -13,7 +13,7 @@ import (
 	"sync"
 	"testing"
 
-	"bunting.example/wqkv/internal/invariant"
+	"bunting.example/wqkv/internal/base/invariant"
 )
 
 var overlayDirectory = flag.String("overlay-directory", "",

@@ -3,7 +3,7 @@ package mutation
 func init() {
 	mutants = append(mutants, mutant{
 		name: "router_ignores_unknown_answer", file: "router/core/response.go", original: "op.isUncertain = true",
-		testPackage: "sim", testName: "TestWriteOfALeaderWithoutQuorumStaysUnknown",
+		testPackage: "testsupport/sim", testName: "TestWriteOfALeaderWithoutQuorumStaysUnknown",
 	})
 	for _, added := range []mutant{
 		{name: "router_ignores_attempt_in_flight", file: "router/core/operation.go", original: "op.isUncertain || op.attemptMask != 0", replacement: "op.isUncertain"},
@@ -11,7 +11,7 @@ func init() {
 		{name: "router_forgets_earlier_call", file: "router/core/failure.go", original: "r.unknownIDs.contains(id)", replacement: "false"},
 		{name: "router_accepts_answer_to_earlier_operation", file: "router/core/partition.go", original: "op.generation == id.getGeneration() && "},
 	} {
-		added.testPackage, added.testName = "sim", "TestRouterClassifiesWritesUnderLinkFaults"
+		added.testPackage, added.testName = "testsupport/sim", "TestRouterClassifiesWritesUnderLinkFaults"
 		mutants = append(mutants, added)
 	}
 }

@@ -7,8 +7,8 @@ import (
 	"connectrpc.com/connect"
 
 	"bunting.example/wqkv/client"
-	"bunting.example/wqkv/internal/command"
-	"bunting.example/wqkv/internal/rpcclient"
+	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/tools/rpcclient"
 	"bunting.example/wqkv/test/history"
 )
 

@@ -6,7 +6,7 @@ import (
 	"fmt"
 
 	"bunting.example/wqkv/client"
-	"bunting.example/wqkv/internal/timeutil"
+	"bunting.example/wqkv/internal/base/timeutil"
 	"bunting.example/wqkv/test/history"
 )
 

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"bunting.example/wqkv/client"
-	"bunting.example/wqkv/internal/timeutil"
+	"bunting.example/wqkv/internal/base/timeutil"
 	"bunting.example/wqkv/test/history"
 )
 

@@ -11,13 +11,13 @@ import (
 
 	"connectrpc.com/connect"
 
-	"bunting.example/wqkv/internal/backup"
-	"bunting.example/wqkv/internal/bulk"
-	"bunting.example/wqkv/internal/identity"
-	"bunting.example/wqkv/internal/placement"
+	"bunting.example/wqkv/internal/base/timeutil"
+	"bunting.example/wqkv/internal/core/placement"
+	"bunting.example/wqkv/internal/network/identity"
+	"bunting.example/wqkv/internal/network/transport"
 	"bunting.example/wqkv/internal/router"
-	"bunting.example/wqkv/internal/timeutil"
-	"bunting.example/wqkv/internal/transport"
+	"bunting.example/wqkv/internal/tools/backup"
+	"bunting.example/wqkv/internal/tools/bulk"
 	"bunting.example/wqkv/test/history"
 )
 

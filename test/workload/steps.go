@@ -6,7 +6,7 @@ import (
 	"math"
 	"time"
 
-	"bunting.example/wqkv/internal/timeutil"
+	"bunting.example/wqkv/internal/base/timeutil"
 	"bunting.example/wqkv/test/history"
 )
 

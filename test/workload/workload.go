@@ -20,11 +20,11 @@ import (
 	"time"
 
 	"bunting.example/wqkv/client"
-	"bunting.example/wqkv/internal/command"
-	"bunting.example/wqkv/internal/placement"
-	"bunting.example/wqkv/internal/quorum"
-	"bunting.example/wqkv/internal/rpcclient"
-	"bunting.example/wqkv/internal/timeutil"
+	"bunting.example/wqkv/internal/base/timeutil"
+	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/core/placement"
+	"bunting.example/wqkv/internal/core/quorum"
+	"bunting.example/wqkv/internal/tools/rpcclient"
 	"bunting.example/wqkv/test/history"
 )
 

@@ -13,8 +13,8 @@ import (
 	"time"
 
 	"bunting.example/wqkv/client"
-	"bunting.example/wqkv/internal/bench"
-	"bunting.example/wqkv/internal/command"
+	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/tools/loadgen"
 )
 
 const (
@@ -78,10 +78,10 @@ func (g *generator) skipStep(ctx context.Context, skipped *step) {
 }
 
 // buildConfig returns this generator's part of its tenant's run.
-func (g *generator) buildConfig(current *step) (config bench.Config, tenant int) {
+func (g *generator) buildConfig(current *step) (config loadgen.Config, tenant int) {
 	index, generatorCount := g.getGeneratorIndex(), g.countGenerators()
 	tenantCount := max(generatorCount/cmp.Or(current.TenantSize, generatorCount), 1)
-	config, tenant = bench.DefaultConfig(), index%tenantCount
+	config, tenant = loadgen.DefaultConfig(), index%tenantCount
 	config.GeneratorIndex, config.GeneratorCount = index/tenantCount, (generatorCount-tenant+tenantCount-1)/tenantCount
 	machineShare := float64(g.storageCount*config.GeneratorCount) / float64(generatorCount)
 	config.KeyCount, config.Rate = int(float64(current.KeyCount)*machineShare), current.Rate*machineShare
@@ -94,7 +94,7 @@ func (g *generator) buildConfig(current *step) (config bench.Config, tenant int)
 	config.UsesTurns = current.UsesTurns
 	config.HistoryKeyCount, config.HistoryLimit = 2, maxHistoryEntries/config.GeneratorCount
 	if current.HotRate > 0 {
-		config.Workload, config.HotKey, config.HotOperation, config.HotRate = bench.Merchant, current.HotKey, current.HotOperation, current.HotRate
+		config.Workload, config.HotKey, config.HotOperation, config.HotRate = loadgen.Merchant, current.HotKey, current.HotOperation, current.HotRate
 	}
 	return config, tenant
 }
@@ -105,7 +105,7 @@ func (g *generator) runBench(ctx context.Context, current *step) error {
 	config, tenant := g.buildConfig(current)
 	direct := newTenantStore(g.router, tenant, current.CellCount)
 	direct.openConnections()
-	store := bench.Store(direct)
+	store := loadgen.Store(direct)
 	if config.BulkStore = direct; current.Interface == "proxy" {
 		address := "127.0.0.1:" + g.getPort(g.index, g.getProxyOffset())
 		proxy := g.buildCommand(ctx, "admin", "proxy", "--listen", address, "--endpoints", g.listEndpoints()[0])
@@ -113,14 +113,14 @@ func (g *generator) runBench(ctx context.Context, current *step) error {
 			return err
 		}
 		defer stopProcess(proxy)
-		store = bench.NewGRPCStore([]string{"http://" + address}, nil)
+		store = loadgen.NewGRPCStore([]string{"http://" + address}, nil)
 		defer store.Close()
 		if err := waitUntilServing(ctx, store); err != nil {
 			return fmt.Errorf("wait for the proxy: %w", err)
 		}
 	}
 	for range (current.HotClientCount + g.countGenerators() - 1) / g.countGenerators() {
-		hotStore, err := bench.OpenClientStore(ctx, client.Config{Endpoints: g.listEndpoints(), TLS: g.tls})
+		hotStore, err := loadgen.OpenClientStore(ctx, client.Config{Endpoints: g.listEndpoints(), TLS: g.tls})
 		if err != nil {
 			return err
 		}
@@ -128,7 +128,7 @@ func (g *generator) runBench(ctx context.Context, current *step) error {
 		config.HotStores = append(config.HotStores, hotStore)
 	}
 
-	partial := &bench.Result{Plan: config.Plan, GeneratorIndex: config.GeneratorIndex, ReadBackError: "the step did not finish"}
+	partial := &loadgen.Result{Plan: config.Plan, GeneratorIndex: config.GeneratorIndex, ReadBackError: "the step did not finish"}
 	config.WaitForStart = func() (start time.Time, err error) {
 		if start, err = g.joinStep(ctx, current); err == nil && time.Now().After(start) {
 			err = fmt.Errorf("joined the step %v after its start", time.Since(start))
@@ -143,21 +143,21 @@ func (g *generator) runBench(ctx context.Context, current *step) error {
 		partial.StartAt = start
 		return start, err
 	}
-	config.OnTimeline = func(second int, timeline []bench.Second) {
-		if slices.ContainsFunc(current.listWindows(), func(window bench.Window) bool { return window.ToSecond == second }) {
+	config.OnTimeline = func(second int, timeline []loadgen.Second) {
+		if slices.ContainsFunc(current.listWindows(), func(window loadgen.Window) bool { return window.ToSecond == second }) {
 			if err := g.saveResult(current, *partial, timeline); err != nil {
 				log.Print(err)
 			}
 		}
 	}
-	result, err := bench.Generate(ctx, config, store)
+	result, err := loadgen.Generate(ctx, config, store)
 	if result == nil {
 		return err
 	}
 	return errors.Join(err, g.saveResult(current, *result, result.Timeline))
 }
 
-func waitUntilServing(ctx context.Context, store bench.Store) error {
+func waitUntilServing(ctx context.Context, store loadgen.Store) error {
 	ctx, cancel := context.WithTimeout(ctx, verifyTimeout)
 	defer cancel()
 	return pollUntil(ctx, func() bool {
@@ -169,8 +169,8 @@ func waitUntilServing(ctx context.Context, store bench.Store) error {
 }
 
 // saveResult replaces the step's result file. Each phase is merged into its first second, which shrinks the file severalfold.
-func (g *generator) saveResult(current *step, result bench.Result, timeline []bench.Second) error {
-	result.Timeline = make([]bench.Second, len(timeline))
+func (g *generator) saveResult(current *step, result loadgen.Result, timeline []loadgen.Second) error {
+	result.Timeline = make([]loadgen.Second, len(timeline))
 	for _, window := range current.listWindows() {
 		for second := window.FromSecond; second < min(window.ToSecond, len(timeline)); second++ {
 			result.Timeline[window.FromSecond].Merge(&timeline[second])

@@ -12,9 +12,9 @@ import (
 	"strconv"
 	"strings"
 
+	"bunting.example/wqkv/internal/network/security"
+	"bunting.example/wqkv/internal/network/transport"
 	"bunting.example/wqkv/internal/router"
-	"bunting.example/wqkv/internal/security"
-	"bunting.example/wqkv/internal/transport"
 )
 
 // machine is the configuration of one process, and what follows from it about the others.

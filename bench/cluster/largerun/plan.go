@@ -9,7 +9,7 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 
-	"bunting.example/wqkv/internal/bench"
+	"bunting.example/wqkv/internal/tools/loadgen"
 )
 
 // plan is the TOML file that all machines share. Rates and key counts are per storage machine, so a plan fits any size.
@@ -38,10 +38,10 @@ type step struct {
 	CellCount int `toml:"cells"`
 
 	// HotRate is the rate of the hot key, summed over HotClientCount clients in all; 0: no hot key.
-	HotRate        float64            `toml:"hot_rate"`
-	HotClientCount int                `toml:"hot_clients"`
-	HotOperation   bench.HotOperation `toml:"hot_operation"`
-	HotKey         string             `toml:"hot_key"`
+	HotRate        float64              `toml:"hot_rate"`
+	HotClientCount int                  `toml:"hot_clients"`
+	HotOperation   loadgen.HotOperation `toml:"hot_operation"`
+	HotKey         string               `toml:"hot_key"`
 
 	// WaitsForSignal delays the start until the key largerun/NAME/signal exists. Whoever writes
 	// that key knows the start to a second, and can time faults from outside the machines.
@@ -75,7 +75,7 @@ func readPlan(path string) (parsed plan, err error) {
 	parsed.NodesPerMachine = cmp.Or(parsed.NodesPerMachine, 1)
 	for index := range parsed.Steps {
 		s := &parsed.Steps[index]
-		s.HotOperation, s.HotKey, s.KeySet = cmp.Or(s.HotOperation, bench.HotAdd), cmp.Or(s.HotKey, "bench/merchant"), cmp.Or(s.KeySet, "account")
+		s.HotOperation, s.HotKey, s.KeySet = cmp.Or(s.HotOperation, loadgen.HotAdd), cmp.Or(s.HotKey, "bench/merchant"), cmp.Or(s.KeySet, "account")
 		if s.Name == "" || len(s.Phases) == 0 || s.HotRate > 0 && s.TenantSize > 0 {
 			return parsed, fmt.Errorf("plan %s: step %d needs a name and phases, and cannot have both hot_rate and tenant_size", path, index+1)
 		}
@@ -84,10 +84,10 @@ func readPlan(path string) (parsed plan, err error) {
 }
 
 // listWindows returns the phases as seconds after the warm-up.
-func (s *step) listWindows() (windows []bench.Window) {
+func (s *step) listWindows() (windows []loadgen.Window) {
 	second := 0
 	for _, current := range s.Phases {
-		windows = append(windows, bench.Window{Name: current.Name, FromSecond: second, ToSecond: second + current.Seconds})
+		windows = append(windows, loadgen.Window{Name: current.Name, FromSecond: second, ToSecond: second + current.Seconds})
 		second += current.Seconds
 	}
 	return windows

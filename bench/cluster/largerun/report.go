@@ -17,7 +17,7 @@ import (
 	"github.com/HdrHistogram/hdrhistogram-go"
 	"github.com/spf13/pflag"
 
-	"bunting.example/wqkv/internal/bench"
+	"bunting.example/wqkv/internal/tools/loadgen"
 )
 
 // printReport merges every step over the machines' output directories. A wrong answer is an error.
@@ -52,11 +52,11 @@ func printReport(arguments []string) error {
 	return err
 }
 
-func readResults(directories []string, stepName string) (results []*bench.Result, roundTrips *hdrhistogram.Histogram) {
+func readResults(directories []string, stepName string) (results []*loadgen.Result, roundTrips *hdrhistogram.Histogram) {
 	roundTrips = newEchoHistogram()
 	for _, directory := range directories {
 		basePath := filepath.Join(directory, stepName)
-		if result, err := bench.ReadResultFile(basePath + resultExtension); err == nil {
+		if result, err := loadgen.ReadResultFile(basePath + resultExtension); err == nil {
 			results = append(results, result)
 		} else if !os.IsNotExist(err) {
 			fmt.Println(err)
@@ -106,9 +106,9 @@ func printSamples(samples []sample, opsPerSecond float64) {
 		totals["hedges"], totals["elections"], totals["transfers"]+totals["handovers"], totals["reweights"])
 }
 
-func printWindow(results []*bench.Result, window bench.Window) (opsPerSecond float64) {
-	total := bench.SummarizeInterval(results, window.FromSecond, window.ToSecond)
-	format := func(p bench.Percentiles) string {
+func printWindow(results []*loadgen.Result, window loadgen.Window) (opsPerSecond float64) {
+	total := loadgen.SummarizeInterval(results, window.FromSecond, window.ToSecond)
+	format := func(p loadgen.Percentiles) string {
 		return fmt.Sprintf("%.1f / %.1f / %.1f", p.P50Ms, p.P99Ms, p.P999Ms)
 	}
 	fmt.Printf("  %-12s %.0f ops/s, failed %d; read %s; write %s", window.Name, total.OpsPerSecond, total.Failed, format(total.Read.Percentiles), format(total.Write.Percentiles))
@@ -117,15 +117,15 @@ func printWindow(results []*bench.Result, window bench.Window) (opsPerSecond flo
 	}
 	readP99s := make([]float64, len(results))
 	for index := range results {
-		readP99s[index] = bench.SummarizeInterval(results[index:index+1], window.FromSecond, window.ToSecond).Read.P99Ms
+		readP99s[index] = loadgen.SummarizeInterval(results[index:index+1], window.FromSecond, window.ToSecond).Read.P99Ms
 	}
 	slices.Sort(readP99s)
 	fmt.Printf("; send delay p99 %.1f; read p99 of the median and worst generator %.0f, %.0f\n", total.SendDelay.P99Ms, readP99s[len(results)/2], readP99s[len(results)-1])
 	return total.OpsPerSecond
 }
 
-func verifyTenants(results []*bench.Result, clockError time.Duration) error {
-	tenants := map[string][]*bench.Result{}
+func verifyTenants(results []*loadgen.Result, clockError time.Duration) error {
+	tenants := map[string][]*loadgen.Result{}
 	for _, result := range results {
 		tenants[result.Plan.KeyPrefix] = append(tenants[result.Plan.KeyPrefix], result)
 	}
@@ -134,7 +134,7 @@ func verifyTenants(results []*bench.Result, clockError time.Duration) error {
 	var firstInconclusive string
 	failureCounts := map[string]int64{}
 	for _, prefix := range slices.Sorted(maps.Keys(tenants)) {
-		report, err := bench.Merge(context.Background(), tenants[prefix], bench.MergeOptions{ClockError: clockError})
+		report, err := loadgen.Merge(context.Background(), tenants[prefix], loadgen.MergeOptions{ClockError: clockError})
 		if err != nil {
 			return err
 		}

@@ -13,9 +13,9 @@ import (
 	"strconv"
 	"time"
 
-	"bunting.example/wqkv/internal/command"
+	"bunting.example/wqkv/internal/base/timeutil"
+	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/router"
-	"bunting.example/wqkv/internal/timeutil"
 )
 
 const (

@@ -14,7 +14,7 @@ import (
 	"syscall"
 	"time"
 
-	"bunting.example/wqkv/internal/timeutil"
+	"bunting.example/wqkv/internal/base/timeutil"
 )
 
 // runStorage runs the machine's nodes and its echo. Started again after a crash, it joins the step in progress.

@@ -6,9 +6,9 @@ import (
 	"strconv"
 	"time"
 
-	"bunting.example/wqkv/internal/command"
-	"bunting.example/wqkv/internal/placement"
-	"bunting.example/wqkv/internal/quorum"
+	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/core/placement"
+	"bunting.example/wqkv/internal/core/quorum"
 	"bunting.example/wqkv/internal/router"
 )
 

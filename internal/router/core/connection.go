@@ -4,10 +4,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"bunting.example/wqkv/internal/codec"
-	"bunting.example/wqkv/internal/command"
-	"bunting.example/wqkv/internal/protocol"
-	"bunting.example/wqkv/internal/wire"
+	"bunting.example/wqkv/internal/base/codec"
+	"bunting.example/wqkv/internal/base/protocol"
+	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/network/wire"
 )
 
 const (

@@ -4,9 +4,9 @@ import (
 	"encoding/binary"
 	"testing"
 
-	"bunting.example/wqkv/internal/command"
-	"bunting.example/wqkv/internal/protocol"
-	"bunting.example/wqkv/internal/wire"
+	"bunting.example/wqkv/internal/base/protocol"
+	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/network/wire"
 )
 
 func TestFrameContainsNoMoreRequestsThanANodeAccepts(t *testing.T) {

@@ -16,8 +16,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"bunting.example/wqkv/internal/placement"
-	"bunting.example/wqkv/internal/quorum"
+	"bunting.example/wqkv/internal/core/placement"
+	"bunting.example/wqkv/internal/core/quorum"
 )
 
 // MinTime is the lowest value of a now parameter. It makes a zero timestamp older than every timeout.

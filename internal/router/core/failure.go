@@ -3,7 +3,7 @@ package core
 import (
 	"sync"
 
-	"bunting.example/wqkv/internal/command"
+	"bunting.example/wqkv/internal/core/command"
 )
 
 // maxRememberedIDs bounds each generation of a requestIDSet.

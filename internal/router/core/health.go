@@ -9,7 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"bunting.example/wqkv/internal/wire"
+	"bunting.example/wqkv/internal/network/wire"
 )
 
 type health uint32

@@ -5,11 +5,11 @@ import (
 	"testing"
 	"time"
 
-	"bunting.example/wqkv/internal/codec"
-	"bunting.example/wqkv/internal/command"
-	"bunting.example/wqkv/internal/placement"
-	"bunting.example/wqkv/internal/protocol"
-	"bunting.example/wqkv/internal/wire"
+	"bunting.example/wqkv/internal/base/codec"
+	"bunting.example/wqkv/internal/base/protocol"
+	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/core/placement"
+	"bunting.example/wqkv/internal/network/wire"
 )
 
 const (

@@ -11,9 +11,9 @@ import (
 	"math/bits"
 	"time"
 
-	"bunting.example/wqkv/internal/command"
-	"bunting.example/wqkv/internal/quorum"
-	"bunting.example/wqkv/internal/wire"
+	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/core/quorum"
+	"bunting.example/wqkv/internal/network/wire"
 )
 
 // immediateRetryCount refusals are retried with no backoff, enough to follow a stale route.

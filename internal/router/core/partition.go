@@ -4,7 +4,7 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"bunting.example/wqkv/internal/command"
+	"bunting.example/wqkv/internal/core/command"
 )
 
 // attemptID is the wire ID of an attempt. From the low bits up it contains the

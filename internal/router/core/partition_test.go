@@ -3,8 +3,8 @@ package core
 import (
 	"testing"
 
-	"bunting.example/wqkv/internal/command"
-	"bunting.example/wqkv/internal/wire"
+	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/network/wire"
 )
 
 func TestSlotAtItsLastGenerationIsRetired(t *testing.T) {

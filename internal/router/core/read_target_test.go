@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"bunting.example/wqkv/internal/command"
+	"bunting.example/wqkv/internal/core/command"
 )
 
 // countAttempts runs reads at the given interval for duration, and returns how many requests each member got.

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"bunting.example/wqkv/internal/command"
+	"bunting.example/wqkv/internal/core/command"
 )
 
 // latencySample contains the shortest read and write round trips of one frame, or

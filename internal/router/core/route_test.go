@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"bunting.example/wqkv/internal/command"
-	"bunting.example/wqkv/internal/quorum"
+	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/core/quorum"
 )
 
 func TestFormerMembersDoNotKeepAReadFromSlowMembers(t *testing.T) {

@@ -5,7 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"bunting.example/wqkv/internal/quorum"
+	"bunting.example/wqkv/internal/core/quorum"
 )
 
 // Session is the router's state for one node. It outlives the node's connections.

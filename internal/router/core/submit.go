@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"time"
 
-	"bunting.example/wqkv/internal/command"
-	"bunting.example/wqkv/internal/quorum"
+	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/core/quorum"
 )
 
 // UnknownShard stands for a key's shard while there is no map. Operations on it fail as unavailable.

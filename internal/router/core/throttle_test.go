@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"bunting.example/wqkv/internal/command"
+	"bunting.example/wqkv/internal/core/command"
 )
 
 func TestThrottleFollowsTheAnswersOfAnOverloadedNode(t *testing.T) {

@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"bunting.example/wqkv/internal/command"
-	"bunting.example/wqkv/internal/wire"
+	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/network/wire"
 )
 
 func buildTransfer() *command.Command {

@@ -7,7 +7,7 @@ package core
 import (
 	"time"
 
-	"bunting.example/wqkv/internal/command"
+	"bunting.example/wqkv/internal/core/command"
 )
 
 // maxEagerProbes bounds the attempts of a write that follow successor hints without a pause.

@@ -14,12 +14,12 @@ import (
 	"testing"
 	"time"
 
-	"bunting.example/wqkv/internal/command"
-	"bunting.example/wqkv/internal/kv"
-	"bunting.example/wqkv/internal/placement"
-	"bunting.example/wqkv/internal/protocol"
-	"bunting.example/wqkv/internal/quorum"
-	"bunting.example/wqkv/internal/wire"
+	"bunting.example/wqkv/internal/base/protocol"
+	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/core/kv"
+	"bunting.example/wqkv/internal/core/placement"
+	"bunting.example/wqkv/internal/core/quorum"
+	"bunting.example/wqkv/internal/network/wire"
 )
 
 // Cluster is a set of fake nodes with six replicas per shard.

@@ -9,13 +9,13 @@ import (
 	"sync/atomic"
 	"time"
 
-	"bunting.example/wqkv/internal/codec"
-	"bunting.example/wqkv/internal/command"
-	"bunting.example/wqkv/internal/identity"
-	"bunting.example/wqkv/internal/protocol"
-	"bunting.example/wqkv/internal/quorum"
-	"bunting.example/wqkv/internal/transport"
-	"bunting.example/wqkv/internal/wire"
+	"bunting.example/wqkv/internal/base/codec"
+	"bunting.example/wqkv/internal/base/protocol"
+	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/core/quorum"
+	"bunting.example/wqkv/internal/network/identity"
+	"bunting.example/wqkv/internal/network/transport"
+	"bunting.example/wqkv/internal/network/wire"
 )
 
 // Call is one request as a Script sees it.

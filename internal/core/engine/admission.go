@@ -1,0 +1,132 @@
+package engine
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"bunting.example/wqkv/internal/base/protocol"
+	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/core/planner"
+	"bunting.example/wqkv/internal/core/quorum"
+)
+
+const (
+	// maxOpenBatchBytes bounds what a leader accepts while its own disk is stalled.
+	maxOpenBatchBytes = 64 << 20
+	// pendingReserveDivisor makes the reserves of all shards together a quarter of the limits on unanswered requests.
+	pendingReserveDivisor = 4
+	// maxRequestIDLead bounds how long a client's fast clock can keep an outcome in memory.
+	maxRequestIDLead = 10 * time.Minute
+)
+
+// Submit starts a validated, encoded command. Host.Respond is called exactly once for ticket.
+func (e *Engine) Submit(ticket Ticket, id quorum.ShardID, keyHash uint64, body []byte) {
+	target, kind := e.findShard(id), command.PeekKind(body)
+	if target == nil || !target.HasData() {
+		e.redirectToMembers(ticket, id, target)
+		return
+	}
+	if !e.checkAdmission(target, kind, body, &e.scratch.result) {
+		e.counters.Refusals++
+		e.host.Respond(ticket, &e.scratch.result)
+		return
+	}
+	if kind.IsRead() {
+		e.counters.Reads++
+		target.work += planner.ReadWork
+	} else {
+		e.counters.Writes++
+		target.work += planner.WriteWork
+	}
+	// The flag is set here, not by the client, so that it also bounds the outcomes of a released client.
+	if kind == command.Put && e.clusterMap.Supports(protocol.Version2) {
+		flags := command.PeekFlags(body)
+		command.SetEncodedFlags(body, flags|command.FlagSmallOutcome)
+		defer command.SetEncodedFlags(body, flags)
+	}
+	target.Submit(ticket, keyHash, body)
+	e.markDirty(target)
+}
+
+func (e *Engine) redirectToMembers(ticket Ticket, id quorum.ShardID, removed *hostedShard) {
+	result := &e.scratch.result
+	*result = command.Result{Status: command.StatusRedirect}
+	if removed != nil {
+		result.Members = removed.ListMembers()
+	}
+	if len(result.Members) == 0 && e.clusterMap != nil && int(id) < len(e.clusterMap.Shards) {
+		result.Members = e.clusterMap.Shards[id].Members
+	}
+	e.host.Respond(ticket, result)
+}
+
+func buildExhausted(refusal command.Refusal, message string) command.Result {
+	return command.Result{Status: command.StatusExhausted, Refusal: refusal, Message: message}
+}
+
+// checkAdmission reports whether a request may start, and otherwise sets *refusal.
+func (e *Engine) checkAdmission(target *hostedShard, kind command.Kind, body []byte, refusal *command.Result) bool {
+	// Deletes free space, credits settle transfers, and the system shard must accept the new nodes that end a shortage.
+	needsCapacity := kind != command.Delete && kind != command.Credit && target.GetShard() != quorum.SystemShard
+	switch {
+	case e.exceedsPendingLimit(target, kind):
+		*refusal = buildExhausted(command.RefusalOverload, "the node is overloaded: too many requests are in flight")
+	case kind.IsRead() || kind.IsShardWide():
+		return true
+	case len(e.env.Batch) > maxOpenBatchBytes && target.IsLeader():
+		*refusal = buildExhausted(command.RefusalDiskBehind, "the node is overloaded: its disk is behind")
+	case target.CheckBackpressure(len(body)):
+		*refusal = buildExhausted(command.RefusalReplicaBehind, "the key's shard is overloaded: a replica must first catch up from a snapshot")
+	case needsCapacity && target.IsLeader() && !target.HasCapacity():
+		*refusal = buildExhausted(command.RefusalResourceLimit, cmp.Or(e.resourceLimit, "too many replicas of the key are near their memory or disk limit"))
+	case kind == command.Transfer && target.FindStalledDestination(body) != 0:
+		message := fmt.Sprintf("shard %d, which has the key `to`, is not answering, so this attempt did not debit `from`", target.FindStalledDestination(body))
+		*refusal = command.Result{Status: command.StatusUnavailable, Refusal: command.RefusalDestinationUnavailable, Message: message}
+	default:
+		return kind == command.Credit || e.checkIdentityTime(kind, body, refusal)
+	}
+	return false
+}
+
+// exceedsPendingLimit applies the node's limits on unanswered requests. Every shard has a reserve beyond
+// them, because the requests that wait for one shard without a quorum would otherwise block all others.
+func (e *Engine) exceedsPendingLimit(target *hostedShard, kind command.Kind) bool {
+	maxRequests, maxBytes := e.options.MaxPendingRequests, e.options.MaxPendingBytes
+	if kind == command.Credit {
+		maxRequests *= 2 // the pending requests may be transfers that wait for this credit
+	}
+	if e.env.PendingRequests < maxRequests && e.env.PendingBytes < maxBytes {
+		return false
+	}
+	requestCount, sizeBytes := target.CountPending()
+	divisor := pendingReserveDivisor * len(e.shardList)
+	// Each reserve admits at least one request of any size, so many shards need the bound on the total.
+	return requestCount > maxRequests/divisor || sizeBytes > maxBytes/divisor || e.env.PendingBytes >= 2*maxBytes
+}
+
+// checkIdentityTime compares the timestamp of a write's request ID, or the first send that a Resolve
+// names, with the cluster's time. Without agreement on the time, the horizon in the log decides alone.
+func (e *Engine) checkIdentityTime(kind command.Kind, body []byte, refusal *command.Result) bool {
+	if !e.clock.isAgreed || e.clusterMap == nil {
+		return true
+	}
+	name, unixMs := "request_id", command.PeekRequestID(body).UnixMilli()
+	if command.PeekFlags(body)&command.FlagIdempotencyKey != 0 {
+		var resolve command.Command
+		if kind != command.Resolve || resolve.Decode(body) != nil {
+			return true
+		}
+		name, unixMs = "first_sent_at", max(resolve.UnixMs, 0)
+	}
+	switch age, retention := e.getClusterTimeMs()-unixMs, e.clusterMap.RequestRetention; {
+	case age > retention.Milliseconds() && !kind.NamesEarlierWrite():
+		*refusal = command.Result{Status: command.StatusExpired, Message: fmt.Sprintf("request_id is %d ms old, and request_retention is %v", age, retention)}
+	case -age > maxRequestIDLead.Milliseconds():
+		message := fmt.Sprintf("%s is %d ms ahead of the cluster's time, and the limit is %v: check the client's clock", name, -age, maxRequestIDLead)
+		*refusal = command.Result{Status: command.StatusInvalid, Refusal: command.RefusalClockSkew, Message: message}
+	default:
+		return true
+	}
+	return false
+}

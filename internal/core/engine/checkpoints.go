@@ -1,0 +1,101 @@
+package engine
+
+import (
+	"slices"
+	"time"
+
+	"bunting.example/wqkv/internal/core/shard"
+)
+
+const (
+	// checkpointRetryDelay follows a failed checkpoint, which usually means a full disk.
+	checkpointRetryDelay = time.Second
+	// limitedLogDivisor shortens the log of a node at a resource limit.
+	limitedLogDivisor = 8
+	// scannedShardsPerTick spaces the scans for the oldest shard, unless the last one began a checkpoint.
+	scannedShardsPerTick = 256
+)
+
+// maintainLog frees what flushed base records have made obsolete, and writes checkpoints one
+// at a time, oldest first, at a rate that keeps the log near a fraction of the state's size.
+func (e *Engine) maintainLog() {
+	if e.env.DiskFailed {
+		return
+	}
+	e.log.needsWrite = e.log.needsWrite || e.monitor.NeedsFlushProbe(e.now.Monotonic)
+	e.log.released = slices.DeleteFunc(e.log.released, func(released releasedCheckpoint) bool {
+		if released.batch <= e.env.FlushedBatch {
+			e.host.DeleteCheckpoint(released.id)
+		}
+		return released.batch <= e.env.FlushedBatch
+	})
+	if e.log.truncateAfter <= e.env.FlushedBatch && e.log.truncateTo > e.log.truncatedTo {
+		e.log.truncatedTo = e.log.truncateTo
+		e.host.TruncateLog(e.log.truncateTo)
+	}
+	if isDue(&e.log.scanAt, e.now.Monotonic, tickInterval*time.Duration(len(e.shardList)/scannedShardsPerTick)) {
+		e.startCheckpoint()
+	}
+}
+
+func (e *Engine) startCheckpoint() {
+	var oldest *hostedShard
+	// The last flushed batch stays, for its witness numbers.
+	neededFrom, lastBase, stateBytes := e.env.FlushedBatch, uint64(0), int64(0)
+	for _, candidate := range e.shardList {
+		baseBatch, checkpointBytes := candidate.GetDiskUsage()
+		stateBytes, lastBase = stateBytes+checkpointBytes, max(lastBase, baseBatch)
+		if baseBatch != 0 && baseBatch < neededFrom {
+			oldest, neededFrom = candidate, baseBatch
+		}
+	}
+	if e.log.truncateTo == e.log.truncatedTo && neededFrom > e.log.truncateTo {
+		e.log.truncateTo, e.log.truncateAfter = neededFrom, lastBase
+	}
+	for len(e.log.marks) > 1 && e.log.marks[1].sequence <= neededFrom {
+		e.log.marks = e.log.marks[1:]
+	}
+	if oldest == nil || e.log.checkpointShard != nil || e.now.Monotonic < e.log.checkpointRetryAt {
+		return
+	}
+	limit, logBytes := max(e.options.MinLogBytes, stateBytes/2), e.log.countBytes()
+	if e.resourceLimit != "" {
+		// Few writes arrive at a resource limit, so the log's growth would not free the space of deleted data.
+		if index := slices.IndexFunc(e.shardList, (*hostedShard).HasOversizedCheckpoint); index >= 0 {
+			e.beginCheckpoint(e.shardList[index])
+			return
+		}
+		limit /= limitedLogDivisor
+	}
+	isPaced := e.log.writtenBytes-e.log.checkpointedBytes >= limit/int64(len(e.shardList))
+	if logBytes < limit/2 || logBytes < 3*limit/2 && !isPaced {
+		return
+	}
+	e.beginCheckpoint(oldest)
+}
+
+func (e *Engine) beginCheckpoint(target *hostedShard) {
+	e.log.checkpointedBytes, e.log.scanAt = e.log.writtenBytes, 0
+	e.markDirty(target)
+	if snapshot := target.BeginCheckpoint(); snapshot != nil {
+		e.log.checkpointID, e.log.checkpointShard = e.env.Rand.Uint64()|1, target
+		e.host.WriteCheckpoint(e.log.checkpointID, snapshot)
+	}
+}
+
+// CompleteCheckpoint reports the end of a WriteCheckpoint.
+func (e *Engine) CompleteCheckpoint(id uint64, sizeBytes int64, err error) {
+	target := e.log.checkpointShard
+	if target == nil || id != e.log.checkpointID {
+		return
+	}
+	e.log.checkpointShard, e.log.scanAt = nil, 0
+	if err != nil {
+		e.log.checkpointRetryAt = e.now.Monotonic + checkpointRetryDelay
+		target.FinishCheckpoint(shard.Checkpoint{})
+		return
+	}
+	e.counters.Checkpoints++
+	target.FinishCheckpoint(shard.Checkpoint{ID: id, SizeBytes: sizeBytes})
+	e.markDirty(target)
+}

@@ -1,0 +1,52 @@
+package engine
+
+import (
+	"math"
+	"time"
+
+	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/core/quorum"
+	"bunting.example/wqkv/internal/core/shard"
+)
+
+// Credits travel as requests of the node's embedded router, not in peer frames: the destination
+// may be in any cell, and a peer costs heartbeats. The router batches them per destination node.
+
+// CreditResult is the end of one Host.SendCredit.
+type CreditResult = shard.CreditResult
+
+func (h *replicaHost) SendCredit(destination quorum.ShardID, credit *command.Command) {
+	h.host.SendCredit(destination, credit)
+}
+
+// CompleteCredit takes the result of one Host.SendCredit.
+func (e *Engine) CompleteCredit(result CreditResult) {
+	e.env.CreditsInFlight--
+	if source := e.findShard(result.Source); source != nil {
+		source.CompleteCredit(result)
+		e.markDirty(source)
+	}
+}
+
+// GetIdempotencyRetention is unlimited while the clocks disagree. An expiry records for good up to which wall time
+// keys are forgotten: with a slow clock Resolve would cancel applied writes, and with a fast one none at all.
+func (h *replicaHost) GetIdempotencyRetention() time.Duration {
+	switch {
+	case h.clusterMap == nil:
+		return 0
+	case !h.clock.isAgreed:
+		return math.MaxInt64
+	}
+	return h.clusterMap.GetIdempotencyRetention()
+}
+
+// GetUnixMs ignores a jump of all clocks for as long as request expiry does.
+func (h *replicaHost) GetUnixMs() int64 {
+	switch {
+	case !h.clock.isAgreed:
+		return 0
+	case h.clock.expiry.isSet:
+		return h.now.Monotonic.Milliseconds() + h.clock.expiry.offsetMs
+	}
+	return (*Engine)(h).getClusterTimeMs()
+}

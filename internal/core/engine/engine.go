@@ -1,0 +1,190 @@
+package engine
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"bunting.example/wqkv/internal/base/protocol"
+	"bunting.example/wqkv/internal/core/health"
+	"bunting.example/wqkv/internal/core/placement"
+	"bunting.example/wqkv/internal/core/planner"
+	"bunting.example/wqkv/internal/core/quorum"
+	"bunting.example/wqkv/internal/core/replica"
+	"bunting.example/wqkv/internal/core/shard"
+)
+
+const (
+	// fastTickInterval paces hedging and election timers, and runs only while one is pending.
+	fastTickInterval = time.Millisecond
+	// tickInterval is also how long a message or record that nobody waits for is delayed.
+	tickInterval     = 20 * time.Millisecond
+	evaluateInterval = 4 * time.Millisecond
+	planInterval     = 50 * time.Millisecond
+	// maintenanceInterval paces request expiry and the update of the peer set.
+	maintenanceInterval = 500 * time.Millisecond
+)
+
+// Engine is one node's deterministic state. It is not safe for concurrent use.
+type Engine struct {
+	self    quorum.NodeID
+	bootID  uint64
+	options Options
+	host    Host
+	now     Time
+	env     shard.Env
+
+	clusterMap *placement.Map
+	monitor    *health.Monitor
+	planner    *planner.Planner
+
+	shardSet
+	tickSet
+	peerSet
+	log           logState
+	witnesses     witnessState
+	snapshotSends snapshotSendSet
+	clock         clusterClock
+
+	// isFirstStart is true until a node that started with an empty log has seen a map.
+	isFirstStart  bool
+	shuttingDown  bool
+	diskError     string
+	resourceLimit string
+	counters      Counters
+	events        eventState
+
+	wakeAt, fastTickAt, tickAt, evaluateAt, planAt, maintainAt time.Duration
+	scratch                                                    scratch
+}
+
+// New returns an engine whose replicas are all recovering.
+func New(config Config, host Host, restored *Restored, now Time) *Engine {
+	e := &Engine{self: config.Self, bootID: config.BootID, options: config.Options, host: host, now: now}
+	random := rand.New(rand.NewPCG(config.BootID, uint64(config.Self)))
+	e.env.Host = (*replicaHost)(e)
+	e.env.Env = replica.Env{
+		Node: (*replicaHost)(e), Self: e.self, Now: now.Monotonic, Rand: random,
+		RecoveryTimeout:        e.options.RecoveryTimeout,
+		RetainedLogBytes:       e.options.RetainedLogBytes,
+		RetainedLogBudgetBytes: e.options.RetainedLogBudgetBytes,
+		Hedging:                e.options.Hedging,
+		LastRPCID:              random.Uint64() >> 1,
+	}
+	healthConfig := health.DefaultConfig()
+	healthConfig.BootID = config.BootID
+	e.heartbeatInterval = healthConfig.HeartbeatInterval
+	e.monitor = health.NewMonitor(e.self, healthConfig, now.Monotonic)
+	e.planner = planner.New(e.self, e.options.Mechanisms, e.monitor)
+	e.events.faults = map[quorum.NodeID]observedFault{}
+	e.adoptRestored(restored)
+	e.updatePeerSet()
+	return e
+}
+
+// SetTime starts an iteration.
+func (e *Engine) SetTime(now Time) {
+	e.now, e.env.Now = now, now.Monotonic
+	e.monitor.NoteIteration(now.Monotonic, e.wakeAt)
+}
+
+// SetMap adopts a cluster map that is newer than the current one.
+func (e *Engine) SetMap(clusterMap *placement.Map) {
+	if e.clusterMap != nil && clusterMap.Version <= e.clusterMap.Version {
+		return
+	}
+	e.clusterMap = clusterMap
+	e.planner.SetMap(clusterMap)
+	e.env.FastTakeover = e.options.Mechanisms.MoveLeaders && clusterMap.Supports(protocol.Version2)
+	e.env.HealthEpoch++
+	// Only the process that init contacted creates shards: a wiped node must never initialize itself again.
+	if own := clusterMap.FindNode(e.self); e.isFirstStart && clusterMap.Version == 1 && own != nil && own.InitBootID == e.bootID {
+		e.createShards()
+	}
+	e.isFirstStart = false
+	for _, hosted := range e.shardList {
+		e.setIntendedMembers(hosted)
+	}
+	e.env.MembershipEpoch++
+	e.activateAllShards()
+	e.updatePeerSet()
+	for id, affinity := range clusterMap.ComputeAffinities(e.self) {
+		e.monitor.SetAffinity(id, affinity)
+	}
+	for index := range clusterMap.Nodes {
+		e.monitor.SetZone(clusterMap.Nodes[index].ID, clusterMap.Nodes[index].Zone)
+	}
+	e.monitor.SetExtendedHeaders(clusterMap.Supports(protocol.Version2))
+}
+
+// SetResourceLimit makes the node refuse new data for the given reason, or accept it again if that is empty.
+func (e *Engine) SetResourceLimit(message string) { e.resourceLimit = message }
+
+// NoteOverload reports a standing backlog of requests, during which moderate latencies make no node slow.
+func (e *Engine) NoteOverload() { e.monitor.NoteOverload(e.now.Monotonic) }
+
+// BeginShutdown makes the node hand over the shards that it leads. IsHandoverDone reports the end.
+func (e *Engine) BeginShutdown() { e.shuttingDown = true }
+
+// ClearLostState removes the lost-state marks, on an operator's word that the data is complete.
+func (e *Engine) ClearLostState() {
+	e.setLostState(false)
+	e.TrustDisk()
+}
+
+func (e *Engine) setLostState(lost bool) {
+	for _, hosted := range e.shardList {
+		hosted.SetLostState(lost)
+	}
+}
+
+// Flush runs the timers that are due, emits all effects, and returns the time at which to call it again.
+func (e *Engine) Flush() time.Duration {
+	now := e.now.Monotonic
+	ticked := isDue(&e.tickAt, now, tickInterval)
+	if isDue(&e.evaluateAt, now, evaluateInterval) || ticked {
+		e.evaluateHealth()
+	}
+	e.writeBatch(false) // followers have recorded their entries on receipt
+	e.advanceProbes(now - e.wakeAt)
+	// Replies that arrived during a pause must count before any timeout does.
+	e.flushShards()
+	if ticked {
+		e.tick()
+	}
+	if len(e.fastTickShards) > 0 && isDue(&e.fastTickAt, now, fastTickInterval) {
+		e.fastTickShardSet()
+	}
+	e.flushShards()
+	e.writeBatch(ticked)
+	e.sendFrames(ticked)
+	e.wakeAt = e.tickAt
+	if len(e.fastTickShards) > 0 {
+		e.wakeAt = max(min(e.fastTickAt, e.tickAt), now+fastTickInterval/2)
+	}
+	e.wakeAt = e.limitToProbeDeadlines(e.wakeAt)
+	return e.wakeAt
+}
+
+func (e *Engine) tick() {
+	now := e.now.Monotonic
+	e.observeHealth()
+	e.tickWitnesses()
+	e.updateClock()
+	if isDue(&e.maintainAt, now, maintenanceInterval) {
+		e.updatePeerSet()
+	}
+	e.tickShards()
+	if isDue(&e.planAt, now, planInterval) {
+		e.planShards()
+	}
+	e.maintainLog()
+}
+
+// isDue reports whether deadline has passed, and if so moves it one interval ahead.
+func isDue(deadline *time.Duration, now, interval time.Duration) bool {
+	if now < *deadline {
+		return false
+	}
+	*deadline = now + interval
+	return true
+}

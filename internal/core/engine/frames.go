@@ -1,0 +1,186 @@
+package engine
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"bunting.example/wqkv/internal/base/codec"
+	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/core/kv"
+	"bunting.example/wqkv/internal/core/planner"
+	"bunting.example/wqkv/internal/core/quorum"
+	"bunting.example/wqkv/internal/core/replica"
+)
+
+// A frame is a frameHeader, the health monitor's header and any number of replica
+// messages. Every frame is a heartbeat, so a busy link carries no separate ones.
+
+// maxFrameMessageBytes makes a frame leave early, which bounds the buffers on both sides.
+const maxFrameMessageBytes = 512 << 10
+
+type frameFlags uint8
+
+const (
+	// neededFlag asks the receiver to keep sending heartbeats.
+	neededFlag frameFlags = 1 << iota
+	shuttingDownFlag
+	limitedFlag
+	// witnessRequestFlag asks for the flush number that the receiver stored for the sender.
+	witnessRequestFlag
+	witnessReplyFlag
+)
+
+type frameHeader struct {
+	flags              frameFlags
+	bootID, mapVersion uint64
+	unixMs             int64
+	// flushNumber is the sender's last completed flush; 0 while it sends witnessRequestFlag.
+	flushNumber uint64
+	// With witnessReplyFlag: the boot ID that asked, and the number stored for its node.
+	witnessedBootID, witnessedNumber uint64
+}
+
+func (h *frameHeader) appendTo(dst []byte) []byte {
+	dst = codec.AppendUint64(append(dst, byte(h.flags)), h.bootID)
+	dst = binary.AppendVarint(binary.AppendUvarint(dst, h.mapVersion), h.unixMs)
+	dst = binary.AppendUvarint(dst, h.flushNumber)
+	if h.flags&witnessReplyFlag != 0 {
+		dst = binary.AppendUvarint(codec.AppendUint64(dst, h.witnessedBootID), h.witnessedNumber)
+	}
+	return dst
+}
+
+func readFrameHeader(reader *codec.Reader) frameHeader {
+	header := frameHeader{
+		flags: frameFlags(reader.Byte()), bootID: reader.Uint64(), mapVersion: reader.Uvarint(),
+		unixMs: reader.Varint(), flushNumber: reader.Uvarint(),
+	}
+	if header.flags&witnessReplyFlag != 0 {
+		header.witnessedBootID, header.witnessedNumber = reader.Uint64(), reader.Uvarint()
+	}
+	return header
+}
+
+// scratch contains buffers that the engine reuses so that it does not allocate.
+type scratch struct {
+	frame      []byte
+	reader     codec.Reader
+	message    replica.Message
+	result     command.Result
+	ranking    [2][]quorum.NodeID
+	clocks     []int64
+	view       planner.ShardView
+	prefetcher kv.Prefetcher
+}
+
+// ReceiveFrame handles a frame from a peer. The messages before a malformed one take effect.
+func (e *Engine) ReceiveFrame(from quorum.NodeID, frame []byte) error {
+	e.scratch.reader = codec.NewReader(frame)
+	reader, message := &e.scratch.reader, &e.scratch.message
+	header := readFrameHeader(reader)
+	if from == 0 || from == e.self || header.bootID == 0 {
+		reader.Fail()
+	}
+	if reader.Err() == nil {
+		e.acceptHeader(e.findOrAddPeer(from), &header)
+		e.monitor.ReadHeader(from, reader, e.now.Monotonic)
+		e.counters.FramesReceived++
+	}
+	for reader.Len() > 0 {
+		if message.Decode(reader); reader.Err() != nil {
+			break
+		}
+		if message.Kind == replica.Probe {
+			e.handleProbeMessage(e.findOrAddPeer(from), message)
+		} else if target := e.findOrCreateShard(message.Shard); target != nil {
+			target.Receive(from, message)
+			e.markDirty(target)
+		}
+	}
+	if err := reader.Err(); err != nil {
+		return fmt.Errorf("peer frame of %d bytes: %w", len(frame), err)
+	}
+	return nil
+}
+
+func (e *Engine) acceptHeader(sender *peer, header *frameHeader) {
+	now := e.now.Monotonic
+	if header.bootID != sender.bootID {
+		if sender.bootID != 0 {
+			e.monitor.NotePeerRestart(sender.id, now)
+			e.notifyPeerRestart(sender.id)
+		}
+		sender.bootID, sender.isUrgent = header.bootID, true
+	}
+	sender.flags, sender.unixMs, sender.receivedAt = header.flags, header.unixMs, now
+	sender.probe.replyDueAt = 0
+	e.monitor.SetAnnouncements(sender.id, header.flags&shuttingDownFlag != 0, header.flags&limitedFlag != 0)
+	if header.flags&neededFlag != 0 {
+		sender.usedAt = now
+	}
+	e.acceptWitnessFields(sender, header)
+	if header.mapVersion > e.getMapVersion() {
+		e.host.FetchMap(sender.id)
+	}
+}
+
+func (e *Engine) getMapVersion() uint64 {
+	if e.clusterMap == nil {
+		return 0
+	}
+	return e.clusterMap.Version
+}
+
+func (e *Engine) getOwnFlags() frameFlags {
+	var flags frameFlags
+	if e.shuttingDown || e.isUnreachable {
+		flags |= shuttingDownFlag
+	}
+	if e.resourceLimit != "" {
+		flags |= limitedFlag
+	}
+	return flags
+}
+
+func (e *Engine) queueMessage(to quorum.NodeID, message *replica.Message) {
+	receiver := e.findOrAddPeer(to)
+	receiver.messages = message.AppendTo(receiver.messages)
+	receiver.isUrgent = receiver.isUrgent || message.Urgent
+	receiver.usedAt = e.now.Monotonic
+	receiver.noteRequest(message, e.now.Monotonic)
+	if len(receiver.messages) >= maxFrameMessageBytes {
+		e.sendFrame(receiver)
+	}
+}
+
+// sendFrames sends what is urgent, and on a tick also the delayed messages and the heartbeats that are due.
+func (e *Engine) sendFrames(ticked bool) {
+	for _, receiver := range e.peerList {
+		heartbeatDue := e.now.Monotonic-receiver.sentAt > e.heartbeatInterval-tickInterval/2
+		if receiver.isUrgent || ticked && (heartbeatDue || len(receiver.messages) > 0) {
+			e.sendFrame(receiver)
+		}
+	}
+}
+
+func (e *Engine) sendFrame(receiver *peer) {
+	header := frameHeader{flags: e.getOwnFlags(), bootID: e.bootID, mapVersion: e.getMapVersion(), unixMs: e.now.UnixMs}
+	if receiver.isNeeded {
+		header.flags |= neededFlag
+	}
+	e.fillWitnessFields(receiver, &header)
+	frame := e.monitor.AppendHeader(header.appendTo(e.scratch.frame[:0]), receiver.id, e.now.Monotonic)
+	frame = append(frame, receiver.messages...)
+	e.host.SendFrame(receiver.id, frame)
+	e.counters.FramesSent++
+	e.scratch.frame, receiver.messages = recycleBuffer(frame), recycleBuffer(receiver.messages)
+	receiver.isUrgent, receiver.sentAt = false, e.now.Monotonic
+}
+
+// recycleBuffer empties a buffer, and frees it if a burst has left it large and mostly unused.
+func recycleBuffer(buffer []byte) []byte {
+	if cap(buffer) > 4*maxFrameMessageBytes && len(buffer) < cap(buffer)/16 {
+		return nil
+	}
+	return buffer[:0]
+}

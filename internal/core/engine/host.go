@@ -1,0 +1,98 @@
+// Package engine is the deterministic part of a node: all its replicas, its view
+// of its peers, the planner, and the layout of frames and log batches. It does no
+// I/O and reads no clock, so the server and the simulator run the same code.
+//
+// A driver repeats three steps on one goroutine: SetTime, any number of inputs,
+// then Flush. Inputs borrow their slices only for the call.
+package engine
+
+import (
+	"time"
+
+	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/core/kv"
+	"bunting.example/wqkv/internal/core/planner"
+	"bunting.example/wqkv/internal/core/quorum"
+	"bunting.example/wqkv/internal/core/shard"
+)
+
+// Ticket identifies a client request. The engine only hands it back.
+type Ticket = shard.Ticket
+
+// Time is a reading of both clocks. Only request expiry and witness numbers use UnixMs.
+type Time struct {
+	// Monotonic is positive and never decreases.
+	Monotonic time.Duration
+	UnixMs    int64
+}
+
+// Host performs the engine's effects. No method may block or call the engine.
+// Slices and results are borrowed for the call unless stated otherwise.
+type Host interface {
+	// SendFrame sends frame to a peer's ReceiveFrame. It may be lost.
+	SendFrame(to quorum.NodeID, frame []byte)
+	// Respond answers a request. It is called exactly once for each Submit.
+	Respond(ticket Ticket, result *command.Result)
+	// SendCredit sends credit to the leader of a shard in any cell, as a client's router would, and then
+	// calls CompleteCredit, exactly once. Any status other than OK and Rejected makes the engine send it again.
+	SendCredit(destination quorum.ShardID, credit *command.Command)
+	// WriteBatch appends batch to the log and then calls CompleteBatch. One batch
+	// is in flight at a time, and it stays valid until CompleteBatch.
+	WriteBatch(sequence uint64, batch []byte)
+	// MarkDiskVerified calls storage.Store.MarkVerified.
+	MarkDiskVerified()
+	// TruncateLog allows the batches below sequence to be dropped.
+	TruncateLog(sequence uint64)
+	// WriteCheckpoint saves and releases snapshot, then calls CompleteCheckpoint.
+	WriteCheckpoint(id uint64, snapshot *kv.Snapshot)
+	// DeleteCheckpoint removes a checkpoint that the log no longer refers to.
+	DeleteCheckpoint(id uint64)
+	// SendSnapshot delivers header and snapshot to the peer's ReceiveSnapshot,
+	// releases snapshot, then calls CompleteSnapshotSend. The host owns header.
+	SendSnapshot(sendID uint64, to quorum.NodeID, header []byte, snapshot *kv.Snapshot)
+	// StartApplyJob should call job.Run soon, on another goroutine. Otherwise the engine does the work itself.
+	StartApplyJob(job *shard.ApplyJob)
+	// FetchMap reports that a peer contains a newer cluster map. It is repeated until SetMap.
+	FetchMap(from quorum.NodeID)
+}
+
+// Config identifies the node.
+type Config struct {
+	Self quorum.NodeID
+	// BootID is random, nonzero and new at every start. It seeds all the engine's randomness.
+	BootID  uint64
+	Options Options
+}
+
+// Options are the engine's settings. Start from DefaultOptions.
+type Options struct {
+	// RecoveryTimeout is how long a voter must leave requests unanswered before
+	// recovering replicas form a quorum without it. Zero waits for every voter.
+	RecoveryTimeout time.Duration
+	Mechanisms      planner.Mechanisms
+	// Hedging asks the fastest quorum first and the others when it is late. Without it, every round asks every voter.
+	Hedging bool
+	// MinLogBytes is the log size below which no checkpoint is written.
+	MinLogBytes int64
+	// RetainedLogBytes bounds the applied entries that a replica keeps in memory for lagging peers.
+	RetainedLogBytes int
+	// RetainedLogBudgetBytes bounds those that all replicas together keep for peers that are not healthy.
+	RetainedLogBudgetBytes int
+	// MaxPendingRequests and MaxPendingBytes bound the admitted, unanswered requests.
+	MaxPendingRequests int
+	MaxPendingBytes    int
+}
+
+// DefaultOptions returns the production settings.
+func DefaultOptions() Options {
+	return Options{
+		RecoveryTimeout:        5 * time.Second,
+		Mechanisms:             planner.Mechanisms{MoveVotes: true, MoveLeaders: true, MoveReplicas: true},
+		Hedging:                true,
+		MinLogBytes:            128 << 20,
+		RetainedLogBytes:       2 << 20,
+		RetainedLogBudgetBytes: 256 << 20,
+		MaxPendingRequests:     32 << 10,
+		MaxPendingBytes:        128 << 20,
+	}
+}

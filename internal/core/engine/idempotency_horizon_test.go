@@ -1,0 +1,64 @@
+package engine_test
+
+import (
+	"testing"
+	"time"
+
+	"bunting.example/wqkv/internal/core/command"
+)
+
+func (c *paymentCluster) buildKeyedIncrement(idempotencyKey string) command.Command {
+	add := c.buildPayment(command.Add, idempotencyKey)
+	add.Delta, add.MaxBalance = 1, command.NoMaxBalance
+	return add
+}
+
+func (c *paymentCluster) buildResolve(idempotencyKey string, firstSentMs int64) command.Command {
+	resolve := c.buildPayment(command.Resolve, idempotencyKey)
+	resolve.UnixMs = firstSentMs
+	return resolve
+}
+
+func (c *paymentCluster) waitForIdempotencyExpiry() {
+	c.T.Helper()
+	c.Advance(2 * idempotencyRetention)
+	if count := c.getStatus(1).Store.Payments.IdempotencyCount; count != 0 {
+		c.T.Fatalf("%d idempotency keys remain after twice the retention, expected 0", count)
+	}
+}
+
+// With two of five nodes down, one wrong clock leaves the cluster without an agreed time.
+func TestOneWrongClockDoesNotMoveIdempotencyHorizon(t *testing.T) {
+	for _, clockError := range []time.Duration{-48 * time.Hour, 48 * time.Hour} {
+		t.Run(clockError.String(), func(t *testing.T) {
+			c := startPaymentCluster(t)
+			c.crash(4, 5)
+			c.nodes[1].clockErrorMs = clockError.Milliseconds()
+			c.Advance(3 * time.Second)
+			firstSentMs := c.getUnixMs()
+			c.ExpectStatus(c.submitByKey(1, c.buildKeyedIncrement("applied")), command.StatusOK)
+			c.Advance(2 * idempotencyRetention)
+			if result := c.WaitForResult(c.submitByKey(1, c.buildResolve("applied", firstSentMs))); result.Reason == command.ReasonCanceled {
+				t.Fatal("Resolve answered canceled for a write that was applied")
+			}
+
+			c.nodes[1].clockErrorMs = 0
+			c.waitForIdempotencyExpiry()
+			c.expectReason(c.submitByKey(1, c.buildResolve("applied", firstSentMs)), command.StatusNotFound, command.ReasonExpired)
+			c.expectReason(c.submitByKey(1, c.buildResolve("lost", c.getUnixMs())), command.StatusRejected, command.ReasonCanceled)
+		})
+	}
+}
+
+func TestBriefJumpOfAllClocksDoesNotMoveIdempotencyHorizon(t *testing.T) {
+	c := startPaymentCluster(t)
+	c.clusterMap.RequestRetention = time.Minute
+	c.Advance(time.Minute)
+	c.shiftClocks(48 * time.Hour)
+	c.Advance(15 * time.Second) // admission believes a jump after 10 s, and expiry after request_retention
+	c.ExpectStatus(c.submitByKey(1, c.buildKeyedIncrement("applied")), command.StatusOK)
+	c.Advance(5 * time.Second)
+	c.shiftClocks(0)
+	c.waitForIdempotencyExpiry()
+	c.expectReason(c.submitByKey(1, c.buildResolve("lost", c.getUnixMs())), command.StatusRejected, command.ReasonCanceled)
+}

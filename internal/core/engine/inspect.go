@@ -1,0 +1,39 @@
+package engine
+
+import (
+	"bunting.example/wqkv/internal/base/codec"
+	"bunting.example/wqkv/internal/core/health"
+	"bunting.example/wqkv/internal/core/quorum"
+	"bunting.example/wqkv/internal/core/replica"
+	"bunting.example/wqkv/internal/core/shard"
+)
+
+// InspectReplica returns the local replica, or nil, for the simulator's invariant checks. The caller only reads it.
+func (e *Engine) InspectReplica(id quorum.ShardID) *shard.Shard {
+	if found := e.findShard(id); found != nil {
+		return found.Shard
+	}
+	return nil
+}
+
+// FrameInspector lets the simulator select and trace frames by their messages.
+type FrameInspector struct {
+	// monitor has no peers, so it skips every health header.
+	monitor  *health.Monitor
+	messages []replica.Message
+}
+
+// DecodeMessages returns the messages of a well-formed frame. They are valid until the next call.
+func (f *FrameInspector) DecodeMessages(frame []byte) []replica.Message {
+	if f.monitor == nil {
+		f.monitor = health.NewMonitor(1, health.DefaultConfig(), 0)
+	}
+	reader := codec.NewReader(frame)
+	readFrameHeader(&reader)
+	f.monitor.ReadHeader(0, &reader, 0)
+	for f.messages = f.messages[:0]; reader.Len() > 0 && reader.Err() == nil; {
+		f.messages = append(f.messages, replica.Message{})
+		f.messages[len(f.messages)-1].Decode(&reader)
+	}
+	return f.messages
+}

@@ -1,0 +1,194 @@
+package engine_test
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+
+	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/core/engine"
+	"bunting.example/wqkv/internal/core/kv"
+	"bunting.example/wqkv/internal/core/quorum"
+	"bunting.example/wqkv/internal/core/shard"
+	"bunting.example/wqkv/internal/daemon/storage"
+	"bunting.example/wqkv/internal/daemon/storage/memfs"
+)
+
+// node drives one engine and implements engine.Host.
+type node struct {
+	cluster  *cluster
+	id       quorum.NodeID
+	bootID   uint64
+	engine   *engine.Engine
+	restored *engine.Restored
+	disk     *memfs.FS
+	store    storage.Store
+	marker   *storage.FlushMarker
+
+	crashed, diskStalled, snapshotsStalled, refusesSnapshots bool
+	clockErrorMs                                             int64
+	// diskTasks and snapshotTasks run in the next step that does not find them stalled.
+	diskTasks, snapshotTasks []func()
+}
+
+func openStore(disk *memfs.FS, bootID uint64) (storage.Store, error) {
+	return storage.Open(storage.Options{Directory: "/data", ClusterName: "test", NodeName: "node", BootID: bootID, FS: disk, SegmentBytes: 2 << 10})
+}
+
+// start replaces each node's process, after a power loss, by one that has only what is on its disk.
+func (c *cluster) start(ids ...quorum.NodeID) {
+	c.T.Helper()
+	for _, id := range ids {
+		c.nodes[id].marker = new(storage.FlushMarker)
+	}
+	c.restartProcess(ids...)
+}
+
+// restartProcess is like start, except that each machine keeps its flush marker.
+func (c *cluster) restartProcess(ids ...quorum.NodeID) {
+	c.T.Helper()
+	for _, id := range ids {
+		n := &node{cluster: c, id: id, bootID: c.newID(), disk: c.nodes[id].disk, marker: c.nodes[id].marker, clockErrorMs: c.nodes[id].clockErrorMs}
+		n.disk.Crash(n.bootID)
+		var err error
+		if n.store, err = openStore(n.disk, n.bootID); err == nil {
+			n.store.SetMarker(n.marker)
+			n.restored, err = engine.Restore(n.store, 1)
+		}
+		if err != nil {
+			c.T.Fatalf("start node %d: %v", id, err)
+		}
+		n.engine = engine.New(engine.Config{Self: id, BootID: n.bootID, Options: c.options}, n, n.restored, n.getTime())
+		c.nodes[id] = n
+		if c.clusterMap != nil {
+			c.sendMap(id)
+		}
+	}
+}
+
+func (c *cluster) newID() uint64 {
+	c.lastID++
+	return c.lastID
+}
+
+func (c *cluster) crash(ids ...quorum.NodeID) {
+	for _, id := range ids {
+		c.nodes[id].crashed = true
+	}
+}
+
+func (c *cluster) copyDisk(id quorum.NodeID, mode memfs.CloneMode) *memfs.FS {
+	return c.nodes[id].disk.Clone(mode)
+}
+
+func (c *cluster) replaceDisk(id quorum.NodeID, disk *memfs.FS) {
+	c.T.Helper()
+	c.nodes[id].disk = disk
+	c.start(id)
+}
+
+func (n *node) getTime() engine.Time {
+	return engine.Time{Monotonic: n.cluster.Now, UnixMs: n.cluster.getUnixMs() + n.clockErrorMs}
+}
+
+func (c *cluster) getUnixMs() int64 { return startUnixMs + c.Now.Milliseconds() }
+
+// step is one iteration of the event loop: frames first, then completions.
+func (n *node) step(frames []frame) {
+	if n.crashed {
+		return
+	}
+	n.engine.SetTime(n.getTime())
+	for _, arrived := range frames {
+		if arrived.to != n.id {
+			continue
+		}
+		if err := n.engine.ReceiveFrame(arrived.from, arrived.data); err != nil {
+			n.cluster.T.Fatal(err)
+		}
+	}
+	if !n.diskStalled {
+		runTasks(&n.diskTasks)
+	}
+	if !n.snapshotsStalled {
+		runTasks(&n.snapshotTasks)
+	}
+	n.engine.Flush()
+}
+
+func runTasks(queue *[]func()) {
+	tasks := *queue
+	*queue = nil
+	for _, task := range tasks {
+		task()
+	}
+}
+
+func (n *node) SendFrame(to quorum.NodeID, data []byte) {
+	c, sent := n.cluster, frame{n.id, to, slices.Clone(data)}
+	if to <= nodeCount && !c.IsCut[n.id][to] && (c.intercept == nil || !c.intercept(sent)) {
+		c.inFlight = append(c.inFlight, sent)
+	}
+}
+
+func (n *node) Respond(ticket shard.Ticket, result *command.Result) {
+	n.cluster.Respond(ticket, result)
+}
+
+func (n *node) StartApplyJob(job *shard.ApplyJob) { go job.Run() }
+
+func (n *node) WriteBatch(sequence uint64, batch []byte) {
+	n.diskTasks = append(n.diskTasks, func() { n.engine.CompleteBatch(n.store.Append(sequence, batch)) })
+}
+
+func (n *node) MarkDiskVerified() { n.store.MarkVerified() }
+
+// TruncateLog and DeleteCheckpoint fail only by injection, and then leave garbage that the next start removes.
+func (n *node) TruncateLog(sequence uint64) { _ = n.store.Truncate(sequence) }
+
+func (n *node) DeleteCheckpoint(id uint64) { _ = n.store.DeleteCheckpoint(id) }
+
+func (n *node) WriteCheckpoint(id uint64, snapshot *kv.Snapshot) {
+	n.diskTasks = append(n.diskTasks, func() {
+		defer snapshot.Release()
+		sizeBytes, err := n.store.WriteCheckpoint(id, snapshot)
+		n.engine.CompleteCheckpoint(id, sizeBytes, err)
+	})
+}
+
+func (n *node) SendSnapshot(transferID uint64, to quorum.NodeID, header []byte, snapshot *kv.Snapshot) {
+	if n.cluster.observeSnapshot != nil {
+		n.cluster.observeSnapshot(header)
+	}
+	n.snapshotTasks = append(n.snapshotTasks, func() {
+		defer snapshot.Release()
+		err := errors.New("the receiver is unreachable")
+		if to <= nodeCount && !n.cluster.nodes[to].crashed && !n.cluster.IsCut[n.id][to] {
+			err = n.cluster.nodes[to].receiveSnapshot(n.id, header, snapshot)
+		}
+		n.engine.CompleteSnapshotSend(transferID, err)
+	})
+}
+
+func (n *node) receiveSnapshot(from quorum.NodeID, header []byte, snapshot *kv.Snapshot) error {
+	if n.refusesSnapshots {
+		return storage.ErrDiskFull
+	}
+	var encoded bytes.Buffer
+	if _, err := snapshot.WriteTo(&encoded); err != nil {
+		return err
+	}
+	store, err := kv.ReadStore(&encoded)
+	if err != nil {
+		return err
+	}
+	id := n.cluster.newID()
+	sizeBytes, err := n.store.WriteCheckpoint(id, snapshot)
+	if err != nil {
+		return err
+	}
+	return n.engine.ReceiveSnapshot(from, header, store, id, sizeBytes)
+}
+
+// FetchMap does nothing, so that scripts decide when a node gets the map.
+func (n *node) FetchMap(quorum.NodeID) {}

@@ -1,0 +1,153 @@
+package engine
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"bunting.example/wqkv/internal/core/event"
+	"bunting.example/wqkv/internal/core/health"
+	"bunting.example/wqkv/internal/core/planner"
+	"bunting.example/wqkv/internal/core/quorum"
+)
+
+// planningState is what the engine tracks of one shard for the planner.
+type planningState struct {
+	isQueuedForPlanning, isLed bool
+	// planAt is zero after an input.
+	planAt time.Duration
+	// seenTable is the newest table that the planner knows of.
+	seenTable quorum.Table
+	// followedLeader is the last leader other than this node.
+	followedLeader quorum.NodeID
+	// work is counted since the last planning round.
+	work int
+}
+
+func (e *Engine) queueForPlanning(hosted *hostedShard) {
+	if hosted.planAt = 0; !hosted.isQueuedForPlanning {
+		hosted.isQueuedForPlanning = true
+		e.planQueue = append(e.planQueue, hosted)
+	}
+}
+
+// SetResources reports the node's CPU use, and the bytes that it can add before it reaches a limit.
+func (e *Engine) SetResources(busyPercent uint8, freeBytes uint64) {
+	e.planner.SetResources(busyPercent, freeBytes)
+}
+
+// planShards lets the planner move the votes, leadership and replicas of the shards that this node leads.
+func (e *Engine) planShards() {
+	changesInFlight := 0
+	for _, hosted := range e.planQueue {
+		if hosted.planAt == 0 && hosted.IsLeader() && hosted.IsChanging() {
+			changesInFlight++
+		}
+	}
+	if e.planner.BeginRound(e.now.Monotonic, changesInFlight) {
+		for _, hosted := range e.shardList {
+			if hosted.isLed {
+				e.queueForPlanning(hosted)
+			}
+		}
+	}
+	e.planQueue = slices.DeleteFunc(e.planQueue, func(hosted *hostedShard) bool {
+		if e.now.Monotonic < hosted.planAt {
+			return false
+		}
+		if e.reportShardChanges(hosted); hosted.isLed {
+			hosted.planAt = e.planShard(hosted)
+		}
+		hosted.isQueuedForPlanning = hosted.isLed && hosted.planAt != planner.Never
+		return !hosted.isQueuedForPlanning
+	})
+}
+
+func (e *Engine) reportShardChanges(hosted *hostedShard) {
+	if table, isManual, _ := hosted.GetTable(); hosted.HasData() && table.Epoch != hosted.seenTable.Epoch {
+		if !isManual {
+			e.planner.NoteTableChange(hosted.GetShard(), hosted.seenTable, table)
+		}
+		hosted.seenTable = table
+	}
+	if leader := hosted.GetLeader(); leader != 0 && leader != e.self {
+		hosted.followedLeader = leader
+	}
+	if hosted.IsLeader() {
+		e.planner.RecordWork(hosted.GetShard(), hosted.work)
+	} else if hosted.isLed {
+		e.planner.ForgetShard(hosted.GetShard())
+	}
+	hosted.isLed, hosted.work = hosted.IsLeader(), 0
+}
+
+// planShard performs the next action for a led shard, and returns when to plan it again if it has no input.
+func (e *Engine) planShard(hosted *hostedShard) time.Duration {
+	if e.shuttingDown || hosted.IsChanging() || !hosted.HasCommittedInTerm() {
+		return 0
+	}
+	view := &e.scratch.view
+	view.ID, view.Policy, view.PreviousLeader, view.DataBytes = hosted.GetShard(), hosted.GetPolicy(), hosted.followedLeader, hosted.EstimateDataBytes()
+	view.Table, view.Manual, view.TableAge = hosted.GetTable()
+	view.Ready = view.Ready[:0]
+	for _, member := range view.Table.Members {
+		view.Ready = append(view.Ready, hosted.IsReady(member.Node))
+	}
+	// A refused action is planned again soon.
+	switch action := e.planner.Plan(view); action.Kind {
+	case planner.Reweight:
+		_, err := hosted.Reweight(action.Table, action.Reason, false)
+		e.recordAction(hosted, view, action, err)
+		e.markDirty(hosted)
+	case planner.Handover:
+		e.recordAction(hosted, view, action, hosted.HandOverTo(action.Target))
+		e.markDirty(hosted)
+	}
+	return e.planner.GetRecheckTime(view.ID)
+}
+
+// Reweight starts an operator's change of votes on the shard's leader, and returns the new epoch.
+func (e *Engine) Reweight(id quorum.ShardID, members []quorum.Member) (epoch uint64, err error) {
+	target := e.findShard(id)
+	if target == nil || !target.HasData() || e.clusterMap == nil {
+		return 0, ErrNoReplica
+	}
+	if !target.IsLeader() {
+		return 0, ErrNotLeader
+	}
+	current, _, _ := target.GetTable()
+	for _, member := range members {
+		// The map decides who is a member, so the planner would remove a replica that an operator had added.
+		if node := e.clusterMap.FindNode(member.Node); node != nil && current.FindMember(member.Node) < 0 {
+			return 0, fmt.Errorf("node %s is not a member of the shard: a reweight sets only the votes of the members in `wqkv shard show`, and the `wqkv node` commands move replicas", node.Name)
+		}
+	}
+	table, err := planner.BuildTable(members, e.clusterMap, func(node quorum.NodeID) bool {
+		return e.monitor.GetVerdict(node).State != health.Healthy
+	})
+	if err != nil {
+		return 0, err
+	}
+	// Health comes last, so that a table that is never allowed gets the same error at any time.
+	for _, member := range members {
+		verdict := e.monitor.GetVerdict(member.Node)
+		if member.Votes > current.GetVotes(member.Node) && (verdict.State == health.Down || verdict.State == health.Limited) {
+			return 0, fmt.Errorf("node %s is %s (%s) and cannot gain votes", e.clusterMap.FindNode(member.Node).Name, verdict.State, verdict.Cause)
+		}
+	}
+	return e.ForceTable(id, table)
+}
+
+// ForceTable is like Reweight for any valid table, whether or not policy allows it. No API exposes it; the simulator uses it.
+func (e *Engine) ForceTable(id quorum.ShardID, table quorum.Table) (epoch uint64, err error) {
+	target := e.findShard(id)
+	if target == nil {
+		return 0, ErrNoReplica
+	}
+	e.markDirty(target)
+	const reason = "set by an operator"
+	if epoch, err = target.Reweight(table, reason, true); err == nil {
+		target.deferUntilCommitted(event.Event{Kind: event.VotesChanged, Detail: reason})
+	}
+	return epoch, err
+}

@@ -1,0 +1,113 @@
+package engine
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"bunting.example/wqkv/internal/core/health"
+	"bunting.example/wqkv/internal/core/kv"
+	"bunting.example/wqkv/internal/core/quorum"
+	"bunting.example/wqkv/internal/core/replica"
+	"bunting.example/wqkv/internal/core/shard"
+)
+
+// Errors of Reweight and CaptureShard. Any other Reweight error means that the table is forbidden.
+var (
+	ErrNoReplica = errors.New("this node has no replica of the shard")
+	ErrNotLeader = replica.ErrNotLeader
+	// ErrBusy is temporary: a change is in flight or a member is still catching up.
+	ErrBusy = replica.ErrBusy
+)
+
+// ShardStatus describes one local replica.
+type ShardStatus = shard.Status
+
+// PeerStatus is this node's verdict on a peer or on itself.
+type PeerStatus struct {
+	Node    quorum.NodeID
+	Verdict health.Verdict
+	// FaultDuration is the time since Verdict was last Healthy.
+	FaultDuration time.Duration
+}
+
+// Counters count events since the node started.
+type Counters struct {
+	replica.Counters
+	Reads, Writes, Refusals    uint64
+	FramesSent, FramesReceived uint64
+	Flushes, FlushedBytes      uint64
+	// Stalls counts the probes, or runs of them, that a peer left unanswered for the stall timeout.
+	Probes, Stalls          uint64
+	Checkpoints, ShardTicks uint64
+}
+
+// Status is a copy of the engine's state, for operators.
+type Status struct {
+	// Shards lists the replicas that have data, in shard order.
+	Shards []ShardStatus
+	// AwaitedReplicas counts the replicas that the map assigns to this node and that have not arrived.
+	AwaitedReplicas int
+	// Peers includes this node.
+	Peers    []PeerStatus
+	Counters Counters
+	// ReasonCounters counts faults by cause, and reweights and handovers by trigger.
+	ReasonCounters  map[string]uint64
+	PendingRequests int
+	LogBytes        int64
+	// DiskError is the flush error after which the node answers only reads.
+	DiskError string
+	// ResourceLimit is the reason for which the node refuses new data.
+	ResourceLimit string
+}
+
+// GetStatus returns the state of the node.
+func (e *Engine) GetStatus() Status {
+	status := Status{
+		Peers:           []PeerStatus{e.getPeerStatus(e.self)},
+		Counters:        e.counters,
+		ReasonCounters:  map[string]uint64{},
+		PendingRequests: e.env.PendingRequests,
+		LogBytes:        e.log.countBytes(),
+		DiskError:       e.diskError,
+		ResourceLimit:   e.resourceLimit,
+	}
+	status.AwaitedReplicas = e.countAwaitedReplicas()
+	status.Counters.Counters = e.env.Counters
+	e.monitor.ExportCounters(status.ReasonCounters)
+	e.planner.ExportCounters(status.ReasonCounters)
+	for _, hosted := range e.shardList {
+		if hosted.HasData() {
+			status.Shards = append(status.Shards, hosted.GetStatus())
+		}
+	}
+	for _, peer := range e.peerList {
+		status.Peers = append(status.Peers, e.getPeerStatus(peer.id))
+	}
+	return status
+}
+
+// GetNetworkRoundTrip returns the typical round trip to a peer without queueing, or zero if unknown.
+func (e *Engine) GetNetworkRoundTrip() time.Duration { return e.monitor.GetNetworkRoundTrip() }
+
+// GetShardStatus returns the state of the local replica, or false if it has no data.
+func (e *Engine) GetShardStatus(id quorum.ShardID) (ShardStatus, bool) {
+	if hosted := e.findShard(id); hosted != nil && hosted.HasData() {
+		return hosted.GetStatus(), true
+	}
+	return ShardStatus{}, false
+}
+
+// CaptureShard returns the applied state of the local replica. The caller releases snapshot.
+func (e *Engine) CaptureShard(id quorum.ShardID) (appliedIndex uint64, snapshot *kv.Snapshot, err error) {
+	hosted := e.findShard(id)
+	if hosted == nil || !hosted.IsAvailable() {
+		return 0, nil, ErrNoReplica
+	}
+	return hosted.GetAppliedIndex(), hosted.Capture(), nil
+}
+
+// IsHandoverDone reports whether no shard that this node leads has a member that could take over.
+func (e *Engine) IsHandoverDone() bool {
+	return !slices.ContainsFunc(e.shardList, (*hostedShard).HasSuccessor)
+}

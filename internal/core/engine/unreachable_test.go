@@ -1,0 +1,43 @@
+package engine_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"bunting.example/wqkv/internal/core/quorum"
+)
+
+func TestUnreachableNodeLeadsOnlyOnceReachable(t *testing.T) {
+	c := startCluster(t, enablePlanner)
+	const longerThanProbation = 3 * time.Minute
+	c.nodes[1].engine.SetUnreachable(true)
+	c.Put(c.WaitForLeader(2, 3, 4, 5), "new")
+	for end := c.Now + longerThanProbation; c.Now < end; c.Advance(10 * stepInterval) {
+		if c.getStatus(1).IsLeader {
+			t.Fatalf("the unreachable node leads at %v", c.Now)
+		}
+	}
+	c.nodes[1].engine.SetUnreachable(false)
+	c.Advance(longerThanProbation)
+	c.WaitForLeader(1)
+}
+
+// A descriptor shortage can affect all nodes at once, while their clients stay connected.
+func TestShardServesWhileAllNodesAreUnreachable(t *testing.T) {
+	c := startCluster(t, enablePlanner)
+	ids := []quorum.NodeID{1, 2, 3, 4, 5}
+	for _, id := range ids {
+		c.nodes[id].engine.SetUnreachable(true)
+	}
+	c.Advance(time.Second)
+	leader := c.WaitForLeader(ids...)
+	term := c.getStatus(leader).Term
+	c.Advance(time.Minute)
+	if current := c.getStatus(leader).Term; current != term {
+		t.Fatalf("the term rose from %d to %d, expected no election", term, current)
+	}
+	c.Put(leader, "first")
+	c.Partition(leader)
+	c.Put(c.WaitForLeader(slices.DeleteFunc(ids, func(id quorum.NodeID) bool { return id == leader })...), "second")
+}

@@ -1,0 +1,129 @@
+package engine
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"bunting.example/wqkv/internal/base/codec"
+	"bunting.example/wqkv/internal/core/quorum"
+)
+
+// Witnesses expose a disk rollback that leaves no local sign. A node numbers its
+// flushes, its peers store the latest number that they saw, and after a restart it
+// compares their numbers with the one on its disk.
+type witnessState struct {
+	// startNumber is what the disk contained at start, flushedNumber the last completed
+	// flush, and lastNumber the last one assigned or skipped.
+	startNumber, flushedNumber, lastNumber uint64
+	// stored contains the numbers seen from peers. Every batch records all of them.
+	stored []witnessedNumber
+	// waited counts only a small part of a long gap between ticks, so that a pause of this process makes no peer silent.
+	waited, tickedAt time.Duration
+	hasRaised        bool
+	// saveAt is when to flush stored, if no batch has done so by then; 0 while the disk has all of it.
+	saveAt time.Duration
+}
+
+// witnessFlushDelay bounds the flushes that a node without records of its own spends on its peers' numbers.
+const witnessFlushDelay = 200 * time.Millisecond
+
+// numberBatch returns the flush number of a batch. One without records has none of its own,
+// or two idle peers would flush each other's numbers for ever.
+func (w *witnessState) numberBatch(hasRecords bool) uint64 {
+	if w.saveAt = 0; hasRecords {
+		w.lastNumber++
+	}
+	return w.lastNumber
+}
+
+type witnessedNumber struct {
+	node   quorum.NodeID
+	number uint64
+}
+
+func (w *witnessState) findStored(node quorum.NodeID) *witnessedNumber {
+	index := slices.IndexFunc(w.stored, func(stored witnessedNumber) bool { return stored.node == node })
+	if index < 0 {
+		index, w.stored = len(w.stored), append(w.stored, witnessedNumber{node: node})
+	}
+	return &w.stored[index]
+}
+
+func (w *witnessState) forget(node quorum.NodeID) {
+	w.stored = slices.DeleteFunc(w.stored, func(stored witnessedNumber) bool { return stored.node == node })
+}
+
+func (w *witnessState) appendTo(dst []byte) []byte {
+	dst = binary.AppendUvarint(binary.AppendUvarint(dst, w.lastNumber), uint64(len(w.stored)))
+	for _, stored := range w.stored {
+		dst = binary.AppendUvarint(codec.AppendUint64(dst, uint64(stored.node)), stored.number)
+	}
+	return dst
+}
+
+func (w *witnessState) decode(reader *codec.Reader) {
+	number := reader.Uvarint()
+	*w = witnessState{startNumber: number, flushedNumber: number, lastNumber: number, stored: w.stored[:0]}
+	for range reader.Count(reader.Len()) {
+		w.stored = append(w.stored, witnessedNumber{quorum.NodeID(reader.Uint64()), reader.Uvarint()})
+	}
+}
+
+func (e *Engine) fillWitnessFields(receiver *peer, header *frameHeader) {
+	if receiver.hasWitnessed {
+		header.flushNumber = e.witnesses.flushedNumber
+	} else {
+		// A number sent now could overwrite the evidence before it is compared.
+		header.flags |= witnessRequestFlag
+	}
+	if receiver.flags&witnessRequestFlag != 0 {
+		header.flags |= witnessReplyFlag
+		header.witnessedBootID, header.witnessedNumber = receiver.bootID, e.witnesses.findStored(receiver.id).number
+	}
+}
+
+func (e *Engine) acceptWitnessFields(sender *peer, header *frameHeader) {
+	if stored := e.witnesses.findStored(sender.id); header.flushNumber > stored.number {
+		stored.number, e.witnesses.saveAt = header.flushNumber, cmp.Or(e.witnesses.saveAt, e.now.Monotonic+witnessFlushDelay)
+	}
+	if header.flags&witnessReplyFlag == 0 || header.witnessedBootID != e.bootID || sender.hasWitnessed {
+		return
+	}
+	sender.hasWitnessed = true
+	if header.witnessedNumber > e.witnesses.startNumber && !e.witnesses.hasRaised {
+		e.setLostState(true)
+		if e.witnesses.startNumber > 0 { // an empty disk is no rollback
+			e.recordDiskRollback("is older than a flush that its peers witnessed")
+		}
+	}
+	e.witnesses.lastNumber = max(e.witnesses.lastNumber, header.witnessedNumber)
+}
+
+func (e *Engine) tickWitnesses() {
+	if saveAt := e.witnesses.saveAt; saveAt != 0 && e.now.Monotonic >= saveAt {
+		e.log.needsWrite = true
+	}
+	if !e.env.HasHeardWitnesses {
+		timeout, now := e.options.RecoveryTimeout, e.now.Monotonic
+		e.witnesses.waited += min(now-cmp.Or(e.witnesses.tickedAt, now), timeout/10)
+		e.witnesses.tickedAt = now
+		e.env.HasHeardWitnesses = timeout > 0 && e.witnesses.waited > timeout ||
+			!slices.ContainsFunc(e.peerList, func(known *peer) bool { return !known.hasWitnessed })
+	}
+	if !e.witnesses.hasRaised && !slices.ContainsFunc(e.shardList, func(s *hostedShard) bool { return s.HasData() && s.IsRecovering() }) {
+		// Without this, a peer that is away now would later mark a replaced disk for its predecessor's number.
+		e.witnesses.hasRaised = true
+		e.witnesses.lastNumber = max(e.witnesses.lastNumber, uint64(max(e.now.UnixMs, 0))*1000)
+		e.log.needsWrite = e.log.needsWrite || len(e.shardList) > 0
+		e.TrustDisk()
+	}
+}
+
+// TrustDisk makes the disk verified, for this process and the next. It follows the recovery of
+// every replica, or an operator's word that the disk is current. Lost-state marks stay.
+func (e *Engine) TrustDisk() {
+	e.env.IsDiskVerified = true
+	e.host.MarkDiskVerified()
+}

@@ -1,0 +1,127 @@
+package engine_test
+
+import (
+	"testing"
+
+	"bunting.example/wqkv/internal/core/quorum"
+	"bunting.example/wqkv/internal/daemon/storage/memfs"
+	"bunting.example/wqkv/internal/testsupport/scripted"
+)
+
+// rollBackLastCopy commits "new" on nodes 1 to 3, crashes nodes 1 and 2, and restarts node 3 on an image
+// without the write. Nodes 4 and 5 never received the write, but they saw the flush numbers of node 3.
+func rollBackLastCopy(t *testing.T) *cluster {
+	c := startCluster(t)
+	image := c.copyDisk(3, memfs.AsImage)
+	c.CutLinks([]quorum.NodeID{1, 2}, []quorum.NodeID{4, 5})
+	c.Put(1, "new")
+	c.Advance(settleDelay)
+	c.crash(1, 2)
+	c.replaceDisk(3, image)
+	return c
+}
+
+// TigerBeetle issue 2767.
+func TestWitnessExposesRollbackWithoutLocalSign(t *testing.T) {
+	c := rollBackLastCopy(t)
+	c.ExpectFlags(3, true, false)
+	c.expectReadsRefused(5)
+	c.ExpectFlags(3, true, true)
+
+	c.Heal()
+	c.start(1, 2)
+	c.expectValue("new", 3, 4, 5)
+}
+
+func TestWitnessMarkIsFlushed(t *testing.T) {
+	c := rollBackLastCopy(t)
+	c.Advance(settleDelay)
+	c.Partition(3)
+	c.start(3)
+	c.ExpectFlags(3, true, true)
+}
+
+func TestWitnessNumberSurvivesRestartOfWitness(t *testing.T) {
+	c := startCluster(t)
+	image := c.copyDisk(3, memfs.AsImage)
+	c.Put(1, "new")
+	c.Advance(settleDelay)
+	c.crash(1, 2, 3, 4)
+	c.start(5)
+	c.replaceDisk(3, image)
+	c.Advance(settleDelay)
+	c.ExpectFlags(3, true, true)
+}
+
+func TestNodeSendsNoFlushNumberUntilWitnessHasAnswered(t *testing.T) {
+	c := startCluster(t)
+	// Node 3 flushes no-ops that cannot commit. Node 5 hears it meanwhile, and answers late.
+	c.start(3)
+	c.IsCut[5][3] = true
+	c.CutLinks([]quorum.NodeID{1}, []quorum.NodeID{2, 4, 5})
+	c.Advance(settleDelay)
+	if c.nodes[3].engine.GetStatus().Counters.Flushes == 0 {
+		t.Fatal("node 3 has not flushed since its start")
+	}
+	c.IsCut[5][3] = false
+	c.Advance(settleDelay / 2)
+	c.ExpectFlags(3, true, false)
+}
+
+func TestCrashWithUnfinishedFlushIsNotTakenForRollback(t *testing.T) {
+	c := startCluster(t)
+	c.nodes[3].diskStalled = true
+	c.Put(1, "new")
+	c.Advance(settleDelay)
+	c.crash(1, 2)
+	c.restartProcess(3)
+	c.Advance(settleDelay)
+	c.ExpectFlags(3, true, false)
+	c.expectValue("new", 3, 4, 5)
+}
+
+func TestNodeContinuesFromWitnessNumber(t *testing.T) {
+	c := rollBackLastCopy(t)
+	c.Advance(settleDelay)
+	c.nodes[3].engine.ClearLostState()
+	c.Advance(settleDelay)
+	c.start(3)
+	c.Advance(settleDelay)
+	c.ExpectFlags(3, true, false)
+}
+
+func TestReplicaDoesNotCountTowardRuleCUntilWitnessesAnswerOrAreSilent(t *testing.T) {
+	c := startCluster(t)
+	c.crash(1, 2)
+	c.restartProcess(3)
+	// Node 5 sees the new boot ID, and its own timers expire while node 3 is paused and cannot count silence.
+	c.Submit(5, scripted.BuildGet())
+	c.Advance(50 * stepInterval)
+	c.crash(3)
+	c.expectReadsRefused(5)
+	c.nodes[3].crashed = false
+	if result, answered := c.pollReads(5, recoveryTimeout/4); answered {
+		t.Fatalf("node 5 gave %v before the witnesses of node 3 were silent", result.Status)
+	}
+	c.expectValue("old", 5)
+}
+
+func TestReplacedDiskIsNotMarkedAgainByAbsentWitness(t *testing.T) {
+	c := startCluster(t)
+	c.writeKeys(100)
+	c.crash(3)
+	// Afterwards, only node 5 remembers a flush number of node 3.
+	for _, id := range []quorum.NodeID{1, 2, 4} {
+		c.replaceDisk(id, memfs.New())
+		c.waitForRecovery(id)
+	}
+	c.Partition(5)
+	c.replaceDisk(3, memfs.New())
+	c.waitForRecovery(3)
+	c.Advance(settleDelay)
+
+	c.Partition(3, 5)
+	c.start(3)
+	c.Advance(settleDelay)
+	c.ExpectFlags(3, true, false)
+}

@@ -1,0 +1,129 @@
+package kv
+
+// A record is the part of a backup that is not a key: a retained outcome, a hold or a transfer in
+// transit. It does not depend on the shard count or on the shard's clock, so any cluster can take it.
+// A restore sends each one to the shard of its KeyHash, in a command.RestoreRecords step.
+
+import (
+	"encoding/binary"
+
+	"bunting.example/wqkv/internal/base/codec"
+	"bunting.example/wqkv/internal/core/command"
+)
+
+// recordKind is the first byte of a record. Its values are a stored format.
+type recordKind uint8
+
+const (
+	outcomeRecord recordKind = iota + 1
+	holdRecord
+	transferRecord
+)
+
+// Record is an encoded record, and what a backup must know of it.
+type Record struct {
+	Encoded []byte
+	KeyHash uint64
+	// Amount is the money that the record carries, which is in no key, and From is the key that it was debited from.
+	Amount int64
+	From   []byte
+}
+
+// GetIdempotencyHorizonMs returns the HorizonMs that every shard of a restored cluster needs; use the highest of all shards.
+func (s *Snapshot) GetIdempotencyHorizonMs() int64 { return s.payments.generations.horizonMs }
+
+// IterateRecords yields the retained outcomes and the holds; GetTransfers has the rest. Encoded is valid until the next one.
+// After a restore, retention starts again, and a hold has the time that was left of its timeout.
+func (s *Snapshot) IterateRecords(yield func(Record) bool) {
+	var encoded []byte
+	for _, data := range s.payments.segments {
+		for current := range iterateRetained(data) {
+			id, first := current.decode()
+			if encoded = appendOutcomeRecord(encoded[:0], id, first); !yield(Record{Encoded: encoded, KeyHash: id.keyHash}) {
+				return
+			}
+		}
+	}
+	s.IterateHolds(yield)
+}
+
+// IterateHolds yields the records of the holds alone.
+func (s *Snapshot) IterateHolds(yield func(Record) bool) {
+	var encoded []byte
+	for _, open := range s.payments.holds {
+		restarted := hold{debit: open.debit, timeoutMs: open.timeoutMs}
+		if restarted.requestMs = retained; open.deadlineMs != 0 {
+			restarted.timeoutMs = max(open.deadlineMs-s.payments.clockMs, 1)
+		}
+		if encoded = restarted.appendTo(append(encoded[:0], byte(holdRecord))); !yield(Record{encoded, open.keyHash, open.Amount, open.From}) {
+			return
+		}
+	}
+}
+
+// BuildRecord returns the record of t: its outcome if the backup of its destination has the credit, and
+// otherwise a transfer that the restored cluster delivers. No caller has been told of a refusal that is not refunded.
+func (t *Transfer) BuildRecord(isCredited bool) Record {
+	if isCredited {
+		return Record{Encoded: appendOutcomeRecord(nil, t.identity, t.getOutcome()), KeyHash: t.keyHash}
+	}
+	undelivered := t.debit
+	undelivered.requestMs = retained
+	return Record{undelivered.appendTo([]byte{byte(transferRecord)}), t.keyHash, t.Amount, t.From}
+}
+
+func appendOutcomeRecord(dst []byte, id identity, first firstOutcome) []byte {
+	return first.appendFields(binary.LittleEndian.AppendUint32(id.appendTo(append(dst, byte(outcomeRecord))), first.fingerprint))
+}
+
+// decodedRecord has an outcome, a hold or a transfer, as kind says.
+type decodedRecord struct {
+	kind  recordKind
+	first firstOutcome
+	hold
+}
+
+func decodeRecord(reader *codec.Reader) decodedRecord {
+	decoded := decodedRecord{kind: recordKind(reader.Byte())}
+	switch decoded.kind {
+	case outcomeRecord:
+		decoded.identity, decoded.first = readIdentity(reader), readOutcomeFields(readUint32(reader), reader)
+	case holdRecord:
+		decoded.hold = *readHold(reader)
+	case transferRecord:
+		decoded.debit = readDebit(reader)
+	default:
+		reader.Fail()
+	}
+	return decoded
+}
+
+// CutRecord returns the first record of data, whose Encoded aliases data, and the rest.
+func CutRecord(data []byte) (first Record, rest []byte, err error) {
+	reader := codec.NewReader(data)
+	decoded := decodeRecord(&reader)
+	size := len(data) - reader.Len()
+	return Record{data[:size], decoded.keyHash, decoded.Amount, decoded.From}, data[size:], reader.Err()
+}
+
+// restoreRecords adds the records that the store lacks, and reports whether all are well formed.
+// Nothing is delivered or expired during a restore, so a repeated record finds its first copy.
+func (s *Store) restoreRecords(request *command.Command) bool {
+	s.idempotency.horizonMs = max(s.idempotency.horizonMs, request.HorizonMs)
+	for reader := codec.NewReader(request.Value); reader.Len() > 0; {
+		switch decoded := decodeRecord(&reader); {
+		case reader.Err() != nil:
+			return false
+		case decoded.kind == outcomeRecord:
+			if first, found := s.idempotency.findOutcome(decoded.identity); !found || first != decoded.first {
+				s.idempotency.addOutcome(decoded.identity, decoded.first)
+			}
+		case decoded.kind == holdRecord && s.holds.byIdentity[decoded.identity] == nil:
+			restored := decoded.hold
+			s.holds.addHold(&restored)
+		case decoded.kind == transferRecord && s.transit.byIdentity.findTransfer(decoded.identity) == nil:
+			s.transit.addTransfer(decoded.debit, findDestination(decoded.To, request))
+		}
+	}
+	return true
+}

@@ -1,0 +1,162 @@
+package kv
+
+// A hold is a debit that stays in the source's shard until a Capture, a Void or its deadline closes it.
+// The closing has a record of its own, under the hold's identity with closingMark.
+//
+// No write to a key is refused because of its holds, so money may have to return to a key that has
+// changed. A deleted key is recreated. If the key is no balance, or would overflow, the amount
+// becomes a deferred refund: a hold that only a Release closes, and that is retried until it fits.
+
+import (
+	"encoding/binary"
+
+	"bunting.example/wqkv/internal/base/codec"
+	"bunting.example/wqkv/internal/core/command"
+)
+
+// The fingerprint of a closing says what closed the hold. That of a Capture covers its amount, and is odd.
+const (
+	voidFingerprint   = 0
+	expiryFingerprint = 2
+)
+
+// The interval between the attempts of a deferred refund doubles within these bounds.
+const (
+	minRefundRetryMs = 250
+	maxRefundRetryMs = 10_000
+)
+
+func (s *Store) openHold(debited debit, timeoutMs int64, result *command.Result) {
+	s.holds.addHold(&hold{debit: debited, timeoutMs: timeoutMs})
+	if debited.requestMs != retained {
+		s.recordOutcome(&debited.requestDigest, debited.getOutcome(), nil)
+	}
+	debited.getOutcome().fillResult(result)
+}
+
+// applyClosing executes a Capture or a Void.
+func (s *Store) applyClosing(request *command.Command, keyHash, version uint64, result *command.Result) {
+	digest := s.digestRequest(request, keyHash)
+	closing := requestDigest{digest.deriveClosing(), voidFingerprint, retained}
+	if request.Kind == command.Capture {
+		closing.fingerprint = digest.fingerprint | 1
+	}
+	open := s.holds.byIdentity[digest.identity]
+	if open != nil && open.isDue(s.clockMs) {
+		s.returnHold(open, expiryFingerprint, version)
+		open = nil
+	}
+	first, pending, isClosed := s.findFirstOutcome(&closing)
+	switch {
+	case open != nil && pending == nil && request.Kind == command.Capture:
+		s.captureHold(open, request, closing, version, result)
+	case open != nil && pending == nil:
+		s.returnHold(open, voidFingerprint, version).fillResult(result)
+	case !isClosed:
+		// The hold may still be on its way. It must never open, or a repeat of this rejected request would close it.
+		s.resolveWrite(digest, noDeadline, result)
+		firstOutcome{reason: command.ReasonHoldNotFound}.fillResult(result)
+	case first.fingerprint == closing.fingerprint && pending != nil:
+		s.reportPending(pending, result)
+	case first.fingerprint == closing.fingerprint:
+		first.fillResult(result)
+	case first.fingerprint == voidFingerprint:
+		firstOutcome{reason: command.ReasonHoldVoided}.fillResult(result)
+	case first.fingerprint == expiryFingerprint:
+		firstOutcome{reason: command.ReasonHoldExpired}.fillResult(result)
+	case request.Kind == command.Void:
+		firstOutcome{reason: command.ReasonHoldCaptured}.fillResult(result)
+	default:
+		setError(result, command.StatusReused, "the hold was already captured with another amount")
+	}
+}
+
+func (s *Store) captureHold(open *hold, request *command.Command, closing requestDigest, version uint64, result *command.Result) {
+	captured, destination := open.debit, findDestination(open.To, request)
+	if request.Amount > open.Amount {
+		firstOutcome{reason: command.ReasonAmountExceedsHold}.fillResult(result)
+		return
+	} else if !s.admitTransfer(destination, result) {
+		return
+	}
+	if captured.requestDigest = closing; request.Amount > 0 {
+		captured.Amount = request.Amount
+	}
+	s.closeHold(open)
+	captured.version, captured.balance = s.returnAmount(&open.debit, open.Amount-captured.Amount, version, 0)
+	s.reportPending(s.transit.addTransfer(captured, destination), result)
+}
+
+// closeHold starts the retention of the outcome of the Transfer that opened the hold.
+func (s *Store) closeHold(open *hold) {
+	s.holds.removeHold(open)
+	s.idempotency.addOutcome(open.identity, open.getOutcome())
+}
+
+// returnHold closes a hold in favor of its source, and returns the outcome of that.
+func (s *Store) returnHold(open *hold, fingerprint uint32, version uint64) firstOutcome {
+	s.closeHold(open)
+	first := firstOutcome{fingerprint: fingerprint}
+	first.version, first.balance = s.returnAmount(&open.debit, open.Amount, version, 0)
+	s.idempotency.addOutcome(open.deriveClosing(), first)
+	return first
+}
+
+// returnAmount credits amount to the source of debited, or defers that. It returns the key's version and balance.
+func (s *Store) returnAmount(debited *debit, amount int64, version uint64, lastRetryMs int64) (uint64, int64) {
+	location := s.keys.findKey(debited.keyHash, debited.From)
+	balance, reason := buildCredit(amount, true).evaluate(location.record)
+	switch {
+	case amount == 0:
+	case reason == command.ReasonNone && location.isWritable():
+		s.putBalance(&location, debited.From, balance, version)
+		return version, balance
+	default:
+		digest := requestDigest{identity: identity{version, debited.keyHash, refundMark}, requestMs: retained}
+		retryMs := min(max(2*lastRetryMs, minRefundRetryMs), maxRefundRetryMs)
+		s.holds.addHold(&hold{debit: debit{requestDigest: digest, From: debited.From, Amount: amount}, timeoutMs: retryMs})
+	}
+	return location.getVersion(), location.getBalance()
+}
+
+func (s *Store) applyRelease(request *command.Command, keyHash, version uint64) {
+	reader := codec.NewReader(request.Value)
+	switch open := s.holds.byIdentity[readIdentity(&reader)]; {
+	case open == nil || open.keyHash != keyHash || !open.isDue(s.clockMs):
+	case open.isRefund():
+		s.holds.removeHold(open)
+		s.returnAmount(&open.debit, open.Amount, version, open.timeoutMs)
+	default:
+		s.returnHold(open, expiryFingerprint, version)
+	}
+}
+
+// ListReleases returns the Release commands of up to limit holds whose deadline has passed.
+func (s *Store) ListReleases(limit int) (releases []command.Command) {
+	for _, due := range s.holds.listDue(s.clockMs, limit) {
+		releases = append(releases, command.Command{Kind: command.Release, Key: due.From, Value: due.identity.appendTo(nil)})
+	}
+	return releases
+}
+
+// hold is immutable, except for heapIndex, which no snapshot reads.
+type hold struct {
+	debit
+	timeoutMs int64
+	// deadlineMs is on the shard's clock. It is 0 until the next Advance, since the clock may be old when the hold opens.
+	deadlineMs int64
+	heapIndex  int
+}
+
+func (h *hold) isRefund() bool { return h.check&refundMark != 0 }
+
+func (h *hold) isDue(clockMs int64) bool { return h.deadlineMs != 0 && h.deadlineMs <= clockMs }
+
+func (h *hold) appendTo(dst []byte) []byte {
+	return binary.AppendUvarint(binary.AppendUvarint(h.debit.appendTo(dst), uint64(h.timeoutMs)), uint64(h.deadlineMs))
+}
+
+func readHold(reader *codec.Reader) *hold {
+	const maxTimeMs = 1 << 60
+	return &hold{debit: readDebit(reader), timeoutMs: max(int64(reader.Count(maxTimeMs)), 1), deadlineMs: int64(reader.Count(maxTimeMs))}
+}

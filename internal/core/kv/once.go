@@ -1,0 +1,114 @@
+package kv
+
+// A write takes effect at most once because its identity has at most one record. The record is,
+// in this order over time: a transfer in transit or an open hold, if the write is one; then its
+// first outcome, in the outcome table for a request ID and in the idempotency table otherwise.
+// A Resolve that finds no record writes one, so that the write can never apply.
+
+import (
+	"bunting.example/wqkv/internal/core/command"
+)
+
+// applyWriteOnce executes a write, unless its request ID is expired or its identity already has a record.
+func (s *Store) applyWriteOnce(request *command.Command, keyHash, version uint64, result *command.Result) {
+	digest := s.digestRequest(request, keyHash)
+	if digest.requestMs != retained && digest.requestMs < s.horizonMs {
+		setError(result, command.StatusExpired,
+			"request_id is older than request_retention; an earlier attempt may have been applied")
+		return
+	}
+	first, pending, found := s.findFirstOutcome(&digest)
+	switch {
+	case !found && request.Kind == command.Transfer:
+		s.applyTransfer(request, digest, version, result)
+	case !found:
+		s.applyWrite(request, keyHash, version, result)
+		if result.Status.IsDefinite() {
+			value := result.Value
+			if request.Flags&command.FlagSmallOutcome != 0 {
+				value = nil
+			}
+			s.recordOutcome(&digest, firstOutcome{digest.fingerprint, result.Reason, result.Version, result.Balance}, value)
+		}
+	case first.reason != command.ReasonCanceled && first.fingerprint != digest.fingerprint:
+		refuseReuse(request, result)
+	case pending != nil:
+		s.reportPending(pending, result)
+	case first.reason == command.ReasonCanceled || first.reason != command.ReasonNone && request.Kind == command.Put:
+		location := s.keys.findKey(keyHash, request.Key)
+		result.Reason = first.reason
+		if request.Kind == command.Add || request.Kind == command.Transfer {
+			result.Balance = location.getBalance()
+		}
+		rejectWrite(request.Kind, &location, result)
+	default:
+		first.fillResult(result)
+	}
+}
+
+func refuseReuse(request *command.Command, result *command.Result) {
+	if request.HasIdempotencyKey() {
+		setError(result, command.StatusReused, "idempotency_key was already used on this key with other arguments")
+	} else {
+		setError(result, command.StatusReused, "request_id was already used on this key with other arguments")
+	}
+}
+
+// HasRecord reports whether the identity of write has a record, so that the write would not be executed again.
+func (s *Store) HasRecord(write *command.Command) bool {
+	digest := s.digestRequest(write, command.HashKey(write.Key))
+	_, _, found := s.findFirstOutcome(&digest)
+	return found
+}
+
+// findFirstOutcome returns the record of digest. If that is a transfer in transit, only the fingerprint of first is final.
+func (s *Store) findFirstOutcome(digest *requestDigest) (first firstOutcome, pending *Transfer, found bool) {
+	if pending = s.transit.byIdentity.findTransfer(digest.identity); pending != nil {
+		return pending.getOutcome(), pending, true
+	}
+	if digest.requestMs != retained {
+		if stored := s.outcomes.findOutcome(digest); stored != nil {
+			return stored.decode(), nil, true
+		}
+		return first, nil, false
+	}
+	if open := s.holds.byIdentity[digest.identity]; open != nil {
+		return open.getOutcome(), nil, true
+	}
+	first, found = s.idempotency.findOutcome(digest.identity)
+	return first, nil, found
+}
+
+// recordOutcome stores the first outcome of digest, unless its request ID has expired.
+func (s *Store) recordOutcome(digest *requestDigest, first firstOutcome, value []byte) {
+	if digest.requestMs == retained {
+		s.idempotency.addOutcome(digest.identity, first)
+	} else if digest.requestMs >= s.horizonMs {
+		s.scratch = appendOutcomePrefix(s.scratch[:0], digest.hash, first, len(value))
+		s.outcomes.addOutcome(digest.requestMs/bucketWidthMs, s.scratch, value)
+	}
+}
+
+// resolveWrite answers with the first outcome of digest. Without one it cancels the write, unless the
+// record may have been forgotten: that depends on the request ID's timestamp, or else on firstSentMs.
+func (s *Store) resolveWrite(digest requestDigest, firstSentMs int64, result *command.Result) {
+	first, pending, found := s.findFirstOutcome(&digest)
+	isForgettable := max(firstSentMs, 0) < s.idempotency.horizonMs
+	if !found && digest.requestMs != retained {
+		// A hold, and a transfer whose caller got no answer, outlive their request ID.
+		isForgettable = digest.requestMs < s.horizonMs
+		first, pending, found = s.findFirstOutcome(&requestDigest{identity: digest.identity, requestMs: retained})
+	}
+	switch {
+	case pending != nil:
+		s.reportPending(pending, result)
+	case found:
+		first.fillResult(result)
+	case isForgettable:
+		*result = command.Result{Status: command.StatusNotFound, Reason: command.ReasonExpired}
+	default:
+		first = firstOutcome{reason: command.ReasonCanceled}
+		s.recordOutcome(&digest, first, nil)
+		first.fillResult(result)
+	}
+}

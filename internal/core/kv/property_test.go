@@ -1,0 +1,193 @@
+package kv
+
+import (
+	"bytes"
+	"flag"
+	"math"
+	"math/rand/v2"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"bunting.example/wqkv/internal/core/command"
+)
+
+func init() {
+	// A default that -rapid.seed overrides.
+	if err := flag.Set("rapid.seed", "1"); err != nil {
+		panic(err)
+	}
+}
+
+type capturedState struct {
+	snapshot *Snapshot
+	entries  []command.ScanEntry
+	digest   uint64
+}
+
+// storeMachine applies one log to the model and to two stores. Only shard is
+// snapshotted and reloaded, so its page layout diverges from that of reference.
+type storeMachine struct {
+	shard, reference *testShard
+	model            *model
+	nowMs            int64
+	history          []command.Command
+	captures         []capturedState
+	prefetcher       Prefetcher
+}
+
+func pickOne[T any](random *rand.Rand, choices ...T) T { return choices[random.IntN(len(choices))] }
+
+func generateValue(random *rand.Rand) []byte {
+	if random.IntN(100) == 0 {
+		return bytes.Repeat([]byte{byte(random.Int())}, pickOne(random, 127, 3000, 20000, command.MaxValueBytes))
+	}
+	return []byte(pickOne(random, "", "0", "7", "-3", "1000", "123456", "-0", "+5", "007", "-", "1 ", "text",
+		"9223372036854775807", "-9223372036854775808", "9223372036854775808"))
+}
+
+func (m *storeMachine) generateWrite(random *rand.Rand, kind command.Kind, keyCount int) command.Command {
+	if len(m.history) > 0 && random.IntN(8) == 0 {
+		repeated := m.history[len(m.history)-1-random.IntN(min(len(m.history), 500))]
+		switch random.IntN(6) {
+		case 0:
+			repeated.Key = formatAccountKey(random.IntN(keyCount))
+		case 1:
+			repeated.Value, repeated.Delta = generateValue(random), 3
+		case 2:
+			repeated.Flags = 0
+		}
+		return repeated
+	}
+	key := formatAccountKey(random.IntN(keyCount))
+	if random.IntN(20) == 0 {
+		key = buildCollidingKey(random.IntN(maxEqualHashKeys))
+	}
+	timestampMs := m.nowMs + pickOne[int64](random, 0, 0, 0, -1, -1500, 4000)
+	request := command.Command{Kind: kind, Key: key, RequestID: command.BuildRequestID(timestampMs, 0, random.Uint64())}
+	request.Flags = pickOne(random, 0, command.FlagSmallOutcome, command.FlagDefaultMinimum)
+	if kind == command.Add {
+		request.Create = random.IntN(4) > 0
+		request.Delta = pickOne[int64](random, 0, 1, -1, 995, -1000, math.MaxInt64, math.MinInt64)
+		request.MinBalance = pickOne[int64](random, 0, 0, math.MinInt64)
+		request.MaxBalance = pickOne[int64](random, 1000, command.NoMaxBalance)
+		return request
+	}
+	if kind == command.Put {
+		request.Value = generateValue(random)
+	}
+	if request.Overwrite = random.IntN(2) == 0; !request.Overwrite {
+		current := m.model.entries[string(key)].Version
+		request.ExpectedVersion = pickOne(random, current, current, 0, current+1)
+	}
+	return request
+}
+
+func (m *storeMachine) executeAll(t *rapid.T, request command.Command) {
+	expected := m.model.execute(request)
+	assertResult(t, m.shard.execute(request), expected)
+	assertResult(t, m.reference.execute(request), expected)
+}
+
+func (m *storeMachine) applyBatch(t *rapid.T) {
+	random := rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))
+	kind := rapid.SampledFrom([]command.Kind{command.Put, command.Add, command.Delete}).Draw(t, "kind")
+	keyCount := rapid.SampledFrom([]int{600, 2, 60}).Draw(t, "keyCount")
+	for range rapid.SampledFrom([]int{600, 1, 30}).Draw(t, "writeCount") {
+		request := m.generateWrite(random, kind, keyCount)
+		m.history = append(m.history, request)
+		m.prefetcher.AddKey(m.shard.Store, command.HashKey(request.Key))
+		m.executeAll(t, request)
+		m.executeAll(t, command.Command{Kind: command.Get, Key: request.Key})
+	}
+}
+
+func (m *storeMachine) advanceHorizon(t *rapid.T) {
+	m.nowMs += rapid.Int64Range(0, 3000).Draw(t, "elapsedMs")
+	request := command.Command{Kind: command.Expire, HorizonMs: m.nowMs - rapid.Int64Range(0, 5000).Draw(t, "retentionMs")}
+	if rapid.Bool().Draw(t, "fence") {
+		request.Kind, request.VersionFloor = command.Fence, rapid.Uint64Range(0, command.MaxVersionFloor).Draw(t, "floor")
+	}
+	_, predicted := m.shard.FindExpiryHorizon(request.HorizonMs)
+	before := m.shard.Stats()
+	m.executeAll(t, request)
+	if freed := m.shard.Stats().OutcomeBytes < before.OutcomeBytes; freed != predicted {
+		t.Fatalf("FindExpiryHorizon found = %v, but memory freed = %v", predicted, freed)
+	}
+	if actual, expected := m.shard.CountDataBytes(), m.reference.CountDataBytes(); actual != expected {
+		t.Fatalf("CountDataBytes = %d, expected %d as on a replica that loaded no snapshot", actual, expected)
+	}
+}
+
+func (m *storeMachine) captureSnapshot(*rapid.T) {
+	m.captures = append(m.captures, capturedState{m.shard.Snapshot(), m.model.listEntries(""), m.reference.computeDigest()})
+}
+
+func (m *storeMachine) verifySnapshot(t *rapid.T) {
+	if len(m.captures) == 0 {
+		t.Skip("no live snapshot")
+	}
+	index := rapid.IntRange(0, len(m.captures)-1).Draw(t, "snapshot")
+	captured := m.captures[index]
+	m.captures = deleteElements(m.captures, index, index+1)
+	defer captured.snapshot.Release()
+	assertEntries(t, listEntries(captured.snapshot), captured.entries)
+	reloaded := decodeStore(t, encodeSnapshot(t, captured.snapshot))
+	if captured.snapshot.Digest() != captured.digest || reloaded.computeDigest() != captured.digest {
+		t.Fatalf("digest of the snapshot or of its reloaded store differs from %#x", captured.digest)
+	}
+}
+
+func (m *storeMachine) reloadStore(t *rapid.T) {
+	snapshot := m.shard.Snapshot()
+	defer snapshot.Release()
+	m.shard.Store = decodeStore(t, encodeSnapshot(t, snapshot))
+}
+
+func (m *storeMachine) verifyScan(t *rapid.T) {
+	prefix := rapid.SampledFrom([]string{"", "account/000001", "\xb8", "missing"}).Draw(t, "prefix")
+	limit := rapid.SampledFrom([]uint32{1, 7, command.MaxScanLimit}).Draw(t, "limit")
+	assertEntries(t, m.shard.scanAll(t, prefix, limit), m.model.listEntries(prefix))
+}
+
+// verifyStats compares the incremental counters with a recount.
+func (m *storeMachine) verifyStats(t *rapid.T) {
+	keys, outcomes := &m.shard.keys, &m.shard.outcomes
+	var pageBytes, bucketBytes, outcomeCount int64
+	for _, current := range keys.pages {
+		pageBytes += int64(cap(current.data))
+	}
+	for _, owner := range outcomes.buckets {
+		for _, current := range owner.segments {
+			bucketBytes += current.getMemoryBytes()
+			for range iterateOutcomes(current.data) {
+				outcomeCount++
+			}
+		}
+	}
+	actual := [...]int64{keys.keyCount, keys.pageBytes, outcomes.outcomeCount, outcomes.bucketBytes}
+	if expected := [...]int64{int64(len(m.model.entries)), pageBytes, outcomeCount, bucketBytes}; actual != expected {
+		t.Fatalf("counters = %v, expected %v", actual, expected)
+	}
+}
+
+func TestStoreMatchesModel(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		machine := &storeMachine{shard: newTestShard(), reference: newTestShard(), model: newModel(), nowMs: 1 << 40}
+		t.Repeat(map[string]func(*rapid.T){
+			"applyBatch":      machine.applyBatch,
+			"advanceHorizon":  machine.advanceHorizon,
+			"captureSnapshot": machine.captureSnapshot,
+			"verifySnapshot":  machine.verifySnapshot,
+			"reloadStore":     machine.reloadStore,
+			"verifyScan":      machine.verifyScan,
+			"":                machine.verifyStats,
+		})
+		for len(machine.captures) > 0 {
+			machine.verifySnapshot(t)
+		}
+		if actual, expected := machine.shard.computeDigest(), machine.reference.computeDigest(); actual != expected {
+			t.Fatalf("digest = %#x, expected %#x", actual, expected)
+		}
+	})
+}

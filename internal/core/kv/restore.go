@@ -1,0 +1,75 @@
+package kv
+
+// The state of a restore is part of each shard, not of the cluster map: whichever node a
+// request reaches, and however old that node's map or the client is, the store that would
+// answer knows that it is incomplete.
+
+import (
+	"bunting.example/wqkv/internal/core/command"
+)
+
+type restoreState struct {
+	// backupID is 0 if no restore has begun.
+	backupID   uint64
+	isFinished bool
+}
+
+// getActiveID returns the backup of the restore in progress, or 0.
+func (r restoreState) getActiveID() uint64 {
+	if r.isFinished {
+		return 0
+	}
+	return r.backupID
+}
+
+// IsRestoring reports that the snapshot has only a part of a backup.
+func (s *Snapshot) IsRestoring() bool { return s.restore.getActiveID() != 0 }
+
+func (s *Store) getRestorePhase(backupID uint64) command.RestorePhase {
+	switch {
+	case s.restore == restoreState{backupID, true}:
+		return command.PhaseRestored
+	case s.restore == restoreState{backupID, false}:
+		return command.PhaseRestoring
+	case s.restore.getActiveID() != 0:
+		return command.PhaseOtherRestore
+	case s.restore.isFinished || !s.isEmpty():
+		return command.PhaseOtherData
+	}
+	return command.PhaseEmpty
+}
+
+func (s *Store) isEmpty() bool {
+	return s.keys.keyCount+s.holds.totals.count+s.transit.totals.count == 0
+}
+
+func (s *Store) applyRestoreStep(request *command.Command, result *command.Result) {
+	switch phase, step := s.getRestorePhase(request.BackupID), request.RestoreStep; {
+	case phase == command.PhaseEmpty && step == command.RestoreBegin:
+		s.restore.backupID = request.BackupID
+	case phase != command.PhaseRestoring:
+	case step == command.RestoreAbort && s.isEmpty():
+		s.restore = restoreState{}
+	case step == command.RestoreTombstones:
+		s.tombstones.addEncodedHashes(request.Value)
+	case step == command.RestoreRecords:
+		if !s.restoreRecords(request) {
+			setError(result, command.StatusInvalid, "a record of the backup is malformed")
+			return
+		}
+	case step == command.RestoreFinish:
+		s.restore.isFinished = true
+	}
+	result.Version = uint64(s.getRestorePhase(request.BackupID))
+}
+
+// refuseForRestore answers a client during a restore, or a restore's write outside of it. No
+// outcome is recorded, so the same request succeeds once the restore has finished.
+func (s *Store) refuseForRestore(result *command.Result) {
+	if s.restore.getActiveID() == 0 {
+		setError(result, command.StatusInvalid, "the shard is not being restored from this backup; another run of the restore may have finished")
+		return
+	}
+	setError(result, command.StatusUnavailable, "a restore of this cluster has not finished; if it was interrupted, run the same `wqkv restore` again")
+	result.Refusal = command.RefusalRestoring
+}

@@ -1,0 +1,133 @@
+package kv
+
+import (
+	"slices"
+	"sync/atomic"
+
+	"github.com/zeebo/xxh3"
+
+	"bunting.example/wqkv/internal/base/codec"
+)
+
+// Snapshot is an immutable view of a Store. Any goroutine may use it until Release.
+type Snapshot struct {
+	horizonMs     int64
+	versionOffset uint64
+	pages         []page
+	buckets       []bucketView
+	tombstones    []uint64
+	restore       restoreState
+	payments      paymentsView
+	liveSnapshots *atomic.Int32
+	released      atomic.Bool
+	// extraReferences counts the users of a capture besides the store.
+	extraReferences atomic.Int32
+	number          uint64
+}
+
+type bucketView struct {
+	number   int64
+	segments [][]byte
+}
+
+// Snapshot captures s by copying one slice header per few KiB of data. Until
+// Release, the first write to each page of s copies that page.
+func (s *Store) Snapshot() *Snapshot {
+	s.keys.advanceGeneration()
+	s.keys.liveSnapshots.Add(1)
+	segmentCount := 0
+	for index := range s.outcomes.buckets {
+		segmentCount += len(s.outcomes.buckets[index].segments)
+	}
+	segments := make([][]byte, 0, segmentCount)
+	buckets := make([]bucketView, len(s.outcomes.buckets))
+	for index, source := range s.outcomes.buckets {
+		start := len(segments)
+		for _, current := range source.segments {
+			segments = append(segments, current.data)
+		}
+		buckets[index] = bucketView{number: source.number, segments: segments[start:]}
+	}
+	return &Snapshot{
+		horizonMs:     s.horizonMs,
+		versionOffset: s.versionOffset,
+		pages:         slices.Clone(s.keys.pages),
+		buckets:       buckets,
+		tombstones:    s.tombstones.hashes,
+		restore:       s.restore,
+		payments:      s.capturePayments(),
+		number:        s.captures.number,
+		liveSnapshots: &s.keys.liveSnapshots,
+	}
+}
+
+// Release lets the store modify its pages without copying. Later calls do nothing.
+func (s *Snapshot) Release() {
+	if s.extraReferences.Add(-1) < 0 && !s.released.Swap(true) {
+		s.liveSnapshots.Add(-1)
+	}
+}
+
+// GetVersionOffset returns the difference between a version and its log index.
+func (s *Snapshot) GetVersionOffset() uint64 { return s.versionOffset }
+
+// GetRequestHorizonMs returns a time after the timestamp of every request ID that was ever applied.
+func (s *Snapshot) GetRequestHorizonMs() int64 {
+	horizonMs := s.horizonMs
+	if len(s.buckets) > 0 {
+		horizonMs = max(horizonMs, (s.buckets[len(s.buckets)-1].number+1)*bucketWidthMs)
+	}
+	for _, unsettled := range s.payments.transfers { // they have no outcome yet
+		horizonMs = max(horizonMs, unsettled.requestMs+1)
+	}
+	return horizonMs
+}
+
+// Range visits the keys in (hash, key) order until visit returns false. The
+// slices must not be modified, and are valid until Release.
+func (s *Snapshot) Range(visit func(key, value []byte, version uint64) bool) {
+	s.assertLive()
+	var buffer [slotCount]recordReference
+	for _, source := range s.pages {
+		for _, reference := range source.sortRecords(&buffer, nil, 0) {
+			if current := source.getRecord(reference.offset); !visit(current.key(), current.value(), current.version()) {
+				return
+			}
+		}
+	}
+}
+
+// Digest hashes the keys, outcomes, horizon, version offset and sections. It adds up the
+// hashes of the records, so it does not depend on their order or their pages.
+func (s *Snapshot) Digest() uint64 {
+	s.assertLive()
+	var keySum, outcomeSum uint64
+	for _, source := range s.pages {
+		for offset := slotTableBytes; offset < len(source.data); {
+			current := source.getRecord(offset)
+			keySum += xxh3.Hash(current)
+			offset += len(current)
+		}
+	}
+	for _, source := range s.buckets {
+		for _, data := range source.segments {
+			for current := range iterateOutcomes(data) {
+				outcomeSum += xxh3.Hash(current)
+			}
+		}
+	}
+	var encoded []byte
+	for _, field := range []uint64{keySum, outcomeSum, uint64(s.horizonMs), s.versionOffset} {
+		encoded = codec.AppendUint64(encoded, field)
+	}
+	for _, payload := range s.iterateSections {
+		encoded = codec.AppendUint64(encoded, xxh3.Hash(payload))
+	}
+	return xxh3.Hash(encoded)
+}
+
+func (s *Snapshot) assertLive() {
+	if s.released.Load() {
+		panic(errReleased)
+	}
+}

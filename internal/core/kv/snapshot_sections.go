@@ -1,0 +1,80 @@
+package kv
+
+// Sections contain the state that protocol version 2 added. A section is written only if its state
+// is not empty, so a cluster at version 1 writes none. A tag may repeat, which keeps blocks small.
+// Digest covers the payloads, so they must be equal on equal stores.
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"bunting.example/wqkv/internal/base/codec"
+)
+
+// sectionTag values are a stored format.
+type sectionTag uint8
+
+const (
+	restoreSection sectionTag = iota + 1
+	tombstoneSection
+	clockSection
+	idempotencySection
+	linkSection
+	transferSection
+	holdSection
+	snapshotNumberSection
+)
+
+const maxSectionTombstones = 4096
+
+// iterateSections yields each section. A payload is valid until the next one.
+func (s *Snapshot) iterateSections(yield func(tag sectionTag, payload []byte) bool) {
+	if s.restore.backupID != 0 && !yield(restoreSection, codec.AppendBool(codec.AppendUint64(nil, s.restore.backupID), s.restore.isFinished)) {
+		return
+	}
+	if s.number != 0 && !yield(snapshotNumberSection, codec.AppendUint64(nil, s.number)) {
+		return
+	}
+	for hashes := range slices.Chunk(s.tombstones, maxSectionTombstones) {
+		payload, _ := binary.Append(nil, binary.LittleEndian, hashes) // fails only for other types
+		if !yield(tombstoneSection, payload) {
+			return
+		}
+	}
+	s.payments.iterateSections(yield)
+}
+
+// readSections reads sections up to and including the empty block.
+func (s *Store) readSections(reader *blockReader) error {
+	for {
+		tag, err := reader.readBlock(0)
+		if err != nil {
+			return err
+		} else if len(tag) == 0 {
+			return s.checkLoadedPayments()
+		}
+		payload, err := reader.readBlock(0)
+		if err != nil {
+			return err
+		}
+		fields := codec.NewReader(payload)
+		s.loadSection(sectionTag(tag[0]), &fields)
+		if len(tag) > 1 || fields.Finish() != nil {
+			return fmt.Errorf("%w: section %d is unknown or malformed", ErrCorrupt, tag[0])
+		}
+	}
+}
+
+func (s *Store) loadSection(tag sectionTag, fields *codec.Reader) {
+	switch tag {
+	case restoreSection:
+		s.restore = restoreState{backupID: fields.Uint64(), isFinished: fields.Bool()}
+	case snapshotNumberSection:
+		s.captures.number = fields.Uint64()
+	case tombstoneSection:
+		s.tombstones.addEncodedHashes(fields.Take(fields.Len() / 8 * 8))
+	default:
+		s.loadPaymentSection(tag, fields)
+	}
+}

@@ -1,0 +1,182 @@
+package kv
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"bunting.example/wqkv/internal/base/codec"
+	"bunting.example/wqkv/internal/core/command"
+)
+
+// paymentMachine runs transfers and holds whose credits and answers are lost, repeated and reordered.
+type paymentMachine struct {
+	*testCluster
+	// requests holds every request, and outcomes the first final result of each.
+	requests []command.Command
+	outcomes map[int]command.Result
+	credits  []sentCredit
+}
+
+type sentCredit struct {
+	transfer *Transfer
+	credit   command.Command
+	answer   command.Result
+}
+
+var paymentAccounts = []string{"a", "b", "c", "d", "missing"}
+
+const initialPaymentBalance = 100
+
+func (m *paymentMachine) startRequest(t *rapid.T) {
+	from, to := rapid.IntRange(0, 3).Draw(t, "from"), rapid.IntRange(1, 4).Draw(t, "offset")
+	request := buildTransfer(paymentAccounts[from], paymentAccounts[(from+to)%5], rapid.Int64Range(1, 60).Draw(t, "amount"), 0)
+	request.HoldTimeoutMs = rapid.SampledFrom([]int64{0, 0, 50, 500}).Draw(t, "holdTimeoutMs")
+	request = withKey(fmt.Sprint(len(m.requests)), request)
+	if kind := rapid.SampledFrom([]command.Kind{0, 0, 0, command.Capture, command.Void, command.Resolve}).Draw(t, "kind"); kind != 0 && len(m.requests) > 0 {
+		request = deriveCommand(kind, rapid.SampledFrom(m.requests).Draw(t, "named"), 1)
+	}
+	if m.requests = append(m.requests, request); rapid.IntRange(0, 9).Draw(t, "delay") > 0 {
+		m.sendRequest(len(m.requests) - 1)
+	}
+}
+
+func (m *paymentMachine) sendRequest(index int) {
+	result := m.execute(m.requests[index])
+	if first, found := m.outcomes[index]; found && result.Reason == command.ReasonCanceled {
+		assertResult(m.t, command.Result{Reason: result.Reason}, command.Result{Reason: first.Reason})
+	} else if found {
+		assertResult(m.t, result, first)
+	} else if result.Status.IsDefinite() {
+		m.outcomes[index] = result
+	}
+}
+
+func (m *paymentMachine) resendRequest(t *rapid.T) {
+	if len(m.requests) == 0 {
+		t.Skip("no request")
+	}
+	m.sendRequest(rapid.IntRange(0, len(m.requests)-1).Draw(t, "request"))
+}
+
+func (m *paymentMachine) stepDelivery(t *rapid.T) {
+	for _, unsettled := range m.listTransfers() {
+		m.credits = append(m.credits, sentCredit{unsettled, m.buildCredit(unsettled), command.Result{Status: command.StatusUnknown}})
+	}
+	for range min(len(m.credits), 6) {
+		sent := &m.credits[len(m.credits)-1-rapid.IntRange(0, len(m.credits)-1).Draw(t, "credit")]
+		if rapid.Bool().Draw(t, "settle") {
+			m.settleTransfer(sent.transfer, sent.answer)
+		} else {
+			sent.answer = m.execute(sent.credit)
+		}
+	}
+}
+
+// collectRecords does what a backup does with the snapshots of one instant.
+func (m *paymentMachine) collectRecords(visitKey func(key, value []byte), visitRecord func(Record)) {
+	var snapshots []*Snapshot
+	for _, shard := range m.shards {
+		snapshots = append(snapshots, shard.Snapshot())
+		defer snapshots[len(snapshots)-1].Release()
+	}
+	for index, snapshot := range snapshots {
+		snapshot.Range(func(key, value []byte, _ uint64) bool { visitKey(key, value); return true })
+		for record := range snapshot.IterateRecords {
+			visitRecord(record)
+		}
+		for _, unsettled := range snapshot.GetTransfers() {
+			reader := codec.NewReader(unsettled.AppendTo(nil))
+			visitRecord(ReadTransfer(&reader).BuildRecord(slices.ContainsFunc(snapshots[unsettled.Destination-1].GetLinks(), func(link Link) bool {
+				return int(link.Peer) == index+1 && link.IsCredited(unsettled.Sequence)
+			})))
+		}
+	}
+}
+
+func (m *paymentMachine) verifyTotal(t *rapid.T) {
+	var total int64
+	m.collectRecords(func(_, value []byte) {
+		balance, _ := strconv.ParseInt(string(value), 10, 64)
+		total += balance
+	}, func(record Record) { total += record.Amount })
+	if total != 4*initialPaymentBalance {
+		t.Fatalf("balances, holds and transfers sum to %d, expected %d", total, 4*initialPaymentBalance)
+	}
+}
+
+func (m *paymentMachine) restoreBackup(t *rapid.T) {
+	restored := newTestCluster(t, rapid.IntRange(1, 4).Draw(t, "shardCount"), nil)
+	sendStep := func(shard *testShard, step command.RestoreStep, value []byte) {
+		shard.execute(command.Command{Kind: command.Restore, RestoreStep: step, BackupID: 1, Value: value, ShardCount: uint32(len(restored.shards))})
+	}
+	for _, shard := range restored.shards {
+		sendStep(shard, command.RestoreBegin, nil)
+	}
+	m.collectRecords(func(key, value []byte) {
+		restored.execute(command.Command{Kind: command.Import, Key: key, Value: value, BackupID: 1, RequestID: command.NewRequestID()})
+	}, func(record Record) {
+		cut, _, err := CutRecord(record.Encoded)
+		if err != nil || cut.Amount != record.Amount {
+			t.Fatalf("CutRecord = %+v, %v; expected %+v", cut, err, record)
+		}
+		sendStep(restored.shards[command.FindDataShard(cut.KeyHash, len(restored.shards))-1], command.RestoreRecords, slices.Repeat(cut.Encoded, 2))
+	})
+	for _, shard := range restored.shards {
+		sendStep(shard, command.RestoreFinish, nil)
+	}
+	m.testCluster, m.credits = restored, nil
+}
+
+func TestTransfersConserveMoney(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		balances := map[string]int64{}
+		for _, account := range paymentAccounts[:4] {
+			balances[account] = initialPaymentBalance
+		}
+		m := &paymentMachine{testCluster: newTestCluster(t, 3, balances), outcomes: map[int]command.Result{}}
+		t.Repeat(map[string]func(*rapid.T){
+			"startRequest": func(t *rapid.T) {
+				for range 4 {
+					m.startRequest(t)
+				}
+			},
+			"resendRequest": m.resendRequest,
+			"stepDelivery":  m.stepDelivery,
+			"restoreBackup": m.restoreBackup,
+			"advanceClock":  func(t *rapid.T) { m.advanceClock(rapid.Int64Range(0, 100).Draw(t, "elapsedMs")) },
+			"reloadShard":   func(t *rapid.T) { m.reloadShard(rapid.IntRange(0, len(m.shards)-1).Draw(t, "shard")) },
+			"":              m.verifyTotal,
+		})
+		m.verifyBalances(t)
+	})
+}
+
+// verifyBalances finishes every request, and compares the balances with the outcomes.
+func (m *paymentMachine) verifyBalances(t *rapid.T) {
+	for range 2 {
+		for index := range m.requests {
+			m.sendRequest(index)
+		}
+		m.deliverTransfers()
+		m.advanceClock(500)
+	}
+	changes := map[string]int64{}
+	for index, request := range m.requests {
+		amount, isApplied := request.Amount, m.outcomes[index].Status == command.StatusOK
+		if request.HoldTimeoutMs > 0 {
+			amount, isApplied = 1, m.execute(deriveCommand(command.Capture, request, 1)).Status == command.StatusOK
+		}
+		if request.Kind == command.Transfer && isApplied {
+			changes[string(request.Key)] -= amount
+			changes[string(request.Destination)] += amount
+		}
+	}
+	for _, account := range paymentAccounts[:4] {
+		m.expectValues(account, fmt.Sprint(initialPaymentBalance+changes[account]))
+	}
+	m.verifyTotal(t)
+}

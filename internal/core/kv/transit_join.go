@@ -1,0 +1,91 @@
+package kv
+
+import (
+	"fmt"
+
+	"bunting.example/wqkv/internal/base/codec"
+	"bunting.example/wqkv/internal/core/quorum"
+)
+
+// ShardTransit is what one shard knows of the transfers in a snapshot. It stays encoded, because a
+// cluster has a link for each pair of shards.
+type ShardTransit struct {
+	// Links is a run of Link.AppendTo, and Transfers one of Transfer.AppendTo, in the order of Snapshot.GetLinks and GetTransfers.
+	Links, Transfers []byte
+}
+
+// JoinTransfers returns the record of each unsettled transfer in the snapshots of all data shards,
+// where shards[i] is shard i+1. Whether its money is still in transit is known only to its destination.
+// It fails unless the two ends of every link agree, so that the snapshots conserve money.
+func JoinTransfers(shards []ShardTransit) (records []Record, err error) {
+	cursors := make([]linkCursor, len(shards))
+	for index := range shards {
+		cursors[index].reader = codec.NewReader(shards[index].Links)
+	}
+	for index := range shards {
+		shard := quorum.ShardID(index + 1)
+		var unsettled []*Transfer
+		for reader := codec.NewReader(shards[index].Transfers); reader.Len() > 0; {
+			if unsettled = append(unsettled, ReadTransfer(&reader)); reader.Err() != nil {
+				return nil, fmt.Errorf("the transfers of shard %d: %w", shard, reader.Err())
+			}
+		}
+		for reader := codec.NewReader(shards[index].Links); reader.Len() > 0; {
+			link := ReadLink(&reader)
+			if reader.Err() != nil || link.Peer == 0 || int(link.Peer) > len(shards) {
+				return nil, fmt.Errorf("the links of shard %d: %w", shard, codec.ErrMalformed)
+			}
+			count := 0
+			for count < len(unsettled) && unsettled[count].Destination == link.Peer {
+				count++
+			}
+			peerEnd := cursors[link.Peer-1].seekLink(shard)
+			if err := checkLink(shard, &link, &peerEnd, unsettled[:count]); err != nil {
+				return nil, err
+			}
+			for _, transfer := range unsettled[:count] {
+				records = append(records, transfer.BuildRecord(peerEnd.IsCredited(transfer.Sequence)))
+			}
+			unsettled = unsettled[count:]
+		}
+		if len(unsettled) > 0 {
+			return nil, fmt.Errorf("shard %d has a transfer to shard %d and no link: %w", shard, unsettled[0].Destination, codec.ErrMalformed)
+		}
+	}
+	return records, nil
+}
+
+// checkLink compares shard's end of a link with its peer's. unsettled are shard's transfers on it, by sequence.
+func checkLink(shard quorum.ShardID, link, peerEnd *Link, unsettled []*Transfer) error {
+	if link.InboxNext > peerEnd.OutboxNext {
+		return fmt.Errorf("shard %d was copied with a credit whose debit is not in the copy of shard %d", shard, link.Peer)
+	}
+	if len(unsettled) > 0 && unsettled[0].Sequence < peerEnd.InboxFloor {
+		return fmt.Errorf("shard %d was copied before it settled a transfer whose result shard %d has forgotten", shard, link.Peer)
+	}
+	for sequence := peerEnd.InboxFloor; sequence < link.OutboxNext; sequence++ {
+		if len(unsettled) > 0 && unsettled[0].Sequence == sequence {
+			unsettled = unsettled[1:]
+		} else if sequence >= peerEnd.InboxNext || peerEnd.answers[sequence-peerEnd.InboxFloor] == 0 {
+			return fmt.Errorf("shard %d was copied with a settled transfer whose credit is not in the copy of shard %d", shard, link.Peer)
+		}
+	}
+	return nil
+}
+
+// linkCursor finds the links of one shard in a single pass.
+type linkCursor struct {
+	reader  codec.Reader
+	current Link
+}
+
+// seekLink returns the link with peer, which is zero if it has never carried a transfer. peer must rise from call to call.
+func (c *linkCursor) seekLink(peer quorum.ShardID) Link {
+	for c.current.Peer < peer && c.reader.Len() > 0 {
+		c.current = ReadLink(&c.reader)
+	}
+	if c.current.Peer != peer {
+		return Link{}
+	}
+	return c.current
+}

@@ -1,0 +1,113 @@
+package planner
+
+// Load moves a leadership at once, and the extra vote only if a hot shard stays on a stronger node. Replicas
+// need not move: the map already gives the strongest nodes of a cell a replica of nearly every shard.
+//
+// Invariant: a handover for load lowers the higher pressure of its two nodes by a fifth, and a return
+// raises no pressure to within returnFactor of an overload, so no two moves undo each other.
+
+import (
+	"fmt"
+
+	"bunting.example/wqkv/internal/core/quorum"
+	"bunting.example/wqkv/internal/core/shardpolicy"
+)
+
+const (
+	// A node is overloaded at overloadFactor times its cell's mean pressure. Skewed keys alone reach about 1.4.
+	overloadFactor, returnFactor = 1.6, 1.4
+	requiredRelief               = 0.8
+	// minPressure is about what one unit of capacity serves at the peak. Less is no overload, however uneven.
+	minPressure = 1000
+	// Among equal nodes, only a busy one gains by fewer shards.
+	minBusyPercent = 50
+	// A node is stronger than another if it has strongerFactor times its capacity.
+	strongerFactor = 1.5
+	// An overloaded node first moves the shards with at least largeShare of its work, and none below smallShare.
+	largeShare, smallShare = 0.2, 0.01
+)
+
+func (l *loadTracker) exceedsMean(pressure, factor float64) bool {
+	return pressure > factor*max(l.meanPressure, minPressure/overloadFactor)
+}
+
+// acceptsLoad reports that m can lead the shard without coming near an overload, or is no worse off than this node.
+func (s *shardPlan) acceptsLoad(m *member) bool {
+	if m.id == s.self || s.state.workRate == 0 {
+		// A shard that this node has just begun to lead may turn out to be hot.
+		return m.id == s.self || s.state.work < minPressure/10
+	}
+	own, target := s.describeLoad(s.self), s.describeLoad(m.id)
+	if own.capacity == 0 || target.capacity == 0 {
+		return true
+	}
+	pressure := target.computePressure(s.state.workRate)
+	return !s.load.exceedsMean(pressure, returnFactor) || pressure <= own.computePressure(0)
+}
+
+// attractsVotes reports that self, which may be nil, has led the shard for a while because it is too hot for a weaker member.
+func (s *shardPlan) attractsVotes(self, heaviest *member) bool {
+	return self != nil && s.now-s.state.leadingSince >= hotShardPersistence && s.isTooWeak(heaviest.id, s.state.workRate)
+}
+
+// isTooWeak reports that node is weaker than this one, and that workRate alone would overload it.
+func (p *Planner) isTooWeak(node quorum.NodeID, workRate float64) bool {
+	if workRate < minPressure {
+		return false
+	}
+	capacity := p.describeLoad(node).capacity
+	return capacity > 0 && p.describeLoad(p.self).capacity >= strongerFactor*capacity && p.load.exceedsMean(workRate/capacity, overloadFactor)
+}
+
+// findAvoided returns the members that are too weak for a led shard. If there
+// are any, it adds the faulty and the distant members, which are no better.
+func (p *Planner) findAvoided(inputs *shardpolicy.Inputs) (avoided quorum.Set) {
+	state := p.shards[inputs.Shard]
+	if state == nil {
+		return 0
+	}
+	nearest := unreachableLatency
+	for index, node := range inputs.Voters.Nodes {
+		if p.isTooWeak(node, state.workRate) {
+			avoided, nearest = avoided.With(index), min(nearest, inputs.Health[index].RoundTrip)
+		}
+	}
+	for index, node := range inputs.Voters.Nodes {
+		if health := &inputs.Health[index]; avoided != 0 && node != p.self && (health.Suspect || !urgentTolerance.acceptsLatency(health.RoundTrip, nearest)) {
+			avoided = avoided.With(index)
+		}
+	}
+	return avoided
+}
+
+// planLoadHandover gives the shard to the member with the most room, if this node is overloaded.
+func (s *shardPlan) planLoadHandover() Action {
+	self, own := findMember(s.members, s.self), s.describeLoad(s.self)
+	if s.load.overloadedSince == 0 || self == nil || own.capacity == 0 || !s.load.exceedsMean(own.computePressure(0), overloadFactor) {
+		return Action{}
+	}
+	share, persistence := s.state.workRate/own.workRate, overloadPersistence
+	if share < largeShare {
+		persistence *= 3
+	}
+	if s.scheduleRetry(); share < smallShare || s.now-s.load.overloadedSince < persistence {
+		return Action{}
+	}
+	var best *member
+	bestPressure := requiredRelief * own.computePressure(0)
+	for index := range s.members {
+		m := &s.members[index]
+		target := s.describeLoad(m.id)
+		helps := target.capacity >= strongerFactor*own.capacity || own.busyPercent >= minBusyPercent && target.busyPercent < saturatedPercent
+		if m == self || target.capacity == 0 || !helps || m.votes == 0 || m.class != classHealthy || !m.ready || !m.isEligible || !leaveTolerance.acceptsLatency(m.latency, self.latency) {
+			continue
+		}
+		if pressure := target.computePressure(s.state.workRate); pressure < bestPressure {
+			best, bestPressure = m, pressure
+		}
+	}
+	if !s.admitHandover(best, optional) {
+		return Action{}
+	}
+	return s.buildHandover(best, triggerLoad, fmt.Sprintf("%s is overloaded; %s has more capacity to spare", self.getName(), best.getName()))
+}

@@ -1,0 +1,108 @@
+package planner
+
+import (
+	"fmt"
+
+	"bunting.example/wqkv/internal/core/health"
+	"bunting.example/wqkv/internal/core/quorum"
+)
+
+// selectLeader returns the matching member that the shard's policy ranks first as a leader, or nil.
+func (s *shardPlan) selectLeader(matches func(*member) bool) *member {
+	var candidates quorum.Set
+	for index := range s.members {
+		if matches(&s.members[index]) {
+			candidates = candidates.With(index)
+		}
+	}
+	if index := s.view.Policy.SelectSuccessor(candidates); index >= 0 {
+		return &s.members[index]
+	}
+	return nil
+}
+
+// planHandover hands leadership over to a healthy voter at once, if there is one.
+func (s *shardPlan) planHandover(cause trigger, reason string) Action {
+	if s.scheduleRetry(); s.now < s.state.handoverAfter {
+		return Action{}
+	}
+	for _, isSuitable := range []func(*member) bool{
+		func(m *member) bool { return m.class == classHealthy && m.intended && s.acceptsLoad(m) },
+		func(m *member) bool { return m.class == classHealthy && m.intended },
+		func(m *member) bool { return m.verdict.State == health.Healthy && m.isActive() },
+	} {
+		if target := s.selectLeader(func(m *member) bool { return m.id != s.self && m.ready && m.votes > 0 && isSuitable(m) }); target != nil {
+			return s.buildHandover(target, cause, reason)
+		}
+	}
+	return Action{}
+}
+
+func (s *shardPlan) buildHandover(target *member, cause trigger, reason string) Action {
+	s.state.handoverAfter = s.now + handoverRetryInterval
+	s.scheduleRetry()
+	s.load.expectMove(target.id, s.state, s.now)
+	return Action{Kind: Handover, Target: target.id, Reason: reason, trigger: cause}
+}
+
+// planUrgentHandover hands over leadership that this node should not have at all.
+func (s *shardPlan) planUrgentHandover() Action {
+	self := findMember(s.members, s.self)
+	switch {
+	case self != nil && s.mechanisms.MoveLeaders && (self.isSuspect() || !self.isEligible):
+		return s.planHandover(triggerFault, self.describeStatus())
+	case self == nil || self.votes == 0:
+		described := s.describeNode(s.self, s.intended)
+		return s.planHandover(triggerPolicy, described.getName()+" has no votes")
+	}
+	return Action{}
+}
+
+// planFullShardHandover spreads the leaders of full shards over all voters. Nodes fill at about
+// the same time, and the last to reach its limit would otherwise serve every read.
+func (s *shardPlan) planFullShardHandover() Action {
+	if !s.view.Policy.IsFull {
+		return Action{}
+	}
+	target := s.selectLeader(func(m *member) bool { return m.ready && m.votes > 0 && m.isActive() && !m.isSuspect() })
+	if !s.admitHandover(target, optional) {
+		return Action{}
+	}
+	return s.buildHandover(target, triggerPolicy, "the shard is full, so limited nodes lead too")
+}
+
+func (s *shardPlan) admitHandover(target *member, level priority) bool {
+	if !s.mechanisms.MoveLeaders || target == nil || target.id == s.self {
+		return false
+	}
+	s.scheduleRetry()
+	return s.now >= s.state.handoverAfter && s.admitAction(level)
+}
+
+// planHandoverToDesignated moves leadership to the designated leader.
+func (s *shardPlan) planHandoverToDesignated(designated *member) Action {
+	if designated == nil || designated.votes == 0 || !s.canBeDesignated(designated) {
+		return Action{}
+	}
+	// A leader that was replaced for one short stall gets no verdict, and stalls come in bursts.
+	isStraightBack := designated.id == s.view.PreviousLeader && s.view.Table.Epoch == s.state.firstEpoch
+	if isStraightBack && s.now-s.state.leadingSince < takeoverBackoff {
+		s.scheduleRecheck(recheckInterval)
+		return Action{}
+	}
+	self, level := findMember(s.members, s.self), optional
+	switch {
+	case self == nil || !s.mechanisms.MoveLeaders:
+	case !urgentTolerance.acceptsLatency(designated.latency, self.latency):
+		return Action{} // the designation is about to move
+	case !urgentTolerance.acceptsLatency(self.latency, designated.latency):
+		level = corrective
+	}
+	if !s.admitHandover(designated, level) {
+		return Action{}
+	}
+	if designated.id == s.intended[0] {
+		return s.buildHandover(designated, triggerPreferredLeader, designated.getName()+" is the preferred leader")
+	}
+	return s.buildHandover(designated, triggerLatency, fmt.Sprintf("%s has a lower predicted latency or has the extra vote", designated.getName()))
+}

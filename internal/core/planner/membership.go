@@ -1,0 +1,176 @@
+package planner
+
+import (
+	"fmt"
+	"slices"
+
+	"bunting.example/wqkv/internal/core/quorum"
+)
+
+// A move has two steps: a member joins with zero votes, then the least useful member
+// leaves. The table does not record which member is which; both steps derive it.
+
+func (s *shardPlan) planMembership() Action {
+	// A responsive member that the map does not list was added under a newer map than ours.
+	if countMembers(s.members, func(m *member) bool { return m.node == nil && m.class != classDown }) > 0 {
+		return Action{}
+	}
+	if len(s.members) > len(s.intended) {
+		s.reserveJoinSlot(s.members)
+		return s.planLeave()
+	}
+	s.budget.releaseJoinSlot(s.view.ID)
+	return s.planJoin()
+}
+
+func (s *shardPlan) planJoin() Action {
+	leaver, level := s.findMemberToReplace()
+	joiner, found := s.findMissingMember(level)
+	reason := ""
+	switch {
+	case found:
+		reason = joiner.getName() + " joins as an intended replica"
+	case leaver != nil:
+		if joiner, found = s.findSubstitute(leaver); found {
+			reason = fmt.Sprintf("%s; %s joins to replace it", leaver.describeStatus(), joiner.getName())
+		}
+	}
+	if !found {
+		return Action{}
+	}
+	members := s.listMembersAfterJoin(joiner, level)
+	table, _, _, feasible := s.findNextTable(members)
+	if !feasible || !s.budget.hasJoinSlot(level) || !s.admitAction(level) {
+		s.scheduleRetry()
+		return Action{}
+	}
+	s.reserveJoinSlot(members)
+	return Action{Kind: Reweight, Table: table, Reason: reason, trigger: triggerMembership}
+}
+
+func (s *shardPlan) reserveJoinSlot(members []member) {
+	slot := joinSlot{shard: s.view.ID, seenAt: s.now, dataBytes: s.view.DataBytes}
+	for index := range members {
+		if isCatchingUp(&members[index]) {
+			slot.receivers = append(slot.receivers, members[index].id)
+		}
+	}
+	s.budget.reserveJoinSlot(slot)
+}
+
+// listMembersAfterJoin adds joiner. If more slow members must be replaced, it adds
+// substitutes for them as well, because each change can take two slow round trips.
+func (s shardPlan) listMembersAfterJoin(joiner member, level priority) []member {
+	s.members = append(slices.Clone(s.members), joiner)
+	for level == corrective && len(s.members) < quorum.MaxMembers {
+		leaver, nextLevel := s.findMemberToReplace()
+		if nextLevel != corrective {
+			break
+		}
+		substitute, _ := s.findSubstitute(leaver)
+		s.members = append(s.members, substitute)
+	}
+	return s.members
+}
+
+// findMissingMember returns an intended member that is not in the table and may join now.
+func (s *shardPlan) findMissingMember(level priority) (member, bool) {
+	for _, id := range s.intended {
+		if s.now < s.state.joinAfter || findMember(s.members, id) != nil {
+			continue
+		}
+		missing := s.describeNode(id, s.intended)
+		// A node that had a fault recently may have another, and must then be replaced again.
+		// An operator waits for a node that is being emptied, even if it is only a substitute here.
+		hasInactiveMember := countMembers(s.members, func(m *member) bool { return !m.isActive() }) > 0
+		mayFlap := level == optional && !hasInactiveMember && !s.histories[s.view.ID].followsMap && s.hadRecentFault(missing.verdict)
+		if missing.class == classHealthy && s.fitsOn(id) &&
+			(len(s.members) < len(s.intended) || s.canReplaceAny(&missing) && (!mayFlap || s.hasChangesLeft(2))) {
+			return missing, true
+		}
+	}
+	return member{}, false
+}
+
+// canReplaceAny reports that joiner can replace an unintended member without harming the spread.
+func (s *shardPlan) canReplaceAny(joiner *member) bool {
+	return countMembers(s.members, func(m *member) bool { return !m.intended && s.keepsSpread(m, joiner) }) > 0
+}
+
+func (s *shardPlan) planLeave() Action {
+	leaver := s.chooseLeaver()
+	if leaver == nil {
+		return Action{}
+	}
+	if leaver.id == s.self {
+		if action := s.planHandover(triggerMembership, leaver.describeStatus()); action.Kind != None {
+			s.budget.releaseJoinSlot(s.view.ID) // the copy is complete, and the next leader ends the move
+			return action
+		}
+	}
+	remaining := slices.DeleteFunc(slices.Clone(s.members), func(m member) bool { return m.id == leaver.id })
+	s.designateNextLeader(remaining, leaver)
+	table, _, _, found := s.findNextTable(remaining)
+	if !found || !s.admitAction(corrective) {
+		return Action{}
+	}
+	if s.hasFailedDuringJoin(leaver) || isCatchingUp(leaver) {
+		s.state.joinAfter = s.now + joinBackoff
+	}
+	s.budget.releaseJoinSlot(s.view.ID)
+	return Action{Kind: Reweight, Table: table, Reason: explainLeave(leaver), trigger: triggerMembership}
+}
+
+// designateNextLeader gives the extra vote to a preferred leader that has just caught up,
+// or to this node if the designated leader leaves, so that no further reweight follows.
+func (s *shardPlan) designateNextLeader(remaining []member, leaver *member) {
+	designated := findMember(remaining, s.intended[0])
+	if !s.mechanisms.MoveLeaders || designated == nil || designated.class != classHealthy || !designated.ready || designated.votes > 0 && !leaver.isDesignated {
+		if designated = findMember(remaining, s.self); !leaver.isDesignated {
+			return
+		}
+	}
+	for index := range remaining {
+		remaining[index].isDesignated = &remaining[index] == designated
+	}
+}
+
+func explainLeave(leaver *member) string {
+	if isCatchingUp(leaver) {
+		return leaver.getName() + " did not catch up and leaves"
+	}
+	return leaver.describeStatus() + " and leaves"
+}
+
+func isCatchingUp(m *member) bool { return m.votes == 0 && !m.ready && m.isFast() }
+
+func (s *shardPlan) hasFailedDuringJoin(m *member) bool {
+	return m.votes == 0 && m.class == classDown && m.verdict.Since >= s.now-s.view.TableAge
+}
+
+// chooseLeaver returns the member to remove, or nil while the joining member catches up.
+func (s *shardPlan) chooseLeaver() *member {
+	isWaiting := countMembers(s.members, isCatchingUp) > 0
+	if isWaiting && s.view.TableAge < joinTimeout {
+		return nil
+	}
+	var leaver *member
+	var leaverKey [8]int
+	for index := range s.members {
+		m := &s.members[index]
+		isUnhealthy := !m.isFast() && (s.mechanisms.MoveReplicas || m.votes == 0)
+		if isWaiting && !isCatchingUp(m) || !isWaiting && m.intended && !isUnhealthy {
+			continue
+		}
+		// The highest key leaves. A failed join is cancelled before anything else.
+		key := [...]int{
+			countIf(s.hasFailedDuringJoin(m)), -s.countDomainExcess(m, nil),
+			countIf(isUnhealthy && m.class == classDown), countIf(!m.isActive()), countIf(isUnhealthy),
+			countIf(!m.intended), countIf(m.votes == 0), countIf(m.id != s.self),
+		}
+		if leaver == nil || slices.Compare(key[:], leaverKey[:]) > 0 {
+			leaver, leaverKey = m, key
+		}
+	}
+	return leaver
+}

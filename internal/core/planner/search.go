@@ -1,0 +1,214 @@
+package planner
+
+import (
+	"math/bits"
+	"slices"
+
+	"bunting.example/wqkv/internal/core/placement"
+	"bunting.example/wqkv/internal/core/quorum"
+)
+
+// Criteria by which tables are compared, most important first. Lower is better.
+// A table replaces the current one only if it is strictly better, so with
+// constant inputs the search reaches a fixed point in one step.
+const (
+	copiesDeficit = iota
+	zoneViolation
+	marginDeficit
+	// needsSlowVoter is 1 if no write quorum consists of fast members.
+	needsSlowVoter
+	downVotes
+	// probationPromotions ranks below the criteria that restore availability,
+	// so those are never damped, and above all that only improve latency.
+	probationPromotions
+	slowVotes
+	healthyNonVoters
+	writeQuorumSize
+	negatedMargin
+	readQuorumSize
+	totalVotes
+	heaviestVotes
+	// designatedNotHeaviest is 1 if some member has more votes than the one that should lead.
+	designatedNotHeaviest
+	changedMembers
+	criterionCount
+)
+
+type score [criterionCount]int
+
+// isBetterThan compares the criteria up to and including last.
+func (s *score) isBetterThan(other *score, last int) bool {
+	return slices.Compare(s[:last+1], other[:last+1]) < 0
+}
+
+// weakensPolicy reports that s violates some rule of the policy by more than current does.
+func (s *score) weakensPolicy(current *score) bool {
+	return s[copiesDeficit] > current[copiesDeficit] || s[zoneViolation] > current[zoneViolation] ||
+		s[marginDeficit] > current[marginDeficit]
+}
+
+// voteShape gives heavyVotes to heavyCount voters, and one vote to the other voters.
+type voteShape struct{ heavyCount, heavyVotes int }
+
+// The first two shapes are all that the default policy can select; the others serve lowered limits.
+var voteShapes = []voteShape{{0, 1}, {1, 2}, {2, 2}, {3, 2}, {1, 3}, {2, 3}, {3, 3}, {1, 4}, {2, 4}}
+
+// tableSearch chooses the votes of a fixed list of members.
+type tableSearch struct {
+	settings placement.Settings
+	members  []member
+	// weighted is false if votes must be equal regardless of health.
+	weighted bool
+}
+
+func (s *tableSearch) buildLimits() policy {
+	downCount := countMembers(s.members, func(m *member) bool { return m.class == classDown })
+	// While a member is down, slow voters are part of the remaining margin and keep their votes.
+	// A recovered member raises the required margin at once, so damping cannot delay its promotion.
+	degradedCount := countMembers(s.members, func(m *member) bool {
+		isFaulty := m.class == classDown || downCount == 0 && m.class == classSlow
+		return m.votes == 0 && !m.ready || isFaulty && !m.keepsVote
+	})
+	// A joining member is no reason to lower the margin.
+	degradedCount = max(degradedCount-max(len(s.members)-s.settings.ReplicaCount, 0), 0)
+	if s.settings.ReplicaCount%2 == 0 {
+		// An even count keeps the full margin with one non-voter, and a second one would not shrink the write quorum.
+		degradedCount = 0
+	}
+	return buildPolicy(s.settings, degradedCount)
+}
+
+func (s *tableSearch) scoreTable(table quorum.Table, limits policy) score {
+	var result score
+	var zones [quorum.MaxMembers]string
+	fastVotes, designatedVotes, maxVotes := 0, quorum.MaxVotes, 0
+	for index := range s.members {
+		m, votes := &s.members[index], table.Members[index].Votes
+		zones[index], maxVotes = m.getZone(), max(maxVotes, votes)
+		switch {
+		case m.isFast() || !s.weighted:
+			fastVotes += votes
+		case m.class == classSlow:
+			result[slowVotes] += votes
+		default:
+			result[downVotes] += votes
+		}
+		if m.isDesignated {
+			designatedVotes = votes
+		}
+		result[probationPromotions] += countIf(s.weighted && m.class == classProbation && votes > m.votes)
+		result[healthyNonVoters] += countIf((m.class == classHealthy || !s.weighted) && votes == 0)
+		result[changedMembers] += countIf(votes != m.votes)
+	}
+	copies, margin := CountWriteCopies(table), ComputeFailureMargin(table)
+	result[copiesDeficit] = max(limits.minWriteCopies-copies, 0)
+	result[marginDeficit] = max(limits.failureMargin-margin, 0)
+	result[zoneViolation] = countIf(findCriticalZone(table, zones[:len(s.members)]) >= 0)
+	result[needsSlowVoter] = countIf(fastVotes < table.WriteThreshold)
+	result[totalVotes], result[heaviestVotes] = table.SumVotes(), maxVotes
+	if s.weighted {
+		result[writeQuorumSize], result[negatedMargin] = copies, -margin
+		result[readQuorumSize] = countHeaviest(table.Members, table.ReadThreshold)
+		result[designatedNotHeaviest] = countIf(designatedVotes < maxVotes)
+	}
+	return result
+}
+
+// findBestTable returns the best table in which ready members have W votes and
+// only they gain votes. It returns false if there is none.
+func (s *tableSearch) findBestTable() (best quorum.Table, bestScore score, found bool) {
+	heavyOrder := s.listHeavyOrder()
+	best, bestScore, found = s.searchTables(heavyOrder)
+	// If the designated leader's zone has half the members, the zone rule needs the extra vote in another zone.
+	for count := 1; count < len(heavyOrder) && found && bestScore[zoneViolation] > 0; count++ {
+		table, tableScore, isFeasible := s.searchTables(slices.Concat(heavyOrder[count:], heavyOrder[:count]))
+		if isFeasible && tableScore.isBetterThan(&bestScore, zoneViolation) {
+			best, bestScore = table, tableScore
+		}
+	}
+	return best, bestScore, found
+}
+
+// searchTables is findBestTable for one order in which members receive extra votes.
+func (s *tableSearch) searchTables(heavyOrder []int) (best quorum.Table, bestScore score, found bool) {
+	var buffer [quorum.MaxMembers]quorum.Member
+	candidate, limits := buffer[:len(s.members)], s.buildLimits()
+	shapes := voteShapes
+	if !s.weighted {
+		shapes = shapes[:1]
+	} else if s.settings.MinWriteCopies == 0 && s.settings.FailureMargin == 0 {
+		shapes = shapes[:2]
+	}
+	demotable := 0
+	for index := range s.members {
+		if m := &s.members[index]; m.votes == 0 || s.weighted && !m.isFast() {
+			demotable |= 1 << index
+		}
+	}
+	// A joining member does not raise the replica count, so it does not add a voter.
+	maxVoters := max(s.settings.ReplicaCount, countMembers(s.members, func(m *member) bool { return m.votes > 0 }))
+	for nonVoters := demotable; ; nonVoters = (nonVoters - 1) & demotable {
+		for _, shape := range shapes {
+			readyVotes, valid := s.assignVotes(candidate, nonVoters, shape, heavyOrder)
+			if !valid || len(s.members)-bits.OnesCount(uint(nonVoters)) > maxVoters {
+				continue
+			}
+			table := chooseThresholds(candidate, limits.minWriteCopies)
+			if readyVotes < table.WriteThreshold {
+				continue
+			}
+			if tableScore := s.scoreTable(table, limits); !found || tableScore.isBetterThan(&bestScore, changedMembers) {
+				bestScore, found = tableScore, true
+				best.Members = append(best.Members[:0], candidate...)
+				best.ReadThreshold, best.WriteThreshold = table.ReadThreshold, table.WriteThreshold
+			}
+		}
+		if nonVoters == 0 {
+			return best, bestScore, found
+		}
+	}
+}
+
+// assignVotes fills candidate. nonVoters is a bit set of member indexes.
+func (s *tableSearch) assignVotes(candidate []quorum.Member, nonVoters int, shape voteShape, heavyOrder []int) (readyVotes int, valid bool) {
+	for _, index := range heavyOrder {
+		m, votes := &s.members[index], 1
+		if nonVoters&(1<<index) != 0 {
+			votes = 0
+		} else if shape.heavyCount > 0 && (m.ready || m.votes >= shape.heavyVotes) {
+			votes = shape.heavyVotes
+			shape.heavyCount--
+		}
+		if votes > m.votes && !m.ready {
+			return 0, false
+		}
+		candidate[index] = quorum.Member{Node: m.id, Votes: votes}
+		readyVotes += votes * countIf(m.ready)
+	}
+	return readyVotes, true
+}
+
+// listHeavyOrder returns member indexes in the order in which they receive extra votes:
+// the designated leader, those that have extra votes, then members of other zones than the designated leader's.
+func (s *tableSearch) listHeavyOrder() []int {
+	order, designatedZone := make([]int, len(s.members)), ""
+	for index := range s.members {
+		order[index] = index
+		if s.members[index].isDesignated {
+			designatedZone = s.members[index].getZone()
+		}
+	}
+	getKey := func(index int) []int {
+		m := &s.members[index]
+		return []int{countIf(!m.isFast()), countIf(!m.isDesignated), countIf(m.votes < 2), int(m.class), countIf(m.getZone() == designatedZone)}
+	}
+	slices.SortStableFunc(order, func(a, b int) int { return slices.Compare(getKey(a), getKey(b)) })
+	return order
+}
+
+func countIf(condition bool) int {
+	if condition {
+		return 1
+	}
+	return 0
+}

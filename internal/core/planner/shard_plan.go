@@ -1,0 +1,92 @@
+package planner
+
+import (
+	"time"
+
+	"bunting.example/wqkv/internal/core/health"
+	"bunting.example/wqkv/internal/core/quorum"
+)
+
+// shardPlan is one evaluation of one shard.
+type shardPlan struct {
+	*Planner
+	view     *ShardView
+	state    *shardState
+	intended []quorum.NodeID
+	// members is parallel to view.Table.Members.
+	members []member
+	// isFarTooSlow is true if the current designation exceeds urgentTolerance.
+	isFarTooSlow bool
+}
+
+func (p *Planner) preparePlan(shard *ShardView, state *shardState) shardPlan {
+	intended, members := p.clusterMap.Shards[shard.ID].Members, p.memberScratch[:0]
+	for index, entry := range shard.Table.Members {
+		m := p.describeNode(entry.Node, intended)
+		m.votes, m.isEligible = entry.Votes, state.inputs.eligible.Has(index)
+		m.ready = state.inputs.ready.Has(index) && m.verdict.State != health.Down
+		members = append(members, m)
+	}
+	p.memberScratch = members
+	return shardPlan{Planner: p, view: shard, state: state, intended: intended, members: members}
+}
+
+func (s *shardPlan) chooseAction() Action {
+	if action := s.planUrgentHandover(); action.Kind != None {
+		return action
+	}
+	if s.monitor.IsUnsettled() || s.areMembersReturning() {
+		s.scheduleRetry()
+		return Action{}
+	}
+	if !s.isAsIntended() {
+		s.scheduleRecheck(recheckInterval)
+	}
+	designated := s.designateLeader()
+	s.protectVotes()
+	if action := s.planMembership(); action.Kind != None {
+		return action
+	}
+	action, pending := s.planVotes()
+	if pending {
+		return action
+	}
+	if !s.view.Policy.HasCapacity {
+		return s.planFullShardHandover()
+	}
+	if action := s.planLoadHandover(); action.Kind != None {
+		return action
+	}
+	return s.planHandoverToDesignated(designated)
+}
+
+// areMembersReturning reports that a member has just returned while another is Down. When
+// a partition heals, the other follows at once, and a swap of their votes would be wasted.
+func (s *shardPlan) areMembersReturning() bool {
+	return countMembers(s.members, func(m *member) bool { return m.class == classDown }) > 0 &&
+		countMembers(s.members, func(m *member) bool {
+			return m.verdict.State == health.Healthy && m.verdict.FaultStart > 0 && m.votes == 0 && s.now-m.verdict.Since < retryInterval
+		}) > 0
+}
+
+// isAsIntended reports that no plan depends on the age of a fault, a join or a manual table, or on a load that may end.
+func (s *shardPlan) isAsIntended() bool {
+	isDisplacedByLoad := s.self != s.intended[0] && (s.state.work > 0 || s.state.workRate > 0)
+	return len(s.members) == len(s.intended) && !s.view.Manual && !isDisplacedByLoad &&
+		countMembers(s.members, func(m *member) bool { return m.class != classHealthy || !m.intended }) == 0
+}
+
+func (s *shardPlan) scheduleRecheck(delay time.Duration) {
+	s.state.recheckAt = min(s.state.recheckAt, s.now+delay)
+}
+
+func (s *shardPlan) scheduleRetry() { s.scheduleRecheck(retryInterval) }
+
+// admitAction asks the budget for an action. Whatever the answer, the shard is planned again soon.
+func (s *shardPlan) admitAction(level priority) bool {
+	s.scheduleRetry()
+	if level == optional && s.now-s.state.leadingSince < minLeadershipDuration {
+		return false
+	}
+	return s.budget.admitChange(level, s.now)
+}

@@ -1,0 +1,61 @@
+package planner
+
+import (
+	"bunting.example/wqkv/internal/core/quorum"
+	"bunting.example/wqkv/internal/core/shardpolicy"
+)
+
+// The high bits of a leader's priority, most significant first. The rest is a hash, which spreads the shards over the nodes.
+const (
+	healthyPriority uint64 = 1 << (63 - iota)
+	voterPriority
+	strongPriority
+	preferredPriority
+	priorityClassBits = iota
+)
+
+// ComputeShardPolicy decides who may lead a shard, who is next and whether it is full. Every replica calls it, not only the leader.
+func (p *Planner) ComputeShardPolicy(inputs *shardpolicy.Inputs) shardpolicy.Policy {
+	computed := shardpolicy.Policy{Avoided: p.findAvoided(inputs)}
+	computed.Receivers, computed.HasCapacity, computed.IsFull = assessCapacity(inputs)
+	for index, node := range inputs.Voters.Nodes {
+		health := &inputs.Health[index]
+		// A full shard refuses new data under any leader, so a resource limit then disqualifies nobody.
+		if !health.ShuttingDown && (!health.Limited || !computed.HasCapacity) {
+			computed.Eligible = computed.Eligible.With(index)
+		}
+		priority := mixHash(inputs.Shard, node) >> priorityClassBits
+		if node == inputs.PreferredLeader {
+			priority |= preferredPriority
+		}
+		if !computed.Avoided.Has(index) {
+			priority |= strongPriority
+		}
+		if inputs.Table.GetVotes(node) > 0 {
+			priority |= voterPriority
+		}
+		if !health.Suspect && !health.Down && !health.ShuttingDown && (!health.Limited || computed.IsFull) {
+			priority |= healthyPriority
+		}
+		computed.Priorities[index] = priority
+	}
+	return computed
+}
+
+// assessCapacity computes the fields of shardpolicy.Policy with the same names.
+func assessCapacity(inputs *shardpolicy.Inputs) (receivers quorum.Set, hasCapacity, isFull bool) {
+	var limited quorum.Set
+	for index := range inputs.Voters.Nodes {
+		if health := &inputs.Health[index]; !health.Down {
+			receivers = receivers.With(index)
+			if health.Limited {
+				limited = limited.With(index)
+			}
+		}
+	}
+	if limited == 0 || inputs.Voters.ReachesThreshold(quorum.Write, receivers&^limited) {
+		return receivers &^ limited, true, false
+	}
+	voters := inputs.Voters.WithVotes()
+	return receivers &^ (limited &^ voters), false, !inputs.Voters.ReachesThreshold(quorum.Write, voters&^limited)
+}

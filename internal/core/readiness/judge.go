@@ -1,0 +1,117 @@
+// Package readiness decides whether a load balancer should avoid a node, from the node's verdicts on itself and
+// its peers. It is deterministic. It must act within a second on a fault of this node, and not on one of all nodes:
+//   - Slow is already relative to the peers. It still counts only while most of them are not Slow too.
+//   - If most peers' frames show that they do not receive ours, the fault is ours.
+//   - Silence is ambiguous: when all nodes begin to delay their frames, each hears nothing for that delay,
+//     and then frames that show its own silence. So silence must outlast such a delay.
+//
+// See journal/readiness.md.
+package readiness
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"bunting.example/wqkv/internal/core/health"
+)
+
+const (
+	// PollInterval is the period at which the caller invokes Observe.
+	PollInterval = 40 * time.Millisecond
+	// Each timeout starts when most peers are Down, which is 120 ms after the fault began.
+	unheardTimeout = 160 * time.Millisecond
+	// silenceTimeout exceeds the silence of a delay of 800 ms everywhere.
+	silenceTimeout = 760 * time.Millisecond
+	// downTimeout is for any mixture of causes. It exceeds the time that verdicts take to settle after such a delay.
+	downTimeout = 4 * time.Second
+
+	// A node returns after a fault-free probation, which doubles on a fault within relapseWindow of the last return.
+	minProbation, maxProbation = 2 * time.Second, 32 * time.Second
+	relapseWindow              = time.Minute
+)
+
+// condition measures how long something has been true.
+type condition struct {
+	isTrue bool
+	since  time.Duration
+}
+
+func (c *condition) update(isTrue bool, now time.Duration) {
+	if isTrue != c.isTrue {
+		c.isTrue, c.since = isTrue, now
+	}
+}
+
+func (c *condition) hasLasted(duration, now time.Duration) bool {
+	return c.isTrue && now-c.since >= duration
+}
+
+// Judge is ready at first. Its zero value is usable.
+type Judge struct {
+	// Each is true while it describes the links to most of the cell.
+	down, silent, unheard condition
+	// wasSilent means that silent has been true since down began.
+	wasSilent bool
+
+	fault                              error
+	faultSeenAt, returnedAt, probation time.Duration
+}
+
+// peerCounts counts the peers by verdict.
+type peerCounts struct{ down, silent, unheard, slow, unfit int }
+
+func countPeers(peers []health.Verdict) (counts peerCounts) {
+	for _, peer := range peers {
+		switch {
+		case peer.State == health.Down:
+			if counts.down++; peer.IsOutboundCut() {
+				counts.unheard++
+			} else if peer.IsSilent() {
+				counts.silent++
+			}
+		case peer.State == health.Slow:
+			counts.slow++
+			counts.unfit++
+		case peer.Probation:
+			counts.unfit++
+		}
+	}
+	return counts
+}
+
+// Observe returns the reason to avoid the node, or nil.
+func (j *Judge) Observe(own health.Verdict, peers []health.Verdict, now time.Duration) error {
+	counts := countPeers(peers)
+	isMost := func(count int) bool { return 2*count > len(peers)+1 }
+	j.down.update(isMost(counts.down), now)
+	j.silent.update(isMost(counts.silent), now)
+	j.unheard.update(isMost(counts.unheard), now)
+	j.wasSilent = j.down.isTrue && (j.wasSilent || j.silent.isTrue)
+
+	switch {
+	case own.State == health.Down, own.State == health.Slow && !isMost(counts.slow):
+		return j.NoteFault(fmt.Errorf("this node is %s: %s", own.State, own.Cause), now)
+	case j.unheard.hasLasted(unheardTimeout, now) && !j.wasSilent:
+		return j.NoteFault(errors.New("this node's frames do not reach most of its peers in time"), now)
+	case j.silent.hasLasted(silenceTimeout, now), j.down.hasLasted(downTimeout, now), j.down.isTrue && j.fault != nil:
+		return j.NoteFault(fmt.Errorf("this node cannot reach %d of its %d peers", counts.down, len(peers)), now)
+	// While most peers have had faults too, probations could together empty the pool.
+	case j.fault != nil && (now-j.faultSeenAt >= j.probation || isMost(counts.unfit)):
+		j.fault, j.returnedAt = nil, now
+	}
+	return j.fault
+}
+
+// NoteFault records a fault that the caller has observed itself, and returns it.
+func (j *Judge) NoteFault(fault error, now time.Duration) error {
+	switch {
+	case j.fault != nil:
+	case j.probation > 0 && now-j.returnedAt < relapseWindow:
+		j.probation = min(2*j.probation, maxProbation)
+	default:
+		j.probation = minProbation
+	}
+	j.fault, j.faultSeenAt = fault, now
+	return fault
+}

@@ -1,0 +1,186 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"bunting.example/wqkv/internal/base/codec"
+	"bunting.example/wqkv/internal/base/invariant"
+	"bunting.example/wqkv/internal/core/quorum"
+)
+
+// Errors of Reweight and HandOverTo.
+var (
+	ErrNotLeader = errors.New("this replica does not lead the shard")
+	ErrBusy      = errors.New("the shard cannot change its vote table yet")
+)
+
+// Config is the payload of a table change. While Old has members the change is
+// joint: every quorum needs its threshold in both tables.
+type Config struct {
+	Table, Old quorum.Table
+	Reason     string
+	// Manual marks an operator's table, which the planner leaves alone.
+	Manual bool
+}
+
+func (c *Config) isJoint() bool { return len(c.Old.Members) > 0 }
+
+func (c *Config) hasMember(node quorum.NodeID) bool {
+	return c.Table.FindMember(node) >= 0 || c.Old.FindMember(node) >= 0
+}
+
+func (c *Config) appendTo(dst []byte) []byte {
+	dst = c.Old.AppendTo(c.Table.AppendTo(dst))
+	return codec.AppendBool(codec.AppendBytes(dst, c.Reason), c.Manual)
+}
+
+func readConfig(reader *codec.Reader) Config {
+	return Config{Table: quorum.ReadTable(reader), Old: quorum.ReadTable(reader), Reason: string(reader.Bytes()), Manual: reader.Bool()}
+}
+
+func decodeConfig(encoded []byte) (Config, error) {
+	reader := codec.NewReader(encoded)
+	config := readConfig(&reader)
+	return config, reader.Finish()
+}
+
+type loggedConfig struct {
+	Config
+	position Position
+}
+
+// getConfig returns the newest configuration in the log, committed or not.
+func (r *Replica) getConfig() *loggedConfig { return &r.configs[len(r.configs)-1] }
+
+// GetTable returns the newest table, whether an operator set it, and how long ago this replica saw it.
+func (r *Replica) GetTable() (table quorum.Table, manual bool, age time.Duration) {
+	config := r.getConfig()
+	return config.Table, config.Manual, r.env.Now - r.configSeenAt
+}
+
+// ListMembers returns the members of the newest configuration. The caller must not modify it.
+func (r *Replica) ListMembers() []quorum.NodeID { return r.voters.Nodes }
+
+// IsChanging reports whether a table change or a handover is in flight.
+func (r *Replica) IsChanging() bool {
+	return len(r.configs) > 1 || r.getConfig().isJoint() || r.handoverTarget != 0
+}
+
+func (r *Replica) isInAnyConfig(node quorum.NodeID) bool {
+	return slices.ContainsFunc(r.configs, func(config loggedConfig) bool { return config.hasMember(node) })
+}
+
+// activateConfig makes the newest configuration the one that quorums are counted in.
+func (r *Replica) activateConfig() {
+	config := r.getConfig()
+	r.voters = quorum.NewVoters(config.Table, config.Old)
+	peers := make([]peer, len(r.voters.Nodes))
+	for index, node := range r.voters.Nodes {
+		if previous := r.findPeer(node); previous != nil {
+			peers[index] = *previous
+		} else {
+			peers[index] = peer{node: node, progress: r.newProgress()}
+		}
+	}
+	r.peers = peers
+	r.selfIndex = slices.Index(r.voters.Nodes, r.env.Self)
+	r.configSeenAt = r.env.Now
+	r.env.MembershipEpoch++
+	r.selection.valid = false
+	r.takeover.poll = takeoverPoll{} // its replies are indexed by the previous members
+	if r.role == preCandidate || r.role == candidate {
+		r.becomeWaitingFollower() // the replies so far are indexed by the previous members
+	}
+}
+
+// Reweight starts a change of votes, thresholds or members, and returns the new epoch.
+func (r *Replica) Reweight(table quorum.Table, reason string, manual bool) (uint64, error) {
+	if err := table.Validate(); err != nil {
+		return 0, err
+	}
+	if !r.IsLeader() {
+		return 0, ErrNotLeader
+	}
+	if !r.HasCommittedInTerm() || r.IsChanging() {
+		return 0, fmt.Errorf("%w: an election or another change is in flight", ErrBusy)
+	}
+	current := r.getConfig().Table
+	responsiveVotes := 0
+	for _, member := range table.Members {
+		if member.Votes > current.GetVotes(member.Node) && !r.IsReady(member.Node) {
+			return 0, fmt.Errorf("%w: a member that would gain votes has not caught up", ErrBusy)
+		}
+		if r.isResponsive(member.Node) {
+			responsiveVotes += member.Votes
+		}
+	}
+	if responsiveVotes < table.WriteThreshold {
+		return 0, fmt.Errorf("%w: responsive members would have %d of the %d votes needed", ErrBusy, responsiveVotes, table.WriteThreshold)
+	}
+	table.Epoch = current.Epoch + 1
+	r.proposeConfig(Config{Table: table, Old: current, Reason: reason, Manual: manual})
+	r.env.Counters.Reweights++
+	return table.Epoch, nil
+}
+
+// finishChange appends the final entry once the joint one is committed, also for a change that an earlier leader began.
+func (r *Replica) finishChange() {
+	if config := r.getConfig(); config.isJoint() && r.commitIndex >= max(config.position.Index, r.termStartIndex) {
+		r.proposeConfig(Config{Table: config.Table, Reason: config.Reason, Manual: config.Manual})
+	}
+}
+
+func (r *Replica) proposeConfig(config Config) {
+	r.propose(configEntry, config.appendTo(nil))
+	r.broadcastIndex = r.log.last.Index
+}
+
+// applyConfig retires the previous configuration, which can no longer return through a truncation.
+func (r *Replica) applyConfig() {
+	if len(r.configs) < 2 || r.configs[1].position.Index != r.appliedIndex {
+		invariant.Failf("shard %d: the configuration entry at index %d is not the next of %d tracked ones", r.shard, r.appliedIndex, len(r.configs))
+	}
+	retired := r.configs[0]
+	r.configs = slices.Delete(r.configs, 0, 1)
+	if r.IsLeader() {
+		for _, member := range retired.Old.Members {
+			r.notifyIfRemoved(member.Node)
+		}
+	}
+}
+
+// notifyIfRemoved tells node to delete its replica if no configuration in the log names it.
+func (r *Replica) notifyIfRemoved(node quorum.NodeID) {
+	committed := &r.configs[0]
+	if node != r.env.Self && committed.position.Index > 0 && !r.isInAnyConfig(node) {
+		// The applied position also outranks a configuration that node has from a leader that was deposed since.
+		position := r.log.getPosition(r.appliedIndex)
+		if committed.position.IsAfter(position) { // this replica is itself removed
+			position = committed.position
+		}
+		r.send(node, Message{Kind: Remove, Urgent: true, Position: position, Payload: committed.appendTo(nil)})
+	}
+}
+
+// handleRemove deletes the data and keeps a tombstone, so that a coordinator with
+// an old table still meets a position that is ahead of its own.
+func (r *Replica) handleRemove(message *Message) {
+	config, err := decodeConfig(message.Payload)
+	// A later configuration in the log means that the notice is stale: it may have added this replica again.
+	if err != nil || r.IsLeader() || r.getConfig().position.IsAfter(message.Position) {
+		return
+	}
+	if message.Position.IsAfter(r.state.Tombstone) {
+		r.state.Tombstone = message.Position
+	} else if !r.HasData() {
+		return
+	}
+	r.becomeFollower(0)
+	r.beginRecovery()
+	r.state.Lost = true
+	r.application.DiscardState()
+	r.replaceState(Base{Config: config, ConfigPosition: message.Position}, 0)
+}

@@ -1,0 +1,238 @@
+package replica
+
+// An election is a ballot of pre-votes and then one of votes, so a candidate that cannot win raises no term.
+// Members campaign in the order of getPriority, which avoids most split votes without a long random timeout.
+//
+// Invariants:
+//   - A ballot is won only by a write quorum under the rules of package quorum, and only after the
+//     candidate's own reply, which follows its flush.
+//   - A reply counts only for an RPC ID of the current ballot. Only a retried pre-vote keeps earlier IDs.
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"bunting.example/wqkv/internal/core/quorum"
+)
+
+// election is the candidate's side of an election; vote.go has the voter's.
+type election struct {
+	campaignTimer campaignTimer
+	attemptCount  int
+	// firstAttemptAt is when the first of these attempts began.
+	firstAttemptAt time.Duration
+	// yielded is true once this attempt has been postponed for another candidate.
+	yielded bool
+	// leaderCheckAt is when to ask the presumed leader whether it leads; 0 once it has shown that.
+	leaderCheckAt time.Duration
+
+	ballot ballot
+}
+
+// campaignTimer runs while a campaign is needed. When it expires, the next attempt replaces any in flight.
+type campaignTimer struct{ expiresAt time.Duration }
+
+func (t *campaignTimer) isRunning() bool             { return t.expiresAt != 0 }
+func (t *campaignTimer) stop()                       { t.expiresAt = 0 }
+func (t *campaignTimer) reset(at time.Duration)      { t.expiresAt = at }
+func (t *campaignTimer) postponeTo(at time.Duration) { t.expiresAt = max(t.expiresAt, at) }
+
+// IsCampaignDue reports that this replica campaigns, or will unless a leader appears.
+func (r *Replica) IsCampaignDue() bool { return r.campaignTimer.isRunning() }
+
+// ballot is one round of pre-votes or votes.
+type ballot struct {
+	// Replies to firstRPCID through rpcID count. They differ only for pre-votes, which bind
+	// nobody: a member that answers later than the retry interval would otherwise never count.
+	firstRPCID, rpcID uint64
+	replies           quorum.Replies
+	refused           quorum.Set
+	// flushed is true once the candidate has flushed its own term, so a stalled disk never takes the lead.
+	flushed         bool
+	retransmitAt    time.Duration
+	betterCandidate candidateChoice
+}
+
+// candidateChoice is the leaderless voter whose log is furthest ahead of this replica's.
+type candidateChoice struct {
+	node     quorum.NodeID
+	position Position
+}
+
+func (c *candidateChoice) consider(voter quorum.NodeID, refusal *Message, own Position) {
+	if refusal.Leaderless && refusal.Position.IsAfter(own) && refusal.Position.IsAfter(c.position) {
+		*c = candidateChoice{voter, refusal.Position}
+	}
+}
+
+// getPriority orders the members as leaders. A non-member comes last. A healthy successor comes
+// first, since a takeover of its own would otherwise split the vote with an ordinary campaign.
+func (r *Replica) getPriority(node quorum.NodeID) uint64 {
+	if node == r.takeover.successor && r.isFitSuccessor(node) {
+		return math.MaxUint64
+	}
+	if index := slices.Index(r.voters.Nodes, node); index >= 0 {
+		return r.getSelection().policy.Priorities[index]
+	}
+	return 0
+}
+
+func (r *Replica) getCampaignDelay() time.Duration {
+	own, rank := r.getPriority(r.env.Self), 0
+	for _, node := range r.voters.Nodes {
+		if node != r.leader && r.getPriority(node) > own {
+			rank++
+		}
+	}
+	step := campaignStagger + 2*r.GetLatency(quorum.Write)
+	if r.state.VotedFor != 0 && r.leader == 0 {
+		rank++ // the candidate that has our vote needs time to win
+	}
+	delay := time.Duration(rank) * step
+	if r.env.Node.GetHealth(r.env.Self).Suspect {
+		delay += suspectCampaignDelay
+	}
+	return delay
+}
+
+// isIsolated reports that every peer is Down, as in the first 2 s of a long delay of this node's
+// own frames. The fault is then probably local, so the replica votes but does not campaign.
+func (r *Replica) isIsolated() bool {
+	return r.env.Node.GetHealth(r.env.Self).Isolated && !r.reachesWriteQuorum()
+}
+
+func (r *Replica) tickElection() {
+	r.checkLeader()
+	switch {
+	case !r.IsCampaignDue():
+	case r.env.DiskFailed || !r.HasData():
+		r.campaignTimer.stop()
+	case r.role != candidate && r.isIsolated():
+		r.campaignTimer.postponeTo(r.env.Now + r.getCampaignDelay())
+	case r.env.Now >= r.campaignTimer.expiresAt:
+		r.sendCampaignHint()
+		r.startPreVote()
+	case r.role != follower && r.env.Now >= r.ballot.retransmitAt:
+		r.requestVotes()
+		r.countVotes() // a member may have become silent
+	}
+}
+
+func (r *Replica) startPreVote() {
+	if r.attemptCount == 0 {
+		r.firstAttemptAt = r.env.Now
+	}
+	isRetry, firstRPCID := r.role == preCandidate, r.ballot.firstRPCID
+	r.becomePreCandidate()
+	r.yielded = false
+	r.startBallot(minCampaignRetry)
+	if isRetry {
+		r.ballot.firstRPCID = firstRPCID
+	}
+	r.attemptCount++
+	if r.attemptCount > maxRetryDoublings {
+		// If this replica was removed long ago, no member of its table may be left to say so.
+		for _, node := range r.IntendedMembers {
+			if node != r.env.Self && r.findPeer(node) == nil {
+				r.send(node, Message{Kind: LeaderCheck})
+			}
+		}
+	}
+}
+
+func (r *Replica) startElection() {
+	r.becomeCandidate()
+	r.startBallot(4 * minCampaignRetry)
+}
+
+func (r *Replica) startBallot(timeout time.Duration) {
+	timeout = timeout<<min(r.attemptCount, maxRetryDoublings) + 4*r.GetLatency(quorum.Write)
+	r.campaignTimer.reset(r.env.Now + timeout + r.env.drawJitter(timeout/2))
+	rpcID := r.env.newRPCID()
+	r.ballot = ballot{firstRPCID: rpcID, rpcID: rpcID}
+	r.requestVotes()
+	kind := PreVoteReply
+	if r.role == candidate {
+		kind = VoteReply
+	}
+	r.replyAfterFlush(r.env.Self, Message{Kind: kind, Urgent: true, RPCID: r.ballot.rpcID, Accepted: r.getReportedPosition() == r.log.last})
+}
+
+func (r *Replica) requestVotes() {
+	kind := PreVote
+	if r.role == candidate {
+		kind = Vote
+	}
+	r.ballot.retransmitAt = r.env.Now + retransmitInterval
+	for index := range r.peers {
+		if member := &r.peers[index]; index != r.selfIndex && !(r.ballot.replies.Accepted | r.ballot.refused).Has(index) {
+			r.noteRequest(member, quorum.Write)
+			r.send(member.node, Message{Kind: kind, Urgent: true, RPCID: r.ballot.rpcID, BootID: r.bootID, Position: r.log.last})
+		}
+	}
+}
+
+func (r *Replica) handleVoteReply(from quorum.NodeID, reply *Message) {
+	index := slices.Index(r.voters.Nodes, from)
+	if index >= 0 && from != r.env.Self {
+		r.peers[index].electionPosition = reply.Position
+	}
+	if r.handlePollReply(from, reply) {
+		return
+	}
+	if index >= 0 && from != r.env.Self {
+		r.noteReply(&r.peers[index], quorum.Write, reply)
+	}
+	if r.role != preCandidate && r.role != candidate || reply.RPCID < r.ballot.firstRPCID || reply.RPCID > r.ballot.rpcID {
+		return
+	}
+	if from == r.env.Self {
+		r.ballot.flushed = true
+	}
+	switch {
+	case index < 0:
+	case reply.Accepted && !r.ballot.replies.Accepted.Has(index):
+		r.ballot.replies.Add(index, reply.Flags)
+	case !reply.Accepted:
+		r.ballot.refused = r.ballot.refused.With(index)
+		r.ballot.betterCandidate.consider(from, reply, r.log.last)
+	}
+	r.countVotes()
+}
+
+func (r *Replica) countVotes() {
+	switch {
+	case !r.ballot.flushed || !r.hasQuorum(quorum.Write, r.ballot.replies):
+		if !r.voters.ReachesThreshold(quorum.Write, r.getSelection().responsive&^r.ballot.refused) {
+			r.sendCampaignHint()
+		}
+	case r.role == candidate:
+		r.becomeLeader()
+	case r.isIsolated():
+		// Delayed members grant each other's late pre-votes, and would depose a healthy leader.
+		r.becomeWaitingFollower()
+	case r.isInAnyConfig(r.env.Self):
+		// A replica that knows of its removal only asks, so that it is told to delete its data.
+		r.startElection()
+	}
+}
+
+// sendCampaignHint passes a lost attempt to one better candidate, instead of letting all of them race.
+func (r *Replica) sendCampaignHint() {
+	if r.ballot.betterCandidate.node != 0 {
+		r.send(r.ballot.betterCandidate.node, Message{Kind: CampaignHint, Urgent: true})
+		r.ballot.betterCandidate.node = 0
+		r.campaignTimer.postponeTo(r.env.Now + campaignStagger + 4*r.GetLatency(quorum.Write))
+	}
+}
+
+func (r *Replica) handleCampaignHint(message *Message) {
+	if message.Leaderless {
+		if message.Term == r.state.Term && !r.IsLeader() {
+			r.takeover.successor = r.env.Self
+		}
+	} else if r.role == follower && r.HasData() && r.acceptsCandidate(r.env.Self) {
+		r.startPreVote()
+	}
+}

@@ -1,0 +1,95 @@
+package replica
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"bunting.example/wqkv/internal/core/quorum"
+	"bunting.example/wqkv/internal/core/shardpolicy"
+)
+
+// Node is what a replica needs from the node that hosts it. No method does I/O or
+// calls back into the replica, and pointers are borrowed for the call.
+type Node interface {
+	Send(to quorum.NodeID, message *Message)
+	// GetName returns a node's name for messages.
+	GetName(node quorum.NodeID) string
+	// GetHealth works for the local node too.
+	GetHealth(node quorum.NodeID) shardpolicy.Health
+	// Probe reports whether node has answered a probe in time since the given time, and sends one if necessary.
+	Probe(node quorum.NodeID, since time.Duration) ProbeState
+	ComputePolicy(inputs *shardpolicy.Inputs) shardpolicy.Policy
+}
+
+// Application is the state machine above one replica, and the requests that wait for it. Its methods
+// may use the replica's getters and RequestBarrier.
+type Application interface {
+	// FinishBarrier is called once for each ID that RequestBarrier returned.
+	FinishBarrier(id BarrierID, result BarrierResult)
+	// NoteTruncation reports that the entries after index were discarded.
+	NoteTruncation(index uint64)
+	// NoteStepDown reports that this replica will not learn the fate of its proposals as their leader.
+	NoteStepDown()
+	// DiscardState empties the state machine of a replica that was removed.
+	DiscardState()
+	// EstimateDataBytes returns the size of the applied state.
+	EstimateDataBytes() int64
+	// StartSnapshot streams the applied state to a peer, with header before it.
+	// It returns false if the node has no capacity for another snapshot.
+	StartSnapshot(to quorum.NodeID, header *Message) bool
+}
+
+// Env is the state that all replicas of a node share.
+type Env struct {
+	Node Node
+	Self quorum.NodeID
+	Now  time.Duration
+	Rand *rand.Rand
+
+	// RecoveryTimeout is the time after which an unresponsive member is silent. Zero means never.
+	RecoveryTimeout  time.Duration
+	RetainedLogBytes int
+	// RetainedLogBudgetBytes is shared equally by the retainingCount replicas that keep entries for a lagging member.
+	RetainedLogBudgetBytes, retainingCount int
+	// Hedging asks the fastest quorum first. Without it, every round goes to every member.
+	Hedging bool
+
+	// FastTakeover makes leaders name a successor; see takeover.go.
+	FastTakeover bool
+	// HealthEpoch changes whenever GetHealth may return something new.
+	HealthEpoch uint64
+	// MembershipEpoch changes whenever some replica's members may have changed.
+	MembershipEpoch uint64
+	// HasHeardWitnesses is true once every witness has answered or is silent.
+	HasHeardWitnesses bool
+	// IsDiskVerified is true if the disk is known to lack nothing that an earlier reply depended on.
+	IsDiskVerified bool
+	// DiskFailed is true after a failed flush; replicas then answer only reads.
+	DiskFailed bool
+
+	// Batch collects the records of the batch with sequence OpenBatch.
+	Batch                   []byte
+	OpenBatch, FlushedBatch uint64
+	// BatchUrgent is set when a client or an election waits for the open batch.
+	BatchUrgent bool
+
+	// LastRPCID starts at a random value at every boot, so IDs never repeat across restarts.
+	LastRPCID uint64
+
+	Counters Counters
+
+	// Arguments of Node's methods live here because they would otherwise escape to the heap.
+	message      Message
+	policyInputs shardpolicy.Inputs
+}
+
+func (e *Env) newRPCID() uint64 {
+	e.LastRPCID++
+	return e.LastRPCID
+}
+
+func (e *Env) newBootID() uint64 { return e.Rand.Uint64() | 1 }
+
+func (e *Env) drawJitter(limit time.Duration) time.Duration {
+	return time.Duration(e.Rand.Int64N(int64(limit) + 1))
+}

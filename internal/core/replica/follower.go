@@ -1,0 +1,104 @@
+package replica
+
+import (
+	"slices"
+
+	"bunting.example/wqkv/internal/base/codec"
+	"bunting.example/wqkv/internal/base/invariant"
+	"bunting.example/wqkv/internal/core/quorum"
+)
+
+// acceptLeader returns false, after telling the sender, if the message is from an earlier term.
+func (r *Replica) acceptLeader(from quorum.NodeID, message *Message) bool {
+	if message.Term < r.state.Term {
+		r.send(from, Message{Kind: NotLeader, Urgent: true})
+		return false
+	}
+	if r.IsLeader() {
+		// Possible only after more disk losses than the table tolerates; neither log is touched.
+		return false
+	}
+	if r.leader != from || r.role == candidate {
+		r.becomeFollower(from)
+		r.attemptCount = 0
+	}
+	r.leaderCheckAt = 0
+	if message.BootID == r.bootID && r.recoveryIndex == 0 {
+		r.recoveryIndex = message.RecoveryIndex
+	}
+	return true
+}
+
+func (r *Replica) replyToLeader(to quorum.NodeID, request *Message, accepted bool, index uint64) {
+	r.replyAfterFlush(to, Message{
+		Kind: AppendReply, Urgent: request.Urgent || !accepted, Accepted: accepted,
+		RPCID: request.RPCID, Position: Position{Index: index}, Commit: r.commitIndex, DataBytes: uint64(r.application.EstimateDataBytes()),
+	})
+}
+
+func (r *Replica) handleAppend(from quorum.NodeID, message *Message) {
+	if !checkEntries(message.Payload) || !r.acceptLeader(from, message) {
+		return
+	}
+	r.noteSuccessor(message)
+	if len(message.Payload) > 0 {
+		r.receivesBatches = !message.Urgent
+	}
+	index := message.Position.Index
+	if !r.HasData() || index > r.log.last.Index {
+		r.replyToLeader(from, message, false, r.log.last.Index)
+		return
+	}
+	if !r.checkCommitted(message.Position) {
+		return
+	}
+	if index > r.commitIndex && !r.log.contains(message.Position) {
+		r.replyToLeader(from, message, false, r.commitIndex)
+		return
+	}
+	for reader := codec.NewReader(message.Payload); reader.Len() > 0; {
+		next := readEntry(&reader)
+		if index++; !r.checkCommitted(Position{next.term, index}) {
+			return
+		}
+		if index <= r.commitIndex || r.log.contains(Position{next.term, index}) {
+			continue
+		}
+		if index <= r.log.last.Index {
+			r.truncateAfter(index - 1)
+		}
+		r.appendEntry(next)
+	}
+	r.commitThrough(min(message.Commit, index))
+	r.replicatedIndex = message.Replicated
+	if r.savedIndex < r.log.last.Index {
+		r.saveEntries()
+	}
+	r.replyToLeader(from, message, true, index)
+}
+
+func (r *Replica) appendEntry(next entry) {
+	r.log.append(next)
+	r.trackConfig(next, r.log.last.Index)
+}
+
+func (r *Replica) trackConfig(next entry, index uint64) {
+	if next.kind == configEntry {
+		config, _ := decodeConfig(next.payload) // checkEntries has accepted it
+		r.configs = append(r.configs, loggedConfig{config, Position{next.term, index}})
+		r.activateConfig()
+	}
+}
+
+func (r *Replica) truncateAfter(index uint64) {
+	if index < r.commitIndex || r.IsLeader() {
+		invariant.Failf("shard %d: truncating after index %d, with commit index %d and role %d", r.shard, index, r.commitIndex, r.role)
+	}
+	r.log.truncateAfter(index)
+	r.savedIndex = min(r.savedIndex, index)
+	if r.getConfig().position.Index > index {
+		r.configs = slices.DeleteFunc(r.configs, func(config loggedConfig) bool { return config.position.Index > index })
+		r.activateConfig()
+	}
+	r.application.NoteTruncation(index)
+}

@@ -1,0 +1,86 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+
+	"bunting.example/wqkv/internal/core/quorum"
+)
+
+// HandOverTo stops new proposals, completes those in flight and then makes target campaign.
+func (r *Replica) HandOverTo(target quorum.NodeID) error {
+	if !r.IsLeader() {
+		return ErrNotLeader
+	}
+	if r.IsChanging() || target == r.env.Self || !r.IsReady(target) || !r.getSelection().policy.Eligible.Has(slices.Index(r.voters.Nodes, target)) {
+		return fmt.Errorf("%w: a change is in flight or the handover target has not caught up", ErrBusy)
+	}
+	r.handoverTarget = target
+	r.handoverDeadline = r.env.Now + handoverTimeout + 4*r.GetLatency(quorum.Write)
+	r.broadcastIndex = r.log.last.Index
+	return nil
+}
+
+// HasSuccessor reports whether the replica leads and another member may become able to take over.
+func (r *Replica) HasSuccessor() bool {
+	return r.IsLeader() && r.reachesWriteQuorum() && r.selectSuccessor(func(node quorum.NodeID) bool { return !r.env.Node.GetHealth(node).Down }) != 0
+}
+
+// selectSuccessor returns the policy's choice among the other members that match, or 0.
+func (r *Replica) selectSuccessor(matches func(quorum.NodeID) bool) quorum.NodeID {
+	var candidates quorum.Set
+	for index, node := range r.voters.Nodes {
+		if index != r.selfIndex && matches(node) {
+			candidates = candidates.With(index)
+		}
+	}
+	if index := r.getSelection().policy.SelectSuccessor(candidates); index >= 0 {
+		return r.voters.Nodes[index]
+	}
+	return 0
+}
+
+// handOver starts a handover to the best ready member, if there is one.
+func (r *Replica) handOver() {
+	_ = r.HandOverTo(r.selectSuccessor(r.IsReady)) // the next tick retries
+}
+
+func (r *Replica) advanceHandover() {
+	target := r.findPeer(r.handoverTarget)
+	if target == nil {
+		return
+	}
+	settled := target.matchIndex == r.log.last.Index && r.commitIndex == r.log.last.Index
+	// A slow leader would block writes for a whole slow round trip, so it relies on message order instead.
+	if settled || target.nextIndex > r.log.last.Index && r.env.Node.GetHealth(r.env.Self).Suspect {
+		r.send(target.node, Message{Kind: Handover, Urgent: true, Position: r.log.last})
+		r.env.Counters.Handovers++
+		r.becomeFollower(target.node)
+		r.VerifyLeader()
+	}
+}
+
+// yieldToCandidate makes a leader step down on a pre-vote if its outbound frames are late and it has no
+// write quorum. It first sends its whole log to every member. Otherwise it would refuse the pre-vote,
+// resume proposing once its frames arrive, and leave the healthy candidate's log behind its own.
+func (r *Replica) yieldToCandidate(node quorum.NodeID, term uint64) {
+	if !r.IsLeader() || term != r.state.Term || r.findPeer(node) == nil || !r.env.Node.GetHealth(node).OutboundCut || r.reachesWriteQuorum() {
+		return
+	}
+	for index := range r.peers {
+		if member := &r.peers[index]; index != r.selfIndex && member.nextIndex > r.log.base.Index {
+			r.sendEntries(member, true)
+		}
+	}
+	r.becomeFollower(0)
+}
+
+// WasHandedOver reports whether this replica began the current term at its predecessor's request.
+func (r *Replica) WasHandedOver() bool { return r.handoverTerm == r.state.Term }
+
+func (r *Replica) handleHandover(message *Message) {
+	if message.Term == r.state.Term && message.Position == r.log.last && !r.IsLeader() {
+		r.startElection()
+		r.handoverTerm = r.state.Term
+	}
+}

@@ -1,0 +1,158 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"bunting.example/wqkv/internal/base/invariant"
+	"bunting.example/wqkv/internal/core/quorum"
+)
+
+type leadership struct {
+	// termStartIndex is the leader's first entry; only entries from there on are committed by counting.
+	termStartIndex uint64
+	// Entries up to broadcastIndex go to every member at once instead of to the fastest quorum.
+	broadcastIndex uint64
+	// One uncommitted entry at a time is timed: timedIndex was the last index at timedAt.
+	timedIndex uint64
+	timedAt    time.Duration
+	// quorumLostAt is when the reachable members stopped forming a write quorum; 0 if they form one.
+	quorumLostAt time.Duration
+	// hasNewAcknowledgement avoids recounting votes when nothing has changed.
+	hasNewAcknowledgement bool
+
+	handoverTarget   quorum.NodeID
+	handoverDeadline time.Duration
+}
+
+// CanPropose reports that the replica leads, is not handing over, and can expect an entry to commit.
+func (r *Replica) CanPropose() bool { return r.IsLeader() && r.handoverTarget == 0 && r.canCommit() }
+
+// canCommit is false also when the reachable members have a quorum only with some that recover or cannot flush.
+func (r *Replica) canCommit() bool {
+	return r.reachesWriteQuorum() && !r.isCommitLate(RoundTimeout+4*r.GetLatency(quorum.Write))
+}
+
+// Propose appends a command to the leader's log and returns its index.
+func (r *Replica) Propose(payload []byte) uint64 {
+	r.propose(commandEntry, payload)
+	return r.log.last.Index
+}
+
+func (r *Replica) propose(kind entryKind, payload []byte) {
+	if !r.IsLeader() {
+		invariant.Failf("shard %d: proposing in term %d with role %d", r.shard, r.state.Term, r.role)
+	}
+	r.appendEntry(entry{term: r.state.Term, kind: kind, payload: payload})
+	r.timeNextCommit()
+}
+
+func (r *Replica) timeNextCommit() {
+	if r.commitIndex >= r.timedIndex {
+		r.timedAt, r.timedIndex = r.env.Now, r.log.last.Index
+	}
+}
+
+// acknowledgeOwnLog lets the leader count itself, after its own flush like any member.
+func (r *Replica) acknowledgeOwnLog() {
+	if r.savedIndex < r.log.last.Index {
+		r.saveEntries()
+	}
+	r.replyAfterFlush(r.env.Self, Message{Kind: AppendReply, Urgent: true, Accepted: true, Position: r.log.last})
+}
+
+func (r *Replica) handleOwnAcknowledgement(reply *Message) {
+	if r.IsLeader() && reply.Term == r.state.Term && r.selfIndex >= 0 {
+		own := &r.peers[r.selfIndex]
+		own.matchIndex, own.flags, own.state = reply.Position.Index, reply.Flags, replicating
+		r.hasNewAcknowledgement = true
+	}
+}
+
+// AdvanceCommit makes a leader commit the highest index of this term that a write quorum has flushed.
+func (r *Replica) AdvanceCommit() {
+	if !r.hasNewAcknowledgement {
+		return
+	}
+	r.hasNewAcknowledgement = false
+	for candidate := range r.peers {
+		index := r.peers[candidate].matchIndex
+		if index > r.commitIndex && index >= r.termStartIndex && r.hasQuorum(quorum.Write, r.collectAcknowledgements(index)) {
+			if term := r.log.getTerm(index); term != r.state.Term {
+				invariant.Failf("shard %d: the leader of term %d commits index %d of term %d by counting", r.shard, r.state.Term, index, term)
+			}
+			r.commitThrough(index)
+		}
+	}
+	r.timeNextCommit()
+}
+
+func (r *Replica) collectAcknowledgements(index uint64) quorum.Replies {
+	var replies quorum.Replies
+	for memberIndex := range r.peers {
+		if member := &r.peers[memberIndex]; member.matchIndex >= index {
+			replies.Add(memberIndex, member.flags)
+		}
+	}
+	return replies
+}
+
+// hedgeWrites sends the uncommitted entries to every member once the fastest quorum is late.
+func (r *Replica) hedgeWrites() {
+	if r.broadcastIndex < r.log.last.Index && r.isCommitLate(r.GetHedgeDelay(quorum.Write)) {
+		r.broadcastIndex = r.log.last.Index
+		r.probeMembers(r.getSelection().first[quorum.Write] &^ r.collectAcknowledgements(r.timedIndex).Accepted)
+		r.env.Counters.Hedges++
+	}
+}
+
+func (r *Replica) isCommitLate(delay time.Duration) bool {
+	return r.commitIndex < r.timedIndex && r.env.Now-r.timedAt >= delay
+}
+
+func (r *Replica) tickLeader() {
+	r.hasNewAcknowledgement = true // a member may have become silent
+	if r.reachesWriteQuorum() && (!r.isCommitLate(QueueTimeout) || r.canEverCommit()) {
+		r.quorumLostAt = 0
+	} else if r.quorumLostAt == 0 {
+		r.quorumLostAt = r.env.Now
+	} else if r.env.Now-r.quorumLostAt > RoundTimeout+2*r.GetLatency(quorum.Write) {
+		// Members that still hear this leader refuse pre-votes until it steps down.
+		r.becomeFollower(0)
+		return
+	}
+	if r.handoverTarget != 0 && r.env.Now >= r.handoverDeadline {
+		r.handoverTarget = 0
+	}
+	own := r.findPeer(r.env.Self)
+	if own == nil || !r.getSelection().policy.Eligible.Has(r.selfIndex) {
+		r.handOver()
+	}
+	if own != nil && len(r.deferred) == 0 && (own.matchIndex < r.log.last.Index || own.flags != r.getFlags()) {
+		r.acknowledgeOwnLog()
+	}
+	r.tickReplication()
+}
+
+// IsReady reports whether the leader knows node to be responsive, caught up and in
+// possession of the current table: the conditions for gaining votes or leadership.
+func (r *Replica) IsReady(node quorum.NodeID) bool {
+	if !r.isResponsive(node) {
+		return false
+	}
+	member := r.findPeer(node)
+	return member.matchIndex >= max(r.getConfig().position.Index, r.log.base.Index) &&
+		r.log.countBytesAfter(member.matchIndex)-r.log.countBytesAfter(r.commitIndex) <= maxInFlightBytes/2
+}
+
+func (r *Replica) isResponsive(node quorum.NodeID) bool {
+	index := slices.Index(r.voters.Nodes, node)
+	if !r.IsLeader() || index < 0 {
+		return false
+	}
+	member := &r.peers[index]
+	return member.state == replicating && member.flags == 0 && r.getReachable().Has(index)
+}
+
+// HasCommittedInTerm reports whether the replica leads and has committed an entry of its own term.
+func (r *Replica) HasCommittedInTerm() bool { return r.IsLeader() && r.commitIndex >= r.termStartIndex }

@@ -1,0 +1,107 @@
+package replica
+
+// An idle shard sends nothing, so a wrong belief about its leader lasts until an event corrects it.
+// Only progress depends on these; stale_leader_test.go has the schedules.
+//   - The node's health monitor reports the leader as Suspect or Down.
+//   - The leader's node restarts, or its replica sends a LeaderCheck, a PreVote or a NotLeader.
+//     It sends NotLeader when it is deposed, and in reply to a late acknowledgement.
+//   - A request waits on the leader, a connection to a member is reset, or the replica lacks
+//     entries that it is owed. It then sends LeaderCheck until an Append, NotLeader or Remove arrives.
+
+import (
+	"bunting.example/wqkv/internal/core/quorum"
+)
+
+// acceptsCandidate reports whether this replica would let node replace its leader.
+// Each voter decides from its own view, so one bad link deposes nobody.
+func (r *Replica) acceptsCandidate(node quorum.NodeID) bool {
+	// A replica without data never checks its leader, so it must not defend one.
+	if r.leader == 0 || r.IsLeader() || !r.HasData() {
+		return !r.IsLeader()
+	}
+	health := r.env.Node.GetHealth(r.leader)
+	// A verdict can lapse when a delayed leader's frames begin to arrive, which must not cancel its replacement.
+	isSuspect := health.Suspect || health.Stalled && r.IsCampaignDue()
+	return isSuspect && (health.Down || !r.env.Node.GetHealth(node).Suspect)
+}
+
+// checkLeader starts or cancels the election timer to match the leader's health.
+func (r *Replica) checkLeader() {
+	if r.IsLeader() || r.env.DiskFailed || !r.HasData() || r.IsHalted() {
+		return
+	}
+	if r.acceptsCandidate(r.env.Self) {
+		if !r.IsCampaignDue() {
+			r.campaignTimer.reset(r.env.Now + r.getCampaignDelay())
+		}
+	} else if r.IsCampaignDue() {
+		r.becomeFollower(r.leader)
+		r.attemptCount = 0
+		r.VerifyLeader()
+	}
+	if r.recovering || r.IsChanging() || r.state.Tombstone.IsAfter(r.log.last) {
+		// A leader owes this replica more. If none sends it, the replica was removed and missed the notice.
+		r.VerifyLeader()
+	}
+	if r.leaderCheckAt != 0 && r.env.Now >= r.leaderCheckAt && r.leader != 0 {
+		r.leaderCheckAt = r.env.Now + retransmitInterval
+		r.send(r.leader, Message{Kind: LeaderCheck})
+	}
+}
+
+// VerifyLeader makes a follower ask its leader for a sign of leadership, unless one arrives soon.
+func (r *Replica) VerifyLeader() {
+	if r.leaderCheckAt == 0 {
+		r.leaderCheckAt = r.env.Now + leaderCheckDelay
+	}
+}
+
+func (r *Replica) handleLeaderCheck(from quorum.NodeID, message *Message) {
+	r.forgetLeader(from) // only followers ask
+	if member := r.findPeer(from); !r.IsLeader() {
+		r.send(from, Message{Kind: NotLeader, Urgent: true})
+	} else if member != nil && message.Commit != 0 {
+		member.awaitedCommit = min(message.Commit, r.log.last.Index)
+		r.hasCommitWaiters = true
+	} else if member != nil {
+		r.requestProbe(member)
+	}
+	r.notifyIfRemoved(from)
+}
+
+func (r *Replica) forgetLeader(node quorum.NodeID) {
+	if r.leader == node && !r.IsLeader() {
+		r.leader = 0
+	}
+}
+
+// RequestCommit makes a follower ask its leader to report at once when index is committed. The commit index otherwise waits for the next append or tick.
+func (r *Replica) RequestCommit(index uint64) {
+	if r.IsLeader() || r.leader == 0 {
+		return
+	}
+	r.VerifyLeader()
+	if request := (Position{r.state.Term, index}); request != r.lastCommitRequest && r.env.FastTakeover {
+		r.lastCommitRequest = request
+		r.send(r.leader, Message{Kind: LeaderCheck, Urgent: true, Commit: index})
+	}
+}
+
+// notifyCommitWaiters answers the requests of RequestCommit.
+func (r *Replica) notifyCommitWaiters() {
+	if !r.hasCommitWaiters {
+		return
+	}
+	r.hasCommitWaiters = false
+	for index := range r.peers {
+		switch member := &r.peers[index]; {
+		case member.awaitedCommit > r.commitIndex:
+			r.hasCommitWaiters = true
+		case member.awaitedCommit > member.sentCommit && member.nextIndex > r.log.base.Index:
+			member.awaitedCommit = 0
+			r.sendAppend(member, 0, true)
+		default:
+			member.awaitedCommit = 0
+		}
+	}
+}

@@ -1,0 +1,154 @@
+package replica
+
+import (
+	"encoding/binary"
+
+	"bunting.example/wqkv/internal/base/codec"
+	"bunting.example/wqkv/internal/core/quorum"
+)
+
+// MessageKind is the type of a message between replicas.
+type MessageKind uint8
+
+// The message kinds, with the fields that each uses besides Shard, RPCID and Term.
+const (
+	// ReadRequest asks for the replica's position. It has no Term.
+	ReadRequest MessageKind = iota + 1
+	// ReadReply has Position, BootID and Flags, and no Term.
+	ReadReply
+	// Append has the Position before its entries (Payload), Commit, Replicated, SuccessorNumber and the recovery fields.
+	Append
+	// AppendReply has BootID, Flags, Commit, DataBytes and, in Position.Index, the last matching
+	// index or, if not Accepted, the index after which to retry.
+	AppendReply
+	// Snapshot is the header of a copy of the applied state. Payload is a Base.
+	Snapshot
+	// PreVote asks whether the sender, at Position, could win the term after Term. With Leaderless it is a successor's poll.
+	PreVote
+	// PreVoteReply has Position, BootID and Flags. Leaderless is set if only Position can have prevented acceptance.
+	PreVoteReply
+	// Vote has the candidate's Position and BootID.
+	Vote
+	// VoteReply is like PreVoteReply.
+	VoteReply
+	// CampaignHint tells the replica with the newest log that it is the better candidate; with Leaderless, the better successor.
+	CampaignHint
+	// Handover makes its receiver campaign without a pre-vote if its log ends at Position.
+	Handover
+	// LeaderCheck asks the presumed leader for an Append, a NotLeader or a Remove. With Commit,
+	// it asks for that Append as soon as the index Commit is committed.
+	LeaderCheck
+	// NotLeader denies that the sender leads.
+	NotLeader
+	// Remove names a committed Position and the Config (Payload) in force there, which excludes the receiver.
+	Remove
+	// Probe is between nodes, which answer it at once with Accepted and the same RPCID. It has no shard and no Term.
+	Probe
+)
+
+// Message is a request or reply between two replicas of a shard.
+type Message struct {
+	Kind MessageKind
+	// Urgent messages are sent, flushed and answered at once; the others wait to share a frame and a flush.
+	Urgent               bool
+	Accepted, Leaderless bool
+	Flags                quorum.Flags
+	Shard                quorum.ShardID
+	RPCID, Term, BootID  uint64
+	Position             Position
+	Commit               uint64
+	// Replicated is an index that every member has, up to which logs can be compacted.
+	Replicated uint64
+	// RecoveryIndex, if nonzero, is an entry that the leader appended after it saw the receiver's BootID.
+	RecoveryIndex uint64
+	// SuccessorNumber is one more than the successor's index in the leader's members, or 0. It is announced by the Leaderless bit.
+	SuccessorNumber uint8
+	// DataBytes is the size of the sender's applied state.
+	DataBytes uint64
+	Payload   []byte
+}
+
+const (
+	kindMask      = 0x0f
+	urgentBit     = 0x10
+	acceptedBit   = 0x20
+	leaderlessBit = 0x40
+	bootIDBit     = 0x80
+)
+
+func selectBit(condition bool, bit byte) byte {
+	if condition {
+		return bit
+	}
+	return 0
+}
+
+// AppendTo appends the encoding of the message. Read messages, the most frequent, stop early.
+func (m *Message) AppendTo(dst []byte) []byte {
+	dst = append(dst, byte(m.Kind)|selectBit(m.Urgent, urgentBit)|selectBit(m.Accepted, acceptedBit)|
+		selectBit(m.Leaderless || m.SuccessorNumber != 0, leaderlessBit)|selectBit(m.BootID != 0, bootIDBit))
+	dst = binary.AppendUvarint(dst, uint64(m.Shard))
+	dst = codec.AppendUint64(dst, m.RPCID)
+	if m.Kind == ReadRequest || m.Kind == Probe {
+		return dst
+	}
+	if m.BootID != 0 {
+		dst = append(codec.AppendUint64(dst, m.BootID), byte(m.Flags))
+	}
+	dst = m.Position.appendTo(dst)
+	if m.Kind == ReadReply {
+		return dst
+	}
+	dst = binary.AppendUvarint(dst, m.Term)
+	dst = binary.AppendUvarint(dst, m.Commit)
+	dst = binary.AppendUvarint(dst, m.Replicated)
+	dst = binary.AppendUvarint(dst, m.RecoveryIndex)
+	if m.Kind == AppendReply {
+		dst = binary.AppendUvarint(dst, m.DataBytes)
+	}
+	if m.SuccessorNumber != 0 {
+		dst = append(dst, m.SuccessorNumber)
+	}
+	return codec.AppendBytes(dst, m.Payload)
+}
+
+// Decode reads one message. Payload aliases the reader's data.
+func (m *Message) Decode(reader *codec.Reader) {
+	header := reader.Byte()
+	*m = Message{
+		Kind:       MessageKind(header & kindMask),
+		Urgent:     header&urgentBit != 0,
+		Accepted:   header&acceptedBit != 0,
+		Leaderless: header&leaderlessBit != 0,
+		Shard:      readShardID(reader),
+		RPCID:      reader.Uint64(),
+	}
+	if m.Kind == 0 {
+		reader.Fail()
+	}
+	if m.Kind == ReadRequest || m.Kind == Probe {
+		return
+	}
+	if header&bootIDBit != 0 {
+		m.BootID, m.Flags = reader.Uint64(), quorum.Flags(reader.Byte())
+	}
+	m.Position = readPosition(reader)
+	if m.Kind == ReadReply {
+		return
+	}
+	m.Term = reader.Uvarint()
+	m.Commit = reader.Uvarint()
+	m.Replicated = reader.Uvarint()
+	m.RecoveryIndex = reader.Uvarint()
+	if m.Kind == AppendReply {
+		m.DataBytes = reader.Uvarint()
+	}
+	if m.Kind == Append && m.Leaderless {
+		m.Leaderless, m.SuccessorNumber = false, reader.Byte()
+	}
+	m.Payload = reader.Bytes()
+}
+
+func readShardID(reader *codec.Reader) quorum.ShardID {
+	return quorum.ShardID(reader.Count(1<<31 - 1))
+}

@@ -1,0 +1,16 @@
+package replica_test
+
+import (
+	"time"
+
+	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/core/quorum"
+)
+
+// These complete shard.Host. Transfers need two shards, so package engine tests them.
+
+func (n *node) SendCredit(quorum.ShardID, *command.Command) { panic("unexpected credit") }
+
+func (n *node) GetIdempotencyRetention() time.Duration { return 0 }
+
+func (n *node) GetUnixMs() int64 { return 0 }

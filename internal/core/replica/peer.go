@@ -1,0 +1,33 @@
+package replica
+
+import "bunting.example/wqkv/internal/core/quorum"
+
+// peer is what a replica knows of one member, itself included.
+type peer struct {
+	node quorum.NodeID
+	// lastBootID and lastFlags come from the latest reply of any kind. They restart
+	// timers and steer the selection; quorums use the flags stored with each reply.
+	lastBootID uint64
+	lastFlags  quorum.Flags
+	// electionPosition is the log position in the latest reply to a vote request or a poll.
+	electionPosition Position
+	silence          silenceTimers
+	progress
+}
+
+func (r *Replica) findPeer(node quorum.NodeID) *peer {
+	for index := range r.peers {
+		if r.peers[index].node == node {
+			return &r.peers[index]
+		}
+	}
+	return nil
+}
+
+// getLatestFlags returns the flags of a member's latest reply, or this replica's present ones.
+func (r *Replica) getLatestFlags(index int) quorum.Flags {
+	if index == r.selfIndex {
+		return r.getFlags()
+	}
+	return r.peers[index].lastFlags
+}

@@ -1,0 +1,207 @@
+package replica
+
+import (
+	"encoding/binary"
+	"math"
+	"time"
+
+	"bunting.example/wqkv/internal/base/codec"
+	"bunting.example/wqkv/internal/core/quorum"
+)
+
+// A replica's durable state is its last base record and the records after it. A base
+// record names a checkpoint that is already durable, and shares a batch with the
+// entries after that checkpoint, so the log alone decides atomically what the state is.
+type recordKind uint8
+
+const (
+	baseRecord recordKind = iota + 1
+	stateRecord
+	entriesRecord
+)
+
+// maxDeferredReplies bounds the replies that wait for a stalled disk. Senders retransmit.
+const maxDeferredReplies = 1024
+
+type hardState struct {
+	Term        uint64
+	VotedFor    quorum.NodeID
+	VotedBootID uint64
+	Lost        bool
+	// Tombstone is a committed position at or after the latest entry that removed this replica.
+	Tombstone Position
+}
+
+func (s *hardState) appendTo(dst []byte) []byte {
+	dst = codec.AppendUint64(binary.AppendUvarint(dst, s.Term), uint64(s.VotedFor))
+	return s.Tombstone.appendTo(codec.AppendBool(codec.AppendUint64(dst, s.VotedBootID), s.Lost))
+}
+
+func readHardState(reader *codec.Reader) hardState {
+	return hardState{
+		Term: reader.Uvarint(), VotedFor: quorum.NodeID(reader.Uint64()), VotedBootID: reader.Uint64(),
+		Lost: reader.Bool(), Tombstone: readPosition(reader),
+	}
+}
+
+// Base describes the applied state in a checkpoint or snapshot.
+type Base struct {
+	Position, ConfigPosition Position
+	Config                   Config
+}
+
+func (b *Base) appendTo(dst []byte) []byte {
+	return b.Config.appendTo(b.ConfigPosition.appendTo(b.Position.appendTo(dst)))
+}
+
+func readBase(reader *codec.Reader) Base {
+	base := Base{Position: readPosition(reader), ConfigPosition: readPosition(reader), Config: readConfig(reader)}
+	// A truncation would delete a table that is after the state. Only a replica without data has one.
+	if index := base.Position.Index; index > math.MaxInt64 || index > 0 && base.ConfigPosition.Index > index {
+		reader.Fail()
+	}
+	return base
+}
+
+type deferredReply struct {
+	batch   uint64
+	to      quorum.NodeID
+	message Message
+}
+
+type persistence struct {
+	// pendingBase is the state of a checkpoint that is being written.
+	pendingBase *Base
+	// baseBatch and lastBatch contain this replica's base record and its latest record; 0 if there is none.
+	baseBatch, lastBatch uint64
+	savedIndex           uint64
+	savedCommit          uint64
+	savedAt              time.Duration
+	deferred             []deferredReply
+}
+
+func (r *Replica) beginRecord(kind recordKind) []byte {
+	r.lastBatch = r.env.OpenBatch
+	return binary.AppendUvarint(append(r.env.Batch, byte(kind)), uint64(r.shard))
+}
+
+func (r *Replica) saveState() {
+	if r.baseBatch == 0 {
+		r.saveBase(r.getAppliedBase(), 0)
+		return
+	}
+	r.env.Batch = r.state.appendTo(r.beginRecord(stateRecord))
+}
+
+// saveEntries records the entries after savedIndex, which replace any saved there before, and the commit index.
+func (r *Replica) saveEntries() {
+	record := binary.AppendUvarint(binary.AppendUvarint(r.beginRecord(entriesRecord), r.savedIndex), r.commitIndex)
+	r.env.Batch = codec.AppendBytes(record, r.log.getRange(r.savedIndex, r.log.last.Index))
+	r.savedIndex, r.savedCommit, r.savedAt = r.log.last.Index, r.commitIndex, r.env.Now
+}
+
+func (r *Replica) saveIdleCommit() {
+	if r.savedCommit < r.commitIndex && r.env.Now-r.savedAt >= commitFlushDelay && r.lastBatch <= r.env.FlushedBatch {
+		r.saveEntries()
+	}
+}
+
+func (r *Replica) saveBase(base Base, checkpointID uint64) {
+	r.env.Batch = r.state.appendTo(base.appendTo(codec.AppendUint64(r.beginRecord(baseRecord), checkpointID)))
+	r.baseBatch, r.savedIndex = r.env.OpenBatch, base.Position.Index
+	r.saveEntries()
+}
+
+// loadBase discards the log.
+func (r *Replica) loadBase(base Base) {
+	r.setRetaining(false)
+	r.log = entryLog{base: base.Position, last: base.Position}
+	r.commitIndex, r.appliedIndex = base.Position.Index, base.Position.Index
+	r.pendingBase = nil
+	r.configs = []loggedConfig{{base.Config, base.ConfigPosition}}
+	r.activateConfig()
+}
+
+func (r *Replica) replaceState(base Base, checkpointID uint64) {
+	r.loadBase(base)
+	r.saveBase(base, checkpointID)
+	r.application.NoteTruncation(0)
+}
+
+func (r *Replica) getAppliedBase() Base {
+	return Base{Position: r.log.getPosition(r.appliedIndex), ConfigPosition: r.configs[0].position, Config: r.configs[0].Config}
+}
+
+// GetBaseBatch returns the oldest batch that the replica needs, or 0.
+func (r *Replica) GetBaseBatch() uint64 { return r.baseBatch }
+
+// BeginBase notes the applied state as that of a checkpoint, and retains the entries after it until FinishBase or AbandonBase.
+func (r *Replica) BeginBase() {
+	base := r.getAppliedBase()
+	r.pendingBase = &base
+}
+
+// FinishBase makes the durable checkpoint the replica's base. It returns false if a snapshot or a removal has replaced the state since BeginBase.
+func (r *Replica) FinishBase(checkpointID uint64) bool {
+	base := r.pendingBase
+	if r.pendingBase = nil; base != nil {
+		r.saveBase(*base, checkpointID)
+	}
+	return base != nil
+}
+
+// AbandonBase ends a checkpoint that failed.
+func (r *Replica) AbandonBase() { r.pendingBase = nil }
+
+// replyAfterFlush sends message, with the replica's present term and flags, once its records so far are durable.
+func (r *Replica) replyAfterFlush(to quorum.NodeID, message Message) {
+	message.Term, message.BootID, message.Flags = r.state.Term, r.bootID, r.getFlags()
+	if r.lastBatch <= r.env.FlushedBatch && len(r.deferred) == 0 {
+		r.deliverReply(to, &message)
+		return
+	}
+	if message.Urgent && r.lastBatch == r.env.OpenBatch {
+		r.env.BatchUrgent = true
+	}
+	if count := len(r.deferred); count > 0 && message.Kind == AppendReply && message.Accepted {
+		// A later acknowledgement covers an earlier one that waits for the same flush.
+		last := &r.deferred[count-1]
+		if last.batch == r.lastBatch && last.message.Kind == AppendReply && last.message.Accepted &&
+			last.message.Term == message.Term && last.message.Position.Index <= message.Position.Index {
+			message.Urgent = message.Urgent || last.message.Urgent
+			last.message = message
+			return
+		}
+	}
+	if len(r.deferred) < maxDeferredReplies {
+		r.deferred = append(r.deferred, deferredReply{r.lastBatch, to, message})
+	}
+}
+
+// HasDeferredReplies reports whether the replica waits for NoteFlush.
+func (r *Replica) HasDeferredReplies() bool { return len(r.deferred) > 0 }
+
+// NoteFlush sends the replies that waited for batches up to Env.FlushedBatch.
+func (r *Replica) NoteFlush() {
+	count := 0
+	// Delivering a vote to this replica itself can append to r.deferred.
+	for ; count < len(r.deferred) && r.deferred[count].batch <= r.env.FlushedBatch; count++ {
+		reply := r.deferred[count]
+		r.deliverReply(reply.to, &reply.message)
+	}
+	r.deferred = r.deferred[:copy(r.deferred, r.deferred[count:])]
+}
+
+func (r *Replica) deliverReply(to quorum.NodeID, message *Message) {
+	if message.Kind == AppendReply && message.Accepted && message.Term == r.state.Term {
+		r.flushedIndex = max(r.flushedIndex, message.Position.Index)
+	}
+	switch {
+	case to != r.env.Self:
+		r.transmit(to, message)
+	case message.Kind == AppendReply:
+		r.handleOwnAcknowledgement(message)
+	default:
+		r.handleVoteReply(to, message)
+	}
+}

@@ -1,0 +1,102 @@
+package replica
+
+import (
+	"time"
+
+	"bunting.example/wqkv/internal/core/quorum"
+)
+
+// progressState says what a leader knows of a member's log.
+type progressState uint8
+
+const (
+	// probing: the member may have restarted or missed messages, so it gains no votes and is asked until it
+	// accepts a request sent after probeRPCID. It still gets entries: waiting would cost every election a round trip.
+	probing progressState = iota
+	// replicating: the member has accepted such a request.
+	replicating
+	// sendingSnapshot: the entries that the member needs are compacted, and it gets none until the snapshot has been sent.
+	sendingSnapshot
+)
+
+// progress is the leader's record of one member, valid for one term.
+type progress struct {
+	state progressState
+	// matchIndex is flushed on the member, and flags came in the reply that said so.
+	matchIndex uint64
+	flags      quorum.Flags
+	nextIndex  uint64
+	// firstIndex is where the send window starts until matchIndex passes it.
+	firstIndex uint64
+	// urgentIndex is the last index that the member was asked to flush at once.
+	urgentIndex uint64
+
+	// bootID is the incarnation that matchIndex refers to, and recoveryEntry ends its recovery.
+	bootID, recoveryEntry uint64
+	// Replies to requests up to staleRPCID may come from an earlier incarnation, and
+	// rejections up to rewoundRPCID have been acted on.
+	staleRPCID, rewoundRPCID uint64
+	probeRPCID               uint64
+	// mustProbe asks for one more reply without doubting the last.
+	mustProbe bool
+
+	sentCommit, acknowledgedCommit uint64
+	// awaitedCommit is the index that the member's reads wait for, or 0.
+	awaitedCommit uint64
+	// retransmitAt is when to probe the member if it still owes a reply.
+	retransmitAt time.Duration
+
+	// snapshotIndex is nonzero from the start of a snapshot until the member has caught up from it.
+	snapshotIndex   uint64
+	snapshotRetryAt time.Duration
+	// wasOverrun is true from a snapshot whose successor entries were compacted until the member has
+	// caught up. needsBackpressure is then set once the log after a snapshot passes largeWriteBacklogFactor.
+	wasOverrun, needsBackpressure bool
+
+	// dataBytes is the size of the member's state in its last reply.
+	dataBytes uint64
+}
+
+func (r *Replica) newProgress() progress {
+	return progress{nextIndex: r.log.last.Index + 1, firstIndex: r.log.last.Index, staleRPCID: r.env.LastRPCID}
+}
+
+// requestProbe makes the leader contact a member that may have restarted or missed its messages.
+func (r *Replica) requestProbe(member *peer) {
+	member.becomeProbing()
+	member.probeRPCID, member.retransmitAt = r.env.LastRPCID, 0
+}
+
+func (p *progress) becomeProbing() {
+	if p.state == replicating {
+		p.state = probing
+	}
+}
+
+func (r *Replica) isUpToDate(member *peer) bool {
+	return member.state == replicating && !member.mustProbe && member.flags == 0 && member.matchIndex == r.log.last.Index && member.acknowledgedCommit >= r.commitIndex
+}
+
+// resetIncarnation forgets what an earlier incarnation acknowledged, since its disk may be gone.
+func (r *Replica) resetIncarnation(member *peer, reply *Message) {
+	if member.bootID != 0 {
+		member.staleRPCID = reply.RPCID
+	}
+	member.bootID, member.recoveryEntry = reply.BootID, 0
+	member.matchIndex, member.acknowledgedCommit = 0, 0
+	member.becomeProbing()
+	member.firstIndex = member.nextIndex - 1
+	if reply.Flags&quorum.Recovering != 0 {
+		r.propose(noopEntry, nil)
+		member.recoveryEntry, r.broadcastIndex = r.log.last.Index, r.log.last.Index
+	}
+}
+
+// seedProgress starts a new leader's first append where the member's log ended during the election.
+// A member that receives the log in batches would otherwise reject it, at the cost of a round trip.
+func (r *Replica) seedProgress(member *peer) {
+	if position := member.electionPosition; position.Index > 0 && r.log.contains(position) {
+		member.firstIndex, member.nextIndex = position.Index, position.Index+1
+	}
+	member.electionPosition = Position{}
+}

@@ -1,0 +1,102 @@
+package replica
+
+import "bunting.example/wqkv/internal/core/quorum"
+
+// recovery tracks whether the replica's disk can be trusted. A disk restored from
+// an old image looks like a crash, so every start begins a recovery. It ends when the
+// replica has flushed a committed entry that a leader appended after it saw bootID.
+type recovery struct {
+	bootID     uint64
+	recovering bool
+	// recoveryIndex is that entry in the log of the current term's leader, or 0.
+	recoveryIndex uint64
+	// flushedIndex is the last flushed entry known to match the current term's leader.
+	flushedIndex uint64
+}
+
+func (r *Replica) beginRecovery() {
+	r.recovery = recovery{bootID: r.env.newBootID(), recovering: true}
+	r.deferred = nil
+}
+
+func (r *Replica) finishRecovery() {
+	if !r.recovering || r.recoveryIndex == 0 || min(r.flushedIndex, r.commitIndex) < r.recoveryIndex {
+		return
+	}
+	r.recovering = false
+	r.selection.valid = false
+	if r.state.Lost {
+		r.state.Lost = false
+		r.saveState()
+	}
+	if r.IsLeader() {
+		r.acknowledgeOwnLog()
+	}
+}
+
+func (r *Replica) getFlags() quorum.Flags {
+	if !r.recovering {
+		return 0
+	}
+	flags := quorum.Recovering
+	if r.state.Lost {
+		flags |= quorum.Lost
+	}
+	if !r.env.HasHeardWitnesses {
+		flags |= quorum.Waiting
+	}
+	if r.env.IsDiskVerified {
+		flags |= quorum.Verified
+	}
+	return flags
+}
+
+// getReportedPosition is the position that others compare theirs with.
+func (r *Replica) getReportedPosition() Position {
+	if r.state.Tombstone.IsAfter(r.log.last) {
+		return r.state.Tombstone
+	}
+	return r.log.last
+}
+
+// IsRecovering reports whether the replica has not caught up since it started.
+func (r *Replica) IsRecovering() bool { return r.recovering }
+
+// SetLostState marks a recovering replica as having forgotten state, or clears
+// the mark on an operator's word. A replica without data stays marked.
+func (r *Replica) SetLostState(lost bool) {
+	if r.recovering && r.HasData() && r.state.Lost != lost {
+		r.state.Lost = lost
+		r.saveState()
+		r.env.BatchUrgent = true
+	}
+}
+
+// NotePeerRestart reacts to a node's new boot ID, so that idle shards recover too.
+func (r *Replica) NotePeerRestart(node quorum.NodeID) {
+	r.forgetLeader(node)
+	if member := r.findPeer(node); member != nil {
+		r.noteRestart(member)
+		member.lastFlags = quorum.Recovering | quorum.Waiting
+		r.selection.valid = false
+		r.requestProbe(member)
+	}
+}
+
+// NoteConnectionReset makes up for lost messages: the only ones never retransmitted tell a replica of a change.
+func (r *Replica) NoteConnectionReset(node quorum.NodeID) {
+	// Another member may have become leader and removed this replica meanwhile.
+	if member := r.findPeer(node); member != nil && r.IsLeader() {
+		member.retransmitAt, member.mustProbe = 0, true
+	} else if r.leader == node || member != nil {
+		r.VerifyLeader()
+	}
+}
+
+// NoteDiskFailure stops the replica from leading and campaigning.
+func (r *Replica) NoteDiskFailure() {
+	r.deferred = nil
+	if r.role != follower {
+		r.becomeFollower(0)
+	}
+}

@@ -1,0 +1,196 @@
+// Package replica is the consensus protocol of one shard: weighted commit and election, the read
+// barrier, reweighting and recovery. docs/protocol.md has the safety argument. Entries are opaque:
+// package shard proposes and applies them.
+//
+// A Replica does no I/O, so the simulator and scripted schedules run the production code. Its driver
+// calls any number of inputs (Receive, Propose, Tick, ...), then AdvanceCommit and Flush; effects go to
+// Env.Batch, Env.Node and the Application.
+//
+// Invariants:
+//   - log.base.Index <= appliedIndex <= commitIndex <= log.last.Index.
+//   - A committed entry is never truncated, and a leader truncates nothing.
+//   - The term never falls, and no entry has a later one. The role changes only in role.go.
+//   - configs[0] is the newest applied configuration; the rest are in the log after appliedIndex.
+//   - peers is parallel to voters.Nodes.
+//   - No vote or acknowledgement leaves before every earlier record of this replica is flushed.
+package replica
+
+import (
+	"time"
+
+	"bunting.example/wqkv/internal/core/quorum"
+)
+
+// Replica is one node's copy of a shard.
+type Replica struct {
+	// IntendedMembers are the shard's members according to the cluster map.
+	// The first is the preferred leader, which campaigns first.
+	IntendedMembers []quorum.NodeID
+
+	env         *Env
+	application Application
+	shard       quorum.ShardID
+	role        role
+	// leader is a routing hint and the reason to refuse pre-votes; safety never depends on it.
+	leader quorum.NodeID
+	// handoverTerm is the last term that this replica began after a Handover message.
+	handoverTerm uint64
+
+	state                     hardState
+	log                       entryLog
+	commitIndex, appliedIndex uint64
+	// replicatedIndex is committed on every member, so no peer needs the entries up to it.
+	replicatedIndex uint64
+	// haltReason is empty unless the replica has stopped.
+	haltReason string
+
+	configs      []loggedConfig
+	configSeenAt time.Duration
+	voters       quorum.Voters
+	peers        []peer
+	// selfIndex is -1 while this replica is not a member.
+	selfIndex int
+	selection selection
+
+	recovery
+	persistence
+	election
+	leadership
+	takeover takeover
+	// lastCommitRequest is the term and index of the last RequestCommit, and hasCommitWaiters is set while a member may have made one.
+	lastCommitRequest Position
+	hasCommitWaiters  bool
+	barriers
+}
+
+// New returns a replica without data. It answers as one that has lost its state until a leader has caught it up.
+func New(env *Env, application Application, shard quorum.ShardID) *Replica {
+	r := &Replica{env: env, application: application, shard: shard, state: hardState{Lost: true}}
+	r.beginRecovery()
+	r.loadBase(Base{})
+	return r
+}
+
+// Create returns a replica of a new shard. All its members must be created with the same table.
+func Create(env *Env, application Application, shard quorum.ShardID, table quorum.Table) *Replica {
+	r := New(env, application, shard)
+	first := Position{Term: 1, Index: 1}
+	r.state = hardState{Term: first.Term}
+	r.replaceState(Base{Position: first, ConfigPosition: first, Config: Config{Table: table, Reason: "created"}}, 0)
+	return r
+}
+
+// GetShard returns the shard that the replica belongs to.
+func (r *Replica) GetShard() quorum.ShardID { return r.shard }
+
+// HasData is false for a replica that is removed or still waits for its first snapshot.
+func (r *Replica) HasData() bool { return r.log.last.Index > 0 }
+
+// IsAwaitingData is true for a replica without data, unless it was removed and has heard from no leader since.
+func (r *Replica) IsAwaitingData() bool {
+	return !r.HasData() && (r.state.Tombstone.Index == 0 || r.leader != 0)
+}
+
+// IsLeader reports whether the replica believes that it leads.
+func (r *Replica) IsLeader() bool { return r.role == leader }
+
+// GetLeader returns the presumed leader, or 0.
+func (r *Replica) GetLeader() quorum.NodeID { return r.leader }
+
+// Receive handles a message from another replica.
+func (r *Replica) Receive(from quorum.NodeID, message *Message) {
+	if r.IsHalted() {
+		return
+	}
+	switch message.Kind {
+	case ReadRequest:
+		r.handleReadRequest(from, message)
+		return
+	case ReadReply:
+		r.handleReadReply(from, message)
+		return
+	}
+	if r.env.DiskFailed {
+		if message.Kind == LeaderCheck {
+			r.handleLeaderCheck(from, message)
+		}
+		return
+	}
+	r.observeTerm(message.Term)
+	switch message.Kind {
+	case Append:
+		r.handleAppend(from, message)
+	case AppendReply:
+		r.handleAppendReply(from, message)
+	case PreVote:
+		r.handlePreVote(from, message)
+	case Vote:
+		r.handleVote(from, message)
+	case PreVoteReply, VoteReply:
+		r.handleVoteReply(from, message)
+	case CampaignHint:
+		r.handleCampaignHint(message)
+	case Handover:
+		r.handleHandover(message)
+	case LeaderCheck:
+		r.handleLeaderCheck(from, message)
+	case NotLeader:
+		r.forgetLeader(from)
+	case Remove:
+		r.handleRemove(message)
+	}
+}
+
+// Flush acts on the inputs since the last call, so that they share messages and records.
+func (r *Replica) Flush() {
+	r.finishRecovery()
+	r.advanceTakeover()
+	if r.IsLeader() {
+		r.finishChange()
+		r.replicate()
+		r.notifyCommitWaiters()
+		r.advanceHandover()
+	}
+	r.advanceBarriers()
+}
+
+// Tick does the periodic work: deferred replication, retransmission and timeouts. Call it about every 20 ms.
+func (r *Replica) Tick() {
+	if !r.HasData() || r.IsHalted() {
+		return
+	}
+	if r.IsLeader() {
+		r.tickLeader()
+	}
+	r.checkLeader()
+	r.expireBarriers()
+	r.saveIdleCommit()
+	r.compactLog()
+}
+
+// NeedsFastTick reports whether a round or an election is in flight.
+func (r *Replica) NeedsFastTick() bool {
+	return len(r.rounds) > 0 || r.IsCampaignDue() || r.takeover.poll.rpcID != 0 || r.takeover.request.from != 0 ||
+		r.IsLeader() && r.commitIndex < r.log.last.Index
+}
+
+// FastTick hedges late rounds and runs election timers. Call it about every millisecond while NeedsFastTick.
+func (r *Replica) FastTick() {
+	r.hedgeBarriers()
+	if r.IsLeader() {
+		r.hedgeWrites()
+	} else {
+		r.tickElection()
+	}
+}
+
+func (r *Replica) send(to quorum.NodeID, message Message) {
+	message.Term = r.state.Term
+	r.transmit(to, &message)
+}
+
+func (r *Replica) transmit(to quorum.NodeID, message *Message) {
+	r.env.message = *message
+	r.env.message.Shard = r.shard
+	r.env.Node.Send(to, &r.env.message)
+}

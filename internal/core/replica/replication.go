@@ -1,0 +1,183 @@
+package replica
+
+import (
+	"slices"
+
+	"bunting.example/wqkv/internal/core/quorum"
+)
+
+const (
+	// maxInFlightBytes bounds what a leader sends to one member without an acknowledgement.
+	maxInFlightBytes = 1 << 20
+	maxAppendBytes   = 256 << 10
+)
+
+// replicate sends new entries to the fastest quorum. The other members get them from tickReplication.
+func (r *Replica) replicate() {
+	if r.savedIndex < r.log.last.Index {
+		r.acknowledgeOwnLog()
+	}
+	if r.commitIndex == r.log.last.Index && r.broadcastIndex < r.commitIndex {
+		return
+	}
+	selected := r.getSelection()
+	for index := range r.peers {
+		member := &r.peers[index]
+		if index == r.selfIndex || max(member.urgentIndex, member.matchIndex) >= r.log.last.Index {
+			continue
+		}
+		if selected.first[quorum.Write].Has(index) || member.urgentIndex < r.broadcastIndex && selected.policy.Receivers.Has(index) {
+			// An empty urgent append makes the member flush what it has received without urgency.
+			if !r.sendEntries(member, true) && member.nextIndex > r.log.last.Index {
+				r.sendAppend(member, r.log.last.Index, true)
+			}
+		}
+	}
+}
+
+func (r *Replica) tickReplication() {
+	reachable := r.getReachable()
+	r.replicatedIndex = r.commitIndex
+	for index := range r.peers {
+		if index != r.selfIndex {
+			r.replicatedIndex = min(r.replicatedIndex, r.peers[index].matchIndex, r.peers[index].acknowledgedCommit)
+		}
+	}
+	for index := range r.peers {
+		member := &r.peers[index]
+		if index == r.selfIndex || r.isUpToDate(member) {
+			continue
+		}
+		receivesLog := reachable.Has(index) || r.canCatchUpWithinLimit(member)
+		if receivesLog && r.sendEntries(member, false) {
+			continue
+		}
+		hasNewCommit := receivesLog && member.sentCommit < r.commitIndex && member.nextIndex > r.log.last.Index
+		if hasNewCommit || r.env.Now >= member.retransmitAt {
+			// The member rejects this if it has missed anything. Unreachable members get
+			// it too, because only unanswered requests make them silent.
+			member.retransmitAt = 0
+			r.sendAppend(member, 0, false)
+		}
+	}
+}
+
+// sendEntries sends what the member lacks, as far as its window allows, and reports whether it sent anything.
+func (r *Replica) sendEntries(member *peer, urgent bool) (sent bool) {
+	if member.state == sendingSnapshot {
+		return false
+	}
+	if member.nextIndex <= r.log.base.Index {
+		r.sendSnapshot(member)
+		return false
+	}
+	windowStart := max(member.matchIndex, member.firstIndex, member.snapshotIndex)
+	for member.nextIndex <= r.log.last.Index {
+		after := member.nextIndex - 1
+		if r.log.countBytesAfter(windowStart)-r.log.countBytesAfter(after) >= maxInFlightBytes {
+			break
+		}
+		r.sendAppend(member, r.log.findIndexAtOffset(r.log.getEnd(after)+maxAppendBytes), urgent)
+		sent = true
+	}
+	return sent
+}
+
+// sendAppend sends the entries from nextIndex through the given index, which may be none.
+func (r *Replica) sendAppend(member *peer, through uint64, urgent bool) {
+	after := max(member.nextIndex-1, r.log.base.Index)
+	message := r.newLeaderRequest(member, Append, urgent)
+	message.Position, message.SuccessorNumber = r.log.getPosition(after), uint8(r.getSelection().successorIndex+1)
+	if through > after {
+		message.Payload = r.log.getRange(after, through)
+		member.nextIndex = through + 1
+	}
+	if urgent {
+		member.urgentIndex = member.nextIndex - 1
+	}
+	member.sentCommit = r.commitIndex
+	if member.retransmitAt == 0 {
+		member.retransmitAt = r.env.Now + retransmitInterval
+	}
+	r.noteRequest(member, quorum.Write)
+	r.transmit(member.node, &message)
+}
+
+func (r *Replica) newLeaderRequest(member *peer, kind MessageKind, urgent bool) Message {
+	message := Message{
+		Kind: kind, Urgent: urgent, Shard: r.shard, Term: r.state.Term, RPCID: r.env.newRPCID(),
+		Commit: r.commitIndex, Replicated: r.replicatedIndex,
+	}
+	if member.recoveryEntry != 0 {
+		message.BootID, message.RecoveryIndex = member.bootID, member.recoveryEntry
+	}
+	return message
+}
+
+func (r *Replica) handleAppendReply(from quorum.NodeID, reply *Message) {
+	if isHandingOver := r.leader != 0 && r.leaderCheckAt != 0; !r.IsLeader() && !isHandingOver {
+		// A delayed append has made the sender follow this replica again. During a handover, the vote request corrects it.
+		r.send(from, Message{Kind: NotLeader})
+	}
+	member := r.findPeer(from)
+	if member == nil {
+		r.notifyIfRemoved(from)
+	}
+	index := reply.Position.Index
+	if !r.IsLeader() || member == nil || reply.Term != r.state.Term || reply.RPCID <= member.staleRPCID || reply.RPCID > r.env.LastRPCID {
+		return
+	}
+	r.noteReply(member, quorum.Write, reply)
+	member.mustProbe = false
+	member.dataBytes = reply.DataBytes
+	if reply.BootID != member.bootID {
+		r.resetIncarnation(member, reply)
+	}
+	switch {
+	case !reply.Accepted:
+		r.rewind(member, reply)
+	case index >= member.matchIndex && index <= r.log.last.Index:
+		member.matchIndex, member.flags = index, reply.Flags
+		member.nextIndex = max(member.nextIndex, index+1)
+		member.acknowledgedCommit = max(member.acknowledgedCommit, reply.Commit)
+		if member.state == sendingSnapshot && index >= member.snapshotIndex {
+			r.NoteSnapshotEnd(from, true) // the reply can precede the end of the send
+		}
+		if member.state == probing && reply.RPCID > member.probeRPCID {
+			member.state = replicating
+		}
+		member.retransmitAt = r.env.Now + retransmitInterval
+		if reply.Flags == 0 {
+			member.recoveryEntry = 0
+		} else if reply.Commit >= member.recoveryEntry {
+			member.retransmitAt = 0 // it recovered with the flush that followed this reply's creation
+		}
+		if index >= member.snapshotIndex && r.log.countBytesAfter(index) <= r.env.RetainedLogBytes {
+			member.snapshotIndex, member.wasOverrun = 0, false
+		}
+		r.hasNewAcknowledgement = true
+		if r.log.countBytesAfter(member.nextIndex-1) >= maxAppendBytes {
+			r.sendCatchUp(member) // a member that is far behind catches up at its own pace
+		}
+	}
+}
+
+func (r *Replica) rewind(member *peer, reply *Message) {
+	if reply.RPCID <= member.rewoundRPCID || member.state == sendingSnapshot {
+		return
+	}
+	member.firstIndex = max(member.matchIndex, min(reply.Position.Index, r.log.last.Index))
+	member.nextIndex, member.urgentIndex, member.snapshotIndex = member.firstIndex+1, 0, 0
+	member.rewoundRPCID = r.env.LastRPCID
+	r.sendCatchUp(member)
+}
+
+// sendCatchUp sends no entries or snapshots to a member at a resource limit,
+// unless a write quorum needs it or they do not enlarge its state.
+func (r *Replica) sendCatchUp(member *peer) {
+	selected := r.getSelection()
+	if (selected.policy.Receivers | selected.first[quorum.Write]).Has(slices.Index(r.voters.Nodes, member.node)) ||
+		!r.env.Node.GetHealth(member.node).Limited || r.canCatchUpWithinLimit(member) {
+		r.sendEntries(member, true)
+	}
+}

@@ -1,0 +1,101 @@
+package replica
+
+import (
+	"bunting.example/wqkv/internal/base/invariant"
+	"bunting.example/wqkv/internal/core/quorum"
+)
+
+// role changes only in this file:
+//
+//	follower -> preCandidate -> candidate -> leader, and from each back to follower
+//
+// A failed candidate becomes a preCandidate again, and the target of a handover skips that role.
+type role uint8
+
+const (
+	follower role = iota
+	preCandidate
+	candidate
+	leader
+)
+
+func (r *Replica) becomeFollower(newLeader quorum.NodeID) {
+	wasLeader := r.IsLeader()
+	if newLeader == 0 || newLeader != r.leader {
+		r.takeover = takeover{}
+	}
+	r.role, r.leader = follower, newLeader
+	r.campaignTimer.stop()
+	if wasLeader {
+		r.leadership = leadership{}
+		r.application.NoteStepDown()
+	}
+}
+
+// becomeWaitingFollower ends a ballot. The belief about the leader and the campaign timer remain.
+func (r *Replica) becomeWaitingFollower() {
+	r.requireNotLeader()
+	r.role = follower
+}
+
+func (r *Replica) becomePreCandidate() {
+	r.requireNotLeader()
+	r.role = preCandidate
+}
+
+func (r *Replica) becomeCandidate() {
+	r.requireNotLeader()
+	r.setTerm(r.state.Term + 1)
+	r.state.VotedFor, r.state.VotedBootID = r.env.Self, r.bootID
+	r.saveState()
+	r.role, r.leader, r.takeover = candidate, 0, takeover{}
+}
+
+func (r *Replica) becomeLeader() {
+	if r.role != candidate || r.state.VotedFor != r.env.Self || !r.ballot.flushed {
+		invariant.Failf("shard %d: leading term %d from role %d, without a flushed vote for itself", r.shard, r.state.Term, r.role)
+	}
+	r.role, r.leader = leader, r.env.Self
+	r.election = election{}
+	r.leadership = leadership{}
+	for index := range r.peers {
+		r.peers[index].progress = r.newProgress()
+		r.seedProgress(&r.peers[index])
+	}
+	r.propose(noopEntry, nil)
+	r.termStartIndex, r.broadcastIndex = r.log.last.Index, r.log.last.Index
+	r.recoveryIndex = r.termStartIndex
+	r.env.Counters.Elections++
+}
+
+func (r *Replica) requireNotLeader() {
+	if r.IsLeader() {
+		invariant.Failf("shard %d: the leader of term %d changes its role without stepping down", r.shard, r.state.Term)
+	}
+}
+
+// observeTerm follows a later term, whose leader is not yet known.
+func (r *Replica) observeTerm(term uint64) {
+	if term > r.state.Term {
+		r.setTerm(term)
+		r.saveState()
+		if r.IsLeader() {
+			// The new leader does not contact a follower that has been removed meanwhile.
+			for _, node := range r.voters.Nodes {
+				if node != r.env.Self {
+					r.send(node, Message{Kind: NotLeader})
+				}
+			}
+		}
+		r.becomeFollower(0)
+	}
+}
+
+func (r *Replica) setTerm(term uint64) {
+	if term <= r.state.Term {
+		invariant.Failf("shard %d: the term falls from %d to %d", r.shard, r.state.Term, term)
+	}
+	r.state.Term, r.state.VotedFor, r.state.VotedBootID = term, 0, 0
+	// Both refer to the log of the previous term's leader.
+	r.recoveryIndex, r.flushedIndex = 0, 0
+}

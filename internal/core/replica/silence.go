@@ -1,0 +1,114 @@
+package replica
+
+// Quorum rule C lets recovering replicas proceed without the members that are silent. Silence is a
+// matter of waiting long enough, and protects only against several old disks at once: against one,
+// the rule's arithmetic suffices. So a member is silent once it has been of no use for the recovery
+// timeout, whether it answers nothing, cannot store the log, or keeps restarting.
+
+import (
+	"time"
+
+	"bunting.example/wqkv/internal/core/quorum"
+)
+
+// eventRun is a series of events with no long gap.
+type eventRun struct{ firstAt, lastAt time.Duration }
+
+func (e *eventRun) addEvent(now, maxGap time.Duration) {
+	if e.firstAt == 0 || now-e.lastAt > maxGap {
+		e.firstAt = now
+	}
+	e.lastAt = now
+}
+
+// hasLasted reports that the run spans duration and has not ended.
+func (e *eventRun) hasLasted(duration, now, maxGap time.Duration) bool {
+	return e.lastAt-e.firstAt >= duration && now-e.lastAt <= maxGap
+}
+
+// silenceTimers belong to one member.
+type silenceTimers struct {
+	// unanswered is indexed by quorum.Kind: a member that cannot flush still answers reads.
+	unanswered [2]eventRun
+	restarts   eventRun
+	// bootSeenAt is when this replica learned of the member's present incarnation.
+	bootSeenAt time.Duration
+}
+
+// getMaxRequestGap ends a run of requests: one lost request, or a pause of this process, says nothing about the member.
+func (e *Env) getMaxRequestGap() time.Duration { return e.RecoveryTimeout / 2 }
+
+// getMaxRestartGap is an uptime in which a member with the newest log can wait out the others and be elected.
+func (e *Env) getMaxRestartGap() time.Duration { return 2 * e.RecoveryTimeout }
+
+func (r *Replica) noteRequest(member *peer, kind quorum.Kind) {
+	member.silence.unanswered[kind].addEvent(r.env.Now, r.env.getMaxRequestGap())
+}
+
+func (r *Replica) noteReply(member *peer, kind quorum.Kind, reply *Message) {
+	if reply.Kind != AppendReply || reply.Accepted {
+		member.silence.unanswered[kind] = eventRun{}
+	}
+	member.silence.unanswered[quorum.Read] = eventRun{}
+	if reply.BootID != member.lastBootID {
+		member.lastBootID = reply.BootID
+		r.noteIncarnation(member)
+	}
+	if reply.Flags != member.lastFlags {
+		member.lastFlags = reply.Flags
+		r.selection.valid = false
+	}
+}
+
+func (r *Replica) noteIncarnation(member *peer) {
+	member.silence.unanswered, member.silence.bootSeenAt = [2]eventRun{}, r.env.Now
+}
+
+func (r *Replica) noteRestart(member *peer) {
+	r.noteIncarnation(member)
+	member.silence.restarts.addEvent(r.env.Now, r.env.getMaxRestartGap())
+}
+
+func (r *Replica) isSilent(member *peer, kind quorum.Kind) bool {
+	timers, env := &member.silence, r.env
+	return timers.unanswered[kind].hasLasted(env.RecoveryTimeout, env.Now, env.getMaxRequestGap()) ||
+		timers.restarts.hasLasted(env.RecoveryTimeout, env.Now, env.getMaxRestartGap())
+}
+
+// hasQuorum adds the silent members to replies, which matter only if a recovering member replied.
+func (r *Replica) hasQuorum(kind quorum.Kind, replies quorum.Replies) bool {
+	if timeout := r.env.RecoveryTimeout; replies.Recovering != 0 && timeout > 0 {
+		for index := range r.peers {
+			member := &r.peers[index]
+			if r.isSilent(member, kind) {
+				replies.Silent = replies.Silent.With(index)
+			}
+			// Silence from before a member's start says nothing about the disk that it started on.
+			if index != r.selfIndex && replies.Recovering.Has(index) && r.env.Now-member.silence.bootSeenAt < timeout {
+				replies.Waiting = replies.Waiting.With(index)
+			}
+		}
+	}
+	return r.voters.HasQuorum(kind, replies)
+}
+
+// ListAwaitedVoters returns the silent voters if only they, or an operator's trust in the unverified disks, can complete a quorum.
+func (r *Replica) ListAwaitedVoters(kind quorum.Kind) (awaited []quorum.NodeID) {
+	// Only a replica that campaigns or waits for a commit has the members' current flags.
+	if r.env.RecoveryTimeout == 0 || !r.IsCampaignDue() && !r.isCommitLate(QueueTimeout) {
+		return nil
+	}
+	var replies quorum.Replies
+	for index := range r.peers {
+		if member := &r.peers[index]; !r.isSilent(member, kind) && !r.env.Node.GetHealth(member.node).Down {
+			replies.Add(index, r.getLatestFlags(index))
+		} else if r.voters.WithVotes().Has(index) {
+			replies.Silent, awaited = replies.Silent.With(index), append(awaited, member.node)
+		}
+	}
+	isBlocked := !r.voters.HasQuorum(kind, replies)
+	if replies.Verified = replies.Accepted; isBlocked && r.voters.HasQuorum(kind, replies) {
+		return awaited
+	}
+	return nil
+}

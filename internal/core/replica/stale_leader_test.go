@@ -1,0 +1,88 @@
+package replica_test
+
+import (
+	"testing"
+
+	"bunting.example/wqkv/internal/core/quorum"
+	"bunting.example/wqkv/internal/core/replica"
+)
+
+// An idle shard sends nothing, so each belief about its leader needs an event that corrects it.
+
+func TestReplicaWithoutDataDoesNotDefendFormerLeader(t *testing.T) {
+	c := startCluster(t, majorityTable)
+	c.drop(filter{kind: replica.Snapshot})
+	c.wipe(5)
+	c.WaitUntil("node 5 follows node 1", func() bool { return c.getStatus(5).Leader == 1 })
+	replies := c.record(filter{from: nodeIDs{5}, kind: replica.PreVoteReply})
+	candidate := c.getStatus(2)
+	c.nodes[5].replica.Receive(2, &replica.Message{Kind: replica.PreVote, Urgent: true, Term: candidate.Term, Position: candidate.Last})
+	c.Advance(settleDelay)
+	if len(replies.captured) != 1 || !replies.captured[0].Accepted {
+		t.Fatalf("node 5 sent %d pre-vote replies, expected one that accepts", len(replies.captured))
+	}
+}
+
+func TestRemovedLeaderIsReplacedWhenItsHandoverIsLost(t *testing.T) {
+	c := startCluster(t, majorityTable)
+	c.drop(filter{kind: replica.Handover})
+	c.beginReweight(1, buildTable(2, 3, -1, 1, 1, 1, 1))
+	c.WaitUntil("node 1 steps down", func() bool { return !c.getStatus(1).IsLeader })
+	c.WaitForLeader(2, 3, 4, 5)
+}
+
+func TestDelayedAppendDoesNotReviveRemovedLeader(t *testing.T) {
+	c := startCluster(t, majorityTable)
+	c.drop(filter{kind: replica.Handover})
+	campaigns := c.suppressCampaigns()
+	delayed := c.record(filter{from: nodeIDs{1}, kind: replica.Append})
+	c.beginReweight(1, buildTable(2, 3, -1, 1, 1, 1, 1))
+	c.WaitUntil("node 1 deletes its data", func() bool { return !c.nodes[1].replica.HasData() })
+	delayed.release()
+	campaigns.remove()
+	c.WaitForLeader(2, 3, 4, 5)
+}
+
+func TestDeposedLeaderReleasesRemovedFollower(t *testing.T) {
+	c := startCluster(t, majorityTable)
+	c.Advance(settleDelay)
+	c.pause(1)
+	c.pause(5)
+	lost := c.dropAcross(1, 5)
+	c.elect(2)
+	c.reweight(2, buildTable(2, 3, 1, 1, 1, 1))
+	c.Advance(settleDelay)
+	lost.remove()
+	c.resume(1)
+	c.resume(5)
+	c.WaitUntil("node 5 deletes its data", func() bool { return !c.nodes[5].replica.HasData() })
+}
+
+func TestIdleLeaderLearnsOfRemovalAfterConnectionReset(t *testing.T) {
+	c := startCluster(t, majorityTable)
+	c.Advance(settleDelay)
+	c.pause(1)
+	lost := c.dropAcross(1)
+	c.elect(2)
+	c.reweight(2, buildTable(2, 3, -1, 1, 1, 1, 1))
+	c.Advance(settleDelay)
+	lost.remove()
+	c.resume(1)
+	c.nodes[1].replica.NoteConnectionReset(2)
+	c.Advance(settleDelay)
+	c.expectNoData(1)
+}
+
+func TestRemovedReplicaAsksIntendedMembersWhenItsPeersAreGone(t *testing.T) {
+	c := startCluster(t, buildTable(2, 2, 1, 1, 1, 0, 0))
+	c.reweight(1, buildTable(2, 2, 1, 1, 1))
+	c.crash(3)
+	c.reweight(1, buildTable(2, 2, 1, 1, -1, 0, 0))
+	c.Advance(settleDelay)
+	c.reweight(1, buildTable(1, 2, -1, -1, -1, 1, 1))
+	c.WaitForLeader(4, 5)
+	c.crash(1, 2)
+	c.start(3)
+	c.nodes[3].replica.IntendedMembers = []quorum.NodeID{4, 5}
+	c.WaitUntil("node 3 deletes its data", func() bool { return !c.nodes[3].replica.HasData() })
+}

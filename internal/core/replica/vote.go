@@ -1,0 +1,56 @@
+package replica
+
+import (
+	"bunting.example/wqkv/internal/core/quorum"
+)
+
+func (r *Replica) handlePreVote(from quorum.NodeID, message *Message) {
+	if message.Leaderless {
+		r.handlePoll(from, message)
+		return
+	}
+	r.forgetLeader(from)
+	r.notifyIfRemoved(from)
+	r.yieldToCandidate(from, message.Term)
+	position := r.getReportedPosition()
+	leaderless := r.acceptsCandidate(from)
+	accepted := leaderless && message.Term == r.state.Term && !position.IsAfter(message.Position) && !r.outranksSuspect(from, message.Position)
+	if member := r.findPeer(from); r.IsLeader() && member != nil {
+		r.requestProbe(member)
+	} else if !leaderless {
+		r.VerifyLeader()
+	}
+	if accepted && !r.yielded && r.HasData() && r.role != candidate &&
+		(r.role == follower || message.Position.IsAfter(position) || r.getPriority(from) > r.getPriority(r.env.Self)) {
+		r.becomeWaitingFollower()
+		r.yielded = true
+		r.campaignTimer.postponeTo(r.env.Now + campaignStagger + r.getCampaignDelay())
+	}
+	r.replyAfterFlush(from, Message{
+		Kind: PreVoteReply, Urgent: true, RPCID: message.RPCID, Accepted: accepted, Leaderless: leaderless && r.HasData(), Position: position,
+	})
+}
+
+// outranksSuspect reports that this replica is healthy and campaigns with a log as good as a slow
+// competitor's. Electing the competitor would cost several slow round trips, and then a second election.
+func (r *Replica) outranksSuspect(competitor quorum.NodeID, competitorPosition Position) bool {
+	return r.IsCampaignDue() && r.attemptCount > 0 && r.env.Now-r.firstAttemptAt < suspectRefusalDuration+6*r.GetLatency(quorum.Write) &&
+		!competitorPosition.IsAfter(r.log.last) && r.env.Node.GetHealth(competitor).Suspect && !r.env.Node.GetHealth(r.env.Self).Suspect && !r.isIsolated()
+}
+
+func (r *Replica) handleVote(from quorum.NodeID, message *Message) {
+	position := r.getReportedPosition()
+	// The vote names an incarnation: a candidate that forgot its term must not win it twice.
+	unused := r.state.VotedFor == 0 || r.state.VotedFor == from && r.state.VotedBootID == message.BootID
+	accepted := message.Term == r.state.Term && unused && !position.IsAfter(message.Position)
+	if accepted && r.state.VotedFor == 0 {
+		r.state.VotedFor, r.state.VotedBootID = from, message.BootID
+		r.saveState()
+	} else if message.Term == r.state.Term && r.role == follower && r.leader == 0 && r.HasData() {
+		// The candidate may win without this vote, and sends a CampaignHint if it cannot.
+		r.campaignTimer.postponeTo(r.env.Now + campaignStagger + r.getCampaignDelay())
+	}
+	r.replyAfterFlush(from, Message{
+		Kind: VoteReply, Urgent: true, RPCID: message.RPCID, Accepted: accepted, Leaderless: r.HasData(), Position: position,
+	})
+}

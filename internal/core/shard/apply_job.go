@@ -1,0 +1,125 @@
+package shard
+
+// No request waits for a follower to apply its entries, which is a quarter of a busy node's
+// work. So a follower counts them as applied and passes its store to an ApplyJob, which another
+// goroutine runs. getStore finishes the job before any other use of the store, so no result
+// depends on when, or whether, that goroutine runs it.
+
+import (
+	"sync"
+
+	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/core/kv"
+	"bunting.example/wqkv/internal/core/replica"
+)
+
+const (
+	// minJobEntries keeps a lightly loaded node from waking a second thread.
+	minJobEntries = 4
+	// maxRetainedJobBytes bounds the buffer that a shard keeps between jobs.
+	maxRetainedJobBytes = 64 << 10
+)
+
+// ApplyJob applies a run of committed entries, none of them a configuration, to a store.
+type ApplyJob struct {
+	mutex sync.Mutex
+	// store is nil unless the job is pending.
+	store      *kv.Store
+	firstIndex uint64
+	entries    replica.EntryRange
+	keyHashes  []uint64
+}
+
+// Run applies the entries, unless that has been done or begun. Any goroutine may call it at any time.
+func (j *ApplyJob) Run() {
+	if j.mutex.TryLock() {
+		defer j.mutex.Unlock()
+		j.applyPending()
+	}
+}
+
+func (j *ApplyJob) isPending() bool {
+	j.mutex.Lock()
+	defer j.mutex.Unlock()
+	return j.store != nil
+}
+
+func (j *ApplyJob) applyPending() {
+	if j.store == nil {
+		return
+	}
+	var prefetcher kv.Prefetcher
+	var result command.Result
+	offset := 0
+	for payload, isCommand := range j.entries.IterateEntries {
+		if offset%kv.PrefetchBatchSize == 0 {
+			for _, keyHash := range j.keyHashes[offset:min(offset+kv.PrefetchBatchSize, len(j.keyHashes))] {
+				prefetcher.AddKey(j.store, keyHash)
+			}
+			prefetcher.Flush()
+		}
+		if isCommand {
+			j.store.Apply(j.firstIndex+uint64(offset), payload, j.keyHashes[offset], &result)
+		}
+		offset++
+	}
+	if j.store = nil; cap(j.entries) > maxRetainedJobBytes {
+		j.entries, j.keyHashes = nil, nil
+	}
+}
+
+// stateMachine guards the store against use while a job owns it.
+type stateMachine struct {
+	store *kv.Store
+	job   ApplyJob
+	// hasJob is true from the start of a job until the next getStore.
+	hasJob bool
+	// dataBytesBeforeJob is the store's size when that job began.
+	dataBytesBeforeJob int64
+}
+
+func (m *stateMachine) getStore() *kv.Store {
+	if m.hasJob {
+		m.finishJob()
+	}
+	return m.store
+}
+
+func (m *stateMachine) finishJob() {
+	m.job.mutex.Lock()
+	defer m.job.mutex.Unlock()
+	m.job.applyPending()
+	m.hasJob = false
+}
+
+// estimateDataBytes never waits for a job, and so may omit one tick's entries.
+func (m *stateMachine) estimateDataBytes() int64 {
+	if m.hasJob {
+		return m.dataBytesBeforeJob
+	}
+	return m.store.CountDataBytes()
+}
+
+// BeginApplyJob deals with the committed entries that Flush has left unapplied. If it returns a
+// job, the driver should run that in the background. Call it on every tick: it finishes the previous job, which bounds the backlog.
+func (s *Shard) BeginApplyJob() *ApplyJob {
+	if s.machine.hasJob {
+		s.machine.finishJob()
+		s.compactThroughPeak()
+		s.expireCaptures()
+	}
+	count := s.countApplicable()
+	if count < minJobEntries || s.mustApply() {
+		s.applyEntries()
+		return nil
+	}
+	job := &s.machine.job
+	job.mutex.Lock()
+	defer job.mutex.Unlock()
+	s.machine.hasJob, s.machine.dataBytesBeforeJob = true, s.machine.store.CountDataBytes()
+	job.store, job.firstIndex = s.machine.store, s.GetAppliedIndex()+1
+	job.entries = s.TakeCommittedRange(job.entries, s.GetAppliedIndex()+uint64(count))
+	job.keyHashes = append(job.keyHashes[:0], s.unapplied.list()[:count]...)
+	s.unapplied.removeFirst(count)
+	return job
+}

@@ -1,0 +1,110 @@
+package shard
+
+import (
+	"time"
+
+	"bunting.example/wqkv/internal/core/kv"
+	"bunting.example/wqkv/internal/core/quorum"
+	"bunting.example/wqkv/internal/core/replica"
+)
+
+// Checkpoint is a durable copy of a store. The zero value is the empty store.
+type Checkpoint struct {
+	ID        uint64
+	SizeBytes int64
+	Store     *kv.Store
+}
+
+// checkpointState describes the checkpoint that the replica's base record names.
+type checkpointState struct {
+	id, index uint64
+	sizeBytes int64
+	// pendingIndex is the applied index of the checkpoint that is being written.
+	pendingIndex uint64
+}
+
+// Capture returns the applied state, which the caller releases.
+func (s *Shard) Capture() *kv.Snapshot { return s.machine.getStore().Snapshot() }
+
+// GetDiskUsage returns the oldest batch that the shard needs (0 if none) and the size of its checkpoint.
+func (s *Shard) GetDiskUsage() (baseBatch uint64, checkpointBytes int64) {
+	return s.GetBaseBatch(), s.checkpoint.sizeBytes
+}
+
+// BeginCheckpoint returns the state to save and pass to FinishCheckpoint. If the
+// current checkpoint is up to date, it renews the base record and returns nil.
+func (s *Shard) BeginCheckpoint() *kv.Snapshot {
+	s.BeginBase()
+	if s.GetAppliedIndex() == s.checkpoint.index {
+		s.FinishBase(s.checkpoint.id)
+		return nil
+	}
+	s.checkpoint.pendingIndex = s.GetAppliedIndex()
+	return s.Capture()
+}
+
+// FinishCheckpoint makes a durable checkpoint the shard's base. A zero ID abandons the attempt.
+func (s *Shard) FinishCheckpoint(checkpoint Checkpoint) {
+	switch {
+	case checkpoint.ID == 0:
+		s.AbandonBase()
+	case s.FinishBase(checkpoint.ID):
+		s.adoptCheckpoint(checkpoint, s.checkpoint.pendingIndex)
+	default:
+		s.env.Host.ReleaseCheckpoint(checkpoint.ID)
+	}
+}
+
+// ReceiveSnapshot offers a leader's state, which the node has already saved as checkpoint. The shard owns it from here on.
+func (s *Shard) ReceiveSnapshot(from quorum.NodeID, header *replica.Message, checkpoint Checkpoint) error {
+	err := s.Replica.ReceiveSnapshot(from, header, checkpoint.ID, func() { s.replaceStore(checkpoint) })
+	if s.checkpoint.id == checkpoint.ID {
+		s.checkpoint.index = s.GetAppliedIndex()
+	} else {
+		s.env.Host.ReleaseCheckpoint(checkpoint.ID)
+	}
+	return err
+}
+
+func (s *Shard) adoptCheckpoint(checkpoint Checkpoint, index uint64) {
+	if s.checkpoint.id != 0 {
+		s.env.Host.ReleaseCheckpoint(s.checkpoint.id)
+	}
+	s.checkpoint = checkpointState{id: checkpoint.ID, index: index, sizeBytes: checkpoint.SizeBytes}
+}
+
+// replaceStore leaves the checkpoint's index to the caller, unless it is zero.
+func (s *Shard) replaceStore(checkpoint Checkpoint) {
+	s.machine.hasJob = false // a pending job keeps the old store
+	if s.machine.store = checkpoint.Store; s.machine.store == nil {
+		s.machine.store = kv.NewStore()
+	}
+	s.peak = statePeak{}
+	s.adoptCheckpoint(checkpoint, 0)
+}
+
+// HasOversizedCheckpoint reports whether a new checkpoint would free a quarter of the current one's disk space.
+func (s *Shard) HasOversizedCheckpoint() bool {
+	const minFreedBytes = 64 << 10
+	sizeBytes := s.checkpoint.sizeBytes
+	return s.GetAppliedIndex() != s.checkpoint.index && sizeBytes-s.machine.getStore().CountDataBytes() > max(sizeBytes/4, minFreedBytes)
+}
+
+// statePeak is the largest state that the entries in the log have produced.
+type statePeak struct {
+	dataBytes int64
+	index     uint64
+	reachedAt time.Duration
+}
+
+// compactThroughPeak drops the entries up to a state much larger than the present one, so that a lagging member
+// gets a snapshot instead of passing through that state. At protocol version 1 a rejected Put of 40 bytes can add 64 KiB to it.
+func (s *Shard) compactThroughPeak() {
+	const minPeakAge = time.Second // healthy members have the peak's entries by then
+	dataBytes := s.machine.getStore().CountDataBytes()
+	if dataBytes > s.peak.dataBytes || s.peak.index <= s.GetCompactedIndex() {
+		s.peak = statePeak{dataBytes, s.GetAppliedIndex(), s.env.Now}
+	} else if s.peak.dataBytes-dataBytes > int64(s.env.RetainedLogBytes) && s.env.Now-s.peak.reachedAt >= minPeakAge {
+		s.RequestCompaction(s.peak.index)
+	}
+}

@@ -1,0 +1,263 @@
+package shard
+
+// The leader of a transfer's source shard sends the credit to the destination, and logs the answer.
+// Everything here is volatile: the store has the unsettled transfers (see kv/transfer.go), and any
+// later leader starts again from them.
+//
+// Invariants:
+//   - Only transfers and floors of the applied state are sent, so both are committed.
+//   - A Refund follows only the destination's committed refusal, never a timeout or an error.
+//   - A caller learns "applied" once the destination has committed the credit, which is final before
+//     the Settle is. It learns a refusal only once the Refund is applied.
+
+import (
+	"slices"
+	"time"
+
+	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/core/kv"
+	"bunting.example/wqkv/internal/core/quorum"
+)
+
+const (
+	// maxCreditsInFlight, per node, leaves most of the embedded router's capacity to clients.
+	maxCreditsInFlight = 32 << 10
+	// maxSettlements bounds one Settle entry.
+	maxSettlements = 2048
+	// linkStallTimeout exceeds an election. After it without an answer, a link sends one credit at a time and accepts no transfer.
+	linkStallTimeout = time.Second
+)
+
+type deliveryState uint8
+
+const (
+	deliveryQueued deliveryState = iota
+	deliveryInFlight
+	// deliveryAnswered has the destination's answer, and deliveryProposed also its entry in the log.
+	deliveryAnswered
+	deliveryProposed
+)
+
+// delivery is the leader's state for one unsettled transfer.
+type delivery struct {
+	*kv.Transfer
+	// deliveryID repeats two fields of Transfer, which has left the CPU cache by the next tick.
+	deliveryID
+	// entryIndex is that of the Settle or the Refund, in state deliveryProposed.
+	entryIndex uint64
+	state      deliveryState
+	// refusal is the destination's answer; none if it credited the amount.
+	refusal command.Reason
+	// isReported is true once a caller has been told that the transfer was applied.
+	isReported bool
+	waiters    []waiter
+	// firstWaiter saves the usual delivery an allocation.
+	firstWaiter [1]waiter
+}
+
+type deliveryID struct {
+	destination quorum.ShardID
+	sequence    uint64
+}
+
+// outboundLink is the leader's state for one destination shard.
+type outboundLink struct {
+	// openCount counts the deliveries without an answer, and inFlightCount those of them that are sent.
+	openCount, inFlightCount int32
+	// progressAt is the time of the last answer, or since which openCount is positive.
+	progressAt time.Duration
+	window     deliveryWindow
+}
+
+type deliveries struct {
+	// list has the deliveries of all links, in the order of their start.
+	list  []*delivery
+	links []outboundLink
+	// stalledCount counts the deliveries on stalled links, as of the last tick.
+	stalledCount int
+	// snapshotNumber is the highest in the answers so far.
+	snapshotNumber uint64
+}
+
+func (d *deliveries) findDelivery(destination quorum.ShardID, sequence uint64) *delivery {
+	if int(destination) >= len(d.links) {
+		return nil
+	}
+	return d.links[destination].window.findDelivery(sequence)
+}
+
+// findOrStartDelivery returns the delivery of an unsettled transfer.
+func (s *Shard) findOrStartDelivery(unsettled *kv.Transfer) *delivery {
+	d, id := &s.deliveries, deliveryID{unsettled.Destination, unsettled.Sequence}
+	if found := d.findDelivery(id.destination, id.sequence); found != nil {
+		return found
+	}
+	if missing := int(id.destination) + 1 - len(d.links); missing > 0 {
+		d.links = append(d.links, make([]outboundLink, missing)...)
+	}
+	started, link := &delivery{Transfer: unsettled, deliveryID: id}, &d.links[id.destination]
+	d.list, started.waiters = append(d.list, started), started.firstWaiter[:0]
+	link.window.addDelivery(started)
+	if link.openCount++; link.openCount == 1 {
+		link.progressAt = s.env.Now
+	}
+	s.sendCredit(started)
+	return started
+}
+
+func (s *Shard) isLinkStalled(destination quorum.ShardID) bool {
+	links := s.deliveries.links
+	return int(destination) < len(links) && links[destination].openCount > 0 &&
+		s.env.Now-links[destination].progressAt > linkStallTimeout+4*s.GetLatency(quorum.Write)
+}
+
+// sendCredit sends a queued delivery, unless a limit defers it to a later tick.
+func (s *Shard) sendCredit(queued *delivery) {
+	link := &s.deliveries.links[queued.Destination]
+	floor, _ := s.machine.getStore().GetOutbox(queued.Destination)
+	// Every link may have one credit in flight, so that dead destinations cannot starve the others.
+	isLimited := link.inFlightCount > 0 && (s.env.Now-link.progressAt > linkStallTimeout || s.env.CreditsInFlight >= maxCreditsInFlight)
+	// Only a restore can make an outbox longer than the destination's window.
+	if isLimited || queued.Sequence-floor >= command.MaxLinkTransfers {
+		return
+	}
+	queued.state = deliveryInFlight
+	link.inFlightCount++
+	s.env.CreditsInFlight++
+	s.env.credit = queued.BuildCredit(s.GetShard(), floor)
+	s.env.credit.Delivery.SnapshotNumber = s.machine.getStore().GetSnapshotNumber()
+	s.env.Host.SendCredit(queued.Destination, &s.env.credit)
+}
+
+// CreditResult is the end of one Host.SendCredit.
+type CreditResult struct {
+	Source, Destination quorum.ShardID
+	Sequence            uint64
+	Status              command.Status
+	Reason              command.Reason
+	// SnapshotNumber is the result's Version.
+	SnapshotNumber uint64
+}
+
+// CompleteCredit takes the result of a credit. One from an earlier term is as good as any, since the destination's answer never changes.
+func (s *Shard) CompleteCredit(result CreditResult) {
+	sent := s.deliveries.findDelivery(result.Destination, result.Sequence)
+	if sent == nil || sent.state != deliveryInFlight {
+		return
+	}
+	link := &s.deliveries.links[sent.destination]
+	if link.inFlightCount--; result.Status != command.StatusOK && result.Status != command.StatusRejected {
+		sent.state = deliveryQueued
+		return
+	}
+	sent.state, sent.refusal = deliveryAnswered, result.Reason
+	s.deliveries.snapshotNumber = max(s.deliveries.snapshotNumber, result.SnapshotNumber)
+	link.openCount, link.progressAt = link.openCount-1, s.env.Now
+	if sent.refusal == command.ReasonNone {
+		s.reportCredited(sent)
+	} else if s.canProposeChange() {
+		s.proposeRefund(sent)
+	}
+}
+
+func (s *Shard) proposeRefund(refused *delivery) {
+	refund := command.Command{Kind: command.Refund, Key: refused.From, Delivery: command.Delivery{
+		Peer: refused.Destination, Sequence: refused.Sequence, Reason: refused.refusal, IsUnanswered: len(refused.waiters) == 0,
+		SnapshotNumber: s.deliveries.snapshotNumber,
+	}}
+	refused.state, refused.entryIndex = deliveryProposed, s.Propose(refund.AppendTo(nil))
+}
+
+// tickDeliveries forgets the settled transfers, adopts those without a delivery, resends, and proposes the settlements.
+func (s *Shard) tickDeliveries(store *kv.Store) {
+	d := &s.deliveries
+	if d.stalledCount = 0; len(d.list) == 0 && store.CountTransfers() == 0 {
+		return
+	}
+	d.list = slices.DeleteFunc(d.list, func(tracked *delivery) bool {
+		// If an earlier leader has settled a transfer in another state, that leads to one of these two.
+		isSettled := tracked.state == deliveryProposed && tracked.entryIndex <= s.GetAppliedIndex() ||
+			tracked.state == deliveryQueued && store.FindTransfer(tracked.destination, tracked.sequence) == nil
+		if isSettled {
+			s.forgetDelivery(tracked)
+		}
+		return isSettled
+	})
+	for destination := quorum.ShardID(0); len(d.list) < store.CountTransfers() && int(destination) < store.CountOutboxes(); destination++ {
+		for sequence, next := store.GetOutbox(destination); sequence < next; sequence++ {
+			if unsettled := store.FindTransfer(destination, sequence); unsettled != nil {
+				s.findOrStartDelivery(unsettled)
+			}
+		}
+	}
+	var credited []*delivery
+	canPropose := s.canProposeChange()
+	for _, tracked := range d.list {
+		s.expireWaiters(tracked)
+		switch {
+		case tracked.state < deliveryAnswered:
+			if tracked.state == deliveryQueued {
+				s.sendCredit(tracked)
+			}
+			if s.env.Now-d.links[tracked.destination].progressAt > linkStallTimeout {
+				d.stalledCount++
+			}
+		case tracked.state == deliveryProposed || !canPropose:
+		case tracked.refusal != command.ReasonNone:
+			s.proposeRefund(tracked)
+		default:
+			credited = append(credited, tracked)
+		}
+	}
+	for batch := range slices.Chunk(credited, maxSettlements) {
+		s.proposeSettlements(batch)
+	}
+	if len(d.list) == 0 {
+		d.list = nil
+	}
+}
+
+func (s *Shard) proposeSettlements(credited []*delivery) {
+	settle := command.Command{Kind: command.Settle, Delivery: command.Delivery{SnapshotNumber: s.deliveries.snapshotNumber}}
+	for _, settled := range credited {
+		settle.Value = command.AppendSettlement(settle.Value, command.Delivery{Peer: settled.destination, Sequence: settled.sequence, IsUnanswered: !settled.isReported})
+	}
+	index := s.Propose(settle.AppendTo(nil))
+	for _, settled := range credited {
+		settled.state, settled.entryIndex = deliveryProposed, index
+	}
+}
+
+// forgetDelivery drops a settled delivery. It is queued, or has waiters, only if an entry of an earlier leader settled it.
+func (s *Shard) forgetDelivery(settled *delivery) {
+	s.failWaiters(settled, "another leader has settled the transfer")
+	link := &s.deliveries.links[settled.destination]
+	if link.window.removeDelivery(settled); settled.state == deliveryQueued {
+		link.openCount--
+	}
+}
+
+func (s *Shard) abandonDeliveries() {
+	for _, abandoned := range s.deliveries.list {
+		s.failWaiters(abandoned, "the leader stepped down while the transfer was in transit")
+	}
+	s.deliveries = deliveries{}
+}
+
+// FindStalledDestination returns the destination shard of an encoded Transfer if that has stopped answering, and otherwise 0.
+// To refuse such a transfer keeps its amount in the account, instead of in transit for the length of an outage.
+// It returns 0 for a resend, which debits nothing and is owed its first outcome.
+func (s *Shard) FindStalledDestination(body []byte) quorum.ShardID {
+	if s.deliveries.stalledCount == 0 {
+		return 0
+	}
+	var transfer command.Command
+	if transfer.Decode(body) != nil || transfer.HoldTimeoutMs > 0 {
+		return 0
+	}
+	destination := command.FindDataShard(command.HashKey(transfer.Destination), int(transfer.ShardCount))
+	if s.isLinkStalled(destination) && !s.machine.getStore().HasRecord(&transfer) {
+		return destination
+	}
+	return 0
+}

@@ -1,0 +1,146 @@
+package shard
+
+// The reads of one iteration share a barrier. Once it has passed, the log contains every write that was
+// committed before they arrived, and each read waits only for the last unapplied entry that names its key.
+
+import (
+	"slices"
+
+	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/core/quorum"
+	"bunting.example/wqkv/internal/core/replica"
+)
+
+// Batches within these limits are reused, so that reads do not allocate.
+const (
+	maxFreeReadBatches    = 8
+	maxFreeReadBatchBytes = 64 << 10
+)
+
+type reads struct {
+	// readBatches wait for their barriers, in order.
+	readBatches, freeReadBatches []*readBatch
+	waitingReads                 []waitingRead
+}
+
+type readBatch struct {
+	barrier      replica.BarrierID
+	isPrefetched bool
+	reads        []request
+	bodies       []byte
+}
+
+// waitingRead has passed its barrier, and waits until index is applied.
+type waitingRead struct {
+	request
+	body  []byte
+	index uint64
+}
+
+func (s *Shard) submitRead(admitted request, body []byte) {
+	barrier := s.RequestBarrier()
+	if count := len(s.readBatches); count == 0 || s.readBatches[count-1].barrier != barrier {
+		s.readBatches = append(s.readBatches, s.allocateReadBatch(barrier))
+	}
+	batch := s.readBatches[len(s.readBatches)-1]
+	batch.reads, batch.bodies = append(batch.reads, admitted), append(batch.bodies, body...)
+}
+
+func (s *Shard) allocateReadBatch(barrier replica.BarrierID) *readBatch {
+	last := len(s.freeReadBatches) - 1
+	if last < 0 {
+		return &readBatch{barrier: barrier}
+	}
+	batch := s.freeReadBatches[last]
+	s.freeReadBatches = s.freeReadBatches[:last]
+	*batch = readBatch{barrier: barrier, reads: batch.reads[:0], bodies: batch.bodies[:0]}
+	return batch
+}
+
+func (s *Shard) finishReadBatch(barrier replica.BarrierID, result replica.BarrierResult) {
+	index := slices.IndexFunc(s.readBatches, func(batch *readBatch) bool { return batch.barrier == barrier })
+	batch := s.readBatches[index]
+	s.readBatches = slices.Delete(s.readBatches, index, index+1)
+	bodies := batch.bodies
+	for _, read := range batch.reads {
+		switch result.Status {
+		case replica.BarrierPassed:
+			s.answerOrWait(read, bodies[:read.sizeBytes])
+		case replica.BarrierBehind:
+			s.redirect(read, result.Ahead)
+		case replica.BarrierFailed:
+			s.fail(read, command.StatusUnavailable, command.RefusalNoQuorum, result.Message)
+		}
+		bodies = bodies[read.sizeBytes:]
+	}
+	if len(s.freeReadBatches) < maxFreeReadBatches && cap(batch.bodies) <= maxFreeReadBatchBytes {
+		s.freeReadBatches = append(s.freeReadBatches, batch)
+	}
+}
+
+func (s *Shard) answerOrWait(read request, body []byte) {
+	index := s.GetLastIndex()
+	if command.PeekKind(body) != command.Scan {
+		index = s.findLastWrite(read.keyHash)
+	}
+	if index > s.GetAppliedIndex() {
+		s.waitingReads = append(s.waitingReads, waitingRead{read, slices.Clone(body), index})
+	} else {
+		s.answerRead(read, body)
+	}
+}
+
+func (s *Shard) answerRead(read request, body []byte) {
+	s.machine.getStore().Read(body, read.keyHash, &s.env.result)
+	if !s.IsLeader() {
+		s.env.result.Leader = s.GetLeader()
+	}
+	s.respond(read)
+}
+
+func (s *Shard) answerWaitingReads() {
+	s.waitingReads = slices.DeleteFunc(s.waitingReads, func(read waitingRead) bool {
+		isApplied := read.index <= s.GetAppliedIndex()
+		if isApplied {
+			s.answerRead(read.request, read.body)
+		}
+		return isApplied
+	})
+}
+
+// restartWaitingReads gives a new barrier to the reads that wait for an entry after index.
+func (s *Shard) restartWaitingReads(index uint64) {
+	s.waitingReads = slices.DeleteFunc(s.waitingReads, func(read waitingRead) bool {
+		if read.index > index {
+			s.submitRead(read.request, read.body)
+		}
+		return read.index > index
+	})
+}
+
+func (s *Shard) expireReads() {
+	s.waitingReads = slices.DeleteFunc(s.waitingReads, func(read waitingRead) bool {
+		isExpired := s.env.Now-read.receivedAt > replica.RoundTimeout+4*s.GetLatency(quorum.Write)
+		if isExpired {
+			s.fail(read.request, command.StatusUnavailable, command.RefusalNoQuorum, "a write to the key is unsettled, and "+s.DescribeWriteShortfall())
+		}
+		return isExpired
+	})
+}
+
+// routeWaitingReads keeps a follower's reads from waiting for a stalled leader, which alone can settle their keys.
+func (s *Shard) routeWaitingReads() {
+	leader := s.GetLeader()
+	if len(s.waitingReads) == 0 || leader == 0 {
+		return
+	}
+	s.RequestCommit(s.waitingReads[0].index)
+	// The leader may have answered a probe and stalled since.
+	since := max(s.waitingReads[0].receivedAt, s.env.Now-s.GetHedgeDelay(quorum.Write))
+	if target := s.RouteToLeader(since); target != 0 && target != leader {
+		for _, read := range s.waitingReads {
+			s.redirect(read.request, target)
+		}
+		s.waitingReads = slices.Delete(s.waitingReads, 0, len(s.waitingReads))
+	}
+}

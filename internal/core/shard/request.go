@@ -1,0 +1,69 @@
+package shard
+
+import (
+	"time"
+
+	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/core/quorum"
+)
+
+// Ticket identifies a client request. A shard only hands it back.
+type Ticket uint64
+
+// request is an admitted client request that has not been answered.
+type request struct {
+	ticket     Ticket
+	keyHash    uint64
+	sizeBytes  int
+	receivedAt time.Duration
+}
+
+// Submit starts a validated, encoded command. Host.Respond is called exactly once for ticket.
+func (s *Shard) Submit(ticket Ticket, keyHash uint64, body []byte) {
+	s.addPending(1, len(body))
+	admitted := request{ticket: ticket, keyHash: keyHash, sizeBytes: len(body), receivedAt: s.env.Now}
+	switch {
+	case !s.IsAvailable():
+		s.redirect(admitted, 0)
+	case command.PeekKind(body) == command.Turn:
+		s.submitTurn(admitted, body)
+	case command.PeekKind(body).IsRead():
+		s.submitRead(admitted, body)
+	default:
+		s.submitWrite(admitted, body)
+	}
+}
+
+// CountPending returns the number and size of the shard's requests that are submitted and not answered.
+func (s *Shard) CountPending() (requestCount, sizeBytes int) {
+	return s.pendingRequests, s.pendingBytes
+}
+
+func (s *Shard) addPending(requestCount, sizeBytes int) {
+	s.pendingRequests += requestCount
+	s.pendingBytes += sizeBytes
+	s.env.PendingRequests += requestCount
+	s.env.PendingBytes += sizeBytes
+}
+
+// respond answers with env.result.
+func (s *Shard) respond(answered request) {
+	s.addPending(-1, -answered.sizeBytes)
+	s.env.Host.Respond(answered.ticket, &s.env.result)
+}
+
+func (s *Shard) redirect(answered request, target quorum.NodeID) {
+	s.env.result = command.Result{Status: command.StatusRedirect, Leader: target, Successor: s.GetSuccessor(), Members: s.ListMembers()}
+	s.respond(answered)
+}
+
+func (s *Shard) fail(answered request, status command.Status, refusal command.Refusal, message string) {
+	if refusal == command.RefusalNoQuorum && len(s.ListAwaitedVoters(quorum.Write)) > 0 {
+		refusal = command.RefusalRecoveryBlocked
+	}
+	s.env.result = command.Result{Status: status, Refusal: refusal, Message: message, Members: s.ListMembers()}
+	if !s.IsLeader() {
+		s.env.result.Leader = s.GetLeader()
+	}
+	s.respond(answered)
+}

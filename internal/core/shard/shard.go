@@ -1,0 +1,159 @@
+// Package shard joins one replica to one kv.Store. It turns client requests into proposals and read
+// barriers, applies the committed entries, answers the requests, and owns the store's checkpoints.
+// Like the replica it does no I/O: its driver calls any number of inputs and then Flush.
+//
+// Invariants:
+//   - Every submitted request is answered exactly once.
+//   - A write that has entered the log is answered with its result or as unknown, never as refused.
+//   - Through getStore, the store is the result of the entries up to the replica's applied index.
+package shard
+
+import (
+	"time"
+
+	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/core/kv"
+	"bunting.example/wqkv/internal/core/quorum"
+	"bunting.example/wqkv/internal/core/replica"
+)
+
+// Host is what a shard needs from its node. No method does I/O or calls
+// back into the shard, and pointers other than snapshots are borrowed for the call.
+type Host interface {
+	Respond(ticket Ticket, result *command.Result)
+	// SendCredit is that of engine.Host.
+	SendCredit(destination quorum.ShardID, credit *command.Command)
+	// GetIdempotencyRetention returns 0 until the node has a map.
+	GetIdempotencyRetention() time.Duration
+	// GetUnixMs returns the cluster's wall-clock time, or 0 if that is unknown.
+	GetUnixMs() int64
+	// StartSnapshot streams source.Capture() to a peer, after header. It returns false if the node has no capacity for it.
+	StartSnapshot(source *Shard, to quorum.NodeID, header *replica.Message) bool
+	// ReleaseCheckpoint deletes a checkpoint once the open batch is flushed.
+	ReleaseCheckpoint(id uint64)
+}
+
+// Env is the state that all shards of a node share.
+type Env struct {
+	replica.Env
+	Host Host
+	// PendingRequests and PendingBytes measure the requests that are submitted and not answered.
+	PendingRequests, PendingBytes int
+	// CreditsInFlight counts the calls of Host.SendCredit without a result. The driver decrements it.
+	CreditsInFlight int
+
+	// result and credit live here because they would otherwise escape to the heap.
+	result command.Result
+	credit command.Command
+}
+
+// Shard is one node's copy of a shard.
+type Shard struct {
+	*replica.Replica
+	env *Env
+
+	machine    stateMachine
+	unapplied  unappliedKeys
+	checkpoint checkpointState
+	peak       statePeak
+	deliveries deliveries
+	clock      leaderClock
+	turnQueues []turnQueue
+	// pendingRequests and pendingBytes are this shard's part of the totals in Env.
+	pendingRequests, pendingBytes int
+	reads
+	writes
+}
+
+func newShard(env *Env) *Shard { return &Shard{env: env, machine: stateMachine{store: kv.NewStore()}} }
+
+// New returns a shard without data; see replica.New.
+func New(env *Env, id quorum.ShardID) *Shard {
+	s := newShard(env)
+	s.Replica = replica.New(&env.Env, (*application)(s), id)
+	return s
+}
+
+// Create returns a member of a new shard; see replica.Create.
+func Create(env *Env, id quorum.ShardID, table quorum.Table) *Shard {
+	s := newShard(env)
+	s.Replica = replica.Create(&env.Env, (*application)(s), id, table)
+	s.checkpoint.index = s.GetAppliedIndex()
+	return s
+}
+
+// Restore applies the image's committed entries to checkpoint, which is nil if it
+// could not be read. Calls for different shards may run in parallel. Attach must follow.
+func Restore(image *replica.Image, id quorum.ShardID, checkpoint *Checkpoint) *Shard {
+	s := newShard(&Env{})
+	s.Replica = image.Restore((*application)(s), id, checkpoint != nil)
+	if checkpoint != nil {
+		s.replaceStore(*checkpoint)
+		s.checkpoint.index = s.GetAppliedIndex()
+	}
+	s.applyEntries()
+	return s
+}
+
+// Attach makes a restored shard, recovering, part of the node that owns env.
+func (s *Shard) Attach(env *Env) {
+	s.env = env
+	s.Replica.Attach(&env.Env)
+}
+
+// IsAvailable reports that the shard has data and has not stopped, so that it accepts requests.
+func (s *Shard) IsAvailable() bool { return s.HasData() && !s.IsHalted() }
+
+// Flush acts on the inputs since the last call. It leaves the committed entries that no request waits for to BeginApplyJob.
+func (s *Shard) Flush() {
+	s.AdvanceCommit()
+	if s.mustApply() {
+		s.applyEntries()
+	}
+	s.routeQueuedWrites()
+	s.Replica.Flush()
+	s.advanceTurns()
+	if !s.IsLeader() {
+		s.routeQueuedWrites() // the replica may just have handed over, or given up a takeover
+		s.routeWaitingReads()
+	}
+}
+
+// NeedsFastTick reports whether a round or an election is in flight, or a request waits for another node.
+func (s *Shard) NeedsFastTick() bool {
+	return len(s.queuedWrites) > 0 || len(s.waitingReads) > 0 || s.Replica.NeedsFastTick() || s.hasTurnWaiters()
+}
+
+// Tick does the periodic work. Call it about every 20 ms.
+func (s *Shard) Tick() {
+	s.Replica.Tick()
+	s.expireWrites()
+	s.expireReads()
+	s.tickPayments()
+}
+
+// Status is a copy of a shard's state.
+type Status struct {
+	replica.Status
+	Store kv.Stats
+	// StalledTransferCount, on the leader, counts the transfers whose destination has stopped answering.
+	StalledTransferCount int
+}
+
+// GetStatus returns the state of the shard.
+func (s *Shard) GetStatus() Status {
+	return Status{s.Replica.GetStatus(), s.machine.getStore().Stats(), s.deliveries.stalledCount}
+}
+
+// Inspection is the part of a shard's state that the simulator checks after every iteration.
+type Inspection struct {
+	replica.Inspection
+	CheckpointID uint64
+	// HasPendingJob means that AppliedIndex counts entries that the store does not contain yet.
+	HasPendingJob bool
+}
+
+// Inspect changes nothing, unlike GetStatus, which finishes a pending job.
+func (s *Shard) Inspect() Inspection {
+	return Inspection{s.Replica.Inspect(), s.checkpoint.id, s.machine.hasJob && s.machine.job.isPending()}
+}

@@ -1,0 +1,151 @@
+package shard
+
+// A leader orders the callers that read, modify and write one key. Each gets a base value in its turn, and the
+// turn ends when its Put is proposed, not committed: the next caller continues from the value of that Put. A
+// turn therefore costs one round trip to the client and no flush. journal/update-turns.md has the measurements.
+//
+// Safety needs none of this. A base is only a guess, and the store checks it as the condition of the Put. That
+// condition is the value's digest: a version would be wrong, because another leader can reuse an uncommitted index.
+
+import (
+	"slices"
+	"time"
+
+	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/core/quorum"
+)
+
+const (
+	// minTurnTimeout is what a caller that sends no Put costs the others. A later Put is likely to be rejected.
+	minTurnTimeout = 10 * time.Millisecond
+	// After maxTurnWait a caller is answered out of turn, so that it cannot wait behind many that have gone.
+	maxTurnWait = time.Second
+	// maxTurnKeys bounds the linear search of turnQueues. Callers on further keys get a base and no turn.
+	maxTurnKeys = 256
+)
+
+// turnQueue exists while a turn on its key is open or a caller waits.
+type turnQueue struct {
+	keyHash uint64
+	// endsAt is zero between turns.
+	endsAt  time.Duration
+	waiters []queuedWrite
+	// baseDigest is that of the open turn's base. It is zero if the Put of this turn should not be predicted to succeed.
+	baseDigest command.ValueDigest
+	// value is the key's predicted value after the entry at valueIndex, which is zero without a prediction.
+	value      []byte
+	valueIndex uint64
+	// awaitedIndex, unless zero, is an entry of unknown effect that must be applied before the next turn.
+	awaitedIndex uint64
+}
+
+func (s *Shard) findTurnQueue(keyHash uint64) *turnQueue {
+	for index := range s.turnQueues {
+		if s.turnQueues[index].keyHash == keyHash {
+			return &s.turnQueues[index]
+		}
+	}
+	return nil
+}
+
+func (s *Shard) submitTurn(admitted request, body []byte) {
+	queue, step := s.findTurnQueue(admitted.keyHash), command.PeekTurnStep(body)
+	switch {
+	case step == command.TurnEnd:
+		if queue != nil {
+			queue.endsAt = 0
+		}
+		s.submitRead(admitted, body)
+	case !s.IsLeader() || queue == nil && len(s.turnQueues) >= maxTurnKeys:
+		s.answerRead(admitted, body)
+	case queue == nil && s.findLastWrite(admitted.keyHash) == 0:
+		s.turnQueues = append(s.turnQueues, turnQueue{keyHash: admitted.keyHash, endsAt: s.getTurnDeadline()})
+		s.answerRead(admitted, body)
+	case step == command.TurnTry:
+		s.env.result = command.Result{Status: command.StatusRejected}
+		s.respond(admitted)
+	case queue == nil:
+		s.turnQueues = append(s.turnQueues, turnQueue{keyHash: admitted.keyHash, waiters: []queuedWrite{{admitted, slices.Clone(body)}}})
+	default:
+		queue.waiters = append(queue.waiters, queuedWrite{admitted, slices.Clone(body)})
+	}
+}
+
+// getTurnDeadline takes the round trip to a peer for that to a client.
+func (s *Shard) getTurnDeadline() time.Duration {
+	return s.env.Now + minTurnTimeout + 4*s.GetLatency(quorum.Read)
+}
+
+// endTurn handles a write that was proposed at index, and reports whether later turns assume that it succeeds.
+// previousIndex is the key's unapplied entry before it, or 0.
+func (queue *turnQueue) endTurn(body []byte, previousIndex, index uint64) (isPredicted bool) {
+	var put command.Command
+	switch {
+	case command.PeekKind(body) != command.Put || put.Decode(body) != nil:
+	case queue.baseDigest == command.ValueDigest{}:
+		queue.endsAt = 0
+	case put.ExpectedDigest == queue.baseDigest:
+		queue.endsAt, queue.baseDigest = 0, command.ValueDigest{}
+		queue.value, queue.valueIndex = append(queue.value[:0], put.Value...), index
+		return true
+	case put.HasExpectedDigest() && previousIndex != 0 && queue.valueIndex == previousIndex:
+		queue.valueIndex = index // its turn has timed out, so it will be rejected and leave the value as it is
+	}
+	return false
+}
+
+// cancelPrediction follows the rejection of a Put that later turns have continued from.
+func (s *Shard) cancelPrediction(keyHash uint64) {
+	if queue := s.findTurnQueue(keyHash); queue != nil {
+		queue.baseDigest, queue.valueIndex = command.ValueDigest{}, 0
+	}
+}
+
+// advanceTurns starts the turns that are due, and drops the queues that are finished.
+func (s *Shard) advanceTurns() {
+	remaining := s.turnQueues[:0]
+	for index := range s.turnQueues {
+		queue := &s.turnQueues[index]
+		for len(queue.waiters) > 0 && (!s.IsLeader() || s.env.Now-queue.waiters[0].receivedAt > maxTurnWait) {
+			if s.IsLeader() && s.IsAvailable() {
+				s.answerRead(queue.waiters[0].request, queue.waiters[0].body)
+			} else {
+				s.redirect(queue.waiters[0].request, s.GetLeader())
+			}
+			queue.waiters = queue.waiters[1:]
+		}
+		if len(queue.waiters) > 0 && s.env.Now >= queue.endsAt {
+			s.startTurn(queue)
+		}
+		if s.IsLeader() && (len(queue.waiters) > 0 || s.env.Now < queue.endsAt) {
+			remaining = append(remaining, *queue)
+		}
+	}
+	clear(s.turnQueues[len(remaining):])
+	s.turnQueues = remaining
+}
+
+// startTurn answers the first waiter, unless the key's value depends on an unapplied entry of unknown effect.
+func (s *Shard) startTurn(queue *turnQueue) {
+	first, lastIndex, result := queue.waiters[0], s.findLastWrite(queue.keyHash), &s.env.result
+	if lastIndex != 0 && lastIndex == queue.valueIndex {
+		*result = command.Result{Value: queue.value}
+	} else {
+		if queue.awaitedIndex == 0 {
+			queue.awaitedIndex = lastIndex
+		}
+		if queue.awaitedIndex > s.GetAppliedIndex() {
+			return
+		}
+		s.machine.getStore().Read(first.body, first.keyHash, result)
+	}
+	queue.waiters, queue.endsAt, queue.awaitedIndex = queue.waiters[1:], s.getTurnDeadline(), 0
+	if queue.baseDigest = (command.ValueDigest{}); result.Status == command.StatusOK {
+		queue.baseDigest = command.DigestValue(result.Value)
+	}
+	s.respond(first.request)
+}
+
+func (s *Shard) hasTurnWaiters() bool {
+	return slices.ContainsFunc(s.turnQueues, func(queue turnQueue) bool { return len(queue.waiters) > 0 })
+}

@@ -1,0 +1,132 @@
+package shard
+
+import (
+	"slices"
+
+	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/core/quorum"
+	"bunting.example/wqkv/internal/core/replica"
+)
+
+// A write that is not in the log may be refused; once it is there, only its result or "unknown" is true.
+type writes struct {
+	// proposals are in the leader's log, in index order.
+	proposals []proposal
+	// queuedWrites wait for a leader, a reachable quorum or the end of a pause, and are in no log.
+	queuedWrites []queuedWrite
+	pause        writePause
+}
+
+type proposal struct {
+	request
+	index uint64
+	// isPredicted means that later turns on the key assume that the write succeeds.
+	isPredicted bool
+}
+
+type queuedWrite struct {
+	request
+	body []byte
+}
+
+func (s *Shard) submitWrite(admitted request, body []byte) {
+	if !s.routeWrite(admitted, body) {
+		s.queuedWrites = append(s.queuedWrites, queuedWrite{admitted, slices.Clone(body)})
+	}
+}
+
+// routeWrite proposes or redirects a write, and returns false if it can do neither yet.
+func (s *Shard) routeWrite(admitted request, body []byte) bool {
+	switch {
+	case command.PeekKind(body) == command.Snapshot && s.CanPropose():
+		s.proposeWrite(admitted, s.beginSnapshotStep(body))
+	case s.canProposeChange():
+		s.proposeWrite(admitted, body)
+	case s.IsLeader():
+		return false
+	case s.env.DiskFailed || !s.IsAvailable():
+		s.redirect(admitted, 0)
+	case s.GetLeader() == 0:
+		return false
+	default:
+		return s.redirectWrite(admitted)
+	}
+	return true
+}
+
+// redirectWrite passes a write from a follower to its leader or the leader's successor, or returns false while a new leader may be imminent.
+func (s *Shard) redirectWrite(admitted request) bool {
+	switch leader, target := s.GetLeader(), s.RouteToLeader(admitted.receivedAt); {
+	case target == 0 || target == leader && s.IsCampaignDue() && s.env.Node.GetHealth(leader).Down && s.env.Now-admitted.receivedAt < replica.QueueTimeout/3:
+		return false
+	case target == leader && s.env.Node.GetHealth(leader).Down:
+		// Other members may still reach the leader, but a client sent there would get no answer.
+		s.env.result = command.Result{Status: command.StatusUnavailable, Refusal: command.RefusalNoQuorum, Members: s.ListMembers(), Message: s.DescribeWriteShortfall()}
+		s.respond(admitted)
+	default:
+		s.VerifyLeader()
+		s.redirect(admitted, target)
+	}
+	return true
+}
+
+func (s *Shard) proposeWrite(admitted request, body []byte) {
+	proposed, queue := proposal{request: admitted}, s.findTurnQueue(admitted.keyHash)
+	if queue == nil {
+		proposed.index = s.proposeCommand(body, admitted.keyHash)
+	} else {
+		previousIndex := s.findLastWrite(admitted.keyHash)
+		proposed.index = s.proposeCommand(body, admitted.keyHash)
+		proposed.isPredicted = queue.endTurn(body, previousIndex, proposed.index)
+	}
+	s.proposals = append(s.proposals, proposed)
+}
+
+// proposeCommand returns the index of a validated command. It saves indexEntries the decoding.
+func (s *Shard) proposeCommand(body []byte, keyHash uint64) uint64 {
+	index := s.Propose(body)
+	if s.indexEntries(index-1) == index-1 {
+		s.unapplied.hashes = append(s.unapplied.hashes, keyHash)
+	}
+	return index
+}
+
+func (s *Shard) routeQueuedWrites() {
+	count := 0
+	for count < len(s.queuedWrites) && s.routeWrite(s.queuedWrites[count].request, s.queuedWrites[count].body) {
+		count++
+	}
+	s.queuedWrites = slices.Delete(s.queuedWrites, 0, count)
+}
+
+func (s *Shard) expireWrites() {
+	if len(s.queuedWrites) == 0 && len(s.proposals) == 0 {
+		return
+	}
+	allowance := 4 * s.GetLatency(quorum.Write)
+	count := 0
+	for ; count < len(s.queuedWrites) && s.env.Now-s.queuedWrites[count].receivedAt > replica.QueueTimeout+allowance; count++ {
+		s.fail(s.queuedWrites[count].request, command.StatusUnavailable, command.RefusalNoQuorum, s.DescribeWriteShortfall())
+	}
+	s.queuedWrites = slices.Delete(s.queuedWrites, 0, count)
+	for count = 0; count < len(s.proposals) && s.env.Now-s.proposals[count].receivedAt > 2*replica.RoundTimeout+allowance; count++ {
+		s.fail(s.proposals[count].request, command.StatusUnknown, command.RefusalNoQuorum, s.DescribeWriteShortfall())
+	}
+	s.proposals = slices.Delete(s.proposals, 0, count)
+}
+
+// abandonProposals answers at once, so that clients resend to the next leader, which may commit the entries too.
+func (s *Shard) abandonProposals() {
+	for _, abandoned := range s.proposals {
+		s.fail(abandoned.request, command.StatusUnknown, command.RefusalLeaderChanged, "the leader stepped down before the write committed")
+	}
+	s.proposals = s.proposals[:0]
+}
+
+// ExpireOutcomes proposes to forget the request outcomes before limitMs, if there are any.
+func (s *Shard) ExpireOutcomes(limitMs int64) {
+	if horizonMs, found := s.machine.getStore().FindExpiryHorizon(limitMs); found && s.CanPropose() {
+		expire := command.Command{Kind: command.Expire, HorizonMs: horizonMs}
+		s.Propose(expire.AppendTo(nil))
+	}
+}

@@ -1,0 +1,132 @@
+package node
+
+// A node dials its peers, so it can be a full member while nobody can dial it. Only a peer can
+// tell: a node asks one to connect to an address and to report which process answers there.
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"net/url"
+	"strconv"
+	"sync"
+	"time"
+
+	"bunting.example/wqkv/internal/core/engine"
+	"bunting.example/wqkv/internal/core/placement"
+	"bunting.example/wqkv/internal/core/quorum"
+	"bunting.example/wqkv/internal/network/transport"
+)
+
+const (
+	// probeStagger is the head start of each peer over the next one.
+	probeStagger = 200 * time.Millisecond
+	// maxFailedProbes keeps one peer with a bad link from deciding.
+	maxFailedProbes       = 3
+	maxProbeResponseBytes = 4 << 10
+)
+
+// Errors of CheckAddress.
+var (
+	ErrUnreachable = errors.New("the peers cannot reach this node")
+	ErrDuplicate   = errors.New("another process runs under this node's name")
+	ErrIsolated    = errors.New("no peer accepts this node")
+)
+
+// probeResult is the response of peerProbePath.
+type probeResult struct {
+	// BootID is that of the process that answered as the caller's node. If there was none, Error says why.
+	BootID uint64 `json:"boot_id"`
+	Error  string `json:"error"`
+	// CallerHost is the IP address that the request came from.
+	CallerHost string `json:"caller_host"`
+}
+
+// CheckAddress returns nil if a peer reaches this process at address. The node must have a map.
+// sourceHost is this node's IP address as a peer sees it, or empty if none has said.
+func (n *Node) CheckAddress(ctx context.Context, address string) (sourceHost string, err error) {
+	type outcome struct {
+		probeResult
+		err error
+	}
+	peers := n.ClusterMap().ListPeers(n.id)
+	rand.Shuffle(len(peers), func(a, b int) { peers[a], peers[b] = peers[b], peers[a] })
+	ctx, cancel := context.WithTimeout(ctx, 2*handshakeTimeout)
+	var requests sync.WaitGroup
+	defer requests.Wait()
+	defer cancel()
+	outcomes := make(chan outcome, len(peers))
+	var unreachable, isolated error = nil, ErrIsolated
+	for startedCount, endedCount, failedCount := 0, 0, 0; endedCount < len(peers) && failedCount < maxFailedProbes; {
+		var stagger <-chan time.Time
+		if startedCount < len(peers) {
+			peer := peers[startedCount]
+			requests.Go(func() {
+				result, err := n.requestProbe(ctx, peer, address)
+				outcomes <- outcome{result, err}
+			})
+			startedCount, stagger = startedCount+1, time.After(probeStagger)
+		}
+		select {
+		case <-stagger:
+		case answer := <-outcomes:
+			endedCount, sourceHost = endedCount+1, cmp.Or(answer.CallerHost, sourceHost)
+			switch {
+			case answer.err != nil:
+				// A refusal, such as that of a removed node, says more than a failed dial.
+				if !transport.IsDenial(isolated) {
+					isolated = fmt.Errorf("%w: %w", ErrIsolated, answer.err)
+				}
+			case answer.BootID == n.bootID:
+				return sourceHost, nil
+			case answer.BootID != 0:
+				return sourceHost, fmt.Errorf("%w %q, at %s", ErrDuplicate, n.config.Name, address)
+			default:
+				failedCount, unreachable = failedCount+1, fmt.Errorf("%w at %s: %s", ErrUnreachable, address, answer.Error)
+			}
+		}
+	}
+	return sourceHost, cmp.Or(unreachable, isolated)
+}
+
+func (n *Node) requestProbe(ctx context.Context, id quorum.NodeID, address string) (result probeResult, err error) {
+	peer, err := n.findPeer(id)
+	if err != nil {
+		return result, err
+	}
+	encoded, err := n.fetchFromPeer(ctx, peer, peerProbePath+"?address="+url.QueryEscape(address), maxProbeResponseBytes)
+	if refusal, isRefusal := errors.AsType[*transport.RefusalError](err); isRefusal && refusal.StatusCode == http.StatusNotFound {
+		// A peer of protocol version 1 has accepted this node, and cannot check more. An upgrade must be able to go on.
+		return probeResult{BootID: n.bootID}, nil
+	} else if err != nil {
+		return result, err
+	}
+	return result, json.Unmarshal(encoded, &result)
+}
+
+func (n *Node) serveProbe(writer http.ResponseWriter, request *http.Request, callerName string) {
+	ctx, cancel := context.WithTimeout(request.Context(), handshakeTimeout)
+	defer cancel()
+	defer context.AfterFunc(n.ctx, cancel)()
+	var result probeResult
+	result.CallerHost, _, _ = net.SplitHostPort(request.RemoteAddr)
+	caller := &placement.Node{ID: placement.DeriveNodeID(callerName), Name: callerName, Address: request.URL.Query().Get("address")}
+	encoded, err := n.fetchFromPeer(ctx, caller, peerBootIDPath, maxProbeResponseBytes)
+	if err == nil {
+		result.BootID, err = strconv.ParseUint(string(encoded), 10, 64)
+	}
+	if err != nil {
+		result.Error = err.Error()
+	}
+	_ = json.NewEncoder(writer).Encode(result) // it fails only if the caller has disconnected
+}
+
+// SetUnreachable keeps the node from leading, or ends that.
+func (n *Node) SetUnreachable(isUnreachable bool) {
+	n.inbox.pushCall(func(e *engine.Engine) { e.SetUnreachable(isUnreachable) })
+}

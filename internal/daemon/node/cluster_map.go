@@ -1,0 +1,197 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"bunting.example/wqkv/internal/base/protocol"
+	"bunting.example/wqkv/internal/base/timeutil"
+	"bunting.example/wqkv/internal/core/engine"
+	"bunting.example/wqkv/internal/core/placement"
+	"bunting.example/wqkv/internal/core/quorum"
+	"bunting.example/wqkv/internal/network/identity"
+	"bunting.example/wqkv/internal/network/transport"
+	"bunting.example/wqkv/internal/network/wire"
+)
+
+const (
+	mapFetchTimeout = 5 * time.Second
+	// mapFetchInterval spaces fetches, because the engine asks again for every frame.
+	mapFetchInterval = 50 * time.Millisecond
+)
+
+// errForeignMap reports a cluster map of another cluster, or one that does not name this node.
+var errForeignMap = errors.New("cluster map does not belong to this node")
+
+// ErrNotInitialized reports a node without a cluster map.
+var ErrNotInitialized = errors.New("node is not initialized: run `wqkv init`, or `wqkv node add` for an existing cluster")
+
+// encodedMap keeps the encodings, so that serving the map to many clients costs no CPU.
+type encodedMap struct {
+	decoded *placement.Map
+	// encodings is indexed by the reader's protocol version.
+	encodings [protocol.Latest + 1]func() []byte
+}
+
+func newEncodedMap(decoded *placement.Map) *encodedMap {
+	result := &encodedMap{decoded: decoded}
+	for version := protocol.Version1; version <= protocol.Latest; version++ {
+		result.encodings[version] = sync.OnceValue(func() []byte { return identity.EncodeClientMap(decoded, version) })
+	}
+	return result
+}
+
+type mapState struct {
+	// current is saved and known to the engine before it is published here.
+	current    atomic.Pointer[encodedMap]
+	adoptMutex sync.Mutex
+	fetching   atomic.Bool
+	// requiredVersion is the protocol.Version of the store's binding.
+	requiredVersion atomic.Uint32
+}
+
+// ClusterMap returns the newest map that the node has saved, or nil before init.
+func (n *Node) ClusterMap() *placement.Map {
+	if current := n.maps.current.Load(); current != nil {
+		return current.decoded
+	}
+	return nil
+}
+
+// GetIdentity returns the node's name and, once it has a map, its cluster ID.
+func (n *Node) GetIdentity() identity.Identity {
+	own := identity.Identity{NodeName: n.config.Name}
+	if clusterMap := n.ClusterMap(); clusterMap != nil {
+		own.ClusterID = identity.ClusterID(clusterMap.ClusterID)
+	}
+	return own
+}
+
+// AdoptMap saves next, uses it, and waits for the flush of any shards that it creates.
+// A map that is not newer than the current one is ignored.
+func (n *Node) AdoptMap(next *placement.Map) error {
+	if !n.beginTask() {
+		return ErrClosed
+	}
+	defer n.tasks.Done()
+	n.maps.adoptMutex.Lock()
+	defer n.maps.adoptMutex.Unlock()
+	switch current := n.ClusterMap(); {
+	case next.ClusterName != n.config.ClusterName:
+		return fmt.Errorf("%w: its cluster name is %q, expected %q", errForeignMap, next.ClusterName, n.config.ClusterName)
+	case current != nil && next.ClusterID != current.ClusterID:
+		return fmt.Errorf("%w: its cluster ID is %016x, expected %016x", errForeignMap, next.ClusterID, current.ClusterID)
+	case current != nil && next.Version <= current.Version:
+		return nil
+	case next.FindNode(n.id) == nil:
+		return fmt.Errorf("%w: version %d has no node %q", errForeignMap, next.Version, n.config.Name)
+	}
+	if err := n.bindStore(next.ClusterID, next.ProtocolVersion); err != nil {
+		return err
+	}
+	adopted := newEncodedMap(next)
+	if err := n.store.SaveClusterMap(adopted.encodings[protocol.Latest]()); err != nil {
+		return fmt.Errorf("save cluster map version %d: %w", next.Version, err)
+	}
+	n.logger.Info("adopted cluster map", "version", next.Version, "node_count", len(next.Nodes))
+	if err := n.runOnLoop(n.ctx, func(e *engine.Engine) { n.installMap(e, adopted) }); err != nil {
+		return err
+	}
+	// No later process can create the shards, so init must not succeed before they are durable.
+	return n.waitUntil(n.ctx, (*engine.Engine).IsCreationFlushed)
+}
+
+func (n *Node) loadMap() (*encodedMap, error) {
+	encoded, err := n.store.LoadClusterMap()
+	if encoded == nil || err != nil {
+		return nil, err
+	}
+	decoded, err := placement.Decode(encoded)
+	if err != nil {
+		return nil, fmt.Errorf("decode the cluster map in %s: %w", n.config.DataDirectory, err)
+	}
+	return newEncodedMap(decoded), n.bindStore(decoded.ClusterID, decoded.ProtocolVersion)
+}
+
+// installMap runs on the event loop, so no request that was checked against next precedes SetMap.
+func (n *Node) installMap(e *engine.Engine, next *encodedMap) {
+	n.maps.current.Store(next)
+	n.mesh.SetMinVersion(n.GetRequiredVersion())
+	e.SetMap(next.decoded)
+	for _, member := range next.decoded.Nodes {
+		switch {
+		case member.State != placement.Removed:
+		case member.ID == n.id:
+			n.logger.Error("this node was removed from the cluster; stop it", "map_version", next.decoded.Version)
+		default:
+			n.mesh.Disconnect(member.ID)
+		}
+	}
+}
+
+func (n *Node) findNode(id quorum.NodeID) *placement.Node {
+	if clusterMap := n.ClusterMap(); clusterMap != nil {
+		return clusterMap.FindNode(id)
+	}
+	return nil
+}
+
+func (n *Node) getNodeName(id quorum.NodeID) string {
+	if member := n.findNode(id); member != nil {
+		return member.Name
+	}
+	return strconv.FormatUint(uint64(id), 16)
+}
+
+// FetchMap implements engine.Host.
+func (l *eventLoop) FetchMap(from quorum.NodeID) {
+	if source := l.node.findNode(from); source != nil {
+		l.node.startMapFetch(source)
+	}
+}
+
+// startMapFetch fetches the map in the background, unless a fetch is running.
+func (n *Node) startMapFetch(source *placement.Node) {
+	if n.config.Faults.DropsTo(source.ID) || !n.maps.fetching.CompareAndSwap(false, true) {
+		return
+	}
+	n.startTask(func() {
+		defer n.maps.fetching.Store(false)
+		if err := n.fetchMap(source); err != nil {
+			n.logPeerError("cannot fetch the cluster map", source.Name, err)
+		}
+		timeutil.Sleep(n.ctx, mapFetchInterval)
+	})
+}
+
+func (n *Node) fetchMap(source *placement.Node) error {
+	ctx, cancel := context.WithTimeout(n.ctx, mapFetchTimeout)
+	defer cancel()
+	encoded, err := n.fetchFromPeer(ctx, source, peerMapPath, wire.MaxMapBytes)
+	if err != nil {
+		return err
+	}
+	fetched, err := placement.Decode(encoded)
+	if err != nil {
+		return err
+	}
+	return n.AdoptMap(fetched)
+}
+
+func (n *Node) serveMap(writer http.ResponseWriter, request *http.Request) {
+	current := n.maps.current.Load()
+	if current == nil {
+		http.Error(writer, ErrNotInitialized.Error(), http.StatusServiceUnavailable)
+		return
+	}
+	encoded := current.encodings[transport.NegotiateVersion(request.Header)]()
+	writer.Header().Set("Content-Type", "application/octet-stream")
+	writer.Header().Set("Content-Length", strconv.Itoa(len(encoded)))
+	_, _ = writer.Write(encoded) // the client detects a short body
+}

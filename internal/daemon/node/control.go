@@ -1,0 +1,148 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"bunting.example/wqkv/internal/base/timeutil"
+	"bunting.example/wqkv/internal/core/engine"
+	"bunting.example/wqkv/internal/core/kv"
+	"bunting.example/wqkv/internal/core/quorum"
+)
+
+// pollInterval is the period at which operator commands check the engine for their effect.
+const pollInterval = 2 * time.Millisecond
+
+// queryLoop runs query on the event loop and returns its result. If ctx ends first, query may still run.
+func queryLoop[T any](ctx context.Context, n *Node, query func(*engine.Engine) (T, error)) (T, error) {
+	var value, zero T
+	done := make(chan error, 1)
+	n.inbox.pushCall(func(e *engine.Engine) {
+		var err error
+		value, err = query(e)
+		done <- err
+	})
+	select {
+	case err := <-done:
+		return value, err
+	case <-n.loop.stopped:
+		return zero, ErrClosed
+	case <-ctx.Done():
+		return zero, ctx.Err()
+	}
+}
+
+func (n *Node) runOnLoop(ctx context.Context, call func(*engine.Engine)) error {
+	_, err := queryLoop(ctx, n, func(e *engine.Engine) (struct{}, error) {
+		call(e)
+		return struct{}{}, nil
+	})
+	return err
+}
+
+// waitUntil polls isDone on the event loop until it returns true or an error.
+func (n *Node) waitUntil(ctx context.Context, isDone func(*engine.Engine) (bool, error)) error {
+	for {
+		if done, err := queryLoop(ctx, n, isDone); done || err != nil {
+			return err
+		}
+		if !timeutil.Sleep(ctx, pollInterval) {
+			return ctx.Err()
+		}
+	}
+}
+
+// GetStatus returns the state of the engine. It visits every shard, and a readiness check needs no
+// credential, so an iteration of the event loop serves only one call.
+func (n *Node) GetStatus(ctx context.Context) (engine.Status, error) {
+	if err := n.statusLimit.Acquire(ctx, 1); err != nil {
+		return engine.Status{}, err
+	}
+	defer n.statusLimit.Release(1)
+	// An abandoned call would still run, outside the limit.
+	return queryLoop(context.WithoutCancel(ctx), n, func(e *engine.Engine) (engine.Status, error) { return e.GetStatus(), nil })
+}
+
+// GetShardStatus returns the state of the local replica, or engine.ErrNoReplica.
+func (n *Node) GetShardStatus(ctx context.Context, shard quorum.ShardID) (engine.ShardStatus, error) {
+	return queryLoop(ctx, n, func(e *engine.Engine) (engine.ShardStatus, error) {
+		status, found := e.GetShardStatus(shard)
+		if !found {
+			return status, engine.ErrNoReplica
+		}
+		return status, nil
+	})
+}
+
+// Reweight changes the votes of a shard that this node leads, and waits until the change
+// is committed. It returns the errors of engine.Reweight, ErrBusy included.
+func (n *Node) Reweight(ctx context.Context, shard quorum.ShardID, members []quorum.Member) error {
+	proposed, err := queryLoop(ctx, n, func(e *engine.Engine) (engine.ShardStatus, error) {
+		_, err := e.Reweight(shard, members)
+		status, _ := e.GetShardStatus(shard)
+		return status, err
+	})
+	if err != nil {
+		return err
+	}
+	epoch := proposed.Table.Epoch
+	err = n.waitUntil(ctx, func(e *engine.Engine) (bool, error) {
+		status, found := e.GetShardStatus(shard)
+		switch {
+		case !found:
+			return false, engine.ErrNoReplica
+		case status.Term == proposed.Term && status.Table.Epoch > epoch:
+			// Only a committed change lets its leader begin another. A later leader may have discarded it and reused its epoch.
+			return true, nil
+		case status.Table.Epoch != epoch || !status.Manual || !slices.Equal(status.Table.Members, members):
+			return false, engine.ErrNotLeader
+		}
+		return !status.Changing, nil
+	})
+	if err != nil {
+		return fmt.Errorf("wait for epoch %d of shard %d to commit: %w", epoch, shard, err)
+	}
+	return nil
+}
+
+// CaptureShard returns the applied state of the local replica. The caller releases snapshot.
+func (n *Node) CaptureShard(ctx context.Context, shard quorum.ShardID) (appliedIndex uint64, snapshot *kv.Snapshot, err error) {
+	return n.querySnapshot(ctx, func(e *engine.Engine) (uint64, *kv.Snapshot, error) { return e.CaptureShard(shard) })
+}
+
+// OpenCapture returns the local replica's part of snapshot number, which the caller releases, or nil if it has none.
+func (n *Node) OpenCapture(ctx context.Context, shard quorum.ShardID, number uint64) (index uint64, snapshot *kv.Snapshot, err error) {
+	return n.querySnapshot(ctx, func(e *engine.Engine) (uint64, *kv.Snapshot, error) {
+		index, snapshot := e.OpenCapture(shard, number)
+		return index, snapshot, nil
+	})
+}
+
+func (n *Node) querySnapshot(ctx context.Context, query func(*engine.Engine) (uint64, *kv.Snapshot, error)) (index uint64, snapshot *kv.Snapshot, err error) {
+	// An abandoned call would leave a snapshot that nobody releases.
+	snapshot, err = queryLoop(context.WithoutCancel(ctx), n, func(e *engine.Engine) (captured *kv.Snapshot, err error) {
+		index, captured, err = query(e)
+		return captured, err
+	})
+	return index, snapshot, err
+}
+
+// ClearLostState declares that the node's data is current although its files were copied.
+func (n *Node) ClearLostState(ctx context.Context) error {
+	return n.runOnLoop(ctx, func(e *engine.Engine) { e.ClearLostState() })
+}
+
+// TrustDisk declares that the node's disk was not rolled back.
+func (n *Node) TrustDisk(ctx context.Context) error {
+	return n.runOnLoop(ctx, (*engine.Engine).TrustDisk)
+}
+
+// HandOverLeadership begins a graceful shutdown and waits until the node leads no shard that a peer could take over.
+func (n *Node) HandOverLeadership(ctx context.Context) error {
+	if err := n.runOnLoop(ctx, func(e *engine.Engine) { e.BeginShutdown() }); err != nil {
+		return err
+	}
+	return n.waitUntil(ctx, func(e *engine.Engine) (bool, error) { return e.IsHandoverDone(), nil })
+}

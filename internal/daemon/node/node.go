@@ -1,0 +1,220 @@
+// Package node drives one engine with real clocks, disks and sockets.
+//
+// One goroutine, the event loop, owns the engine and never blocks on I/O. Every other
+// goroutine reaches the engine through the inbox.
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"math/rand/v2"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"bunting.example/wqkv/internal/core/engine"
+	"bunting.example/wqkv/internal/core/placement"
+	"bunting.example/wqkv/internal/core/quorum"
+	"bunting.example/wqkv/internal/core/shard"
+	"bunting.example/wqkv/internal/daemon/fault"
+	"bunting.example/wqkv/internal/daemon/storage"
+	"bunting.example/wqkv/internal/network/poll"
+	"bunting.example/wqkv/internal/network/transport"
+	"bunting.example/wqkv/internal/network/transport/mesh"
+	"bunting.example/wqkv/internal/router"
+)
+
+// ErrClosed reports a call on a node that is shutting down.
+var ErrClosed = errors.New("node is closed")
+
+// Config configures Open.
+type Config struct {
+	Name, ClusterName, DataDirectory string
+	// RuntimeDirectory is on tmpfs and receives the flush marker. If it is empty, no start is verified.
+	RuntimeDirectory string
+	// FS replaces the operating system's file system in tests.
+	FS storage.FS
+	// Dialer contains the credentials for other nodes. Its Wrap is ignored.
+	Dialer transport.Dialer
+	// Faults is nil unless fault injection is enabled.
+	Faults *fault.Injector
+	Engine engine.Options
+	// The node refuses new data near MemoryLimitBytes and below MinFreeDiskBytes. Zero selects
+	// the default: 90% of the container's or machine's memory, and 256 MiB.
+	MemoryLimitBytes, MinFreeDiskBytes int64
+	// Logger defaults to slog.Default().
+	Logger *slog.Logger
+}
+
+// Node is one running member of a cluster. Its methods are safe for concurrent use.
+type Node struct {
+	config Config
+	id     quorum.NodeID
+	bootID uint64
+	logger *slog.Logger
+	store  storage.Store
+	mesh   *mesh.Mesh
+	router *router.Router
+	inbox  *inbox
+	loop   *eventLoop
+
+	maps        mapState
+	disk        diskQueues
+	marker      markerState
+	applyJobs   chan *shard.ApplyJob
+	snapshots   snapshotLimits
+	traffic     trafficCounters
+	statusLimit *semaphore.Weighted
+	// loadSamples belongs to the event loop. It contains the latest totals, oldest first.
+	loadSamples []RecentLoad
+	// relayCount is the number of relayed requests in flight.
+	relayCount                           atomic.Int64
+	peerErrors, clientErrors, diskErrors logLimiter
+
+	// ctx ends when Close begins.
+	ctx    context.Context
+	cancel context.CancelFunc
+	// tasks counts the goroutines that Close waits for; taskMutex orders additions before the wait.
+	tasks     sync.WaitGroup
+	taskMutex sync.Mutex
+	closeOnce func() error
+}
+
+// Open restores the node from its data directory and starts it. It opens no listener:
+// serve SessionHandler and PeerHandler.
+func Open(config Config) (*Node, error) {
+	if err := config.applyResourceDefaults(); err != nil {
+		return nil, err
+	}
+	bootID := drawNonzeroID()
+	store, err := storage.Open(storage.Options{
+		Directory: config.DataDirectory, ClusterName: config.ClusterName, NodeName: config.Name, BootID: bootID, FS: config.FS,
+	})
+	if err != nil {
+		return nil, err
+	}
+	n := &Node{
+		config:      config,
+		id:          placement.DeriveNodeID(config.Name),
+		bootID:      bootID,
+		logger:      cmp.Or(config.Logger, slog.Default()),
+		store:       store,
+		applyJobs:   make(chan *shard.ApplyJob, maxQueuedApplyJobs),
+		statusLimit: semaphore.NewWeighted(1),
+		snapshots:   newSnapshotLimits(),
+	}
+	if err := n.start(); err != nil {
+		return nil, errors.Join(err, n.closeStore())
+	}
+	return n, nil
+}
+
+func (n *Node) start() error {
+	stored, err := n.loadMap()
+	if err != nil {
+		return err
+	}
+	n.attachMarker() // the store may be bound although its map is lost
+	n.logger.Info("replaying the log", "data_directory", n.config.DataDirectory)
+	restored, err := engine.Restore(n.store, runtime.GOMAXPROCS(0))
+	if err != nil {
+		return fmt.Errorf("restore data directory %s: %w", n.config.DataDirectory, err)
+	}
+	n.logger.Info("replayed the log", "verified", restored.Report.Verified, "old_or_copied", restored.Report.Copied, "damaged", restored.Report.Damaged)
+	poller, err := poll.New()
+	if err != nil {
+		return err
+	}
+	if n.disk, err = newDiskQueues(); err != nil {
+		poller.Close()
+		return err
+	}
+	n.inbox = &inbox{poller: poller}
+	n.ctx, n.cancel = context.WithCancel(context.Background())
+	n.closeOnce = sync.OnceValue(n.shutDown)
+	n.mesh = mesh.New(mesh.Config{
+		Self:          n.id,
+		Dial:          n.dialPeer,
+		DropsTo:       n.config.Faults.DropsTo,
+		Deliver:       n.inbox.pushFrame,
+		NoteConnected: func(peer quorum.NodeID) { n.inbox.pushCall(func(e *engine.Engine) { e.NoteConnectionReset(peer) }) },
+		GetName:       n.getNodeName,
+		TickInterval:  time.Second,
+		Logger:        n.logger,
+	})
+	n.loop = &eventLoop{node: n, startTime: time.Now(), stopped: make(chan struct{})}
+	n.loop.engine = engine.New(engine.Config{Self: n.id, BootID: n.bootID, Options: n.config.Engine}, n.loop, restored, n.loop.readClock())
+	if stored != nil {
+		n.installMap(n.loop.engine, stored)
+	}
+	n.router = n.newRouter()
+	n.startTask(n.loop.run)
+	n.startTask(n.runFlusher)
+	n.startTask(n.runApplyJobs)
+	n.startTask(n.watchResources)
+	n.startTask(n.observeEngine)
+	n.startTask(n.watchFiles)
+	return nil
+}
+
+// BootID returns the random ID of this run of the node.
+func (n *Node) BootID() uint64 { return n.bootID }
+
+// Router returns the embedded routing client, which has admin access.
+func (n *Node) Router() *router.Router { return n.router }
+
+// Close stops the node and releases its data directory. Call HandOverLeadership first
+// for a graceful shutdown.
+func (n *Node) Close() error { return n.closeOnce() }
+
+func (n *Node) shutDown() error {
+	n.taskMutex.Lock()
+	n.cancel()
+	n.taskMutex.Unlock()
+	n.inbox.close()
+	n.router.Close()
+	n.mesh.Close()
+	n.tasks.Wait()
+	n.inbox.poller.Close()
+	n.disk.flusherPoller.Close()
+	return n.closeStore()
+}
+
+// beginTask makes Close wait for a call of n.tasks.Done. It returns false if Close has begun.
+func (n *Node) beginTask() bool {
+	n.taskMutex.Lock()
+	defer n.taskMutex.Unlock()
+	if n.ctx.Err() != nil {
+		return false
+	}
+	n.tasks.Add(1)
+	return true
+}
+
+// startTask runs task on a goroutine that Close waits for, unless Close has begun.
+func (n *Node) startTask(task func()) {
+	if n.beginTask() {
+		go func() {
+			defer n.tasks.Done()
+			task()
+		}()
+	}
+}
+
+func drawNonzeroID() uint64 { return 1 + rand.Uint64N(math.MaxUint64) }
+
+// logLimiter lets a recurring error through once in 10 seconds.
+// It uses the monotonic clock, so that a jump of the wall clock hides no error.
+type logLimiter struct{ nextAt atomic.Pointer[time.Time] }
+
+func (l *logLimiter) allowEntry() bool {
+	now, next := time.Now(), l.nextAt.Load()
+	return (next == nil || !now.Before(*next)) && l.nextAt.CompareAndSwap(next, new(now.Add(10*time.Second)))
+}

@@ -1,0 +1,90 @@
+package node
+
+import (
+	"fmt"
+
+	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/core/placement"
+	"bunting.example/wqkv/internal/core/quorum"
+	"bunting.example/wqkv/internal/network/wire"
+)
+
+// Access is the role of a client. Each level includes the lower ones.
+type Access uint8
+
+// The zero Access permits nothing.
+const (
+	AccessNone Access = iota
+	AccessRead
+	AccessWrite
+	AccessAdmin
+)
+
+func (a Access) String() string { return [...]string{"none", "read", "write", "admin"}[a] }
+
+var overloadResult = &command.Result{Status: command.StatusExhausted, Refusal: command.RefusalQueueFull, Message: command.QueueFullMessage}
+
+func buildRefusal(status command.Status, format string, arguments ...any) *command.Result {
+	return &command.Result{Status: status, Message: fmt.Sprintf(format, arguments...)}
+}
+
+// checkRequest decodes request into decoded and makes every check that needs no shard
+// state, so that the event loop sees only valid requests. refusal is nil if they pass.
+func checkRequest(request *wire.Request, decoded *command.Command, access Access, clusterMap *placement.Map) (checked clientRequest, refusal *command.Result) {
+	if request.Flags&^wire.KnownFlags != 0 {
+		return checked, buildRefusal(command.StatusInvalid, "unknown request flags %#x", request.Flags)
+	}
+	if err := decoded.Decode(request.Body); err != nil {
+		return checked, buildRefusal(command.StatusInvalid, "decode command: %v", err)
+	}
+	required, maxValueBytes := AccessWrite, command.MaxValueBytes
+	switch {
+	case decoded.Kind.IsLeaderOnly():
+		return checked, buildRefusal(command.StatusInvalid, "only a shard's leader may propose %s", decoded.Kind)
+	case request.Shard == quorum.SystemShard && decoded.Kind > command.Resolve:
+		return checked, buildRefusal(command.StatusInvalid, "the system shard has no balances, so it does not accept %s", decoded.Kind)
+	case request.Shard == quorum.SystemShard:
+		required, maxValueBytes = AccessAdmin, command.MaxSystemValueBytes
+	case decoded.Kind == command.Snapshot && !exceedsDefaultPause(decoded, clusterMap): // an export needs it, and it changes no key
+		required = AccessRead
+	case decoded.Kind.IsShardWide() || decoded.BackupID != 0 || decoded.Kind == command.Credit:
+		required = AccessAdmin
+	case decoded.Kind.IsRead():
+		required = AccessRead
+	}
+	if access < required {
+		return checked, buildRefusal(command.StatusDenied, "%s on shard %d requires the %s role; the credential has the %s role", decoded.Kind, request.Shard, required, access)
+	}
+	if err := decoded.Validate(maxValueBytes); err != nil {
+		return checked, buildRefusal(command.StatusInvalid, "%v", err)
+	}
+	if clusterMap == nil {
+		return checked, &command.Result{Status: command.StatusUnavailable, Refusal: command.RefusalNotInitialized, Message: ErrNotInitialized.Error()}
+	}
+	checked = clientRequest{
+		replyTarget: replyTarget{id: request.ID, kind: decoded.Kind},
+		keyHash:     command.HashKey(decoded.Key),
+		size:        len(request.Body),
+		shard:       request.Shard,
+		cost:        1,
+	}
+	switch {
+	case int(request.Shard) >= len(clusterMap.Shards):
+		return checked, buildRefusal(command.StatusInvalid, "shard %d does not exist; the last shard is %d", request.Shard, len(clusterMap.Shards)-1)
+	case !clusterMap.Supports(decoded.GetMinVersion()):
+		return checked, decoded.RefuseVersion(clusterMap.ProtocolVersion)
+	case decoded.Kind.NeedsShardCount() && int(decoded.ShardCount) != clusterMap.CountDataShards():
+		return checked, buildRefusal(command.StatusInvalid, "the request is for a cluster with %d data shards; this one has %d", decoded.ShardCount, clusterMap.CountDataShards())
+	case decoded.Kind == command.Scan:
+		checked.cost = scanCost
+	case decoded.Kind.IsShardWide() || request.Shard == quorum.SystemShard:
+	case clusterMap.FindShard(checked.keyHash) != request.Shard:
+		return checked, buildRefusal(command.StatusInvalid, "key belongs to shard %d, not shard %d", clusterMap.FindShard(checked.keyHash), request.Shard)
+	}
+	return checked, nil
+}
+
+func exceedsDefaultPause(step *command.Command, clusterMap *placement.Map) bool {
+	request, _ := command.DecodeSnapshotRequest(step.Value) // Validate refuses a malformed one
+	return clusterMap != nil && request.Pause > clusterMap.ChooseSnapshotPause()
+}

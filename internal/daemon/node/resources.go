@@ -1,0 +1,115 @@
+package node
+
+import (
+	"cmp"
+	"fmt"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"runtime/metrics"
+	"time"
+
+	"github.com/KimMachineGun/automemlimit/memlimit"
+
+	"bunting.example/wqkv/internal/base/timeutil"
+	"bunting.example/wqkv/internal/core/engine"
+)
+
+const (
+	defaultMemoryRatio      = 0.9
+	defaultMinFreeDiskBytes = 256 << 20
+
+	// New data is refused above this share of MemoryLimitBytes; the rest is for garbage and buffers.
+	maxLiveHeapPercent = 75
+	// Snapshots are refused above this share. A lagging replica's may exceed maxLiveHeapPercent, since it replaces the old state.
+	maxSnapshotHeapPercent = 90
+	// retainedLogDivisor gives the log that is kept for dead members its part of the memory limit. With slack, it takes up to three times that.
+	retainedLogDivisor = 32
+	// hysteresisPercent keeps a node at a limit from switching at every check.
+	hysteresisPercent      = 5
+	maxDiskHysteresisBytes = 64 << 20
+	// resourceCheckInterval bounds what is admitted between reaching a limit and noticing it.
+	resourceCheckInterval     = 100 * time.Millisecond
+	limitedCollectionInterval = 3 * time.Second
+
+	// The heap is mostly pointer-free tables, which cost little to mark, so a large heap
+	// is collected after 20% growth. A small one may grow by gcHeadroomBytes.
+	minGCPercent, maxGCPercent = 20, 800
+	gcHeadroomBytes            = 48 << 20
+)
+
+func (c *Config) applyResourceDefaults() error {
+	if c.MemoryLimitBytes < 0 || c.MinFreeDiskBytes < 0 {
+		return fmt.Errorf("memory limit is %d and minimum free disk space is %d bytes; neither may be negative", c.MemoryLimitBytes, c.MinFreeDiskBytes)
+	}
+	c.MinFreeDiskBytes = cmp.Or(c.MinFreeDiskBytes, defaultMinFreeDiskBytes)
+	if c.MemoryLimitBytes == 0 {
+		limitBytes, err := memlimit.ApplyRatio(memlimit.ApplyFallback(memlimit.FromCgroup, memlimit.FromSystem), defaultMemoryRatio)()
+		if err != nil {
+			return fmt.Errorf("read the memory size for the default memory limit: %w", err)
+		}
+		c.MemoryLimitBytes = int64(limitBytes)
+	}
+	c.Engine.RetainedLogBudgetBytes = min(c.Engine.RetainedLogBudgetBytes, int(c.MemoryLimitBytes/retainedLogDivisor))
+	return nil
+}
+
+// watchResources tunes the garbage collector, and tells the engine when memory or disk runs short.
+func (n *Node) watchResources() {
+	debug.SetMemoryLimit(min(n.config.MemoryLimitBytes, debug.SetMemoryLimit(-1)))
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/gogc:percent"}}
+	wasLimited := false
+	var collectedAt time.Time
+	for running := true; running; running = timeutil.Sleep(n.ctx, resourceCheckInterval) {
+		// Only a collection lowers the live heap, and a node at its limit allocates too little to start one.
+		if wasLimited && time.Since(collectedAt) >= limitedCollectionInterval {
+			runtime.GC()
+			collectedAt = time.Now()
+		}
+		metrics.Read(samples)
+		liveBytes, gcPercent := int64(samples[0].Value.Uint64()), int64(samples[1].Value.Uint64())
+		// SetGCPercent stops the world, so small corrections are skipped.
+		if target := computeGCPercent(liveBytes); os.Getenv("GOGC") == "" && 4*max(target-gcPercent, gcPercent-target) > target {
+			debug.SetGCPercent(int(target))
+		}
+		freeBytes, message := n.measureFreeBytes(liveBytes, wasLimited)
+		n.snapshots.freeBytes.Store(freeBytes)
+		n.snapshots.isOutOfMemory.Store(liveBytes > n.config.MemoryLimitBytes/100*maxSnapshotHeapPercent)
+		if isLimited := message != ""; isLimited != wasLimited {
+			wasLimited = isLimited
+			n.logger.Warn("resource limit changed", "refusing_new_data", isLimited, "reason", message)
+			n.inbox.pushCall(func(e *engine.Engine) {
+				if e.SetResourceLimit(message); isLimited {
+					e.ReleaseCaptures()
+				}
+			})
+		}
+	}
+}
+
+func computeGCPercent(liveBytes int64) int64 {
+	return min(max(100*gcHeadroomBytes/max(liveBytes, 1), minGCPercent), maxGCPercent)
+}
+
+// measureFreeBytes returns the data that the node can add, and the reason to refuse new data, or "".
+func (n *Node) measureFreeBytes(liveBytes int64, wasLimited bool) (freeBytes int64, limitMessage string) {
+	maxLiveBytes, minFreeBytes := n.config.MemoryLimitBytes/100*maxLiveHeapPercent, n.config.MinFreeDiskBytes
+	if wasLimited {
+		maxLiveBytes -= maxLiveBytes / 100 * hysteresisPercent
+		minFreeBytes += min(minFreeBytes/100*hysteresisPercent, maxDiskHysteresisBytes)
+	}
+	if liveBytes > maxLiveBytes {
+		return 0, fmt.Sprintf("node %s uses %d MiB of memory, near its limit of %d MiB", n.config.Name, liveBytes>>20, n.config.MemoryLimitBytes>>20)
+	}
+	freeDiskBytes, err := n.store.FreeBytes()
+	if err != nil && n.diskErrors.allowEntry() {
+		n.logger.Warn("cannot read the free disk space", "error", err)
+	}
+	if err != nil {
+		return maxLiveBytes - liveBytes, ""
+	}
+	if freeDiskBytes < minFreeBytes {
+		return 0, fmt.Sprintf("node %s has %d MiB of free disk space, below its minimum of %d MiB", n.config.Name, freeDiskBytes>>20, n.config.MinFreeDiskBytes>>20)
+	}
+	return min(maxLiveBytes-liveBytes, freeDiskBytes-minFreeBytes), ""
+}

@@ -1,0 +1,215 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+
+	"bunting.example/wqkv/internal/base/codec"
+	"bunting.example/wqkv/internal/base/protocol"
+	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/core/placement"
+	"bunting.example/wqkv/internal/network/identity"
+	"bunting.example/wqkv/internal/network/poll"
+	"bunting.example/wqkv/internal/network/transport"
+	"bunting.example/wqkv/internal/network/wire"
+)
+
+const (
+	// callerHeader names the node whose embedded router opens a session, for fault injection.
+	callerHeader = "Wqkv-Caller"
+
+	// A large frame is handed to the event loop, and answered, in parts of about this size.
+	maxPartRequests = 512
+	maxPartBytes    = 256 << 10
+	// While pauseBacklogBytes of responses are unsent, the session's requests are not read.
+	pauseBacklogBytes = 4 << 20
+	// Above shedBacklogBytes, results with a value above shedValueBytes are replaced by a
+	// retryable error, so that a burst of large reads does not overflow the send queue.
+	shedBacklogBytes = transport.MaxQueuedBytes / 2
+	shedValueBytes   = 256
+	// sessionBufferShare divides the memory limit into the buffers of all sessions.
+	sessionBufferShare = 8
+)
+
+// session serves one client connection.
+type session struct {
+	node   *Node
+	conn   *transport.Conn
+	access Access
+
+	// The receiving goroutine owns these fields.
+	decoded        command.Command
+	requests       []clientRequest
+	bodies         []byte
+	bodiesRecycler transport.Recycler
+	// replies contains the responses that need no engine.
+	replies []byte
+
+	// The event loop owns these fields.
+	responses         []byte
+	responsesRecycler transport.Recycler
+	isAnswered        bool
+}
+
+// SessionHandler serves wire.SessionPath and wire.MapPath. getAccess authenticates a request.
+func (n *Node) SessionHandler(getAccess func(*http.Request) Access) http.Handler {
+	buffers := transport.NewBufferWatcher(int(n.config.MemoryLimitBytes / sessionBufferShare))
+	return n.trackHandler(func(writer http.ResponseWriter, request *http.Request) {
+		access := getAccess(request)
+		if access == AccessNone {
+			http.Error(writer, "missing or invalid credential", http.StatusUnauthorized)
+			return
+		}
+		if request.URL.Path == wire.MapPath {
+			n.serveMap(writer, request)
+			return
+		}
+		if caller := request.Header.Get(callerHeader); caller != "" {
+			n.config.Faults.BindPeer(request.RemoteAddr, placement.DeriveNodeID(caller))
+		}
+		conn, err := n.acceptSession(writer, request)
+		if err != nil {
+			return
+		}
+		conn.Attach(n.inbox.poller, poll.Deferred)
+		defer buffers.Watch(conn)()
+		err = n.serveSession(conn, access)
+		if (errors.Is(err, transport.ErrMalformedFrame) || errors.Is(err, codec.ErrMalformed)) && n.clientErrors.allowEntry() {
+			n.logger.Warn("closed a client connection after a malformed frame", "client", request.RemoteAddr, "error", err)
+		}
+	})
+}
+
+// acceptSession upgrades request and identifies this node to the client. If it fails, it has already answered.
+func (n *Node) acceptSession(writer http.ResponseWriter, request *http.Request) (*transport.Conn, error) {
+	own := n.GetIdentity()
+	if version := transport.NegotiateVersion(request.Header); version == protocol.Version1 {
+		// The embedded router of version 1 checks no name. After the raise it can only be another cluster's.
+		if err := n.checkPeerVersion(version); err != nil && request.Header.Get(callerHeader) != "" {
+			http.Error(writer, err.Error(), http.StatusUpgradeRequired)
+			return nil, err
+		}
+		own.NodeName = identity.GetVersion1SessionName(n.ClusterMap(), own.NodeName, request.Host)
+	}
+	return transport.Accept(writer, request, own.SetHeader(http.Header{}))
+}
+
+// serveSession answers requests until conn fails or the node closes.
+func (n *Node) serveSession(conn *transport.Conn, access Access) error {
+	defer context.AfterFunc(n.ctx, func() { conn.Close() })()
+	n.traffic.clientSessions.Add(1)
+	defer n.traffic.clientSessions.Add(-1)
+	s := &session{node: n, conn: conn, access: access}
+	return conn.Serve(pauseBacklogBytes, s.handleFrame)
+}
+
+func (s *session) handleFrame(frame []byte) error {
+	s.node.traffic.clientReceived.addFrames(1, len(frame))
+	clusterMap := s.node.ClusterMap()
+	var request wire.Request
+	reader := codec.NewReader(frame)
+	for requestCount := 0; reader.Len() > 0; requestCount++ {
+		if requestCount == wire.MaxFrameRequests {
+			return fmt.Errorf("%w: more than %d requests", transport.ErrMalformedFrame, wire.MaxFrameRequests)
+		}
+		if err := request.Decode(&reader); err != nil {
+			return err
+		}
+		if reply := s.handleRequest(&request, clusterMap); reply != nil {
+			s.replies = wire.AppendResponse(s.replies, request.ID, reply, s.conn.GetVersion())
+		}
+		if reader.Len() == 0 || len(s.requests) >= maxPartRequests || len(s.bodies)+len(s.replies) >= maxPartBytes {
+			s.submitRequests()
+		}
+	}
+	return nil
+}
+
+// handleRequest returns the result if it is known at once, and nil otherwise.
+func (s *session) handleRequest(request *wire.Request, clusterMap *placement.Map) *command.Result {
+	if request.Flags == wire.FlagPing {
+		if clusterMap == nil {
+			return &command.Result{}
+		}
+		return &command.Result{Version: clusterMap.Version}
+	}
+	checked, refusal := checkRequest(request, &s.decoded, s.access, clusterMap)
+	switch {
+	case refusal != nil:
+		return refusal
+	case request.Flags&wire.FlagRelay != 0:
+		return s.relayRequest(request.Shard, &s.decoded, checked.replyTarget)
+	}
+	checked.responder = s
+	s.requests, s.bodies = append(s.requests, checked), append(s.bodies, request.Body...)
+	return nil
+}
+
+// submitRequests passes the collected requests to the event loop and sends the replies.
+func (s *session) submitRequests() {
+	if !s.pushRequests() {
+		if s.refuseRequests(clientRequest.isSheddable); !s.pushRequests() {
+			s.refuseRequests(func(clientRequest) bool { return true })
+		}
+	}
+	s.requests, s.bodies = s.requests[:0], s.bodiesRecycler.Recycle(s.bodies)
+	s.sendFrame(s.replies)
+	s.replies = s.replies[:0]
+}
+
+func (s *session) pushRequests() bool {
+	return len(s.requests) == 0 || s.node.inbox.pushRequests(s.requests, s.bodies)
+}
+
+// refuseRequests answers the collected requests that isRefused selects, and keeps the others.
+func (s *session) refuseRequests(isRefused func(clientRequest) bool) {
+	kept, remainingBodies := requestBuffer{s.requests[:0], s.bodies[:0]}, s.bodies
+	for _, request := range s.requests {
+		if isRefused(request) {
+			s.replies = wire.AppendResponse(s.replies, request.id, overloadResult, s.conn.GetVersion())
+		} else {
+			kept = requestBuffer{append(kept.requests, request), append(kept.bodies, remainingBodies[:request.size]...)}
+		}
+		remainingBodies = remainingBodies[request.size:]
+	}
+	s.node.traffic.overloadRefusals.Add(uint64(len(s.requests) - len(kept.requests)))
+	s.requests, s.bodies = kept.requests, kept.bodies
+}
+
+// sendFrame closes the connection if frame cannot be queued: a response is never lost silently.
+func (s *session) sendFrame(frame []byte) {
+	switch {
+	case len(frame) == 0:
+	case s.conn.Send(frame):
+		s.node.traffic.clientSent.addFrames(1, len(frame))
+	default:
+		s.conn.Close()
+	}
+}
+
+func (s *session) appendResponse(frame []byte, target replyTarget, result *command.Result) []byte {
+	if len(result.Value) > shedValueBytes && s.conn.CountQueuedBytes() > shedBacklogBytes {
+		result = &command.Result{Status: command.StatusUnknown, Refusal: command.RefusalOverload, Message: "response dropped: the connection's send queue is full"}
+		if target.kind.IsRead() {
+			result.Status = command.StatusExhausted
+		}
+	}
+	return wire.AppendResponse(frame, target.id, result, s.conn.GetVersion())
+}
+
+func (s *session) deliverResult(loop *eventLoop, target replyTarget, result *command.Result) {
+	if !s.isAnswered {
+		s.isAnswered = true
+		loop.answeredSessions = append(loop.answeredSessions, s)
+	}
+	if s.responses = s.appendResponse(s.responses, target, result); len(s.responses) >= maxPartBytes {
+		s.sendLoopResponses()
+	}
+}
+
+func (s *session) sendLoopResponses() {
+	s.sendFrame(s.responses)
+	s.responses = s.responsesRecycler.Recycle(s.responses)
+}

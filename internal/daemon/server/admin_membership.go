@@ -1,0 +1,212 @@
+package server
+
+// Every membership call is idempotent, so a caller repeats it after any error and to
+// poll for progress. The map in the system shard is authoritative; a node adopts a
+// map only after it has been committed there.
+
+import (
+	"context"
+	"errors"
+	"net"
+	"net/url"
+	"slices"
+
+	"connectrpc.com/connect"
+
+	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
+	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/core/placement"
+	"bunting.example/wqkv/internal/core/quorum"
+	"bunting.example/wqkv/internal/frontend/dataapi"
+)
+
+// mapKey contains the cluster map in the system shard. It is absent until version 2.
+const mapKey = "cluster-map"
+
+type membershipResponse = connect.Response[wqkvv1.MembershipResponse]
+
+// mapChange returns the successor of current, or current itself if there is nothing to change.
+type mapChange func(current *placement.Map) (*placement.Map, error)
+
+func validateAddress(address string) error {
+	host, port, splitErr := net.SplitHostPort(address)
+	parsed, parseErr := url.Parse("http://" + address)
+	if errors.Join(splitErr, parseErr) != nil || host == "" || port == "" || parsed.Host != address {
+		return newError(connect.CodeInvalidArgument, "address is %q, expected host:port", address)
+	}
+	return nil
+}
+
+func (s *server) AddNodes(ctx context.Context, request *connect.Request[wqkvv1.AddNodesRequest]) (*membershipResponse, error) {
+	nodes, err := s.discoverJoiningNodes(ctx, request.Msg.Addresses)
+	if err != nil {
+		return nil, err
+	}
+	clusterMap, err := s.changeMap(ctx, func(current *placement.Map) (*placement.Map, error) {
+		missing := slices.DeleteFunc(slices.Clone(nodes), func(node placement.Node) bool { return isRegistered(current, node) })
+		if len(missing) == 0 {
+			return current, nil
+		}
+		return current.AddNodes(missing...)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return connect.NewResponse(&wqkvv1.MembershipResponse{MapVersion: clusterMap.Version, Done: true}), nil
+}
+
+func (s *server) discoverJoiningNodes(ctx context.Context, addresses []string) ([]placement.Node, error) {
+	clusterMap, err := s.getMap()
+	if err != nil {
+		return nil, err
+	}
+	nodes, infos, err := s.discoverNodes(ctx, addresses)
+	for _, info := range infos {
+		if info.Initialized && info.ClusterId != clusterMap.ClusterID {
+			return nil, newError(connect.CodeFailedPrecondition, "node %q belongs to another cluster", info.Name)
+		}
+		// If the version rises before the node is added, its peers refuse it until it is upgraded.
+		if err := checkVersion(info, s.node.GetRequiredVersion()); err != nil {
+			return nil, err
+		}
+	}
+	return nodes, err
+}
+
+func isRegistered(clusterMap *placement.Map, node placement.Node) bool {
+	existing := clusterMap.FindNodeByName(node.Name)
+	return existing != nil && existing.State == placement.Active && existing.Address == node.Address
+}
+
+func hasState(clusterMap *placement.Map, name string, state placement.NodeState) bool {
+	node := clusterMap.FindNodeByName(name)
+	return node != nil && node.State == state
+}
+
+func (s *server) DrainNode(ctx context.Context, request *connect.Request[wqkvv1.DrainNodeRequest]) (*membershipResponse, error) {
+	name := request.Msg.Node
+	clusterMap, err := s.changeMap(ctx, func(current *placement.Map) (*placement.Map, error) {
+		if hasState(current, name, placement.Draining) || hasState(current, name, placement.Removed) {
+			return current, nil
+		}
+		return current.DrainNode(name)
+	})
+	if err != nil {
+		return nil, err
+	}
+	remaining := 0
+	if hasState(clusterMap, name, placement.Draining) {
+		remaining = s.collectStatus(ctx, clusterMap, 0).CountDependentShards(name)
+	}
+	return connect.NewResponse(&wqkvv1.MembershipResponse{MapVersion: clusterMap.Version, Done: remaining == 0, ShardsRemaining: uint32(remaining)}), nil
+}
+
+// RemoveNode marks the node removed only when no vote table names it, because peers disconnect from a removed node.
+func (s *server) RemoveNode(ctx context.Context, request *connect.Request[wqkvv1.RemoveNodeRequest]) (*membershipResponse, error) {
+	name := request.Msg.Node
+	response, err := s.DrainNode(ctx, connect.NewRequest(&wqkvv1.DrainNodeRequest{Node: name}))
+	if err != nil || !response.Msg.Done || hasState(s.node.ClusterMap(), name, placement.Removed) {
+		return response, err
+	}
+	clusterMap, err := s.changeMap(ctx, func(current *placement.Map) (*placement.Map, error) {
+		if hasState(current, name, placement.Removed) {
+			return current, nil
+		}
+		return current.RemoveNode(name)
+	})
+	if err != nil {
+		return nil, err
+	}
+	response.Msg.MapVersion = clusterMap.Version
+	return response, nil
+}
+
+func (s *server) ReplaceNode(ctx context.Context, request *connect.Request[wqkvv1.ReplaceNodeRequest]) (*membershipResponse, error) {
+	name := request.Msg.Node
+	nodes, err := s.discoverJoiningNodes(ctx, []string{request.Msg.Address})
+	if err != nil {
+		return nil, err
+	}
+	_, err = s.changeMap(ctx, func(current *placement.Map) (*placement.Map, error) {
+		if isRegistered(current, nodes[0]) && !hasState(current, name, placement.Active) {
+			return current, nil
+		}
+		next, err := current.ReplaceNode(name, nodes[0])
+		if err != nil {
+			return nil, err
+		}
+		// The old node keeps voting until its replicas have moved.
+		next.FindNodeByName(name).State = placement.Draining
+		return placement.Decode(next.Encode())
+	})
+	if err != nil {
+		return nil, err
+	}
+	return s.RemoveNode(ctx, connect.NewRequest(&wqkvv1.RemoveNodeRequest{Node: name}))
+}
+
+// changeMap commits change by compare-and-set, adopts the result and returns it.
+func (s *server) changeMap(ctx context.Context, change mapChange) (*placement.Map, error) {
+	ctx, cancel := shortenDeadline(ctx, actionTimeout)
+	defer cancel()
+	for {
+		current, keyVersion, err := s.readCommittedMap(ctx)
+		if err != nil {
+			return nil, err
+		}
+		next, err := change(current)
+		if err != nil {
+			return nil, connect.NewError(connect.CodeInvalidArgument, err)
+		}
+		if next != current {
+			result, err := s.node.Router().DoOnShard(ctx, quorum.SystemShard, &command.Command{
+				Kind: command.Put, Key: []byte(mapKey), Value: next.Encode(), RequestID: command.NewRequestID(), ExpectedVersion: keyVersion,
+			})
+			if err != nil {
+				return nil, annotateError(dataapi.ConvertRouterError(err), "write the cluster map")
+			}
+			if result.Status == command.StatusRejected {
+				continue
+			}
+			s.config.Logger.Info("cluster map committed", "version", next.Version)
+		}
+		return next, s.publishMap(ctx, next)
+	}
+}
+
+func (s *server) readCommittedMap(ctx context.Context) (clusterMap *placement.Map, keyVersion uint64, err error) {
+	// The local map is read first: a later version would be in the result of the Get.
+	local, err := s.getMap()
+	if err != nil {
+		return nil, 0, err
+	}
+	result, err := s.node.Router().DoOnShard(ctx, quorum.SystemShard, &command.Command{Kind: command.Get, Key: []byte(mapKey)})
+	if err != nil {
+		return nil, 0, annotateError(dataapi.ConvertRouterError(err), "read the cluster map")
+	}
+	if result.Status == command.StatusNotFound {
+		return local, 0, nil
+	}
+	clusterMap, err = placement.Decode(result.Value)
+	return clusterMap, result.Version, err
+}
+
+// publishMap adopts a committed map, from which it spreads by gossip. The members of
+// the system shard get it first, because this node may be the one that it removes.
+// So does a node that it removes, whose peers will refuse it the map.
+func (s *server) publishMap(ctx context.Context, clusterMap *placement.Map) error {
+	if clusterMap.Version <= s.node.ClusterMap().Version {
+		return nil
+	}
+	previous := s.node.ClusterMap()
+	targets := slices.DeleteFunc(slices.Clone(clusterMap.Nodes), func(node placement.Node) bool {
+		isNewlyRemoved := node.State == placement.Removed && !hasState(previous, node.Name, placement.Removed)
+		return !isNewlyRemoved && !slices.Contains(clusterMap.Shards[quorum.SystemShard].Members, node.ID)
+	})
+	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
+	defer cancel()
+	if err := s.pushMap(ctx, clusterMap, targets); err != nil {
+		s.config.Logger.Warn("cluster map push incomplete; gossip continues", "version", clusterMap.Version, "error", err)
+	}
+	return s.node.AdoptMap(clusterMap)
+}

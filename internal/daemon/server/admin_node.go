@@ -1,0 +1,128 @@
+package server
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"runtime"
+	"slices"
+
+	"connectrpc.com/connect"
+
+	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
+	"bunting.example/wqkv/api/wqkv/v1/wqkvv1connect"
+	"bunting.example/wqkv/internal/core/engine"
+	"bunting.example/wqkv/internal/core/placement"
+)
+
+func (s *server) GetNodeInfo(context.Context, *connect.Request[wqkvv1.GetNodeInfoRequest]) (*connect.Response[wqkvv1.NodeInfo], error) {
+	return connect.NewResponse(s.buildNodeInfo(s.node.ClusterMap())), nil
+}
+
+func (s *server) buildNodeInfo(clusterMap *placement.Map) *wqkvv1.NodeInfo {
+	info := &wqkvv1.NodeInfo{
+		Name: s.config.Name, Zone: s.config.Zone, Machine: s.config.Machine, Capacity: uint32(s.config.Capacity),
+		BootId: s.node.BootID(), ClusterName: s.config.ClusterName, CpuCount: uint32(runtime.NumCPU()),
+		BinaryVersion: s.config.BinaryVersion, MaxProtocolVersion: uint32(s.getMaxVersion()),
+	}
+	if clusterMap != nil {
+		info.Initialized, info.ClusterId = true, clusterMap.ClusterID
+		info.MapVersion, info.ShardCount = clusterMap.Version, uint32(clusterMap.CountDataShards())
+	}
+	return info
+}
+
+func (s *server) GetNodeStatus(ctx context.Context, request *connect.Request[wqkvv1.GetNodeStatusRequest]) (*connect.Response[wqkvv1.NodeStatus], error) {
+	if !s.isLocal(request.Msg.Node) {
+		return forwardRequest(ctx, s, request.Msg.Node, wqkvv1connect.AdminClient.GetNodeStatus, request)
+	}
+	// The map is read first, so the engine's status is at least as new as the reported map version.
+	clusterMap := s.node.ClusterMap()
+	status, err := s.node.GetStatus(ctx)
+	if err != nil {
+		return nil, connect.NewError(connect.CodeUnavailable, err)
+	}
+	response := &wqkvv1.NodeStatus{
+		Info:            s.buildNodeInfo(clusterMap),
+		ReplicaCount:    uint32(len(status.Shards)),
+		PendingRequests: uint32(status.PendingRequests),
+		LogBytes:        uint64(status.LogBytes),
+		DiskError:       status.DiskError,
+		ResourceLimit:   status.ResourceLimit,
+		Counters:        convertCounters(status.Counters),
+	}
+	maps.Copy(response.Counters, status.ReasonCounters)
+	for _, shard := range status.Shards {
+		if shard.Recovering {
+			response.RecoveringCount++
+		}
+		if shard.LostState {
+			response.LostStateCount++
+		}
+		if shard.HaltReason != "" {
+			response.HaltedCount++
+			response.HaltReason = fmt.Sprintf("shard %d: %s", shard.Shard, shard.HaltReason)
+		}
+		for _, voter := range shard.AwaitedVoters {
+			if name := s.getNodeName(voter); !slices.Contains(response.AwaitedVoters, name) {
+				response.AwaitedVoters = append(response.AwaitedVoters, name)
+			}
+		}
+		if shard.IsLeader || !request.Msg.LeadersOnly {
+			response.Shards = append(response.Shards, s.convertShardStatus(shard))
+		}
+	}
+	for _, peer := range status.Peers {
+		response.Peers = append(response.Peers, &wqkvv1.PeerHealth{
+			Node: s.getNodeName(peer.Node), Health: peer.Verdict.State.String(), Cause: peer.Verdict.Cause, Probation: peer.Verdict.Probation,
+			RoundTripMs: 1000 * peer.Verdict.RoundTrip.Seconds(), FlushMs: 1000 * peer.Verdict.Flush.Seconds(), FaultySeconds: peer.FaultDuration.Seconds(),
+		})
+	}
+	if err := s.addActivity(ctx, response, int(request.Msg.EventLimit)); err != nil {
+		return nil, connect.NewError(connect.CodeUnavailable, err)
+	}
+	return connect.NewResponse(response), nil
+}
+
+func convertCounters(counters engine.Counters) map[string]uint64 {
+	return map[string]uint64{
+		"reads": counters.Reads, "writes": counters.Writes, "refusals": counters.Refusals,
+		"frames_sent": counters.FramesSent, "frames_received": counters.FramesReceived,
+		"flushes": counters.Flushes, "flushed_bytes": counters.FlushedBytes, "checkpoints": counters.Checkpoints,
+		"elections": counters.Elections, "transfers": counters.Handovers, "reweights": counters.Reweights,
+		"probes": counters.Probes, "stalls": counters.Stalls, "takeover_polls": counters.TakeoverPolls, "takeovers": counters.Takeovers,
+		"read_rounds": counters.ReadRounds, "hedges": counters.Hedges,
+		"snapshots_sent": counters.SnapshotsSent, "snapshots_installed": counters.SnapshotsInstalled,
+	}
+}
+
+func (s *server) ClearLostState(ctx context.Context, request *connect.Request[wqkvv1.ClearLostStateRequest]) (*connect.Response[wqkvv1.ClearLostStateResponse], error) {
+	switch name := request.Msg.Node; {
+	case request.Msg.AllNodes && name != "":
+		return nil, newError(connect.CodeInvalidArgument, "node and all_nodes are mutually exclusive")
+	case request.Msg.AllNodes:
+		return s.clearAllLostState(ctx)
+	case !s.isLocal(name):
+		return forwardRequest(ctx, s, name, wqkvv1connect.AdminClient.ClearLostState, request)
+	}
+	if err := s.node.ClearLostState(ctx); err != nil {
+		return nil, connect.NewError(connect.CodeUnknown, err)
+	}
+	s.config.Logger.Warn("lost-state marks cleared by an operator")
+	return connect.NewResponse(&wqkvv1.ClearLostStateResponse{Nodes: []string{s.config.Name}}), nil
+}
+
+func (s *server) clearAllLostState(ctx context.Context) (*connect.Response[wqkvv1.ClearLostStateResponse], error) {
+	clusterMap, err := s.getMap()
+	if err != nil {
+		return nil, err
+	}
+	names, callErrors := callEach(ctx, listCurrentNodes(clusterMap), actionTimeout, func(ctx context.Context, target placement.Node) (string, error) {
+		_, err := s.ClearLostState(ctx, connect.NewRequest(&wqkvv1.ClearLostStateRequest{Node: target.Name}))
+		return target.Name, err
+	})
+	if err := joinErrors(callErrors); err != nil {
+		return nil, err
+	}
+	return connect.NewResponse(&wqkvv1.ClearLostStateResponse{Nodes: names}), nil
+}

@@ -1,0 +1,50 @@
+package server
+
+import (
+	"context"
+
+	"connectrpc.com/connect"
+
+	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
+	"bunting.example/wqkv/api/wqkv/v1/wqkvv1connect"
+	"bunting.example/wqkv/internal/core/placement"
+)
+
+func (s *server) TrustDisks(ctx context.Context, request *connect.Request[wqkvv1.TrustDisksRequest]) (*connect.Response[wqkvv1.TrustDisksResponse], error) {
+	switch name := request.Msg.Node; {
+	case request.Msg.AllNodes && name != "":
+		return nil, newError(connect.CodeInvalidArgument, "node and all_nodes are mutually exclusive")
+	case request.Msg.AllNodes:
+		return s.trustAllDisks(ctx)
+	case !s.isLocal(name):
+		return forwardRequest(ctx, s, name, wqkvv1connect.AdminClient.TrustDisks, request)
+	}
+	if err := s.node.TrustDisk(ctx); err != nil {
+		return nil, connect.NewError(connect.CodeUnknown, err)
+	}
+	s.config.Logger.Warn("an operator declared the disk current")
+	return connect.NewResponse(&wqkvv1.TrustDisksResponse{Nodes: []string{s.config.Name}}), nil
+}
+
+// trustAllDisks succeeds although nodes do not answer: they are the reason for the call.
+func (s *server) trustAllDisks(ctx context.Context) (*connect.Response[wqkvv1.TrustDisksResponse], error) {
+	clusterMap, err := s.getMap()
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := shortenDeadline(ctx, actionTimeout)
+	defer cancel()
+	nodes := listCurrentNodes(clusterMap)
+	_, callErrors := callEach(ctx, nodes, queryTimeout, func(ctx context.Context, target placement.Node) (*connect.Response[wqkvv1.TrustDisksResponse], error) {
+		return s.TrustDisks(ctx, connect.NewRequest(&wqkvv1.TrustDisksRequest{Node: target.Name}))
+	})
+	response := &wqkvv1.TrustDisksResponse{}
+	for index, target := range nodes {
+		if callErrors[index] == nil {
+			response.Nodes = append(response.Nodes, target.Name)
+		} else {
+			response.UnconfirmedNodes = append(response.UnconfirmedNodes, target.Name)
+		}
+	}
+	return connect.NewResponse(response), nil
+}

@@ -1,0 +1,70 @@
+package server
+
+import (
+	"context"
+	"time"
+
+	"connectrpc.com/connect"
+
+	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
+	"bunting.example/wqkv/api/wqkv/v1/wqkvv1connect"
+	"bunting.example/wqkv/internal/core/quorum"
+	"bunting.example/wqkv/internal/network/identity"
+)
+
+const (
+	leaderSearchTimeout = 4 * time.Second
+	// leaderSearchInterval separates attempts, which overlap, so that a leader that has just paused delays only its own.
+	leaderSearchInterval = 100 * time.Millisecond
+)
+
+// findLeader returns the status of the replica that reports itself a serving leader.
+func (s *server) findLeader(ctx context.Context, shard quorum.ShardID) (*wqkvv1.ShardStatus, error) {
+	if status, err := s.getLocalShard(ctx, shard); err == nil && status.Serving {
+		return status, nil
+	}
+	ctx, cancel := shortenDeadline(ctx, leaderSearchTimeout)
+	defer cancel()
+	found := make(chan *wqkvv1.ShardStatus, 1)
+	for {
+		go s.askPresumedLeader(ctx, shard, found)
+		select {
+		case status := <-found:
+			return status, nil
+		case <-time.After(leaderSearchInterval):
+		case <-ctx.Done():
+			return nil, newError(connect.CodeUnavailable, "shard %d has no leader that reaches a write quorum", shard)
+		}
+	}
+}
+
+// askPresumedLeader offers found the status of the node that the router names, if that node serves.
+func (s *server) askPresumedLeader(ctx context.Context, shard quorum.ShardID, found chan<- *wqkvv1.ShardStatus) {
+	location, err := s.node.Router().LocateShard(ctx, shard)
+	if err != nil {
+		return
+	}
+	// Canceling the call when the search ends would close its connection.
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), leaderSearchTimeout)
+	defer cancel()
+	message := &wqkvv1.ShowShardRequest{Target: &wqkvv1.ShowShardRequest_Shard{Shard: uint32(shard)}, Local: true}
+	response, err := s.buildClient(identity.NewTarget(s.node.ClusterMap(), location.Leader)).ShowShard(ctx, connect.NewRequest(message))
+	if err == nil && response.Msg.Serving {
+		select {
+		case found <- response.Msg:
+		default:
+		}
+	}
+}
+
+func (s *server) connectToLeader(ctx context.Context, shard quorum.ShardID) (wqkvv1connect.AdminClient, error) {
+	status, err := s.findLeader(ctx, shard)
+	if err != nil {
+		return nil, err
+	}
+	leader := s.node.ClusterMap().FindNodeByName(status.Leader)
+	if leader == nil {
+		return nil, newError(connect.CodeUnavailable, "leader %q of shard %d is not in this node's cluster map", status.Leader, shard)
+	}
+	return s.buildClient(identity.NewTarget(s.node.ClusterMap(), leader)), nil
+}

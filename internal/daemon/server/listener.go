@@ -1,0 +1,37 @@
+package server
+
+import (
+	"crypto/tls"
+	"net"
+
+	"bunting.example/wqkv/internal/frontend/port"
+	"bunting.example/wqkv/internal/network/poll"
+)
+
+// probeAddress resolves the listen address and checks that it is free, before the data directory
+// is touched. The port is closed again: while the node replays its log, callers must be refused
+// at once, not wait in the kernel's accept queue.
+func (c *Config) probeAddress() (net.Addr, error) {
+	if c.Listener != nil {
+		return c.Listener.Addr(), nil
+	}
+	listener, err := port.ListenTCP(c.ListenAddress)
+	if err != nil {
+		return nil, err
+	}
+	return listener.Addr(), listener.Close()
+}
+
+// openListener returns the node's listener, with injected faults, the connection limit and TLS.
+func (s *server) openListener() (listener net.Listener, err error) {
+	if listener = s.config.Listener; listener == nil {
+		if listener, err = port.ListenTCP(s.address.String()); err != nil {
+			return nil, err
+		}
+	}
+	listener = s.faults.WrapListener(poll.WrapListener(listener))
+	if s.config.TLS.IsSet() {
+		listener = tls.NewListener(s.connections.WrapListener(listener, s.computeMaxPendingCount()), s.credential.BuildServerConfig())
+	}
+	return listener, nil
+}

@@ -1,0 +1,70 @@
+package server
+
+import (
+	"context"
+
+	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
+	"bunting.example/wqkv/internal/core/engine"
+	"bunting.example/wqkv/internal/core/health"
+	"bunting.example/wqkv/internal/core/placement"
+	"bunting.example/wqkv/internal/daemon/node"
+	"bunting.example/wqkv/internal/monitoring/clusterstatus"
+	"bunting.example/wqkv/internal/monitoring/metrics"
+	"bunting.example/wqkv/internal/monitoring/statuspage"
+)
+
+// takeMetricsSnapshot contacts no other node, so a scrape costs the same at any cluster size.
+func (s *server) takeMetricsSnapshot(ctx context.Context) (snapshot *metrics.Snapshot, err error) {
+	snapshot = &metrics.Snapshot{
+		Self: placement.DeriveNodeID(s.config.Name), ClusterName: s.config.ClusterName, Zone: s.config.Zone,
+		GetNodeName: s.getNodeName, Traffic: s.node.GetTraffic(),
+		IsReady: s.health.CheckReadiness(ctx) == nil, Buffers: s.port.GetBufferStats(),
+		BinaryVersion: s.config.BinaryVersion, MaxProtocolVersion: s.getMaxVersion(),
+	}
+	if snapshot.Status, err = s.node.GetStatus(ctx); err != nil {
+		return nil, err
+	}
+	if snapshot.Measurements, err = s.node.GetMeasurements(ctx); err != nil {
+		return nil, err
+	}
+	snapshot.FreeDiskBytes, snapshot.HasFlushMarker = s.node.GetFreeDiskBytes(), s.node.HasFlushMarker()
+	snapshot.MemoryLimitBytes, snapshot.MinFreeDiskBytes = s.node.GetResourceLimits()
+	if clusterMap := s.node.ClusterMap(); clusterMap != nil {
+		snapshot.MapVersion, snapshot.ShardCount = clusterMap.Version, len(clusterMap.Shards)
+		snapshot.ProtocolVersion = clusterMap.ProtocolVersion
+		snapshot.BelowMarginCount = s.countLedShardsBelowMargin(&snapshot.Status, clusterMap.Settings)
+	}
+	if s.credential != nil {
+		snapshot.CertificateNotAfter = s.credential.GetExpiry()
+		snapshot.Connections = new(s.connections.GetStats())
+	}
+	return snapshot, nil
+}
+
+// countLedShardsBelowMargin uses this node's own verdicts, as its planner does.
+func (s *server) countLedShardsBelowMargin(status *engine.Status, settings placement.Settings) int {
+	isHealthy := map[string]bool{}
+	for _, peer := range status.Peers {
+		isHealthy[s.getNodeName(peer.Node)] = peer.Verdict.State == health.Healthy
+	}
+	count := 0
+	for _, shard := range status.Shards {
+		if shard.IsLeader && clusterstatus.IsBelowMargin(s.convertShardStatus(shard), settings, func(name string) bool { return isHealthy[name] }) {
+			count++
+		}
+	}
+	return count
+}
+
+func (s *server) getStatusWithShards(ctx context.Context) (*wqkvv1.ClusterStatus, statuspage.ShardFinder, error) {
+	clusterMap := s.node.ClusterMap()
+	if clusterMap == nil {
+		return nil, nil, node.ErrNotInitialized
+	}
+	return s.summarizeCluster(ctx, clusterMap, &wqkvv1.GetClusterStatusRequest{IncludeShards: true, IncludeEvents: true}), s.findShardOfKey, nil
+}
+
+func (s *server) findShardOfKey(key string) (uint32, error) {
+	shard, err := s.resolveShard(&wqkvv1.ShowShardRequest{Target: &wqkvv1.ShowShardRequest_Key{Key: key}}, true, true)
+	return uint32(shard), err
+}

@@ -1,0 +1,83 @@
+package server
+
+import (
+	"cmp"
+	"net/http"
+	"net/http/pprof"
+
+	"bunting.example/wqkv/api/wqkv/v1/wqkvv1connect"
+	"bunting.example/wqkv/internal/daemon/node"
+	"bunting.example/wqkv/internal/frontend/dataapi"
+	"bunting.example/wqkv/internal/frontend/port"
+	"bunting.example/wqkv/internal/monitoring/metrics"
+	"bunting.example/wqkv/internal/monitoring/statuspage"
+	"bunting.example/wqkv/internal/network/security"
+	"bunting.example/wqkv/internal/network/wire"
+)
+
+const maxAdminRequestBytes = wire.MaxMapBytes + 1<<10
+
+const metricsPath = "/metrics"
+
+func (s *server) buildPortConfig() port.Config {
+	service := dataapi.New(dataapi.Config{
+		Router: s.node.Router(), Timeout: s.config.RequestTimeout, MaxPendingRequests: s.config.Engine.MaxPendingRequests,
+		MaxResponseBytes: s.config.maxResponseBytes, IsAllowed: s.isAllowed,
+	})
+	memoryLimitBytes, _ := s.node.GetResourceLimits()
+	config := port.Config{
+		Handler: s.buildHandler(service), SelectUnary: service.SelectUnary, SelectJSON: service.SelectJSON, Health: s.health,
+		ChecksHost:  port.IsLoopback(s.address) && !s.config.TLS.IsSet(),
+		BufferBytes: cmp.Or(s.config.maxBufferBytes, port.ComputeBufferBytes(memoryLimitBytes)), StallTimeout: s.config.stallTimeout,
+		UnchargedPathPrefix: node.PeerPathPrefix, Logger: s.config.Logger,
+	}
+	if s.connections != nil {
+		config.ConnContext = security.BuildConnContext
+	}
+	return config
+}
+
+// isAllowed reports whether buildHandler's handler would pass request to a path that requires the role.
+func (s *server) isAllowed(request *http.Request, required security.Role) bool {
+	name, role := s.identifyCaller(request)
+	return role >= required && port.CheckTarget(request, s.node.GetIdentity()) == nil && s.admitConnection(request, name, role) == nil
+}
+
+// buildHandler lists every path with the lowest role that may call it. A service's
+// prefix has the service's highest role, so a new method is not exposed by omission.
+func (s *server) buildHandler(service *dataapi.Service) http.Handler {
+	mux := http.NewServeMux()
+	route := func(role security.Role, handler http.Handler, patterns ...string) {
+		for _, pattern := range patterns {
+			mux.Handle(pattern, s.requireRole(role, handler))
+		}
+	}
+
+	service.AddRoutes(route)
+
+	adminPath, admin := wqkvv1connect.NewAdminHandler(s, port.BuildHandlerOptions(maxAdminRequestBytes, port.JSONHooks{}))
+	admin = port.CheckBody(admin, maxAdminRequestBytes)
+	route(security.RoleAdmin, admin, adminPath)
+	route(security.RoleNode, admin, wqkvv1connect.AdminInstallMapProcedure)
+	route(security.RoleMonitor, admin,
+		wqkvv1connect.AdminGetNodeInfoProcedure, wqkvv1connect.AdminGetNodeStatusProcedure,
+		wqkvv1connect.AdminGetClusterStatusProcedure, wqkvv1connect.AdminShowShardProcedure)
+
+	snapshotsPath, snapshots := wqkvv1connect.NewSnapshotsHandler(s, port.BuildHandlerOptions(maxAdminRequestBytes, port.JSONHooks{}))
+	snapshots = port.CheckBody(snapshots, maxAdminRequestBytes)
+	route(security.RoleAdmin, snapshots, snapshotsPath)
+	route(security.RoleRead, snapshots, wqkvv1connect.SnapshotsReadShardRowsProcedure)
+
+	route(security.RoleRead, s.node.SessionHandler(s.getSessionAccess), wire.SessionPath, wire.MapPath)
+	route(security.RoleNode, s.node.PeerHandler(), node.PeerPathPrefix)
+
+	port.AddReflectionRoutes(route, append([]string{wqkvv1connect.AdminName}, dataapi.ServiceNames...)...)
+	s.health.AddRoutes(mux)
+	route(security.RoleMonitor, metrics.NewHandler(s.takeMetricsSnapshot), "GET "+metricsPath)
+	route(security.RoleMonitor, statuspage.NewHandler(s.config.Name, s.getStatusWithShards), "GET /{$}")
+
+	route(security.RoleAdmin, http.HandlerFunc(pprof.Index), "/debug/pprof/")
+	route(security.RoleAdmin, http.HandlerFunc(pprof.Profile), "/debug/pprof/profile")
+	route(security.RoleAdmin, http.HandlerFunc(pprof.Trace), "/debug/pprof/trace")
+	return port.RequireTarget(mux, s.node.GetIdentity)
+}

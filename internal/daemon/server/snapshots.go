@@ -1,0 +1,129 @@
+package server
+
+import (
+	"bytes"
+	"context"
+
+	"connectrpc.com/connect"
+
+	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
+	"bunting.example/wqkv/internal/core/kv"
+)
+
+// exportMessageBytes bounds the content of one part, well under gRPC's default 4 MiB.
+const exportMessageBytes = 256 << 10
+
+type partStream = connect.ServerStream[wqkvv1.ShardPart]
+
+func (s *server) ReadShard(ctx context.Context, request *connect.Request[wqkvv1.ReadShardRequest], stream *partStream) error {
+	return s.streamShard(ctx, request.Msg, stream, true)
+}
+
+func (s *server) ReadShardRows(ctx context.Context, request *connect.Request[wqkvv1.ReadShardRequest], stream *partStream) error {
+	return s.streamShard(ctx, request.Msg, stream, false)
+}
+
+func (s *server) streamShard(ctx context.Context, request *wqkvv1.ReadShardRequest, stream *partStream, isComplete bool) error {
+	shard, err := s.validateShard(request.Shard)
+	if err != nil {
+		return err
+	} else if shard == 0 {
+		return newError(connect.CodeInvalidArgument, "shard is 0, expected a data shard")
+	}
+	var index uint64
+	var snapshot *kv.Snapshot
+	switch {
+	case request.SnapshotNumber != 0:
+		index, snapshot, err = s.node.OpenCapture(ctx, shard, request.SnapshotNumber)
+	case request.Salvage && isComplete:
+		index, snapshot, err = s.node.CaptureShard(ctx, shard)
+	default:
+		index, snapshot, err = s.captureCurrentShard(ctx, shard)
+	}
+	if err != nil {
+		return newError(connect.CodeUnavailable, "shard %d: %v", shard, err)
+	} else if snapshot == nil {
+		return newError(connect.CodeNotFound, "this node has no copy of snapshot %d of shard %d", request.SnapshotNumber, shard)
+	}
+	defer snapshot.Release()
+	if snapshot.IsRestoring() {
+		return newError(connect.CodeFailedPrecondition, "shard %d has only a part of a backup, because its restore has not finished", shard)
+	}
+	writer := newPartWriter(index, snapshot, stream.Send)
+	writer.writeEntries([]byte(request.Prefix))
+	writer.writePayments([]byte(request.Prefix), isComplete)
+	if isComplete {
+		writer.writeTombstones()
+	}
+	return writer.sendPart()
+}
+
+// partWriter splits a snapshot into parts. After an error it writes nothing, and sendPart returns that error.
+type partWriter struct {
+	snapshot  *kv.Snapshot
+	send      func(*wqkvv1.ShardPart) error
+	part      *wqkvv1.ShardPart
+	sizeBytes int
+	err       error
+}
+
+func newPartWriter(index uint64, snapshot *kv.Snapshot, send func(*wqkvv1.ShardPart) error) *partWriter {
+	return &partWriter{snapshot: snapshot, send: send, part: &wqkvv1.ShardPart{
+		AppliedIndex: index, MaxVersion: index + snapshot.GetVersionOffset(),
+		RequestHorizonMs: snapshot.GetRequestHorizonMs(), IdempotencyHorizonMs: snapshot.GetIdempotencyHorizonMs(),
+	}}
+}
+
+func (w *partWriter) sendPart() error {
+	if p := w.part; w.err == nil {
+		w.err, w.sizeBytes = w.send(p), 0
+		p.Entries, p.Tombstones, p.Records, p.Links, p.Transfers = p.Entries[:0], p.Tombstones[:0], p.Records[:0], p.Links[:0], p.Transfers[:0]
+	}
+	return w.err
+}
+
+// countBytes sends the part if it is full after addedBytes, and reports whether to continue.
+func (w *partWriter) countBytes(addedBytes int) bool {
+	if w.sizeBytes += addedBytes; w.sizeBytes+len(w.part.Records)+len(w.part.Links)+len(w.part.Transfers) >= exportMessageBytes {
+		return w.sendPart() == nil
+	}
+	return w.err == nil
+}
+
+func (w *partWriter) writeEntries(prefix []byte) {
+	w.snapshot.Range(func(key, value []byte, version uint64) bool {
+		if bytes.HasPrefix(key, prefix) {
+			w.part.Entries = append(w.part.Entries, &wqkvv1.Entry{Key: string(key), Value: value, Version: version})
+		}
+		// An omitted entry counts too, so that the receiver sees progress.
+		return w.countBytes(len(key) + len(value))
+	})
+}
+
+func (w *partWriter) writePayments(prefix []byte, hasOutcomes bool) {
+	iterate := w.snapshot.IterateHolds
+	if hasOutcomes {
+		iterate = w.snapshot.IterateRecords
+	}
+	iterate(func(record kv.Record) bool {
+		if bytes.HasPrefix(record.From, prefix) {
+			w.part.Records = append(w.part.Records, record.Encoded...)
+		}
+		return w.countBytes(0)
+	})
+	links, transfers := w.snapshot.GetLinks(), w.snapshot.GetTransfers()
+	for index := 0; index < len(links) && w.countBytes(0); index++ {
+		w.part.Links = links[index].AppendTo(w.part.Links)
+	}
+	for index := 0; index < len(transfers) && w.countBytes(0); index++ {
+		w.part.Transfers = transfers[index].AppendTo(w.part.Transfers)
+	}
+}
+
+func (w *partWriter) writeTombstones() {
+	for _, hash := range w.snapshot.GetTombstones() {
+		if w.part.Tombstones = append(w.part.Tombstones, hash); !w.countBytes(8) {
+			return
+		}
+	}
+}

@@ -1,0 +1,93 @@
+package storage_test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"bunting.example/wqkv/internal/daemon/storage"
+)
+
+func createMemoryDirectory(t *testing.T) string {
+	directory, err := os.MkdirTemp("/dev/shm", "wqkv-test-")
+	requireNoError(t, err)
+	t.Cleanup(func() { requireNoError(t, os.RemoveAll(directory)) })
+	return directory
+}
+
+func TestMarkerFileOutlivesItsMapping(t *testing.T) {
+	directory := createMemoryDirectory(t)
+	m, disk := startVerifiedMachine(t)
+	first, err := storage.OpenMarkerFile(directory, 1, 1)
+	requireNoError(t, err)
+	m.store.SetMarker(first.FlushMarker)
+	m.appendBatches(1)
+	requireNoError(t, first.Close())
+	for _, clusterID := range []uint64{1, 2} {
+		next, err := storage.OpenMarkerFile(directory, clusterID, 1)
+		requireNoError(t, err)
+		m.marker = next.FlushMarker
+		m.requireStart(disk, false, clusterID == 1)
+		requireNoError(t, next.Close())
+	}
+}
+
+func TestMarkerFileIsRemovedIfItCannotBeUsed(t *testing.T) {
+	for name, obstruct := range map[string]func(directory string) error{
+		"locked":             func(string) error { return nil },
+		"writable by others": func(directory string) error { return os.Chmod(directory, 0o777) },
+	} {
+		directory := createMemoryDirectory(t)
+		first, err := storage.OpenMarkerFile(directory, 1, 1)
+		requireNoError(t, err)
+		requireNoError(t, obstruct(directory))
+		wasLinked := first.IsLinked()
+		if _, err := storage.OpenMarkerFile(directory, 1, 1); err == nil || !wasLinked || first.IsLinked() {
+			t.Errorf("%s: the error is %v, and the file was linked %t and is %t; expected an error and a removal", name, err, wasLinked, first.IsLinked())
+		}
+		requireNoError(t, first.Close())
+	}
+}
+
+func TestManyOldUnusedMarkerFilesArePruned(t *testing.T) {
+	directory := createMemoryDirectory(t)
+	running, err := storage.OpenMarkerFile(directory, 1, 1)
+	requireNoError(t, err)
+	defer running.Close()
+	for _, test := range []struct{ addedCount, expectedCount int }{{10, 12}, {1024, 2}} {
+		for index := range test.addedCount {
+			requireNoError(t, os.WriteFile(filepath.Join(directory, fmt.Sprint(index, ".flush")), nil, 0o600))
+		}
+		for path := range readFiles(t, directory, "*") {
+			requireNoError(t, os.Chtimes(path, time.Time{}, time.Now().Add(-2*time.Hour)))
+		}
+		opened, err := storage.OpenMarkerFile(directory, 2, 1)
+		requireNoError(t, err)
+		if count := len(readFiles(t, directory, "*")); count != test.expectedCount || !running.IsLinked() {
+			t.Fatalf("%d files remain of %d old ones, expected %d and the one in use", count, test.addedCount, test.expectedCount)
+		}
+		requireNoError(t, opened.Close())
+	}
+}
+
+func TestMarkerFileRequiresTmpfs(t *testing.T) {
+	directory := filepath.Join(t.TempDir(), "runtime")
+	var stat unix.Statfs_t
+	requireNoError(t, unix.Statfs(filepath.Dir(directory), &stat))
+	if stat.Type == unix.TMPFS_MAGIC {
+		t.Skip("the temporary directory is on tmpfs")
+	}
+	if _, err := storage.OpenMarkerFile(directory, 1, 1); err == nil {
+		t.Fatal("a marker file on a persistent file system was accepted")
+	}
+}
+
+func TestFreeSpaceIsCountedInFragments(t *testing.T) {
+	if freeBytes := storage.ComputeFreeBytes(&unix.Statfs_t{Bavail: 10, Frsize: 4096, Bsize: 1 << 20}); freeBytes != 40960 {
+		t.Fatalf("free space is %d bytes, expected 40960", freeBytes)
+	}
+}

@@ -1,0 +1,147 @@
+package dataapi
+
+import (
+	"errors"
+	"strconv"
+
+	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
+	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/network/security"
+)
+
+// keyMethods lists the single-key methods. Each also has a field in both oneofs of stream.proto.
+var keyMethods = []*keyMethod{
+	defineMethod("Get", security.RoleRead, buildGetCommand, buildGetResponse),
+	defineMethod("Put", security.RoleWrite, buildPutCommand, buildPutResponse),
+	defineMethod("Delete", security.RoleWrite, buildDeleteCommand, buildDeleteResponse),
+	defineMethod("Add", security.RoleWrite, buildAddCommand, buildAddResponse),
+	defineMethod("Resolve", security.RoleWrite, buildResolveCommand, buildResolveResponse),
+	defineMethod("Transfer", security.RoleWrite, buildTransferCommand, buildTransferResponse),
+	defineMethod("Capture", security.RoleWrite, buildCaptureCommand, buildCaptureResponse),
+	defineMethod("Void", security.RoleWrite, buildVoidCommand, buildVoidResponse),
+}
+
+// identifiedRequest is the request of a write, or one that names a write.
+type identifiedRequest interface {
+	GetRequestId() string
+	GetIdempotencyKey() string
+}
+
+func buildWrite(kind command.Kind, key string, request identifiedRequest) (write command.Command, err error) {
+	write.Kind, write.Key = kind, []byte(key)
+	err = write.ParseIdentity(request.GetRequestId(), request.GetIdempotencyKey())
+	return write, err
+}
+
+// buildConditionalWrite returns a Put without its value, or a Delete.
+func buildConditionalWrite(kind command.Kind, key string, request identifiedRequest, expectedVersion *uint64, overwrite bool) (write command.Command, err error) {
+	if (expectedVersion != nil) == overwrite {
+		return write, errors.New("exactly one of expected_version (0: the key must not exist) and overwrite is required")
+	}
+	write, err = buildWrite(kind, key, request)
+	if write.Overwrite = overwrite; expectedVersion != nil {
+		write.ExpectedVersion = *expectedVersion
+	}
+	return write, err
+}
+
+func isApplied(result *command.Result) bool { return result.Status == command.StatusOK }
+
+func buildGetCommand(request *wqkvv1.GetRequest) (command.Command, error) {
+	return command.Command{Kind: command.Get, Key: []byte(request.Key)}, nil
+}
+
+func buildGetResponse(result *command.Result) *wqkvv1.GetResponse {
+	return &wqkvv1.GetResponse{Found: result.Status == command.StatusOK, Value: result.Value, Version: result.Version}
+}
+
+func buildPutCommand(request *wqkvv1.PutRequest) (command.Command, error) {
+	put, err := buildConditionalWrite(command.Put, request.Key, request, request.ExpectedVersion, request.Overwrite)
+	switch hasValue, hasBinaryValue, hasBalance := request.Value != nil, request.BinaryValue != nil, request.Balance != nil; {
+	case err != nil:
+	case hasValue && !hasBinaryValue && !hasBalance:
+		put.Value = request.Value
+	case hasBinaryValue && !hasValue && !hasBalance:
+		put.Value = request.BinaryValue
+	case hasBalance && !hasValue && !hasBinaryValue:
+		put.Value = strconv.AppendInt(nil, *request.Balance, 10)
+	default:
+		err = errors.New("exactly one of value, binary_value and balance is required; an empty value must be explicit")
+	}
+	return put, err
+}
+
+func buildPutResponse(result *command.Result) *wqkvv1.PutResponse {
+	return &wqkvv1.PutResponse{Applied: isApplied(result), Version: result.Version, Value: result.Value, Reason: result.GetRejection()}
+}
+
+func buildDeleteCommand(request *wqkvv1.DeleteRequest) (command.Command, error) {
+	return buildConditionalWrite(command.Delete, request.Key, request, request.ExpectedVersion, request.Overwrite)
+}
+
+func buildDeleteResponse(result *command.Result) *wqkvv1.DeleteResponse {
+	return &wqkvv1.DeleteResponse{Applied: isApplied(result), Version: result.Version, Reason: result.GetRejection()}
+}
+
+func buildAddCommand(request *wqkvv1.AddRequest) (add command.Command, err error) {
+	if request.Delta == nil {
+		return add, errors.New("delta is required; a delta of 0 must be explicit")
+	}
+	add, err = buildWrite(command.Add, request.Key, request)
+	add.Delta, add.Create = *request.Delta, request.Create
+	add.SetBounds(request.MinBalance, request.MaxBalance)
+	return add, err
+}
+
+func buildAddResponse(result *command.Result) *wqkvv1.AddResponse {
+	return &wqkvv1.AddResponse{Applied: isApplied(result), Balance: result.Balance, Version: result.Version, Reason: result.GetRejection()}
+}
+
+func buildResolveCommand(request *wqkvv1.ResolveRequest) (command.Command, error) {
+	resolve, err := buildWrite(command.Resolve, request.Key, request)
+	if err == nil && request.FirstSentAt != nil {
+		resolve.UnixMs, err = request.FirstSentAt.AsTime().UnixMilli(), request.FirstSentAt.CheckValid()
+	}
+	return resolve, err
+}
+
+func buildResolveResponse(result *command.Result) *wqkvv1.ResolveResponse {
+	response := &wqkvv1.ResolveResponse{Outcome: result.GetResolveOutcome(), Reason: result.GetRejection(), Version: result.Version, Balance: result.Balance}
+	if result.Status != command.StatusNotFound {
+		response.Applied = new(isApplied(result))
+	}
+	return response
+}
+
+func buildTransferCommand(request *wqkvv1.TransferRequest) (command.Command, error) {
+	transfer, err := buildWrite(command.Transfer, request.From, request)
+	transfer.Destination, transfer.Amount, transfer.MinBalance = []byte(request.To), request.Amount, request.MinBalance
+	if err == nil && request.HoldTimeout != nil {
+		err = transfer.SetHoldTimeout(request.HoldTimeout.AsDuration())
+	}
+	return transfer, err
+}
+
+func buildTransferResponse(result *command.Result) *wqkvv1.TransferResponse {
+	return &wqkvv1.TransferResponse{Applied: isApplied(result), FromBalance: result.Balance, Reason: result.GetRejection()}
+}
+
+func buildCaptureCommand(request *wqkvv1.CaptureRequest) (command.Command, error) {
+	capture, err := buildWrite(command.Capture, request.From, request)
+	if err == nil {
+		err = capture.SetCaptureAmount(request.Amount)
+	}
+	return capture, err
+}
+
+func buildCaptureResponse(result *command.Result) *wqkvv1.CaptureResponse {
+	return &wqkvv1.CaptureResponse{Applied: isApplied(result), Reason: result.GetRejection()}
+}
+
+func buildVoidCommand(request *wqkvv1.VoidRequest) (command.Command, error) {
+	return buildWrite(command.Void, request.From, request)
+}
+
+func buildVoidResponse(result *command.Result) *wqkvv1.VoidResponse {
+	return &wqkvv1.VoidResponse{Applied: isApplied(result), Reason: result.GetRejection()}
+}

@@ -1,0 +1,130 @@
+package dataapi
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+
+	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
+	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/frontend/h2server"
+	"bunting.example/wqkv/internal/frontend/port"
+	"bunting.example/wqkv/internal/router"
+)
+
+const (
+	// A BatchGet is read in chunks, so that it stops soon after its values pass maxBatchValueBytes.
+	batchChunkKeys     = 1000
+	maxBatchValueBytes = 64 << 20
+)
+
+// multiKeyMethod is a read of many keys. Each call has a goroutine, and a responseCharge until its response is written.
+type multiKeyMethod struct {
+	name              string
+	buildHandler      func(*Service, connect.HandlerOption) http.Handler
+	buildUnaryHandler func(*Service) h2server.UnaryHandler
+}
+
+var multiKeyMethods = []multiKeyMethod{
+	defineMultiKeyMethod("BatchGet", (*Service).serveBatchGet),
+	defineMultiKeyMethod("Scan", (*Service).serveScan),
+}
+
+func defineMultiKeyMethod[Request, Response any, RequestPointer messagePointer[Request], ResponsePointer messagePointer[Response]](
+	name string, serve func(*Service, context.Context, RequestPointer, *responseCharge) (ResponsePointer, *connect.Error),
+) multiKeyMethod {
+	execute := func(ctx context.Context, s *Service, request RequestPointer, callerDeadline time.Time, charge *responseCharge) (ResponsePointer, *connect.Error) {
+		startTime := time.Now()
+		ctx, cancel := context.WithDeadline(ctx, ComputeDeadline(startTime, callerDeadline, s.config.Timeout))
+		defer cancel()
+		response, err := serve(s, ctx, request, charge)
+		s.endRequest(name, multiKeyShard, startTime, err)
+		return response, err
+	}
+	return multiKeyMethod{
+		name: name,
+		buildHandler: func(s *Service, options connect.HandlerOption) http.Handler {
+			handler := connect.NewUnaryHandlerSimple(formatProcedure(name), func(ctx context.Context, request *Request) (*Response, error) {
+				if err := s.beginRequest(name, multiKeyShard); err != nil {
+					return nil, err
+				}
+				response, err := execute(ctx, s, request, getDeadline(ctx), getResponseCharge(ctx))
+				if err != nil {
+					return nil, err
+				}
+				return response, nil
+			}, options)
+			return limitResponses(port.CheckBody(handler, MaxRequestBytes), &s.responses)
+		},
+		buildUnaryHandler: func(s *Service) h2server.UnaryHandler {
+			return func(call *h2server.Call, message []byte) {
+				request := RequestPointer(new(Request))
+				err := decodeRequest(message, request)
+				if err == nil {
+					err = s.beginRequest(name, multiKeyShard)
+				}
+				if err != nil {
+					failCall(call, err)
+					return
+				}
+				go func() {
+					charge := &responseCharge{budget: &s.responses}
+					defer charge.release()
+					if response, err := execute(context.Background(), s, request, call.GetDeadline(), charge); err != nil {
+						failCall(call, err)
+					} else {
+						call.ReplyAndWait(response)
+					}
+				}()
+			}
+		},
+	}
+}
+
+func (s *Service) serveBatchGet(ctx context.Context, request *wqkvv1.BatchGetRequest, charge *responseCharge) (*wqkvv1.BatchGetResponse, *connect.Error) {
+	if count := len(request.Keys); count > router.MaxBatchKeys {
+		return nil, newError(connect.CodeInvalidArgument, "keys has %d entries; the limit is %d", count, router.MaxBatchKeys)
+	}
+	response := &wqkvv1.BatchGetResponse{Results: make([]*wqkvv1.BatchGetResult, 0, len(request.Keys))}
+	for keys := range slices.Chunk(request.Keys, batchChunkKeys) {
+		results, err := s.config.Router.BatchGetWithin(ctx, keys, charge.reserveBytes)
+		switch {
+		case errors.Is(err, router.ErrNotReserved):
+			return nil, charge.describeRefusal()
+		case err != nil && len(response.Results) > 0:
+			return nil, convertFailure(err, fmt.Sprintf("after the first %d keys: ", len(response.Results)))
+		case err != nil:
+			return nil, ConvertRouterError(err)
+		}
+		messages := make([]wqkvv1.BatchGetResult, len(results))
+		for index := range results {
+			message, result := &messages[index], &results[index]
+			message.Key, message.Found, message.Value, message.Version = keys[index], result.Status == command.StatusOK, result.Value, result.Version
+			response.Results = append(response.Results, message)
+		}
+	}
+	return response, nil
+}
+
+func (s *Service) serveScan(ctx context.Context, request *wqkvv1.ScanRequest, charge *responseCharge) (*wqkvv1.ScanResponse, *connect.Error) {
+	entries, cursor, err := s.config.Router.Scan(ctx, request.Prefix, request.Cursor, int(request.Limit))
+	if err != nil {
+		return nil, ConvertRouterError(err)
+	}
+	response := &wqkvv1.ScanResponse{Entries: make([]*wqkvv1.Entry, len(entries)), Cursor: cursor}
+	messages, sizeBytes := make([]wqkvv1.Entry, len(entries)), 0
+	for index, entry := range entries {
+		message := &messages[index]
+		message.Key, message.Value, message.Version, response.Entries[index] = string(entry.Key), entry.Value, entry.Version, message
+		sizeBytes += len(entry.Key) + len(entry.Value)
+	}
+	if !charge.reserveBytes(sizeBytes) {
+		return nil, charge.describeRefusal()
+	}
+	return response, nil
+}

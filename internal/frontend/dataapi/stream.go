@@ -1,0 +1,222 @@
+package dataapi
+
+// A stream has one goroutine that receives and starts operations, and the handler's, which sends results. Invariants:
+//   - An operation takes a share of windowBytes from its start until its result is sent. While the window is
+//     full nothing is received, so HTTP/2 flow control stops the caller.
+//   - The size of a result is not known at the start, so the window uses an estimate, and the connection's
+//     account bounds the unsent results. A large one that does not fit becomes an error.
+//   - Once endError is set no operation starts, and the call ends only after the result of each that did.
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"runtime"
+	"strings"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"bunting.example/wqkv/api/wqkv/v1/wqkvv1connect"
+	"bunting.example/wqkv/internal/base/bufferlimit"
+	"bunting.example/wqkv/internal/frontend/h2server"
+	"bunting.example/wqkv/internal/frontend/port"
+	"bunting.example/wqkv/internal/network/security"
+)
+
+const (
+	maxMessageOperations = 10_000
+	// windowBytes admits about 4,000 small operations, or 32 with the largest values.
+	windowBytes            = 2 << 20
+	operationOverheadBytes = 512
+	// initialResultBytes is the estimate before the first result. If it is too low, the results still fit the smallest account.
+	initialResultBytes = 20 << 10
+	// maxStreamResponseBytes is well below the 4 MiB that gRPC libraries accept by default.
+	maxStreamResponseBytes = 256 << 10
+)
+
+type bidiStream = connect.BidiStream[encodedMessage, encodedMessage]
+
+var responseBuffers = sync.Pool{New: func() any { return new(encodedMessage) }}
+
+// unsentResponse has the sums of its results' shares of the window and charges to the meter.
+type unsentResponse struct {
+	*encodedMessage
+	shareBytes, chargedBytes int
+}
+
+type operationStream struct {
+	service *Service
+	// canWrite is the caller's role; the route requires only that of a read.
+	canWrite bool
+	// releaseUpload tells the port that the messages read so far use no more memory.
+	releaseUpload func()
+	hasWork       chan struct{}
+
+	mutex       sync.Mutex
+	hasCapacity sync.Cond
+	// usedBytes is the sum of the shares of the window. It is zero exactly if every result has been sent.
+	usedBytes            int
+	estimatedResultBytes int
+	unsent               []unsentResponse
+	meter                bufferlimit.Meter
+	// endError is io.EOF after the caller's last message.
+	endError error
+	// isClosed means that the handler has returned.
+	isClosed bool
+}
+
+type operationStreamKey struct{}
+
+func (s *Service) buildStreamHandler(options connect.HandlerOption) http.Handler {
+	handler := connect.NewBidiStreamHandler(wqkvv1connect.KVStreamExecuteProcedure, func(ctx context.Context, call *bidiStream) error {
+		return ctx.Value(operationStreamKey{}).(*operationStream).serve(ctx, call)
+	}, options, connect.WithCodec(encodedCodec{}))
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if strings.Contains(request.Header.Get("Content-Type"), "json") {
+			port.WriteError(writer, request, newError(connect.CodeInvalidArgument, "the stream takes binary protobuf messages, not JSON"))
+			return
+		}
+		stream := &operationStream{
+			service: s, canWrite: s.config.IsAllowed(request, security.RoleWrite), hasWork: make(chan struct{}, 1), estimatedResultBytes: initialResultBytes,
+		}
+		if request.ProtoMajor == 2 { // connect refuses the others.
+			stream.releaseUpload = port.BeginStreamingUpload(writer, request)
+		}
+		stream.hasCapacity.L, stream.meter.Account = &stream.mutex, bufferlimit.GetAccount(request.Context())
+		handler.ServeHTTP(writer, request.WithContext(context.WithValue(request.Context(), operationStreamKey{}, stream)))
+	})
+}
+
+func (s *operationStream) serve(ctx context.Context, call *bidiStream) error {
+	defer s.close()
+	// Sending nothing sends the headers, which tells the caller that the stream is accepted.
+	if err := call.Send(nil); err != nil {
+		return err
+	}
+	// The end of the handler closes the HTTP/2 stream, which ends a Receive.
+	go func() { s.stop(s.receiveOperations(getDeadline(ctx), call)) }()
+	for draining := h2server.GetDrainSignal(ctx); ; {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-draining:
+			draining = nil
+			s.stop(newError(connect.CodeUnavailable, "the server asks its callers to reconnect; operations without a result were not started"))
+		case <-s.hasWork:
+		}
+		if err := s.sendResults(call); errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+	}
+}
+
+// receiveOperations returns the error that ends the call.
+func (s *operationStream) receiveOperations(callDeadline time.Time, call *bidiStream) error {
+	idleTimer := time.AfterFunc(port.IdleTimeout, func() {
+		s.stop(newError(connect.CodeUnavailable, "the stream has had no complete message for %v; operations without a result were not started", port.IdleTimeout))
+	})
+	defer idleTimer.Stop()
+	for operations := [][]byte(nil); ; {
+		request, err := call.Receive()
+		if connect.CodeOf(err) == connect.CodeResourceExhausted && !errors.Is(err, port.ErrUploadRefused) {
+			// connect's code for a message past the limit invites a retry.
+			return newError(connect.CodeInvalidArgument, "message is too large; the limit is %d bytes", MaxRequestBytes)
+		} else if err != nil {
+			return err
+		}
+		idleTimer.Reset(port.IdleTimeout)
+		var timeout time.Duration
+		if operations, timeout, err = parseStreamRequest(request.data, operations[:0]); err != nil {
+			return connect.NewError(connect.CodeInvalidArgument, err)
+		}
+		deadline := time.Now().Add(timeout)
+		if timeout == 0 || !callDeadline.IsZero() && callDeadline.Before(deadline) {
+			deadline = callDeadline
+		}
+		if err := s.startOperations(operations, deadline); err != nil {
+			return err
+		}
+		clear(operations)
+		s.releaseUpload()
+	}
+}
+
+// startOperations waits for the window. It fails only with endError.
+func (s *operationStream) startOperations(operations [][]byte, deadline time.Time) error {
+	for len(operations) > 0 {
+		s.mutex.Lock()
+		for s.usedBytes >= windowBytes && s.endError == nil {
+			s.hasCapacity.Wait()
+		}
+		count, baseBytes, err := 0, operationOverheadBytes+s.estimatedResultBytes, s.endError
+		for ; count < len(operations) && s.usedBytes < windowBytes && err == nil; count++ {
+			s.usedBytes += baseBytes + len(operations[count])
+		}
+		s.mutex.Unlock()
+		if err != nil {
+			return err
+		}
+		for _, operation := range operations[:count] {
+			s.startOperation(operation, baseBytes+len(operation), deadline)
+		}
+		operations = operations[count:]
+	}
+	return nil
+}
+
+// sendResults sends all unsent results. It returns endError once they were the last.
+func (s *operationStream) sendResults(call *bidiStream) error {
+	runtime.Gosched() // More results then share the message.
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	responses := s.unsent
+	s.unsent = nil
+	for index := range responses {
+		response := &responses[index]
+		s.mutex.Unlock()
+		err := call.Send(response.encodedMessage)
+		s.mutex.Lock()
+		if err != nil {
+			return err
+		}
+		s.usedBytes -= response.shareBytes
+		s.meter.Add(-response.chargedBytes)
+		s.hasCapacity.Signal()
+		responseBuffers.Put(response.encodedMessage)
+	}
+	if s.usedBytes > 0 {
+		return nil
+	}
+	return s.endError
+}
+
+// stop starts no more operations. The first reason counts.
+func (s *operationStream) stop(reason error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.endError == nil {
+		s.endError = reason
+	}
+	s.hasCapacity.Signal()
+	s.wakeSender()
+}
+
+func (s *operationStream) wakeSender() {
+	select {
+	case s.hasWork <- struct{}{}:
+	default:
+	}
+}
+
+func (s *operationStream) close() {
+	s.stop(context.Canceled)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.isClosed, s.unsent = true, nil
+	s.meter.Clear()
+}

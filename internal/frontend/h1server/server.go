@@ -1,0 +1,122 @@
+// Package h1server serves selected small POST requests on the HTTP/1.1 connections of an http.Server, with one
+// read, one write and no further goroutine per request. It has no parser: a header block is either
+// equal to one that the connection has already had, or parsed by net/http. At the first other request the
+// connection returns to the http.Server, with the unread bytes, so only that ever refuses or streams.
+// See journal/interfaces.md for what it saves.
+package h1server
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+	"net/http"
+	"sync"
+
+	"bunting.example/wqkv/internal/base/bufferlimit"
+)
+
+// attachRequestCount is how many requests a connection has before each attempt to take it over. One that
+// mixes selected and other requests therefore changes hands rarely, and one with few requests never.
+const attachRequestCount = 4
+
+// Handler appends the JSON response to body to response. It may block, and must not retain body.
+type Handler func(body, response []byte) ([]byte, error)
+
+// Options are all required.
+type Options struct {
+	// Select returns nil to leave a request to the http.Handler. Its result is cached per connection and header block.
+	Select func(*http.Request) Handler
+	// WriteError writes the response to an error of a Handler.
+	WriteError func(http.ResponseWriter, *http.Request, error)
+	// ShouldClose reports that the connection of ctx is to end after the current response.
+	ShouldClose func(ctx context.Context) bool
+	// SelectBudget returns the budget of a connection. tlsState is nil without TLS.
+	SelectBudget func(tlsState *tls.ConnectionState) *bufferlimit.Budget
+}
+
+// Server serves the connections that it has taken from one http.Server.
+type Server struct {
+	// ReadTimeout and IdleTimeout of httpServer apply, and must be set. ReadTimeout also bounds a write.
+	httpServer *http.Server
+	options    Options
+
+	mutex       sync.Mutex
+	connections map[*connection]struct{}
+	isStopping  bool
+	running     sync.WaitGroup
+}
+
+type requestCountKey struct{}
+
+// Attach wraps the Handler and the ConnContext of httpServer, which must both be set. Call it before Serve.
+func Attach(httpServer *http.Server, options Options) *Server {
+	s := &Server{httpServer: httpServer, options: options, connections: map[*connection]struct{}{}}
+	handler, buildContext := httpServer.Handler, httpServer.ConnContext
+	httpServer.ConnContext = func(ctx context.Context, socket net.Conn) context.Context {
+		if returned, isReturned := socket.(interface{ getContext() context.Context }); isReturned {
+			return returned.getContext()
+		}
+		return context.WithValue(buildContext(ctx, socket), requestCountKey{}, new(uint))
+	}
+	httpServer.Handler = http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if !s.takeOver(writer, request) {
+			handler.ServeHTTP(writer, request)
+		}
+	})
+	return s
+}
+
+// takeOver reports whether it has served request, and the later ones of its connection until that ended or was returned.
+func (s *Server) takeOver(writer http.ResponseWriter, request *http.Request) bool {
+	if request.ProtoMajor != 1 {
+		return false
+	}
+	requestCount := request.Context().Value(requestCountKey{}).(*uint)
+	if *requestCount++; *requestCount%attachRequestCount != 0 {
+		return false
+	}
+	first := s.selectRoute(request)
+	if first == nil {
+		return false
+	}
+	c := &connection{server: s, ctx: context.WithoutCancel(request.Context()), tlsState: request.TLS, routes: map[string]*route{}}
+	if !c.hijack(writer) {
+		return false
+	}
+	defer func() {
+		s.mutex.Lock()
+		delete(s.connections, c)
+		s.mutex.Unlock()
+		s.running.Done()
+	}()
+	c.serve(first)
+	return true
+}
+
+// Shutdown closes the idle connections, and waits for the others to answer their request. Call http.Server.Shutdown too.
+func (s *Server) Shutdown(ctx context.Context) error {
+	s.stopConnections((*connection).beginShutdown)
+	drained := make(chan struct{})
+	go func() {
+		s.running.Wait()
+		close(drained)
+	}()
+	select {
+	case <-drained:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// Close closes the connections. Like http.Server.Close it does not wait for handlers.
+func (s *Server) Close() { s.stopConnections((*connection).abort) }
+
+func (s *Server) stopConnections(stop func(*connection)) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.isStopping = true
+	for c := range s.connections {
+		stop(c)
+	}
+}

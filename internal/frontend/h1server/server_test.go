@@ -1,0 +1,197 @@
+package h1server
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"go.uber.org/goleak"
+	"pgregory.net/rapid"
+
+	"bunting.example/wqkv/internal/base/bufferlimit"
+)
+
+func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
+
+func requireNoError(t interface{ Fatal(...any) }, err error) {
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// testServer echoes each request's body, fails on "fail", and waits for release on "wait".
+type testServer struct {
+	*Server
+	address       string
+	selectedCount atomic.Int64
+	shouldClose   atomic.Bool
+	release       chan struct{}
+}
+
+func (s *testServer) handleBody(body, response []byte) ([]byte, error) {
+	switch string(body) {
+	case "fail":
+		return nil, errors.New("failed")
+	case "wait":
+		s.release <- struct{}{}
+		<-s.release
+	}
+	return append(response, body...), nil
+}
+
+func writeError(writer http.ResponseWriter, _ *http.Request, err error) {
+	writer.WriteHeader(http.StatusConflict)
+	fmt.Fprint(writer, err)
+}
+
+// startServer selects the requests for selectedPath.
+func startServer(t *testing.T, selectedPath string, readTimeout time.Duration) *testServer {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	requireNoError(t, err)
+	s, budget := &testServer{address: listener.Addr().String(), release: make(chan struct{})}, bufferlimit.NewBudget(1<<20)
+	httpServer := &http.Server{
+		ReadTimeout: readTimeout, IdleTimeout: time.Hour, ConnContext: func(ctx context.Context, _ net.Conn) context.Context { return ctx },
+		Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			body, _ := io.ReadAll(request.Body) // A truncated body shows in the response.
+			if response, err := s.handleBody(body, nil); err != nil {
+				writeError(writer, request, err)
+			} else {
+				_, _ = writer.Write(response) // The client reports a failure.
+			}
+		}),
+	}
+	s.Server = Attach(httpServer, Options{
+		Select: func(request *http.Request) Handler {
+			if request.RequestURI != selectedPath {
+				return nil
+			}
+			return func(body, response []byte) ([]byte, error) {
+				s.selectedCount.Add(1)
+				return s.handleBody(body, response)
+			}
+		},
+		WriteError: writeError, ShouldClose: func(context.Context) bool { return s.shouldClose.Load() },
+		SelectBudget: func(*tls.ConnectionState) *bufferlimit.Budget { return budget },
+	})
+	go httpServer.Serve(listener) //nolint:errcheck // Close ends it.
+	t.Cleanup(func() {
+		s.Close()
+		httpServer.Close()
+	})
+	return s
+}
+
+func formatRequest(path, headers, body string) string {
+	return fmt.Sprintf("POST %s HTTP/1.1\r\nHost: localhost\r\n%sContent-Length: %d\r\n\r\n%s", path, headers, len(body), body)
+}
+
+// exchange sends input in pieces of pieceBytes and then a last request, and returns each response's status and body.
+func (s *testServer) exchange(t *rapid.T, input string, pieceBytes int) (responses []string) {
+	socket, err := net.Dial("tcp", s.address)
+	requireNoError(t, err)
+	defer socket.Close()
+	requireNoError(t, socket.SetDeadline(time.Now().Add(time.Minute)))
+	for piece := range slices.Chunk([]byte(input+formatRequest("/fast", "Connection: close\r\n", "last")), pieceBytes) {
+		_, _ = socket.Write(piece) // It fails after a refusal.
+	}
+	for reader := bufio.NewReader(socket); ; {
+		response, err := http.ReadResponse(reader, nil)
+		if err != nil {
+			return responses
+		}
+		body, _ := io.ReadAll(response.Body) // A reset can follow a refusal.
+		responses = append(responses, fmt.Sprint(response.StatusCode, " ", string(body)))
+	}
+}
+
+func TestResponsesEqualThoseOfNetHTTP(t *testing.T) {
+	plain, smuggled := formatRequest("/fast", "", "a"), formatRequest("/fast", "", "smuggled")
+	requests := []string{
+		plain, strings.Repeat(plain, attachRequestCount), formatRequest("/fast", "", "fail"), formatRequest("/other", "", "b"), formatRequest("/fast", "", smuggled),
+		formatRequest("/fast", "", ""), formatRequest("/fast", "", strings.Repeat("c", maxBodyBytes)), formatRequest("/fast", "", strings.Repeat("d", 9000)),
+		formatRequest("/fast", "Padding: "+strings.Repeat("e", 2*maxHeadBytes)+"\r\n", "e"), formatRequest("/fast", "Folded: f\r\n f\r\n", "f"),
+		strings.ReplaceAll(plain, "\r", ""), "GET /fast HTTP/1.1\r\nHost: localhost\r\n\r\n", formatRequest("http://localhost/fast", "", "g"),
+		formatRequest("/fast", "Transfer-Encoding: chunked\r\n", "1\r\nh\r\n0\r\n\r\n"), formatRequest("/fast", "Expect: 100-continue\r\n", "i"),
+	}
+	lastRequests := []string{
+		"", formatRequest("/fast", "Content-Length: 1\r\n", smuggled), formatRequest("/fast", "Transfer-Encoding : chunked\r\n", "j"),
+		formatRequest("/fast", "Host: second\r\n", "k"), strings.Replace(plain, "Host: localhost\r\n", "", 1), strings.Replace(plain, "1.1", "1.0", 1),
+		formatRequest("/fast", "Value: \x00\r\n", "l"), strings.Replace(plain, "localhost", "local host", 1),
+	}
+	selecting, reference := startServer(t, "/fast", time.Minute), startServer(t, "", time.Minute)
+	rapid.Check(t, func(t *rapid.T) {
+		input := strings.Join(rapid.SliceOfN(rapid.SampledFrom(requests), 0, 12).Draw(t, "requests"), "")
+		input += strings.Repeat(plain, attachRequestCount) + rapid.SampledFrom(lastRequests).Draw(t, "last")
+		pieceBytes := rapid.SampledFrom([]int{37, 1000, 1 << 20}).Draw(t, "pieceBytes")
+		if actual, expected := selecting.exchange(t, input, pieceBytes), reference.exchange(t, input, pieceBytes); !slices.Equal(actual, expected) {
+			t.Fatalf("the responses are %.30q, expected %.30q", actual, expected)
+		}
+	})
+	if selecting.selectedCount.Load() < 100 {
+		t.Errorf("only %d requests were selected", selecting.selectedCount.Load())
+	}
+}
+
+// openTakenConnection returns a connection that the Server has taken over, after sending input on it.
+func (s *testServer) openTakenConnection(t *testing.T, input string) *bufio.Reader {
+	socket, err := net.Dial("tcp", s.address)
+	requireNoError(t, err)
+	t.Cleanup(func() { socket.Close() })
+	requireNoError(t, socket.SetDeadline(time.Now().Add(time.Minute)))
+	_, err = io.WriteString(socket, strings.Repeat(formatRequest("/fast", "", "a"), attachRequestCount)+input)
+	requireNoError(t, err)
+	reader := bufio.NewReader(socket)
+	for range attachRequestCount {
+		response, err := http.ReadResponse(reader, nil)
+		requireNoError(t, err)
+		requireNoError(t, response.Body.Close())
+	}
+	return reader
+}
+
+func expectRest(t *testing.T, reader io.Reader, substring string) {
+	t.Helper()
+	if rest, err := io.ReadAll(reader); err != nil || !strings.Contains(string(rest), substring) {
+		t.Errorf("the connection ended with %q and error %v, expected %q", rest, err, substring)
+	}
+}
+
+func TestIncompleteRequestTimesOut(t *testing.T) {
+	s, request := startServer(t, "/fast", time.Second), formatRequest("/fast", "", "body")
+	inHead, inBody := s.openTakenConnection(t, request[:10]), s.openTakenConnection(t, request[:len(request)-1])
+	expectRest(t, inHead, "")
+	expectRest(t, inBody, "")
+}
+
+func TestConnectionEndsAfterItsResponseOnRequestAndAtShutdown(t *testing.T) {
+	s := startServer(t, "/fast", time.Minute)
+	shed := s.openTakenConnection(t, formatRequest("/fast", "", "wait"))
+	<-s.release
+	s.shouldClose.Store(true)
+	s.release <- struct{}{}
+	expectRest(t, shed, "Connection: close")
+
+	s.shouldClose.Store(false)
+	idle, busy := s.openTakenConnection(t, ""), s.openTakenConnection(t, formatRequest("/fast", "", "wait"))
+	<-s.release
+	shutdownError := make(chan error)
+	go func() { shutdownError <- s.Shutdown(t.Context()) }()
+	expectRest(t, idle, "")
+	select {
+	case err := <-shutdownError:
+		t.Fatalf("Shutdown returned %v with a request in flight", err)
+	case s.release <- struct{}{}:
+	}
+	expectRest(t, busy, "wait")
+	requireNoError(t, <-shutdownError)
+}

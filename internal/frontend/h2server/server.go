@@ -1,0 +1,132 @@
+// Package h2server is an HTTP/2 server for a net/http server's port. It serves selected
+// unary gRPC methods by callback, with no goroutine, timer or system call per request,
+// and every other request through an http.Handler. The two kinds can share a connection.
+// Framing, HPACK and header validation are those of golang.org/x/net/http2.
+// See journal/interfaces.md for the libraries that it was measured against.
+package h2server
+
+import (
+	"context"
+	"crypto/tls"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync"
+
+	"golang.org/x/net/http2"
+
+	"bunting.example/wqkv/internal/base/bufferlimit"
+)
+
+// Options are the settings that an http.Server lacks. All are required.
+type Options struct {
+	SelectUnary UnarySelector
+	// SelectBudget returns the budget of a new connection. tlsState is nil without TLS.
+	SelectBudget func(tlsState *tls.ConnectionState) *bufferlimit.Budget
+	Logger       *slog.Logger
+}
+
+// Server serves the HTTP/2 connections of one http.Server.
+type Server struct {
+	// Handler, MaxHeaderBytes, ReadHeaderTimeout, ReadTimeout and IdleTimeout of httpServer apply. All must be set.
+	// ReadTimeout also bounds each write of a response. ConnContext applies if it is set.
+	httpServer *http.Server
+	options    Options
+
+	mutex       sync.Mutex
+	connections map[*connection]struct{}
+	isStopping  bool
+	running     sync.WaitGroup
+}
+
+// Attach replaces the HTTP/2 server of httpServer, with and without TLS.
+// Call it after setting httpServer.Handler and before Serve.
+func Attach(httpServer *http.Server, options Options) *Server {
+	s := &Server{httpServer: httpServer, options: options, connections: map[*connection]struct{}{}}
+	handler := httpServer.Handler
+	httpServer.Protocols = new(http.Protocols)
+	httpServer.Protocols.SetHTTP1(true)
+	httpServer.TLSNextProto = map[string]func(*http.Server, *tls.Conn, http.Handler){
+		http2.NextProtoTLS: func(_ *http.Server, socket *tls.Conn, _ http.Handler) {
+			s.serveConnection(socket, socket, http2.ClientPreface, new(socket.ConnectionState()), handler)
+		},
+	}
+	httpServer.Handler = http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		// net/http parses the start of a plaintext HTTP/2 preface as a request.
+		if request.Method != "PRI" || request.ProtoMajor != 2 || request.TLS != nil {
+			handler.ServeHTTP(writer, request)
+		} else if socket, buffered, err := http.NewResponseController(writer).Hijack(); err == nil {
+			s.serveConnection(socket, io.MultiReader(io.LimitReader(buffered, int64(buffered.Reader.Buffered())), socket), "SM\r\n\r\n", nil, handler)
+		}
+	})
+	httpServer.RegisterOnShutdown(func() { s.stopConnections((*connection).beginDrain) })
+	return s
+}
+
+func (s *Server) serveConnection(socket net.Conn, input io.Reader, preface string, tlsState *tls.ConnectionState, handler http.Handler) {
+	defer socket.Close()
+	c := newConnection(s, socket, tlsState, handler)
+	s.mutex.Lock()
+	if s.isStopping {
+		s.mutex.Unlock()
+		return
+	}
+	s.connections[c] = struct{}{}
+	s.running.Add(1)
+	s.mutex.Unlock()
+	defer func() {
+		s.mutex.Lock()
+		delete(s.connections, c)
+		s.mutex.Unlock()
+		s.running.Done()
+	}()
+	c.serve(input, preface)
+}
+
+// DrainConnections tells the peers of the connections whose context isSelected accepts to reconnect. No request fails.
+func (s *Server) DrainConnections(isSelected func(context.Context) bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for c := range s.connections {
+		if isSelected(c.ctx) {
+			c.beginDrain()
+		}
+	}
+}
+
+func (s *Server) stopConnections(stop func(*connection)) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.isStopping = true
+	for c := range s.connections {
+		stop(c)
+	}
+}
+
+// Shutdown is http.Server.Shutdown that also waits for the HTTP/2 requests in flight.
+func (s *Server) Shutdown(ctx context.Context) error {
+	if err := s.httpServer.Shutdown(ctx); err != nil {
+		return err
+	}
+	s.stopConnections((*connection).beginDrain)
+	drained := make(chan struct{})
+	go func() {
+		s.running.Wait()
+		close(drained)
+	}()
+	select {
+	case <-drained:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// Close is http.Server.Close that also closes the HTTP/2 connections.
+func (s *Server) Close() error {
+	s.stopConnections((*connection).abortLocking)
+	err := s.httpServer.Close()
+	s.running.Wait()
+	return err
+}

@@ -1,0 +1,176 @@
+package port
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+	"connectrpc.com/grpchealth"
+
+	"bunting.example/wqkv/internal/base/timeutil"
+)
+
+const startupPollInterval = 500 * time.Millisecond
+
+var errShuttingDown = errors.New("shutting down")
+
+// Health answers three questions, each of which includes those before it:
+//   - /healthz: does the process serve HTTP?
+//   - /startupz: has it started and caught up, so that a rolling restart may move on?
+//   - /readyz and gRPC health: should a load balancer use it? A server with a fault also sheds its callers.
+type Health struct {
+	checkStartup func(context.Context) error
+	logger       *slog.Logger
+	// readyServices follow /readyz, and liveServices /healthz.
+	readyServices, liveServices []string
+	faultBegan                  chan struct{}
+
+	mutex                     sync.Mutex
+	fault                     error
+	isStopping, isEndingWatch bool
+	watches                   map[*func()]struct{}
+	// startupError is the result of checkStartup that the watches were last told of.
+	startupError error
+}
+
+// NewHealth returns a Health without a fault. It calls checkStartup for every check.
+func NewHealth(checkStartup func(context.Context) error, readyServices, liveServices []string, logger *slog.Logger) *Health {
+	return &Health{
+		checkStartup: checkStartup, logger: logger, readyServices: append([]string{""}, readyServices...), liveServices: liveServices,
+		faultBegan: make(chan struct{}, 1), watches: map[*func()]struct{}{},
+	}
+}
+
+// SetFault gives the reason why callers should use another server, or nil.
+func (h *Health) SetFault(fault error) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	hadFault := h.fault != nil
+	if h.fault = fault; hadFault == (fault != nil) {
+		return
+	}
+	h.notifyWatches()
+	if fault == nil {
+		h.logger.Info("ready again")
+		return
+	}
+	h.logger.Warn("not ready; callers are told to reconnect", "reason", fault)
+	select {
+	case h.faultBegan <- struct{}{}:
+	default:
+	}
+}
+
+func (h *Health) getFault() error {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return h.fault
+}
+
+func (h *Health) beginShutdown() {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.isStopping = true
+	h.notifyWatches()
+}
+
+// endWatches ends the Watch streams, which would keep their connections from draining.
+func (h *Health) endWatches() {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.isEndingWatch = true
+	h.notifyWatches()
+}
+
+func (h *Health) notifyWatches() {
+	for onChange := range h.watches {
+		(*onChange)()
+	}
+}
+
+// refreshWatches polls checkStartup, which cannot announce a change, for the Watch streams until ctx ends.
+func (h *Health) refreshWatches(ctx context.Context) {
+	for timeutil.Sleep(ctx, startupPollInterval) {
+		h.mutex.Lock()
+		hasWatches := len(h.watches) > 0
+		h.mutex.Unlock()
+		if hasWatches {
+			_ = h.checkStarted(ctx) // It notifies the watches.
+		}
+	}
+}
+
+func (h *Health) checkStarted(ctx context.Context) error {
+	err := h.checkStartup(ctx)
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if (err == nil) != (h.startupError == nil) && ctx.Err() == nil {
+		h.startupError = err
+		h.notifyWatches()
+	}
+	if h.isStopping {
+		return errShuttingDown
+	}
+	return err
+}
+
+// CheckReadiness returns the reason for which /readyz fails, or nil.
+func (h *Health) CheckReadiness(ctx context.Context) error {
+	// The fault comes first, since checkStartup may wait for what is stalled.
+	if fault := h.getFault(); fault != nil {
+		return fault
+	}
+	return h.checkStarted(ctx)
+}
+
+// AddRoutes adds the health checks, which need no credential. They take any method: HAProxy's default is OPTIONS.
+func (h *Health) AddRoutes(mux *http.ServeMux) {
+	for path, check := range map[string]func(context.Context) error{
+		"/healthz": func(context.Context) error { return nil }, "/startupz": h.checkStarted, "/readyz": h.CheckReadiness,
+	} {
+		mux.HandleFunc(path, func(writer http.ResponseWriter, request *http.Request) {
+			if err := check(request.Context()); err != nil {
+				http.Error(writer, err.Error(), http.StatusServiceUnavailable)
+			} else {
+				fmt.Fprintln(writer, "ok")
+			}
+		})
+	}
+	path, handler := grpchealth.NewHandler(grpcHealth{h}, BuildHandlerOptions(maxProbeRequestBytes, JSONHooks{}))
+	mux.Handle(path, CheckBody(handler, maxProbeRequestBytes))
+}
+
+// grpcHealth implements grpchealth.Watcher.
+type grpcHealth struct{ *Health }
+
+func (h grpcHealth) Check(ctx context.Context, request *grpchealth.CheckRequest) (*grpchealth.CheckResponse, error) {
+	h.mutex.Lock()
+	isEndingWatch := h.isEndingWatch
+	h.mutex.Unlock()
+	switch isLive := slices.Contains(h.liveServices, request.Service); {
+	case isEndingWatch:
+		return nil, connect.NewError(connect.CodeUnavailable, errShuttingDown)
+	case !isLive && !slices.Contains(h.readyServices, request.Service):
+		return nil, newError(connect.CodeNotFound, "unknown service %q", request.Service)
+	case isLive || h.CheckReadiness(ctx) == nil:
+		return &grpchealth.CheckResponse{Status: grpchealth.StatusServing}, nil
+	}
+	return &grpchealth.CheckResponse{Status: grpchealth.StatusNotServing}, nil
+}
+
+func (h grpcHealth) Watch(_ context.Context, _ *grpchealth.CheckRequest, onChange func()) (stop func(), err error) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.watches[&onChange] = struct{}{}
+	return func() {
+		h.mutex.Lock()
+		defer h.mutex.Unlock()
+		delete(h.watches, &onChange)
+	}, nil
+}

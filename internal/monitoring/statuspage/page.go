@@ -1,0 +1,107 @@
+// Package statuspage renders the cluster status as one HTML page. The page has no external
+// asset and no script but its reload timer, and html/template escapes every name and message.
+package statuspage
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	_ "embed"
+	"encoding/base64"
+	"fmt"
+	"html/template"
+	"net/http"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
+	"bunting.example/wqkv/internal/monitoring/clusterstatus"
+)
+
+var (
+	//go:embed page.html
+	pageSource string
+	//go:embed style.css
+	styleSource string
+	//go:embed reload.js
+	scriptSource string
+
+	pageTemplate = template.Must(template.New("page").Funcs(template.FuncMap{
+		"getStyle":           func() template.CSS { return template.CSS(styleSource) },
+		"getScript":          func() template.JS { return template.JS(scriptSource) },
+		"describeLatency":    clusterstatus.DescribeLatency,
+		"describeEventScope": clusterstatus.DescribeEventScope,
+		"formatVersion":      clusterstatus.FormatVersion,
+		"formatRate":         formatRate,
+		"formatLatency":      formatLatency,
+		"formatLeaderCount":  clusterstatus.FormatLeaderCount,
+		"formatCount":        func(count uint64) string { return humanize.Comma(int64(count)) },
+	}).Parse(pageSource))
+
+	contentSecurityPolicy = "default-src 'none'; base-uri 'none'; form-action 'self'; frame-ancestors 'none'; img-src data:; " +
+		"style-src " + hashSource(styleSource) + "; script-src " + hashSource(scriptSource)
+)
+
+func hashSource(source string) string {
+	hash := sha256.Sum256([]byte(source))
+	return "'sha256-" + base64.StdEncoding.EncodeToString(hash[:]) + "'"
+}
+
+// pageData is the template's input. It has either Cluster or Error.
+type pageData struct {
+	ServedBy, Time string
+	IsPaused       bool
+	// Node and Key are the query parameters.
+	Node, Key string
+	Cluster   *clusterView
+	Error     error
+}
+
+// ShardFinder returns the shard of a key, or an error if the key is invalid.
+type ShardFinder func(key string) (uint32, error)
+
+// NewHandler serves the result of getStatus, which must include the shards and the events. The query
+// parameters node and key restrict the page to a node or to a key's shard, and paused stops the periodic reload.
+func NewHandler(servedBy string, getStatus func(context.Context) (*wqkvv1.ClusterStatus, ShardFinder, error)) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		query, statusCode := request.URL.Query(), http.StatusOK
+		status, findShard, err := getStatus(request.Context())
+		now := time.Now().UTC()
+		data := pageData{ServedBy: servedBy, Time: now.Format("15:04:05 UTC"), IsPaused: query.Has("paused"), Node: query.Get("node"), Key: query.Get("key"), Error: err}
+		if err == nil {
+			data.Cluster = buildView(status, now, parseSelection(status, data.Node, data.Key, findShard))
+		} else {
+			statusCode = http.StatusServiceUnavailable
+		}
+		var page bytes.Buffer
+		if err := pageTemplate.Execute(&page, data); err != nil {
+			http.Error(writer, err.Error(), http.StatusInternalServerError)
+			return
+		}
+		header := writer.Header()
+		header.Set("Content-Type", "text/html; charset=utf-8")
+		header.Set("Content-Security-Policy", contentSecurityPolicy)
+		header.Set("X-Content-Type-Options", "nosniff")
+		header.Set("Cache-Control", "no-store")
+		writer.WriteHeader(statusCode)
+		_, _ = page.WriteTo(writer) // It fails only if the caller has disconnected.
+	})
+}
+
+func formatLatency(milliseconds float64) string {
+	switch {
+	case milliseconds == 0:
+		return "–"
+	case milliseconds < 10:
+		return fmt.Sprintf("%.1f ms", milliseconds)
+	}
+	return fmt.Sprintf("%.0f ms", milliseconds)
+}
+
+func formatRate(perSecond float64) string {
+	if perSecond > 0 && perSecond < 10 {
+		return fmt.Sprintf("%.1f", perSecond)
+	}
+	return humanize.Comma(int64(perSecond + 0.5))
+}

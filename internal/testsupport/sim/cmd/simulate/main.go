@@ -1,0 +1,60 @@
+// Command simulate runs a range of simulator seeds, and prints the failures and how often each rare state was reached.
+package main
+
+import (
+	"bufio"
+	"flag"
+	"fmt"
+	"maps"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"time"
+
+	"bunting.example/wqkv/internal/testsupport/sim"
+)
+
+func main() {
+	firstSeed := flag.Uint64("first", 1, "first seed")
+	seedCount := flag.Uint64("count", 10_000, "number of seeds")
+	workerCount := flag.Int("workers", runtime.GOMAXPROCS(0), "number of cores to use")
+	maxFailures := flag.Int("max-failures", 10, "stop after this many failures")
+	trace := flag.Bool("trace", false, "run only the first seed and print its events")
+	flag.Parse()
+	if *workerCount < 1 || *maxFailures < 1 || flag.NArg() > 0 {
+		fmt.Fprintln(os.Stderr, "expected -workers and -max-failures of at least 1, and no positional arguments")
+		os.Exit(2)
+	}
+	runtime.GOMAXPROCS(*workerCount)
+	// The live heap is a few megabytes, so the default would collect several times per seed.
+	debug.SetGCPercent(1600)
+
+	var failures []error
+	if *trace {
+		output := bufio.NewWriter(os.Stdout)
+		if _, err := sim.Run(*firstSeed, output); err != nil {
+			failures = append(failures, err)
+		}
+		output.Flush()
+	} else {
+		startTime := time.Now()
+		summary := sim.RunSeeds(*firstSeed, *seedCount, *workerCount, *maxFailures)
+		printSummary(summary, time.Since(startTime))
+		failures = summary.Failures
+	}
+	for _, failure := range failures {
+		fmt.Println(failure)
+	}
+	if len(failures) > 0 {
+		os.Exit(1)
+	}
+}
+
+func printSummary(summary sim.Summary, elapsed time.Duration) {
+	fmt.Printf("%12s %9s\n", "events", "seeds")
+	for _, name := range slices.Sorted(maps.Keys(summary.Totals)) {
+		fmt.Printf("%12d %9d  %s\n", summary.Totals[name].EventCount, summary.Totals[name].SeedCount, name)
+	}
+	fmt.Printf("%d seeds in %v, %d failed\n", summary.RunCount, elapsed.Round(time.Millisecond), len(summary.Failures))
+}

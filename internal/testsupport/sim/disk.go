@@ -1,0 +1,162 @@
+package sim
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"time"
+
+	"bunting.example/wqkv/internal/core/kv"
+	"bunting.example/wqkv/internal/core/quorum"
+	"bunting.example/wqkv/internal/daemon/storage"
+)
+
+const diskFullRetryInterval = 50 * millisecond
+
+var errSnapshotSendFailed = errors.New("snapshot send failed")
+
+type diskState struct {
+	// diskOperations are in flight. Each takes effect at its end, or in part at a crash.
+	diskOperations []*diskOperation
+	// batch is what WriteBatch received in this iteration.
+	batch         []byte
+	batchSequence uint64
+	isVerified    bool
+	// hasDiskError means that the process needs a restart to be fully functional.
+	hasDiskError bool
+	// hasUnrecordedLogEnd is true after a shutdown that could not record where the log ends.
+	hasUnrecordedLogEnd bool
+}
+
+type diskOperation struct{ perform func() error }
+
+func (p *process) drawDiskLatency() time.Duration {
+	return p.diskDelay + p.lateFlushes.DrawDelay(p.cluster.random) + p.cluster.diskLatency/2 + p.cluster.drawDuration(p.cluster.diskLatency)
+}
+
+// startDiskOperation calls complete, if it is not nil, outside the engine's iteration.
+func (p *process) startDiskOperation(latency time.Duration, perform func() error, complete func(error)) {
+	operation := &diskOperation{perform}
+	p.diskOperations = append(p.diskOperations, operation)
+	p.cluster.schedule(latency, func() {
+		if !p.isAlive() {
+			return
+		}
+		p.diskOperations = slices.DeleteFunc(p.diskOperations, func(other *diskOperation) bool { return other == operation })
+		err := perform()
+		if err != nil && !errors.Is(err, storage.ErrDiskFull) {
+			p.cluster.tracef("%s disk error: %v", p.name, err)
+			p.hasDiskError = true
+		}
+		if complete != nil {
+			complete(err)
+		}
+	})
+}
+
+// WriteBatch implements engine.Host.
+func (p *process) WriteBatch(sequence uint64, batch []byte) {
+	p.cluster.hashEvent(batch)
+	p.batch, p.batchSequence = batch, sequence
+}
+
+// startAppend follows the iteration, when the oracle knows the entries that the batch contains.
+func (p *process) startAppend() {
+	if p.batch != nil {
+		p.appendBatch(p.drawDiskLatency(), p.batchSequence, p.batch, p.listSavedEntries())
+		p.batch = nil
+	}
+}
+
+func (p *process) appendBatch(latency time.Duration, sequence uint64, batch []byte, saved []*logEntry) {
+	p.startDiskOperation(latency, func() error { return p.store.Append(sequence, batch) }, func(err error) {
+		switch {
+		case errors.Is(err, storage.ErrDiskFull):
+			p.cluster.count("flush delayed by a full disk")
+			p.appendBatch(diskFullRetryInterval, sequence, batch, saved)
+			return
+		case err == nil:
+			p.markFlushed(saved)
+		default:
+			p.cluster.count("flush failed")
+		}
+		p.post(func() { p.engine.CompleteBatch(err) })
+	})
+}
+
+// MarkDiskVerified implements engine.Host.
+func (p *process) MarkDiskVerified() {
+	p.isVerified = true
+	p.store.MarkVerified()
+}
+
+// TruncateLog implements engine.Host.
+func (p *process) TruncateLog(sequence uint64) {
+	p.cluster.count("log truncations")
+	p.startDiskOperation(p.drawDiskLatency(), func() error { return p.store.Truncate(sequence) }, nil)
+}
+
+// DeleteCheckpoint implements engine.Host.
+func (p *process) DeleteCheckpoint(id uint64) {
+	p.startDiskOperation(p.drawDiskLatency(), func() error { return p.store.DeleteCheckpoint(id) }, nil)
+}
+
+func (p *process) saveCheckpoint(id uint64, snapshot *kv.Snapshot, complete func(sizeBytes int64, err error)) {
+	var sizeBytes int64
+	p.startDiskOperation(p.drawDiskLatency()+p.cluster.drawDuration(30*millisecond), func() (err error) {
+		defer snapshot.Release()
+		sizeBytes, err = p.store.WriteCheckpoint(id, snapshot)
+		return err
+	}, func(err error) { complete(sizeBytes, err) })
+}
+
+// WriteCheckpoint implements engine.Host.
+func (p *process) WriteCheckpoint(id uint64, snapshot *kv.Snapshot) {
+	p.saveCheckpoint(id, snapshot, func(sizeBytes int64, err error) {
+		p.post(func() { p.engine.CompleteCheckpoint(id, sizeBytes, err) })
+	})
+}
+
+// SendSnapshot implements engine.Host. A snapshot that the sender gives up may still be delivered.
+func (p *process) SendSnapshot(transferID uint64, to quorum.NodeID, header []byte, snapshot *kv.Snapshot) {
+	c, target, isComplete := p.cluster, p.cluster.findNode(to), false
+	c.tracef("%s -> %s snapshot", p.name, target.name)
+	complete := func(err error) {
+		if !isComplete {
+			isComplete = true
+			p.post(func() { p.engine.CompleteSnapshotSend(transferID, err) })
+		}
+	}
+	c.schedule(time.Second+2*(p.sendDelay+target.diskDelay), func() { complete(errSnapshotSendFailed) })
+	c.schedule(c.drawFrameDelay(p.node)+c.drawDuration(20*millisecond), func() {
+		defer snapshot.Release()
+		if !c.isConnected(p.node, target) || c.drawPercent(c.lossPercent) {
+			complete(errSnapshotSendFailed)
+			return
+		}
+		var stream bytes.Buffer
+		_, err := snapshot.WriteTo(&stream)
+		requireNoError("encode a snapshot", err)
+		target.process.receiveSnapshot(p.id, header, stream.Bytes(), complete)
+		if c.drawPercent(c.duplicatePercent) {
+			c.schedule(c.drawDuration(500*millisecond), func() {
+				if c.isConnected(p.node, target) {
+					target.process.receiveSnapshot(p.id, header, stream.Bytes(), complete)
+				}
+			})
+		}
+	})
+}
+
+func (p *process) receiveSnapshot(from quorum.NodeID, header, stream []byte, complete func(error)) {
+	store, err := kv.ReadStore(bytes.NewReader(stream))
+	requireNoError("decode a snapshot", err)
+	id := p.cluster.random.Uint64() | 1
+	p.saveCheckpoint(id, store.Snapshot(), func(sizeBytes int64, err error) {
+		if err != nil {
+			complete(err)
+			return
+		}
+		p.post(func() { complete(p.engine.ReceiveSnapshot(from, header, store, id, sizeBytes)) })
+	})
+}

@@ -1,0 +1,111 @@
+package sim
+
+import "bunting.example/wqkv/internal/core/shard"
+
+// observedReplica is a replica's state at the end of the last iteration.
+type observedReplica struct {
+	shard.Inspection
+	// last is nil for a replica without data.
+	last *logEntry
+}
+
+func (p *process) observeReplicas() {
+	for _, oracle := range p.cluster.shards {
+		if source := p.engine.InspectReplica(oracle.id); source != nil {
+			if state := source.Inspect(); state != p.replicas[oracle.id].Inspection {
+				p.observeReplica(oracle, source, &state)
+			}
+		}
+	}
+}
+
+func (p *process) observeReplica(oracle *shardOracle, source *shard.Shard, state *shard.Inspection) {
+	c, previous := p.cluster, p.replicas[oracle.id]
+	if c.trace != nil {
+		c.tracef("shard %d %s %+v", oracle.id, p.name, *state)
+	}
+	p.replicas[oracle.id] = observedReplica{Inspection: *state}
+	if state.Term < previous.Term {
+		failf("shard %d: the term of %s fell from %d to %d", oracle.id, p.name, previous.Term, state.Term)
+	}
+	if state.Last.Index == 0 {
+		if previous.last != nil {
+			c.count("replica removed")
+		}
+		return
+	}
+	if state.IsLeader && (!previous.IsLeader || previous.Term != state.Term) {
+		oracle.recordLeader(state.Term, p)
+		p.countElection(state)
+	}
+	if state.Last != previous.Last {
+		// The entries up to the previous commit index cannot have changed.
+		for index := max(state.Base.Index, previous.Committed.Index) + 1; index <= state.Last.Index; index++ {
+			oracle.recordEntry(p, index, source.InspectEntry(index))
+		}
+	}
+	last := oracle.findEntry(state.Last)
+	p.replicas[oracle.id].last = last
+	if previous.last != nil && !isAncestor(previous.last, last) {
+		c.count("uncommitted entries truncated")
+		if previous.last.config != last.config && !isAncestor(oracle.findEntry(previous.last.config.position), last) {
+			c.count("uncommitted configuration truncated")
+		}
+	}
+	if state.Committed != previous.Committed {
+		oracle.recordCommit(p, state)
+	}
+	// Capture would finish a pending job, and so hide it from the inputs that follow.
+	if state.HasPendingJob {
+		if previous.HasPendingJob && state.Last != previous.Last {
+			c.count("append while an apply job is pending")
+		}
+	} else if state.AppliedIndex != previous.AppliedIndex || previous.HasPendingJob {
+		snapshot := source.Capture()
+		if digest, expected := computeDigest(snapshot), oracle.committed[state.AppliedIndex-1].digest; digest != expected {
+			failf("shard %d: the digest of %s at index %d is %x, expected %x", oracle.id, p.name, state.AppliedIndex, digest, expected)
+		}
+	}
+	// The entry at index commitIndexesAtBoot+1 has that offset in oracle.committed.
+	if offset := p.commitIndexesAtBoot[oracle.id]; !state.Recovering && (state.Committed.Index <= offset || !oracle.committed[offset].flushedOn.has(p.node)) {
+		failf("shard %d: %s ended its recovery before it flushed a committed entry after index %d", oracle.id, p.name, offset)
+	}
+	if previous.Lost && !state.Lost {
+		c.count("recovery from lost state")
+	}
+}
+
+func (p *process) countElection(newLeader *shard.Inspection) {
+	if newLeader.Recovering {
+		p.cluster.count("leader elected while recovering")
+	}
+	if newLeader.Lost {
+		p.cluster.count("leader elected with lost state")
+	}
+}
+
+func isAncestor(ancestor, entry *logEntry) bool {
+	for entry.position.Index > ancestor.position.Index {
+		entry = entry.parent
+	}
+	return entry == ancestor
+}
+
+// listSavedEntries returns each replica's last entry that is in a batch.
+func (p *process) listSavedEntries() []*logEntry {
+	saved := make([]*logEntry, 0, len(p.replicas))
+	for id := range p.replicas {
+		if state := &p.replicas[id]; state.last != nil {
+			saved = append(saved, p.cluster.shards[id].findEntry(state.Saved))
+		}
+	}
+	return saved
+}
+
+func (p *process) markFlushed(saved []*logEntry) {
+	for _, entry := range saved {
+		for ; entry != nil && !entry.flushedOn.has(p.node); entry = entry.parent {
+			entry.flushedOn |= p.bit
+		}
+	}
+}

@@ -1,0 +1,137 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/core/engine"
+	"bunting.example/wqkv/internal/core/placement"
+	"bunting.example/wqkv/internal/core/quorum"
+	"bunting.example/wqkv/internal/core/shard"
+	"bunting.example/wqkv/internal/daemon/storage"
+)
+
+// process is one boot of a node. It drives the engine and implements engine.Host.
+type process struct {
+	*node
+	engine            *engine.Engine
+	store             storage.Store
+	bootID            uint64
+	clusterMap        *placement.Map
+	startedAt, wakeAt time.Duration
+
+	// calls and frames wait for the next iteration, and answers for the invariant checks that follow it.
+	calls   []func()
+	frames  []*frame
+	answers []answer
+	// attempts is indexed by ticket minus one; an answered attempt is nil.
+	attempts []*attempt
+
+	// router is the embedded router, which the first relay or credit creates.
+	router *routerHost
+
+	diskState
+	isFetchingMap bool
+	replicas      []observedReplica
+	// commitIndexesAtBoot contains the end of each shard's committed log when the process started.
+	commitIndexesAtBoot []uint64
+}
+
+type answer struct {
+	attempt *attempt
+	result  command.Result
+}
+
+func (p *process) isAlive() bool { return p.process == p }
+
+func (p *process) readClock() engine.Time {
+	now := p.cluster.now
+	return engine.Time{Monotonic: now - p.startedAt + 1, UnixMs: startUnixMs + now.Milliseconds() + p.clockOffsetMs}
+}
+
+func (p *process) wake() { p.wakeAt = min(p.wakeAt, p.cluster.now+p.cluster.wakeLatency) }
+
+// post runs call in the next iteration, if there is one.
+func (p *process) post(call func()) {
+	p.calls = append(p.calls, call)
+	p.wake()
+}
+
+// StartApplyJob runs a job at once, or leaves it to the engine, as a starved thread would.
+func (p *process) StartApplyJob(job *shard.ApplyJob) {
+	if p.cluster.random.IntN(2) == 0 {
+		job.Run()
+	}
+}
+
+func (p *process) runIteration() {
+	c := p.cluster
+	p.engine.SetTime(p.readClock())
+	for _, call := range p.calls {
+		call()
+	}
+	for _, received := range p.frames {
+		requireNoError("receive a frame", p.engine.ReceiveFrame(received.from.id, received.data))
+		c.freeFrames = append(c.freeFrames, received)
+	}
+	p.calls, p.frames = p.calls[:0], p.frames[:0]
+	p.wakeAt = max(p.startedAt+p.engine.Flush(), c.now+time.Microsecond)
+	p.observeReplicas()
+	p.startAppend()
+	for index := range p.answers {
+		c.handleAnswer(p, p.answers[index].attempt, &p.answers[index].result)
+	}
+	p.answers = p.answers[:0]
+}
+
+func (p *process) submit(submitted *attempt) {
+	p.post(func() {
+		p.attempts = append(p.attempts, submitted)
+		submitted.noteSubmission()
+		request := submitted.operation
+		p.engine.Submit(engine.Ticket(len(p.attempts)), request.key.shard.id, request.key.hash, request.body)
+	})
+}
+
+// Respond implements engine.Host.
+func (p *process) Respond(ticket engine.Ticket, result *command.Result) {
+	answered := p.attempts[ticket-1]
+	if answered == nil {
+		failf("%s answered ticket %d twice, the second time with %v", p.name, ticket, result.Status)
+	}
+	p.attempts[ticket-1] = nil
+	owned := *result
+	owned.Value, owned.Members = slices.Clone(result.Value), slices.Clone(result.Members)
+	p.answers = append(p.answers, answer{answered, owned})
+}
+
+// SendFrame implements engine.Host.
+func (p *process) SendFrame(to quorum.NodeID, data []byte) {
+	p.cluster.sendFrame(p.node, p.cluster.findNode(to), data)
+}
+
+// FetchMap implements engine.Host.
+func (p *process) FetchMap(from quorum.NodeID) {
+	if p.isFetchingMap {
+		return
+	}
+	c, source := p.cluster, p.cluster.findNode(from)
+	p.isFetchingMap = true
+	c.schedule(c.drawDuration(20*millisecond), func() {
+		p.isFetchingMap = false
+		if p.isAlive() && c.isConnected(p.node, source) && source.process.clusterMap != nil {
+			p.adoptMap(source.process.clusterMap)
+		}
+	})
+}
+
+func (p *process) addEngineCounts() {
+	counters, counts := p.engine.GetStatus().Counters, p.cluster.counts
+	counts["elections"] += int(counters.Elections)
+	counts["leadership handovers"] += int(counters.Handovers)
+	counts["takeovers"] += int(counters.Takeovers)
+	counts["hedged rounds"] += int(counters.Hedges)
+	counts["snapshots installed"] += int(counters.SnapshotsInstalled)
+	counts["checkpoints"] += int(counters.Checkpoints)
+}

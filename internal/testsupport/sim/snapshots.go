@@ -1,0 +1,205 @@
+package sim
+
+// Clients take snapshots beside the payments, under every fault. Some overlap, and some are abandoned
+// after either round. The oracle follows the captures in the committed logs, and checks:
+//   - The captures of one number conserve money, whoever caused them.
+//   - If the answers call a snapshot consistent, each of its changes was committed before every change that it lacks.
+//   - The capture that a leader keeps is the oracle's.
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/core/kv"
+	"bunting.example/wqkv/internal/router/core"
+	"bunting.example/wqkv/internal/tools/keymodel"
+)
+
+// snapshotHistory is the part of a shardOracle that follows snapshots.
+type snapshotHistory struct {
+	// moneySupply is the shard's part of the cluster's.
+	moneySupply int64
+	captures    []observedCapture
+	changes     []observedChange
+}
+
+type observedCapture struct {
+	number, index, digest uint64
+	// surplus is the money in the keys and holds, less what Put, Delete and Add had created there.
+	surplus int64
+	transit kv.ShardTransit
+}
+
+type observedChange struct {
+	index       uint64
+	committedAt int64
+}
+
+// observeSnapshots runs apply, which applies the committed entry at index.
+func (o *shardOracle) observeSnapshots(index uint64, apply func()) {
+	c := o.cluster
+	number, supply, stateCount := o.store.GetSnapshotNumber(), c.moneySupply, c.countKeyStates()
+	apply()
+	if o.store.GetSnapshotNumber() > number {
+		o.recordCapture()
+		for reached := number + 1; reached <= o.store.GetSnapshotNumber(); reached++ {
+			c.checkSnapshotSum(reached)
+		}
+	}
+	if o.moneySupply += c.moneySupply - supply; c.countKeyStates() > stateCount {
+		o.changes = append(o.changes, observedChange{index, c.takeTimestamp()})
+	}
+}
+
+func (c *cluster) countKeyStates() (count int) {
+	for _, counted := range c.keys {
+		count += len(counted.states)
+	}
+	return count
+}
+
+func (o *shardOracle) recordCapture() {
+	index, snapshot := o.store.OpenCapture(o.store.GetSnapshotNumber())
+	defer snapshot.Release()
+	o.store.ReleaseCaptures()
+	captured := observedCapture{number: o.store.GetSnapshotNumber(), index: index, digest: snapshot.Digest(), surplus: -o.moneySupply}
+	snapshot.Range(func(_, value []byte, _ uint64) bool {
+		captured.surplus += parseValue(value)
+		return true
+	})
+	for record := range snapshot.IterateHolds {
+		captured.surplus += record.Amount
+	}
+	for _, link := range snapshot.GetLinks() {
+		captured.transit.Links = link.AppendTo(captured.transit.Links)
+	}
+	for _, unsettled := range snapshot.GetTransfers() {
+		captured.transit.Transfers = unsettled.AppendTo(captured.transit.Transfers)
+	}
+	o.captures = append(o.captures, captured)
+}
+
+func (o *shardOracle) findCapture(number uint64) *observedCapture {
+	if index := slices.IndexFunc(o.captures, func(captured observedCapture) bool { return captured.number >= number }); index >= 0 {
+		return &o.captures[index]
+	}
+	return nil
+}
+
+// checkSnapshotSum does nothing until every data shard has reached number.
+func (c *cluster) checkSnapshotSum(number uint64) {
+	var surplus int64
+	var transits []kv.ShardTransit
+	for _, oracle := range c.shards[1:] {
+		captured := oracle.findCapture(number)
+		if captured == nil {
+			return
+		}
+		surplus, transits = surplus+captured.surplus, append(transits, captured.transit)
+	}
+	records, err := kv.JoinTransfers(transits)
+	requireNoError("join the transfers of a snapshot", err)
+	for _, record := range records {
+		if surplus += record.Amount; record.Amount > 0 {
+			c.count("snapshot with an amount in transit")
+		}
+	}
+	if surplus != 0 {
+		failf("snapshot %d has %d more than Put, Delete and Add had created", number, surplus)
+	}
+}
+
+func (c *cluster) checkSnapshotInstant(number uint64) {
+	lastIncludedAt, firstExcludedAt := int64(0), int64(math.MaxInt64)
+	for _, oracle := range c.shards[1:] {
+		captureIndex := oracle.findCapture(number).index
+		for _, change := range oracle.changes {
+			if change.index < captureIndex {
+				lastIncludedAt = max(lastIncludedAt, change.committedAt)
+			} else {
+				firstExcludedAt = min(firstExcludedAt, change.committedAt)
+			}
+		}
+	}
+	if firstExcludedAt < lastIncludedAt {
+		failf("snapshot %d is called consistent, but has change #%d and lacks the earlier change #%d", number, lastIncludedAt, firstExcludedAt)
+	}
+}
+
+func (c *cluster) scheduleSnapshot() {
+	c.schedule(c.drawDuration(c.snapshotInterval*2), func() {
+		if !c.areClientsStopped {
+			c.takeSnapshot(pick(c.random, c.routers...), c.random.Uint64())
+			c.scheduleSnapshot()
+		}
+	})
+}
+
+// takeSnapshot is one attempt of package backup.
+func (c *cluster) takeSnapshot(r *routerHost, leaseID uint64) {
+	prepare := command.SnapshotRequest{Step: command.SnapshotPrepare, LeaseID: leaseID, Pause: pick(c.random, 0, 5*millisecond, 40*millisecond, 40*millisecond)}
+	c.runSnapshotRound(r, prepare, func(prepared []command.SnapshotAnswer) {
+		capture := command.SnapshotRequest{Step: command.SnapshotCapture, LeaseID: leaseID}
+		for _, answer := range prepared {
+			capture.Number = max(capture.Number, answer.Number+1)
+		}
+		c.runSnapshotRound(r, capture, func(captured []command.SnapshotAnswer) {
+			isComplete, isConsistent := true, true
+			for index, answer := range captured {
+				isComplete, isConsistent = isComplete && answer.CaptureIndex != 0, isConsistent && answer.IsUnchangedSince(prepared[index])
+			}
+			if isConsistent {
+				c.count("consistent snapshot")
+				c.checkSnapshotInstant(capture.Number)
+			} else if isComplete {
+				c.count("snapshot that only conserves money")
+			}
+			c.checkKeptCaptures(capture.Number)
+			c.runSnapshotRound(r, command.SnapshotRequest{Step: command.SnapshotRelease, LeaseID: leaseID}, func([]command.SnapshotAnswer) {})
+		})
+	})
+}
+
+// runSnapshotRound calls finish if every shard answers and the client does not die. It staggers the requests, as a network can.
+func (c *cluster) runSnapshotRound(r *routerHost, request command.SnapshotRequest, finish func([]command.SnapshotAnswer)) {
+	answers, remainingCount := make([]command.SnapshotAnswer, c.dataShardCount), c.dataShardCount
+	for index, oracle := range c.shards[1:] {
+		request.LeaseID++ // routedWrites needs distinct bodies
+		target := &key{hash: command.HashKey(nil), shard: oracle, states: []keymodel.State{{}}}
+		sent := c.newCheckedOperation(target, request.BuildCommand(), func(*command.Result) {})
+		c.routedWrites[string(sent.body)] = sent
+		if c.drawPercent(3) {
+			continue
+		}
+		r.schedule(c.drawDuration(pick(c.random, 1, 1, 30*millisecond)), func() {
+			r.core.Submit(oracle.id, &sent.command, core.Options{Timeout: time.Second, CanRelay: true}, r.readClock(), func(result *command.Result) {
+				if result.Status != command.StatusOK {
+					return
+				}
+				var err error
+				answers[index], err = command.DecodeSnapshotAnswer(result.Value)
+				requireNoError("decode a snapshot answer", err)
+				if remainingCount--; remainingCount == 0 {
+					r.schedule(0, func() { finish(answers) })
+				}
+			})
+		})
+	}
+}
+
+func (c *cluster) checkKeptCaptures(number uint64) {
+	for _, oracle := range c.shards[1:] {
+		for _, n := range c.nodes {
+			if n.process == nil {
+				continue
+			}
+			if index, snapshot := n.process.engine.OpenCapture(oracle.id, number); snapshot != nil {
+				if expected := oracle.findCapture(number); computeDigest(snapshot) != expected.digest || index != expected.index {
+					failf("shard %d: %s keeps snapshot %d at index %d, which differs from the log's at index %d", oracle.id, n.name, number, index, expected.index)
+				}
+			}
+		}
+	}
+}

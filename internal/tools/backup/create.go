@@ -1,0 +1,147 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
+	"bunting.example/wqkv/internal/base/protocol"
+	"bunting.example/wqkv/internal/tools/bulk"
+)
+
+const (
+	// shardParallelism is low, so that a backup takes little from the cluster's clients.
+	shardParallelism = 4
+	// maxSnapshotCount bounds the new starts after a snapshot was lost.
+	maxSnapshotCount = 3
+	// maxPartTransfers keeps a part of transfers between the longest keys under protodelim's limit of 4 MiB.
+	maxPartTransfers = 1024
+)
+
+// Create writes a backup of source to directory, which must be absent or empty.
+// After an error it removes the files that it wrote.
+func Create(ctx context.Context, source *Source, directory string, progress bulk.Progress) (_ *Manifest, err error) {
+	partial, err := claimDirectory(directory)
+	if err != nil {
+		return nil, err
+	}
+	defer partial.Close()
+	clusterMap := source.Router.GetMap()
+	manifest := &Manifest{FormatVersion: 1, ClusterName: clusterMap.ClusterName, Shards: make([]ShardFile, clusterMap.CountDataShards())}
+	defer func() {
+		if err != nil { // files that remain have no manifest, so a failure here is harmless
+			_ = os.Remove(filepath.Join(directory, manifestName))
+			_ = os.Remove(filepath.Join(directory, transfersName))
+			for index := range manifest.Shards {
+				_ = os.Remove(buildShardPath(directory, index))
+			}
+			_ = os.Remove(partial.Name())
+		}
+	}()
+
+	shards := make([]shardContent, len(manifest.Shards))
+	var consistency Consistency
+	for snapshotCount := 0; snapshotCount == 0 || errors.Is(err, errSnapshotLost) && snapshotCount < maxSnapshotCount; snapshotCount++ {
+		manifest.StartedAt = time.Now().UTC()
+		err = source.withSnapshot(ctx, func(taken *snapshot) error {
+			consistency = taken.getConsistency()
+			return source.downloadShards(ctx, taken, directory, manifest.Shards, shards, progress)
+		})
+	}
+	if err != nil {
+		return nil, err
+	}
+	if clusterMap.Supports(protocol.Version2) {
+		manifest.FormatVersion, manifest.Consistency = formatVersion, consistency
+		if err := writeTransfers(directory, manifest, shards); err != nil {
+			return nil, err
+		}
+	} else if source.Router.GetMap().Supports(protocol.Version2) {
+		return nil, errors.New("the cluster's upgrade finished during the backup; run it again")
+	}
+	manifest.FinishedAt = time.Now().UTC()
+	return manifest, commitManifest(partial, manifest)
+}
+
+// downloadShards writes the shard files, and fills descriptions and contents.
+func (s *Source) downloadShards(ctx context.Context, taken *snapshot, directory string, descriptions []ShardFile, contents []shardContent, progress bulk.Progress) error {
+	var finishedCount atomic.Int64
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(shardParallelism)
+	progress("backing up", 0)
+	for index := range descriptions {
+		group.Go(func() error {
+			reader := shardReader{Source: s, snapshot: taken, index: index}
+			err := reader.readShard(ctx, func(stream func(partVisitor) error) (err error) {
+				descriptions[index], err = writeShardFile(buildShardPath(directory, index), func(write partVisitor) error {
+					contents[index] = shardContent{}
+					return stream(func(part *wqkvv1.ShardPart) error {
+						if err := contents[index].addPart(part); err != nil {
+							return err
+						}
+						part.Links, part.Transfers = nil, nil // writeTransfers saves what they mean
+						return write(part)
+					})
+				})
+				return err
+			})
+			if err == nil {
+				progress("backing up", float64(finishedCount.Add(1))/float64(len(descriptions)))
+			}
+			return err
+		})
+	}
+	return group.Wait()
+}
+
+// writeTransfers saves the transfers in flight as records, which no longer depend on the shard count.
+func writeTransfers(directory string, manifest *Manifest, shards []shardContent) error {
+	totals, records, err := joinShards(shards, "")
+	if err != nil {
+		return fmt.Errorf("the copied shards do not conserve money: %w", err)
+	}
+	description, err := writeShardFile(filepath.Join(directory, transfersName), func(write partVisitor) error {
+		for run := range slices.Chunk(records, maxPartTransfers) {
+			part := &wqkvv1.ShardPart{}
+			for _, record := range run {
+				part.Records = append(part.Records, record.Encoded...)
+			}
+			if err := write(part); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	manifest.Totals, manifest.Transfers = totals, &description
+	return err
+}
+
+// claimDirectory creates the partial manifest exclusively, which keeps a concurrent backup out.
+func claimDirectory(directory string) (*os.File, error) {
+	if err := os.MkdirAll(directory, directoryMode); err != nil {
+		return nil, err
+	}
+	notEmptyError := fmt.Errorf("%s is not empty, and a backup never overwrites files; choose a new directory", directory)
+	partial, err := os.OpenFile(filepath.Join(directory, partialManifestName), os.O_WRONLY|os.O_CREATE|os.O_EXCL, fileMode)
+	if errors.Is(err, os.ErrExist) {
+		return nil, notEmptyError
+	} else if err != nil {
+		return nil, err
+	}
+	entries, err := os.ReadDir(directory)
+	if err == nil && len(entries) > 1 {
+		err = notEmptyError
+	}
+	if err != nil {
+		return nil, errors.Join(err, partial.Close(), os.Remove(partial.Name()))
+	}
+	return partial, nil
+}

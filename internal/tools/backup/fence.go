@@ -1,0 +1,65 @@
+package backup
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"bunting.example/wqkv/internal/base/timeutil"
+	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/core/quorum"
+	"bunting.example/wqkv/internal/tools/bulk"
+)
+
+// maxBackupLead is how far the clock of the backup's machine may be ahead of this one's.
+const maxBackupLead = time.Minute
+
+// computeVersionFloor returns a version above any that the old cluster, or an earlier restore,
+// has issued by now. It assumes that a shard averages under one log entry per microsecond, so
+// that versions never overtake the clock. The result stays exact in a float64 until 2255.
+func computeVersionFloor(manifest *Manifest, now time.Time) uint64 {
+	floor := uint64(now.UnixMicro())
+	elapsed := uint64(max(now.Sub(manifest.StartedAt).Microseconds(), 0))
+	for _, shard := range manifest.Shards {
+		floor = max(floor, shard.MaxVersion+elapsed)
+	}
+	return floor
+}
+
+// waitForHorizon waits until the present is later than every request ID in the backup.
+// Fencing at a future time instead would refuse the writes of clients with correct clocks.
+func (b *Backup) waitForHorizon(ctx context.Context) error {
+	if lead := time.Until(b.Manifest.FinishedAt); lead > maxBackupLead {
+		return fmt.Errorf("the backup finished %v in the future; check this machine's clock", lead.Round(time.Second))
+	}
+	var horizonMs int64
+	for _, shard := range b.Manifest.Shards {
+		horizonMs = max(horizonMs, shard.RequestHorizonMs)
+	}
+	horizon := time.UnixMilli(horizonMs)
+	for total := time.Until(horizon); time.Now().Before(horizon); {
+		if !timeutil.Sleep(ctx, min(time.Until(horizon), time.Second)) {
+			return context.Cause(ctx)
+		}
+		b.progress("waiting until "+horizon.Format(time.DateTime)+", the time of the newest request ID", 1-max(time.Until(horizon), 0).Seconds()/total.Seconds())
+	}
+	return nil
+}
+
+// fenceShards makes every data shard issue only new versions and refuse request IDs from before now.
+func (b *Backup) fenceShards(ctx context.Context, cluster bulk.Cluster) error {
+	now := time.Now()
+	fence := &command.Command{Kind: command.Fence, VersionFloor: computeVersionFloor(b.Manifest, now), HorizonMs: now.UnixMilli()}
+	_, err := runOnDataShards(ctx, cluster, fence)
+	return err
+}
+
+// checkClock sends a write without effect. The cluster refuses its request ID if this machine's
+// clock is far off, before that clock can set the horizon.
+func checkClock(ctx context.Context, cluster bulk.Cluster) error {
+	return cluster.RetryCall(ctx, func() error {
+		request := &command.Command{Kind: command.Delete, Key: []byte("clock check"), RequestID: command.NewRequestID()}
+		_, err := cluster.Router.DoOnShard(ctx, quorum.SystemShard, request)
+		return err
+	})
+}

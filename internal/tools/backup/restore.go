@@ -1,0 +1,144 @@
+package backup
+
+// Each data shard keeps its own state of the restore (see kv/restore.go). The order is:
+//
+//  1. Begin on every shard, which must be empty. From then on it refuses clients.
+//  2. A Fence on every shard, and then every key and record of the backup.
+//  3. Finish on every shard, which then serves clients and accepts no more of the backup.
+//
+// Every step is idempotent, so a rerun starts again at 1. One finished shard proves that
+// step 2 was completed on all, so a rerun then only repeats step 3.
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
+	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/core/quorum"
+	"bunting.example/wqkv/internal/tools/bulk"
+)
+
+const shardCommandParallelism = 64
+
+var (
+	errOtherData    = errors.New("the cluster has other data; restore into a new cluster")
+	errOtherRestore = errors.New("a restore of another backup has started in this cluster; finish that one, or restore into a new cluster")
+	// ErrAlreadyRestored reports that an earlier restore of this backup has finished.
+	ErrAlreadyRestored = errors.New("this backup has already been restored into the cluster; nothing was written")
+)
+
+// RestoreOptions configure Restore.
+type RestoreOptions struct {
+	// MaxInFlight is that of bulk.WriteOptions.
+	MaxInFlight int
+}
+
+// Restore writes the backup to a new cluster, or resumes an interrupted restore of it.
+func (b *Backup) Restore(ctx context.Context, cluster bulk.Cluster, options RestoreOptions) (summary bulk.WriteSummary, err error) {
+	phases, err := b.claimCluster(ctx, cluster)
+	if err != nil {
+		return summary, err
+	}
+	if !slices.Contains(phases, command.PhaseRestoring) {
+		return summary, ErrAlreadyRestored
+	}
+	if !slices.Contains(phases, command.PhaseRestored) {
+		summary, err = b.loadShards(ctx, cluster, options)
+	}
+	if err == nil {
+		_, err = b.runStep(ctx, cluster, command.RestoreFinish)
+	}
+	if err != nil {
+		return summary, fmt.Errorf("the restore is incomplete, and the cluster refuses clients; run the same command to resume it: %w", err)
+	}
+	return summary, nil
+}
+
+// claimCluster returns once every shard is restoring or has restored this backup. It inspects
+// the shards first, so that it never stops the empty shards of a cluster that is in use.
+func (b *Backup) claimCluster(ctx context.Context, cluster bulk.Cluster) (phases []command.RestorePhase, err error) {
+	if err := cluster.RequireVersion2("restore"); err != nil {
+		return nil, err
+	}
+	if err := checkClock(ctx, cluster); err != nil {
+		return nil, err
+	}
+	for _, step := range []command.RestoreStep{command.RestoreInspect, command.RestoreBegin} {
+		if phases, err = b.runStep(ctx, cluster, step); err != nil {
+			return nil, err
+		}
+		if slices.Contains(phases, command.PhaseOtherData) {
+			err = errOtherData
+		} else if slices.Contains(phases, command.PhaseOtherRestore) {
+			err = errOtherRestore
+		}
+		if err != nil {
+			// A client or another restore was faster on some shard, so no key has been written to the others.
+			_, abortError := b.runStep(ctx, cluster, command.RestoreAbort)
+			return nil, errors.Join(err, abortError)
+		}
+	}
+	return phases, nil
+}
+
+func (b *Backup) loadShards(ctx context.Context, cluster bulk.Cluster, options RestoreOptions) (summary bulk.WriteSummary, err error) {
+	if err := b.waitForHorizon(ctx); err != nil {
+		return summary, err
+	}
+	if err := b.fenceShards(ctx, cluster); err != nil {
+		return summary, fmt.Errorf("fence the shards: %w", err)
+	}
+	if _, err := b.runStep(ctx, cluster, command.RestoreRecords); err != nil { // it carries the idempotency horizon
+		return summary, err
+	}
+	writeOptions := bulk.WriteOptions{MaxInFlight: options.MaxInFlight, BackupID: b.Manifest.getID(), RecreateDeleted: true}
+	return cluster.WriteRecords(ctx, writeOptions, func(write func(bulk.Record) error) error {
+		return b.visitParts(ctx, "restoring", func(part *wqkvv1.ShardPart) error {
+			for _, entry := range part.Entries {
+				if err := write(bulk.Record{Key: []byte(entry.Key), Value: entry.Value}); err != nil {
+					return err
+				}
+			}
+			return b.restoreRecords(ctx, cluster, part)
+		})
+	})
+}
+
+func (b *Backup) buildStep(step command.RestoreStep) *command.Command {
+	request := &command.Command{Kind: command.Restore, RestoreStep: step, BackupID: b.Manifest.getID()}
+	for _, shard := range b.Manifest.Shards {
+		request.HorizonMs = max(request.HorizonMs, shard.IdempotencyHorizonMs)
+	}
+	return request
+}
+
+// runStep runs step on every data shard, and returns their phases.
+func (b *Backup) runStep(ctx context.Context, cluster bulk.Cluster, step command.RestoreStep) ([]command.RestorePhase, error) {
+	results, err := runOnDataShards(ctx, cluster, b.buildStep(step))
+	phases := make([]command.RestorePhase, len(results))
+	for index := range results {
+		phases[index] = results[index].GetRestorePhase()
+	}
+	return phases, err
+}
+
+// runOnDataShards runs an idempotent request on every data shard. Result i is that of shard i+1.
+func runOnDataShards(ctx context.Context, cluster bulk.Cluster, request *command.Command) ([]command.Result, error) {
+	results := make([]command.Result, cluster.Router.GetMap().CountDataShards())
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(shardCommandParallelism)
+	for index := range results {
+		group.Go(func() error {
+			return cluster.RetryCall(ctx, func() (err error) {
+				results[index], err = cluster.Router.DoOnShard(ctx, quorum.ShardID(index+1), request)
+				return err
+			})
+		})
+	}
+	return results, group.Wait()
+}

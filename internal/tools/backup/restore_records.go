@@ -1,0 +1,61 @@
+package backup
+
+import (
+	"context"
+	"fmt"
+
+	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
+	"bunting.example/wqkv/internal/base/codec"
+	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/core/kv"
+	"bunting.example/wqkv/internal/core/quorum"
+	"bunting.example/wqkv/internal/tools/bulk"
+)
+
+// restoreRecords sends the records and the tombstones of part to the shards that own their keys in the new cluster.
+func (b *Backup) restoreRecords(ctx context.Context, cluster bulk.Cluster, part *wqkvv1.ShardPart) error {
+	if len(part.Records)+len(part.Tombstones) == 0 {
+		return nil
+	}
+	records := recordBatches{cluster, b.buildStep(command.RestoreRecords), map[quorum.ShardID][]byte{}}
+	tombstones := recordBatches{cluster, b.buildStep(command.RestoreTombstones), map[quorum.ShardID][]byte{}}
+	err := visitRecords(part.Records, func(record kv.Record) error { return records.addRecord(ctx, record.KeyHash, record.Encoded) })
+	for index := 0; index < len(part.Tombstones) && err == nil; index++ {
+		err = tombstones.addRecord(ctx, part.Tombstones[index], codec.AppendUint64(nil, part.Tombstones[index]))
+	}
+	for _, batches := range []recordBatches{records, tombstones} {
+		for shard := range batches.values {
+			if err == nil {
+				err = batches.sendBatch(ctx, shard)
+			}
+		}
+	}
+	return err
+}
+
+// recordBatches collects the Value of request for each shard.
+type recordBatches struct {
+	cluster bulk.Cluster
+	request *command.Command
+	values  map[quorum.ShardID][]byte
+}
+
+func (b recordBatches) addRecord(ctx context.Context, keyHash uint64, encoded []byte) (err error) {
+	shard := b.cluster.Router.GetMap().FindShard(keyHash)
+	if len(b.values[shard])+len(encoded) > command.MaxValueBytes {
+		err = b.sendBatch(ctx, shard)
+	}
+	b.values[shard] = append(b.values[shard], encoded...)
+	return err
+}
+
+func (b recordBatches) sendBatch(ctx context.Context, shard quorum.ShardID) error {
+	b.request.Value, b.values[shard] = b.values[shard], nil
+	return b.cluster.RetryCall(ctx, func() error {
+		result, err := b.cluster.Router.DoOnShard(ctx, shard, b.request)
+		if err == nil && result.GetRestorePhase() != command.PhaseRestoring {
+			return fmt.Errorf("shard %d is no longer being restored; another run of the restore may have finished", shard)
+		}
+		return err
+	})
+}

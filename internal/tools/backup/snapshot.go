@@ -1,0 +1,193 @@
+package backup
+
+// This file is the caller's side of the protocol in command/snapshot.go.
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"bunting.example/wqkv/internal/base/timeutil"
+	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/core/quorum"
+	"bunting.example/wqkv/internal/router"
+)
+
+// Consistency says how the shards of a backup or an export relate to each other.
+type Consistency string
+
+const (
+	// ConsistencySnapshot means that all shards had their state at one instant.
+	ConsistencySnapshot Consistency = "snapshot"
+	// ConsistencyTransfers means that money is conserved, but a write may be present without an earlier one on another shard.
+	ConsistencyTransfers Consistency = "transfers"
+	// ConsistencyNone means that each shard or key was read at its own time.
+	ConsistencyNone Consistency = "none"
+)
+
+const (
+	// maxPausedAttempts, about three seconds' worth, outlast the move of leaders off a slow node.
+	maxPausedAttempts = 10
+	renewalInterval   = command.SnapshotLeaseTimeout / 6
+	releaseTimeout    = time.Second
+)
+
+// snapshot is a lease on one capture of every data shard. Index i is shard i+1.
+type snapshot struct {
+	router          *router.Router
+	leaseID, number uint64
+	consistency     Consistency
+	keepers         []command.Keepers
+
+	mutex      sync.Mutex
+	isReleased []bool
+	releases   sync.WaitGroup
+}
+
+// withSnapshot takes a snapshot and keeps it while read runs. With NoSnapshot it passes nil.
+func (s *Source) withSnapshot(ctx context.Context, read func(*snapshot) error) error {
+	if s.NoSnapshot {
+		return read(nil)
+	}
+	taken, err := s.takeSnapshot(ctx)
+	if err != nil {
+		return fmt.Errorf("take a snapshot, which needs a write quorum of every shard (--no-snapshot does not): %w", err)
+	}
+	defer taken.releases.Wait()
+	defer taken.releaseShards()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		for timeutil.Sleep(ctx, renewalInterval) {
+			taken.renewLeases()
+		}
+	}()
+	return read(taken)
+}
+
+func (s *Source) takeSnapshot(ctx context.Context) (*snapshot, error) {
+	deadline := time.Now().Add(s.RetryTimeout)
+	// This round finds the leaders, so that no later one does that while writes wait.
+	if err := s.RetryCall(ctx, func() error {
+		_, err := s.newSnapshot().runRound(ctx, command.SnapshotRequest{Step: command.SnapshotPrepare})
+		return err
+	}); err != nil {
+		return nil, err
+	}
+	for attemptCount := 1; ; attemptCount++ {
+		attempt, pause := s.newSnapshot(), s.MaxPause
+		if attemptCount > maxPausedAttempts {
+			pause = 0
+		}
+		err := attempt.captureShards(ctx, pause)
+		if err == nil && (attempt.consistency == ConsistencySnapshot || attemptCount >= maxPausedAttempts || pause == 0) {
+			return attempt, nil
+		}
+		attempt.releaseShards()
+		spacing := max((command.SnapshotPauseSpacing+1)*s.MaxPause, 100*time.Millisecond)
+		if err != nil && (isPermanent(err) || time.Now().After(deadline)) || !timeutil.Sleep(ctx, spacing+rand.N(spacing)) {
+			attempt.releases.Wait()
+			return nil, cmp.Or(context.Cause(ctx), err)
+		}
+	}
+}
+
+func (s *Source) newSnapshot() *snapshot {
+	return &snapshot{router: s.Router, leaseID: rand.Uint64(), isReleased: make([]bool, s.Router.GetMap().CountDataShards())}
+}
+
+// captureShards is one attempt.
+func (s *snapshot) captureShards(ctx context.Context, pause time.Duration) error {
+	prepared, err := s.runRound(ctx, command.SnapshotRequest{Step: command.SnapshotPrepare, Pause: pause})
+	if err != nil {
+		return err
+	}
+	for _, answer := range prepared {
+		s.number = max(s.number, answer.Number+1)
+	}
+	captured, err := s.runRound(ctx, command.SnapshotRequest{Step: command.SnapshotCapture, Number: s.number})
+	if err != nil {
+		return err
+	}
+	s.consistency = ConsistencySnapshot
+	for index, answer := range captured {
+		s.keepers = append(s.keepers, answer.Keepers)
+		if answer.CaptureIndex == 0 {
+			return &router.Error{Status: command.StatusUnavailable, Message: fmt.Sprintf("the leader of shard %d has changed, or keeps too many snapshots already", index+1)}
+		} else if !answer.IsUnchangedSince(prepared[index]) {
+			s.consistency = ConsistencyTransfers
+		}
+	}
+	return nil
+}
+
+// runRound sends request to all shards at once.
+func (s *snapshot) runRound(ctx context.Context, request command.SnapshotRequest) ([]command.SnapshotAnswer, error) {
+	var err error
+	// After a cancellation the callbacks still write here.
+	answers := make([]command.SnapshotAnswer, len(s.isReleased))
+	failures := make(chan error, len(answers))
+	for index := range answers {
+		s.submitStep(index, request, time.Time{}, func(result *command.Result) {
+			var failure error = &router.Error{Status: result.Status, Message: result.Message}
+			if result.Status == command.StatusOK {
+				answers[index], failure = command.DecodeSnapshotAnswer(result.Value)
+			}
+			failures <- failure
+		})
+	}
+	for range answers {
+		select {
+		case failure := <-failures:
+			err = cmp.Or(err, failure)
+		case <-ctx.Done():
+			return nil, errors.Join(context.Cause(ctx), err)
+		}
+	}
+	return answers, err
+}
+
+func (s *snapshot) submitStep(index int, request command.SnapshotRequest, deadline time.Time, callback router.Callback) {
+	request.LeaseID = s.leaseID
+	s.router.Submit(quorum.ShardID(index+1), new(request.BuildCommand()), deadline, callback)
+}
+
+// renewLeases ignores failures: a lease outlasts five renewals, and its loss fails the read of that shard.
+func (s *snapshot) renewLeases() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for index, isReleased := range s.isReleased {
+		if !isReleased {
+			s.submitStep(index, command.SnapshotRequest{Step: command.SnapshotCapture, Number: s.number}, time.Time{}, func(*command.Result) {})
+		}
+	}
+}
+
+// releaseShard frees a capture in the background. If that fails, its lease times out.
+func (s *snapshot) releaseShard(index int) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !s.isReleased[index] {
+		s.isReleased[index] = true
+		s.releases.Add(1)
+		s.submitStep(index, command.SnapshotRequest{Step: command.SnapshotRelease}, time.Now().Add(releaseTimeout), func(*command.Result) { s.releases.Done() })
+	}
+}
+
+func (s *snapshot) releaseShards() {
+	for index := range s.isReleased {
+		s.releaseShard(index)
+	}
+}
+
+// getConsistency accepts nil, which is no snapshot.
+func (s *snapshot) getConsistency() Consistency {
+	if s == nil {
+		return ConsistencyNone
+	}
+	return s.consistency
+}

@@ -1,0 +1,72 @@
+package backup
+
+import (
+	"bytes"
+
+	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
+	"bunting.example/wqkv/internal/core/kv"
+	"bunting.example/wqkv/internal/tools/bulk"
+)
+
+// Totals are the money in a snapshot, as decimal integers.
+type Totals struct {
+	// Balances is the sum of the values that are integers.
+	Balances string `json:"balances"`
+	Held     string `json:"held"`
+	// InTransit is debited and not yet credited.
+	InTransit string `json:"in_transit"`
+	Sum       string `json:"sum"`
+}
+
+// shardContent is what remains in memory of one shard after its parts have been passed on.
+type shardContent struct {
+	balances, held bulk.Sum
+	transit        kv.ShardTransit
+}
+
+func (c *shardContent) addPart(part *wqkvv1.ShardPart) error {
+	for _, entry := range part.Entries {
+		c.balances.AddValue(entry.Value)
+	}
+	c.transit.Links, c.transit.Transfers = append(c.transit.Links, part.Links...), append(c.transit.Transfers, part.Transfers...)
+	return visitRecords(part.Records, func(record kv.Record) error {
+		c.held.AddAmount(record.Amount)
+		return nil
+	})
+}
+
+func visitRecords(encoded []byte, visit func(kv.Record) error) error {
+	for len(encoded) > 0 {
+		record, rest, err := kv.CutRecord(encoded)
+		if err == nil {
+			err = visit(record)
+		}
+		if err != nil {
+			return err
+		}
+		encoded = rest
+	}
+	return nil
+}
+
+// joinShards returns the totals of all data shards and the records of their unsettled transfers.
+// An amount in transit counts if the key that it was debited from starts with prefix.
+func joinShards(shards []shardContent, prefix string) (*Totals, []kv.Record, error) {
+	var balances, held, inTransit, sum bulk.Sum
+	transits := make([]kv.ShardTransit, len(shards))
+	for index := range shards {
+		balances.AddSum(&shards[index].balances)
+		held.AddSum(&shards[index].held)
+		transits[index] = shards[index].transit
+	}
+	records, err := kv.JoinTransfers(transits)
+	for _, record := range records {
+		if bytes.HasPrefix(record.From, []byte(prefix)) {
+			inTransit.AddAmount(record.Amount)
+		}
+	}
+	for _, part := range []*bulk.Sum{&balances, &held, &inTransit} {
+		sum.AddSum(part)
+	}
+	return &Totals{balances.String(), held.String(), inTransit.String(), sum.String()}, records, err
+}

@@ -1,0 +1,80 @@
+package bulk
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"bunting.example/wqkv/internal/base/protocol"
+	"bunting.example/wqkv/internal/base/timeutil"
+	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/router"
+)
+
+// Cluster is a connection with a retry policy. Router must have loaded its map.
+type Cluster struct {
+	Router *router.Router
+	// RetryTimeout is how long one request is retried while the cluster is overloaded or unavailable.
+	RetryTimeout time.Duration
+}
+
+// RequireVersion2 returns an error that names operation if the cluster's upgrade is not complete.
+func (c Cluster) RequireVersion2(operation string) error {
+	if clusterMap := c.Router.GetMap(); !clusterMap.Supports(protocol.Version2) {
+		return fmt.Errorf("%s requires protocol version 2, and the cluster is at %d; finish the upgrade of all nodes, or use the previous release of wqkv", operation, clusterMap.ProtocolVersion)
+	}
+	return nil
+}
+
+// Progress reports the completed part of a phase, from 0 to 1. It may be called concurrently.
+type Progress func(phase string, fraction float64)
+
+// isTransient includes StatusExpired: a retry takes a new request ID.
+func isTransient(status command.Status) bool {
+	return status == command.StatusUnavailable || status == command.StatusExhausted || status == command.StatusUnknown || status == command.StatusExpired
+}
+
+// ComputeBackoff returns a random delay that doubles with failureCount, from 10 ms to about 1 s.
+func ComputeBackoff(failureCount int) time.Duration {
+	limit := 10 * time.Millisecond << min(failureCount, 7)
+	return limit/2 + rand.N(limit/2)
+}
+
+// RetryCall repeats an idempotent call of the router until it has an answer or RetryTimeout has passed.
+func (c Cluster) RetryCall(ctx context.Context, call func() error) error {
+	deadline := time.Now().Add(c.RetryTimeout)
+	for failureCount := 1; ; failureCount++ {
+		err := call()
+		if failure, isFailure := errors.AsType[*router.Error](err); !isFailure || !isTransient(failure.Status) || time.Now().After(deadline) {
+			return err
+		}
+		if !timeutil.Sleep(ctx, ComputeBackoff(failureCount)) {
+			return context.Cause(ctx)
+		}
+	}
+}
+
+// ScanEntries calls visit once with each key that starts with prefix, in hash order.
+func (c Cluster) ScanEntries(ctx context.Context, prefix string, visit func(command.ScanEntry) error) error {
+	for cursor := ""; ; {
+		var entries []command.ScanEntry
+		var nextCursor string
+		err := c.RetryCall(ctx, func() (err error) {
+			entries, nextCursor, err = c.Router.Scan(ctx, prefix, cursor, command.MaxScanLimit)
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		for _, entry := range entries {
+			if err := visit(entry); err != nil {
+				return err
+			}
+		}
+		if cursor = nextCursor; cursor == "" {
+			return nil
+		}
+	}
+}

@@ -1,0 +1,141 @@
+package bulk
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/zeebo/xxh3"
+
+	"bunting.example/wqkv/internal/core/command"
+)
+
+// Source is a file to import. It is read once to validate it and once to write it, so
+// that a bad row leaves the cluster untouched.
+type Source struct {
+	File     *io.SectionReader
+	Options  ReadOptions
+	Expected Expectations
+	Progress Progress
+
+	digest uint64 // of the validated content
+}
+
+// FileSummary describes a valid file.
+type FileSummary struct {
+	RowCount int64 `json:"rows"`
+	// Sum is the total of the integer values, in stored units.
+	Sum string `json:"sum"`
+	// TextCount values are not integers, so Add refuses their keys.
+	TextCount int64 `json:"text_values"`
+	// Notes name what was ignored, or may be unintended.
+	Notes []string `json:"notes,omitempty"`
+}
+
+// ValidateRows checks every row, the control totals, and that no key occurs twice.
+func (s *Source) ValidateRows(ctx context.Context) (summary FileSummary, err error) {
+	var (
+		keyHashes      HashSet
+		sum            Sum
+		summaryRows    summaryRowFinder
+		firstTextLine  int
+		mistypedAmount *LineError
+		remarks        *fileRemarks
+	)
+	remarks, s.digest, err = s.visitRecords(ctx, "validating", func(record Record) error {
+		summary.RowCount++
+		keyHashes.AddHash(command.HashKey(record.Key))
+		amount, isInteger := sum.AddValue(record.Value)
+		summaryRows.observeRow(record, amount)
+		if !isInteger {
+			summary.TextCount, firstTextLine = summary.TextCount+1, cmp.Or(firstTextLine, record.Line)
+			if mistypedAmount == nil && amountPrefixPattern.Match(record.Value) {
+				mistypedAmount = &LineError{record.Line, fmt.Errorf("value %s starts like an amount, but is text among integers; correct it", quoteCell(string(record.Value)))}
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return summary, err
+	}
+	summary.Notes, summary.Sum = remarks.notes, sum.String()
+	doubts := remarks.doubts
+	if remarks.mayHaveDamage {
+		doubts = append(doubts, summaryRows.listDoubts(summary.RowCount, &sum)...)
+		if mistypedAmount != nil && 2*summary.TextCount <= summary.RowCount {
+			doubts = append(doubts, mistypedAmount)
+		}
+	}
+	if len(doubts) > 0 && s.Expected.Sum != summary.Sum {
+		return summary, fmt.Errorf("%w. If it is right as it stands, confirm that with --expect-sum and the total from the file's source", doubts[0])
+	}
+	if err := s.Expected.checkSummary(summary); err != nil {
+		return summary, err
+	}
+	if summary.RowCount == 0 {
+		summary.Notes = append(summary.Notes, "the file has no rows")
+	} else if summary.TextCount > 0 {
+		summary.Notes = append(summary.Notes, fmt.Sprintf("%d of %d values are text, not integers, first on line %d; --integers refuses them", summary.TextCount, summary.RowCount, firstTextLine))
+	}
+	if repeated, repeatCount := keyHashes.SortHashes(); repeatCount > 0 {
+		err = s.findDuplicateKey(ctx, repeated, repeatCount)
+	}
+	return summary, err
+}
+
+// findDuplicateKey returns an error for the first repeated key, or nil if the hashes only collided.
+func (s *Source) findDuplicateKey(ctx context.Context, repeated *HashSet, repeatCount int) error {
+	firstLines := map[string]int{}
+	_, _, err := s.visitRecords(ctx, "finding duplicates", func(record Record) error {
+		if !repeated.ContainsHash(command.HashKey(record.Key)) {
+			return nil
+		}
+		if firstLine, found := firstLines[string(record.Key)]; found {
+			return &LineError{record.Line, fmt.Errorf("key %s is a duplicate of line %d; keep one row per key (duplicate rows: %d)", quoteCell(string(record.Key)), firstLine, repeatCount)}
+		}
+		firstLines[string(record.Key)] = record.Line
+		return nil
+	})
+	return err
+}
+
+// ImportRows writes the rows to cluster. ValidateRows must have succeeded.
+func (s *Source) ImportRows(ctx context.Context, cluster Cluster, options WriteOptions) (WriteSummary, error) {
+	return cluster.WriteRecords(ctx, options, func(write func(Record) error) error {
+		_, digest, err := s.visitRecords(ctx, "importing", write)
+		if err == nil && digest != s.digest {
+			return errors.New("the file changed during the import")
+		}
+		return err
+	})
+}
+
+func (s *Source) visitRecords(ctx context.Context, phase string, visit func(Record) error) (remarks *fileRemarks, digest uint64, err error) {
+	hasher := xxh3.New()
+	reader := &progressReader{ctx: ctx, file: io.NewSectionReader(s.File, 0, s.File.Size()), phase: phase, progress: s.Progress}
+	remarks, err = readRecords(io.TeeReader(reader, hasher), s.Options, visit)
+	if ctx.Err() != nil { // a row that the cancellation truncated is not a bad row
+		err = context.Cause(ctx)
+	}
+	return remarks, hasher.Sum64(), err
+}
+
+type progressReader struct {
+	ctx      context.Context
+	file     *io.SectionReader
+	offset   int64
+	phase    string
+	progress Progress
+}
+
+func (r *progressReader) Read(buffer []byte) (int, error) {
+	if r.ctx.Err() != nil {
+		return 0, context.Cause(r.ctx)
+	}
+	size, err := r.file.Read(buffer)
+	r.offset += int64(size)
+	r.progress(r.phase, float64(r.offset)/float64(max(r.file.Size(), 1)))
+	return size, err
+}

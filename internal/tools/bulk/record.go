@@ -1,0 +1,125 @@
+// Package bulk imports and exports CSV and JSON Lines files. Its WriteRecords also serves restore.
+package bulk
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"golang.org/x/text/encoding/htmlindex"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
+	"bunting.example/wqkv/internal/core/command"
+)
+
+// maxRowBytes exceeds the longest escaped key and value. It bounds the memory that an unclosed quote can take.
+const maxRowBytes = 1 << 20
+
+// Format is a file format.
+type Format string
+
+const (
+	FormatCSV       Format = "csv"
+	FormatJSONLines Format = "jsonl"
+)
+
+// ResolveFormat returns the format called name or, if name is empty, the one that the extension of path implies.
+func ResolveFormat(name, path string) (Format, error) {
+	switch format := Format(name); {
+	case format == FormatCSV || format == FormatJSONLines:
+		return format, nil
+	case name != "":
+		return "", fmt.Errorf("--format is %q, expected csv or jsonl", name)
+	case slices.Contains([]string{".jsonl", ".ndjson", ".json"}, strings.ToLower(filepath.Ext(path))):
+		return FormatJSONLines, nil
+	}
+	return FormatCSV, nil
+}
+
+// ReadOptions say how a file is read. Only Format is required.
+type ReadOptions struct {
+	Format Format
+	// Encoding names the character encoding of a file without a byte order mark. Default: UTF-8.
+	Encoding string
+	// KeyColumn and ValueColumn replace the default column or field names.
+	KeyColumn, ValueColumn string
+	// NoHeader reads a CSV file as two columns, key and value.
+	NoHeader bool
+	// Verbatim disables the checks for cells that a spreadsheet has altered.
+	Verbatim bool
+	Amounts  AmountOptions
+}
+
+// Validate checks the options that do not depend on the file.
+func (o ReadOptions) Validate() error {
+	if _, err := o.buildDecoder(); err != nil {
+		return err
+	}
+	if o.Verbatim && o.Amounts != (AmountOptions{}) {
+		return errors.New("--verbatim excludes --integers, --decimal-separator and --decimal-places")
+	}
+	if o.NoHeader && (o.Format != FormatCSV || o.KeyColumn != "" || o.ValueColumn != "") {
+		return errors.New("--no-header applies only to CSV, and excludes --key-column and --value-column")
+	}
+	return o.Amounts.validate()
+}
+
+func (o ReadOptions) buildDecoder() (transform.Transformer, error) {
+	if o.Encoding == "" {
+		return unicode.BOMOverride(transform.Nop), nil
+	}
+	encoding, err := htmlindex.Get(o.Encoding)
+	if err != nil {
+		return nil, fmt.Errorf("--encoding is %q, expected a name such as windows-1252 or utf-16le", o.Encoding)
+	}
+	return unicode.BOMOverride(encoding.NewDecoder()), nil
+}
+
+// Record is a key and its value. Line is its position in a file, counted from 1.
+type Record struct {
+	Key, Value []byte
+	Line       int
+}
+
+// LineError is a problem in one row of a file.
+type LineError struct {
+	Line  int
+	Cause error
+}
+
+func (e *LineError) Error() string { return fmt.Sprintf("line %d: %v", e.Line, e.Cause) }
+func (e *LineError) Unwrap() error { return e.Cause }
+
+// fileRemarks are what a reader noticed in a file whose rows it all accepted.
+type fileRemarks struct {
+	// notes name the parts of the file that were ignored.
+	notes []string
+	// doubts are rows with a second plausible reading. Only a control total can settle them.
+	doubts []*LineError
+	// mayHaveDamage is false for JSON Lines, for an export and with Verbatim, where every row is meant as it stands.
+	mayHaveDamage bool
+}
+
+// readRecords calls visit with each record of source, which visit may retain, and stops at
+// the first error.
+func readRecords(source io.Reader, options ReadOptions, visit func(Record) error) (*fileRemarks, error) {
+	decoder, err := options.buildDecoder()
+	if err != nil {
+		return nil, err
+	}
+	validateAndVisit := func(record Record) error {
+		put := command.Command{Kind: command.Put, Key: record.Key, Value: record.Value, RequestID: command.BuildRequestID(0, 0, 0)}
+		if err := put.Validate(command.MaxValueBytes); err != nil {
+			return &LineError{record.Line, err}
+		}
+		return visit(record)
+	}
+	if options.Format == FormatJSONLines {
+		return &fileRemarks{}, readJSONLines(transform.NewReader(source, decoder), options, validateAndVisit)
+	}
+	return readCSV(transform.NewReader(source, decoder), options, validateAndVisit)
+}

@@ -1,0 +1,161 @@
+package bulk
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/router"
+)
+
+const (
+	// DefaultMaxInFlight is the default window of WriteRecords: see journal/backup.md.
+	DefaultMaxInFlight   = 16384
+	maxReportedConflicts = 10
+)
+
+// WriteOptions configure WriteRecords.
+type WriteOptions struct {
+	Overwrite bool
+	// RecreateDeleted writes a key that an earlier import named and a client has deleted since.
+	RecreateDeleted bool
+	// BackupID is that of the restore in progress, or 0 for an import.
+	BackupID uint64
+	// MaxInFlight bounds the unanswered writes; each KiB counts as one more. Default: DefaultMaxInFlight.
+	MaxInFlight int
+}
+
+// WriteSummary counts the records by outcome.
+type WriteSummary struct {
+	WrittenCount int64 `json:"written"`
+	// UnchangedCount records already had their value, as after an interrupted run.
+	UnchangedCount int64 `json:"unchanged"`
+	// ConflictCount records were skipped, because their key has another value.
+	ConflictCount  int64      `json:"conflicts"`
+	FirstConflicts []Conflict `json:"first_conflicts,omitempty"`
+	// DeletedCount records were skipped, because their key was deleted after an earlier import.
+	DeletedCount int64      `json:"deleted"`
+	FirstDeleted []Conflict `json:"first_deleted,omitempty"`
+	RetryCount   int64      `json:"retries"`
+}
+
+// Conflict is a record that was not written.
+type Conflict struct {
+	Line int    `json:"line"`
+	Key  string `json:"key"`
+}
+
+// writer pipelines Import commands. A write keeps its share of the window while it backs off, so
+// refusals by an overloaded cluster slow the producer down.
+type writer struct {
+	cluster Cluster
+	options WriteOptions
+	ctx     context.Context
+	cancel  context.CancelCauseFunc
+	window  *semaphore.Weighted
+
+	writtenCount, unchangedCount, retryCount atomic.Int64
+
+	conflicts, deleted conflictList
+}
+
+type conflictList struct {
+	mutex sync.Mutex
+	count int64
+	first []Conflict // the lowest lines, sorted
+}
+
+type pendingWrite struct {
+	record        Record
+	requestID     command.RequestID
+	weight        int64
+	failureCount  int
+	retryDeadline time.Time
+}
+
+// WriteRecords writes each record that produce passes to write, in no particular order, and
+// returns once none is in flight. write blocks while the window is full, and retains its record.
+func (c Cluster) WriteRecords(ctx context.Context, options WriteOptions, produce func(write func(Record) error) error) (WriteSummary, error) {
+	windowSize := int64(cmp.Or(options.MaxInFlight, DefaultMaxInFlight))
+	w := &writer{cluster: c, options: options, window: semaphore.NewWeighted(windowSize)}
+	w.ctx, w.cancel = context.WithCancelCause(ctx)
+	defer w.cancel(nil)
+	err := produce(func(record Record) error {
+		weight := min(1+int64(len(record.Key)+len(record.Value))>>10, windowSize)
+		if w.window.Acquire(w.ctx, weight) != nil {
+			return context.Cause(w.ctx)
+		}
+		// The ID is created only now, so that request_retention does not limit the length of a run.
+		w.submitWrite(&pendingWrite{record: record, requestID: command.NewRequestID(), weight: weight})
+		return nil
+	})
+	if err != nil {
+		w.cancel(err)
+	}
+	_ = w.window.Acquire(context.WithoutCancel(ctx), windowSize) // fails only if its context ends
+	summary := WriteSummary{
+		WrittenCount: w.writtenCount.Load(), UnchangedCount: w.unchangedCount.Load(), RetryCount: w.retryCount.Load(),
+		ConflictCount: w.conflicts.count, FirstConflicts: w.conflicts.first, DeletedCount: w.deleted.count, FirstDeleted: w.deleted.first,
+	}
+	return summary, context.Cause(w.ctx)
+}
+
+func (w *writer) submitWrite(write *pendingWrite) {
+	request := command.Command{
+		Kind: command.Import, Key: write.record.Key, Value: write.record.Value, RequestID: write.requestID,
+		Overwrite: w.options.Overwrite, Create: w.options.RecreateDeleted, BackupID: w.options.BackupID,
+	}
+	w.cluster.Router.Submit(w.cluster.Router.FindShard(request.Key), &request, time.Time{}, func(result *command.Result) {
+		switch {
+		case result.Status == command.StatusOK:
+			w.writtenCount.Add(1)
+		case result.Reason == command.ReasonSameValue:
+			w.unchangedCount.Add(1)
+		case result.Reason == command.ReasonDeleted:
+			w.deleted.addConflict(write.record)
+		case result.Status == command.StatusRejected:
+			w.conflicts.addConflict(write.record)
+		case w.scheduleRetry(write, result.Status):
+			return
+		default:
+			w.cancel(&router.Error{Status: result.Status, Message: result.Message, RequestID: write.requestID})
+		}
+		w.window.Release(write.weight)
+	})
+}
+
+// scheduleRetry reports whether write will be submitted again.
+func (w *writer) scheduleRetry(write *pendingWrite, status command.Status) bool {
+	if write.failureCount++; write.failureCount == 1 {
+		write.retryDeadline = time.Now().Add(w.cluster.RetryTimeout)
+	}
+	if !isTransient(status) || w.ctx.Err() != nil || time.Now().After(write.retryDeadline) {
+		return false
+	}
+	w.retryCount.Add(1)
+	time.AfterFunc(ComputeBackoff(write.failureCount), func() {
+		// An attempt with an unknown outcome keeps its ID, or it could be applied after the run has ended.
+		if status != command.StatusUnknown {
+			write.requestID = command.NewRequestID()
+		}
+		w.submitWrite(write)
+	})
+	return true
+}
+
+func (l *conflictList) addConflict(record Record) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.count++
+	index, _ := slices.BinarySearchFunc(l.first, record.Line, func(conflict Conflict, line int) int { return cmp.Compare(conflict.Line, line) })
+	if index < maxReportedConflicts {
+		l.first = slices.Insert(l.first, index, Conflict{Line: record.Line, Key: string(record.Key)})
+		l.first = l.first[:min(len(l.first), maxReportedConflicts)]
+	}
+}

@@ -1,0 +1,114 @@
+package cli
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"bunting.example/wqkv/internal/tools/backup"
+	"bunting.example/wqkv/internal/tools/bulk"
+)
+
+type backupResult struct {
+	Status      string             `json:"status"`
+	Checksum    string             `json:"checksum"`
+	KeyCount    int64              `json:"keys"`
+	StartedAt   time.Time          `json:"started_at"`
+	FinishedAt  time.Time          `json:"finished_at"`
+	Consistency backup.Consistency `json:"consistency"`
+	*backup.Totals
+}
+
+func printBackupResult(command *cobra.Command, status string, manifest *backup.Manifest) error {
+	result := backupResult{status, manifest.Checksum, manifest.CountKeys(), manifest.StartedAt, manifest.FinishedAt, cmp.Or(manifest.Consistency, backup.ConsistencyNone), manifest.Totals}
+	return printResult(command, result, func(output io.Writer) {
+		fmt.Fprintf(output, "backup:\t%.12s\nstatus:\t%s\nkeys:\t%d\ntaken:\t%s to %s\n", result.Checksum, status, result.KeyCount,
+			result.StartedAt.Format(time.RFC3339), result.FinishedAt.Format(time.RFC3339))
+		printTotals(output, result.Consistency, result.Totals)
+	})
+}
+
+func newBackupCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "backup DIRECTORY",
+		Short: "Copy a running cluster's data to a new directory",
+		Long: `Copy a running cluster's data to a new or empty directory. It requires the admin role.
+
+The backup is a consistent snapshot, taken while clients keep writing. It has every write acknowledged
+before it started, with the idempotency keys, the holds and the transfers in flight.`,
+		Example: `  wqkv backup /backups/2027-01-07
+  wqkv restore /backups/2027-01-07 --dry-run   # verify it`,
+		Args: expectArguments("DIRECTORY"),
+	}
+	flags := addSnapshotFlags(command)
+	// It saves a cluster whose disks are gone. It is off because it cannot know what a silent node has; see journal/snapshot.md.
+	isSalvage := command.Flags().Bool("salvage", false, "copy each shard from the memory of its furthest replica, when the cluster can no longer commit")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		progress := newPhaseProgress(command)
+		defer progress.endLine()
+		return flags.runOnSource(command, func(source *backup.Source) error {
+			if *isSalvage {
+				silentNames, err := source.PrepareSalvage(command.Context())
+				if err != nil {
+					return err
+				} else if len(silentNames) > 0 {
+					command.PrintErrf("note: the nodes %q did not answer; the backup may lack the last writes that they acknowledged\n", silentNames)
+				}
+			}
+			manifest, err := backup.Create(command.Context(), source, arguments[0], progress.reportProgress)
+			if err != nil {
+				return fmt.Errorf("no backup was made: %w", err)
+			}
+			progress.endLine()
+			noteConsistency(command, manifest.Consistency)
+			return printBackupResult(command, "created", manifest)
+		})
+	}
+	return command
+}
+
+func newRestoreCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "restore DIRECTORY",
+		Short: "Load a backup into a new cluster of any size",
+		Long: `Load a backup into a new cluster of any size. It requires the admin role.
+
+Every checksum is verified before anything is written, and a cluster with other data is refused.
+The cluster refuses clients until it ends. After an interruption, run the same command again.
+Every key gets a new version, and request IDs from before the restore are refused as expired.
+Idempotency keys and holds carry over, and the transfers in flight are finished.`,
+		Example: `  wqkv restore /backups/2027-01-07 --endpoints new1:7400,new2:7400`,
+		Args:    expectArguments("DIRECTORY"),
+	}
+	flags := addBulkFlags(command)
+	flags.addMaxInFlightFlag(command)
+	isDryRun := command.Flags().Bool("dry-run", false, "verify the backup without contacting a cluster")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		progress := newPhaseProgress(command)
+		defer progress.endLine()
+		verified, err := backup.Open(command.Context(), arguments[0], progress.reportProgress)
+		if err != nil {
+			return err
+		}
+		status := "verified"
+		if !*isDryRun {
+			status = "restored"
+			err = flags.runOnCluster(command.Context(), func(cluster bulk.Cluster) error {
+				_, err := verified.Restore(command.Context(), cluster, backup.RestoreOptions{MaxInFlight: int(flags.maxInFlight)})
+				return err
+			})
+		}
+		if errors.Is(err, backup.ErrAlreadyRestored) {
+			status = "already_restored"
+		} else if err != nil {
+			return err
+		}
+		progress.endLine()
+		return printBackupResult(command, status, verified.Manifest)
+	}
+	return command
+}

@@ -1,0 +1,112 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+
+	"github.com/google/renameio/v2"
+	"github.com/spf13/cobra"
+
+	"bunting.example/wqkv/internal/tools/backup"
+	"bunting.example/wqkv/internal/tools/bulk"
+)
+
+func newExportCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "export [FILE]",
+		Short: "Write all keys and values to a CSV or JSON Lines file",
+		Long: `Write all keys and values to a CSV or JSON Lines file, or to standard output, in hash order.
+
+FILE appears only when it is complete, and is readable only by its owner. The rows are a
+consistent snapshot, taken while clients keep writing. Amounts that are held or in transit are
+in no row; --sum includes them.`,
+		Example: `  wqkv export balances.csv --prefix account/
+  wqkv export --format jsonl | gzip > all.jsonl.gz
+  wqkv export --sum`,
+		Args: cobra.MaximumNArgs(1),
+	}
+	flags := addSnapshotFlags(command)
+	formatName := addFormatFlag(command)
+	prefix := command.Flags().String("prefix", "", "export only the keys that start with this")
+	overwrite := command.Flags().Bool("overwrite", false, "replace FILE if it exists")
+	isSum := command.Flags().Bool("sum", false, "print the total of the balances and of the amounts held or in transit; without FILE, print no rows")
+	command.MarkFlagsMutuallyExclusive("sum", "no-snapshot")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		ctx, path := command.Context(), append(arguments, "-")[0]
+		format, err := bulk.ResolveFormat(*formatName, path)
+		if err != nil {
+			return usageError{err}
+		}
+		var summary backup.ExportSummary
+		progress := newPhaseProgress(command)
+		visitRows := func(visit func(key, value []byte) error) error {
+			defer progress.endLine()
+			return flags.runOnSource(command, func(source *backup.Source) (err error) {
+				if *isSum {
+					err = source.RequireVersion2("--sum")
+				}
+				if err == nil {
+					summary, err = source.VisitRows(ctx, *prefix, progress.reportProgress, visit)
+				}
+				return err
+			})
+		}
+		switch {
+		case path != "-":
+			err = writeExportFile(path, *overwrite, func(output io.Writer) error { return bulk.EncodeRows(output, format, visitRows) })
+		case *isSum:
+			err = visitRows(func(_, _ []byte) error { return nil })
+		default:
+			if isTerminal(command.OutOrStdout()) {
+				progress.output = io.Discard // a bar would garble the rows
+			}
+			err = bulk.EncodeRows(command.OutOrStdout(), format, visitRows)
+		}
+		if err != nil {
+			return err
+		}
+		noteConsistency(command, summary.Consistency)
+		if !*isSum {
+			if summary.Sum != summary.Balances {
+				command.PrintErrf("note: the rows omit %s that is held and %s in transit; `wqkv backup` keeps those too\n", summary.Held, summary.InTransit)
+			}
+			if summary.Totals = nil; path == "-" {
+				return nil
+			}
+		}
+		return printResult(command, summary, func(output io.Writer) {
+			fmt.Fprintf(output, "rows:\t%d\n", summary.RowCount)
+			printTotals(output, summary.Consistency, summary.Totals)
+		})
+	}
+	return command
+}
+
+// writeExportFile creates path atomically, so that a truncated export is never taken for a whole one.
+func writeExportFile(path string, overwrite bool, write func(io.Writer) error) error {
+	checkPath := func() error {
+		if info, err := os.Lstat(path); err == nil && !info.Mode().IsRegular() {
+			return fmt.Errorf("%s is not a regular file; omit FILE to write to standard output", path)
+		} else if err == nil && !overwrite {
+			return fmt.Errorf("%s exists; pass --overwrite to replace it", path)
+		}
+		return nil
+	}
+	if err := checkPath(); err != nil {
+		return err
+	}
+	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(filepath.Dir(path)), renameio.WithStaticPermissions(0o600))
+	if err != nil {
+		return err
+	}
+	defer func() { _ = file.Cleanup() }() // at worst a hidden temporary file remains
+	if err := write(file); err != nil {
+		return err
+	}
+	if err := checkPath(); err != nil {
+		return err
+	}
+	return file.CloseAtomicallyReplace()
+}

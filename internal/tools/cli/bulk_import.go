@@ -1,0 +1,172 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"bunting.example/wqkv/internal/tools/bulk"
+)
+
+type importResult struct {
+	bulk.FileSummary
+	bulk.WriteSummary
+}
+
+func newImportCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "import FILE",
+		Short: "Write the keys and values of a CSV or JSON Lines file",
+		Long: `Write the keys and values of a CSV or JSON Lines file; "-" is standard input.
+
+The whole file is validated first, so a bad row or a duplicate key writes nothing. A key that
+exists keeps its value unless --overwrite is set; the exit code is 3 if that value differs from
+the file's. A key that was deleted after an earlier import is not created again. After an
+interruption, run the same command again.
+
+The row count and the sum are printed. Pass the source's control totals as --expect-rows and
+--expect-sum: they also catch a truncated file and a wrong digit.`,
+		Example: `  wqkv import balances.csv --expect-rows 40000000 --expect-sum 912345678900
+  wqkv import ledger.csv --key-column iban --value-column eur --decimal-separator , --decimal-places 2
+  zcat balances.jsonl.gz | wqkv import - --format jsonl`,
+		Args: expectArguments("FILE"),
+	}
+	flags := addBulkFlags(command)
+	flags.addMaxInFlightFlag(command)
+	var options bulk.ReadOptions
+	formatName := addFormatFlag(command)
+	overwrite := command.Flags().Bool("overwrite", false, "replace the values of keys that exist")
+	recreateDeleted := command.Flags().Bool("recreate-deleted", false, "also write keys that were deleted after an earlier import")
+	expectedRowCount := command.Flags().Int64("expect-rows", 0, "import nothing unless the file has this many rows, the header excluded")
+	expectedSum := command.Flags().String("expect-sum", "", "import nothing unless the integer values have this `total`: in stored units, or with decimals as in the file")
+	isDryRun := command.Flags().Bool("dry-run", false, "validate the file without contacting the cluster")
+	command.Flags().StringVar(&options.Encoding, "encoding", "", "character encoding of a file without a byte order mark, such as windows-1252 (default: UTF-8)")
+	command.Flags().StringVar(&options.KeyColumn, "key-column", "", "`name` of the key column (default: the one of key, account, account_id and id that the file has)")
+	command.Flags().StringVar(&options.ValueColumn, "value-column", "", "`name` of the value column (default: the one of value, balance and amount that the file has)")
+	command.Flags().BoolVar(&options.NoHeader, "no-header", false, "the CSV file has no header, and two columns: key and value")
+	command.Flags().BoolVar(&options.Verbatim, "verbatim", false, "store cells unchanged, even if they look altered by a spreadsheet")
+	command.Flags().BoolVar(&options.Amounts.Required, "integers", false, "refuse values that are not integers; implied by a column named balance or amount")
+	command.Flags().StringVar(&options.Amounts.DecimalSeparator, "decimal-separator", "", `"." or ",": read amounts such as 1,234.50 or 1.234,50`)
+	command.Flags().IntVar(&options.Amounts.DecimalPlaces, "decimal-places", 0, "convert amounts to minor units: 2 stores 12.34 as 1234")
+
+	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
+		ctx, path := command.Context(), arguments[0]
+		if options.Format, err = bulk.ResolveFormat(*formatName, path); err != nil {
+			return usageError{err}
+		}
+		if err := options.Validate(); err != nil {
+			return usageError{err}
+		}
+		var expected bulk.Expectations
+		if command.Flags().Changed("expect-rows") {
+			expected.RowCount = expectedRowCount
+		}
+		if command.Flags().Changed("expect-sum") {
+			if expected.Sum, err = options.Amounts.ParseSum(*expectedSum); err != nil {
+				return usageError{err}
+			}
+		}
+		file, sizeBytes, err := openImportFile(path, command.InOrStdin())
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		progress := newPhaseProgress(command)
+		defer progress.endLine()
+		source := bulk.Source{File: io.NewSectionReader(file, 0, sizeBytes), Options: options, Expected: expected, Progress: progress.reportProgress}
+		var result importResult
+		if result.FileSummary, err = source.ValidateRows(ctx); err != nil {
+			return fmt.Errorf("%s: %w\nNothing was imported", path, err)
+		}
+		progress.endLine()
+		for _, note := range result.Notes {
+			command.PrintErrln("note:", escapeMessage(note))
+		}
+		if *isDryRun {
+			return printResult(command, result.FileSummary, func(output io.Writer) {
+				fmt.Fprintf(output, "valid rows:\t%d\nsum:\t%s\n", result.RowCount, result.Sum)
+			})
+		}
+		err = flags.runOnCluster(ctx, func(cluster bulk.Cluster) (err error) {
+			if err := cluster.RequireVersion2("import"); err != nil {
+				return err
+			}
+			writeOptions := bulk.WriteOptions{Overwrite: *overwrite, RecreateDeleted: *recreateDeleted, MaxInFlight: int(flags.maxInFlight)}
+			result.WriteSummary, err = source.ImportRows(ctx, cluster, writeOptions)
+			if err != nil {
+				return fmt.Errorf("the import stopped after writing %d of %d rows; run the same command to finish it: %w", result.WrittenCount, result.RowCount, err)
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+		progress.endLine()
+		return printImportResult(command, result)
+	}
+	return command
+}
+
+func addFormatFlag(command *cobra.Command) *string {
+	return command.Flags().String("format", "", "csv or jsonl (default: jsonl for .jsonl, .ndjson and .json files, otherwise csv)")
+}
+
+func printImportResult(command *cobra.Command, result importResult) error {
+	err := printResult(command, result, func(output io.Writer) {
+		fmt.Fprintf(output, "rows:\t%d\nsum:\t%s\nwritten:\t%d\nunchanged:\t%d\nconflicts:\t%d\ndeleted:\t%d\n",
+			result.RowCount, result.Sum, result.WrittenCount, result.UnchangedCount, result.ConflictCount, result.DeletedCount)
+	})
+	if err != nil || result.ConflictCount+result.DeletedCount == 0 {
+		return err
+	}
+	return rejectionError{errors.Join(
+		describeSkippedRows(result.ConflictCount, "exist with another value and were not changed; --overwrite replaces them", result.FirstConflicts),
+		describeSkippedRows(result.DeletedCount, "were deleted after an earlier import and were not created again; --recreate-deleted creates them", result.FirstDeleted),
+	)}
+}
+
+// describeSkippedRows returns nil if rowCount is 0.
+func describeSkippedRows(rowCount int64, cause string, firstRows []bulk.Conflict) error {
+	if rowCount == 0 {
+		return nil
+	}
+	message := fmt.Sprintf("%d keys %s", rowCount, cause)
+	for _, row := range firstRows {
+		message += fmt.Sprintf("\n  line %d: %q", row.Line, row.Key)
+	}
+	return errors.New(message)
+}
+
+// openImportFile returns a file that can be read twice. A pipe is copied to an unlinked temporary file.
+func openImportFile(path string, stdin io.Reader) (_ *os.File, sizeBytes int64, err error) {
+	stream := stdin
+	if path != "-" {
+		file, err := os.Open(path)
+		if err != nil {
+			return nil, 0, err
+		}
+		info, err := file.Stat()
+		if err == nil && info.Mode().IsRegular() {
+			return file, info.Size(), nil
+		}
+		defer file.Close()
+		if err == nil && info.IsDir() {
+			return nil, 0, newUsageError("%s is a directory, expected a CSV or JSON Lines file; for a backup, use 'wqkv restore'", path)
+		}
+		stream = file
+	}
+	spool, err := os.CreateTemp("", "wqkv-import-")
+	if err != nil {
+		return nil, 0, err
+	}
+	if err = os.Remove(spool.Name()); err == nil {
+		sizeBytes, err = io.Copy(spool, stream)
+	}
+	if err != nil {
+		return nil, 0, errors.Join(err, spool.Close())
+	}
+	return spool, sizeBytes, nil
+}

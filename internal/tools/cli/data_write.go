@@ -1,0 +1,216 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"strconv"
+
+	"github.com/spf13/cobra"
+
+	"bunting.example/wqkv/client"
+	"bunting.example/wqkv/internal/tools/bulk"
+)
+
+type jsonWriteResult struct {
+	Applied     bool          `json:"applied"`
+	Reason      client.Reason `json:"reason,omitempty"`
+	Balance     *int64        `json:"balance,omitempty"`
+	FromBalance *int64        `json:"from_balance,omitempty"`
+	bulk.JSONValue
+	Version uint64 `json:"version"`
+	writeIdentity
+}
+
+// runWrite calls write and prints its result, in which addDetails sets the fields of one kind of write.
+func (f *writeFlags) runWrite(
+	command *cobra.Command,
+	write func(context.Context, *client.Client, writeIdentity) (client.WriteResult, error),
+	addDetails func(client.WriteResult, *jsonWriteResult),
+) error {
+	id, err := f.readIdentity(command)
+	if err != nil {
+		return err
+	}
+	store, err := f.openClient(command.Context())
+	if err != nil {
+		return f.explainFailure(command, id, err)
+	}
+	defer store.Close()
+	result, err := write(command.Context(), store, id)
+	if err != nil {
+		return f.explainFailure(command, id, err)
+	}
+	report := jsonWriteResult{Applied: result.Applied, Reason: result.Reason, Version: result.Version, writeIdentity: id}
+	addDetails(result, &report)
+	err = printResult(command, report, func(output io.Writer) {
+		fmt.Fprintf(output, "applied:\t%t\n", result.Applied)
+		if report.Balance != nil {
+			fmt.Fprintf(output, "balance:\t%d\n", result.Balance)
+		}
+		if report.FromBalance != nil {
+			fmt.Fprintf(output, "from balance:\t%d\n", result.Balance)
+		}
+		if report.Value != nil || report.ValueBase64 != nil {
+			fmt.Fprintf(output, "value:\t%s\n", escapeText(string(result.Value)))
+		}
+		fmt.Fprintf(output, "version:\t%d\n", result.Version)
+		if command.Flags().Changed("hold-timeout") && id.IdempotencyKey == "" {
+			fmt.Fprintf(output, "request id:\t%s\n", id.RequestID) // capture and void need it
+		}
+	})
+	if err == nil && !result.Applied {
+		return rejectionError{fmt.Errorf("%s rejected: %s", command.Name(), result.Reason)}
+	}
+	return err
+}
+
+func addNoDetails(client.WriteResult, *jsonWriteResult) {}
+
+func hasBalance(result client.WriteResult) bool {
+	return result.Reason != client.ReasonNotFound && result.Reason != client.ReasonNotANumber
+}
+
+func addConditionFlags(command *cobra.Command, expectedVersion *uint64, overwrite *bool) {
+	command.Flags().Var(decimalValue[uint64]{expectedVersion}, "expected-version", "apply only if the key has this version")
+	command.Flags().BoolVar(overwrite, "overwrite", false, "apply at any version")
+	command.MarkFlagsMutuallyExclusive("expected-version", "overwrite")
+}
+
+func newPutCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "put KEY VALUE",
+		Short: "Set a key's value",
+		Long: "Set a key's value. Without --expected-version or --overwrite, the key must not exist (version 0).\n" +
+			"The exit code is 3 if the condition fails; the current value and version are then printed.",
+		Example: `  wqkv put account/1 100
+  wqkv put account/1 70 --expected-version 12
+  wqkv put image/1 --stdin --overwrite < image.png`,
+	}
+	flags := addWriteFlags(command)
+	var request client.PutRequest
+	addConditionFlags(command, &request.ExpectedVersion, &request.Overwrite)
+	readsStdin := command.Flags().Bool("stdin", false, "read the value from standard input instead of the VALUE argument")
+	command.Args = func(command *cobra.Command, arguments []string) error {
+		if *readsStdin {
+			return expectArguments("KEY")(command, arguments)
+		}
+		return expectArguments("KEY", "VALUE")(command, arguments)
+	}
+	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
+		request.Key = arguments[0]
+		if !*readsStdin {
+			request.Value = []byte(arguments[1])
+		} else if request.Value, err = io.ReadAll(io.LimitReader(command.InOrStdin(), client.MaxValueBytes+1)); err != nil {
+			return fmt.Errorf("read the value: %w", err)
+		}
+		if len(request.Value) > client.MaxValueBytes {
+			return newUsageError("the value exceeds the limit of %d bytes", client.MaxValueBytes)
+		}
+		return flags.runWrite(command, func(ctx context.Context, store *client.Client, id writeIdentity) (client.WriteResult, error) {
+			request.RequestID, request.IdempotencyKey = id.RequestID, id.IdempotencyKey
+			return store.Put(ctx, request)
+		}, func(result client.WriteResult, report *jsonWriteResult) {
+			if !result.Applied && result.Version != 0 {
+				report.JSONValue = bulk.BuildJSONValue(result.Value)
+			}
+		})
+	}
+	return command
+}
+
+func newDeleteCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "delete KEY",
+		Short: "Delete a key",
+		Long:  "Delete a key. --expected-version or --overwrite is required. The exit code is 3 if the condition fails.",
+		Example: `  wqkv delete account/1 --expected-version 12
+  wqkv delete account/1 --overwrite`,
+		Args: expectArguments("KEY"),
+	}
+	flags := addWriteFlags(command)
+	var request client.DeleteRequest
+	addConditionFlags(command, &request.ExpectedVersion, &request.Overwrite)
+	command.MarkFlagsOneRequired("expected-version", "overwrite")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		return flags.runWrite(command, func(ctx context.Context, store *client.Client, id writeIdentity) (client.WriteResult, error) {
+			request.Key, request.RequestID, request.IdempotencyKey = arguments[0], id.RequestID, id.IdempotencyKey
+			return store.Delete(ctx, request)
+		}, addNoDetails)
+	}
+	return command
+}
+
+func newAddCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "add KEY DELTA",
+		Short: "Add a positive or negative amount to a balance",
+		Long: "Add DELTA to a value that contains a decimal 64-bit integer. The exit code is 3 if the result would be\n" +
+			"out of bounds, the value is not a number, or the key does not exist and --create is not given.",
+		Example: `  wqkv add account/1 100 --create
+  wqkv add account/1 -30
+  wqkv add account/1 -500 --min-balance -1000`,
+		Args: expectArguments("KEY", "DELTA"),
+	}
+	flags := addWriteFlags(command)
+	var request client.AddRequest
+	var maxBalance int64
+	command.Flags().Var(decimalValue[int64]{&request.MinBalance}, "min-balance", "lowest allowed result (default: 0 for a negative DELTA, and otherwise none)")
+	command.Flags().Var(decimalValue[int64]{&maxBalance}, "max-balance", "highest allowed result (default: no limit)")
+	command.Flags().BoolVar(&request.Create, "create", false, "treat a missing key as a balance of 0")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		if err := (decimalValue[int64]{&request.Delta}).Set(arguments[1]); err != nil {
+			return newUsageError("DELTA: %w", err)
+		}
+		request.HasMinBalance = command.Flags().Changed("min-balance")
+		if command.Flags().Changed("max-balance") {
+			request.MaxBalance = &maxBalance
+		}
+		return flags.runWrite(command, func(ctx context.Context, store *client.Client, id writeIdentity) (client.WriteResult, error) {
+			request.Key, request.RequestID, request.IdempotencyKey = arguments[0], id.RequestID, id.IdempotencyKey
+			return store.Add(ctx, request)
+		}, func(result client.WriteResult, report *jsonWriteResult) {
+			if hasBalance(result) {
+				report.Balance = &result.Balance
+			}
+		})
+	}
+	return command
+}
+
+// decimalValue is an integer flag in base 10. The library's integer flags read 0100 as octal.
+type decimalValue[T int64 | uint64] struct{ target *T }
+
+func (v decimalValue[T]) Type() string   { return "int" }
+func (v decimalValue[T]) String() string { return fmt.Sprint(*v.target) }
+
+func (v decimalValue[T]) Set(text string) (err error) {
+	switch target := any(v.target).(type) {
+	case *int64:
+		*target, err = strconv.ParseInt(text, 10, 64)
+	case *uint64:
+		*target, err = strconv.ParseUint(text, 10, 64)
+	}
+	if err != nil {
+		return fmt.Errorf("value is %q, expected a decimal %T", text, *v.target)
+	}
+	return nil
+}
+
+func newRequestIDCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "request-id",
+		Short: "Print a new request ID",
+		Long:  "Print a new request ID. A write that is repeated with one ID is applied at most once.",
+		Example: `  id=$(wqkv request-id)
+  wqkv add account/1 -30 --request-id "$id"`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			id := client.NewRequestID()
+			return printResult(command, map[string]client.RequestID{"request_id": id}, func(output io.Writer) { fmt.Fprintln(output, id) })
+		},
+	}
+	// A script can then pass the same flags to every data command.
+	addClientFlags(command)
+	return command
+}

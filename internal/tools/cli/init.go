@@ -1,0 +1,129 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
+	"bunting.example/wqkv/api/wqkv/v1/wqkvv1connect"
+	"bunting.example/wqkv/internal/core/placement"
+)
+
+// addClusterSettingsFlags adds the settings that are fixed at init, and returns the function that reads them.
+func addClusterSettingsFlags(command *cobra.Command) func() (*wqkvv1.ClusterSettings, error) {
+	settings := &wqkvv1.ClusterSettings{}
+	flags := command.Flags()
+	flags.Uint32Var(&settings.ReplicaCount, "replicas", 0, fmt.Sprintf("replicas of each shard: 5, 6 or 7 (default %d)", placement.DefaultReplicaCount))
+	flags.Uint32Var(&settings.ShardCount, "shards", 0, "number of data shards (default: 8 per node, at least 128)")
+	flags.Uint32Var(&settings.CellSize, "cell-size", 0, fmt.Sprintf("target number of nodes in a cell (default %d; %d if a node has at most %d CPUs)",
+		placement.DefaultCellSize, placement.SmallNodeCellSize, placement.MaxSmallNodeCPUs))
+	flags.Uint32Var(&settings.MinWriteCopies, "min-write-copies", 0, "replicas in the smallest write quorum (default: one more than the largest minority)")
+	flags.Uint32Var(&settings.FailureMargin, "failure-margin", 0, "voters that can fail with a write quorum left (default: the largest minority, less the slow or down members)")
+	retention := flags.Duration("request-retention", 0, fmt.Sprintf("how long a request ID returns its first outcome (default %v)", placement.DefaultRequestRetention))
+	idempotencyRetention := flags.Duration("idempotency-retention", 0,
+		fmt.Sprintf("how long an idempotency key returns its first outcome (default %v)", placement.DefaultIdempotencyRetention))
+	rebuildDelay := flags.Duration("rebuild-delay", 0, fmt.Sprintf("how long a node is down before its replicas are rebuilt elsewhere (default %v)", placement.DefaultRebuildDelay))
+	return func() (*wqkvv1.ClusterSettings, error) {
+		if *retention != 0 {
+			settings.RequestRetention = durationpb.New(*retention)
+		}
+		if *idempotencyRetention != 0 {
+			settings.IdempotencyRetention = durationpb.New(*idempotencyRetention)
+		}
+		if *rebuildDelay != 0 {
+			settings.RebuildDelay = durationpb.New(*rebuildDelay)
+		}
+		return settings, refuseZeroFlags(command, "replicas", "shards", "cell-size", "min-write-copies", "failure-margin",
+			"request-retention", "idempotency-retention", "rebuild-delay")
+	}
+}
+
+// refuseZeroFlags refuses an explicit zero for flags whose zero value selects a default.
+func refuseZeroFlags(command *cobra.Command, names ...string) error {
+	for _, name := range names {
+		if flag := command.Flag(name); flag.Changed && flag.Value.String() == flag.DefValue {
+			return newUsageError("--%s is 0, expected a positive value; omit it for the default", name)
+		}
+	}
+	return nil
+}
+
+// parseNodeAddresses converts arguments, each a comma-separated list of URLs or host:port, to host:port.
+func (f *clientFlags) parseNodeAddresses(arguments []string) ([]string, error) {
+	var endpoints []string
+	for _, argument := range arguments {
+		endpoints = append(endpoints, strings.Split(argument, ",")...)
+	}
+	addresses, err := f.normalizeEndpoints(endpoints)
+	for index, address := range addresses {
+		_, addresses[index], _ = strings.Cut(address, "://")
+	}
+	return addresses, err
+}
+
+func newInitCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "init ADDRESS...",
+		Short: "Create a cluster from running, empty nodes",
+		Long: `Create a cluster from running, empty nodes, and wait until all shards serve.
+
+Each ADDRESS is the host:port at which nodes and clients reach a node. Without arguments,
+the nodes are those of --endpoints. A repeat with the same arguments resumes or confirms the cluster.`,
+		Example: `  wqkv init 10.0.0.{1..7}:7400 --tls-ca certs/ca.crt --tls-cert certs/admin.crt --tls-key certs/admin.key
+  wqkv init 127.0.0.1:{7400..7406} --replicas 7`,
+	}
+	flags := addClientFlags(command)
+	buildSettings := addClusterSettingsFlags(command)
+	startTimeout := command.Flags().Duration("start-timeout", 2*time.Minute, "timeout for the nodes to answer and all shards to serve")
+	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
+		if len(arguments) == 0 {
+			if !command.Flags().Changed("endpoints") {
+				return newUsageError("got no arguments, expected the ADDRESS of every node")
+			}
+			arguments = flags.endpoints
+		}
+		request := &wqkvv1.InitRequest{}
+		if request.Settings, err = buildSettings(); err != nil {
+			return err
+		}
+		if request.Addresses, err = flags.parseNodeAddresses(arguments); err != nil {
+			return err
+		}
+		// Always the first node, so that a repeat resumes the same cluster map.
+		if flags.endpoints, err = flags.normalizeEndpoints(request.Addresses[:1]); err != nil {
+			return err
+		}
+		ctx, cancel := context.WithTimeout(command.Context(), *startTimeout)
+		defer cancel()
+		var response *wqkvv1.InitResponse
+		if err := pollUntilDone(ctx, command, func() (string, error) {
+			if response == nil {
+				if response, err = callAdmin(ctx, flags, wqkvv1connect.AdminClient.Init, request); err != nil {
+					return "", err
+				}
+			}
+			status, err := flags.getClusterStatus(ctx)
+			if err != nil || status.GetAllShardsServing() {
+				return "", err
+			}
+			return fmt.Sprintf("%d shards are not yet serving", len(status.GetShardsNotServing())), nil
+		}); err != nil {
+			return err
+		}
+		return printResult(command, response, func(output io.Writer) {
+			outcome := "is initialized"
+			if response.GetResumed() {
+				outcome = "was already initialized"
+			}
+			fmt.Fprintf(output, "Cluster %016x %s: %d nodes, %d data shards, %d replicas each. All shards are serving.\n", response.GetClusterId(),
+				outcome, response.GetNodeCount(), response.GetSettings().GetShardCount(), response.GetSettings().GetReplicaCount())
+		})
+	}
+	return command
+}

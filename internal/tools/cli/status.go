@@ -1,0 +1,163 @@
+package cli
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/spf13/cobra"
+
+	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
+	"bunting.example/wqkv/api/wqkv/v1/wqkvv1connect"
+	"bunting.example/wqkv/internal/base/protocol"
+	"bunting.example/wqkv/internal/monitoring/clusterstatus"
+)
+
+func newStatusCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "status",
+		Short: "Show nodes, their health, and the shards that need attention",
+		Long: `Show nodes, their health, and the shards that need attention.
+
+--check is the gate for a restart or a wipe. It succeeds only if every shard serves, no node is
+still catching up, and every shard tolerates the loss of any one more node. With --without, it
+checks the loss of the named nodes instead, whether they are running or not.`,
+		Example: `  wqkv status
+  wqkv status --events
+  wqkv status --shards --json
+  wqkv status --check > /dev/null && echo "any one node can be restarted"
+  wqkv status --check --without n3 > /dev/null && echo "n3 can be wiped"`,
+		Args: cobra.NoArgs,
+	}
+	flags := addClientFlags(command)
+	showsShards := command.Flags().Bool("shards", false, "also show every shard's vote table")
+	showsEvents := command.Flags().Bool("events", false, "also show the recent elections, vote changes and faults")
+	isCheck := command.Flags().Bool("check", false, "exit with code 4 unless a node can be stopped or wiped now")
+	stoppedNames := command.Flags().StringSlice("without", nil, "with --check: the `nodes` to stop or wipe, separated by commas")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		if command.Flags().Changed("without") && (!*isCheck || len(*stoppedNames) == 0) {
+			return newUsageError("--without requires --check and at least one node name")
+		}
+		request := &wqkvv1.GetClusterStatusRequest{IncludeShards: *showsShards || *isCheck, IncludeEvents: *showsEvents}
+		status, err := callAdmin(command.Context(), flags, wqkvv1connect.AdminClient.GetClusterStatus, request)
+		if err != nil {
+			return err
+		}
+		slices.SortFunc(status.Nodes, clusterstatus.CompareNames)
+		if *isCheck {
+			if err := checkMaintenance(status, *stoppedNames); err != nil {
+				return err
+			}
+		}
+		if !*showsShards {
+			status.Shards = nil
+		}
+		return printResult(command, status, func(output io.Writer) { printClusterStatus(output, status) })
+	}
+	return command
+}
+
+func checkMaintenance(status *wqkvv1.ClusterStatus, stoppedNames []string) error {
+	for _, name := range stoppedNames {
+		if !slices.ContainsFunc(status.Nodes, func(node *wqkvv1.NodeSummary) bool { return node.Name == name }) {
+			return newUsageError("--without contains %q, which is not a node of the cluster", name)
+		}
+	}
+	if err := clusterstatus.CheckMaintenance(status, stoppedNames); err != nil {
+		return connect.NewError(connect.CodeUnavailable, err)
+	}
+	return nil
+}
+
+func printClusterStatus(output io.Writer, status *wqkvv1.ClusterStatus) {
+	keyCount := fmt.Sprintf("%d keys", status.GetKeyCount())
+	if clusterstatus.IsKeyCountPartial(status) {
+		keyCount = "key count unknown"
+	}
+	fmt.Fprintf(output, "Cluster %s: %d nodes, %d data shards, %d replicas each, %s, map version %d\n", escapeText(status.GetClusterName()),
+		len(status.GetNodes()), status.GetSettings().GetShardCount(), status.GetSettings().GetReplicaCount(), keyCount, status.GetMapVersion())
+	fmt.Fprintf(output, "ID %016x, protocol version %d\n\n", status.GetClusterId(), max(status.GetProtocolVersion(), uint32(protocol.Version1)))
+	printNodeTable(output, status)
+	fmt.Fprintf(output, "\nShards not serving:\t%s\nShards below margin:\t%s\nShards moving:\t%s\n", clusterstatus.FormatShardList(status.GetShardsNotServing()),
+		clusterstatus.FormatShardList(status.GetShardsBelowMargin()), clusterstatus.FormatShardList(status.GetShardsMoving()))
+	if load := status.GetLoad(); load != nil {
+		fmt.Fprintf(output, "Read attempts:\t%.0f/s, %s\nWrite attempts:\t%.0f/s, %s\nFailed attempts:\t%.1f/s\n", load.GetReads().GetPerSecond(), clusterstatus.DescribeLatency(load.GetReads()),
+			load.GetWrites().GetPerSecond(), clusterstatus.DescribeLatency(load.GetWrites()), load.GetFailuresPerSecond())
+	}
+	if status.GetPayments() != nil {
+		held, inTransit := clusterstatus.DescribePayments(status)
+		fmt.Fprintf(output, "Held:\t%s\nIn transit:\t%s\n", held, inTransit)
+	}
+	for index, caveat := range append(clusterstatus.ListLoadWarnings(status), clusterstatus.ListCaveats(status)...) {
+		if index == 0 {
+			fmt.Fprintln(output)
+		}
+		fmt.Fprintln(output, escapeMessage(caveat))
+	}
+	if len(status.GetShards()) > 0 {
+		printShardTable(output, status.GetShards())
+	}
+	if len(status.GetEvents()) > 0 {
+		printEventTable(output, status.GetEvents())
+	}
+}
+
+func printNodeTable(output io.Writer, status *wqkvv1.ClusterStatus) {
+	lowerBoundPrefix := ""
+	if len(status.GetShardsWithoutReport()) > 0 {
+		lowerBoundPrefix = ">="
+	}
+	fmt.Fprintln(output, "NODE\tADDRESS\tZONE\tCELL\tHEALTH\tRTT\tFLUSH\tLEADERS\tREPLICAS\tVOTES\tVERSION\tNOTES")
+	for _, node := range status.GetNodes() {
+		fmt.Fprintf(output, "%s\t%s\t%s\t%d\t%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\n",
+			escapeText(node.GetName()), escapeText(node.GetAddress()), escapeText(cmp.Or(node.GetZone(), "-")), node.GetCell(), node.GetHealth(),
+			formatLatency(node.GetRoundTripMs()), formatLatency(node.GetFlushMs()), clusterstatus.FormatLeaderCount(status, node),
+			fmt.Sprint(lowerBoundPrefix, node.GetReplicaCount()), fmt.Sprint(lowerBoundPrefix, node.GetVotes()),
+			escapeText(clusterstatus.FormatVersion(node)), escapeText(describeNodeWithDuration(node)))
+	}
+}
+
+func printShardTable(output io.Writer, shards []*wqkvv1.ShardStatus) {
+	fmt.Fprintln(output, "\nSHARD\tEPOCH\tLEADER\tR\tW\tVOTES\tREASON")
+	for _, shard := range shards {
+		if len(shard.GetMembers()) == 0 {
+			fmt.Fprintf(output, "%d\t?\t?\t?\t?\t?\tno replica answered\n", shard.GetShard())
+			continue
+		}
+		reason := shard.GetReason()
+		if shard.GetChanging() {
+			reason = "not yet committed: " + reason
+		}
+		fmt.Fprintf(output, "%d\t%d\t%s\t%d\t%d\t%s\t%s\n", shard.GetShard(), shard.GetEpoch(), escapeText(cmp.Or(shard.GetLeader(), "?")),
+			shard.GetReadThreshold(), shard.GetWriteThreshold(), formatVotes(shard.GetMembers()), escapeText(reason))
+	}
+}
+
+func describeNodeWithDuration(node *wqkvv1.NodeSummary) string {
+	notes := clusterstatus.DescribeNode(node)
+	if seconds := node.GetFaultySeconds(); seconds > 0 {
+		return fmt.Sprintf("faulty for %v: %s", time.Duration(seconds)*time.Second, notes)
+	}
+	return notes
+}
+
+// printEventTable prints the newest event last, like a log.
+func printEventTable(output io.Writer, events []*wqkvv1.Event) {
+	fmt.Fprintln(output, "\nFROM (UTC)\tUNTIL\tEVENT\tCAUSE\tWHERE")
+	for _, event := range slices.Backward(events) {
+		fmt.Fprintf(output, "%s\t%s\t%s\t%s\t%s\n", time.UnixMilli(event.GetFirstUnixMs()).UTC().Format(time.DateTime+".000"),
+			time.UnixMilli(event.GetLastUnixMs()).UTC().Format(time.TimeOnly+".000"), escapeText(event.GetKind()),
+			escapeText(event.GetDetail()), escapeText(clusterstatus.DescribeEventScope(event)))
+	}
+}
+
+// formatLatency returns "-" for zero, which means unknown.
+func formatLatency(milliseconds float64) string {
+	if milliseconds == 0 {
+		return "-"
+	}
+	return fmt.Sprintf("%.1fms", milliseconds)
+}

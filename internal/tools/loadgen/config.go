@@ -1,0 +1,191 @@
+package loadgen
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+	"unicode/utf8"
+
+	"bunting.example/wqkv/internal/core/command"
+)
+
+// Workload names a mix of operations.
+type Workload string
+
+// BatchGet and Scan are Wallet with each read replaced by one such call, and Payments with each write replaced by a transfer.
+const (
+	Wallet   Workload = "wallet"
+	Merchant Workload = "merchant"
+	BatchGet Workload = "batch-get"
+	Scan     Workload = "scan"
+	Payments Workload = "payments"
+)
+
+// PaymentPattern selects the two keys of a transfer.
+type PaymentPattern string
+
+// The merchant and the payroll account are the hot key.
+const (
+	AmongAccounts PaymentPattern = "accounts"
+	ToMerchant    PaymentPattern = "merchant"
+	FromPayroll   PaymentPattern = "payroll"
+)
+
+// HotOperation names the way in which the hot key is used.
+type HotOperation string
+
+// Operations on the hot key.
+const (
+	HotAdd           HotOperation = "add"
+	HotUpdate        HotOperation = "update"
+	HotCompareAndSet HotOperation = "compare-and-set"
+	HotGet           HotOperation = "get"
+)
+
+const (
+	maxKeyCount  = 1 << 30
+	maxRate      = 100e6
+	maxBatchSize = 1000
+	// maxInFlight bounds the generator's memory when the store stops answering.
+	maxInFlight = 1 << 19
+)
+
+// Plan contains the parameters on which all generators of one run must agree.
+type Plan struct {
+	Workload  Workload
+	KeyCount  int
+	KeyPrefix string
+	// ValueSize pads values to this many bytes and makes every write a compare-and-set; 0: no padding.
+	ValueSize int
+	// HotKey is used by Merchant, ToMerchant and FromPayroll. They continue from an existing balance under it.
+	HotKey         string
+	HotOperation   HotOperation
+	PaymentPattern PaymentPattern
+	WarmUp         time.Duration
+	Duration       time.Duration
+	// HistoryKeyCount is the number of accounts whose operations are checked for linearizability.
+	HistoryKeyCount int
+	GeneratorCount  int
+}
+
+// Config describes one generator's share of a run.
+type Config struct {
+	Plan
+	// Rate and HotRate are operations per second summed over all generators; 0: closed loop.
+	Rate, HotRate float64
+	// Concurrency is the number of operations that a closed loop keeps in flight in this generator.
+	Concurrency  int
+	WritePercent int
+	// AddPercent of the writes are an Add and the rest a compare-and-set. HoldPercent of the transfers are holds.
+	AddPercent, HoldPercent int
+	// UsesIdempotencyKeys identifies transfers by idempotency keys instead of request IDs.
+	UsesIdempotencyKeys bool
+	// UsesTurns makes each compare-and-set send the requests of Client.Update, whose read needs no quorum. It needs a routing client.
+	UsesTurns bool
+	// BatchSize is the number of keys per BatchGet or Scan.
+	BatchSize int
+	// Timeout, counted from the intended send time, is the latency at which an operation fails.
+	Timeout time.Duration
+	// SkipLoad reads the initial balances but creates no key.
+	SkipLoad bool
+	// Overwrite permits replacing values that no run created.
+	Overwrite bool
+	// HistoryLimit bounds the number of recorded operations per key.
+	HistoryLimit   int
+	GeneratorIndex int
+	// StartAt is the start of the warm-up; zero: as soon as the keys are loaded.
+	StartAt time.Time
+	// WaitForStart, if set, is called once the keys are loaded, and returns StartAt. A time in the past is
+	// accepted, and delays the first operations.
+	WaitForStart func() (time.Time, error)
+	// RecordDeltas keeps per-key deltas in the Result, so that a merge can name a wrong key.
+	RecordDeltas bool
+
+	// BulkStore loads and verifies the keys; nil: the Store under test.
+	BulkStore Store
+	// HotStores are the independent clients of the hot key; empty: the Store under test.
+	HotStores []Store
+	// Progress receives progress bars and a line per second; nil: none.
+	Progress io.Writer
+	// OnSecond, if set, replaces the line per second. Its Failed counts the failures since the previous call.
+	OnSecond func(SecondReport)
+	// OnTimeline, if set, borrows the timeline so far after each second.
+	OnTimeline func(second int, timeline []Second)
+	// ReportDelay postpones the report of each second, so that it includes slower operations.
+	ReportDelay time.Duration
+}
+
+// DefaultConfig returns a short wallet run that a small machine sustains.
+func DefaultConfig() Config {
+	return Config{
+		Plan: Plan{
+			Workload: Wallet, KeyCount: 100_000, KeyPrefix: "account/",
+			HotKey: "bench/merchant", HotOperation: HotAdd, PaymentPattern: AmongAccounts,
+			Duration: 10 * time.Second, HistoryKeyCount: 16, GeneratorCount: 1,
+		},
+		Rate: 5000, HotRate: 5000, Concurrency: 1024, WritePercent: 20, AddPercent: 50, BatchSize: 100,
+		Timeout: 10 * time.Second, HistoryLimit: 4_000_000,
+	}
+}
+
+// Validate reports the first invalid parameter, by the name of its flag.
+func (c *Config) Validate() error {
+	if err := c.validatePlan(); err != nil {
+		return err
+	}
+	switch {
+	case !(c.Rate >= 0 && c.Rate <= maxRate && c.HotRate >= 0 && c.HotRate <= maxRate):
+		return fmt.Errorf("--rate %v and --hot-rate %v must be between 0 and %.0f", c.Rate, c.HotRate, maxRate)
+	case c.Concurrency < 1 || c.Concurrency > maxInFlight/2:
+		return fmt.Errorf("--concurrency %d must be between 1 and %d", c.Concurrency, maxInFlight/2)
+	case c.WritePercent < 0 || c.WritePercent > 100:
+		return fmt.Errorf("--write-percent %d must be between 0 and 100", c.WritePercent)
+	case min(c.AddPercent, c.HoldPercent) < 0 || max(c.AddPercent, c.HoldPercent) > 100:
+		return fmt.Errorf("--add-percent %d and --hold-percent %d must be between 0 and 100", c.AddPercent, c.HoldPercent)
+	case c.Workload != Payments && (c.HoldPercent != 0 || c.UsesIdempotencyKeys || c.PaymentPattern != AmongAccounts):
+		return errors.New("--payment-pattern, --hold-percent and --idempotency-keys require --workload payments")
+	case c.BatchSize < 1 || c.BatchSize > maxBatchSize:
+		return fmt.Errorf("--batch-size %d must be between 1 and %d", c.BatchSize, maxBatchSize)
+	case c.Timeout <= 0:
+		return fmt.Errorf("--timeout %v must be positive", c.Timeout)
+	case c.HistoryLimit < 0:
+		return fmt.Errorf("--history-limit %d must not be negative", c.HistoryLimit)
+	case c.GeneratorIndex < 0 || c.GeneratorIndex >= c.GeneratorCount:
+		return fmt.Errorf("--generator-index %d must be between 0 and %d", c.GeneratorIndex, c.GeneratorCount-1)
+	case c.GeneratorCount > 1 && c.StartAt.IsZero() && c.WaitForStart == nil:
+		return errors.New("--start-at is required when --generator-count exceeds 1")
+	case c.SkipLoad && c.Overwrite:
+		return errors.New("--skip-load and --overwrite are mutually exclusive")
+	}
+	return nil
+}
+
+func (p *Plan) validatePlan() error {
+	switch {
+	case !slices.Contains([]Workload{Wallet, Merchant, Payments, BatchGet, Scan}, p.Workload):
+		return fmt.Errorf("--workload %q must be wallet, merchant, payments, batch-get or scan", p.Workload)
+	case p.Workload == Payments && !slices.Contains([]PaymentPattern{AmongAccounts, ToMerchant, FromPayroll}, p.PaymentPattern):
+		return fmt.Errorf("--payment-pattern %q must be accounts, merchant or payroll", p.PaymentPattern)
+	case p.Workload == Payments && (p.ValueSize != 0 || p.KeyCount < 2):
+		return fmt.Errorf("--workload payments requires a --value-size of 0 and at least 2 --keys, not %d and %d", p.ValueSize, p.KeyCount)
+	case !slices.Contains([]HotOperation{HotAdd, HotUpdate, HotCompareAndSet, HotGet}, p.HotOperation):
+		return fmt.Errorf("--hot-operation %q must be add, update, compare-and-set or get", p.HotOperation)
+	case p.KeyCount < 1 || p.KeyCount > maxKeyCount:
+		return fmt.Errorf("--keys %d must be between 1 and %d", p.KeyCount, maxKeyCount)
+	case len(p.KeyPrefix) > command.MaxKeyBytes-maxIndexDigits || !utf8.ValidString(p.KeyPrefix):
+		return fmt.Errorf("--key-prefix must be UTF-8 of at most %d bytes", command.MaxKeyBytes-maxIndexDigits)
+	case p.HotKey == "" || len(p.HotKey) > command.MaxKeyBytes || !utf8.ValidString(p.HotKey):
+		return fmt.Errorf("--hot-key must be UTF-8 of 1 to %d bytes", command.MaxKeyBytes)
+	case p.ValueSize != 0 && (p.ValueSize < balanceDigits || p.ValueSize > command.MaxValueBytes):
+		return fmt.Errorf("--value-size %d must be 0 or between %d and %d", p.ValueSize, balanceDigits, command.MaxValueBytes)
+	case p.Duration <= 0 || p.WarmUp < 0:
+		return fmt.Errorf("--duration %v must be positive and --warm-up %v not negative", p.Duration, p.WarmUp)
+	case p.HistoryKeyCount < 0 || p.HistoryKeyCount > 100_000:
+		return fmt.Errorf("--history-keys %d must be between 0 and 100000", p.HistoryKeyCount)
+	case p.GeneratorCount < 1:
+		return fmt.Errorf("--generator-count %d must be at least 1", p.GeneratorCount)
+	}
+	return nil
+}

@@ -1,0 +1,207 @@
+package loadgen
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"bunting.example/wqkv/client"
+	"bunting.example/wqkv/internal/base/timeutil"
+	"bunting.example/wqkv/internal/core/command"
+)
+
+const (
+	// ratePerPacer leaves a pacing goroutine 12 µs per operation, several times the cost of a Submit.
+	ratePerPacer = 85_000
+	// minPacerSleep batches sends at high rates. The delay counts as latency.
+	minPacerSleep = 200 * time.Microsecond
+	maxPacerSleep = 100 * time.Millisecond
+)
+
+// generator issues the operations of one run. All its times are ledger times.
+type generator struct {
+	ctx context.Context
+	// abort ends ctx, and the run with its cause.
+	abort  context.CancelCauseFunc
+	config *Config
+	// stores are equivalent clients of the system under test.
+	stores []Store
+	ledger *ledger
+	// start is the beginning of the warm-up.
+	start    time.Duration
+	recorder recorder
+
+	readRanks, writeRanks *zipfSampler
+	permutation           rankPermutation
+	operations            sync.Pool
+	inFlight              atomic.Int64
+
+	conflictCount, resentCount, unresolvedCount atomic.Int64
+	hotSuccessCounts                            []atomic.Int64
+	failureMutex                                sync.Mutex
+	failureCounts                               map[string]int64
+	// hasErrors asks watchCredential for a check.
+	hasErrors atomic.Bool
+}
+
+func newGenerator(ctx context.Context, config *Config, stores []Store, ledger *ledger, start time.Duration) *generator {
+	g := &generator{
+		config: config, stores: stores, ledger: ledger, start: start,
+		readRanks:        newZipfSampler(config.KeyCount, readExponent),
+		writeRanks:       newZipfSampler(config.KeyCount, writeExponent),
+		permutation:      newRankPermutation(config.KeyCount),
+		hotSuccessCounts: make([]atomic.Int64, len(config.HotStores)),
+		failureCounts:    map[string]int64{},
+	}
+	g.ctx, g.abort = context.WithCancelCause(ctx)
+	g.recorder.start = start + config.WarmUp
+	g.recorder.end = g.recorder.start + config.Duration
+	g.operations.New = func() any { return newOperation(g) }
+	return g
+}
+
+// generateLoad returns when every operation has a definite outcome or has exceeded resolveTimeout.
+func (g *generator) generateLoad() error {
+	var watcher sync.WaitGroup
+	defer watcher.Wait()
+	defer g.abort(nil)
+	if err := g.sleepUntil(g.start); err != nil {
+		return err
+	}
+	watcher.Go(g.watchCredential)
+	var group errgroup.Group
+	group.Go(g.reportSeconds)
+	g.startStream(&group, g.config.Rate, false)
+	if g.config.Workload == Merchant {
+		g.startStream(&group, g.config.HotRate, true)
+	}
+	err := group.Wait()
+	for err == nil && g.inFlight.Load() > 0 {
+		err = g.sleepUntil(g.ledger.getTime() + 5*time.Millisecond)
+	}
+	g.recorder.collect(countSeconds(g.config.Duration))
+	return cmp.Or(context.Cause(g.ctx), err)
+}
+
+// watchCredential reads a key after errors that can hide a revoked credential,
+// such as the resends of an unknown write, which stay unknown.
+func (g *generator) watchCredential() {
+	for timeutil.Sleep(g.ctx, time.Second) {
+		if g.hasErrors.Swap(false) {
+			result := execute(g.stores[0], &command.Command{Kind: command.Get, Key: g.config.appendKey(nil, 0)})
+			g.abortIfDenied(&result)
+		}
+	}
+}
+
+func (g *generator) abortIfDenied(result *command.Result) {
+	if result.Status == command.StatusDenied {
+		g.abort(&client.Error{Class: client.ErrPermissionDenied, Message: result.Message})
+	}
+}
+
+func (g *generator) sleepUntil(wakeTime time.Duration) error {
+	timeutil.Sleep(g.ctx, wakeTime-g.ledger.getTime())
+	return g.ctx.Err()
+}
+
+func (g *generator) startStream(group *errgroup.Group, totalRate float64, isHot bool) {
+	if totalRate == 0 {
+		for sequence := range g.config.Concurrency {
+			g.acquireOperation(isHot, true, sequence, sequence).begin(g.ledger.getTime(), g.ledger.getTime())
+		}
+		return
+	}
+	generatorCount := g.config.GeneratorCount
+	pacerCount := min(int(math.Ceil(totalRate/float64(generatorCount)/ratePerPacer)), runtime.GOMAXPROCS(0))
+	for pacerIndex := range pacerCount {
+		// The pacers of all generators interleave into one evenly spaced schedule.
+		group.Go(func() error {
+			return g.paceOperations(totalRate, pacerIndex*generatorCount+g.config.GeneratorIndex, pacerCount*generatorCount, isHot)
+		})
+	}
+}
+
+// paceOperations starts operations firstPosition, firstPosition+stride, ... of
+// the schedule. It never waits for an answer and never skips a late operation.
+func (g *generator) paceOperations(totalRate float64, firstPosition, stride int, isHot bool) error {
+	timer, err := newPreciseTimer()
+	if err != nil {
+		return err
+	}
+	defer timer.close()
+	for sequence := 0; ; sequence++ {
+		offset := float64(firstPosition+sequence*stride) * float64(time.Second) / totalRate
+		if offset >= float64(g.recorder.end-g.start) || g.ctx.Err() != nil {
+			return g.ctx.Err()
+		}
+		intended, now := g.start+time.Duration(offset), g.ledger.getTime()
+		hasSlept := now < intended
+		for ; now < intended && g.ctx.Err() == nil; now = g.ledger.getTime() {
+			if err := timer.sleep(min(max(intended-now, minPacerSleep), maxPacerSleep)); err != nil {
+				return err
+			}
+		}
+		if hasSlept || sequence%256 == 0 {
+			g.recorder.record(sample{classSendDelay, intended, now, now - intended, true})
+		}
+		g.acquireOperation(isHot, false, sequence, firstPosition/g.config.GeneratorCount).begin(intended, now)
+	}
+}
+
+func (g *generator) acquireOperation(isHot, isClosedLoop bool, sequence, clientIndex int) *operation {
+	g.inFlight.Add(1)
+	o := g.operations.Get().(*operation)
+	o.isHot, o.isClosedLoop, o.sequence = isHot, isClosedLoop, sequence
+	o.accountStore = g.stores[clientIndex%len(g.stores)]
+	return o
+}
+
+// drawAccount returns the index of an account that the workload may use.
+func (o *operation) drawAccount(ranks *zipfSampler) int {
+	for {
+		if index := o.generator.permutation.mapRank(ranks.drawRank(o.random)); !o.generator.ledger.excluded[index] {
+			return index
+		}
+	}
+}
+
+// reportSeconds reports each second as it ends. Operations still in flight appear only in the final timeline.
+func (g *generator) reportSeconds() error {
+	var reportedFailureCount int64
+	for second := range countSeconds(g.config.Duration) {
+		if err := g.sleepUntil(min(g.recorder.start+time.Duration(second+1)*time.Second, g.recorder.end) + g.config.ReportDelay); err != nil {
+			return err
+		}
+		g.recorder.collect(second + 1)
+		if g.config.OnTimeline != nil {
+			g.config.OnTimeline(second, g.recorder.timeline)
+		}
+		report := buildSecondReport(&g.config.Plan, g.recorder.timeline, second)
+		// A timeout belongs to a second that was already reported, so each report counts the failures since the previous one.
+		report.Failed = g.countFailures() - reportedFailureCount
+		reportedFailureCount += report.Failed
+		if g.config.OnSecond != nil {
+			g.config.OnSecond(report)
+		} else {
+			fmt.Fprintf(g.config.Progress, "%4ds %s  in flight %d\n", second+1, report.Summary, g.inFlight.Load())
+		}
+	}
+	return nil
+}
+
+func (g *generator) countFailures() (total int64) {
+	g.failureMutex.Lock()
+	defer g.failureMutex.Unlock()
+	for _, count := range g.failureCounts {
+		total += count
+	}
+	return total
+}

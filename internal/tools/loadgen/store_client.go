@@ -1,0 +1,56 @@
+package loadgen
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"bunting.example/wqkv/client"
+	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/network/transport"
+	"bunting.example/wqkv/internal/router"
+)
+
+// clientStore is the Go client. Submit enters at the client's routing core,
+// which takes a deadline per request and needs no closure per call.
+type clientStore struct {
+	*router.Router
+	updater *client.Client
+	config  client.Config
+}
+
+// OpenClientStore returns a Store with its own connections, over the framed protocol.
+func OpenClientStore(ctx context.Context, config client.Config) (Store, error) {
+	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
+	defer cancel()
+	updater, err := client.New(ctx, config)
+	if err != nil {
+		return nil, err
+	}
+	s := &clientStore{updater: updater, config: config, Router: router.New(router.Config{
+		Endpoints: config.Endpoints, Dialer: transport.Dialer{TLS: config.TLS},
+		MaxInFlight: maxInFlight, DisableHedging: config.DisableHedging,
+	})}
+	if _, err := s.LoadMap(ctx); err != nil {
+		return nil, errors.Join(err, s.Close())
+	}
+	return s, nil
+}
+
+func (s *clientStore) clone(ctx context.Context) (Store, error) {
+	return OpenClientStore(ctx, s.config)
+}
+
+func (s *clientStore) Submit(request *command.Command, deadline time.Time, done func(*command.Result)) {
+	s.Router.Submit(s.FindShard(request.Key), request, deadline, done)
+}
+
+func (s *clientStore) Update(ctx context.Context, key string, modify func([]byte) ([]byte, error)) (isUnknown bool, err error) {
+	_, err = s.updater.Update(ctx, key, func(value []byte, _ bool) ([]byte, error) { return modify(value) })
+	return errors.Is(err, client.ErrUnknown), err
+}
+
+func (s *clientStore) Close() error {
+	s.Router.Close()
+	return s.updater.Close()
+}

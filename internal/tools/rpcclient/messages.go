@@ -1,0 +1,145 @@
+package rpcclient
+
+import (
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
+	"bunting.example/wqkv/internal/core/command"
+)
+
+// BuildOperation converts a command that KVStream carries. The result has no Id. A command has only the
+// digest of an idempotency key, so with command.FlagIdempotencyKey the text of RequestID is sent as that key.
+func BuildOperation(request *command.Command) *wqkvv1.StreamOperation {
+	key := string(request.Key)
+	if request.Kind == command.Get {
+		return &wqkvv1.StreamOperation{Request: &wqkvv1.StreamOperation_Get{Get: &wqkvv1.GetRequest{Key: key}}}
+	}
+	operation, id, expectedVersion := &wqkvv1.StreamOperation{}, request.RequestID.String(), new(request.ExpectedVersion)
+	var idempotencyKey string
+	if request.HasIdempotencyKey() {
+		id, idempotencyKey = "", id
+	}
+	if request.Overwrite {
+		expectedVersion = nil
+	}
+	switch request.Kind {
+	case command.Put:
+		operation.Request = &wqkvv1.StreamOperation_Put{Put: &wqkvv1.PutRequest{
+			Key: key, Value: append([]byte{}, request.Value...), RequestId: id, IdempotencyKey: idempotencyKey,
+			ExpectedVersion: expectedVersion, Overwrite: request.Overwrite,
+		}}
+	case command.Delete:
+		operation.Request = &wqkvv1.StreamOperation_Delete{Delete: &wqkvv1.DeleteRequest{
+			Key: key, RequestId: id, IdempotencyKey: idempotencyKey,
+			ExpectedVersion: expectedVersion, Overwrite: request.Overwrite,
+		}}
+	case command.Add:
+		operation.Request = &wqkvv1.StreamOperation_Add{Add: &wqkvv1.AddRequest{
+			Key: key, Delta: new(request.Delta), RequestId: id, IdempotencyKey: idempotencyKey,
+			MinBalance: new(request.MinBalance), MaxBalance: new(request.MaxBalance), Create: request.Create,
+		}}
+	case command.Resolve:
+		operation.Request = &wqkvv1.StreamOperation_Resolve{Resolve: &wqkvv1.ResolveRequest{Key: key, RequestId: id, IdempotencyKey: idempotencyKey}}
+	case command.Transfer:
+		transfer := &wqkvv1.TransferRequest{
+			From: key, To: string(request.Destination), Amount: request.Amount, MinBalance: request.MinBalance, RequestId: id, IdempotencyKey: idempotencyKey,
+		}
+		if request.HoldTimeoutMs != 0 {
+			transfer.HoldTimeout = durationpb.New(time.Duration(request.HoldTimeoutMs) * time.Millisecond)
+		}
+		operation.Request = &wqkvv1.StreamOperation_Transfer{Transfer: transfer}
+	case command.Capture:
+		capture := &wqkvv1.CaptureRequest{From: key, RequestId: id, IdempotencyKey: idempotencyKey}
+		if request.Amount != 0 {
+			capture.Amount = new(request.Amount)
+		}
+		operation.Request = &wqkvv1.StreamOperation_Capture{Capture: capture}
+	case command.Void:
+		operation.Request = &wqkvv1.StreamOperation_Void{Void: &wqkvv1.VoidRequest{From: key, RequestId: id, IdempotencyKey: idempotencyKey}}
+	default:
+		panic("rpcclient: no method for the command kind " + request.Kind.String())
+	}
+	return operation
+}
+
+// ConvertResult converts the response to an operation. An error that is no refusal has StatusUnknown.
+func ConvertResult(result *wqkvv1.StreamResult) command.Result {
+	switch outcome := result.Outcome.(type) {
+	case *wqkvv1.StreamResult_Get:
+		return buildReadResult(outcome.Get.Found, outcome.Get.Value, outcome.Get.Version)
+	case *wqkvv1.StreamResult_Put:
+		return command.Result{Status: getWriteStatus(outcome.Put.Applied), Version: outcome.Put.Version, Value: outcome.Put.Value}
+	case *wqkvv1.StreamResult_Delete:
+		return command.Result{Status: getWriteStatus(outcome.Delete.Applied), Version: outcome.Delete.Version}
+	case *wqkvv1.StreamResult_Add:
+		return command.Result{Status: getWriteStatus(outcome.Add.Applied), Version: outcome.Add.Version, Balance: outcome.Add.Balance}
+	case *wqkvv1.StreamResult_Resolve:
+		resolved := resolveResults[outcome.Resolve.Outcome]
+		resolved.Version, resolved.Balance = outcome.Resolve.Version, outcome.Resolve.Balance
+		if resolved.Status == command.StatusRejected {
+			resolved.Reason = parseReason(outcome.Resolve.Reason)
+		}
+		return resolved
+	case *wqkvv1.StreamResult_Transfer:
+		return command.Result{Status: getWriteStatus(outcome.Transfer.Applied), Reason: parseReason(outcome.Transfer.Reason), Balance: outcome.Transfer.FromBalance}
+	case *wqkvv1.StreamResult_Capture:
+		return command.Result{Status: getWriteStatus(outcome.Capture.Applied), Reason: parseReason(outcome.Capture.Reason)}
+	case *wqkvv1.StreamResult_Void:
+		return command.Result{Status: getWriteStatus(outcome.Void.Applied), Reason: parseReason(outcome.Void.Reason)}
+	}
+	status, isRefusal := FindRefusalStatus(connect.Code(result.GetError().GetCode()))
+	if !isRefusal {
+		status = command.StatusUnknown
+	}
+	return command.Result{Status: status, Message: result.GetError().GetMessage()}
+}
+
+var resolveResults = map[string]command.Result{
+	"applied":  {Status: command.StatusOK},
+	"rejected": {Status: command.StatusRejected},
+	"canceled": {Status: command.StatusRejected},
+	"pending":  {Status: command.StatusNotFound, Reason: command.ReasonPending},
+	"expired":  {Status: command.StatusNotFound, Reason: command.ReasonExpired},
+}
+
+// parseReason returns ReasonNone for an empty or unknown name.
+func parseReason(name string) command.Reason {
+	for reason := command.ReasonNone; name != "" && reason <= command.ReasonExpired; reason++ {
+		if reason.String() == name {
+			return reason
+		}
+	}
+	return command.ReasonNone
+}
+
+func getWriteStatus(isApplied bool) command.Status {
+	if isApplied {
+		return command.StatusOK
+	}
+	return command.StatusRejected
+}
+
+func buildReadResult(isFound bool, value []byte, version uint64) command.Result {
+	if !isFound {
+		return command.Result{Status: command.StatusNotFound}
+	}
+	return command.Result{Value: value, Version: version}
+}
+
+var statusByCode = map[connect.Code]command.Status{
+	connect.CodeInvalidArgument:    command.StatusInvalid,
+	connect.CodeUnauthenticated:    command.StatusDenied,
+	connect.CodePermissionDenied:   command.StatusDenied,
+	connect.CodeUnavailable:        command.StatusUnavailable,
+	connect.CodeResourceExhausted:  command.StatusExhausted,
+	connect.CodeFailedPrecondition: command.StatusExpired,
+}
+
+// FindRefusalStatus returns the status of a node's error code, if that code means that the attempt had no effect.
+func FindRefusalStatus(code connect.Code) (status command.Status, isRefusal bool) {
+	status, isRefusal = statusByCode[code]
+	return status, isRefusal
+}
