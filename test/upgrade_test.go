@@ -91,7 +91,7 @@ func TestUpgradeFromReleasedCommitFailsNoOperation(t *testing.T) {
 			load.waitForProgress()
 		}
 	}
-	c.waitForProtocolVersion(protocol.Version2, c.Nodes...)
+	c.waitForProtocolVersion(protocol.Latest, c.Nodes...)
 	load.waitForProgress()
 	// The long-lived client must dial again, with whichever map it has.
 	c.restartWith(binaryPath, c.Nodes...)
@@ -164,7 +164,7 @@ func TestProtocolVersionWaitsForEveryNodeAndThenExcludesOldBinaries(t *testing.T
 	c.waitForProtocolVersion(protocol.Version1, c.Nodes[:6]...)
 
 	requireNoError(t, c.runCommand("node", "remove", dead.ID))
-	c.waitForProtocolVersion(protocol.Version2, c.Nodes[:6]...)
+	c.waitForProtocolVersion(protocol.Latest, c.Nodes[:6]...)
 	for _, arguments := range append(newCommands, []string{"import", importPath}) {
 		requireNoError(t, c.runCommand(arguments...))
 	}
@@ -174,7 +174,7 @@ func TestProtocolVersionWaitsForEveryNodeAndThenExcludesOldBinaries(t *testing.T
 
 	spare := c.buildSpareNode()
 	c.startExecutable(c.releasedPath, spare)
-	c.waitForOutput("supports protocol version 1, expected 2", "node", "add", spare.GetAddress())
+	c.waitForOutput("supports protocol version 1, expected 3", "node", "add", spare.GetAddress())
 
 	// A downgrade. The manifest alone must stop it, since the map's file can be lost or lag behind the log.
 	downgraded := c.Nodes[0]
@@ -201,11 +201,11 @@ func TestMaxProtocolVersionDefersTheRaise(t *testing.T) {
 	c.startNodes(config)
 	for index, node := range c.Nodes {
 		c.waitForProtocolVersion(protocol.Version1, c.Nodes...)
-		node.Command = append(slices.Clone(node.Command), "--max-protocol-version", "2")
+		node.Command = append(slices.Clone(node.Command), "--max-protocol-version", "3")
 		c.restartAtAddress(node, node.GetAddress())
 		if index < len(c.Nodes)-1 {
 			c.waitForOutput("until these nodes run with a higher one or are removed: "+c.Nodes[index+1].ID, "status")
 		}
 	}
-	c.waitForProtocolVersion(protocol.Version2, c.Nodes...)
+	c.waitForProtocolVersion(protocol.Latest, c.Nodes...)
 }

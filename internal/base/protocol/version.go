@@ -14,9 +14,11 @@ type Version uint8
 const (
 	// Version1 is the protocol of commit 2b31e5e, which does not negotiate.
 	Version1 Version = 1
-	// Version2 is described in docs/formats.md.
+	// Version2 is the protocol of commit 8f30b3f.
 	Version2 Version = 2
+	// Version3 is described in docs/formats.md.
+	Version3 Version = 3
 
 	// Latest is the highest version that this binary supports.
-	Latest = Version2
+	Latest = Version3
 )
