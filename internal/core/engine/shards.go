@@ -68,7 +68,7 @@ func (e *Engine) addShard(added *shard.Shard) *hostedShard {
 
 func (e *Engine) setIntendedMembers(target *hostedShard) {
 	if id := int(target.GetShard()); e.clusterMap != nil && id < len(e.clusterMap.Shards) {
-		target.IntendedMembers = e.clusterMap.Shards[id].Members
+		target.SetIntendedMembers(e.clusterMap.Shards[id].Members)
 	}
 }
 

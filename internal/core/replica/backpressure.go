@@ -11,9 +11,6 @@ const (
 	maxSmallWriteBytes      = 1 << 10
 )
 
-// HasCapacity reports whether a write quorum of members is below its memory and disk limits.
-func (r *Replica) HasCapacity() bool { return r.getSelection().policy.HasCapacity }
-
 // canCatchUpWithinLimit reports that member is at a resource limit and that the leader's state is no larger
 // than its own. Deletes and expiry thus reach it, and it recovers after a restart if the shard has not grown.
 func (r *Replica) canCatchUpWithinLimit(member *peer) bool {

@@ -64,6 +64,9 @@ func (r *Replica) GetTable() (table quorum.Table, manual bool, age time.Duration
 // ListMembers returns the members of the newest configuration. The caller must not modify it.
 func (r *Replica) ListMembers() []quorum.NodeID { return r.voters.Nodes }
 
+// SetIntendedMembers sets the shard's members according to the cluster map. The first is the preferred leader, which campaigns first.
+func (r *Replica) SetIntendedMembers(members []quorum.NodeID) { r.intendedMembers = members }
+
 // IsChanging reports whether a table change or a handover is in flight.
 func (r *Replica) IsChanging() bool {
 	return len(r.configs) > 1 || r.getConfig().isJoint() || r.handoverTarget != 0

@@ -133,7 +133,7 @@ func (r *Replica) startPreVote() {
 	r.attemptCount++
 	if r.attemptCount > maxRetryDoublings {
 		// If this replica was removed long ago, no member of its table may be left to say so.
-		for _, node := range r.IntendedMembers {
+		for _, node := range r.intendedMembers {
 			if node != r.env.Self && r.findPeer(node) == nil {
 				r.send(node, Message{Kind: LeaderCheck})
 			}

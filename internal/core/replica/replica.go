@@ -23,10 +23,6 @@ import (
 
 // Replica is one node's copy of a shard.
 type Replica struct {
-	// IntendedMembers are the shard's members according to the cluster map.
-	// The first is the preferred leader, which campaigns first.
-	IntendedMembers []quorum.NodeID
-
 	env         *Env
 	application Application
 	shard       quorum.ShardID
@@ -43,6 +39,9 @@ type Replica struct {
 	replicatedIndex uint64
 	// haltReason is empty unless the replica has stopped.
 	haltReason string
+
+	// intendedMembers are the shard's members according to the cluster map.
+	intendedMembers []quorum.NodeID
 
 	configs      []loggedConfig
 	configSeenAt time.Duration

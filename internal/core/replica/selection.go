@@ -35,8 +35,8 @@ func (r *Replica) getReachable() quorum.Set { return r.getSelection().policy.Rec
 func (r *Replica) selectQuorums() {
 	inputs := &r.env.policyInputs
 	inputs.Shard, inputs.Voters, inputs.Table, inputs.PreferredLeader = r.shard, &r.voters, r.getConfig().Table, 0
-	if len(r.IntendedMembers) > 0 {
-		inputs.PreferredLeader = r.IntendedMembers[0]
+	if len(r.intendedMembers) > 0 {
+		inputs.PreferredLeader = r.intendedMembers[0]
 	}
 	health := inputs.Health[:len(r.peers)]
 	for index := range r.peers {

@@ -83,6 +83,6 @@ func TestRemovedReplicaAsksIntendedMembersWhenItsPeersAreGone(t *testing.T) {
 	c.WaitForLeader(4, 5)
 	c.crash(1, 2)
 	c.start(3)
-	c.nodes[3].replica.IntendedMembers = []quorum.NodeID{4, 5}
+	c.nodes[3].replica.SetIntendedMembers([]quorum.NodeID{4, 5})
 	c.WaitUntil("node 3 deletes its data", func() bool { return !c.nodes[3].replica.HasData() })
 }

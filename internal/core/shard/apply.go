@@ -11,7 +11,7 @@ const maxPrefetchedEntries = 256
 
 // Prefetch queues the keys that the next Flush is likely to read or write, and returns their number.
 func (s *Shard) Prefetch(prefetcher *kv.Prefetcher) (keyCount int) {
-	s.AdvanceCommit()
+	s.replica.AdvanceCommit()
 	if s.mustApply() {
 		keyCount = min(maxPrefetchedEntries, s.countApplicable())
 		for _, keyHash := range s.unapplied.list()[:keyCount] {
@@ -19,7 +19,7 @@ func (s *Shard) Prefetch(prefetcher *kv.Prefetcher) (keyCount int) {
 		}
 	}
 	for _, batch := range s.readBatches {
-		if !batch.isPrefetched && s.IsBarrierAnswered(batch.barrier) {
+		if !batch.isPrefetched && s.replica.IsBarrierAnswered(batch.barrier) {
 			batch.isPrefetched, keyCount = true, keyCount+len(batch.reads)
 			for index := range batch.reads {
 				prefetcher.AddKey(s.machine.getStore(), batch.reads[index].keyHash)
@@ -31,7 +31,7 @@ func (s *Shard) Prefetch(prefetcher *kv.Prefetcher) (keyCount int) {
 
 // mustApply is false while the committed entries can wait for an ApplyJob.
 func (s *Shard) mustApply() bool {
-	return s.IsLeader() || s.HasUnappliedConfig() || len(s.readBatches) > 0 || len(s.waitingReads) > 0
+	return s.IsLeader() || s.replica.HasUnappliedConfig() || len(s.readBatches) > 0 || len(s.waitingReads) > 0
 }
 
 func (s *Shard) applyEntries() {
@@ -44,7 +44,7 @@ func (s *Shard) applyEntries() {
 	}
 	store := s.machine.getStore()
 	for _, keyHash := range s.unapplied.list()[:count] {
-		payload, isCommand := s.TakeCommitted()
+		payload, isCommand := s.replica.TakeCommitted()
 		if !isCommand {
 			continue
 		}
@@ -56,7 +56,7 @@ func (s *Shard) applyEntries() {
 			if s.env.result.Refusal == command.RefusalTransferPending {
 				s.awaitDelivery(s.proposals[answeredCount].request, payload)
 			} else {
-				s.env.result.Successor = s.GetSuccessor()
+				s.env.result.Successor = s.replica.GetSuccessor()
 				s.respond(s.proposals[answeredCount].request)
 			}
 			answeredCount++

@@ -118,7 +118,7 @@ func (s *Shard) BeginApplyJob() *ApplyJob {
 	defer job.mutex.Unlock()
 	s.machine.hasJob, s.machine.dataBytesBeforeJob = true, s.machine.store.CountDataBytes()
 	job.store, job.firstIndex = s.machine.store, s.GetAppliedIndex()+1
-	job.entries = s.TakeCommittedRange(job.entries, s.GetAppliedIndex()+uint64(count))
+	job.entries = s.replica.TakeCommittedRange(job.entries, s.GetAppliedIndex()+uint64(count))
 	job.keyHashes = append(job.keyHashes[:0], s.unapplied.list()[:count]...)
 	s.unapplied.removeFirst(count)
 	return job

@@ -28,15 +28,15 @@ func (s *Shard) Capture() *kv.Snapshot { return s.machine.getStore().Snapshot() 
 
 // GetDiskUsage returns the oldest batch that the shard needs (0 if none) and the size of its checkpoint.
 func (s *Shard) GetDiskUsage() (baseBatch uint64, checkpointBytes int64) {
-	return s.GetBaseBatch(), s.checkpoint.sizeBytes
+	return s.replica.GetBaseBatch(), s.checkpoint.sizeBytes
 }
 
 // BeginCheckpoint returns the state to save and pass to FinishCheckpoint. If the
 // current checkpoint is up to date, it renews the base record and returns nil.
 func (s *Shard) BeginCheckpoint() *kv.Snapshot {
-	s.BeginBase()
+	s.replica.BeginBase()
 	if s.GetAppliedIndex() == s.checkpoint.index {
-		s.FinishBase(s.checkpoint.id)
+		s.replica.FinishBase(s.checkpoint.id)
 		return nil
 	}
 	s.checkpoint.pendingIndex = s.GetAppliedIndex()
@@ -47,8 +47,8 @@ func (s *Shard) BeginCheckpoint() *kv.Snapshot {
 func (s *Shard) FinishCheckpoint(checkpoint Checkpoint) {
 	switch {
 	case checkpoint.ID == 0:
-		s.AbandonBase()
-	case s.FinishBase(checkpoint.ID):
+		s.replica.AbandonBase()
+	case s.replica.FinishBase(checkpoint.ID):
 		s.adoptCheckpoint(checkpoint, s.checkpoint.pendingIndex)
 	default:
 		s.env.Host.ReleaseCheckpoint(checkpoint.ID)
@@ -57,7 +57,7 @@ func (s *Shard) FinishCheckpoint(checkpoint Checkpoint) {
 
 // ReceiveSnapshot offers a leader's state, which the node has already saved as checkpoint. The shard owns it from here on.
 func (s *Shard) ReceiveSnapshot(from quorum.NodeID, header *replica.Message, checkpoint Checkpoint) error {
-	err := s.Replica.ReceiveSnapshot(from, header, checkpoint.ID, func() { s.replaceStore(checkpoint) })
+	err := s.replica.ReceiveSnapshot(from, header, checkpoint.ID, func() { s.replaceStore(checkpoint) })
 	if s.checkpoint.id == checkpoint.ID {
 		s.checkpoint.index = s.GetAppliedIndex()
 	} else {
@@ -102,9 +102,9 @@ type statePeak struct {
 func (s *Shard) compactThroughPeak() {
 	const minPeakAge = time.Second // healthy members have the peak's entries by then
 	dataBytes := s.machine.getStore().CountDataBytes()
-	if dataBytes > s.peak.dataBytes || s.peak.index <= s.GetCompactedIndex() {
+	if dataBytes > s.peak.dataBytes || s.peak.index <= s.replica.GetCompactedIndex() {
 		s.peak = statePeak{dataBytes, s.GetAppliedIndex(), s.env.Now}
 	} else if s.peak.dataBytes-dataBytes > int64(s.env.RetainedLogBytes) && s.env.Now-s.peak.reachedAt >= minPeakAge {
-		s.RequestCompaction(s.peak.index)
+		s.replica.RequestCompaction(s.peak.index)
 	}
 }

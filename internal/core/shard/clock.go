@@ -39,12 +39,12 @@ func (s *Shard) tickClock(store *kv.Store) {
 		s.clock.offsetMs, s.clock.isRunning = loggedMs-s.env.Now.Milliseconds()-1, true
 	}
 	for _, release := range store.ListReleases(maxReleasesPerTick) {
-		s.clock.lastIndex = s.Propose(release.AppendTo(nil))
+		s.clock.lastIndex = s.replica.Propose(release.AppendTo(nil))
 	}
 	intervalMs := max(min((deadlineMs-loggedMs)/4, maxAdvanceInterval.Milliseconds()), minAdvanceInterval.Milliseconds())
 	if nowMs := s.env.Now.Milliseconds() + s.clock.offsetMs; nowMs-loggedMs >= intervalMs {
 		advance := command.Command{Kind: command.Advance, ClockMs: nowMs, RetentionMs: retentionMs, UnixMs: s.env.Host.GetUnixMs()}
-		s.clock.lastIndex = s.Propose(advance.AppendTo(nil))
+		s.clock.lastIndex = s.replica.Propose(advance.AppendTo(nil))
 	}
 }
 

@@ -108,7 +108,7 @@ func (s *Shard) findOrStartDelivery(unsettled *kv.Transfer) *delivery {
 func (s *Shard) isLinkStalled(destination quorum.ShardID) bool {
 	links := s.deliveries.links
 	return int(destination) < len(links) && links[destination].openCount > 0 &&
-		s.env.Now-links[destination].progressAt > linkStallTimeout+4*s.GetLatency(quorum.Write)
+		s.env.Now-links[destination].progressAt > linkStallTimeout+4*s.replica.GetLatency(quorum.Write)
 }
 
 // sendCredit sends a queued delivery, unless a limit defers it to a later tick.
@@ -165,7 +165,7 @@ func (s *Shard) proposeRefund(refused *delivery) {
 		Peer: refused.Destination, Sequence: refused.Sequence, Reason: refused.refusal, IsUnanswered: len(refused.waiters) == 0,
 		SnapshotNumber: s.deliveries.snapshotNumber,
 	}}
-	refused.state, refused.entryIndex = deliveryProposed, s.Propose(refund.AppendTo(nil))
+	refused.state, refused.entryIndex = deliveryProposed, s.replica.Propose(refund.AppendTo(nil))
 }
 
 // tickDeliveries forgets the settled transfers, adopts those without a delivery, resends, and proposes the settlements.
@@ -222,7 +222,7 @@ func (s *Shard) proposeSettlements(credited []*delivery) {
 	for _, settled := range credited {
 		settle.Value = command.AppendSettlement(settle.Value, command.Delivery{Peer: settled.destination, Sequence: settled.sequence, IsUnanswered: !settled.isReported})
 	}
-	index := s.Propose(settle.AppendTo(nil))
+	index := s.replica.Propose(settle.AppendTo(nil))
 	for _, settled := range credited {
 		settled.state, settled.entryIndex = deliveryProposed, index
 	}

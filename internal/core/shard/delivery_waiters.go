@@ -48,7 +48,7 @@ func (s *Shard) reportRefund(payload []byte) {
 }
 
 func (s *Shard) answerWaiters(finished *delivery) {
-	s.env.result.Successor = s.GetSuccessor()
+	s.env.result.Successor = s.replica.GetSuccessor()
 	for _, waiting := range finished.waiters {
 		s.respond(waiting.request)
 	}
@@ -71,7 +71,7 @@ func (s *Shard) expireWaiters(pending *delivery) {
 		case waiting.isResolve && age > resolveTimeout:
 			s.env.result = command.Result{Status: command.StatusNotFound, Reason: command.ReasonPending}
 			s.respond(waiting.request)
-		case age > transferTimeout && age > transferTimeout+8*s.GetLatency(quorum.Write):
+		case age > transferTimeout && age > transferTimeout+8*s.replica.GetLatency(quorum.Write):
 			s.fail(waiting.request, command.StatusUnknown, command.RefusalTransferPending,
 				fmt.Sprintf("the amount is debited and in transit to shard %d; the cluster will credit or refund it", pending.Destination))
 		default:

@@ -38,7 +38,7 @@ type waitingRead struct {
 }
 
 func (s *Shard) submitRead(admitted request, body []byte) {
-	barrier := s.RequestBarrier()
+	barrier := s.replica.RequestBarrier()
 	if count := len(s.readBatches); count == 0 || s.readBatches[count-1].barrier != barrier {
 		s.readBatches = append(s.readBatches, s.allocateReadBatch(barrier))
 	}
@@ -79,7 +79,7 @@ func (s *Shard) finishReadBatch(barrier replica.BarrierID, result replica.Barrie
 }
 
 func (s *Shard) answerOrWait(read request, body []byte) {
-	index := s.GetLastIndex()
+	index := s.replica.GetLastIndex()
 	if command.PeekKind(body) != command.Scan {
 		index = s.findLastWrite(read.keyHash)
 	}
@@ -120,9 +120,9 @@ func (s *Shard) restartWaitingReads(index uint64) {
 
 func (s *Shard) expireReads() {
 	s.waitingReads = slices.DeleteFunc(s.waitingReads, func(read waitingRead) bool {
-		isExpired := s.env.Now-read.receivedAt > replica.RoundTimeout+4*s.GetLatency(quorum.Write)
+		isExpired := s.env.Now-read.receivedAt > replica.RoundTimeout+4*s.replica.GetLatency(quorum.Write)
 		if isExpired {
-			s.fail(read.request, command.StatusUnavailable, command.RefusalNoQuorum, "a write to the key is unsettled, and "+s.DescribeWriteShortfall())
+			s.fail(read.request, command.StatusUnavailable, command.RefusalNoQuorum, "a write to the key is unsettled, and "+s.replica.DescribeWriteShortfall())
 		}
 		return isExpired
 	})
@@ -134,10 +134,10 @@ func (s *Shard) routeWaitingReads() {
 	if len(s.waitingReads) == 0 || leader == 0 {
 		return
 	}
-	s.RequestCommit(s.waitingReads[0].index)
+	s.replica.RequestCommit(s.waitingReads[0].index)
 	// The leader may have answered a probe and stalled since.
-	since := max(s.waitingReads[0].receivedAt, s.env.Now-s.GetHedgeDelay(quorum.Write))
-	if target := s.RouteToLeader(since); target != 0 && target != leader {
+	since := max(s.waitingReads[0].receivedAt, s.env.Now-s.replica.GetHedgeDelay(quorum.Write))
+	if target := s.replica.RouteToLeader(since); target != 0 && target != leader {
 		for _, read := range s.waitingReads {
 			s.redirect(read.request, target)
 		}

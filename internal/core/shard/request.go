@@ -53,7 +53,7 @@ func (s *Shard) respond(answered request) {
 }
 
 func (s *Shard) redirect(answered request, target quorum.NodeID) {
-	s.env.result = command.Result{Status: command.StatusRedirect, Leader: target, Successor: s.GetSuccessor(), Members: s.ListMembers()}
+	s.env.result = command.Result{Status: command.StatusRedirect, Leader: target, Successor: s.replica.GetSuccessor(), Members: s.ListMembers()}
 	s.respond(answered)
 }
 

@@ -49,8 +49,8 @@ type Env struct {
 
 // Shard is one node's copy of a shard.
 type Shard struct {
-	*replica.Replica
-	env *Env
+	replica *replica.Replica
+	env     *Env
 
 	machine    stateMachine
 	unapplied  unappliedKeys
@@ -70,14 +70,14 @@ func newShard(env *Env) *Shard { return &Shard{env: env, machine: stateMachine{s
 // New returns a shard without data; see replica.New.
 func New(env *Env, id quorum.ShardID) *Shard {
 	s := newShard(env)
-	s.Replica = replica.New(&env.Env, (*application)(s), id)
+	s.replica = replica.New(&env.Env, (*application)(s), id)
 	return s
 }
 
 // Create returns a member of a new shard; see replica.Create.
 func Create(env *Env, id quorum.ShardID, table quorum.Table) *Shard {
 	s := newShard(env)
-	s.Replica = replica.Create(&env.Env, (*application)(s), id, table)
+	s.replica = replica.Create(&env.Env, (*application)(s), id, table)
 	s.checkpoint.index = s.GetAppliedIndex()
 	return s
 }
@@ -86,7 +86,7 @@ func Create(env *Env, id quorum.ShardID, table quorum.Table) *Shard {
 // could not be read. Calls for different shards may run in parallel. Attach must follow.
 func Restore(image *replica.Image, id quorum.ShardID, checkpoint *Checkpoint) *Shard {
 	s := newShard(&Env{})
-	s.Replica = image.Restore((*application)(s), id, checkpoint != nil)
+	s.replica = image.Restore((*application)(s), id, checkpoint != nil)
 	if checkpoint != nil {
 		s.replaceStore(*checkpoint)
 		s.checkpoint.index = s.GetAppliedIndex()
@@ -98,7 +98,7 @@ func Restore(image *replica.Image, id quorum.ShardID, checkpoint *Checkpoint) *S
 // Attach makes a restored shard, recovering, part of the node that owns env.
 func (s *Shard) Attach(env *Env) {
 	s.env = env
-	s.Replica.Attach(&env.Env)
+	s.replica.Attach(&env.Env)
 }
 
 // IsAvailable reports that the shard has data and has not stopped, so that it accepts requests.
@@ -106,12 +106,12 @@ func (s *Shard) IsAvailable() bool { return s.HasData() && !s.IsHalted() }
 
 // Flush acts on the inputs since the last call. It leaves the committed entries that no request waits for to BeginApplyJob.
 func (s *Shard) Flush() {
-	s.AdvanceCommit()
+	s.replica.AdvanceCommit()
 	if s.mustApply() {
 		s.applyEntries()
 	}
 	s.routeQueuedWrites()
-	s.Replica.Flush()
+	s.replica.Flush()
 	s.advanceTurns()
 	if !s.IsLeader() {
 		s.routeQueuedWrites() // the replica may just have handed over, or given up a takeover
@@ -121,12 +121,12 @@ func (s *Shard) Flush() {
 
 // NeedsFastTick reports whether a round or an election is in flight, or a request waits for another node.
 func (s *Shard) NeedsFastTick() bool {
-	return len(s.queuedWrites) > 0 || len(s.waitingReads) > 0 || s.Replica.NeedsFastTick() || s.hasTurnWaiters()
+	return len(s.queuedWrites) > 0 || len(s.waitingReads) > 0 || s.replica.NeedsFastTick() || s.hasTurnWaiters()
 }
 
 // Tick does the periodic work. Call it about every 20 ms.
 func (s *Shard) Tick() {
-	s.Replica.Tick()
+	s.replica.Tick()
 	s.expireWrites()
 	s.expireReads()
 	s.tickPayments()
@@ -142,7 +142,7 @@ type Status struct {
 
 // GetStatus returns the state of the shard.
 func (s *Shard) GetStatus() Status {
-	return Status{s.Replica.GetStatus(), s.machine.getStore().Stats(), s.deliveries.stalledCount}
+	return Status{s.replica.GetStatus(), s.machine.getStore().Stats(), s.deliveries.stalledCount}
 }
 
 // Inspection is the part of a shard's state that the simulator checks after every iteration.
@@ -155,5 +155,5 @@ type Inspection struct {
 
 // Inspect changes nothing, unlike GetStatus, which finishes a pending job.
 func (s *Shard) Inspect() Inspection {
-	return Inspection{s.Replica.Inspect(), s.checkpoint.id, s.machine.hasJob && s.machine.job.isPending()}
+	return Inspection{s.replica.Inspect(), s.checkpoint.id, s.machine.hasJob && s.machine.job.isPending()}
 }

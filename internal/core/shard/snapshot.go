@@ -21,7 +21,7 @@ type writePause struct {
 func (s *Shard) isPaused() bool { return s.env.Now < s.pause.deadline }
 
 // canProposeChange reports whether the leader may now log an entry that would invalidate a snapshot.
-func (s *Shard) canProposeChange() bool { return s.CanPropose() && !s.isPaused() }
+func (s *Shard) canProposeChange() bool { return s.replica.CanPropose() && !s.isPaused() }
 
 // beginSnapshotStep returns the entry to propose for a validated Snapshot command.
 func (s *Shard) beginSnapshotStep(body []byte) []byte {
@@ -35,7 +35,7 @@ func (s *Shard) beginSnapshotStep(body []byte) []byte {
 }
 
 func (s *Shard) selectSecondKeeper() quorum.NodeID {
-	if successor := s.GetSuccessor(); successor != 0 {
+	if successor := s.replica.GetSuccessor(); successor != 0 {
 		return successor
 	}
 	for _, member := range s.ListMembers() {

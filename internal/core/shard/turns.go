@@ -73,7 +73,7 @@ func (s *Shard) submitTurn(admitted request, body []byte) {
 
 // getTurnDeadline takes the round trip to a peer for that to a client.
 func (s *Shard) getTurnDeadline() time.Duration {
-	return s.env.Now + minTurnTimeout + 4*s.GetLatency(quorum.Read)
+	return s.env.Now + minTurnTimeout + 4*s.replica.GetLatency(quorum.Read)
 }
 
 // endTurn handles a write that was proposed at index, and reports whether later turns assume that it succeeds.

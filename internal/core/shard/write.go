@@ -38,7 +38,7 @@ func (s *Shard) submitWrite(admitted request, body []byte) {
 // routeWrite proposes or redirects a write, and returns false if it can do neither yet.
 func (s *Shard) routeWrite(admitted request, body []byte) bool {
 	switch {
-	case command.PeekKind(body) == command.Snapshot && s.CanPropose():
+	case command.PeekKind(body) == command.Snapshot && s.replica.CanPropose():
 		s.proposeWrite(admitted, s.beginSnapshotStep(body))
 	case s.canProposeChange():
 		s.proposeWrite(admitted, body)
@@ -56,15 +56,15 @@ func (s *Shard) routeWrite(admitted request, body []byte) bool {
 
 // redirectWrite passes a write from a follower to its leader or the leader's successor, or returns false while a new leader may be imminent.
 func (s *Shard) redirectWrite(admitted request) bool {
-	switch leader, target := s.GetLeader(), s.RouteToLeader(admitted.receivedAt); {
-	case target == 0 || target == leader && s.IsCampaignDue() && s.env.Node.GetHealth(leader).Down && s.env.Now-admitted.receivedAt < replica.QueueTimeout/3:
+	switch leader, target := s.GetLeader(), s.replica.RouteToLeader(admitted.receivedAt); {
+	case target == 0 || target == leader && s.replica.IsCampaignDue() && s.env.Node.GetHealth(leader).Down && s.env.Now-admitted.receivedAt < replica.QueueTimeout/3:
 		return false
 	case target == leader && s.env.Node.GetHealth(leader).Down:
 		// Other members may still reach the leader, but a client sent there would get no answer.
-		s.env.result = command.Result{Status: command.StatusUnavailable, Refusal: command.RefusalNoQuorum, Members: s.ListMembers(), Message: s.DescribeWriteShortfall()}
+		s.env.result = command.Result{Status: command.StatusUnavailable, Refusal: command.RefusalNoQuorum, Members: s.ListMembers(), Message: s.replica.DescribeWriteShortfall()}
 		s.respond(admitted)
 	default:
-		s.VerifyLeader()
+		s.replica.VerifyLeader()
 		s.redirect(admitted, target)
 	}
 	return true
@@ -84,7 +84,7 @@ func (s *Shard) proposeWrite(admitted request, body []byte) {
 
 // proposeCommand returns the index of a validated command. It saves indexEntries the decoding.
 func (s *Shard) proposeCommand(body []byte, keyHash uint64) uint64 {
-	index := s.Propose(body)
+	index := s.replica.Propose(body)
 	if s.indexEntries(index-1) == index-1 {
 		s.unapplied.hashes = append(s.unapplied.hashes, keyHash)
 	}
@@ -103,14 +103,14 @@ func (s *Shard) expireWrites() {
 	if len(s.queuedWrites) == 0 && len(s.proposals) == 0 {
 		return
 	}
-	allowance := 4 * s.GetLatency(quorum.Write)
+	allowance := 4 * s.replica.GetLatency(quorum.Write)
 	count := 0
 	for ; count < len(s.queuedWrites) && s.env.Now-s.queuedWrites[count].receivedAt > replica.QueueTimeout+allowance; count++ {
-		s.fail(s.queuedWrites[count].request, command.StatusUnavailable, command.RefusalNoQuorum, s.DescribeWriteShortfall())
+		s.fail(s.queuedWrites[count].request, command.StatusUnavailable, command.RefusalNoQuorum, s.replica.DescribeWriteShortfall())
 	}
 	s.queuedWrites = slices.Delete(s.queuedWrites, 0, count)
 	for count = 0; count < len(s.proposals) && s.env.Now-s.proposals[count].receivedAt > 2*replica.RoundTimeout+allowance; count++ {
-		s.fail(s.proposals[count].request, command.StatusUnknown, command.RefusalNoQuorum, s.DescribeWriteShortfall())
+		s.fail(s.proposals[count].request, command.StatusUnknown, command.RefusalNoQuorum, s.replica.DescribeWriteShortfall())
 	}
 	s.proposals = slices.Delete(s.proposals, 0, count)
 }
@@ -125,8 +125,8 @@ func (s *Shard) abandonProposals() {
 
 // ExpireOutcomes proposes to forget the request outcomes before limitMs, if there are any.
 func (s *Shard) ExpireOutcomes(limitMs int64) {
-	if horizonMs, found := s.machine.getStore().FindExpiryHorizon(limitMs); found && s.CanPropose() {
+	if horizonMs, found := s.machine.getStore().FindExpiryHorizon(limitMs); found && s.replica.CanPropose() {
 		expire := command.Command{Kind: command.Expire, HorizonMs: horizonMs}
-		s.Propose(expire.AppendTo(nil))
+		s.replica.Propose(expire.AppendTo(nil))
 	}
 }

@@ -1,0 +1,63 @@
+package shard
+
+// The part of the replica that a shard's driver may use; package replica documents each method. Proposing,
+// applying, barriers and base records are absent, because the shard keeps its store and its requests in step with them.
+
+import (
+	"time"
+
+	"bunting.example/wqkv/internal/core/quorum"
+	"bunting.example/wqkv/internal/core/replica"
+	"bunting.example/wqkv/internal/core/shardpolicy"
+)
+
+// Inputs.
+
+func (s *Shard) Receive(from quorum.NodeID, message *replica.Message) {
+	s.replica.Receive(from, message)
+}
+func (s *Shard) FastTick()                              { s.replica.FastTick() }
+func (s *Shard) NoteFlush()                             { s.replica.NoteFlush() }
+func (s *Shard) NoteDiskFailure()                       { s.replica.NoteDiskFailure() }
+func (s *Shard) NotePeerRestart(node quorum.NodeID)     { s.replica.NotePeerRestart(node) }
+func (s *Shard) NoteConnectionReset(node quorum.NodeID) { s.replica.NoteConnectionReset(node) }
+func (s *Shard) NoteSnapshotEnd(to quorum.NodeID, delivered bool) {
+	s.replica.NoteSnapshotEnd(to, delivered)
+}
+func (s *Shard) SetIntendedMembers(members []quorum.NodeID) { s.replica.SetIntendedMembers(members) }
+func (s *Shard) SetLostState(lost bool)                     { s.replica.SetLostState(lost) }
+func (s *Shard) HandOverTo(target quorum.NodeID) error      { return s.replica.HandOverTo(target) }
+func (s *Shard) Halt(reason string)                         { s.replica.Halt(reason) }
+func (s *Shard) Reweight(table quorum.Table, reason string, manual bool) (uint64, error) {
+	return s.replica.Reweight(table, reason, manual)
+}
+func (s *Shard) CheckBackpressure(sizeBytes int) bool { return s.replica.CheckBackpressure(sizeBytes) }
+
+// Queries.
+
+func (s *Shard) GetShard() quorum.ShardID        { return s.replica.GetShard() }
+func (s *Shard) GetLeader() quorum.NodeID        { return s.replica.GetLeader() }
+func (s *Shard) GetAppliedIndex() uint64         { return s.replica.GetAppliedIndex() }
+func (s *Shard) GetPolicy() *shardpolicy.Policy  { return s.replica.GetPolicy() }
+func (s *Shard) ListMembers() []quorum.NodeID    { return s.replica.ListMembers() }
+func (s *Shard) HasData() bool                   { return s.replica.HasData() }
+func (s *Shard) HasCapacity() bool               { return s.replica.GetPolicy().HasCapacity }
+func (s *Shard) HasCommittedInTerm() bool        { return s.replica.HasCommittedInTerm() }
+func (s *Shard) HasDeferredReplies() bool        { return s.replica.HasDeferredReplies() }
+func (s *Shard) HasSuccessor() bool              { return s.replica.HasSuccessor() }
+func (s *Shard) IsAwaitingData() bool            { return s.replica.IsAwaitingData() }
+func (s *Shard) IsChanging() bool                { return s.replica.IsChanging() }
+func (s *Shard) IsHalted() bool                  { return s.replica.IsHalted() }
+func (s *Shard) IsLeader() bool                  { return s.replica.IsLeader() }
+func (s *Shard) IsReady(node quorum.NodeID) bool { return s.replica.IsReady(node) }
+func (s *Shard) IsRecovering() bool              { return s.replica.IsRecovering() }
+func (s *Shard) WasHandedOver() bool             { return s.replica.WasHandedOver() }
+func (s *Shard) GetTable() (table quorum.Table, manual bool, age time.Duration) {
+	return s.replica.GetTable()
+}
+func (s *Shard) ListAwaitedVoters(kind quorum.Kind) []quorum.NodeID {
+	return s.replica.ListAwaitedVoters(kind)
+}
+func (s *Shard) InspectEntry(index uint64) replica.InspectedEntry {
+	return s.replica.InspectEntry(index)
+}
