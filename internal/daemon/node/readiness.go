@@ -7,7 +7,6 @@ import (
 
 	"bunting.example/wqkv/internal/core/engine"
 	"bunting.example/wqkv/internal/core/health"
-	"bunting.example/wqkv/internal/core/readiness"
 )
 
 // maxUnansweredPolls is the timeout of the event loop's answer. Counting polls instead of time excludes a pause of the whole process.
@@ -19,8 +18,8 @@ func (n *Node) WatchReadiness(ctx context.Context, report func(fault error)) {
 		own   health.Verdict
 		peers []health.Verdict
 	}
-	var judge readiness.Judge
-	startTime, answers, ticks := time.Now(), make(chan verdicts, 1), time.Tick(readiness.PollInterval)
+	var judge health.ReadinessJudge
+	startTime, answers, ticks := time.Now(), make(chan verdicts, 1), time.Tick(health.ReadinessPollInterval)
 	for unansweredCount := 0; ; {
 		select {
 		case <-ctx.Done():

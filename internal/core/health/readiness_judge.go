@@ -1,56 +1,55 @@
-// Package readiness decides whether a load balancer should avoid a node, from the node's verdicts on itself and
-// its peers. It is deterministic. It must act within a second on a fault of this node, and not on one of all nodes:
+package health
+
+// ReadinessJudge decides whether a load balancer should avoid a node, from the node's verdicts on itself and
+// its peers. It must act within a second on a fault of this node, and not on one of all nodes:
 //   - Slow is already relative to the peers. It still counts only while most of them are not Slow too.
 //   - If most peers' frames show that they do not receive ours, the fault is ours.
 //   - Silence is ambiguous: when all nodes begin to delay their frames, each hears nothing for that delay,
 //     and then frames that show its own silence. So silence must outlast such a delay.
 //
 // See journal/readiness.md.
-package readiness
 
 import (
 	"errors"
 	"fmt"
 	"time"
-
-	"bunting.example/wqkv/internal/core/health"
 )
 
 const (
-	// PollInterval is the period at which the caller invokes Observe.
-	PollInterval = 40 * time.Millisecond
+	// ReadinessPollInterval is the period at which the caller invokes Observe.
+	ReadinessPollInterval = 40 * time.Millisecond
 	// Each timeout starts when most peers are Down, which is 120 ms after the fault began.
-	unheardTimeout = 160 * time.Millisecond
-	// silenceTimeout exceeds the silence of a delay of 800 ms everywhere.
-	silenceTimeout = 760 * time.Millisecond
-	// downTimeout is for any mixture of causes. It exceeds the time that verdicts take to settle after such a delay.
-	downTimeout = 4 * time.Second
+	unheardReadinessTimeout = 160 * time.Millisecond
+	// silenceReadinessTimeout exceeds the silence of a delay of 800 ms everywhere.
+	silenceReadinessTimeout = 760 * time.Millisecond
+	// downReadinessTimeout is for any mixture of causes. It exceeds the time that verdicts take to settle after such a delay.
+	downReadinessTimeout = 4 * time.Second
 
-	// A node returns after a fault-free probation, which doubles on a fault within relapseWindow of the last return.
-	minProbation, maxProbation = 2 * time.Second, 32 * time.Second
-	relapseWindow              = time.Minute
+	// A node returns after a fault-free probation, which doubles on a fault within readinessRelapseWindow of the last return.
+	minReadinessProbation, maxReadinessProbation = 2 * time.Second, 32 * time.Second
+	readinessRelapseWindow                       = time.Minute
 )
 
-// condition measures how long something has been true.
-type condition struct {
+// timedCondition measures how long something has been true.
+type timedCondition struct {
 	isTrue bool
 	since  time.Duration
 }
 
-func (c *condition) update(isTrue bool, now time.Duration) {
+func (c *timedCondition) update(isTrue bool, now time.Duration) {
 	if isTrue != c.isTrue {
 		c.isTrue, c.since = isTrue, now
 	}
 }
 
-func (c *condition) hasLasted(duration, now time.Duration) bool {
+func (c *timedCondition) hasLasted(duration, now time.Duration) bool {
 	return c.isTrue && now-c.since >= duration
 }
 
-// Judge is ready at first. Its zero value is usable.
-type Judge struct {
+// ReadinessJudge is ready at first. Its zero value is usable.
+type ReadinessJudge struct {
 	// Each is true while it describes the links to most of the cell.
-	down, silent, unheard condition
+	down, silent, unheard timedCondition
 	// wasSilent means that silent has been true since down began.
 	wasSilent bool
 
@@ -61,16 +60,16 @@ type Judge struct {
 // peerCounts counts the peers by verdict.
 type peerCounts struct{ down, silent, unheard, slow, unfit int }
 
-func countPeers(peers []health.Verdict) (counts peerCounts) {
+func countPeers(peers []Verdict) (counts peerCounts) {
 	for _, peer := range peers {
 		switch {
-		case peer.State == health.Down:
+		case peer.State == Down:
 			if counts.down++; peer.IsOutboundCut() {
 				counts.unheard++
 			} else if peer.IsSilent() {
 				counts.silent++
 			}
-		case peer.State == health.Slow:
+		case peer.State == Slow:
 			counts.slow++
 			counts.unfit++
 		case peer.Probation:
@@ -81,7 +80,7 @@ func countPeers(peers []health.Verdict) (counts peerCounts) {
 }
 
 // Observe returns the reason to avoid the node, or nil.
-func (j *Judge) Observe(own health.Verdict, peers []health.Verdict, now time.Duration) error {
+func (j *ReadinessJudge) Observe(own Verdict, peers []Verdict, now time.Duration) error {
 	counts := countPeers(peers)
 	isMost := func(count int) bool { return 2*count > len(peers)+1 }
 	j.down.update(isMost(counts.down), now)
@@ -90,11 +89,11 @@ func (j *Judge) Observe(own health.Verdict, peers []health.Verdict, now time.Dur
 	j.wasSilent = j.down.isTrue && (j.wasSilent || j.silent.isTrue)
 
 	switch {
-	case own.State == health.Down, own.State == health.Slow && !isMost(counts.slow):
+	case own.State == Down, own.State == Slow && !isMost(counts.slow):
 		return j.NoteFault(fmt.Errorf("this node is %s: %s", own.State, own.Cause), now)
-	case j.unheard.hasLasted(unheardTimeout, now) && !j.wasSilent:
+	case j.unheard.hasLasted(unheardReadinessTimeout, now) && !j.wasSilent:
 		return j.NoteFault(errors.New("this node's frames do not reach most of its peers in time"), now)
-	case j.silent.hasLasted(silenceTimeout, now), j.down.hasLasted(downTimeout, now), j.down.isTrue && j.fault != nil:
+	case j.silent.hasLasted(silenceReadinessTimeout, now), j.down.hasLasted(downReadinessTimeout, now), j.down.isTrue && j.fault != nil:
 		return j.NoteFault(fmt.Errorf("this node cannot reach %d of its %d peers", counts.down, len(peers)), now)
 	// While most peers have had faults too, probations could together empty the pool.
 	case j.fault != nil && (now-j.faultSeenAt >= j.probation || isMost(counts.unfit)):
@@ -104,13 +103,13 @@ func (j *Judge) Observe(own health.Verdict, peers []health.Verdict, now time.Dur
 }
 
 // NoteFault records a fault that the caller has observed itself, and returns it.
-func (j *Judge) NoteFault(fault error, now time.Duration) error {
+func (j *ReadinessJudge) NoteFault(fault error, now time.Duration) error {
 	switch {
 	case j.fault != nil:
-	case j.probation > 0 && now-j.returnedAt < relapseWindow:
-		j.probation = min(2*j.probation, maxProbation)
+	case j.probation > 0 && now-j.returnedAt < readinessRelapseWindow:
+		j.probation = min(2*j.probation, maxReadinessProbation)
 	default:
-		j.probation = minProbation
+		j.probation = minReadinessProbation
 	}
 	j.fault, j.faultSeenAt = fault, now
 	return fault

@@ -1,4 +1,4 @@
-package readiness
+package health_test
 
 import (
 	"slices"
@@ -11,15 +11,16 @@ import (
 )
 
 const (
-	nodeCount = 7
-	seedCount = 10
-	delay     = 800 * time.Millisecond
+	nodeCount    = 7
+	seedCount    = 10
+	maxProbation = 32 * time.Second
+	delay        = 800 * time.Millisecond
 )
 
 // judgedCluster runs a Judge on each node's real monitor, in virtual time.
 type judgedCluster struct {
 	*healthtest.Cluster
-	judges [nodeCount]Judge
+	judges [nodeCount]health.ReadinessJudge
 	// changeTimes lists when each node's readiness changed. It is ready at first.
 	changeTimes   [nodeCount][]time.Duration
 	minReadyCount int
@@ -35,7 +36,7 @@ func newJudgedCluster(seed uint64) *judgedCluster {
 
 func (c *judgedCluster) advanceTime(duration time.Duration) {
 	for endTime := c.Now + duration; c.Now < endTime; {
-		c.AdvanceTime(PollInterval)
+		c.AdvanceTime(health.ReadinessPollInterval)
 		readyCount := 0
 		for index, node := range c.Nodes {
 			var peers []health.Verdict
