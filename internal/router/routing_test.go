@@ -36,7 +36,7 @@ func TestOperationsSurviveLeaderFault(t *testing.T) {
 			for range 1000 {
 				writes = append(writes, f.submit(buildAdd(testKey)))
 			}
-			routertest.WaitUntil(t, "followers are probed", func() bool { return countWrites(f.replicas[1:]) > 5 })
+			routertest.WaitUntil(t, "followers receive discovery attempts", func() bool { return countWrites(f.replicas[1:]) > 5 })
 			f.setLeader(f.replicas[3])
 			for _, statuses := range writes {
 				f.expectStatus(statuses, command.StatusOK)
@@ -47,7 +47,7 @@ func TestOperationsSurviveLeaderFault(t *testing.T) {
 }
 
 func TestWaitingWritesShareProbes(t *testing.T) {
-	const minProbeInterval = 4 * time.Millisecond
+	const minDiscoveryInterval = 4 * time.Millisecond
 	t.Parallel()
 	f := newFixture(t, Config{})
 	captureCalls(f.replicas[0])
@@ -55,9 +55,9 @@ func TestWaitingWritesShareProbes(t *testing.T) {
 	for range 1000 {
 		f.submit(buildAdd(testKey))
 	}
-	routertest.WaitUntil(t, "followers are probed", func() bool { return countWrites(f.replicas[1:]) > 5 })
-	if count, limit := countWrites(f.replicas[1:]), int64(time.Since(startTime)/minProbeInterval)+1; count > limit {
-		t.Errorf("followers received %d probes; expected at most %d", count, limit)
+	routertest.WaitUntil(t, "followers receive discovery attempts", func() bool { return countWrites(f.replicas[1:]) > 5 })
+	if count, limit := countWrites(f.replicas[1:]), int64(time.Since(startTime)/minDiscoveryInterval)+1; count > limit {
+		t.Errorf("followers received %d discovery attempts; expected at most %d", count, limit)
 	}
 	if count := f.replicas[0].WriteCount.Load(); count > 1000 {
 		t.Errorf("the leader received %d attempts of 1000 writes on one connection", count)
@@ -76,7 +76,7 @@ func TestLateHintDoesNotUndoNewerOne(t *testing.T) {
 	setScripts(f.replicas[2:], func(*routertest.Call) {})
 	<-newLeaderCalls
 	lateCall.Reply(command.Result{Status: command.StatusRedirect, Leader: f.replicas[2].ID})
-	// The write returns to the old leader as a probe only after that response was handled.
+	// The write returns to the old leader as a discovery attempt only after that response was handled.
 	<-calls
 	if leader := f.getPresumedLeader(); leader != f.replicas[1].ID {
 		t.Fatalf("presumed leader is %d; expected %d", leader, f.replicas[1].ID)

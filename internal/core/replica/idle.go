@@ -1,7 +1,7 @@
 package replica
 
 // IsIdle reports that Tick has no work until the next input or the next change of a verdict, so that
-// a driver can skip it. A member that is down is no work: the change of its verdict resumes its probes.
+// a driver can skip it. A member that is down is no work: the change of its verdict resumes the retransmissions.
 func (r *Replica) IsIdle() bool {
 	switch {
 	case !r.HasData() || r.IsHalted():

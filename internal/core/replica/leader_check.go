@@ -64,7 +64,7 @@ func (r *Replica) handleLeaderCheck(from quorum.NodeID, message *Message) {
 		member.awaitedCommit = min(message.Commit, r.log.last.Index)
 		r.hasCommitWaiters = true
 	} else if member != nil {
-		r.requestProbe(member)
+		r.requestConfirmation(member)
 	}
 	r.notifyIfRemoved(from)
 }

@@ -10,9 +10,9 @@ import (
 type progressState uint8
 
 const (
-	// probing: the member may have restarted or missed messages, so it gains no votes and is asked until it
-	// accepts a request sent after probeRPCID. It still gets entries: waiting would cost every election a round trip.
-	probing progressState = iota
+	// unconfirmed: the member may have restarted or missed messages, so it gains no votes and is asked until it
+	// accepts a request sent after unconfirmedRPCID. It still gets entries: waiting would cost every election a round trip.
+	unconfirmed progressState = iota
 	// replicating: the member has accepted such a request.
 	replicating
 	// sendingSnapshot: the entries that the member needs are compacted, and it gets none until the snapshot has been sent.
@@ -36,14 +36,14 @@ type progress struct {
 	// Replies to requests up to staleRPCID may come from an earlier incarnation, and
 	// rejections up to rewoundRPCID have been acted on.
 	staleRPCID, rewoundRPCID uint64
-	probeRPCID               uint64
-	// mustProbe asks for one more reply without doubting the last.
-	mustProbe bool
+	unconfirmedRPCID         uint64
+	// needsReply asks for one more reply without doubting the last.
+	needsReply bool
 
 	sentCommit, acknowledgedCommit uint64
 	// awaitedCommit is the index that the member's reads wait for, or 0.
 	awaitedCommit uint64
-	// retransmitAt is when to probe the member if it still owes a reply.
+	// retransmitAt is when to send the member an empty append if it still owes a reply.
 	retransmitAt time.Duration
 
 	// snapshotIndex is nonzero from the start of a snapshot until the member has caught up from it.
@@ -61,20 +61,20 @@ func (r *Replica) newProgress() progress {
 	return progress{nextIndex: r.log.last.Index + 1, firstIndex: r.log.last.Index, staleRPCID: r.env.LastRPCID}
 }
 
-// requestProbe makes the leader contact a member that may have restarted or missed its messages.
-func (r *Replica) requestProbe(member *peer) {
-	member.becomeProbing()
-	member.probeRPCID, member.retransmitAt = r.env.LastRPCID, 0
+// requestConfirmation makes the leader contact a member that may have restarted or missed its messages.
+func (r *Replica) requestConfirmation(member *peer) {
+	member.becomeUnconfirmed()
+	member.unconfirmedRPCID, member.retransmitAt = r.env.LastRPCID, 0
 }
 
-func (p *progress) becomeProbing() {
+func (p *progress) becomeUnconfirmed() {
 	if p.state == replicating {
-		p.state = probing
+		p.state = unconfirmed
 	}
 }
 
 func (r *Replica) isUpToDate(member *peer) bool {
-	return member.state == replicating && !member.mustProbe && member.flags == 0 && member.matchIndex == r.log.last.Index && member.acknowledgedCommit >= r.commitIndex
+	return member.state == replicating && !member.needsReply && member.flags == 0 && member.matchIndex == r.log.last.Index && member.acknowledgedCommit >= r.commitIndex
 }
 
 // resetIncarnation forgets what an earlier incarnation acknowledged, since its disk may be gone.
@@ -84,7 +84,7 @@ func (r *Replica) resetIncarnation(member *peer, reply *Message) {
 	}
 	member.bootID, member.recoveryEntry = reply.BootID, 0
 	member.matchIndex, member.acknowledgedCommit = 0, 0
-	member.becomeProbing()
+	member.becomeUnconfirmed()
 	member.firstIndex = member.nextIndex - 1
 	if reply.Flags&quorum.Recovering != 0 {
 		r.propose(noopEntry, nil)

@@ -79,7 +79,7 @@ func (r *Replica) NotePeerRestart(node quorum.NodeID) {
 		r.noteRestart(member)
 		member.lastFlags = quorum.Recovering | quorum.Waiting
 		r.selection.valid = false
-		r.requestProbe(member)
+		r.requestConfirmation(member)
 	}
 }
 
@@ -87,7 +87,7 @@ func (r *Replica) NotePeerRestart(node quorum.NodeID) {
 func (r *Replica) NoteConnectionReset(node quorum.NodeID) {
 	// Another member may have become leader and removed this replica meanwhile.
 	if member := r.findPeer(node); member != nil && r.IsLeader() {
-		member.retransmitAt, member.mustProbe = 0, true
+		member.retransmitAt, member.needsReply = 0, true
 	} else if r.leader == node || member != nil {
 		r.VerifyLeader()
 	}

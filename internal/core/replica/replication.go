@@ -128,7 +128,7 @@ func (r *Replica) handleAppendReply(from quorum.NodeID, reply *Message) {
 		return
 	}
 	r.noteReply(member, quorum.Write, reply)
-	member.mustProbe = false
+	member.needsReply = false
 	member.dataBytes = reply.DataBytes
 	if reply.BootID != member.bootID {
 		r.resetIncarnation(member, reply)
@@ -143,7 +143,7 @@ func (r *Replica) handleAppendReply(from quorum.NodeID, reply *Message) {
 		if member.state == sendingSnapshot && index >= member.snapshotIndex {
 			r.NoteSnapshotEnd(from, true) // the reply can precede the end of the send
 		}
-		if member.state == probing && reply.RPCID > member.probeRPCID {
+		if member.state == unconfirmed && reply.RPCID > member.unconfirmedRPCID {
 			member.state = replicating
 		}
 		member.retransmitAt = r.env.Now + retransmitInterval

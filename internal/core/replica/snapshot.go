@@ -30,7 +30,7 @@ func (r *Replica) NoteSnapshotEnd(to quorum.NodeID, delivered bool) {
 	if !r.IsLeader() || member == nil || member.state != sendingSnapshot {
 		return
 	}
-	member.state, member.rewoundRPCID = probing, r.env.LastRPCID
+	member.state, member.rewoundRPCID = unconfirmed, r.env.LastRPCID
 	if delivered {
 		member.nextIndex = max(member.nextIndex, member.snapshotIndex+1)
 		member.wasOverrun = member.wasOverrun || member.snapshotIndex < r.log.base.Index

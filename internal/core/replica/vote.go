@@ -16,7 +16,7 @@ func (r *Replica) handlePreVote(from quorum.NodeID, message *Message) {
 	leaderless := r.acceptsCandidate(from)
 	accepted := leaderless && message.Term == r.state.Term && !position.IsAfter(message.Position) && !r.outranksSuspect(from, message.Position)
 	if member := r.findPeer(from); r.IsLeader() && member != nil {
-		r.requestProbe(member)
+		r.requestConfirmation(member)
 	} else if !leaderless {
 		r.VerifyLeader()
 	}

@@ -34,15 +34,15 @@ func (s *server) resolveShard(target shardTarget, isSet, isKey bool) (quorum.Sha
 	if !isKey {
 		return s.validateShard(target.GetShard())
 	}
-	probe := command.Command{Kind: command.Get, Key: []byte(target.GetKey())}
-	if err := probe.Validate(0); err != nil {
+	read := command.Command{Kind: command.Get, Key: []byte(target.GetKey())}
+	if err := read.Validate(0); err != nil {
 		return 0, connect.NewError(connect.CodeInvalidArgument, err)
 	}
 	clusterMap, err := s.getMap()
 	if err != nil {
 		return 0, err
 	}
-	return clusterMap.FindShard(command.HashKey(probe.Key)), nil
+	return clusterMap.FindShard(command.HashKey(read.Key)), nil
 }
 
 func (s *server) validateShard(shard uint32) (quorum.ShardID, error) {

@@ -88,7 +88,7 @@ func (l *segmentedLog) scanSegments(firstBlocks []uint64, decoder *logDecoder) (
 				return l.scanSegment(file, limitBlock, decoder)
 			}
 			if firstBlock >= stored.endBlock {
-				return l.probeSegment(file, firstBlock, decoder)
+				return l.examineSegment(file, firstBlock, decoder)
 			}
 			return nil
 		})
@@ -102,9 +102,9 @@ func (l *segmentedLog) scanSegments(firstBlocks []uint64, decoder *logDecoder) (
 	return unlisted, nil
 }
 
-// probeSegment examines a segment beyond the manifest's end. Append never writes to one, so a valid
+// examineSegment examines a segment beyond the manifest's end. Append never writes to one, so a valid
 // block there means that older files were restored over this directory.
-func (l *segmentedLog) probeSegment(file File, firstBlock uint64, decoder *logDecoder) error {
+func (l *segmentedLog) examineSegment(file File, firstBlock uint64, decoder *logDecoder) error {
 	block, err := readAvailable(file, l.getBuffer(l.blockBytes), int64(l.blockBytes))
 	if len(block) == l.blockBytes {
 		if header, valid := decodeBlock(block, l.ownerHash+firstBlock); valid {

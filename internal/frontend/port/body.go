@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// maxProbeRequestBytes limits a message to the health and reflection services.
-	maxProbeRequestBytes = 4 << 10
+	// maxHealthRequestBytes limits a message to the health and reflection services.
+	maxHealthRequestBytes = 4 << 10
 	// envelopeBytes is the prefix of a gRPC message: a flag byte and the length.
 	envelopeBytes = 5
 )

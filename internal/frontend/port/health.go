@@ -142,8 +142,8 @@ func (h *Health) AddRoutes(mux *http.ServeMux) {
 			}
 		})
 	}
-	path, handler := grpchealth.NewHandler(grpcHealth{h}, BuildHandlerOptions(maxProbeRequestBytes, JSONHooks{}))
-	mux.Handle(path, CheckBody(handler, maxProbeRequestBytes))
+	path, handler := grpchealth.NewHandler(grpcHealth{h}, BuildHandlerOptions(maxHealthRequestBytes, JSONHooks{}))
+	mux.Handle(path, CheckBody(handler, maxHealthRequestBytes))
 }
 
 // grpcHealth implements grpchealth.Watcher.

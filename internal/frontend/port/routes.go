@@ -14,7 +14,7 @@ type RouteFunc func(role security.Role, handler http.Handler, patterns ...string
 
 // AddReflectionRoutes describes the named services and gRPC health.
 func AddReflectionRoutes(route RouteFunc, serviceNames ...string) {
-	options := BuildHandlerOptions(maxProbeRequestBytes, JSONHooks{})
+	options := BuildHandlerOptions(maxHealthRequestBytes, JSONHooks{})
 	reflector := grpcreflect.NewStaticReflector(append([]string{grpchealth.HealthV1ServiceName}, serviceNames...)...)
 	path, handler := grpcreflect.NewHandlerV1(reflector, options)
 	route(security.RoleMonitor, handler, path)

@@ -56,14 +56,14 @@ func Run(ctx context.Context, config Config) error {
 	defer p.port.Close()
 
 	// The first callers wait in the listener's queue, instead of failing for lack of a map.
-	if err := p.probeCluster(ctx); isPermanent(err) {
+	if err := p.checkCluster(ctx); isPermanent(err) {
 		return err
 	}
-	var probes sync.WaitGroup
-	defer probes.Wait()
+	var checks sync.WaitGroup
+	defer checks.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	probes.Go(func() { p.watchCluster(ctx) })
+	checks.Go(func() { p.watchCluster(ctx) })
 
 	config.Logger.Info("listening", "address", config.Listener.Addr().String(), "tls_to_cluster", config.Router.Dialer.TLS != nil)
 	if err := p.port.Serve(ctx, config.Listener); err != nil {

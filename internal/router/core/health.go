@@ -125,7 +125,7 @@ func (h *connectionHealth) notePingResponse(now time.Duration) {
 
 // confirmAlive reports whether the node sent a frame recently, and pings it if not.
 func (c *Connection) confirmAlive(now time.Duration) bool {
-	if now-c.lastReceivedAt.Load() <= maxProbeSilence {
+	if now-c.lastReceivedAt.Load() <= maxDiscoverySilence {
 		return true
 	}
 	c.sendPing(now)

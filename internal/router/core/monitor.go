@@ -36,7 +36,7 @@ func (m *connectionMonitor) checkConnections(r *Core, now time.Duration) {
 			conn.link.Close()
 			continue
 		}
-		conn.grantProbe(now)
+		conn.grantTrialRequest(now)
 		conn.updateHealth(now, silence, r.baseline.Load())
 	}
 }

@@ -22,9 +22,9 @@ const immediateRetryCount = 2
 type attemptRole uint8
 
 const (
-	rolePrimary attemptRole = iota // a read, or a write sent to the presumed leader
-	roleProbe                      // a write sent to another replica to discover the leader
-	roleRelay                      // a write that another replica passes to the leader
+	rolePrimary   attemptRole = iota // a read, or a write sent to the presumed leader
+	roleDiscovery                    // a write sent to another replica to discover the leader
+	roleRelay                        // a write that another replica passes to the leader
 )
 
 type attempt struct {

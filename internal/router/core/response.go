@@ -98,13 +98,13 @@ func (p *partition) recordFailure(op *operation, answered *attempt, result *comm
 		// Retrying would add to the overload. It is still worth it when the
 		// alternative is to report unknown, and an overloaded follower or hedge
 		// target says nothing about the attempt that matters.
-		if answered.role != roleProbe && op.attemptMask == 0 && (op.isRead || !op.isUncertain) {
+		if answered.role != roleDiscovery && op.attemptMask == 0 && (op.isRead || !op.isUncertain) {
 			op.finalStatus, op.hasFinalStatus = status, true
 		}
 	default:
 		op.finalStatus, op.hasFinalStatus = status, true
 	}
-	if answered.role != roleProbe {
+	if answered.role != roleDiscovery {
 		p.noteRefusal(op, source, now, base, limit)
 	}
 }

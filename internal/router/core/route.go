@@ -24,7 +24,7 @@ type route struct {
 	memberCount int
 	// capacitySums has the running total of the members' capacities.
 	capacitySums []int
-	rotation     int // spreads hedges and probes over the candidates
+	rotation     int // spreads hedges and discovery attempts over the candidates
 	// skippedUntil contains the nodes that recently had no replica. Their quick redirects, with
 	// members from different times, would otherwise keep every attempt from the slower members.
 	skippedUntil map[*Session]time.Duration
@@ -35,7 +35,7 @@ type route struct {
 	// successor is the replica that would replace leader, or nil. leaderVerifiedAt is the send time of its latest redirect to leader.
 	successor        *Session
 	leaderVerifiedAt time.Duration
-	nextProbeAt      time.Duration
+	nextDiscoveryAt  time.Duration
 
 	// transferCount counts the shard's unfinished operations with hasTwoCommits.
 	transferCount int
@@ -140,7 +140,7 @@ func (r *Core) applyHints(op *operation, answered *attempt, result *command.Resu
 		return false
 	}
 	shardRoute.leader, shardRoute.leaderChangedAt, shardRoute.leaderConfirmedAt = named, now, answered.sentAt
-	shardRoute.leaderVerifiedAt, shardRoute.nextProbeAt = 0, min(shardRoute.nextProbeAt, now+fastTickInterval)
+	shardRoute.leaderVerifiedAt, shardRoute.nextDiscoveryAt = 0, min(shardRoute.nextDiscoveryAt, now+fastTickInterval)
 	return true
 }
 

@@ -37,8 +37,8 @@ func (t *throttle) noteAnswers(count int, now time.Duration) {
 	}
 }
 
-// grantProbe admits one request, once per tick, so that a throttle with none in flight can recover.
-func (t *throttle) grantProbe(now time.Duration) {
+// grantTrialRequest admits one request, once per tick, so that a throttle with none in flight can recover.
+func (t *throttle) grantTrialRequest(now time.Duration) {
 	if t.isThrottled(now) && t.tokens.Load() < requestTokens {
 		t.tokens.Store(requestTokens)
 	}

@@ -30,7 +30,7 @@ func TestThrottleFollowsTheAnswersOfAnOverloadedNode(t *testing.T) {
 	now += throttleDuration / 2
 	expectAdmitted(0)
 	now += throttleDuration / 2
-	limiter.grantProbe(now)
+	limiter.grantTrialRequest(now)
 	expectAdmitted(1)
 	now += throttleDuration
 	expectAdmitted(1000)

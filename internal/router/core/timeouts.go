@@ -75,16 +75,16 @@ const (
 	maxWriteMargin = 50 * time.Millisecond
 	// maxDegradedWait caps that delay on a degraded node, whose shards probably have new leaders.
 	maxDegradedWait = 50 * time.Millisecond
-	// A shard sends one probe per interval, however many of its writes wait. The
+	// A shard sends one discovery attempt per interval, however many of its writes wait. The
 	// interval is a sixteenth of the waiting time, within these bounds.
-	minProbeInterval = 4 * time.Millisecond
-	maxProbeInterval = 100 * time.Millisecond
+	minDiscoveryInterval = 4 * time.Millisecond
+	maxDiscoveryInterval = 100 * time.Millisecond
 	// relayDelay exceeds the time in which followers replace a failed leader: one
 	// that they still name after it is unreachable only from here.
 	relayDelay = 400 * time.Millisecond
-	// maxProbeSilence is how recently a node must have sent a frame to receive a
-	// probe or a relay. A write sent into a partition could only end as unknown.
-	maxProbeSilence = 250 * time.Millisecond
+	// maxDiscoverySilence is how recently a node must have sent a frame to receive a
+	// discovery attempt or a relay. A write sent into a partition could only end as unknown.
+	maxDiscoverySilence = 250 * time.Millisecond
 	// A refused write stops sending twice its slowest refusal plus finalAttemptMargin before
 	// its deadline. An attempt that the deadline cuts off would turn unavailable into unknown.
 	finalAttemptMargin = 50 * time.Millisecond

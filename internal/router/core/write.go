@@ -10,8 +10,8 @@ import (
 	"bunting.example/wqkv/internal/core/command"
 )
 
-// maxEagerProbes bounds the attempts of a write that follow successor hints without a pause.
-const maxEagerProbes = 4
+// maxEagerDiscoveries bounds the attempts of a write that follow successor hints without a pause.
+const maxEagerDiscoveries = 4
 
 // advanceWrite sends op to the leader if it can, and otherwise, or when the
 // leader is overdue, asks another replica. It returns the next wake time.
@@ -44,18 +44,18 @@ func (p *partition) advanceWrite(op *operation, now time.Duration) time.Duration
 		return op.getPollTime(now)
 	}
 
-	role := roleProbe
+	role := roleDiscovery
 	if op.shouldRelay(conn, now) {
 		role = roleRelay
-	} else if now < shardRoute.nextProbeAt {
-		return max(op.getPollTime(now), min(shardRoute.nextProbeAt, now+minProbeInterval))
+	} else if now < shardRoute.nextDiscoveryAt {
+		return max(op.getPollTime(now), min(shardRoute.nextDiscoveryAt, now+minDiscoveryInterval))
 	}
 	target := op.selectSuccessor(now)
 	if target == nil {
 		target = op.selectReplica(now, false)
 	}
-	if target != nil && p.send(op, target, role, now) && role == roleProbe {
-		shardRoute.nextProbeAt = now + min(max((now-op.startedAt)/16, minProbeInterval), maxProbeInterval)
+	if target != nil && p.send(op, target, role, now) && role == roleDiscovery {
+		shardRoute.nextDiscoveryAt = now + min(max((now-op.startedAt)/16, minDiscoveryInterval), maxDiscoveryInterval)
 	}
 	return op.getPollTime(now)
 }
@@ -71,7 +71,7 @@ func (r *route) getOverdueTime(leader *Connection, sentAt time.Duration) time.Du
 // selectSuccessor returns the connection to the successor, unless it is unfit. Later attempts take turns with the other replicas.
 func (op *operation) selectSuccessor(now time.Duration) *Connection {
 	successor := op.route.successor
-	if successor == nil || successor == op.route.leader || op.sendCount >= maxEagerProbes && op.sendCount%2 == 0 {
+	if successor == nil || successor == op.route.leader || op.sendCount >= maxEagerDiscoveries && op.sendCount%2 == 0 {
 		return nil
 	}
 	conn := successor.getConnection(now)
@@ -94,8 +94,8 @@ func (r *Core) noteSuccessor(op *operation, answered *attempt, result *command.R
 	case op.isRead || result.Status != command.StatusRedirect || result.Leader != shardRoute.leader.id:
 	case source == shardRoute.successor:
 		shardRoute.leaderVerifiedAt = max(shardRoute.leaderVerifiedAt, answered.sentAt)
-	case op.sendCount < maxEagerProbes:
-		shardRoute.nextProbeAt = 0
+	case op.sendCount < maxEagerDiscoveries:
+		shardRoute.nextDiscoveryAt = 0
 	}
 }
 

@@ -13,11 +13,11 @@ import (
 )
 
 const (
-	probeInterval = time.Second
-	// probeTimeout exceeds a read through nodes that all delay their messages by 800 ms.
-	probeTimeout = 4 * time.Second
-	// probeKeyCount keys lie on different shards, so that one stopped shard does not fail a probe.
-	probeKeyCount = 4
+	checkInterval = time.Second
+	// checkTimeout exceeds a read through nodes that all delay their messages by 800 ms.
+	checkTimeout = 4 * time.Second
+	// checkKeyCount keys lie on different shards, so that one stopped shard does not fail a check.
+	checkKeyCount = 4
 )
 
 // isPermanent reports an error that only other settings can end.
@@ -26,22 +26,22 @@ func isPermanent(err error) bool {
 	return isFailure && (failure.Status == command.StatusInvalid || failure.Status == command.StatusDenied)
 }
 
-// probeCluster reads random keys, and is ready if any shard answers. Overload is an answer: it is the same for every proxy.
-func (p *proxy) probeCluster(ctx context.Context) (err error) {
-	probeCtx, cancel := context.WithTimeout(ctx, probeTimeout)
+// checkCluster reads random keys, and is ready if any shard answers. Overload is an answer: it is the same for every proxy.
+func (p *proxy) checkCluster(ctx context.Context) (err error) {
+	checkCtx, cancel := context.WithTimeout(ctx, checkTimeout)
 	defer cancel()
 	type outcome struct {
 		status command.Status
 		err    error
 	}
-	outcomes := make(chan outcome, probeKeyCount)
-	for range probeKeyCount {
+	outcomes := make(chan outcome, checkKeyCount)
+	for range checkKeyCount {
 		go func() {
-			result, err := p.router.Do(probeCtx, &command.Command{Kind: command.Get, Key: fmt.Appendf(nil, "wqkv/probe/%x", rand.Uint64())})
+			result, err := p.router.Do(checkCtx, &command.Command{Kind: command.Get, Key: fmt.Appendf(nil, "wqkv/probe/%x", rand.Uint64())})
 			outcomes <- outcome{result.Status, err}
 		}()
 	}
-	for range probeKeyCount {
+	for range checkKeyCount {
 		answer := <-outcomes
 		if err = answer.err; err == nil || answer.status == command.StatusExhausted {
 			err = nil
@@ -55,7 +55,7 @@ func (p *proxy) probeCluster(ctx context.Context) (err error) {
 }
 
 func (p *proxy) watchCluster(ctx context.Context) {
-	for timeutil.Sleep(ctx, probeInterval) {
-		_ = p.probeCluster(ctx) // It reports the error.
+	for timeutil.Sleep(ctx, checkInterval) {
+		_ = p.checkCluster(ctx) // It reports the error.
 	}
 }
