@@ -49,3 +49,25 @@ The restore's state was a key in the system shard, which no data shard reads, so
 A flag in the cluster map would leave a node with an old map serving. The state is now in each shard's own store, behind its log.
 That also replaced the scan and comparison on resume, since no client can have written, and it stops a second, slower run of the
 same restore from recreating a key after the first run has finished.
+
+## Total rows and signs
+
+Commit 8f30b3f stored `Total Assets` and `Total Liabilities` as accounts: neither was on the list of labels, and neither alone
+was the sum of the others. It also ignored a DR/CR column, with a note. Both checks trusted that the file holds only signed accounts.
+
+| Option | Result |
+|---|---|
+| More labels | Never complete; kept only as one trait among others |
+| Refuse every unused column, or every mix of key shapes | Closes the kind, and refuses most real files: a `name` column, hexadecimal keys |
+| Let `--expect-sum` settle every doubt | Wrong: assets and liabilities cancel, and a source's total is often that of the unsigned column |
+| **Traits of a key, with position and arithmetic; the cardinality of a column** | Chosen |
+
+A key is unlike the others if a minority has one of its traits (no digit, a space, only words, a capitalized word). It is suspect
+at the end of the file, or if it states its section's sum. A column is suspect if it splits unsigned amounts into two or three classes,
+in any language. The price is a false alarm for a last account `fees`, or for `open`/`closed`; one flag answers each.
+Still missed: a total with an unknown label among accounts that are names too, if it is not the sum of three or more rows above it.
+
+Accepting the dash as zero opened two holes, which are closed: the `debit` of a debit and credit pair became readable alone, and a
+row of dashes became the account `-`. That row was the one silent misread in 161 saved forms of three samples; 26 forms of a config file gave none.
+
+Validating 2 million rows of four columns, alternately on a busy machine: 2.13 and 2.14 s before, 3.16 and 3.48 s after.

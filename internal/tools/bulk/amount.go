@@ -37,12 +37,13 @@ func (o AmountOptions) isRequired() bool { return o.Required || o.DecimalSeparat
 
 var (
 	scientificPattern = regexp.MustCompile(`^[-+]?[0-9]+([.,][0-9]*)?[eE][-+]?[0-9]+$`)
+	signSuffixPattern = regexp.MustCompile(`(?i)[0-9]\pZ*(?:DR|CR)$`)
 	// formattedNumberPattern matches digits with only signs, separators and a currency or unit around them.
 	formattedNumberPattern = regexp.MustCompile(`^(?:[A-Z]{3}\pZ)?[-+−–('’="\p{Sc}\pZ]*[.,]?\p{Nd}[\p{Nd}.,'’_\pZ]*[-)%"\p{Sc}\pZ]*(?:\pZ(?:[A-Z]{3}|CR|DR))?$`)
 	// amountPatterns capture the integer part and the fraction, by decimal separator.
 	amountPatterns = map[string]*regexp.Regexp{
-		".": regexp.MustCompile(`^([0-9]+|[1-9][0-9]{0,2}(?:[,'’\pZ][0-9]{2,3})*[,'’\pZ][0-9]{3})(?:\.([0-9]+))?$`),
-		",": regexp.MustCompile(`^([0-9]+|[1-9][0-9]{0,2}(?:[.'’\pZ][0-9]{3})+)(?:,([0-9]+))?$`),
+		".": regexp.MustCompile(`^([0-9]+|[1-9][0-9]{0,2}(?:[,'’\pZ][0-9]{2,3})*[,'’\pZ][0-9]{3})?(?:\.([0-9]+))?$`),
+		",": regexp.MustCompile(`^([0-9]+|[1-9][0-9]{0,2}(?:[.'’\pZ][0-9]{3})+)?(?:,([0-9]+))?$`),
 	}
 )
 
@@ -71,9 +72,13 @@ func (o AmountOptions) parseAmount(text string) (string, error) {
 	switch {
 	case text == "":
 		return "", errors.New("is empty, expected an integer")
+	case text == "-" || text == "–" || text == "—": // how accounting formats show zero
+		return "0", nil
 	case isDigits(magnitude):
 	case scientificPattern.MatchString(text):
 		return "", errors.New("is in scientific notation, which drops digits; export the column from its source as text")
+	case signSuffixPattern.MatchString(text):
+		return "", errors.New("has a debit or credit suffix; move it to a column of its own, and pass --sign-column")
 	case !formattedNumberPattern.MatchString(text):
 		return "", errors.New("is not an integer")
 	case strings.HasSuffix(text, "-"):
@@ -87,7 +92,7 @@ func (o AmountOptions) parseAmount(text string) (string, error) {
 		if groups == nil {
 			return "", fmt.Errorf("is not a number with decimal separator %q, groups of three digits and no currency symbol", o.DecimalSeparator)
 		}
-		digits, fraction = strings.Map(keepDigit, groups[1]), strings.TrimRight(groups[2], "0")
+		digits, fraction = "0"+strings.Map(keepDigit, groups[1]), strings.TrimRight(groups[2], "0")
 	}
 	if len(fraction) > o.DecimalPlaces {
 		return "", fmt.Errorf("has more decimals than --decimal-places %d, and is not rounded", o.DecimalPlaces)

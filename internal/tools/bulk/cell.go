@@ -50,17 +50,20 @@ func checkKeyCell(cell string) error {
 		return errors.New("starts with a spreadsheet's text marker or formula sign")
 	case cell[0] == '#' && missingValuePattern.MatchString(cell):
 		return errors.New("is a spreadsheet's error marker")
+	case strings.Trim(cell, "-–—") == "":
+		return errors.New("is a placeholder; delete the row")
 	case isDigits(cell[:1]) && !isDigits(cell) && reformattedKeyPattern.MatchString(cell):
 		return errors.New("was reformatted as a number (scientific notation, decimals or digit grouping); export the column from its source as text")
 	case strings.ContainsFunc(cell, unicode.IsControl):
 		return errors.New("contains a line break or another control character")
 	case strings.HasPrefix(cell, "# ") || strings.HasPrefix(cell, "// "):
 		return errors.New("starts like a comment; delete the row")
-	case strings.EqualFold(cell, "key") || isSummaryLabel(cell):
-		return errors.New("marks a repeated header, a trailer or a total row; delete the row")
 	}
 	return nil
 }
+
+// isReportLabel reports whether cell marks a repeated header, a trailer or a total row.
+func isReportLabel(cell string) bool { return strings.EqualFold(cell, "key") || isSummaryLabel(cell) }
 
 // parseValueCell returns the value of a cell: the canonical form of an amount, or else the text itself.
 func parseValueCell(cell string, amounts AmountOptions) (string, error) {
@@ -75,7 +78,7 @@ func parseValueCell(cell string, amounts AmountOptions) (string, error) {
 	case trimmed == "" || scientificPattern.MatchString(trimmed) || formattedNumberPattern.MatchString(trimmed):
 		return amounts.parseAmount(cell)
 	case missingValuePattern.MatchString(trimmed):
-		return "", errors.New("marks a missing value or a spreadsheet error")
+		return "", errors.New("marks a missing value or a spreadsheet error; with --integers, a dash is zero")
 	case isCanonicalInteger(strings.TrimFunc(cell, isInvisible)):
 		return "", errors.New("is an integer next to an invisible character")
 	}
@@ -96,7 +99,7 @@ func needsPercentEncoding(character rune) bool {
 
 func isPlainKey(key string) bool {
 	isShortNumber := len(key) <= maxExactKeyDigits && isDigits(key) && isCanonicalInteger(key)
-	return isShortNumber || isPlainText(key) && checkKeyCell(key) == nil
+	return isShortNumber || isPlainText(key) && checkKeyCell(key) == nil && !isReportLabel(key)
 }
 
 func isPlainValue(value string) bool {

@@ -5,6 +5,7 @@ import (
 	"encoding/csv"
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 )
@@ -15,7 +16,10 @@ const (
 	escapedColumnName = "escaped"
 )
 
-var csvDelimiters = []rune{',', ';', '\t', '|'}
+var (
+	csvDelimiters = []rune{',', ';', '\t', '|'}
+	scalePattern  = regexp.MustCompile(`(?i)\b(thousands|millions|billions|000s|TEUR|tausend|milliers|in [km](EUR|USD))\b|[\p{Sc}(]['’]?000\b`)
+)
 
 // csvLayout is the dialect and the columns of a CSV file.
 type csvLayout struct {
@@ -28,7 +32,14 @@ type csvLayout struct {
 	paddedColumnCount int
 	// keyName and valueName are normalized, and empty without a header.
 	keyName, valueName string
-	remarks            fileRemarks
+	// otherColumns are the remaining columns, in order.
+	otherColumns []csvColumn
+	remarks      fileRemarks
+}
+
+type csvColumn struct {
+	index int
+	name  string
 }
 
 // findLayout finds the header in the first bytes of a file. The delimiter is the one that
@@ -63,7 +74,10 @@ func findLayout(start []byte, options ReadOptions) (csvLayout, error) {
 				valueIndex: valueIndex, escapedIndex: slices.Index(names, escapedColumnName), paddedColumnCount: paddedColumnCount,
 				keyName: names[keyIndex], valueName: names[valueIndex],
 			}
-			layout.remarks = fileRemarks{notes: layout.describeIgnoredParts(names), doubts: layout.findRowsAboveHeader(start[:offset-len(line)])}
+			if err := layout.setOtherColumns(names, normalizeName(options.Sign.Column)); err != nil {
+				return csvLayout{}, &LineError{lineNumber, err}
+			}
+			layout.checkTitle(start[:offset-len(line)])
 			return layout, nil
 		}
 	}
@@ -105,28 +119,45 @@ func splitHeader(line []byte, delimiter rune) (names []string, paddedCount int) 
 	return names, paddedCount
 }
 
-// findRowsAboveHeader returns the title lines that could be data, as when a file was sorted with its header.
-func (l *csvLayout) findRowsAboveHeader(title []byte) (doubts []*LineError) {
-	for index, line := range slices.Collect(bytes.Lines(title)) {
-		if cells, _ := splitHeader(line, l.delimiter); l.resemblesDataRow(cells) {
-			doubts = append(doubts, &LineError{index + 1, fmt.Errorf("the line looks like a row, but is above the header on line %d; move or delete it", l.dataLine)})
-		}
+// checkTitle notes the lines above the header. They could be data, as when a file was sorted with its header, or state a scale.
+func (l *csvLayout) checkTitle(title []byte) {
+	if len(title) > 0 {
+		l.remarks.notes = append(l.remarks.notes, fmt.Sprintf("ignored everything above the header on line %d", l.dataLine))
 	}
-	return doubts
+	for index, line := range slices.Collect(bytes.Lines(title)) {
+		var cause error
+		if cells, _ := splitHeader(line, l.delimiter); l.resemblesDataRow(cells) {
+			cause = fmt.Errorf("the line looks like a row, but is above the header on line %d; move or delete it", l.dataLine)
+		} else if scale := scalePattern.Find(line); scale != nil {
+			cause = fmt.Errorf("the title has %q, so the amounts could be scaled and rounded; export them in full, or delete the line", scale)
+		} else {
+			continue
+		}
+		l.remarks.doubts = append(l.remarks.doubts, doubt{&LineError{index + 1, cause}, true})
+	}
 }
 
-func (l *csvLayout) describeIgnoredParts(names []string) (notes []string) {
-	if l.dataLine > 1 {
-		notes = append(notes, fmt.Sprintf("ignored everything above the header on line %d", l.dataLine))
-	}
-	var ignored []string
+// setOtherColumns sets l.otherColumns, and notes those that are unused. signName is empty without a sign column.
+func (l *csvLayout) setOtherColumns(names []string, signName string) error {
+	var unusedNames []string
+	signCount := 0
 	for index, name := range names {
-		if index != l.keyIndex && index != l.valueIndex && index != l.escapedIndex {
-			ignored = append(ignored, quoteCell(name))
+		if index == l.keyIndex || index == l.valueIndex || index == l.escapedIndex {
+			continue
+		} else if name == "" {
+			name = fmt.Sprintf("column_%d", index+1)
+		}
+		if l.otherColumns = append(l.otherColumns, csvColumn{index, name}); name == signName {
+			signCount++
+		} else {
+			unusedNames = append(unusedNames, quoteCell(name))
 		}
 	}
-	if len(ignored) > 0 {
-		notes = append(notes, "ignored the columns "+strings.Join(ignored, ", "))
+	if len(unusedNames) > 0 {
+		l.remarks.notes = append(l.remarks.notes, "ignored the columns "+strings.Join(unusedNames, ", "))
 	}
-	return notes
+	if signName != "" && signCount != 1 {
+		return fmt.Errorf("--sign-column %q matches %d columns besides the key and the value, expected 1", signName, signCount)
+	}
+	return nil
 }

@@ -43,6 +43,8 @@ func readCSV(source io.Reader, options ReadOptions, visit func(Record) error) (*
 	}
 	shapes := shapeChecker{layout: &layout, amounts: options.Amounts}
 	layout.remarks.mayHaveDamage = !options.Verbatim && layout.escapedIndex < 0
+	others := newOtherColumns(options)
+	var otherCells []namedCell
 	reader := csv.NewReader(rows)
 	reader.Comma, reader.FieldsPerRecord, reader.ReuseRecord = layout.delimiter, -1, true
 	for line := layout.dataLine; ; {
@@ -64,15 +66,22 @@ func readCSV(source io.Reader, options ReadOptions, visit func(Record) error) (*
 		case limited.N == 0:
 			return nil, &LineError{line, fmt.Errorf("the row exceeds %d bytes; is a quote not closed?", maxRowBytes)}
 		case err != nil:
-			layout.remarks.doubts = append(layout.remarks.doubts, shapes.listDoubts()...)
+			layout.remarks.doubts = slices.Concat(layout.remarks.doubts, shapes.listDoubts(), others.listDoubts())
 			return &layout.remarks, nil
 		case !slices.ContainsFunc(cells, hasContent):
+			continue
+		case layout.keyIndex < len(cells) && matchesKey(options.SkippedKeys, strings.TrimSpace(cells[layout.keyIndex])):
+			layout.remarks.skippedCount++
 			continue
 		}
 		if err := shapes.checkRow(cells, line, isCellQuoted(reader, cells, layout.valueIndex)); err != nil {
 			return nil, err
 		}
 		key, value, err := layout.parseRow(cells, &options)
+		if err == nil {
+			otherCells = layout.appendOtherCells(otherCells[:0], cells)
+			value, err = others.readRow(value, otherCells, line)
+		}
 		if err != nil {
 			return nil, &LineError{line, err}
 		}
@@ -80,6 +89,15 @@ func readCSV(source io.Reader, options ReadOptions, visit func(Record) error) (*
 			return nil, err
 		}
 	}
+}
+
+func (l *csvLayout) appendOtherCells(otherCells []namedCell, cells []string) []namedCell {
+	for _, column := range l.otherColumns {
+		if column.index < len(cells) {
+			otherCells = append(otherCells, namedCell{column.name, cells[column.index]})
+		}
+	}
+	return otherCells
 }
 
 // isCellQuoted reports whether cells[index] of the last row is quoted. It is false for the last cell.
@@ -115,6 +133,9 @@ func (l *csvLayout) parseRow(cells []string, options *ReadOptions) (key, value s
 	if isKeyEscaped {
 		key, err = unescapeCell(key)
 	} else if !options.Verbatim {
+		if label := strings.TrimSpace(key); isReportLabel(label) && !matchesKey(options.AcceptedKeys, label) {
+			return "", "", fmt.Errorf("key %s marks a repeated header, a trailer or a total row; %s", quoteCell(key), summaryRowRemedy)
+		}
 		err = checkKeyCell(key)
 	}
 	if err != nil {

@@ -107,15 +107,15 @@ func (c *shapeChecker) observeLineBreaks(cells []string, line int) {
 }
 
 // listDoubts returns the rows that have a second plausible reading. It is valid after the last row.
-func (c *shapeChecker) listDoubts() (doubts []*LineError) {
+func (c *shapeChecker) listDoubts() (doubts []doubt) {
 	if c.splitDoubt != nil && (c.hasIrregularNeighbor || !c.hasNumericNeighbor) {
-		doubts = append(doubts, c.splitDoubt)
+		doubts = append(doubts, doubt{c.splitDoubt, true})
 	}
 	if c.quoteDoubt != nil {
-		doubts = append(doubts, c.quoteDoubt)
+		doubts = append(doubts, doubt{c.quoteDoubt, true})
 	}
 	if c.firstShortLine == c.lastLine && c.lastLine != c.firstLine && c.layout.columnCount > 2 {
-		doubts = append(doubts, &LineError{c.lastLine, errors.New("only the last row lacks cells, so the file could be truncated")})
+		doubts = append(doubts, doubt{&LineError{c.lastLine, errors.New("only the last row lacks cells, so the file could be truncated")}, true})
 	}
 	return doubts
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/zeebo/xxh3"
 
@@ -39,7 +40,7 @@ func (s *Source) ValidateRows(ctx context.Context) (summary FileSummary, err err
 	var (
 		keyHashes      HashSet
 		sum            Sum
-		summaryRows    summaryRowFinder
+		summaryRows    = summaryRowFinder{acceptedKeys: s.Options.AcceptedKeys}
 		firstTextLine  int
 		mistypedAmount *LineError
 		remarks        *fileRemarks
@@ -47,9 +48,9 @@ func (s *Source) ValidateRows(ctx context.Context) (summary FileSummary, err err
 	remarks, s.digest, err = s.visitRecords(ctx, "validating", func(record Record) error {
 		summary.RowCount++
 		keyHashes.AddHash(command.HashKey(record.Key))
-		amount, isInteger := sum.AddValue(record.Value)
-		summaryRows.observeRow(record, amount)
-		if !isInteger {
+		if amount, isInteger := sum.AddValue(record.Value); isInteger {
+			summaryRows.observeRow(record, amount)
+		} else {
 			summary.TextCount, firstTextLine = summary.TextCount+1, cmp.Or(firstTextLine, record.Line)
 			if mistypedAmount == nil && amountPrefixPattern.Match(record.Value) {
 				mistypedAmount = &LineError{record.Line, fmt.Errorf("value %s starts like an amount, but is text among integers; correct it", quoteCell(string(record.Value)))}
@@ -63,13 +64,18 @@ func (s *Source) ValidateRows(ctx context.Context) (summary FileSummary, err err
 	summary.Notes, summary.Sum = remarks.notes, sum.String()
 	doubts := remarks.doubts
 	if remarks.mayHaveDamage {
-		doubts = append(doubts, summaryRows.listDoubts(summary.RowCount, &sum)...)
+		doubts = append(doubts, summaryRows.listDoubts()...)
 		if mistypedAmount != nil && 2*summary.TextCount <= summary.RowCount {
-			doubts = append(doubts, mistypedAmount)
+			doubts = append(doubts, doubt{mistypedAmount, true})
 		}
 	}
-	if len(doubts) > 0 && s.Expected.Sum != summary.Sum {
-		return summary, fmt.Errorf("%w. If it is right as it stands, confirm that with --expect-sum and the total from the file's source", doubts[0])
+	if index := slices.IndexFunc(doubts, func(d doubt) bool { return !d.changesSum }); index >= 0 {
+		return summary, doubts[index].LineError
+	} else if len(doubts) > 0 && s.Expected.Sum != summary.Sum {
+		return summary, fmt.Errorf("%w. If it is right as it stands, --expect-sum with the total from the file's source confirms that", doubts[0].LineError)
+	}
+	if remarks.skippedCount > 0 {
+		summary.Notes = append(summary.Notes, fmt.Sprintf("skipped %d rows that match --skip-keys", remarks.skippedCount))
 	}
 	if err := s.Expected.checkSummary(summary); err != nil {
 		return summary, err

@@ -23,6 +23,7 @@ type jsonRowParser struct {
 	input                      bytes.Buffer
 	names                      []string
 	fields                     []jsonField
+	otherCells                 []namedCell
 }
 
 type jsonField struct {
@@ -30,9 +31,13 @@ type jsonField struct {
 	text string // a string's content, or a number's literal
 }
 
-func readJSONLines(source io.Reader, options ReadOptions, visit func(Record) error) error {
+// errSkippedRow is the result of a row that matches ReadOptions.SkippedKeys.
+var errSkippedRow = errors.New("the row is skipped")
+
+func readJSONLines(source io.Reader, options ReadOptions, visit func(Record) error) (*fileRemarks, error) {
 	parser := &jsonRowParser{options: options}
 	parser.keySelector, parser.valueSelector = options.buildSelectors()
+	remarks, others := &fileRemarks{}, newOtherColumns(options)
 	scanner := bufio.NewScanner(source)
 	scanner.Buffer(make([]byte, readBufferBytes), maxRowBytes)
 	line := 1
@@ -41,19 +46,33 @@ func readJSONLines(source io.Reader, options ReadOptions, visit func(Record) err
 			continue
 		}
 		key, value, err := parser.parseRow(scanner.Bytes())
-		if err != nil {
-			return &LineError{line, err}
+		if err == nil {
+			value, err = others.readRow(value, parser.otherCells, line)
 		}
+		if errors.Is(err, errSkippedRow) {
+			remarks.skippedCount++
+			continue
+		} else if err != nil {
+			return nil, &LineError{line, err}
+		}
+		remarks.mayHaveDamage = remarks.mayHaveDamage || !options.Verbatim && slices.ContainsFunc(parser.names, isForeignFieldName)
 		if err := visit(Record{Key: []byte(key), Value: []byte(value), Line: line}); err != nil {
-			return err
+			return nil, err
 		}
 	}
 	if errors.Is(scanner.Err(), bufio.ErrTooLong) {
-		return &LineError{line, fmt.Errorf("the line exceeds %d bytes", maxRowBytes)}
+		return nil, &LineError{line, fmt.Errorf("the line exceeds %d bytes", maxRowBytes)}
 	}
-	return scanner.Err()
+	remarks.doubts = others.listDoubts()
+	return remarks, scanner.Err()
 }
 
+// isForeignFieldName reports whether name is one that an export never has.
+func isForeignFieldName(name string) bool {
+	return name != "key" && name != "value" && name != base64FieldName
+}
+
+// parseRow also sets p.otherCells.
 func (p *jsonRowParser) parseRow(row []byte) (key, value string, err error) {
 	if err := p.splitFields(row); err != nil {
 		return "", "", fmt.Errorf("expected one complete JSON object per line, in UTF-8 unless --encoding is set: %w", err)
@@ -66,8 +85,16 @@ func (p *jsonRowParser) parseRow(row []byte) (key, value string, err error) {
 		return "", "", errors.Join(keyError, valueError)
 	case keyIndex < 0:
 		return "", "", fmt.Errorf("expected a field named %v", p.keySelector)
+	case matchesKey(p.options.SkippedKeys, p.fields[keyIndex].text):
+		return "", "", errSkippedRow
 	case (valueIndex < 0) == (base64Index < 0):
 		return "", "", fmt.Errorf("expected either %s or a field named %v", base64FieldName, p.valueSelector)
+	}
+	p.otherCells = p.otherCells[:0]
+	for index, field := range p.fields {
+		if index != keyIndex && index != max(valueIndex, base64Index) && field.kind != 'n' {
+			p.otherCells = append(p.otherCells, namedCell{p.names[index], field.text})
+		}
 	}
 	keyField, valueField := p.fields[keyIndex], p.fields[max(valueIndex, base64Index)]
 	if keyField.kind != '"' && (keyField.kind != '0' || !isDigits(keyField.text)) {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -52,6 +53,11 @@ type ReadOptions struct {
 	// Verbatim disables the checks for cells that a spreadsheet has altered.
 	Verbatim bool
 	Amounts  AmountOptions
+	Sign     SignOptions
+	// IgnoredColumns are known not to affect the amounts.
+	IgnoredColumns []string
+	// Rows that match SkippedKeys are not read. Those that match AcceptedKeys are known not to be totals. Either may be nil.
+	SkippedKeys, AcceptedKeys *regexp.Regexp
 }
 
 // Validate checks the options that do not depend on the file.
@@ -59,13 +65,13 @@ func (o ReadOptions) Validate() error {
 	if _, err := o.buildDecoder(); err != nil {
 		return err
 	}
-	if o.Verbatim && o.Amounts != (AmountOptions{}) {
-		return errors.New("--verbatim excludes --integers, --decimal-separator and --decimal-places")
+	if o.Verbatim && (o.Amounts != AmountOptions{} || o.Sign.Column != "") {
+		return errors.New("--verbatim excludes --integers, --decimal-separator, --decimal-places and --sign-column")
 	}
-	if o.NoHeader && (o.Format != FormatCSV || o.KeyColumn != "" || o.ValueColumn != "") {
-		return errors.New("--no-header applies only to CSV, and excludes --key-column and --value-column")
+	if o.NoHeader && (o.Format != FormatCSV || o.KeyColumn != "" || o.ValueColumn != "" || o.Sign.Column != "") {
+		return errors.New("--no-header applies only to CSV, and excludes --key-column, --value-column and --sign-column")
 	}
-	return o.Amounts.validate()
+	return errors.Join(o.Amounts.validate(), o.Sign.validate())
 }
 
 func (o ReadOptions) buildDecoder() (transform.Transformer, error) {
@@ -94,14 +100,22 @@ type LineError struct {
 func (e *LineError) Error() string { return fmt.Sprintf("line %d: %v", e.Line, e.Cause) }
 func (e *LineError) Unwrap() error { return e.Cause }
 
+// doubt is a row with a second plausible reading.
+type doubt struct {
+	*LineError
+	// changesSum is set if that reading has another sum, so that a matching control total excludes it.
+	changesSum bool
+}
+
 // fileRemarks are what a reader noticed in a file whose rows it all accepted.
 type fileRemarks struct {
 	// notes name the parts of the file that were ignored.
-	notes []string
-	// doubts are rows with a second plausible reading. Only a control total can settle them.
-	doubts []*LineError
-	// mayHaveDamage is false for JSON Lines, for an export and with Verbatim, where every row is meant as it stands.
+	notes  []string
+	doubts []doubt
+	// mayHaveDamage is false for an export and with Verbatim, where every row is meant as it stands.
 	mayHaveDamage bool
+	// skippedCount rows matched ReadOptions.SkippedKeys.
+	skippedCount int64
 }
 
 // readRecords calls visit with each record of source, which visit may retain, and stops at
@@ -118,8 +132,13 @@ func readRecords(source io.Reader, options ReadOptions, visit func(Record) error
 		}
 		return visit(record)
 	}
-	if options.Format == FormatJSONLines {
-		return &fileRemarks{}, readJSONLines(transform.NewReader(source, decoder), options, validateAndVisit)
+	text := transform.NewReader(source, decoder)
+	if !options.Verbatim {
+		text = transform.NewReader(text, endMarkerRemover{})
 	}
-	return readCSV(transform.NewReader(source, decoder), options, validateAndVisit)
+	options.Amounts.Required = options.Amounts.Required || options.Sign.Column != ""
+	if options.Format == FormatJSONLines {
+		return readJSONLines(text, options, validateAndVisit)
+	}
+	return readCSV(text, options, validateAndVisit)
 }

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"regexp"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -31,6 +33,7 @@ The row count and the sum are printed. Pass the source's control totals as --exp
 --expect-sum: they also catch a truncated file and a wrong digit.`,
 		Example: `  wqkv import balances.csv --expect-rows 40000000 --expect-sum 912345678900
   wqkv import ledger.csv --key-column iban --value-column eur --decimal-separator , --decimal-places 2
+  wqkv import report.csv --sign-column dr/cr --negative-sign DR --positive-sign CR --skip-keys 'Total .*'
   zcat balances.jsonl.gz | wqkv import - --format jsonl`,
 		Args: expectArguments("FILE"),
 	}
@@ -51,6 +54,12 @@ The row count and the sum are printed. Pass the source's control totals as --exp
 	command.Flags().BoolVar(&options.Amounts.Required, "integers", false, "refuse values that are not integers; implied by a column named balance or amount")
 	command.Flags().StringVar(&options.Amounts.DecimalSeparator, "decimal-separator", "", `"." or ",": read amounts such as 1,234.50 or 1.234,50`)
 	command.Flags().IntVar(&options.Amounts.DecimalPlaces, "decimal-places", 0, "convert amounts to minor units: 2 stores 12.34 as 1234")
+	command.Flags().StringVar(&options.Sign.Column, "sign-column", "", "`name` of a column that gives each amount its sign, such as DR/CR")
+	command.Flags().StringArrayVar(&options.Sign.Negative, "negative-sign", nil, "`value` of the sign column that makes an amount negative; repeatable")
+	command.Flags().StringArrayVar(&options.Sign.Positive, "positive-sign", nil, "`value` of the sign column that leaves an amount positive; repeatable, and may be empty")
+	command.Flags().StringArrayVar(&options.IgnoredColumns, "ignore-column", nil, "`name` of a column that does not affect the amounts, although it could; repeatable")
+	addKeyPatternFlag(command, &options.SkippedKeys, "skip-keys", "skip the rows, such as totals, whose whole key matches this `regexp`; repeatable")
+	addKeyPatternFlag(command, &options.AcceptedKeys, "accept-keys", "the rows whose whole key matches this `regexp` are accounts, although they resemble totals; repeatable")
 
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
 		ctx, path := command.Context(), arguments[0]
@@ -108,6 +117,15 @@ The row count and the sum are printed. Pass the source's control totals as --exp
 		return printImportResult(command, result)
 	}
 	return command
+}
+
+func addKeyPatternFlag(command *cobra.Command, pattern **regexp.Regexp, name, usage string) {
+	var expressions []string
+	command.Flags().Func(name, usage, func(expression string) (err error) {
+		expressions = append(expressions, expression)
+		*pattern, err = bulk.CompileKeyPattern(strings.Join(expressions, "|"))
+		return err
+	})
 }
 
 func addFormatFlag(command *cobra.Command) *string {
