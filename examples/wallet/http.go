@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -28,13 +29,31 @@ func (w *wallet) buildHandler() http.Handler {
 	return mux
 }
 
-// handleJSON treats an empty body as an empty object.
+// decodeBody treats an empty body as an empty object. It refuses null, which JavaScript writes for NaN
+// and encoding/json ignores: a null amount would capture the whole hold.
+func decodeBody[Input any](body io.Reader) (input Input, err error) {
+	encoded, err := io.ReadAll(body)
+	if err != nil || len(encoded) == 0 {
+		return input, err
+	}
+	var fields map[string]json.RawMessage
+	if err := json.Unmarshal(encoded, &fields); err != nil || fields == nil {
+		return input, errors.New("the body is not a JSON object")
+	}
+	for name, value := range fields {
+		if string(value) == "null" {
+			return input, fmt.Errorf("%s is null, expected a value", name)
+		}
+	}
+	decoder := json.NewDecoder(bytes.NewReader(encoded))
+	decoder.DisallowUnknownFields()
+	err = decoder.Decode(&input)
+	return input, err
+}
+
 func handleJSON[Input, Output any](handle func(*http.Request, Input) (Output, error)) http.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) {
-		var input Input
-		decoder := json.NewDecoder(http.MaxBytesReader(writer, request.Body, maxBodyBytes))
-		decoder.DisallowUnknownFields()
-		if err := decoder.Decode(&input); err != nil && !errors.Is(err, io.EOF) {
+		if input, err := decodeBody[Input](http.MaxBytesReader(writer, request.Body, maxBodyBytes)); err != nil {
 			writeError(writer, fmt.Errorf("%w: %w", errInvalid, err))
 		} else if output, err := handle(request, input); err != nil {
 			writeError(writer, err)

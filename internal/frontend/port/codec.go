@@ -1,12 +1,16 @@
 package port
 
 import (
+	"bytes"
 	"compress/gzip"
+	"errors"
 	"fmt"
 	"io"
 	"math"
+	"strings"
 
 	"connectrpc.com/connect"
+	"github.com/go-json-experiment/json/jsontext"
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 )
@@ -47,8 +51,8 @@ func (d *limitedDecompressor) Reset(source io.Reader) error {
 	return d.reader.Reset(source)
 }
 
-// JSONCodec replaces connect's JSON codec, which omits "applied": false and drops
-// unknown fields, such as a misspelled condition.
+// JSONCodec replaces connect's JSON codec, which omits "applied": false, and drops
+// unknown fields, such as a misspelled condition, and fields that are null.
 type JSONCodec struct {
 	contentSubtype string
 	Hooks          JSONHooks
@@ -80,8 +84,29 @@ func (c JSONCodec) Unmarshal(encoded []byte, value any) error {
 	if !isMessage {
 		return fmt.Errorf("%T is not a protobuf message", value)
 	}
-	if err := protojson.Unmarshal(encoded, message); err != nil || c.Hooks.CheckRequest == nil {
+	if err := protojson.Unmarshal(encoded, message); err != nil {
+		return err
+	}
+	if err := refuseNull(encoded); err != nil || c.Hooks.CheckRequest == nil {
 		return err
 	}
 	return c.Hooks.CheckRequest(encoded, message)
+}
+
+// refuseNull takes valid JSON. protojson reads null as an absent field, which can select a whole capture or an
+// immediate payment, and JSON encoders write null for NaN and for a value that was never set.
+func refuseNull(encoded []byte) error {
+	if !bytes.Contains(encoded, []byte("null")) {
+		return nil
+	}
+	for decoder := jsontext.NewDecoder(bytes.NewBuffer(encoded)); ; {
+		switch token, err := decoder.ReadToken(); {
+		case errors.Is(err, io.EOF):
+			return nil
+		case err != nil:
+			return err
+		case token.Kind() == 'n':
+			return fmt.Errorf("%s is null, expected a value", strings.TrimPrefix(string(decoder.StackPointer()), "/"))
+		}
+	}
 }
