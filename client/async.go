@@ -39,6 +39,11 @@ func (c *Client) TransferAsync(request TransferRequest, callback func(WriteResul
 	c.writeAsync(request.prepareWrite(), callback)
 }
 
+// HoldAsync is the asynchronous Hold; see [Client.GetAsync].
+func (c *Client) HoldAsync(request TransferRequest, callback func(WriteResult, error)) {
+	c.writeAsync(request.prepareTransfer(true), callback)
+}
+
 // CaptureAsync is the asynchronous Capture; see [Client.GetAsync].
 func (c *Client) CaptureAsync(request CaptureRequest, callback func(WriteResult, error)) {
 	c.writeAsync(request.prepareWrite(), callback)

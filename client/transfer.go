@@ -14,8 +14,8 @@ type TransferRequest struct {
 	Amount int64
 	// MinBalance is the lowest balance of From allowed afterward.
 	MinBalance int64
-	// HoldTimeout, unless it is zero, makes the transfer a hold: From is debited, and the amount
-	// stays held until a Capture, a Void, or this much time has passed. It is at most 366 days.
+	// HoldTimeout is the time after which a hold expires, at most 366 days. [Client.Hold] requires it.
+	// [Client.Transfer] also opens a hold if it is set, but pays at once if it is zero.
 	HoldTimeout time.Duration
 	// RequestID is generated if it is zero and IdempotencyKey, which is scoped to From, is empty.
 	RequestID      RequestID
@@ -56,11 +56,13 @@ const (
 	ReasonAmountExceedsHold Reason = "amount_exceeds_hold"
 )
 
-func (r *TransferRequest) prepareWrite() preparedWrite {
+func (r *TransferRequest) prepareWrite() preparedWrite { return r.prepareTransfer(r.HoldTimeout != 0) }
+
+func (r *TransferRequest) prepareTransfer(isHold bool) preparedWrite {
 	write := preparedWrite{Command: command.Command{
 		Kind: command.Transfer, Key: []byte(r.From), Destination: []byte(r.To), Amount: r.Amount, MinBalance: r.MinBalance,
 	}}
-	if write.setIdentity(r.RequestID, r.IdempotencyKey); r.HoldTimeout != 0 {
+	if write.setIdentity(r.RequestID, r.IdempotencyKey); isHold {
 		write.noteError(write.SetHoldTimeout(r.HoldTimeout))
 	}
 	return write
@@ -84,6 +86,11 @@ func (r *VoidRequest) prepareWrite() preparedWrite {
 // finishes a transfer whether or not its caller waits. The result's Balance is that of From.
 func (c *Client) Transfer(ctx context.Context, request TransferRequest) (WriteResult, error) {
 	return c.write(ctx, request.prepareWrite())
+}
+
+// Hold debits From and keeps the amount until a Capture, a Void, or HoldTimeout, which must be positive.
+func (c *Client) Hold(ctx context.Context, request TransferRequest) (WriteResult, error) {
+	return c.write(ctx, request.prepareTransfer(true))
 }
 
 // Capture moves a held amount to the hold's destination. A repeat returns the first outcome, so repeat it after an error.

@@ -76,6 +76,7 @@ func (w *wallet) submitPayment(request *http.Request, order paymentOrder) (outco
 	transfer := client.TransferRequest{From: getAccountKey(request), To: accountPrefix + order.To, Amount: order.Amount, IdempotencyKey: getIdempotencyKey(request)}
 	if order.IsHold {
 		transfer.HoldTimeout = holdTimeout
+		return buildOutcome(w.store.Hold(request.Context(), transfer))
 	}
 	return buildOutcome(w.store.Transfer(request.Context(), transfer))
 }

@@ -58,7 +58,10 @@ func (m *machine) startNode(ctx context.Context, offset int) (*exec.Cmd, error) 
 	name := m.getNodeName(m.index, offset)
 	arguments := []string{
 		"server", "--name", name, "--data-dir", filepath.Join(m.dataDirectory, name), "--listen", m.getListenAddress(offset),
-		"--zone", m.zone, "--enable-fault-injection", "--insecure=" + strconv.FormatBool(m.tls == nil),
+		"--enable-fault-injection", "--insecure=" + strconv.FormatBool(m.tls == nil),
+	}
+	if m.zone != "" {
+		arguments = append(arguments, "--zone", m.zone)
 	}
 	if m.plan.NodesPerMachine > 1 {
 		arguments = append(arguments, "--machine", fmt.Sprint("m", m.index))

@@ -51,15 +51,13 @@ func addEarlierWriteFlags(command *cobra.Command, subject string) *writeFlags {
 	return flags
 }
 
-// readIdentity refuses an empty flag: a new ID in its place would apply a resent write twice.
+// readIdentity generates a request ID if neither flag is given.
 func (f *writeFlags) readIdentity(command *cobra.Command) (id writeIdentity, err error) {
 	switch {
 	case command.Flags().Changed("request-id"):
 		id.RequestID, err = client.ParseRequestID(f.requestID)
 	case !command.Flags().Changed("idempotency-key"):
 		id.RequestID = client.NewRequestID()
-	case f.idempotencyKey == "":
-		err = newUsageError("--idempotency-key is empty, expected 1 to %d bytes", client.MaxIdempotencyKeyBytes)
 	}
 	id.IdempotencyKey = f.idempotencyKey
 	return id, err

@@ -29,8 +29,8 @@ func newTransferCommand() *cobra.Command {
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		if err := (decimalValue[int64]{&request.Amount}).Set(arguments[2]); err != nil {
 			return newUsageError("AMOUNT: %w", err)
-		} else if err := refuseZeroFlags(command, "hold-timeout"); err != nil {
-			return err
+		} else if command.Flags().Changed("hold-timeout") && request.HoldTimeout <= 0 {
+			return newUsageError("--hold-timeout is %v, expected a positive duration, such as 168h", request.HoldTimeout)
 		}
 		return flags.runWrite(command, func(ctx context.Context, store *client.Client, id writeIdentity) (client.WriteResult, error) {
 			request.From, request.To, request.RequestID, request.IdempotencyKey = arguments[0], arguments[1], id.RequestID, id.IdempotencyKey

@@ -101,7 +101,10 @@ func TestUsageErrorsSendNoRequest(t *testing.T) {
 		"add a 1.5":                "decimal int64",
 		"add a 0x10":               "decimal int64",
 		"add a -1 --min-balance":   "needs an argument",
-		"add a 1 --request-id=":    "request_id",
+		"add a 1 --request-id=":    "--request-id is empty",
+		"add a 1 --request-id=1":   "request_id",
+		"get a --cluster-id=":      "--cluster-id is empty",
+		"server --tls-deny-list=":  "--tls-deny-list is empty",
 		"delete a":                 "expected-version",
 		"fault n1":                 "is required",
 		"fault n1 --link-delay n2": "NODE=DELAY",
@@ -110,6 +113,9 @@ func TestUsageErrorsSendNoRequest(t *testing.T) {
 		"dev --nodes 0":            "--nodes is 0",
 
 		"put a 1 --overwrite --expected-version 1":                    "none of the others",
+		"transfer a b 1 --hold-timeout 0s":                            "expected a positive duration, such as",
+		"transfer a b 1 --idempotency-key --hold-timeout=1h":          "followed by the flag --hold-timeout",
+		"add a -1 --idempotency-key --create":                         "followed by the flag --create",
 		"shard reweight --key a --votes n1=-1":                        "NODE=VOTES",
 		"status --endpoints https://" + node.Listener.Addr().String(): "--tls-ca",
 	} {

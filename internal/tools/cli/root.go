@@ -2,6 +2,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -26,7 +27,7 @@ func Run(ctx context.Context, arguments []string, stdin io.Reader, stdout, stder
 		if err := command.ValidateRequiredFlags(); err != nil {
 			return err
 		}
-		err := command.ValidateFlagGroups()
+		err := cmp.Or(command.ValidateFlagGroups(), refuseMissingValues(command.Flags(), arguments))
 		isParsed = err == nil
 		return err
 	}
@@ -94,6 +95,28 @@ func expectArguments(names ...string) cobra.PositionalArgs {
 		}
 		return nil
 	}
+}
+
+// refuseMissingValues refuses what an empty shell variable leaves of a flag: an empty value, which would select the
+// default, or without quotes the next flag as its value. An empty --cursor or --prefix means what it says.
+func refuseMissingValues(flags *pflag.FlagSet, arguments []string) (err error) {
+	flags.Visit(func(flag *pflag.Flag) {
+		if flag.Value.String() == "" && flag.Value.Type() == "string" && flag.Name != "cursor" && flag.Name != "prefix" {
+			err = fmt.Errorf("--%s is empty, expected a value", flag.Name)
+		}
+	})
+	findFlag := func(argument string) *pflag.Flag {
+		if name, isFlag := strings.CutPrefix(argument, "--"); isFlag {
+			return flags.Lookup(name)
+		}
+		return nil
+	}
+	for index := 0; index+1 < len(arguments) && arguments[index] != "--"; index++ {
+		if next, _, _ := strings.Cut(arguments[index+1], "="); takesValue(findFlag(arguments[index])) && findFlag(next) != nil {
+			return fmt.Errorf("%s is followed by the flag %s, expected a value", arguments[index], next)
+		}
+	}
+	return err
 }
 
 var negativeNumberPattern = regexp.MustCompile(`^-[0-9]`)
