@@ -7,7 +7,7 @@
 //
 // A write whose condition fails is not an error: check Applied. Errors belong to
 // one of the classes in [ErrUnavailable] and its siblings. Only [ErrUnknown]
-// leaves open whether the call took effect, and [Client.Resolve] settles that.
+// leaves open whether the call took effect, and a repeat with the same identity settles that.
 package client
 
 import (

@@ -171,3 +171,14 @@ func TestUnknownErrorCarriesRequestID(t *testing.T) {
 		t.Fatalf("the repeated Add returned %+v, %v and left %q; expected one application", result, err, stored.Value)
 	}
 }
+
+// A Resolve of the hold's ID answers applied, which a caller would take for the outcome of the Capture.
+func TestUnknownCaptureOffersNoIDToResolve(t *testing.T) {
+	cluster, c := startCluster(t)
+	cluster.ListReplicas(testKey)[0].SetScript(func(*routertest.Call) { go c.Close() })
+	_, err := c.Capture(t.Context(), client.CaptureRequest{From: testKey, RequestID: client.NewRequestID()})
+	expectError(t, err, client.ErrUnknown)
+	if failure, _ := errors.AsType[*client.Error](err); failure.RequestID != (client.RequestID{}) {
+		t.Errorf("the error has the request ID of the hold: %v", err)
+	}
+}

@@ -22,6 +22,7 @@ var (
 	ErrResourceExhausted = errors.New("resource_exhausted")
 	// ErrUnknown reports a write that may have been applied, or may yet be. To learn its outcome,
 	// repeat the call with the RequestID of the [Error] or the same idempotency key, or call Resolve.
+	// Only a repeat settles a Capture or a Void.
 	ErrUnknown = errors.New("unknown")
 	// ErrFailedPrecondition reports a request ID that has expired, or an identity that was used
 	// with other arguments. An earlier call with that identity may have been applied.
@@ -35,7 +36,8 @@ type Error struct {
 	// Reason names the cause for programs, such as "no_quorum"; docs/api.md lists them. It may be empty.
 	Reason  string
 	Message string
-	// RequestID identifies the write; it is zero for a read, and for a write with an idempotency key.
+	// RequestID identifies the write for a repeat or a Resolve. It is zero for a read, for a write with an
+	// idempotency key, and for a Capture or a Void, whose hold a Resolve would describe.
 	RequestID RequestID
 	// Cause is the context's error if the context ended the call.
 	Cause error

@@ -46,6 +46,7 @@ type ResolveResult struct {
 // Resolve settles a write that has failed, or whose result was lost: it returns the first outcome, or
 // cancels the write so that no delayed copy can apply. It needs only the write's identity, so it also
 // settles an Update, by the RequestID of its [Error]. After an error, call it again.
+// For a hold it describes the opening, never a Capture or a Void.
 func (c *Client) Resolve(ctx context.Context, request ResolveRequest) (ResolveResult, error) {
 	resolve := preparedWrite{Command: command.Command{Kind: command.Resolve, Key: []byte(request.Key)}}
 	if resolve.setIdentity(request.RequestID, request.IdempotencyKey); resolve.err != nil {

@@ -65,7 +65,7 @@ func (c *Client) Update(ctx context.Context, key string, update UpdateFunc) (Ent
 	select {
 	case <-call.done:
 	case <-ctx.Done():
-		call.fail(&Error{Class: ErrUnavailable, Reason: command.RefusalTimeout.String(), Message: "update was not committed: " + ctx.Err().Error(), Cause: ctx.Err()})
+		call.fail(&Error{Class: ErrUnavailable, Reason: command.RefusalTimeout.String(), Message: "update did not finish: " + ctx.Err().Error(), Cause: ctx.Err()})
 	}
 	if call.panicValue != nil {
 		panic(call.panicValue)

@@ -60,8 +60,8 @@ func listAddresses(cluster *devcluster.Cluster) (addresses []string) {
 }
 
 // startBalancer runs haproxy or nginx with its example configuration on free ports, and returns its addresses for gRPC and for JSON.
-// It comments out omittedDirectives.
-func startBalancer(t *testing.T, name string, cluster *devcluster.Cluster, omittedDirectives ...string) (grpcAddress, jsonAddress string) {
+// replacements has pairs of old and new text for the configuration.
+func startBalancer(t *testing.T, name string, cluster *devcluster.Cluster, replacements ...string) (grpcAddress, jsonAddress string) {
 	requireCommand(t, name, "-v")
 	basePort, directory := clustertest.ReservePorts(t), t.TempDir()
 	grpcAddress, jsonAddress = fmt.Sprint("127.0.0.1:", basePort), fmt.Sprint("127.0.0.1:", basePort+1)
@@ -71,12 +71,9 @@ func startBalancer(t *testing.T, name string, cluster *devcluster.Cluster, omitt
 		path, jsonAddress = filepath.Join(directory, "haproxy.cfg"), grpcAddress
 		arguments = []string{"-f", path}
 	}
-	replacements := []string{"127.0.0.1:7380", grpcAddress, "127.0.0.1:7381", jsonAddress}
+	replacements = append(replacements, "127.0.0.1:7380", grpcAddress, "127.0.0.1:7381", jsonAddress)
 	for index, address := range listAddresses(cluster) {
 		replacements = append(replacements, fmt.Sprint("127.0.0.1:", 7400+index), address)
-	}
-	for _, directive := range omittedDirectives {
-		replacements = append(replacements, directive, "#")
 	}
 	config, err := os.ReadFile(filepath.Base(path))
 	requireNoError(t, err)
@@ -97,7 +94,7 @@ func TestNodeShutdownFailsNoCallBehindABalancer(t *testing.T) {
 	for _, name := range []string{"haproxy", "nginx"} {
 		t.Run(name, func(t *testing.T) {
 			cluster := clustertest.Start(t, devcluster.Config{BinaryPath: buildBinary(t, "../cmd/wqkv"), ServerArguments: []string{"--shutdown-timeout=5s"}})
-			grpcAddress, jsonAddress := startBalancer(t, name, cluster, "grpc_next_upstream")
+			grpcAddress, jsonAddress := startBalancer(t, name, cluster, "grpc_next_upstream", "#")
 			response, err := http.Post("http://"+jsonAddress+"/wqkv.v1.KV/Get", "application/json", strings.NewReader(`{"key":"k"}`))
 			requireNoError(t, err)
 			if body, _ := io.ReadAll(response.Body); response.Body.Close() != nil || response.StatusCode != http.StatusOK {

@@ -3,6 +3,7 @@ package examples_test
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -15,6 +16,8 @@ import (
 	"testing"
 
 	"bunting.example/wqkv/api/wqkv/v1/wqkvv1connect"
+	"bunting.example/wqkv/client"
+	"bunting.example/wqkv/internal/router/routertest"
 	"bunting.example/wqkv/internal/tools/devcluster"
 	"bunting.example/wqkv/internal/tools/devcluster/clustertest"
 )
@@ -73,7 +76,7 @@ func TestGRPCClients(t *testing.T) {
 	for language, prepare := range map[string]func(*testing.T) []string{"python": preparePython, "node": prepareNode} {
 		t.Run(language, func(t *testing.T) {
 			command := prepare(t)
-			for _, path := range []string{command[len(command)-1], "service_config.json"} {
+			for _, path := range []string{command[len(command)-1], "node/channel.js", "service_config.json"} {
 				_, err := os.Stat(path) // registers the file with the test cache
 				requireNoError(t, err)
 			}
@@ -101,5 +104,33 @@ func TestGRPCClients(t *testing.T) {
 				})
 			}
 		})
+	}
+}
+
+// grpc-js discards the results that it has buffered when a stream ends with an error.
+func TestNodeStreamLosesNoResultInADrain(t *testing.T) {
+	const depositCount = 200_000
+	prepareNode(t)
+	_, err := os.Stat("node/stream_client.js") // registers the file with the test cache
+	requireNoError(t, err)
+	cluster := clustertest.Start(t, devcluster.Config{BinaryPath: buildBinary(t, "../cmd/wqkv"), ServerArguments: []string{"--shutdown-timeout=5s"}})
+	store, err := client.New(t.Context(), client.Config{Endpoints: cluster.ListEndpoints()})
+	requireNoError(t, err)
+	defer store.Close()
+	address, _ := startBalancer(t, "haproxy", cluster, "balance leastconn", "balance first") // selects n1 while it is ready
+	process := exec.CommandContext(t.Context(), "node", "node/stream_client.js", "k", fmt.Sprint(depositCount), address)
+	var output strings.Builder
+	process.Stdout, process.Stderr = &output, t.Output()
+	requireNoError(t, process.Start())
+	readBalance := func() string {
+		entry, err := store.Get(t.Context(), "k")
+		requireNoError(t, err)
+		return string(entry.Value)
+	}
+	routertest.WaitUntil(t, "deposits flow", func() bool { return readBalance() != "" })
+	requireNoError(t, cluster.SignalNode("n1", syscall.SIGTERM))
+	requireNoError(t, process.Wait())
+	if expected := fmt.Sprintf("applied: %d, streams: 2, failed streams: 0\n", depositCount); output.String() != expected || readBalance() != fmt.Sprint(depositCount) {
+		t.Errorf("the example printed %q and the balance is %s, expected %q", &output, readBalance(), expected)
 	}
 }

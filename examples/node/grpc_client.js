@@ -1,46 +1,21 @@
 // Payments over gRPC with the stock @grpc/grpc-js library.
 //
 // Usage: npm ci && node grpc_client.js KEY [TARGET]
-// With WQKV_TLS_CA, WQKV_TLS_CERT and WQKV_TLS_KEY set, it uses TLS.
-//
-// grpc-js does not implement the service config's healthCheckConfig. To avoid a slow node,
-// make TARGET a `wqkv proxy`, or a load balancer that checks /readyz.
 
 import { randomUUID } from "node:crypto";
-import { readFileSync } from "node:fs";
 import { setTimeout as sleep } from "node:timers/promises";
-import { fileURLToPath } from "node:url";
 import { promisify } from "node:util";
 
 import grpc from "@grpc/grpc-js";
-import protoLoader from "@grpc/proto-loader";
 
-const DEFAULT_TARGET = "127.0.0.1:7390";
+import { DEFAULT_TARGET, KV, KVStream, openChannel } from "./channel.js";
+
 const CALL_TIMEOUT_MS = 3000;
 const RESOLVE_TIMEOUT_MS = 60_000;
 const PERMANENT_CODES = [grpc.status.INVALID_ARGUMENT, grpc.status.PERMISSION_DENIED, grpc.status.UNAUTHENTICATED];
 
-// A number cannot represent every int64, so balances and versions are strings.
-const definitions = protoLoader.loadSync(["wqkv/v1/kv.proto", "wqkv/v1/stream.proto"], {
-  includeDirs: [fileURLToPath(new URL("../../api", import.meta.url))], keepCase: true, longs: String, defaults: true, oneofs: true,
-});
-const { KV, KVStream } = grpc.loadPackageDefinition(definitions).wqkv.v1;
-
 /** The write may have been applied. Keep its idempotency key, and resolve or resend it later. */
 class UnsettledError extends Error {}
-
-function openChannel(target) {
-  const options = {
-    "grpc.service_config": readFileSync(new URL("../service_config.json", import.meta.url), "utf8"),
-    "grpc.max_receive_message_length": 65 << 20, // the largest BatchGet response
-  };
-  if (!process.env.WQKV_TLS_CA) {
-    return new grpc.Channel(target, grpc.credentials.createInsecure(), options);
-  }
-  const files = ["WQKV_TLS_CA", "WQKV_TLS_KEY", "WQKV_TLS_CERT"].map((name) => readFileSync(process.env[name]));
-  // A list of addresses is no host name, so verify the name that every node's certificate has.
-  return new grpc.Channel(target, grpc.credentials.createSsl(...files), { ...options, "grpc.ssl_target_name_override": "node.wqkv.internal" });
-}
 
 function buildCallArguments() {
   return [new grpc.Metadata({ waitForReady: true }), { deadline: Date.now() + CALL_TIMEOUT_MS }];

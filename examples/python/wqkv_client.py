@@ -19,7 +19,7 @@ ATTEMPT_TIMEOUT_SECONDS = 3
 
 
 class WqkvError(Exception):
-    """A failed call. If code is "unknown", repeat the write with request_id."""
+    """A failed call. No code settles a write, which a proxy may have resent: repeat it with request_id."""
 
     def __init__(self, code, message, request_id=None):
         super().__init__(f"{code}: {message}")
@@ -53,7 +53,7 @@ class Client:
         """Set key to the bytes in value if it has expected_version. Return whether it was applied."""
         request = {
             "key": key,
-            "value": base64.b64encode(value).decode(),
+            "binary_value": base64.b64encode(value).decode(),
             "expected_version": str(expected_version),
             "request_id": request_id or generate_request_id(),
         }

@@ -71,7 +71,7 @@ func (r *Router) do(ctx context.Context, shard quorum.ShardID, request *command.
 		}
 	}
 	if !result.Status.IsDefinite() {
-		return result, &Error{Status: result.Status, Refusal: result.Refusal, Message: result.Message, RequestID: request.GetRequestID(), Cause: ctx.Err()}
+		return result, &Error{Status: result.Status, Refusal: result.Refusal, Message: result.Message, RequestID: request.GetResolvableID(), Cause: ctx.Err()}
 	}
 	return result, nil
 }

@@ -13,7 +13,7 @@ type Error struct {
 	Status  command.Status
 	Refusal command.Refusal
 	Message string
-	// RequestID is zero for a read, and for a write with an idempotency key.
+	// RequestID is that of Command.GetResolvableID.
 	RequestID command.RequestID
 	// Cause is the context's error if the context ended the call.
 	Cause error

@@ -264,8 +264,11 @@ func (*StreamOperation_Capture) isStreamOperation_Request() {}
 func (*StreamOperation_Void) isStreamOperation_Request() {}
 
 type StreamResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Results       []*StreamResult        `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Results []*StreamResult        `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
+	// The server is shutting down or not ready. Close your side, read the remaining results, and send further
+	// operations on a new call. A call that is still open after 0.5 s ends with unavailable.
+	Draining      bool `protobuf:"varint,2,opt,name=draining,proto3" json:"draining,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -305,6 +308,13 @@ func (x *StreamResponse) GetResults() []*StreamResult {
 		return x.Results
 	}
 	return nil
+}
+
+func (x *StreamResponse) GetDraining() bool {
+	if x != nil {
+		return x.Draining
+	}
+	return false
 }
 
 type StreamResult struct {
@@ -595,9 +605,10 @@ const file_wqkv_v1_stream_proto_rawDesc = "" +
 	"\acapture\x18\t \x01(\v2\x17.wqkv.v1.CaptureRequestH\x00R\acapture\x12*\n" +
 	"\x04void\x18\n" +
 	" \x01(\v2\x14.wqkv.v1.VoidRequestH\x00R\x04voidB\t\n" +
-	"\arequest\"A\n" +
+	"\arequest\"]\n" +
 	"\x0eStreamResponse\x12/\n" +
-	"\aresults\x18\x01 \x03(\v2\x15.wqkv.v1.StreamResultR\aresults\"\xda\x03\n" +
+	"\aresults\x18\x01 \x03(\v2\x15.wqkv.v1.StreamResultR\aresults\x12\x1a\n" +
+	"\bdraining\x18\x02 \x01(\bR\bdraining\"\xda\x03\n" +
 	"\fStreamResult\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12,\n" +
 	"\x05error\x18\x02 \x01(\v2\x14.wqkv.v1.StreamErrorH\x00R\x05error\x12(\n" +

@@ -39,6 +39,15 @@ func (c *Command) ParseIdentity(requestID, idempotencyKey string) (err error) {
 // HasIdempotencyKey reports whether the identity of c is an idempotency key.
 func (c *Command) HasIdempotencyKey() bool { return c.Flags&FlagIdempotencyKey != 0 }
 
+// GetResolvableID returns the request ID by which a Resolve reports the outcome of c, or zero. The ID
+// of a Capture or a Void is that of the hold, which is applied whatever has become of them.
+func (c *Command) GetResolvableID() RequestID {
+	if c.Kind.NamesEarlierWrite() {
+		return RequestID{}
+	}
+	return c.GetRequestID()
+}
+
 // GetRequestID returns the request ID of a write, and zero for an idempotency key or another kind.
 func (c *Command) GetRequestID() RequestID {
 	if !c.Kind.IsWrite() || c.HasIdempotencyKey() {

@@ -71,10 +71,7 @@ func (s *Service) submit(method *keyMethod, request proto.Message, callerDeadlin
 		done(nil, ConvertRouterError(&router.Error{Status: command.StatusInvalid, Message: err.Error()}))
 		return
 	}
-	startTime, requestID := time.Now(), parsed.GetRequestID()
-	if parsed.Kind.NamesEarlierWrite() {
-		requestID = command.RequestID{} // a Resolve of it would not settle this call
-	}
+	startTime, requestID := time.Now(), parsed.GetResolvableID()
 	shard := s.config.Router.FindShard(parsed.Key)
 	if err := s.beginRequest(method.name, shard); err != nil {
 		done(nil, err)

@@ -6,10 +6,13 @@ package dataapi
 //   - The size of a result is not known at the start, so the window uses an estimate, and the connection's
 //     account bounds the unsent results. A large one that does not fit becomes an error.
 //   - Once endError is set no operation starts, and the call ends only after the result of each that did.
+//   - The call ends with OK only if every operation has its result. No other status claims anything: grpc-js
+//     discards the messages that it has buffered when such a status arrives. So a drain first asks the caller to close its side.
 
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"runtime"
@@ -35,6 +38,8 @@ const (
 	initialResultBytes = 20 << 10
 	// maxStreamResponseBytes is well below the 4 MiB that gRPC libraries accept by default.
 	maxStreamResponseBytes = 256 << 10
+	// drainTimeout is the time for a caller to close its side. One that ignores the request stays this long on a slow node.
+	drainTimeout = 500 * time.Millisecond
 )
 
 type bidiStream = connect.BidiStream[encodedMessage, encodedMessage]
@@ -104,7 +109,10 @@ func (s *operationStream) serve(ctx context.Context, call *bidiStream) error {
 			return ctx.Err()
 		case <-draining:
 			draining = nil
-			s.stop(newError(connect.CodeUnavailable, "the server asks its callers to reconnect; operations without a result were not started"))
+			defer time.AfterFunc(drainTimeout, func() { s.stop(newReconnectError("the server is draining")) }).Stop()
+			if err := call.Send(&encodedMessage{drainingResponse}); err != nil {
+				return err
+			}
 		case <-s.hasWork:
 		}
 		if err := s.sendResults(call); errors.Is(err, io.EOF) {
@@ -115,10 +123,14 @@ func (s *operationStream) serve(ctx context.Context, call *bidiStream) error {
 	}
 }
 
+func newReconnectError(cause string) error {
+	return newError(connect.CodeUnavailable, "%s; an operation without a result may have been applied, so resend it unchanged on a new stream", cause)
+}
+
 // receiveOperations returns the error that ends the call.
 func (s *operationStream) receiveOperations(callDeadline time.Time, call *bidiStream) error {
 	idleTimer := time.AfterFunc(port.IdleTimeout, func() {
-		s.stop(newError(connect.CodeUnavailable, "the stream has had no complete message for %v; operations without a result were not started", port.IdleTimeout))
+		s.stop(newReconnectError(fmt.Sprintf("the stream has had no complete message for %v", port.IdleTimeout)))
 	})
 	defer idleTimer.Stop()
 	for operations := [][]byte(nil); ; {

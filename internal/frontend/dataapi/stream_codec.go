@@ -17,9 +17,11 @@ import (
 // Field numbers of stream.proto.
 const (
 	operationsField, timeoutField protowire.Number = 1, 2
-	resultsField                  protowire.Number = 1
+	resultsField, drainingField   protowire.Number = 1, 2
 	idField, errorField           protowire.Number = 1, 2
 )
+
+var drainingResponse = protowire.AppendVarint(protowire.AppendTag(nil, drainingField, protowire.VarintType), 1)
 
 // encodedMessage is a StreamRequest or a StreamResponse.
 type encodedMessage struct{ data []byte }

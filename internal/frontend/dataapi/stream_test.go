@@ -192,4 +192,7 @@ func TestDrainAnswersEveryStartedWrite(t *testing.T) {
 	if connect.CodeOf(err) != connect.CodeUnavailable || total != len(results) || total == 0 || f.service.CountPendingRequests() > 0 {
 		t.Errorf("the stream ended with %v after %d results, and %d writes were applied; expected unavailable and equal counts", err, len(results), total)
 	}
+	if !strings.Contains(err.Error(), "may have been applied") {
+		t.Errorf("the status is %q, which must leave the outcomes open", err)
+	}
 }

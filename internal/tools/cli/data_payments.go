@@ -91,7 +91,8 @@ func newResolveCommand() *cobra.Command {
 		Short: "Settle a write that failed: print its outcome, or cancel it",
 		Long: "Print the first outcome of a write to KEY, which is FROM for a transfer. A write that has not arrived is\n" +
 			"canceled, and never takes effect. The exit code is 0 if the write was applied, 3 if it was rejected or\n" +
-			"canceled, 5 while a transfer is pending, and 6 if the outcome has expired.",
+			"canceled, 5 while a transfer is pending, and 6 if the outcome has expired. For a hold it describes the\n" +
+			"opening only: repeat a failed capture or void instead.",
 		Example: `  wqkv resolve account/1 --request-id "$id"
   wqkv resolve account/1 --idempotency-key order-4711 --first-sent-at 2027-01-08T09:30:00Z`,
 		Args: expectArguments("KEY"),

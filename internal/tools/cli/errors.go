@@ -26,8 +26,8 @@ const exitCodeHelp = `Exit codes:
   1  any other failure
   2  invalid usage or argument
   3  the key was not found, or a write's condition failed
-  4  unavailable or overloaded; this attempt had no effect
-  5  unknown outcome; resend or resolve the write with the printed --request-id
+  4  unavailable or overloaded; a write to one key had no effect in this attempt, other commands may be partly done
+  5  unknown outcome; repeat the command, with the printed identity if it is a write
   6  failed precondition, such as an expired or reused request ID`
 
 // usageError is an error in the command line.

@@ -136,6 +136,9 @@ func (s *operationStream) run(ctx context.Context, connection *grpc.ClientConn) 
 		if err := call.RecvMsg(&response); err != nil {
 			return
 		}
+		if response.Draining {
+			s.isOpen.Store(false) // The server ends the stream after the results.
+		}
 		finished = finished[:0]
 		s.mutex.Lock()
 		for _, result := range response.Results {

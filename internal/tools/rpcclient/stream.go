@@ -26,9 +26,12 @@ func (c *GRPCChannel) CallOnStream(ctx context.Context, request *command.Command
 	}
 	_ = stream.SendMsg(&wqkvv1.StreamRequest{Operations: []*wqkvv1.StreamOperation{BuildOperation(request)}}) // RecvMsg returns the cause of an error.
 	var response wqkvv1.StreamResponse
-	if err := stream.RecvMsg(&response); err != nil {
-		return command.Result{}, err
-	} else if len(response.Results) != 1 {
+	for len(response.Results) == 0 { // The notice of a drain has none.
+		if err := stream.RecvMsg(&response); err != nil {
+			return command.Result{}, err
+		}
+	}
+	if len(response.Results) != 1 {
 		return command.Result{}, fmt.Errorf("the stream returned %d results for one operation", len(response.Results))
 	}
 	if failure := response.Results[0].GetError(); failure != nil {

@@ -43,8 +43,8 @@ type KVStreamClient interface {
 	// The operations are independent: one that must follow another is sent after that one's result.
 	// The server stops reading while too many are unanswered, so read results while sending.
 	//
-	// The server ends the call with unavailable when the caller should reconnect, after it has answered every
-	// operation that it started. However a call ends, resend the unanswered ones unchanged on a new call.
+	// The status OK means that every operation has its result. Any other status says nothing about an
+	// operation without a result: it may have been applied, so resend it unchanged on a new call.
 	Execute(context.Context) *connect.BidiStreamForClient[v1.StreamRequest, v1.StreamResponse]
 }
 
@@ -84,8 +84,8 @@ type KVStreamHandler interface {
 	// The operations are independent: one that must follow another is sent after that one's result.
 	// The server stops reading while too many are unanswered, so read results while sending.
 	//
-	// The server ends the call with unavailable when the caller should reconnect, after it has answered every
-	// operation that it started. However a call ends, resend the unanswered ones unchanged on a new call.
+	// The status OK means that every operation has its result. Any other status says nothing about an
+	// operation without a result: it may have been applied, so resend it unchanged on a new call.
 	Execute(context.Context, *connect.BidiStream[v1.StreamRequest, v1.StreamResponse]) error
 }
 

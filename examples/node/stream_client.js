@@ -1,0 +1,75 @@
+// Many deposits through a stream, which survives the restart of its server.
+//
+// Usage: npm ci && node stream_client.js KEY COUNT [TARGET]
+
+import { randomUUID } from "node:crypto";
+import { setTimeout as sleep } from "node:timers/promises";
+
+import grpc from "@grpc/grpc-js";
+
+import { DEFAULT_TARGET, KVStream, openChannel } from "./channel.js";
+
+const MAX_IN_FLIGHT = 2000;
+const MAX_FAILURES = 10;
+const RETRYABLE_CODES = [grpc.status.UNAVAILABLE, grpc.status.RESOURCE_EXHAUSTED, grpc.status.UNKNOWN];
+
+/** Sends the operations of queue on one stream. Those that get no outcome return to queue. Returns the error that ended the stream, if any. */
+async function runStream(streams, queue, handleResult) {
+  const stream = streams.Execute();
+  const inFlight = new Map();
+  const sendOperations = () => {
+    if (stream.writableEnded) return;
+    const operations = queue.splice(0, MAX_IN_FLIGHT - inFlight.size);
+    for (const operation of operations) inFlight.set(operation.id, operation);
+    if (operations.length > 0) stream.write({ operations });
+    if (queue.length === 0) stream.end();
+  };
+  let failure;
+  try {
+    sendOperations();
+    for await (const response of stream) {
+      // grpc-js discards unread results when a stream ends with an error. Closing this side makes it end with OK.
+      if (response.draining) stream.end();
+      for (const result of response.results) {
+        if (RETRYABLE_CODES.includes(result.error?.code)) {
+          failure = new Error(result.error.message);
+          stream.end();
+        } else {
+          inFlight.delete(result.id);
+          handleResult(result);
+        }
+      }
+      sendOperations();
+    }
+  } catch (error) {
+    failure = error;
+    stream.cancel();
+  }
+  // Whatever the error, these may have been applied. Their idempotency keys make the resend safe.
+  queue.push(...inFlight.values());
+  return failure;
+}
+
+async function runExample(key, count, target) {
+  const channel = openChannel(target);
+  const streams = new KVStream(target, null, { channelOverride: channel });
+  // A real service uses each payment's own ID, stored before the first send.
+  const queue = Array.from({ length: count }, (_, id) => ({ id: String(id), add: { key, delta: "1", create: true, idempotency_key: randomUUID() } }));
+  let [appliedCount, streamCount, failureCount] = [0, 0, 0];
+  for (; queue.length > 0; streamCount++) {
+    const failure = await runStream(streams, queue, (result) => {
+      if (result.add?.applied) appliedCount++;
+      else console.error(`deposit ${result.id}: ${result.add?.reason ?? result.error.message}`);
+    });
+    if (failure && ++failureCount === MAX_FAILURES) throw new Error(`${queue.length} deposits have no known outcome`, { cause: failure });
+    if (failure) await sleep(Math.random() * 20 * 2 ** failureCount);
+  }
+  console.log(`applied: ${appliedCount}, streams: ${streamCount}, failed streams: ${failureCount}`);
+  channel.close();
+}
+
+if (!/^[0-9]+$/.test(process.argv[3])) {
+  console.error("usage: node stream_client.js KEY COUNT [TARGET]");
+  process.exit(2);
+}
+await runExample(process.argv[2], Number(process.argv[3]), process.argv[4] ?? DEFAULT_TARGET);
