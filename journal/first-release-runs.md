@@ -73,7 +73,7 @@ The low-load targets are 1.5 times two round trips, plus a flush for a write. On
 
 ## Gray failure
 
-![Latency and votes while one node of seven is slowed by 800 ms and recovers](../docs/gray-failure.svg)
+![Latency and votes while one node of seven is slowed by 800 ms and recovers](gray-failure.svg)
 
 One machine, 100,000 keys, 330,000 operations/s (under a third of saturation): `cd bench && go run ./scenario --rate 330000 CASE`.
 No operation failed. Rows marked † are ranges over three runs of commit `bb84a70`; the others are single runs of earlier commits.

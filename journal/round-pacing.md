@@ -82,7 +82,7 @@ The new build includes the takeover and the placement by load.
 | New | 2.4 / 14.5 / 31 | 8.3 / 23 / 40 | 14 / 37 / 51 | 16 / 31 / 46 | 22; 37 / 52 |
 
 The echo's own p99 varied from 11.5 to 17.5 ms, so ratios to it are soft. The healthy new build had 18 to 24 elections and up to 12 reweights per second among 504 shards; the old one had almost none.
-`peak.toml` then ran once, with the figures in docs/performance.md. Its closed loop reached 1.5 million operations/s, where 321 compare-and-sets of popular accounts timed out in conflicts.
+`peak.toml` then ran once, with [these figures](second-release-runs.md#separate-machines). Its closed loop reached 1.5 million operations/s, where 321 compare-and-sets of popular accounts timed out in conflicts.
 91 of 251 tables were not restored after the forced reweights, so the later phases ran with some manual tables.
 
 `proxy.toml`, read and write p99, Go client against proxy: 24 / 38 against 33 / 51, then 26 / 42 against 32 / 51, then 29 / 48 against 56 / 73.
