@@ -20,7 +20,6 @@ import (
 	"slices"
 	"time"
 
-	"bunting.example/wqkv/internal/base/protocol"
 	"bunting.example/wqkv/internal/core/command"
 )
 
@@ -97,9 +96,6 @@ func (m *updateMerger) buildContext() (context.Context, context.CancelFunc) {
 	return context.WithTimeout(context.Background(), min(timeout, time.Until(latest.deadline)))
 }
 
-// hasTurns is false until every node of the cluster is upgraded. The base then comes from a Get.
-func (m *updateMerger) hasTurns() bool { return m.client.router.GetMap().Supports(protocol.Version2) }
-
 // takeTurn sets the base, and reports whether it could.
 func (m *updateMerger) takeTurn() bool {
 	isBusy, isRead := m.readBase(command.TurnTry)
@@ -112,10 +108,7 @@ func (m *updateMerger) takeTurn() bool {
 func (m *updateMerger) readBase(step command.TurnStep) (isBusy, isRead bool) {
 	ctx, cancel := m.buildContext()
 	defer cancel()
-	request := command.Command{Kind: command.Get, Key: []byte(m.key)}
-	if m.hasTurns() {
-		request.Kind, request.TurnStep = command.Turn, step
-	}
+	request := command.Command{Kind: command.Turn, TurnStep: step, Key: []byte(m.key)}
 	result, err := m.client.router.Do(ctx, &request)
 	if failure, isFailure := errors.AsType[*Error](convertError(err)); isFailure {
 		m.handleFailure(ctx, failure)
@@ -135,9 +128,7 @@ func (m *updateMerger) readBase(step command.TurnStep) (isBusy, isRead bool) {
 // commitChanges evaluates the batch on the base. It returns false, and writes nothing, if every function declines.
 func (m *updateMerger) commitChanges() bool {
 	request := command.Command{Kind: command.Put, Key: []byte(m.key), ExpectedVersion: m.base.Version, RequestID: command.NewRequestID()}
-	if m.hasTurns() {
-		request.SetBase(m.base.Value, m.base.Found)
-	}
+	request.SetBase(m.base.Value, m.base.Found)
 	var hasChange bool
 	if request.Value, hasChange = m.evaluateBatch(RequestID(request.RequestID)); hasChange {
 		m.commit(&request)

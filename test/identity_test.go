@@ -100,8 +100,8 @@ func TestForeignNodeAtMemberAddressIsNeverUsed(t *testing.T) {
 	written, backupDirectory := dataSet{"written", 64, 20}, filepath.Join(own.directory, "backup")
 	own.writeData(written)
 	requireNoError(t, own.runCommand("backup", backupDirectory))
-	if output, _ := own.runBinary("restore", backupDirectory, "--dry-run", "--json"); !strings.Contains(strings.ReplaceAll(output, " ", ""), `"keys":160,`) {
-		t.Errorf("the backup is %s, expected 160 keys", output)
+	if output, _ := own.runBinary("restore", backupDirectory, "--dry-run", "--json"); !strings.Contains(strings.ReplaceAll(output, " ", ""), `"keys":224,`) {
+		t.Errorf("the backup is %s, expected 224 keys", output)
 	}
 	page, err := foreign.openClient().Scan(ctx, client.ScanRequest{Limit: 1000})
 	if err != nil || len(page.Entries) != foreignData.keyCount {

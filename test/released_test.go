@@ -15,10 +15,10 @@ import (
 	"sync/atomic"
 )
 
-// releasedCommit is the last commit of protocol version 1. Tests that use it need the git history.
-const releasedCommit = "2b31e5e"
+// releasedCommit is the last commit of protocol version 2. Tests that use it need the git history.
+const releasedCommit = "8f30b3f"
 
-// releasedKeyCount is the number of workers in testdata/released_client.
+// releasedKeyCount is the number of workers in testdata/released_client. Each also has two keys for transfers.
 const releasedKeyCount = 32
 
 // releasedBuild contains the executables of releasedCommit.

@@ -137,9 +137,6 @@ func TestSnapshotAddsUpAndRestoresPayments(t *testing.T) {
 		}
 		return nil
 	})
-	if output, exitCode := c.runExecutable(c.getReleasedBuild().binaryPath, "backup", directory+"-old", "--retry-timeout=1s", "--endpoints", c.Endpoints[0]); exitCode == 0 {
-		t.Errorf("the released command, which omits holds and transfers, made a backup: %s", output)
-	}
 	stopTransfers()
 
 	restored := c.startRestoreTarget(c.ListOtherNodes(c.Nodes[2])...)
@@ -168,8 +165,8 @@ func TestBackupBeforeTheRaiseSuitsTheReleasedCommit(t *testing.T) {
 	c := startReleasedCluster(t, 5, 5)
 	c.writeData(dataSet{"before", 50, 10})
 	directory := filepath.Join(c.directory, "backup")
-	if result := runJSONCommand[backup.ExportSummary](c.testCluster, "export", directory+".csv"); result.RowCount != 50 || result.Consistency != backup.ConsistencyNone {
-		t.Errorf("the export returned %+v, expected 50 rows and no snapshot", result)
+	if result := runJSONCommand[backup.ExportSummary](c.testCluster, "export", directory+".csv"); result.RowCount != 50 || result.Consistency == backup.ConsistencyNone {
+		t.Errorf("the export returned %+v, expected 50 rows from a snapshot", result)
 	}
 	requireNoError(t, c.runCommand("backup", directory))
 	if output, exitCode := c.runReleasedCommand("restore", directory, "--dry-run", "--json"); exitCode != 0 || !strings.Contains(output, `"keys":50,`) {

@@ -82,7 +82,7 @@ func TestUpgradeFromReleasedCommitFailsNoOperation(t *testing.T) {
 			continue
 		}
 		// Until the last node is upgraded, a node can go back, and be rebuilt from either version's snapshots.
-		c.waitForProtocolVersion(protocol.Version1, c.Nodes[:index+1]...)
+		c.waitForProtocolVersion(protocol.Version2, c.Nodes[:index+1]...)
 		c.restartWith(c.releasedPath, c.Nodes[:index+1]...)
 		c.restartWith(binaryPath, c.Nodes[:index+1]...)
 		for wiped, path := range map[int]string{0: binaryPath, 6: c.releasedPath} {
@@ -143,38 +143,18 @@ func TestProtocolVersionWaitsForEveryNodeAndThenExcludesOldBinaries(t *testing.T
 	c := startReleasedCluster(t, 7, 5)
 	data, dead := dataSet{"before", 50, 20}, c.Nodes[6]
 	c.writeData(data)
-	requireNoError(t, errors.Join(c.runCommand("add", "payer", "10", "--create"), c.runCommand("add", "payee", "0", "--create")))
-	newCommands := [][]string{{"transfer", "payer", "payee", "3"}, {"add", "payee", "1", "--idempotency-key", "order-1"}}
-	requireRefusals := func() {
-		for _, arguments := range newCommands {
-			if err := c.runCommand(arguments...); err == nil || !strings.Contains(err.Error(), "requires protocol version 2") {
-				t.Errorf("the error of %q is %v, expected a refusal that names the version", arguments, err)
-			}
-		}
-	}
-	requireRefusals()
 	c.restartWith(binaryPath, c.Nodes[:6]...)
-	requireRefusals()
 	requireNoError(t, c.KillNodes(dead))
 	c.Endpoints = c.Endpoints[:6]
-	importPath := filepath.Join(c.directory, "import.csv")
-	requireNoError(t, os.WriteFile(importPath, []byte("account,balance\nimported,5\n"), 0o600))
 	c.waitForOutput("are removed: n7.", "status")
-	c.waitForOutput("protocol version", "import", importPath)
-	c.waitForProtocolVersion(protocol.Version1, c.Nodes[:6]...)
+	c.waitForProtocolVersion(protocol.Version2, c.Nodes[:6]...)
 
 	requireNoError(t, c.runCommand("node", "remove", dead.ID))
 	c.waitForProtocolVersion(protocol.Latest, c.Nodes[:6]...)
-	for _, arguments := range append(newCommands, []string{"import", importPath}) {
-		requireNoError(t, c.runCommand(arguments...))
-	}
-	if entry, err := c.openClient().Get(t.Context(), "payee"); err != nil || string(entry.Value) != "4" {
-		t.Errorf("the payee has %+v, error %v; expected 4, since no refused command may take effect", entry, err)
-	}
 
 	spare := c.buildSpareNode()
 	c.startExecutable(c.releasedPath, spare)
-	c.waitForOutput("supports protocol version 1, expected 3", "node", "add", spare.GetAddress())
+	c.waitForOutput("supports protocol version 2, expected 3", "node", "add", spare.GetAddress())
 
 	// A downgrade. The manifest alone must stop it, since the map's file can be lost or lag behind the log.
 	downgraded := c.Nodes[0]
@@ -197,10 +177,10 @@ func TestMaxProtocolVersionDefersTheRaise(t *testing.T) {
 	requireNoError(t, c.KillNodes(c.Nodes...))
 
 	config := c.Config
-	config.DataDirectory, config.ServerArguments = filepath.Join(c.directory, "limited"), append(config.ServerArguments, "--max-protocol-version", "1")
+	config.DataDirectory, config.ServerArguments = filepath.Join(c.directory, "limited"), append(config.ServerArguments, "--max-protocol-version", "2")
 	c.startNodes(config)
 	for index, node := range c.Nodes {
-		c.waitForProtocolVersion(protocol.Version1, c.Nodes...)
+		c.waitForProtocolVersion(protocol.Version2, c.Nodes...)
 		node.Command = append(slices.Clone(node.Command), "--max-protocol-version", "3")
 		c.restartAtAddress(node, node.GetAddress())
 		if index < len(c.Nodes)-1 {

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"errors"
 	"time"
 
 	"connectrpc.com/connect"
@@ -90,11 +89,7 @@ func (r *run) setFault(addFault fault) error {
 	var group errgroup.Group
 	for node, request := range r.buildFaultSet(addFault) {
 		group.Go(func() error {
-			response, err := r.admins[node].SetFault(r.ctx, connect.NewRequest(request))
-			isRandom := request.LateMessagePercent+request.LateFlushPercent+request.LossPercent+float64(request.BitsPerSecond) > 0
-			if err == nil && isRandom && !response.Msg.SupportsRandomFaults {
-				return errors.New("the server cannot inject this fault; build it with bench/build-first-release.sh")
-			}
+			_, err := r.admins[node].SetFault(r.ctx, connect.NewRequest(request))
 			return err
 		})
 	}

@@ -55,7 +55,7 @@ func measureSnapshots(addFault fault, killsBackup bool) func(*run) error {
 	}
 }
 
-// runBackup returns the backup's consistency, which the first release does not report.
+// runBackup returns the backup's consistency.
 func (r *run) runBackup(isKilled bool) (string, error) {
 	directory := filepath.Join(r.directory, "backup-output")
 	defer os.RemoveAll(directory)

@@ -4,7 +4,6 @@ import (
 	"context"
 	"time"
 
-	"bunting.example/wqkv/internal/base/protocol"
 	"bunting.example/wqkv/internal/network/transport"
 	"bunting.example/wqkv/internal/router/core"
 )
@@ -22,10 +21,9 @@ type link struct {
 	hasPending chan struct{}
 }
 
-func (l *link) NotePendingRequests()         { notify(l.hasPending) }
-func (l *link) CountQueuedBytes() int        { return l.stream.CountQueuedBytes() }
-func (l *link) GetVersion() protocol.Version { return l.stream.GetVersion() }
-func (l *link) Close()                       { l.stream.Close() }
+func (l *link) NotePendingRequests()  { notify(l.hasPending) }
+func (l *link) CountQueuedBytes() int { return l.stream.CountQueuedBytes() }
+func (l *link) Close()                { l.stream.Close() }
 
 // runSession dials the session's node, and serves the connection until it fails or a frame is malformed.
 func (r *Router) runSession(session *core.Session) {

@@ -24,7 +24,7 @@ import (
 
 const (
 	repositoryRoot = "../.."
-	releasedCommit = "2b31e5e" // The release with protocol version 1.
+	releasedCommit = "8f30b3f" // The release with protocol version 2.
 )
 
 type options struct {

@@ -12,7 +12,7 @@ func init() {
 		},
 		mutant{
 			name: "cluster_id_is_not_compared", file: "network/identity/identity.go", original: "i.ClusterID != 0 && i.ClusterID != actual.ClusterID, ",
-			testPackage: "network/identity", testName: "TestCallerChecksNodeOfVersion1",
+			testPackage: "network/identity", testName: "TestCallerChecksTheAnsweringNode",
 		},
 	)
 }

@@ -33,7 +33,7 @@ func (c skewedConn) Write(data []byte) (int, error) {
 
 // runSnapshots exports the wallets as `wqkv export --sum` does. Three snapshots in four have no pause, so that credits cross them.
 func (s *session) runSnapshots(ctx context.Context) {
-	dialer, httpClient, scheme := transport.Dialer{TLS: s.config.TLS}, NewHTTPClient(s.config.TLS, false), selectScheme(s.config.TLS)
+	httpClient, scheme := NewHTTPClient(s.config.TLS, false), selectScheme(s.config.TLS)
 	skewedDialer := transport.Dialer{TLS: s.config.TLS, Wrap: func(conn net.Conn) net.Conn { return skewedConn{conn} }}
 	connection := router.New(router.Config{Endpoints: s.config.Endpoints, Dialer: skewedDialer, Timeout: s.config.Timeout})
 	defer connection.Close()
@@ -46,7 +46,7 @@ func (s *session) runSnapshots(ctx context.Context) {
 		s.recordSnapshot(ctx, &backup.Source{
 			Cluster: bulk.Cluster{Router: connection, RetryTimeout: s.config.Timeout}, MaxPause: selectPause(count, clusterMap),
 			BuildClient: func(target identity.Target) (connect.HTTPClient, string) {
-				return identity.HTTPClient{Target: target, Client: httpClient, Dialer: dialer}, scheme + target.Address
+				return identity.HTTPClient{Target: target, Client: httpClient}, scheme + target.Address
 			},
 		})
 	}

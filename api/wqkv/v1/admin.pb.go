@@ -181,9 +181,9 @@ type NodeInfo struct {
 	MapVersion uint64 `protobuf:"varint,9,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
 	// Data shards are numbered 1 to shard_count.
 	ShardCount uint32 `protobuf:"varint,10,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
-	// As `wqkv version` prints it. Empty from a node of protocol version 1.
+	// As `wqkv version` prints it.
 	BinaryVersion string `protobuf:"bytes,12,opt,name=binary_version,json=binaryVersion,proto3" json:"binary_version,omitempty"`
-	// The highest protocol version that the node supports and allows. Zero from a node of version 1.
+	// The highest protocol version that the node supports and allows.
 	MaxProtocolVersion uint32 `protobuf:"varint,13,opt,name=max_protocol_version,json=maxProtocolVersion,proto3" json:"max_protocol_version,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
@@ -896,8 +896,7 @@ type NodeStatus struct {
 	HaltReason  string `protobuf:"bytes,13,opt,name=halt_reason,json=haltReason,proto3" json:"halt_reason,omitempty"`
 	// The silent voters that the node's shards wait for because restarted replicas are unverified.
 	AwaitedVoters []string `protobuf:"bytes,14,rep,name=awaited_voters,json=awaitedVoters,proto3" json:"awaited_voters,omitempty"`
-	// Unset on a node with protocol version 1.
-	Load *Load `protobuf:"bytes,15,opt,name=load,proto3" json:"load,omitempty"`
+	Load          *Load    `protobuf:"bytes,15,opt,name=load,proto3" json:"load,omitempty"`
 	// Oldest first.
 	Events        []*Event `protobuf:"bytes,16,rep,name=events,proto3" json:"events,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1136,7 +1135,7 @@ type NodeSummary struct {
 	HaltReason  string `protobuf:"bytes,23,opt,name=halt_reason,json=haltReason,proto3" json:"halt_reason,omitempty"`
 	// The silent voters that the node's shards wait for because restarted replicas are unverified.
 	AwaitedVoters []string `protobuf:"bytes,24,rep,name=awaited_voters,json=awaitedVoters,proto3" json:"awaited_voters,omitempty"`
-	// Empty if the node did not answer or supports only protocol version 1.
+	// Empty if the node did not answer.
 	BinaryVersion string `protobuf:"bytes,25,opt,name=binary_version,json=binaryVersion,proto3" json:"binary_version,omitempty"`
 	// The highest protocol version that the node supports and allows. Zero if it did not answer.
 	MaxProtocolVersion uint32 `protobuf:"varint,26,opt,name=max_protocol_version,json=maxProtocolVersion,proto3" json:"max_protocol_version,omitempty"`
@@ -2232,7 +2231,7 @@ func (x *DurationRange) GetMax() *durationpb.Duration {
 
 type SetFaultResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// False from the first release, which silently ignores the fields of the request from 6 on.
+	// Always true. The `wqkv fault` of commit 8f30b3f requires it.
 	SupportsRandomFaults bool `protobuf:"varint,1,opt,name=supports_random_faults,json=supportsRandomFaults,proto3" json:"supports_random_faults,omitempty"`
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
@@ -2423,131 +2422,6 @@ func (x *GetShardDigestsResponse) GetDigests() []*ShardDigest {
 	return nil
 }
 
-type ExportShardRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	// Do not forward to the leader: export the replica of the node that is asked.
-	Local         bool `protobuf:"varint,2,opt,name=local,proto3" json:"local,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ExportShardRequest) Reset() {
-	*x = ExportShardRequest{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[26]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ExportShardRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ExportShardRequest) ProtoMessage() {}
-
-func (x *ExportShardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[26]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ExportShardRequest.ProtoReflect.Descriptor instead.
-func (*ExportShardRequest) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{26}
-}
-
-func (x *ExportShardRequest) GetShard() uint32 {
-	if x != nil {
-		return x.Shard
-	}
-	return 0
-}
-
-func (x *ExportShardRequest) GetLocal() bool {
-	if x != nil {
-		return x.Local
-	}
-	return false
-}
-
-// Every stream has at least one message. It is complete only if it ends without an error.
-type ExportShardResponse struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The log index of the exported state; equal in all messages.
-	AppliedIndex uint64   `protobuf:"varint,1,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
-	Entries      []*Entry `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"`
-	// No version issued by the shard up to applied_index is higher; equal in all messages.
-	MaxVersion uint64 `protobuf:"varint,3,opt,name=max_version,json=maxVersion,proto3" json:"max_version,omitempty"`
-	// Every request ID applied up to applied_index has an earlier timestamp, in Unix milliseconds; equal in all messages.
-	RequestHorizonMs int64 `protobuf:"varint,4,opt,name=request_horizon_ms,json=requestHorizonMs,proto3" json:"request_horizon_ms,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
-}
-
-func (x *ExportShardResponse) Reset() {
-	*x = ExportShardResponse{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[27]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ExportShardResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ExportShardResponse) ProtoMessage() {}
-
-func (x *ExportShardResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[27]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ExportShardResponse.ProtoReflect.Descriptor instead.
-func (*ExportShardResponse) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{27}
-}
-
-func (x *ExportShardResponse) GetAppliedIndex() uint64 {
-	if x != nil {
-		return x.AppliedIndex
-	}
-	return 0
-}
-
-func (x *ExportShardResponse) GetEntries() []*Entry {
-	if x != nil {
-		return x.Entries
-	}
-	return nil
-}
-
-func (x *ExportShardResponse) GetMaxVersion() uint64 {
-	if x != nil {
-		return x.MaxVersion
-	}
-	return 0
-}
-
-func (x *ExportShardResponse) GetRequestHorizonMs() int64 {
-	if x != nil {
-		return x.RequestHorizonMs
-	}
-	return 0
-}
-
 type ClearLostStateRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Node  string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
@@ -2559,7 +2433,7 @@ type ClearLostStateRequest struct {
 
 func (x *ClearLostStateRequest) Reset() {
 	*x = ClearLostStateRequest{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[28]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2571,7 +2445,7 @@ func (x *ClearLostStateRequest) String() string {
 func (*ClearLostStateRequest) ProtoMessage() {}
 
 func (x *ClearLostStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[28]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2584,7 +2458,7 @@ func (x *ClearLostStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClearLostStateRequest.ProtoReflect.Descriptor instead.
 func (*ClearLostStateRequest) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{28}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ClearLostStateRequest) GetNode() string {
@@ -2610,7 +2484,7 @@ type ClearLostStateResponse struct {
 
 func (x *ClearLostStateResponse) Reset() {
 	*x = ClearLostStateResponse{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[29]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2622,7 +2496,7 @@ func (x *ClearLostStateResponse) String() string {
 func (*ClearLostStateResponse) ProtoMessage() {}
 
 func (x *ClearLostStateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[29]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2635,7 +2509,7 @@ func (x *ClearLostStateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClearLostStateResponse.ProtoReflect.Descriptor instead.
 func (*ClearLostStateResponse) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{29}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ClearLostStateResponse) GetNodes() []string {
@@ -2656,7 +2530,7 @@ type TrustDisksRequest struct {
 
 func (x *TrustDisksRequest) Reset() {
 	*x = TrustDisksRequest{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[30]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2668,7 +2542,7 @@ func (x *TrustDisksRequest) String() string {
 func (*TrustDisksRequest) ProtoMessage() {}
 
 func (x *TrustDisksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[30]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2681,7 +2555,7 @@ func (x *TrustDisksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrustDisksRequest.ProtoReflect.Descriptor instead.
 func (*TrustDisksRequest) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{30}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *TrustDisksRequest) GetNode() string {
@@ -2709,7 +2583,7 @@ type TrustDisksResponse struct {
 
 func (x *TrustDisksResponse) Reset() {
 	*x = TrustDisksResponse{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[31]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2721,7 +2595,7 @@ func (x *TrustDisksResponse) String() string {
 func (*TrustDisksResponse) ProtoMessage() {}
 
 func (x *TrustDisksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[31]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2734,7 +2608,7 @@ func (x *TrustDisksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrustDisksResponse.ProtoReflect.Descriptor instead.
 func (*TrustDisksResponse) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{31}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *TrustDisksResponse) GetNodes() []string {
@@ -2760,7 +2634,7 @@ type InstallMapRequest struct {
 
 func (x *InstallMapRequest) Reset() {
 	*x = InstallMapRequest{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[32]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2772,7 +2646,7 @@ func (x *InstallMapRequest) String() string {
 func (*InstallMapRequest) ProtoMessage() {}
 
 func (x *InstallMapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[32]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2785,7 +2659,7 @@ func (x *InstallMapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InstallMapRequest.ProtoReflect.Descriptor instead.
 func (*InstallMapRequest) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{32}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *InstallMapRequest) GetEncodedMap() []byte {
@@ -2803,7 +2677,7 @@ type InstallMapResponse struct {
 
 func (x *InstallMapResponse) Reset() {
 	*x = InstallMapResponse{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[33]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2815,7 +2689,7 @@ func (x *InstallMapResponse) String() string {
 func (*InstallMapResponse) ProtoMessage() {}
 
 func (x *InstallMapResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[33]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2828,7 +2702,7 @@ func (x *InstallMapResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InstallMapResponse.ProtoReflect.Descriptor instead.
 func (*InstallMapResponse) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{33}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{31}
 }
 
 // PaymentStatus describes the money that is in no key. Amounts stop at the largest int64.
@@ -2852,7 +2726,7 @@ type PaymentStatus struct {
 
 func (x *PaymentStatus) Reset() {
 	*x = PaymentStatus{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[34]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2864,7 +2738,7 @@ func (x *PaymentStatus) String() string {
 func (*PaymentStatus) ProtoMessage() {}
 
 func (x *PaymentStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[34]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2877,7 +2751,7 @@ func (x *PaymentStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PaymentStatus.ProtoReflect.Descriptor instead.
 func (*PaymentStatus) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{34}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *PaymentStatus) GetHoldCount() int64 {
@@ -3162,16 +3036,7 @@ const file_wqkv_v1_admin_proto_rawDesc = "" +
 	"\rapplied_index\x18\x02 \x01(\x04R\fappliedIndex\x12\x16\n" +
 	"\x06digest\x18\x03 \x01(\x06R\x06digest\"I\n" +
 	"\x17GetShardDigestsResponse\x12.\n" +
-	"\adigests\x18\x01 \x03(\v2\x14.wqkv.v1.ShardDigestR\adigests\"@\n" +
-	"\x12ExportShardRequest\x12\x14\n" +
-	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
-	"\x05local\x18\x02 \x01(\bR\x05local\"\xb3\x01\n" +
-	"\x13ExportShardResponse\x12#\n" +
-	"\rapplied_index\x18\x01 \x01(\x04R\fappliedIndex\x12(\n" +
-	"\aentries\x18\x02 \x03(\v2\x0e.wqkv.v1.EntryR\aentries\x12\x1f\n" +
-	"\vmax_version\x18\x03 \x01(\x04R\n" +
-	"maxVersion\x12,\n" +
-	"\x12request_horizon_ms\x18\x04 \x01(\x03R\x10requestHorizonMs\"H\n" +
+	"\adigests\x18\x01 \x03(\v2\x14.wqkv.v1.ShardDigestR\adigests\"H\n" +
 	"\x15ClearLostStateRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x1b\n" +
 	"\tall_nodes\x18\x02 \x01(\bR\ballNodes\".\n" +
@@ -3196,7 +3061,7 @@ const file_wqkv_v1_admin_proto_rawDesc = "" +
 	"\rtransit_count\x18\x04 \x01(\x03R\ftransitCount\x12%\n" +
 	"\x0etransit_amount\x18\x05 \x01(\x03R\rtransitAmount\x12#\n" +
 	"\rstalled_count\x18\x06 \x01(\x03R\fstalledCount\x128\n" +
-	"\x18idempotency_record_count\x18\a \x01(\x03R\x16idempotencyRecordCount2\xe4\b\n" +
+	"\x18idempotency_record_count\x18\a \x01(\x03R\x16idempotencyRecordCount2\x98\b\n" +
 	"\x05Admin\x12=\n" +
 	"\vGetNodeInfo\x12\x1b.wqkv.v1.GetNodeInfoRequest\x1a\x11.wqkv.v1.NodeInfo\x123\n" +
 	"\x04Init\x12\x14.wqkv.v1.InitRequest\x1a\x15.wqkv.v1.InitResponse\x12C\n" +
@@ -3210,8 +3075,7 @@ const file_wqkv_v1_admin_proto_rawDesc = "" +
 	"RemoveNode\x12\x1a.wqkv.v1.RemoveNodeRequest\x1a\x1b.wqkv.v1.MembershipResponse\x12G\n" +
 	"\vReplaceNode\x12\x1b.wqkv.v1.ReplaceNodeRequest\x1a\x1b.wqkv.v1.MembershipResponse\x12?\n" +
 	"\bSetFault\x12\x18.wqkv.v1.SetFaultRequest\x1a\x19.wqkv.v1.SetFaultResponse\x12T\n" +
-	"\x0fGetShardDigests\x12\x1f.wqkv.v1.GetShardDigestsRequest\x1a .wqkv.v1.GetShardDigestsResponse\x12J\n" +
-	"\vExportShard\x12\x1b.wqkv.v1.ExportShardRequest\x1a\x1c.wqkv.v1.ExportShardResponse0\x01\x12Q\n" +
+	"\x0fGetShardDigests\x12\x1f.wqkv.v1.GetShardDigestsRequest\x1a .wqkv.v1.GetShardDigestsResponse\x12Q\n" +
 	"\x0eClearLostState\x12\x1e.wqkv.v1.ClearLostStateRequest\x1a\x1f.wqkv.v1.ClearLostStateResponse\x12E\n" +
 	"\n" +
 	"TrustDisks\x12\x1a.wqkv.v1.TrustDisksRequest\x1a\x1b.wqkv.v1.TrustDisksResponse\x12E\n" +
@@ -3230,7 +3094,7 @@ func file_wqkv_v1_admin_proto_rawDescGZIP() []byte {
 	return file_wqkv_v1_admin_proto_rawDescData
 }
 
-var file_wqkv_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
+var file_wqkv_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_wqkv_v1_admin_proto_goTypes = []any{
 	(*ClusterSettings)(nil),         // 0: wqkv.v1.ClusterSettings
 	(*GetNodeInfoRequest)(nil),      // 1: wqkv.v1.GetNodeInfoRequest
@@ -3258,92 +3122,86 @@ var file_wqkv_v1_admin_proto_goTypes = []any{
 	(*GetShardDigestsRequest)(nil),  // 23: wqkv.v1.GetShardDigestsRequest
 	(*ShardDigest)(nil),             // 24: wqkv.v1.ShardDigest
 	(*GetShardDigestsResponse)(nil), // 25: wqkv.v1.GetShardDigestsResponse
-	(*ExportShardRequest)(nil),      // 26: wqkv.v1.ExportShardRequest
-	(*ExportShardResponse)(nil),     // 27: wqkv.v1.ExportShardResponse
-	(*ClearLostStateRequest)(nil),   // 28: wqkv.v1.ClearLostStateRequest
-	(*ClearLostStateResponse)(nil),  // 29: wqkv.v1.ClearLostStateResponse
-	(*TrustDisksRequest)(nil),       // 30: wqkv.v1.TrustDisksRequest
-	(*TrustDisksResponse)(nil),      // 31: wqkv.v1.TrustDisksResponse
-	(*InstallMapRequest)(nil),       // 32: wqkv.v1.InstallMapRequest
-	(*InstallMapResponse)(nil),      // 33: wqkv.v1.InstallMapResponse
-	(*PaymentStatus)(nil),           // 34: wqkv.v1.PaymentStatus
-	nil,                             // 35: wqkv.v1.NodeStatus.CountersEntry
-	nil,                             // 36: wqkv.v1.SetFaultRequest.LinkDelaysEntry
-	(*durationpb.Duration)(nil),     // 37: google.protobuf.Duration
-	(*Load)(nil),                    // 38: wqkv.v1.Load
-	(*Event)(nil),                   // 39: wqkv.v1.Event
-	(*Entry)(nil),                   // 40: wqkv.v1.Entry
+	(*ClearLostStateRequest)(nil),   // 26: wqkv.v1.ClearLostStateRequest
+	(*ClearLostStateResponse)(nil),  // 27: wqkv.v1.ClearLostStateResponse
+	(*TrustDisksRequest)(nil),       // 28: wqkv.v1.TrustDisksRequest
+	(*TrustDisksResponse)(nil),      // 29: wqkv.v1.TrustDisksResponse
+	(*InstallMapRequest)(nil),       // 30: wqkv.v1.InstallMapRequest
+	(*InstallMapResponse)(nil),      // 31: wqkv.v1.InstallMapResponse
+	(*PaymentStatus)(nil),           // 32: wqkv.v1.PaymentStatus
+	nil,                             // 33: wqkv.v1.NodeStatus.CountersEntry
+	nil,                             // 34: wqkv.v1.SetFaultRequest.LinkDelaysEntry
+	(*durationpb.Duration)(nil),     // 35: google.protobuf.Duration
+	(*Load)(nil),                    // 36: wqkv.v1.Load
+	(*Event)(nil),                   // 37: wqkv.v1.Event
 }
 var file_wqkv_v1_admin_proto_depIdxs = []int32{
-	37, // 0: wqkv.v1.ClusterSettings.request_retention:type_name -> google.protobuf.Duration
-	37, // 1: wqkv.v1.ClusterSettings.rebuild_delay:type_name -> google.protobuf.Duration
-	37, // 2: wqkv.v1.ClusterSettings.idempotency_retention:type_name -> google.protobuf.Duration
+	35, // 0: wqkv.v1.ClusterSettings.request_retention:type_name -> google.protobuf.Duration
+	35, // 1: wqkv.v1.ClusterSettings.rebuild_delay:type_name -> google.protobuf.Duration
+	35, // 2: wqkv.v1.ClusterSettings.idempotency_retention:type_name -> google.protobuf.Duration
 	0,  // 3: wqkv.v1.InitRequest.settings:type_name -> wqkv.v1.ClusterSettings
 	0,  // 4: wqkv.v1.InitResponse.settings:type_name -> wqkv.v1.ClusterSettings
 	5,  // 5: wqkv.v1.ShardStatus.members:type_name -> wqkv.v1.Member
 	5,  // 6: wqkv.v1.ShardStatus.previous_members:type_name -> wqkv.v1.Member
-	34, // 7: wqkv.v1.ShardStatus.payments:type_name -> wqkv.v1.PaymentStatus
+	32, // 7: wqkv.v1.ShardStatus.payments:type_name -> wqkv.v1.PaymentStatus
 	2,  // 8: wqkv.v1.NodeStatus.info:type_name -> wqkv.v1.NodeInfo
 	6,  // 9: wqkv.v1.NodeStatus.shards:type_name -> wqkv.v1.ShardStatus
 	7,  // 10: wqkv.v1.NodeStatus.peers:type_name -> wqkv.v1.PeerHealth
-	35, // 11: wqkv.v1.NodeStatus.counters:type_name -> wqkv.v1.NodeStatus.CountersEntry
-	38, // 12: wqkv.v1.NodeStatus.load:type_name -> wqkv.v1.Load
-	39, // 13: wqkv.v1.NodeStatus.events:type_name -> wqkv.v1.Event
-	38, // 14: wqkv.v1.NodeSummary.load:type_name -> wqkv.v1.Load
+	33, // 11: wqkv.v1.NodeStatus.counters:type_name -> wqkv.v1.NodeStatus.CountersEntry
+	36, // 12: wqkv.v1.NodeStatus.load:type_name -> wqkv.v1.Load
+	37, // 13: wqkv.v1.NodeStatus.events:type_name -> wqkv.v1.Event
+	36, // 14: wqkv.v1.NodeSummary.load:type_name -> wqkv.v1.Load
 	0,  // 15: wqkv.v1.ClusterStatus.settings:type_name -> wqkv.v1.ClusterSettings
 	11, // 16: wqkv.v1.ClusterStatus.nodes:type_name -> wqkv.v1.NodeSummary
 	6,  // 17: wqkv.v1.ClusterStatus.shards:type_name -> wqkv.v1.ShardStatus
-	38, // 18: wqkv.v1.ClusterStatus.load:type_name -> wqkv.v1.Load
-	39, // 19: wqkv.v1.ClusterStatus.events:type_name -> wqkv.v1.Event
-	34, // 20: wqkv.v1.ClusterStatus.payments:type_name -> wqkv.v1.PaymentStatus
+	36, // 18: wqkv.v1.ClusterStatus.load:type_name -> wqkv.v1.Load
+	37, // 19: wqkv.v1.ClusterStatus.events:type_name -> wqkv.v1.Event
+	32, // 20: wqkv.v1.ClusterStatus.payments:type_name -> wqkv.v1.PaymentStatus
 	5,  // 21: wqkv.v1.ReweightRequest.members:type_name -> wqkv.v1.Member
-	37, // 22: wqkv.v1.SetFaultRequest.network_delay:type_name -> google.protobuf.Duration
-	37, // 23: wqkv.v1.SetFaultRequest.disk_delay:type_name -> google.protobuf.Duration
-	36, // 24: wqkv.v1.SetFaultRequest.link_delays:type_name -> wqkv.v1.SetFaultRequest.LinkDelaysEntry
+	35, // 22: wqkv.v1.SetFaultRequest.network_delay:type_name -> google.protobuf.Duration
+	35, // 23: wqkv.v1.SetFaultRequest.disk_delay:type_name -> google.protobuf.Duration
+	34, // 24: wqkv.v1.SetFaultRequest.link_delays:type_name -> wqkv.v1.SetFaultRequest.LinkDelaysEntry
 	21, // 25: wqkv.v1.SetFaultRequest.stall_duration:type_name -> wqkv.v1.DurationRange
 	21, // 26: wqkv.v1.SetFaultRequest.late_delay:type_name -> wqkv.v1.DurationRange
-	37, // 27: wqkv.v1.DurationRange.min:type_name -> google.protobuf.Duration
-	37, // 28: wqkv.v1.DurationRange.max:type_name -> google.protobuf.Duration
+	35, // 27: wqkv.v1.DurationRange.min:type_name -> google.protobuf.Duration
+	35, // 28: wqkv.v1.DurationRange.max:type_name -> google.protobuf.Duration
 	24, // 29: wqkv.v1.GetShardDigestsResponse.digests:type_name -> wqkv.v1.ShardDigest
-	40, // 30: wqkv.v1.ExportShardResponse.entries:type_name -> wqkv.v1.Entry
-	37, // 31: wqkv.v1.SetFaultRequest.LinkDelaysEntry.value:type_name -> google.protobuf.Duration
-	1,  // 32: wqkv.v1.Admin.GetNodeInfo:input_type -> wqkv.v1.GetNodeInfoRequest
-	3,  // 33: wqkv.v1.Admin.Init:input_type -> wqkv.v1.InitRequest
-	8,  // 34: wqkv.v1.Admin.GetNodeStatus:input_type -> wqkv.v1.GetNodeStatusRequest
-	10, // 35: wqkv.v1.Admin.GetClusterStatus:input_type -> wqkv.v1.GetClusterStatusRequest
-	13, // 36: wqkv.v1.Admin.ShowShard:input_type -> wqkv.v1.ShowShardRequest
-	14, // 37: wqkv.v1.Admin.Reweight:input_type -> wqkv.v1.ReweightRequest
-	15, // 38: wqkv.v1.Admin.AddNodes:input_type -> wqkv.v1.AddNodesRequest
-	16, // 39: wqkv.v1.Admin.DrainNode:input_type -> wqkv.v1.DrainNodeRequest
-	17, // 40: wqkv.v1.Admin.RemoveNode:input_type -> wqkv.v1.RemoveNodeRequest
-	18, // 41: wqkv.v1.Admin.ReplaceNode:input_type -> wqkv.v1.ReplaceNodeRequest
-	20, // 42: wqkv.v1.Admin.SetFault:input_type -> wqkv.v1.SetFaultRequest
-	23, // 43: wqkv.v1.Admin.GetShardDigests:input_type -> wqkv.v1.GetShardDigestsRequest
-	26, // 44: wqkv.v1.Admin.ExportShard:input_type -> wqkv.v1.ExportShardRequest
-	28, // 45: wqkv.v1.Admin.ClearLostState:input_type -> wqkv.v1.ClearLostStateRequest
-	30, // 46: wqkv.v1.Admin.TrustDisks:input_type -> wqkv.v1.TrustDisksRequest
-	32, // 47: wqkv.v1.Admin.InstallMap:input_type -> wqkv.v1.InstallMapRequest
-	2,  // 48: wqkv.v1.Admin.GetNodeInfo:output_type -> wqkv.v1.NodeInfo
-	4,  // 49: wqkv.v1.Admin.Init:output_type -> wqkv.v1.InitResponse
-	9,  // 50: wqkv.v1.Admin.GetNodeStatus:output_type -> wqkv.v1.NodeStatus
-	12, // 51: wqkv.v1.Admin.GetClusterStatus:output_type -> wqkv.v1.ClusterStatus
-	6,  // 52: wqkv.v1.Admin.ShowShard:output_type -> wqkv.v1.ShardStatus
-	6,  // 53: wqkv.v1.Admin.Reweight:output_type -> wqkv.v1.ShardStatus
-	19, // 54: wqkv.v1.Admin.AddNodes:output_type -> wqkv.v1.MembershipResponse
-	19, // 55: wqkv.v1.Admin.DrainNode:output_type -> wqkv.v1.MembershipResponse
-	19, // 56: wqkv.v1.Admin.RemoveNode:output_type -> wqkv.v1.MembershipResponse
-	19, // 57: wqkv.v1.Admin.ReplaceNode:output_type -> wqkv.v1.MembershipResponse
-	22, // 58: wqkv.v1.Admin.SetFault:output_type -> wqkv.v1.SetFaultResponse
-	25, // 59: wqkv.v1.Admin.GetShardDigests:output_type -> wqkv.v1.GetShardDigestsResponse
-	27, // 60: wqkv.v1.Admin.ExportShard:output_type -> wqkv.v1.ExportShardResponse
-	29, // 61: wqkv.v1.Admin.ClearLostState:output_type -> wqkv.v1.ClearLostStateResponse
-	31, // 62: wqkv.v1.Admin.TrustDisks:output_type -> wqkv.v1.TrustDisksResponse
-	33, // 63: wqkv.v1.Admin.InstallMap:output_type -> wqkv.v1.InstallMapResponse
-	48, // [48:64] is the sub-list for method output_type
-	32, // [32:48] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	35, // 30: wqkv.v1.SetFaultRequest.LinkDelaysEntry.value:type_name -> google.protobuf.Duration
+	1,  // 31: wqkv.v1.Admin.GetNodeInfo:input_type -> wqkv.v1.GetNodeInfoRequest
+	3,  // 32: wqkv.v1.Admin.Init:input_type -> wqkv.v1.InitRequest
+	8,  // 33: wqkv.v1.Admin.GetNodeStatus:input_type -> wqkv.v1.GetNodeStatusRequest
+	10, // 34: wqkv.v1.Admin.GetClusterStatus:input_type -> wqkv.v1.GetClusterStatusRequest
+	13, // 35: wqkv.v1.Admin.ShowShard:input_type -> wqkv.v1.ShowShardRequest
+	14, // 36: wqkv.v1.Admin.Reweight:input_type -> wqkv.v1.ReweightRequest
+	15, // 37: wqkv.v1.Admin.AddNodes:input_type -> wqkv.v1.AddNodesRequest
+	16, // 38: wqkv.v1.Admin.DrainNode:input_type -> wqkv.v1.DrainNodeRequest
+	17, // 39: wqkv.v1.Admin.RemoveNode:input_type -> wqkv.v1.RemoveNodeRequest
+	18, // 40: wqkv.v1.Admin.ReplaceNode:input_type -> wqkv.v1.ReplaceNodeRequest
+	20, // 41: wqkv.v1.Admin.SetFault:input_type -> wqkv.v1.SetFaultRequest
+	23, // 42: wqkv.v1.Admin.GetShardDigests:input_type -> wqkv.v1.GetShardDigestsRequest
+	26, // 43: wqkv.v1.Admin.ClearLostState:input_type -> wqkv.v1.ClearLostStateRequest
+	28, // 44: wqkv.v1.Admin.TrustDisks:input_type -> wqkv.v1.TrustDisksRequest
+	30, // 45: wqkv.v1.Admin.InstallMap:input_type -> wqkv.v1.InstallMapRequest
+	2,  // 46: wqkv.v1.Admin.GetNodeInfo:output_type -> wqkv.v1.NodeInfo
+	4,  // 47: wqkv.v1.Admin.Init:output_type -> wqkv.v1.InitResponse
+	9,  // 48: wqkv.v1.Admin.GetNodeStatus:output_type -> wqkv.v1.NodeStatus
+	12, // 49: wqkv.v1.Admin.GetClusterStatus:output_type -> wqkv.v1.ClusterStatus
+	6,  // 50: wqkv.v1.Admin.ShowShard:output_type -> wqkv.v1.ShardStatus
+	6,  // 51: wqkv.v1.Admin.Reweight:output_type -> wqkv.v1.ShardStatus
+	19, // 52: wqkv.v1.Admin.AddNodes:output_type -> wqkv.v1.MembershipResponse
+	19, // 53: wqkv.v1.Admin.DrainNode:output_type -> wqkv.v1.MembershipResponse
+	19, // 54: wqkv.v1.Admin.RemoveNode:output_type -> wqkv.v1.MembershipResponse
+	19, // 55: wqkv.v1.Admin.ReplaceNode:output_type -> wqkv.v1.MembershipResponse
+	22, // 56: wqkv.v1.Admin.SetFault:output_type -> wqkv.v1.SetFaultResponse
+	25, // 57: wqkv.v1.Admin.GetShardDigests:output_type -> wqkv.v1.GetShardDigestsResponse
+	27, // 58: wqkv.v1.Admin.ClearLostState:output_type -> wqkv.v1.ClearLostStateResponse
+	29, // 59: wqkv.v1.Admin.TrustDisks:output_type -> wqkv.v1.TrustDisksResponse
+	31, // 60: wqkv.v1.Admin.InstallMap:output_type -> wqkv.v1.InstallMapResponse
+	46, // [46:61] is the sub-list for method output_type
+	31, // [31:46] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_wqkv_v1_admin_proto_init() }
@@ -3367,7 +3225,7 @@ func file_wqkv_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wqkv_v1_admin_proto_rawDesc), len(file_wqkv_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   37,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -93,7 +93,7 @@ func (x *ReadShardRequest) GetSalvage() bool {
 }
 
 // Every stream has at least one part. It is complete only if it ends without an error.
-// Fields 1 to 4 are those of ExportShardResponse, so a backup of the first release is a run of parts too.
+// A backup of format version 1 is a run of parts with only fields 1 to 4.
 type ShardPart struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	AppliedIndex uint64                 `protobuf:"varint,1,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`

@@ -12,13 +12,15 @@ package protocol
 type Version uint8
 
 const (
-	// Version1 is the protocol of commit 2b31e5e, which does not negotiate.
+	// Version1 is the protocol of commit 2b31e5e. Its stored data is still read, but its nodes and clients are refused.
 	Version1 Version = 1
 	// Version2 is the protocol of commit 8f30b3f.
 	Version2 Version = 2
 	// Version3 is described in docs/formats.md.
 	Version3 Version = 3
 
+	// Oldest is the lowest version of a peer or a client that this binary accepts.
+	Oldest = Version2
 	// Latest is the highest version that this binary supports.
 	Latest = Version3
 )

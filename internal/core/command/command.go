@@ -58,7 +58,7 @@ type Command struct {
 	ClockMs, RetentionMs int64
 }
 
-// Flags modify a write. Each needs protocol version 2.
+// Flags modify a write.
 type Flags uint8
 
 const (
@@ -84,40 +84,22 @@ func (c *Command) SetBounds(minBalance, maxBalance *int64) {
 	}
 }
 
-// GetMinVersion returns the first protocol version that has c.
-func (c *Command) GetMinVersion() protocol.Version {
-	if c.Kind > Fence || c.Flags != 0 || c.HasExpectedDigest() {
-		return protocol.Version2
-	}
-	return protocol.Version1
-}
+// GetMinVersion returns the protocol version that a cluster needs for c.
+func (c *Command) GetMinVersion() protocol.Version { return protocol.Oldest }
 
-// IsSupported reports whether a cluster at version can execute what AppendForCluster makes of c.
-func (c *Command) IsSupported(version protocol.Version) bool {
-	return version >= protocol.Version2 || c.Kind <= Fence && c.Flags&^FlagDefaultMinimum == 0 && !c.HasExpectedDigest()
-}
-
-// AppendForCluster appends the encoding of c for a cluster at version with shardCount
-// data shards. At version 1 the default minimum also stops credits.
-func (c *Command) AppendForCluster(dst []byte, version protocol.Version, shardCount int) []byte {
-	if !c.Kind.NeedsShardCount() && c.GetMinVersion() <= version {
+// AppendForCluster appends the encoding of c for a cluster with shardCount data shards.
+func (c *Command) AppendForCluster(dst []byte, shardCount int) []byte {
+	if !c.Kind.NeedsShardCount() {
 		return c.AppendTo(dst)
 	}
 	adapted := *c
 	adapted.ShardCount = uint32(shardCount)
-	if version < protocol.Version2 {
-		adapted.Flags &^= FlagDefaultMinimum
-	}
 	return adapted.AppendTo(dst)
 }
 
 // RefuseVersion returns the answer of a cluster at version, which is below GetMinVersion.
 func (c *Command) RefuseVersion(version protocol.Version) *Result {
-	feature := c.Kind.String()
-	if c.HasIdempotencyKey() {
-		feature = "idempotency_key"
-	}
-	message := fmt.Sprintf("%s requires protocol version %d, and the cluster is at %d: finish the upgrade of all nodes", feature, c.GetMinVersion(), version)
+	message := fmt.Sprintf("%s requires protocol version %d, and the cluster is at %d: finish the upgrade of all nodes", c.Kind, c.GetMinVersion(), version)
 	return &Result{Status: StatusUnavailable, Refusal: RefusalUpgradeIncomplete, Message: message}
 }
 

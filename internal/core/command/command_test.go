@@ -9,7 +9,6 @@ import (
 
 	"github.com/google/uuid"
 
-	"bunting.example/wqkv/internal/base/protocol"
 	"bunting.example/wqkv/internal/core/quorum"
 )
 
@@ -68,24 +67,6 @@ func TestCommandRoundTrip(t *testing.T) {
 	}
 }
 
-func TestAppendForClusterAdaptsToVersion1(t *testing.T) {
-	released := Command{Kind: Add, Key: sampleKey, RequestID: sampleID, Delta: 30, MaxBalance: NoMaxBalance}
-	credit := released
-	credit.SetBounds(nil, nil)
-	if encoded, isSupported := credit.AppendForCluster(nil, protocol.Version1, 8), credit.IsSupported(protocol.Version1); !isSupported || !reflect.DeepEqual(encoded, released.AppendTo(nil)) {
-		t.Errorf("encoded %v (supported: %v), expected the encoding of version 1", encoded, isSupported)
-	}
-	if encoded := credit.AppendForCluster(nil, protocol.Version2, 8); PeekFlags(encoded) != FlagDefaultMinimum {
-		t.Errorf("flags = %#x, expected FlagDefaultMinimum", PeekFlags(encoded))
-	}
-	if err := credit.SetIdempotencyKey("payment-1"); err != nil {
-		t.Fatal(err)
-	}
-	if credit.IsSupported(protocol.Version1) {
-		t.Error("version 1 accepted an idempotency key")
-	}
-}
-
 func TestResultRoundTrip(t *testing.T) {
 	var actual Result
 	for _, expected := range []Result{
@@ -95,26 +76,10 @@ func TestResultRoundTrip(t *testing.T) {
 		{Version: 3, Successor: math.MaxUint64},
 		{},
 	} {
-		assertDecodesExactly(t, expected.AppendTo(nil, protocol.Version2), actual.Decode)
+		assertDecodesExactly(t, expected.AppendTo(nil), actual.Decode)
 		if !reflect.DeepEqual(actual, expected) {
 			t.Errorf("decoded %+v, expected %+v", actual, expected)
 		}
-	}
-}
-
-func TestVersion1ResultOmitsNewFields(t *testing.T) {
-	result := Result{Status: StatusUnavailable, Refusal: RefusalNoQuorum, Message: "m", Leader: 4, Successor: 5}
-	if actual, expected := result.AppendTo(nil, protocol.Version1), []byte{7, 0, 0, 0, 0, 1, 'm', 4, 0}; !reflect.DeepEqual(actual, expected) {
-		t.Errorf("encoded %v, expected %v", actual, expected)
-	}
-	common := Result{Version: 300, Value: []byte("12"), Leader: 4}
-	if first, second := common.AppendTo(nil, protocol.Version1), common.AppendTo(nil, protocol.Version2); !reflect.DeepEqual(first, second) {
-		t.Errorf("version 2 encoded %v, expected the %v of version 1", second, first)
-	}
-	result = Result{Status: StatusExhausted, Refusal: RefusalQueueFull, Message: QueueFullMessage}
-	var actual Result
-	if err := actual.Decode(result.AppendTo(nil, protocol.Version1)); err != nil || !reflect.DeepEqual(actual, result) {
-		t.Errorf("decoded %+v, %v; expected %+v", actual, err, result)
 	}
 }
 

@@ -5,7 +5,7 @@ package command
 type Refusal uint8
 
 const (
-	// RefusalNone means that Status is the whole classification, or that the sender speaks protocol version 1.
+	// RefusalNone means that Status is the whole classification.
 	RefusalNone Refusal = iota
 	// RefusalQueueFull means that the node's request queue is full. A client should send that node less.
 	RefusalQueueFull
@@ -51,5 +51,5 @@ var refusalNames = []string{
 
 func (r Refusal) String() string { return formatEnum(refusalNames, "refusal", uint8(r)) }
 
-// QueueFullMessage is the Message of RefusalQueueFull. Protocol version 1 identifies that refusal by this text.
+// QueueFullMessage is the Message of RefusalQueueFull.
 const QueueFullMessage = "the node is overloaded: its request queue is full"

@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 
 	"bunting.example/wqkv/internal/base/codec"
-	"bunting.example/wqkv/internal/base/protocol"
 	"bunting.example/wqkv/internal/core/quorum"
 )
 
@@ -139,14 +138,13 @@ func GetCause(status Status, refusal Refusal) string {
 	return status.String()
 }
 
-// extensionFlag, in the status byte, announces the fields of protocol version 2 after those of
-// version 1. A result that sets none of them has the same encoding in both versions.
+// extensionFlag, in the status byte, announces Refusal and Successor, which most results lack.
 const extensionFlag = 0x80
 
-// AppendTo appends the encoding of r, without the fields that version lacks.
-func (r *Result) AppendTo(dst []byte, version protocol.Version) []byte {
+// AppendTo appends the encoding of r.
+func (r *Result) AppendTo(dst []byte) []byte {
 	status := byte(r.Status)
-	if version >= protocol.Version2 && (r.Refusal != RefusalNone || r.Successor != 0) {
+	if r.Refusal != RefusalNone || r.Successor != 0 {
 		status |= extensionFlag
 	}
 	dst = binary.AppendUvarint(append(dst, status, byte(r.Reason)), r.Version)
@@ -162,7 +160,7 @@ func (r *Result) AppendTo(dst []byte, version protocol.Version) []byte {
 	return dst
 }
 
-// Decode overwrites r with the result in src, of any protocol version. Value aliases src, or is nil if empty.
+// Decode overwrites r with the result in src. Value aliases src, or is nil if empty.
 func (r *Result) Decode(src []byte) error {
 	reader := codec.NewReader(src)
 	status := reader.Byte()
@@ -179,8 +177,6 @@ func (r *Result) Decode(src []byte) error {
 	}
 	if status&extensionFlag != 0 {
 		r.Refusal, r.Successor = Refusal(reader.Byte()), quorum.NodeID(reader.Uvarint())
-	} else if r.Status == StatusExhausted && r.Message == QueueFullMessage {
-		r.Refusal = RefusalQueueFull
 	}
 	if r.Status > StatusUnknown {
 		reader.Fail()

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"time"
 
-	"bunting.example/wqkv/internal/base/protocol"
 	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/core/planner"
 	"bunting.example/wqkv/internal/core/quorum"
@@ -39,8 +38,8 @@ func (e *Engine) Submit(ticket Ticket, id quorum.ShardID, keyHash uint64, body [
 		e.counters.Writes++
 		target.work += planner.WriteWork
 	}
-	// The flag is set here, not by the client, so that it also bounds the outcomes of a released client.
-	if kind == command.Put && e.clusterMap.Supports(protocol.Version2) {
+	// The flag is set here, not by the client, so that it bounds the outcomes of every client.
+	if kind == command.Put {
 		flags := command.PeekFlags(body)
 		command.SetEncodedFlags(body, flags|command.FlagSmallOutcome)
 		defer command.SetEncodedFlags(body, flags)

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"bunting.example/wqkv/internal/base/protocol"
 	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/core/engine"
 	"bunting.example/wqkv/internal/core/health"
@@ -109,15 +108,8 @@ func TestRejectedPutsDoNotStoreValue(t *testing.T) {
 	}
 }
 
-// startVersion1Cluster returns a cluster whose upgrade has not finished, so that a rejected Put stores the value.
-func startVersion1Cluster(t *testing.T) *cluster {
-	c := startCluster(t)
-	c.clusterMap.ProtocolVersion = protocol.Version1
-	return c
-}
-
 func TestLimitedNodeExpiresOutcomesOfRejectedPuts(t *testing.T) {
-	c := startVersion1Cluster(t)
+	c := startCluster(t)
 	c.Put(1, largeValue)
 	const rejectedCount = 20
 	for range rejectedCount {
@@ -126,28 +118,11 @@ func TestLimitedNodeExpiresOutcomesOfRejectedPuts(t *testing.T) {
 		c.ExpectStatus(c.Submit(1, create), command.StatusRejected)
 	}
 	c.Advance(settleDelay)
-	if size := c.getStatus(5).Store.OutcomeBytes; size < rejectedCount*command.MaxValueBytes {
-		t.Fatalf("outcomes take %d bytes, expected a copy of the value in each of %d", size, rejectedCount)
+	if count := c.getStatus(5).Store.OutcomeCount; count < rejectedCount {
+		t.Fatalf("node 5 has %d outcomes, expected at least %d", count, rejectedCount)
 	}
 	c.nodes[5].engine.SetResourceLimit("memory is low")
 	c.WaitUntil("node 5 has no outcomes", func() bool { return c.getStatus(5).Store.OutcomeCount == 0 })
-}
-
-func TestLimitedNodeSkipsOutcomesThatHaveExpired(t *testing.T) {
-	c := startVersion1Cluster(t)
-	c.Put(1, largeValue)
-	c.Advance(settleDelay)
-	c.nodes[5].engine.SetResourceLimit("memory is low")
-	c.Advance(settleDelay)
-	for range 100 {
-		create := c.BuildPut("")
-		create.Overwrite = false
-		c.ExpectStatus(c.Submit(1, create), command.StatusRejected)
-	}
-	c.WaitUntil("node 5 has no outcomes", func() bool { return c.getStatus(5).Store.OutcomeCount == 0 })
-	if count := c.nodes[5].engine.GetStatus().Counters.SnapshotsInstalled; count != 1 {
-		t.Fatalf("node 5 installed %d snapshots, expected 1 instead of the entries that create 100 large outcomes", count)
-	}
 }
 
 func TestLimitedNodeRecoversAfterRestart(t *testing.T) {

@@ -4,7 +4,6 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"bunting.example/wqkv/internal/base/protocol"
 	"bunting.example/wqkv/internal/core/health"
 	"bunting.example/wqkv/internal/core/placement"
 	"bunting.example/wqkv/internal/core/planner"
@@ -94,7 +93,7 @@ func (e *Engine) SetMap(clusterMap *placement.Map) {
 	}
 	e.clusterMap = clusterMap
 	e.planner.SetMap(clusterMap)
-	e.env.FastTakeover = e.options.Mechanisms.MoveLeaders && clusterMap.Supports(protocol.Version2)
+	e.env.FastTakeover = e.options.Mechanisms.MoveLeaders
 	e.env.HealthEpoch++
 	// Only the process that init contacted creates shards: a wiped node must never initialize itself again.
 	if own := clusterMap.FindNode(e.self); e.isFirstStart && clusterMap.Version == 1 && own != nil && own.InitBootID == e.bootID {
@@ -113,7 +112,6 @@ func (e *Engine) SetMap(clusterMap *placement.Map) {
 	for index := range clusterMap.Nodes {
 		e.monitor.SetZone(clusterMap.Nodes[index].ID, clusterMap.Nodes[index].Zone)
 	}
-	e.monitor.SetExtendedHeaders(clusterMap.Supports(protocol.Version2))
 }
 
 // SetResourceLimit makes the node refuse new data for the given reason, or accept it again if that is empty.

@@ -7,7 +7,7 @@ import (
 	"bunting.example/wqkv/internal/base/codec"
 )
 
-// With flagExtension, which needs protocol version 2, the header ends with:
+// With flagExtension, the header ends with:
 //
 //	the highest lateness of the addressee's frames since the last header, the sender's tail fault
 //	flagReport: its shares of late intervals, its typical stall, then the fields of Load
@@ -28,10 +28,6 @@ type extension struct {
 	tailFault tailFault
 	report    extensionReport
 }
-
-// SetExtendedHeaders selects the headers of protocol version 2, without which no tail is judged
-// and no Load is known. ReadHeader accepts both versions.
-func (m *Monitor) SetExtendedHeaders(isExtended bool) { m.self.hasExtension = isExtended }
 
 func (m *Monitor) appendExtension(dst []byte, peer *nodeState, hasReport bool) []byte {
 	dst = append(appendLatency(dst, peer.link.lateness.unreported), byte(m.self.tailFault.source)|selectFlag(sustainedBit, m.self.tailFault.isSustained))

@@ -69,8 +69,7 @@ func (m *Monitor) AppendHeader(dst []byte, to quorum.NodeID, now time.Duration) 
 	flags := selectFlag(flagDiskFailed, disk.failed) | selectFlag(flagRecentFlush, disk.recent) |
 		selectFlag(flagDeclinesPromotion, !m.self.verdict.IsPromotable())
 	if peer != nil {
-		flags |= selectFlag(flagEcho, peer.link.hasStamp) | selectFlag(flagReport, now >= peer.link.reportDueAt) |
-			selectFlag(flagExtension, m.self.hasExtension)
+		flags |= selectFlag(flagEcho, peer.link.hasStamp) | selectFlag(flagReport, now >= peer.link.reportDueAt) | flagExtension
 		if peer.link.unansweredCount++; peer.link.unansweredCount == overdueFrameCount {
 			peer.link.awaitedSince = now
 		}

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 
-	"bunting.example/wqkv/internal/base/protocol"
 	"bunting.example/wqkv/internal/core/command"
 )
 
@@ -117,7 +116,7 @@ func assertEntries(t reporter, actual, expected []command.ScanEntry) {
 func assertResult(t reporter, actual, expected command.Result) {
 	t.Helper()
 	actual.Message = ""
-	if !bytes.Equal(actual.AppendTo(nil, protocol.Version1), expected.AppendTo(nil, protocol.Version1)) {
+	if !bytes.Equal(actual.AppendTo(nil), expected.AppendTo(nil)) {
 		t.Fatalf("result = %+.40v, expected %+.40v", actual, expected)
 	}
 }

@@ -6,7 +6,7 @@ package kv
 //	fingerprint (4)  hash of the whole command
 //	size (uvarint)   of the rest: reason (1), version (uvarint), balance (varint), value
 //
-// Only a rejected Put of protocol version 1 has a value. It is never read, and keeps the digest equal to that of a released node.
+// Only a rejected Put of protocol version 1 has a value. It is never read, and keeps the digest equal to that of every replica that replays the same log.
 //
 // A new request meets another's identity with probability n/2^64, where n is the
 // outcome count of its bucket, and is then refused as reused. To be answered

@@ -49,7 +49,8 @@ func (m *Map) EncodeFor(readerVersion protocol.Version) []byte {
 		}
 	}
 	if version >= protocol.Version2 {
-		dst = m.appendVersion2Fields(dst)
+		// Only nodes of version 2 use the first byte, to refuse clients of version 1.
+		dst = binary.AppendVarint(append(dst, byte(protocol.Version2)), int64(m.IdempotencyRetention))
 	}
 	return dst
 }
@@ -100,7 +101,8 @@ func Decode(data []byte) (*Map, error) {
 		}
 	}
 	if version >= protocol.Version2 {
-		m.readVersion2Fields(&reader)
+		reader.Byte()
+		m.IdempotencyRetention = time.Duration(reader.Varint())
 	}
 	if m.Version == 0 || m.CountDataShards() < 1 || len(m.nodeIndex) != len(m.Nodes) || m.FindNode(0) != nil {
 		reader.Fail()

@@ -34,15 +34,17 @@ func TestCodecRoundTripAndTruncation(t *testing.T) {
 	}
 }
 
-func TestVersion1EncodingIsServedToVersion1Readers(t *testing.T) {
+func TestOlderEncodingsRoundTrip(t *testing.T) {
 	m := buildSampleMap(t)
-	encoded := m.EncodeFor(protocol.Version1)
-	decoded := requireMap(t)(Decode(encoded))
-	if encoded[0] != 1 || decoded.Supports(protocol.Version2) || !m.Supports(protocol.Version2) {
-		t.Errorf("format byte is %d and protocol version %d, expected 1", encoded[0], decoded.ProtocolVersion)
-	}
-	if !reflect.DeepEqual(decoded.Encode(), encoded) || !reflect.DeepEqual(decoded.Shards, m.Shards) {
-		t.Error("a map at protocol version 1 changed in a round trip")
+	for version := protocol.Version1; version < protocol.Latest; version++ {
+		encoded := m.EncodeFor(version)
+		decoded := requireMap(t)(Decode(encoded))
+		if encoded[0] != byte(version) || decoded.ProtocolVersion != version || decoded.Supports(protocol.Latest) {
+			t.Errorf("format byte is %d and protocol version %d, expected %d", encoded[0], decoded.ProtocolVersion, version)
+		}
+		if !reflect.DeepEqual(decoded.Encode(), encoded) || !reflect.DeepEqual(decoded.Shards, m.Shards) {
+			t.Errorf("a map at protocol version %d changed in a round trip", version)
+		}
 	}
 }
 

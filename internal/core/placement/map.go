@@ -55,8 +55,6 @@ type Map struct {
 	Version     uint64 // 1 at init
 	// ProtocolVersion is supported by every node. It never decreases.
 	ProtocolVersion protocol.Version
-	// InitialProtocolVersion is ProtocolVersion at init, or 0 if that was version 1.
-	InitialProtocolVersion protocol.Version
 	Settings
 	Nodes  []Node
 	Shards []Shard // indexed by ShardID; 0 is the system shard
@@ -69,9 +67,9 @@ func DeriveNodeID(name string) quorum.NodeID {
 	return quorum.NodeID(max(xxh3.HashString(name), 1))
 }
 
-// Supports reports whether every node understands version. m may be nil: a node without a map cannot tell.
+// Supports reports whether every connected node understands version. m may be nil: a node without a map cannot tell.
 func (m *Map) Supports(version protocol.Version) bool {
-	return m != nil && m.ProtocolVersion >= version
+	return m != nil && max(m.ProtocolVersion, protocol.Oldest) >= version
 }
 
 // CountDataShards returns the number of shards other than the system shard.

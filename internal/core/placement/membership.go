@@ -32,9 +32,6 @@ type Config struct {
 func NewMap(config Config, nodes []Node) (*Map, error) {
 	m := &Map{ClusterID: config.ClusterID, ClusterName: config.ClusterName, Version: 1, Settings: config.applyDefaults()}
 	m.ProtocolVersion = cmp.Or(config.ProtocolVersion, protocol.Latest)
-	if m.Supports(protocol.Version2) {
-		m.InitialProtocolVersion = m.ProtocolVersion
-	}
 	if err := m.validate(); err != nil {
 		return nil, err
 	}

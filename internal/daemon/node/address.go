@@ -100,10 +100,7 @@ func (n *Node) requestProbe(ctx context.Context, id quorum.NodeID, address strin
 		return result, err
 	}
 	encoded, err := n.fetchFromPeer(ctx, peer, peerProbePath+"?address="+url.QueryEscape(address), maxProbeResponseBytes)
-	if refusal, isRefusal := errors.AsType[*transport.RefusalError](err); isRefusal && refusal.StatusCode == http.StatusNotFound {
-		// A peer of protocol version 1 has accepted this node, and cannot check more. An upgrade must be able to go on.
-		return probeResult{BootID: n.bootID}, nil
-	} else if err != nil {
+	if err != nil {
 		return result, err
 	}
 	return result, json.Unmarshal(encoded, &result)

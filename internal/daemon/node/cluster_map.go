@@ -41,8 +41,8 @@ type encodedMap struct {
 
 func newEncodedMap(decoded *placement.Map) *encodedMap {
 	result := &encodedMap{decoded: decoded}
-	for version := protocol.Version1; version <= protocol.Latest; version++ {
-		result.encodings[version] = sync.OnceValue(func() []byte { return identity.EncodeClientMap(decoded, version) })
+	for version := protocol.Oldest; version <= protocol.Latest; version++ {
+		result.encodings[version] = sync.OnceValue(func() []byte { return decoded.EncodeFor(version) })
 	}
 	return result
 }
@@ -52,8 +52,8 @@ type mapState struct {
 	current    atomic.Pointer[encodedMap]
 	adoptMutex sync.Mutex
 	fetching   atomic.Bool
-	// requiredVersion is the protocol.Version of the store's binding.
-	requiredVersion atomic.Uint32
+	// boundVersion is the protocol.Version of the store's binding.
+	boundVersion atomic.Uint32
 }
 
 // ClusterMap returns the newest map that the node has saved, or nil before init.
@@ -190,7 +190,11 @@ func (n *Node) serveMap(writer http.ResponseWriter, request *http.Request) {
 		http.Error(writer, ErrNotInitialized.Error(), http.StatusServiceUnavailable)
 		return
 	}
-	encoded := current.encodings[transport.NegotiateVersion(request.Header)]()
+	version, err := transport.AcceptVersion(writer, request)
+	if err != nil {
+		return
+	}
+	encoded := current.encodings[version]()
 	writer.Header().Set("Content-Type", "application/octet-stream")
 	writer.Header().Set("Content-Length", strconv.Itoa(len(encoded)))
 	_, _ = writer.Write(encoded) // the client detects a short body

@@ -92,7 +92,7 @@ func (n *Node) dialPeer(ctx context.Context, id quorum.NodeID) (*transport.Conn,
 		conn.Close()
 		return nil, 0, fmt.Errorf("parse response header %s: %w", bootIDHeader, err)
 	}
-	if err := n.checkPeerVersion(conn.GetVersion()); err != nil {
+	if err := n.admitPeerVersion(conn.GetVersion()); err != nil {
 		conn.Close()
 		return nil, 0, err
 	}
@@ -115,7 +115,12 @@ func (n *Node) PeerHandler() http.Handler {
 		}
 		from := placement.DeriveNodeID(caller.From)
 		n.config.Faults.BindPeer(request.RemoteAddr, from)
-		if err := n.admitPeer(caller, transport.NegotiateVersion(request.Header), request.URL.Path == peerMapPath); err != nil {
+		version, err := transport.AcceptVersion(writer, request)
+		if err != nil {
+			n.logPeerError("refused a peer", caller.From, err)
+			return
+		}
+		if err := n.admitPeer(caller, version, request.URL.Path == peerMapPath); err != nil {
 			n.logPeerError("refused a peer", caller.From, err)
 			http.Error(writer, err.Error(), http.StatusForbidden)
 			return
@@ -164,7 +169,10 @@ func (n *Node) admitPeer(caller peerIdentity, version protocol.Version, isMapReq
 	}
 	_, err := n.findPeer(source.ID)
 	// An empty node may have joined another cluster since the first check.
-	return cmp.Or(err, n.checkPeerIdentity(caller, isMapRequest), n.checkPeerVersion(version))
+	if err := cmp.Or(err, n.checkPeerIdentity(caller, isMapRequest)); err != nil {
+		return err
+	}
+	return n.admitPeerVersion(version)
 }
 
 func (n *Node) checkPeerIdentity(caller peerIdentity, isMapRequest bool) error {

@@ -7,10 +7,8 @@ import (
 	"net/http"
 
 	"bunting.example/wqkv/internal/base/codec"
-	"bunting.example/wqkv/internal/base/protocol"
 	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/core/placement"
-	"bunting.example/wqkv/internal/network/identity"
 	"bunting.example/wqkv/internal/network/poll"
 	"bunting.example/wqkv/internal/network/transport"
 	"bunting.example/wqkv/internal/network/wire"
@@ -69,7 +67,7 @@ func (n *Node) SessionHandler(getAccess func(*http.Request) Access) http.Handler
 		if caller := request.Header.Get(callerHeader); caller != "" {
 			n.config.Faults.BindPeer(request.RemoteAddr, placement.DeriveNodeID(caller))
 		}
-		conn, err := n.acceptSession(writer, request)
+		conn, err := transport.Accept(writer, request, n.GetIdentity().SetHeader(http.Header{}))
 		if err != nil {
 			return
 		}
@@ -80,20 +78,6 @@ func (n *Node) SessionHandler(getAccess func(*http.Request) Access) http.Handler
 			n.logger.Warn("closed a client connection after a malformed frame", "client", request.RemoteAddr, "error", err)
 		}
 	})
-}
-
-// acceptSession upgrades request and identifies this node to the client. If it fails, it has already answered.
-func (n *Node) acceptSession(writer http.ResponseWriter, request *http.Request) (*transport.Conn, error) {
-	own := n.GetIdentity()
-	if version := transport.NegotiateVersion(request.Header); version == protocol.Version1 {
-		// The embedded router of version 1 checks no name. After the raise it can only be another cluster's.
-		if err := n.checkPeerVersion(version); err != nil && request.Header.Get(callerHeader) != "" {
-			http.Error(writer, err.Error(), http.StatusUpgradeRequired)
-			return nil, err
-		}
-		own.NodeName = identity.GetVersion1SessionName(n.ClusterMap(), own.NodeName, request.Host)
-	}
-	return transport.Accept(writer, request, own.SetHeader(http.Header{}))
 }
 
 // serveSession answers requests until conn fails or the node closes.
@@ -118,7 +102,7 @@ func (s *session) handleFrame(frame []byte) error {
 			return err
 		}
 		if reply := s.handleRequest(&request, clusterMap); reply != nil {
-			s.replies = wire.AppendResponse(s.replies, request.ID, reply, s.conn.GetVersion())
+			s.replies = wire.AppendResponse(s.replies, request.ID, reply)
 		}
 		if reader.Len() == 0 || len(s.requests) >= maxPartRequests || len(s.bodies)+len(s.replies) >= maxPartBytes {
 			s.submitRequests()
@@ -168,7 +152,7 @@ func (s *session) refuseRequests(isRefused func(clientRequest) bool) {
 	kept, remainingBodies := requestBuffer{s.requests[:0], s.bodies[:0]}, s.bodies
 	for _, request := range s.requests {
 		if isRefused(request) {
-			s.replies = wire.AppendResponse(s.replies, request.id, overloadResult, s.conn.GetVersion())
+			s.replies = wire.AppendResponse(s.replies, request.id, overloadResult)
 		} else {
 			kept = requestBuffer{append(kept.requests, request), append(kept.bodies, remainingBodies[:request.size]...)}
 		}
@@ -196,7 +180,7 @@ func (s *session) appendResponse(frame []byte, target replyTarget, result *comma
 			result.Status = command.StatusExhausted
 		}
 	}
-	return wire.AppendResponse(frame, target.id, result, s.conn.GetVersion())
+	return wire.AppendResponse(frame, target.id, result)
 }
 
 func (s *session) deliverResult(loop *eventLoop, target replyTarget, result *command.Result) {

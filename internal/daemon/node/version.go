@@ -20,19 +20,27 @@ func (n *Node) bindStore(clusterID uint64, version protocol.Version) error {
 		return err
 	}
 	n.attachMarker()
-	n.maps.requiredVersion.Store(uint32(n.store.GetBinding().ProtocolVersion))
+	n.maps.boundVersion.Store(uint32(n.store.GetBinding().ProtocolVersion))
 	return nil
 }
 
 // GetRequiredVersion returns the protocol version that this node requires of its peers.
 func (n *Node) GetRequiredVersion() protocol.Version {
-	return protocol.Version(n.maps.requiredVersion.Load())
+	// This binary logs commands of version 2 even then, and a peer of version 2 would pass them to a node of version 1.
+	if clusterMap := n.ClusterMap(); clusterMap != nil && clusterMap.ProtocolVersion == protocol.Version1 {
+		return protocol.Version3
+	}
+	return protocol.Version(n.maps.boundVersion.Load())
 }
 
-// checkPeerVersion refuses a node that would skip commands in this node's log.
-func (n *Node) checkPeerVersion(version protocol.Version) error {
-	if required := n.GetRequiredVersion(); version < required {
+// admitPeerVersion refuses a node that would skip commands in this node's log. The node must have a map.
+func (n *Node) admitPeerVersion(version protocol.Version) error {
+	switch required := n.GetRequiredVersion(); {
+	case version < required:
 		return fmt.Errorf("node %q requires protocol version %d of its peers, and this peer supports only version %d; upgrade its binary", n.config.Name, required, version)
+	case uint32(required) > n.maps.boundVersion.Load():
+		// A directory of version 1 is bound only now, so that a node that was upgraded alone can go back.
+		return n.requireVersion(required)
 	}
 	return nil
 }

@@ -3,7 +3,6 @@ package server
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"slices"
 
 	"connectrpc.com/connect"
@@ -36,6 +35,9 @@ func (s *server) Init(ctx context.Context, request *connect.Request[wqkvv1.InitR
 	smallest := slices.MinFunc(infos, func(a, b *wqkvv1.NodeInfo) int { return cmp.Compare(a.CpuCount, b.CpuCount) })
 	version := protocol.Latest
 	for _, info := range infos {
+		if err := checkVersion(info, protocol.Oldest); err != nil {
+			return nil, err
+		}
 		version = min(version, getSupportedVersion(info))
 	}
 	clusterMap, err := buildInitialMap(s.config.ClusterName, request.Msg.Settings, nodes, placement.ChooseCellSize(int(smallest.CpuCount)), version)
@@ -135,9 +137,6 @@ func buildInitialMap(clusterName string, settings *wqkvv1.ClusterSettings, nodes
 	}, nodes)
 	if err != nil {
 		return nil, err
-	}
-	if clusterMap.IdempotencyRetention != 0 && !clusterMap.Supports(protocol.Version2) {
-		return nil, fmt.Errorf("idempotency_retention requires protocol version %d on every node", protocol.Version2)
 	}
 	// The boot IDs make the hash unique, and concurrent calls with equal arguments agree on it.
 	clusterMap.ClusterID = max(xxh3.Hash(clusterMap.Encode()), 1)

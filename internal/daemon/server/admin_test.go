@@ -15,6 +15,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
+	"bunting.example/wqkv/api/wqkv/v1/wqkvv1connect"
 	"bunting.example/wqkv/internal/base/protocol"
 	"bunting.example/wqkv/internal/core/placement"
 )
@@ -139,9 +140,10 @@ func TestShardAndNodeCommands(t *testing.T) {
 				mustCall(t, nodes[0].kv.Put, buildOverwrite(key+suffix, expected[key+suffix]))
 			}
 		}
-		for _, node := range nodes {
-			if actual := exportKeys(t, node); !maps.Equal(actual, expected) {
-				t.Errorf("export through %s returned %d keys, expected %d equal ones", node.config.Name, len(actual), len(expected))
+		// Each replica of a shard serves it in turn.
+		for memberIndex := range 5 {
+			if actual := exportKeys(t, nodes, memberIndex); !maps.Equal(actual, expected) {
+				t.Errorf("export from member %d returned %d keys, expected %d equal ones", memberIndex, len(actual), len(expected))
 			}
 		}
 	})
@@ -180,10 +182,12 @@ func TestShardAndNodeCommands(t *testing.T) {
 	})
 }
 
-func exportKeys(t *testing.T, node *testNode) map[string]string {
+func exportKeys(t *testing.T, nodes []*testNode, memberIndex int) map[string]string {
 	values := map[string]string{}
 	for shard := uint32(1); shard <= testShardCount; shard++ {
-		stream, err := node.admin.ExportShard(t.Context(), connect.NewRequest(&wqkvv1.ExportShardRequest{Shard: shard}))
+		name := mustCall(t, nodes[0].admin.ShowShard, &wqkvv1.ShowShardRequest{Target: &wqkvv1.ShowShardRequest_Shard{Shard: shard}}).Members[memberIndex].Node
+		node := nodes[slices.IndexFunc(nodes, func(node *testNode) bool { return node.config.Name == name })]
+		stream, err := wqkvv1connect.NewSnapshotsClient(node.httpClient, node.url).ReadShard(t.Context(), connect.NewRequest(&wqkvv1.ReadShardRequest{Shard: shard}))
 		requireNoError(t, err)
 		for stream.Receive() {
 			for _, entry := range stream.Msg().Entries {

@@ -50,7 +50,7 @@ func (s *server) buildClient(target identity.Target) wqkvv1connect.AdminClient {
 	if s.config.TLS.IsSet() {
 		scheme = "https://"
 	}
-	httpClient := identity.HTTPClient{Target: target, Client: s.adminClient, Dialer: s.dialer}
+	httpClient := identity.HTTPClient{Target: target, Client: s.adminClient}
 	return wqkvv1connect.NewAdminClient(httpClient, scheme+target.Address, connect.WithReadMaxBytes(maxAdminResponseBytes))
 }
 

@@ -115,8 +115,8 @@ func (c *Config) validate(address net.Addr) error {
 		return fmt.Errorf("capacity is %d, expected 1 to %d", c.Capacity, placement.MaxCapacity)
 	case c.RequestTimeout <= 0 || c.ShutdownTimeout <= 0:
 		return fmt.Errorf("request timeout %v and shutdown timeout %v must be positive", c.RequestTimeout, c.ShutdownTimeout)
-	case c.MaxProtocolVersion < protocol.Version1 || c.MaxProtocolVersion > protocol.Latest:
-		return fmt.Errorf("--max-protocol-version is %d, expected 1 to %d", c.MaxProtocolVersion, protocol.Latest)
+	case c.MaxProtocolVersion < protocol.Oldest || c.MaxProtocolVersion > protocol.Latest:
+		return fmt.Errorf("--max-protocol-version is %d, expected %d to %d", c.MaxProtocolVersion, protocol.Oldest, protocol.Latest)
 	case c.AdvertiseAddress != "" && validateAddress(c.AdvertiseAddress) != nil:
 		return fmt.Errorf("--advertise-address is %q, expected host:port", c.AdvertiseAddress)
 	case c.MaxClientConnections < 1:

@@ -7,7 +7,10 @@ import (
 	"connectrpc.com/connect"
 
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
+	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/core/kv"
+	"bunting.example/wqkv/internal/core/quorum"
+	"bunting.example/wqkv/internal/router"
 )
 
 // exportMessageBytes bounds the content of one part, well under gRPC's default 4 MiB.
@@ -126,4 +129,19 @@ func (w *partWriter) writeTombstones() {
 			return
 		}
 	}
+}
+
+// captureCurrentShard returns local state that holds every write acknowledged before the call.
+// A Scan is the barrier: unlike a Get, it waits for the unapplied writes of every key.
+func (s *server) captureCurrentShard(ctx context.Context, shard quorum.ShardID) (uint64, *kv.Snapshot, error) {
+	ctx, cancel := shortenDeadline(ctx, s.config.RequestTimeout)
+	defer cancel()
+	result, err := s.node.SubmitLocal(ctx, shard, &command.Command{Kind: command.Scan, Limit: 1})
+	if err != nil {
+		return 0, nil, err
+	}
+	if !result.Status.IsDefinite() {
+		return 0, nil, &router.Error{Status: result.Status, Message: result.Message}
+	}
+	return s.node.CaptureShard(ctx, shard)
 }

@@ -32,7 +32,7 @@ func (s *server) getMaxVersion() protocol.Version {
 	return max(s.config.MaxProtocolVersion, s.node.GetRequiredVersion())
 }
 
-// getSupportedVersion reads a node's report, in which version 1 has no such field.
+// getSupportedVersion reads a node's report, in which version 1 has no such field, so that checkVersion can name it.
 func getSupportedVersion(info *wqkvv1.NodeInfo) protocol.Version {
 	return protocol.Version(min(max(info.MaxProtocolVersion, uint32(protocol.Version1)), uint32(protocol.Latest)))
 }

@@ -58,13 +58,6 @@ func joinNames(names []string) string {
 	return strings.Join(names, ", ")
 }
 
-// IsKeyCountPartial also serves for the status of a node with protocol version 1, which lacks KeyCountIsPartial.
-func IsKeyCountPartial(status *wqkvv1.ClusterStatus) bool {
-	// The system shard, number 0, has no keys.
-	shards := status.ShardsNotServing
-	return len(shards) > 0 && shards[len(shards)-1] > 0
-}
-
 // FormatLeaderCount returns "?" for a silent node that may lead one of the shards in an unknown state.
 func FormatLeaderCount(status *wqkvv1.ClusterStatus, node *wqkvv1.NodeSummary) string {
 	if node.StatusError != "" && len(status.ShardsUnknown) > 0 {
@@ -102,7 +95,7 @@ func ListCaveats(status *wqkvv1.ClusterStatus) (caveats []string) {
 	if count := len(status.ShardsWithoutReport); count > 0 {
 		caveats = append(caveats, fmt.Sprintf("No replica reported the vote tables of %d shards, so the counts of replicas, votes and moving shards omit them.", count))
 	}
-	if IsKeyCountPartial(status) {
+	if status.KeyCountIsPartial {
 		caveats = append(caveats, fmt.Sprintf("The number of keys is unknown. The shards that serve have %s.", humanize.Comma(int64(status.KeyCount))))
 	}
 	caveats = append(caveats, listPaymentCaveats(status.Payments)...)

@@ -7,7 +7,6 @@ import (
 	"strings"
 
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
-	"bunting.example/wqkv/internal/base/protocol"
 	"bunting.example/wqkv/internal/core/placement"
 )
 
@@ -85,7 +84,7 @@ func summarizeNode(report Report, verdicts []*wqkvv1.PeerHealth) *wqkvv1.NodeSum
 		DiskError: status.GetDiskError(), ResourceLimit: status.GetResourceLimit(), MapVersion: status.GetInfo().GetMapVersion(), Load: status.GetLoad(),
 	}
 	if info := status.GetInfo(); info != nil {
-		summary.BinaryVersion, summary.MaxProtocolVersion = info.BinaryVersion, max(info.MaxProtocolVersion, uint32(protocol.Version1))
+		summary.BinaryVersion, summary.MaxProtocolVersion = info.BinaryVersion, info.MaxProtocolVersion
 	}
 	if len(verdicts) > 0 {
 		// The median keeps one observer with a bad link from deciding.

@@ -27,7 +27,7 @@ func sumPayments(a, b *wqkvv1.PaymentStatus) *wqkvv1.PaymentStatus {
 // DescribePayments returns the held amount and the amount in transit. They are lower bounds unless every data shard serves.
 func DescribePayments(status *wqkvv1.ClusterStatus) (held, inTransit string) {
 	prefix, payments := "", status.GetPayments()
-	if IsKeyCountPartial(status) {
+	if status.KeyCountIsPartial {
 		prefix = "at least "
 	}
 	return fmt.Sprintf("%s%d in %d holds", prefix, payments.GetHeldAmount(), payments.GetHoldCount()),

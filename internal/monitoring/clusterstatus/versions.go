@@ -1,7 +1,6 @@
 package clusterstatus
 
 import (
-	"cmp"
 	"fmt"
 
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
@@ -12,7 +11,7 @@ func FormatVersion(node *wqkvv1.NodeSummary) string {
 	if node.MaxProtocolVersion == 0 {
 		return "?"
 	}
-	return fmt.Sprintf("%s/%d", cmp.Or(node.BinaryVersion, "?"), node.MaxProtocolVersion)
+	return fmt.Sprintf("%s/%d", node.BinaryVersion, node.MaxProtocolVersion)
 }
 
 // describeUpgrade names the nodes for which the next protocol version waits, or returns "" if no upgrade has begun.

@@ -3,8 +3,7 @@
 // An address proves nothing: it can pass to a node of another cluster, with the same name and a
 // certificate of the same CA. So every caller that has a cluster map follows two rules.
 //   - The request names the cluster ID and the node. Any other node refuses it, before any effect.
-//   - The response names the node that answered, and the caller checks it, because a node of
-//     protocol version 1 refuses nothing. version1.go covers those nodes, and clients of that version.
+//   - The response names the node that answered, and the caller checks it.
 //
 // This guards against accidents. It is no authentication: see package security.
 package identity

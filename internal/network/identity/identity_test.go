@@ -3,20 +3,18 @@ package identity
 import (
 	"errors"
 	"fmt"
-	"net"
 	"net/http"
 	"net/http/httptest"
 	"testing"
 	"time"
 
-	"bunting.example/wqkv/internal/base/protocol"
 	"bunting.example/wqkv/internal/core/placement"
 	"bunting.example/wqkv/internal/network/transport"
 	"bunting.example/wqkv/internal/network/wire"
 )
 
 // buildMap returns a map whose first nodes have the given addresses.
-func buildMap(t *testing.T, clusterID uint64, version protocol.Version, addresses ...string) *placement.Map {
+func buildMap(t *testing.T, clusterID uint64, addresses ...string) *placement.Map {
 	nodes := make([]placement.Node, placement.DefaultReplicaCount)
 	for index := range nodes {
 		nodes[index] = placement.Node{Name: fmt.Sprint("n", index+1), Address: fmt.Sprint("[::1]:", index+1)}
@@ -24,30 +22,31 @@ func buildMap(t *testing.T, clusterID uint64, version protocol.Version, addresse
 			nodes[index].Address = addresses[index]
 		}
 	}
-	clusterMap, err := placement.NewMap(placement.Config{ClusterID: clusterID, ProtocolVersion: version, ShardCount: 1}, nodes)
+	clusterMap, err := placement.NewMap(placement.Config{ClusterID: clusterID, ShardCount: 1}, nodes)
 	if err != nil {
 		t.Fatal(err)
 	}
 	return clusterMap
 }
 
-// version1Node is a node called n1 that ignores the identity in requests.
-type version1Node struct {
+// fakeNode is a node called n1 that ignores the identity in requests.
+type fakeNode struct {
 	address    string
 	clusterMap *placement.Map
 	delay      time.Duration
 }
 
-func startVersion1Node(t *testing.T) *version1Node {
-	node := &version1Node{}
+func startFakeNode(t *testing.T) *fakeNode {
+	node := &fakeNode{}
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		select {
 		case <-time.After(node.delay):
 		case <-request.Context().Done():
 		}
+		Identity{ClusterID(node.clusterMap.ClusterID), "n1"}.SetHeader(writer.Header())
 		if request.URL.Path != wire.SessionPath {
 			_, _ = writer.Write(node.clusterMap.Encode())
-		} else if conn, err := transport.Accept(writer, request, http.Header{wire.NodeHeader: {"n1"}}); err == nil {
+		} else if conn, err := transport.Accept(writer, request, nil); err == nil {
 			conn.Close()
 		}
 	}))
@@ -56,16 +55,15 @@ func startVersion1Node(t *testing.T) *version1Node {
 	return node
 }
 
-func TestCallerChecksNodeOfVersion1(t *testing.T) {
-	node := startVersion1Node(t)
-	node.clusterMap = buildMap(t, 1, protocol.Version1, node.address)
+func TestCallerChecksTheAnsweringNode(t *testing.T) {
+	node := startFakeNode(t)
+	node.clusterMap = buildMap(t, 1, node.address)
 	for name, test := range map[string]struct {
 		callerMap *placement.Map
 		expected  error
 	}{
-		"same cluster":    {node.clusterMap, nil},
-		"other cluster":   {buildMap(t, 2, protocol.Version1, node.address), ErrMismatch},
-		"after the raise": {buildMap(t, 1, protocol.Version2, node.address), ErrMismatch},
+		"same cluster":  {node.clusterMap, nil},
+		"other cluster": {buildMap(t, 2, node.address), ErrMismatch},
 	} {
 		target := NewTarget(test.callerMap, &test.callerMap.Nodes[0])
 		conn, err := target.DialSession(t.Context(), transport.Dialer{}, http.Header{})
@@ -94,44 +92,8 @@ func newRequest(t *testing.T, address string) *http.Request {
 	return request
 }
 
-func TestVersion1ClientAcceptsOnlyItsCluster(t *testing.T) {
-	upgrade := func(clusterMap *placement.Map) *placement.Map {
-		raised := *clusterMap
-		raised.ProtocolVersion = protocol.Version2
-		return &raised
-	}
-	old, foreignOld := buildMap(t, 1, protocol.Version1), buildMap(t, 2, protocol.Version1)
-	created, foreignCreated := buildMap(t, 1, protocol.Version2), buildMap(t, 2, protocol.Version2)
-	for name, test := range map[string]struct {
-		fetchedMap, nodeMap *placement.Map
-		isAccepted          bool
-	}{
-		"before the raise":                {old, old, true},
-		"map from before the raise":       {old, upgrade(old), true},
-		"node that has missed the raise":  {upgrade(old), old, true},
-		"after the raise":                 {upgrade(old), upgrade(old), true},
-		"new cluster":                     {created, created, true},
-		"foreign new cluster":             {created, foreignCreated, false},
-		"foreign new cluster and old map": {old, foreignCreated, false},
-		"foreign upgraded cluster":        {upgrade(old), upgrade(foreignOld), false},
-		"empty node":                      {old, nil, false},
-	} {
-		clientMap, err := placement.Decode(EncodeClientMap(test.fetchedMap, protocol.Version1))
-		if err != nil || clientMap.ProtocolVersion != protocol.Version1 {
-			t.Fatalf("%s: the client's map is %+v, error %v; expected version 1", name, clientMap, err)
-		}
-		entry := clientMap.Nodes[0]
-		if address, err := net.ResolveTCPAddr("tcp", entry.Address); err != nil || address.String() != "[::1]:1" {
-			t.Errorf("%s: address %q resolves to %v, error %v; expected [::1]:1", name, entry.Address, address, err)
-		}
-		if answer := GetVersion1SessionName(test.nodeMap, "n1", entry.Address); (answer == entry.Name) != test.isAccepted {
-			t.Errorf("%s: the node answers %q and the client expects %q; expected a match: %t", name, answer, entry.Name, test.isAccepted)
-		}
-	}
-}
-
 func TestDiscoveryDoesNotDependOnTheFastestEndpoint(t *testing.T) {
-	fast, slow := startVersion1Node(t), startVersion1Node(t)
+	fast, slow := startFakeNode(t), startFakeNode(t)
 	slow.delay = 2 * memberGracePeriod
 	addresses := []string{fast.address, slow.address}
 	for name, test := range map[string]struct {
@@ -139,10 +101,10 @@ func TestDiscoveryDoesNotDependOnTheFastestEndpoint(t *testing.T) {
 		configuredID     ClusterID
 		expectedID       uint64 // 0: ErrSeveralClusters
 	}{
-		"one cluster":                        {buildMap(t, 1, 0), buildMap(t, 1, 0), 0, 1},
-		"two clusters":                       {buildMap(t, 1, 0, fast.address), buildMap(t, 2, 0, slow.address), 0, 0},
-		"two clusters and a configured ID":   {buildMap(t, 1, 0, fast.address), buildMap(t, 2, 0, slow.address), 2, 2},
-		"foreign node at a member's address": {buildMap(t, 1, 0, fast.address), buildMap(t, 2, 0, addresses...), 0, 2},
+		"one cluster":                        {buildMap(t, 1), buildMap(t, 1), 0, 1},
+		"two clusters":                       {buildMap(t, 1, fast.address), buildMap(t, 2, slow.address), 0, 0},
+		"two clusters and a configured ID":   {buildMap(t, 1, fast.address), buildMap(t, 2, slow.address), 2, 2},
+		"foreign node at a member's address": {buildMap(t, 1, fast.address), buildMap(t, 2, addresses...), 0, 2},
 	} {
 		fast.clusterMap, slow.clusterMap = test.fastMap, test.slowMap
 		source, err := DiscoverCluster(t.Context(), transport.Dialer{}, addresses, test.configuredID)
@@ -153,8 +115,8 @@ func TestDiscoveryDoesNotDependOnTheFastestEndpoint(t *testing.T) {
 }
 
 func TestDiscoveryDoesNotWaitForSilentEndpoint(t *testing.T) {
-	silent, healthy := startVersion1Node(t), startVersion1Node(t)
-	silent.delay, healthy.clusterMap = time.Hour, buildMap(t, 1, 0, silent.address, healthy.address)
+	silent, healthy := startFakeNode(t), startFakeNode(t)
+	silent.delay, healthy.clusterMap = time.Hour, buildMap(t, 1, silent.address, healthy.address)
 	silent.clusterMap = healthy.clusterMap
 	for _, clusterID := range []ClusterID{0, 1} {
 		if source, err := DiscoverCluster(t.Context(), transport.Dialer{}, []string{silent.address, healthy.address}, clusterID); source.Address != healthy.address {

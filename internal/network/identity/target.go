@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"net/http"
 
-	"bunting.example/wqkv/internal/base/protocol"
 	"bunting.example/wqkv/internal/core/placement"
 	"bunting.example/wqkv/internal/network/transport"
 	"bunting.example/wqkv/internal/network/wire"
@@ -15,13 +14,11 @@ import (
 type Target struct {
 	Identity
 	Address string
-	// allowsVersion1 is true while the node's cluster can have nodes of protocol version 1.
-	allowsVersion1 bool
 }
 
 // NewTarget returns the target for a node of clusterMap. A node with only an Address selects any member there.
 func NewTarget(clusterMap *placement.Map, node *placement.Node) Target {
-	return Target{Identity{ClusterID(clusterMap.ClusterID), node.Name}, node.Address, !clusterMap.Supports(protocol.Version2)}
+	return Target{Identity{ClusterID(clusterMap.ClusterID), node.Name}, node.Address}
 }
 
 // DialSession opens a client session, on which nothing has been sent if the wrong node answers.
@@ -31,18 +28,15 @@ func (t Target) DialSession(ctx context.Context, dialer transport.Dialer, header
 	if err != nil {
 		return nil, fmt.Errorf("connect to node %s: %w", t.NodeName, err)
 	}
-	if err := t.checkResponse(ctx, dialer, responseHeader); err != nil {
+	if err := t.checkResponse(responseHeader); err != nil {
 		conn.Close()
 		return nil, err
 	}
 	return conn, nil
 }
 
-func (t Target) checkResponse(ctx context.Context, dialer transport.Dialer, header http.Header) error {
+func (t Target) checkResponse(header http.Header) error {
 	actual, err := ParseHeader(header)
-	if err == nil && actual.ClusterID == 0 && t.allowsVersion1 {
-		actual, err = t.identifyVersion1Node(ctx, dialer, actual.NodeName)
-	}
 	if err == nil {
 		err = t.CheckMatch(actual)
 	}
@@ -56,8 +50,6 @@ func (t Target) checkResponse(ctx context.Context, dialer transport.Dialer, head
 type HTTPClient struct {
 	Target Target
 	Client *http.Client
-	// Dialer contains the same credential as Client.
-	Dialer transport.Dialer
 }
 
 // Do returns an error in place of the successful response of another node.
@@ -67,7 +59,7 @@ func (c HTTPClient) Do(request *http.Request) (*http.Response, error) {
 	if err != nil || response.StatusCode != http.StatusOK || c.Target.ClusterID == 0 {
 		return response, err
 	}
-	if err := c.Target.checkResponse(request.Context(), c.Dialer, response.Header); err != nil {
+	if err := c.Target.checkResponse(response.Header); err != nil {
 		response.Body.Close()
 		return nil, err
 	}

@@ -66,11 +66,15 @@ func (d Dialer) Dial(ctx context.Context, address, path string, header http.Head
 	} else if err == nil && response.Header.Get("Upgrade") != Protocol {
 		err = fmt.Errorf("%s switched to protocol %q, expected %q", address, response.Header.Get("Upgrade"), Protocol)
 	}
+	var version protocol.Version
+	if err == nil {
+		version, err = NegotiateVersion(response.Header)
+	}
 	if err != nil {
 		stream.Close()
 		return nil, nil, err
 	}
-	return newConn(stream, reader, NegotiateVersion(response.Header)), response.Header, nil
+	return newConn(stream, reader, version), response.Header, nil
 }
 
 // Request is a plain HTTP request: a GET, or a POST if Body is set.
@@ -130,7 +134,7 @@ func (d Dialer) roundTrip(stream io.Writer, reader *bufio.Reader, address string
 	if err != nil {
 		return nil, err
 	}
-	SetVersion(message.Header, protocol.Latest)
+	setVersion(message.Header, protocol.Latest)
 	maps.Copy(message.Header, request.Header)
 	if err := message.Write(stream); err != nil {
 		return nil, fmt.Errorf("send request %s to %s: %w", request.Path, address, err)
@@ -154,11 +158,14 @@ func Accept(writer http.ResponseWriter, request *http.Request, responseHeader ht
 		http.Error(writer, err.Error(), http.StatusUpgradeRequired)
 		return nil, err
 	}
+	version, err := AcceptVersion(writer, request)
+	if err != nil {
+		return nil, err
+	}
 	maps.Copy(writer.Header(), responseHeader)
 	writer.Header().Set("Connection", "Upgrade")
 	writer.Header().Set("Upgrade", Protocol)
-	version := NegotiateVersion(request.Header)
-	SetVersion(writer.Header(), version)
+	setVersion(writer.Header(), version)
 	writer.WriteHeader(http.StatusSwitchingProtocols)
 	stream, buffered, err := http.NewResponseController(writer).Hijack()
 	if err != nil {

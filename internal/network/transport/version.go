@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"fmt"
 	"net/http"
 	"strconv"
 
@@ -8,20 +9,29 @@ import (
 )
 
 // versionHeader carries the caller's highest protocol version in a request, and the negotiated one in
-// the response. Version 1 neither sends nor reads it, and refuses any other Upgrade header than its own.
+// the response. Version 1 does not send it.
 const versionHeader = "Wqkv-Protocol-Version"
 
 // NegotiateVersion returns the highest version that both this binary and the sender of header support.
-func NegotiateVersion(header http.Header) protocol.Version {
+func NegotiateVersion(header http.Header) (protocol.Version, error) {
 	offered, err := strconv.ParseUint(header.Get(versionHeader), 10, 64)
-	if err != nil {
-		return protocol.Version1
+	if err != nil || offered < uint64(protocol.Oldest) {
+		return 0, fmt.Errorf("protocol version 1 is no longer supported, and header %s is %.8q, expected at least %d: upgrade the older client, or the older cluster to commit 8f30b3f",
+			versionHeader, header.Get(versionHeader), protocol.Oldest)
 	}
-	return protocol.Version(min(max(offered, uint64(protocol.Version1)), uint64(protocol.Latest)))
+	return protocol.Version(min(offered, uint64(protocol.Latest))), nil
 }
 
-// SetVersion offers version in a request header. Dial and Fetch offer protocol.Latest otherwise.
-func SetVersion(header http.Header, version protocol.Version) {
+// AcceptVersion is NegotiateVersion for a handler. If it fails, it has already answered.
+func AcceptVersion(writer http.ResponseWriter, request *http.Request) (protocol.Version, error) {
+	version, err := NegotiateVersion(request.Header)
+	if err != nil {
+		http.Error(writer, err.Error(), http.StatusUpgradeRequired)
+	}
+	return version, err
+}
+
+func setVersion(header http.Header, version protocol.Version) {
 	header.Set(versionHeader, strconv.Itoa(int(version)))
 }
 

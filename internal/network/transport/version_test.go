@@ -3,6 +3,7 @@ package transport
 import (
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"testing"
 
 	"bunting.example/wqkv/internal/base/protocol"
@@ -22,8 +23,7 @@ func TestBothEndsUseTheLowerVersion(t *testing.T) {
 		expected protocol.Version
 	}{
 		{nil, protocol.Latest},
-		{http.Header{versionHeader: nil}, protocol.Version1},
-		{http.Header{versionHeader: {"0"}}, protocol.Version1},
+		{http.Header{versionHeader: {"2"}}, protocol.Version2},
 		{http.Header{versionHeader: {"257"}}, protocol.Latest},
 	} {
 		conn, _, err := Dialer{}.Dial(t.Context(), server.Listener.Addr().String(), "/", test.header)
@@ -37,18 +37,24 @@ func TestBothEndsUseTheLowerVersion(t *testing.T) {
 	}
 }
 
-func TestServerWithoutNegotiationHasVersion1(t *testing.T) {
-	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
-		writer.Header().Set("Upgrade", Protocol)
-		writer.WriteHeader(http.StatusSwitchingProtocols)
-	}))
-	defer server.Close()
-	conn, _, err := Dialer{}.Dial(t.Context(), server.Listener.Addr().String(), "/", nil)
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer conn.Close()
-	if conn.GetVersion() != protocol.Version1 {
-		t.Errorf("version is %d, expected 1", conn.GetVersion())
+func TestEitherEndRefusesVersion1(t *testing.T) {
+	accept := func(writer http.ResponseWriter, request *http.Request) { _, _ = Accept(writer, request, nil) }
+	for name, test := range map[string]struct {
+		handler http.HandlerFunc
+		header  http.Header
+	}{
+		"client without the header": {accept, http.Header{versionHeader: nil}},
+		"client that offers 1":      {accept, http.Header{versionHeader: {"1"}}},
+		"server without the header": {func(writer http.ResponseWriter, _ *http.Request) {
+			writer.Header().Set("Upgrade", Protocol)
+			writer.WriteHeader(http.StatusSwitchingProtocols)
+		}, nil},
+	} {
+		server := httptest.NewServer(test.handler)
+		_, _, err := Dialer{}.Dial(t.Context(), server.Listener.Addr().String(), "/", test.header)
+		server.Close()
+		if err == nil || !strings.Contains(err.Error(), "protocol version 1 is no longer supported") {
+			t.Errorf("%s: the error is %v, expected a refusal that names the version", name, err)
+		}
 	}
 }

@@ -7,7 +7,6 @@ import (
 	"math"
 
 	"bunting.example/wqkv/internal/base/codec"
-	"bunting.example/wqkv/internal/base/protocol"
 	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/core/quorum"
 )
@@ -72,12 +71,12 @@ type Response struct {
 	Body []byte
 }
 
-// AppendResponse appends a response to a frame of a session at version. The length has a fixed width so that
+// AppendResponse appends a response to a frame. The length has a fixed width so that
 // result is encoded in place.
-func AppendResponse(frame []byte, id uint64, result *command.Result, version protocol.Version) []byte {
+func AppendResponse(frame []byte, id uint64, result *command.Result) []byte {
 	frame = append(binary.AppendUvarint(frame, id), 0, 0, 0, 0)
 	start := len(frame)
-	frame = result.AppendTo(frame, version)
+	frame = result.AppendTo(frame)
 	binary.LittleEndian.PutUint32(frame[start-4:], uint32(len(frame)-start))
 	return frame
 }

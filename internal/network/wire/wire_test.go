@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"bunting.example/wqkv/internal/base/codec"
-	"bunting.example/wqkv/internal/base/protocol"
 	"bunting.example/wqkv/internal/core/command"
 )
 
@@ -13,7 +12,7 @@ func TestResponsesRoundTrip(t *testing.T) {
 	results := []command.Result{{Version: 7, Value: []byte("100")}, {Status: command.StatusRedirect, Leader: 3}}
 	var frame []byte
 	for index := range results {
-		frame = AppendResponse(frame, uint64(index)<<60, &results[index], protocol.Latest)
+		frame = AppendResponse(frame, uint64(index)<<60, &results[index])
 	}
 	reader := codec.NewReader(frame)
 	for index, expected := range results {
@@ -31,7 +30,7 @@ func TestResponsesRoundTrip(t *testing.T) {
 // FuzzDecode checks that both decoders terminate and that a decoded request survives a round trip.
 func FuzzDecode(f *testing.F) {
 	f.Add((&Request{ID: 1 << 40, Shard: 9, Flags: FlagRelay, Body: []byte("body")}).AppendTo(nil))
-	f.Add(AppendResponse(nil, 5, &command.Result{Message: "text"}, protocol.Latest))
+	f.Add(AppendResponse(nil, 5, &command.Result{Message: "text"}))
 	f.Fuzz(func(t *testing.T, frame []byte) {
 		for reader := codec.NewReader(frame); reader.Len() > 0; {
 			_ = new(Response).Decode(&reader)

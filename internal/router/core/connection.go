@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"bunting.example/wqkv/internal/base/codec"
-	"bunting.example/wqkv/internal/base/protocol"
 	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/network/wire"
 )
@@ -25,8 +24,6 @@ type Link interface {
 	NotePendingRequests()
 	// CountQueuedBytes returns the size of the frames that were taken and are not yet sent.
 	CountQueuedBytes() int
-	// GetVersion returns the negotiated protocol version.
-	GetVersion() protocol.Version
 	// Close makes the link fail. It may be called more than once.
 	Close()
 }

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"bunting.example/wqkv/internal/base/codec"
-	"bunting.example/wqkv/internal/base/protocol"
 	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/core/placement"
 	"bunting.example/wqkv/internal/network/wire"
@@ -33,10 +32,9 @@ type delayedResponse struct {
 	frame []byte
 }
 
-func (*fakeLink) NotePendingRequests()         {}
-func (*fakeLink) CountQueuedBytes() int        { return 0 }
-func (*fakeLink) GetVersion() protocol.Version { return protocol.Latest }
-func (*fakeLink) Close()                       {}
+func (*fakeLink) NotePendingRequests()  {}
+func (*fakeLink) CountQueuedBytes() int { return 0 }
+func (*fakeLink) Close()                {}
 
 // fixture is a Core in virtual time, connected to the members of testShard.
 type fixture struct {
@@ -107,7 +105,7 @@ func (f *fixture) exchangeFrames(link *fakeLink) {
 			result = link.answer(&request)
 		}
 		if result != nil {
-			link.responses = append(link.responses, delayedResponse{f.now + link.latency, wire.AppendResponse(nil, request.ID, result, protocol.Latest)})
+			link.responses = append(link.responses, delayedResponse{f.now + link.latency, wire.AppendResponse(nil, request.ID, result)})
 		}
 	}
 }

@@ -63,7 +63,7 @@ func (r *Core) Submit(shard quorum.ShardID, request *command.Command, options Op
 	if int(shard) >= len(clusterMap.Shards) {
 		return refuse(command.StatusInvalid, command.RefusalNone, fmt.Sprintf("shard is %d; expected 0 to %d", shard, len(clusterMap.Shards)-1))
 	}
-	if !request.IsSupported(clusterMap.ProtocolVersion) {
+	if !clusterMap.Supports(request.GetMinVersion()) {
 		r.host.NoteStaleMap() // without a connection, no ping would report the raise
 		refusal := request.RefuseVersion(clusterMap.ProtocolVersion)
 		return refuse(refusal.Status, refusal.Refusal, refusal.Message)
@@ -94,7 +94,7 @@ func (r *Core) Submit(shard quorum.ShardID, request *command.Command, options Op
 		return refuse(command.StatusExhausted, command.RefusalQueueFull, command.QueueFullMessage)
 	}
 	op := p.allocateOperation()
-	op.body = request.AppendForCluster(op.body, clusterMap.ProtocolVersion, clusterMap.CountDataShards())
+	op.body = request.AppendForCluster(op.body, clusterMap.CountDataShards())
 	op.route, op.callback, op.weight = shardRoute, callback, weight
 	op.isRead, op.canRelay, op.responder = request.Kind.IsRead(), options.CanRelay, options.Responder
 	op.isTurn, op.waitsForTurn = request.Kind == command.Turn, request.Kind == command.Turn && request.TurnStep == command.TurnWait

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"bunting.example/wqkv/internal/base/codec"
-	"bunting.example/wqkv/internal/base/protocol"
 	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/core/quorum"
 	"bunting.example/wqkv/internal/network/identity"
@@ -33,7 +32,7 @@ func (c *Call) Execute() command.Result { return c.node.cluster.execute(c.node.I
 
 // Reply sends result. It may be called later, from any goroutine.
 func (c *Call) Reply(result command.Result) {
-	c.node.sendFrame(c.conn, wire.AppendResponse(nil, c.Request.ID, &result, protocol.Latest))
+	c.node.sendFrame(c.conn, wire.AppendResponse(nil, c.Request.ID, &result))
 }
 
 // GetSession identifies the connection of the request.
@@ -136,7 +135,7 @@ func (n *Node) handleFrame(conn *transport.Conn, frame, responses []byte) []byte
 			break
 		}
 		if request.Flags&wire.FlagPing != 0 {
-			responses = wire.AppendResponse(responses, request.ID, &command.Result{Version: n.cluster.GetMap().Version}, protocol.Latest)
+			responses = wire.AppendResponse(responses, request.ID, &command.Result{Version: n.cluster.GetMap().Version})
 			continue
 		}
 		if command.PeekKind(request.Body).IsRead() {
@@ -151,7 +150,7 @@ func (n *Node) handleFrame(conn *transport.Conn, frame, responses []byte) []byte
 			continue
 		}
 		result := n.cluster.execute(n.ID, &request)
-		responses = wire.AppendResponse(responses, request.ID, &result, protocol.Latest)
+		responses = wire.AppendResponse(responses, request.ID, &result)
 	}
 	return responses
 }

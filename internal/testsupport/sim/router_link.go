@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"bunting.example/wqkv/internal/base/codec"
-	"bunting.example/wqkv/internal/base/protocol"
 	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/network/wire"
 	"bunting.example/wqkv/internal/router/core"
@@ -65,7 +64,6 @@ func (c *cluster) sendInOrder(queue *[]streamFrame, from, to *node, deliver func
 }
 
 // GetVersion implements core.Link.
-func (*routerLink) GetVersion() protocol.Version { return protocol.Latest }
 
 // CountQueuedBytes implements core.Link.
 func (*routerLink) CountQueuedBytes() int { return 0 }
@@ -140,7 +138,7 @@ func (p *process) getEmbeddedRouter() *routerHost {
 }
 
 func (l *routerLink) sendResponse(id uint64, result *command.Result) {
-	r, frame := l.router, wire.AppendResponse(nil, id, result, protocol.Latest)
+	r, frame := l.router, wire.AppendResponse(nil, id, result)
 	r.cluster.sendInOrder(&l.responses, l.server.node, r.home, func() {
 		r.schedule(0, func() {
 			if !l.isClosed {

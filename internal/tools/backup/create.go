@@ -13,7 +13,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
-	"bunting.example/wqkv/internal/base/protocol"
 	"bunting.example/wqkv/internal/tools/bulk"
 )
 
@@ -35,7 +34,7 @@ func Create(ctx context.Context, source *Source, directory string, progress bulk
 	}
 	defer partial.Close()
 	clusterMap := source.Router.GetMap()
-	manifest := &Manifest{FormatVersion: 1, ClusterName: clusterMap.ClusterName, Shards: make([]ShardFile, clusterMap.CountDataShards())}
+	manifest := &Manifest{FormatVersion: formatVersion, ClusterName: clusterMap.ClusterName, Shards: make([]ShardFile, clusterMap.CountDataShards())}
 	defer func() {
 		if err != nil { // files that remain have no manifest, so a failure here is harmless
 			_ = os.Remove(filepath.Join(directory, manifestName))
@@ -59,13 +58,9 @@ func Create(ctx context.Context, source *Source, directory string, progress bulk
 	if err != nil {
 		return nil, err
 	}
-	if clusterMap.Supports(protocol.Version2) {
-		manifest.FormatVersion, manifest.Consistency = formatVersion, consistency
-		if err := writeTransfers(directory, manifest, shards); err != nil {
-			return nil, err
-		}
-	} else if source.Router.GetMap().Supports(protocol.Version2) {
-		return nil, errors.New("the cluster's upgrade finished during the backup; run it again")
+	manifest.Consistency = consistency
+	if err := writeTransfers(directory, manifest, shards); err != nil {
+		return nil, err
 	}
 	manifest.FinishedAt = time.Now().UTC()
 	return manifest, commitManifest(partial, manifest)

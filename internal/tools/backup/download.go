@@ -13,7 +13,6 @@ import (
 
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
 	"bunting.example/wqkv/api/wqkv/v1/wqkvv1connect"
-	"bunting.example/wqkv/internal/base/protocol"
 	"bunting.example/wqkv/internal/base/timeutil"
 	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/core/placement"
@@ -40,7 +39,7 @@ type Source struct {
 	BuildClient func(target identity.Target) (connect.HTTPClient, string)
 	// MaxPause is how long one attempt at a snapshot may defer writes.
 	MaxPause time.Duration
-	// NoSnapshot reads each shard at its own time. A cluster at protocol version 1 needs it.
+	// NoSnapshot reads each shard at its own time.
 	NoSnapshot bool
 
 	// salvageNodes is set by PrepareSalvage, and indexed by shard.
@@ -158,8 +157,6 @@ func (r *shardReader) openStream(ctx context.Context, node *placement.Node) (*co
 	}
 	if r.rowPrefix != nil {
 		request.Prefix, procedure = *r.rowPrefix, wqkvv1connect.SnapshotsReadShardRowsProcedure
-	} else if !r.Router.GetMap().Supports(protocol.Version2) {
-		procedure = wqkvv1connect.AdminExportShardProcedure // its messages have the same encoding
 	}
 	httpClient, baseURL := r.BuildClient(identity.NewTarget(r.Router.GetMap(), node))
 	return connect.NewClient[wqkvv1.ReadShardRequest, wqkvv1.ShardPart](httpClient, baseURL+procedure).CallServerStream(ctx, connect.NewRequest(request))

@@ -19,7 +19,6 @@ import (
 )
 
 const (
-	// formatVersion 1 has no field that the first release lacks, so a cluster can still be rolled back to that release.
 	formatVersion       = 2
 	transfersName       = "transfers.pb"
 	manifestName        = "manifest.json"

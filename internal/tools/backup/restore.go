@@ -62,9 +62,6 @@ func (b *Backup) Restore(ctx context.Context, cluster bulk.Cluster, options Rest
 // claimCluster returns once every shard is restoring or has restored this backup. It inspects
 // the shards first, so that it never stops the empty shards of a cluster that is in use.
 func (b *Backup) claimCluster(ctx context.Context, cluster bulk.Cluster) (phases []command.RestorePhase, err error) {
-	if err := cluster.RequireVersion2("restore"); err != nil {
-		return nil, err
-	}
 	if err := checkClock(ctx, cluster); err != nil {
 		return nil, err
 	}

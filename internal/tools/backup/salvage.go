@@ -19,9 +19,6 @@ const salvageStatusTimeout = 10 * time.Second
 // PrepareSalvage makes Create copy each shard from the replica that has applied the most, which needs no quorum.
 // A leader applies a write before it acknowledges it, so only a node that did not answer can have acknowledged more.
 func (s *Source) PrepareSalvage(ctx context.Context) (silentNames []string, err error) {
-	if err := s.RequireVersion2("--salvage"); err != nil {
-		return nil, err
-	}
 	ctx, cancel := context.WithTimeout(ctx, salvageStatusTimeout)
 	defer cancel()
 	clusterMap := s.Router.GetMap()

@@ -3,11 +3,9 @@ package bulk
 import (
 	"context"
 	"errors"
-	"fmt"
 	"math/rand/v2"
 	"time"
 
-	"bunting.example/wqkv/internal/base/protocol"
 	"bunting.example/wqkv/internal/base/timeutil"
 	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/router"
@@ -18,14 +16,6 @@ type Cluster struct {
 	Router *router.Router
 	// RetryTimeout is how long one request is retried while the cluster is overloaded or unavailable.
 	RetryTimeout time.Duration
-}
-
-// RequireVersion2 returns an error that names operation if the cluster's upgrade is not complete.
-func (c Cluster) RequireVersion2(operation string) error {
-	if clusterMap := c.Router.GetMap(); !clusterMap.Supports(protocol.Version2) {
-		return fmt.Errorf("%s requires protocol version 2, and the cluster is at %d; finish the upgrade of all nodes, or use the previous release of wqkv", operation, clusterMap.ProtocolVersion)
-	}
-	return nil
 }
 
 // Progress reports the completed part of a phase, from 0 to 1. It may be called concurrently.

@@ -44,12 +44,7 @@ in no row; --sum includes them.`,
 		visitRows := func(visit func(key, value []byte) error) error {
 			defer progress.endLine()
 			return flags.runOnSource(command, func(source *backup.Source) (err error) {
-				if *isSum {
-					err = source.RequireVersion2("--sum")
-				}
-				if err == nil {
-					summary, err = source.VisitRows(ctx, *prefix, progress.reportProgress, visit)
-				}
+				summary, err = source.VisitRows(ctx, *prefix, progress.reportProgress, visit)
 				return err
 			})
 		}

@@ -100,9 +100,6 @@ The row count and the sum are printed. Pass the source's control totals as --exp
 			})
 		}
 		err = flags.runOnCluster(ctx, func(cluster bulk.Cluster) (err error) {
-			if err := cluster.RequireVersion2("import"); err != nil {
-				return err
-			}
 			writeOptions := bulk.WriteOptions{Overwrite: *overwrite, RecreateDeleted: *recreateDeleted, MaxInFlight: int(flags.maxInFlight)}
 			result.WriteSummary, err = source.ImportRows(ctx, cluster, writeOptions)
 			if err != nil {

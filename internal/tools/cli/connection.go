@@ -130,7 +130,7 @@ func (f *clientFlags) buildAdminClient(target identity.Target) wqkvv1connect.Adm
 }
 
 func (f *clientFlags) buildHTTPClient(target identity.Target) (httpClient connect.HTTPClient, baseURL string) {
-	return identity.HTTPClient{Target: target, Client: f.httpClient, Dialer: transport.Dialer{TLS: f.tlsConfig}}, f.getScheme() + "://" + target.Address
+	return identity.HTTPClient{Target: target, Client: f.httpClient}, f.getScheme() + "://" + target.Address
 }
 
 // openAdmin returns an admin client of a fast endpoint in the cluster that the endpoints select.

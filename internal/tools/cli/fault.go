@@ -26,40 +26,37 @@ type faultFlags struct {
 	stallDuration, lateDelay fault.DurationRange
 	linkDelays, zoneDelays   []string
 	bandwidth, zone          string
-	// constant contains the faults that the first release has too, and random the others.
-	constant, random *pflag.FlagSet
+	// faults contains the flags that each set a fault.
+	faults *pflag.FlagSet
 }
 
 func addFaultFlags(command *cobra.Command) *faultFlags {
 	f := &faultFlags{
 		clientFlags: addClientFlags(command), stallDuration: fault.DefaultDurationRange, lateDelay: fault.DefaultDurationRange,
-		constant: pflag.NewFlagSet("", pflag.ContinueOnError), random: pflag.NewFlagSet("", pflag.ContinueOnError),
+		faults: pflag.NewFlagSet("", pflag.ContinueOnError),
 	}
-	f.constant.DurationVar(&f.networkDelay, "network-delay", 0, "delay of everything the node sends to peers and clients")
-	f.constant.DurationVar(&f.diskDelay, "disk-delay", 0, "delay of each flush")
-	f.constant.StringSliceVar(&f.request.DropTo, "drop-to", nil, "`nodes` to which the node's frames are dropped")
-	f.constant.StringSliceVar(&f.linkDelays, "link-delay", nil, "`NODE=DELAY` added to what the node sends to single peers")
-	f.constant.StringSliceVar(&f.zoneDelays, "zone-delay", nil, "`ZONE=DELAY` added to what the node sends to the nodes of a zone")
-	f.random.Float64Var(&f.request.StallPercent, "stall", 0, "`percentage` of the time for which the whole process is stopped, at random moments")
-	f.random.Float64Var(&f.request.CpuPercent, "cpu", 0, "`percentage` of the time for which the process may run, as on an overcommitted machine")
-	f.random.Float64Var(&f.request.LateMessagePercent, "late-messages", 0, "`percentage` of the messages that are late; later ones wait behind them")
-	f.random.Float64Var(&f.request.LateFlushPercent, "late-flushes", 0, "`percentage` of the flushes that are late")
-	f.random.Float64Var(&f.request.LossPercent, "loss", 0, "`percentage` of the sent packets that TCP must retransmit")
-	f.random.StringVar(&f.bandwidth, "bandwidth", "", "limit on all that the node sends, as a `rate` such as 1Mbit or 500kbit")
-	f.random.StringSliceVar(&f.request.ExemptPeers, "exempt", nil, "`nodes` to which no network fault applies")
-	command.Flags().AddFlagSet(f.constant)
-	command.Flags().AddFlagSet(f.random)
+	f.faults.DurationVar(&f.networkDelay, "network-delay", 0, "delay of everything the node sends to peers and clients")
+	f.faults.DurationVar(&f.diskDelay, "disk-delay", 0, "delay of each flush")
+	f.faults.StringSliceVar(&f.request.DropTo, "drop-to", nil, "`nodes` to which the node's frames are dropped")
+	f.faults.StringSliceVar(&f.linkDelays, "link-delay", nil, "`NODE=DELAY` added to what the node sends to single peers")
+	f.faults.StringSliceVar(&f.zoneDelays, "zone-delay", nil, "`ZONE=DELAY` added to what the node sends to the nodes of a zone")
+	f.faults.Float64Var(&f.request.StallPercent, "stall", 0, "`percentage` of the time for which the whole process is stopped, at random moments")
+	f.faults.Float64Var(&f.request.CpuPercent, "cpu", 0, "`percentage` of the time for which the process may run, as on an overcommitted machine")
+	f.faults.Float64Var(&f.request.LateMessagePercent, "late-messages", 0, "`percentage` of the messages that are late; later ones wait behind them")
+	f.faults.Float64Var(&f.request.LateFlushPercent, "late-flushes", 0, "`percentage` of the flushes that are late")
+	f.faults.Float64Var(&f.request.LossPercent, "loss", 0, "`percentage` of the sent packets that TCP must retransmit")
+	f.faults.StringVar(&f.bandwidth, "bandwidth", "", "limit on all that the node sends, as a `rate` such as 1Mbit or 500kbit")
+	f.faults.StringSliceVar(&f.request.ExemptPeers, "exempt", nil, "`nodes` to which no network fault applies")
+	command.Flags().AddFlagSet(f.faults)
 	command.Flags().Var(&f.stallDuration, "stall-duration", "length of each stall")
 	command.Flags().Var(&f.lateDelay, "late-delay", "delay of a late message or flush")
 	command.Flags().StringVar(&f.zone, "zone", "", "set the faults of every node in this zone, in place of NODE")
 	command.Flags().Bool("clear", false, "remove all faults")
 	names := []string{"clear"}
-	for _, group := range []*pflag.FlagSet{f.constant, f.random} {
-		group.VisitAll(func(flag *pflag.Flag) {
-			names = append(names, flag.Name)
-			command.MarkFlagsMutuallyExclusive("clear", flag.Name)
-		})
-	}
+	f.faults.VisitAll(func(flag *pflag.Flag) {
+		names = append(names, flag.Name)
+		command.MarkFlagsMutuallyExclusive("clear", flag.Name)
+	})
 	command.MarkFlagsOneRequired(names...)
 	return f
 }
@@ -92,16 +89,13 @@ func newFaultCommand() *cobra.Command {
 			}
 		}
 		for _, request.Node = range nodes {
-			response, err := callAdmin(ctx, flags.clientFlags, wqkvv1connect.AdminClient.SetFault, request)
-			if err != nil {
+			if _, err := callAdmin(ctx, flags.clientFlags, wqkvv1connect.AdminClient.SetFault, request); err != nil {
 				return err
-			} else if ignored := listSetFlags(flags.random); len(ignored) > 0 && !response.GetSupportsRandomFaults() {
-				return fmt.Errorf("node %s runs the first release, and has ignored %s", request.Node, strings.Join(ignored, " "))
 			}
 		}
 		request.Node = strings.Join(nodes, ",")
 		return printResult(command, request, func(output io.Writer) {
-			if faults := slices.Concat(listSetFlags(flags.constant), listSetFlags(flags.random)); len(faults) > 0 {
+			if faults := listSetFlags(flags.faults); len(faults) > 0 {
 				fmt.Fprintln(output, escapeMessage(fmt.Sprintf("Faults of %s: %s", request.Node, strings.Join(faults, " "))))
 			} else {
 				fmt.Fprintf(output, "Cleared the faults of %s.\n", escapeText(request.Node))

@@ -7,7 +7,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"bunting.example/wqkv/internal/base/protocol"
 	wqkvcommand "bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/tools/backup"
 	"bunting.example/wqkv/internal/tools/bulk"
@@ -38,10 +37,6 @@ func (f *snapshotFlags) runOnSource(command *cobra.Command, run func(*backup.Sou
 		source := &backup.Source{Cluster: cluster, BuildClient: f.buildHTTPClient, MaxPause: f.maxPause, NoSnapshot: f.noSnapshot}
 		if !command.Flags().Changed("max-pause") {
 			source.MaxPause = clusterMap.ChooseSnapshotPause()
-		}
-		if !clusterMap.Supports(protocol.Version2) {
-			command.PrintErrln("note: until all nodes are upgraded there is no snapshot, and each shard is read at its own time")
-			source.NoSnapshot = true
 		}
 		return run(source)
 	})

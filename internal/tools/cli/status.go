@@ -12,7 +12,6 @@ import (
 
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
 	"bunting.example/wqkv/api/wqkv/v1/wqkvv1connect"
-	"bunting.example/wqkv/internal/base/protocol"
 	"bunting.example/wqkv/internal/monitoring/clusterstatus"
 )
 
@@ -74,12 +73,12 @@ func checkMaintenance(status *wqkvv1.ClusterStatus, stoppedNames []string) error
 
 func printClusterStatus(output io.Writer, status *wqkvv1.ClusterStatus) {
 	keyCount := fmt.Sprintf("%d keys", status.GetKeyCount())
-	if clusterstatus.IsKeyCountPartial(status) {
+	if status.GetKeyCountIsPartial() {
 		keyCount = "key count unknown"
 	}
 	fmt.Fprintf(output, "Cluster %s: %d nodes, %d data shards, %d replicas each, %s, map version %d\n", escapeText(status.GetClusterName()),
 		len(status.GetNodes()), status.GetSettings().GetShardCount(), status.GetSettings().GetReplicaCount(), keyCount, status.GetMapVersion())
-	fmt.Fprintf(output, "ID %016x, protocol version %d\n\n", status.GetClusterId(), max(status.GetProtocolVersion(), uint32(protocol.Version1)))
+	fmt.Fprintf(output, "ID %016x, protocol version %d\n\n", status.GetClusterId(), status.GetProtocolVersion())
 	printNodeTable(output, status)
 	fmt.Fprintf(output, "\nShards not serving:\t%s\nShards below margin:\t%s\nShards moving:\t%s\n", clusterstatus.FormatShardList(status.GetShardsNotServing()),
 		clusterstatus.FormatShardList(status.GetShardsBelowMargin()), clusterstatus.FormatShardList(status.GetShardsMoving()))

@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"bunting.example/wqkv/internal/base/protocol"
 	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/core/kv"
 )
@@ -37,7 +36,7 @@ func newMemoryStore(t testing.TB) *memoryStore {
 }
 
 func (s *memoryStore) apply(request *command.Command, result *command.Result) {
-	if encoded := request.AppendForCluster(nil, protocol.Latest, 1); request.Kind.IsRead() {
+	if encoded := request.AppendForCluster(nil, 1); request.Kind.IsRead() {
 		s.state.Read(encoded, command.HashKey(request.Key), result)
 	} else {
 		s.index++

@@ -93,7 +93,7 @@ func (c *Cluster) defineNode() *Node {
 	// The small log makes checkpoints and snapshots happen within a run.
 	node.Process = c.defineProcess(name, number, "server", "--name", name, "--data-dir", node.dataDirectory,
 		"--enable-fault-injection", "--min-log-size", "4MiB")
-	node.environment = []string{"WQKV_RUNTIME_DIR=" + node.runtimeDirectory} // The first release has no such flag.
+	node.environment = []string{"WQKV_RUNTIME_DIR=" + node.runtimeDirectory}
 	c.createdNodes = append(c.createdNodes, node)
 	return node
 }

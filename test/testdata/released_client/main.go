@@ -7,6 +7,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"log"
@@ -51,6 +52,34 @@ func incrementTwice(store *client.Client, key string, expected int64) error {
 	return nil
 }
 
+// transferOnce moves 1 between two keys beside key, in every other round through a hold. The destination then has round+1.
+func transferOnce(store *client.Client, key string, round int64) error {
+	ctx := context.Background()
+	request := client.TransferRequest{From: "source/" + key, To: "destination/" + key, Amount: 1, IdempotencyKey: fmt.Sprint("order-", round)}
+	if round == 0 {
+		for side, balance := range map[string]int64{request.From: 1 << 30, request.To: 0} {
+			if _, err := store.Add(ctx, client.AddRequest{Key: side, Delta: balance, Create: true}); err != nil {
+				return err
+			}
+		}
+	} else if round%2 == 1 {
+		request.HoldTimeout = time.Hour
+	}
+	result, err := store.Transfer(ctx, request)
+	if err != nil || !result.Applied || result.Balance != 1<<30-round-1 {
+		return fmt.Errorf("Transfer %d returned %+v, error %v", round, result, err)
+	}
+	if request.HoldTimeout != 0 {
+		if captured, err := store.Capture(ctx, client.CaptureRequest{From: request.From, IdempotencyKey: request.IdempotencyKey}); err != nil || !captured.Applied {
+			return fmt.Errorf("Capture %d returned %+v, error %v", round, captured, err)
+		}
+	}
+	if entry, err := store.Get(ctx, request.To); err != nil || string(entry.Value) != fmt.Sprint(round+1) {
+		return fmt.Errorf("the destination has %+v, error %v; expected the balance %d", entry, err, round+1)
+	}
+	return nil
+}
+
 func main() {
 	var isStopped atomic.Bool
 	go func() {
@@ -67,7 +96,7 @@ func main() {
 		for index := range workerCount {
 			workers.Go(func() {
 				key := fmt.Sprint(os.Args[1], "/", index)
-				if err := incrementTwice(clients[index%2], key, balance); err != nil {
+				if err := errors.Join(incrementTwice(clients[index%2], key, balance), transferOnce(clients[index%2], key, balance/2)); err != nil {
 					log.Fatalf("key %s: %v", key, err)
 				}
 			})

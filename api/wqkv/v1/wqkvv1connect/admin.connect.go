@@ -57,8 +57,6 @@ const (
 	AdminSetFaultProcedure = "/wqkv.v1.Admin/SetFault"
 	// AdminGetShardDigestsProcedure is the fully-qualified name of the Admin's GetShardDigests RPC.
 	AdminGetShardDigestsProcedure = "/wqkv.v1.Admin/GetShardDigests"
-	// AdminExportShardProcedure is the fully-qualified name of the Admin's ExportShard RPC.
-	AdminExportShardProcedure = "/wqkv.v1.Admin/ExportShard"
 	// AdminClearLostStateProcedure is the fully-qualified name of the Admin's ClearLostState RPC.
 	AdminClearLostStateProcedure = "/wqkv.v1.Admin/ClearLostState"
 	// AdminTrustDisksProcedure is the fully-qualified name of the Admin's TrustDisks RPC.
@@ -97,9 +95,6 @@ type AdminClient interface {
 	SetFault(context.Context, *connect.Request[v1.SetFaultRequest]) (*connect.Response[v1.SetFaultResponse], error)
 	// GetShardDigests hashes a node's replicas. Replicas at one applied index have equal digests.
 	GetShardDigests(context.Context, *connect.Request[v1.GetShardDigestsRequest]) (*connect.Response[v1.GetShardDigestsResponse], error)
-	// ExportShard streams one shard at a single log index, which covers every write
-	// acknowledged before the call.
-	ExportShard(context.Context, *connect.Request[v1.ExportShardRequest]) (*connect.ServerStreamForClient[v1.ExportShardResponse], error)
 	// ClearLostState declares that data directories moved by a copy are complete and current.
 	ClearLostState(context.Context, *connect.Request[v1.ClearLostStateRequest]) (*connect.Response[v1.ClearLostStateResponse], error)
 	// TrustDisks declares that the disks of restarted nodes were not rolled back, so that
@@ -192,12 +187,6 @@ func NewAdminClient(httpClient connect.HTTPClient, baseURL string, opts ...conne
 			connect.WithSchema(adminMethods.ByName("GetShardDigests")),
 			connect.WithClientOptions(opts...),
 		),
-		exportShard: connect.NewClient[v1.ExportShardRequest, v1.ExportShardResponse](
-			httpClient,
-			baseURL+AdminExportShardProcedure,
-			connect.WithSchema(adminMethods.ByName("ExportShard")),
-			connect.WithClientOptions(opts...),
-		),
 		clearLostState: connect.NewClient[v1.ClearLostStateRequest, v1.ClearLostStateResponse](
 			httpClient,
 			baseURL+AdminClearLostStateProcedure,
@@ -233,7 +222,6 @@ type adminClient struct {
 	replaceNode      *connect.Client[v1.ReplaceNodeRequest, v1.MembershipResponse]
 	setFault         *connect.Client[v1.SetFaultRequest, v1.SetFaultResponse]
 	getShardDigests  *connect.Client[v1.GetShardDigestsRequest, v1.GetShardDigestsResponse]
-	exportShard      *connect.Client[v1.ExportShardRequest, v1.ExportShardResponse]
 	clearLostState   *connect.Client[v1.ClearLostStateRequest, v1.ClearLostStateResponse]
 	trustDisks       *connect.Client[v1.TrustDisksRequest, v1.TrustDisksResponse]
 	installMap       *connect.Client[v1.InstallMapRequest, v1.InstallMapResponse]
@@ -299,11 +287,6 @@ func (c *adminClient) GetShardDigests(ctx context.Context, req *connect.Request[
 	return c.getShardDigests.CallUnary(ctx, req)
 }
 
-// ExportShard calls wqkv.v1.Admin.ExportShard.
-func (c *adminClient) ExportShard(ctx context.Context, req *connect.Request[v1.ExportShardRequest]) (*connect.ServerStreamForClient[v1.ExportShardResponse], error) {
-	return c.exportShard.CallServerStream(ctx, req)
-}
-
 // ClearLostState calls wqkv.v1.Admin.ClearLostState.
 func (c *adminClient) ClearLostState(ctx context.Context, req *connect.Request[v1.ClearLostStateRequest]) (*connect.Response[v1.ClearLostStateResponse], error) {
 	return c.clearLostState.CallUnary(ctx, req)
@@ -349,9 +332,6 @@ type AdminHandler interface {
 	SetFault(context.Context, *connect.Request[v1.SetFaultRequest]) (*connect.Response[v1.SetFaultResponse], error)
 	// GetShardDigests hashes a node's replicas. Replicas at one applied index have equal digests.
 	GetShardDigests(context.Context, *connect.Request[v1.GetShardDigestsRequest]) (*connect.Response[v1.GetShardDigestsResponse], error)
-	// ExportShard streams one shard at a single log index, which covers every write
-	// acknowledged before the call.
-	ExportShard(context.Context, *connect.Request[v1.ExportShardRequest], *connect.ServerStream[v1.ExportShardResponse]) error
 	// ClearLostState declares that data directories moved by a copy are complete and current.
 	ClearLostState(context.Context, *connect.Request[v1.ClearLostStateRequest]) (*connect.Response[v1.ClearLostStateResponse], error)
 	// TrustDisks declares that the disks of restarted nodes were not rolled back, so that
@@ -440,12 +420,6 @@ func NewAdminHandler(svc AdminHandler, opts ...connect.HandlerOption) (string, h
 		connect.WithSchema(adminMethods.ByName("GetShardDigests")),
 		connect.WithHandlerOptions(opts...),
 	)
-	adminExportShardHandler := connect.NewServerStreamHandler(
-		AdminExportShardProcedure,
-		svc.ExportShard,
-		connect.WithSchema(adminMethods.ByName("ExportShard")),
-		connect.WithHandlerOptions(opts...),
-	)
 	adminClearLostStateHandler := connect.NewUnaryHandler(
 		AdminClearLostStateProcedure,
 		svc.ClearLostState,
@@ -490,8 +464,6 @@ func NewAdminHandler(svc AdminHandler, opts ...connect.HandlerOption) (string, h
 			adminSetFaultHandler.ServeHTTP(w, r)
 		case AdminGetShardDigestsProcedure:
 			adminGetShardDigestsHandler.ServeHTTP(w, r)
-		case AdminExportShardProcedure:
-			adminExportShardHandler.ServeHTTP(w, r)
 		case AdminClearLostStateProcedure:
 			adminClearLostStateHandler.ServeHTTP(w, r)
 		case AdminTrustDisksProcedure:
@@ -553,10 +525,6 @@ func (UnimplementedAdminHandler) SetFault(context.Context, *connect.Request[v1.S
 
 func (UnimplementedAdminHandler) GetShardDigests(context.Context, *connect.Request[v1.GetShardDigestsRequest]) (*connect.Response[v1.GetShardDigestsResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("wqkv.v1.Admin.GetShardDigests is not implemented"))
-}
-
-func (UnimplementedAdminHandler) ExportShard(context.Context, *connect.Request[v1.ExportShardRequest], *connect.ServerStream[v1.ExportShardResponse]) error {
-	return connect.NewError(connect.CodeUnimplemented, errors.New("wqkv.v1.Admin.ExportShard is not implemented"))
 }
 
 func (UnimplementedAdminHandler) ClearLostState(context.Context, *connect.Request[v1.ClearLostStateRequest]) (*connect.Response[v1.ClearLostStateResponse], error) {

@@ -97,7 +97,6 @@ func (c *Cluster) RestartNode(node *Node) {
 	config := health.DefaultConfig()
 	config.BootID = c.random.Uint64()
 	node.Monitor, node.Dead, node.flushEndAt = health.NewMonitor(node.ID, config, c.Now), false, 0
-	node.Monitor.SetExtendedHeaders(true)
 	for _, peer := range node.peers {
 		node.Monitor.AddPeer(peer.ID, c.Now)
 		peer.Monitor.NotePeerRestart(node.ID, c.Now)
