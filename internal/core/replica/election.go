@@ -61,7 +61,7 @@ type candidateChoice struct {
 }
 
 func (c *candidateChoice) consider(voter quorum.NodeID, refusal *Message, own Position) {
-	if refusal.Leaderless && refusal.Position.IsAfter(own) && refusal.Position.IsAfter(c.position) {
+	if refusal.IsLeaderless && refusal.Position.IsAfter(own) && refusal.Position.IsAfter(c.position) {
 		*c = candidateChoice{voter, refusal.Position}
 	}
 }
@@ -228,7 +228,7 @@ func (r *Replica) sendCampaignHint() {
 }
 
 func (r *Replica) handleCampaignHint(message *Message) {
-	if message.Leaderless {
+	if message.NamesSuccessor {
 		if message.Term == r.state.Term && !r.IsLeader() {
 			r.takeover.successor = r.env.Self
 		}

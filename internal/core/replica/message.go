@@ -23,15 +23,15 @@ const (
 	AppendReply
 	// Snapshot is the header of a copy of the applied state. Payload is a Base.
 	Snapshot
-	// PreVote asks whether the sender, at Position, could win the term after Term. With Leaderless it is a successor's poll.
+	// PreVote asks whether the sender, at Position, could win the term after Term. With IsPoll it is a successor's poll.
 	PreVote
-	// PreVoteReply has Position, BootID and Flags. Leaderless is set if only Position can have prevented acceptance.
+	// PreVoteReply has Position, BootID and Flags. IsLeaderless is set if only Position can have prevented acceptance.
 	PreVoteReply
 	// Vote has the candidate's Position and BootID.
 	Vote
 	// VoteReply is like PreVoteReply.
 	VoteReply
-	// CampaignHint tells the replica with the newest log that it is the better candidate; with Leaderless, the better successor.
+	// CampaignHint tells the replica with the newest log that it is the better candidate; with NamesSuccessor, the better successor.
 	CampaignHint
 	// Handover makes its receiver campaign without a pre-vote if its log ends at Position.
 	Handover
@@ -50,18 +50,20 @@ const (
 type Message struct {
 	Kind MessageKind
 	// Urgent messages are sent, flushed and answered at once; the others wait to share a frame and a flush.
-	Urgent               bool
-	Accepted, Leaderless bool
-	Flags                quorum.Flags
-	Shard                quorum.ShardID
-	RPCID, Term, BootID  uint64
-	Position             Position
-	Commit               uint64
+	Urgent   bool
+	Accepted bool
+	// Each of these belongs to the kinds that name it above. They share variantBit with SuccessorNumber.
+	IsPoll, IsLeaderless, NamesSuccessor bool
+	Flags                                quorum.Flags
+	Shard                                quorum.ShardID
+	RPCID, Term, BootID                  uint64
+	Position                             Position
+	Commit                               uint64
 	// Replicated is an index that every member has, up to which logs can be compacted.
 	Replicated uint64
 	// RecoveryIndex, if nonzero, is an entry that the leader appended after it saw the receiver's BootID.
 	RecoveryIndex uint64
-	// SuccessorNumber is one more than the successor's index in the leader's members, or 0. It is announced by the Leaderless bit.
+	// SuccessorNumber is one more than the successor's index in the leader's members, or 0.
 	SuccessorNumber uint8
 	// DataBytes is the size of the sender's applied state.
 	DataBytes uint64
@@ -69,11 +71,12 @@ type Message struct {
 }
 
 const (
-	kindMask      = 0x0f
-	urgentBit     = 0x10
-	acceptedBit   = 0x20
-	leaderlessBit = 0x40
-	bootIDBit     = 0x80
+	kindMask    = 0x0f
+	urgentBit   = 0x10
+	acceptedBit = 0x20
+	// variantBit has a meaning that depends on the kind; see decodeVariant.
+	variantBit = 0x40
+	bootIDBit  = 0x80
 )
 
 func selectBit(condition bool, bit byte) byte {
@@ -86,7 +89,7 @@ func selectBit(condition bool, bit byte) byte {
 // AppendTo appends the encoding of the message. Read messages, the most frequent, stop early.
 func (m *Message) AppendTo(dst []byte) []byte {
 	dst = append(dst, byte(m.Kind)|selectBit(m.Urgent, urgentBit)|selectBit(m.Accepted, acceptedBit)|
-		selectBit(m.Leaderless || m.SuccessorNumber != 0, leaderlessBit)|selectBit(m.BootID != 0, bootIDBit))
+		selectBit(m.IsPoll || m.IsLeaderless || m.NamesSuccessor || m.SuccessorNumber != 0, variantBit)|selectBit(m.BootID != 0, bootIDBit))
 	dst = binary.AppendUvarint(dst, uint64(m.Shard))
 	dst = codec.AppendUint64(dst, m.RPCID)
 	if m.Kind == ReadRequest || m.Kind == Probe {
@@ -116,12 +119,11 @@ func (m *Message) AppendTo(dst []byte) []byte {
 func (m *Message) Decode(reader *codec.Reader) {
 	header := reader.Byte()
 	*m = Message{
-		Kind:       MessageKind(header & kindMask),
-		Urgent:     header&urgentBit != 0,
-		Accepted:   header&acceptedBit != 0,
-		Leaderless: header&leaderlessBit != 0,
-		Shard:      readShardID(reader),
-		RPCID:      reader.Uint64(),
+		Kind:     MessageKind(header & kindMask),
+		Urgent:   header&urgentBit != 0,
+		Accepted: header&acceptedBit != 0,
+		Shard:    readShardID(reader),
+		RPCID:    reader.Uint64(),
 	}
 	if m.Kind == 0 {
 		reader.Fail()
@@ -143,10 +145,23 @@ func (m *Message) Decode(reader *codec.Reader) {
 	if m.Kind == AppendReply {
 		m.DataBytes = reader.Uvarint()
 	}
-	if m.Kind == Append && m.Leaderless {
-		m.Leaderless, m.SuccessorNumber = false, reader.Byte()
+	if header&variantBit != 0 {
+		m.decodeVariant(reader)
 	}
 	m.Payload = reader.Bytes()
+}
+
+func (m *Message) decodeVariant(reader *codec.Reader) {
+	switch m.Kind {
+	case Append:
+		m.SuccessorNumber = reader.Byte()
+	case PreVote:
+		m.IsPoll = true
+	case PreVoteReply, VoteReply:
+		m.IsLeaderless = true
+	case CampaignHint:
+		m.NamesSuccessor = true
+	}
 }
 
 func readShardID(reader *codec.Reader) quorum.ShardID {

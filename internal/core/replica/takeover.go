@@ -107,7 +107,7 @@ func (r *Replica) isFitSuccessor(node quorum.NodeID) bool {
 func (r *Replica) remindSuccessor() {
 	if r.env.Now >= r.takeover.remindAt {
 		r.takeover.remindAt = r.env.Now + pollRetryInterval
-		r.send(r.takeover.successor, Message{Kind: CampaignHint, Urgent: true, Leaderless: true})
+		r.send(r.takeover.successor, Message{Kind: CampaignHint, Urgent: true, NamesSuccessor: true})
 	}
 }
 
@@ -122,7 +122,7 @@ func (r *Replica) startPoll() {
 	voters := r.voters.WithVotes()
 	for index, node := range r.voters.Nodes {
 		if index != r.selfIndex && node != r.leader && voters.Has(index) {
-			r.send(node, Message{Kind: PreVote, Urgent: true, Leaderless: true, RPCID: r.takeover.poll.rpcID, BootID: r.bootID, Position: r.log.last})
+			r.send(node, Message{Kind: PreVote, Urgent: true, IsPoll: true, RPCID: r.takeover.poll.rpcID, BootID: r.bootID, Position: r.log.last})
 		}
 	}
 }
@@ -194,7 +194,7 @@ func (r *Replica) answerPoll() {
 	r.takeover.request = takeoverRequest{}
 	r.send(request.from, Message{
 		Kind: PreVoteReply, Urgent: true, RPCID: request.rpcID, BootID: r.bootID, Flags: r.getFlags(), Position: position,
-		Accepted: isLeaderless && !position.IsAfter(request.position), Leaderless: isLeaderless && r.HasData(),
+		Accepted: isLeaderless && !position.IsAfter(request.position), IsLeaderless: isLeaderless && r.HasData(),
 	})
 }
 

@@ -5,7 +5,7 @@ import (
 )
 
 func (r *Replica) handlePreVote(from quorum.NodeID, message *Message) {
-	if message.Leaderless {
+	if message.IsPoll {
 		r.handlePoll(from, message)
 		return
 	}
@@ -27,7 +27,7 @@ func (r *Replica) handlePreVote(from quorum.NodeID, message *Message) {
 		r.campaignTimer.postponeTo(r.env.Now + campaignStagger + r.getCampaignDelay())
 	}
 	r.replyAfterFlush(from, Message{
-		Kind: PreVoteReply, Urgent: true, RPCID: message.RPCID, Accepted: accepted, Leaderless: leaderless && r.HasData(), Position: position,
+		Kind: PreVoteReply, Urgent: true, RPCID: message.RPCID, Accepted: accepted, IsLeaderless: leaderless && r.HasData(), Position: position,
 	})
 }
 
@@ -51,6 +51,6 @@ func (r *Replica) handleVote(from quorum.NodeID, message *Message) {
 		r.campaignTimer.postponeTo(r.env.Now + campaignStagger + r.getCampaignDelay())
 	}
 	r.replyAfterFlush(from, Message{
-		Kind: VoteReply, Urgent: true, RPCID: message.RPCID, Accepted: accepted, Leaderless: r.HasData(), Position: position,
+		Kind: VoteReply, Urgent: true, RPCID: message.RPCID, Accepted: accepted, IsLeaderless: r.HasData(), Position: position,
 	})
 }
