@@ -12,8 +12,6 @@ import (
 // calls back into the replica, and pointers are borrowed for the call.
 type Node interface {
 	Send(to quorum.NodeID, message *Message)
-	// GetName returns a node's name for messages.
-	GetName(node quorum.NodeID) string
 	// GetHealth works for the local node too.
 	GetHealth(node quorum.NodeID) shardpolicy.Health
 	// Probe reports whether node has answered a probe in time since the given time, and sends one if necessary.

@@ -33,8 +33,8 @@ type BarrierResult struct {
 	Status BarrierStatus
 	// Ahead accompanies BarrierBehind: a replica whose log would have passed, or 0.
 	Ahead quorum.NodeID
-	// Message explains BarrierFailed.
-	Message string
+	// Shortfall accompanies BarrierFailed.
+	Shortfall *Shortfall
 }
 
 type barriers struct {
@@ -237,6 +237,6 @@ func (r *Replica) expireBarriers() {
 		if r.env.Now-round.sentAt <= timeout+4*r.GetLatency(quorum.Read) {
 			return BarrierResult{}, false
 		}
-		return BarrierResult{Status: BarrierFailed, Message: r.describeShortfall(quorum.Read, r.collectPositions(round, r.log.last).Accepted)}, true
+		return BarrierResult{Status: BarrierFailed, Shortfall: r.computeShortfall(quorum.Read, r.collectPositions(round, r.log.last).Accepted)}, true
 	})
 }

@@ -1,12 +1,6 @@
 package replica
 
-import (
-	"fmt"
-	"slices"
-	"strings"
-
-	"bunting.example/wqkv/internal/core/quorum"
-)
+import "bunting.example/wqkv/internal/core/quorum"
 
 // Status is a copy of a replica's state, for operators and invariant checks.
 type Status struct {
@@ -75,36 +69,24 @@ func (r *Replica) GetStatus() Status {
 	return status
 }
 
-// describeShortfall names the votes that the members in set have and the votes needed.
-func (r *Replica) describeShortfall(kind quorum.Kind, set quorum.Set) string {
-	reached, needed := r.voters.CountVotes(kind, set)
-	operation := [...]string{quorum.Read: "read", quorum.Write: "write"}[kind]
-	message := fmt.Sprintf("shard %d has no %s quorum: reached %d votes, needed %d", r.shard, operation, reached, needed)
-	if awaited := r.ListAwaitedVoters(kind); len(awaited) > 0 {
-		message += ", but " + r.describeAwaitedVoters(awaited)
-	} else if reached >= needed {
-		message += ", but an election, a recovery or a flush has not finished"
-	}
-	if r.state.Lost {
-		message += "; this replica has lost state (if all data directories were moved by copy, run `wqkv recover clear-lost-state`)"
-	}
-	return message
+// Shortfall says why a quorum is missing.
+type Shortfall struct {
+	Kind                      quorum.Kind
+	ReachedVotes, NeededVotes int
+	// AwaitedVoters is the result of ListAwaitedVoters.
+	AwaitedVoters []quorum.NodeID
+	LostState     bool
 }
 
-func (r *Replica) describeAwaitedVoters(awaited []quorum.NodeID) string {
-	names := make([]string, len(awaited))
-	for index, node := range awaited {
-		names[index] = r.env.Node.GetName(node)
-	}
-	slices.Sort(names)
-	return fmt.Sprintf("restarted replicas cannot show that their disks are current, so it waits for %s;"+
-		" if no disk was rolled back, `wqkv recover trust-disks` ends the wait", strings.Join(names, ", "))
+func (r *Replica) computeShortfall(kind quorum.Kind, reachedMembers quorum.Set) *Shortfall {
+	reached, needed := r.voters.CountVotes(kind, reachedMembers)
+	return &Shortfall{Kind: kind, ReachedVotes: reached, NeededVotes: needed, AwaitedVoters: r.ListAwaitedVoters(kind), LostState: r.state.Lost}
 }
 
-// DescribeWriteShortfall explains why a write cannot commit.
-func (r *Replica) DescribeWriteShortfall() string {
+// GetWriteShortfall returns why a write cannot commit.
+func (r *Replica) GetWriteShortfall() *Shortfall {
 	if r.IsLeader() && r.reachesWriteQuorum() {
-		return r.describeShortfall(quorum.Write, r.collectAcknowledgements(r.commitIndex+1).Accepted)
+		return r.computeShortfall(quorum.Write, r.collectAcknowledgements(r.commitIndex+1).Accepted)
 	}
-	return r.describeShortfall(quorum.Write, r.getReachable())
+	return r.computeShortfall(quorum.Write, r.getReachable())
 }

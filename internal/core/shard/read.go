@@ -61,7 +61,10 @@ func (s *Shard) finishReadBatch(barrier replica.BarrierID, result replica.Barrie
 	index := slices.IndexFunc(s.readBatches, func(batch *readBatch) bool { return batch.barrier == barrier })
 	batch := s.readBatches[index]
 	s.readBatches = slices.Delete(s.readBatches, index, index+1)
-	bodies := batch.bodies
+	bodies, message := batch.bodies, ""
+	if result.Status == replica.BarrierFailed {
+		message = s.describeShortfall(result.Shortfall)
+	}
 	for _, read := range batch.reads {
 		switch result.Status {
 		case replica.BarrierPassed:
@@ -69,7 +72,7 @@ func (s *Shard) finishReadBatch(barrier replica.BarrierID, result replica.Barrie
 		case replica.BarrierBehind:
 			s.redirect(read, result.Ahead)
 		case replica.BarrierFailed:
-			s.fail(read, command.StatusUnavailable, command.RefusalNoQuorum, result.Message)
+			s.fail(read, command.StatusUnavailable, command.RefusalNoQuorum, message)
 		}
 		bodies = bodies[read.sizeBytes:]
 	}
@@ -122,7 +125,7 @@ func (s *Shard) expireReads() {
 	s.waitingReads = slices.DeleteFunc(s.waitingReads, func(read waitingRead) bool {
 		isExpired := s.env.Now-read.receivedAt > replica.RoundTimeout+4*s.replica.GetLatency(quorum.Write)
 		if isExpired {
-			s.fail(read.request, command.StatusUnavailable, command.RefusalNoQuorum, "a write to the key is unsettled, and "+s.replica.DescribeWriteShortfall())
+			s.fail(read.request, command.StatusUnavailable, command.RefusalNoQuorum, "a write to the key is unsettled, and "+s.describeWriteShortfall())
 		}
 		return isExpired
 	})

@@ -61,7 +61,7 @@ func (s *Shard) redirectWrite(admitted request) bool {
 		return false
 	case target == leader && s.env.Node.GetHealth(leader).Down:
 		// Other members may still reach the leader, but a client sent there would get no answer.
-		s.env.result = command.Result{Status: command.StatusUnavailable, Refusal: command.RefusalNoQuorum, Members: s.ListMembers(), Message: s.replica.DescribeWriteShortfall()}
+		s.env.result = command.Result{Status: command.StatusUnavailable, Refusal: command.RefusalNoQuorum, Members: s.ListMembers(), Message: s.describeWriteShortfall()}
 		s.respond(admitted)
 	default:
 		s.replica.VerifyLeader()
@@ -106,11 +106,11 @@ func (s *Shard) expireWrites() {
 	allowance := 4 * s.replica.GetLatency(quorum.Write)
 	count := 0
 	for ; count < len(s.queuedWrites) && s.env.Now-s.queuedWrites[count].receivedAt > replica.QueueTimeout+allowance; count++ {
-		s.fail(s.queuedWrites[count].request, command.StatusUnavailable, command.RefusalNoQuorum, s.replica.DescribeWriteShortfall())
+		s.fail(s.queuedWrites[count].request, command.StatusUnavailable, command.RefusalNoQuorum, s.describeWriteShortfall())
 	}
 	s.queuedWrites = slices.Delete(s.queuedWrites, 0, count)
 	for count = 0; count < len(s.proposals) && s.env.Now-s.proposals[count].receivedAt > 2*replica.RoundTimeout+allowance; count++ {
-		s.fail(s.proposals[count].request, command.StatusUnknown, command.RefusalNoQuorum, s.replica.DescribeWriteShortfall())
+		s.fail(s.proposals[count].request, command.StatusUnknown, command.RefusalNoQuorum, s.describeWriteShortfall())
 	}
 	s.proposals = slices.Delete(s.proposals, 0, count)
 }
