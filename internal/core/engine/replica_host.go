@@ -47,6 +47,7 @@ func (h *replicaHost) ReleaseCheckpoint(id uint64) {
 }
 
 func (h *replicaHost) ComputePolicy(inputs *shardpolicy.Inputs) shardpolicy.Policy {
+	inputs.FillHealth(h.self, h.GetHealth)
 	return h.planner.ComputeShardPolicy(inputs)
 }
 

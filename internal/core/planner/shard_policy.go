@@ -14,7 +14,7 @@ const (
 	priorityClassBits = iota
 )
 
-// ComputeShardPolicy decides who may lead a shard, who is next and whether it is full. Every replica calls it, not only the leader.
+// ComputeShardPolicy decides who may lead a shard, who is next, whom to ask first and whether it is full. Every replica calls it, not only the leader.
 func (p *Planner) ComputeShardPolicy(inputs *shardpolicy.Inputs) shardpolicy.Policy {
 	computed := shardpolicy.Policy{Avoided: p.findAvoided(inputs)}
 	computed.Receivers, computed.HasCapacity, computed.IsFull = assessCapacity(inputs)
@@ -39,7 +39,30 @@ func (p *Planner) ComputeShardPolicy(inputs *shardpolicy.Inputs) shardpolicy.Pol
 		}
 		computed.Priorities[index] = priority
 	}
+	classifyMembers(inputs, &computed)
+	for _, kind := range [...]quorum.Kind{quorum.Read, quorum.Write} {
+		computed.Fastest[kind] = findFastestQuorum(inputs, &computed, kind)
+		computed.Latency[kind] = predictQuorumLatency(inputs, computed.Fastest[kind], kind)
+	}
 	return computed
+}
+
+// classifyMembers sets the fields of policy that repeat verdicts.
+func classifyMembers(inputs *shardpolicy.Inputs, policy *shardpolicy.Policy) {
+	policy.IsSelfSuspect = inputs.OwnHealth.Suspect
+	for index := range inputs.Voters.Nodes {
+		health := &inputs.Health[index]
+		addIf := func(set *quorum.Set, condition bool) {
+			if condition {
+				*set = set.With(index)
+			}
+		}
+		addIf(&policy.Responsive, policy.Receivers.Has(index) && !health.Stalled)
+		addIf(&policy.Down, health.Down)
+		addIf(&policy.Suspect, health.Suspect)
+		addIf(&policy.Limited, health.Limited)
+		addIf(&policy.OutboundCut, health.OutboundCut)
+	}
 }
 
 // assessCapacity computes the fields of shardpolicy.Policy with the same names.

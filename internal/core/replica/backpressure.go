@@ -11,12 +11,12 @@ const (
 	maxSmallWriteBytes      = 1 << 10
 )
 
-// canCatchUpWithinLimit reports that member is at a resource limit and that the leader's state is no larger
+// canCatchUpWithinLimit reports that the member at index is at a resource limit and that the leader's state is no larger
 // than its own. Deletes and expiry thus reach it, and it recovers after a restart if the shard has not grown.
-func (r *Replica) canCatchUpWithinLimit(member *peer) bool {
-	health := r.env.Node.GetHealth(member.node)
-	return health.Limited && !health.Down &&
-		uint64(r.application.EstimateDataBytes())+uint64(r.log.countBytesAfter(r.appliedIndex)) <= member.dataBytes
+func (r *Replica) canCatchUpWithinLimit(index int) bool {
+	policy := r.getPolicy()
+	return (policy.Limited &^ policy.Down).Has(index) &&
+		uint64(r.application.EstimateDataBytes())+uint64(r.log.countBytesAfter(r.appliedIndex)) <= r.peers[index].dataBytes
 }
 
 // CheckBackpressure reports whether a leader must refuse a write of sizeBytes so that a member can catch up
@@ -30,7 +30,7 @@ func (r *Replica) CheckBackpressure(sizeBytes int) bool {
 		if member.snapshotIndex == 0 || !member.wasOverrun {
 			continue
 		}
-		if health := r.env.Node.GetHealth(member.node); health.Down || health.Suspect || health.Limited {
+		if policy := r.getPolicy(); (policy.Down | policy.Suspect | policy.Limited).Has(index) {
 			continue
 		}
 		backlogBytes := r.log.countBytesAfter(max(member.snapshotIndex, member.matchIndex))

@@ -42,9 +42,9 @@ func (r *Replica) findIndexRetaining(sizeBytes int) uint64 {
 func (r *Replica) findIndexOfHealthyMembers() uint64 {
 	lowest := r.log.last.Index
 	for index := 0; r.IsLeader() && index < len(r.peers); index++ {
-		member, health := &r.peers[index], r.env.Node.GetHealth(r.peers[index].node)
-		isHealthy := !health.Suspect && !health.Limited && member.nextIndex > r.log.base.Index
-		if index != r.selfIndex && !health.Down && (isHealthy || member.snapshotIndex != 0) {
+		member, policy := &r.peers[index], r.getPolicy()
+		isHealthy := !(policy.Suspect | policy.Limited).Has(index) && member.nextIndex > r.log.base.Index
+		if index != r.selfIndex && !policy.Down.Has(index) && (isHealthy || member.snapshotIndex != 0) {
 			lowest = min(lowest, max(member.matchIndex, member.firstIndex, member.snapshotIndex))
 		}
 	}

@@ -92,7 +92,7 @@ func (r *Replica) activateConfig() {
 	r.selfIndex = slices.Index(r.voters.Nodes, r.env.Self)
 	r.configSeenAt = r.env.Now
 	r.env.MembershipEpoch++
-	r.selection.valid = false
+	r.policy.invalidate()
 	r.takeover.poll = takeoverPoll{} // its replies are indexed by the previous members
 	if r.role == preCandidate || r.role == candidate {
 		r.becomeWaitingFollower() // the replies so far are indexed by the previous members

@@ -69,11 +69,11 @@ func (c *candidateChoice) consider(voter quorum.NodeID, refusal *Message, own Po
 // getPriority orders the members as leaders. A non-member comes last. A healthy successor comes
 // first, since a takeover of its own would otherwise split the vote with an ordinary campaign.
 func (r *Replica) getPriority(node quorum.NodeID) uint64 {
-	if node == r.takeover.successor && r.isFitSuccessor(node) {
+	if node == r.takeover.successor && r.env.isFitSuccessor(node) {
 		return math.MaxUint64
 	}
 	if index := slices.Index(r.voters.Nodes, node); index >= 0 {
-		return r.getSelection().policy.Priorities[index]
+		return r.getPolicy().Priorities[index]
 	}
 	return 0
 }
@@ -90,7 +90,7 @@ func (r *Replica) getCampaignDelay() time.Duration {
 		rank++ // the candidate that has our vote needs time to win
 	}
 	delay := time.Duration(rank) * step
-	if r.env.Node.GetHealth(r.env.Self).Suspect {
+	if r.getPolicy().IsSelfSuspect {
 		delay += suspectCampaignDelay
 	}
 	return delay
@@ -99,7 +99,7 @@ func (r *Replica) getCampaignDelay() time.Duration {
 // isIsolated reports that every peer is Down, as in the first 2 s of a long delay of this node's
 // own frames. The fault is then probably local, so the replica votes but does not campaign.
 func (r *Replica) isIsolated() bool {
-	return r.env.Node.GetHealth(r.env.Self).Isolated && !r.reachesWriteQuorum()
+	return r.env.isIsolated() && !r.reachesWriteQuorum()
 }
 
 func (r *Replica) tickElection() {
@@ -204,7 +204,7 @@ func (r *Replica) handleVoteReply(from quorum.NodeID, reply *Message) {
 func (r *Replica) countVotes() {
 	switch {
 	case !r.ballot.flushed || !r.hasQuorum(quorum.Write, r.ballot.replies):
-		if !r.voters.ReachesThreshold(quorum.Write, r.getSelection().responsive&^r.ballot.refused) {
+		if !r.voters.ReachesThreshold(quorum.Write, r.getPolicy().Responsive&^r.ballot.refused) {
 			r.sendCampaignHint()
 		}
 	case r.role == candidate:

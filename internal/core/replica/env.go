@@ -12,10 +12,13 @@ import (
 // calls back into the replica, and pointers are borrowed for the call.
 type Node interface {
 	Send(to quorum.NodeID, message *Message)
-	// GetHealth works for the local node too.
+	// GetName returns a node's name for messages.
+	GetName(node quorum.NodeID) string
+	// GetHealth answers the questions of an election that a policy does not; see policy.go.
 	GetHealth(node quorum.NodeID) shardpolicy.Health
 	// Probe reports whether node has answered a probe in time since the given time, and sends one if necessary.
 	Probe(node quorum.NodeID, since time.Duration) ProbeState
+	// ComputePolicy adds the health to inputs, and returns the planner's result.
 	ComputePolicy(inputs *shardpolicy.Inputs) shardpolicy.Policy
 }
 

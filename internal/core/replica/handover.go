@@ -12,7 +12,7 @@ func (r *Replica) HandOverTo(target quorum.NodeID) error {
 	if !r.IsLeader() {
 		return ErrNotLeader
 	}
-	if r.IsChanging() || target == r.env.Self || !r.IsReady(target) || !r.getSelection().policy.Eligible.Has(slices.Index(r.voters.Nodes, target)) {
+	if r.IsChanging() || target == r.env.Self || !r.IsReady(target) || !r.getPolicy().Eligible.Has(slices.Index(r.voters.Nodes, target)) {
 		return fmt.Errorf("%w: a change is in flight or the handover target has not caught up", ErrBusy)
 	}
 	r.handoverTarget = target
@@ -23,18 +23,15 @@ func (r *Replica) HandOverTo(target quorum.NodeID) error {
 
 // HasSuccessor reports whether the replica leads and another member may become able to take over.
 func (r *Replica) HasSuccessor() bool {
-	return r.IsLeader() && r.reachesWriteQuorum() && r.selectSuccessor(func(node quorum.NodeID) bool { return !r.env.Node.GetHealth(node).Down }) != 0
+	return r.IsLeader() && r.reachesWriteQuorum() && r.selectSuccessor(^r.getPolicy().Down) != 0
 }
 
-// selectSuccessor returns the policy's choice among the other members that match, or 0.
-func (r *Replica) selectSuccessor(matches func(quorum.NodeID) bool) quorum.NodeID {
-	var candidates quorum.Set
-	for index, node := range r.voters.Nodes {
-		if index != r.selfIndex && matches(node) {
-			candidates = candidates.With(index)
-		}
+// selectSuccessor returns the policy's choice among the other members in candidates, or 0.
+func (r *Replica) selectSuccessor(candidates quorum.Set) quorum.NodeID {
+	if r.selfIndex >= 0 {
+		candidates &^= quorum.Set(0).With(r.selfIndex)
 	}
-	if index := r.getSelection().policy.SelectSuccessor(candidates); index >= 0 {
+	if index := r.getPolicy().SelectSuccessor(candidates); index >= 0 {
 		return r.voters.Nodes[index]
 	}
 	return 0
@@ -42,7 +39,13 @@ func (r *Replica) selectSuccessor(matches func(quorum.NodeID) bool) quorum.NodeI
 
 // handOver starts a handover to the best ready member, if there is one.
 func (r *Replica) handOver() {
-	_ = r.HandOverTo(r.selectSuccessor(r.IsReady)) // the next tick retries
+	var ready quorum.Set
+	for index, node := range r.voters.Nodes {
+		if r.IsReady(node) {
+			ready = ready.With(index)
+		}
+	}
+	_ = r.HandOverTo(r.selectSuccessor(ready)) // the next tick retries
 }
 
 func (r *Replica) advanceHandover() {
@@ -52,7 +55,7 @@ func (r *Replica) advanceHandover() {
 	}
 	settled := target.matchIndex == r.log.last.Index && r.commitIndex == r.log.last.Index
 	// A slow leader would block writes for a whole slow round trip, so it relies on message order instead.
-	if settled || target.nextIndex > r.log.last.Index && r.env.Node.GetHealth(r.env.Self).Suspect {
+	if settled || target.nextIndex > r.log.last.Index && r.getPolicy().IsSelfSuspect {
 		r.send(target.node, Message{Kind: Handover, Urgent: true, Position: r.log.last})
 		r.env.Counters.Handovers++
 		r.becomeFollower(target.node)
@@ -64,7 +67,8 @@ func (r *Replica) advanceHandover() {
 // write quorum. It first sends its whole log to every member. Otherwise it would refuse the pre-vote,
 // resume proposing once its frames arrive, and leave the healthy candidate's log behind its own.
 func (r *Replica) yieldToCandidate(node quorum.NodeID, term uint64) {
-	if !r.IsLeader() || term != r.state.Term || r.findPeer(node) == nil || !r.env.Node.GetHealth(node).OutboundCut || r.reachesWriteQuorum() {
+	index := slices.Index(r.voters.Nodes, node)
+	if !r.IsLeader() || term != r.state.Term || index < 0 || !r.getPolicy().OutboundCut.Has(index) || r.reachesWriteQuorum() {
 		return
 	}
 	for index := range r.peers {

@@ -10,13 +10,13 @@ func (r *Replica) IsIdle() bool {
 		return false
 	case !r.IsLeader():
 		return r.env.DiskFailed || r.leader != 0 && r.leaderCheckAt == 0 && !r.state.Tombstone.IsAfter(r.log.last)
-	case r.quorumLostAt != 0 || r.selfIndex < 0 || !r.getSelection().policy.Eligible.Has(r.selfIndex):
+	case r.quorumLostAt != 0 || r.selfIndex < 0 || !r.getPolicy().Eligible.Has(r.selfIndex):
 		return false
 	}
 	for index := range r.peers {
 		member := &r.peers[index]
 		if index == r.selfIndex && (member.matchIndex < r.log.last.Index || member.flags != 0) ||
-			index != r.selfIndex && !r.isUpToDate(member) && !r.env.Node.GetHealth(member.node).Down {
+			index != r.selfIndex && !r.isUpToDate(member) && !r.getPolicy().Down.Has(index) {
 			return false
 		}
 	}

@@ -33,6 +33,20 @@ func (r *Replica) canCommit() bool {
 	return r.reachesWriteQuorum() && !r.isCommitLate(RoundTimeout+4*r.GetLatency(quorum.Write))
 }
 
+// canEverCommit reports whether the receivers would be a write quorum once the others are silent.
+// They can reach the threshold and still not be one, because members with lost state do not count.
+func (r *Replica) canEverCommit() bool {
+	var replies quorum.Replies
+	for index := range r.peers {
+		if r.getPolicy().Receivers.Has(index) {
+			replies.Add(index, r.getLatestFlags(index)&^quorum.Waiting)
+		} else if r.env.RecoveryTimeout > 0 {
+			replies.Silent = replies.Silent.With(index)
+		}
+	}
+	return r.voters.HasQuorum(quorum.Write, replies)
+}
+
 // Propose appends a command to the leader's log and returns its index.
 func (r *Replica) Propose(payload []byte) uint64 {
 	r.propose(commandEntry, payload)
@@ -101,7 +115,7 @@ func (r *Replica) collectAcknowledgements(index uint64) quorum.Replies {
 func (r *Replica) hedgeWrites() {
 	if r.broadcastIndex < r.log.last.Index && r.isCommitLate(r.GetHedgeDelay(quorum.Write)) {
 		r.broadcastIndex = r.log.last.Index
-		r.probeMembers(r.getSelection().first[quorum.Write] &^ r.collectAcknowledgements(r.timedIndex).Accepted)
+		r.probeMembers(r.getPolicy().Fastest[quorum.Write] &^ r.collectAcknowledgements(r.timedIndex).Accepted)
 		r.env.Counters.Hedges++
 	}
 }
@@ -125,7 +139,7 @@ func (r *Replica) tickLeader() {
 		r.handoverTarget = 0
 	}
 	own := r.findPeer(r.env.Self)
-	if own == nil || !r.getSelection().policy.Eligible.Has(r.selfIndex) {
+	if own == nil || !r.getPolicy().Eligible.Has(r.selfIndex) {
 		r.handOver()
 	}
 	if own != nil && len(r.deferred) == 0 && (own.matchIndex < r.log.last.Index || own.flags != r.getFlags()) {
@@ -151,7 +165,7 @@ func (r *Replica) isResponsive(node quorum.NodeID) bool {
 		return false
 	}
 	member := &r.peers[index]
-	return member.state == replicating && member.flags == 0 && r.getReachable().Has(index)
+	return member.state == replicating && member.flags == 0 && r.getPolicy().Receivers.Has(index)
 }
 
 // HasCommittedInTerm reports whether the replica leads and has committed an entry of its own term.

@@ -19,10 +19,7 @@ func (r *Replica) acceptsCandidate(node quorum.NodeID) bool {
 	if r.leader == 0 || r.IsLeader() || !r.HasData() {
 		return !r.IsLeader()
 	}
-	health := r.env.Node.GetHealth(r.leader)
-	// A verdict can lapse when a delayed leader's frames begin to arrive, which must not cancel its replacement.
-	isSuspect := health.Suspect || health.Stalled && r.IsCampaignDue()
-	return isSuspect && (health.Down || !r.env.Node.GetHealth(node).Suspect)
+	return r.env.prefersToLeader(node, r.leader, r.IsCampaignDue())
 }
 
 // checkLeader starts or cancels the election timer to match the leader's health.

@@ -80,6 +80,7 @@ func (n *node) StartSnapshot(source *shard.Shard, to quorum.NodeID, message *rep
 }
 
 func (n *node) ComputePolicy(inputs *shardpolicy.Inputs) shardpolicy.Policy {
+	inputs.FillHealth(n.id, n.GetHealth)
 	return new(planner.Planner).ComputeShardPolicy(inputs)
 }
 

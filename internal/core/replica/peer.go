@@ -6,7 +6,7 @@ import "bunting.example/wqkv/internal/core/quorum"
 type peer struct {
 	node quorum.NodeID
 	// lastBootID and lastFlags come from the latest reply of any kind. They restart
-	// timers and steer the selection; quorums use the flags stored with each reply.
+	// timers and steer the policy; quorums use the flags stored with each reply.
 	lastBootID uint64
 	lastFlags  quorum.Flags
 	// electionPosition is the log position in the latest reply to a vote request or a poll.

@@ -92,7 +92,7 @@ func (r *Replica) handleReadRequest(from quorum.NodeID, request *Message) {
 // catchUpCoordinator sends the entries that a follower would otherwise get on the next
 // tick, ahead of the position that it must reach. Under steady writes it is always behind.
 func (r *Replica) catchUpCoordinator(node quorum.NodeID) {
-	if index := slices.Index(r.voters.Nodes, node); r.IsLeader() && index >= 0 && r.getReachable().Has(index) {
+	if index := slices.Index(r.voters.Nodes, node); r.IsLeader() && index >= 0 && r.getPolicy().Receivers.Has(index) {
 		member := &r.peers[index]
 		if !r.sendEntries(member, false) && member.sentCommit < r.commitIndex && member.nextIndex > r.log.last.Index {
 			r.sendAppend(member, 0, false)
@@ -158,11 +158,11 @@ func (r *Replica) advanceBarriers() {
 	*round = readRound{id: r.openBarrier, rpcID: r.env.newRPCID(), sentAt: r.env.Now, replies: round.replies[:0]}
 	r.openBarrier, r.rounds = 0, append(r.rounds, round)
 	r.env.Counters.ReadRounds++
-	if round.askedCount = r.askForPositions(round, r.getSelection().first[quorum.Read]); round.askedCount == 0 {
+	if round.askedCount = r.askForPositions(round, r.getPolicy().Fastest[quorum.Read]); round.askedCount == 0 {
 		r.retireRounds(r.evaluateRound)
 	} else if index := slices.Index(r.voters.Nodes, r.leader); index >= 0 && !r.IsLeader() {
 		// The leader's reply brings the log, but the round does not depend on it.
-		r.askForPositions(round, quorum.Set(0).With(index)&^r.getSelection().first[quorum.Read])
+		r.askForPositions(round, quorum.Set(0).With(index)&^r.getPolicy().Fastest[quorum.Read])
 	}
 }
 
@@ -205,7 +205,7 @@ func (r *Replica) findReplicaAhead(round *readRound) (target quorum.NodeID) {
 	}
 	for _, reply := range round.replies {
 		if reply.position.IsAfter(r.log.last) && r.hasQuorum(quorum.Read, r.collectPositions(round, reply.position)) &&
-			(target == 0 || r.env.Node.GetHealth(reply.node).Rank[quorum.Read] < r.env.Node.GetHealth(target).Rank[quorum.Read]) {
+			(target == 0 || r.env.getReadRank(reply.node) < r.env.getReadRank(target)) {
 			target = reply.node
 		}
 	}
@@ -218,7 +218,7 @@ func (r *Replica) hedgeBarriers() {
 		if round.widenedAt == 0 && r.env.Now-round.sentAt >= r.GetHedgeDelay(quorum.Read) ||
 			round.widenedAt != 0 && r.env.Now-round.widenedAt >= retransmitInterval {
 			round.widenedAt = r.env.Now
-			r.probeMembers(r.getSelection().first[quorum.Read] &^ r.collectPositions(round, Position{Term: math.MaxUint64}).Accepted)
+			r.probeMembers(r.getPolicy().Fastest[quorum.Read] &^ r.collectPositions(round, Position{Term: math.MaxUint64}).Accepted)
 			r.askForPositions(round, r.voters.WithVotes())
 			r.env.Counters.Hedges++
 		}
@@ -230,7 +230,7 @@ func (r *Replica) expireBarriers() {
 		return
 	}
 	timeout := RoundTimeout
-	if !r.voters.ReachesThreshold(quorum.Read, r.getReachable()) {
+	if !r.voters.ReachesThreshold(quorum.Read, r.getPolicy().Receivers) {
 		timeout = QueueTimeout
 	}
 	r.retireRounds(func(round *readRound) (BarrierResult, bool) {

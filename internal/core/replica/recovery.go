@@ -24,7 +24,7 @@ func (r *Replica) finishRecovery() {
 		return
 	}
 	r.recovering = false
-	r.selection.valid = false
+	r.policy.invalidate()
 	if r.state.Lost {
 		r.state.Lost = false
 		r.saveState()
@@ -78,7 +78,7 @@ func (r *Replica) NotePeerRestart(node quorum.NodeID) {
 	if member := r.findPeer(node); member != nil {
 		r.noteRestart(member)
 		member.lastFlags = quorum.Recovering | quorum.Waiting
-		r.selection.valid = false
+		r.policy.invalidate()
 		r.requestConfirmation(member)
 	}
 }

@@ -49,7 +49,7 @@ type Replica struct {
 	peers        []peer
 	// selfIndex is -1 while this replica is not a member.
 	selfIndex int
-	selection selection
+	policy    cachedPolicy
 
 	recovery
 	persistence

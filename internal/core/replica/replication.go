@@ -20,13 +20,13 @@ func (r *Replica) replicate() {
 	if r.commitIndex == r.log.last.Index && r.broadcastIndex < r.commitIndex {
 		return
 	}
-	selected := r.getSelection()
+	policy := r.getPolicy()
 	for index := range r.peers {
 		member := &r.peers[index]
 		if index == r.selfIndex || max(member.urgentIndex, member.matchIndex) >= r.log.last.Index {
 			continue
 		}
-		if selected.first[quorum.Write].Has(index) || member.urgentIndex < r.broadcastIndex && selected.policy.Receivers.Has(index) {
+		if policy.Fastest[quorum.Write].Has(index) || member.urgentIndex < r.broadcastIndex && policy.Receivers.Has(index) {
 			// An empty urgent append makes the member flush what it has received without urgency.
 			if !r.sendEntries(member, true) && member.nextIndex > r.log.last.Index {
 				r.sendAppend(member, r.log.last.Index, true)
@@ -36,7 +36,7 @@ func (r *Replica) replicate() {
 }
 
 func (r *Replica) tickReplication() {
-	reachable := r.getReachable()
+	reachable := r.getPolicy().Receivers
 	r.replicatedIndex = r.commitIndex
 	for index := range r.peers {
 		if index != r.selfIndex {
@@ -48,7 +48,7 @@ func (r *Replica) tickReplication() {
 		if index == r.selfIndex || r.isUpToDate(member) {
 			continue
 		}
-		receivesLog := reachable.Has(index) || r.canCatchUpWithinLimit(member)
+		receivesLog := reachable.Has(index) || r.canCatchUpWithinLimit(index)
 		if receivesLog && r.sendEntries(member, false) {
 			continue
 		}
@@ -87,7 +87,7 @@ func (r *Replica) sendEntries(member *peer, urgent bool) (sent bool) {
 func (r *Replica) sendAppend(member *peer, through uint64, urgent bool) {
 	after := max(member.nextIndex-1, r.log.base.Index)
 	message := r.newLeaderRequest(member, Append, urgent)
-	message.Position, message.SuccessorNumber = r.log.getPosition(after), uint8(r.getSelection().successorIndex+1)
+	message.Position, message.SuccessorNumber = r.log.getPosition(after), uint8(r.getPolicy().successorIndex+1)
 	if through > after {
 		message.Payload = r.log.getRange(after, through)
 		member.nextIndex = through + 1
@@ -175,9 +175,8 @@ func (r *Replica) rewind(member *peer, reply *Message) {
 // sendCatchUp sends no entries or snapshots to a member at a resource limit,
 // unless a write quorum needs it or they do not enlarge its state.
 func (r *Replica) sendCatchUp(member *peer) {
-	selected := r.getSelection()
-	if (selected.policy.Receivers | selected.first[quorum.Write]).Has(slices.Index(r.voters.Nodes, member.node)) ||
-		!r.env.Node.GetHealth(member.node).Limited || r.canCatchUpWithinLimit(member) {
+	policy, index := r.getPolicy(), slices.Index(r.voters.Nodes, member.node)
+	if (policy.Receivers | policy.Fastest[quorum.Write] | ^policy.Limited).Has(index) || r.canCatchUpWithinLimit(index) {
 		r.sendEntries(member, true)
 	}
 }

@@ -56,7 +56,7 @@ func (r *Replica) noteReply(member *peer, kind quorum.Kind, reply *Message) {
 	}
 	if reply.Flags != member.lastFlags {
 		member.lastFlags = reply.Flags
-		r.selection.valid = false
+		r.policy.invalidate()
 	}
 }
 
@@ -100,7 +100,7 @@ func (r *Replica) ListAwaitedVoters(kind quorum.Kind) (awaited []quorum.NodeID) 
 	}
 	var replies quorum.Replies
 	for index := range r.peers {
-		if member := &r.peers[index]; !r.isSilent(member, kind) && !r.env.Node.GetHealth(member.node).Down {
+		if member := &r.peers[index]; !r.isSilent(member, kind) && !r.env.isDown(member.node) {
 			replies.Add(index, r.getLatestFlags(index))
 		} else if r.voters.WithVotes().Has(index) {
 			replies.Silent, awaited = replies.Silent.With(index), append(awaited, member.node)

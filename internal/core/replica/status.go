@@ -88,5 +88,5 @@ func (r *Replica) GetWriteShortfall() *Shortfall {
 	if r.IsLeader() && r.reachesWriteQuorum() {
 		return r.computeShortfall(quorum.Write, r.collectAcknowledgements(r.commitIndex+1).Accepted)
 	}
-	return r.computeShortfall(quorum.Write, r.getReachable())
+	return r.computeShortfall(quorum.Write, r.getPolicy().Receivers)
 }

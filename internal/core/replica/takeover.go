@@ -66,7 +66,7 @@ func (r *Replica) GetSuccessor() quorum.NodeID {
 	if !r.IsLeader() {
 		return r.takeover.successor
 	}
-	if index := r.getSelection().successorIndex; index >= 0 {
+	if index := r.getPolicy().successorIndex; index >= 0 {
 		return r.voters.Nodes[index]
 	}
 	return 0
@@ -85,7 +85,7 @@ func (r *Replica) RouteToLeader(since time.Duration) quorum.NodeID {
 		r.takeover.poll = takeoverPoll{}
 		return r.leader
 	case successor != r.env.Self:
-		if state >= ProbeLate && r.isFitSuccessor(successor) {
+		if state >= ProbeLate && r.env.isFitSuccessor(successor) {
 			r.remindSuccessor()
 			return successor
 		}
@@ -98,11 +98,6 @@ func (r *Replica) RouteToLeader(since time.Duration) quorum.NodeID {
 	return 0
 }
 
-func (r *Replica) isFitSuccessor(node quorum.NodeID) bool {
-	health := r.env.Node.GetHealth(node)
-	return !health.Down && !health.Suspect && !health.Stalled && !health.ShuttingDown && !health.Limited
-}
-
 // remindSuccessor precedes the requests that are passed to the successor. The leader may have stalled before it told that member.
 func (r *Replica) remindSuccessor() {
 	if r.env.Now >= r.takeover.remindAt {
@@ -113,7 +108,7 @@ func (r *Replica) remindSuccessor() {
 
 func (r *Replica) canTakeOver() bool {
 	return (r.role == follower || r.role == preCandidate) && !r.recovering && !r.env.DiskFailed && r.env.Now >= r.takeover.retryAt &&
-		r.selfIndex >= 0 && r.getSelection().policy.Eligible.Has(r.selfIndex) && !r.env.Node.GetHealth(r.env.Self).Suspect
+		r.selfIndex >= 0 && r.getPolicy().Eligible.Has(r.selfIndex) && !r.getPolicy().IsSelfSuspect
 }
 
 func (r *Replica) startPoll() {
@@ -161,7 +156,7 @@ func (r *Replica) advanceTakeover() {
 	case state == ProbeStalled && r.voters.ReachesThreshold(quorum.Write, poll.agreed):
 		r.env.Counters.Takeovers++
 		r.startElection()
-	case !r.voters.ReachesThreshold(quorum.Write, r.getSelection().responsive&^poll.refused) && (state == ProbeStalled || poll.ahead.node == 0),
+	case !r.voters.ReachesThreshold(quorum.Write, r.getPolicy().Responsive&^poll.refused) && (state == ProbeStalled || poll.ahead.node == 0),
 		r.env.Now-poll.startedAt > pollTimeout+4*r.GetLatency(quorum.Write):
 		r.abandonPoll()
 	}
@@ -214,7 +209,7 @@ func (r *Replica) noteSuccessor(message *Message) {
 	if number == 0 || number > len(r.voters.Nodes) || r.voters.Nodes[number-1] == r.takeover.successor {
 		return
 	}
-	if r.takeover.successor == 0 || !r.env.Node.GetHealth(r.leader).Stalled {
+	if r.takeover.successor == 0 || !r.env.isStalled(r.leader) {
 		r.takeover.successor = r.voters.Nodes[number-1]
 	}
 }

@@ -35,7 +35,7 @@ func (r *Replica) handlePreVote(from quorum.NodeID, message *Message) {
 // competitor's. Electing the competitor would cost several slow round trips, and then a second election.
 func (r *Replica) outranksSuspect(competitor quorum.NodeID, competitorPosition Position) bool {
 	return r.IsCampaignDue() && r.attemptCount > 0 && r.env.Now-r.firstAttemptAt < suspectRefusalDuration+6*r.GetLatency(quorum.Write) &&
-		!competitorPosition.IsAfter(r.log.last) && r.env.Node.GetHealth(competitor).Suspect && !r.env.Node.GetHealth(r.env.Self).Suspect && !r.isIsolated()
+		!competitorPosition.IsAfter(r.log.last) && r.env.isSuspect(competitor) && !r.getPolicy().IsSelfSuspect && !r.isIsolated()
 }
 
 func (r *Replica) handleVote(from quorum.NodeID, message *Message) {

@@ -21,8 +21,6 @@ import (
 // back into the shard, and pointers other than snapshots are borrowed for the call.
 type Host interface {
 	Respond(ticket Ticket, result *command.Result)
-	// GetName returns a node's name for messages.
-	GetName(node quorum.NodeID) string
 	// SendCredit is that of engine.Host.
 	SendCredit(destination quorum.ShardID, credit *command.Command)
 	// GetIdempotencyRetention returns 0 until the node has a map.

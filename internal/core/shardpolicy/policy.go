@@ -29,10 +29,15 @@ type Health struct {
 	Rank [2]int
 }
 
+// IsFitSuccessor reports that the node has no verdict against it.
+func (h Health) IsFitSuccessor() bool {
+	return !h.Down && !h.Suspect && !h.Stalled && !h.ShuttingDown && !h.Limited
+}
+
 // MaxMembers bounds the members of a shard, in both tables of a joint change.
 const MaxMembers = 2 * quorum.MaxMembers
 
-// Inputs describe a shard to the planner. Health is parallel to Voters.Nodes.
+// Inputs describe a shard to the planner. The replica sets all fields but the health, which is its node's.
 type Inputs struct {
 	Shard  quorum.ShardID
 	Voters *quorum.Voters
@@ -40,7 +45,24 @@ type Inputs struct {
 	Table quorum.Table
 	// PreferredLeader comes from the cluster map; 0 if there is none.
 	PreferredLeader quorum.NodeID
-	Health          [MaxMembers]Health
+	// SelfIndex is the local replica's index in Voters.Nodes, or -1.
+	SelfIndex int
+	// MaxDownLatency bounds the latency that is predicted for a member that is Down.
+	MaxDownLatency time.Duration
+	// Recovering are the members whose latest reply said so.
+	Recovering quorum.Set
+
+	// Health is parallel to Voters.Nodes.
+	Health    [MaxMembers]Health
+	OwnHealth Health
+}
+
+// FillHealth sets Health and OwnHealth from the opinions of the node self.
+func (i *Inputs) FillHealth(self quorum.NodeID, getHealth func(quorum.NodeID) Health) {
+	i.OwnHealth = getHealth(self)
+	for index, node := range i.Voters.Nodes {
+		i.Health[index] = getHealth(node)
+	}
 }
 
 // Policy is the policy for one shard. Its sets and indexes refer to Inputs.Voters.Nodes.
@@ -52,6 +74,15 @@ type Policy struct {
 	Receivers quorum.Set
 	// Avoided members come last in the eager quorum and as successors. It is empty except on the leader of a hot shard.
 	Avoided quorum.Set
+	// Responsive are the receivers that have not stalled.
+	Responsive quorum.Set
+	// Down, Suspect, Limited and OutboundCut are the members with that field of Health.
+	Down, Suspect, Limited, OutboundCut quorum.Set
+	// Fastest is the quorum of each quorum.Kind that should answer first, and Latency the time that it should take.
+	Fastest [2]quorum.Set
+	Latency [2]time.Duration
+	// IsSelfSuspect is the local node's Suspect, also if it is no member.
+	IsSelfSuspect bool
 	// HasCapacity is false if a write would need a member that is at a resource limit.
 	HasCapacity bool
 	// IsFull is true if that would be so even if every member were reachable, so that all leaders agree on it.
