@@ -39,7 +39,7 @@ func init() {
 		},
 		{
 			name: "contradicted_replica_continues", file: "core/replica/halt.go",
-			original: "case position.Index > r.commitIndex ||", replacement: "case true ||",
+			original: "case position.Index > r.log.commitIndex ||", replacement: "case true ||",
 			testPackage: "core/engine", testName: "TestReplicaHaltsWhenLeaderContradictsCommittedEntry",
 		},
 		{

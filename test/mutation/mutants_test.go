@@ -22,14 +22,14 @@ var mutants = []mutant{
 	},
 	{
 		name: "acknowledgement_before_flush", file: "core/replica/persistence.go",
-		original:    "if r.lastBatch <= r.env.FlushedBatch && len(r.deferred) == 0 {",
-		replacement: "if message.Kind == AppendReply || r.lastBatch <= r.env.FlushedBatch && len(r.deferred) == 0 {",
+		original:    "if r.disk.lastBatch <= r.env.FlushedBatch && len(r.deferred) == 0 {",
+		replacement: "if message.Kind == AppendReply || r.disk.lastBatch <= r.env.FlushedBatch && len(r.deferred) == 0 {",
 		testPackage: "core/replica", testName: "TestAcknowledgedWriteSurvivesLossOfUnflushedData",
 	},
 	{
-		name: "read_joins_round_in_flight", file: "core/replica/read_barrier.go",
-		original:    "if r.openBarrier == 0 {",
-		replacement: "if len(r.rounds) > 0 {\nreturn r.rounds[0].id\n} else if r.openBarrier == 0 {",
+		name: "read_joins_round_in_flight", file: "core/replica/read_rounds.go",
+		original:    "if b.openBarrier == 0 {",
+		replacement: "if len(b.rounds) > 0 {\nreturn b.rounds[0].id\n} else if b.openBarrier == 0 {",
 		testPackage: "core/replica", testName: "TestReadDoesNotJoinRoundInFlight",
 	},
 	{
@@ -49,7 +49,7 @@ var mutants = []mutant{
 	},
 	{
 		name: "earlier_term_committed_by_counting", file: "core/replica/leader.go",
-		original: "&& index >= r.termStartIndex &&", replacement: "&&",
+		original: "&& index >= r.leadership.termStartIndex &&", replacement: "&&",
 		testPackage: "core/replica", testName: "TestEntryOfEarlierTermIsNotCommittedByCounting",
 	},
 	{
@@ -65,7 +65,7 @@ var mutants = []mutant{
 	{
 		// A read round is such a poll: it completes once no member of a quorum is ahead of the coordinator.
 		name: "recovery_by_polling_peers", file: "core/replica/read_barrier.go",
-		original: "return BarrierResult{Status: BarrierPassed}", replacement: "r.recovering, r.state.Lost = false, false\nreturn BarrierResult{Status: BarrierPassed}",
+		original: "return BarrierResult{Status: BarrierPassed}", replacement: "r.recovery.recovering, r.state.Lost = false, false\nreturn BarrierResult{Status: BarrierPassed}",
 		testPackage: "core/replica", testName: "TestAcknowledgementInFlightFromLostDiskLosesNoWrite",
 	},
 	{

@@ -16,7 +16,7 @@ const (
 func (r *Replica) canCatchUpWithinLimit(index int) bool {
 	policy := r.getPolicy()
 	return (policy.Limited &^ policy.Down).Has(index) &&
-		uint64(r.application.EstimateDataBytes())+uint64(r.log.countBytesAfter(r.appliedIndex)) <= r.peers[index].dataBytes
+		uint64(r.application.EstimateDataBytes())+uint64(r.log.countBytesAfter(r.log.appliedIndex)) <= r.members.peers[index].dataBytes
 }
 
 // CheckBackpressure reports whether a leader must refuse a write of sizeBytes so that a member can catch up
@@ -25,8 +25,8 @@ func (r *Replica) CheckBackpressure(sizeBytes int) bool {
 	if !r.IsLeader() || len(r.log.data) <= r.env.RetainedLogBytes {
 		return false
 	}
-	for index := range r.peers {
-		member := &r.peers[index]
+	for index := range r.members.peers {
+		member := &r.members.peers[index]
 		if member.snapshotIndex == 0 || !member.wasOverrun {
 			continue
 		}

@@ -17,9 +17,9 @@ func (r *Replica) compactLog() {
 		if r.isSendingSnapshot() {
 			retainedBytes *= snapshotRetentionFactor
 		}
-		index := max(r.replicatedIndex, r.findIndexRetaining(retainedBytes))
+		index := max(r.replicatedIndex, r.log.findIndexRetaining(retainedBytes))
 		if shareBytes := r.env.RetainedLogBudgetBytes / max(r.env.retainingCount, 1); len(r.log.data) > shareBytes {
-			index = max(index, min(r.findIndexRetaining(shareBytes), r.findIndexOfHealthyMembers()))
+			index = max(index, min(r.log.findIndexRetaining(shareBytes), r.findIndexOfHealthyMembers()))
 		}
 		index = min(index, r.getCompactionLimit())
 		// Compaction moves the remaining entries, so it waits until it frees a comparable amount.
@@ -27,37 +27,20 @@ func (r *Replica) compactLog() {
 			r.compactThrough(index)
 		}
 	}
-	r.setRetaining(len(r.log.data) > threshold)
-}
-
-// findIndexRetaining returns the first index after which the entries take at most sizeBytes.
-func (r *Replica) findIndexRetaining(sizeBytes int) uint64 {
-	if len(r.log.data) <= sizeBytes {
-		return 0
-	}
-	return r.log.findIndexAtOffset(len(r.log.data) - sizeBytes)
+	r.log.setRetaining(r.env, len(r.log.data) > threshold)
 }
 
 // findIndexOfHealthyMembers returns an index that a leader need not send to any member that is healthy or catches up from a snapshot.
 func (r *Replica) findIndexOfHealthyMembers() uint64 {
 	lowest := r.log.last.Index
-	for index := 0; r.IsLeader() && index < len(r.peers); index++ {
-		member, policy := &r.peers[index], r.getPolicy()
+	for index := 0; r.IsLeader() && index < len(r.members.peers); index++ {
+		member, policy := &r.members.peers[index], r.getPolicy()
 		isHealthy := !(policy.Suspect | policy.Limited).Has(index) && member.nextIndex > r.log.base.Index
-		if index != r.selfIndex && !policy.Down.Has(index) && (isHealthy || member.snapshotIndex != 0) {
+		if index != r.members.selfIndex && !policy.Down.Has(index) && (isHealthy || member.snapshotIndex != 0) {
 			lowest = min(lowest, max(member.matchIndex, member.firstIndex, member.snapshotIndex))
 		}
 	}
 	return lowest
-}
-
-func (r *Replica) setRetaining(isRetaining bool) {
-	if isRetaining && !r.log.isRetaining {
-		r.env.retainingCount++
-	} else if !isRetaining && r.log.isRetaining {
-		r.env.retainingCount--
-	}
-	r.log.isRetaining = isRetaining
 }
 
 // GetCompactedIndex returns the last index whose entry is no longer in memory.
@@ -71,9 +54,9 @@ func (r *Replica) RequestCompaction(index uint64) {
 }
 
 func (r *Replica) getCompactionLimit() uint64 {
-	limit := min(r.appliedIndex, r.savedIndex)
-	if r.pendingBase != nil {
-		limit = min(limit, r.pendingBase.Position.Index)
+	limit := min(r.log.appliedIndex, r.disk.savedIndex)
+	if r.disk.pendingBase != nil {
+		limit = min(limit, r.disk.pendingBase.Position.Index)
 	}
 	return limit
 }

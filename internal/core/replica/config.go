@@ -47,51 +47,26 @@ func decodeConfig(encoded []byte) (Config, error) {
 	return config, reader.Finish()
 }
 
-type loggedConfig struct {
-	Config
-	position Position
-}
-
-// getConfig returns the newest configuration in the log, committed or not.
-func (r *Replica) getConfig() *loggedConfig { return &r.configs[len(r.configs)-1] }
-
 // GetTable returns the newest table, whether an operator set it, and how long ago this replica saw it.
 func (r *Replica) GetTable() (table quorum.Table, manual bool, age time.Duration) {
-	config := r.getConfig()
-	return config.Table, config.Manual, r.env.Now - r.configSeenAt
+	config := r.members.getConfig()
+	return config.Table, config.Manual, r.env.Now - r.members.configSeenAt
 }
 
 // ListMembers returns the members of the newest configuration. The caller must not modify it.
-func (r *Replica) ListMembers() []quorum.NodeID { return r.voters.Nodes }
+func (r *Replica) ListMembers() []quorum.NodeID { return r.members.voters.Nodes }
 
 // SetIntendedMembers sets the shard's members according to the cluster map. The first is the preferred leader, which campaigns first.
-func (r *Replica) SetIntendedMembers(members []quorum.NodeID) { r.intendedMembers = members }
+func (r *Replica) SetIntendedMembers(members []quorum.NodeID) { r.members.intended = members }
 
 // IsChanging reports whether a table change or a handover is in flight.
 func (r *Replica) IsChanging() bool {
-	return len(r.configs) > 1 || r.getConfig().isJoint() || r.handoverTarget != 0
-}
-
-func (r *Replica) isInAnyConfig(node quorum.NodeID) bool {
-	return slices.ContainsFunc(r.configs, func(config loggedConfig) bool { return config.hasMember(node) })
+	return len(r.members.configs) > 1 || r.members.getConfig().isJoint() || r.leadership.handoverTarget != 0
 }
 
 // activateConfig makes the newest configuration the one that quorums are counted in.
 func (r *Replica) activateConfig() {
-	config := r.getConfig()
-	r.voters = quorum.NewVoters(config.Table, config.Old)
-	peers := make([]peer, len(r.voters.Nodes))
-	for index, node := range r.voters.Nodes {
-		if previous := r.findPeer(node); previous != nil {
-			peers[index] = *previous
-		} else {
-			peers[index] = peer{node: node, progress: r.newProgress()}
-		}
-	}
-	r.peers = peers
-	r.selfIndex = slices.Index(r.voters.Nodes, r.env.Self)
-	r.configSeenAt = r.env.Now
-	r.env.MembershipEpoch++
+	r.members.activate(r.env, r.newProgress())
 	r.policy.invalidate()
 	r.takeover.poll = takeoverPoll{} // its replies are indexed by the previous members
 	if r.role == preCandidate || r.role == candidate {
@@ -110,7 +85,7 @@ func (r *Replica) Reweight(table quorum.Table, reason string, manual bool) (uint
 	if !r.HasCommittedInTerm() || r.IsChanging() {
 		return 0, fmt.Errorf("%w: an election or another change is in flight", ErrBusy)
 	}
-	current := r.getConfig().Table
+	current := r.members.getConfig().Table
 	responsiveVotes := 0
 	for _, member := range table.Members {
 		if member.Votes > current.GetVotes(member.Node) && !r.IsReady(member.Node) {
@@ -131,23 +106,23 @@ func (r *Replica) Reweight(table quorum.Table, reason string, manual bool) (uint
 
 // finishChange appends the final entry once the joint one is committed, also for a change that an earlier leader began.
 func (r *Replica) finishChange() {
-	if config := r.getConfig(); config.isJoint() && r.commitIndex >= max(config.position.Index, r.termStartIndex) {
+	if config := r.members.getConfig(); config.isJoint() && r.log.commitIndex >= max(config.position.Index, r.leadership.termStartIndex) {
 		r.proposeConfig(Config{Table: config.Table, Reason: config.Reason, Manual: config.Manual})
 	}
 }
 
 func (r *Replica) proposeConfig(config Config) {
 	r.propose(configEntry, config.appendTo(nil))
-	r.broadcastIndex = r.log.last.Index
+	r.leadership.broadcastIndex = r.log.last.Index
 }
 
 // applyConfig retires the previous configuration, which can no longer return through a truncation.
 func (r *Replica) applyConfig() {
-	if len(r.configs) < 2 || r.configs[1].position.Index != r.appliedIndex {
-		invariant.Failf("shard %d: the configuration entry at index %d is not the next of %d tracked ones", r.shard, r.appliedIndex, len(r.configs))
+	if len(r.members.configs) < 2 || r.members.configs[1].position.Index != r.log.appliedIndex {
+		invariant.Failf("shard %d: the configuration entry at index %d is not the next of %d tracked ones", r.shard, r.log.appliedIndex, len(r.members.configs))
 	}
-	retired := r.configs[0]
-	r.configs = slices.Delete(r.configs, 0, 1)
+	retired := r.members.configs[0]
+	r.members.configs = slices.Delete(r.members.configs, 0, 1)
 	if r.IsLeader() {
 		for _, member := range retired.Old.Members {
 			r.notifyIfRemoved(member.Node)
@@ -157,10 +132,10 @@ func (r *Replica) applyConfig() {
 
 // notifyIfRemoved tells node to delete its replica if no configuration in the log names it.
 func (r *Replica) notifyIfRemoved(node quorum.NodeID) {
-	committed := &r.configs[0]
-	if node != r.env.Self && committed.position.Index > 0 && !r.isInAnyConfig(node) {
+	committed := &r.members.configs[0]
+	if node != r.env.Self && committed.position.Index > 0 && !r.members.isInAnyConfig(node) {
 		// The applied position also outranks a configuration that node has from a leader that was deposed since.
-		position := r.log.getPosition(r.appliedIndex)
+		position := r.log.getPosition(r.log.appliedIndex)
 		if committed.position.IsAfter(position) { // this replica is itself removed
 			position = committed.position
 		}
@@ -173,7 +148,7 @@ func (r *Replica) notifyIfRemoved(node quorum.NodeID) {
 func (r *Replica) handleRemove(message *Message) {
 	config, err := decodeConfig(message.Payload)
 	// A later configuration in the log means that the notice is stale: it may have added this replica again.
-	if err != nil || r.IsLeader() || r.getConfig().position.IsAfter(message.Position) {
+	if err != nil || r.IsLeader() || r.members.getConfig().position.IsAfter(message.Position) {
 		return
 	}
 	if message.Position.IsAfter(r.state.Tombstone) {

@@ -10,7 +10,6 @@ package replica
 
 import (
 	"math"
-	"slices"
 	"time"
 
 	"bunting.example/wqkv/internal/core/quorum"
@@ -39,7 +38,7 @@ func (t *campaignTimer) reset(at time.Duration)      { t.expiresAt = at }
 func (t *campaignTimer) postponeTo(at time.Duration) { t.expiresAt = max(t.expiresAt, at) }
 
 // IsCampaignDue reports that this replica campaigns, or will unless a leader appears.
-func (r *Replica) IsCampaignDue() bool { return r.campaignTimer.isRunning() }
+func (r *Replica) IsCampaignDue() bool { return r.election.campaignTimer.isRunning() }
 
 // ballot is one round of pre-votes or votes.
 type ballot struct {
@@ -72,7 +71,7 @@ func (r *Replica) getPriority(node quorum.NodeID) uint64 {
 	if node == r.takeover.successor && r.env.isFitSuccessor(node) {
 		return math.MaxUint64
 	}
-	if index := slices.Index(r.voters.Nodes, node); index >= 0 {
+	if index := r.members.findIndex(node); index >= 0 {
 		return r.getPolicy().Priorities[index]
 	}
 	return 0
@@ -80,7 +79,7 @@ func (r *Replica) getPriority(node quorum.NodeID) uint64 {
 
 func (r *Replica) getCampaignDelay() time.Duration {
 	own, rank := r.getPriority(r.env.Self), 0
-	for _, node := range r.voters.Nodes {
+	for _, node := range r.members.voters.Nodes {
 		if node != r.leader && r.getPriority(node) > own {
 			rank++
 		}
@@ -107,34 +106,34 @@ func (r *Replica) tickElection() {
 	switch {
 	case !r.IsCampaignDue():
 	case r.env.DiskFailed || !r.HasData():
-		r.campaignTimer.stop()
+		r.election.campaignTimer.stop()
 	case r.role != candidate && r.isIsolated():
-		r.campaignTimer.postponeTo(r.env.Now + r.getCampaignDelay())
-	case r.env.Now >= r.campaignTimer.expiresAt:
+		r.election.campaignTimer.postponeTo(r.env.Now + r.getCampaignDelay())
+	case r.env.Now >= r.election.campaignTimer.expiresAt:
 		r.sendCampaignHint()
 		r.startPreVote()
-	case r.role != follower && r.env.Now >= r.ballot.retransmitAt:
+	case r.role != follower && r.env.Now >= r.election.ballot.retransmitAt:
 		r.requestVotes()
 		r.countVotes() // a member may have become silent
 	}
 }
 
 func (r *Replica) startPreVote() {
-	if r.attemptCount == 0 {
-		r.firstAttemptAt = r.env.Now
+	if r.election.attemptCount == 0 {
+		r.election.firstAttemptAt = r.env.Now
 	}
-	isRetry, firstRPCID := r.role == preCandidate, r.ballot.firstRPCID
+	isRetry, firstRPCID := r.role == preCandidate, r.election.ballot.firstRPCID
 	r.becomePreCandidate()
-	r.yielded = false
+	r.election.yielded = false
 	r.startBallot(minCampaignRetry)
 	if isRetry {
-		r.ballot.firstRPCID = firstRPCID
+		r.election.ballot.firstRPCID = firstRPCID
 	}
-	r.attemptCount++
-	if r.attemptCount > maxRetryDoublings {
+	r.election.attemptCount++
+	if r.election.attemptCount > maxRetryDoublings {
 		// If this replica was removed long ago, no member of its table may be left to say so.
-		for _, node := range r.intendedMembers {
-			if node != r.env.Self && r.findPeer(node) == nil {
+		for _, node := range r.members.intended {
+			if node != r.env.Self && r.members.findPeer(node) == nil {
 				r.send(node, Message{Kind: LeaderCheck})
 			}
 		}
@@ -147,16 +146,16 @@ func (r *Replica) startElection() {
 }
 
 func (r *Replica) startBallot(timeout time.Duration) {
-	timeout = timeout<<min(r.attemptCount, maxRetryDoublings) + 4*r.GetLatency(quorum.Write)
-	r.campaignTimer.reset(r.env.Now + timeout + r.env.drawJitter(timeout/2))
+	timeout = timeout<<min(r.election.attemptCount, maxRetryDoublings) + 4*r.GetLatency(quorum.Write)
+	r.election.campaignTimer.reset(r.env.Now + timeout + r.env.drawJitter(timeout/2))
 	rpcID := r.env.newRPCID()
-	r.ballot = ballot{firstRPCID: rpcID, rpcID: rpcID}
+	r.election.ballot = ballot{firstRPCID: rpcID, rpcID: rpcID}
 	r.requestVotes()
 	kind := PreVoteReply
 	if r.role == candidate {
 		kind = VoteReply
 	}
-	r.replyAfterFlush(r.env.Self, Message{Kind: kind, Urgent: true, RPCID: r.ballot.rpcID, Accepted: r.getReportedPosition() == r.log.last})
+	r.replyAfterFlush(r.env.Self, Message{Kind: kind, Urgent: true, RPCID: r.election.ballot.rpcID, Accepted: r.getReportedPosition() == r.log.last})
 }
 
 func (r *Replica) requestVotes() {
@@ -164,47 +163,47 @@ func (r *Replica) requestVotes() {
 	if r.role == candidate {
 		kind = Vote
 	}
-	r.ballot.retransmitAt = r.env.Now + retransmitInterval
-	for index := range r.peers {
-		if member := &r.peers[index]; index != r.selfIndex && !(r.ballot.replies.Accepted | r.ballot.refused).Has(index) {
-			r.noteRequest(member, quorum.Write)
-			r.send(member.node, Message{Kind: kind, Urgent: true, RPCID: r.ballot.rpcID, BootID: r.bootID, Position: r.log.last})
+	r.election.ballot.retransmitAt = r.env.Now + retransmitInterval
+	for index := range r.members.peers {
+		if member := &r.members.peers[index]; index != r.members.selfIndex && !(r.election.ballot.replies.Accepted | r.election.ballot.refused).Has(index) {
+			member.silence.noteRequest(r.env, quorum.Write)
+			r.send(member.node, Message{Kind: kind, Urgent: true, RPCID: r.election.ballot.rpcID, BootID: r.recovery.bootID, Position: r.log.last})
 		}
 	}
 }
 
 func (r *Replica) handleVoteReply(from quorum.NodeID, reply *Message) {
-	index := slices.Index(r.voters.Nodes, from)
+	index := r.members.findIndex(from)
 	if index >= 0 && from != r.env.Self {
-		r.peers[index].electionPosition = reply.Position
+		r.members.peers[index].electionPosition = reply.Position
 	}
 	if r.handlePollReply(from, reply) {
 		return
 	}
 	if index >= 0 && from != r.env.Self {
-		r.noteReply(&r.peers[index], quorum.Write, reply)
+		r.noteReply(&r.members.peers[index], quorum.Write, reply)
 	}
-	if r.role != preCandidate && r.role != candidate || reply.RPCID < r.ballot.firstRPCID || reply.RPCID > r.ballot.rpcID {
+	if r.role != preCandidate && r.role != candidate || reply.RPCID < r.election.ballot.firstRPCID || reply.RPCID > r.election.ballot.rpcID {
 		return
 	}
 	if from == r.env.Self {
-		r.ballot.flushed = true
+		r.election.ballot.flushed = true
 	}
 	switch {
 	case index < 0:
-	case reply.Accepted && !r.ballot.replies.Accepted.Has(index):
-		r.ballot.replies.Add(index, reply.Flags)
+	case reply.Accepted && !r.election.ballot.replies.Accepted.Has(index):
+		r.election.ballot.replies.Add(index, reply.Flags)
 	case !reply.Accepted:
-		r.ballot.refused = r.ballot.refused.With(index)
-		r.ballot.betterCandidate.consider(from, reply, r.log.last)
+		r.election.ballot.refused = r.election.ballot.refused.With(index)
+		r.election.ballot.betterCandidate.consider(from, reply, r.log.last)
 	}
 	r.countVotes()
 }
 
 func (r *Replica) countVotes() {
 	switch {
-	case !r.ballot.flushed || !r.hasQuorum(quorum.Write, r.ballot.replies):
-		if !r.voters.ReachesThreshold(quorum.Write, r.getPolicy().Responsive&^r.ballot.refused) {
+	case !r.election.ballot.flushed || !r.members.hasQuorum(r.env, quorum.Write, r.election.ballot.replies):
+		if !r.members.voters.ReachesThreshold(quorum.Write, r.getPolicy().Responsive&^r.election.ballot.refused) {
 			r.sendCampaignHint()
 		}
 	case r.role == candidate:
@@ -212,7 +211,7 @@ func (r *Replica) countVotes() {
 	case r.isIsolated():
 		// Delayed members grant each other's late pre-votes, and would depose a healthy leader.
 		r.becomeWaitingFollower()
-	case r.isInAnyConfig(r.env.Self):
+	case r.members.isInAnyConfig(r.env.Self):
 		// A replica that knows of its removal only asks, so that it is told to delete its data.
 		r.startElection()
 	}
@@ -220,10 +219,10 @@ func (r *Replica) countVotes() {
 
 // sendCampaignHint passes a lost attempt to one better candidate, instead of letting all of them race.
 func (r *Replica) sendCampaignHint() {
-	if r.ballot.betterCandidate.node != 0 {
-		r.send(r.ballot.betterCandidate.node, Message{Kind: CampaignHint, Urgent: true})
-		r.ballot.betterCandidate.node = 0
-		r.campaignTimer.postponeTo(r.env.Now + campaignStagger + 4*r.GetLatency(quorum.Write))
+	if r.election.ballot.betterCandidate.node != 0 {
+		r.send(r.election.ballot.betterCandidate.node, Message{Kind: CampaignHint, Urgent: true})
+		r.election.ballot.betterCandidate.node = 0
+		r.election.campaignTimer.postponeTo(r.env.Now + campaignStagger + 4*r.GetLatency(quorum.Write))
 	}
 }
 

@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"slices"
-
 	"bunting.example/wqkv/internal/base/codec"
 	"bunting.example/wqkv/internal/base/invariant"
 	"bunting.example/wqkv/internal/core/quorum"
@@ -20,11 +18,11 @@ func (r *Replica) acceptLeader(from quorum.NodeID, message *Message) bool {
 	}
 	if r.leader != from || r.role == candidate {
 		r.becomeFollower(from)
-		r.attemptCount = 0
+		r.election.attemptCount = 0
 	}
-	r.leaderCheckAt = 0
-	if message.BootID == r.bootID && r.recoveryIndex == 0 {
-		r.recoveryIndex = message.RecoveryIndex
+	r.election.leaderCheckAt = 0
+	if message.BootID == r.recovery.bootID && r.recovery.recoveryIndex == 0 {
+		r.recovery.recoveryIndex = message.RecoveryIndex
 	}
 	return true
 }
@@ -32,7 +30,7 @@ func (r *Replica) acceptLeader(from quorum.NodeID, message *Message) bool {
 func (r *Replica) replyToLeader(to quorum.NodeID, request *Message, accepted bool, index uint64) {
 	r.replyAfterFlush(to, Message{
 		Kind: AppendReply, Urgent: request.Urgent || !accepted, Accepted: accepted,
-		RPCID: request.RPCID, Position: Position{Index: index}, Commit: r.commitIndex, DataBytes: uint64(r.application.EstimateDataBytes()),
+		RPCID: request.RPCID, Position: Position{Index: index}, Commit: r.log.commitIndex, DataBytes: uint64(r.application.EstimateDataBytes()),
 	})
 }
 
@@ -42,7 +40,7 @@ func (r *Replica) handleAppend(from quorum.NodeID, message *Message) {
 	}
 	r.noteSuccessor(message)
 	if len(message.Payload) > 0 {
-		r.receivesBatches = !message.Urgent
+		r.barriers.receivesBatches = !message.Urgent
 	}
 	index := message.Position.Index
 	if !r.HasData() || index > r.log.last.Index {
@@ -52,8 +50,8 @@ func (r *Replica) handleAppend(from quorum.NodeID, message *Message) {
 	if !r.checkCommitted(message.Position) {
 		return
 	}
-	if index > r.commitIndex && !r.log.contains(message.Position) {
-		r.replyToLeader(from, message, false, r.commitIndex)
+	if index > r.log.commitIndex && !r.log.contains(message.Position) {
+		r.replyToLeader(from, message, false, r.log.commitIndex)
 		return
 	}
 	for reader := codec.NewReader(message.Payload); reader.Len() > 0; {
@@ -61,7 +59,7 @@ func (r *Replica) handleAppend(from quorum.NodeID, message *Message) {
 		if index++; !r.checkCommitted(Position{next.term, index}) {
 			return
 		}
-		if index <= r.commitIndex || r.log.contains(Position{next.term, index}) {
+		if index <= r.log.commitIndex || r.log.contains(Position{next.term, index}) {
 			continue
 		}
 		if index <= r.log.last.Index {
@@ -69,9 +67,9 @@ func (r *Replica) handleAppend(from quorum.NodeID, message *Message) {
 		}
 		r.appendEntry(next)
 	}
-	r.commitThrough(min(message.Commit, index))
+	r.log.commitThrough(min(message.Commit, index))
 	r.replicatedIndex = message.Replicated
-	if r.savedIndex < r.log.last.Index {
+	if r.disk.savedIndex < r.log.last.Index {
 		r.saveEntries()
 	}
 	r.replyToLeader(from, message, true, index)
@@ -85,19 +83,18 @@ func (r *Replica) appendEntry(next entry) {
 func (r *Replica) trackConfig(next entry, index uint64) {
 	if next.kind == configEntry {
 		config, _ := decodeConfig(next.payload) // checkEntries has accepted it
-		r.configs = append(r.configs, loggedConfig{config, Position{next.term, index}})
+		r.members.configs = append(r.members.configs, loggedConfig{config, Position{next.term, index}})
 		r.activateConfig()
 	}
 }
 
 func (r *Replica) truncateAfter(index uint64) {
-	if index < r.commitIndex || r.IsLeader() {
-		invariant.Failf("shard %d: truncating after index %d, with commit index %d and role %d", r.shard, index, r.commitIndex, r.role)
+	if r.IsLeader() {
+		invariant.Failf("shard %d: the leader of term %d truncates after index %d", r.shard, r.state.Term, index)
 	}
 	r.log.truncateAfter(index)
-	r.savedIndex = min(r.savedIndex, index)
-	if r.getConfig().position.Index > index {
-		r.configs = slices.DeleteFunc(r.configs, func(config loggedConfig) bool { return config.position.Index > index })
+	r.disk.savedIndex = min(r.disk.savedIndex, index)
+	if r.members.truncateAfter(index) {
 		r.activateConfig()
 	}
 	r.application.NoteTruncation(index)

@@ -18,7 +18,7 @@ func (r *Replica) IsHalted() bool { return r.haltReason != "" }
 // otherwise. They can differ only after more disk losses than the table tolerates; both histories would then be served.
 func (r *Replica) checkCommitted(position Position) bool {
 	switch {
-	case position.Index > r.commitIndex || r.log.contains(position):
+	case position.Index > r.log.commitIndex || r.log.contains(position):
 	case position.Index < r.log.base.Index && position.Term <= r.log.base.Term: // compacted, and terms never fall
 	default:
 		r.Halt(fmt.Sprintf("the leader of term %d has an entry of term %d at index %d, where this replica has committed another",

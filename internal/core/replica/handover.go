@@ -2,7 +2,6 @@ package replica
 
 import (
 	"fmt"
-	"slices"
 
 	"bunting.example/wqkv/internal/core/quorum"
 )
@@ -12,12 +11,12 @@ func (r *Replica) HandOverTo(target quorum.NodeID) error {
 	if !r.IsLeader() {
 		return ErrNotLeader
 	}
-	if r.IsChanging() || target == r.env.Self || !r.IsReady(target) || !r.getPolicy().Eligible.Has(slices.Index(r.voters.Nodes, target)) {
+	if r.IsChanging() || target == r.env.Self || !r.IsReady(target) || !r.getPolicy().Eligible.Has(r.members.findIndex(target)) {
 		return fmt.Errorf("%w: a change is in flight or the handover target has not caught up", ErrBusy)
 	}
-	r.handoverTarget = target
-	r.handoverDeadline = r.env.Now + handoverTimeout + 4*r.GetLatency(quorum.Write)
-	r.broadcastIndex = r.log.last.Index
+	r.leadership.handoverTarget = target
+	r.leadership.handoverDeadline = r.env.Now + handoverTimeout + 4*r.GetLatency(quorum.Write)
+	r.leadership.broadcastIndex = r.log.last.Index
 	return nil
 }
 
@@ -28,11 +27,11 @@ func (r *Replica) HasSuccessor() bool {
 
 // selectSuccessor returns the policy's choice among the other members in candidates, or 0.
 func (r *Replica) selectSuccessor(candidates quorum.Set) quorum.NodeID {
-	if r.selfIndex >= 0 {
-		candidates &^= quorum.Set(0).With(r.selfIndex)
+	if r.members.selfIndex >= 0 {
+		candidates &^= quorum.Set(0).With(r.members.selfIndex)
 	}
 	if index := r.getPolicy().SelectSuccessor(candidates); index >= 0 {
-		return r.voters.Nodes[index]
+		return r.members.voters.Nodes[index]
 	}
 	return 0
 }
@@ -40,7 +39,7 @@ func (r *Replica) selectSuccessor(candidates quorum.Set) quorum.NodeID {
 // handOver starts a handover to the best ready member, if there is one.
 func (r *Replica) handOver() {
 	var ready quorum.Set
-	for index, node := range r.voters.Nodes {
+	for index, node := range r.members.voters.Nodes {
 		if r.IsReady(node) {
 			ready = ready.With(index)
 		}
@@ -49,11 +48,11 @@ func (r *Replica) handOver() {
 }
 
 func (r *Replica) advanceHandover() {
-	target := r.findPeer(r.handoverTarget)
+	target := r.members.findPeer(r.leadership.handoverTarget)
 	if target == nil {
 		return
 	}
-	settled := target.matchIndex == r.log.last.Index && r.commitIndex == r.log.last.Index
+	settled := target.matchIndex == r.log.last.Index && r.log.commitIndex == r.log.last.Index
 	// A slow leader would block writes for a whole slow round trip, so it relies on message order instead.
 	if settled || target.nextIndex > r.log.last.Index && r.getPolicy().IsSelfSuspect {
 		r.send(target.node, Message{Kind: Handover, Urgent: true, Position: r.log.last})
@@ -67,12 +66,12 @@ func (r *Replica) advanceHandover() {
 // write quorum. It first sends its whole log to every member. Otherwise it would refuse the pre-vote,
 // resume proposing once its frames arrive, and leave the healthy candidate's log behind its own.
 func (r *Replica) yieldToCandidate(node quorum.NodeID, term uint64) {
-	index := slices.Index(r.voters.Nodes, node)
+	index := r.members.findIndex(node)
 	if !r.IsLeader() || term != r.state.Term || index < 0 || !r.getPolicy().OutboundCut.Has(index) || r.reachesWriteQuorum() {
 		return
 	}
-	for index := range r.peers {
-		if member := &r.peers[index]; index != r.selfIndex && member.nextIndex > r.log.base.Index {
+	for index := range r.members.peers {
+		if member := &r.members.peers[index]; index != r.members.selfIndex && member.nextIndex > r.log.base.Index {
 			r.sendEntries(member, true)
 		}
 	}

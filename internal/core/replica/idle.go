@@ -6,17 +6,17 @@ func (r *Replica) IsIdle() bool {
 	switch {
 	case !r.HasData() || r.IsHalted():
 		return true
-	case r.recovering || r.IsChanging() || r.NeedsFastTick() || r.HasDeferredReplies() || r.savedCommit < r.commitIndex:
+	case r.recovery.recovering || r.IsChanging() || r.NeedsFastTick() || r.HasDeferredReplies() || r.disk.savedCommit < r.log.commitIndex:
 		return false
 	case !r.IsLeader():
-		return r.env.DiskFailed || r.leader != 0 && r.leaderCheckAt == 0 && !r.state.Tombstone.IsAfter(r.log.last)
-	case r.quorumLostAt != 0 || r.selfIndex < 0 || !r.getPolicy().Eligible.Has(r.selfIndex):
+		return r.env.DiskFailed || r.leader != 0 && r.election.leaderCheckAt == 0 && !r.state.Tombstone.IsAfter(r.log.last)
+	case r.leadership.quorumLostAt != 0 || r.members.selfIndex < 0 || !r.getPolicy().Eligible.Has(r.members.selfIndex):
 		return false
 	}
-	for index := range r.peers {
-		member := &r.peers[index]
-		if index == r.selfIndex && (member.matchIndex < r.log.last.Index || member.flags != 0) ||
-			index != r.selfIndex && !r.isUpToDate(member) && !r.getPolicy().Down.Has(index) {
+	for index := range r.members.peers {
+		member := &r.members.peers[index]
+		if index == r.members.selfIndex && (member.matchIndex < r.log.last.Index || member.flags != 0) ||
+			index != r.members.selfIndex && !member.isUpToDate(&r.log) && !r.getPolicy().Down.Has(index) {
 			return false
 		}
 	}

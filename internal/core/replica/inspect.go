@@ -12,9 +12,9 @@ type Inspection struct {
 // Inspect is a cheap subset of GetStatus with the positions of the log. It changes nothing.
 func (r *Replica) Inspect() Inspection {
 	return Inspection{
-		Term: r.state.Term, IsLeader: r.IsLeader(), Recovering: r.recovering, Lost: r.state.Lost,
-		Base: r.log.base, Saved: r.log.getPosition(r.savedIndex), Committed: r.log.getPosition(r.commitIndex), Last: r.log.last,
-		AppliedIndex: r.appliedIndex,
+		Term: r.state.Term, IsLeader: r.IsLeader(), Recovering: r.recovery.recovering, Lost: r.state.Lost,
+		Base: r.log.base, Saved: r.log.getPosition(r.disk.savedIndex), Committed: r.log.getPosition(r.log.commitIndex), Last: r.log.last,
+		AppliedIndex: r.log.appliedIndex,
 	}
 }
 
@@ -26,9 +26,9 @@ type InspectedEntry struct {
 }
 
 // InspectEntry requires Base.Index < index <= Last.Index.
-func (r *Replica) InspectEntry(index uint64) InspectedEntry {
-	found := r.log.getEntry(index)
-	return InspectedEntry{Term: found.term, PreviousTerm: r.log.getTerm(index - 1), Payload: found.payload, IsConfig: found.kind == configEntry}
+func (l *Log) InspectEntry(index uint64) InspectedEntry {
+	found := l.getEntry(index)
+	return InspectedEntry{Term: found.term, PreviousTerm: l.getTerm(index - 1), Payload: found.payload, IsConfig: found.kind == configEntry}
 }
 
 // DecodeConfig requires IsConfig.

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"slices"
 	"time"
 
 	"bunting.example/wqkv/internal/base/invariant"
@@ -26,7 +25,9 @@ type leadership struct {
 }
 
 // CanPropose reports that the replica leads, is not handing over, and can expect an entry to commit.
-func (r *Replica) CanPropose() bool { return r.IsLeader() && r.handoverTarget == 0 && r.canCommit() }
+func (r *Replica) CanPropose() bool {
+	return r.IsLeader() && r.leadership.handoverTarget == 0 && r.canCommit()
+}
 
 // canCommit is false also when the reachable members have a quorum only with some that recover or cannot flush.
 func (r *Replica) canCommit() bool {
@@ -37,14 +38,14 @@ func (r *Replica) canCommit() bool {
 // They can reach the threshold and still not be one, because members with lost state do not count.
 func (r *Replica) canEverCommit() bool {
 	var replies quorum.Replies
-	for index := range r.peers {
+	for index := range r.members.peers {
 		if r.getPolicy().Receivers.Has(index) {
 			replies.Add(index, r.getLatestFlags(index)&^quorum.Waiting)
 		} else if r.env.RecoveryTimeout > 0 {
 			replies.Silent = replies.Silent.With(index)
 		}
 	}
-	return r.voters.HasQuorum(quorum.Write, replies)
+	return r.members.voters.HasQuorum(quorum.Write, replies)
 }
 
 // Propose appends a command to the leader's log and returns its index.
@@ -62,84 +63,74 @@ func (r *Replica) propose(kind entryKind, payload []byte) {
 }
 
 func (r *Replica) timeNextCommit() {
-	if r.commitIndex >= r.timedIndex {
-		r.timedAt, r.timedIndex = r.env.Now, r.log.last.Index
+	if r.log.commitIndex >= r.leadership.timedIndex {
+		r.leadership.timedAt, r.leadership.timedIndex = r.env.Now, r.log.last.Index
 	}
 }
 
 // acknowledgeOwnLog lets the leader count itself, after its own flush like any member.
 func (r *Replica) acknowledgeOwnLog() {
-	if r.savedIndex < r.log.last.Index {
+	if r.disk.savedIndex < r.log.last.Index {
 		r.saveEntries()
 	}
 	r.replyAfterFlush(r.env.Self, Message{Kind: AppendReply, Urgent: true, Accepted: true, Position: r.log.last})
 }
 
 func (r *Replica) handleOwnAcknowledgement(reply *Message) {
-	if r.IsLeader() && reply.Term == r.state.Term && r.selfIndex >= 0 {
-		own := &r.peers[r.selfIndex]
+	if r.IsLeader() && reply.Term == r.state.Term && r.members.selfIndex >= 0 {
+		own := &r.members.peers[r.members.selfIndex]
 		own.matchIndex, own.flags, own.state = reply.Position.Index, reply.Flags, replicating
-		r.hasNewAcknowledgement = true
+		r.leadership.hasNewAcknowledgement = true
 	}
 }
 
 // AdvanceCommit makes a leader commit the highest index of this term that a write quorum has flushed.
 func (r *Replica) AdvanceCommit() {
-	if !r.hasNewAcknowledgement {
+	if !r.leadership.hasNewAcknowledgement {
 		return
 	}
-	r.hasNewAcknowledgement = false
-	for candidate := range r.peers {
-		index := r.peers[candidate].matchIndex
-		if index > r.commitIndex && index >= r.termStartIndex && r.hasQuorum(quorum.Write, r.collectAcknowledgements(index)) {
+	r.leadership.hasNewAcknowledgement = false
+	for candidate := range r.members.peers {
+		index := r.members.peers[candidate].matchIndex
+		if index > r.log.commitIndex && index >= r.leadership.termStartIndex && r.members.hasQuorum(r.env, quorum.Write, r.members.collectAcknowledgements(index)) {
 			if term := r.log.getTerm(index); term != r.state.Term {
 				invariant.Failf("shard %d: the leader of term %d commits index %d of term %d by counting", r.shard, r.state.Term, index, term)
 			}
-			r.commitThrough(index)
+			r.log.commitThrough(index)
 		}
 	}
 	r.timeNextCommit()
 }
 
-func (r *Replica) collectAcknowledgements(index uint64) quorum.Replies {
-	var replies quorum.Replies
-	for memberIndex := range r.peers {
-		if member := &r.peers[memberIndex]; member.matchIndex >= index {
-			replies.Add(memberIndex, member.flags)
-		}
-	}
-	return replies
-}
-
 // hedgeWrites sends the uncommitted entries to every member once the fastest quorum is late.
 func (r *Replica) hedgeWrites() {
-	if r.broadcastIndex < r.log.last.Index && r.isCommitLate(r.GetHedgeDelay(quorum.Write)) {
-		r.broadcastIndex = r.log.last.Index
-		r.probeMembers(r.getPolicy().Fastest[quorum.Write] &^ r.collectAcknowledgements(r.timedIndex).Accepted)
+	if r.leadership.broadcastIndex < r.log.last.Index && r.isCommitLate(r.GetHedgeDelay(quorum.Write)) {
+		r.leadership.broadcastIndex = r.log.last.Index
+		r.probeMembers(r.getPolicy().Fastest[quorum.Write] &^ r.members.collectAcknowledgements(r.leadership.timedIndex).Accepted)
 		r.env.Counters.Hedges++
 	}
 }
 
 func (r *Replica) isCommitLate(delay time.Duration) bool {
-	return r.commitIndex < r.timedIndex && r.env.Now-r.timedAt >= delay
+	return r.log.commitIndex < r.leadership.timedIndex && r.env.Now-r.leadership.timedAt >= delay
 }
 
 func (r *Replica) tickLeader() {
-	r.hasNewAcknowledgement = true // a member may have become silent
+	r.leadership.hasNewAcknowledgement = true // a member may have become silent
 	if r.reachesWriteQuorum() && (!r.isCommitLate(QueueTimeout) || r.canEverCommit()) {
-		r.quorumLostAt = 0
-	} else if r.quorumLostAt == 0 {
-		r.quorumLostAt = r.env.Now
-	} else if r.env.Now-r.quorumLostAt > RoundTimeout+2*r.GetLatency(quorum.Write) {
+		r.leadership.quorumLostAt = 0
+	} else if r.leadership.quorumLostAt == 0 {
+		r.leadership.quorumLostAt = r.env.Now
+	} else if r.env.Now-r.leadership.quorumLostAt > RoundTimeout+2*r.GetLatency(quorum.Write) {
 		// Members that still hear this leader refuse pre-votes until it steps down.
 		r.becomeFollower(0)
 		return
 	}
-	if r.handoverTarget != 0 && r.env.Now >= r.handoverDeadline {
-		r.handoverTarget = 0
+	if r.leadership.handoverTarget != 0 && r.env.Now >= r.leadership.handoverDeadline {
+		r.leadership.handoverTarget = 0
 	}
-	own := r.findPeer(r.env.Self)
-	if own == nil || !r.getPolicy().Eligible.Has(r.selfIndex) {
+	own := r.members.findPeer(r.env.Self)
+	if own == nil || !r.getPolicy().Eligible.Has(r.members.selfIndex) {
 		r.handOver()
 	}
 	if own != nil && len(r.deferred) == 0 && (own.matchIndex < r.log.last.Index || own.flags != r.getFlags()) {
@@ -154,19 +145,21 @@ func (r *Replica) IsReady(node quorum.NodeID) bool {
 	if !r.isResponsive(node) {
 		return false
 	}
-	member := r.findPeer(node)
-	return member.matchIndex >= max(r.getConfig().position.Index, r.log.base.Index) &&
-		r.log.countBytesAfter(member.matchIndex)-r.log.countBytesAfter(r.commitIndex) <= maxInFlightBytes/2
+	member := r.members.findPeer(node)
+	return member.matchIndex >= max(r.members.getConfig().position.Index, r.log.base.Index) &&
+		r.log.countBytesAfter(member.matchIndex)-r.log.countBytesAfter(r.log.commitIndex) <= maxInFlightBytes/2
 }
 
 func (r *Replica) isResponsive(node quorum.NodeID) bool {
-	index := slices.Index(r.voters.Nodes, node)
+	index := r.members.findIndex(node)
 	if !r.IsLeader() || index < 0 {
 		return false
 	}
-	member := &r.peers[index]
+	member := &r.members.peers[index]
 	return member.state == replicating && member.flags == 0 && r.getPolicy().Receivers.Has(index)
 }
 
 // HasCommittedInTerm reports whether the replica leads and has committed an entry of its own term.
-func (r *Replica) HasCommittedInTerm() bool { return r.IsLeader() && r.commitIndex >= r.termStartIndex }
+func (r *Replica) HasCommittedInTerm() bool {
+	return r.IsLeader() && r.log.commitIndex >= r.leadership.termStartIndex
+}

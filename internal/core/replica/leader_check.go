@@ -29,39 +29,39 @@ func (r *Replica) checkLeader() {
 	}
 	if r.acceptsCandidate(r.env.Self) {
 		if !r.IsCampaignDue() {
-			r.campaignTimer.reset(r.env.Now + r.getCampaignDelay())
+			r.election.campaignTimer.reset(r.env.Now + r.getCampaignDelay())
 		}
 	} else if r.IsCampaignDue() {
 		r.becomeFollower(r.leader)
-		r.attemptCount = 0
+		r.election.attemptCount = 0
 		r.VerifyLeader()
 	}
-	if r.recovering || r.IsChanging() || r.state.Tombstone.IsAfter(r.log.last) {
+	if r.recovery.recovering || r.IsChanging() || r.state.Tombstone.IsAfter(r.log.last) {
 		// A leader owes this replica more. If none sends it, the replica was removed and missed the notice.
 		r.VerifyLeader()
 	}
-	if r.leaderCheckAt != 0 && r.env.Now >= r.leaderCheckAt && r.leader != 0 {
-		r.leaderCheckAt = r.env.Now + retransmitInterval
+	if r.election.leaderCheckAt != 0 && r.env.Now >= r.election.leaderCheckAt && r.leader != 0 {
+		r.election.leaderCheckAt = r.env.Now + retransmitInterval
 		r.send(r.leader, Message{Kind: LeaderCheck})
 	}
 }
 
 // VerifyLeader makes a follower ask its leader for a sign of leadership, unless one arrives soon.
 func (r *Replica) VerifyLeader() {
-	if r.leaderCheckAt == 0 {
-		r.leaderCheckAt = r.env.Now + leaderCheckDelay
+	if r.election.leaderCheckAt == 0 {
+		r.election.leaderCheckAt = r.env.Now + leaderCheckDelay
 	}
 }
 
 func (r *Replica) handleLeaderCheck(from quorum.NodeID, message *Message) {
 	r.forgetLeader(from) // only followers ask
-	if member := r.findPeer(from); !r.IsLeader() {
+	if member := r.members.findPeer(from); !r.IsLeader() {
 		r.send(from, Message{Kind: NotLeader, Urgent: true})
 	} else if member != nil && message.Commit != 0 {
 		member.awaitedCommit = min(message.Commit, r.log.last.Index)
-		r.hasCommitWaiters = true
+		r.commitRequests.hasWaiters = true
 	} else if member != nil {
-		r.requestConfirmation(member)
+		member.requestConfirmation(r.env.LastRPCID)
 	}
 	r.notifyIfRemoved(from)
 }
@@ -72,28 +72,35 @@ func (r *Replica) forgetLeader(node quorum.NodeID) {
 	}
 }
 
+type commitRequests struct {
+	// lastSent is the term and index of the last RequestCommit.
+	lastSent Position
+	// hasWaiters is set while a member may have made one.
+	hasWaiters bool
+}
+
 // RequestCommit makes a follower ask its leader to report at once when index is committed. The commit index otherwise waits for the next append or tick.
 func (r *Replica) RequestCommit(index uint64) {
 	if r.IsLeader() || r.leader == 0 {
 		return
 	}
 	r.VerifyLeader()
-	if request := (Position{r.state.Term, index}); request != r.lastCommitRequest && r.env.FastTakeover {
-		r.lastCommitRequest = request
+	if request := (Position{r.state.Term, index}); request != r.commitRequests.lastSent && r.env.FastTakeover {
+		r.commitRequests.lastSent = request
 		r.send(r.leader, Message{Kind: LeaderCheck, Urgent: true, Commit: index})
 	}
 }
 
 // notifyCommitWaiters answers the requests of RequestCommit.
 func (r *Replica) notifyCommitWaiters() {
-	if !r.hasCommitWaiters {
+	if !r.commitRequests.hasWaiters {
 		return
 	}
-	r.hasCommitWaiters = false
-	for index := range r.peers {
-		switch member := &r.peers[index]; {
-		case member.awaitedCommit > r.commitIndex:
-			r.hasCommitWaiters = true
+	r.commitRequests.hasWaiters = false
+	for index := range r.members.peers {
+		switch member := &r.members.peers[index]; {
+		case member.awaitedCommit > r.log.commitIndex:
+			r.commitRequests.hasWaiters = true
 		case member.awaitedCommit > member.sentCommit && member.nextIndex > r.log.base.Index:
 			member.awaitedCommit = 0
 			r.sendAppend(member, 0, true)

@@ -61,10 +61,8 @@ func checkEntries(encoded []byte) bool {
 // sending or saving a range is one copy and the garbage collector has nothing to scan.
 type entryLog struct {
 	base, last Position
-	// isRetaining is true while the log counts in Env.retainingCount.
-	isRetaining bool
-	data        []byte
-	slots       []entrySlot
+	data       []byte
+	slots      []entrySlot
 }
 
 type entrySlot struct {

@@ -15,19 +15,10 @@ type peer struct {
 	progress
 }
 
-func (r *Replica) findPeer(node quorum.NodeID) *peer {
-	for index := range r.peers {
-		if r.peers[index].node == node {
-			return &r.peers[index]
-		}
-	}
-	return nil
-}
-
 // getLatestFlags returns the flags of a member's latest reply, or this replica's present ones.
 func (r *Replica) getLatestFlags(index int) quorum.Flags {
-	if index == r.selfIndex {
+	if index == r.members.selfIndex {
 		return r.getFlags()
 	}
-	return r.peers[index].lastFlags
+	return r.members.peers[index].lastFlags
 }

@@ -20,9 +20,6 @@ const (
 	entriesRecord
 )
 
-// maxDeferredReplies bounds the replies that wait for a stalled disk. Senders retransmit.
-const maxDeferredReplies = 1024
-
 type hardState struct {
 	Term        uint64
 	VotedFor    quorum.NodeID
@@ -63,12 +60,7 @@ func readBase(reader *codec.Reader) Base {
 	return base
 }
 
-type deferredReply struct {
-	batch   uint64
-	to      quorum.NodeID
-	message Message
-}
-
+// persistence is what the replica has put into batches.
 type persistence struct {
 	// pendingBase is the state of a checkpoint that is being written.
 	pendingBase *Base
@@ -77,16 +69,15 @@ type persistence struct {
 	savedIndex           uint64
 	savedCommit          uint64
 	savedAt              time.Duration
-	deferred             []deferredReply
 }
 
 func (r *Replica) beginRecord(kind recordKind) []byte {
-	r.lastBatch = r.env.OpenBatch
+	r.disk.lastBatch = r.env.OpenBatch
 	return binary.AppendUvarint(append(r.env.Batch, byte(kind)), uint64(r.shard))
 }
 
 func (r *Replica) saveState() {
-	if r.baseBatch == 0 {
+	if r.disk.baseBatch == 0 {
 		r.saveBase(r.getAppliedBase(), 0)
 		return
 	}
@@ -95,30 +86,28 @@ func (r *Replica) saveState() {
 
 // saveEntries records the entries after savedIndex, which replace any saved there before, and the commit index.
 func (r *Replica) saveEntries() {
-	record := binary.AppendUvarint(binary.AppendUvarint(r.beginRecord(entriesRecord), r.savedIndex), r.commitIndex)
-	r.env.Batch = codec.AppendBytes(record, r.log.getRange(r.savedIndex, r.log.last.Index))
-	r.savedIndex, r.savedCommit, r.savedAt = r.log.last.Index, r.commitIndex, r.env.Now
+	record := binary.AppendUvarint(binary.AppendUvarint(r.beginRecord(entriesRecord), r.disk.savedIndex), r.log.commitIndex)
+	r.env.Batch = codec.AppendBytes(record, r.log.getRange(r.disk.savedIndex, r.log.last.Index))
+	r.disk.savedIndex, r.disk.savedCommit, r.disk.savedAt = r.log.last.Index, r.log.commitIndex, r.env.Now
 }
 
 func (r *Replica) saveIdleCommit() {
-	if r.savedCommit < r.commitIndex && r.env.Now-r.savedAt >= commitFlushDelay && r.lastBatch <= r.env.FlushedBatch {
+	if r.disk.savedCommit < r.log.commitIndex && r.env.Now-r.disk.savedAt >= commitFlushDelay && r.disk.lastBatch <= r.env.FlushedBatch {
 		r.saveEntries()
 	}
 }
 
 func (r *Replica) saveBase(base Base, checkpointID uint64) {
 	r.env.Batch = r.state.appendTo(base.appendTo(codec.AppendUint64(r.beginRecord(baseRecord), checkpointID)))
-	r.baseBatch, r.savedIndex = r.env.OpenBatch, base.Position.Index
+	r.disk.baseBatch, r.disk.savedIndex = r.env.OpenBatch, base.Position.Index
 	r.saveEntries()
 }
 
 // loadBase discards the log.
 func (r *Replica) loadBase(base Base) {
-	r.setRetaining(false)
-	r.log = entryLog{base: base.Position, last: base.Position}
-	r.commitIndex, r.appliedIndex = base.Position.Index, base.Position.Index
-	r.pendingBase = nil
-	r.configs = []loggedConfig{{base.Config, base.ConfigPosition}}
+	r.log.reset(r.env, base.Position)
+	r.disk.pendingBase = nil
+	r.members.configs = []loggedConfig{{base.Config, base.ConfigPosition}}
 	r.activateConfig()
 }
 
@@ -129,53 +118,41 @@ func (r *Replica) replaceState(base Base, checkpointID uint64) {
 }
 
 func (r *Replica) getAppliedBase() Base {
-	return Base{Position: r.log.getPosition(r.appliedIndex), ConfigPosition: r.configs[0].position, Config: r.configs[0].Config}
+	return Base{Position: r.log.getPosition(r.log.appliedIndex), ConfigPosition: r.members.configs[0].position, Config: r.members.configs[0].Config}
 }
 
 // GetBaseBatch returns the oldest batch that the replica needs, or 0.
-func (r *Replica) GetBaseBatch() uint64 { return r.baseBatch }
+func (r *Replica) GetBaseBatch() uint64 { return r.disk.baseBatch }
 
 // BeginBase notes the applied state as that of a checkpoint, and retains the entries after it until FinishBase or AbandonBase.
 func (r *Replica) BeginBase() {
 	base := r.getAppliedBase()
-	r.pendingBase = &base
+	r.disk.pendingBase = &base
 }
 
 // FinishBase makes the durable checkpoint the replica's base. It returns false if a snapshot or a removal has replaced the state since BeginBase.
 func (r *Replica) FinishBase(checkpointID uint64) bool {
-	base := r.pendingBase
-	if r.pendingBase = nil; base != nil {
+	base := r.disk.pendingBase
+	if r.disk.pendingBase = nil; base != nil {
 		r.saveBase(*base, checkpointID)
 	}
 	return base != nil
 }
 
 // AbandonBase ends a checkpoint that failed.
-func (r *Replica) AbandonBase() { r.pendingBase = nil }
+func (r *Replica) AbandonBase() { r.disk.pendingBase = nil }
 
 // replyAfterFlush sends message, with the replica's present term and flags, once its records so far are durable.
 func (r *Replica) replyAfterFlush(to quorum.NodeID, message Message) {
-	message.Term, message.BootID, message.Flags = r.state.Term, r.bootID, r.getFlags()
-	if r.lastBatch <= r.env.FlushedBatch && len(r.deferred) == 0 {
+	message.Term, message.BootID, message.Flags = r.state.Term, r.recovery.bootID, r.getFlags()
+	if r.disk.lastBatch <= r.env.FlushedBatch && len(r.deferred) == 0 {
 		r.deliverReply(to, &message)
 		return
 	}
-	if message.Urgent && r.lastBatch == r.env.OpenBatch {
+	if message.Urgent && r.disk.lastBatch == r.env.OpenBatch {
 		r.env.BatchUrgent = true
 	}
-	if count := len(r.deferred); count > 0 && message.Kind == AppendReply && message.Accepted {
-		// A later acknowledgement covers an earlier one that waits for the same flush.
-		last := &r.deferred[count-1]
-		if last.batch == r.lastBatch && last.message.Kind == AppendReply && last.message.Accepted &&
-			last.message.Term == message.Term && last.message.Position.Index <= message.Position.Index {
-			message.Urgent = message.Urgent || last.message.Urgent
-			last.message = message
-			return
-		}
-	}
-	if len(r.deferred) < maxDeferredReplies {
-		r.deferred = append(r.deferred, deferredReply{r.lastBatch, to, message})
-	}
+	r.deferred.add(deferredReply{r.disk.lastBatch, to, message})
 }
 
 // HasDeferredReplies reports whether the replica waits for NoteFlush.
@@ -193,8 +170,8 @@ func (r *Replica) NoteFlush() {
 }
 
 func (r *Replica) deliverReply(to quorum.NodeID, message *Message) {
-	if message.Kind == AppendReply && message.Accepted && message.Term == r.state.Term {
-		r.flushedIndex = max(r.flushedIndex, message.Position.Index)
+	if message.isAcknowledgement() && message.Term == r.state.Term {
+		r.recovery.flushedIndex = max(r.recovery.flushedIndex, message.Position.Index)
 	}
 	switch {
 	case to != r.env.Self:

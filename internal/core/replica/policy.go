@@ -32,12 +32,12 @@ func (r *Replica) getPolicy() *cachedPolicy {
 
 func (r *Replica) refreshPolicy() {
 	inputs := &r.env.policyInputs
-	inputs.Shard, inputs.Voters, inputs.Table, inputs.SelfIndex = r.shard, &r.voters, r.getConfig().Table, r.selfIndex
+	inputs.Shard, inputs.Voters, inputs.Table, inputs.SelfIndex = r.shard, &r.members.voters, r.members.getConfig().Table, r.members.selfIndex
 	inputs.MaxDownLatency, inputs.PreferredLeader, inputs.Recovering = RoundTimeout, 0, 0
-	if len(r.intendedMembers) > 0 {
-		inputs.PreferredLeader = r.intendedMembers[0]
+	if len(r.members.intended) > 0 {
+		inputs.PreferredLeader = r.members.intended[0]
 	}
-	for index := range r.peers {
+	for index := range r.members.peers {
 		if r.getLatestFlags(index)&quorum.Recovering != 0 {
 			inputs.Recovering = inputs.Recovering.With(index)
 		}
@@ -45,10 +45,10 @@ func (r *Replica) refreshPolicy() {
 	policy := &r.policy
 	*policy = cachedPolicy{isValid: true, healthEpoch: r.env.HealthEpoch, successorIndex: -1, Policy: r.env.Node.ComputePolicy(inputs)}
 	if !r.env.Hedging {
-		policy.Fastest = [2]quorum.Set{r.voters.WithVotes(), r.voters.WithVotes()}
+		policy.Fastest = [2]quorum.Set{r.members.voters.WithVotes(), r.members.voters.WithVotes()}
 	}
-	if r.env.FastTakeover && r.selfIndex >= 0 {
-		policy.successorIndex = policy.SelectSuccessor(policy.Fastest[quorum.Write] & policy.Responsive &^ quorum.Set(0).With(r.selfIndex))
+	if r.env.FastTakeover && r.members.selfIndex >= 0 {
+		policy.successorIndex = policy.SelectSuccessor(policy.Fastest[quorum.Write] & policy.Responsive &^ quorum.Set(0).With(r.members.selfIndex))
 	}
 }
 
@@ -61,7 +61,7 @@ func (r *Replica) GetHedgeDelay(kind quorum.Kind) time.Duration {
 }
 
 func (r *Replica) reachesWriteQuorum() bool {
-	return r.voters.ReachesThreshold(quorum.Write, r.getPolicy().Receivers)
+	return r.members.voters.ReachesThreshold(quorum.Write, r.getPolicy().Receivers)
 }
 
 // The remaining questions are about a leader, a candidate or a successor, which a later configuration may have removed.

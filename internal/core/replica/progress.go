@@ -62,9 +62,9 @@ func (r *Replica) newProgress() progress {
 }
 
 // requestConfirmation makes the leader contact a member that may have restarted or missed its messages.
-func (r *Replica) requestConfirmation(member *peer) {
-	member.becomeUnconfirmed()
-	member.unconfirmedRPCID, member.retransmitAt = r.env.LastRPCID, 0
+func (p *progress) requestConfirmation(lastRPCID uint64) {
+	p.becomeUnconfirmed()
+	p.unconfirmedRPCID, p.retransmitAt = lastRPCID, 0
 }
 
 func (p *progress) becomeUnconfirmed() {
@@ -73,8 +73,8 @@ func (p *progress) becomeUnconfirmed() {
 	}
 }
 
-func (r *Replica) isUpToDate(member *peer) bool {
-	return member.state == replicating && !member.needsReply && member.flags == 0 && member.matchIndex == r.log.last.Index && member.acknowledgedCommit >= r.commitIndex
+func (p *progress) isUpToDate(log *Log) bool {
+	return p.state == replicating && !p.needsReply && p.flags == 0 && p.matchIndex == log.last.Index && p.acknowledgedCommit >= log.commitIndex
 }
 
 // resetIncarnation forgets what an earlier incarnation acknowledged, since its disk may be gone.
@@ -88,14 +88,14 @@ func (r *Replica) resetIncarnation(member *peer, reply *Message) {
 	member.firstIndex = member.nextIndex - 1
 	if reply.Flags&quorum.Recovering != 0 {
 		r.propose(noopEntry, nil)
-		member.recoveryEntry, r.broadcastIndex = r.log.last.Index, r.log.last.Index
+		member.recoveryEntry, r.leadership.broadcastIndex = r.log.last.Index, r.log.last.Index
 	}
 }
 
 // seedProgress starts a new leader's first append where the member's log ended during the election.
 // A member that receives the log in batches would otherwise reject it, at the cost of a round trip.
-func (r *Replica) seedProgress(member *peer) {
-	if position := member.electionPosition; position.Index > 0 && r.log.contains(position) {
+func (member *peer) seedProgress(log *Log) {
+	if position := member.electionPosition; position.Index > 0 && log.contains(position) {
 		member.firstIndex, member.nextIndex = position.Index, position.Index+1
 	}
 	member.electionPosition = Position{}

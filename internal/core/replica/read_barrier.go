@@ -8,7 +8,6 @@ package replica
 import (
 	"math"
 	"slices"
-	"time"
 
 	"bunting.example/wqkv/internal/core/quorum"
 )
@@ -37,52 +36,21 @@ type BarrierResult struct {
 	Shortfall *Shortfall
 }
 
-type barriers struct {
-	// openBarrier is the next round, which Flush sends; 0 if none is requested.
-	openBarrier, lastBarrier BarrierID
-	rounds                   []*readRound
-	// freeRounds are reused so that reads do not allocate.
-	freeRounds []*readRound
-	// receivesBatches is true if the leader's last entries came without urgency.
-	receivesBatches bool
-}
-
-const maxRoundsInFlight = 32
-
-type readRound struct {
-	id                BarrierID
-	rpcID             uint64
-	sentAt, widenedAt time.Duration
-	// askedCount is the size of the first set of members asked, without this replica.
-	askedCount int
-	replies    []readReply
-}
-
 // RequestBarrier returns the barrier that the next Flush sends, never one that is already sent.
 func (r *Replica) RequestBarrier() BarrierID {
-	if r.openBarrier == 0 {
-		r.lastBarrier++
-		r.openBarrier = r.lastBarrier
-	}
-	return r.openBarrier
+	return r.barriers.request()
 }
 
 // IsBarrierAnswered reports that the members asked first have replied, so that the next Flush probably passes the barrier.
 func (r *Replica) IsBarrierAnswered(id BarrierID) bool {
-	return slices.ContainsFunc(r.rounds, func(round *readRound) bool { return round.id == id && len(round.replies) >= round.askedCount })
-}
-
-type readReply struct {
-	node     quorum.NodeID
-	position Position
-	flags    quorum.Flags
+	return slices.ContainsFunc(r.barriers.rounds, func(round *readRound) bool { return round.id == id && len(round.replies) >= round.askedCount })
 }
 
 func (r *Replica) handleReadRequest(from quorum.NodeID, request *Message) {
 	r.catchUpCoordinator(from)
 	r.transmit(from, &Message{
 		Kind: ReadReply, Urgent: true, RPCID: request.RPCID,
-		BootID: r.bootID, Flags: r.getFlags(), Position: r.getReportedPosition(),
+		BootID: r.recovery.bootID, Flags: r.getFlags(), Position: r.getReportedPosition(),
 	})
 	if from != r.leader && !r.env.DiskFailed {
 		r.notifyIfRemoved(from)
@@ -92,19 +60,19 @@ func (r *Replica) handleReadRequest(from quorum.NodeID, request *Message) {
 // catchUpCoordinator sends the entries that a follower would otherwise get on the next
 // tick, ahead of the position that it must reach. Under steady writes it is always behind.
 func (r *Replica) catchUpCoordinator(node quorum.NodeID) {
-	if index := slices.Index(r.voters.Nodes, node); r.IsLeader() && index >= 0 && r.getPolicy().Receivers.Has(index) {
-		member := &r.peers[index]
-		if !r.sendEntries(member, false) && member.sentCommit < r.commitIndex && member.nextIndex > r.log.last.Index {
+	if index := r.members.findIndex(node); r.IsLeader() && index >= 0 && r.getPolicy().Receivers.Has(index) {
+		member := &r.members.peers[index]
+		if !r.sendEntries(member, false) && member.sentCommit < r.log.commitIndex && member.nextIndex > r.log.last.Index {
 			r.sendAppend(member, 0, false)
 		}
 	}
 }
 
 func (r *Replica) handleReadReply(from quorum.NodeID, reply *Message) {
-	if member := r.findPeer(from); member != nil {
+	if member := r.members.findPeer(from); member != nil {
 		r.noteReply(member, quorum.Read, reply)
 	}
-	for _, round := range r.rounds {
+	for _, round := range r.barriers.rounds {
 		if round.rpcID == reply.RPCID && !round.hasReply(from) {
 			round.replies = append(round.replies, readReply{from, reply.Position, reply.Flags})
 			return
@@ -112,17 +80,13 @@ func (r *Replica) handleReadReply(from quorum.NodeID, reply *Message) {
 	}
 }
 
-func (round *readRound) hasReply(node quorum.NodeID) bool {
-	return slices.ContainsFunc(round.replies, func(reply readReply) bool { return reply.node == node })
-}
-
 func (r *Replica) askForPositions(round *readRound, members quorum.Set) (askedCount int) {
 	if !r.HasData() || r.IsHalted() {
 		return 0
 	}
-	for index := range r.peers {
-		if member := &r.peers[index]; members.Has(index) && index != r.selfIndex && !round.hasReply(member.node) {
-			r.noteRequest(member, quorum.Read)
+	for index := range r.members.peers {
+		if member := &r.members.peers[index]; members.Has(index) && index != r.members.selfIndex && !round.hasReply(member.node) {
+			member.silence.noteRequest(r.env, quorum.Read)
 			r.transmit(member.node, &Message{Kind: ReadRequest, Urgent: true, RPCID: round.rpcID})
 			askedCount++
 		}
@@ -133,11 +97,11 @@ func (r *Replica) askForPositions(round *readRound, members quorum.Set) (askedCo
 // collectPositions returns the members, this replica included, that reported a position not after limit.
 func (r *Replica) collectPositions(round *readRound, limit Position) quorum.Replies {
 	var replies quorum.Replies
-	if r.selfIndex >= 0 && !r.getReportedPosition().IsAfter(limit) {
-		replies.Add(r.selfIndex, r.getFlags())
+	if r.members.selfIndex >= 0 && !r.getReportedPosition().IsAfter(limit) {
+		replies.Add(r.members.selfIndex, r.getFlags())
 	}
 	for _, reply := range round.replies {
-		if index := slices.Index(r.voters.Nodes, reply.node); index >= 0 && !reply.position.IsAfter(limit) {
+		if index := r.members.findIndex(reply.node); index >= 0 && !reply.position.IsAfter(limit) {
 			replies.Add(index, reply.flags)
 		}
 	}
@@ -145,43 +109,18 @@ func (r *Replica) collectPositions(round *readRound, limit Position) quorum.Repl
 }
 
 func (r *Replica) advanceBarriers() {
-	r.retireRounds(r.evaluateRound)
-	if r.openBarrier == 0 || len(r.rounds) >= maxRoundsInFlight {
+	r.barriers.retireRounds(r.application, r.evaluateRound)
+	if !r.barriers.canStartRound() {
 		return
 	}
-	var round *readRound
-	if count := len(r.freeRounds); count > 0 {
-		round, r.freeRounds = r.freeRounds[count-1], r.freeRounds[:count-1]
-	} else {
-		round = &readRound{}
-	}
-	*round = readRound{id: r.openBarrier, rpcID: r.env.newRPCID(), sentAt: r.env.Now, replies: round.replies[:0]}
-	r.openBarrier, r.rounds = 0, append(r.rounds, round)
+	round := r.barriers.startRound(r.env)
 	r.env.Counters.ReadRounds++
 	if round.askedCount = r.askForPositions(round, r.getPolicy().Fastest[quorum.Read]); round.askedCount == 0 {
-		r.retireRounds(r.evaluateRound)
-	} else if index := slices.Index(r.voters.Nodes, r.leader); index >= 0 && !r.IsLeader() {
+		r.barriers.retireRounds(r.application, r.evaluateRound)
+	} else if index := r.members.findIndex(r.leader); index >= 0 && !r.IsLeader() {
 		// The leader's reply brings the log, but the round does not depend on it.
 		r.askForPositions(round, quorum.Set(0).With(index)&^r.getPolicy().Fastest[quorum.Read])
 	}
-}
-
-// retireRounds finishes the barriers that evaluate has a result for.
-func (r *Replica) retireRounds(evaluate func(*readRound) (result BarrierResult, isFinished bool)) {
-	remaining := r.rounds[:0]
-	for _, round := range r.rounds {
-		result, isFinished := evaluate(round)
-		if !isFinished {
-			remaining = append(remaining, round)
-			continue
-		}
-		r.application.FinishBarrier(round.id, result)
-		if len(r.freeRounds) < maxRoundsInFlight/4 {
-			r.freeRounds = append(r.freeRounds, round)
-		}
-	}
-	clear(r.rounds[len(remaining):])
-	r.rounds = remaining
 }
 
 func (r *Replica) evaluateRound(round *readRound) (result BarrierResult, isFinished bool) {
@@ -190,7 +129,7 @@ func (r *Replica) evaluateRound(round *readRound) (result BarrierResult, isFinis
 		return BarrierResult{Status: BarrierBehind}, true
 	case len(round.replies) == 0 && round.askedCount > 0 && round.widenedAt == 0:
 		return BarrierResult{}, false
-	case r.hasQuorum(quorum.Read, r.collectPositions(round, r.log.last)):
+	case r.members.hasQuorum(r.env, quorum.Read, r.collectPositions(round, r.log.last)):
 		return BarrierResult{Status: BarrierPassed}, true
 	}
 	ahead := r.findReplicaAhead(round)
@@ -200,11 +139,11 @@ func (r *Replica) evaluateRound(round *readRound) (result BarrierResult, isFinis
 // findReplicaAhead returns, for a late round, the fastest replica whose log would have satisfied it.
 // A replica outside the write quorum does not wait until it is late: the entries that it lacks are a tick away.
 func (r *Replica) findReplicaAhead(round *readRound) (target quorum.NodeID) {
-	if round.widenedAt == 0 && !r.receivesBatches {
+	if round.widenedAt == 0 && !r.barriers.receivesBatches {
 		return 0
 	}
 	for _, reply := range round.replies {
-		if reply.position.IsAfter(r.log.last) && r.hasQuorum(quorum.Read, r.collectPositions(round, reply.position)) &&
+		if reply.position.IsAfter(r.log.last) && r.members.hasQuorum(r.env, quorum.Read, r.collectPositions(round, reply.position)) &&
 			(target == 0 || r.env.getReadRank(reply.node) < r.env.getReadRank(target)) {
 			target = reply.node
 		}
@@ -214,26 +153,26 @@ func (r *Replica) findReplicaAhead(round *readRound) (target quorum.NodeID) {
 
 // hedgeBarriers asks every voter once the fastest quorum is late, and repeats lost requests.
 func (r *Replica) hedgeBarriers() {
-	for _, round := range r.rounds {
+	for _, round := range r.barriers.rounds {
 		if round.widenedAt == 0 && r.env.Now-round.sentAt >= r.GetHedgeDelay(quorum.Read) ||
 			round.widenedAt != 0 && r.env.Now-round.widenedAt >= retransmitInterval {
 			round.widenedAt = r.env.Now
 			r.probeMembers(r.getPolicy().Fastest[quorum.Read] &^ r.collectPositions(round, Position{Term: math.MaxUint64}).Accepted)
-			r.askForPositions(round, r.voters.WithVotes())
+			r.askForPositions(round, r.members.voters.WithVotes())
 			r.env.Counters.Hedges++
 		}
 	}
 }
 
 func (r *Replica) expireBarriers() {
-	if len(r.rounds) == 0 {
+	if len(r.barriers.rounds) == 0 {
 		return
 	}
 	timeout := RoundTimeout
-	if !r.voters.ReachesThreshold(quorum.Read, r.getPolicy().Receivers) {
+	if !r.members.voters.ReachesThreshold(quorum.Read, r.getPolicy().Receivers) {
 		timeout = QueueTimeout
 	}
-	r.retireRounds(func(round *readRound) (BarrierResult, bool) {
+	r.barriers.retireRounds(r.application, func(round *readRound) (BarrierResult, bool) {
 		if r.env.Now-round.sentAt <= timeout+4*r.GetLatency(quorum.Read) {
 			return BarrierResult{}, false
 		}

@@ -20,10 +20,10 @@ func (r *Replica) beginRecovery() {
 }
 
 func (r *Replica) finishRecovery() {
-	if !r.recovering || r.recoveryIndex == 0 || min(r.flushedIndex, r.commitIndex) < r.recoveryIndex {
+	if !r.recovery.recovering || r.recovery.recoveryIndex == 0 || min(r.recovery.flushedIndex, r.log.commitIndex) < r.recovery.recoveryIndex {
 		return
 	}
-	r.recovering = false
+	r.recovery.recovering = false
 	r.policy.invalidate()
 	if r.state.Lost {
 		r.state.Lost = false
@@ -35,7 +35,7 @@ func (r *Replica) finishRecovery() {
 }
 
 func (r *Replica) getFlags() quorum.Flags {
-	if !r.recovering {
+	if !r.recovery.recovering {
 		return 0
 	}
 	flags := quorum.Recovering
@@ -60,12 +60,12 @@ func (r *Replica) getReportedPosition() Position {
 }
 
 // IsRecovering reports whether the replica has not caught up since it started.
-func (r *Replica) IsRecovering() bool { return r.recovering }
+func (r *Replica) IsRecovering() bool { return r.recovery.recovering }
 
 // SetLostState marks a recovering replica as having forgotten state, or clears
 // the mark on an operator's word. A replica without data stays marked.
 func (r *Replica) SetLostState(lost bool) {
-	if r.recovering && r.HasData() && r.state.Lost != lost {
+	if r.recovery.recovering && r.HasData() && r.state.Lost != lost {
 		r.state.Lost = lost
 		r.saveState()
 		r.env.BatchUrgent = true
@@ -75,18 +75,18 @@ func (r *Replica) SetLostState(lost bool) {
 // NotePeerRestart reacts to a node's new boot ID, so that idle shards recover too.
 func (r *Replica) NotePeerRestart(node quorum.NodeID) {
 	r.forgetLeader(node)
-	if member := r.findPeer(node); member != nil {
-		r.noteRestart(member)
+	if member := r.members.findPeer(node); member != nil {
+		member.silence.noteRestart(r.env)
 		member.lastFlags = quorum.Recovering | quorum.Waiting
 		r.policy.invalidate()
-		r.requestConfirmation(member)
+		member.requestConfirmation(r.env.LastRPCID)
 	}
 }
 
 // NoteConnectionReset makes up for lost messages: the only ones never retransmitted tell a replica of a change.
 func (r *Replica) NoteConnectionReset(node quorum.NodeID) {
 	// Another member may have become leader and removed this replica meanwhile.
-	if member := r.findPeer(node); member != nil && r.IsLeader() {
+	if member := r.members.findPeer(node); member != nil && r.IsLeader() {
 		member.retransmitAt, member.needsReply = 0, true
 	} else if r.leader == node || member != nil {
 		r.VerifyLeader()

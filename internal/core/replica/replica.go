@@ -6,20 +6,13 @@
 // calls any number of inputs (Receive, Propose, Tick, ...), then AdvanceCommit and Flush; effects go to
 // Env.Batch, Env.Node and the Application.
 //
-// Invariants:
-//   - log.base.Index <= appliedIndex <= commitIndex <= log.last.Index.
+// Invariants, besides those of the parts (Log, membership, replyQueue, barriers, election):
 //   - A committed entry is never truncated, and a leader truncates nothing.
 //   - The term never falls, and no entry has a later one. The role changes only in role.go.
-//   - configs[0] is the newest applied configuration; the rest are in the log after appliedIndex.
-//   - peers is parallel to voters.Nodes.
 //   - No vote or acknowledgement leaves before every earlier record of this replica is flushed.
 package replica
 
-import (
-	"time"
-
-	"bunting.example/wqkv/internal/core/quorum"
-)
+import "bunting.example/wqkv/internal/core/quorum"
 
 // Replica is one node's copy of a shard.
 type Replica struct {
@@ -32,39 +25,29 @@ type Replica struct {
 	// handoverTerm is the last term that this replica began after a Handover message.
 	handoverTerm uint64
 
-	state                     hardState
-	log                       entryLog
-	commitIndex, appliedIndex uint64
-	// replicatedIndex is committed on every member, so no peer needs the entries up to it.
-	replicatedIndex uint64
 	// haltReason is empty unless the replica has stopped.
 	haltReason string
 
-	// intendedMembers are the shard's members according to the cluster map.
-	intendedMembers []quorum.NodeID
+	state hardState
+	log   Log
+	// replicatedIndex is committed on every member, so no peer needs the entries up to it.
+	replicatedIndex uint64
+	members         membership
+	policy          cachedPolicy
 
-	configs      []loggedConfig
-	configSeenAt time.Duration
-	voters       quorum.Voters
-	peers        []peer
-	// selfIndex is -1 while this replica is not a member.
-	selfIndex int
-	policy    cachedPolicy
-
-	recovery
-	persistence
-	election
-	leadership
-	takeover takeover
-	// lastCommitRequest is the term and index of the last RequestCommit, and hasCommitWaiters is set while a member may have made one.
-	lastCommitRequest Position
-	hasCommitWaiters  bool
-	barriers
+	recovery       recovery
+	disk           persistence
+	deferred       replyQueue
+	election       election
+	leadership     leadership
+	takeover       takeover
+	commitRequests commitRequests
+	barriers       barriers
 }
 
 // New returns a replica without data. It answers as one that has lost its state until a leader has caught it up.
 func New(env *Env, application Application, shard quorum.ShardID) *Replica {
-	r := &Replica{env: env, application: application, shard: shard, state: hardState{Lost: true}}
+	r := &Replica{env: env, application: application, shard: shard, log: Log{shard: shard}, state: hardState{Lost: true}}
 	r.beginRecovery()
 	r.loadBase(Base{})
 	return r
@@ -169,8 +152,8 @@ func (r *Replica) Tick() {
 
 // NeedsFastTick reports whether a round or an election is in flight.
 func (r *Replica) NeedsFastTick() bool {
-	return len(r.rounds) > 0 || r.IsCampaignDue() || r.takeover.poll.rpcID != 0 || r.takeover.request.from != 0 ||
-		r.IsLeader() && r.commitIndex < r.log.last.Index
+	return len(r.barriers.rounds) > 0 || r.IsCampaignDue() || r.takeover.poll.rpcID != 0 || r.takeover.request.from != 0 ||
+		r.IsLeader() && r.log.commitIndex < r.log.last.Index
 }
 
 // FastTick hedges late rounds and runs election timers. Call it about every millisecond while NeedsFastTick.

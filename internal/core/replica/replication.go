@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"slices"
-
 	"bunting.example/wqkv/internal/core/quorum"
 )
 
@@ -14,19 +12,19 @@ const (
 
 // replicate sends new entries to the fastest quorum. The other members get them from tickReplication.
 func (r *Replica) replicate() {
-	if r.savedIndex < r.log.last.Index {
+	if r.disk.savedIndex < r.log.last.Index {
 		r.acknowledgeOwnLog()
 	}
-	if r.commitIndex == r.log.last.Index && r.broadcastIndex < r.commitIndex {
+	if r.log.commitIndex == r.log.last.Index && r.leadership.broadcastIndex < r.log.commitIndex {
 		return
 	}
 	policy := r.getPolicy()
-	for index := range r.peers {
-		member := &r.peers[index]
-		if index == r.selfIndex || max(member.urgentIndex, member.matchIndex) >= r.log.last.Index {
+	for index := range r.members.peers {
+		member := &r.members.peers[index]
+		if index == r.members.selfIndex || max(member.urgentIndex, member.matchIndex) >= r.log.last.Index {
 			continue
 		}
-		if policy.Fastest[quorum.Write].Has(index) || member.urgentIndex < r.broadcastIndex && policy.Receivers.Has(index) {
+		if policy.Fastest[quorum.Write].Has(index) || member.urgentIndex < r.leadership.broadcastIndex && policy.Receivers.Has(index) {
 			// An empty urgent append makes the member flush what it has received without urgency.
 			if !r.sendEntries(member, true) && member.nextIndex > r.log.last.Index {
 				r.sendAppend(member, r.log.last.Index, true)
@@ -37,22 +35,22 @@ func (r *Replica) replicate() {
 
 func (r *Replica) tickReplication() {
 	reachable := r.getPolicy().Receivers
-	r.replicatedIndex = r.commitIndex
-	for index := range r.peers {
-		if index != r.selfIndex {
-			r.replicatedIndex = min(r.replicatedIndex, r.peers[index].matchIndex, r.peers[index].acknowledgedCommit)
+	r.replicatedIndex = r.log.commitIndex
+	for index := range r.members.peers {
+		if index != r.members.selfIndex {
+			r.replicatedIndex = min(r.replicatedIndex, r.members.peers[index].matchIndex, r.members.peers[index].acknowledgedCommit)
 		}
 	}
-	for index := range r.peers {
-		member := &r.peers[index]
-		if index == r.selfIndex || r.isUpToDate(member) {
+	for index := range r.members.peers {
+		member := &r.members.peers[index]
+		if index == r.members.selfIndex || member.isUpToDate(&r.log) {
 			continue
 		}
 		receivesLog := reachable.Has(index) || r.canCatchUpWithinLimit(index)
 		if receivesLog && r.sendEntries(member, false) {
 			continue
 		}
-		hasNewCommit := receivesLog && member.sentCommit < r.commitIndex && member.nextIndex > r.log.last.Index
+		hasNewCommit := receivesLog && member.sentCommit < r.log.commitIndex && member.nextIndex > r.log.last.Index
 		if hasNewCommit || r.env.Now >= member.retransmitAt {
 			// The member rejects this if it has missed anything. Unreachable members get
 			// it too, because only unanswered requests make them silent.
@@ -95,18 +93,18 @@ func (r *Replica) sendAppend(member *peer, through uint64, urgent bool) {
 	if urgent {
 		member.urgentIndex = member.nextIndex - 1
 	}
-	member.sentCommit = r.commitIndex
+	member.sentCommit = r.log.commitIndex
 	if member.retransmitAt == 0 {
 		member.retransmitAt = r.env.Now + retransmitInterval
 	}
-	r.noteRequest(member, quorum.Write)
+	member.silence.noteRequest(r.env, quorum.Write)
 	r.transmit(member.node, &message)
 }
 
 func (r *Replica) newLeaderRequest(member *peer, kind MessageKind, urgent bool) Message {
 	message := Message{
 		Kind: kind, Urgent: urgent, Shard: r.shard, Term: r.state.Term, RPCID: r.env.newRPCID(),
-		Commit: r.commitIndex, Replicated: r.replicatedIndex,
+		Commit: r.log.commitIndex, Replicated: r.replicatedIndex,
 	}
 	if member.recoveryEntry != 0 {
 		message.BootID, message.RecoveryIndex = member.bootID, member.recoveryEntry
@@ -115,11 +113,11 @@ func (r *Replica) newLeaderRequest(member *peer, kind MessageKind, urgent bool) 
 }
 
 func (r *Replica) handleAppendReply(from quorum.NodeID, reply *Message) {
-	if isHandingOver := r.leader != 0 && r.leaderCheckAt != 0; !r.IsLeader() && !isHandingOver {
+	if isHandingOver := r.leader != 0 && r.election.leaderCheckAt != 0; !r.IsLeader() && !isHandingOver {
 		// A delayed append has made the sender follow this replica again. During a handover, the vote request corrects it.
 		r.send(from, Message{Kind: NotLeader})
 	}
-	member := r.findPeer(from)
+	member := r.members.findPeer(from)
 	if member == nil {
 		r.notifyIfRemoved(from)
 	}
@@ -155,7 +153,7 @@ func (r *Replica) handleAppendReply(from quorum.NodeID, reply *Message) {
 		if index >= member.snapshotIndex && r.log.countBytesAfter(index) <= r.env.RetainedLogBytes {
 			member.snapshotIndex, member.wasOverrun = 0, false
 		}
-		r.hasNewAcknowledgement = true
+		r.leadership.hasNewAcknowledgement = true
 		if r.log.countBytesAfter(member.nextIndex-1) >= maxAppendBytes {
 			r.sendCatchUp(member) // a member that is far behind catches up at its own pace
 		}
@@ -175,7 +173,7 @@ func (r *Replica) rewind(member *peer, reply *Message) {
 // sendCatchUp sends no entries or snapshots to a member at a resource limit,
 // unless a write quorum needs it or they do not enlarge its state.
 func (r *Replica) sendCatchUp(member *peer) {
-	policy, index := r.getPolicy(), slices.Index(r.voters.Nodes, member.node)
+	policy, index := r.getPolicy(), r.members.findIndex(member.node)
 	if (policy.Receivers | policy.Fastest[quorum.Write] | ^policy.Limited).Has(index) || r.canCatchUpWithinLimit(index) {
 		r.sendEntries(member, true)
 	}

@@ -63,19 +63,19 @@ func (i *Image) replayEntries(after, commitIndex uint64, entries []byte) bool {
 // Restore returns the replica with its committed entries unapplied. If its checkpoint could not be read,
 // only the term and the tombstone remain. It uses no node until Attach, so calls for different shards may run in parallel.
 func (i *Image) Restore(application Application, shard quorum.ShardID, hasCheckpoint bool) *Replica {
-	r := &Replica{env: &Env{}, application: application, shard: shard, state: i.state}
+	r := &Replica{env: &Env{}, application: application, shard: shard, log: Log{shard: shard}, state: i.state}
 	if !hasCheckpoint {
 		r.state.Lost = true
 		r.loadBase(Base{})
 		return r
 	}
 	r.loadBase(i.base)
-	r.baseBatch, r.log = i.baseBatch, i.log
+	r.disk.baseBatch, r.log.entryLog = i.baseBatch, i.log
 	for index := r.log.base.Index + 1; index <= r.log.last.Index; index++ {
 		r.trackConfig(r.log.getEntry(index), index)
 	}
-	r.commitThrough(i.commitIndex)
-	r.savedIndex, r.savedCommit = r.log.last.Index, r.commitIndex
+	r.log.commitThrough(i.commitIndex)
+	r.disk.savedIndex, r.disk.savedCommit = r.log.last.Index, r.log.commitIndex
 	return r
 }
 
@@ -84,7 +84,7 @@ func (r *Replica) Attach(env *Env) {
 	r.env = env
 	r.beginRecovery()
 	r.activateConfig()
-	if r.baseBatch == 0 {
+	if r.disk.baseBatch == 0 {
 		r.saveState() // replaces the base whose checkpoint is unreadable
 	}
 }

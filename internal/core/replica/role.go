@@ -25,7 +25,7 @@ func (r *Replica) becomeFollower(newLeader quorum.NodeID) {
 		r.takeover = takeover{}
 	}
 	r.role, r.leader = follower, newLeader
-	r.campaignTimer.stop()
+	r.election.campaignTimer.stop()
 	if wasLeader {
 		r.leadership = leadership{}
 		r.application.NoteStepDown()
@@ -46,25 +46,25 @@ func (r *Replica) becomePreCandidate() {
 func (r *Replica) becomeCandidate() {
 	r.requireNotLeader()
 	r.setTerm(r.state.Term + 1)
-	r.state.VotedFor, r.state.VotedBootID = r.env.Self, r.bootID
+	r.state.VotedFor, r.state.VotedBootID = r.env.Self, r.recovery.bootID
 	r.saveState()
 	r.role, r.leader, r.takeover = candidate, 0, takeover{}
 }
 
 func (r *Replica) becomeLeader() {
-	if r.role != candidate || r.state.VotedFor != r.env.Self || !r.ballot.flushed {
+	if r.role != candidate || r.state.VotedFor != r.env.Self || !r.election.ballot.flushed {
 		invariant.Failf("shard %d: leading term %d from role %d, without a flushed vote for itself", r.shard, r.state.Term, r.role)
 	}
 	r.role, r.leader = leader, r.env.Self
 	r.election = election{}
 	r.leadership = leadership{}
-	for index := range r.peers {
-		r.peers[index].progress = r.newProgress()
-		r.seedProgress(&r.peers[index])
+	for index := range r.members.peers {
+		r.members.peers[index].progress = r.newProgress()
+		r.members.peers[index].seedProgress(&r.log)
 	}
 	r.propose(noopEntry, nil)
-	r.termStartIndex, r.broadcastIndex = r.log.last.Index, r.log.last.Index
-	r.recoveryIndex = r.termStartIndex
+	r.leadership.termStartIndex, r.leadership.broadcastIndex = r.log.last.Index, r.log.last.Index
+	r.recovery.recoveryIndex = r.leadership.termStartIndex
 	r.env.Counters.Elections++
 }
 
@@ -81,7 +81,7 @@ func (r *Replica) observeTerm(term uint64) {
 		r.saveState()
 		if r.IsLeader() {
 			// The new leader does not contact a follower that has been removed meanwhile.
-			for _, node := range r.voters.Nodes {
+			for _, node := range r.members.voters.Nodes {
 				if node != r.env.Self {
 					r.send(node, Message{Kind: NotLeader})
 				}
@@ -97,5 +97,5 @@ func (r *Replica) setTerm(term uint64) {
 	}
 	r.state.Term, r.state.VotedFor, r.state.VotedBootID = term, 0, 0
 	// Both refer to the log of the previous term's leader.
-	r.recoveryIndex, r.flushedIndex = 0, 0
+	r.recovery.recoveryIndex, r.recovery.flushedIndex = 0, 0
 }

@@ -41,8 +41,8 @@ func (e *Env) getMaxRequestGap() time.Duration { return e.RecoveryTimeout / 2 }
 // getMaxRestartGap is an uptime in which a member with the newest log can wait out the others and be elected.
 func (e *Env) getMaxRestartGap() time.Duration { return 2 * e.RecoveryTimeout }
 
-func (r *Replica) noteRequest(member *peer, kind quorum.Kind) {
-	member.silence.unanswered[kind].addEvent(r.env.Now, r.env.getMaxRequestGap())
+func (t *silenceTimers) noteRequest(env *Env, kind quorum.Kind) {
+	t.unanswered[kind].addEvent(env.Now, env.getMaxRequestGap())
 }
 
 func (r *Replica) noteReply(member *peer, kind quorum.Kind, reply *Message) {
@@ -52,7 +52,7 @@ func (r *Replica) noteReply(member *peer, kind quorum.Kind, reply *Message) {
 	member.silence.unanswered[quorum.Read] = eventRun{}
 	if reply.BootID != member.lastBootID {
 		member.lastBootID = reply.BootID
-		r.noteIncarnation(member)
+		member.silence.noteIncarnation(r.env)
 	}
 	if reply.Flags != member.lastFlags {
 		member.lastFlags = reply.Flags
@@ -60,36 +60,35 @@ func (r *Replica) noteReply(member *peer, kind quorum.Kind, reply *Message) {
 	}
 }
 
-func (r *Replica) noteIncarnation(member *peer) {
-	member.silence.unanswered, member.silence.bootSeenAt = [2]eventRun{}, r.env.Now
+func (t *silenceTimers) noteIncarnation(env *Env) {
+	t.unanswered, t.bootSeenAt = [2]eventRun{}, env.Now
 }
 
-func (r *Replica) noteRestart(member *peer) {
-	r.noteIncarnation(member)
-	member.silence.restarts.addEvent(r.env.Now, r.env.getMaxRestartGap())
+func (t *silenceTimers) noteRestart(env *Env) {
+	t.noteIncarnation(env)
+	t.restarts.addEvent(env.Now, env.getMaxRestartGap())
 }
 
-func (r *Replica) isSilent(member *peer, kind quorum.Kind) bool {
-	timers, env := &member.silence, r.env
-	return timers.unanswered[kind].hasLasted(env.RecoveryTimeout, env.Now, env.getMaxRequestGap()) ||
-		timers.restarts.hasLasted(env.RecoveryTimeout, env.Now, env.getMaxRestartGap())
+func (t *silenceTimers) isSilent(env *Env, kind quorum.Kind) bool {
+	return t.unanswered[kind].hasLasted(env.RecoveryTimeout, env.Now, env.getMaxRequestGap()) ||
+		t.restarts.hasLasted(env.RecoveryTimeout, env.Now, env.getMaxRestartGap())
 }
 
 // hasQuorum adds the silent members to replies, which matter only if a recovering member replied.
-func (r *Replica) hasQuorum(kind quorum.Kind, replies quorum.Replies) bool {
-	if timeout := r.env.RecoveryTimeout; replies.Recovering != 0 && timeout > 0 {
-		for index := range r.peers {
-			member := &r.peers[index]
-			if r.isSilent(member, kind) {
+func (m *membership) hasQuorum(env *Env, kind quorum.Kind, replies quorum.Replies) bool {
+	if timeout := env.RecoveryTimeout; replies.Recovering != 0 && timeout > 0 {
+		for index := range m.peers {
+			member := &m.peers[index]
+			if member.silence.isSilent(env, kind) {
 				replies.Silent = replies.Silent.With(index)
 			}
 			// Silence from before a member's start says nothing about the disk that it started on.
-			if index != r.selfIndex && replies.Recovering.Has(index) && r.env.Now-member.silence.bootSeenAt < timeout {
+			if index != m.selfIndex && replies.Recovering.Has(index) && env.Now-member.silence.bootSeenAt < timeout {
 				replies.Waiting = replies.Waiting.With(index)
 			}
 		}
 	}
-	return r.voters.HasQuorum(kind, replies)
+	return m.voters.HasQuorum(kind, replies)
 }
 
 // ListAwaitedVoters returns the silent voters if only they, or an operator's trust in the unverified disks, can complete a quorum.
@@ -99,15 +98,15 @@ func (r *Replica) ListAwaitedVoters(kind quorum.Kind) (awaited []quorum.NodeID) 
 		return nil
 	}
 	var replies quorum.Replies
-	for index := range r.peers {
-		if member := &r.peers[index]; !r.isSilent(member, kind) && !r.env.isDown(member.node) {
+	for index := range r.members.peers {
+		if member := &r.members.peers[index]; !member.silence.isSilent(r.env, kind) && !r.env.isDown(member.node) {
 			replies.Add(index, r.getLatestFlags(index))
-		} else if r.voters.WithVotes().Has(index) {
+		} else if r.members.voters.WithVotes().Has(index) {
 			replies.Silent, awaited = replies.Silent.With(index), append(awaited, member.node)
 		}
 	}
-	isBlocked := !r.voters.HasQuorum(kind, replies)
-	if replies.Verified = replies.Accepted; isBlocked && r.voters.HasQuorum(kind, replies) {
+	isBlocked := !r.members.voters.HasQuorum(kind, replies)
+	if replies.Verified = replies.Accepted; isBlocked && r.members.voters.HasQuorum(kind, replies) {
 		return awaited
 	}
 	return nil

@@ -26,7 +26,7 @@ func (r *Replica) sendSnapshot(member *peer) {
 
 // NoteSnapshotEnd resumes replication to a member after Application.StartSnapshot.
 func (r *Replica) NoteSnapshotEnd(to quorum.NodeID, delivered bool) {
-	member := r.findPeer(to)
+	member := r.members.findPeer(to)
 	if !r.IsLeader() || member == nil || member.state != sendingSnapshot {
 		return
 	}
@@ -40,7 +40,7 @@ func (r *Replica) NoteSnapshotEnd(to quorum.NodeID, delivered bool) {
 }
 
 func (r *Replica) isSendingSnapshot() bool {
-	return r.IsLeader() && slices.ContainsFunc(r.peers, func(member peer) bool { return member.snapshotIndex != 0 })
+	return r.IsLeader() && slices.ContainsFunc(r.members.peers, func(member peer) bool { return member.snapshotIndex != 0 })
 }
 
 // ReceiveSnapshot offers a leader's state, which the node has already saved as checkpointID.
@@ -57,7 +57,7 @@ func (r *Replica) ReceiveSnapshot(from quorum.NodeID, message *Message, checkpoi
 		return nil
 	}
 	// Entries that follow a matching position may have been acknowledged, so they must stay.
-	if base.Position.Index > r.commitIndex && !r.log.contains(base.Position) {
+	if base.Position.Index > r.log.commitIndex && !r.log.contains(base.Position) {
 		install()
 		r.replaceState(base, checkpointID)
 		r.env.Counters.SnapshotsInstalled++

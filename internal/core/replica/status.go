@@ -41,7 +41,7 @@ type Counters struct {
 
 // GetStatus returns the state of the replica.
 func (r *Replica) GetStatus() Status {
-	config := r.getConfig()
+	config := r.members.getConfig()
 	status := Status{
 		Shard:         r.shard,
 		Term:          r.state.Term,
@@ -53,11 +53,11 @@ func (r *Replica) GetStatus() Status {
 		Changing:      r.IsChanging(),
 		Reason:        config.Reason,
 		Manual:        config.Manual,
-		Recovering:    r.recovering,
+		Recovering:    r.recovery.recovering,
 		LostState:     r.state.Lost,
 		Last:          r.log.last,
-		CommitIndex:   r.commitIndex,
-		AppliedIndex:  r.appliedIndex,
+		CommitIndex:   r.log.commitIndex,
+		AppliedIndex:  r.log.appliedIndex,
 		AwaitedVoters: r.ListAwaitedVoters(quorum.Write),
 		HaltReason:    r.haltReason,
 	}
@@ -79,14 +79,14 @@ type Shortfall struct {
 }
 
 func (r *Replica) computeShortfall(kind quorum.Kind, reachedMembers quorum.Set) *Shortfall {
-	reached, needed := r.voters.CountVotes(kind, reachedMembers)
+	reached, needed := r.members.voters.CountVotes(kind, reachedMembers)
 	return &Shortfall{Kind: kind, ReachedVotes: reached, NeededVotes: needed, AwaitedVoters: r.ListAwaitedVoters(kind), LostState: r.state.Lost}
 }
 
 // GetWriteShortfall returns why a write cannot commit.
 func (r *Replica) GetWriteShortfall() *Shortfall {
 	if r.IsLeader() && r.reachesWriteQuorum() {
-		return r.computeShortfall(quorum.Write, r.collectAcknowledgements(r.commitIndex+1).Accepted)
+		return r.computeShortfall(quorum.Write, r.members.collectAcknowledgements(r.log.commitIndex+1).Accepted)
 	}
 	return r.computeShortfall(quorum.Write, r.getPolicy().Receivers)
 }

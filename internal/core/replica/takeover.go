@@ -13,7 +13,6 @@ package replica
 // never feeds a silence timer. journal/takeover.md has the measurements.
 
 import (
-	"slices"
 	"time"
 
 	"bunting.example/wqkv/internal/core/quorum"
@@ -67,7 +66,7 @@ func (r *Replica) GetSuccessor() quorum.NodeID {
 		return r.takeover.successor
 	}
 	if index := r.getPolicy().successorIndex; index >= 0 {
-		return r.voters.Nodes[index]
+		return r.members.voters.Nodes[index]
 	}
 	return 0
 }
@@ -107,17 +106,17 @@ func (r *Replica) remindSuccessor() {
 }
 
 func (r *Replica) canTakeOver() bool {
-	return (r.role == follower || r.role == preCandidate) && !r.recovering && !r.env.DiskFailed && r.env.Now >= r.takeover.retryAt &&
-		r.selfIndex >= 0 && r.getPolicy().Eligible.Has(r.selfIndex) && !r.getPolicy().IsSelfSuspect
+	return (r.role == follower || r.role == preCandidate) && !r.recovery.recovering && !r.env.DiskFailed && r.env.Now >= r.takeover.retryAt &&
+		r.members.selfIndex >= 0 && r.getPolicy().Eligible.Has(r.members.selfIndex) && !r.getPolicy().IsSelfSuspect
 }
 
 func (r *Replica) startPoll() {
-	r.takeover.poll = takeoverPoll{rpcID: r.env.newRPCID(), startedAt: r.env.Now, agreed: quorum.Set(0).With(r.selfIndex)}
+	r.takeover.poll = takeoverPoll{rpcID: r.env.newRPCID(), startedAt: r.env.Now, agreed: quorum.Set(0).With(r.members.selfIndex)}
 	r.env.Counters.TakeoverPolls++
-	voters := r.voters.WithVotes()
-	for index, node := range r.voters.Nodes {
-		if index != r.selfIndex && node != r.leader && voters.Has(index) {
-			r.send(node, Message{Kind: PreVote, Urgent: true, IsPoll: true, RPCID: r.takeover.poll.rpcID, BootID: r.bootID, Position: r.log.last})
+	voters := r.members.voters.WithVotes()
+	for index, node := range r.members.voters.Nodes {
+		if index != r.members.selfIndex && node != r.leader && voters.Has(index) {
+			r.send(node, Message{Kind: PreVote, Urgent: true, IsPoll: true, RPCID: r.takeover.poll.rpcID, BootID: r.recovery.bootID, Position: r.log.last})
 		}
 	}
 }
@@ -128,7 +127,7 @@ func (r *Replica) handlePollReply(from quorum.NodeID, reply *Message) bool {
 	if poll.rpcID == 0 || reply.RPCID != poll.rpcID {
 		return false
 	}
-	switch index := slices.Index(r.voters.Nodes, from); {
+	switch index := r.members.findIndex(from); {
 	case index < 0:
 	case reply.Accepted && reply.Flags == 0:
 		poll.agreed = poll.agreed.With(index)
@@ -153,10 +152,10 @@ func (r *Replica) advanceTakeover() {
 	switch state := r.env.Node.Probe(r.leader, poll.startedAt); {
 	case state == ProbeAnswered:
 		*poll = takeoverPoll{}
-	case state == ProbeStalled && r.voters.ReachesThreshold(quorum.Write, poll.agreed):
+	case state == ProbeStalled && r.members.voters.ReachesThreshold(quorum.Write, poll.agreed):
 		r.env.Counters.Takeovers++
 		r.startElection()
-	case !r.voters.ReachesThreshold(quorum.Write, r.getPolicy().Responsive&^poll.refused) && (state == ProbeStalled || poll.ahead.node == 0),
+	case !r.members.voters.ReachesThreshold(quorum.Write, r.getPolicy().Responsive&^poll.refused) && (state == ProbeStalled || poll.ahead.node == 0),
 		r.env.Now-poll.startedAt > pollTimeout+4*r.GetLatency(quorum.Write):
 		r.abandonPoll()
 	}
@@ -188,7 +187,7 @@ func (r *Replica) answerPoll() {
 	position := r.getReportedPosition()
 	r.takeover.request = takeoverRequest{}
 	r.send(request.from, Message{
-		Kind: PreVoteReply, Urgent: true, RPCID: request.rpcID, BootID: r.bootID, Flags: r.getFlags(), Position: position,
+		Kind: PreVoteReply, Urgent: true, RPCID: request.rpcID, BootID: r.recovery.bootID, Flags: r.getFlags(), Position: position,
 		Accepted: isLeaderless && !position.IsAfter(request.position), IsLeaderless: isLeaderless && r.HasData(),
 	})
 }
@@ -206,18 +205,18 @@ func (r *Replica) handlePoll(from quorum.NodeID, message *Message) {
 // delay in every peer, and its changes of mind would arrive in the middle of its replacement.
 func (r *Replica) noteSuccessor(message *Message) {
 	number := int(message.SuccessorNumber)
-	if number == 0 || number > len(r.voters.Nodes) || r.voters.Nodes[number-1] == r.takeover.successor {
+	if number == 0 || number > len(r.members.voters.Nodes) || r.members.voters.Nodes[number-1] == r.takeover.successor {
 		return
 	}
 	if r.takeover.successor == 0 || !r.env.isStalled(r.leader) {
-		r.takeover.successor = r.voters.Nodes[number-1]
+		r.takeover.successor = r.members.voters.Nodes[number-1]
 	}
 }
 
 // probeMembers has the node check the members that a late round waits for, so that the next rounds avoid a stalled one.
 func (r *Replica) probeMembers(members quorum.Set) {
-	for index, node := range r.voters.Nodes {
-		if index != r.selfIndex && members.Has(index) {
+	for index, node := range r.members.voters.Nodes {
+		if index != r.members.selfIndex && members.Has(index) {
 			r.env.Node.Probe(node, r.env.Now)
 		}
 	}

@@ -15,16 +15,16 @@ func (r *Replica) handlePreVote(from quorum.NodeID, message *Message) {
 	position := r.getReportedPosition()
 	leaderless := r.acceptsCandidate(from)
 	accepted := leaderless && message.Term == r.state.Term && !position.IsAfter(message.Position) && !r.outranksSuspect(from, message.Position)
-	if member := r.findPeer(from); r.IsLeader() && member != nil {
-		r.requestConfirmation(member)
+	if member := r.members.findPeer(from); r.IsLeader() && member != nil {
+		member.requestConfirmation(r.env.LastRPCID)
 	} else if !leaderless {
 		r.VerifyLeader()
 	}
-	if accepted && !r.yielded && r.HasData() && r.role != candidate &&
+	if accepted && !r.election.yielded && r.HasData() && r.role != candidate &&
 		(r.role == follower || message.Position.IsAfter(position) || r.getPriority(from) > r.getPriority(r.env.Self)) {
 		r.becomeWaitingFollower()
-		r.yielded = true
-		r.campaignTimer.postponeTo(r.env.Now + campaignStagger + r.getCampaignDelay())
+		r.election.yielded = true
+		r.election.campaignTimer.postponeTo(r.env.Now + campaignStagger + r.getCampaignDelay())
 	}
 	r.replyAfterFlush(from, Message{
 		Kind: PreVoteReply, Urgent: true, RPCID: message.RPCID, Accepted: accepted, IsLeaderless: leaderless && r.HasData(), Position: position,
@@ -34,7 +34,7 @@ func (r *Replica) handlePreVote(from quorum.NodeID, message *Message) {
 // outranksSuspect reports that this replica is healthy and campaigns with a log as good as a slow
 // competitor's. Electing the competitor would cost several slow round trips, and then a second election.
 func (r *Replica) outranksSuspect(competitor quorum.NodeID, competitorPosition Position) bool {
-	return r.IsCampaignDue() && r.attemptCount > 0 && r.env.Now-r.firstAttemptAt < suspectRefusalDuration+6*r.GetLatency(quorum.Write) &&
+	return r.IsCampaignDue() && r.election.attemptCount > 0 && r.env.Now-r.election.firstAttemptAt < suspectRefusalDuration+6*r.GetLatency(quorum.Write) &&
 		!competitorPosition.IsAfter(r.log.last) && r.env.isSuspect(competitor) && !r.getPolicy().IsSelfSuspect && !r.isIsolated()
 }
 
@@ -48,7 +48,7 @@ func (r *Replica) handleVote(from quorum.NodeID, message *Message) {
 		r.saveState()
 	} else if message.Term == r.state.Term && r.role == follower && r.leader == 0 && r.HasData() {
 		// The candidate may win without this vote, and sends a CampaignHint if it cannot.
-		r.campaignTimer.postponeTo(r.env.Now + campaignStagger + r.getCampaignDelay())
+		r.election.campaignTimer.postponeTo(r.env.Now + campaignStagger + r.getCampaignDelay())
 	}
 	r.replyAfterFlush(from, Message{
 		Kind: VoteReply, Urgent: true, RPCID: message.RPCID, Accepted: accepted, IsLeaderless: r.HasData(), Position: position,

@@ -37,7 +37,7 @@ func (s *Shard) CheckBackpressure(sizeBytes int) bool { return s.replica.CheckBa
 
 func (s *Shard) GetShard() quorum.ShardID        { return s.replica.GetShard() }
 func (s *Shard) GetLeader() quorum.NodeID        { return s.replica.GetLeader() }
-func (s *Shard) GetAppliedIndex() uint64         { return s.replica.GetAppliedIndex() }
+func (s *Shard) GetAppliedIndex() uint64         { return s.replica.GetLog().GetAppliedIndex() }
 func (s *Shard) GetPolicy() *shardpolicy.Policy  { return s.replica.GetPolicy() }
 func (s *Shard) ListMembers() []quorum.NodeID    { return s.replica.ListMembers() }
 func (s *Shard) HasData() bool                   { return s.replica.HasData() }
@@ -59,5 +59,5 @@ func (s *Shard) ListAwaitedVoters(kind quorum.Kind) []quorum.NodeID {
 	return s.replica.ListAwaitedVoters(kind)
 }
 func (s *Shard) InspectEntry(index uint64) replica.InspectedEntry {
-	return s.replica.InspectEntry(index)
+	return s.replica.GetLog().InspectEntry(index)
 }

@@ -82,7 +82,7 @@ func (s *Shard) finishReadBatch(barrier replica.BarrierID, result replica.Barrie
 }
 
 func (s *Shard) answerOrWait(read request, body []byte) {
-	index := s.replica.GetLastIndex()
+	index := s.replica.GetLog().GetLastIndex()
 	if command.PeekKind(body) != command.Scan {
 		index = s.findLastWrite(read.keyHash)
 	}

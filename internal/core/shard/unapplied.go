@@ -48,7 +48,7 @@ func (s *Shard) indexEntries(index uint64) uint64 {
 	var decoded command.Command
 	for next := u.getNextIndex(); next <= index; next++ {
 		var keyHash uint64
-		if payload, isCommand := s.replica.GetCommand(next); isCommand {
+		if payload, isCommand := s.replica.GetLog().GetCommand(next); isCommand {
 			if decoded.Decode(payload) != nil {
 				return next - 1
 			}
@@ -62,13 +62,13 @@ func (s *Shard) indexEntries(index uint64) uint64 {
 // countApplicable returns the number of committed entries that can be applied now. At a committed command
 // that it cannot decode, it halts the replica: skipping the command would make its state differ from the others'.
 func (s *Shard) countApplicable() int {
-	appliedIndex, commitIndex := s.GetAppliedIndex(), s.replica.GetCommitIndex()
+	appliedIndex, commitIndex := s.GetAppliedIndex(), s.replica.GetLog().GetCommitIndex()
 	if appliedIndex == commitIndex || s.IsHalted() {
 		return 0
 	}
 	index := s.indexEntries(commitIndex)
 	if index == appliedIndex {
-		payload, _ := s.replica.GetCommand(index + 1)
+		payload, _ := s.replica.GetLog().GetCommand(index + 1)
 		s.Halt(fmt.Sprintf("the committed entry at index %d has a command of %s that this release cannot decode; upgrade the node", index+1, command.PeekKind(payload)))
 	}
 	return int(index - appliedIndex)
@@ -76,7 +76,7 @@ func (s *Shard) countApplicable() int {
 
 // findLastWrite returns the last unapplied index whose entry may name the key, or 0.
 func (s *Shard) findLastWrite(keyHash uint64) uint64 {
-	lastIndex := s.replica.GetLastIndex()
+	lastIndex := s.replica.GetLog().GetLastIndex()
 	if lastIndex == s.GetAppliedIndex() {
 		return 0
 	}

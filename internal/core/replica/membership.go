@@ -1,0 +1,78 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"bunting.example/wqkv/internal/core/quorum"
+)
+
+type loggedConfig struct {
+	Config
+	position Position
+}
+
+// membership is the configurations in the log, and the members of the newest one.
+type membership struct {
+	// configs[0] is the newest applied configuration; the rest are in the log after the applied index.
+	configs      []loggedConfig
+	configSeenAt time.Duration
+	// Only activate changes the next three: peers is parallel to voters.Nodes, and selfIndex is -1 while this replica is not a member.
+	voters    quorum.Voters
+	peers     []peer
+	selfIndex int
+	// intended are the shard's members according to the cluster map.
+	intended []quorum.NodeID
+}
+
+// activate follows a change of the newest configuration. The members that it adds start with initial.
+func (m *membership) activate(env *Env, initial progress) {
+	config := m.getConfig()
+	m.voters = quorum.NewVoters(config.Table, config.Old)
+	peers := make([]peer, len(m.voters.Nodes))
+	for index, node := range m.voters.Nodes {
+		if previous := m.findPeer(node); previous != nil {
+			peers[index] = *previous
+		} else {
+			peers[index] = peer{node: node, progress: initial}
+		}
+	}
+	m.peers, m.selfIndex, m.configSeenAt = peers, m.findIndex(env.Self), env.Now
+	env.MembershipEpoch++
+}
+
+// truncateAfter drops the configurations after index, and reports whether there were any.
+func (m *membership) truncateAfter(index uint64) bool {
+	count := len(m.configs)
+	m.configs = slices.DeleteFunc(m.configs, func(config loggedConfig) bool { return config.position.Index > index })
+	return len(m.configs) < count
+}
+
+// findIndex returns -1 unless node is a member.
+func (m *membership) findIndex(node quorum.NodeID) int { return slices.Index(m.voters.Nodes, node) }
+
+// getConfig returns the newest configuration in the log, committed or not.
+func (m *membership) getConfig() *loggedConfig { return &m.configs[len(m.configs)-1] }
+
+func (m *membership) isInAnyConfig(node quorum.NodeID) bool {
+	return slices.ContainsFunc(m.configs, func(config loggedConfig) bool { return config.hasMember(node) })
+}
+
+func (m *membership) findPeer(node quorum.NodeID) *peer {
+	for index := range m.peers {
+		if m.peers[index].node == node {
+			return &m.peers[index]
+		}
+	}
+	return nil
+}
+
+func (m *membership) collectAcknowledgements(index uint64) quorum.Replies {
+	var replies quorum.Replies
+	for memberIndex := range m.peers {
+		if member := &m.peers[memberIndex]; member.matchIndex >= index {
+			replies.Add(memberIndex, member.flags)
+		}
+	}
+	return replies
+}
