@@ -128,7 +128,7 @@ func (g *generator) runBench(ctx context.Context, current *step) error {
 		config.HotStores = append(config.HotStores, hotStore)
 	}
 
-	partial := &loadgen.Result{Plan: config.Plan, GeneratorIndex: config.GeneratorIndex, ReadBackError: "the step did not finish"}
+	partial := &loadgen.Result{Plan: config.Plan, GeneratorIndex: config.GeneratorIndex, IsUnfinished: true}
 	config.WaitForStart = func() (start time.Time, err error) {
 		if start, err = g.joinStep(ctx, current); err == nil && time.Now().After(start) {
 			err = fmt.Errorf("joined the step %v after its start", time.Since(start))

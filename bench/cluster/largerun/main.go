@@ -25,7 +25,10 @@ func main() {
 		fmt.Fprintln(os.Stderr, "usage: largerun run FLAGS | largerun report FLAGS DIRECTORY...")
 		os.Exit(2)
 	}
-	if err := commands[os.Args[1]](os.Args[2:]); err != nil {
+	if err := commands[os.Args[1]](os.Args[2:]); errors.Is(err, errInconclusive) {
+		log.Print(err)
+		os.Exit(inconclusiveExitCode)
+	} else if err != nil {
 		log.Fatal(err)
 	}
 }

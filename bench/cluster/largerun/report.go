@@ -2,16 +2,12 @@ package main
 
 import (
 	"bytes"
-	"cmp"
-	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"maps"
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/HdrHistogram/hdrhistogram-go"
@@ -20,7 +16,7 @@ import (
 	"bunting.example/wqkv/internal/tools/loadgen"
 )
 
-// printReport merges every step over the machines' output directories. A wrong answer is an error.
+// printReport merges every step over the machines' output directories. A wrong answer is an error, and so is errInconclusive.
 func printReport(arguments []string) error {
 	flags := pflag.NewFlagSet("largerun report", pflag.ExitOnError)
 	planPath := flags.String("plan", "", "TOML file of the steps")
@@ -32,6 +28,7 @@ func printReport(arguments []string) error {
 	}
 	samples := readSamples(flags.Args())
 	fmt.Println("Latencies are p50 / p99 / p99.9 in ms.")
+	var outcome verdict
 	for _, current := range reported.Steps {
 		results, roundTrips := readResults(flags.Args(), current.Name)
 		fmt.Printf("%s: %d results\n", current.Name, len(results))
@@ -45,11 +42,11 @@ func printReport(arguments []string) error {
 			}
 			printSamples(slices.DeleteFunc(slices.Clone(samples), func(s sample) bool { return s.Step != current.Name || s.Phase != window.Name }), opsPerSecond)
 		}
-		if len(results) > 0 {
-			err = errors.Join(err, verifyTenants(results, *clockError))
+		if current.Interface != "echo" {
+			outcome.verifyStep(current.Name, results, *clockError)
 		}
 	}
-	return err
+	return outcome.buildError()
 }
 
 func readResults(directories []string, stepName string) (results []*loadgen.Result, roundTrips *hdrhistogram.Histogram) {
@@ -122,36 +119,4 @@ func printWindow(results []*loadgen.Result, window loadgen.Window) (opsPerSecond
 	slices.Sort(readP99s)
 	fmt.Printf("; send delay p99 %.1f; read p99 of the median and worst generator %.0f, %.0f\n", total.SendDelay.P99Ms, readP99s[len(results)/2], readP99s[len(results)-1])
 	return total.OpsPerSecond
-}
-
-func verifyTenants(results []*loadgen.Result, clockError time.Duration) error {
-	tenants := map[string][]*loadgen.Result{}
-	for _, result := range results {
-		tenants[result.Plan.KeyPrefix] = append(tenants[result.Plan.KeyPrefix], result)
-	}
-	var verifiedCount, balanceCount, historyCount int
-	var violations []string
-	var firstInconclusive string
-	failureCounts := map[string]int64{}
-	for _, prefix := range slices.Sorted(maps.Keys(tenants)) {
-		report, err := loadgen.Merge(context.Background(), tenants[prefix], loadgen.MergeOptions{ClockError: clockError})
-		if err != nil {
-			return err
-		}
-		if report.Verified {
-			verifiedCount, balanceCount, historyCount = verifiedCount+1, balanceCount+report.KeyCount, historyCount+report.HistoryOperations
-		} else if report.Inconclusive != "" {
-			firstInconclusive = cmp.Or(firstInconclusive, "; inconclusive, such as "+prefix+": "+report.Inconclusive)
-		}
-		violations = append(violations, report.Violations...)
-		for cause, count := range report.FailureCounts {
-			failureCounts[cause] += count
-		}
-	}
-	fmt.Printf("  verified %d of %d tenants: %d balances, %d operations in histories; failures %v%s\n",
-		verifiedCount, len(tenants), balanceCount, historyCount, failureCounts, firstInconclusive)
-	if len(violations) > 0 {
-		return fmt.Errorf("violations:\n%s", strings.Join(violations, "\n"))
-	}
-	return nil
 }

@@ -43,11 +43,14 @@ func printBenchSummary(output io.Writer, label string, summary *loadgen.Summary)
 }
 
 func printBenchVerdict(output io.Writer, report *loadgen.Report) {
+	if report.Inconclusive != "" {
+		fmt.Fprintln(output, "inconclusive:", escapeMessage(report.Inconclusive))
+	}
+	if report.ViolationCount > 0 {
+		fmt.Fprintf(output, "\nWRONG ANSWERS: %d\n", report.ViolationCount)
+	}
 	for _, violation := range report.Violations {
 		fmt.Fprintln(output, "violation:", escapeMessage(violation))
-	}
-	if report.Inconclusive != "" {
-		fmt.Fprintln(output, "not verified:", escapeMessage(report.Inconclusive))
 	}
 	if report.Verified && report.Workload == loadgen.Payments {
 		fmt.Fprintln(output, "verified: every balance equals the acknowledged transfers, so the total is unchanged")

@@ -24,6 +24,8 @@ type History struct {
 	Entries []HistoryEntry
 	// CutoffVersion is the lowest version of an entry dropped at the limit; 0 if none was.
 	CutoffVersion uint64
+	// hasGaps means that writes may be missing, so that a balance need not follow from the previous one.
+	hasGaps bool
 }
 
 func (h *History) lowerCutoff(version uint64) {
@@ -65,9 +67,9 @@ func checkHistory(history History, clockError time.Duration) (checkedCount int, 
 			Response: keymodel.Response{OK: true, Value: entry.Balance, Version: entry.Version},
 			Call:     entry.CallMicros, Return: entry.ReturnMicros + clockError.Microseconds(),
 		}
-		if index == 0 {
-			// The key was loaded before the history began, so its first entry defines the initial state.
-			operation.Request, operation.Response.Value = keymodel.Request{Kind: keymodel.Put, Value: entry.Balance}, 0
+		if index == 0 || history.hasGaps && entry.Version != entries[index-1].Version {
+			// The writes before this entry are unknown, so it defines the state.
+			operation.Request, operation.Response.Value = keymodel.Request{Kind: keymodel.Put, Value: entry.Balance, Overwrite: true}, 0
 		} else if entry.Delta != 0 {
 			operation.Request = keymodel.Request{Kind: keymodel.Add, Delta: entry.Delta, MinBalance: math.MinInt64}
 		}

@@ -44,6 +44,11 @@ func (p *Plan) getPartition(generatorIndex int) (first, end int) {
 	return count * generatorIndex / p.GeneratorCount, count * (generatorIndex + 1) / p.GeneratorCount
 }
 
+// findPartition returns the generator whose partition contains the key index.
+func (p *Plan) findPartition(index int) (generatorIndex int) {
+	return ((index+1)*p.GeneratorCount - 1) / p.countIndexes()
+}
+
 func (p *Plan) appendKey(dst []byte, index int) []byte {
 	if p.isHot(index) {
 		return append(dst, p.HotKey...)

@@ -2,6 +2,7 @@ package loadgen
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -51,6 +52,10 @@ type ledger struct {
 
 	mutex      sync.Mutex
 	violations Violations
+	// missingKeys is Result.MissingKeys.
+	missingKeys map[int]Violations
+	// loadedAt is the end of this generator's load.
+	loadedAt time.Time
 	// excluded contains accounts that the workload must not touch; read-only after the load.
 	excluded map[int]bool
 	// unresolvedIndexes contains the keys whose balance is unknown, because the outcome of a write is.
@@ -60,7 +65,7 @@ type ledger struct {
 func newLedger(plan *Plan, historyLimit int) *ledger {
 	l := &ledger{
 		plan: plan, keys: make([]keyState, plan.countIndexes()), origin: time.Now(),
-		histories: map[int]*historyRecorder{}, excluded: map[int]bool{},
+		histories: map[int]*historyRecorder{}, excluded: map[int]bool{}, missingKeys: map[int]Violations{},
 	}
 	if index, found := plan.findAccount(plan.HotKey); found && plan.hasHotKey() {
 		l.excluded[index] = true
@@ -89,6 +94,21 @@ func (l *ledger) reportViolation(index int, format string, arguments ...any) {
 	l.violations.add("key %q: %s", l.plan.formatKey(index), fmt.Sprintf(format, arguments...))
 }
 
+// reportMissingKey records a read that did not find a loaded value. If no earlier answer
+// had one, it is a violation only if the key's generator did load it, which a merge knows.
+func (l *ledger) reportMissingKey(call invocation, format string, arguments ...any) {
+	if call.minVersion > 0 {
+		l.reportViolation(call.index, format, arguments...)
+		return
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	owner := l.plan.findPartition(call.index)
+	reads := l.missingKeys[owner]
+	reads.add("key %q: %s", l.plan.formatKey(call.index), fmt.Sprintf(format, arguments...))
+	l.missingKeys[owner] = reads
+}
+
 // invocation is the knowledge at the start of a request, against which its answer is checked.
 type invocation struct {
 	index      int
@@ -105,9 +125,9 @@ func (l *ledger) checkRead(call invocation, result *command.Result) (balance int
 	balance, isOwned := l.plan.parseValue(call.index, result.Value)
 	switch {
 	case result.Status != command.StatusOK:
-		l.reportViolation(call.index, "read returned status %v for a loaded key", result.Status)
+		l.reportMissingKey(call, "read returned status %v for a loaded key", result.Status)
 	case !isOwned:
-		l.reportViolation(call.index, "version %d contains a value that this run did not write", result.Version)
+		l.reportMissingKey(call, "version %d contains a value that this run did not write", result.Version)
 	case result.Version < call.minVersion:
 		l.reportViolation(call.index, "stale read: version %d after version %d was observed", result.Version, call.minVersion)
 	default:
@@ -147,8 +167,8 @@ func (l *ledger) recordAnswer(call invocation, version uint64, balance, delta in
 	}
 }
 
-func (l *ledger) copyViolations() Violations {
+func (l *ledger) copyViolations() (violations Violations, missingKeys map[int]Violations) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return Violations{l.violations.Count, slices.Clone(l.violations.Examples)}
+	return Violations{l.violations.Count, slices.Clone(l.violations.Examples)}, maps.Clone(l.missingKeys)
 }

@@ -3,6 +3,7 @@ package loadgen
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"bunting.example/wqkv/internal/core/command"
 )
@@ -28,7 +29,9 @@ func loadKeys(ctx context.Context, config *Config, ledger *ledger) error {
 		title: "loading", begin: l.beginKey, handle: l.handleResult,
 	}
 	first, end := config.getPartition(config.GeneratorIndex)
-	return load.visitKeys(ctx, first, end)
+	err := load.visitKeys(ctx, first, end)
+	ledger.loadedAt = time.Now()
+	return err
 }
 
 // beginKey predicts from the slot's previous key whether this one exists, so

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 	"time"
 )
@@ -20,7 +21,7 @@ type MergeOptions struct {
 }
 
 // Merge combines the results of one run and verifies balances and histories.
-// With a generator's result missing it reports the rest, unverified.
+// Missing evidence makes the report inconclusive, and is never a violation.
 func Merge(ctx context.Context, results []*Result, options MergeOptions) (Report, error) {
 	if err := checkSameRun(results); err != nil {
 		return Report{}, err
@@ -29,25 +30,45 @@ func Merge(ctx context.Context, results []*Result, options MergeOptions) (Report
 	if err != nil {
 		return Report{}, err
 	}
-	plan := &results[0].Plan
 	var violations Violations
 	for _, result := range results {
 		violations.merge(result.Violations)
+		for _, owner := range results {
+			if !owner.IsLoadedLate {
+				violations.merge(result.MissingKeys[owner.GeneratorIndex])
+			}
+		}
 	}
-	switch {
-	case len(results) < plan.GeneratorCount:
-		report.Inconclusive = fmt.Sprintf("only %d of %d generators' results were given", len(results), plan.GeneratorCount)
-	case report.UnresolvedWrites > 0:
-		report.Inconclusive = fmt.Sprintf("the outcome of %d writes remained unknown", report.UnresolvedWrites)
-	default:
+	missingEvidence := describeMissingEvidence(results, report.UnresolvedWrites)
+	if report.Inconclusive = missingEvidence; missingEvidence == "" {
 		if err := verifyBalances(ctx, results, options, &violations); err != nil {
 			report.Inconclusive = "read the final balances: " + err.Error()
 		}
-		report.HistoryOperations = verifyHistories(results, options.ClockError, &violations)
 	}
+	report.HistoryOperations = verifyHistories(results, missingEvidence != "", options.ClockError, &violations)
 	report.ViolationCount, report.Violations = violations.Count, violations.Examples
 	report.Verified = violations.Count == 0 && report.Inconclusive == ""
 	return report, nil
+}
+
+// describeMissingEvidence returns why results may not account for every write, or "" if they do.
+func describeMissingEvidence(results []*Result, unresolvedCount int64) string {
+	if generatorCount := results[0].Plan.GeneratorCount; len(results) < generatorCount {
+		return fmt.Sprintf("only %d of %d generators' results were given, so writes are unrecorded and keys may never have been loaded", len(results), generatorCount)
+	}
+	historyCount := len(listHistoryKeys(results))
+	for _, result := range results {
+		switch {
+		case result.IsUnfinished || len(result.Histories) < historyCount:
+			return fmt.Sprintf("generator %d did not finish, and saved no history of its writes", result.GeneratorIndex)
+		case result.IsLoadedLate:
+			return fmt.Sprintf("generator %d had not loaded its keys when the others started", result.GeneratorIndex)
+		}
+	}
+	if unresolvedCount > 0 {
+		return fmt.Sprintf("the outcome of %d writes remained unknown", unresolvedCount)
+	}
+	return ""
 }
 
 func checkSameRun(results []*Result) error {
@@ -107,17 +128,30 @@ func readAllBalances(ctx context.Context, results []*Result, options MergeOption
 		options.Progress = io.Discard
 	}
 	observed, err := readBalances(ctx, options.Store, ledger, 0, plan.countIndexes(), hasAllDeltas, options.Progress)
-	violations.merge(ledger.copyViolations())
+	readViolations, missingKeys := ledger.copyViolations()
+	violations.merge(readViolations)
+	for _, result := range results {
+		violations.merge(missingKeys[result.GeneratorIndex])
+	}
 	return observed, err
 }
 
-// verifyHistories returns the number of operations that were checked.
-func verifyHistories(results []*Result, clockError time.Duration, violations *Violations) (operationCount int) {
+// listHistoryKeys returns the indexes of the keys of which any result has a history.
+func listHistoryKeys(results []*Result) (indexes []int) {
+	for _, result := range results {
+		indexes = slices.AppendSeq(indexes, maps.Keys(result.Histories))
+	}
+	slices.Sort(indexes)
+	return slices.Compact(indexes)
+}
+
+// verifyHistories returns the number of operations that were checked. With gaps it still finds a stale read.
+func verifyHistories(results []*Result, hasGaps bool, clockError time.Duration, violations *Violations) (operationCount int) {
 	if len(results) == 1 {
 		clockError = 0
 	}
-	for index := range results[0].Histories {
-		var merged History
+	for _, index := range listHistoryKeys(results) {
+		merged := History{hasGaps: hasGaps}
 		for _, result := range results {
 			merged.Entries = append(merged.Entries, result.Histories[index].Entries...)
 			merged.lowerCutoff(result.Histories[index].CutoffVersion)

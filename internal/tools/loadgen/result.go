@@ -26,6 +26,12 @@ type Result struct {
 	FailureCounts                               map[string]int64
 	HotSuccessCounts                            []int64
 	Violations                                  Violations
+	// MissingKeys are the reads that found no loaded value, by the generator that was to load the key.
+	MissingKeys map[int]Violations
+	// IsLoadedLate means that the load ended after StartAt, when the other generators were already running.
+	IsLoadedLate bool
+	// IsUnfinished marks a result that was saved during the run, and has only the timeline.
+	IsUnfinished bool
 
 	// Expected covers this generator's offsets on all keys, Observed the final
 	// balances of its partition. Observed is nil after a ReadBackError.
@@ -42,9 +48,10 @@ func (g *generator) buildResult() *Result {
 	result := &Result{
 		Plan: g.config.Plan, GeneratorIndex: g.config.GeneratorIndex, StartAt: g.config.StartAt, Timeline: g.recorder.timeline,
 		ConflictCount: g.conflictCount.Load(), ResentCount: g.resentCount.Load(), UnresolvedCount: g.unresolvedCount.Load(),
-		FailureCounts: g.failureCounts, Violations: g.ledger.copyViolations(),
+		FailureCounts: g.failureCounts, IsLoadedLate: g.config.GeneratorCount > 1 && g.ledger.loadedAt.After(g.config.StartAt),
 		Excluded: g.ledger.excluded, Histories: map[int]History{},
 	}
+	result.Violations, result.MissingKeys = g.ledger.copyViolations()
 	for index := range g.hotSuccessCounts {
 		result.HotSuccessCounts = append(result.HotSuccessCounts, g.hotSuccessCounts[index].Load())
 	}
