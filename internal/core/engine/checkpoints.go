@@ -22,7 +22,7 @@ func (e *Engine) maintainLog() {
 	if e.env.DiskFailed {
 		return
 	}
-	e.log.needsWrite = e.log.needsWrite || e.monitor.NeedsFlushProbe(e.now.Monotonic)
+	e.log.needsWrite = e.log.needsWrite || e.monitor.NeedsSampleFlush(e.now.Monotonic)
 	e.log.released = slices.DeleteFunc(e.log.released, func(released releasedCheckpoint) bool {
 		if released.batch <= e.env.FlushedBatch {
 			e.host.DeleteCheckpoint(released.id)

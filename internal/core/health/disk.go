@@ -19,8 +19,8 @@ type diskState struct {
 	// slowest and lateness are the highest values in this interval.
 	slowest, lateness time.Duration
 	inFlight, failed  bool
-	// probeInterval is zero when no probe is needed.
-	probeInterval time.Duration
+	// sampleInterval is zero when no sample flush is needed.
+	sampleInterval time.Duration
 }
 
 func (d *diskState) buildReport(now time.Duration) diskReport {
@@ -47,29 +47,29 @@ func (m *Monitor) NoteFlushEnd(now time.Duration) {
 // NoteDiskFailure makes this node Down, here and at its peers, until it restarts.
 func (m *Monitor) NoteDiskFailure() { m.disk.failed, m.disk.inFlight = true, false }
 
-// NeedsFlushProbe reports that the caller should write an empty batch, because
+// NeedsSampleFlush reports that the caller should write an empty batch, because
 // a verdict depends on a flush latency that an idle disk does not refresh.
 // It is false in a healthy cell.
-func (m *Monitor) NeedsFlushProbe(now time.Duration) bool {
+func (m *Monitor) NeedsSampleFlush(now time.Duration) bool {
 	disk := &m.disk
-	return disk.probeInterval > 0 && !disk.inFlight && !disk.failed && now-disk.endedAt >= disk.probeInterval
+	return disk.sampleInterval > 0 && !disk.inFlight && !disk.failed && now-disk.endedAt >= disk.sampleInterval
 }
 
-// chooseProbeInterval also probes for a peer's sake: a peer is compared with this
+// chooseSampleInterval also samples for a peer's sake: a peer is compared with this
 // node's latency, and an outdated one would hide that all disks are slow.
-func (m *Monitor) chooseProbeInterval() time.Duration {
+func (m *Monitor) chooseSampleInterval() time.Duration {
 	var interval time.Duration
 	if m.self.history.diskFault && !m.self.verdict.IsPromotable() {
-		interval = recoveryProbeInterval
+		interval = recoverySampleInterval
 	}
 	for _, state := range m.nodes {
 		isSuspect := state.flush.active || state.disk.latest > m.config.StallTimeout/2
 		switch {
 		case !state.link.reachable:
 		case state.flush.confirmed || state.stalled:
-			interval = pickLowerKnown(interval, referenceProbeInterval)
+			interval = pickLowerKnown(interval, referenceSampleInterval)
 		case isSuspect && m.disk.latest < m.config.StallTimeout/2:
-			return confirmProbeInterval
+			return confirmSampleInterval
 		}
 	}
 	return interval

@@ -29,7 +29,7 @@ func (m *Monitor) Evaluate(now time.Duration) (changed bool) {
 		m.comparedAt = now
 		m.compareNetworks(now)
 		m.compareDisks(now)
-		m.disk.probeInterval = m.chooseProbeInterval()
+		m.disk.sampleInterval = m.chooseSampleInterval()
 	}
 	if now >= m.intervalEnd {
 		m.intervalEnd = now + tailInterval

@@ -244,8 +244,8 @@ func TestIdleDiskIsProbedOnlyWhileNeeded(t *testing.T) {
 	r.expectStates(1, []health.State{health.Slow, health.Healthy})
 	flushCount := r.Nodes[0].FlushCount + r.Nodes[1].FlushCount
 	r.AdvanceTime(10 * time.Second)
-	if probeCount := r.Nodes[0].FlushCount + r.Nodes[1].FlushCount - flushCount; probeCount != 0 {
-		t.Errorf("%d probes in a healthy idle cell, expected 0", probeCount)
+	if sampleCount := r.Nodes[0].FlushCount + r.Nodes[1].FlushCount - flushCount; sampleCount != 0 {
+		t.Errorf("%d sample flushes in a healthy idle cell, expected 0", sampleCount)
 	}
 }
 

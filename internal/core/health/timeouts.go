@@ -72,11 +72,11 @@ const (
 const (
 	// recentFlushAge is the age up to which a flush latency is used in predictions.
 	recentFlushAge = 2 * time.Second
-	// Idle time before a probe: while a suspicion is being confirmed, while this
+	// Idle time before a sample flush: while a suspicion is being confirmed, while this
 	// node's disk is Slow or on probation, and while a peer's disk is Slow.
-	confirmProbeInterval   = 20 * time.Millisecond
-	recoveryProbeInterval  = 200 * time.Millisecond
-	referenceProbeInterval = time.Second
+	confirmSampleInterval   = 20 * time.Millisecond
+	recoverySampleInterval  = 200 * time.Millisecond
+	referenceSampleInterval = time.Second
 )
 
 // Ranking.

@@ -24,11 +24,11 @@ import (
 )
 
 const (
-	// probeStagger is the head start of each peer over the next one.
-	probeStagger = 200 * time.Millisecond
-	// maxFailedProbes keeps one peer with a bad link from deciding.
-	maxFailedProbes       = 3
-	maxProbeResponseBytes = 4 << 10
+	// dialBackStagger is the head start of each peer over the next one.
+	dialBackStagger = 200 * time.Millisecond
+	// maxFailedDialBacks keeps one peer with a bad link from deciding.
+	maxFailedDialBacks       = 3
+	maxDialBackResponseBytes = 4 << 10
 )
 
 // Errors of CheckAddress.
@@ -38,8 +38,8 @@ var (
 	ErrIsolated    = errors.New("no peer accepts this node")
 )
 
-// probeResult is the response of peerProbePath.
-type probeResult struct {
+// dialBackResult is the response of peerDialBackPath.
+type dialBackResult struct {
 	// BootID is that of the process that answered as the caller's node. If there was none, Error says why.
 	BootID uint64 `json:"boot_id"`
 	Error  string `json:"error"`
@@ -51,7 +51,7 @@ type probeResult struct {
 // sourceHost is this node's IP address as a peer sees it, or empty if none has said.
 func (n *Node) CheckAddress(ctx context.Context, address string) (sourceHost string, err error) {
 	type outcome struct {
-		probeResult
+		dialBackResult
 		err error
 	}
 	peers := n.ClusterMap().ListPeers(n.id)
@@ -62,15 +62,15 @@ func (n *Node) CheckAddress(ctx context.Context, address string) (sourceHost str
 	defer cancel()
 	outcomes := make(chan outcome, len(peers))
 	var unreachable, isolated error = nil, ErrIsolated
-	for startedCount, endedCount, failedCount := 0, 0, 0; endedCount < len(peers) && failedCount < maxFailedProbes; {
+	for startedCount, endedCount, failedCount := 0, 0, 0; endedCount < len(peers) && failedCount < maxFailedDialBacks; {
 		var stagger <-chan time.Time
 		if startedCount < len(peers) {
 			peer := peers[startedCount]
 			requests.Go(func() {
-				result, err := n.requestProbe(ctx, peer, address)
+				result, err := n.requestDialBack(ctx, peer, address)
 				outcomes <- outcome{result, err}
 			})
-			startedCount, stagger = startedCount+1, time.After(probeStagger)
+			startedCount, stagger = startedCount+1, time.After(dialBackStagger)
 		}
 		select {
 		case <-stagger:
@@ -94,26 +94,26 @@ func (n *Node) CheckAddress(ctx context.Context, address string) (sourceHost str
 	return sourceHost, cmp.Or(unreachable, isolated)
 }
 
-func (n *Node) requestProbe(ctx context.Context, id quorum.NodeID, address string) (result probeResult, err error) {
+func (n *Node) requestDialBack(ctx context.Context, id quorum.NodeID, address string) (result dialBackResult, err error) {
 	peer, err := n.findPeer(id)
 	if err != nil {
 		return result, err
 	}
-	encoded, err := n.fetchFromPeer(ctx, peer, peerProbePath+"?address="+url.QueryEscape(address), maxProbeResponseBytes)
+	encoded, err := n.fetchFromPeer(ctx, peer, peerDialBackPath+"?address="+url.QueryEscape(address), maxDialBackResponseBytes)
 	if err != nil {
 		return result, err
 	}
 	return result, json.Unmarshal(encoded, &result)
 }
 
-func (n *Node) serveProbe(writer http.ResponseWriter, request *http.Request, callerName string) {
+func (n *Node) serveDialBack(writer http.ResponseWriter, request *http.Request, callerName string) {
 	ctx, cancel := context.WithTimeout(request.Context(), handshakeTimeout)
 	defer cancel()
 	defer context.AfterFunc(n.ctx, cancel)()
-	var result probeResult
+	var result dialBackResult
 	result.CallerHost, _, _ = net.SplitHostPort(request.RemoteAddr)
 	caller := &placement.Node{ID: placement.DeriveNodeID(callerName), Name: callerName, Address: request.URL.Query().Get("address")}
-	encoded, err := n.fetchFromPeer(ctx, caller, peerBootIDPath, maxProbeResponseBytes)
+	encoded, err := n.fetchFromPeer(ctx, caller, peerBootIDPath, maxDialBackResponseBytes)
 	if err == nil {
 		result.BootID, err = strconv.ParseUint(string(encoded), 10, 64)
 	}

@@ -24,7 +24,7 @@ const (
 	peerFramesPath   = PeerPathPrefix + "frames"
 	peerMapPath      = PeerPathPrefix + "map"
 	peerSnapshotPath = PeerPathPrefix + "snapshot"
-	peerProbePath    = PeerPathPrefix + "probe"
+	peerDialBackPath = PeerPathPrefix + "probe"
 	peerBootIDPath   = PeerPathPrefix + "boot-id"
 	peerVersionPath  = PeerPathPrefix + "require-version"
 
@@ -138,8 +138,8 @@ func (n *Node) PeerHandler() http.Handler {
 			n.serveMap(writer, request)
 		case peerSnapshotPath:
 			n.serveSnapshot(writer, request, from)
-		case peerProbePath:
-			n.serveProbe(writer, request, caller.From)
+		case peerDialBackPath:
+			n.serveDialBack(writer, request, caller.From)
 		case peerBootIDPath:
 			fmt.Fprint(writer, n.bootID)
 		case peerVersionPath:

@@ -8,10 +8,10 @@ import (
 	"bunting.example/wqkv/internal/network/poll"
 )
 
-// probeAddress resolves the listen address and checks that it is free, before the data directory
+// checkListenAddress resolves the listen address and checks that it is free, before the data directory
 // is touched. The port is closed again: while the node replays its log, callers must be refused
 // at once, not wait in the kernel's accept queue.
-func (c *Config) probeAddress() (net.Addr, error) {
+func (c *Config) checkListenAddress() (net.Addr, error) {
 	if c.Listener != nil {
 		return c.Listener.Addr(), nil
 	}

@@ -56,7 +56,7 @@ func Run(ctx context.Context, config Config) error {
 	if config.Listener != nil {
 		defer config.Listener.Close()
 	}
-	address, err := config.probeAddress()
+	address, err := config.checkListenAddress()
 	if err != nil {
 		return err
 	}

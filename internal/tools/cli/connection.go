@@ -146,26 +146,26 @@ func (f *clientFlags) openAdmin(ctx context.Context) (wqkvv1connect.AdminClient,
 	case errors.Is(err, identity.ErrSeveralClusters):
 		return nil, usageError{err}
 	case err != nil:
-		return f.probeEndpoints(ctx, addresses)
+		return f.findAnsweringEndpoint(ctx, addresses)
 	}
 	f.clusterID.Store(source.Map.ClusterID)
 	return f.buildAdminClient(source.GetTarget()), nil
 }
 
-// probeEndpoints is for endpoints that serve no map: they are empty, or the role may only read status.
+// findAnsweringEndpoint is for endpoints that serve no map: they are empty, or the role may only read status.
 // It returns the first that answers, and prefers a node that is in a cluster to an empty one.
-func (f *clientFlags) probeEndpoints(ctx context.Context, addresses []string) (wqkvv1connect.AdminClient, error) {
-	type probeResult struct {
+func (f *clientFlags) findAnsweringEndpoint(ctx context.Context, addresses []string) (wqkvv1connect.AdminClient, error) {
+	type endpointResult struct {
 		admin         wqkvv1connect.AdminClient
 		isInitialized bool
 		err           error
 	}
-	results := make(chan probeResult, len(f.endpoints))
+	results := make(chan endpointResult, len(f.endpoints))
 	for _, address := range addresses {
 		go func() {
 			admin := f.buildAdminClient(identity.Target{Identity: identity.Identity{ClusterID: f.getClusterID()}, Address: address})
 			info, err := admin.GetNodeInfo(ctx, connect.NewRequest(&wqkvv1.GetNodeInfoRequest{}))
-			results <- probeResult{admin, err == nil && info.Msg.GetInitialized(), err}
+			results <- endpointResult{admin, err == nil && info.Msg.GetInitialized(), err}
 		}()
 	}
 	var emptyNode wqkvv1connect.AdminClient

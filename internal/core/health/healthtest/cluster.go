@@ -32,7 +32,7 @@ type Node struct {
 	Paused, Dead bool
 	// Stalls pauses the node at random times. LateFrames and LateFlushes delay a share of its frames and flushes.
 	Stalls, LateFrames, LateFlushes Disturbance
-	// FlushCount counts completed flushes, probes included.
+	// FlushCount counts completed flushes, sample flushes included.
 	FlushCount int
 
 	peers                   []*Node
@@ -65,7 +65,7 @@ type Cluster struct {
 	NoisePercent int
 	// FrameInterval is the time between two frames on a link.
 	FrameInterval time.Duration
-	// FlushInterval is the idle time between flushes; with zero, nodes flush only probes.
+	// FlushInterval is the idle time between flushes; with zero, nodes make only sample flushes.
 	FlushInterval time.Duration
 	// AfterEvaluate, if set, is called after each Evaluate.
 	AfterEvaluate func(*Node)
@@ -206,7 +206,7 @@ func (c *Cluster) sendHeartbeat(from, to *Node) {
 func (c *Cluster) stepDisk(node *Node) {
 	switch {
 	case node.flushEndAt == 0:
-		if c.FlushInterval > 0 && c.Now >= node.flushStartAt || node.Monitor.NeedsFlushProbe(c.Now) {
+		if c.FlushInterval > 0 && c.Now >= node.flushStartAt || node.Monitor.NeedsSampleFlush(c.Now) {
 			node.flushEndAt = c.Now + tick + c.drawNoise() + c.drawDelay(node.LateFlushes)
 			node.Monitor.NoteFlushStart(c.Now)
 		}
