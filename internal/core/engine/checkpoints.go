@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"bunting.example/wqkv/internal/base/invariant"
 	"bunting.example/wqkv/internal/core/shard"
 )
 
@@ -25,17 +26,39 @@ func (e *Engine) maintainLog() {
 	e.log.needsWrite = e.log.needsWrite || e.monitor.NeedsSampleFlush(e.now.Monotonic)
 	e.log.released = slices.DeleteFunc(e.log.released, func(released releasedCheckpoint) bool {
 		if released.batch <= e.env.FlushedBatch {
-			e.host.DeleteCheckpoint(released.id)
+			e.deleteCheckpoint(released.id)
 		}
 		return released.batch <= e.env.FlushedBatch
 	})
 	if e.log.truncateAfter <= e.env.FlushedBatch && e.log.truncateTo > e.log.truncatedTo {
-		e.log.truncatedTo = e.log.truncateTo
-		e.host.TruncateLog(e.log.truncateTo)
+		e.truncateLog(e.log.truncateTo)
 	}
 	if isDue(&e.log.scanAt, e.now.Monotonic, tickInterval*time.Duration(len(e.shardList)/scannedShardsPerTick)) {
 		e.startCheckpoint()
 	}
+}
+
+func (e *Engine) deleteCheckpoint(id uint64) {
+	for _, hosted := range e.shardList {
+		if hosted.GetCheckpointID() == id {
+			invariant.Failf("deleting checkpoint %016x, the base of shard %d", id, hosted.GetShard())
+		}
+	}
+	e.host.DeleteCheckpoint(id)
+}
+
+// truncateLog drops the batches before sequence.
+func (e *Engine) truncateLog(sequence uint64) {
+	if sequence > e.env.FlushedBatch {
+		invariant.Failf("truncating the log to batch %d, after flushed batch %d", sequence, e.env.FlushedBatch)
+	}
+	for _, hosted := range e.shardList {
+		if baseBatch, _ := hosted.GetDiskUsage(); baseBatch != 0 && baseBatch < sequence {
+			invariant.Failf("truncating the log to batch %d, and shard %d needs batch %d", sequence, hosted.GetShard(), baseBatch)
+		}
+	}
+	e.log.truncatedTo = sequence
+	e.host.TruncateLog(sequence)
 }
 
 func (e *Engine) startCheckpoint() {
@@ -75,6 +98,9 @@ func (e *Engine) startCheckpoint() {
 }
 
 func (e *Engine) beginCheckpoint(target *hostedShard) {
+	if e.log.checkpointShard != nil {
+		invariant.Failf("shard %d begins a checkpoint during that of shard %d", target.GetShard(), e.log.checkpointShard.GetShard())
+	}
 	e.log.checkpointedBytes, e.log.scanAt = e.log.writtenBytes, 0
 	e.markDirty(target)
 	if snapshot := target.BeginCheckpoint(); snapshot != nil {

@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"bunting.example/wqkv/internal/base/invariant"
 	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/core/quorum"
 	"bunting.example/wqkv/internal/core/shard"
@@ -21,7 +22,9 @@ func (h *replicaHost) SendCredit(destination quorum.ShardID, credit *command.Com
 
 // CompleteCredit takes the result of one Host.SendCredit.
 func (e *Engine) CompleteCredit(result CreditResult) {
-	e.env.CreditsInFlight--
+	if e.env.CreditsInFlight--; e.env.CreditsInFlight < 0 {
+		invariant.Failf("credit %d from shard %d to shard %d completed with none in flight", result.Sequence, result.Source, result.Destination)
+	}
 	if source := e.findShard(result.Source); source != nil {
 		source.CompleteCredit(result)
 		e.markDirty(source)

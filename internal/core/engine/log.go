@@ -3,6 +3,8 @@ package engine
 import (
 	"encoding/binary"
 	"time"
+
+	"bunting.example/wqkv/internal/base/invariant"
 )
 
 // A batch is its format version, the length of the replicas' records as 4 bytes, those
@@ -74,6 +76,9 @@ func (e *Engine) writeBatch(ticked bool) {
 		return
 	}
 	batch, sequence := e.env.Batch, e.env.OpenBatch
+	if sequence != e.env.FlushedBatch+1 {
+		invariant.Failf("writing batch %d after flushed batch %d", sequence, e.env.FlushedBatch)
+	}
 	binary.LittleEndian.PutUint32(batch[1:], uint32(len(batch)-batchPrefixBytes))
 	e.log.inFlightNumber = e.witnesses.numberBatch(len(batch) > batchPrefixBytes)
 	e.log.inFlight = e.witnesses.appendTo(batch)
@@ -89,6 +94,10 @@ func (e *Engine) RequestFlush() { e.log.needsWrite = true }
 // CompleteBatch reports the end of a WriteBatch. After an error the state of the
 // file is unknown, so the node acknowledges nothing more until it restarts.
 func (e *Engine) CompleteBatch(err error) {
+	if e.log.inFlight == nil {
+		// FlushedBatch would reach the open batch, whose records would be acknowledged unflushed.
+		invariant.Failf("a batch completed with none in flight; batch %d is open", e.env.OpenBatch)
+	}
 	e.counters.Flushes++
 	e.counters.FlushedBytes += uint64(len(e.log.inFlight))
 	e.log.inFlight, e.log.spare = nil, recycleBuffer(e.log.inFlight)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 
+	"bunting.example/wqkv/internal/base/invariant"
 	"bunting.example/wqkv/internal/core/kv"
 	"bunting.example/wqkv/internal/core/placement"
 	"bunting.example/wqkv/internal/core/planner"
@@ -54,6 +55,10 @@ func (e *Engine) findOrCreateShard(id quorum.ShardID) *hostedShard {
 
 func (e *Engine) addShard(added *shard.Shard) *hostedShard {
 	id := added.GetShard()
+	if e.findShard(id) != nil {
+		// The new replica would forget the other's vote and acknowledged entries.
+		invariant.Failf("adding a second replica of shard %d", id)
+	}
 	if missing := int(id) + 1 - len(e.shardsByID); missing > 0 {
 		e.shardsByID = append(e.shardsByID, make([]*hostedShard, missing)...)
 	}
@@ -98,13 +103,17 @@ func (e *Engine) queueFlush(target *hostedShard) {
 
 // flushShards prefetches for a few shards at a time: the keys of a whole iteration can exceed the TLB.
 func (e *Engine) flushShards() {
-	start, keyCount := 0, 0
+	start, keyCount, dirtyCount := 0, 0, len(e.dirtyShards)
 	for index, dirty := range e.dirtyShards {
 		if keyCount += dirty.Prefetch(&e.scratch.prefetcher); keyCount >= kv.PrefetchBatchSize || index == len(e.dirtyShards)-1 {
 			e.scratch.prefetcher.Flush()
 			e.flushShardGroup(e.dirtyShards[start : index+1])
 			start, keyCount = index+1, 0
 		}
+	}
+	if len(e.dirtyShards) != dirtyCount {
+		// The shard would stay marked, and so never be flushed again.
+		invariant.Failf("shard %d had an input during the flush of the shards", e.dirtyShards[dirtyCount].GetShard())
 	}
 	e.dirtyShards = e.dirtyShards[:0]
 }

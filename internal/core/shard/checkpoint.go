@@ -31,6 +31,9 @@ func (s *Shard) GetDiskUsage() (baseBatch uint64, checkpointBytes int64) {
 	return s.replica.GetBaseBatch(), s.checkpoint.sizeBytes
 }
 
+// GetCheckpointID returns the checkpoint that the newest base record names, or 0.
+func (s *Shard) GetCheckpointID() uint64 { return s.checkpoint.id }
+
 // BeginCheckpoint returns the state to save and pass to FinishCheckpoint. If the
 // current checkpoint is up to date, it renews the base record and returns nil.
 func (s *Shard) BeginCheckpoint() *kv.Snapshot {

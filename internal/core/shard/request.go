@@ -3,6 +3,7 @@ package shard
 import (
 	"time"
 
+	"bunting.example/wqkv/internal/base/invariant"
 	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/core/quorum"
 )
@@ -48,7 +49,9 @@ func (s *Shard) addPending(requestCount, sizeBytes int) {
 
 // respond answers with env.result.
 func (s *Shard) respond(answered request) {
-	s.addPending(-1, -answered.sizeBytes)
+	if s.addPending(-1, -answered.sizeBytes); s.pendingRequests < 0 || s.pendingBytes < 0 {
+		invariant.Failf("shard %d: answering ticket %d leaves %d pending requests of %d bytes", s.GetShard(), answered.ticket, s.pendingRequests, s.pendingBytes)
+	}
 	s.env.Host.Respond(answered.ticket, &s.env.result)
 }
 
