@@ -15,7 +15,7 @@ import (
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
 	"bunting.example/wqkv/api/wqkv/v1/wqkvv1connect"
 	"bunting.example/wqkv/client"
-	"bunting.example/wqkv/internal/network/wire"
+	"bunting.example/wqkv/internal/network/identity"
 	"bunting.example/wqkv/internal/tools/devcluster"
 	"bunting.example/wqkv/test/workload"
 )
@@ -80,7 +80,7 @@ func TestForeignNodeAtMemberAddressIsNeverUsed(t *testing.T) {
 			service, request := wqkvv1connect.NewKVClient(httpClient, endpoint, option), connect.NewRequest(&wqkvv1.GetRequest{Key: data.getKey(0)})
 			_, err := service.Get(ctx, request)
 			requireNoError(t, err)
-			request.Header().Set(wire.ClusterHeader, clusterID)
+			request.Header().Set(identity.ClusterHeader, clusterID)
 			if _, err = service.Get(ctx, request); (err != nil) != (endpoint == foreignNode.APIURL) || err != nil && connect.CodeOf(err) != connect.CodeUnavailable {
 				t.Errorf("Get at %s returned error %v, expected unavailable from the foreign node only", endpoint, err)
 			}

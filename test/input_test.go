@@ -18,7 +18,6 @@ import (
 	"bunting.example/wqkv/internal/base/codec"
 	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/network/transport"
-	"bunting.example/wqkv/internal/network/wire"
 	"bunting.example/wqkv/test/harness"
 )
 
@@ -36,7 +35,7 @@ func TestBadInputCrashesNothingAndLosesNothing(t *testing.T) {
 }
 
 func (c *testCluster) checkMalformedFrames() {
-	upgrade := fmt.Sprintf("GET %s HTTP/1.1\r\nHost: %s\r\nConnection: Upgrade\r\nUpgrade: %s\r\n\r\n", wire.SessionPath, c.Nodes[0].GetAddress(), transport.Protocol)
+	upgrade := fmt.Sprintf("GET %s HTTP/1.1\r\nHost: %s\r\nConnection: Upgrade\r\nUpgrade: %s\r\n\r\n", transport.SessionPath, c.Nodes[0].GetAddress(), transport.Protocol)
 	for name, testCase := range map[string]struct{ input, expected string }{
 		"not HTTP":        {"\x00\x01\x02 garbage\r\n\r\n", "400 Bad Request"},
 		"wrong checksum":  {upgrade + "\x04\x00\x00\x00\x00\x00\x00\x00abcd", "101"},
@@ -59,14 +58,14 @@ func (c *testCluster) checkMalformedFrames() {
 
 // checkMalformedCommands bypasses the Go client's own validation.
 func (c *testCluster) checkMalformedCommands() {
-	conn, _, err := transport.Dialer{}.Dial(c.t.Context(), c.Nodes[0].GetAddress(), wire.SessionPath, nil)
+	conn, _, err := transport.Dialer{}.Dial(c.t.Context(), c.Nodes[0].GetAddress(), transport.SessionPath, nil)
 	requireNoError(c.t, err)
 	defer conn.Close()
 	encodePut := func(key string, valueBytes int) []byte {
 		return (&command.Command{Kind: command.Put, Key: []byte(key), Value: make([]byte, valueBytes), Overwrite: true, RequestID: command.NewRequestID()}).AppendTo(nil)
 	}
 	key := c.findKey("frame/", 1)
-	for name, request := range map[string]wire.Request{
+	for name, request := range map[string]command.SessionRequest{
 		"empty command":     {Shard: 1},
 		"unknown kind":      {Shard: 1, Body: bytes.Repeat([]byte{0xee}, 30)},
 		"truncated command": {Shard: 1, Body: encodePut(key, 10)[:20]},
@@ -79,7 +78,7 @@ func (c *testCluster) checkMalformedCommands() {
 		conn.Send(request.AppendTo(nil))
 		frame, err := conn.Receive()
 		requireNoError(c.t, err)
-		reader, response, result := codec.NewReader(frame), wire.Response{}, command.Result{}
+		reader, response, result := codec.NewReader(frame), command.SessionResponse{}, command.Result{}
 		requireNoError(c.t, response.Decode(&reader))
 		requireNoError(c.t, result.Decode(response.Body))
 		if result.Status != command.StatusInvalid && result.Status != command.StatusDenied || result.Message == "" {

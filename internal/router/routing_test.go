@@ -9,7 +9,6 @@ import (
 
 	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/core/quorum"
-	"bunting.example/wqkv/internal/network/wire"
 	"bunting.example/wqkv/internal/router/routertest"
 )
 
@@ -99,7 +98,7 @@ func TestUnreachableLeaderIsRelayed(t *testing.T) {
 		f := newFixture(t, Config{})
 		var relayCount atomic.Int64
 		setScripts(f.replicas[1:], func(call *routertest.Call) {
-			if call.Request.Flags&wire.FlagRelay != 0 {
+			if call.Request.Flags&command.SessionRelay != 0 {
 				relayCount.Add(1)
 			}
 			call.Reply(call.Execute())

@@ -16,9 +16,9 @@ import (
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
 	"bunting.example/wqkv/api/wqkv/v1/wqkvv1connect"
 	"bunting.example/wqkv/internal/base/timeutil"
+	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/core/placement"
 	"bunting.example/wqkv/internal/network/transport"
-	"bunting.example/wqkv/internal/network/wire"
 	"bunting.example/wqkv/test/workload"
 )
 
@@ -77,7 +77,7 @@ func (r *Remote) FetchMap(ctx context.Context) (clusterMap *placement.Map, err e
 		if err != nil {
 			return err
 		}
-		encoded, err := transport.Dialer{TLS: r.TLS}.Fetch(ctx, endpoint.Host, transport.Request{Path: wire.MapPath}, wire.MaxMapBytes)
+		encoded, err := transport.Dialer{TLS: r.TLS}.Fetch(ctx, endpoint.Host, transport.Request{Path: transport.MapPath}, command.MaxMapBytes)
 		if err == nil {
 			clusterMap, err = placement.Decode(encoded)
 		}

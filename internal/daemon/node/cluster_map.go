@@ -12,12 +12,12 @@ import (
 
 	"bunting.example/wqkv/internal/base/protocol"
 	"bunting.example/wqkv/internal/base/timeutil"
+	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/core/engine"
 	"bunting.example/wqkv/internal/core/placement"
 	"bunting.example/wqkv/internal/core/quorum"
 	"bunting.example/wqkv/internal/network/identity"
 	"bunting.example/wqkv/internal/network/transport"
-	"bunting.example/wqkv/internal/network/wire"
 )
 
 const (
@@ -173,7 +173,7 @@ func (n *Node) startMapFetch(source *placement.Node) {
 func (n *Node) fetchMap(source *placement.Node) error {
 	ctx, cancel := context.WithTimeout(n.ctx, mapFetchTimeout)
 	defer cancel()
-	encoded, err := n.fetchFromPeer(ctx, source, peerMapPath, wire.MaxMapBytes)
+	encoded, err := n.fetchFromPeer(ctx, source, peerMapPath, command.MaxMapBytes)
 	if err != nil {
 		return err
 	}

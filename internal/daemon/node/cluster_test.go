@@ -19,7 +19,6 @@ import (
 	"bunting.example/wqkv/internal/daemon/fault"
 	"bunting.example/wqkv/internal/daemon/storage/memfs"
 	"bunting.example/wqkv/internal/network/poll"
-	"bunting.example/wqkv/internal/network/wire"
 	"bunting.example/wqkv/internal/router"
 )
 
@@ -166,8 +165,8 @@ func buildAdd(key []byte) *command.Command {
 	return &command.Command{Kind: command.Add, Key: key, Delta: 1, Create: true, MaxBalance: command.NoMaxBalance, RequestID: command.NewRequestID()}
 }
 
-func (c *testCluster) buildRequest(cmd *command.Command) wire.Request {
-	return wire.Request{Shard: c.clusterMap.FindShard(command.HashKey(cmd.Key)), Body: cmd.AppendTo(nil)}
+func (c *testCluster) buildRequest(cmd *command.Command) command.SessionRequest {
+	return command.SessionRequest{Shard: c.clusterMap.FindShard(command.HashKey(cmd.Key)), Body: cmd.AppendTo(nil)}
 }
 
 func runCommand(t testing.TB, client *router.Router, cmd *command.Command) (command.Result, error) {

@@ -6,7 +6,6 @@ import (
 	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/core/placement"
 	"bunting.example/wqkv/internal/core/quorum"
-	"bunting.example/wqkv/internal/network/wire"
 )
 
 // Access is the role of a client. Each level includes the lower ones.
@@ -30,8 +29,8 @@ func buildRefusal(status command.Status, format string, arguments ...any) *comma
 
 // checkRequest decodes request into decoded and makes every check that needs no shard
 // state, so that the event loop sees only valid requests. refusal is nil if they pass.
-func checkRequest(request *wire.Request, decoded *command.Command, access Access, clusterMap *placement.Map) (checked clientRequest, refusal *command.Result) {
-	if request.Flags&^wire.KnownFlags != 0 {
+func checkRequest(request *command.SessionRequest, decoded *command.Command, access Access, clusterMap *placement.Map) (checked clientRequest, refusal *command.Result) {
+	if request.Flags&^command.KnownSessionFlags != 0 {
 		return checked, buildRefusal(command.StatusInvalid, "unknown request flags %#x", request.Flags)
 	}
 	if err := decoded.Decode(request.Body); err != nil {

@@ -11,7 +11,6 @@ import (
 	"bunting.example/wqkv/internal/core/placement"
 	"bunting.example/wqkv/internal/network/poll"
 	"bunting.example/wqkv/internal/network/transport"
-	"bunting.example/wqkv/internal/network/wire"
 )
 
 const (
@@ -51,7 +50,7 @@ type session struct {
 	isAnswered        bool
 }
 
-// SessionHandler serves wire.SessionPath and wire.MapPath. getAccess authenticates a request.
+// SessionHandler serves transport.SessionPath and transport.MapPath. getAccess authenticates a request.
 func (n *Node) SessionHandler(getAccess func(*http.Request) Access) http.Handler {
 	buffers := transport.NewBufferWatcher(int(n.config.MemoryLimitBytes / sessionBufferShare))
 	return n.trackHandler(func(writer http.ResponseWriter, request *http.Request) {
@@ -60,7 +59,7 @@ func (n *Node) SessionHandler(getAccess func(*http.Request) Access) http.Handler
 			http.Error(writer, "missing or invalid credential", http.StatusUnauthorized)
 			return
 		}
-		if request.URL.Path == wire.MapPath {
+		if request.URL.Path == transport.MapPath {
 			n.serveMap(writer, request)
 			return
 		}
@@ -92,17 +91,17 @@ func (n *Node) serveSession(conn *transport.Conn, access Access) error {
 func (s *session) handleFrame(frame []byte) error {
 	s.node.traffic.clientReceived.addFrames(1, len(frame))
 	clusterMap := s.node.ClusterMap()
-	var request wire.Request
+	var request command.SessionRequest
 	reader := codec.NewReader(frame)
 	for requestCount := 0; reader.Len() > 0; requestCount++ {
-		if requestCount == wire.MaxFrameRequests {
-			return fmt.Errorf("%w: more than %d requests", transport.ErrMalformedFrame, wire.MaxFrameRequests)
+		if requestCount == command.MaxFrameRequests {
+			return fmt.Errorf("%w: more than %d requests", transport.ErrMalformedFrame, command.MaxFrameRequests)
 		}
 		if err := request.Decode(&reader); err != nil {
 			return err
 		}
 		if reply := s.handleRequest(&request, clusterMap); reply != nil {
-			s.replies = wire.AppendResponse(s.replies, request.ID, reply)
+			s.replies = command.AppendSessionResponse(s.replies, request.ID, reply)
 		}
 		if reader.Len() == 0 || len(s.requests) >= maxPartRequests || len(s.bodies)+len(s.replies) >= maxPartBytes {
 			s.submitRequests()
@@ -112,8 +111,8 @@ func (s *session) handleFrame(frame []byte) error {
 }
 
 // handleRequest returns the result if it is known at once, and nil otherwise.
-func (s *session) handleRequest(request *wire.Request, clusterMap *placement.Map) *command.Result {
-	if request.Flags == wire.FlagPing {
+func (s *session) handleRequest(request *command.SessionRequest, clusterMap *placement.Map) *command.Result {
+	if request.Flags == command.SessionPing {
 		if clusterMap == nil {
 			return &command.Result{}
 		}
@@ -123,7 +122,7 @@ func (s *session) handleRequest(request *wire.Request, clusterMap *placement.Map
 	switch {
 	case refusal != nil:
 		return refusal
-	case request.Flags&wire.FlagRelay != 0:
+	case request.Flags&command.SessionRelay != 0:
 		return s.relayRequest(request.Shard, &s.decoded, checked.replyTarget)
 	}
 	checked.responder = s
@@ -152,7 +151,7 @@ func (s *session) refuseRequests(isRefused func(clientRequest) bool) {
 	kept, remainingBodies := requestBuffer{s.requests[:0], s.bodies[:0]}, s.bodies
 	for _, request := range s.requests {
 		if isRefused(request) {
-			s.replies = wire.AppendResponse(s.replies, request.id, overloadResult)
+			s.replies = command.AppendSessionResponse(s.replies, request.id, overloadResult)
 		} else {
 			kept = requestBuffer{append(kept.requests, request), append(kept.bodies, remainingBodies[:request.size]...)}
 		}
@@ -180,7 +179,7 @@ func (s *session) appendResponse(frame []byte, target replyTarget, result *comma
 			result.Status = command.StatusExhausted
 		}
 	}
-	return wire.AppendResponse(frame, target.id, result)
+	return command.AppendSessionResponse(frame, target.id, result)
 }
 
 func (s *session) deliverResult(loop *eventLoop, target replyTarget, result *command.Result) {

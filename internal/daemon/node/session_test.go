@@ -14,11 +14,10 @@ import (
 	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/core/engine"
 	"bunting.example/wqkv/internal/network/transport"
-	"bunting.example/wqkv/internal/network/wire"
 )
 
 func (n *testNode) openSession(dialer transport.Dialer, access Access) *transport.Conn {
-	conn, _, err := dialer.Dial(n.t.Context(), n.address, wire.SessionPath, http.Header{"Access": {strconv.Itoa(int(access))}})
+	conn, _, err := dialer.Dial(n.t.Context(), n.address, transport.SessionPath, http.Header{"Access": {strconv.Itoa(int(access))}})
 	requireNoError(n.t, err)
 	watchdog := time.AfterFunc(testTimeout, func() { conn.Close() })
 	n.t.Cleanup(func() {
@@ -29,7 +28,7 @@ func (n *testNode) openSession(dialer transport.Dialer, access Access) *transpor
 }
 
 // sendRequests sends count copies of request in one frame.
-func sendRequests(conn *transport.Conn, request wire.Request, count int) {
+func sendRequests(conn *transport.Conn, request command.SessionRequest, count int) {
 	var frame []byte
 	for request.ID = 0; request.ID < uint64(count); request.ID++ {
 		frame = request.AppendTo(frame)
@@ -45,7 +44,7 @@ func countStatuses(t *testing.T, conn *transport.Conn, count int) map[command.St
 		frame, err := conn.Receive()
 		requireNoError(t, err)
 		for reader := codec.NewReader(frame); reader.Len() > 0; count-- {
-			var response wire.Response
+			var response command.SessionResponse
 			var result command.Result
 			requireNoError(t, response.Decode(&reader))
 			requireNoError(t, result.Decode(response.Body))
@@ -55,7 +54,7 @@ func countStatuses(t *testing.T, conn *transport.Conn, count int) map[command.St
 	return counts
 }
 
-func expectStatus(t *testing.T, name string, conn *transport.Conn, request wire.Request, expected command.Status) {
+func expectStatus(t *testing.T, name string, conn *transport.Conn, request command.SessionRequest, expected command.Status) {
 	t.Helper()
 	sendRequests(conn, request, 1)
 	if counts := countStatuses(t, conn, 1); counts[expected] != 1 {
@@ -63,7 +62,7 @@ func expectStatus(t *testing.T, name string, conn *transport.Conn, request wire.
 	}
 }
 
-var pingRequest = wire.Request{Flags: wire.FlagPing}
+var pingRequest = command.SessionRequest{Flags: command.SessionPing}
 
 func TestRequestsAreCheckedBeforeTheEngine(t *testing.T) {
 	c := startCluster(t)
@@ -72,20 +71,20 @@ func TestRequestsAreCheckedBeforeTheEngine(t *testing.T) {
 	oversized := &command.Command{Kind: command.Put, Key: key, Value: make([]byte, command.MaxValueBytes+1), RequestID: command.NewRequestID()}
 	for name, test := range map[string]struct {
 		access   Access
-		request  wire.Request
+		request  command.SessionRequest
 		expected command.Status
 	}{
-		"truncated command":     {AccessAdmin, wire.Request{Shard: add.Shard, Body: add.Body[:5]}, command.StatusInvalid},
-		"unknown flag":          {AccessAdmin, wire.Request{Shard: get.Shard, Body: get.Body, Flags: 0x80}, command.StatusInvalid},
-		"wrong shard":           {AccessAdmin, wire.Request{Shard: get.Shard%5 + 1, Body: get.Body}, command.StatusInvalid},
-		"missing shard":         {AccessAdmin, wire.Request{Shard: 6, Body: get.Body}, command.StatusInvalid},
+		"truncated command":     {AccessAdmin, command.SessionRequest{Shard: add.Shard, Body: add.Body[:5]}, command.StatusInvalid},
+		"unknown flag":          {AccessAdmin, command.SessionRequest{Shard: get.Shard, Body: get.Body, Flags: 0x80}, command.StatusInvalid},
+		"wrong shard":           {AccessAdmin, command.SessionRequest{Shard: get.Shard%5 + 1, Body: get.Body}, command.StatusInvalid},
+		"missing shard":         {AccessAdmin, command.SessionRequest{Shard: 6, Body: get.Body}, command.StatusInvalid},
 		"oversized value":       {AccessAdmin, c.buildRequest(oversized), command.StatusInvalid},
 		"expire":                {AccessAdmin, c.buildRequest(&command.Command{Kind: command.Expire}), command.StatusInvalid},
 		"write as reader":       {AccessRead, add, command.StatusDenied},
-		"relay as reader":       {AccessRead, wire.Request{Shard: add.Shard, Body: add.Body, Flags: wire.FlagRelay}, command.StatusDenied},
+		"relay as reader":       {AccessRead, command.SessionRequest{Shard: add.Shard, Body: add.Body, Flags: command.SessionRelay}, command.StatusDenied},
 		"fence as writer":       {AccessWrite, c.buildRequest(&command.Command{Kind: command.Fence}), command.StatusDenied},
 		"long pause as writer":  {AccessWrite, c.buildRequest(new(command.SnapshotRequest{Pause: time.Second}.BuildCommand())), command.StatusDenied},
-		"system read as writer": {AccessWrite, wire.Request{Body: get.Body}, command.StatusDenied},
+		"system read as writer": {AccessWrite, command.SessionRequest{Body: get.Body}, command.StatusDenied},
 		"read as reader":        {AccessRead, get, command.StatusNotFound},
 	} {
 		leader, _ := c.findLeader(key)
@@ -94,7 +93,7 @@ func TestRequestsAreCheckedBeforeTheEngine(t *testing.T) {
 		expectStatus(t, "ping after "+name, conn, pingRequest, command.StatusOK)
 	}
 	_, followers := c.findLeader(key)
-	add.Flags = wire.FlagRelay
+	add.Flags = command.SessionRelay
 	expectStatus(t, "relayed write", followers[0].openSession(transport.Dialer{}, AccessWrite), add, command.StatusOK)
 }
 
@@ -112,14 +111,14 @@ func TestMalformedFrameClosesOnlyItsConnection(t *testing.T) {
 			t.Errorf("error is %v, expected EOF", err)
 		}
 	}
-	expectStatus(t, "read before init", bystander, wire.Request{Shard: 1, Body: buildGet(buildKey(0)).AppendTo(nil)}, command.StatusUnavailable)
+	expectStatus(t, "read before init", bystander, command.SessionRequest{Shard: 1, Body: buildGet(buildKey(0)).AppendTo(nil)}, command.StatusUnavailable)
 }
 
 func TestRequestsPerFrameAreBounded(t *testing.T) {
 	conn := startNode(t, "n1").openSession(transport.Dialer{}, AccessRead)
-	sendRequests(conn, pingRequest, wire.MaxFrameRequests)
-	countStatuses(t, conn, wire.MaxFrameRequests)
-	sendRequests(conn, pingRequest, wire.MaxFrameRequests+1)
+	sendRequests(conn, pingRequest, command.MaxFrameRequests)
+	countStatuses(t, conn, command.MaxFrameRequests)
+	sendRequests(conn, pingRequest, command.MaxFrameRequests+1)
 	var err error
 	for err == nil {
 		_, err = conn.Receive()

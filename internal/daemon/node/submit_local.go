@@ -7,7 +7,6 @@ import (
 
 	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/core/quorum"
-	"bunting.example/wqkv/internal/network/wire"
 )
 
 // resultChannel is the responder of SubmitLocal.
@@ -22,7 +21,7 @@ func (c resultChannel) deliverResult(_ *eventLoop, _ replyTarget, result *comman
 // SubmitLocal runs cmd on this node's replica with admin access and no routing or retry.
 // A refusal or redirect is a result; after an error, a write may still take effect.
 func (n *Node) SubmitLocal(ctx context.Context, shard quorum.ShardID, cmd *command.Command) (command.Result, error) {
-	request := wire.Request{Shard: shard, Body: cmd.AppendTo(nil)}
+	request := command.SessionRequest{Shard: shard, Body: cmd.AppendTo(nil)}
 	var decoded command.Command
 	checked, refusal := checkRequest(&request, &decoded, AccessAdmin, n.ClusterMap())
 	if refusal != nil {

@@ -14,11 +14,10 @@ import (
 	"bunting.example/wqkv/client"
 	"bunting.example/wqkv/internal/network/security"
 	"bunting.example/wqkv/internal/network/transport"
-	"bunting.example/wqkv/internal/network/wire"
 )
 
 func dialSession(t *testing.T, node *testNode, credential *tls.Config) (*transport.Conn, error) {
-	conn, _, err := transport.Dialer{TLS: credential}.Dial(t.Context(), node.address, wire.SessionPath, nil)
+	conn, _, err := transport.Dialer{TLS: credential}.Dial(t.Context(), node.address, transport.SessionPath, nil)
 	if err == nil {
 		t.Cleanup(func() { conn.Close() })
 	}

@@ -6,16 +6,17 @@ import (
 	"net/http/pprof"
 
 	"bunting.example/wqkv/api/wqkv/v1/wqkvv1connect"
+	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/daemon/node"
 	"bunting.example/wqkv/internal/frontend/dataapi"
 	"bunting.example/wqkv/internal/frontend/port"
 	"bunting.example/wqkv/internal/monitoring/metrics"
 	"bunting.example/wqkv/internal/monitoring/statuspage"
 	"bunting.example/wqkv/internal/network/security"
-	"bunting.example/wqkv/internal/network/wire"
+	"bunting.example/wqkv/internal/network/transport"
 )
 
-const maxAdminRequestBytes = wire.MaxMapBytes + 1<<10
+const maxAdminRequestBytes = command.MaxMapBytes + 1<<10
 
 const metricsPath = "/metrics"
 
@@ -68,7 +69,7 @@ func (s *server) buildHandler(service *dataapi.Service) http.Handler {
 	route(security.RoleAdmin, snapshots, snapshotsPath)
 	route(security.RoleRead, snapshots, wqkvv1connect.SnapshotsReadShardRowsProcedure)
 
-	route(security.RoleRead, s.node.SessionHandler(s.getSessionAccess), wire.SessionPath, wire.MapPath)
+	route(security.RoleRead, s.node.SessionHandler(s.getSessionAccess), transport.SessionPath, transport.MapPath)
 	route(security.RoleNode, s.node.PeerHandler(), node.PeerPathPrefix)
 
 	port.AddReflectionRoutes(route, append([]string{wqkvv1connect.AdminName}, dataapi.ServiceNames...)...)

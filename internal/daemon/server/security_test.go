@@ -17,7 +17,6 @@ import (
 	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/network/security"
 	"bunting.example/wqkv/internal/network/transport"
-	"bunting.example/wqkv/internal/network/wire"
 	"bunting.example/wqkv/internal/router"
 )
 
@@ -58,7 +57,7 @@ func TestRolesApplyToEveryInterface(t *testing.T) {
 		security.RoleMonitor: {
 			"/", metricsPath, "/wqkv.v1.Admin/GetClusterStatus", "/wqkv.v1.Admin/ShowShard", "/grpc.reflection.v1.ServerReflection/ServerReflectionInfo",
 		},
-		security.RoleRead:  {"/wqkv.v1.KV/Get", "/wqkv.v1.KV/BatchGet", "/wqkv.v1.KV/Scan", "/wqkv.v1.KVStream/Execute", wire.MapPath, wire.SessionPath},
+		security.RoleRead:  {"/wqkv.v1.KV/Get", "/wqkv.v1.KV/BatchGet", "/wqkv.v1.KV/Scan", "/wqkv.v1.KVStream/Execute", transport.MapPath, transport.SessionPath},
 		security.RoleWrite: {"/wqkv.v1.KV/Put", "/wqkv.v1.KV/Delete", "/wqkv.v1.KV/Add", "/wqkv.v1.KV/Resolve", "/wqkv.v1.KV/Transfer", "/wqkv.v1.KV/Capture", "/wqkv.v1.KV/Void"},
 		security.RoleAdmin: {
 			"/wqkv.v1.Admin/Init", "/wqkv.v1.Admin/Reweight", "/wqkv.v1.Admin/RemoveNode", "/wqkv.v1.Admin/SetFault",
@@ -130,7 +129,7 @@ func TestBrowserRequestsAreRefused(t *testing.T) {
 			t.Errorf("gRPC with headers %v: status %q, expected permission_denied", header, code)
 		}
 	}
-	_, _, err := transport.Dialer{}.Dial(t.Context(), node.address, wire.SessionPath, http.Header{"Origin": {"http://page.example"}})
+	_, _, err := transport.Dialer{}.Dial(t.Context(), node.address, transport.SessionPath, http.Header{"Origin": {"http://page.example"}})
 	if refusal, _ := errors.AsType[*transport.RefusalError](err); refusal == nil || refusal.StatusCode != http.StatusForbidden {
 		t.Errorf("cross-origin upgrade returned %v, expected status 403", err)
 	}

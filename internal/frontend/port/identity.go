@@ -6,7 +6,6 @@ import (
 	"connectrpc.com/connect"
 
 	"bunting.example/wqkv/internal/network/identity"
-	"bunting.example/wqkv/internal/network/wire"
 )
 
 // CheckTarget returns an error if request names another cluster or node than actual.
@@ -24,7 +23,7 @@ func CheckTarget(request *http.Request, actual identity.Identity) error {
 // RequireTarget refuses requests that are meant for another node, and identifies this node to those that name a cluster.
 func RequireTarget(next http.Handler, getIdentity func() identity.Identity) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if request.Header.Get(wire.ClusterHeader) != "" {
+		if request.Header.Get(identity.ClusterHeader) != "" {
 			getIdentity().SetHeader(writer.Header())
 		}
 		if err := CheckTarget(request, getIdentity()); err != nil {

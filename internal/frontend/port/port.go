@@ -15,8 +15,8 @@ import (
 
 	"bunting.example/wqkv/internal/frontend/h1server"
 	"bunting.example/wqkv/internal/frontend/h2server"
+	"bunting.example/wqkv/internal/network/identity"
 	"bunting.example/wqkv/internal/network/security"
-	"bunting.example/wqkv/internal/network/wire"
 )
 
 const (
@@ -113,7 +113,7 @@ func (s *Server) selectUnary(request *http.Request) h2server.UnaryHandler {
 
 // selectJSON leaves a request that names its cluster to RequireTarget, which adds a header to the response.
 func (s *Server) selectJSON(request *http.Request) h1server.Handler {
-	if s.checkBrowserRequest(request) != nil || request.Header.Get(wire.ClusterHeader) != "" {
+	if s.checkBrowserRequest(request) != nil || request.Header.Get(identity.ClusterHeader) != "" {
 		return nil
 	}
 	return s.config.SelectJSON(request)

@@ -14,8 +14,12 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
+)
 
-	"bunting.example/wqkv/internal/network/wire"
+// ClusterHeader and NodeHeader name the intended node in a request, and the answering one in a response.
+const (
+	ClusterHeader = "Wqkv-Cluster-Id"
+	NodeHeader    = "Wqkv-Node"
 )
 
 // ErrMismatch reports that an address is served by another node than the intended one.
@@ -55,21 +59,21 @@ func (i Identity) String() string {
 // SetHeader adds the identity to the header of a request or a response, and returns that header.
 func (i Identity) SetHeader(header http.Header) http.Header {
 	if i.ClusterID != 0 {
-		header.Set(wire.ClusterHeader, i.ClusterID.String())
+		header.Set(ClusterHeader, i.ClusterID.String())
 	}
 	if i.NodeName != "" {
-		header.Set(wire.NodeHeader, i.NodeName)
+		header.Set(NodeHeader, i.NodeName)
 	}
 	return header
 }
 
 // ParseHeader is the inverse of SetHeader.
 func ParseHeader(header http.Header) (Identity, error) {
-	id, err := ParseClusterID(strings.Join(header.Values(wire.ClusterHeader), ","))
+	id, err := ParseClusterID(strings.Join(header.Values(ClusterHeader), ","))
 	if err != nil {
-		return Identity{}, fmt.Errorf("header %s: %w", wire.ClusterHeader, err)
+		return Identity{}, fmt.Errorf("header %s: %w", ClusterHeader, err)
 	}
-	return Identity{id, header.Get(wire.NodeHeader)}, nil
+	return Identity{id, header.Get(NodeHeader)}, nil
 }
 
 // CheckMatch returns an ErrMismatch unless actual is the node that i names.

@@ -10,7 +10,6 @@ import (
 
 	"bunting.example/wqkv/internal/core/placement"
 	"bunting.example/wqkv/internal/network/transport"
-	"bunting.example/wqkv/internal/network/wire"
 )
 
 // buildMap returns a map whose first nodes have the given addresses.
@@ -44,7 +43,7 @@ func startFakeNode(t *testing.T) *fakeNode {
 		case <-request.Context().Done():
 		}
 		Identity{ClusterID(node.clusterMap.ClusterID), "n1"}.SetHeader(writer.Header())
-		if request.URL.Path != wire.SessionPath {
+		if request.URL.Path != transport.SessionPath {
 			_, _ = writer.Write(node.clusterMap.Encode())
 		} else if conn, err := transport.Accept(writer, request, nil); err == nil {
 			conn.Close()
@@ -127,7 +126,7 @@ func TestDiscoveryDoesNotWaitForSilentEndpoint(t *testing.T) {
 
 func TestMalformedClusterHeaderIsAnError(t *testing.T) {
 	for _, values := range [][]string{{"12345678901234567890"}, {"0"}, {"prod"}, {"-1"}, {"1", "2"}} {
-		if parsed, err := ParseHeader(http.Header{wire.ClusterHeader: values}); err == nil {
+		if parsed, err := ParseHeader(http.Header{ClusterHeader: values}); err == nil {
 			t.Errorf("header values %q were accepted as %v", values, parsed)
 		}
 	}

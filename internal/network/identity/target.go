@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"net/http"
 
+	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/core/placement"
 	"bunting.example/wqkv/internal/network/transport"
-	"bunting.example/wqkv/internal/network/wire"
 )
 
 // Target is a node to call, and the address at which it is expected.
@@ -24,7 +24,7 @@ func NewTarget(clusterMap *placement.Map, node *placement.Node) Target {
 // DialSession opens a client session, on which nothing has been sent if the wrong node answers.
 // header contains further request headers.
 func (t Target) DialSession(ctx context.Context, dialer transport.Dialer, header http.Header) (*transport.Conn, error) {
-	conn, responseHeader, err := dialer.Dial(ctx, t.Address, wire.SessionPath, t.SetHeader(header))
+	conn, responseHeader, err := dialer.Dial(ctx, t.Address, transport.SessionPath, t.SetHeader(header))
 	if err != nil {
 		return nil, fmt.Errorf("connect to node %s: %w", t.NodeName, err)
 	}
@@ -69,7 +69,7 @@ func (c HTTPClient) Do(request *http.Request) (*http.Response, error) {
 // FetchMap returns the cluster map of the node at address. A nonzero clusterID is the only cluster accepted.
 func FetchMap(ctx context.Context, dialer transport.Dialer, address string, clusterID ClusterID) (*placement.Map, error) {
 	expected := Identity{ClusterID: clusterID}
-	encoded, err := dialer.Fetch(ctx, address, transport.Request{Path: wire.MapPath, Header: expected.SetHeader(http.Header{})}, wire.MaxMapBytes)
+	encoded, err := dialer.Fetch(ctx, address, transport.Request{Path: transport.MapPath, Header: expected.SetHeader(http.Header{})}, command.MaxMapBytes)
 	if err != nil {
 		return nil, err
 	}

@@ -6,7 +6,6 @@ import (
 
 	"bunting.example/wqkv/internal/base/codec"
 	"bunting.example/wqkv/internal/core/command"
-	"bunting.example/wqkv/internal/network/wire"
 )
 
 const (
@@ -56,10 +55,10 @@ func newConnection(owner *Session, link Link, now time.Duration) *Connection {
 }
 
 // enqueue adds request to the next frame. If it returns false, request is never sent.
-func (c *Connection) enqueue(request *wire.Request) bool {
+func (c *Connection) enqueue(request *command.SessionRequest) bool {
 	c.mutex.Lock()
 	backlogBytes := len(c.pending)
-	isAccepted := !c.isClosed.Load() && c.pendingCount < wire.MaxFrameRequests && backlogBytes+c.link.CountQueuedBytes() < maxBacklogBytes
+	isAccepted := !c.isClosed.Load() && c.pendingCount < command.MaxFrameRequests && backlogBytes+c.link.CountQueuedBytes() < maxBacklogBytes
 	if isAccepted {
 		c.pending = request.AppendTo(c.pending)
 		c.pendingCount++
@@ -96,7 +95,7 @@ func (c *Connection) ReceiveFrame(frame []byte, now time.Duration) error {
 	silence := now - c.lastReceivedAt.Load()
 	c.lastReceivedAt.Store(now)
 	c.endWait(now)
-	var response wire.Response
+	var response command.SessionResponse
 	var sample latencySample
 	answerCount := 0
 	for reader := codec.NewReader(frame); reader.Len() > 0; {

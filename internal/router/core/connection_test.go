@@ -5,16 +5,15 @@ import (
 	"testing"
 
 	"bunting.example/wqkv/internal/core/command"
-	"bunting.example/wqkv/internal/network/wire"
 )
 
 func TestFrameContainsNoMoreRequestsThanANodeAccepts(t *testing.T) {
 	conn, acceptedCount := newConnection(nil, &fakeLink{}, 1), 0
-	for conn.enqueue(&wire.Request{Flags: wire.FlagPing}) {
+	for conn.enqueue(&command.SessionRequest{Flags: command.SessionPing}) {
 		acceptedCount++
 	}
-	if acceptedCount != wire.MaxFrameRequests {
-		t.Errorf("the frame contains %d requests, expected %d", acceptedCount, wire.MaxFrameRequests)
+	if acceptedCount != command.MaxFrameRequests {
+		t.Errorf("the frame contains %d requests, expected %d", acceptedCount, command.MaxFrameRequests)
 	}
 }
 

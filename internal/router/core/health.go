@@ -9,7 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"bunting.example/wqkv/internal/network/wire"
+	"bunting.example/wqkv/internal/core/command"
 )
 
 type health uint32
@@ -104,7 +104,7 @@ func (h *connectionHealth) decayStalls(elapsed time.Duration) {
 }
 
 func (c *Connection) sendPing(now time.Duration) {
-	if c.pingSentAt.value.CompareAndSwap(0, int64(now)) && !c.enqueue(&wire.Request{ID: pingID, Flags: wire.FlagPing}) {
+	if c.pingSentAt.value.CompareAndSwap(0, int64(now)) && !c.enqueue(&command.SessionRequest{ID: pingID, Flags: command.SessionPing}) {
 		c.pingSentAt.Store(0)
 	}
 }

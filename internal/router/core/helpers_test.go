@@ -8,7 +8,6 @@ import (
 	"bunting.example/wqkv/internal/base/codec"
 	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/core/placement"
-	"bunting.example/wqkv/internal/network/wire"
 )
 
 const (
@@ -22,7 +21,7 @@ type fakeLink struct {
 	conn    *Connection
 	latency time.Duration
 	// answer returns the result of a request other than a ping, or nil to leave it unanswered.
-	answer                  func(request *wire.Request) *command.Result
+	answer                  func(request *command.SessionRequest) *command.Result
 	responses               []delayedResponse
 	requestCount, pingCount int
 }
@@ -71,8 +70,8 @@ func newFixture(t *testing.T) *fixture {
 	return f
 }
 
-func answerWith(result command.Result) func(*wire.Request) *command.Result {
-	return func(*wire.Request) *command.Result { return &result }
+func answerWith(result command.Result) func(*command.SessionRequest) *command.Result {
+	return func(*command.SessionRequest) *command.Result { return &result }
 }
 
 func (f *fixture) runFor(duration time.Duration) {
@@ -92,20 +91,20 @@ func (f *fixture) exchangeFrames(link *fakeLink) {
 			f.t.Fatal(err)
 		}
 	}
-	var request wire.Request
+	var request command.SessionRequest
 	for reader := codec.NewReader(link.conn.TakeFrame(nil, f.now)); reader.Len() > 0; {
 		if err := request.Decode(&reader); err != nil {
 			f.t.Fatal(err)
 		}
 		result := &command.Result{}
-		if request.Flags&wire.FlagPing != 0 {
+		if request.Flags&command.SessionPing != 0 {
 			link.pingCount++
 		} else {
 			link.requestCount++
 			result = link.answer(&request)
 		}
 		if result != nil {
-			link.responses = append(link.responses, delayedResponse{f.now + link.latency, wire.AppendResponse(nil, request.ID, result)})
+			link.responses = append(link.responses, delayedResponse{f.now + link.latency, command.AppendSessionResponse(nil, request.ID, result)})
 		}
 	}
 }

@@ -13,7 +13,6 @@ import (
 
 	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/core/quorum"
-	"bunting.example/wqkv/internal/network/wire"
 )
 
 // immediateRetryCount refusals are retried with no backoff, enough to follow a stale route.
@@ -116,9 +115,9 @@ func (p *partition) send(op *operation, conn *Connection, role attemptRole, now 
 	if index == maxAttempts {
 		return false
 	}
-	request := wire.Request{ID: uint64(p.buildAttemptID(op, index)), Shard: op.route.shard, Body: op.body}
+	request := command.SessionRequest{ID: uint64(p.buildAttemptID(op, index)), Shard: op.route.shard, Body: op.body}
 	if role == roleRelay {
-		request.Flags = wire.FlagRelay
+		request.Flags = command.SessionRelay
 	}
 	if !conn.enqueue(&request) {
 		return false

@@ -4,12 +4,11 @@ import (
 	"testing"
 
 	"bunting.example/wqkv/internal/core/command"
-	"bunting.example/wqkv/internal/network/wire"
 )
 
 func TestSlotAtItsLastGenerationIsRetired(t *testing.T) {
 	f, seenIDs := newFixture(t), map[uint64]bool{}
-	f.links[0].answer = func(request *wire.Request) *command.Result {
+	f.links[0].answer = func(request *command.SessionRequest) *command.Result {
 		if seenIDs[request.ID] || request.ID == pingID {
 			t.Errorf("request ID %#x is not unique", request.ID)
 		}

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"bunting.example/wqkv/internal/core/command"
-	"bunting.example/wqkv/internal/network/wire"
 )
 
 func buildTransfer() *command.Command {
@@ -56,7 +55,7 @@ func TestTransferLimitRefusesOnlyTheExcess(t *testing.T) {
 func TestTransferLimitKeepsAResendUnknown(t *testing.T) {
 	f := newFixture(t)
 	for _, link := range f.links {
-		link.answer = func(*wire.Request) *command.Result { return nil }
+		link.answer = func(*command.SessionRequest) *command.Result { return nil }
 	}
 	unanswered := buildTransfer()
 	first := f.submitRequest(unanswered, 10*time.Millisecond)

@@ -19,7 +19,6 @@ import (
 	"bunting.example/wqkv/internal/core/kv"
 	"bunting.example/wqkv/internal/core/placement"
 	"bunting.example/wqkv/internal/core/quorum"
-	"bunting.example/wqkv/internal/network/wire"
 )
 
 // Cluster is a set of fake nodes with six replicas per shard.
@@ -148,16 +147,16 @@ func (c *Cluster) MoveLeaders(from *Node) {
 
 // Apply runs request on the state machine directly, as another client would.
 func (c *Cluster) Apply(request command.Command) command.Result {
-	return c.execute(0, &wire.Request{Shard: c.FindShard(string(request.Key)), Flags: wire.FlagRelay, Body: request.AppendTo(nil)})
+	return c.execute(0, &command.SessionRequest{Shard: c.FindShard(string(request.Key)), Flags: command.SessionRelay, Body: request.AppendTo(nil)})
 }
 
 // execute answers request as a correct node would.
-func (c *Cluster) execute(self quorum.NodeID, request *wire.Request) (result command.Result) {
+func (c *Cluster) execute(self quorum.NodeID, request *command.SessionRequest) (result command.Result) {
 	state := &c.shards[request.Shard]
 	state.mutex.Lock()
 	defer state.mutex.Unlock()
 	isRead := command.PeekKind(request.Body).IsRead()
-	canServe := self == state.leader || request.Flags&wire.FlagRelay != 0 || (isRead && slices.Contains(state.members, self))
+	canServe := self == state.leader || request.Flags&command.SessionRelay != 0 || (isRead && slices.Contains(state.members, self))
 	switch {
 	case !canServe:
 		return command.Result{Status: command.StatusRedirect, Leader: state.leader, Members: state.members}

@@ -14,12 +14,11 @@ import (
 	"bunting.example/wqkv/internal/core/quorum"
 	"bunting.example/wqkv/internal/network/identity"
 	"bunting.example/wqkv/internal/network/transport"
-	"bunting.example/wqkv/internal/network/wire"
 )
 
 // Call is one request as a Script sees it.
 type Call struct {
-	Request wire.Request
+	Request command.SessionRequest
 	node    *Node
 	conn    *transport.Conn
 }
@@ -32,7 +31,7 @@ func (c *Call) Execute() command.Result { return c.node.cluster.execute(c.node.I
 
 // Reply sends result. It may be called later, from any goroutine.
 func (c *Call) Reply(result command.Result) {
-	c.node.sendFrame(c.conn, wire.AppendResponse(nil, c.Request.ID, &result))
+	c.node.sendFrame(c.conn, command.AppendSessionResponse(nil, c.Request.ID, &result))
 }
 
 // GetSession identifies the connection of the request.
@@ -92,7 +91,7 @@ func (n *Node) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		http.Error(writer, "the certificate is on the deny list", http.StatusForbidden)
 		return
 	}
-	if request.URL.Path == wire.MapPath {
+	if request.URL.Path == transport.MapPath {
 		n.cluster.MapFetchCount.Add(1)
 		select {
 		case <-time.After(time.Duration(n.cluster.MapDelay.Load())):
@@ -128,14 +127,14 @@ func (n *Node) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 }
 
 func (n *Node) handleFrame(conn *transport.Conn, frame, responses []byte) []byte {
-	var request wire.Request
+	var request command.SessionRequest
 	for reader := codec.NewReader(frame); reader.Len() > 0; {
 		if err := request.Decode(&reader); err != nil {
 			n.cluster.t.Errorf("node %s received a malformed frame: %v", n.name, err)
 			break
 		}
-		if request.Flags&wire.FlagPing != 0 {
-			responses = wire.AppendResponse(responses, request.ID, &command.Result{Version: n.cluster.GetMap().Version})
+		if request.Flags&command.SessionPing != 0 {
+			responses = command.AppendSessionResponse(responses, request.ID, &command.Result{Version: n.cluster.GetMap().Version})
 			continue
 		}
 		if command.PeekKind(request.Body).IsRead() {
@@ -150,7 +149,7 @@ func (n *Node) handleFrame(conn *transport.Conn, frame, responses []byte) []byte
 			continue
 		}
 		result := n.cluster.execute(n.ID, &request)
-		responses = wire.AppendResponse(responses, request.ID, &result)
+		responses = command.AppendSessionResponse(responses, request.ID, &result)
 	}
 	return responses
 }

@@ -7,7 +7,6 @@ import (
 
 	"bunting.example/wqkv/internal/base/codec"
 	"bunting.example/wqkv/internal/core/command"
-	"bunting.example/wqkv/internal/network/wire"
 	"bunting.example/wqkv/internal/router/core"
 )
 
@@ -101,15 +100,15 @@ func (l *routerLink) receiveRequests(frame []byte) {
 		return
 	}
 	for reader := codec.NewReader(frame); reader.Len() > 0; {
-		var request wire.Request
+		var request command.SessionRequest
 		requireNoError("decode a request", request.Decode(&reader))
 		respond := func(result *command.Result) { l.sendResponse(request.ID, result) }
-		if request.Flags&wire.FlagPing != 0 {
+		if request.Flags&command.SessionPing != 0 {
 			p.post(func() { respond(p.buildPingResult()) })
 			continue
 		}
 		sent := c.findRoutedOperation(request.Body)
-		if request.Flags&wire.FlagRelay != 0 {
+		if request.Flags&command.SessionRelay != 0 {
 			p.post(func() { p.relay(sent, respond) })
 		} else {
 			p.submit(&attempt{operation: sent, onAnswer: respond})
@@ -138,7 +137,7 @@ func (p *process) getEmbeddedRouter() *routerHost {
 }
 
 func (l *routerLink) sendResponse(id uint64, result *command.Result) {
-	r, frame := l.router, wire.AppendResponse(nil, id, result)
+	r, frame := l.router, command.AppendSessionResponse(nil, id, result)
 	r.cluster.sendInOrder(&l.responses, l.server.node, r.home, func() {
 		r.schedule(0, func() {
 			if !l.isClosed {
