@@ -75,6 +75,11 @@ type Config struct {
 	Plan
 	// Rate and HotRate are operations per second summed over all generators; 0: closed loop.
 	Rate, HotRate float64
+	// Surge multiplies both rates for a part of the run.
+	Surge Surge
+	// MaxSendDelay, if set, makes an open loop skip the operations that it would start later than that. A generator
+	// at its own limit then offers a lower rate instead of measuring its backlog. The caller counts them with OnOutcome.
+	MaxSendDelay time.Duration
 	// Concurrency is the number of operations that a closed loop keeps in flight in this generator.
 	Concurrency  int
 	WritePercent int
@@ -113,8 +118,26 @@ type Config struct {
 	OnSecond func(SecondReport)
 	// OnTimeline, if set, borrows the timeline so far after each second.
 	OnTimeline func(second int, timeline []Second)
+	// OnOutcome, if set, receives every operation, concurrently, in place of the timeline and the failure counts.
+	OnOutcome func(Outcome)
 	// ReportDelay postpones the report of each second, so that it includes slower operations.
 	ReportDelay time.Duration
+}
+
+// Surge is an interval, counted from the end of the warm-up, with a multiple of the rate. The zero value is none.
+type Surge struct {
+	From, To time.Duration
+	Factor   float64
+}
+
+// Outcome is a finished operation. Its times count from the end of the warm-up.
+type Outcome struct {
+	Started, Completed time.Duration
+	// Failure is a Failure constant or the name of an error status; empty for a success.
+	Failure string
+	IsWrite bool
+	// HotClientIndex is the index in HotStores, or -1 for an operation on the accounts.
+	HotClientIndex int
 }
 
 // DefaultConfig returns a short wallet run that a small machine sustains.

@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"math"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -15,14 +13,6 @@ import (
 	"bunting.example/wqkv/client"
 	"bunting.example/wqkv/internal/base/timeutil"
 	"bunting.example/wqkv/internal/core/command"
-)
-
-const (
-	// ratePerPacer leaves a pacing goroutine 12 µs per operation, several times the cost of a Submit.
-	ratePerPacer = 85_000
-	// minPacerSleep batches sends at high rates. The delay counts as latency.
-	minPacerSleep = 200 * time.Microsecond
-	maxPacerSleep = 100 * time.Millisecond
 )
 
 // generator issues the operations of one run. All its times are ledger times.
@@ -112,50 +102,6 @@ func (g *generator) sleepUntil(wakeTime time.Duration) error {
 	return g.ctx.Err()
 }
 
-func (g *generator) startStream(group *errgroup.Group, totalRate float64, isHot bool) {
-	if totalRate == 0 {
-		for sequence := range g.config.Concurrency {
-			g.acquireOperation(isHot, true, sequence, sequence).begin(g.ledger.getTime(), g.ledger.getTime())
-		}
-		return
-	}
-	generatorCount := g.config.GeneratorCount
-	pacerCount := min(int(math.Ceil(totalRate/float64(generatorCount)/ratePerPacer)), runtime.GOMAXPROCS(0))
-	for pacerIndex := range pacerCount {
-		// The pacers of all generators interleave into one evenly spaced schedule.
-		group.Go(func() error {
-			return g.paceOperations(totalRate, pacerIndex*generatorCount+g.config.GeneratorIndex, pacerCount*generatorCount, isHot)
-		})
-	}
-}
-
-// paceOperations starts operations firstPosition, firstPosition+stride, ... of
-// the schedule. It never waits for an answer and never skips a late operation.
-func (g *generator) paceOperations(totalRate float64, firstPosition, stride int, isHot bool) error {
-	timer, err := newPreciseTimer()
-	if err != nil {
-		return err
-	}
-	defer timer.close()
-	for sequence := 0; ; sequence++ {
-		offset := float64(firstPosition+sequence*stride) * float64(time.Second) / totalRate
-		if offset >= float64(g.recorder.end-g.start) || g.ctx.Err() != nil {
-			return g.ctx.Err()
-		}
-		intended, now := g.start+time.Duration(offset), g.ledger.getTime()
-		hasSlept := now < intended
-		for ; now < intended && g.ctx.Err() == nil; now = g.ledger.getTime() {
-			if err := timer.sleep(min(max(intended-now, minPacerSleep), maxPacerSleep)); err != nil {
-				return err
-			}
-		}
-		if hasSlept || sequence%256 == 0 {
-			g.recorder.record(sample{classSendDelay, intended, now, now - intended, true})
-		}
-		g.acquireOperation(isHot, false, sequence, firstPosition/g.config.GeneratorCount).begin(intended, now)
-	}
-}
-
 func (g *generator) acquireOperation(isHot, isClosedLoop bool, sequence, clientIndex int) *operation {
 	g.inFlight.Add(1)
 	o := g.operations.Get().(*operation)
@@ -167,7 +113,7 @@ func (g *generator) acquireOperation(isHot, isClosedLoop bool, sequence, clientI
 // drawAccount returns the index of an account that the workload may use.
 func (o *operation) drawAccount(ranks *zipfSampler) int {
 	for {
-		if index := o.generator.permutation.mapRank(ranks.drawRank(o.random)); !o.generator.ledger.excluded[index] {
+		if index := o.generator.permutation.mapRank(ranks.drawRank(&o.random)); !o.generator.ledger.excluded[index] {
 			return index
 		}
 	}

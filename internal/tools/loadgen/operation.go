@@ -13,10 +13,11 @@ const (
 	failureTimeout = "timeout"
 	// FailureConflictTimeout is a compare-and-set that was answered promptly and lost every race until its timeout.
 	FailureConflictTimeout = "conflict_timeout"
-	failureOverflow        = "generator_overflow"
-	failureWrongAnswer     = "wrong_answer"
-	failureBatchRead       = "batch_read_error"
-	failureUpdate          = "update_error"
+	// FailureOverflow is an operation that was never sent, because the generator was late or had too many in flight.
+	FailureOverflow    = "generator_overflow"
+	failureWrongAnswer = "wrong_answer"
+	failureBatchRead   = "batch_read_error"
+	failureUpdate      = "update_error"
 )
 
 // operation is one logical read or update: a pooled state machine driven by the store's callbacks.
@@ -28,8 +29,10 @@ const (
 //   - The ledger receives a delta if and only if the store acknowledged it.
 type operation struct {
 	generator *generator
-	random    *rand.Rand
-	callback  func(*command.Result)
+	// The state of random is inline, which saves two cache misses per operation.
+	source   rand.PCG
+	random   rand.Rand
+	callback func(*command.Result)
 
 	isHot, isClosedLoop bool
 	// sequence selects the hot key's client.
@@ -37,7 +40,7 @@ type operation struct {
 	// store is accountStore, unless the operation is on the hot key.
 	store, accountStore Store
 	class               latencyClass
-	intended            time.Duration
+	intended, started   time.Duration
 	// longestStep is the longest delay of the start or of a finished request.
 	longestStep time.Duration
 	call        invocation
@@ -45,12 +48,16 @@ type operation struct {
 	// delta is 0 for a read; balance is the value of the Put in flight.
 	delta, balance        int64
 	isUnknown, isRecorded bool
-	scanCursor            string
-	payment               payment
+	// retryCount counts conflicts and resends.
+	retryCount int
+	scanCursor string
+	payment    payment
 }
 
 func newOperation(g *generator) *operation {
-	o := &operation{generator: g, random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))}
+	o := &operation{generator: g}
+	o.source.Seed(rand.Uint64(), rand.Uint64())
+	o.random = *rand.New(&o.source)
 	o.callback = o.handleResult
 	return o
 }
@@ -59,6 +66,7 @@ func newOperation(g *generator) *operation {
 func (o *operation) begin(intended, now time.Duration) {
 	g, config := o.generator, o.generator.config
 	o.intended, o.longestStep, o.isUnknown, o.isRecorded = intended, now-intended, false, false
+	o.started, o.retryCount = now, 0
 	var index int
 	var isAdd bool
 	isWrite := o.random.IntN(100) < config.WritePercent
@@ -84,7 +92,7 @@ func (o *operation) begin(intended, now time.Duration) {
 	o.request.Key = config.appendKey(o.request.Key[:0], index)
 	switch {
 	case now >= o.getDeadline() || g.inFlight.Load() > maxInFlight:
-		o.finish(failureOverflow)
+		o.finish(FailureOverflow)
 	case o.isHot && config.HotOperation == HotUpdate:
 		go o.runUpdate()
 	case o.class == classRead && config.Workload == BatchGet:
@@ -141,10 +149,34 @@ func (o *operation) handleResult(result *command.Result) {
 	case kind == command.Add:
 		o.finish(result.Status.String())
 	default:
-		o.generator.conflictCount.Add(1)
-		o.isUnknown = false
-		o.continueWith(command.Get)
+		o.handleConflict()
 	}
+}
+
+// handleConflict backs off from the second conflict on. Immediate retries slow each other,
+// so that a key with a backlog would never catch up. Turns already order their callers.
+func (o *operation) handleConflict() {
+	g := o.generator
+	g.conflictCount.Add(1)
+	o.isUnknown = false
+	backoff := o.drawBackoff()
+	if o.retryCount == 1 || g.config.UsesTurns && o.class == classWrite {
+		o.continueWith(command.Get)
+		return
+	}
+	now := g.ledger.getTime()
+	o.longestStep = max(o.longestStep, now-o.call.time)
+	time.AfterFunc(min(backoff, o.getDeadline()-now), func() {
+		o.call.time = g.ledger.getTime() // the backoff is no step
+		o.continueWith(command.Get)
+	})
+}
+
+// drawBackoff returns a random delay below a limit that doubles with each call, from 1 ms to about 1 s.
+func (o *operation) drawBackoff() time.Duration {
+	limit := time.Millisecond << min(o.retryCount, 10)
+	o.retryCount++
+	return time.Duration(o.random.Int64N(int64(limit)))
 }
 
 func (o *operation) handleRead(result *command.Result) {
@@ -207,10 +239,12 @@ func (o *operation) handleError(status command.Status) {
 		return
 	}
 	if now >= o.getDeadline() {
+		// What remains is only for the verification, and must not keep a slower interface overloaded.
 		o.record(now, failureTimeout)
+		o.store = g.config.BulkStore
 	}
 	g.hasErrors.Store(true)
-	time.AfterFunc(retryDelay, func() { o.store.Submit(&o.request, time.Now().Add(attemptTimeout), o.callback) })
+	time.AfterFunc(retryDelay+o.drawBackoff(), func() { o.store.Submit(&o.request, time.Now().Add(attemptTimeout), o.callback) })
 }
 
 func (o *operation) noteUnresolved() {
@@ -240,11 +274,21 @@ func (o *operation) record(now time.Duration, failure string) {
 		failure = failureTimeout
 	}
 	if failure != "" {
-		g.hasErrors.Store(true)
+		if !g.hasErrors.Load() { // a store for each refusal would contend for the cache line
+			g.hasErrors.Store(true)
+		}
 		latency = max(latency, g.config.Timeout)
 		if failure != failureWrongAnswer && o.isStarvedByConflicts(now) {
 			failure = FailureConflictTimeout
 		}
+	}
+	if g.config.OnOutcome != nil {
+		outcome := Outcome{o.started - g.recorder.start, now - g.recorder.start, failure, o.class != classRead, -1}
+		if o.isHot {
+			outcome.HotClientIndex = o.sequence % len(g.config.HotStores)
+		}
+		g.config.OnOutcome(outcome)
+		return
 	}
 	g.recorder.record(sample{o.class, o.intended, now, latency, failure == ""})
 	switch {

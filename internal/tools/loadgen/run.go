@@ -5,7 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"runtime"
+	"sync"
 	"time"
 )
 
@@ -23,9 +23,12 @@ func Run(ctx context.Context, config Config, store Store) (Report, error) {
 // garbage starts dozens a second, and the generator limits the throughput that it measures.
 const ballastBytes = 256 << 20
 
+// allocateBallast serves all generators of a process: a second allocation would have to clear its pages.
+var allocateBallast = sync.OnceValue(func() []byte { return make([]byte, ballastBytes) })
+
 // Generate performs one generator's share of a run.
 func Generate(ctx context.Context, config Config, store Store) (*Result, error) {
-	defer runtime.KeepAlive(make([]byte, ballastBytes))
+	allocateBallast()
 	if err := config.prepare(store); err != nil {
 		return nil, err
 	}
