@@ -3,6 +3,8 @@ package main
 import (
 	"syscall"
 	"time"
+
+	"bunting.example/wqkv/internal/tools/loadgen"
 )
 
 const (
@@ -18,6 +20,10 @@ type scenario struct {
 	nodeCount, zoneCount int
 	// hasOneSpare selects one node more than the replica count.
 	hasOneSpare bool
+	// pattern, if set, is the load whose saturation is measured first. The case then runs with each interface and multiple.
+	pattern loadPattern
+	// losesVictim selects the saturation without the victim, and baseMultiple of it as the only load.
+	losesVictim bool
 }
 
 var scenarios = []scenario{
@@ -51,5 +57,13 @@ var scenarios = []scenario{
 	{name: "hot-key", description: "5,000 Adds/s from 48 processes, reweighted every 100 ms, then the leader slowed", measure: measureHotKey},
 	{name: "hot-ceiling", description: "Adds to one key in a closed loop", measure: measureHotCeiling},
 	{name: "hot-update", description: "5,000 Updates/s of one key from 200 processes", measure: measureHotUpdate},
-	{name: "overload", description: "five times the peak, with immediate retries; use --server-cpus", measure: measureOverload},
+	{name: "overload-spread", description: "wallet at multiples of saturation; use --server-cpus", measure: measureOverload, pattern: spreadPattern},
+	{name: "overload-one-key", description: "the same with Adds on one key", measure: measureOverload, pattern: oneKeyPattern},
+	{name: "overload-from-one", description: "the same with transfers from one account", measure: measureOverload, pattern: buildTransferPattern(loadgen.FromPayroll)},
+	{name: "overload-to-one", description: "the same with transfers to one account", measure: measureOverload, pattern: buildTransferPattern(loadgen.ToMerchant)},
+	{name: "peak-pause", description: "one node paused at 80% of the survivors' saturation", measure: measurePeakFault(signalVictim(syscall.SIGSTOP)), pattern: spreadPattern, losesVictim: true},
+	{name: "peak-kill", description: "the same with a kill", measure: measurePeakFault(signalVictim(syscall.SIGKILL)), pattern: spreadPattern, losesVictim: true},
+	{name: "peak-delay", description: "the same with 800 ms", measure: measurePeakFault(injectFault(delayOutbound(grayDelay, victim))), pattern: spreadPattern, losesVictim: true},
+	{name: "outage", description: "four of seven nodes are down for 6 s: requests per operation", measure: measureOutage},
+	{name: "pause-all", description: "all nodes paused for 1 to 3 s under contended Updates", measure: measurePauseOfAll},
 }

@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/signal"
 	"path"
+	"runtime/pprof"
 	"slices"
 	"syscall"
 	"time"
@@ -34,9 +35,11 @@ type options struct {
 	seconds                int
 	flapPeriod             time.Duration
 	serverCPUs             string
+	overloadOptions
 
 	basePort                        int
 	directory, binaryPath, plotPath string
+	profilePath                     string
 	printsTimeline                  bool
 }
 
@@ -63,13 +66,15 @@ func parseOptions() *options {
 	pflag.BoolVar(&o.clientHedging, "client-hedging", true, "hedge the client's reads")
 	pflag.Float64SliceVar(&o.rates, "rate", []float64{0}, "operations per second; each case runs at each; 0: the case's own rate or fraction of saturation")
 	pflag.IntVar(&o.keyCount, "keys", 100_000, "number of accounts")
-	pflag.IntVar(&o.seconds, "seconds", 0, "length of the healthy and flapping cases; 0: 600 and 300")
+	pflag.IntVar(&o.seconds, "seconds", 0, "length of the healthy and flapping cases, and of an overload; 0: 600, 300 and 6")
 	pflag.DurationVar(&o.flapPeriod, "flap-period", 10*time.Second, "length of each slow and each healthy phase of the flapping case")
-	pflag.StringVar(&o.serverCPUs, "server-cpus", "", "CPU `list` for taskset, shared by all nodes; empty: no pinning")
+	pflag.StringVar(&o.serverCPUs, "server-cpus", "", "CPU `list` for taskset, shared by all nodes; the clients get the other CPUs; empty: no pinning")
+	o.addOverloadFlags()
 	pflag.IntVar(&o.basePort, "base-port", 0, "first loopback port, one per node; 0: a free range")
 	pflag.StringVar(&o.directory, "data-dir", "", "parent of the data directories (default: the temporary directory)")
 	pflag.StringVar(&o.binaryPath, "binary", "", "wqkv binary of the nodes and the load generators (default: built from the parent directory)")
 	pflag.StringVar(&o.plotPath, "plot", "", "SVG `file` for latency and votes over time")
+	pflag.StringVar(&o.profilePath, "cpu-profile", "", "`file` for a CPU profile of this process, which has an overload's clients")
 	pflag.BoolVar(&o.printsTimeline, "timeline", false, "print each second")
 	isList := pflag.Bool("list", false, "list the cases")
 	pflag.Parse()
@@ -109,8 +114,13 @@ func runCommand(ctx context.Context) (err error) {
 		return err
 	case len(selected) == 0:
 		return errors.New("expected at least one case; see --list")
-	case o.flapPeriod <= 0 || o.seconds != 0 && o.seconds <= 2*settleSeconds:
-		return fmt.Errorf("--flap-period must be positive, and --seconds 0 or above %d", 2*settleSeconds)
+	case o.flapPeriod <= 0 || o.seconds < 0:
+		return errors.New("--flap-period must be positive, and --seconds not negative")
+	case o.seconds != 0 && o.seconds <= 2*settleSeconds && slices.ContainsFunc(selected, func(s scenario) bool { return s.pattern == nil }):
+		return fmt.Errorf("--seconds must be 0 or above %d, except for an overload", 2*settleSeconds)
+	}
+	if err := o.validateOverloadFlags(); err != nil {
+		return err
 	}
 	if o.directory, err = os.MkdirTemp(o.directory, "wqkv-scenario-"); err != nil {
 		return err
@@ -121,18 +131,39 @@ func runCommand(ctx context.Context) (err error) {
 			return err
 		}
 	}
+	if o.profilePath != "" {
+		profile, err := os.Create(o.profilePath)
+		if err != nil {
+			return err
+		}
+		defer profile.Close()
+		if err := pprof.StartCPUProfile(profile); err != nil {
+			return err
+		}
+		defer pprof.StopCPUProfile()
+	}
 	// A missed target is a result. Only a failure to measure, or an unverified answer, is an error.
 	defer results.printTable()
 	for _, next := range selected {
 		for _, replicaCount := range o.replicaCounts {
 			for _, o.rate = range o.rates {
 				o.settings.ReplicaCount = uint32(replicaCount)
-				for run := 0; run < o.repeatCount && ctx.Err() == nil; run++ {
-					if caseErr := runScenario(ctx, o, next); caseErr != nil {
-						err = errors.Join(err, fmt.Errorf("%s with %d replicas: %w", next.name, replicaCount, caseErr))
-					}
+				if next.pattern != nil {
+					err = errors.Join(err, runSeries(ctx, o, next))
+				} else {
+					o.selectedInterface = clientInterfaces["go"]
+					err = errors.Join(err, repeatScenario(ctx, o, next))
 				}
 			}
+		}
+	}
+	return err
+}
+
+func repeatScenario(ctx context.Context, o *options, selected scenario) (err error) {
+	for run := 0; run < o.repeatCount && ctx.Err() == nil; run++ {
+		if caseErr := runScenario(ctx, o, selected); caseErr != nil {
+			err = errors.Join(err, fmt.Errorf("%s with %d replicas: %w", selected.name, o.settings.ReplicaCount, caseErr))
 		}
 	}
 	return err

@@ -65,6 +65,8 @@ type observer struct {
 	// states has an entry for each report, in time order.
 	states      []clusterState
 	voteChanges []voteChange
+	// verdictTimes has an entry whenever a node begins to report a peer as not healthy.
+	verdictTimes []time.Time
 	// causeCounts counts the polled verdicts other than healthy.
 	causeCounts map[string]int
 }
@@ -98,6 +100,9 @@ func (o *observer) recordStatus(status *wqkvv1.NodeStatus) {
 		}
 		if peer.Health != "healthy" {
 			next.suspects[reporter] = append(next.suspects[reporter], peer.Node)
+			if !slices.Contains(current.suspects[reporter], peer.Node) {
+				o.verdictTimes = append(o.verdictTimes, next.time)
+			}
 		}
 	}
 	isCloned := false
@@ -144,6 +149,15 @@ func (o *observer) countMaxVoteChanges(since time.Time) (maxCount int) {
 		}
 	}
 	return maxCount
+}
+
+// countVerdicts returns the new verdicts, and the vote changes of all shards, since a time.
+func (o *observer) countVerdicts(since time.Time) (verdictCount, voteChangeCount int) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	firstVerdict := sort.Search(len(o.verdictTimes), func(index int) bool { return o.verdictTimes[index].After(since) })
+	firstChange := sort.Search(len(o.voteChanges), func(index int) bool { return o.voteChanges[index].time.After(since) })
+	return len(o.verdictTimes) - firstVerdict, len(o.voteChanges) - firstChange
 }
 
 func (o *observer) printCauses() {

@@ -1,159 +1,110 @@
 package main
 
 import (
-	"errors"
+	"cmp"
 	"fmt"
-	"sync"
+	"math"
 	"time"
 
-	"github.com/HdrHistogram/hdrhistogram-go"
-	"github.com/prometheus/procfs"
-
-	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/tools/loadgen"
 )
 
 const (
-	overloadFactor = 5
-	// immediateRetryCount retries follow a refusal without any delay.
-	immediateRetryCount = 3
-	overloadClientCount = 8
-	maxRefusalMs        = 100
+	// baseMultiple of saturation is offered for baseSeconds before the overload, and as long after it.
+	baseMultiple = 0.8
+	baseSeconds  = 3
+	lightRate    = 1000
+	maxRefusalMs = 100
 	// maxMemoryGrowth is the ratio of the peak resident memory in the overload to that at saturation.
 	maxMemoryGrowth = 2
 )
 
-// retryingStore resends a refused request at once, and times the refusals.
-type retryingStore struct {
-	loadgen.Store
-	mutex         sync.Mutex
-	refusalMicros *hdrhistogram.Histogram
-}
-
-func newRefusalHistogram() *hdrhistogram.Histogram {
-	return hdrhistogram.New(1, time.Minute.Microseconds(), 2)
-}
-
-func (s *retryingStore) Submit(request *command.Command, deadline time.Time, done func(*command.Result)) {
-	sentAt, retryCount := time.Now(), 0
-	var handleResult func(*command.Result)
-	handleResult = func(result *command.Result) {
-		if result.Status == command.StatusExhausted {
-			now := time.Now()
-			s.mutex.Lock()
-			_ = s.refusalMicros.RecordValue(now.Sub(sentAt).Microseconds())
-			s.mutex.Unlock()
-			if sentAt = now; retryCount < immediateRetryCount {
-				retryCount++
-				s.Store.Submit(request, deadline, handleResult)
-				return
-			}
-		}
-		done(result)
+// startLightClient runs wallet on its own keys, in its own process, so that it does not wait for the heavy clients' goroutines.
+func (r *run) startLightClient(seconds int) *load {
+	arguments := []string{
+		"--key-prefix", "light/", "--keys", "2000", "--rate", fmt.Sprint(lightRate), "--timeout", r.timeout.String(), "--interface", r.selectedInterface.storeName,
 	}
-	s.Store.Submit(request, deadline, handleResult)
-}
-
-// startSurge runs retrying clients from fromSecond, on their own keys.
-func (r *run) startSurge(keyPrefix string, rate float64, fromSecond, seconds int) (*load, []*retryingStore, error) {
-	surge := &load{results: make([]*loadgen.Result, overloadClientCount)}
-	var stores []*retryingStore
-	for index := range overloadClientCount {
-		inner, err := r.openStore()
-		if err != nil {
-			return nil, nil, err
-		}
-		store, config := &retryingStore{Store: inner, refusalMicros: newRefusalHistogram()}, loadgen.DefaultConfig()
-		config.KeyPrefix, config.KeyCount, config.Rate, config.BulkStore = keyPrefix, r.keyCount, rate, inner
-		config.GeneratorCount, config.GeneratorIndex = overloadClientCount, index
-		config.StartAt, config.Duration = r.getTime(float64(fromSecond)), time.Duration(seconds)*time.Second
-		config.Timeout = time.Second
-		stores = append(stores, store)
-		r.tasks.Go(func() (err error) {
-			defer inner.Close()
-			surge.results[index], err = loadgen.Generate(r.ctx, config, store)
-			return err
-		})
+	if r.selectedInterface.usesProxy {
+		arguments = append(arguments, "--proxy", r.proxyAddress)
 	}
-	return surge, stores, nil
-}
-
-// readPeakMemoryMiB returns the highest peak resident memory of any node.
-func (r *run) readPeakMemoryMiB() (peakMiB float64, err error) {
-	for _, node := range r.cluster.Describe().Nodes {
-		process, err := procfs.NewProc(node.PID)
-		if err != nil {
-			return 0, err
-		}
-		status, err := process.NewStatus()
-		if err != nil {
-			return 0, err
-		}
-		peakMiB = max(peakMiB, float64(status.VmHWM>>20))
-	}
-	return peakMiB, nil
-}
-
-// measurePeak returns the highest goodput of all operations and of writes. A closed loop
-// understates both, because its batches are small, so an open loop at twice its rate follows.
-func (r *run) measurePeak(closedLoopRate float64) (peak, writePeak float64, err error) {
-	const seconds = 3
-	r.chooseOrigin(overloadClientCount)
-	probe, _, err := r.startSurge("peak/", 2*closedLoopRate, 0, seconds)
-	if err = errors.Join(err, r.tasks.Wait()); err != nil {
-		return 0, 0, err
-	}
-	summary, writeShare := probe.summarize(0, seconds), float64(loadgen.DefaultConfig().WritePercent)/100
-	return max(closedLoopRate, summary.OpsPerSecond), max(closedLoopRate*writeShare, summary.Write.OpsPerSecond), nil
+	return r.startProcesses(1, seconds, arguments...)
 }
 
 func measureOverload(r *run) error {
-	const surgeSeconds, surgeEnd, lastSecond = 8, faultSecond + 8, faultSecond + 16
-	closedLoopRate, err := r.measureSaturation()
+	seconds := cmp.Or(r.seconds, 6)
+	surgeEnd, lastSecond := baseSeconds+seconds, 2*baseSeconds+seconds
+	config := r.buildHeavyConfig(r.selected.pattern, baseMultiple*r.saturation.rate, lastSecond)
+	config.Surge = loadgen.Surge{From: baseSeconds * time.Second, To: time.Duration(surgeEnd) * time.Second, Factor: r.multiple / baseMultiple}
+	heavy, light := r.startHeavyLoad(config, 2*time.Second), r.startLightClient(lastSecond)
+	if err := r.finishRun(light, &heavy.load); err != nil {
+		return err
+	}
+	memoryMiB, err := r.readPeakMemoryMiB()
 	if err != nil {
 		return err
 	}
-	peak, writePeak, err := r.measurePeak(closedLoopRate)
-	if err != nil {
-		return err
+	r.printOutcomes(heavy, lastSecond)
+
+	convertToPercent := func(count int64, seconds int) float64 {
+		return 100 * float64(count) / float64(seconds) / r.saturation.rate
 	}
-	peakMemoryMiB, err := r.readPeakMemoryMiB()
-	if err != nil {
-		return err
+	worstPercent := math.Inf(1)
+	for second := baseSeconds; second < surgeEnd; second++ {
+		worstPercent = min(worstPercent, convertToPercent(heavy.sumOutcomes(second, second+1).completedCount, 1))
 	}
-	r.chooseOrigin(overloadClientCount)
-	steadyRate := closedLoopRate * defaultLoadFraction
-	wallet := r.startWalletAt(steadyRate, lastSecond)
-	surge, stores, err := r.startSurge("surge/", peak*overloadFactor-steadyRate, faultSecond, surgeSeconds)
-	if err != nil {
-		return err
-	}
-	if err := r.finishRun(wallet, surge); err != nil {
-		return err
-	}
-	surgeMemoryMiB, err := r.readPeakMemoryMiB()
-	if err != nil {
-		return err
-	}
-	refusals := newRefusalHistogram()
-	for _, store := range stores {
-		refusals.Merge(store.refusalMicros)
-	}
-	surging, steady := surge.summarize(0, surgeSeconds), wallet.summarize(faultSecond, surgeEnd)
-	goodput, writeGoodput := surging.OpsPerSecond+steady.OpsPerSecond, surging.Write.OpsPerSecond+steady.Write.OpsPerSecond
-	changes := r.countChanges(0, lastSecond)
-	fmt.Printf("closed loop %.0f/s, peak %.0f/s, goodput %.0f/s, refusals %d/s, send delay p99 %.0f ms, failures %v\n",
-		closedLoopRate, peak, goodput, refusals.TotalCount()/surgeSeconds, surge.report.SendDelay.P99Ms, surge.report.FailureCounts)
-	healthy := printInterval("healthy", wallet, 0, healthySeconds)
-	after := printInterval("after", wallet, surgeEnd+2, lastSecond)
+	// Both references omit the last second, whose operations may be in flight when the overload begins.
+	base, surge := heavy.sumOutcomes(0, baseSeconds-1), heavy.sumOutcomes(baseSeconds, surgeEnd)
+	lightBaseMs, lightMs := light.summarize(0, baseSeconds-1).Write.P99Ms, light.summarize(baseSeconds, surgeEnd).Write.P99Ms
+	offeredPercent, refusalMs := convertToPercent(surge.countOffered(), seconds), getPercentileMs(surge.refusalMicros, 99)
+	recoverySeconds := findRecoverySeconds(heavy.logs, float64(surgeEnd), float64(lastSecond), getPercentileMs(base.successMicros, 99))
+	changes := r.countChanges(0, float64(lastSecond))
+	verdictCount, voteChangeCount := r.observer.countVerdicts(r.origin)
+	fmt.Printf("saturation %.0f/s | base %s, %d failed | offered %.1fx | goodput %.0f%%, worst %.0f%% | %s | refused %d, p99 %.1f ms | other %v | normal after %.1f s"+
+		" | light refused %d of %d failed, p99 %.1f against %.1f ms | takeovers %d, elections %d, verdicts %d, vote changes %d | %.0f MiB\n",
+		r.saturation.rate, base.formatLatency(), base.countFailures(),
+		offeredPercent/100, convertToPercent(surge.completedCount, seconds), worstPercent,
+		surge.formatLatency(), surge.refusalMicros.TotalCount(), refusalMs, surge.otherFailures, recoverySeconds,
+		light.report.FailureCounts[refusalName], light.report.Failed, lightMs, lightBaseMs, changes.takeovers, changes.elections, verdictCount, voteChangeCount, memoryMiB)
 	r.observer.printCauses()
-	checkAtLeast("goodput, % of peak", 100*goodput/peak, 80)
-	// A compare-and-set must be admitted twice, so cheap reads could hide a loss of writes.
-	checkAtLeast("write goodput, % of peak", 100*writeGoodput/writePeak, 80)
-	checkAtMost("refusal p99, ms", float64(refusals.ValueAtPercentile(99))/1000, maxRefusalMs)
-	checkAtMost("peak memory of a node, MiB", surgeMemoryMiB, maxMemoryGrowth*peakMemoryMiB)
-	checkRatio("write p99 from 2 s after", after.Write.P99Ms, 1.5, healthy.Write.P99Ms)
-	checkAtMost("reweights", float64(changes.reweights), 0)
+
+	checkAtLeast("offered, % of saturation", offeredPercent, 95*r.multiple)
+	// At 0.9 times saturation, 90% is the offered rate itself, which a second misses by chance.
+	minPercent := min(90, 97*r.multiple)
+	checkAtLeast("goodput of the worst second, % of saturation", worstPercent, minPercent)
+	if r.saturation.writeRate > 0 {
+		// A compare-and-set must be admitted twice, so cheap reads could hide a loss of writes.
+		checkAtLeast("write goodput, % of saturation", 100*float64(surge.completedWrites)/float64(seconds)/r.saturation.writeRate, min(80, minPercent))
+		checkAtMost("peak memory of a node, MiB", memoryMiB, maxMemoryGrowth*r.saturation.memoryMiB)
+	}
+	checkAtMost("refusal p99, ms", refusalMs, maxRefusalMs)
+	checkAtMost("timeouts and other failures", float64(heavy.sumOutcomes(0, lastSecond).countOtherFailures()), 0)
+	checkAtMost("normal latency after, s", recoverySeconds, 1)
+	checkAtMost("light client's failures", float64(light.report.Failed), 0)
+	checkRatio("light client's write p99", lightMs, 3, lightBaseMs)
+	checkAtMost("verdicts", float64(verdictCount), 0)
+	checkAtMost("vote changes", float64(voteChangeCount), 0)
 	checkAtMost("elections", float64(changes.elections), 0)
 	return nil
+}
+
+// findRecoverySeconds returns the time from fromSecond to the first half second in which no operation
+// fails and p90 is within 1.5 times normalP99Ms, or infinity. So short an interval has no stable p99.
+func findRecoverySeconds(logs []*outcomeLog, fromSecond, toSecond, normalP99Ms float64) float64 {
+	for second := fromSecond; second+0.5 <= toSecond; second += 1.0 / bucketsPerSecond {
+		counts := sumOutcomes(logs, second, second+0.5)
+		if counts.countOffered() > 0 && counts.countFailures() == 0 && getPercentileMs(counts.successMicros, 90) <= 1.5*normalP99Ms {
+			return second - fromSecond
+		}
+	}
+	return math.Inf(1)
+}
+
+// printOutcomes prints each second with --timeline.
+func (r *run) printOutcomes(heavy *heavyLoad, seconds int) {
+	for second := 0; r.printsTimeline && second < seconds; second++ {
+		counts, changes := heavy.sumOutcomes(second, second+1), r.countChanges(float64(second), float64(second+1))
+		fmt.Printf("%3d offered %7d  goodput %6d  %s  refused %d, p99 %.1f ms  other %v  takeovers %d elections %d\n", second, counts.countOffered(), counts.completedCount,
+			counts.formatLatency(), counts.refusalMicros.TotalCount(), getPercentileMs(counts.refusalMicros, 99),
+			counts.otherFailures, changes.takeovers, changes.elections)
+	}
 }

@@ -59,7 +59,7 @@ func (r *run) drawPlot(measured *load) error {
 	if err != nil {
 		return err
 	}
-	latency.Title.Text = fmt.Sprintf("%s, at %.0f operations/s", r.title, measured.report.OpsPerSecond)
+	latency.Title.Text = fmt.Sprintf("%s, at %.0f operations/s", r.selected.description, measured.report.OpsPerSecond)
 	latency.Y.Scale, latency.Y.Tick.Marker, latency.Y.Min, latency.Y.Max = plot.LogScale{}, plot.LogTicks{Prec: -1}, min(max(latency.Y.Min, 0.1), 1), max(latency.Y.Max, 2000)
 	weights, err := buildPanel("node "+victim, len(timeline), votes, leaders)
 	if err != nil {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"syscall"
 	"time"
@@ -26,12 +27,15 @@ const largeClusterBasePort = 7600
 // run is one case on its own cluster.
 type run struct {
 	*options
-	title      string
-	ctx        context.Context
-	cluster    *devcluster.Cluster
-	clusterMap *placement.Map
-	admins     map[string]wqkvv1connect.AdminClient
-	observer   *observer
+	selected scenario
+	// proxy is nil unless the interface has one.
+	proxy        *exec.Cmd
+	proxyAddress string
+	ctx          context.Context
+	cluster      *devcluster.Cluster
+	clusterMap   *placement.Map
+	admins       map[string]wqkvv1connect.AdminClient
+	observer     *observer
 
 	// origin is second 0. tasks are the load generators and the scheduled faults.
 	origin time.Time
@@ -41,7 +45,7 @@ type run struct {
 func runScenario(ctx context.Context, o *options, selected scenario) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	directory := filepath.Join(o.directory, selected.name)
+	directory := filepath.Join(o.directory, "cluster")
 	defer os.RemoveAll(directory)
 	startContext, cancelStart := context.WithTimeout(ctx, time.Minute)
 	defer cancelStart()
@@ -59,7 +63,7 @@ func runScenario(ctx context.Context, o *options, selected scenario) error {
 	if err != nil {
 		return err
 	}
-	r := &run{options: o, title: selected.description, ctx: ctx, cluster: cluster, admins: map[string]wqkvv1connect.AdminClient{}}
+	r := &run{options: o, selected: selected, ctx: ctx, cluster: cluster, admins: map[string]wqkvv1connect.AdminClient{}}
 	defer r.killCluster()
 	for _, node := range cluster.Describe().Nodes {
 		r.admins[node.ID] = wqkvv1connect.NewAdminClient(&http.Client{Transport: &http.Transport{}}, node.APIURL)
@@ -67,10 +71,16 @@ func runScenario(ctx context.Context, o *options, selected scenario) error {
 			return err
 		}
 	}
+	if err := affinity.AvoidProcess(cluster.Describe().Nodes[0].PID); err != nil {
+		return err
+	}
 	mapSource := router.New(router.Config{Endpoints: cluster.ListEndpoints()})
 	r.clusterMap, err = mapSource.LoadMap(startContext)
 	mapSource.Close()
 	if err != nil {
+		return err
+	}
+	if err := r.startProxy(); err != nil {
 		return err
 	}
 	r.observer = startObserver(ctx, r.admins)
@@ -88,6 +98,10 @@ func (r *run) killCluster() {
 		_ = r.cluster.SignalNode(node, syscall.SIGKILL)
 	}
 	_ = r.cluster.Stop()
+	if r.proxy != nil {
+		_ = r.proxy.Process.Kill()
+		_ = r.proxy.Wait()
+	}
 }
 
 // readLoadAverage returns zero where /proc is missing.

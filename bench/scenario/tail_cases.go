@@ -15,7 +15,7 @@ var tailScenarios = []scenario{
 	{name: "first-pause", description: "one pause of 10 ms to 3 s", measure: measureOnset(pauseOnce(10*time.Millisecond, 3*time.Second))},
 	{name: "first-pause-short", description: "one pause of 20 to 80 ms", measure: measureOnset(pauseOnce(20*time.Millisecond, 80*time.Millisecond))},
 	{name: "first-pause-long", description: "one pause of 1 to 3 s", measure: measureOnset(pauseOnce(time.Second, 3*time.Second))},
-	{name: "first-kill", description: "one node killed", measure: measureOnset(func(r *run, _ float64) error { return r.cluster.SignalNode(victim, syscall.SIGKILL) })},
+	{name: "first-kill", description: "one node killed", measure: measureOnset(signalVictim(syscall.SIGKILL))},
 	{name: "first-delay-20ms", description: "the onset of 20 ms on one node's output", measure: measureOnset(injectFault(delayOutbound(20*time.Millisecond, victim)))},
 	{name: "first-delay-100ms", description: "the onset of 100 ms on one node's output", measure: measureOnset(injectFault(delayOutbound(100*time.Millisecond, victim)))},
 	{name: "first-delay-800ms", description: "the onset of 800 ms on one node's output", measure: measureOnset(injectFault(delayOutbound(grayDelay, victim)))},
@@ -53,6 +53,10 @@ type injector func(r *run, lastSecond float64) error
 
 func injectFault(addFault fault) injector {
 	return func(r *run, _ float64) error { return r.setFault(addFault) }
+}
+
+func signalVictim(signal syscall.Signal) injector {
+	return func(r *run, _ float64) error { return r.cluster.SignalNode(victim, signal) }
 }
 
 func delayMessages(percent float64) fault {
