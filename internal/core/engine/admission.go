@@ -66,19 +66,20 @@ func buildExhausted(refusal command.Refusal, message string) command.Result {
 
 // checkAdmission reports whether a request may start, and otherwise sets *refusal.
 func (e *Engine) checkAdmission(target *hostedShard, kind command.Kind, body []byte, refusal *command.Result) bool {
-	// Deletes free space, credits settle transfers, and the system shard must accept the new nodes that end a shortage.
-	needsCapacity := kind != command.Delete && kind != command.Credit && target.GetShard() != quorum.SystemShard
 	switch {
 	case e.exceedsPendingLimit(target, kind):
 		*refusal = buildExhausted(command.RefusalOverload, "the node is overloaded: too many requests are in flight")
-	case kind.IsRead() || kind.IsShardWide():
+	case kind.IsRead():
+		return true
+	// The system shard must accept the new nodes that end a shortage.
+	case target.IsLeader() && !target.HasCapacity() && target.GetShard() != quorum.SystemShard && target.NeedsCapacity(body):
+		*refusal = buildExhausted(command.RefusalResourceLimit, cmp.Or(e.resourceLimit, "too many replicas of the key are near their memory or disk limit"))
+	case kind.IsShardWide():
 		return true
 	case len(e.env.Batch) > maxOpenBatchBytes && target.IsLeader():
 		*refusal = buildExhausted(command.RefusalDiskBehind, "the node is overloaded: its disk is behind")
 	case target.CheckBackpressure(len(body)):
 		*refusal = buildExhausted(command.RefusalReplicaBehind, "the key's shard is overloaded: a replica must first catch up from a snapshot")
-	case needsCapacity && target.IsLeader() && !target.HasCapacity():
-		*refusal = buildExhausted(command.RefusalResourceLimit, cmp.Or(e.resourceLimit, "too many replicas of the key are near their memory or disk limit"))
 	case kind == command.Transfer && target.FindStalledDestination(body) != 0:
 		message := fmt.Sprintf("shard %d, which has the key `to`, is not answering, so this attempt did not debit `from`", target.FindStalledDestination(body))
 		*refusal = command.Result{Status: command.StatusUnavailable, Refusal: command.RefusalDestinationUnavailable, Message: message}
@@ -105,9 +106,10 @@ func (e *Engine) exceedsPendingLimit(target *hostedShard, kind command.Kind) boo
 }
 
 // checkIdentityTime compares the timestamp of a write's request ID, or the first send that a Resolve
-// names, with the cluster's time. Without agreement on the time, the horizon in the log decides alone.
+// names, with the cluster's time. Without agreement on the time, the horizon in the log decides alone
+// what is too old, and a refusal is not final, because this node's clock may be the wrong one.
 func (e *Engine) checkIdentityTime(kind command.Kind, body []byte, refusal *command.Result) bool {
-	if !e.clock.isAgreed || e.clusterMap == nil {
+	if e.clusterMap == nil {
 		return true
 	}
 	name, unixMs := "request_id", command.PeekRequestID(body).UnixMilli()
@@ -119,11 +121,14 @@ func (e *Engine) checkIdentityTime(kind command.Kind, body []byte, refusal *comm
 		name, unixMs = "first_sent_at", max(resolve.UnixMs, 0)
 	}
 	switch age, retention := e.getClusterTimeMs()-unixMs, e.clusterMap.RequestRetention; {
-	case age > retention.Milliseconds() && !kind.NamesEarlierWrite():
+	case age > retention.Milliseconds() && !kind.NamesEarlierWrite() && e.clock.isAgreed:
 		*refusal = command.Result{Status: command.StatusExpired, Message: fmt.Sprintf("request_id is %d ms old, and request_retention is %v", age, retention)}
 	case -age > maxRequestIDLead.Milliseconds():
 		message := fmt.Sprintf("%s is %d ms ahead of the cluster's time, and the limit is %v: check the client's clock", name, -age, maxRequestIDLead)
 		*refusal = command.Result{Status: command.StatusInvalid, Refusal: command.RefusalClockSkew, Message: message}
+		if !e.clock.isAgreed {
+			refusal.Status = command.StatusUnavailable
+		}
 	default:
 		return true
 	}

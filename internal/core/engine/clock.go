@@ -25,7 +25,7 @@ const (
 
 // clusterClock contains offsets that convert the monotonic time to Unix milliseconds.
 type clusterClock struct {
-	// offsetMs is the present median. It is valid if isAgreed.
+	// offsetMs is the present median.
 	offsetMs          int64
 	isAgreed          bool
 	admission, expiry settledOffset
@@ -81,9 +81,17 @@ func (e *Engine) updateClock() {
 	}
 }
 
-// getClusterTimeMs returns the time against which request IDs are admitted. It is valid if e.clock.isAgreed.
+// getClusterTimeMs returns the time against which request IDs are admitted. Without agreement it is the later of
+// the median and the last agreed time, so that a bare quorum can write whichever of the two is right.
 func (e *Engine) getClusterTimeMs() int64 {
-	return e.now.Monotonic.Milliseconds() + min(e.clock.offsetMs, e.clock.admission.offsetMs)
+	switch nowMs := e.now.Monotonic.Milliseconds(); {
+	case e.clock.isAgreed:
+		return nowMs + min(e.clock.offsetMs, e.clock.admission.offsetMs)
+	case e.clock.admission.isSet:
+		return nowMs + max(e.clock.offsetMs, e.clock.admission.offsetMs)
+	default:
+		return nowMs + e.clock.offsetMs
+	}
 }
 
 // expireOutcomes drops a led shard's outcomes that are older than the retention by both the present and the settled time.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/testsupport/scripted"
 )
 
 const clockJump = 8 * time.Hour
@@ -85,4 +86,30 @@ func TestLastingCorrectionOfAllClocksIsBelieved(t *testing.T) {
 	c.setAllClockErrors(clockJump)
 	c.Advance(11 * time.Second)
 	c.ExpectStatus(c.Submit(1, c.buildIncrementAhead(clockJump)), command.StatusOK)
+}
+
+// A write waits for a quorum for some time, so it can be admitted during an outage and applied after it.
+func TestRequestIDFromTheFutureIsRefusedWithoutAgreedTime(t *testing.T) {
+	for name, isRestarted := range map[string]bool{"with an earlier agreement": false, "after a restart": true} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t)
+			c.Put(1, "0")
+			c.CutLinks(allNodes, allNodes)
+			if isRestarted {
+				c.start(allNodes...)
+			}
+			c.Advance(3 * time.Second)
+			var requests []*scripted.Request
+			for _, id := range allNodes {
+				requests = append(requests, c.Submit(id, c.buildIncrementAhead(365*24*time.Hour)))
+			}
+			c.Heal()
+			for _, request := range requests {
+				if result := c.WaitForResult(request); result.Refusal != command.RefusalClockSkew {
+					t.Errorf("the status is %v with refusal %v, expected clock_skew", result.Status, result.Refusal)
+				}
+			}
+			c.expectValue("0", c.WaitForLeader(allNodes...))
+		})
+	}
 }

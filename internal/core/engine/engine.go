@@ -77,6 +77,7 @@ func New(config Config, host Host, restored *Restored, now Time) *Engine {
 	e.events.faults = map[quorum.NodeID]observedFault{}
 	e.adoptRestored(restored)
 	e.updatePeerSet()
+	e.updateClock()
 	return e
 }
 

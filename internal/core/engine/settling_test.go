@@ -1,0 +1,65 @@
+package engine_test
+
+import (
+	"testing"
+	"time"
+
+	"bunting.example/wqkv/internal/core/command"
+)
+
+func (c *cluster) limitAllNodes() {
+	for _, id := range allNodes {
+		c.nodes[id].engine.SetResourceLimit("memory is low")
+	}
+	c.Advance(settleDelay)
+}
+
+func TestSettlingIsAdmittedAtResourceLimit(t *testing.T) {
+	c := startPaymentCluster(t)
+	put := c.BuildPut("1")
+	put.Key = c.findKey("other", sourceShard)
+	applied := []command.Command{put, c.buildKeyedIncrement("applied")}
+	for _, name := range []string{"voided", "captured"} {
+		hold := c.buildPayment(command.Transfer, name)
+		hold.HoldTimeoutMs = time.Hour.Milliseconds()
+		applied = append(applied, hold)
+	}
+	var versions []uint64
+	for _, write := range applied {
+		versions = append(versions, c.ExpectStatus(c.submitByKey(1, write), command.StatusOK).Version)
+	}
+	c.limitAllNodes()
+	leader := c.WaitForLeader(allNodes...)
+	for _, write := range []command.Command{c.buildKeyedIncrement("refused"), c.buildPayment(command.Transfer, "new")} {
+		if result := c.ExpectStatus(c.submitByKey(leader, write), command.StatusExhausted); result.Refusal != command.RefusalResourceLimit {
+			t.Fatalf("a new %v has the refusal %v, expected resource_limit", write.Kind, result.Refusal)
+		}
+	}
+	for index, write := range applied {
+		if result := c.ExpectStatus(c.submitByKey(leader, write), command.StatusOK); result.Version != versions[index] {
+			t.Fatalf("the resent %v has version %d, expected %d", write.Kind, result.Version, versions[index])
+		}
+	}
+	c.ExpectStatus(c.submitByKey(leader, c.buildResolve("applied", c.getUnixMs())), command.StatusOK)
+	c.expectReason(c.submitByKey(leader, c.buildResolve("refused", c.getUnixMs())), command.StatusRejected, command.ReasonCanceled)
+	c.expectReason(c.submitByKey(leader, c.buildKeyedIncrement("refused")), command.StatusRejected, command.ReasonCanceled)
+	c.ExpectStatus(c.submitByKey(leader, c.buildPayment(command.Void, "voided")), command.StatusOK)
+	capture := c.submitByKey(leader, c.buildPayment(command.Capture, "captured"))
+	credit := c.takeCredit()
+	destination, _ := c.nodes[1].engine.GetShardStatus(destinationShard)
+	credit.complete(c.WaitForResult(c.SubmitToShard(destination.Leader, destinationShard, credit.Command)))
+	c.ExpectStatus(capture, command.StatusOK)
+	c.expectBalances(3, "71", "130")
+}
+
+func TestRestoreAddsNoRecordsAtResourceLimit(t *testing.T) {
+	c := createCluster(t)
+	c.sendMap(allNodes...)
+	c.waitForRecovery(allNodes...)
+	c.limitAllNodes()
+	leader := c.WaitForLeader(allNodes...)
+	step := command.Command{Kind: command.Restore, RestoreStep: command.RestoreBegin, BackupID: 1}
+	c.ExpectStatus(c.Submit(leader, step), command.StatusOK)
+	step.RestoreStep, step.Value = command.RestoreTombstones, make([]byte, 8)
+	c.ExpectStatus(c.Submit(leader, step), command.StatusExhausted)
+}
