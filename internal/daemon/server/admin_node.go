@@ -12,6 +12,7 @@ import (
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
 	"bunting.example/wqkv/api/wqkv/v1/wqkvv1connect"
 	"bunting.example/wqkv/internal/core/engine"
+	"bunting.example/wqkv/internal/core/health"
 	"bunting.example/wqkv/internal/core/placement"
 )
 
@@ -73,6 +74,9 @@ func (s *server) GetNodeStatus(ctx context.Context, request *connect.Request[wqk
 		}
 	}
 	for _, peer := range status.Peers {
+		if peer.Verdict.IsSettling() { // its frames arrive, so to an operator it is not down
+			peer.Verdict.State = health.Slow
+		}
 		response.Peers = append(response.Peers, &wqkvv1.PeerHealth{
 			Node: s.getNodeName(peer.Node), Health: peer.Verdict.State.String(), Cause: peer.Verdict.Cause, Probation: peer.Verdict.Probation,
 			RoundTripMs: 1000 * peer.Verdict.RoundTrip.Seconds(), FlushMs: 1000 * peer.Verdict.Flush.Seconds(), FaultySeconds: peer.FaultDuration.Seconds(),

@@ -66,6 +66,11 @@ func joinSorted[Element cmp.Ordered](a, b []Element) []Element {
 	return slices.Compact(slices.Sorted(slices.Values(append(a, b...))))
 }
 
+// HasUnlistedShards reports whether the event may concern more shards than it lists.
+func HasUnlistedShards(described *wqkvv1.Event) bool {
+	return len(described.Shards) == event.MaxListedShards && described.Count > event.MaxListedShards
+}
+
 // DescribeEventScope says how often and where an event occurred, such as "31 times on n1, n2; shard 3, 5, ...".
 func DescribeEventScope(described *wqkvv1.Event) string {
 	scope := "on " + joinNames(described.Reporters)
@@ -78,7 +83,7 @@ func DescribeEventScope(described *wqkvv1.Event) string {
 	if len(described.Shards) > 0 {
 		scope += "; shard " + strings.ReplaceAll(strings.Trim(fmt.Sprint(described.Shards), "[]"), " ", ", ")
 	}
-	if len(described.Shards) == event.MaxListedShards && described.Count > event.MaxListedShards {
+	if HasUnlistedShards(described) {
 		scope += ", ..."
 	}
 	return scope

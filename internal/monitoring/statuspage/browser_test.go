@@ -76,7 +76,7 @@ func checkPage(browser context.Context, t *testing.T, name string, expectedByExp
 	t.Helper()
 	// The inline style applies only if its hash matches the policy.
 	expectedByExpression[`getComputedStyle(document.body).maxWidth`] = "1240px"
-	expectedByExpression[`performance.getEntriesByType("resource").length`] = "0"
+	expectedByExpression[`performance.getEntriesByType("resource").filter(entry => entry.name != location.href).length`] = "0"
 	expectedByExpression[`document.documentElement.scrollWidth <= innerWidth`] = "true"
 	for expression, expected := range expectedByExpression {
 		if actual, err := chromedp.Run(browser, chromedp.Evaluate[string]("String("+expression+")")); err != nil || actual != expected {
@@ -104,7 +104,7 @@ func TestPageInBrowser(t *testing.T) {
 	}
 	openPage := func(status *wqkvv1.ClusterStatus) {
 		server := httptest.NewServer(NewHandler("n1", func(context.Context) (*wqkvv1.ClusterStatus, ShardFinder, error) {
-			return status, func(key string) (uint32, error) { return uint32(len(key)), nil }, nil
+			return status, findShardByLength, nil
 		}))
 		t.Cleanup(server.Close)
 		navigate(chromedp.Navigate(server.URL + "/?paused"))
@@ -119,12 +119,6 @@ func TestPageInBrowser(t *testing.T) {
 		`reasons.rows[1].cells[1].textContent`:                              "n3 is slow (slow network)",
 		`document.querySelectorAll("script, #cells, #shards").length`:       "0",
 	})
-	navigate(chromedp.Click(chromedp.CSS("#reload")))
-	// This waits for the next load, which only the page's script starts.
-	navigate(chromedp.Sleep(0))
-	checkPage(browser, t, "reloading", map[string]string{`performance.getEntriesByType("navigation")[0].type`: "reload"})
-
-	openPage(buildStatus(7))
 	navigate(chromedp.SendKeys(chromedp.CSS("input"), "a&b <i>\r"))
 	checkPage(browser, t, "key", map[string]string{
 		`document.querySelector("h2").innerText`:                             "Key a&b <i> belongs to shard 7, on these nodes",

@@ -27,6 +27,12 @@ type eventView struct {
 	StartClock string
 }
 
+type eventList struct {
+	limitedList[eventView]
+	// UncertainCount further events may concern the selected shard.
+	UncertainCount int
+}
+
 // moment is a past time, as a clock reading and relative to the page's time.
 type moment struct{ Clock, Age string }
 
@@ -38,10 +44,13 @@ func describeMoment(past, now time.Time) moment {
 	return moment{past.UTC().Format(layout), humanize.RelTime(past, now, "ago", "ahead")}
 }
 
-func listEvents(events []*wqkvv1.Event, now time.Time, selected selection) (list limitedList[eventView]) {
+func listEvents(events []*wqkvv1.Event, now time.Time, selected selection) (list eventList) {
 	countByKind := map[string]int{}
 	for _, candidate := range events {
 		if !selected.includesEvent(candidate) {
+			if selected.mayIncludeEvent(candidate) {
+				list.UncertainCount++
+			}
 			continue
 		}
 		level, isListed := eventSeverities[candidate.Kind]

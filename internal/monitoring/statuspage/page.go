@@ -1,21 +1,21 @@
 // Package statuspage renders the cluster status as one HTML page. The page has no external
-// asset and no script but its reload timer, and html/template escapes every name and message.
+// asset and no script but its refresh timer, and html/template escapes every name and message.
 package statuspage
 
 import (
 	"bytes"
-	"context"
 	"crypto/sha256"
 	_ "embed"
 	"encoding/base64"
 	"fmt"
 	"html/template"
 	"net/http"
+	"strconv"
+	"strings"
 	"time"
 
 	"github.com/dustin/go-humanize"
 
-	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
 	"bunting.example/wqkv/internal/monitoring/clusterstatus"
 )
 
@@ -24,7 +24,7 @@ var (
 	pageSource string
 	//go:embed style.css
 	styleSource string
-	//go:embed reload.js
+	//go:embed refresh.js
 	scriptSource string
 
 	pageTemplate = template.Must(template.New("page").Funcs(template.FuncMap{
@@ -33,13 +33,15 @@ var (
 		"describeLatency":    clusterstatus.DescribeLatency,
 		"describeEventScope": clusterstatus.DescribeEventScope,
 		"formatVersion":      clusterstatus.FormatVersion,
+		"formatKey":          formatKey,
+		"hasOuterSpace":      hasOuterSpace,
 		"formatRate":         formatRate,
 		"formatLatency":      formatLatency,
 		"formatLeaderCount":  clusterstatus.FormatLeaderCount,
 		"formatCount":        func(count uint64) string { return humanize.Comma(int64(count)) },
 	}).Parse(pageSource))
 
-	contentSecurityPolicy = "default-src 'none'; base-uri 'none'; form-action 'self'; frame-ancestors 'none'; img-src data:; " +
+	contentSecurityPolicy = "default-src 'none'; base-uri 'none'; form-action 'self'; frame-ancestors 'none'; img-src data:; connect-src 'self'; " +
 		"style-src " + hashSource(styleSource) + "; script-src " + hashSource(scriptSource)
 )
 
@@ -61,16 +63,16 @@ type pageData struct {
 // ShardFinder returns the shard of a key, or an error if the key is invalid.
 type ShardFinder func(key string) (uint32, error)
 
-// NewHandler serves the result of getStatus, which must include the shards and the events. The query
-// parameters node and key restrict the page to a node or to a key's shard, and paused stops the periodic reload.
-func NewHandler(servedBy string, getStatus func(context.Context) (*wqkvv1.ClusterStatus, ShardFinder, error)) http.Handler {
+// NewHandler serves the result of getStatus. The query parameters node and key
+// restrict the page to a node or to a key's shard, and paused stops the periodic refresh.
+func NewHandler(servedBy string, getStatus StatusGetter) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		query, statusCode := request.URL.Query(), http.StatusOK
-		status, findShard, err := getStatus(request.Context())
+		observed, err := observeCluster(request.Context(), getStatus)
 		now := time.Now().UTC()
 		data := pageData{ServedBy: servedBy, Time: now.Format("15:04:05 UTC"), IsPaused: query.Has("paused"), Node: query.Get("node"), Key: query.Get("key"), Error: err}
 		if err == nil {
-			data.Cluster = buildView(status, now, parseSelection(status, data.Node, data.Key, findShard))
+			data.Cluster = buildView(observed, now, parseSelection(observed.status, data.Node, data.Key, observed.findShard))
 		} else {
 			statusCode = http.StatusServiceUnavailable
 		}
@@ -87,6 +89,16 @@ func NewHandler(servedBy string, getStatus func(context.Context) (*wqkvv1.Cluste
 		writer.WriteHeader(statusCode)
 		_, _ = page.WriteTo(writer) // It fails only if the caller has disconnected.
 	})
+}
+
+func hasOuterSpace(key string) bool { return strings.TrimSpace(key) != key }
+
+// formatKey quotes a key that has characters which would not be visible.
+func formatKey(key string) string {
+	if hasOuterSpace(key) || strings.ContainsFunc(key, func(character rune) bool { return !strconv.IsPrint(character) }) {
+		return strconv.Quote(key)
+	}
+	return key
 }
 
 func formatLatency(milliseconds float64) string {

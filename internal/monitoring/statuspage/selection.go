@@ -50,7 +50,15 @@ func (s selection) includesShard(shard *wqkvv1.ShardStatus) bool {
 	return !s.IsSet() || shard == s.Shard || s.Node != nil && isAssigned(shard, s.Node.Name)
 }
 
-// includesEvent goes by nodes for a shard too, because an event lists only its first shards.
-func (s selection) includesEvent(event *wqkvv1.Event) bool {
-	return s.includesNode(event.Node) || len(event.Shards) > 0 && slices.ContainsFunc(event.Reporters, s.includesNode)
+// includesEvent selects, for a key, the events that name its shard and those of its nodes as a whole.
+func (s selection) includesEvent(candidate *wqkvv1.Event) bool {
+	if s.Shard != nil && len(candidate.Shards) > 0 {
+		return slices.Contains(candidate.Shards, s.Shard.Shard)
+	}
+	return s.includesNode(candidate.Node) || len(candidate.Shards) > 0 && slices.ContainsFunc(candidate.Reporters, s.includesNode)
+}
+
+// mayIncludeEvent reports whether the selected shard can be among those that the event does not list.
+func (s selection) mayIncludeEvent(candidate *wqkvv1.Event) bool {
+	return s.Shard != nil && clusterstatus.HasUnlistedShards(candidate) && slices.ContainsFunc(candidate.Reporters, s.includesNode)
 }

@@ -71,35 +71,45 @@ type clusterView struct {
 	Severity          severity
 	FaultyNodes       string
 	Warnings, Caveats []string
+	// StoppedShards are the ShardsNotServing that are not merely changing their leader.
+	StoppedShards []uint32
 	// UnknownTableCount counts the shards in view of which no replica answered.
 	UnknownTableCount int
 	// Cells is empty if Rows lists every node.
 	Cells    []cellView
 	Rows     limitedList[*nodeView]
 	Reasons  limitedList[*reasonGroup]
-	Events   limitedList[eventView]
+	Events   eventList
 	Selected selection
 	// Tables lists the selected shards, or else the shards that are not serving or below their margin.
 	Tables limitedList[*wqkvv1.ShardStatus]
+
+	healthByNode map[string]string
 }
 
-func buildView(status *wqkvv1.ClusterStatus, now time.Time, selected selection) *clusterView {
+func buildView(observed observation, now time.Time, selected selection) *clusterView {
+	status := observed.status
 	slices.SortFunc(status.Nodes, clusterstatus.CompareNames)
 	view := &clusterView{
 		ClusterStatus: status, CountByHealth: map[string]int{}, MaxVotes: 1, Selected: selected, Events: listEvents(status.Events, now, selected),
 		FaultyNodes: clusterstatus.DescribeFaultyNodes(status), Warnings: clusterstatus.ListLoadWarnings(status), Caveats: clusterstatus.ListCaveats(status),
+		StoppedShards: observed.stoppedShards, healthByNode: map[string]string{},
 	}
-	if len(status.ShardsNotServing) > 0 {
+	if len(view.StoppedShards) > 0 {
 		view.Severity = severityDown
-	} else if len(status.ShardsBelowMargin) > 0 || view.FaultyNodes != "" || len(view.Warnings) > 0 {
+	} else if len(status.ShardsNotServing)+len(status.ShardsBelowMargin) > 0 || view.FaultyNodes != "" || len(view.Warnings) > 0 {
 		view.Severity = severitySlow
 	}
 	var nodes []*nodeView
+	gaps := collectVoteGaps(status.Shards)
+	for _, summary := range status.Nodes {
+		view.healthByNode[summary.Name] = summary.Health
+	}
 	for _, summary := range status.Nodes {
 		view.CountByHealth[summary.Health]++
 		view.MaxVotes = max(view.MaxVotes, summary.Votes)
 		if selected.includesNode(summary.Name) {
-			nodes = append(nodes, buildNodeView(summary, now))
+			nodes = append(nodes, buildNodeView(summary, view.explainMissingVotes(summary, gaps[summary.Name]), now))
 		}
 	}
 	shards := filterShards(status.Shards, selected.includesShard)
@@ -107,8 +117,7 @@ func buildView(status *wqkvv1.ClusterStatus, now time.Time, selected selection) 
 		view.Tables = limitList(shards, maxListedShards)
 	} else {
 		belowMargin := filterShards(shards, func(shard *wqkvv1.ShardStatus) bool {
-			_, isBelowMargin := slices.BinarySearch(status.ShardsBelowMargin, shard.Shard)
-			return isBelowMargin && shard.Serving
+			return containsShard(status.ShardsBelowMargin, shard.Shard) && shard.Serving
 		})
 		stopped := filterShards(shards, func(shard *wqkvv1.ShardStatus) bool { return !shard.Serving })
 		view.Tables = limitList(append(stopped, belowMargin...), min(len(stopped)+maxReasonGroups, maxListedShards))
@@ -125,17 +134,20 @@ func buildView(status *wqkvv1.ClusterStatus, now time.Time, selected selection) 
 }
 
 // IsUnknown reports whether the shard may serve among the nodes that did not answer.
-func (v *clusterView) IsUnknown(shard uint32) bool {
-	_, isFound := slices.BinarySearch(v.ShardsUnknown, shard)
-	return isFound
-}
+func (v *clusterView) IsUnknown(shard uint32) bool { return containsShard(v.ShardsUnknown, shard) }
+
+// IsStopped reports whether the shard is one of StoppedShards.
+func (v *clusterView) IsStopped(shard uint32) bool { return containsShard(v.StoppedShards, shard) }
 
 func filterShards(shards []*wqkvv1.ShardStatus, isKept func(*wqkvv1.ShardStatus) bool) []*wqkvv1.ShardStatus {
 	return slices.DeleteFunc(slices.Clone(shards), func(shard *wqkvv1.ShardStatus) bool { return !isKept(shard) })
 }
 
-func buildNodeView(summary *wqkvv1.NodeSummary, now time.Time) *nodeView {
+func buildNodeView(summary *wqkvv1.NodeSummary, voteNote string, now time.Time) *nodeView {
 	node := &nodeView{NodeSummary: summary, Notes: clusterstatus.DescribeNode(summary)}
+	if voteNote != "" {
+		node.Notes = strings.TrimSuffix(voteNote+clauseSeparator+node.Notes, clauseSeparator)
+	}
 	node.RequestsPerSecond = summary.Load.GetReads().GetPerSecond() + summary.Load.GetWrites().GetPerSecond()
 	if summary.FaultySeconds > 0 {
 		node.FaultStart = new(describeMoment(now.Add(-time.Duration(summary.FaultySeconds*float64(time.Second))), now))
@@ -171,7 +183,7 @@ func groupByReason(shards []*wqkvv1.ShardStatus) []*reasonGroup {
 		if shard.Epoch <= 1 {
 			continue
 		}
-		key, _, _ := strings.Cut(shard.Reason, "; ")
+		key, _, _ := strings.Cut(shard.Reason, clauseSeparator)
 		if groupsByKey[key] == nil {
 			groupsByKey[key] = &reasonGroup{Cause: key, Example: shard}
 			groups = append(groups, groupsByKey[key])
