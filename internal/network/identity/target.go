@@ -37,7 +37,10 @@ func (t Target) DialSession(ctx context.Context, dialer transport.Dialer, header
 
 func (t Target) checkResponse(header http.Header) error {
 	actual, err := ParseHeader(header)
-	if err == nil {
+	if err == nil && actual.ClusterID == 0 && t.ClusterID != 0 {
+		// An empty node of a later version refuses a request that names a cluster.
+		err = fmt.Errorf("%w: the response names no cluster; if the node has protocol version 1, upgrade its cluster to commit 8f30b3f", ErrMismatch)
+	} else if err == nil {
 		err = t.CheckMatch(actual)
 	}
 	if err != nil {
