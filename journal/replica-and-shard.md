@@ -42,3 +42,35 @@ larger `Command` and more cache lines per shard are most of the remainder.
 | Profile-guided optimization | 7.6% fewer instructions in `BenchmarkEventLoops`, but 1.82 and 1.85 million operations/s against 1.87 and 1.82 in the quiet runs of three alternating pairs. Not kept |
 
 Instructions in `BenchmarkEventLoops`, by cachegrind: 8,179 million before, 8,874 after the split, and 9,148 with the later features.
+
+## Second pass
+
+By 8f30b3f `Replica` had 52 fields in one namespace and 203 methods, read health in 21 places and worded the advice for `wqkv recover`.
+`Shard` embedded it, so the engine could have proposed or applied an entry without the shard.
+
+| | 8f30b3f | After |
+|---|---|---|
+| Fields of `Replica`, with promoted ones | 52 | 20, of which 12 are parts; no state was removed |
+| Its methods, and the exported ones | 203, 65 | 176, 61 |
+| Exported methods of `Shard`, and those that only reach the replica | 81, 57 | 58, 33 |
+| Calls of `GetHealth` in `replica` | 21, in 12 files | 7, in `policy.go` |
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| How the engine reaches the replica | One-line methods of `Shard`, which the compiler inlines | An accessor exposes all methods again. An interface would add an indirect call to each of about five queries per request (not measured) |
+| Where quorums are selected | In `planner`, as part of the one cached policy, with the members' verdicts as sets | Leaving it in `replica`, which needed ranks and latencies for it |
+| Health in an election | Six questions per node in `policy.go` | The policy covers only members, and a leader or a candidate may have been removed |
+| `shardpolicy` | Stays | `replica` and `planner` may not import each other |
+| `timeutil` | Stays | Its importers are in every layer and share no other package that it would fit |
+
+A wrong guess: that any read of a member's health could come from the policy. The cache samples the latencies when it is refreshed, so a new reader changes
+timeouts. With `isIsolated` and `ListAwaitedVoters` reading the policy, 27 of 48 traces differed, and 4 with only the second. Both ask the node again.
+
+Each step that changed `replica`, `shard` or `engine` after the removal of the embedding left the traces of 48 seeds and the event counts of 500 identical.
+Instructions for a million operations of `BenchmarkEventLoops`, by cachegrind, in millions, three runs each:
+
+| Step | Before | After |
+|---|---|---|
+| No embedding | 9,462 to 9,524 | 9,468 to 9,523 |
+| Policy and parts | 9,488 to 9,524 | 9,525 to 9,587 |
+| Assertions of `engine` | 9,478 to 9,544 | 9,500 to 9,570 |
