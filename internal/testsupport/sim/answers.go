@@ -24,6 +24,10 @@ func (o *operation) addAttemptBalance(delta int) {
 
 // handleAnswer checks a response against the committed log.
 func (c *cluster) handleAnswer(responder *process, answered *attempt, result *command.Result) {
+	if c.isOracleOff {
+		answered.onAnswer(result)
+		return
+	}
 	subject := answered.operation
 	kind, actual := subject.command.Kind, extractOutcome(subject.command.Kind, result)
 	c.hashEvent([]byte{byte(actual.status), byte(actual.version), byte(actual.balance)})

@@ -62,6 +62,7 @@ func (c *cluster) start(s scenario) {
 		c.nodes = append(c.nodes, n)
 	}
 	c.createLinks(s.nodeCount)
+	c.createCPUPools()
 	for _, n := range c.nodes {
 		n.boot()
 		if n.index < s.nodeCount-s.spareCount {
@@ -78,7 +79,7 @@ func (c *cluster) start(s scenario) {
 	for _, n := range c.nodes[:len(initial)] {
 		n.adoptMap(c.clusterMap)
 	}
-	c.runFor(5*s.diskLatency + 5*s.wakeLatency + millisecond)
+	c.runFor(5*s.diskLatency + 5*s.wakeLatency + millisecond + 1000*s.costs.iteration)
 	c.startClients()
 }
 
@@ -92,7 +93,7 @@ func (c *cluster) runFor(duration time.Duration) {
 		var next *node
 		at := end + 1
 		for _, n := range c.nodes {
-			if n.process != nil && n.pauseCount == 0 && n.process.wakeAt < at {
+			if n.process != nil && n.pauseCount == 0 && !n.process.isScheduled && n.process.wakeAt < at {
 				next, at = n, n.process.wakeAt
 			}
 		}
@@ -106,7 +107,7 @@ func (c *cluster) runFor(duration time.Duration) {
 			}
 		case next != nil:
 			c.now = max(c.now, at)
-			next.process.runIteration()
+			next.process.run()
 		default:
 			c.now = end
 			return

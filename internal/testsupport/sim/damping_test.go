@@ -4,24 +4,12 @@ import (
 	"fmt"
 	"testing"
 	"time"
-
-	"bunting.example/wqkv/internal/core/engine"
-	"bunting.example/wqkv/internal/core/placement"
 )
 
 const (
 	grayDelay    = 800 * millisecond
 	settlingTime = 5 * time.Second
 )
-
-// buildProductionScenario has the production options, one zone, and no clients or faults.
-func buildProductionScenario(nodeCount, replicaCount, dataShardCount int) scenario {
-	return scenario{
-		nodeCount: nodeCount, zoneCount: 1, dataShardCount: dataShardCount, options: engine.DefaultOptions(),
-		settings:       placement.Settings{ReplicaCount: replicaCount},
-		networkLatency: millisecond / 2, diskLatency: millisecond, wakeLatency: millisecond / 2,
-	}
-}
 
 // runProductionCluster runs script on seven settled nodes with the production options, under light load.
 func runProductionCluster(t *testing.T, name string, replicaCount int, script func(*cluster)) {

@@ -57,6 +57,7 @@ func (p *process) startDiskOperation(latency time.Duration, perform func() error
 // WriteBatch implements engine.Host.
 func (p *process) WriteBatch(sequence uint64, batch []byte) {
 	p.cluster.hashEvent(batch)
+	p.chargeCPU(p.cluster.costs.flush, 1)
 	p.batch, p.batchSequence = batch, sequence
 }
 

@@ -20,6 +20,7 @@ type node struct {
 	name    string
 	id      quorum.NodeID
 	fs      *memfs.FS
+	cpus    *cpuPool
 	// marker is in the machine's memory, which a power loss clears.
 	marker storage.FlushMarker
 	// process is nil while the node is down.
@@ -92,7 +93,7 @@ func (n *node) startProcess() error {
 	}
 	p := &process{node: n, store: store, bootID: bootID, startedAt: c.now, wakeAt: c.now, replicas: make([]observedReplica, c.dataShardCount+1)}
 	p.isVerified = restored.Report.Verified
-	p.engine = engine.New(engine.Config{Self: n.id, BootID: p.bootID, Options: c.options}, p, restored, p.readClock())
+	p.engine = engine.New(engine.Config{Self: n.id, BootID: p.bootID, Options: c.options}, p.getHost(), restored, p.readClock())
 	n.process, p.commitIndexesAtBoot = p, make([]uint64, len(p.replicas))
 	for id, shard := range c.shards {
 		p.commitIndexesAtBoot[id] = shard.getLastCommitted().position.Index
@@ -122,6 +123,9 @@ func (n *node) stop(mode stopMode) {
 		return
 	}
 	c.tracef("%s stops in mode %d", n.name, mode)
+	if p.isIterating {
+		c.count("crash during an iteration")
+	}
 	n.fs.SetCapacity(0)
 	if mode == cleanShutdown {
 		p.hasUnrecordedLogEnd = p.store.Close() != nil || p.hasDiskError

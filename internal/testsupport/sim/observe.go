@@ -25,6 +25,13 @@ func (p *process) observeReplica(oracle *shardOracle, source *shard.Shard, state
 		c.tracef("shard %d %s %+v", oracle.id, p.name, *state)
 	}
 	p.replicas[oracle.id] = observedReplica{Inspection: *state}
+	if p.isIterating { // a start is free, and a snapshot costs as much as its entries
+		p.chargeCPU(c.costs.appendedEntry, max(int(state.Last.Index)-int(previous.Last.Index), 0))
+		p.chargeCPU(c.costs.appliedEntry, max(int(state.AppliedIndex)-int(previous.AppliedIndex), 0))
+	}
+	if c.isOracleOff {
+		return
+	}
 	if state.Term < previous.Term {
 		failf("shard %d: the term of %s fell from %d to %d", oracle.id, p.name, previous.Term, state.Term)
 	}

@@ -32,6 +32,7 @@ type process struct {
 	router *routerHost
 
 	diskState
+	cpuState
 	isFetchingMap bool
 	replicas      []observedReplica
 	// commitIndexesAtBoot contains the end of each shard's committed log when the process started.
@@ -71,13 +72,27 @@ func (p *process) runIteration() {
 	for _, call := range p.calls {
 		call()
 	}
+	p.chargeCPU(c.costs.iteration, 1)
 	for _, received := range p.frames {
+		if p.isIterating {
+			p.chargeCPU(c.costs.receivedFrame, 1)
+			p.chargeCPU(c.costs.message, len(c.inspector.DecodeMessages(received.data)))
+		}
 		requireNoError("receive a frame", p.engine.ReceiveFrame(received.from.id, received.data))
 		c.freeFrames = append(c.freeFrames, received)
 	}
 	p.calls, p.frames = p.calls[:0], p.frames[:0]
 	p.wakeAt = max(p.startedAt+p.engine.Flush(), c.now+time.Microsecond)
 	p.observeReplicas()
+}
+
+// finishIteration emits the effects of runIteration.
+func (p *process) finishIteration() {
+	c := p.cluster
+	for _, output := range p.outputs {
+		output()
+	}
+	p.outputs = p.outputs[:0]
 	p.startAppend()
 	for index := range p.answers {
 		c.handleAnswer(p, p.answers[index].attempt, &p.answers[index].result)
@@ -88,6 +103,7 @@ func (p *process) runIteration() {
 func (p *process) submit(submitted *attempt) {
 	p.post(func() {
 		p.attempts = append(p.attempts, submitted)
+		p.chargeCPU(p.cluster.costs.request, 1)
 		submitted.noteSubmission()
 		request := submitted.operation
 		p.engine.Submit(engine.Ticket(len(p.attempts)), request.key.shard.id, request.key.hash, request.body)
@@ -108,7 +124,11 @@ func (p *process) Respond(ticket engine.Ticket, result *command.Result) {
 
 // SendFrame implements engine.Host.
 func (p *process) SendFrame(to quorum.NodeID, data []byte) {
-	p.cluster.sendFrame(p.node, p.cluster.findNode(to), data)
+	c := p.cluster
+	if p.chargeCPU(c.costs.sentFrame, 1); p.isIterating {
+		data = slices.Clone(data)
+	}
+	p.emit(func() { c.sendFrame(p.node, c.findNode(to), data) })
 }
 
 // FetchMap implements engine.Host.

@@ -7,6 +7,7 @@ import (
 	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/core/placement"
 	"bunting.example/wqkv/internal/core/quorum"
+	"bunting.example/wqkv/internal/router"
 	"bunting.example/wqkv/internal/router/core"
 )
 
@@ -27,7 +28,11 @@ type routerHost struct {
 
 func (c *cluster) newRouter(home *node, owner *process, idleTimeout time.Duration) *routerHost {
 	r := &routerHost{cluster: c, home: home, owner: owner, clusterMap: c.clusterMap}
-	r.core = core.New(core.Config{MaxInFlight: 1000, IdleTimeout: idleTimeout, Seed: c.random.Uint64()}, r)
+	maxInFlight := 1000
+	if c.isOracleOff {
+		maxInFlight = router.DefaultMaxInFlight
+	}
+	r.core = core.New(core.Config{MaxInFlight: maxInFlight, IdleTimeout: idleTimeout, Seed: c.random.Uint64()}, r)
 	r.scheduleTick(core.TickInterval)
 	return r
 }

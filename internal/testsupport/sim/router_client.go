@@ -18,6 +18,8 @@ type routerWorkload struct {
 	routerLinks []*routerLink
 	// routedWrites contains the routers' writes by their encoded command.
 	routedWrites map[string]*operation
+	// These count the attempts that have arrived, by the owner of their router.
+	clientRequestCount, nodeRequestCount int
 }
 
 func (c *cluster) startRouterClients() {
@@ -100,6 +102,10 @@ func (c *cluster) findRoutedOperation(body []byte) *operation {
 	}
 	var request command.Command
 	requireNoError("decode a routed command", request.Decode(body))
+	if c.isOracleOff {
+		hash := command.HashKey(request.Key)
+		return &operation{key: &key{hash: hash, shard: c.shards[c.clusterMap.FindShard(hash)]}, command: request, body: body}
+	}
 	if !request.Kind.IsRead() {
 		failf("a router sent %v %v, which no client submitted", request.Kind, request.RequestID)
 	}

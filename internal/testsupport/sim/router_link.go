@@ -107,6 +107,11 @@ func (l *routerLink) receiveRequests(frame []byte) {
 			p.post(func() { respond(p.buildPingResult()) })
 			continue
 		}
+		if l.router.owner == nil {
+			c.clientRequestCount++
+		} else {
+			c.nodeRequestCount++
+		}
 		sent := c.findRoutedOperation(request.Body)
 		if request.Flags&command.SessionRelay != 0 {
 			p.post(func() { p.relay(sent, respond) })
@@ -138,11 +143,13 @@ func (p *process) getEmbeddedRouter() *routerHost {
 
 func (l *routerLink) sendResponse(id uint64, result *command.Result) {
 	r, frame := l.router, command.AppendSessionResponse(nil, id, result)
-	r.cluster.sendInOrder(&l.responses, l.server.node, r.home, func() {
-		r.schedule(0, func() {
-			if !l.isClosed {
-				requireNoError("receive a response", l.conn.ReceiveFrame(frame, r.readClock()))
-			}
+	l.server.emit(func() {
+		r.cluster.sendInOrder(&l.responses, l.server.node, r.home, func() {
+			r.schedule(0, func() {
+				if !l.isClosed {
+					requireNoError("receive a response", l.conn.ReceiveFrame(frame, r.readClock()))
+				}
+			})
 		})
 	})
 }

@@ -26,6 +26,11 @@ type scenario struct {
 	networkLatency, diskLatency time.Duration
 	// wakeLatency lets inputs accumulate, so that an iteration handles several.
 	wakeLatency time.Duration
+	costs       cpuCosts
+	// sharedCPUCount is zero if each node has its own CPU.
+	sharedCPUCount int
+	// isOracleOff leaves the checks to the clients in load.go.
+	isOracleOff bool
 
 	clientCount, keyCount, readPercent int
 	// routerCount clients use the production router, in addition to clientCount.
@@ -40,6 +45,15 @@ type scenario struct {
 	faultDuration, faultInterval time.Duration
 	// reweightInterval is zero if no tables are forced.
 	reweightInterval time.Duration
+}
+
+// buildProductionScenario has the production options, one zone, and no clients or faults.
+func buildProductionScenario(nodeCount, replicaCount, dataShardCount int) scenario {
+	return scenario{
+		nodeCount: nodeCount, zoneCount: 1, dataShardCount: dataShardCount, options: engine.DefaultOptions(),
+		settings:       placement.Settings{ReplicaCount: replicaCount},
+		networkLatency: millisecond / 2, diskLatency: millisecond, wakeLatency: millisecond / 2,
+	}
 }
 
 func pick[T any](random *rand.Rand, choices ...T) T { return choices[random.IntN(len(choices))] }

@@ -12,6 +12,9 @@ import (
 	"runtime/debug"
 )
 
+// cpuSeedInterval selects the seeds whose iterations take time.
+const cpuSeedInterval = 4
+
 // Result describes one run.
 type Result struct {
 	// TraceHash covers every frame, batch and response, with its time.
@@ -30,7 +33,12 @@ type outOfLimits struct{}
 func Run(seed uint64, trace io.Writer) (Result, error) {
 	c := newCluster(seed, trace)
 	err := c.catchViolation(func() {
-		c.start(drawScenario(c.random))
+		s := drawScenario(c.random)
+		if seed%cpuSeedInterval == 0 {
+			c.count("CPU cost")
+			s.costs, s.sharedCPUCount = buildCPUCosts(pick[float64](c.random, 1, 30, 300)), pick(c.random, 0, 1, 3)
+		}
+		c.start(s)
 		c.runFaultPhase()
 		c.runQuorumPhase()
 		c.runConvergencePhase()

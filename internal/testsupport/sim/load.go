@@ -1,0 +1,222 @@
+package sim
+
+// The oracle digests a store after every entry, which is too slow for thousands of operations per second.
+// These clients run without it. They check that no read is stale, and that the final balances add up.
+
+import (
+	"fmt"
+	"strconv"
+	"time"
+
+	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/router/core"
+)
+
+// Pattern is a distribution of operations over keys.
+type Pattern string
+
+// Spread is 80% Gets and 20% Adds on all accounts. The others involve the first account in every operation.
+const (
+	Spread         Pattern = "spread"
+	OneKey         Pattern = "one-key"
+	FromOneAccount Pattern = "from-one"
+	ToOneAccount   Pattern = "to-one"
+)
+
+// Patterns lists every Pattern.
+var Patterns = []Pattern{Spread, OneKey, FromOneAccount, ToOneAccount}
+
+const (
+	accountsPerGroup = 200
+	initialBalance   = 1_000_000_000
+	// settleTimeout is the timeout of the calls that are not measured.
+	settleTimeout = 10 * time.Second
+)
+
+type account struct {
+	name []byte
+	// balance follows from the acknowledged writes, and version is the highest in any answer.
+	balance int64
+	version uint64
+}
+
+// loadGroup is a set of routers with accounts of their own.
+type loadGroup struct {
+	cluster  *cluster
+	pattern  Pattern
+	timeout  time.Duration
+	routers  []*routerHost
+	accounts []*account
+	calls    []call
+	// unknownWrites are resent after the load, so that the resends do not add to it.
+	unknownWrites []*loadOperation
+	inFlightCount int
+}
+
+// call is a finished operation.
+type call struct {
+	startedAt, endedAt time.Duration
+	status             command.Status
+}
+
+type loadOperation struct {
+	command.Command
+	target, destination *account
+}
+
+// newLoadGroup returns once the accounts exist.
+func (c *cluster) newLoadGroup(name string, pattern Pattern, routerCount int, timeout time.Duration) *loadGroup {
+	g := &loadGroup{cluster: c, pattern: pattern, timeout: timeout}
+	for index := range routerCount {
+		g.routers = append(g.routers, c.newRouter(c.nodes[index%len(c.nodes)], nil, time.Minute))
+	}
+	var deposits []*loadOperation
+	for index := range accountsPerGroup {
+		g.accounts = append(g.accounts, &account{name: fmt.Appendf(nil, "%s/%d", name, index)})
+		deposits = append(deposits, g.buildAdd(g.accounts[index], initialBalance))
+	}
+	g.settleOperations(deposits)
+	return g
+}
+
+func (g *loadGroup) buildWrite(request command.Command, target, destination *account) *loadOperation {
+	request.Key, request.RequestID = target.name, command.BuildRequestID(g.cluster.readClientClockMs(), 0, uint64(g.cluster.takeTimestamp()))
+	return &loadOperation{request, target, destination}
+}
+
+func (g *loadGroup) buildAdd(target *account, delta int64) *loadOperation {
+	return g.buildWrite(command.Command{Kind: command.Add, Create: true, Delta: delta, MaxBalance: command.NoMaxBalance}, target, nil)
+}
+
+func (g *loadGroup) buildTransfer(source, destination *account) *loadOperation {
+	return g.buildWrite(command.Command{Kind: command.Transfer, Destination: destination.name, Amount: 1}, source, destination)
+}
+
+func buildGet(target *account) *loadOperation {
+	return &loadOperation{Command: command.Command{Kind: command.Get, Key: target.name}, target: target}
+}
+
+func (g *loadGroup) drawOperation() *loadOperation {
+	hot, other := g.accounts[0], pick(g.cluster.random, g.accounts[1:]...)
+	switch {
+	case g.pattern == OneKey:
+		return g.buildAdd(hot, 1)
+	case g.pattern == FromOneAccount:
+		return g.buildTransfer(hot, other)
+	case g.pattern == ToOneAccount:
+		return g.buildTransfer(other, hot)
+	case g.cluster.drawPercent(20):
+		return g.buildAdd(other, 1)
+	}
+	return buildGet(other)
+}
+
+// submit makes one call. Every definite result must be a success.
+func (g *loadGroup) submit(sent *loadOperation, timeout time.Duration, onResult core.Callback) {
+	c, target := g.cluster, sent.target
+	minVersion := target.version
+	g.inFlightCount++
+	pick(c.random, g.routers...).submit(c.clusterMap.FindShard(command.HashKey(sent.Key)), &sent.Command, timeout, func(result *command.Result) {
+		g.inFlightCount--
+		switch {
+		case !result.Status.IsDefinite():
+		case result.Status != command.StatusOK || sent.Kind == command.Get && result.Version < minVersion:
+			failf("%v of %s gave %v with version %d; expected a success with at least %d", sent.Kind, target.name, result.Status, result.Version, minVersion)
+		case sent.Kind == command.Transfer:
+			target.balance, sent.destination.balance = target.balance-sent.Amount, sent.destination.balance+sent.Amount
+		default:
+			target.balance, target.version = target.balance+sent.Delta, max(target.version, result.Version)
+		}
+		onResult(result)
+	})
+}
+
+func (g *loadGroup) startCall(onEnd func()) {
+	sent, startedAt := g.drawOperation(), g.cluster.now
+	g.submit(sent, g.timeout, func(result *command.Result) {
+		g.calls = append(g.calls, call{startedAt, g.cluster.now, result.Status})
+		if result.Status == command.StatusUnknown {
+			g.unknownWrites = append(g.unknownWrites, sent)
+		}
+		onEnd()
+	})
+}
+
+// startOpenLoop starts calls as a Poisson process, for duration from now.
+func (g *loadGroup) startOpenLoop(rate float64, duration time.Duration) {
+	c, endAt := g.cluster, g.cluster.now+duration
+	var scheduleCall func()
+	scheduleCall = func() {
+		if delay := time.Duration(c.random.ExpFloat64() * float64(time.Second) / rate); c.now+delay < endAt {
+			c.schedule(delay, func() { g.startCall(func() {}); scheduleCall() })
+		}
+	}
+	scheduleCall()
+}
+
+// startClosedLoop keeps concurrency calls in flight for duration from now.
+func (g *loadGroup) startClosedLoop(concurrency int, duration time.Duration) {
+	c, endAt := g.cluster, g.cluster.now+duration
+	var scheduleCall func()
+	scheduleCall = func() {
+		if c.now < endAt {
+			c.schedule(c.drawDuration(millisecond), func() { g.startCall(scheduleCall) })
+		}
+	}
+	for range concurrency {
+		scheduleCall()
+	}
+}
+
+// settleOperations repeats each operation until it succeeds, with few enough in flight to overload nothing.
+func (g *loadGroup) settleOperations(operations []*loadOperation) {
+	const concurrency = 64
+	c, remainingCount := g.cluster, len(operations)
+	var sendNext func()
+	var send func(*loadOperation)
+	send = func(sent *loadOperation) {
+		g.submit(sent, settleTimeout, func(result *command.Result) {
+			if !result.Status.IsDefinite() {
+				c.schedule(probeInterval, func() { send(sent) })
+				return
+			}
+			if sent.Kind == command.Get && string(result.Value) != strconv.FormatInt(sent.target.balance, 10) {
+				failf("%s has the balance %s, expected %d", sent.target.name, result.Value, sent.target.balance)
+			}
+			remainingCount--
+			sendNext()
+		})
+	}
+	sendNext = func() {
+		if len(operations) > 0 {
+			next := operations[0]
+			operations = operations[1:]
+			send(next)
+		}
+	}
+	for range concurrency {
+		sendNext()
+	}
+	for remainingCount > 0 {
+		previousCount := remainingCount
+		c.runUntil(2*progressTimeout, func() string {
+			if remainingCount == previousCount {
+				return fmt.Sprintf("%d operations have no definite result", remainingCount)
+			}
+			return ""
+		})
+	}
+}
+
+// verifyBalances waits for the calls in flight, settles the unknown writes and reads every account.
+func (g *loadGroup) verifyBalances() {
+	for g.inFlightCount > 0 {
+		g.cluster.runFor(pollInterval)
+	}
+	g.settleOperations(g.unknownWrites)
+	var reads []*loadOperation
+	for _, checked := range g.accounts {
+		reads = append(reads, buildGet(checked))
+	}
+	g.settleOperations(reads)
+}
