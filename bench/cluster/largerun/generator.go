@@ -128,7 +128,6 @@ func (g *generator) runBench(ctx context.Context, current *step) error {
 		config.HotStores = append(config.HotStores, hotStore)
 	}
 
-	partial := &loadgen.Result{Plan: config.Plan, GeneratorIndex: config.GeneratorIndex, IsUnfinished: true}
 	config.WaitForStart = func() (start time.Time, err error) {
 		if start, err = g.joinStep(ctx, current); err == nil && time.Now().After(start) {
 			err = fmt.Errorf("joined the step %v after its start", time.Since(start))
@@ -140,12 +139,11 @@ func (g *generator) runBench(ctx context.Context, current *step) error {
 				go g.coordinatePhases(ctx, current, start)
 			}
 		}
-		partial.StartAt = start
 		return start, err
 	}
-	config.OnTimeline = func(second int, timeline []loadgen.Second) {
+	config.OnTimeline = func(second int, unfinished *loadgen.Result) {
 		if slices.ContainsFunc(current.listWindows(), func(window loadgen.Window) bool { return window.ToSecond == second }) {
-			if err := g.saveResult(current, *partial, timeline); err != nil {
+			if err := g.saveResult(current, *unfinished); err != nil {
 				log.Print(err)
 			}
 		}
@@ -154,7 +152,7 @@ func (g *generator) runBench(ctx context.Context, current *step) error {
 	if result == nil {
 		return err
 	}
-	return errors.Join(err, g.saveResult(current, *result, result.Timeline))
+	return errors.Join(err, g.saveResult(current, *result))
 }
 
 func waitUntilServing(ctx context.Context, store loadgen.Store) error {
@@ -169,7 +167,8 @@ func waitUntilServing(ctx context.Context, store loadgen.Store) error {
 }
 
 // saveResult replaces the step's result file. Each phase is merged into its first second, which shrinks the file severalfold.
-func (g *generator) saveResult(current *step, result loadgen.Result, timeline []loadgen.Second) error {
+func (g *generator) saveResult(current *step, result loadgen.Result) error {
+	timeline := result.Timeline
 	result.Timeline = make([]loadgen.Second, len(timeline))
 	for _, window := range current.listWindows() {
 		for second := window.FromSecond; second < min(window.ToSecond, len(timeline)); second++ {

@@ -116,8 +116,8 @@ type Config struct {
 	Progress io.Writer
 	// OnSecond, if set, replaces the line per second. Its Failed counts the failures since the previous call.
 	OnSecond func(SecondReport)
-	// OnTimeline, if set, borrows the timeline so far after each second.
-	OnTimeline func(second int, timeline []Second)
+	// OnTimeline, if set, borrows an unfinished result after each second.
+	OnTimeline func(second int, unfinished *Result)
 	// OnOutcome, if set, receives every operation, concurrently, in place of the timeline and the failure counts.
 	OnOutcome func(Outcome)
 	// ReportDelay postpones the report of each second, so that it includes slower operations.

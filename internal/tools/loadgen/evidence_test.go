@@ -45,9 +45,14 @@ func TestKeyThatWasNeverLoadedIsInconclusive(t *testing.T) {
 	config := newTestConfig()
 	config.GeneratorCount, config.Progress = 2, cancelingWriter{"waiting for the other", cancel}
 	config.WaitForStart = newStartBarrier(ctx, 1)
+	var unfinished Result
+	config.OnTimeline = func(_ int, result *Result) { unfinished = *result }
 	first, _ := Generate(ctx, config, newMemoryStore(t))
 	if first.MissingKeys[1].Count == 0 || len(first.MissingKeys) != 1 {
 		t.Fatalf("missing keys are %v, expected only those of generator 1", first.MissingKeys)
+	}
+	if !unfinished.IsUnfinished || unfinished.MissingKeys[1].Count == 0 {
+		t.Errorf("the result during the run has IsUnfinished %v and the missing keys %v, expected true and some", unfinished.IsUnfinished, unfinished.MissingKeys)
 	}
 	expectVerdict(t, []*Result{first}, nil, "only 1 of 2", "")
 	second := &Result{Plan: first.Plan, GeneratorIndex: 1, StartAt: first.StartAt, IsUnfinished: true}

@@ -128,7 +128,7 @@ func (g *generator) reportSeconds() error {
 		}
 		g.recorder.collect(second + 1)
 		if g.config.OnTimeline != nil {
-			g.config.OnTimeline(second, g.recorder.timeline)
+			g.config.OnTimeline(second, g.buildUnfinishedResult())
 		}
 		report := buildSecondReport(&g.config.Plan, g.recorder.timeline, second)
 		// A timeout belongs to a second that was already reported, so each report counts the failures since the previous one.

@@ -30,7 +30,7 @@ type Result struct {
 	MissingKeys map[int]Violations
 	// IsLoadedLate means that the load ended after StartAt, when the other generators were already running.
 	IsLoadedLate bool
-	// IsUnfinished marks a result that was saved during the run, and has only the timeline.
+	// IsUnfinished marks a result that was saved during the run, and has only the timeline and the wrong answers so far.
 	IsUnfinished bool
 
 	// Expected covers this generator's offsets on all keys, Observed the final
@@ -44,14 +44,20 @@ type Result struct {
 	Histories map[int]History
 }
 
-func (g *generator) buildResult() *Result {
+// buildUnfinishedResult may be called while operations run.
+func (g *generator) buildUnfinishedResult() *Result {
 	result := &Result{
 		Plan: g.config.Plan, GeneratorIndex: g.config.GeneratorIndex, StartAt: g.config.StartAt, Timeline: g.recorder.timeline,
-		ConflictCount: g.conflictCount.Load(), ResentCount: g.resentCount.Load(), UnresolvedCount: g.unresolvedCount.Load(),
-		FailureCounts: g.failureCounts, IsLoadedLate: g.config.GeneratorCount > 1 && g.ledger.loadedAt.After(g.config.StartAt),
-		Excluded: g.ledger.excluded, Histories: map[int]History{},
+		IsUnfinished: true, IsLoadedLate: g.config.GeneratorCount > 1 && g.ledger.loadedAt.After(g.config.StartAt),
 	}
 	result.Violations, result.MissingKeys = g.ledger.copyViolations()
+	return result
+}
+
+func (g *generator) buildResult() *Result {
+	result := g.buildUnfinishedResult()
+	result.IsUnfinished, result.FailureCounts, result.Excluded, result.Histories = false, g.failureCounts, g.ledger.excluded, map[int]History{}
+	result.ConflictCount, result.ResentCount, result.UnresolvedCount = g.conflictCount.Load(), g.resentCount.Load(), g.unresolvedCount.Load()
 	for index := range g.hotSuccessCounts {
 		result.HotSuccessCounts = append(result.HotSuccessCounts, g.hotSuccessCounts[index].Load())
 	}
