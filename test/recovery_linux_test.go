@@ -95,6 +95,23 @@ func TestOneOldDiskLosesNoWrite(t *testing.T) {
 	}
 }
 
+// A container's own tmpfs is new at every start.
+func TestMarkerLostWithoutRebootIsReported(t *testing.T) {
+	c := startCluster(t, 5, 5)
+	node, markerPath := c.Nodes[0], c.listMarkerPaths()["n1"]
+	restartAfter := func(change func() error, expectedMetric string) {
+		t.Helper()
+		requireNoError(t, errors.Join(c.KillNodes(node), change(), c.RestartNodes(t.Context(), node)))
+		c.waitForReadiness(node, http.StatusOK, "ok")
+		c.waitForMetric(node, expectedMetric)
+	}
+	restartAfter(func() error { return os.Remove(markerPath) }, "wqkv_flush_marker_missing 1")
+	restartAfter(func() error { return nil }, "wqkv_flush_marker_missing 0")
+	restartAfter(func() error {
+		return errors.Join(os.Remove(markerPath), os.WriteFile(filepath.Join(node.DataDirectory, "kernel-boot-id"), []byte("an earlier boot"), 0o600))
+	}, "wqkv_flush_marker_missing 0")
+}
+
 func TestRestartBesideDeadVotersNeedsOperatorOnlyAfterReboot(t *testing.T) {
 	c := startCluster(t, 5, 5, "--recovery-timeout", "1s", "--reweighting", "off")
 	survivors, data, ctx, markerPaths := c.Nodes[:3], dataSet{"key", 20, 20}, t.Context(), c.listMarkerPaths()

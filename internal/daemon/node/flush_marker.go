@@ -1,11 +1,17 @@
 package node
 
 import (
+	"bytes"
 	"errors"
+	"os"
+	"path/filepath"
 	"sync"
 
 	"bunting.example/wqkv/internal/daemon/storage"
 )
+
+// kernelBootIDFileName is in the data directory.
+const kernelBootIDFileName = "kernel-boot-id"
 
 // markerState contains the file with which the next process can verify this one's disk.
 type markerState struct {
@@ -13,6 +19,8 @@ type markerState struct {
 	// file is nil before init and after an error.
 	file *storage.MarkerFile
 	err  error
+	// isVolatile means that the previous process's file was lost although the machine did not reboot.
+	isVolatile bool
 }
 
 // attachMarker gives the store a marker file, unless it has one that still exists. The file is keyed by
@@ -27,6 +35,11 @@ func (n *Node) attachMarker() {
 	file, err := storage.OpenMarkerFile(n.config.RuntimeDirectory, clusterID, uint64(n.id))
 	if err == nil {
 		n.store.SetMarker(file.FlushMarker)
+		if state.file == nil && n.swapKernelBootID() && file.IsNew {
+			state.isVolatile = true
+			n.logger.Warn("the flush marker was lost without a reboot, so --runtime-dir does not outlive the process; in a container, mount the host's /dev/shm. A restart that finds the marker clears this",
+				"runtime_directory", n.config.RuntimeDirectory)
+		}
 		_ = state.closeFile() // it is unlinked
 		state.file = file
 	} else if state.err == nil {
@@ -35,11 +48,25 @@ func (n *Node) attachMarker() {
 	state.err = err
 }
 
+// swapKernelBootID records in which boot of which machine the node last had a marker, and reports whether that was the current one.
+func (n *Node) swapKernelBootID() (isSameBoot bool) {
+	path := filepath.Join(n.config.DataDirectory, kernelBootIDFileName)
+	current, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	if err != nil {
+		return false // only Linux has it
+	}
+	if previous, _ := os.ReadFile(path); bytes.Equal(previous, current) {
+		return true
+	}
+	_ = os.WriteFile(path, current, 0o600) // a lost or torn file costs only the warning
+	return false
+}
+
 // HasFlushMarker reports whether the next process on this machine can verify the disk.
 func (n *Node) HasFlushMarker() bool {
 	n.marker.mutex.Lock()
 	defer n.marker.mutex.Unlock()
-	return n.marker.file != nil && n.marker.err == nil
+	return n.marker.file != nil && n.marker.err == nil && !n.marker.isVolatile
 }
 
 // MarkDiskVerified implements engine.Host.

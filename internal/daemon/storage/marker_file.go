@@ -23,6 +23,8 @@ const (
 // instruction: it needs no system call, cannot fail, and survives kill -9 but no reboot.
 type MarkerFile struct {
 	*FlushMarker
+	// IsNew reports that no earlier process had left the file.
+	IsNew   bool
 	file    *os.File
 	mapping []byte
 }
@@ -67,8 +69,9 @@ func lockFile(file *os.File) error {
 	return os.NewSyscallError("flock", unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB))
 }
 
-// createPrivateDirectory refuses a directory that another user could write to, since /dev/shm is shared.
-func createPrivateDirectory(path string) error {
+// createRuntimeDirectory refuses a directory of another user, since /dev/shm is shared. It accepts root's
+// with any mode, such as a container's volume, because mapMarkerFile checks the owner of the file.
+func createRuntimeDirectory(path string) error {
 	if err := os.MkdirAll(path, 0o700); err != nil {
 		return err
 	}
@@ -76,18 +79,18 @@ func createPrivateDirectory(path string) error {
 	if err != nil {
 		return err
 	}
-	if owner := int(info.Sys().(*syscall.Stat_t).Uid); !info.IsDir() || owner != os.Geteuid() || info.Mode().Perm()&0o022 != 0 {
-		return fmt.Errorf("%s has mode %v and owner %d, expected a directory that only user %d can write to", path, info.Mode(), owner, os.Geteuid())
+	if owner := int(info.Sys().(*syscall.Stat_t).Uid); !info.IsDir() || owner != os.Geteuid() && owner != 0 {
+		return fmt.Errorf("%s has mode %v and owner %d, expected a directory of user %d or of root", path, info.Mode(), owner, os.Geteuid())
 	}
 	// A file that survives a reboot could be rolled back together with the data directory.
 	return requireMemoryFS(path)
 }
 
 func mapMarkerFile(path string) (_ *MarkerFile, err error) {
-	if err := createPrivateDirectory(filepath.Dir(path)); err != nil {
+	if err := createRuntimeDirectory(filepath.Dir(path)); err != nil {
 		return nil, err
 	}
-	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|unix.O_NOFOLLOW, 0o600)
 	if err != nil {
 		return nil, err
 	}
@@ -96,6 +99,13 @@ func mapMarkerFile(path string) (_ *MarkerFile, err error) {
 			err = errors.Join(err, file.Close())
 		}
 	}()
+	var stat unix.Stat_t
+	if err := unix.Fstat(int(file.Fd()), &stat); err != nil {
+		return nil, os.NewSyscallError("fstat", err)
+	}
+	if int(stat.Uid) != os.Geteuid() || stat.Mode&0o022 != 0 || stat.Nlink != 1 {
+		return nil, fmt.Errorf("it has owner %d, mode %#o and %d links, expected a file that only user %d can write to, with one link", stat.Uid, stat.Mode&0o777, stat.Nlink, os.Geteuid())
+	}
 	if err := lockFile(file); err != nil {
 		return nil, fmt.Errorf("another process may run under the same cluster ID and node name: %w", err)
 	}
@@ -107,7 +117,7 @@ func mapMarkerFile(path string) (_ *MarkerFile, err error) {
 	if err != nil {
 		return nil, os.NewSyscallError("mmap", err)
 	}
-	return &MarkerFile{(*FlushMarker)(unsafe.Pointer(unsafe.SliceData(mapping))), file, mapping}, nil
+	return &MarkerFile{(*FlushMarker)(unsafe.Pointer(unsafe.SliceData(mapping))), stat.Size == 0, file, mapping}, nil
 }
 
 // IsLinked reports whether the next process would find this file.

@@ -1,6 +1,7 @@
 package storage_test
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -37,19 +38,42 @@ func TestMarkerFileOutlivesItsMapping(t *testing.T) {
 }
 
 func TestMarkerFileIsRemovedIfItCannotBeUsed(t *testing.T) {
-	for name, obstruct := range map[string]func(directory string) error{
+	for name, obstruct := range map[string]func(path string) error{
 		"locked":             func(string) error { return nil },
-		"writable by others": func(directory string) error { return os.Chmod(directory, 0o777) },
+		"writable by others": func(path string) error { return os.Chmod(path, 0o666) },
+		"hard link":          func(path string) error { return os.Link(path, path+".other") },
+		"symbolic link": func(path string) error {
+			return errors.Join(os.Rename(path, path+".other"), os.Symlink(path+".other", path))
+		},
 	} {
 		directory := createMemoryDirectory(t)
 		first, err := storage.OpenMarkerFile(directory, 1, 1)
 		requireNoError(t, err)
-		requireNoError(t, obstruct(directory))
-		wasLinked := first.IsLinked()
-		if _, err := storage.OpenMarkerFile(directory, 1, 1); err == nil || !wasLinked || first.IsLinked() {
-			t.Errorf("%s: the error is %v, and the file was linked %t and is %t; expected an error and a removal", name, err, wasLinked, first.IsLinked())
+		if name == "locked" {
+			t.Cleanup(func() { requireNoError(t, first.Close()) })
+		} else {
+			requireNoError(t, first.Close())
 		}
-		requireNoError(t, first.Close())
+		paths, _ := filepath.Glob(filepath.Join(directory, "*.flush"))
+		requireNoError(t, obstruct(paths[0]))
+		_, err = storage.OpenMarkerFile(directory, 1, 1)
+		if _, statErr := os.Lstat(paths[0]); err == nil || !errors.Is(statErr, os.ErrNotExist) {
+			t.Errorf("%s: the error is %v, and that of Lstat %v; expected an error and a removal", name, err, statErr)
+		}
+	}
+}
+
+// A Kubernetes emptyDir has mode 0777, and /dev/shm has mode 1777.
+func TestMarkerFileMayBeInSharedDirectory(t *testing.T) {
+	directory := createMemoryDirectory(t)
+	requireNoError(t, os.Chmod(directory, 0o777))
+	for _, isNew := range []bool{true, false} {
+		opened, err := storage.OpenMarkerFile(directory, 1, 1)
+		requireNoError(t, err)
+		if opened.IsNew != isNew {
+			t.Errorf("IsNew is %t, expected %t", opened.IsNew, isNew)
+		}
+		requireNoError(t, opened.Close())
 	}
 }
 

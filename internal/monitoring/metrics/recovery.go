@@ -18,5 +18,5 @@ func (s *Snapshot) collectRecovery(e emitter) {
 		}
 	}
 	e.emitGauge("replicas_halted", "Replicas that have stopped because their log contradicts their leader's or cannot be decoded.", haltedCount)
-	e.emitGauge("flush_marker_missing", "1 if the node has no flush marker on tmpfs, so that its disk is unverified after any restart.", convertBool(s.MapVersion > 0 && !s.HasFlushMarker))
+	e.emitGauge("flush_marker_missing", "1 if the node has no flush marker on a tmpfs that outlives it, so that its disk is unverified after any restart.", convertBool(s.MapVersion > 0 && !s.HasFlushMarker))
 }
