@@ -36,6 +36,8 @@ const (
 	// SnapshotPauseSpacing is the least time between the end of a pause and the next, as a multiple of the
 	// pause's length. So no caller can defer a shard's writes for more than a fifth of the time.
 	SnapshotPauseSpacing = 4
+	// MaxSnapshotNumberStep is the most by which one Capture raises a number, so that no caller can exhaust the numbers.
+	MaxSnapshotNumberStep = 1 << 24
 	// SnapshotLeaseTimeout is how long a capture outlives the last renewal.
 	SnapshotLeaseTimeout = 30 * time.Second
 )

@@ -22,8 +22,6 @@ const (
 	// maxCaptures and maxCaptureLeases bound what concurrent and abandoned callers can retain.
 	maxCaptures      = 8
 	maxCaptureLeases = 64
-	// maxNumberStep keeps a caller from exhausting the numbers.
-	maxNumberStep = 1 << 24
 )
 
 type capture struct {
@@ -87,7 +85,7 @@ func (s *Store) applySnapshotStep(index uint64, encoded []byte, result *command.
 	switch request.Step {
 	case command.SnapshotCapture:
 		if request.Number > s.captures.number {
-			s.raiseSnapshotNumber(index, min(request.Number, s.captures.number+maxNumberStep))
+			s.raiseSnapshotNumber(index, min(request.Number, s.captures.number+command.MaxSnapshotNumberStep))
 		}
 		if leased := s.findCapture(request.Number); leased != nil && leased.addLease(request.LeaseID) {
 			leased.keepers = cmp.Or(leased.keepers, request.Keepers)

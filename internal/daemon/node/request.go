@@ -8,19 +8,6 @@ import (
 	"bunting.example/wqkv/internal/core/quorum"
 )
 
-// Access is the role of a client. Each level includes the lower ones.
-type Access uint8
-
-// The zero Access permits nothing.
-const (
-	AccessNone Access = iota
-	AccessRead
-	AccessWrite
-	AccessAdmin
-)
-
-func (a Access) String() string { return [...]string{"none", "read", "write", "admin"}[a] }
-
 var overloadResult = &command.Result{Status: command.StatusExhausted, Refusal: command.RefusalQueueFull, Message: command.QueueFullMessage}
 
 func buildRefusal(status command.Status, format string, arguments ...any) *command.Result {
@@ -36,22 +23,16 @@ func checkRequest(request *command.SessionRequest, decoded *command.Command, acc
 	if err := decoded.Decode(request.Body); err != nil {
 		return checked, buildRefusal(command.StatusInvalid, "decode command: %v", err)
 	}
-	required, maxValueBytes := AccessWrite, command.MaxValueBytes
+	maxValueBytes := command.MaxValueBytes
 	switch {
 	case decoded.Kind.IsLeaderOnly():
 		return checked, buildRefusal(command.StatusInvalid, "only a shard's leader may propose %s", decoded.Kind)
 	case request.Shard == quorum.SystemShard && decoded.Kind > command.Resolve:
 		return checked, buildRefusal(command.StatusInvalid, "the system shard has no balances, so it does not accept %s", decoded.Kind)
 	case request.Shard == quorum.SystemShard:
-		required, maxValueBytes = AccessAdmin, command.MaxSystemValueBytes
-	case decoded.Kind == command.Snapshot && !exceedsDefaultPause(decoded, clusterMap): // an export needs it, and it changes no key
-		required = AccessRead
-	case decoded.Kind.IsShardWide() || decoded.BackupID != 0 || decoded.Kind == command.Credit:
-		required = AccessAdmin
-	case decoded.Kind.IsRead():
-		required = AccessRead
+		maxValueBytes = command.MaxSystemValueBytes
 	}
-	if access < required {
+	if required := getRequiredAccess(request.Shard, decoded, clusterMap); access < required {
 		return checked, buildRefusal(command.StatusDenied, "%s on shard %d requires the %s role; the credential has the %s role", decoded.Kind, request.Shard, required, access)
 	}
 	if err := decoded.Validate(maxValueBytes); err != nil {
@@ -81,9 +62,4 @@ func checkRequest(request *command.SessionRequest, decoded *command.Command, acc
 		return checked, buildRefusal(command.StatusInvalid, "key belongs to shard %d, not shard %d", clusterMap.FindShard(checked.keyHash), request.Shard)
 	}
 	return checked, nil
-}
-
-func exceedsDefaultPause(step *command.Command, clusterMap *placement.Map) bool {
-	request, _ := command.DecodeSnapshotRequest(step.Value) // Validate refuses a malformed one
-	return clusterMap != nil && request.Pause > clusterMap.ChooseSnapshotPause()
 }

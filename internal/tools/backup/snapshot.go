@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -73,8 +74,7 @@ func (s *Source) takeSnapshot(ctx context.Context) (*snapshot, error) {
 	deadline := time.Now().Add(s.RetryTimeout)
 	// This round finds the leaders, so that no later one does that while writes wait.
 	if err := s.RetryCall(ctx, func() error {
-		_, err := s.newSnapshot().runRound(ctx, command.SnapshotRequest{Step: command.SnapshotPrepare})
-		return err
+		return s.alignNumbers(ctx)
 	}); err != nil {
 		return nil, err
 	}
@@ -92,6 +92,29 @@ func (s *Source) takeSnapshot(ctx context.Context) (*snapshot, error) {
 		if err != nil && (isPermanent(err) || time.Now().After(deadline)) || !timeutil.Sleep(ctx, spacing+rand.N(spacing)) {
 			attempt.releases.Wait()
 			return nil, cmp.Or(context.Cause(ctx), err)
+		}
+	}
+}
+
+// alignNumbers raises the shards' snapshot numbers until one Capture can make them equal. They differ that much only if a caller has sent high ones.
+func (s *Source) alignNumbers(ctx context.Context) error {
+	for {
+		attempt := s.newSnapshot()
+		answers, err := attempt.runRound(ctx, command.SnapshotRequest{Step: command.SnapshotPrepare})
+		if err != nil {
+			return err
+		}
+		compareNumbers := func(a, b command.SnapshotAnswer) int { return cmp.Compare(a.Number, b.Number) }
+		// Half a step leaves room for the numbers of later attempts.
+		next := slices.MinFunc(answers, compareNumbers).Number + command.MaxSnapshotNumberStep/2
+		if slices.MaxFunc(answers, compareNumbers).Number < next {
+			return nil
+		}
+		_, err = attempt.runRound(ctx, command.SnapshotRequest{Step: command.SnapshotCapture, Number: next})
+		attempt.releaseShards()
+		attempt.releases.Wait()
+		if err != nil {
+			return err
 		}
 	}
 }
