@@ -2,10 +2,10 @@ package server
 
 import (
 	"context"
+	"slices"
 
 	"connectrpc.com/connect"
 
-	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
 	"bunting.example/wqkv/internal/core/placement"
 	"bunting.example/wqkv/internal/core/planner"
 	"bunting.example/wqkv/internal/core/quorum"
@@ -14,20 +14,14 @@ import (
 // checkShardsCanStart returns an error if a shard has committed nothing and never will: members with W votes restarted
 // before they had created it. They look like nodes that have lost their disks, so they must not create it now.
 func (s *server) checkShardsCanStart(ctx context.Context, clusterMap *placement.Map) error {
-	reports, callErrors := callEach(ctx, clusterMap.Nodes, actionTimeout, func(ctx context.Context, target placement.Node) ([]*wqkvv1.ShardStatus, error) {
-		response, err := s.GetNodeStatus(ctx, connect.NewRequest(&wqkvv1.GetNodeStatusRequest{Node: target.Name}))
-		if err != nil {
-			return nil, annotateError(err, "node "+target.Name)
-		}
-		return response.Msg.Shards, nil
-	})
-	if err := joinErrors(callErrors); err != nil {
-		return err
-	}
 	replicaNodes, hasStarted := map[uint32][]quorum.NodeID{}, map[uint32]bool{}
-	for index, replicas := range reports {
-		for _, replica := range replicas {
-			replicaNodes[replica.Shard] = append(replicaNodes[replica.Shard], clusterMap.Nodes[index].ID)
+	var silentNodes []quorum.NodeID
+	for _, report := range s.gatherReports(ctx, clusterMap, clusterMap.Nodes, statusQuery{}) {
+		if report.Error != nil {
+			silentNodes = append(silentNodes, report.Node.ID)
+		}
+		for _, replica := range report.Status.GetShards() {
+			replicaNodes[replica.Shard] = append(replicaNodes[replica.Shard], report.Node.ID)
 			// The creation is index 1.
 			hasStarted[replica.Shard] = hasStarted[replica.Shard] || replica.CommitIndex > 1
 		}
@@ -38,7 +32,8 @@ func (s *server) checkShardsCanStart(ctx context.Context, clusterMap *placement.
 		}
 		table := planner.BuildInitialTable(clusterMap, quorum.ShardID(shard))
 		missingVotes := table.SumVotes()
-		for _, replicaNode := range replicaNodes[shard] {
+		// A silent member may have created the shard.
+		for _, replicaNode := range slices.Concat(replicaNodes[shard], silentNodes) {
 			missingVotes -= table.GetVotes(replicaNode)
 		}
 		if missingVotes >= table.WriteThreshold {

@@ -34,39 +34,22 @@ func (s *server) summarizeCluster(ctx context.Context, clusterMap *placement.Map
 	return summary
 }
 
-// collectStatus asks for the followers' replicas only if a shard has no serving leader, since they multiply the responses' size.
+// collectStatus asks for the followers' replicas only in the cells of shards without a serving leader, since they multiply the responses' size.
 func (s *server) collectStatus(ctx context.Context, clusterMap *placement.Map, eventLimit int) *clusterstatus.View {
 	ctx, cancel := shortenDeadline(ctx, actionTimeout)
 	defer cancel()
-	var reports []clusterstatus.Report
-	for _, node := range listCurrentNodes(clusterMap) {
-		reports = append(reports, clusterstatus.Report{Node: node})
+	reports := s.gatherReports(ctx, clusterMap, listCurrentNodes(clusterMap), statusQuery{leadersOnly: true, eventLimit: eventLimit})
+	cells := clusterstatus.Merge(clusterMap, reports).FindCellsNotServing()
+	var nodes []placement.Node
+	indexes := map[string]int{}
+	for index, report := range reports {
+		// A silent node costs only one timeout.
+		if report.Error == nil && cells[report.Node.Cell] {
+			nodes, indexes[report.Node.Name] = append(nodes, report.Node), index
+		}
 	}
-	s.refreshReports(ctx, clusterMap, reports, eventLimit, true)
-	if view := clusterstatus.Merge(clusterMap, reports); view.AreAllShardsServing() {
-		return view
+	for _, report := range s.gatherReports(ctx, clusterMap, nodes, statusQuery{eventLimit: eventLimit}) {
+		reports[indexes[report.Node.Name]] = report
 	}
-	s.refreshReports(ctx, clusterMap, reports, eventLimit, false)
 	return clusterstatus.Merge(clusterMap, reports)
-}
-
-// refreshReports queries each node that has not failed yet, so that a silent node costs one timeout.
-func (s *server) refreshReports(ctx context.Context, clusterMap *placement.Map, reports []clusterstatus.Report, eventLimit int, leadersOnly bool) {
-	statuses, callErrors := callEach(ctx, reports, queryTimeout, func(ctx context.Context, report clusterstatus.Report) (*wqkvv1.NodeStatus, error) {
-		if report.Error != nil {
-			return nil, report.Error
-		}
-		request := &wqkvv1.GetNodeStatusRequest{Node: report.Node.Name, LeadersOnly: leadersOnly, EventLimit: uint32(eventLimit)}
-		response, err := s.GetNodeStatus(ctx, connect.NewRequest(request))
-		if err != nil {
-			return nil, err
-		}
-		if response.Msg.GetInfo().GetClusterId() != clusterMap.ClusterID {
-			return nil, newError(connect.CodeFailedPrecondition, "node %s does not have this cluster's map", report.Node.Name)
-		}
-		return response.Msg, nil
-	})
-	for index := range reports {
-		reports[index].Status, reports[index].Error = statuses[index], callErrors[index]
-	}
 }

@@ -46,12 +46,16 @@ func newAdminClient(tlsConfig *tls.Config) *http.Client {
 
 // buildClient returns an Admin client that only target answers.
 func (s *server) buildClient(target identity.Target) wqkvv1connect.AdminClient {
+	httpClient, baseURL := s.buildHTTPClient(target)
+	return wqkvv1connect.NewAdminClient(httpClient, baseURL, connect.WithReadMaxBytes(maxAdminResponseBytes))
+}
+
+func (s *server) buildHTTPClient(target identity.Target) (httpClient connect.HTTPClient, baseURL string) {
 	scheme := "http://"
 	if s.config.TLS.IsSet() {
 		scheme = "https://"
 	}
-	httpClient := identity.HTTPClient{Target: target, Client: s.adminClient}
-	return wqkvv1connect.NewAdminClient(httpClient, scheme+target.Address, connect.WithReadMaxBytes(maxAdminResponseBytes))
+	return identity.HTTPClient{Target: target, Client: s.adminClient}, scheme + target.Address
 }
 
 func (s *server) getMap() (*placement.Map, error) {

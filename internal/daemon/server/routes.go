@@ -69,6 +69,9 @@ func (s *server) buildHandler(service *dataapi.Service) http.Handler {
 	route(security.RoleAdmin, snapshots, snapshotsPath)
 	route(security.RoleRead, snapshots, wqkvv1connect.SnapshotsReadShardRowsProcedure)
 
+	cellPath, cell := wqkvv1connect.NewCellHandler(s, port.BuildHandlerOptions(maxAdminRequestBytes, port.JSONHooks{}))
+	route(security.RoleNode, port.CheckBody(cell, maxAdminRequestBytes), cellPath)
+
 	route(security.RoleRead, s.node.SessionHandler(s.getSessionAccess), transport.SessionPath, transport.MapPath)
 	route(security.RoleNode, s.node.PeerHandler(), node.PeerPathPrefix)
 

@@ -63,7 +63,7 @@ func TestRolesApplyToEveryInterface(t *testing.T) {
 			"/wqkv.v1.Admin/Init", "/wqkv.v1.Admin/Reweight", "/wqkv.v1.Admin/RemoveNode", "/wqkv.v1.Admin/SetFault",
 			"/wqkv.v1.Admin/ClearLostState", "/debug/pprof/",
 		},
-		security.RoleNode: {"/wqkv.v1.Admin/InstallMap"},
+		security.RoleNode: {"/wqkv.v1.Admin/InstallMap", "/wqkv.v1.Cell/GatherStatus"},
 	}
 	for role, credential := range credentials {
 		client := connectNode(t, nodes[0].config, credential)

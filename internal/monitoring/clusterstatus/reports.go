@@ -70,9 +70,17 @@ func (s *shardView) compareAuthority(other *shardView) int {
 	return cmp.Or(cmp.Compare(s.status.Epoch, other.status.Epoch), cmp.Compare(s.status.CommitIndex, other.status.CommitIndex))
 }
 
-// AreAllShardsServing reports whether a serving leader has reported each shard.
-func (v *View) AreAllShardsServing() bool {
-	return !slices.ContainsFunc(v.shards, func(shard shardView) bool { return !shard.status.GetServing() })
+// FindCellsNotServing returns the cells of the intended and previous members of each shard that no serving leader has reported.
+func (v *View) FindCellsNotServing() map[int]bool {
+	cells := map[int]bool{}
+	for index, shard := range v.shards {
+		if !shard.status.GetServing() {
+			for _, id := range slices.Concat(v.clusterMap.Shards[index].Members, v.clusterMap.Shards[index].Previous) {
+				cells[v.clusterMap.FindNode(id).Cell] = true
+			}
+		}
+	}
+	return cells
 }
 
 // CountDependentShards counts the shards that may still need the named node. A shard is
