@@ -107,11 +107,11 @@ func measureOutage(r *run) error {
 	return nil
 }
 
+// measurePauseOfAll uses a closed loop: in an open one, a client that gets few turns hides that by merging more calls.
 func measurePauseOfAll(r *run) error {
-	const clientCount, lastSecond = 100, baseSeconds + 15
-	rate := cmp.Or(r.rate, hotRate)
-	config := r.buildHeavyConfig(oneKeyPattern, rate, lastSecond)
-	config.GeneratorCount, config.HotOperation = 1, loadgen.HotUpdate
+	const clientCount, lastSecond = 8, baseSeconds + 15
+	config := r.buildHeavyConfig(oneKeyPattern, 0, lastSecond)
+	config.GeneratorCount, config.HotOperation, config.Concurrency = 1, loadgen.HotUpdate, clientCount
 	logs := make([]*outcomeLog, clientCount)
 	for index := range logs {
 		store, err := r.openStore()
@@ -138,11 +138,13 @@ func measurePauseOfAll(r *run) error {
 	if err := r.finishHeavyLoad(heavy, lastSecond); err != nil {
 		return err
 	}
-	// A client lacks its share while it completes less than half of what it offers in a second.
+	// A client lacks its share while it completes less than half of an equal share of the healthy rate in a second.
+	healthy := heavy.sumOutcomes(0, baseSeconds-1)
+	minCount := healthy.completedCount / (baseSeconds - 1) / clientCount / 2
 	resumeSecond, starvedUntil := baseSeconds+pause.Seconds(), 0.0
 	for second := resumeSecond; second+1 <= lastSecond; second += 0.25 {
 		if slices.ContainsFunc(logs, func(log *outcomeLog) bool {
-			return float64(sumOutcomes([]*outcomeLog{log}, second, second+1).completedCount) < rate/clientCount/2
+			return sumOutcomes([]*outcomeLog{log}, second, second+1).completedCount < minCount
 		}) {
 			if starvedUntil = second + 1; second+1.25 > lastSecond {
 				starvedUntil = math.Inf(1)
@@ -150,7 +152,11 @@ func measurePauseOfAll(r *run) error {
 		}
 	}
 	after := sumOutcomes(logs, resumeSecond+2, lastSecond)
-	fmt.Printf("pause of %v | healthy %s | from 2 s after %s\n", pause.Round(time.Millisecond), heavy.sumOutcomes(0, baseSeconds-1).formatLatency(), after.formatLatency())
+	var counts []int64
+	for index := range logs {
+		counts = append(counts, sumOutcomes(logs[index:index+1], resumeSecond+2, lastSecond).completedCount)
+	}
+	fmt.Printf("pause of %v | healthy %s | from 2 s after %s, by client %v\n", pause.Round(time.Millisecond), healthy.formatLatency(), after.formatLatency(), counts)
 	checkAtMost("every client has its share after, s", max(starvedUntil-resumeSecond, 0), 2)
 	checkAtMost("failed operations", float64(heavy.sumOutcomes(0, lastSecond).countFailures()), 0)
 	return nil
