@@ -138,11 +138,10 @@ func measurePauseOfAll(r *run) error {
 	if err := r.finishHeavyLoad(heavy, lastSecond); err != nil {
 		return err
 	}
-	// A client lacks its share while it completes less than half of an equal share of the healthy rate in a second.
-	healthy := heavy.sumOutcomes(0, baseSeconds-1)
-	minCount := healthy.completedCount / (baseSeconds - 1) / clientCount / 2
+	// A client lacks its share while it completes less than half of the mean in a second, or nothing.
 	resumeSecond, starvedUntil := baseSeconds+pause.Seconds(), 0.0
 	for second := resumeSecond; second+1 <= lastSecond; second += 0.25 {
+		minCount := max(sumOutcomes(logs, second, second+1).completedCount/clientCount/2, 1)
 		if slices.ContainsFunc(logs, func(log *outcomeLog) bool {
 			return sumOutcomes([]*outcomeLog{log}, second, second+1).completedCount < minCount
 		}) {
@@ -151,7 +150,7 @@ func measurePauseOfAll(r *run) error {
 			}
 		}
 	}
-	after := sumOutcomes(logs, resumeSecond+2, lastSecond)
+	healthy, after := heavy.sumOutcomes(0, baseSeconds-1), sumOutcomes(logs, resumeSecond+2, lastSecond)
 	var counts []int64
 	for index := range logs {
 		counts = append(counts, sumOutcomes(logs[index:index+1], resumeSecond+2, lastSecond).completedCount)
