@@ -21,7 +21,9 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
+	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
 	"bunting.example/wqkv/api/wqkv/v1/wqkvv1connect"
 	"bunting.example/wqkv/internal/base/bufferlimit"
 	"bunting.example/wqkv/internal/frontend/h2server"
@@ -30,7 +32,6 @@ import (
 )
 
 const (
-	maxMessageOperations = 10_000
 	// windowBytes admits about 4,000 small operations, or 32 with the largest values.
 	windowBytes            = 2 << 20
 	operationOverheadBytes = 512
@@ -42,13 +43,11 @@ const (
 	drainTimeout = 500 * time.Millisecond
 )
 
-type bidiStream = connect.BidiStream[encodedMessage, encodedMessage]
-
-var responseBuffers = sync.Pool{New: func() any { return new(encodedMessage) }}
+type bidiStream = connect.BidiStream[wqkvv1.StreamRequest, wqkvv1.StreamResponse]
 
 // unsentResponse has the sums of its results' shares of the window and charges to the meter.
 type unsentResponse struct {
-	*encodedMessage
+	results                  []*wqkvv1.StreamResult
 	shareBytes, chargedBytes int
 }
 
@@ -78,7 +77,7 @@ type operationStreamKey struct{}
 func (s *Service) buildStreamHandler(options connect.HandlerOption) http.Handler {
 	handler := connect.NewBidiStreamHandler(wqkvv1connect.KVStreamExecuteProcedure, func(ctx context.Context, call *bidiStream) error {
 		return ctx.Value(operationStreamKey{}).(*operationStream).serve(ctx, call)
-	}, options, connect.WithCodec(encodedCodec{}))
+	}, options, connect.WithCodec(streamCodec{}))
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if strings.Contains(request.Header.Get("Content-Type"), "json") {
 			port.WriteError(writer, request, newError(connect.CodeInvalidArgument, "the stream takes binary protobuf messages, not JSON"))
@@ -110,7 +109,7 @@ func (s *operationStream) serve(ctx context.Context, call *bidiStream) error {
 		case <-draining:
 			draining = nil
 			defer time.AfterFunc(drainTimeout, func() { s.stop(newReconnectError("the server is draining")) }).Stop()
-			if err := call.Send(&encodedMessage{drainingResponse}); err != nil {
+			if err := call.Send(&wqkvv1.StreamResponse{Draining: true}); err != nil {
 				return err
 			}
 		case <-s.hasWork:
@@ -133,7 +132,7 @@ func (s *operationStream) receiveOperations(callDeadline time.Time, call *bidiSt
 		s.stop(newReconnectError(fmt.Sprintf("the stream has had no complete message for %v", port.IdleTimeout)))
 	})
 	defer idleTimer.Stop()
-	for operations := [][]byte(nil); ; {
+	for {
 		request, err := call.Receive()
 		if connect.CodeOf(err) == connect.CodeResourceExhausted && !errors.Is(err, port.ErrUploadRefused) {
 			// connect's code for a message past the limit invites a retry.
@@ -142,41 +141,39 @@ func (s *operationStream) receiveOperations(callDeadline time.Time, call *bidiSt
 			return err
 		}
 		idleTimer.Reset(port.IdleTimeout)
-		var timeout time.Duration
-		if operations, timeout, err = parseStreamRequest(request.data, operations[:0]); err != nil {
+		if err := checkUnknownFields(request); err != nil {
 			return connect.NewError(connect.CodeInvalidArgument, err)
 		}
-		deadline := time.Now().Add(timeout)
-		if timeout == 0 || !callDeadline.IsZero() && callDeadline.Before(deadline) {
-			deadline = callDeadline
+		deadline := callDeadline
+		if timeout := request.Timeout.AsDuration(); request.Timeout != nil && timeout <= 0 {
+			return newError(connect.CodeInvalidArgument, "timeout is %v, expected a positive duration", timeout)
+		} else if timeout > 0 && (deadline.IsZero() || timeout < time.Until(deadline)) {
+			deadline = time.Now().Add(timeout)
 		}
-		if err := s.startOperations(operations, deadline); err != nil {
+		if err := s.startOperations(request.Operations, deadline); err != nil {
 			return err
 		}
-		clear(operations)
 		s.releaseUpload()
 	}
 }
 
 // startOperations waits for the window. It fails only with endError.
-func (s *operationStream) startOperations(operations [][]byte, deadline time.Time) error {
-	for len(operations) > 0 {
+func (s *operationStream) startOperations(operations []*wqkvv1.StreamOperation, deadline time.Time) error {
+	for _, operation := range operations {
+		shareBytes := operationOverheadBytes + proto.Size(operation)
 		s.mutex.Lock()
 		for s.usedBytes >= windowBytes && s.endError == nil {
 			s.hasCapacity.Wait()
 		}
-		count, baseBytes, err := 0, operationOverheadBytes+s.estimatedResultBytes, s.endError
-		for ; count < len(operations) && s.usedBytes < windowBytes && err == nil; count++ {
-			s.usedBytes += baseBytes + len(operations[count])
+		err := s.endError
+		if shareBytes += s.estimatedResultBytes; err == nil {
+			s.usedBytes += shareBytes
 		}
 		s.mutex.Unlock()
 		if err != nil {
 			return err
 		}
-		for _, operation := range operations[:count] {
-			s.startOperation(operation, baseBytes+len(operation), deadline)
-		}
-		operations = operations[count:]
+		s.startOperation(operation, shareBytes, deadline)
 	}
 	return nil
 }
@@ -191,7 +188,7 @@ func (s *operationStream) sendResults(call *bidiStream) error {
 	for index := range responses {
 		response := &responses[index]
 		s.mutex.Unlock()
-		err := call.Send(response.encodedMessage)
+		err := call.Send(&wqkvv1.StreamResponse{Results: response.results})
 		s.mutex.Lock()
 		if err != nil {
 			return err
@@ -199,7 +196,7 @@ func (s *operationStream) sendResults(call *bidiStream) error {
 		s.usedBytes -= response.shareBytes
 		s.meter.Add(-response.chargedBytes)
 		s.hasCapacity.Signal()
-		responseBuffers.Put(response.encodedMessage)
+		response.results = nil
 	}
 	if s.usedBytes > 0 {
 		return nil

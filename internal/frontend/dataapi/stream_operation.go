@@ -1,11 +1,13 @@
 package dataapi
 
 import (
+	"cmp"
 	"time"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
 
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
 	"bunting.example/wqkv/internal/core/command"
@@ -16,7 +18,10 @@ import (
 // maxUnrefusedResultBytes is the size up to which the window alone bounds the results.
 const maxUnrefusedResultBytes = 1 << 10
 
-var requestOneof = new(wqkvv1.StreamOperation).ProtoReflect().Descriptor().Oneofs().ByName("request")
+var (
+	requestOneof = new(wqkvv1.StreamOperation).ProtoReflect().Descriptor().Oneofs().ByName("request")
+	resultFields = new(wqkvv1.StreamResult).ProtoReflect().Descriptor().Fields()
+)
 
 // streamMethods is indexed by the field number that a method has in both StreamOperation and StreamResult.
 var streamMethods = func() map[protowire.Number]*keyMethod {
@@ -32,16 +37,18 @@ var streamMethods = func() map[protowire.Number]*keyMethod {
 	return methods
 }()
 
-// startOperation takes an encoded StreamOperation that has shareBytes of the window.
-func (s *operationStream) startOperation(operation []byte, shareBytes int, deadline time.Time) {
-	id, encoded, err := parseOperation(operation)
-	if err != nil {
-		s.queueError(id, shareBytes, connect.NewError(connect.CodeInvalidArgument, err))
+// startOperation takes an operation that has shareBytes of the window.
+func (s *operationStream) startOperation(operation *wqkvv1.StreamOperation, shareBytes int, deadline time.Time) {
+	id, field := operation.Id, operation.ProtoReflect().WhichOneof(requestOneof)
+	if field == nil {
+		s.queueError(id, shareBytes, newError(connect.CodeInvalidArgument, "the operation has no request that this server knows"))
 		return
 	}
-	number, method := encoded.number, streamMethods[encoded.number]
-	request := method.newRequest()
-	refusal := decodeRequest(encoded.content, request)
+	method, request := streamMethods[field.Number()], operation.ProtoReflect().Get(field).Message().Interface()
+	var refusal *connect.Error
+	if err := cmp.Or(checkUnknownFields(operation), checkUnknownFields(request)); err != nil {
+		refusal = connect.NewError(connect.CodeInvalidArgument, err)
+	}
 	if method.role > security.RoleRead && !s.canWrite {
 		refusal = newError(connect.CodePermissionDenied, "%s requires role %s", method.name, method.role)
 	}
@@ -52,7 +59,7 @@ func (s *operationStream) startOperation(operation []byte, shareBytes int, deadl
 	s.service.submit(method, request, deadline, func(result *command.Result, err *connect.Error) {
 		switch {
 		case err != nil:
-		case s.queueResult(id, shareBytes, number, method.buildResponse(result)):
+		case s.queueResult(buildStreamResult(id, field.Number(), method.buildOwnedResponse(result)), shareBytes):
 			return
 		case method.role == security.RoleRead:
 			err = newOverloadError("unsent results have reached their memory limit")
@@ -64,13 +71,20 @@ func (s *operationStream) startOperation(operation []byte, shareBytes int, deadl
 	})
 }
 
-func (s *operationStream) queueError(id uint64, shareBytes int, err *connect.Error) {
-	s.queueResult(id, shareBytes, errorField, &wqkvv1.StreamError{Code: uint32(err.Code()), Message: formatMessage(err), Reason: getReason(err)})
+func buildStreamResult(id uint64, number protowire.Number, response proto.Message) *wqkvv1.StreamResult {
+	result := &wqkvv1.StreamResult{Id: id}
+	result.ProtoReflect().Set(resultFields.ByNumber(number), protoreflect.ValueOfMessage(response.ProtoReflect()))
+	return result
 }
 
-// queueResult returns false, and does nothing, if outcome is a large response that the connection's account refuses.
-func (s *operationStream) queueResult(id uint64, shareBytes int, number protowire.Number, outcome proto.Message) bool {
-	sizeBytes := proto.Size(outcome)
+func (s *operationStream) queueError(id uint64, shareBytes int, err *connect.Error) {
+	failure := &wqkvv1.StreamError{Code: uint32(err.Code()), Message: formatMessage(err), Reason: getReason(err)}
+	s.queueResult(&wqkvv1.StreamResult{Id: id, Outcome: &wqkvv1.StreamResult_Error{Error: failure}}, shareBytes)
+}
+
+// queueResult returns false, and does nothing, if result has a large response that the connection's account refuses.
+func (s *operationStream) queueResult(result *wqkvv1.StreamResult, shareBytes int) bool {
+	sizeBytes := proto.Size(result)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.isClosed {
@@ -78,7 +92,7 @@ func (s *operationStream) queueResult(id uint64, shareBytes int, number protowir
 	}
 	// The estimate rises at once and falls slowly: one that is too high only costs throughput.
 	s.estimatedResultBytes = max(sizeBytes, s.estimatedResultBytes*7/8)
-	if sizeBytes <= maxUnrefusedResultBytes || number == errorField {
+	if sizeBytes <= maxUnrefusedResultBytes || result.GetError() != nil {
 		s.meter.Add(sizeBytes)
 	} else if !s.meter.Reserve(sizeBytes) {
 		return false
@@ -86,12 +100,11 @@ func (s *operationStream) queueResult(id uint64, shareBytes int, number protowir
 	if len(s.unsent) == 0 {
 		s.wakeSender()
 	}
-	if len(s.unsent) == 0 || len(s.unsent[len(s.unsent)-1].data) >= maxStreamResponseBytes {
-		message := responseBuffers.Get().(*encodedMessage)
-		message.data, s.unsent = message.data[:0], append(s.unsent, unsentResponse{encodedMessage: message})
+	if len(s.unsent) == 0 || s.unsent[len(s.unsent)-1].chargedBytes >= maxStreamResponseBytes {
+		s.unsent = append(s.unsent, unsentResponse{})
 	}
 	response := &s.unsent[len(s.unsent)-1]
-	response.data = appendResult(response.data, id, number, outcome, sizeBytes)
+	response.results = append(response.results, result)
 	response.shareBytes, response.chargedBytes = response.shareBytes+shareBytes, response.chargedBytes+sizeBytes
 	return true
 }
