@@ -1,17 +1,14 @@
 package dataapi
 
 import (
-	"bytes"
 	"io"
 	"net/http"
-	"slices"
 	"strconv"
 	"sync"
 	"time"
 
 	"connectrpc.com/connect"
 
-	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
 	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/frontend/h1server"
 	"bunting.example/wqkv/internal/frontend/port"
@@ -78,23 +75,10 @@ func (s *Service) buildJSONHandler(method *keyMethod, general http.Handler) http
 	})
 }
 
-// parsePlainGet returns the key of {"key":"..."}, or nil if body has another form or the key is not plain ASCII.
-func parsePlainGet(body []byte) []byte {
-	rest, hasName := bytes.CutPrefix(body, []byte(`{"key":`))
-	rest, hasQuote := bytes.CutPrefix(bytes.TrimLeft(rest, " "), []byte(`"`))
-	key, hasEnd := bytes.CutSuffix(rest, []byte(`"}`))
-	if !hasName || !hasQuote || !hasEnd || slices.ContainsFunc(key, func(c byte) bool { return c < ' ' || c > '~' || c == '"' || c == '\\' }) {
-		return nil
-	}
-	return key
-}
-
 // executeJSON appends the response to the request in body. timeout may be zero.
 func (s *Service) executeJSON(method *keyMethod, body, response []byte, timeout time.Duration) ([]byte, error) {
 	request := method.newRequest()
-	if get, isGet := request.(*wqkvv1.GetRequest); isGet && parsePlainGet(body) != nil {
-		get.Key = string(parsePlainGet(body))
-	} else if err := jsonCodec.Unmarshal(body, request); err != nil {
+	if err := jsonCodec.Unmarshal(body, request); err != nil {
 		return nil, newError(connect.CodeInvalidArgument, "unmarshal message: %v", err)
 	}
 	var deadline time.Time
