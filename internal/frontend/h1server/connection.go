@@ -14,8 +14,12 @@ import (
 	"bunting.example/wqkv/internal/base/bufferlimit"
 )
 
-// deadlineSlack is how much later than its timeout a deadline may be, so that a busy connection rarely sets one.
-const deadlineSlack = 10
+const (
+	// deadlineSlack is how much later than its timeout a deadline may be, so that a busy connection rarely sets one.
+	deadlineSlack = 10
+	// requestStartBytes end a connection's idle time in net/http, which discards the line breaks that lead them after a POST.
+	requestStartBytes = 4
+)
 
 // connection is served by one goroutine.
 type connection struct {
@@ -74,15 +78,11 @@ func (c *connection) serve(current *route) {
 			return
 		}
 		c.input = slices.Delete(c.input, 0, headBytes+current.bodyBytes)
-		if len(c.input) == 0 && !c.waitForRequest() {
+		if !c.waitForRequest() {
 			return
 		}
-		startTime = time.Now()
-		for headBytes = measureHead(c.input); headBytes == 0 && len(c.input) < maxHeadBytes; headBytes = measureHead(c.input) {
-			if !c.readInput(startTime, c.server.httpServer.ReadTimeout) {
-				return
-			}
-		}
+		// An incomplete header block has no route, so net/http reads the rest, and refuses a malformed line at once.
+		headBytes, startTime = measureHead(c.input), time.Now()
 		if current = c.findRoute(c.input[:headBytes]); current == nil {
 			c.returnToServer()
 			return
@@ -94,7 +94,13 @@ func (c *connection) serve(current *route) {
 func (c *connection) waitForRequest() bool {
 	c.setIdle(true)
 	defer c.setIdle(false)
-	return c.readInput(time.Now(), c.server.httpServer.IdleTimeout)
+	for startTime := time.Now(); len(c.input) < requestStartBytes; {
+		if !c.readInput(startTime, c.server.httpServer.IdleTimeout) {
+			return false
+		}
+	}
+	c.input = slices.Delete(c.input, 0, requestStartBytes-len(bytes.TrimLeft(c.input[:requestStartBytes], "\r\n")))
+	return true
 }
 
 func (c *connection) setIdle(isIdle bool) {

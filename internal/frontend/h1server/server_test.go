@@ -122,11 +122,12 @@ func TestResponsesEqualThoseOfNetHTTP(t *testing.T) {
 		formatRequest("/fast", "Padding: "+strings.Repeat("e", 2*maxHeadBytes)+"\r\n", "e"), formatRequest("/fast", "Folded: f\r\n f\r\n", "f"),
 		strings.ReplaceAll(plain, "\r", ""), "GET /fast HTTP/1.1\r\nHost: localhost\r\n\r\n", formatRequest("http://localhost/fast", "", "g"),
 		formatRequest("/fast", "Transfer-Encoding: chunked\r\n", "1\r\nh\r\n0\r\n\r\n"), formatRequest("/fast", "Expect: 100-continue\r\n", "i"),
+		plain + "\r\n", plain + "\n", plain + "\r\n\r\n",
 	}
 	lastRequests := []string{
 		"", formatRequest("/fast", "Content-Length: 1\r\n", smuggled), formatRequest("/fast", "Transfer-Encoding : chunked\r\n", "j"),
 		formatRequest("/fast", "Host: second\r\n", "k"), strings.Replace(plain, "Host: localhost\r\n", "", 1), strings.Replace(plain, "1.1", "1.0", 1),
-		formatRequest("/fast", "Value: \x00\r\n", "l"), strings.Replace(plain, "localhost", "local host", 1),
+		formatRequest("/fast", "Value: \x00\r\n", "l"), strings.Replace(plain, "localhost", "local host", 1), "\r\n\r\n\r\n",
 	}
 	selecting, reference := startServer(t, "/fast", time.Minute), startServer(t, "", time.Minute)
 	rapid.Check(t, func(t *rapid.T) {
@@ -163,6 +164,13 @@ func expectRest(t *testing.T, reader io.Reader, substring string) {
 	t.Helper()
 	if rest, err := io.ReadAll(reader); err != nil || !strings.Contains(string(rest), substring) {
 		t.Errorf("the connection ended with %q and error %v, expected %q", rest, err, substring)
+	}
+}
+
+func TestMalformedLineIsRefusedBeforeTheHeaderBlockEnds(t *testing.T) {
+	s := startServer(t, "/fast", time.Hour)
+	for _, input := range []string{"no request line\r\n", "POST /fast HTTP/1.1\r\nno header\r\n"} {
+		expectRest(t, s.openTakenConnection(t, input), "400 Bad Request")
 	}
 }
 
