@@ -2,11 +2,9 @@ package port
 
 import (
 	"bytes"
-	"compress/gzip"
 	"errors"
 	"fmt"
 	"io"
-	"math"
 	"strings"
 
 	"connectrpc.com/connect"
@@ -31,24 +29,8 @@ func BuildHandlerOptions(maxRequestBytes int, hooks JSONHooks) connect.HandlerOp
 		connect.WithCodec(JSONCodec{"json", hooks}),
 		connect.WithCodec(JSONCodec{"json; charset=utf-8", hooks}),
 		connect.WithReadMaxBytes(maxRequestBytes),
-		connect.WithCompression("gzip",
-			func() connect.Decompressor { return &limitedDecompressor{limitBytes: int64(maxRequestBytes)} },
-			func() connect.Compressor { return gzip.NewWriter(nil) }),
-		// Go clients accept gzip by default; responses stay uncompressed to save the node's CPU.
-		connect.WithCompressMinBytes(math.MaxInt),
+		buildCompressionOptions(maxRequestBytes),
 	)
-}
-
-// limitedDecompressor stops at limitBytes. connect's own decompresses all of an oversized message to report its size.
-type limitedDecompressor struct {
-	io.ReadCloser
-	reader     gzip.Reader
-	limitBytes int64
-}
-
-func (d *limitedDecompressor) Reset(source io.Reader) error {
-	d.ReadCloser = LimitBody(nil, &d.reader, d.limitBytes)
-	return d.reader.Reset(source)
 }
 
 // JSONCodec replaces connect's JSON codec, which omits "applied": false, and drops

@@ -95,6 +95,9 @@ func (s *Server) serveHTTP(writer http.ResponseWriter, request *http.Request) {
 		WriteError(writer, request, connect.NewError(connect.CodePermissionDenied, err))
 		return
 	}
+	if refuseUnknownEncoding(writer, request) {
+		return
+	}
 	if s.shedder.noteRequest(request) {
 		writer.Header().Set("Connection", "close")
 	}
