@@ -128,3 +128,19 @@ func TestNodeShutdownFailsNoCallBehindABalancer(t *testing.T) {
 		})
 	}
 }
+
+func TestIdleStreamOutlastsTheDefaultTimeoutsOfNginx(t *testing.T) {
+	// The defaults of 60 s are shortened, and the stream's location must override them.
+	address, _ := startBalancer(t, "nginx", startCluster(t, time.Hour),
+		"access_log off;", "access_log off; grpc_read_timeout 1s; grpc_send_timeout 1s; client_body_timeout 1s; send_timeout 1s;")
+	stream := wqkvv1connect.NewKVStreamClient(&http.Client{Transport: newHTTP2Transport(t)}, "http://"+address, connect.WithGRPC()).Execute(t.Context())
+	defer stream.CloseResponse() //nolint:errcheck // Receive has reported the outcome.
+	for _, idleDuration := range []time.Duration{0, 3 * time.Second} {
+		time.Sleep(idleDuration)
+		operation := &wqkvv1.StreamOperation{Request: &wqkvv1.StreamOperation_Get{Get: &wqkvv1.GetRequest{Key: "k"}}}
+		requireNoError(t, stream.Send(&wqkvv1.StreamRequest{Operations: []*wqkvv1.StreamOperation{operation}}))
+		_, err := stream.Receive()
+		requireNoError(t, err)
+	}
+	requireNoError(t, stream.CloseRequest())
+}
