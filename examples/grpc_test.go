@@ -62,8 +62,8 @@ func startLossyProxy(t *testing.T, address string, deliversAdd bool) string {
 }
 
 func TestGRPCClients(t *testing.T) {
-	const settled = "deposit: applied, balance 100\nrepeat: applied, balance 100\noverdraft: not applied, below_min_balance\nvalues: 100 none\n"
-	const canceled = "deposit: not applied, canceled\nrepeat: not applied, canceled\noverdraft: not applied, canceled\nvalues: none none\n"
+	const settled = "deposit: applied, balance 100\nrepeat: applied, balance 100\noverdraft: not applied, below_min_balance\nupdates: 8\nvalues: 100 none xxxxxxxx\n"
+	const canceled = "deposit: not applied, canceled\nrepeat: not applied, canceled\noverdraft: not applied, canceled\nupdates: 8\nvalues: none none xxxxxxxx\n"
 	binary := buildBinary(t, "../cmd/wqkv")
 	cluster := clustertest.Start(t, devcluster.Config{BinaryPath: binary})
 	addresses := listAddresses(cluster)

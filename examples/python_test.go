@@ -24,7 +24,7 @@ func TestPythonClient(t *testing.T) {
 	}
 	// The first endpoint is dead, so the client must move to the next one.
 	requireNoError(t, cluster.SignalNode("n1", syscall.SIGKILL))
-	const expected = "deposit: True 100\nsame request again: True 100\noverdraft: False 100\ncompare-and-set: True\nstale compare-and-set: False\nbalance: 70\n"
+	const expected = "deposit: True 100\nsame request again: True 100\noverdraft: False 100\ncompare-and-set: True\nstale compare-and-set: False\nbalance: 70\ndoubled: 8 17920\n"
 	if output, err := runScript("account/é", endpoints); err != nil || output != expected {
 		t.Errorf("script printed %q with error %v, expected %q", output, err, expected)
 	}

@@ -1,9 +1,10 @@
-// The services and the channel of both examples. With WQKV_TLS_CA, WQKV_TLS_CERT and WQKV_TLS_KEY set, it uses TLS.
+// What both examples share. With WQKV_TLS_CA, WQKV_TLS_CERT and WQKV_TLS_KEY set, the channel uses TLS.
 //
 // grpc-js does not implement the service config's healthCheckConfig. To avoid a slow node,
 // make the target a `wqkv proxy`, or a load balancer that checks /readyz.
 
 import { readFileSync } from "node:fs";
+import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
 
 import grpc from "@grpc/grpc-js";
@@ -28,4 +29,9 @@ export function openChannel(target) {
   const files = ["WQKV_TLS_CA", "WQKV_TLS_KEY", "WQKV_TLS_CERT"].map((name) => readFileSync(process.env[name]));
   // A list of addresses is no host name, so verify the name that every node's certificate has.
   return new grpc.Channel(target, grpc.credentials.createSsl(...files), { ...options, "grpc.ssl_target_name_override": "node.wqkv.internal" });
+}
+
+/** Sleeps for a random time below a limit that doubles from 10 ms to 1 s, so that competing callers spread out. */
+export function backOff(failureCount) {
+  return sleep(Math.random() * Math.min(10 * 2 ** failureCount, 1000));
 }

@@ -8,10 +8,11 @@ import { promisify } from "node:util";
 
 import grpc from "@grpc/grpc-js";
 
-import { DEFAULT_TARGET, KV, KVStream, openChannel } from "./channel.js";
+import { DEFAULT_TARGET, KV, KVStream, backOff, openChannel } from "./channel.js";
 
 const CALL_TIMEOUT_MS = 3000;
 const RESOLVE_TIMEOUT_MS = 60_000;
+const UPDATE_TIMEOUT_MS = 30_000;
 const PERMANENT_CODES = [grpc.status.INVALID_ARGUMENT, grpc.status.PERMISSION_DENIED, grpc.status.UNAUTHENTICATED];
 
 /** The write may have been applied. Keep its idempotency key, and resolve or resend it later. */
@@ -25,17 +26,28 @@ function callMethod(kv, method, request) {
   return promisify(kv[method]).call(kv, request, ...buildCallArguments());
 }
 
-/** Returns {applied, balance, reason}. Whatever fails, the result is true or UnsettledError is thrown. */
-async function add(kv, key, delta, idempotencyKey) {
+/** Returns the response of method or of Resolve. Whatever fails, it is true or UnsettledError is thrown. */
+async function sendWrite(kv, method, request) {
   const firstSentAt = { seconds: Math.floor(Date.now() / 1000) };
   try {
-    return await callMethod(kv, "Add", { key, delta, create: true, idempotency_key: idempotencyKey });
+    return await callMethod(kv, method, request);
   } catch (error) {
     // FAILED_PRECONDITION means that the idempotency key names another write, whose outcome is not this one's.
     if (error.code === grpc.status.FAILED_PRECONDITION) throw error;
     // No other code settles the write: it describes only the last of the library's attempts.
-    return resolveWrite(kv, { key, idempotency_key: idempotencyKey, first_sent_at: firstSentAt });
+    return resolveWrite(kv, { key: request.key, idempotency_key: request.idempotency_key, first_sent_at: firstSentAt });
   }
+}
+
+/** Replaces the value of key with computeValue(value). Returns false if no attempt was applied until the timeout. */
+async function update(kv, key, computeValue) {
+  const deadline = performance.now() + UPDATE_TIMEOUT_MS;
+  for (let conflictCount = 0; performance.now() < deadline; await backOff(conflictCount++)) {
+    const { value, version } = await callMethod(kv, "Get", { key });
+    const request = { key, value: computeValue(value), expected_version: version, idempotency_key: randomUUID() };
+    if ((await sendWrite(kv, "Put", request)).applied) return true;
+  }
+  return false;
 }
 
 /** Returns the write's first outcome. If it has none, this cancels it for good. */
@@ -72,10 +84,12 @@ async function runExample(key, target) {
   // A real service uses the payment's own ID, stored before the first send.
   const depositId = randomUUID();
   for (const [name, delta, paymentId] of [["deposit", "100", depositId], ["repeat", "100", depositId], ["overdraft", "-101", randomUUID()]]) {
-    const { applied, balance, reason } = await add(kv, key, delta, paymentId);
+    const { applied, balance, reason } = await sendWrite(kv, "Add", { key, delta, create: true, idempotency_key: paymentId });
     console.log(applied ? `${name}: applied, balance ${balance}` : `${name}: not applied, ${reason}`);
   }
-  console.log("values:", ...(await readValues(streams, [key, `${key}/missing`])));
+  const updates = await Promise.all(Array.from({ length: 8 }, () => update(kv, `${key}/marks`, (value) => Buffer.from(`${value}x`))));
+  console.log("updates:", updates.filter(Boolean).length);
+  console.log("values:", ...(await readValues(streams, [key, `${key}/missing`, `${key}/marks`])));
   channel.close();
 }
 

@@ -3,14 +3,13 @@
 // Usage: npm ci && node stream_client.js KEY COUNT [TARGET]
 
 import { randomUUID } from "node:crypto";
-import { setTimeout as sleep } from "node:timers/promises";
 
 import grpc from "@grpc/grpc-js";
 
-import { DEFAULT_TARGET, KVStream, openChannel } from "./channel.js";
+import { DEFAULT_TARGET, KVStream, backOff, openChannel } from "./channel.js";
 
 const MAX_IN_FLIGHT = 2000;
-const MAX_FAILURES = 10;
+const MAX_FAILURES = 30;
 const RETRYABLE_CODES = [grpc.status.UNAVAILABLE, grpc.status.RESOURCE_EXHAUSTED, grpc.status.UNKNOWN];
 
 /** Sends the operations of queue on one stream. Those that get no outcome return to queue. Returns the error that ended the stream, if any. */
@@ -62,7 +61,7 @@ async function runExample(key, count, target) {
       else console.error(`deposit ${result.id}: ${result.add?.reason ?? result.error.message}`);
     });
     if (failure && ++failureCount === MAX_FAILURES) throw new Error(`${queue.length} deposits have no known outcome`, { cause: failure });
-    if (failure) await sleep(Math.random() * 20 * 2 ** failureCount);
+    if (failure) await backOff(failureCount);
   }
   console.log(`applied: ${appliedCount}, streams: ${streamCount}, failed streams: ${failureCount}`);
   channel.close();

@@ -9,8 +9,11 @@ Usage: python3 grpc_client.py KEY [TARGET]
 With WQKV_TLS_CA, WQKV_TLS_CERT and WQKV_TLS_KEY set, it uses TLS.
 """
 
+import concurrent.futures
+import itertools
 import os
 import pathlib
+import random
 import sys
 import time
 import uuid
@@ -23,6 +26,7 @@ from wqkv.v1 import kv_pb2, kv_pb2_grpc, stream_pb2, stream_pb2_grpc
 DEFAULT_TARGET = "ipv4:127.0.0.1:7400,127.0.0.1:7401,127.0.0.1:7402"
 CALL_TIMEOUT_SECONDS = 3
 RESOLVE_TIMEOUT_SECONDS = 60
+UPDATE_TIMEOUT_SECONDS = 30
 PERMANENT_CODES = {grpc.StatusCode.INVALID_ARGUMENT, grpc.StatusCode.PERMISSION_DENIED, grpc.StatusCode.UNAUTHENTICATED}
 
 
@@ -43,20 +47,42 @@ def open_channel(target):
     return grpc.secure_channel(target, grpc.ssl_channel_credentials(*files), options)
 
 
-def add(kv, key, delta, idempotency_key):
-    """Return (applied, balance, reason). Whatever fails, the result is true or UnsettledError is raised."""
+def back_off(failure_count):
+    """Sleep for a random time below a limit that doubles from 10 ms to 1 s, so that competing callers spread out."""
+    time.sleep(random.uniform(0, min(0.01 * 2**failure_count, 1)))
+
+
+def send_write(kv, method, request):
+    """Return the response of method or of Resolve. Whatever fails, it is true or UnsettledError is raised."""
     first_sent_at = timestamp_pb2.Timestamp()
     first_sent_at.GetCurrentTime()
-    request = kv_pb2.AddRequest(key=key, delta=delta, create=True, idempotency_key=idempotency_key)
     try:
-        response = kv.Add(request, timeout=CALL_TIMEOUT_SECONDS, wait_for_ready=True)
+        return method(request, timeout=CALL_TIMEOUT_SECONDS, wait_for_ready=True)
     except grpc.RpcError as error:
         # FAILED_PRECONDITION means that the idempotency key names another write, whose outcome is not this one's.
         if error.code() == grpc.StatusCode.FAILED_PRECONDITION:
             raise
         # No other code settles the write: it describes only the last of the library's attempts.
-        response = resolve_write(kv, kv_pb2.ResolveRequest(key=key, idempotency_key=idempotency_key, first_sent_at=first_sent_at))
+        return resolve_write(kv, kv_pb2.ResolveRequest(key=request.key, idempotency_key=request.idempotency_key, first_sent_at=first_sent_at))
+
+
+def add(kv, key, delta, idempotency_key):
+    """Return (applied, balance, reason)."""
+    response = send_write(kv, kv.Add, kv_pb2.AddRequest(key=key, delta=delta, create=True, idempotency_key=idempotency_key))
     return response.applied, response.balance, response.reason
+
+
+def update(kv, key, compute_value):
+    """Replace the value of key with compute_value(value). Return False if no attempt was applied until the timeout."""
+    deadline = time.monotonic() + UPDATE_TIMEOUT_SECONDS
+    for conflict_count in itertools.count():
+        entry = kv.Get(kv_pb2.GetRequest(key=key), timeout=CALL_TIMEOUT_SECONDS, wait_for_ready=True)
+        request = kv_pb2.PutRequest(key=key, value=compute_value(entry.value), expected_version=entry.version, idempotency_key=str(uuid.uuid4()))
+        if send_write(kv, kv.Put, request).applied:
+            return True
+        if time.monotonic() > deadline:
+            return False
+        back_off(conflict_count)
 
 
 def resolve_write(kv, request):
@@ -97,7 +123,10 @@ def run_example(key, target):
         for name, delta, payment_id in ("deposit", 100, deposit_id), ("repeat", 100, deposit_id), ("overdraft", -101, str(uuid.uuid4())):
             applied, balance, reason = add(kv, key, delta, payment_id)
             print(f"{name}: applied, balance {balance}" if applied else f"{name}: not applied, {reason}")
-        print("values:", *read_values(channel, [key, key + "/missing"]))
+        with concurrent.futures.ThreadPoolExecutor(8) as pool:
+            updates = [pool.submit(update, kv, key + "/marks", lambda value: value + b"x") for _ in range(8)]
+        print("updates:", sum(future.result() for future in updates))
+        print("values:", *read_values(channel, [key, key + "/missing", key + "/marks"]))
 
 
 if __name__ == "__main__":

@@ -4,9 +4,11 @@ Usage: python3 wqkv_client.py KEY [URL ...]
 """
 
 import base64
+import concurrent.futures
 import http.client
 import itertools
 import json
+import random
 import secrets
 import sys
 import time
@@ -34,6 +36,11 @@ def generate_request_id():
     return str(uuid.UUID(int=bits))
 
 
+def back_off(failure_count):
+    """Sleep for a random time below a limit that doubles from 10 ms to 1 s, so that competing callers spread out."""
+    time.sleep(random.uniform(0, min(0.01 * 2**failure_count, 1)))
+
+
 class Client:
     """Calls the nodes in turn until one answers or timeout_seconds have passed."""
 
@@ -59,6 +66,17 @@ class Client:
         }
         return self._call_with_retries("Put", request)["applied"]
 
+    def update(self, key, compute_value):
+        """Replace the value of key, or None, with compute_value(value). Return False if it lost every race until the timeout."""
+        deadline = time.monotonic() + self._timeout_seconds
+        for conflict_count in itertools.count():
+            value, version = self.get(key)
+            if self.put(key, compute_value(value), version):
+                return True
+            if time.monotonic() > deadline:
+                return False
+            back_off(conflict_count)
+
     def add(self, key, delta, create=False, request_id=None):
         """Add delta unless the balance would be negative. Return (applied, balance)."""
         request = {"key": key, "delta": str(delta), "create": create, "request_id": request_id or generate_request_id()}
@@ -79,7 +97,7 @@ class Client:
             if code not in RETRYABLE_CODES or time.monotonic() > deadline:
                 raise WqkvError("unknown" if is_uncertain and request_id else code, message, request_id)
             self._endpoint = next(self._endpoints)
-            time.sleep(min(0.01 * 2**failure_count, 1))
+            back_off(failure_count)
 
     def _send_request(self, method, request):
         """Return (response, None, None), or (None, error code, message)."""
@@ -112,6 +130,9 @@ def run_example(key, endpoints):
     print("compare-and-set:", client.put(key, b"%d" % (int(value) - 30), version))
     print("stale compare-and-set:", client.put(key, b"0", version))
     print("balance:", int(client.get(key)[0]))
+    with concurrent.futures.ThreadPoolExecutor(8) as pool:
+        updates = [pool.submit(Client(endpoints).update, key, lambda value: b"%d" % (int(value) * 2)) for _ in range(8)]
+    print("doubled:", sum(update.result() for update in updates), int(client.get(key)[0]))
 
 
 if __name__ == "__main__":
