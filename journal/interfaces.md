@@ -235,3 +235,41 @@ Seven nodes, three generators of 10,000/s at once, two runs. Cells are read p99 
 | Go client | 3.0 / 6.1, 3.4 / 7.1 | 3.2 / 6.5, 3.6 / 7.0 | 2.8 / 5.9, 2.9 / 6.3 |
 | gRPC through the proxy | 4.1 / 8.2, 4.6 / 9.0 | 4.2 / 8.4, 5.2 / 9.6 | 4.2 / 8.0, 4.1 / 8.0 |
 | grpc-go with health checks | 4.1 / 7.9, 4.5 / 8.8 | 2,245 / 2,261, 2,228 / 2,245 | 3.9 / 7.7, 4.1 / 7.9 |
+
+## Which special paths stay
+
+The JSON target of 100 µs was withdrawn, and a special path now stays only if it alone gains a fifth of the CPU or the throughput. Each variant below lacks one path.
+`bench/run-local.sh BINARY --warm-up 1s --duration 6s --keys 100000`, seven nodes and the generator on an otherwise idle 32-vCPU EPYC, three alternating rounds.
+Nothing failed and every run was verified. The host withheld most CPU in the first round, and the very first run is an outlier.
+
+| JSON | 2,048 in flight: calls/s | Server CPU µs | 20,000/s: server CPU µs |
+|---|---|---|---|
+| As released | 61,600, 96,500, 98,000 | 117, 98, 94 | 286, 302, 293 |
+| Without `parsePlainGet` | 100,300, 92,400, 97,300 | 95, 97, 95 | 290, 300, 295 |
+| Without `h1server` | 72,200, 70,200, 70,100 | 131, 135, 135 | 328, 343, 331 |
+
+| Stream | Envelopes by hand: operations/s (server CPU µs) | Generated code |
+|---|---|---|
+| 8,192 in flight | 360,000 (27.1), 325,000 (30.5), 359,000 (27.5) | 352,000 (29.5), 326,000 (31.8), 385,000 (26.1) |
+| The same, reads only | 455,000 (17.8), 440,000 (18.5), 495,000 (16.4) | 408,000 (20.8), 424,000 (20.5), 503,000 (17.1) |
+| Reads of 64 KiB, 256 in flight | 31,300 (262), 29,600 (270), 31,500 (253) | 27,100 (284), 28,600 (293), 30,800 (272) |
+
+- **`parsePlainGet` is deleted.** It gained nothing.
+- **The hand-written envelopes are deleted.** They gained 14% of the CPU in their best round. The codec still counts a message's operations before decoding it, which bounds the decoded size.
+  A malformed operation now ends the stream instead of only itself. `8f30b3f` has both deleted paths.
+- **`h1server` stays**, against expectation: by medians it saves 28% of the CPU and adds 37% of throughput at saturation, and saves 11% at 20,000/s.
+
+A review had found that `h1server` differs from net/http in 6 of 60 cases, without listing them. Reading both gave three kinds. It refused a line break after a body, which net/http skips,
+and it waited for the end of a header block whose first line was malformed; it now skips the former, and returns every incomplete header block to net/http.
+The third remains: a caller that closes its side in the middle of a body gets no 400.
+
+## A loop of Get and Put after a pause
+
+200 updates/s arrive on one key through the Go client, each with its own loop, and all nodes are stopped for 3 s. Three alternating runs on a busy machine, observed for 9 s after the pause.
+
+| After a conflict | Attempts/s in the first second | Time until attempts are back near 200/s |
+|---|---|---|
+| Retry at once | 35,000, 32,000, 63,000 | Never, at 80 to 290 updates/s, in two runs; 7 s |
+| Sleep for a random time below 10 ms, doubling to 1 s | 5,600, 5,600, 5,400 | 8 s, 4 s, 4 s |
+
+The docs and the examples use the second.
