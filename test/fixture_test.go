@@ -23,7 +23,7 @@ var newFixturePath = flag.String("write-fixture", "", "save a new data directory
 
 const fixtureClusterName = "fixture"
 
-var fixtureServerArguments = []string{"--cluster-name", fixtureClusterName, "--min-log-size", "16KiB", "--machine", ""}
+var fixtureServerArguments = []string{"--cluster-name", fixtureClusterName, "--min-log-size", "16KiB"}
 
 // A fixture has the directories of five stopped nodes, with this data in checkpoints and in the log.
 var (
