@@ -121,7 +121,7 @@ func (s *Store) restoreRecords(request *command.Command) bool {
 		case decoded.kind == holdRecord && s.holds.byIdentity[decoded.identity] == nil:
 			restored := decoded.hold
 			s.holds.addHold(&restored)
-		case decoded.kind == transferRecord && s.transit.byIdentity.findTransfer(decoded.identity) == nil:
+		case decoded.kind == transferRecord && s.transit.byIdentity[decoded.identity] == nil:
 			s.transit.addTransfer(decoded.debit, findDestination(decoded.To, request))
 		}
 	}

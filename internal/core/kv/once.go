@@ -63,7 +63,7 @@ func (s *Store) HasRecord(write *command.Command) bool {
 
 // findFirstOutcome returns the record of digest. If that is a transfer in transit, only the fingerprint of first is final.
 func (s *Store) findFirstOutcome(digest *requestDigest) (first firstOutcome, pending *Transfer, found bool) {
-	if pending = s.transit.byIdentity.findTransfer(digest.identity); pending != nil {
+	if pending = s.transit.byIdentity[digest.identity]; pending != nil {
 		return pending.getOutcome(), pending, true
 	}
 	if digest.requestMs != retained {

@@ -220,7 +220,7 @@ func (s *Store) checkLoadedPayments() error {
 	switch table := &s.idempotency; {
 	case len(table.segments) != table.loadingCount || table.sweepCursor > len(table.segments):
 		return fmt.Errorf("%w: the idempotency table has %d segments, expected %d", ErrCorrupt, len(table.segments), table.loadingCount)
-	case len(s.holds.byIdentity) != len(s.holds.byDeadline) || s.transit.byIdentity.count != s.CountTransfers():
+	case len(s.holds.byIdentity) != len(s.holds.byDeadline) || len(s.transit.byIdentity) != s.CountTransfers():
 		return fmt.Errorf("%w: two holds or transfers have one identity", ErrCorrupt)
 	}
 	return nil

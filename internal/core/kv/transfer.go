@@ -24,9 +24,8 @@ import (
 // maxShardTransfers bounds the memory of the unsettled transfers of one source shard, over all its links.
 const maxShardTransfers = 64 << 10
 
-// Transfer is an amount in transit. It is immutable, except for nextInBucket, which no snapshot reads.
+// Transfer is an amount in transit. It is immutable.
 type Transfer struct {
-	nextInBucket *Transfer
 	debit
 	Destination quorum.ShardID
 	Sequence    uint64
@@ -65,7 +64,7 @@ type transitState struct {
 	// outboxes and inboxes are indexed by the shard at the other end.
 	outboxes   []outbox
 	inboxes    []inbox
-	byIdentity transferIndex
+	byIdentity map[identity]*Transfer
 	totals     debitTotals
 	// reported is the transfer of the last pending result.
 	reported *Transfer
@@ -92,7 +91,10 @@ func (t *transitState) addTransfer(source debit, destination quorum.ShardID) *Tr
 }
 
 func (t *transitState) indexTransfer(added *Transfer) {
-	t.byIdentity.addTransfer(added)
+	if t.byIdentity == nil {
+		t.byIdentity = map[identity]*Transfer{}
+	}
+	t.byIdentity[added.identity] = added
 	t.totals.addDebit(&added.debit, 1)
 }
 
@@ -228,7 +230,7 @@ func (s *Store) applyRefund(request *command.Command, keyHash, version uint64, r
 func (s *Store) finishTransfer(finished *Transfer, first firstOutcome, isUnanswered bool) {
 	link := &s.transit.outboxes[finished.Destination]
 	link.transfers[finished.Sequence-link.floor] = nil
-	s.transit.byIdentity.removeTransfer(finished)
+	delete(s.transit.byIdentity, finished.identity)
 	s.transit.totals.addDebit(&finished.debit, -1)
 	s.recordOutcome(&finished.requestDigest, first, nil)
 	if finished.requestMs != retained && (isUnanswered || finished.requestMs < s.horizonMs) {
