@@ -43,16 +43,12 @@ func (t *Transfer) FillResult(result *command.Result) { t.getOutcome().fillResul
 type outbox struct {
 	floor     uint64
 	transfers []*Transfer
-	// inline is the array of a short transfers, so that a link is one cache line.
-	inline [4]*Transfer
 }
 
 // inbox is the destination's end of a link. answers[i] is that to sequence floor+i.
 type inbox struct {
 	floor   uint64
 	answers []creditAnswer
-	// inline is the array of a short answers, so that a link is one cache line.
-	inline [32]creditAnswer
 }
 
 // creditAnswer is 0 if no Credit has arrived, and otherwise one more than its command.Reason.
@@ -73,7 +69,7 @@ type transitState struct {
 // getLinkEnd returns the element of peer, and extends ends if it has none.
 func getLinkEnd[End outbox | inbox](ends *[]End, peer quorum.ShardID) *End {
 	if missing := int(peer) + 1 - len(*ends); missing > 0 {
-		*ends = append(*ends, make([]End, missing)...) // A moved element uses its old inline array until that is empty.
+		*ends = append(*ends, make([]End, missing)...)
 	}
 	return &(*ends)[peer]
 }
@@ -82,9 +78,6 @@ func getLinkEnd[End outbox | inbox](ends *[]End, peer quorum.ShardID) *End {
 func (t *transitState) addTransfer(source debit, destination quorum.ShardID) *Transfer {
 	link := getLinkEnd(&t.outboxes, destination)
 	added := &Transfer{debit: source, Destination: destination, Sequence: link.floor + uint64(len(link.transfers))}
-	if len(link.transfers) == 0 && cap(link.transfers) <= len(link.inline) {
-		link.transfers = link.inline[:0]
-	}
 	link.transfers = append(link.transfers, added)
 	t.indexTransfer(added)
 	return added
@@ -181,9 +174,6 @@ func (s *Store) applyCredit(request *command.Command, keyHash, version uint64, r
 	if delivery.Floor > link.floor {
 		link.answers = slices.Delete(link.answers, 0, int(min(delivery.Floor-link.floor, uint64(len(link.answers)))))
 		link.floor = delivery.Floor
-	}
-	if len(link.answers) == 0 && cap(link.answers) <= len(link.inline) {
-		link.answers = link.inline[:0]
 	}
 	offset := int(delivery.Sequence - link.floor) // Decode keeps it below command.MaxLinkTransfers
 	if missing := offset + 1 - len(link.answers); missing > 0 {
