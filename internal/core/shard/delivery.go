@@ -66,12 +66,12 @@ type outboundLink struct {
 	openCount, inFlightCount int32
 	// progressAt is the time of the last answer, or since which openCount is positive.
 	progressAt time.Duration
-	window     deliveryWindow
 }
 
 type deliveries struct {
 	// list has the deliveries of all links, in the order of their start.
 	list  []*delivery
+	byID  map[deliveryID]*delivery
 	links []outboundLink
 	// stalledCount counts the deliveries on stalled links, as of the last tick.
 	stalledCount int
@@ -79,17 +79,10 @@ type deliveries struct {
 	snapshotNumber uint64
 }
 
-func (d *deliveries) findDelivery(destination quorum.ShardID, sequence uint64) *delivery {
-	if int(destination) >= len(d.links) {
-		return nil
-	}
-	return d.links[destination].window.findDelivery(sequence)
-}
-
 // findOrStartDelivery returns the delivery of an unsettled transfer.
 func (s *Shard) findOrStartDelivery(unsettled *kv.Transfer) *delivery {
 	d, id := &s.deliveries, deliveryID{unsettled.Destination, unsettled.Sequence}
-	if found := d.findDelivery(id.destination, id.sequence); found != nil {
+	if found := d.byID[id]; found != nil {
 		return found
 	}
 	if missing := int(id.destination) + 1 - len(d.links); missing > 0 {
@@ -97,7 +90,10 @@ func (s *Shard) findOrStartDelivery(unsettled *kv.Transfer) *delivery {
 	}
 	started, link := &delivery{Transfer: unsettled, deliveryID: id}, &d.links[id.destination]
 	d.list, started.waiters = append(d.list, started), started.firstWaiter[:0]
-	link.window.addDelivery(started)
+	if d.byID == nil {
+		d.byID = map[deliveryID]*delivery{}
+	}
+	d.byID[id] = started
 	if link.openCount++; link.openCount == 1 {
 		link.progressAt = s.env.Now
 	}
@@ -141,7 +137,7 @@ type CreditResult struct {
 
 // CompleteCredit takes the result of a credit. One from an earlier term is as good as any, since the destination's answer never changes.
 func (s *Shard) CompleteCredit(result CreditResult) {
-	sent := s.deliveries.findDelivery(result.Destination, result.Sequence)
+	sent := s.deliveries.byID[deliveryID{result.Destination, result.Sequence}]
 	if sent == nil || sent.state != deliveryInFlight {
 		return
 	}
@@ -213,7 +209,7 @@ func (s *Shard) tickDeliveries(store *kv.Store) {
 		s.proposeSettlements(batch)
 	}
 	if len(d.list) == 0 {
-		d.list = nil
+		d.list, d.byID = nil, nil // a Go map never shrinks
 	}
 }
 
@@ -231,9 +227,8 @@ func (s *Shard) proposeSettlements(credited []*delivery) {
 // forgetDelivery drops a settled delivery. It is queued, or has waiters, only if an entry of an earlier leader settled it.
 func (s *Shard) forgetDelivery(settled *delivery) {
 	s.failWaiters(settled, "another leader has settled the transfer")
-	link := &s.deliveries.links[settled.destination]
-	if link.window.removeDelivery(settled); settled.state == deliveryQueued {
-		link.openCount--
+	if delete(s.deliveries.byID, settled.deliveryID); settled.state == deliveryQueued {
+		s.deliveries.links[settled.destination].openCount--
 	}
 }
 

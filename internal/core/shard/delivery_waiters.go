@@ -41,7 +41,7 @@ func (s *Shard) reportCredited(credited *delivery) {
 func (s *Shard) reportRefund(payload []byte) {
 	var refund command.Command
 	if refund.Decode(payload) == nil {
-		if refunded := s.deliveries.findDelivery(refund.Delivery.Peer, refund.Delivery.Sequence); refunded != nil {
+		if refunded := s.deliveries.byID[deliveryID{refund.Delivery.Peer, refund.Delivery.Sequence}]; refunded != nil {
 			s.answerWaiters(refunded)
 		}
 	}
