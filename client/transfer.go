@@ -38,7 +38,8 @@ type VoidRequest struct {
 	IdempotencyKey string
 }
 
-// The reasons for a rejected Transfer or Capture that concern To. All of the amount has returned to From.
+// The reasons for a rejected Transfer or Capture that concern To, and for a Void after such a Capture.
+// All of the amount has returned to From.
 const (
 	ReasonDestinationNotFound   Reason = "destination_not_found"
 	ReasonDestinationNotANumber Reason = "destination_not_a_number"
@@ -51,6 +52,7 @@ const (
 	ReasonHoldNotFound Reason = "hold_not_found"
 	ReasonHoldExpired  Reason = "hold_expired"
 	ReasonHoldVoided   Reason = "hold_voided"
+	// ReasonHoldCaptured means that To has the money.
 	ReasonHoldCaptured Reason = "hold_captured"
 	// ReasonAmountExceedsHold leaves the hold open.
 	ReasonAmountExceedsHold Reason = "amount_exceeds_hold"

@@ -151,6 +151,13 @@ groups:
           summary: "{{ $value }} transfers of {{ $labels.job }} are debited and wait for the shard of their destination."
           runbook: docs/runbook.md#money-in-transit-or-held
 
+      - alert: WqkvLinksStopped
+        expr: sum by (job) (wqkv_links_stopped) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} links between shards of {{ $labels.job }} refuse transfers, because a rollback has lost acknowledged writes."
+          runbook: docs/runbook.md#stopped-links
+
       - alert: WqkvRefundsDeferred
         expr: sum by (job) (wqkv_deferred_refunds) > 0
         for: 5m

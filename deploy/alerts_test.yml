@@ -71,14 +71,16 @@ tests:
           - {labels: '{alertname="WqkvReplicaHalted",instance="1"}', value: 1}
           - {labels: '{alertname="WqkvFlushMarkerMissing",instance="2"}', value: 1}
 
-  - name: a stalled transfer and a deferred refund
+  - name: a stalled transfer, a stopped link and a deferred refund
     interval: 1m
     input_series:
       - {series: 'wqkv_transfers_stalled{job="wqkv",instance="1"}', values: 3x20}
+      - {series: 'wqkv_links_stopped{job="wqkv",instance="1"}', values: 1x20}
       - {series: 'wqkv_deferred_refunds{job="wqkv",instance="2"}', values: 1x20}
     promql_expr_test:
       - expr: *firing
         eval_time: 10m
         exp_samples:
           - {labels: '{alertname="WqkvTransfersStalled"}', value: 1}
+          - {labels: '{alertname="WqkvLinksStopped"}', value: 1}
           - {labels: '{alertname="WqkvRefundsDeferred"}', value: 1}

@@ -80,8 +80,10 @@ const expiry Kind = "expiry"
 // findCloser returns what has closed the hold according to an answered Capture or Void, or "" if its outcome is impossible.
 func findCloser(closing Operation) Kind {
 	switch isCapture := closing.Request.Kind == Capture; {
-	case closing.Response.OK || isCapture && closing.Reason == client.ReasonDestinationNotFound:
+	case closing.Response.OK:
 		return closing.Request.Kind
+	case closing.Reason == client.ReasonDestinationNotFound:
+		return Capture
 	case closing.Reason == client.ReasonHoldExpired:
 		return expiry
 	case closing.Reason == client.ReasonHoldVoided && isCapture:
@@ -102,13 +104,15 @@ func (l walletLedger) addClosing(hold Operation, closings []Operation) error {
 			return fmt.Errorf("%w: %v", ErrImpossibleOutcome, closing)
 		} else if findCloser(closing) != findCloser(answered[0]) {
 			return fmt.Errorf("%w: a hold was closed twice:\n%v\n%v", ErrAppliedTwice, answered[0], closing)
+		} else if (closing.Reason == client.ReasonDestinationNotFound) != (answered[0].Reason == client.ReasonDestinationNotFound) {
+			return fmt.Errorf("%w: a capture was both credited and refused:\n%v\n%v", ErrImpossibleOutcome, answered[0], closing)
 		}
 	}
 	if len(answered) == 0 || slices.ContainsFunc(closings, Operation.isUnresolvedWrite) {
 		l.isUndetermined[request.Key], l.isUndetermined[request.To] = true, true
 		return nil
 	}
-	// A rejection can report a capture that is still in transit, so only the closer's own answer ends the interval.
+	// Only the closer's own answer has the amount of a capture.
 	closer := findCloser(answered[0])
 	firstIndex := slices.IndexFunc(answered, func(closing Operation) bool { return closer == expiry || closing.Request.Kind == closer })
 	if firstIndex < 0 {

@@ -8,12 +8,12 @@ func init() {
 			testPackage: "core/engine", testName: "TestTransferIsAnsweredOnlyOnceCredited",
 		},
 		{
-			name: "credit_applied_on_every_delivery", file: "core/kv/transfer.go",
-			original: "if link.answers[offset] == 0 {", replacement: "{",
+			name: "credit_applied_on_every_delivery", file: "core/kv/inbox.go",
+			original: "if *answer == 0 {", replacement: "{",
 			testPackage: "core/engine", testName: "TestNextLeaderDeliversWithoutDoublingCredit",
 		},
 		{
-			name: "credit_below_floor_applied", file: "core/kv/transfer.go",
+			name: "credit_below_floor_applied", file: "core/kv/inbox.go",
 			original:    `setError(result, command.StatusExpired, "the source has already settled this transfer")` + "\n\t\treturn",
 			replacement: "link.floor, link.answers = delivery.Sequence, nil",
 			testPackage: "core/engine", testName: "TestNextLeaderDeliversWithoutDoublingCredit",
@@ -26,7 +26,7 @@ func init() {
 		{
 			name: "refund_after_credit_error", file: "core/shard/delivery.go",
 			original:    "sent.state = deliveryQueued\n\t\treturn",
-			replacement: "result.Reason = command.ReasonDestinationNotFound",
+			replacement: "sent.state, sent.refusal = deliveryAnswered, command.ReasonDestinationNotFound",
 			testPackage: "core/engine", testName: "TestLostAnswerToCreditCausesNoRefund",
 		},
 		{
@@ -36,8 +36,8 @@ func init() {
 		},
 		{
 			name: "refusal_reported_before_refund", file: "core/shard/delivery.go",
-			original:    "} else if s.canProposeChange() {\n\t\ts.proposeRefund(sent)",
-			replacement: "} else {\n\t\ts.env.result = command.Result{Status: result.Status, Reason: result.Reason}\n\t\ts.answerWaiters(sent)",
+			original:    "case s.canProposeChange():\n\t\ts.proposeRefund(sent)",
+			replacement: "default:\n\t\ts.answerWaiters(sent, func(_ kv.Relation, answer *command.Result) { *answer = command.Result{Status: result.status, Reason: result.reason} })",
 			testPackage: "core/engine", testName: "TestRefusalIsAnsweredAfterRefund",
 		},
 		{

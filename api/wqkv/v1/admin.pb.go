@@ -2720,8 +2720,10 @@ type PaymentStatus struct {
 	StalledCount int64 `protobuf:"varint,6,opt,name=stalled_count,json=stalledCount,proto3" json:"stalled_count,omitempty"`
 	// Outcomes that are kept for idempotency_retention.
 	IdempotencyRecordCount int64 `protobuf:"varint,7,opt,name=idempotency_record_count,json=idempotencyRecordCount,proto3" json:"idempotency_record_count,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// Pairs of shards that disagree after a rollback. They refuse transfers until `wqkv recover reset-links`.
+	StoppedLinkCount int64 `protobuf:"varint,8,opt,name=stopped_link_count,json=stoppedLinkCount,proto3" json:"stopped_link_count,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *PaymentStatus) Reset() {
@@ -2799,6 +2801,13 @@ func (x *PaymentStatus) GetStalledCount() int64 {
 func (x *PaymentStatus) GetIdempotencyRecordCount() int64 {
 	if x != nil {
 		return x.IdempotencyRecordCount
+	}
+	return 0
+}
+
+func (x *PaymentStatus) GetStoppedLinkCount() int64 {
+	if x != nil {
+		return x.StoppedLinkCount
 	}
 	return 0
 }
@@ -3051,7 +3060,7 @@ const file_wqkv_v1_admin_proto_rawDesc = "" +
 	"\x11InstallMapRequest\x12\x1f\n" +
 	"\vencoded_map\x18\x01 \x01(\fR\n" +
 	"encodedMap\"\x14\n" +
-	"\x12InstallMapResponse\"\xae\x02\n" +
+	"\x12InstallMapResponse\"\xdc\x02\n" +
 	"\rPaymentStatus\x12\x1d\n" +
 	"\n" +
 	"hold_count\x18\x01 \x01(\x03R\tholdCount\x12\x1f\n" +
@@ -3061,7 +3070,8 @@ const file_wqkv_v1_admin_proto_rawDesc = "" +
 	"\rtransit_count\x18\x04 \x01(\x03R\ftransitCount\x12%\n" +
 	"\x0etransit_amount\x18\x05 \x01(\x03R\rtransitAmount\x12#\n" +
 	"\rstalled_count\x18\x06 \x01(\x03R\fstalledCount\x128\n" +
-	"\x18idempotency_record_count\x18\a \x01(\x03R\x16idempotencyRecordCount2\x98\b\n" +
+	"\x18idempotency_record_count\x18\a \x01(\x03R\x16idempotencyRecordCount\x12,\n" +
+	"\x12stopped_link_count\x18\b \x01(\x03R\x10stoppedLinkCount2\x98\b\n" +
 	"\x05Admin\x12=\n" +
 	"\vGetNodeInfo\x12\x1b.wqkv.v1.GetNodeInfoRequest\x1a\x11.wqkv.v1.NodeInfo\x123\n" +
 	"\x04Init\x12\x14.wqkv.v1.InitRequest\x1a\x15.wqkv.v1.InitResponse\x12C\n" +

@@ -1287,7 +1287,8 @@ func (x *VoidRequest) GetIdempotencyKey() string {
 type VoidResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Applied bool                   `protobuf:"varint,1,opt,name=applied,proto3" json:"applied,omitempty"`
-	// If not applied: hold_not_found, hold_expired or hold_captured.
+	// If not applied: hold_not_found or hold_expired; hold_captured, once to has the money; or the
+	// destination reason of a Capture, after which all has returned to from.
 	Reason        string `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

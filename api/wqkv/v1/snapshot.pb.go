@@ -105,10 +105,11 @@ type ShardPart struct {
 	IdempotencyHorizonMs int64 `protobuf:"varint,5,opt,name=idempotency_horizon_ms,json=idempotencyHorizonMs,proto3" json:"idempotency_horizon_ms,omitempty"`
 	// The hashes of the deleted keys that an import must not create again.
 	Tombstones []uint64 `protobuf:"fixed64,6,rep,packed,name=tombstones,proto3" json:"tombstones,omitempty"`
-	// Runs of binary records, as in internal/core/kv/backup_records.go and snapshot_payments.go.
+	// Runs of binary records, as in internal/core/kv/backup_records.go and snapshot_links.go.
 	Records       []byte `protobuf:"bytes,7,opt,name=records,proto3" json:"records,omitempty"`
 	Links         []byte `protobuf:"bytes,8,opt,name=links,proto3" json:"links,omitempty"`
 	Transfers     []byte `protobuf:"bytes,9,opt,name=transfers,proto3" json:"transfers,omitempty"`
+	LinkProofs    []byte `protobuf:"bytes,10,opt,name=link_proofs,json=linkProofs,proto3" json:"link_proofs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -206,6 +207,13 @@ func (x *ShardPart) GetTransfers() []byte {
 	return nil
 }
 
+func (x *ShardPart) GetLinkProofs() []byte {
+	if x != nil {
+		return x.LinkProofs
+	}
+	return nil
+}
+
 var File_wqkv_v1_snapshot_proto protoreflect.FileDescriptor
 
 const file_wqkv_v1_snapshot_proto_rawDesc = "" +
@@ -215,7 +223,7 @@ const file_wqkv_v1_snapshot_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12'\n" +
 	"\x0fsnapshot_number\x18\x02 \x01(\x04R\x0esnapshotNumber\x12\x16\n" +
 	"\x06prefix\x18\x03 \x01(\tR\x06prefix\x12\x18\n" +
-	"\asalvage\x18\x04 \x01(\bR\asalvage\"\xcd\x02\n" +
+	"\asalvage\x18\x04 \x01(\bR\asalvage\"\xee\x02\n" +
 	"\tShardPart\x12#\n" +
 	"\rapplied_index\x18\x01 \x01(\x04R\fappliedIndex\x12(\n" +
 	"\aentries\x18\x02 \x03(\v2\x0e.wqkv.v1.EntryR\aentries\x12\x1f\n" +
@@ -228,7 +236,10 @@ const file_wqkv_v1_snapshot_proto_rawDesc = "" +
 	"tombstones\x12\x18\n" +
 	"\arecords\x18\a \x01(\fR\arecords\x12\x14\n" +
 	"\x05links\x18\b \x01(\fR\x05links\x12\x1c\n" +
-	"\ttransfers\x18\t \x01(\fR\ttransfers2\x8b\x01\n" +
+	"\ttransfers\x18\t \x01(\fR\ttransfers\x12\x1f\n" +
+	"\vlink_proofs\x18\n" +
+	" \x01(\fR\n" +
+	"linkProofs2\x8b\x01\n" +
 	"\tSnapshots\x12<\n" +
 	"\tReadShard\x12\x19.wqkv.v1.ReadShardRequest\x1a\x12.wqkv.v1.ShardPart0\x01\x12@\n" +
 	"\rReadShardRows\x12\x19.wqkv.v1.ReadShardRequest\x1a\x12.wqkv.v1.ShardPart0\x01B)Z'bunting.example/wqkv/api/wqkv/v1;wqkvv1b\x06proto3"

@@ -85,7 +85,12 @@ func (c *Command) SetBounds(minBalance, maxBalance *int64) {
 }
 
 // GetMinVersion returns the protocol version that a cluster needs for c.
-func (c *Command) GetMinVersion() protocol.Version { return protocol.Oldest }
+func (c *Command) GetMinVersion() protocol.Version {
+	if c.Kind == ResetLinks {
+		return protocol.Version3
+	}
+	return protocol.Oldest
+}
 
 // AppendForCluster appends the encoding of c for a cluster with shardCount data shards.
 func (c *Command) AppendForCluster(dst []byte, shardCount int) []byte {

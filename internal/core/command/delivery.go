@@ -2,6 +2,7 @@ package command
 
 import (
 	"encoding/binary"
+	"math"
 
 	"bunting.example/wqkv/internal/base/codec"
 	"bunting.example/wqkv/internal/core/quorum"
@@ -23,13 +24,32 @@ type Delivery struct {
 	// IsUnanswered, in a Settle or a Refund, means that no caller was waiting. The outcome
 	// is then kept for idempotency_retention, since a request ID may have expired by now.
 	IsUnanswered bool
-	// Sequence counts the link's transfers from 0.
+	// Sequence counts the link's transfers from the first sequence of its LinkEpoch.
 	Sequence uint64
 	// Floor, in a Credit, is a sequence below which the source has committed every transfer as settled.
 	Floor uint64
 	// SnapshotNumber is the source's in a Credit, whose result has the destination's as its Version.
 	// In a Settle or a Refund it is at least that of the destinations' answers.
 	SnapshotNumber uint64
+	// StampMs and IdentityHash, in a Credit, tell its transfer from another with the same sequence.
+	// Both are 0 for a transfer that was debited before protocol version 3.
+	StampMs      int64
+	IdentityHash uint64
+}
+
+func (d *Delivery) appendStamp(dst []byte) []byte {
+	if d.StampMs == 0 {
+		return dst
+	}
+	return codec.AppendUint64(binary.AppendUvarint(dst, uint64(d.StampMs)), d.IdentityHash)
+}
+
+func (d *Delivery) readStamp(reader *codec.Reader) {
+	if reader.Len() > 0 {
+		if d.StampMs, d.IdentityHash = int64(reader.Count(math.MaxInt64)), reader.Uint64(); d.StampMs == 0 {
+			reader.Fail()
+		}
+	}
 }
 
 func (d Delivery) appendTo(dst []byte) []byte {

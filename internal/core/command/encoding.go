@@ -45,7 +45,7 @@ func (c *Command) AppendTo(dst []byte) []byte {
 	case Restore:
 		dst = binary.AppendUvarint(append(dst, byte(c.RestoreStep)), c.BackupID)
 		dst = binary.AppendVarint(codec.AppendBytes(dst, c.Value), c.HorizonMs)
-	case Resolve:
+	case Resolve, Stamp:
 		dst = binary.AppendVarint(dst, c.UnixMs)
 	case Transfer:
 		dst = binary.AppendUvarint(codec.AppendBytes(dst, c.Destination), uint64(c.Amount))
@@ -54,10 +54,10 @@ func (c *Command) AppendTo(dst []byte) []byte {
 		dst = binary.AppendUvarint(dst, uint64(c.Amount))
 	case Credit:
 		dst = binary.AppendUvarint(c.Delivery.appendTo(dst), c.Delivery.Sequence-c.Delivery.Floor)
-		dst = binary.AppendUvarint(dst, uint64(c.Amount))
+		dst = c.Delivery.appendStamp(binary.AppendUvarint(dst, uint64(c.Amount)))
 	case Refund:
 		dst = append(AppendSettlement(dst, c.Delivery), byte(c.Delivery.Reason))
-	case Settle, Release, Snapshot:
+	case Settle, Release, Snapshot, Suspend, ResetLinks:
 		dst = codec.AppendBytes(dst, c.Value)
 	case Advance:
 		dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(c.ClockMs)), uint64(c.RetentionMs))
@@ -114,7 +114,7 @@ func (c *Command) Decode(src []byte) error {
 	case Restore:
 		c.RestoreStep = RestoreStep(reader.Byte())
 		c.BackupID, c.Value, c.HorizonMs = reader.Uvarint(), reader.Bytes(), reader.Varint()
-	case Resolve:
+	case Resolve, Stamp:
 		c.UnixMs = reader.Varint()
 	case Transfer:
 		c.Destination, c.Amount = reader.Bytes(), readAmount(&reader)
@@ -125,10 +125,11 @@ func (c *Command) Decode(src []byte) error {
 		c.Delivery = readDelivery(&reader)
 		c.Delivery.Floor = c.Delivery.Sequence - uint64(reader.Count(int(min(c.Delivery.Sequence, MaxLinkTransfers-1))))
 		c.Amount = readAmount(&reader)
+		c.Delivery.readStamp(&reader)
 	case Refund:
 		c.Delivery = ReadSettlement(&reader)
 		c.Delivery.Reason = Reason(reader.Byte())
-	case Settle, Release, Snapshot:
+	case Settle, Release, Snapshot, Suspend, ResetLinks:
 		c.Value = reader.Bytes()
 	case Advance:
 		c.ClockMs, c.RetentionMs, c.UnixMs = int64(reader.Count(maxClockMs)), int64(reader.Count(maxClockMs)), reader.Varint()

@@ -44,6 +44,12 @@ const (
 	Snapshot
 	// Turn reads the base of a Put; see TurnStep.
 	Turn
+	// Stamp makes UnixMs the stamp of the transfers that follow.
+	Stamp
+	// Suspend stalls or stops the links of the deliveries in Value; see AppendSuspension.
+	Suspend
+	// ResetLinks performs the LinkReset in Value.
+	ResetLinks
 
 	// KindCount is one more than the highest Kind.
 	KindCount
@@ -52,6 +58,7 @@ const (
 var kindNames = []string{
 	"", "get", "scan", "put", "delete", "add", "expire", "fence", "import", "restore",
 	"resolve", "transfer", "capture", "void", "credit", "settle", "refund", "release", "advance", "snapshot", "turn",
+	"stamp", "suspend", "reset_links",
 }
 
 func (k Kind) String() string { return formatEnum(kindNames, "kind", uint8(k)) }
@@ -70,20 +77,22 @@ func (k Kind) IsWrite() bool {
 func (k Kind) NamesEarlierWrite() bool { return k.isIn(1<<Resolve | 1<<Capture | 1<<Void) }
 
 // IsShardWide reports whether k is a caller's command that names a shard and no key.
-func (k Kind) IsShardWide() bool { return k == Fence || k == Restore || k == Snapshot }
+func (k Kind) IsShardWide() bool { return k.isIn(1<<Fence | 1<<Restore | 1<<Snapshot | 1<<ResetLinks) }
 
 // ChangesSnapshot reports whether k can change a key or an outcome that a client can read.
 func (k Kind) ChangesSnapshot() bool {
-	return !k.isIn(1<<Expire | 1<<Settle | 1<<Advance | 1<<Snapshot)
+	return !k.isIn(1<<Expire | 1<<Settle | 1<<Advance | 1<<Snapshot | 1<<Stamp | 1<<Suspend)
 }
 
 // IsLeaderOnly reports whether only a shard's leader may propose k.
 func (k Kind) IsLeaderOnly() bool {
-	return k.isIn(1<<Expire | 1<<Settle | 1<<Refund | 1<<Release | 1<<Advance)
+	return k.isIn(1<<Expire | 1<<Settle | 1<<Refund | 1<<Release | 1<<Advance | 1<<Stamp | 1<<Suspend)
 }
 
 // NeedsShardCount reports whether k can start a delivery, whose destination depends on Command.ShardCount.
-func (k Kind) NeedsShardCount() bool { return k.isIn(1<<Transfer | 1<<Capture | 1<<Restore) }
+func (k Kind) NeedsShardCount() bool {
+	return k.isIn(1<<Transfer | 1<<Capture | 1<<Restore | 1<<ResetLinks)
+}
 
 func formatEnum(names []string, typeName string, value uint8) string {
 	if int(value) < len(names) && names[value] != "" {

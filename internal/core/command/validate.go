@@ -39,6 +39,9 @@ func (c *Command) Validate(maxValueBytes int) error {
 	case c.Kind == Snapshot:
 		_, err := DecodeSnapshotRequest(c.Value)
 		return err
+	case c.Kind == ResetLinks:
+		_, err := DecodeLinkReset(c.Value)
+		return err
 	case c.Kind != Get && c.Kind != Turn && c.Kind != Credit && !c.Kind.IsWrite():
 		return nil
 	case len(c.Key) == 0:

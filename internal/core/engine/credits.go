@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"bunting.example/wqkv/internal/base/invariant"
+	"bunting.example/wqkv/internal/base/protocol"
 	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/core/quorum"
 	"bunting.example/wqkv/internal/core/shard"
@@ -20,12 +21,19 @@ func (h *replicaHost) SendCredit(destination quorum.ShardID, credit *command.Com
 	h.host.SendCredit(destination, credit)
 }
 
+func (h *replicaHost) GetStampMs() int64 {
+	if h.clusterMap == nil || !h.clusterMap.Supports(protocol.Version3) {
+		return 0
+	}
+	return max(h.now.UnixMs, 1)
+}
+
 // CompleteCredit takes the result of one Host.SendCredit.
 func (e *Engine) CompleteCredit(result CreditResult) {
 	if e.env.CreditsInFlight--; e.env.CreditsInFlight < 0 {
-		invariant.Failf("credit %d from shard %d to shard %d completed with none in flight", result.Sequence, result.Source, result.Destination)
+		invariant.Failf("credit %d from shard %d completed with none in flight", result.Delivery.Sequence, result.Delivery.Peer)
 	}
-	if source := e.findShard(result.Source); source != nil {
+	if source := e.findShard(result.Delivery.Peer); source != nil {
 		source.CompleteCredit(result)
 		e.markDirty(source)
 	}

@@ -5,8 +5,8 @@ import (
 	"slices"
 
 	"bunting.example/wqkv/internal/core/command"
-	"bunting.example/wqkv/internal/core/engine"
 	"bunting.example/wqkv/internal/core/quorum"
+	"bunting.example/wqkv/internal/core/shard"
 )
 
 // sentCredit is one SendCredit. The script plays the router: nothing is delivered or answered without it.
@@ -37,7 +37,5 @@ func (c *cluster) deliverCredit(sent sentCredit) command.Result {
 }
 
 func (s sentCredit) complete(result command.Result) {
-	s.sender.engine.CompleteCredit(engine.CreditResult{
-		Source: s.Delivery.Peer, Destination: s.destination, Sequence: s.Delivery.Sequence, Status: result.Status, Reason: result.Reason,
-	})
+	s.sender.engine.CompleteCredit(shard.BuildCreditResult(s.destination, s.Delivery, &result))
 }

@@ -15,10 +15,49 @@ import (
 )
 
 // The fingerprint of a closing says what closed the hold. That of a Capture covers its amount, and is odd.
+// From protocol version 3, that of a Capture of the whole hold covers the hold's amount, is even and has wholeCaptureMark.
 const (
 	voidFingerprint   = 0
 	expiryFingerprint = 2
+	wholeCaptureMark  = 4
 )
+
+func markWholeCapture(fingerprint uint32) uint32 { return fingerprint&^1 | wholeCaptureMark }
+
+// Relation says how a request relates to the one whose outcome decides its answer.
+type Relation uint8
+
+const (
+	// RelationSame is that of the request itself, of a repeat and of a Resolve.
+	RelationSame Relation = iota
+	// RelationVoid is that of a Void to a Capture.
+	RelationVoid
+	// RelationOtherAmount is that of a Capture to one with another amount.
+	RelationOtherAmount
+)
+
+// fillRelatedResult says that a hold is captured only if the money has arrived. Otherwise every closing gets the Capture's rejection.
+func (o firstOutcome) fillRelatedResult(relation Relation, result *command.Result) {
+	switch {
+	case relation == RelationSame || o.reason != command.ReasonNone:
+		o.fillResult(result)
+	case relation == RelationVoid:
+		firstOutcome{reason: command.ReasonHoldCaptured}.fillResult(result)
+	default:
+		setError(result, command.StatusReused, "the hold was already captured with another amount")
+	}
+}
+
+// relateToCapture compares a Capture or a Void, whose fingerprint is own, with the Capture that has the fingerprint first.
+func relateToCapture(request *command.Command, own, first uint32) Relation {
+	switch isWhole := first == markWholeCapture(first); {
+	case request.Kind == command.Void:
+		return RelationVoid
+	case own == first || isWhole && (request.Amount == 0 || markWholeCapture(own) == first):
+		return RelationSame
+	}
+	return RelationOtherAmount
+}
 
 // The interval between the attempts of a deferred refund doubles within these bounds.
 const (
@@ -56,18 +95,16 @@ func (s *Store) applyClosing(request *command.Command, keyHash, version uint64, 
 		// The hold may still be on its way. It must never open, or a repeat of this rejected request would close it.
 		s.resolveWrite(digest, noDeadline, result)
 		firstOutcome{reason: command.ReasonHoldNotFound}.fillResult(result)
-	case first.fingerprint == closing.fingerprint && pending != nil:
-		s.reportPending(pending, result)
-	case first.fingerprint == closing.fingerprint:
+	case first.fingerprint == voidFingerprint && request.Kind == command.Void:
 		first.fillResult(result)
 	case first.fingerprint == voidFingerprint:
 		firstOutcome{reason: command.ReasonHoldVoided}.fillResult(result)
 	case first.fingerprint == expiryFingerprint:
 		firstOutcome{reason: command.ReasonHoldExpired}.fillResult(result)
-	case request.Kind == command.Void:
-		firstOutcome{reason: command.ReasonHoldCaptured}.fillResult(result)
+	case pending != nil:
+		s.reportPending(pending, relateToCapture(request, closing.fingerprint, first.fingerprint), result)
 	default:
-		setError(result, command.StatusReused, "the hold was already captured with another amount")
+		first.fillRelatedResult(relateToCapture(request, closing.fingerprint, first.fingerprint), result)
 	}
 }
 
@@ -82,9 +119,14 @@ func (s *Store) captureHold(open *hold, request *command.Command, closing reques
 	if captured.requestDigest = closing; request.Amount > 0 {
 		captured.Amount = request.Amount
 	}
+	if captured.Amount == open.Amount && s.transit.stampMs != 0 {
+		explicit := *request
+		explicit.Amount = open.Amount
+		captured.fingerprint = markWholeCapture(s.digestRequest(&explicit, open.keyHash).fingerprint)
+	}
 	s.closeHold(open)
 	captured.version, captured.balance = s.returnAmount(&open.debit, open.Amount-captured.Amount, version, 0)
-	s.reportPending(s.transit.addTransfer(captured, destination), result)
+	s.reportPending(s.transit.addTransfer(captured, destination), RelationSame, result)
 }
 
 // closeHold starts the retention of the outcome of the Transfer that opened the hold.

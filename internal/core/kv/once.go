@@ -33,7 +33,7 @@ func (s *Store) applyWriteOnce(request *command.Command, keyHash, version uint64
 	case first.reason != command.ReasonCanceled && first.fingerprint != digest.fingerprint:
 		refuseReuse(request, result)
 	case pending != nil:
-		s.reportPending(pending, result)
+		s.reportPending(pending, RelationSame, result)
 	case first.reason == command.ReasonCanceled || first.reason != command.ReasonNone && request.Kind == command.Put:
 		location := s.keys.findKey(keyHash, request.Key)
 		result.Reason = first.reason
@@ -101,10 +101,10 @@ func (s *Store) resolveWrite(digest requestDigest, firstSentMs int64, result *co
 	}
 	switch {
 	case pending != nil:
-		s.reportPending(pending, result)
-	case found:
+		s.reportPending(pending, RelationSame, result)
+	case found && first.reason != command.ReasonExpired:
 		first.fillResult(result)
-	case isForgettable:
+	case found || isForgettable:
 		*result = command.Result{Status: command.StatusNotFound, Reason: command.ReasonExpired}
 	default:
 		first = firstOutcome{reason: command.ReasonCanceled}

@@ -96,10 +96,11 @@ func TestRejectedPutsHaveSmallOutcomes(t *testing.T) {
 	const putCount = 4400
 	c := newTestCluster(t, 1, nil)
 	c.putValue("large", strings.Repeat("x", command.MaxValueBytes))
+	version := c.execute(command.Command{Kind: command.Get, Key: []byte("large")}).Version
 	for range putCount {
 		put := command.Command{Kind: command.Put, Flags: command.FlagSmallOutcome, Key: []byte("large"), RequestID: command.NewRequestID()}
 		for range 2 {
-			if result := c.expectOutcome(put, "version_mismatch"); len(result.Value) != command.MaxValueBytes || result.Version != 1 {
+			if result := c.expectOutcome(put, "version_mismatch"); len(result.Value) != command.MaxValueBytes || result.Version != version {
 				t.Fatalf("the rejection has %d bytes at version %d, expected the current value", len(result.Value), result.Version)
 			}
 		}

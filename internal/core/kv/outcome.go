@@ -85,7 +85,9 @@ type firstOutcome struct {
 
 func (o firstOutcome) fillResult(result *command.Result) {
 	*result = command.Result{Reason: o.reason, Version: o.version, Balance: o.balance}
-	if o.reason != command.ReasonNone {
+	if o.reason == command.ReasonExpired {
+		setError(result, command.StatusExpired, "the outcome of the transfer was lost in a rollback; it may have been applied")
+	} else if o.reason != command.ReasonNone {
 		result.Status = command.StatusRejected
 	}
 }

@@ -16,9 +16,9 @@ const (
 
 // testCluster is the data shards of a cluster. Its methods do what their leaders would.
 type testCluster struct {
-	t       reporter
-	shards  []*testShard
-	clockMs int64
+	t                reporter
+	shards           []*testShard
+	clockMs, stampMs int64
 }
 
 func newTestCluster(t reporter, shardCount int, balances map[string]int64) *testCluster {
@@ -26,10 +26,19 @@ func newTestCluster(t reporter, shardCount int, balances map[string]int64) *test
 	for range shardCount {
 		c.shards = append(c.shards, newTestShard())
 	}
+	c.stampShards()
 	for key, balance := range balances {
 		c.putValue(key, strconv.FormatInt(balance, 10))
 	}
 	return c
+}
+
+// stampShards starts a new term in every shard.
+func (c *testCluster) stampShards() {
+	c.stampMs++
+	for _, shard := range c.shards {
+		shard.execute(command.Command{Kind: command.Stamp, UnixMs: testStartMs + c.stampMs})
+	}
 }
 
 func (c *testCluster) findShardID(key []byte) quorum.ShardID {
@@ -94,15 +103,17 @@ func (c *testCluster) buildCredit(sent *Transfer) command.Command {
 	return sent.BuildCredit(c.findShardID(sent.From), floor)
 }
 
-// settleTransfer logs the destination's answer in the source.
-func (c *testCluster) settleTransfer(sent *Transfer, answer command.Result) {
+// settleTransfer logs the destination's answer in the source, and returns the result of that entry.
+func (c *testCluster) settleTransfer(sent *Transfer, answer command.Result) command.Result {
 	delivery := command.Delivery{Peer: sent.Destination, Sequence: sent.Sequence, Reason: answer.Reason}
-	switch answer.Status {
-	case command.StatusOK:
-		c.findShard(sent.From).execute(command.Command{Kind: command.Settle, Value: command.AppendSettlement(nil, delivery)})
-	case command.StatusRejected:
-		c.execute(command.Command{Kind: command.Refund, Key: sent.From, Delivery: delivery})
-	}
+	entry := map[command.Status]command.Command{
+		command.StatusOK:       {Kind: command.Settle, Value: command.AppendSettlement(nil, delivery)},
+		command.StatusRejected: {Kind: command.Refund, Key: sent.From, Delivery: delivery},
+		command.StatusReused:   {Kind: command.Suspend, Value: command.AppendSuspension(nil, delivery, command.SuspensionUndelivered)},
+		command.StatusExpired:  {Kind: command.Suspend, Value: command.AppendSuspension(nil, delivery, command.SuspensionInDoubt)},
+		command.StatusUnknown:  {Kind: command.Settle},
+	}[answer.Status]
+	return c.findShard(sent.From).execute(entry)
 }
 
 func (c *testCluster) deliverTransfers() {

@@ -4,7 +4,7 @@ package kv
 //
 //	clock:        the shard's clock, the generations and the segment count of the idempotency table
 //	idempotency:  one segment, as in memory
-//	link:         both ends of the links with one shard
+//	link:         both ends of the links with one shard; see snapshot_links.go
 //	transfer:     a run of unsettled transfers
 //	hold:         a run of holds, ordered by identity
 
@@ -16,98 +16,27 @@ import (
 	"slices"
 
 	"bunting.example/wqkv/internal/base/codec"
-	"bunting.example/wqkv/internal/core/quorum"
 )
 
-const (
-	maxSectionDebits = 256
-	maxPeerShard     = 1 << 16
-	// maxOutboxTransfers exceeds command.MaxLinkTransfers, because a restore can merge links.
-	maxOutboxTransfers = 1 << 26
-)
-
-// Link is the state of the links between a shard and Peer, in both directions.
-type Link struct {
-	Peer quorum.ShardID
-	// Every transfer to Peer below OutboxFloor is settled, and OutboxNext is the sequence of the next one.
-	OutboxFloor, OutboxNext uint64
-	// Peer has settled every transfer below InboxFloor. No Credit at InboxNext or above has arrived.
-	InboxFloor, InboxNext uint64
-	answers               []creditAnswer
-}
-
-// IsCredited reports whether the shard has credited the transfer from Peer with sequence, which must be at least InboxFloor.
-func (l *Link) IsCredited(sequence uint64) bool {
-	return sequence < l.InboxNext && l.answers[sequence-l.InboxFloor] == credited
-}
-
-// AppendTo appends the encoding of l.
-func (l *Link) AppendTo(dst []byte) []byte {
-	for _, field := range [...]uint64{uint64(l.Peer), l.OutboxFloor, l.OutboxNext - l.OutboxFloor, l.InboxFloor} {
-		dst = binary.AppendUvarint(dst, field)
-	}
-	return codec.AppendBytes(dst, l.answers)
-}
-
-// ReadLink reads what Link.AppendTo wrote. The result aliases the reader's data.
-func ReadLink(reader *codec.Reader) Link {
-	link := Link{Peer: quorum.ShardID(reader.Count(maxPeerShard)), OutboxFloor: uint64(reader.Count(math.MaxInt64))}
-	link.OutboxNext, link.InboxFloor = link.OutboxFloor+uint64(reader.Count(maxOutboxTransfers)), reader.Uvarint()
-	link.answers = reader.Bytes()
-	link.InboxNext = link.InboxFloor + uint64(len(link.answers))
-	return link
-}
-
-// AppendTo appends the encoding of t.
-func (t *Transfer) AppendTo(dst []byte) []byte {
-	return binary.AppendUvarint(binary.AppendUvarint(t.appendTo(dst), uint64(t.Destination)), t.Sequence)
-}
-
-// ReadTransfer reads what Transfer.AppendTo wrote.
-func ReadTransfer(reader *codec.Reader) *Transfer {
-	return &Transfer{debit: readDebit(reader), Destination: quorum.ShardID(reader.Count(maxPeerShard)), Sequence: reader.Uvarint()}
-}
+const maxSectionDebits = 256
 
 type paymentsView struct {
 	clockMs     int64
 	generations generations
 	segments    [][]byte
-	links       []Link
-	transfers   []*Transfer
-	holds       []*hold
+	transitView
+	holds []*hold
 }
 
 func (s *Store) capturePayments() paymentsView {
-	view := paymentsView{clockMs: s.clockMs, generations: s.idempotency.generations, holds: slices.Clone(s.holds.byDeadline)}
+	view := paymentsView{clockMs: s.clockMs, generations: s.idempotency.generations, transitView: s.transit.buildView(), holds: slices.Clone(s.holds.byDeadline)}
 	view.generations.seals = slices.Clone(view.generations.seals)
 	view.segments = make([][]byte, len(s.idempotency.segments))
 	for index := range view.segments {
 		view.segments[index] = s.idempotency.segments[index].data
 	}
-	for peer := range max(len(s.transit.outboxes), len(s.transit.inboxes)) {
-		link := Link{Peer: quorum.ShardID(peer)}
-		link.OutboxFloor, link.OutboxNext = s.GetOutbox(link.Peer)
-		for sequence := link.OutboxFloor; sequence < link.OutboxNext; sequence++ {
-			if unsettled := s.FindTransfer(link.Peer, sequence); unsettled != nil {
-				view.transfers = append(view.transfers, unsettled)
-			}
-		}
-		if peer < len(s.transit.inboxes) {
-			received := &s.transit.inboxes[peer]
-			link.InboxFloor, link.InboxNext, link.answers = received.floor, received.floor+uint64(len(received.answers)), slices.Clone(received.answers)
-		}
-		if link.OutboxNext > 0 || link.InboxNext > 0 {
-			view.links = append(view.links, link)
-		}
-	}
 	return view
 }
-
-// GetLinks returns the links that have ever carried a transfer, ordered by Peer. It must not be modified.
-func (s *Snapshot) GetLinks() []Link { return s.payments.links }
-
-// GetTransfers returns the unsettled transfers. Their destinations may have credited them. It must not be modified.
-func (s *Snapshot) GetTransfers() []*Transfer { return s.payments.transfers }
 
 func (v *paymentsView) iterateSections(yield func(tag sectionTag, payload []byte) bool) {
 	if (v.clockMs != 0 || len(v.segments) > 0 || v.generations.horizonMs != 0 || len(v.generations.seals) > 0) && !yield(clockSection, v.encodeClock()) {
@@ -118,15 +47,10 @@ func (v *paymentsView) iterateSections(yield func(tag sectionTag, payload []byte
 			return
 		}
 	}
-	for index := range v.links {
-		if !yield(linkSection, v.links[index].AppendTo(nil)) {
-			return
-		}
-	}
 	holds := slices.SortedFunc(slices.Values(v.holds), func(a, b *hold) int {
 		return cmp.Or(cmp.Compare(a.hash, b.hash), cmp.Compare(a.keyHash, b.keyHash), cmp.Compare(a.check, b.check))
 	})
-	_ = yieldDebits(transferSection, v.transfers, (*Transfer).AppendTo, yield) && yieldDebits(holdSection, holds, (*hold).appendTo, yield)
+	_ = v.yieldSections(yield) && yieldDebits(holdSection, holds, (*hold).appendTo, yield)
 }
 
 func yieldDebits[Debit *Transfer | *hold](tag sectionTag, debits []Debit, appendTo func(Debit, []byte) []byte, yield func(sectionTag, []byte) bool) bool {
@@ -174,26 +98,12 @@ func (s *Store) loadPaymentSection(tag sectionTag, fields *codec.Reader) {
 		if !s.idempotency.loadSegment(fields.Take(fields.Len())) {
 			fields.Fail()
 		}
-	case linkSection:
-		link := ReadLink(fields)
-		*getLinkEnd(&s.transit.outboxes, link.Peer) = outbox{floor: link.OutboxFloor, transfers: make([]*Transfer, link.OutboxNext-link.OutboxFloor)}
-		*getLinkEnd(&s.transit.inboxes, link.Peer) = inbox{floor: link.InboxFloor, answers: slices.Clone(link.answers)}
-	case transferSection:
-		for fields.Len() > 0 {
-			loaded := ReadTransfer(fields)
-			if floor, next := s.GetOutbox(loaded.Destination); loaded.Sequence < floor || loaded.Sequence >= next {
-				fields.Fail()
-			} else {
-				s.transit.outboxes[loaded.Destination].transfers[loaded.Sequence-floor] = loaded
-				s.transit.indexTransfer(loaded)
-			}
-		}
 	case holdSection:
 		for fields.Len() > 0 {
 			s.holds.addHold(readHold(fields))
 		}
 	default:
-		fields.Fail()
+		s.loadTransitSection(tag, fields)
 	}
 }
 
@@ -220,8 +130,8 @@ func (s *Store) checkLoadedPayments() error {
 	switch table := &s.idempotency; {
 	case len(table.segments) != table.loadingCount || table.sweepCursor > len(table.segments):
 		return fmt.Errorf("%w: the idempotency table has %d segments, expected %d", ErrCorrupt, len(table.segments), table.loadingCount)
-	case len(s.holds.byIdentity) != len(s.holds.byDeadline) || len(s.transit.byIdentity) != s.CountTransfers():
-		return fmt.Errorf("%w: two holds or transfers have one identity", ErrCorrupt)
+	case len(s.holds.byIdentity) != len(s.holds.byDeadline):
+		return fmt.Errorf("%w: two holds have one identity", ErrCorrupt)
 	}
 	return nil
 }

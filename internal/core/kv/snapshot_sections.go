@@ -24,6 +24,9 @@ const (
 	transferSection
 	holdSection
 	snapshotNumberSection
+	stampSection
+	linkStateSection
+	transferStateSection
 )
 
 const maxSectionTombstones = 4096

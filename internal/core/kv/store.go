@@ -47,6 +47,8 @@ type PaymentStats struct {
 	HoldCount, HeldAmount, DeferredRefundCount int64
 	// TransitCount and TransitAmount cover the transfers that are debited and not settled.
 	TransitCount, TransitAmount int64
+	// StoppedLinkCount counts the links from the shard whose two ends disagree.
+	StoppedLinkCount int64
 }
 
 // NewStore returns an empty store.
@@ -73,6 +75,8 @@ func (s *Store) Apply(index uint64, encoded []byte, keyHash uint64, result *comm
 		}
 		s.horizonMs = max(s.horizonMs, request.HorizonMs)
 		s.outcomes.dropExpiredBuckets(s.horizonMs)
+	case request.Kind == command.Stamp:
+		s.transit.stampMs = max(request.UnixMs, 1)
 	case request.BackupID != s.restore.getActiveID():
 		s.refuseForRestore(result)
 	case request.Kind < command.Resolve || request.Kind == command.Transfer:
@@ -96,6 +100,10 @@ func (s *Store) applyPaymentStep(request *command.Command, keyHash, version uint
 		s.applySettle(request.Value)
 	case command.Refund:
 		s.applyRefund(request, keyHash, version, result)
+	case command.Suspend:
+		s.applySuspend(request.Value)
+	case command.ResetLinks:
+		s.applyLinkReset(request, result)
 	case command.Release:
 		s.applyRelease(request, keyHash, version)
 	case command.Advance:
@@ -155,7 +163,7 @@ func (s *Store) Stats() Stats {
 		Payments: PaymentStats{
 			IdempotencyCount: s.idempotency.recordCount,
 			HoldCount:        s.holds.totals.count, HeldAmount: s.holds.totals.getAmount(), DeferredRefundCount: s.holds.refundCount,
-			TransitCount: s.transit.totals.count, TransitAmount: s.transit.totals.getAmount(),
+			TransitCount: s.transit.totals.count, TransitAmount: s.transit.totals.getAmount(), StoppedLinkCount: int64(s.transit.stoppedCount),
 		},
 		IsRestoring: s.IsRestoring(), CaptureCount: s.CountCaptures(),
 	}

@@ -11,9 +11,10 @@ package kv
 //   - The inbox has the answer to every Credit from its floor on, and applies none below it.
 //   - The inbox's floor is at most the outbox's, since a Credit carries a committed floor.
 //
-// So a Credit may be lost, repeated, reordered or delayed without bound.
+// So a Credit may be lost, repeated, reordered or delayed without bound. link_recovery.go covers the loss of committed entries.
 
 import (
+	"fmt"
 	"slices"
 
 	"bunting.example/wqkv/internal/base/codec"
@@ -29,41 +30,62 @@ type Transfer struct {
 	debit
 	Destination quorum.ShardID
 	Sequence    uint64
+	// stampMs is that of the shard at the debit.
+	stampMs int64
+	// Suspension is set once the destination has answered that the link's ends disagree.
+	Suspension command.Suspension
+}
+
+func (t *Transfer) getDelivery() command.Delivery {
+	return command.Delivery{Peer: t.Destination, Sequence: t.Sequence}
 }
 
 // BuildCredit returns the delivery of t from the shard source, whose link to the destination has floor.
 func (t *Transfer) BuildCredit(source quorum.ShardID, floor uint64) command.Command {
-	return command.Command{Kind: command.Credit, Key: t.To, Amount: t.Amount, Delivery: command.Delivery{Peer: source, Sequence: t.Sequence, Floor: floor}}
+	delivery := command.Delivery{Peer: source, Sequence: t.Sequence, Floor: floor}
+	if t.stampMs != 0 {
+		delivery.StampMs, delivery.IdentityHash = t.stampMs, t.hash
+	}
+	return command.Command{Kind: command.Credit, Key: t.To, Amount: t.Amount, Delivery: delivery}
 }
 
-// FillResult sets result to the outcome of t once its destination has credited it.
-func (t *Transfer) FillResult(result *command.Result) { t.getOutcome().fillResult(result) }
+// IsDeliveredBy reports whether delivery, which has the sequence of t, is that of a credit of t.
+func (t *Transfer) IsDeliveredBy(delivery command.Delivery) bool {
+	return delivery.StampMs == t.stampMs && (t.stampMs == 0 || delivery.IdentityHash == t.hash)
+}
+
+// FillResult sets result to the answer to a request that has waited for t, once its destination has credited it.
+func (t *Transfer) FillResult(relation Relation, result *command.Result) {
+	t.getOutcome().fillRelatedResult(relation, result)
+}
 
 // outbox is the source's end of a link. transfers[i] has sequence floor+i, and is nil if it is settled.
 type outbox struct {
 	floor     uint64
 	transfers []*Transfer
+	outboxFlags
 }
 
-// inbox is the destination's end of a link. answers[i] is that to sequence floor+i.
-type inbox struct {
-	floor   uint64
-	answers []creditAnswer
+// outboxFlags each make a link refuse new transfers.
+type outboxFlags struct {
+	// isStalled lasts until the next settlement, and isStopped until the next epoch.
+	isStalled, isStopped bool
 }
 
-// creditAnswer is 0 if no Credit has arrived, and otherwise one more than its command.Reason.
-type creditAnswer = byte
-
-const credited = creditAnswer(command.ReasonNone) + 1
+func (o *outbox) getNext() uint64 { return o.floor + uint64(len(o.transfers)) }
 
 type transitState struct {
 	// outboxes and inboxes are indexed by the shard at the other end.
-	outboxes   []outbox
-	inboxes    []inbox
-	byIdentity map[identity]*Transfer
-	totals     debitTotals
-	// reported is the transfer of the last pending result.
-	reported *Transfer
+	outboxes     []outbox
+	inboxes      []inbox
+	byIdentity   map[identity]*Transfer
+	totals       debitTotals
+	stoppedCount int
+	// stampMs is that of the last Stamp. It is 0 until protocol version 3, whose rules it switches on.
+	stampMs int64
+	// reported and reportedRelation describe the last pending result.
+	reported         *Transfer
+	reportedRelation Relation
 }
 
 // getLinkEnd returns the element of peer, and extends ends if it has none.
@@ -77,18 +99,27 @@ func getLinkEnd[End outbox | inbox](ends *[]End, peer quorum.ShardID) *End {
 // addTransfer gives source the next sequence of the link to destination.
 func (t *transitState) addTransfer(source debit, destination quorum.ShardID) *Transfer {
 	link := getLinkEnd(&t.outboxes, destination)
-	added := &Transfer{debit: source, Destination: destination, Sequence: link.floor + uint64(len(link.transfers))}
-	link.transfers = append(link.transfers, added)
-	t.indexTransfer(added)
+	added := &Transfer{debit: source, Destination: destination, Sequence: link.getNext(), stampMs: t.stampMs}
+	link.transfers = append(link.transfers, nil)
+	t.insertTransfer(added)
 	return added
 }
 
-func (t *transitState) indexTransfer(added *Transfer) {
+// insertTransfer requires that the outbox has a slot for the sequence of added.
+func (t *transitState) insertTransfer(added *Transfer) {
 	if t.byIdentity == nil {
 		t.byIdentity = map[identity]*Transfer{}
 	}
-	t.byIdentity[added.identity] = added
+	link := &t.outboxes[added.Destination]
+	link.transfers[added.Sequence-link.floor], t.byIdentity[added.identity] = added, added
 	t.totals.addDebit(&added.debit, 1)
+}
+
+func (t *transitState) removeTransfer(removed *Transfer) {
+	link := &t.outboxes[removed.Destination]
+	link.transfers[removed.Sequence-link.floor] = nil
+	delete(t.byIdentity, removed.identity)
+	t.totals.addDebit(&removed.debit, -1)
 }
 
 // CountTransfers returns the number of unsettled transfers.
@@ -103,7 +134,12 @@ func (s *Store) GetOutbox(destination quorum.ShardID) (floor, next uint64) {
 		return 0, 0
 	}
 	link := &s.transit.outboxes[destination]
-	return link.floor, link.floor + uint64(len(link.transfers))
+	return link.floor, link.getNext()
+}
+
+// IsLinkStalled reports that a leader has logged the silence of destination, and no answer since.
+func (s *Store) IsLinkStalled(destination quorum.ShardID) bool {
+	return int(destination) < len(s.transit.outboxes) && s.transit.outboxes[destination].isStalled
 }
 
 // FindTransfer returns the transfer with sequence on the link to destination, or nil unless it is unsettled.
@@ -114,22 +150,36 @@ func (s *Store) FindTransfer(destination quorum.ShardID, sequence uint64) *Trans
 	return nil
 }
 
-// GetPendingTransfer returns the transfer for which the last Apply gave command.RefusalTransferPending.
-func (s *Store) GetPendingTransfer() *Transfer { return s.transit.reported }
-
-func (s *Store) reportPending(pending *Transfer, result *command.Result) {
-	*result = command.Result{Status: command.StatusUnknown, Refusal: command.RefusalTransferPending}
-	s.transit.reported = pending
+// GetPendingTransfer returns the transfer for which the last Apply gave command.RefusalTransferPending, and the relation of that entry to it.
+func (s *Store) GetPendingTransfer() (*Transfer, Relation) {
+	return s.transit.reported, s.transit.reportedRelation
 }
 
-// admitTransfer reports whether the link to destination has capacity. A refusal is not an outcome, so a resend may succeed.
+func (s *Store) reportPending(pending *Transfer, relation Relation, result *command.Result) {
+	*result = command.Result{Status: command.StatusUnknown, Refusal: command.RefusalTransferPending}
+	s.transit.reported, s.transit.reportedRelation = pending, relation
+}
+
+// admitTransfer reports whether the link to destination takes a transfer. A refusal is not an outcome, so a resend may succeed.
 func (s *Store) admitTransfer(destination quorum.ShardID, result *command.Result) bool {
-	if floor, next := s.GetOutbox(destination); next-floor < command.MaxLinkTransfers && s.transit.totals.count < maxShardTransfers {
+	switch link := getLinkEnd(&s.transit.outboxes, destination); {
+	case link.isStopped:
+		*result = RefuseDestination(destination, "disagrees with the shard of `from` after a rollback (see `wqkv status`)")
+	case link.isStalled:
+		*result = RefuseDestination(destination, "is not answering")
+	case len(link.transfers) >= command.MaxLinkTransfers || s.transit.totals.count >= maxShardTransfers:
+		setError(result, command.StatusExhausted, "too many transfers from the shard of `from` are in transit")
+		result.Refusal = command.RefusalTransitLimit
+	default:
 		return true
 	}
-	setError(result, command.StatusExhausted, "too many transfers from the shard of `from` are in transit")
-	result.Refusal = command.RefusalTransitLimit
 	return false
+}
+
+// RefuseDestination returns the refusal of a transfer or a capture whose destination has the given fault.
+func RefuseDestination(destination quorum.ShardID, fault string) command.Result {
+	message := fmt.Sprintf("shard %d, which has the key `to`, %s, so this attempt moved no money", destination, fault)
+	return command.Result{Status: command.StatusUnavailable, Refusal: command.RefusalDestinationUnavailable, Message: message}
 }
 
 func findDestination(key []byte, request *command.Command) quorum.ShardID {
@@ -155,39 +205,8 @@ func (s *Store) applyTransfer(request *command.Command, digest requestDigest, ve
 	if request.HoldTimeoutMs > 0 {
 		s.openHold(debited, request.HoldTimeoutMs, result)
 	} else {
-		s.reportPending(s.transit.addTransfer(debited, destination), result)
+		s.reportPending(s.transit.addTransfer(debited, destination), RelationSame, result)
 	}
-}
-
-var destinationReasons = [...]command.Reason{
-	command.ReasonNotFound:   command.ReasonDestinationNotFound,
-	command.ReasonOverflow:   command.ReasonDestinationOverflow,
-	command.ReasonNotANumber: command.ReasonDestinationNotANumber,
-}
-
-func (s *Store) applyCredit(request *command.Command, keyHash, version uint64, result *command.Result) {
-	link, delivery := getLinkEnd(&s.transit.inboxes, request.Delivery.Peer), request.Delivery
-	if delivery.Sequence < link.floor {
-		setError(result, command.StatusExpired, "the source has already settled this transfer")
-		return
-	}
-	if delivery.Floor > link.floor {
-		link.answers = slices.Delete(link.answers, 0, int(min(delivery.Floor-link.floor, uint64(len(link.answers)))))
-		link.floor = delivery.Floor
-	}
-	offset := int(delivery.Sequence - link.floor) // Decode keeps it below command.MaxLinkTransfers
-	if missing := offset + 1 - len(link.answers); missing > 0 {
-		link.answers = append(link.answers, make([]creditAnswer, missing)...)
-	}
-	if link.answers[offset] == 0 {
-		location := s.keys.findKey(keyHash, request.Key)
-		balance, reason := buildCredit(request.Amount, false).evaluate(location.record)
-		if reason == command.ReasonNone {
-			s.putBalance(&location, request.Key, balance, version)
-		}
-		link.answers[offset] = creditAnswer(destinationReasons[reason]) + 1
-	}
-	firstOutcome{reason: command.Reason(link.answers[offset] - 1), version: s.captures.number}.fillResult(result)
 }
 
 func (s *Store) applySettle(settlements []byte) {
@@ -218,10 +237,8 @@ func (s *Store) applyRefund(request *command.Command, keyHash, version uint64, r
 }
 
 func (s *Store) finishTransfer(finished *Transfer, first firstOutcome, isUnanswered bool) {
-	link := &s.transit.outboxes[finished.Destination]
-	link.transfers[finished.Sequence-link.floor] = nil
-	delete(s.transit.byIdentity, finished.identity)
-	s.transit.totals.addDebit(&finished.debit, -1)
+	s.transit.removeTransfer(finished)
+	s.transit.outboxes[finished.Destination].isStalled = false
 	s.recordOutcome(&finished.requestDigest, first, nil)
 	if finished.requestMs != retained && (isUnanswered || finished.requestMs < s.horizonMs) {
 		s.idempotency.addOutcome(finished.identity, first)

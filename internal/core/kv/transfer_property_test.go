@@ -147,9 +147,14 @@ func TestTransfersConserveMoney(t *testing.T) {
 			"resendRequest": m.resendRequest,
 			"stepDelivery":  m.stepDelivery,
 			"restoreBackup": m.restoreBackup,
-			"advanceClock":  func(t *rapid.T) { m.advanceClock(rapid.Int64Range(0, 100).Draw(t, "elapsedMs")) },
-			"reloadShard":   func(t *rapid.T) { m.reloadShard(rapid.IntRange(0, len(m.shards)-1).Draw(t, "shard")) },
-			"":              m.verifyTotal,
+			"resetLinks": func(t *rapid.T) {
+				if inDoubt := m.resetLinks(); len(inDoubt) > 0 {
+					t.Fatalf("%+v are in doubt without a rollback", inDoubt)
+				}
+			},
+			"advanceClock": func(t *rapid.T) { m.advanceClock(rapid.Int64Range(0, 100).Draw(t, "elapsedMs")) },
+			"reloadShard":  func(t *rapid.T) { m.reloadShard(rapid.IntRange(0, len(m.shards)-1).Draw(t, "shard")) },
+			"":             m.verifyTotal,
 		})
 		m.verifyBalances(t)
 	})

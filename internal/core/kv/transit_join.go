@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"bunting.example/wqkv/internal/base/codec"
+	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/core/quorum"
 )
 
@@ -12,6 +13,8 @@ import (
 type ShardTransit struct {
 	// Links is a run of Link.AppendTo, and Transfers one of Transfer.AppendTo, in the order of Snapshot.GetLinks and GetTransfers.
 	Links, Transfers []byte
+	// Proofs is a run of Link.AppendProofs for all of Links. It is empty in the snapshots of earlier releases.
+	Proofs []byte
 }
 
 // JoinTransfers returns the record of each unsettled transfer in the snapshots of all data shards,
@@ -20,7 +23,7 @@ type ShardTransit struct {
 func JoinTransfers(shards []ShardTransit) (records []Record, err error) {
 	cursors := make([]linkCursor, len(shards))
 	for index := range shards {
-		cursors[index].reader = codec.NewReader(shards[index].Links)
+		cursors[index] = linkCursor{reader: codec.NewReader(shards[index].Links), proofs: codec.NewReader(shards[index].Proofs)}
 	}
 	for index := range shards {
 		shard := quorum.ShardID(index + 1)
@@ -40,6 +43,7 @@ func JoinTransfers(shards []ShardTransit) (records []Record, err error) {
 				count++
 			}
 			peerEnd := cursors[link.Peer-1].seekLink(shard)
+			peerEnd.enterEpoch(command.GetLinkEpoch(link.OutboxFloor))
 			if err := checkLink(shard, &link, &peerEnd, unsettled[:count]); err != nil {
 				return nil, err
 			}
@@ -65,6 +69,9 @@ func checkLink(shard quorum.ShardID, link, peerEnd *Link, unsettled []*Transfer)
 	}
 	for sequence := peerEnd.InboxFloor; sequence < link.OutboxNext; sequence++ {
 		if len(unsettled) > 0 && unsettled[0].Sequence == sequence {
+			if peerEnd.hasOtherTransfer(unsettled[0]) {
+				return fmt.Errorf("shard %d was copied with a transfer whose sequence shard %d has credited to another", shard, link.Peer)
+			}
 			unsettled = unsettled[1:]
 		} else if sequence >= peerEnd.InboxNext || peerEnd.answers[sequence-peerEnd.InboxFloor] == 0 {
 			return fmt.Errorf("shard %d was copied with a settled transfer whose credit is not in the copy of shard %d", shard, link.Peer)
@@ -73,16 +80,33 @@ func checkLink(shard quorum.ShardID, link, peerEnd *Link, unsettled []*Transfer)
 	return nil
 }
 
+// enterEpoch does to the inbox what the first credit of a later epoch would.
+func (l *Link) enterEpoch(epoch command.LinkEpoch) {
+	if first := epoch.GetFirstSequence(); l.InboxFloor < first {
+		l.InboxFloor, l.InboxNext, l.answers = first, first, nil
+	}
+}
+
+// hasOtherTransfer reports that the answer to the sequence of sent, which must be at least InboxFloor, has another proof.
+func (l *Link) hasOtherTransfer(sent *Transfer) bool {
+	if sent.Sequence >= l.InboxNext {
+		return false
+	}
+	proof := l.answers[sent.Sequence-l.InboxFloor].getProof()
+	return proof != 0 && proof != computeProof(sent.hash, command.HashKey(sent.To), sent.Amount)
+}
+
 // linkCursor finds the links of one shard in a single pass.
 type linkCursor struct {
-	reader  codec.Reader
-	current Link
+	reader, proofs codec.Reader
+	current        Link
 }
 
 // seekLink returns the link with peer, which is zero if it has never carried a transfer. peer must rise from call to call.
 func (c *linkCursor) seekLink(peer quorum.ShardID) Link {
 	for c.current.Peer < peer && c.reader.Len() > 0 {
 		c.current = ReadLink(&c.reader)
+		readProofs(&c.proofs, c.current.answers) // an exhausted reader gives 0
 	}
 	if c.current.Peer != peer {
 		return Link{}

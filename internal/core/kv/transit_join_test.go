@@ -18,7 +18,7 @@ func (c *testCluster) findKeyInShard(shard quorum.ShardID) string {
 func (c *testCluster) copyTransit(shard quorum.ShardID) (copied ShardTransit) {
 	view := c.shards[shard-1].capturePayments()
 	for index := range view.links {
-		copied.Links = view.links[index].AppendTo(copied.Links)
+		copied.Links, copied.Proofs = view.links[index].AppendTo(copied.Links), view.links[index].AppendProofs(copied.Proofs)
 	}
 	for _, unsettled := range view.transfers {
 		copied.Transfers = unsettled.AppendTo(copied.Transfers)
@@ -37,7 +37,8 @@ func TestJoinFindsEveryHalfCopiedTransfer(t *testing.T) {
 		return c, func(destination quorum.ShardID) *Transfer {
 			count++
 			c.expectOutcome(withKey(fmt.Sprint(count), buildTransfer(c.findKeyInShard(1), c.findKeyInShard(destination), 10, 0)), "transfer_pending")
-			return c.shards[0].GetPendingTransfer()
+			pending, _ := c.shards[0].GetPendingTransfer()
+			return pending
 		}
 	}
 	expectRefusal := func(t *testing.T, shards ...ShardTransit) {

@@ -11,6 +11,8 @@ import (
 
 func (n *node) SendCredit(quorum.ShardID, *command.Command) { panic("unexpected credit") }
 
+func (n *node) GetStampMs() int64 { return 0 }
+
 func (n *node) GetIdempotencyRetention() time.Duration { return 0 }
 
 func (n *node) GetUnixMs() int64 { return 0 }

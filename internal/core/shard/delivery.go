@@ -33,6 +33,9 @@ type deliveryState uint8
 const (
 	deliveryQueued deliveryState = iota
 	deliveryInFlight
+	// deliveryDisputed has the answer that the link's ends disagree, and deliverySuspended also its entry in the log.
+	deliveryDisputed
+	deliverySuspended
 	// deliveryAnswered has the destination's answer, and deliveryProposed also its entry in the log.
 	deliveryAnswered
 	deliveryProposed
@@ -48,6 +51,8 @@ type delivery struct {
 	state      deliveryState
 	// refusal is the destination's answer; none if it credited the amount.
 	refusal command.Reason
+	// dispute is its answer in state deliveryDisputed.
+	dispute command.Suspension
 	// isReported is true once a caller has been told that the transfer was applied.
 	isReported bool
 	waiters    []waiter
@@ -66,6 +71,8 @@ type outboundLink struct {
 	openCount, inFlightCount int32
 	// progressAt is the time of the last answer, or since which openCount is positive.
 	progressAt time.Duration
+	// stallIndex is that of the last entry that stalls the link.
+	stallIndex uint64
 }
 
 type deliveries struct {
@@ -77,6 +84,7 @@ type deliveries struct {
 	stalledCount int
 	// snapshotNumber is the highest in the answers so far.
 	snapshotNumber uint64
+	isStamped      bool
 }
 
 // findOrStartDelivery returns the delivery of an unsettled transfer.
@@ -93,7 +101,10 @@ func (s *Shard) findOrStartDelivery(unsettled *kv.Transfer) *delivery {
 	if d.byID == nil {
 		d.byID = map[deliveryID]*delivery{}
 	}
-	d.byID[id] = started
+	if d.byID[id] = started; unsettled.Suspension != command.SuspensionNone {
+		started.state = deliverySuspended
+		return started
+	}
 	if link.openCount++; link.openCount == 1 {
 		link.progressAt = s.env.Now
 	}
@@ -110,9 +121,11 @@ func (s *Shard) isLinkStalled(destination quorum.ShardID) bool {
 // sendCredit sends a queued delivery, unless a limit defers it to a later tick.
 func (s *Shard) sendCredit(queued *delivery) {
 	link := &s.deliveries.links[queued.Destination]
-	floor, _ := s.machine.getStore().GetOutbox(queued.Destination)
+	store := s.machine.getStore()
+	floor, _ := store.GetOutbox(queued.Destination)
 	// Every link may have one credit in flight, so that dead destinations cannot starve the others.
-	isLimited := link.inFlightCount > 0 && (s.env.Now-link.progressAt > linkStallTimeout || s.env.CreditsInFlight >= maxCreditsInFlight)
+	isLimited := link.inFlightCount > 0 &&
+		(s.env.Now-link.progressAt > linkStallTimeout || store.IsLinkStalled(queued.Destination) || s.env.CreditsInFlight >= maxCreditsInFlight)
 	// Only a restore can make an outbox longer than the destination's window.
 	if isLimited || queued.Sequence-floor >= command.MaxLinkTransfers {
 		return
@@ -121,37 +134,51 @@ func (s *Shard) sendCredit(queued *delivery) {
 	link.inFlightCount++
 	s.env.CreditsInFlight++
 	s.env.credit = queued.BuildCredit(s.GetShard(), floor)
-	s.env.credit.Delivery.SnapshotNumber = s.machine.getStore().GetSnapshotNumber()
+	s.env.credit.Delivery.SnapshotNumber = store.GetSnapshotNumber()
 	s.env.Host.SendCredit(queued.Destination, &s.env.credit)
 }
 
 // CreditResult is the end of one Host.SendCredit.
 type CreditResult struct {
-	Source, Destination quorum.ShardID
-	Sequence            uint64
-	Status              command.Status
-	Reason              command.Reason
-	// SnapshotNumber is the result's Version.
-	SnapshotNumber uint64
+	// Delivery is that of the credit, so its Peer is the source.
+	Delivery       command.Delivery
+	destination    quorum.ShardID
+	status         command.Status
+	reason         command.Reason
+	snapshotNumber uint64
+}
+
+// BuildCreditResult returns the end of the credit with delivery. It keeps no reference to result.
+func BuildCreditResult(destination quorum.ShardID, delivery command.Delivery, result *command.Result) CreditResult {
+	return CreditResult{delivery, destination, result.Status, result.Reason, result.Version}
 }
 
 // CompleteCredit takes the result of a credit. One from an earlier term is as good as any, since the destination's answer never changes.
 func (s *Shard) CompleteCredit(result CreditResult) {
-	sent := s.deliveries.byID[deliveryID{result.Destination, result.Sequence}]
-	if sent == nil || sent.state != deliveryInFlight {
+	sent := s.deliveries.byID[deliveryID{result.destination, result.Delivery.Sequence}]
+	if sent == nil || sent.state != deliveryInFlight || !sent.IsDeliveredBy(result.Delivery) {
 		return
 	}
-	link := &s.deliveries.links[sent.destination]
-	if link.inFlightCount--; result.Status != command.StatusOK && result.Status != command.StatusRejected {
+	link, wasStalled := &s.deliveries.links[sent.destination], s.isLinkStalled(sent.destination)
+	switch link.inFlightCount--; {
+	case result.status == command.StatusOK || result.status == command.StatusRejected:
+		sent.state, sent.refusal = deliveryAnswered, result.reason
+	case suspensionsByStatus[result.status] != command.SuspensionNone && s.env.Host.GetStampMs() != 0:
+		sent.state, sent.dispute = deliveryDisputed, suspensionsByStatus[result.status]
+	default:
 		sent.state = deliveryQueued
 		return
 	}
-	sent.state, sent.refusal = deliveryAnswered, result.Reason
-	s.deliveries.snapshotNumber = max(s.deliveries.snapshotNumber, result.SnapshotNumber)
+	s.deliveries.snapshotNumber = max(s.deliveries.snapshotNumber, result.snapshotNumber)
 	link.openCount, link.progressAt = link.openCount-1, s.env.Now
-	if sent.refusal == command.ReasonNone {
-		s.reportCredited(sent)
-	} else if s.canProposeChange() {
+	switch {
+	case sent.state == deliveryDisputed:
+	case sent.refusal == command.ReasonNone:
+		// The settlement ends a logged stall, so it must precede the callers' next transfers.
+		if s.reportCredited(sent); wasStalled && s.canProposeChange() {
+			s.proposeSettlements([]*delivery{sent})
+		}
+	case s.canProposeChange():
 		s.proposeRefund(sent)
 	}
 }
@@ -171,9 +198,9 @@ func (s *Shard) tickDeliveries(store *kv.Store) {
 		return
 	}
 	d.list = slices.DeleteFunc(d.list, func(tracked *delivery) bool {
-		// If an earlier leader has settled a transfer in another state, that leads to one of these two.
+		// If an earlier leader has settled a transfer in another state, that leads to one of these two. A reset ends a suspended one.
 		isSettled := tracked.state == deliveryProposed && tracked.entryIndex <= s.GetAppliedIndex() ||
-			tracked.state == deliveryQueued && store.FindTransfer(tracked.destination, tracked.sequence) == nil
+			(tracked.state == deliveryQueued || tracked.state == deliverySuspended) && store.FindTransfer(tracked.destination, tracked.sequence) == nil
 		if isSettled {
 			s.forgetDelivery(tracked)
 		}
@@ -187,18 +214,20 @@ func (s *Shard) tickDeliveries(store *kv.Store) {
 		}
 	}
 	var credited []*delivery
-	canPropose := s.canProposeChange()
+	canPropose, hasDispute := s.canProposeChange(), false
 	for _, tracked := range d.list {
 		s.expireWaiters(tracked)
 		switch {
-		case tracked.state < deliveryAnswered:
+		case tracked.state <= deliveryInFlight:
 			if tracked.state == deliveryQueued {
 				s.sendCredit(tracked)
 			}
-			if s.env.Now-d.links[tracked.destination].progressAt > linkStallTimeout {
+			if s.env.Now-d.links[tracked.destination].progressAt > linkStallTimeout || store.IsLinkStalled(tracked.destination) {
 				d.stalledCount++
 			}
-		case tracked.state == deliveryProposed || !canPropose:
+		case tracked.state == deliveryDisputed:
+			hasDispute = true
+		case tracked.state != deliveryAnswered || !canPropose:
 		case tracked.refusal != command.ReasonNone:
 			s.proposeRefund(tracked)
 		default:
@@ -207,6 +236,9 @@ func (s *Shard) tickDeliveries(store *kv.Store) {
 	}
 	for batch := range slices.Chunk(credited, maxSettlements) {
 		s.proposeSettlements(batch)
+	}
+	if canPropose && (hasDispute || d.stalledCount > 0) {
+		s.proposeSuspensions(store)
 	}
 	if len(d.list) == 0 {
 		d.list, d.byID = nil, nil // a Go map never shrinks
@@ -224,9 +256,9 @@ func (s *Shard) proposeSettlements(credited []*delivery) {
 	}
 }
 
-// forgetDelivery drops a settled delivery. It is queued, or has waiters, only if an entry of an earlier leader settled it.
+// forgetDelivery drops a settled delivery. It is queued, or has waiters, only if a reset or an entry of an earlier leader ended it.
 func (s *Shard) forgetDelivery(settled *delivery) {
-	s.failWaiters(settled, "another leader has settled the transfer")
+	s.failWaiters(settled, "another leader or a reset of its link has ended the delivery of the transfer")
 	if delete(s.deliveries.byID, settled.deliveryID); settled.state == deliveryQueued {
 		s.deliveries.links[settled.destination].openCount--
 	}

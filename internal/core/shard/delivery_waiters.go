@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/core/kv"
 	"bunting.example/wqkv/internal/core/quorum"
 	"bunting.example/wqkv/internal/core/replica"
 )
@@ -16,16 +17,18 @@ const (
 	resolveTimeout = replica.QueueTimeout
 )
 
-// waiter is an applied Transfer, Capture or Resolve whose transfer is in transit.
+// waiter is an applied Transfer, Capture, Void or Resolve whose transfer is in transit.
 type waiter struct {
 	request
 	isResolve bool
+	relation  kv.Relation
 }
 
 // awaitDelivery defers the answer to an entry for which the store has reported a pending transfer.
 func (s *Shard) awaitDelivery(applied request, payload []byte) {
-	pending := s.findOrStartDelivery(s.machine.getStore().GetPendingTransfer())
-	pending.waiters = append(pending.waiters, waiter{applied, command.PeekKind(payload) == command.Resolve})
+	unsettled, relation := s.machine.getStore().GetPendingTransfer()
+	pending := s.findOrStartDelivery(unsettled)
+	pending.waiters = append(pending.waiters, waiter{applied, command.PeekKind(payload) == command.Resolve, relation})
 	if pending.state >= deliveryAnswered && pending.refusal == command.ReasonNone {
 		s.reportCredited(pending)
 	}
@@ -33,23 +36,23 @@ func (s *Shard) awaitDelivery(applied request, payload []byte) {
 
 func (s *Shard) reportCredited(credited *delivery) {
 	credited.isReported = credited.isReported || len(credited.waiters) > 0
-	credited.FillResult(&s.env.result)
-	s.answerWaiters(credited)
+	s.answerWaiters(credited, credited.FillResult)
 }
 
-// reportRefund passes env.result, the result of a Refund entry, to the callers of its transfer.
+// reportRefund passes env.result, the result of a Refund entry, to the callers of its transfer, whatever their relation.
 func (s *Shard) reportRefund(payload []byte) {
 	var refund command.Command
 	if refund.Decode(payload) == nil {
 		if refunded := s.deliveries.byID[deliveryID{refund.Delivery.Peer, refund.Delivery.Sequence}]; refunded != nil {
-			s.answerWaiters(refunded)
+			s.answerWaiters(refunded, func(kv.Relation, *command.Result) {})
 		}
 	}
 }
 
-func (s *Shard) answerWaiters(finished *delivery) {
-	s.env.result.Successor = s.replica.GetSuccessor()
+func (s *Shard) answerWaiters(finished *delivery, fillResult func(kv.Relation, *command.Result)) {
 	for _, waiting := range finished.waiters {
+		fillResult(waiting.relation, &s.env.result)
+		s.env.result.Successor = s.replica.GetSuccessor()
 		s.respond(waiting.request)
 	}
 	finished.waiters = finished.waiters[:0]

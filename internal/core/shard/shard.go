@@ -23,6 +23,8 @@ type Host interface {
 	Respond(ticket Ticket, result *command.Result)
 	// SendCredit is that of engine.Host.
 	SendCredit(destination quorum.ShardID, credit *command.Command)
+	// GetStampMs returns the node's own wall-clock time, or 0 before protocol version 3.
+	GetStampMs() int64
 	// GetIdempotencyRetention returns 0 until the node has a map.
 	GetIdempotencyRetention() time.Duration
 	// GetUnixMs returns the cluster's wall-clock time, or 0 if that is unknown.

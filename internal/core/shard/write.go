@@ -71,6 +71,9 @@ func (s *Shard) redirectWrite(admitted request) bool {
 }
 
 func (s *Shard) proposeWrite(admitted request, body []byte) {
+	if command.PeekKind(body).NeedsShardCount() {
+		s.stampTerm()
+	}
 	proposed, queue := proposal{request: admitted}, s.findTurnQueue(admitted.keyHash)
 	if queue == nil {
 		proposed.index = s.proposeCommand(body, admitted.keyHash)

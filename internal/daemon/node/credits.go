@@ -7,6 +7,7 @@ import (
 	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/core/engine"
 	"bunting.example/wqkv/internal/core/quorum"
+	"bunting.example/wqkv/internal/core/shard"
 )
 
 // creditResults is a double buffer between the router's goroutines and the event loop, which is woken once per batch.
@@ -17,9 +18,9 @@ type creditResults struct {
 
 // SendCredit implements engine.Host. A credit has a client's default timeout, so a shard that serves clients also takes credits.
 func (l *eventLoop) SendCredit(destination quorum.ShardID, credit *command.Command) {
-	source, sequence, inbox := credit.Delivery.Peer, credit.Delivery.Sequence, l.node.inbox
+	delivery, inbox := credit.Delivery, l.node.inbox
 	l.node.router.Submit(destination, credit, time.Time{}, func(result *command.Result) {
-		if inbox.credits.addResult(engine.CreditResult{Source: source, Destination: destination, Sequence: sequence, Status: result.Status, Reason: result.Reason, SnapshotNumber: result.Version}) {
+		if inbox.credits.addResult(shard.BuildCreditResult(destination, delivery, result)) {
 			inbox.pushCall(inbox.credits.drainResults)
 		}
 	})

@@ -70,6 +70,7 @@ func (s *server) convertShardStatus(status engine.ShardStatus) *wqkvv1.ShardStat
 		converted.Payments = &wqkvv1.PaymentStatus{
 			HoldCount: stats.HoldCount, HeldAmount: stats.HeldAmount, DeferredRefundCount: stats.DeferredRefundCount,
 			TransitCount: stats.TransitCount, TransitAmount: stats.TransitAmount, StalledCount: int64(status.StalledTransferCount),
+			StoppedLinkCount:       stats.StoppedLinkCount,
 			IdempotencyRecordCount: stats.IdempotencyCount,
 		}
 	}

@@ -87,7 +87,7 @@ func (w *partWriter) sendPart() error {
 
 // countBytes sends the part if it is full after addedBytes, and reports whether to continue.
 func (w *partWriter) countBytes(addedBytes int) bool {
-	if w.sizeBytes += addedBytes; w.sizeBytes+len(w.part.Records)+len(w.part.Links)+len(w.part.Transfers) >= exportMessageBytes {
+	if w.sizeBytes += addedBytes; w.sizeBytes+len(w.part.Records)+len(w.part.Links)+len(w.part.LinkProofs)+len(w.part.Transfers) >= exportMessageBytes {
 		return w.sendPart() == nil
 	}
 	return w.err == nil
@@ -116,7 +116,7 @@ func (w *partWriter) writePayments(prefix []byte, hasOutcomes bool) {
 	})
 	links, transfers := w.snapshot.GetLinks(), w.snapshot.GetTransfers()
 	for index := 0; index < len(links) && w.countBytes(0); index++ {
-		w.part.Links = links[index].AppendTo(w.part.Links)
+		w.part.Links, w.part.LinkProofs = links[index].AppendTo(w.part.Links), links[index].AppendProofs(w.part.LinkProofs)
 	}
 	for index := 0; index < len(transfers) && w.countBytes(0); index++ {
 		w.part.Transfers = transfers[index].AppendTo(w.part.Transfers)

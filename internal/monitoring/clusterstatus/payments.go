@@ -21,6 +21,7 @@ func sumPayments(a, b *wqkvv1.PaymentStatus) *wqkvv1.PaymentStatus {
 		TransitCount:           a.GetTransitCount() + b.TransitCount,
 		TransitAmount:          addAmounts(a.GetTransitAmount(), b.TransitAmount),
 		StalledCount:           a.GetStalledCount() + b.StalledCount,
+		StoppedLinkCount:       a.GetStoppedLinkCount() + b.StoppedLinkCount,
 	}
 }
 
@@ -35,6 +36,10 @@ func DescribePayments(status *wqkvv1.ClusterStatus) (held, inTransit string) {
 }
 
 func listPaymentCaveats(payments *wqkvv1.PaymentStatus) (caveats []string) {
+	if count := payments.GetStoppedLinkCount(); count > 0 {
+		caveats = append(caveats, fmt.Sprintf("%d links between shards refuse transfers, because a rollback has lost acknowledged writes at one of their ends. "+
+			"Run `wqkv recover reset-links`, and reconcile the balances.", count))
+	}
 	if count := payments.GetStalledCount(); count > 0 {
 		caveats = append(caveats, fmt.Sprintf("%d transfers are debited and wait for the shard of their destination. They finish when it serves.", count))
 	}

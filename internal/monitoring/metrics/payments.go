@@ -2,13 +2,14 @@ package metrics
 
 // collectPayments reports money only for the shards that the node leads, so that the sum over all nodes counts it once.
 func (s *Snapshot) collectPayments(e emitter) {
-	var idempotencyKeys, holds, heldAmount, deferredRefunds, transfers, transitAmount, stalledTransfers float64
+	var idempotencyKeys, holds, heldAmount, deferredRefunds, transfers, transitAmount, stalledTransfers, stoppedLinks float64
 	for _, shard := range s.Status.Shards {
 		stats := shard.Store.Payments
 		if idempotencyKeys += float64(stats.IdempotencyCount); shard.IsLeader {
 			holds, heldAmount = holds+float64(stats.HoldCount), heldAmount+float64(stats.HeldAmount)
 			transfers, transitAmount = transfers+float64(stats.TransitCount), transitAmount+float64(stats.TransitAmount)
 			deferredRefunds += float64(stats.DeferredRefundCount)
+			stoppedLinks += float64(stats.StoppedLinkCount)
 			stalledTransfers += float64(shard.StalledTransferCount)
 		}
 	}
@@ -19,4 +20,5 @@ func (s *Snapshot) collectPayments(e emitter) {
 	e.emitGauge("transfers_in_transit", "Transfers that are debited and not settled, in the shards that this node leads.", transfers)
 	e.emitGauge("transit_amount", "Sum of their amounts.", transitAmount)
 	e.emitGauge("transfers_stalled", "Transfers in transit whose destination's shard has not answered for over a second.", stalledTransfers)
+	e.emitGauge("links_stopped", "Links from the shards that this node leads that refuse transfers, because their two ends disagree.", stoppedLinks)
 }

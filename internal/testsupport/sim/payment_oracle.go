@@ -3,6 +3,8 @@ package sim
 // The oracle follows each payment through the committed logs of both its shards, and checks:
 //   - Only a committed debit is sent, with a floor below which everything is committed as settled.
 //   - A transfer is settled only after its credit, and refunded only after its refusal, and each happens once.
+//   - Each credit proves its transfer, and no link stops, since no shard loses a committed entry.
+//   - A link whose stall is logged takes no transfer until its next settlement.
 //   - A hold never expires before its timeout.
 //   - After every entry each key agrees with the model, and the keys, holds and uncredited
 //     transfers in the stores' snapshots sum to what Put, Delete and Add have created.
@@ -31,8 +33,8 @@ func (c *cluster) findDelivery(link paymentLink, sequence uint64) *payment {
 func (c *cluster) checkCredit(destination quorum.ShardID, credit *command.Command) *payment {
 	link := paymentLink{credit.Delivery.Peer, destination}
 	delivered := c.findDelivery(link, credit.Delivery.Sequence)
-	if credit.Amount != delivered.transitAmount || string(credit.Key) != string(delivered.to.name) {
-		failf("payment %d is delivered as %d to %s", delivered.command.Amount, credit.Amount, credit.Key)
+	if credit.Delivery.StampMs == 0 || credit.Amount != delivered.transitAmount || string(credit.Key) != string(delivered.to.name) {
+		failf("payment %d is delivered as %d to %s, with stamp %d", delivered.command.Amount, credit.Amount, credit.Key, credit.Delivery.StampMs)
 	}
 	if slices.ContainsFunc(c.paymentsByLink[link][:credit.Delivery.Floor], func(earlier *payment) bool { return !earlier.isSettled }) {
 		failf("payment %d is delivered with floor %d, below which a transfer is unsettled", delivered.command.Amount, credit.Delivery.Floor)
@@ -60,7 +62,10 @@ func (c *cluster) enterPhase(subject *payment, phase paymentPhase) {
 }
 
 func (c *cluster) startTransit(subject *payment, amount int64) {
-	link := paymentLink{subject.key.shard.id, subject.to.shard.id}
+	link := subject.getLink()
+	if c.isLinkStalled[link] {
+		failf("payment %d was debited on a stalled link", subject.command.Amount)
+	}
 	subject.transitAmount, c.paymentsByLink[link] = amount, append(c.paymentsByLink[link], subject)
 	if c.enterPhase(subject, phaseDebited); link.source != link.destination {
 		c.count("transfer across shards")
@@ -73,9 +78,14 @@ func (o *shardOracle) applyPaymentCommand(request *command.Command, result *comm
 	if request.Kind == command.Release || result.Reason == command.ReasonHoldExpired {
 		o.followExpiries(request, version)
 	}
+	if count := o.store.Stats().Payments.StoppedLinkCount; count > 0 || request.Kind == command.Credit && result.Status == command.StatusReused {
+		failf("the two ends of a link of shard %d disagree", o.id)
+	}
 	switch subject := c.paymentsByID[request.RequestID]; request.Kind {
+	case command.Suspend:
+		o.followSuspensions(request.Value)
 	case command.Transfer:
-		o.followTransfer(subject, version)
+		o.followTransfer(subject, result, version)
 	case command.Resolve, command.Capture, command.Void:
 		o.followClosing(subject, request, version)
 	case command.Credit:
@@ -91,28 +101,49 @@ func (o *shardOracle) applyPaymentCommand(request *command.Command, result *comm
 			delivery := command.ReadSettlement(&reader)
 			subject = c.findDelivery(paymentLink{o.id, delivery.Peer}, delivery.Sequence)
 			subject.requirePhase("settle", phaseCredited)
-			subject.isSettled = true
+			c.settlePayment(subject)
 		}
 	case command.Refund:
 		subject = c.findDelivery(paymentLink{o.id, request.Delivery.Peer}, request.Delivery.Sequence)
 		if subject.requirePhase("refund", phaseRefused, phaseRefunded); !subject.isSettled {
 			c.returnAmount(subject, subject.transitAmount, version)
 			c.enterPhase(subject, phaseRefunded)
-			subject.isSettled = true
+			c.settlePayment(subject)
 		}
 	}
 	c.checkConservation()
+}
+
+func (p *payment) getLink() paymentLink { return paymentLink{p.key.shard.id, p.to.shard.id} }
+
+func (c *cluster) settlePayment(subject *payment) {
+	if !subject.isSettled {
+		subject.isSettled, c.isLinkStalled[subject.getLink()] = true, false
+	}
+}
+
+func (o *shardOracle) followSuspensions(suspensions []byte) {
+	for reader := codec.NewReader(suspensions); reader.Len() > 0; {
+		delivery, cause := command.ReadSuspension(&reader)
+		if link := (paymentLink{o.id, delivery.Peer}); cause == command.SuspensionStalled && !o.cluster.findDelivery(link, delivery.Sequence).isSettled {
+			o.cluster.isLinkStalled[link] = true
+		}
+	}
 }
 
 func (o *shardOracle) isExpired(write *command.Command) bool {
 	return !write.HasIdempotencyKey() && write.RequestID.UnixMilli() < o.horizonMs
 }
 
-func (o *shardOracle) followTransfer(subject *payment, version uint64) {
+func (o *shardOracle) followTransfer(subject *payment, result *command.Result, version uint64) {
 	if subject.phase != phaseUnseen || o.isExpired(&subject.command) {
 		return
 	}
 	c := o.cluster
+	if !subject.isHold() && c.isLinkStalled[subject.getLink()] && result.Refusal == command.RefusalDestinationUnavailable {
+		c.count("transfer refused on a stalled link")
+		return
+	}
 	subject.committedAt = c.takeTimestamp()
 	subject.checkNeverApplied()
 	switch {
@@ -133,7 +164,7 @@ func (o *shardOracle) followClosing(subject *payment, request *command.Command, 
 	case request.Kind == command.Void:
 		c.returnAmount(subject, amount, version)
 		c.enterPhase(subject, phaseVoided)
-	case request.Kind == command.Capture:
+	case request.Kind == command.Capture && !c.isLinkStalled[subject.getLink()]:
 		if request.Amount > 0 {
 			amount = request.Amount
 		}

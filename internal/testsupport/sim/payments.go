@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"bunting.example/wqkv/internal/core/command"
-	"bunting.example/wqkv/internal/core/engine"
 	"bunting.example/wqkv/internal/core/quorum"
+	"bunting.example/wqkv/internal/core/shard"
 	"bunting.example/wqkv/internal/router/core"
 )
 
@@ -53,12 +53,13 @@ type paymentWorkload struct {
 	payments       []*payment
 	paymentsByID   map[command.RequestID]*payment
 	paymentsByLink map[paymentLink][]*payment
+	isLinkStalled  map[paymentLink]bool
 	// moneySupply is the sum of the changes that Put, Delete and Add have made.
 	moneySupply int64
 }
 
 func (c *cluster) startPaymentClients() {
-	c.paymentsByID, c.paymentsByLink = map[command.RequestID]*payment{}, map[paymentLink][]*payment{}
+	c.paymentsByID, c.paymentsByLink, c.isLinkStalled = map[command.RequestID]*payment{}, map[paymentLink][]*payment{}, map[paymentLink]bool{}
 	if c.paymentInterval > 0 {
 		c.schedulePayment()
 		c.scheduleSnapshot()
@@ -103,6 +104,9 @@ func (c *cluster) sendFollowUp(subject *payment, kind command.Kind) {
 	check := subject.checkTransferAnswer
 	if kind != command.Resolve {
 		request.Amount, check = subject.captureAmount, func(result *command.Result) { subject.checkClosingAnswer(kind, result) }
+	}
+	if kind == command.Capture && request.Amount == 0 {
+		request.Amount = pick(c.random, 0, subject.command.Amount) // the two are the same request
 	}
 	if !c.areClientsStopped {
 		c.sendOperation(c.newCheckedOperation(subject.key, request, check))
@@ -156,12 +160,13 @@ func (p *payment) checkClosingAnswer(kind command.Kind, result *command.Result) 
 		command.ReasonDestinationNotFound: {phaseRefunded},
 		command.ReasonHoldVoided:          {phaseVoided},
 		command.ReasonHoldExpired:         {phaseExpired},
-		command.ReasonHoldCaptured:        {phaseDebited, phaseCredited, phaseRefused, phaseRefunded},
+		command.ReasonHoldCaptured:        {phaseCredited},
 		command.ReasonHoldNotFound:        {phaseCanceled, phaseRejected},
 	}[result.Reason]
 	if kind == command.Void && result.Status == command.StatusOK {
 		allowed = []paymentPhase{phaseVoided}
 	}
+	p.key.shard.cluster.count(fmt.Sprint(kind, ": ", result.Reason))
 	p.requirePhase(fmt.Sprint(kind, ": ", result.Reason), allowed...)
 }
 
@@ -184,7 +189,7 @@ func (p *process) SendCredit(destination quorum.ShardID, credit *command.Command
 			if !result.Status.IsDefinite() {
 				c.count("credit failed")
 			}
-			final := engine.CreditResult{Source: delivery.Peer, Destination: destination, Sequence: delivery.Sequence, Status: result.Status, Reason: result.Reason, SnapshotNumber: result.Version}
+			final := shard.BuildCreditResult(destination, delivery, result)
 			p.post(func() { p.engine.CompleteCredit(final) })
 		})
 	})

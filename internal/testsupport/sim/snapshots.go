@@ -73,7 +73,7 @@ func (o *shardOracle) recordCapture() {
 		captured.surplus += record.Amount
 	}
 	for _, link := range snapshot.GetLinks() {
-		captured.transit.Links = link.AppendTo(captured.transit.Links)
+		captured.transit.Links, captured.transit.Proofs = link.AppendTo(captured.transit.Links), link.AppendProofs(captured.transit.Proofs)
 	}
 	for _, unsettled := range snapshot.GetTransfers() {
 		captured.transit.Transfers = unsettled.AppendTo(captured.transit.Transfers)

@@ -50,7 +50,7 @@ func (b *Backup) waitForHorizon(ctx context.Context) error {
 func (b *Backup) fenceShards(ctx context.Context, cluster bulk.Cluster) error {
 	now := time.Now()
 	fence := &command.Command{Kind: command.Fence, VersionFloor: computeVersionFloor(b.Manifest, now), HorizonMs: now.UnixMilli()}
-	_, err := runOnDataShards(ctx, cluster, fence)
+	_, err := cluster.RunOnDataShards(ctx, func(quorum.ShardID) *command.Command { return fence })
 	return err
 }
 

@@ -15,15 +15,11 @@ import (
 	"fmt"
 	"slices"
 
-	"golang.org/x/sync/errgroup"
-
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
 	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/core/quorum"
 	"bunting.example/wqkv/internal/tools/bulk"
 )
-
-const shardCommandParallelism = 64
 
 var (
 	errOtherData    = errors.New("the cluster has other data; restore into a new cluster")
@@ -116,26 +112,10 @@ func (b *Backup) buildStep(step command.RestoreStep) *command.Command {
 
 // runStep runs step on every data shard, and returns their phases.
 func (b *Backup) runStep(ctx context.Context, cluster bulk.Cluster, step command.RestoreStep) ([]command.RestorePhase, error) {
-	results, err := runOnDataShards(ctx, cluster, b.buildStep(step))
+	results, err := cluster.RunOnDataShards(ctx, func(quorum.ShardID) *command.Command { return b.buildStep(step) })
 	phases := make([]command.RestorePhase, len(results))
 	for index := range results {
 		phases[index] = results[index].GetRestorePhase()
 	}
 	return phases, err
-}
-
-// runOnDataShards runs an idempotent request on every data shard. Result i is that of shard i+1.
-func runOnDataShards(ctx context.Context, cluster bulk.Cluster, request *command.Command) ([]command.Result, error) {
-	results := make([]command.Result, cluster.Router.GetMap().CountDataShards())
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(shardCommandParallelism)
-	for index := range results {
-		group.Go(func() error {
-			return cluster.RetryCall(ctx, func() (err error) {
-				results[index], err = cluster.Router.DoOnShard(ctx, quorum.ShardID(index+1), request)
-				return err
-			})
-		})
-	}
-	return results, group.Wait()
 }

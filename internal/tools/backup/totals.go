@@ -29,6 +29,7 @@ func (c *shardContent) addPart(part *wqkvv1.ShardPart) error {
 		c.balances.AddValue(entry.Value)
 	}
 	c.transit.Links, c.transit.Transfers = append(c.transit.Links, part.Links...), append(c.transit.Transfers, part.Transfers...)
+	c.transit.Proofs = append(c.transit.Proofs, part.LinkProofs...)
 	return visitRecords(part.Records, func(record kv.Record) error {
 		c.held.AddAmount(record.Amount)
 		return nil

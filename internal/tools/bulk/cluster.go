@@ -6,8 +6,11 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"bunting.example/wqkv/internal/base/timeutil"
 	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/core/quorum"
 	"bunting.example/wqkv/internal/router"
 )
 
@@ -44,6 +47,24 @@ func (c Cluster) RetryCall(ctx context.Context, call func() error) error {
 			return context.Cause(ctx)
 		}
 	}
+}
+
+// RunOnDataShards runs an idempotent request on every data shard. Result i is that of shard i+1.
+func (c Cluster) RunOnDataShards(ctx context.Context, buildRequest func(quorum.ShardID) *command.Command) ([]command.Result, error) {
+	const parallelism = 64
+	results := make([]command.Result, c.Router.GetMap().CountDataShards())
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(parallelism)
+	for index := range results {
+		group.Go(func() error {
+			return c.RetryCall(ctx, func() (err error) {
+				shard := quorum.ShardID(index + 1)
+				results[index], err = c.Router.DoOnShard(ctx, shard, buildRequest(shard))
+				return err
+			})
+		})
+	}
+	return results, group.Wait()
 }
 
 // ScanEntries calls visit once with each key that starts with prefix, in hash order.

@@ -12,7 +12,7 @@ import (
 )
 
 func newRecoverCommand() *cobra.Command {
-	return newParentCommand("recover", "Override automatic recovery", newClearLostStateCommand(), newTrustDisksCommand())
+	return newParentCommand("recover", "Override automatic recovery", newClearLostStateCommand(), newTrustDisksCommand(), newResetLinksCommand())
 }
 
 func newTrustDisksCommand() *cobra.Command {

@@ -43,15 +43,16 @@ func (s *memoryStore) apply(request *command.Command, result *command.Result) {
 		s.state.Apply(s.index, encoded, command.HashKey(request.Key), result)
 	}
 	if result.Refusal == command.RefusalTransferPending {
-		s.deliverTransfer(s.state.GetPendingTransfer(), result)
+		s.deliverTransfer(result)
 	}
 }
 
-func (s *memoryStore) deliverTransfer(pending *kv.Transfer, result *command.Result) {
+func (s *memoryStore) deliverTransfer(result *command.Result) {
+	pending, relation := s.state.GetPendingTransfer()
 	s.apply(new(pending.BuildCredit(1, pending.Sequence)), new(command.Result))
 	settlement := command.AppendSettlement(nil, command.Delivery{Peer: pending.Destination, Sequence: pending.Sequence})
 	s.apply(&command.Command{Kind: command.Settle, Value: settlement}, new(command.Result))
-	pending.FillResult(result)
+	pending.FillResult(relation, result)
 }
 
 func (s *memoryStore) Submit(request *command.Command, _ time.Time, done func(*command.Result)) {

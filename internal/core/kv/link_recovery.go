@@ -1,0 +1,105 @@
+package kv
+
+// If a shard loses committed entries, as when all its disks are rolled back, the two ends of its links disagree.
+// A destination notices that in three ways, and its answer then makes the source stop the link:
+//
+//	The sequence has the answer to another transfer.   The source was rolled back. The transfer is undelivered.
+//	The floor passes a sequence without an answer.     The destination was rolled back. The transfer is undelivered.
+//	The sequence is below the destination's floor.     The source was rolled back. The stamp decides.
+//
+// A stamp is the wall time of the leader's term in which a transfer was debited, and a rollback starts a new term. A transfer
+// with a higher stamp than all forgotten ones is undelivered, and any other is in doubt. So a wrong clock only adds doubt.
+//
+// A stopped link takes no debit until an operator resets it. It then starts a new epoch, in which its undelivered transfers
+// get new sequences. One in doubt is written off: it ends with neither a credit nor a refund, and its outcome is "expired".
+
+import (
+	"slices"
+
+	"bunting.example/wqkv/internal/base/codec"
+	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/core/quorum"
+)
+
+// applySuspend ignores a transfer that is settled: the destination's answer was then to a delayed copy of its credit.
+func (s *Store) applySuspend(suspensions []byte) {
+	for reader := codec.NewReader(suspensions); reader.Len() > 0; {
+		delivery, cause := command.ReadSuspension(&reader)
+		switch unsettled := s.FindTransfer(delivery.Peer, delivery.Sequence); {
+		case unsettled == nil || reader.Err() != nil || cause == command.SuspensionNone || unsettled.Suspension != command.SuspensionNone:
+		case cause == command.SuspensionStalled:
+			s.transit.outboxes[delivery.Peer].isStalled = true
+		default:
+			suspended := *unsettled
+			suspended.Suspension = cause
+			s.transit.removeTransfer(unsettled)
+			s.transit.insertTransfer(&suspended)
+			s.transit.stopLink(delivery.Peer)
+		}
+	}
+}
+
+func (t *transitState) stopLink(destination quorum.ShardID) {
+	if link := &t.outboxes[destination]; !link.isStopped {
+		link.isStopped = true
+		t.stoppedCount++
+	}
+}
+
+func (s *Store) applyLinkReset(request *command.Command, result *command.Result) {
+	reset, err := command.DecodeLinkReset(request.Value)
+	if err != nil {
+		setError(result, command.StatusInvalid, "the reset of links is malformed")
+		return
+	}
+	for _, delivery := range reset.WriteOffs {
+		if doubted := s.FindTransfer(delivery.Peer, delivery.Sequence); doubted != nil && doubted.Suspension == command.SuspensionInDoubt {
+			s.finishTransfer(doubted, firstOutcome{fingerprint: doubted.fingerprint, reason: command.ReasonExpired}, true)
+		}
+	}
+	// A link without a transfer gets the epoch too: its destination may remember some that the source has lost.
+	for destination := quorum.ShardID(1); reset.Epoch > 0 && destination <= quorum.ShardID(request.ShardCount); destination++ {
+		s.transit.resetLink(destination, reset.Epoch)
+	}
+	report := s.buildLinkReport()
+	s.scratch = report.AppendTo(s.scratch[:0])
+	result.Value = s.scratch
+}
+
+// resetLink starts epoch, unless the link has a transfer that the destination may have credited.
+func (t *transitState) resetLink(destination quorum.ShardID, epoch command.LinkEpoch) {
+	link := getLinkEnd(&t.outboxes, destination)
+	unsettled := slices.DeleteFunc(slices.Clone(link.transfers), func(transfer *Transfer) bool { return transfer == nil })
+	if epoch <= command.GetLinkEpoch(link.floor) || slices.ContainsFunc(unsettled, func(transfer *Transfer) bool { return transfer.Suspension != command.SuspensionUndelivered }) {
+		return
+	}
+	for _, undelivered := range unsettled {
+		t.removeTransfer(undelivered)
+	}
+	if link.isStopped {
+		t.stoppedCount--
+	}
+	*link = outbox{floor: epoch.GetFirstSequence()}
+	for _, undelivered := range unsettled {
+		t.addTransfer(undelivered.debit, destination)
+	}
+}
+
+func (s *Store) buildLinkReport() command.LinkReport {
+	report := command.LinkReport{StoppedCount: s.transit.stoppedCount}
+	for index := range s.transit.inboxes {
+		report.HighestEpoch = max(report.HighestEpoch, command.GetLinkEpoch(s.transit.inboxes[index].floor))
+	}
+	for index := range s.transit.outboxes {
+		link := &s.transit.outboxes[index]
+		report.HighestEpoch = max(report.HighestEpoch, command.GetLinkEpoch(link.floor))
+		for _, transfer := range link.transfers {
+			if transfer != nil && transfer.Suspension == command.SuspensionInDoubt && len(report.InDoubt) < command.MaxReportedTransfers {
+				report.InDoubt = append(report.InDoubt, command.ReportedTransfer{
+					Destination: transfer.Destination, Sequence: transfer.Sequence, From: string(transfer.From), To: string(transfer.To), Amount: transfer.Amount,
+				})
+			}
+		}
+	}
+	return report
+}

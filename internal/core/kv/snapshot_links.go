@@ -1,0 +1,193 @@
+package kv
+
+// The encodings of links and transfers. What protocol version 3 added has sections of its own, each after the one that it extends:
+//
+//	stamp:           the stamp of new transfers
+//	link state:      the flags, stamps and proofs of the links with one shard
+//	transfer state:  the stamps and suspensions of a run of transfers
+
+import (
+	"encoding/binary"
+	"math"
+	"slices"
+
+	"bunting.example/wqkv/internal/base/codec"
+	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/core/quorum"
+)
+
+const (
+	maxPeerShard = 1 << 16
+	// maxOutboxTransfers exceeds command.MaxLinkTransfers, because a restore can merge links.
+	maxOutboxTransfers = 1 << 26
+)
+
+// Link is the state of the links between a shard and Peer, in both directions.
+type Link struct {
+	Peer quorum.ShardID
+	// Every transfer to Peer below OutboxFloor is settled, and OutboxNext is the sequence of the next one.
+	OutboxFloor, OutboxNext uint64
+	// Peer has settled every transfer below InboxFloor. No Credit at InboxNext or above has arrived.
+	InboxFloor, InboxNext uint64
+	answers               []creditAnswer
+	outboxFlags
+	inboxHistory
+}
+
+// IsCredited reports whether the shard has credited the transfer from Peer with sequence, which must be at least InboxFloor.
+func (l *Link) IsCredited(sequence uint64) bool {
+	return sequence < l.InboxNext && l.answers[sequence-l.InboxFloor].getReason() == command.ReasonNone
+}
+
+// AppendTo appends the encoding of l, without its proofs.
+func (l *Link) AppendTo(dst []byte) []byte {
+	for _, field := range [...]uint64{uint64(l.Peer), l.OutboxFloor, l.OutboxNext - l.OutboxFloor, l.InboxFloor, uint64(len(l.answers))} {
+		dst = binary.AppendUvarint(dst, field)
+	}
+	for _, answer := range l.answers {
+		dst = append(dst, byte(answer))
+	}
+	return dst
+}
+
+// ReadLink reads what Link.AppendTo wrote.
+func ReadLink(reader *codec.Reader) Link {
+	link := Link{Peer: quorum.ShardID(reader.Count(maxPeerShard)), OutboxFloor: uint64(reader.Count(math.MaxInt64))}
+	link.OutboxNext, link.InboxFloor = link.OutboxFloor+uint64(reader.Count(maxOutboxTransfers)), reader.Uvarint()
+	for _, answer := range reader.Bytes() {
+		link.answers = append(link.answers, creditAnswer(answer))
+	}
+	link.InboxNext = link.InboxFloor + uint64(len(link.answers))
+	return link
+}
+
+// AppendProofs appends the proof of each answer of l.
+func (l *Link) AppendProofs(dst []byte) []byte {
+	for _, answer := range l.answers {
+		dst = codec.AppendUint64(dst, uint64(answer.getProof()))
+	}
+	return dst
+}
+
+// readProofs adds what Link.AppendProofs wrote to answers.
+func readProofs(reader *codec.Reader, answers []creditAnswer) {
+	for index := range answers {
+		answers[index] |= creditAnswer(reader.Uint64()).getProof()
+	}
+}
+
+// AppendTo appends the encoding of t, without its stamp and its suspension.
+func (t *Transfer) AppendTo(dst []byte) []byte {
+	return binary.AppendUvarint(binary.AppendUvarint(t.appendTo(dst), uint64(t.Destination)), t.Sequence)
+}
+
+// ReadTransfer reads what Transfer.AppendTo wrote.
+func ReadTransfer(reader *codec.Reader) *Transfer {
+	return &Transfer{debit: readDebit(reader), Destination: quorum.ShardID(reader.Count(maxPeerShard)), Sequence: reader.Uvarint()}
+}
+
+// transitView is the part of a Snapshot that transitState has.
+type transitView struct {
+	stampMs   int64
+	links     []Link
+	transfers []*Transfer
+}
+
+func (t *transitState) buildView() transitView {
+	view := transitView{stampMs: t.stampMs}
+	for peer := range max(len(t.outboxes), len(t.inboxes)) {
+		link := Link{Peer: quorum.ShardID(peer)}
+		if peer < len(t.outboxes) {
+			sent := &t.outboxes[peer]
+			link.OutboxFloor, link.OutboxNext, link.outboxFlags = sent.floor, sent.getNext(), sent.outboxFlags
+			for _, unsettled := range sent.transfers {
+				if unsettled != nil {
+					view.transfers = append(view.transfers, unsettled)
+				}
+			}
+		}
+		if peer < len(t.inboxes) {
+			received := &t.inboxes[peer]
+			link.InboxFloor, link.InboxNext = received.floor, received.floor+uint64(len(received.answers))
+			link.answers, link.inboxHistory = slices.Clone(received.answers), received.inboxHistory
+		}
+		if link.OutboxNext > 0 || link.InboxNext > 0 || link.isMissingCredits {
+			view.links = append(view.links, link)
+		}
+	}
+	return view
+}
+
+// GetLinks returns the links that have ever carried a transfer or been reset, ordered by Peer. It must not be modified.
+func (s *Snapshot) GetLinks() []Link { return s.payments.links }
+
+// GetTransfers returns the unsettled transfers. Their destinations may have credited them. It must not be modified.
+func (s *Snapshot) GetTransfers() []*Transfer { return s.payments.transfers }
+
+// yieldSections returns false once yield has.
+func (v *transitView) yieldSections(yield func(tag sectionTag, payload []byte) bool) bool {
+	for index := range v.links {
+		link := &v.links[index]
+		hasState := link.outboxFlags != outboxFlags{} || link.inboxHistory != inboxHistory{}
+		if !yield(linkSection, link.AppendTo(nil)) || hasState && !yield(linkStateSection, link.encodeState()) {
+			return false
+		}
+	}
+	if !yieldDebits(transferSection, v.transfers, (*Transfer).AppendTo, yield) {
+		return false
+	}
+	// A Stamp precedes the first Suspend.
+	return v.stampMs == 0 || yield(stampSection, binary.AppendVarint(nil, v.stampMs)) && yieldDebits(transferStateSection, v.transfers, (*Transfer).appendState, yield)
+}
+
+func (l *Link) encodeState() []byte {
+	encoded := binary.AppendUvarint(nil, uint64(l.Peer))
+	for _, flag := range [...]bool{l.isStalled, l.isStopped, l.isMissingCredits} {
+		encoded = codec.AppendBool(encoded, flag)
+	}
+	return l.AppendProofs(binary.AppendVarint(binary.AppendVarint(encoded, l.maxStampMs), l.floorStampMs))
+}
+
+func (t *Transfer) appendState(dst []byte) []byte {
+	return binary.AppendVarint(command.AppendSuspension(dst, t.getDelivery(), t.Suspension), t.stampMs)
+}
+
+func (s *Store) loadTransitSection(tag sectionTag, fields *codec.Reader) {
+	switch t := &s.transit; tag {
+	case linkSection:
+		link := ReadLink(fields)
+		*getLinkEnd(&t.outboxes, link.Peer) = outbox{floor: link.OutboxFloor, transfers: make([]*Transfer, link.OutboxNext-link.OutboxFloor)}
+		*getLinkEnd(&t.inboxes, link.Peer) = inbox{floor: link.InboxFloor, answers: link.answers}
+	case linkStateSection:
+		peer := quorum.ShardID(fields.Count(maxPeerShard))
+		if getLinkEnd(&t.outboxes, peer).isStalled = fields.Bool(); fields.Bool() {
+			t.stopLink(peer)
+		}
+		received := getLinkEnd(&t.inboxes, peer)
+		received.isMissingCredits, received.maxStampMs, received.floorStampMs = fields.Bool(), fields.Varint(), fields.Varint()
+		readProofs(fields, received.answers)
+	case transferSection:
+		for fields.Len() > 0 {
+			loaded := ReadTransfer(fields)
+			floor, next := s.GetOutbox(loaded.Destination)
+			if loaded.Sequence < floor || loaded.Sequence >= next || s.FindTransfer(loaded.Destination, loaded.Sequence) != nil || t.byIdentity[loaded.identity] != nil {
+				fields.Fail()
+			} else {
+				t.insertTransfer(loaded)
+			}
+		}
+	case stampSection:
+		t.stampMs = fields.Varint()
+	case transferStateSection:
+		for fields.Len() > 0 {
+			delivery, suspension := command.ReadSuspension(fields)
+			if loaded := s.FindTransfer(delivery.Peer, delivery.Sequence); loaded == nil {
+				fields.Fail()
+			} else {
+				loaded.Suspension, loaded.stampMs = suspension, fields.Varint()
+			}
+		}
+	default:
+		fields.Fail()
+	}
+}

@@ -1,0 +1,60 @@
+package shard
+
+// The leader logs which links must take no new transfer, so that later leaders know it too. kv/link_recovery.go has the rules.
+
+import (
+	"math"
+
+	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/core/kv"
+)
+
+// suspensionsByStatus interprets the answers to a credit by which the two ends of a link disagree.
+var suspensionsByStatus = map[command.Status]command.Suspension{
+	command.StatusReused:  command.SuspensionUndelivered,
+	command.StatusExpired: command.SuspensionInDoubt,
+}
+
+// stampTerm logs the stamp of the leader's term, unless it has. It returns false if the cluster's protocol version has no stamps.
+func (s *Shard) stampTerm() bool {
+	if !s.deliveries.isStamped {
+		stamp := command.Command{Kind: command.Stamp, UnixMs: s.env.Host.GetStampMs()}
+		if s.deliveries.isStamped = stamp.UnixMs != 0; s.deliveries.isStamped {
+			s.replica.Propose(stamp.AppendTo(nil))
+		}
+	}
+	return s.deliveries.isStamped
+}
+
+// needsSuspension reports whether the log lacks the dispute of tracked, or the stall of its link.
+func (s *Shard) needsSuspension(store *kv.Store, tracked *delivery) bool {
+	return tracked.state == deliveryDisputed || tracked.state <= deliveryInFlight && s.isLinkStalled(tracked.destination) &&
+		!store.IsLinkStalled(tracked.destination) && s.deliveries.links[tracked.destination].stallIndex <= s.GetAppliedIndex()
+}
+
+// proposeSuspensions logs up to maxSettlements of them.
+func (s *Shard) proposeSuspensions(store *kv.Store) {
+	suspend := command.Command{Kind: command.Suspend}
+	var stalled []*outboundLink
+	count := 0
+	for _, tracked := range s.deliveries.list {
+		if !s.needsSuspension(store, tracked) {
+			continue
+		} else if count++; count > maxSettlements || !s.stampTerm() {
+			break
+		}
+		cause := tracked.dispute
+		if link := &s.deliveries.links[tracked.destination]; tracked.state == deliveryDisputed {
+			tracked.state = deliverySuspended
+		} else {
+			cause, stalled, link.stallIndex = command.SuspensionStalled, append(stalled, link), math.MaxUint64
+		}
+		suspend.Value = command.AppendSuspension(suspend.Value, command.Delivery{Peer: tracked.destination, Sequence: tracked.sequence}, cause)
+	}
+	if len(suspend.Value) > 0 {
+		index := s.replica.Propose(suspend.AppendTo(nil))
+		for _, link := range stalled {
+			link.stallIndex = index
+		}
+	}
+}

@@ -1,0 +1,77 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"bunting.example/wqkv/internal/tools/bulk"
+)
+
+type linkResetResult struct {
+	StoppedLinkCount int               `json:"stopped_links"`
+	InDoubt          []doubtedTransfer `json:"in_doubt"`
+}
+
+type doubtedTransfer struct {
+	From   string `json:"from"`
+	To     string `json:"to"`
+	Amount int64  `json:"amount"`
+}
+
+func newResetLinksCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "reset-links",
+		Short: "Resume transfers after disks were rolled back",
+		Long: `If a shard has lost acknowledged writes, its links to other shards disagree, and each stops at its next transfer.
+This command restarts all links, and delivers the transfers that waited for them. It requires the admin role.
+
+A transfer is in doubt if it was debited before the rollback, and its destination has forgotten whether it
+credited it. It usually has. Such transfers are printed first, and then end with neither a credit nor a refund.
+Nothing restores the lost writes: reconcile the balances with your own records.`,
+		Example: `  wqkv recover reset-links --dry-run
+  wqkv recover reset-links > in-doubt.txt`,
+		Args: cobra.NoArgs,
+	}
+	flags := addBulkFlags(command)
+	isDryRun := command.Flags().Bool("dry-run", false, "print the transfers in doubt, and change nothing")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		return flags.runOnCluster(command.Context(), func(cluster bulk.Cluster) error {
+			reports, err := cluster.InspectLinks(command.Context())
+			if err != nil {
+				return err
+			}
+			// The reset forgets the transfers in doubt, so it follows their output.
+			if err := printLinkReports(command, reports); err != nil || *isDryRun {
+				return err
+			}
+			if reports, err = cluster.ResetLinks(command.Context(), reports); err != nil {
+				return err
+			} else if count := reports.CountStopped(); count > 0 {
+				return fmt.Errorf("%d links are still stopped, because they have further transfers in doubt or without an answer; run the command again", count)
+			}
+			command.PrintErrln("The links are reset.")
+			return nil
+		})
+	}
+	return command
+}
+
+func printLinkReports(command *cobra.Command, reports bulk.LinkReports) error {
+	result := linkResetResult{reports.CountStopped(), []doubtedTransfer{}}
+	for _, report := range reports {
+		for _, doubted := range report.InDoubt {
+			result.InDoubt = append(result.InDoubt, doubtedTransfer{doubted.From, doubted.To, doubted.Amount})
+		}
+	}
+	return printResult(command, result, func(output io.Writer) {
+		fmt.Fprintf(output, "stopped links:\t%d\ntransfers in doubt:\t%d\n", result.StoppedLinkCount, len(result.InDoubt))
+		if len(result.InDoubt) > 0 {
+			fmt.Fprint(output, "\nFROM\tTO\tAMOUNT\n")
+		}
+		for _, doubted := range result.InDoubt {
+			fmt.Fprintf(output, "%s\t%s\t%d\n", escapeText(doubted.From), escapeText(doubted.To), doubted.Amount)
+		}
+	})
+}
