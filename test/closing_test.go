@@ -102,9 +102,10 @@ func TestClosingsMatchTheMoneyOnEveryInterface(t *testing.T) {
 		} {
 			hold := client.TransferRequest{From: interfaceName + "/" + name + "/from", To: interfaceName + "/" + name + "/to", Amount: 30, HoldTimeout: time.Hour, RequestID: client.RequestID(holdID)}
 			balances := map[string]int64{hold.From: 100, hold.To: 0}
-			if name == "refused" {
+			switch name {
+			case "refused":
 				delete(balances, hold.To)
-			} else if name == "expiry" {
+			case "expiry":
 				hold.HoldTimeout = time.Millisecond
 			}
 			for key, balance := range balances {

@@ -73,7 +73,7 @@ func TestTransfersAfterRollbackOfAllDisks(t *testing.T) {
 			}
 			for key, expected := range map[string]int{from: 999, to: 1001} {
 				if entry, getErr := store.Get(t.Context(), key); err != nil || getErr != nil || !result.Applied || string(entry.Value) != strconv.Itoa(expected) {
-					return fmt.Errorf("transfer %d returned %+v, %v; %s has %s, error %v; expected %d", index, result, err, key, entry.Value, getErr, expected)
+					return fmt.Errorf("transfer %d returned %+v, and %s has %s; expected %d; error: %w", index, result, key, entry.Value, expected, errors.Join(err, getErr))
 				}
 			}
 			return nil

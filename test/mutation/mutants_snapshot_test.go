@@ -4,12 +4,12 @@ func init() {
 	mutants = append(mutants, []mutant{
 		{
 			name: "credit_without_snapshot_number", file: "core/shard/delivery.go",
-			original: "s.machine.getStore().GetSnapshotNumber()", replacement: "0",
+			original: "store.GetSnapshotNumber()", replacement: "0",
 			testPackage: "testsupport/sim", testName: "TestSnapshotsAddUp",
 		},
 		{
 			name: "settlement_without_snapshot_number", file: "core/shard/delivery.go",
-			original: "max(s.deliveries.snapshotNumber, result.SnapshotNumber)", replacement: "0",
+			original: "max(s.deliveries.snapshotNumber, result.snapshotNumber)", replacement: "0",
 			testPackage: "testsupport/sim", testName: "TestSnapshotsAddUp",
 		},
 		{
