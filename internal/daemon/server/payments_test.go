@@ -48,7 +48,7 @@ func TestPaymentAPI(t *testing.T) {
 			{"Put", `"overwrite":true,"value":"125"`, `use \"balance\"`},
 			{"Put", `"overwrite":true,"value":"1250\n"`, "value"},
 			{"Put", `"overwrite":true,"value":1250`, "value"},
-			{"Put", `"overwrite":true,"value":null`, "exactly one of value"},
+			{"Put", `"overwrite":true,"value":null`, "value is null"},
 			{"Put", `"overwrite":true`, "exactly one of value"},
 			{"Put", `"overwrite":true,"value":"MQ==","balance":1`, "exactly one of value"},
 			{"Add", `"create":true`, "delta is required"},
