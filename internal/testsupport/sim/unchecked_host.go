@@ -4,6 +4,7 @@ import (
 	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/core/engine"
 	"bunting.example/wqkv/internal/core/quorum"
+	"bunting.example/wqkv/internal/core/shard"
 	"bunting.example/wqkv/internal/router/core"
 )
 
@@ -23,7 +24,7 @@ func (p uncheckedHost) SendCredit(destination quorum.ShardID, credit *command.Co
 	p.chargeCPU(p.cluster.costs.request, 1)
 	r.schedule(0, func() {
 		r.core.Submit(destination, &request, core.Options{Timeout: creditTimeout, CanRelay: true}, r.readClock(), func(result *command.Result) {
-			final := engine.CreditResult{Source: delivery.Peer, Destination: destination, Sequence: delivery.Sequence, Status: result.Status, Reason: result.Reason, SnapshotNumber: result.Version}
+			final := shard.BuildCreditResult(destination, delivery, result)
 			p.post(func() { p.engine.CompleteCredit(final) })
 		})
 	})
