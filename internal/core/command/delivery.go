@@ -28,7 +28,7 @@ type Delivery struct {
 	Sequence uint64
 	// Floor, in a Credit, is a sequence below which the source has committed every transfer as settled.
 	Floor uint64
-	// SnapshotNumber is the source's in a Credit, whose result has the destination's as its Version.
+	// SnapshotNumber is the source's in a Credit, whose result has the destination's.
 	// In a Settle or a Refund it is at least that of the destinations' answers.
 	SnapshotNumber uint64
 	// StampMs and IdentityHash, in a Credit, tell its transfer from another with the same sequence.

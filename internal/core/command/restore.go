@@ -33,9 +33,6 @@ const (
 	PhaseRestored
 )
 
-// GetRestorePhase returns the answer to a Restore command, which travels in the Version field.
-func (r *Result) GetRestorePhase() RestorePhase { return RestorePhase(r.Version) }
-
 // The reasons of an Import. They have a range of their own, because the data API never returns them.
 const (
 	// ReasonSameValue means that the key already has the value.

@@ -94,6 +94,12 @@ type Result struct {
 	Reason Reason
 	// Refusal is the cause of an error status.
 	Refusal Refusal
+	// RestorePhase answers a Restore.
+	RestorePhase RestorePhase
+	// SnapshotNumber answers a Credit, with the number of the destination shard.
+	SnapshotNumber uint64
+	// MapVersion answers a ping, with the version of the node's cluster map.
+	MapVersion uint64
 	// Version is the version that a write created, and otherwise the key's
 	// current version (0 if it is missing).
 	Version uint64
@@ -147,7 +153,7 @@ func (r *Result) AppendTo(dst []byte) []byte {
 	if r.Refusal != RefusalNone || r.Successor != 0 {
 		status |= extensionFlag
 	}
-	dst = binary.AppendUvarint(append(dst, status, byte(r.Reason)), r.Version)
+	dst = binary.AppendUvarint(append(dst, status, byte(r.Reason)), r.Version|r.MapVersion|r.SnapshotNumber|uint64(r.RestorePhase))
 	dst = codec.AppendBytes(binary.AppendVarint(dst, r.Balance), r.Value)
 	dst = binary.AppendUvarint(codec.AppendBytes(dst, r.Message), uint64(r.Leader))
 	dst = binary.AppendUvarint(dst, uint64(len(r.Members)))
@@ -159,6 +165,20 @@ func (r *Result) AppendTo(dst []byte) []byte {
 	}
 	return dst
 }
+
+// AssignNumber follows Decode, once the kind of the answered command is known. A result sets
+// at most one of Version, MapVersion, SnapshotNumber and RestorePhase, and they share one field of the encoding.
+func (r *Result) AssignNumber(kind Kind) {
+	switch kind {
+	case Credit:
+		r.Version, r.SnapshotNumber = 0, r.Version
+	case Restore:
+		r.Version, r.RestorePhase = 0, RestorePhase(r.Version)
+	}
+}
+
+// AssignMapVersion is AssignNumber for the answer to a ping.
+func (r *Result) AssignMapVersion() { r.Version, r.MapVersion = 0, r.Version }
 
 // Decode overwrites r with the result in src. Value aliases src, or is nil if empty.
 func (r *Result) Decode(src []byte) error {

@@ -24,8 +24,7 @@ type SessionFlags uint8
 const (
 	// SessionRelay asks the node to pass the request to the leader instead of redirecting.
 	SessionRelay SessionFlags = 1 << iota
-	// SessionPing marks a request with no command. The result has StatusOK, and the
-	// version of the node's cluster map in Version.
+	// SessionPing marks a request with no command. The result has StatusOK and MapVersion.
 	SessionPing
 
 	// KnownSessionFlags is the set of flags of this protocol version.

@@ -57,7 +57,7 @@ func TestRestoreRefusesClientsUntilItFinishes(t *testing.T) {
 	expectPhase := func(step command.RestoreStep, id uint64, expected command.RestorePhase) {
 		t.Helper()
 		result := shard.execute(command.Command{Kind: command.Restore, RestoreStep: step, BackupID: id})
-		if phase := result.GetRestorePhase(); phase != expected {
+		if phase := result.RestorePhase; phase != expected {
 			t.Fatalf("step %d of backup %d gave phase %d, expected %d", step, id, phase, expected)
 		}
 		shard.reloadStore(t)

@@ -76,7 +76,8 @@ func (s *Store) applyCredit(request *command.Command, keyHash, version uint64, r
 		*answer = proof | creditAnswer(destinationReasons[reason]+1)
 	}
 	link.maxStampMs = max(link.maxStampMs, delivery.StampMs)
-	firstOutcome{reason: answer.getReason(), version: s.captures.number}.fillResult(result)
+	firstOutcome{reason: answer.getReason()}.fillResult(result)
+	result.SnapshotNumber = s.captures.number
 }
 
 // raiseFloor forgets the answers that the source has settled, unless one of them is missing.

@@ -60,7 +60,7 @@ func (s *Store) applyRestoreStep(request *command.Command, result *command.Resul
 	case step == command.RestoreFinish:
 		s.restore.isFinished = true
 	}
-	result.Version = uint64(s.getRestorePhase(request.BackupID))
+	result.RestorePhase = s.getRestorePhase(request.BackupID)
 }
 
 // refuseForRestore answers a client during a restore, or a restore's write outside of it. No

@@ -150,7 +150,7 @@ type CreditResult struct {
 
 // BuildCreditResult returns the end of the credit with delivery. It keeps no reference to result.
 func BuildCreditResult(destination quorum.ShardID, delivery command.Delivery, result *command.Result) CreditResult {
-	return CreditResult{delivery, destination, result.Status, result.Reason, result.Version}
+	return CreditResult{delivery, destination, result.Status, result.Reason, result.SnapshotNumber}
 }
 
 // CompleteCredit takes the result of a credit. One from an earlier term is as good as any, since the destination's answer never changes.

@@ -116,7 +116,7 @@ func (s *session) handleRequest(request *command.SessionRequest, clusterMap *pla
 		if clusterMap == nil {
 			return &command.Result{}
 		}
-		return &command.Result{Version: clusterMap.Version}
+		return &command.Result{MapVersion: clusterMap.Version}
 	}
 	checked, refusal := checkRequest(request, &s.decoded, s.access, clusterMap)
 	switch {

@@ -107,7 +107,7 @@ func (c *Connection) ReceiveFrame(frame []byte, now time.Duration) error {
 		}
 		if response.ID == pingID {
 			c.notePingResponse(now)
-			if result.Version > r.host.GetMap().Version {
+			if result.AssignMapVersion(); result.MapVersion > r.host.GetMap().Version {
 				r.host.NoteStaleMap()
 			}
 			continue

@@ -35,6 +35,7 @@ func (r *Core) handleResponse(conn *Connection, id attemptID, result *command.Re
 		p.mutex.Unlock()
 		return
 	}
+	result.AssignNumber(command.PeekKind(op.body))
 	answered := op.attempts[id.getIndex()]
 	op.removeAttempt(int(id.getIndex()))
 	shardRoute := op.route

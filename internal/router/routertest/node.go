@@ -134,7 +134,7 @@ func (n *Node) handleFrame(conn *transport.Conn, frame, responses []byte) []byte
 			break
 		}
 		if request.Flags&command.SessionPing != 0 {
-			responses = command.AppendSessionResponse(responses, request.ID, &command.Result{Version: n.cluster.GetMap().Version})
+			responses = command.AppendSessionResponse(responses, request.ID, &command.Result{MapVersion: n.cluster.GetMap().Version})
 			continue
 		}
 		if command.PeekKind(request.Body).IsRead() {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"strconv"
 
 	"bunting.example/wqkv/internal/core/command"
@@ -16,7 +17,7 @@ type outcome struct {
 }
 
 func extractOutcome(kind command.Kind, result *command.Result) outcome {
-	extracted := outcome{status: result.Status, version: result.Version, balance: result.Balance}
+	extracted := outcome{status: result.Status, version: cmp.Or(result.Version, result.SnapshotNumber), balance: result.Balance}
 	isFoundByGet := kind == command.Get && result.Status == command.StatusOK // an empty value must not pass for 0
 	if isFoundByGet || kind != command.Add && kind != command.Snapshot && len(result.Value) > 0 {
 		extracted.balance = parseValue(result.Value)

@@ -125,7 +125,7 @@ func (p *process) buildPingResult() *command.Result {
 	if p.clusterMap == nil {
 		return &command.Result{}
 	}
-	return &command.Result{Version: p.clusterMap.Version}
+	return &command.Result{MapVersion: p.clusterMap.Version}
 }
 
 // relay passes a write to the embedded router of p.

@@ -115,7 +115,7 @@ func (b *Backup) runStep(ctx context.Context, cluster bulk.Cluster, step command
 	results, err := cluster.RunOnDataShards(ctx, func(quorum.ShardID) *command.Command { return b.buildStep(step) })
 	phases := make([]command.RestorePhase, len(results))
 	for index := range results {
-		phases[index] = results[index].GetRestorePhase()
+		phases[index] = results[index].RestorePhase
 	}
 	return phases, err
 }

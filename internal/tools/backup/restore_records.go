@@ -53,7 +53,7 @@ func (b recordBatches) sendBatch(ctx context.Context, shard quorum.ShardID) erro
 	b.request.Value, b.values[shard] = b.values[shard], nil
 	return b.cluster.RetryCall(ctx, func() error {
 		result, err := b.cluster.Router.DoOnShard(ctx, shard, b.request)
-		if err == nil && result.GetRestorePhase() != command.PhaseRestoring {
+		if err == nil && result.RestorePhase != command.PhaseRestoring {
 			return fmt.Errorf("shard %d is no longer being restored; another run of the restore may have finished", shard)
 		}
 		return err
