@@ -61,7 +61,9 @@ func (c *Command) AppendTo(dst []byte) []byte {
 		dst = codec.AppendBytes(dst, c.Value)
 	case Advance:
 		dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(c.ClockMs)), uint64(c.RetentionMs))
-		dst = binary.AppendVarint(dst, c.UnixMs)
+		if dst = binary.AppendVarint(dst, c.UnixMs); len(c.Value) > 0 {
+			dst = codec.AppendBytes(dst, c.Value)
+		}
 	}
 	return dst
 }
@@ -133,6 +135,11 @@ func (c *Command) Decode(src []byte) error {
 		c.Value = reader.Bytes()
 	case Advance:
 		c.ClockMs, c.RetentionMs, c.UnixMs = int64(reader.Count(maxClockMs)), int64(reader.Count(maxClockMs)), reader.Varint()
+		if reader.Len() > 0 {
+			if c.Value = reader.Bytes(); len(c.Value) == 0 {
+				reader.Fail()
+			}
+		}
 	default:
 		reader.Fail()
 	}

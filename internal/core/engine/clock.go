@@ -7,8 +7,11 @@ package engine
 //   - The horizon rises no further than the outcomes that it drops.
 
 import (
+	"maps"
 	"slices"
 	"time"
+
+	"bunting.example/wqkv/internal/core/quorum"
 )
 
 const (
@@ -29,6 +32,8 @@ type clusterClock struct {
 	offsetMs          int64
 	isAgreed          bool
 	admission, expiry settledOffset
+	// peers has an element for each peer that has exchanged a frame.
+	peers map[quorum.NodeID]*peerClocks
 }
 
 // settledOffset follows an offset through small steps at once, and through a jump after a delay.
@@ -64,6 +69,9 @@ func (e *Engine) updateClock() {
 		if known.receivedAt != 0 && e.now.Monotonic-known.receivedAt <= maxClockReadingAge {
 			offsets = append(offsets, known.unixMs-known.receivedAt.Milliseconds())
 		}
+	}
+	if len(e.clock.peers) > len(e.peerList) {
+		maps.DeleteFunc(e.clock.peers, func(id quorum.NodeID, _ *peerClocks) bool { return e.findPeer(id) == nil })
 	}
 	slices.Sort(offsets)
 	median, agreeingCount := offsets[(len(offsets)-1)/2], 0

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"bunting.example/wqkv/internal/base/codec"
+	"bunting.example/wqkv/internal/base/protocol"
 	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/core/kv"
 	"bunting.example/wqkv/internal/core/planner"
@@ -28,6 +29,8 @@ const (
 	// witnessRequestFlag asks for the flush number that the receiver stored for the sender.
 	witnessRequestFlag
 	witnessReplyFlag
+	// clockReadingFlag needs protocol version 3.
+	clockReadingFlag
 )
 
 type frameHeader struct {
@@ -38,6 +41,7 @@ type frameHeader struct {
 	flushNumber uint64
 	// With witnessReplyFlag: the boot ID that asked, and the number stored for its node.
 	witnessedBootID, witnessedNumber uint64
+	clock                            clockReading
 }
 
 func (h *frameHeader) appendTo(dst []byte) []byte {
@@ -46,6 +50,9 @@ func (h *frameHeader) appendTo(dst []byte) []byte {
 	dst = binary.AppendUvarint(dst, h.flushNumber)
 	if h.flags&witnessReplyFlag != 0 {
 		dst = binary.AppendUvarint(codec.AppendUint64(dst, h.witnessedBootID), h.witnessedNumber)
+	}
+	if h.flags&clockReadingFlag != 0 {
+		dst = h.clock.appendTo(dst)
 	}
 	return dst
 }
@@ -57,6 +64,9 @@ func readFrameHeader(reader *codec.Reader) frameHeader {
 	}
 	if header.flags&witnessReplyFlag != 0 {
 		header.witnessedBootID, header.witnessedNumber = reader.Uint64(), reader.Uvarint()
+	}
+	if header.flags&clockReadingFlag != 0 {
+		header.clock = readClockReading(reader)
 	}
 	return header
 }
@@ -110,7 +120,10 @@ func (e *Engine) acceptHeader(sender *peer, header *frameHeader) {
 			e.monitor.NotePeerRestart(sender.id, now)
 			e.notifyPeerRestart(sender.id)
 		}
-		sender.bootID, sender.isUrgent = header.bootID, true
+		sender.bootID, sender.isUrgent, e.getPeerClocks(sender).sendAt = header.bootID, true, 0
+	}
+	if header.flags&clockReadingFlag != 0 {
+		e.acceptClockReading(sender, &header.clock)
 	}
 	sender.flags, sender.unixMs, sender.receivedAt = header.flags, header.unixMs, now
 	sender.probe.replyDueAt = 0
@@ -167,6 +180,9 @@ func (e *Engine) sendFrame(receiver *peer) {
 	header := frameHeader{flags: e.getOwnFlags(), bootID: e.bootID, mapVersion: e.getMapVersion(), unixMs: e.now.UnixMs}
 	if receiver.isNeeded {
 		header.flags |= neededFlag
+	}
+	if e.clusterMap.Supports(protocol.Version3) && isDue(&e.getPeerClocks(receiver).sendAt, e.now.Monotonic, clockReadingInterval) {
+		header.flags, header.clock = header.flags|clockReadingFlag, e.buildClockReading(receiver)
 	}
 	e.fillWitnessFields(receiver, &header)
 	frame := e.monitor.AppendHeader(header.appendTo(e.scratch.frame[:0]), receiver.id, e.now.Monotonic)

@@ -55,6 +55,8 @@ type Status struct {
 	ReasonCounters  map[string]uint64
 	PendingRequests int
 	LogBytes        int64
+	// LostClockTime is that of shard.Env.
+	LostClockTime time.Duration
 	// DiskError is the flush error after which the node answers only reads.
 	DiskError string
 	// ResourceLimit is the reason for which the node refuses new data.
@@ -69,6 +71,7 @@ func (e *Engine) GetStatus() Status {
 		ReasonCounters:  map[string]uint64{},
 		PendingRequests: e.env.PendingRequests,
 		LogBytes:        e.log.countBytes(),
+		LostClockTime:   e.env.LostClockTime,
 		DiskError:       e.diskError,
 		ResourceLimit:   e.resourceLimit,
 	}

@@ -230,8 +230,8 @@ func TestHoldExpiresByElapsedTime(t *testing.T) {
 	c.crash(1)
 	leader := c.WaitForLeader(2, 3, 4, 5)
 	c.WaitUntil("the hold has expired", func() bool { return c.getStatus(leader).Store.Payments.HoldCount == 0 })
-	if elapsed := c.Now - startTime; elapsed < timeout || elapsed > timeout*5/4 {
-		t.Fatalf("the hold expired after %v, expected %v and at most a quarter more", elapsed, timeout)
+	if elapsed := c.Now - startTime; elapsed < timeout || elapsed > timeout+time.Second/4 {
+		t.Fatalf("the hold expired after %v, expected %v and at most 250 ms more", elapsed, timeout)
 	}
 	c.expectReason(c.submitByKey(leader, c.buildPayment(command.Capture, "a")), command.StatusRejected, command.ReasonHoldExpired)
 	c.expectBalances(3, "100", "100")

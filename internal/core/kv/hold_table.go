@@ -39,6 +39,16 @@ func (t *holdTable) getNextDeadlineMs() int64 {
 	return t.byDeadline[0].deadlineMs
 }
 
+// findNextExpiryMs returns the lowest deadline that is set, in the heap below index.
+func (t *holdTable) findNextExpiryMs(index int) int64 {
+	if index >= len(t.byDeadline) {
+		return noDeadline
+	} else if deadlineMs := t.byDeadline[index].deadlineMs; deadlineMs != 0 {
+		return deadlineMs
+	}
+	return min(t.findNextExpiryMs(2*index+1), t.findNextExpiryMs(2*index+2))
+}
+
 // startTimeouts gives a deadline to each hold that has none.
 func (t *holdTable) startTimeouts(clockMs int64) {
 	for t.getNextDeadlineMs() == 0 {

@@ -63,9 +63,9 @@ func (t *idempotencyTable) getNextDeadlineMs(retentionMs int64) int64 {
 }
 
 // advance seals and expires the generations that are due, and does a bounded part of the sweep.
-func (t *idempotencyTable) advance(clockMs, retentionMs, unixMs int64) {
+func (t *idempotencyTable) advance(clockMs, uncertaintyMs, retentionMs, unixMs int64) {
 	if clockMs >= t.getSealDeadlineMs(retentionMs) {
-		t.seals, t.current, t.hasUnsealed = append(t.seals, generationSeal{clockMs, unixMs}), t.current+1, false
+		t.seals, t.current, t.hasUnsealed = append(t.seals, generationSeal{clockMs + uncertaintyMs, unixMs}), t.current+1, false
 	}
 	for clockMs >= t.getExpiryDeadlineMs(retentionMs) {
 		// Either reading of the wall clock may have been behind, so the later one counts.

@@ -18,6 +18,7 @@ type Snapshot struct {
 	tombstones    []uint64
 	restore       restoreState
 	payments      paymentsView
+	clock         Clock
 	liveSnapshots *atomic.Int32
 	released      atomic.Bool
 	// extraReferences counts the users of a capture besides the store.
@@ -56,6 +57,7 @@ func (s *Store) Snapshot() *Snapshot {
 		tombstones:    s.tombstones.hashes,
 		restore:       s.restore,
 		payments:      s.capturePayments(),
+		clock:         s.GetClock(),
 		number:        s.captures.number,
 		liveSnapshots: &s.keys.liveSnapshots,
 	}

@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"bunting.example/wqkv/internal/base/codec"
+	"bunting.example/wqkv/internal/core/command"
 )
 
 // sectionTag values are a stored format.
@@ -27,6 +28,7 @@ const (
 	stampSection
 	linkStateSection
 	transferStateSection
+	clockAnchorSection
 )
 
 const maxSectionTombstones = 4096
@@ -37,6 +39,9 @@ func (s *Snapshot) iterateSections(yield func(tag sectionTag, payload []byte) bo
 		return
 	}
 	if s.number != 0 && !yield(snapshotNumberSection, codec.AppendUint64(nil, s.number)) {
+		return
+	}
+	if s.clock.Anchor.BootID != 0 && !yield(clockAnchorSection, binary.AppendVarint(s.clock.Anchor.AppendTo(nil), s.clock.UnixMs)) {
 		return
 	}
 	for hashes := range slices.Chunk(s.tombstones, maxSectionTombstones) {
@@ -75,6 +80,8 @@ func (s *Store) loadSection(tag sectionTag, fields *codec.Reader) {
 		s.restore = restoreState{backupID: fields.Uint64(), isFinished: fields.Bool()}
 	case snapshotNumberSection:
 		s.captures.number = fields.Uint64()
+	case clockAnchorSection:
+		s.clockAnchor, s.clockUnixMs = command.ReadClockAnchor(fields), fields.Varint()
 	case tombstoneSection:
 		s.tombstones.addEncodedHashes(fields.Take(fields.Len() / 8 * 8))
 	default:

@@ -4,8 +4,6 @@
 package kv
 
 import (
-	"math"
-
 	"bunting.example/wqkv/internal/core/command"
 )
 
@@ -19,13 +17,14 @@ type Store struct {
 	versionOffset uint64
 	tombstones    tombstoneSet
 	restore       restoreState
-	// clockMs is the monotonic time that leaders have logged. It never runs faster than real time.
-	clockMs     int64
-	idempotency idempotencyTable
-	holds       holdTable
-	transit     transitState
-	captures    captureState
-	scratch     []byte
+	// clockMs, clockAnchor and clockUnixMs are the fields of Clock.
+	clockMs, clockUnixMs int64
+	clockAnchor          command.ClockAnchor
+	idempotency          idempotencyTable
+	holds                holdTable
+	transit              transitState
+	captures             captureState
+	scratch              []byte
 }
 
 // Stats describes the size of a Store.
@@ -107,9 +106,7 @@ func (s *Store) applyPaymentStep(request *command.Command, keyHash, version uint
 	case command.Release:
 		s.applyRelease(request, keyHash, version)
 	case command.Advance:
-		s.clockMs = max(s.clockMs, request.ClockMs)
-		s.holds.startTimeouts(s.clockMs)
-		s.idempotency.advance(s.clockMs, request.RetentionMs, request.UnixMs)
+		s.applyAdvance(request)
 	}
 }
 
@@ -132,17 +129,6 @@ func (s *Store) Read(encoded []byte, keyHash uint64, result *command.Result) {
 		}
 	}
 }
-
-// GetClockMs returns the ClockMs of the latest Advance.
-func (s *Store) GetClockMs() int64 { return s.clockMs }
-
-// GetNextDeadlineMs returns the lowest ClockMs at which an Advance has an effect, if there is one.
-func (s *Store) GetNextDeadlineMs(retentionMs int64) (deadlineMs int64, hasDeadline bool) {
-	deadlineMs = min(s.holds.getNextDeadlineMs(), s.idempotency.getNextDeadlineMs(retentionMs))
-	return deadlineMs, deadlineMs != noDeadline && !s.IsRestoring()
-}
-
-const noDeadline = math.MaxInt64
 
 // IsRestoring reports that the store refuses clients, deliveries and expiry until a restore has finished.
 func (s *Store) IsRestoring() bool { return s.restore.getActiveID() != 0 }

@@ -5,6 +5,7 @@ import (
 
 	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/core/quorum"
+	"bunting.example/wqkv/internal/core/shard"
 )
 
 // These complete shard.Host. Transfers need two shards, so package engine tests them.
@@ -16,3 +17,7 @@ func (n *node) GetStampMs() int64 { return 0 }
 func (n *node) GetIdempotencyRetention() time.Duration { return 0 }
 
 func (n *node) GetUnixMs() int64 { return 0 }
+
+func (n *node) GetAnchorBootID() uint64 { return 0 }
+
+func (n *node) FindClockBounds(uint64) (bounds shard.ClockBounds, found bool) { return bounds, false }

@@ -20,7 +20,7 @@ func (a *application) NoteTruncation(index uint64) {
 func (a *application) NoteStepDown() {
 	(*Shard)(a).abandonProposals()
 	(*Shard)(a).abandonDeliveries()
-	a.clock = leaderClock{}
+	a.clock.lastIndex = 0
 }
 
 func (a *application) DiscardState() { (*Shard)(a).replaceStore(Checkpoint{}) }

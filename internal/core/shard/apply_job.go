@@ -108,6 +108,7 @@ func (s *Shard) BeginApplyJob() *ApplyJob {
 		s.compactThroughPeak()
 		s.expireCaptures()
 	}
+	s.observeClock()
 	count := s.countApplicable()
 	if count < minJobEntries || s.mustApply() {
 		s.applyEntries()

@@ -1,9 +1,13 @@
 package shard
 
-// The store's clock times holds and idempotency keys. The leader advances it by its own monotonic
-// time, counted from a moment at which it had applied every earlier Advance. So the clock never runs
-// fast, whatever the wall clocks do. It loses the time between the last Advance and the next
-// leader's first, which only delays an expiry. A shard with nothing to expire logs nothing.
+// The shard's clock times holds and idempotency keys. It is the monotonic clock of one process, the
+// anchor, plus an offset, and the leader logs readings of it in Advance entries. A leader that is not the
+// anchor knows it within bounds: timeouts start at the upper bound and end at the lower one. So no expiry
+// is early, no wall clock counts, and a change of leader loses no time.
+//
+// A leader that cannot read the anchor well becomes the anchor, from its best lower bound. That loses one
+// network delay, or, if the leader has never heard from the anchor, the time until it saw the last Advance.
+// A shard with nothing to expire logs nothing.
 
 import (
 	"time"
@@ -15,17 +19,64 @@ import (
 const (
 	// minAdvanceInterval bounds the rate of Advance entries, and is the precision of a hold's timeout.
 	minAdvanceInterval = 50 * time.Millisecond
-	// An Advance comes after a quarter of the time to the next deadline, and at least this often, which bounds the loss at a leader change.
-	maxAdvanceInterval = time.Minute
+	// An Advance comes after a quarter of the time to the next deadline, and at least this often, which bounds the loss when all replicas restart.
+	maxAdvanceInterval     = time.Minute
+	maxHoldAdvanceInterval = 2 * time.Second
+	// maxAnchorError bounds both the uncertainty of a reading of the anchor and the anchor's silence.
+	maxAnchorError     = 500 * time.Millisecond
 	maxReleasesPerTick = 256
 )
 
-type leaderClock struct {
-	// offsetMs converts the monotonic time to the store's clock. It is valid if isRunning.
-	offsetMs  int64
-	isRunning bool
-	// lastIndex is that of the last Advance or Release. The next is proposed only once it is applied.
+// ClockHost is the part of Host that tells the time.
+type ClockHost interface {
+	// GetIdempotencyRetention returns 0 until the node has a map.
+	GetIdempotencyRetention() time.Duration
+	// GetUnixMs returns the cluster's wall-clock time, or 0 if that is unknown.
+	GetUnixMs() int64
+	// GetAnchorBootID returns the boot ID of this process, or 0 below protocol version 3, which logs no anchor.
+	GetAnchorBootID() uint64
+	// FindClockBounds returns what the node knows of the monotonic clock of the process bootID.
+	FindClockBounds(bootID uint64) (bounds ClockBounds, found bool)
+}
+
+// ClockBounds contain the offset from this process's monotonic clock to that of another.
+type ClockBounds struct {
+	MinOffset, MaxOffset time.Duration
+	// ReceivedAt is the time of the last reading from that process.
+	ReceivedAt time.Duration
+}
+
+type shardClock struct {
+	// offset converts the monotonic time to a lower bound on the clock of which logged is a reading.
+	offset time.Duration
+	logged kv.Clock
+	// lastIndex is that of this leader's last Advance or Release, or 0. The next is proposed only once it is applied.
 	lastIndex uint64
+}
+
+func convertMs(ms int64) time.Duration { return time.Duration(ms) * time.Millisecond }
+
+// observeClock updates s.clock.offset, and returns by how much the clock can be ahead of it. Followers
+// call it too, for the case that the anchor is unknown when they lead.
+func (s *Shard) observeClock() (uncertainty time.Duration, isReadable bool) {
+	c, logged := &s.clock, s.machine.getStore().GetClock()
+	if s.GetAppliedIndex() < c.lastIndex {
+		return 0, false
+	}
+	loggedOffset := convertMs(logged.Ms) - s.env.Now
+	if logged != c.logged && c.lastIndex == 0 {
+		c.offset = loggedOffset
+	}
+	if c.logged = logged; logged.Anchor.BootID == 0 {
+		return 0, false
+	}
+	bounds, found := s.env.Host.FindClockBounds(logged.Anchor.BootID)
+	if !found {
+		return 0, false
+	}
+	c.offset = max(logged.Anchor.Offset+bounds.MinOffset, loggedOffset)
+	uncertainty = max(logged.Anchor.Offset+bounds.MaxOffset-c.offset, 0)
+	return uncertainty, max(uncertainty, s.env.Now-bounds.ReceivedAt) <= maxAnchorError
 }
 
 func (s *Shard) tickClock(store *kv.Store) {
@@ -34,18 +85,45 @@ func (s *Shard) tickClock(store *kv.Store) {
 	if !hasDeadline || retentionMs == 0 || !s.HasCommittedInTerm() || s.countApplicable() > 0 || s.GetAppliedIndex() < s.clock.lastIndex || !s.canProposeChange() {
 		return
 	}
-	loggedMs := store.GetClockMs()
-	if !s.clock.isRunning {
-		s.clock.offsetMs, s.clock.isRunning = loggedMs-s.env.Now.Milliseconds()-1, true
-	}
+	uncertainty, isReadable := s.observeClock()
 	for _, release := range store.ListReleases(maxReleasesPerTick) {
 		s.clock.lastIndex = s.replica.Propose(release.AppendTo(nil))
 	}
-	intervalMs := max(min((deadlineMs-loggedMs)/4, maxAdvanceInterval.Milliseconds()), minAdvanceInterval.Milliseconds())
-	if nowMs := s.env.Now.Milliseconds() + s.clock.offsetMs; nowMs-loggedMs >= intervalMs {
-		advance := command.Command{Kind: command.Advance, ClockMs: nowMs, RetentionMs: retentionMs, UnixMs: s.env.Host.GetUnixMs()}
-		s.clock.lastIndex = s.replica.Propose(advance.AppendTo(nil))
+	logged, now := s.clock.logged, s.env.Now+s.clock.offset
+	maxInterval := maxAdvanceInterval
+	if store.HasHolds() {
+		maxInterval = maxHoldAdvanceInterval
 	}
+	intervalMs := max(min((deadlineMs-logged.Ms)/4, maxInterval.Milliseconds()), minAdvanceInterval.Milliseconds())
+	// A new anchor is logged at once, while the replicas that know the old one are still running.
+	anchor, ownBootID := logged.Anchor, s.env.Host.GetAnchorBootID()
+	if !isReadable || ownBootID == 0 {
+		anchor, uncertainty = command.ClockAnchor{BootID: ownBootID, Offset: s.clock.offset}, 0
+	}
+	if anchor.BootID != logged.Anchor.BootID {
+		intervalMs = 1
+	}
+	if now.Milliseconds()-logged.Ms < intervalMs {
+		return
+	}
+	advance := command.Command{Kind: command.Advance, ClockMs: now.Milliseconds(), RetentionMs: retentionMs, UnixMs: s.env.Host.GetUnixMs()}
+	if anchor.BootID != 0 {
+		advance.SetAnchor(anchor, (now+uncertainty).Milliseconds()+1-advance.ClockMs)
+	}
+	if anchor != logged.Anchor && logged.UnixMs != 0 && advance.UnixMs != 0 {
+		s.env.LostClockTime += convertMs(max(advance.UnixMs-logged.UnixMs-(advance.ClockMs-logged.Ms), 0))
+	}
+	s.clock.lastIndex = s.replica.Propose(advance.AppendTo(nil))
+}
+
+// getExpiryLag is right without a leader too, since every replica follows the clock.
+func (s *Shard) getExpiryLag() time.Duration {
+	retentionMs := s.env.Host.GetIdempotencyRetention().Milliseconds()
+	if store := s.machine.getStore(); retentionMs != 0 && !store.IsRestoring() {
+		nowMs := (s.env.Now + s.clock.offset).Milliseconds()
+		return convertMs(nowMs - min(store.GetNextExpiryMs(retentionMs), nowMs))
+	}
+	return 0
 }
 
 // hasPaymentWork reports that tickPayments needs regular ticks. A later deadline is served by the ticks of an idle shard.
@@ -56,7 +134,7 @@ func (s *Shard) hasPaymentWork() bool {
 	store := s.machine.getStore()
 	deadlineMs, hasDeadline := store.GetNextDeadlineMs(s.env.Host.GetIdempotencyRetention().Milliseconds())
 	return len(s.deliveries.list) > 0 || store.CountTransfers() > 0 && !store.IsRestoring() ||
-		hasDeadline && deadlineMs-store.GetClockMs() < maxAdvanceInterval.Milliseconds()
+		hasDeadline && deadlineMs-store.GetClock().Ms < maxAdvanceInterval.Milliseconds()
 }
 
 // tickPayments does the leader's periodic work for transfers, holds and idempotency keys.

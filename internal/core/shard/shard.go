@@ -25,10 +25,7 @@ type Host interface {
 	SendCredit(destination quorum.ShardID, credit *command.Command)
 	// GetStampMs returns the node's own wall-clock time, or 0 before protocol version 3.
 	GetStampMs() int64
-	// GetIdempotencyRetention returns 0 until the node has a map.
-	GetIdempotencyRetention() time.Duration
-	// GetUnixMs returns the cluster's wall-clock time, or 0 if that is unknown.
-	GetUnixMs() int64
+	ClockHost
 	// StartSnapshot streams source.Capture() to a peer, after header. It returns false if the node has no capacity for it.
 	StartSnapshot(source *Shard, to quorum.NodeID, header *replica.Message) bool
 	// ReleaseCheckpoint deletes a checkpoint once the open batch is flushed.
@@ -43,6 +40,8 @@ type Env struct {
 	PendingRequests, PendingBytes int
 	// CreditsInFlight counts the calls of Host.SendCredit without a result. The driver decrements it.
 	CreditsInFlight int
+	// LostClockTime is the wall time that the clocks of led shards have not counted.
+	LostClockTime time.Duration
 
 	// result and credit live here because they would otherwise escape to the heap.
 	result command.Result
@@ -59,7 +58,7 @@ type Shard struct {
 	checkpoint checkpointState
 	peak       statePeak
 	deliveries deliveries
-	clock      leaderClock
+	clock      shardClock
 	turnQueues []turnQueue
 	// pendingRequests and pendingBytes are this shard's part of the totals in Env.
 	pendingRequests, pendingBytes int
@@ -140,11 +139,13 @@ type Status struct {
 	Store kv.Stats
 	// StalledTransferCount, on the leader, counts the transfers whose destination has stopped answering.
 	StalledTransferCount int
+	// ExpiryLag is the time for which the oldest hold or idempotency key has been due to expire.
+	ExpiryLag time.Duration
 }
 
 // GetStatus returns the state of the shard.
 func (s *Shard) GetStatus() Status {
-	return Status{s.replica.GetStatus(), s.machine.getStore().Stats(), s.deliveries.stalledCount}
+	return Status{s.replica.GetStatus(), s.machine.getStore().Stats(), s.deliveries.stalledCount, s.getExpiryLag()}
 }
 
 // Inspection is the part of a shard's state that the simulator checks after every iteration.

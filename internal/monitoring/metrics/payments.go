@@ -1,9 +1,12 @@
 package metrics
 
+import "github.com/prometheus/client_golang/prometheus"
+
 // collectPayments reports money only for the shards that the node leads, so that the sum over all nodes counts it once.
 func (s *Snapshot) collectPayments(e emitter) {
-	var idempotencyKeys, holds, heldAmount, deferredRefunds, transfers, transitAmount, stalledTransfers, stoppedLinks float64
+	var idempotencyKeys, holds, heldAmount, deferredRefunds, transfers, transitAmount, stalledTransfers, stoppedLinks, expiryLagSeconds float64
 	for _, shard := range s.Status.Shards {
+		expiryLagSeconds = max(expiryLagSeconds, shard.ExpiryLag.Seconds())
 		stats := shard.Store.Payments
 		if idempotencyKeys += float64(stats.IdempotencyCount); shard.IsLeader {
 			holds, heldAmount = holds+float64(stats.HoldCount), heldAmount+float64(stats.HeldAmount)
@@ -14,6 +17,9 @@ func (s *Snapshot) collectPayments(e emitter) {
 		}
 	}
 	e.emitGauge("idempotency_records", "Outcomes that this node's replicas keep for idempotency_retention.", idempotencyKeys)
+	e.emitGauge("expiry_lag_seconds", "How long the oldest hold or idempotency key in this node's replicas has been due to expire.", expiryLagSeconds)
+	e.emitValue(buildDescription("shard_clock_lost_seconds_total", "Wall time that the clocks of led shards have not counted, which delays their expiries.", nil),
+		prometheus.CounterValue, s.Status.LostClockTime.Seconds())
 	e.emitGauge("holds", "Open holds and deferred refunds in the shards that this node leads.", holds)
 	e.emitGauge("held_amount", "Sum of their amounts.", heldAmount)
 	e.emitGauge("deferred_refunds", "Amounts that wait to return to a key that is not a balance or would overflow.", deferredRefunds)

@@ -13,6 +13,7 @@ package sim
 import (
 	"bytes"
 	"slices"
+	"time"
 
 	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/core/kv"
@@ -22,9 +23,10 @@ import (
 )
 
 type logEntry struct {
-	position replica.Position
-	parent   *logEntry
-	payload  []byte
+	position   replica.Position
+	parent     *logEntry
+	payload    []byte
+	appendedAt time.Duration
 	// config is in force from this entry or an ancestor.
 	config *configEntry
 	// flushedOn contains the nodes that have ever flushed the entry.
@@ -53,6 +55,7 @@ type shardOracle struct {
 	store     *kv.Store
 	horizonMs int64
 	snapshotHistory
+	clockHistory
 }
 
 func newShardOracle(c *cluster, id quorum.ShardID, table quorum.Table) *shardOracle {
@@ -97,7 +100,7 @@ func (o *shardOracle) recordEntry(observed *process, index uint64, seen replica.
 		return
 	}
 	parent := o.findEntry(replica.Position{Term: seen.PreviousTerm, Index: index - 1})
-	added := &logEntry{position: position, parent: parent, payload: slices.Clone(seen.Payload), config: parent.config}
+	added := &logEntry{position: position, parent: parent, payload: slices.Clone(seen.Payload), config: parent.config, appendedAt: c.now}
 	o.entries[position] = added
 	if seen.IsConfig {
 		config, err := seen.DecodeConfig()
@@ -155,7 +158,10 @@ func (o *shardOracle) applyCommand(entry *logEntry) {
 	index := entry.position.Index
 	o.store.Apply(index, entry.payload, command.HashKey(request.Key), &result)
 	entry.digest = computeDigest(o.store.Snapshot())
-	if request.Kind == command.Expire {
+	switch request.Kind {
+	case command.Advance:
+		o.checkAdvance(&request, entry.appendedAt)
+	case command.Expire:
 		o.cluster.count("horizon raised")
 		o.horizonMs = max(o.horizonMs, request.HorizonMs)
 		return

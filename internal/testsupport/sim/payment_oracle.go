@@ -150,6 +150,7 @@ func (o *shardOracle) followTransfer(subject *payment, result *command.Result, v
 	case !c.changeBalance(subject.key, -subject.command.Amount, subject.command.MinBalance, false, version):
 		c.enterPhase(subject, phaseRejected)
 	case subject.isHold():
+		subject.heldAt = c.now
 		c.enterPhase(subject, phaseHeld)
 	default:
 		c.startTransit(subject, subject.command.Amount)

@@ -39,9 +39,10 @@ const (
 // payment is a Transfer, and its state in the committed logs. Its amount is unique in the run.
 type payment struct {
 	*operation
-	to        *key
-	startTime time.Duration
-	phase     paymentPhase
+	to *key
+	// heldAt is when a hold was committed.
+	startTime, heldAt time.Duration
+	phase             paymentPhase
 	// captureAmount is that of every Capture of a hold, and transitAmount what is or was in transit.
 	captureAmount, transitAmount int64
 	isSettled                    bool

@@ -28,7 +28,7 @@ func TestFixedSeeds(t *testing.T) {
 		"transfer across shards", "credit failed", "repeated credit in the log", "transfer refused on a stalled link",
 		"void: hold_captured", "void: destination_not_found",
 		"payment canceled", "payment rejected", "payment voided", "payment expired", "payment credited", "payment refunded",
-		"append while an apply job is pending",
+		"append while an apply job is pending", "clock read from an earlier leader",
 		"crash during a disk operation", "crash during start", "flush failed", "flush delayed by a full disk",
 		"disks wiped", "disks restored from a copy", "disks rolled back without a sign", "disks rolled back under a flush marker",
 		"operator trusts the disks", "start with a damaged log or checkpoint",

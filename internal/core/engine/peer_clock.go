@@ -1,0 +1,138 @@
+package engine
+
+// Peers exchange readings of their monotonic clocks, so that a leader can read the clock of an earlier one.
+// A reading was taken before it arrived, which bounds the offset from below. It also carries the sender's
+// lower bound on the receiver's clock, which bounds the offset from above. No delay can make a bound wrong.
+
+import (
+	"encoding/binary"
+	"math"
+	"time"
+
+	"bunting.example/wqkv/internal/base/codec"
+	"bunting.example/wqkv/internal/base/protocol"
+	"bunting.example/wqkv/internal/core/quorum"
+	"bunting.example/wqkv/internal/core/shard"
+)
+
+const (
+	clockReadingInterval = 100 * time.Millisecond
+	// driftDivisor lets the rates of two clocks differ by 0.1%. NTP slews each by at most 0.05%.
+	driftDivisor = 1000
+	// unboundedOffset is the upper bound until a peer has returned a reading. It leaves room for sums.
+	unboundedOffset = time.Duration(math.MaxInt64 / 4)
+)
+
+// clockMinimum is a lower bound on the monotonic clock of the process bootID. The zero value names no process.
+type clockMinimum struct {
+	bootID uint64
+	value  time.Duration
+}
+
+// clockReading is the part of a frame header that clockReadingFlag announces.
+type clockReading struct {
+	monotonic time.Duration
+	// These are the clocks of the receiver's process and of the one before it, which a restarted leader continues.
+	receiver, previousReceiver clockMinimum
+}
+
+func (r *clockReading) appendTo(dst []byte) []byte {
+	dst = binary.AppendVarint(dst, int64(r.monotonic))
+	for _, minimum := range [...]clockMinimum{r.receiver, r.previousReceiver} {
+		dst = binary.AppendVarint(codec.AppendUint64(dst, minimum.bootID), int64(minimum.value))
+	}
+	return dst
+}
+
+func readClockReading(reader *codec.Reader) clockReading {
+	readMinimum := func() clockMinimum { return clockMinimum{reader.Uint64(), time.Duration(reader.Varint())} }
+	return clockReading{time.Duration(reader.Varint()), readMinimum(), readMinimum()}
+}
+
+// processClock bounds the monotonic clock of the process bootID, as of bounds.ReceivedAt.
+type processClock struct {
+	bootID uint64
+	bounds shard.ClockBounds
+}
+
+func (c *processClock) getBounds(now time.Duration) shard.ClockBounds {
+	drift := (now - c.bounds.ReceivedAt + driftDivisor - 1) / driftDivisor
+	return shard.ClockBounds{MinOffset: c.bounds.MinOffset - drift, MaxOffset: c.bounds.MaxOffset + drift, ReceivedAt: c.bounds.ReceivedAt}
+}
+
+func (c *processClock) getMinimum(now time.Duration) clockMinimum {
+	return clockMinimum{c.bootID, now + c.getBounds(now).MinOffset}
+}
+
+// addBounds intersects next with the known bounds. If they exclude each other a clock has stopped, as in a suspended machine, and next counts alone.
+func (c *processClock) addBounds(bootID uint64, next shard.ClockBounds) {
+	if known := c.getBounds(next.ReceivedAt); bootID == c.bootID && known.MinOffset <= next.MaxOffset && next.MinOffset <= known.MaxOffset {
+		next.MinOffset, next.MaxOffset = max(next.MinOffset, known.MinOffset), min(next.MaxOffset, known.MaxOffset)
+	}
+	*c = processClock{bootID, next}
+}
+
+// peerClocks are those of a peer's last two processes.
+type peerClocks struct {
+	current, previous processClock
+	// ownPrevious is what the peer knows of this node's previous process.
+	ownPrevious processClock
+	sendAt      time.Duration
+}
+
+func (e *Engine) getPeerClocks(known *peer) *peerClocks {
+	clocks := e.clock.peers[known.id]
+	if clocks == nil {
+		if clocks = new(peerClocks); e.clock.peers == nil {
+			e.clock.peers = map[quorum.NodeID]*peerClocks{}
+		}
+		e.clock.peers[known.id] = clocks
+	}
+	return clocks
+}
+
+func (e *Engine) acceptClockReading(sender *peer, reading *clockReading) {
+	clocks, now := e.getPeerClocks(sender), e.now.Monotonic
+	bounds, drift := shard.ClockBounds{MaxOffset: unboundedOffset, ReceivedAt: now}, time.Duration(0)
+	earlier := reading.receiver
+	if reading.receiver.bootID == e.bootID {
+		drift, earlier = max(now-reading.receiver.value, 0)/driftDivisor, reading.previousReceiver
+		bounds.MaxOffset = reading.monotonic - reading.receiver.value + drift
+	}
+	if clocks.current.bootID != sender.bootID {
+		clocks.previous = clocks.current
+	}
+	bounds.MinOffset = reading.monotonic - now - drift
+	clocks.current.addBounds(sender.bootID, bounds)
+	clocks.ownPrevious = processClock{earlier.bootID, shard.ClockBounds{MinOffset: earlier.value - now - drift, MaxOffset: unboundedOffset, ReceivedAt: now}}
+}
+
+func (e *Engine) buildClockReading(receiver *peer) clockReading {
+	clocks, now := e.getPeerClocks(receiver), e.now.Monotonic
+	return clockReading{now, clocks.current.getMinimum(now), clocks.previous.getMinimum(now)}
+}
+
+func (h *replicaHost) FindClockBounds(bootID uint64) (best shard.ClockBounds, found bool) {
+	if bootID == h.bootID {
+		return shard.ClockBounds{ReceivedAt: h.now.Monotonic}, true
+	}
+	for _, known := range h.peerList {
+		clocks := (*Engine)(h).getPeerClocks(known)
+		for _, clock := range [...]*processClock{&clocks.current, &clocks.previous, &clocks.ownPrevious} {
+			if clock.bootID != bootID {
+				continue
+			}
+			if bounds := clock.getBounds(h.now.Monotonic); !found || bounds.MinOffset > best.MinOffset {
+				best, found = bounds, true
+			}
+		}
+	}
+	return best, found
+}
+
+func (h *replicaHost) GetAnchorBootID() uint64 {
+	if !h.clusterMap.Supports(protocol.Version3) {
+		return 0
+	}
+	return h.bootID
+}

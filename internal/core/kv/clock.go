@@ -1,0 +1,45 @@
+package kv
+
+import (
+	"math"
+
+	"bunting.example/wqkv/internal/core/command"
+)
+
+const noDeadline = math.MaxInt64
+
+// Clock is the latest reading of the shard's clock that a leader has logged; see shard/clock.go.
+type Clock struct {
+	Ms     int64
+	Anchor command.ClockAnchor
+	// UnixMs is the wall time of the reading, or 0 if that is unknown or nothing was left to expire. Only a metric uses it.
+	UnixMs int64
+}
+
+// applyAdvance starts timeouts at the upper bound of the reading, and ends them at its lower bound.
+func (s *Store) applyAdvance(request *command.Command) {
+	anchor, uncertaintyMs := request.GetAnchor()
+	s.clockMs, s.clockAnchor, s.clockUnixMs = max(s.clockMs, request.ClockMs), anchor, 0
+	s.holds.startTimeouts(s.clockMs + uncertaintyMs)
+	s.idempotency.advance(s.clockMs, uncertaintyMs, request.RetentionMs, request.UnixMs)
+	if _, hasDeadline := s.GetNextDeadlineMs(request.RetentionMs); hasDeadline && anchor.BootID != 0 {
+		s.clockUnixMs = request.UnixMs
+	}
+}
+
+// GetClock returns the reading of the latest Advance.
+func (s *Store) GetClock() Clock { return Clock{s.clockMs, s.clockAnchor, s.clockUnixMs} }
+
+// GetNextDeadlineMs returns the lowest ClockMs at which an Advance has an effect, if there is one.
+func (s *Store) GetNextDeadlineMs(retentionMs int64) (deadlineMs int64, hasDeadline bool) {
+	deadlineMs = min(s.holds.getNextDeadlineMs(), s.idempotency.getNextDeadlineMs(retentionMs))
+	return deadlineMs, deadlineMs != noDeadline && !s.IsRestoring()
+}
+
+// GetNextExpiryMs returns the earliest end of a timeout or a retention that has started, or math.MaxInt64.
+func (s *Store) GetNextExpiryMs(retentionMs int64) int64 {
+	return min(s.holds.findNextExpiryMs(0), s.idempotency.getExpiryDeadlineMs(retentionMs))
+}
+
+// HasHolds reports whether a hold or a deferred refund is open.
+func (s *Store) HasHolds() bool { return s.holds.totals.count > 0 }
