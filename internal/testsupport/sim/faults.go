@@ -27,6 +27,7 @@ var faults = []fault{
 	{"coordinator kept on an old table", func(c *cluster) { c.filterMessages(replica.Append, c.drawVictims()) }},
 	{"message kind filtered", (*cluster).filterMessageKind},
 	{"client connections reset", (*cluster).resetRouterLinks},
+	{"credits refused", func(c *cluster) { setForTailFault(c, &c.areCreditsRefused, true) }},
 	{"pause", (*cluster).injectPause},
 	{"repeated stalls", (*cluster).injectStalls},
 	{"CPU starvation", (*cluster).starveCPU},

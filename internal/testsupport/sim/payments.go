@@ -57,6 +57,8 @@ type paymentWorkload struct {
 	isLinkStalled  map[paymentLink]bool
 	// moneySupply is the sum of the changes that Put, Delete and Add have made.
 	moneySupply int64
+	// areCreditsRefused stalls every link while the shards themselves serve.
+	areCreditsRefused bool
 }
 
 func (c *cluster) startPaymentClients() {
@@ -178,6 +180,11 @@ func (p *process) SendCredit(destination quorum.ShardID, credit *command.Command
 	request, r := *credit, p.getEmbeddedRouter()
 	r.schedule(0, func() {
 		delivered := c.checkCredit(destination, &request)
+		if c.areCreditsRefused {
+			refused := shard.BuildCreditResult(destination, delivery, &command.Result{Status: command.StatusUnavailable})
+			p.post(func() { p.engine.CompleteCredit(refused) })
+			return
+		}
 		sent := c.newCheckedOperation(delivered.to, request, func(result *command.Result) {
 			if result.Status == command.StatusOK {
 				delivered.requirePhase("credit: applied", phaseCredited)
