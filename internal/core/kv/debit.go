@@ -6,6 +6,7 @@ import (
 	"math/bits"
 
 	"bunting.example/wqkv/internal/base/codec"
+	"bunting.example/wqkv/internal/base/invariant"
 	"bunting.example/wqkv/internal/core/command"
 )
 
@@ -67,6 +68,9 @@ func (t *debitTotals) addDebit(counted *debit, sign int64) {
 	amount := sign * counted.Amount
 	low, carry := bits.Add64(t.amountLow, uint64(amount), 0)
 	t.amountHigh, t.amountLow = t.amountHigh+uint64(amount>>63)+carry, low
+	if t.count < 0 || int64(t.amountHigh) < 0 || t.count == 0 && *t != (debitTotals{}) {
+		invariant.Failf("after a change by %d, the totals of the debits are %+v", amount, *t)
+	}
 }
 
 func (t *debitTotals) getAmount() int64 {

@@ -11,6 +11,7 @@ import (
 	"encoding/binary"
 
 	"bunting.example/wqkv/internal/base/codec"
+	"bunting.example/wqkv/internal/base/invariant"
 	"bunting.example/wqkv/internal/core/command"
 )
 
@@ -131,6 +132,9 @@ func (s *Store) captureHold(open *hold, request *command.Command, closing reques
 
 // closeHold starts the retention of the outcome of the Transfer that opened the hold.
 func (s *Store) closeHold(open *hold) {
+	if s.holds.byIdentity[open.identity] != open {
+		invariant.Failf("a hold of %d is closed twice", open.Amount)
+	}
 	s.holds.removeHold(open)
 	s.idempotency.addOutcome(open.identity, open.getOutcome())
 }
@@ -146,6 +150,9 @@ func (s *Store) returnHold(open *hold, fingerprint uint32, version uint64) first
 
 // returnAmount credits amount to the source of debited, or defers that. It returns the key's version and balance.
 func (s *Store) returnAmount(debited *debit, amount int64, version uint64, lastRetryMs int64) (uint64, int64) {
+	if amount < 0 || amount > debited.Amount {
+		invariant.Failf("%d returns from a debit of %d", amount, debited.Amount)
+	}
 	location := s.keys.findKey(debited.keyHash, debited.From)
 	balance, reason := buildCredit(amount, true).evaluate(location.record)
 	switch {

@@ -29,6 +29,7 @@ type paymentsView struct {
 }
 
 func (s *Store) capturePayments() paymentsView {
+	s.assertPayments()
 	view := paymentsView{clockMs: s.clockMs, generations: s.idempotency.generations, transitView: s.transit.buildView(), holds: slices.Clone(s.holds.byDeadline)}
 	view.generations.seals = slices.Clone(view.generations.seals)
 	view.segments = make([][]byte, len(s.idempotency.segments))
@@ -127,11 +128,11 @@ func (t *idempotencyTable) loadSegment(data []byte) bool {
 }
 
 func (s *Store) checkLoadedPayments() error {
-	switch table := &s.idempotency; {
-	case len(table.segments) != table.loadingCount || table.sweepCursor > len(table.segments):
+	if table := &s.idempotency; len(table.segments) != table.loadingCount || table.sweepCursor > len(table.segments) {
 		return fmt.Errorf("%w: the idempotency table has %d segments, expected %d", ErrCorrupt, len(table.segments), table.loadingCount)
-	case len(s.holds.byIdentity) != len(s.holds.byDeadline):
-		return fmt.Errorf("%w: two holds have one identity", ErrCorrupt)
+	}
+	if err := s.checkPayments(); err != nil {
+		return fmt.Errorf("%w: %w", ErrCorrupt, err)
 	}
 	return nil
 }

@@ -18,6 +18,7 @@ import (
 	"slices"
 
 	"bunting.example/wqkv/internal/base/codec"
+	"bunting.example/wqkv/internal/base/invariant"
 	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/core/quorum"
 )
@@ -111,12 +112,18 @@ func (t *transitState) insertTransfer(added *Transfer) {
 		t.byIdentity = map[identity]*Transfer{}
 	}
 	link := &t.outboxes[added.Destination]
+	if link.transfers[added.Sequence-link.floor] != nil || t.byIdentity[added.identity] != nil {
+		invariant.Failf("transfer %d to shard %d has the sequence or the identity of another", added.Sequence, added.Destination)
+	}
 	link.transfers[added.Sequence-link.floor], t.byIdentity[added.identity] = added, added
 	t.totals.addDebit(&added.debit, 1)
 }
 
 func (t *transitState) removeTransfer(removed *Transfer) {
 	link := &t.outboxes[removed.Destination]
+	if link.transfers[removed.Sequence-link.floor] != removed {
+		invariant.Failf("transfer %d to shard %d is finished twice", removed.Sequence, removed.Destination)
+	}
 	link.transfers[removed.Sequence-link.floor] = nil
 	delete(t.byIdentity, removed.identity)
 	t.totals.addDebit(&removed.debit, -1)
@@ -164,9 +171,9 @@ func (s *Store) reportPending(pending *Transfer, relation Relation, result *comm
 func (s *Store) admitTransfer(destination quorum.ShardID, result *command.Result) bool {
 	switch link := getLinkEnd(&s.transit.outboxes, destination); {
 	case link.isStopped:
-		*result = RefuseDestination(destination, "disagrees with the shard of `from` after a rollback (see `wqkv status`)")
+		*result = refuseDestination(destination, "disagrees with the shard of `from` after a rollback (see `wqkv status`)")
 	case link.isStalled:
-		*result = RefuseDestination(destination, "is not answering")
+		*result = refuseDestination(destination, "is not answering")
 	case len(link.transfers) >= command.MaxLinkTransfers || s.transit.totals.count >= maxShardTransfers:
 		setError(result, command.StatusExhausted, "too many transfers from the shard of `from` are in transit")
 		result.Refusal = command.RefusalTransitLimit
@@ -176,8 +183,8 @@ func (s *Store) admitTransfer(destination quorum.ShardID, result *command.Result
 	return false
 }
 
-// RefuseDestination returns the refusal of a transfer or a capture whose destination has the given fault.
-func RefuseDestination(destination quorum.ShardID, fault string) command.Result {
+// refuseDestination returns the refusal of a transfer or a capture whose destination has the given fault.
+func refuseDestination(destination quorum.ShardID, fault string) command.Result {
 	message := fmt.Sprintf("shard %d, which has the key `to`, %s, so this attempt moved no money", destination, fault)
 	return command.Result{Status: command.StatusUnavailable, Refusal: command.RefusalDestinationUnavailable, Message: message}
 }
