@@ -112,10 +112,13 @@ func (s *Shard) findOrStartDelivery(unsettled *kv.Transfer) *delivery {
 	return started
 }
 
+func (d *deliveries) hasOpenDelivery(destination quorum.ShardID) bool {
+	return int(destination) < len(d.links) && d.links[destination].openCount > 0
+}
+
 func (s *Shard) isLinkStalled(destination quorum.ShardID) bool {
-	links := s.deliveries.links
-	return int(destination) < len(links) && links[destination].openCount > 0 &&
-		s.env.Now-links[destination].progressAt > linkStallTimeout+4*s.replica.GetLatency(quorum.Write)
+	return s.deliveries.hasOpenDelivery(destination) &&
+		s.env.Now-s.deliveries.links[destination].progressAt > linkStallTimeout+4*s.replica.GetLatency(quorum.Write)
 }
 
 // sendCredit sends a queued delivery, unless a limit defers it to a later tick.
@@ -273,6 +276,7 @@ func (s *Shard) abandonDeliveries() {
 
 // FindStalledDestination returns the destination shard of an encoded Transfer if that has stopped answering, and otherwise 0.
 // To refuse such a transfer keeps its amount in the account, instead of in transit for the length of an outage.
+// The store refuses it too once the stall is logged, and this saves that entry.
 // It returns 0 for a resend, which debits nothing and is owed its first outcome.
 func (s *Shard) FindStalledDestination(body []byte) quorum.ShardID {
 	if s.deliveries.stalledCount == 0 {
@@ -283,7 +287,9 @@ func (s *Shard) FindStalledDestination(body []byte) quorum.ShardID {
 		return 0
 	}
 	destination := command.FindDataShard(command.HashKey(transfer.Destination), int(transfer.ShardCount))
-	if s.isLinkStalled(destination) && !s.machine.getStore().HasRecord(&transfer) {
+	store := s.machine.getStore()
+	isStillStalled := store.IsLinkStalled(destination) && s.deliveries.hasOpenDelivery(destination)
+	if (isStillStalled || s.isLinkStalled(destination)) && !store.HasRecord(&transfer) {
 		return destination
 	}
 	return 0

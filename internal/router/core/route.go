@@ -29,6 +29,10 @@ type route struct {
 	// members from different times, would otherwise keep every attempt from the slower members.
 	skippedUntil map[*Session]time.Duration
 
+	// detour relays credits while no member can be reached, and has done so since detourChangedAt.
+	detour          *Session
+	detourChangedAt time.Duration
+
 	leader            *Session
 	leaderChangedAt   time.Duration
 	leaderConfirmedAt time.Duration // send time of the latest attempt whose answer named leader

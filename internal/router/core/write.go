@@ -16,6 +16,9 @@ const maxEagerDiscoveries = 4
 // advanceWrite sends op to the leader if it can, and otherwise, or when the
 // leader is overdue, asks another replica. It returns the next wake time.
 func (p *partition) advanceWrite(op *operation, now time.Duration) time.Duration {
+	if op.needsDetour(now) {
+		return p.advanceDetour(op, now)
+	}
 	shardRoute := op.route
 	leader := shardRoute.leader
 	reserve := min(2*op.slowestRefusal+finalAttemptMargin, (op.deadline-op.startedAt)/2)
