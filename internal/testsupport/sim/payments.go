@@ -176,23 +176,18 @@ func (p *payment) checkClosingAnswer(kind command.Kind, result *command.Result) 
 // SendCredit implements engine.Host.
 func (p *process) SendCredit(destination quorum.ShardID, credit *command.Command) {
 	c, delivery := p.cluster, credit.Delivery
+	p.chargeCPU(c.costs.request, 1)
 	// The oracle learns of a commit at the end of the iteration.
 	request, r := *credit, p.getEmbeddedRouter()
 	r.schedule(0, func() {
-		delivered := c.checkCredit(destination, &request)
+		if !c.isOracleOff {
+			c.expectCredit(destination, request)
+		}
 		if c.areCreditsRefused {
 			refused := shard.BuildCreditResult(destination, delivery, &command.Result{Status: command.StatusUnavailable})
 			p.post(func() { p.engine.CompleteCredit(refused) })
 			return
 		}
-		sent := c.newCheckedOperation(delivered.to, request, func(result *command.Result) {
-			if result.Status == command.StatusOK {
-				delivered.requirePhase("credit: applied", phaseCredited)
-			} else {
-				delivered.requirePhase("credit: refused", phaseRefused, phaseRefunded)
-			}
-		})
-		c.routedWrites[string(sent.body)] = sent
 		r.core.Submit(destination, &request, core.Options{Timeout: creditTimeout, CanRelay: true}, r.readClock(), func(result *command.Result) {
 			if !result.Status.IsDefinite() {
 				c.count("credit failed")
@@ -201,6 +196,19 @@ func (p *process) SendCredit(destination quorum.ShardID, credit *command.Command
 			p.post(func() { p.engine.CompleteCredit(final) })
 		})
 	})
+}
+
+// expectCredit checks a credit that is about to be sent, and registers the check of its answers.
+func (c *cluster) expectCredit(destination quorum.ShardID, request command.Command) {
+	delivered := c.checkCredit(destination, &request)
+	sent := c.newCheckedOperation(delivered.to, request, func(result *command.Result) {
+		if result.Status == command.StatusOK {
+			delivered.requirePhase("credit: applied", phaseCredited)
+		} else {
+			delivered.requirePhase("credit: refused", phaseRefused, phaseRefunded)
+		}
+	})
+	c.routedWrites[string(sent.body)] = sent
 }
 
 // findUnfinishedPayment describes a payment whose money has not arrived in a key.
