@@ -2,6 +2,8 @@ package kv
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 
 	"bunting.example/wqkv/internal/base/codec"
 	"bunting.example/wqkv/internal/core/command"
@@ -19,9 +21,9 @@ type ShardTransit struct {
 
 // JoinTransfers returns the record of each unsettled transfer in the snapshots of all data shards,
 // where shards[i] is shard i+1. Whether its money is still in transit is known only to its destination.
-// It fails unless the two ends of every link agree, so that the snapshots conserve money.
+// Unless the two ends of every link agree, so that the snapshots conserve money, it returns the records with an *UnmatchedLinksError.
 func JoinTransfers(shards []ShardTransit) (records []Record, err error) {
-	cursors := make([]linkCursor, len(shards))
+	cursors, unmatched := make([]linkCursor, len(shards)), unmatchedLinks{}
 	for index := range shards {
 		cursors[index] = linkCursor{reader: codec.NewReader(shards[index].Links), proofs: codec.NewReader(shards[index].Proofs)}
 	}
@@ -44,11 +46,16 @@ func JoinTransfers(shards []ShardTransit) (records []Record, err error) {
 			}
 			peerEnd := cursors[link.Peer-1].seekLink(shard)
 			peerEnd.enterEpoch(command.GetLinkEpoch(link.OutboxFloor))
-			if err := checkLink(shard, &link, &peerEnd, unsettled[:count]); err != nil {
-				return nil, err
+			if link.InboxNext > peerEnd.OutboxNext { // checked at the destination, since the source may have no link yet
+				unmatched.addMismatch(link.Peer, shard, LinkMismatch{CreditOnlyCount: link.countCreditsFrom(peerEnd.OutboxNext)})
+			}
+			if mismatch := link.compareOutbox(&peerEnd, unsettled[:count]); mismatch != (LinkMismatch{}) {
+				unmatched.addMismatch(shard, link.Peer, mismatch)
 			}
 			for _, transfer := range unsettled[:count] {
-				records = append(records, transfer.BuildRecord(peerEnd.IsCredited(transfer.Sequence)))
+				// A forgotten answer was almost always a credit, which a second delivery would duplicate.
+				isCredited := transfer.Sequence < peerEnd.InboxFloor || peerEnd.IsCredited(transfer.Sequence) && !peerEnd.hasOtherTransfer(transfer)
+				records = append(records, transfer.BuildRecord(isCredited))
 			}
 			unsettled = unsettled[count:]
 		}
@@ -56,28 +63,27 @@ func JoinTransfers(shards []ShardTransit) (records []Record, err error) {
 			return nil, fmt.Errorf("shard %d has a transfer to shard %d and no link: %w", shard, unsettled[0].Destination, codec.ErrMalformed)
 		}
 	}
-	return records, nil
+	return records, unmatched.buildError()
 }
 
-// checkLink compares shard's end of a link with its peer's. unsettled are shard's transfers on it, by sequence.
-func checkLink(shard quorum.ShardID, link, peerEnd *Link, unsettled []*Transfer) error {
-	if link.InboxNext > peerEnd.OutboxNext {
-		return fmt.Errorf("shard %d was copied with a credit whose debit is not in the copy of shard %d", shard, link.Peer)
+// unmatchedLinks is indexed by source and destination.
+type unmatchedLinks map[[2]quorum.ShardID]LinkMismatch
+
+func (u unmatchedLinks) addMismatch(source, destination quorum.ShardID, mismatch LinkMismatch) {
+	mismatch.AddMismatch(u[[2]quorum.ShardID{source, destination}])
+	u[[2]quorum.ShardID{source, destination}] = mismatch
+}
+
+// buildError returns nil if u is empty.
+func (u unmatchedLinks) buildError() error {
+	if len(u) == 0 {
+		return nil
 	}
-	if len(unsettled) > 0 && unsettled[0].Sequence < peerEnd.InboxFloor {
-		return fmt.Errorf("shard %d was copied before it settled a transfer whose result shard %d has forgotten", shard, link.Peer)
+	failure := &UnmatchedLinksError{}
+	for _, ends := range slices.SortedFunc(maps.Keys(u), func(a, b [2]quorum.ShardID) int { return slices.Compare(a[:], b[:]) }) {
+		failure.Links = append(failure.Links, UnmatchedLink{ends[0], ends[1], u[ends]})
 	}
-	for sequence := peerEnd.InboxFloor; sequence < link.OutboxNext; sequence++ {
-		if len(unsettled) > 0 && unsettled[0].Sequence == sequence {
-			if peerEnd.hasOtherTransfer(unsettled[0]) {
-				return fmt.Errorf("shard %d was copied with a transfer whose sequence shard %d has credited to another", shard, link.Peer)
-			}
-			unsettled = unsettled[1:]
-		} else if sequence >= peerEnd.InboxNext || peerEnd.answers[sequence-peerEnd.InboxFloor] == 0 {
-			return fmt.Errorf("shard %d was copied with a settled transfer whose credit is not in the copy of shard %d", shard, link.Peer)
-		}
-	}
-	return nil
+	return failure
 }
 
 // enterEpoch does to the inbox what the first credit of a later epoch would.

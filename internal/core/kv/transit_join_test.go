@@ -1,7 +1,9 @@
 package kv
 
 import (
+	"errors"
 	"fmt"
+	"slices"
 	"testing"
 
 	"bunting.example/wqkv/internal/core/quorum"
@@ -41,9 +43,13 @@ func TestJoinFindsEveryHalfCopiedTransfer(t *testing.T) {
 			return pending
 		}
 	}
-	expectRefusal := func(t *testing.T, shards ...ShardTransit) {
-		if _, err := JoinTransfers(shards); err == nil {
-			t.Fatal("JoinTransfers accepted copies that do not conserve money")
+	expectRefusal := func(t *testing.T, expected UnmatchedLink, expectedInTransit int64, shards ...ShardTransit) {
+		records, err := JoinTransfers(shards)
+		if unmatched, _ := errors.AsType[*UnmatchedLinksError](err); unmatched == nil || !slices.Equal(unmatched.Links, []UnmatchedLink{expected}) {
+			t.Fatalf("JoinTransfers returned the error %v for copies that do not conserve money, expected %+v", err, expected)
+		}
+		if len(records) != 1 || records[0].Amount != expectedInTransit {
+			t.Errorf("records are %+v, expected one with %d in transit", records, expectedInTransit)
 		}
 	}
 	t.Run("credit without debit", func(t *testing.T) {
@@ -51,7 +57,7 @@ func TestJoinFindsEveryHalfCopiedTransfer(t *testing.T) {
 		transferTo(2)
 		source := c.copyTransit(1)
 		c.execute(c.buildCredit(transferTo(3)))
-		expectRefusal(t, source, c.copyTransit(2), c.copyTransit(3))
+		expectRefusal(t, UnmatchedLink{1, 3, LinkMismatch{CreditOnlyCount: 1}}, 10, source, c.copyTransit(2), c.copyTransit(3))
 	})
 	t.Run("settlement without credit", func(t *testing.T) {
 		c, transferTo := startCluster(t)
@@ -59,6 +65,14 @@ func TestJoinFindsEveryHalfCopiedTransfer(t *testing.T) {
 		c.execute(c.buildCredit(transferTo(2)))
 		destination := c.copyTransit(2)
 		c.settleTransfer(first, c.execute(c.buildCredit(first)))
-		expectRefusal(t, c.copyTransit(1), destination, c.copyTransit(3))
+		expectRefusal(t, UnmatchedLink{1, 2, LinkMismatch{DebitOnlyCount: 1}}, 0, c.copyTransit(1), destination, c.copyTransit(3))
+	})
+	t.Run("forgotten answer", func(t *testing.T) {
+		c, transferTo := startCluster(t)
+		first := transferTo(2)
+		source := c.copyTransit(1)
+		c.settleTransfer(first, c.execute(c.buildCredit(first)))
+		c.execute(c.buildCredit(transferTo(2)))
+		expectRefusal(t, UnmatchedLink{1, 2, LinkMismatch{CreditOnlyCount: 1, InDoubtCount: 1}}, 0, source, c.copyTransit(2), c.copyTransit(3))
 	})
 }
