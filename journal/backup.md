@@ -83,3 +83,27 @@ The obvious transfer stores two request IDs and replays two `Add`s. It breaks af
 replay is refused and nobody can tell whether the debit happened. The example stores the decision in the account's
 own value instead. Removing that decision later opens a race with a paused worker, which is closed by reading the
 account before the transfer's state.
+
+## Outcomes across a restore
+
+**A lost key was canceled.** The restored cluster took the old one's idempotency horizon, so a key first sent after the backup looked as if it had never
+arrived. The horizon is now the time of the restore plus the permitted lead of a sender's clock. For those 10 minutes `Resolve` cannot cancel a new key either, and the caller resends instead.
+
+| Case | Decision |
+|---|---|
+| A request ID from before the restore | Already `expired`, by the fence |
+| A lost request ID that is dated after the restore | Still `canceled`. That is true of the restored state, and no third party resends a request ID |
+| `Capture` or `Void` of a lost hold | Still cancels the hold. Otherwise a delayed copy of a rejected `Capture` could move the money |
+
+**The empty cluster answered clients.** Closing it by a log entry would leave the time before the first leader, so `--for-restore` is in the map, which every node has
+before it has a shard. A restore into an open cluster still works, for existing scripts, unless that cluster has recorded an idempotency key.
+
+**A write during a restore could end as `unknown`.** It entered the log before it was refused, and the router retried until an attempt was in flight at the deadline.
+The leader now refuses it before the log, and the router does not retry that refusal.
+
+**Retention started again,** so the table held two retentions of keys a day later. A record now carries its age, rounded down to a generation by the restore. The ages count from the new shard's
+first `Advance`, because that reading is arbitrary. The time between backup and restore does not count, since only wall clocks know it.
+
+**Request IDs dated a year ahead** were admitted while the nodes had no agreed time, and a restore waited for them. Using the last agreed time alone for admission failed in the simulator:
+after all clocks had jumped, a bare write quorum refused writes for good. The limit now follows the later of that time and the median. A backup has no outcomes of request IDs,
+so a restore cannot protect such an ID without refusing all clients until its date. It fails and names the date, and `--ignore-future-request-ids` accepts the risk.

@@ -44,7 +44,9 @@ func (c *Command) AppendTo(dst []byte) []byte {
 		dst = codec.AppendBytes(binary.AppendUvarint(dst, c.BackupID), c.Value)
 	case Restore:
 		dst = binary.AppendUvarint(append(dst, byte(c.RestoreStep)), c.BackupID)
-		dst = binary.AppendVarint(codec.AppendBytes(dst, c.Value), c.HorizonMs)
+		if dst = binary.AppendVarint(codec.AppendBytes(dst, c.Value), c.HorizonMs); c.RetentionMs != 0 {
+			dst = binary.AppendUvarint(dst, uint64(c.RetentionMs))
+		}
 	case Resolve, Stamp:
 		dst = binary.AppendVarint(dst, c.UnixMs)
 	case Transfer:
@@ -116,6 +118,9 @@ func (c *Command) Decode(src []byte) error {
 	case Restore:
 		c.RestoreStep = RestoreStep(reader.Byte())
 		c.BackupID, c.Value, c.HorizonMs = reader.Uvarint(), reader.Bytes(), reader.Varint()
+		if reader.Len() > 0 {
+			c.RetentionMs = int64(reader.Count(maxClockMs))
+		}
 	case Resolve, Stamp:
 		c.UnixMs = reader.Varint()
 	case Transfer:

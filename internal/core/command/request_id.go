@@ -10,6 +10,9 @@ import (
 	"github.com/google/uuid"
 )
 
+// MaxRequestIDLead is how far a request ID may be ahead of the cluster's time. It bounds how long a fast clock keeps an outcome in memory.
+const MaxRequestIDLead = 10 * time.Minute
+
 // RequestID is the UUIDv7 that identifies a write across retries.
 type RequestID [16]byte
 

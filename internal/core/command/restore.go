@@ -31,6 +31,8 @@ const (
 	PhaseOtherRestore
 	PhaseRestoring
 	PhaseRestored
+	// PhaseOtherOutcomes means that the shard has no data, but has rejected or canceled idempotency keys that the backup may have applied.
+	PhaseOtherOutcomes
 )
 
 // The reasons of an Import. They have a range of their own, because the data API never returns them.

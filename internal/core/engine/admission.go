@@ -3,7 +3,6 @@ package engine
 import (
 	"cmp"
 	"fmt"
-	"time"
 
 	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/core/planner"
@@ -15,8 +14,6 @@ const (
 	maxOpenBatchBytes = 64 << 20
 	// pendingReserveDivisor makes the reserves of all shards together a quarter of the limits on unanswered requests.
 	pendingReserveDivisor = 4
-	// maxRequestIDLead bounds how long a client's fast clock can keep an outcome in memory.
-	maxRequestIDLead = 10 * time.Minute
 )
 
 // Submit starts a validated, encoded command. Host.Respond is called exactly once for ticket.
@@ -123,8 +120,8 @@ func (e *Engine) checkIdentityTime(kind command.Kind, body []byte, refusal *comm
 	switch age, retention := e.getClusterTimeMs()-unixMs, e.clusterMap.RequestRetention; {
 	case age > retention.Milliseconds() && !kind.NamesEarlierWrite() && e.clock.isAgreed:
 		*refusal = command.Result{Status: command.StatusExpired, Message: fmt.Sprintf("request_id is %d ms old, and request_retention is %v", age, retention)}
-	case -age > maxRequestIDLead.Milliseconds():
-		message := fmt.Sprintf("%s is %d ms ahead of the cluster's time, and the limit is %v: check the client's clock", name, -age, maxRequestIDLead)
+	case -age > command.MaxRequestIDLead.Milliseconds():
+		message := fmt.Sprintf("%s is %d ms ahead of the cluster's time, and the limit is %v: check the client's clock", name, -age, command.MaxRequestIDLead)
 		*refusal = command.Result{Status: command.StatusInvalid, Refusal: command.RefusalClockSkew, Message: message}
 		if !e.clock.isAgreed {
 			refusal.Status = command.StatusUnavailable

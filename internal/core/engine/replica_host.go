@@ -54,3 +54,5 @@ func (h *replicaHost) ComputePolicy(inputs *shardpolicy.Inputs) shardpolicy.Poli
 func (h *replicaHost) Probe(node quorum.NodeID, since time.Duration) replica.ProbeState {
 	return (*Engine)(h).probePeer(node, since)
 }
+
+func (h *replicaHost) IsForRestore() bool { return h.clusterMap != nil && h.clusterMap.IsForRestore }

@@ -6,6 +6,7 @@ package kv
 
 import (
 	"encoding/binary"
+	"math"
 
 	"bunting.example/wqkv/internal/base/codec"
 	"bunting.example/wqkv/internal/core/command"
@@ -18,6 +19,8 @@ const (
 	outcomeRecord recordKind = iota + 1
 	holdRecord
 	transferRecord
+	// agedOutcomeRecord is an age in milliseconds, followed by an outcomeRecord. It needs protocol version 3.
+	agedOutcomeRecord
 )
 
 // Record is an encoded record, and what a backup must know of it.
@@ -29,17 +32,31 @@ type Record struct {
 	From   []byte
 }
 
+// EncodeWithoutAge returns the encoding for protocol version 2, in which an outcome starts a whole new retention.
+func (r Record) EncodeWithoutAge() []byte {
+	if recordKind(r.Encoded[0]) != agedOutcomeRecord {
+		return r.Encoded
+	}
+	_, size := binary.Uvarint(r.Encoded[1:])
+	return r.Encoded[1+size:]
+}
+
 // GetIdempotencyHorizonMs returns the HorizonMs that every shard of a restored cluster needs; use the highest of all shards.
 func (s *Snapshot) GetIdempotencyHorizonMs() int64 { return s.payments.generations.horizonMs }
 
 // IterateRecords yields the retained outcomes and the holds; GetTransfers has the rest. Encoded is valid until the next one.
-// After a restore, retention starts again, and a hold has the time that was left of its timeout.
+// After a restore, an outcome has the rest of its retention, and a hold the rest of its timeout.
 func (s *Snapshot) IterateRecords(yield func(Record) bool) {
 	var encoded []byte
+	generations := &s.payments.generations
 	for _, data := range s.payments.segments {
 		for current := range iterateRetained(data) {
+			if generations.isExpired(current.getGeneration()) {
+				continue
+			}
 			id, first := current.decode()
-			if encoded = appendOutcomeRecord(encoded[:0], id, first); !yield(Record{Encoded: encoded, KeyHash: id.keyHash}) {
+			encoded = binary.AppendUvarint(append(encoded[:0], byte(agedOutcomeRecord)), uint64(generations.getAgeMs(current.getGeneration(), s.payments.clockMs)))
+			if encoded = appendOutcomeRecord(encoded, id, first); !yield(Record{Encoded: encoded, KeyHash: id.keyHash}) {
 				return
 			}
 		}
@@ -80,11 +97,15 @@ func appendOutcomeRecord(dst []byte, id identity, first firstOutcome) []byte {
 type decodedRecord struct {
 	kind  recordKind
 	first firstOutcome
+	ageMs int64
 	hold
 }
 
 func decodeRecord(reader *codec.Reader) decodedRecord {
 	decoded := decodedRecord{kind: recordKind(reader.Byte())}
+	if decoded.kind == agedOutcomeRecord {
+		decoded.ageMs, decoded.kind = int64(reader.Count(math.MaxInt64)), recordKind(reader.Byte())
+	}
 	switch decoded.kind {
 	case outcomeRecord:
 		decoded.identity, decoded.first = readIdentity(reader), readOutcomeFields(readUint32(reader), reader)
@@ -116,7 +137,7 @@ func (s *Store) restoreRecords(request *command.Command) bool {
 			return false
 		case decoded.kind == outcomeRecord:
 			if first, found := s.idempotency.findOutcome(decoded.identity); !found || first != decoded.first {
-				s.idempotency.addOutcome(decoded.identity, decoded.first)
+				s.idempotency.addToGeneration(decoded.identity, decoded.first, s.idempotency.findRestoredGeneration(decoded.ageMs, request.RetentionMs))
 			}
 		case decoded.kind == holdRecord && s.holds.byIdentity[decoded.identity] == nil:
 			restored := decoded.hold

@@ -40,6 +40,8 @@ func (g *generations) isExpired(generation uint16) bool {
 
 func (g *generations) getSealDeadlineMs(retentionMs int64) int64 {
 	switch {
+	case g.hasRelativeSeals():
+		return 0
 	case !g.hasUnsealed:
 		return noDeadline
 	case len(g.seals) == 0:
@@ -49,7 +51,7 @@ func (g *generations) getSealDeadlineMs(retentionMs int64) int64 {
 }
 
 func (g *generations) getExpiryDeadlineMs(retentionMs int64) int64 {
-	if len(g.seals) == 0 {
+	if len(g.seals) == 0 || g.hasRelativeSeals() {
 		return noDeadline
 	}
 	return g.seals[0].clockMs + retentionMs
@@ -64,13 +66,14 @@ func (t *idempotencyTable) getNextDeadlineMs(retentionMs int64) int64 {
 
 // advance seals and expires the generations that are due, and does a bounded part of the sweep.
 func (t *idempotencyTable) advance(clockMs, uncertaintyMs, retentionMs, unixMs int64) {
+	t.startRelativeSeals(clockMs + uncertaintyMs)
 	if clockMs >= t.getSealDeadlineMs(retentionMs) {
 		t.seals, t.current, t.hasUnsealed = append(t.seals, generationSeal{clockMs + uncertaintyMs, unixMs}), t.current+1, false
 	}
 	for clockMs >= t.getExpiryDeadlineMs(retentionMs) {
 		// Either reading of the wall clock may have been behind, so the later one counts.
 		sealedAtMs := max(t.seals[0].unixMs, unixMs-retentionMs)
-		t.horizonMs = max(t.horizonMs, sealedAtMs+min(maxSenderClockLead.Milliseconds(), retentionMs/4))
+		t.horizonMs = max(t.horizonMs, ComputeIdempotencyHorizonMs(sealedAtMs, retentionMs))
 		t.seals, t.needsSweep = slices.Delete(t.seals, 0, 1), true
 	}
 	if t.sweepCursor == 0 && t.needsSweep {
@@ -86,4 +89,9 @@ func (t *idempotencyTable) advance(clockMs, uncertaintyMs, retentionMs, unixMs i
 			t.rebuildSegment(t.sweepCursor, t.segments[t.sweepCursor].data)
 		}
 	}
+}
+
+// ComputeIdempotencyHorizonMs returns the horizon for keys that were sent until unixMs and whose records may be missing.
+func ComputeIdempotencyHorizonMs(unixMs, retentionMs int64) int64 {
+	return unixMs + min(maxSenderClockLead.Milliseconds(), retentionMs/4)
 }

@@ -94,9 +94,13 @@ func (t *idempotencyTable) findOutcome(id identity) (first firstOutcome, found b
 }
 
 func (t *idempotencyTable) addOutcome(id identity, first firstOutcome) {
+	t.addToGeneration(id, first, t.current)
+}
+
+func (t *idempotencyTable) addToGeneration(id identity, first firstOutcome, generation uint16) {
 	var buffer [retainedHeaderBytes + 1 + 2*binary.MaxVarintLen64]byte
 	added := binary.LittleEndian.AppendUint32(id.appendTo(buffer[:0]), first.fingerprint)
-	added = first.appendFields(append(binary.LittleEndian.AppendUint16(added, t.current), 0))
+	added = first.appendFields(append(binary.LittleEndian.AppendUint16(added, generation), 0))
 	added[retainedHeaderBytes-1] = byte(len(added) - retainedHeaderBytes)
 	if len(t.segments) == 0 {
 		t.segments = make([]retainedSegment, 1)

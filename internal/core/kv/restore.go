@@ -5,6 +5,7 @@ package kv
 // answer knows that it is incomplete.
 
 import (
+	"bunting.example/wqkv/internal/base/protocol"
 	"bunting.example/wqkv/internal/core/command"
 )
 
@@ -25,8 +26,8 @@ func (r restoreState) getActiveID() uint64 {
 // IsRestoring reports that the snapshot has only a part of a backup.
 func (s *Snapshot) IsRestoring() bool { return s.restore.getActiveID() != 0 }
 
-func (s *Store) getRestorePhase(backupID uint64) command.RestorePhase {
-	switch {
+func (s *Store) getRestorePhase(request *command.Command) command.RestorePhase {
+	switch backupID := request.BackupID; {
 	case s.restore == restoreState{backupID, true}:
 		return command.PhaseRestored
 	case s.restore == restoreState{backupID, false}:
@@ -35,6 +36,8 @@ func (s *Store) getRestorePhase(backupID uint64) command.RestorePhase {
 		return command.PhaseOtherRestore
 	case s.restore.isFinished || !s.isEmpty():
 		return command.PhaseOtherData
+	case s.idempotency.recordCount > 0 && request.GetMinVersion() >= protocol.Version3:
+		return command.PhaseOtherOutcomes
 	}
 	return command.PhaseEmpty
 }
@@ -44,7 +47,7 @@ func (s *Store) isEmpty() bool {
 }
 
 func (s *Store) applyRestoreStep(request *command.Command, result *command.Result) {
-	switch phase, step := s.getRestorePhase(request.BackupID), request.RestoreStep; {
+	switch phase, step := s.getRestorePhase(request), request.RestoreStep; {
 	case phase == command.PhaseEmpty && step == command.RestoreBegin:
 		s.restore.backupID = request.BackupID
 	case phase != command.PhaseRestoring:
@@ -60,7 +63,7 @@ func (s *Store) applyRestoreStep(request *command.Command, result *command.Resul
 	case step == command.RestoreFinish:
 		s.restore.isFinished = true
 	}
-	result.RestorePhase = s.getRestorePhase(request.BackupID)
+	result.RestorePhase = s.getRestorePhase(request)
 }
 
 // refuseForRestore answers a client during a restore, or a restore's write outside of it. No
@@ -70,6 +73,14 @@ func (s *Store) refuseForRestore(result *command.Result) {
 		setError(result, command.StatusInvalid, "the shard is not being restored from this backup; another run of the restore may have finished")
 		return
 	}
-	setError(result, command.StatusUnavailable, "a restore of this cluster has not finished; if it was interrupted, run the same `wqkv restore` again")
-	result.Refusal = command.RefusalRestoring
+	*result = BuildRestoringRefusal()
 }
+
+// BuildRestoringRefusal returns the answer to a client of a shard that waits for a restore.
+func BuildRestoringRefusal() command.Result {
+	const message = "a restore of this cluster has not finished; if none is running, run `wqkv restore`, which also resumes an interrupted one"
+	return command.Result{Status: command.StatusUnavailable, Refusal: command.RefusalRestoring, Message: message}
+}
+
+// IsRestored reports that a restore has finished.
+func (s *Store) IsRestored() bool { return s.restore.isFinished }

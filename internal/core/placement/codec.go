@@ -52,6 +52,9 @@ func (m *Map) EncodeFor(readerVersion protocol.Version) []byte {
 		// Only nodes of version 2 use the first byte, to refuse clients of version 1.
 		dst = binary.AppendVarint(append(dst, byte(protocol.Version2)), int64(m.IdempotencyRetention))
 	}
+	if version >= protocol.Version3 {
+		dst = codec.AppendBool(dst, m.IsForRestore)
+	}
 	return dst
 }
 
@@ -103,6 +106,9 @@ func Decode(data []byte) (*Map, error) {
 	if version >= protocol.Version2 {
 		reader.Byte()
 		m.IdempotencyRetention = time.Duration(reader.Varint())
+	}
+	if version >= protocol.Version3 {
+		m.IsForRestore = reader.Bool()
 	}
 	if m.Version == 0 || m.CountDataShards() < 1 || len(m.nodeIndex) != len(m.Nodes) || m.FindNode(0) != nil {
 		reader.Fail()

@@ -48,6 +48,8 @@ type Settings struct {
 	RebuildDelay     time.Duration // how long a node is down before its replicas are rebuilt elsewhere
 	// IdempotencyRetention is 0 for the default, as in a cluster that began at protocol version 1: see GetIdempotencyRetention.
 	IdempotencyRetention time.Duration
+	// IsForRestore makes the data shards refuse clients until a restore has finished. It needs protocol version 3.
+	IsForRestore bool
 }
 
 // GetIdempotencyRetention returns how long the outcome of a write with an idempotency key is kept.

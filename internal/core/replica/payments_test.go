@@ -21,3 +21,5 @@ func (n *node) GetUnixMs() int64 { return 0 }
 func (n *node) GetAnchorBootID() uint64 { return 0 }
 
 func (n *node) FindClockBounds(uint64) (bounds shard.ClockBounds, found bool) { return bounds, false }
+
+func (n *node) IsForRestore() bool { return false }

@@ -94,7 +94,7 @@ func (s *Shard) answerOrWait(read request, body []byte) {
 }
 
 func (s *Shard) answerRead(read request, body []byte) {
-	s.machine.getStore().Read(body, read.keyHash, &s.env.result)
+	s.readStore(body, read.keyHash)
 	if !s.IsLeader() {
 		s.env.result.Leader = s.GetLeader()
 	}

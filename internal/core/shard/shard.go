@@ -26,6 +26,8 @@ type Host interface {
 	// GetStampMs returns the node's own wall-clock time, or 0 before protocol version 3.
 	GetStampMs() int64
 	ClockHost
+	// IsForRestore is that of placement.Settings.
+	IsForRestore() bool
 	// StartSnapshot streams source.Capture() to a peer, after header. It returns false if the node has no capacity for it.
 	StartSnapshot(source *Shard, to quorum.NodeID, header *replica.Message) bool
 	// ReleaseCheckpoint deletes a checkpoint once the open batch is flushed.
@@ -145,7 +147,9 @@ type Status struct {
 
 // GetStatus returns the state of the shard.
 func (s *Shard) GetStatus() Status {
-	return Status{s.replica.GetStatus(), s.machine.getStore().Stats(), s.deliveries.stalledCount, s.getExpiryLag()}
+	stats := s.machine.getStore().Stats()
+	stats.IsRestoring = s.isClosed()
+	return Status{s.replica.GetStatus(), stats, s.deliveries.stalledCount, s.getExpiryLag()}
 }
 
 // Inspection is the part of a shard's state that the simulator checks after every iteration.

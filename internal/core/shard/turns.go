@@ -137,7 +137,7 @@ func (s *Shard) startTurn(queue *turnQueue) {
 		if queue.awaitedIndex > s.GetAppliedIndex() {
 			return
 		}
-		s.machine.getStore().Read(first.body, first.keyHash, result)
+		s.readStore(first.body, first.keyHash)
 	}
 	queue.waiters, queue.endsAt, queue.awaitedIndex = queue.waiters[1:], s.getTurnDeadline(), 0
 	if queue.baseDigest = (command.ValueDigest{}); result.Status == command.StatusOK {

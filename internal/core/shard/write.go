@@ -38,6 +38,8 @@ func (s *Shard) submitWrite(admitted request, body []byte) {
 // routeWrite proposes or redirects a write, and returns false if it can do neither yet.
 func (s *Shard) routeWrite(admitted request, body []byte) bool {
 	switch {
+	case s.IsLeader() && s.isClosed() && !isPartOfRestore(body):
+		return s.refuseClosed(admitted)
 	case command.PeekKind(body) == command.Snapshot && s.replica.CanPropose():
 		s.proposeWrite(admitted, s.beginSnapshotStep(body))
 	case s.canProposeChange():

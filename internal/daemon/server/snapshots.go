@@ -54,7 +54,7 @@ func (s *server) streamShard(ctx context.Context, request *wqkvv1.ReadShardReque
 	}
 	writer := newPartWriter(index, snapshot, stream.Send)
 	writer.writeEntries([]byte(request.Prefix))
-	writer.writePayments([]byte(request.Prefix), isComplete)
+	writer.writePayments([]byte(request.Prefix), isComplete, request.OutcomeAges)
 	if isComplete {
 		writer.writeTombstones()
 	}
@@ -103,12 +103,15 @@ func (w *partWriter) writeEntries(prefix []byte) {
 	})
 }
 
-func (w *partWriter) writePayments(prefix []byte, hasOutcomes bool) {
+func (w *partWriter) writePayments(prefix []byte, hasOutcomes, hasAges bool) {
 	iterate := w.snapshot.IterateHolds
 	if hasOutcomes {
 		iterate = w.snapshot.IterateRecords
 	}
 	iterate(func(record kv.Record) bool {
+		if !hasAges {
+			record.Encoded = record.EncodeWithoutAge()
+		}
 		if bytes.HasPrefix(record.From, prefix) {
 			w.part.Records = append(w.part.Records, record.Encoded...)
 		}

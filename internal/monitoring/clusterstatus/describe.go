@@ -87,7 +87,7 @@ func ListCaveats(status *wqkvv1.ClusterStatus) (caveats []string) {
 			"Start these nodes. If you cannot, and no disk was rolled back, run `wqkv recover trust-disks`.", joinNames(slices.Compact(awaited))))
 	}
 	if count := len(status.ShardsRestoring); count > 0 {
-		caveats = append(caveats, fmt.Sprintf("%d shards refuse clients until a restore finishes. If none is running, run the same `wqkv restore` again.", count))
+		caveats = append(caveats, fmt.Sprintf("%d shards refuse clients until a restore finishes. If none is running, run `wqkv restore`, which also resumes an interrupted one.", count))
 	}
 	if count := len(status.ShardsUnknown); count > 0 {
 		caveats = append(caveats, fmt.Sprintf("Of the shards listed as not serving, %d are in an unknown state: they may serve among the nodes that did not answer.", count))

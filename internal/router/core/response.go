@@ -94,7 +94,12 @@ func (p *partition) recordFailure(op *operation, answered *attempt, result *comm
 		} else if result.Leader == 0 && (op.isRead || len(result.Members) > 0 && !slices.Contains(result.Members, source.id)) {
 			op.route.noteNonMember(source, now)
 		}
-	case command.StatusUnavailable, command.StatusUnknown:
+	case command.StatusUnknown:
+	case command.StatusUnavailable:
+		// A restore outlasts a call. A retry would only risk being in flight at the deadline, which makes a write unknown.
+		if result.Refusal == command.RefusalRestoring {
+			op.finalStatus, op.hasFinalStatus = status, true
+		}
 	case command.StatusExhausted:
 		// Retrying would add to the overload. It is still worth it when the
 		// alternative is to report unknown, and an overloaded follower or hedge

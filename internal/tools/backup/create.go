@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
+	"bunting.example/wqkv/internal/base/protocol"
 	"bunting.example/wqkv/internal/tools/bulk"
 )
 
@@ -34,7 +35,7 @@ func Create(ctx context.Context, source *Source, directory string, progress bulk
 	}
 	defer partial.Close()
 	clusterMap := source.Router.GetMap()
-	manifest := &Manifest{FormatVersion: formatVersion, ClusterName: clusterMap.ClusterName, Shards: make([]ShardFile, clusterMap.CountDataShards())}
+	manifest := &Manifest{ClusterName: clusterMap.ClusterName, Shards: make([]ShardFile, clusterMap.CountDataShards())}
 	defer func() {
 		if err != nil { // files that remain have no manifest, so a failure here is harmless
 			_ = os.Remove(filepath.Join(directory, manifestName))
@@ -62,6 +63,8 @@ func Create(ctx context.Context, source *Source, directory string, progress bulk
 	if err := writeTransfers(directory, manifest, shards); err != nil {
 		return nil, err
 	}
+	// Until the upgrade is final, the previous release must be able to restore the backup.
+	manifest.FormatVersion = min(int(max(source.Router.GetMap().ProtocolVersion, protocol.Version2)), formatVersion)
 	manifest.FinishedAt = time.Now().UTC()
 	return manifest, commitManifest(partial, manifest)
 }

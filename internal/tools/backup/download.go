@@ -13,6 +13,7 @@ import (
 
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
 	"bunting.example/wqkv/api/wqkv/v1/wqkvv1connect"
+	"bunting.example/wqkv/internal/base/protocol"
 	"bunting.example/wqkv/internal/base/timeutil"
 	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/core/placement"
@@ -152,6 +153,7 @@ func (r *shardReader) streamParts(ctx context.Context, node *placement.Node, idl
 
 func (r *shardReader) openStream(ctx context.Context, node *placement.Node) (*connect.ServerStreamForClient[wqkvv1.ShardPart], error) {
 	request, procedure := &wqkvv1.ReadShardRequest{Shard: uint32(r.index + 1), Salvage: r.salvageNodes != nil}, wqkvv1connect.SnapshotsReadShardProcedure
+	request.OutcomeAges = r.Router.GetMap().Supports(protocol.Version3)
 	if r.snapshot != nil {
 		request.SnapshotNumber = r.snapshot.number
 	}

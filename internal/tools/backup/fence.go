@@ -11,8 +11,12 @@ import (
 	"bunting.example/wqkv/internal/tools/bulk"
 )
 
-// maxBackupLead is how far the clock of the backup's machine may be ahead of this one's.
-const maxBackupLead = time.Minute
+const (
+	// maxBackupLead is how far the clock of the backup's machine may be ahead of this one's.
+	maxBackupLead = time.Minute
+	// maxHorizonWait covers the request IDs that a cluster with correct clocks admits.
+	maxHorizonWait = command.MaxRequestIDLead + maxBackupLead
+)
 
 // computeVersionFloor returns a version above any that the old cluster, or an earlier restore,
 // has issued by now. It assumes that a shard averages under one log entry per microsecond, so
@@ -26,17 +30,29 @@ func computeVersionFloor(manifest *Manifest, now time.Time) uint64 {
 	return floor
 }
 
-// waitForHorizon waits until the present is later than every request ID in the backup.
+// FindRequestHorizon returns the time, after every request ID in the backup, that a restore waits for.
 // Fencing at a future time instead would refuse the writes of clients with correct clocks.
-func (b *Backup) waitForHorizon(ctx context.Context) error {
+func (b *Backup) FindRequestHorizon(options RestoreOptions) (time.Time, error) {
 	if lead := time.Until(b.Manifest.FinishedAt); lead > maxBackupLead {
-		return fmt.Errorf("the backup finished %v in the future; check this machine's clock", lead.Round(time.Second))
+		return time.Time{}, fmt.Errorf("the backup finished %v in the future; check this machine's clock", lead.Round(time.Second))
 	}
 	var horizonMs int64
 	for _, shard := range b.Manifest.Shards {
 		horizonMs = max(horizonMs, shard.RequestHorizonMs)
 	}
-	horizon := time.UnixMilli(horizonMs)
+	switch horizon := time.UnixMilli(horizonMs); {
+	case time.Until(horizon) <= maxHorizonWait:
+		return horizon, nil
+	case options.IgnoresFutureRequestIDs:
+		return b.Manifest.FinishedAt.Add(maxHorizonWait), nil
+	default:
+		return horizon, fmt.Errorf("the backup is intact, but has request IDs dated up to %s, which a client with a wrong clock has sent. "+
+			"The new cluster would apply such a write again if it were resent at its date. "+
+			"Make sure that no client still resends one, and pass --ignore-future-request-ids", horizon.UTC().Format(time.RFC3339))
+	}
+}
+
+func (b *Backup) waitForHorizon(ctx context.Context, horizon time.Time) error {
 	for total := time.Until(horizon); time.Now().Before(horizon); {
 		if !timeutil.Sleep(ctx, min(time.Until(horizon), time.Second)) {
 			return context.Cause(ctx)

@@ -19,7 +19,7 @@ import (
 )
 
 const (
-	formatVersion       = 2
+	formatVersion       = 3
 	transfersName       = "transfers.pb"
 	manifestName        = "manifest.json"
 	partialManifestName = "manifest.json.partial"

@@ -14,15 +14,20 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
+	"bunting.example/wqkv/internal/base/protocol"
 	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/core/kv"
 	"bunting.example/wqkv/internal/core/quorum"
 	"bunting.example/wqkv/internal/tools/bulk"
 )
 
 var (
-	errOtherData    = errors.New("the cluster has other data; restore into a new cluster")
+	errOtherData     = errors.New("the cluster has other data; restore into a new cluster")
+	errOtherOutcomes = errors.New("clients have reached the empty cluster, which may have rejected or canceled writes that the backup has applied; " +
+		"check the answers that they got, and restore into a new cluster from `wqkv init --for-restore`")
 	errOtherRestore = errors.New("a restore of another backup has started in this cluster; finish that one, or restore into a new cluster")
 	// ErrAlreadyRestored reports that an earlier restore of this backup has finished.
 	ErrAlreadyRestored = errors.New("this backup has already been restored into the cluster; nothing was written")
@@ -32,10 +37,16 @@ var (
 type RestoreOptions struct {
 	// MaxInFlight is that of bulk.WriteOptions.
 	MaxInFlight int
+	// IgnoresFutureRequestIDs restores a backup whose request IDs are too far ahead to wait for.
+	IgnoresFutureRequestIDs bool
 }
 
 // Restore writes the backup to a new cluster, or resumes an interrupted restore of it.
 func (b *Backup) Restore(ctx context.Context, cluster bulk.Cluster, options RestoreOptions) (summary bulk.WriteSummary, err error) {
+	horizon, err := b.FindRequestHorizon(options)
+	if err != nil {
+		return summary, err
+	}
 	phases, err := b.claimCluster(ctx, cluster)
 	if err != nil {
 		return summary, err
@@ -44,7 +55,7 @@ func (b *Backup) Restore(ctx context.Context, cluster bulk.Cluster, options Rest
 		return summary, ErrAlreadyRestored
 	}
 	if !slices.Contains(phases, command.PhaseRestored) {
-		summary, err = b.loadShards(ctx, cluster, options)
+		summary, err = b.loadShards(ctx, cluster, horizon, options)
 	}
 	if err == nil {
 		_, err = b.runStep(ctx, cluster, command.RestoreFinish)
@@ -69,6 +80,8 @@ func (b *Backup) claimCluster(ctx context.Context, cluster bulk.Cluster) (phases
 			err = errOtherData
 		} else if slices.Contains(phases, command.PhaseOtherRestore) {
 			err = errOtherRestore
+		} else if slices.Contains(phases, command.PhaseOtherOutcomes) {
+			err = errOtherOutcomes
 		}
 		if err != nil {
 			// A client or another restore was faster on some shard, so no key has been written to the others.
@@ -79,8 +92,8 @@ func (b *Backup) claimCluster(ctx context.Context, cluster bulk.Cluster) (phases
 	return phases, nil
 }
 
-func (b *Backup) loadShards(ctx context.Context, cluster bulk.Cluster, options RestoreOptions) (summary bulk.WriteSummary, err error) {
-	if err := b.waitForHorizon(ctx); err != nil {
+func (b *Backup) loadShards(ctx context.Context, cluster bulk.Cluster, horizon time.Time, options RestoreOptions) (summary bulk.WriteSummary, err error) {
+	if err := b.waitForHorizon(ctx, horizon); err != nil {
 		return summary, err
 	}
 	if err := b.fenceShards(ctx, cluster); err != nil {
@@ -102,8 +115,15 @@ func (b *Backup) loadShards(ctx context.Context, cluster bulk.Cluster, options R
 	})
 }
 
-func (b *Backup) buildStep(step command.RestoreStep) *command.Command {
+func (b *Backup) buildStep(cluster bulk.Cluster, step command.RestoreStep) *command.Command {
 	request := &command.Command{Kind: command.Restore, RestoreStep: step, BackupID: b.Manifest.getID()}
+	clusterMap := cluster.Router.GetMap()
+	retentionMs := clusterMap.GetIdempotencyRetention().Milliseconds()
+	if clusterMap.Supports(protocol.Version3) {
+		request.RetentionMs = retentionMs
+	}
+	// The old cluster may have applied any key that was sent until now, so Resolve must not cancel one.
+	request.HorizonMs = kv.ComputeIdempotencyHorizonMs(time.Now().UnixMilli(), retentionMs)
 	for _, shard := range b.Manifest.Shards {
 		request.HorizonMs = max(request.HorizonMs, shard.IdempotencyHorizonMs)
 	}
@@ -112,7 +132,7 @@ func (b *Backup) buildStep(step command.RestoreStep) *command.Command {
 
 // runStep runs step on every data shard, and returns their phases.
 func (b *Backup) runStep(ctx context.Context, cluster bulk.Cluster, step command.RestoreStep) ([]command.RestorePhase, error) {
-	results, err := cluster.RunOnDataShards(ctx, func(quorum.ShardID) *command.Command { return b.buildStep(step) })
+	results, err := cluster.RunOnDataShards(ctx, func(quorum.ShardID) *command.Command { return b.buildStep(cluster, step) })
 	phases := make([]command.RestorePhase, len(results))
 	for index := range results {
 		phases[index] = results[index].RestorePhase

@@ -17,9 +17,14 @@ func (b *Backup) restoreRecords(ctx context.Context, cluster bulk.Cluster, part 
 	if len(part.Records)+len(part.Tombstones) == 0 {
 		return nil
 	}
-	records := recordBatches{cluster, b.buildStep(command.RestoreRecords), map[quorum.ShardID][]byte{}}
-	tombstones := recordBatches{cluster, b.buildStep(command.RestoreTombstones), map[quorum.ShardID][]byte{}}
-	err := visitRecords(part.Records, func(record kv.Record) error { return records.addRecord(ctx, record.KeyHash, record.Encoded) })
+	records := recordBatches{cluster, b.buildStep(cluster, command.RestoreRecords), map[quorum.ShardID][]byte{}}
+	tombstones := recordBatches{cluster, b.buildStep(cluster, command.RestoreTombstones), map[quorum.ShardID][]byte{}}
+	err := visitRecords(part.Records, func(record kv.Record) error {
+		if records.request.RetentionMs == 0 {
+			record.Encoded = record.EncodeWithoutAge()
+		}
+		return records.addRecord(ctx, record.KeyHash, record.Encoded)
+	})
 	for index := 0; index < len(part.Tombstones) && err == nil; index++ {
 		err = tombstones.addRecord(ctx, part.Tombstones[index], codec.AppendUint64(nil, part.Tombstones[index]))
 	}

@@ -78,7 +78,8 @@ func newRestoreCommand() *cobra.Command {
 		Long: `Load a backup into a new cluster of any size. It requires the admin role.
 
 Every checksum is verified before anything is written, and a cluster with other data is refused.
-The cluster refuses clients until it ends. After an interruption, run the same command again.
+Create the cluster with 'wqkv init --for-restore', so that it refuses clients until the restore ends.
+After an interruption, run the same command again.
 Every key gets a new version, and request IDs from before the restore are refused as expired.
 Idempotency keys and holds carry over, and the transfers in flight are finished.`,
 		Example: `  wqkv restore /backups/2027-01-07 --endpoints new1:7400,new2:7400`,
@@ -86,6 +87,9 @@ Idempotency keys and holds carry over, and the transfers in flight are finished.
 	}
 	flags := addBulkFlags(command)
 	flags.addMaxInFlightFlag(command)
+	var options backup.RestoreOptions
+	// It is off because the request IDs lose their protection against a second application; see journal/backup.md.
+	command.Flags().BoolVar(&options.IgnoresFutureRequestIDs, "ignore-future-request-ids", false, "restore a backup that has request IDs dated too far ahead to wait for")
 	isDryRun := command.Flags().Bool("dry-run", false, "verify the backup without contacting a cluster")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		progress := newPhaseProgress(command)
@@ -94,11 +98,19 @@ Idempotency keys and holds carry over, and the transfers in flight are finished.
 		if err != nil {
 			return err
 		}
+		options.MaxInFlight = int(flags.maxInFlight)
+		horizon, err := verified.FindRequestHorizon(options)
+		if err != nil {
+			return err
+		}
 		status := "verified"
+		if progress.endLine(); *isDryRun && time.Now().Before(horizon) {
+			command.PrintErrf("note: a restore waits until %s, the time of the newest request ID\n", horizon.Format(time.DateTime))
+		}
 		if !*isDryRun {
 			status = "restored"
 			err = flags.runOnCluster(command.Context(), func(cluster bulk.Cluster) error {
-				_, err := verified.Restore(command.Context(), cluster, backup.RestoreOptions{MaxInFlight: int(flags.maxInFlight)})
+				_, err := verified.Restore(command.Context(), cluster, options)
 				return err
 			})
 		}

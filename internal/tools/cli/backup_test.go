@@ -137,7 +137,7 @@ func checkCorruptBackups(t *testing.T, directory string) {
 		{"shard-00004.pb", buildReplacer("92233", "92232"), "SHA-256"},
 		{"manifest.json", func(content []byte) []byte { return content[:len(content)/2] }, "corrupt"},
 		{"manifest.json", buildReplacer(`"max_version": `, `"max_version": 1`), "checksum"},
-		{"manifest.json", buildReplacer(`"format_version": 2`, `"format_version": 3`), "newer wqkv"},
+		{"manifest.json", buildReplacer(`"format_version": 3`, `"format_version": 4`), "newer wqkv"},
 	} {
 		copyDirectory := t.TempDir()
 		failOnError(t, os.CopyFS(copyDirectory, os.DirFS(directory)))
@@ -160,11 +160,7 @@ func checkClientsRefused(t *testing.T, cluster *devcluster.Cluster) {
 		{"get", "account/1"}, {"get", "absent"}, {"scan"}, {"put", "foreign", "1", "--overwrite"}, {"add", "account/1", "1"},
 		{"export", "--retry-timeout=1ms"}, {"import", writeImportFile(t, "key,value\na,1\n"), "--retry-timeout=1ms"},
 	} {
-		exitCodes := []int{exitUnavailable}
-		if arguments[0] == "put" || arguments[0] == "add" {
-			exitCodes = append(exitCodes, exitUnknown) // an attempt can be in flight at the timeout
-		}
-		requireSubstring(t, runCommandWithExitCodes(t, exitCodes, append(arguments, "--timeout=2s")...).stderr, "restore of this cluster has not finished")
+		requireSubstring(t, runCommand(t, exitUnavailable, append(arguments, "--timeout=2s")...).stderr, "restore of this cluster has not finished")
 	}
 	runCommand(t, exitUnavailable, "status", "--check")
 	for _, endpoint := range cluster.ListEndpoints() {

@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"os"
 	"os/signal"
-	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -30,17 +29,12 @@ type commandOutput struct{ stdout, stderr string }
 // runCommand runs wqkv with arguments and requires expectedExitCode.
 func runCommand(t *testing.T, expectedExitCode int, arguments ...string) commandOutput {
 	t.Helper()
-	return runCommandWithExitCodes(t, []int{expectedExitCode}, arguments...)
-}
-
-func runCommandWithExitCodes(t *testing.T, expectedExitCodes []int, arguments ...string) commandOutput {
-	t.Helper()
 	// As in main, ctx has no deadline: one would take precedence over --timeout.
 	ctx, cancel := context.WithCancel(t.Context())
 	defer time.AfterFunc(2*time.Minute, cancel).Stop()
 	var stdout, stderr bytes.Buffer
-	if exitCode := Run(ctx, arguments, strings.NewReader("from stdin\xff"), &stdout, &stderr); !slices.Contains(expectedExitCodes, exitCode) {
-		t.Fatalf("wqkv %q exited with %d, expected one of %d\nstdout: %s\nstderr: %s", arguments, exitCode, expectedExitCodes, &stdout, &stderr)
+	if exitCode := Run(ctx, arguments, strings.NewReader("from stdin\xff"), &stdout, &stderr); exitCode != expectedExitCode {
+		t.Fatalf("wqkv %q exited with %d, expected %d\nstdout: %s\nstderr: %s", arguments, exitCode, expectedExitCode, &stdout, &stderr)
 	}
 	return commandOutput{stdout.String(), stderr.String()}
 }
