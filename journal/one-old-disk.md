@@ -76,3 +76,11 @@ with stale reads and a second commit at one index. Its operator runs the overrid
 shard that is blocked without saying so fails the liveness check.
 
 Two scripted tests rebooted a node beside two dead voters and expected an answer. They now restart only the process.
+
+## The marker in containers
+
+The runtime directory had to be private, which refused a Kubernetes `emptyDir` (root, mode 0777). A private subdirectory would have given the marker two possible paths,
+and a stale file at the other one. Now the file is checked instead: its owner, mode and link count, and no symbolic link.
+
+Nothing tells a process that its tmpfs will end with the container. So the node reports the effect: it stores the kernel's boot ID beside its data, and a marker that
+is new within one boot sets `wqkv_flush_marker_missing`. This was tested by deleting the file, not in a container.

@@ -81,3 +81,12 @@ Storage refuses a batch above 1 GiB, before its 32-bit length could wrap. The 16
 | Retries are cheap | Thousands of rejected Puts of a large value | Small outcomes | `TestRejectedPutsDoNotStoreValue` |
 
 Still trusted: the time of the first send that a caller gives `Resolve` is right to within 10 minutes.
+
+## Frame commands of the read role
+
+A read credential could take `Update` turns, and raise one shard's snapshot number by 2^24 per command, so that the other shards never caught up.
+The roles now have a list of what they may send, and everything else needs `admin`.
+
+Refusing `Snapshot` to readers would have ended `export --sum` for auditors. A fixed bound on their numbers would let one reader use up the numbers of all.
+So below `admin` a number is at most the Unix time in seconds, and a snapshot first raises the shards that are more than half a step behind: about 215 rounds at worst.
+A reader that keeps renewing eight captures still blocks snapshots, but only while it runs.

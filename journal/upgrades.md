@@ -30,3 +30,20 @@ who want to watch the last node first.
 The run upgrades four of seven nodes, rolls them back, upgrades them again, wipes one node of each version, finishes, restarts every node once
 more, and restores the old binary's backup. It takes 13 s on a shared 22-core machine. A first version compared digests in the middle of the run and timed out,
 because replicas under load are never at one index.
+
+## Dropping version 1
+
+Support for running beside version 1 spanned 13 packages. Deleting it left one question: a stopped cluster of version 1 whose nodes all start
+with the new binary, which logs commands of version 2 whatever its map says.
+
+| Option | Why not |
+|---|---|
+| Read a map of version 1 as version 2 | A peer of `8f30b3f` would be accepted while its own map is at 1, and could pass the new commands to a node of `2b31e5e`, which skips them |
+| Serve nothing until the raise | The raise needs every node, so one dead node would stop the cluster. It also keeps every `< Version2` branch |
+| Bind the directory at the start | An operator who skips a release by mistake could not roll back the first node |
+
+Chosen: the map stays at 1 until the ordinary raise. Meanwhile the node accepts only peers of version 3, and binds its directory at the first of them.
+These options were compared by reasoning, not by runs.
+
+The upgrade test had been the only test of a backup of version 1, so that is now a stored file. The released client of the upgrade tests also sends
+transfers, holds and captures, which run between old and new replicas.

@@ -143,7 +143,15 @@ func TestProtocolVersionWaitsForEveryNodeAndThenExcludesOldBinaries(t *testing.T
 	c := startReleasedCluster(t, 7, 5)
 	data, dead := dataSet{"before", 50, 20}, c.Nodes[6]
 	c.writeData(data)
+	newCommand := []string{"recover", "reset-links", "--retry-timeout=1s"}
+	requireRefusal := func() {
+		if err := c.runCommand(newCommand...); err == nil || !strings.Contains(err.Error(), "requires protocol version 3") {
+			t.Errorf("the error of %q is %v, expected a refusal that names the version", newCommand, err)
+		}
+	}
+	requireRefusal()
 	c.restartWith(binaryPath, c.Nodes[:6]...)
+	requireRefusal()
 	requireNoError(t, c.KillNodes(dead))
 	c.Endpoints = c.Endpoints[:6]
 	c.waitForOutput("are removed: n7.", "status")
@@ -151,6 +159,7 @@ func TestProtocolVersionWaitsForEveryNodeAndThenExcludesOldBinaries(t *testing.T
 
 	requireNoError(t, c.runCommand("node", "remove", dead.ID))
 	c.waitForProtocolVersion(protocol.Latest, c.Nodes[:6]...)
+	requireNoError(t, c.runCommand(newCommand...))
 
 	spare := c.buildSpareNode()
 	c.startExecutable(c.releasedPath, spare)
