@@ -9,14 +9,14 @@ import (
 	"bunting.example/wqkv/internal/router/routertest"
 )
 
-// The router refuses the command itself, and must still learn of the new map.
+// The router refuses the command itself, so no connection tells it of the new map.
 func TestRefusedFeatureWorksAfterVersionIsRaised(t *testing.T) {
 	t.Parallel()
 	f := &fixture{t: t, cluster: routertest.NewCluster(t, 7, 4)}
 	f.cluster.SetProtocolVersion(protocol.Version2)
 	f.router = New(Config{Endpoints: f.cluster.ListEndpoints()})
 	t.Cleanup(f.router.Close)
-	if _, err := f.router.Do(t.Context(), buildGet()); err != nil { // it loads the map
+	if _, err := f.router.LoadMap(t.Context()); err != nil {
 		t.Fatal(err)
 	}
 	reset := command.LinkReset{}.BuildCommand()

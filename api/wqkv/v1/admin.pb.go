@@ -369,9 +369,11 @@ type InitResponse struct {
 	NodeCount uint32                 `protobuf:"varint,2,opt,name=node_count,json=nodeCount,proto3" json:"node_count,omitempty"`
 	Settings  *ClusterSettings       `protobuf:"bytes,3,opt,name=settings,proto3" json:"settings,omitempty"`
 	// True if an earlier call had created the cluster map.
-	Resumed       bool `protobuf:"varint,4,opt,name=resumed,proto3" json:"resumed,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Resumed bool `protobuf:"varint,4,opt,name=resumed,proto3" json:"resumed,omitempty"`
+	// The addresses that are not in the cluster, each with the reason. At most one in 50 may be.
+	OmittedAddresses map[string]string `protobuf:"bytes,5,rep,name=omitted_addresses,json=omittedAddresses,proto3" json:"omitted_addresses,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *InitResponse) Reset() {
@@ -430,6 +432,13 @@ func (x *InitResponse) GetResumed() bool {
 		return x.Resumed
 	}
 	return false
+}
+
+func (x *InitResponse) GetOmittedAddresses() map[string]string {
+	if x != nil {
+		return x.OmittedAddresses
+	}
+	return nil
 }
 
 type Member struct {
@@ -2848,14 +2857,18 @@ const file_wqkv_v1_admin_proto_rawDesc = "" +
 	"\x14max_protocol_version\x18\r \x01(\rR\x12maxProtocolVersion\"a\n" +
 	"\vInitRequest\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\x124\n" +
-	"\bsettings\x18\x02 \x01(\v2\x18.wqkv.v1.ClusterSettingsR\bsettings\"\x9c\x01\n" +
+	"\bsettings\x18\x02 \x01(\v2\x18.wqkv.v1.ClusterSettingsR\bsettings\"\xbb\x02\n" +
 	"\fInitResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1d\n" +
 	"\n" +
 	"node_count\x18\x02 \x01(\rR\tnodeCount\x124\n" +
 	"\bsettings\x18\x03 \x01(\v2\x18.wqkv.v1.ClusterSettingsR\bsettings\x12\x18\n" +
-	"\aresumed\x18\x04 \x01(\bR\aresumed\"2\n" +
+	"\aresumed\x18\x04 \x01(\bR\aresumed\x12X\n" +
+	"\x11omitted_addresses\x18\x05 \x03(\v2+.wqkv.v1.InitResponse.OmittedAddressesEntryR\x10omittedAddresses\x1aC\n" +
+	"\x15OmittedAddressesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"2\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
 	"\x05votes\x18\x02 \x01(\rR\x05votes\"\x94\x06\n" +
@@ -3104,7 +3117,7 @@ func file_wqkv_v1_admin_proto_rawDescGZIP() []byte {
 	return file_wqkv_v1_admin_proto_rawDescData
 }
 
-var file_wqkv_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_wqkv_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_wqkv_v1_admin_proto_goTypes = []any{
 	(*ClusterSettings)(nil),         // 0: wqkv.v1.ClusterSettings
 	(*GetNodeInfoRequest)(nil),      // 1: wqkv.v1.GetNodeInfoRequest
@@ -3139,79 +3152,81 @@ var file_wqkv_v1_admin_proto_goTypes = []any{
 	(*InstallMapRequest)(nil),       // 30: wqkv.v1.InstallMapRequest
 	(*InstallMapResponse)(nil),      // 31: wqkv.v1.InstallMapResponse
 	(*PaymentStatus)(nil),           // 32: wqkv.v1.PaymentStatus
-	nil,                             // 33: wqkv.v1.NodeStatus.CountersEntry
-	nil,                             // 34: wqkv.v1.SetFaultRequest.LinkDelaysEntry
-	(*durationpb.Duration)(nil),     // 35: google.protobuf.Duration
-	(*Load)(nil),                    // 36: wqkv.v1.Load
-	(*Event)(nil),                   // 37: wqkv.v1.Event
+	nil,                             // 33: wqkv.v1.InitResponse.OmittedAddressesEntry
+	nil,                             // 34: wqkv.v1.NodeStatus.CountersEntry
+	nil,                             // 35: wqkv.v1.SetFaultRequest.LinkDelaysEntry
+	(*durationpb.Duration)(nil),     // 36: google.protobuf.Duration
+	(*Load)(nil),                    // 37: wqkv.v1.Load
+	(*Event)(nil),                   // 38: wqkv.v1.Event
 }
 var file_wqkv_v1_admin_proto_depIdxs = []int32{
-	35, // 0: wqkv.v1.ClusterSettings.request_retention:type_name -> google.protobuf.Duration
-	35, // 1: wqkv.v1.ClusterSettings.rebuild_delay:type_name -> google.protobuf.Duration
-	35, // 2: wqkv.v1.ClusterSettings.idempotency_retention:type_name -> google.protobuf.Duration
+	36, // 0: wqkv.v1.ClusterSettings.request_retention:type_name -> google.protobuf.Duration
+	36, // 1: wqkv.v1.ClusterSettings.rebuild_delay:type_name -> google.protobuf.Duration
+	36, // 2: wqkv.v1.ClusterSettings.idempotency_retention:type_name -> google.protobuf.Duration
 	0,  // 3: wqkv.v1.InitRequest.settings:type_name -> wqkv.v1.ClusterSettings
 	0,  // 4: wqkv.v1.InitResponse.settings:type_name -> wqkv.v1.ClusterSettings
-	5,  // 5: wqkv.v1.ShardStatus.members:type_name -> wqkv.v1.Member
-	5,  // 6: wqkv.v1.ShardStatus.previous_members:type_name -> wqkv.v1.Member
-	32, // 7: wqkv.v1.ShardStatus.payments:type_name -> wqkv.v1.PaymentStatus
-	2,  // 8: wqkv.v1.NodeStatus.info:type_name -> wqkv.v1.NodeInfo
-	6,  // 9: wqkv.v1.NodeStatus.shards:type_name -> wqkv.v1.ShardStatus
-	7,  // 10: wqkv.v1.NodeStatus.peers:type_name -> wqkv.v1.PeerHealth
-	33, // 11: wqkv.v1.NodeStatus.counters:type_name -> wqkv.v1.NodeStatus.CountersEntry
-	36, // 12: wqkv.v1.NodeStatus.load:type_name -> wqkv.v1.Load
-	37, // 13: wqkv.v1.NodeStatus.events:type_name -> wqkv.v1.Event
-	36, // 14: wqkv.v1.NodeSummary.load:type_name -> wqkv.v1.Load
-	0,  // 15: wqkv.v1.ClusterStatus.settings:type_name -> wqkv.v1.ClusterSettings
-	11, // 16: wqkv.v1.ClusterStatus.nodes:type_name -> wqkv.v1.NodeSummary
-	6,  // 17: wqkv.v1.ClusterStatus.shards:type_name -> wqkv.v1.ShardStatus
-	36, // 18: wqkv.v1.ClusterStatus.load:type_name -> wqkv.v1.Load
-	37, // 19: wqkv.v1.ClusterStatus.events:type_name -> wqkv.v1.Event
-	32, // 20: wqkv.v1.ClusterStatus.payments:type_name -> wqkv.v1.PaymentStatus
-	5,  // 21: wqkv.v1.ReweightRequest.members:type_name -> wqkv.v1.Member
-	35, // 22: wqkv.v1.SetFaultRequest.network_delay:type_name -> google.protobuf.Duration
-	35, // 23: wqkv.v1.SetFaultRequest.disk_delay:type_name -> google.protobuf.Duration
-	34, // 24: wqkv.v1.SetFaultRequest.link_delays:type_name -> wqkv.v1.SetFaultRequest.LinkDelaysEntry
-	21, // 25: wqkv.v1.SetFaultRequest.stall_duration:type_name -> wqkv.v1.DurationRange
-	21, // 26: wqkv.v1.SetFaultRequest.late_delay:type_name -> wqkv.v1.DurationRange
-	35, // 27: wqkv.v1.DurationRange.min:type_name -> google.protobuf.Duration
-	35, // 28: wqkv.v1.DurationRange.max:type_name -> google.protobuf.Duration
-	24, // 29: wqkv.v1.GetShardDigestsResponse.digests:type_name -> wqkv.v1.ShardDigest
-	35, // 30: wqkv.v1.SetFaultRequest.LinkDelaysEntry.value:type_name -> google.protobuf.Duration
-	1,  // 31: wqkv.v1.Admin.GetNodeInfo:input_type -> wqkv.v1.GetNodeInfoRequest
-	3,  // 32: wqkv.v1.Admin.Init:input_type -> wqkv.v1.InitRequest
-	8,  // 33: wqkv.v1.Admin.GetNodeStatus:input_type -> wqkv.v1.GetNodeStatusRequest
-	10, // 34: wqkv.v1.Admin.GetClusterStatus:input_type -> wqkv.v1.GetClusterStatusRequest
-	13, // 35: wqkv.v1.Admin.ShowShard:input_type -> wqkv.v1.ShowShardRequest
-	14, // 36: wqkv.v1.Admin.Reweight:input_type -> wqkv.v1.ReweightRequest
-	15, // 37: wqkv.v1.Admin.AddNodes:input_type -> wqkv.v1.AddNodesRequest
-	16, // 38: wqkv.v1.Admin.DrainNode:input_type -> wqkv.v1.DrainNodeRequest
-	17, // 39: wqkv.v1.Admin.RemoveNode:input_type -> wqkv.v1.RemoveNodeRequest
-	18, // 40: wqkv.v1.Admin.ReplaceNode:input_type -> wqkv.v1.ReplaceNodeRequest
-	20, // 41: wqkv.v1.Admin.SetFault:input_type -> wqkv.v1.SetFaultRequest
-	23, // 42: wqkv.v1.Admin.GetShardDigests:input_type -> wqkv.v1.GetShardDigestsRequest
-	26, // 43: wqkv.v1.Admin.ClearLostState:input_type -> wqkv.v1.ClearLostStateRequest
-	28, // 44: wqkv.v1.Admin.TrustDisks:input_type -> wqkv.v1.TrustDisksRequest
-	30, // 45: wqkv.v1.Admin.InstallMap:input_type -> wqkv.v1.InstallMapRequest
-	2,  // 46: wqkv.v1.Admin.GetNodeInfo:output_type -> wqkv.v1.NodeInfo
-	4,  // 47: wqkv.v1.Admin.Init:output_type -> wqkv.v1.InitResponse
-	9,  // 48: wqkv.v1.Admin.GetNodeStatus:output_type -> wqkv.v1.NodeStatus
-	12, // 49: wqkv.v1.Admin.GetClusterStatus:output_type -> wqkv.v1.ClusterStatus
-	6,  // 50: wqkv.v1.Admin.ShowShard:output_type -> wqkv.v1.ShardStatus
-	6,  // 51: wqkv.v1.Admin.Reweight:output_type -> wqkv.v1.ShardStatus
-	19, // 52: wqkv.v1.Admin.AddNodes:output_type -> wqkv.v1.MembershipResponse
-	19, // 53: wqkv.v1.Admin.DrainNode:output_type -> wqkv.v1.MembershipResponse
-	19, // 54: wqkv.v1.Admin.RemoveNode:output_type -> wqkv.v1.MembershipResponse
-	19, // 55: wqkv.v1.Admin.ReplaceNode:output_type -> wqkv.v1.MembershipResponse
-	22, // 56: wqkv.v1.Admin.SetFault:output_type -> wqkv.v1.SetFaultResponse
-	25, // 57: wqkv.v1.Admin.GetShardDigests:output_type -> wqkv.v1.GetShardDigestsResponse
-	27, // 58: wqkv.v1.Admin.ClearLostState:output_type -> wqkv.v1.ClearLostStateResponse
-	29, // 59: wqkv.v1.Admin.TrustDisks:output_type -> wqkv.v1.TrustDisksResponse
-	31, // 60: wqkv.v1.Admin.InstallMap:output_type -> wqkv.v1.InstallMapResponse
-	46, // [46:61] is the sub-list for method output_type
-	31, // [31:46] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	33, // 5: wqkv.v1.InitResponse.omitted_addresses:type_name -> wqkv.v1.InitResponse.OmittedAddressesEntry
+	5,  // 6: wqkv.v1.ShardStatus.members:type_name -> wqkv.v1.Member
+	5,  // 7: wqkv.v1.ShardStatus.previous_members:type_name -> wqkv.v1.Member
+	32, // 8: wqkv.v1.ShardStatus.payments:type_name -> wqkv.v1.PaymentStatus
+	2,  // 9: wqkv.v1.NodeStatus.info:type_name -> wqkv.v1.NodeInfo
+	6,  // 10: wqkv.v1.NodeStatus.shards:type_name -> wqkv.v1.ShardStatus
+	7,  // 11: wqkv.v1.NodeStatus.peers:type_name -> wqkv.v1.PeerHealth
+	34, // 12: wqkv.v1.NodeStatus.counters:type_name -> wqkv.v1.NodeStatus.CountersEntry
+	37, // 13: wqkv.v1.NodeStatus.load:type_name -> wqkv.v1.Load
+	38, // 14: wqkv.v1.NodeStatus.events:type_name -> wqkv.v1.Event
+	37, // 15: wqkv.v1.NodeSummary.load:type_name -> wqkv.v1.Load
+	0,  // 16: wqkv.v1.ClusterStatus.settings:type_name -> wqkv.v1.ClusterSettings
+	11, // 17: wqkv.v1.ClusterStatus.nodes:type_name -> wqkv.v1.NodeSummary
+	6,  // 18: wqkv.v1.ClusterStatus.shards:type_name -> wqkv.v1.ShardStatus
+	37, // 19: wqkv.v1.ClusterStatus.load:type_name -> wqkv.v1.Load
+	38, // 20: wqkv.v1.ClusterStatus.events:type_name -> wqkv.v1.Event
+	32, // 21: wqkv.v1.ClusterStatus.payments:type_name -> wqkv.v1.PaymentStatus
+	5,  // 22: wqkv.v1.ReweightRequest.members:type_name -> wqkv.v1.Member
+	36, // 23: wqkv.v1.SetFaultRequest.network_delay:type_name -> google.protobuf.Duration
+	36, // 24: wqkv.v1.SetFaultRequest.disk_delay:type_name -> google.protobuf.Duration
+	35, // 25: wqkv.v1.SetFaultRequest.link_delays:type_name -> wqkv.v1.SetFaultRequest.LinkDelaysEntry
+	21, // 26: wqkv.v1.SetFaultRequest.stall_duration:type_name -> wqkv.v1.DurationRange
+	21, // 27: wqkv.v1.SetFaultRequest.late_delay:type_name -> wqkv.v1.DurationRange
+	36, // 28: wqkv.v1.DurationRange.min:type_name -> google.protobuf.Duration
+	36, // 29: wqkv.v1.DurationRange.max:type_name -> google.protobuf.Duration
+	24, // 30: wqkv.v1.GetShardDigestsResponse.digests:type_name -> wqkv.v1.ShardDigest
+	36, // 31: wqkv.v1.SetFaultRequest.LinkDelaysEntry.value:type_name -> google.protobuf.Duration
+	1,  // 32: wqkv.v1.Admin.GetNodeInfo:input_type -> wqkv.v1.GetNodeInfoRequest
+	3,  // 33: wqkv.v1.Admin.Init:input_type -> wqkv.v1.InitRequest
+	8,  // 34: wqkv.v1.Admin.GetNodeStatus:input_type -> wqkv.v1.GetNodeStatusRequest
+	10, // 35: wqkv.v1.Admin.GetClusterStatus:input_type -> wqkv.v1.GetClusterStatusRequest
+	13, // 36: wqkv.v1.Admin.ShowShard:input_type -> wqkv.v1.ShowShardRequest
+	14, // 37: wqkv.v1.Admin.Reweight:input_type -> wqkv.v1.ReweightRequest
+	15, // 38: wqkv.v1.Admin.AddNodes:input_type -> wqkv.v1.AddNodesRequest
+	16, // 39: wqkv.v1.Admin.DrainNode:input_type -> wqkv.v1.DrainNodeRequest
+	17, // 40: wqkv.v1.Admin.RemoveNode:input_type -> wqkv.v1.RemoveNodeRequest
+	18, // 41: wqkv.v1.Admin.ReplaceNode:input_type -> wqkv.v1.ReplaceNodeRequest
+	20, // 42: wqkv.v1.Admin.SetFault:input_type -> wqkv.v1.SetFaultRequest
+	23, // 43: wqkv.v1.Admin.GetShardDigests:input_type -> wqkv.v1.GetShardDigestsRequest
+	26, // 44: wqkv.v1.Admin.ClearLostState:input_type -> wqkv.v1.ClearLostStateRequest
+	28, // 45: wqkv.v1.Admin.TrustDisks:input_type -> wqkv.v1.TrustDisksRequest
+	30, // 46: wqkv.v1.Admin.InstallMap:input_type -> wqkv.v1.InstallMapRequest
+	2,  // 47: wqkv.v1.Admin.GetNodeInfo:output_type -> wqkv.v1.NodeInfo
+	4,  // 48: wqkv.v1.Admin.Init:output_type -> wqkv.v1.InitResponse
+	9,  // 49: wqkv.v1.Admin.GetNodeStatus:output_type -> wqkv.v1.NodeStatus
+	12, // 50: wqkv.v1.Admin.GetClusterStatus:output_type -> wqkv.v1.ClusterStatus
+	6,  // 51: wqkv.v1.Admin.ShowShard:output_type -> wqkv.v1.ShardStatus
+	6,  // 52: wqkv.v1.Admin.Reweight:output_type -> wqkv.v1.ShardStatus
+	19, // 53: wqkv.v1.Admin.AddNodes:output_type -> wqkv.v1.MembershipResponse
+	19, // 54: wqkv.v1.Admin.DrainNode:output_type -> wqkv.v1.MembershipResponse
+	19, // 55: wqkv.v1.Admin.RemoveNode:output_type -> wqkv.v1.MembershipResponse
+	19, // 56: wqkv.v1.Admin.ReplaceNode:output_type -> wqkv.v1.MembershipResponse
+	22, // 57: wqkv.v1.Admin.SetFault:output_type -> wqkv.v1.SetFaultResponse
+	25, // 58: wqkv.v1.Admin.GetShardDigests:output_type -> wqkv.v1.GetShardDigestsResponse
+	27, // 59: wqkv.v1.Admin.ClearLostState:output_type -> wqkv.v1.ClearLostStateResponse
+	29, // 60: wqkv.v1.Admin.TrustDisks:output_type -> wqkv.v1.TrustDisksResponse
+	31, // 61: wqkv.v1.Admin.InstallMap:output_type -> wqkv.v1.InstallMapResponse
+	47, // [47:62] is the sub-list for method output_type
+	32, // [32:47] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_wqkv_v1_admin_proto_init() }
@@ -3235,7 +3250,7 @@ func file_wqkv_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wqkv_v1_admin_proto_rawDesc), len(file_wqkv_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   35,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -4,9 +4,12 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sync/atomic"
+	"time"
 
 	"connectrpc.com/connect"
 	"github.com/zeebo/xxh3"
+	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
@@ -15,12 +18,19 @@ import (
 	"bunting.example/wqkv/internal/network/identity"
 )
 
+// Among many machines some are always faulty, so Init proceeds without one address in nodesPerOmission.
+const nodesPerOmission = 50
+
 // Init keeps no state of its own. A new map goes first to the node with the lowest
 // name, which accepts only one cluster, so of two concurrent calls at most one
 // proceeds; and a later call that finds any initialized node pushes that node's map
 // instead of building another.
 func (s *server) Init(ctx context.Context, request *connect.Request[wqkvv1.InitRequest]) (*connect.Response[wqkvv1.InitResponse], error) {
-	nodes, infos, err := s.discoverNodes(ctx, request.Msg.Addresses)
+	s.initMutex.Lock()
+	defer s.initMutex.Unlock()
+	addresses := request.Msg.Addresses
+	maxOmittedCount := len(addresses) / nodesPerOmission
+	nodes, infos, omitted, err := s.discoverNodes(ctx, addresses, maxOmittedCount)
 	if err != nil {
 		return nil, err
 	}
@@ -40,20 +50,36 @@ func (s *server) Init(ctx context.Context, request *connect.Request[wqkvv1.InitR
 		}
 		version = min(version, getSupportedVersion(info))
 	}
-	clusterMap, err := buildInitialMap(s.config.ClusterName, request.Msg.Settings, nodes, placement.ChooseCellSize(int(smallest.CpuCount)), version)
+	// The defaults must not depend on which nodes answer, or a repeat would conflict.
+	settings, defaultCellSize := proto.CloneOf(cmp.Or(request.Msg.Settings, &wqkvv1.ClusterSettings{})), placement.ChooseCellSize(int(smallest.CpuCount))
+	settings.ShardCount = cmp.Or(settings.ShardCount, uint32(placement.ChooseShardCount(len(addresses))))
+	if existing != nil && maxOmittedCount > 0 {
+		defaultCellSize = existing.CellSize
+	}
+	clusterMap, err := buildInitialMap(s.config.ClusterName, settings, nodes, defaultCellSize, version)
 	if err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
 	}
 	if existing != nil {
-		if !haveEqualInitArguments(existing, clusterMap) {
+		if !haveEqualInitArguments(existing, clusterMap, addresses) {
 			return nil, newError(connect.CodeAlreadyExists, "cluster %q is already initialized with other nodes or settings; use `wqkv node add` to extend it", existing.ClusterName)
 		}
 		clusterMap = existing
 	}
-	for _, targets := range [][]placement.Node{nodes[:1], nodes[1:]} {
-		if err := s.pushMap(ctx, clusterMap, targets); err != nil {
-			return nil, annotateError(err, "init is incomplete and can be repeated")
+	var targets []placement.Node
+	for _, node := range nodes {
+		switch member := clusterMap.FindNodeByName(node.Name); {
+		case member == nil:
+			omitted[node.Address] = "it did not answer when the cluster was created"
+		case !slices.ContainsFunc(infos, func(info *wqkvv1.NodeInfo) bool { return info.Name == node.Name && info.Initialized }):
+			targets = append(targets, node)
 		}
+	}
+	for _, member := range clusterMap.Nodes {
+		delete(omitted, member.Address)
+	}
+	if err := s.installInitialMap(ctx, clusterMap, targets, maxOmittedCount); err != nil {
+		return nil, annotateError(err, "init is incomplete and can be repeated")
 	}
 	if existing != nil && existing.Version == 1 {
 		if err := s.checkShardsCanStart(ctx, clusterMap); err != nil {
@@ -61,41 +87,23 @@ func (s *server) Init(ctx context.Context, request *connect.Request[wqkvv1.InitR
 		}
 	}
 	return connect.NewResponse(&wqkvv1.InitResponse{
-		ClusterId: clusterMap.ClusterID,
-		NodeCount: uint32(len(nodes)),
-		Settings:  convertSettings(clusterMap),
-		Resumed:   existing != nil,
+		ClusterId:        clusterMap.ClusterID,
+		NodeCount:        uint32(len(addresses) - len(omitted)),
+		OmittedAddresses: omitted,
+		Settings:         convertSettings(clusterMap),
+		Resumed:          existing != nil,
 	}), nil
 }
 
-// discoverNodes asks every address for its identity. All must answer and have this node's cluster name.
-func (s *server) discoverNodes(ctx context.Context, addresses []string) ([]placement.Node, []*wqkvv1.NodeInfo, error) {
-	if len(addresses) == 0 || len(addresses) > placement.MaxNodeCount {
-		return nil, nil, newError(connect.CodeInvalidArgument, "addresses has %d entries, expected 1 to %d", len(addresses), placement.MaxNodeCount)
+// installInitialMap requires the first of targets to accept the map. Up to maxFailedCount of the others may get it from their peers instead.
+func (s *server) installInitialMap(ctx context.Context, clusterMap *placement.Map, targets []placement.Node, maxFailedCount int) error {
+	if len(targets) == 0 {
+		return nil
 	}
-	for _, address := range addresses {
-		if err := validateAddress(address); err != nil {
-			return nil, nil, err
-		}
+	if err := joinErrors(s.pushMap(ctx, clusterMap, targets[:1], 0)); err != nil {
+		return err
 	}
-	infos, callErrors := callEach(ctx, addresses, 3*queryTimeout, func(ctx context.Context, address string) (*wqkvv1.NodeInfo, error) {
-		response, err := s.buildClient(identity.Target{Address: address}).GetNodeInfo(ctx, connect.NewRequest(&wqkvv1.GetNodeInfoRequest{}))
-		if err != nil {
-			return nil, annotateError(err, address)
-		}
-		if name := response.Msg.ClusterName; name != s.config.ClusterName {
-			return nil, newError(connect.CodeFailedPrecondition, "%s has cluster name %q, expected %q", address, name, s.config.ClusterName)
-		}
-		return response.Msg, nil
-	})
-	if err := joinErrors(callErrors); err != nil {
-		return nil, nil, err
-	}
-	nodes := make([]placement.Node, len(infos))
-	for index, info := range infos {
-		nodes[index] = placement.Node{Name: info.Name, Address: addresses[index], Zone: info.Zone, Machine: info.Machine, Capacity: int(info.Capacity)}
-	}
-	return nodes, infos, nil
+	return joinErrorsAbove(s.pushMap(ctx, clusterMap, targets[1:], maxFailedCount), maxFailedCount)
 }
 
 // fetchExistingMap returns the map of an initialized node, or nil if there is none.
@@ -143,10 +151,15 @@ func buildInitialMap(clusterName string, settings *wqkvv1.ClusterSettings, nodes
 	return clusterMap, nil
 }
 
-func haveEqualInitArguments(existing, requested *placement.Map) bool {
+// haveEqualInitArguments allows for the addresses that were silent at either call. requested has those that answer now.
+func haveEqualInitArguments(existing, requested *placement.Map, addresses []string) bool {
 	initialNodes := slices.DeleteFunc(slices.Clone(existing.Nodes), func(node placement.Node) bool { return node.InitBootID == 0 })
+	isMissing := func(initial placement.Node) bool {
+		index := slices.IndexFunc(requested.Nodes, func(node placement.Node) bool { return node.Address == initial.Address })
+		return !slices.Contains(addresses, initial.Address) || index >= 0 && requested.Nodes[index].Name != initial.Name
+	}
 	return existing.Settings == requested.Settings && len(existing.Shards) == len(requested.Shards) &&
-		slices.EqualFunc(initialNodes, requested.Nodes, func(a, b placement.Node) bool { return a.Name == b.Name && a.Address == b.Address })
+		!slices.ContainsFunc(initialNodes, isMissing) && len(addresses)-len(initialNodes) <= len(addresses)/nodesPerOmission
 }
 
 func convertSettings(clusterMap *placement.Map) *wqkvv1.ClusterSettings {
@@ -162,7 +175,11 @@ func convertSettings(clusterMap *placement.Map) *wqkvv1.ClusterSettings {
 	}
 }
 
-func (s *server) pushMap(ctx context.Context, clusterMap *placement.Map, targets []placement.Node) error {
+// pushMap returns errors that are indexed like targets. The last optionalCount of them get only queryTimeout after the others.
+func (s *server) pushMap(ctx context.Context, clusterMap *placement.Map, targets []placement.Node, optionalCount int) []error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var installedCount atomic.Int64
 	message := &wqkvv1.InstallMapRequest{EncodedMap: clusterMap.Encode()}
 	_, callErrors := callEach(ctx, targets, actionTimeout, func(ctx context.Context, target placement.Node) (struct{}, error) {
 		// The target may be empty, so it has no cluster ID to check. It checks that of the map.
@@ -170,9 +187,12 @@ func (s *server) pushMap(ctx context.Context, clusterMap *placement.Map, targets
 		if _, err := client.InstallMap(ctx, connect.NewRequest(message)); err != nil {
 			return struct{}{}, annotateError(err, "node "+target.Name)
 		}
+		if int(installedCount.Add(1)) == max(len(targets)-optionalCount, 1) {
+			time.AfterFunc(queryTimeout, cancel)
+		}
 		return struct{}{}, nil
 	})
-	return joinErrors(callErrors)
+	return callErrors
 }
 
 func (s *server) InstallMap(_ context.Context, request *connect.Request[wqkvv1.InstallMapRequest]) (*connect.Response[wqkvv1.InstallMapResponse], error) {

@@ -60,7 +60,7 @@ func (s *server) discoverJoiningNodes(ctx context.Context, addresses []string) (
 	if err != nil {
 		return nil, err
 	}
-	nodes, infos, err := s.discoverNodes(ctx, addresses)
+	nodes, infos, _, err := s.discoverNodes(ctx, addresses, 0)
 	for _, info := range infos {
 		if info.Initialized && info.ClusterId != clusterMap.ClusterID {
 			return nil, newError(connect.CodeFailedPrecondition, "node %q belongs to another cluster", info.Name)
@@ -205,7 +205,7 @@ func (s *server) publishMap(ctx context.Context, clusterMap *placement.Map) erro
 	})
 	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
 	defer cancel()
-	if err := s.pushMap(ctx, clusterMap, targets); err != nil {
+	if err := joinErrors(s.pushMap(ctx, clusterMap, targets, 0)); err != nil {
 		s.config.Logger.Warn("cluster map push incomplete; gossip continues", "version", clusterMap.Version, "error", err)
 	}
 	return s.node.AdoptMap(clusterMap)

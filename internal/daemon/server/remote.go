@@ -146,6 +146,20 @@ func joinErrors(callErrors []error) error {
 	return connect.NewError(connect.CodeOf(failures[0]), fmt.Errorf("%d of %d nodes failed: %w", len(failures), len(callErrors), summary))
 }
 
+// joinErrorsAbove is joinErrors, but accepts up to maxSilentCount targets that did not answer.
+func joinErrorsAbove(callErrors []error, maxSilentCount int) error {
+	failures := slices.DeleteFunc(slices.Clone(callErrors), func(err error) bool { return err == nil })
+	if refusals := slices.DeleteFunc(slices.Clone(failures), isSilence); len(refusals) == 0 && len(failures) <= maxSilentCount {
+		return nil
+	}
+	return joinErrors(callErrors)
+}
+
+func isSilence(err error) bool {
+	code := connect.CodeOf(err)
+	return code == connect.CodeUnavailable || code == connect.CodeDeadlineExceeded || code == connect.CodeCanceled
+}
+
 func (s *server) resolveNodeName(name string) (quorum.NodeID, error) {
 	clusterMap, err := s.getMap()
 	if err != nil {

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -40,6 +41,8 @@ type server struct {
 	health      *port.Health
 	// address is config.ListenAddress, resolved.
 	address net.Addr
+	// initMutex serializes Init, since two calls may hear from different nodes.
+	initMutex sync.Mutex
 	// adminClient carries Admin calls to other nodes.
 	adminClient *http.Client
 	// faults is nil unless fault injection is enabled.

@@ -4,15 +4,18 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"maps"
+	"slices"
 	"strings"
 	"time"
 
+	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
-	"bunting.example/wqkv/api/wqkv/v1/wqkvv1connect"
 	"bunting.example/wqkv/internal/core/placement"
+	"bunting.example/wqkv/internal/monitoring/clusterstatus"
 )
 
 // addClusterSettingsFlags adds the settings that are fixed at init, and returns the function that reads them.
@@ -74,7 +77,8 @@ func newInitCommand() *cobra.Command {
 		Long: `Create a cluster from running, empty nodes, and wait until all shards serve.
 
 Each ADDRESS is the host:port at which nodes and clients reach a node. Without arguments,
-the nodes are those of --endpoints. A repeat with the same arguments resumes or confirms the cluster.`,
+the nodes are those of --endpoints. A repeat with the same arguments resumes or confirms the cluster.
+One address in 50 may be silent: it is left out and named.`,
 		Example: `  wqkv init 10.0.0.{1..7}:7400 --tls-ca certs/ca.crt --tls-cert certs/admin.crt --tls-key certs/admin.key
   wqkv init 127.0.0.1:{7400..7406} --replicas 7`,
 	}
@@ -95,35 +99,83 @@ the nodes are those of --endpoints. A repeat with the same arguments resumes or 
 		if request.Addresses, err = flags.parseNodeAddresses(arguments); err != nil {
 			return err
 		}
-		// Always the first node, so that a repeat resumes the same cluster map.
-		if flags.endpoints, err = flags.normalizeEndpoints(request.Addresses[:1]); err != nil {
-			return err
-		}
 		ctx, cancel := context.WithTimeout(command.Context(), *startTimeout)
 		defer cancel()
-		var response *wqkvv1.InitResponse
-		if err := pollUntilDone(ctx, command, func() (string, error) {
-			if response == nil {
-				if response, err = callAdmin(ctx, flags, wqkvv1connect.AdminClient.Init, request); err != nil {
-					return "", err
-				}
-			}
-			status, err := flags.getClusterStatus(ctx)
-			if err != nil || status.GetAllShardsServing() {
-				return "", err
-			}
-			return fmt.Sprintf("%d shards are not yet serving", len(status.GetShardsNotServing())), nil
-		}); err != nil {
+		response, err := flags.callInit(ctx, command, request)
+		if err != nil {
 			return err
 		}
+		status, err := flags.waitForShards(ctx, command)
+		if err != nil {
+			return err
+		}
+		printInitWarnings(command, response, status)
 		return printResult(command, response, func(output io.Writer) {
-			outcome := "is initialized"
+			outcome, state := "is initialized", "All shards are serving."
 			if response.GetResumed() {
 				outcome = "was already initialized"
 			}
-			fmt.Fprintf(output, "Cluster %016x %s: %d nodes, %d data shards, %d replicas each. All shards are serving.\n", response.GetClusterId(),
-				outcome, response.GetNodeCount(), response.GetSettings().GetShardCount(), response.GetSettings().GetReplicaCount())
+			fmt.Fprintf(output, "Cluster %016x %s: %d nodes, %d data shards, %d replicas each. %s\n", response.GetClusterId(),
+				outcome, response.GetNodeCount(), response.GetSettings().GetShardCount(), response.GetSettings().GetReplicaCount(), state)
 		})
 	}
 	return command
+}
+
+// callInit asks the first node, or the next while one does not answer, and makes it the endpoint.
+func (f *clientFlags) callInit(ctx context.Context, command *cobra.Command, request *wqkvv1.InitRequest) (response *wqkvv1.InitResponse, err error) {
+	endpoints, err := f.normalizeEndpoints(request.Addresses)
+	if err != nil {
+		return nil, err
+	}
+	index := 0
+	err = pollUntilDone(ctx, command, func() (string, error) {
+		f.endpoints = []string{endpoints[index]}
+		admin, err := f.openAdmin(ctx)
+		if err != nil {
+			index = (index + 1) % len(endpoints)
+			return "", err
+		}
+		// The node bounds each step, and a large cluster needs longer than --timeout.
+		answer, err := admin.Init(ctx, connect.NewRequest(request))
+		if err == nil {
+			response = answer.Msg
+		}
+		return "", err
+	})
+	return response, err
+}
+
+// waitForShards returns the last status once each shard has been seen to serve. In a large cluster they may never all do so at one instant.
+func (f *clientFlags) waitForShards(ctx context.Context, command *cobra.Command) (status *wqkvv1.ClusterStatus, err error) {
+	var awaited []uint32 // nil before the first status
+	err = pollUntilDone(ctx, command, func() (string, error) {
+		if status, err = f.getClusterStatus(ctx); err != nil {
+			return "", err
+		}
+		if awaited == nil {
+			awaited = slices.Clone(status.GetShardsNotServing())
+		}
+		awaited = slices.DeleteFunc(awaited, func(shard uint32) bool {
+			_, isStopped := slices.BinarySearch(status.GetShardsNotServing(), shard)
+			return !isStopped
+		})
+		if len(awaited) == 0 {
+			return "", nil
+		}
+		return fmt.Sprintf("%d shards are not yet serving", len(awaited)), nil
+	})
+	return status, err
+}
+
+// printInitWarnings names the nodes that init has not waited for.
+func printInitWarnings(command *cobra.Command, response *wqkvv1.InitResponse, status *wqkvv1.ClusterStatus) {
+	for _, address := range slices.Sorted(maps.Keys(response.GetOmittedAddresses())) {
+		command.PrintErrln(escapeMessage(fmt.Sprintf("warning: %s is not in the cluster; add it with 'wqkv node add': %s", address, response.GetOmittedAddresses()[address])))
+	}
+	for _, node := range status.GetNodes() {
+		if node.GetStatusError() != "" || node.GetHealth() == clusterstatus.Down {
+			command.PrintErrln(escapeMessage(fmt.Sprintf("warning: node %s is %s: %s", node.GetName(), node.GetHealth(), clusterstatus.DescribeNode(node))))
+		}
+	}
 }
