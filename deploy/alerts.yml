@@ -57,7 +57,7 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} has no flush marker, so every restart counts as a reboot. Set --runtime-dir to a directory on tmpfs."
+          summary: "{{ $labels.instance }} has no flush marker, so every restart counts as a reboot. Set --runtime-dir to a tmpfs that outlives the process."
           runbook: docs/runbook.md#shards-wait-for-a-voter
 
       - alert: WqkvDiskFailed

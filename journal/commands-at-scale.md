@@ -33,4 +33,7 @@ Now the required nodes have 30 s, and only the last 2% are cut short, 2 s after 
 | Connections that it opens on the asked node | 299 | 33 | 33 |
 | `status` with 1% paused | 2.26 to 2.57 s | 1.23 to 1.27 s | 1.12 to 1.13 s |
 
+A later run of the last column, with the final push and a load average of 176, took 12.8 s for `init`, 0.59 to 0.64 s for `status`, and 1.30, 1.38 and 7.31 s with 1% paused.
+The cause of the 7.31 s was not found.
+
 At 500 nodes the machine was saturated with either binary (load average above 900), and `status` took 3 to 22 s or timed out. 1,000 nodes were not measured.
