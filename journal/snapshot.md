@@ -71,3 +71,17 @@ On 2 million keys, alternately, `export` took 8.2, 8.1 and 11.9 s against 7.0, 1
 `--no-snapshot` copies a cluster that has read quorums and no write quorum. `backup --salvage` needs no quorum: when every data directory has been
 deleted under running nodes, memory has the only copy, and one unsettled write blocked its shard's copy. Both give up the common instant, and `--salvage` cannot
 know what a silent node acknowledged. Both still fail if the links of the copied shards contradict each other.
+
+## Copies that do not conserve money
+
+Without a snapshot, shards are copied milliseconds apart, and every transfer in between is copied by half. Commit 8f30b3f treated that as fatal
+and deleted the files: at 3,000 payments/s, 0 of 5 runs of `--salvage` and 0 of 5 of `--no-snapshot` left a backup. Now all 10 do. The last of each had 166 and 317
+unmatched links; the latter's sum was 964 too high, and the restored cluster had exactly that sum.
+
+| Option | Why not |
+|---|---|
+| Repeat until the links match | Under load they never do |
+| Repair the missing half | A settled transfer leaves only a sequence number, with no keys and no amount |
+| **Keep the copy, count the halves by link, and gate the restore** | Chosen |
+
+An unsettled transfer whose answer the destination has forgotten is taken as credited: refusals are rare, and delivering it again would usually pay twice.

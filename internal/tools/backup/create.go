@@ -14,6 +14,7 @@ import (
 
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
 	"bunting.example/wqkv/internal/base/protocol"
+	"bunting.example/wqkv/internal/core/kv"
 	"bunting.example/wqkv/internal/tools/bulk"
 )
 
@@ -27,7 +28,8 @@ const (
 )
 
 // Create writes a backup of source to directory, which must be absent or empty.
-// After an error it removes the files that it wrote.
+// After an error it removes the files that it wrote. A copy that does not conserve money
+// may be the only one, so it is no error, and has Manifest.Unmatched.
 func Create(ctx context.Context, source *Source, directory string, progress bulk.Progress) (_ *Manifest, err error) {
 	partial, err := claimDirectory(directory)
 	if err != nil {
@@ -65,6 +67,9 @@ func Create(ctx context.Context, source *Source, directory string, progress bulk
 	}
 	// Until the upgrade is final, the previous release must be able to restore the backup.
 	manifest.FormatVersion = min(int(max(source.Router.GetMap().ProtocolVersion, protocol.Version2)), formatVersion)
+	if manifest.Unmatched != nil { // a release that lacks the field must refuse the backup
+		manifest.FormatVersion = formatVersion
+	}
 	manifest.FinishedAt = time.Now().UTC()
 	return manifest, commitManifest(partial, manifest)
 }
@@ -103,8 +108,10 @@ func (s *Source) downloadShards(ctx context.Context, taken *snapshot, directory 
 // writeTransfers saves the transfers in flight as records, which no longer depend on the shard count.
 func writeTransfers(directory string, manifest *Manifest, shards []shardContent) error {
 	totals, records, err := joinShards(shards, "")
-	if err != nil {
-		return fmt.Errorf("the copied shards do not conserve money: %w", err)
+	if unmatched, isUnmatched := errors.AsType[*kv.UnmatchedLinksError](err); isUnmatched {
+		manifest.Unmatched = summarizeUnmatched(unmatched.Links)
+	} else if err != nil {
+		return fmt.Errorf("join the copied shards: %w", err)
 	}
 	description, err := writeShardFile(filepath.Join(directory, transfersName), func(write partVisitor) error {
 		for run := range slices.Chunk(records, maxPartTransfers) {

@@ -40,6 +40,8 @@ type Manifest struct {
 	Transfers   *ShardFile  `json:"transfers,omitempty"`
 	Consistency Consistency `json:"consistency,omitempty"`
 	Totals      *Totals     `json:"totals,omitempty"`
+	// Unmatched is absent if the backup conserves money.
+	Unmatched *Unmatched `json:"unmatched,omitempty"`
 	// Checksum is the SHA-256 of the manifest's compact JSON with an empty Checksum. It identifies the backup.
 	Checksum string `json:"checksum"`
 }

@@ -13,6 +13,8 @@ import (
 	"bunting.example/wqkv/internal/tools/bulk"
 )
 
+const unmatchedRemedy = "To restore this backup, pass --accept-unmatched, and then reconcile the balances with your own records"
+
 type backupResult struct {
 	Status      string             `json:"status"`
 	Checksum    string             `json:"checksum"`
@@ -21,14 +23,18 @@ type backupResult struct {
 	FinishedAt  time.Time          `json:"finished_at"`
 	Consistency backup.Consistency `json:"consistency"`
 	*backup.Totals
+	Unmatched *backup.Unmatched `json:"unmatched,omitempty"`
 }
 
 func printBackupResult(command *cobra.Command, status string, manifest *backup.Manifest) error {
-	result := backupResult{status, manifest.Checksum, manifest.CountKeys(), manifest.StartedAt, manifest.FinishedAt, cmp.Or(manifest.Consistency, backup.ConsistencyNone), manifest.Totals}
+	result := backupResult{status, manifest.Checksum, manifest.CountKeys(), manifest.StartedAt, manifest.FinishedAt, cmp.Or(manifest.Consistency, backup.ConsistencyNone), manifest.Totals, manifest.Unmatched}
 	return printResult(command, result, func(output io.Writer) {
 		fmt.Fprintf(output, "backup:\t%.12s\nstatus:\t%s\nkeys:\t%d\ntaken:\t%s to %s\n", result.Checksum, status, result.KeyCount,
 			result.StartedAt.Format(time.RFC3339), result.FinishedAt.Format(time.RFC3339))
 		printTotals(output, result.Consistency, result.Totals)
+		if result.Unmatched != nil {
+			fmt.Fprintf(output, "unmatched links:\t%d\n", result.Unmatched.LinkCount)
+		}
 	})
 }
 
@@ -64,8 +70,16 @@ before it started, with the idempotency keys, the holds and the transfers in fli
 				return fmt.Errorf("no backup was made: %w", err)
 			}
 			progress.endLine()
-			noteConsistency(command, manifest.Consistency)
-			return printBackupResult(command, "created", manifest)
+			if manifest.Unmatched == nil {
+				noteConsistency(command, manifest.Consistency)
+				return printBackupResult(command, "created", manifest)
+			} else if err := printBackupResult(command, "created", manifest); err != nil {
+				return err
+			} else if !source.NoSnapshot {
+				return rejectionError{fmt.Errorf("%v. The shards of the cluster itself disagree; see `wqkv status`. %s", manifest.Unmatched, unmatchedRemedy)}
+			}
+			command.PrintErrf("warning: %v. If you can, stop the transfers and make another backup. %s\n", manifest.Unmatched, unmatchedRemedy)
+			return nil
 		})
 	}
 	return command
@@ -90,6 +104,8 @@ Idempotency keys and holds carry over, and the transfers in flight are finished.
 	var options backup.RestoreOptions
 	// It is off because the request IDs lose their protection against a second application; see journal/backup.md.
 	command.Flags().BoolVar(&options.IgnoresFutureRequestIDs, "ignore-future-request-ids", false, "restore a backup that has request IDs dated too far ahead to wait for")
+	// It recovers the only copy of a cluster. It is off because the balances are then wrong; see journal/snapshot.md.
+	acceptsUnmatched := command.Flags().Bool("accept-unmatched", false, "restore a backup that has only one half of some transfers, and so does not conserve money")
 	isDryRun := command.Flags().Bool("dry-run", false, "verify the backup without contacting a cluster")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		progress := newPhaseProgress(command)
@@ -97,6 +113,12 @@ Idempotency keys and holds carry over, and the transfers in flight are finished.
 		verified, err := backup.Open(command.Context(), arguments[0], progress.reportProgress)
 		if err != nil {
 			return err
+		}
+		if unmatched := verified.Manifest.Unmatched; unmatched != nil && !*acceptsUnmatched {
+			return fmt.Errorf("%v. Nothing was restored. %s", unmatched, unmatchedRemedy)
+		} else if unmatched != nil {
+			progress.endLine()
+			command.PrintErrln("warning:", unmatched)
 		}
 		options.MaxInFlight = int(flags.maxInFlight)
 		horizon, err := verified.FindRequestHorizon(options)
