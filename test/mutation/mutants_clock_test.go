@@ -17,5 +17,15 @@ func init() {
 			original: "(now+uncertainty).Milliseconds()", replacement: "(now+0*uncertainty).Milliseconds()",
 			testPackage: "testsupport/sim", testName: "TestLeaderChangesDelayNoExpiry",
 		},
+		{
+			name: "resolve_cancels_key_that_restore_lost", file: "tools/backup/restore.go",
+			original: "time.Now().UnixMilli(), retentionMs)", replacement: "time.Time{}.UnixMilli(), retentionMs)",
+			testPackage: "tools/cli", testName: "TestRestoreCancelsNoIdempotencyKey",
+		},
+		{
+			name: "restored_key_ages_with_first_reading", file: "core/kv/restored_ages.go",
+			original: "clockMs: clockMs + g.seals[index].clockMs", replacement: "clockMs: g.seals[index].clockMs",
+			testPackage: "core/kv", testName: "TestRestoredIdempotencyKeysKeepTheRestOfTheirRetention",
+		},
 	}...)
 }

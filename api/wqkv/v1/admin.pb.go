@@ -38,8 +38,10 @@ type ClusterSettings struct {
 	CellSize uint32 `protobuf:"varint,7,opt,name=cell_size,json=cellSize,proto3" json:"cell_size,omitempty"`
 	// How long an idempotency key returns its first outcome. Default: 24 hours.
 	IdempotencyRetention *durationpb.Duration `protobuf:"bytes,8,opt,name=idempotency_retention,json=idempotencyRetention,proto3" json:"idempotency_retention,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The cluster refuses clients from its creation until a restore has finished.
+	ForRestore    bool `protobuf:"varint,9,opt,name=for_restore,json=forRestore,proto3" json:"for_restore,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClusterSettings) Reset() {
@@ -126,6 +128,13 @@ func (x *ClusterSettings) GetIdempotencyRetention() *durationpb.Duration {
 		return x.IdempotencyRetention
 	}
 	return nil
+}
+
+func (x *ClusterSettings) GetForRestore() bool {
+	if x != nil {
+		return x.ForRestore
+	}
+	return false
 }
 
 type GetNodeInfoRequest struct {
@@ -2825,7 +2834,7 @@ var File_wqkv_v1_admin_proto protoreflect.FileDescriptor
 
 const file_wqkv_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x13wqkv/v1/admin.proto\x12\awqkv.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x10wqkv/v1/kv.proto\x1a\x18wqkv/v1/monitoring.proto\"\x9d\x03\n" +
+	"\x13wqkv/v1/admin.proto\x12\awqkv.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x10wqkv/v1/kv.proto\x1a\x18wqkv/v1/monitoring.proto\"\xbe\x03\n" +
 	"\x0fClusterSettings\x12#\n" +
 	"\rreplica_count\x18\x01 \x01(\rR\freplicaCount\x12\x1f\n" +
 	"\vshard_count\x18\x02 \x01(\rR\n" +
@@ -2835,7 +2844,9 @@ const file_wqkv_v1_admin_proto_rawDesc = "" +
 	"\x11request_retention\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\x10requestRetention\x12>\n" +
 	"\rrebuild_delay\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\frebuildDelay\x12\x1b\n" +
 	"\tcell_size\x18\a \x01(\rR\bcellSize\x12N\n" +
-	"\x15idempotency_retention\x18\b \x01(\v2\x19.google.protobuf.DurationR\x14idempotencyRetention\"\x14\n" +
+	"\x15idempotency_retention\x18\b \x01(\v2\x19.google.protobuf.DurationR\x14idempotencyRetention\x12\x1f\n" +
+	"\vfor_restore\x18\t \x01(\bR\n" +
+	"forRestore\"\x14\n" +
 	"\x12GetNodeInfoRequest\"\x9d\x03\n" +
 	"\bNodeInfo\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +

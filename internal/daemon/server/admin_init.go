@@ -3,6 +3,7 @@ package server
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -140,11 +141,15 @@ func buildInitialMap(clusterName string, settings *wqkvv1.ClusterSettings, nodes
 			CellSize:             cmp.Or(int(settings.GetCellSize()), defaultCellSize),
 			RequestRetention:     settings.GetRequestRetention().AsDuration(),
 			RebuildDelay:         settings.GetRebuildDelay().AsDuration(),
+			IsForRestore:         settings.GetForRestore(),
 			IdempotencyRetention: settings.GetIdempotencyRetention().AsDuration(),
 		},
 	}, nodes)
 	if err != nil {
 		return nil, err
+	}
+	if clusterMap.IsForRestore && !clusterMap.Supports(protocol.Version3) {
+		return nil, fmt.Errorf("for_restore requires protocol version %d on every node", protocol.Version3)
 	}
 	// The boot IDs make the hash unique, and concurrent calls with equal arguments agree on it.
 	clusterMap.ClusterID = max(xxh3.Hash(clusterMap.Encode()), 1)
@@ -171,6 +176,7 @@ func convertSettings(clusterMap *placement.Map) *wqkvv1.ClusterSettings {
 		CellSize:             uint32(clusterMap.CellSize),
 		RequestRetention:     durationpb.New(clusterMap.RequestRetention),
 		RebuildDelay:         durationpb.New(clusterMap.RebuildDelay),
+		ForRestore:           clusterMap.IsForRestore,
 		IdempotencyRetention: durationpb.New(clusterMap.GetIdempotencyRetention()),
 	}
 }

@@ -84,6 +84,7 @@ One address in 50 may be silent: it is left out and named.`,
 	}
 	flags := addClientFlags(command)
 	buildSettings := addClusterSettingsFlags(command)
+	isForRestore := command.Flags().Bool("for-restore", false, "refuse clients until 'wqkv restore' has finished")
 	startTimeout := command.Flags().Duration("start-timeout", 2*time.Minute, "timeout for the nodes to answer and all shards to serve")
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
 		if len(arguments) == 0 {
@@ -96,6 +97,7 @@ One address in 50 may be silent: it is left out and named.`,
 		if request.Settings, err = buildSettings(); err != nil {
 			return err
 		}
+		request.Settings.ForRestore = *isForRestore
 		if request.Addresses, err = flags.parseNodeAddresses(arguments); err != nil {
 			return err
 		}
@@ -112,6 +114,9 @@ One address in 50 may be silent: it is left out and named.`,
 		printInitWarnings(command, response, status)
 		return printResult(command, response, func(output io.Writer) {
 			outcome, state := "is initialized", "All shards are serving."
+			if len(status.GetShardsRestoring()) > 0 {
+				state = "It refuses clients until `wqkv restore` has finished."
+			}
 			if response.GetResumed() {
 				outcome = "was already initialized"
 			}
@@ -153,11 +158,12 @@ func (f *clientFlags) waitForShards(ctx context.Context, command *cobra.Command)
 		if status, err = f.getClusterStatus(ctx); err != nil {
 			return "", err
 		}
+		starting := clusterstatus.ListStartingShards(status)
 		if awaited == nil {
-			awaited = slices.Clone(status.GetShardsNotServing())
+			awaited = slices.Clone(starting)
 		}
 		awaited = slices.DeleteFunc(awaited, func(shard uint32) bool {
-			_, isStopped := slices.BinarySearch(status.GetShardsNotServing(), shard)
+			_, isStopped := slices.BinarySearch(starting, shard)
 			return !isStopped
 		})
 		if len(awaited) == 0 {

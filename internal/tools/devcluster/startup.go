@@ -13,6 +13,7 @@ import (
 
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
 	"bunting.example/wqkv/api/wqkv/v1/wqkvv1connect"
+	"bunting.example/wqkv/internal/monitoring/clusterstatus"
 )
 
 const pollInterval = 50 * time.Millisecond
@@ -58,7 +59,7 @@ func (c *Cluster) initializeCluster(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if settings = status.Msg.GetSettings(); !status.Msg.GetAllShardsServing() {
+		if settings = status.Msg.GetSettings(); len(clusterstatus.ListStartingShards(status.Msg)) > 0 {
 			c.reportProgress("waiting for all shards to serve")
 			return fmt.Errorf("%d shards are not serving", len(status.Msg.GetShardsNotServing()))
 		}
