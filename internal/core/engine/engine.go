@@ -160,7 +160,8 @@ func (e *Engine) Flush() time.Duration {
 	if len(e.fastTickShards) > 0 {
 		e.wakeAt = max(min(e.fastTickAt, e.tickAt), now+fastTickInterval/2)
 	}
-	e.wakeAt = e.limitToProbeDeadlines(e.wakeAt)
+	// A timer that is due at once is 0, and the next iteration measures its lateness from wakeAt.
+	e.wakeAt = max(e.limitToProbeDeadlines(e.wakeAt), now)
 	return e.wakeAt
 }
 

@@ -53,6 +53,21 @@ func TestTailFaultMovesLeadersAndVotesWithinFiveSeconds(t *testing.T) {
 	}
 }
 
+// Only two nodes see verdicts change, as when their peer in another cell flaps.
+func TestChangingVerdictsAreNoStallsOfTheObserver(t *testing.T) {
+	runLoadedCluster(t, "one link", buildLoadedScenario(7, 6), func(c *cluster) {
+		for phase := range 40 {
+			c.links[0][1].delay = time.Duration(phase%2) * 300 * millisecond
+			c.runFor(400 * millisecond)
+			for _, n := range c.nodes {
+				if own, _ := n.process.engine.GetVerdicts(); own.FaultStart != 0 || own.IsSuspect() {
+					failf("%s has the verdict %+v, expected no fault", n.name, own)
+				}
+			}
+		}
+	})
+}
+
 func TestOneStallMovesNoVoteAndReturnsNoLeadershipAtOnce(t *testing.T) {
 	runLoadedCluster(t, "80 ms", buildLoadedScenario(7, 6), func(c *cluster) {
 		victim := c.findFirstLeader()
