@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"bunting.example/wqkv/internal/base/protocol"
 	"bunting.example/wqkv/internal/core/health"
 	"bunting.example/wqkv/internal/core/quorum"
 	"bunting.example/wqkv/internal/core/shardpolicy"
@@ -133,6 +134,9 @@ func (e *Engine) NoteConnectionReset(id quorum.NodeID) {
 func (e *Engine) evaluateHealth() {
 	now := e.now.Monotonic
 	e.monitor.SetAnnouncements(e.self, e.shuttingDown, e.resourceLimit != "")
+	if e.clusterMap.Supports(protocol.Version3) {
+		e.monitor.EnableBacklogReports()
+	}
 	if e.monitor.Evaluate(now) {
 		e.planAt = 0
 	}
@@ -149,7 +153,6 @@ func (e *Engine) evaluateHealth() {
 			e.tickAt = 0 // start elections without waiting for the tick
 		}
 		current.RoundTrip, current.Flush = next.RoundTrip, next.Flush
-		current.RoundTripTail, current.FlushTail = next.RoundTripTail, next.FlushTail
 		changed = changed || *current != next
 		*current = next
 	}
@@ -158,7 +161,7 @@ func (e *Engine) evaluateHealth() {
 		next.Rank = [2]int{slices.Index(ranking[quorum.Read], known.id) + 1, slices.Index(ranking[quorum.Write], known.id) + 1}
 		next.Stalled = known.health.Stalled
 		update(&known.health, next)
-		known.probe.timeout.update(&known.health, e.ownHealth.Flush, now)
+		known.probe.timeout.update(known.health.RoundTrip, e.ownHealth.Flush, e.monitor.GetExcusedLateness(known.id), now)
 	}
 	own := e.computePeerHealth(e.self, e.getOwnFlags())
 	own.RoundTrip, own.Isolated = 0, e.monitor.IsIsolated()
@@ -178,7 +181,6 @@ func (e *Engine) computePeerHealth(id quorum.NodeID, flags frameFlags) shardpoli
 		Down: verdict.State == health.Down, Suspect: verdict.IsSuspect(),
 		ShuttingDown: flags&shuttingDownFlag != 0, Limited: flags&limitedFlag != 0,
 		OutboundCut: verdict.IsOutboundCut(), RoundTrip: verdict.RoundTrip, Flush: verdict.Flush,
-		RoundTripTail: verdict.RoundTripTail, FlushTail: verdict.FlushTail,
 	}
 	if !e.options.Mechanisms.MoveLeaders {
 		computed.Suspect = computed.Down && !verdict.IsSettling() && e.now.Monotonic-verdict.Since >= fixedLeaderTimeout

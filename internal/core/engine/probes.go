@@ -76,9 +76,6 @@ func (e *Engine) handleProbeMessage(sender *peer, message *replica.Message) {
 		e.queueProbeMessage(sender, replica.Message{RPCID: message.RPCID, Accepted: true})
 	case p.state == replica.ProbeAnswered || sentAt < 0 || sentAt > p.sentAt:
 	case now-sentAt <= p.timeout.get() || p.state != replica.ProbeStalled:
-		if p.state == replica.ProbeStalled {
-			noteStallEnd(e.peerList, sender, now-p.startedAt)
-		}
 		p.answeredAt = now
 		e.setProbeState(sender, replica.ProbeAnswered)
 	case sentAt == p.sentAt:

@@ -3,8 +3,6 @@ package engine
 import (
 	"cmp"
 	"time"
-
-	"bunting.example/wqkv/internal/core/shardpolicy"
 )
 
 const (
@@ -13,53 +11,29 @@ const (
 	// stallTimeoutWindow outlasts the monitor's verdict on a node that has become slow. The stall timeout
 	// follows a longer round trip only after that, so that a longer route does not stall a peer for good.
 	stallTimeoutWindow = time.Second
-	// A short stall lengthens the peer's timeout by a quarter and, since noise is seldom one peer's, the others' by
-	// a sixteenth, up to maxStallBackoff times. Each window removes 1/stallBackoffDecay of the excess.
-	maxStallBackoff      = 8
-	ownBackoffDivisor    = 4
-	sharedBackoffDivisor = 16
-	stallBackoffDecay    = 32
 )
 
-// stallTimeout is the time in which one peer must answer a probe. journal/takeover.md has the measurements.
+// stallTimeout is the time in which one peer must answer a probe: the cost of a takeover, so that waiting costs no
+// more than acting too early, plus the lateness that noise and load explain. journal/excused-lateness.md has the measurements.
 type stallTimeout struct {
-	// bases are the lowest of the current window, which ends at windowEndAt, and of the one before.
-	// The monitor's estimates rise with a delay within milliseconds, and must not excuse it.
-	bases       [2]time.Duration
-	windowEndAt time.Duration
-	// excess is added for a peer whose stalls are too short to repay a takeover.
-	excess time.Duration
+	// costs are the lowest of the current window, which ends at windowEndAt, and of the one before.
+	// The monitor's round trip rises with a delay within milliseconds, and must not excuse it.
+	costs           [2]time.Duration
+	windowEndAt     time.Duration
+	excusedLateness time.Duration
 }
 
-// update follows the link's tail. The base is at least a poll and an election, so that waiting costs no more than acting too early.
-func (t *stallTimeout) update(peer *shardpolicy.Health, ownFlush, now time.Duration) {
-	if peer.RoundTrip == 0 {
+func (t *stallTimeout) update(roundTrip, ownFlush, excusedLateness, now time.Duration) {
+	if t.excusedLateness = excusedLateness; roundTrip == 0 {
 		return
 	}
-	base := max(3*peer.RoundTrip+2*ownFlush, peer.RoundTripTail)
+	cost := 3*roundTrip + 2*ownFlush // a poll, a vote and the new term's first entry
 	if isDue(&t.windowEndAt, now, stallTimeoutWindow) {
-		t.bases = [2]time.Duration{base, cmp.Or(t.bases[0], base)}
-		t.excess -= t.excess / stallBackoffDecay
+		t.costs = [2]time.Duration{cost, cmp.Or(t.costs[0], cost)}
 	}
-	t.bases[0] = min(t.bases[0], base)
+	t.costs[0] = min(t.costs[0], cost)
 }
 
-func (t *stallTimeout) getBase() time.Duration {
-	return max(minStallTimeout, min(t.bases[0], t.bases[1]))
-}
-
-func (t *stallTimeout) get() time.Duration { return t.getBase() + t.excess }
-
-// noteStallEnd lengthens the timeouts after a stall of under two timeouts, which a takeover would not have outrun.
-func noteStallEnd(peers []*peer, stalled *peer, duration time.Duration) {
-	if duration >= 2*stalled.probe.timeout.get() {
-		return
-	}
-	for _, known := range peers {
-		t, divisor := &known.probe.timeout, time.Duration(sharedBackoffDivisor)
-		if known == stalled {
-			divisor = ownBackoffDivisor
-		}
-		t.excess = min(t.excess+t.get()/divisor, (maxStallBackoff-1)*t.getBase())
-	}
+func (t *stallTimeout) get() time.Duration {
+	return max(minStallTimeout, min(t.costs[0], t.costs[1])+t.excusedLateness)
 }

@@ -47,7 +47,7 @@ func (e *Engine) activateAllShards() {
 
 // hasNewVerdict ignores the measurements and Stalled, which matter only to a shard with requests.
 func hasNewVerdict(current, next shardpolicy.Health) bool {
-	current.RoundTrip, current.Flush, current.RoundTripTail, current.FlushTail = next.RoundTrip, next.Flush, next.RoundTripTail, next.FlushTail
+	current.RoundTrip, current.Flush = next.RoundTrip, next.Flush
 	current.Rank, current.Stalled = next.Rank, next.Stalled
 	return current != next
 }

@@ -78,7 +78,7 @@ func (m *Monitor) compareNetworks(now time.Duration) {
 			// If all nodes are delayed, the reports that show it arrive one delay after our own samples.
 			confirmAfter += min(latency, time.Second)
 		}
-		node.network.compareLatency(latency, reference, m.config.SlowMargin+m.schedulingNoise, confirmAfter, now)
+		node.network.compareLatency(latency, reference, m.config.SlowMargin+m.computeMargin(node), confirmAfter, now)
 	}
 }
 
@@ -111,8 +111,8 @@ func (m *Monitor) compareDisks(now time.Duration) {
 	latest := m.findReferenceFlush(func(disk *diskReport) time.Duration { return disk.latest })
 	for _, node := range m.nodes {
 		// The minimum lags by four flushes when all disks slow down, and the latest latency does not.
-		node.flush.compareLatency(node.disk.minimum, max(minimum, latest/2), m.config.SlowMargin+m.schedulingNoise, confirmDuration, now)
-		node.stalled = node.disk.latest > slowFactor*latest+m.config.StallTimeout+m.schedulingNoise
+		node.flush.compareLatency(node.disk.minimum, max(minimum, latest/2), m.config.SlowMargin+m.computeMargin(node), confirmDuration, now)
+		node.stalled = node.disk.latest > slowFactor*latest+m.config.StallTimeout+m.computeMargin(node)
 	}
 }
 

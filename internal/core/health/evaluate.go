@@ -17,7 +17,7 @@ const (
 // Evaluate updates all verdicts and reports whether any State changed.
 // The caller invokes it at least every HeartbeatInterval; a longer gap is a local pause.
 func (m *Monitor) Evaluate(now time.Duration) (changed bool) {
-	m.trackSchedulingNoise(now)
+	m.updateNoise(now - m.evaluatedAt)
 	m.discountPause(now)
 	m.self.disk = m.disk.buildReport(now)
 	for _, node := range m.nodes {
@@ -35,7 +35,6 @@ func (m *Monitor) Evaluate(now time.Duration) (changed bool) {
 		m.intervalEnd = now + tailInterval
 		m.closeInterval()
 		m.judgeOwnTail()
-		m.updateTailLatencies()
 	}
 	downCount := 0
 	m.hasReachablePeer = false
@@ -52,23 +51,6 @@ func (m *Monitor) Evaluate(now time.Duration) (changed bool) {
 		m.isolated, m.unsettledUntil = isolated, now+unsettledDuration
 	}
 	return changed
-}
-
-// trackSchedulingNoise records local pauses. In an overloaded cell all nodes wait for a CPU, and a
-// latency that this node suffers too is no evidence against a peer. DownTimeout is not affected.
-func (m *Monitor) trackSchedulingNoise(now time.Duration) {
-	if now-m.noiseAt > noiseRetention {
-		m.schedulingNoise = 0
-	}
-	if gap := now - m.evaluatedAt; gap > m.config.HeartbeatInterval+pauseTolerance {
-		m.schedulingNoise, m.noiseAt = max(m.schedulingNoise, min(gap, maxSchedulingNoise)), now
-	}
-}
-
-// NoteOverload records that this node has a standing backlog of requests. Its loop then never
-// pauses, but its flushes and those of its equally loaded peers wait for a CPU.
-func (m *Monitor) NoteOverload(now time.Duration) {
-	m.schedulingNoise, m.noiseAt = maxSchedulingNoise, now
 }
 
 // discountPause excludes a local pause from every peer's silence: their frames may
@@ -98,7 +80,7 @@ func (m *Monitor) updateReachability(node *nodeState, now time.Duration) {
 	if link.reachable && now-m.resumedAt < m.config.DownTimeout+roundTrip {
 		echoDelay -= m.pauseDuration
 	}
-	reachable := link.connectDeadline == 0 && max(now-link.echoedAt, echoDelay) <= m.config.DownTimeout
+	reachable := link.connectDeadline == 0 && max(now-link.echoedAt, echoDelay) <= m.config.DownTimeout+m.computeMargin(node)
 	if reachable != link.reachable {
 		link.reachable, link.reachableAt = reachable, now
 		if !reachable && node.verdict.State == Healthy {
@@ -140,6 +122,6 @@ func (m *Monitor) classifyNode(node *nodeState, now time.Duration) (State, strin
 // unless the delay is known to be our own.
 func (m *Monitor) isSettling(node *nodeState, now time.Duration) bool {
 	link := &node.link
-	isLate := link.latest > link.roundTripBeforeDown+m.config.DownTimeout/2+m.schedulingNoise
+	isLate := link.latest > link.roundTripBeforeDown+m.config.DownTimeout/2+m.computeMargin(node)
 	return isLate && !m.self.network.confirmed && (now-link.reachableAt < settleTimeout || node.network.active)
 }

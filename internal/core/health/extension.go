@@ -10,7 +10,7 @@ import (
 // With flagExtension, the header ends with:
 //
 //	the highest lateness of the addressee's frames since the last header, the sender's tail fault
-//	flagReport: its shares of late intervals, its typical stall, then the fields of Load
+//	flagReport: its shares of late intervals, its peak of lateness, then the fields of Load
 
 // sustainedBit is set in the byte of a sustained tail fault.
 const sustainedBit = 1 << 7
@@ -18,9 +18,9 @@ const sustainedBit = 1 << 7
 // extensionReport is the part of the extension that accompanies a report.
 type extensionReport struct {
 	lateShares [tailSourceCount]lateShares
-	// typicalStall is the average of the longest stall in each interval.
-	typicalStall time.Duration
-	load         Load
+	// peak is the node's recent peak of lateness, whatever the cause.
+	peak time.Duration
+	load Load
 }
 
 type extension struct {
@@ -39,7 +39,7 @@ func (m *Monitor) appendExtension(dst []byte, peer *nodeState, hasReport bool) [
 		dst = append(dst, m.self.lateShares[source][:]...)
 	}
 	load := &m.self.load
-	dst = binary.AppendUvarint(appendLatency(dst, m.self.typicalStall), load.WorkRate)
+	dst = binary.AppendUvarint(appendLatency(dst, m.self.peak), load.WorkRate)
 	return binary.AppendUvarint(append(dst, load.CapacityPercent, load.BusyPercent), load.FreeBytes)
 }
 
@@ -57,7 +57,7 @@ func (e *extension) decode(reader *codec.Reader, hasReport bool) {
 			e.report.lateShares[source][level] = reader.Byte()
 		}
 	}
-	e.report.typicalStall = readLatency(reader)
+	e.report.peak = readLatency(reader)
 	e.report.load = Load{
 		WorkRate: reader.Uvarint(), CapacityPercent: reader.Byte(),
 		BusyPercent: reader.Byte(), FreeBytes: reader.Uvarint(),
@@ -65,7 +65,7 @@ func (e *extension) decode(reader *codec.Reader, hasReport bool) {
 }
 
 func (n *nodeState) acceptExtension(received *extension, hasReport bool) {
-	n.link.lateness.outbound, n.tailFault = max(n.link.lateness.outbound, received.lateness), received.tailFault
+	n.link.lateness.highest, n.tailFault = max(n.link.lateness.highest, received.lateness), received.tailFault
 	if hasReport {
 		n.extensionReport, n.hasExtension = received.report, true
 	}

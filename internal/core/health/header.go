@@ -14,6 +14,7 @@ import (
 //	flagEcho:   the last timestamp received from the addressee, time since its arrival
 //	flagReport: count, then (node ID, round trip) for each reachable peer
 //	flagExtension: see extension.go
+//	flagBacklog, from protocol.Version3: the sender's backlog share in percent, its peak of lateness
 const (
 	flagEcho = 1 << iota
 	flagReport
@@ -21,6 +22,7 @@ const (
 	flagRecentFlush
 	flagDeclinesPromotion
 	flagExtension
+	flagBacklog
 )
 
 const (
@@ -65,9 +67,9 @@ type linkState struct {
 
 // AppendHeader appends the health header of a frame addressed to the node to.
 func (m *Monitor) AppendHeader(dst []byte, to quorum.NodeID, now time.Duration) []byte {
-	peer, disk := m.findPeer(to), m.disk.buildReport(now)
+	peer, disk, backlogPercent := m.findPeer(to), m.disk.buildReport(now), byte(100*m.self.backlogShare)
 	flags := selectFlag(flagDiskFailed, disk.failed) | selectFlag(flagRecentFlush, disk.recent) |
-		selectFlag(flagDeclinesPromotion, !m.self.verdict.IsPromotable())
+		selectFlag(flagDeclinesPromotion, !m.self.verdict.IsPromotable()) | selectFlag(flagBacklog, m.sendsBacklog && backlogPercent > 0)
 	if peer != nil {
 		flags |= selectFlag(flagEcho, peer.link.hasStamp) | selectFlag(flagReport, now >= peer.link.reportDueAt) | flagExtension
 		if peer.link.unansweredCount++; peer.link.unansweredCount == overdueFrameCount {
@@ -85,6 +87,9 @@ func (m *Monitor) AppendHeader(dst []byte, to quorum.NodeID, now time.Duration) 
 	}
 	if flags&flagExtension != 0 {
 		dst = m.appendExtension(dst, peer, flags&flagReport != 0)
+	}
+	if flags&flagBacklog != 0 {
+		dst = appendLatency(append(dst, backlogPercent), m.self.peak)
 	}
 	return dst
 }
@@ -129,6 +134,11 @@ func (m *Monitor) ReadHeader(from quorum.NodeID, reader *codec.Reader, now time.
 	if flags&flagExtension != 0 {
 		received.decode(reader, flags&flagReport != 0)
 	}
+	var backlogPercent byte
+	var peak time.Duration
+	if flags&flagBacklog != 0 {
+		backlogPercent, peak = min(reader.Byte(), 100), readLatency(reader)
+	}
 	peer := m.findPeer(from)
 	if peer == nil || reader.Err() != nil {
 		return
@@ -143,11 +153,11 @@ func (m *Monitor) ReadHeader(from quorum.NodeID, reader *codec.Reader, now time.
 	link.stamp, link.stampAt, link.hasStamp = stamp, now, true
 	link.heardAt, link.unansweredCount = now, 0
 	peer.disk, peer.declinesPromotion = disk, flags&flagDeclinesPromotion != 0
-	if disk.recent {
-		peer.slowestFlush = max(peer.slowestFlush, disk.latest)
-	}
 	if flags&flagExtension != 0 {
 		peer.acceptExtension(&received, flags&flagReport != 0)
+	}
+	if peer.backlogShare = float64(backlogPercent) / 100; backlogPercent > 0 {
+		peer.peak = peak // the onset of an overload cannot wait for the next report
 	}
 	if sentAt := time.Duration(echo - m.config.BootID); flags&flagEcho != 0 && sentAt >= m.startedAt && sentAt <= now {
 		link.recordEcho(now-sentAt, echoDelay, now)

@@ -99,3 +99,26 @@ func BenchmarkExchangeHeaders(b *testing.B) {
 		exchangeHeaders(first, second, buffer, now)
 	}
 }
+
+// A node of protocol.Version2 would read the backlog's fields as the first message of the frame.
+func TestBacklogIsSentOnlyOnceEnabled(t *testing.T) {
+	sender, receiver := buildMonitor(1, 0, 2), buildMonitor(2, 0, 2)
+	var now time.Duration
+	for _, isEnabled := range []bool{false, true} {
+		if isEnabled {
+			sender.EnableBacklogReports()
+		}
+		for range 100 {
+			now += 10 * time.Millisecond
+			sender.NoteIteration(now, now)
+			sender.NoteOverload(now)
+		}
+		header := sender.AppendHeader(nil, 2, now)
+		if err := deliverHeader(header, 1, receiver, now); err != nil {
+			t.Fatal(err)
+		}
+		if share := receiver.byID[1].backlogShare; header[0] >= flagBacklog != isEnabled || share > 0.9 != isEnabled {
+			t.Errorf("enabled=%t: the flags are %#b and the received share is %v", isEnabled, header[0], share)
+		}
+	}
+}

@@ -19,9 +19,11 @@ type linkLateness struct {
 	base   minimumWindow
 	// unreported is the highest inbound lateness since the last frame to the peer.
 	unreported time.Duration
-	// inbound and outbound are the highest values in this interval.
-	inbound, outbound time.Duration
-	history           lateHistory
+	// highest is the highest value of either direction in this interval.
+	highest time.Duration
+	// peak covers the inbound frames, with the time that they waited for this node.
+	peak    latenessPeak
+	history lateHistory
 }
 
 // measureFrame returns the lateness of a frame with the sender's timestamp stamp.
@@ -37,7 +39,9 @@ func (l *linkLateness) measureFrame(stamp uint64, now time.Duration) time.Durati
 
 // loopLateness is the lateness of this node's event loop.
 type loopLateness struct {
-	iterationAt time.Duration
+	// backlogAt is the start of the last iteration that left requests queued.
+	iterationAt, backlogAt time.Duration
+	peak                   latenessPeak
 	// The last stall lay between the iterations at stallStart and stallEnd.
 	stallStart, stallEnd time.Duration
 	// stall is the highest value in this interval, and zero if the last stall belongs to an earlier one.
@@ -47,10 +51,19 @@ type loopLateness struct {
 // NoteIteration records that the event loop started an iteration at now, and was due by deadline.
 func (m *Monitor) NoteIteration(now, deadline time.Duration) {
 	loop := &m.loop
-	if now-deadline > timerTolerance && loop.iterationAt > 0 {
-		loop.stallStart, loop.stallEnd, loop.stall = loop.iterationAt, now, max(loop.stall, now-deadline)
+	previousAt := loop.iterationAt
+	if loop.iterationAt = now; previousAt == 0 {
+		return
 	}
-	loop.iterationAt = now
+	if now-deadline > timerTolerance {
+		loop.stallStart, loop.stallEnd, loop.stall = previousAt, now, max(loop.stall, now-deadline)
+	}
+	// The bound keeps one pause from passing for a lasting backlog.
+	weight := float64(min(now-previousAt, maxQueueing)) / float64(tailInterval)
+	if m.self.backlogShare *= 1 - weight; loop.backlogAt == previousAt {
+		m.self.backlogShare, deadline = m.self.backlogShare+weight, previousAt
+	}
+	loop.peak.addSample(now - deadline)
 }
 
 // recordFrameLateness splits a frame's lateness between this node's stall and the link. The frame also
@@ -61,27 +74,22 @@ func (m *Monitor) recordFrameLateness(link *linkLateness, stamp uint64, now time
 	if m.loop.stall > 0 {
 		m.loop.stall = max(m.loop.stall, stall)
 	}
-	link.inbound, link.unreported = max(link.inbound, lateness-stall), max(link.unreported, lateness-stall)
+	link.peak.addSample(lateness)
+	link.highest, link.unreported = max(link.highest, lateness-stall), max(link.unreported, lateness-stall)
 }
 
 // closeInterval moves the measurements of one tailInterval into the histories.
 func (m *Monitor) closeInterval() {
-	isBusy := m.self.load.BusyPercent >= busyPercent && m.self.load.WorkRate > 0
-	m.tail.busyIntervals = m.tail.busyIntervals<<1 | uint64(selectFlag(1, isBusy))
 	m.tail.stalls.addInterval(m.loop.stall)
 	m.tail.flushes.addInterval(m.disk.lateness)
-	m.self.typicalStall += (min(m.loop.stall, maxTypicalStall) - m.self.typicalStall) / typicalStallIntervals
-	m.self.flushSamples.addSample(m.disk.slowest)
-	m.loop.stall, m.disk.lateness, m.disk.slowest = 0, 0, 0
+	m.loop.stall, m.disk.lateness = 0, 0
 	for _, node := range m.nodes {
 		if link := &node.link.lateness; node != m.self {
 			// The peer's fault explains this link's lateness, also once that fault has ended.
-			if link.history.addInterval(max(link.inbound, link.outbound)); node.hasKnownFault() {
+			if link.history.addInterval(link.highest); node.hasKnownFault() {
 				link.history = lateHistory{}
 			}
-			node.jitterSamples.addSample(link.inbound + link.outbound)
-			node.flushSamples.addSample(node.slowestFlush)
-			link.inbound, link.outbound, node.slowestFlush = 0, 0, 0
+			link.highest = 0
 		}
 	}
 }

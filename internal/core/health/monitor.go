@@ -37,10 +37,8 @@ type nodeState struct {
 	hasExtension bool
 	tailFault    tailFault
 	extensionReport
-	// slowestFlush is the highest flush latency that a peer reported in this interval.
-	slowestFlush                time.Duration
-	jitterSamples, flushSamples intervalSamples
-	jitterTail, flushTail       time.Duration
+	// backlogShare is the recent share of the time in which the node had requests queued.
+	backlogShare float64
 
 	network, flush suspicion
 	stalled        bool
@@ -62,8 +60,10 @@ type Monitor struct {
 	startedAt, evaluatedAt, comparedAt, intervalEnd time.Duration
 	// pauseDuration is the length of the local pause that ended at resumedAt.
 	pauseDuration, resumedAt time.Duration
-	// schedulingNoise is the longest recent local pause, which ended at noiseAt. It widens every margin for Slow.
-	schedulingNoise, noiseAt time.Duration
+	// cellPeak is the median of the peaks of the reachable nodes.
+	cellPeak time.Duration
+	// sendsBacklog is true once every peer can decode flagBacklog.
+	sendsBacklog bool
 	// isolated is true while most peers are Down.
 	isolated         bool
 	hasReachablePeer bool
@@ -128,6 +128,9 @@ func (m *Monitor) NotePeerRestart(node quorum.NodeID, now time.Duration) {
 		clear(peer.links)
 	}
 }
+
+// EnableBacklogReports adds this node's backlog to its headers. Every peer must support protocol.Version3.
+func (m *Monitor) EnableBacklogReports() { m.sendsBacklog = true }
 
 // SetAnnouncements records a node's own report of whether it shuts down, or is at its memory or disk limit.
 // Either puts this node on probation at its peers, so that no planner gives it leadership or replicas.

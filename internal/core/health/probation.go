@@ -71,7 +71,6 @@ func (h *faultHistory) startTransientProbation(initial, now time.Duration) {
 func (m *Monitor) applyState(node *nodeState, state State, cause string, now time.Duration) bool {
 	previous, history := node.verdict, &node.history
 	verdict := Verdict{State: state, Cause: cause, Since: previous.Since, RoundTrip: node.link.average, Flush: node.disk.latest}
-	verdict.RoundTripTail, verdict.FlushTail = node.link.window.getMinimum()+node.jitterTail, node.flushTail
 	if state != previous.State {
 		verdict.Since = now
 	}

@@ -313,24 +313,24 @@ func TestRankPeers(t *testing.T) {
 	expectRanking(false, 2, 3, 6, 4, 5, 7)
 }
 
+func (r *recorder) setBacklogs(hasBacklog bool) {
+	for _, node := range r.Nodes {
+		node.HasBacklog = hasBacklog
+	}
+}
+
 func TestOverloadWidensTheMarginsForSlow(t *testing.T) {
 	r := startCluster(t)
-	advanceOverloaded := func(duration time.Duration) {
-		for range duration / (100 * ms) {
-			for _, node := range r.Nodes {
-				node.Monitor.NoteOverload(r.Now)
-			}
-			r.AdvanceTime(100 * ms)
-		}
-	}
+	r.setBacklogs(true)
 	r.FindNode(2).DiskDelay, r.FindNode(3).SendDelay = 100*ms, 50*ms
-	advanceOverloaded(3 * time.Second)
+	r.AdvanceTime(3 * time.Second)
 	r.expectNoChanges()
 
 	r.FindNode(4).DiskDelay = 800 * ms
-	advanceOverloaded(700 * ms)
+	r.AdvanceTime(700 * ms)
 	r.expectStates(4, []health.State{health.Slow})
 
+	r.setBacklogs(false)
 	r.AdvanceTime(3 * time.Second)
 	r.expectStates(2, []health.State{health.Slow})
 	r.expectStates(3, []health.State{health.Slow})

@@ -34,10 +34,6 @@ var tailCauses = [tailSourceCount]string{"", causeStalls, causeLateFlushes, caus
 const (
 	// Level k is a lateness of at least firstLevelLateness << k. Level 0 serves only as the reference for level 1.
 	levelCount = 6
-	// A busy leader queues its own work, which is a matter for the placement of load, so only
-	// lateness from firstBusyLevel on counts against it.
-	busyPercent    = 70
-	firstBusyLevel = 4
 
 	// Windows, in intervals. A node's share of late intervals is an average over about noiseWindow.
 	shortWindow, longWindow, noiseWindow = 16, 32, 128
@@ -88,7 +84,6 @@ type tailFault struct {
 type tailState struct {
 	stalls, flushes lateHistory
 	noise           [tailSourceCount]noiseAverage
-	busyIntervals   uint64
 	// faultIntervals is the age of the tail fault.
 	faultIntervals int
 	linkScratch    []uint64
@@ -139,12 +134,11 @@ func (n *nodeState) hasKnownFault() bool { return n.verdict.State == Slow || n.v
 
 // findExcessLateness returns the late intervals of the levels at which history is worse than the peers'.
 func (m *Monitor) findExcessLateness(source tailSource, history *lateHistory, isFaulty bool) (late uint64) {
+	// A busy leader queues its own work, which is a matter for the placement of load.
+	excused := max(scaleDuration(maxQueueing, m.self.getBusyShare()), m.cellPeak)
 	for level := 1; level < levelCount; level++ {
 		intervals := history[level]
-		if level < firstBusyLevel {
-			intervals &^= m.tail.busyIntervals
-		}
-		if countLate(intervals, shortWindow) == 0 {
+		if countLate(intervals, shortWindow) == 0 || firstLevelLateness<<level < excused {
 			continue
 		}
 		reference := m.findReferenceShare(source, level-1)

@@ -177,23 +177,6 @@ func TestQueueingOfABusyNodeIsNoFault(t *testing.T) {
 	}
 }
 
-func TestTailLatenciesExcludeStallsOfEitherEnd(t *testing.T) {
-	r := startCluster(t)
-	r.FrameInterval = 2 * ms
-	for _, node := range r.Nodes {
-		node.LateFrames = healthtest.Disturbance{Percent: 2, Duration: 2 * ms}
-		node.LateFlushes = healthtest.Disturbance{Percent: 10, Duration: 4 * ms}
-	}
-	r.Nodes[0].Stalls = healthtest.Disturbance{Percent: 30, Duration: 50 * ms}
-	r.AdvanceTime(10 * time.Second)
-	for _, pair := range [][2]quorum.NodeID{{2, 3}, {2, 1}, {1, 2}} {
-		// The longest undisturbed round trip takes 8 ms, and the longest flush 7 ms.
-		if verdict := r.getVerdict(pair[0], pair[1]); verdict.RoundTripTail < 5*ms || verdict.RoundTripTail > 16*ms || verdict.FlushTail < 5*ms || verdict.FlushTail > 14*ms {
-			t.Errorf("observer and node %v: %+v, expected tails between 5 ms and twice the undisturbed ones", pair, verdict)
-		}
-	}
-}
-
 // separateLastTwoNodes puts nodes 6 and 7 into zone, and adds oneWayDelay between them and the others.
 func (r *recorder) separateLastTwoNodes(zone string, oneWayDelay time.Duration) {
 	r.Nodes[5].Zone, r.Nodes[6].Zone = zone, zone

@@ -63,9 +63,6 @@ const (
 	confirmDuration = 200 * time.Millisecond
 	// maxZoneRoundTrip is the longest round trip between two sites on Earth. A longer one is a fault.
 	maxZoneRoundTrip = 350 * time.Millisecond
-	// A local pause widens the margins for noiseRetention, by maxSchedulingNoise at most.
-	noiseRetention     = 2 * time.Second
-	maxSchedulingNoise = 150 * time.Millisecond
 )
 
 // Flushes.
@@ -100,8 +97,16 @@ const (
 	// loadRelapseWindow covers that probation and the return that follows it.
 	loadRelapseProbation = 5 * time.Minute
 	loadRelapseWindow    = loadRelapseProbation + time.Minute
-	// The typical stall averages typicalStallIntervals intervals, each of which counts with
-	// maxTypicalStall at most, so that one long stall reorders no peers.
-	maxTypicalStall       = 20 * time.Millisecond
-	typicalStallIntervals = 8
+)
+
+// Noise and load. journal/excused-lateness.md has the measurements.
+const (
+	peakDecayTime = 2 * time.Second
+	maxPeak       = 100 * time.Millisecond
+	// peakFactor times a peak is exceeded so rarely that a takeover may follow.
+	peakFactor = 3
+	// maxQueueing is the most lateness beyond the cell's that load explains, since iterations are bounded.
+	maxQueueing = 48 * time.Millisecond
+	// maxMargin leaves a delay of 800 ms a fault under any load.
+	maxMargin = 150 * time.Millisecond
 )

@@ -36,9 +36,6 @@ type Verdict struct {
 	FaultStart time.Duration
 	// RoundTrip (from this node) and Flush are recent latencies; zero if unknown.
 	RoundTrip, Flush time.Duration
-	// RoundTripTail and FlushTail are about the 99.9th percentiles of those under load. They exclude this
-	// node's stalls, and what the node adds beyond twice the typical node's tail.
-	RoundTripTail, FlushTail time.Duration
 	// Cause explains a State other than Healthy.
 	Cause string
 }

@@ -23,8 +23,6 @@ type Health struct {
 	// Limited peers are near their memory or disk limit.
 	Limited          bool
 	RoundTrip, Flush time.Duration
-	// RoundTripTail and FlushTail are about the 99.9th percentiles, without the stalls of either node. Zero is unknown.
-	RoundTripTail, FlushTail time.Duration
 	// Rank orders peers by predicted latency for each quorum.Kind; lower is faster.
 	Rank [2]int
 }

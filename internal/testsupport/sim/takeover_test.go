@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"bunting.example/wqkv/internal/core/command"
+	injection "bunting.example/wqkv/internal/daemon/fault"
 )
 
 // latencyProbe is a router under an open-loop load, and the longest call of each kind that it has seen.
@@ -95,4 +96,23 @@ func TestOnsetOfAFaultDelaysNoCallByMoreThanATakeover(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestEqualStallsOfAllNodesStartNoTakeover(t *testing.T) {
+	runLoadedCluster(t, "5 to 15 ms", buildLoadedScenario(7, 6), func(c *cluster) {
+		countTakeovers := func() (count uint64) {
+			for _, n := range c.nodes {
+				count += n.process.engine.GetStatus().Counters.Takeovers
+			}
+			return count
+		}
+		for _, n := range c.nodes {
+			n.startStalls(injection.StallPattern{Percent: 5, Duration: injection.DurationRange{Min: 5 * millisecond, Max: 15 * millisecond}})
+		}
+		c.runFor(2 * time.Second)
+		initialCount := countTakeovers()
+		if c.runFor(20 * time.Second); countTakeovers() > initialCount {
+			failf("%d takeovers in the first 2 s and %d after that, expected none after that", initialCount, countTakeovers()-initialCount)
+		}
+	})
 }

@@ -32,6 +32,8 @@ type Node struct {
 	Paused, Dead bool
 	// Stalls pauses the node at random times. LateFrames and LateFlushes delay a share of its frames and flushes.
 	Stalls, LateFrames, LateFlushes Disturbance
+	// HasBacklog makes every iteration leave requests queued.
+	HasBacklog bool
 	// FlushCount counts completed flushes, sample flushes included.
 	FlushCount int
 
@@ -97,6 +99,7 @@ func (c *Cluster) RestartNode(node *Node) {
 	config := health.DefaultConfig()
 	config.BootID = c.random.Uint64()
 	node.Monitor, node.Dead, node.flushEndAt = health.NewMonitor(node.ID, config, c.Now), false, 0
+	node.Monitor.EnableBacklogReports()
 	for _, peer := range node.peers {
 		node.Monitor.AddPeer(peer.ID, c.Now)
 		peer.Monitor.NotePeerRestart(node.ID, c.Now)
@@ -164,6 +167,9 @@ func (c *Cluster) drawDelay(disturbance Disturbance) time.Duration {
 // stepNode evaluates before it reads frames, which is the worse order after a pause.
 func (c *Cluster) stepNode(node *Node) {
 	node.Monitor.NoteIteration(c.Now, node.evaluateAt)
+	if node.HasBacklog {
+		node.Monitor.NoteOverload(c.Now)
+	}
 	if c.Now >= node.evaluateAt {
 		node.evaluateAt = c.Now + evaluateInterval
 		node.Monitor.Evaluate(c.Now)

@@ -1,0 +1,84 @@
+package health
+
+// Some lateness is no fault: the noise that every node of the cell has, and the queueing of a node under load.
+// This file computes that excused lateness. Every timeout and margin of the detector grows with it.
+//
+// Invariants:
+//   - An update at most doubles a peak, so one stall excuses little, however long it is.
+//   - A node's own stalls raise its excused lateness only in proportion to its load, and by maxQueueing at most.
+
+import (
+	"time"
+
+	"bunting.example/wqkv/internal/core/quorum"
+)
+
+// latenessPeak tracks the lateness that is exceeded about once per peakDecayTime.
+type latenessPeak struct {
+	value time.Duration
+	// highest is the highest sample since the last update.
+	highest time.Duration
+}
+
+func (p *latenessPeak) addSample(lateness time.Duration) { p.highest = max(p.highest, lateness) }
+
+func (p *latenessPeak) update(decayFactor float64) time.Duration {
+	p.value = max(time.Duration(decayFactor*float64(p.value)), min(p.highest, 2*p.value+timerTolerance, maxPeak))
+	p.highest = 0
+	return p.value
+}
+
+// NoteOverload records that the iteration that started at now has left requests queued.
+func (m *Monitor) NoteOverload(now time.Duration) { m.loop.backlogAt = now }
+
+// updateNoise computes this node's peak and the cell's. A frame is also late if it waited for
+// this node, so the median link shows this node's lateness and no single peer's.
+func (m *Monitor) updateNoise(elapsed time.Duration) {
+	decayFactor, peaks := float64(peakDecayTime)/float64(peakDecayTime+elapsed), m.latencyScratch[:0]
+	for _, node := range m.nodes {
+		if peak := node.link.lateness.peak.update(decayFactor); node != m.self && node.link.reachable {
+			peaks = append(peaks, peak)
+		}
+	}
+	m.self.peak, peaks = max(m.loop.peak.update(decayFactor), findMedian(peaks)), peaks[:0]
+	for _, node := range m.nodes {
+		if node.link.reachable {
+			peaks = append(peaks, node.peak)
+		}
+	}
+	m.cellPeak, m.latencyScratch = findMedian(peaks), peaks
+}
+
+// findMedian sorts latencies. It returns zero if they are too few to be a reference.
+func findMedian(latencies []time.Duration) time.Duration {
+	return findQuantile(latencies, 1, 2) % maxLatency
+}
+
+// getBusyShare rises from 0 at half of the node's CPU to 1 at all of it. A stalled node uses no CPU.
+func (n *nodeState) getBusyShare() float64 {
+	return min(max(float64(n.load.BusyPercent)/50-1, 0), 1)
+}
+
+// GetExcusedLateness returns the time by which an answer of node can be late without any fault.
+func (m *Monitor) GetExcusedLateness(node quorum.NodeID) time.Duration {
+	if state := m.byID[node]; state != nil {
+		return m.computeExcusedLateness(state)
+	}
+	return 0
+}
+
+// computeExcusedLateness includes this node's peak: a latency that it suffers too is no evidence against a peer.
+func (m *Monitor) computeExcusedLateness(node *nodeState) time.Duration {
+	queueing := scaleDuration(min(max(peakFactor*(node.peak-m.cellPeak), 0), maxQueueing), max(node.backlogShare, node.getBusyShare()))
+	return max(max(peakFactor*m.cellPeak+queueing, peakFactor*m.self.peak)-peakFactor*timerTolerance, 0)
+}
+
+// computeMargin widens the thresholds of the verdicts on node. Beside a backlog, the threads
+// that flush and send can wait for a CPU although the event loop is on time.
+func (m *Monitor) computeMargin(node *nodeState) time.Duration {
+	return max(min(m.computeExcusedLateness(node), maxMargin), scaleDuration(maxMargin, max(m.self.backlogShare, node.backlogShare)))
+}
+
+func scaleDuration(duration time.Duration, share float64) time.Duration {
+	return time.Duration(share * float64(duration))
+}
