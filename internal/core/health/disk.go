@@ -16,9 +16,8 @@ type diskState struct {
 	window             minimumWindow
 	latest             time.Duration
 	startedAt, endedAt time.Duration
-	// lateness is the highest value in this interval.
-	lateness         time.Duration
-	inFlight, failed bool
+	lateness           distribution
+	inFlight, failed   bool
 	// sampleInterval is zero when no sample flush is needed.
 	sampleInterval time.Duration
 }
@@ -40,7 +39,7 @@ func (m *Monitor) NoteFlushEnd(now time.Duration) {
 	if disk := &m.disk; disk.inFlight {
 		disk.latest, disk.endedAt, disk.inFlight = max(now-disk.startedAt, time.Microsecond), now, false
 		disk.window.addSample(disk.latest, now)
-		disk.lateness = max(disk.lateness, disk.latest-disk.window.getMinimum())
+		disk.lateness.addSample(disk.latest - disk.window.getMinimum())
 	}
 }
 

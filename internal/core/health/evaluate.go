@@ -53,46 +53,6 @@ func (m *Monitor) Evaluate(now time.Duration) (changed bool) {
 	return changed
 }
 
-// discountPause excludes a local pause from every peer's silence: their frames may
-// still be in the socket buffers. A dead peer is still detected under repeated pauses.
-func (m *Monitor) discountPause(now time.Duration) {
-	gap := now - m.evaluatedAt
-	m.evaluatedAt = now
-	if gap <= m.config.HeartbeatInterval+pauseTolerance {
-		return
-	}
-	if now-m.resumedAt > gap+m.config.DownTimeout {
-		m.pauseDuration = 0
-	}
-	m.pauseDuration, m.resumedAt = max(m.pauseDuration, gap), now
-	for _, node := range m.nodes {
-		if link := &node.link; link.reachable || link.connectDeadline > 0 {
-			link.heardAt = min(link.heardAt+gap-pauseTolerance, now)
-			link.echoedAt = min(link.echoedAt+gap-pauseTolerance, now)
-		}
-	}
-}
-
-func (m *Monitor) updateReachability(node *nodeState, now time.Duration) {
-	link := &node.link
-	roundTrip, echoDelay := link.window.getMinimum(), link.echoDelay
-	// For one round trip after a local pause, echoes report our own silence.
-	if link.reachable && now-m.resumedAt < m.config.DownTimeout+roundTrip {
-		echoDelay -= m.pauseDuration
-	}
-	reachable := link.connectDeadline == 0 && max(now-link.echoedAt, echoDelay) <= m.config.DownTimeout+m.computeMargin(node)
-	if reachable != link.reachable {
-		link.reachable, link.reachableAt = reachable, now
-		if !reachable && node.verdict.State == Healthy {
-			link.roundTripBeforeDown = roundTrip
-		}
-	}
-	if !reachable {
-		roundTrip = 0
-	}
-	m.self.links[node.index] = roundTrip
-}
-
 func (m *Monitor) classifyNode(node *nodeState, now time.Duration) (State, string) {
 	link := &node.link
 	switch {
@@ -116,12 +76,4 @@ func (m *Monitor) classifyNode(node *nodeState, now time.Duration) (State, strin
 		return Limited, causeLimit
 	}
 	return Healthy, ""
-}
-
-// isSettling reports that a peer's frames flow again, but so late that it may turn out to be Slow,
-// unless the delay is known to be our own.
-func (m *Monitor) isSettling(node *nodeState, now time.Duration) bool {
-	link := &node.link
-	isLate := link.latest > link.roundTripBeforeDown+m.config.DownTimeout/2+m.computeMargin(node)
-	return isLate && !m.self.network.confirmed && (now-link.reachableAt < settleTimeout || node.network.active)
 }

@@ -11,90 +11,80 @@ import (
 // Header layout. Latencies are uvarint microseconds; timestamps are 8 bytes.
 //
 //	flags, timestamp, flush minimum, flush latest
-//	flagEcho:   the last timestamp received from the addressee, time since its arrival
-//	flagReport: count, then (node ID, round trip) for each reachable peer
-//	flagExtension: see extension.go
-//	flagBacklog, from protocol.Version3: the sender's backlog share in percent, its peak of lateness
+//	flagEcho:    the last timestamp received from the addressee, time since its arrival
+//	flagReport:  count, then (node ID, round trip) for each reachable peer
+//	the highest lateness of the addressee's frames since the last header, the sender's tail fault
+//	flagReport:  its shares of late intervals, its peak of lateness, then the fields of Load
+//	flagBacklog, from protocol.Version3: its backlog share in percent, its peak of lateness
 const (
 	flagEcho = 1 << iota
 	flagReport
 	flagDiskFailed
 	flagRecentFlush
 	flagDeclinesPromotion
-	flagExtension
+	// flagVersion2 is always set.
+	flagVersion2
 	flagBacklog
 )
 
 const (
+	// sustainedBit is set in the byte of a sustained tail fault.
+	sustainedBit   = 1 << 7
 	maxReportLinks = 4096
 	// maxLatency clamps decoded latencies, so that no arithmetic on them overflows.
 	maxLatency = time.Hour
 )
 
-// linkState describes the link between this node and one peer.
-type linkState struct {
-	// stamp is the peer's newest timestamp, which arrived at stampAt.
-	stamp    uint64
-	stampAt  time.Duration
-	hasStamp bool
-	// heardAt is the arrival of the last frame, advanced by local pauses.
-	heardAt time.Duration
-	// echoedAt is the arrival of the last frame that echoed a timestamp of this boot.
-	echoedAt time.Duration
-	// echoDelay is how long the peer had not heard from us when it sent that frame.
-	echoDelay time.Duration
-	// connectDeadline is the time before which a new peer is not Down. It is zero after the first echo.
-	connectDeadline time.Duration
-
-	window          minimumWindow
-	latest, average time.Duration
-	// lowest is the lowest round trip since the peer was added.
-	lowest   time.Duration
-	lateness linkLateness
-
-	// unansweredCount counts frames sent since the last one received.
-	unansweredCount int
-	// awaitedSince is when unansweredCount reached overdueFrameCount.
-	awaitedSince time.Duration
-	reportDueAt  time.Duration
-
-	// reachable is true while frames flow in both directions, since reachableAt.
-	reachable   bool
-	reachableAt time.Duration
-	// roundTripBeforeDown is the window's minimum when the peer was last unreachable.
-	roundTripBeforeDown time.Duration
+// report is what a node measures of itself.
+type report struct {
+	disk      diskReport
+	tailFault tailFault
+	// backlogShare is the recent share of the time in which the node had requests queued.
+	backlogShare float64
+	// peak is its recent peak of lateness, whatever the cause.
+	peak       time.Duration
+	lateShares [tailSourceCount]lateShares
+	load       Load
+	// hasReport is true once a header has had flagReport.
+	hasReport bool
+	// declinesPromotion means that the node is unhealthy, on probation or shutting down.
+	declinesPromotion bool
 }
 
-// AppendHeader appends the health header of a frame addressed to the node to.
+// AppendHeader appends the health header of a frame addressed to the peer to.
 func (m *Monitor) AppendHeader(dst []byte, to quorum.NodeID, now time.Duration) []byte {
-	peer, disk, backlogPercent := m.findPeer(to), m.disk.buildReport(now), byte(100*m.self.backlogShare)
-	flags := selectFlag(flagDiskFailed, disk.failed) | selectFlag(flagRecentFlush, disk.recent) |
+	link, own := &m.byID[to].link, &m.self.report
+	disk, backlogPercent := m.disk.buildReport(now), byte(100*own.backlogShare)
+	flags := flagVersion2 | selectFlag(flagEcho, link.hasStamp) | selectFlag(flagReport, now >= link.reportDueAt) |
+		selectFlag(flagDiskFailed, disk.failed) | selectFlag(flagRecentFlush, disk.recent) |
 		selectFlag(flagDeclinesPromotion, !m.self.verdict.IsPromotable()) | selectFlag(flagBacklog, m.sendsBacklog && backlogPercent > 0)
-	if peer != nil {
-		flags |= selectFlag(flagEcho, peer.link.hasStamp) | selectFlag(flagReport, now >= peer.link.reportDueAt) | flagExtension
-		if peer.link.unansweredCount++; peer.link.unansweredCount == overdueFrameCount {
-			peer.link.awaitedSince = now
-		}
+	if link.unansweredCount++; link.unansweredCount == overdueFrameCount {
+		link.awaitedSince = now
 	}
 	dst = codec.AppendUint64(append(dst, flags), m.config.BootID+uint64(now))
 	dst = appendLatency(appendLatency(dst, disk.minimum), disk.latest)
 	if flags&flagEcho != 0 {
-		dst = appendLatency(codec.AppendUint64(dst, peer.link.stamp), now-peer.link.stampAt)
+		dst = appendLatency(codec.AppendUint64(dst, link.stamp), now-link.stampAt)
 	}
 	if flags&flagReport != 0 {
-		peer.link.reportDueAt = now + reportInterval
-		dst = m.appendReport(dst)
+		link.reportDueAt, dst = now+reportInterval, m.appendLinks(dst)
 	}
-	if flags&flagExtension != 0 {
-		dst = m.appendExtension(dst, peer, flags&flagReport != 0)
+	dst = append(appendLatency(dst, link.lateness.unreported), byte(own.tailFault.source)|selectFlag(sustainedBit, own.tailFault.isSustained))
+	link.lateness.unreported = 0
+	if flags&flagReport != 0 {
+		for source := sourceStalls; source < tailSourceCount; source++ {
+			dst = append(dst, own.lateShares[source][:]...)
+		}
+		dst = binary.AppendUvarint(appendLatency(dst, own.peak), own.load.WorkRate)
+		dst = binary.AppendUvarint(append(dst, own.load.CapacityPercent, own.load.BusyPercent), own.load.FreeBytes)
 	}
 	if flags&flagBacklog != 0 {
-		dst = appendLatency(append(dst, backlogPercent), m.self.peak)
+		dst = appendLatency(append(dst, backlogPercent), own.peak)
 	}
 	return dst
 }
 
-func (m *Monitor) appendReport(dst []byte) []byte {
+func (m *Monitor) appendLinks(dst []byte) []byte {
 	linkCount := 0
 	for _, roundTrip := range m.self.links {
 		if roundTrip > 0 {
@@ -113,8 +103,13 @@ func (m *Monitor) appendReport(dst []byte) []byte {
 // ReadHeader consumes the health header of a frame. A malformed header fails
 // reader and changes nothing; the header of a node that is not a peer is skipped.
 func (m *Monitor) ReadHeader(from quorum.NodeID, reader *codec.Reader, now time.Duration) {
+	peer := m.findPeer(from)
+	var received report
+	if peer != nil {
+		received = peer.report
+	}
 	flags, stamp := reader.Byte(), reader.Uint64()
-	disk := diskReport{
+	received.disk = diskReport{
 		minimum: readLatency(reader), latest: readLatency(reader),
 		failed: flags&flagDiskFailed != 0, recent: flags&flagRecentFlush != 0,
 	}
@@ -123,24 +118,15 @@ func (m *Monitor) ReadHeader(from quorum.NodeID, reader *codec.Reader, now time.
 	if flags&flagEcho != 0 {
 		echo, echoDelay = reader.Uint64(), readLatency(reader)
 	}
-	report := *reader
+	links := *reader
 	if flags&flagReport != 0 {
 		for range reader.Count(maxReportLinks) {
 			reader.Uint64()
 			reader.Uvarint()
 		}
 	}
-	var received extension
-	if flags&flagExtension != 0 {
-		received.decode(reader, flags&flagReport != 0)
-	}
-	var backlogPercent byte
-	var peak time.Duration
-	if flags&flagBacklog != 0 {
-		backlogPercent, peak = min(reader.Byte(), 100), readLatency(reader)
-	}
-	peer := m.findPeer(from)
-	if peer == nil || reader.Err() != nil {
+	outboundLateness := readLatency(reader)
+	if received.decodeTail(reader, flags); peer == nil || reader.Err() != nil {
 		return
 	}
 	link := &peer.link
@@ -150,40 +136,44 @@ func (m *Monitor) ReadHeader(from quorum.NodeID, reader *codec.Reader, now time.
 		return
 	}
 	m.recordFrameLateness(&link.lateness, stamp, now)
+	link.lateness.addSample(outboundLateness)
 	link.stamp, link.stampAt, link.hasStamp = stamp, now, true
-	link.heardAt, link.unansweredCount = now, 0
-	peer.disk, peer.declinesPromotion = disk, flags&flagDeclinesPromotion != 0
-	if flags&flagExtension != 0 {
-		peer.acceptExtension(&received, flags&flagReport != 0)
-	}
-	if peer.backlogShare = float64(backlogPercent) / 100; backlogPercent > 0 {
-		peer.peak = peak // the onset of an overload cannot wait for the next report
-	}
+	link.heardAt, link.unansweredCount, peer.report = now, 0, received
 	if sentAt := time.Duration(echo - m.config.BootID); flags&flagEcho != 0 && sentAt >= m.startedAt && sentAt <= now {
 		link.recordEcho(now-sentAt, echoDelay, now)
 	}
 	if flags&flagReport != 0 {
-		m.readReport(peer, &report)
+		m.readLinks(peer, &links)
 	}
 }
 
-func (l *linkState) recordEcho(elapsed, echoDelay, now time.Duration) {
-	l.echoedAt, l.echoDelay, l.connectDeadline = now, echoDelay, 0
-	// The tolerance covers rounding and clock drift. A larger excess is not a valid sample.
-	if echoDelay > elapsed+time.Millisecond {
-		return
+// decodeTail reads the header from the tail fault on. The fields that flags omit keep their values.
+func (r *report) decodeTail(reader *codec.Reader, flags byte) {
+	fault := reader.Byte()
+	r.tailFault, r.declinesPromotion = tailFault{tailSource(fault &^ sustainedBit), fault&sustainedBit != 0}, flags&flagDeclinesPromotion != 0
+	if r.tailFault.source >= tailSourceCount {
+		reader.Fail()
 	}
-	l.latest = max(elapsed-echoDelay, time.Microsecond)
-	l.average = updateAverage(l.average, l.latest)
-	l.lowest = pickLowerKnown(l.lowest, l.latest)
-	l.window.addSample(l.latest, now)
+	if flags&flagReport != 0 {
+		for source := sourceStalls; source < tailSourceCount; source++ {
+			for level := range levelCount {
+				r.lateShares[source][level] = reader.Byte()
+			}
+		}
+		r.peak, r.hasReport = readLatency(reader), true
+		r.load = Load{WorkRate: reader.Uvarint(), CapacityPercent: reader.Byte(), BusyPercent: reader.Byte(), FreeBytes: reader.Uvarint()}
+	}
+	if r.backlogShare = 0; flags&flagBacklog != 0 {
+		// The onset of an overload cannot wait for the next report.
+		r.backlogShare, r.peak = float64(min(reader.Byte(), 100))/100, readLatency(reader)
+	}
 }
 
-func (m *Monitor) readReport(peer *nodeState, report *codec.Reader) {
+func (m *Monitor) readLinks(peer *nodeState, reader *codec.Reader) {
 	clear(peer.links)
 	peer.nearestForeign = 0
-	for range report.Count(maxReportLinks) {
-		other, roundTrip := m.byID[quorum.NodeID(report.Uint64())], readLatency(report)
+	for range reader.Count(maxReportLinks) {
+		other, roundTrip := m.byID[quorum.NodeID(reader.Uint64())], readLatency(reader)
 		if other == nil {
 			peer.nearestForeign = pickLowerKnown(peer.nearestForeign, roundTrip)
 		} else if other != peer {

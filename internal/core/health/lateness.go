@@ -12,18 +12,35 @@ package health
 
 import "time"
 
+// distribution is the recent lateness of one source.
+type distribution struct {
+	// highest is the highest value in this interval.
+	highest time.Duration
+	history lateHistory
+}
+
+// lateHistory has one bit for each level and interval, the newest interval lowest.
+type lateHistory [levelCount]uint64
+
+func (d *distribution) addSample(lateness time.Duration) { d.highest = max(d.highest, lateness) }
+
+func (d *distribution) closeInterval() {
+	for level := range d.history {
+		d.history[level] = d.history[level]<<1 | uint64(selectFlag(1, d.highest >= firstLevelLateness<<level))
+	}
+	d.highest = 0
+}
+
 // linkLateness is the lateness of the frames between this node and one peer.
 type linkLateness struct {
+	distribution
 	// origin shifts the one-way delays in base to about maxLatency, which keeps them positive.
 	origin uint64
 	base   minimumWindow
 	// unreported is the highest inbound lateness since the last frame to the peer.
 	unreported time.Duration
-	// highest is the highest value of either direction in this interval.
-	highest time.Duration
 	// peak covers the inbound frames, with the time that they waited for this node.
-	peak    latenessPeak
-	history lateHistory
+	peak latenessPeak
 }
 
 // measureFrame returns the lateness of a frame with the sender's timestamp stamp.
@@ -39,13 +56,12 @@ func (l *linkLateness) measureFrame(stamp uint64, now time.Duration) time.Durati
 
 // loopLateness is the lateness of this node's event loop.
 type loopLateness struct {
+	distribution
 	// backlogAt is the start of the last iteration that left requests queued.
 	iterationAt, backlogAt time.Duration
 	peak                   latenessPeak
 	// The last stall lay between the iterations at stallStart and stallEnd.
 	stallStart, stallEnd time.Duration
-	// stall is the highest value in this interval, and zero if the last stall belongs to an earlier one.
-	stall time.Duration
 }
 
 // NoteIteration records that the event loop started an iteration at now, and was due by deadline.
@@ -56,7 +72,8 @@ func (m *Monitor) NoteIteration(now, deadline time.Duration) {
 		return
 	}
 	if now-deadline > timerTolerance {
-		loop.stallStart, loop.stallEnd, loop.stall = previousAt, now, max(loop.stall, now-deadline)
+		loop.stallStart, loop.stallEnd = previousAt, now
+		loop.addSample(now - deadline)
 	}
 	// The bound keeps one pause from passing for a lasting backlog.
 	weight := float64(min(now-previousAt, maxQueueing)) / float64(tailInterval)
@@ -71,31 +88,22 @@ func (m *Monitor) NoteIteration(now, deadline time.Duration) {
 func (m *Monitor) recordFrameLateness(link *linkLateness, stamp uint64, now time.Duration) {
 	lateness := link.measureFrame(stamp, now)
 	stall := max(m.loop.stallEnd-max(now-lateness, m.loop.stallStart), 0)
-	if m.loop.stall > 0 {
-		m.loop.stall = max(m.loop.stall, stall)
+	if m.loop.highest > 0 { // otherwise the stall belongs to an earlier interval
+		m.loop.addSample(stall)
 	}
 	link.peak.addSample(lateness)
-	link.highest, link.unreported = max(link.highest, lateness-stall), max(link.unreported, lateness-stall)
+	link.addSample(lateness - stall)
+	link.unreported = max(link.unreported, lateness-stall)
 }
 
 // closeInterval moves the measurements of one tailInterval into the histories.
 func (m *Monitor) closeInterval() {
-	m.tail.stalls.addInterval(m.loop.stall)
-	m.tail.flushes.addInterval(m.disk.lateness)
-	m.loop.stall, m.disk.lateness = 0, 0
+	m.loop.closeInterval()
+	m.disk.lateness.closeInterval()
 	for _, node := range m.nodes {
-		if link := &node.link.lateness; node != m.self {
-			// The peer's fault explains this link's lateness, also once that fault has ended.
-			if link.history.addInterval(link.highest); node.hasKnownFault() {
-				link.history = lateHistory{}
-			}
-			link.highest = 0
+		// The peer's fault explains this link's lateness, also once that fault has ended.
+		if node.link.lateness.closeInterval(); node.hasKnownFault() {
+			node.link.lateness.history = lateHistory{}
 		}
-	}
-}
-
-func (h *lateHistory) addInterval(lateness time.Duration) {
-	for level := range h {
-		h[level] = h[level]<<1 | uint64(selectFlag(1, lateness >= firstLevelLateness<<level))
 	}
 }

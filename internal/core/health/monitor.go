@@ -21,24 +21,15 @@ type nodeState struct {
 	// index is the position in Monitor.nodes and in every links slice.
 	index int
 	link  linkState
-	disk  diskReport
+	report
 	// links stores this node's reported round trips; zero is unknown or unreachable.
 	links []time.Duration
 	// nearestForeign is the lowest reported round trip to a node that is not our peer.
-	nearestForeign time.Duration
-	// declinesPromotion is the node's own report that it is unhealthy, on probation or shutting down.
-	declinesPromotion         bool
+	nearestForeign            time.Duration
 	isShuttingDown, isLimited bool
 	affinity                  int
 	// zone is empty if unknown.
 	zone string
-
-	// hasExtension is true once the node reports tailFault and extensionReport.
-	hasExtension bool
-	tailFault    tailFault
-	extensionReport
-	// backlogShare is the recent share of the time in which the node had requests queued.
-	backlogShare float64
 
 	network, flush suspicion
 	stalled        bool
@@ -123,8 +114,7 @@ func (m *Monitor) RemovePeer(node quorum.NodeID) {
 func (m *Monitor) NotePeerRestart(node quorum.NodeID, now time.Duration) {
 	if peer := m.findPeer(node); peer != nil {
 		peer.link.hasStamp, peer.link.reportDueAt = false, now
-		peer.disk, peer.declinesPromotion, peer.nearestForeign = diskReport{}, false, 0
-		peer.hasExtension, peer.tailFault, peer.extensionReport = false, tailFault{}, extensionReport{}
+		peer.report, peer.nearestForeign = report{}, 0
 		clear(peer.links)
 	}
 }

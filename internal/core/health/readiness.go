@@ -16,10 +16,10 @@ const (
 // GetReadinessVerdict is the verdict on this node, except that it is Slow from the second long stall among quiet peers.
 // A tail fault takes more evidence, because it moves leaders and votes.
 func (m *Monitor) GetReadinessVerdict() Verdict {
-	verdict, stalls := m.self.verdict, m.tail.stalls[severeStallLevel]
-	isRepeated := stalls&earlierIntervals != 0 && (stalls&1 != 0 || m.loop.stall >= firstLevelLateness<<severeStallLevel)
+	verdict, stalls := m.self.verdict, m.loop.history[severeStallLevel]
+	isRepeated := stalls&earlierIntervals != 0 && (stalls&1 != 0 || m.loop.highest >= firstLevelLateness<<severeStallLevel)
 	if verdict.State == Healthy && isRepeated && !slices.ContainsFunc(m.nodes, func(peer *nodeState) bool {
-		return peer != m.self && (!peer.hasExtension || peer.lateShares[sourceStalls][quietStallLevel] > 0)
+		return peer != m.self && (!peer.hasReport || peer.lateShares[sourceStalls][quietStallLevel] > 0)
 	}) {
 		verdict.State, verdict.Cause = Slow, causeStalls
 	}

@@ -51,9 +51,6 @@ const (
 	firstLevelNoise = 1.0 / 32
 )
 
-// lateHistory has one bit for each level and interval, the newest interval lowest.
-type lateHistory [levelCount]uint64
-
 // lateShares contains the share of late intervals at each level, in units of 1/math.MaxUint8.
 type lateShares [levelCount]uint8
 
@@ -80,10 +77,8 @@ type tailFault struct {
 	isSustained bool
 }
 
-// tailState contains this node's histories, apart from those of its links.
 type tailState struct {
-	stalls, flushes lateHistory
-	noise           [tailSourceCount]noiseAverage
+	noise [tailSourceCount]noiseAverage
 	// faultIntervals is the age of the tail fault.
 	faultIntervals int
 	linkScratch    []uint64
@@ -93,7 +88,7 @@ type tailState struct {
 // judgeOwnTail updates this node's shares and tail fault.
 func (m *Monitor) judgeOwnTail() {
 	previous := m.self.tailFault
-	histories := [tailSourceCount]lateHistory{sourceStalls: m.tail.stalls, sourceFlushes: m.tail.flushes, sourceFrames: m.mergeLinkHistories()}
+	histories := [tailSourceCount]lateHistory{sourceStalls: m.loop.history, sourceFlushes: m.disk.lateness.history, sourceFrames: m.mergeLinkHistories()}
 	var next tailFault
 	for source := tailSourceCount - 1; source > noTailSource; source-- {
 		m.self.lateShares[source] = m.tail.noise[source].updateShares(&histories[source])
@@ -160,7 +155,7 @@ func (m *Monitor) findReferenceShare(source tailSource, level int) float64 {
 	shares := m.tail.shareScratch[:0]
 	for _, node := range m.nodes {
 		// A node on probation may be quiet only because it has no work.
-		if node != m.self && node.hasExtension && !node.declinesPromotion && !node.hasKnownFault() {
+		if node != m.self && node.hasReport && !node.declinesPromotion && !node.hasKnownFault() {
 			shares = append(shares, node.lateShares[source][level])
 		}
 	}

@@ -1,0 +1,97 @@
+package health
+
+import "time"
+
+// linkState describes the link between this node and one peer.
+type linkState struct {
+	// stamp is the peer's newest timestamp, which arrived at stampAt.
+	stamp    uint64
+	stampAt  time.Duration
+	hasStamp bool
+	// heardAt is the arrival of the last frame, advanced by local pauses.
+	heardAt time.Duration
+	// echoedAt is the arrival of the last frame that echoed a timestamp of this boot.
+	echoedAt time.Duration
+	// echoDelay is how long the peer had not heard from us when it sent that frame.
+	echoDelay time.Duration
+	// connectDeadline is the time before which a new peer is not Down. It is zero after the first echo.
+	connectDeadline time.Duration
+
+	window          minimumWindow
+	latest, average time.Duration
+	// lowest is the lowest round trip since the peer was added.
+	lowest   time.Duration
+	lateness linkLateness
+
+	// unansweredCount counts frames sent since the last one received.
+	unansweredCount int
+	// awaitedSince is when unansweredCount reached overdueFrameCount.
+	awaitedSince time.Duration
+	reportDueAt  time.Duration
+
+	// reachable is true while frames flow in both directions, since reachableAt.
+	reachable   bool
+	reachableAt time.Duration
+	// roundTripBeforeDown is the window's minimum when the peer was last unreachable.
+	roundTripBeforeDown time.Duration
+}
+
+func (l *linkState) recordEcho(elapsed, echoDelay, now time.Duration) {
+	l.echoedAt, l.echoDelay, l.connectDeadline = now, echoDelay, 0
+	// The tolerance covers rounding and clock drift. A larger excess is not a valid sample.
+	if echoDelay > elapsed+time.Millisecond {
+		return
+	}
+	l.latest = max(elapsed-echoDelay, time.Microsecond)
+	l.average = updateAverage(l.average, l.latest)
+	l.lowest = pickLowerKnown(l.lowest, l.latest)
+	l.window.addSample(l.latest, now)
+}
+
+// discountPause excludes a local pause from every peer's silence: their frames may
+// still be in the socket buffers. A dead peer is still detected under repeated pauses.
+func (m *Monitor) discountPause(now time.Duration) {
+	gap := now - m.evaluatedAt
+	m.evaluatedAt = now
+	if gap <= m.config.HeartbeatInterval+pauseTolerance {
+		return
+	}
+	if now-m.resumedAt > gap+m.config.DownTimeout {
+		m.pauseDuration = 0
+	}
+	m.pauseDuration, m.resumedAt = max(m.pauseDuration, gap), now
+	for _, node := range m.nodes {
+		if link := &node.link; link.reachable || link.connectDeadline > 0 {
+			link.heardAt = min(link.heardAt+gap-pauseTolerance, now)
+			link.echoedAt = min(link.echoedAt+gap-pauseTolerance, now)
+		}
+	}
+}
+
+func (m *Monitor) updateReachability(node *nodeState, now time.Duration) {
+	link := &node.link
+	roundTrip, echoDelay := link.window.getMinimum(), link.echoDelay
+	// For one round trip after a local pause, echoes report our own silence.
+	if link.reachable && now-m.resumedAt < m.config.DownTimeout+roundTrip {
+		echoDelay -= m.pauseDuration
+	}
+	reachable := link.connectDeadline == 0 && max(now-link.echoedAt, echoDelay) <= m.config.DownTimeout+m.computeMargin(node)
+	if reachable != link.reachable {
+		link.reachable, link.reachableAt = reachable, now
+		if !reachable && node.verdict.State == Healthy {
+			link.roundTripBeforeDown = roundTrip
+		}
+	}
+	if !reachable {
+		roundTrip = 0
+	}
+	m.self.links[node.index] = roundTrip
+}
+
+// isSettling reports that a peer's frames flow again, but so late that it may turn out to be Slow,
+// unless the delay is known to be our own.
+func (m *Monitor) isSettling(node *nodeState, now time.Duration) bool {
+	link := &node.link
+	isLate := link.latest > link.roundTripBeforeDown+m.config.DownTimeout/2+m.computeMargin(node)
+	return isLate && !m.self.network.confirmed && (now-link.reachableAt < settleTimeout || node.network.active)
+}
