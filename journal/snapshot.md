@@ -70,7 +70,7 @@ On 2 million keys, alternately, `export` took 8.2, 8.1 and 11.9 s against 7.0, 1
 
 `--no-snapshot` copies a cluster that has read quorums and no write quorum. `backup --salvage` needs no quorum: when every data directory has been
 deleted under running nodes, memory has the only copy, and one unsettled write blocked its shard's copy. Both give up the common instant, and `--salvage` cannot
-know what a silent node acknowledged. Both still fail if the links of the copied shards contradict each other.
+know what a silent node acknowledged.
 
 ## Copies that do not conserve money
 
