@@ -76,6 +76,9 @@ func (k Kind) IsWrite() bool {
 // NamesEarlierWrite reports whether the identity of k is that of another write, which may be of any age.
 func (k Kind) NamesEarlierWrite() bool { return k.isIn(1<<Resolve | 1<<Capture | 1<<Void) }
 
+// IsSettling reports whether k finishes earlier work, so that refusing it under overload would save nothing.
+func (k Kind) IsSettling() bool { return k == Credit || k.NamesEarlierWrite() }
+
 // IsShardWide reports whether k is a caller's command that names a shard and no key.
 func (k Kind) IsShardWide() bool { return k.isIn(1<<Fence | 1<<Restore | 1<<Snapshot | 1<<ResetLinks) }
 

@@ -94,6 +94,8 @@ type Result struct {
 	Reason Reason
 	// Refusal is the cause of an error status.
 	Refusal Refusal
+	// IsCongested means that the request waited in a queue, so that its sender should send less. It needs protocol version 3.
+	IsCongested bool
 	// RestorePhase answers a Restore.
 	RestorePhase RestorePhase
 	// SnapshotNumber answers a Credit, with the number of the destination shard.
@@ -144,12 +146,19 @@ func GetCause(status Status, refusal Refusal) string {
 	return status.String()
 }
 
-// extensionFlag, in the status byte, announces Refusal and Successor, which most results lack.
-const extensionFlag = 0x80
+// Flags in the status byte.
+const (
+	// extensionFlag announces Refusal and Successor, which most results lack.
+	extensionFlag = 0x80
+	congestedFlag = 0x40
+)
 
 // AppendTo appends the encoding of r.
 func (r *Result) AppendTo(dst []byte) []byte {
 	status := byte(r.Status)
+	if r.IsCongested {
+		status |= congestedFlag
+	}
 	if r.Refusal != RefusalNone || r.Successor != 0 {
 		status |= extensionFlag
 	}
@@ -184,7 +193,7 @@ func (r *Result) AssignMapVersion() { r.Version, r.MapVersion = 0, r.Version }
 func (r *Result) Decode(src []byte) error {
 	reader := codec.NewReader(src)
 	status := reader.Byte()
-	*r = Result{Status: Status(status &^ extensionFlag), Reason: Reason(reader.Byte())}
+	*r = Result{Status: Status(status &^ (extensionFlag | congestedFlag)), IsCongested: status&congestedFlag != 0, Reason: Reason(reader.Byte())}
 	r.Version = reader.Uvarint()
 	r.Balance = reader.Varint()
 	if value := reader.Bytes(); len(value) > 0 {

@@ -4,20 +4,17 @@ import (
 	"cmp"
 	"fmt"
 
+	"bunting.example/wqkv/internal/core/admission"
 	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/core/planner"
 	"bunting.example/wqkv/internal/core/quorum"
 )
 
-const (
-	// maxOpenBatchBytes bounds what a leader accepts while its own disk is stalled.
-	maxOpenBatchBytes = 64 << 20
-	// pendingReserveDivisor makes the reserves of all shards together a quarter of the limits on unanswered requests.
-	pendingReserveDivisor = 4
-)
+// maxOpenBatchBytes bounds what a leader accepts while its own disk is stalled.
+const maxOpenBatchBytes = 64 << 20
 
-// Submit starts a validated, encoded command. Host.Respond is called exactly once for ticket.
-func (e *Engine) Submit(ticket Ticket, id quorum.ShardID, keyHash uint64, body []byte) {
+func (e *Engine) startRequest(request *Request) {
+	ticket, id, body := request.Ticket, request.Shard, request.Body
 	target, kind := e.findShard(id), command.PeekKind(body)
 	if target == nil || !target.HasData() {
 		e.redirectToMembers(ticket, id, target)
@@ -25,7 +22,7 @@ func (e *Engine) Submit(ticket Ticket, id quorum.ShardID, keyHash uint64, body [
 	}
 	if !e.checkAdmission(target, kind, body, &e.scratch.result) {
 		e.counters.Refusals++
-		e.host.Respond(ticket, &e.scratch.result)
+		e.respond(ticket, &e.scratch.result)
 		return
 	}
 	if kind.IsRead() {
@@ -41,7 +38,7 @@ func (e *Engine) Submit(ticket Ticket, id quorum.ShardID, keyHash uint64, body [
 		command.SetEncodedFlags(body, flags|command.FlagSmallOutcome)
 		defer command.SetEncodedFlags(body, flags)
 	}
-	target.Submit(ticket, keyHash, body)
+	target.Submit(ticket, request.KeyHash, body)
 	e.markDirty(target)
 }
 
@@ -54,7 +51,7 @@ func (e *Engine) redirectToMembers(ticket Ticket, id quorum.ShardID, removed *ho
 	if len(result.Members) == 0 && e.clusterMap != nil && int(id) < len(e.clusterMap.Shards) {
 		result.Members = e.clusterMap.Shards[id].Members
 	}
-	e.host.Respond(ticket, result)
+	e.respond(ticket, result)
 }
 
 func buildExhausted(refusal command.Refusal, message string) command.Result {
@@ -64,7 +61,7 @@ func buildExhausted(refusal command.Refusal, message string) command.Result {
 // checkAdmission reports whether a request may start, and otherwise sets *refusal.
 func (e *Engine) checkAdmission(target *hostedShard, kind command.Kind, body []byte, refusal *command.Result) bool {
 	switch {
-	case e.exceedsPendingLimit(target, kind):
+	case !e.hasPendingShare(target, kind):
 		*refusal = buildExhausted(command.RefusalOverload, "the node is overloaded: too many requests are in flight")
 	case kind.IsRead():
 		return true
@@ -86,20 +83,14 @@ func (e *Engine) checkAdmission(target *hostedShard, kind command.Kind, body []b
 	return false
 }
 
-// exceedsPendingLimit applies the node's limits on unanswered requests. Every shard has a reserve beyond
-// them, because the requests that wait for one shard without a quorum would otherwise block all others.
-func (e *Engine) exceedsPendingLimit(target *hostedShard, kind command.Kind) bool {
-	maxRequests, maxBytes := e.options.MaxPendingRequests, e.options.MaxPendingBytes
-	if kind == command.Credit {
-		maxRequests *= 2 // the pending requests may be transfers that wait for this credit
+// hasPendingShare applies the node's limits on unanswered requests.
+func (e *Engine) hasPendingShare(target *hostedShard, kind command.Kind) bool {
+	var requestCount, sizeBytes int
+	if !kind.IsSettling() { // the shard's pending requests may be transfers that wait for this one
+		requestCount, sizeBytes = target.CountPending()
 	}
-	if e.env.PendingRequests < maxRequests && e.env.PendingBytes < maxBytes {
-		return false
-	}
-	requestCount, sizeBytes := target.CountPending()
-	divisor := pendingReserveDivisor * len(e.shardList)
-	// Each reserve admits at least one request of any size, so many shards need the bound on the total.
-	return requestCount > maxRequests/divisor || sizeBytes > maxBytes/divisor || e.env.PendingBytes >= 2*maxBytes
+	return admission.HasShare(requestCount, e.env.PendingRequests, e.options.MaxPendingRequests) &&
+		admission.HasShare(sizeBytes, e.env.PendingBytes, e.options.MaxPendingBytes)
 }
 
 // checkIdentityTime compares the timestamp of a write's request ID, or the first send that a Resolve

@@ -131,7 +131,7 @@ func BenchmarkEventLoops(b *testing.B) {
 		body = request.AppendTo(body[:0])
 		keyHash := command.HashKey(key)
 		id := c.clusterMap.FindShard(keyHash)
-		c.findNode(c.clusterMap.Shards[id].Members[0]).engine.Submit(1, id, keyHash, body)
+		c.findNode(c.clusterMap.Shards[id].Members[0]).engine.Submit(engine.Request{Ticket: 1, Shard: id, KeyHash: keyHash, Body: body})
 		if index%operationsPerIteration == 0 {
 			c.runIterations()
 			b.StopTimer()

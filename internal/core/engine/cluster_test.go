@@ -60,7 +60,7 @@ func createCluster(t testing.TB, configure ...func(*engine.Options)) *cluster {
 		Shard: dataShard, RunStep: c.stepAll, GetStatus: c.getStatus,
 		NewRequestID: func() command.RequestID { return command.BuildRequestID(c.getUnixMs(), 0, c.newID()) },
 		Submit: func(id quorum.NodeID, ticket engine.Ticket, target quorum.ShardID, keyHash uint64, body []byte) {
-			c.nodes[id].engine.Submit(ticket, target, keyHash, body)
+			c.nodes[id].engine.Submit(engine.Request{Ticket: ticket, Shard: target, KeyHash: keyHash, Body: body})
 		},
 	})
 	c.options.RecoveryTimeout, c.options.Mechanisms = recoveryTimeout, planner.Mechanisms{}

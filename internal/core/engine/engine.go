@@ -39,6 +39,7 @@ type Engine struct {
 	shardSet
 	tickSet
 	peerSet
+	queue         requestQueue
 	log           logState
 	witnesses     witnessState
 	snapshotSends snapshotSendSet
@@ -83,7 +84,7 @@ func New(config Config, host Host, restored *Restored, now Time) *Engine {
 
 // SetTime starts an iteration.
 func (e *Engine) SetTime(now Time) {
-	e.now, e.env.Now = now, now.Monotonic
+	e.now, e.env.Now, e.queue.startedWeight = now, now.Monotonic, 0
 	e.monitor.NoteIteration(now.Monotonic, e.wakeAt)
 }
 
@@ -118,9 +119,6 @@ func (e *Engine) SetMap(clusterMap *placement.Map) {
 // SetResourceLimit makes the node refuse new data for the given reason, or accept it again if that is empty.
 func (e *Engine) SetResourceLimit(message string) { e.resourceLimit = message }
 
-// NoteOverload reports a standing backlog of requests, during which moderate latencies make no node slow.
-func (e *Engine) NoteOverload() { e.monitor.NoteOverload(e.now.Monotonic) }
-
 // BeginShutdown makes the node hand over the shards that it leads. IsHandoverDone reports the end.
 func (e *Engine) BeginShutdown() { e.shuttingDown = true }
 
@@ -139,6 +137,7 @@ func (e *Engine) setLostState(lost bool) {
 // Flush runs the timers that are due, emits all effects, and returns the time at which to call it again.
 func (e *Engine) Flush() time.Duration {
 	now := e.now.Monotonic
+	e.startQueuedRequests()
 	ticked := isDue(&e.tickAt, now, tickInterval)
 	if isDue(&e.evaluateAt, now, evaluateInterval) || ticked {
 		e.evaluateHealth()
@@ -162,6 +161,9 @@ func (e *Engine) Flush() time.Duration {
 	}
 	// A timer that is due at once is 0, and the next iteration measures its lateness from wakeAt.
 	e.wakeAt = max(e.limitToProbeDeadlines(e.wakeAt), now)
+	if e.HasBacklog() {
+		e.wakeAt = now
+	}
 	return e.wakeAt
 }
 

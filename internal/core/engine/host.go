@@ -78,6 +78,8 @@ type Options struct {
 	RetainedLogBytes int
 	// RetainedLogBudgetBytes bounds those that all replicas together keep for peers that are not healthy.
 	RetainedLogBudgetBytes int
+	// MaxIterationWeight bounds the requests that one iteration starts, in units of a read.
+	MaxIterationWeight int
 	// MaxPendingRequests and MaxPendingBytes bound the admitted, unanswered requests.
 	MaxPendingRequests int
 	MaxPendingBytes    int
@@ -92,6 +94,7 @@ func DefaultOptions() Options {
 		MinLogBytes:            128 << 20,
 		RetainedLogBytes:       2 << 20,
 		RetainedLogBudgetBytes: 256 << 20,
+		MaxIterationWeight:     1024,
 		MaxPendingRequests:     32 << 10,
 		MaxPendingBytes:        128 << 20,
 	}

@@ -37,3 +37,6 @@ func (f *FrameInspector) DecodeMessages(frame []byte) []replica.Message {
 	}
 	return f.messages
 }
+
+// CountStartedRequests returns the number of requests that have reached a replica.
+func (e *Engine) CountStartedRequests() uint64 { return e.counters.Reads + e.counters.Writes }

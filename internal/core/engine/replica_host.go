@@ -18,7 +18,9 @@ func (h *replicaHost) Send(to quorum.NodeID, message *replica.Message) {
 	(*Engine)(h).queueMessage(to, message)
 }
 
-func (h *replicaHost) Respond(ticket Ticket, result *command.Result) { h.host.Respond(ticket, result) }
+func (h *replicaHost) Respond(ticket Ticket, result *command.Result) {
+	(*Engine)(h).respond(ticket, result)
+}
 
 func (h *replicaHost) GetName(node quorum.NodeID) string {
 	if h.clusterMap != nil && h.clusterMap.FindNode(node) != nil {

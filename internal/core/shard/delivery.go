@@ -55,7 +55,9 @@ type delivery struct {
 	dispute command.Suspension
 	// isReported is true once a caller has been told that the transfer was applied.
 	isReported bool
-	waiters    []waiter
+	// isCongested passes the credit's mark on to the callers, since they alone can slow the transfers to a busy shard.
+	isCongested bool
+	waiters     []waiter
 	// firstWaiter saves the usual delivery an allocation.
 	firstWaiter [1]waiter
 }
@@ -149,11 +151,12 @@ type CreditResult struct {
 	status         command.Status
 	reason         command.Reason
 	snapshotNumber uint64
+	isCongested    bool
 }
 
 // BuildCreditResult returns the end of the credit with delivery. It keeps no reference to result.
 func BuildCreditResult(destination quorum.ShardID, delivery command.Delivery, result *command.Result) CreditResult {
-	return CreditResult{delivery, destination, result.Status, result.Reason, result.SnapshotNumber}
+	return CreditResult{delivery, destination, result.Status, result.Reason, result.SnapshotNumber, result.IsCongested}
 }
 
 // CompleteCredit takes the result of a credit. One from an earlier term is as good as any, since the destination's answer never changes.
@@ -177,6 +180,7 @@ func (s *Shard) CompleteCredit(result CreditResult) {
 	switch {
 	case sent.state == deliveryDisputed:
 	case sent.refusal == command.ReasonNone:
+		sent.isCongested = result.isCongested
 		// The settlement ends a logged stall, so it must precede the callers' next transfers.
 		if s.reportCredited(sent); wasStalled && s.canProposeChange() {
 			s.proposeSettlements([]*delivery{sent})

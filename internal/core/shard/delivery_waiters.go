@@ -52,7 +52,7 @@ func (s *Shard) reportRefund(payload []byte) {
 func (s *Shard) answerWaiters(finished *delivery, fillResult func(kv.Relation, *command.Result)) {
 	for _, waiting := range finished.waiters {
 		fillResult(waiting.relation, &s.env.result)
-		s.env.result.Successor = s.replica.GetSuccessor()
+		s.env.result.Successor, s.env.result.IsCongested = s.replica.GetSuccessor(), finished.isCongested
 		s.respond(waiting.request)
 	}
 	finished.waiters = finished.waiters[:0]

@@ -35,7 +35,7 @@ type inbox struct {
 
 	frameRecycler transport.Recycler
 	// requests has its own bound, so clients cannot starve peers or the disk.
-	requests requestQueue
+	requests requestBuffer
 	credits  creditResults
 }
 

@@ -61,10 +61,7 @@ func (l *eventLoop) run() {
 		l.iterationTime = now.Monotonic
 		l.applyInputs(&batch)
 		if isRoundDue {
-			l.node.inbox.requests.drainRequests(now.Monotonic, l.submitRequest)
-		}
-		if l.node.inbox.requests.isOverloaded() {
-			l.engine.NoteOverload()
+			l.node.inbox.requests.drainRequests(l.submitRequest)
 		}
 		deadline := l.engine.Flush()
 		l.sendResponses()
@@ -76,6 +73,10 @@ func (l *eventLoop) run() {
 // waitForInputs returns when the next iteration should start, and reports whether it may admit client requests.
 func (l *eventLoop) waitForInputs(intervals pacingIntervals, deadline time.Duration) (isRoundDue bool) {
 	poller := l.node.inbox.poller
+	if l.engine.HasBacklog() {
+		poller.ServeBriefly()
+		return true
+	}
 	poll.Sleep(l.iterationTime + intervals.iteration - time.Since(l.startTime))
 	if delay := l.roundTime + intervals.round - time.Since(l.startTime); delay > 0 && poller.WaitPrompt(delay) {
 		if time.Since(l.startTime) < l.roundTime+intervals.round {
@@ -107,7 +108,9 @@ func (l *eventLoop) applyInputs(batch *inputs) {
 
 func (l *eventLoop) submitRequest(request *clientRequest, body []byte) {
 	l.roundTime = l.iterationTime
-	l.engine.Submit(l.allocateTicket(request.replyTarget), request.shard, request.keyHash, body)
+	l.engine.Submit(engine.Request{
+		Ticket: l.allocateTicket(request.replyTarget), Client: request.client, Shard: request.shard, KeyHash: request.keyHash, Body: body,
+	})
 }
 
 func (l *eventLoop) allocateTicket(target replyTarget) engine.Ticket {
@@ -135,7 +138,11 @@ func (l *eventLoop) Respond(ticket engine.Ticket, result *command.Result) {
 	target := l.targets[ticket-1]
 	l.targets[ticket-1] = replyTarget{}
 	l.freeTickets = append(l.freeTickets, ticket)
-	l.measurements.recordRequest(target.kind, result.Status, l.iterationTime-target.admittedAt)
+	if result.Refusal == command.RefusalQueueFull {
+		l.node.traffic.overloadRefusals.Add(1)
+	} else {
+		l.measurements.recordRequest(target.kind, result.Status, l.iterationTime-target.admittedAt)
+	}
 	target.responder.deliverResult(l, target, result)
 }
 

@@ -74,6 +74,8 @@ type Node struct {
 	statusLimit *semaphore.Weighted
 	// loadSamples belongs to the event loop. It contains the latest totals, oldest first.
 	loadSamples []RecentLoad
+	// sessionCount numbers the client sessions.
+	sessionCount atomic.Uint64
 	// relayCount is the number of relayed requests in flight.
 	relayCount                           atomic.Int64
 	peerErrors, clientErrors, diskErrors logLimiter

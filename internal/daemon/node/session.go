@@ -7,7 +7,9 @@ import (
 	"net/http"
 
 	"bunting.example/wqkv/internal/base/codec"
+	"bunting.example/wqkv/internal/base/protocol"
 	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/core/engine"
 	"bunting.example/wqkv/internal/core/placement"
 	"bunting.example/wqkv/internal/network/poll"
 	"bunting.example/wqkv/internal/network/transport"
@@ -35,6 +37,7 @@ type session struct {
 	node   *Node
 	conn   *transport.Conn
 	access Access
+	id     engine.ClientID
 
 	// The receiving goroutine owns these fields.
 	decoded        command.Command
@@ -84,7 +87,7 @@ func (n *Node) serveSession(conn *transport.Conn, access Access) error {
 	defer context.AfterFunc(n.ctx, func() { conn.Close() })()
 	n.traffic.clientSessions.Add(1)
 	defer n.traffic.clientSessions.Add(-1)
-	s := &session{node: n, conn: conn, access: access}
+	s := &session{node: n, conn: conn, access: access, id: engine.ClientID(n.sessionCount.Add(1))}
 	return conn.Serve(pauseBacklogBytes, s.handleFrame)
 }
 
@@ -125,40 +128,22 @@ func (s *session) handleRequest(request *command.SessionRequest, clusterMap *pla
 	case request.Flags&command.SessionRelay != 0:
 		return s.relayRequest(request.Shard, &s.decoded, checked.replyTarget)
 	}
-	checked.responder = s
+	checked.responder, checked.client = s, s.id
 	s.requests, s.bodies = append(s.requests, checked), append(s.bodies, request.Body...)
 	return nil
 }
 
 // submitRequests passes the collected requests to the event loop and sends the replies.
 func (s *session) submitRequests() {
-	if !s.pushRequests() {
-		if s.refuseRequests(clientRequest.isSheddable); !s.pushRequests() {
-			s.refuseRequests(func(clientRequest) bool { return true })
+	if len(s.requests) > 0 && !s.node.inbox.pushRequests(s.requests, s.bodies) {
+		for _, request := range s.requests {
+			s.replies = command.AppendSessionResponse(s.replies, request.id, overloadResult)
 		}
+		s.node.traffic.overloadRefusals.Add(uint64(len(s.requests)))
 	}
 	s.requests, s.bodies = s.requests[:0], s.bodiesRecycler.Recycle(s.bodies)
 	s.sendFrame(s.replies)
 	s.replies = s.replies[:0]
-}
-
-func (s *session) pushRequests() bool {
-	return len(s.requests) == 0 || s.node.inbox.pushRequests(s.requests, s.bodies)
-}
-
-// refuseRequests answers the collected requests that isRefused selects, and keeps the others.
-func (s *session) refuseRequests(isRefused func(clientRequest) bool) {
-	kept, remainingBodies := requestBuffer{s.requests[:0], s.bodies[:0]}, s.bodies
-	for _, request := range s.requests {
-		if isRefused(request) {
-			s.replies = command.AppendSessionResponse(s.replies, request.id, overloadResult)
-		} else {
-			kept = requestBuffer{append(kept.requests, request), append(kept.bodies, remainingBodies[:request.size]...)}
-		}
-		remainingBodies = remainingBodies[request.size:]
-	}
-	s.node.traffic.overloadRefusals.Add(uint64(len(s.requests) - len(kept.requests)))
-	s.requests, s.bodies = kept.requests, kept.bodies
 }
 
 // sendFrame closes the connection if frame cannot be queued: a response is never lost silently.
@@ -178,6 +163,10 @@ func (s *session) appendResponse(frame []byte, target replyTarget, result *comma
 		if target.kind.IsRead() {
 			result.Status = command.StatusExhausted
 		}
+	}
+	if result.IsCongested && s.conn.GetVersion() < protocol.Version3 {
+		result = new(*result)
+		result.IsCongested = false
 	}
 	return command.AppendSessionResponse(frame, target.id, result)
 }

@@ -141,7 +141,7 @@ func TestFullInboxRefusesWithoutTheEventLoop(t *testing.T) {
 	})
 	<-blocked
 	defer close(blocked)
-	sendRequests(conn, c.buildRequest(buildGet(buildKey(0))), maxQueueCost)
+	sendRequests(conn, c.buildRequest(buildGet(buildKey(0))), maxBufferedRequests)
 	sendRequests(conn, c.buildRequest(buildGet(buildKey(0))), 1000)
 	if counts := countStatuses(t, conn, 1000); counts[command.StatusExhausted] != 1000 {
 		t.Fatalf("statuses are %v, expected 1000 refusals", counts)

@@ -11,7 +11,7 @@ type Traffic struct {
 	ClientSent, ClientReceived FrameCount
 	// DroppedPeerFrames counts frames for a peer that was unconnected or had a full queue.
 	DroppedPeerFrames uint64
-	// OverloadRefusals counts requests that were refused before they reached the engine.
+	// OverloadRefusals counts requests that were refused before they reached a replica.
 	OverloadRefusals uint64
 	RelayedRequests  uint64
 	// PeerConnections and ClientSessions are current values.

@@ -90,8 +90,12 @@ func (p *Poller) Wait(timeout time.Duration) {
 	if timeout > 0 && p.state.CompareAndSwap(stateRunning, stateBlocked) {
 		timeoutMs = int((timeout + time.Millisecond - 1) / time.Millisecond)
 	}
-	p.serveSockets(p.epoll, timeoutMs)
+	p.serveSockets(p.epoll, timeoutMs, maxReadBytesPerWait)
 }
+
+// ServeBriefly serves the ready sockets without blocking, and reads little from the deferred ones. A caller
+// that is behind would otherwise spend its time on reading requests that it cannot start.
+func (p *Poller) ServeBriefly() { p.serveSockets(p.epoll, 0, maxBriefReadBytes) }
 
 // WaitPrompt is Wait without the deferred sockets, whose packets wake no thread meanwhile, and with microsecond
 // precision. It returns false if timeout passed with nothing to do.
@@ -103,11 +107,11 @@ func (p *Poller) WaitPrompt(timeout time.Duration) bool {
 			return false
 		}
 	}
-	p.serveSockets(p.promptEpoll, 0)
+	p.serveSockets(p.promptEpoll, 0, 0)
 	return true
 }
 
-func (p *Poller) serveSockets(epoll, timeoutMs int) {
+func (p *Poller) serveSockets(epoll, timeoutMs, deferredReadBytes int) {
 	count, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(epoll), uintptr(unsafe.Pointer(&p.events)), uintptr(len(p.events)), uintptr(timeoutMs), 0, 0)
 	if errno != 0 {
 		count = 0 // the runtime's preemption signal
@@ -118,7 +122,7 @@ func (p *Poller) serveSockets(epoll, timeoutMs int) {
 		socket := p.sockets[event.Fd]
 		p.mutex.RUnlock()
 		if socket != nil {
-			socket.handleEvents(event.Events)
+			socket.handleEvents(event.Events, deferredReadBytes)
 		}
 	}
 	if now := time.Now(); now.After(p.sweepAt) {

@@ -17,6 +17,7 @@ func New() (*Poller, error)                       { return &Poller{woken: make(c
 func WrapConn(conn net.Conn) net.Conn             { return conn }
 func Sleep(duration time.Duration)                { time.Sleep(duration) }
 func (*Poller) Attach(net.Conn, Priority) *Socket { return nil }
+func (*Poller) ServeBriefly()                     {}
 func (*Poller) Close()                            {}
 func (*Socket) Watch(func(), int) <-chan struct{} { return nil }
 func (*Socket) CountQueuedBytes() int             { return 0 }

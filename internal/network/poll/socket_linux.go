@@ -15,6 +15,8 @@ import (
 const (
 	// maxReadBytesPerWait keeps one sender from starving the others.
 	maxReadBytesPerWait = 512 << 10
+	// maxBriefReadBytes contains a few times the requests that one iteration of a node starts.
+	maxBriefReadBytes = 32 << 10
 	// stallTimeout closes a socket whose other end accepts none of its backlog.
 	stallTimeout = 10 * time.Second
 )
@@ -107,7 +109,7 @@ func (s *Socket) updateEvents() {
 	s.setEvents(events)
 }
 
-func (s *Socket) handleEvents(events uint32) {
+func (s *Socket) handleEvents(events uint32, deferredReadBytes int) {
 	s.mutex.Lock()
 	if events&unix.EPOLLOUT != 0 {
 		if count := s.writeNow(s.backlog); count > 0 {
@@ -121,7 +123,7 @@ func (s *Socket) handleEvents(events uint32) {
 	}
 	s.readBudget = 0
 	if events&^unix.EPOLLOUT != 0 {
-		s.readBudget = maxReadBytesPerWait
+		s.readBudget = [...]int{Prompt: maxReadBytesPerWait, Deferred: deferredReadBytes}[s.priority]
 	}
 	onReadable := s.onReadable
 	s.mutex.Unlock()
@@ -143,6 +145,7 @@ func (s *Socket) Read(buffer []byte) (int, error) {
 	if s.readBudget <= 0 {
 		return 0, ErrWouldBlock
 	}
+	buffer = buffer[:min(len(buffer), s.readBudget)]
 	count, err := s.performIO(unix.SYS_RECVFROM, buffer)
 	if s.readBudget -= count; count < len(buffer) {
 		s.readBudget = 0

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"bunting.example/wqkv/internal/base/codec"
+	"bunting.example/wqkv/internal/core/admission"
 	"bunting.example/wqkv/internal/core/command"
 )
 
@@ -34,7 +35,6 @@ type Connection struct {
 	link     Link
 	openedAt time.Duration
 	connectionHealth
-	throttle
 	pacer framePacer
 
 	mutex        spinMutex
@@ -75,6 +75,10 @@ func (c *Connection) enqueue(request *command.SessionRequest) bool {
 
 // ReserveFrame returns how long the host should wait before TakeFrame.
 func (c *Connection) ReserveFrame(now time.Duration) time.Duration {
+	// Writes and turns add no read sample, so one from a pause could otherwise pace them for good.
+	if now-c.readAnsweredAt.Load() > admission.Interval {
+		return 0
+	}
 	return c.pacer.reserveFrame(now, c.readLatency.Load(), c.session.core.baseline.Load())
 }
 
@@ -97,7 +101,6 @@ func (c *Connection) ReceiveFrame(frame []byte, now time.Duration) error {
 	c.endWait(now)
 	var response command.SessionResponse
 	var sample latencySample
-	answerCount := 0
 	for reader := codec.NewReader(frame); reader.Len() > 0; {
 		if err := response.Decode(&reader); err != nil {
 			return err
@@ -112,14 +115,11 @@ func (c *Connection) ReceiveFrame(frame []byte, now time.Duration) error {
 			}
 			continue
 		}
-		if result.Refusal == command.RefusalQueueFull {
-			c.noteOverload(now)
-		} else {
-			answerCount++
+		if isCongested(result) {
+			c.congestedUntil.Store(now + admission.Interval)
 		}
 		r.handleResponse(c, attemptID(response.ID), result, now, &sample)
 	}
-	c.noteAnswers(answerCount, now)
 	if sample.read > 0 {
 		c.readAnsweredAt.Store(now)
 	}

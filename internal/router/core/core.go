@@ -11,6 +11,7 @@
 package core
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -48,6 +49,8 @@ type Config struct {
 type Core struct {
 	config Config
 	host   Host
+	// limitMessage explains a refusal by MaxInFlight.
+	limitMessage string
 
 	partitions [partitionCount]partition
 	inFlight   atomic.Int64 // sum of the weights of unfinished operations
@@ -70,6 +73,7 @@ type Core struct {
 func New(config Config, host Host) *Core {
 	config.MaxInFlight = min(config.MaxInFlight, maxInFlightLimit)
 	r := &Core{config: config, host: host, sessions: make(map[quorum.NodeID]*Session)}
+	r.limitMessage = fmt.Sprintf("the client has reached its limit of %d operations in flight", config.MaxInFlight)
 	for index := range r.partitions {
 		p := &r.partitions[index]
 		p.core, p.index, p.hedgeTokens = r, uint64(index), maxHedgeTokens
@@ -112,18 +116,6 @@ func (r *Core) Close() {
 
 // CountInFlight returns the number of unfinished operations, weighted as for Config.MaxInFlight.
 func (r *Core) CountInFlight() int64 { return r.inFlight.Load() }
-
-// admit reserves weight within MaxInFlight and reports whether it could.
-func (r *Core) admit(weight int64) bool {
-	if r.inFlight.Add(weight)-weight >= int64(r.config.MaxInFlight) {
-		r.inFlight.Add(-weight)
-		return false
-	}
-	if r.areTicksSuspended.Load() && r.areTicksSuspended.CompareAndSwap(true, false) {
-		r.host.ResumeTicks()
-	}
-	return true
-}
 
 // drawBackoff returns a duration from half of limit to limit.
 func drawBackoff(random *rand.PCG, limit time.Duration) time.Duration {

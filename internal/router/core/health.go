@@ -52,6 +52,8 @@ type connectionHealth struct {
 	// recentStalls is a decaying sum of the waits for a frame that exceeded the hedge delay. Updates race benignly.
 	recentStalls atomicDuration
 	degradedAt   atomicDuration
+	// congestedUntil follows a result that had waited in the node's queue.
+	congestedUntil atomicDuration
 
 	// The monitor owns the remaining fields.
 	lastUsedAt time.Duration
@@ -59,6 +61,8 @@ type connectionHealth struct {
 }
 
 func (h *connectionHealth) getHealth() health { return health(h.state.Load()) }
+
+func (h *connectionHealth) isCongested(now time.Duration) bool { return now < h.congestedUntil.Load() }
 
 func (h *connectionHealth) getHedgeDelay() time.Duration {
 	return computeHedgeDelay(h.readLatency.Load())

@@ -36,7 +36,6 @@ func (m *connectionMonitor) checkConnections(r *Core, now time.Duration) {
 			conn.link.Close()
 			continue
 		}
-		conn.grantTrialRequest(now)
 		conn.updateHealth(now, silence, r.baseline.Load())
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"math/bits"
 	"time"
 
+	"bunting.example/wqkv/internal/core/admission"
 	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/core/quorum"
 )
@@ -29,7 +30,9 @@ const (
 type attempt struct {
 	conn   *Connection
 	sentAt time.Duration
-	role   attemptRole
+	// windowPosition is that of the shard's window at sentAt.
+	windowPosition admission.Position
+	role           attemptRole
 }
 
 // operation is a reusable slot for one call.
@@ -44,13 +47,17 @@ type operation struct {
 
 // operationState is the part of an operation that is cleared on release.
 type operationState struct {
-	callback            Callback
-	responder           *quorum.NodeID
-	route               *route
-	weight              int64
-	startedAt, deadline time.Duration
-	lastSentAt          time.Duration
-	isRead, canRelay    bool
+	callback  Callback
+	responder *quorum.NodeID
+	route     *route
+	flow      admission.FlowID
+	weight    int
+	// queuedUntil is zero unless the operation waits for a permit. isCongested means that it has waited for long.
+	queuedUntil            time.Duration
+	hasPermit, isCongested bool
+	startedAt, deadline    time.Duration
+	lastSentAt             time.Duration
+	isRead, canRelay       bool
 	// isTurn marks a read that only the leader answers well, and waitsForTurn one that the leader may queue.
 	isTurn, waitsForTurn bool
 	isUncertain          bool // an attempt that is no longer in flight may take effect
@@ -112,7 +119,10 @@ func (p *partition) noteRefusal(op *operation, source *Session, now, base, limit
 // send starts an attempt on conn and reports whether it could.
 func (p *partition) send(op *operation, conn *Connection, role attemptRole, now time.Duration) bool {
 	index := bits.TrailingZeros8(^op.attemptMask)
-	if index == maxAttempts {
+	// Discovery attempts have their own interval.
+	classProgress := op.getProgress()
+	isPaced := op.sendCount > 0 && role != roleDiscovery && classProgress.isInOutage(now)
+	if index == maxAttempts || isPaced && now < classProgress.nextResendAt {
 		return false
 	}
 	request := command.SessionRequest{ID: uint64(p.buildAttemptID(op, index)), Shard: op.route.shard, Body: op.body}
@@ -122,7 +132,10 @@ func (p *partition) send(op *operation, conn *Connection, role attemptRole, now 
 	if !conn.enqueue(&request) {
 		return false
 	}
-	op.attempts[index] = attempt{conn: conn, sentAt: now, role: role}
+	if isPaced {
+		classProgress.nextResendAt = now + maxDiscoveryInterval
+	}
+	op.attempts[index] = attempt{conn: conn, sentAt: now, windowPosition: op.route.window.GetPosition(), role: role}
 	op.attemptMask |= 1 << index
 	op.lastSentAt = now
 	op.sendCount++
@@ -140,6 +153,11 @@ func (p *partition) advance(op *operation, now time.Duration) {
 		p.expire(op, "deadline exceeded")
 		return
 	case op.hasFinalStatus: // an attempt in flight may still succeed
+	case op.queuedUntil != 0 && now >= op.queuedUntil:
+		p.fail(op, command.StatusExhausted, command.RefusalQueueFull, queueFullMessage)
+		return
+	case !p.acquirePermit(op, now):
+		wakeAt = op.queuedUntil
 	case op.isRead:
 		wakeAt = p.advanceRead(op, now)
 	default:
@@ -151,6 +169,9 @@ func (p *partition) advance(op *operation, now time.Duration) {
 			p.fail(op, command.StatusDenied, command.RefusalNone, err.Error())
 			return
 		}
+	}
+	if op.getProgress().isInOutage(now) && !op.isAnswerExpected() {
+		op.releasePermit()
 	}
 	p.active[op.activeIndex].wakeAt = min(wakeAt, op.deadline)
 }

@@ -41,19 +41,20 @@ func (id attemptID) getGeneration() uint32 {
 // partition contains the operations and routes of the shards with one remainder
 // modulo partitionCount. Its mutex guards all of them.
 type partition struct {
-	mutex       spinMutex
-	core        *Core
-	random      rand.PCG
-	index       uint64
-	isClosed    bool
-	hedgeTokens int
-	readCount   int      // since the latest tick
-	routes      []*route // indexed by shard / partitionCount
-	slots       []*operation
-	freeSlots   []*operation
-	active      []timerEntry // dense, so that a tick scans it in microseconds
-	failures    []failure    // reported by unlockAndComplete
-	_           [64]byte     // keeps neighboring mutexes on separate cache lines
+	mutex            spinMutex
+	core             *Core
+	random           rand.PCG
+	index            uint64
+	isClosed         bool
+	hedgeTokens      int
+	readCount        int      // since the latest tick
+	routes           []*route // indexed by shard / partitionCount
+	slots            []*operation
+	freeSlots        []*operation
+	active           []timerEntry // dense, so that a tick scans it in microseconds
+	backloggedRoutes []*route     // those whose queue may be nonempty
+	failures         []failure    // reported by unlockAndComplete
+	_                [64]byte     // keeps neighboring mutexes on separate cache lines
 }
 
 type timerEntry struct {
@@ -104,10 +105,10 @@ func (p *partition) releaseOperation(op *operation) Callback {
 	if op.waitsForTurn {
 		p.core.turnWaiterCount.Add(-1)
 	}
-	if op.hasTwoCommits {
-		op.route.transferCount--
-	}
-	p.core.inFlight.Add(-op.weight)
+	op.releasePermit()
+	op.getProgress().unfinishedCount--
+	op.route.weight -= op.weight
+	p.core.inFlight.Add(int64(-op.weight))
 
 	callback := op.callback
 	op.operationState = operationState{}
@@ -141,6 +142,7 @@ func (p *partition) advanceDue(now time.Duration) (readCount int) {
 			p.advance(entry.op, now)
 		}
 	}
+	p.advanceBackloggedRoutes(now)
 	p.unlockAndComplete()
 	return readCount
 }

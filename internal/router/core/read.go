@@ -46,7 +46,7 @@ func (p *partition) advanceRead(op *operation, now time.Duration) time.Duration 
 				continue
 			}
 			healthyCount++
-			if hedgeAt := pending.conn.getReadHedgeTime(pending.sentAt); now < hedgeAt {
+			if hedgeAt := pending.conn.getReadHedgeTime(pending.sentAt, now); now < hedgeAt {
 				return hedgeAt
 			}
 		}
@@ -65,7 +65,7 @@ func (p *partition) advanceRead(op *operation, now time.Duration) time.Duration 
 	}
 	p.hedgeTokens -= cost
 	// The baseline caps the delay, in case target is the slow one.
-	return min(target.getReadHedgeTime(now), now+computeHedgeDelay(slowLatencyFactor*p.core.baseline.Load()))
+	return min(target.getReadHedgeTime(now, now), now+computeHedgeDelay(slowLatencyFactor*p.core.baseline.Load()))
 }
 
 // selectFirstReplica chooses the target of a read that has no attempt in flight.
@@ -94,7 +94,10 @@ func (op *operation) selectReadReplica(now time.Duration, requireHealthy bool) *
 }
 
 // getReadHedgeTime returns when a read that was sent at sentAt is overdue, if no further frame arrives.
-func (c *Connection) getReadHedgeTime(sentAt time.Duration) time.Duration {
+func (c *Connection) getReadHedgeTime(sentAt, now time.Duration) time.Duration {
+	if c.isCongested(now) {
+		return c.getSilenceDeadline(sentAt)
+	}
 	return min(sentAt+c.getHedgeDelay(), c.getSilenceDeadline(sentAt))
 }
 

@@ -56,7 +56,7 @@ func (p *partition) selectSpreadReplica(r *route, now time.Duration) (best *Conn
 		}
 		member := r.candidates[index]
 		conn := member.getConnection(now)
-		if conn == nil || conn.getHealth() != healthy || conn.isThrottled(now) || now < r.skippedUntil[member] || member == r.laggingMember && now < r.offloadResumeAt {
+		if conn == nil || conn.getHealth() != healthy || conn.isCongested(now) || now < r.skippedUntil[member] || member == r.laggingMember && now < r.offloadResumeAt {
 			continue
 		}
 		if best == nil || conn.estimateCost(now) < best.estimateCost(now) {
@@ -74,7 +74,7 @@ func (r *route) selectSteadierReplica(now time.Duration) *Connection {
 		return nil
 	}
 	conn := r.successor.getConnection(now)
-	if conn == nil || conn.getHealth() != healthy || conn.isThrottled(now) || leader.recentStalls.Load() < minAvoidedStalls+2*conn.recentStalls.Load() {
+	if conn == nil || conn.getHealth() != healthy || conn.isCongested(now) || leader.recentStalls.Load() < minAvoidedStalls+2*conn.recentStalls.Load() {
 		return nil
 	}
 	return conn
@@ -95,7 +95,7 @@ func (r *route) selectOffloadReplica(now, baseline time.Duration) *Connection {
 	}
 	r.offloadIndex %= r.memberCount
 	conn := r.candidates[r.offloadIndex].conn.Load()
-	if conn == nil || conn.getHealth() != healthy || conn.isThrottled(now) || !isBusy(conn.readLatency.Load()) {
+	if conn == nil || conn.getHealth() != healthy || conn.isCongested(now) || !isBusy(conn.readLatency.Load()) {
 		r.offloadIndex++
 		return nil
 	}

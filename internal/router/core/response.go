@@ -26,6 +26,11 @@ func (s *latencySample) add(isRead bool, elapsed time.Duration) {
 	}
 }
 
+// isCongested reports whether result asks the router to send less.
+func isCongested(result *command.Result) bool {
+	return result.IsCongested || result.Refusal == command.RefusalQueueFull || result.Refusal == command.RefusalOverload
+}
+
 // handleResponse applies the answer to one attempt on conn.
 func (r *Core) handleResponse(conn *Connection, id attemptID, result *command.Result, now time.Duration, sample *latencySample) {
 	p := &r.partitions[id.getPartition()]
@@ -41,6 +46,9 @@ func (r *Core) handleResponse(conn *Connection, id attemptID, result *command.Re
 	shardRoute := op.route
 	hasNewLeader := r.applyHints(op, &answered, result, now)
 	r.noteSuccessor(op, &answered, result)
+	if answered.role != roleDiscovery {
+		shardRoute.window.NoteResult(isCongested(result), answered.windowPosition, now)
+	}
 
 	var callback Callback
 	if !result.Status.IsDefinite() {
@@ -62,11 +70,14 @@ func (r *Core) handleResponse(conn *Connection, id attemptID, result *command.Re
 		if op.responder != nil {
 			*op.responder = conn.session.id
 		}
+		op.getProgress().waitingSince = now
+		result.IsCongested = result.IsCongested || op.isCongested
 		callback = p.releaseOperation(op)
 	}
 	if hasNewLeader {
 		p.redirectWaitingWrites(shardRoute, now)
 	}
+	p.startQueuedOperations(shardRoute, now)
 	p.unlockAndComplete()
 	if callback != nil {
 		callback(result)
@@ -96,16 +107,19 @@ func (p *partition) recordFailure(op *operation, answered *attempt, result *comm
 		}
 	case command.StatusUnknown:
 	case command.StatusUnavailable:
-		// A restore outlasts a call. A retry would only risk being in flight at the deadline, which makes a write unknown.
-		if result.Refusal == command.RefusalRestoring {
+		// A restore or a stopped destination outlasts a call. A retry would only hold a permit, and risk
+		// being in flight at the deadline, which makes a write unknown.
+		if result.Refusal == command.RefusalRestoring || result.Refusal == command.RefusalDestinationUnavailable && !op.isUncertain {
 			op.finalStatus, op.hasFinalStatus = status, true
 		}
 	case command.StatusExhausted:
-		// Retrying would add to the overload. It is still worth it when the
-		// alternative is to report unknown, and an overloaded follower or hedge
-		// target says nothing about the attempt that matters.
-		if answered.role != roleDiscovery && op.attemptMask == 0 && (op.isRead || !op.isUncertain) {
-			op.finalStatus, op.hasFinalStatus = status, true
+		// An overloaded follower or hedge target says nothing about the attempt that matters. The operation returns to
+		// the queue if that alone should decide on a refusal, or if the alternative is to report unknown.
+		if answered.role != roleDiscovery && op.attemptMask == 0 {
+			op.releasePermit()
+			if result.Refusal != command.RefusalQueueFull && (op.isRead || !op.isUncertain) {
+				op.finalStatus, op.hasFinalStatus = status, true
+			}
 		}
 	default:
 		op.finalStatus, op.hasFinalStatus = status, true

@@ -41,8 +41,7 @@ type route struct {
 	leaderVerifiedAt time.Duration
 	nextDiscoveryAt  time.Duration
 
-	// transferCount counts the shard's unfinished operations with hasTwoCommits.
-	transferCount int
+	routeAdmission
 
 	// Every other read goes to candidates[offloadIndex] while the leader is the busier node.
 	offloadIndex    int
@@ -144,6 +143,7 @@ func (r *Core) applyHints(op *operation, answered *attempt, result *command.Resu
 		return false
 	}
 	shardRoute.leader, shardRoute.leaderChangedAt, shardRoute.leaderConfirmedAt = named, now, answered.sentAt
+	shardRoute.readProgress.waitingSince, shardRoute.writeProgress.waitingSince = now, now
 	shardRoute.leaderVerifiedAt, shardRoute.nextDiscoveryAt = 0, min(shardRoute.nextDiscoveryAt, now+fastTickInterval)
 	return true
 }
@@ -168,10 +168,6 @@ func (op *operation) selectReplica(now time.Duration, requireHealthy bool) *Conn
 			continue
 		}
 		if !op.isRead && (conn.session == shardRoute.leader || !conn.confirmAlive(now)) {
-			continue
-		}
-		// An overloaded node gets no extra attempt while an earlier one is likely to be answered.
-		if conn.isThrottled(now) && op.isAnswerExpected() {
 			continue
 		}
 		health := conn.getHealth()

@@ -4,19 +4,13 @@ import (
 	"fmt"
 	"time"
 
+	"bunting.example/wqkv/internal/core/admission"
 	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/core/quorum"
 )
 
 // UnknownShard stands for a key's shard while there is no map. Operations on it fail as unavailable.
 const UnknownShard = ^quorum.ShardID(0)
-
-// maxShardTransfers bounds the unfinished transfers and captures of one shard. A node's limits cannot: a leader that
-// steps down or redirects refuses nothing, and every unfinished write is then resent. With several times as many,
-// those resends and the tick's polls starve the reader of responses. journal/transfer-speed.md has the measurements.
-const maxShardTransfers = 16 << 10
-
-var transferLimitMessage = fmt.Sprintf("the client has reached its limit of %d transfers in flight from one shard", maxShardTransfers)
 
 // Messages of the refusals that the driver gives too.
 const (
@@ -29,8 +23,12 @@ const (
 // which is Submit if the operation is refused at once. It must not block; it may call Submit.
 type Callback func(result *command.Result)
 
+// CallerID distinguishes the callers that share a router, which serves them in turn under overload.
+type CallerID uint64
+
 // Options are the parameters of one Submit.
 type Options struct {
+	Caller CallerID
 	// Timeout is counted from Submit.
 	Timeout time.Duration
 	// CanRelay lets a write reach an unreachable leader through another replica.
@@ -68,42 +66,33 @@ func (r *Core) Submit(shard quorum.ShardID, request *command.Command, options Op
 		refusal := request.RefuseVersion(clusterMap.ProtocolVersion)
 		return refuse(refusal.Status, refusal.Refusal, refusal.Message)
 	}
-	weight := 1 + int64(len(request.Key)+len(request.Value))>>10
-	if !r.admit(weight) {
-		return refuse(command.StatusExhausted, command.RefusalClientLimit, fmt.Sprintf("the client has reached its limit of %d operations in flight", r.config.MaxInFlight))
-	}
 
 	p := &r.partitions[shard%partitionCount]
 	p.mutex.Lock()
 	if p.isClosed {
 		p.mutex.Unlock()
-		r.inFlight.Add(-weight)
 		return refuse(command.StatusUnavailable, command.RefusalNone, ClosedMessage)
 	}
 	shardRoute := p.getRoute(clusterMap, shard)
-	hasTwoCommits := request.Kind == command.Capture || request.Kind == command.Transfer && request.HoldTimeoutMs == 0
-	if hasTwoCommits && shardRoute.transferCount >= maxShardTransfers {
+	flow, weight := selectFlow(options.Caller, request.Kind), admission.GetWeight(len(request.Key)+len(request.Value))
+	switch refusal := r.admit(shardRoute, flow, request.Kind, weight, now); refusal {
+	case command.RefusalQueueFull:
 		p.mutex.Unlock()
-		r.inFlight.Add(-weight)
-		return refuse(command.StatusExhausted, command.RefusalClientLimit, transferLimitMessage)
-	}
-	// A node that refuses new work still takes credits.
-	if conn := shardRoute.leader.conn.Load(); conn != nil && request.Kind != command.Credit && !conn.admitRequest(now) {
+		return refuse(command.StatusExhausted, refusal, queueFullMessage)
+	case command.RefusalClientLimit:
 		p.mutex.Unlock()
-		r.inFlight.Add(-weight)
-		return refuse(command.StatusExhausted, command.RefusalQueueFull, command.QueueFullMessage)
+		return refuse(command.StatusExhausted, refusal, r.limitMessage)
 	}
 	op := p.allocateOperation()
 	op.body = request.AppendForCluster(op.body, clusterMap.CountDataShards())
-	op.route, op.callback, op.weight = shardRoute, callback, weight
+	op.route, op.callback, op.flow, op.weight = shardRoute, callback, flow, weight
 	op.isRead, op.canRelay, op.responder = request.Kind.IsRead(), options.CanRelay, options.Responder
 	op.isTurn, op.waitsForTurn = request.Kind == command.Turn, request.Kind == command.Turn && request.TurnStep == command.TurnWait
 	if op.waitsForTurn {
 		r.turnWaiterCount.Add(1)
 	}
-	if op.hasTwoCommits = hasTwoCommits; hasTwoCommits {
-		shardRoute.transferCount++
-	}
+	op.hasTwoCommits = request.Kind == command.Capture || request.Kind == command.Transfer && request.HoldTimeoutMs == 0
+	op.getProgress().addOperation(now)
 	timeout := min(options.Timeout, maxTimeout)
 	op.startedAt, op.deadline = now, now+timeout-min(timeout/20, maxDeadlineMargin)
 	if op.isRead {

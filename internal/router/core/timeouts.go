@@ -42,8 +42,8 @@ const (
 	nonMemberBackoff = 250 * time.Millisecond
 	// fallbackDelay is the age at which an operation also tries nodes that are not presumed members. It exceeds a failover.
 	fallbackDelay = 300 * time.Millisecond
-	// throttleDuration is counted from the latest refusal, by the node or by the throttle. It spans many round trips of an overloaded node.
-	throttleDuration = 250 * time.Millisecond
+	// outageDelay is the time without an answer after which a shard's operations share their resends. It exceeds a failover.
+	outageDelay = 300 * time.Millisecond
 )
 
 // Reads.

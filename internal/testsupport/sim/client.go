@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/core/engine"
 	"bunting.example/wqkv/internal/tools/keymodel"
 )
 
@@ -67,6 +68,7 @@ type operation struct {
 
 // attempt is one Submit.
 type attempt struct {
+	client    engine.ClientID
 	operation *operation
 	// oldestState is the index in key.states of the last state committed before the Submit.
 	oldestState int

@@ -16,8 +16,8 @@ const (
 // cpuCosts are the times of each unit of work. The zero value turns the CPU model off.
 type cpuCosts struct {
 	iteration, sentFrame, receivedFrame, message, flush time.Duration
-	// request is per attempt that a node receives and per credit that it sends.
-	request, appendedEntry, appliedEntry time.Duration
+	// request is per attempt that a node starts and per credit that it sends. A refused one costs only receivedRequest.
+	receivedRequest, request, appendedEntry, appliedEntry time.Duration
 }
 
 // buildCPUCosts returns the costs of a real server, with those per operation multiplied by scale. One simulated
@@ -27,7 +27,7 @@ func buildCPUCosts(scale float64) cpuCosts {
 	return cpuCosts{
 		iteration: 10 * time.Microsecond, sentFrame: 5 * time.Microsecond, receivedFrame: 3 * time.Microsecond,
 		message: 1500 * time.Nanosecond, flush: 25 * time.Microsecond,
-		request: scaleCost(2000), appendedEntry: scaleCost(1200), appliedEntry: scaleCost(1100),
+		receivedRequest: scaleCost(300), request: scaleCost(1700), appendedEntry: scaleCost(1200), appliedEntry: scaleCost(1100),
 	}
 }
 

@@ -48,6 +48,7 @@ func (config *OverloadConfig) runCluster(script func(*cluster, *loadGroup)) erro
 	c, s := newCluster(config.Seed, nil), buildProductionScenario(7, 6, config.ShardCount)
 	s.networkLatency, s.diskLatency, s.wakeLatency = millisecond/5, millisecond/2, millisecond/5
 	s.options, s.costs, s.sharedCPUCount, s.isOracleOff = config.Options, buildCPUCosts(config.CostScale), config.SharedCPUCount, true
+	s.options.MaxIterationWeight = max(int(float64(s.options.MaxIterationWeight)/config.CostScale), 1)
 	return c.catchViolation(func() {
 		c.start(s)
 		c.runFor(time.Second)

@@ -21,7 +21,8 @@ func TestSaturationFollowsFromTheCPUCosts(t *testing.T) {
 	config := NewOverloadConfig(OneKey, 1)
 	costs := buildCPUCosts(config.CostScale)
 	replicaCost := costs.appendedEntry + costs.appliedEntry
-	for sharedCPUCount, cost := range []time.Duration{costs.request + replicaCost, costs.request + 6*replicaCost} {
+	requestCost := costs.receivedRequest + costs.request
+	for sharedCPUCount, cost := range []time.Duration{requestCost + replicaCost, requestCost + 6*replicaCost} {
 		config.SharedCPUCount = sharedCPUCount
 		saturation, err := MeasureSaturation(config)
 		// A batch may end just inside the measured second.

@@ -26,7 +26,8 @@ type process struct {
 	frames  []*frame
 	answers []answer
 	// attempts is indexed by ticket minus one; an answered attempt is nil.
-	attempts []*attempt
+	attempts       []*attempt
+	unreadAttempts []*attempt
 
 	// router is the embedded router, which the first relay or credit creates.
 	router *routerHost
@@ -67,7 +68,7 @@ func (p *process) StartApplyJob(job *shard.ApplyJob) {
 }
 
 func (p *process) runIteration() {
-	c := p.cluster
+	c, startedCount := p.cluster, p.engine.CountStartedRequests()
 	p.engine.SetTime(p.readClock())
 	for _, call := range p.calls {
 		call()
@@ -81,8 +82,13 @@ func (p *process) runIteration() {
 		requireNoError("receive a frame", p.engine.ReceiveFrame(received.from.id, received.data))
 		c.freeFrames = append(c.freeFrames, received)
 	}
+	p.readAttempts()
 	p.calls, p.frames = p.calls[:0], p.frames[:0]
 	p.wakeAt = max(p.startedAt+p.engine.Flush(), c.now+time.Microsecond)
+	if len(p.unreadAttempts) > 0 {
+		p.wake()
+	}
+	p.chargeCPU(c.costs.request, int(p.engine.CountStartedRequests()-startedCount))
 	p.observeReplicas()
 }
 
@@ -101,12 +107,25 @@ func (p *process) finishIteration() {
 }
 
 func (p *process) submit(submitted *attempt) {
-	p.post(func() {
+	p.unreadAttempts = append(p.unreadAttempts, submitted)
+	p.wake()
+}
+
+// readAttempts reads little from each client while the engine has a backlog, as package node does.
+func (p *process) readAttempts() {
+	hasBacklog, readCounts := p.engine.HasBacklog(), map[engine.ClientID]int{}
+	p.unreadAttempts = slices.DeleteFunc(p.unreadAttempts, func(submitted *attempt) bool {
+		if readCounts[submitted.client]++; hasBacklog && readCounts[submitted.client] > max(p.cluster.options.MaxIterationWeight/2, 1) {
+			return false
+		}
 		p.attempts = append(p.attempts, submitted)
-		p.chargeCPU(p.cluster.costs.request, 1)
+		p.chargeCPU(p.cluster.costs.receivedRequest, 1)
 		submitted.noteSubmission()
 		request := submitted.operation
-		p.engine.Submit(engine.Ticket(len(p.attempts)), request.key.shard.id, request.key.hash, request.body)
+		p.engine.Submit(engine.Request{
+			Ticket: engine.Ticket(len(p.attempts)), Client: submitted.client, Shard: request.key.shard.id, KeyHash: request.key.hash, Body: request.body,
+		})
+		return true
 	})
 }
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/core/engine"
 	"bunting.example/wqkv/internal/core/placement"
 	"bunting.example/wqkv/internal/core/quorum"
 	"bunting.example/wqkv/internal/router"
@@ -15,6 +16,7 @@ import (
 type routerHost struct {
 	cluster *cluster
 	core    *core.Core
+	id      engine.ClientID
 	// home is the node whose partitions the router shares.
 	home *node
 	// owner is the process that embeds the router, or nil for a client's router, which never crashes.
@@ -32,6 +34,8 @@ func (c *cluster) newRouter(home *node, owner *process, idleTimeout time.Duratio
 	if c.isOracleOff {
 		maxInFlight = router.DefaultMaxInFlight
 	}
+	c.lastRouterID++
+	r.id = c.lastRouterID
 	r.core = core.New(core.Config{MaxInFlight: maxInFlight, IdleTimeout: idleTimeout, Seed: c.random.Uint64()}, r)
 	r.scheduleTick(core.TickInterval)
 	return r

@@ -10,12 +10,14 @@ import (
 	"time"
 
 	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/core/engine"
 	"bunting.example/wqkv/internal/router/core"
 )
 
 type routerWorkload struct {
-	routers     []*routerHost
-	routerLinks []*routerLink
+	routers      []*routerHost
+	routerLinks  []*routerLink
+	lastRouterID engine.ClientID
 	// routedWrites contains the routers' writes by their encoded command.
 	routedWrites map[string]*operation
 	// These count the attempts that have arrived, by the owner of their router.

@@ -116,7 +116,7 @@ func (l *routerLink) receiveRequests(frame []byte) {
 		if request.Flags&command.SessionRelay != 0 {
 			p.post(func() { p.relay(sent, respond) })
 		} else {
-			p.submit(&attempt{operation: sent, onAnswer: respond})
+			p.submit(&attempt{operation: sent, client: l.router.id, onAnswer: respond})
 		}
 	}
 }

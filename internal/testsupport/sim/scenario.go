@@ -91,6 +91,7 @@ func drawScenario(random *rand.Rand) scenario {
 	s.options.MinLogBytes = pick[int64](random, 1<<10, 4<<10, 1<<20)
 	s.options.RetainedLogBytes = pick(random, 64, 512, 1<<20)
 	s.options.RetainedLogBudgetBytes = pick(random, 128, 1<<20, 1<<20)
+	s.options.MaxIterationWeight = pick(random, 1, 1000, 1000)
 	s.options.MaxPendingRequests = pick(random, 3, 1000, 1000, 1000)
 	if random.IntN(2) == 0 {
 		s.options.Mechanisms = planner.Mechanisms{MoveVotes: random.IntN(2) == 0, MoveLeaders: random.IntN(4) > 0, MoveReplicas: random.IntN(2) == 0}

@@ -1,0 +1,80 @@
+package admission
+
+import (
+	"cmp"
+	"time"
+)
+
+const (
+	minWindowSize = 2
+	// maxWindowSize bounds what a change of leader makes a router resend. It exceeds the requests of
+	// one shard that a healthy router has in flight, also while they take a second.
+	maxWindowSize = 16 << 10
+	// A mark removes 1/decreaseDivisor of the window, and each round trip without one adds 1/increaseDivisor.
+	// The node's queue is fair, so the increase need not be additive.
+	decreaseDivisor = 4
+	increaseDivisor = 16
+)
+
+// Window limits the requests that one router has in flight to one shard. It follows the node's marks and not the
+// latency, which a slow quorum or a distant zone raises without any overload. The zero Window is fully open.
+type Window struct {
+	// size is zero while the window is fully open.
+	size, permitCount int
+	increaseCredit    int
+	// position counts the results so far.
+	position, decreasedAt Position
+	// isCongested is true while the latest result has a mark. The window doubles at doubleAt, unless another mark arrives.
+	isCongested bool
+	doubleAt    time.Duration
+}
+
+// Position is a point in the sequence of a window's results.
+type Position uint64
+
+// GetPosition returns what NoteResult needs for an attempt that is sent now.
+func (w *Window) GetPosition() Position { return w.position }
+
+// HasPermit reports whether another request may start.
+func (w *Window) HasPermit(now time.Duration) bool {
+	if w.isCongested && w.permitCount > 0 {
+		w.doubleAt = now + Interval // the silence of a congested shard is no sign of capacity
+	}
+	for ; w.size != 0 && now >= w.doubleAt; w.doubleAt += Interval {
+		w.setSize(2 * w.size)
+		w.isCongested = false
+	}
+	return w.permitCount < cmp.Or(w.size, maxWindowSize)
+}
+
+func (w *Window) setSize(size int) {
+	if w.size = max(size, minWindowSize); size >= maxWindowSize {
+		w.size = 0
+	}
+}
+
+// AcquirePermit counts a request as in flight.
+func (w *Window) AcquirePermit() { w.permitCount++ }
+
+// ReleasePermit ends that.
+func (w *Window) ReleasePermit() { w.permitCount-- }
+
+// NoteResult adjusts the window by the result of an attempt that was sent at the position sentAt.
+func (w *Window) NoteResult(isCongested bool, sentAt Position, now time.Duration) {
+	w.position++
+	switch w.isCongested = isCongested; {
+	case isCongested:
+		// An attempt from before the last decrease says nothing about the current size.
+		if w.doubleAt = now + Interval; sentAt >= w.decreasedAt {
+			// The results of one round trip measure what the shard takes. The requests in flight can be many times that.
+			size := min(int(w.position-sentAt), cmp.Or(w.size, maxWindowSize))
+			w.setSize(size * (decreaseDivisor - 1) / decreaseDivisor)
+			w.decreasedAt = w.position
+		}
+	case w.size != 0:
+		if w.increaseCredit++; w.increaseCredit >= min(w.size, increaseDivisor) {
+			w.increaseCredit = 0
+			w.setSize(w.size + 1)
+		}
+	}
+}

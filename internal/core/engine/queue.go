@@ -1,0 +1,97 @@
+package engine
+
+// An iteration starts a bounded number of requests, so peers are answered promptly at any load.
+// The remainder waits in a queue that serves the clients in turn; see package admission.
+
+import (
+	"bunting.example/wqkv/internal/core/admission"
+	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/core/quorum"
+)
+
+const (
+	maxQueueWeight = 64 << 10
+	// A request's weight is its event loop time in units of a single-key read.
+	writeWeight = 4
+	scanWeight  = 64
+	// bodyChunkBytes is the unit in which the bodies of queued requests are allocated.
+	bodyChunkBytes = 64 << 10
+	// congestedBit marks the ticket of a request that has waited, while its shard holds it.
+	congestedBit Ticket = 1 << 63
+)
+
+// ClientID names the connection that a request arrived on.
+type ClientID = admission.FlowID
+
+// Request is a validated client request.
+type Request struct {
+	// Ticket is below 2^63.
+	Ticket  Ticket
+	Client  ClientID
+	Shard   quorum.ShardID
+	KeyHash uint64
+	// Body is the encoded command.
+	Body []byte
+}
+
+func (r *Request) getWeight() int {
+	switch kind := command.PeekKind(r.Body); {
+	case kind == command.Scan:
+		return scanWeight
+	case kind.IsRead():
+		return 1
+	}
+	return writeWeight + len(r.Body)>>10
+}
+
+type requestQueue struct {
+	admission.Queue[Request]
+	// startedWeight is counted since SetTime.
+	startedWeight int
+	bodyChunk     []byte
+}
+
+// Submit starts request, now or in a later iteration. Host.Respond is called exactly once for its ticket.
+func (e *Engine) Submit(request Request) {
+	q, now := &e.queue, e.now.Monotonic
+	switch {
+	case q.IsEmpty() && q.startedWeight < e.options.MaxIterationWeight:
+		q.startedWeight += request.getWeight()
+		e.startRequest(&request)
+	case q.IsFull(request.Client) || !admission.HasShare(q.GetFlowWeight(request.Client), q.GetWeight(), maxQueueWeight):
+		e.scratch.result = buildExhausted(command.RefusalQueueFull, command.QueueFullMessage)
+		e.host.Respond(request.Ticket, &e.scratch.result)
+	default:
+		if cap(q.bodyChunk)-len(q.bodyChunk) < len(request.Body) {
+			q.bodyChunk = make([]byte, 0, max(bodyChunkBytes, len(request.Body)))
+		}
+		q.bodyChunk = append(q.bodyChunk, request.Body...)
+		request.Body = q.bodyChunk[len(q.bodyChunk)-len(request.Body):]
+		q.Push(request.Client, request, request.getWeight(), now)
+	}
+}
+
+// HasBacklog reports that requests are queued, so that the next iteration should start at once.
+func (e *Engine) HasBacklog() bool { return !e.queue.IsEmpty() }
+
+func (e *Engine) startQueuedRequests() {
+	q := &e.queue
+	for !q.IsEmpty() && q.startedWeight < e.options.MaxIterationWeight {
+		request, isCongested := q.Pop(e.now.Monotonic)
+		if q.startedWeight += request.getWeight(); isCongested {
+			request.Ticket |= congestedBit
+		}
+		e.startRequest(&request)
+	}
+	if !q.IsEmpty() {
+		e.monitor.NoteOverload(e.now.Monotonic)
+	}
+}
+
+// respond may be called with one result for several tickets.
+func (e *Engine) respond(ticket Ticket, result *command.Result) {
+	wasCongested := result.IsCongested
+	result.IsCongested = wasCongested || ticket&congestedBit != 0
+	e.host.Respond(ticket&^congestedBit, result)
+	result.IsCongested = wasCongested
+}

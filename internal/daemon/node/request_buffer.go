@@ -1,0 +1,71 @@
+package node
+
+import (
+	"sync"
+
+	"bunting.example/wqkv/internal/core/engine"
+	"bunting.example/wqkv/internal/core/quorum"
+	"bunting.example/wqkv/internal/network/transport"
+)
+
+// These limits bound what other goroutines add while the event loop is stalled.
+const (
+	maxBufferedRequests     = 32 << 10
+	maxBufferedRequestBytes = 32 << 20
+)
+
+// clientRequest is a validated request. Its body is the next size bytes of a shared buffer.
+type clientRequest struct {
+	replyTarget
+	client  engine.ClientID
+	keyHash uint64
+	size    int
+	shard   quorum.ShardID
+}
+
+type requestBatch struct {
+	requests []clientRequest
+	bodies   []byte
+}
+
+// requestBuffer is a double buffer: sessions fill one half while the event loop passes the other to the engine.
+type requestBuffer struct {
+	mutex   sync.Mutex
+	filling requestBatch
+
+	// The event loop owns the rest.
+	draining requestBatch
+	recycler transport.Recycler
+}
+
+// pushRequests adds all of requests, whose bodies are concatenated in bodies, or none.
+func (b *requestBuffer) pushRequests(requests []clientRequest, bodies []byte) bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if len(b.filling.requests) >= maxBufferedRequests || len(b.filling.bodies) >= maxBufferedRequestBytes {
+		return false
+	}
+	b.filling = requestBatch{append(b.filling.requests, requests...), append(b.filling.bodies, bodies...)}
+	return true
+}
+
+// drainRequests passes every request to submit, which borrows it.
+func (b *requestBuffer) drainRequests(submit func(request *clientRequest, body []byte)) {
+	clear(b.draining.requests)
+	empty := requestBatch{b.draining.requests[:0], b.recycler.Recycle(b.draining.bodies)}
+	b.mutex.Lock()
+	b.draining, b.filling = b.filling, empty
+	b.mutex.Unlock()
+	bodies := b.draining.bodies
+	for index := range b.draining.requests {
+		request := &b.draining.requests[index]
+		submit(request, bodies[:request.size:request.size])
+		bodies = bodies[request.size:]
+	}
+}
+
+func (b *requestBuffer) isEmpty() bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return len(b.filling.requests) == 0
+}
