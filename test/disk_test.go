@@ -108,7 +108,7 @@ func (c *testCluster) clearLostState(nodes []devcluster.Node) {
 		}
 		return err
 	})
-	requireNoError(c.t, c.runCommand("recover", "clear-lost-state"))
+	requireNoError(c.t, c.runCommand("recover", "clear-lost-state", "--all"))
 	requireNoError(c.t, c.WaitForRecovery(c.t.Context()))
 }
 

@@ -36,7 +36,7 @@ func (c *testCluster) rollBackUnevenly() {
 		requireNoError(c.t, images[index].RestoreAsCopy(node.DataDirectory))
 	}
 	requireNoError(c.t, c.RestartNodes(c.t.Context(), c.Nodes...))
-	c.waitForCommand("recover", "clear-lost-state")
+	c.waitForCommand("recover", "clear-lost-state", "--all")
 	requireNoError(c.t, c.WaitForRecovery(c.t.Context()))
 }
 

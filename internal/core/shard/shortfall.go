@@ -24,7 +24,7 @@ func (s *Shard) describeShortfall(shortfall *replica.Shortfall) string {
 		message += ", but an election, a recovery or a flush has not finished"
 	}
 	if shortfall.LostState {
-		message += "; this replica has lost state (if all data directories were moved by copy, run `wqkv recover clear-lost-state`)"
+		message += "; this replica has lost state (if all data directories were moved by copy, run `wqkv recover clear-lost-state --all`)"
 	}
 	return message
 }

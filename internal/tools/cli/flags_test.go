@@ -112,6 +112,8 @@ func TestUsageErrorsSendNoRequest(t *testing.T) {
 		"server":                   "--name and --data-dir",
 		"dev --nodes 0":            "--nodes is 0",
 
+		"recover clear-lost-state":                                    "exactly one of NODE and --all",
+		"recover clear-lost-state n1 --all":                           "exactly one of NODE and --all",
 		"put a 1 --overwrite --expected-version 1":                    "none of the others",
 		"transfer a b 1 --hold-timeout 0s":                            "expected a positive duration, such as",
 		"transfer a b 1 --idempotency-key --hold-timeout=1h":          "followed by the flag --hold-timeout",

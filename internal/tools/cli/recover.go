@@ -45,20 +45,25 @@ was in fact restored from a snapshot or an image, acknowledged writes can be los
 
 func newClearLostStateCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "clear-lost-state [NODE]",
+		Use:   "clear-lost-state (NODE | --all)",
 		Short: "Declare that copied data directories are complete and current",
 		Long: `A node whose data directory is empty, damaged or recreated by a copy marks its replicas as having
 lost state, and they recover from their peers. If too many replicas of a shard are marked, it stays unavailable.
 
-This command clears the marks on NODE, or on every node. Use it after moving a stopped cluster's
+This command clears the marks on NODE, or with --all on every node. Use it after moving a stopped cluster's
 directories by copy. If a directory is in fact old or incomplete, acknowledged writes can be lost.`,
-		Example: `  wqkv recover clear-lost-state
+		Example: `  wqkv recover clear-lost-state --all
   wqkv recover clear-lost-state n3`,
 		Args: cobra.MaximumNArgs(1),
 	}
 	flags := addClientFlags(command)
+	selectsAll := command.Flags().Bool("all", false, "clear the marks on every node")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		request := &wqkvv1.ClearLostStateRequest{AllNodes: len(arguments) == 0}
+		// An unset shell variable leaves no argument, which must not select every node.
+		if *selectsAll == (len(arguments) == 1) {
+			return newUsageError("exactly one of NODE and --all is required")
+		}
+		request := &wqkvv1.ClearLostStateRequest{AllNodes: *selectsAll}
 		if !request.AllNodes {
 			if request.Node = arguments[0]; request.Node == "" {
 				return newUsageError("NODE is empty")
