@@ -8,6 +8,7 @@ package health
 //   - A node's own stalls raise its excused lateness only in proportion to its load, and by maxQueueing at most.
 
 import (
+	"slices"
 	"time"
 
 	"bunting.example/wqkv/internal/core/quorum"
@@ -57,6 +58,18 @@ func findMedian(latencies []time.Duration) time.Duration {
 // getBusyShare rises from 0 at half of the node's CPU to 1 at all of it. A stalled node uses no CPU.
 func (n *nodeState) getBusyShare() float64 {
 	return min(max(float64(n.load.BusyPercent)/50-1, 0), 1)
+}
+
+// hasStandingQueue reports that even the fastest frames of most links queue, and only at this node: CoDel's
+// sign of load, which CPU use misses behind a capped network interface. Late or lost packets leave the minimum as it is.
+func (m *Monitor) hasStandingQueue() bool {
+	delays, nearest := []time.Duration{}, slices.Clone(m.nearestScratch)
+	for _, node := range m.nodes {
+		if node != m.self && node.link.reachable {
+			delays = append(delays, m.GetQueueingDelay(node.id))
+		}
+	}
+	return min(findMedian(delays), m.findNearest(m.self)-findMedian(nearest)) >= firstLevelLateness
 }
 
 // GetExcusedLateness returns the time by which an answer of node can be late without any fault.

@@ -131,6 +131,9 @@ func (n *nodeState) hasKnownFault() bool { return n.verdict.State == Slow || n.v
 func (m *Monitor) findExcessLateness(source tailSource, history *lateHistory, isFaulty bool) (late uint64) {
 	// A busy leader queues its own work, which is a matter for the placement of load.
 	excused := max(scaleDuration(maxQueueing, m.self.getBusyShare()), m.cellPeak)
+	if source == sourceFrames && m.hasStandingQueue() {
+		excused = max(excused, maxQueueing)
+	}
 	for level := 1; level < levelCount; level++ {
 		intervals := history[level]
 		if countLate(intervals, shortWindow) == 0 || firstLevelLateness<<level < excused {
