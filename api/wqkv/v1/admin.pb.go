@@ -747,8 +747,10 @@ type PeerHealth struct {
 	Probation bool `protobuf:"varint,6,opt,name=probation,proto3" json:"probation,omitempty"`
 	// How long the node has not been healthy, at most since the observer started.
 	FaultySeconds float64 `protobuf:"fixed64,7,opt,name=faulty_seconds,json=faultySeconds,proto3" json:"faulty_seconds,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// With probation: the least time until it ends.
+	ProbationSeconds float64 `protobuf:"fixed64,8,opt,name=probation_seconds,json=probationSeconds,proto3" json:"probation_seconds,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *PeerHealth) Reset() {
@@ -830,6 +832,85 @@ func (x *PeerHealth) GetFaultySeconds() float64 {
 	return 0
 }
 
+func (x *PeerHealth) GetProbationSeconds() float64 {
+	if x != nil {
+		return x.ProbationSeconds
+	}
+	return 0
+}
+
+// A change that waits because its shards have changed often in the last 5 minutes.
+type Suppression struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// votes, replica or leadership.
+	Change string `protobuf:"bytes,1,opt,name=change,proto3" json:"change,omitempty"`
+	// The node that would gain or lose it.
+	Node   string   `protobuf:"bytes,2,opt,name=node,proto3" json:"node,omitempty"`
+	Shards []uint32 `protobuf:"varint,3,rep,packed,name=shards,proto3" json:"shards,omitempty"`
+	// The time until the last of the shards admits the change.
+	Seconds       float64 `protobuf:"fixed64,4,opt,name=seconds,proto3" json:"seconds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Suppression) Reset() {
+	*x = Suppression{}
+	mi := &file_wqkv_v1_admin_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Suppression) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Suppression) ProtoMessage() {}
+
+func (x *Suppression) ProtoReflect() protoreflect.Message {
+	mi := &file_wqkv_v1_admin_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Suppression.ProtoReflect.Descriptor instead.
+func (*Suppression) Descriptor() ([]byte, []int) {
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Suppression) GetChange() string {
+	if x != nil {
+		return x.Change
+	}
+	return ""
+}
+
+func (x *Suppression) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *Suppression) GetShards() []uint32 {
+	if x != nil {
+		return x.Shards
+	}
+	return nil
+}
+
+func (x *Suppression) GetSeconds() float64 {
+	if x != nil {
+		return x.Seconds
+	}
+	return 0
+}
+
 type GetNodeStatusRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Node  string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
@@ -843,7 +924,7 @@ type GetNodeStatusRequest struct {
 
 func (x *GetNodeStatusRequest) Reset() {
 	*x = GetNodeStatusRequest{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[8]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -855,7 +936,7 @@ func (x *GetNodeStatusRequest) String() string {
 func (*GetNodeStatusRequest) ProtoMessage() {}
 
 func (x *GetNodeStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[8]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -868,7 +949,7 @@ func (x *GetNodeStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetNodeStatusRequest) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{8}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GetNodeStatusRequest) GetNode() string {
@@ -916,14 +997,16 @@ type NodeStatus struct {
 	AwaitedVoters []string `protobuf:"bytes,14,rep,name=awaited_voters,json=awaitedVoters,proto3" json:"awaited_voters,omitempty"`
 	Load          *Load    `protobuf:"bytes,15,opt,name=load,proto3" json:"load,omitempty"`
 	// Oldest first.
-	Events        []*Event `protobuf:"bytes,16,rep,name=events,proto3" json:"events,omitempty"`
+	Events []*Event `protobuf:"bytes,16,rep,name=events,proto3" json:"events,omitempty"`
+	// One entry for each led shard that suppresses a change.
+	Suppressions  []*Suppression `protobuf:"bytes,17,rep,name=suppressions,proto3" json:"suppressions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[9]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -935,7 +1018,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[9]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -948,7 +1031,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{9}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *NodeStatus) GetInfo() *NodeInfo {
@@ -1063,6 +1146,13 @@ func (x *NodeStatus) GetEvents() []*Event {
 	return nil
 }
 
+func (x *NodeStatus) GetSuppressions() []*Suppression {
+	if x != nil {
+		return x.Suppressions
+	}
+	return nil
+}
+
 type GetClusterStatusRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Also return each shard's vote table.
@@ -1075,7 +1165,7 @@ type GetClusterStatusRequest struct {
 
 func (x *GetClusterStatusRequest) Reset() {
 	*x = GetClusterStatusRequest{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[10]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1087,7 +1177,7 @@ func (x *GetClusterStatusRequest) String() string {
 func (*GetClusterStatusRequest) ProtoMessage() {}
 
 func (x *GetClusterStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[10]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1100,7 +1190,7 @@ func (x *GetClusterStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClusterStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetClusterStatusRequest) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{10}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GetClusterStatusRequest) GetIncludeShards() bool {
@@ -1160,14 +1250,18 @@ type NodeSummary struct {
 	// The median over the peers that find the node faulty.
 	FaultySeconds float64 `protobuf:"fixed64,27,opt,name=faulty_seconds,json=faultySeconds,proto3" json:"faulty_seconds,omitempty"`
 	// Unset if the node did not report it.
-	Load          *Load `protobuf:"bytes,28,opt,name=load,proto3" json:"load,omitempty"`
+	Load *Load `protobuf:"bytes,28,opt,name=load,proto3" json:"load,omitempty"`
+	// While cause is "on probation": the least time until that ends.
+	ProbationSeconds float64 `protobuf:"fixed64,29,opt,name=probation_seconds,json=probationSeconds,proto3" json:"probation_seconds,omitempty"`
+	// The suppressed changes that concern the node, one entry for each kind.
+	Suppressions  []*Suppression `protobuf:"bytes,30,rep,name=suppressions,proto3" json:"suppressions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeSummary) Reset() {
 	*x = NodeSummary{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[11]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1179,7 +1273,7 @@ func (x *NodeSummary) String() string {
 func (*NodeSummary) ProtoMessage() {}
 
 func (x *NodeSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[11]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1192,7 +1286,7 @@ func (x *NodeSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeSummary.ProtoReflect.Descriptor instead.
 func (*NodeSummary) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *NodeSummary) GetName() string {
@@ -1391,6 +1485,20 @@ func (x *NodeSummary) GetLoad() *Load {
 	return nil
 }
 
+func (x *NodeSummary) GetProbationSeconds() float64 {
+	if x != nil {
+		return x.ProbationSeconds
+	}
+	return 0
+}
+
+func (x *NodeSummary) GetSuppressions() []*Suppression {
+	if x != nil {
+		return x.Suppressions
+	}
+	return nil
+}
+
 type ClusterStatus struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	ClusterName string                 `protobuf:"bytes,1,opt,name=cluster_name,json=clusterName,proto3" json:"cluster_name,omitempty"`
@@ -1434,7 +1542,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[12]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1446,7 +1554,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[12]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1459,7 +1567,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ClusterStatus) GetClusterName() string {
@@ -1610,7 +1718,7 @@ type ShowShardRequest struct {
 
 func (x *ShowShardRequest) Reset() {
 	*x = ShowShardRequest{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[13]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1622,7 +1730,7 @@ func (x *ShowShardRequest) String() string {
 func (*ShowShardRequest) ProtoMessage() {}
 
 func (x *ShowShardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[13]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1635,7 +1743,7 @@ func (x *ShowShardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShowShardRequest.ProtoReflect.Descriptor instead.
 func (*ShowShardRequest) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ShowShardRequest) GetTarget() isShowShardRequest_Target {
@@ -1703,7 +1811,7 @@ type ReweightRequest struct {
 
 func (x *ReweightRequest) Reset() {
 	*x = ReweightRequest{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[14]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1715,7 +1823,7 @@ func (x *ReweightRequest) String() string {
 func (*ReweightRequest) ProtoMessage() {}
 
 func (x *ReweightRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[14]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1728,7 +1836,7 @@ func (x *ReweightRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReweightRequest.ProtoReflect.Descriptor instead.
 func (*ReweightRequest) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{14}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ReweightRequest) GetTarget() isReweightRequest_Target {
@@ -1796,7 +1904,7 @@ type AddNodesRequest struct {
 
 func (x *AddNodesRequest) Reset() {
 	*x = AddNodesRequest{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[15]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1808,7 +1916,7 @@ func (x *AddNodesRequest) String() string {
 func (*AddNodesRequest) ProtoMessage() {}
 
 func (x *AddNodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[15]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1821,7 +1929,7 @@ func (x *AddNodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddNodesRequest.ProtoReflect.Descriptor instead.
 func (*AddNodesRequest) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *AddNodesRequest) GetAddresses() []string {
@@ -1840,7 +1948,7 @@ type DrainNodeRequest struct {
 
 func (x *DrainNodeRequest) Reset() {
 	*x = DrainNodeRequest{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[16]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1852,7 +1960,7 @@ func (x *DrainNodeRequest) String() string {
 func (*DrainNodeRequest) ProtoMessage() {}
 
 func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[16]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1865,7 +1973,7 @@ func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainNodeRequest.ProtoReflect.Descriptor instead.
 func (*DrainNodeRequest) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{16}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *DrainNodeRequest) GetNode() string {
@@ -1884,7 +1992,7 @@ type RemoveNodeRequest struct {
 
 func (x *RemoveNodeRequest) Reset() {
 	*x = RemoveNodeRequest{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[17]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1896,7 +2004,7 @@ func (x *RemoveNodeRequest) String() string {
 func (*RemoveNodeRequest) ProtoMessage() {}
 
 func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[17]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1909,7 +2017,7 @@ func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeRequest.ProtoReflect.Descriptor instead.
 func (*RemoveNodeRequest) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{17}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RemoveNodeRequest) GetNode() string {
@@ -1930,7 +2038,7 @@ type ReplaceNodeRequest struct {
 
 func (x *ReplaceNodeRequest) Reset() {
 	*x = ReplaceNodeRequest{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[18]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1942,7 +2050,7 @@ func (x *ReplaceNodeRequest) String() string {
 func (*ReplaceNodeRequest) ProtoMessage() {}
 
 func (x *ReplaceNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[18]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1955,7 +2063,7 @@ func (x *ReplaceNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceNodeRequest.ProtoReflect.Descriptor instead.
 func (*ReplaceNodeRequest) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{18}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ReplaceNodeRequest) GetNode() string {
@@ -1986,7 +2094,7 @@ type MembershipResponse struct {
 
 func (x *MembershipResponse) Reset() {
 	*x = MembershipResponse{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[19]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1998,7 +2106,7 @@ func (x *MembershipResponse) String() string {
 func (*MembershipResponse) ProtoMessage() {}
 
 func (x *MembershipResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[19]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2011,7 +2119,7 @@ func (x *MembershipResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembershipResponse.ProtoReflect.Descriptor instead.
 func (*MembershipResponse) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{19}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *MembershipResponse) GetMapVersion() uint64 {
@@ -2068,7 +2176,7 @@ type SetFaultRequest struct {
 
 func (x *SetFaultRequest) Reset() {
 	*x = SetFaultRequest{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[20]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2080,7 +2188,7 @@ func (x *SetFaultRequest) String() string {
 func (*SetFaultRequest) ProtoMessage() {}
 
 func (x *SetFaultRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[20]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2093,7 +2201,7 @@ func (x *SetFaultRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetFaultRequest.ProtoReflect.Descriptor instead.
 func (*SetFaultRequest) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{20}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SetFaultRequest) GetNode() string {
@@ -2205,7 +2313,7 @@ type DurationRange struct {
 
 func (x *DurationRange) Reset() {
 	*x = DurationRange{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[21]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2217,7 +2325,7 @@ func (x *DurationRange) String() string {
 func (*DurationRange) ProtoMessage() {}
 
 func (x *DurationRange) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[21]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2230,7 +2338,7 @@ func (x *DurationRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DurationRange.ProtoReflect.Descriptor instead.
 func (*DurationRange) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{21}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *DurationRange) GetMin() *durationpb.Duration {
@@ -2257,7 +2365,7 @@ type SetFaultResponse struct {
 
 func (x *SetFaultResponse) Reset() {
 	*x = SetFaultResponse{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[22]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2269,7 +2377,7 @@ func (x *SetFaultResponse) String() string {
 func (*SetFaultResponse) ProtoMessage() {}
 
 func (x *SetFaultResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[22]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2282,7 +2390,7 @@ func (x *SetFaultResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetFaultResponse.ProtoReflect.Descriptor instead.
 func (*SetFaultResponse) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{22}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *SetFaultResponse) GetSupportsRandomFaults() bool {
@@ -2301,7 +2409,7 @@ type GetShardDigestsRequest struct {
 
 func (x *GetShardDigestsRequest) Reset() {
 	*x = GetShardDigestsRequest{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[23]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2313,7 +2421,7 @@ func (x *GetShardDigestsRequest) String() string {
 func (*GetShardDigestsRequest) ProtoMessage() {}
 
 func (x *GetShardDigestsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[23]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2326,7 +2434,7 @@ func (x *GetShardDigestsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetShardDigestsRequest.ProtoReflect.Descriptor instead.
 func (*GetShardDigestsRequest) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{23}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GetShardDigestsRequest) GetNode() string {
@@ -2347,7 +2455,7 @@ type ShardDigest struct {
 
 func (x *ShardDigest) Reset() {
 	*x = ShardDigest{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[24]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2359,7 +2467,7 @@ func (x *ShardDigest) String() string {
 func (*ShardDigest) ProtoMessage() {}
 
 func (x *ShardDigest) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[24]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2372,7 +2480,7 @@ func (x *ShardDigest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardDigest.ProtoReflect.Descriptor instead.
 func (*ShardDigest) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{24}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ShardDigest) GetShard() uint32 {
@@ -2405,7 +2513,7 @@ type GetShardDigestsResponse struct {
 
 func (x *GetShardDigestsResponse) Reset() {
 	*x = GetShardDigestsResponse{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[25]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2417,7 +2525,7 @@ func (x *GetShardDigestsResponse) String() string {
 func (*GetShardDigestsResponse) ProtoMessage() {}
 
 func (x *GetShardDigestsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[25]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2430,7 +2538,7 @@ func (x *GetShardDigestsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetShardDigestsResponse.ProtoReflect.Descriptor instead.
 func (*GetShardDigestsResponse) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{25}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *GetShardDigestsResponse) GetDigests() []*ShardDigest {
@@ -2451,7 +2559,7 @@ type ClearLostStateRequest struct {
 
 func (x *ClearLostStateRequest) Reset() {
 	*x = ClearLostStateRequest{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[26]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2463,7 +2571,7 @@ func (x *ClearLostStateRequest) String() string {
 func (*ClearLostStateRequest) ProtoMessage() {}
 
 func (x *ClearLostStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[26]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2476,7 +2584,7 @@ func (x *ClearLostStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClearLostStateRequest.ProtoReflect.Descriptor instead.
 func (*ClearLostStateRequest) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{26}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ClearLostStateRequest) GetNode() string {
@@ -2502,7 +2610,7 @@ type ClearLostStateResponse struct {
 
 func (x *ClearLostStateResponse) Reset() {
 	*x = ClearLostStateResponse{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[27]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2514,7 +2622,7 @@ func (x *ClearLostStateResponse) String() string {
 func (*ClearLostStateResponse) ProtoMessage() {}
 
 func (x *ClearLostStateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[27]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2527,7 +2635,7 @@ func (x *ClearLostStateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClearLostStateResponse.ProtoReflect.Descriptor instead.
 func (*ClearLostStateResponse) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{27}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ClearLostStateResponse) GetNodes() []string {
@@ -2548,7 +2656,7 @@ type TrustDisksRequest struct {
 
 func (x *TrustDisksRequest) Reset() {
 	*x = TrustDisksRequest{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[28]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2560,7 +2668,7 @@ func (x *TrustDisksRequest) String() string {
 func (*TrustDisksRequest) ProtoMessage() {}
 
 func (x *TrustDisksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[28]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2573,7 +2681,7 @@ func (x *TrustDisksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrustDisksRequest.ProtoReflect.Descriptor instead.
 func (*TrustDisksRequest) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{28}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *TrustDisksRequest) GetNode() string {
@@ -2601,7 +2709,7 @@ type TrustDisksResponse struct {
 
 func (x *TrustDisksResponse) Reset() {
 	*x = TrustDisksResponse{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[29]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2613,7 +2721,7 @@ func (x *TrustDisksResponse) String() string {
 func (*TrustDisksResponse) ProtoMessage() {}
 
 func (x *TrustDisksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[29]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2626,7 +2734,7 @@ func (x *TrustDisksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrustDisksResponse.ProtoReflect.Descriptor instead.
 func (*TrustDisksResponse) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{29}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *TrustDisksResponse) GetNodes() []string {
@@ -2652,7 +2760,7 @@ type InstallMapRequest struct {
 
 func (x *InstallMapRequest) Reset() {
 	*x = InstallMapRequest{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[30]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2664,7 +2772,7 @@ func (x *InstallMapRequest) String() string {
 func (*InstallMapRequest) ProtoMessage() {}
 
 func (x *InstallMapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[30]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2677,7 +2785,7 @@ func (x *InstallMapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InstallMapRequest.ProtoReflect.Descriptor instead.
 func (*InstallMapRequest) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{30}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *InstallMapRequest) GetEncodedMap() []byte {
@@ -2695,7 +2803,7 @@ type InstallMapResponse struct {
 
 func (x *InstallMapResponse) Reset() {
 	*x = InstallMapResponse{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[31]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2707,7 +2815,7 @@ func (x *InstallMapResponse) String() string {
 func (*InstallMapResponse) ProtoMessage() {}
 
 func (x *InstallMapResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[31]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2720,7 +2828,7 @@ func (x *InstallMapResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InstallMapResponse.ProtoReflect.Descriptor instead.
 func (*InstallMapResponse) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{31}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{32}
 }
 
 // PaymentStatus describes the money that is in no key. Amounts stop at the largest int64.
@@ -2746,7 +2854,7 @@ type PaymentStatus struct {
 
 func (x *PaymentStatus) Reset() {
 	*x = PaymentStatus{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[32]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2758,7 +2866,7 @@ func (x *PaymentStatus) String() string {
 func (*PaymentStatus) ProtoMessage() {}
 
 func (x *PaymentStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[32]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2771,7 +2879,7 @@ func (x *PaymentStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PaymentStatus.ProtoReflect.Descriptor instead.
 func (*PaymentStatus) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{32}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *PaymentStatus) GetHoldCount() int64 {
@@ -2911,7 +3019,7 @@ const file_wqkv_v1_admin_proto_rawDesc = "" +
 	"reportedBy\x12)\n" +
 	"\x10intended_members\x18\x15 \x03(\tR\x0fintendedMembers\x12\x1c\n" +
 	"\trestoring\x18\x16 \x01(\bR\trestoring\x122\n" +
-	"\bpayments\x18\x17 \x01(\v2\x16.wqkv.v1.PaymentStatusR\bpayments\"\xd2\x01\n" +
+	"\bpayments\x18\x17 \x01(\v2\x16.wqkv.v1.PaymentStatusR\bpayments\"\xff\x01\n" +
 	"\n" +
 	"PeerHealth\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x16\n" +
@@ -2920,12 +3028,18 @@ const file_wqkv_v1_admin_proto_rawDesc = "" +
 	"\rround_trip_ms\x18\x04 \x01(\x01R\vroundTripMs\x12\x19\n" +
 	"\bflush_ms\x18\x05 \x01(\x01R\aflushMs\x12\x1c\n" +
 	"\tprobation\x18\x06 \x01(\bR\tprobation\x12%\n" +
-	"\x0efaulty_seconds\x18\a \x01(\x01R\rfaultySeconds\"n\n" +
+	"\x0efaulty_seconds\x18\a \x01(\x01R\rfaultySeconds\x12+\n" +
+	"\x11probation_seconds\x18\b \x01(\x01R\x10probationSeconds\"k\n" +
+	"\vSuppression\x12\x16\n" +
+	"\x06change\x18\x01 \x01(\tR\x06change\x12\x12\n" +
+	"\x04node\x18\x02 \x01(\tR\x04node\x12\x16\n" +
+	"\x06shards\x18\x03 \x03(\rR\x06shards\x12\x18\n" +
+	"\aseconds\x18\x04 \x01(\x01R\aseconds\"n\n" +
 	"\x14GetNodeStatusRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12!\n" +
 	"\fleaders_only\x18\x02 \x01(\bR\vleadersOnly\x12\x1f\n" +
 	"\vevent_limit\x18\x03 \x01(\rR\n" +
-	"eventLimit\"\xc6\x05\n" +
+	"eventLimit\"\x80\x06\n" +
 	"\n" +
 	"NodeStatus\x12%\n" +
 	"\x04info\x18\x01 \x01(\v2\x11.wqkv.v1.NodeInfoR\x04info\x12,\n" +
@@ -2946,13 +3060,14 @@ const file_wqkv_v1_admin_proto_rawDesc = "" +
 	"haltReason\x12%\n" +
 	"\x0eawaited_voters\x18\x0e \x03(\tR\rawaitedVoters\x12!\n" +
 	"\x04load\x18\x0f \x01(\v2\r.wqkv.v1.LoadR\x04load\x12&\n" +
-	"\x06events\x18\x10 \x03(\v2\x0e.wqkv.v1.EventR\x06events\x1a;\n" +
+	"\x06events\x18\x10 \x03(\v2\x0e.wqkv.v1.EventR\x06events\x128\n" +
+	"\fsuppressions\x18\x11 \x03(\v2\x14.wqkv.v1.SuppressionR\fsuppressions\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"g\n" +
 	"\x17GetClusterStatusRequest\x12%\n" +
 	"\x0einclude_shards\x18\x01 \x01(\bR\rincludeShards\x12%\n" +
-	"\x0einclude_events\x18\x02 \x01(\bR\rincludeEvents\"\x8c\a\n" +
+	"\x0einclude_events\x18\x02 \x01(\bR\rincludeEvents\"\xf3\a\n" +
 	"\vNodeSummary\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -2985,7 +3100,9 @@ const file_wqkv_v1_admin_proto_rawDesc = "" +
 	"\x0ebinary_version\x18\x19 \x01(\tR\rbinaryVersion\x120\n" +
 	"\x14max_protocol_version\x18\x1a \x01(\rR\x12maxProtocolVersion\x12%\n" +
 	"\x0efaulty_seconds\x18\x1b \x01(\x01R\rfaultySeconds\x12!\n" +
-	"\x04load\x18\x1c \x01(\v2\r.wqkv.v1.LoadR\x04load\"\xb1\x06\n" +
+	"\x04load\x18\x1c \x01(\v2\r.wqkv.v1.LoadR\x04load\x12+\n" +
+	"\x11probation_seconds\x18\x1d \x01(\x01R\x10probationSeconds\x128\n" +
+	"\fsuppressions\x18\x1e \x03(\v2\x14.wqkv.v1.SuppressionR\fsuppressions\"\xb1\x06\n" +
 	"\rClusterStatus\x12!\n" +
 	"\fcluster_name\x18\x01 \x01(\tR\vclusterName\x12\x1d\n" +
 	"\n" +
@@ -3128,7 +3245,7 @@ func file_wqkv_v1_admin_proto_rawDescGZIP() []byte {
 	return file_wqkv_v1_admin_proto_rawDescData
 }
 
-var file_wqkv_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_wqkv_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
 var file_wqkv_v1_admin_proto_goTypes = []any{
 	(*ClusterSettings)(nil),         // 0: wqkv.v1.ClusterSettings
 	(*GetNodeInfoRequest)(nil),      // 1: wqkv.v1.GetNodeInfoRequest
@@ -3138,106 +3255,109 @@ var file_wqkv_v1_admin_proto_goTypes = []any{
 	(*Member)(nil),                  // 5: wqkv.v1.Member
 	(*ShardStatus)(nil),             // 6: wqkv.v1.ShardStatus
 	(*PeerHealth)(nil),              // 7: wqkv.v1.PeerHealth
-	(*GetNodeStatusRequest)(nil),    // 8: wqkv.v1.GetNodeStatusRequest
-	(*NodeStatus)(nil),              // 9: wqkv.v1.NodeStatus
-	(*GetClusterStatusRequest)(nil), // 10: wqkv.v1.GetClusterStatusRequest
-	(*NodeSummary)(nil),             // 11: wqkv.v1.NodeSummary
-	(*ClusterStatus)(nil),           // 12: wqkv.v1.ClusterStatus
-	(*ShowShardRequest)(nil),        // 13: wqkv.v1.ShowShardRequest
-	(*ReweightRequest)(nil),         // 14: wqkv.v1.ReweightRequest
-	(*AddNodesRequest)(nil),         // 15: wqkv.v1.AddNodesRequest
-	(*DrainNodeRequest)(nil),        // 16: wqkv.v1.DrainNodeRequest
-	(*RemoveNodeRequest)(nil),       // 17: wqkv.v1.RemoveNodeRequest
-	(*ReplaceNodeRequest)(nil),      // 18: wqkv.v1.ReplaceNodeRequest
-	(*MembershipResponse)(nil),      // 19: wqkv.v1.MembershipResponse
-	(*SetFaultRequest)(nil),         // 20: wqkv.v1.SetFaultRequest
-	(*DurationRange)(nil),           // 21: wqkv.v1.DurationRange
-	(*SetFaultResponse)(nil),        // 22: wqkv.v1.SetFaultResponse
-	(*GetShardDigestsRequest)(nil),  // 23: wqkv.v1.GetShardDigestsRequest
-	(*ShardDigest)(nil),             // 24: wqkv.v1.ShardDigest
-	(*GetShardDigestsResponse)(nil), // 25: wqkv.v1.GetShardDigestsResponse
-	(*ClearLostStateRequest)(nil),   // 26: wqkv.v1.ClearLostStateRequest
-	(*ClearLostStateResponse)(nil),  // 27: wqkv.v1.ClearLostStateResponse
-	(*TrustDisksRequest)(nil),       // 28: wqkv.v1.TrustDisksRequest
-	(*TrustDisksResponse)(nil),      // 29: wqkv.v1.TrustDisksResponse
-	(*InstallMapRequest)(nil),       // 30: wqkv.v1.InstallMapRequest
-	(*InstallMapResponse)(nil),      // 31: wqkv.v1.InstallMapResponse
-	(*PaymentStatus)(nil),           // 32: wqkv.v1.PaymentStatus
-	nil,                             // 33: wqkv.v1.InitResponse.OmittedAddressesEntry
-	nil,                             // 34: wqkv.v1.NodeStatus.CountersEntry
-	nil,                             // 35: wqkv.v1.SetFaultRequest.LinkDelaysEntry
-	(*durationpb.Duration)(nil),     // 36: google.protobuf.Duration
-	(*Load)(nil),                    // 37: wqkv.v1.Load
-	(*Event)(nil),                   // 38: wqkv.v1.Event
+	(*Suppression)(nil),             // 8: wqkv.v1.Suppression
+	(*GetNodeStatusRequest)(nil),    // 9: wqkv.v1.GetNodeStatusRequest
+	(*NodeStatus)(nil),              // 10: wqkv.v1.NodeStatus
+	(*GetClusterStatusRequest)(nil), // 11: wqkv.v1.GetClusterStatusRequest
+	(*NodeSummary)(nil),             // 12: wqkv.v1.NodeSummary
+	(*ClusterStatus)(nil),           // 13: wqkv.v1.ClusterStatus
+	(*ShowShardRequest)(nil),        // 14: wqkv.v1.ShowShardRequest
+	(*ReweightRequest)(nil),         // 15: wqkv.v1.ReweightRequest
+	(*AddNodesRequest)(nil),         // 16: wqkv.v1.AddNodesRequest
+	(*DrainNodeRequest)(nil),        // 17: wqkv.v1.DrainNodeRequest
+	(*RemoveNodeRequest)(nil),       // 18: wqkv.v1.RemoveNodeRequest
+	(*ReplaceNodeRequest)(nil),      // 19: wqkv.v1.ReplaceNodeRequest
+	(*MembershipResponse)(nil),      // 20: wqkv.v1.MembershipResponse
+	(*SetFaultRequest)(nil),         // 21: wqkv.v1.SetFaultRequest
+	(*DurationRange)(nil),           // 22: wqkv.v1.DurationRange
+	(*SetFaultResponse)(nil),        // 23: wqkv.v1.SetFaultResponse
+	(*GetShardDigestsRequest)(nil),  // 24: wqkv.v1.GetShardDigestsRequest
+	(*ShardDigest)(nil),             // 25: wqkv.v1.ShardDigest
+	(*GetShardDigestsResponse)(nil), // 26: wqkv.v1.GetShardDigestsResponse
+	(*ClearLostStateRequest)(nil),   // 27: wqkv.v1.ClearLostStateRequest
+	(*ClearLostStateResponse)(nil),  // 28: wqkv.v1.ClearLostStateResponse
+	(*TrustDisksRequest)(nil),       // 29: wqkv.v1.TrustDisksRequest
+	(*TrustDisksResponse)(nil),      // 30: wqkv.v1.TrustDisksResponse
+	(*InstallMapRequest)(nil),       // 31: wqkv.v1.InstallMapRequest
+	(*InstallMapResponse)(nil),      // 32: wqkv.v1.InstallMapResponse
+	(*PaymentStatus)(nil),           // 33: wqkv.v1.PaymentStatus
+	nil,                             // 34: wqkv.v1.InitResponse.OmittedAddressesEntry
+	nil,                             // 35: wqkv.v1.NodeStatus.CountersEntry
+	nil,                             // 36: wqkv.v1.SetFaultRequest.LinkDelaysEntry
+	(*durationpb.Duration)(nil),     // 37: google.protobuf.Duration
+	(*Load)(nil),                    // 38: wqkv.v1.Load
+	(*Event)(nil),                   // 39: wqkv.v1.Event
 }
 var file_wqkv_v1_admin_proto_depIdxs = []int32{
-	36, // 0: wqkv.v1.ClusterSettings.request_retention:type_name -> google.protobuf.Duration
-	36, // 1: wqkv.v1.ClusterSettings.rebuild_delay:type_name -> google.protobuf.Duration
-	36, // 2: wqkv.v1.ClusterSettings.idempotency_retention:type_name -> google.protobuf.Duration
+	37, // 0: wqkv.v1.ClusterSettings.request_retention:type_name -> google.protobuf.Duration
+	37, // 1: wqkv.v1.ClusterSettings.rebuild_delay:type_name -> google.protobuf.Duration
+	37, // 2: wqkv.v1.ClusterSettings.idempotency_retention:type_name -> google.protobuf.Duration
 	0,  // 3: wqkv.v1.InitRequest.settings:type_name -> wqkv.v1.ClusterSettings
 	0,  // 4: wqkv.v1.InitResponse.settings:type_name -> wqkv.v1.ClusterSettings
-	33, // 5: wqkv.v1.InitResponse.omitted_addresses:type_name -> wqkv.v1.InitResponse.OmittedAddressesEntry
+	34, // 5: wqkv.v1.InitResponse.omitted_addresses:type_name -> wqkv.v1.InitResponse.OmittedAddressesEntry
 	5,  // 6: wqkv.v1.ShardStatus.members:type_name -> wqkv.v1.Member
 	5,  // 7: wqkv.v1.ShardStatus.previous_members:type_name -> wqkv.v1.Member
-	32, // 8: wqkv.v1.ShardStatus.payments:type_name -> wqkv.v1.PaymentStatus
+	33, // 8: wqkv.v1.ShardStatus.payments:type_name -> wqkv.v1.PaymentStatus
 	2,  // 9: wqkv.v1.NodeStatus.info:type_name -> wqkv.v1.NodeInfo
 	6,  // 10: wqkv.v1.NodeStatus.shards:type_name -> wqkv.v1.ShardStatus
 	7,  // 11: wqkv.v1.NodeStatus.peers:type_name -> wqkv.v1.PeerHealth
-	34, // 12: wqkv.v1.NodeStatus.counters:type_name -> wqkv.v1.NodeStatus.CountersEntry
-	37, // 13: wqkv.v1.NodeStatus.load:type_name -> wqkv.v1.Load
-	38, // 14: wqkv.v1.NodeStatus.events:type_name -> wqkv.v1.Event
-	37, // 15: wqkv.v1.NodeSummary.load:type_name -> wqkv.v1.Load
-	0,  // 16: wqkv.v1.ClusterStatus.settings:type_name -> wqkv.v1.ClusterSettings
-	11, // 17: wqkv.v1.ClusterStatus.nodes:type_name -> wqkv.v1.NodeSummary
-	6,  // 18: wqkv.v1.ClusterStatus.shards:type_name -> wqkv.v1.ShardStatus
-	37, // 19: wqkv.v1.ClusterStatus.load:type_name -> wqkv.v1.Load
-	38, // 20: wqkv.v1.ClusterStatus.events:type_name -> wqkv.v1.Event
-	32, // 21: wqkv.v1.ClusterStatus.payments:type_name -> wqkv.v1.PaymentStatus
-	5,  // 22: wqkv.v1.ReweightRequest.members:type_name -> wqkv.v1.Member
-	36, // 23: wqkv.v1.SetFaultRequest.network_delay:type_name -> google.protobuf.Duration
-	36, // 24: wqkv.v1.SetFaultRequest.disk_delay:type_name -> google.protobuf.Duration
-	35, // 25: wqkv.v1.SetFaultRequest.link_delays:type_name -> wqkv.v1.SetFaultRequest.LinkDelaysEntry
-	21, // 26: wqkv.v1.SetFaultRequest.stall_duration:type_name -> wqkv.v1.DurationRange
-	21, // 27: wqkv.v1.SetFaultRequest.late_delay:type_name -> wqkv.v1.DurationRange
-	36, // 28: wqkv.v1.DurationRange.min:type_name -> google.protobuf.Duration
-	36, // 29: wqkv.v1.DurationRange.max:type_name -> google.protobuf.Duration
-	24, // 30: wqkv.v1.GetShardDigestsResponse.digests:type_name -> wqkv.v1.ShardDigest
-	36, // 31: wqkv.v1.SetFaultRequest.LinkDelaysEntry.value:type_name -> google.protobuf.Duration
-	1,  // 32: wqkv.v1.Admin.GetNodeInfo:input_type -> wqkv.v1.GetNodeInfoRequest
-	3,  // 33: wqkv.v1.Admin.Init:input_type -> wqkv.v1.InitRequest
-	8,  // 34: wqkv.v1.Admin.GetNodeStatus:input_type -> wqkv.v1.GetNodeStatusRequest
-	10, // 35: wqkv.v1.Admin.GetClusterStatus:input_type -> wqkv.v1.GetClusterStatusRequest
-	13, // 36: wqkv.v1.Admin.ShowShard:input_type -> wqkv.v1.ShowShardRequest
-	14, // 37: wqkv.v1.Admin.Reweight:input_type -> wqkv.v1.ReweightRequest
-	15, // 38: wqkv.v1.Admin.AddNodes:input_type -> wqkv.v1.AddNodesRequest
-	16, // 39: wqkv.v1.Admin.DrainNode:input_type -> wqkv.v1.DrainNodeRequest
-	17, // 40: wqkv.v1.Admin.RemoveNode:input_type -> wqkv.v1.RemoveNodeRequest
-	18, // 41: wqkv.v1.Admin.ReplaceNode:input_type -> wqkv.v1.ReplaceNodeRequest
-	20, // 42: wqkv.v1.Admin.SetFault:input_type -> wqkv.v1.SetFaultRequest
-	23, // 43: wqkv.v1.Admin.GetShardDigests:input_type -> wqkv.v1.GetShardDigestsRequest
-	26, // 44: wqkv.v1.Admin.ClearLostState:input_type -> wqkv.v1.ClearLostStateRequest
-	28, // 45: wqkv.v1.Admin.TrustDisks:input_type -> wqkv.v1.TrustDisksRequest
-	30, // 46: wqkv.v1.Admin.InstallMap:input_type -> wqkv.v1.InstallMapRequest
-	2,  // 47: wqkv.v1.Admin.GetNodeInfo:output_type -> wqkv.v1.NodeInfo
-	4,  // 48: wqkv.v1.Admin.Init:output_type -> wqkv.v1.InitResponse
-	9,  // 49: wqkv.v1.Admin.GetNodeStatus:output_type -> wqkv.v1.NodeStatus
-	12, // 50: wqkv.v1.Admin.GetClusterStatus:output_type -> wqkv.v1.ClusterStatus
-	6,  // 51: wqkv.v1.Admin.ShowShard:output_type -> wqkv.v1.ShardStatus
-	6,  // 52: wqkv.v1.Admin.Reweight:output_type -> wqkv.v1.ShardStatus
-	19, // 53: wqkv.v1.Admin.AddNodes:output_type -> wqkv.v1.MembershipResponse
-	19, // 54: wqkv.v1.Admin.DrainNode:output_type -> wqkv.v1.MembershipResponse
-	19, // 55: wqkv.v1.Admin.RemoveNode:output_type -> wqkv.v1.MembershipResponse
-	19, // 56: wqkv.v1.Admin.ReplaceNode:output_type -> wqkv.v1.MembershipResponse
-	22, // 57: wqkv.v1.Admin.SetFault:output_type -> wqkv.v1.SetFaultResponse
-	25, // 58: wqkv.v1.Admin.GetShardDigests:output_type -> wqkv.v1.GetShardDigestsResponse
-	27, // 59: wqkv.v1.Admin.ClearLostState:output_type -> wqkv.v1.ClearLostStateResponse
-	29, // 60: wqkv.v1.Admin.TrustDisks:output_type -> wqkv.v1.TrustDisksResponse
-	31, // 61: wqkv.v1.Admin.InstallMap:output_type -> wqkv.v1.InstallMapResponse
-	47, // [47:62] is the sub-list for method output_type
-	32, // [32:47] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	35, // 12: wqkv.v1.NodeStatus.counters:type_name -> wqkv.v1.NodeStatus.CountersEntry
+	38, // 13: wqkv.v1.NodeStatus.load:type_name -> wqkv.v1.Load
+	39, // 14: wqkv.v1.NodeStatus.events:type_name -> wqkv.v1.Event
+	8,  // 15: wqkv.v1.NodeStatus.suppressions:type_name -> wqkv.v1.Suppression
+	38, // 16: wqkv.v1.NodeSummary.load:type_name -> wqkv.v1.Load
+	8,  // 17: wqkv.v1.NodeSummary.suppressions:type_name -> wqkv.v1.Suppression
+	0,  // 18: wqkv.v1.ClusterStatus.settings:type_name -> wqkv.v1.ClusterSettings
+	12, // 19: wqkv.v1.ClusterStatus.nodes:type_name -> wqkv.v1.NodeSummary
+	6,  // 20: wqkv.v1.ClusterStatus.shards:type_name -> wqkv.v1.ShardStatus
+	38, // 21: wqkv.v1.ClusterStatus.load:type_name -> wqkv.v1.Load
+	39, // 22: wqkv.v1.ClusterStatus.events:type_name -> wqkv.v1.Event
+	33, // 23: wqkv.v1.ClusterStatus.payments:type_name -> wqkv.v1.PaymentStatus
+	5,  // 24: wqkv.v1.ReweightRequest.members:type_name -> wqkv.v1.Member
+	37, // 25: wqkv.v1.SetFaultRequest.network_delay:type_name -> google.protobuf.Duration
+	37, // 26: wqkv.v1.SetFaultRequest.disk_delay:type_name -> google.protobuf.Duration
+	36, // 27: wqkv.v1.SetFaultRequest.link_delays:type_name -> wqkv.v1.SetFaultRequest.LinkDelaysEntry
+	22, // 28: wqkv.v1.SetFaultRequest.stall_duration:type_name -> wqkv.v1.DurationRange
+	22, // 29: wqkv.v1.SetFaultRequest.late_delay:type_name -> wqkv.v1.DurationRange
+	37, // 30: wqkv.v1.DurationRange.min:type_name -> google.protobuf.Duration
+	37, // 31: wqkv.v1.DurationRange.max:type_name -> google.protobuf.Duration
+	25, // 32: wqkv.v1.GetShardDigestsResponse.digests:type_name -> wqkv.v1.ShardDigest
+	37, // 33: wqkv.v1.SetFaultRequest.LinkDelaysEntry.value:type_name -> google.protobuf.Duration
+	1,  // 34: wqkv.v1.Admin.GetNodeInfo:input_type -> wqkv.v1.GetNodeInfoRequest
+	3,  // 35: wqkv.v1.Admin.Init:input_type -> wqkv.v1.InitRequest
+	9,  // 36: wqkv.v1.Admin.GetNodeStatus:input_type -> wqkv.v1.GetNodeStatusRequest
+	11, // 37: wqkv.v1.Admin.GetClusterStatus:input_type -> wqkv.v1.GetClusterStatusRequest
+	14, // 38: wqkv.v1.Admin.ShowShard:input_type -> wqkv.v1.ShowShardRequest
+	15, // 39: wqkv.v1.Admin.Reweight:input_type -> wqkv.v1.ReweightRequest
+	16, // 40: wqkv.v1.Admin.AddNodes:input_type -> wqkv.v1.AddNodesRequest
+	17, // 41: wqkv.v1.Admin.DrainNode:input_type -> wqkv.v1.DrainNodeRequest
+	18, // 42: wqkv.v1.Admin.RemoveNode:input_type -> wqkv.v1.RemoveNodeRequest
+	19, // 43: wqkv.v1.Admin.ReplaceNode:input_type -> wqkv.v1.ReplaceNodeRequest
+	21, // 44: wqkv.v1.Admin.SetFault:input_type -> wqkv.v1.SetFaultRequest
+	24, // 45: wqkv.v1.Admin.GetShardDigests:input_type -> wqkv.v1.GetShardDigestsRequest
+	27, // 46: wqkv.v1.Admin.ClearLostState:input_type -> wqkv.v1.ClearLostStateRequest
+	29, // 47: wqkv.v1.Admin.TrustDisks:input_type -> wqkv.v1.TrustDisksRequest
+	31, // 48: wqkv.v1.Admin.InstallMap:input_type -> wqkv.v1.InstallMapRequest
+	2,  // 49: wqkv.v1.Admin.GetNodeInfo:output_type -> wqkv.v1.NodeInfo
+	4,  // 50: wqkv.v1.Admin.Init:output_type -> wqkv.v1.InitResponse
+	10, // 51: wqkv.v1.Admin.GetNodeStatus:output_type -> wqkv.v1.NodeStatus
+	13, // 52: wqkv.v1.Admin.GetClusterStatus:output_type -> wqkv.v1.ClusterStatus
+	6,  // 53: wqkv.v1.Admin.ShowShard:output_type -> wqkv.v1.ShardStatus
+	6,  // 54: wqkv.v1.Admin.Reweight:output_type -> wqkv.v1.ShardStatus
+	20, // 55: wqkv.v1.Admin.AddNodes:output_type -> wqkv.v1.MembershipResponse
+	20, // 56: wqkv.v1.Admin.DrainNode:output_type -> wqkv.v1.MembershipResponse
+	20, // 57: wqkv.v1.Admin.RemoveNode:output_type -> wqkv.v1.MembershipResponse
+	20, // 58: wqkv.v1.Admin.ReplaceNode:output_type -> wqkv.v1.MembershipResponse
+	23, // 59: wqkv.v1.Admin.SetFault:output_type -> wqkv.v1.SetFaultResponse
+	26, // 60: wqkv.v1.Admin.GetShardDigests:output_type -> wqkv.v1.GetShardDigestsResponse
+	28, // 61: wqkv.v1.Admin.ClearLostState:output_type -> wqkv.v1.ClearLostStateResponse
+	30, // 62: wqkv.v1.Admin.TrustDisks:output_type -> wqkv.v1.TrustDisksResponse
+	32, // 63: wqkv.v1.Admin.InstallMap:output_type -> wqkv.v1.InstallMapResponse
+	49, // [49:64] is the sub-list for method output_type
+	34, // [34:49] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_wqkv_v1_admin_proto_init() }
@@ -3247,11 +3367,11 @@ func file_wqkv_v1_admin_proto_init() {
 	}
 	file_wqkv_v1_kv_proto_init()
 	file_wqkv_v1_monitoring_proto_init()
-	file_wqkv_v1_admin_proto_msgTypes[13].OneofWrappers = []any{
+	file_wqkv_v1_admin_proto_msgTypes[14].OneofWrappers = []any{
 		(*ShowShardRequest_Key)(nil),
 		(*ShowShardRequest_Shard)(nil),
 	}
-	file_wqkv_v1_admin_proto_msgTypes[14].OneofWrappers = []any{
+	file_wqkv_v1_admin_proto_msgTypes[15].OneofWrappers = []any{
 		(*ReweightRequest_Key)(nil),
 		(*ReweightRequest_Shard)(nil),
 	}
@@ -3261,7 +3381,7 @@ func file_wqkv_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wqkv_v1_admin_proto_rawDesc), len(file_wqkv_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   36,
+			NumMessages:   37,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -111,6 +111,7 @@ func (e *Engine) observeVerdict(id quorum.NodeID) {
 
 func (e *Engine) getPeerStatus(id quorum.NodeID) PeerStatus {
 	status := PeerStatus{Node: id, Verdict: e.monitor.GetVerdict(id)}
+	status.RemainingProbation = max(status.Verdict.ProbationEnd-e.now.Monotonic, 0)
 	if fault, isObserved := e.events.faults[id]; isObserved {
 		status.FaultDuration = e.now.Monotonic - fault.startedAt
 	} else if status.Verdict.State != health.Healthy {

@@ -16,6 +16,8 @@ type planningState struct {
 	isQueuedForPlanning, isLed bool
 	// planAt is zero after an input.
 	planAt time.Duration
+	// repeatRemovalsAt is when the replaced members are next told that they are no members.
+	repeatRemovalsAt time.Duration
 	// seenTable is the newest table that the planner knows of.
 	seenTable quorum.Table
 	// followedLeader is the last leader other than this node.
@@ -86,6 +88,7 @@ func (e *Engine) planShard(hosted *hostedShard) time.Duration {
 	if e.shuttingDown || hosted.IsChanging() || !hosted.HasCommittedInTerm() {
 		return 0
 	}
+	e.repeatRemovals(hosted)
 	view := &e.scratch.view
 	view.ID, view.Policy, view.PreviousLeader, view.DataBytes = hosted.GetShard(), hosted.GetPolicy(), hosted.followedLeader, hosted.EstimateDataBytes()
 	view.Table, view.Manual, view.TableAge = hosted.GetTable()
@@ -104,6 +107,20 @@ func (e *Engine) planShard(hosted *hostedShard) time.Duration {
 		e.markDirty(hosted)
 	}
 	return e.planner.GetRecheckTime(view.ID)
+}
+
+// repeatRemovals keeps a wiped node from awaiting a replica whose return is suppressed, which would fail its startup check.
+func (e *Engine) repeatRemovals(hosted *hostedShard) {
+	const interval = time.Second
+	replaced := e.planner.GetReplacedMembers(hosted.GetShard())
+	if len(replaced) == 0 || !isDue(&hosted.repeatRemovalsAt, e.now.Monotonic, interval) {
+		return
+	}
+	for _, node := range replaced {
+		if e.monitor.GetVerdict(node).State != health.Down {
+			hosted.RepeatRemoval(node)
+		}
+	}
 }
 
 // Reweight starts an operator's change of votes on the shard's leader, and returns the new epoch.

@@ -7,6 +7,7 @@ import (
 
 	"bunting.example/wqkv/internal/core/health"
 	"bunting.example/wqkv/internal/core/kv"
+	"bunting.example/wqkv/internal/core/planner"
 	"bunting.example/wqkv/internal/core/quorum"
 	"bunting.example/wqkv/internal/core/replica"
 	"bunting.example/wqkv/internal/core/shard"
@@ -29,6 +30,15 @@ type PeerStatus struct {
 	Verdict health.Verdict
 	// FaultDuration is the time since Verdict was last Healthy.
 	FaultDuration time.Duration
+	// RemainingProbation is the least time until Verdict.Probation ends.
+	RemainingProbation time.Duration
+}
+
+// Suppression is a change of a led shard that waits for Remaining.
+type Suppression struct {
+	planner.Suppression
+	Shard     quorum.ShardID
+	Remaining time.Duration
 }
 
 // Counters count events since the node started.
@@ -48,6 +58,7 @@ type Status struct {
 	Shards []ShardStatus
 	// AwaitedReplicas counts the replicas that the map assigns to this node and that have not arrived.
 	AwaitedReplicas int
+	Suppressions    []Suppression
 	// Peers includes this node.
 	Peers    []PeerStatus
 	Counters Counters
@@ -82,6 +93,9 @@ func (e *Engine) GetStatus() Status {
 	for _, hosted := range e.shardList {
 		if hosted.HasData() {
 			status.Shards = append(status.Shards, hosted.GetStatus())
+		}
+		if suppression := e.planner.GetSuppression(hosted.GetShard()); suppression.Until > e.now.Monotonic {
+			status.Suppressions = append(status.Suppressions, Suppression{suppression, hosted.GetShard(), suppression.Until - e.now.Monotonic})
 		}
 	}
 	for _, peer := range e.peerList {

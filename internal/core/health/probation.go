@@ -7,35 +7,33 @@ package health
 import (
 	"strings"
 	"time"
+
+	"bunting.example/wqkv/internal/core/damping"
 )
 
-const (
-	// A fault that is not sustained starts a probation shorter by this factor.
-	transientProbationDivisor = 8
-	// maxProbationFactor bounds the doubling.
-	maxProbationFactor = 8
-	// relapseFactor times the initial probation is the fault-free time that resets the doubling.
-	relapseFactor = 16
-)
+// shortProbation follows a fault that was neither sustained nor a verdict of Slow, and any fault of a node's readiness.
+const shortProbation = 2 * time.Second
 
-// backoff is a probation that doubles if the fault returns soon after it has ended.
-// A fault during the probation only restarts it: that probation was long enough.
-type backoff struct {
-	duration, until time.Duration
+// probation is the fault-free time before a node returns. It doubles with each recent return,
+// so a fault during it only restarts it: that probation was long enough.
+type probation struct {
+	damper damping.Damper
+	until  time.Duration
+	// isPenalized is true if the end of this probation is a change that adds a penalty.
+	isPenalized bool
 }
 
-func (b *backoff) isRelapse(initial, faultStart time.Duration) bool {
-	return b.duration > 0 && faultStart <= b.until+relapseFactor*initial
+func (p *probation) start(initial time.Duration, isPenalized bool, now time.Duration) {
+	p.until, p.isPenalized = max(p.until, now+p.damper.ComputeBackoff(initial, now)), p.isPenalized || isPenalized
 }
 
-func (b *backoff) startProbation(initial, faultStart, now time.Duration) {
-	switch {
-	case !b.isRelapse(initial, faultStart):
-		b.duration = initial
-	case faultStart >= b.until:
-		b.duration = min(2*b.duration, maxProbationFactor*initial)
+// checkEnd reports whether a node that has no fault returns.
+func (p *probation) checkEnd(now time.Duration) bool {
+	if p.isPenalized && now >= p.until {
+		p.damper.AddPenalty(now)
+		p.isPenalized = false
 	}
-	b.until = now + b.duration
+	return now >= p.until
 }
 
 // faultHistory records a node's current or last fault, and the probation that follows.
@@ -46,25 +44,7 @@ type faultHistory struct {
 	// faultIgnored is true if the fault is no evidence against the peer: this node was
 	// isolated, or the peer had not connected yet. No probation follows.
 	faultIgnored, followsShutdown bool
-	// hasTailFault is true if the fault included one. lastShortTailEnd is the end of the last such fault that was not sustained.
-	hasTailFault         bool
-	lastShortTailEnd     time.Duration
-	sustained, transient backoff
-}
-
-// startTransientProbation follows a fault that was not sustained. A tail fault is so if it ends when the node's leaders
-// leave. If it also returns with them, they cause it, and each further return would only repeat it.
-func (h *faultHistory) startTransientProbation(initial, now time.Duration) {
-	previousUntil := h.transient.until
-	h.transient.startProbation(initial, h.faultStart, now)
-	h.transient.until = max(h.transient.until, previousUntil)
-	if !h.hasTailFault {
-		return
-	}
-	if h.lastShortTailEnd > 0 && h.faultStart >= previousUntil && h.faultStart-h.lastShortTailEnd < loadRelapseWindow {
-		h.transient.until = now + loadRelapseProbation
-	}
-	h.lastShortTailEnd = now
+	probation                     probation
 }
 
 // applyState updates node's verdict and reports whether its State changed.
@@ -80,7 +60,6 @@ func (m *Monitor) applyState(node *nodeState, state State, cause string, now tim
 			history.faultStart, history.diskFault, history.faultIgnored, history.followsShutdown = now, false, false, node.isShuttingDown
 			m.faultCounts[faultKind{isOwn: node == m.self, cause: cause}]++
 		}
-		history.hasTailFault = history.hasTailFault && previous.State != Healthy || node.tailFault.source != noTailSource
 		history.diskFault = history.diskFault || cause == causeSlowDisk
 		history.faultIgnored = state == Down && (history.faultIgnored || m.isolated || node.link.connectDeadline > 0)
 		verdict.Sustained = now-history.faultStart >= m.config.SustainedAfter
@@ -89,18 +68,13 @@ func (m *Monitor) applyState(node *nodeState, state State, cause string, now tim
 			verdict.Sustained = node.tailFault.isSustained || cause != tailCauses[node.tailFault.source] && now-verdict.Since >= m.config.SustainedAfter
 		}
 	case previous.State == Healthy || history.faultIgnored:
-	case previous.Sustained:
-		history.sustained.startProbation(m.config.Probation, history.faultStart, now)
+	case previous.Sustained || previous.State == Slow:
+		history.probation.start(m.config.Probation, !history.followsShutdown, now)
 	default:
-		history.startTransientProbation(m.config.Probation/transientProbationDivisor, now)
-		// Short faults must not let a sustained probation expire unnoticed.
-		if now < history.sustained.until {
-			history.sustained.until = now + history.sustained.duration
-		}
+		history.probation.start(shortProbation, false, now)
 	}
-	verdict.FaultStart, verdict.FollowsShutdown = history.faultStart, history.followsShutdown
-	verdict.Probation = state == Healthy &&
-		(now < max(history.sustained.until, history.transient.until) || node.declinesPromotion)
+	verdict.FaultStart, verdict.FollowsShutdown, verdict.ProbationEnd = history.faultStart, history.followsShutdown, history.probation.until
+	verdict.Probation = state == Healthy && (!history.probation.checkEnd(now) || node.declinesPromotion)
 	if state != previous.State || verdict.Sustained != previous.Sustained || verdict.Probation != previous.Probation {
 		m.generation++
 	}

@@ -24,10 +24,6 @@ const (
 	silenceReadinessTimeout = 760 * time.Millisecond
 	// downReadinessTimeout is for any mixture of causes. It exceeds the time that verdicts take to settle after such a delay.
 	downReadinessTimeout = 4 * time.Second
-
-	// A node returns after a fault-free probation, which doubles on a fault within readinessRelapseWindow of the last return.
-	minReadinessProbation, maxReadinessProbation = 2 * time.Second, 32 * time.Second
-	readinessRelapseWindow                       = time.Minute
 )
 
 // timedCondition measures how long something has been true.
@@ -53,8 +49,8 @@ type ReadinessJudge struct {
 	// wasSilent means that silent has been true since down began.
 	wasSilent bool
 
-	fault                              error
-	faultSeenAt, returnedAt, probation time.Duration
+	fault     error
+	probation probation
 }
 
 // peerCounts counts the peers by verdict.
@@ -95,22 +91,19 @@ func (j *ReadinessJudge) Observe(own Verdict, peers []Verdict, now time.Duration
 		return j.NoteFault(errors.New("this node's frames do not reach most of its peers in time"), now)
 	case j.silent.hasLasted(silenceReadinessTimeout, now), j.down.hasLasted(downReadinessTimeout, now), j.down.isTrue && j.fault != nil:
 		return j.NoteFault(fmt.Errorf("this node cannot reach %d of its %d peers", counts.down, len(peers)), now)
-	// While most peers have had faults too, probations could together empty the pool.
-	case j.fault != nil && (now-j.faultSeenAt >= j.probation || isMost(counts.unfit)):
-		j.fault, j.returnedAt = nil, now
+	case isMost(counts.unfit):
+		// While most peers have had faults too, probations could together empty the pool.
+		j.probation.until = min(j.probation.until, now)
+	}
+	if j.probation.checkEnd(now) {
+		j.fault = nil
 	}
 	return j.fault
 }
 
 // NoteFault records a fault that the caller has observed itself, and returns it.
 func (j *ReadinessJudge) NoteFault(fault error, now time.Duration) error {
-	switch {
-	case j.fault != nil:
-	case j.probation > 0 && now-j.returnedAt < readinessRelapseWindow:
-		j.probation = min(2*j.probation, maxReadinessProbation)
-	default:
-		j.probation = minReadinessProbation
-	}
-	j.fault, j.faultSeenAt = fault, now
+	j.fault = fault
+	j.probation.start(shortProbation, true, now)
 	return fault
 }

@@ -19,7 +19,7 @@ type Config struct {
 	// SustainedAfter is the duration after which a fault moves votes and starts the full probation.
 	// A garbage collection or a VM migration ends sooner.
 	SustainedAfter time.Duration
-	// Probation follows a sustained fault, and doubles on a relapse.
+	// Probation follows a sustained fault or a verdict of Slow, and doubles with each recent return.
 	Probation time.Duration
 }
 
@@ -93,10 +93,6 @@ const (
 	firstLevelLateness = 3 * time.Millisecond
 	// timerTolerance is the usual delay of a wake-up, which is no stall.
 	timerTolerance = 1500 * time.Microsecond
-	// A tail fault that returns with the node's leaders keeps them away for loadRelapseProbation.
-	// loadRelapseWindow covers that probation and the return that follows it.
-	loadRelapseProbation = 5 * time.Minute
-	loadRelapseWindow    = loadRelapseProbation + time.Minute
 )
 
 // Noise and load. journal/excused-lateness.md has the measurements.

@@ -28,6 +28,8 @@ type Verdict struct {
 	Sustained bool
 	// Probation is true for a node that is Healthy again but must not gain votes or leadership yet.
 	Probation bool
+	// ProbationEnd is the earliest time at which Probation ends.
+	ProbationEnd time.Duration
 	// FollowsShutdown is true if the current or last fault began after the node had announced its shutdown.
 	FollowsShutdown bool
 	// Since is the monotonic time at which State began.

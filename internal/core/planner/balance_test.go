@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"bunting.example/wqkv/internal/core/damping"
 	"bunting.example/wqkv/internal/core/placement"
 )
 
@@ -70,7 +71,7 @@ func TestHotShardMovesToAStrongNodeAndStays(t *testing.T) {
 				t.Errorf("leader of capacity %d after a failover, expected 7", s.getLeaderCapacity(hot))
 			}
 			s.FindNode(leader).Dead, hot.workRate = false, hot.workRate-hotWorkRate
-			s.runFor(changeWindow + time.Minute)
+			s.runFor(damping.Window + time.Minute)
 			s.expectIntendedState()
 		})
 	}

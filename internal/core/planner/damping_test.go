@@ -199,35 +199,39 @@ func BenchmarkPlan(b *testing.B) {
 	}
 }
 
-// startQueueingCell returns a cell with a node that queues while it leads and is fast once it does not, so a move would cause the next.
-func startQueueingCell(t *testing.T) (s *simulation, busy quorum.NodeID) {
-	s = startSimulation(t, buildNodes(0, 9, 3), placement.Settings{}, allMechanisms)
-	busy, random := s.Nodes[4].ID, rand.New(rand.NewPCG(1, 1))
-	s.LinkDelay = func(from, to quorum.NodeID) time.Duration {
-		if (from == busy || to == busy) && slices.ContainsFunc(s.shards, func(shard *modelShard) bool { return shard.leader == busy }) {
-			return 2*ms + time.Duration(random.ExpFloat64()*float64(4*ms))
-		}
-		return 0
-	}
-	return s, busy
-}
-
+// A node that queues while it leads is fast once it does not, so a move would cause the next.
 func TestQueueingMovesNoLeader(t *testing.T) {
-	s, busy := startQueueingCell(t)
-	s.planners[busy].SetResources(80, 1<<30)
-	for _, shard := range s.shards {
-		shard.workRate = 100
+	for _, busyPercent := range []uint8{0, 80} {
+		s := startSimulation(t, buildNodes(0, 9, 3), placement.Settings{}, allMechanisms)
+		busy, random := s.Nodes[4].ID, rand.New(rand.NewPCG(1, 1))
+		s.LinkDelay = func(from, to quorum.NodeID) time.Duration {
+			if (from == busy || to == busy) && slices.ContainsFunc(s.shards, func(shard *modelShard) bool { return shard.leader == busy }) {
+				return 2*ms + time.Duration(random.ExpFloat64()*float64(4*ms))
+			}
+			return 0
+		}
+		s.planners[busy].SetResources(busyPercent, 1<<30)
+		for _, shard := range s.shards {
+			shard.workRate = 100 * countIf(busyPercent > 0)
+		}
+		s.runFor(5 * time.Minute)
+		s.expectAtMost("reweights", 0, getReweightCount)
+		s.expectAtMost("handovers", 0, getHandoverCount)
+		s.expectIntendedState() // the model's elections are no handovers
 	}
-	s.runFor(5 * time.Minute)
-	s.expectAtMost("reweights", 0, getReweightCount)
-	s.expectAtMost("handovers", 0, getHandoverCount)
 }
 
-// If CPU use does not explain the queueing, it is a tail fault. The leaders leave, return once, and then stay away.
-func TestUnexplainedQueueingBouncesNoLeader(t *testing.T) {
-	s, busy := startQueueingCell(t)
-	s.runFor(5 * time.Minute)
-	s.expectAtMost("reweights", 0, getReweightCount)
-	s.expectAtMost("handovers", 1, getHandoverCount) // the model's elections remove the leaders, so this counts the returns
-	s.expectAtMost("leaders on the queueing node", 0, func(shard *modelShard) int { return countIf(shard.leader == busy) })
+func TestLeadershipReturnsLaterAfterEachTakeover(t *testing.T) {
+	s := startCell(t, 6, 1)
+	shard := s.shards[1]
+	preferred := shard.leader
+	for _, expected := range []time.Duration{10 * time.Second, 20 * time.Second, 40 * time.Second} {
+		s.setLeader(shard, shard.Table.Members[1].Node)
+		s.runFor(expected - time.Second)
+		if suppression := s.planners[shard.leader].GetSuppression(shard.ID); suppression.Change != changeLeadership || suppression.Node != preferred {
+			t.Fatalf("%+v is suppressed just before %v, expected the leadership of %d", suppression, expected, preferred)
+		}
+		s.runFor(3 * time.Second)
+		s.expectIntendedState()
+	}
 }

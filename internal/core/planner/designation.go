@@ -14,14 +14,14 @@ import (
 
 func (s *shardPlan) canBeDesignated(m *member) bool {
 	return m.class == classHealthy && m.ready && m.intended && m.isEligible && s.acceptsLoad(m) &&
-		(m.votes > 0 || len(s.members) <= len(s.intended) && !s.isManualInForce() && s.hasChangesLeft(2))
+		(m.votes > 0 || len(s.members) <= len(s.intended) && !s.isManualInForce() && !s.areVotesFixed())
 }
 
 // designateLeader returns the member that should lead, or nil, and marks the one that should have the extra vote.
 func (s *shardPlan) designateLeader() *member {
 	self, heaviest := findMember(s.members, s.self), s.findHeaviest()
 	// While the votes cannot move, the leadership moves alone.
-	areVotesFixed, designated := !s.hasChangesLeft(2), self
+	areVotesFixed, designated := s.areVotesFixed(), self
 	switch {
 	case heaviest != nil && !areVotesFixed && !s.attractsVotes(self, heaviest):
 		designated = heaviest

@@ -252,7 +252,8 @@ func (s *simulation) expectIntendedState() {
 			return s.mechanisms.MoveVotes && shard.Table.GetVotes(entry.Node) != entry.Votes || shard.Table.GetVotes(entry.Node) == 0
 		})
 		if differs || len(shard.Table.Members) != len(expected.Members) || s.mechanisms.MoveLeaders && shard.leader != expected.Members[0].Node {
-			s.t.Fatalf("at %v shard %d has leader %d and %+v, expected %+v", s.Now, shard.ID, shard.leader, shard.Table, expected)
+			s.t.Fatalf("at %v shard %d, which changed at %v and suppresses %+v, has leader %d and %+v, expected %+v",
+				s.Now, shard.ID, shard.changeTimes, s.planners[shard.leader].GetSuppression(shard.ID), shard.leader, shard.Table, expected)
 		}
 	}
 }

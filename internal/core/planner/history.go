@@ -1,50 +1,58 @@
 package planner
 
-// Invariant: faults cause at most maxChanges changes of a shard in any changeWindow, apart from those that restore
-// a rule of the policy. A change that another must be able to follow, such as the return of a vote, leaves room for it.
+// Invariant: faults and load cause at most damping.MaxPenalty changes of a shard's table in any damping.Window, apart from
+// those that restore a rule of the policy. A change that another must be able to follow, such as the return of a vote,
+// leaves room for it. An operator's move adds no penalty and waits for none.
 // Every replica keeps the history, so that it survives a change of leader.
 
 import (
 	"slices"
 	"time"
 
+	"bunting.example/wqkv/internal/core/damping"
 	"bunting.example/wqkv/internal/core/health"
 	"bunting.example/wqkv/internal/core/placement"
 	"bunting.example/wqkv/internal/core/quorum"
 )
 
-const maxChanges = 4
-
-// changeHistory records a shard's last changes. A replacement counts once, when a member leaves.
+// changeHistory records a shard's recent changes.
 type changeHistory struct {
-	// expiresAt is the end of each change's window, newest first.
-	expiresAt [maxChanges]time.Duration
-	// hasSubstitutes is true from the replacement of an intended member until only intended members remain.
-	hasSubstitutes bool
-	// followsMap is true from a change of the intended members until the table has them. No join is delayed meanwhile.
-	followsMap bool
+	// table counts a replacement once, when a member leaves. leadership counts this node's handovers to a leader that it replaced.
+	table, leadership damping.Damper
+	// replaced lists the intended members that left for a fault. Any other missing member joins by an operator's move.
+	replaced []quorum.NodeID
 }
 
-func (h *changeHistory) addChange(now time.Duration) {
-	copy(h.expiresAt[1:], h.expiresAt[:])
-	h.expiresAt[0] = now + changeWindow
+// The values of Suppression.Change.
+const changeVotes, changeReplica, changeLeadership = "votes", "replica", "leadership"
+
+// Suppression is a change that waits for a shard's penalty to decay.
+type Suppression struct {
+	// Change is empty if nothing waits.
+	Change string
+	// Node would gain or lose that.
+	Node  quorum.NodeID
+	Until time.Duration
 }
 
-func (p *Planner) hadRecentFault(verdict health.Verdict) bool {
-	return verdict.FaultStart > 0 && p.now-verdict.FaultStart < changeWindow
-}
-
-// noteMapMoves starts a new history for each local shard that next moves: its coming changes are no flapping.
-func (p *Planner) noteMapMoves(next *placement.Map) {
-	if p.clusterMap == nil {
-		return
+// GetSuppression returns what the last plan of a led shard has suppressed.
+func (p *Planner) GetSuppression(id quorum.ShardID) Suppression {
+	if state := p.shards[id]; state != nil {
+		return state.suppression
 	}
-	for index, before := range p.clusterMap.Shards {
-		id, after := quorum.ShardID(index), next.Shards[index].Members
-		_, hasHistory := p.histories[id]
-		if !slices.Equal(before.Members, after) && (hasHistory || slices.Contains(before.Members, p.self) || slices.Contains(after, p.self)) {
-			hasNewMember := slices.ContainsFunc(after, func(node quorum.NodeID) bool { return !slices.Contains(before.Members, node) })
-			p.histories[id] = changeHistory{followsMap: hasNewMember || p.histories[id].followsMap}
+	return Suppression{}
+}
+
+// GetReplacedMembers returns the intended members that left a shard for a fault. The caller must not modify the slice.
+func (p *Planner) GetReplacedMembers(id quorum.ShardID) []quorum.NodeID {
+	return p.histories[id].replaced
+}
+
+// noteMapMoves forgets the history of each shard that next moves.
+func (p *Planner) noteMapMoves(next *placement.Map) {
+	for id := range p.histories {
+		if !slices.Equal(p.clusterMap.Shards[id].Members, next.Shards[id].Members) {
+			delete(p.histories, id)
 		}
 	}
 }
@@ -56,59 +64,74 @@ func (p *Planner) NoteTableChange(id quorum.ShardID, previous, next quorum.Table
 		return
 	}
 	history, intended := p.histories[id], p.clusterMap.Shards[id].Members
-	hasOnlyIntended := !slices.ContainsFunc(next.Members, func(entry quorum.Member) bool { return !slices.Contains(intended, entry.Node) })
-	if history.followsMap && hasOnlyIntended {
-		history.followsMap = false
-		p.histories[id] = history
-	}
-	if missedCount := p.countMissedChanges(previous, next, intended); missedCount > 0 {
-		for range missedCount {
-			history.addChange(p.now)
+	missedCount := p.countMissedChanges(previous, next, intended)
+	for _, node := range intended {
+		// A joining member is listed last, and a cancelled join replaces nobody.
+		wasMember := missedCount > 0 || previous.FindMember(node) >= 0 && previous.FindMember(node) < len(intended)
+		if wasMember && (next.FindMember(node) < 0 || missedCount > 0 && node == p.self) && !slices.Contains(history.replaced, node) {
+			history.replaced = append(history.replaced, node)
 		}
-		history.hasSubstitutes = true
-		p.histories[id] = history
-		return
 	}
-	if len(previous.Members) == 0 || len(next.Members) > len(previous.Members) {
-		return
+	for range max(missedCount, countIf(p.isPenalized(previous, next, len(history.replaced) > 0))) {
+		history.table.AddPenalty(p.now)
 	}
-	isCounted := len(next.Members) == len(previous.Members)
+	if len(next.Members) <= len(intended) {
+		history.replaced = slices.DeleteFunc(history.replaced, func(node quorum.NodeID) bool { return next.FindMember(node) >= 0 })
+	}
+	p.histories[id] = history
+}
+
+// isPenalized is false for a join, and for what an operator causes: a voter that leaves for the map's sake, and a rolling restart.
+func (p *Planner) isPenalized(previous, next quorum.Table, hasSubstitutes bool) bool {
+	isPenalized := len(next.Members) == len(previous.Members)
 	for _, before := range previous.Members {
 		if (before.Votes == 0) != (next.GetVotes(before.Node) == 0) && p.monitor.GetVerdict(before.Node).FollowsShutdown {
-			return // a rolling restart is no flapping
+			return false
 		}
-		if next.FindMember(before.Node) < 0 {
-			// A voter that leaves only because the map moved its replica does not count. A cancelled join does.
-			history.hasSubstitutes = history.hasSubstitutes || slices.Contains(intended, before.Node)
-			isCounted = isCounted || history.hasSubstitutes || before.Votes == 0
-		}
+		isPenalized = isPenalized || next.FindMember(before.Node) < 0 && (hasSubstitutes || before.Votes == 0)
 	}
-	history.hasSubstitutes = history.hasSubstitutes && !hasOnlyIntended
-	if isCounted {
-		history.addChange(p.now)
-		p.histories[id] = history
-	}
+	return isPenalized
 }
 
 // countMissedChanges estimates the changes that a replica missed before it joined the shard.
 func (p *Planner) countMissedChanges(previous, next quorum.Table, intended []quorum.NodeID) int {
-	own := p.monitor.GetVerdict(p.self)
-	switch {
+	switch own := p.monitor.GetVerdict(p.self); {
 	case next.Epoch == previous.Epoch+1, previous.GetVotes(p.self) > 0 && next.GetVotes(p.self) > 0: // it has not been away
 		return 0
 	case !slices.Contains(intended, p.self):
-		return maxChanges // a substitute cannot know
+		return damping.MaxPenalty // a substitute cannot know
 	case p.hadRecentFault(own) && !own.FollowsShutdown && previous.Epoch > 0:
-		return int(min((next.Epoch-previous.Epoch)/2, maxChanges)) // a replacement takes two tables
+		return int(min((next.Epoch-previous.Epoch)/2, damping.MaxPenalty)) // a replacement takes two tables
 	}
 	return 0
 }
 
-// hasChangesLeft reports whether count more changes fit into the shard's limit. If not, the shard is planned again later.
-func (s *shardPlan) hasChangesLeft(count int) bool {
-	if s.now >= s.histories[s.view.ID].expiresAt[maxChanges-count] {
-		return true
+func (p *Planner) hadRecentFault(verdict health.Verdict) bool {
+	return verdict.FaultStart > 0 && p.now-verdict.FaultStart < damping.Window
+}
+
+// isJoinSuppressed applies only to a join that merely undoes a replacement. If a member is being emptied, an operator waits for it.
+func (s *shardPlan) isJoinSuppressed(joiner *member) bool {
+	isReturn := slices.Contains(s.history.replaced, joiner.id) && countMembers(s.members, (*member).isActive) == len(s.members)
+	return isReturn && s.isSuppressed(changeReplica, joiner.id, 1+countIf(s.hadRecentFault(joiner.verdict)))
+}
+
+// isSuppressed reports whether changeCount more changes of the table would exceed the limit, and then records change for operators.
+func (s *shardPlan) isSuppressed(change string, node quorum.NodeID, changeCount int) bool {
+	return s.suppressUntil(change, node, s.history.table.GetAdmissionTime(changeCount))
+}
+
+func (s *shardPlan) suppressUntil(change string, node quorum.NodeID, until time.Duration) bool {
+	if s.now >= until {
+		return false
 	}
-	s.scheduleRecheck(recheckInterval)
-	return false
+	if s.scheduleRecheck(recheckInterval); s.state.suppression.Change == "" {
+		s.state.suppression = Suppression{change, node, until}
+	}
+	return true
+}
+
+// areVotesFixed reports that the votes cannot move and then move back.
+func (s *shardPlan) areVotesFixed() bool {
+	return s.now < s.history.table.GetAdmissionTime(2)
 }

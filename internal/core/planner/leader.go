@@ -86,8 +86,7 @@ func (s *shardPlan) planHandoverToDesignated(designated *member) Action {
 	}
 	// A leader that was replaced for one short stall gets no verdict, and stalls come in bursts.
 	isStraightBack := designated.id == s.view.PreviousLeader && s.view.Table.Epoch == s.state.firstEpoch
-	if isStraightBack && s.now-s.state.leadingSince < takeoverBackoff {
-		s.scheduleRecheck(recheckInterval)
+	if isStraightBack && s.suppressUntil(changeLeadership, designated.id, s.state.leadingSince+s.history.leadership.ComputeBackoff(takeoverBackoff, s.state.leadingSince)) {
 		return Action{}
 	}
 	self, level := findMember(s.members, s.self), optional
@@ -100,6 +99,10 @@ func (s *shardPlan) planHandoverToDesignated(designated *member) Action {
 	}
 	if !s.admitHandover(designated, level) {
 		return Action{}
+	}
+	if isStraightBack {
+		s.history.leadership.AddPenalty(s.now)
+		s.histories[s.view.ID] = s.history
 	}
 	if designated.id == s.intended[0] {
 		return s.buildHandover(designated, triggerPreferredLeader, designated.getName()+" is the preferred leader")

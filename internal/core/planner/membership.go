@@ -80,12 +80,10 @@ func (s *shardPlan) findMissingMember(level priority) (member, bool) {
 			continue
 		}
 		missing := s.describeNode(id, s.intended)
-		// A node that had a fault recently may have another, and must then be replaced again.
-		// An operator waits for a node that is being emptied, even if it is only a substitute here.
-		hasInactiveMember := countMembers(s.members, func(m *member) bool { return !m.isActive() }) > 0
-		mayFlap := level == optional && !hasInactiveMember && !s.histories[s.view.ID].followsMap && s.hadRecentFault(missing.verdict)
-		if missing.class == classHealthy && s.fitsOn(id) &&
-			(len(s.members) < len(s.intended) || s.canReplaceAny(&missing) && (!mayFlap || s.hasChangesLeft(2))) {
+		if missing.class != classHealthy || !s.fitsOn(id) {
+			continue
+		}
+		if len(s.members) < len(s.intended) || s.canReplaceAny(&missing) && (level != optional || !s.isJoinSuppressed(&missing)) {
 			return missing, true
 		}
 	}

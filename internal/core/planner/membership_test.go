@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"bunting.example/wqkv/internal/core/damping"
 	"bunting.example/wqkv/internal/core/health/healthtest"
 	"bunting.example/wqkv/internal/core/placement"
 	"bunting.example/wqkv/internal/core/quorum"
@@ -162,7 +163,7 @@ func TestRandomFaultsEndInIntendedState(t *testing.T) {
 			for _, node := range s.Nodes {
 				node.SendDelay, node.DiskDelay, node.Paused = 0, 0, false
 			}
-			s.runFor(changeWindow + 30*time.Second)
+			s.runFor(damping.Window + 30*time.Second)
 			s.expectIntendedState()
 		})
 	}

@@ -99,6 +99,7 @@ type shardState struct {
 	// candidate has been a better designated leader than the current one since candidateSince.
 	candidate      quorum.NodeID
 	candidateSince time.Duration
+	suppression    Suppression
 	// work is counted since the last measurement, which gave the rates.
 	work                     int
 	workRate, latestWorkRate float64
@@ -201,7 +202,7 @@ func (p *Planner) Plan(shard *ShardView) Action {
 	if inputs == state.inputs && p.now < state.recheckAt {
 		return Action{}
 	}
-	state.inputs, state.latencyGeneration, state.recheckAt = inputs, p.survey.generation, Never
+	state.inputs, state.latencyGeneration, state.recheckAt, state.suppression = inputs, p.survey.generation, Never, Suppression{}
 	plan := p.preparePlan(shard, state)
 	action := plan.chooseAction()
 	if action.Kind != None {

@@ -26,7 +26,7 @@ func (s *shardPlan) findMemberToReplace() (*member, priority) {
 		}
 		// With an odd replica count a slow member's vote moves only with its replica: see protectVotes.
 		if s.mechanisms.MoveVotes && s.clusterMap.ReplicaCount%2 == 1 && countMembers(s.members, (*member).needsReplacement) > len(s.members)-len(s.intended) {
-			if slow := s.pickReplaceable((*member).needsReplacement); slow != nil && s.hasChangesLeft(1) {
+			if slow := s.pickReplaceable((*member).needsReplacement); slow != nil && !s.isSuppressed(changeReplica, slow.id, 1) {
 				return slow, corrective
 			}
 		}

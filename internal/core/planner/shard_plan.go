@@ -12,6 +12,7 @@ type shardPlan struct {
 	*Planner
 	view     *ShardView
 	state    *shardState
+	history  changeHistory
 	intended []quorum.NodeID
 	// members is parallel to view.Table.Members.
 	members []member
@@ -28,7 +29,7 @@ func (p *Planner) preparePlan(shard *ShardView, state *shardState) shardPlan {
 		members = append(members, m)
 	}
 	p.memberScratch = members
-	return shardPlan{Planner: p, view: shard, state: state, intended: intended, members: members}
+	return shardPlan{Planner: p, view: shard, state: state, history: p.histories[shard.ID], intended: intended, members: members}
 }
 
 func (s *shardPlan) chooseAction() Action {
@@ -39,7 +40,7 @@ func (s *shardPlan) chooseAction() Action {
 		s.scheduleRetry()
 		return Action{}
 	}
-	if !s.isAsIntended() {
+	if !s.isAsIntended() || s.areVotesFixed() {
 		s.scheduleRecheck(recheckInterval)
 	}
 	designated := s.designateLeader()

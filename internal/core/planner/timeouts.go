@@ -10,8 +10,6 @@ const (
 	retryInterval = 200 * time.Millisecond
 	// optionalInterval paces a node's optional changes, so that a recovery causes no burst.
 	optionalInterval = 100 * time.Millisecond
-	// changeWindow is the period over which a shard's changes are limited.
-	changeWindow = 5 * time.Minute
 	// surveyInterval is about the time in which a changed round trip reaches all nodes.
 	surveyInterval = 250 * time.Millisecond
 	// manualLifetime bounds how long an operator's table overrides the planner.
@@ -30,7 +28,7 @@ const (
 	leavePersistence  = 10 * time.Second
 	// urgentPersistence applies instead beyond urgentTolerance. It outlasts a delay that makes a node Slow.
 	urgentPersistence = time.Second
-	// takeoverBackoff keeps a shard from the leader that it has just replaced.
+	// takeoverBackoff keeps a shard from the leader that it has just replaced. It doubles with each recent return.
 	takeoverBackoff = 10 * time.Second
 )
 

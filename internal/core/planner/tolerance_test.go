@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"bunting.example/wqkv/internal/core/damping"
 	"bunting.example/wqkv/internal/core/placement"
 	"bunting.example/wqkv/internal/core/quorum"
 )
@@ -42,7 +43,7 @@ func TestSlowMemberIsReplacedWithoutLoweringTheMargin(t *testing.T) {
 func countChangesInWindow(shard *modelShard) (maximum int) {
 	first := 0
 	for last, changedAt := range shard.changeTimes {
-		for changedAt-shard.changeTimes[first] >= changeWindow {
+		for changedAt-shard.changeTimes[first] >= damping.Window {
 			first++
 		}
 		maximum = max(maximum, last-first+1)
@@ -167,5 +168,22 @@ func TestLeadersLeaveSlowLinksWithinThreeSeconds(t *testing.T) {
 				s.expectAtMost("changes", 2, getChangeCount)
 			})
 		}
+	}
+}
+
+// Under these seeds, a node whose own fault is over 5 minutes old returns to a shard that others have changed since.
+func TestRandomSlownessStaysWithinTheChangeLimit(t *testing.T) {
+	for _, seed := range []uint64{6, 36} {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			s, random := startCell(t, 5, 1), rand.New(rand.NewPCG(seed, 0))
+			for s.Now < 15*time.Minute {
+				node := s.Nodes[min(random.IntN(7), random.IntN(7))]
+				node.SendDelay = 20 * ms
+				s.runFor(time.Duration(1000+random.IntN(6000)) * ms)
+				node.SendDelay = 0
+				s.runFor(time.Duration(1+random.IntN(100)) * time.Second)
+			}
+			s.expectAtMost("changes in 5 minutes", 4, countChangesInWindow)
+		})
 	}
 }

@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 
@@ -36,7 +37,7 @@ func (s *shardPlan) protectVotes() {
 	for index := range s.members {
 		if m := &s.members[index]; m.votes > 0 && !m.isFast() {
 			// The vote returns as soon as the member recovers, which is a second change.
-			m.keepsVote = !s.hasChangesLeft(2) || s.expectsReplacement(m)
+			m.keepsVote = s.isSuppressed(changeVotes, m.id, 2) || s.expectsReplacement(m)
 		}
 	}
 }
@@ -78,11 +79,11 @@ func (s *shardPlan) planVotes() (action Action, pending bool) {
 	case best.isBetterThan(&current, downVotes) && !s.isOnlyPromotion(table):
 		level = mandatory
 	case best[slowVotes] < current[slowVotes]:
-		if level = corrective; !s.hasChangesLeft(1) {
+		if level = corrective; s.isSuppressed(changeVotes, s.findMostChanged(table), 1) {
 			return Action{}, false
 		}
 	case best.isBetterThan(&current, marginDeficit): // paced, but never skipped
-	case !s.hasChangesLeft(2):
+	case s.isSuppressed(changeVotes, s.findMostChanged(table), 2):
 		return Action{}, false
 	case s.isFarTooSlow:
 		level = corrective
@@ -93,6 +94,12 @@ func (s *shardPlan) planVotes() (action Action, pending bool) {
 		return Action{}, true
 	}
 	return Action{Kind: Reweight, Table: table, Reason: s.explainVotes(table), trigger: s.findTrigger(table)}, true
+}
+
+// findMostChanged returns a member that table gives its first vote or takes its last from, or else one that gains a vote.
+func (s *shardPlan) findMostChanged(table quorum.Table) quorum.NodeID {
+	changed := s.pickMember(func(m *member) bool { return (m.votes == 0) != (table.GetVotes(m.id) == 0) })
+	return cmp.Or(changed, s.pickMember(func(m *member) bool { return m.votes < table.GetVotes(m.id) }), &s.members[0]).id
 }
 
 func (s *shardPlan) checkCurrentTable() error {

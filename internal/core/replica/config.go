@@ -143,6 +143,14 @@ func (r *Replica) notifyIfRemoved(node quorum.NodeID) {
 	}
 }
 
+// RepeatRemoval makes a leader tell node, which may have lost its disk since, that it is no member.
+// The position is the configuration's, so that a repetition writes nothing.
+func (r *Replica) RepeatRemoval(node quorum.NodeID) {
+	if committed := &r.members.configs[0]; r.IsLeader() && committed.position.Index > 0 && !r.members.isInAnyConfig(node) {
+		r.send(node, Message{Kind: Remove, Position: committed.position, Payload: committed.appendTo(nil)})
+	}
+}
+
 // handleRemove deletes the data and keeps a tombstone, so that a coordinator with
 // an old table still meets a position that is ahead of its own.
 func (r *Replica) handleRemove(message *Message) {

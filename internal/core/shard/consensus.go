@@ -20,6 +20,7 @@ func (s *Shard) FastTick()                              { s.replica.FastTick() }
 func (s *Shard) NoteFlush()                             { s.replica.NoteFlush() }
 func (s *Shard) NoteDiskFailure()                       { s.replica.NoteDiskFailure() }
 func (s *Shard) NotePeerRestart(node quorum.NodeID)     { s.replica.NotePeerRestart(node) }
+func (s *Shard) RepeatRemoval(node quorum.NodeID)       { s.replica.RepeatRemoval(node) }
 func (s *Shard) NoteConnectionReset(node quorum.NodeID) { s.replica.NoteConnectionReset(node) }
 func (s *Shard) NoteSnapshotEnd(to quorum.NodeID, delivered bool) {
 	s.replica.NoteSnapshotEnd(to, delivered)

@@ -80,6 +80,12 @@ func (s *server) GetNodeStatus(ctx context.Context, request *connect.Request[wqk
 		response.Peers = append(response.Peers, &wqkvv1.PeerHealth{
 			Node: s.getNodeName(peer.Node), Health: peer.Verdict.State.String(), Cause: peer.Verdict.Cause, Probation: peer.Verdict.Probation,
 			RoundTripMs: 1000 * peer.Verdict.RoundTrip.Seconds(), FlushMs: 1000 * peer.Verdict.Flush.Seconds(), FaultySeconds: peer.FaultDuration.Seconds(),
+			ProbationSeconds: peer.RemainingProbation.Seconds(),
+		})
+	}
+	for _, suppression := range status.Suppressions {
+		response.Suppressions = append(response.Suppressions, &wqkvv1.Suppression{
+			Change: suppression.Change, Node: s.getNodeName(suppression.Node), Shards: []uint32{uint32(suppression.Shard)}, Seconds: suppression.Remaining.Seconds(),
 		})
 	}
 	if err := s.addActivity(ctx, response, int(request.Msg.EventLimit)); err != nil {

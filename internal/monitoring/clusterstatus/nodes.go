@@ -96,6 +96,13 @@ func summarizeNode(report Report, verdicts []*wqkvv1.PeerHealth) *wqkvv1.NodeSum
 		}
 		if median.Probation {
 			summary.Cause = "on probation"
+			summary.ProbationSeconds = findMedian(verdicts, (*wqkvv1.PeerHealth).GetProbationSeconds).ProbationSeconds
+			// The peers also wait for the node's own probation.
+			for _, own := range status.GetPeers() {
+				if own.Node == node.Name {
+					summary.ProbationSeconds = max(summary.ProbationSeconds, own.ProbationSeconds)
+				}
+			}
 		}
 	}
 	if report.Error != nil {
@@ -120,11 +127,11 @@ func findMedian[Key cmp.Ordered](verdicts []*wqkvv1.PeerHealth, getKey func(*wqk
 
 // DescribeNode returns the notes on a node for operators, or "" if there are none.
 func DescribeNode(node *wqkvv1.NodeSummary) string {
-	notes := []string{node.Cause, node.DiskError, node.ResourceLimit, node.StatusError}
+	notes := []string{describeCause(node), node.DiskError, node.ResourceLimit, node.StatusError}
 	if node.State != placement.Active.String() {
 		notes = slices.Insert(notes, 0, node.State)
 	}
-	notes = append(append(notes, describeRecovery(node)...), node.HaltReason)
+	notes = slices.Concat(notes, describeSuppressions(node), describeRecovery(node), []string{node.HaltReason})
 	return strings.Join(slices.DeleteFunc(notes, func(note string) bool { return note == "" }), "; ")
 }
 

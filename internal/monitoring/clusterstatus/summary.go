@@ -19,6 +19,7 @@ func (v *View) Summarize(includeShards bool) *wqkvv1.ClusterStatus {
 	}
 	summary.Load, summary.Events = sumLoads(summary.Nodes), v.mergeEvents()
 	nodes := indexNodes(summary.Nodes)
+	nodes.addSuppressions(v.reports)
 	for index := range v.shards {
 		shard, status := uint32(index), v.describeShard(index)
 		if !status.Serving {

@@ -168,3 +168,15 @@ func TestRemovalWaitsForEveryUncertainShard(t *testing.T) {
 		}
 	}
 }
+
+func TestSummarySaysWhatIsSuppressedAndUntilWhen(t *testing.T) {
+	clusterMap, reports := buildReports(t)
+	reports[0].Peers = []*wqkvv1.PeerHealth{{Node: "n2", Health: "healthy", Probation: true, ProbationSeconds: 3}}
+	reports[1].Peers = []*wqkvv1.PeerHealth{{Node: "n2", Health: "healthy", Probation: true, ProbationSeconds: 11.2}}
+	reports[0].Suppressions = []*wqkvv1.Suppression{{Change: "votes", Node: "n2", Shards: []uint32{0}, Seconds: 270}}
+	reports[2].Suppressions = []*wqkvv1.Suppression{{Change: "votes", Node: "n2", Shards: []uint32{1}, Seconds: 5}, {Change: "votes", Node: "removed"}}
+	const expected = "on probation for another 12s; change of its votes suppressed in 2 shards for up to 4m30s, after repeated changes"
+	if actual := DescribeNode(mergeStatuses(clusterMap, reports).Summarize(false).Nodes[1]); actual != expected {
+		t.Errorf("the notes are %q, expected %q", actual, expected)
+	}
+}

@@ -2,8 +2,13 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
+
+	"bunting.example/wqkv/internal/core/damping"
+	"bunting.example/wqkv/internal/core/engine"
+	"bunting.example/wqkv/internal/daemon/storage/memfs"
 )
 
 const (
@@ -148,4 +153,33 @@ func TestReplicasOfDeadNodeAreRebuilt(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestWipedNodeAwaitsNoSuppressedReplica(t *testing.T) {
+	for replicaCount := 5; replicaCount <= 6; replicaCount++ {
+		runProductionCluster(t, fmt.Sprint(replicaCount), replicaCount, func(c *cluster) {
+			victim := c.findFirstLeader()
+			for _, healthyDuration := range []time.Duration{25 * time.Second, 40 * time.Second} {
+				victim.sendDelay = grayDelay
+				c.runFor(settlingTime)
+				victim.sendDelay = 0
+				c.runFor(healthyDuration)
+			}
+			if !slices.ContainsFunc(c.findLeader(c.shards[1]).engine.GetStatus().Suppressions, func(suppression engine.Suppression) bool {
+				return suppression.Shard == 1 && suppression.Node == victim.id && suppression.Remaining > 3*time.Minute
+			}) {
+				failf("the leader suppresses %+v, expected the return of %s", c.findLeader(c.shards[1]).engine.GetStatus().Suppressions, victim.name)
+			}
+			c.admitDamage(victim, false)
+			victim.stop(powerLoss)
+			victim.fs = memfs.New()
+			victim.boot()
+			c.runFor(settlingTime)
+			status := victim.process.engine.GetStatus()
+			if status.AwaitedReplicas > 0 || slices.ContainsFunc(status.Shards, func(shard engine.ShardStatus) bool { return shard.Recovering }) {
+				failf("%s awaits %d replicas and has %+v, expected none awaited or recovering", victim.name, status.AwaitedReplicas, status.Shards)
+			}
+			c.waitForShare(victim, damping.Window, func(s share) bool { return s.voteCount >= s.replicaCount && s.leaderCount > 0 })
+		})
+	}
 }
