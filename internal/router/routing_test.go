@@ -135,37 +135,6 @@ func TestReadsAvoidSlowNodeUntilItRecovers(t *testing.T) {
 	routertest.WaitUntil(t, "reads return to the node", reachesLeader)
 }
 
-func TestHedgesAreBudgeted(t *testing.T) {
-	t.Parallel()
-	for _, isHedgingDisabled := range []bool{false, true} {
-		f := newFixture(t, Config{DisableHedging: isHedgingDisabled})
-		setScripts(f.replicas, func(call *routertest.Call) {
-			time.AfterFunc(60*time.Millisecond, func() { call.Reply(call.Execute()) })
-		})
-		const readCount, readsPerHedge, hedgeBurst, stalledReadDelay = 2000, 5, 256, 250 * time.Millisecond
-		startTime := time.Now()
-		var reads []<-chan command.Status
-		for range readCount {
-			reads = append(reads, f.submit(buildGet()))
-		}
-		for _, statuses := range reads {
-			f.expectStatus(statuses, command.StatusNotFound)
-		}
-		hedgeCount, limit := int64(-readCount), int64(readCount/readsPerHedge+hedgeBurst)
-		for _, node := range f.replicas {
-			hedgeCount += node.ReadCount.Load()
-		}
-		if isHedgingDisabled {
-			limit = 0
-		} else if time.Since(startTime) > stalledReadDelay {
-			limit += readCount * int64(time.Since(startTime)/stalledReadDelay)
-		}
-		if hedgeCount > limit {
-			t.Errorf("DisableHedging=%t: %d reads caused %d hedges; expected at most %d", isHedgingDisabled, readCount, hedgeCount, limit)
-		}
-	}
-}
-
 func TestStaleRoutesDoNotWaitForMap(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, Config{})

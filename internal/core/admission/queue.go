@@ -33,10 +33,10 @@ type Queue[Item any] struct {
 	// rotation has the flows that are not empty.
 	rotation deque.Deque[*flow[Item]]
 	weight   int
-	// serviceTime is the clock of all other times here, as of clockReadAt. It counts at most TargetDelay between two
-	// items, so that a stall does not pass for overload: the items that it has delayed can still be served soon.
-	serviceTime, clockReadAt time.Duration
-	sweepAt                  time.Duration
+	// serviceTime is the clock of all other times here, as of clockReadAt. It counts at most maxStep between two
+	// items, so that a stall does not pass for overload. Repeated stalls do: each doubles maxStep until the queue is empty.
+	serviceTime, clockReadAt, maxStep time.Duration
+	sweepAt                           time.Duration
 }
 
 type flow[Item any] struct {
@@ -78,7 +78,7 @@ func (q *Queue[Item]) IsFull(id FlowID) bool {
 // Push adds item, which has a positive weight, whether or not its flow is full.
 func (q *Queue[Item]) Push(id FlowID, item Item, weight int, now time.Duration) {
 	if q.IsEmpty() {
-		q.serviceTime, q.clockReadAt = q.serviceTime+now-q.clockReadAt, now
+		q.serviceTime, q.clockReadAt, q.maxStep = q.serviceTime+now-q.clockReadAt, now, TargetDelay
 	}
 	if q.serviceTime >= q.sweepAt {
 		q.sweepAt = q.serviceTime + Interval
@@ -105,8 +105,11 @@ func (q *Queue[Item]) Push(id FlowID, item Item, weight int, now time.Duration) 
 // Pop removes the oldest item of the next flow. The queue must not be empty.
 func (q *Queue[Item]) Pop(now time.Duration) (item Item, isCongested bool) {
 	// Concurrent callers of a router read the clock before they take their turn.
-	if now > q.clockReadAt {
-		q.serviceTime, q.clockReadAt = q.serviceTime+min(now-q.clockReadAt, TargetDelay), now
+	if step := now - q.clockReadAt; step > 0 {
+		if step > q.maxStep {
+			step, q.maxStep = q.maxStep, 2*q.maxStep
+		}
+		q.serviceTime, q.clockReadAt = q.serviceTime+step, now
 	}
 	f := q.rotation.PopFront()
 	first := f.entries.PopFront()

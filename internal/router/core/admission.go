@@ -28,7 +28,7 @@ type routeAdmission struct {
 // progress tracks whether a shard answers one class of operations.
 type progress struct {
 	unfinishedCount int
-	// waitingSince is the time of the last answer or change of leader, or since which unfinishedCount is positive.
+	// waitingSince is the time of the last answer, or since which unfinishedCount is positive.
 	waitingSince time.Duration
 	nextResendAt time.Duration
 }

@@ -189,7 +189,7 @@ func TestOutageSharesResendsAndBlocksNoRead(t *testing.T) {
 	f.runFor(2 * time.Millisecond)
 	f.expectResult(read, command.StatusNotFound, command.RefusalNone)
 	f.links[0].answer = answerWith(command.Result{})
-	if f.runFor(maxDiscoveryInterval + 2*maxUnavailableBackoff); totals.counts[command.StatusOK] != 10000 {
+	if f.runFor(3 * maxUnavailableBackoff); totals.counts[command.StatusOK] != 10000 {
 		t.Errorf("the counts after the outage are %v; expected 10000 completions", totals.counts)
 	}
 }

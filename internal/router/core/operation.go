@@ -133,7 +133,7 @@ func (p *partition) send(op *operation, conn *Connection, role attemptRole, now 
 		return false
 	}
 	if isPaced {
-		classProgress.nextResendAt = now + maxDiscoveryInterval
+		classProgress.nextResendAt = now + maxUnavailableBackoff
 	}
 	op.attempts[index] = attempt{conn: conn, sentAt: now, windowPosition: op.route.window.GetPosition(), role: role}
 	op.attemptMask |= 1 << index

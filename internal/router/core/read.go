@@ -46,7 +46,7 @@ func (p *partition) advanceRead(op *operation, now time.Duration) time.Duration 
 				continue
 			}
 			healthyCount++
-			if hedgeAt := pending.conn.getReadHedgeTime(pending.sentAt, now); now < hedgeAt {
+			if hedgeAt := pending.conn.getReadHedgeTime(pending.sentAt); now < hedgeAt {
 				return hedgeAt
 			}
 		}
@@ -65,7 +65,7 @@ func (p *partition) advanceRead(op *operation, now time.Duration) time.Duration 
 	}
 	p.hedgeTokens -= cost
 	// The baseline caps the delay, in case target is the slow one.
-	return min(target.getReadHedgeTime(now, now), now+computeHedgeDelay(slowLatencyFactor*p.core.baseline.Load()))
+	return min(target.getReadHedgeTime(now), now+computeHedgeDelay(slowLatencyFactor*p.core.baseline.Load()))
 }
 
 // selectFirstReplica chooses the target of a read that has no attempt in flight.
@@ -87,17 +87,14 @@ func (op *operation) selectFirstReplica(now time.Duration, acceptDegraded bool) 
 
 // selectReadReplica is selectReplica, but tries the successor first: its log is current, and it can settle a key without the leader.
 func (op *operation) selectReadReplica(now time.Duration, requireHealthy bool) *Connection {
-	if conn := op.selectSuccessor(now); conn != nil && conn.getHealth() == healthy && conn.session != op.refusedBy {
+	if conn := op.selectSuccessor(now); conn != nil && conn.getHealth() == healthy && conn.session != op.refusedBy && !op.avoids(conn, now) {
 		return conn
 	}
 	return op.selectReplica(now, requireHealthy)
 }
 
 // getReadHedgeTime returns when a read that was sent at sentAt is overdue, if no further frame arrives.
-func (c *Connection) getReadHedgeTime(sentAt, now time.Duration) time.Duration {
-	if c.isCongested(now) {
-		return c.getSilenceDeadline(sentAt)
-	}
+func (c *Connection) getReadHedgeTime(sentAt time.Duration) time.Duration {
 	return min(sentAt+c.getHedgeDelay(), c.getSilenceDeadline(sentAt))
 }
 

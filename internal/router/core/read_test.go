@@ -3,6 +3,8 @@ package core
 import (
 	"testing"
 	"time"
+
+	"bunting.example/wqkv/internal/core/command"
 )
 
 // buildRoute returns a route whose members have these read latencies. The first is the leader.
@@ -59,5 +61,28 @@ func TestRedirectedHedgeContinuesAtTheNamedReplica(t *testing.T) {
 	}
 	if op.takeRedirect(time.Hour) != nil {
 		t.Error("the redirect was followed twice")
+	}
+}
+
+func TestHedgesAreBudgeted(t *testing.T) {
+	const readCount, readsPerHedge, hedgeBurst = 2000, 5, 256
+	for _, isHedgingDisabled := range []bool{false, true} {
+		f := newFixture(t)
+		f.core.config.DisableHedging = isHedgingDisabled
+		for _, link := range f.links {
+			link.latency = 60 * time.Millisecond
+		}
+		var reads []**command.Result
+		for range readCount {
+			reads = append(reads, f.submitRequest(buildGet(), Options{Timeout: time.Second}))
+		}
+		f.runFor(70 * time.Millisecond)
+		for _, read := range reads {
+			f.expectResult(read, command.StatusNotFound, command.RefusalNone)
+		}
+		hedgeCount, limit := f.countSentRequests()-readCount, readCount/readsPerHedge+hedgeBurst
+		if isHedgingDisabled != (hedgeCount == 0) || hedgeCount > limit {
+			t.Errorf("DisableHedging=%t: %d reads caused %d hedges; expected some only with hedging, and at most %d", isHedgingDisabled, readCount, hedgeCount, limit)
+		}
 	}
 }

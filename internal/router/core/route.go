@@ -143,7 +143,7 @@ func (r *Core) applyHints(op *operation, answered *attempt, result *command.Resu
 		return false
 	}
 	shardRoute.leader, shardRoute.leaderChangedAt, shardRoute.leaderConfirmedAt = named, now, answered.sentAt
-	shardRoute.readProgress.waitingSince, shardRoute.writeProgress.waitingSince = now, now
+	shardRoute.writeProgress.nextResendAt = 0
 	shardRoute.leaderVerifiedAt, shardRoute.nextDiscoveryAt = 0, min(shardRoute.nextDiscoveryAt, now+fastTickInterval)
 	return true
 }
@@ -164,7 +164,7 @@ func (op *operation) selectReplica(now time.Duration, requireHealthy bool) *Conn
 			continue
 		}
 		conn := candidates[index].getConnection(now)
-		if conn == nil || op.findAttempt(conn) >= 0 {
+		if conn == nil || op.findAttempt(conn) >= 0 || op.avoids(conn, now) {
 			continue
 		}
 		if !op.isRead && (conn.session == shardRoute.leader || !conn.confirmAlive(now)) {
@@ -182,6 +182,11 @@ func (op *operation) selectReplica(now time.Duration, requireHealthy bool) *Conn
 		}
 	}
 	return fallback
+}
+
+// avoids keeps an extra attempt from a congested node while an earlier one is likely to be answered.
+func (op *operation) avoids(conn *Connection, now time.Duration) bool {
+	return conn.isCongested(now) && op.isAnswerExpected()
 }
 
 func (r *route) noteNonMember(source *Session, now time.Duration) {

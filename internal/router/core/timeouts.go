@@ -76,9 +76,8 @@ const (
 	// maxDegradedWait caps that delay on a degraded node, whose shards probably have new leaders.
 	maxDegradedWait = 50 * time.Millisecond
 	// A shard sends one discovery attempt per interval, however many of its writes wait. The
-	// interval is a sixteenth of the waiting time, within these bounds.
+	// interval is an eighth of the waiting time, from minDiscoveryInterval to maxUnavailableBackoff.
 	minDiscoveryInterval = 4 * time.Millisecond
-	maxDiscoveryInterval = 100 * time.Millisecond
 	// relayDelay exceeds the time in which followers replace a failed leader: one
 	// that they still name after it is unreachable only from here.
 	relayDelay = 400 * time.Millisecond

@@ -32,7 +32,7 @@ func (p *partition) advanceWrite(op *operation, now time.Duration) time.Duration
 			index = op.findAttempt(conn)
 		}
 		if index >= 0 {
-			overdueAt := shardRoute.getOverdueTime(conn, op.attempts[index].sentAt, now)
+			overdueAt := shardRoute.getOverdueTime(conn, op.attempts[index].sentAt)
 			if op.hasTwoCommits && overdueAt > op.attempts[index].sentAt {
 				overdueAt += conn.writeLatency.Load()
 			}
@@ -58,16 +58,13 @@ func (p *partition) advanceWrite(op *operation, now time.Duration) time.Duration
 		target = op.selectReplica(now, false)
 	}
 	if target != nil && p.send(op, target, role, now) && role == roleDiscovery {
-		shardRoute.nextDiscoveryAt = now + min(max((now-shardRoute.writeProgress.waitingSince)/16, minDiscoveryInterval), maxDiscoveryInterval)
+		shardRoute.nextDiscoveryAt = now + min(max((now-shardRoute.writeProgress.waitingSince)/8, minDiscoveryInterval), maxUnavailableBackoff)
 	}
 	return op.getPollTime(now)
 }
 
 // getOverdueTime returns when a write that was sent to the leader at sentAt is overdue, if no further frame arrives.
-func (r *route) getOverdueTime(leader *Connection, sentAt, now time.Duration) time.Duration {
-	if leader.isCongested(now) {
-		return leader.getSilenceDeadline(sentAt) // the queue explains any age
-	}
+func (r *route) getOverdueTime(leader *Connection, sentAt time.Duration) time.Duration {
 	if leader.getHealth() != healthy && r.leaderVerifiedAt < leader.degradedAt.Load() {
 		return sentAt
 	}
