@@ -140,3 +140,19 @@ Alternating runs of the committed change, all verified:
   counted 764 takeovers over all shards. Why the takeovers repeat was not examined.
 - `Add`s to one key collapse too. With `--workload merchant --hot-clients 1 --hot-rate 600000`, 414 and 2,760 finished per second. The same limit on all writes gave 177,196 and 50,628 at 16,384, and 17,544 at 32,768;
   the last two runs ended at 0. That is no reliable fix, and it would refuse bursts that the first release accepts, so the limit covers only transfers and captures.
+
+## The hand-written indexes were deleted
+
+Each had to gain a fifth of the CPU or the throughput by itself. The runs are `CASES='transfer-peak payroll-peak' bench/run-payments.sh WQKV_BINARY --keys 500000`, alternating, on an
+otherwise idle 32-vCPU machine. Rates are thousands per second, and CPU is µs per transfer.
+
+| Deleted | Case | With | Without |
+|---|---|---|---|
+| `transferIndex`, for a Go map (ecdc8e1) | Spread | 297, 341, 353 at 53, 46, 45 µs | 296, 355, 325 at 54, 46, 50 µs |
+| | Payroll | 172, 233, 183 | 150, 229, 187 |
+| The inline arrays of a link's ends (bc374a2) | Spread | 257, 256, 239 at 60, 60, 62 µs | 252, 242, 243 at 60, 63, 59 µs |
+| `deliveryWindow`, for a Go map (d021a4a) | Spread | 306, 328, 316, 336, 339 at 50, 49, 48, 48, 48 µs | 326, 325, 316, 317, 334 at 50, 50, 52, 47, 47 µs |
+| | Payroll | 202, 170, 138, 172, 168 | 166, 227, 120, 160, 151 |
+
+No median rate differs by more than 6%. A first series for `deliveryWindow`, with a wait of 27 to 55%, gave 150, 199, 227 against 150, 193, 182. In it every payroll run without the
+window had failures and none with it, which suggested that a new leader adopts its transfers too slowly with a map. The second series refuted that: all five runs with the window had failures, and two without.

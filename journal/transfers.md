@@ -49,3 +49,24 @@ Both changes below were timed alternately on an overloaded machine, so only shar
 |---|---|---|---|
 | The leader's tick forgets a delivery by its entry's index, not by a lookup in the store | 2.3, 2.4, 4.0% of a node's CPU | 1.3, 1.4, 1.8% | Kept. Throughput did not change beyond the noise |
 | A settlement prefetches its transfers in batches of 32 | 23 to 30% of the benchmark, in four runs | 22 to 30% | Dropped before it was committed |
+
+## A stall is logged
+
+Each leader measured a destination's silence from its own election, so every change of leader admitted another second of transfers, and captures were never refused. A leader now logs the stall,
+and the store refuses both kinds until the link's next settlement. The cost is that a hold can expire while its destination is down.
+
+The check was 8,000 transfers/s or captures/s for 10 s into a stopped cell, from one client, beside 200 transfers/s from the same account within its shard. The source's leader was killed twice. The amount in transit
+stayed at 8,064 to 8,192 in every run. With the router's old limit per shard, 560 and 928 of the 2,000 other transfers failed. With its window, none failed in four runs.
+An earlier version of the window refused 1 to 245 on a busier machine, probably because the waiting transfers keep their permits when it shrinks. Releasing those after 300 ms gave 18, 0 and 0 failures against 1, 4 and 13, and was not kept.
+
+## A leader that is cut off from a cell
+
+Its credits never arrived, while its followers could reach the cell and nothing judged it faulty.
+
+| Option | Verdict |
+|---|---|
+| Hand over the leadership when a link stalls | Churns for as long as a cell is really down, and fails if each member is cut off from another cell |
+| Pass credits to followers in peer frames | Needs new messages for what the router's relay already does |
+| The router relays a credit through a member of its source | Chosen. It tries the next member every 400 ms, and keeps the one that answers |
+
+With the leader cut off, 80,000 of 80,000 transfers at 8,000/s succeeded. Before, the first stayed pending for the test's 20 s.
