@@ -18,13 +18,18 @@ type Callback = core.Callback
 // request. A zero deadline means Config.Timeout from now. A write needs a
 // RequestID, and the router needs a map: see LoadMap.
 func (r *Router) Submit(shard quorum.ShardID, request *command.Command, deadline time.Time, callback Callback) {
-	r.submit(shard, request, deadline, core.Options{CanRelay: true}, callback)
+	r.SubmitAs(0, shard, request, deadline, callback)
 }
 
-// SubmitRelayed is Submit for a request that arrived with wire.FlagRelay. It is
+// SubmitAs is Submit for one of several callers.
+func (r *Router) SubmitAs(caller CallerID, shard quorum.ShardID, request *command.Command, deadline time.Time, callback Callback) {
+	r.submit(shard, request, deadline, core.Options{Caller: caller, CanRelay: true}, callback)
+}
+
+// SubmitRelayed is SubmitAs for a request that arrived with wire.FlagRelay. It is
 // never relayed again, so relays cannot form a loop.
-func (r *Router) SubmitRelayed(shard quorum.ShardID, request *command.Command, deadline time.Time, callback Callback) {
-	r.submit(shard, request, deadline, core.Options{}, callback)
+func (r *Router) SubmitRelayed(caller CallerID, shard quorum.ShardID, request *command.Command, deadline time.Time, callback Callback) {
+	r.submit(shard, request, deadline, core.Options{Caller: caller}, callback)
 }
 
 // FindShard returns the shard that owns key. Without a map it returns a shard
@@ -59,6 +64,7 @@ func (r *Router) do(ctx context.Context, shard quorum.ShardID, request *command.
 	} else {
 		done := make(chan struct{})
 		deadline, _ := ctx.Deadline()
+		options.Caller = GetCaller(ctx)
 		handle := r.submit(shard, request, deadline, options, func(final *command.Result) {
 			result = cloneResult(final)
 			close(done)

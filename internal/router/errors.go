@@ -1,6 +1,7 @@
 package router
 
 import (
+	"errors"
 	"fmt"
 
 	"bunting.example/wqkv/internal/core/command"
@@ -27,3 +28,8 @@ func (e *Error) Error() string {
 }
 
 func (e *Error) Unwrap() error { return e.Cause }
+
+func isExhausted(err error) bool {
+	failure, isFailure := errors.AsType[*Error](err)
+	return isFailure && failure.Status == command.StatusExhausted
+}

@@ -1,13 +1,18 @@
 package router
 
+// A BatchGet reads its keys in rounds. Under overload it is refused as one read would be, at its first key.
+// Later refusals are retried until the deadline, because failing then would waste the other reads.
+// Each round starts its first read outside the batchWindow, so a call never waits for another, and
+// Config.MaxInFlight also bounds the calls.
+
 import (
 	"context"
 	"errors"
 	"fmt"
 	"sync/atomic"
 
-	"golang.org/x/sync/semaphore"
-
+	"bunting.example/wqkv/internal/base/timeutil"
+	"bunting.example/wqkv/internal/core/admission"
 	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/router/core"
 )
@@ -15,43 +20,28 @@ import (
 // MaxBatchKeys bounds the keys of one BatchGet call.
 const MaxBatchKeys = 10000
 
-const (
-	maxChunkBytes       = 4 << 20
-	maxBatchWindowBytes = 16 << 20
-	resultOverheadBytes = 32
-)
+// maxChunkBytes bounds the expected size of one round's results.
+const maxChunkBytes = 4 << 20
 
-// batchWindow bounds the expected size of the responses that a router's BatchGet calls have
-// requested. Without it, large values fill the nodes' send queues, and shed reads are retried
-// until their deadline. Small values do not reach the bound, so a call takes one round trip.
-type batchWindow struct {
-	capacity *semaphore.Weighted
-	// resultBytes is the expected size of a result. It rises at once and falls gradually.
-	resultBytes atomic.Int64
-}
-
-func newBatchWindow() *batchWindow {
-	window := &batchWindow{capacity: semaphore.NewWeighted(maxBatchWindowBytes)}
-	window.resultBytes.Store(command.MaxValueBytes)
-	return window
-}
-
-func (w *batchWindow) updateEstimate(valueBytes int64, resultCount int) {
-	w.resultBytes.Store(max(valueBytes/int64(resultCount)+resultOverheadBytes, w.resultBytes.Load()/4))
-}
-
-// ErrNotReserved reports that the reserveBytes function of BatchGetWithin refused a value.
+// ErrNotReserved reports that BatchLimits.ReserveBytes refused a value.
 var ErrNotReserved = errors.New("a value exceeds the caller's memory limit")
+
+// BatchLimits bound the memory of one BatchGetWithin.
+type BatchLimits struct {
+	// ReserveBytes accepts the size of a value before it is copied. It is called concurrently and must not block.
+	ReserveBytes func(sizeBytes int) bool
+	// MaxRoundKeys bounds the reads that are in flight when ReserveBytes refuses.
+	MaxRoundKeys int
+}
 
 // BatchGet returns one result per key, with status OK or NotFound. It fails
 // with an *Error if any read fails.
 func (r *Router) BatchGet(ctx context.Context, keys []string) ([]command.Result, error) {
-	return r.BatchGetWithin(ctx, keys, func(int) bool { return true })
+	return r.BatchGetWithin(ctx, keys, BatchLimits{ReserveBytes: func(int) bool { return true }, MaxRoundKeys: MaxBatchKeys})
 }
 
-// BatchGetWithin is BatchGet that copies a value only if reserveBytes accepts its size, and otherwise
-// fails with ErrNotReserved. reserveBytes is called concurrently and must not block.
-func (r *Router) BatchGetWithin(ctx context.Context, keys []string, reserveBytes func(sizeBytes int) bool) ([]command.Result, error) {
+// BatchGetWithin is BatchGet that can also fail with ErrNotReserved.
+func (r *Router) BatchGetWithin(ctx context.Context, keys []string, limits BatchLimits) ([]command.Result, error) {
 	if len(keys) > MaxBatchKeys {
 		return nil, &Error{Status: command.StatusInvalid, Message: fmt.Sprintf("keys has %d entries; the limit is %d", len(keys), MaxBatchKeys)}
 	}
@@ -66,50 +56,99 @@ func (r *Router) BatchGetWithin(ctx context.Context, keys []string, reserveBytes
 		ctx, cancel = context.WithTimeout(ctx, r.config.Timeout)
 		defer cancel()
 	}
-	results := make([]command.Result, len(keys))
-	for start, end := 0, 0; start < len(keys); start = end {
-		resultBytes := r.batchWindow.resultBytes.Load()
-		end = min(start+int(maxChunkBytes/resultBytes), len(keys))
-		expectedBytes := int64(end-start) * resultBytes
-		if err := r.batchWindow.capacity.Acquire(ctx, expectedBytes); err != nil {
-			return nil, &Error{Status: command.StatusUnavailable, Message: fmt.Sprintf("keys[%d]: not read in time: %v", start, err), Cause: err}
-		}
-		valueBytes, isReserved := r.readChunk(ctx, keys[start:end], results[start:end], reserveBytes)
-		r.batchWindow.updateEstimate(valueBytes, end-start)
-		r.batchWindow.capacity.Release(expectedBytes)
-		if !isReserved {
-			return nil, ErrNotReserved
-		}
-		for index := start; index < end; index++ {
-			if result := &results[index]; !result.Status.IsDefinite() {
-				return nil, &Error{Status: result.Status, Message: fmt.Sprintf("keys[%d]: %s", index, result.Message), Cause: ctx.Err()}
-			}
+	call := batchCall{router: r, limits: limits, keys: keys, results: make([]command.Result, len(keys)), unread: make([]int, len(keys))}
+	for index := range keys {
+		call.unread[index] = index
+	}
+	for len(call.unread) > 0 {
+		if err := call.runRound(ctx); err != nil {
+			return nil, err
 		}
 	}
-	return results, nil
+	return call.results, nil
 }
 
-// readChunk reads all keys at once, into results. It returns the size of their values, and whether reserveBytes accepted all.
-func (r *Router) readChunk(ctx context.Context, keys []string, results []command.Result, reserveBytes func(int) bool) (valueBytes int64, isReserved bool) {
-	handles := make([]core.Handle, len(keys))
+type batchCall struct {
+	router  *Router
+	limits  BatchLimits
+	keys    []string
+	results []command.Result
+	// unread has the indexes of the keys without a definite result.
+	unread []int
+}
+
+// runRound reads some of the unread keys, and backs off if any was refused.
+func (c *batchCall) runRound(ctx context.Context) error {
+	isFirstRound := len(c.unread) == len(c.keys)
+	startedCount, isReserved := c.readKeys(ctx, isFirstRound)
+	if !isReserved {
+		return ErrNotReserved
+	}
+	// The refused keys move to the end of the started ones, where unread then begins.
+	answeredCount, valueBytes := startedCount, 0
+	for position := startedCount - 1; position >= 0; position-- {
+		switch index := c.unread[position]; {
+		case c.results[index].Status.IsDefinite():
+			valueBytes += len(c.results[index].Value)
+		case c.results[index].Status == command.StatusExhausted:
+			answeredCount--
+			c.unread[answeredCount] = index
+		default:
+			return c.buildError(ctx, index)
+		}
+	}
+	if c.unread = c.unread[answeredCount:]; answeredCount > 0 {
+		c.router.batchWindow.updateEstimate(int64(valueBytes), answeredCount)
+	}
+	if answeredCount == startedCount {
+		return nil
+	}
+	// A call that MaxInFlight refuses entirely must end, because nothing else would count it.
+	isRefused := answeredCount == 0 && (isFirstRound || c.results[c.unread[0]].Refusal == command.RefusalClientLimit)
+	if isRefused || !timeutil.Sleep(ctx, admission.TargetDelay) {
+		return c.buildError(ctx, c.unread[0])
+	}
+	return nil
+}
+
+func (c *batchCall) buildError(ctx context.Context, index int) error {
+	result := &c.results[index]
+	return &Error{Status: result.Status, Refusal: result.Refusal, Message: fmt.Sprintf("keys[%d]: %s", index, result.Message), Cause: ctx.Err()}
+}
+
+// readKeys sets the results of the first startedCount unread keys, and reports whether ReserveBytes accepted all.
+func (c *batchCall) readKeys(ctx context.Context, isFirstRound bool) (startedCount int, isReserved bool) {
+	r, window := c.router, c.router.batchWindow
+	resultBytes := window.resultBytes.Load()
+	handles := make([]core.Handle, 0, min(len(c.unread), c.limits.MaxRoundKeys, int(maxChunkBytes/resultBytes)))
 	deadline, _ := ctx.Deadline()
-	done := make(chan struct{})
-	var finishedCount, receivedBytes atomic.Int64
+	options, done := core.Options{Caller: GetCaller(ctx)}, make(chan struct{})
+	var pendingCount atomic.Int64
 	var isRefused atomic.Bool
-	for index, key := range keys {
-		request := command.Command{Kind: command.Get, Key: []byte(key)}
-		handles[index] = r.submit(r.FindShard(request.Key), &request, deadline, core.Options{}, func(result *command.Result) {
-			receivedBytes.Add(int64(len(result.Value)))
-			if reserveBytes(len(result.Value)) {
-				results[index] = cloneResult(result)
+	finish := func() {
+		if pendingCount.Add(-1) == 0 {
+			close(done)
+		}
+	}
+	pendingCount.Add(1)
+	for position, index := range c.unread[:cap(handles)] {
+		request := command.Command{Kind: command.Get, Key: []byte(c.keys[index])}
+		shard, chargedBytes := r.FindShard(request.Key), resultBytes*int64(min(position, 1))
+		if position > 0 && (isFirstRound && handles[0] == 0 || !window.hasShare(shard)) {
+			break
+		}
+		window.addBytes(shard, chargedBytes)
+		pendingCount.Add(1)
+		handles = append(handles, r.submit(shard, &request, deadline, options, func(result *command.Result) {
+			if window.addBytes(shard, -chargedBytes); c.limits.ReserveBytes(len(result.Value)) {
+				c.results[index] = cloneResult(result)
 			} else {
 				isRefused.Store(true)
 			}
-			if finishedCount.Add(1) == int64(len(results)) {
-				close(done)
-			}
-		})
+			finish()
+		}))
 	}
+	finish()
 	select {
 	case <-done:
 	case <-ctx.Done():
@@ -118,5 +157,5 @@ func (r *Router) readChunk(ctx context.Context, keys []string, results []command
 		}
 		<-done
 	}
-	return receivedBytes.Load(), !isRefused.Load()
+	return len(handles), !isRefused.Load()
 }

@@ -110,7 +110,7 @@ func TestUnreachableLeaderIsRelayed(t *testing.T) {
 
 		countBefore := relayCount.Load()
 		statuses := make(chan command.Status, 1)
-		f.router.SubmitRelayed(f.cluster.FindShard(testKey), buildAdd(testKey), time.Now().Add(100*time.Millisecond),
+		f.router.SubmitRelayed(NewCallerID(), f.cluster.FindShard(testKey), buildAdd(testKey), time.Now().Add(100*time.Millisecond),
 			func(result *command.Result) { statuses <- result.Status })
 		if status := <-statuses; status.IsDefinite() || relayCount.Load() != countBefore {
 			t.Errorf("%s: a relayed write was relayed again, with status %s", name, status)

@@ -91,7 +91,10 @@ func (s *scanCall) run(ctx context.Context) (scanRange, error) {
 		ranges[0], failures[0] = s.readShard(ctx, merged.nextCursor, &merged)
 		workers.Wait()
 		for index := range ranges {
-			if failures[index] != nil {
+			// A short page keeps the reads so far, and a refusal would waste them.
+			if isExhausted(failures[index]) && merged.nextCursor != s.firstCursor {
+				return merged, nil
+			} else if failures[index] != nil {
 				return scanRange{}, failures[index]
 			}
 			if !s.mergeRange(&merged, &ranges[index], firstShard+quorum.ShardID(index)) {
@@ -120,7 +123,9 @@ func (s *scanCall) readShard(ctx context.Context, cursor uint64, merged *scanRan
 	for {
 		request.Limit = uint32(s.limit - len(merged.entries) - len(read.entries))
 		result, err := s.router.DoOnShard(ctx, shard, &request)
-		if err != nil {
+		if isExhausted(err) && request.Cursor != cursor {
+			return read, nil
+		} else if err != nil {
 			return read, err
 		}
 		if err := page.Decode(result.Value); err != nil {

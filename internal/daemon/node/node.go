@@ -75,9 +75,7 @@ type Node struct {
 	// loadSamples belongs to the event loop. It contains the latest totals, oldest first.
 	loadSamples []RecentLoad
 	// sessionCount numbers the client sessions.
-	sessionCount atomic.Uint64
-	// relayCount is the number of relayed requests in flight.
-	relayCount                           atomic.Int64
+	sessionCount                         atomic.Uint64
 	peerErrors, clientErrors, diskErrors logLimiter
 
 	// ctx ends when Close begins.

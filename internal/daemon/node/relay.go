@@ -13,16 +13,12 @@ import (
 	"bunting.example/wqkv/internal/router"
 )
 
-const (
-	maxRelayedRequests = 4096
-	// relayTimeout is below a client's default timeout, so that it gets a classified result.
-	relayTimeout = 2 * time.Second
-)
-
-var relayLimitResult = &command.Result{Status: command.StatusExhausted, Refusal: command.RefusalOverload, Message: "node is overloaded: too many relayed requests are in flight"}
+// relayTimeout is below a client's default timeout, so that it gets a classified result.
+const relayTimeout = 2 * time.Second
 
 func (n *Node) newRouter() *router.Router {
-	return router.New(router.Config{GetMap: n.ClusterMap, Dial: n.dialSession})
+	// Beside its callers' requests, the router carries a credit for each pending transfer of this node's shards.
+	return router.New(router.Config{GetMap: n.ClusterMap, Dial: n.dialSession, MaxInFlight: 2 * n.config.Engine.MaxPendingRequests})
 }
 
 // dialSession opens a session for the embedded router. Faults apply to every path but the local one.
@@ -39,19 +35,11 @@ func (n *Node) dialSession(ctx context.Context, target *placement.Node) (*transp
 	return identity.NewTarget(n.ClusterMap(), target).DialSession(ctx, n.getDialer(target.ID), http.Header{callerHeader: {n.config.Name}})
 }
 
-// relayRequest passes a checked request to the embedded router, whose result covers all
-// of its attempts. It returns a result only if the request is refused.
-func (s *session) relayRequest(shard quorum.ShardID, request *command.Command, target replyTarget) *command.Result {
+// relayRequest passes a checked request to the embedded router, whose result covers all of its attempts.
+func (s *session) relayRequest(shard quorum.ShardID, request *command.Command, target replyTarget) {
 	n := s.node
-	if n.relayCount.Add(1) > maxRelayedRequests {
-		n.relayCount.Add(-1)
-		n.traffic.overloadRefusals.Add(1)
-		return relayLimitResult
-	}
 	n.traffic.relayedRequests.Add(1)
-	n.router.SubmitRelayed(shard, request, time.Now().Add(relayTimeout), func(result *command.Result) {
-		n.relayCount.Add(-1)
+	n.router.SubmitRelayed(s.caller, shard, request, time.Now().Add(relayTimeout), func(result *command.Result) {
 		s.sendFrame(s.appendResponse(nil, target, result))
 	})
-	return nil
 }

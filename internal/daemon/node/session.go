@@ -13,6 +13,7 @@ import (
 	"bunting.example/wqkv/internal/core/placement"
 	"bunting.example/wqkv/internal/network/poll"
 	"bunting.example/wqkv/internal/network/transport"
+	"bunting.example/wqkv/internal/router"
 )
 
 const (
@@ -38,6 +39,8 @@ type session struct {
 	conn   *transport.Conn
 	access Access
 	id     engine.ClientID
+	// caller names the session in the embedded router.
+	caller router.CallerID
 
 	// The receiving goroutine owns these fields.
 	decoded        command.Command
@@ -87,7 +90,7 @@ func (n *Node) serveSession(conn *transport.Conn, access Access) error {
 	defer context.AfterFunc(n.ctx, func() { conn.Close() })()
 	n.traffic.clientSessions.Add(1)
 	defer n.traffic.clientSessions.Add(-1)
-	s := &session{node: n, conn: conn, access: access, id: engine.ClientID(n.sessionCount.Add(1))}
+	s := &session{node: n, conn: conn, access: access, id: engine.ClientID(n.sessionCount.Add(1)), caller: router.NewCallerID()}
 	return conn.Serve(pauseBacklogBytes, s.handleFrame)
 }
 
@@ -126,7 +129,8 @@ func (s *session) handleRequest(request *command.SessionRequest, clusterMap *pla
 	case refusal != nil:
 		return refusal
 	case request.Flags&command.SessionRelay != 0:
-		return s.relayRequest(request.Shard, &s.decoded, checked.replyTarget)
+		s.relayRequest(request.Shard, &s.decoded, checked.replyTarget)
+		return nil
 	}
 	checked.responder, checked.client = s, s.id
 	s.requests, s.bodies = append(s.requests, checked), append(s.bodies, request.Body...)

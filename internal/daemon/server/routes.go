@@ -22,7 +22,7 @@ const metricsPath = "/metrics"
 
 func (s *server) buildPortConfig() port.Config {
 	service := dataapi.New(dataapi.Config{
-		Router: s.node.Router(), Timeout: s.config.RequestTimeout, MaxPendingRequests: s.config.Engine.MaxPendingRequests,
+		Router: s.node.Router(), Timeout: s.config.RequestTimeout,
 		MaxResponseBytes: s.config.maxResponseBytes, IsAllowed: s.isAllowed,
 	})
 	memoryLimitBytes, _ := s.node.GetResourceLimits()

@@ -10,7 +10,6 @@ import (
 	"google.golang.org/genproto/googleapis/rpc/errdetails"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
-	"google.golang.org/protobuf/types/known/anypb"
 
 	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/frontend/h2server"
@@ -32,15 +31,13 @@ var codesByStatus = map[command.Status]connect.Code{
 
 // ConvertRouterError maps anything unclassified to unknown, the only code that promises nothing.
 // It drops the error chain, because connect would report a wrapped context error under its own code.
-func ConvertRouterError(err error) *connect.Error { return convertFailure(err, "") }
-
-func convertFailure(err error, prefix string) *connect.Error {
+func ConvertRouterError(err error) *connect.Error {
 	failure, isFailure := errors.AsType[*router.Error](err)
 	if !isFailure {
-		return newError(connect.CodeUnknown, "%s%v", prefix, err)
+		return newError(connect.CodeUnknown, "%v", err)
 	}
 	code, isRefusal := codesByStatus[failure.Status]
-	message, effect := prefix+failure.Message, "none"
+	message, effect := failure.Message, "none"
 	if !isRefusal {
 		advice := "; resend it unchanged"
 		if failure.RequestID != (command.RequestID{}) {
@@ -80,13 +77,7 @@ func getReason(err *connect.Error) string {
 // formatMessage returns the message of err as a protobuf string requires it.
 func formatMessage(err *connect.Error) string { return strings.ToValidUTF8(err.Message(), "\ufffd") }
 
-func failCall(call *h2server.Call, err *connect.Error) {
-	var details []*anypb.Any
-	for _, detail := range err.Details() {
-		details = append(details, &anypb.Any{TypeUrl: "type.googleapis.com/" + detail.Type(), Value: detail.Bytes()})
-	}
-	call.Fail(uint32(err.Code()), formatMessage(err), details...)
-}
+func failCall(call *h2server.Call, err *connect.Error) { call.Fail(buildGRPCStatus(err)) }
 
 // rejectUnknownFields does for binary requests what the JSON codec does: a
 // condition that a newer client sends must not be ignored.

@@ -12,6 +12,7 @@ import (
 	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/frontend/h1server"
 	"bunting.example/wqkv/internal/frontend/port"
+	"bunting.example/wqkv/internal/router"
 )
 
 // maxDirectJSONBytes is the largest body that is allocated before it has arrived.
@@ -20,13 +21,13 @@ const maxDirectJSONBytes = 4 << 10
 var (
 	jsonCodec       = port.JSONCodec{Hooks: jsonHooks}
 	jsonContentType = []string{"application/json"}
-	jsonCalls       = sync.Pool{New: func() any { return &jsonCall{finished: make(chan *connect.Error, 1)} }}
+	jsonCalls       = sync.Pool{New: func() any { return &jsonCall{finished: make(chan *failure, 1)} }}
 )
 
 // jsonCall is the reusable state of one call of executeJSON.
 type jsonCall struct {
 	response []byte
-	finished chan *connect.Error
+	finished chan *failure
 }
 
 // parsePlainJSON reports whether request is a small, uncompressed JSON call with valid headers, and returns its timeout, or zero.
@@ -52,7 +53,8 @@ func (s *Service) SelectJSON(request *http.Request) h1server.Handler {
 	if method == nil || !isPlain {
 		return nil
 	}
-	return func(body, response []byte) ([]byte, error) { return s.executeJSON(method, body, response, timeout) }
+	caller := router.GetCaller(request.Context())
+	return func(body, buffer []byte) (int, []byte) { return s.executeJSON(caller, method, body, buffer, timeout) }
 }
 
 // buildJSONHandler serves the usual JSON call without connect, and leaves every other request to general.
@@ -66,20 +68,21 @@ func (s *Service) buildJSONHandler(method *keyMethod, general http.Handler) http
 		body := make([]byte, request.ContentLength)
 		if _, err := io.ReadFull(request.Body, body); err != nil {
 			port.WriteError(writer, request, newError(connect.CodeInvalidArgument, "read message: %v", err))
-		} else if response, err := s.executeJSON(method, body, nil, timeout); err != nil {
-			port.WriteError(writer, request, err)
-		} else {
-			writer.Header()["Content-Type"] = jsonContentType
-			_, _ = writer.Write(response) // It fails only if the caller has disconnected.
+			return
 		}
+		statusCode, response := s.executeJSON(router.GetCaller(request.Context()), method, body, nil, timeout)
+		writer.Header()["Content-Type"] = jsonContentType
+		writer.WriteHeader(statusCode)
+		_, _ = writer.Write(response) // It fails only if the caller has disconnected.
 	})
 }
 
-// executeJSON appends the response to the request in body. timeout may be zero.
-func (s *Service) executeJSON(method *keyMethod, body, response []byte, timeout time.Duration) ([]byte, error) {
+// executeJSON appends the response to the request in body to buffer. timeout may be zero.
+func (s *Service) executeJSON(caller router.CallerID, method *keyMethod, body, buffer []byte, timeout time.Duration) (statusCode int, response []byte) {
 	request := method.newRequest()
 	if err := jsonCodec.Unmarshal(body, request); err != nil {
-		return nil, newError(connect.CodeInvalidArgument, "unmarshal message: %v", err)
+		statusCode, response = encodeJSONError(newError(connect.CodeInvalidArgument, "unmarshal message: %v", err))
+		return statusCode, append(buffer, response...)
 	}
 	var deadline time.Time
 	if timeout > 0 {
@@ -87,19 +90,20 @@ func (s *Service) executeJSON(method *keyMethod, body, response []byte, timeout 
 	}
 	call := jsonCalls.Get().(*jsonCall)
 	defer jsonCalls.Put(call)
-	call.response = response
-	s.submit(method, request, deadline, func(result *command.Result, failure *connect.Error) {
-		if failure == nil {
+	call.response = buffer
+	s.submit(caller, method, request, deadline, func(result *command.Result, failed *failure) {
+		if failed == nil {
 			var err error
 			if call.response, err = jsonCodec.MarshalAppend(call.response, method.buildResponse(result)); err != nil {
-				failure = newError(connect.CodeUnknown, "marshal message: %v", err)
+				failed = newFailure(newError(connect.CodeUnknown, "marshal message: %v", err))
 			}
 		}
-		call.finished <- failure
+		call.finished <- failed
 	})
-	failure := <-call.finished
-	if response, call.response = call.response, nil; failure != nil {
-		return nil, failure
+	failed := <-call.finished
+	if response, call.response = call.response, nil; failed != nil {
+		statusCode, response = failed.getJSONResponse()
+		return statusCode, append(buffer, response...)
 	}
-	return response, nil
+	return http.StatusOK, response
 }

@@ -44,9 +44,9 @@ func defineMethod[Request, Response any, RequestPointer messagePointer[Request],
 	}
 	method.buildHandler = func(s *Service, options connect.HandlerOption) http.Handler {
 		return connect.NewUnaryHandlerSimple(formatProcedure(name), func(ctx context.Context, request *Request) (*Response, error) {
-			response, err := s.execute(method, RequestPointer(request), getDeadline(ctx))
-			if err != nil {
-				return nil, err
+			response, failed := s.execute(ctx, method, RequestPointer(request))
+			if failed != nil {
+				return nil, copyError(failed.err)
 			}
 			return response.(ResponsePointer), nil
 		}, options)
@@ -62,55 +62,53 @@ func (m *keyMethod) buildOwnedResponse(result *command.Result) proto.Message {
 }
 
 // submit starts request and calls done exactly once, with a borrowed result or an error. done must not block.
-func (s *Service) submit(method *keyMethod, request proto.Message, callerDeadline time.Time, done func(*command.Result, *connect.Error)) {
+func (s *Service) submit(caller router.CallerID, method *keyMethod, request proto.Message, callerDeadline time.Time, done func(*command.Result, *failure)) {
 	parsed, err := method.buildCommand(request)
 	if err == nil {
 		err = parsed.Validate(command.MaxValueBytes)
 	}
 	if err != nil {
-		done(nil, ConvertRouterError(&router.Error{Status: command.StatusInvalid, Message: err.Error()}))
+		done(nil, newFailure(ConvertRouterError(&router.Error{Status: command.StatusInvalid, Message: err.Error()})))
 		return
 	}
-	startTime, requestID := time.Now(), parsed.GetResolvableID()
-	shard := s.config.Router.FindShard(parsed.Key)
-	if err := s.beginRequest(method.name, shard); err != nil {
-		done(nil, err)
-		return
-	}
-	s.config.Router.Submit(shard, &parsed, ComputeDeadline(startTime, callerDeadline, s.config.Timeout), func(result *command.Result) {
-		var err *connect.Error
-		if !result.Status.IsDefinite() {
-			err = ConvertRouterError(&router.Error{Status: result.Status, Refusal: result.Refusal, Message: result.Message, RequestID: requestID})
+	startTime, requestID := s.beginRequest(), parsed.GetResolvableID()
+	deadline := ComputeDeadline(startTime, callerDeadline, s.config.Timeout)
+	s.config.Router.SubmitAs(caller, s.config.Router.FindShard(parsed.Key), &parsed, deadline, func(result *command.Result) {
+		if result.Status.IsDefinite() {
+			s.endRequest(method.name, startTime, nil)
+			done(result, nil)
+			return
 		}
-		s.endRequest(method.name, shard, startTime, err)
-		done(result, err)
+		failed := s.refusals.convertResult(result, requestID)
+		s.endRequest(method.name, startTime, failed.err)
+		done(nil, failed)
 	})
 }
 
 // execute is submit that waits. The router ends every request by its deadline.
-func (s *Service) execute(method *keyMethod, request proto.Message, callerDeadline time.Time) (response proto.Message, err *connect.Error) {
+func (s *Service) execute(ctx context.Context, method *keyMethod, request proto.Message) (response proto.Message, failed *failure) {
 	finished := make(chan struct{})
-	s.submit(method, request, callerDeadline, func(result *command.Result, failure *connect.Error) {
-		if err = failure; err == nil {
+	s.submit(router.GetCaller(ctx), method, request, getDeadline(ctx), func(result *command.Result, outcome *failure) {
+		if failed = outcome; failed == nil {
 			response = method.buildOwnedResponse(result)
 		}
 		close(finished)
 	})
 	<-finished
-	return response, err
+	return response, failed
 }
 
 // buildUnaryHandler serves plain gRPC without a goroutine: the router's callback sends the response.
-func (s *Service) buildUnaryHandler(method *keyMethod) h2server.UnaryHandler {
+func (s *Service) buildUnaryHandler(method *keyMethod, caller router.CallerID) h2server.UnaryHandler {
 	return func(call *h2server.Call, message []byte) {
 		request := method.newRequest()
 		if err := decodeRequest(message, request); err != nil {
 			failCall(call, err)
 			return
 		}
-		s.submit(method, request, call.GetDeadline(), func(result *command.Result, err *connect.Error) {
-			if err != nil {
-				failCall(call, err)
+		s.submit(caller, method, request, call.GetDeadline(), func(result *command.Result, failed *failure) {
+			if failed != nil {
+				call.Fail(failed.getGRPCStatus())
 			} else {
 				call.Reply(method.buildResponse(result))
 			}

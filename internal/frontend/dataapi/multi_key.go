@@ -3,9 +3,7 @@ package dataapi
 import (
 	"context"
 	"errors"
-	"fmt"
 	"net/http"
-	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -18,8 +16,8 @@ import (
 )
 
 const (
-	// A BatchGet is read in chunks, so that it stops soon after its values pass maxBatchValueBytes.
-	batchChunkKeys     = 1000
+	// A BatchGet is read in rounds, so that it stops soon after its values pass maxBatchValueBytes.
+	batchRoundKeys     = 1000
 	maxBatchValueBytes = 64 << 20
 )
 
@@ -27,7 +25,7 @@ const (
 type multiKeyMethod struct {
 	name              string
 	buildHandler      func(*Service, connect.HandlerOption) http.Handler
-	buildUnaryHandler func(*Service) h2server.UnaryHandler
+	buildUnaryHandler func(*Service, router.CallerID) h2server.UnaryHandler
 }
 
 var multiKeyMethods = []multiKeyMethod{
@@ -39,20 +37,17 @@ func defineMultiKeyMethod[Request, Response any, RequestPointer messagePointer[R
 	name string, serve func(*Service, context.Context, RequestPointer, *responseCharge) (ResponsePointer, *connect.Error),
 ) multiKeyMethod {
 	execute := func(ctx context.Context, s *Service, request RequestPointer, callerDeadline time.Time, charge *responseCharge) (ResponsePointer, *connect.Error) {
-		startTime := time.Now()
+		startTime := s.beginRequest()
 		ctx, cancel := context.WithDeadline(ctx, ComputeDeadline(startTime, callerDeadline, s.config.Timeout))
 		defer cancel()
 		response, err := serve(s, ctx, request, charge)
-		s.endRequest(name, multiKeyShard, startTime, err)
+		s.endRequest(name, startTime, err)
 		return response, err
 	}
 	return multiKeyMethod{
 		name: name,
 		buildHandler: func(s *Service, options connect.HandlerOption) http.Handler {
 			handler := connect.NewUnaryHandlerSimple(formatProcedure(name), func(ctx context.Context, request *Request) (*Response, error) {
-				if err := s.beginRequest(name, multiKeyShard); err != nil {
-					return nil, err
-				}
 				response, err := execute(ctx, s, request, getDeadline(ctx), getResponseCharge(ctx))
 				if err != nil {
 					return nil, err
@@ -61,21 +56,18 @@ func defineMultiKeyMethod[Request, Response any, RequestPointer messagePointer[R
 			}, options)
 			return limitResponses(port.CheckBody(handler, MaxRequestBytes), &s.responses)
 		},
-		buildUnaryHandler: func(s *Service) h2server.UnaryHandler {
+		buildUnaryHandler: func(s *Service, caller router.CallerID) h2server.UnaryHandler {
+			ctx := router.WithCaller(context.Background(), caller)
 			return func(call *h2server.Call, message []byte) {
 				request := RequestPointer(new(Request))
-				err := decodeRequest(message, request)
-				if err == nil {
-					err = s.beginRequest(name, multiKeyShard)
-				}
-				if err != nil {
+				if err := decodeRequest(message, request); err != nil {
 					failCall(call, err)
 					return
 				}
 				go func() {
 					charge := &responseCharge{budget: &s.responses}
 					defer charge.release()
-					if response, err := execute(context.Background(), s, request, call.GetDeadline(), charge); err != nil {
+					if response, err := execute(ctx, s, request, call.GetDeadline(), charge); err != nil {
 						failCall(call, err)
 					} else {
 						call.ReplyAndWait(response)
@@ -90,23 +82,18 @@ func (s *Service) serveBatchGet(ctx context.Context, request *wqkvv1.BatchGetReq
 	if count := len(request.Keys); count > router.MaxBatchKeys {
 		return nil, newError(connect.CodeInvalidArgument, "keys has %d entries; the limit is %d", count, router.MaxBatchKeys)
 	}
-	response := &wqkvv1.BatchGetResponse{Results: make([]*wqkvv1.BatchGetResult, 0, len(request.Keys))}
-	for keys := range slices.Chunk(request.Keys, batchChunkKeys) {
-		results, err := s.config.Router.BatchGetWithin(ctx, keys, charge.reserveBytes)
-		switch {
-		case errors.Is(err, router.ErrNotReserved):
-			return nil, charge.describeRefusal()
-		case err != nil && len(response.Results) > 0:
-			return nil, convertFailure(err, fmt.Sprintf("after the first %d keys: ", len(response.Results)))
-		case err != nil:
-			return nil, ConvertRouterError(err)
-		}
-		messages := make([]wqkvv1.BatchGetResult, len(results))
-		for index := range results {
-			message, result := &messages[index], &results[index]
-			message.Key, message.Found, message.Value, message.Version = keys[index], result.Status == command.StatusOK, result.Value, result.Version
-			response.Results = append(response.Results, message)
-		}
+	results, err := s.config.Router.BatchGetWithin(ctx, request.Keys, router.BatchLimits{ReserveBytes: charge.reserveBytes, MaxRoundKeys: batchRoundKeys})
+	if errors.Is(err, router.ErrNotReserved) {
+		return nil, charge.describeRefusal()
+	} else if err != nil {
+		return nil, ConvertRouterError(err)
+	}
+	response := &wqkvv1.BatchGetResponse{Results: make([]*wqkvv1.BatchGetResult, len(results))}
+	messages := make([]wqkvv1.BatchGetResult, len(results))
+	for index := range results {
+		message, result := &messages[index], &results[index]
+		message.Key, message.Found, message.Value, message.Version = request.Keys[index], result.Status == command.StatusOK, result.Value, result.Version
+		response.Results[index] = message
 	}
 	return response, nil
 }

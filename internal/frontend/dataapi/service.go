@@ -1,5 +1,6 @@
 // Package dataapi serves wqkv.v1.KV and wqkv.v1.KVStream over a router, for a node and for a proxy.
 // methods.go defines each single-key method once. Every path to one ends in Service.submit.
+// The router decides which requests are refused as overload; each connection is one of its callers.
 package dataapi
 
 import (
@@ -35,8 +36,7 @@ var jsonHooks = port.JSONHooks{AppendResponse: appendReadResponse, CheckRequest:
 type Config struct {
 	Router *router.Router
 	// Timeout bounds a request, whether or not its caller sets a deadline.
-	Timeout            time.Duration
-	MaxPendingRequests int
+	Timeout time.Duration
 	// MaxResponseBytes bounds the values of all unsent BatchGet and Scan responses. Zero selects defaultMaxResponseBytes.
 	MaxResponseBytes int64
 	// IsAllowed reports whether the routes of AddRoutes would pass request to a handler that requires the role.
@@ -49,9 +49,8 @@ type Config struct {
 type Service struct {
 	config       Config
 	pendingCount atomic.Int64
-	// pendingByShard is indexed by the shard's ID modulo its length.
-	pendingByShard [1024]atomic.Int64
-	responses      responseBudget
+	refusals     refusalCache
+	responses    responseBudget
 }
 
 // New returns a Service, which needs no Close.
@@ -92,17 +91,24 @@ func (s *Service) findKeyMethod(request *http.Request) *keyMethod {
 // SelectUnary is the h2server.UnarySelector of wqkv.v1.KV. It leaves to the routes every request that must be refused.
 func (s *Service) SelectUnary(request *http.Request) h2server.UnaryHandler {
 	if method := s.findKeyMethod(request); method != nil {
-		return s.buildUnaryHandler(method)
+		return s.buildUnaryHandler(method, router.GetCaller(request.Context()))
 	}
 	for _, method := range multiKeyMethods {
 		if request.RequestURI == formatProcedure(method.name) && s.config.IsAllowed(request, security.RoleRead) {
-			return method.buildUnaryHandler(s)
+			return method.buildUnaryHandler(s, router.GetCaller(request.Context()))
 		}
 	}
 	return nil
 }
 
-func (s *Service) observeCall(methodName string, startTime time.Time, err *connect.Error) {
+// beginRequest returns the startTime for endRequest.
+func (s *Service) beginRequest() time.Time {
+	s.pendingCount.Add(1)
+	return time.Now()
+}
+
+func (s *Service) endRequest(methodName string, startTime time.Time, err *connect.Error) {
+	s.pendingCount.Add(-1)
 	if s.config.ObserveCall == nil {
 		return
 	}

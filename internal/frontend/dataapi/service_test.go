@@ -22,6 +22,7 @@ import (
 
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
 	"bunting.example/wqkv/api/wqkv/v1/wqkvv1connect"
+	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/frontend/port"
 	"bunting.example/wqkv/internal/network/security"
 	"bunting.example/wqkv/internal/router"
@@ -51,13 +52,17 @@ type fixture struct {
 }
 
 func newFixture(t testing.TB, callerRole security.Role) *fixture {
+	return newLimitedFixture(t, callerRole, router.DefaultMaxInFlight)
+}
+
+func newLimitedFixture(t testing.TB, callerRole security.Role, maxInFlight int) *fixture {
 	f, logger := &fixture{cluster: routertest.NewCluster(t, 7, 8)}, slog.New(slog.DiscardHandler)
-	client := router.New(router.Config{Endpoints: f.cluster.ListEndpoints()})
+	client := router.New(router.Config{Endpoints: f.cluster.ListEndpoints(), MaxInFlight: maxInFlight})
 	t.Cleanup(client.Close)
 	_, err := client.LoadMap(t.Context())
 	requireNoError(t, err)
 	f.service = New(Config{
-		Router: client, Timeout: time.Minute, MaxPendingRequests: 1 << 15,
+		Router: client, Timeout: time.Minute,
 		IsAllowed: func(_ *http.Request, required security.Role) bool { return callerRole >= required },
 	})
 	mux := http.NewServeMux()
@@ -103,7 +108,8 @@ func TestEveryMethodIsServedOnEveryPath(t *testing.T) {
 func TestGRPCLibraryRetriesARefusalOfEveryMethod(t *testing.T) {
 	f := newFixture(t, security.RoleWrite)
 	var attemptCount atomic.Int64
-	f.service.config.MaxPendingRequests, f.service.config.ObserveCall = 0, func(string, string, time.Duration) { attemptCount.Add(1) }
+	f.setScripts(func(call *routertest.Call) { call.Reply(command.Result{Status: command.StatusExhausted}) })
+	f.service.config.ObserveCall = func(string, string, time.Duration) { attemptCount.Add(1) }
 	serviceConfig, err := os.ReadFile("../../../examples/service_config.json")
 	requireNoError(t, err)
 	client, err := grpc.NewClient(strings.TrimPrefix(f.url, "http://"),

@@ -29,6 +29,7 @@ import (
 	"bunting.example/wqkv/internal/frontend/h2server"
 	"bunting.example/wqkv/internal/frontend/port"
 	"bunting.example/wqkv/internal/network/security"
+	"bunting.example/wqkv/internal/router"
 )
 
 const (
@@ -53,6 +54,7 @@ type unsentResponse struct {
 
 type operationStream struct {
 	service *Service
+	caller  router.CallerID
 	// canWrite is the caller's role; the route requires only that of a read.
 	canWrite bool
 	// releaseUpload tells the port that the messages read so far use no more memory.
@@ -84,7 +86,8 @@ func (s *Service) buildStreamHandler(options connect.HandlerOption) http.Handler
 			return
 		}
 		stream := &operationStream{
-			service: s, canWrite: s.config.IsAllowed(request, security.RoleWrite), hasWork: make(chan struct{}, 1), estimatedResultBytes: initialResultBytes,
+			service: s, caller: router.GetCaller(request.Context()), canWrite: s.config.IsAllowed(request, security.RoleWrite),
+			hasWork: make(chan struct{}, 1), estimatedResultBytes: initialResultBytes,
 		}
 		if request.ProtoMajor == 2 { // connect refuses the others.
 			stream.releaseUpload = port.BeginStreamingUpload(writer, request)

@@ -56,9 +56,12 @@ func (s *operationStream) startOperation(operation *wqkvv1.StreamOperation, shar
 		s.queueError(id, shareBytes, refusal)
 		return
 	}
-	s.service.submit(method, request, deadline, func(result *command.Result, err *connect.Error) {
+	s.service.submit(s.caller, method, request, deadline, func(result *command.Result, failed *failure) {
+		var err *connect.Error
 		switch {
-		case err != nil:
+		case failed != nil:
+			s.queueFailure(id, shareBytes, failed)
+			return
 		case s.queueResult(buildStreamResult(id, field.Number(), method.buildOwnedResponse(result)), shareBytes):
 			return
 		case method.role == security.RoleRead:
@@ -78,8 +81,11 @@ func buildStreamResult(id uint64, number protowire.Number, response proto.Messag
 }
 
 func (s *operationStream) queueError(id uint64, shareBytes int, err *connect.Error) {
-	failure := &wqkvv1.StreamError{Code: uint32(err.Code()), Message: formatMessage(err), Reason: getReason(err)}
-	s.queueResult(&wqkvv1.StreamResult{Id: id, Outcome: &wqkvv1.StreamResult_Error{Error: failure}}, shareBytes)
+	s.queueFailure(id, shareBytes, newFailure(err))
+}
+
+func (s *operationStream) queueFailure(id uint64, shareBytes int, failed *failure) {
+	s.queueResult(&wqkvv1.StreamResult{Id: id, Outcome: &wqkvv1.StreamResult_Error{Error: failed.getStreamError()}}, shareBytes)
 }
 
 // queueResult returns false, and does nothing, if result has a large response that the connection's account refuses.

@@ -1,7 +1,6 @@
 package h1server
 
 import (
-	"bytes"
 	"net/http"
 	"strconv"
 	"sync"
@@ -15,16 +14,6 @@ import (
 type responseBuffers struct{ body, output []byte }
 
 var bufferPool = sync.Pool{New: func() any { return new(responseBuffers) }}
-
-// errorRecorder is the http.ResponseWriter of Options.WriteError.
-type errorRecorder struct {
-	bytes.Buffer
-	header     http.Header
-	statusCode int
-}
-
-func (r *errorRecorder) Header() http.Header        { return r.header }
-func (r *errorRecorder) WriteHeader(statusCode int) { r.statusCode = statusCode }
 
 type dateHeader struct {
 	unixSeconds int64
@@ -46,14 +35,11 @@ func formatDateHeader(now time.Time) string {
 func (c *connection) serveRequest(selected *route, body []byte) bool {
 	buffers := bufferPool.Get().(*responseBuffers)
 	defer bufferPool.Put(buffers)
-	response, err := selected.handler(body, buffers.body[:0])
+	statusCode, response := selected.handler(body, buffers.body[:0])
+	buffers.body = response
 	status := "200 OK"
-	if err == nil {
-		buffers.body = response
-	} else {
-		recorder := &errorRecorder{header: http.Header{}}
-		c.server.options.WriteError(recorder, &http.Request{Method: http.MethodPost, Header: http.Header{"Content-Type": {"application/json"}}}, err)
-		status, response = strconv.Itoa(recorder.statusCode)+" "+http.StatusText(recorder.statusCode), recorder.Bytes()
+	if statusCode != http.StatusOK {
+		status = strconv.Itoa(statusCode) + " " + http.StatusText(statusCode)
 	}
 
 	now := time.Now()
@@ -71,6 +57,6 @@ func (c *connection) serveRequest(selected *route, body []byte) bool {
 	meter := bufferlimit.Meter{Account: c.account}
 	meter.Add(cap(buffers.body) + cap(buffers.output))
 	defer meter.Clear()
-	_, err = c.socket.Write(buffers.output)
+	_, err := c.socket.Write(buffers.output)
 	return err == nil && !isLast
 }

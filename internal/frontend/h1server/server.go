@@ -19,15 +19,13 @@ import (
 // mixes selected and other requests therefore changes hands rarely, and one with few requests never.
 const attachRequestCount = 4
 
-// Handler appends the JSON response to body to response. It may block, and must not retain body.
-type Handler func(body, response []byte) ([]byte, error)
+// Handler appends the JSON response to body to buffer. It may block, and must not retain body.
+type Handler func(body, buffer []byte) (statusCode int, response []byte)
 
 // Options are all required.
 type Options struct {
 	// Select returns nil to leave a request to the http.Handler. Its result is cached per connection and header block.
 	Select func(*http.Request) Handler
-	// WriteError writes the response to an error of a Handler.
-	WriteError func(http.ResponseWriter, *http.Request, error)
 	// ShouldClose reports that the connection of ctx is to end after the current response.
 	ShouldClose func(ctx context.Context) bool
 	// SelectBudget returns the budget of a connection. tlsState is nil without TLS.

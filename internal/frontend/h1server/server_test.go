@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"context"
 	"crypto/tls"
-	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -38,20 +37,15 @@ type testServer struct {
 	release       chan struct{}
 }
 
-func (s *testServer) handleBody(body, response []byte) ([]byte, error) {
+func (s *testServer) handleBody(body, buffer []byte) (statusCode int, response []byte) {
 	switch string(body) {
 	case "fail":
-		return nil, errors.New("failed")
+		return http.StatusConflict, append(buffer, "failed"...)
 	case "wait":
 		s.release <- struct{}{}
 		<-s.release
 	}
-	return append(response, body...), nil
-}
-
-func writeError(writer http.ResponseWriter, _ *http.Request, err error) {
-	writer.WriteHeader(http.StatusConflict)
-	fmt.Fprint(writer, err)
+	return http.StatusOK, append(buffer, body...)
 }
 
 // startServer selects the requests for selectedPath.
@@ -63,11 +57,9 @@ func startServer(t *testing.T, selectedPath string, readTimeout time.Duration) *
 		ReadTimeout: readTimeout, IdleTimeout: time.Hour, ConnContext: func(ctx context.Context, _ net.Conn) context.Context { return ctx },
 		Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 			body, _ := io.ReadAll(request.Body) // A truncated body shows in the response.
-			if response, err := s.handleBody(body, nil); err != nil {
-				writeError(writer, request, err)
-			} else {
-				_, _ = writer.Write(response) // The client reports a failure.
-			}
+			statusCode, response := s.handleBody(body, nil)
+			writer.WriteHeader(statusCode)
+			_, _ = writer.Write(response) // The client reports a failure.
 		}),
 	}
 	s.Server = Attach(httpServer, Options{
@@ -75,12 +67,12 @@ func startServer(t *testing.T, selectedPath string, readTimeout time.Duration) *
 			if request.RequestURI != selectedPath {
 				return nil
 			}
-			return func(body, response []byte) ([]byte, error) {
+			return func(body, response []byte) (int, []byte) {
 				s.selectedCount.Add(1)
 				return s.handleBody(body, response)
 			}
 		},
-		WriteError: writeError, ShouldClose: func(context.Context) bool { return s.shouldClose.Load() },
+		ShouldClose:  func(context.Context) bool { return s.shouldClose.Load() },
 		SelectBudget: func(*tls.ConnectionState) *bufferlimit.Budget { return budget },
 	})
 	go httpServer.Serve(listener) //nolint:errcheck // Close ends it.

@@ -29,9 +29,9 @@ import (
 )
 
 const (
-	// maxStreams is a node's limit of pending requests, so that overload is refused here and not queued in a gRPC
-	// library, which lets new calls overtake those that wait for a stream. The account bounds the streams' memory.
-	maxStreams  = 32 << 10
+	// maxStreams exceeds what the router of a node or a proxy admits by default. So overload is refused here, and the calls
+	// to a stopped shard do not make a gRPC library queue all others. The account bounds the streams' memory.
+	maxStreams  = 96 << 10
 	maxHandlers = 2 * maxStreams
 	// streamWindowBytes admits a request with the largest value without a WINDOW_UPDATE.
 	streamWindowBytes     = 128 << 10

@@ -145,7 +145,7 @@ func TestCallCarriesDeadlineAndError(t *testing.T) {
 		if remaining := time.Until(call.GetDeadline()); remaining < 50*time.Minute || remaining > 61*time.Minute {
 			t.Errorf("deadline is in %v, expected an hour", remaining)
 		}
-		call.Fail(uint32(codes.InvalidArgument), message)
+		call.Fail(BuildStatus(uint32(codes.InvalidArgument), message))
 	}()
 	ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
 	defer cancel()

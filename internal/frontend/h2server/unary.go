@@ -143,7 +143,7 @@ func (call *Call) reply(response proto.Message, waits bool) {
 	encoded, err := proto.MarshalOptions{}.MarshalAppend(append((*buffer)[:0], 0, 0, 0, 0, 0), response)
 	if err != nil {
 		const codeInternal = 13
-		call.Fail(codeInternal, err.Error())
+		call.Fail(BuildStatus(codeInternal, err.Error()))
 		return
 	}
 	if cap(encoded) <= maxPooledMessageBytes {
@@ -167,8 +167,11 @@ func (call *Call) reply(response proto.Message, waits bool) {
 	}
 }
 
-// Fail ends the call with a gRPC status.
-func (call *Call) Fail(code uint32, message string, details ...*anypb.Any) {
+// Status is an encoded gRPC error, which any number of calls may share.
+type Status struct{ fields []hpack.HeaderField }
+
+// BuildStatus encodes an error.
+func BuildStatus(code uint32, message string, details ...*anypb.Any) Status {
 	fields := []hpack.HeaderField{
 		grpcHeaders[0], grpcHeaders[1],
 		{Name: "grpc-status", Value: strconv.Itoa(int(code))}, {Name: "grpc-message", Value: url.PathEscape(message)},
@@ -179,9 +182,14 @@ func (call *Call) Fail(code uint32, message string, details ...*anypb.Any) {
 			fields = append(fields, hpack.HeaderField{Name: "grpc-status-details-bin", Value: base64.RawStdEncoding.EncodeToString(encoded)})
 		}
 	}
+	return Status{fields}
+}
+
+// Fail ends the call with an error.
+func (call *Call) Fail(failure Status) {
 	c := call.connection
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.handlerCount--
-	(*stream)(call).sendHeaders(fields, true)
+	(*stream)(call).sendHeaders(failure.fields, true)
 }

@@ -17,6 +17,7 @@ import (
 	"bunting.example/wqkv/internal/frontend/h2server"
 	"bunting.example/wqkv/internal/network/identity"
 	"bunting.example/wqkv/internal/network/security"
+	"bunting.example/wqkv/internal/router"
 )
 
 const (
@@ -58,7 +59,7 @@ type Server struct {
 	shedder    shedder
 }
 
-// New returns a Server, which the caller closes.
+// New returns a Server, which the caller closes. Each connection has a router.CallerID in its requests' contexts.
 func New(config Config) *Server {
 	s := &Server{config: config, stalls: newStallGuard(&config)}
 	s.httpServer = &http.Server{
@@ -72,11 +73,11 @@ func New(config Config) *Server {
 			if config.ConnContext != nil {
 				ctx = config.ConnContext(ctx, conn)
 			}
-			return s.shedder.buildConnContext(ctx)
+			return s.shedder.buildConnContext(router.WithCaller(ctx, router.NewCallerID()))
 		},
 	}
 	s.http1 = h1server.Attach(s.httpServer, h1server.Options{
-		Select: s.selectJSON, WriteError: WriteError, ShouldClose: s.shedder.isShed, SelectBudget: s.stalls.selectBudget,
+		Select: s.selectJSON, ShouldClose: s.shedder.isShed, SelectBudget: s.stalls.selectBudget,
 	})
 	s.combined = h2server.Attach(s.httpServer, h2server.Options{SelectUnary: s.selectUnary, SelectBudget: s.stalls.selectBudget, Logger: config.Logger})
 	return s

@@ -22,8 +22,9 @@ import (
 )
 
 const (
-	bufferBytes        = 128 << 20
-	maxPendingRequests = 32 << 10
+	bufferBytes = 128 << 20
+	// defaultMaxInFlight equals that of a node's router.
+	defaultMaxInFlight = 64 << 10
 )
 
 // Config contains the settings of `wqkv proxy`.
@@ -49,6 +50,7 @@ type proxy struct {
 func Run(ctx context.Context, config Config) error {
 	defer config.Listener.Close()
 	config.Logger = cmp.Or(config.Logger, slog.Default())
+	config.Router.MaxInFlight = cmp.Or(config.Router.MaxInFlight, defaultMaxInFlight)
 	p := &proxy{config: config, router: router.New(config.Router)}
 	defer p.router.Close()
 	p.health = port.NewHealth(p.checkStartup, dataapi.ServiceNames, nil, config.Logger)
@@ -101,7 +103,7 @@ func (p *proxy) buildPortConfig() port.Config {
 		}
 	})
 	service = dataapi.New(dataapi.Config{
-		Router: p.router, Timeout: p.config.Router.Timeout, MaxPendingRequests: maxPendingRequests, ObserveCall: proxyMetrics.ObserveCall,
+		Router: p.router, Timeout: p.config.Router.Timeout, ObserveCall: proxyMetrics.ObserveCall,
 		IsAllowed: func(request *http.Request, _ security.Role) bool {
 			return port.CheckTarget(request, p.getIdentity()) == nil
 		},
