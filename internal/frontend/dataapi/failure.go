@@ -24,7 +24,7 @@ type failure struct {
 	// err is private to the failure, because connect modifies the errors that it sends.
 	err             *connect.Error
 	getGRPCStatus   func() h2server.Status
-	getStreamError  func() *wqkvv1.StreamError
+	getStreamError  func() []byte
 	getJSONResponse func() (statusCode int, body []byte)
 }
 
@@ -32,8 +32,8 @@ func newFailure(err *connect.Error) *failure {
 	return &failure{
 		err:           err,
 		getGRPCStatus: sync.OnceValue(func() h2server.Status { return buildGRPCStatus(err) }),
-		getStreamError: sync.OnceValue(func() *wqkvv1.StreamError {
-			return &wqkvv1.StreamError{Code: uint32(err.Code()), Message: formatMessage(err), Reason: getReason(err)}
+		getStreamError: sync.OnceValue(func() []byte {
+			return mustMarshal(&wqkvv1.StreamError{Code: uint32(err.Code()), Message: formatMessage(err), Reason: getReason(err)})
 		}),
 		getJSONResponse: sync.OnceValues(func() (int, []byte) { return encodeJSONError(copyError(err)) }),
 	}

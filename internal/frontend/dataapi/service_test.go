@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -93,10 +94,14 @@ func TestEveryMethodIsServedOnEveryPath(t *testing.T) {
 			t.Errorf("method %s has no route", name)
 		}
 	}
-	if fieldCount := requestOneof.Fields().Len(); len(streamMethods) != len(keyMethods) || fieldCount != len(keyMethods) {
-		t.Errorf("StreamOperation has %d requests for %d of the %d single-key methods", fieldCount, len(streamMethods), len(keyMethods))
+	if fieldCount := requestOneof.Fields().Len(); fieldCount != len(keyMethods) {
+		t.Errorf("StreamOperation has %d requests for %d single-key methods", fieldCount, len(keyMethods))
 	}
-	for number, method := range streamMethods {
+	for _, method := range keyMethods {
+		number := protoreflect.FieldNumber(slices.Index(streamMethods[:], method))
+		if number < 0 {
+			t.Fatalf("StreamOperation has no request for %s", method.name)
+		}
 		declared, requestField := methods.ByName(protoreflect.Name(method.name)), requestOneof.Fields().ByNumber(number)
 		resultField := new(wqkvv1.StreamResult).ProtoReflect().Descriptor().Fields().ByNumber(number)
 		if declared.Input() != requestField.Message() || declared.Output() != resultField.Message() || requestField.Name() != resultField.Name() {

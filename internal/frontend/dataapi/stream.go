@@ -44,13 +44,15 @@ const (
 	drainTimeout = 500 * time.Millisecond
 )
 
-type bidiStream = connect.BidiStream[wqkvv1.StreamRequest, wqkvv1.StreamResponse]
+type bidiStream = connect.BidiStream[requestMessage, responseMessage]
 
-// unsentResponse has the sums of its results' shares of the window and charges to the meter.
+// unsentResponse has the sum of its results' shares of the window. The meter is charged the message's size.
 type unsentResponse struct {
-	results                  []*wqkvv1.StreamResult
-	shareBytes, chargedBytes int
+	message    *responseMessage
+	shareBytes int
 }
+
+var responseMessages = sync.Pool{New: func() any { return new(responseMessage) }}
 
 type operationStream struct {
 	service *Service
@@ -60,6 +62,8 @@ type operationStream struct {
 	// releaseUpload tells the port that the messages read so far use no more memory.
 	releaseUpload func()
 	hasWork       chan struct{}
+	// requests are reused by the receiving goroutine. The index is that of streamMethods.
+	requests [len(streamMethods)]proto.Message
 
 	mutex       sync.Mutex
 	hasCapacity sync.Cond
@@ -112,7 +116,7 @@ func (s *operationStream) serve(ctx context.Context, call *bidiStream) error {
 		case <-draining:
 			draining = nil
 			defer time.AfterFunc(drainTimeout, func() { s.stop(newReconnectError("the server is draining")) }).Stop()
-			if err := call.Send(&wqkvv1.StreamResponse{Draining: true}); err != nil {
+			if err := call.Send(new(responseMessage(mustMarshal(&wqkvv1.StreamResponse{Draining: true})))); err != nil {
 				return err
 			}
 		case <-s.hasWork:
@@ -136,7 +140,7 @@ func (s *operationStream) receiveOperations(callDeadline time.Time, call *bidiSt
 	})
 	defer idleTimer.Stop()
 	for {
-		request, err := call.Receive()
+		message, err := call.Receive()
 		if connect.CodeOf(err) == connect.CodeResourceExhausted && !errors.Is(err, port.ErrUploadRefused) {
 			// connect's code for a message past the limit invites a retry.
 			return newError(connect.CodeInvalidArgument, "message is too large; the limit is %d bytes", MaxRequestBytes)
@@ -144,6 +148,7 @@ func (s *operationStream) receiveOperations(callDeadline time.Time, call *bidiSt
 			return err
 		}
 		idleTimer.Reset(port.IdleTimeout)
+		request := &message.otherFields
 		if err := checkUnknownFields(request); err != nil {
 			return connect.NewError(connect.CodeInvalidArgument, err)
 		}
@@ -153,7 +158,7 @@ func (s *operationStream) receiveOperations(callDeadline time.Time, call *bidiSt
 		} else if timeout > 0 && (deadline.IsZero() || timeout < time.Until(deadline)) {
 			deadline = time.Now().Add(timeout)
 		}
-		if err := s.startOperations(request.Operations, deadline); err != nil {
+		if err := s.startOperations(message.operations, deadline); err != nil {
 			return err
 		}
 		s.releaseUpload()
@@ -161,9 +166,9 @@ func (s *operationStream) receiveOperations(callDeadline time.Time, call *bidiSt
 }
 
 // startOperations waits for the window. It fails only with endError.
-func (s *operationStream) startOperations(operations []*wqkvv1.StreamOperation, deadline time.Time) error {
+func (s *operationStream) startOperations(operations [][]byte, deadline time.Time) error {
 	for _, operation := range operations {
-		shareBytes := operationOverheadBytes + proto.Size(operation)
+		shareBytes := operationOverheadBytes + len(operation)
 		s.mutex.Lock()
 		for s.usedBytes >= windowBytes && s.endError == nil {
 			s.hasCapacity.Wait()
@@ -191,15 +196,17 @@ func (s *operationStream) sendResults(call *bidiStream) error {
 	for index := range responses {
 		response := &responses[index]
 		s.mutex.Unlock()
-		err := call.Send(&wqkvv1.StreamResponse{Results: response.results})
+		err := call.Send(response.message)
 		s.mutex.Lock()
 		if err != nil {
 			return err
 		}
 		s.usedBytes -= response.shareBytes
-		s.meter.Add(-response.chargedBytes)
+		s.meter.Add(-len(*response.message))
 		s.hasCapacity.Signal()
-		response.results = nil
+		*response.message = (*response.message)[:0]
+		responseMessages.Put(response.message)
+		response.message = nil
 	}
 	if s.usedBytes > 0 {
 		return nil

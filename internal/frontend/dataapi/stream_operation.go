@@ -1,13 +1,10 @@
 package dataapi
 
 import (
-	"cmp"
 	"time"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/encoding/protowire"
-	"google.golang.org/protobuf/proto"
-	"google.golang.org/protobuf/reflect/protoreflect"
 
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
 	"bunting.example/wqkv/internal/core/command"
@@ -18,14 +15,10 @@ import (
 // maxUnrefusedResultBytes is the size up to which the window alone bounds the results.
 const maxUnrefusedResultBytes = 1 << 10
 
-var (
-	requestOneof = new(wqkvv1.StreamOperation).ProtoReflect().Descriptor().Oneofs().ByName("request")
-	resultFields = new(wqkvv1.StreamResult).ProtoReflect().Descriptor().Fields()
-)
+var requestOneof = new(wqkvv1.StreamOperation).ProtoReflect().Descriptor().Oneofs().ByName("request")
 
 // streamMethods is indexed by the field number that a method has in both StreamOperation and StreamResult.
-var streamMethods = func() map[protowire.Number]*keyMethod {
-	methods := map[protowire.Number]*keyMethod{}
+var streamMethods = func() (methods [maxMethodField + 1]*keyMethod) {
 	for index := range requestOneof.Fields().Len() {
 		field := requestOneof.Fields().Get(index)
 		for _, method := range keyMethods {
@@ -37,60 +30,48 @@ var streamMethods = func() map[protowire.Number]*keyMethod {
 	return methods
 }()
 
-// startOperation takes an operation that has shareBytes of the window.
-func (s *operationStream) startOperation(operation *wqkvv1.StreamOperation, shareBytes int, deadline time.Time) {
-	id, field := operation.Id, operation.ProtoReflect().WhichOneof(requestOneof)
-	if field == nil {
-		s.queueError(id, shareBytes, newError(connect.CodeInvalidArgument, "the operation has no request that this server knows"))
+// startOperation takes an encoded StreamOperation that has shareBytes of the window.
+func (s *operationStream) startOperation(encoded []byte, shareBytes int, deadline time.Time) {
+	operation, err := parseOperation(encoded)
+	id, field := operation.id, operation.methodField
+	if err != nil {
+		s.queueError(id, shareBytes, connect.NewError(connect.CodeInvalidArgument, err))
 		return
 	}
-	method, request := streamMethods[field.Number()], operation.ProtoReflect().Get(field).Message().Interface()
-	var refusal *connect.Error
-	if err := cmp.Or(checkUnknownFields(operation), checkUnknownFields(request)); err != nil {
-		refusal = connect.NewError(connect.CodeInvalidArgument, err)
-	}
+	method := streamMethods[field]
 	if method.role > security.RoleRead && !s.canWrite {
-		refusal = newError(connect.CodePermissionDenied, "%s requires role %s", method.name, method.role)
-	}
-	if refusal != nil {
-		s.queueError(id, shareBytes, refusal)
+		s.queueError(id, shareBytes, newError(connect.CodePermissionDenied, "%s requires role %s", method.name, method.role))
 		return
 	}
-	s.service.submit(s.caller, method, request, deadline, func(result *command.Result, failed *failure) {
-		var err *connect.Error
+	if s.requests[field] == nil {
+		s.requests[field] = method.newRequest()
+	}
+	if err := decodeRequest(operation.request, s.requests[field]); err != nil {
+		s.queueError(id, shareBytes, err)
+		return
+	}
+	s.service.submit(s.caller, method, s.requests[field], deadline, func(result *command.Result, failed *failure) {
 		switch {
 		case failed != nil:
-			s.queueFailure(id, shareBytes, failed)
-			return
-		case s.queueResult(buildStreamResult(id, field.Number(), method.buildOwnedResponse(result)), shareBytes):
-			return
+			s.queueResult(id, errorField, failed.getStreamError(), shareBytes)
+		case s.queueResult(id, field, mustMarshal(method.buildResponse(result)), shareBytes):
 		case method.role == security.RoleRead:
-			err = newOverloadError("unsent results have reached their memory limit")
+			s.queueError(id, shareBytes, newOverloadError("unsent results have reached their memory limit"))
 		default:
 			const message = "the result was dropped because unsent results have reached their memory limit"
-			err = ConvertRouterError(&router.Error{Status: command.StatusUnknown, Refusal: command.RefusalOverload, Message: message})
+			s.queueError(id, shareBytes, ConvertRouterError(&router.Error{Status: command.StatusUnknown, Refusal: command.RefusalOverload, Message: message}))
 		}
-		s.queueError(id, shareBytes, err)
 	})
 }
 
-func buildStreamResult(id uint64, number protowire.Number, response proto.Message) *wqkvv1.StreamResult {
-	result := &wqkvv1.StreamResult{Id: id}
-	result.ProtoReflect().Set(resultFields.ByNumber(number), protoreflect.ValueOfMessage(response.ProtoReflect()))
-	return result
-}
-
 func (s *operationStream) queueError(id uint64, shareBytes int, err *connect.Error) {
-	s.queueFailure(id, shareBytes, newFailure(err))
+	s.queueResult(id, errorField, newFailure(err).getStreamError(), shareBytes)
 }
 
-func (s *operationStream) queueFailure(id uint64, shareBytes int, failed *failure) {
-	s.queueResult(&wqkvv1.StreamResult{Id: id, Outcome: &wqkvv1.StreamResult_Error{Error: failed.getStreamError()}}, shareBytes)
-}
-
-// queueResult returns false, and does nothing, if result has a large response that the connection's account refuses.
-func (s *operationStream) queueResult(result *wqkvv1.StreamResult, shareBytes int) bool {
-	sizeBytes := proto.Size(result)
+// queueResult returns false, and does nothing, if outcome is a large response that the connection's account refuses.
+func (s *operationStream) queueResult(id uint64, outcomeField protowire.Number, outcome []byte, shareBytes int) bool {
+	header := appendResultHeader(make([]byte, 0, 32), id, outcomeField, len(outcome))
+	sizeBytes := len(header) + len(outcome)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.isClosed {
@@ -98,7 +79,7 @@ func (s *operationStream) queueResult(result *wqkvv1.StreamResult, shareBytes in
 	}
 	// The estimate rises at once and falls slowly: one that is too high only costs throughput.
 	s.estimatedResultBytes = max(sizeBytes, s.estimatedResultBytes*7/8)
-	if sizeBytes <= maxUnrefusedResultBytes || result.GetError() != nil {
+	if sizeBytes <= maxUnrefusedResultBytes || outcomeField == errorField {
 		s.meter.Add(sizeBytes)
 	} else if !s.meter.Reserve(sizeBytes) {
 		return false
@@ -106,11 +87,11 @@ func (s *operationStream) queueResult(result *wqkvv1.StreamResult, shareBytes in
 	if len(s.unsent) == 0 {
 		s.wakeSender()
 	}
-	if len(s.unsent) == 0 || s.unsent[len(s.unsent)-1].chargedBytes >= maxStreamResponseBytes {
-		s.unsent = append(s.unsent, unsentResponse{})
+	if len(s.unsent) == 0 || len(*s.unsent[len(s.unsent)-1].message) >= maxStreamResponseBytes {
+		s.unsent = append(s.unsent, unsentResponse{message: responseMessages.Get().(*responseMessage)})
 	}
 	response := &s.unsent[len(s.unsent)-1]
-	response.results = append(response.results, result)
-	response.shareBytes, response.chargedBytes = response.shareBytes+shareBytes, response.chargedBytes+sizeBytes
+	*response.message = append(append(*response.message, header...), outcome...)
+	response.shareBytes += shareBytes
 	return true
 }
