@@ -89,3 +89,69 @@ func TestScanPageFitsInADefaultGRPCMessage(t *testing.T) {
 		t.Errorf("Scan returned %d entries; expected 71", entryCount)
 	}
 }
+
+func (f *fixture) storeKeys(count int) (keys []string) {
+	for index := range count {
+		keys = append(keys, fmt.Sprint("k/", index))
+		f.storeKey(keys[index], index%7)
+	}
+	return keys
+}
+
+func TestBatchGetFinishesDespiteRefusals(t *testing.T) {
+	for name, config := range map[string]Config{"by nodes": {}, "by MaxInFlight": {MaxInFlight: 500}} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, config)
+			keys := f.storeKeys(MaxBatchKeys)
+			var callCount atomic.Int64
+			setScripts(f.cluster.ListNodes(), func(call *routertest.Call) {
+				if config.MaxInFlight == 0 && callCount.Add(1)%10 == 0 {
+					call.Reply(command.Result{Status: command.StatusExhausted})
+				} else {
+					call.Reply(call.Execute())
+				}
+			})
+			results, err := f.router.BatchGet(t.Context(), keys)
+			if err != nil || len(results) != len(keys) {
+				t.Fatalf("BatchGet returned %d results and error %v; expected %d", len(results), err, len(keys))
+			}
+			for index, result := range results {
+				if result.Status != command.StatusOK || len(result.Value) != index%7 {
+					t.Fatalf("keys[%d] has status %s and %d bytes; expected %d", index, result.Status, len(result.Value), index%7)
+				}
+			}
+			if usedBytes := f.router.batchWindow.totalBytes.Load(); usedBytes != 0 {
+				t.Errorf("the window retains %d bytes", usedBytes)
+			}
+		})
+	}
+}
+
+func TestScanReturnsAShortPageBeforeARefusal(t *testing.T) {
+	const refusingShard = 100
+	f := newFixture(t, Config{})
+	expectedCount := 0
+	for _, key := range f.storeKeys(500) {
+		if f.cluster.FindShard(key) < refusingShard {
+			expectedCount++
+		}
+	}
+	setScripts(f.cluster.ListNodes(), func(call *routertest.Call) {
+		if call.Request.Shard == refusingShard {
+			call.Reply(command.Result{Status: command.StatusExhausted})
+		} else {
+			call.Reply(call.Execute())
+		}
+	})
+	entryCount := 0
+	for cursor := ""; ; {
+		entries, nextCursor, err := f.router.Scan(t.Context(), "k/", cursor, 0)
+		if err != nil || nextCursor == "" {
+			if !isExhausted(err) || entryCount != expectedCount {
+				t.Errorf("Scan ended with %v after %d entries; expected a refusal after %d", err, entryCount, expectedCount)
+			}
+			return
+		}
+		cursor, entryCount = nextCursor, entryCount+len(entries)
+	}
+}

@@ -1,6 +1,7 @@
 package dataapi
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -195,4 +196,31 @@ func TestDrainAnswersEveryStartedWrite(t *testing.T) {
 	if !strings.Contains(err.Error(), "may have been applied") {
 		t.Errorf("the status is %q, which must leave the outcomes open", err)
 	}
+}
+
+// The generated type is the reference for every operation that the parser accepts.
+func FuzzParseOperation(f *testing.F) {
+	add := mustMarshal(buildAddOperation(1<<63, "k"))
+	for _, seed := range [][]byte{nil, add, add[:len(add)-1], slices.Concat(add, add), slices.Concat(add, []byte{8, 7}), mustMarshal(buildGetOperation(0, ""))} {
+		f.Add(seed)
+	}
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		operation, err := parseOperation(encoded)
+		var expected wqkvv1.StreamOperation
+		isValid := proto.Unmarshal(encoded, &expected) == nil && expected.Request != nil && checkUnknownFields(&expected) == nil
+		if err != nil {
+			if isValid && bytes.Equal(encoded, mustMarshal(&expected)) {
+				t.Errorf("parseOperation refused {%v}: %v", &expected, err)
+			}
+			return
+		}
+		request := streamMethods[operation.methodField].newRequest()
+		if proto.Unmarshal(operation.request, request) != nil {
+			return
+		}
+		field := requestOneof.Fields().ByNumber(operation.methodField)
+		if !isValid || operation.id != expected.Id || !proto.Equal(request, expected.ProtoReflect().Get(field).Message().Interface()) {
+			t.Errorf("parseOperation returned ID %d and {%v}, expected {%v}", operation.id, request, &expected)
+		}
+	})
 }
