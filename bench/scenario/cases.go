@@ -54,6 +54,7 @@ var scenarios = []scenario{
 	{name: "backup", description: "repeated backups under load", measure: measureSnapshots(joinFaults(), false)},
 	{name: "backup-slow-node", description: "the same with one node at 800 ms", measure: measureSnapshots(delayOutbound(grayDelay, victim), false)},
 	{name: "backup-killed", description: "each backup is killed while it takes its snapshot", measure: measureSnapshots(joinFaults(), true)},
+	{name: "expiry", description: "a million holds expire at once", measure: measureExpiry},
 	{name: "hot-key", description: "5,000 Adds/s from 48 processes, reweighted every 100 ms, then the leader slowed", measure: measureHotKey},
 	{name: "hot-ceiling", description: "Adds to one key in a closed loop", measure: measureHotCeiling},
 	{name: "hot-update", description: "5,000 Updates/s of one key from 200 processes", measure: measureHotUpdate},

@@ -23,8 +23,7 @@ const (
 	maxAdvanceInterval     = time.Minute
 	maxHoldAdvanceInterval = 2 * time.Second
 	// maxAnchorError bounds both the uncertainty of a reading of the anchor and the anchor's silence.
-	maxAnchorError     = 500 * time.Millisecond
-	maxReleasesPerTick = 256
+	maxAnchorError = 500 * time.Millisecond
 )
 
 // ClockHost is the part of Host that tells the time.
@@ -86,7 +85,9 @@ func (s *Shard) tickClock(store *kv.Store) {
 		return
 	}
 	uncertainty, isReadable := s.observeClock()
-	for _, release := range store.ListReleases(maxReleasesPerTick) {
+	releases := store.ListReleases(s.env.expiry.getShare(s.env.Now))
+	s.env.expiry.addReleases(len(releases))
+	for _, release := range releases {
 		s.clock.lastIndex = s.replica.Propose(release.AppendTo(nil))
 	}
 	logged, now := s.clock.logged, s.env.Now+s.clock.offset

@@ -45,6 +45,7 @@ type Env struct {
 	// LostClockTime is the wall time that the clocks of led shards have not counted.
 	LostClockTime time.Duration
 
+	expiry expiryBudget
 	// result and credit live here because they would otherwise escape to the heap.
 	result command.Result
 	credit command.Command
