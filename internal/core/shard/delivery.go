@@ -58,8 +58,6 @@ type delivery struct {
 	// isCongested passes the credit's mark on to the callers, since they alone can slow the transfers to a busy shard.
 	isCongested bool
 	waiters     []waiter
-	// firstWaiter saves the usual delivery an allocation.
-	firstWaiter [1]waiter
 }
 
 type deliveryID struct {
@@ -99,7 +97,7 @@ func (s *Shard) findOrStartDelivery(unsettled *kv.Transfer) *delivery {
 		d.links = append(d.links, make([]outboundLink, missing)...)
 	}
 	started, link := &delivery{Transfer: unsettled, deliveryID: id}, &d.links[id.destination]
-	d.list, started.waiters = append(d.list, started), started.firstWaiter[:0]
+	d.list = append(d.list, started)
 	if d.byID == nil {
 		d.byID = map[deliveryID]*delivery{}
 	}
