@@ -35,6 +35,18 @@ Heap per key with 128 shards, by `go test ./internal/kv -run '^$' -bench Idempot
 The price is a copy of the segment on about every sixth insertion. In a profile at 5 million keys, insertion and lookup were two thirds of
 the time of applying a write, mostly cache misses. Writes with a request ID never touch the table.
 
+### One table for both
+
+The outcome table is a linear hash table with filters too. Each table was given the other's segment layout, in three alternating runs on a busy machine:
+
+| Change | Before | After |
+|---|---|---|
+| Idempotency keys in 4 KiB segments that grow by a quarter (`BenchmarkIdempotencyKeys`, 2 million) | 41.3 and 48.1 bytes per key | 46.3 and 53.4, at about the same speed |
+| Outcomes in 1 KiB segments with an inline filter that grow by a size class (`BenchmarkNode/add-prefetched`) | 1,086, 908, 1,001 ns | 1,369, 1,461, 1,390 ns |
+
+So they stay apart, and share only addressing and filter bits. A type parameter for each difference (record framing, filter, growth, expiry) would leave little else in common, and was not built.
+The inline array of a delivery's first waiter was deleted without a measurement: it saved one small allocation in a transfer of three log entries.
+
 ## Time
 
 Expiry *forgets* a key, so an early expiry applies a payment twice, where an early expiry of a request ID only refuses one. Wall clocks were

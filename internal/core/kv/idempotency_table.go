@@ -14,7 +14,6 @@ package kv
 
 import (
 	"encoding/binary"
-	"math/bits"
 	"unsafe"
 
 	"bunting.example/wqkv/internal/base/codec"
@@ -118,9 +117,6 @@ func (t *idempotencyTable) addToGeneration(id identity, first firstOutcome, gene
 		t.splitSegment()
 	}
 }
-
-// findParentIndex returns the segment from which the one at index was split.
-func findParentIndex(index int) int { return index - 1<<(bits.Len(uint(index))-1) }
 
 func (t *idempotencyTable) splitSegment() {
 	added := len(t.segments)

@@ -33,10 +33,6 @@ func (f *bloomFilter) locateBits(identity uint64) (word *uint64, mask uint64) {
 	return &f[identity>>58], getFilterMask(identity)
 }
 
-func getFilterMask(identity uint64) uint64 {
-	return 1<<(identity>>52&63) | 1<<(identity>>46&63) | 1<<(identity>>40&63) | 1<<(identity>>34&63)
-}
-
 func (f *bloomFilter) addIdentity(identity uint64) {
 	word, mask := f.locateBits(identity)
 	*word |= mask
@@ -93,20 +89,11 @@ type bucket struct {
 	memoryBytes  int64
 }
 
-// findSegmentIndex is the address function of linear hashing.
-func findSegmentIndex(identity uint64, segmentCount int) int {
-	mask := uint64(1)<<bits.Len(uint(segmentCount-1)) - 1
-	if index := identity & mask; index < uint64(segmentCount) {
-		return int(index)
-	}
-	return int(identity & (mask >> 1))
-}
-
 // splitSegment adds a segment and moves to it the outcomes that it now addresses.
 func (b *bucket) splitSegment() {
 	count := len(b.segments)
 	highBit := bits.Len(uint(count)) - 1
-	source := &b.segments[count-1<<highBit]
+	source := &b.segments[findParentIndex(count)]
 	var sizes [2]int
 	for current := range iterateOutcomes(source.data) {
 		sizes[current.identity()>>highBit&1] += len(current)
