@@ -18,6 +18,11 @@ func init() {
 			testPackage: "testsupport/sim", testName: "TestLeaderChangesDelayNoExpiry",
 		},
 		{
+			name: "advance_follows_write_of_its_iteration", file: "core/shard/clock.go",
+			original: "= s.clock.writtenAt == s.env.Now;", replacement: "= false;",
+			testPackage: "core/engine", testName: "TestHoldThatArrivesDuringPauseOfIterationDoesNotExpireEarly",
+		},
+		{
 			name: "resolve_cancels_key_that_restore_lost", file: "tools/backup/restore.go",
 			original: "time.Now().UnixMilli(), retentionMs)", replacement: "time.Time{}.UnixMilli(), retentionMs)",
 			testPackage: "tools/cli", testName: "TestRestoreCancelsNoIdempotencyKey",

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/core/engine"
 )
 
 func TestBacklogOfDueHoldsIsReleasedInBoundedSteps(t *testing.T) {
@@ -29,4 +30,42 @@ func TestBacklogOfDueHoldsIsReleasedInBoundedSteps(t *testing.T) {
 		}
 	}
 	c.expectBalances(3, "100", "100")
+}
+
+// A driver reads the time before it takes the requests, and can be paused in between.
+func TestHoldThatArrivesDuringPauseOfIterationDoesNotExpireEarly(t *testing.T) {
+	const timeout, pause = time.Second, 300 * time.Millisecond
+	c := startPaymentCluster(t)
+	earlier, hold := c.buildPayment(command.Transfer, "earlier"), c.buildPayment(command.Transfer, "a")
+	earlier.HoldTimeoutMs, hold.HoldTimeoutMs = timeout.Milliseconds(), timeout.Milliseconds()
+	c.ExpectStatus(c.submitByKey(1, earlier), command.StatusOK)
+	leader := c.nodes[1]
+	leader.crashed = true
+	c.Advance(pause) // an Advance is due by now
+	leader.engine.SetTime(leader.getTime())
+	c.Advance(pause)
+	startTime, opened := c.Now, c.submitByKey(1, hold)
+	leader.engine.Flush()
+	leader.crashed = false
+	c.ExpectStatus(opened, command.StatusOK)
+	c.WaitUntil("both holds have expired", func() bool { return c.getStatus(1).Store.Payments.HoldCount == 0 })
+	if elapsed := c.Now - startTime; elapsed < timeout {
+		t.Fatalf("the hold expired after %v, expected at least %v", elapsed, timeout)
+	}
+}
+
+func TestHoldExpiresUnderWritesInEveryIteration(t *testing.T) {
+	c := startPaymentCluster(t)
+	hold := c.buildPayment(command.Transfer, "a")
+	hold.HoldTimeoutMs = 1000
+	c.ExpectStatus(c.submitByKey(1, hold), command.StatusOK)
+	for start := c.Now; c.getStatus(1).Store.Payments.HoldCount > 0; c.Advance(stepInterval) {
+		if c.Now-start > 1200*time.Millisecond {
+			t.Fatalf("the hold is open after %v, and its timeout is 1 s", c.Now-start)
+		}
+		put := c.BuildPut("1")
+		put.Key = c.findKey("other", sourceShard)
+		c.nodes[1].engine.SetTime(engine.Time{Monotonic: c.Now + stepInterval, UnixMs: c.getUnixMs()})
+		c.submitByKey(1, put)
+	}
 }

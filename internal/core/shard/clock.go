@@ -51,6 +51,9 @@ type shardClock struct {
 	logged kv.Clock
 	// lastIndex is that of this leader's last Advance or Release, or 0. The next is proposed only once it is applied.
 	lastIndex uint64
+	// writtenAt is the time of the last iteration that proposed a write.
+	writtenAt         time.Duration
+	isAdvanceDeferred bool
 }
 
 func convertMs(ms int64) time.Duration { return time.Duration(ms) * time.Millisecond }
@@ -78,18 +81,46 @@ func (s *Shard) observeClock() (uncertainty time.Duration, isReadable bool) {
 	return uncertainty, max(uncertainty, s.env.Now-bounds.ReceivedAt) <= maxAnchorError
 }
 
+// canProposeExpiry reports that the store has every Advance and Release of the log, and that another may follow.
+func (s *Shard) canProposeExpiry() bool {
+	return s.HasCommittedInTerm() && s.countApplicable() == 0 && s.GetAppliedIndex() >= s.clock.lastIndex && s.canProposeChange()
+}
+
 func (s *Shard) tickClock(store *kv.Store) {
+	if !s.canProposeExpiry() {
+		return
+	}
+	s.observeClock() // an earlier leader's reading must be seen before lastIndex is set
+	if s.clock.isAdvanceDeferred = s.clock.writtenAt == s.env.Now; !s.clock.isAdvanceDeferred {
+		s.advanceClock(store)
+	}
+	if store.HasHolds() {
+		releases := store.ListReleases(s.env.expiry.getShare(s.env.Now))
+		s.env.expiry.addReleases(len(releases))
+		for _, release := range releases {
+			s.clock.lastIndex = s.replica.Propose(release.AppendTo(nil))
+		}
+	}
+}
+
+// noteWrite precedes the proposal of a write. That may have arrived after the iteration's time was read, so an
+// Advance behind it would start its timeout early. A deferred Advance leads the writes of a later iteration instead.
+func (s *Shard) noteWrite() {
+	if s.clock.isAdvanceDeferred && s.clock.writtenAt != s.env.Now && s.canProposeExpiry() {
+		s.clock.isAdvanceDeferred = false
+		s.advanceClock(s.machine.getStore())
+	}
+	s.clock.writtenAt = s.env.Now
+}
+
+// advanceClock proposes an Advance if one is due.
+func (s *Shard) advanceClock(store *kv.Store) {
 	retentionMs := s.env.Host.GetIdempotencyRetention().Milliseconds()
 	deadlineMs, hasDeadline := store.GetNextDeadlineMs(retentionMs)
-	if !hasDeadline || retentionMs == 0 || !s.HasCommittedInTerm() || s.countApplicable() > 0 || s.GetAppliedIndex() < s.clock.lastIndex || !s.canProposeChange() {
+	if !hasDeadline || retentionMs == 0 {
 		return
 	}
 	uncertainty, isReadable := s.observeClock()
-	releases := store.ListReleases(s.env.expiry.getShare(s.env.Now))
-	s.env.expiry.addReleases(len(releases))
-	for _, release := range releases {
-		s.clock.lastIndex = s.replica.Propose(release.AppendTo(nil))
-	}
 	logged, now := s.clock.logged, s.env.Now+s.clock.offset
 	maxInterval := maxAdvanceInterval
 	if store.HasHolds() {

@@ -73,6 +73,7 @@ func (s *Shard) redirectWrite(admitted request) bool {
 }
 
 func (s *Shard) proposeWrite(admitted request, body []byte) {
+	s.noteWrite()
 	if command.PeekKind(body).NeedsShardCount() {
 		s.stampTerm()
 	}
