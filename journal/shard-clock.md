@@ -46,3 +46,22 @@ Seven processes with 16 shards on a busy machine, 32 holds, polled until a minut
 
 An idempotency key is kept for up to a 64th longer than its retention, because keys expire by generation. Generations of seconds would cost a sweep
 of the table and a log entry every few seconds, and a late expiry only recognizes a repeat for longer.
+
+## A pause inside an iteration
+
+The event loop reads the time and then takes the requests. A hold that arrived during a pause in between was started by an `Advance` with the older time:
+724 ms for a 1 s timeout in a scripted test. An `Advance` now never follows a write of its own iteration.
+
+## A million holds at once
+
+Each shard released 256 holds per tick, or 4,600 per node. Now the shards of a node share 128. `go run -C bench ./scenario --rate 10000 expiry`, seven nodes on a machine
+whose CPUs other work also used (load average 17 to 92). Figures are the other writes' p99 in ms, before and during the expiry:
+
+| Releases per tick | 24 CPUs | 8 CPUs | All amounts returned after |
+|---|---|---|---|
+| 256 per shard | 15 and 528 | 12 and 1,081; 14 and 1,597 | 10 to 17 s |
+| 128 per node (chosen) | 11 and 12 | 6 and 74; 11 and 69; 9 and 92; 17 and 158 | 30 to 41 s |
+| 48 per node | Not run | 8 and 33; 26 and 135 | 90 to 93 s |
+
+The target of twice the p99 is met on 24 CPUs and missed on 8, also at 48. In a profile there, a node used 0.75 CPUs: 27% for releases, almost half of that in the heap of deadlines, and 20% for
+garbage collection, for which each hold is an object. Holds without pointers, in buckets by deadline, are the next step and were not built. The sweep of expired idempotency keys is not in this budget.
