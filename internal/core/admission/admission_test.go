@@ -6,64 +6,24 @@ import (
 	"time"
 )
 
-// queueDriver numbers the items of one flow, and checks that they leave the queue in order.
-type queueDriver struct {
-	t                        *testing.T
-	queue                    Queue[int]
-	now                      time.Duration
-	pushedCount, poppedCount int
-}
-
-// pushItems returns how many of count items were accepted.
-func (d *queueDriver) pushItems(count int) (acceptedCount int) {
-	for ; acceptedCount < count && !d.queue.IsFull(1); acceptedCount++ {
-		d.queue.Push(1, d.pushedCount, 1, d.now)
-		d.pushedCount++
-	}
-	return acceptedCount
-}
-
-// serveItems pops up to 100 items in one millisecond.
-func (d *queueDriver) serveItems() {
-	d.now += time.Millisecond
-	for count := 0; count < 100 && !d.queue.IsEmpty(); count++ {
-		if number, _ := d.queue.Pop(d.now); number != d.poppedCount {
-			d.t.Fatalf("popped item %d, expected %d", number, d.poppedCount)
+func TestQueueLimitFollowsTheThroughputButNotAStall(t *testing.T) {
+	var throughput Throughput
+	var now time.Duration
+	complete := func(countPerMillisecond int, duration time.Duration) int {
+		for end := now + duration; now < end; now += time.Millisecond {
+			throughput.AddCompletion(countPerMillisecond, now)
 		}
-		d.poppedCount++
+		return throughput.GetQueueLimit()
 	}
-}
-
-func TestPersistentBacklogIsCutToOneInterval(t *testing.T) {
-	d := &queueDriver{t: t}
-	for range 2000 {
-		d.pushItems(500)
-		d.serveItems()
+	if limit := complete(100, time.Second); limit != 20000 {
+		t.Errorf("the limit is %d, expected the 20000 completions of two intervals", limit)
 	}
-	if d.poppedCount != 2000*100 {
-		t.Fatalf("popped %d items, expected the queue never to be empty", d.poppedCount)
+	now += time.Second
+	if limit := complete(100, time.Millisecond); limit != 20000 {
+		t.Errorf("the limit after a stall is %d, expected 20000", limit)
 	}
-	start := d.now
-	for !d.queue.IsEmpty() {
-		d.serveItems()
-	}
-	if delay := d.now - start; delay > Interval {
-		t.Fatalf("the backlog took %v to drain, expected at most %v", delay, Interval)
-	}
-	d.now += 2 * Interval
-	if count := d.pushItems(100_000); count != 100_000 {
-		t.Fatalf("accepted %d items of a burst after the overload, expected all", count)
-	}
-}
-
-func TestPauseDuringABacklogRefusesNothing(t *testing.T) {
-	d := &queueDriver{t: t}
-	d.pushItems(800)
-	d.serveItems()
-	d.now += time.Second
-	d.serveItems()
-	if count := d.pushItems(9000); count != 9000 {
-		t.Fatalf("accepted %d of the 9000 items that arrived during the pause", count)
+	if limit := complete(10, 2*time.Second); limit != 2000 {
+		t.Errorf("the limit at a tenth of the throughput is %d, expected 2000", limit)
 	}
 }
 
@@ -74,8 +34,8 @@ func TestFlowsAreServedInTurnAndMarkedByTheirOwnWait(t *testing.T) {
 	}
 	queue.Pop(TargetDelay)
 	queue.Push(2, "b1", 5, TargetDelay)
-	if queue.GetWeight() != 8 || queue.GetFlowWeight(2) != 5 {
-		t.Errorf("the weights are %d and %d, expected 8 and 5", queue.GetWeight(), queue.GetFlowWeight(2))
+	if !queue.HasShare(2, 9) || queue.HasShare(2, 8) || !queue.HasShare(3, 1) {
+		t.Error("expected a share for flow 2 only below the limit, and one for the empty flow 3 above it")
 	}
 	var order []string
 	for !queue.IsEmpty() {
@@ -87,17 +47,8 @@ func TestFlowsAreServedInTurnAndMarkedByTheirOwnWait(t *testing.T) {
 	if expected := []string{"a1", "b1", "a2", "a3"}; !slices.Equal(order, expected) {
 		t.Errorf("the order is %v, expected %v", order, expected)
 	}
-}
-
-func TestIdleFlowsAreForgotten(t *testing.T) {
-	var queue Queue[int]
-	for id := range FlowID(1000) {
-		now := time.Duration(id) * Interval
-		queue.Push(id, 0, 1, now)
-		queue.Pop(now)
-	}
-	if len(queue.flows) > 3 {
-		t.Errorf("the queue keeps %d flows, expected at most 3", len(queue.flows))
+	if len(queue.flows) > 0 {
+		t.Errorf("the empty queue keeps %d flows", len(queue.flows))
 	}
 }
 
@@ -144,8 +95,8 @@ func TestWindowShrinksOncePerRoundTripAndReopens(t *testing.T) {
 	if size := fillWindow(&w, 3); size != 760 {
 		t.Errorf("the size after unmarked results is %d, expected 760", size)
 	}
-	if size := fillWindow(&w, 2+Interval); size != 1520 {
-		t.Errorf("the size after an interval without a mark is %d, expected 1520", size)
+	if size := fillWindow(&w, 2+reopenDelay); size != 1520 {
+		t.Errorf("the size after reopenDelay without a mark is %d, expected 1520", size)
 	}
 	if size := fillWindow(&w, time.Hour); size != maxWindowSize {
 		t.Errorf("the size after an hour is %d, expected %d", size, maxWindowSize)

@@ -14,6 +14,8 @@ const (
 	// The node's queue is fair, so the increase need not be additive.
 	decreaseDivisor = 4
 	increaseDivisor = 16
+	// After reopenDelay without a mark, the window doubles in every Interval. It exceeds a round trip under overload.
+	reopenDelay = 5 * Interval
 )
 
 // Window limits the requests that one router has in flight to one shard. It follows the node's marks and not the
@@ -38,7 +40,7 @@ func (w *Window) GetPosition() Position { return w.position }
 // HasPermit reports whether another request may start.
 func (w *Window) HasPermit(now time.Duration) bool {
 	if w.isCongested && w.permitCount > 0 {
-		w.doubleAt = now + Interval // the silence of a congested shard is no sign of capacity
+		w.doubleAt = now + reopenDelay // the silence of a congested shard is no sign of capacity
 	}
 	for ; w.size != 0 && now >= w.doubleAt; w.doubleAt += Interval {
 		w.setSize(2 * w.size)
@@ -65,7 +67,7 @@ func (w *Window) NoteResult(isCongested bool, sentAt Position, now time.Duration
 	switch w.isCongested = isCongested; {
 	case isCongested:
 		// An attempt from before the last decrease says nothing about the current size.
-		if w.doubleAt = now + Interval; sentAt >= w.decreasedAt {
+		if w.doubleAt = now + reopenDelay; sentAt >= w.decreasedAt {
 			// The results of one round trip measure what the shard takes. The requests in flight can be many times that.
 			size := min(int(w.position-sentAt), cmp.Or(w.size, maxWindowSize))
 			w.setSize(size * (decreaseDivisor - 1) / decreaseDivisor)

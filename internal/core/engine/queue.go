@@ -10,6 +10,9 @@ import (
 )
 
 const (
+	// The queue takes minQueuedIterations even if the node has been idle, which covers the largest BatchGet.
+	minQueuedIterations = 10
+	// maxQueueWeight bounds its memory.
 	maxQueueWeight = 64 << 10
 	// A request's weight is its event loop time in units of a single-key read.
 	writeWeight = 4
@@ -48,6 +51,7 @@ type requestQueue struct {
 	admission.Queue[Request]
 	// startedWeight is counted since SetTime.
 	startedWeight int
+	throughput    admission.Throughput
 	bodyChunk     []byte
 }
 
@@ -58,7 +62,7 @@ func (e *Engine) Submit(request Request) {
 	case q.IsEmpty() && q.startedWeight < e.options.MaxIterationWeight:
 		q.startedWeight += request.getWeight()
 		e.startRequest(&request)
-	case q.IsFull(request.Client) || !admission.HasShare(q.GetFlowWeight(request.Client), q.GetWeight(), maxQueueWeight):
+	case !q.HasShare(request.Client, e.getQueueLimit()):
 		e.scratch.result = buildExhausted(command.RefusalQueueFull, command.QueueFullMessage)
 		e.host.Respond(request.Ticket, &e.scratch.result)
 	default:
@@ -69,6 +73,11 @@ func (e *Engine) Submit(request Request) {
 		request.Body = q.bodyChunk[len(q.bodyChunk)-len(request.Body):]
 		q.Push(request.Client, request, request.getWeight(), now)
 	}
+}
+
+// getQueueLimit matters at the onset of an overload, and for clients that ignore the marks.
+func (e *Engine) getQueueLimit() int {
+	return min(max(e.queue.throughput.GetQueueLimit(), minQueuedIterations*e.options.MaxIterationWeight), maxQueueWeight)
 }
 
 // HasBacklog reports that requests are queued, so that the next iteration should start at once.
@@ -82,6 +91,9 @@ func (e *Engine) startQueuedRequests() {
 			request.Ticket |= congestedBit
 		}
 		e.startRequest(&request)
+	}
+	if q.startedWeight > 0 {
+		q.throughput.AddCompletion(q.startedWeight, e.now.Monotonic)
 	}
 	if !q.IsEmpty() {
 		e.monitor.NoteOverload(e.now.Monotonic)

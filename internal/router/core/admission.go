@@ -16,8 +16,9 @@ const queueFullMessage = "the key's shard is overloaded: the queue of requests f
 
 // routeAdmission is the admission state of one shard.
 type routeAdmission struct {
-	window admission.Window
-	queue  admission.Queue[attemptID]
+	window     admission.Window
+	queue      admission.Queue[attemptID]
+	throughput admission.Throughput
 	// isBacklogged is true while the route is in partition.backloggedRoutes.
 	isBacklogged bool
 	// weight is the sum of the weights of the unfinished operations.
@@ -64,7 +65,7 @@ func (r *route) mustQueue(now time.Duration) bool {
 func (r *Core) admit(shardRoute *route, flow admission.FlowID, kind command.Kind, weight int, now time.Duration) command.Refusal {
 	ownWeight := shardRoute.weight
 	if shardRoute.mustQueue(now) {
-		if !kind.IsSettling() && shardRoute.queue.IsFull(flow) {
+		if !kind.IsSettling() && !shardRoute.queue.HasShare(flow, shardRoute.throughput.GetQueueLimit()) {
 			return command.RefusalQueueFull
 		}
 		ownWeight = shardRoute.queue.GetFlowWeight(flow)

@@ -71,6 +71,7 @@ func (r *Core) handleResponse(conn *Connection, id attemptID, result *command.Re
 			*op.responder = conn.session.id
 		}
 		op.getProgress().waitingSince = now
+		shardRoute.throughput.AddCompletion(op.weight, now)
 		result.IsCongested = result.IsCongested || op.isCongested
 		callback = p.releaseOperation(op)
 	}

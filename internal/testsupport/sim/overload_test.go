@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 )
@@ -44,6 +46,34 @@ func TestLoadBelowSaturationIsServedWhole(t *testing.T) {
 				t.Errorf("%v; expected %.0f/s without a failure, and a p99 of at most 50 ms", summary, offeredRate)
 			}
 		})
+	}
+}
+
+func TestOverloadKeepsItsGoodputAndEnds(t *testing.T) {
+	for _, pattern := range Patterns {
+		for _, multiple := range []float64{2.5, 10} {
+			t.Run(fmt.Sprint(pattern, "/", multiple), func(t *testing.T) {
+				t.Parallel()
+				config := NewOverloadConfig(pattern, multiple)
+				// Limits in counts, such as the burst of hedges, are per shard and do not shrink with CostScale.
+				config.CostScale, config.ShardCount, config.Timeout = 10, 7, 5*time.Second
+				report := runOverloadOrFail(t, config)
+				end := config.Duration + config.After
+				heavy, light := report.Heavy.Summarize(-config.Before, end), report.Light.Summarize(-config.Before, end)
+				if percents := report.ListGoodputPercents(time.Second); slices.Min(percents) < 90 {
+					t.Errorf("the goodput per second is %.0f%% of saturation, expected at least 90%%", percents)
+				}
+				if heavy.FailureCount > 0 || heavy.RefusalP99 > 100*millisecond || light.FailureCount+light.RefusalCount > 0 {
+					t.Errorf("heavy clients: %v; light client: %v; expected only prompt refusals of the heavy ones", heavy, light)
+				}
+				if changes := report.During; changes.Verdicts+changes.VoteChanges+changes.Takeovers > 0 {
+					t.Errorf("the overload caused %+v; expected no verdict, vote change or takeover", changes)
+				}
+				if last := report.Heavy.Summarize(end-500*millisecond, end); last.RefusalCount > 0 || last.P50 > 2*report.Heavy.Summarize(-config.Before, 0).P99 {
+					t.Errorf("at the end: %v; expected the latency from before the overload", last)
+				}
+			})
+		}
 	}
 }
 
