@@ -38,6 +38,14 @@ func (j *ApplyJob) Run() {
 	}
 }
 
+func (j *ApplyJob) isRunning() bool {
+	isFree := j.mutex.TryLock()
+	if isFree {
+		j.mutex.Unlock()
+	}
+	return !isFree
+}
+
 func (j *ApplyJob) isPending() bool {
 	j.mutex.Lock()
 	defer j.mutex.Unlock()
@@ -101,9 +109,12 @@ func (m *stateMachine) estimateDataBytes() int64 {
 }
 
 // BeginApplyJob deals with the committed entries that Flush has left unapplied. If it returns a
-// job, the driver should run that in the background. Call it on every tick: it finishes the previous job, which bounds the backlog.
+// job, the driver should run that in the background. Call it on every tick: it finishes a job that has not begun, which bounds the backlog.
 func (s *Shard) BeginApplyJob() *ApplyJob {
 	if s.machine.hasJob {
+		if s.machine.job.isRunning() {
+			return nil // its thread may be waiting for a CPU
+		}
 		s.machine.finishJob()
 		s.compactThroughPeak()
 		s.expireCaptures()
