@@ -1,4 +1,4 @@
-package node
+package engine
 
 import (
 	"testing"
@@ -21,9 +21,9 @@ func TestMachinePacingNeedsASmallBusyMachineAndASlowNetwork(t *testing.T) {
 		"no peers yet":       {1, 0.9, 0, 0},
 	} {
 		limit := computeMachineIntervalLimit(test.roundTrip, test.cpuCount)
-		expected := pacingIntervals{round: test.expected}
+		expected := Pacing{Round: test.expected}
 		if name == "saturated" {
-			expected.iteration = test.expected / 2
+			expected.Iteration = test.expected / 2
 		}
 		if intervals := computeMachineIntervals(limit, test.busyShare, test.cpuCount); intervals != expected {
 			t.Errorf("%s: intervals are %+v, expected %+v", name, intervals, expected)

@@ -104,9 +104,6 @@ func (e *Engine) GetStatus() Status {
 	return status
 }
 
-// GetNetworkRoundTrip returns the typical round trip to a peer without queueing, or zero if unknown.
-func (e *Engine) GetNetworkRoundTrip() time.Duration { return e.monitor.GetNetworkRoundTrip() }
-
 // GetShardStatus returns the state of the local replica, or false if it has no data.
 func (e *Engine) GetShardStatus(id quorum.ShardID) (ShardStatus, bool) {
 	if hosted := e.findShard(id); hosted != nil && hosted.HasData() {

@@ -4,11 +4,66 @@ import (
 	"runtime"
 	"time"
 
+	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
+
+	"bunting.example/wqkv/internal/core/engine"
 )
 
-// usageReportInterval is half the interval in which the planner measures load.
-const usageReportInterval = 250 * time.Millisecond
+const (
+	processSampleInterval = 50 * time.Millisecond
+	machineSampleInterval = 200 * time.Millisecond // the kernel reports units of 10 ms
+	// usageReportInterval is half the interval in which the planner measures load.
+	usageReportInterval = 250 * time.Millisecond
+)
+
+// processUsage measures the CPU use of the process.
+type processUsage struct {
+	sampledAt, cpuTime time.Duration
+	usedCores          float64
+}
+
+func (l *eventLoop) updatePacing() {
+	usage, now := &l.processUsage, l.iterationTime
+	if now-usage.sampledAt < processSampleInterval {
+		return
+	}
+	var reading unix.Rusage
+	_ = unix.Getrusage(unix.RUSAGE_SELF, &reading) // fails only on an invalid argument
+	cpuTime := time.Duration(reading.Utime.Nano() + reading.Stime.Nano())
+	// Smoothing damps the feedback: a longer interval lowers the CPU use that it follows.
+	usage.usedCores += (float64(cpuTime-usage.cpuTime)/float64(now-usage.sampledAt) - usage.usedCores) / 4
+	usage.sampledAt, usage.cpuTime = now, cpuTime
+	l.pacing = l.engine.ComputePacing(engine.CPUUsage{
+		CPUCount: runtime.NumCPU(), ProcessCores: usage.usedCores, GetMachineShare: func() float64 { return l.machineUsage.sampleBusyShare(now) },
+	})
+}
+
+type machineUsage struct {
+	sampledAt                 time.Duration
+	busySeconds, totalSeconds float64
+	busyShare                 float64
+}
+
+// sampleBusyShare returns the smoothed share of the machine's CPU time that is used, or stolen by its host.
+func (u *machineUsage) sampleBusyShare(now time.Duration) float64 {
+	if now-u.sampledAt < machineSampleInterval {
+		return u.busyShare
+	}
+	u.sampledAt = now
+	proc, err := procfs.NewDefaultFS()
+	if err != nil {
+		return 0 // not Linux
+	}
+	stat, _ := proc.Stat() // zero on an error, which adds no sample
+	cpu := &stat.CPUTotal
+	busySeconds := cpu.User + cpu.Nice + cpu.System + cpu.IRQ + cpu.SoftIRQ + cpu.Steal
+	if totalSeconds := busySeconds + cpu.Idle + cpu.Iowait; totalSeconds > u.totalSeconds {
+		u.busyShare += ((busySeconds-u.busySeconds)/(totalSeconds-u.totalSeconds) - u.busyShare) / 4
+		u.busySeconds, u.totalSeconds = busySeconds, totalSeconds
+	}
+	return u.busyShare
+}
 
 // loopUsage measures the CPU use of the event loop's thread.
 type loopUsage struct {
@@ -18,7 +73,7 @@ type loopUsage struct {
 
 // reportUsage tells the engine how busy the scarcest processor is: the event loop's, the process's or a small machine's.
 // It uses CPU time, so a stalled node does not look busy.
-func (l *eventLoop) reportUsage(pacing *pacer) {
+func (l *eventLoop) reportUsage() {
 	usage, elapsed := &l.usage, l.iterationTime-l.usage.sampledAt
 	if elapsed < usageReportInterval {
 		return
@@ -28,6 +83,6 @@ func (l *eventLoop) reportUsage(pacing *pacer) {
 	threadTime := time.Duration(reading.Nano())
 	usage.busyShare += (float64(threadTime-usage.threadTime)/float64(elapsed) - usage.busyShare) / 2
 	usage.sampledAt, usage.threadTime = l.iterationTime, threadTime
-	busyShare := max(usage.busyShare, pacing.usedCores/float64(runtime.GOMAXPROCS(0)), pacing.machine.busyShare)
+	busyShare := max(usage.busyShare, l.processUsage.usedCores/float64(runtime.GOMAXPROCS(0)), l.machineUsage.busyShare)
 	l.engine.SetResources(uint8(100*min(busyShare, 1)), uint64(max(l.node.snapshots.freeBytes.Load(), 0)))
 }

@@ -36,6 +36,9 @@ type eventLoop struct {
 	roundTime    time.Duration
 	measurements Measurements
 	usage        loopUsage
+	processUsage processUsage
+	machineUsage machineUsage
+	pacing       engine.Pacing
 
 	// targets is indexed by ticket minus one, so that no ticket is zero.
 	targets     []replyTarget
@@ -54,7 +57,6 @@ func (l *eventLoop) run() {
 	// The runtime preempts this goroutine every 10 ms. Without a thread of its own, it then waits up to 4 ms for another.
 	runtime.LockOSThread()
 	var batch inputs
-	pacing := pacer{getRoundTrip: l.engine.GetNetworkRoundTrip}
 	for isRoundDue := true; l.node.inbox.exchangeInputs(&batch); {
 		now := l.readClock()
 		l.engine.SetTime(now)
@@ -65,21 +67,22 @@ func (l *eventLoop) run() {
 		}
 		deadline := l.engine.Flush()
 		l.sendResponses()
-		l.reportUsage(&pacing)
-		isRoundDue = l.waitForInputs(pacing.getIntervals(now.Monotonic), deadline)
+		l.updatePacing()
+		l.reportUsage()
+		isRoundDue = l.waitForInputs(deadline)
 	}
 }
 
 // waitForInputs returns when the next iteration should start, and reports whether it may admit client requests.
-func (l *eventLoop) waitForInputs(intervals pacingIntervals, deadline time.Duration) (isRoundDue bool) {
+func (l *eventLoop) waitForInputs(deadline time.Duration) (isRoundDue bool) {
 	poller := l.node.inbox.poller
 	if l.engine.HasBacklog() {
 		poller.ServeBriefly()
 		return true
 	}
-	poll.Sleep(l.iterationTime + intervals.iteration - time.Since(l.startTime))
-	if delay := l.roundTime + intervals.round - time.Since(l.startTime); delay > 0 && poller.WaitPrompt(delay) {
-		if time.Since(l.startTime) < l.roundTime+intervals.round {
+	poll.Sleep(l.iterationTime + l.pacing.Iteration - time.Since(l.startTime))
+	if delay := l.roundTime + l.pacing.Round - time.Since(l.startTime); delay > 0 && poller.WaitPrompt(delay) {
+		if time.Since(l.startTime) < l.roundTime+l.pacing.Round {
 			return false
 		}
 		deadline = 0
