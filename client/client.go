@@ -42,7 +42,7 @@ type Config struct {
 	TLS *tls.Config
 	// Timeout limits a call whose context has no deadline, and every asynchronous call. Default: 5 s.
 	Timeout time.Duration
-	// MaxInFlight bounds the unfinished operations; further ones fail with
+	// MaxInFlight bounds the unfinished operations, with a further quarter for shards that have few; further ones fail with
 	// ErrResourceExhausted. Each KiB of a value counts as one more. Default: 131,072.
 	MaxInFlight int
 	// DisableHedging sends reads to the leader however slow it is. It saves the

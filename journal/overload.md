@@ -1,4 +1,6 @@
-# Admission control
+# Admission control in the first two releases
+
+[admission.md](admission.md) has the mechanism that replaced this one.
 
 ## Problem
 

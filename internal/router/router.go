@@ -35,7 +35,7 @@ type Config struct {
 	// Timeout limits an operation that has no deadline of its own.
 	Timeout time.Duration
 	// MaxInFlight bounds the unfinished operations. Each full KiB of a command
-	// counts as one more operation, so it also bounds their memory.
+	// counts as one more operation, so it also bounds their memory. See admission.HasShare for the reserve.
 	MaxInFlight int
 	// IdleTimeout is how long an unused connection stays open.
 	IdleTimeout time.Duration

@@ -4,7 +4,7 @@
 // A node and a router each keep a Queue. The node starts a bounded number of requests per iteration, and marks
 // the results of those that waited as congested. Marks shrink the router's Window for the shard, so the
 // excess waits in the router and is refused there, where that costs the cluster nothing.
-// journal/overload.md has the measurements.
+// journal/admission.md has the measurements.
 package admission
 
 import (
