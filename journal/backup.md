@@ -99,7 +99,7 @@ arrived. The horizon is now the time of the restore plus the permitted lead of a
 before it has a shard. A restore into an open cluster still works, for existing scripts, unless that cluster has recorded an idempotency key.
 
 **A write during a restore could end as `unknown`.** It entered the log before it was refused, and the router retried until an attempt was in flight at the deadline.
-The leader now refuses it before the log, and the router does not retry that refusal.
+The leader now refuses it before the log, and the router does not retry that refusal. A request ID below the fence is refused before the log too.
 
 **Retention started again,** so the table held two retentions of keys a day later. A record now carries its age, rounded down to a generation by the restore. The ages count from the new shard's
 first `Advance`, because that reading is arbitrary. The time between backup and restore does not count, since only wall clocks know it.

@@ -95,21 +95,11 @@ func (r *run) restoreBackup(ctx context.Context) error {
 		isRepeatable := call.Method == record.Transfer || call.Method == record.Add && strings.HasPrefix(call.Key, record.TallyPrefix)
 		if isRepeatable && call.IsFinal() && call.Reason != "canceled" && call.End < r.backup.Start {
 			call.Interface, call.Address = "go", ""
-			call.Response = resendWhileUnknown(ctx, driver.GoClient{Client: store}, call.Request)
+			callContext, cancel := context.WithTimeout(ctx, 30*time.Second)
+			call.Response = driver.GoClient{Client: store}.Send(callContext, call.Request)
+			cancel()
 			r.record.RestoredCalls = append(r.record.RestoredCalls, call)
 		}
 	}
 	return nil
-}
-
-// resendWhileUnknown allows for an attempt that ends as unknown, as at a leader change. No node has failed, so few resends must do.
-func resendWhileUnknown(ctx context.Context, store driver.GoClient, request record.Request) (response record.Response) {
-	ctx, cancel := context.WithTimeout(ctx, 30*time.Second)
-	defer cancel()
-	for range 5 {
-		if response = store.Send(ctx, request); response.Code != "unknown" {
-			break
-		}
-	}
-	return response
 }

@@ -9,12 +9,23 @@ import (
 	"bunting.example/wqkv/internal/core/command"
 )
 
+// BuildExpiredRefusal returns the answer to a write whose request ID is below the horizon.
+func BuildExpiredRefusal() command.Result {
+	return command.Result{Status: command.StatusExpired, Message: "request_id is older than request_retention or from before a restore; an earlier attempt may have been applied"}
+}
+
+// IsExpired reports that Apply refuses an encoded write as expired, now and at every later index.
+func (s *Store) IsExpired(encoded []byte) bool {
+	kind := command.PeekKind(encoded)
+	return kind.IsWrite() && !kind.NamesEarlierWrite() && command.PeekFlags(encoded)&command.FlagIdempotencyKey == 0 &&
+		command.PeekRequestID(encoded).UnixMilli() < s.horizonMs
+}
+
 // applyWriteOnce executes a write, unless its request ID is expired or its identity already has a record.
 func (s *Store) applyWriteOnce(request *command.Command, keyHash, version uint64, result *command.Result) {
 	digest := s.digestRequest(request, keyHash)
 	if digest.requestMs != retained && digest.requestMs < s.horizonMs {
-		setError(result, command.StatusExpired,
-			"request_id is older than request_retention; an earlier attempt may have been applied")
+		*result = BuildExpiredRefusal()
 		return
 	}
 	first, pending, found := s.findFirstOutcome(&digest)

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/core/kv"
 	"bunting.example/wqkv/internal/core/quorum"
 	"bunting.example/wqkv/internal/core/replica"
 )
@@ -40,6 +41,9 @@ func (s *Shard) routeWrite(admitted request, body []byte) bool {
 	switch {
 	case s.IsLeader() && s.isClosed() && !isPartOfRestore(body):
 		return s.refuseClosed(admitted)
+	case s.IsLeader() && s.machine.getStore().IsExpired(body): // in the log, a change of leader would make it unknown
+		s.env.result = kv.BuildExpiredRefusal()
+		s.respond(admitted)
 	case command.PeekKind(body) == command.Snapshot && s.replica.CanPropose():
 		s.proposeWrite(admitted, s.beginSnapshotStep(body))
 	case s.canProposeChange():

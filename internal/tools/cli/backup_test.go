@@ -96,12 +96,7 @@ func TestBackupAndRestore(t *testing.T) {
 	failOnError(t, err)
 	increment.RequestID = beforeBackup.RequestID
 	for _, request := range []client.AddRequest{fromFastClock, increment} {
-		// A leader change can leave an attempt unknown.
-		_, err := newStore.Add(t.Context(), request)
-		for resendCount := 0; errors.Is(err, client.ErrUnknown) && resendCount < 4; resendCount++ {
-			_, err = newStore.Add(t.Context(), request)
-		}
-		if !errors.Is(err, client.ErrFailedPrecondition) {
+		if _, err := newStore.Add(t.Context(), request); !errors.Is(err, client.ErrFailedPrecondition) {
 			t.Errorf("request %v from before the backup returned %v, expected failed_precondition", request.RequestID, err)
 		}
 	}

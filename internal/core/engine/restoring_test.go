@@ -1,0 +1,27 @@
+package engine_test
+
+import (
+	"testing"
+
+	"bunting.example/wqkv/internal/core/command"
+)
+
+// A write that enters the log becomes unknown if its leader loses the quorum.
+func TestRefusalsOfRestoreDoNotEnterTheLog(t *testing.T) {
+	c := createCluster(t)
+	c.sendMap(allNodes...)
+	c.waitForRecovery(allNodes...)
+	old := c.BuildPut("old")
+	expectRefusal := func(write command.Command, expected command.Status) {
+		t.Helper()
+		c.Partition(1)
+		c.ExpectStatus(c.Submit(1, write), expected)
+		c.Heal()
+	}
+	c.ExpectStatus(c.Submit(1, command.Command{Kind: command.Restore, RestoreStep: command.RestoreBegin, BackupID: 1}), command.StatusOK)
+	expectRefusal(c.BuildPut("new"), command.StatusUnavailable)
+	c.ExpectStatus(c.Submit(1, command.Command{Kind: command.Fence, HorizonMs: c.getUnixMs()}), command.StatusOK)
+	c.ExpectStatus(c.Submit(1, command.Command{Kind: command.Restore, RestoreStep: command.RestoreFinish, BackupID: 1}), command.StatusOK)
+	expectRefusal(old, command.StatusExpired)
+	c.Put(1, "new")
+}
