@@ -57,7 +57,7 @@ func init() {
 		},
 		{
 			name: "resolve_cancels_forgotten_write", file: "core/kv/once.go",
-			original: "case isForgettable:", replacement: "case isForgettable && false:",
+			original: "|| isForgettable:", replacement: "|| isForgettable && false:",
 			testPackage: "core/kv", testName: "TestResolveNeverCancelsForgottenWrite",
 		},
 		{
