@@ -1,7 +1,7 @@
 package kv
 
 // Sections contain the state that protocol version 2 added. A section is written only if its state
-// is not empty, so a cluster at version 1 writes none. A tag may repeat, which keeps blocks small.
+// is not empty. A tag may repeat, which keeps blocks small.
 // Digest covers the payloads, so they must be equal on equal stores.
 
 import (

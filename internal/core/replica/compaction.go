@@ -43,16 +43,6 @@ func (r *Replica) findIndexOfHealthyMembers() uint64 {
 	return lowest
 }
 
-// GetCompactedIndex returns the last index whose entry is no longer in memory.
-func (r *Replica) GetCompactedIndex() uint64 { return r.log.base.Index }
-
-// RequestCompaction drops the entries through index, unless a checkpoint or a snapshot still needs them.
-func (r *Replica) RequestCompaction(index uint64) {
-	if index > r.log.base.Index && index <= r.getCompactionLimit() && !r.isSendingSnapshot() {
-		r.compactThrough(index)
-	}
-}
-
 func (r *Replica) getCompactionLimit() uint64 {
 	limit := min(r.log.appliedIndex, r.disk.savedIndex)
 	if r.disk.pendingBase != nil {

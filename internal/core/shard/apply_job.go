@@ -116,7 +116,6 @@ func (s *Shard) BeginApplyJob() *ApplyJob {
 			return nil // its thread may be waiting for a CPU
 		}
 		s.machine.finishJob()
-		s.compactThroughPeak()
 		s.expireCaptures()
 	}
 	s.observeClock()

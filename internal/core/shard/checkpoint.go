@@ -1,8 +1,6 @@
 package shard
 
 import (
-	"time"
-
 	"bunting.example/wqkv/internal/core/kv"
 	"bunting.example/wqkv/internal/core/quorum"
 	"bunting.example/wqkv/internal/core/replica"
@@ -82,7 +80,6 @@ func (s *Shard) replaceStore(checkpoint Checkpoint) {
 	if s.machine.store = checkpoint.Store; s.machine.store == nil {
 		s.machine.store = kv.NewStore()
 	}
-	s.peak = statePeak{}
 	s.adoptCheckpoint(checkpoint, 0)
 }
 
@@ -91,23 +88,4 @@ func (s *Shard) HasOversizedCheckpoint() bool {
 	const minFreedBytes = 64 << 10
 	sizeBytes := s.checkpoint.sizeBytes
 	return s.GetAppliedIndex() != s.checkpoint.index && sizeBytes-s.machine.getStore().CountDataBytes() > max(sizeBytes/4, minFreedBytes)
-}
-
-// statePeak is the largest state that the entries in the log have produced.
-type statePeak struct {
-	dataBytes int64
-	index     uint64
-	reachedAt time.Duration
-}
-
-// compactThroughPeak drops the entries up to a state much larger than the present one, so that a lagging member
-// gets a snapshot instead of passing through that state. At protocol version 1 a rejected Put of 40 bytes can add 64 KiB to it.
-func (s *Shard) compactThroughPeak() {
-	const minPeakAge = time.Second // healthy members have the peak's entries by then
-	dataBytes := s.machine.getStore().CountDataBytes()
-	if dataBytes > s.peak.dataBytes || s.peak.index <= s.replica.GetCompactedIndex() {
-		s.peak = statePeak{dataBytes, s.GetAppliedIndex(), s.env.Now}
-	} else if s.peak.dataBytes-dataBytes > int64(s.env.RetainedLogBytes) && s.env.Now-s.peak.reachedAt >= minPeakAge {
-		s.replica.RequestCompaction(s.peak.index)
-	}
 }

@@ -59,7 +59,6 @@ type Shard struct {
 	machine    stateMachine
 	unapplied  unappliedKeys
 	checkpoint checkpointState
-	peak       statePeak
 	deliveries deliveries
 	clock      shardClock
 	turnQueues []turnQueue
