@@ -34,12 +34,12 @@ func TestCrashingNodeDoesNotBlockRestartBesideDeadNode(t *testing.T) {
 	c.writeData(data)
 }
 
-func TestEmptyNodeThatCannotStoreSnapshotsDoesNotBlockRestart(t *testing.T) {
+func TestEmptyNodeThatCannotStoreStateCopiesDoesNotBlockRestart(t *testing.T) {
 	c := startCluster(t, 5, 5)
 	data, empty := dataSet{"key", 400, 40 << 10}, c.Nodes[0]
 	c.writeData(data)
 	requireNoError(t, errors.Join(c.KillNodes(c.Nodes...), os.RemoveAll(empty.DataDirectory), c.RestartNodes(t.Context(), empty)))
-	// The limit admits the first log segments, but no snapshot of a data shard.
+	// The limit admits the first log segments, but no state copy of a data shard.
 	const maxFileBytes = 600 << 10
 	requireNoError(t, unix.Prlimit(c.Describe().Nodes[0].PID, unix.RLIMIT_FSIZE, &unix.Rlimit{Cur: maxFileBytes, Max: maxFileBytes}, nil))
 	requireNoError(t, c.RestartNodes(t.Context(), c.Nodes[1:]...))

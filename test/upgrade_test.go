@@ -81,7 +81,7 @@ func TestUpgradeFromReleasedCommitFailsNoOperation(t *testing.T) {
 		if index != 3 {
 			continue
 		}
-		// Until the last node is upgraded, a node can go back, and be rebuilt from either version's snapshots.
+		// Until the last node is upgraded, a node can go back, and be rebuilt from either version's state copies.
 		c.waitForProtocolVersion(protocol.Version2, c.Nodes[:index+1]...)
 		c.restartWith(c.releasedPath, c.Nodes[:index+1]...)
 		c.restartWith(binaryPath, c.Nodes[:index+1]...)

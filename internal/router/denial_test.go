@@ -26,7 +26,7 @@ func (f *fixture) denyAt(nodes []*routertest.Node) {
 func TestRevokedCredentialIsDeniedAndAWriteInFlightIsUnknown(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, Config{Timeout: time.Hour})
-	calls := captureCalls(f.replicas[0])
+	calls := interceptCalls(f.replicas[0])
 	inFlight := buildAdd(testKey)
 	statuses := f.submit(inFlight)
 	(<-calls).Execute()

@@ -38,7 +38,7 @@ func TestRetryAfterLostResponseAppliesOnce(t *testing.T) {
 func TestRetryOnAnotherNodeReturnsFirstOutcome(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, Config{})
-	calls := captureCalls(f.replicas[0])
+	calls := interceptCalls(f.replicas[0])
 	statuses := f.submit(&command.Command{Kind: command.Put, Key: []byte(testKey), Value: []byte("5"), RequestID: command.NewRequestID()})
 	(<-calls).Execute()
 	f.cluster.Apply(*buildAdd(testKey))
@@ -103,7 +103,7 @@ func TestUncertainAttemptMakesEveryRefusalUnknown(t *testing.T) {
 func TestRefusalWaitsForOutstandingAttempt(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, Config{})
-	calls := captureCalls(f.replicas[0])
+	calls := interceptCalls(f.replicas[0])
 	setScripts(f.replicas[1:], replyWith(command.StatusDenied, "read-only credential"))
 	statuses := f.submit(buildAdd(testKey))
 	call := <-calls
@@ -171,7 +171,7 @@ func TestExhaustedIsNotRetried(t *testing.T) {
 func TestInFlightLimitAndClose(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, Config{MaxInFlight: 2})
-	calls := captureCalls(f.replicas[0])
+	calls := interceptCalls(f.replicas[0])
 	setScripts(f.replicas[1:], func(*routertest.Call) {})
 	write, read := f.submit(buildAdd(testKey)), f.submit(buildGet())
 	f.expectStatus(f.submit(buildAdd(testKey)), command.StatusExhausted)

@@ -112,8 +112,8 @@ func replyWith(status command.Status, message string) routertest.Script {
 	return func(call *routertest.Call) { call.Reply(command.Result{Status: status, Message: message}) }
 }
 
-// captureCalls makes node pass its requests to the returned channel without answering.
-func captureCalls(node *routertest.Node) <-chan *routertest.Call {
+// interceptCalls makes node pass its requests to the returned channel without answering.
+func interceptCalls(node *routertest.Node) <-chan *routertest.Call {
 	calls := make(chan *routertest.Call, 4096)
 	node.SetScript(func(call *routertest.Call) { calls <- call })
 	return calls

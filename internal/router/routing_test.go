@@ -49,7 +49,7 @@ func TestWaitingWritesShareProbes(t *testing.T) {
 	const minDiscoveryInterval = 4 * time.Millisecond
 	t.Parallel()
 	f := newFixture(t, Config{})
-	captureCalls(f.replicas[0])
+	interceptCalls(f.replicas[0])
 	startTime := time.Now()
 	for range 1000 {
 		f.submit(buildAdd(testKey))
@@ -66,10 +66,10 @@ func TestWaitingWritesShareProbes(t *testing.T) {
 func TestLateHintDoesNotUndoNewerOne(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, Config{})
-	calls := captureCalls(f.replicas[0])
+	calls := interceptCalls(f.replicas[0])
 	f.submit(buildAdd(testKey))
 	lateCall := <-calls
-	newLeaderCalls := captureCalls(f.replicas[1])
+	newLeaderCalls := interceptCalls(f.replicas[1])
 	f.setLeader(f.replicas[1])
 	routertest.WaitUntil(t, "the new leader is known", func() bool { return f.getPresumedLeader() == f.replicas[1].ID })
 	setScripts(f.replicas[2:], func(*routertest.Call) {})

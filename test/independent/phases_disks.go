@@ -26,7 +26,7 @@ func (r *run) loseDisks(loss diskLoss) (err error) {
 	cluster.KillNodes(stale) // Before the images, so that these nodes witness no later flush.
 	images := make([]cluster.DiskImage, len(victims))
 	for index, node := range victims {
-		if images[index], err = node.CaptureDisk(); err != nil {
+		if images[index], err = node.CopyDisk(); err != nil {
 			return err
 		}
 	}

@@ -60,7 +60,7 @@ func init() {
 		{
 			name: "rejected_append_ends_silence", file: "core/replica/silence.go",
 			original: "reply.Kind != AppendReply || reply.Accepted", replacement: "true",
-			testPackage: "core/engine", testName: "TestVoterThatCannotStoreSnapshotDoesNotBlockRestart",
+			testPackage: "core/engine", testName: "TestVoterThatCannotStoreStateCopyDoesNotBlockRestart",
 		},
 		{
 			name: "verdict_activates_no_idle_shard", file: "core/engine/ticks.go",

@@ -14,12 +14,12 @@ func init() {
 		},
 		{
 			name: "snapshot_trusts_the_pause", file: "core/command/snapshot.go",
-			original: "a.ChangeIndex < min(prepared.Index, a.CaptureIndex)", replacement: "a.CaptureIndex != 0",
+			original: "a.ChangeIndex < min(prepared.Index, a.SavepointIndex)", replacement: "a.SavepointIndex != 0",
 			testPackage: "testsupport/sim", testName: "TestSnapshotsAddUp",
 		},
 		{
-			name: "snapshot_ignores_changes_before_a_checkpoint", file: "core/kv/captures.go",
-			original: "s.captures.changeIndex = index - 1", replacement: "",
+			name: "snapshot_ignores_changes_before_a_checkpoint", file: "core/kv/savepoints.go",
+			original: "s.savepoints.changeIndex = index - 1", replacement: "",
 			testPackage: "core/kv", testName: "TestStoreFromACheckpointAssumesAChange",
 		},
 		{

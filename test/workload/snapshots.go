@@ -23,7 +23,7 @@ import (
 
 const maxSnapshotSkew = 20 * time.Millisecond
 
-// skewedConn delays each write, so that the shards of a snapshot are captured a few commits apart.
+// skewedConn delays each write, so that the shards of a snapshot save their states a few commits apart.
 type skewedConn struct{ net.Conn }
 
 func (c skewedConn) Write(data []byte) (int, error) {

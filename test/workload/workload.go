@@ -136,7 +136,7 @@ func (w *Workload) WaitForProgress(ctx context.Context, clusterMap *placement.Ma
 	checks := time.Tick(exemptionDelay)
 	for shard := quorum.ShardID(1); int(shard) <= clusterMap.CountDataShards(); shard++ {
 		key := FindKey(clusterMap, w.keyPrefix+"/probe/", shard)
-		results := w.startProbe(key)
+		results := w.startLivenessCheck(key)
 		for isPending := true; isPending; {
 			if slices.Contains(blocked, shard) {
 				skipped = append(skipped, shard)
@@ -168,8 +168,8 @@ func (w *Workload) WaitForProgress(ctx context.Context, clusterMap *placement.Ma
 	return skipped, nil
 }
 
-// startProbe writes and reads key. It outlives its caller, because its write must be resolved for the checker.
-func (w *Workload) startProbe(key string) <-chan error {
+// startLivenessCheck writes and reads key. It outlives its caller, because its write must be resolved for the checker.
+func (w *Workload) startLivenessCheck(key string) <-chan error {
 	results := make(chan error, 1)
 	w.clients.Go(func() {
 		probe := w.newSession(w.config.ClientCount)

@@ -114,7 +114,7 @@ type ShardPart struct {
 	IdempotencyHorizonMs int64 `protobuf:"varint,5,opt,name=idempotency_horizon_ms,json=idempotencyHorizonMs,proto3" json:"idempotency_horizon_ms,omitempty"`
 	// The hashes of the deleted keys that an import must not create again.
 	Tombstones []uint64 `protobuf:"fixed64,6,rep,packed,name=tombstones,proto3" json:"tombstones,omitempty"`
-	// Runs of binary records, as in internal/core/kv/backup_records.go and snapshot_links.go.
+	// Runs of binary records, as in internal/core/kv/backup_records.go and view_links.go.
 	Records       []byte `protobuf:"bytes,7,opt,name=records,proto3" json:"records,omitempty"`
 	Links         []byte `protobuf:"bytes,8,opt,name=links,proto3" json:"links,omitempty"`
 	Transfers     []byte `protobuf:"bytes,9,opt,name=transfers,proto3" json:"transfers,omitempty"`

@@ -3,10 +3,10 @@ package command
 // A consistent snapshot of all shards takes two rounds of Snapshot commands, and trusts no clock:
 //
 //  1. Prepare. Each leader logs it, and defers later writes for a moment.
-//  2. Once every shard has answered, Capture, with a number above all the answers' numbers.
+//  2. Once every shard has answered, Savepoint, with a number above all the answers' numbers.
 //
-// Whatever happens meanwhile, the captures conserve money: see kv/captures.go. If in addition no
-// shard has logged a change between its two entries, all had their captured state at the instant
+// Whatever happens meanwhile, the savepoints conserve money: see kv/savepoints.go. If in addition no
+// shard has logged a change between its two entries, all had their saved state at the instant
 // between the rounds. The logs alone prove that. The pause only makes it likely, so a leader
 // may end it at any time, and a new leader need not know of it.
 
@@ -24,8 +24,8 @@ type SnapshotStep uint8
 
 const (
 	SnapshotPrepare SnapshotStep = iota
-	// SnapshotCapture raises the shard's snapshot number to Number, and adds or renews the lease on that capture.
-	SnapshotCapture
+	// SnapshotSavepoint raises the shard's snapshot number to Number, and adds or renews the lease on that savepoint.
+	SnapshotSavepoint
 	// SnapshotRelease ends the lease.
 	SnapshotRelease
 )
@@ -36,9 +36,9 @@ const (
 	// SnapshotPauseSpacing is the least time between the end of a pause and the next, as a multiple of the
 	// pause's length. So no caller can defer a shard's writes for more than a fifth of the time.
 	SnapshotPauseSpacing = 4
-	// MaxSnapshotNumberStep is the most by which one Capture raises a number, so that no caller can exhaust the numbers.
+	// MaxSnapshotNumberStep is the most by which one Savepoint raises a number, so that no caller can exhaust the numbers.
 	MaxSnapshotNumberStep = 1 << 24
-	// SnapshotLeaseTimeout is how long a capture outlives the last renewal.
+	// SnapshotLeaseTimeout is how long a savepoint outlives the last renewal.
 	SnapshotLeaseTimeout = 30 * time.Second
 )
 
@@ -47,15 +47,15 @@ type SnapshotRequest struct {
 	Step SnapshotStep
 	// LeaseID is random, and identifies one attempt of one caller.
 	LeaseID uint64
-	// Number is that of the snapshot, in a Capture.
+	// Number is that of the snapshot, in a Savepoint.
 	Number uint64
 	// Pause is how long the leader defers writes at most, in a Prepare. Its unit is the millisecond.
 	Pause time.Duration
-	// Keepers is set by the leader. The first Capture of a number decides.
+	// Keepers is set by the leader. The first Savepoint of a number decides.
 	Keepers Keepers
 }
 
-// Keepers are the replicas that keep a capture: the leader, and another or 0. Each copy can grow to the size of the shard.
+// Keepers are the replicas that keep a savepoint: the leader, and another or 0. Each copy can grow to the size of the shard.
 type Keepers [2]quorum.NodeID
 
 func (k Keepers) appendTo(dst []byte) []byte {
@@ -89,19 +89,19 @@ type SnapshotAnswer struct {
 	Index uint64
 	// ChangeIndex is at least the index of the last entry that changed a key or an outcome.
 	ChangeIndex uint64
-	// CaptureIndex is that of the entry before which the requested capture was made, or 0 if the leader lacks the capture.
-	CaptureIndex uint64
-	Keepers      Keepers
+	// SavepointIndex is that of the entry before which the requested savepoint was made, or 0 if the leader lacks the savepoint.
+	SavepointIndex uint64
+	Keepers        Keepers
 }
 
-// IsUnchangedSince reports whether the shard had its captured state from the answer prepared to a, the answer to Capture.
+// IsUnchangedSince reports whether the shard had its saved state from the answer prepared to a, the answer to Savepoint.
 func (a SnapshotAnswer) IsUnchangedSince(prepared SnapshotAnswer) bool {
-	return a.ChangeIndex < min(prepared.Index, a.CaptureIndex)
+	return a.ChangeIndex < min(prepared.Index, a.SavepointIndex)
 }
 
 // AppendTo appends the encoding of a.
 func (a SnapshotAnswer) AppendTo(dst []byte) []byte {
-	for _, field := range [...]uint64{a.Number, a.Index, a.ChangeIndex, a.CaptureIndex} {
+	for _, field := range [...]uint64{a.Number, a.Index, a.ChangeIndex, a.SavepointIndex} {
 		dst = binary.AppendUvarint(dst, field)
 	}
 	return a.Keepers.appendTo(dst)

@@ -143,7 +143,7 @@ func TestLimitedNodeReceivesNoNewDataUntilLimitEnds(t *testing.T) {
 	c.nodes[5].engine.SetResourceLimit("memory is low")
 	c.Advance(settleDelay)
 	last := c.getStatus(5).Last
-	// This passes both the lag at which a member catches up by itself and the lag at which it needs a snapshot.
+	// This passes both the lag at which a member catches up by itself and the lag at which it needs a state copy.
 	for range 2 * c.options.RetainedLogBytes / command.MaxValueBytes {
 		c.Put(1, strings.Repeat("x", command.MaxValueBytes))
 		c.Advance(20 * stepInterval)

@@ -71,7 +71,7 @@ func TestFullShardLeaderIsIndependentOfTheLastLimitedNode(t *testing.T) {
 }
 
 func TestLimitedNodeReceivesDeletes(t *testing.T) {
-	for name, missedCount := range map[string]int{"from the log": 0, "from a snapshot": 100} {
+	for name, missedCount := range map[string]int{"from the log": 0, "from a state copy": 100} {
 		t.Run(name, func(t *testing.T) {
 			c := startCluster(t)
 			c.Put(1, largeValue)
@@ -83,8 +83,8 @@ func TestLimitedNodeReceivesDeletes(t *testing.T) {
 			}
 			c.deleteKey(1)
 			c.WaitUntil("node 5 has deleted the key", func() bool { return c.getStatus(5).Store.KeyCount == 0 })
-			if count := c.nodes[5].engine.GetStatus().Counters.SnapshotsInstalled; (count > 0) != (missedCount > 0) {
-				t.Errorf("node 5 installed %d snapshots after %d missed writes", count, missedCount)
+			if count := c.nodes[5].engine.GetStatus().Counters.StateCopiesInstalled; (count > 0) != (missedCount > 0) {
+				t.Errorf("node 5 installed %d state copies after %d missed writes", count, missedCount)
 			}
 		})
 	}
@@ -163,11 +163,11 @@ func TestCatchUpConvergesUnderLargeWrites(t *testing.T) {
 		c.Put(1, largeValue)
 	}
 	c.Advance(settleDelay)
-	c.nodes[1].snapshotsStalled = true
+	c.nodes[1].stateCopiesStalled = true
 	c.Heal()
 	c.Advance(settleDelay)
 
-	// During each snapshot send, clients write twice the log that the leader keeps for it.
+	// During each state copy send, clients write twice the log that the leader keeps for it.
 	for _, expectsRefusals := range []bool{false, true} {
 		refusedCount := 0
 		for range 32 * retainedBytes / command.MaxValueBytes {
@@ -177,14 +177,14 @@ func TestCatchUpConvergesUnderLargeWrites(t *testing.T) {
 			c.Put(1, "small")
 		}
 		if (refusedCount > 0) != expectsRefusals {
-			t.Fatalf("%d writes were refused, expected refusals only during the second snapshot send", refusedCount)
+			t.Fatalf("%d writes were refused, expected refusals only during the second state copy send", refusedCount)
 		}
-		runTasks(&c.nodes[1].snapshotTasks)
+		runTasks(&c.nodes[1].stateCopyTasks)
 		c.Advance(50 * stepInterval)
 	}
 	c.expectEqualReplicas()
-	if count := c.nodes[1].engine.GetStatus().Counters.SnapshotsSent; count != 2 {
-		t.Fatalf("the leader sent %d snapshots, expected 2", count)
+	if count := c.nodes[1].engine.GetStatus().Counters.StateCopiesSent; count != 2 {
+		t.Fatalf("the leader sent %d state copies, expected 2", count)
 	}
 	c.Put(1, largeValue)
 }

@@ -103,9 +103,9 @@ func (e *Engine) beginCheckpoint(target *hostedShard) {
 	}
 	e.log.checkpointedBytes, e.log.scanAt = e.log.writtenBytes, 0
 	e.markDirty(target)
-	if snapshot := target.BeginCheckpoint(); snapshot != nil {
+	if view := target.BeginCheckpoint(); view != nil {
 		e.log.checkpointID, e.log.checkpointShard = e.env.Rand.Uint64()|1, target
-		e.host.WriteCheckpoint(e.log.checkpointID, snapshot)
+		e.host.WriteCheckpoint(e.log.checkpointID, view)
 	}
 }
 

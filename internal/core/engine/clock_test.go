@@ -41,14 +41,14 @@ func TestBriefJumpOfAllClocksLeavesNoTrace(t *testing.T) {
 		c.ExpectStatus(c.Submit(1, first), command.StatusOK)
 		c.expectValue("2", 1)
 
-		_, snapshot, err := c.nodes[1].engine.CaptureShard(dataShard)
+		_, view, err := c.nodes[1].engine.OpenView(dataShard)
 		if err != nil {
 			t.Fatal(err)
 		}
-		if leadMs := snapshot.GetRequestHorizonMs() - c.getUnixMs(); leadMs > 2000 {
+		if leadMs := view.GetRequestHorizonMs() - c.getUnixMs(); leadMs > 2000 {
 			t.Fatalf("a restore would wait %d ms", leadMs)
 		}
-		snapshot.Release()
+		view.Release()
 	}
 }
 

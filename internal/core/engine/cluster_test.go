@@ -46,10 +46,10 @@ type cluster struct {
 	inFlight []frame
 	// intercept, if set, sees every frame on a working link and blocks it by returning true.
 	intercept func(frame) bool
-	// observeSnapshot, if set, sees the header of every snapshot.
-	observeSnapshot func(header []byte)
-	credits         []sentCredit
-	lastID          uint64
+	// observeStateCopy, if set, sees the header of every state copy.
+	observeStateCopy func(header []byte)
+	credits          []sentCredit
+	lastID           uint64
 }
 
 // createCluster returns empty nodes, and a map bound to their boot IDs that none of them has yet.
@@ -129,12 +129,12 @@ func (c *cluster) waitForRecovery(ids ...quorum.NodeID) {
 }
 
 func (c *cluster) getDigest(id quorum.NodeID) (appliedIndex, digest uint64) {
-	appliedIndex, snapshot, err := c.nodes[id].engine.CaptureShard(dataShard)
+	appliedIndex, view, err := c.nodes[id].engine.OpenView(dataShard)
 	if err != nil {
-		c.T.Fatalf("CaptureShard on node %d: %v", id, err)
+		c.T.Fatalf("OpenView on node %d: %v", id, err)
 	}
-	defer snapshot.Release()
-	return appliedIndex, snapshot.Digest()
+	defer view.Release()
+	return appliedIndex, view.Digest()
 }
 
 func (c *cluster) expectEqualReplicas() {

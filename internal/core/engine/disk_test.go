@@ -26,7 +26,7 @@ func (c *cluster) writeKeys(count int) {
 func TestCrashAtEveryDiskOperationLeavesReplicasEqual(t *testing.T) {
 	for operationCount, finished := 0, false; !finished; operationCount++ {
 		c := startCluster(t, enableFrequentCheckpoints)
-		// Node 3 installs a snapshot, appends, writes checkpoints and truncates its log.
+		// Node 3 installs a state copy, appends, writes checkpoints and truncates its log.
 		c.Partition(3)
 		c.writeKeys(12)
 		disk := c.nodes[3].disk
@@ -35,8 +35,8 @@ func TestCrashAtEveryDiskOperationLeavesReplicasEqual(t *testing.T) {
 		c.Heal()
 		c.writeKeys(20)
 		counters := c.nodes[3].engine.GetStatus().Counters
-		if finished = disk.CountOperations() <= lastOperation; finished && (counters.SnapshotsInstalled == 0 || counters.Checkpoints == 0) {
-			t.Fatalf("counters are %+v, expected a snapshot and a checkpoint", counters)
+		if finished = disk.CountOperations() <= lastOperation; finished && (counters.StateCopiesInstalled == 0 || counters.Checkpoints == 0) {
+			t.Fatalf("counters are %+v, expected a state copy and a checkpoint", counters)
 		}
 
 		c.start(3)
@@ -85,7 +85,7 @@ func TestCorruptFileIsDetectedNeverServedAndRepaired(t *testing.T) {
 			c.Partition(4, 5)
 			c.Put(1, test.marker)
 			if name == "checkpoint" {
-				// The snapshot that restores node 3 becomes its checkpoint.
+				// The state copy that restores node 3 becomes its checkpoint.
 				c.Heal()
 				c.replaceDisk(3, memfs.New())
 				c.waitForRecovery(3)

@@ -39,11 +39,11 @@ type Engine struct {
 	shardSet
 	tickSet
 	peerSet
-	queue         requestQueue
-	log           logState
-	witnesses     witnessState
-	snapshotSends snapshotSendSet
-	clock         clusterClock
+	queue          requestQueue
+	log            logState
+	witnesses      witnessState
+	stateCopySends stateCopySendSet
+	clock          clusterClock
 
 	// isFirstStart is true until a node that started with an empty log has seen a map.
 	isFirstStart  bool

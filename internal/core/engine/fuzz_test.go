@@ -14,7 +14,7 @@ import (
 // lie may change answers. The property is that no input panics, then or in later steps.
 
 // samples are valid inputs from a cluster whose schedule, and so its RPC IDs, the fuzz targets repeat.
-type samples struct{ frames, snapshotHeaders, batches [][]byte }
+type samples struct{ frames, stateCopyHeaders, batches [][]byte }
 
 func collectSamples(f testing.TB) samples {
 	var collected samples
@@ -27,7 +27,7 @@ func collectSamples(f testing.TB) samples {
 		}
 		return false
 	}
-	c.observeSnapshot = func(header []byte) { collected.snapshotHeaders = append(collected.snapshotHeaders, header) }
+	c.observeStateCopy = func(header []byte) { collected.stateCopyHeaders = append(collected.stateCopyHeaders, header) }
 	c.Put(1, "new")
 	c.expectValue("new", 2)
 	c.replaceDisk(3, memfs.New())
@@ -79,16 +79,16 @@ func FuzzReceiveFrame(f *testing.F) {
 	})
 }
 
-func FuzzReceiveSnapshot(f *testing.F) {
+func FuzzReceiveStateCopy(f *testing.F) {
 	samples := collectSamples(f)
 	for index, sample := range samples.frames {
-		f.Add(samples.snapshotHeaders[index%len(samples.snapshotHeaders)], sample)
+		f.Add(samples.stateCopyHeaders[index%len(samples.stateCopyHeaders)], sample)
 	}
 	f.Fuzz(func(t *testing.T, header, nextFrame []byte) {
 		c := startCluster(t)
-		snapshot := kv.NewStore().Snapshot()
-		defer snapshot.Release()
-		_ = c.nodes[3].receiveSnapshot(1, header, snapshot)
+		view := kv.NewStore().OpenView()
+		defer view.Release()
+		_ = c.nodes[3].receiveStateCopy(1, header, view)
 		_ = c.nodes[3].engine.ReceiveFrame(1, nextFrame)
 		c.exerciseNode(3)
 	})

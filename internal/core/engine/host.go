@@ -43,13 +43,13 @@ type Host interface {
 	MarkDiskVerified()
 	// TruncateLog allows the batches below sequence to be dropped.
 	TruncateLog(sequence uint64)
-	// WriteCheckpoint saves and releases snapshot, then calls CompleteCheckpoint.
-	WriteCheckpoint(id uint64, snapshot *kv.Snapshot)
+	// WriteCheckpoint saves and releases view, then calls CompleteCheckpoint.
+	WriteCheckpoint(id uint64, view *kv.View)
 	// DeleteCheckpoint removes a checkpoint that the log no longer refers to.
 	DeleteCheckpoint(id uint64)
-	// SendSnapshot delivers header and snapshot to the peer's ReceiveSnapshot,
-	// releases snapshot, then calls CompleteSnapshotSend. The host owns header.
-	SendSnapshot(sendID uint64, to quorum.NodeID, header []byte, snapshot *kv.Snapshot)
+	// SendStateCopy delivers header and view to the peer's ReceiveStateCopy,
+	// releases view, then calls CompleteStateCopySend. The host owns header.
+	SendStateCopy(sendID uint64, to quorum.NodeID, header []byte, view *kv.View)
 	// StartApplyJob should call job.Run soon, on another goroutine. Otherwise the engine does the work itself.
 	StartApplyJob(job *shard.ApplyJob)
 	// FetchMap reports that a peer contains a newer cluster map. It is repeated until SetMap.

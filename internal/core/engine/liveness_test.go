@@ -68,14 +68,14 @@ func TestPartialPartitionCausesNoEndlessElections(t *testing.T) {
 	}
 }
 
-// TiKV issue 424. The replica package tests that one slow snapshot suffices.
+// TiKV issue 424. The replica package tests that one slow state copy suffices.
 func TestThrottledCatchUpConvergesInBoundedDisk(t *testing.T) {
 	c := startCluster(t, enableFrequentCheckpoints)
 	c.Partition(5)
 	c.writeKeys(20)
-	c.nodes[1].snapshotsStalled = true
+	c.nodes[1].stateCopiesStalled = true
 	c.Heal()
-	// These writes exceed what the leader retains for a snapshot, so the first one is useless when it arrives.
+	// These writes exceed what the leader retains for a state copy, so the first one is useless when it arrives.
 	for range 50 {
 		c.writeKeys(20)
 	}
@@ -83,14 +83,14 @@ func TestThrottledCatchUpConvergesInBoundedDisk(t *testing.T) {
 	if usedBytes := c.nodes[1].disk.UsedBytes(); status.LogBytes > 64<<10 || usedBytes > 256<<10 {
 		t.Fatalf("the log has %d bytes and the disk %d, after %d were written", status.LogBytes, usedBytes, status.Counters.FlushedBytes)
 	}
-	c.nodes[1].snapshotsStalled = false
+	c.nodes[1].stateCopiesStalled = false
 	c.writeKeys(40)
 	if lag := c.getStatus(1).AppliedIndex - c.getStatus(5).AppliedIndex; lag > 5 {
 		t.Fatalf("node 5 is %d entries behind while writes continue, expected at most 5", lag)
 	}
 	c.expectEqualReplicas()
-	if count := c.nodes[5].engine.GetStatus().Counters.SnapshotsInstalled; count != 2 {
-		t.Fatalf("node 5 installed %d snapshots, expected 2", count)
+	if count := c.nodes[5].engine.GetStatus().Counters.StateCopiesInstalled; count != 2 {
+		t.Fatalf("node 5 installed %d state copies, expected 2", count)
 	}
 }
 

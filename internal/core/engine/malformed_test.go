@@ -14,7 +14,7 @@ import (
 	"bunting.example/wqkv/internal/core/replica"
 )
 
-func TestSnapshotWithImpossiblePositionsIsRefused(t *testing.T) {
+func TestStateCopyWithImpossiblePositionsIsRefused(t *testing.T) {
 	for name, indexes := range map[string]struct{ base, config uint64 }{
 		"table is after the state":  {100, 200},
 		"next index would overflow": {math.MaxUint64, 1},
@@ -28,11 +28,11 @@ func TestSnapshotWithImpossiblePositionsIsRefused(t *testing.T) {
 			}
 			// The table, no old table, no reason and no manual mark.
 			base = append(quorum.Table{}.AppendTo(status.Table.AppendTo(base)), 0, 0)
-			header := replica.Message{Kind: replica.Snapshot, Shard: dataShard, Term: status.Term, Payload: base}
-			snapshot := kv.NewStore().Snapshot()
-			defer snapshot.Release()
-			if err := c.nodes[3].receiveSnapshot(1, header.AppendTo(nil), snapshot); !errors.Is(err, codec.ErrMalformed) {
-				t.Fatalf("ReceiveSnapshot returned %v, expected %v", err, codec.ErrMalformed)
+			header := replica.Message{Kind: replica.StateCopy, Shard: dataShard, Term: status.Term, Payload: base}
+			view := kv.NewStore().OpenView()
+			defer view.Release()
+			if err := c.nodes[3].receiveStateCopy(1, header.AppendTo(nil), view); !errors.Is(err, codec.ErrMalformed) {
+				t.Fatalf("ReceiveStateCopy returned %v, expected %v", err, codec.ErrMalformed)
 			}
 			c.expectEqualReplicas()
 		})

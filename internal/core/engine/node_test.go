@@ -25,10 +25,10 @@ type node struct {
 	store    storage.Store
 	marker   *storage.FlushMarker
 
-	crashed, diskStalled, snapshotsStalled, refusesSnapshots bool
-	clockErrorMs                                             int64
-	// diskTasks and snapshotTasks run in the next step that does not find them stalled.
-	diskTasks, snapshotTasks []func()
+	crashed, diskStalled, stateCopiesStalled, refusesStateCopies bool
+	clockErrorMs                                                 int64
+	// diskTasks and stateCopyTasks run in the next step that does not find them stalled.
+	diskTasks, stateCopyTasks []func()
 }
 
 func openStore(disk *memfs.FS, bootID uint64) (storage.Store, error) {
@@ -110,8 +110,8 @@ func (n *node) step(frames []frame) {
 	if !n.diskStalled {
 		runTasks(&n.diskTasks)
 	}
-	if !n.snapshotsStalled {
-		runTasks(&n.snapshotTasks)
+	if !n.stateCopiesStalled {
+		runTasks(&n.stateCopyTasks)
 	}
 	n.engine.Flush()
 }
@@ -148,34 +148,34 @@ func (n *node) TruncateLog(sequence uint64) { _ = n.store.Truncate(sequence) }
 
 func (n *node) DeleteCheckpoint(id uint64) { _ = n.store.DeleteCheckpoint(id) }
 
-func (n *node) WriteCheckpoint(id uint64, snapshot *kv.Snapshot) {
+func (n *node) WriteCheckpoint(id uint64, view *kv.View) {
 	n.diskTasks = append(n.diskTasks, func() {
-		defer snapshot.Release()
-		sizeBytes, err := n.store.WriteCheckpoint(id, snapshot)
+		defer view.Release()
+		sizeBytes, err := n.store.WriteCheckpoint(id, view)
 		n.engine.CompleteCheckpoint(id, sizeBytes, err)
 	})
 }
 
-func (n *node) SendSnapshot(transferID uint64, to quorum.NodeID, header []byte, snapshot *kv.Snapshot) {
-	if n.cluster.observeSnapshot != nil {
-		n.cluster.observeSnapshot(header)
+func (n *node) SendStateCopy(transferID uint64, to quorum.NodeID, header []byte, view *kv.View) {
+	if n.cluster.observeStateCopy != nil {
+		n.cluster.observeStateCopy(header)
 	}
-	n.snapshotTasks = append(n.snapshotTasks, func() {
-		defer snapshot.Release()
+	n.stateCopyTasks = append(n.stateCopyTasks, func() {
+		defer view.Release()
 		err := errors.New("the receiver is unreachable")
 		if to <= nodeCount && !n.cluster.nodes[to].crashed && !n.cluster.IsCut[n.id][to] {
-			err = n.cluster.nodes[to].receiveSnapshot(n.id, header, snapshot)
+			err = n.cluster.nodes[to].receiveStateCopy(n.id, header, view)
 		}
-		n.engine.CompleteSnapshotSend(transferID, err)
+		n.engine.CompleteStateCopySend(transferID, err)
 	})
 }
 
-func (n *node) receiveSnapshot(from quorum.NodeID, header []byte, snapshot *kv.Snapshot) error {
-	if n.refusesSnapshots {
+func (n *node) receiveStateCopy(from quorum.NodeID, header []byte, view *kv.View) error {
+	if n.refusesStateCopies {
 		return storage.ErrDiskFull
 	}
 	var encoded bytes.Buffer
-	if _, err := snapshot.WriteTo(&encoded); err != nil {
+	if _, err := view.WriteTo(&encoded); err != nil {
 		return err
 	}
 	store, err := kv.ReadStore(&encoded)
@@ -183,11 +183,11 @@ func (n *node) receiveSnapshot(from quorum.NodeID, header []byte, snapshot *kv.S
 		return err
 	}
 	id := n.cluster.newID()
-	sizeBytes, err := n.store.WriteCheckpoint(id, snapshot)
+	sizeBytes, err := n.store.WriteCheckpoint(id, view)
 	if err != nil {
 		return err
 	}
-	return n.engine.ReceiveSnapshot(from, header, store, id, sizeBytes)
+	return n.engine.ReceiveStateCopy(from, header, store, id, sizeBytes)
 }
 
 // FetchMap does nothing, so that scripts decide when a node gets the map.

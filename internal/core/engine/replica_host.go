@@ -39,8 +39,8 @@ func (h *replicaHost) GetHealth(node quorum.NodeID) shardpolicy.Health {
 	return shardpolicy.Health{Rank: [2]int{len(h.peerList), len(h.peerList)}}
 }
 
-func (h *replicaHost) StartSnapshot(source *shard.Shard, to quorum.NodeID, message *replica.Message) bool {
-	return (*Engine)(h).startSnapshot(source, to, message)
+func (h *replicaHost) StartStateCopy(source *shard.Shard, to quorum.NodeID, message *replica.Message) bool {
+	return (*Engine)(h).startStateCopy(source, to, message)
 }
 
 func (h *replicaHost) ReleaseCheckpoint(id uint64) {

@@ -54,7 +54,7 @@ func TestCrashingVoterDoesNotBlockRestart(t *testing.T) {
 	}
 }
 
-func TestVoterThatCannotStoreSnapshotDoesNotBlockRestart(t *testing.T) {
+func TestVoterThatCannotStoreStateCopyDoesNotBlockRestart(t *testing.T) {
 	for _, isEmpty := range []bool{true, false} {
 		t.Run(fmt.Sprint("empty ", isEmpty), func(t *testing.T) {
 			c := startCluster(t, enableFrequentCheckpoints)
@@ -64,10 +64,10 @@ func TestVoterThatCannotStoreSnapshotDoesNotBlockRestart(t *testing.T) {
 				c.nodes[5].disk = memfs.New()
 			}
 			c.start(allNodes...)
-			c.nodes[5].refusesSnapshots = true
+			c.nodes[5].refusesStateCopies = true
 			c.ExpectStatus(c.Submit(c.WaitForLeader(1, 2, 3, 4), c.BuildPut("new")), command.StatusOK)
 			if !c.getStatus(5).Recovering && !isEmpty {
-				t.Fatal("node 5 recovered without a snapshot")
+				t.Fatal("node 5 recovered without a state copy")
 			}
 		})
 	}

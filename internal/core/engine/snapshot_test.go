@@ -23,19 +23,19 @@ func buildPrepare(leaseID uint64) command.SnapshotRequest {
 	return command.SnapshotRequest{Step: command.SnapshotPrepare, LeaseID: leaseID, Pause: testPause}
 }
 
-func buildCapture(leaseID, number uint64) command.SnapshotRequest {
-	return command.SnapshotRequest{Step: command.SnapshotCapture, LeaseID: leaseID, Number: number}
+func buildSavepoint(leaseID, number uint64) command.SnapshotRequest {
+	return command.SnapshotRequest{Step: command.SnapshotSavepoint, LeaseID: leaseID, Number: number}
 }
 
-func (c *cluster) countCaptures() (count int) {
+func (c *cluster) countSavepoints() (count int) {
 	c.Advance(settleDelay)
 	for _, id := range allNodes {
-		count += c.getStatus(id).Store.CaptureCount
+		count += c.getStatus(id).Store.SavepointCount
 	}
 	return count
 }
 
-func TestPauseDefersWritesUntilTheCapture(t *testing.T) {
+func TestPauseDefersWritesUntilTheSavepoint(t *testing.T) {
 	c := startPaymentCluster(t)
 	prepared := c.runSnapshotStep(1, buildPrepare(1))
 	put := c.Submit(1, c.BuildPut("deferred"))
@@ -44,11 +44,11 @@ func TestPauseDefersWritesUntilTheCapture(t *testing.T) {
 	}
 	c.readBalance(1, c.from)
 	pausedAt := c.Now
-	if captured := c.runSnapshotStep(1, buildCapture(1, 1)); !captured.IsUnchangedSince(prepared) {
-		t.Errorf("the answers %+v and %+v show a change", prepared, captured)
+	if saved := c.runSnapshotStep(1, buildSavepoint(1, 1)); !saved.IsUnchangedSince(prepared) {
+		t.Errorf("the answers %+v and %+v show a change", prepared, saved)
 	}
 	if c.ExpectStatus(put, command.StatusOK); c.Now-pausedAt > testPause/4 {
-		t.Errorf("the write was answered %v after the Capture was sent", c.Now-pausedAt)
+		t.Errorf("the write was answered %v after the Savepoint was sent", c.Now-pausedAt)
 	}
 }
 
@@ -69,8 +69,8 @@ func TestDeadCallerDelaysWritesOnlyByThePause(t *testing.T) {
 	if c.Put(1, "prompt"); c.Now-start > testPause/4 {
 		t.Errorf("a write right after the pause took %v", c.Now-start)
 	}
-	if captured := c.runSnapshotStep(1, buildCapture(1, 1)); captured.IsUnchangedSince(prepared) {
-		t.Errorf("the answers %+v and %+v hide the writes after the pause", prepared, captured)
+	if saved := c.runSnapshotStep(1, buildSavepoint(1, 1)); saved.IsUnchangedSince(prepared) {
+		t.Errorf("the answers %+v and %+v hide the writes after the pause", prepared, saved)
 	}
 }
 
@@ -80,28 +80,28 @@ func TestNewLeaderReportsAWriteBetweenTheRounds(t *testing.T) {
 	c.Partition(1)
 	leader := c.WaitForLeader(2, 3, 4, 5)
 	c.Put(leader, "not deferred")
-	if captured := c.runSnapshotStep(leader, buildCapture(1, 1)); captured.CaptureIndex == 0 || captured.IsUnchangedSince(prepared) {
-		t.Errorf("the answers are %+v and %+v, expected a capture and a change", prepared, captured)
+	if saved := c.runSnapshotStep(leader, buildSavepoint(1, 1)); saved.SavepointIndex == 0 || saved.IsUnchangedSince(prepared) {
+		t.Errorf("the answers are %+v and %+v, expected a savepoint and a change", prepared, saved)
 	}
 }
 
-func TestTwoReplicasKeepACaptureUntilItsLastLeaseEnds(t *testing.T) {
+func TestTwoReplicasKeepASavepointUntilItsLastLeaseEnds(t *testing.T) {
 	c := startPaymentCluster(t)
-	c.runSnapshotStep(1, buildCapture(1, 1))
-	c.runSnapshotStep(1, buildCapture(2, 1))
+	c.runSnapshotStep(1, buildSavepoint(1, 1))
+	c.runSnapshotStep(1, buildSavepoint(2, 1))
 	for leaseID, expected := range []int{2, 2, 0} {
-		if c.runSnapshotStep(1, command.SnapshotRequest{Step: command.SnapshotRelease, LeaseID: uint64(leaseID)}); c.countCaptures() != expected {
-			t.Fatalf("%d replicas keep the capture after the release of lease %d, expected %d", c.countCaptures(), leaseID, expected)
+		if c.runSnapshotStep(1, command.SnapshotRequest{Step: command.SnapshotRelease, LeaseID: uint64(leaseID)}); c.countSavepoints() != expected {
+			t.Fatalf("%d replicas keep the savepoint after the release of lease %d, expected %d", c.countSavepoints(), leaseID, expected)
 		}
 	}
 
-	c.runSnapshotStep(1, buildCapture(3, 2))
+	c.runSnapshotStep(1, buildSavepoint(3, 2))
 	c.Advance(command.SnapshotLeaseTimeout * 2 / 3)
-	c.runSnapshotStep(1, buildCapture(3, 2))
+	c.runSnapshotStep(1, buildSavepoint(3, 2))
 	for _, expected := range []int{2, 0} {
 		c.Advance(command.SnapshotLeaseTimeout * 2 / 3)
-		if c.Put(1, "a change"); c.countCaptures() != expected {
-			t.Fatalf("%d replicas keep the renewed capture, expected %d", c.countCaptures(), expected)
+		if c.Put(1, "a change"); c.countSavepoints() != expected {
+			t.Fatalf("%d replicas keep the renewed savepoint, expected %d", c.countSavepoints(), expected)
 		}
 	}
 }

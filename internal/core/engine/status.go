@@ -13,7 +13,7 @@ import (
 	"bunting.example/wqkv/internal/core/shard"
 )
 
-// Errors of Reweight and CaptureShard. Any other Reweight error means that the table is forbidden.
+// Errors of Reweight and OpenView. Any other Reweight error means that the table is forbidden.
 var (
 	ErrNoReplica = errors.New("this node has no replica of the shard")
 	ErrNotLeader = replica.ErrNotLeader
@@ -112,13 +112,13 @@ func (e *Engine) GetShardStatus(id quorum.ShardID) (ShardStatus, bool) {
 	return ShardStatus{}, false
 }
 
-// CaptureShard returns the applied state of the local replica. The caller releases snapshot.
-func (e *Engine) CaptureShard(id quorum.ShardID) (appliedIndex uint64, snapshot *kv.Snapshot, err error) {
+// OpenView returns the applied state of the local replica. The caller releases view.
+func (e *Engine) OpenView(id quorum.ShardID) (appliedIndex uint64, view *kv.View, err error) {
 	hosted := e.findShard(id)
 	if hosted == nil || !hosted.IsAvailable() {
 		return 0, nil, ErrNoReplica
 	}
-	return hosted.GetAppliedIndex(), hosted.Capture(), nil
+	return hosted.GetAppliedIndex(), hosted.OpenView(), nil
 }
 
 // IsHandoverDone reports whether no shard that this node leads has a member that could take over.

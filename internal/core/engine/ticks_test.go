@@ -102,8 +102,8 @@ func TestLogForDeadMemberStaysWithinNodeBudget(t *testing.T) {
 			t.Fatalf("node %d retains %d bytes, expected at most %d", id, sizeBytes, 2*budgetBytes)
 		}
 	}
-	if count := c.nodes[1].engine.GetStatus().Counters.SnapshotsSent; count > 0 {
-		t.Fatalf("healthy members needed %d snapshots", count)
+	if count := c.nodes[1].engine.GetStatus().Counters.StateCopiesSent; count > 0 {
+		t.Fatalf("healthy members needed %d state copies", count)
 	}
 	c.restartProcess(5)
 	c.expectEqualReplicas()

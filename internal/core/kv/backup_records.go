@@ -42,11 +42,11 @@ func (r Record) EncodeWithoutAge() []byte {
 }
 
 // GetIdempotencyHorizonMs returns the HorizonMs that every shard of a restored cluster needs; use the highest of all shards.
-func (s *Snapshot) GetIdempotencyHorizonMs() int64 { return s.payments.generations.horizonMs }
+func (s *View) GetIdempotencyHorizonMs() int64 { return s.payments.generations.horizonMs }
 
 // IterateRecords yields the retained outcomes and the holds; GetTransfers has the rest. Encoded is valid until the next one.
 // After a restore, an outcome has the rest of its retention, and a hold the rest of its timeout.
-func (s *Snapshot) IterateRecords(yield func(Record) bool) {
+func (s *View) IterateRecords(yield func(Record) bool) {
 	var encoded []byte
 	generations := &s.payments.generations
 	for _, data := range s.payments.segments {
@@ -65,7 +65,7 @@ func (s *Snapshot) IterateRecords(yield func(Record) bool) {
 }
 
 // IterateHolds yields the records of the holds alone.
-func (s *Snapshot) IterateHolds(yield func(Record) bool) {
+func (s *View) IterateHolds(yield func(Record) bool) {
 	var encoded []byte
 	for _, open := range s.payments.holds {
 		restarted := hold{debit: open.debit, timeoutMs: open.timeoutMs}

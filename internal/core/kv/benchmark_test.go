@@ -140,7 +140,7 @@ func BenchmarkNode(b *testing.B) {
 }
 
 // BenchmarkGoMap is the baseline of BenchmarkNode. It stores no outcomes and has
-// no snapshot or hash order.
+// no view or hash order.
 func BenchmarkGoMap(b *testing.B) {
 	type entry struct {
 		value   []byte
@@ -169,8 +169,8 @@ func BenchmarkShard(b *testing.B) {
 		w.executeRandom(command.Add)
 	}
 	store := w.shards[0]
-	snapshot := store.Snapshot()
-	stream := encodeSnapshot(b, snapshot)
+	view := store.OpenView()
+	stream := encodeView(b, view)
 	runCase := func(name string, processedBytes int, operation func()) {
 		b.Run(name, func(b *testing.B) {
 			b.SetBytes(int64(processedBytes))
@@ -180,21 +180,21 @@ func BenchmarkShard(b *testing.B) {
 		})
 	}
 	b.Logf("%+v, stream of %d bytes", store.Stats(), len(stream))
-	runCase("write", len(stream), func() { _, _ = snapshot.WriteTo(io.Discard) })
+	runCase("write", len(stream), func() { _, _ = view.WriteTo(io.Discard) })
 	runCase("read", len(stream), func() { _, _ = ReadStore(bytes.NewReader(stream)) })
-	runCase("digest", len(stream), func() { snapshot.Digest() })
-	snapshot.Release()
-	runCase("snapshot", 0, func() { store.Snapshot().Release() })
+	runCase("digest", len(stream), func() { view.Digest() })
+	view.Release()
+	runCase("view", 0, func() { store.OpenView().Release() })
 	runCase("repeat", 0, func() { store.Apply(w.index, w.encoded, command.HashKey(w.key), &w.result) })
 	for _, limit := range []int{100, command.MaxScanLimit} {
 		runCase("scan-"+strconv.Itoa(limit), 0, func() { store.keys.scanKeys(nil, w.random.Uint64()/2, limit) })
 	}
-	b.Run("add-with-snapshots", func(b *testing.B) {
+	b.Run("add-with-views", func(b *testing.B) {
 		var durations []time.Duration
 		for b.Loop() {
 			if len(durations)%10_000 == 0 {
-				snapshot.Release()
-				snapshot = store.Snapshot()
+				view.Release()
+				view = store.OpenView()
 				w.expireOutcomes(command.PeekRequestID(w.encoded).UnixMilli() - 600_000)
 			}
 			start := time.Now()

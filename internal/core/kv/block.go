@@ -1,6 +1,6 @@
 package kv
 
-// A snapshot stream is a sequence of blocks:
+// A view stream is a sequence of blocks:
 //
 //	size (4), checksum (4), payload, checksum (4)
 //

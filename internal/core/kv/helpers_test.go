@@ -72,15 +72,15 @@ func (s *testShard) scanAll(t reporter, prefix string, limit uint32) []command.S
 }
 
 func (s *Store) computeDigest() uint64 {
-	snapshot := s.Snapshot()
-	defer snapshot.Release()
-	return snapshot.Digest()
+	view := s.OpenView()
+	defer view.Release()
+	return view.Digest()
 }
 
-func encodeSnapshot(t reporter, snapshot *Snapshot) []byte {
+func encodeView(t reporter, view *View) []byte {
 	t.Helper()
 	var stream bytes.Buffer
-	if size, err := snapshot.WriteTo(&stream); err != nil || size != int64(stream.Len()) {
+	if size, err := view.WriteTo(&stream); err != nil || size != int64(stream.Len()) {
 		t.Fatalf("WriteTo = %d, %v; expected %d, nil", size, err, stream.Len())
 	}
 	return stream.Bytes()
@@ -95,9 +95,9 @@ func decodeStore(t reporter, stream []byte) *Store {
 	return store
 }
 
-func listEntries(snapshot *Snapshot) []command.ScanEntry {
+func listEntries(view *View) []command.ScanEntry {
 	var entries []command.ScanEntry
-	snapshot.Range(func(key, value []byte, version uint64) bool {
+	view.Range(func(key, value []byte, version uint64) bool {
 		entries = append(entries, command.ScanEntry{Key: key, Value: value, Version: version})
 		return true
 	})

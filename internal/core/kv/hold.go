@@ -188,7 +188,7 @@ func (s *Store) ListReleases(limit int) (releases []command.Command) {
 	return releases
 }
 
-// hold is immutable, except for heapIndex, which no snapshot reads.
+// hold is immutable, except for heapIndex, which no view reads.
 type hold struct {
 	debit
 	timeoutMs int64

@@ -6,7 +6,7 @@ package kv
 //	identity (20), fingerprint (4), generation (2), size (1) of the rest: reason, version, balance
 //
 // Invariants:
-//   - The bytes of a segment never change once appended, so a snapshot shares them.
+//   - The bytes of a segment never change once appended, so a view shares them.
 //   - A record is valid until it is removed, and is removed only when its generation has expired.
 //
 // It is not the outcome table because it is a hundred times larger: it trades copying on every
@@ -69,7 +69,7 @@ type idempotencyTable struct {
 	segments []retainedSegment
 	generations
 	recordCount, dataBytes, capacityBytes int64
-	// loadingCount is the segment count that a snapshot stream has announced.
+	// loadingCount is the segment count that a view stream has announced.
 	loadingCount int
 }
 

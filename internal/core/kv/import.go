@@ -18,7 +18,7 @@ const (
 	tombstoneIndexBytes = 24
 )
 
-// tombstoneSet only grows, so a snapshot shares a prefix of hashes.
+// tombstoneSet only grows, so a view shares a prefix of hashes.
 type tombstoneSet struct {
 	hashes []uint64
 	index  map[uint64]struct{}
@@ -49,7 +49,7 @@ func (t *tombstoneSet) getMemoryBytes() int64 {
 }
 
 // GetTombstones returns the key hashes of the imported keys that were deleted. It must not be modified.
-func (s *Snapshot) GetTombstones() []uint64 { return s.tombstones }
+func (s *View) GetTombstones() []uint64 { return s.tombstones }
 
 // deleteKey removes the key at location, which must exist.
 func (s *Store) deleteKey(location *keyLocation) {

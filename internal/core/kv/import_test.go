@@ -12,13 +12,13 @@ func (s *testShard) importKey(request command.Command, key, value string) comman
 	return s.execute(request)
 }
 
-// reloadStore replaces the store by its own snapshot, as a restart does.
+// reloadStore replaces the store by its own view, as a restart does.
 func (s *testShard) reloadStore(t *testing.T) {
 	t.Helper()
-	snapshot := s.Snapshot()
-	defer snapshot.Release()
-	if s.Store = decodeStore(t, encodeSnapshot(t, snapshot)); s.computeDigest() != snapshot.Digest() {
-		t.Fatal("the digest of the loaded store differs from the snapshot's")
+	view := s.OpenView()
+	defer view.Release()
+	if s.Store = decodeStore(t, encodeView(t, view)); s.computeDigest() != view.Digest() {
+		t.Fatal("the digest of the loaded store differs from the view's")
 	}
 }
 
@@ -27,14 +27,14 @@ func TestImportNeverRecreatesDeletedKey(t *testing.T) {
 	shard.overwriteKey([]byte("equal"), []byte("5"))
 	shard.overwriteKey([]byte("other"), []byte("6"))
 	shard.overwriteKey([]byte("unnamed"), []byte("6"))
-	beforeImport := shard.Snapshot()
+	beforeImport := shard.OpenView()
 	digest := beforeImport.Digest()
 	assertResult(t, shard.importKey(command.Command{}, "new", "5"), command.Result{Version: 4})
 	assertResult(t, shard.importKey(command.Command{}, "equal", "5"), command.Result{Status: command.StatusRejected, Reason: command.ReasonSameValue, Version: 1})
 	assertResult(t, shard.importKey(command.Command{}, "other", "5"), command.Result{Status: command.StatusRejected, Reason: command.ReasonVersionMismatch, Version: 2})
 	assertResult(t, shard.execute(command.Command{Kind: command.Get, Key: []byte("other")}), command.Result{Version: 2, Value: []byte("6")})
 	if beforeImport.Digest() != digest {
-		t.Error("an import modified a live snapshot")
+		t.Error("an import modified a live view")
 	}
 
 	for _, key := range []string{"new", "equal", "other"} {

@@ -77,7 +77,7 @@ func (s *Store) applyCredit(request *command.Command, keyHash, version uint64, r
 	}
 	link.maxStampMs = max(link.maxStampMs, delivery.StampMs)
 	firstOutcome{reason: answer.getReason()}.fillResult(result)
-	result.SnapshotNumber = s.captures.number
+	result.SnapshotNumber = s.savepoints.number
 }
 
 // raiseFloor forgets the answers that the source has settled, unless one of them is missing.

@@ -1,6 +1,6 @@
 package kv
 
-// A snapshot outlives the log that could rebuild the store, so the money and the links are audited before each one, and after a load.
+// A view outlives the log that could rebuild the store, so the money and the links are audited before each one, and after a load.
 
 import (
 	"errors"

@@ -36,7 +36,7 @@ func TestBrokenInvariantsStopTheStore(t *testing.T) {
 				}
 			}()
 			corrupt(store, sent, store.holds.byDeadline[0])
-			store.Snapshot().Release()
+			store.OpenView().Release()
 		})
 	}
 }

@@ -5,7 +5,7 @@ package kv
 // modifies one page and may split or merge it, so nothing rehashes or compacts
 // the whole table and no dead record remains.
 //
-// A snapshot copies the directory and increments generation. While any snapshot
+// A view copies the directory and increments generation. While any view
 // is live, a page of an earlier generation is copied before it is modified.
 
 import (
@@ -20,17 +20,17 @@ type keyTable struct {
 	lowerBounds []uint64
 	pages       []page
 	// pagesPerHash is the directory's mean density, for interpolation search.
-	pagesPerHash  float64
-	keyCount      int64
-	pageBytes     int64
-	recordBytes   int64
-	generation    uint32
-	liveSnapshots atomic.Int32
+	pagesPerHash float64
+	keyCount     int64
+	pageBytes    int64
+	recordBytes  int64
+	generation   uint32
+	liveViews    atomic.Int32
 }
 
 // keyLocation is valid until the table is modified.
 type keyLocation struct {
-	probeResult
+	slotSearch
 	hash      uint64
 	pageIndex int
 }
@@ -76,10 +76,10 @@ func (t *keyTable) interpolatePage(index int, hash uint64) int {
 
 func (t *keyTable) findKey(hash uint64, key []byte) keyLocation {
 	if len(t.pages) == 0 {
-		return keyLocation{probeResult: probeResult{slot: int(hash % slotCount)}, hash: hash}
+		return keyLocation{slotSearch: slotSearch{slot: int(hash % slotCount)}, hash: hash}
 	}
 	index := t.findPage(hash)
-	return keyLocation{probeResult: t.pages[index].findKey(hash, key), hash: hash, pageIndex: index}
+	return keyLocation{slotSearch: t.pages[index].findKey(hash, key), hash: hash, pageIndex: index}
 }
 
 // putKey inserts or replaces the key at location, which keeps its importedFlag.
@@ -126,7 +126,7 @@ func (t *keyTable) prepareWrite(index, extraBytes int) *page {
 	size := len(target.data) + max(extraBytes, 0)
 	if size > cap(target.data) {
 		t.reallocatePage(target, size+min(size, maxPageBytes)/8)
-	} else if target.generation != t.generation && t.liveSnapshots.Load() > 0 {
+	} else if target.generation != t.generation && t.liveViews.Load() > 0 {
 		t.reallocatePage(target, size)
 	}
 	return target

@@ -5,16 +5,16 @@ import (
 	"testing"
 )
 
-func TestSnapshotIsIsolatedWhenTheGenerationWraps(t *testing.T) {
+func TestViewIsIsolatedWhenTheGenerationWraps(t *testing.T) {
 	shard := buildSampleShard()
 	shard.overwriteKey([]byte("key"), []byte("1"))
-	shard.keys.generation += math.MaxUint32 // that many snapshots with no write between them
-	snapshot := shard.Snapshot()
-	defer snapshot.Release()
+	shard.keys.generation += math.MaxUint32 // that many views with no write between them
+	view := shard.OpenView()
+	defer view.Release()
 	shard.overwriteKey([]byte("key"), []byte("2"))
-	snapshot.Range(func(key, value []byte, _ uint64) bool {
+	view.Range(func(key, value []byte, _ uint64) bool {
 		if string(key) == "key" && string(value) != "1" {
-			t.Errorf("the snapshot has the value %q; expected \"1\"", value)
+			t.Errorf("the view has the value %q; expected \"1\"", value)
 		}
 		return true
 	})

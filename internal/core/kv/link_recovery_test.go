@@ -12,9 +12,9 @@ import (
 
 // saveShard returns a function that rolls the shard back to its present state. The leader after a rollback has a new stamp.
 func (c *testCluster) saveShard(index int) (rollBack func()) {
-	snapshot := c.shards[index].Snapshot()
-	defer snapshot.Release()
-	encoded := encodeSnapshot(c.t, snapshot)
+	view := c.shards[index].OpenView()
+	defer view.Release()
+	encoded := encodeView(c.t, view)
 	return func() {
 		c.shards[index].Store = decodeStore(c.t, encoded)
 		c.stampShards()

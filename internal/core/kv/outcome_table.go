@@ -7,8 +7,8 @@ package kv
 // A segment has no index. Almost every lookup is for a new request, which the
 // segment's Bloom filter answers; a repeat scans the segment.
 //
-// Invariant: the bytes of a segment never change once appended, so a snapshot
-// shares them without copy-on-write. Filters are not part of a snapshot.
+// Invariant: the bytes of a segment never change once appended, so a view
+// shares them without copy-on-write. Filters are not part of a view.
 
 import (
 	"cmp"
@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	// bucketWidthMs is part of the snapshot format and of the digest.
+	// bucketWidthMs is part of the view format and of the digest.
 	bucketWidthMs    = 1024
 	meanSegmentBytes = 4 << 10
 	// minFilteredBytes keeps sparse buckets small: a shorter segment is just scanned.

@@ -6,7 +6,7 @@ package kv
 //	records: version and importedFlag (8), key size (2), value size (3), key, value; unordered, without gaps
 //
 // Invariants between operations:
-//   - 1 <= keyCount <= maxPageKeys < slotCount, so every probe ends.
+//   - 1 <= keyCount <= maxPageKeys < slotCount, so every search ends.
 //   - A page exceeds maxPageBytes only if all its keys have the same hash.
 //   - At most maxEqualHashKeys keys have the same hash, so an offset fits offsetBits.
 
@@ -26,7 +26,7 @@ const (
 	offsetMask        = 1<<offsetBits - 1
 	recordHeaderBytes = 13
 
-	// ReadStore enforces these three limits: lowering one changes the snapshot format.
+	// ReadStore enforces these three limits: lowering one changes the view format.
 	maxPageKeys      = 104
 	maxPageBytes     = 32 << 10
 	maxEqualHashKeys = 8
@@ -68,8 +68,8 @@ type page struct {
 	generation uint32
 }
 
-// probeResult locates a key in a page.
-type probeResult struct {
+// slotSearch locates a key in a page.
+type slotSearch struct {
 	// record is nil if the key is missing; slot is then where to insert it.
 	record record
 	slot   int
@@ -90,8 +90,8 @@ func (p *page) getRecord(offset int) record {
 	return p.data[offset:end:end]
 }
 
-func (p *page) findKey(hash uint64, key []byte) probeResult {
-	result := probeResult{slot: int(hash % slotCount)}
+func (p *page) findKey(hash uint64, key []byte) slotSearch {
+	result := slotSearch{slot: int(hash % slotCount)}
 	for tag := getHashTag(hash); ; result.slot = (result.slot + 1) % slotCount {
 		content := p.getSlot(result.slot)
 		if content == 0 {
@@ -113,10 +113,10 @@ func (p *page) findKey(hash uint64, key []byte) probeResult {
 
 // indexRecord adds the record at offset to the slots. It reports false for a duplicate key.
 func (p *page) indexRecord(hash uint64, key []byte, offset int) bool {
-	probe := p.findKey(hash, key)
-	p.setSlot(probe.slot, getHashTag(hash)|uint32(offset))
+	search := p.findKey(hash, key)
+	p.setSlot(search.slot, getHashTag(hash)|uint32(offset))
 	p.keyCount++
-	return probe.record == nil
+	return search.record == nil
 }
 
 // rebuildSlots derives the slots and keyCount from the records, which may be

@@ -93,7 +93,7 @@ func describeOutcome(result command.Result) string {
 
 func (c *testCluster) listTransfers() (transfers []*Transfer) {
 	for _, shard := range c.shards {
-		transfers = append(transfers, shard.capturePayments().transfers...)
+		transfers = append(transfers, shard.buildPaymentsView().transfers...)
 	}
 	return transfers
 }
@@ -136,11 +136,11 @@ func (c *testCluster) advanceClock(elapsedMs int64) {
 }
 
 func (c *testCluster) reloadShard(index int) {
-	snapshot := c.shards[index].Snapshot()
-	defer snapshot.Release()
+	view := c.shards[index].OpenView()
+	defer view.Release()
 	before := c.shards[index].Store
-	after := decodeStore(c.t, encodeSnapshot(c.t, snapshot))
-	if after.computeDigest() != snapshot.Digest() || after.CountDataBytes() != before.CountDataBytes() || after.Stats().Payments != before.Stats().Payments {
+	after := decodeStore(c.t, encodeView(c.t, view))
+	if after.computeDigest() != view.Digest() || after.CountDataBytes() != before.CountDataBytes() || after.Stats().Payments != before.Stats().Payments {
 		c.t.Fatalf("shard %d differs after a reload: %+v, expected %+v", index+1, after.Stats(), before.Stats())
 	}
 	c.shards[index].Store = after

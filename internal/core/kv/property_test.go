@@ -19,20 +19,20 @@ func init() {
 	}
 }
 
-type capturedState struct {
-	snapshot *Snapshot
-	entries  []command.ScanEntry
-	digest   uint64
+type expectedView struct {
+	view    *View
+	entries []command.ScanEntry
+	digest  uint64
 }
 
 // storeMachine applies one log to the model and to two stores. Only shard is
-// snapshotted and reloaded, so its page layout diverges from that of reference.
+// encoded and reloaded, so its page layout diverges from that of reference.
 type storeMachine struct {
 	shard, reference *testShard
 	model            *model
 	nowMs            int64
 	history          []command.Command
-	captures         []capturedState
+	views            []expectedView
 	prefetcher       Prefetcher
 }
 
@@ -115,33 +115,33 @@ func (m *storeMachine) advanceHorizon(t *rapid.T) {
 		t.Fatalf("FindExpiryHorizon found = %v, but memory freed = %v", predicted, freed)
 	}
 	if actual, expected := m.shard.CountDataBytes(), m.reference.CountDataBytes(); actual != expected {
-		t.Fatalf("CountDataBytes = %d, expected %d as on a replica that loaded no snapshot", actual, expected)
+		t.Fatalf("CountDataBytes = %d, expected %d as on a replica that loaded no view", actual, expected)
 	}
 }
 
-func (m *storeMachine) captureSnapshot(*rapid.T) {
-	m.captures = append(m.captures, capturedState{m.shard.Snapshot(), m.model.listEntries(""), m.reference.computeDigest()})
+func (m *storeMachine) openView(*rapid.T) {
+	m.views = append(m.views, expectedView{m.shard.OpenView(), m.model.listEntries(""), m.reference.computeDigest()})
 }
 
-func (m *storeMachine) verifySnapshot(t *rapid.T) {
-	if len(m.captures) == 0 {
-		t.Skip("no live snapshot")
+func (m *storeMachine) verifyView(t *rapid.T) {
+	if len(m.views) == 0 {
+		t.Skip("no live view")
 	}
-	index := rapid.IntRange(0, len(m.captures)-1).Draw(t, "snapshot")
-	captured := m.captures[index]
-	m.captures = deleteElements(m.captures, index, index+1)
-	defer captured.snapshot.Release()
-	assertEntries(t, listEntries(captured.snapshot), captured.entries)
-	reloaded := decodeStore(t, encodeSnapshot(t, captured.snapshot))
-	if captured.snapshot.Digest() != captured.digest || reloaded.computeDigest() != captured.digest {
-		t.Fatalf("digest of the snapshot or of its reloaded store differs from %#x", captured.digest)
+	index := rapid.IntRange(0, len(m.views)-1).Draw(t, "view")
+	opened := m.views[index]
+	m.views = deleteElements(m.views, index, index+1)
+	defer opened.view.Release()
+	assertEntries(t, listEntries(opened.view), opened.entries)
+	reloaded := decodeStore(t, encodeView(t, opened.view))
+	if opened.view.Digest() != opened.digest || reloaded.computeDigest() != opened.digest {
+		t.Fatalf("digest of the view or of its reloaded store differs from %#x", opened.digest)
 	}
 }
 
 func (m *storeMachine) reloadStore(t *rapid.T) {
-	snapshot := m.shard.Snapshot()
-	defer snapshot.Release()
-	m.shard.Store = decodeStore(t, encodeSnapshot(t, snapshot))
+	view := m.shard.OpenView()
+	defer view.Release()
+	m.shard.Store = decodeStore(t, encodeView(t, view))
 }
 
 func (m *storeMachine) verifyScan(t *rapid.T) {
@@ -175,16 +175,16 @@ func TestStoreMatchesModel(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		machine := &storeMachine{shard: newTestShard(), reference: newTestShard(), model: newModel(), nowMs: 1 << 40}
 		t.Repeat(map[string]func(*rapid.T){
-			"applyBatch":      machine.applyBatch,
-			"advanceHorizon":  machine.advanceHorizon,
-			"captureSnapshot": machine.captureSnapshot,
-			"verifySnapshot":  machine.verifySnapshot,
-			"reloadStore":     machine.reloadStore,
-			"verifyScan":      machine.verifyScan,
-			"":                machine.verifyStats,
+			"applyBatch":     machine.applyBatch,
+			"advanceHorizon": machine.advanceHorizon,
+			"openView":       machine.openView,
+			"verifyView":     machine.verifyView,
+			"reloadStore":    machine.reloadStore,
+			"verifyScan":     machine.verifyScan,
+			"":               machine.verifyStats,
 		})
-		for len(machine.captures) > 0 {
-			machine.verifySnapshot(t)
+		for len(machine.views) > 0 {
+			machine.verifyView(t)
 		}
 		if actual, expected := machine.shard.computeDigest(), machine.reference.computeDigest(); actual != expected {
 			t.Fatalf("digest = %#x, expected %#x", actual, expected)

@@ -12,18 +12,18 @@ func TestRequestHorizonCoversTransfersInTransit(t *testing.T) {
 	transfer := buildTransfer("from", "to", 30, 0)
 	transfer.RequestID = command.BuildRequestID(command.NewRequestID().UnixMilli()+300_000, 0, 1) // the client's clock is 5 minutes ahead
 	c.expectOutcome(transfer, "transfer_pending")
-	snapshot := c.shards[0].Snapshot()
-	defer snapshot.Release()
+	view := c.shards[0].OpenView()
+	defer view.Release()
 
 	restored := newTestCluster(t, 1, map[string]int64{})
 	step := func(step command.RestoreStep, records []byte) {
 		restored.expectOutcome(command.Command{Kind: command.Restore, BackupID: 1, RestoreStep: step, Value: records}, "applied")
 	}
 	step(command.RestoreBegin, nil)
-	restored.expectOutcome(command.Command{Kind: command.Fence, HorizonMs: snapshot.GetRequestHorizonMs()}, "applied")
-	step(command.RestoreRecords, snapshot.GetTransfers()[0].BuildRecord(false).Encoded)
+	restored.expectOutcome(command.Command{Kind: command.Fence, HorizonMs: view.GetRequestHorizonMs()}, "applied")
+	step(command.RestoreRecords, view.GetTransfers()[0].BuildRecord(false).Encoded)
 	step(command.RestoreFinish, nil)
-	snapshot.Range(func(key, value []byte, _ uint64) bool {
+	view.Range(func(key, value []byte, _ uint64) bool {
 		restored.expectOutcome(withKey("copy", command.Command{Kind: command.Put, Key: key, Value: value}), "applied")
 		return true
 	})

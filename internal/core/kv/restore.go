@@ -23,8 +23,8 @@ func (r restoreState) getActiveID() uint64 {
 	return r.backupID
 }
 
-// IsRestoring reports that the snapshot has only a part of a backup.
-func (s *Snapshot) IsRestoring() bool { return s.restore.getActiveID() != 0 }
+// IsRestoring reports that the view has only a part of a backup.
+func (s *View) IsRestoring() bool { return s.restore.getActiveID() != 0 }
 
 func (s *Store) getRestorePhase(request *command.Command) command.RestorePhase {
 	switch backupID := request.BackupID; {

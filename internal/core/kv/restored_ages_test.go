@@ -21,14 +21,14 @@ func TestRestoredIdempotencyKeysKeepTheRestOfTheirRetention(t *testing.T) {
 		source.expectOutcome(buildAdd(index), "applied")
 		source.advanceClock(intervalMs - 1)
 	}
-	snapshot := source.shards[0].Snapshot()
-	defer snapshot.Release()
+	view := source.shards[0].OpenView()
+	defer view.Release()
 	restored := newTestCluster(t, 1, nil)
 	sendStep := func(step command.RestoreStep, records []byte) {
 		restored.expectOutcome(command.Command{Kind: command.Restore, BackupID: 1, RestoreStep: step, Value: records, RetentionMs: testRetentionMs}, "applied")
 	}
 	sendStep(command.RestoreBegin, nil)
-	for record := range snapshot.IterateRecords {
+	for record := range view.IterateRecords {
 		sendStep(command.RestoreRecords, record.Encoded)
 	}
 	sendStep(command.RestoreFinish, nil)

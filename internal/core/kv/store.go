@@ -7,7 +7,7 @@ import (
 	"bunting.example/wqkv/internal/core/command"
 )
 
-// Store is the state of one shard. It is not safe for concurrent use; its snapshots are.
+// Store is the state of one shard. It is not safe for concurrent use; its views are.
 type Store struct {
 	keys     keyTable
 	outcomes outcomeTable
@@ -23,7 +23,7 @@ type Store struct {
 	idempotency          idempotencyTable
 	holds                holdTable
 	transit              transitState
-	captures             captureState
+	savepoints           savepointState
 	scratch              []byte
 }
 
@@ -35,8 +35,8 @@ type Stats struct {
 	Payments               PaymentStats
 	// IsRestoring means that the store refuses clients until a restore has finished.
 	IsRestoring bool
-	// CaptureCount is the number of snapshots that this replica keeps for a backup or an export.
-	CaptureCount int
+	// SavepointCount is the number of savepoints that this replica keeps for a backup or an export.
+	SavepointCount int
 }
 
 // PaymentStats describes the records of idempotency keys, holds and transfers. Amounts stop at math.MaxInt64.
@@ -151,7 +151,7 @@ func (s *Store) Stats() Stats {
 			HoldCount:        s.holds.totals.count, HeldAmount: s.holds.totals.getAmount(), DeferredRefundCount: s.holds.refundCount,
 			TransitCount: s.transit.totals.count, TransitAmount: s.transit.totals.getAmount(), StoppedLinkCount: int64(s.transit.stoppedCount),
 		},
-		IsRestoring: s.IsRestoring(), CaptureCount: s.CountCaptures(),
+		IsRestoring: s.IsRestoring(), SavepointCount: s.CountSavepoints(),
 	}
 }
 

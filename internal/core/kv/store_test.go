@@ -73,7 +73,7 @@ func TestSystemValueSurvivesRoundTrip(t *testing.T) {
 	value := bytes.Repeat([]byte{7}, command.MaxSystemValueBytes)
 	shard.overwriteKey(key, value)
 	assertResult(t, shard.overwriteKey(key, append(value, 0)), command.Result{Status: command.StatusInvalid})
-	shard.Store = decodeStore(t, encodeSnapshot(t, shard.Snapshot()))
+	shard.Store = decodeStore(t, encodeView(t, shard.OpenView()))
 	assertResult(t, shard.execute(command.Command{Kind: command.Get, Key: key}), command.Result{Version: 1, Value: value})
 }
 
@@ -152,11 +152,11 @@ func FuzzApply(f *testing.F) {
 		var result command.Result
 		shard.Read(encoded, command.HashEncodedKey(encoded), &result)
 		shard.Apply(2, encoded, command.HashEncodedKey(encoded), &result)
-		snapshot := shard.Snapshot()
-		if result.Status == command.StatusInvalid && snapshot.Digest() != digestBefore {
+		view := shard.OpenView()
+		if result.Status == command.StatusInvalid && view.Digest() != digestBefore {
 			t.Fatal("an invalid entry changed the state")
 		}
-		if decodeStore(t, encodeSnapshot(t, snapshot)).computeDigest() != snapshot.Digest() {
+		if decodeStore(t, encodeView(t, view)).computeDigest() != view.Digest() {
 			t.Fatal("the round trip changed the digest")
 		}
 	})

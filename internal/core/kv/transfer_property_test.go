@@ -76,21 +76,21 @@ func (m *paymentMachine) stepDelivery(t *rapid.T) {
 	}
 }
 
-// collectRecords does what a backup does with the snapshots of one instant.
+// collectRecords does what a backup does with the views of one instant.
 func (m *paymentMachine) collectRecords(visitKey func(key, value []byte), visitRecord func(Record)) {
-	var snapshots []*Snapshot
+	var views []*View
 	for _, shard := range m.shards {
-		snapshots = append(snapshots, shard.Snapshot())
-		defer snapshots[len(snapshots)-1].Release()
+		views = append(views, shard.OpenView())
+		defer views[len(views)-1].Release()
 	}
-	for index, snapshot := range snapshots {
-		snapshot.Range(func(key, value []byte, _ uint64) bool { visitKey(key, value); return true })
-		for record := range snapshot.IterateRecords {
+	for index, view := range views {
+		view.Range(func(key, value []byte, _ uint64) bool { visitKey(key, value); return true })
+		for record := range view.IterateRecords {
 			visitRecord(record)
 		}
-		for _, unsettled := range snapshot.GetTransfers() {
+		for _, unsettled := range view.GetTransfers() {
 			reader := codec.NewReader(unsettled.AppendTo(nil))
-			visitRecord(ReadTransfer(&reader).BuildRecord(slices.ContainsFunc(snapshots[unsettled.Destination-1].GetLinks(), func(link Link) bool {
+			visitRecord(ReadTransfer(&reader).BuildRecord(slices.ContainsFunc(views[unsettled.Destination-1].GetLinks(), func(link Link) bool {
 				return int(link.Peer) == index+1 && link.IsCredited(unsettled.Sequence)
 			})))
 		}

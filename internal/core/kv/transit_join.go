@@ -13,15 +13,15 @@ import (
 // ShardTransit is what one shard knows of the transfers in a snapshot. It stays encoded, because a
 // cluster has a link for each pair of shards.
 type ShardTransit struct {
-	// Links is a run of Link.AppendTo, and Transfers one of Transfer.AppendTo, in the order of Snapshot.GetLinks and GetTransfers.
+	// Links is a run of Link.AppendTo, and Transfers one of Transfer.AppendTo, in the order of View.GetLinks and GetTransfers.
 	Links, Transfers []byte
 	// Proofs is a run of Link.AppendProofs for all of Links. It is empty in the snapshots of earlier releases.
 	Proofs []byte
 }
 
-// JoinTransfers returns the record of each unsettled transfer in the snapshots of all data shards,
+// JoinTransfers returns the record of each unsettled transfer in the views of all data shards,
 // where shards[i] is shard i+1. Whether its money is still in transit is known only to its destination.
-// Unless the two ends of every link agree, so that the snapshots conserve money, it returns the records with an *UnmatchedLinksError.
+// Unless the two ends of every link agree, so that the views conserve money, it returns the records with an *UnmatchedLinksError.
 func JoinTransfers(shards []ShardTransit) (records []Record, err error) {
 	cursors, unmatched := make([]linkCursor, len(shards)), unmatchedLinks{}
 	for index := range shards {

@@ -18,7 +18,7 @@ func (c *testCluster) findKeyInShard(shard quorum.ShardID) string {
 }
 
 func (c *testCluster) copyTransit(shard quorum.ShardID) (copied ShardTransit) {
-	view := c.shards[shard-1].capturePayments()
+	view := c.shards[shard-1].buildPaymentsView()
 	for index := range view.links {
 		copied.Links, copied.Proofs = view.links[index].AppendTo(copied.Links), view.links[index].AppendProofs(copied.Proofs)
 	}

@@ -34,13 +34,13 @@ func (c *cluster) startJobOnStore(startJob func(*shard.ApplyJob)) (started *shar
 	return started
 }
 
-func (c *cluster) expectLeaderDigest(snapshot *kv.Snapshot) {
+func (c *cluster) expectLeaderDigest(view *kv.View) {
 	c.T.Helper()
-	defer snapshot.Release()
-	expected := c.nodes[1].replica.Capture()
+	defer view.Release()
+	expected := c.nodes[1].replica.OpenView()
 	defer expected.Release()
-	if snapshot.Digest() != expected.Digest() {
-		c.T.Fatalf("the digest is %x, expected %x as on node 1", snapshot.Digest(), expected.Digest())
+	if view.Digest() != expected.Digest() {
+		c.T.Fatalf("the digest is %x, expected %x as on node 1", view.Digest(), expected.Digest())
 	}
 }
 
@@ -72,14 +72,14 @@ var storeUses = map[string]func(*cluster){
 			c.T.Fatalf("node 2 has changing=%t and table %+v, expected the final table", status.Changing, status.Table)
 		}
 	},
-	"store replaced by a snapshot": func(c *cluster) {
+	"store replaced by a state copy": func(c *cluster) {
 		c.nodes[1].env.RetainedLogBytes = 256
 		c.Partition(2)
 		c.Put(1, strings.Repeat("n", 1<<10))
 		c.Put(1, "next")
 		c.Advance(settleDelay)
 		c.Heal()
-		c.WaitUntil("node 2 installs a snapshot", func() bool { return c.nodes[2].env.Counters.SnapshotsInstalled == 1 })
+		c.WaitUntil("node 2 installs a state copy", func() bool { return c.nodes[2].env.Counters.StateCopiesInstalled == 1 })
 	},
 }
 
@@ -94,8 +94,8 @@ func checkStoreUses(t *testing.T, startJobOnStore func(*cluster) *shard.ApplyJob
 			job.Run()
 			c.nodes[2].timersStopped = false
 			c.Advance(settleDelay)
-			snapshot := c.nodes[2].replica.Capture()
-			c.expectLeaderDigest(snapshot)
+			view := c.nodes[2].replica.OpenView()
+			c.expectLeaderDigest(view)
 		})
 	}
 }

@@ -1,11 +1,11 @@
 package replica
 
 // A member that lags is bounded in two ways: at a resource limit it receives nothing that
-// enlarges its state, and while it receives a snapshot the writes that it misses must fit in memory.
+// enlarges its state, and while it receives a state copy the writes that it misses must fit in memory.
 
 const (
 	// The backlog, in units of RetainedLogBytes, from which a leader refuses large writes and all
-	// writes. Both are below snapshotRetentionFactor, beyond which the snapshot would be useless.
+	// writes. Both are below stateCopyRetentionFactor, beyond which the state copy would be useless.
 	largeWriteBacklogFactor = 8
 	anyWriteBacklogFactor   = 12
 	maxSmallWriteBytes      = 1 << 10
@@ -20,20 +20,20 @@ func (r *Replica) canCatchUpWithinLimit(index int) bool {
 }
 
 // CheckBackpressure reports whether a leader must refuse a write of sizeBytes so that a member can catch up
-// from its snapshot. Neither a first snapshot nor an unhealthy member delays any write.
+// from its state copy. Neither a first state copy nor an unhealthy member delays any write.
 func (r *Replica) CheckBackpressure(sizeBytes int) bool {
 	if !r.IsLeader() || len(r.log.data) <= r.env.RetainedLogBytes {
 		return false
 	}
 	for index := range r.members.peers {
 		member := &r.members.peers[index]
-		if member.snapshotIndex == 0 || !member.wasOverrun {
+		if member.stateCopyIndex == 0 || !member.wasOverrun {
 			continue
 		}
 		if policy := r.getPolicy(); (policy.Down | policy.Suspect | policy.Limited).Has(index) {
 			continue
 		}
-		backlogBytes := r.log.countBytesAfter(max(member.snapshotIndex, member.matchIndex))
+		backlogBytes := r.log.countBytesAfter(max(member.stateCopyIndex, member.matchIndex))
 		// Large writes stay refused until the member has caught up, or the backlog would never drain.
 		member.needsBackpressure = member.needsBackpressure || backlogBytes > largeWriteBacklogFactor*r.env.RetainedLogBytes
 		if member.needsBackpressure && sizeBytes > maxSmallWriteBytes || backlogBytes > anyWriteBacklogFactor*r.env.RetainedLogBytes {

@@ -4,18 +4,18 @@ import "bunting.example/wqkv/internal/base/invariant"
 
 const (
 	minCompactionBytes = 4 << 10
-	// snapshotRetentionFactor extends RetainedLogBytes for a member that is catching up from a snapshot.
-	snapshotRetentionFactor = 16
+	// stateCopyRetentionFactor extends RetainedLogBytes for a member that is catching up from a state copy.
+	stateCopyRetentionFactor = 16
 )
 
 // compactLog drops applied entries from memory once every member has them, or once they exceed RetainedLogBytes or this
-// replica's share of the node's budget; a member that lags further gets a snapshot. The budget spares what healthy members need.
+// replica's share of the node's budget; a member that lags further gets a state copy. The budget spares what healthy members need.
 func (r *Replica) compactLog() {
 	retainedBytes := r.env.RetainedLogBytes
 	threshold := min(minCompactionBytes, retainedBytes)
 	if len(r.log.data) > threshold {
-		if r.isSendingSnapshot() {
-			retainedBytes *= snapshotRetentionFactor
+		if r.isSendingStateCopy() {
+			retainedBytes *= stateCopyRetentionFactor
 		}
 		index := max(r.replicatedIndex, r.log.findIndexRetaining(retainedBytes))
 		if shareBytes := r.env.RetainedLogBudgetBytes / max(r.env.retainingCount, 1); len(r.log.data) > shareBytes {
@@ -30,14 +30,14 @@ func (r *Replica) compactLog() {
 	r.log.setRetaining(r.env, len(r.log.data) > threshold)
 }
 
-// findIndexOfHealthyMembers returns an index that a leader need not send to any member that is healthy or catches up from a snapshot.
+// findIndexOfHealthyMembers returns an index that a leader need not send to any member that is healthy or catches up from a state copy.
 func (r *Replica) findIndexOfHealthyMembers() uint64 {
 	lowest := r.log.last.Index
 	for index := 0; r.IsLeader() && index < len(r.members.peers); index++ {
 		member, policy := &r.members.peers[index], r.getPolicy()
 		isHealthy := !(policy.Suspect | policy.Limited).Has(index) && member.nextIndex > r.log.base.Index
-		if index != r.members.selfIndex && !policy.Down.Has(index) && (isHealthy || member.snapshotIndex != 0) {
-			lowest = min(lowest, max(member.matchIndex, member.firstIndex, member.snapshotIndex))
+		if index != r.members.selfIndex && !policy.Down.Has(index) && (isHealthy || member.stateCopyIndex != 0) {
+			lowest = min(lowest, max(member.matchIndex, member.firstIndex, member.stateCopyIndex))
 		}
 	}
 	return lowest

@@ -105,10 +105,10 @@ func TestOnlyCaughtUpMemberGainsVotes(t *testing.T) {
 	c := startCluster(t, majorityTable)
 	voting := buildTable(3, 4, 1, 1, 1, 1, 1, 1)
 	c.expectReweightError(1, voting, replica.ErrBusy)
-	snapshots := c.drop(filter{kind: replica.Snapshot})
+	stateCopies := c.drop(filter{kind: replica.StateCopy})
 	c.reweight(1, buildTable(3, 3, 1, 1, 1, 1, 1, 0))
 	c.expectReweightError(1, voting, replica.ErrBusy)
-	snapshots.remove()
+	stateCopies.remove()
 	c.Advance(settleDelay)
 
 	// With the whole log, but recovering.
@@ -187,12 +187,12 @@ func TestTombstoneOutlivesReAdding(t *testing.T) {
 	c := startCluster(t, majorityTable)
 	c.reweight(1, buildTable(2, 3, 1, 1, 1, 1))
 	removal := c.getStatus(1).Last
-	c.drop(filter{kind: replica.Snapshot})
+	c.drop(filter{kind: replica.StateCopy})
 	c.reweight(1, buildTable(2, 3, 1, 1, 1, 1, 0))
 	replies := c.record(filter{from: nodeIDs{5}, kind: replica.ReadReply})
 	c.nodes[5].replica.Receive(1, &replica.Message{Kind: replica.ReadRequest})
-	if c.deliverAll(); replies.captured[0].Position != removal {
-		t.Fatalf("node 5 reports %v, expected its removal at %v", replies.captured[0].Position, removal)
+	if c.deliverAll(); replies.intercepted[0].Position != removal {
+		t.Fatalf("node 5 reports %v, expected its removal at %v", replies.intercepted[0].Position, removal)
 	}
 }
 
@@ -257,7 +257,7 @@ func TestReplayedMessagesDoNotReviveOrDeleteMember(t *testing.T) {
 			c.reweight(1, majorityTable)
 			duplicates.remove()
 			if order == "reversed" {
-				slices.Reverse(duplicates.captured)
+				slices.Reverse(duplicates.intercepted)
 			}
 			c.Put(1, "new")
 			duplicates.replay()
@@ -271,7 +271,7 @@ func TestReplayedMessagesDoNotReviveOrDeleteMember(t *testing.T) {
 			c.ExpectFlags(6, false, false)
 			c.Put(1, "newer")
 
-			// After a wipe, the old snapshot may install, but the replica stays marked.
+			// After a wipe, the old state copy may install, but the replica stays marked.
 			c.Partition(6)
 			c.wipe(6)
 			duplicates.replay()

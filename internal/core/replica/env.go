@@ -35,9 +35,9 @@ type Application interface {
 	DiscardState()
 	// EstimateDataBytes returns the size of the applied state.
 	EstimateDataBytes() int64
-	// StartSnapshot streams the applied state to a peer, with header before it.
-	// It returns false if the node has no capacity for another snapshot.
-	StartSnapshot(to quorum.NodeID, header *Message) bool
+	// StartStateCopy streams the applied state to a peer, with header before it.
+	// It returns false if the node has no capacity for another state copy.
+	StartStateCopy(to quorum.NodeID, header *Message) bool
 }
 
 // Env is the state that all replicas of a node share.

@@ -9,13 +9,13 @@ import (
 
 func TestLostMessageOfAnyKindOnlyDelaysFailover(t *testing.T) {
 	for _, kind := range []replica.MessageKind{
-		replica.PreVote, replica.PreVoteReply, replica.Vote, replica.VoteReply, replica.Append, replica.AppendReply, replica.Snapshot,
+		replica.PreVote, replica.PreVoteReply, replica.Vote, replica.VoteReply, replica.Append, replica.AppendReply, replica.StateCopy,
 	} {
 		c := startCluster(t, majorityTable)
 		lost := c.drop(filter{kind: kind})
 		c.crash(1)
 		c.wipe(5)
-		c.WaitUntil("a message is lost", func() bool { return len(lost.captured) > 0 })
+		c.WaitUntil("a message is lost", func() bool { return len(lost.intercepted) > 0 })
 		c.Advance(settleDelay)
 		lost.remove()
 		c.waitForRecovery(5)
@@ -34,7 +34,7 @@ func TestLostHandoverLeavesShardWithLeader(t *testing.T) {
 }
 
 // TiKV issue 424.
-func TestSlowSnapshotConvergesUnderWrites(t *testing.T) {
+func TestSlowStateCopyConvergesUnderWrites(t *testing.T) {
 	const retainedBytes = 8 << 10
 	c := startCluster(t, majorityTable)
 	c.nodes[1].env.RetainedLogBytes = retainedBytes
@@ -46,15 +46,15 @@ func TestSlowSnapshotConvergesUnderWrites(t *testing.T) {
 	}
 	c.Partition(5)
 	writeBytes(4 * retainedBytes)
-	snapshotFilter := c.drop(filter{kind: replica.Snapshot})
-	snapshotFilter.keepsSnapshotOpen = true
+	stateCopyFilter := c.drop(filter{kind: replica.StateCopy})
+	stateCopyFilter.keepsStateCopyOpen = true
 	c.Heal()
 	writeBytes(10 * retainedBytes)
-	snapshotFilter.release()
-	c.nodes[1].replica.NoteSnapshotEnd(5, true)
+	stateCopyFilter.release()
+	c.nodes[1].replica.NoteStateCopyEnd(5, true)
 	writeBytes(4 * retainedBytes)
 	c.Advance(settleDelay)
-	if count := c.nodes[1].env.Counters.SnapshotsSent; count != 1 || c.getStatus(5).Last != c.getStatus(1).Last {
-		t.Fatalf("node 5 is at %v after %d snapshots, expected %v after one", c.getStatus(5).Last, count, c.getStatus(1).Last)
+	if count := c.nodes[1].env.Counters.StateCopiesSent; count != 1 || c.getStatus(5).Last != c.getStatus(1).Last {
+		t.Fatalf("node 5 is at %v after %d state copies, expected %v after one", c.getStatus(5).Last, count, c.getStatus(1).Last)
 	}
 }

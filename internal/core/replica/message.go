@@ -21,8 +21,8 @@ const (
 	// AppendReply has BootID, Flags, Commit, DataBytes and, in Position.Index, the last matching
 	// index or, if not Accepted, the index after which to retry.
 	AppendReply
-	// Snapshot is the header of a copy of the applied state. Payload is a Base.
-	Snapshot
+	// StateCopy is the header of a copy of the applied state. Payload is a Base.
+	StateCopy
 	// PreVote asks whether the sender, at Position, could win the term after Term. With IsPoll it is a successor's poll.
 	PreVote
 	// PreVoteReply has Position, BootID and Flags. IsLeaderless is set if only Position can have prevented acceptance.

@@ -10,8 +10,8 @@ import (
 type envelope struct {
 	replica.Message
 	from, to quorum.NodeID
-	// snapshot is the encoded store that follows a Snapshot header.
-	snapshot []byte
+	// state is the encoded store that follows a StateCopy header.
+	state []byte
 }
 
 // filter selects messages. A zero field matches every message.
@@ -26,14 +26,14 @@ func (f *filter) matches(sent *envelope) bool {
 		(f.kind == 0 || f.kind == sent.Kind) && (f.predicate == nil || f.predicate(sent))
 }
 
-// rule captures the messages that match its filter until it is removed.
+// rule intercepts the messages that match its filter until it is removed.
 type rule struct {
 	filter
-	cluster  *cluster
-	blocks   bool
-	captured []*envelope
-	// keepsSnapshotOpen leaves NoteSnapshotEnd for a blocked snapshot to the script.
-	keepsSnapshotOpen bool
+	cluster     *cluster
+	blocks      bool
+	intercepted []*envelope
+	// keepsStateCopyOpen leaves NoteStateCopyEnd for a blocked state copy to the script.
+	keepsStateCopyOpen bool
 }
 
 type network struct {
@@ -59,13 +59,13 @@ func (r *rule) remove() {
 	r.cluster.rules = slices.DeleteFunc(r.cluster.rules, func(active *rule) bool { return active == r })
 }
 
-// replay delivers the captured messages, regardless of partitions and rules.
+// replay delivers the intercepted messages, regardless of partitions and rules.
 func (r *rule) replay() {
 	r.cluster.T.Helper()
-	if len(r.captured) == 0 {
-		r.cluster.T.Fatal("the rule captured no message to replay")
+	if len(r.intercepted) == 0 {
+		r.cluster.T.Fatal("the rule intercepted no message to replay")
 	}
-	for _, sent := range r.captured {
+	for _, sent := range r.intercepted {
 		r.cluster.nodes[sent.to].receive(sent)
 	}
 	r.cluster.deliverAll()
@@ -88,19 +88,19 @@ func (c *cluster) routeMessages() (progressed bool) {
 	routed := c.inFlight
 	c.inFlight = nil
 	for _, sent := range routed {
-		delivered, endsSnapshot := !c.IsCut[sent.from][sent.to], sent.Kind == replica.Snapshot
+		delivered, endsStateCopy := !c.IsCut[sent.from][sent.to], sent.Kind == replica.StateCopy
 		for _, active := range c.rules {
 			if active.matches(sent) {
-				active.captured = append(active.captured, sent)
+				active.intercepted = append(active.intercepted, sent)
 				delivered = delivered && !active.blocks
-				endsSnapshot = endsSnapshot && !active.keepsSnapshotOpen
+				endsStateCopy = endsStateCopy && !active.keepsStateCopyOpen
 			}
 		}
 		if delivered {
 			c.nodes[sent.to].receive(sent)
 		}
-		if endsSnapshot {
-			c.nodes[sent.from].replica.NoteSnapshotEnd(sent.to, delivered && c.nodes[sent.to].isRunning())
+		if endsStateCopy {
+			c.nodes[sent.from].replica.NoteStateCopyEnd(sent.to, delivered && c.nodes[sent.to].isRunning())
 		}
 	}
 	return len(routed) > 0

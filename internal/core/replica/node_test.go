@@ -46,8 +46,8 @@ func (n *node) isRunning() bool { return !n.crashed && !n.paused }
 
 func (n *node) Send(to quorum.NodeID, message *replica.Message) { n.enqueue(to, message, nil) }
 
-func (n *node) enqueue(to quorum.NodeID, message *replica.Message, snapshot []byte) {
-	sent := &envelope{from: n.id, to: to, snapshot: snapshot}
+func (n *node) enqueue(to quorum.NodeID, message *replica.Message, state []byte) {
+	sent := &envelope{from: n.id, to: to, state: state}
 	reader := codec.NewReader(message.AppendTo(nil))
 	sent.Decode(&reader)
 	n.cluster.inFlight = append(n.cluster.inFlight, sent)
@@ -68,11 +68,11 @@ func (n *node) GetHealth(peer quorum.NodeID) shardpolicy.Health {
 	return shardpolicy.Health{Down: down, Suspect: down, Rank: [2]int{int(peer), int(peer)}}
 }
 
-func (n *node) StartSnapshot(source *shard.Shard, to quorum.NodeID, message *replica.Message) bool {
-	snapshot := source.Capture()
-	defer snapshot.Release()
+func (n *node) StartStateCopy(source *shard.Shard, to quorum.NodeID, message *replica.Message) bool {
+	view := source.OpenView()
+	defer view.Release()
 	var encoded bytes.Buffer
-	if _, err := snapshot.WriteTo(&encoded); err != nil {
+	if _, err := view.WriteTo(&encoded); err != nil {
 		n.cluster.T.Fatal(err)
 	}
 	n.enqueue(to, message, encoded.Bytes())
@@ -104,10 +104,10 @@ func (n *node) receive(sent *envelope) {
 	case n.crashed:
 	case n.paused:
 		n.inbox = append(n.inbox, sent)
-	case sent.Kind == replica.Snapshot:
+	case sent.Kind == replica.StateCopy:
 		id := uint64(len(n.disk.checkpoints) + 1)
-		n.disk.checkpoints[id] = sent.snapshot
-		if err := n.replica.ReceiveSnapshot(sent.from, &sent.Message, n.loadCheckpoint(id)); err != nil {
+		n.disk.checkpoints[id] = sent.state
+		if err := n.replica.ReceiveStateCopy(sent.from, &sent.Message, n.loadCheckpoint(id)); err != nil {
 			n.cluster.T.Fatal(err)
 		}
 	default:

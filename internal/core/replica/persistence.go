@@ -41,7 +41,7 @@ func readHardState(reader *codec.Reader) hardState {
 	}
 }
 
-// Base describes the applied state in a checkpoint or snapshot.
+// Base describes the applied state in a checkpoint or state copy.
 type Base struct {
 	Position, ConfigPosition Position
 	Config                   Config
@@ -130,7 +130,7 @@ func (r *Replica) BeginBase() {
 	r.disk.pendingBase = &base
 }
 
-// FinishBase makes the durable checkpoint the replica's base. It returns false if a snapshot or a removal has replaced the state since BeginBase.
+// FinishBase makes the durable checkpoint the replica's base. It returns false if a state copy or a removal has replaced the state since BeginBase.
 func (r *Replica) FinishBase(checkpointID uint64) bool {
 	base := r.disk.pendingBase
 	if r.disk.pendingBase = nil; base != nil {

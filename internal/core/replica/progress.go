@@ -15,8 +15,8 @@ const (
 	unconfirmed progressState = iota
 	// replicating: the member has accepted such a request.
 	replicating
-	// sendingSnapshot: the entries that the member needs are compacted, and it gets none until the snapshot has been sent.
-	sendingSnapshot
+	// sendingStateCopy: the entries that the member needs are compacted, and it gets none until the state copy has been sent.
+	sendingStateCopy
 )
 
 // progress is the leader's record of one member, valid for one term.
@@ -46,11 +46,11 @@ type progress struct {
 	// retransmitAt is when to send the member an empty append if it still owes a reply.
 	retransmitAt time.Duration
 
-	// snapshotIndex is nonzero from the start of a snapshot until the member has caught up from it.
-	snapshotIndex   uint64
-	snapshotRetryAt time.Duration
-	// wasOverrun is true from a snapshot whose successor entries were compacted until the member has
-	// caught up. needsBackpressure is then set once the log after a snapshot passes largeWriteBacklogFactor.
+	// stateCopyIndex is nonzero from the start of a state copy until the member has caught up from it.
+	stateCopyIndex   uint64
+	stateCopyRetryAt time.Duration
+	// wasOverrun is true from a state copy whose successor entries were compacted until the member has
+	// caught up. needsBackpressure is then set once the log after a state copy passes largeWriteBacklogFactor.
 	wasOverrun, needsBackpressure bool
 
 	// dataBytes is the size of the member's state in its last reply.

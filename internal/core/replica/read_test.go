@@ -40,7 +40,7 @@ func TestReadDoesNotJoinRoundInFlight(t *testing.T) {
 	c.Put(1, "new")
 	later := c.Submit(5, scripted.BuildGet())
 	replies.kind = replica.Append
-	replies.captured = replies.captured[:2] // the replies to the earlier round
+	replies.intercepted = replies.intercepted[:2] // the replies to the earlier round
 	replies.replay()
 	c.ExpectStatus(earlier, command.StatusOK)
 	c.expectValueOrRefusal("new", later)

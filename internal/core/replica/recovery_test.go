@@ -41,7 +41,7 @@ func TestLostStateMarkIsFlushedAndStaysUntilRecoveryEnds(t *testing.T) {
 	c := startCluster(t, majorityTable)
 	undetected := c.dropAcross(1, 5)
 	c.wipe(5)
-	c.WaitUntil("node 5 has a snapshot", c.nodes[5].replica.HasData)
+	c.WaitUntil("node 5 has a state copy", c.nodes[5].replica.HasData)
 	c.start(5)
 	c.ExpectFlags(5, true, true)
 
@@ -87,7 +87,7 @@ func TestDeposedLeaderCannotEndRecovery(t *testing.T) {
 	c.Heal()
 	c.dropAcross(1, 2, 5)
 	c.resume(1)
-	c.WaitUntil("node 2 has a snapshot", c.nodes[2].replica.HasData)
+	c.WaitUntil("node 2 has a state copy", c.nodes[2].replica.HasData)
 	c.Advance(settleDelay)
 	c.expectReadRefusal(1, 2, 5)
 	c.ExpectFlags(2, true, true)
@@ -138,7 +138,7 @@ func TestLeaderForgetsAcknowledgementOfEarlierIncarnation(t *testing.T) {
 	write := c.Submit(1, c.BuildPut("new"))
 	duplicates.remove()
 	c.wipe(2)
-	c.WaitUntil("node 2 has a snapshot", c.nodes[2].replica.HasData)
+	c.WaitUntil("node 2 has a state copy", c.nodes[2].replica.HasData)
 	duplicates.replay()
 	third.release()
 	c.expectPending(write, settleDelay)
@@ -156,8 +156,8 @@ func TestReplyCountsWithFlagsThatItCarried(t *testing.T) {
 	c.Advance(tickInterval)
 
 	// Node 3 recovers, and node 5 sees that in another round, before the reply with the old position arrives.
-	staleReply.captured = slices.DeleteFunc(staleReply.captured, func(sent *envelope) bool { return sent.Kind != replica.ReadReply })
-	staleReply.predicate = func(sent *envelope) bool { return sent.RPCID == staleReply.captured[0].RPCID }
+	staleReply.intercepted = slices.DeleteFunc(staleReply.intercepted, func(sent *envelope) bool { return sent.Kind != replica.ReadReply })
+	staleReply.predicate = func(sent *envelope) bool { return sent.RPCID == staleReply.intercepted[0].RPCID }
 	c.drop(filter{from: nodeIDs{1, 2}, to: nodeIDs{5}})
 	c.Heal()
 	c.waitForRecovery(3)
@@ -180,9 +180,9 @@ func TestVoteIsRecordedForCandidateBootID(t *testing.T) {
 	replies := c.record(filter{from: nodeIDs{3}, kind: replica.VoteReply})
 	votes.replay()
 	// The same request from a candidate that has forgotten its term.
-	votes.captured[0].BootID++
+	votes.intercepted[0].BootID++
 	votes.replay()
-	if same, restarted := replies.captured[0].Accepted, replies.captured[1].Accepted; !same || restarted {
+	if same, restarted := replies.intercepted[0].Accepted, replies.intercepted[1].Accepted; !same || restarted {
 		t.Fatalf("accepted is %t for the same boot ID and %t for a new one, expected true and false", same, restarted)
 	}
 }

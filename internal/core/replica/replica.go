@@ -65,7 +65,7 @@ func Create(env *Env, application Application, shard quorum.ShardID, table quoru
 // GetShard returns the shard that the replica belongs to.
 func (r *Replica) GetShard() quorum.ShardID { return r.shard }
 
-// HasData is false for a replica that is removed or still waits for its first snapshot.
+// HasData is false for a replica that is removed or still waits for its first state copy.
 func (r *Replica) HasData() bool { return r.log.last.Index > 0 }
 
 // IsAwaitingData is true for a replica without data, unless it was removed and has heard from no leader since.

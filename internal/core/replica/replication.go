@@ -62,14 +62,14 @@ func (r *Replica) tickReplication() {
 
 // sendEntries sends what the member lacks, as far as its window allows, and reports whether it sent anything.
 func (r *Replica) sendEntries(member *peer, urgent bool) (sent bool) {
-	if member.state == sendingSnapshot {
+	if member.state == sendingStateCopy {
 		return false
 	}
 	if member.nextIndex <= r.log.base.Index {
-		r.sendSnapshot(member)
+		r.sendStateCopy(member)
 		return false
 	}
-	windowStart := max(member.matchIndex, member.firstIndex, member.snapshotIndex)
+	windowStart := max(member.matchIndex, member.firstIndex, member.stateCopyIndex)
 	for member.nextIndex <= r.log.last.Index {
 		after := member.nextIndex - 1
 		if r.log.countBytesAfter(windowStart)-r.log.countBytesAfter(after) >= maxInFlightBytes {
@@ -138,8 +138,8 @@ func (r *Replica) handleAppendReply(from quorum.NodeID, reply *Message) {
 		member.matchIndex, member.flags = index, reply.Flags
 		member.nextIndex = max(member.nextIndex, index+1)
 		member.acknowledgedCommit = max(member.acknowledgedCommit, reply.Commit)
-		if member.state == sendingSnapshot && index >= member.snapshotIndex {
-			r.NoteSnapshotEnd(from, true) // the reply can precede the end of the send
+		if member.state == sendingStateCopy && index >= member.stateCopyIndex {
+			r.NoteStateCopyEnd(from, true) // the reply can precede the end of the send
 		}
 		if member.state == unconfirmed && reply.RPCID > member.unconfirmedRPCID {
 			member.state = replicating
@@ -150,8 +150,8 @@ func (r *Replica) handleAppendReply(from quorum.NodeID, reply *Message) {
 		} else if reply.Commit >= member.recoveryEntry {
 			member.retransmitAt = 0 // it recovered with the flush that followed this reply's creation
 		}
-		if index >= member.snapshotIndex && r.log.countBytesAfter(index) <= r.env.RetainedLogBytes {
-			member.snapshotIndex, member.wasOverrun = 0, false
+		if index >= member.stateCopyIndex && r.log.countBytesAfter(index) <= r.env.RetainedLogBytes {
+			member.stateCopyIndex, member.wasOverrun = 0, false
 		}
 		r.leadership.hasNewAcknowledgement = true
 		if r.log.countBytesAfter(member.nextIndex-1) >= maxAppendBytes {
@@ -161,16 +161,16 @@ func (r *Replica) handleAppendReply(from quorum.NodeID, reply *Message) {
 }
 
 func (r *Replica) rewind(member *peer, reply *Message) {
-	if reply.RPCID <= member.rewoundRPCID || member.state == sendingSnapshot {
+	if reply.RPCID <= member.rewoundRPCID || member.state == sendingStateCopy {
 		return
 	}
 	member.firstIndex = max(member.matchIndex, min(reply.Position.Index, r.log.last.Index))
-	member.nextIndex, member.urgentIndex, member.snapshotIndex = member.firstIndex+1, 0, 0
+	member.nextIndex, member.urgentIndex, member.stateCopyIndex = member.firstIndex+1, 0, 0
 	member.rewoundRPCID = r.env.LastRPCID
 	r.sendCatchUp(member)
 }
 
-// sendCatchUp sends no entries or snapshots to a member at a resource limit,
+// sendCatchUp sends no entries or state copies to a member at a resource limit,
 // unless a write quorum needs it or they do not enlarge its state.
 func (r *Replica) sendCatchUp(member *peer) {
 	policy, index := r.getPolicy(), r.members.findIndex(member.node)

@@ -11,15 +11,15 @@ import (
 
 func TestReplicaWithoutDataDoesNotDefendFormerLeader(t *testing.T) {
 	c := startCluster(t, majorityTable)
-	c.drop(filter{kind: replica.Snapshot})
+	c.drop(filter{kind: replica.StateCopy})
 	c.wipe(5)
 	c.WaitUntil("node 5 follows node 1", func() bool { return c.getStatus(5).Leader == 1 })
 	replies := c.record(filter{from: nodeIDs{5}, kind: replica.PreVoteReply})
 	candidate := c.getStatus(2)
 	c.nodes[5].replica.Receive(2, &replica.Message{Kind: replica.PreVote, Urgent: true, Term: candidate.Term, Position: candidate.Last})
 	c.Advance(settleDelay)
-	if len(replies.captured) != 1 || !replies.captured[0].Accepted {
-		t.Fatalf("node 5 sent %d pre-vote replies, expected one that accepts", len(replies.captured))
+	if len(replies.intercepted) != 1 || !replies.intercepted[0].Accepted {
+		t.Fatalf("node 5 sent %d pre-vote replies, expected one that accepts", len(replies.intercepted))
 	}
 }
 

@@ -34,9 +34,9 @@ type Status struct {
 type Counters struct {
 	Elections, Handovers, Reweights uint64
 	// TakeoverPolls counts the polls of a successor, and Takeovers those that led to a campaign.
-	TakeoverPolls, Takeovers          uint64
-	ReadRounds, Hedges                uint64
-	SnapshotsSent, SnapshotsInstalled uint64
+	TakeoverPolls, Takeovers              uint64
+	ReadRounds, Hedges                    uint64
+	StateCopiesSent, StateCopiesInstalled uint64
 }
 
 // GetStatus returns the state of the replica.

@@ -226,8 +226,8 @@ func TestDeletedKeyDoesNotReturnAndVersionsNeverRepeat(t *testing.T) {
 	c.Advance(settleDelay)
 	c.Heal()
 	c.Advance(settleDelay)
-	if count := c.nodes[5].env.Counters.SnapshotsInstalled; count != 1 {
-		t.Fatalf("node 5 installed %d snapshots, expected 1 because the log was compacted", count)
+	if count := c.nodes[5].env.Counters.StateCopiesInstalled; count != 1 {
+		t.Fatalf("node 5 installed %d state copies, expected 1 because the log was compacted", count)
 	}
 
 	c.crash(1)

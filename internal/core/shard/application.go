@@ -27,6 +27,6 @@ func (a *application) DiscardState() { (*Shard)(a).replaceStore(Checkpoint{}) }
 
 func (a *application) EstimateDataBytes() int64 { return a.machine.estimateDataBytes() }
 
-func (a *application) StartSnapshot(to quorum.NodeID, header *replica.Message) bool {
-	return a.env.Host.StartSnapshot((*Shard)(a), to, header)
+func (a *application) StartStateCopy(to quorum.NodeID, header *replica.Message) bool {
+	return a.env.Host.StartStateCopy((*Shard)(a), to, header)
 }

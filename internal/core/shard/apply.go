@@ -70,5 +70,5 @@ func (s *Shard) applyEntries() {
 		invariant.Failf("shard %d: the proposal at index %d is unanswered at applied index %d", s.GetShard(), s.proposals[0].index, s.GetAppliedIndex())
 	}
 	s.answerWaitingReads()
-	s.expireCaptures()
+	s.expireSavepoints()
 }

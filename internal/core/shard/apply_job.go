@@ -116,7 +116,7 @@ func (s *Shard) BeginApplyJob() *ApplyJob {
 			return nil // its thread may be waiting for a CPU
 		}
 		s.machine.finishJob()
-		s.expireCaptures()
+		s.expireSavepoints()
 	}
 	s.observeClock()
 	count := s.countApplicable()

@@ -21,8 +21,8 @@ type checkpointState struct {
 	pendingIndex uint64
 }
 
-// Capture returns the applied state, which the caller releases.
-func (s *Shard) Capture() *kv.Snapshot { return s.machine.getStore().Snapshot() }
+// OpenView returns the applied state, which the caller releases.
+func (s *Shard) OpenView() *kv.View { return s.machine.getStore().OpenView() }
 
 // GetDiskUsage returns the oldest batch that the shard needs (0 if none) and the size of its checkpoint.
 func (s *Shard) GetDiskUsage() (baseBatch uint64, checkpointBytes int64) {
@@ -34,14 +34,14 @@ func (s *Shard) GetCheckpointID() uint64 { return s.checkpoint.id }
 
 // BeginCheckpoint returns the state to save and pass to FinishCheckpoint. If the
 // current checkpoint is up to date, it renews the base record and returns nil.
-func (s *Shard) BeginCheckpoint() *kv.Snapshot {
+func (s *Shard) BeginCheckpoint() *kv.View {
 	s.replica.BeginBase()
 	if s.GetAppliedIndex() == s.checkpoint.index {
 		s.replica.FinishBase(s.checkpoint.id)
 		return nil
 	}
 	s.checkpoint.pendingIndex = s.GetAppliedIndex()
-	return s.Capture()
+	return s.OpenView()
 }
 
 // FinishCheckpoint makes a durable checkpoint the shard's base. A zero ID abandons the attempt.
@@ -56,9 +56,9 @@ func (s *Shard) FinishCheckpoint(checkpoint Checkpoint) {
 	}
 }
 
-// ReceiveSnapshot offers a leader's state, which the node has already saved as checkpoint. The shard owns it from here on.
-func (s *Shard) ReceiveSnapshot(from quorum.NodeID, header *replica.Message, checkpoint Checkpoint) error {
-	err := s.replica.ReceiveSnapshot(from, header, checkpoint.ID, func() { s.replaceStore(checkpoint) })
+// ReceiveStateCopy offers a leader's state, which the node has already saved as checkpoint. The shard owns it from here on.
+func (s *Shard) ReceiveStateCopy(from quorum.NodeID, header *replica.Message, checkpoint Checkpoint) error {
+	err := s.replica.ReceiveStateCopy(from, header, checkpoint.ID, func() { s.replaceStore(checkpoint) })
 	if s.checkpoint.id == checkpoint.ID {
 		s.checkpoint.index = s.GetAppliedIndex()
 	} else {

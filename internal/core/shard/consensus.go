@@ -22,8 +22,8 @@ func (s *Shard) NoteDiskFailure()                       { s.replica.NoteDiskFail
 func (s *Shard) NotePeerRestart(node quorum.NodeID)     { s.replica.NotePeerRestart(node) }
 func (s *Shard) RepeatRemoval(node quorum.NodeID)       { s.replica.RepeatRemoval(node) }
 func (s *Shard) NoteConnectionReset(node quorum.NodeID) { s.replica.NoteConnectionReset(node) }
-func (s *Shard) NoteSnapshotEnd(to quorum.NodeID, delivered bool) {
-	s.replica.NoteSnapshotEnd(to, delivered)
+func (s *Shard) NoteStateCopyEnd(to quorum.NodeID, delivered bool) {
+	s.replica.NoteStateCopyEnd(to, delivered)
 }
 func (s *Shard) SetIntendedMembers(members []quorum.NodeID) { s.replica.SetIntendedMembers(members) }
 func (s *Shard) SetLostState(lost bool)                     { s.replica.SetLostState(lost) }

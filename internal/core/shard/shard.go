@@ -18,7 +18,7 @@ import (
 )
 
 // Host is what a shard needs from its node. No method does I/O or calls
-// back into the shard, and pointers other than snapshots are borrowed for the call.
+// back into the shard, and pointers other than views are borrowed for the call.
 type Host interface {
 	Respond(ticket Ticket, result *command.Result)
 	// SendCredit is that of engine.Host.
@@ -28,8 +28,8 @@ type Host interface {
 	ClockHost
 	// IsForRestore is that of placement.Settings.
 	IsForRestore() bool
-	// StartSnapshot streams source.Capture() to a peer, after header. It returns false if the node has no capacity for it.
-	StartSnapshot(source *Shard, to quorum.NodeID, header *replica.Message) bool
+	// StartStateCopy streams source.OpenView() to a peer, after header. It returns false if the node has no capacity for it.
+	StartStateCopy(source *Shard, to quorum.NodeID, header *replica.Message) bool
 	// ReleaseCheckpoint deletes a checkpoint once the open batch is flushed.
 	ReleaseCheckpoint(id uint64)
 }

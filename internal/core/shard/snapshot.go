@@ -11,7 +11,7 @@ import (
 	"bunting.example/wqkv/internal/core/quorum"
 )
 
-// writePause is the leader's deferral of writes from a Prepare to its Capture. It ends by itself, so
+// writePause is the leader's deferral of writes from a Prepare to its Savepoint. It ends by itself, so
 // neither a slow shard nor a dead caller prolongs it.
 type writePause struct {
 	leaseID             uint64
@@ -56,18 +56,18 @@ func (s *Shard) updatePause(request command.SnapshotRequest) {
 	}
 }
 
-// expireCaptures follows every run of applied entries; without entries a capture costs no more memory.
+// expireSavepoints follows every run of applied entries; without entries a savepoint costs no more memory.
 // During a replay at the start, Self is still 0, so a restart ends a node's part in a snapshot.
-func (s *Shard) expireCaptures() {
-	if store := s.machine.getStore(); store.CountCaptures() > 0 {
-		store.ExpireCaptures(s.env.Self, s.env.Now)
+func (s *Shard) expireSavepoints() {
+	if store := s.machine.getStore(); store.CountSavepoints() > 0 {
+		store.ExpireSavepoints(s.env.Self, s.env.Now)
 	}
 }
 
-// OpenCapture is kv.Store.OpenCapture.
-func (s *Shard) OpenCapture(number uint64) (index uint64, snapshot *kv.Snapshot) {
-	return s.machine.getStore().OpenCapture(number)
+// OpenSavepoint is kv.Store.OpenSavepoint.
+func (s *Shard) OpenSavepoint(number uint64) (index uint64, view *kv.View) {
+	return s.machine.getStore().OpenSavepoint(number)
 }
 
-// ReleaseCaptures frees the memory of all captures. The snapshots that need them fail.
-func (s *Shard) ReleaseCaptures() { s.machine.getStore().ReleaseCaptures() }
+// ReleaseSavepoints frees the memory of all savepoints. The snapshots that need them fail.
+func (s *Shard) ReleaseSavepoints() { s.machine.getStore().ReleaseSavepoints() }

@@ -107,26 +107,26 @@ func (n *Node) Reweight(ctx context.Context, shard quorum.ShardID, members []quo
 	return nil
 }
 
-// CaptureShard returns the applied state of the local replica. The caller releases snapshot.
-func (n *Node) CaptureShard(ctx context.Context, shard quorum.ShardID) (appliedIndex uint64, snapshot *kv.Snapshot, err error) {
-	return n.querySnapshot(ctx, func(e *engine.Engine) (uint64, *kv.Snapshot, error) { return e.CaptureShard(shard) })
+// OpenView returns the applied state of the local replica. The caller releases view.
+func (n *Node) OpenView(ctx context.Context, shard quorum.ShardID) (appliedIndex uint64, view *kv.View, err error) {
+	return n.queryView(ctx, func(e *engine.Engine) (uint64, *kv.View, error) { return e.OpenView(shard) })
 }
 
-// OpenCapture returns the local replica's part of snapshot number, which the caller releases, or nil if it has none.
-func (n *Node) OpenCapture(ctx context.Context, shard quorum.ShardID, number uint64) (index uint64, snapshot *kv.Snapshot, err error) {
-	return n.querySnapshot(ctx, func(e *engine.Engine) (uint64, *kv.Snapshot, error) {
-		index, snapshot := e.OpenCapture(shard, number)
-		return index, snapshot, nil
+// OpenSavepoint returns the local replica's part of snapshot number, which the caller releases, or nil if it has none.
+func (n *Node) OpenSavepoint(ctx context.Context, shard quorum.ShardID, number uint64) (index uint64, view *kv.View, err error) {
+	return n.queryView(ctx, func(e *engine.Engine) (uint64, *kv.View, error) {
+		index, view := e.OpenSavepoint(shard, number)
+		return index, view, nil
 	})
 }
 
-func (n *Node) querySnapshot(ctx context.Context, query func(*engine.Engine) (uint64, *kv.Snapshot, error)) (index uint64, snapshot *kv.Snapshot, err error) {
-	// An abandoned call would leave a snapshot that nobody releases.
-	snapshot, err = queryLoop(context.WithoutCancel(ctx), n, func(e *engine.Engine) (captured *kv.Snapshot, err error) {
-		index, captured, err = query(e)
-		return captured, err
+func (n *Node) queryView(ctx context.Context, query func(*engine.Engine) (uint64, *kv.View, error)) (index uint64, view *kv.View, err error) {
+	// An abandoned call would leave a view that nobody releases.
+	view, err = queryLoop(context.WithoutCancel(ctx), n, func(e *engine.Engine) (opened *kv.View, err error) {
+		index, opened, err = query(e)
+		return opened, err
 	})
-	return index, snapshot, err
+	return index, view, err
 }
 
 // ClearLostState declares that the node's data is current although its files were copied.

@@ -112,17 +112,17 @@ func (n *Node) startLimitedTask(limit *semaphore.Weighted, task func()) {
 }
 
 // WriteCheckpoint implements engine.Host.
-func (l *eventLoop) WriteCheckpoint(id uint64, snapshot *kv.Snapshot) {
+func (l *eventLoop) WriteCheckpoint(id uint64, view *kv.View) {
 	n := l.node
 	n.startLimitedTask(n.disk.checkpoints, func() {
-		sizeBytes, err := n.saveCheckpoint(id, snapshot)
+		sizeBytes, err := n.saveCheckpoint(id, view)
 		n.inbox.pushCall(func(e *engine.Engine) { e.CompleteCheckpoint(id, sizeBytes, err) })
 	})
 }
 
-func (n *Node) saveCheckpoint(id uint64, snapshot *kv.Snapshot) (sizeBytes int64, err error) {
-	defer snapshot.Release()
-	sizeBytes, err = n.store.WriteCheckpoint(id, snapshot)
+func (n *Node) saveCheckpoint(id uint64, view *kv.View) (sizeBytes int64, err error) {
+	defer view.Release()
+	sizeBytes, err = n.store.WriteCheckpoint(id, view)
 	if err != nil && n.diskErrors.allowEntry() {
 		n.logger.Error("cannot write checkpoint", "checkpoint", id, "error", err)
 	}

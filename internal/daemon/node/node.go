@@ -69,7 +69,7 @@ type Node struct {
 	disk        diskQueues
 	marker      markerState
 	applyJobs   chan *shard.ApplyJob
-	snapshots   snapshotLimits
+	stateCopies stateCopyLimits
 	traffic     trafficCounters
 	statusLimit *semaphore.Weighted
 	// loadSamples belongs to the event loop. It contains the latest totals, oldest first.
@@ -108,7 +108,7 @@ func Open(config Config) (*Node, error) {
 		store:       store,
 		applyJobs:   make(chan *shard.ApplyJob, maxQueuedApplyJobs),
 		statusLimit: semaphore.NewWeighted(1),
-		snapshots:   newSnapshotLimits(),
+		stateCopies: newStateCopyLimits(),
 	}
 	if err := n.start(); err != nil {
 		return nil, errors.Join(err, n.closeStore())

@@ -63,7 +63,7 @@ func TestWritesSurviveCrashOfAllNodes(t *testing.T) {
 	runOnAccounts(t, c.client, buildAdd, roundCount+1)
 }
 
-func TestWipedNodeRecoversFromSnapshots(t *testing.T) {
+func TestWipedNodeRecoversFromStateCopies(t *testing.T) {
 	c := startCluster(t)
 	for round := range 5 {
 		runOnAccounts(t, c.client, buildAdd, round+1)
@@ -73,8 +73,8 @@ func TestWipedNodeRecoversFromSnapshots(t *testing.T) {
 	wiped.disk = memfs.New()
 	wiped.openNode()
 	c.waitUntilRecovered()
-	if wiped.getStatus().Counters.SnapshotsInstalled == 0 {
-		t.Fatal("node recovered without a snapshot")
+	if wiped.getStatus().Counters.StateCopiesInstalled == 0 {
+		t.Fatal("node recovered without a state copy")
 	}
 	key := buildKey(0)
 	shard := c.clusterMap.FindShard(command.HashKey(key))
@@ -83,12 +83,12 @@ func TestWipedNodeRecoversFromSnapshots(t *testing.T) {
 		return err == nil && string(result.Value) == "5"
 	})
 	var appliedIndexes, digests [2]uint64
-	waitUntil(t, "both replicas are captured at one index", func() bool {
+	waitUntil(t, "both replicas have a view at one index", func() bool {
 		for index, n := range []*testNode{wiped, c.nodes[0]} {
-			appliedIndex, snapshot, err := n.CaptureShard(t.Context(), shard)
+			appliedIndex, view, err := n.OpenView(t.Context(), shard)
 			requireNoError(t, err)
-			appliedIndexes[index], digests[index] = appliedIndex, snapshot.Digest()
-			snapshot.Release()
+			appliedIndexes[index], digests[index] = appliedIndex, view.Digest()
+			view.Release()
 		}
 		return appliedIndexes[0] == appliedIndexes[1]
 	})
@@ -218,12 +218,12 @@ func TestMapSpreadsAndRemovedNodeIsRefused(t *testing.T) {
 	}
 }
 
-func TestCorruptSnapshotIsRefused(t *testing.T) {
+func TestCorruptStateCopyIsRefused(t *testing.T) {
 	c := startCluster(t)
 	target := placement.DeriveNodeID(c.nodes[1].name)
-	err := c.nodes[0].sendSnapshot(target, []byte("header"), strings.NewReader("not a snapshot"))
-	if refusal, ok := errors.AsType[*transport.RefusalError](err); !ok || !strings.Contains(refusal.Message, "read snapshot") {
-		t.Fatalf("error is %v, expected a refusal of the snapshot", err)
+	err := c.nodes[0].sendStateCopy(target, []byte("header"), strings.NewReader("not a state copy"))
+	if refusal, ok := errors.AsType[*transport.RefusalError](err); !ok || !strings.Contains(refusal.Message, "read state copy") {
+		t.Fatalf("error is %v, expected a refusal of the state copy", err)
 	}
 	runOnAccounts(t, c.client, buildAdd, 1)
 }

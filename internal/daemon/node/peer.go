@@ -21,12 +21,12 @@ import (
 const PeerPathPrefix = "/peer/"
 
 const (
-	peerFramesPath   = PeerPathPrefix + "frames"
-	peerMapPath      = PeerPathPrefix + "map"
-	peerSnapshotPath = PeerPathPrefix + "snapshot"
-	peerDialBackPath = PeerPathPrefix + "probe"
-	peerBootIDPath   = PeerPathPrefix + "boot-id"
-	peerVersionPath  = PeerPathPrefix + "require-version"
+	peerFramesPath    = PeerPathPrefix + "frames"
+	peerMapPath       = PeerPathPrefix + "map"
+	peerStateCopyPath = PeerPathPrefix + "snapshot"
+	peerDialBackPath  = PeerPathPrefix + "probe"
+	peerBootIDPath    = PeerPathPrefix + "boot-id"
+	peerVersionPath   = PeerPathPrefix + "require-version"
 
 	identityHeader = "Wqkv-Peer"
 	bootIDHeader   = "Wqkv-Boot-Id"
@@ -136,8 +136,8 @@ func (n *Node) PeerHandler() http.Handler {
 			n.mesh.AddAccepted(from, caller.BootID, conn)
 		case peerMapPath:
 			n.serveMap(writer, request)
-		case peerSnapshotPath:
-			n.serveSnapshot(writer, request, from)
+		case peerStateCopyPath:
+			n.serveStateCopy(writer, request, from)
 		case peerDialBackPath:
 			n.serveDialBack(writer, request, caller.From)
 		case peerBootIDPath:

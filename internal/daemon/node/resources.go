@@ -21,8 +21,8 @@ const (
 
 	// New data is refused above this share of MemoryLimitBytes; the rest is for garbage and buffers.
 	maxLiveHeapPercent = 75
-	// Snapshots are refused above this share. A lagging replica's may exceed maxLiveHeapPercent, since it replaces the old state.
-	maxSnapshotHeapPercent = 90
+	// State copies are refused above this share. A lagging replica's may exceed maxLiveHeapPercent, since it replaces the old state.
+	maxStateCopyHeapPercent = 90
 	// retainedLogDivisor gives the log that is kept for dead members its part of the memory limit. With slack, it takes up to three times that.
 	retainedLogDivisor = 32
 	// hysteresisPercent keeps a node at a limit from switching at every check.
@@ -73,14 +73,14 @@ func (n *Node) watchResources() {
 			debug.SetGCPercent(int(target))
 		}
 		freeBytes, message := n.measureFreeBytes(liveBytes, wasLimited)
-		n.snapshots.freeBytes.Store(freeBytes)
-		n.snapshots.isOutOfMemory.Store(liveBytes > n.config.MemoryLimitBytes/100*maxSnapshotHeapPercent)
+		n.stateCopies.freeBytes.Store(freeBytes)
+		n.stateCopies.isOutOfMemory.Store(liveBytes > n.config.MemoryLimitBytes/100*maxStateCopyHeapPercent)
 		if isLimited := message != ""; isLimited != wasLimited {
 			wasLimited = isLimited
 			n.logger.Warn("resource limit changed", "refusing_new_data", isLimited, "reason", message)
 			n.inbox.pushCall(func(e *engine.Engine) {
 				if e.SetResourceLimit(message); isLimited {
-					e.ReleaseCaptures()
+					e.ReleaseSavepoints()
 				}
 			})
 		}

@@ -24,14 +24,14 @@ func (s *server) GetShardDigests(ctx context.Context, request *connect.Request[w
 		if err := ctx.Err(); err != nil {
 			return nil, err
 		}
-		appliedIndex, snapshot, err := s.node.CaptureShard(ctx, shard.Shard)
+		appliedIndex, view, err := s.node.OpenView(ctx, shard.Shard)
 		if errors.Is(err, engine.ErrNoReplica) {
 			continue
 		} else if err != nil {
 			return nil, connect.NewError(connect.CodeUnavailable, err)
 		}
-		response.Digests = append(response.Digests, &wqkvv1.ShardDigest{Shard: uint32(shard.Shard), AppliedIndex: appliedIndex, Digest: snapshot.Digest()})
-		snapshot.Release()
+		response.Digests = append(response.Digests, &wqkvv1.ShardDigest{Shard: uint32(shard.Shard), AppliedIndex: appliedIndex, Digest: view.Digest()})
+		view.Release()
 	}
 	return connect.NewResponse(response), nil
 }

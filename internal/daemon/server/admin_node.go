@@ -102,7 +102,7 @@ func convertCounters(counters engine.Counters) map[string]uint64 {
 		"elections": counters.Elections, "transfers": counters.Handovers, "reweights": counters.Reweights,
 		"probes": counters.Probes, "stalls": counters.Stalls, "takeover_polls": counters.TakeoverPolls, "takeovers": counters.Takeovers,
 		"read_rounds": counters.ReadRounds, "hedges": counters.Hedges,
-		"snapshots_sent": counters.SnapshotsSent, "snapshots_installed": counters.SnapshotsInstalled,
+		"snapshots_sent": counters.StateCopiesSent, "snapshots_installed": counters.StateCopiesInstalled,
 	}
 }
 

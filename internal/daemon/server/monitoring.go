@@ -13,32 +13,32 @@ import (
 	"bunting.example/wqkv/internal/monitoring/statuspage"
 )
 
-// takeMetricsSnapshot contacts no other node, so a scrape costs the same at any cluster size.
-func (s *server) takeMetricsSnapshot(ctx context.Context) (snapshot *metrics.Snapshot, err error) {
-	snapshot = &metrics.Snapshot{
+// readMetricsState contacts no other node, so a scrape costs the same at any cluster size.
+func (s *server) readMetricsState(ctx context.Context) (state *metrics.NodeState, err error) {
+	state = &metrics.NodeState{
 		Self: placement.DeriveNodeID(s.config.Name), ClusterName: s.config.ClusterName, Zone: s.config.Zone,
 		GetNodeName: s.getNodeName, Traffic: s.node.GetTraffic(),
 		IsReady: s.health.CheckReadiness(ctx) == nil, Buffers: s.port.GetBufferStats(),
 		BinaryVersion: s.config.BinaryVersion, MaxProtocolVersion: s.getMaxVersion(),
 	}
-	if snapshot.Status, err = s.node.GetStatus(ctx); err != nil {
+	if state.Status, err = s.node.GetStatus(ctx); err != nil {
 		return nil, err
 	}
-	if snapshot.Measurements, err = s.node.GetMeasurements(ctx); err != nil {
+	if state.Measurements, err = s.node.GetMeasurements(ctx); err != nil {
 		return nil, err
 	}
-	snapshot.FreeDiskBytes, snapshot.HasFlushMarker = s.node.GetFreeDiskBytes(), s.node.HasFlushMarker()
-	snapshot.MemoryLimitBytes, snapshot.MinFreeDiskBytes = s.node.GetResourceLimits()
+	state.FreeDiskBytes, state.HasFlushMarker = s.node.GetFreeDiskBytes(), s.node.HasFlushMarker()
+	state.MemoryLimitBytes, state.MinFreeDiskBytes = s.node.GetResourceLimits()
 	if clusterMap := s.node.ClusterMap(); clusterMap != nil {
-		snapshot.MapVersion, snapshot.ShardCount = clusterMap.Version, len(clusterMap.Shards)
-		snapshot.ProtocolVersion = clusterMap.ProtocolVersion
-		snapshot.BelowMarginCount = s.countLedShardsBelowMargin(&snapshot.Status, clusterMap.Settings)
+		state.MapVersion, state.ShardCount = clusterMap.Version, len(clusterMap.Shards)
+		state.ProtocolVersion = clusterMap.ProtocolVersion
+		state.BelowMarginCount = s.countLedShardsBelowMargin(&state.Status, clusterMap.Settings)
 	}
 	if s.credential != nil {
-		snapshot.CertificateNotAfter = s.credential.GetExpiry()
-		snapshot.Connections = new(s.connections.GetStats())
+		state.CertificateNotAfter = s.credential.GetExpiry()
+		state.Connections = new(s.connections.GetStats())
 	}
-	return snapshot, nil
+	return state, nil
 }
 
 // countLedShardsBelowMargin uses this node's own verdicts, as its planner does.

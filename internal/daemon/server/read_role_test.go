@@ -34,12 +34,12 @@ func TestReadRoleNeitherTakesTurnsNorDisablesSnapshots(t *testing.T) {
 		result, _ := reader.DoOnShard(ctx, 1, new(request.BuildCommand()))
 		return result.Status
 	}
-	if status := sendStep(command.SnapshotRequest{Step: command.SnapshotCapture, Number: uint64(time.Now().Add(time.Hour).Unix())}); status != command.StatusDenied {
+	if status := sendStep(command.SnapshotRequest{Step: command.SnapshotSavepoint, Number: uint64(time.Now().Add(time.Hour).Unix())}); status != command.StatusDenied {
 		t.Errorf("a number above the Unix time has the status %s, expected permission_denied", status)
 	}
 	// One shard gets nearly the highest number that the role may send.
 	for number := uint64(command.MaxSnapshotNumberStep); number < uint64(time.Now().Unix())-1000; number += command.MaxSnapshotNumberStep {
-		for _, step := range []command.SnapshotStep{command.SnapshotCapture, command.SnapshotRelease} {
+		for _, step := range []command.SnapshotStep{command.SnapshotSavepoint, command.SnapshotRelease} {
 			if status := sendStep(command.SnapshotRequest{Step: step, LeaseID: 1, Number: number}); status != command.StatusOK {
 				t.Fatalf("step %d of snapshot %d has the status %s", step, number, status)
 			}

@@ -77,7 +77,7 @@ func (s *server) buildHandler(service *dataapi.Service) http.Handler {
 
 	port.AddReflectionRoutes(route, append([]string{wqkvv1connect.AdminName}, dataapi.ServiceNames...)...)
 	s.health.AddRoutes(mux)
-	route(security.RoleMonitor, metrics.NewHandler(s.takeMetricsSnapshot), "GET "+metricsPath)
+	route(security.RoleMonitor, metrics.NewHandler(s.readMetricsState), "GET "+metricsPath)
 	route(security.RoleMonitor, statuspage.NewHandler(s.config.Name, s.getStatusWithShards), "GET /{$}")
 
 	route(security.RoleAdmin, http.HandlerFunc(pprof.Index), "/debug/pprof/")

@@ -34,25 +34,25 @@ func (s *server) streamShard(ctx context.Context, request *wqkvv1.ReadShardReque
 		return newError(connect.CodeInvalidArgument, "shard is 0, expected a data shard")
 	}
 	var index uint64
-	var snapshot *kv.Snapshot
+	var view *kv.View
 	switch {
 	case request.SnapshotNumber != 0:
-		index, snapshot, err = s.node.OpenCapture(ctx, shard, request.SnapshotNumber)
+		index, view, err = s.node.OpenSavepoint(ctx, shard, request.SnapshotNumber)
 	case request.Salvage && isComplete:
-		index, snapshot, err = s.node.CaptureShard(ctx, shard)
+		index, view, err = s.node.OpenView(ctx, shard)
 	default:
-		index, snapshot, err = s.captureCurrentShard(ctx, shard)
+		index, view, err = s.openCurrentView(ctx, shard)
 	}
 	if err != nil {
 		return newError(connect.CodeUnavailable, "shard %d: %v", shard, err)
-	} else if snapshot == nil {
+	} else if view == nil {
 		return newError(connect.CodeNotFound, "this node has no copy of snapshot %d of shard %d", request.SnapshotNumber, shard)
 	}
-	defer snapshot.Release()
-	if snapshot.IsRestoring() {
+	defer view.Release()
+	if view.IsRestoring() {
 		return newError(connect.CodeFailedPrecondition, "shard %d has only a part of a backup, because its restore has not finished", shard)
 	}
-	writer := newPartWriter(index, snapshot, stream.Send)
+	writer := newPartWriter(index, view, stream.Send)
 	writer.writeEntries([]byte(request.Prefix))
 	writer.writePayments([]byte(request.Prefix), isComplete, request.OutcomeAges)
 	if isComplete {
@@ -61,19 +61,19 @@ func (s *server) streamShard(ctx context.Context, request *wqkvv1.ReadShardReque
 	return writer.sendPart()
 }
 
-// partWriter splits a snapshot into parts. After an error it writes nothing, and sendPart returns that error.
+// partWriter splits a view into parts. After an error it writes nothing, and sendPart returns that error.
 type partWriter struct {
-	snapshot  *kv.Snapshot
+	view      *kv.View
 	send      func(*wqkvv1.ShardPart) error
 	part      *wqkvv1.ShardPart
 	sizeBytes int
 	err       error
 }
 
-func newPartWriter(index uint64, snapshot *kv.Snapshot, send func(*wqkvv1.ShardPart) error) *partWriter {
-	return &partWriter{snapshot: snapshot, send: send, part: &wqkvv1.ShardPart{
-		AppliedIndex: index, MaxVersion: index + snapshot.GetVersionOffset(),
-		RequestHorizonMs: snapshot.GetRequestHorizonMs(), IdempotencyHorizonMs: snapshot.GetIdempotencyHorizonMs(),
+func newPartWriter(index uint64, view *kv.View, send func(*wqkvv1.ShardPart) error) *partWriter {
+	return &partWriter{view: view, send: send, part: &wqkvv1.ShardPart{
+		AppliedIndex: index, MaxVersion: index + view.GetVersionOffset(),
+		RequestHorizonMs: view.GetRequestHorizonMs(), IdempotencyHorizonMs: view.GetIdempotencyHorizonMs(),
 	}}
 }
 
@@ -94,7 +94,7 @@ func (w *partWriter) countBytes(addedBytes int) bool {
 }
 
 func (w *partWriter) writeEntries(prefix []byte) {
-	w.snapshot.Range(func(key, value []byte, version uint64) bool {
+	w.view.Range(func(key, value []byte, version uint64) bool {
 		if bytes.HasPrefix(key, prefix) {
 			w.part.Entries = append(w.part.Entries, &wqkvv1.Entry{Key: string(key), Value: value, Version: version})
 		}
@@ -104,9 +104,9 @@ func (w *partWriter) writeEntries(prefix []byte) {
 }
 
 func (w *partWriter) writePayments(prefix []byte, hasOutcomes, hasAges bool) {
-	iterate := w.snapshot.IterateHolds
+	iterate := w.view.IterateHolds
 	if hasOutcomes {
-		iterate = w.snapshot.IterateRecords
+		iterate = w.view.IterateRecords
 	}
 	iterate(func(record kv.Record) bool {
 		if !hasAges {
@@ -117,7 +117,7 @@ func (w *partWriter) writePayments(prefix []byte, hasOutcomes, hasAges bool) {
 		}
 		return w.countBytes(0)
 	})
-	links, transfers := w.snapshot.GetLinks(), w.snapshot.GetTransfers()
+	links, transfers := w.view.GetLinks(), w.view.GetTransfers()
 	for index := 0; index < len(links) && w.countBytes(0); index++ {
 		w.part.Links, w.part.LinkProofs = links[index].AppendTo(w.part.Links), links[index].AppendProofs(w.part.LinkProofs)
 	}
@@ -127,16 +127,16 @@ func (w *partWriter) writePayments(prefix []byte, hasOutcomes, hasAges bool) {
 }
 
 func (w *partWriter) writeTombstones() {
-	for _, hash := range w.snapshot.GetTombstones() {
+	for _, hash := range w.view.GetTombstones() {
 		if w.part.Tombstones = append(w.part.Tombstones, hash); !w.countBytes(8) {
 			return
 		}
 	}
 }
 
-// captureCurrentShard returns local state that holds every write acknowledged before the call.
+// openCurrentView returns local state that holds every write acknowledged before the call.
 // A Scan is the barrier: unlike a Get, it waits for the unapplied writes of every key.
-func (s *server) captureCurrentShard(ctx context.Context, shard quorum.ShardID) (uint64, *kv.Snapshot, error) {
+func (s *server) openCurrentView(ctx context.Context, shard quorum.ShardID) (uint64, *kv.View, error) {
 	ctx, cancel := shortenDeadline(ctx, s.config.RequestTimeout)
 	defer cancel()
 	result, err := s.node.SubmitLocal(ctx, shard, &command.Command{Kind: command.Scan, Limit: 1})
@@ -146,5 +146,5 @@ func (s *server) captureCurrentShard(ctx context.Context, shard quorum.ShardID) 
 	if !result.Status.IsDefinite() {
 		return 0, nil, &router.Error{Status: result.Status, Message: result.Message}
 	}
-	return s.node.CaptureShard(ctx, shard)
+	return s.node.OpenView(ctx, shard)
 }

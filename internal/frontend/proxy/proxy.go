@@ -97,8 +97,8 @@ func (p *proxy) getIdentity() identity.Identity {
 // buildPortConfig checks no role: the cluster applies that of the proxy's certificate.
 func (p *proxy) buildPortConfig() port.Config {
 	var service *dataapi.Service
-	proxyMetrics := metrics.NewProxyMetrics(func(ctx context.Context) metrics.ProxySnapshot {
-		return metrics.ProxySnapshot{
+	proxyMetrics := metrics.NewProxyMetrics(func(ctx context.Context) metrics.ProxyState {
+		return metrics.ProxyState{
 			IsReady: p.health.CheckReadiness(ctx) == nil, PendingRequests: service.CountPendingRequests(), Buffers: p.port.GetBufferStats(),
 		}
 	})

@@ -1,5 +1,5 @@
 // Package metrics exposes a node's state in the Prometheus format. It keeps no state:
-// each scrape converts one Snapshot. No label contains a key or a shard, so the series
+// each scrape converts one NodeState. No label contains a key or a shard, so the series
 // count depends only on the number of peers, which the cell size bounds.
 package metrics
 
@@ -20,8 +20,8 @@ import (
 	"bunting.example/wqkv/internal/network/security"
 )
 
-// Snapshot is the state of a node at one scrape.
-type Snapshot struct {
+// NodeState is the state of a node at one scrape.
+type NodeState struct {
 	Self                quorum.NodeID
 	ClusterName, Zone   string
 	GetNodeName         func(quorum.NodeID) string
@@ -45,27 +45,27 @@ type Snapshot struct {
 	ProtocolVersion, MaxProtocolVersion protocol.Version
 }
 
-// NewHandler serves the result of takeSnapshot, with the standard go_ and process_ metrics.
-func NewHandler(takeSnapshot func(context.Context) (*Snapshot, error)) http.Handler {
+// NewHandler serves the result of readState, with the standard go_ and process_ metrics.
+func NewHandler(readState func(context.Context) (*NodeState, error)) http.Handler {
 	processRegistry := prometheus.NewRegistry()
 	processRegistry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		snapshot, err := takeSnapshot(request.Context())
+		state, err := readState(request.Context())
 		if err != nil {
 			http.Error(writer, err.Error(), http.StatusServiceUnavailable)
 			return
 		}
 		registry := prometheus.NewRegistry()
-		registry.MustRegister(snapshot)
+		registry.MustRegister(state)
 		promhttp.HandlerFor(prometheus.Gatherers{processRegistry, registry}, promhttp.HandlerOpts{}).ServeHTTP(writer, request)
 	})
 }
 
 // Describe implements prometheus.Collector. Sending nothing makes the collector unchecked.
-func (*Snapshot) Describe(chan<- *prometheus.Desc) {}
+func (*NodeState) Describe(chan<- *prometheus.Desc) {}
 
 // Collect implements prometheus.Collector.
-func (s *Snapshot) Collect(output chan<- prometheus.Metric) {
+func (s *NodeState) Collect(output chan<- prometheus.Metric) {
 	s.collectRequests(output)
 	s.collectShards(output)
 	s.collectRecovery(output)

@@ -3,7 +3,7 @@ package metrics
 import "github.com/prometheus/client_golang/prometheus"
 
 // collectPayments reports money only for the shards that the node leads, so that the sum over all nodes counts it once.
-func (s *Snapshot) collectPayments(e emitter) {
+func (s *NodeState) collectPayments(e emitter) {
 	var idempotencyKeys, holds, heldAmount, deferredRefunds, transfers, transitAmount, stalledTransfers, stoppedLinks, expiryLagSeconds float64
 	for _, shard := range s.Status.Shards {
 		expiryLagSeconds = max(expiryLagSeconds, shard.ExpiryLag.Seconds())

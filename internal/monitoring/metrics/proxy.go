@@ -13,8 +13,8 @@ import (
 	"bunting.example/wqkv/internal/daemon/node"
 )
 
-// ProxySnapshot is the state of a proxy at one scrape.
-type ProxySnapshot struct {
+// ProxyState is the state of a proxy at one scrape.
+type ProxyState struct {
 	IsReady         bool
 	PendingRequests int64
 	Buffers         bufferlimit.Stats
@@ -22,14 +22,14 @@ type ProxySnapshot struct {
 
 // ProxyMetrics records a proxy's calls and serves them. It is safe for concurrent use.
 type ProxyMetrics struct {
-	takeSnapshot func(context.Context) ProxySnapshot
-	registry     *prometheus.Registry
-	durations    *prometheus.HistogramVec
+	readState func(context.Context) ProxyState
+	registry  *prometheus.Registry
+	durations *prometheus.HistogramVec
 }
 
 // NewProxyMetrics includes the standard go_ and process_ metrics.
-func NewProxyMetrics(takeSnapshot func(context.Context) ProxySnapshot) *ProxyMetrics {
-	m := &ProxyMetrics{takeSnapshot: takeSnapshot, registry: prometheus.NewRegistry(), durations: prometheus.NewHistogramVec(prometheus.HistogramOpts{
+func NewProxyMetrics(readState func(context.Context) ProxyState) *ProxyMetrics {
+	m := &ProxyMetrics{readState: readState, registry: prometheus.NewRegistry(), durations: prometheus.NewHistogramVec(prometheus.HistogramOpts{
 		Name: "wqkv_proxy_request_duration_seconds", Help: "Time from a valid request to its outcome, retries included, by method and gRPC code.",
 		Buckets: prometheus.ExponentialBuckets(node.FirstBucketBound.Seconds(), 2, node.BoundedBucketCount),
 	}, []string{"method", "code"})}
@@ -43,16 +43,16 @@ func (m *ProxyMetrics) ObserveCall(method, code string, duration time.Duration) 
 }
 
 func (m *ProxyMetrics) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
-	snapshot, registry := m.takeSnapshot(request.Context()), prometheus.NewRegistry()
-	registry.MustRegister(&snapshot)
+	state, registry := m.readState(request.Context()), prometheus.NewRegistry()
+	registry.MustRegister(&state)
 	promhttp.HandlerFor(prometheus.Gatherers{m.registry, registry}, promhttp.HandlerOpts{}).ServeHTTP(writer, request)
 }
 
 // Describe implements prometheus.Collector. Sending nothing makes the collector unchecked.
-func (*ProxySnapshot) Describe(chan<- *prometheus.Desc) {}
+func (*ProxyState) Describe(chan<- *prometheus.Desc) {}
 
 // Collect implements prometheus.Collector.
-func (s *ProxySnapshot) Collect(output chan<- prometheus.Metric) {
+func (s *ProxyState) Collect(output chan<- prometheus.Metric) {
 	e := emitter(output)
 	e.emitGauge("proxy_pending_requests", "Requests without an outcome.", float64(s.PendingRequests))
 	e.collectPort(s.IsReady, s.Buffers)

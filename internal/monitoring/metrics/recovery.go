@@ -2,7 +2,7 @@ package metrics
 
 import "bunting.example/wqkv/internal/core/quorum"
 
-func (s *Snapshot) collectRecovery(e emitter) {
+func (s *NodeState) collectRecovery(e emitter) {
 	var haltedCount float64
 	shardCounts := map[quorum.NodeID]float64{}
 	for _, shard := range s.Status.Shards {

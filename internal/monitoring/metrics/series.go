@@ -8,7 +8,7 @@ import (
 	"bunting.example/wqkv/internal/daemon/node"
 )
 
-func (s *Snapshot) collectRequests(e emitter) {
+func (s *NodeState) collectRequests(e emitter) {
 	// Zero counts are sent too: rate() misses the first increase of a series that was absent.
 	for _, kind := range []command.Kind{command.Get, command.Scan, command.Turn, command.Put, command.Delete, command.Add, command.Import} {
 		for status, count := range s.Measurements.RequestCounts[kind] {
@@ -26,7 +26,7 @@ func (s *Snapshot) collectRequests(e emitter) {
 	e.emitCounter("hedges_total", "Rounds extended beyond the fastest quorum.", s.Status.Counters.Hedges)
 }
 
-func (s *Snapshot) collectShards(e emitter) {
+func (s *NodeState) collectShards(e emitter) {
 	var votes, leaders, serving, recovering, lostState, keys, keyBytes, outcomeBytes float64
 	for _, shard := range s.Status.Shards {
 		if index := shard.Table.FindMember(s.Self); index >= 0 {
@@ -66,12 +66,12 @@ func (s *Snapshot) collectShards(e emitter) {
 	e.emitCounter("takeovers_total", "Elections started to replace a stalled leader.", counters.Takeovers)
 	e.emitCounter("elections_total", "Elections won by this node, handovers included.", counters.Elections)
 	e.emitCounter("leader_transfers_total", "Leadership handovers started by this node.", counters.Handovers)
-	const snapshotHelp = "Shard snapshots sent to peers or installed from them."
-	e.emitCounter("snapshots_total", snapshotHelp, counters.SnapshotsSent, "direction", "sent")
-	e.emitCounter("snapshots_total", snapshotHelp, counters.SnapshotsInstalled, "direction", "received")
+	const stateCopyHelp = "Copies of a shard's state sent to peers or installed from them."
+	e.emitCounter("snapshots_total", stateCopyHelp, counters.StateCopiesSent, "direction", "sent")
+	e.emitCounter("snapshots_total", stateCopyHelp, counters.StateCopiesInstalled, "direction", "received")
 }
 
-func (s *Snapshot) collectPeers(e emitter) {
+func (s *NodeState) collectPeers(e emitter) {
 	for _, peer := range s.Status.Peers {
 		if peer.Node == s.Self {
 			e.emitGauge("probation", "1 while this node is healthy again but may not yet gain votes.", convertBool(peer.Verdict.Probation))
@@ -95,7 +95,7 @@ func (s *Snapshot) collectPeers(e emitter) {
 	e.emitGauge("connections", connectionHelp, float64(s.Traffic.ClientSessions), "link", "client")
 }
 
-func (s *Snapshot) collectResources(e emitter) {
+func (s *NodeState) collectResources(e emitter) {
 	e.emitHistogram("flush_duration_seconds", "Time to make one log batch durable.", &s.Measurements.FlushLatency)
 	e.emitCounter("flushed_bytes_total", "Bytes of log batches.", s.Status.Counters.FlushedBytes)
 	e.emitCounter("checkpoints_total", "Checkpoints written.", s.Status.Counters.Checkpoints)
@@ -114,7 +114,7 @@ func (s *Snapshot) collectResources(e emitter) {
 	}
 }
 
-func (s *Snapshot) collectConnections(e emitter) {
+func (s *NodeState) collectConnections(e emitter) {
 	e.emitGauge("client_connections", "Connections of the monitor, read and write roles, on every interface.", float64(s.Connections.ClientCount))
 	e.emitGauge("client_connections_limit", "Value of --max-client-connections.", float64(s.Connections.MaxClientCount))
 	e.emitCounter("connection_refusals_total", "Refusals at the client connection limit, and evictions of unauthenticated connections.", s.Connections.RefusalCount)

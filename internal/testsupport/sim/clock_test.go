@@ -60,7 +60,7 @@ func TestLeaderChangesDelayNoExpiry(t *testing.T) {
 				s := buildProductionScenario(5, 5, 1)
 				s.keyCount, s.networkLatency = 2, 4*millisecond
 				c.start(s)
-				c.startProbe(c.keys[0], quorum.Write, ^nodeSet(0)) // it creates the account
+				c.startLivenessCheck(c.keys[0], quorum.Write, ^nodeSet(0)) // it creates the account
 				c.runFor(time.Second)
 				long := c.startHold(longTimeout)
 				c.runFor(time.Second)

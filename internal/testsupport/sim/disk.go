@@ -13,7 +13,7 @@ import (
 
 const diskFullRetryInterval = 50 * millisecond
 
-var errSnapshotSendFailed = errors.New("snapshot send failed")
+var errStateCopySendFailed = errors.New("state copy send failed")
 
 type diskState struct {
 	// diskOperations are in flight. Each takes effect at its end, or in part at a crash.
@@ -102,62 +102,62 @@ func (p *process) DeleteCheckpoint(id uint64) {
 	p.startDiskOperation(p.drawDiskLatency(), func() error { return p.store.DeleteCheckpoint(id) }, nil)
 }
 
-func (p *process) saveCheckpoint(id uint64, snapshot *kv.Snapshot, complete func(sizeBytes int64, err error)) {
+func (p *process) saveCheckpoint(id uint64, view *kv.View, complete func(sizeBytes int64, err error)) {
 	var sizeBytes int64
 	p.startDiskOperation(p.drawDiskLatency()+p.cluster.drawDuration(30*millisecond), func() (err error) {
-		defer snapshot.Release()
-		sizeBytes, err = p.store.WriteCheckpoint(id, snapshot)
+		defer view.Release()
+		sizeBytes, err = p.store.WriteCheckpoint(id, view)
 		return err
 	}, func(err error) { complete(sizeBytes, err) })
 }
 
 // WriteCheckpoint implements engine.Host.
-func (p *process) WriteCheckpoint(id uint64, snapshot *kv.Snapshot) {
-	p.saveCheckpoint(id, snapshot, func(sizeBytes int64, err error) {
+func (p *process) WriteCheckpoint(id uint64, view *kv.View) {
+	p.saveCheckpoint(id, view, func(sizeBytes int64, err error) {
 		p.post(func() { p.engine.CompleteCheckpoint(id, sizeBytes, err) })
 	})
 }
 
-// SendSnapshot implements engine.Host. A snapshot that the sender gives up may still be delivered.
-func (p *process) SendSnapshot(transferID uint64, to quorum.NodeID, header []byte, snapshot *kv.Snapshot) {
+// SendStateCopy implements engine.Host. A state copy that the sender gives up may still be delivered.
+func (p *process) SendStateCopy(transferID uint64, to quorum.NodeID, header []byte, view *kv.View) {
 	c, target, isComplete := p.cluster, p.cluster.findNode(to), false
-	c.tracef("%s -> %s snapshot", p.name, target.name)
+	c.tracef("%s -> %s state copy", p.name, target.name)
 	complete := func(err error) {
 		if !isComplete {
 			isComplete = true
-			p.post(func() { p.engine.CompleteSnapshotSend(transferID, err) })
+			p.post(func() { p.engine.CompleteStateCopySend(transferID, err) })
 		}
 	}
-	c.schedule(time.Second+2*(p.sendDelay+target.diskDelay), func() { complete(errSnapshotSendFailed) })
+	c.schedule(time.Second+2*(p.sendDelay+target.diskDelay), func() { complete(errStateCopySendFailed) })
 	c.schedule(c.drawFrameDelay(p.node)+c.drawDuration(20*millisecond), func() {
-		defer snapshot.Release()
+		defer view.Release()
 		if !c.isConnected(p.node, target) || c.drawPercent(c.lossPercent) {
-			complete(errSnapshotSendFailed)
+			complete(errStateCopySendFailed)
 			return
 		}
 		var stream bytes.Buffer
-		_, err := snapshot.WriteTo(&stream)
-		requireNoError("encode a snapshot", err)
-		target.process.receiveSnapshot(p.id, header, stream.Bytes(), complete)
+		_, err := view.WriteTo(&stream)
+		requireNoError("encode a state copy", err)
+		target.process.receiveStateCopy(p.id, header, stream.Bytes(), complete)
 		if c.drawPercent(c.duplicatePercent) {
 			c.schedule(c.drawDuration(500*millisecond), func() {
 				if c.isConnected(p.node, target) {
-					target.process.receiveSnapshot(p.id, header, stream.Bytes(), complete)
+					target.process.receiveStateCopy(p.id, header, stream.Bytes(), complete)
 				}
 			})
 		}
 	})
 }
 
-func (p *process) receiveSnapshot(from quorum.NodeID, header, stream []byte, complete func(error)) {
+func (p *process) receiveStateCopy(from quorum.NodeID, header, stream []byte, complete func(error)) {
 	store, err := kv.ReadStore(bytes.NewReader(stream))
-	requireNoError("decode a snapshot", err)
+	requireNoError("decode a state copy", err)
 	id := p.cluster.random.Uint64() | 1
-	p.saveCheckpoint(id, store.Snapshot(), func(sizeBytes int64, err error) {
+	p.saveCheckpoint(id, store.OpenView(), func(sizeBytes int64, err error) {
 		if err != nil {
 			complete(err)
 			return
 		}
-		p.post(func() { complete(p.engine.ReceiveSnapshot(from, header, store, id, sizeBytes)) })
+		p.post(func() { complete(p.engine.ReceiveStateCopy(from, header, store, id, sizeBytes)) })
 	})
 }

@@ -11,8 +11,8 @@ import (
 
 const (
 	// progressTimeout is long because injected delays stay in the latency estimates for seconds.
-	progressTimeout = 30 * time.Second
-	probeInterval   = 50 * millisecond
+	progressTimeout       = 30 * time.Second
+	livenessRetryInterval = 50 * millisecond
 	// idleDuration exceeds the retransmission interval.
 	idleDuration = 250 * millisecond
 )
@@ -41,8 +41,8 @@ func (c *cluster) runQuorumPhase() {
 	}
 	isolate(1)
 	defer isolate(-1)
-	// A key with an unsettled write needs a write quorum, so the probe uses a new one.
-	isDone := c.startProbe(c.addKey(shard), kind, core)
+	// A key with an unsettled write needs a write quorum, so the check uses a new one.
+	isDone := c.startLivenessCheck(c.addKey(shard), kind, core)
 	c.runUntil(progressTimeout, func() string {
 		c.overrideIfAsked(shard, kind, core)
 		switch {
@@ -89,13 +89,13 @@ func (c *cluster) hasLiveQuorums(shard *shardOracle, kind quorum.Kind, set nodeS
 	return !slices.ContainsFunc(shard.listLiveConfigs(), func(config *configEntry) bool { return !c.hasQuorum(&config.Config, kind, set) })
 }
 
-var probeCommands = [...]command.Command{
+var livenessCommands = [...]command.Command{
 	quorum.Read:  {Kind: command.Get},
 	quorum.Write: {Kind: command.Add, Create: true, Delta: 1, MaxBalance: command.NoMaxBalance},
 }
 
-// startProbe sends operations to the receivers until one has a definite answer or the caller sets isDone.
-func (c *cluster) startProbe(target *key, kind quorum.Kind, receivers nodeSet) (isDone *bool) {
+// startLivenessCheck sends operations to the receivers until one has a definite answer or the caller sets isDone.
+func (c *cluster) startLivenessCheck(target *key, kind quorum.Kind, receivers nodeSet) (isDone *bool) {
 	isDone = new(bool)
 	var send func()
 	send = func() {
@@ -104,10 +104,10 @@ func (c *cluster) startProbe(target *key, kind quorum.Kind, receivers nodeSet) (
 		}
 		for _, n := range c.nodes {
 			if receivers.has(n) && (kind == quorum.Read || n.process.replicas[target.shard.id].IsLeader) {
-				c.sendAttempt(c.newOperation(target, probeCommands[kind]), n, func(result *command.Result) { *isDone = *isDone || result.Status.IsDefinite() })
+				c.sendAttempt(c.newOperation(target, livenessCommands[kind]), n, func(result *command.Result) { *isDone = *isDone || result.Status.IsDefinite() })
 			}
 		}
-		c.schedule(probeInterval, send)
+		c.schedule(livenessRetryInterval, send)
 	}
 	send()
 	return isDone
@@ -120,15 +120,15 @@ func (c *cluster) runConvergencePhase() {
 	for _, n := range c.nodes {
 		n.adoptMap(c.clusterMap)
 	}
-	var probes []*bool
+	var checks []*bool
 	for _, target := range c.keys[:c.keyCount] {
-		probes = append(probes, c.startProbe(target, quorum.Write, ^nodeSet(0)), c.startProbe(target, quorum.Read, ^nodeSet(0)))
+		checks = append(checks, c.startLivenessCheck(target, quorum.Write, ^nodeSet(0)), c.startLivenessCheck(target, quorum.Read, ^nodeSet(0)))
 		for _, r := range c.routers {
-			probes = append(probes, c.startRouterProbe(r, target, probeCommands[quorum.Write]), c.startRouterProbe(r, target, probeCommands[quorum.Read]))
+			checks = append(checks, c.startRouterLivenessCheck(r, target, livenessCommands[quorum.Write]), c.startRouterLivenessCheck(r, target, livenessCommands[quorum.Read]))
 		}
 	}
 	c.runUntil(progressTimeout, func() string {
-		if slices.ContainsFunc(probes, func(isDone *bool) bool { return !*isDone }) {
+		if slices.ContainsFunc(checks, func(isDone *bool) bool { return !*isDone }) {
 			return "the healed cluster does not serve every key"
 		}
 		if c.hasRoutedOperations() {

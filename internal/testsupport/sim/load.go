@@ -177,7 +177,7 @@ func (g *loadGroup) settleOperations(operations []*loadOperation) {
 	send = func(sent *loadOperation) {
 		g.submit(sent, settleTimeout, func(result *command.Result) {
 			if !result.Status.IsDefinite() {
-				c.schedule(probeInterval, func() { send(sent) })
+				c.schedule(livenessRetryInterval, func() { send(sent) })
 				return
 			}
 			if sent.Kind == command.Get && string(result.Value) != strconv.FormatInt(sent.target.balance, 10) {

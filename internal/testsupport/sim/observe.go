@@ -25,7 +25,7 @@ func (p *process) observeReplica(oracle *shardOracle, source *shard.Shard, state
 		c.tracef("shard %d %s %+v", oracle.id, p.name, *state)
 	}
 	p.replicas[oracle.id] = observedReplica{Inspection: *state}
-	if p.isIterating { // a start is free, and a snapshot costs as much as its entries
+	if p.isIterating { // a start is free, and a state copy costs as much as its entries
 		p.chargeCPU(c.costs.appendedEntry, max(int(state.Last.Index)-int(previous.Last.Index), 0))
 		p.chargeCPU(c.costs.appliedEntry, max(int(state.AppliedIndex)-int(previous.AppliedIndex), 0))
 	}
@@ -62,14 +62,14 @@ func (p *process) observeReplica(oracle *shardOracle, source *shard.Shard, state
 	if state.Committed != previous.Committed {
 		oracle.recordCommit(p, state)
 	}
-	// Capture would finish a pending job, and so hide it from the inputs that follow.
+	// OpenView would finish a pending job, and so hide it from the inputs that follow.
 	if state.HasPendingJob {
 		if previous.HasPendingJob && state.Last != previous.Last {
 			c.count("append while an apply job is pending")
 		}
 	} else if state.AppliedIndex != previous.AppliedIndex || previous.HasPendingJob {
-		snapshot := source.Capture()
-		if digest, expected := computeDigest(snapshot), oracle.committed[state.AppliedIndex-1].digest; digest != expected {
+		view := source.OpenView()
+		if digest, expected := computeDigest(view), oracle.committed[state.AppliedIndex-1].digest; digest != expected {
 			failf("shard %d: the digest of %s at index %d is %x, expected %x", oracle.id, p.name, state.AppliedIndex, digest, expected)
 		}
 	}

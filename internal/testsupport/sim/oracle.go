@@ -65,13 +65,13 @@ func newShardOracle(c *cluster, id quorum.ShardID, table quorum.Table) *shardOra
 		cluster: c, id: id, entries: map[replica.Position]*logEntry{position: first}, committed: []*logEntry{first},
 		configs: []*configEntry{first.config}, leaders: map[uint64]*process{}, store: kv.NewStore(),
 	}
-	first.digest = computeDigest(o.store.Snapshot())
+	first.digest = computeDigest(o.store.OpenView())
 	return o
 }
 
-func computeDigest(snapshot *kv.Snapshot) uint64 {
-	defer snapshot.Release()
-	return snapshot.Digest()
+func computeDigest(view *kv.View) uint64 {
+	defer view.Release()
+	return view.Digest()
 }
 
 func (o *shardOracle) getLastCommitted() *logEntry { return o.committed[len(o.committed)-1] }
@@ -157,7 +157,7 @@ func (o *shardOracle) applyCommand(entry *logEntry) {
 	requireNoError("decode a committed command", request.Decode(entry.payload))
 	index := entry.position.Index
 	o.store.Apply(index, entry.payload, command.HashKey(request.Key), &result)
-	entry.digest = computeDigest(o.store.Snapshot())
+	entry.digest = computeDigest(o.store.OpenView())
 	switch request.Kind {
 	case command.Advance:
 		o.checkAdvance(&request, entry.appendedAt)

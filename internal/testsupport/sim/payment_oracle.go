@@ -176,7 +176,7 @@ func (o *shardOracle) followClosing(subject *payment, request *command.Command, 
 
 // followExpiries lets the store decide when a hold expires, but not before its timeout.
 func (o *shardOracle) followExpiries(request *command.Command, version uint64) {
-	c, snapshot := o.cluster, o.store.Snapshot()
+	c, snapshot := o.cluster, o.store.OpenView()
 	defer snapshot.Release()
 	isHeld := map[int64]bool{}
 	for record := range snapshot.IterateRecords {
@@ -195,9 +195,9 @@ func (o *shardOracle) followExpiries(request *command.Command, version uint64) {
 }
 
 func (c *cluster) checkConservation() {
-	snapshots := make([]*kv.Snapshot, len(c.shards))
+	snapshots := make([]*kv.View, len(c.shards))
 	for id, oracle := range c.shards {
-		snapshots[id] = oracle.store.Snapshot()
+		snapshots[id] = oracle.store.OpenView()
 		defer snapshots[id].Release()
 	}
 	var total int64

@@ -171,6 +171,6 @@ func (p *process) addEngineCounts() {
 	counts["leadership handovers"] += int(counters.Handovers)
 	counts["takeovers"] += int(counters.Takeovers)
 	counts["hedged rounds"] += int(counters.Hedges)
-	counts["snapshots installed"] += int(counters.SnapshotsInstalled)
+	counts["state copies installed"] += int(counters.StateCopiesInstalled)
 	counts["checkpoints"] += int(counters.Checkpoints)
 }

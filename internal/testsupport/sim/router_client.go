@@ -114,14 +114,14 @@ func (c *cluster) findRoutedOperation(body []byte) *operation {
 	return c.newOperation(c.keys[slices.IndexFunc(c.keys, func(k *key) bool { return string(k.name) == string(request.Key) })], request)
 }
 
-// startRouterProbe repeats request through r until it has a definite result.
-func (c *cluster) startRouterProbe(r *routerHost, target *key, request command.Command) (isDone *bool) {
+// startRouterLivenessCheck repeats request through r until it has a definite result.
+func (c *cluster) startRouterLivenessCheck(r *routerHost, target *key, request command.Command) (isDone *bool) {
 	isDone = new(bool)
 	var call func()
 	call = func() {
 		c.callRouter(r, c.newOperation(target, request), time.Second, func(result *command.Result) {
 			if *isDone = result.Status.IsDefinite(); !*isDone {
-				c.schedule(probeInterval, call)
+				c.schedule(livenessRetryInterval, call)
 			}
 		})
 	}

@@ -38,10 +38,10 @@ func TestWriteOfALeaderWithoutQuorumStaysUnknown(t *testing.T) {
 	if err := c.catchViolation(func() {
 		c.start(s)
 		client, target := c.newRouter(c.nodes[0], nil, time.Minute), c.keys[0]
-		c.startRouterProbe(client, target, probeCommands[quorum.Write])
+		c.startRouterLivenessCheck(client, target, livenessCommands[quorum.Write])
 		c.runFor(2 * time.Second)
 		c.filters = []*messageFilter{{kind: replica.AppendReply, receivers: ^nodeSet(0)}}
-		write, status := c.newOperation(target, probeCommands[quorum.Write]), command.StatusOK
+		write, status := c.newOperation(target, livenessCommands[quorum.Write]), command.StatusOK
 		c.callRouter(client, write, 10*time.Second, func(result *command.Result) { status = result.Status })
 		c.runFor(10 * time.Second)
 		c.filters = nil

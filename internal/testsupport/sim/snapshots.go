@@ -1,10 +1,10 @@
 package sim
 
 // Clients take snapshots beside the payments, under every fault. Some overlap, and some are abandoned
-// after either round. The oracle follows the captures in the committed logs, and checks:
-//   - The captures of one number conserve money, whoever caused them.
+// after either round. The oracle follows the savepoints in the committed logs, and checks:
+//   - The savepoints of one number conserve money, whoever caused them.
 //   - If the answers call a snapshot consistent, each of its changes was committed before every change that it lacks.
-//   - The capture that a leader keeps is the oracle's.
+//   - The savepoint that a leader keeps is the oracle's.
 
 import (
 	"math"
@@ -21,11 +21,11 @@ import (
 type snapshotHistory struct {
 	// moneySupply is the shard's part of the cluster's.
 	moneySupply int64
-	captures    []observedCapture
+	savepoints  []observedSavepoint
 	changes     []observedChange
 }
 
-type observedCapture struct {
+type observedSavepoint struct {
 	number, index, digest uint64
 	// surplus is the money in the keys and holds, less what Put, Delete and Add had created there.
 	surplus int64
@@ -43,7 +43,7 @@ func (o *shardOracle) observeSnapshots(index uint64, apply func()) {
 	number, supply, stateCount := o.store.GetSnapshotNumber(), c.moneySupply, c.countKeyStates()
 	apply()
 	if o.store.GetSnapshotNumber() > number {
-		o.recordCapture()
+		o.recordSavepoint()
 		for reached := number + 1; reached <= o.store.GetSnapshotNumber(); reached++ {
 			c.checkSnapshotSum(reached)
 		}
@@ -60,30 +60,30 @@ func (c *cluster) countKeyStates() (count int) {
 	return count
 }
 
-func (o *shardOracle) recordCapture() {
-	index, snapshot := o.store.OpenCapture(o.store.GetSnapshotNumber())
-	defer snapshot.Release()
-	o.store.ReleaseCaptures()
-	captured := observedCapture{number: o.store.GetSnapshotNumber(), index: index, digest: snapshot.Digest(), surplus: -o.moneySupply}
-	snapshot.Range(func(_, value []byte, _ uint64) bool {
-		captured.surplus += parseValue(value)
+func (o *shardOracle) recordSavepoint() {
+	index, view := o.store.OpenSavepoint(o.store.GetSnapshotNumber())
+	defer view.Release()
+	o.store.ReleaseSavepoints()
+	saved := observedSavepoint{number: o.store.GetSnapshotNumber(), index: index, digest: view.Digest(), surplus: -o.moneySupply}
+	view.Range(func(_, value []byte, _ uint64) bool {
+		saved.surplus += parseValue(value)
 		return true
 	})
-	for record := range snapshot.IterateHolds {
-		captured.surplus += record.Amount
+	for record := range view.IterateHolds {
+		saved.surplus += record.Amount
 	}
-	for _, link := range snapshot.GetLinks() {
-		captured.transit.Links, captured.transit.Proofs = link.AppendTo(captured.transit.Links), link.AppendProofs(captured.transit.Proofs)
+	for _, link := range view.GetLinks() {
+		saved.transit.Links, saved.transit.Proofs = link.AppendTo(saved.transit.Links), link.AppendProofs(saved.transit.Proofs)
 	}
-	for _, unsettled := range snapshot.GetTransfers() {
-		captured.transit.Transfers = unsettled.AppendTo(captured.transit.Transfers)
+	for _, unsettled := range view.GetTransfers() {
+		saved.transit.Transfers = unsettled.AppendTo(saved.transit.Transfers)
 	}
-	o.captures = append(o.captures, captured)
+	o.savepoints = append(o.savepoints, saved)
 }
 
-func (o *shardOracle) findCapture(number uint64) *observedCapture {
-	if index := slices.IndexFunc(o.captures, func(captured observedCapture) bool { return captured.number >= number }); index >= 0 {
-		return &o.captures[index]
+func (o *shardOracle) findSavepoint(number uint64) *observedSavepoint {
+	if index := slices.IndexFunc(o.savepoints, func(saved observedSavepoint) bool { return saved.number >= number }); index >= 0 {
+		return &o.savepoints[index]
 	}
 	return nil
 }
@@ -93,11 +93,11 @@ func (c *cluster) checkSnapshotSum(number uint64) {
 	var surplus int64
 	var transits []kv.ShardTransit
 	for _, oracle := range c.shards[1:] {
-		captured := oracle.findCapture(number)
-		if captured == nil {
+		saved := oracle.findSavepoint(number)
+		if saved == nil {
 			return
 		}
-		surplus, transits = surplus+captured.surplus, append(transits, captured.transit)
+		surplus, transits = surplus+saved.surplus, append(transits, saved.transit)
 	}
 	records, err := kv.JoinTransfers(transits)
 	requireNoError("join the transfers of a snapshot", err)
@@ -114,9 +114,9 @@ func (c *cluster) checkSnapshotSum(number uint64) {
 func (c *cluster) checkSnapshotInstant(number uint64) {
 	lastIncludedAt, firstExcludedAt := int64(0), int64(math.MaxInt64)
 	for _, oracle := range c.shards[1:] {
-		captureIndex := oracle.findCapture(number).index
+		savepointIndex := oracle.findSavepoint(number).index
 		for _, change := range oracle.changes {
-			if change.index < captureIndex {
+			if change.index < savepointIndex {
 				lastIncludedAt = max(lastIncludedAt, change.committedAt)
 			} else {
 				firstExcludedAt = min(firstExcludedAt, change.committedAt)
@@ -141,22 +141,22 @@ func (c *cluster) scheduleSnapshot() {
 func (c *cluster) takeSnapshot(r *routerHost, leaseID uint64) {
 	prepare := command.SnapshotRequest{Step: command.SnapshotPrepare, LeaseID: leaseID, Pause: pick(c.random, 0, 5*millisecond, 40*millisecond, 40*millisecond)}
 	c.runSnapshotRound(r, prepare, func(prepared []command.SnapshotAnswer) {
-		capture := command.SnapshotRequest{Step: command.SnapshotCapture, LeaseID: leaseID}
+		savepoint := command.SnapshotRequest{Step: command.SnapshotSavepoint, LeaseID: leaseID}
 		for _, answer := range prepared {
-			capture.Number = max(capture.Number, answer.Number+1)
+			savepoint.Number = max(savepoint.Number, answer.Number+1)
 		}
-		c.runSnapshotRound(r, capture, func(captured []command.SnapshotAnswer) {
+		c.runSnapshotRound(r, savepoint, func(saved []command.SnapshotAnswer) {
 			isComplete, isConsistent := true, true
-			for index, answer := range captured {
-				isComplete, isConsistent = isComplete && answer.CaptureIndex != 0, isConsistent && answer.IsUnchangedSince(prepared[index])
+			for index, answer := range saved {
+				isComplete, isConsistent = isComplete && answer.SavepointIndex != 0, isConsistent && answer.IsUnchangedSince(prepared[index])
 			}
 			if isConsistent {
 				c.count("consistent snapshot")
-				c.checkSnapshotInstant(capture.Number)
+				c.checkSnapshotInstant(savepoint.Number)
 			} else if isComplete {
 				c.count("snapshot that only conserves money")
 			}
-			c.checkKeptCaptures(capture.Number)
+			c.checkKeptSavepoints(savepoint.Number)
 			c.runSnapshotRound(r, command.SnapshotRequest{Step: command.SnapshotRelease, LeaseID: leaseID}, func([]command.SnapshotAnswer) {})
 		})
 	})
@@ -189,14 +189,14 @@ func (c *cluster) runSnapshotRound(r *routerHost, request command.SnapshotReques
 	}
 }
 
-func (c *cluster) checkKeptCaptures(number uint64) {
+func (c *cluster) checkKeptSavepoints(number uint64) {
 	for _, oracle := range c.shards[1:] {
 		for _, n := range c.nodes {
 			if n.process == nil {
 				continue
 			}
-			if index, snapshot := n.process.engine.OpenCapture(oracle.id, number); snapshot != nil {
-				if expected := oracle.findCapture(number); computeDigest(snapshot) != expected.digest || index != expected.index {
+			if index, view := n.process.engine.OpenSavepoint(oracle.id, number); view != nil {
+				if expected := oracle.findSavepoint(number); computeDigest(view) != expected.digest || index != expected.index {
 					failf("shard %d: %s keeps snapshot %d at index %d, which differs from the log's at index %d", oracle.id, n.name, number, index, expected.index)
 				}
 			}

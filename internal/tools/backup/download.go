@@ -26,7 +26,7 @@ import (
 const (
 	// The idle timeout doubles with every second failure of a shard, up to 16 times initialIdleTimeout.
 	initialIdleTimeout = time.Second
-	// maxMissingCount is three answers from each keeper, by which time a follower has applied the capture.
+	// maxMissingCount is three answers from each keeper, by which time a follower has applied the savepoint.
 	maxMissingCount = 6
 )
 
@@ -105,7 +105,7 @@ func (r *shardReader) readShard(ctx context.Context, attempt func(stream func(pa
 	return context.Cause(ctx)
 }
 
-// selectNode alternates between the keepers of a capture, and starts with one that has not failed for another shard.
+// selectNode alternates between the keepers of a savepoint, and starts with one that has not failed for another shard.
 func (r *shardReader) selectNode(ctx context.Context, failureCount int) (*placement.Node, error) {
 	if r.salvageNodes != nil {
 		return r.salvageNodes[r.index+1], nil

@@ -37,7 +37,7 @@ const (
 	releaseTimeout    = time.Second
 )
 
-// snapshot is a lease on one capture of every data shard. Index i is shard i+1.
+// snapshot is a lease on one savepoint of every data shard. Index i is shard i+1.
 type snapshot struct {
 	router          *router.Router
 	leaseID, number uint64
@@ -83,7 +83,7 @@ func (s *Source) takeSnapshot(ctx context.Context) (*snapshot, error) {
 		if attemptCount > maxPausedAttempts {
 			pause = 0
 		}
-		err := attempt.captureShards(ctx, pause)
+		err := attempt.createSavepoints(ctx, pause)
 		if err == nil && (attempt.consistency == ConsistencySnapshot || attemptCount >= maxPausedAttempts || pause == 0) {
 			return attempt, nil
 		}
@@ -96,7 +96,7 @@ func (s *Source) takeSnapshot(ctx context.Context) (*snapshot, error) {
 	}
 }
 
-// alignNumbers raises the shards' snapshot numbers until one Capture can make them equal. They differ that much only if a caller has sent high ones.
+// alignNumbers raises the shards' snapshot numbers until one Savepoint can make them equal. They differ that much only if a caller has sent high ones.
 func (s *Source) alignNumbers(ctx context.Context) error {
 	for {
 		attempt := s.newSnapshot()
@@ -110,7 +110,7 @@ func (s *Source) alignNumbers(ctx context.Context) error {
 		if slices.MaxFunc(answers, compareNumbers).Number < next {
 			return nil
 		}
-		_, err = attempt.runRound(ctx, command.SnapshotRequest{Step: command.SnapshotCapture, Number: next})
+		_, err = attempt.runRound(ctx, command.SnapshotRequest{Step: command.SnapshotSavepoint, Number: next})
 		attempt.releaseShards()
 		attempt.releases.Wait()
 		if err != nil {
@@ -123,8 +123,8 @@ func (s *Source) newSnapshot() *snapshot {
 	return &snapshot{router: s.Router, leaseID: rand.Uint64(), isReleased: make([]bool, s.Router.GetMap().CountDataShards())}
 }
 
-// captureShards is one attempt.
-func (s *snapshot) captureShards(ctx context.Context, pause time.Duration) error {
+// createSavepoints is one attempt.
+func (s *snapshot) createSavepoints(ctx context.Context, pause time.Duration) error {
 	prepared, err := s.runRound(ctx, command.SnapshotRequest{Step: command.SnapshotPrepare, Pause: pause})
 	if err != nil {
 		return err
@@ -132,14 +132,14 @@ func (s *snapshot) captureShards(ctx context.Context, pause time.Duration) error
 	for _, answer := range prepared {
 		s.number = max(s.number, answer.Number+1)
 	}
-	captured, err := s.runRound(ctx, command.SnapshotRequest{Step: command.SnapshotCapture, Number: s.number})
+	saved, err := s.runRound(ctx, command.SnapshotRequest{Step: command.SnapshotSavepoint, Number: s.number})
 	if err != nil {
 		return err
 	}
 	s.consistency = ConsistencySnapshot
-	for index, answer := range captured {
+	for index, answer := range saved {
 		s.keepers = append(s.keepers, answer.Keepers)
-		if answer.CaptureIndex == 0 {
+		if answer.SavepointIndex == 0 {
 			return &router.Error{Status: command.StatusUnavailable, Message: fmt.Sprintf("the leader of shard %d has changed, or keeps too many snapshots already", index+1)}
 		} else if !answer.IsUnchangedSince(prepared[index]) {
 			s.consistency = ConsistencyTransfers
@@ -185,12 +185,12 @@ func (s *snapshot) renewLeases() {
 	defer s.mutex.Unlock()
 	for index, isReleased := range s.isReleased {
 		if !isReleased {
-			s.submitStep(index, command.SnapshotRequest{Step: command.SnapshotCapture, Number: s.number}, time.Time{}, func(*command.Result) {})
+			s.submitStep(index, command.SnapshotRequest{Step: command.SnapshotSavepoint, Number: s.number}, time.Time{}, func(*command.Result) {})
 		}
 	}
 }
 
-// releaseShard frees a capture in the background. If that fails, its lease times out.
+// releaseShard frees a savepoint in the background. If that fails, its lease times out.
 func (s *snapshot) releaseShard(index int) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -90,7 +90,7 @@ func (c *Cluster) defineNode() *Node {
 	number := len(c.createdNodes) + 1
 	name := fmt.Sprintf("n%d", number)
 	node := &Node{dataDirectory: filepath.Join(c.Directory, name), runtimeDirectory: filepath.Join(c.runtimeDirectory, name)}
-	// The small log makes checkpoints and snapshots happen within a run.
+	// The small log makes checkpoints and state copies happen within a run.
 	node.Process = c.defineProcess(name, number, "server", "--name", name, "--data-dir", node.dataDirectory,
 		"--enable-fault-injection", "--min-log-size", "4MiB")
 	node.environment = []string{"WQKV_RUNTIME_DIR=" + node.runtimeDirectory}

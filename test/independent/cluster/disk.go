@@ -12,8 +12,8 @@ import (
 // DiskImage maps the relative path of each file of a data directory to its content.
 type DiskImage map[string][]byte
 
-// CaptureDisk copies the data directory of a paused process, like a snapshot of its volume.
-func (n *Node) CaptureDisk() (DiskImage, error) {
+// CopyDisk copies the data directory of a paused process, like a snapshot of its volume.
+func (n *Node) CopyDisk() (DiskImage, error) {
 	n.Signal(syscall.SIGSTOP)
 	defer n.Signal(syscall.SIGCONT)
 	time.Sleep(100 * time.Millisecond) // Threads finish their system calls before they stop.

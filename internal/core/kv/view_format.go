@@ -1,12 +1,12 @@
 package kv
 
-// The blocks of a snapshot stream (see block.go), with uvarint fields:
+// The blocks of a view stream (see block.go), with uvarint fields:
 //
 //	magic and format version
 //	horizon, version offset, page count, bucket count
 //	per page:   its records, without slots
 //	per bucket: its number and segment count, then one block per segment
-//	per section (format version 2, see snapshot_sections.go): its tag, then its payload
+//	per section (format version 2, see view_sections.go): its tag, then its payload
 //	an empty block
 //
 // Records and outcomes are stored as in memory. Loading rebuilds only the slots
@@ -24,23 +24,23 @@ import (
 )
 
 const (
-	snapshotMagic = 0x766b7177 // "wqkv"
+	streamMagic   = 0x766b7177 // "wqkv"
 	formatVersion = 2
 	// A store without sections is written as this version, which every release reads.
 	plainFormatVersion = 1
 )
 
 var (
-	// ErrCorrupt reports a snapshot stream that is truncated or damaged.
-	ErrCorrupt = errors.New("corrupt shard snapshot")
-	// ErrNewerFormat reports an intact snapshot stream of a later release.
-	ErrNewerFormat = errors.New("shard snapshot has a newer format")
+	// ErrCorrupt reports a view stream that is truncated or damaged.
+	ErrCorrupt = errors.New("corrupt shard state")
+	// ErrNewerFormat reports an intact view stream of a later release.
+	ErrNewerFormat = errors.New("shard state has a newer format")
 
-	errReleased = errors.New("snapshot used after Release")
+	errReleased = errors.New("view used after Release")
 )
 
 // WriteTo writes the stream that ReadStore reads.
-func (s *Snapshot) WriteTo(output io.Writer) (int64, error) {
+func (s *View) WriteTo(output io.Writer) (int64, error) {
 	counter := countingWriter{output: output}
 	writer := blockWriter{output: bufio.NewWriterSize(&counter, streamBufferBytes)}
 	version := uint64(plainFormatVersion)
@@ -48,7 +48,7 @@ func (s *Snapshot) WriteTo(output io.Writer) (int64, error) {
 		version = formatVersion
 		break
 	}
-	writer.writeFields(snapshotMagic, version)
+	writer.writeFields(streamMagic, version)
 	writer.writeFields(uint64(s.horizonMs), s.versionOffset, uint64(len(s.pages)), uint64(len(s.buckets)))
 	for _, source := range s.pages {
 		writer.writeBlock(source.data[slotTableBytes:])
@@ -96,14 +96,14 @@ func (r *blockReader) readFields(fields ...*int64) error {
 	return nil
 }
 
-// ReadStore reads input to its end and returns the store that Snapshot.WriteTo wrote.
+// ReadStore reads input to its end and returns the store that View.WriteTo wrote.
 func ReadStore(input io.Reader) (*Store, error) {
 	reader := &blockReader{input: bufio.NewReaderSize(input, streamBufferBytes)}
 	var magic, version, versionOffset, pageCount, bucketCount int64
 	if err := reader.readFields(&magic, &version); err != nil {
 		return nil, err
 	}
-	if magic != snapshotMagic || version == 0 {
+	if magic != streamMagic || version == 0 {
 		return nil, fmt.Errorf("%w: magic %#x, format version %d", ErrCorrupt, magic, version)
 	}
 	if version > formatVersion {

@@ -50,7 +50,7 @@ func assertReadError(t *testing.T, stream []byte, expected error) {
 }
 
 func TestReadStoreRejectsCorruptionAtEveryOffset(t *testing.T) {
-	stream := encodeSnapshot(t, buildSampleShard().Snapshot())
+	stream := encodeView(t, buildSampleShard().OpenView())
 	for offset := range stream {
 		assertReadError(t, stream[:offset], ErrCorrupt)
 		stream[offset] ^= 1 << (offset % 8)
@@ -71,7 +71,7 @@ func TestReadStoreRejectsInvalidBlocksWithValidChecksums(t *testing.T) {
 		"truncated outcome": func(blocks [][]byte) { blocks[firstSegment] = blocks[firstSegment][:14] },
 	} {
 		t.Run(name, func(t *testing.T) {
-			blocks := splitBlocks(encodeSnapshot(t, buildSampleShard().Snapshot()))
+			blocks := splitBlocks(encodeView(t, buildSampleShard().OpenView()))
 			mutate(blocks)
 			assertReadError(t, joinBlocks(blocks), ErrCorrupt)
 		})
@@ -79,7 +79,7 @@ func TestReadStoreRejectsInvalidBlocksWithValidChecksums(t *testing.T) {
 }
 
 func TestReadStoreDistinguishesOtherErrors(t *testing.T) {
-	blocks := splitBlocks(encodeSnapshot(t, NewStore().Snapshot()))
+	blocks := splitBlocks(encodeView(t, NewStore().OpenView()))
 	blocks[0][len(blocks[0])-1] = formatVersion + 1
 	assertReadError(t, joinBlocks(blocks), ErrNewerFormat)
 	if _, err := ReadStore(iotest.ErrReader(io.ErrClosedPipe)); !errors.Is(err, io.ErrClosedPipe) || errors.Is(err, ErrCorrupt) {
@@ -88,23 +88,23 @@ func TestReadStoreDistinguishesOtherErrors(t *testing.T) {
 }
 
 func TestWriteToReportsErrors(t *testing.T) {
-	snapshot := buildSampleShard().Snapshot()
+	view := buildSampleShard().OpenView()
 	reader, writer := io.Pipe()
 	_ = reader.Close()
-	if _, err := snapshot.WriteTo(writer); !errors.Is(err, io.ErrClosedPipe) {
+	if _, err := view.WriteTo(writer); !errors.Is(err, io.ErrClosedPipe) {
 		t.Fatalf("error = %v, expected %v", err, io.ErrClosedPipe)
 	}
-	snapshot.Release()
-	if _, err := snapshot.WriteTo(io.Discard); !errors.Is(err, errReleased) {
+	view.Release()
+	if _, err := view.WriteTo(io.Discard); !errors.Is(err, errReleased) {
 		t.Fatalf("error = %v, expected %v", err, errReleased)
 	}
 }
 
 func TestVersionOffsetSurvivesRoundTrip(t *testing.T) {
 	shard := buildSampleShard()
-	shard.Store = decodeStore(t, encodeSnapshot(t, shard.Snapshot()))
+	shard.Store = decodeStore(t, encodeView(t, shard.OpenView()))
 	assertResult(t, shard.overwriteKey([]byte("key"), nil), command.Result{Version: 1001})
-	if actual, expected := shard.Snapshot().GetVersionOffset(), 1001-shard.index; actual != expected {
+	if actual, expected := shard.OpenView().GetVersionOffset(), 1001-shard.index; actual != expected {
 		t.Fatalf("GetVersionOffset = %d, expected %d", actual, expected)
 	}
 }
@@ -117,18 +117,18 @@ func TestDigestIsStableAcrossReleases(t *testing.T) {
 	}
 }
 
-func TestSnapshotsAreReadableDuringWrites(t *testing.T) {
+func TestViewsAreReadableDuringWrites(t *testing.T) {
 	shard := buildSampleShard()
 	var readers sync.WaitGroup
 	for round := range 40 {
-		snapshot := shard.Snapshot()
-		expected := snapshot.Digest()
+		view := shard.OpenView()
+		expected := view.Digest()
 		readers.Go(func() {
-			defer snapshot.Release()
+			defer view.Release()
 			var stream bytes.Buffer
-			_, writeErr := snapshot.WriteTo(&stream)
+			_, writeErr := view.WriteTo(&stream)
 			if store, err := ReadStore(&stream); writeErr != nil || err != nil || store.computeDigest() != expected {
-				t.Errorf("round %d: snapshot changed (write error %v, read error %v)", round, writeErr, err)
+				t.Errorf("round %d: view changed (write error %v, read error %v)", round, writeErr, err)
 			}
 		})
 		for number := range 500 {
@@ -142,7 +142,7 @@ func TestSnapshotsAreReadableDuringWrites(t *testing.T) {
 // FuzzReadStore replaces one block and recomputes the checksums, so that the
 // input reaches the structural checks. Any accepted store must be usable.
 func FuzzReadStore(f *testing.F) {
-	blocks := splitBlocks(encodeSnapshot(f, buildSampleShard().Snapshot()))
+	blocks := splitBlocks(encodeView(f, buildSampleShard().OpenView()))
 	for index, block := range blocks {
 		f.Add(uint(index), block)
 	}

@@ -9,8 +9,8 @@ import (
 	"bunting.example/wqkv/internal/base/codec"
 )
 
-// Snapshot is an immutable view of a Store. Any goroutine may use it until Release.
-type Snapshot struct {
+// View is the frozen state of a Store. Any goroutine may use it until Release.
+type View struct {
 	horizonMs     int64
 	versionOffset uint64
 	pages         []page
@@ -19,9 +19,9 @@ type Snapshot struct {
 	restore       restoreState
 	payments      paymentsView
 	clock         Clock
-	liveSnapshots *atomic.Int32
+	liveViews     *atomic.Int32
 	released      atomic.Bool
-	// extraReferences counts the users of a capture besides the store.
+	// extraReferences counts the users of a savepoint besides the store.
 	extraReferences atomic.Int32
 	number          uint64
 }
@@ -31,11 +31,11 @@ type bucketView struct {
 	segments [][]byte
 }
 
-// Snapshot captures s by copying one slice header per few KiB of data. Until
+// OpenView freezes s by copying one slice header per few KiB of data. Until
 // Release, the first write to each page of s copies that page.
-func (s *Store) Snapshot() *Snapshot {
+func (s *Store) OpenView() *View {
 	s.keys.advanceGeneration()
-	s.keys.liveSnapshots.Add(1)
+	s.keys.liveViews.Add(1)
 	segmentCount := 0
 	for index := range s.outcomes.buckets {
 		segmentCount += len(s.outcomes.buckets[index].segments)
@@ -49,32 +49,32 @@ func (s *Store) Snapshot() *Snapshot {
 		}
 		buckets[index] = bucketView{number: source.number, segments: segments[start:]}
 	}
-	return &Snapshot{
+	return &View{
 		horizonMs:     s.horizonMs,
 		versionOffset: s.versionOffset,
 		pages:         slices.Clone(s.keys.pages),
 		buckets:       buckets,
 		tombstones:    s.tombstones.hashes,
 		restore:       s.restore,
-		payments:      s.capturePayments(),
+		payments:      s.buildPaymentsView(),
 		clock:         s.GetClock(),
-		number:        s.captures.number,
-		liveSnapshots: &s.keys.liveSnapshots,
+		number:        s.savepoints.number,
+		liveViews:     &s.keys.liveViews,
 	}
 }
 
 // Release lets the store modify its pages without copying. Later calls do nothing.
-func (s *Snapshot) Release() {
+func (s *View) Release() {
 	if s.extraReferences.Add(-1) < 0 && !s.released.Swap(true) {
-		s.liveSnapshots.Add(-1)
+		s.liveViews.Add(-1)
 	}
 }
 
 // GetVersionOffset returns the difference between a version and its log index.
-func (s *Snapshot) GetVersionOffset() uint64 { return s.versionOffset }
+func (s *View) GetVersionOffset() uint64 { return s.versionOffset }
 
 // GetRequestHorizonMs returns a time after the timestamp of every request ID that was ever applied.
-func (s *Snapshot) GetRequestHorizonMs() int64 {
+func (s *View) GetRequestHorizonMs() int64 {
 	horizonMs := s.horizonMs
 	if len(s.buckets) > 0 {
 		horizonMs = max(horizonMs, (s.buckets[len(s.buckets)-1].number+1)*bucketWidthMs)
@@ -87,7 +87,7 @@ func (s *Snapshot) GetRequestHorizonMs() int64 {
 
 // Range visits the keys in (hash, key) order until visit returns false. The
 // slices must not be modified, and are valid until Release.
-func (s *Snapshot) Range(visit func(key, value []byte, version uint64) bool) {
+func (s *View) Range(visit func(key, value []byte, version uint64) bool) {
 	s.assertLive()
 	var buffer [slotCount]recordReference
 	for _, source := range s.pages {
@@ -101,7 +101,7 @@ func (s *Snapshot) Range(visit func(key, value []byte, version uint64) bool) {
 
 // Digest hashes the keys, outcomes, horizon, version offset and sections. It adds up the
 // hashes of the records, so it does not depend on their order or their pages.
-func (s *Snapshot) Digest() uint64 {
+func (s *View) Digest() uint64 {
 	s.assertLive()
 	var keySum, outcomeSum uint64
 	for _, source := range s.pages {
@@ -128,7 +128,7 @@ func (s *Snapshot) Digest() uint64 {
 	return xxh3.Hash(encoded)
 }
 
-func (s *Snapshot) assertLive() {
+func (s *View) assertLive() {
 	if s.released.Load() {
 		panic(errReleased)
 	}

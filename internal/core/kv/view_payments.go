@@ -4,7 +4,7 @@ package kv
 //
 //	clock:        the shard's clock, the generations and the segment count of the idempotency table
 //	idempotency:  one segment, as in memory
-//	link:         both ends of the links with one shard; see snapshot_links.go
+//	link:         both ends of the links with one shard; see view_links.go
 //	transfer:     a run of unsettled transfers
 //	hold:         a run of holds, ordered by identity
 
@@ -28,7 +28,7 @@ type paymentsView struct {
 	holds []*hold
 }
 
-func (s *Store) capturePayments() paymentsView {
+func (s *Store) buildPaymentsView() paymentsView {
 	s.assertPayments()
 	view := paymentsView{clockMs: s.clockMs, generations: s.idempotency.generations, transitView: s.transit.buildView(), holds: slices.Clone(s.holds.byDeadline)}
 	view.generations.seals = slices.Clone(view.generations.seals)

@@ -86,7 +86,7 @@ func ReadTransfer(reader *codec.Reader) *Transfer {
 	return &Transfer{debit: readDebit(reader), Destination: quorum.ShardID(reader.Count(maxPeerShard)), Sequence: reader.Uvarint()}
 }
 
-// transitView is the part of a Snapshot that transitState has.
+// transitView is the part of a View that transitState has.
 type transitView struct {
 	stampMs   int64
 	links     []Link
@@ -119,10 +119,10 @@ func (t *transitState) buildView() transitView {
 }
 
 // GetLinks returns the links that have ever carried a transfer or been reset, ordered by Peer. It must not be modified.
-func (s *Snapshot) GetLinks() []Link { return s.payments.links }
+func (s *View) GetLinks() []Link { return s.payments.links }
 
 // GetTransfers returns the unsettled transfers. Their destinations may have credited them. It must not be modified.
-func (s *Snapshot) GetTransfers() []*Transfer { return s.payments.transfers }
+func (s *View) GetTransfers() []*Transfer { return s.payments.transfers }
 
 // yieldSections returns false once yield has.
 func (v *transitView) yieldSections(yield func(tag sectionTag, payload []byte) bool) bool {

@@ -34,7 +34,7 @@ const (
 const maxSectionTombstones = 4096
 
 // iterateSections yields each section. A payload is valid until the next one.
-func (s *Snapshot) iterateSections(yield func(tag sectionTag, payload []byte) bool) {
+func (s *View) iterateSections(yield func(tag sectionTag, payload []byte) bool) {
 	if s.restore.backupID != 0 && !yield(restoreSection, codec.AppendBool(codec.AppendUint64(nil, s.restore.backupID), s.restore.isFinished)) {
 		return
 	}
@@ -79,7 +79,7 @@ func (s *Store) loadSection(tag sectionTag, fields *codec.Reader) {
 	case restoreSection:
 		s.restore = restoreState{backupID: fields.Uint64(), isFinished: fields.Bool()}
 	case snapshotNumberSection:
-		s.captures.number = fields.Uint64()
+		s.savepoints.number = fields.Uint64()
 	case clockAnchorSection:
 		s.clockAnchor, s.clockUnixMs = command.ReadClockAnchor(fields), fields.Varint()
 	case tombstoneSection:

@@ -1,0 +1,150 @@
+package kv
+
+// Savepoint n of a shard is its state before the first entry that raises its snapshot number to n or more.
+// A Credit carries the source's number, and a Settle the highest number in the destinations' answers,
+// as in Chandy and Lamport's algorithm. So among the savepoints n of all shards:
+//   - A credit is in the destination's only if its debit is in the source's.
+//   - A transfer is settled in the source's only if its credit is in the destination's.
+//
+// The number is replicated state. The savepoints are not: they cost memory as the keys change,
+// so a replica may release them at any time. No result but a SnapshotAnswer depends on them.
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/core/quorum"
+)
+
+const (
+	// maxSavepoints and maxSavepointLeases bound what concurrent and abandoned callers can retain.
+	maxSavepoints      = 8
+	maxSavepointLeases = 64
+)
+
+type savepoint struct {
+	// It is savepoint n for each n in (previousNumber, number].
+	previousNumber, number uint64
+	index                  uint64
+	view                   *View
+	leaseIDs               []uint64
+	// keepers is zero until the first lease. Until then every replica keeps the savepoint.
+	keepers command.Keepers
+	// isRenewed lasts until ExpireSavepoints sets expiresAt.
+	expiresAt time.Duration
+	isRenewed bool
+}
+
+type savepointState struct {
+	number uint64
+	// changeIndex is as in command.SnapshotAnswer. It is 0 until the first entry since the store was created or read.
+	changeIndex uint64
+	list        []*savepoint
+}
+
+// GetSnapshotNumber returns the number that the shard's credits must carry.
+func (s *Store) GetSnapshotNumber() uint64 { return s.savepoints.number }
+
+// noteEntry precedes the execution of request, the entry at index.
+func (s *Store) noteEntry(index uint64, request *command.Command) {
+	if request.Delivery.SnapshotNumber > s.savepoints.number {
+		s.raiseSnapshotNumber(index, request.Delivery.SnapshotNumber)
+	}
+	if request.Kind.ChangesSnapshot() {
+		s.savepoints.changeIndex = index
+	} else if s.savepoints.changeIndex == 0 {
+		s.savepoints.changeIndex = index - 1
+	}
+}
+
+func (s *Store) raiseSnapshotNumber(index, number uint64) {
+	if len(s.savepoints.list) < maxSavepoints {
+		s.savepoints.list = append(s.savepoints.list, &savepoint{previousNumber: s.savepoints.number, number: number, index: index, view: s.OpenView(), isRenewed: true})
+	}
+	s.savepoints.number = number
+}
+
+func (s *Store) findSavepoint(number uint64) *savepoint {
+	for _, candidate := range s.savepoints.list {
+		if candidate.previousNumber < number && number <= candidate.number {
+			return candidate
+		}
+	}
+	return nil
+}
+
+func (s *Store) applySnapshotStep(index uint64, encoded []byte, result *command.Result) {
+	request, err := command.DecodeSnapshotRequest(encoded)
+	if err != nil {
+		setError(result, command.StatusInvalid, "the snapshot request is malformed")
+		return
+	}
+	answer := command.SnapshotAnswer{Index: index, ChangeIndex: s.savepoints.changeIndex}
+	switch request.Step {
+	case command.SnapshotSavepoint:
+		if request.Number > s.savepoints.number {
+			s.raiseSnapshotNumber(index, min(request.Number, s.savepoints.number+command.MaxSnapshotNumberStep))
+		}
+		if leased := s.findSavepoint(request.Number); leased != nil && leased.addLease(request.LeaseID) {
+			leased.keepers = cmp.Or(leased.keepers, request.Keepers)
+			answer.SavepointIndex, answer.Keepers = leased.index, leased.keepers
+		}
+	case command.SnapshotRelease:
+		s.releaseSavepointsIf(func(leased *savepoint) bool { return leased.removeLease(request.LeaseID) && len(leased.leaseIDs) == 0 })
+	}
+	answer.Number = s.savepoints.number
+	s.scratch = answer.AppendTo(s.scratch[:0])
+	result.Value = s.scratch
+}
+
+func (c *savepoint) addLease(id uint64) bool {
+	if c.removeLease(id); len(c.leaseIDs) == maxSavepointLeases {
+		return false
+	}
+	c.leaseIDs, c.isRenewed = append(c.leaseIDs, id), true
+	return true
+}
+
+func (c *savepoint) removeLease(id uint64) (wasFound bool) {
+	count := len(c.leaseIDs)
+	c.leaseIDs = slices.DeleteFunc(c.leaseIDs, func(other uint64) bool { return other == id })
+	return len(c.leaseIDs) < count
+}
+
+func (s *Store) releaseSavepointsIf(isUnneeded func(*savepoint) bool) {
+	s.savepoints.list = slices.DeleteFunc(s.savepoints.list, func(candidate *savepoint) bool {
+		if !isUnneeded(candidate) {
+			return false
+		}
+		candidate.view.Release()
+		return true
+	})
+}
+
+// OpenSavepoint returns savepoint number, which the caller releases, and its log index. view is nil if the store lacks it.
+func (s *Store) OpenSavepoint(number uint64) (index uint64, view *View) {
+	found := s.findSavepoint(number)
+	if found == nil {
+		return 0, nil
+	}
+	found.view.extraReferences.Add(1)
+	return found.index, found.view
+}
+
+// CountSavepoints returns the number of retained savepoints.
+func (s *Store) CountSavepoints() int { return len(s.savepoints.list) }
+
+// ExpireSavepoints releases the savepoints that other nodes than self keep, and those whose lease has timed out at the monotonic time now.
+func (s *Store) ExpireSavepoints(self quorum.NodeID, now time.Duration) {
+	s.releaseSavepointsIf(func(candidate *savepoint) bool {
+		if candidate.isRenewed {
+			candidate.expiresAt, candidate.isRenewed = now+command.SnapshotLeaseTimeout, false
+		}
+		return candidate.expiresAt <= now || candidate.keepers[0] != 0 && !slices.Contains(candidate.keepers[:], self)
+	})
+}
+
+// ReleaseSavepoints releases all savepoints.
+func (s *Store) ReleaseSavepoints() { s.releaseSavepointsIf(func(*savepoint) bool { return true }) }

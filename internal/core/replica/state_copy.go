@@ -1,0 +1,67 @@
+package replica
+
+import (
+	"slices"
+
+	"bunting.example/wqkv/internal/base/codec"
+	"bunting.example/wqkv/internal/core/quorum"
+)
+
+func (r *Replica) sendStateCopy(member *peer) {
+	if r.env.Now < member.stateCopyRetryAt {
+		return
+	}
+	base := r.getAppliedBase()
+	message := r.newLeaderRequest(member, StateCopy, true)
+	message.Payload = base.appendTo(nil)
+	r.env.message = message
+	if r.application.StartStateCopy(member.node, &r.env.message) {
+		member.wasOverrun = member.wasOverrun || member.stateCopyIndex != 0
+		member.state, member.stateCopyIndex, member.needsBackpressure = sendingStateCopy, base.Position.Index, false
+		r.env.Counters.StateCopiesSent++
+	} else {
+		member.stateCopyRetryAt = r.env.Now + retransmitInterval/20
+	}
+}
+
+// NoteStateCopyEnd resumes replication to a member after Application.StartStateCopy.
+func (r *Replica) NoteStateCopyEnd(to quorum.NodeID, delivered bool) {
+	member := r.members.findPeer(to)
+	if !r.IsLeader() || member == nil || member.state != sendingStateCopy {
+		return
+	}
+	member.state, member.rewoundRPCID = unconfirmed, r.env.LastRPCID
+	if delivered {
+		member.nextIndex = max(member.nextIndex, member.stateCopyIndex+1)
+		member.wasOverrun = member.wasOverrun || member.stateCopyIndex < r.log.base.Index
+	} else {
+		member.stateCopyIndex, member.stateCopyRetryAt = 0, r.env.Now+retransmitInterval
+	}
+}
+
+func (r *Replica) isSendingStateCopy() bool {
+	return r.IsLeader() && slices.ContainsFunc(r.members.peers, func(member peer) bool { return member.stateCopyIndex != 0 })
+}
+
+// ReceiveStateCopy offers a leader's state, which the node has already saved as checkpointID.
+// It calls install if the application must replace its state by that one.
+func (r *Replica) ReceiveStateCopy(from quorum.NodeID, message *Message, checkpointID uint64, install func()) error {
+	reader := codec.NewReader(message.Payload)
+	base := readBase(&reader)
+	// A state copy from before the replica's removal is a delayed duplicate, and must not revive it.
+	if err := reader.Finish(); err != nil || r.env.DiskFailed || r.IsHalted() || base.Position.Index < r.state.Tombstone.Index {
+		return err
+	}
+	r.observeTerm(message.Term)
+	if !r.acceptLeader(from, message) || !r.checkCommitted(base.Position) {
+		return nil
+	}
+	// Entries that follow a matching position may have been acknowledged, so they must stay.
+	if base.Position.Index > r.log.commitIndex && !r.log.contains(base.Position) {
+		install()
+		r.replaceState(base, checkpointID)
+		r.env.Counters.StateCopiesInstalled++
+	}
+	r.replyToLeader(from, message, true, base.Position.Index)
+	return nil
+}
