@@ -12,8 +12,6 @@ import (
 // calls back into the replica, and pointers are borrowed for the call.
 type Node interface {
 	Send(to quorum.NodeID, message *Message)
-	// GetName returns a node's name for messages.
-	GetName(node quorum.NodeID) string
 	// GetHealth answers the questions of an election that a policy does not; see policy.go.
 	GetHealth(node quorum.NodeID) shardpolicy.Health
 	// Probe reports whether node has answered a probe in time since the given time, and sends one if necessary.

@@ -21,6 +21,8 @@ import (
 // back into the shard, and pointers other than views are borrowed for the call.
 type Host interface {
 	Respond(ticket Ticket, result *command.Result)
+	// GetName returns a node's name for messages.
+	GetName(node quorum.NodeID) string
 	// SendCredit is that of engine.Host.
 	SendCredit(destination quorum.ShardID, credit *command.Command)
 	// GetStampMs returns the node's own wall-clock time, or 0 before protocol version 3.

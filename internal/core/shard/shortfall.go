@@ -32,7 +32,7 @@ func (s *Shard) describeShortfall(shortfall *replica.Shortfall) string {
 func (s *Shard) joinNames(nodes []quorum.NodeID) string {
 	names := make([]string, len(nodes))
 	for index, node := range nodes {
-		names[index] = s.env.Node.GetName(node)
+		names[index] = s.env.Host.GetName(node)
 	}
 	slices.Sort(names)
 	return strings.Join(names, ", ")
