@@ -37,8 +37,8 @@ func (t *campaignTimer) stop()                       { t.expiresAt = 0 }
 func (t *campaignTimer) reset(at time.Duration)      { t.expiresAt = at }
 func (t *campaignTimer) postponeTo(at time.Duration) { t.expiresAt = max(t.expiresAt, at) }
 
-// IsCampaignDue reports that this replica campaigns, or will unless a leader appears.
-func (r *Replica) IsCampaignDue() bool { return r.election.campaignTimer.isRunning() }
+// isCampaignDue reports that this replica campaigns, or will unless a leader appears.
+func (r *Replica) isCampaignDue() bool { return r.election.campaignTimer.isRunning() }
 
 // ballot is one round of pre-votes or votes.
 type ballot struct {
@@ -104,7 +104,7 @@ func (r *Replica) isIsolated() bool {
 func (r *Replica) tickElection() {
 	r.checkLeader()
 	switch {
-	case !r.IsCampaignDue():
+	case !r.isCampaignDue():
 	case r.env.DiskFailed || !r.HasData():
 		r.election.campaignTimer.stop()
 	case r.role != candidate && r.isIsolated():

@@ -58,7 +58,7 @@ func (r *Replica) advanceHandover() {
 		r.send(target.node, Message{Kind: Handover, Urgent: true, Position: r.log.last})
 		r.env.Counters.Handovers++
 		r.becomeFollower(target.node)
-		r.VerifyLeader()
+		r.verifyLeader()
 	}
 }
 

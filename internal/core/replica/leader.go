@@ -104,7 +104,7 @@ func (r *Replica) AdvanceCommit() {
 
 // hedgeWrites sends the uncommitted entries to every member once the fastest quorum is late.
 func (r *Replica) hedgeWrites() {
-	if r.leadership.broadcastIndex < r.log.last.Index && r.isCommitLate(r.GetHedgeDelay(quorum.Write)) {
+	if r.leadership.broadcastIndex < r.log.last.Index && r.isCommitLate(r.getHedgeDelay(quorum.Write)) {
 		r.leadership.broadcastIndex = r.log.last.Index
 		r.probeMembers(r.getPolicy().Fastest[quorum.Write] &^ r.members.collectAcknowledgements(r.leadership.timedIndex).Accepted)
 		r.env.Counters.Hedges++

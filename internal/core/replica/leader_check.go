@@ -19,7 +19,7 @@ func (r *Replica) acceptsCandidate(node quorum.NodeID) bool {
 	if r.leader == 0 || r.IsLeader() || !r.HasData() {
 		return !r.IsLeader()
 	}
-	return r.env.prefersToLeader(node, r.leader, r.IsCampaignDue())
+	return r.env.prefersToLeader(node, r.leader, r.isCampaignDue())
 }
 
 // checkLeader starts or cancels the election timer to match the leader's health.
@@ -28,17 +28,17 @@ func (r *Replica) checkLeader() {
 		return
 	}
 	if r.acceptsCandidate(r.env.Self) {
-		if !r.IsCampaignDue() {
+		if !r.isCampaignDue() {
 			r.election.campaignTimer.reset(r.env.Now + r.getCampaignDelay())
 		}
-	} else if r.IsCampaignDue() {
+	} else if r.isCampaignDue() {
 		r.becomeFollower(r.leader)
 		r.election.attemptCount = 0
-		r.VerifyLeader()
+		r.verifyLeader()
 	}
 	if r.recovery.recovering || r.IsChanging() || r.state.Tombstone.IsAfter(r.log.last) {
 		// A leader owes this replica more. If none sends it, the replica was removed and missed the notice.
-		r.VerifyLeader()
+		r.verifyLeader()
 	}
 	if r.election.leaderCheckAt != 0 && r.env.Now >= r.election.leaderCheckAt && r.leader != 0 {
 		r.election.leaderCheckAt = r.env.Now + retransmitInterval
@@ -46,8 +46,8 @@ func (r *Replica) checkLeader() {
 	}
 }
 
-// VerifyLeader makes a follower ask its leader for a sign of leadership, unless one arrives soon.
-func (r *Replica) VerifyLeader() {
+// verifyLeader makes a follower ask its leader for a sign of leadership, unless one arrives soon.
+func (r *Replica) verifyLeader() {
 	if r.election.leaderCheckAt == 0 {
 		r.election.leaderCheckAt = r.env.Now + leaderCheckDelay
 	}
@@ -73,25 +73,25 @@ func (r *Replica) forgetLeader(node quorum.NodeID) {
 }
 
 type commitRequests struct {
-	// lastSent is the term and index of the last RequestCommit.
+	// lastSent is the term and index of the last requestCommit.
 	lastSent Position
 	// hasWaiters is set while a member may have made one.
 	hasWaiters bool
 }
 
-// RequestCommit makes a follower ask its leader to report at once when index is committed. The commit index otherwise waits for the next append or tick.
-func (r *Replica) RequestCommit(index uint64) {
+// requestCommit makes a follower ask its leader to report at once when index is committed. The commit index otherwise waits for the next append or tick.
+func (r *Replica) requestCommit(index uint64) {
 	if r.IsLeader() || r.leader == 0 {
 		return
 	}
-	r.VerifyLeader()
+	r.verifyLeader()
 	if request := (Position{r.state.Term, index}); request != r.commitRequests.lastSent && r.env.FastTakeover {
 		r.commitRequests.lastSent = request
 		r.send(r.leader, Message{Kind: LeaderCheck, Urgent: true, Commit: index})
 	}
 }
 
-// notifyCommitWaiters answers the requests of RequestCommit.
+// notifyCommitWaiters answers the requests of requestCommit.
 func (r *Replica) notifyCommitWaiters() {
 	if !r.commitRequests.hasWaiters {
 		return

@@ -55,8 +55,8 @@ func (r *Replica) refreshPolicy() {
 // GetLatency returns the predicted time to gather a quorum.
 func (r *Replica) GetLatency(kind quorum.Kind) time.Duration { return r.getPolicy().Latency[kind] }
 
-// GetHedgeDelay returns the age at which a round is late.
-func (r *Replica) GetHedgeDelay(kind quorum.Kind) time.Duration {
+// getHedgeDelay returns the age at which a round is late.
+func (r *Replica) getHedgeDelay(kind quorum.Kind) time.Duration {
 	return minHedgeDelay + 2*r.GetLatency(kind)
 }
 
@@ -79,7 +79,7 @@ func (e *Env) isStalled(node quorum.NodeID) bool      { return e.Node.GetHealth(
 func (e *Env) isFitSuccessor(node quorum.NodeID) bool { return e.Node.GetHealth(node).IsFitSuccessor() }
 func (e *Env) getReadRank(node quorum.NodeID) int     { return e.Node.GetHealth(node).Rank[quorum.Read] }
 
-// These two are asked during a campaign, which must not compute a policy at each change of a verdict.
+// These two are asked also during a campaign, which must not compute a policy at each change of a verdict.
 
 func (e *Env) isDown(node quorum.NodeID) bool { return e.Node.GetHealth(node).Down }
 func (e *Env) isIsolated() bool               { return e.Node.GetHealth(e.Self).Isolated }

@@ -154,7 +154,7 @@ func (r *Replica) findReplicaAhead(round *readRound) (target quorum.NodeID) {
 // hedgeBarriers asks every voter once the fastest quorum is late, and repeats lost requests.
 func (r *Replica) hedgeBarriers() {
 	for _, round := range r.barriers.rounds {
-		if round.widenedAt == 0 && r.env.Now-round.sentAt >= r.GetHedgeDelay(quorum.Read) ||
+		if round.widenedAt == 0 && r.env.Now-round.sentAt >= r.getHedgeDelay(quorum.Read) ||
 			round.widenedAt != 0 && r.env.Now-round.widenedAt >= retransmitInterval {
 			round.widenedAt = r.env.Now
 			r.probeMembers(r.getPolicy().Fastest[quorum.Read] &^ r.collectPositions(round, Position{Term: math.MaxUint64}).Accepted)

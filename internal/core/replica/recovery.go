@@ -89,7 +89,7 @@ func (r *Replica) NoteConnectionReset(node quorum.NodeID) {
 	if member := r.members.findPeer(node); member != nil && r.IsLeader() {
 		member.retransmitAt, member.needsReply = 0, true
 	} else if r.leader == node || member != nil {
-		r.VerifyLeader()
+		r.verifyLeader()
 	}
 }
 

@@ -152,7 +152,7 @@ func (r *Replica) Tick() {
 
 // NeedsFastTick reports whether a round or an election is in flight.
 func (r *Replica) NeedsFastTick() bool {
-	return len(r.barriers.rounds) > 0 || r.IsCampaignDue() || r.takeover.poll.rpcID != 0 || r.takeover.request.from != 0 ||
+	return len(r.barriers.rounds) > 0 || r.isCampaignDue() || r.takeover.poll.rpcID != 0 || r.takeover.request.from != 0 ||
 		r.IsLeader() && r.log.commitIndex < r.log.last.Index
 }
 

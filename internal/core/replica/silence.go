@@ -94,7 +94,7 @@ func (m *membership) hasQuorum(env *Env, kind quorum.Kind, replies quorum.Replie
 // ListAwaitedVoters returns the silent voters if only they, or an operator's trust in the unverified disks, can complete a quorum.
 func (r *Replica) ListAwaitedVoters(kind quorum.Kind) (awaited []quorum.NodeID) {
 	// Only a replica that campaigns or waits for a commit has the members' current flags.
-	if r.env.RecoveryTimeout == 0 || !r.IsCampaignDue() && !r.isCommitLate(QueueTimeout) {
+	if r.env.RecoveryTimeout == 0 || !r.isCampaignDue() && !r.isCommitLate(QueueTimeout) {
 		return nil
 	}
 	var replies quorum.Replies

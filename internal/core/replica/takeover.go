@@ -71,32 +71,6 @@ func (r *Replica) GetSuccessor() quorum.NodeID {
 	return 0
 }
 
-// RouteToLeader tells a follower with a leader where to send a request that has needed that leader since the
-// given time. It returns 0 while the request should wait here. The caller repeats the call after each input and FastTick.
-func (r *Replica) RouteToLeader(since time.Duration) quorum.NodeID {
-	successor := r.takeover.successor
-	if successor == 0 || successor == r.leader {
-		return r.leader
-	}
-	state := r.env.Node.Probe(r.leader, since)
-	switch {
-	case state == ProbeAnswered:
-		r.takeover.poll = takeoverPoll{}
-		return r.leader
-	case successor != r.env.Self:
-		if state >= ProbeLate && r.env.isFitSuccessor(successor) {
-			r.remindSuccessor()
-			return successor
-		}
-		return r.leader
-	case !r.canTakeOver():
-		return r.leader
-	case state >= ProbeLate && r.takeover.poll.rpcID == 0:
-		r.startPoll()
-	}
-	return 0
-}
-
 // remindSuccessor precedes the requests that are passed to the successor. The leader may have stalled before it told that member.
 func (r *Replica) remindSuccessor() {
 	if r.env.Now >= r.takeover.remindAt {

@@ -18,7 +18,7 @@ func (r *Replica) handlePreVote(from quorum.NodeID, message *Message) {
 	if member := r.members.findPeer(from); r.IsLeader() && member != nil {
 		member.requestConfirmation(r.env.LastRPCID)
 	} else if !leaderless {
-		r.VerifyLeader()
+		r.verifyLeader()
 	}
 	if accepted && !r.election.yielded && r.HasData() && r.role != candidate &&
 		(r.role == follower || message.Position.IsAfter(position) || r.getPriority(from) > r.getPriority(r.env.Self)) {
@@ -34,7 +34,7 @@ func (r *Replica) handlePreVote(from quorum.NodeID, message *Message) {
 // outranksSuspect reports that this replica is healthy and campaigns with a log as good as a slow
 // competitor's. Electing the competitor would cost several slow round trips, and then a second election.
 func (r *Replica) outranksSuspect(competitor quorum.NodeID, competitorPosition Position) bool {
-	return r.IsCampaignDue() && r.election.attemptCount > 0 && r.env.Now-r.election.firstAttemptAt < suspectRefusalDuration+6*r.GetLatency(quorum.Write) &&
+	return r.isCampaignDue() && r.election.attemptCount > 0 && r.env.Now-r.election.firstAttemptAt < suspectRefusalDuration+6*r.GetLatency(quorum.Write) &&
 		!competitorPosition.IsAfter(r.log.last) && r.env.isSuspect(competitor) && !r.getPolicy().IsSelfSuspect && !r.isIsolated()
 }
 

@@ -133,14 +133,10 @@ func (s *Shard) expireReads() {
 
 // routeWaitingReads keeps a follower's reads from waiting for a stalled leader, which alone can settle their keys.
 func (s *Shard) routeWaitingReads() {
-	leader := s.GetLeader()
-	if len(s.waitingReads) == 0 || leader == 0 {
+	if len(s.waitingReads) == 0 || s.GetLeader() == 0 {
 		return
 	}
-	s.replica.RequestCommit(s.waitingReads[0].index)
-	// The leader may have answered a probe and stalled since.
-	since := max(s.waitingReads[0].receivedAt, s.env.Now-s.replica.GetHedgeDelay(quorum.Write))
-	if target := s.replica.RouteToLeader(since); target != 0 && target != leader {
+	if target := s.replica.RouteRead(s.waitingReads[0].index, s.waitingReads[0].receivedAt); target != 0 {
 		for _, read := range s.waitingReads {
 			s.redirect(read.request, target)
 		}

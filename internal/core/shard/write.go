@@ -62,15 +62,14 @@ func (s *Shard) routeWrite(admitted request, body []byte) bool {
 
 // redirectWrite passes a write from a follower to its leader or the leader's successor, or returns false while a new leader may be imminent.
 func (s *Shard) redirectWrite(admitted request) bool {
-	switch leader, target := s.GetLeader(), s.replica.RouteToLeader(admitted.receivedAt); {
-	case target == 0 || target == leader && s.replica.IsCampaignDue() && s.env.Node.GetHealth(leader).Down && s.env.Now-admitted.receivedAt < replica.QueueTimeout/3:
+	switch target, isDown := s.replica.RouteWrite(admitted.receivedAt); {
+	case target == 0:
 		return false
-	case target == leader && s.env.Node.GetHealth(leader).Down:
+	case isDown:
 		// Other members may still reach the leader, but a client sent there would get no answer.
 		s.env.result = command.Result{Status: command.StatusUnavailable, Refusal: command.RefusalNoQuorum, Members: s.ListMembers(), Message: s.describeWriteShortfall()}
 		s.respond(admitted)
 	default:
-		s.replica.VerifyLeader()
 		s.redirect(admitted, target)
 	}
 	return true

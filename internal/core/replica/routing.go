@@ -1,0 +1,59 @@
+package replica
+
+// A follower with a leader decides here where its requests go. A target of 0 means that they
+// should wait, and the caller then repeats the call after each input and FastTick.
+
+import (
+	"time"
+
+	"bunting.example/wqkv/internal/core/quorum"
+)
+
+// RouteWrite returns the leader or its successor. isDown means that target is a leader that this node cannot reach, and that no election is imminent.
+func (r *Replica) RouteWrite(receivedAt time.Duration) (target quorum.NodeID, isDown bool) {
+	switch target = r.routeToLeader(receivedAt); {
+	case target == 0:
+		return 0, false
+	case target != r.leader || !r.env.isDown(target):
+		r.verifyLeader()
+		return target, false
+	case r.isCampaignDue() && r.env.Now-receivedAt < QueueTimeout/3:
+		return 0, false
+	}
+	return target, true
+}
+
+// RouteRead returns the successor of a stalled leader, for a read that waits for the commit of index. It asks the leader to report that commit.
+func (r *Replica) RouteRead(index uint64, receivedAt time.Duration) (target quorum.NodeID) {
+	r.requestCommit(index)
+	// The leader may have answered a probe and stalled since.
+	if target = r.routeToLeader(max(receivedAt, r.env.Now-r.getHedgeDelay(quorum.Write))); target == r.leader {
+		return 0
+	}
+	return target
+}
+
+// routeToLeader returns the target of a request that has needed the leader since the given time.
+func (r *Replica) routeToLeader(since time.Duration) quorum.NodeID {
+	successor := r.takeover.successor
+	if successor == 0 || successor == r.leader {
+		return r.leader
+	}
+	state := r.env.Node.Probe(r.leader, since)
+	switch {
+	case state == ProbeAnswered:
+		r.takeover.poll = takeoverPoll{}
+		return r.leader
+	case successor != r.env.Self:
+		if state >= ProbeLate && r.env.isFitSuccessor(successor) {
+			r.remindSuccessor()
+			return successor
+		}
+		return r.leader
+	case !r.canTakeOver():
+		return r.leader
+	case state >= ProbeLate && r.takeover.poll.rpcID == 0:
+		r.startPoll()
+	}
+	return 0
+}
