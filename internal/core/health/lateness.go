@@ -41,6 +41,8 @@ type linkLateness struct {
 	unreported time.Duration
 	// peak covers the inbound frames, with the time that they waited for this node.
 	peak latenessPeak
+	// spikeDelay is the highest delay that peak does not include yet.
+	spikeDelay time.Duration
 }
 
 // measureFrame returns the lateness of a frame with the sender's timestamp stamp.
@@ -48,9 +50,14 @@ func (l *linkLateness) measureFrame(stamp uint64, now time.Duration) time.Durati
 	delay, base := time.Duration(uint64(now)-stamp-l.origin), l.base.getMinimum()
 	if base == 0 || delay <= 0 || (delay-base).Abs() > maxReordering { // the first frame of a boot
 		l.origin, l.base = uint64(now)-stamp-uint64(maxLatency), minimumWindow{}
-		delay, base = maxLatency, maxLatency
+		delay, base, l.spikeDelay = maxLatency, maxLatency, 0
 	}
 	l.base.addSample(delay, now)
+	// A spike counts once it has fallen by half, so the onset of a constant delay is no noise.
+	if l.spikeDelay = max(l.spikeDelay, delay); 2*(delay-base) <= l.spikeDelay-base {
+		l.peak.addSample(l.spikeDelay - base)
+		l.spikeDelay = 0
+	}
 	return max(delay-base, 0)
 }
 
@@ -76,7 +83,7 @@ func (m *Monitor) NoteIteration(now, deadline time.Duration) {
 		loop.addSample(now - deadline)
 	}
 	// The bound keeps one pause from passing for a lasting backlog.
-	weight := float64(min(now-previousAt, maxQueueing)) / float64(tailInterval)
+	weight := float64(min(now-previousAt, maxExcess)) / float64(tailInterval)
 	if m.self.backlogShare *= 1 - weight; loop.backlogAt == previousAt {
 		m.self.backlogShare, deadline = m.self.backlogShare+weight, previousAt
 	}
@@ -91,7 +98,6 @@ func (m *Monitor) recordFrameLateness(link *linkLateness, stamp uint64, now time
 	if m.loop.highest > 0 { // otherwise the stall belongs to an earlier interval
 		m.loop.addSample(stall)
 	}
-	link.peak.addSample(lateness)
 	link.addSample(lateness - stall)
 	link.unreported = max(link.unreported, lateness-stall)
 }

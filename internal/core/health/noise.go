@@ -5,7 +5,7 @@ package health
 //
 // Invariants:
 //   - An update at most doubles a peak, so one stall excuses little, however long it is.
-//   - A node's own stalls raise its excused lateness only in proportion to its load, and by maxQueueing at most.
+//   - A node's own stalls raise its excused lateness only in proportion to its load or to the cell's noise, and by maxExcess at most.
 
 import (
 	"slices"
@@ -82,8 +82,13 @@ func (m *Monitor) GetExcusedLateness(node quorum.NodeID) time.Duration {
 
 // computeExcusedLateness includes this node's peak: a latency that it suffers too is no evidence against a peer.
 func (m *Monitor) computeExcusedLateness(node *nodeState) time.Duration {
-	queueing := scaleDuration(min(max(peakFactor*(node.peak-m.cellPeak), 0), maxQueueing), max(node.backlogShare, node.getBusyShare()))
-	return max(max(peakFactor*m.cellPeak+queueing, peakFactor*m.self.peak)-peakFactor*timerTolerance, 0)
+	excess := min(peakFactor*max(node.peak-m.cellPeak, 0), m.computeExcessLimit(max(node.backlogShare, node.getBusyShare())))
+	return max(max(peakFactor*m.cellPeak+excess, peakFactor*m.self.peak)-peakFactor*timerTolerance, 0)
+}
+
+// computeExcessLimit returns the lateness beyond the cell's that is no fault of a node with loadShare, from 0 to 1.
+func (m *Monitor) computeExcessLimit(loadShare float64) time.Duration {
+	return min(max(scaleDuration(maxExcess, loadShare), noiseSpread*(m.cellPeak-timerTolerance)), maxExcess)
 }
 
 // computeMargin widens the thresholds of the verdicts on node. Beside a backlog, the threads

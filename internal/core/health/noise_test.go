@@ -93,12 +93,37 @@ func TestEqualNoiseIsExcusedWhileItLasts(t *testing.T) {
 			for _, node := range r.Nodes {
 				*disturbances[cause](node) = healthtest.Disturbance{}
 			}
-			r.AdvanceTime(8 * time.Second)
+			r.AdvanceTime(20 * time.Second)
 			if _, highest := r.measureExcusedLateness(2, 1, time.Second); highest != 0 {
 				t.Errorf("node 2 excuses %v after the noise, expected 0", highest)
 			}
 		})
 	}
+}
+
+func TestOnsetOfAConstantDelayIsNoNoise(t *testing.T) {
+	r := startCluster(t)
+	for _, node := range r.Nodes {
+		node.SendDelay = 50 * ms
+	}
+	if _, highest := r.measureExcusedLateness(2, 1, 2*time.Second); highest != 0 {
+		t.Errorf("node 2 excuses %v, expected 0", highest)
+	}
+}
+
+func TestWeakerMachinesAreExcusedInANoisyCell(t *testing.T) {
+	r := startCluster(t)
+	r.FrameInterval = 2 * ms
+	for _, node := range r.Nodes {
+		node.Stalls = healthtest.Disturbance{Percent: 3, Duration: 5 * ms}
+	}
+	r.AdvanceTime(5 * time.Second)
+	r.Nodes[0].Stalls = healthtest.Disturbance{Percent: 5, Duration: 20 * ms}
+	r.AdvanceTime(3 * time.Second)
+	if lowest, _ := r.measureExcusedLateness(2, 1, time.Minute); lowest < 30*ms {
+		t.Errorf("node 2 excuses %v for stalls of up to 30 ms, expected at least that", lowest)
+	}
+	r.expectNoChanges()
 }
 
 func TestOnePauseOfAllNodesExcusesLittle(t *testing.T) {

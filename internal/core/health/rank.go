@@ -63,7 +63,7 @@ func (m *Monitor) RankPeers(forWrites bool, dst []quorum.NodeID) []quorum.NodeID
 func (m *Monitor) predictLatency(node *nodeState, forWrites bool) time.Duration {
 	link, now := &node.link, m.evaluatedAt
 	// A request that meets a stall waits for half of it on average.
-	latency := link.average + max(node.peak-peakFactor*m.cellPeak-timerTolerance, 0)/2
+	latency := link.average + max(node.peak-m.cellPeak, 0)/2
 	if wait := now - link.awaitedSince; link.unansweredCount >= overdueFrameCount && wait > 2*latency+overdueTolerance {
 		latency += wait
 	}

@@ -129,10 +129,10 @@ func (n *nodeState) hasKnownFault() bool { return n.verdict.State == Slow || n.v
 
 // findExcessLateness returns the late intervals of the levels at which history is worse than the peers'.
 func (m *Monitor) findExcessLateness(source tailSource, history *lateHistory, isFaulty bool) (late uint64) {
-	// A busy leader queues its own work, which is a matter for the placement of load.
-	excused := max(scaleDuration(maxQueueing, m.self.getBusyShare()), m.cellPeak)
+	// A backlog excuses nothing here: a node that is starved of CPU has one too.
+	excused := m.computeExcessLimit(m.self.getBusyShare())
 	if source == sourceFrames && m.hasStandingQueue() {
-		excused = max(excused, maxQueueing)
+		excused = maxExcess
 	}
 	for level := 1; level < levelCount; level++ {
 		intervals := history[level]
