@@ -134,7 +134,10 @@ func (s *Shard) abandonProposals() {
 
 // ExpireOutcomes proposes to forget the request outcomes before limitMs, if there are any.
 func (s *Shard) ExpireOutcomes(limitMs int64) {
-	if horizonMs, found := s.machine.getStore().FindExpiryHorizon(limitMs); found && s.replica.CanPropose() {
+	if !s.replica.CanPropose() {
+		return // a follower would first wait for its apply job
+	}
+	if horizonMs, found := s.machine.getStore().FindExpiryHorizon(limitMs); found {
 		expire := command.Command{Kind: command.Expire, HorizonMs: horizonMs}
 		s.replica.Propose(expire.AppendTo(nil))
 	}
