@@ -51,8 +51,8 @@ A small slice helps the light client and costs capacity, since a shard's round s
 | 1,024 | 8.2 to 9.4 | |
 | 1,024, before this work | 7.5 to 10.3 | |
 
-The slice is now 1,024 reads, and a write counts as four: 640 operations of `wallet`, or 256 writes. Capacity was preferred, so **with spread load on shared CPUs the light client's p99
-is about five times that at 80% load**, against a target of three. It is never refused.
+The slice is now 1,600 reads, and a write counts as four: 1,000 operations of `wallet`, or 400 writes. Capacity was preferred, so **with spread load on shared CPUs the light client's p99
+was about five times that at 80% load** with a slice of 1,024, against a target of three. It is never refused.
 
 ### The queue's limit: three versions
 
@@ -61,6 +61,20 @@ is about five times that at 80% load**, against a target of three. It is never r
 3. A decaying peak of the throughput, which only completions advance, needs no clock and no state per flow.
 
 Removing the node's own limit in step 3 was a wrong guess: the sources then debited 3.5 s of transfers before the first mark returned, and goodput fell to 25 to 37% under a timeout of 2 s.
+
+### A closed loop must not be refused
+
+With 16,384 operations in flight on a starved host (0.4 to 1.6 million/s), all of them gather at the slowest node. 8f30b3f refused none. Refusals in 5 s:
+
+| Change, each on top of the last | Runs |
+|---|---|
+| The third limit, at 200 ms | 3,438; 21,076 in 13 s |
+| 600 ms until the first refusal. The same limit in the node cut the first second of transfers to one account to 81%, so it keeps 200 ms | 0, 152, 1,300, 2,282, 4,363, 2,872, 0 |
+| A mark leaves at least 19 ms of the recent throughput. After a stall, one round trip has few results, and the window fell to 2 | 1,050, 824, 2,408, 0 |
+| A round trip adds the square root of the size instead of a sixteenth. The node's queue is fair among clients, not among one client's shards | 0, 0, 0, 0 |
+| A slice of 1,600 instead of 1,024 | 0, 0, 0, 0 |
+
+The host was less starved in the last two rows than in most runs above them, so the steps' separate gains are uncertain.
 
 ### No gain
 

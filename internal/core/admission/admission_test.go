@@ -13,17 +13,17 @@ func TestQueueLimitFollowsTheThroughputButNotAStall(t *testing.T) {
 		for end := now + duration; now < end; now += time.Millisecond {
 			throughput.AddCompletion(countPerMillisecond, now)
 		}
-		return throughput.GetQueueLimit()
+		return throughput.GetWeight(BurstDelay)
 	}
-	if limit := complete(100, time.Second); limit != 20000 {
-		t.Errorf("the limit is %d, expected the 20000 completions of two intervals", limit)
+	if limit := complete(100, time.Second); limit != 60000 {
+		t.Errorf("the limit is %d, expected the 60000 completions of six intervals", limit)
 	}
 	now += time.Second
-	if limit := complete(100, time.Millisecond); limit != 20000 {
-		t.Errorf("the limit after a stall is %d, expected 20000", limit)
+	if limit := complete(100, time.Millisecond); limit != 60000 {
+		t.Errorf("the limit after a stall is %d, expected 60000", limit)
 	}
-	if limit := complete(10, 2*time.Second); limit != 2000 {
-		t.Errorf("the limit at a tenth of the throughput is %d, expected 2000", limit)
+	if limit := complete(10, 2*time.Second); limit != 6000 {
+		t.Errorf("the limit at a tenth of the throughput is %d, expected 6000", limit)
 	}
 }
 
@@ -89,7 +89,7 @@ func TestWindowShrinksOncePerRoundTripAndReopens(t *testing.T) {
 	if size := fillWindow(&w, 2); size != 750 {
 		t.Errorf("the size is %d, expected three quarters of the 1000 results up to the first mark", size)
 	}
-	for range 10 * increaseDivisor {
+	for range 10 * 28 {
 		w.NoteResult(false, w.GetPosition(), 3)
 	}
 	if size := fillWindow(&w, 3); size != 760 {

@@ -5,10 +5,12 @@ import "time"
 const (
 	// Interval is the period over which throughput is measured.
 	Interval = 100 * time.Millisecond
-	// queuedIntervals bounds the wait in a queue. It exceeds a takeover, and drains within a second at 80% load.
-	queuedIntervals = 2
-	// minQueueLimit covers the random bursts of a shard with few requests per interval.
-	minQueueLimit = 16
+	// A router's queue takes BurstDelay of work, so that neither a failover nor a caller with many requests in flight
+	// is refused. While it refuses, it takes OverloadDelay, which drains within a second at 80% load.
+	BurstDelay    = 6 * Interval
+	OverloadDelay = 2 * Interval
+	// minIntervalWeight covers the random bursts of a shard with few requests per interval.
+	minIntervalWeight = 8
 )
 
 // Throughput is a decaying peak of the weight that a shard or a node serves per Interval. Only completions
@@ -26,7 +28,7 @@ func (t *Throughput) AddCompletion(weight int, now time.Duration) {
 	t.currentWeight += weight
 }
 
-// GetQueueLimit returns the weight that may wait for the shard. Refusing the excess on arrival tells its caller at once.
-func (t *Throughput) GetQueueLimit() int {
-	return max(queuedIntervals*max(t.peakWeight, t.currentWeight), minQueueLimit)
+// GetWeight returns what is served in duration.
+func (t *Throughput) GetWeight(duration time.Duration) int {
+	return int(time.Duration(max(t.peakWeight, t.currentWeight, minIntervalWeight)) * duration / Interval)
 }

@@ -10,10 +10,8 @@ const (
 	// maxWindowSize bounds what a change of leader makes a router resend. It exceeds the requests of
 	// one shard that a healthy router has in flight, also while they take a second.
 	maxWindowSize = 16 << 10
-	// A mark removes 1/decreaseDivisor of the window, and each round trip without one adds 1/increaseDivisor.
-	// The node's queue is fair, so the increase need not be additive.
+	// A mark removes 1/decreaseDivisor of the window.
 	decreaseDivisor = 4
-	increaseDivisor = 16
 	// After reopenDelay without a mark, the window doubles in every Interval. It exceeds a round trip under overload.
 	reopenDelay = 5 * Interval
 )
@@ -26,6 +24,7 @@ type Window struct {
 	increaseCredit    int
 	// position counts the results so far.
 	position, decreasedAt Position
+	results               Throughput
 	// isCongested is true while the latest result has a mark. The window doubles at doubleAt, unless another mark arrives.
 	isCongested bool
 	doubleAt    time.Duration
@@ -64,17 +63,20 @@ func (w *Window) ReleasePermit() { w.permitCount-- }
 // NoteResult adjusts the window by the result of an attempt that was sent at the position sentAt.
 func (w *Window) NoteResult(isCongested bool, sentAt Position, now time.Duration) {
 	w.position++
+	w.results.AddCompletion(1, now)
 	switch w.isCongested = isCongested; {
 	case isCongested:
 		// An attempt from before the last decrease says nothing about the current size.
 		if w.doubleAt = now + reopenDelay; sentAt >= w.decreasedAt {
 			// The results of one round trip measure what the shard takes. The requests in flight can be many times that.
-			size := min(int(w.position-sentAt), cmp.Or(w.size, maxWindowSize))
+			// After a stall it has few results, so the recent throughput counts too.
+			size := min(max(int(w.position-sentAt), w.results.GetWeight(TargetDelay)), cmp.Or(w.size, maxWindowSize))
 			w.setSize(size * (decreaseDivisor - 1) / decreaseDivisor)
 			w.decreasedAt = w.position
 		}
 	case w.size != 0:
-		if w.increaseCredit++; w.increaseCredit >= min(w.size, increaseDivisor) {
+		// A round trip adds the square root of the size. A fixed share would never let a small window catch up with a large one.
+		if w.increaseCredit++; w.increaseCredit*w.increaseCredit >= w.size {
 			w.increaseCredit = 0
 			w.setSize(w.size + 1)
 		}

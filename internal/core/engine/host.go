@@ -94,7 +94,7 @@ func DefaultOptions() Options {
 		MinLogBytes:            128 << 20,
 		RetainedLogBytes:       2 << 20,
 		RetainedLogBudgetBytes: 256 << 20,
-		MaxIterationWeight:     1024,
+		MaxIterationWeight:     1600,
 		MaxPendingRequests:     32 << 10,
 		MaxPendingBytes:        128 << 20,
 	}

@@ -77,7 +77,7 @@ func (e *Engine) Submit(request Request) {
 
 // getQueueLimit matters at the onset of an overload, and for clients that ignore the marks.
 func (e *Engine) getQueueLimit() int {
-	return min(max(e.queue.throughput.GetQueueLimit(), minQueuedIterations*e.options.MaxIterationWeight), maxQueueWeight)
+	return min(max(e.queue.throughput.GetWeight(admission.OverloadDelay), minQueuedIterations*e.options.MaxIterationWeight), maxQueueWeight)
 }
 
 // HasBacklog reports that requests are queued, so that the next iteration should start at once.

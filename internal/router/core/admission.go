@@ -19,6 +19,8 @@ type routeAdmission struct {
 	window     admission.Window
 	queue      admission.Queue[attemptID]
 	throughput admission.Throughput
+	// refusedAt is when the queue was last full.
+	refusedAt time.Duration
 	// isBacklogged is true while the route is in partition.backloggedRoutes.
 	isBacklogged bool
 	// weight is the sum of the weights of the unfinished operations.
@@ -61,11 +63,20 @@ func (r *route) mustQueue(now time.Duration) bool {
 	return !r.queue.IsEmpty() || !r.window.HasPermit(now)
 }
 
+// getQueueLimit returns the weight that may wait. Refusing the excess on arrival tells its caller at once.
+func (r *route) getQueueLimit(now time.Duration) int {
+	if now-r.refusedAt < admission.BurstDelay {
+		return r.throughput.GetWeight(admission.OverloadDelay)
+	}
+	return r.throughput.GetWeight(admission.BurstDelay)
+}
+
 // admit reserves weight for a new operation on shardRoute, or returns the cause of its refusal.
 func (r *Core) admit(shardRoute *route, flow admission.FlowID, kind command.Kind, weight int, now time.Duration) command.Refusal {
 	ownWeight := shardRoute.weight
 	if shardRoute.mustQueue(now) {
-		if !kind.IsSettling() && !shardRoute.queue.HasShare(flow, shardRoute.throughput.GetQueueLimit()) {
+		if !kind.IsSettling() && !shardRoute.queue.HasShare(flow, shardRoute.getQueueLimit(now)) {
+			shardRoute.refusedAt = now
 			return command.RefusalQueueFull
 		}
 		ownWeight = shardRoute.queue.GetFlowWeight(flow)
