@@ -75,6 +75,7 @@ func (e *Engine) reportShardChanges(hosted *hostedShard) {
 	if leader := hosted.GetLeader(); leader != 0 && leader != e.self {
 		hosted.followedLeader = leader
 	}
+	e.planner.RecordAppliedIndex(hosted.GetShard(), hosted.GetAppliedIndex())
 	if hosted.IsLeader() {
 		e.planner.RecordWork(hosted.GetShard(), hosted.work)
 	} else if hosted.isLed {

@@ -8,7 +8,9 @@ package planner
 
 import (
 	"fmt"
+	"slices"
 
+	"bunting.example/wqkv/internal/core/health"
 	"bunting.example/wqkv/internal/core/quorum"
 	"bunting.example/wqkv/internal/core/shardpolicy"
 )
@@ -45,31 +47,39 @@ func (s *shardPlan) acceptsLoad(m *member) bool {
 	return !s.load.exceedsMean(pressure, returnFactor) || pressure <= own.computePressure(0)
 }
 
-// attractsVotes reports that self, which may be nil, has led the shard for a while because it is too hot for a weaker member.
-func (s *shardPlan) attractsVotes(self, heaviest *member) bool {
-	return self != nil && s.now-s.state.leadingSince >= hotShardPersistence && s.isTooWeak(heaviest.id, s.state.workRate)
+// isFitForLoad admits a member on probation if the alternative is one that the shard would certainly overload.
+func (s *shardPlan) isFitForLoad(m *member) bool {
+	return m.class == classHealthy || m.verdict.State == health.Healthy &&
+		slices.ContainsFunc(s.members, func(other member) bool { return s.isTooWeak(other.id, m.id, s.state.workRate) })
 }
 
-// isTooWeak reports that node is weaker than this one, and that workRate alone would overload it.
-func (p *Planner) isTooWeak(node quorum.NodeID, workRate float64) bool {
+// attractsVotes reports that self, which may be nil, has led the shard for a while because it is too hot for a weaker member.
+func (s *shardPlan) attractsVotes(self, heaviest *member) bool {
+	return self != nil && s.now-s.state.leadingSince >= hotShardPersistence && s.isTooWeak(heaviest.id, s.self, s.state.workRate)
+}
+
+// isTooWeak reports that node is weaker than alternative, and that workRate alone would overload it.
+func (p *Planner) isTooWeak(node, alternative quorum.NodeID, workRate float64) bool {
 	if workRate < minPressure {
 		return false
 	}
 	capacity := p.describeLoad(node).capacity
-	return capacity > 0 && p.describeLoad(p.self).capacity >= strongerFactor*capacity && p.load.exceedsMean(workRate/capacity, overloadFactor)
+	return capacity > 0 && p.describeLoad(alternative).capacity >= strongerFactor*capacity && p.load.exceedsMean(workRate/capacity, overloadFactor)
 }
 
-// findAvoided returns the members that are too weak for a led shard. If there
+// findAvoided returns the members that are too weak for a shard. If there
 // are any, it adds the faulty and the distant members, which are no better.
 func (p *Planner) findAvoided(inputs *shardpolicy.Inputs) (avoided quorum.Set) {
-	state := p.shards[inputs.Shard]
-	if state == nil {
+	workRate := p.getWorkRate(inputs.Shard)
+	if workRate < minPressure {
 		return 0
 	}
 	nearest := unreachableLatency
 	for index, node := range inputs.Voters.Nodes {
-		if p.isTooWeak(node, state.workRate) {
-			avoided, nearest = avoided.With(index), min(nearest, inputs.Health[index].RoundTrip)
+		if slices.ContainsFunc(inputs.Voters.Nodes, func(other quorum.NodeID) bool { return p.isTooWeak(node, other, workRate) }) {
+			if avoided = avoided.With(index); node != p.self {
+				nearest = min(nearest, inputs.Health[index].RoundTrip)
+			}
 		}
 	}
 	for index, node := range inputs.Voters.Nodes {
@@ -99,7 +109,7 @@ func (s *shardPlan) planLoadHandover() Action {
 		m := &s.members[index]
 		target := s.describeLoad(m.id)
 		helps := target.capacity >= strongerFactor*own.capacity || own.busyPercent >= minBusyPercent && target.busyPercent < saturatedPercent
-		if m == self || target.capacity == 0 || !helps || m.votes == 0 || m.class != classHealthy || !m.ready || !m.isEligible || !leaveTolerance.acceptsLatency(m.latency, self.latency) {
+		if m == self || target.capacity == 0 || !helps || m.votes == 0 || !s.isFitForLoad(m) || !m.ready || !m.isEligible || !leaveTolerance.acceptsLatency(m.latency, self.latency) {
 			continue
 		}
 		if pressure := target.computePressure(s.state.workRate); pressure < bestPressure {

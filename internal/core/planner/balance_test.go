@@ -136,3 +136,18 @@ func TestSaturatedNodeShedsLeaders(t *testing.T) {
 	s.expectAtMost("handovers", 2, getHandoverCount)
 	s.expectAtMost("reweights", 0, getReweightCount)
 }
+
+func TestHotShardPrefersProbationToOverload(t *testing.T) {
+	s := startLoadedCell(t, 6, [3]int{1, 3, 7})
+	hot := s.listShardsLedAt(1)[0]
+	for _, node := range s.Nodes[6:] {
+		node.Paused = true
+		s.runFor(time.Second)
+		node.Paused = false
+		s.runFor(time.Second)
+	}
+	hot.workRate += 2 * hotWorkRate
+	if s.runFor(5 * time.Second); s.getLeaderCapacity(hot) != 7 {
+		t.Errorf("leader of capacity %d while the strong nodes are on probation, expected 7", s.getLeaderCapacity(hot))
+	}
+}

@@ -22,7 +22,7 @@ func findFastestQuorum(inputs *shardpolicy.Inputs, policy *shardpolicy.Policy, k
 		switch {
 		case health.Stalled:
 			return health.Rank[kind] + math.MaxInt32
-		case policy.Avoided.Has(index):
+		case policy.Avoided.Has(index) && index != inputs.SelfIndex:
 			return health.Rank[kind] + math.MaxInt16
 		}
 		return health.Rank[kind]

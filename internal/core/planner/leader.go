@@ -28,7 +28,7 @@ func (s *shardPlan) planHandover(cause trigger, reason string) Action {
 	}
 	for _, isSuitable := range []func(*member) bool{
 		func(m *member) bool { return m.class == classHealthy && m.intended && s.acceptsLoad(m) },
-		func(m *member) bool { return m.class == classHealthy && m.intended },
+		func(m *member) bool { return s.isFitForLoad(m) && m.intended },
 		func(m *member) bool { return m.verdict.State == health.Healthy && m.isActive() },
 	} {
 		if target := s.selectLeader(func(m *member) bool { return m.id != s.self && m.ready && m.votes > 0 && isSuitable(m) }); target != nil {

@@ -41,6 +41,7 @@ type loadTracker struct {
 	measuredAt    time.Duration
 	// working lists the led shards that had work in the last two measurements.
 	working       []*shardState
+	logs          map[quorum.ShardID]logProgress
 	expectedMoves []expectedMove
 	meanPressure  float64
 	// overloadedSince is zero unless this node's pressure is far above the mean.
@@ -63,6 +64,34 @@ func (p *Planner) RecordWork(id quorum.ShardID, work int) {
 	}
 }
 
+// logProgress measures a shard's writes on any replica, so that a hot shard is known to be hot across a change of leader.
+type logProgress struct {
+	index      uint64
+	measuredAt time.Duration
+	workRate   float64
+}
+
+// RecordAppliedIndex notes the progress of a local replica, leader or not.
+func (p *Planner) RecordAppliedIndex(id quorum.ShardID, index uint64) {
+	previous, isKnown := p.load.logs[id]
+	if elapsed := p.now - previous.measuredAt; !isKnown || index < previous.index {
+		p.load.logs[id] = logProgress{index: index, measuredAt: p.now}
+	} else if elapsed >= loadInterval {
+		p.load.logs[id] = logProgress{index, p.now, WriteWork * float64(index-previous.index) / elapsed.Seconds()}
+	}
+}
+
+// getWorkRate returns the work of a led shard, or the part of it that the log shows.
+func (p *Planner) getWorkRate(id quorum.ShardID) float64 {
+	if state := p.shards[id]; state != nil {
+		return state.workRate
+	}
+	if progress := p.load.logs[id]; p.now-progress.measuredAt < loadReportDelay {
+		return progress.workRate
+	}
+	return 0
+}
+
 func (l *loadTracker) expectMove(to quorum.NodeID, state *shardState, now time.Duration) {
 	if state.workRate > 0 {
 		l.expectedMoves = append(l.expectedMoves, expectedMove{to, state.workRate, now + loadReportDelay})
@@ -81,9 +110,15 @@ func (p *Planner) measureLoad() {
 	total := 0.0
 	for _, state := range load.working {
 		// The rate covers two intervals, or one for a shard that this node has just begun to lead.
+		// Until a whole interval has passed, it is at least the rate under the previous leader.
 		latest := float64(state.work) / min(elapsed, max(p.now-state.leadingSince, loadInterval/2)).Seconds()
-		if state.workRate = (latest + state.latestWorkRate) / 2; p.now-state.leadingSince < 2*loadInterval {
+		switch ledDuration := p.now - state.leadingSince; {
+		case ledDuration < loadInterval:
+			state.workRate = max(state.workRate, latest)
+		case ledDuration < 2*loadInterval:
 			state.workRate = latest
+		default:
+			state.workRate = (latest + state.latestWorkRate) / 2
 		}
 		state.work, state.latestWorkRate, total = 0, latest, total+state.workRate
 	}

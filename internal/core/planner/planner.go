@@ -132,7 +132,7 @@ func New(self quorum.NodeID, mechanisms Mechanisms, monitor *health.Monitor) *Pl
 	return &Planner{
 		self: self, mechanisms: mechanisms, monitor: monitor,
 		survey: latencySurvey{clientRoundTrips: map[quorum.NodeID]time.Duration{}},
-		load:   loadTracker{capacityShare: 1, own: health.Load{FreeBytes: math.MaxInt64}},
+		load:   loadTracker{capacityShare: 1, logs: map[quorum.ShardID]logProgress{}, own: health.Load{FreeBytes: math.MaxInt64}},
 		shards: map[quorum.ShardID]*shardState{}, histories: map[quorum.ShardID]changeHistory{},
 	}
 }
@@ -188,8 +188,10 @@ func (p *Planner) Plan(shard *ShardView) Action {
 	}
 	state := p.shards[shard.ID]
 	if state == nil {
-		state = &shardState{leadingSince: p.now, firstEpoch: shard.Table.Epoch}
-		p.shards[shard.ID] = state
+		state = &shardState{leadingSince: p.now, firstEpoch: shard.Table.Epoch, workRate: p.getWorkRate(shard.ID)}
+		if p.shards[shard.ID] = state; state.workRate > 0 {
+			p.load.working = append(p.load.working, state)
+		}
 	}
 	inputs := planInputs{epoch: shard.Table.Epoch, healthGeneration: p.monitor.GetGeneration(), clusterMap: p.clusterMap, eligible: shard.Policy.Eligible}
 	for index, ready := range shard.Ready {

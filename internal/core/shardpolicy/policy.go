@@ -70,7 +70,7 @@ type Policy struct {
 	// Receivers are sent the log: the members that are not Down, without
 	// those at a resource limit, except voters while the others lack a write quorum.
 	Receivers quorum.Set
-	// Avoided members come last in the eager quorum and as successors. It is empty except on the leader of a hot shard.
+	// Avoided members come last in the eager quorum and as successors. It is empty except for a hot shard.
 	Avoided quorum.Set
 	// Responsive are the receivers that have not stalled.
 	Responsive quorum.Set

@@ -60,7 +60,15 @@ func (c *cluster) createCPUPools() {
 }
 
 func (p *process) chargeCPU(cost time.Duration, count int) {
-	p.remainingWork += cost * time.Duration(count)
+	p.remainingWork += cost * time.Duration(count) / time.Duration(p.countCores())
+}
+
+// countCores returns the factor by which the node is faster than one CPU.
+func (n *node) countCores() int {
+	if counts := n.cluster.coreCounts; n.index < len(counts) {
+		return counts[n.index]
+	}
+	return 1
 }
 
 // emit runs output at the end of the current iteration, or now if there is none.

@@ -39,6 +39,7 @@ type node struct {
 func (n *node) describe() placement.Node {
 	return placement.Node{
 		Name: n.name, Address: n.name + ":1", Zone: fmt.Sprintf("z%d", n.index%n.cluster.zoneCount), InitBootID: n.process.bootID,
+		Capacity: 2*n.countCores() - 1,
 	}
 }
 
