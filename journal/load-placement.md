@@ -45,3 +45,28 @@ return must stay under 1.4. Both are reasoned, not tuned: the hottest shards of 
 The move removes the bad runs and gains nothing in the good ones: on loopback one CPU nearly copes. The hot key stays about 3 ms slower than other writes, which misses the target.
 Both builds had 280 to 610 elections per run with no fault, and the three keys that ended on a weak node had probably been taken over by it. Members that a hot shard would overload now come last in its
 eager quorum and as successors. After that, 40 of 42 keys ended on a 4-CPU leader, on a host so starved that no latency from it is usable.
+
+## The merchant among reweights, pauses and zone cuts
+
+At 300 nodes the hot key's p99 was 438 and 342 ms in two phases, against 81 and 73 for other writes. The simulator reproduces it: nine nodes of 1, 2 and 4 cores in three zones, 22,500 operations/s,
+5,000 `Add`s/s on one key, and costs at which a 1-core node cannot lead that key. Its votes are set at random every 100 ms. Then the three strong nodes pause for 1 s in turn, every 3 s, and then a zone is cut off.
+
+Under reweights alone, every bad run had a 1-core leader. There were two causes:
+
+- Only the leader knew the shard's work. A leader that loses its votes hands over at once, and one that had not measured yet took any member. Every replica now reads the write rate from its log.
+- With the strong nodes on probation, a 1-core leader kept the shard for good. A member on probation is now a target if the shard would overload another.
+
+| 16 seeds; the hot key's p99 in ms, median and worst (samples of 100 ms with a 1-core leader) | Reweights | With pauses | Zone cut, after 3 s |
+|---|---|---|---|
+| Before | 56, 347 (15) | 327, 1,200 (83) | 24, 1,126 (30) |
+| The rate from the log | 35, 37 (0) | 210, 1,161 (66) | 24, 495 (5) |
+| And targets on probation (chosen) | 35, 37 (0) | 350, 932 (45) | 24, 182 (0) |
+| Any overloaded node may shed to nodes on probation | 35, 37 (0) | 158, 1,080 (39) | 26, 35 (0) |
+
+The last variant had a 1-core leader in 20 samples at the onset of the cut, where the chosen one had none. A weak leader that hands an inherited hot shard on at once gained nothing in 12 seeds (29 samples against 34).
+
+**The target of 1.5 times the other writes is missed under reweights.** Other operations have 19 to 27 ms there. About once a second the forced table takes the leader's votes, and each handover delays writes by about 20 ms.
+With all strong nodes pausing, the cell itself is overloaded: in the two seeds that were traced, healthy strong nodes were judged slow, and the table or the verdicts left no strong leader. With one strong node that pauses every 5 s,
+9 of 12 seeds were within 1.5 times before and 8 after, and the worst has 101 ms. Three seconds into a zone cut, 16 of 16 are. A zone cut at this load overloads the cell in about one seed in twelve. A shard whose preferred leader is weak has three weak members, so without one zone every write waits for one of them.
+
+With no fault and no reweight, 12 runs of 8 s had 4 elections and no vote change, or 0.5 elections per second and 100 nodes. None of the four simulated overloads moved a vote.

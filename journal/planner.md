@@ -78,6 +78,8 @@ It still loses its vote, which lowers R, but only after 2 s: a delay of 800 ms l
 
 ## Four changes in 5 minutes, for any pattern
 
+[One damper](damping.md) has since replaced the probations and some of these exceptions.
+
 The earlier tests used fixed periods. By the probation's arithmetic, a node that fails again each time its vote returns gets 8 changes in 5 minutes, and slowness that rotates among the nodes more.
 Each replica now counts its shard's changes, and a change that another may have to follow needs room for both. This replaced the rule that a voter keeps its vote from its third fault on.
 
@@ -101,3 +103,13 @@ on a shared machine some round trip rose by 1 ms for one survey every few second
 
 A shard that had filled six nodes was copied to the others. Nodes now publish their free memory and disk, and a leader needs 1.5 times the shard's size beyond its own copies in flight.
 Several leaders can still choose one node, so a receiver also aborts snapshots above 90% of its memory limit. `TestShardThatFillsItsMembersIsNotCopied` fails without the first check.
+
+## Membership commands that never finished
+
+A property test draws zones, replica counts, full nodes, a dead node and a command, and runs whole engines. 45 of the first 153 cases failed, 40 of them by hanging. There were three causes:
+
+- **The zone rule judged transitions.** It applies from three zones on, so the first member in a third zone made a table worse than one that it did not apply to. It now binds a move only if both the present table and the intended one survive a zone's loss.
+- **Only the least useful member could leave.** If the policy needed its vote, as when the others were full and without votes, the shard kept 7 or 8 members. The next one is tried now.
+- **A substitute took a new node's join for a return,** and suppressed it for 5 minutes: 8 of 2,000 cases. A node that never had a fault is not returning.
+
+All 2,000 then pass. The other five failures were the test's: it counted full voters in the margin, although they receive no writes. A drain whose successor is dead or full can still wait, if no other node keeps the spread, and the command names that node.

@@ -57,7 +57,7 @@ and must keep its votes, so a group that is a whole zone is exempt up to 350 ms.
 A leader above 70% of its CPU is excused below 48 ms, and sheds load instead. If CPU use does not explain its queueing, as behind a capped NIC, nothing tells it
 from a node with late messages until its leaders have left. It then looked healthy, and they returned 15 times in 5 minutes, where the first release moved none. A second
 such fault now keeps them away for 5 minutes: one return, and no reweight. That is still more than none. `TestQueueingMovesNoLeader` had first been given a CPU figure, which hid this;
-`TestUnexplainedQueueingBouncesNoLeader` has its original workload.
+it has its original workload again, since [a standing queue is excused](damping.md) in place of that rule.
 
 ## On processes
 

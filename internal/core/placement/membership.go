@@ -222,7 +222,7 @@ func validateNode(node Node) error {
 func (m *Map) rebalance(previous *Map) (*Map, error) {
 	active := m.listActiveNodes()
 	if len(active) < m.ReplicaCount {
-		return nil, fmt.Errorf("the cluster would have %d active nodes, and %d replicas need at least %d", len(active), m.ReplicaCount, m.ReplicaCount)
+		return nil, fmt.Errorf("the cluster would have %d active nodes, and %d replicas need at least %d: add a node first, or replace this one", len(active), m.ReplicaCount, m.ReplicaCount)
 	}
 	cells := assignCells(m)
 	for cellIndex, shardIDs := range assignShards(m, cells) {

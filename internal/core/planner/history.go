@@ -7,7 +7,6 @@ package planner
 
 import (
 	"slices"
-	"time"
 
 	"bunting.example/wqkv/internal/core/damping"
 	"bunting.example/wqkv/internal/core/health"
@@ -21,26 +20,6 @@ type changeHistory struct {
 	table, leadership damping.Damper
 	// replaced lists the intended members that left for a fault. Any other missing member joins by an operator's move.
 	replaced []quorum.NodeID
-}
-
-// The values of Suppression.Change.
-const changeVotes, changeReplica, changeLeadership = "votes", "replica", "leadership"
-
-// Suppression is a change that waits for a shard's penalty to decay.
-type Suppression struct {
-	// Change is empty if nothing waits.
-	Change string
-	// Node would gain or lose that.
-	Node  quorum.NodeID
-	Until time.Duration
-}
-
-// GetSuppression returns what the last plan of a led shard has suppressed.
-func (p *Planner) GetSuppression(id quorum.ShardID) Suppression {
-	if state := p.shards[id]; state != nil {
-		return state.suppression
-	}
-	return Suppression{}
 }
 
 // GetReplacedMembers returns the intended members that left a shard for a fault. The caller must not modify the slice.
@@ -108,27 +87,6 @@ func (p *Planner) countMissedChanges(previous, next quorum.Table, intended []quo
 
 func (p *Planner) hadRecentFault(verdict health.Verdict) bool {
 	return verdict.FaultStart > 0 && p.now-verdict.FaultStart < damping.Window
-}
-
-// isJoinSuppressed applies only to a join that merely undoes a replacement. If a member is being emptied, an operator waits for it.
-func (s *shardPlan) isJoinSuppressed(joiner *member) bool {
-	isReturn := slices.Contains(s.history.replaced, joiner.id) && countMembers(s.members, (*member).isActive) == len(s.members)
-	return isReturn && s.isSuppressed(changeReplica, joiner.id, 1+countIf(s.hadRecentFault(joiner.verdict)))
-}
-
-// isSuppressed reports whether changeCount more changes of the table would exceed the limit, and then records change for operators.
-func (s *shardPlan) isSuppressed(change string, node quorum.NodeID, changeCount int) bool {
-	return s.suppressUntil(change, node, s.history.table.GetAdmissionTime(changeCount))
-}
-
-func (s *shardPlan) suppressUntil(change string, node quorum.NodeID, until time.Duration) bool {
-	if s.now >= until {
-		return false
-	}
-	if s.scheduleRecheck(recheckInterval); s.state.suppression.Change == "" {
-		s.state.suppression = Suppression{change, node, until}
-	}
-	return true
 }
 
 // areVotesFixed reports that the votes cannot move and then move back.

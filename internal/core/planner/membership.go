@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"bunting.example/wqkv/internal/core/health"
 	"bunting.example/wqkv/internal/core/quorum"
 )
 
@@ -75,15 +76,16 @@ func (s shardPlan) listMembersAfterJoin(joiner member, level priority) []member 
 
 // findMissingMember returns an intended member that is not in the table and may join now.
 func (s *shardPlan) findMissingMember(level priority) (member, bool) {
+	// An operator waits for a member that is being emptied, so no damping applies.
+	isDamped := countMembers(s.members, (*member).isActive) == len(s.members)
 	for _, id := range s.intended {
-		if s.now < s.state.joinAfter || findMember(s.members, id) != nil {
-			continue
-		}
 		missing := s.describeNode(id, s.intended)
-		if missing.class != classHealthy || !s.fitsOn(id) {
+		if s.now < s.state.joinAfter || findMember(s.members, id) != nil || missing.verdict.State != health.Healthy || isDamped && missing.verdict.Probation || !s.fitsOn(id) {
 			continue
 		}
-		if len(s.members) < len(s.intended) || s.canReplaceAny(&missing) && (level != optional || !s.isJoinSuppressed(&missing)) {
+		isReturn := isDamped && level == optional && missing.verdict.FaultStart > 0 && slices.Contains(s.history.replaced, id)
+		if len(s.members) < len(s.intended) ||
+			s.canReplaceAny(&missing) && (!isReturn || !s.isSuppressed(changeReplica, id, 1+countIf(s.hadRecentFault(missing.verdict)))) {
 			return missing, true
 		}
 	}
@@ -95,21 +97,29 @@ func (s *shardPlan) canReplaceAny(joiner *member) bool {
 	return countMembers(s.members, func(m *member) bool { return !m.intended && s.keepsSpread(m, joiner) }) > 0
 }
 
+// planLeave removes the least useful member that the policy can do without.
 func (s *shardPlan) planLeave() Action {
-	leaver := s.chooseLeaver()
-	if leaver == nil {
-		return Action{}
+	for rank, leaver := range s.listLeavers() {
+		if rank > 0 && leaver.votes == 0 && leaver.isFast() && !isCatchingUp(leaver) {
+			continue // it has just joined
+		}
+		remaining := slices.DeleteFunc(slices.Clone(s.members), func(m member) bool { return m.id == leaver.id })
+		s.designateNextLeader(remaining, leaver)
+		if table, _, _, found := s.findNextTable(remaining); found {
+			return s.planRemoval(leaver, table)
+		}
 	}
+	return Action{}
+}
+
+func (s *shardPlan) planRemoval(leaver *member, table quorum.Table) Action {
 	if leaver.id == s.self {
 		if action := s.planHandover(triggerMembership, leaver.describeStatus()); action.Kind != None {
 			s.budget.releaseJoinSlot(s.view.ID) // the copy is complete, and the next leader ends the move
 			return action
 		}
 	}
-	remaining := slices.DeleteFunc(slices.Clone(s.members), func(m member) bool { return m.id == leaver.id })
-	s.designateNextLeader(remaining, leaver)
-	table, _, _, found := s.findNextTable(remaining)
-	if !found || !s.admitAction(corrective) {
+	if !s.admitAction(corrective) {
 		return Action{}
 	}
 	if s.hasFailedDuringJoin(leaver) || isCatchingUp(leaver) {
@@ -146,29 +156,26 @@ func (s *shardPlan) hasFailedDuringJoin(m *member) bool {
 	return m.votes == 0 && m.class == classDown && m.verdict.Since >= s.now-s.view.TableAge
 }
 
-// chooseLeaver returns the member to remove, or nil while the joining member catches up.
-func (s *shardPlan) chooseLeaver() *member {
+// listLeavers returns the members that may leave, the least useful first, or none while the joining member catches up.
+func (s *shardPlan) listLeavers() (leavers []*member) {
 	isWaiting := countMembers(s.members, isCatchingUp) > 0
 	if isWaiting && s.view.TableAge < joinTimeout {
 		return nil
 	}
-	var leaver *member
-	var leaverKey [8]int
+	isUnhealthy := func(m *member) bool { return !m.isFast() && (s.mechanisms.MoveReplicas || m.votes == 0) }
 	for index := range s.members {
-		m := &s.members[index]
-		isUnhealthy := !m.isFast() && (s.mechanisms.MoveReplicas || m.votes == 0)
-		if isWaiting && !isCatchingUp(m) || !isWaiting && m.intended && !isUnhealthy {
-			continue
-		}
-		// The highest key leaves. A failed join is cancelled before anything else.
-		key := [...]int{
-			countIf(s.hasFailedDuringJoin(m)), -s.countDomainExcess(m, nil),
-			countIf(isUnhealthy && m.class == classDown), countIf(!m.isActive()), countIf(isUnhealthy),
-			countIf(!m.intended), countIf(m.votes == 0), countIf(m.id != s.self),
-		}
-		if leaver == nil || slices.Compare(key[:], leaverKey[:]) > 0 {
-			leaver, leaverKey = m, key
+		if m := &s.members[index]; isCatchingUp(m) || !isWaiting && (!m.intended || isUnhealthy(m)) {
+			leavers = append(leavers, m)
 		}
 	}
-	return leaver
+	// A failed join is cancelled before anything else.
+	getKey := func(m *member) []int {
+		return []int{
+			countIf(s.hasFailedDuringJoin(m)), -s.countDomainExcess(m, nil),
+			countIf(isUnhealthy(m) && m.class == classDown), countIf(!m.isActive()), countIf(isUnhealthy(m)),
+			countIf(!m.intended), countIf(m.votes == 0), countIf(m.id != s.self),
+		}
+	}
+	slices.SortStableFunc(leavers, func(a, b *member) int { return slices.Compare(getKey(b), getKey(a)) })
+	return leavers
 }

@@ -226,3 +226,14 @@ func TestDrainOfSubstituteEndsDeferredReturn(t *testing.T) {
 	s.runFor(30 * time.Second)
 	s.expectAtMost("replicas on the drained node", 0, func(shard *modelShard) int { return countIf(shard.Table.FindMember(substitute) >= 0) })
 }
+
+func TestDrainDoesNotWaitForProbation(t *testing.T) {
+	s := startCell(t, 6, 1)
+	s.Nodes[0].Paused = true
+	s.runFor(time.Second)
+	s.Nodes[0].Paused = false
+	s.setMap(s.clusterMap.DrainNode("n2"))
+	if s.runFor(5 * time.Second); s.countReplicas(s.Nodes[1].ID) != 0 {
+		t.Errorf("the draining node has %d replicas, expected 0", s.countReplicas(s.Nodes[1].ID))
+	}
+}

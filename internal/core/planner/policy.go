@@ -81,6 +81,18 @@ func findCriticalZone(table quorum.Table, zones []string) int {
 	return critical
 }
 
+// survivesZoneLoss reports that W votes remain without any one zone, however few zones there are.
+func survivesZoneLoss(table quorum.Table, clusterMap *placement.Map) bool {
+	votesByZone := map[string]int{}
+	for _, entry := range table.Members {
+		zone := (&member{node: clusterMap.FindNode(entry.Node)}).getZone()
+		if votesByZone[zone] += entry.Votes; votesByZone[zone] > table.SumVotes()-table.WriteThreshold {
+			return false
+		}
+	}
+	return true
+}
+
 // chooseThresholds returns the table with the lowest W that gives minWriteCopies, and the lowest R for that W.
 func chooseThresholds(members []quorum.Member, minWriteCopies int) quorum.Table {
 	table := quorum.Table{Members: members}

@@ -59,6 +59,8 @@ type tableSearch struct {
 	members  []member
 	// weighted is false if votes must be equal regardless of health.
 	weighted bool
+	// ignoresZones suspends the zone rule.
+	ignoresZones bool
 }
 
 func (s *tableSearch) buildLimits() policy {
@@ -103,7 +105,7 @@ func (s *tableSearch) scoreTable(table quorum.Table, limits policy) score {
 	copies, margin := CountWriteCopies(table), ComputeFailureMargin(table)
 	result[copiesDeficit] = max(limits.minWriteCopies-copies, 0)
 	result[marginDeficit] = max(limits.failureMargin-margin, 0)
-	result[zoneViolation] = countIf(findCriticalZone(table, zones[:len(s.members)]) >= 0)
+	result[zoneViolation] = countIf(!s.ignoresZones && findCriticalZone(table, zones[:len(s.members)]) >= 0)
 	result[needsSlowVoter] = countIf(fastVotes < table.WriteThreshold)
 	result[totalVotes], result[heaviestVotes] = table.SumVotes(), maxVotes
 	if s.weighted {

@@ -37,8 +37,12 @@ type node struct {
 }
 
 func (n *node) describe() placement.Node {
+	zone := fmt.Sprintf("z%d", n.index%n.cluster.zoneCount)
+	if zones := n.cluster.zones; zones != "" {
+		zone = zones[n.index : n.index+1]
+	}
 	return placement.Node{
-		Name: n.name, Address: n.name + ":1", Zone: fmt.Sprintf("z%d", n.index%n.cluster.zoneCount), InitBootID: n.process.bootID,
+		Name: n.name, Address: n.name + ":1", Zone: zone, InitBootID: n.process.bootID,
 		Capacity: 2*n.countCores() - 1,
 	}
 }

@@ -29,6 +29,8 @@ type scenario struct {
 	costs       cpuCosts
 	// sharedCPUCount is zero if each node has its own CPU.
 	sharedCPUCount int
+	// zones, if set, has a letter for each node and overrides zoneCount.
+	zones string
 	// coreCounts, if set, gives the nodes different speeds and capacities.
 	coreCounts []int
 	// isOracleOff leaves the checks to the clients in load.go.

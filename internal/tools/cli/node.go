@@ -85,10 +85,10 @@ func addMembershipAction(command *cobra.Command, doneMessage string, call member
 					return "", err
 				}
 			}
-			if !response.GetDone() {
-				return fmt.Sprintf("%d shards have yet to leave the node", response.GetShardsRemaining()), nil
-			}
 			status, err := callAdmin(ctx, flags, wqkvv1connect.AdminClient.GetClusterStatus, &wqkvv1.GetClusterStatusRequest{IncludeShards: true})
+			if !response.GetDone() {
+				return fmt.Sprintf("%d shards have yet to leave the node%s", response.GetShardsRemaining(), describeBlockers(status, name)), err
+			}
 			return moves.describeRemaining(status, response.GetMapVersion()), err
 		}); err != nil {
 			return err

@@ -51,3 +51,14 @@ func TestMembershipChangeWaitsForNodeThatAdvertisesAnotherAddress(t *testing.T) 
 	}
 	requireSubstring(t, newMoveTracker([]string{"given:1"}).describeRemaining(status, 0), "1 shards are moving")
 }
+
+func TestRemovalNamesTheFaultySuccessor(t *testing.T) {
+	status := &wqkvv1.ClusterStatus{
+		Nodes:  []*wqkvv1.NodeSummary{{Name: "n1", Health: "down"}, {Name: "n2", Health: "healthy"}, {Name: "n3", Health: "down"}},
+		Shards: []*wqkvv1.ShardStatus{{IntendedMembers: []string{"n1", "n3"}, Members: []*wqkvv1.Member{{Node: "n2"}, {Node: "n3"}}}},
+	}
+	const expected = "; n1 should take replicas but is down: if this lasts, repair it or run 'wqkv node replace n1 ADDRESS'"
+	if actual := describeBlockers(status, "n2"); actual != expected {
+		t.Errorf("the blockers are %q, expected %q", actual, expected)
+	}
+}
