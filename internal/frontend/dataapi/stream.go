@@ -40,6 +40,8 @@ const (
 	initialResultBytes = 20 << 10
 	// maxStreamResponseBytes is well below the 4 MiB that gRPC libraries accept by default.
 	maxStreamResponseBytes = 256 << 10
+	// permitOperations take about as long to start as a full read of unary calls.
+	permitOperations = 512
 	// drainTimeout is the time for a caller to close its side. One that ignores the request stays this long on a slow node.
 	drainTimeout = 500 * time.Millisecond
 )
@@ -62,6 +64,7 @@ type operationStream struct {
 	// releaseUpload tells the port that the messages read so far use no more memory.
 	releaseUpload func()
 	hasWork       chan struct{}
+	permit        *h2server.IntakePermit
 	// requests are reused by the receiving goroutine. The index is that of streamMethods.
 	requests [len(streamMethods)]proto.Message
 
@@ -94,7 +97,7 @@ func (s *Service) buildStreamHandler(options connect.HandlerOption) http.Handler
 			hasWork: make(chan struct{}, 1), estimatedResultBytes: initialResultBytes,
 		}
 		if request.ProtoMajor == 2 { // connect refuses the others.
-			stream.releaseUpload = port.BeginStreamingUpload(writer, request)
+			stream.releaseUpload, stream.permit = port.BeginStreamingUpload(writer, request), h2server.NewIntakePermit(request.Context())
 		}
 		stream.hasCapacity.L, stream.meter.Account = &stream.mutex, bufferlimit.GetAccount(request.Context())
 		handler.ServeHTTP(writer, request.WithContext(context.WithValue(request.Context(), operationStreamKey{}, stream)))
@@ -167,10 +170,15 @@ func (s *operationStream) receiveOperations(callDeadline time.Time, call *bidiSt
 
 // startOperations waits for the window. It fails only with endError.
 func (s *operationStream) startOperations(operations [][]byte, deadline time.Time) error {
-	for _, operation := range operations {
+	defer s.permit.Release()
+	for index, operation := range operations {
+		if index%permitOperations == 0 {
+			s.permit.Release()
+		}
 		shareBytes := operationOverheadBytes + len(operation)
 		s.mutex.Lock()
 		for s.usedBytes >= windowBytes && s.endError == nil {
+			s.permit.Release()
 			s.hasCapacity.Wait()
 		}
 		err := s.endError
@@ -181,6 +189,7 @@ func (s *operationStream) startOperations(operations [][]byte, deadline time.Tim
 		if err != nil {
 			return err
 		}
+		s.permit.Acquire()
 		s.startOperation(operation, shareBytes, deadline)
 	}
 	return nil

@@ -44,6 +44,7 @@ func serveInput(t *testing.T, frames []byte) {
 		replies.Go(func() { call.Reply(response) })
 	}
 	server := &Server{
+		intake:     newIntakeGate(),
 		httpServer: &http.Server{ReadHeaderTimeout: time.Hour, ReadTimeout: time.Hour, IdleTimeout: time.Hour, MaxHeaderBytes: 8 << 10},
 		options: Options{
 			SelectUnary: func(request *http.Request) UnaryHandler {

@@ -62,6 +62,7 @@ func (c *connection) processFrame(frame http2.Frame, err error, isFirst bool) er
 	}
 	c.mutex.Unlock()
 	if call != nil {
+		c.permit.Acquire()
 		call.unaryHandler((*Call)(call), message)
 	}
 	return err

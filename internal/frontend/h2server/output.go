@@ -83,6 +83,7 @@ func (c *connection) writeOutput() {
 // waitForCapacity stops input while the peer does not read its output.
 func (c *connection) waitForCapacity() error {
 	for c.output.Len() >= maxOutputBytes && !c.isClosed {
+		c.permit.Release()
 		c.hasCapacity.Wait()
 	}
 	if c.isClosed {

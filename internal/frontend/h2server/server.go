@@ -33,6 +33,7 @@ type Server struct {
 	// ReadTimeout also bounds each write of a response. ConnContext applies if it is set.
 	httpServer *http.Server
 	options    Options
+	intake     intakeGate
 
 	mutex       sync.Mutex
 	connections map[*connection]struct{}
@@ -43,7 +44,7 @@ type Server struct {
 // Attach replaces the HTTP/2 server of httpServer, with and without TLS.
 // Call it after setting httpServer.Handler and before Serve.
 func Attach(httpServer *http.Server, options Options) *Server {
-	s := &Server{httpServer: httpServer, options: options, connections: map[*connection]struct{}{}}
+	s := &Server{httpServer: httpServer, options: options, intake: newIntakeGate(), connections: map[*connection]struct{}{}}
 	handler := httpServer.Handler
 	httpServer.Protocols = new(http.Protocols)
 	httpServer.Protocols.SetHTTP1(true)
