@@ -1,10 +1,11 @@
 // Package health judges a node and its peers from the headers of the frames that
 // they exchange. It is deterministic, reads no clock and is not safe for concurrent use.
 //
-// Down is a local observation: frames do not flow in one direction. Slow is a
+// Down is a local observation: frames do not flow in one direction (reachability.go). Slow is a
 // comparison with the other nodes, computed from latencies that all of them
 // report, so a slow link or a uniformly slow cell makes no node Slow. A constant
 // delay shows in minimum latencies (compare.go), and an intermittent one in the tail (tail.go).
+// Lateness that noise or load explains counts toward no verdict (noise.go).
 package health
 
 import (
@@ -214,10 +215,7 @@ func (m *Monitor) GetNetworkRoundTrip() time.Duration {
 			m.latencyScratch = append(m.latencyScratch, node.link.lowest)
 		}
 	}
-	if median := findQuantile(m.latencyScratch, 1, 2); median < maxLatency {
-		return median
-	}
-	return 0
+	return findMedian(m.latencyScratch)
 }
 
 // GetRecentFlush returns node's flush latency without transient noise, or false if it has not flushed recently.

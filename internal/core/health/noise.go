@@ -1,11 +1,11 @@
 package health
 
 // Some lateness is no fault: the noise that every node of the cell has, and the queueing of a node under load.
-// This file computes that excused lateness. Every timeout and margin of the detector grows with it.
+// This file computes that excused lateness. The stall timeout and the margin of every verdict grow with it.
 //
 // Invariants:
 //   - An update at most doubles a peak, so one stall excuses little, however long it is.
-//   - A node's own stalls raise its excused lateness only in proportion to its load or to the cell's noise, and by maxExcess at most.
+//   - A node's own stalls raise what its peers excuse only in proportion to its load or to the cell's noise, and by maxExcess at most.
 
 import (
 	"slices"
@@ -24,7 +24,7 @@ type latenessPeak struct {
 func (p *latenessPeak) addSample(lateness time.Duration) { p.highest = max(p.highest, lateness) }
 
 func (p *latenessPeak) update(decayFactor float64) time.Duration {
-	p.value = max(time.Duration(decayFactor*float64(p.value)), min(p.highest, 2*p.value+timerTolerance, maxPeak))
+	p.value = max(time.Duration(decayFactor*float64(p.value)), min(p.highest, 2*p.value+timerTolerance, maxExcess))
 	p.highest = 0
 	return p.value
 }
@@ -94,7 +94,7 @@ func (m *Monitor) computeExcessLimit(loadShare float64) time.Duration {
 // computeMargin widens the thresholds of the verdicts on node. Beside a backlog, the threads
 // that flush and send can wait for a CPU although the event loop is on time.
 func (m *Monitor) computeMargin(node *nodeState) time.Duration {
-	return max(min(m.computeExcusedLateness(node), maxMargin), scaleDuration(maxMargin, max(m.self.backlogShare, node.backlogShare)))
+	return max(m.computeExcusedLateness(node), scaleDuration(peakFactor*maxExcess, max(m.self.backlogShare, node.backlogShare)))
 }
 
 func scaleDuration(duration time.Duration, share float64) time.Duration {

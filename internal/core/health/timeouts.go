@@ -98,13 +98,11 @@ const (
 // Noise and load. journal/excused-lateness.md has the measurements.
 const (
 	peakDecayTime = 8 * time.Second
-	maxPeak       = 100 * time.Millisecond
 	// peakFactor times a peak is exceeded so rarely that a takeover may follow.
 	peakFactor = 3
 	// Among mixed machines, the weaker ones are late by up to noiseSpread times the median's lateness.
 	noiseSpread = 10
-	// maxExcess is the most lateness beyond the cell's that load or a weaker machine explains.
+	// maxExcess bounds a peak, and the lateness beyond the cell's that load or a weaker machine explains.
+	// A delay of 800 ms therefore remains a fault under any load.
 	maxExcess = 48 * time.Millisecond
-	// maxMargin leaves a delay of 800 ms a fault under any load.
-	maxMargin = 150 * time.Millisecond
 )
