@@ -40,12 +40,6 @@ type connection struct {
 
 // hijack takes the connection from net/http and registers it, unless the server is stopping.
 func (c *connection) hijack(writer http.ResponseWriter) bool {
-	s := c.server
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.isStopping {
-		return false
-	}
 	socket, buffered, err := http.NewResponseController(writer).Hijack()
 	if err != nil {
 		return false
@@ -59,9 +53,7 @@ func (c *connection) hijack(writer http.ResponseWriter) bool {
 		socket, unread, c.ctx = returned.unwrap()
 		c.input = append(c.input, unread...)
 	}
-	c.socket, c.account = socket, s.options.SelectBudget(c.tlsState).NewAccount(c.abort)
-	s.connections[c] = struct{}{}
-	s.running.Add(1)
+	c.socket, c.account = socket, c.server.options.SelectBudget(c.tlsState).NewAccount(c.abort)
 	return true
 }
 

@@ -10,9 +10,9 @@ import (
 	"crypto/tls"
 	"net"
 	"net/http"
-	"sync"
 
 	"bunting.example/wqkv/internal/base/bufferlimit"
+	"bunting.example/wqkv/internal/frontend/connset"
 )
 
 // attachRequestCount is how many requests a connection has before each attempt to take it over. One that
@@ -38,17 +38,14 @@ type Server struct {
 	httpServer *http.Server
 	options    Options
 
-	mutex       sync.Mutex
-	connections map[*connection]struct{}
-	isStopping  bool
-	running     sync.WaitGroup
+	connections connset.Set[*connection]
 }
 
 type requestCountKey struct{}
 
 // Attach wraps the Handler and the ConnContext of httpServer, which must both be set. Call it before Serve.
 func Attach(httpServer *http.Server, options Options) *Server {
-	s := &Server{httpServer: httpServer, options: options, connections: map[*connection]struct{}{}}
+	s := &Server{httpServer: httpServer, options: options}
 	handler, buildContext := httpServer.Handler, httpServer.ConnContext
 	httpServer.ConnContext = func(ctx context.Context, socket net.Conn) context.Context {
 		if returned, isReturned := socket.(interface{ getContext() context.Context }); isReturned {
@@ -78,43 +75,19 @@ func (s *Server) takeOver(writer http.ResponseWriter, request *http.Request) boo
 		return false
 	}
 	c := &connection{server: s, ctx: context.WithoutCancel(request.Context()), tlsState: request.TLS, routes: map[string]*route{}}
-	if !c.hijack(writer) {
+	if !s.connections.Add(c, func() bool { return c.hijack(writer) }) {
 		return false
 	}
-	defer func() {
-		s.mutex.Lock()
-		delete(s.connections, c)
-		s.mutex.Unlock()
-		s.running.Done()
-	}()
+	defer s.connections.Remove(c)
 	c.serve(first)
 	return true
 }
 
 // Shutdown closes the idle connections, and waits for the others to answer their request. Call http.Server.Shutdown too.
 func (s *Server) Shutdown(ctx context.Context) error {
-	s.stopConnections((*connection).beginShutdown)
-	drained := make(chan struct{})
-	go func() {
-		s.running.Wait()
-		close(drained)
-	}()
-	select {
-	case <-drained:
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
+	s.connections.Stop((*connection).beginShutdown)
+	return s.connections.Wait(ctx)
 }
 
 // Close closes the connections. Like http.Server.Close it does not wait for handlers.
-func (s *Server) Close() { s.stopConnections((*connection).abort) }
-
-func (s *Server) stopConnections(stop func(*connection)) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.isStopping = true
-	for c := range s.connections {
-		stop(c)
-	}
-}
+func (s *Server) Close() { s.connections.Stop((*connection).abort) }

@@ -260,7 +260,7 @@ func TestDrainRunsStreamsUntilThePeerHasSeenItsStart(t *testing.T) {
 	c := server.dialFrames(t)
 	c.sendCall(1, "/unary/Defer")
 	call := <-server.pendingCalls
-	server.stopConnections((*connection).beginDrain)
+	server.connections.Stop((*connection).beginDrain)
 	if lastStreamID := readNext[*http2.GoAwayFrame](c).LastStreamID; lastStreamID != maxStreamID {
 		t.Errorf("the first GOAWAY names stream %d, expected the highest ID", lastStreamID)
 	}

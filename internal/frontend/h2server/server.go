@@ -12,11 +12,11 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"sync"
 
 	"golang.org/x/net/http2"
 
 	"bunting.example/wqkv/internal/base/bufferlimit"
+	"bunting.example/wqkv/internal/frontend/connset"
 )
 
 // Options are the settings that an http.Server lacks. All are required.
@@ -35,16 +35,13 @@ type Server struct {
 	options    Options
 	intake     intakeGate
 
-	mutex       sync.Mutex
-	connections map[*connection]struct{}
-	isStopping  bool
-	running     sync.WaitGroup
+	connections connset.Set[*connection]
 }
 
 // Attach replaces the HTTP/2 server of httpServer, with and without TLS.
 // Call it after setting httpServer.Handler and before Serve.
 func Attach(httpServer *http.Server, options Options) *Server {
-	s := &Server{httpServer: httpServer, options: options, intake: newIntakeGate(), connections: map[*connection]struct{}{}}
+	s := &Server{httpServer: httpServer, options: options, intake: newIntakeGate()}
 	handler := httpServer.Handler
 	httpServer.Protocols = new(http.Protocols)
 	httpServer.Protocols.SetHTTP1(true)
@@ -61,48 +58,27 @@ func Attach(httpServer *http.Server, options Options) *Server {
 			s.serveConnection(socket, io.MultiReader(io.LimitReader(buffered, int64(buffered.Reader.Buffered())), socket), "SM\r\n\r\n", nil, handler)
 		}
 	})
-	httpServer.RegisterOnShutdown(func() { s.stopConnections((*connection).beginDrain) })
+	httpServer.RegisterOnShutdown(func() { s.connections.Stop((*connection).beginDrain) })
 	return s
 }
 
 func (s *Server) serveConnection(socket net.Conn, input io.Reader, preface string, tlsState *tls.ConnectionState, handler http.Handler) {
 	defer socket.Close()
 	c := newConnection(s, socket, tlsState, handler)
-	s.mutex.Lock()
-	if s.isStopping {
-		s.mutex.Unlock()
+	if !s.connections.Add(c, nil) {
 		return
 	}
-	s.connections[c] = struct{}{}
-	s.running.Add(1)
-	s.mutex.Unlock()
-	defer func() {
-		s.mutex.Lock()
-		delete(s.connections, c)
-		s.mutex.Unlock()
-		s.running.Done()
-	}()
+	defer s.connections.Remove(c)
 	c.serve(input, preface)
 }
 
 // DrainConnections tells the peers of the connections whose context isSelected accepts to reconnect. No request fails.
 func (s *Server) DrainConnections(isSelected func(context.Context) bool) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	for c := range s.connections {
+	s.connections.Visit(func(c *connection) {
 		if isSelected(c.ctx) {
 			c.beginDrain()
 		}
-	}
-}
-
-func (s *Server) stopConnections(stop func(*connection)) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.isStopping = true
-	for c := range s.connections {
-		stop(c)
-	}
+	})
 }
 
 // Shutdown is http.Server.Shutdown that also waits for the HTTP/2 requests in flight.
@@ -110,24 +86,14 @@ func (s *Server) Shutdown(ctx context.Context) error {
 	if err := s.httpServer.Shutdown(ctx); err != nil {
 		return err
 	}
-	s.stopConnections((*connection).beginDrain)
-	drained := make(chan struct{})
-	go func() {
-		s.running.Wait()
-		close(drained)
-	}()
-	select {
-	case <-drained:
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
+	s.connections.Stop((*connection).beginDrain)
+	return s.connections.Wait(ctx)
 }
 
 // Close is http.Server.Close that also closes the HTTP/2 connections.
 func (s *Server) Close() error {
-	s.stopConnections((*connection).abortLocking)
+	s.connections.Stop((*connection).abortLocking)
 	err := s.httpServer.Close()
-	s.running.Wait()
+	_ = s.connections.Wait(context.Background()) // only a context fails it
 	return err
 }
