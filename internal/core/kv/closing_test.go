@@ -91,3 +91,20 @@ func TestWholeCaptureKeepsItsFingerprintBeforeVersion3(t *testing.T) {
 	c.deliverTransfers()
 	c.expectOutcome(capture, "destination_not_found")
 }
+
+// A restore keeps no outcome of a request ID, and --ignore-future-request-ids leaves some above its fence.
+func TestResentHoldDoesNotOpenAgainAfterARestore(t *testing.T) {
+	for _, isVoided := range []bool{false, true} {
+		c, hold := newTestCluster(t, 1, map[string]int64{"a": 100, "b": 0}), buildTransfer("a", "b", 30, 5000)
+		hold.RequestID = command.NewRequestID()
+		first, expectedBalance := c.expectOutcome(hold, "applied"), "70"
+		if isVoided {
+			c.expectOutcome(deriveCommand(command.Void, hold, 0), "applied")
+			expectedBalance = "100"
+		}
+		c.shards[0].outcomes = outcomeTable{}
+		assertResult(t, c.execute(hold), first)
+		c.reloadShard(0)
+		c.expectValues("a", expectedBalance)
+	}
+}

@@ -29,6 +29,10 @@ func (s *Store) applyWriteOnce(request *command.Command, keyHash, version uint64
 		return
 	}
 	first, pending, found := s.findFirstOutcome(&digest)
+	// A restore keeps a hold without the outcome of its request ID. Replicas of protocol version 2 would open it again.
+	if !found && request.HoldTimeoutMs > 0 && digest.requestMs != retained && s.transit.stampMs != 0 {
+		first, pending, found = s.findFirstOutcome(&requestDigest{identity: digest.identity, requestMs: retained})
+	}
 	switch {
 	case !found && request.Kind == command.Transfer:
 		s.applyTransfer(request, digest, version, result)
