@@ -79,6 +79,7 @@ func measureOverload(r *run) error {
 	checkAtMost("refusal p99, ms", refusalMs, maxRefusalMs)
 	checkAtMost("timeouts and other failures", float64(heavy.sumOutcomes(0, lastSecond).countOtherFailures()), 0)
 	checkAtMost("normal latency after, s", recoverySeconds, 1)
+	checkRatio("p99 from 2 s after", getPercentileMs(heavy.sumOutcomes(surgeEnd+2, lastSecond).successMicros, 99), 1.5, getPercentileMs(base.successMicros, 99))
 	checkAtMost("light client's failures", float64(light.report.Failed), 0)
 	checkRatio("light client's write p99", lightMs, 3, lightBaseMs)
 	checkAtMost("verdicts", float64(verdictCount), 0)

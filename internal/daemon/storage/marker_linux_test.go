@@ -56,7 +56,11 @@ func TestMarkerFileIsRemovedIfItCannotBeUsed(t *testing.T) {
 		}
 		paths, _ := filepath.Glob(filepath.Join(directory, "*.flush"))
 		requireNoError(t, obstruct(paths[0]))
+		wasLinked := name == "locked" && first.IsLinked()
 		_, err = storage.OpenMarkerFile(directory, 1, 1)
+		if name == "locked" && (!wasLinked || first.IsLinked()) {
+			t.Errorf("IsLinked was %t and is %t, expected it to report the removal", wasLinked, first.IsLinked())
+		}
 		if _, statErr := os.Lstat(paths[0]); err == nil || !errors.Is(statErr, os.ErrNotExist) {
 			t.Errorf("%s: the error is %v, and that of Lstat %v; expected an error and a removal", name, err, statErr)
 		}

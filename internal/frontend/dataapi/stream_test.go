@@ -224,3 +224,25 @@ func FuzzParseOperation(f *testing.F) {
 		}
 	})
 }
+
+func FuzzStreamRequestMatchesGeneratedCode(f *testing.F) {
+	seed := mustMarshal(&wqkvv1.StreamRequest{
+		Operations: []*wqkvv1.StreamOperation{buildGetOperation(1<<63, "k"), buildAddOperation(0, "k")}, Timeout: durationpb.New(time.Second),
+	})
+	f.Add(seed)
+	f.Add(slices.Concat(seed, seed))
+	f.Add(seed[:len(seed)-1])
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		var message requestMessage
+		err := streamCodec{}.Unmarshal(encoded, &message)
+		actual, expected := &message.otherFields, new(wqkvv1.StreamRequest)
+		for _, operation := range message.operations {
+			decoded := new(wqkvv1.StreamOperation)
+			err, actual.Operations = errors.Join(err, proto.Unmarshal(operation, decoded)), append(actual.Operations, decoded)
+		}
+		expectedErr := proto.Unmarshal(encoded, expected)
+		if len(expected.Operations) <= maxMessageOperations && ((err == nil) != (expectedErr == nil) || err == nil && !proto.Equal(actual, expected)) {
+			t.Errorf("decoded {%v} with error %v, expected {%v} with error %v", actual, err, expected, expectedErr)
+		}
+	})
+}
