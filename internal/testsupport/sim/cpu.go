@@ -4,7 +4,12 @@ package sim
 // its work. Its frames, batch and answers leave only at its end, and later inputs wait for the next one.
 // The work of a node's other goroutines, such as apply jobs and its router, is charged to its iterations.
 
-import "time"
+import (
+	"cmp"
+	"time"
+
+	"bunting.example/wqkv/internal/core/engine"
+)
 
 const (
 	// timeSlice is how long an iteration keeps its CPU while others wait, as under Linux.
@@ -47,6 +52,9 @@ type cpuState struct {
 	outputs []func()
 	// busyTime is the CPU time since usageReportedAt.
 	busyTime, usageReportedAt time.Duration
+	// pacing counts from the starts of the latest iteration, and of the latest that read a request.
+	pacing               engine.Pacing
+	iterationAt, roundAt time.Duration
 }
 
 // createCPUPools gives each node a CPU of its own, unless they share sharedCPUCount.
@@ -127,6 +135,17 @@ func (p *process) reportUsage() {
 	now := p.cluster.now
 	if elapsed := now - max(p.usageReportedAt, p.startedAt); elapsed >= usageInterval {
 		p.engine.SetResources(uint8(min(100*p.busyTime/elapsed, 100)), 1<<40)
+		usedCores := float64(p.busyTime) / float64(elapsed)
+		cpuCount := cmp.Or(p.cluster.sharedCPUCount, 1)
+		p.pacing = p.engine.ComputePacing(engine.CPUUsage{CPUCount: cpuCount, ProcessCores: usedCores, GetMachineShare: func() float64 { return usedCores }})
 		p.busyTime, p.usageReportedAt = 0, now
 	}
+}
+
+// getPacing returns no pacing during a backlog, as package node does.
+func (p *process) getPacing() engine.Pacing {
+	if p.engine.HasBacklog() {
+		return engine.Pacing{}
+	}
+	return p.pacing
 }

@@ -52,7 +52,9 @@ func (p *process) readClock() engine.Time {
 	return engine.Time{Monotonic: now - p.startedAt + 1, UnixMs: startUnixMs + now.Milliseconds() + p.clockOffsetMs}
 }
 
-func (p *process) wake() { p.wakeAt = min(p.wakeAt, p.cluster.now+p.cluster.wakeLatency) }
+func (p *process) wake() {
+	p.wakeAt = min(p.wakeAt, max(p.cluster.now+p.cluster.wakeLatency, p.iterationAt+p.getPacing().Iteration))
+}
 
 // post runs call in the next iteration, if there is one.
 func (p *process) post(call func()) {
@@ -84,10 +86,11 @@ func (p *process) runIteration() {
 	}
 	p.readAttempts()
 	p.calls, p.frames = p.calls[:0], p.frames[:0]
-	p.wakeAt = max(p.startedAt+p.engine.Flush(), c.now+time.Microsecond)
+	deadline := p.startedAt + p.engine.Flush()
 	if len(p.unreadAttempts) > 0 {
-		p.wake()
+		deadline = min(deadline, p.roundAt+p.getPacing().Round)
 	}
+	p.iterationAt, p.wakeAt = c.now, max(deadline, c.now+max(p.getPacing().Iteration, time.Microsecond))
 	p.chargeCPU(c.costs.request, int(p.engine.CountStartedRequests()-startedCount))
 	p.observeReplicas()
 }
@@ -113,6 +116,10 @@ func (p *process) submit(submitted *attempt) {
 
 // readAttempts reads little from each client while the engine has a backlog, as package node does.
 func (p *process) readAttempts() {
+	if len(p.unreadAttempts) == 0 || p.cluster.now < p.roundAt+p.getPacing().Round {
+		return
+	}
+	p.roundAt = p.cluster.now
 	hasBacklog, readCounts := p.engine.HasBacklog(), map[engine.ClientID]int{}
 	p.unreadAttempts = slices.DeleteFunc(p.unreadAttempts, func(submitted *attempt) bool {
 		if readCounts[submitted.client]++; hasBacklog && readCounts[submitted.client] > max(p.cluster.options.MaxIterationWeight/2, 1) {
