@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
-# Runs `wqkv bench` against a temporary seven-node cluster, and adds the servers' CPU time
-# per operation, peak memory and disk use to its figures. Needs Linux and jq.
+# Runs `wqkv bench` against a temporary seven-node cluster, and adds the CPU time per operation of the
+# servers and of the client, and the servers' peak memory and disk use, to its figures. Needs Linux and jq.
 #
 #   [DEV_FLAGS=...] [AT_SECOND_30='command'] bench/run-local.sh WQKV_BINARY [bench flags]
 #
@@ -30,19 +30,22 @@ sample_cpu() {
   while read -r second rest; do
     [[ $second =~ ^[0-9]+s$ ]] || { [[ $second == *loading || $second == *verifying ]] || echo "$second $rest" >&2; continue; }
     sum_proc_fields stat '{sum += $14 + $15}' >>"$directory/cpu_ticks"
+    awk '{print $14 + $15}' "/proc/$(<"$directory/client_pid")/stat" >>"$directory/client_ticks" 2>/dev/null || true
     action=AT_SECOND_${second%s}
     [ -z "${!action:-}" ] || bash -c "${!action}" >&2 &
   done
 }
-{ "$WQKV" bench --json "$@" 2>&1 >"$directory/report.json" || true; } | sample_cpu
+{ (echo $BASHPID >"$directory/client_pid" && exec "$WQKV" bench --json "$@") 2>&1 >"$directory/report.json" || true; } | sample_cpu
 
 [ -z "${REPORT_FILE:-}" ] || cp "$directory/report.json" "$REPORT_FILE"
-jq -c --slurpfile ticks "$directory/cpu_ticks" --argjson ticks_per_second "$(getconf CLK_TCK)" \
+jq -c --slurpfile ticks "$directory/cpu_ticks" --slurpfile client_ticks "$directory/client_ticks" --argjson ticks_per_second "$(getconf CLK_TCK)" \
   --argjson memory_kib "$(sum_proc_fields status '/^VmHWM/ {sum += $2}')" --argjson disk_mib "$(du -sm "$directory" | cut -f1)" '
   def percentiles: if . then [.p50_ms, .p99_ms, .p999_ms] else null end;
-  (($ticks[-1] - $ticks[0]) / $ticks_per_second / ($ticks | length - 1)) as $cores
+  def count_cores: (.[-1] - .[0]) / $ticks_per_second / (length - 1);
+  ($ticks | count_cores) as $cores | (.ops_per_second + (.hot.ops_per_second // 0)) as $total_rate
   | {ops_per_second: (.ops_per_second | round), failed, verified, server_cores: ($cores * 100 | round / 100),
-     server_cpu_us_per_op: ($cores * 1e8 / (.ops_per_second + (.hot.ops_per_second // 0)) | round / 100),
+     server_cpu_us_per_op: ($cores * 1e8 / $total_rate | round / 100),
+     client_cpu_us_per_op: ($client_ticks | count_cores * 1e8 / $total_rate | round / 100),
      read_ms: (.read | percentiles), write_ms: (.write | percentiles), hot_ops_per_second: .hot.ops_per_second,
      hot_ms: (.hot | percentiles), peak_memory_mib: ($memory_kib / 1024 | round), $disk_mib}
   | del(.[] | nulls)' "$directory/report.json"
