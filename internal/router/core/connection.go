@@ -1,6 +1,7 @@
 package core
 
 import (
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -37,7 +38,7 @@ type Connection struct {
 	connectionHealth
 	pacer framePacer
 
-	mutex        spinMutex
+	mutex        sync.Mutex
 	pending      []byte
 	pendingCount int
 	isClosed     atomic.Bool // set under mutex

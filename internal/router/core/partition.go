@@ -2,6 +2,7 @@ package core
 
 import (
 	"math/rand/v2"
+	"sync"
 	"time"
 
 	"bunting.example/wqkv/internal/core/command"
@@ -41,7 +42,7 @@ func (id attemptID) getGeneration() uint32 {
 // partition contains the operations and routes of the shards with one remainder
 // modulo partitionCount. Its mutex guards all of them.
 type partition struct {
-	mutex            spinMutex
+	mutex            sync.Mutex
 	core             *Core
 	random           rand.PCG
 	index            uint64
