@@ -35,8 +35,6 @@ type generator struct {
 
 	conflictCount, resentCount, unresolvedCount atomic.Int64
 	hotSuccessCounts                            []atomic.Int64
-	failureMutex                                sync.Mutex
-	failureCounts                               map[string]int64
 	// hasErrors asks watchCredential for a check.
 	hasErrors atomic.Bool
 }
@@ -48,9 +46,9 @@ func newGenerator(ctx context.Context, config *Config, stores []Store, ledger *l
 		writeRanks:       newZipfSampler(config.KeyCount, writeExponent),
 		permutation:      newRankPermutation(config.KeyCount),
 		hotSuccessCounts: make([]atomic.Int64, len(config.HotStores)),
-		failureCounts:    map[string]int64{},
 	}
 	g.ctx, g.abort = context.WithCancelCause(ctx)
+	g.recorder.failureCounts = map[string]int64{}
 	g.recorder.start = start + config.WarmUp
 	g.recorder.end = g.recorder.start + config.Duration
 	g.operations.New = func() any { return newOperation(g) }
@@ -144,9 +142,7 @@ func (g *generator) reportSeconds() error {
 }
 
 func (g *generator) countFailures() (total int64) {
-	g.failureMutex.Lock()
-	defer g.failureMutex.Unlock()
-	for _, count := range g.failureCounts {
+	for _, count := range g.recorder.failureCounts {
 		total += count
 	}
 	return total

@@ -290,14 +290,8 @@ func (o *operation) record(now time.Duration, failure string) {
 		g.config.OnOutcome(outcome)
 		return
 	}
-	g.recorder.record(sample{o.class, o.intended, now, latency, failure == ""})
-	switch {
-	case o.intended < g.recorder.start:
-	case failure != "":
-		g.failureMutex.Lock()
-		g.failureCounts[failure]++
-		g.failureMutex.Unlock()
-	case o.isHot:
+	g.recorder.record(sample{o.class, o.intended, now, latency, failure})
+	if o.isHot && failure == "" && o.intended >= g.recorder.start {
 		g.hotSuccessCounts[o.sequence%len(g.hotSuccessCounts)].Add(1)
 	}
 }

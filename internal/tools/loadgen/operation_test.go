@@ -32,7 +32,7 @@ func TestConflictTimeoutIsAFailedOperation(t *testing.T) {
 	o.record(config.Timeout, failureTimeout)
 	g.recorder.collect(1)
 	summary := summarizeWindow(&config.Plan, g.recorder.timeline, 0, 1)
-	if g.failureCounts[FailureConflictTimeout] != 1 || summary.Failed != 1 || summary.Write.Succeeded != 0 || summary.Write.P50Ms < float64(config.Timeout.Milliseconds()) {
-		t.Errorf("the causes are %v and the summary is %+v, expected one failed write at the timeout", g.failureCounts, summary)
+	if g.recorder.failureCounts[FailureConflictTimeout] != 1 || summary.Failed != 1 || summary.Write.Succeeded != 0 || summary.Write.P50Ms < float64(config.Timeout.Milliseconds()) {
+		t.Errorf("the causes are %v and the summary is %+v, expected one failed write at the timeout", g.recorder.failureCounts, summary)
 	}
 }

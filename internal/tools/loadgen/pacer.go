@@ -78,7 +78,7 @@ func (p pacer) paceOperations() error {
 			}
 		}
 		if hasSlept || burstLength == pacerBurst {
-			g.recorder.record(sample{classSendDelay, intended, now, now - intended, true})
+			g.recorder.record(sample{classSendDelay, intended, now, now - intended, ""})
 			burstLength = 0
 		}
 		if excess := now - intended - maxDelay; maxDelay > 0 && excess > 0 {

@@ -84,6 +84,8 @@ type recorder struct {
 	start, end time.Duration
 	shards     [recorderShards]recorderShard
 	timeline   []Second
+	// failureCounts has the causes of the failures in timeline.
+	failureCounts map[string]int64
 	// localShards keeps a shard's cache lines on one processor.
 	localShards   sync.Pool
 	assignedCount atomic.Uint32
@@ -96,9 +98,10 @@ type recorderShard struct {
 }
 
 type pendingSecond struct {
-	second    int
-	counts    [classCount]Counts
-	latencies [classCount]*hdrhistogram.Histogram
+	second        int
+	counts        [classCount]Counts
+	latencies     [classCount]*hdrhistogram.Histogram
+	failureCounts map[string]int64
 }
 
 func (s *recorderShard) findSecond(sinceStart time.Duration) *pendingSecond {
@@ -108,7 +111,7 @@ func (s *recorderShard) findSecond(sinceStart time.Duration) *pendingSecond {
 			return pending
 		}
 	}
-	s.pending = append(s.pending, &pendingSecond{second: second})
+	s.pending = append(s.pending, &pendingSecond{second: second, failureCounts: map[string]int64{}})
 	return s.pending[len(s.pending)-1]
 }
 
@@ -117,7 +120,7 @@ type sample struct {
 	class               latencyClass
 	intended, completed time.Duration
 	latency             time.Duration
-	isSuccess           bool
+	failure             string // empty for a success
 }
 
 func (r *recorder) record(s sample) {
@@ -128,17 +131,18 @@ func (r *recorder) record(s sample) {
 	defer r.localShards.Put(shard)
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
-	if s.isSuccess && s.completed >= r.start && s.completed < r.end {
+	if s.failure == "" && s.completed >= r.start && s.completed < r.end {
 		shard.findSecond(s.completed - r.start).counts[s.class].Completed++
 	}
 	if s.intended < r.start {
 		return
 	}
 	pending := shard.findSecond(s.intended - r.start)
-	if s.isSuccess {
+	if s.failure == "" {
 		pending.counts[s.class].Succeeded++
 	} else {
 		pending.counts[s.class].Failed++
+		pending.failureCounts[s.failure]++
 	}
 	if pending.latencies[s.class] == nil {
 		pending.latencies[s.class] = hdrhistogram.New(1, maxLatencyMicros, significantDigits)
@@ -157,6 +161,9 @@ func (r *recorder) collect(secondCount int) {
 		shard.mutex.Unlock()
 		for _, pending := range drained {
 			r.timeline = extendTimeline(r.timeline, pending.second+1)
+			for cause, count := range pending.failureCounts {
+				r.failureCounts[cause] += count
+			}
 			for class, latencies := range pending.latencies {
 				measurement := &r.timeline[pending.second][class]
 				measurement.Counts.add(pending.counts[class])

@@ -56,7 +56,7 @@ func (g *generator) buildUnfinishedResult() *Result {
 
 func (g *generator) buildResult() *Result {
 	result := g.buildUnfinishedResult()
-	result.IsUnfinished, result.FailureCounts, result.Excluded, result.Histories = false, g.failureCounts, g.ledger.excluded, map[int]History{}
+	result.IsUnfinished, result.FailureCounts, result.Excluded, result.Histories = false, g.recorder.failureCounts, g.ledger.excluded, map[int]History{}
 	result.ConflictCount, result.ResentCount, result.UnresolvedCount = g.conflictCount.Load(), g.resentCount.Load(), g.unresolvedCount.Load()
 	for index := range g.hotSuccessCounts {
 		result.HotSuccessCounts = append(result.HotSuccessCounts, g.hotSuccessCounts[index].Load())
