@@ -115,3 +115,19 @@ func getQuantileMs(latencies []time.Duration, quantile float64) float64 {
 	slices.Sort(latencies)
 	return latencies[int(quantile*float64(len(latencies)-1))].Seconds() * 1000
 }
+
+// BenchmarkRefusal submits to a router that is at its limit, because no node answers.
+func BenchmarkRefusal(b *testing.B) {
+	f, keys := newFixture(b, Config{MaxInFlight: 64, Timeout: time.Hour}), buildKeys()
+	for _, node := range f.cluster.ListNodes() {
+		node.SetDelay(time.Hour)
+	}
+	b.ReportAllocs()
+	b.ResetTimer()
+	b.RunParallel(func(iterations *testing.PB) {
+		for request := new(command.Command); iterations.Next(); {
+			fillWalletRequest(request, keys)
+			f.router.Submit(f.router.FindShard(request.Key), request, time.Time{}, func(*command.Result) {})
+		}
+	})
+}
