@@ -154,8 +154,9 @@ func (l *ledger) recordPayment(call invocation, delta int64) {
 }
 
 func (l *ledger) recordAnswer(call invocation, version uint64, balance, delta int64) {
+	// Most reads return minVersion, and need not miss the cache for the key's state again.
 	known := &l.keys[call.index].version
-	for current := known.Load(); current < version && !known.CompareAndSwap(current, version); {
+	for current := call.minVersion; current < version && !known.CompareAndSwap(current, version); {
 		current = known.Load()
 	}
 	if history := l.histories[call.index]; history != nil {
