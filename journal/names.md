@@ -19,7 +19,7 @@ old word, because peers and dashboards depend on it. So does the path `/peer/pro
 
 ## The replica's interface
 
-`Replica` had 61 exported methods, and has 56. Two went with the compaction through a state's peak. Only a rejected `Put` without
+`Replica` had 62 exported methods, and has 57. Two went with the compaction through a state's peak. Only a rejected `Put` without
 `FlagSmallOutcome` made the state much larger than its log, and every node now sets that flag. The compaction never changed how an entry
 applies, and never ran during a replay, whose clock stands at 0. `RouteWrite` and `RouteRead` replace five methods that the shard called in a fixed order;
 the simulator's trace hashes of seeds 1 to 60 are the same before and after that merge.
