@@ -8,18 +8,6 @@ import (
 	"bunting.example/wqkv/internal/core/command"
 )
 
-// Causes of failure, apart from the names of error statuses.
-const (
-	failureTimeout = "timeout"
-	// FailureConflictTimeout is a compare-and-set that was answered promptly and lost every race until its timeout.
-	FailureConflictTimeout = "conflict_timeout"
-	// FailureOverflow is an operation that was never sent, because the generator was late or had too many in flight.
-	FailureOverflow    = "generator_overflow"
-	failureWrongAnswer = "wrong_answer"
-	failureBatchRead   = "batch_read_error"
-	failureUpdate      = "update_error"
-)
-
 // operation is one logical read or update: a pooled state machine driven by the store's callbacks.
 //
 // Invariants:
@@ -153,25 +141,6 @@ func (o *operation) handleResult(result *command.Result) {
 	}
 }
 
-// handleConflict backs off from the second conflict on. Immediate retries slow each other,
-// so that a key with a backlog would never catch up. Turns already order their callers.
-func (o *operation) handleConflict() {
-	g := o.generator
-	g.conflictCount.Add(1)
-	o.isUnknown = false
-	backoff := o.drawBackoff()
-	if o.retryCount == 1 || g.config.UsesTurns && o.class == classWrite {
-		o.continueWith(command.Get)
-		return
-	}
-	now := g.ledger.getTime()
-	o.longestStep = max(o.longestStep, now-o.call.time)
-	time.AfterFunc(min(backoff, o.getDeadline()-now), func() {
-		o.call.time = g.ledger.getTime() // the backoff is no step
-		o.continueWith(command.Get)
-	})
-}
-
 // drawBackoff returns a random delay below a limit that doubles with each call, from 1 ms to about 1 s.
 func (o *operation) drawBackoff() time.Duration {
 	limit := time.Millisecond << min(o.retryCount, 10)
@@ -190,34 +159,6 @@ func (o *operation) handleRead(result *command.Result) {
 		o.request.ExpectedVersion, o.request.ExpectedDigest = result.Version, command.ValueDigest{}
 		o.putBalance(balance + o.delta)
 	}
-}
-
-// handleBase accepts a stale value, which only makes the Put fail.
-func (o *operation) handleBase(result *command.Result) {
-	balance, isOwned := o.generator.config.parseValue(o.call.index, result.Value)
-	if !isOwned {
-		o.continueWith(command.Get) // a replica that lags may lack the key
-		return
-	}
-	o.request.SetBase(result.Value, true)
-	o.putBalance(balance + o.delta)
-}
-
-func (o *operation) putBalance(balance int64) {
-	o.balance, o.request.Value = balance, o.generator.config.appendValue(o.request.Value[:0], o.call.index, balance)
-	o.continueWith(command.Put)
-}
-
-// continueWith starts the next request of a compare-and-set, unless the timeout has elapsed.
-func (o *operation) continueWith(kind command.Kind) {
-	now := o.generator.ledger.getTime()
-	if now >= o.getDeadline() {
-		o.finish(failureTimeout)
-		return
-	}
-	o.longestStep = max(o.longestStep, now-o.call.time)
-	o.call = o.generator.ledger.beginInvocation(o.call.index, now)
-	o.submit(kind)
 }
 
 func (o *operation) handleError(status command.Status) {
@@ -252,47 +193,6 @@ func (o *operation) noteUnresolved() {
 	o.generator.ledger.unresolvedIndexes.Store(o.call.index, nil)
 	if o.payment.amount != 0 {
 		o.generator.ledger.unresolvedIndexes.Store(o.payment.destination.index, nil)
-	}
-}
-
-// isStarvedByConflicts reports that the timeout was used up by requests of at most a tenth of it each,
-// which only conflicts can cause. The deadline cuts the last one short, with a status that depends on the store.
-func (o *operation) isStarvedByConflicts(now time.Duration) bool {
-	longestStep := max(o.longestStep, now-o.call.time)
-	return o.payment.amount == 0 && longestStep <= o.generator.config.Timeout/10 && now+longestStep >= o.getDeadline()
-}
-
-// record counts the operation once. A failure enters the histogram at no less
-// than the timeout, so that quick refusals cannot improve a percentile.
-func (o *operation) record(now time.Duration, failure string) {
-	if o.isRecorded {
-		return
-	}
-	o.isRecorded = true
-	g, latency := o.generator, now-o.intended
-	if failure == "" && latency > g.config.Timeout {
-		failure = failureTimeout
-	}
-	if failure != "" {
-		if !g.hasErrors.Load() { // a store for each refusal would contend for the cache line
-			g.hasErrors.Store(true)
-		}
-		latency = max(latency, g.config.Timeout)
-		if failure != failureWrongAnswer && o.isStarvedByConflicts(now) {
-			failure = FailureConflictTimeout
-		}
-	}
-	if g.config.OnOutcome != nil {
-		outcome := Outcome{o.started - g.recorder.start, now - g.recorder.start, failure, o.class != classRead, -1}
-		if o.isHot {
-			outcome.HotClientIndex = o.sequence % len(g.config.HotStores)
-		}
-		g.config.OnOutcome(outcome)
-		return
-	}
-	g.recorder.record(sample{o.class, o.intended, now, latency, failure})
-	if o.isHot && failure == "" && o.intended >= g.recorder.start {
-		g.hotSuccessCounts[o.sequence%len(g.hotSuccessCounts)].Add(1)
 	}
 }
 
