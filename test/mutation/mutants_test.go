@@ -74,6 +74,11 @@ var mutants = []mutant{
 		testPackage: "core/engine", testName: "TestWitnessExposesRollbackWithoutLocalSign",
 	},
 	{
+		name: "late_witness_overrides_operator", file: "core/engine/engine.go",
+		original: "e.acceptDisk()", replacement: "e.TrustDisk()",
+		testPackage: "core/engine", testName: "TestLateWitnessDoesNotRestoreClearedMarks",
+	},
+	{
 		name: "no_request_deduplication", file: "core/kv/once.go",
 		original: "; stored != nil {", replacement: "; false {",
 		testPackage: "core/replica", testName: "TestRetriedWriteAppliesOnce",

@@ -125,7 +125,7 @@ func (e *Engine) BeginShutdown() { e.shuttingDown = true }
 // ClearLostState removes the lost-state marks, on an operator's word that the data is complete.
 func (e *Engine) ClearLostState() {
 	e.setLostState(false)
-	e.TrustDisk()
+	e.acceptDisk()
 }
 
 func (e *Engine) setLostState(lost bool) {

@@ -113,12 +113,17 @@ func (e *Engine) tickWitnesses() {
 			!slices.ContainsFunc(e.peerList, func(known *peer) bool { return !known.hasWitnessed })
 	}
 	if !e.witnesses.hasRaised && !slices.ContainsFunc(e.shardList, func(s *hostedShard) bool { return s.HasData() && s.IsRecovering() }) {
-		// Without this, a peer that is away now would later mark a replaced disk for its predecessor's number.
-		e.witnesses.hasRaised = true
-		e.witnesses.lastNumber = max(e.witnesses.lastNumber, uint64(max(e.now.UnixMs, 0))*1000)
-		e.log.needsWrite = e.log.needsWrite || len(e.shardList) > 0
-		e.TrustDisk()
+		e.acceptDisk()
 	}
+}
+
+// acceptDisk ends the comparison of the disk with the numbers of earlier processes, also for later starts. Otherwise a
+// witness that answers late would report a rollback that a recovery has repaired, or that an operator has accepted.
+func (e *Engine) acceptDisk() {
+	e.witnesses.hasRaised = true
+	e.witnesses.lastNumber = max(e.witnesses.lastNumber, uint64(max(e.now.UnixMs, 0))*1000)
+	e.log.needsWrite = e.log.needsWrite || len(e.shardList) > 0
+	e.TrustDisk()
 }
 
 // TrustDisk makes the disk verified, for this process and the next. It follows the recovery of

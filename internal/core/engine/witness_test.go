@@ -125,3 +125,32 @@ func TestReplacedDiskIsNotMarkedAgainByAbsentWitness(t *testing.T) {
 	c.Advance(settleDelay)
 	c.ExpectFlags(3, true, false)
 }
+
+// The witness has a newer copy than the others, and its reply arrives after the operator's command.
+func TestLateWitnessDoesNotRestoreClearedMarks(t *testing.T) {
+	for _, restartsAfterCommand := range []bool{false, true} {
+		c := startCluster(t)
+		others, copies := allNodes[:4], map[quorum.NodeID]*memfs.FS{}
+		c.Advance(settleDelay)
+		for _, id := range others {
+			copies[id] = c.copyDisk(id, memfs.AsCopy)
+		}
+		c.Put(1, "new")
+		c.Advance(settleDelay)
+		c.Partition(5)
+		c.crash(allNodes...)
+		c.replaceDisk(5, c.copyDisk(5, memfs.AsCopy))
+		for _, id := range others {
+			c.replaceDisk(id, copies[id])
+		}
+		for _, id := range allNodes {
+			c.nodes[id].engine.ClearLostState()
+		}
+		if restartsAfterCommand {
+			c.Advance(settleDelay / 2)
+			c.start(allNodes...)
+		}
+		c.Heal()
+		c.expectValue("new", allNodes...)
+	}
+}
