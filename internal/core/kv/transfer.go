@@ -23,8 +23,12 @@ import (
 	"bunting.example/wqkv/internal/core/quorum"
 )
 
-// maxShardTransfers bounds the memory of the unsettled transfers of one source shard, over all its links.
-const maxShardTransfers = 64 << 10
+const (
+	// maxShardTransfers bounds the memory of the unsettled transfers of one source shard, over all its links.
+	maxShardTransfers = 64 << 10
+	// reservedLinkTransfers are open to each link even above that, so that stalled links block no other.
+	reservedLinkTransfers = 256
+)
 
 // Transfer is an amount in transit. It is immutable.
 type Transfer struct {
@@ -167,6 +171,17 @@ func (s *Store) reportPending(pending *Transfer, relation Relation, result *comm
 	s.transit.reported, s.transit.reportedRelation = pending, relation
 }
 
+// getLinkLimit returns the length at which an outbox is full.
+func (t *transitState) getLinkLimit() int {
+	switch {
+	case t.totals.count < maxShardTransfers:
+		return command.MaxLinkTransfers
+	case t.stampMs == 0:
+		return 0
+	}
+	return reservedLinkTransfers
+}
+
 // admitTransfer reports whether the link to destination takes a transfer. A refusal is not an outcome, so a resend may succeed.
 func (s *Store) admitTransfer(destination quorum.ShardID, result *command.Result) bool {
 	switch link := getLinkEnd(&s.transit.outboxes, destination); {
@@ -174,7 +189,7 @@ func (s *Store) admitTransfer(destination quorum.ShardID, result *command.Result
 		*result = refuseDestination(destination, "disagrees with the shard of `from` after a rollback (see `wqkv status`)")
 	case link.isStalled:
 		*result = refuseDestination(destination, "is not answering")
-	case len(link.transfers) >= command.MaxLinkTransfers || s.transit.totals.count >= maxShardTransfers:
+	case len(link.transfers) >= s.transit.getLinkLimit():
 		setError(result, command.StatusExhausted, "too many transfers from the shard of `from` are in transit")
 		result.Refusal = command.RefusalTransitLimit
 	default:

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/core/quorum"
 )
 
 var maxBalanceText = strconv.FormatInt(math.MaxInt64, 10)
@@ -64,6 +65,34 @@ func TestTransitIsBounded(t *testing.T) {
 	}
 	c.deliverTransfers()
 	c.expectOutcome(excess, "transfer_pending")
+}
+
+func TestFullLinksLeaveAReserveFromVersion3(t *testing.T) {
+	const fullLinkCount = maxShardTransfers / command.MaxLinkTransfers
+	c := &testCluster{t: t}
+	for range fullLinkCount + 1 {
+		c.shards = append(c.shards, newTestShard())
+	}
+	c.putValue("a", "1000000")
+	transferCount := 0
+	expectTransfers := func(destination quorum.ShardID, count int, expected string) {
+		t.Helper()
+		to := "b"
+		for c.findShardID([]byte(to)) != destination {
+			to += "b"
+		}
+		for range count {
+			transferCount++
+			c.expectOutcome(withKey(fmt.Sprint(transferCount), buildTransfer("a", to, 1, 0)), expected)
+		}
+	}
+	for index := range quorum.ShardID(fullLinkCount) {
+		expectTransfers(index+1, command.MaxLinkTransfers, "transfer_pending")
+	}
+	expectTransfers(fullLinkCount+1, 1, "transit_limit")
+	c.stampShards()
+	expectTransfers(fullLinkCount+1, reservedLinkTransfers, "transfer_pending")
+	expectTransfers(fullLinkCount+1, 1, "transit_limit")
 }
 
 func TestLateOutcomeOutlivesRequestID(t *testing.T) {
