@@ -54,6 +54,9 @@ func (w *Window) setSize(size int) {
 	}
 }
 
+// CountPermits returns the number of requests in flight.
+func (w *Window) CountPermits() int { return w.permitCount }
+
 // AcquirePermit counts a request as in flight.
 func (w *Window) AcquirePermit() { w.permitCount++ }
 

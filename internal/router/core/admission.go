@@ -1,6 +1,6 @@
 package core
 
-// An operation sends only with a permit of its shard's window, and otherwise waits in the shard's queue, where no tick
+// An operation sends only with a permit of its lane's window, and otherwise waits in the lane's queue, where no tick
 // polls it. A shard that answers nothing is in an outage: its operations share one resend per
 // interval, and keep a permit only while they expect an answer, so that failing writes block no read.
 
@@ -12,15 +12,47 @@ import (
 	"bunting.example/wqkv/internal/core/command"
 )
 
-const queueFullMessage = "the key's shard is overloaded: the queue of requests for it is full"
+const (
+	queueFullMessage = "the key's shard is overloaded: the queue of requests for it is full"
+	// maxLatePermits keeps the resends of a full link's transfers from filling the queue of a new leader.
+	maxLatePermits = 1024
+)
 
-// routeAdmission is the admission state of one shard.
-type routeAdmission struct {
+// laneID separates operations, so that none waits for a permit whose holder waits for it, or for another shard.
+type laneID uint8
+
+const (
+	laneOrdinary laneID = iota
+	// laneCredit has the credits, which transfers and captures wait for.
+	laneCredit
+	// laneTurn has the callers that wait for a turn, and so for another's write.
+	laneTurn
+	// laneLate has the operations that have outlived a permit, such as transfers to a stopped shard.
+	laneLate
+	laneCount
+)
+
+func selectLane(request *command.Command) laneID {
+	switch {
+	case request.Kind == command.Credit:
+		return laneCredit
+	case request.Kind == command.Turn && request.TurnStep == command.TurnWait:
+		return laneTurn
+	}
+	return laneOrdinary
+}
+
+type lane struct {
 	window     admission.Window
 	queue      admission.Queue[attemptID]
 	throughput admission.Throughput
 	// refusedAt is when the queue was last full.
 	refusedAt time.Duration
+}
+
+// routeAdmission is the admission state of one shard.
+type routeAdmission struct {
+	lanes [laneCount]lane
 	// isBacklogged is true while the route is in partition.backloggedRoutes.
 	isBacklogged bool
 	// weight is the sum of the weights of the unfinished operations.
@@ -59,27 +91,35 @@ func selectFlow(caller CallerID, kind command.Kind) admission.FlowID {
 	return admission.FlowID(caller) << 1
 }
 
-func (r *route) mustQueue(now time.Duration) bool {
-	return !r.queue.IsEmpty() || !r.window.HasPermit(now)
+func (op *operation) getLane() *lane { return &op.route.lanes[op.laneID] }
+
+func (r *route) hasPermit(id laneID, now time.Duration) bool {
+	window := &r.lanes[id].window
+	return window.HasPermit(now) && (id != laneLate || window.CountPermits() < maxLatePermits)
+}
+
+func (r *route) mustQueue(id laneID, now time.Duration) bool {
+	return !r.lanes[id].queue.IsEmpty() || !r.hasPermit(id, now)
 }
 
 // getQueueLimit returns the weight that may wait. Refusing the excess on arrival tells its caller at once.
-func (r *route) getQueueLimit(now time.Duration) int {
-	if now-r.refusedAt < admission.BurstDelay {
-		return r.throughput.GetWeight(admission.OverloadDelay)
+func (l *lane) getQueueLimit(now time.Duration) int {
+	if now-l.refusedAt < admission.BurstDelay {
+		return l.throughput.GetWeight(admission.OverloadDelay)
 	}
-	return r.throughput.GetWeight(admission.BurstDelay)
+	return l.throughput.GetWeight(admission.BurstDelay)
 }
 
 // admit reserves weight for a new operation on shardRoute, or returns the cause of its refusal.
-func (r *Core) admit(shardRoute *route, flow admission.FlowID, kind command.Kind, weight int, now time.Duration) command.Refusal {
+func (r *Core) admit(shardRoute *route, flow admission.FlowID, request *command.Command, weight int, now time.Duration) command.Refusal {
 	ownWeight := shardRoute.weight
-	if shardRoute.mustQueue(now) {
-		if !kind.IsSettling() && !shardRoute.queue.HasShare(flow, shardRoute.getQueueLimit(now)) {
-			shardRoute.refusedAt = now
+	if id := selectLane(request); shardRoute.mustQueue(id, now) {
+		l := &shardRoute.lanes[id]
+		if !request.Kind.IsSettling() && !l.queue.HasShare(flow, l.getQueueLimit(now)) {
+			l.refusedAt = now
 			return command.RefusalQueueFull
 		}
-		ownWeight = shardRoute.queue.GetFlowWeight(flow)
+		ownWeight = l.queue.GetFlowWeight(flow)
 	}
 	if totalWeight := int(r.inFlight.Add(int64(weight))) - weight; !admission.HasShare(ownWeight, totalWeight, r.config.MaxInFlight) {
 		r.inFlight.Add(int64(-weight))
@@ -98,13 +138,13 @@ func (p *partition) acquirePermit(op *operation, now time.Duration) bool {
 	switch {
 	case op.queuedUntil != 0:
 		return false
-	case op.hasPermit || op.attemptMask != 0:
-	case !shardRoute.mustQueue(now):
-		op.takePermit()
+	case op.permitExpiresAt != 0 || op.attemptMask != 0:
+	case !shardRoute.mustQueue(op.laneID, now):
+		op.takePermit(now)
 	default:
 		// An operation that starts just before its deadline costs the shard as much as one that finishes.
 		op.queuedUntil = now + (op.deadline-now)/2
-		shardRoute.queue.Push(op.flow, p.buildAttemptID(op, 0), op.weight, now)
+		op.getLane().queue.Push(op.flow, p.buildAttemptID(op, 0), op.weight, now)
 		if !shardRoute.isBacklogged {
 			shardRoute.isBacklogged, p.backloggedRoutes = true, append(p.backloggedRoutes, shardRoute)
 		}
@@ -113,35 +153,59 @@ func (p *partition) acquirePermit(op *operation, now time.Duration) bool {
 	return true
 }
 
-func (op *operation) takePermit() {
-	op.hasPermit = true
-	op.route.window.AcquirePermit()
+// takePermit sets no expiry in the other lanes, whose windows must bound the resends of a long backlog.
+func (op *operation) takePermit(now time.Duration) {
+	if op.permitExpiresAt = op.deadline; op.laneID == laneOrdinary {
+		op.permitExpiresAt = now + permitLifetime
+	}
+	op.getLane().window.AcquirePermit()
 }
 
 func (op *operation) releasePermit() {
-	if op.hasPermit {
-		op.hasPermit = false
-		op.route.window.ReleasePermit()
+	if op.permitExpiresAt != 0 {
+		op.permitExpiresAt = 0
+		op.getLane().window.ReleasePermit()
 	}
 }
 
-// startQueuedOperations hands out the free permits of shardRoute. It may release operations, so no loop over p.active may call it.
-func (p *partition) startQueuedOperations(shardRoute *route, now time.Duration) {
-	for !shardRoute.queue.IsEmpty() && shardRoute.window.HasPermit(now) {
-		id, isCongested := shardRoute.queue.Pop(now)
-		if op := p.findOperation(id); op != nil {
-			op.queuedUntil, op.isCongested = 0, isCongested
-			op.takePermit()
-			p.advance(op, now)
-		}
+// releaseUnusedPermit frees the permit of an operation that is in no node's queue.
+func (op *operation) releaseUnusedPermit(now time.Duration) {
+	switch {
+	case op.permitExpiresAt == 0:
+	case op.getProgress().isInOutage(now) && !op.isAnswerExpected():
+		op.releasePermit()
+	case now >= op.permitExpiresAt:
+		op.releasePermit()
+		op.getLane().throughput.AddCompletion(op.weight, now)
+		op.laneID = laneLate
 	}
+}
+
+// startQueuedOperations hands out the free permits of shardRoute, and reports whether operations still wait.
+// It may release operations, so no loop over p.active may call it.
+func (p *partition) startQueuedOperations(shardRoute *route, now time.Duration) (isBacklogged bool) {
+	if !shardRoute.isBacklogged {
+		return false
+	}
+	for index := range laneCount {
+		l := &shardRoute.lanes[index]
+		for !l.queue.IsEmpty() && shardRoute.hasPermit(index, now) {
+			id, isCongested := l.queue.Pop(now)
+			if op := p.findOperation(id); op != nil {
+				op.queuedUntil, op.isCongested = 0, isCongested
+				op.takePermit(now)
+				p.advance(op, now)
+			}
+		}
+		isBacklogged = isBacklogged || !l.queue.IsEmpty()
+	}
+	return isBacklogged
 }
 
 // advanceBackloggedRoutes uses the permits that timeouts and aborts have freed, and those of windows that have grown.
 func (p *partition) advanceBackloggedRoutes(now time.Duration) {
 	p.backloggedRoutes = slices.DeleteFunc(p.backloggedRoutes, func(shardRoute *route) bool {
-		p.startQueuedOperations(shardRoute, now)
-		shardRoute.isBacklogged = !shardRoute.queue.IsEmpty()
+		shardRoute.isBacklogged = p.startQueuedOperations(shardRoute, now)
 		return !shardRoute.isBacklogged
 	})
 }

@@ -197,8 +197,7 @@ func TestOutageSharesResendsAndBlocksNoRead(t *testing.T) {
 func TestTransferToAStoppedShardIsNotResent(t *testing.T) {
 	f := newFixture(t)
 	f.links[0].answer = answerWith(command.Result{Status: command.StatusUnavailable, Refusal: command.RefusalDestinationUnavailable, Message: "stopped"})
-	transfer := &command.Command{Kind: command.Transfer, Key: []byte("from"), Destination: []byte("to"), Amount: 1, RequestID: command.NewRequestID()}
-	result := f.submitRequest(transfer, Options{Timeout: time.Second})
+	result := f.submitRequest(buildTransfer(), Options{Timeout: time.Second})
 	f.runFor(2 * time.Millisecond)
 	f.expectResult(result, command.StatusUnavailable, command.RefusalDestinationUnavailable)
 }

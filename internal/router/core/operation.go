@@ -30,8 +30,9 @@ const (
 type attempt struct {
 	conn   *Connection
 	sentAt time.Duration
-	// windowPosition is that of the shard's window at sentAt.
+	// windowPosition is that of the lane's window at sentAt.
 	windowPosition admission.Position
+	laneID         laneID
 	role           attemptRole
 }
 
@@ -53,11 +54,14 @@ type operationState struct {
 	flow      admission.FlowID
 	weight    int
 	// queuedUntil is zero unless the operation waits for a permit. isCongested means that it has waited for long.
-	queuedUntil            time.Duration
-	hasPermit, isCongested bool
-	startedAt, deadline    time.Duration
-	lastSentAt             time.Duration
-	isRead, canRelay       bool
+	queuedUntil time.Duration
+	isCongested bool
+	laneID      laneID
+	// permitExpiresAt is zero without a permit.
+	permitExpiresAt     time.Duration
+	startedAt, deadline time.Duration
+	lastSentAt          time.Duration
+	isRead, canRelay    bool
 	// isTurn marks a read that only the leader answers well, and waitsForTurn one that the leader may queue.
 	isTurn, waitsForTurn bool
 	isUncertain          bool // an attempt that is no longer in flight may take effect
@@ -135,7 +139,7 @@ func (p *partition) send(op *operation, conn *Connection, role attemptRole, now 
 	if isPaced {
 		classProgress.nextResendAt = now + maxUnavailableBackoff
 	}
-	op.attempts[index] = attempt{conn: conn, sentAt: now, windowPosition: op.route.window.GetPosition(), role: role}
+	op.attempts[index] = attempt{conn: conn, sentAt: now, windowPosition: op.getLane().window.GetPosition(), laneID: op.laneID, role: role}
 	op.attemptMask |= 1 << index
 	op.lastSentAt = now
 	op.sendCount++
@@ -170,10 +174,8 @@ func (p *partition) advance(op *operation, now time.Duration) {
 			return
 		}
 	}
-	if op.getProgress().isInOutage(now) && !op.isAnswerExpected() {
-		op.releasePermit()
-	}
-	p.active[op.activeIndex].wakeAt = min(wakeAt, op.deadline)
+	op.releaseUnusedPermit(now)
+	p.active[op.activeIndex].wakeAt = min(wakeAt, cmp.Or(op.permitExpiresAt, op.deadline), op.deadline)
 }
 
 // expire ends op for a reason of the caller's side, with the best available explanation.

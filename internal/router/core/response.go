@@ -47,12 +47,14 @@ func (r *Core) handleResponse(conn *Connection, id attemptID, result *command.Re
 	hasNewLeader := r.applyHints(op, &answered, result, now)
 	r.noteSuccessor(op, &answered, result)
 	if answered.role != roleDiscovery {
-		shardRoute.window.NoteResult(isCongested(result), answered.windowPosition, now)
+		shardRoute.lanes[answered.laneID].window.NoteResult(isCongested(result), answered.windowPosition, now)
 	}
 
 	var callback Callback
 	if !result.Status.IsDefinite() {
-		p.recordFailure(op, &answered, result, now)
+		if p.recordFailure(op, &answered, result, now); op.hasFinalStatus {
+			op.getLane().throughput.AddCompletion(op.weight, now) // a final refusal drains the queue too
+		}
 		p.advance(op, now)
 	} else {
 		if answered.role == rolePrimary && op.hasTwoCommits {
@@ -71,7 +73,7 @@ func (r *Core) handleResponse(conn *Connection, id attemptID, result *command.Re
 			*op.responder = conn.session.id
 		}
 		op.getProgress().waitingSince = now
-		shardRoute.throughput.AddCompletion(op.weight, now)
+		op.getLane().throughput.AddCompletion(op.weight, now)
 		result.IsCongested = result.IsCongested || op.isCongested
 		callback = p.releaseOperation(op)
 	}

@@ -1,0 +1,21 @@
+package mutation
+
+func init() {
+	for _, added := range []mutant{
+		{name: "credit_shares_window", original: "return laneCredit", replacement: "return laneOrdinary", testName: "TestCreditDoesNotWaitForTransfers"},
+		{name: "turn_waiter_shares_window", original: "return laneTurn", replacement: "return laneOrdinary", testName: "TestWriteThatEndsATurnDoesNotWaitForLaterTurns"},
+		{name: "permit_never_expires", original: "op.permitExpiresAt = now + permitLifetime", testName: "TestTransfersInTransitDoNotKeepTheirPermits"},
+		{name: "late_resend_shares_window", original: "op.laneID = laneLate", testName: "TestResendsOfTransfersInTransitAreBoundedAndBlockNoWrite"},
+		{name: "permit_leaks", original: "op.getLane().window.ReleasePermit()", testName: "TestEveryPermitAndWeightIsReleased"},
+	} {
+		added.file, added.testPackage = "router/core/admission.go", "router/core"
+		mutants = append(mutants, added)
+	}
+	mutants = append(mutants, mutant{
+		name: "refusal_is_no_throughput", file: "router/core/response.go", original: "; op.hasFinalStatus {", replacement: "; false {",
+		testPackage: "router/core", testName: "TestFinalRefusalsCountAsThroughput",
+	}, mutant{
+		name: "link_reserve_before_version_3", file: "core/kv/transfer.go", original: "case t.stampMs == 0:", replacement: "case false:",
+		testPackage: "core/kv", testName: "TestFullLinksLeaveAReserveFromVersion3",
+	})
+}
