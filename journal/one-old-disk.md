@@ -84,3 +84,10 @@ and a stale file at the other one. Now the file is checked instead: its owner, m
 
 Nothing tells a process that its tmpfs will end with the container. So the node reports the effect: it stores the kernel's boot ID beside its data, and a marker that
 is new within one boot sets `wqkv_flush_marker_missing`. This was tested by deleting the file, not in a container.
+
+## A late witness undid the operator's command
+
+After a rollback of all disks, `recover clear-lost-state --all` once ran 35 ms after the node with the newest copy had started. The logs of three
+other nodes show the mark set, cleared, and set again within two batches, by that node's witness reply. A shard with those three replicas stayed down.
+The reply describes the disk that the operator had just accepted, and would have been cleared had it arrived earlier. So the command now ends
+the comparison and raises the flush number, as the end of a recovery does.

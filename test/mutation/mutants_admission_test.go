@@ -15,6 +15,9 @@ func init() {
 		name: "refusal_is_no_throughput", file: "router/core/response.go", original: "; op.hasFinalStatus {", replacement: "; false {",
 		testPackage: "router/core", testName: "TestFinalRefusalsCountAsThroughput",
 	}, mutant{
+		name: "credit_resends_are_unbounded", file: "core/shard/delivery.go", original: "s.env.CreditResendBudget--",
+		testPackage: "core/engine", testName: "TestNewLeaderSpreadsItsCreditsOverTicks",
+	}, mutant{
 		name: "link_reserve_before_version_3", file: "core/kv/transfer.go", original: "case t.stampMs == 0:", replacement: "case false:",
 		testPackage: "core/kv", testName: "TestFullLinksLeaveAReserveFromVersion3",
 	})

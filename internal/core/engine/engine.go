@@ -175,6 +175,7 @@ func (e *Engine) tick() {
 	if isDue(&e.maintainAt, now, maintenanceInterval) {
 		e.updatePeerSet()
 	}
+	e.env.CreditResendBudget = e.options.MaxIterationWeight
 	e.tickShards()
 	if isDue(&e.planAt, now, planInterval) {
 		e.planShards()

@@ -78,7 +78,7 @@ type Options struct {
 	RetainedLogBytes int
 	// RetainedLogBudgetBytes bounds those that all replicas together keep for peers that are not healthy.
 	RetainedLogBudgetBytes int
-	// MaxIterationWeight bounds the requests that one iteration starts, in units of a read.
+	// MaxIterationWeight bounds the requests that one iteration starts, in units of a read, and the credits that one tick resends.
 	MaxIterationWeight int
 	// MaxPendingRequests and MaxPendingBytes bound the admitted, unanswered requests.
 	MaxPendingRequests int

@@ -117,6 +117,24 @@ func TestUncommittedDebitIsNotDelivered(t *testing.T) {
 	}
 }
 
+func TestNewLeaderSpreadsItsCreditsOverTicks(t *testing.T) {
+	const transferCount, creditsPerTick = 30, 8
+	c := startPaymentCluster(t, func(options *engine.Options) { options.MaxIterationWeight = creditsPerTick })
+	for index := range transferCount {
+		transfer := c.buildPayment(command.Transfer, fmt.Sprint(index))
+		transfer.Amount = 1
+		c.submitByKey(1, transfer)
+		c.takeCredit()
+	}
+	c.Advance(settleDelay)
+	c.crash(1)
+	c.WaitUntil("the next leader sends credits", func() bool { return len(c.credits) > 0 })
+	if len(c.credits) != creditsPerTick {
+		t.Fatalf("the first tick sent %d credits, expected %d", len(c.credits), creditsPerTick)
+	}
+	c.WaitUntil("it sends the remainder", func() bool { return len(c.credits) == transferCount })
+}
+
 func TestNextLeaderDeliversWithoutDoublingCredit(t *testing.T) {
 	c := startPaymentCluster(t)
 	c.submitByKey(1, c.buildPayment(command.Transfer, "a"))

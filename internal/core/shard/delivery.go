@@ -108,7 +108,6 @@ func (s *Shard) findOrStartDelivery(unsettled *kv.Transfer) *delivery {
 	if link.openCount++; link.openCount == 1 {
 		link.progressAt = s.env.Now
 	}
-	s.sendCredit(started)
 	return started
 }
 
@@ -224,8 +223,10 @@ func (s *Shard) tickDeliveries(store *kv.Store) {
 		s.expireWaiters(tracked)
 		switch {
 		case tracked.state <= deliveryInFlight:
-			if tracked.state == deliveryQueued {
-				s.sendCredit(tracked)
+			if tracked.state == deliveryQueued && s.env.CreditResendBudget > 0 {
+				if s.sendCredit(tracked); tracked.state == deliveryInFlight {
+					s.env.CreditResendBudget--
+				}
 			}
 			if s.env.Now-d.links[tracked.destination].progressAt > linkStallTimeout || store.IsLinkStalled(tracked.destination) {
 				d.stalledCount++

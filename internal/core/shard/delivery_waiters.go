@@ -28,6 +28,9 @@ type waiter struct {
 func (s *Shard) awaitDelivery(applied request, payload []byte) {
 	unsettled, relation := s.machine.getStore().GetPendingTransfer()
 	pending := s.findOrStartDelivery(unsettled)
+	if pending.state == deliveryQueued {
+		s.sendCredit(pending)
+	}
 	pending.waiters = append(pending.waiters, waiter{applied, command.PeekKind(payload) == command.Resolve, relation})
 	if pending.state >= deliveryAnswered && pending.refusal == command.ReasonNone {
 		s.reportCredited(pending)

@@ -44,6 +44,9 @@ type Env struct {
 	PendingRequests, PendingBytes int
 	// CreditsInFlight counts the calls of Host.SendCredit without a result. The driver decrements it.
 	CreditsInFlight int
+	// CreditResendBudget is the number of credits that shards may still send in this tick. Without it, the credits that a
+	// new leader adopts would stall its node, and the takeover that follows would stall the next.
+	CreditResendBudget int
 	// LostClockTime is the wall time that the clocks of led shards have not counted.
 	LostClockTime time.Duration
 

@@ -90,9 +90,9 @@ func TestFinalRefusalsCountAsThroughput(t *testing.T) {
 	f := newFixture(t)
 	f.links[0].answer = answerWith(command.Result{Status: command.StatusUnavailable, Refusal: command.RefusalDestinationUnavailable, Message: "stopped"})
 	f.offerLoad(1, 200*time.Millisecond)
-	f.links[0].answer = answerWith(command.Result{IsCongested: true})
-	if totals := f.offerLoad(1, 50*time.Millisecond); totals.counts[command.StatusExhausted] > 0 {
-		t.Errorf("the counts are %v; expected the queue to take 50 ms of the earlier rate", totals.counts)
+	ordinary := &f.core.partitions[testShard].getRoute(f.clusterMap, testShard).lanes[laneOrdinary]
+	if limit := ordinary.getQueueLimit(f.now); limit < 1000 {
+		t.Errorf("the queue limit is %d after 10000 refusals/s; expected at least 1000", limit)
 	}
 }
 
