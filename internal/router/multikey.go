@@ -20,8 +20,12 @@ import (
 // MaxBatchKeys bounds the keys of one BatchGet call.
 const MaxBatchKeys = 10000
 
-// maxChunkBytes bounds the expected size of one round's results.
-const maxChunkBytes = 4 << 20
+const (
+	// maxChunkBytes bounds the expected size of one round's results.
+	maxChunkBytes = 4 << 20
+	// Each round waits for its slowest shard, so ten equal ones can exceed the timeout on a loaded cluster.
+	roundGrowthFactor = 4
+)
 
 // ErrNotReserved reports that BatchLimits.ReserveBytes refused a value.
 var ErrNotReserved = errors.New("a value exceeds the caller's memory limit")
@@ -30,14 +34,14 @@ var ErrNotReserved = errors.New("a value exceeds the caller's memory limit")
 type BatchLimits struct {
 	// ReserveBytes accepts the size of a value before it is copied. It is called concurrently and must not block.
 	ReserveBytes func(sizeBytes int) bool
-	// MaxRoundKeys bounds the reads that are in flight when ReserveBytes refuses.
-	MaxRoundKeys int
+	// FirstRoundKeys bounds the reads that are wasted if ReserveBytes refuses early. Later rounds grow by roundGrowthFactor.
+	FirstRoundKeys int
 }
 
 // BatchGet returns one result per key, with status OK or NotFound. It fails
 // with an *Error if any read fails.
 func (r *Router) BatchGet(ctx context.Context, keys []string) ([]command.Result, error) {
-	return r.BatchGetWithin(ctx, keys, BatchLimits{ReserveBytes: func(int) bool { return true }, MaxRoundKeys: MaxBatchKeys})
+	return r.BatchGetWithin(ctx, keys, BatchLimits{ReserveBytes: func(int) bool { return true }, FirstRoundKeys: MaxBatchKeys})
 }
 
 // BatchGetWithin is BatchGet that can also fail with ErrNotReserved.
@@ -120,7 +124,8 @@ func (c *batchCall) buildError(ctx context.Context, index int) error {
 func (c *batchCall) readKeys(ctx context.Context, isFirstRound bool) (startedCount int, isReserved bool) {
 	r, window := c.router, c.router.batchWindow
 	resultBytes := window.resultBytes.Load()
-	handles := make([]core.Handle, 0, min(len(c.unread), c.limits.MaxRoundKeys, int(maxChunkBytes/resultBytes)))
+	maxKeys := c.limits.FirstRoundKeys + (roundGrowthFactor-1)*(len(c.keys)-len(c.unread))
+	handles := make([]core.Handle, 0, min(len(c.unread), maxKeys, int(maxChunkBytes/resultBytes)))
 	deadline, _ := ctx.Deadline()
 	options, done := core.Options{Caller: GetCaller(ctx)}, make(chan struct{})
 	var pendingCount atomic.Int64

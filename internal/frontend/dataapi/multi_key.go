@@ -17,7 +17,7 @@ import (
 
 const (
 	// A BatchGet is read in rounds, so that it stops soon after its values pass maxBatchValueBytes.
-	batchRoundKeys     = 1000
+	firstRoundKeys     = 1000
 	maxBatchValueBytes = 64 << 20
 )
 
@@ -82,7 +82,7 @@ func (s *Service) serveBatchGet(ctx context.Context, request *wqkvv1.BatchGetReq
 	if count := len(request.Keys); count > router.MaxBatchKeys {
 		return nil, newError(connect.CodeInvalidArgument, "keys has %d entries; the limit is %d", count, router.MaxBatchKeys)
 	}
-	results, err := s.config.Router.BatchGetWithin(ctx, request.Keys, router.BatchLimits{ReserveBytes: charge.reserveBytes, MaxRoundKeys: batchRoundKeys})
+	results, err := s.config.Router.BatchGetWithin(ctx, request.Keys, router.BatchLimits{ReserveBytes: charge.reserveBytes, FirstRoundKeys: firstRoundKeys})
 	if errors.Is(err, router.ErrNotReserved) {
 		return nil, charge.describeRefusal()
 	} else if err != nil {
