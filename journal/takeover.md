@@ -80,3 +80,5 @@ A node now lengthens a peer's timeout after stalls that ended soon (610c8f1), an
 peer late. The effect of the shared backoff on these rates has not been measured.
 
 On one machine at 10,000 operations/s, with the backoff, six healthy runs of 15 s had 0 to 4 takeovers each.
+
+[Excused lateness](excused-lateness.md) later replaced the backoff.
