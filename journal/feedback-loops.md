@@ -25,6 +25,8 @@ or takeover, a median within twice the earlier p99, and at most 1.25 times the e
 | Map fetches | One at a time; a router asks at most three nodes per 500 ms | Failed dials to stopped nodes |
 | Status polling | The page asks 5 s after its last answer and the commands every 500 ms, so a slow answer adds no request | None |
 
+In two runs of `expiry` on a shared machine no operation failed, but the p99 of other writes rose from 32 to 410 ms and from 12 to 39 ms.
+
 ## Takeovers and adopted credits
 
 With transfers from one account, a second of 300 ms flushes left the cluster without goodput. A new leader sent the credits
@@ -59,6 +61,7 @@ The simulated results in this table predate the bound on resends per tick.
 Each of the last row's four runs had latencies of 170 ms or more at that time. If the source's node is congested before the link is known to be stalled,
 the window shrinks while transfers to the stopped cell hold its permits for 300 ms each, and the caller's one queue refuses both kinds.
 A window per destination would separate them. It was not built: with thousands of shards, the smallest windows would add up to no limit.
+Eight runs of the final code, which also has longer bursts in its queues, refused none, at a load average of about 24.
 
 ## One node fails near saturation
 
