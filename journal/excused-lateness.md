@@ -96,3 +96,4 @@ One quiet machine, write p99.9 of the worst second in ms, three alternating runs
 | The onset of 20 ms at 100,000/s | 11.3, 10.1, 10.4 | 14.5, 11.5, 8.1 |
 
 The two misses are unexplained, like the 43 ms in [takeover.md](takeover.md).
+The peak of 750,000/s is unmeasured: on 20,000 keys both builds failed operations, and so did both on a busy machine.
