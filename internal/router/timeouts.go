@@ -11,8 +11,8 @@ const (
 	// dialTimeout allows a TLS handshake and the upgrade with a node that is 800 ms slow.
 	dialTimeout = 4 * time.Second
 	// pacedFrameInterval is a busy connection's pause after each frame. Without it,
-	// a busy client sends five requests per frame: see journal/event-loop.md.
-	pacedFrameInterval = 100 * time.Microsecond
+	// a busy client sends five requests per frame: see journal/client-cpu.md.
+	pacedFrameInterval = 300 * time.Microsecond
 	// maxScanDuration keeps a Scan of a rare prefix well within DefaultTimeout.
 	maxScanDuration = time.Second
 )

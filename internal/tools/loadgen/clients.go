@@ -11,7 +11,7 @@ import (
 // A Go client handles each node's responses on one goroutine, and here that includes checking
 // and recording them. Above these loads the busiest such goroutine, not the cluster, is the limit.
 const (
-	ratePerClient        = 250_000
+	ratePerClient        = 375_000
 	concurrencyPerClient = 2048
 	coresPerClient       = 4
 	// warmUpReadCount reads of different keys open a new client's connections.
