@@ -5,6 +5,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sys/cpu"
+
 	"bunting.example/wqkv/internal/base/codec"
 	"bunting.example/wqkv/internal/core/admission"
 	"bunting.example/wqkv/internal/core/command"
@@ -16,6 +18,8 @@ const (
 	maxBacklogBytes = 8 << 20
 	// pingID is no attemptID, because generations start at 1.
 	pingID = 0
+	// prefetchBatchSize operations fit the L1 cache.
+	prefetchBatchSize = 16
 )
 
 // Link is the host's side of a Connection: an ordered stream of frames that loses none until it
@@ -36,13 +40,15 @@ type Connection struct {
 	link     Link
 	openedAt time.Duration
 	connectionHealth
-	pacer framePacer
+	pacer    framePacer
+	isClosed atomic.Bool // set under mutex
+	isUsed   atomic.Bool // carried an operation since the monitor last looked
 
+	_            cpu.CacheLinePad // every request writes the next fields and reads the previous ones
 	mutex        sync.Mutex
 	pending      []byte
 	pendingCount int
-	isClosed     atomic.Bool // set under mutex
-	isUsed       atomic.Bool // carried an operation since the monitor last looked
+	_            cpu.CacheLinePad
 
 	// result is reused by ReceiveFrame.
 	result command.Result
@@ -102,7 +108,11 @@ func (c *Connection) ReceiveFrame(frame []byte, now time.Duration) error {
 	c.endWait(now)
 	var response command.SessionResponse
 	var sample latencySample
-	for reader := codec.NewReader(frame); reader.Len() > 0; {
+	lookahead := codec.NewReader(frame)
+	for index, reader := 0, codec.NewReader(frame); reader.Len() > 0; index++ {
+		if index%prefetchBatchSize == 0 {
+			r.prefetchResponses(&lookahead)
+		}
 		if err := response.Decode(&reader); err != nil {
 			return err
 		}
@@ -130,6 +140,14 @@ func (c *Connection) ReceiveFrame(frame []byte, now time.Duration) error {
 	}
 	c.writeLatency.add(sample.write)
 	return nil
+}
+
+// prefetchResponses overlaps the cache misses of the next prefetchBatchSize responses in reader.
+func (r *Core) prefetchResponses(reader *codec.Reader) {
+	var response command.SessionResponse
+	for count := 0; count < prefetchBatchSize && reader.Len() > 0 && response.Decode(reader) == nil; count++ {
+		r.prefetchOperation(attemptID(response.ID))
+	}
 }
 
 // NoteClosed releases the attempts on the connection. The host calls it once, after the last ReceiveFrame.
