@@ -5,8 +5,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sys/cpu"
-
 	"bunting.example/wqkv/internal/base/codec"
 	"bunting.example/wqkv/internal/core/admission"
 	"bunting.example/wqkv/internal/core/command"
@@ -18,8 +16,6 @@ const (
 	maxBacklogBytes = 8 << 20
 	// pingID is no attemptID, because generations start at 1.
 	pingID = 0
-	// prefetchBatchSize operations fit the L1 cache.
-	prefetchBatchSize = 16
 )
 
 // Link is the host's side of a Connection: an ordered stream of frames that loses none until it
@@ -40,15 +36,13 @@ type Connection struct {
 	link     Link
 	openedAt time.Duration
 	connectionHealth
-	pacer    framePacer
-	isClosed atomic.Bool // set under mutex
-	isUsed   atomic.Bool // carried an operation since the monitor last looked
+	pacer framePacer
 
-	_            cpu.CacheLinePad // every request writes the next fields and reads the previous ones
 	mutex        sync.Mutex
 	pending      []byte
 	pendingCount int
-	_            cpu.CacheLinePad
+	isClosed     atomic.Bool // set under mutex
+	isUsed       atomic.Bool // carried an operation since the monitor last looked
 
 	// result is reused by ReceiveFrame.
 	result command.Result
@@ -108,11 +102,7 @@ func (c *Connection) ReceiveFrame(frame []byte, now time.Duration) error {
 	c.endWait(now)
 	var response command.SessionResponse
 	var sample latencySample
-	lookahead := codec.NewReader(frame)
-	for index, reader := 0, codec.NewReader(frame); reader.Len() > 0; index++ {
-		if index%prefetchBatchSize == 0 {
-			r.prefetchResponses(&lookahead)
-		}
+	for reader := codec.NewReader(frame); reader.Len() > 0; {
 		if err := response.Decode(&reader); err != nil {
 			return err
 		}
@@ -140,14 +130,6 @@ func (c *Connection) ReceiveFrame(frame []byte, now time.Duration) error {
 	}
 	c.writeLatency.add(sample.write)
 	return nil
-}
-
-// prefetchResponses overlaps the cache misses of the next prefetchBatchSize responses in reader.
-func (r *Core) prefetchResponses(reader *codec.Reader) {
-	var response command.SessionResponse
-	for count := 0; count < prefetchBatchSize && reader.Len() > 0 && response.Decode(reader) == nil; count++ {
-		r.prefetchOperation(attemptID(response.ID))
-	}
 }
 
 // NoteClosed releases the attempts on the connection. The host calls it once, after the last ReceiveFrame.

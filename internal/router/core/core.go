@@ -17,8 +17,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sys/cpu"
-
 	"bunting.example/wqkv/internal/core/placement"
 	"bunting.example/wqkv/internal/core/quorum"
 )
@@ -54,16 +52,11 @@ type Core struct {
 	// limitMessage explains a refusal by MaxInFlight.
 	limitMessage string
 
-	// slotTables has each partition's latest slots, for prefetchOperation, which takes no mutex.
-	slotTables [partitionCount]atomic.Pointer[[]*operation]
-
-	_          cpu.CacheLinePad
 	partitions [partitionCount]partition
 	inFlight   atomic.Int64 // sum of the weights of unfinished operations
 	// turnWaiterCount counts those of them that a leader has queued. They need no frequent tick.
 	turnWaiterCount   atomic.Int64
 	areTicksSuspended atomic.Bool
-	_                 cpu.CacheLinePad
 
 	sessionMutex sync.Mutex
 	sessions     map[quorum.NodeID]*Session

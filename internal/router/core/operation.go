@@ -19,9 +19,6 @@ import (
 // immediateRetryCount refusals are retried with no backoff, enough to follow a stale route.
 const immediateRetryCount = 2
 
-// inlineBodyBytes fits an Add with a key of 32 bytes.
-const inlineBodyBytes = 80
-
 type attemptRole uint8
 
 const (
@@ -44,8 +41,7 @@ type operation struct {
 	slot        uint32
 	generation  uint32
 	activeIndex int
-	body        []byte                // the encoded command
-	inlineBody  [inlineBodyBytes]byte // the storage of a short body
+	body        []byte // the encoded command
 	operationState
 	attempts [maxAttempts]attempt // valid where attemptMask has a bit
 }

@@ -4,9 +4,7 @@ import (
 	"math/rand/v2"
 	"sync"
 	"time"
-	"unsafe"
 
-	"bunting.example/wqkv/internal/base/prefetch"
 	"bunting.example/wqkv/internal/core/command"
 )
 
@@ -84,27 +82,13 @@ func (p *partition) findOperation(id attemptID) *operation {
 	return nil
 }
 
-// prefetchOperation starts to fetch the slot that id names.
-func (r *Core) prefetchOperation(id attemptID) {
-	if slots := r.slotTables[id.getPartition()].Load(); slots != nil && id.getSlot() < uint64(len(*slots)) {
-		(*slots)[id.getSlot()].prefetch()
-	}
-}
-
-func (op *operation) prefetch() {
-	prefetch.FetchPrefix(op, unsafe.Offsetof(op.attempts)+unsafe.Sizeof(attempt{}))
-}
-
 func (p *partition) allocateOperation() *operation {
 	var op *operation
 	if last := len(p.freeSlots) - 1; last >= 0 {
 		op, p.freeSlots = p.freeSlots[last], p.freeSlots[:last]
 	} else {
 		op = &operation{slot: uint32(len(p.slots)), generation: 1} // the zero attemptID names no operation
-		op.body = op.inlineBody[:0]
-		slots := append(p.slots, op)
-		p.slots = slots
-		p.core.slotTables[p.index].Store(&slots)
+		p.slots = append(p.slots, op)
 	}
 	op.activeIndex = len(p.active)
 	p.active = append(p.active, timerEntry{op: op})
@@ -130,7 +114,7 @@ func (p *partition) releaseOperation(op *operation) Callback {
 	callback := op.callback
 	op.operationState = operationState{}
 	if op.body = op.body[:0]; cap(op.body) > maxRetainedBodyBytes {
-		op.body = op.inlineBody[:0]
+		op.body = nil
 	}
 	if op.generation < maxGeneration {
 		op.generation++

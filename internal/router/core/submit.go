@@ -73,9 +73,6 @@ func (r *Core) Submit(shard quorum.ShardID, request *command.Command, options Op
 		p.mutex.Unlock()
 		return refuse(command.StatusUnavailable, command.RefusalNone, ClosedMessage)
 	}
-	if last := len(p.freeSlots) - 1; last >= 0 {
-		p.freeSlots[last].prefetch()
-	}
 	shardRoute := p.getRoute(clusterMap, shard)
 	flow, weight := selectFlow(options.Caller, request.Kind), admission.GetWeight(len(request.Key)+len(request.Value))
 	switch refusal := r.admit(shardRoute, flow, request, weight, now); refusal {

@@ -9,10 +9,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sys/cpu"
 
 	"bunting.example/wqkv/client"
-	"bunting.example/wqkv/internal/base/prefetch"
 	"bunting.example/wqkv/internal/base/timeutil"
 	"bunting.example/wqkv/internal/core/command"
 )
@@ -33,15 +31,12 @@ type generator struct {
 	readRanks, writeRanks *zipfSampler
 	permutation           rankPermutation
 	operations            sync.Pool
-	// hasErrors asks watchCredential for a check.
-	hasErrors atomic.Bool
-
-	_        cpu.CacheLinePad // every operation reads the previous fields
-	inFlight atomic.Int64
-	_        cpu.CacheLinePad
+	inFlight              atomic.Int64
 
 	conflictCount, resentCount, unresolvedCount atomic.Int64
 	hotSuccessCounts                            []atomic.Int64
+	// hasErrors asks watchCredential for a check.
+	hasErrors atomic.Bool
 }
 
 func newGenerator(ctx context.Context, config *Config, stores []Store, ledger *ledger, start time.Duration) *generator {
@@ -108,7 +103,6 @@ func (g *generator) sleepUntil(wakeTime time.Duration) error {
 func (g *generator) acquireOperation(isHot, isClosedLoop bool, sequence, clientIndex int) *operation {
 	g.inFlight.Add(1)
 	o := g.operations.Get().(*operation)
-	prefetch.FetchValue(o)
 	o.isHot, o.isClosedLoop, o.sequence = isHot, isClosedLoop, sequence
 	o.accountStore = g.stores[clientIndex%len(g.stores)]
 	return o

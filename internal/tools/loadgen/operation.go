@@ -5,7 +5,6 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"bunting.example/wqkv/internal/base/prefetch"
 	"bunting.example/wqkv/internal/core/command"
 )
 
@@ -41,15 +40,13 @@ type operation struct {
 	retryCount int
 	scanCursor string
 	payment    payment
-	// keyBuffer is the storage of a short request.Key.
-	keyBuffer [32]byte
 }
 
 func newOperation(g *generator) *operation {
 	o := &operation{generator: g}
 	o.source.Seed(rand.Uint64(), rand.Uint64())
 	o.random = *rand.New(&o.source)
-	o.callback, o.request.Key = o.handleResult, o.keyBuffer[:0]
+	o.callback = o.handleResult
 	return o
 }
 
@@ -117,7 +114,6 @@ func (o *operation) submit(kind command.Kind) {
 }
 
 func (o *operation) handleResult(result *command.Result) {
-	prefetch.FetchValue(o)
 	ledger, kind := o.generator.ledger, o.request.Kind
 	switch {
 	case !result.Status.IsDefinite():
