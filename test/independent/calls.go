@@ -20,10 +20,11 @@ type target struct {
 
 // targets holds the drivers of a run.
 type targets struct {
-	client    driver.GoClient
-	goClient  target
-	proxy     []target
-	byAddress sync.Map // From a node's address to its []target.
+	client          driver.GoClient
+	goClient        target
+	proxy           []target
+	proxyConnection driver.Connection
+	byAddress       sync.Map // From a node's address to its []target.
 }
 
 func pickRandom[T any](items []T) T { return items[rand.N(len(items))] }
@@ -41,6 +42,7 @@ func (r *run) connectTargets() error {
 	}
 	conn, err := driver.Connect(r.proxy.Address, r.cluster.ID)
 	if err == nil {
+		r.targets.proxyConnection = conn
 		r.targets.proxy = r.buildTargets("proxy-", r.proxy.Address, conn)
 	}
 	return err

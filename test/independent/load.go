@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"bunting.example/independent/driver"
@@ -28,8 +29,8 @@ func listKeys(prefix string, count int) (keys []string) {
 }
 
 func (r *run) listAllKeys() []string {
-	return slices.Concat(registerKeys, tallyKeys, counterKeys, accountKeys, slices.Collect(maps.Values(r.probeKeys)),
-		[]string{record.SourceKey, record.SinkKey, record.MissingKey})
+	return slices.Concat(registerKeys, tallyKeys, counterKeys, accountKeys, payerKeys, expiryKeys, slices.Collect(maps.Values(r.probeKeys)),
+		[]string{record.SourceKey, record.SinkKey, record.MissingKey, merchantKey, hotKey})
 }
 
 // pickSkewed returns the first key a fifth of the time, which makes it hot.
@@ -69,13 +70,28 @@ func (r *run) startLoad() {
 		{1, 400 * time.Millisecond, r.exportSnapshot},
 	} {
 		for range kind.clientCount {
-			r.clients.Go(func() {
-				for ctx.Err() == nil {
-					kind.step()
-					r.sleep(rand.N(kind.maxPause))
-				}
-			})
+			r.clients.Go(func() { r.repeatStep(ctx, kind.maxPause, kind.step) })
 		}
+	}
+}
+
+func (r *run) repeatStep(ctx context.Context, maxPause time.Duration, step func()) {
+	for ctx.Err() == nil {
+		step()
+		r.sleep(rand.N(maxPause))
+	}
+}
+
+// startClients starts clients for one phase. stop waits for their last steps.
+func (r *run) startClients(clientCount int, maxPause time.Duration, step func()) (stop func()) {
+	ctx, cancel := context.WithCancel(r.ctx)
+	var clients sync.WaitGroup
+	for range clientCount {
+		clients.Go(func() { r.repeatStep(ctx, maxPause, step) })
+	}
+	return func() {
+		cancel()
+		clients.Wait()
 	}
 }
 

@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -16,8 +17,11 @@ const (
 )
 
 func (r *run) createAccounts() error {
-	balances := map[string]int64{record.SourceKey: 1e9, record.SinkKey: 0}
-	for _, key := range accountKeys {
+	balances := map[string]int64{record.SourceKey: 1e9, record.SinkKey: 0, merchantKey: 0}
+	for _, key := range payerKeys {
+		balances[key] = 1e9
+	}
+	for _, key := range slices.Concat(accountKeys, expiryKeys) {
 		balances[key] = initialBalance
 	}
 	for key, balance := range balances {
@@ -35,6 +39,12 @@ func newTransfer() record.Request {
 		request.Key, request.To = pickSkewed(accountKeys), pickSkewed(accountKeys)
 	}
 	return addIdentity(request)
+}
+
+func newHold() record.Request {
+	hold := newTransfer()
+	hold.HoldTimeout = pickRandom([]time.Duration{100 * time.Millisecond, 400 * time.Millisecond, time.Second, time.Hour})
+	return hold
 }
 
 func (r *run) transferMoney() {
@@ -56,8 +66,10 @@ func (r *run) readSinkThenSource() {
 
 // openAndCloseHold lets a Capture, a Void and the expiry race. It also closes holds that were not opened.
 func (r *run) openAndCloseHold() {
-	hold := newTransfer()
-	hold.HoldTimeout = pickRandom([]time.Duration{100 * time.Millisecond, 400 * time.Millisecond, time.Second, time.Hour})
+	hold := newHold()
+	if rand.N(6) == 0 {
+		hold.To = record.MissingKey
+	}
 	r.executeWrite(hold)
 	r.sleep(rand.N(500 * time.Millisecond))
 	capture, void := copyIdentity(record.Capture, hold), copyIdentity(record.Void, hold)

@@ -42,6 +42,9 @@ func (r *run) listPhases() []phase {
 		{"add-node", r.addNode},
 		{"replace-dead-node", r.replaceDeadNode},
 		{"remove-node", r.removeNode},
+		{"expiry", r.expireHoldsAcrossLeaderChanges},
+		{"overload-one-key", func() error { return r.overloadCluster(newHotWrite, hotKey) }},
+		{"overload-transfers", func() error { return r.overloadCluster(newMerchantTransfer, merchantKey, payerKeys[0]) }},
 		{"reboot-all", func() error { return r.killEverything(true) }},
 	}
 }

@@ -114,11 +114,14 @@ func (r *run) setUp() (err error) {
 	if r.cluster, err = cluster.Create(r.ctx, config); err != nil {
 		return err
 	}
-	r.cluster.Binary = r.binary
 	if r.proxy, err = r.cluster.StartProxy(); err != nil {
 		return err
 	}
+	r.cluster.Binary = r.binary
 	if err := r.connectTargets(); err != nil {
+		return err
+	}
+	if err := r.createAccounts(); err != nil {
 		return err
 	}
 	if r.releasedBinary != "" {
@@ -126,10 +129,7 @@ func (r *run) setUp() (err error) {
 			return err
 		}
 	}
-	if err := r.findProbeKeys(); err != nil {
-		return err
-	}
-	return r.createAccounts()
+	return r.findProbeKeys()
 }
 
 func (r *run) runPhases() {

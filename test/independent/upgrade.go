@@ -2,12 +2,10 @@ package main
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"log"
 	"math/rand/v2"
-	"sync"
 	"syscall"
 	"time"
 
@@ -16,19 +14,37 @@ import (
 )
 
 // upgradeCluster follows docs/upgrading.md under load. All later phases therefore run on data of the released commit.
+// The proxy, which contains the released Go client, is upgraded last.
 func (r *run) upgradeCluster() error {
-	var clients sync.WaitGroup
-	defer clients.Wait()
-	ctx, stopClients := context.WithCancel(r.ctx)
-	defer stopClients()
-	for range 16 {
-		clients.Go(func() {
-			for ctx.Err() == nil {
-				r.writeAndReadDuringUpgrade(ctx)
-				r.sleep(rand.N(30 * time.Millisecond))
-			}
-		})
+	if err := cluster.WaitUntil(r.ctx, recoveryTimeout, func() error {
+		if call := r.sendUnrecorded(r.targets.proxy[0], record.Request{Method: record.Get, Key: hotKey}, time.Second); call.Code != "" {
+			return fmt.Errorf("the proxy does not serve: %v", call)
+		}
+		return nil
+	}); err != nil {
+		return err
 	}
+	var openHolds []record.Request
+	for range 20 {
+		hold := newHold()
+		hold.HoldTimeout = time.Hour
+		r.sendDuringUpgrade(hold)
+		openHolds = append(openHolds, hold)
+	}
+	stopTallies := r.startClients(16, 30*time.Millisecond, r.writeAndReadDuringUpgrade)
+	stopPayments := r.startClients(16, 30*time.Millisecond, r.payDuringUpgrade)
+	err := r.upgradeNodes()
+	for _, hold := range openHolds {
+		r.closeHoldDuringUpgrade(hold)
+	}
+	stopTallies()
+	stopPayments()
+	cluster.Stop(syscall.SIGTERM, r.proxy)
+	r.proxy.SetBinary(r.binary)
+	return errors.Join(err, r.proxy.Start())
+}
+
+func (r *run) upgradeNodes() error {
 	members := r.shuffleMembers()
 	// Half of the nodes are upgraded and rolled back first.
 	half := members[:len(members)/2]
@@ -61,15 +77,34 @@ func (r *run) restartWith(binary string, nodes []*cluster.Node) error {
 	return nil
 }
 
-func (r *run) writeAndReadDuringUpgrade(ctx context.Context) {
-	write := newTally(pickSkewed(tallyKeys))
-	for _, request := range []record.Request{write, {Method: record.Get, Key: write.Key}} {
-		call := r.sendUnrecorded(r.targets.goClient, request, 5*time.Second)
-		call.IsDuringUpgrade = true
-		r.addCall(call)
-		for request.Method != record.Get && call.Code != "" && ctx.Err() == nil {
-			r.sleep(100 * time.Millisecond)
-			call.Response = r.send(r.targets.goClient, request, 5*time.Second)
-		}
+// sendDuringUpgrade uses this commit's Go client or the released one. The call must not fail, and is resent if it does.
+func (r *run) sendDuringUpgrade(request record.Request) {
+	call := r.sendUnrecorded(pickRandom([]target{r.targets.goClient, r.targets.proxy[0]}), request, 5*time.Second)
+	call.IsDuringUpgrade = true
+	r.addCall(call)
+	for deadline := r.getTime() + recoveryTimeout; request.Method != record.Get && call.Code != "" && r.getTime() < deadline && r.ctx.Err() == nil; {
+		r.sleep(100 * time.Millisecond)
+		call.Response = r.send(r.targets.goClient, request, 5*time.Second)
 	}
+}
+
+func (r *run) writeAndReadDuringUpgrade() {
+	write := newTally(pickSkewed(tallyKeys))
+	r.sendDuringUpgrade(write)
+	r.sendDuringUpgrade(record.Request{Method: record.Get, Key: write.Key})
+}
+
+func (r *run) payDuringUpgrade() {
+	hold := newHold()
+	r.sendDuringUpgrade(hold)
+	r.sendDuringUpgrade(newTransfer())
+	r.sleep(rand.N(200 * time.Millisecond))
+	r.closeHoldDuringUpgrade(hold)
+	r.sendDuringUpgrade(record.Request{Method: record.Get, Key: hold.Key})
+	r.sendDuringUpgrade(record.Request{Method: record.Get, Key: hold.To})
+}
+
+// closeHoldDuringUpgrade sends one closing, because a Void of the released commit does not wait for a Capture.
+func (r *run) closeHoldDuringUpgrade(hold record.Request) {
+	r.sendDuringUpgrade(copyIdentity(pickRandom([]record.Method{record.Capture, record.Void}), hold))
 }

@@ -13,6 +13,7 @@ const (
 	secondTally = record.TallyPrefix + "b"
 	payer       = record.MoneyPrefix + "payer"
 	payee       = record.MoneyPrefix + "payee"
+	expiryKey   = record.ExpiryPrefix + "a"
 )
 
 type (
@@ -51,6 +52,8 @@ func newFixture() *fixture {
 	f.addRegisterCalls()
 	f.addCounterCalls()
 	f.addPayments()
+	f.addClosings()
+	f.addOverloadRefusals()
 	f.addSnapshots()
 	f.getCall("read after put").IsDuringUpgrade = true
 	f.Phases = []record.Phase{{Name: "kill"}}
@@ -124,13 +127,38 @@ func (f *fixture) addPayments() {
 	f.getCall("slow transfer").End = f.getCall("read source").End
 }
 
+func (f *fixture) addClosings() {
+	hold := request{Method: record.Transfer, Key: payer, To: record.MissingKey, Amount: 5, HoldTimeout: time.Hour, RequestID: "refused capture"}
+	f.addCall("", hold, response{Applied: true, Balance: 70})
+	f.addCall("refused capture", request{Method: record.Capture, Key: payer, RequestID: hold.RequestID}, response{Reason: "destination_not_found"})
+	f.addCall("void after refusal", request{Method: record.Void, Key: payer, RequestID: hold.RequestID}, response{Reason: "destination_not_found"})
+	f.addRead("read after void", payer, "75", 11)
+	f.getCall("refused capture").End = f.getCall("read after void").End
+
+	f.addCall("", request{Method: record.Put, Key: expiryKey, Amount: 1, RequestID: "open"}, response{Applied: true, Version: 1})
+	f.addCall("", request{Method: record.Transfer, Key: expiryKey, To: payee, Amount: 1, HoldTimeout: time.Second, RequestID: "timed"}, response{Applied: true})
+	f.addRead("read before expiry", expiryKey, "0", 2)
+	f.addRead("overdue read", expiryKey, "1", 3)
+	f.getCall("overdue read").Interval = record.Interval{Start: 4 * time.Second, End: 5 * time.Second}
+	f.addCall("overdue capture", request{Method: record.Capture, Key: expiryKey, RequestID: "timed"}, response{Reason: "hold_expired"})
+	f.getCall("overdue capture").Interval = record.Interval{Start: 6 * time.Second, End: 7 * time.Second}
+}
+
+func (f *fixture) addOverloadRefusals() {
+	for _, write := range []request{{Method: record.Add, Key: registerKey, Amount: 1}, {Method: record.Transfer, Key: payer, To: payee, Amount: 1}} {
+		write.RequestID = "overload"
+		f.addCall("", write, response{Code: "resource_exhausted", IsFromStore: true})
+		f.addCall("resolve refused "+string(write.Method), request{Method: record.Resolve, Key: write.Key, RequestID: write.RequestID}, response{Outcome: "canceled", Reason: "canceled"})
+	}
+}
+
 func (f *fixture) addSnapshots() {
 	f.addCall("first tally", request{Method: record.Add, Key: firstTally, Amount: 1, Create: true, IdempotencyKey: "tally"}, response{Applied: true, Version: 1, Balance: 1})
 	f.addCall("second tally", request{Method: record.Add, Key: secondTally, Amount: 1, Create: true, RequestID: "tally"}, response{Applied: true, Version: 1, Balance: 1})
 	for _, isRestored := range []bool{false, true} {
 		f.Snapshots = append(f.Snapshots, record.Snapshot{IsRestored: isRestored, Consistency: "snapshot", Held: 4, InTransit: 1,
 			Interval: record.Interval{Start: f.getCall("first tally").Start, End: f.getCall("second tally").End},
-			Values:   map[string]string{payer: "70", payee: "25", record.SourceKey: "100", firstTally: "1"}})
+			Values:   map[string]string{payer: "70", payee: "25", record.SourceKey: "100", expiryKey: "1", firstTally: "1"}})
 	}
 	f.RestoredCalls = []record.Call{*f.getCall("first tally"), {Request: f.getCall("second tally").Request, Response: response{Code: "failed_precondition"}}}
 }

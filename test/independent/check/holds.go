@@ -2,6 +2,8 @@ package check
 
 import (
 	"cmp"
+	"slices"
+	"strings"
 
 	"bunting.example/independent/record"
 )
@@ -17,20 +19,33 @@ func (h *history) listClosers(hold *write) (closers []*write) {
 	return closers
 }
 
+// getClosingReason returns what the answer to closer says has closed the hold.
+func getClosingReason(closer *write) string {
+	if closer.outcome.Applied {
+		return map[record.Method]string{record.Capture: "hold_captured", record.Void: "hold_voided"}[closer.Method]
+	}
+	return closer.outcome.Reason
+}
+
+// isWinner reports whether closer has closed its hold. A Capture that the destination refuses closes it too.
+func isWinner(closer *write) bool {
+	return closer.outcome.Applied || closer.Method == record.Capture && closer.outcome.Reason == "destination_not_found"
+}
+
 // getHoldClosure returns when an opened hold was closed, and how much of it went to the destination.
+// The money has moved by the first answer to any closer, also to the one that lost.
 func (h *history) getHoldClosure(hold *write) (interval record.Interval, capturedAmount int64) {
-	expiry := record.Interval{Start: hold.Start + hold.HoldTimeout, End: never}
+	interval = record.Interval{Start: hold.Start + hold.HoldTimeout, End: never}
 	for _, closer := range h.listClosers(hold) {
-		switch {
-		case closer.outcome.Applied && closer.Method == record.Capture:
-			return closer.Interval, cmp.Or(closer.Amount, hold.Amount)
-		case closer.outcome.Applied:
-			return closer.Interval, 0
-		case closer.outcome.Reason == "hold_expired":
-			expiry.End = min(expiry.End, closer.End)
+		interval.End = min(interval.End, closer.End)
+		if isWinner(closer) {
+			interval.Start = closer.Start
+		}
+		if closer.outcome.Applied && closer.Method == record.Capture {
+			capturedAmount = cmp.Or(closer.Amount, hold.Amount)
 		}
 	}
-	return expiry, 0
+	return interval, capturedAmount
 }
 
 // checkHolds checks that exactly one thing closes each hold, that all answers name it, and that no hold expires early.
@@ -40,32 +55,40 @@ func checkHolds(h *history, result *Result) {
 			continue
 		}
 		closers := h.listClosers(hold)
-		appliedReason := ""
-		for _, closer := range closers {
-			if closer.outcome.Applied && appliedReason != "" {
-				result.addViolation("both Capture and Void applied to %v", hold)
-			} else if closer.outcome.Applied {
-				appliedReason = map[record.Method]string{record.Capture: "hold_captured", record.Void: "hold_voided"}[closer.Method]
-			}
-		}
+		expectedReason := "hold_not_found"
 		if hold.outcome.Applied {
 			result.Count++
+			expectedReason = "hold_expired"
 			if len(closers) == 0 {
 				result.addViolation("no Capture or Void was answered for %v", hold)
 			}
-		}
-		for _, closer := range closers {
-			var isValid bool
-			switch {
-			case !hold.outcome.Applied:
-				isValid = closer.outcome.Reason == "hold_not_found"
-			case appliedReason != "":
-				isValid = closer.outcome.Applied || closer.outcome.Reason == appliedReason
-			default:
-				isValid = closer.outcome.Reason == "hold_expired" && closer.End >= hold.Start+hold.HoldTimeout
+			if index := slices.IndexFunc(closers, isWinner); index >= 0 {
+				expectedReason = getClosingReason(closers[index])
 			}
-			if !isValid {
+		}
+		isDestinationMissing := hold.To == record.MissingKey
+		for _, closer := range closers {
+			if getClosingReason(closer) != expectedReason ||
+				expectedReason == "hold_expired" && closer.End < hold.Start+hold.HoldTimeout ||
+				expectedReason == "hold_captured" && isDestinationMissing ||
+				expectedReason == "destination_not_found" && !isDestinationMissing {
 				result.addViolation("%v contradicts the hold %v, or its other closer", closer, hold)
+			}
+		}
+	}
+}
+
+// checkExpiryDelays checks that each overdue read of an expiry key includes the refund. checkBalances excludes an early one.
+func checkExpiryDelays(h *history, result *Result) {
+	for _, hold := range h.writes {
+		if hold.HoldTimeout == 0 || !hold.outcome.Applied || !strings.HasPrefix(hold.Key, record.ExpiryPrefix) {
+			continue
+		}
+		result.Count++
+		for _, read := range h.readsByKey[hold.Key] {
+			if read.Start > hold.End+hold.HoldTimeout+record.MaxExpiryDelay && parseBalance(read.Value) != hold.outcome.Balance+hold.Amount {
+				result.addViolation("%v is over %v after the timeout of %v, and lacks its refund", read, record.MaxExpiryDelay, hold)
+				break
 			}
 		}
 	}

@@ -101,9 +101,9 @@ func checkTransferOutcomes(h *history, result *Result) {
 			continue
 		}
 		result.Count++
-		isValid := w.outcome.Applied && w.To != record.MissingKey && w.outcome.Balance >= 0 ||
+		isValid := w.outcome.Applied && (w.To != record.MissingKey || w.HoldTimeout != 0) && w.outcome.Balance >= 0 ||
 			w.outcome.Reason == "below_min_balance" && w.outcome.Balance < w.Amount ||
-			w.outcome.Reason == "destination_not_found" && w.To == record.MissingKey
+			w.outcome.Reason == "destination_not_found" && w.To == record.MissingKey && w.HoldTimeout == 0
 		if !isValid {
 			result.addViolation("wrong outcome: %v", w)
 		}

@@ -53,6 +53,17 @@ func checkRefusals(h *history, result *Result) {
 	}
 }
 
+// countOverloadRefusals counts the writes of one method whose only attempt got resource_exhausted. checkRefusals judges them.
+func countOverloadRefusals(method record.Method) func(*history, *Result) {
+	return func(h *history, result *Result) {
+		for _, w := range h.writes {
+			if w.Method == method && len(w.attempts) == 1 && w.attempts[0].IsRefused() && w.attempts[0].Code == "resource_exhausted" {
+				result.Count++
+			}
+		}
+	}
+}
+
 // checkResolves checks that every write was settled, and that only a Resolve canceled one.
 func checkResolves(h *history, result *Result) {
 	for _, w := range h.writes {

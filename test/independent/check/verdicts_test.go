@@ -82,7 +82,11 @@ var corruptionsByCheck = map[string]map[string]corruption{
 		"repeat has another balance": setResponse("repeat add", response{Applied: true, Version: 2, Balance: 40}),
 		"other arguments accepted":   setResponse("reuse", response{Applied: true, Version: 2, Balance: 70}),
 	},
-	"refused writes": {"refused write applies": setResponse("cancel", response{Outcome: "applied", Applied: true, Version: 4, Balance: 71})},
+	"refused writes": {
+		"refused write applies":    setResponse("cancel", response{Outcome: "applied", Applied: true, Version: 4, Balance: 71}),
+		"refused transfer applies": setResponse("resolve refused Transfer", response{Outcome: "applied", Applied: true, Balance: 74}),
+	},
+	"timed expiries": {"late expiry": setRead("overdue read", "0", 2)},
 	"Resolves": {
 		"expired in retention": setResponse("resolve add", response{Outcome: "expired"}),
 		"pending add":          setResponse("resolve add", response{Outcome: "pending"}),
@@ -95,6 +99,8 @@ var corruptionsByCheck = map[string]map[string]corruption{
 		"credit doubled":               setRead("final payee", "35", 4),
 		"refund lost":                  setRead("final payer", "65", 10),
 		"expired hold not returned":    setRead("final payer", "55", 10),
+		"early refund":                 setRead("read before expiry", "1", 3),
+		"void answered before refund":  setRead("read after void", "70", 10),
 		"version decreases":            setRead("final payer", "75", 8),
 	},
 	"transfers": {
@@ -103,10 +109,12 @@ var corruptionsByCheck = map[string]map[string]corruption{
 	},
 	"reads of a debit": {"credit before debit": setRead("read source", "100", 1)},
 	"holds": {
-		"captured and voided":  setResponse("void after capture", response{Applied: true}),
-		"captured and expired": setResponse("void after capture", response{Reason: "hold_expired"}),
-		"early expiry":         func(f *fixture) { f.getCall("expiring hold").HoldTimeout = time.Hour },
-		"hold forgotten":       setResponse("void after expiry", response{Reason: "hold_not_found"}),
+		"captured and voided":         setResponse("void after capture", response{Applied: true}),
+		"captured and expired":        setResponse("void after capture", response{Reason: "hold_expired"}),
+		"early expiry":                func(f *fixture) { f.getCall("expiring hold").HoldTimeout = time.Hour },
+		"refusal reported as capture": setResponse("void after refusal", response{Reason: "hold_captured"}),
+		"refusal without a capture":   setResponse("void after expiry", response{Reason: "destination_not_found"}),
+		"hold forgotten":              setResponse("void after expiry", response{Reason: "hold_not_found"}),
 	},
 	"snapshots": {
 		"money missing": func(f *fixture) { f.Snapshots[0].InTransit = 0 },

@@ -15,7 +15,10 @@ import (
 	api "bunting.example/wqkv/api/wqkv/v1"
 )
 
-const streamOperationTimeout = 1500 * time.Millisecond
+const (
+	streamOperationTimeout  = 1500 * time.Millisecond
+	maxOperationsPerMessage = 1000 // Keeps a message below 1 MiB.
+)
 
 // Stream multiplexes concurrent requests on one KVStream call, and opens another when it ends.
 type Stream struct {
@@ -73,7 +76,7 @@ func (s *Stream) sendOperations(ctx context.Context, call grpc.ClientStream) {
 		case <-ctx.Done():
 			return
 		}
-		for isReady := true; isReady; {
+		for isReady := true; isReady && len(message.Operations) < maxOperationsPerMessage; {
 			select {
 			case operation := <-s.operations:
 				message.Operations = append(message.Operations, operation)

@@ -31,7 +31,11 @@ const (
 	SourceKey      = MoneyPrefix + "source"
 	SinkKey        = MoneyPrefix + "sink" // Receives from SourceKey, which pays nothing else.
 	MissingKey     = MoneyPrefix + "missing"
+	ExpiryPrefix   = MoneyPrefix + "expiry/" // One initial Put, and one hold that expires while a quorum exists.
 )
+
+// MaxExpiryDelay is how long after its timeout a hold may be open. It includes a takeover on a busy machine.
+const MaxExpiryDelay = 2 * time.Second
 
 // Request is comparable, so that a resend equals its original.
 type Request struct {
