@@ -43,8 +43,10 @@ func (r *run) listPhases() []phase {
 		{"replace-dead-node", r.replaceDeadNode},
 		{"remove-node", r.removeNode},
 		{"expiry", r.expireHoldsAcrossLeaderChanges},
-		{"overload-one-key", func() error { return r.overloadCluster(newHotWrite, hotKey) }},
-		{"overload-transfers", func() error { return r.overloadCluster(newMerchantTransfer, merchantKey, payerKeys[0]) }},
+		{"overload-one-key", func() error { return r.overloadCluster(hotWriteBurstSize, newHotWrite, hotKey) }},
+		{"overload-transfers", func() error {
+			return r.overloadCluster(transferBurstSize, newMerchantTransfer, merchantKey, payerKeys[0])
+		}},
 		{"reboot-all", func() error { return r.killEverything(true) }},
 	}
 }

@@ -15,8 +15,11 @@ import (
 	api "bunting.example/wqkv/api/wqkv/v1"
 )
 
-// burstSize exceeds the 16,384 requests that one client has in flight to a shard.
-const burstSize = 24_000
+// Both sizes exceed the 16,384 requests that one client has in flight to a shard. A cluster can absorb 24,000 Adds per client.
+const (
+	hotWriteBurstSize = 48_000
+	transferBurstSize = 24_000
+)
 
 var (
 	payerKeys   = listKeys(record.MoneyPrefix+"payer/", 2)
@@ -31,7 +34,7 @@ func newMerchantTransfer() record.Request {
 }
 
 // overloadCluster sends bursts of writes during each of four faults, while readKeys are read.
-func (r *run) overloadCluster(newWrite func() record.Request, readKeys ...string) error {
+func (r *run) overloadCluster(burstSize int, newWrite func() record.Request, readKeys ...string) error {
 	slowDisk := &api.SetFaultRequest{DiskDelay: durationpb.New(200 * time.Millisecond)}
 	for _, inject := range []func() error{
 		func() error {
@@ -49,10 +52,10 @@ func (r *run) overloadCluster(newWrite func() record.Request, readKeys ...string
 		streamContext, closeStreams := context.WithCancel(r.ctx)
 		for _, targets := range [][]target{
 			{r.targets.goClient},
-			openStreams(streamContext, "proxy-stream", r.proxy.Address, r.targets.proxyConnection),
-			openStreams(streamContext, "stream", node.Address, node.Connection),
+			openStreams(streamContext, burstSize, "proxy-stream", r.proxy.Address, r.targets.proxyConnection),
+			openStreams(streamContext, burstSize, "stream", node.Address, node.Connection),
 		} {
-			writers.Go(func() { r.sendBurst(targets, newWrite, failedCalls) })
+			writers.Go(func() { r.sendBurst(targets, burstSize, newWrite, failedCalls) })
 		}
 		stopReaders := r.startClients(4, 20*time.Millisecond, func() { r.sendAnywhere(record.Request{Method: record.Get, Key: pickRandom(readKeys)}) })
 		r.sleep(150 * time.Millisecond)
@@ -71,14 +74,14 @@ func (r *run) overloadCluster(newWrite func() record.Request, readKeys ...string
 }
 
 // openStreams opens enough streams for a burst, since each takes about 4,000 operations at a time.
-func openStreams(ctx context.Context, name, address string, conn driver.Connection) (targets []target) {
+func openStreams(ctx context.Context, burstSize int, name, address string, conn driver.Connection) (targets []target) {
 	for range burstSize / 3000 {
 		targets = append(targets, target{driver.NewStream(ctx, conn), name, address})
 	}
 	return targets
 }
 
-func (r *run) sendBurst(targets []target, newWrite func() record.Request, failedCalls chan<- record.Call) {
+func (r *run) sendBurst(targets []target, burstSize int, newWrite func() record.Request, failedCalls chan<- record.Call) {
 	var group sync.WaitGroup
 	for range burstSize {
 		group.Go(func() {
