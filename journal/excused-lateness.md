@@ -81,6 +81,8 @@ write p99.9 was 110 and 112 ms without the verdict, with 4.9 and 9.4 elections p
 
 ## Wrong guesses
 
+- The decay of 8 s still excused 9 ms when all noise had been gone for 8 s. A peak now ends after 7 s with no sample above the timer's tolerance,
+  which changes nothing for a node that is late at all in that time. The runs above predate this.
 - A decay of 8 s hid constant delays: their onset is lateness until the minimum follows, and it raised the peak. A spike now counts only once it has fallen by half.
 - The ranking first ignored an excess under three times the cell's peak. Weak machines then joined the first quorums, and hedges rose from 270 to 490 per second to 750 to 1,070.
 

@@ -19,11 +19,20 @@ type latenessPeak struct {
 	value time.Duration
 	// highest is the highest sample since the last update.
 	highest time.Duration
+	// quietTime is the time since the last sample above timerTolerance.
+	quietTime time.Duration
 }
 
 func (p *latenessPeak) addSample(lateness time.Duration) { p.highest = max(p.highest, lateness) }
 
-func (p *latenessPeak) update(decayFactor float64) time.Duration {
+// update decays the peak slowly, to span the gaps between rare stalls, and drops it once all noise has ended.
+func (p *latenessPeak) update(elapsed time.Duration) time.Duration {
+	if p.quietTime += elapsed; p.highest > timerTolerance {
+		p.quietTime = 0
+	} else if p.quietTime >= noiseEndTime {
+		p.value = min(p.value, timerTolerance)
+	}
+	decayFactor := float64(peakDecayTime) / float64(peakDecayTime+elapsed)
 	p.value = max(time.Duration(decayFactor*float64(p.value)), min(p.highest, 2*p.value+timerTolerance, maxExcess))
 	p.highest = 0
 	return p.value
@@ -35,13 +44,13 @@ func (m *Monitor) NoteOverload(now time.Duration) { m.loop.backlogAt = now }
 // updateNoise computes this node's peak and the cell's. A frame is also late if it waited for
 // this node, so the median link shows this node's lateness and no single peer's.
 func (m *Monitor) updateNoise(elapsed time.Duration) {
-	decayFactor, peaks := float64(peakDecayTime)/float64(peakDecayTime+elapsed), m.latencyScratch[:0]
+	peaks := m.latencyScratch[:0]
 	for _, node := range m.nodes {
-		if peak := node.link.lateness.peak.update(decayFactor); node != m.self && node.link.reachable {
+		if peak := node.link.lateness.peak.update(elapsed); node != m.self && node.link.reachable {
 			peaks = append(peaks, peak)
 		}
 	}
-	m.self.peak, peaks = max(m.loop.peak.update(decayFactor), findMedian(peaks)), peaks[:0]
+	m.self.peak, peaks = max(m.loop.peak.update(elapsed), findMedian(peaks)), peaks[:0]
 	for _, node := range m.nodes {
 		if node.link.reachable {
 			peaks = append(peaks, node.peak)

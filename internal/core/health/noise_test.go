@@ -93,7 +93,7 @@ func TestEqualNoiseIsExcusedWhileItLasts(t *testing.T) {
 			for _, node := range r.Nodes {
 				*disturbances[cause](node) = healthtest.Disturbance{}
 			}
-			r.AdvanceTime(20 * time.Second)
+			r.AdvanceTime(8 * time.Second)
 			if _, highest := r.measureExcusedLateness(2, 1, time.Second); highest != 0 {
 				t.Errorf("node 2 excuses %v after the noise, expected 0", highest)
 			}

@@ -98,6 +98,8 @@ const (
 // Noise and load. journal/excused-lateness.md has the measurements.
 const (
 	peakDecayTime = 8 * time.Second
+	// noiseEndTime without any lateness ends a peak.
+	noiseEndTime = 7 * time.Second
 	// peakFactor times a peak is exceeded so rarely that a takeover may follow.
 	peakFactor = 3
 	// Among mixed machines, the weaker ones are late by up to noiseSpread times the median's lateness.
