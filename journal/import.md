@@ -71,3 +71,9 @@ Accepting the dash as zero opened two holes, which are closed: the `debit` of a 
 row of dashes became the account `-`. That row was the one silent misread in 161 saved forms of three samples; 26 forms of a config file gave none.
 
 Validating 2 million rows of four columns, alternately on a busy machine: 2.13 and 2.14 s before, 3.16 and 3.48 s after.
+
+## Totals in JSON Lines
+
+A file with only `key` and `value` was taken for an export, so its total row became an account. Released exports have no marker, and must import as they are.
+The check is now skipped only if every row has an export's syntax and the keys ascend by hash. A file of n rows in that syntax has that order by chance once in n! cases,
+and is then what an export of those rows would be.

@@ -8,8 +8,11 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 
 	"github.com/go-json-experiment/json/jsontext"
+
+	"bunting.example/wqkv/internal/core/command"
 )
 
 const base64FieldName = "value_base64"
@@ -40,6 +43,8 @@ func readJSONLines(source io.Reader, options ReadOptions, visit func(Record) err
 	remarks, others := &fileRemarks{}, newOtherColumns(options)
 	scanner := bufio.NewScanner(source)
 	scanner.Buffer(make([]byte, readBufferBytes), maxRowBytes)
+	var exportForm exportMatcher
+	var labelDoubts []doubt
 	line := 1
 	for ; scanner.Scan(); line++ {
 		if len(bytes.TrimSpace(scanner.Bytes())) == 0 {
@@ -55,7 +60,10 @@ func readJSONLines(source io.Reader, options ReadOptions, visit func(Record) err
 		} else if err != nil {
 			return nil, &LineError{line, err}
 		}
-		remarks.mayHaveDamage = remarks.mayHaveDamage || !options.Verbatim && slices.ContainsFunc(parser.names, isForeignFieldName)
+		exportForm.observeRow(scanner.Bytes(), key, len(parser.names))
+		if label := strings.TrimSpace(key); labelDoubts == nil && isSummaryLabel(label) && !matchesKey(options.AcceptedKeys, label) {
+			labelDoubts = []doubt{{&LineError{line, fmt.Errorf("key %s marks a trailer or a total row; %s", quoteCell(key), summaryRowRemedy)}, false}}
+		}
 		if err := visit(Record{Key: []byte(key), Value: []byte(value), Line: line}); err != nil {
 			return nil, err
 		}
@@ -63,13 +71,25 @@ func readJSONLines(source io.Reader, options ReadOptions, visit func(Record) err
 	if errors.Is(scanner.Err(), bufio.ErrTooLong) {
 		return nil, &LineError{line, fmt.Errorf("the line exceeds %d bytes", maxRowBytes)}
 	}
-	remarks.doubts = others.listDoubts()
+	remarks.doubts, remarks.mayHaveDamage = others.listDoubts(), exportForm.isForeign && !options.Verbatim
+	if remarks.mayHaveDamage {
+		remarks.doubts = append(remarks.doubts, labelDoubts...)
+	}
 	return remarks, scanner.Err()
 }
 
-// isForeignFieldName reports whether name is one that an export never has.
-func isForeignFieldName(name string) bool {
-	return name != "key" && name != "value" && name != base64FieldName
+// exportMatcher tells an export from other files with the same fields. An export has no marker,
+// but its rows have one syntax and ascend by key hash, which n other rows do once in n! files.
+type exportMatcher struct {
+	lastKeyHash uint64
+	isForeign   bool
+}
+
+func (m *exportMatcher) observeRow(row []byte, key string, fieldCount int) {
+	keyHash := command.HashKey([]byte(key))
+	hasExportSyntax := fieldCount == 2 && bytes.HasPrefix(row, []byte(`{"key":"`)) && bytes.HasSuffix(row, []byte(`"}`)) &&
+		(bytes.Contains(row, []byte(`","value":"`)) || bytes.Contains(row, []byte(`","`+base64FieldName+`":"`)))
+	m.lastKeyHash, m.isForeign = keyHash, m.isForeign || !hasExportSyntax || keyHash < m.lastKeyHash
 }
 
 // parseRow also sets p.otherCells.

@@ -1,11 +1,16 @@
 package bulk
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
+
+	"bunting.example/wqkv/internal/core/command"
 )
 
 func compileTestPattern(t *testing.T, expression string) *regexp.Regexp {
@@ -157,4 +162,27 @@ func TestAccountingFormsAreAccepted(t *testing.T) {
 		expectRows(t, `{"key":"a","value":5}`+end, jsonOptions, "a=5 ")
 	}
 	expectRefusal(t, "account,balance\na,5\n\x1a\nb,6\n", csvOptions, "line 3: ")
+}
+
+func TestOnlyAnExportInJSONLinesSkipsTheCheckForTotals(t *testing.T) {
+	for _, rowFormat := range []string{`{"key":%q,"value":%d}`, `{"key": %q, "value": "%d"}`, `{"key":%q,"value":"%d"}`} {
+		for _, label := range []string{"Total", "Net position"} {
+			content := fmt.Sprintf(strings.Repeat(rowFormat+"\n", 4), "a/1", 10, "a/2", 25, "a/3", 40, label, 75)
+			if _, err := validateFile(t, content, jsonOptions, Expectations{}); err == nil || !strings.Contains(err.Error(), "line 4") {
+				t.Errorf("%q gave the error %v, expected one for line 4", content, err)
+			}
+		}
+	}
+	keys := []string{"a/1", "a/2", "a/3", "Total"}
+	slices.SortFunc(keys, func(a, b string) int { return cmp.Compare(command.HashKey([]byte(a)), command.HashKey([]byte(b))) })
+	var export strings.Builder
+	err := EncodeRows(&export, FormatJSONLines, func(encode func(key, value []byte) error) (err error) {
+		for _, key := range keys {
+			err = errors.Join(err, encode([]byte(key), []byte("5")))
+		}
+		return err
+	})
+	if summary, validationError := validateFile(t, export.String(), jsonOptions, Expectations{}); errors.Join(err, validationError) != nil || summary.RowCount != 4 {
+		t.Errorf("the export gave %+v with the error %v, expected 4 rows", summary, errors.Join(err, validationError))
+	}
 }
