@@ -18,23 +18,32 @@ import (
 
 const pollInterval = 50 * time.Millisecond
 
+func newAdminClient(node Node) wqkvv1connect.AdminClient {
+	return wqkvv1connect.NewAdminClient(&http.Client{Transport: &http.Transport{DisableKeepAlives: true}}, node.APIURL)
+}
+
+// WaitForNodes returns once every node answers on its API port. It fails if a node has exited.
+func (c *Cluster) WaitForNodes(ctx context.Context) error {
+	return c.waitUntil(ctx, func() error {
+		for _, node := range c.Describe().Nodes {
+			if _, err := newAdminClient(node).GetNodeInfo(ctx, connect.NewRequest(&wqkvv1.GetNodeInfoRequest{})); err != nil {
+				return fmt.Errorf("node %s does not answer: %w", node.ID, err)
+			}
+		}
+		return nil
+	})
+}
+
 // initializeCluster waits for the nodes to listen, calls Init on a new cluster, and waits for all shards to serve.
 func (c *Cluster) initializeCluster(ctx context.Context) error {
-	httpClient := &http.Client{Transport: &http.Transport{DisableKeepAlives: true}}
 	request := &wqkvv1.InitRequest{Settings: c.config.Settings}
 	var admins []wqkvv1connect.AdminClient
 	for _, p := range c.processes {
 		request.Addresses = append(request.Addresses, p.node.GetAddress())
-		admin := wqkvv1connect.NewAdminClient(httpClient, p.node.APIURL)
-		admins = append(admins, admin)
-		if err := c.waitUntil(ctx, func() error {
-			if _, err := admin.GetNodeInfo(ctx, connect.NewRequest(&wqkvv1.GetNodeInfoRequest{})); err != nil {
-				return fmt.Errorf("node %s does not answer: %w", p.node.ID, err)
-			}
-			return nil
-		}); err != nil {
-			return err
-		}
+		admins = append(admins, newAdminClient(p.node))
+	}
+	if err := c.WaitForNodes(ctx); err != nil {
+		return err
 	}
 
 	// An existing cluster can have a manual table, which stays unequal.
@@ -86,7 +95,10 @@ func hasUnequalVotes(shard *wqkvv1.ShardStatus) bool {
 // waitUntil repeats check until it returns nil, a node exits or ctx ends.
 func (c *Cluster) waitUntil(ctx context.Context, check func() error) error {
 	for {
-		for _, p := range c.processes {
+		c.mutex.Lock()
+		processes := slices.Clone(c.processes)
+		c.mutex.Unlock()
+		for _, p := range processes {
 			if err := p.checkRunning(); err != nil {
 				return err
 			}
