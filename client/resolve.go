@@ -48,16 +48,21 @@ type ResolveResult struct {
 // settles an Update, by the RequestID of its [Error]. After an error, call it again.
 // For a hold it describes the opening, never a Capture or a Void.
 func (c *Client) Resolve(ctx context.Context, request ResolveRequest) (ResolveResult, error) {
-	resolve := preparedWrite{Command: command.Command{Kind: command.Resolve, Key: []byte(request.Key)}}
+	resolve := preparedWrite{Command: command.Command{Kind: command.Resolve, Key: []byte(request.Key), UnixMs: convertFirstSend(request.FirstSentAt)}}
 	if resolve.setIdentity(request.RequestID, request.IdempotencyKey); resolve.err != nil {
 		return ResolveResult{}, resolve.err
-	}
-	if !request.FirstSentAt.IsZero() {
-		resolve.UnixMs = request.FirstSentAt.UnixMilli()
 	}
 	result, err := c.router.Do(ctx, &resolve.Command)
 	if err != nil {
 		return ResolveResult{}, convertError(err)
 	}
 	return ResolveResult{Outcome(result.GetResolveOutcome()), Reason(result.GetRejection()), result.Version, result.Balance}, nil
+}
+
+// convertFirstSend returns firstSentAt in Unix milliseconds, or 0 if it is unset.
+func convertFirstSend(firstSentAt time.Time) int64 {
+	if firstSentAt.IsZero() {
+		return 0
+	}
+	return firstSentAt.UnixMilli()
 }

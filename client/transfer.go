@@ -29,6 +29,9 @@ type CaptureRequest struct {
 	IdempotencyKey string
 	// Amount is from 1 to the held amount; nil: all of it. The rest returns to From.
 	Amount *int64
+	// FirstSentAt goes with IdempotencyKey, and is not after the hold's first send. If it is zero on a
+	// restored cluster, a hold without a record is not canceled, and the error is [ErrFailedPrecondition].
+	FirstSentAt time.Time
 }
 
 // VoidRequest names a hold by From and by the identity of its Transfer.
@@ -36,6 +39,8 @@ type VoidRequest struct {
 	From           string
 	RequestID      RequestID
 	IdempotencyKey string
+	// FirstSentAt is as in [CaptureRequest].
+	FirstSentAt time.Time
 }
 
 // The reasons for a rejected Transfer or Capture that concern To, and for a Void after such a Capture.
@@ -71,14 +76,14 @@ func (r *TransferRequest) prepareTransfer(isHold bool) preparedWrite {
 }
 
 func (r *CaptureRequest) prepareWrite() preparedWrite {
-	write := preparedWrite{Command: command.Command{Kind: command.Capture, Key: []byte(r.From)}}
+	write := preparedWrite{Command: command.Command{Kind: command.Capture, Key: []byte(r.From), UnixMs: convertFirstSend(r.FirstSentAt)}}
 	write.setIdentity(r.RequestID, r.IdempotencyKey)
 	write.noteError(write.SetCaptureAmount(r.Amount))
 	return write
 }
 
 func (r *VoidRequest) prepareWrite() preparedWrite {
-	write := preparedWrite{Command: command.Command{Kind: command.Void, Key: []byte(r.From)}}
+	write := preparedWrite{Command: command.Command{Kind: command.Void, Key: []byte(r.From), UnixMs: convertFirstSend(r.FirstSentAt)}}
 	write.setIdentity(r.RequestID, r.IdempotencyKey)
 	return write
 }

@@ -58,3 +58,20 @@ A batch's attempt ended at its earliest deadline. After a pause, an open-loop ba
 lasted one commit: 0 successes in 20 s in `TestUpdateRecoversFromBacklog`. Using the latest deadline fixed that, and broke
 `TestUpdateOutlivesAnotherCallersTimeout`: a lost response was no longer resent in time. An attempt now lasts at least a second, doubling
 after each timeout, and never beyond the latest deadline.
+
+## Closings of a hold that has no record
+
+A `Capture` or `Void` canceled such a hold unconditionally, so after a restore its resend and `Resolve` answered `canceled` for a payment that was made.
+
+| Option | Verdict |
+|---|---|
+| `hold_not_found` without a cancellation | The rejection would not be final: a delayed copy of it could close the hold once that opens |
+| An optional `first_sent_at` alone | Wrong by default |
+| `Resolve`'s default everywhere | After one retention, no existing program's `Void` would cancel a delayed hold |
+| `Resolve`'s default in a restored shard, and `first_sent_at` everywhere | Chosen. The closing fails as expired and records nothing |
+
+Elsewhere a closing without the time still cancels. If the shard has forgotten any key, that record is marked, and `Resolve` judges it by its own `first_sent_at`.
+The hold's resend is then `canceled`, but one after the retention has no guarantee anyway.
+
+At a memory or disk limit a cancellation is the only settling request that adds a record for a new identity. Refusing all would leave the writes that failed at the onset
+unsettled, so each leader admits 1,024 per shard until it has capacity again. The number is a guess, not a measurement.

@@ -68,3 +68,8 @@ A rolling upgrade with two nodes going back, under 2,000 payments/s of the old c
 - By reading: at the memory limit, each `Resolve` or closing of an unknown identity adds a record, without a bound.
 - `/startupz` fails during a restore, so the rolling restart that raises a memory limit cannot wait for it. The docs now say so.
 - In the simulator at five times saturation to one account, the p99 of a refusal was 989 ms, against a target of 100 ms, with one or two elections in each run.
+
+## After the review
+
+The first two open findings, the totals in JSON Lines and the loosened test were then fixed: see [resolve.md](resolve.md), [import.md](import.md) and [excused-lateness.md](excused-lateness.md).
+The reviewer has not seen those changes.

@@ -28,6 +28,26 @@ func init() {
 			testPackage: "tools/cli", testName: "TestRestoreCancelsNoIdempotencyKey",
 		},
 		{
+			name: "closing_cancels_hold_that_restore_lost", file: "core/kv/hold.go",
+			original: "|| !s.IsRestored())", replacement: "|| true)",
+			testPackage: "core/kv", testName: "TestClosingCancelsNoHoldThatARestoreLost",
+		},
+		{
+			name: "closing_spares_hold_before_version_3", file: "core/kv/hold.go",
+			original: "(s.transit.stampMs == 0 || ", replacement: "(",
+			testPackage: "core/kv", testName: "TestClosingCancelsAnyMissingHoldBeforeVersion3",
+		},
+		{
+			name: "resolve_trusts_presumed_cancellation", file: "core/kv/once.go",
+			original: "(!isPresumed || !isForgettable)", replacement: "(!isPresumed || true)",
+			testPackage: "core/kv", testName: "TestResolveDoesNotTrustTheCancellationOfAForgottenHold",
+		},
+		{
+			name: "cancellations_unbounded_at_limit", file: "core/shard/settling.go",
+			original: "s.cancellationsAtLimit++", replacement: "",
+			testPackage: "core/engine", testName: "TestSettlingIsAdmittedAtResourceLimit",
+		},
+		{
 			name: "restored_key_ages_with_first_reading", file: "core/kv/restored_ages.go",
 			original: "clockMs: clockMs + g.seals[index].clockMs", replacement: "clockMs: g.seals[index].clockMs",
 			testPackage: "core/kv", testName: "TestRestoredIdempotencyKeysKeepTheRestOfTheirRetention",

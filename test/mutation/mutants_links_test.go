@@ -49,7 +49,7 @@ func init() {
 		},
 		{
 			name: "whole_capture_marked_before_version_3", file: "core/kv/hold.go",
-			original: " && s.transit.stampMs != 0", replacement: "",
+			original: "open.Amount && s.transit.stampMs != 0", replacement: "open.Amount",
 			testPackage: "core/kv", testName: "TestWholeCaptureKeepsItsFingerprintBeforeVersion3",
 		},
 	}...)

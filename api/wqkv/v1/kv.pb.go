@@ -1105,7 +1105,10 @@ type CaptureRequest struct {
 	RequestId      string `protobuf:"bytes,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	IdempotencyKey string `protobuf:"bytes,3,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
 	// From 1 to the held amount, which is the default. The rest returns to from.
-	Amount        *int64 `protobuf:"varint,4,opt,name=amount,proto3,oneof" json:"amount,omitempty"`
+	Amount *int64 `protobuf:"varint,4,opt,name=amount,proto3,oneof" json:"amount,omitempty"`
+	// With idempotency_key: a time not after the hold's first send. Without it, on a restored
+	// cluster, a hold that has no record is not canceled, and the call fails as expired.
+	FirstSentAt   *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=first_sent_at,json=firstSentAt,proto3" json:"first_sent_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1166,6 +1169,13 @@ func (x *CaptureRequest) GetAmount() int64 {
 		return *x.Amount
 	}
 	return 0
+}
+
+func (x *CaptureRequest) GetFirstSentAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.FirstSentAt
+	}
+	return nil
 }
 
 type CaptureResponse struct {
@@ -1229,8 +1239,10 @@ type VoidRequest struct {
 	// Exactly one of these two is the identity of the hold's Transfer.
 	RequestId      string `protobuf:"bytes,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	IdempotencyKey string `protobuf:"bytes,3,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// As in CaptureRequest.
+	FirstSentAt   *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=first_sent_at,json=firstSentAt,proto3" json:"first_sent_at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *VoidRequest) Reset() {
@@ -1282,6 +1294,13 @@ func (x *VoidRequest) GetIdempotencyKey() string {
 		return x.IdempotencyKey
 	}
 	return ""
+}
+
+func (x *VoidRequest) GetFirstSentAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.FirstSentAt
+	}
+	return nil
 }
 
 type VoidResponse struct {
@@ -1614,22 +1633,24 @@ const file_wqkv_v1_kv_proto_rawDesc = "" +
 	"\x10TransferResponse\x12\x18\n" +
 	"\aapplied\x18\x01 \x01(\bR\aapplied\x12!\n" +
 	"\ffrom_balance\x18\x02 \x01(\x03R\vfromBalance\x12\x16\n" +
-	"\x06reason\x18\x03 \x01(\tR\x06reason\"\x94\x01\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\"\xd4\x01\n" +
 	"\x0eCaptureRequest\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x02 \x01(\tR\trequestId\x12'\n" +
 	"\x0fidempotency_key\x18\x03 \x01(\tR\x0eidempotencyKey\x12\x1b\n" +
-	"\x06amount\x18\x04 \x01(\x03H\x00R\x06amount\x88\x01\x01B\t\n" +
+	"\x06amount\x18\x04 \x01(\x03H\x00R\x06amount\x88\x01\x01\x12>\n" +
+	"\rfirst_sent_at\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\vfirstSentAtB\t\n" +
 	"\a_amount\"C\n" +
 	"\x0fCaptureResponse\x12\x18\n" +
 	"\aapplied\x18\x01 \x01(\bR\aapplied\x12\x16\n" +
-	"\x06reason\x18\x02 \x01(\tR\x06reason\"i\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\"\xa9\x01\n" +
 	"\vVoidRequest\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x02 \x01(\tR\trequestId\x12'\n" +
-	"\x0fidempotency_key\x18\x03 \x01(\tR\x0eidempotencyKey\"@\n" +
+	"\x0fidempotency_key\x18\x03 \x01(\tR\x0eidempotencyKey\x12>\n" +
+	"\rfirst_sent_at\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\vfirstSentAt\"@\n" +
 	"\fVoidResponse\x12\x18\n" +
 	"\aapplied\x18\x01 \x01(\bR\aapplied\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\"S\n" +
@@ -1699,32 +1720,34 @@ var file_wqkv_v1_kv_proto_depIdxs = []int32{
 	4,  // 0: wqkv.v1.BatchGetResponse.results:type_name -> wqkv.v1.BatchGetResult
 	22, // 1: wqkv.v1.ResolveRequest.first_sent_at:type_name -> google.protobuf.Timestamp
 	23, // 2: wqkv.v1.TransferRequest.hold_timeout:type_name -> google.protobuf.Duration
-	21, // 3: wqkv.v1.ScanResponse.entries:type_name -> wqkv.v1.Entry
-	0,  // 4: wqkv.v1.KV.Get:input_type -> wqkv.v1.GetRequest
-	2,  // 5: wqkv.v1.KV.BatchGet:input_type -> wqkv.v1.BatchGetRequest
-	5,  // 6: wqkv.v1.KV.Put:input_type -> wqkv.v1.PutRequest
-	7,  // 7: wqkv.v1.KV.Delete:input_type -> wqkv.v1.DeleteRequest
-	9,  // 8: wqkv.v1.KV.Add:input_type -> wqkv.v1.AddRequest
-	11, // 9: wqkv.v1.KV.Resolve:input_type -> wqkv.v1.ResolveRequest
-	13, // 10: wqkv.v1.KV.Transfer:input_type -> wqkv.v1.TransferRequest
-	15, // 11: wqkv.v1.KV.Capture:input_type -> wqkv.v1.CaptureRequest
-	17, // 12: wqkv.v1.KV.Void:input_type -> wqkv.v1.VoidRequest
-	19, // 13: wqkv.v1.KV.Scan:input_type -> wqkv.v1.ScanRequest
-	1,  // 14: wqkv.v1.KV.Get:output_type -> wqkv.v1.GetResponse
-	3,  // 15: wqkv.v1.KV.BatchGet:output_type -> wqkv.v1.BatchGetResponse
-	6,  // 16: wqkv.v1.KV.Put:output_type -> wqkv.v1.PutResponse
-	8,  // 17: wqkv.v1.KV.Delete:output_type -> wqkv.v1.DeleteResponse
-	10, // 18: wqkv.v1.KV.Add:output_type -> wqkv.v1.AddResponse
-	12, // 19: wqkv.v1.KV.Resolve:output_type -> wqkv.v1.ResolveResponse
-	14, // 20: wqkv.v1.KV.Transfer:output_type -> wqkv.v1.TransferResponse
-	16, // 21: wqkv.v1.KV.Capture:output_type -> wqkv.v1.CaptureResponse
-	18, // 22: wqkv.v1.KV.Void:output_type -> wqkv.v1.VoidResponse
-	20, // 23: wqkv.v1.KV.Scan:output_type -> wqkv.v1.ScanResponse
-	14, // [14:24] is the sub-list for method output_type
-	4,  // [4:14] is the sub-list for method input_type
-	4,  // [4:4] is the sub-list for extension type_name
-	4,  // [4:4] is the sub-list for extension extendee
-	0,  // [0:4] is the sub-list for field type_name
+	22, // 3: wqkv.v1.CaptureRequest.first_sent_at:type_name -> google.protobuf.Timestamp
+	22, // 4: wqkv.v1.VoidRequest.first_sent_at:type_name -> google.protobuf.Timestamp
+	21, // 5: wqkv.v1.ScanResponse.entries:type_name -> wqkv.v1.Entry
+	0,  // 6: wqkv.v1.KV.Get:input_type -> wqkv.v1.GetRequest
+	2,  // 7: wqkv.v1.KV.BatchGet:input_type -> wqkv.v1.BatchGetRequest
+	5,  // 8: wqkv.v1.KV.Put:input_type -> wqkv.v1.PutRequest
+	7,  // 9: wqkv.v1.KV.Delete:input_type -> wqkv.v1.DeleteRequest
+	9,  // 10: wqkv.v1.KV.Add:input_type -> wqkv.v1.AddRequest
+	11, // 11: wqkv.v1.KV.Resolve:input_type -> wqkv.v1.ResolveRequest
+	13, // 12: wqkv.v1.KV.Transfer:input_type -> wqkv.v1.TransferRequest
+	15, // 13: wqkv.v1.KV.Capture:input_type -> wqkv.v1.CaptureRequest
+	17, // 14: wqkv.v1.KV.Void:input_type -> wqkv.v1.VoidRequest
+	19, // 15: wqkv.v1.KV.Scan:input_type -> wqkv.v1.ScanRequest
+	1,  // 16: wqkv.v1.KV.Get:output_type -> wqkv.v1.GetResponse
+	3,  // 17: wqkv.v1.KV.BatchGet:output_type -> wqkv.v1.BatchGetResponse
+	6,  // 18: wqkv.v1.KV.Put:output_type -> wqkv.v1.PutResponse
+	8,  // 19: wqkv.v1.KV.Delete:output_type -> wqkv.v1.DeleteResponse
+	10, // 20: wqkv.v1.KV.Add:output_type -> wqkv.v1.AddResponse
+	12, // 21: wqkv.v1.KV.Resolve:output_type -> wqkv.v1.ResolveResponse
+	14, // 22: wqkv.v1.KV.Transfer:output_type -> wqkv.v1.TransferResponse
+	16, // 23: wqkv.v1.KV.Capture:output_type -> wqkv.v1.CaptureResponse
+	18, // 24: wqkv.v1.KV.Void:output_type -> wqkv.v1.VoidResponse
+	20, // 25: wqkv.v1.KV.Scan:output_type -> wqkv.v1.ScanResponse
+	16, // [16:26] is the sub-list for method output_type
+	6,  // [6:16] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_wqkv_v1_kv_proto_init() }

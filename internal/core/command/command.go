@@ -52,7 +52,7 @@ type Command struct {
 	Destination           []byte
 	Amount, HoldTimeoutMs int64
 	Delivery              Delivery
-	// UnixMs is the first send of the write that a Resolve names (0: unknown), or the time of an Advance.
+	// UnixMs is the first send of the write that a Resolve, Capture or Void names (0: unknown), or the time of an Advance.
 	UnixMs int64
 	// ClockMs and RetentionMs are the shard's clock and idempotency_retention at an Advance. A Restore has RetentionMs from protocol version 3 on.
 	ClockMs, RetentionMs int64
@@ -86,7 +86,7 @@ func (c *Command) SetBounds(minBalance, maxBalance *int64) {
 
 // GetMinVersion returns the protocol version that a cluster needs for c.
 func (c *Command) GetMinVersion() protocol.Version {
-	if c.Kind == ResetLinks || c.Kind == Restore && c.RetentionMs != 0 {
+	if c.Kind == ResetLinks || c.Kind == Restore && c.RetentionMs != 0 || (c.Kind == Capture || c.Kind == Void) && c.UnixMs != 0 {
 		return protocol.Version3
 	}
 	return protocol.Oldest

@@ -53,7 +53,9 @@ func (c *Command) AppendTo(dst []byte) []byte {
 		dst = binary.AppendUvarint(codec.AppendBytes(dst, c.Destination), uint64(c.Amount))
 		dst = binary.AppendUvarint(binary.AppendVarint(dst, c.MinBalance), uint64(c.HoldTimeoutMs))
 	case Capture:
-		dst = binary.AppendUvarint(dst, uint64(c.Amount))
+		dst = c.appendFirstSend(binary.AppendUvarint(dst, uint64(c.Amount)))
+	case Void:
+		dst = c.appendFirstSend(dst)
 	case Credit:
 		dst = binary.AppendUvarint(c.Delivery.appendTo(dst), c.Delivery.Sequence-c.Delivery.Floor)
 		dst = c.Delivery.appendStamp(binary.AppendUvarint(dst, uint64(c.Amount)))
@@ -89,7 +91,7 @@ func (c *Command) Decode(src []byte) error {
 		snapshotNumber = uint64(reader.Count(math.MaxInt64))
 	}
 	switch c.Kind {
-	case Get, Void:
+	case Get:
 	case Scan:
 		c.Cursor = reader.Uint64()
 		c.Limit = uint32(reader.Count(1<<31 - 1))
@@ -128,6 +130,9 @@ func (c *Command) Decode(src []byte) error {
 		c.MinBalance, c.HoldTimeoutMs = reader.Varint(), int64(reader.Count(maxClockMs))
 	case Capture:
 		c.Amount = readAmount(&reader)
+		c.readFirstSend(&reader)
+	case Void:
+		c.readFirstSend(&reader)
 	case Credit:
 		c.Delivery = readDelivery(&reader)
 		c.Delivery.Floor = c.Delivery.Sequence - uint64(reader.Count(int(min(c.Delivery.Sequence, MaxLinkTransfers-1))))
@@ -174,6 +179,22 @@ func (c *Command) readCondition(reader *codec.Reader) {
 	copy(c.ExpectedDigest[:], reader.Take(len(c.ExpectedDigest)))
 	if condition != digestCondition || !c.HasExpectedDigest() {
 		reader.Fail()
+	}
+}
+
+// appendFirstSend omits an UnixMs of 0, which gives a Capture or a Void its encoding of protocol version 2.
+func (c *Command) appendFirstSend(dst []byte) []byte {
+	if c.UnixMs == 0 {
+		return dst
+	}
+	return binary.AppendVarint(dst, c.UnixMs)
+}
+
+func (c *Command) readFirstSend(reader *codec.Reader) {
+	if reader.Len() > 0 {
+		if c.UnixMs = reader.Varint(); c.UnixMs == 0 {
+			reader.Fail()
+		}
 	}
 }
 

@@ -66,7 +66,7 @@ func (e *Engine) checkAdmission(target *hostedShard, kind command.Kind, body []b
 	case kind.IsRead():
 		return true
 	// The system shard must accept the new nodes that end a shortage.
-	case target.IsLeader() && !target.HasCapacity() && target.GetShard() != quorum.SystemShard && target.NeedsCapacity(body):
+	case target.IsLeader() && target.GetShard() != quorum.SystemShard && !target.ReserveCapacity(body):
 		*refusal = buildExhausted(command.RefusalResourceLimit, cmp.Or(e.resourceLimit, "too many replicas of the key are near their memory or disk limit"))
 	case kind.IsShardWide():
 		return true
@@ -93,7 +93,7 @@ func (e *Engine) hasPendingShare(target *hostedShard, kind command.Kind) bool {
 		admission.HasShare(sizeBytes, e.env.PendingBytes, e.options.MaxPendingBytes)
 }
 
-// checkIdentityTime compares the timestamp of a write's request ID, or the first send that a Resolve
+// checkIdentityTime compares the timestamp of a write's request ID, or the first send that a Resolve or a closing
 // names, with the cluster's time. Without agreement on the time, the horizon in the log decides alone
 // what is too old, and a refusal is not final, because this node's clock may be the wrong one.
 func (e *Engine) checkIdentityTime(kind command.Kind, body []byte, refusal *command.Result) bool {
@@ -102,11 +102,11 @@ func (e *Engine) checkIdentityTime(kind command.Kind, body []byte, refusal *comm
 	}
 	name, unixMs := "request_id", command.PeekRequestID(body).UnixMilli()
 	if command.PeekFlags(body)&command.FlagIdempotencyKey != 0 {
-		var resolve command.Command
-		if kind != command.Resolve || resolve.Decode(body) != nil {
+		var request command.Command
+		if !kind.NamesEarlierWrite() || request.Decode(body) != nil {
 			return true
 		}
-		name, unixMs = "first_sent_at", max(resolve.UnixMs, 0)
+		name, unixMs = "first_sent_at", max(request.UnixMs, 0)
 	}
 	switch age, retention := e.getClusterTimeMs()-unixMs, e.clusterMap.RequestRetention; {
 	case age > retention.Milliseconds() && !kind.NamesEarlierWrite() && e.clock.isAgreed:

@@ -1,10 +1,12 @@
 package engine_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/core/quorum"
 )
 
 func (c *cluster) limitAllNodes() {
@@ -12,6 +14,23 @@ func (c *cluster) limitAllNodes() {
 		c.nodes[id].engine.SetResourceLimit("memory is low")
 	}
 	c.Advance(settleDelay)
+}
+
+// exhaustCancellations names unknown identities until a limited leader refuses each kind of request.
+func (c *paymentCluster) exhaustCancellations(leader quorum.NodeID) {
+	c.T.Helper()
+	const maxRecordCount = 1024
+	before := c.getStatus(leader).Store.Payments.IdempotencyCount
+	kinds := []command.Kind{command.Resolve, command.Capture, command.Void}
+	for index := range maxRecordCount + len(kinds) {
+		result := c.WaitForResult(c.submitByKey(leader, c.buildPayment(kinds[index%len(kinds)], fmt.Sprint("unknown ", index))))
+		if index >= maxRecordCount && result.Refusal != command.RefusalResourceLimit {
+			c.T.Fatalf("request %d has the result %+v, expected resource_limit", index, result)
+		}
+	}
+	if added := c.getStatus(leader).Store.Payments.IdempotencyCount - before; added > maxRecordCount {
+		c.T.Fatalf("unknown identities added %d records, expected at most %d", added, maxRecordCount)
+	}
 }
 
 func TestSettlingIsAdmittedAtResourceLimit(t *testing.T) {
@@ -43,6 +62,9 @@ func TestSettlingIsAdmittedAtResourceLimit(t *testing.T) {
 	c.ExpectStatus(c.submitByKey(leader, c.buildResolve("applied", c.getUnixMs())), command.StatusOK)
 	c.expectReason(c.submitByKey(leader, c.buildResolve("refused", c.getUnixMs())), command.StatusRejected, command.ReasonCanceled)
 	c.expectReason(c.submitByKey(leader, c.buildKeyedIncrement("refused")), command.StatusRejected, command.ReasonCanceled)
+	c.exhaustCancellations(leader)
+	c.ExpectStatus(c.submitByKey(leader, c.buildResolve("applied", c.getUnixMs())), command.StatusOK)
+	c.expectReason(c.submitByKey(leader, c.buildResolve("refused", c.getUnixMs())), command.StatusRejected, command.ReasonCanceled)
 	c.ExpectStatus(c.submitByKey(leader, c.buildPayment(command.Void, "voided")), command.StatusOK)
 	capture := c.submitByKey(leader, c.buildPayment(command.Capture, "captured"))
 	credit := c.takeCredit()

@@ -108,3 +108,50 @@ func TestResentHoldDoesNotOpenAgainAfterARestore(t *testing.T) {
 		c.expectValues("a", expectedBalance)
 	}
 }
+
+func TestClosingCancelsNoHoldThatARestoreLost(t *testing.T) {
+	for _, kind := range []command.Kind{command.Capture, command.Void} {
+		for _, firstSentMs := range []int64{0, testStartMs - 1} {
+			c, hold := newTestCluster(t, 1, map[string]int64{"a": 100, "b": 0}), withKey("lost", buildTransfer("a", "b", 30, 5000))
+			c.shards[0].restore, c.shards[0].idempotency.horizonMs = restoreState{1, true}, testStartMs
+			closing := deriveCommand(kind, hold, 0)
+			closing.UnixMs = firstSentMs
+			c.expectOutcome(closing, "expired")
+			c.expectOutcome(deriveCommand(command.Resolve, hold, 0), "expired")
+			c.expectOutcome(hold, "applied")
+			// first_sent_at is no argument of the closing, so a repeat may differ in it.
+			for _, closing.UnixMs = range []int64{firstSentMs, testStartMs - 2} {
+				if actual := describeOutcome(c.awaitOutcome(closing)); actual != "applied" {
+					t.Fatalf("%v of the resent hold gave %s, expected applied", kind, actual)
+				}
+			}
+
+			recent := withKey("recent", hold)
+			closing = deriveCommand(kind, recent, 0)
+			closing.UnixMs = testStartMs
+			c.expectOutcome(closing, "hold_not_found")
+			c.expectOutcome(recent, "canceled")
+		}
+	}
+}
+
+func TestResolveDoesNotTrustTheCancellationOfAForgottenHold(t *testing.T) {
+	c, hold := newTestCluster(t, 1, map[string]int64{"a": 100, "b": 0}), withKey("paid", buildTransfer("a", "b", 30, 5000))
+	capture, resolve := deriveCommand(command.Capture, hold, 0), deriveCommand(command.Resolve, hold, 0)
+	c.expectOutcome(hold, "applied")
+	c.awaitOutcome(capture)
+	c.advanceClock(2 * testRetentionMs)
+	c.expectOutcome(capture, "hold_not_found")
+	c.reloadShard(0)
+	resolve.UnixMs = testStartMs
+	c.expectOutcome(resolve, "expired")
+	resolve.UnixMs += c.clockMs
+	c.expectOutcome(resolve, "canceled")
+}
+
+func TestClosingCancelsAnyMissingHoldBeforeVersion3(t *testing.T) {
+	c, hold := &testCluster{t: t, shards: []*testShard{newTestShard()}}, withKey("lost", buildTransfer("a", "b", 30, 5000))
+	c.shards[0].restore, c.shards[0].idempotency.horizonMs = restoreState{1, true}, testStartMs
+	c.expectOutcome(deriveCommand(command.Void, hold, 0), "hold_not_found")
+	c.expectOutcome(deriveCommand(command.Resolve, hold, 0), "canceled")
+}

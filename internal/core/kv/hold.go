@@ -93,9 +93,7 @@ func (s *Store) applyClosing(request *command.Command, keyHash, version uint64, 
 	case open != nil && pending == nil:
 		s.returnHold(open, voidFingerprint, version).fillResult(result)
 	case !isClosed:
-		// The hold may still be on its way. It must never open, or a repeat of this rejected request would close it.
-		s.resolveWrite(digest, noDeadline, result)
-		firstOutcome{reason: command.ReasonHoldNotFound}.fillResult(result)
+		s.closeMissingHold(request, digest, result)
 	case first.fingerprint == voidFingerprint && request.Kind == command.Void:
 		first.fillResult(result)
 	case first.fingerprint == voidFingerprint:
@@ -107,6 +105,34 @@ func (s *Store) applyClosing(request *command.Command, keyHash, version uint64, 
 	default:
 		first.fillRelatedResult(relateToCapture(request, closing.fingerprint, first.fingerprint), result)
 	}
+}
+
+// getHoldFirstSentMs returns the first send of the hold that closing names. Without one, the hold is presumed to be
+// recent, as in protocol version 2, except in a restored shard, which can lack a hold of any age.
+func (s *Store) getHoldFirstSentMs(closing *command.Command) int64 {
+	if closing.UnixMs == 0 && (s.transit.stampMs == 0 || !s.IsRestored()) {
+		return noDeadline
+	}
+	return closing.UnixMs
+}
+
+// closeMissingHold answers a closing whose hold is neither open nor closed. A rejection is final, so it cancels a hold
+// that is still on its way. A hold that may have been lost must stay open to its resend, so its closing gets no outcome.
+func (s *Store) closeMissingHold(closing *command.Command, digest requestDigest, result *command.Result) {
+	_, _, found, isForgettable := s.findEarlierWrite(digest, s.getHoldFirstSentMs(closing))
+	switch {
+	case !found && isForgettable && closing.HasIdempotencyKey():
+		setError(result, command.StatusExpired, "idempotency_key has no hold, and a restore or idempotency_retention may have removed one: "+
+			"resend the hold first or, to cancel a recent one, pass its first_sent_at")
+		return
+	case !found && !isForgettable:
+		cancellation := firstOutcome{reason: command.ReasonCanceled}
+		if closing.HasIdempotencyKey() && closing.UnixMs == 0 && s.idempotency.horizonMs > 0 && s.transit.stampMs != 0 {
+			cancellation.fingerprint = presumedCancellation
+		}
+		s.recordOutcome(&digest, cancellation, nil)
+	}
+	firstOutcome{reason: command.ReasonHoldNotFound}.fillResult(result)
 }
 
 func (s *Store) captureHold(open *hold, request *command.Command, closing requestDigest, version uint64, result *command.Result) {

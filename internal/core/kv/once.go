@@ -104,20 +104,30 @@ func (s *Store) recordOutcome(digest *requestDigest, first firstOutcome, value [
 	}
 }
 
-// resolveWrite answers with the first outcome of digest. Without one it cancels the write, unless the
-// record may have been forgotten: that depends on the request ID's timestamp, or else on firstSentMs.
-func (s *Store) resolveWrite(digest requestDigest, firstSentMs int64, result *command.Result) {
-	first, pending, found := s.findFirstOutcome(&digest)
-	isForgettable := max(firstSentMs, 0) < s.idempotency.horizonMs
+// presumedCancellation is the fingerprint of a cancellation that did not rule out a forgotten record.
+const presumedCancellation = 1
+
+// findEarlierWrite is findFirstOutcome for a write of any age. isForgettable reports that it may have had a
+// record that is gone: that depends on the request ID's timestamp, or else on firstSentMs.
+func (s *Store) findEarlierWrite(digest requestDigest, firstSentMs int64) (first firstOutcome, pending *Transfer, found, isForgettable bool) {
+	first, pending, found = s.findFirstOutcome(&digest)
+	isForgettable = max(firstSentMs, 0) < s.idempotency.horizonMs
 	if !found && digest.requestMs != retained {
 		// A hold, and a transfer whose caller got no answer, outlive their request ID.
 		isForgettable = digest.requestMs < s.horizonMs
 		first, pending, found = s.findFirstOutcome(&requestDigest{identity: digest.identity, requestMs: retained})
 	}
+	return first, pending, found, isForgettable
+}
+
+// resolveWrite answers with the first outcome of digest. Without one it cancels the write, unless the record may have been forgotten.
+func (s *Store) resolveWrite(digest requestDigest, firstSentMs int64, result *command.Result) {
+	first, pending, found, isForgettable := s.findEarlierWrite(digest, firstSentMs)
+	isPresumed := first.reason == command.ReasonCanceled && first.fingerprint == presumedCancellation
 	switch {
 	case pending != nil:
 		s.reportPending(pending, RelationSame, result)
-	case found && first.reason != command.ReasonExpired:
+	case found && first.reason != command.ReasonExpired && (!isPresumed || !isForgettable):
 		first.fillResult(result)
 	case found || isForgettable:
 		*result = command.Result{Status: command.StatusNotFound, Reason: command.ReasonExpired}
@@ -126,4 +136,17 @@ func (s *Store) resolveWrite(digest requestDigest, firstSentMs int64, result *co
 		s.recordOutcome(&digest, first, nil)
 		first.fillResult(result)
 	}
+}
+
+// WouldCancel reports whether a Resolve, Capture or Void would add the record of a cancellation.
+func (s *Store) WouldCancel(request *command.Command) bool {
+	digest, firstSentMs := s.digestRequest(request, command.HashKey(request.Key)), request.UnixMs
+	if request.Kind != command.Resolve {
+		if _, _, isClosed := s.findFirstOutcome(&requestDigest{identity: digest.deriveClosing(), requestMs: retained}); isClosed {
+			return false
+		}
+		firstSentMs = s.getHoldFirstSentMs(request)
+	}
+	_, _, found, isForgettable := s.findEarlierWrite(digest, firstSentMs)
+	return !found && !isForgettable
 }

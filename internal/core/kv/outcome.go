@@ -113,10 +113,10 @@ func (s *Store) digestRequest(request *command.Command, keyHash uint64) requestD
 	if request.HasIdempotencyKey() {
 		digest.check, digest.requestMs = digest.check|idempotencyKeyMark, retained
 	}
-	value, flags, shardCount := request.Value, request.Flags, request.ShardCount
-	request.Value, request.Flags, request.ShardCount = nil, 0, 0
+	value, flags, shardCount, firstSentMs := request.Value, request.Flags, request.ShardCount, request.UnixMs
+	request.Value, request.Flags, request.ShardCount, request.UnixMs = nil, 0, 0, 0
 	s.scratch = codec.AppendUint64(request.AppendTo(s.scratch[:0]), xxh3.Hash(value))
-	request.Value, request.Flags, request.ShardCount = value, flags, shardCount
+	request.Value, request.Flags, request.ShardCount, request.UnixMs = value, flags, shardCount, firstSentMs
 	digest.fingerprint = uint32(xxh3.Hash(s.scratch))
 	return digest
 }

@@ -2,16 +2,28 @@ package shard
 
 import "bunting.example/wqkv/internal/core/command"
 
-// NeedsCapacity reports whether a command must be refused at a memory or disk limit. Those that free space or settle
-// an earlier write never are: the limit would otherwise keep a caller from learning an outcome until it has expired.
-func (s *Shard) NeedsCapacity(body []byte) bool {
+// maxCancellationsAtLimit bounds the records, of about 30 bytes each, that one leader adds for unknown identities at a limit.
+const maxCancellationsAtLimit = 1024
+
+// ReserveCapacity reports whether the memory and disk limits admit a command. They admit every one that frees space or
+// settles a recorded write: a limit would otherwise keep a caller from learning an outcome until it has expired.
+func (s *Shard) ReserveCapacity(body []byte) bool {
+	if s.HasCapacity() {
+		s.cancellationsAtLimit = 0
+		return true
+	}
 	var request command.Command
 	_ = request.Decode(body) // body is validated
-	switch request.Kind {
+	switch store := s.machine.getStore(); request.Kind {
 	case command.Put, command.Add, command.Import, command.Transfer:
-		return !s.machine.getStore().HasRecord(&request)
+		return store.HasRecord(&request)
 	case command.Restore:
-		return len(request.Value) > 0
+		return len(request.Value) == 0
+	case command.Resolve, command.Capture, command.Void:
+		if store.WouldCancel(&request) {
+			s.cancellationsAtLimit++
+			return s.cancellationsAtLimit <= maxCancellationsAtLimit
+		}
 	}
-	return false
+	return true
 }

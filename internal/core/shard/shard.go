@@ -69,6 +69,8 @@ type Shard struct {
 	turnQueues []turnQueue
 	// pendingRequests and pendingBytes are this shard's part of the totals in Env.
 	pendingRequests, pendingBytes int
+	// cancellationsAtLimit counts those requested of this leader since it last had capacity for a write.
+	cancellationsAtLimit int
 	reads
 	writes
 }

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"strconv"
 
+	"google.golang.org/protobuf/types/known/timestamppb"
+
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
 	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/network/security"
@@ -99,10 +101,15 @@ func buildAddResponse(result *command.Result) *wqkvv1.AddResponse {
 
 func buildResolveCommand(request *wqkvv1.ResolveRequest) (command.Command, error) {
 	resolve, err := buildWrite(command.Resolve, request.Key, request)
-	if err == nil && request.FirstSentAt != nil {
-		resolve.UnixMs, err = request.FirstSentAt.AsTime().UnixMilli(), request.FirstSentAt.CheckValid()
+	return addFirstSend(resolve, err, request.FirstSentAt)
+}
+
+// addFirstSend completes the results of buildWrite with firstSentAt, which may be nil.
+func addFirstSend(write command.Command, err error, firstSentAt *timestamppb.Timestamp) (command.Command, error) {
+	if err == nil && firstSentAt != nil {
+		write.UnixMs, err = firstSentAt.AsTime().UnixMilli(), firstSentAt.CheckValid()
 	}
-	return resolve, err
+	return write, err
 }
 
 func buildResolveResponse(result *command.Result) *wqkvv1.ResolveResponse {
@@ -131,7 +138,7 @@ func buildCaptureCommand(request *wqkvv1.CaptureRequest) (command.Command, error
 	if err == nil {
 		err = capture.SetCaptureAmount(request.Amount)
 	}
-	return capture, err
+	return addFirstSend(capture, err, request.FirstSentAt)
 }
 
 func buildCaptureResponse(result *command.Result) *wqkvv1.CaptureResponse {
@@ -139,7 +146,8 @@ func buildCaptureResponse(result *command.Result) *wqkvv1.CaptureResponse {
 }
 
 func buildVoidCommand(request *wqkvv1.VoidRequest) (command.Command, error) {
-	return buildWrite(command.Void, request.From, request)
+	void, err := buildWrite(command.Void, request.From, request)
+	return addFirstSend(void, err, request.FirstSentAt)
 }
 
 func buildVoidResponse(result *command.Result) *wqkvv1.VoidResponse {

@@ -53,12 +53,12 @@ func newCaptureCommand() *cobra.Command {
 		Example: `  wqkv capture account/1 --idempotency-key order-4711 --amount 25`,
 		Args:    expectArguments("FROM"),
 	}
-	flags := addEarlierWriteFlags(command, "hold")
+	flags, firstSentAt := addEarlierWriteFlags(command, "hold"), addFirstSentFlag(command, "hold")
 	var amount int64
 	command.Flags().Var(decimalValue[int64]{&amount}, "amount", "amount to capture (default: the whole hold)")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		return flags.runWrite(command, func(ctx context.Context, store *client.Client, id writeIdentity) (client.WriteResult, error) {
-			request := client.CaptureRequest{From: arguments[0], RequestID: id.RequestID, IdempotencyKey: id.IdempotencyKey}
+			request := client.CaptureRequest{From: arguments[0], RequestID: id.RequestID, IdempotencyKey: id.IdempotencyKey, FirstSentAt: *firstSentAt}
 			if command.Flags().Changed("amount") {
 				request.Amount = &amount
 			}
@@ -76,10 +76,10 @@ func newVoidCommand() *cobra.Command {
 		Example: `  wqkv void account/1 --idempotency-key order-4711`,
 		Args:    expectArguments("FROM"),
 	}
-	flags := addEarlierWriteFlags(command, "hold")
+	flags, firstSentAt := addEarlierWriteFlags(command, "hold"), addFirstSentFlag(command, "hold")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		return flags.runWrite(command, func(ctx context.Context, store *client.Client, id writeIdentity) (client.WriteResult, error) {
-			return store.Void(ctx, client.VoidRequest{From: arguments[0], RequestID: id.RequestID, IdempotencyKey: id.IdempotencyKey})
+			return store.Void(ctx, client.VoidRequest{From: arguments[0], RequestID: id.RequestID, IdempotencyKey: id.IdempotencyKey, FirstSentAt: *firstSentAt})
 		}, addNoDetails)
 	}
 	return command
@@ -97,10 +97,7 @@ func newResolveCommand() *cobra.Command {
   wqkv resolve account/1 --idempotency-key order-4711 --first-sent-at 2027-01-08T09:30:00Z`,
 		Args: expectArguments("KEY"),
 	}
-	flags := addEarlierWriteFlags(command, "write")
-	var request client.ResolveRequest
-	command.Flags().TimeVar(&request.FirstSentAt, "first-sent-at", time.Time{}, []string{time.RFC3339},
-		"with --idempotency-key: an RFC 3339 `time` not after the write's first send")
+	flags, firstSentAt := addEarlierWriteFlags(command, "write"), addFirstSentFlag(command, "write")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		id, err := flags.readIdentity(command)
 		if err != nil {
@@ -111,7 +108,7 @@ func newResolveCommand() *cobra.Command {
 			return err
 		}
 		defer store.Close()
-		request.Key, request.RequestID, request.IdempotencyKey = arguments[0], id.RequestID, id.IdempotencyKey
+		request := client.ResolveRequest{Key: arguments[0], RequestID: id.RequestID, IdempotencyKey: id.IdempotencyKey, FirstSentAt: *firstSentAt}
 		result, err := store.Resolve(command.Context(), request)
 		if err != nil {
 			return fmt.Errorf("%w\nThe write is not settled; repeat the command", err)
@@ -119,6 +116,11 @@ func newResolveCommand() *cobra.Command {
 		return printResolution(command, result, id)
 	}
 	return command
+}
+
+func addFirstSentFlag(command *cobra.Command, writeName string) *time.Time {
+	return command.Flags().Time("first-sent-at", time.Time{}, []string{time.RFC3339},
+		"with --idempotency-key: an RFC 3339 `time` not after the "+writeName+"'s first send")
 }
 
 var exitCodesByOutcome = map[client.Outcome]int{

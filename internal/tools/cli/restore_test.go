@@ -40,15 +40,21 @@ func TestRestoreCancelsNoIdempotencyKey(t *testing.T) {
 	initArguments := append([]string{"init", "--replicas=5", "--shards=3", "--for-restore"}, closedCluster.ListEndpoints()...)
 	requireSubstring(t, runCommand(t, exitSuccess, initArguments...).stdout, "refuses clients")
 	failOnError(t, closedCluster.RestartNode("n1"))
+	failOnError(t, closedCluster.WaitForNodes(t.Context()))
 	runCommand(t, exitUnavailable, "resolve", "account/1", "--idempotency-key=saved", firstSentAt)
 	checkClientsRefused(t, closedCluster)
 	runCommand(t, exitSuccess, "restore", directory)
 	requireSubstring(t, runCommand(t, exitSuccess, initArguments...).stdout, "All shards are serving")
 
 	requireSubstring(t, runCommand(t, exitSuccess, "resolve", "account/1", "--idempotency-key=saved", firstSentAt).stdout, "applied")
+	for _, closing := range []string{"capture", "void"} {
+		runCommand(t, exitFailedPrecondition, closing, "account/1", "--idempotency-key=lost hold")
+		runCommand(t, exitFailedPrecondition, closing, "account/1", "--idempotency-key=lost hold", lostSentAt)
+	}
 	for _, arguments := range lostWrites {
 		requireSubstring(t, runCommand(t, exitFailedPrecondition, "resolve", "account/1", arguments[len(arguments)-1], lostSentAt).stdout, "expired")
 		runCommand(t, exitSuccess, arguments...)
 	}
 	requireSubstring(t, runCommand(t, exitSuccess, "get", "account/1").stdout, "77")
+	runCommand(t, exitSuccess, "void", "account/1", "--idempotency-key=lost hold", lostSentAt)
 }
