@@ -43,6 +43,11 @@ func init() {
 			testPackage: "core/kv", testName: "TestResolveDoesNotTrustTheCancellationOfAForgottenHold",
 		},
 		{
+			name: "void_logs_no_stamp", file: "core/shard/write.go",
+			original: " || kind == command.Void {", replacement: " {",
+			testPackage: "core/engine", testName: "TestFirstVoidOfAShardDoesNotReportAForgottenKeyAsCanceled",
+		},
+		{
 			name: "cancellations_unbounded_at_limit", file: "core/shard/settling.go",
 			original: "s.cancellationsAtLimit++", replacement: "",
 			testPackage: "core/engine", testName: "TestSettlingIsAdmittedAtResourceLimit",

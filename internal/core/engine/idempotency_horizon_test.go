@@ -62,3 +62,13 @@ func TestBriefJumpOfAllClocksDoesNotMoveIdempotencyHorizon(t *testing.T) {
 	c.waitForIdempotencyExpiry()
 	c.expectReason(c.submitByKey(1, c.buildResolve("lost", c.getUnixMs())), command.StatusRejected, command.ReasonCanceled)
 }
+
+// No transfer has logged a stamp before this Void.
+func TestFirstVoidOfAShardDoesNotReportAForgottenKeyAsCanceled(t *testing.T) {
+	c := startPaymentCluster(t)
+	firstSentMs := c.getUnixMs()
+	c.ExpectStatus(c.submitByKey(1, c.buildKeyedIncrement("applied")), command.StatusOK)
+	c.waitForIdempotencyExpiry()
+	c.expectReason(c.submitByKey(1, c.buildPayment(command.Void, "applied")), command.StatusRejected, command.ReasonHoldNotFound)
+	c.expectReason(c.submitByKey(1, c.buildResolve("applied", firstSentMs)), command.StatusNotFound, command.ReasonExpired)
+}

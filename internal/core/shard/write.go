@@ -77,7 +77,8 @@ func (s *Shard) redirectWrite(admitted request) bool {
 
 func (s *Shard) proposeWrite(admitted request, body []byte) {
 	s.noteWrite()
-	if command.PeekKind(body).NeedsShardCount() {
+	// The stamp also switches on the rules of protocol version 3 for closings.
+	if kind := command.PeekKind(body); kind.NeedsShardCount() || kind == command.Void {
 		s.stampTerm()
 	}
 	proposed, queue := proposal{request: admitted}, s.findTurnQueue(admitted.keyHash)
