@@ -76,6 +76,37 @@ With 16,384 operations in flight on a starved host (0.4 to 1.6 million/s), all o
 
 The host was less starved in the last two rows than in most runs above them, so the steps' separate gains are uncertain.
 
+### A slow majority looks like an outage
+
+On 300 machines, 8fdcc0b failed 167 operations that started within 6 s of an 800 ms delay on a seventh of the nodes. 8f30b3f had failed none, also in one run.
+The failures were spread over most of the 100 generators, at most 8 each, so slow generators were a wrong guess. 129 were writes in flight at their deadline. The results name no key or shard.
+
+Simulator: one shard of six replicas, and 50 routers at 3 operations/s each with a timeout of 5 s. A fifth of the operations are a read and then a write. Latencies are means over the seeds, in ms.
+
+| Router | 4 slow, 60 seeds: read p99 | Slowest write | Failures | 5 slow, 48 seeds: failures | `outage`: requests per operation |
+|---|---|---|---|---|---|
+| 8f30b3f, with its own nodes | 2,303 | 3,230 | 0 | 197 | |
+| One resend per 200 ms | 2,533 | 3,567 | 0 | 215 | 1.8, 1.9 |
+| The same with the old discovery interval | 2,538 | 3,570 | 1 | | |
+| No pacing of resends | 2,348 | 3,264 | 0 | 201 | |
+| No pacing while at most 16 operations wait | 2,348 | 3,264 | 0 | | 2.4, 2.6 |
+| A credit of 16 resends | 2,338 | 3,246 | 0 | 201 | 2.0, 2.1 |
+| **A credit of 6 resends (chosen)** | 2,378 | 3,331 | 2 | 191 | 1.8, 1.9, 1.9 |
+
+Pacing delayed the hedges of reads, and cost a tenth of the tail latency. The credit recovers about two thirds of that, but only for a router with few operations per shard.
+With all 3,000 operations/s of `four-of-7` on 14 nodes, the slowest read took 1,860 and 1,942 ms with 8f30b3f, 2,851 and 2,867 with pacing, and 2,703 and 2,753 with a credit of 16. None failed.
+
+Pacing does not explain the failures. Two placements fail about equally in both releases: five slow replicas of six, and a popular key in a shard with a slow quorum.
+The run's most popular key had about 12 compare-and-sets per second, which conflict until their deadline once a round takes 800 ms. With such a key, failed writes in 24 seeds were:
+
+| Slow replicas | 8f30b3f | Pacing | Credit of 6 |
+|---|---|---|---|
+| 3 | 217 | 228 | 239 |
+| 4 | 734 | 707 | 708 |
+
+In the run, the shard of that key changed members because of two delayed nodes, and two more nodes in its cell were judged slow. So conflicts are the likely cause, but this is not proven.
+The late lane, `avoids` and the longer stall timeout were not varied separately, and the simulated nodes had no noise to lengthen that timeout.
+
 ### No gain
 
 Each in three seeds at 10 times saturation: a decrease by an eighth instead of a quarter; marking by the queue's length as well as the wait; and emptying the hedge budget at a mark.

@@ -1,8 +1,8 @@
 package core
 
 // An operation sends only with a permit of its lane's window, and otherwise waits in the lane's queue, where no tick
-// polls it. A shard that answers nothing is in an outage: its operations share one resend per
-// interval, and keep a permit only while they expect an answer, so that failing writes block no read.
+// polls it. A shard that answers nothing is in an outage: its operations share one resend per interval,
+// after an initial burst, and keep a permit only while they expect an answer, so that failing writes block no read.
 
 import (
 	"slices"

@@ -221,3 +221,22 @@ func TestOldReadLatencyPacesNoFrame(t *testing.T) {
 		t.Error("frames are still paced, although no read has been answered since")
 	}
 }
+
+// A slow majority answers no read for longer than outageDelay, but the few reads that wait must still be hedged at once.
+func TestOutageAllowsABurstOfHedges(t *testing.T) {
+	const readCount = 4
+	f := newFixture(t)
+	for _, link := range f.links {
+		link.answer = leaveUnanswered
+	}
+	f.submitRequest(buildGet(), Options{Timeout: 10 * time.Second})
+	f.runFor(2 * outageDelay)
+	sentCount := f.countSentRequests()
+	for range readCount {
+		f.submitRequest(buildGet(), Options{Timeout: 10 * time.Second})
+	}
+	f.runFor(50 * time.Millisecond)
+	if sentCount = f.countSentRequests() - sentCount; sentCount < 2*readCount {
+		t.Errorf("%d requests were sent for %d reads; expected a hedge for each", sentCount, readCount)
+	}
+}

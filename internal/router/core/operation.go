@@ -137,7 +137,7 @@ func (p *partition) send(op *operation, conn *Connection, role attemptRole, now 
 		return false
 	}
 	if isPaced {
-		classProgress.nextResendAt = now + maxUnavailableBackoff
+		classProgress.nextResendAt = max(classProgress.nextResendAt, now-maxResendCredit) + maxUnavailableBackoff
 	}
 	op.attempts[index] = attempt{conn: conn, sentAt: now, windowPosition: op.getLane().window.GetPosition(), laneID: op.laneID, role: role}
 	op.attemptMask |= 1 << index

@@ -143,7 +143,7 @@ func (r *Core) applyHints(op *operation, answered *attempt, result *command.Resu
 		return false
 	}
 	shardRoute.leader, shardRoute.leaderChangedAt, shardRoute.leaderConfirmedAt = named, now, answered.sentAt
-	shardRoute.writeProgress.nextResendAt = 0
+	shardRoute.writeProgress.nextResendAt = min(shardRoute.writeProgress.nextResendAt, now)
 	shardRoute.leaderVerifiedAt, shardRoute.nextDiscoveryAt = 0, min(shardRoute.nextDiscoveryAt, now+fastTickInterval)
 	return true
 }

@@ -44,6 +44,8 @@ const (
 	fallbackDelay = 300 * time.Millisecond
 	// outageDelay is the time without an answer after which a shard's operations share their resends. It exceeds a failover.
 	outageDelay = 300 * time.Millisecond
+	// maxResendCredit lets unused resends accumulate for a burst. A slow majority looks like an outage, and its hedges must not wait.
+	maxResendCredit = 6 * maxUnavailableBackoff
 	// permitLifetime exceeds the wait in a node's queue. An operation that takes longer waits for something else, such as a stopped shard.
 	permitLifetime = 300 * time.Millisecond
 )
