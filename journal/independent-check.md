@@ -10,15 +10,15 @@ before it read any of the project's checkers. It is its own module, so the compi
 
 ## Method
 
-Three clusters run side by side, with 5, 6 and 7 replicas, one spare node and 12 shards. Each starts on `2b31e5e` and is upgraded under load.
+Three clusters run side by side, with 5, 6 and 7 replicas, one spare node and 12 shards. Each starts on `8f30b3f` and is upgraded under load, with half of the nodes going back once.
 About 110 clients per cluster call all nodes, failed ones too, through the Go client, gRPC, JSON, the stream and the proxy's three forms, with timeouts of 3 ms to 3 s.
 A write has a request ID or an idempotency key, and is settled by resends and `Resolve`s through other interfaces. One in eight races with a copy or a `Resolve`.
 Every attempt is recorded. Two more clients force random vote tables, and one exports.
 
-The 22 phases, in `phases.go`: a node added, removed, and replaced while dead, beside short pauses; all but f disks slow; pauses of 10 to 150 ms, also with late
+The 25 phases, in `phases.go`: a node added, removed, and replaced while dead, beside short pauses; all but f disks slow; pauses of 10 to 150 ms, also with late
 messages; f nodes killed, paused or split off; random one-way links; one slow network or disk; a majority killed; everything killed, also without flush markers;
 f disks wiped or rolled back in place; one disk rolled back beside dead voters, with and without its marker; another cluster with the same names on five addresses;
-graceful restarts; a backup beside a dead node. In the disk phases, f nodes miss the latest writes, the victims forget them, and the rest are paused or dead.
+graceful restarts; a backup beside a dead node; holds that expire beside pauses, kills and restarts; an overload of one key, and one of transfers. In the disk phases, f nodes miss the latest writes, the victims forget them, and the rest are paused or dead.
 
 | Promise | Check |
 |---|---|
@@ -32,11 +32,13 @@ graceful restarts; a backup beside a dead node. In the disk phases, f nodes miss
 | `Resolve` returns the first outcome or cancels for good | It agrees with every other answer, is never `expired`, and is `pending` only for an unfinished transfer. Canceled writes are absent from the history |
 | An idempotency key returns the first outcome | As for promise 6. Other arguments are an error |
 | A transfer is all or nothing, exactly once, and debits first | Each read of a balance includes the movements that had ended and none that had not started, which is exact for the final reads. A read of a source includes the debit of every credit read before |
-| One of `Capture`, `Void` and expiry closes a hold, never early | They race, and all answers must name the same winner. Nothing is held or in transit at the end |
+| One of `Capture`, `Void` and expiry closes a hold, never early | They race, and all answers must name the same winner, also when the destination refuses. The money has moved by the first answer. Nothing is held or in transit at the end |
+| Changes of leader delay no expiry | 36 holds of 1 to 20 s, whose keys are only read. No read shows the refund before the timeout, and every read 2 s after it does |
+| A refusal under overload never takes effect | Bursts of 48,000 Adds or 24,000 transfers from each of a Go client, the proxy and a node, beside short pauses, f killed nodes, f paused nodes and slow disks. A failed write is never resent, and is resolved only after the recovery |
 | A snapshot adds up and is a consistent cut | Each export has the exact total and every write acknowledged before it. If it says `snapshot`, it has no write without those acknowledged before that one began |
 | A restore keeps all that, in another shard count | The same check of the restored cluster. Transfers finish, idempotency keys replay, and request IDs are refused |
 | A node of another cluster is never used | The foreign cluster stays empty, and none of its answers is in the history |
-| An upgrade fails no call of the Go client | No error during the rolling upgrade. The version rises, and a running client and proxy learn of it |
+| An upgrade fails no call of the Go client | No error in Adds, transfers, holds and closings of the new Go client, or of the released one in its proxy. Holds of the old version close under the new one. The version rises |
 | The stream and the proxy behave as the API does | Their calls are in the same history, and valid requests get only the documented error codes |
 | The cluster recovers | Within 90 s of each phase; no process exits by itself; replicas at one index have one digest |
 
@@ -53,7 +55,7 @@ A wrong answer does not show which fault caused it, so it fails every promise th
 ## The check can fail
 
 `go test -C test/independent ./...` takes about a second. It requires that a correct record passes, that an empty one fails every promise, and that each of
-60 wrong records fails the check meant for it. It compares the greedy pass with an exhaustive search on 5,000 random histories.
+66 wrong records fails the check meant for it. It compares the greedy pass with an exhaustive search on 5,000 random histories.
 
 Builds of `41ace0f` with one defect from `test/mutation` each ran once, at 5 replicas, with only the named phases:
 
@@ -70,11 +72,14 @@ Builds of `41ace0f` with one defect from `test/mutation` each ran once, at 5 rep
 | A snapshot trusts its pause | `short-pauses` | Missed in 17 exports. With more exports, a third of them with `--max-pause 5ms`, 1 of 61 had an inconsistent cut |
 | A credit carries no snapshot number | `short-pauses`, `slow`, `one-way` | **Missed** in three runs. It probably needs a transfer that starts and ends between two shards' captures |
 
+The binary of `8f30b3f` ran once with only the phase `expiry`, and failed for two faults that were known: 27 of 36 holds expired late, and 19 closings contradicted their holds, such as `hold_captured` for a missing destination.
+The overload phases were not run against a defect.
+
 ## Not checked
 
-Power loss (`kill -9` keeps the page cache), corrupt files, overload and resource limits, TLS and roles, zones and cells, several machines, clock jumps, the end of a retention,
-`import`, large or non-numeric values, deleted or overwritten accounts with open holds, a rollback of an upgrade, the released Go client, the length of a snapshot's pause, and all latency,
-which includes the second half of promise 5. The load is 1,000 to 2,900 calls per second per cluster.
+Power loss (`kill -9` keeps the page cache), corrupt files, memory and disk limits, throughput and fairness under overload, stopped links, `init --for-restore`, identities that a restore lost, TLS and roles, zones and cells, several machines, clock jumps, the end of a retention,
+`import`, large or non-numeric values, deleted or overwritten accounts with open holds, the length of a snapshot's pause, and all latency,
+which includes the second half of promise 5. The load is 1,000 to 2,900 calls per second per cluster, apart from the bursts.
 
 ## Results
 
@@ -92,6 +97,13 @@ Each run was on a shared 32-core machine, with a load average of up to 130.
 | `1a2b5af` | 104762 | 1.2 million | Passed at 5, 6 and 7, in 4.5 minutes. Run once, on a fresh clone and with a random seed, by a model that wrote none of the store |
 | `fd24610` | 643997 | 2.0 million | **Failed** at 6, in 7 minutes: `node remove` did not finish in 3 minutes. Passed at 5 and 7. Run once, on a fresh clone and with a random seed, by a model that wrote none of the store |
 | `e613984` | 643997 | 1.2 million | Passed at 5, 6 and 7. Run once, by the author of that commit. Replacing a dead node took 3 to 6 s |
+| `8fdcc0b` | 941803 | 3.5 million | **Failed** at 5 for lack of evidence: the cluster refused no Add of the bursts. No violation at 5, 6 or 7 |
+| `82f0afb` | 941803 | 4.4 million | Passed at 5, 6 and 7, with bursts of Adds twice as large |
+| `016ca21` | 464913 | 4.6 million | Passed at 5, 6 and 7, in 4 minutes. Run once, with a random seed, by a model that wrote none of the store |
+
+The run on `016ca21`, the third release, had 2.2 million ordered operations, 775,000 transfers, 15,000 holds, 108 timed expiries, 39,900 Adds and 84,000 transfers refused for overload,
+64,000 calls during the upgrade, 627 snapshots, 2,096 forced vote changes and 225 takeovers. No probe was exempt. On the same commit, the simulator's seeds 9,000,001 to 9,123,000 passed, and so did `test/mutation`.
+The earlier runs in the table, up to `e613984`, had 22 phases and started on `2b31e5e`.
 
 The run on `fd24610` failed only the recovery promise, at 6 replicas, where the last phase was then skipped. Every other promise passed in all three clusters, on 1.25 million ordered operations,
 159,000 transfers, 21,000 holds, 516 snapshots, 4,542 forced vote changes, 8 membership changes and 698 takeovers. At 5 replicas, 6 probes of promise 5 were exempt; at 6 and 7 none was.
@@ -122,3 +134,22 @@ No run showed a wrong answer, a lost write or lost money. The first two runs had
   second finding. The original phases are back.
 - The check of a restore first required `failed_precondition` from the first call with an old request ID. It now resends up to four times after `unknown`, which the API allows
   for any write with an attempt whose outcome is unknown. This is less strict. A client that keeps answering `unknown` still fails.
+- A first trial of the overload phases sent stream messages above the documented limits, so most of a burst never arrived. The driver now sends at most 1,000 operations per message, on several streams.
+- After the run on `8fdcc0b`, a burst of Adds grew from 24,000 to 48,000 per client. No check was changed.
+
+## Changed tests of the third release
+
+This covers the commits after `af28c46`, where the [release's review](third-release-review.md#changed-tests) ends, up to `016ca21`. It adds the earlier changes of the damper and of package `admission`, which that review does not list.
+After `af28c46` no test or mutant was deleted, and only the first two rows changed.
+
+| Test | Change | Judgment |
+|---|---|---|
+| `TestEqualNoiseIsExcusedWhileItLasts` | Waits 8 s again, not 20 s | Strict: as before `9322dd3` |
+| Mutant `whole_capture_marked_before_version_3` | Matches longer text | Strict: it removes the same condition, and is killed |
+| `TestUnexplainedQueueingBouncesNoLeader` | Deleted; its workload is a case of `TestQueueingMovesNoLeader` | Rightly gone. It allowed one handover per shard and required that the leaders leave. The successor allows none, and requires the intended leaders and tables |
+| Other tests of the planner | `changeWindow` became `damping.Window` | Strict: both are 5 minutes |
+| `TestPersistentBacklogIsCutToOneInterval` | Deleted | **Weaker, by design.** It bounded a backlog by 100 ms. `TestPersistentBacklogIsBoundedAndMarked` and `TestExcessIsRefusedAtOnceAndNotSent` allow 300 ms, for the documented 200 ms. The second fails if a refusing queue keeps its 600 ms |
+| `TestPauseDuringABacklogRefusesNothing` | Deleted | Rightly gone with the queue's own limit. `TestQueueLimitFollowsTheThroughputButNotAStall` covers the stall, and `TestFaultOfOneNodeNearSaturationFailsNoOperation` allows no refusal during a pause |
+| `TestQueueLimitFollowsTheThroughputButNotAStall` | Expects 600 ms of work, not 200 ms | Strict: the values are exact, and follow the documented limit |
+| `TestIdleFlowsAreForgotten` | Deleted | Strict: `TestFlowsAreServedInTurnAndMarkedByTheirOwnWait` allows an empty queue no flow, instead of three |
+| `TestWindowShrinksOncePerRoundTripAndReopens` | The window doubles after 500 ms, not 100 ms, and grows at another rate | Strict: the sizes are exact. The slower reopening is a change of design |
