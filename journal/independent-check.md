@@ -100,8 +100,9 @@ Each run was on a shared 32-core machine, with a load average of up to 130.
 | `8fdcc0b` | 941803 | 3.5 million | **Failed** at 5 for lack of evidence: the cluster refused no Add of the bursts. No violation at 5, 6 or 7 |
 | `82f0afb` | 941803 | 4.4 million | Passed at 5, 6 and 7, with bursts of Adds twice as large |
 | `016ca21` | 464913 | 4.6 million | Passed at 5, 6 and 7, in 4 minutes. Run once, with a random seed, by a model that wrote none of the store |
+| `6583a8a` | 327511 | 4.6 million | Passed at 5, 6 and 7, likewise. At 7 replicas, 9 probes were exempt. The simulator's seeds 9,123,001 to 9,153,000 passed |
 
-The run on `016ca21`, the third release, had 2.2 million ordered operations, 775,000 transfers, 15,000 holds, 108 timed expiries, 39,900 Adds and 84,000 transfers refused for overload,
+The run on `016ca21` had 2.2 million ordered operations, 775,000 transfers, 15,000 holds, 108 timed expiries, 39,900 Adds and 84,000 transfers refused for overload,
 64,000 calls during the upgrade, 627 snapshots, 2,096 forced vote changes and 225 takeovers. No probe was exempt. On the same commit, the simulator's seeds 9,000,001 to 9,123,000 passed, and so did `test/mutation`.
 The earlier runs in the table, up to `e613984`, had 22 phases and started on `2b31e5e`.
 
@@ -139,7 +140,7 @@ No run showed a wrong answer, a lost write or lost money. The first two runs had
 
 ## Changed tests of the third release
 
-This covers the commits after `af28c46`, where the [release's review](third-release-review.md#changed-tests) ends, up to `016ca21`. It adds the earlier changes of the damper and of package `admission`, which that review does not list.
+This covers the commits after `af28c46`, where the [release's review](third-release-review.md#changed-tests) ends, up to `6583a8a`. It adds the earlier changes of the damper and of package `admission`, which that review does not list.
 After `af28c46` no test or mutant was deleted, and only the first two rows changed.
 
 | Test | Change | Judgment |
