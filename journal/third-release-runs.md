@@ -77,7 +77,7 @@ Goodput on one key did not improve, and refusals of spread load became slower.
 | `peak-kill` | 0, 889, 15,031, at a saturation of 288,000 to 321,000/s | 95,462, 30,707, 3,609, at 332,000 to 379,000/s |
 | `peak-delay` | 407,070, 0, 21,427 | 301,343, 54,644, 0 |
 | Their other failures; elections | 2 to 123; 148 to 364 | 54 to 225; 14 to 42 |
-| `outage`, requests per operation | 10.7, 10.5, 10.4 | 1.9, 1.9, 1.9 |
+| `outage`, requests per operation | 10.7, 10.5, 10.4 | 1.9, 1.9, 1.9; with `a609b39`, just over 2.0, 1.9, 1.9 |
 | `pause-all`, seconds until all have their share | 1.5, 0, 6.8 | 0, 0, 0 |
 
 `expiry` ran on a busy host (load averages 64, 32 and 14). Write p99 rose from 8.8 to 38, 3.3 to 6.8 and 4.9 to 20, nothing failed, and all amounts were back after 28 to 30 s.
@@ -125,7 +125,7 @@ One cluster at a time, beside other work (load averages 24 to 103), with `016ca2
 | to-one, 2.5 | 35,936 | 71 (38) | 2719.7 | 21,909 | 0 | 0, 0 |
 | to-one, 2.5 | 41,018 | 75 (54) | 2490.4 | 0 | 0 | 0, 0 |
 
-Earlier runs of `8fdcc0b` on that host (load averages 18 to 54), of which the second series was interrupted:
+Earlier runs of `8fdcc0b` on that host, as busy:
 
 | Case, multiple | Saturation | Goodput (worst), % | Refusal p99 | Other failures | Light failures | Verdicts, vote changes |
 |---|---|---|---|---|---|---|
