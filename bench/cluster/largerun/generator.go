@@ -73,7 +73,8 @@ func (g *generator) skipStep(ctx context.Context, skipped *step) {
 		wait = func() (time.Time, error) { return g.joinStep(ctx, skipped) }
 	}
 	if start, err := wait(); err == nil {
-		sleepUntil(ctx, skipped.getTime(start, skipped.countSeconds()))
+		// The next step reads the initial balances, which another generator's resends could otherwise still change.
+		sleepUntil(ctx, skipped.getTime(start, skipped.countSeconds()).Add(verifyTimeout+operationTimeout))
 	}
 }
 

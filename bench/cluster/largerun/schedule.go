@@ -22,6 +22,9 @@ const (
 	pollInterval = 500 * time.Millisecond
 	// startDelay lets every machine poll the start time several times before it.
 	startDelay = 3 * time.Second
+	// Above maxPromptGenerators, each adds extraStartDelay: 1,000 of them took up to 26 s to read it.
+	maxPromptGenerators = 100
+	extraStartDelay     = 30 * time.Millisecond
 	// The coordinator starts a step without the last generators once the count has not risen for generatorJoinTimeout.
 	generatorJoinTimeout = 30 * time.Second
 	// stepTimeout ends a machine that hears of no next step. It covers the formation and the largest load.
@@ -103,7 +106,7 @@ func (s schedule) publishStart(ctx context.Context, started *step) error {
 	if err != nil {
 		return err
 	}
-	start := time.Now().Add(startDelay).Round(time.Second)
+	start := time.Now().Add(startDelay + time.Duration(max(s.countGenerators()-maxPromptGenerators, 0))*extraStartDelay).Round(time.Second)
 	log.Printf("step %s: the warm-up starts at Unix time %d", started.Name, start.Unix())
 	return s.addNumber(ctx, started.Name, "start", start.Unix())
 }
