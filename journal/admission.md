@@ -111,6 +111,11 @@ The late lane, `avoids` and the longer stall timeout were not varied separately,
 
 Each in three seeds at 10 times saturation: a decrease by an eighth instead of a quarter; marking by the queue's length as well as the wait; and emptying the hedge budget at a mark.
 
+### The limit under overload is 90 ms
+
+It was 200 ms, for which a test of a persistent backlog had gone from 100 to 300 ms, and its reviewer judged that weaker. The test has 100 ms again.
+All runs on real processes in this journal and in the performance figures were made with 200 ms.
+
 ## Limits
 
 - The window is open until the first mark, so the onset admits one round trip of the offered load. At 10 times saturation those operations take up to a second.

@@ -45,7 +45,7 @@ A rolling upgrade with two nodes going back, under 2,000 payments/s of the old c
 
 | Test | Judgment |
 |---|---|
-| The node's queue | **Weaker:** deleted with no successor for bounded iterations, order or the backlog's length. Restored in `engine/queue_test.go`. The backlog's bound is now 300 ms, for the new design's 200 ms and reserve |
+| The node's queue | **Weaker:** deleted with no successor for bounded iterations, order or the backlog's length. Restored in `engine/queue_test.go`. The backlog's bound was then 300 ms, and is now 100 ms; 8f30b3f had 30 ms |
 | Credits at a full node queue | **Changed by design.** They pass only as another connection's share, which is now tested, and the router resends a refusal. Restoring the exemption changed nothing in the simulator: 2,442 to 2,443 transfers/s to one account with it, 2,433 to 2,443 without, over three seeds |
 | `TestThrottlePassesCredits` | **Weaker** until `a53e80d`: credits shared a window with the transfers that wait for them. `TestCreditDoesNotWaitForTransfers` now covers it |
 | The other throttle and transfer-limit tests | Gone with their code. The window's tests cover the typed refusal, the bound and a resend that stays `unknown` |

@@ -6,9 +6,9 @@ const (
 	// Interval is the period over which throughput is measured.
 	Interval = 100 * time.Millisecond
 	// A router's queue takes BurstDelay of work, so that neither a failover nor a caller with many requests in flight
-	// is refused. While it refuses, it takes OverloadDelay, which drains within a second at 80% load.
+	// is refused. While it refuses, it takes OverloadDelay, which drains within half a second at 80% load.
 	BurstDelay    = 6 * Interval
-	OverloadDelay = 2 * Interval
+	OverloadDelay = 90 * time.Millisecond
 	// minIntervalWeight covers the random bursts of a shard with few requests per interval.
 	minIntervalWeight = 8
 )

@@ -55,7 +55,7 @@ func TestBurstIsStartedInOrderAndInBoundedIterations(t *testing.T) {
 }
 
 func TestPersistentBacklogIsBoundedAndMarked(t *testing.T) {
-	const iterationDuration, maxDelay = 5 * time.Millisecond, 300 * time.Millisecond
+	const iterationDuration, maxDelay = 5 * time.Millisecond, 100 * time.Millisecond
 	c := startQueueCluster(t)
 	var accepted []*scripted.Request
 	for range 200 {

@@ -91,7 +91,7 @@ func TestExcessIsRefusedAtOnceAndNotSent(t *testing.T) {
 	if completed, refused := totals.counts[command.StatusOK], totals.counts[command.StatusExhausted]; completed < 9500 || completed+refused != 50000 {
 		t.Errorf("the counts are %v; expected about 10000 completions, and a refusal of the rest", totals.counts)
 	}
-	if totals.slowestRefusal != 0 || totals.slowestCompletion > 3*admission.Interval {
+	if totals.slowestRefusal != 0 || totals.slowestCompletion > admission.Interval+2*admission.TargetDelay {
 		t.Errorf("the slowest refusal took %v and the slowest completion %v", totals.slowestRefusal, totals.slowestCompletion)
 	}
 }
