@@ -48,6 +48,9 @@ func (c *Cluster) reservePorts() (err error) {
 }
 
 func checkAddress(address string) error {
+	// A child that is forked meanwhile would keep the listener open until its exec, and fail the next check.
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
 	listener, err := net.Listen("tcp", address)
 	if errors.Is(err, syscall.EADDRINUSE) {
 		return fmt.Errorf("address %s is already in use; stop the process that listens there, or choose another base port", address)
