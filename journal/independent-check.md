@@ -101,6 +101,11 @@ Each run was on a shared 32-core machine, with a load average of up to 130.
 | `82f0afb` | 941803 | 4.4 million | Passed at 5, 6 and 7, with bursts of Adds twice as large |
 | `016ca21` | 464913 | 4.6 million | Passed at 5, 6 and 7, in 4 minutes. Run once, with a random seed, by a model that wrote none of the store |
 | `6583a8a` | 327511 | 4.6 million | Passed at 5, 6 and 7, likewise. At 7 replicas, 9 probes were exempt. The simulator's seeds 9,123,001 to 9,153,000 passed |
+| `991d891` | 56878 | 5.0 million | Passed at 5, 6 and 7, in 5 minutes. Run once, with a random seed, by a model that wrote none of the store |
+
+The run on `991d891` completed all 25 phases in each cluster, with 1.9 million ordered operations, 784,000 transfers, 16,000 holds, 108 timed expiries, 70,000 transfers refused for overload,
+66,000 calls during the upgrade, 607 snapshots, 2,106 forced vote changes and 223 takeovers. No probe was exempt.
+The clusters refused 18,933, 27 and 1 Adds of the bursts at 5, 6 and 7 replicas, so the evidence for refused Adds is weak at 6 and 7.
 
 The run on `016ca21` had 2.2 million ordered operations, 775,000 transfers, 15,000 holds, 108 timed expiries, 39,900 Adds and 84,000 transfers refused for overload,
 64,000 calls during the upgrade, 627 snapshots, 2,096 forced vote changes and 225 takeovers. No probe was exempt. On the same commit, the simulator's seeds 9,000,001 to 9,123,000 passed, and so did `test/mutation`.
@@ -154,3 +159,6 @@ After `af28c46` no test or mutant was deleted, and only the first two rows chang
 | `TestQueueLimitFollowsTheThroughputButNotAStall` | Expects 600 ms of work, not 200 ms | Strict: the values are exact, and follow the documented limit |
 | `TestIdleFlowsAreForgotten` | Deleted | Strict: `TestFlowsAreServedInTurnAndMarkedByTheirOwnWait` allows an empty queue no flow, instead of three |
 | `TestWindowShrinksOncePerRoundTripAndReopens` | The window doubles after 500 ms, not 100 ms, and grows at another rate | Strict: the sizes are exact. The slower reopening is a change of design |
+
+`991d891` then lowered two limits and changed no workload, so both tests are stricter. `TestPersistentBacklogIsBoundedAndMarked` allows 100 ms instead of 300 ms,
+which is the bound of the deleted `TestPersistentBacklogIsCutToOneInterval`. `TestExcessIsRefusedAtOnceAndNotSent` allows a completion 150 ms instead of 300 ms.
