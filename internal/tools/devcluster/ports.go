@@ -48,14 +48,15 @@ func (c *Cluster) reservePorts() (err error) {
 }
 
 func checkAddress(address string) error {
-	// A child that is forked meanwhile would keep the listener open until its exec, and fail the next check.
-	syscall.ForkLock.RLock()
-	defer syscall.ForkLock.RUnlock()
 	listener, err := net.Listen("tcp", address)
 	if errors.Is(err, syscall.EADDRINUSE) {
 		return fmt.Errorf("address %s is already in use; stop the process that listens there, or choose another base port", address)
 	} else if err != nil {
 		return err
+	}
+	// A child that was forked meanwhile shares the socket until its exec, so Close alone would leave it listening.
+	if raw, err := listener.(*net.TCPListener).SyscallConn(); err == nil {
+		_ = raw.Control(func(descriptor uintptr) { _ = syscall.Shutdown(int(descriptor), syscall.SHUT_RD) })
 	}
 	return listener.Close()
 }
