@@ -162,7 +162,7 @@ func (s *Shard) CompleteCredit(result CreditResult) {
 	if sent == nil || sent.state != deliveryInFlight || !sent.IsDeliveredBy(result.Delivery) {
 		return
 	}
-	link, wasStalled := &s.deliveries.links[sent.destination], s.isLinkStalled(sent.destination)
+	link, wasStalled := &s.deliveries.links[sent.destination], s.isLinkStalled(sent.destination) || s.machine.getStore().IsLinkStalled(sent.destination)
 	switch link.inFlightCount--; {
 	case result.status == command.StatusOK || result.status == command.StatusRejected:
 		sent.state, sent.refusal = deliveryAnswered, result.reason

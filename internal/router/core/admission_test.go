@@ -194,12 +194,23 @@ func TestOutageSharesResendsAndBlocksNoRead(t *testing.T) {
 	}
 }
 
-func TestTransferToAStoppedShardIsNotResent(t *testing.T) {
+func TestTransferToAStoppedShardIsResentOnce(t *testing.T) {
 	f := newFixture(t)
+	for _, link := range f.links {
+		link.answer = answerWith(command.Result{Status: command.StatusRedirect, Leader: f.clusterMap.Shards[testShard].Members[0]})
+	}
 	f.links[0].answer = answerWith(command.Result{Status: command.StatusUnavailable, Refusal: command.RefusalDestinationUnavailable, Message: "stopped"})
 	result := f.submitRequest(buildTransfer(), Options{Timeout: time.Second})
-	f.runFor(2 * time.Millisecond)
+	f.runFor(maxUnavailableBackoff + 2*maxPollInterval)
 	f.expectResult(result, command.StatusUnavailable, command.RefusalDestinationUnavailable)
+	if count := f.links[0].requestCount; count != 2 {
+		t.Errorf("the leader received %d attempts, expected 2", count)
+	}
+	result = f.submitRequest(buildTransfer(), Options{Timeout: time.Second})
+	f.runFor(maxUnavailableBackoff / 4)
+	f.links[0].answer = answerWith(command.Result{})
+	f.runFor(maxUnavailableBackoff)
+	f.expectResult(result, command.StatusOK, command.RefusalNone)
 }
 
 func TestOldReadLatencyPacesNoFrame(t *testing.T) {

@@ -89,7 +89,7 @@ func (r *Core) handleResponse(conn *Connection, id attemptID, result *command.Re
 
 // recordFailure updates the retry state of op from an attempt that gave no answer.
 func (p *partition) recordFailure(op *operation, answered *attempt, result *command.Result, now time.Duration) {
-	source, status := answered.conn.session, result.Status
+	source, status, previousRefusal := answered.conn.session, result.Status, op.refusal
 	if status == command.StatusUnknown {
 		op.isUncertain = true
 	}
@@ -110,10 +110,13 @@ func (p *partition) recordFailure(op *operation, answered *attempt, result *comm
 		}
 	case command.StatusUnknown:
 	case command.StatusUnavailable:
-		// A restore or a stopped destination outlasts a call. A retry would only hold a permit, and risk
-		// being in flight at the deadline, which makes a write unknown.
-		if result.Refusal == command.RefusalRestoring || result.Refusal == command.RefusalDestinationUnavailable && !op.isUncertain {
+		// A restore or a stopped destination outlasts a call. Retries would only hold a permit, and risk being in flight
+		// at the deadline, which makes a write unknown. One covers a destination whose return the source has yet to log.
+		isDestinationStopped := result.Refusal == command.RefusalDestinationUnavailable && !op.isUncertain
+		if result.Refusal == command.RefusalRestoring || isDestinationStopped && previousRefusal == result.Refusal {
 			op.finalStatus, op.hasFinalStatus = status, true
+		} else if isDestinationStopped {
+			op.refusalCount, base = max(op.refusalCount, immediateRetryCount), limit
 		}
 	case command.StatusExhausted:
 		// An overloaded follower or hedge target says nothing about the attempt that matters. The operation returns to
