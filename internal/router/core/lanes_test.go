@@ -87,12 +87,17 @@ func leaveTransfersUnanswered(request *command.SessionRequest) *command.Result {
 }
 
 func TestFinalRefusalsCountAsThroughput(t *testing.T) {
-	f := newFixture(t)
-	f.links[0].answer = answerWith(command.Result{Status: command.StatusUnavailable, Refusal: command.RefusalDestinationUnavailable, Message: "stopped"})
-	f.offerLoad(1, 200*time.Millisecond)
-	ordinary := &f.core.partitions[testShard].getRoute(f.clusterMap, testShard).lanes[laneOrdinary]
-	if limit := ordinary.getQueueLimit(f.now); limit < 1000 {
-		t.Errorf("the queue limit is %d after 10000 refusals/s; expected at least 1000", limit)
+	for _, refusal := range []command.Refusal{command.RefusalRestoring, command.RefusalDestinationUnavailable} {
+		f := newFixture(t)
+		for _, link := range f.links {
+			link.answer = answerWith(command.Result{Status: command.StatusRedirect, Leader: f.clusterMap.Shards[testShard].Members[0]})
+		}
+		f.links[0].answer = answerWith(command.Result{Status: command.StatusUnavailable, Refusal: refusal, Message: "stopped"})
+		totals := f.offerLoad(1, time.Second)
+		ordinary := &f.core.partitions[testShard].getRoute(f.clusterMap, testShard).lanes[laneOrdinary]
+		if limit := ordinary.getQueueLimit(f.now); limit < 1000 {
+			t.Errorf("%v: the queue limit is %d after 10000 refusals/s with results %v; expected at least 1000", refusal, limit, totals.counts)
+		}
 	}
 }
 
