@@ -120,14 +120,18 @@ func (s *Shard) isLinkStalled(destination quorum.ShardID) bool {
 		s.env.Now-s.deliveries.links[destination].progressAt > linkStallTimeout+4*s.replica.GetLatency(quorum.Write)
 }
 
+// isLinkThrottled reports whether the link to destination may have only one credit in flight.
+func (s *Shard) isLinkThrottled(store *kv.Store, destination quorum.ShardID) bool {
+	return s.env.Now-s.deliveries.links[destination].progressAt > linkStallTimeout || store.IsLinkStalled(destination)
+}
+
 // sendCredit sends a queued delivery, unless a limit defers it to a later tick.
 func (s *Shard) sendCredit(queued *delivery) {
 	link := &s.deliveries.links[queued.Destination]
 	store := s.machine.getStore()
 	floor, _ := store.GetOutbox(queued.Destination)
 	// Every link may have one credit in flight, so that dead destinations cannot starve the others.
-	isLimited := link.inFlightCount > 0 &&
-		(s.env.Now-link.progressAt > linkStallTimeout || store.IsLinkStalled(queued.Destination) || s.env.CreditsInFlight >= maxCreditsInFlight)
+	isLimited := link.inFlightCount > 0 && (s.isLinkThrottled(store, queued.Destination) || s.env.CreditsInFlight >= maxCreditsInFlight)
 	// Only a restore can make an outbox longer than the destination's window.
 	if isLimited || queued.Sequence-floor >= command.MaxLinkTransfers {
 		return
@@ -228,7 +232,7 @@ func (s *Shard) tickDeliveries(store *kv.Store) {
 					s.env.CreditResendBudget--
 				}
 			}
-			if s.env.Now-d.links[tracked.destination].progressAt > linkStallTimeout || store.IsLinkStalled(tracked.destination) {
+			if s.isLinkThrottled(store, tracked.destination) {
 				d.stalledCount++
 			}
 		case tracked.state == deliveryDisputed:
