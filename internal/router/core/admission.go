@@ -111,11 +111,11 @@ func (l *lane) getQueueLimit(now time.Duration) int {
 }
 
 // admit reserves weight for a new operation on shardRoute, or returns the cause of its refusal.
-func (r *Core) admit(shardRoute *route, flow admission.FlowID, request *command.Command, weight int, now time.Duration) command.Refusal {
+func (r *Core) admit(shardRoute *route, id laneID, flow admission.FlowID, kind command.Kind, weight int, now time.Duration) command.Refusal {
 	ownWeight := shardRoute.weight
-	if id := selectLane(request); shardRoute.mustQueue(id, now) {
+	if shardRoute.mustQueue(id, now) {
 		l := &shardRoute.lanes[id]
-		if !request.Kind.IsSettling() && !l.queue.HasShare(flow, l.getQueueLimit(now)) {
+		if !kind.IsSettling() && !l.queue.HasShare(flow, l.getQueueLimit(now)) {
 			l.refusedAt = now
 			return command.RefusalQueueFull
 		}

@@ -74,8 +74,9 @@ func (r *Core) Submit(shard quorum.ShardID, request *command.Command, options Op
 		return refuse(command.StatusUnavailable, command.RefusalNone, ClosedMessage)
 	}
 	shardRoute := p.getRoute(clusterMap, shard)
+	selectedLane := selectLane(request)
 	flow, weight := selectFlow(options.Caller, request.Kind), admission.GetWeight(len(request.Key)+len(request.Value))
-	switch refusal := r.admit(shardRoute, flow, request, weight, now); refusal {
+	switch refusal := r.admit(shardRoute, selectedLane, flow, request.Kind, weight, now); refusal {
 	case command.RefusalQueueFull:
 		p.mutex.Unlock()
 		return refuse(command.StatusExhausted, refusal, queueFullMessage)
@@ -92,7 +93,7 @@ func (r *Core) Submit(shard quorum.ShardID, request *command.Command, options Op
 		r.turnWaiterCount.Add(1)
 	}
 	op.hasTwoCommits = request.Kind == command.Capture || request.Kind == command.Transfer && request.HoldTimeoutMs == 0
-	op.laneID = selectLane(request)
+	op.laneID = selectedLane
 	op.getProgress().addOperation(now)
 	timeout := min(options.Timeout, maxTimeout)
 	op.startedAt, op.deadline = now, now+timeout-min(timeout/20, maxDeadlineMargin)
