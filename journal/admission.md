@@ -122,3 +122,9 @@ All runs on real processes in this journal and in the performance figures were m
 - Limits in counts do not shrink with the simulator's cost scale. At scale 30 and 21 shards, the burst of hedges is a second of work, and the first second of spread load reaches only 70 to 82%.
   With a burst of 8 it reached 84 to 92%. The test uses scale 10 and 7 shards.
 - A Go client of 8f30b3f ignores marks. Its throttle still reacts to the node's refusals.
+
+## Reverted additions
+
+**Reverted.** The rest of this entry was written with code that is not in the product; see [reverted-speed-work.md](reverted-speed-work.md).
+
+In the run, the shard of that key changed members because of two delayed nodes, and two more nodes in its cell were judged slow. So conflicts seemed the likely cause. [It was an election](slow-quorums.md).

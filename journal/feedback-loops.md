@@ -69,3 +69,43 @@ Eight runs of the final code, which also has longer bursts in its queues, refuse
 A pause, a kill or 800 ms of delay for 1 s on the hot key's leader fails no operation in any pattern.
 On real processes that shared their CPUs with other load, one run each of `peak-pause`, `peak-kill` and `peak-delay` refused 146,728, 0 and 48,433 operations,
 and 58 to 208 more timed out. Their p99 was 79 to 490 ms before the fault, so they do not decide the case.
+
+## Reverted additions
+
+**Reverted.** The rest of this entry was written with code that is not in the product; see [reverted-speed-work.md](reverted-speed-work.md).
+
+### Pings lowered the baseline
+
+A degraded node's read latency was set to its ping's round trip: 1 ms on a cluster whose reads took 40. Three such nodes lowered the baseline, the others became slow, and their reads were hedged.
+A ping now sets at least the baseline. The loop was seen in traces and is scripted in a test; its gain on real processes was within the noise.
+
+### Expired permits kept a window open
+
+Transfers to one account outlive their permits once credits queue. Each of 512 windows then admitted its size every 300 ms, whatever completed.
+Seven nodes on three CPUs, offered 112,500/s, which is five times what they sustained; one run each. The simulator did not collapse.
+
+| Change | Timeouts and other failures | Goodput, thousands/s |
+|---|---|---|
+| None | 85,827; 108,968 | 12; 9 |
+| **A congested window loses each expired permit** | 1,299 | 20 |
+| Marks only for a flow that has waited for 100 ms | 60,795 | 14 |
+| Both | 24,324 | 17 |
+
+At 2.5 times saturation, these changed nothing beyond the noise: counting expired permits until their operations end, no discovery at a congested leader, and half the floor of the queue's limit.
+**Over 1% of the refusals still take 2.5 s in most runs.** A thin shard's queue takes 48 operations, which a window of 2 does not start within half of their timeout.
+
+### Hedges under a slow majority
+
+`four-of-7` on 14 nodes at 3,000 operations/s; read p99.9 and the slowest read of the onset, in ms.
+
+| Reads that are exempt from the pacing of an outage | p99.9 | Slowest |
+|---|---|---|
+| 8f30b3f | 1,597 | 2,114 |
+| None | 2,163 | 2,720 |
+| All | 1,540, 1,458 | 2,089, 2,228 |
+| None, but a redirect ends the outage | 1,999, 2,015 | 2,425, 2,490 |
+| All until the shard refuses one | 1,876, 1,966 | 2,163, 2,343 |
+| Both of those | 1,925, 1,966 | 2,163, 2,605 |
+| **All while every member answers pings** | 1,581, 1,606 | 1,712, 2,900 |
+
+With the last, `outage` had 1.9 requests per operation. The final rule also paces a read that a node has refused.

@@ -77,3 +77,18 @@ Validating 2 million rows of four columns, alternately on a busy machine: 2.13 a
 A file with only `key` and `value` was taken for an export, so its total row became an account. Released exports have no marker, and must import as they are.
 The check is now skipped only if every row has an export's syntax and the keys ascend by hash. A file of n rows in that syntax has that order by chance once in n! cases,
 and is then what an export of those rows would be.
+
+## Reverted additions
+
+**Reverted.** The rest of this entry was written with code that is not in the product; see [reverted-speed-work.md](reverted-speed-work.md).
+
+That left two silent cases, which `TestTotalAddedToExportIsNeverSilent` reproduces. Two accounts and a total are in hash order once in six files, and an export with an added row once in n.
+Any CSV file with the column `escaped` skipped the checks, so an export that gained a row `Total Assets` in a spreadsheet stored it. No value was ever misread: the match only disables checks.
+
+A file in that order has the same bytes as the export of a cluster with those keys, so no reader can be right for both.
+
+| Option | Verdict |
+|---|---|
+| Check exports like other files | Refuses real exports, such as one with a date among balances |
+| A checksum in new exports | Changes a format that other programs read, and released exports still have none |
+| Both formats need the hash order, a match lowers a doubt to a note, and a named total at either end is refused | Chosen. A real export is refused only if such a key has exactly the sum of the others and the lowest or highest hash |

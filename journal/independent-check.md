@@ -162,3 +162,38 @@ After `af28c46` no test or mutant was deleted, and only the first two rows chang
 
 `991d891` then lowered two limits and changed no workload, so both tests are stricter. `TestPersistentBacklogIsBoundedAndMarked` allows 100 ms instead of 300 ms,
 which is the bound of the deleted `TestPersistentBacklogIsCutToOneInterval`. `TestExcessIsRefusedAtOnceAndNotSent` allows a completion 150 ms instead of 300 ms.
+
+## Reverted additions
+
+**Reverted.** The rest of this entry was written with code that is not in the product; see [reverted-speed-work.md](reverted-speed-work.md).
+
+| `299867a` | 449076 | 4.8 million | Passed at 5, 6 and 7, in 5 minutes, likewise. See [several threads](#several-threads-and-the-shared-loop) |
+
+### Several threads and the shared loop
+
+The run on `299867a` completed all 25 phases in each cluster, with 2.1 million ordered operations, 789,000 transfers, 15,000 holds, 753 snapshots, 2,370 forced vote changes and 206 takeovers.
+No probe was exempt. Its nodes have `GOMAXPROCS=2`, so their event loops use one thread, and its clients do not set `SharedLoop`.
+
+To cover both, the same commit ran `wqkv dev` (7 nodes, 6 replicas, one 32-core machine) under `wqkv bench --rate 0 --concurrency 49152 --duration 22s`, which selects ten clients with a shared loop there.
+The faults, by second: n1 and n2 paused from 3 to 4.5; n3 delayed by 800 ms from 6 to 10; n1 killed at 8, n2 at 10, and both restarted at 12; n4 paused five times for 30 to 150 ms from 15; n5 killed at 18 and restarted at 19.
+Each row ran once. The last column is the share of the CPU samples of n3, n6 and n7 in the goroutines that `parallel.Runner` starts beside the event loop.
+
+| Workload | Successes | Failures | History operations | Equal digests | Additional threads |
+|---|---|---|---|---|---|
+| `wallet` | 32.0 million | 19,263 `conflict_timeout`, 15 `timeout`, 2 refusals | 344,000 | 645 of 645 | 19 to 32% |
+| `payments --hold-percent 10` | 3.6 million | 315,066 refusals | None | 645 of 645 | 16 to 34% |
+| `wallet --history-keys 256`, nodes with `--max-procs 2` | 31.5 million | 18,816 `conflict_timeout`, 16 `timeout`, 1 refusal | 2.9 million | 641 of 641 | 12 to 36% |
+
+All three were verified, with no violation, unresolved write or failed read. No node exited by itself, and `status --check` passed afterwards.
+The `conflict_timeout`s began before the first fault. The cause of the `timeout`s was not examined.
+
+**Finding: `--max-procs` does not limit the event loop's threads.** The third row should have used one thread. `usableThreadCount` in `internal/daemon/node/threads.go` is computed when the package is
+initialized, before the flag is applied. So these nodes had the limit of a 32-core machine, 8 threads and 16 groups. It caused no wrong answer.
+
+The runs with several threads use the project's own verifier, and omit old or empty disks, partitions, upgrades, member changes, snapshots, expiry and the gRPC interfaces.
+Neither check covers these changes of the docs since `6a4e5e2`:
+
+- the time limits and fairness of the callers' queues, and a stream beside a stopped shard;
+- the election time beside a slow majority, and the return of a leadership to a stalling node;
+- a link reset that is rolled back, and `Resolve` of a write that a restore lost;
+- the totals in `import`, the wait of `status --check`, and all figures of speed.

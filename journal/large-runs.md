@@ -188,3 +188,41 @@ ceiling: 998 results
   WRONG ANSWERS: 1
 ceiling: a balance from "account/165/00001632" to "account/165/00001655" differs from the acknowledged writes
 ```
+
+## Reverted additions
+
+**Reverted.** The rest of this entry was written with code that is not in the product; see [reverted-speed-work.md](reverted-speed-work.md).
+
+[slow-quorums.md](slow-quorums.md) has the cause of the 167 failures.
+
+**The harness had a race that gives exactly this report, and the saved results point to it. No fault of the store was found. The late write itself cannot be identified**, because
+the results keep checksums and whole phases, and the generators' random sources are not seeded.
+
+Both steps use the same keys. A generator that skipped the first slept until its planned end and then read its initial balances for the second, without waiting for the others.
+A write that is applied after that read is in the final balance but in no ledger of the second step.
+
+What the saved results show:
+
+- Two of the group's three generators skipped the first step, and the key belongs to one of them. By its history of another key, it read its initial balances 0.77 s after the step's end.
+- The third ran the step. Its two timeouts were the only ones among 445 generators. One was a write of the last 10 s that still had no answer after 5.2 s; it was resent and resolved, at an unknown time.
+  In groups with a skipping generator, nine other generators had a write above 0.77 s in that phase, and none above 1.9 s. A fault of the store in the second step had no reason to choose this group of 331:
+  it had 5 of the 3,830 failures and 48 of the 1,697 resends.
+- The third generator did write this key. Its first step's checksum of the range of 24 keys decodes to `1635: +31, 1636: -13, 1641: -97, 1652: +107, 1653: -20`, found by lattice reduction over every subset of up to six keys.
+  Five or fewer sums that small match by chance once in 1,000. A write is at most 100, so +107 is at least two, which fits 61 + 46 without proving it. An earlier search for a sum of +46 had found nothing.
+
+Reproduction, with the unmodified binaries of 016ca21, seven nodes and three generators on one machine. SIGSTOP makes one generator miss the first step's start, and delays another from 0.1 s before its end to 2 s after. One run each:
+
+| Harness | Late writes | Second step |
+|---|---|---|
+| 016ca21 | Yes | `WRONG ANSWERS: 1`, with the same message |
+| 016ca21 | No | Verified |
+| With the fence | Yes | Verified |
+
+The search for a fault of the store: a write that is applied twice, or applied although it was refused, would give the same difference, as would a stale initial read. The saved results cannot exclude these.
+The key's shard did change its leader at some time, and its nodes' logs were cut. The router of 016ca21 reports unknown for every write with an unanswered attempt, by a reading of its code.
+Nine closed loops of 25 s ran on seven nodes of 016ca21, with 6,000 keys, timeouts of 0.3 to 5 s, pauses of one to four nodes, and kills. They had 25 million operations, 39,736 resent writes,
+and these failures of reads and writes: 161,620 `unavailable`, 49,085 `timeout`, 21,389 `conflict_timeout` and 12,118 `resource_exhausted`. Every balance was right. The run on 1,000 machines has not been repeated.
+
+The first remedy, a fixed wait of 25 s (01fca21), was not enough: a write whose generator has stopped resending can be applied at any time. Separate keys for each step would load them again and keep both sets in memory.
+Now each generator declares before a step whether all its earlier writes have a definite outcome, and reads only after all of its group have (`fence.go`). If one has not, was restarted or is silent for 30 s,
+the step still runs and that group is inconclusive. Without the fence, two tests in `fence_test.go` report a wrong balance.

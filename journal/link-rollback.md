@@ -41,3 +41,26 @@ Not covered: a second rollback to a copy in which a link was stopped delivers it
 Now every closing that follows a capture waits for it, and gets its rejection. `applied` for such a `Void` was considered, but a `Void` after an expiry is rejected too, and the caller learns more from the reason.
 
 A closing's record has a hash of the command, and no amount. A whole capture now stores the hash with the hold's amount, and a mark. That changes replicated state, so the stamp switches it on.
+
+## Reverted additions
+
+**Reverted.** The rest of this entry was written with code that is not in the product; see [reverted-speed-work.md](reverted-speed-work.md).
+
+Not covered: no total per link says how much money a rollback moved.
+
+### A rollback of a reset
+
+If the source returned to a copy from before a reset, and the destination kept the credit that followed it, the next reset credited the transfer again and reported nothing.
+`TestRollbackOfResetCreditsNoTransferTwice` gave 30 for 20 in three ways. Each trusted that a transfer has only one sequence:
+
+| Trusted | Now |
+|---|---|
+| The source's stored "undelivered" | It lasts one term. A rollback starts a new term, whose leader sends the credit again |
+| The stamp of the forgotten answers, for a credit of an earlier epoch | The stamp of all answers counts |
+| The reset's stamp, which a wrong clock can put below the debit's | The higher one stays |
+
+The transfer is then in doubt, and the reset prints it. Two options were not built. A credit could carry its earlier epoch, which needs a field in the credit, the transfer and the inbox.
+A reset could always take the next epoch and so repeat the lost sequences, but they differ if the copy has other unsettled transfers.
+The `Stamp` that ends suspensions has a flag, so that existing logs replay unchanged.
+
+What remains needs a destination that remembers every transfer for good: a resend whose debit was lost, and a source and a destination from two histories that each had their own reset.

@@ -83,3 +83,10 @@ One run each, with 200,000 keys: on a slow cluster (every node at 20% CPU, 100 m
 Import, loading the generator's keys, export, backup and restore finished in 5 to 16 s with no change to them. The restore's target was slow in the first case and idle in the second.
 
 A gateway first kept its ten rounds of 1,000 keys for a `BatchGet` of 10,000. That took 2.9 to 4.0 s, and one call of six timed out. With rounds that grow fourfold it takes 1.0 to 2.2 s; the Go client takes 0.2 to 2.5 s.
+
+## Reverted additions
+
+**Reverted.** The rest of this entry was written with code that is not in the product; see [reverted-speed-work.md](reverted-speed-work.md).
+
+[caller-queues.md](caller-queues.md) continues from here.
+

@@ -40,3 +40,21 @@ The oracle digests a store after every entry, so these runs check only versions 
 | To one account | 2,515/s | 11, 7, 0% | 1 | 0 | 3.8 |
 
 None recovers within 2 s at 80%. That is worse than a real node, whose request queue was outside the engine and so outside the simulator.
+
+## Reverted additions
+
+**Reverted.** The rest of this entry was written with code that is not in the product; see [reverted-speed-work.md](reverted-speed-work.md).
+
+### A sustained saturation, tried and withdrawn
+
+The best 2 s probe overstated what the nodes sustain. For six survivors on three CPUs it gave 309,000, 370,000 and 347,000/s, each with 38,000 to 53,000 failures, and closed loops of 9 s gave
+241,000, 288,000 and 334,000/s with 8,192, 16,384 and 32,768 in flight. For one key, closed loops of 9 s gave 192,000 and 205,000/s, against the 219,000 to 272,000 of earlier probes.
+The probes also lacked the light client, whose operations each have a round of their own. Beside it, one key sustained 130,000/s, though on a busier host.
+
+Commits `a7b8ec3` and `2a834bc` made saturation the best mean of up to three closed loops, each on a new cluster, over the seconds that a case measures. Its own worst second was 76 to 96% of that mean on a shared host,
+so a target of 90% in every second cannot be decided there. The limits are unchanged.
+
+A refusal was timed from the start of its operation, so a refused `Put` included its `Get` and earlier conflicts. They timed it from its own call, and the p99 for spread load fell from about a second to 0.1 ms.
+
+A review judged both weaker, since they can lower the offered load and the threshold of 90%, so the scenarios use the 2 s probe and the whole operation again. The figures in
+[iteration-limit.md](iteration-limit.md) and [caller-queues.md](caller-queues.md) use the withdrawn measure.

@@ -42,3 +42,16 @@ Retryable statuses are now one frame. `@grpc/grpc-js` 1.14 has no client-side he
 
 Debian's grpcio 1.51 crashed with a segmentation fault as soon as `Watch` answered, and not against grpc-go's health server. connect declared `grpc-encoding: gzip`
 for a response that it did not compress. The port now hides the caller's `grpc-accept-encoding`. grpcio 1.78 was not affected.
+
+## Reverted additions
+
+**Reverted.** The rest of this entry was written with code that is not in the product; see [reverted-speed-work.md](reverted-speed-work.md).
+
+### `status --check` on a busy machine
+
+It failed once directly after a restore, at a load average of 70. The first guess was that followers still lacked the restored entries, and that `restore` should wait for them.
+Sampling a starved cluster for 3 s after each restore disproved that: it passed, and then failed for one sample, up to 2 s later.
+Most replicas that were not ready had the log, and were `unconfirmed`, which lasts a round trip after a follower's pre-vote or leader check. The rest were acknowledging a new table.
+
+So the fault was to judge by one sample, and a wait in `restore` would not have removed it. The check now samples again, for up to `--timeout`, while only the readiness of replicas on healthy nodes is missing.
+It still succeeds only on a sample that meets the whole rule. With six clusters and 40 busy loops on four CPUs, 3 of 1,260 checks after 60 restores failed before, and none after (one run each).

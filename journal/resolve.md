@@ -75,3 +75,20 @@ The hold's resend is then `canceled`, but one after the retention has no guarant
 
 At a memory or disk limit a cancellation is the only settling request that adds a record for a new identity. Refusing all would leave the writes that failed at the onset
 unsettled, so each leader admits 1,024 per shard until it has capacity again. The number is a guess, not a measurement.
+
+## Reverted additions
+
+**Reverted.** The rest of this entry was written with code that is not in the product; see [reverted-speed-work.md](reverted-speed-work.md).
+
+### A lost request ID that is dated after the restore
+
+It resolves as `canceled`, also if the old cluster acknowledged it. That needs a client's clock to be ahead by more than the time from its write to the restore's fence.
+The restored cluster has only the backup, which is the same whether that write was lost or was first sent after the restore. So it must give both the same answer.
+
+| Answer to both | Effect |
+|---|---|
+| `expired`, for the 10 minutes that a clock may lead | No client with a correct clock could settle an `Update` in that time, and a `Void` could not cancel a delayed hold |
+| `canceled` | Kept. The write has no effect on the restored balances and never will, so a new attempt applies once |
+
+Idempotency keys have the other answer because another party may resend one, and a cancellation would then lose the payment.
+`TestResolveAfterRestoreMatchesTheBalance` checks each answer against the balance. The fence keeps a write that the backup has from being `canceled`, except with `--ignore-future-request-ids`, whose message now says so.

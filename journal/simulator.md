@@ -183,3 +183,20 @@ A real node reaches this state when 32,768 requests wait for one shard.
 
 Exempting credits would have left the same fault to clients' requests, and a fixed share per shard would cap a hot key on an idle node. Each shard now has a reserve
 beyond the node's limit. With that change added to the commit, both seeds pass.
+
+## Reverted additions
+
+**Reverted.** The rest of this entry was written with code that is not in the product; see [reverted-speed-work.md](reverted-speed-work.md).
+
+### A million seeds with groups of shards
+
+Seeds from 1,000,000 on. At `50e4207`, 5 of 480,000 found a removed leader that sent its removal notice to itself. At `299867a`, 999,999 of a million pass.
+Seed 1583936 completed no read on a quorum with two members that had lost state, although no disk fault had hit them. The simulator was at fault.
+
+It waited a fixed time for `init`, 12.5 ms here, and seven nodes on one slow CPU needed longer. A power loss at 12.9 ms then left two with a map and no replicas. They rightly came back with lost state,
+which the promise of progress counts as failed, but the check had them as undamaged. A real node answers `init` only once `IsCreationFlushed`, and the simulator now waits for the same.
+The check is unchanged, and so is every seed that had flushed in time. With that change added to the commit, the seed passes. A crash during `init` is therefore not simulated.
+
+### The wait for init is withdrawn
+
+A review judged 1d3abbf weaker, since it no longer simulates a crash during `init`. It is reverted with its test. The check should instead count a node that crashes before its first flush as damaged.

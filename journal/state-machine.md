@@ -125,3 +125,9 @@ outcomes load in 1.4 s on one core, and shards load in parallel, so it was left 
 - An outcome stays until the horizon passes its ID's timestamp. The state machine has no clock, so
   its caller must refuse IDs that lie far in the future.
 - A rejected Put keeps a copy of the value that it returned, up to 64 KiB, for the retention period.
+
+## Reverted additions
+
+**Reverted.** The rest of this entry was written with code that is not in the product; see [reverted-speed-work.md](reverted-speed-work.md).
+
+[server-cpu-per-entry.md](server-cpu-per-entry.md) later replaced the filter.

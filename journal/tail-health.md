@@ -93,3 +93,9 @@ three, late flushes and the starved CPU in one, and stalls in 5% and losses of 1
 - **Loss of 1 to 5% was not named on processes**, in any of 14 runs, all beside other load. A busy link repairs a loss in about 2 ms, under the lowest level, and the idle links give few events.
   The kernel's retransmission counters would show it directly. They were not built.
 - Stalls of 100 ms in 5% of the time are 2 s apart. The verdict needs three and the vote four, so the median is 5.3 s, and one seed in ten takes over 12 s.
+
+## Reverted additions
+
+**Reverted.** The rest of this entry was written with code that is not in the product; see [reverted-speed-work.md](reverted-speed-work.md).
+
+  The kernel's retransmission counters would show it directly. They were [built later](gray-failure-rows.md#packet-loss).

@@ -156,3 +156,35 @@ otherwise idle 32-vCPU machine. Rates are thousands per second, and CPU is µs p
 
 No median rate differs by more than 6%. A first series for `deliveryWindow`, with a wait of 27 to 55%, gave 150, 199, 227 against 150, 193, 182. In it every payroll run without the
 window had failures and none with it, which suggested that a new leader adopts its transfers too slowly with a map. The second series refuted that: all five runs with the window had failures, and two without.
+
+## Reverted additions
+
+**Reverted.** The rest of this entry was written with code that is not in the product; see [reverted-speed-work.md](reverted-speed-work.md).
+
+### The iteration limit of transfers stays
+
+The goodput of 52% in [iteration-limit.md](iteration-limit.md) did not recur on CPUs without other load, so its cause was not found. One run each of d9cdd17, with seven nodes on two CPUs; cells are percent, with the worst second in brackets. Nothing timed out.
+
+| Pattern | Saturation | 0.9 times | 2.5 times | 10 times |
+|---|---|---|---|---|
+| From one | 36,254 | 90 (84) | 88 (68) | 93 (79) |
+| To one | 31,798 | 90 (82) | 95 (86) | 96 (82) |
+
+The second with 68% was the onset, with 31 takeovers. Then 525a72f alternated with the commit "Remove the separate iteration limit of transfers", at 90,000/s, in percent of 36,000/s:
+
+| | With the limit | Without |
+|---|---|---|
+| From one | 111 (103), 122 (101), 106 (92) | 111 (94), 133 (116), 97 (68) |
+| To one | 116 (85), 116 (105), 111 (86) | 141 (129), 106 (69), 119 (82) |
+| Light client's p99, ms: from one; to one | 95, 99, 94; 116, 111, 97 | 157, 114, 140; 138, 287, 344 |
+| Spread transfers in a closed loop on 32 CPUs, thousand/s | 296, 310, 319 | 326, 333, 327 |
+
+The limit costs 5% of the peak, and keeps the worst second and the light client's tail under overload, so it was restored.
+
+### A million expiring holds
+
+`expiry` on five CPUs raised other writes' p99 from 2.1 to 49 ms. Three nodes' profiles of its first seconds show 0.46 cores each: applying releases 33% (the heap 14%, the idempotency table 10%)
+and garbage collection 23%. Every hold is two heap objects that the collector marks.
+
+Keeping the deadlines in the heap, which was not merged, took `BenchmarkHoldRemoval` from 1,182, 1,188 and 1,183 ns to 1,125, 1,076 and 1,107. That is far less than the profile suggested, probably because a swap still writes to each hold.
+The scenario then gave 6.6 and 34 ms, in one run of a later base. Not tried: holds in pointer-free pages, buckets by deadline instead of a heap, and releases of fewer shards per tick.
