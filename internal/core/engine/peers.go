@@ -68,7 +68,7 @@ func (e *Engine) findPeer(id quorum.NodeID) *peer {
 func (e *Engine) findOrAddPeer(id quorum.NodeID) *peer {
 	found := e.findPeer(id)
 	if found == nil {
-		found = &peer{id: id, usedAt: e.now.Monotonic}
+		found = &peer{id: id, usedAt: e.now.Monotonic, hasWitnessed: slices.Contains(e.witnesses.answered, id)}
 		e.peerIDs, e.peerList = append(e.peerIDs, id), append(e.peerList, found)
 		e.monitor.AddPeer(id, e.now.Monotonic)
 	}

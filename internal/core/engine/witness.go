@@ -19,6 +19,9 @@ type witnessState struct {
 	startNumber, flushedNumber, lastNumber uint64
 	// stored contains the numbers seen from peers. Every batch records all of them.
 	stored []witnessedNumber
+	// answered lists the peers that have returned their number to this process. It outlives their entries in
+	// the peer set: a second answer would contain a number of this process, which looks like a rollback.
+	answered []quorum.NodeID
 	// waited counts only a small part of a long gap between ticks, so that a pause of this process makes no peer silent.
 	waited, tickedAt time.Duration
 	hasRaised        bool
@@ -91,7 +94,7 @@ func (e *Engine) acceptWitnessFields(sender *peer, header *frameHeader) {
 	if header.flags&witnessReplyFlag == 0 || header.witnessedBootID != e.bootID || sender.hasWitnessed {
 		return
 	}
-	sender.hasWitnessed = true
+	sender.hasWitnessed, e.witnesses.answered = true, append(e.witnesses.answered, sender.id)
 	if header.witnessedNumber > e.witnesses.startNumber && !e.witnesses.hasRaised {
 		e.setLostState(true)
 		if e.witnesses.startNumber > 0 { // an empty disk is no rollback
