@@ -13,20 +13,43 @@ import (
 	"strconv"
 	"sync"
 	"sync/atomic"
+	"testing"
+
+	"bunting.example/wqkv/internal/base/protocol"
 )
 
-// releasedCommit is the last commit of protocol version 2. Tests that use it need the git history.
-const releasedCommit = "8f30b3f"
+// release is an earlier commit from which a cluster can be upgraded. Tests that use one need the git history.
+type release struct {
+	commit  string
+	version protocol.Version
+	build   func() (releasedBuild, error)
+}
+
+func newRelease(commit string, version protocol.Version) release {
+	return release{commit, version, sync.OnceValues(func() (releasedBuild, error) { return buildReleasedCommit(commit) })}
+}
+
+var (
+	oldestRelease = newRelease("8f30b3f", protocol.Version2)
+	releases      = []release{oldestRelease, newRelease("6a4e5e2", protocol.Version3)}
+)
+
+// runWithEachRelease runs test as a subtest for each of releases.
+func runWithEachRelease(t *testing.T, test func(*testing.T, release)) {
+	for _, released := range releases {
+		t.Run(released.commit, func(t *testing.T) { test(t, released) })
+	}
+}
 
 // releasedKeyCount is the number of workers in testdata/released_client. Each also has two keys for transfers.
 const releasedKeyCount = 32
 
-// releasedBuild contains the executables of releasedCommit.
+// releasedBuild contains the executables of a release.
 type releasedBuild struct{ binaryPath, clientPath string }
 
 // buildReleasedCommit builds beside binaryPath, which TestMain removes.
-var buildReleasedCommit = sync.OnceValues(func() (releasedBuild, error) {
-	directory := filepath.Join(filepath.Dir(binaryPath), "released")
+func buildReleasedCommit(releasedCommit string) (releasedBuild, error) {
+	directory := filepath.Join(filepath.Dir(binaryPath), "released-"+releasedCommit)
 	if err := os.CopyFS(filepath.Join(directory, "cmd", "released_client"), os.DirFS("testdata/released_client")); err != nil {
 		return releasedBuild{}, err
 	}
@@ -41,10 +64,12 @@ var buildReleasedCommit = sync.OnceValues(func() (releasedBuild, error) {
 		}
 	}
 	return releasedBuild{filepath.Join(directory, "bin", "wqkv"), filepath.Join(directory, "bin", "released_client")}, nil
-})
+}
 
-func (c *testCluster) getReleasedBuild() releasedBuild {
-	build, err := buildReleasedCommit()
+func (c *testCluster) getReleasedBuild() releasedBuild { return c.getBuildOf(oldestRelease) }
+
+func (c *testCluster) getBuildOf(released release) releasedBuild {
+	build, err := released.build()
 	requireNoError(c.t, err)
 	return build
 }
@@ -60,8 +85,12 @@ type releasedLoad struct {
 }
 
 func (c *testCluster) startReleasedLoad(keyPrefix string, endpoints []string) *releasedLoad {
+	return c.startLoadOf(oldestRelease, keyPrefix, endpoints)
+}
+
+func (c *testCluster) startLoadOf(released release, keyPrefix string, endpoints []string) *releasedLoad {
 	load := &releasedLoad{cluster: c, exited: make(chan struct{})}
-	process := exec.CommandContext(c.t.Context(), c.getReleasedBuild().clientPath, append([]string{keyPrefix}, endpoints...)...)
+	process := exec.CommandContext(c.t.Context(), c.getBuildOf(released).clientPath, append([]string{keyPrefix}, endpoints...)...)
 	var errorOutput bytes.Buffer
 	process.Stderr = &errorOutput
 	input, inputErr := process.StdinPipe()

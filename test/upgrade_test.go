@@ -25,8 +25,12 @@ type upgradeCluster struct {
 }
 
 func startReleasedCluster(t *testing.T, nodeCount int, replicaCount uint32) *upgradeCluster {
+	return startClusterOf(t, oldestRelease, nodeCount, replicaCount)
+}
+
+func startClusterOf(t *testing.T, released release, nodeCount int, replicaCount uint32) *upgradeCluster {
 	base, config := prepareCluster(t, nodeCount, replicaCount)
-	c := &upgradeCluster{base, base.getReleasedBuild().binaryPath, filepath.Join(base.directory, "wqkv")}
+	c := &upgradeCluster{base, base.getBuildOf(released).binaryPath, filepath.Join(base.directory, "wqkv")}
 	requireNoError(t, os.Symlink(c.releasedPath, c.installedPath))
 	config.BinaryPath = c.installedPath
 	c.startNodes(config)
@@ -64,7 +68,11 @@ func (c *testCluster) requireBalances(keyPrefix string, expected int64) {
 }
 
 func TestUpgradeFromReleasedCommitFailsNoOperation(t *testing.T) {
-	c := startReleasedCluster(t, 7, 6)
+	runWithEachRelease(t, testUpgradeFailsNoOperation)
+}
+
+func testUpgradeFailsNoOperation(t *testing.T, released release) {
+	c := startClusterOf(t, released, 7, 6)
 	ctx, endpoints, backupDirectory := t.Context(), strings.Join(c.Endpoints, ","), filepath.Join(c.directory, "backup")
 	// More than --min-log-size, so that the directories have checkpoints.
 	data := dataSet{"before", 400, 4000}
@@ -72,7 +80,7 @@ func TestUpgradeFromReleasedCommitFailsNoOperation(t *testing.T) {
 	if output, exitCode := c.runReleasedCommand("backup", backupDirectory, "--endpoints", endpoints); exitCode != 0 {
 		t.Fatalf("the released backup command failed: %s", output)
 	}
-	load := c.startReleasedLoad("released", c.Endpoints)
+	load := c.startLoadOf(released, "released", c.Endpoints)
 	stopCurrentLoad := c.startCurrentLoad("current")
 
 	for index, node := range c.Nodes {
@@ -82,7 +90,7 @@ func TestUpgradeFromReleasedCommitFailsNoOperation(t *testing.T) {
 			continue
 		}
 		// Until the last node is upgraded, a node can go back, and be rebuilt from either version's state copies.
-		c.waitForProtocolVersion(protocol.Version2, c.Nodes[:index+1]...)
+		c.waitForProtocolVersion(released.version, c.Nodes[:index+1]...)
 		c.restartWith(c.releasedPath, c.Nodes[:index+1]...)
 		c.restartWith(binaryPath, c.Nodes[:index+1]...)
 		for wiped, path := range map[int]string{0: binaryPath, 6: c.releasedPath} {
@@ -140,11 +148,18 @@ func (c *testCluster) startCurrentLoad(key string) (stop func() error) {
 }
 
 func TestProtocolVersionWaitsForEveryNodeAndThenExcludesOldBinaries(t *testing.T) {
-	c := startReleasedCluster(t, 7, 5)
+	runWithEachRelease(t, testRaiseWaitsAndExcludesOldBinaries)
+}
+
+func testRaiseWaitsAndExcludesOldBinaries(t *testing.T, released release) {
+	c := startClusterOf(t, released, 7, 5)
 	data, dead := dataSet{"before", 50, 20}, c.Nodes[6]
 	c.writeData(data)
 	newCommand := []string{"recover", "reset-links", "--retry-timeout=1s"}
 	requireRefusal := func() {
+		if released.version >= protocol.Version3 {
+			return
+		}
 		if err := c.runCommand(newCommand...); err == nil || !strings.Contains(err.Error(), "requires protocol version 3") {
 			t.Errorf("the error of %q is %v, expected a refusal that names the version", newCommand, err)
 		}
@@ -155,7 +170,7 @@ func TestProtocolVersionWaitsForEveryNodeAndThenExcludesOldBinaries(t *testing.T
 	requireNoError(t, c.KillNodes(dead))
 	c.Endpoints = c.Endpoints[:6]
 	c.waitForOutput("are removed: n7.", "status")
-	c.waitForProtocolVersion(protocol.Version2, c.Nodes[:6]...)
+	c.waitForProtocolVersion(released.version, c.Nodes[:6]...)
 
 	requireNoError(t, c.runCommand("node", "remove", dead.ID))
 	c.waitForProtocolVersion(protocol.Latest, c.Nodes[:6]...)
@@ -163,7 +178,7 @@ func TestProtocolVersionWaitsForEveryNodeAndThenExcludesOldBinaries(t *testing.T
 
 	spare := c.buildSpareNode()
 	c.startExecutable(c.releasedPath, spare)
-	c.waitForOutput("supports protocol version 2, expected 3", "node", "add", spare.GetAddress())
+	c.waitForOutput(fmt.Sprintf("supports protocol version %d, expected %d", released.version, protocol.Latest), "node", "add", spare.GetAddress())
 
 	// A downgrade. The manifest alone must stop it, since the map's file can be lost or lag behind the log.
 	downgraded := c.Nodes[0]
@@ -190,7 +205,7 @@ func TestMaxProtocolVersionDefersTheRaise(t *testing.T) {
 	c.startNodes(config)
 	for index, node := range c.Nodes {
 		c.waitForProtocolVersion(protocol.Version2, c.Nodes...)
-		node.Command = append(slices.Clone(node.Command), "--max-protocol-version", "3")
+		node.Command = append(slices.Clone(node.Command), "--max-protocol-version", fmt.Sprint(protocol.Latest))
 		c.restartAtAddress(node, node.GetAddress())
 		if index < len(c.Nodes)-1 {
 			c.waitForOutput("until these nodes run with a higher one or are removed: "+c.Nodes[index+1].ID, "status")

@@ -16,11 +16,13 @@ const (
 	Version1 Version = 1
 	// Version2 is the protocol of commit 8f30b3f.
 	Version2 Version = 2
-	// Version3 is described in docs/formats.md.
+	// Version3 is the protocol of commit 6a4e5e2.
 	Version3 Version = 3
+	// Version4 is described in docs/formats.md.
+	Version4 Version = 4
 
 	// Oldest is the lowest version of a peer or a client that this binary accepts.
 	Oldest = Version2
 	// Latest is the highest version that this binary supports.
-	Latest = Version3
+	Latest = Version4
 )

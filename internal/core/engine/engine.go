@@ -93,7 +93,7 @@ func (e *Engine) SetMap(clusterMap *placement.Map) {
 	if e.clusterMap != nil && clusterMap.Version <= e.clusterMap.Version {
 		return
 	}
-	e.clusterMap = clusterMap
+	e.clusterMap, e.env.ProtocolVersion = clusterMap, clusterMap.ProtocolVersion
 	e.planner.SetMap(clusterMap)
 	e.env.FastTakeover = e.options.Mechanisms.MoveLeaders
 	e.env.HealthEpoch++

@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"bunting.example/wqkv/internal/base/protocol"
 	"bunting.example/wqkv/internal/core/quorum"
 	"bunting.example/wqkv/internal/core/shardpolicy"
 )
@@ -44,6 +45,8 @@ type Env struct {
 	Self quorum.NodeID
 	Now  time.Duration
 	Rand *rand.Rand
+	// ProtocolVersion is that of the node's cluster map, or 0 without one. It decides what a leader may log, never how an entry is applied.
+	ProtocolVersion protocol.Version
 
 	// RecoveryTimeout is the time after which an unresponsive member is silent. Zero means never.
 	RecoveryTimeout  time.Duration
