@@ -76,6 +76,9 @@ func (k Kind) IsWrite() bool {
 // NamesEarlierWrite reports whether the identity of k is that of another write, which may be of any age.
 func (k Kind) NamesEarlierWrite() bool { return k.isIn(1<<Resolve | 1<<Capture | 1<<Void) }
 
+// IsClosing reports whether k closes a hold at a client's request.
+func (k Kind) IsClosing() bool { return k == Capture || k == Void }
+
 // IsSettling reports whether k finishes earlier work, so that refusing it under overload would save nothing.
 func (k Kind) IsSettling() bool { return k == Credit || k.NamesEarlierWrite() }
 

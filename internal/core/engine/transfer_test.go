@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"bunting.example/wqkv/internal/base/protocol"
 	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/core/engine"
 	"bunting.example/wqkv/internal/core/placement"
@@ -26,7 +27,12 @@ type paymentCluster struct {
 }
 
 func startPaymentCluster(t *testing.T, configure ...func(*engine.Options)) *paymentCluster {
+	return startPaymentClusterAt(t, protocol.Latest, configure...)
+}
+
+func startPaymentClusterAt(t *testing.T, version protocol.Version, configure ...func(*engine.Options)) *paymentCluster {
 	c := &paymentCluster{cluster: createCluster(t, configure...)}
+	c.clusterMap.ProtocolVersion = version
 	c.clusterMap.Shards = append(c.clusterMap.Shards, placement.Shard{Members: []quorum.NodeID{2, 3, 4, 5, 1}})
 	c.clusterMap.IdempotencyRetention = idempotencyRetention
 	c.from, c.to = c.findKey("from", sourceShard), c.findKey("to", destinationShard)

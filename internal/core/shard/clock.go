@@ -81,9 +81,12 @@ func (s *Shard) observeClock() (uncertainty time.Duration, isReadable bool) {
 	return uncertainty, max(uncertainty, s.env.Now-bounds.ReceivedAt) <= maxAnchorError
 }
 
+// hasAppliedCommitted reports that a leader's store has every committed entry, those of earlier terms included.
+func (s *Shard) hasAppliedCommitted() bool { return s.HasCommittedInTerm() && s.countApplicable() == 0 }
+
 // canProposeExpiry reports that the store has every Advance and Release of the log, and that another may follow.
 func (s *Shard) canProposeExpiry() bool {
-	return s.HasCommittedInTerm() && s.countApplicable() == 0 && s.GetAppliedIndex() >= s.clock.lastIndex && s.canProposeChange()
+	return s.hasAppliedCommitted() && s.GetAppliedIndex() >= s.clock.lastIndex && s.canProposeChange()
 }
 
 func (s *Shard) tickClock(store *kv.Store) {

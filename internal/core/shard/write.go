@@ -13,7 +13,7 @@ import (
 type writes struct {
 	// proposals are in the leader's log, in index order.
 	proposals []proposal
-	// queuedWrites wait for a leader, a reachable quorum or the end of a pause, and are in no log.
+	// queuedWrites wait for a leader, a reachable quorum, the end of a pause or the shard's clock, and are in no log.
 	queuedWrites []queuedWrite
 	pause        writePause
 }
@@ -47,7 +47,7 @@ func (s *Shard) routeWrite(admitted request, body []byte) bool {
 	case command.PeekKind(body) == command.Snapshot && s.replica.CanPropose():
 		s.proposeWrite(admitted, s.beginSnapshotStep(body))
 	case s.canProposeChange():
-		s.proposeWrite(admitted, body)
+		return s.routeChange(admitted, body)
 	case s.IsLeader():
 		return false
 	case s.env.DiskFailed || !s.IsAvailable():
@@ -102,11 +102,19 @@ func (s *Shard) proposeCommand(body []byte, keyHash uint64) uint64 {
 }
 
 func (s *Shard) routeQueuedWrites() {
-	count := 0
-	for count < len(s.queuedWrites) && s.routeWrite(s.queuedWrites[count].request, s.queuedWrites[count].body) {
-		count++
+	keptCount, index := 0, 0
+	for ; index < len(s.queuedWrites); index++ {
+		queued := s.queuedWrites[index]
+		if s.routeWrite(queued.request, queued.body) {
+			continue
+		} else if !s.canProposeChange() {
+			break
+		}
+		// This write waits for a reason of its own, so later ones pass it.
+		s.queuedWrites[keptCount] = queued
+		keptCount++
 	}
-	s.queuedWrites = slices.Delete(s.queuedWrites, 0, count)
+	s.queuedWrites = slices.Delete(s.queuedWrites, keptCount, index)
 }
 
 func (s *Shard) expireWrites() {
