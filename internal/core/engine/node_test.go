@@ -29,6 +29,8 @@ type node struct {
 	clockErrorMs                                                 int64
 	// diskTasks and stateCopyTasks run in the next step that does not find them stalled.
 	diskTasks, stateCopyTasks []func()
+	applyTasks                []func()
+	applyJobCount             int
 }
 
 func openStore(disk *memfs.FS, bootID uint64) (storage.Store, error) {
@@ -98,6 +100,9 @@ func (n *node) step(frames []frame) {
 	if n.crashed {
 		return
 	}
+	pendingApplyTasks := n.applyTasks
+	n.applyTasks = nil
+	defer runTasks(&pendingApplyTasks)
 	n.engine.SetTime(n.getTime())
 	for _, arrived := range frames {
 		if arrived.to != n.id {
@@ -135,7 +140,16 @@ func (n *node) Respond(ticket shard.Ticket, result *command.Result) {
 	n.cluster.Respond(ticket, result)
 }
 
-func (n *node) StartApplyJob(job *shard.ApplyJob) { go job.Run() }
+// StartApplyJob in turn runs a job at once, runs it after the next step, and leaves it to the engine.
+// A goroutine that is descheduled would hold the job for any amount of virtual time.
+func (n *node) StartApplyJob(job *shard.ApplyJob) {
+	switch n.applyJobCount++; n.applyJobCount % 3 {
+	case 0:
+		job.Run()
+	case 1:
+		n.applyTasks = append(n.applyTasks, job.Run)
+	}
+}
 
 func (n *node) WriteBatch(sequence uint64, batch []byte) {
 	n.diskTasks = append(n.diskTasks, func() { n.engine.CompleteBatch(n.store.Append(sequence, batch)) })
