@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"pgregory.net/rapid"
+
+	_ "bunting.example/wqkv/internal/testsupport/rapidseed"
 )
 
 func TestLargestAccountPaysForSmallOnes(t *testing.T) {

@@ -2,7 +2,6 @@ package kv
 
 import (
 	"bytes"
-	"flag"
 	"math"
 	"math/rand/v2"
 	"testing"
@@ -10,14 +9,8 @@ import (
 	"pgregory.net/rapid"
 
 	"bunting.example/wqkv/internal/core/command"
+	_ "bunting.example/wqkv/internal/testsupport/rapidseed"
 )
-
-func init() {
-	// A default that -rapid.seed overrides.
-	if err := flag.Set("rapid.seed", "1"); err != nil {
-		panic(err)
-	}
-}
 
 type expectedView struct {
 	view    *View

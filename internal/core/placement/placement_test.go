@@ -2,10 +2,8 @@ package placement
 
 import (
 	"bytes"
-	"flag"
 	"fmt"
 	"maps"
-	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -13,15 +11,8 @@ import (
 	"pgregory.net/rapid"
 
 	"bunting.example/wqkv/internal/core/quorum"
+	_ "bunting.example/wqkv/internal/testsupport/rapidseed"
 )
-
-func TestMain(m *testing.M) {
-	// A fixed default; -rapid.seed on the command line overrides it.
-	if err := flag.Set("rapid.seed", "1"); err != nil {
-		panic(err)
-	}
-	os.Exit(m.Run())
-}
 
 // checkInvariants verifies that each shard has ReplicaCount distinct active members in one cell,
 // and that no other node of that cell would spread them better over zones or machines.

@@ -10,6 +10,7 @@ import (
 
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
 	"bunting.example/wqkv/internal/frontend/port"
+	_ "bunting.example/wqkv/internal/testsupport/rapidseed"
 )
 
 func TestReadResponsesMatchProtoJSON(t *testing.T) {

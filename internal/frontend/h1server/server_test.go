@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -18,6 +19,7 @@ import (
 	"pgregory.net/rapid"
 
 	"bunting.example/wqkv/internal/base/bufferlimit"
+	_ "bunting.example/wqkv/internal/testsupport/rapidseed"
 )
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
@@ -48,6 +50,33 @@ func (s *testServer) handleBody(body, buffer []byte) (statusCode int, response [
 	return http.StatusOK, append(buffer, body...)
 }
 
+// lingeringListener accepts connections that read all input before they close. A close with unread input
+// resets the connection, which discards responses that the client has not read.
+type lingeringListener struct{ net.Listener }
+
+func (l lingeringListener) Accept() (net.Conn, error) {
+	connection, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return lingeringConnection{connection.(*net.TCPConn)}, nil
+}
+
+type lingeringConnection struct{ *net.TCPConn }
+
+// Close ends the server's reads and writes at once. A duplicate descriptor drains the socket until the client closes it.
+func (c lingeringConnection) Close() error {
+	duplicate, err := c.File()
+	if err != nil {
+		return err
+	}
+	go func() {
+		defer duplicate.Close()
+		_, _ = io.Copy(io.Discard, duplicate) // A reset also ends the input.
+	}()
+	return errors.Join(c.CloseWrite(), c.TCPConn.Close())
+}
+
 // startServer selects the requests for selectedPath.
 func startServer(t *testing.T, selectedPath string, readTimeout time.Duration) *testServer {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
@@ -75,7 +104,7 @@ func startServer(t *testing.T, selectedPath string, readTimeout time.Duration) *
 		ShouldClose:  func(context.Context) bool { return s.shouldClose.Load() },
 		SelectBudget: func(*tls.ConnectionState) *bufferlimit.Budget { return budget },
 	})
-	go httpServer.Serve(listener) //nolint:errcheck // Close ends it.
+	go httpServer.Serve(lingeringListener{listener}) //nolint:errcheck // Close ends it.
 	t.Cleanup(func() {
 		s.Close()
 		httpServer.Close()
