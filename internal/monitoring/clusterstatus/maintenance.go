@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 
+	"google.golang.org/protobuf/proto"
+
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
 	"bunting.example/wqkv/internal/core/planner"
 )
@@ -49,6 +51,18 @@ func CheckMaintenance(status *wqkvv1.ClusterStatus, stopped []string) error {
 		reasons = append(reasons, fmt.Errorf("nodes %s", faulty))
 	}
 	return errors.Join(reasons...)
+}
+
+// AwaitsOnlyReplicas reports whether CheckMaintenance would succeed if every member on a working node were ready.
+// A sound replica is not ready for a round trip after each change of its table, and whenever it has doubted its leader.
+func AwaitsOnlyReplicas(status *wqkvv1.ClusterStatus, stopped []string) bool {
+	assumed := proto.CloneOf(status)
+	for _, shard := range assumed.Shards {
+		for _, member := range shard.Members {
+			shard.Ready = append(shard.Ready, member.Node)
+		}
+	}
+	return CheckMaintenance(assumed, stopped) == nil
 }
 
 // listExposedShards lists the serving shards that the loss would leave without a write quorum in

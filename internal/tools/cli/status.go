@@ -12,6 +12,7 @@ import (
 
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
 	"bunting.example/wqkv/api/wqkv/v1/wqkvv1connect"
+	"bunting.example/wqkv/internal/base/timeutil"
 	"bunting.example/wqkv/internal/monitoring/clusterstatus"
 )
 
@@ -23,7 +24,8 @@ func newStatusCommand() *cobra.Command {
 
 --check is the gate for a restart or a wipe. It succeeds only if every shard serves, no node is
 still catching up, and every shard tolerates the loss of any one more node. With --without, it
-checks the loss of the named nodes instead, whether they are running or not.`,
+checks the loss of the named nodes instead, whether they are running or not. It waits up to
+--timeout for replicas that lag on healthy nodes.`,
 		Example: `  wqkv status
   wqkv status --events
   wqkv status --shards --json
@@ -41,15 +43,23 @@ checks the loss of the named nodes instead, whether they are running or not.`,
 			return newUsageError("--without requires --check and at least one node name")
 		}
 		request := &wqkvv1.GetClusterStatusRequest{IncludeShards: *showsShards || *isCheck, IncludeEvents: *showsEvents}
-		status, err := callAdmin(command.Context(), flags, wqkvv1connect.AdminClient.GetClusterStatus, request)
+		getStatus := func() (*wqkvv1.ClusterStatus, error) {
+			status, err := callAdmin(command.Context(), flags, wqkvv1connect.AdminClient.GetClusterStatus, request)
+			slices.SortFunc(status.GetNodes(), clusterstatus.CompareNames)
+			return status, err
+		}
+		status, err := getStatus()
+		for deadline := time.Now().Add(flags.timeout); *isCheck && err == nil; status, err = getStatus() {
+			checkError := checkMaintenance(status, *stoppedNames)
+			if checkError == nil {
+				break
+			} else if connect.CodeOf(checkError) != connect.CodeUnavailable || !clusterstatus.AwaitsOnlyReplicas(status, *stoppedNames) ||
+				time.Now().After(deadline) || !timeutil.Sleep(command.Context(), pollInterval) {
+				return checkError
+			}
+		}
 		if err != nil {
 			return err
-		}
-		slices.SortFunc(status.Nodes, clusterstatus.CompareNames)
-		if *isCheck {
-			if err := checkMaintenance(status, *stoppedNames); err != nil {
-				return err
-			}
 		}
 		if !*showsShards {
 			status.Shards = nil
