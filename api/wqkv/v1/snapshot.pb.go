@@ -115,10 +115,16 @@ type ShardPart struct {
 	// The hashes of the deleted keys that an import must not create again.
 	Tombstones []uint64 `protobuf:"fixed64,6,rep,packed,name=tombstones,proto3" json:"tombstones,omitempty"`
 	// Runs of binary records, as in internal/core/kv/backup_records.go and view_links.go.
-	Records       []byte `protobuf:"bytes,7,opt,name=records,proto3" json:"records,omitempty"`
-	Links         []byte `protobuf:"bytes,8,opt,name=links,proto3" json:"links,omitempty"`
-	Transfers     []byte `protobuf:"bytes,9,opt,name=transfers,proto3" json:"transfers,omitempty"`
-	LinkProofs    []byte `protobuf:"bytes,10,opt,name=link_proofs,json=linkProofs,proto3" json:"link_proofs,omitempty"`
+	Records   []byte `protobuf:"bytes,7,opt,name=records,proto3" json:"records,omitempty"`
+	Links     []byte `protobuf:"bytes,8,opt,name=links,proto3" json:"links,omitempty"`
+	Transfers []byte `protobuf:"bytes,9,opt,name=transfers,proto3" json:"transfers,omitempty"`
+	// Ends with 8 bytes for each answer in links. Commit 6a4e5e2 precedes them with the proofs of all earlier parts.
+	LinkProofs []byte `protobuf:"bytes,10,opt,name=link_proofs,json=linkProofs,proto3" json:"link_proofs,omitempty"`
+	// These two are only in a backup's transfers.pb. In its manifest they would fail the checksum test of earlier releases.
+	// The setting of the cluster that was copied.
+	IdempotencyRetentionMs int64 `protobuf:"varint,11,opt,name=idempotency_retention_ms,json=idempotencyRetentionMs,proto3" json:"idempotency_retention_ms,omitempty"`
+	// The transfers that are taken as credited, and whose outcome is restored as expired.
+	InDoubt       []*InDoubtTransfer `protobuf:"bytes,12,rep,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -223,6 +229,80 @@ func (x *ShardPart) GetLinkProofs() []byte {
 	return nil
 }
 
+func (x *ShardPart) GetIdempotencyRetentionMs() int64 {
+	if x != nil {
+		return x.IdempotencyRetentionMs
+	}
+	return 0
+}
+
+func (x *ShardPart) GetInDoubt() []*InDoubtTransfer {
+	if x != nil {
+		return x.InDoubt
+	}
+	return nil
+}
+
+type InDoubtTransfer struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	From          string                 `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
+	To            string                 `protobuf:"bytes,2,opt,name=to,proto3" json:"to,omitempty"`
+	Amount        int64                  `protobuf:"varint,3,opt,name=amount,proto3" json:"amount,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *InDoubtTransfer) Reset() {
+	*x = InDoubtTransfer{}
+	mi := &file_wqkv_v1_snapshot_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *InDoubtTransfer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*InDoubtTransfer) ProtoMessage() {}
+
+func (x *InDoubtTransfer) ProtoReflect() protoreflect.Message {
+	mi := &file_wqkv_v1_snapshot_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use InDoubtTransfer.ProtoReflect.Descriptor instead.
+func (*InDoubtTransfer) Descriptor() ([]byte, []int) {
+	return file_wqkv_v1_snapshot_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *InDoubtTransfer) GetFrom() string {
+	if x != nil {
+		return x.From
+	}
+	return ""
+}
+
+func (x *InDoubtTransfer) GetTo() string {
+	if x != nil {
+		return x.To
+	}
+	return ""
+}
+
+func (x *InDoubtTransfer) GetAmount() int64 {
+	if x != nil {
+		return x.Amount
+	}
+	return 0
+}
+
 var File_wqkv_v1_snapshot_proto protoreflect.FileDescriptor
 
 const file_wqkv_v1_snapshot_proto_rawDesc = "" +
@@ -233,7 +313,7 @@ const file_wqkv_v1_snapshot_proto_rawDesc = "" +
 	"\x0fsnapshot_number\x18\x02 \x01(\x04R\x0esnapshotNumber\x12\x16\n" +
 	"\x06prefix\x18\x03 \x01(\tR\x06prefix\x12\x18\n" +
 	"\asalvage\x18\x04 \x01(\bR\asalvage\x12!\n" +
-	"\foutcome_ages\x18\x05 \x01(\bR\voutcomeAges\"\xee\x02\n" +
+	"\foutcome_ages\x18\x05 \x01(\bR\voutcomeAges\"\xdd\x03\n" +
 	"\tShardPart\x12#\n" +
 	"\rapplied_index\x18\x01 \x01(\x04R\fappliedIndex\x12(\n" +
 	"\aentries\x18\x02 \x03(\v2\x0e.wqkv.v1.EntryR\aentries\x12\x1f\n" +
@@ -249,7 +329,13 @@ const file_wqkv_v1_snapshot_proto_rawDesc = "" +
 	"\ttransfers\x18\t \x01(\fR\ttransfers\x12\x1f\n" +
 	"\vlink_proofs\x18\n" +
 	" \x01(\fR\n" +
-	"linkProofs2\x8b\x01\n" +
+	"linkProofs\x128\n" +
+	"\x18idempotency_retention_ms\x18\v \x01(\x03R\x16idempotencyRetentionMs\x123\n" +
+	"\bin_doubt\x18\f \x03(\v2\x18.wqkv.v1.InDoubtTransferR\ainDoubt\"M\n" +
+	"\x0fInDoubtTransfer\x12\x12\n" +
+	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
+	"\x02to\x18\x02 \x01(\tR\x02to\x12\x16\n" +
+	"\x06amount\x18\x03 \x01(\x03R\x06amount2\x8b\x01\n" +
 	"\tSnapshots\x12<\n" +
 	"\tReadShard\x12\x19.wqkv.v1.ReadShardRequest\x1a\x12.wqkv.v1.ShardPart0\x01\x12@\n" +
 	"\rReadShardRows\x12\x19.wqkv.v1.ReadShardRequest\x1a\x12.wqkv.v1.ShardPart0\x01B)Z'bunting.example/wqkv/api/wqkv/v1;wqkvv1b\x06proto3"
@@ -266,23 +352,25 @@ func file_wqkv_v1_snapshot_proto_rawDescGZIP() []byte {
 	return file_wqkv_v1_snapshot_proto_rawDescData
 }
 
-var file_wqkv_v1_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_wqkv_v1_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_wqkv_v1_snapshot_proto_goTypes = []any{
 	(*ReadShardRequest)(nil), // 0: wqkv.v1.ReadShardRequest
 	(*ShardPart)(nil),        // 1: wqkv.v1.ShardPart
-	(*Entry)(nil),            // 2: wqkv.v1.Entry
+	(*InDoubtTransfer)(nil),  // 2: wqkv.v1.InDoubtTransfer
+	(*Entry)(nil),            // 3: wqkv.v1.Entry
 }
 var file_wqkv_v1_snapshot_proto_depIdxs = []int32{
-	2, // 0: wqkv.v1.ShardPart.entries:type_name -> wqkv.v1.Entry
-	0, // 1: wqkv.v1.Snapshots.ReadShard:input_type -> wqkv.v1.ReadShardRequest
-	0, // 2: wqkv.v1.Snapshots.ReadShardRows:input_type -> wqkv.v1.ReadShardRequest
-	1, // 3: wqkv.v1.Snapshots.ReadShard:output_type -> wqkv.v1.ShardPart
-	1, // 4: wqkv.v1.Snapshots.ReadShardRows:output_type -> wqkv.v1.ShardPart
-	3, // [3:5] is the sub-list for method output_type
-	1, // [1:3] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	3, // 0: wqkv.v1.ShardPart.entries:type_name -> wqkv.v1.Entry
+	2, // 1: wqkv.v1.ShardPart.in_doubt:type_name -> wqkv.v1.InDoubtTransfer
+	0, // 2: wqkv.v1.Snapshots.ReadShard:input_type -> wqkv.v1.ReadShardRequest
+	0, // 3: wqkv.v1.Snapshots.ReadShardRows:input_type -> wqkv.v1.ReadShardRequest
+	1, // 4: wqkv.v1.Snapshots.ReadShard:output_type -> wqkv.v1.ShardPart
+	1, // 5: wqkv.v1.Snapshots.ReadShardRows:output_type -> wqkv.v1.ShardPart
+	4, // [4:6] is the sub-list for method output_type
+	2, // [2:4] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_wqkv_v1_snapshot_proto_init() }
@@ -297,7 +385,7 @@ func file_wqkv_v1_snapshot_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wqkv_v1_snapshot_proto_rawDesc), len(file_wqkv_v1_snapshot_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -84,3 +84,15 @@ func BuildRestoringRefusal() command.Result {
 
 // IsRestored reports that a restore has finished.
 func (s *Store) IsRestored() bool { return s.restore.isFinished }
+
+// CanBeginRestore reports that Apply would answer step with command.PhaseEmpty, or begin the restore.
+func (s *Store) CanBeginRestore(step *command.Command) bool {
+	return s.getRestorePhase(step) == command.PhaseEmpty
+}
+
+// HasOtherOutcomes reports that step would find the store empty, although it has answered a write or a Resolve.
+// The expiry of an outcome raises a horizon, so this stays true.
+func (s *Store) HasOtherOutcomes(step *command.Command) bool {
+	return s.CanBeginRestore(step) && step.GetMinVersion() >= protocol.Version3 &&
+		(s.outcomes.outcomeCount > 0 || s.horizonMs > 0 || s.idempotency.horizonMs > 0)
+}

@@ -19,11 +19,33 @@ type ShardTransit struct {
 	Proofs []byte
 }
 
+// ProofBytes is the size of one answer in Link.AppendProofs.
+const ProofBytes = 8
+
+// AppendPart appends the next part of a shard's stream. Nodes of commit 6a4e5e2 repeat the
+// proofs of all earlier parts in each one, so only the last proofs belong to part.Links.
+func (t *ShardTransit) AppendPart(part ShardTransit) error {
+	reader, proofBytes := codec.NewReader(part.Links), 0
+	for reader.Len() > 0 && reader.Err() == nil {
+		proofBytes += ProofBytes * len(ReadLink(&reader).answers)
+	}
+	if len(part.Proofs)+len(t.Proofs) == 0 {
+		proofBytes = 0
+	}
+	if reader.Err() != nil || len(part.Proofs) < proofBytes {
+		return fmt.Errorf("a part has %d bytes of links and %d bytes of proofs: %w", len(part.Links), len(part.Proofs), codec.ErrMalformed)
+	}
+	t.Links, t.Transfers = append(t.Links, part.Links...), append(t.Transfers, part.Transfers...)
+	t.Proofs = append(t.Proofs, part.Proofs[len(part.Proofs)-proofBytes:]...)
+	return nil
+}
+
 // JoinTransfers returns the record of each unsettled transfer in the views of all data shards,
 // where shards[i] is shard i+1. Whether its money is still in transit is known only to its destination.
 // Unless the two ends of every link agree, so that the views conserve money, it returns the records with an *UnmatchedLinksError.
 func JoinTransfers(shards []ShardTransit) (records []Record, err error) {
 	cursors, unmatched := make([]linkCursor, len(shards)), unmatchedLinks{}
+	var inDoubt []*Transfer
 	for index := range shards {
 		cursors[index] = linkCursor{reader: codec.NewReader(shards[index].Links), proofs: codec.NewReader(shards[index].Proofs)}
 	}
@@ -53,9 +75,11 @@ func JoinTransfers(shards []ShardTransit) (records []Record, err error) {
 				unmatched.addMismatch(shard, link.Peer, mismatch)
 			}
 			for _, transfer := range unsettled[:count] {
-				// A forgotten answer was almost always a credit, which a second delivery would duplicate.
-				isCredited := transfer.Sequence < peerEnd.InboxFloor || peerEnd.IsCredited(transfer.Sequence) && !peerEnd.hasOtherTransfer(transfer)
-				records = append(records, transfer.BuildRecord(isCredited))
+				if transfer.Sequence < peerEnd.InboxFloor { // a forgotten answer was almost always a credit, which a second delivery would duplicate
+					records, inDoubt = append(records, transfer.BuildRecord(true).ExpireOutcome()), append(inDoubt, transfer)
+				} else {
+					records = append(records, transfer.BuildRecord(peerEnd.IsCredited(transfer.Sequence) && !peerEnd.hasOtherTransfer(transfer)))
+				}
 			}
 			unsettled = unsettled[count:]
 		}
@@ -63,7 +87,7 @@ func JoinTransfers(shards []ShardTransit) (records []Record, err error) {
 			return nil, fmt.Errorf("shard %d has a transfer to shard %d and no link: %w", shard, unsettled[0].Destination, codec.ErrMalformed)
 		}
 	}
-	return records, unmatched.buildError()
+	return records, unmatched.buildError(inDoubt)
 }
 
 // unmatchedLinks is indexed by source and destination.
@@ -75,11 +99,11 @@ func (u unmatchedLinks) addMismatch(source, destination quorum.ShardID, mismatch
 }
 
 // buildError returns nil if u is empty.
-func (u unmatchedLinks) buildError() error {
+func (u unmatchedLinks) buildError(inDoubt []*Transfer) error {
 	if len(u) == 0 {
 		return nil
 	}
-	failure := &UnmatchedLinksError{}
+	failure := &UnmatchedLinksError{InDoubt: inDoubt}
 	for _, ends := range slices.SortedFunc(maps.Keys(u), func(a, b [2]quorum.ShardID) int { return slices.Compare(a[:], b[:]) }) {
 		failure.Links = append(failure.Links, UnmatchedLink{ends[0], ends[1], u[ends]})
 	}
@@ -99,7 +123,7 @@ func (l *Link) hasOtherTransfer(sent *Transfer) bool {
 		return false
 	}
 	proof := l.answers[sent.Sequence-l.InboxFloor].getProof()
-	return proof != 0 && proof != computeProof(sent.hash, command.HashKey(sent.To), sent.Amount)
+	return proof != 0 && uint64(proof) != sent.ComputeProof()
 }
 
 // linkCursor finds the links of one shard in a single pass.

@@ -41,6 +41,8 @@ type UnmatchedLink struct {
 type UnmatchedLinksError struct {
 	// Links is not empty, and is ordered by source and destination.
 	Links []UnmatchedLink
+	// InDoubt lists the transfers of every LinkMismatch.InDoubtCount.
+	InDoubt []*Transfer
 }
 
 func (e *UnmatchedLinksError) Error() string {

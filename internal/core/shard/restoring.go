@@ -19,6 +19,37 @@ func isPartOfRestore(body []byte) bool {
 	return request.Decode(body) == nil && (request.BackupID != 0 || request.Kind == command.Fence)
 }
 
+func isRestoreStep(body []byte) bool {
+	kind := command.PeekKind(body)
+	return kind == command.Restore || kind == command.Fence
+}
+
+// routeRestoreStep is the leader's routeWrite for a Restore or a Fence. The store cannot make
+// these checks, because released versions have logged and applied entries that fail them.
+func (s *Shard) routeRestoreStep(admitted request, body []byte) bool {
+	var step command.Command
+	_ = step.Decode(body) // the engine has validated it
+	switch store := s.machine.getStore(); {
+	case !s.HasCommittedInTerm():
+		return false
+	case step.Kind == command.Fence && !store.IsRestored() && s.findLastWrite(admitted.keyHash) != 0:
+		return false // every Restore has this key hash, and an unapplied one may change the phase
+	case step.Kind == command.Fence && !store.IsRestoring():
+		s.env.result = command.Result{Status: command.StatusInvalid, Message: "the shard is not being restored; another run of the restore may have finished"}
+	case step.Kind == command.Restore && !s.isClosed() && store.HasOtherOutcomes(&step):
+		s.env.result = command.Result{RestorePhase: command.PhaseOtherOutcomes}
+	case step.RestoreStep == command.RestoreBegin && !s.isClosed() && store.CanBeginRestore(&step) && s.GetAppliedIndex() < s.replica.GetLog().GetLastIndex():
+		return false // an unapplied write may add an outcome
+	case !s.canProposeChange():
+		return false
+	default:
+		s.proposeWrite(admitted, body)
+		return true
+	}
+	s.respond(admitted)
+	return true
+}
+
 // refuseClosed returns false while the restore may have finished in an entry that this leader has not applied.
 func (s *Shard) refuseClosed(refused request) bool {
 	if !s.HasCommittedInTerm() {

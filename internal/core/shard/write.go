@@ -41,6 +41,8 @@ func (s *Shard) routeWrite(admitted request, body []byte) bool {
 	switch {
 	case s.IsLeader() && s.isClosed() && !isPartOfRestore(body):
 		return s.refuseClosed(admitted)
+	case s.IsLeader() && isRestoreStep(body):
+		return s.routeRestoreStep(admitted, body)
 	case s.IsLeader() && s.machine.getStore().IsExpired(body): // in the log, a change of leader would make it unknown
 		s.env.result = kv.BuildExpiredRefusal()
 		s.respond(admitted)

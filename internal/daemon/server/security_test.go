@@ -83,11 +83,16 @@ func TestRolesApplyToEveryInterface(t *testing.T) {
 		for required, request := range map[security.Role]*command.Command{
 			security.RoleRead:  {Kind: command.Get, Key: []byte("k")},
 			security.RoleWrite: {Kind: command.Put, Key: []byte("k"), Overwrite: true, RequestID: command.NewRequestID()},
-			security.RoleAdmin: {Kind: command.Fence},
+			security.RoleAdmin: {Kind: command.Restore, BackupID: 1},
 		} {
 			if result, err := framed.Do(t.Context(), request); (result.Status == command.StatusDenied) != (role < required) || (role >= required && err != nil) {
 				t.Errorf("role %s, framed %s: status %s, error %v", role, request.Kind, result.Status, err)
 			}
+		}
+		// Outside a restore, a permitted Fence is invalid.
+		if result, _ := framed.Do(t.Context(), &command.Command{Kind: command.Fence}); (result.Status == command.StatusDenied) != (role < security.RoleAdmin) ||
+			(result.Status == command.StatusInvalid) != (role >= security.RoleAdmin) {
+			t.Errorf("role %s, framed fence: status %s", role, result.Status)
 		}
 		framed.Close()
 	}

@@ -52,42 +52,47 @@ func (s *server) streamShard(ctx context.Context, request *wqkvv1.ReadShardReque
 	if view.IsRestoring() {
 		return newError(connect.CodeFailedPrecondition, "shard %d has only a part of a backup, because its restore has not finished", shard)
 	}
-	writer := newPartWriter(index, view, stream.Send)
-	writer.writeEntries([]byte(request.Prefix))
-	writer.writePayments([]byte(request.Prefix), isComplete, request.OutcomeAges)
-	if isComplete {
-		writer.writeTombstones()
-	}
-	return writer.sendPart()
+	return newPartWriter(index, view, stream.Send).writeView(request, isComplete)
 }
 
 // partWriter splits a view into parts. After an error it writes nothing, and sendPart returns that error.
 type partWriter struct {
-	view      *kv.View
-	send      func(*wqkvv1.ShardPart) error
-	part      *wqkvv1.ShardPart
-	sizeBytes int
-	err       error
+	view *kv.View
+	send func(*wqkvv1.ShardPart) error
+	part *wqkvv1.ShardPart
+	// A part is sent once it has maxBytes.
+	sizeBytes, maxBytes int
+	err                 error
 }
 
 func newPartWriter(index uint64, view *kv.View, send func(*wqkvv1.ShardPart) error) *partWriter {
-	return &partWriter{view: view, send: send, part: &wqkvv1.ShardPart{
+	return &partWriter{view: view, send: send, maxBytes: exportMessageBytes, part: &wqkvv1.ShardPart{
 		AppliedIndex: index, MaxVersion: index + view.GetVersionOffset(),
 		RequestHorizonMs: view.GetRequestHorizonMs(), IdempotencyHorizonMs: view.GetIdempotencyHorizonMs(),
 	}}
 }
 
+func (w *partWriter) writeView(request *wqkvv1.ReadShardRequest, isComplete bool) error {
+	w.writeEntries([]byte(request.Prefix))
+	w.writePayments([]byte(request.Prefix), isComplete, request.OutcomeAges)
+	if isComplete {
+		w.writeTombstones()
+	}
+	return w.sendPart()
+}
+
 func (w *partWriter) sendPart() error {
 	if p := w.part; w.err == nil {
 		w.err, w.sizeBytes = w.send(p), 0
-		p.Entries, p.Tombstones, p.Records, p.Links, p.Transfers = p.Entries[:0], p.Tombstones[:0], p.Records[:0], p.Links[:0], p.Transfers[:0]
+		p.Entries, p.Tombstones, p.Records = p.Entries[:0], p.Tombstones[:0], p.Records[:0]
+		p.Links, p.LinkProofs, p.Transfers = p.Links[:0], p.LinkProofs[:0], p.Transfers[:0]
 	}
 	return w.err
 }
 
 // countBytes sends the part if it is full after addedBytes, and reports whether to continue.
 func (w *partWriter) countBytes(addedBytes int) bool {
-	if w.sizeBytes += addedBytes; w.sizeBytes+len(w.part.Records)+len(w.part.Links)+len(w.part.LinkProofs)+len(w.part.Transfers) >= exportMessageBytes {
+	if w.sizeBytes += addedBytes; w.sizeBytes+len(w.part.Records)+len(w.part.Links)+len(w.part.LinkProofs)+len(w.part.Transfers) >= w.maxBytes {
 		return w.sendPart() == nil
 	}
 	return w.err == nil

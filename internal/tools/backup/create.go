@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
-	"path/filepath"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -31,21 +29,21 @@ const (
 // After an error it removes the files that it wrote. A copy that does not conserve money
 // may be the only one, so it is no error, and has Manifest.Unmatched.
 func Create(ctx context.Context, source *Source, directory string, progress bulk.Progress) (_ *Manifest, err error) {
-	partial, err := claimDirectory(directory)
+	output, err := claimDirectory(directory)
 	if err != nil {
 		return nil, err
 	}
-	defer partial.Close()
+	defer output.releaseClaim()
 	clusterMap := source.Router.GetMap()
 	manifest := &Manifest{ClusterName: clusterMap.ClusterName, Shards: make([]ShardFile, clusterMap.CountDataShards())}
+	manifest.IdempotencyRetention = clusterMap.GetIdempotencyRetention()
 	defer func() {
 		if err != nil { // files that remain have no manifest, so a failure here is harmless
-			_ = os.Remove(filepath.Join(directory, manifestName))
-			_ = os.Remove(filepath.Join(directory, transfersName))
+			output.discardFile(manifestName)
+			output.discardFile(transfersName)
 			for index := range manifest.Shards {
-				_ = os.Remove(buildShardPath(directory, index))
+				output.discardFile(buildShardName(index))
 			}
-			_ = os.Remove(partial.Name())
 		}
 	}()
 
@@ -55,27 +53,27 @@ func Create(ctx context.Context, source *Source, directory string, progress bulk
 		manifest.StartedAt = time.Now().UTC()
 		err = source.withSnapshot(ctx, func(taken *snapshot) error {
 			consistency = taken.getConsistency()
-			return source.downloadShards(ctx, taken, directory, manifest.Shards, shards, progress)
+			return source.downloadShards(ctx, taken, output, manifest.Shards, shards, progress)
 		})
 	}
 	if err != nil {
 		return nil, err
 	}
 	manifest.Consistency = consistency
-	if err := writeTransfers(directory, manifest, shards); err != nil {
+	if err := output.writeTransfers(manifest, shards); err != nil {
 		return nil, err
 	}
 	// Until the upgrade is final, the previous release must be able to restore the backup.
-	manifest.FormatVersion = min(int(max(source.Router.GetMap().ProtocolVersion, protocol.Version2)), formatVersion)
+	manifest.FormatVersion = getFormatVersion(source.Router.GetMap())
 	if manifest.Unmatched != nil { // a release that lacks the field must refuse the backup
-		manifest.FormatVersion = formatVersion
+		manifest.FormatVersion = max(manifest.FormatVersion, int(protocol.Version3))
 	}
 	manifest.FinishedAt = time.Now().UTC()
-	return manifest, commitManifest(partial, manifest)
+	return manifest, output.commitManifest(manifest)
 }
 
 // downloadShards writes the shard files, and fills descriptions and contents.
-func (s *Source) downloadShards(ctx context.Context, taken *snapshot, directory string, descriptions []ShardFile, contents []shardContent, progress bulk.Progress) error {
+func (s *Source) downloadShards(ctx context.Context, taken *snapshot, output *outputDirectory, descriptions []ShardFile, contents []shardContent, progress bulk.Progress) error {
 	var finishedCount atomic.Int64
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(shardParallelism)
@@ -84,13 +82,13 @@ func (s *Source) downloadShards(ctx context.Context, taken *snapshot, directory 
 		group.Go(func() error {
 			reader := shardReader{Source: s, snapshot: taken, index: index}
 			err := reader.readShard(ctx, func(stream func(partVisitor) error) (err error) {
-				descriptions[index], err = writeShardFile(buildShardPath(directory, index), func(write partVisitor) error {
+				descriptions[index], err = output.writeShardFile(buildShardName(index), func(write partVisitor) error {
 					contents[index] = shardContent{}
 					return stream(func(part *wqkvv1.ShardPart) error {
 						if err := contents[index].addPart(part); err != nil {
 							return err
 						}
-						part.Links, part.Transfers = nil, nil // writeTransfers saves what they mean
+						part.Links, part.LinkProofs, part.Transfers = nil, nil, nil // writeTransfers saves what they mean
 						return write(part)
 					})
 				})
@@ -106,20 +104,27 @@ func (s *Source) downloadShards(ctx context.Context, taken *snapshot, directory 
 }
 
 // writeTransfers saves the transfers in flight as records, which no longer depend on the shard count.
-func writeTransfers(directory string, manifest *Manifest, shards []shardContent) error {
+func (d *outputDirectory) writeTransfers(manifest *Manifest, shards []shardContent) error {
 	totals, records, err := joinShards(shards, "")
 	if unmatched, isUnmatched := errors.AsType[*kv.UnmatchedLinksError](err); isUnmatched {
 		manifest.Unmatched = summarizeUnmatched(unmatched.Links)
+		for _, doubted := range unmatched.InDoubt {
+			manifest.InDoubt = append(manifest.InDoubt, describeTransfer(doubted))
+		}
 	} else if err != nil {
 		return fmt.Errorf("join the copied shards: %w", err)
 	}
-	description, err := writeShardFile(filepath.Join(directory, transfersName), func(write partVisitor) error {
-		for run := range slices.Chunk(records, maxPartTransfers) {
-			part := &wqkvv1.ShardPart{}
-			for _, record := range run {
-				part.Records = append(part.Records, record.Encoded...)
+	description, err := d.writeShardFile(transfersName, func(write partVisitor) error {
+		if err := write(&wqkvv1.ShardPart{IdempotencyRetentionMs: manifest.IdempotencyRetention.Milliseconds()}); err != nil {
+			return err
+		}
+		for run := range slices.Chunk(manifest.InDoubt, maxPartTransfers) {
+			if err := write(&wqkvv1.ShardPart{InDoubt: run}); err != nil {
+				return err
 			}
-			if err := write(part); err != nil {
+		}
+		for run := range slices.Chunk(records, maxPartTransfers) {
+			if err := write(buildRecordsPart(run)); err != nil {
 				return err
 			}
 		}
@@ -129,24 +134,10 @@ func writeTransfers(directory string, manifest *Manifest, shards []shardContent)
 	return err
 }
 
-// claimDirectory creates the partial manifest exclusively, which keeps a concurrent backup out.
-func claimDirectory(directory string) (*os.File, error) {
-	if err := os.MkdirAll(directory, directoryMode); err != nil {
-		return nil, err
+func buildRecordsPart(records []kv.Record) *wqkvv1.ShardPart {
+	part := &wqkvv1.ShardPart{}
+	for _, record := range records {
+		part.Records = append(part.Records, record.Encoded...)
 	}
-	notEmptyError := fmt.Errorf("%s is not empty, and a backup never overwrites files; choose a new directory", directory)
-	partial, err := os.OpenFile(filepath.Join(directory, partialManifestName), os.O_WRONLY|os.O_CREATE|os.O_EXCL, fileMode)
-	if errors.Is(err, os.ErrExist) {
-		return nil, notEmptyError
-	} else if err != nil {
-		return nil, err
-	}
-	entries, err := os.ReadDir(directory)
-	if err == nil && len(entries) > 1 {
-		err = notEmptyError
-	}
-	if err != nil {
-		return nil, errors.Join(err, partial.Close(), os.Remove(partial.Name()))
-	}
-	return partial, nil
+	return part
 }

@@ -65,6 +65,10 @@ func (b *Backup) waitForHorizon(ctx context.Context, horizon time.Time) error {
 // fenceShards makes every data shard issue only new versions and refuse request IDs from before now.
 func (b *Backup) fenceShards(ctx context.Context, cluster bulk.Cluster) error {
 	now := time.Now()
+	// Nodes up to commit 6a4e5e2 accept a late Fence. With now from before this check, it expires no write of a finished restore.
+	if err := b.requirePhase(ctx, cluster, command.RestoreInspect, command.PhaseRestoring); err != nil {
+		return err
+	}
 	fence := &command.Command{Kind: command.Fence, VersionFloor: computeVersionFloor(b.Manifest, now), HorizonMs: now.UnixMilli()}
 	_, err := cluster.RunOnDataShards(ctx, func(quorum.ShardID) *command.Command { return fence })
 	return err

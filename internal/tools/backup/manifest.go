@@ -10,19 +10,19 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"time"
 
-	"github.com/zeebo/xxh3"
+	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
 )
 
 const (
-	formatVersion       = 3
-	transfersName       = "transfers.pb"
-	manifestName        = "manifest.json"
-	partialManifestName = "manifest.json.partial"
+	formatVersion = 3
+	transfersName = "transfers.pb"
+	manifestName  = "manifest.json"
 	// Balances are readable only by the user who made the backup.
 	fileMode      = 0o600
 	directoryMode = 0o700
@@ -44,6 +44,10 @@ type Manifest struct {
 	Unmatched *Unmatched `json:"unmatched,omitempty"`
 	// Checksum is the SHA-256 of the manifest's compact JSON with an empty Checksum. It identifies the backup.
 	Checksum string `json:"checksum"`
+
+	// These are stored in the file of the transfers. Backups up to commit 6a4e5e2 lack them.
+	IdempotencyRetention time.Duration             `json:"-"`
+	InDoubt              []*wqkvv1.InDoubtTransfer `json:"-"`
 }
 
 // ShardFile describes one shard at one log index.
@@ -65,9 +69,6 @@ func (m *Manifest) CountKeys() (keyCount int64) {
 	return keyCount
 }
 
-// getID returns the nonzero number by which shards know the backup.
-func (m *Manifest) getID() uint64 { return max(xxh3.HashString(m.Checksum), 1) }
-
 func (m *Manifest) computeChecksum() (string, error) {
 	unsigned := *m
 	unsigned.Checksum = ""
@@ -75,30 +76,19 @@ func (m *Manifest) computeChecksum() (string, error) {
 	return fmt.Sprintf("%x", sha256.Sum256(encoded)), err
 }
 
-// commitManifest writes manifest to the open partial manifest and renames it, which completes the backup.
-func commitManifest(partial *os.File, manifest *Manifest) (err error) {
+// commitManifest completes the backup.
+func (d *outputDirectory) commitManifest(manifest *Manifest) (err error) {
 	if manifest.Checksum, err = manifest.computeChecksum(); err != nil {
 		return err
 	}
-	encoder := json.NewEncoder(partial)
-	encoder.SetIndent("", "  ")
-	directory := filepath.Dir(partial.Name())
-	if err := errors.Join(encoder.Encode(manifest), partial.Sync(), syncDirectory(directory)); err != nil {
+	if err := d.writeFile(manifestName, func(file io.Writer) error {
+		encoder := json.NewEncoder(file)
+		encoder.SetIndent("", "  ")
+		return errors.Join(encoder.Encode(manifest), syncDirectory(d.path)) // the other files' names precede the manifest's
+	}); err != nil {
 		return err
 	}
-	if err := os.Rename(partial.Name(), filepath.Join(directory, manifestName)); err != nil {
-		return err
-	}
-	return errors.Join(syncDirectory(directory), syncDirectory(filepath.Join(directory, "..")))
-}
-
-func syncDirectory(path string) error {
-	directory, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	defer directory.Close()
-	return directory.Sync()
+	return syncDirectory(d.path)
 }
 
 func readManifest(directory string) (*Manifest, error) {

@@ -4,7 +4,7 @@ package backup
 //
 //  1. Begin on every shard, which must be empty. From then on it refuses clients.
 //  2. A Fence on every shard, and then every key and record of the backup.
-//  3. Finish on every shard, which then serves clients and accepts no more of the backup.
+//  3. Finish on every shard, which then serves clients and accepts no more of the backup. The shards open one by one.
 //
 // Every step is idempotent, so a rerun starts again at 1. One finished shard proves that
 // step 2 was completed on all, so a rerun then only repeats step 3.
@@ -24,11 +24,15 @@ import (
 	"bunting.example/wqkv/internal/tools/bulk"
 )
 
+// finishTimeout is how long step 3 continues after a cancellation, and how long a failed run asks whether another has finished.
+const finishTimeout = 5 * time.Second
+
 var (
 	errOtherData     = errors.New("the cluster has other data; restore into a new cluster")
 	errOtherOutcomes = errors.New("clients have reached the empty cluster, which may have rejected or canceled writes that the backup has applied; " +
 		"check the answers that they got, and restore into a new cluster from `wqkv init --for-restore`")
 	errOtherRestore = errors.New("a restore of another backup has started in this cluster; finish that one, or restore into a new cluster")
+	errNotRestoring = errors.New("a shard is no longer being restored from this backup")
 	// ErrAlreadyRestored reports that an earlier restore of this backup has finished.
 	ErrAlreadyRestored = errors.New("this backup has already been restored into the cluster; nothing was written")
 )
@@ -39,6 +43,8 @@ type RestoreOptions struct {
 	MaxInFlight int
 	// IgnoresFutureRequestIDs restores a backup whose request IDs are too far ahead to wait for.
 	IgnoresFutureRequestIDs bool
+	// AcceptsShorterRetention restores into a cluster that forgets idempotency keys earlier than the copied one.
+	AcceptsShorterRetention bool
 }
 
 // Restore writes the backup to a new cluster, or resumes an interrupted restore of it.
@@ -47,28 +53,57 @@ func (b *Backup) Restore(ctx context.Context, cluster bulk.Cluster, options Rest
 	if err != nil {
 		return summary, err
 	}
-	phases, err := b.claimCluster(ctx, cluster)
+	phases, err := b.claimCluster(ctx, cluster, options)
 	if err != nil {
 		return summary, err
 	}
-	if !slices.Contains(phases, command.PhaseRestoring) {
+	if !slices.Contains(phases, command.PhaseRestored) {
+		if summary, err = b.loadShards(ctx, cluster, horizon, options); summary.ConflictCount > 0 {
+			return summary, fmt.Errorf("an earlier run has stored %d values that differ from the backup's, such as that of %q; restore into a new cluster",
+				summary.ConflictCount, summary.FirstConflicts[0].Key)
+		} else if err != nil {
+			inspection, cancel := context.WithTimeout(context.WithoutCancel(ctx), finishTimeout)
+			defer cancel()
+			// One finished shard is enough, so the others' errors do not matter.
+			if phases, _ = b.runStep(inspection, cluster, command.RestoreInspect); !slices.Contains(phases, command.PhaseRestored) {
+				return summary, fmt.Errorf("the restore is incomplete, and the cluster refuses clients; run the same command to resume it: %w", err)
+			}
+		}
+	}
+	if isEveryPhase(phases, command.PhaseRestored) {
 		return summary, ErrAlreadyRestored
 	}
-	if !slices.Contains(phases, command.PhaseRestored) {
-		summary, err = b.loadShards(ctx, cluster, horizon, options)
+	return summary, b.finishShards(ctx, cluster)
+}
+
+// finishShards outlasts a cancellation, which would otherwise leave only some shards serving.
+func (b *Backup) finishShards(ctx context.Context, cluster bulk.Cluster) error {
+	finishing, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	defer cancel()
+	defer context.AfterFunc(ctx, func() { time.AfterFunc(finishTimeout, cancel) })()
+	if err := b.requirePhase(finishing, cluster, command.RestoreFinish, command.PhaseRestored); err != nil {
+		return fmt.Errorf("the backup is loaded, but not every shard is open yet. Some may already serve clients, "+
+			"so keep this cluster, and run the same command to finish the restore: %w", err)
 	}
-	if err == nil {
-		_, err = b.runStep(ctx, cluster, command.RestoreFinish)
+	return nil
+}
+
+// requirePhase runs step, and fails unless every shard is then in the expected phase.
+func (b *Backup) requirePhase(ctx context.Context, cluster bulk.Cluster, step command.RestoreStep, expected command.RestorePhase) error {
+	phases, err := b.runStep(ctx, cluster, step)
+	if err == nil && !isEveryPhase(phases, expected) {
+		return errNotRestoring
 	}
-	if err != nil {
-		return summary, fmt.Errorf("the restore is incomplete, and the cluster refuses clients; run the same command to resume it: %w", err)
-	}
-	return summary, nil
+	return err
+}
+
+func isEveryPhase(phases []command.RestorePhase, expected command.RestorePhase) bool {
+	return !slices.ContainsFunc(phases, func(phase command.RestorePhase) bool { return phase != expected })
 }
 
 // claimCluster returns once every shard is restoring or has restored this backup. It inspects
 // the shards first, so that it never stops the empty shards of a cluster that is in use.
-func (b *Backup) claimCluster(ctx context.Context, cluster bulk.Cluster) (phases []command.RestorePhase, err error) {
+func (b *Backup) claimCluster(ctx context.Context, cluster bulk.Cluster, options RestoreOptions) (phases []command.RestorePhase, err error) {
 	if err := checkClock(ctx, cluster); err != nil {
 		return nil, err
 	}
@@ -88,6 +123,11 @@ func (b *Backup) claimCluster(ctx context.Context, cluster bulk.Cluster) (phases
 			_, abortError := b.runStep(ctx, cluster, command.RestoreAbort)
 			return nil, errors.Join(err, abortError)
 		}
+		if step == command.RestoreInspect && !slices.Contains(phases, command.PhaseRestored) {
+			if err := b.checkCompatibility(cluster.Router.GetMap(), options); err != nil {
+				return nil, err
+			}
+		}
 	}
 	return phases, nil
 }
@@ -102,21 +142,28 @@ func (b *Backup) loadShards(ctx context.Context, cluster bulk.Cluster, horizon t
 	if _, err := b.runStep(ctx, cluster, command.RestoreRecords); err != nil { // it carries the idempotency horizon
 		return summary, err
 	}
-	writeOptions := bulk.WriteOptions{MaxInFlight: options.MaxInFlight, BackupID: b.Manifest.getID(), RecreateDeleted: true}
+	writeOptions := bulk.WriteOptions{MaxInFlight: options.MaxInFlight, BackupID: b.id, RecreateDeleted: true}
 	return cluster.WriteRecords(ctx, writeOptions, func(write func(bulk.Record) error) error {
-		return b.visitParts(ctx, "restoring", func(part *wqkvv1.ShardPart) error {
-			for _, entry := range part.Entries {
-				if err := write(bulk.Record{Key: []byte(entry.Key), Value: entry.Value}); err != nil {
-					return err
-				}
+		for run := range slices.Chunk(b.transfers, maxPartTransfers) {
+			if err := b.restoreRecords(ctx, cluster, buildRecordsPart(run)); err != nil {
+				return err
 			}
-			return b.restoreRecords(ctx, cluster, part)
+		}
+		return b.visitShards(ctx, "restoring", func(index int) error {
+			return b.shards[index].visitParts(func(part *wqkvv1.ShardPart) error {
+				for _, entry := range part.Entries {
+					if err := write(bulk.Record{Key: []byte(entry.Key), Value: entry.Value}); err != nil {
+						return err
+					}
+				}
+				return b.restoreRecords(ctx, cluster, part)
+			})
 		})
 	})
 }
 
 func (b *Backup) buildStep(cluster bulk.Cluster, step command.RestoreStep) *command.Command {
-	request := &command.Command{Kind: command.Restore, RestoreStep: step, BackupID: b.Manifest.getID()}
+	request := &command.Command{Kind: command.Restore, RestoreStep: step, BackupID: b.id}
 	clusterMap := cluster.Router.GetMap()
 	retentionMs := clusterMap.GetIdempotencyRetention().Milliseconds()
 	if clusterMap.Supports(protocol.Version3) {

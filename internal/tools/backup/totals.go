@@ -28,8 +28,9 @@ func (c *shardContent) addPart(part *wqkvv1.ShardPart) error {
 	for _, entry := range part.Entries {
 		c.balances.AddValue(entry.Value)
 	}
-	c.transit.Links, c.transit.Transfers = append(c.transit.Links, part.Links...), append(c.transit.Transfers, part.Transfers...)
-	c.transit.Proofs = append(c.transit.Proofs, part.LinkProofs...)
+	if err := c.transit.AppendPart(kv.ShardTransit{Links: part.Links, Transfers: part.Transfers, Proofs: part.LinkProofs}); err != nil {
+		return err
+	}
 	return visitRecords(part.Records, func(record kv.Record) error {
 		c.held.AddAmount(record.Amount)
 		return nil

@@ -3,6 +3,7 @@ package backup
 import (
 	"fmt"
 
+	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
 	"bunting.example/wqkv/internal/core/kv"
 )
 
@@ -16,6 +17,8 @@ type Unmatched struct {
 	kv.LinkMismatch
 	// Links lists the first maxListedLinks.
 	Links []kv.UnmatchedLink `json:"links"`
+	// MisreadCount is the part of CreditOnlyCount that Open attributes to misread proofs; see repair.go. No manifest file has it.
+	MisreadCount int `json:"misread,omitempty"`
 }
 
 func summarizeUnmatched(links []kv.UnmatchedLink) *Unmatched {
@@ -27,6 +30,20 @@ func summarizeUnmatched(links []kv.UnmatchedLink) *Unmatched {
 }
 
 func (u *Unmatched) String() string {
-	return fmt.Sprintf("the backup does not conserve money, because the two ends of %d links between shards disagree: %s; %s lists the links",
+	disagreement := fmt.Sprintf("the backup does not conserve money, because the two ends of %d links between shards disagree: %s; %s lists the links",
 		u.LinkCount, u.DescribeCounts(), manifestName)
+	if u.MisreadCount == 0 {
+		return disagreement
+	}
+	defect := fmt.Sprintf("the wqkv that made the backup duplicated proofs at a part boundary, and so did not save whether up to %d transfers were credited or refused. "+
+		"A restore infers that from the value of each destination key: the sum is exact, unless such a key was created or deleted, "+
+		"or otherwise began or ceased to accept credits, during its transfer", u.MisreadCount)
+	if u.LinkMismatch == (kv.LinkMismatch{CreditOnlyCount: u.MisreadCount}) {
+		return defect
+	}
+	return disagreement + ". One cause is that " + defect
+}
+
+func describeTransfer(transfer *kv.Transfer) *wqkvv1.InDoubtTransfer {
+	return &wqkvv1.InDoubtTransfer{From: string(transfer.From), To: string(transfer.To), Amount: transfer.Amount}
 }

@@ -24,16 +24,24 @@ type backupResult struct {
 	Consistency backup.Consistency `json:"consistency"`
 	*backup.Totals
 	Unmatched *backup.Unmatched `json:"unmatched,omitempty"`
+	InDoubt   []doubtedTransfer `json:"in_doubt,omitempty"`
 }
 
 func printBackupResult(command *cobra.Command, status string, manifest *backup.Manifest) error {
-	result := backupResult{status, manifest.Checksum, manifest.CountKeys(), manifest.StartedAt, manifest.FinishedAt, cmp.Or(manifest.Consistency, backup.ConsistencyNone), manifest.Totals, manifest.Unmatched}
+	result := backupResult{status, manifest.Checksum, manifest.CountKeys(), manifest.StartedAt, manifest.FinishedAt, cmp.Or(manifest.Consistency, backup.ConsistencyNone), manifest.Totals, manifest.Unmatched, nil}
+	for _, doubted := range manifest.InDoubt {
+		result.InDoubt = append(result.InDoubt, doubtedTransfer{doubted.From, doubted.To, doubted.Amount})
+	}
 	return printResult(command, result, func(output io.Writer) {
 		fmt.Fprintf(output, "backup:\t%.12s\nstatus:\t%s\nkeys:\t%d\ntaken:\t%s to %s\n", result.Checksum, status, result.KeyCount,
 			result.StartedAt.Format(time.RFC3339), result.FinishedAt.Format(time.RFC3339))
 		printTotals(output, result.Consistency, result.Totals)
 		if result.Unmatched != nil {
 			fmt.Fprintf(output, "unmatched links:\t%d\n", result.Unmatched.LinkCount)
+		}
+		if len(result.InDoubt) > 0 {
+			fmt.Fprintf(output, "in doubt, taken as credited:\t%d\n", len(result.InDoubt))
+			printTransfers(output, result.InDoubt)
 		}
 	})
 }
@@ -104,6 +112,8 @@ Idempotency keys and holds carry over, and the transfers in flight are finished.
 	var options backup.RestoreOptions
 	// It is off because the request IDs lose their protection against a second application; see journal/backup.md.
 	command.Flags().BoolVar(&options.IgnoresFutureRequestIDs, "ignore-future-request-ids", false, "restore a backup that has request IDs dated too far ahead to wait for")
+	// It lets a restore lower the retention. It is off because a later resend then applies again; see journal/k53-restore-into-shorter-retention.md.
+	command.Flags().BoolVar(&options.AcceptsShorterRetention, "accept-shorter-retention", false, "restore into a cluster that forgets idempotency keys earlier than the backup's cluster")
 	// It recovers the only copy of a cluster. It is off because the balances are then wrong; see journal/snapshot.md.
 	acceptsUnmatched := command.Flags().Bool("accept-unmatched", false, "restore a backup that has only one half of some transfers, and so does not conserve money")
 	isDryRun := command.Flags().Bool("dry-run", false, "verify the backup without contacting a cluster")
@@ -128,6 +138,9 @@ Idempotency keys and holds carry over, and the transfers in flight are finished.
 		status := "verified"
 		if progress.endLine(); *isDryRun && time.Now().Before(horizon) {
 			command.PrintErrf("note: a restore waits until %s, the time of the newest request ID\n", horizon.Format(time.DateTime))
+		}
+		if verified.HasUnknownRetention() {
+			command.PrintErrln("note: this backup does not record its cluster's --idempotency-retention; the new cluster's must be at least as long")
 		}
 		if !*isDryRun {
 			status = "restored"

@@ -1,8 +1,10 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 
@@ -81,11 +83,12 @@ in no row; --sum includes them.`,
 
 // writeExportFile creates path atomically, so that a truncated export is never taken for a whole one.
 func writeExportFile(path string, overwrite bool, write func(io.Writer) error) error {
+	existsError := fmt.Errorf("%s exists; pass --overwrite to replace it", path)
 	checkPath := func() error {
 		if info, err := os.Lstat(path); err == nil && !info.Mode().IsRegular() {
 			return fmt.Errorf("%s is not a regular file; omit FILE to write to standard output", path)
 		} else if err == nil && !overwrite {
-			return fmt.Errorf("%s exists; pass --overwrite to replace it", path)
+			return existsError
 		}
 		return nil
 	}
@@ -103,5 +106,34 @@ func writeExportFile(path string, overwrite bool, write func(io.Writer) error) e
 	if err := checkPath(); err != nil {
 		return err
 	}
-	return file.CloseAtomicallyReplace()
+	if overwrite {
+		err = file.CloseAtomicallyReplace()
+	} else {
+		err = publishNewFile(file, path)
+	}
+	if errors.Is(err, fs.ErrExist) {
+		return existsError
+	} else if err != nil {
+		return err
+	}
+	return backup.SyncParent(path)
+}
+
+// publishNewFile gives file the name path, unless that exists. A rename alone would replace a concurrent export.
+func publishNewFile(file *renameio.PendingFile, path string) error {
+	if err := file.Sync(); err != nil {
+		return err
+	}
+	if err := os.Link(file.Name(), path); err == nil || errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	// FAT and many network file systems have no hard links. There an empty file reserves the name until the rename.
+	reservation, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(reservation.Close(), file.CloseAtomicallyReplace()); err != nil {
+		return errors.Join(err, os.Remove(path))
+	}
+	return nil
 }

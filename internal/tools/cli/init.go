@@ -141,6 +141,9 @@ func (f *clientFlags) callInit(ctx context.Context, command *cobra.Command, requ
 			index = (index + 1) % len(endpoints)
 			return "", err
 		}
+		if err := checkForRestoreSupport(ctx, admin, request); err != nil {
+			return "", err
+		}
 		// The node bounds each step, and a large cluster needs longer than --timeout.
 		answer, err := admin.Init(ctx, connect.NewRequest(request))
 		if err == nil {

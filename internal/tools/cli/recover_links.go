@@ -67,11 +67,15 @@ func printLinkReports(command *cobra.Command, reports bulk.LinkReports) error {
 	}
 	return printResult(command, result, func(output io.Writer) {
 		fmt.Fprintf(output, "stopped links:\t%d\ntransfers in doubt:\t%d\n", result.StoppedLinkCount, len(result.InDoubt))
-		if len(result.InDoubt) > 0 {
-			fmt.Fprint(output, "\nFROM\tTO\tAMOUNT\n")
-		}
-		for _, doubted := range result.InDoubt {
-			fmt.Fprintf(output, "%s\t%s\t%d\n", escapeText(doubted.From), escapeText(doubted.To), doubted.Amount)
-		}
+		printTransfers(output, result.InDoubt)
 	})
+}
+
+func printTransfers(output io.Writer, transfers []doubtedTransfer) {
+	if len(transfers) > 0 {
+		fmt.Fprint(output, "\nFROM\tTO\tAMOUNT\n")
+	}
+	for _, doubted := range transfers {
+		fmt.Fprintf(output, "%s\t%s\t%d\n", escapeText(doubted.From), escapeText(doubted.To), doubted.Amount)
+	}
 }

@@ -1,0 +1,56 @@
+package engine_test
+
+import (
+	"testing"
+	"time"
+
+	"bunting.example/wqkv/internal/core/command"
+)
+
+func buildRestoreStep(step command.RestoreStep) command.Command {
+	return command.Command{Kind: command.Restore, RestoreStep: step, BackupID: 1, RetentionMs: time.Hour.Milliseconds()}
+}
+
+func startEmptyCluster(t *testing.T) *cluster {
+	c := createCluster(t)
+	c.sendMap(allNodes...)
+	c.waitForRecovery(allNodes...)
+	return c
+}
+
+func TestLeaderRefusesFenceOutsideRestore(t *testing.T) {
+	c := startEmptyCluster(t)
+	write, fence := c.BuildPut("new"), command.Command{Kind: command.Fence, HorizonMs: c.getUnixMs() + time.Minute.Milliseconds()}
+	c.ExpectStatus(c.Submit(1, fence), command.StatusInvalid)
+	c.ExpectStatus(c.Submit(1, buildRestoreStep(command.RestoreBegin)), command.StatusOK)
+	// The fence arrives while the end of the restore is logged and not applied.
+	finish, lateFence := c.Submit(1, buildRestoreStep(command.RestoreFinish)), c.Submit(1, fence)
+	c.ExpectStatus(finish, command.StatusOK)
+	c.ExpectStatus(lateFence, command.StatusInvalid)
+	c.ExpectStatus(c.Submit(1, write), command.StatusOK)
+	c.ExpectStatus(c.Submit(1, fence), command.StatusInvalid)
+	c.ExpectStatus(c.Submit(1, write), command.StatusOK)
+}
+
+func TestLeaderRefusesRestoreAfterCanceledRequestID(t *testing.T) {
+	c := startEmptyCluster(t)
+	expectRefusal := func(step command.RestoreStep) {
+		t.Helper()
+		if phase := c.ExpectStatus(c.Submit(1, buildRestoreStep(step)), command.StatusOK).RestorePhase; phase != command.PhaseOtherOutcomes {
+			t.Fatalf("step %d found phase %d, expected %d", step, phase, command.PhaseOtherOutcomes)
+		}
+	}
+	// The cancellation is logged and not applied when the restore begins. It expires a few seconds later.
+	oldID := command.BuildRequestID(c.getUnixMs()-(c.clusterMap.RequestRetention-time.Second).Milliseconds(), 0, 1)
+	resolve := c.Submit(1, command.Command{Kind: command.Resolve, Key: []byte("key"), RequestID: oldID})
+	expectRefusal(command.RestoreBegin)
+	c.ExpectStatus(resolve, command.StatusRejected)
+	expectRefusal(command.RestoreInspect)
+	for c.getStatus(1).Store.OutcomeCount > 0 && c.Now < 10*time.Minute {
+		c.Advance(time.Second)
+	}
+	if count := c.getStatus(1).Store.OutcomeCount; count > 0 {
+		t.Fatalf("the shard has %d outcomes, expected the cancellation to expire", count)
+	}
+	expectRefusal(command.RestoreBegin)
+}

@@ -1,0 +1,88 @@
+package server
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+
+	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
+	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/core/kv"
+	"bunting.example/wqkv/internal/testsupport/storetest"
+)
+
+func generateShards(random *rand.Rand) *storetest.Cluster {
+	const accountCount = 40
+	c := storetest.NewCluster(2 + random.IntN(4))
+	for index := range accountCount {
+		c.PutValue(fmt.Sprint("account/", index), "1000")
+		deletedKey := fmt.Append(nil, "deleted/", index)
+		c.ApplyToShard(c.FindShard(deletedKey), command.Command{Kind: command.Import, Key: deletedKey, RequestID: command.BuildRequestID(int64(index)<<20, 0, 1)})
+		c.ApplyWrite("", command.Command{Kind: command.Delete, Key: deletedKey, Overwrite: true})
+	}
+	for range 200 {
+		from, to := fmt.Sprint("account/", random.IntN(accountCount)), fmt.Sprint("account/", random.IntN(accountCount+5))
+		switch step := random.IntN(4); {
+		case from == to:
+		case step == 0:
+			c.ApplyWrite("", command.Command{Kind: command.Transfer, Key: []byte(from), Destination: []byte(to), Amount: 1, HoldTimeoutMs: 1000})
+		default:
+			if sent := c.DebitTransfer("", from, to, 1); sent != nil && step == 1 {
+				c.CreditTransfer(sent)
+			} else if sent != nil && step == 2 {
+				c.FinishTransfer(sent)
+			}
+		}
+	}
+	return c
+}
+
+// joinParts returns the concatenation of view's parts of maxBytes, and counts the parts that have each field.
+func joinParts(t *testing.T, view *kv.View, maxBytes int) (*wqkvv1.ShardPart, map[protoreflect.Name]int) {
+	joined, partCounts := &wqkvv1.ShardPart{}, map[protoreflect.Name]int{}
+	writer := newPartWriter(1, view, func(part *wqkvv1.ShardPart) error {
+		part = proto.CloneOf(part)
+		for field, value := range part.ProtoReflect().Range {
+			if partCounts[field.Name()]++; field.Kind() == protoreflect.BytesKind {
+				part.ProtoReflect().Set(field, protoreflect.ValueOfBytes(append(joined.ProtoReflect().Get(field).Bytes(), value.Bytes()...)))
+			}
+		}
+		proto.Merge(joined, part)
+		return nil
+	})
+	writer.maxBytes = maxBytes
+	if err := writer.writeView(&wqkvv1.ReadShardRequest{OutcomeAges: true}, true); err != nil {
+		t.Fatal(err)
+	}
+	return joined, partCounts
+}
+
+func TestPartsOfAnySizeConcatenateToTheWholeShard(t *testing.T) {
+	isSplit := map[protoreflect.Name]bool{}
+	for seed := range uint64(20) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		for _, store := range generateShards(random).Stores {
+			view := store.OpenView()
+			expected, _ := joinParts(t, view, math.MaxInt)
+			for _, maxBytes := range []int{1, 1 + random.IntN(64), 1 + random.IntN(1024)} {
+				actual, partCounts := joinParts(t, view, maxBytes)
+				if !proto.Equal(actual, expected) {
+					t.Fatalf("seed %d: parts of %d bytes concatenate to a message of %d bytes, expected an equal one of %d", seed, maxBytes, proto.Size(actual), proto.Size(expected))
+				}
+				for name, count := range partCounts {
+					isSplit[name] = isSplit[name] || count > 1
+				}
+			}
+			view.Release()
+		}
+	}
+	for _, name := range []protoreflect.Name{"entries", "tombstones", "records", "links", "link_proofs", "transfers"} {
+		if !isSplit[name] {
+			t.Errorf("the field %s never crossed a part boundary", name)
+		}
+	}
+}

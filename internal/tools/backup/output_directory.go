@@ -1,0 +1,128 @@
+package backup
+
+// A stalled run can resume after its directory was deleted or emptied, and another run has written a backup there.
+// So a run changes the directory only by renames to and from a staging directory with a random name.
+// Once that is gone, each of them fails, which a check before the change could not guarantee.
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"syscall"
+)
+
+// claimName is the parent of the staging directory. Its exclusive creation keeps a concurrent run out.
+const claimName = "incomplete"
+
+// outputDirectory is the directory of a backup that is being written.
+type outputDirectory struct{ path, stagingPath string }
+
+// claimDirectory reserves path, which must be absent or empty, until releaseClaim.
+func claimDirectory(path string) (*outputDirectory, error) {
+	if err := createDirectory(path); err != nil {
+		return nil, err
+	}
+	resolvedPath, err := filepath.EvalSymlinks(path)
+	if err != nil {
+		return nil, err
+	}
+	notEmptyError := fmt.Errorf("%s is not empty, and a backup never overwrites files; choose a new directory", path)
+	claimPath := filepath.Join(resolvedPath, claimName)
+	if err := os.Mkdir(claimPath, directoryMode); errors.Is(err, fs.ErrExist) {
+		return nil, notEmptyError
+	} else if err != nil {
+		return nil, err
+	}
+	d := &outputDirectory{resolvedPath, filepath.Join(claimPath, rand.Text())}
+	err = os.Mkdir(d.stagingPath, directoryMode)
+	for _, parent := range []string{claimPath, d.path} {
+		if entries, listError := os.ReadDir(parent); len(entries) > 1 {
+			err = notEmptyError
+		} else if err == nil {
+			err = listError
+		}
+	}
+	if err != nil {
+		d.releaseClaim()
+		return nil, err
+	}
+	return d, nil
+}
+
+// createDirectory is os.MkdirAll, and flushes the names of path and of the ancestors that it creates.
+func createDirectory(path string) error {
+	flushedPaths := []string{path}
+	for parent := filepath.Dir(filepath.Clean(path)); parent != filepath.Dir(parent); parent = filepath.Dir(parent) {
+		if _, err := os.Stat(parent); errors.Is(err, fs.ErrNotExist) {
+			flushedPaths = append(flushedPaths, parent)
+		}
+	}
+	err := os.MkdirAll(path, directoryMode)
+	for index := 0; index < len(flushedPaths) && err == nil; index++ {
+		err = SyncParent(flushedPaths[index])
+	}
+	return err
+}
+
+// SyncParent flushes the name of path. That needs read access to its directory, without which it does nothing.
+func SyncParent(path string) error {
+	if err := syncDirectory(filepath.Join(path, "..")); !errors.Is(err, fs.ErrPermission) {
+		return err
+	}
+	return nil
+}
+
+func syncDirectory(path string) error {
+	directory, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer directory.Close()
+	// By fsync(2), EINVAL means that the file system cannot flush a directory, as with a read-only one around a mount point.
+	if err := directory.Sync(); !errors.Is(err, syscall.EINVAL) {
+		return err
+	}
+	return nil
+}
+
+// writeFile replaces the file name with the flushed output of write.
+func (d *outputDirectory) writeFile(name string, write func(io.Writer) error) error {
+	file, err := os.OpenFile(filepath.Join(d.stagingPath, name), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, fileMode)
+	if err != nil {
+		return d.wrapError(err)
+	}
+	defer os.Remove(file.Name())
+	defer file.Close()
+	if err := write(file); err != nil {
+		return err
+	}
+	if err := errors.Join(file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	return d.wrapError(os.Rename(file.Name(), filepath.Join(d.path, name)))
+}
+
+func (d *outputDirectory) wrapError(err error) error {
+	if err == nil {
+		return nil
+	} else if errors.Is(err, fs.ErrNotExist) {
+		err = fmt.Errorf("%s was deleted, emptied or moved during the backup", d.path)
+	}
+	return outputError{err}
+}
+
+// discardFile moves the file name, if this run has written it, to where releaseClaim deletes it.
+func (d *outputDirectory) discardFile(name string) {
+	// One target name frees each file's space at the next rename, and needs no new directory block on a full disk.
+	_ = os.Rename(filepath.Join(d.path, name), filepath.Join(d.stagingPath, "discarded"))
+}
+
+// releaseClaim ignores failures: a restore reads only the files that the manifest names.
+func (d *outputDirectory) releaseClaim() {
+	_ = os.RemoveAll(d.stagingPath)
+	_ = os.Remove(filepath.Dir(d.stagingPath)) // fails if it contains another run's staging directory
+}

@@ -1,0 +1,83 @@
+package backup
+
+import (
+	"io"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"testing"
+)
+
+func TestStaleRunLeavesLaterBackupUnchanged(t *testing.T) {
+	for name, clearDirectory := range map[string]func(path string) error{
+		"deleted": os.RemoveAll,
+		"moved":   func(path string) error { return os.Rename(path, path+".old") },
+		"emptied": func(path string) error {
+			entries, err := os.ReadDir(path)
+			for _, entry := range entries {
+				requireNoError(t, os.RemoveAll(filepath.Join(path, entry.Name())))
+			}
+			return err
+		},
+	} {
+		path, names := filepath.Join(t.TempDir(), "a", "b", "backup"), []string{"finished", "open", "later"}
+		writeText := func(output *outputDirectory, name, text string) error {
+			return output.writeFile(name, func(file io.Writer) error {
+				_, err := io.WriteString(file, text)
+				return err
+			})
+		}
+		stale, err := claimDirectory(path)
+		requireNoError(t, err)
+		requireNoError(t, writeText(stale, "finished", "stale"))
+		requireErrorText(t, stale.writeFile("open", func(io.Writer) error {
+			requireNoError(t, clearDirectory(path))
+			current, err := claimDirectory(path)
+			requireNoError(t, err)
+			defer current.releaseClaim()
+			for _, name := range names {
+				requireNoError(t, writeText(current, name, "current"))
+			}
+			return nil
+		}), "during the backup")
+		requireErrorText(t, writeText(stale, "later", "stale"), "during the backup")
+		for _, fileName := range names {
+			stale.discardFile(fileName)
+		}
+		stale.releaseClaim()
+		for _, fileName := range names {
+			if content, err := os.ReadFile(filepath.Join(path, fileName)); string(content) != "current" {
+				t.Errorf("%s directory: the file %s contains %q with error %v, expected the later run's content", name, fileName, content, err)
+			}
+		}
+	}
+}
+
+func TestOneConcurrentRunClaimsTheDirectory(t *testing.T) {
+	var claimCount atomic.Int64
+	var group sync.WaitGroup
+	path := t.TempDir()
+	for range 8 {
+		group.Go(func() {
+			if _, err := claimDirectory(path); err == nil {
+				claimCount.Add(1)
+			}
+		})
+	}
+	if group.Wait(); claimCount.Load() != 1 {
+		t.Errorf("%d runs claimed the directory, expected 1", claimCount.Load())
+	}
+}
+
+func TestFailedRunLeavesDirectoryEmpty(t *testing.T) {
+	output, err := claimDirectory(t.TempDir())
+	requireNoError(t, err)
+	requireNoError(t, output.writeFile("finished", func(io.Writer) error { return nil }))
+	requireErrorText(t, output.writeFile("failed", func(io.Writer) error { return io.ErrShortWrite }), "short write")
+	output.discardFile("finished")
+	output.releaseClaim()
+	if entries, err := os.ReadDir(output.path); err != nil || len(entries) > 0 {
+		t.Errorf("the directory contains %v with error %v, expected nothing", entries, err)
+	}
+}
