@@ -8,6 +8,7 @@ import (
 	"runtime"
 	"time"
 
+	"bunting.example/wqkv/internal/base/logqueue"
 	"bunting.example/wqkv/internal/base/protocol"
 	"bunting.example/wqkv/internal/core/engine"
 	"bunting.example/wqkv/internal/core/placement"
@@ -69,6 +70,8 @@ type Config struct {
 	ShutdownTimeout time.Duration
 	// Logger defaults to slog.Default.
 	Logger *slog.Logger
+	// LogQueue, if set, is the output of Logger. Its dropped lines are a metric.
+	LogQueue *logqueue.Writer
 
 	// Tests lower these limits. Zero selects the defaults.
 	maxResponseBytes int64

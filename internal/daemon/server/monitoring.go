@@ -18,7 +18,7 @@ func (s *server) readMetricsState(ctx context.Context) (state *metrics.NodeState
 	state = &metrics.NodeState{
 		Self: placement.DeriveNodeID(s.config.Name), ClusterName: s.config.ClusterName, Zone: s.config.Zone,
 		GetNodeName: s.getNodeName, Traffic: s.node.GetTraffic(),
-		IsReady: s.health.CheckReadiness(ctx) == nil, Buffers: s.port.GetBufferStats(),
+		IsReady: s.health.CheckReadiness(ctx) == nil, Buffers: s.port.GetBufferStats(), DroppedLogLineCount: s.config.LogQueue.GetDroppedCount(),
 		BinaryVersion: s.config.BinaryVersion, MaxProtocolVersion: s.getMaxVersion(),
 	}
 	if state.Status, err = s.node.GetStatus(ctx); err != nil {

@@ -13,6 +13,7 @@ import (
 	"sync"
 	"time"
 
+	"bunting.example/wqkv/internal/base/logqueue"
 	"bunting.example/wqkv/internal/frontend/dataapi"
 	"bunting.example/wqkv/internal/frontend/port"
 	"bunting.example/wqkv/internal/monitoring/metrics"
@@ -37,6 +38,8 @@ type Config struct {
 	ShutdownTimeout time.Duration
 	// Logger defaults to slog.Default.
 	Logger *slog.Logger
+	// LogQueue, if set, is the output of Logger. Its dropped lines are a metric.
+	LogQueue *logqueue.Writer
 }
 
 type proxy struct {
@@ -100,6 +103,7 @@ func (p *proxy) buildPortConfig() port.Config {
 	proxyMetrics := metrics.NewProxyMetrics(func(ctx context.Context) metrics.ProxyState {
 		return metrics.ProxyState{
 			IsReady: p.health.CheckReadiness(ctx) == nil, PendingRequests: service.CountPendingRequests(), Buffers: p.port.GetBufferStats(),
+			DroppedLogLineCount: p.config.LogQueue.GetDroppedCount(),
 		}
 	})
 	service = dataapi.New(dataapi.Config{

@@ -37,6 +37,7 @@ type NodeState struct {
 	MinFreeDiskBytes    int64
 	IsReady             bool
 	Buffers             bufferlimit.Stats
+	DroppedLogLineCount uint64
 	CertificateNotAfter time.Time                 // zero without TLS
 	Connections         *security.ConnectionStats // nil without TLS
 
@@ -72,7 +73,7 @@ func (s *NodeState) Collect(output chan<- prometheus.Metric) {
 	s.collectPayments(output)
 	s.collectPeers(output)
 	s.collectResources(output)
-	emitter(output).collectPort(s.IsReady, s.Buffers)
+	emitter(output).collectPort(s.IsReady, s.Buffers, s.DroppedLogLineCount)
 	if s.Connections != nil {
 		s.collectConnections(output)
 	}

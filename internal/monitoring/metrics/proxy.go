@@ -15,9 +15,10 @@ import (
 
 // ProxyState is the state of a proxy at one scrape.
 type ProxyState struct {
-	IsReady         bool
-	PendingRequests int64
-	Buffers         bufferlimit.Stats
+	IsReady             bool
+	PendingRequests     int64
+	Buffers             bufferlimit.Stats
+	DroppedLogLineCount uint64
 }
 
 // ProxyMetrics records a proxy's calls and serves them. It is safe for concurrent use.
@@ -55,11 +56,12 @@ func (*ProxyState) Describe(chan<- *prometheus.Desc) {}
 func (s *ProxyState) Collect(output chan<- prometheus.Metric) {
 	e := emitter(output)
 	e.emitGauge("proxy_pending_requests", "Requests without an outcome.", float64(s.PendingRequests))
-	e.collectPort(s.IsReady, s.Buffers)
+	e.collectPort(s.IsReady, s.Buffers, s.DroppedLogLineCount)
 }
 
 // collectPort emits what a node and a proxy have in common.
-func (e emitter) collectPort(isReady bool, buffers bufferlimit.Stats) {
+func (e emitter) collectPort(isReady bool, buffers bufferlimit.Stats, droppedLogLineCount uint64) {
+	e.emitCounter("dropped_log_lines_total", "Log lines lost because stderr was blocked or closed.", droppedLogLineCount)
 	e.emitGauge("ready", "1 if /readyz succeeds.", convertBool(isReady))
 	e.emitGauge("caller_buffer_bytes", "Memory that waits for gRPC and JSON callers to send or read.", float64(buffers.UsedBytes))
 	e.emitCounter("caller_buffer_refusals_total", "Requests and responses dropped at the limit of that memory.", buffers.RefusalCount)

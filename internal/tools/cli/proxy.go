@@ -54,8 +54,10 @@ Any user of the machine can reach loopback; a socket admits only those whom --so
 		} else if err != nil {
 			return err
 		}
+		logger, logQueue := startLogging(command, logLevel)
+		slog.SetDefault(logger) // The credential logs a failed reload there.
 		return proxy.Run(command.Context(), proxy.Config{
-			Listener: listener, ShutdownTimeout: *shutdownTimeout, Logger: newLogger(command, logLevel),
+			Listener: listener, ShutdownTimeout: *shutdownTimeout, Logger: logger, LogQueue: logQueue,
 			Router: router.Config{
 				Endpoints: connection.endpoints, ClusterID: connection.getClusterID(),
 				Dialer: transport.Dialer{TLS: connection.tlsConfig}, Timeout: connection.timeout,
@@ -63,13 +65,4 @@ Any user of the machine can reach loopback; a socket admits only those whom --so
 		})
 	}
 	return command
-}
-
-// newLogger writes to stderr, as JSON with --json.
-func newLogger(command *cobra.Command, level slog.Level) *slog.Logger {
-	options := &slog.HandlerOptions{Level: level}
-	if isJSONOutput(command) {
-		return slog.New(slog.NewJSONHandler(command.ErrOrStderr(), options))
-	}
-	return slog.New(slog.NewTextHandler(command.ErrOrStderr(), options))
 }

@@ -32,6 +32,7 @@ func Run(ctx context.Context, arguments []string, stdin io.Reader, stdout, stder
 		return err
 	}
 	command, err := root.ExecuteContextC(ctx)
+	defer flushLog(command)
 	if err == nil {
 		return exitSuccess
 	}

@@ -68,7 +68,7 @@ func addServerFlags(command *cobra.Command) func() (config server.Config, maxPro
 		if config.Name == "" || config.DataDirectory == "" {
 			return config, 0, newUsageError("--name and --data-dir are required")
 		}
-		config.Logger = newLogger(command, tuning.logLevel)
+		config.Logger, config.LogQueue = startLogging(command, tuning.logLevel)
 		err := tuning.applyToConfig(&config)
 		return config, tuning.maxProcs, err
 	}
