@@ -1,7 +1,6 @@
 package server
 
 import (
-	"crypto/tls"
 	"net"
 
 	"bunting.example/wqkv/internal/frontend/port"
@@ -22,7 +21,7 @@ func (c *Config) checkListenAddress() (net.Addr, error) {
 	return listener.Addr(), listener.Close()
 }
 
-// openListener returns the node's listener, with injected faults, the connection limit and TLS.
+// openListener returns the node's listener, with injected faults and the connection limit.
 func (s *server) openListener() (listener net.Listener, err error) {
 	if listener = s.config.Listener; listener == nil {
 		if listener, err = port.ListenTCP(s.address.String()); err != nil {
@@ -31,7 +30,7 @@ func (s *server) openListener() (listener net.Listener, err error) {
 	}
 	listener = s.faults.WrapListener(poll.WrapListener(listener))
 	if s.config.TLS.IsSet() {
-		listener = tls.NewListener(s.connections.WrapListener(listener, s.computeMaxPendingCount()), s.credential.BuildServerConfig())
+		listener = s.connections.WrapListener(listener, s.computeMaxPendingCount())
 	}
 	return listener, nil
 }

@@ -33,7 +33,7 @@ func (s *server) buildPortConfig() port.Config {
 		UnchargedPathPrefix: node.PeerPathPrefix, Logger: s.config.Logger,
 	}
 	if s.connections != nil {
-		config.ConnContext = security.BuildConnContext
+		config.TLS, config.ConnContext = s.credential.BuildServerConfig(), security.BuildConnContext
 	}
 	return config
 }

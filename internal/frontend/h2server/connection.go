@@ -20,6 +20,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/net/http2"
@@ -37,6 +38,8 @@ const (
 	streamWindowBytes     = 128 << 10
 	connectionWindowBytes = 16 << 20
 	readBufferBytes       = 32 << 10
+	// anonymousBufferBytes replaces readBufferBytes and MaxHeaderBytes for Options.IsAnonymous.
+	anonymousBufferBytes = 8 << 10
 	// lingerTimeout lets the peer read the last frames, which closing with unread input could discard.
 	lingerTimeout = time.Second
 
@@ -54,6 +57,10 @@ type connection struct {
 	handler  http.Handler
 	// ctx is the parent of each request's context.
 	ctx context.Context
+
+	inputBufferBytes, maxHeaderBytes int
+	// frameAge is 0 between frames, and else 1 plus the stall checks since the current frame or header block began.
+	frameAge atomic.Int32
 
 	// Used only by the reading goroutine.
 	permit              IntakePermit
@@ -73,6 +80,8 @@ type connection struct {
 
 	// streamMeter has the sum of the streams' chargedBytes. outputMeter includes the write in progress.
 	streamMeter, outputMeter bufferlimit.Meter
+	// encoderMeter has the buffers of headerBlock and headerEncoder, which keep the size of the largest block.
+	encoderMeter bufferlimit.Meter
 	// writeAge counts the stall checks since the write in progress began.
 	writeAge int
 
@@ -94,12 +103,16 @@ func newConnection(server *Server, socket net.Conn, tlsState *tls.ConnectionStat
 		server: server, socket: socket, tlsState: tlsState, handler: handler, ctx: context.Background(),
 		unaryRoutes: map[unaryRoute]UnaryHandler{}, streams: map[uint32]*stream{},
 		sendWindow: initialWindowBytes, initialSendWindow: initialWindowBytes,
+		inputBufferBytes: readBufferBytes, maxHeaderBytes: server.httpServer.MaxHeaderBytes,
+	}
+	if isAnonymous := server.options.IsAnonymous; isAnonymous != nil && isAnonymous(tlsState) {
+		c.inputBufferBytes, c.maxHeaderBytes = anonymousBufferBytes, anonymousBufferBytes
 	}
 	if buildContext := server.httpServer.ConnContext; buildContext != nil {
 		c.ctx = buildContext(c.ctx, socket)
 	}
 	account := server.options.SelectBudget(tlsState).NewAccount(c.abortLocking)
-	c.streamMeter.Account, c.outputMeter.Account, c.drainBegan = account, account, make(chan struct{})
+	c.streamMeter.Account, c.outputMeter.Account, c.encoderMeter.Account, c.drainBegan = account, account, account, make(chan struct{})
 	c.ctx = context.WithValue(bufferlimit.WithAccount(c.ctx, account), drainSignalKey{}, c.drainBegan)
 	c.ctx, c.permit.gate = context.WithValue(c.ctx, intakeGateKey{}, server.intake), server.intake
 	c.output = &c.emptyOutput
@@ -109,7 +122,7 @@ func newConnection(server *Server, socket net.Conn, tlsState *tls.ConnectionStat
 	mustQueue(c.framer.WriteSettings(
 		http2.Setting{ID: http2.SettingMaxConcurrentStreams, Val: maxStreams},
 		http2.Setting{ID: http2.SettingInitialWindowSize, Val: streamWindowBytes},
-		http2.Setting{ID: http2.SettingMaxHeaderListSize, Val: uint32(server.httpServer.MaxHeaderBytes)},
+		http2.Setting{ID: http2.SettingMaxHeaderListSize, Val: uint32(c.maxHeaderBytes)},
 	))
 	mustQueue(c.framer.WriteWindowUpdate(0, connectionWindowBytes-initialWindowBytes))
 	return c
@@ -121,7 +134,7 @@ func (c *connection) serve(input io.Reader, preface string) {
 	var workers sync.WaitGroup
 	workers.Go(c.writeOutput)
 	workers.Go(func() { c.enforceTimeouts(ended) })
-	err := c.readFrames(bufio.NewReaderSize(releasingReader{input, &c.permit}, readBufferBytes), preface)
+	err := c.readFrames(bufio.NewReaderSize(releasingReader{input, &c.permit}, c.inputBufferBytes), preface)
 	c.permit.Release()
 	if errors.Is(err, http2.ErrFrameTooLarge) {
 		err = http2.ConnectionError(http2.ErrCodeFrameSize)
@@ -140,6 +153,7 @@ func (c *connection) serve(input io.Reader, preface string) {
 	close(ended)
 	workers.Wait()
 	c.outputMeter.Clear()
+	c.encoderMeter.Clear()
 	if socket, canHalfClose := c.socket.(interface{ CloseWrite() error }); isProtocolError && canHalfClose && socket.CloseWrite() == nil {
 		_, _ = io.Copy(io.Discard, input) // The peer's close or the deadline ends it.
 	}

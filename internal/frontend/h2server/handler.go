@@ -44,7 +44,9 @@ func (s *stream) runHandler(request *http.Request) {
 	defer func() {
 		cause := recover()
 		if cause != nil && cause != http.ErrAbortHandler { //nolint:errorlint // net/http defines the sentinel as a panic value.
-			c.server.options.Logger.Error("handler panicked", "path", request.URL.Path, "cause", cause, "stack", string(debug.Stack()))
+			c.server.panicLog.Do(func() {
+				c.server.options.Logger.Error("handler panicked", "path", request.URL.Path, "cause", cause, "stack", string(debug.Stack()))
+			})
 		}
 		c.mutex.Lock()
 		defer c.mutex.Unlock()

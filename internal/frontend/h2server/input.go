@@ -1,6 +1,7 @@
 package h2server
 
 import (
+	"bufio"
 	"errors"
 	"io"
 	"time"
@@ -15,7 +16,7 @@ const (
 )
 
 // readFrames returns the error that ends the connection. It takes the mutex.
-func (c *connection) readFrames(input io.Reader, expectedPreface string) error {
+func (c *connection) readFrames(input *bufio.Reader, expectedPreface string) error {
 	preface := make([]byte, len(expectedPreface))
 	if _, err := io.ReadFull(input, preface); err != nil {
 		return err
@@ -25,10 +26,10 @@ func (c *connection) readFrames(input io.Reader, expectedPreface string) error {
 	framer := http2.NewFramer(nil, input)
 	framer.SetReuseFrames()
 	framer.SetMaxReadFrameSize(initialMaxFrameBytes)
-	framer.MaxHeaderListSize = uint32(c.server.httpServer.MaxHeaderBytes)
+	framer.MaxHeaderListSize = uint32(c.maxHeaderBytes)
 	framer.ReadMetaHeaders = hpack.NewDecoder(initialHeaderTableBytes, nil)
 	for isFirst := true; ; isFirst = false {
-		frame, err := framer.ReadFrame()
+		frame, err := c.readFrame(input, framer)
 		if _, isSettings := frame.(*http2.SettingsFrame); isFirst && !isSettings {
 			return errors.Join(err, errProtocol)
 		}
@@ -36,6 +37,16 @@ func (c *connection) readFrames(input io.Reader, expectedPreface string) error {
 			return err
 		}
 	}
+}
+
+// readFrame lets endStalledTransmissions time the frame from its first byte.
+func (c *connection) readFrame(input *bufio.Reader, framer *http2.Framer) (http2.Frame, error) {
+	if _, err := input.Peek(1); err != nil {
+		return nil, err
+	}
+	c.frameAge.Store(1)
+	defer c.frameAge.Store(0)
+	return framer.ReadFrame()
 }
 
 // processFrame handles one result of ReadFrame. It takes the mutex.

@@ -131,6 +131,7 @@ func (s *stream) sendHeaders(fields []hpack.HeaderField, endsStream bool) {
 	for _, field := range fields {
 		mustQueue(c.headerEncoder.WriteField(field))
 	}
+	c.encoderMeter.Add(2*c.headerBlock.Cap() - c.encoderMeter.GetBytes())
 	fragment := c.headerBlock.Next(initialMaxFrameBytes)
 	mustQueue(c.framer.WriteHeaders(http2.HeadersFrameParam{
 		StreamID: s.id, BlockFragment: fragment, EndStream: endsStream, EndHeaders: c.headerBlock.Len() == 0,

@@ -12,19 +12,23 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"time"
 
 	"golang.org/x/net/http2"
+	"golang.org/x/time/rate"
 
 	"bunting.example/wqkv/internal/base/bufferlimit"
 	"bunting.example/wqkv/internal/frontend/connset"
 )
 
-// Options are the settings that an http.Server lacks. All are required.
+// Options are the settings that an http.Server lacks. All but IsAnonymous are required.
 type Options struct {
 	SelectUnary UnarySelector
 	// SelectBudget returns the budget of a new connection. tlsState is nil without TLS.
 	SelectBudget func(tlsState *tls.ConnectionState) *bufferlimit.Budget
-	Logger       *slog.Logger
+	// IsAnonymous selects the connections that need only health checks, and so get smaller buffers.
+	IsAnonymous func(tlsState *tls.ConnectionState) bool
+	Logger      *slog.Logger
 }
 
 // Server serves the HTTP/2 connections of one http.Server.
@@ -34,6 +38,8 @@ type Server struct {
 	httpServer *http.Server
 	options    Options
 	intake     intakeGate
+	// panicLog limits the stack traces of a panic that callers can repeat.
+	panicLog rate.Sometimes
 
 	connections connset.Set[*connection]
 }
@@ -41,7 +47,7 @@ type Server struct {
 // Attach replaces the HTTP/2 server of httpServer, with and without TLS.
 // Call it after setting httpServer.Handler and before Serve.
 func Attach(httpServer *http.Server, options Options) *Server {
-	s := &Server{httpServer: httpServer, options: options, intake: newIntakeGate()}
+	s := &Server{httpServer: httpServer, options: options, intake: newIntakeGate(), panicLog: rate.Sometimes{Interval: 10 * time.Second}}
 	handler := httpServer.Handler
 	httpServer.Protocols = new(http.Protocols)
 	httpServer.Protocols.SetHTTP1(true)

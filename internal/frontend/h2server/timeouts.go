@@ -41,10 +41,13 @@ func (c *connection) endIfIdle(previousStreamID uint32) uint32 {
 }
 
 // endStalledTransmissions resets each stream whose request, or one write of whose response, has waited for
-// the peer for ReadTimeout. It closes the connection if a write to the socket has. It takes the mutex.
+// the peer for ReadTimeout. It closes the connection if a write to the socket or an incomplete frame has. It takes the mutex.
 func (c *connection) endStalledTransmissions() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	if age := c.frameAge.Load(); age > 0 && c.frameAge.CompareAndSwap(age, age+1) && age > stallCheckCount {
+		c.abort()
+	}
 	if c.outputMeter.GetBytes() > 0 {
 		if c.writeAge++; c.writeAge > stallCheckCount {
 			c.abort()

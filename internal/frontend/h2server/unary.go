@@ -21,12 +21,13 @@ const (
 	envelopeBytes = 5
 	// maxPooledMessageBytes keeps a rare large response from staying in messageBuffers.
 	maxPooledMessageBytes = 4 << 20
-	// maxUnaryRoutes bounds a connection's cache of UnarySelector results.
-	maxUnaryRoutes = 64
+	// maxUnaryRoutes and maxUnaryRouteBytes bound a connection's cache of UnarySelector results, which is part of its fixed cost.
+	maxUnaryRoutes     = 32
+	maxUnaryRouteBytes = 512
 )
 
 // UnarySelector returns the handler of a gRPC request, or nil to leave it to the http.Handler.
-// Its result is cached per connection, so it may depend only on the request's connection, Host,
+// A handler is cached per connection, so it may depend only on the request's connection, Host,
 // RequestURI, Wqkv-Cluster-Id and Wqkv-Node. A request with Origin or Sec-Fetch-Site always goes to the http.Handler, and so
 // does one that is compressed, malformed or larger than about 100 KiB.
 type UnarySelector func(request *http.Request) UnaryHandler
@@ -73,14 +74,21 @@ func (s *stream) findUnaryHandler() bool {
 	c := s.connection
 	handler, found := c.unaryRoutes[route]
 	if !found && s.buildRequest() {
-		if len(c.unaryRoutes) >= maxUnaryRoutes {
-			clear(c.unaryRoutes)
-		}
 		handler = c.server.options.SelectUnary(s.request.WithContext(c.ctx))
-		c.unaryRoutes[route] = handler
+		c.cacheUnaryRoute(route, handler)
 	}
 	s.unaryHandler = handler
 	return handler != nil
+}
+
+func (c *connection) cacheUnaryRoute(route unaryRoute, handler UnaryHandler) {
+	if handler == nil || len(route.authority)+len(route.path)+len(route.clusterID)+len(route.nodeName) > maxUnaryRouteBytes {
+		return
+	}
+	if len(c.unaryRoutes) >= maxUnaryRoutes {
+		clear(c.unaryRoutes)
+	}
+	c.unaryRoutes[route] = handler
 }
 
 var timeoutUnits = [256]time.Duration{

@@ -23,7 +23,15 @@ var errorWriter = connect.NewErrorWriter()
 
 // WriteError answers in the caller's protocol, and in JSON for plain HTTP.
 func WriteError(writer http.ResponseWriter, request *http.Request, err error) {
-	_ = errorWriter.Write(writer, request, err) // It fails only if the caller has disconnected.
+	_ = errorWriter.Write(infallibleWriter{writer}, request, err) // It fails only if the caller has disconnected.
+}
+
+// infallibleWriter hides write errors, at which connect's ErrorWriter dereferences a nil context in a streaming response.
+type infallibleWriter struct{ http.ResponseWriter }
+
+func (w infallibleWriter) Write(data []byte) (int, error) {
+	_, _ = w.ResponseWriter.Write(data)
+	return len(data), nil
 }
 
 func newError(code connect.Code, format string, arguments ...any) *connect.Error {

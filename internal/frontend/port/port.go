@@ -34,7 +34,9 @@ type Config struct {
 	SelectJSON  func(*http.Request) h1server.Handler
 	// Health is the one that Handler serves.
 	Health *Health
-	// ConnContext is optional.
+	// TLS is nil for a plaintext port.
+	TLS *tls.Config
+	// ConnContext is optional. It is called after the TLS handshake.
 	ConnContext func(context.Context, net.Conn) context.Context
 	// ChecksHost is for a loopback address without TLS. With TLS, a rebound name fails the browser's certificate check.
 	ChecksHost bool
@@ -69,6 +71,7 @@ func New(config Config) *Server {
 		IdleTimeout:       IdleTimeout,
 		MaxHeaderBytes:    maxHeaderBytes,
 		ErrorLog:          newErrorLog(config.Logger),
+		ConnState:         releaseAnonymousInput,
 		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
 			if config.ConnContext != nil {
 				ctx = config.ConnContext(ctx, conn)
@@ -79,7 +82,9 @@ func New(config Config) *Server {
 	s.http1 = h1server.Attach(s.httpServer, h1server.Options{
 		Select: s.selectJSON, ShouldClose: s.shedder.isShed, SelectBudget: s.stalls.selectBudget,
 	})
-	s.combined = h2server.Attach(s.httpServer, h2server.Options{SelectUnary: s.selectUnary, SelectBudget: s.stalls.selectBudget, Logger: config.Logger})
+	s.combined = h2server.Attach(s.httpServer, h2server.Options{
+		SelectUnary: s.selectUnary, SelectBudget: s.stalls.selectBudget, IsAnonymous: isAnonymous, Logger: config.Logger,
+	})
 	return s
 }
 
@@ -127,6 +132,9 @@ func (s *Server) selectJSON(request *http.Request) h1server.Handler {
 func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	if s.config.TLS != nil {
+		listener = newHandshakeListener(listener, s.config.TLS, s.stalls)
+	}
 	serveError := make(chan error, 1)
 	go func() { serveError <- s.httpServer.Serve(listener) }()
 	go s.config.Health.refreshWatches(ctx)

@@ -70,7 +70,7 @@ func (g *stallGuard) selectBudget(tlsState *tls.ConnectionState) *bufferlimit.Bu
 	return g.identified
 }
 
-// wrapHandler charges a request's body until it is complete, and each write until it returns.
+// wrapHandler charges a request's HTTP/1 headers until it ends, its body until that is complete, and each write until it returns.
 // The http.Server's ReadTimeout ends a stalled upload.
 func (g *stallGuard) wrapHandler(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
@@ -80,6 +80,11 @@ func (g *stallGuard) wrapHandler(next http.Handler) http.Handler {
 			guarded.account = g.selectBudget(request.TLS).NewAccount(guarded.expireDeadlines)
 			// net/http writes the end of the response after the handler has returned.
 			defer guarded.extendDeadline()
+			// anonymousConn has charged the headers of a caller without a role.
+			if sizeBytes := measureHeaderBytes(request); sizeBytes > unchargedBytes && !isAnonymous(request.TLS) {
+				guarded.account.Charge(sizeBytes)
+				defer guarded.account.Release(sizeBytes)
+			}
 		}
 		isUncharged := g.unchargedPathPrefix != "" && strings.HasPrefix(request.URL.Path, g.unchargedPathPrefix)
 		if (request.ContentLength < 0 || request.ContentLength > unchargedBytes) && !isUncharged {
@@ -90,6 +95,18 @@ func (g *stallGuard) wrapHandler(next http.Handler) http.Handler {
 		}
 		next.ServeHTTP(guarded, request)
 	})
+}
+
+// measureHeaderBytes returns the memory of request's parsed header block.
+func measureHeaderBytes(request *http.Request) int {
+	const fieldOverheadBytes = 96
+	sizeBytes := 2 * len(request.RequestURI)
+	for name, values := range request.Header {
+		for _, value := range values {
+			sizeBytes += fieldOverheadBytes + len(name) + len(value)
+		}
+	}
+	return sizeBytes
 }
 
 // BeginStreamingUpload exempts an HTTP/2 request from the timeout of an upload. Its body stays charged, so

@@ -81,7 +81,7 @@ type trackedListener struct {
 }
 
 // WrapListener tracks the connections of inner, and keeps maxPendingCount that have not been admitted.
-// Apply it directly below tls.NewListener.
+// Apply it below TLS.
 func (t *ConnectionTable) WrapListener(inner net.Listener, maxPendingCount int) net.Listener {
 	return trackedListener{inner, t, maxPendingCount}
 }
@@ -109,9 +109,25 @@ func (l trackedListener) Accept() (net.Conn, error) {
 
 type connContextKey struct{}
 
-// BuildConnContext is the http.Server.ConnContext of a TLS listener above WrapListener.
+// BuildConnContext is the http.Server.ConnContext of a TLS listener above WrapListener. If conn has completed
+// its handshake, the deny list applies to it even if it never calls Admit.
 func BuildConnContext(ctx context.Context, conn net.Conn) context.Context {
-	return context.WithValue(ctx, connContextKey{}, conn.(*tls.Conn).NetConn())
+	var name string
+	if secure, isSecure := conn.(*tls.Conn); isSecure {
+		name, _ = Identify(new(secure.ConnectionState()))
+	}
+	tracked := findTrackedConn(conn)
+	tracked.table.mutex.Lock()
+	defer tracked.table.mutex.Unlock()
+	tracked.name = name
+	return context.WithValue(ctx, connContextKey{}, tracked)
+}
+
+func findTrackedConn(conn net.Conn) *trackedConn {
+	if tracked, isTracked := conn.(*trackedConn); isTracked {
+		return tracked
+	}
+	return findTrackedConn(conn.(interface{ NetConn() net.Conn }).NetConn())
 }
 
 // Admit reports whether the connection of ctx, from BuildConnContext, may serve a request
@@ -166,9 +182,16 @@ func (t *ConnectionTable) SetDeniedNames(names map[string]bool) (closedCount int
 	t.deniedNames = names
 	for conn := range t.admitted {
 		if names[conn.name] {
-			t.removeConn(conn)
 			denied = append(denied, conn)
 		}
+	}
+	for element := t.pending.Front(); element != nil; element = element.Next() {
+		if conn := element.Value.(*trackedConn); names[conn.name] {
+			denied = append(denied, conn)
+		}
+	}
+	for _, conn := range denied {
+		t.removeConn(conn)
 	}
 	t.mutex.Unlock()
 	for _, conn := range denied {

@@ -39,7 +39,7 @@ func acceptConn(t *testing.T, table *ConnectionTable) acceptedConn {
 	socket := &fakeConn{}
 	tracked, err := table.WrapListener(fakeListener{conn: socket}, 2).Accept()
 	requireNoError(t, err)
-	return acceptedConn{BuildConnContext(t.Context(), tls.Server(tracked, nil)), tracked, socket}
+	return acceptedConn{BuildConnContext(t.Context(), tls.Server(tracked, &tls.Config{})), tracked, socket}
 }
 
 func TestClientLimitExemptsPeersAndAdmins(t *testing.T) {
