@@ -29,8 +29,8 @@ type CaptureRequest struct {
 	IdempotencyKey string
 	// Amount is from 1 to the held amount; nil: all of it. The rest returns to From.
 	Amount *int64
-	// FirstSentAt goes with IdempotencyKey, and is not after the hold's first send. If it is zero on a
-	// restored cluster, a hold without a record is not canceled, and the error is [ErrFailedPrecondition].
+	// FirstSentAt goes with IdempotencyKey, and is not after the hold's first send. If it is zero and the shard has forgotten
+	// any idempotency key or was restored, a hold without a record is not canceled, and the error is [ErrFailedPrecondition].
 	FirstSentAt time.Time
 }
 

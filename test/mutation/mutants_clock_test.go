@@ -43,8 +43,8 @@ func init() {
 			testPackage: "core/kv", testName: "TestResolveDoesNotTrustTheCancellationOfAForgottenHold",
 		},
 		{
-			name: "void_logs_no_stamp", file: "core/shard/write.go",
-			original: " || kind == command.Void {", replacement: " {",
+			name: "closing_presumes_recent_hold", file: "core/shard/holds.go",
+			original: "write.UnixMs = -1", replacement: "",
 			testPackage: "core/engine", testName: "TestFirstVoidOfAShardDoesNotReportAForgottenKeyAsCanceled",
 		},
 		{

@@ -1106,8 +1106,8 @@ type CaptureRequest struct {
 	IdempotencyKey string `protobuf:"bytes,3,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
 	// From 1 to the held amount, which is the default. The rest returns to from.
 	Amount *int64 `protobuf:"varint,4,opt,name=amount,proto3,oneof" json:"amount,omitempty"`
-	// With idempotency_key: a time not after the hold's first send. Without it, on a restored
-	// cluster, a hold that has no record is not canceled, and the call fails as expired.
+	// With idempotency_key: a time not after the hold's first send. Without it, a hold that has no record
+	// is not canceled, and the call fails as expired, once the shard has forgotten any key or was restored.
 	FirstSentAt   *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=first_sent_at,json=firstSentAt,proto3" json:"first_sent_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"bunting.example/wqkv/internal/base/protocol"
 	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/core/quorum"
 	"bunting.example/wqkv/internal/testsupport/scripted"
@@ -53,8 +52,7 @@ func TestClosingAfterTimeoutIsRejectedAroundOutage(t *testing.T) {
 	} {
 		for _, kind := range []command.Kind{command.Capture, command.Void} {
 			t.Run(name+"/"+kind.String(), func(t *testing.T) {
-				for version := protocol.Version3; version <= protocol.Latest; version++ {
-					c := startPaymentClusterAt(t, version)
+				runAtEachVersion(t, func(_ *testing.T, c *paymentCluster) {
 					setFaults := func(isActive bool) {
 						for _, faulty := range c.nodes[3:] {
 							test.setFault(faulty, isActive)
@@ -65,7 +63,7 @@ func TestClosingAfterTimeoutIsRejectedAroundOutage(t *testing.T) {
 					setFaults(true)
 					c.Advance(test.duration)
 					c.expectClosingsExpire(c.buildPayment(kind, "a"), func() { setFaults(false) }, allNodes...)
-				}
+				})
 			})
 		}
 	}

@@ -69,6 +69,6 @@ func TestFirstVoidOfAShardDoesNotReportAForgottenKeyAsCanceled(t *testing.T) {
 	firstSentMs := c.getUnixMs()
 	c.ExpectStatus(c.submitByKey(1, c.buildKeyedIncrement("applied")), command.StatusOK)
 	c.waitForIdempotencyExpiry()
-	c.expectReason(c.submitByKey(1, c.buildPayment(command.Void, "applied")), command.StatusRejected, command.ReasonHoldNotFound)
+	c.ExpectStatus(c.submitByKey(1, c.buildPayment(command.Void, "applied")), command.StatusExpired)
 	c.expectReason(c.submitByKey(1, c.buildResolve("applied", firstSentMs)), command.StatusNotFound, command.ReasonExpired)
 }

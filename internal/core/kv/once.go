@@ -142,7 +142,7 @@ func (s *Store) resolveWrite(digest requestDigest, firstSentMs int64, result *co
 func (s *Store) WouldCancel(request *command.Command) bool {
 	digest, firstSentMs := s.digestRequest(request, command.HashKey(request.Key)), request.UnixMs
 	if request.Kind != command.Resolve {
-		if _, _, isClosed := s.findFirstOutcome(&requestDigest{identity: digest.deriveClosing(), requestMs: retained}); isClosed {
+		if s.hasClosing(digest.identity) {
 			return false
 		}
 		firstSentMs = s.getHoldFirstSentMs(request)

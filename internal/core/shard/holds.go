@@ -3,20 +3,58 @@ package shard
 // The leader's checks of holds and closings, before they enter the log.
 
 import (
+	"bunting.example/wqkv/internal/base/protocol"
 	"bunting.example/wqkv/internal/core/command"
 )
 
 // routeChange proposes a client's write, and returns false if that must wait.
 func (s *Shard) routeChange(admitted request, body []byte) bool {
 	var decoded command.Command
-	if command.PeekKind(body).IsClosing() {
-		_ = decoded.Decode(body) // body is validated
-		// A request may have arrived after its iteration's time was read, and a new leader's store may lack the hold.
-		if admitted.receivedAt == s.env.Now || !s.hasAppliedCommitted() || s.isLoggedClockBehind(&decoded) {
-			return false
-		}
+	if kind := command.PeekKind(body); kind.IsClosing() || kind == command.Transfer {
+		decoded = s.decodeWrite(body)
+	}
+	switch {
+	case decoded.Kind.IsClosing():
+		return s.routeClosing(admitted, &decoded)
+	case decoded.HoldTimeoutMs > 0:
+		return s.routeHold(admitted, &decoded)
 	}
 	s.proposeWrite(admitted, body)
+	return true
+}
+
+// decodeWrite decodes a validated write. It gives a closing without first_sent_at the earliest
+// time, because the store would presume a recent hold, and deny one that it has forgotten.
+func (s *Shard) decodeWrite(body []byte) (write command.Command) {
+	_ = write.Decode(body)
+	if write.Kind.IsClosing() && write.HasIdempotencyKey() && write.UnixMs == 0 && s.env.ProtocolVersion >= protocol.Version3 {
+		write.UnixMs = -1
+	}
+	return write
+}
+
+func (s *Shard) routeHold(admitted request, hold *command.Command) bool {
+	switch {
+	case !s.hasAppliedCommitted():
+		return false
+	case s.machine.getStore().AnswerClosedHold(hold, &s.env.result):
+		s.respond(admitted)
+	default:
+		s.proposeWrite(admitted, hold.AppendTo(nil))
+	}
+	return true
+}
+
+func (s *Shard) routeClosing(admitted request, closing *command.Command) bool {
+	switch {
+	// A request may have arrived after its iteration's time was read, and a new leader's store may lack the hold.
+	case admitted.receivedAt == s.env.Now || !s.hasAppliedCommitted() || s.isLoggedClockBehind(closing):
+		return false
+	case s.machine.getStore().RefuseClosing(closing, &s.env.result):
+		s.respond(admitted)
+	default:
+		s.proposeWrite(admitted, closing.AppendTo(nil))
+	}
 	return true
 }
 

@@ -12,8 +12,7 @@ func (s *Shard) ReserveCapacity(body []byte) bool {
 		s.cancellationsAtLimit = 0
 		return true
 	}
-	var request command.Command
-	_ = request.Decode(body) // body is validated
+	request := s.decodeWrite(body)
 	switch store := s.machine.getStore(); request.Kind {
 	case command.Put, command.Add, command.Import, command.Transfer:
 		return store.HasRecord(&request)
