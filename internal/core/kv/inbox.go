@@ -53,7 +53,7 @@ var destinationReasons = [...]command.Reason{
 // applyCredit answers with StatusReused if the transfer has not been credited and never will be under
 // its sequence, and with StatusExpired if its answer may have been forgotten.
 func (s *Store) applyCredit(request *command.Command, keyHash, version uint64, result *command.Result) {
-	link, delivery := getLinkEnd(&s.transit.inboxes, request.Delivery.Peer), request.Delivery
+	link, delivery := s.transit.inboxes.findOrAddEnd(request.Delivery.Peer, inbox{}), request.Delivery
 	if delivery.Sequence < link.floor && delivery.StampMs <= link.floorStampMs {
 		setError(result, command.StatusExpired, "the source has already settled this transfer")
 		return
@@ -93,6 +93,9 @@ func (i *inbox) raiseFloor(delivery command.Delivery) {
 	count := min(delivery.Floor-i.floor, uint64(len(i.answers)))
 	if i.isMissingCredits = hasStamp && (i.floor+count < delivery.Floor || slices.Contains(i.answers[:count], 0)); !i.isMissingCredits {
 		i.floor, i.answers, i.floorStampMs = delivery.Floor, slices.Delete(i.answers, 0, int(count)), i.maxStampMs
+		if cap(i.answers) > 4*len(i.answers)+maxIdleLinkCapacity {
+			i.answers = slices.Clone(i.answers)
+		}
 	}
 }
 

@@ -24,13 +24,13 @@ func (s *Store) assertPayments() {
 func (t *transitState) checkConsistency() error {
 	var totals debitTotals
 	stoppedCount := 0
-	for destination := range t.outboxes {
-		link, earlierCount := &t.outboxes[destination], totals.count
+	for destination, link := range t.outboxes.iterateEnds {
+		earlierCount := totals.count
 		for offset, unsettled := range link.transfers {
 			if unsettled == nil {
 				continue
 			}
-			if int(unsettled.Destination) != destination || unsettled.Sequence != link.floor+uint64(offset) || t.byIdentity[unsettled.identity] != unsettled {
+			if unsettled.Destination != destination || unsettled.Sequence != link.floor+uint64(offset) || t.byIdentity[unsettled.identity] != unsettled {
 				return fmt.Errorf("transfer %d to shard %d is not indexed, or is at sequence %d of the link to shard %d", unsettled.Sequence, unsettled.Destination, link.floor+uint64(offset), destination)
 			}
 			if unsettled.Suspension != command.SuspensionNone && !link.isStopped {

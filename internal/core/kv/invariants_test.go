@@ -20,9 +20,9 @@ func TestBrokenInvariantsStopTheStore(t *testing.T) {
 		"negative return":          func(s *Store, sent *Transfer, _ *hold) { s.returnAmount(&sent.debit, -1, 9, 0) },
 		"more removed than added":  func(s *Store, sent *Transfer, _ *hold) { sent.Amount++; s.transit.removeTransfer(sent) },
 		"amount changed":           func(_ *Store, sent *Transfer, _ *hold) { sent.Amount-- },
-		"floor moved":              func(s *Store, _ *Transfer, _ *hold) { s.transit.outboxes[1].floor++ },
+		"floor moved":              func(s *Store, _ *Transfer, _ *hold) { s.transit.findOrAddOutbox(1).floor++ },
 		"suspension without stop":  func(_ *Store, sent *Transfer, _ *hold) { sent.Suspension = command.SuspensionInDoubt },
-		"stall without a transfer": func(s *Store, _ *Transfer, _ *hold) { s.transit.outboxes[0].isStalled = true },
+		"stall without a transfer": func(s *Store, _ *Transfer, _ *hold) { s.transit.findOrAddOutbox(0).isStalled = true },
 		"hold not indexed":         func(s *Store, _ *Transfer, open *hold) { delete(s.holds.byIdentity, open.identity) },
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -28,7 +28,7 @@ func (s *Store) applySuspend(suspensions []byte) {
 		switch unsettled := s.FindTransfer(delivery.Peer, delivery.Sequence); {
 		case unsettled == nil || reader.Err() != nil || cause == command.SuspensionNone || unsettled.Suspension != command.SuspensionNone:
 		case cause == command.SuspensionStalled:
-			s.transit.outboxes[delivery.Peer].isStalled = true
+			s.transit.outboxes.findEnd(delivery.Peer).isStalled = true
 		default:
 			suspended := *unsettled
 			suspended.Suspension = cause
@@ -40,7 +40,7 @@ func (s *Store) applySuspend(suspensions []byte) {
 }
 
 func (t *transitState) stopLink(destination quorum.ShardID) {
-	if link := &t.outboxes[destination]; !link.isStopped {
+	if link := t.findOrAddOutbox(destination); !link.isStopped {
 		link.isStopped = true
 		t.stoppedCount++
 	}
@@ -61,6 +61,9 @@ func (s *Store) applyLinkReset(request *command.Command, result *command.Result)
 	for destination := quorum.ShardID(1); reset.Epoch > 0 && destination <= quorum.ShardID(request.ShardCount); destination++ {
 		s.transit.resetLink(destination, reset.Epoch)
 	}
+	if reset.Epoch > 0 {
+		s.transit.compactOutboxes()
+	}
 	report := s.buildLinkReport()
 	s.scratch = report.AppendTo(s.scratch[:0])
 	result.Value = s.scratch
@@ -68,7 +71,7 @@ func (s *Store) applyLinkReset(request *command.Command, result *command.Result)
 
 // resetLink starts epoch, unless the link has a transfer that the destination may have credited.
 func (t *transitState) resetLink(destination quorum.ShardID, epoch command.LinkEpoch) {
-	link := getLinkEnd(&t.outboxes, destination)
+	link := t.findOrAddOutbox(destination)
 	unsettled := slices.DeleteFunc(slices.Clone(link.transfers), func(transfer *Transfer) bool { return transfer == nil })
 	if epoch <= command.GetLinkEpoch(link.floor) || slices.ContainsFunc(unsettled, func(transfer *Transfer) bool { return transfer.Suspension != command.SuspensionUndelivered }) {
 		return
@@ -86,12 +89,11 @@ func (t *transitState) resetLink(destination quorum.ShardID, epoch command.LinkE
 }
 
 func (s *Store) buildLinkReport() command.LinkReport {
-	report := command.LinkReport{StoppedCount: s.transit.stoppedCount}
-	for index := range s.transit.inboxes {
-		report.HighestEpoch = max(report.HighestEpoch, command.GetLinkEpoch(s.transit.inboxes[index].floor))
+	report := command.LinkReport{StoppedCount: s.transit.stoppedCount, HighestEpoch: command.GetLinkEpoch(s.transit.resetFloor)}
+	for _, link := range s.transit.inboxes.iterateEnds {
+		report.HighestEpoch = max(report.HighestEpoch, command.GetLinkEpoch(link.floor))
 	}
-	for index := range s.transit.outboxes {
-		link := &s.transit.outboxes[index]
+	for _, link := range s.transit.outboxes.iterateEnds {
 		report.HighestEpoch = max(report.HighestEpoch, command.GetLinkEpoch(link.floor))
 		for _, transfer := range link.transfers {
 			if transfer != nil && transfer.Suspension == command.SuspensionInDoubt && len(report.InDoubt) < command.MaxReportedTransfers {

@@ -145,7 +145,8 @@ func (s *Store) Stats() Stats {
 		KeyCount:     s.keys.keyCount,
 		OutcomeCount: s.outcomes.outcomeCount,
 		KeyBytes:     s.keys.getMemoryBytes() + s.tombstones.getMemoryBytes(),
-		OutcomeBytes: s.outcomes.getMemoryBytes() + s.idempotency.getMemoryBytes() + s.holds.totals.getMemoryBytes() + s.transit.totals.getMemoryBytes(),
+		OutcomeBytes: s.outcomes.getMemoryBytes() + s.idempotency.getMemoryBytes() + s.holds.totals.getMemoryBytes() + s.transit.totals.getMemoryBytes() +
+			s.transit.outboxes.getMemoryBytes() + s.transit.inboxes.getMemoryBytes(),
 		Payments: PaymentStats{
 			IdempotencyCount: s.idempotency.recordCount,
 			HoldCount:        s.holds.totals.count, HeldAmount: s.holds.totals.getAmount(), DeferredRefundCount: s.holds.refundCount,

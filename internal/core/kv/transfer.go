@@ -80,12 +80,14 @@ type outboxFlags struct {
 func (o *outbox) getNext() uint64 { return o.floor + uint64(len(o.transfers)) }
 
 type transitState struct {
-	// outboxes and inboxes are indexed by the shard at the other end.
-	outboxes     []outbox
-	inboxes      []inbox
-	byIdentity   map[identity]*Transfer
-	totals       debitTotals
-	stoppedCount int
+	outboxes linkTable[outbox]
+	inboxes  linkTable[inbox]
+	// resetFloor is the floor of each link to the shards 1 to resetShardCount that outboxes lacks.
+	resetFloor      uint64
+	resetShardCount quorum.ShardID
+	byIdentity      map[identity]*Transfer
+	totals          debitTotals
+	stoppedCount    int
 	// stampMs is that of the last Stamp. It is 0 until protocol version 3, whose rules it switches on.
 	stampMs int64
 	// reported and reportedRelation describe the last pending result.
@@ -93,17 +95,9 @@ type transitState struct {
 	reportedRelation Relation
 }
 
-// getLinkEnd returns the element of peer, and extends ends if it has none.
-func getLinkEnd[End outbox | inbox](ends *[]End, peer quorum.ShardID) *End {
-	if missing := int(peer) + 1 - len(*ends); missing > 0 {
-		*ends = append(*ends, make([]End, missing)...)
-	}
-	return &(*ends)[peer]
-}
-
 // addTransfer gives source the next sequence of the link to destination.
 func (t *transitState) addTransfer(source debit, destination quorum.ShardID) *Transfer {
-	link := getLinkEnd(&t.outboxes, destination)
+	link := t.findOrAddOutbox(destination)
 	added := &Transfer{debit: source, Destination: destination, Sequence: link.getNext(), stampMs: t.stampMs}
 	link.transfers = append(link.transfers, nil)
 	t.insertTransfer(added)
@@ -115,7 +109,7 @@ func (t *transitState) insertTransfer(added *Transfer) {
 	if t.byIdentity == nil {
 		t.byIdentity = map[identity]*Transfer{}
 	}
-	link := &t.outboxes[added.Destination]
+	link := t.outboxes.findEnd(added.Destination)
 	if link.transfers[added.Sequence-link.floor] != nil || t.byIdentity[added.identity] != nil {
 		invariant.Failf("transfer %d to shard %d has the sequence or the identity of another", added.Sequence, added.Destination)
 	}
@@ -124,7 +118,7 @@ func (t *transitState) insertTransfer(added *Transfer) {
 }
 
 func (t *transitState) removeTransfer(removed *Transfer) {
-	link := &t.outboxes[removed.Destination]
+	link := t.outboxes.findEnd(removed.Destination)
 	if link.transfers[removed.Sequence-link.floor] != removed {
 		invariant.Failf("transfer %d to shard %d is finished twice", removed.Sequence, removed.Destination)
 	}
@@ -136,27 +130,32 @@ func (t *transitState) removeTransfer(removed *Transfer) {
 // CountTransfers returns the number of unsettled transfers.
 func (s *Store) CountTransfers() int { return int(s.transit.totals.count) }
 
-// CountOutboxes returns one more than the highest destination shard so far.
-func (s *Store) CountOutboxes() int { return len(s.transit.outboxes) }
+// IterateTransfers yields the unsettled transfers, ordered by destination and sequence.
+func (s *Store) IterateTransfers(yield func(*Transfer) bool) {
+	for _, link := range s.transit.outboxes.iterateEnds {
+		for _, unsettled := range link.transfers {
+			if unsettled != nil && !yield(unsettled) {
+				return
+			}
+		}
+	}
+}
 
 // GetOutbox returns the floor of the link to destination, and the sequence that its next transfer will have.
 func (s *Store) GetOutbox(destination quorum.ShardID) (floor, next uint64) {
-	if int(destination) >= len(s.transit.outboxes) {
-		return 0, 0
-	}
-	link := &s.transit.outboxes[destination]
+	link := s.transit.getOutbox(destination)
 	return link.floor, link.getNext()
 }
 
 // IsLinkStalled reports that a leader has logged the silence of destination, and no answer since.
 func (s *Store) IsLinkStalled(destination quorum.ShardID) bool {
-	return int(destination) < len(s.transit.outboxes) && s.transit.outboxes[destination].isStalled
+	return s.transit.getOutbox(destination).isStalled
 }
 
 // FindTransfer returns the transfer with sequence on the link to destination, or nil unless it is unsettled.
 func (s *Store) FindTransfer(destination quorum.ShardID, sequence uint64) *Transfer {
-	if floor, next := s.GetOutbox(destination); sequence >= floor && sequence < next {
-		return s.transit.outboxes[destination].transfers[sequence-floor]
+	if link := s.transit.getOutbox(destination); sequence >= link.floor && sequence < link.getNext() {
+		return link.transfers[sequence-link.floor]
 	}
 	return nil
 }
@@ -184,7 +183,7 @@ func (t *transitState) getLinkLimit() int {
 
 // admitTransfer reports whether the link to destination takes a transfer. A refusal is not an outcome, so a resend may succeed.
 func (s *Store) admitTransfer(destination quorum.ShardID, result *command.Result) bool {
-	switch link := getLinkEnd(&s.transit.outboxes, destination); {
+	switch link := s.transit.getOutbox(destination); {
 	case link.isStopped:
 		*result = refuseDestination(destination, "disagrees with the shard of `from` after a rollback (see `wqkv status`)")
 	case link.isStalled:
@@ -260,7 +259,7 @@ func (s *Store) applyRefund(request *command.Command, keyHash, version uint64, r
 
 func (s *Store) finishTransfer(finished *Transfer, first firstOutcome, isUnanswered bool) {
 	s.transit.removeTransfer(finished)
-	s.transit.outboxes[finished.Destination].isStalled = false
+	s.transit.outboxes.findEnd(finished.Destination).isStalled = false
 	s.recordOutcome(&finished.requestDigest, first, nil)
 	if finished.requestMs != retained && (isUnanswered || finished.requestMs < s.horizonMs) {
 		s.idempotency.addOutcome(finished.identity, first)
@@ -268,19 +267,14 @@ func (s *Store) finishTransfer(finished *Transfer, first firstOutcome, isUnanswe
 }
 
 func (s *Store) raiseFloor(destination quorum.ShardID) {
-	floor, next := s.GetOutbox(destination)
-	count := 0
-	for floor+uint64(count) < next && s.transit.outboxes[destination].transfers[count] == nil {
+	link, count := s.transit.outboxes.findEnd(destination), 0
+	for link != nil && count < len(link.transfers) && link.transfers[count] == nil {
 		count++
 	}
 	if count > 0 {
-		link := &s.transit.outboxes[destination]
-		link.floor, link.transfers = floor+uint64(count), slices.Delete(link.transfers, 0, count)
-		if len(link.transfers) == 0 && cap(link.transfers) > maxIdleOutboxCapacity {
+		link.floor, link.transfers = link.floor+uint64(count), slices.Delete(link.transfers, 0, count)
+		if len(link.transfers) == 0 && cap(link.transfers) > maxIdleLinkCapacity {
 			link.transfers = nil
 		}
 	}
 }
-
-// maxIdleOutboxCapacity keeps a past burst from costing memory on thousands of links.
-const maxIdleOutboxCapacity = 64

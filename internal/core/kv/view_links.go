@@ -95,19 +95,15 @@ type transitView struct {
 
 func (t *transitState) buildView() transitView {
 	view := transitView{stampMs: t.stampMs}
-	for peer := range max(len(t.outboxes), len(t.inboxes)) {
-		link := Link{Peer: quorum.ShardID(peer)}
-		if peer < len(t.outboxes) {
-			sent := &t.outboxes[peer]
-			link.OutboxFloor, link.OutboxNext, link.outboxFlags = sent.floor, sent.getNext(), sent.outboxFlags
-			for _, unsettled := range sent.transfers {
-				if unsettled != nil {
-					view.transfers = append(view.transfers, unsettled)
-				}
+	for _, peer := range t.listPeers() {
+		sent := t.getOutbox(peer)
+		link := Link{Peer: peer, OutboxFloor: sent.floor, OutboxNext: sent.getNext(), outboxFlags: sent.outboxFlags}
+		for _, unsettled := range sent.transfers {
+			if unsettled != nil {
+				view.transfers = append(view.transfers, unsettled)
 			}
 		}
-		if peer < len(t.inboxes) {
-			received := &t.inboxes[peer]
+		if received := t.inboxes.findEnd(peer); received != nil {
 			link.InboxFloor, link.InboxNext = received.floor, received.floor+uint64(len(received.answers))
 			link.answers, link.inboxHistory = slices.Clone(received.answers), received.inboxHistory
 		}
@@ -156,14 +152,16 @@ func (s *Store) loadTransitSection(tag sectionTag, fields *codec.Reader) {
 	switch t := &s.transit; tag {
 	case linkSection:
 		link := ReadLink(fields)
-		*getLinkEnd(&t.outboxes, link.Peer) = outbox{floor: link.OutboxFloor, transfers: make([]*Transfer, link.OutboxNext-link.OutboxFloor)}
-		*getLinkEnd(&t.inboxes, link.Peer) = inbox{floor: link.InboxFloor, answers: link.answers}
+		*t.findOrAddOutbox(link.Peer) = outbox{floor: link.OutboxFloor, transfers: make([]*Transfer, link.OutboxNext-link.OutboxFloor)}
+		if link.InboxFloor > 0 || len(link.answers) > 0 {
+			*t.inboxes.findOrAddEnd(link.Peer, inbox{}) = inbox{floor: link.InboxFloor, answers: link.answers}
+		}
 	case linkStateSection:
 		peer := quorum.ShardID(fields.Count(maxPeerShard))
-		if getLinkEnd(&t.outboxes, peer).isStalled = fields.Bool(); fields.Bool() {
+		if t.findOrAddOutbox(peer).isStalled = fields.Bool(); fields.Bool() {
 			t.stopLink(peer)
 		}
-		received := getLinkEnd(&t.inboxes, peer)
+		received := t.inboxes.findOrAddEnd(peer, inbox{})
 		received.isMissingCredits, received.maxStampMs, received.floorStampMs = fields.Bool(), fields.Varint(), fields.Varint()
 		readProofs(fields, received.answers)
 	case transferSection:

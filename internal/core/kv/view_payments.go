@@ -131,6 +131,7 @@ func (s *Store) checkLoadedPayments() error {
 	if table := &s.idempotency; len(table.segments) != table.loadingCount || table.sweepCursor > len(table.segments) {
 		return fmt.Errorf("%w: the idempotency table has %d segments, expected %d", ErrCorrupt, len(table.segments), table.loadingCount)
 	}
+	s.transit.compactOutboxes()
 	if err := s.checkPayments(); err != nil {
 		return fmt.Errorf("%w: %w", ErrCorrupt, err)
 	}

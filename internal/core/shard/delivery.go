@@ -77,9 +77,10 @@ type outboundLink struct {
 
 type deliveries struct {
 	// list has the deliveries of all links, in the order of their start.
-	list  []*delivery
-	byID  map[deliveryID]*delivery
-	links []outboundLink
+	list []*delivery
+	byID map[deliveryID]*delivery
+	// links has the destination of every delivery in list.
+	links map[quorum.ShardID]*outboundLink
 	// stalledCount counts the deliveries on stalled links, as of the last tick.
 	stalledCount int
 	// snapshotNumber is the highest in the answers so far.
@@ -93,14 +94,14 @@ func (s *Shard) findOrStartDelivery(unsettled *kv.Transfer) *delivery {
 	if found := d.byID[id]; found != nil {
 		return found
 	}
-	if missing := int(id.destination) + 1 - len(d.links); missing > 0 {
-		d.links = append(d.links, make([]outboundLink, missing)...)
-	}
-	started, link := &delivery{Transfer: unsettled, deliveryID: id}, &d.links[id.destination]
-	d.list = append(d.list, started)
 	if d.byID == nil {
-		d.byID = map[deliveryID]*delivery{}
+		d.byID, d.links = map[deliveryID]*delivery{}, map[quorum.ShardID]*outboundLink{}
 	}
+	if d.links[id.destination] == nil {
+		d.links[id.destination] = &outboundLink{}
+	}
+	started, link := &delivery{Transfer: unsettled, deliveryID: id}, d.links[id.destination]
+	d.list = append(d.list, started)
 	if d.byID[id] = started; unsettled.Suspension != command.SuspensionNone {
 		started.state = deliverySuspended
 		return started
@@ -112,7 +113,7 @@ func (s *Shard) findOrStartDelivery(unsettled *kv.Transfer) *delivery {
 }
 
 func (d *deliveries) hasOpenDelivery(destination quorum.ShardID) bool {
-	return int(destination) < len(d.links) && d.links[destination].openCount > 0
+	return d.links[destination] != nil && d.links[destination].openCount > 0
 }
 
 func (s *Shard) isLinkStalled(destination quorum.ShardID) bool {
@@ -127,7 +128,7 @@ func (s *Shard) isLinkThrottled(store *kv.Store, destination quorum.ShardID) boo
 
 // sendCredit sends a queued delivery, unless a limit defers it to a later tick.
 func (s *Shard) sendCredit(queued *delivery) {
-	link := &s.deliveries.links[queued.Destination]
+	link := s.deliveries.links[queued.Destination]
 	store := s.machine.getStore()
 	floor, _ := store.GetOutbox(queued.Destination)
 	// Every link may have one credit in flight, so that dead destinations cannot starve the others.
@@ -166,7 +167,7 @@ func (s *Shard) CompleteCredit(result CreditResult) {
 	if sent == nil || sent.state != deliveryInFlight || !sent.IsDeliveredBy(result.Delivery) {
 		return
 	}
-	link, wasStalled := &s.deliveries.links[sent.destination], s.isLinkStalled(sent.destination) || s.machine.getStore().IsLinkStalled(sent.destination)
+	link, wasStalled := s.deliveries.links[sent.destination], s.isLinkStalled(sent.destination) || s.machine.getStore().IsLinkStalled(sent.destination)
 	switch link.inFlightCount--; {
 	case result.status == command.StatusOK || result.status == command.StatusRejected:
 		sent.state, sent.refusal = deliveryAnswered, result.reason
@@ -214,11 +215,9 @@ func (s *Shard) tickDeliveries(store *kv.Store) {
 		}
 		return isSettled
 	})
-	for destination := quorum.ShardID(0); len(d.list) < store.CountTransfers() && int(destination) < store.CountOutboxes(); destination++ {
-		for sequence, next := store.GetOutbox(destination); sequence < next; sequence++ {
-			if unsettled := store.FindTransfer(destination, sequence); unsettled != nil {
-				s.findOrStartDelivery(unsettled)
-			}
+	if len(d.list) < store.CountTransfers() {
+		for unsettled := range store.IterateTransfers {
+			s.findOrStartDelivery(unsettled)
 		}
 	}
 	var credited []*delivery
@@ -251,7 +250,7 @@ func (s *Shard) tickDeliveries(store *kv.Store) {
 		s.proposeSuspensions(store)
 	}
 	if len(d.list) == 0 {
-		d.list, d.byID = nil, nil // a Go map never shrinks
+		d.list, d.byID, d.links = nil, nil, nil // a Go map never shrinks
 	}
 }
 

@@ -44,7 +44,7 @@ func (s *Shard) proposeSuspensions(store *kv.Store) {
 			break
 		}
 		cause := tracked.dispute
-		if link := &s.deliveries.links[tracked.destination]; tracked.state == deliveryDisputed {
+		if link := s.deliveries.links[tracked.destination]; tracked.state == deliveryDisputed {
 			tracked.state = deliverySuspended
 		} else {
 			cause, stalled, link.stallIndex = command.SuspensionStalled, append(stalled, link), math.MaxUint64
