@@ -20,7 +20,7 @@ func init() {
 		},
 		{
 			name: "next_leader_ignores_transfers", file: "core/shard/delivery.go",
-			original: "len(d.list) < store.CountTransfers() && ", replacement: "false && ",
+			original: "len(d.list) < store.CountTransfers()", replacement: "false",
 			testPackage: "core/engine", testName: "TestNextLeaderDeliversWithoutDoublingCredit",
 		},
 		{
