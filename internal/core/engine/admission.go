@@ -95,7 +95,7 @@ func (e *Engine) hasPendingShare(target *hostedShard, kind command.Kind) bool {
 
 // checkIdentityTime compares the timestamp of a write's request ID, or the first send that a Resolve or a closing
 // names, with the cluster's time. Without agreement on the time, the horizon in the log decides alone
-// what is too old, and a refusal is not final, because this node's clock may be the wrong one.
+// what is too old, and a refusal is not final, because this node's clock may be the wrong one. Nor is one that a pending jump would lift.
 func (e *Engine) checkIdentityTime(kind command.Kind, body []byte, refusal *command.Result) bool {
 	if e.clusterMap == nil {
 		return true
@@ -114,7 +114,7 @@ func (e *Engine) checkIdentityTime(kind command.Kind, body []byte, refusal *comm
 	case -age > command.MaxRequestIDLead.Milliseconds():
 		message := fmt.Sprintf("%s is %d ms ahead of the cluster's time, and the limit is %v: check the client's clock", name, -age, command.MaxRequestIDLead)
 		*refusal = command.Result{Status: command.StatusInvalid, Refusal: command.RefusalClockSkew, Message: message}
-		if !e.clock.isAgreed {
+		if !e.clock.isAgreed || unixMs-e.getLatestTimeMs() <= command.MaxRequestIDLead.Milliseconds() {
 			refusal.Status = command.StatusUnavailable
 		}
 	default:

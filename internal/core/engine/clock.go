@@ -29,9 +29,10 @@ const (
 // clusterClock contains offsets that convert the monotonic time to Unix milliseconds.
 type clusterClock struct {
 	// offsetMs is the present median.
-	offsetMs          int64
-	isAgreed          bool
-	admission, expiry settledOffset
+	offsetMs int64
+	// isAgreed needs most peers. isAgreedForExpiry needs most of those that answer, so that dead nodes do not stop the expiry of shards that serve.
+	isAgreed, isAgreedForExpiry bool
+	admission, expiry           settledOffset
 	// peers has an element for each peer that has exchanged a frame.
 	peers map[quorum.NodeID]*peerClocks
 }
@@ -67,7 +68,7 @@ func (e *Engine) updateClock() {
 	for _, known := range e.peerList {
 		// An unreachable peer's last reading would outvote clocks that were corrected since.
 		if known.receivedAt != 0 && e.now.Monotonic-known.receivedAt <= maxClockReadingAge {
-			offsets = append(offsets, known.unixMs-known.receivedAt.Milliseconds())
+			offsets = append(offsets, e.getPeerClocks(known).unixOffsetMs)
 		}
 	}
 	if len(e.clock.peers) > len(e.peerList) {
@@ -81,10 +82,12 @@ func (e *Engine) updateClock() {
 		}
 	}
 	e.scratch.clocks = offsets
-	e.clock.offsetMs, e.clock.isAgreed = median, e.clusterMap != nil && agreeingCount >= 3 && 2*agreeingCount > len(e.peerList)+1
-	if e.clock.isAgreed {
-		retention := e.clusterMap.RequestRetention
+	e.clock.offsetMs, e.clock.isAgreedForExpiry = median, e.clusterMap != nil && agreeingCount >= 3 && 2*agreeingCount > len(offsets)
+	if e.clock.isAgreed = e.clock.isAgreedForExpiry && 2*agreeingCount > len(e.peerList)+1; e.clock.isAgreed {
 		e.clock.admission.update(median, e.now.Monotonic, 0, admissionSettleDelay)
+	}
+	if e.clock.isAgreedForExpiry {
+		retention := e.clusterMap.RequestRetention
 		e.clock.expiry.update(median, e.now.Monotonic, min(retention, maxInitialSettleDelay), retention)
 	}
 }
@@ -102,9 +105,14 @@ func (e *Engine) getClusterTimeMs() int64 {
 	}
 }
 
+// getLatestTimeMs returns the later of the present median and this node's own clock, however recently they have jumped.
+func (e *Engine) getLatestTimeMs() int64 {
+	return max(e.now.Monotonic.Milliseconds()+e.clock.offsetMs, e.now.UnixMs)
+}
+
 // expireOutcomes drops a led shard's outcomes that are older than the retention by both the present and the settled time.
 func (e *Engine) expireOutcomes(target *hostedShard) {
-	if e.clock.isAgreed && e.clock.expiry.isSet && target.IsLeader() {
+	if e.clock.isAgreedForExpiry && e.clock.expiry.isSet && target.IsLeader() {
 		nowMs := e.now.Monotonic.Milliseconds() + min(e.clock.offsetMs, e.clock.expiry.offsetMs)
 		target.ExpireOutcomes(nowMs - e.clusterMap.RequestRetention.Milliseconds())
 	}

@@ -39,13 +39,13 @@ func (e *Engine) CompleteCredit(result CreditResult) {
 	}
 }
 
-// GetIdempotencyRetention is unlimited while the clocks disagree. An expiry records for good up to which wall time
-// keys are forgotten: with a slow clock Resolve would cancel applied writes, and with a fast one none at all.
+// GetIdempotencyRetention is unlimited while the clocks disagree, or GetUnixMs ignores a jump forward. An expiry records for good up to
+// which wall time keys are forgotten: with a slow clock Resolve would cancel applied writes, and with a fast one none at all.
 func (h *replicaHost) GetIdempotencyRetention() time.Duration {
 	switch {
 	case h.clusterMap == nil:
 		return 0
-	case !h.clock.isAgreed:
+	case !h.clock.isAgreedForExpiry || h.clock.expiry.isSet && h.clock.offsetMs-h.clock.expiry.offsetMs > maxClockStepMs:
 		return math.MaxInt64
 	}
 	return h.clusterMap.GetIdempotencyRetention()
@@ -54,8 +54,10 @@ func (h *replicaHost) GetIdempotencyRetention() time.Duration {
 // GetUnixMs ignores a jump of all clocks for as long as request expiry does.
 func (h *replicaHost) GetUnixMs() int64 {
 	switch {
-	case !h.clock.isAgreed:
+	case !h.clock.isAgreedForExpiry:
 		return 0
+	case h.clock.expiry.isSet && h.clock.admission.isSet && !h.clock.isAgreed: // the remaining clocks may be a slow minority
+		return h.now.Monotonic.Milliseconds() + max(h.clock.expiry.offsetMs, h.clock.admission.offsetMs)
 	case h.clock.expiry.isSet:
 		return h.now.Monotonic.Milliseconds() + h.clock.expiry.offsetMs
 	}

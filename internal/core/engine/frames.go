@@ -122,10 +122,11 @@ func (e *Engine) acceptHeader(sender *peer, header *frameHeader) {
 		}
 		sender.bootID, sender.isUrgent, e.getPeerClocks(sender).sendAt = header.bootID, true, 0
 	}
+	e.acceptWallTime(sender, header)
 	if header.flags&clockReadingFlag != 0 {
 		e.acceptClockReading(sender, &header.clock)
 	}
-	sender.flags, sender.unixMs, sender.receivedAt = header.flags, header.unixMs, now
+	sender.flags, sender.receivedAt = header.flags, now
 	sender.probe.replyDueAt = 0
 	e.monitor.SetAnnouncements(sender.id, header.flags&shuttingDownFlag != 0, header.flags&limitedFlag != 0)
 	if header.flags&neededFlag != 0 {

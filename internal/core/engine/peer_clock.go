@@ -78,6 +78,8 @@ type peerClocks struct {
 	// ownPrevious is what the peer knows of this node's previous process.
 	ownPrevious processClock
 	sendAt      time.Duration
+	// unixOffsetMs converts this node's monotonic time to the peer's wall time.
+	unixOffsetMs int64
 }
 
 func (e *Engine) getPeerClocks(known *peer) *peerClocks {
@@ -89,6 +91,16 @@ func (e *Engine) getPeerClocks(known *peer) *peerClocks {
 		e.clock.peers[known.id] = clocks
 	}
 	return clocks
+}
+
+// acceptWallTime ignores a frame that has waited, as in a socket during a pause of this process, since it would set the
+// time back. Only a frame with a clock reading shows its age, so others count only from a process that sends none.
+func (e *Engine) acceptWallTime(sender *peer, header *frameHeader) {
+	clocks, now := e.getPeerClocks(sender), e.now.Monotonic
+	if clocks.current.bootID != sender.bootID ||
+		header.flags&clockReadingFlag != 0 && clocks.current.getMinimum(now).value-header.clock.monotonic <= maxClockReadingAge {
+		clocks.unixOffsetMs = header.unixMs - now.Milliseconds()
+	}
 }
 
 func (e *Engine) acceptClockReading(sender *peer, reading *clockReading) {

@@ -36,7 +36,6 @@ type peer struct {
 	// The rest comes from the peer's latest frame.
 	bootID     uint64
 	flags      frameFlags
-	unixMs     int64
 	receivedAt time.Duration
 	probe      probe
 	// hasWitnessed is true once the peer has returned the flush number that it stored for this node.

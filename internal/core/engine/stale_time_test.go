@@ -1,0 +1,74 @@
+package engine_test
+
+import (
+	"testing"
+	"time"
+
+	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/core/placement"
+	"bunting.example/wqkv/internal/core/quorum"
+)
+
+func TestFramesFromBeforePauseDoNotSetTimeBack(t *testing.T) {
+	c := startCluster(t)
+	var delayed []frame
+	c.crash(1)
+	c.intercept = func(sent frame) bool {
+		if sent.to == 1 {
+			delayed = append(delayed, sent)
+		}
+		return false
+	}
+	c.Advance(settleDelay)
+	c.crash(allNodes...)
+	c.Now += command.MaxRequestIDLead + time.Minute
+	c.nodes[1].crashed, c.inFlight = false, delayed
+	c.Advance(stepInterval)
+	if result := c.WaitForResult(c.Submit(1, c.BuildPut("new"))); result.Refusal == command.RefusalClockSkew {
+		t.Fatalf("a current request ID was refused: %s", result.Message)
+	}
+}
+
+// A suspended machine's monotonic clock stops, so to its node all clocks seem to jump.
+func TestRefusalDuringPendingClockJumpIsNotFinal(t *testing.T) {
+	c := startCluster(t)
+	c.setAllClockErrors(clockJump)
+	c.Advance(time.Second)
+	c.ExpectStatus(c.Submit(1, c.buildIncrementAhead(clockJump)), command.StatusUnavailable)
+	c.ExpectStatus(c.Submit(1, c.buildIncrementAhead(2*clockJump)), command.StatusInvalid)
+}
+
+func TestResolveCancelsNoAppliedWriteAfterClockCorrection(t *testing.T) {
+	const correction = time.Minute
+	c := startPaymentCluster(t)
+	c.Advance(2 * retention)
+	c.clusterMap.RequestRetention = 3 * idempotencyRetention
+	c.shiftClocks(correction)
+	c.Advance(15 * time.Second)
+	resolve := c.buildResolve("applied", c.getUnixMs()+correction.Milliseconds())
+	c.ExpectStatus(c.submitByKey(1, c.buildKeyedIncrement("applied")), command.StatusOK)
+	c.Advance(idempotencyRetention * 5 / 4)
+	if result := c.WaitForResult(c.submitByKey(1, resolve)); result.Reason == command.ReasonCanceled {
+		t.Fatal("Resolve answered canceled for a write that was applied")
+	}
+	c.waitForIdempotencyExpiry()
+	c.expectReason(c.submitByKey(1, resolve), command.StatusNotFound, command.ReasonExpired)
+}
+
+func TestOutcomesExpireWithHalfOfPeersDead(t *testing.T) {
+	c := startPaymentCluster(t)
+	extended := *c.clusterMap
+	extended.Version++
+	for id := quorum.NodeID(nodeCount + 1); id <= 2*nodeCount; id++ {
+		extended.Nodes = append(extended.Nodes, placement.Node{ID: id, Capacity: 1})
+	}
+	c.clusterMap = &extended
+	c.sendMap(allNodes...)
+	resolve := c.buildResolve("applied", c.getUnixMs())
+	c.ExpectStatus(c.submitByKey(1, c.buildKeyedIncrement("applied")), command.StatusOK)
+	c.waitForIdempotencyExpiry()
+	if count := c.getStatus(1).Store.OutcomeCount; count != 0 {
+		t.Fatalf("%d outcomes of request IDs remain, expected 0", count)
+	}
+	c.expectReason(c.submitByKey(1, resolve), command.StatusNotFound, command.ReasonExpired)
+}
