@@ -194,8 +194,10 @@ type NodeInfo struct {
 	BinaryVersion string `protobuf:"bytes,12,opt,name=binary_version,json=binaryVersion,proto3" json:"binary_version,omitempty"`
 	// The highest protocol version that the node supports and allows.
 	MaxProtocolVersion uint32 `protobuf:"varint,13,opt,name=max_protocol_version,json=maxProtocolVersion,proto3" json:"max_protocol_version,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The node's wall clock. Nodes up to commit 6a4e5e2 omit it.
+	UnixMs        int64 `protobuf:"varint,14,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeInfo) Reset() {
@@ -315,6 +317,13 @@ func (x *NodeInfo) GetBinaryVersion() string {
 func (x *NodeInfo) GetMaxProtocolVersion() uint32 {
 	if x != nil {
 		return x.MaxProtocolVersion
+	}
+	return 0
+}
+
+func (x *NodeInfo) GetUnixMs() int64 {
+	if x != nil {
+		return x.UnixMs
 	}
 	return 0
 }
@@ -539,7 +548,11 @@ type ShardStatus struct {
 	// The shard refuses clients until a restore finishes, so serving is false.
 	Restoring bool `protobuf:"varint,22,opt,name=restoring,proto3" json:"restoring,omitempty"`
 	// Absent if every figure is zero.
-	Payments      *PaymentStatus `protobuf:"bytes,23,opt,name=payments,proto3" json:"payments,omitempty"`
+	Payments *PaymentStatus `protobuf:"bytes,23,opt,name=payments,proto3" json:"payments,omitempty"`
+	// The position of the log's last entry. Nodes up to commit 6a4e5e2 omit these and halted.
+	LastTerm      uint64 `protobuf:"varint,24,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
+	LastIndex     uint64 `protobuf:"varint,25,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	Halted        bool   `protobuf:"varint,26,opt,name=halted,proto3" json:"halted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -733,6 +746,27 @@ func (x *ShardStatus) GetPayments() *PaymentStatus {
 		return x.Payments
 	}
 	return nil
+}
+
+func (x *ShardStatus) GetLastTerm() uint64 {
+	if x != nil {
+		return x.LastTerm
+	}
+	return 0
+}
+
+func (x *ShardStatus) GetLastIndex() uint64 {
+	if x != nil {
+		return x.LastIndex
+	}
+	return 0
+}
+
+func (x *ShardStatus) GetHalted() bool {
+	if x != nil {
+		return x.Halted
+	}
+	return false
 }
 
 type PeerHealth struct {
@@ -2955,7 +2989,7 @@ const file_wqkv_v1_admin_proto_rawDesc = "" +
 	"\x15idempotency_retention\x18\b \x01(\v2\x19.google.protobuf.DurationR\x14idempotencyRetention\x12\x1f\n" +
 	"\vfor_restore\x18\t \x01(\bR\n" +
 	"forRestore\"\x14\n" +
-	"\x12GetNodeInfoRequest\"\x9d\x03\n" +
+	"\x12GetNodeInfoRequest\"\xb6\x03\n" +
 	"\bNodeInfo\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04zone\x18\x02 \x01(\tR\x04zone\x12\x18\n" +
@@ -2973,7 +3007,8 @@ const file_wqkv_v1_admin_proto_rawDesc = "" +
 	" \x01(\rR\n" +
 	"shardCount\x12%\n" +
 	"\x0ebinary_version\x18\f \x01(\tR\rbinaryVersion\x120\n" +
-	"\x14max_protocol_version\x18\r \x01(\rR\x12maxProtocolVersion\"a\n" +
+	"\x14max_protocol_version\x18\r \x01(\rR\x12maxProtocolVersion\x12\x17\n" +
+	"\aunix_ms\x18\x0e \x01(\x03R\x06unixMs\"a\n" +
 	"\vInitRequest\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\x124\n" +
 	"\bsettings\x18\x02 \x01(\v2\x18.wqkv.v1.ClusterSettingsR\bsettings\"\xbb\x02\n" +
@@ -2990,7 +3025,7 @@ const file_wqkv_v1_admin_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"2\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
-	"\x05votes\x18\x02 \x01(\rR\x05votes\"\x94\x06\n" +
+	"\x05votes\x18\x02 \x01(\rR\x05votes\"\xe8\x06\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +
@@ -3019,7 +3054,11 @@ const file_wqkv_v1_admin_proto_rawDesc = "" +
 	"reportedBy\x12)\n" +
 	"\x10intended_members\x18\x15 \x03(\tR\x0fintendedMembers\x12\x1c\n" +
 	"\trestoring\x18\x16 \x01(\bR\trestoring\x122\n" +
-	"\bpayments\x18\x17 \x01(\v2\x16.wqkv.v1.PaymentStatusR\bpayments\"\xff\x01\n" +
+	"\bpayments\x18\x17 \x01(\v2\x16.wqkv.v1.PaymentStatusR\bpayments\x12\x1b\n" +
+	"\tlast_term\x18\x18 \x01(\x04R\blastTerm\x12\x1d\n" +
+	"\n" +
+	"last_index\x18\x19 \x01(\x04R\tlastIndex\x12\x16\n" +
+	"\x06halted\x18\x1a \x01(\bR\x06halted\"\xff\x01\n" +
 	"\n" +
 	"PeerHealth\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x16\n" +

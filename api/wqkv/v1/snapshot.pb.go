@@ -31,7 +31,9 @@ type ReadShardRequest struct {
 	// With snapshot_number 0: send what this replica has applied, without asking a quorum whether that is current.
 	Salvage bool `protobuf:"varint,4,opt,name=salvage,proto3" json:"salvage,omitempty"`
 	// Send the age of each outcome, as a backup of format version 3 stores it.
-	OutcomeAges   bool `protobuf:"varint,5,opt,name=outcome_ages,json=outcomeAges,proto3" json:"outcome_ages,omitempty"`
+	OutcomeAges bool `protobuf:"varint,5,opt,name=outcome_ages,json=outcomeAges,proto3" json:"outcome_ages,omitempty"`
+	// With salvage: add the effect of the log's entries through this index, committed or not. The replica stays unchanged.
+	SalvageIndex  uint64 `protobuf:"varint,6,opt,name=salvage_index,json=salvageIndex,proto3" json:"salvage_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -99,6 +101,13 @@ func (x *ReadShardRequest) GetOutcomeAges() bool {
 		return x.OutcomeAges
 	}
 	return false
+}
+
+func (x *ReadShardRequest) GetSalvageIndex() uint64 {
+	if x != nil {
+		return x.SalvageIndex
+	}
+	return 0
 }
 
 // Every stream has at least one part. It is complete only if it ends without an error.
@@ -307,13 +316,14 @@ var File_wqkv_v1_snapshot_proto protoreflect.FileDescriptor
 
 const file_wqkv_v1_snapshot_proto_rawDesc = "" +
 	"\n" +
-	"\x16wqkv/v1/snapshot.proto\x12\awqkv.v1\x1a\x10wqkv/v1/kv.proto\"\xa6\x01\n" +
+	"\x16wqkv/v1/snapshot.proto\x12\awqkv.v1\x1a\x10wqkv/v1/kv.proto\"\xcb\x01\n" +
 	"\x10ReadShardRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12'\n" +
 	"\x0fsnapshot_number\x18\x02 \x01(\x04R\x0esnapshotNumber\x12\x16\n" +
 	"\x06prefix\x18\x03 \x01(\tR\x06prefix\x12\x18\n" +
 	"\asalvage\x18\x04 \x01(\bR\asalvage\x12!\n" +
-	"\foutcome_ages\x18\x05 \x01(\bR\voutcomeAges\"\xdd\x03\n" +
+	"\foutcome_ages\x18\x05 \x01(\bR\voutcomeAges\x12#\n" +
+	"\rsalvage_index\x18\x06 \x01(\x04R\fsalvageIndex\"\xdd\x03\n" +
 	"\tShardPart\x12#\n" +
 	"\rapplied_index\x18\x01 \x01(\x04R\fappliedIndex\x12(\n" +
 	"\aentries\x18\x02 \x03(\v2\x0e.wqkv.v1.EntryR\aentries\x12\x1f\n" +

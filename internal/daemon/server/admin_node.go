@@ -6,6 +6,7 @@ import (
 	"maps"
 	"runtime"
 	"slices"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -24,7 +25,7 @@ func (s *server) buildNodeInfo(clusterMap *placement.Map) *wqkvv1.NodeInfo {
 	info := &wqkvv1.NodeInfo{
 		Name: s.config.Name, Zone: s.config.Zone, Machine: s.config.Machine, Capacity: uint32(s.config.Capacity),
 		BootId: s.node.BootID(), ClusterName: s.config.ClusterName, CpuCount: uint32(runtime.NumCPU()),
-		BinaryVersion: s.config.BinaryVersion, MaxProtocolVersion: uint32(s.getMaxVersion()),
+		BinaryVersion: s.config.BinaryVersion, MaxProtocolVersion: uint32(s.getMaxVersion()), UnixMs: time.Now().UnixMilli(),
 	}
 	if clusterMap != nil {
 		info.Initialized, info.ClusterId = true, clusterMap.ClusterID

@@ -62,6 +62,7 @@ func (s *server) convertShardStatus(status engine.ShardStatus) *wqkvv1.ShardStat
 		ReadThreshold: uint32(status.Table.ReadThreshold), WriteThreshold: uint32(status.Table.WriteThreshold),
 		Reason: status.Reason, Manual: status.Manual, Changing: status.Changing, Serving: status.Serving && !status.Store.IsRestoring,
 		Term: status.Term, CommitIndex: status.CommitIndex, AppliedIndex: status.AppliedIndex,
+		LastTerm: status.Last.Term, LastIndex: status.Last.Index, Halted: status.HaltReason != "",
 		KeyCount: uint64(status.Store.KeyCount), Recovering: status.Recovering, LostState: status.LostState,
 		Members: s.convertMembers(status.Table), PreviousMembers: s.convertMembers(status.PreviousTable),
 		Restoring: status.Store.IsRestoring, PreviousWriteThreshold: uint32(status.PreviousTable.WriteThreshold),

@@ -39,7 +39,7 @@ func (s *server) streamShard(ctx context.Context, request *wqkvv1.ReadShardReque
 	case request.SnapshotNumber != 0:
 		index, view, err = s.node.OpenSavepoint(ctx, shard, request.SnapshotNumber)
 	case request.Salvage && isComplete:
-		index, view, err = s.node.OpenView(ctx, shard)
+		index, view, err = s.node.OpenSalvageView(ctx, shard, request.SalvageIndex)
 	default:
 		index, view, err = s.openCurrentView(ctx, shard)
 	}

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 	"sync/atomic"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -34,7 +33,8 @@ func Create(ctx context.Context, source *Source, directory string, progress bulk
 		return nil, err
 	}
 	defer output.releaseClaim()
-	clusterMap := source.Router.GetMap()
+	clusterMap := source.getMap()
+	source.ClockOffset = MeasureClockOffset(ctx, clusterMap, source.BuildClient)
 	manifest := &Manifest{ClusterName: clusterMap.ClusterName, Shards: make([]ShardFile, clusterMap.CountDataShards())}
 	manifest.IdempotencyRetention = clusterMap.GetIdempotencyRetention()
 	defer func() {
@@ -50,9 +50,11 @@ func Create(ctx context.Context, source *Source, directory string, progress bulk
 	shards := make([]shardContent, len(manifest.Shards))
 	var consistency Consistency
 	for snapshotCount := 0; snapshotCount == 0 || errors.Is(err, errSnapshotLost) && snapshotCount < maxSnapshotCount; snapshotCount++ {
-		manifest.StartedAt = time.Now().UTC()
+		manifest.StartedAt = source.GetTime().UTC()
 		err = source.withSnapshot(ctx, func(taken *snapshot) error {
-			consistency = taken.getConsistency()
+			if consistency = taken.getConsistency(); taken != nil {
+				taken.isReplaceable = snapshotCount+1 < maxSnapshotCount
+			}
 			return source.downloadShards(ctx, taken, output, manifest.Shards, shards, progress)
 		})
 	}
@@ -64,11 +66,11 @@ func Create(ctx context.Context, source *Source, directory string, progress bulk
 		return nil, err
 	}
 	// Until the upgrade is final, the previous release must be able to restore the backup.
-	manifest.FormatVersion = getFormatVersion(source.Router.GetMap())
+	manifest.FormatVersion = getFormatVersion(source.getMap())
 	if manifest.Unmatched != nil { // a release that lacks the field must refuse the backup
 		manifest.FormatVersion = max(manifest.FormatVersion, int(protocol.Version3))
 	}
-	manifest.FinishedAt = time.Now().UTC()
+	manifest.FinishedAt = source.GetTime().UTC()
 	return manifest, output.commitManifest(manifest)
 }
 

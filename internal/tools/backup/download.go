@@ -28,25 +28,33 @@ const (
 	initialIdleTimeout = time.Second
 	// maxMissingCount is three answers from each keeper, by which time a follower has applied the savepoint.
 	maxMissingCount = 6
+	// keeperTimeout is how long a backup waits for a shard's keepers before it prefers a new snapshot.
+	keeperTimeout = 10 * time.Second
 )
 
 // errSnapshotLost reports that no node has a shard of the snapshot any longer.
-var errSnapshotLost = errors.New("the nodes that kept the snapshot have restarted or reached their memory or disk limit")
+var errSnapshotLost = errors.New("the nodes that kept the snapshot are down, have restarted or have reached their memory or disk limit")
 
 // Source is the cluster to back up or export.
 type Source struct {
 	bulk.Cluster
-	// BuildClient returns an HTTP client that only target answers, and its base URL.
-	BuildClient func(target identity.Target) (connect.HTTPClient, string)
+	BuildClient ClientBuilder
 	// MaxPause is how long one attempt at a snapshot may defer writes.
 	MaxPause time.Duration
 	// NoSnapshot reads each shard at its own time.
 	NoSnapshot bool
 
-	// salvageNodes is set by PrepareSalvage, and indexed by shard.
-	salvageNodes []*placement.Node
+	// salvage is set by PrepareSalvage.
+	salvage *Salvage
 	// failedNodes is the set of the nodes from which a read has failed.
 	failedNodes sync.Map
+}
+
+func (s *Source) getMap() *placement.Map {
+	if s.salvage != nil {
+		return s.salvage.clusterMap
+	}
+	return s.Router.GetMap()
 }
 
 // shardReader reads one shard of a snapshot, or its current state if snapshot is nil.
@@ -56,6 +64,8 @@ type shardReader struct {
 	index    int
 	// rowPrefix is nil for all that a restore needs, and otherwise selects the rows.
 	rowPrefix *string
+	// maxPartCount is the highest number of parts that one attempt has received.
+	maxPartCount int
 }
 
 // partVisitor may retain the part. Its error ends the read.
@@ -68,9 +78,9 @@ func (e outputError) Unwrap() error { return e.error }
 
 // readShard calls attempt until it succeeds. Each call must start anew, with one call of stream.
 func (r *shardReader) readShard(ctx context.Context, attempt func(stream func(partVisitor) error) error) error {
-	var deadline time.Time
+	var progressAt time.Time
 	for failureCount, missingCount := 0, 0; ctx.Err() == nil; failureCount++ {
-		startedAt := time.Now()
+		previousPartCount := r.maxPartCount
 		err := attempt(func(visit partVisitor) error {
 			node, err := r.selectNode(ctx, failureCount)
 			if err != nil {
@@ -88,16 +98,23 @@ func (r *shardReader) readShard(ctx context.Context, attempt func(stream func(pa
 			}
 			return nil
 		}
-		// An attempt that outlasts the timeout was cut off by a slow destination, such as a pager.
-		if failureCount == 0 || time.Since(startedAt) > 16*initialIdleTimeout+r.RetryTimeout {
-			deadline = time.Now().Add(r.RetryTimeout)
+		// An attempt that got further than all before it may have been cut off by a slow destination, such as a pager.
+		now := time.Now()
+		if failureCount == 0 || r.maxPartCount > previousPartCount {
+			progressAt = now
 		}
 		if missingCount++; connect.CodeOf(err) != connect.CodeNotFound {
 			missingCount = 0
 		}
-		if missingCount == maxMissingCount {
+		switch stallTime := now.Sub(progressAt); {
+		case isPermanent(err):
+			return fmt.Errorf("read shard %d: %w", r.index+1, err)
+		case missingCount == maxMissingCount || r.snapshot != nil && r.snapshot.isReplaceable && stallTime > min(keeperTimeout, r.RetryTimeout):
 			return fmt.Errorf("read shard %d: %w", r.index+1, errSnapshotLost)
-		} else if isPermanent(err) || time.Now().After(deadline) {
+		case stallTime > r.RetryTimeout:
+			if _, isFailure := errors.AsType[*connect.Error](err); isFailure && !connect.IsWireError(err) {
+				err = connect.NewError(connect.CodeUnavailable, err) // a broken stream has any code, even that of an unknown outcome
+			}
 			return fmt.Errorf("read shard %d: %w", r.index+1, err)
 		}
 		timeutil.Sleep(ctx, bulk.ComputeBackoff(failureCount)) // the loop condition checks ctx
@@ -107,8 +124,9 @@ func (r *shardReader) readShard(ctx context.Context, attempt func(stream func(pa
 
 // selectNode alternates between the keepers of a savepoint, and starts with one that has not failed for another shard.
 func (r *shardReader) selectNode(ctx context.Context, failureCount int) (*placement.Node, error) {
-	if r.salvageNodes != nil {
-		return r.salvageNodes[r.index+1], nil
+	if r.salvage != nil {
+		nodes := r.salvage.shards[r.index].nodes
+		return nodes[(r.index+failureCount)%len(nodes)], nil
 	} else if r.snapshot == nil {
 		location, err := r.Router.LocateShard(ctx, quorum.ShardID(r.index+1))
 		return location.Reader, err
@@ -117,7 +135,7 @@ func (r *shardReader) selectNode(ctx context.Context, failureCount int) (*placem
 	if _, hasFailed := r.failedNodes.Load(keepers[0]); keepers[1] != 0 && (hasFailed || failureCount > 0) {
 		keepers[0], keepers[1] = keepers[1], keepers[0]
 	}
-	if node := r.Router.GetMap().FindNode(keepers[0]); node != nil {
+	if node := r.getMap().FindNode(keepers[0]); node != nil {
 		return node, nil
 	}
 	return nil, fmt.Errorf("node %x is not in the cluster map", uint64(keepers[0]))
@@ -141,6 +159,7 @@ func (r *shardReader) streamParts(ctx context.Context, node *placement.Node, idl
 		if err := visit(stream.Msg()); err != nil {
 			return outputError{err}
 		}
+		r.maxPartCount = max(r.maxPartCount, partCount+1)
 		idleTimer.Reset(idleTimeout)
 	}
 	if err := stream.Err(); err != nil {
@@ -152,15 +171,17 @@ func (r *shardReader) streamParts(ctx context.Context, node *placement.Node, idl
 }
 
 func (r *shardReader) openStream(ctx context.Context, node *placement.Node) (*connect.ServerStreamForClient[wqkvv1.ShardPart], error) {
-	request, procedure := &wqkvv1.ReadShardRequest{Shard: uint32(r.index + 1), Salvage: r.salvageNodes != nil}, wqkvv1connect.SnapshotsReadShardProcedure
-	request.OutcomeAges = r.Router.GetMap().Supports(protocol.Version3)
+	request, procedure := &wqkvv1.ReadShardRequest{Shard: uint32(r.index + 1)}, wqkvv1connect.SnapshotsReadShardProcedure
+	request.OutcomeAges = r.getMap().Supports(protocol.Version3)
 	if r.snapshot != nil {
 		request.SnapshotNumber = r.snapshot.number
+	} else if r.salvage != nil {
+		request.Salvage, request.SalvageIndex = true, r.salvage.shards[r.index].index
 	}
 	if r.rowPrefix != nil {
 		request.Prefix, procedure = *r.rowPrefix, wqkvv1connect.SnapshotsReadShardRowsProcedure
 	}
-	httpClient, baseURL := r.BuildClient(identity.NewTarget(r.Router.GetMap(), node))
+	httpClient, baseURL := r.BuildClient(identity.NewTarget(r.getMap(), node))
 	return connect.NewClient[wqkvv1.ReadShardRequest, wqkvv1.ShardPart](httpClient, baseURL+procedure).CallServerStream(ctx, connect.NewRequest(request))
 }
 

@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"bunting.example/wqkv/internal/base/timeutil"
@@ -11,12 +12,8 @@ import (
 	"bunting.example/wqkv/internal/tools/bulk"
 )
 
-const (
-	// maxBackupLead is how far the clock of the backup's machine may be ahead of this one's.
-	maxBackupLead = time.Minute
-	// maxHorizonWait covers the request IDs that a cluster with correct clocks admits.
-	maxHorizonWait = command.MaxRequestIDLead + maxBackupLead
-)
+// maxHorizonWait covers the request IDs that a cluster with correct clocks admits.
+const maxHorizonWait = command.MaxRequestIDLead + time.Minute
 
 // computeVersionFloor returns a version above any that the old cluster, or an earlier restore,
 // has issued by now. It assumes that a shard averages under one log entry per microsecond, so
@@ -33,18 +30,17 @@ func computeVersionFloor(manifest *Manifest, now time.Time) uint64 {
 // FindRequestHorizon returns the time, after every request ID in the backup, that a restore waits for.
 // Fencing at a future time instead would refuse the writes of clients with correct clocks.
 func (b *Backup) FindRequestHorizon(options RestoreOptions) (time.Time, error) {
-	if lead := time.Until(b.Manifest.FinishedAt); lead > maxBackupLead {
-		return time.Time{}, fmt.Errorf("the backup finished %v in the future; check this machine's clock", lead.Round(time.Second))
-	}
+	now := time.Now().Add(options.ClockOffset)
 	var horizonMs int64
 	for _, shard := range b.Manifest.Shards {
 		horizonMs = max(horizonMs, shard.RequestHorizonMs)
 	}
 	switch horizon := time.UnixMilli(horizonMs); {
-	case time.Until(horizon) <= maxHorizonWait:
+	case horizon.Sub(now) <= maxHorizonWait:
 		return horizon, nil
 	case options.IgnoresFutureRequestIDs:
-		return b.Manifest.FinishedAt.Add(maxHorizonWait), nil
+		// Up to commit 6a4e5e2, a backup has the time of the machine that made it.
+		return slices.MinFunc([]time.Time{b.Manifest.FinishedAt, now}, time.Time.Compare).Add(maxHorizonWait), nil
 	default:
 		return horizon, fmt.Errorf("the backup is intact, but has request IDs dated up to %s, which a client with a wrong clock has sent. "+
 			"The new cluster would apply such a write again if it were resent at its date. "+
@@ -52,19 +48,20 @@ func (b *Backup) FindRequestHorizon(options RestoreOptions) (time.Time, error) {
 	}
 }
 
-func (b *Backup) waitForHorizon(ctx context.Context, horizon time.Time) error {
-	for total := time.Until(horizon); time.Now().Before(horizon); {
-		if !timeutil.Sleep(ctx, min(time.Until(horizon), time.Second)) {
+func (b *Backup) waitForHorizon(ctx context.Context, cluster bulk.Cluster, horizon time.Time) error {
+	deadline := horizon.Add(-cluster.ClockOffset)
+	for total := time.Until(deadline); time.Now().Before(deadline); {
+		if !timeutil.Sleep(ctx, min(time.Until(deadline), time.Second)) {
 			return context.Cause(ctx)
 		}
-		b.progress("waiting until "+horizon.Format(time.DateTime)+", the time of the newest request ID", 1-max(time.Until(horizon), 0).Seconds()/total.Seconds())
+		b.progress("waiting until "+horizon.Format(time.DateTime)+", the time of the newest request ID", 1-max(time.Until(deadline), 0).Seconds()/total.Seconds())
 	}
 	return nil
 }
 
 // fenceShards makes every data shard issue only new versions and refuse request IDs from before now.
 func (b *Backup) fenceShards(ctx context.Context, cluster bulk.Cluster) error {
-	now := time.Now()
+	now := cluster.GetTime()
 	// Nodes up to commit 6a4e5e2 accept a late Fence. With now from before this check, it expires no write of a finished restore.
 	if err := b.requirePhase(ctx, cluster, command.RestoreInspect, command.PhaseRestoring); err != nil {
 		return err
@@ -74,11 +71,11 @@ func (b *Backup) fenceShards(ctx context.Context, cluster bulk.Cluster) error {
 	return err
 }
 
-// checkClock sends a write without effect. The cluster refuses its request ID if this machine's
-// clock is far off, before that clock can set the horizon.
+// checkClock sends a write without effect. The cluster refuses its request ID if cluster.GetTime
+// is far off, as when no node reports its clock, before that time can set the horizon.
 func checkClock(ctx context.Context, cluster bulk.Cluster) error {
 	return cluster.RetryCall(ctx, func() error {
-		request := &command.Command{Kind: command.Delete, Key: []byte("clock check"), RequestID: command.NewRequestID()}
+		request := &command.Command{Kind: command.Delete, Key: []byte("clock check"), RequestID: cluster.NewRequestID()}
 		_, err := cluster.Router.DoOnShard(ctx, quorum.SystemShard, request)
 		return err
 	})

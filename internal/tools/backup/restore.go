@@ -45,10 +45,13 @@ type RestoreOptions struct {
 	IgnoresFutureRequestIDs bool
 	// AcceptsShorterRetention restores into a cluster that forgets idempotency keys earlier than the copied one.
 	AcceptsShorterRetention bool
+	// ClockOffset is the result of MeasureClockOffset.
+	ClockOffset time.Duration
 }
 
 // Restore writes the backup to a new cluster, or resumes an interrupted restore of it.
 func (b *Backup) Restore(ctx context.Context, cluster bulk.Cluster, options RestoreOptions) (summary bulk.WriteSummary, err error) {
+	cluster.ClockOffset = options.ClockOffset
 	horizon, err := b.FindRequestHorizon(options)
 	if err != nil {
 		return summary, err
@@ -133,7 +136,7 @@ func (b *Backup) claimCluster(ctx context.Context, cluster bulk.Cluster, options
 }
 
 func (b *Backup) loadShards(ctx context.Context, cluster bulk.Cluster, horizon time.Time, options RestoreOptions) (summary bulk.WriteSummary, err error) {
-	if err := b.waitForHorizon(ctx, horizon); err != nil {
+	if err := b.waitForHorizon(ctx, cluster, horizon); err != nil {
 		return summary, err
 	}
 	if err := b.fenceShards(ctx, cluster); err != nil {
@@ -170,7 +173,7 @@ func (b *Backup) buildStep(cluster bulk.Cluster, step command.RestoreStep) *comm
 		request.RetentionMs = retentionMs
 	}
 	// The old cluster may have applied any key that was sent until now, so Resolve must not cancel one.
-	request.HorizonMs = kv.ComputeIdempotencyHorizonMs(time.Now().UnixMilli(), retentionMs)
+	request.HorizonMs = kv.ComputeIdempotencyHorizonMs(cluster.GetTime().UnixMilli(), retentionMs)
 	for _, shard := range b.Manifest.Shards {
 		request.HorizonMs = max(request.HorizonMs, shard.IdempotencyHorizonMs)
 	}

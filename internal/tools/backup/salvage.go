@@ -12,47 +12,107 @@ import (
 	"bunting.example/wqkv/api/wqkv/v1/wqkvv1connect"
 	"bunting.example/wqkv/internal/core/placement"
 	"bunting.example/wqkv/internal/network/identity"
+	"bunting.example/wqkv/internal/network/transport"
 )
 
 const salvageStatusTimeout = 10 * time.Second
 
-// PrepareSalvage makes Create copy each shard from the replica that has applied the most, which needs no quorum.
-// A leader applies a write before it acknowledges it, so only a node that did not answer can have acknowledged more.
-func (s *Source) PrepareSalvage(ctx context.Context) (silentNames []string, err error) {
+// Salvage is the choice of a replica for each shard.
+type Salvage struct {
+	// SilentNames lists the nodes that did not answer.
+	SilentNames []string
+	clusterMap  *placement.Map
+	// shards[i] is data shard i+1.
+	shards []salvageChoice
+}
+
+// PrepareSalvage makes Create copy each shard from the replica that has the most, which needs no quorum.
+// Every host:port of addresses is asked for its map: the router's may be that of a removed node, or of one that cannot save a newer one.
+func (s *Source) PrepareSalvage(ctx context.Context, dialer transport.Dialer, addresses []string) (*Salvage, error) {
+	salvage := &Salvage{}
+	var reports []*wqkvv1.NodeStatus
+	for newest := s.Router.GetMap(); newest != salvage.clusterMap; addresses = nil {
+		salvage.clusterMap = newest
+		var fetch sync.WaitGroup
+		fetch.Go(func() { newest = fetchNewestMap(ctx, dialer, newest, addresses) })
+		reports = s.fetchReports(ctx, salvage.clusterMap)
+		fetch.Wait()
+		for index, report := range reports {
+			if node, version := &salvage.clusterMap.Nodes[index], report.GetInfo().GetMapVersion(); version > newest.Version {
+				if newest = fetchNewestMap(ctx, dialer, newest, []string{node.Address}); newest.Version < version {
+					return nil, fmt.Errorf("node %s has version %d of the cluster map, and did not return it; repeat the command", node.Name, version)
+				}
+			}
+		}
+	}
+	replicas := make([][]reportedReplica, len(salvage.clusterMap.Shards))
+	for index, report := range reports {
+		node := &salvage.clusterMap.Nodes[index]
+		if report == nil && node.State != placement.Removed {
+			salvage.SilentNames = append(salvage.SilentNames, node.Name)
+		}
+		for _, status := range report.GetShards() {
+			if int(status.Shard) < len(replicas) && !status.Halted {
+				replicas[status.Shard] = append(replicas[status.Shard], reportedReplica{status, node})
+			}
+		}
+	}
+	for shard := 1; shard < len(replicas); shard++ {
+		if len(replicas[shard]) == 0 {
+			return nil, fmt.Errorf("no node that answered has a replica of shard %d; the nodes %q did not answer", shard, salvage.SilentNames)
+		}
+		salvage.shards = append(salvage.shards, chooseReplica(replicas[shard]))
+	}
+	s.NoSnapshot, s.salvage = true, salvage
+	return salvage, nil
+}
+
+// ListIncompleteShards returns the shards whose copy in manifest may lack an acknowledged write.
+func (s *Salvage) ListIncompleteShards(manifest *Manifest) (shards []int) {
+	for index, choice := range s.shards {
+		if !choice.isComplete || manifest.Shards[index].AppliedIndex < choice.index {
+			shards = append(shards, index+1)
+		}
+	}
+	return shards
+}
+
+// fetchReports returns the status of each of clusterMap.Nodes, or nil if it is removed or silent.
+func (s *Source) fetchReports(ctx context.Context, clusterMap *placement.Map) []*wqkvv1.NodeStatus {
 	ctx, cancel := context.WithTimeout(ctx, salvageStatusTimeout)
 	defer cancel()
-	clusterMap := s.Router.GetMap()
-	reports := make([]*connect.Response[wqkvv1.NodeStatus], len(clusterMap.Nodes))
+	reports := make([]*wqkvv1.NodeStatus, len(clusterMap.Nodes))
 	var group sync.WaitGroup
 	for index := range clusterMap.Nodes {
 		if node := &clusterMap.Nodes[index]; node.State != placement.Removed {
 			admin := wqkvv1connect.NewAdminClient(s.BuildClient(identity.NewTarget(clusterMap, node)))
 			group.Go(func() {
-				reports[index], _ = admin.GetNodeStatus(ctx, connect.NewRequest(&wqkvv1.GetNodeStatusRequest{}))
+				if response, err := admin.GetNodeStatus(ctx, connect.NewRequest(&wqkvv1.GetNodeStatusRequest{})); err == nil {
+					reports[index] = response.Msg
+				}
 			})
 		}
 	}
 	group.Wait()
-	nodes, appliedIndexes := make([]*placement.Node, len(clusterMap.Shards)), make([]uint64, len(clusterMap.Shards))
-	for index, report := range reports {
-		node := &clusterMap.Nodes[index]
-		if report == nil {
-			if node.State != placement.Removed {
-				silentNames = append(silentNames, node.Name)
-			}
-			continue
-		}
-		for _, replica := range report.Msg.Shards {
-			if int(replica.Shard) < len(nodes) && replica.AppliedIndex > appliedIndexes[replica.Shard] {
-				nodes[replica.Shard], appliedIndexes[replica.Shard] = node, replica.AppliedIndex
-			}
+	return reports
+}
+
+// fetchNewestMap returns current unless one of addresses answers with a newer map.
+func fetchNewestMap(ctx context.Context, dialer transport.Dialer, current *placement.Map, addresses []string) *placement.Map {
+	ctx, cancel := context.WithTimeout(ctx, salvageStatusTimeout)
+	defer cancel()
+	fetched := make([]*placement.Map, len(addresses))
+	var group sync.WaitGroup
+	for index, address := range addresses {
+		group.Go(func() {
+			fetched[index], _ = identity.FetchMap(ctx, dialer, address, identity.ClusterID(current.ClusterID))
+		})
+	}
+	group.Wait()
+	for _, candidate := range fetched {
+		if candidate != nil && candidate.Version > current.Version {
+			current = candidate
 		}
 	}
-	for shard := 1; shard < len(nodes); shard++ {
-		if nodes[shard] == nil {
-			return nil, fmt.Errorf("no node that answered has a replica of shard %d; the nodes %q did not answer", shard, silentNames)
-		}
-	}
-	s.NoSnapshot, s.salvageNodes = true, nodes
-	return silentNames, nil
+	return current
 }

@@ -43,6 +43,8 @@ type snapshot struct {
 	leaseID, number uint64
 	consistency     Consistency
 	keepers         []command.Keepers
+	// isReplaceable means that the reader takes another snapshot after errSnapshotLost.
+	isReplaceable bool
 
 	mutex      sync.Mutex
 	isReleased []bool

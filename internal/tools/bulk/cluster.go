@@ -19,6 +19,16 @@ type Cluster struct {
 	Router *router.Router
 	// RetryTimeout is how long one request is retried while the cluster is overloaded or unavailable.
 	RetryTimeout time.Duration
+	// ClockOffset is how far the cluster's time is known to be ahead of this machine's clock.
+	ClockOffset time.Duration
+}
+
+// GetTime returns the cluster's time.
+func (c Cluster) GetTime() time.Time { return time.Now().Add(c.ClockOffset) }
+
+// NewRequestID returns an ID with the cluster's time.
+func (c Cluster) NewRequestID() command.RequestID {
+	return command.BuildRequestID(c.GetTime().UnixMilli(), rand.Uint64(), rand.Uint64())
 }
 
 // Progress reports the completed part of a phase, from 0 to 1. It may be called concurrently.

@@ -92,7 +92,7 @@ func (c Cluster) WriteRecords(ctx context.Context, options WriteOptions, produce
 			return context.Cause(w.ctx)
 		}
 		// The ID is created only now, so that request_retention does not limit the length of a run.
-		w.submitWrite(&pendingWrite{record: record, requestID: command.NewRequestID(), weight: weight})
+		w.submitWrite(&pendingWrite{record: record, requestID: w.cluster.NewRequestID(), weight: weight})
 		return nil
 	})
 	if err != nil {
@@ -142,7 +142,7 @@ func (w *writer) scheduleRetry(write *pendingWrite, status command.Status) bool 
 	time.AfterFunc(ComputeBackoff(write.failureCount), func() {
 		// An attempt with an unknown outcome keeps its ID, or it could be applied after the run has ended.
 		if status != command.StatusUnknown {
-			write.requestID = command.NewRequestID()
+			write.requestID = w.cluster.NewRequestID()
 		}
 		w.submitWrite(write)
 	})

@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"bunting.example/wqkv/internal/network/transport"
 	"bunting.example/wqkv/internal/tools/backup"
 	"bunting.example/wqkv/internal/tools/bulk"
 )
@@ -25,10 +26,12 @@ type backupResult struct {
 	*backup.Totals
 	Unmatched *backup.Unmatched `json:"unmatched,omitempty"`
 	InDoubt   []doubtedTransfer `json:"in_doubt,omitempty"`
+	// IncompleteShards may lack acknowledged writes.
+	IncompleteShards []int `json:"incomplete_shards,omitempty"`
 }
 
-func printBackupResult(command *cobra.Command, status string, manifest *backup.Manifest) error {
-	result := backupResult{status, manifest.Checksum, manifest.CountKeys(), manifest.StartedAt, manifest.FinishedAt, cmp.Or(manifest.Consistency, backup.ConsistencyNone), manifest.Totals, manifest.Unmatched, nil}
+func printBackupResult(command *cobra.Command, status string, manifest *backup.Manifest, incompleteShards ...int) error {
+	result := backupResult{status, manifest.Checksum, manifest.CountKeys(), manifest.StartedAt, manifest.FinishedAt, cmp.Or(manifest.Consistency, backup.ConsistencyNone), manifest.Totals, manifest.Unmatched, nil, incompleteShards}
 	for _, doubted := range manifest.InDoubt {
 		result.InDoubt = append(result.InDoubt, doubtedTransfer{doubted.From, doubted.To, doubted.Amount})
 	}
@@ -65,12 +68,16 @@ before it started, with the idempotency keys, the holds and the transfers in fli
 		progress := newPhaseProgress(command)
 		defer progress.endLine()
 		return flags.runOnSource(command, func(source *backup.Source) error {
+			var salvage *backup.Salvage
 			if *isSalvage {
-				silentNames, err := source.PrepareSalvage(command.Context())
+				addresses, err := flags.parseNodeAddresses(flags.endpoints)
+				if err == nil {
+					salvage, err = source.PrepareSalvage(command.Context(), transport.Dialer{TLS: flags.tlsConfig}, addresses)
+				}
 				if err != nil {
 					return err
-				} else if len(silentNames) > 0 {
-					command.PrintErrf("note: the nodes %q did not answer; the backup may lack the last writes that they acknowledged\n", silentNames)
+				} else if len(salvage.SilentNames) > 0 {
+					command.PrintErrf("note: the nodes %q did not answer\n", salvage.SilentNames)
 				}
 			}
 			manifest, err := backup.Create(command.Context(), source, arguments[0], progress.reportProgress)
@@ -78,10 +85,18 @@ before it started, with the idempotency keys, the holds and the transfers in fli
 				return fmt.Errorf("no backup was made: %w", err)
 			}
 			progress.endLine()
+			var incompleteShards []int
+			if salvage != nil {
+				incompleteShards = salvage.ListIncompleteShards(manifest)
+			}
+			if len(incompleteShards) > 0 {
+				command.PrintErrf("warning: the backup may lack acknowledged writes of %d shards, such as shard %d, "+
+					"because too many of their replicas are silent, empty, copied or restarted; --json lists them\n", len(incompleteShards), incompleteShards[0])
+			}
 			if manifest.Unmatched == nil {
 				noteConsistency(command, manifest.Consistency)
-				return printBackupResult(command, "created", manifest)
-			} else if err := printBackupResult(command, "created", manifest); err != nil {
+				return printBackupResult(command, "created", manifest, incompleteShards...)
+			} else if err := printBackupResult(command, "created", manifest, incompleteShards...); err != nil {
 				return err
 			} else if !source.NoSnapshot {
 				return rejectionError{fmt.Errorf("%v. The shards of the cluster itself disagree; see `wqkv status`. %s", manifest.Unmatched, unmatchedRemedy)}
@@ -131,24 +146,24 @@ Idempotency keys and holds carry over, and the transfers in flight are finished.
 			command.PrintErrln("warning:", unmatched)
 		}
 		options.MaxInFlight = int(flags.maxInFlight)
-		horizon, err := verified.FindRequestHorizon(options)
-		if err != nil {
-			return err
-		}
-		status := "verified"
-		if progress.endLine(); *isDryRun && time.Now().Before(horizon) {
-			command.PrintErrf("note: a restore waits until %s, the time of the newest request ID\n", horizon.Format(time.DateTime))
-		}
-		if verified.HasUnknownRetention() {
+		if progress.endLine(); verified.HasUnknownRetention() {
 			command.PrintErrln("note: this backup does not record its cluster's --idempotency-retention; the new cluster's must be at least as long")
 		}
-		if !*isDryRun {
-			status = "restored"
-			err = flags.runOnCluster(command.Context(), func(cluster bulk.Cluster) error {
-				_, err := verified.Restore(command.Context(), cluster, options)
+		if *isDryRun {
+			horizon, err := verified.FindRequestHorizon(options)
+			if err != nil {
 				return err
-			})
+			} else if time.Now().Before(horizon) {
+				command.PrintErrf("note: a restore waits until %s, the time of the newest request ID\n", horizon.Format(time.DateTime))
+			}
+			return printBackupResult(command, "verified", verified.Manifest)
 		}
+		status := "restored"
+		err = flags.runOnCluster(command.Context(), func(cluster bulk.Cluster) error {
+			options.ClockOffset = backup.MeasureClockOffset(command.Context(), cluster.Router.GetMap(), flags.buildHTTPClient)
+			_, err := verified.Restore(command.Context(), cluster, options)
+			return err
+		})
 		if errors.Is(err, backup.ErrAlreadyRestored) {
 			status = "already_restored"
 		} else if err != nil {

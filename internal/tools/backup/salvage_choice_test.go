@@ -1,0 +1,54 @@
+package backup
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
+	"bunting.example/wqkv/internal/core/placement"
+)
+
+func TestSalvageChoosesReplicaWithEveryAcknowledgedWrite(t *testing.T) {
+	type state struct {
+		term, last, applied  uint64
+		isRecovering, isLost bool
+	}
+	follower, restarted, copied := state{term: 2, last: 9, applied: 7}, state{2, 9, 7, true, false}, state{2, 9, 7, true, true}
+	legacy := state{applied: 7}
+	for name, test := range map[string]struct {
+		replicas []state // n1 first; the others are absent
+		expected string
+	}{
+		"all current":            {[]state{{term: 2, last: 10, applied: 9}, follower, follower, follower, follower}, "n1 9 true"},
+		"leader absent":          {[]state{follower, follower, {term: 2, last: 8, applied: 8}}, "n1n2 9 true"},
+		"deposed leader":         {[]state{{term: 1, last: 20, applied: 7}, follower, follower}, "n2n3 9 true"},
+		"write quorum absent":    {[]state{follower, follower}, "n1n2 9 false"},
+		"all restarted":          {[]state{restarted, restarted, restarted, restarted, restarted}, "n1n2n3n4n5 9 true"},
+		"restarted beside gaps":  {[]state{follower, follower, restarted}, "n1n2n3 9 false"},
+		"write quorum copied":    {[]state{follower, follower, copied, copied, copied}, "n1n2n3n4n5 9 false"},
+		"old nodes":              {[]state{legacy, {applied: 9}, legacy, legacy, legacy}, "n2 9 true"},
+		"old nodes, one absent":  {[]state{legacy, legacy, legacy, {applied: 8}}, "n4 8 false"},
+		"old node has restarted": {[]state{follower, follower, follower, follower, {applied: 8, isRecovering: true}}, "n5 8 false"},
+	} {
+		var members []*wqkvv1.Member
+		for index := range 5 {
+			members = append(members, &wqkvv1.Member{Node: fmt.Sprint("n", index+1), Votes: 1})
+		}
+		var replicas []reportedReplica
+		for index, replica := range test.replicas {
+			replicas = append(replicas, reportedReplica{&wqkvv1.ShardStatus{
+				Members: members, ReadThreshold: 3, WriteThreshold: 3, Recovering: replica.isRecovering, LostState: replica.isLost,
+				LastTerm: replica.term, LastIndex: replica.last, AppliedIndex: replica.applied,
+			}, &placement.Node{Name: members[index].Node}})
+		}
+		var names strings.Builder
+		choice := chooseReplica(replicas)
+		for _, node := range choice.nodes {
+			names.WriteString(node.Name)
+		}
+		if actual := fmt.Sprintf("%s %d %t", &names, choice.index, choice.isComplete); actual != test.expected {
+			t.Errorf("%s: the nodes, index and completeness are %q, expected %q", name, actual, test.expected)
+		}
+	}
+}
