@@ -59,8 +59,8 @@ func (c *Client) writeAsync(request preparedWrite, callback func(WriteResult, er
 		callback(WriteResult{}, request.err)
 		return
 	}
-	id, resolvableID := request.GetRequestID(), request.GetResolvableID()
+	kind, id, resolvableID := request.Kind, request.GetRequestID(), request.GetResolvableID()
 	c.router.Submit(c.router.FindShard(request.Key), &request.Command, time.Time{}, func(result *command.Result) {
-		callback(buildWriteResult(result, id), checkResult(result, resolvableID))
+		callback(buildWriteResult(result, kind, id), checkResult(result, resolvableID))
 	})
 }

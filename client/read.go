@@ -17,7 +17,16 @@ type Entry struct {
 }
 
 func buildEntry(key string, result *command.Result) Entry {
-	return Entry{Key: key, Found: result.Status == command.StatusOK, Value: result.Value, Version: result.Version}
+	isFound := result.Status == command.StatusOK
+	return Entry{Key: key, Found: isFound, Value: normalizeValue(result.Value, isFound), Version: result.Version}
+}
+
+// normalizeValue never returns nil for a key that exists, so that Put accepts every value that was read.
+func normalizeValue(value []byte, isFound bool) []byte {
+	if value == nil && isFound {
+		return []byte{}
+	}
+	return value
 }
 
 // Get reads key. A missing key is not an error: check Found.

@@ -13,6 +13,7 @@ import (
 // to leave the key unchanged. It may run several times, on another goroutine,
 // and on a value that is never committed, so it must be quick and have no side
 // effects. It may modify value. It never runs after Update has returned.
+// A nil result that would erase a value is refused; an empty value is []byte{}.
 type UpdateFunc func(value []byte, found bool) ([]byte, error)
 
 // maxQueuedUpdates bounds the callers that wait on one key.

@@ -151,9 +151,11 @@ func (m *updateMerger) evaluateBatch(id RequestID) (value []byte, hasChange bool
 			next, call.err = call.update(bytes.Clone(value), found)
 			if call.err == nil && len(next) > MaxValueBytes {
 				call.err = &Error{Class: ErrInvalidArgument, Message: fmt.Sprintf("value has %d bytes; the limit is %d", len(next), MaxValueBytes)}
+			} else if call.err == nil && next == nil && len(value) > 0 {
+				call.err = &Error{Class: ErrInvalidArgument, Message: "the update function returned a nil value and no error; return []byte{} to erase the value"}
 			}
 			if call.err == nil {
-				call.entry, call.pendingID = Entry{Key: m.key, Found: true, Value: next}, id
+				call.entry, call.pendingID = Entry{Key: m.key, Found: true, Value: normalizeValue(next, true)}, id
 				value, found, hasChange = bytes.Clone(next), true, true
 			}
 		})

@@ -10,7 +10,8 @@ import (
 
 // PutRequest sets the value of a key.
 type PutRequest struct {
-	Key   string
+	Key string
+	// Value must not be nil unless Balance is set. An empty value is []byte{}.
 	Value []byte
 	// Balance, in place of Value, stores a decimal int64, as Add and Transfer need it.
 	Balance *int64
@@ -94,6 +95,8 @@ func (r *PutRequest) prepareWrite() preparedWrite {
 		write.noteError(errors.New("both Value and Balance are set; expected one of them"))
 	} else if r.Balance != nil {
 		write.Value = strconv.AppendInt(nil, *r.Balance, 10)
+	} else if r.Value == nil {
+		write.noteError(errors.New("both Value and Balance are nil; expected one of them, or []byte{} for an empty value"))
 	}
 	return write
 }
@@ -115,10 +118,12 @@ func (r *AddRequest) prepareWrite() preparedWrite {
 	return write
 }
 
-func buildWriteResult(result *command.Result, id command.RequestID) WriteResult {
+func buildWriteResult(result *command.Result, kind command.Kind, id command.RequestID) WriteResult {
+	reason := Reason(result.GetRejection())
+	hasValue := kind == command.Put && reason == ReasonVersionMismatch && result.Version != 0
 	return WriteResult{
-		Applied: result.Status == command.StatusOK, Reason: Reason(result.GetRejection()),
-		Version: result.Version, Value: result.Value, Balance: result.Balance, RequestID: RequestID(id),
+		Applied: result.Status == command.StatusOK, Reason: reason,
+		Version: result.Version, Value: normalizeValue(result.Value, hasValue), Balance: result.Balance, RequestID: RequestID(id),
 	}
 }
 
@@ -143,5 +148,5 @@ func (c *Client) write(ctx context.Context, request preparedWrite) (WriteResult,
 		return WriteResult{}, request.err
 	}
 	result, err := c.router.Do(ctx, &request.Command)
-	return buildWriteResult(&result, request.GetRequestID()), convertError(err)
+	return buildWriteResult(&result, request.Kind, request.GetRequestID()), convertError(err)
 }
