@@ -5,6 +5,7 @@ import (
 	"io"
 	"strings"
 
+	"al.essio.dev/pkg/shellescape"
 	"github.com/spf13/cobra"
 
 	"bunting.example/wqkv/internal/network/security"
@@ -63,7 +64,8 @@ on first use. Keep ca.key off the nodes. Running nodes load renewed files withou
 		return printResult(command, map[string][]jsonCredential{"credentials": credentials}, func(output io.Writer) {
 			fmt.Fprintln(output, "NAME\tROLE\tFLAGS")
 			for _, c := range credentials {
-				fmt.Fprintf(output, "%s\t%s\t--tls-ca %s --tls-cert %s --tls-key %s\n", c.Name, c.Role, escapeText(c.CA), escapeText(c.Certificate), escapeText(c.Key))
+				tlsFlags := shellescape.QuoteCommand([]string{"--tls-ca", c.CA, "--tls-cert", c.Certificate, "--tls-key", c.Key})
+				fmt.Fprintf(output, "%s\t%s\t%s\n", c.Name, c.Role, escapeMessage(tlsFlags))
 			}
 		})
 	}

@@ -3,7 +3,9 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"unicode/utf8"
 
+	"al.essio.dev/pkg/shellescape"
 	"github.com/spf13/cobra"
 
 	"bunting.example/wqkv/client"
@@ -11,16 +13,42 @@ import (
 
 // writeIdentity has one of its fields set.
 type writeIdentity struct {
-	RequestID      client.RequestID `json:"request_id,omitzero"`
-	IdempotencyKey string           `json:"idempotency_key,omitempty"`
+	RequestID      client.RequestID
+	IdempotencyKey string
 }
 
-func (i writeIdentity) formatFlag() string {
-	if i.IdempotencyKey != "" {
-		return fmt.Sprintf("--idempotency-key %q", i.IdempotencyKey)
-	}
-	return "--request-id " + i.RequestID.String()
+// jsonIdentity is a writeIdentity in JSON, whose strings cannot contain invalid UTF-8.
+type jsonIdentity struct {
+	RequestID            client.RequestID `json:"request_id,omitzero"`
+	IdempotencyKey       string           `json:"idempotency_key,omitempty"`
+	IdempotencyKeyBase64 []byte           `json:"idempotency_key_base64,omitempty"`
 }
+
+func (i writeIdentity) convertToJSON() jsonIdentity {
+	if !utf8.ValidString(i.IdempotencyKey) {
+		return jsonIdentity{IdempotencyKeyBase64: []byte(i.IdempotencyKey)}
+	}
+	return jsonIdentity{RequestID: i.RequestID, IdempotencyKey: i.IdempotencyKey}
+}
+
+// formatFlag returns text that a shell reads as this identity. It must end its line, so that no punctuation is copied with it.
+func (i writeIdentity) formatFlag() string {
+	switch {
+	case i.IdempotencyKey == "":
+		return "--request-id " + i.RequestID.String()
+	case !isPrintable(i.IdempotencyKey): // shells disagree on the escapes
+		return "the same idempotency key"
+	}
+	return "--idempotency-key=" + shellescape.Quote(i.IdempotencyKey)
+}
+
+// writeError carries the identity of a failed write to the JSON report.
+type writeError struct {
+	error
+	identity writeIdentity
+}
+
+func (e writeError) Unwrap() error { return e.error }
 
 // writeFlags are the flags of a command that writes, or that names a write.
 type writeFlags struct {
@@ -63,18 +91,21 @@ func (f *writeFlags) readIdentity(command *cobra.Command) (id writeIdentity, err
 	return id, err
 }
 
-// explainFailure adds to the error of a write how to settle it.
+// explainFailure adds to the error of a write its identity, and how to settle it.
 func (f *writeFlags) explainFailure(command *cobra.Command, id writeIdentity, err error) error {
-	advice := fmt.Sprintf("repeat the command with %s, or run `wqkv resolve` with it", id.formatFlag())
+	isGenerated := id.IdempotencyKey == "" && !command.Flags().Changed("request-id")
+	advice := "repeat the command with " + id.formatFlag()
 	if f.namesEarlierWrite {
 		advice = "repeat the command"
+	} else if isGenerated { // resolve compares no arguments, so for a reused identity it reports the other write
+		advice = "run `wqkv resolve` or " + advice
 	}
 	isRefusal := errors.Is(err, client.ErrUnavailable) || errors.Is(err, client.ErrResourceExhausted)
 	switch {
 	case errors.Is(err, client.ErrUnknown):
-		return fmt.Errorf("%w\nTo learn the outcome, %s", err, advice)
-	case isRefusal && (id.IdempotencyKey != "" || command.Flags().Changed("request-id")):
-		return fmt.Errorf("%w\nThis attempt had no effect; an earlier one may have been applied. To learn the outcome, %s", err, advice)
+		err = fmt.Errorf("%w\nTo learn the outcome, %s", err, advice)
+	case isRefusal && !isGenerated:
+		err = fmt.Errorf("%w\nThis attempt had no effect; an earlier one may have been applied. To learn the outcome, %s", err, advice)
 	}
-	return err
+	return writeError{err, id}
 }

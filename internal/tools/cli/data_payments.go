@@ -135,8 +135,8 @@ func printResolution(command *cobra.Command, result client.ResolveResult, id wri
 		Reason  client.Reason  `json:"reason,omitempty"`
 		Balance int64          `json:"balance"`
 		Version uint64         `json:"version"`
-		writeIdentity
-	}{result.Outcome, nil, result.Reason, result.Balance, result.Version, id}
+		jsonIdentity
+	}{result.Outcome, nil, result.Reason, result.Balance, result.Version, id.convertToJSON()}
 	if result.Outcome == client.OutcomeApplied || result.Reason != "" {
 		report.Applied = new(result.Outcome == client.OutcomeApplied)
 	}

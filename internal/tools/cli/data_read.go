@@ -3,6 +3,7 @@ package cli
 import (
 	"bufio"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 
@@ -104,7 +105,7 @@ func newScanCommand() *cobra.Command {
 			}
 			page, err := store.Scan(command.Context(), request)
 			if err != nil {
-				return err
+				return printer.printFailure(err, request.Cursor)
 			}
 			isLast := page.Cursor == "" || *limit > 0 && printer.entryCount+len(page.Entries) >= int(*limit)
 			if err := printer.printPage(page, isLast); err != nil {
@@ -153,4 +154,18 @@ func (p *scanPrinter) printPage(page client.ScanPage, isLast bool) error {
 		fmt.Fprintf(p.output, "],\"cursor\":%q}\n", page.Cursor) // a cursor is ASCII
 	}
 	return p.output.Flush()
+}
+
+// printFailure ends a started JSON object with the cursor of the page that failed and the fields of failure.
+func (p *scanPrinter) printFailure(failure error, cursor string) error {
+	if !p.isStarted {
+		return failure
+	}
+	report, exitCode := buildJSONError(failure)
+	encoded, err := json.Marshal(report)
+	if err != nil {
+		return err
+	}
+	fmt.Fprintf(p.output, "],\"cursor\":%q,%s\n", cursor, encoded[len("{"):])
+	return printedOutcomeError{errors.Join(failure, p.output.Flush()), exitCode}
 }

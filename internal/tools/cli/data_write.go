@@ -4,7 +4,9 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"os/signal"
 	"strconv"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -19,7 +21,7 @@ type jsonWriteResult struct {
 	FromBalance *int64        `json:"from_balance,omitempty"`
 	bulk.JSONValue
 	Version uint64 `json:"version"`
-	writeIdentity
+	jsonIdentity
 }
 
 // runWrite calls write and prints its result, in which addDetails sets the fields of one kind of write.
@@ -41,8 +43,9 @@ func (f *writeFlags) runWrite(
 	if err != nil {
 		return f.explainFailure(command, id, err)
 	}
-	report := jsonWriteResult{Applied: result.Applied, Reason: result.Reason, Version: result.Version, writeIdentity: id}
+	report := jsonWriteResult{Applied: result.Applied, Reason: result.Reason, Version: result.Version, jsonIdentity: id.convertToJSON()}
 	addDetails(result, &report)
+	signal.Ignore(syscall.SIGPIPE) // a closed pipe would end the process before it reports the identity
 	err = printResult(command, report, func(output io.Writer) {
 		fmt.Fprintf(output, "applied:\t%t\n", result.Applied)
 		if report.Balance != nil {
@@ -59,10 +62,15 @@ func (f *writeFlags) runWrite(
 			fmt.Fprintf(output, "request id:\t%s\n", id.RequestID) // capture and void need it
 		}
 	})
-	if err == nil && !result.Applied {
+	switch {
+	case err != nil:
+		// The caller lacks the result, as after a lost response, and must not repeat the write with a new identity.
+		message := fmt.Sprintf("the result (applied: %t) was not printed: %v", result.Applied, err)
+		return f.explainFailure(command, id, &client.Error{Class: client.ErrUnknown, Message: message})
+	case !result.Applied:
 		return rejectionError{fmt.Errorf("%s rejected: %s", command.Name(), result.Reason)}
 	}
-	return err
+	return nil
 }
 
 func addNoDetails(client.WriteResult, *jsonWriteResult) {}

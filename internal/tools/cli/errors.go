@@ -78,6 +78,25 @@ func classifyError(err error) (class string, exitCode int) {
 	return "failure", exitFailure
 }
 
+type jsonError struct {
+	Error   string `json:"error"`
+	Reason  string `json:"reason,omitempty"`
+	Message string `json:"message"`
+	jsonIdentity
+}
+
+func buildJSONError(err error) (report jsonError, exitCode int) {
+	report.Message = err.Error()
+	report.Error, exitCode = classifyError(err)
+	if clientError, isClientError := errors.AsType[*client.Error](err); isClientError {
+		report.Reason, report.RequestID = clientError.Reason, clientError.RequestID
+	}
+	if failedWrite, isWriteError := errors.AsType[writeError](err); isWriteError {
+		report.jsonIdentity = failedWrite.identity.convertToJSON()
+	}
+	return report, exitCode
+}
+
 // reportError prints err to stderr, and with --json also to stdout, and returns the exit code.
 func reportError(command *cobra.Command, err error) int {
 	for line := range strings.SplitSeq("wqkv: "+strings.TrimSpace(err.Error()), "\n") {
@@ -88,16 +107,7 @@ func reportError(command *cobra.Command, err error) int {
 	} else if printed, isPrinted := errors.AsType[printedOutcomeError](err); isPrinted {
 		return printed.exitCode
 	}
-	class, exitCode := classifyError(err)
-	report := struct {
-		Error     string           `json:"error"`
-		Reason    string           `json:"reason,omitempty"`
-		Message   string           `json:"message"`
-		RequestID client.RequestID `json:"request_id,omitzero"`
-	}{Error: class, Message: err.Error()}
-	if clientError, isClientError := errors.AsType[*client.Error](err); isClientError {
-		report.Reason, report.RequestID = clientError.Reason, clientError.RequestID
-	}
+	report, exitCode := buildJSONError(err)
 	if _, isUsageError := errors.AsType[usageError](err); isUsageError {
 		command.PrintErrf("Run '%s --help' for usage.\n", command.CommandPath())
 	}

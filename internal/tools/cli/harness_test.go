@@ -15,9 +15,9 @@ import (
 	"bunting.example/wqkv/internal/tools/devcluster/clustertest"
 )
 
-// TestMain lets the test binary stand in for wqkv as a node's executable.
+// TestMain lets the test binary stand in for wqkv, as a node's executable for example.
 func TestMain(m *testing.M) {
-	if len(os.Args) > 1 && os.Args[1] == "server" {
+	if len(os.Args) > 1 && !strings.HasPrefix(os.Args[1], "-") {
 		ctx, _ := signal.NotifyContext(context.Background(), syscall.SIGTERM)
 		os.Exit(Run(ctx, os.Args[1:], os.Stdin, os.Stdout, os.Stderr))
 	}

@@ -79,10 +79,14 @@ func convertField(field protoreflect.FieldDescriptor, value protoreflect.Value) 
 
 func isUnprintable(character rune) bool { return !strconv.IsPrint(character) }
 
+func isPrintable(text string) bool {
+	return utf8.ValidString(text) && !strings.ContainsFunc(text, isUnprintable)
+}
+
 // escapeText returns a key, value or label as it is if that is unambiguous and safe for
 // a terminal, and otherwise as a quoted Go string.
 func escapeText(text string) string {
-	if !utf8.ValidString(text) || strings.HasPrefix(text, `"`) || strings.ContainsFunc(text, isUnprintable) {
+	if !isPrintable(text) || strings.HasPrefix(text, `"`) {
 		return strconv.Quote(text)
 	}
 	return text
