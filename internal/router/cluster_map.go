@@ -57,7 +57,7 @@ func (r *Router) LoadMap(ctx context.Context) (*placement.Map, error) {
 	}
 	fetch := r.requestMapRefresh(0)
 	if fetch == nil {
-		return nil, &Error{Status: command.StatusUnavailable, Message: core.NoMapMessage}
+		return nil, &Error{Status: command.StatusUnavailable, Refusal: command.RefusalNotInitialized, Message: core.NoMapMessage}
 	}
 	select {
 	case <-fetch.done:

@@ -58,6 +58,10 @@ func ConvertRouterError(err error) *connect.Error {
 // errorDomain marks an error as the store's, as opposed to a library's or a proxy's with the same code.
 const errorDomain = "wqkv"
 
+func newInvalidError(format string, arguments ...any) *connect.Error {
+	return ConvertRouterError(&router.Error{Status: command.StatusInvalid, Message: fmt.Sprintf(format, arguments...)})
+}
+
 func newOverloadError(format string, arguments ...any) *connect.Error {
 	message := "overloaded: " + fmt.Sprintf(format, arguments...)
 	return ConvertRouterError(&router.Error{Status: command.StatusExhausted, Refusal: command.RefusalOverload, Message: message})

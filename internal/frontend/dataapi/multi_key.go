@@ -80,7 +80,7 @@ func defineMultiKeyMethod[Request, Response any, RequestPointer messagePointer[R
 
 func (s *Service) serveBatchGet(ctx context.Context, request *wqkvv1.BatchGetRequest, charge *responseCharge) (*wqkvv1.BatchGetResponse, *connect.Error) {
 	if count := len(request.Keys); count > router.MaxBatchKeys {
-		return nil, newError(connect.CodeInvalidArgument, "keys has %d entries; the limit is %d", count, router.MaxBatchKeys)
+		return nil, newInvalidError("keys has %d entries; the limit is %d", count, router.MaxBatchKeys)
 	}
 	results, err := s.config.Router.BatchGetWithin(ctx, request.Keys, router.BatchLimits{ReserveBytes: charge.reserveBytes, FirstRoundKeys: firstRoundKeys})
 	if errors.Is(err, router.ErrNotReserved) {

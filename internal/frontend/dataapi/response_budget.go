@@ -58,7 +58,7 @@ func (c *responseCharge) release() { c.budget.usedBytes.Add(-c.chargedBytes.Load
 // describeRefusal returns the error for a response whose reserveBytes has failed.
 func (c *responseCharge) describeRefusal() *connect.Error {
 	if c.valueBytes.Load() > maxBatchValueBytes {
-		return newError(connect.CodeInvalidArgument, "the values exceed the limit of %d bytes per response; request fewer keys", maxBatchValueBytes)
+		return newInvalidError("the values exceed the limit of %d bytes per response; request fewer keys", maxBatchValueBytes)
 	}
 	return newOverloadError("unsent responses have reached their limit of %d bytes", c.budget.limitBytes)
 }
