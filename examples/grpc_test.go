@@ -1,9 +1,11 @@
 package examples_test
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -12,9 +14,14 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
+	"google.golang.org/protobuf/proto"
+
+	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
 	"bunting.example/wqkv/api/wqkv/v1/wqkvv1connect"
 	"bunting.example/wqkv/client"
 	"bunting.example/wqkv/internal/router/routertest"
@@ -36,19 +43,26 @@ func prepareNode(t *testing.T) []string {
 	return []string{"node", "node/grpc_client.js"}
 }
 
-// startLossyProxy forwards gRPC to address, but answers every Add with 502: after forwarding it if deliversAdd is set.
-func startLossyProxy(t *testing.T, address string, deliversAdd bool) string {
+var prepareByLanguage = map[string]func(*testing.T) []string{"python": preparePython, "node": prepareNode}
+
+// startLossyProxy forwards gRPC to address, but answers an Add with 502: after forwarding it if shouldDeliver returns true.
+// Only the Add that follows a Resolve and lostResendCount further Adds gets its response.
+func startLossyProxy(t *testing.T, address string, shouldDeliver func(*http.Request) bool) string {
+	const lostResendCount = 4 // the attempts of one call in service_config.json
+	var addsUntilResponse atomic.Int64
 	forwarder := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: address})
 	forwarder.Transport = newHTTP2Transport(t)
 	forwarder.ErrorHandler = func(writer http.ResponseWriter, _ *http.Request, _ error) { writer.WriteHeader(http.StatusBadGateway) }
 	forwarder.ModifyResponse = func(response *http.Response) error {
-		if response.Request.URL.Path == wqkvv1connect.KVAddProcedure {
+		if path := response.Request.URL.Path; path == wqkvv1connect.KVResolveProcedure {
+			addsUntilResponse.Store(lostResendCount + 1)
+		} else if path == wqkvv1connect.KVAddProcedure && addsUntilResponse.Add(-1) != 0 {
 			return errors.New("dropped")
 		}
 		return nil
 	}
 	server := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if request.URL.Path == wqkvv1connect.KVAddProcedure && !deliversAdd {
+		if request.URL.Path == wqkvv1connect.KVAddProcedure && !shouldDeliver(request) {
 			writer.WriteHeader(http.StatusBadGateway)
 		} else {
 			forwarder.ServeHTTP(writer, request)
@@ -73,7 +87,7 @@ func TestGRPCClients(t *testing.T) {
 		address, _ := startBalancer(t, filepath.Base(t.Name()), cluster)
 		return address
 	}
-	for language, prepare := range map[string]func(*testing.T) []string{"python": preparePython, "node": prepareNode} {
+	for language, prepare := range prepareByLanguage {
 		t.Run(language, func(t *testing.T) {
 			command := prepare(t)
 			for _, path := range []string{command[len(command)-1], "node/channel.js", "service_config.json"} {
@@ -92,8 +106,12 @@ func TestGRPCClients(t *testing.T) {
 				}},
 				{"haproxy", settled, startNamedBalancer},
 				{"nginx", settled, startNamedBalancer},
-				{"lost-responses", settled, func(t *testing.T) string { return startLossyProxy(t, addresses[1], true) }},
-				{"lost-requests", canceled, func(t *testing.T) string { return startLossyProxy(t, addresses[1], false) }},
+				{"lost-responses", settled, func(t *testing.T) string {
+					return startLossyProxy(t, addresses[1], func(*http.Request) bool { return true })
+				}},
+				{"lost-requests", canceled, func(t *testing.T) string {
+					return startLossyProxy(t, addresses[1], func(*http.Request) bool { return false })
+				}},
 			} {
 				t.Run(test.name, func(t *testing.T) {
 					process := exec.CommandContext(t.Context(), command[0], append(command[1:], t.Name(), test.startTarget(t))...)
@@ -102,6 +120,33 @@ func TestGRPCClients(t *testing.T) {
 						t.Errorf("the example printed %q with error %v, expected %q", output, err, test.expected)
 					}
 				})
+			}
+		})
+	}
+}
+
+func TestGRPCClientsReportNoOutcomeOfAnotherWrite(t *testing.T) {
+	cluster := clustertest.Start(t, devcluster.Config{BinaryPath: buildBinary(t, "../cmd/wqkv")})
+	store, err := client.New(t.Context(), client.Config{Endpoints: cluster.ListEndpoints(), Timeout: time.Minute})
+	requireNoError(t, err)
+	defer store.Close()
+	applyOtherAddFirst := func(request *http.Request) bool {
+		const grpcPrefixBytes = 5
+		var add wqkvv1.AddRequest
+		body, err := io.ReadAll(request.Body)
+		if err != nil || proto.Unmarshal(body[grpcPrefixBytes:], &add) != nil {
+			return false
+		}
+		request.Body = io.NopCloser(bytes.NewReader(body))
+		_, err = store.Add(request.Context(), client.AddRequest{Key: add.Key, Delta: 7, Create: true, IdempotencyKey: add.GetIdempotencyKey()})
+		return err == nil
+	}
+	for language, prepare := range prepareByLanguage {
+		t.Run(language, func(t *testing.T) {
+			command := append(prepare(t), t.Name(), startLossyProxy(t, listAddresses(cluster)[0], applyOtherAddFirst))
+			output, err := exec.CommandContext(t.Context(), command[0], command[1:]...).CombinedOutput()
+			if err == nil || bytes.Contains(output, []byte("deposit: ")) || !bytes.Contains(output, []byte("FAILED_PRECONDITION")) {
+				t.Errorf("the example printed %q with error %v, expected FAILED_PRECONDITION and no outcome", output, err)
 			}
 		})
 	}

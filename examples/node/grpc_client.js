@@ -26,7 +26,7 @@ function callMethod(kv, method, request) {
   return promisify(kv[method]).call(kv, request, ...buildCallArguments());
 }
 
-/** Returns the response of method or of Resolve. Whatever fails, it is true or UnsettledError is thrown. */
+/** Returns the response of method or of Resolve. Whatever fails, it is true, or UnsettledError or FAILED_PRECONDITION is thrown. */
 async function sendWrite(kv, method, request) {
   const firstSentAt = { seconds: Math.floor(Date.now() / 1000) };
   try {
@@ -35,7 +35,7 @@ async function sendWrite(kv, method, request) {
     // FAILED_PRECONDITION means that the idempotency key names another write, whose outcome is not this one's.
     if (error.code === grpc.status.FAILED_PRECONDITION) throw error;
     // No other code settles the write: it describes only the last of the library's attempts.
-    return resolveWrite(kv, { key: request.key, idempotency_key: request.idempotency_key, first_sent_at: firstSentAt });
+    return settleWrite(kv, method, request, firstSentAt);
   }
 }
 
@@ -51,13 +51,21 @@ async function update(kv, key, computeValue) {
 }
 
 /** Returns the write's first outcome. If it has none, this cancels it for good. */
-async function resolveWrite(kv, request) {
+async function settleWrite(kv, method, request, firstSentAt) {
+  const resolveRequest = { key: request.key, idempotency_key: request.idempotency_key, first_sent_at: firstSentAt };
+  let hasOutcome = false;
   for (const deadline = performance.now() + RESOLVE_TIMEOUT_MS; performance.now() < deadline; await sleep(200)) {
     try {
-      const response = await callMethod(kv, "Resolve", request);
-      if (response.outcome === "expired") break;
-      if (response.outcome !== "pending") return response;
+      if (!hasOutcome) {
+        const response = await callMethod(kv, "Resolve", resolveRequest);
+        if (response.outcome === "canceled") return response;
+        if (response.outcome === "expired") break;
+        hasOutcome = response.outcome !== "pending";
+      }
+      // Resolve compares no arguments. A resend returns the same outcome only if that is this write's.
+      if (hasOutcome) return await callMethod(kv, method, request);
     } catch (error) {
+      if (error.code === grpc.status.FAILED_PRECONDITION) throw error;
       if (PERMANENT_CODES.includes(error.code)) throw new UnsettledError(`write ${request.idempotency_key}: ${error.details}`, { cause: error });
     }
   }

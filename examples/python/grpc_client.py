@@ -53,7 +53,7 @@ def back_off(failure_count):
 
 
 def send_write(kv, method, request):
-    """Return the response of method or of Resolve. Whatever fails, it is true or UnsettledError is raised."""
+    """Return the response of method or of Resolve. Whatever fails, it is true, or UnsettledError or FAILED_PRECONDITION is raised."""
     first_sent_at = timestamp_pb2.Timestamp()
     first_sent_at.GetCurrentTime()
     try:
@@ -62,8 +62,8 @@ def send_write(kv, method, request):
         # FAILED_PRECONDITION means that the idempotency key names another write, whose outcome is not this one's.
         if error.code() == grpc.StatusCode.FAILED_PRECONDITION:
             raise
-        # No other code settles the write: it describes only the last of the library's attempts.
-        return resolve_write(kv, kv_pb2.ResolveRequest(key=request.key, idempotency_key=request.idempotency_key, first_sent_at=first_sent_at))
+    # No other code settles the write: it describes only the last of the library's attempts.
+    return settle_write(kv, method, request, first_sent_at)
 
 
 def add(kv, key, delta, idempotency_key):
@@ -85,17 +85,25 @@ def update(kv, key, compute_value):
         back_off(conflict_count)
 
 
-def resolve_write(kv, request):
+def settle_write(kv, method, request, first_sent_at):
     """Return the write's first outcome. If it has none, this cancels it for good."""
-    deadline = time.monotonic() + RESOLVE_TIMEOUT_SECONDS
+    resolve_request = kv_pb2.ResolveRequest(key=request.key, idempotency_key=request.idempotency_key, first_sent_at=first_sent_at)
+    deadline, has_outcome = time.monotonic() + RESOLVE_TIMEOUT_SECONDS, False
     while time.monotonic() < deadline:
         try:
-            response = kv.Resolve(request, timeout=CALL_TIMEOUT_SECONDS, wait_for_ready=True)
-            if response.HasField("applied"):
-                return response
-            if response.outcome == "expired":
-                break
+            if not has_outcome:
+                response = kv.Resolve(resolve_request, timeout=CALL_TIMEOUT_SECONDS, wait_for_ready=True)
+                if response.outcome == "canceled":
+                    return response
+                if response.outcome == "expired":
+                    break
+                has_outcome = response.outcome != "pending"
+            if has_outcome:
+                # Resolve compares no arguments. A resend returns the same outcome only if that is this write's.
+                return method(request, timeout=CALL_TIMEOUT_SECONDS, wait_for_ready=True)
         except grpc.RpcError as error:
+            if error.code() == grpc.StatusCode.FAILED_PRECONDITION:
+                raise
             if error.code() in PERMANENT_CODES:
                 raise UnsettledError(f"write {request.idempotency_key}: {error.details()}") from error
         time.sleep(0.2)

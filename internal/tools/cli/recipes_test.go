@@ -1,0 +1,36 @@
+package cli
+
+import (
+	"io"
+	"os"
+	"regexp"
+	"strings"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
+	"bunting.example/wqkv/internal/tools/devcluster"
+	"bunting.example/wqkv/internal/tools/devcluster/clustertest"
+)
+
+func TestReconciliationRecipeCancelsAfterKeysWereForgotten(t *testing.T) {
+	page, err := os.ReadFile("../../../docs/payments.md")
+	failOnError(t, err)
+	resolveLine := regexp.MustCompile(`(?m)^wqkv (resolve .*)$`).FindSubmatch(page)[1]
+	settings := &wqkvv1.ClusterSettings{ReplicaCount: 5, ShardCount: 1, IdempotencyRetention: durationpb.New(4 * time.Second)}
+	cluster := clustertest.Start(t, devcluster.Config{BinaryPath: os.Args[0], NodeCount: 5, Settings: settings})
+	t.Setenv("WQKV_ENDPOINTS", strings.Join(cluster.ListEndpoints(), ","))
+	t.Setenv("WQKV_TIMEOUT", "1m")
+	runCommand(t, exitSuccess, "put", "account/1", "0", "--idempotency-key=open")
+	resolveOpening := []string{"resolve", "account/1", "--idempotency-key=open"}
+	for deadline := time.Now().Add(2 * time.Minute); Run(t.Context(), resolveOpening, nil, io.Discard, io.Discard) != exitFailedPrecondition; time.Sleep(pollInterval) {
+		if time.Now().After(deadline) {
+			t.Fatal("the idempotency key was not forgotten")
+		}
+	}
+
+	t.Setenv("sent_at", time.Now().Format(time.RFC3339Nano))
+	requireSubstring(t, runCommand(t, exitRejected, splitInShell(t, string(resolveLine))...).stdout, "canceled")
+}
