@@ -12,5 +12,15 @@ func init() {
 			original: "admitted.receivedAt == s.env.Now || ", replacement: "",
 			testPackage: "core/engine", testName: "TestCaptureThatArrivesDuringPauseOfIterationIsRejected",
 		},
+		{
+			name: "hold_follows_old_reading", file: "core/shard/clock.go",
+			original: "convertMs(c.logged.Ms) >= minAdvanceInterval", replacement: "convertMs(c.logged.Ms) >= time.Hour",
+			testPackage: "core/engine", testName: "TestIdleTimeBeforeHoldDoesNotExtendItAfterPowerLoss",
+		},
+		{
+			name: "closing_does_not_await_clock_replies", file: "core/shard/holds.go",
+			original: " || len(s.listAwaitedClocks()) > 0", replacement: "",
+			testPackage: "core/engine", testName: "TestRestartedLeaderRejectsClosingAfterTimeout",
+		},
 	}...)
 }

@@ -55,6 +55,7 @@ type Command struct {
 	// UnixMs is the first send of the write that a Resolve, Capture or Void names (0: unknown), or the time of an Advance.
 	UnixMs int64
 	// ClockMs and RetentionMs are the shard's clock and idempotency_retention at an Advance. A Restore has RetentionMs from protocol version 3 on.
+	// From version 4 on, the leader sets ClockMs of a hold to the start of its timeout.
 	ClockMs, RetentionMs int64
 }
 
@@ -86,6 +87,9 @@ func (c *Command) SetBounds(minBalance, maxBalance *int64) {
 
 // GetMinVersion returns the protocol version that a cluster needs for c.
 func (c *Command) GetMinVersion() protocol.Version {
+	if c.Kind == Transfer && c.ClockMs != 0 {
+		return protocol.Version4
+	}
 	if c.Kind == ResetLinks || c.Kind == Restore && c.RetentionMs != 0 || (c.Kind == Capture || c.Kind == Void) && c.UnixMs != 0 {
 		return protocol.Version3
 	}

@@ -51,7 +51,9 @@ func (c *Command) AppendTo(dst []byte) []byte {
 		dst = binary.AppendVarint(dst, c.UnixMs)
 	case Transfer:
 		dst = binary.AppendUvarint(codec.AppendBytes(dst, c.Destination), uint64(c.Amount))
-		dst = binary.AppendUvarint(binary.AppendVarint(dst, c.MinBalance), uint64(c.HoldTimeoutMs))
+		if dst = binary.AppendUvarint(binary.AppendVarint(dst, c.MinBalance), uint64(c.HoldTimeoutMs)); c.ClockMs != 0 {
+			dst = binary.AppendUvarint(dst, uint64(c.ClockMs))
+		}
 	case Capture:
 		dst = c.appendFirstSend(binary.AppendUvarint(dst, uint64(c.Amount)))
 	case Void:
@@ -128,6 +130,11 @@ func (c *Command) Decode(src []byte) error {
 	case Transfer:
 		c.Destination, c.Amount = reader.Bytes(), readAmount(&reader)
 		c.MinBalance, c.HoldTimeoutMs = reader.Varint(), int64(reader.Count(maxClockMs))
+		if reader.Len() > 0 {
+			if c.ClockMs = int64(reader.Count(maxClockMs)); c.ClockMs == 0 {
+				reader.Fail()
+			}
+		}
 	case Capture:
 		c.Amount = readAmount(&reader)
 		c.readFirstSend(&reader)

@@ -35,23 +35,24 @@ func TestBacklogOfDueHoldsIsReleasedInBoundedSteps(t *testing.T) {
 // A driver reads the time before it takes the requests, and can be paused in between.
 func TestHoldThatArrivesDuringPauseOfIterationDoesNotExpireEarly(t *testing.T) {
 	const timeout, pause = time.Second, 300 * time.Millisecond
-	c := startPaymentCluster(t)
-	earlier, hold := c.buildPayment(command.Transfer, "earlier"), c.buildPayment(command.Transfer, "a")
-	earlier.HoldTimeoutMs, hold.HoldTimeoutMs = timeout.Milliseconds(), timeout.Milliseconds()
-	c.ExpectStatus(c.submitByKey(1, earlier), command.StatusOK)
-	leader := c.nodes[1]
-	leader.crashed = true
-	c.Advance(pause) // an Advance is due by now
-	leader.engine.SetTime(leader.getTime())
-	c.Advance(pause)
-	startTime, opened := c.Now, c.submitByKey(1, hold)
-	leader.engine.Flush()
-	leader.crashed = false
-	c.ExpectStatus(opened, command.StatusOK)
-	c.WaitUntil("both holds have expired", func() bool { return c.getStatus(1).Store.Payments.HoldCount == 0 })
-	if elapsed := c.Now - startTime; elapsed < timeout {
-		t.Fatalf("the hold expired after %v, expected at least %v", elapsed, timeout)
-	}
+	runAtEachVersion(t, func(t *testing.T, c *paymentCluster) {
+		earlier, hold := c.buildPayment(command.Transfer, "earlier"), c.buildPayment(command.Transfer, "a")
+		earlier.HoldTimeoutMs, hold.HoldTimeoutMs = timeout.Milliseconds(), timeout.Milliseconds()
+		c.ExpectStatus(c.submitByKey(1, earlier), command.StatusOK)
+		leader := c.nodes[1]
+		leader.crashed = true
+		c.Advance(pause) // an Advance is due by now
+		leader.engine.SetTime(leader.getTime())
+		c.Advance(pause)
+		startTime, opened := c.Now, c.submitByKey(1, hold)
+		leader.engine.Flush()
+		leader.crashed = false
+		c.ExpectStatus(opened, command.StatusOK)
+		c.WaitUntil("both holds have expired", func() bool { return c.getStatus(1).Store.Payments.HoldCount == 0 })
+		if elapsed := c.Now - startTime; elapsed < timeout {
+			t.Fatalf("the hold expired after %v, expected at least %v", elapsed, timeout)
+		}
+	})
 }
 
 func TestHoldExpiresUnderWritesInEveryIteration(t *testing.T) {

@@ -33,6 +33,9 @@ const (
 	clockReadingFlag
 )
 
+// clockMessagesFlag needs protocol version 4.
+const clockMessagesFlag frameFlags = 0x80
+
 type frameHeader struct {
 	flags              frameFlags
 	bootID, mapVersion uint64
@@ -42,6 +45,7 @@ type frameHeader struct {
 	// With witnessReplyFlag: the boot ID that asked, and the number stored for its node.
 	witnessedBootID, witnessedNumber uint64
 	clock                            clockReading
+	clockMessages                    []byte
 }
 
 func (h *frameHeader) appendTo(dst []byte) []byte {
@@ -53,6 +57,9 @@ func (h *frameHeader) appendTo(dst []byte) []byte {
 	}
 	if h.flags&clockReadingFlag != 0 {
 		dst = h.clock.appendTo(dst)
+	}
+	if h.flags&clockMessagesFlag != 0 {
+		dst = codec.AppendBytes(dst, h.clockMessages)
 	}
 	return dst
 }
@@ -67,6 +74,9 @@ func readFrameHeader(reader *codec.Reader) frameHeader {
 	}
 	if header.flags&clockReadingFlag != 0 {
 		header.clock = readClockReading(reader)
+	}
+	if header.flags&clockMessagesFlag != 0 {
+		header.clockMessages = reader.Bytes()
 	}
 	return header
 }
@@ -95,6 +105,9 @@ func (e *Engine) ReceiveFrame(from quorum.NodeID, frame []byte) error {
 		e.acceptHeader(e.findOrAddPeer(from), &header)
 		e.monitor.ReadHeader(from, reader, e.now.Monotonic)
 		e.counters.FramesReceived++
+		if !e.receiveClockMessages(from, header.clockMessages) {
+			reader.Fail()
+		}
 	}
 	for reader.Len() > 0 {
 		if message.Decode(reader); reader.Err() != nil {
@@ -184,6 +197,9 @@ func (e *Engine) sendFrame(receiver *peer) {
 	}
 	if e.clusterMap.Supports(protocol.Version3) && isDue(&e.getPeerClocks(receiver).sendAt, e.now.Monotonic, clockReadingInterval) {
 		header.flags, header.clock = header.flags|clockReadingFlag, e.buildClockReading(receiver)
+	}
+	if clocks := e.getPeerClocks(receiver); len(clocks.messages) > 0 {
+		header.flags, header.clockMessages, clocks.messages = header.flags|clockMessagesFlag, clocks.messages, nil
 	}
 	e.fillWitnessFields(receiver, &header)
 	frame := e.monitor.AppendHeader(header.appendTo(e.scratch.frame[:0]), receiver.id, e.now.Monotonic)

@@ -17,8 +17,6 @@ import (
 
 const (
 	clockReadingInterval = 100 * time.Millisecond
-	// driftDivisor lets the rates of two clocks differ by 0.1%. NTP slews each by at most 0.05%.
-	driftDivisor = 1000
 	// unboundedOffset is the upper bound until a peer has returned a reading. It leaves room for sums.
 	unboundedOffset = time.Duration(math.MaxInt64 / 4)
 )
@@ -56,7 +54,7 @@ type processClock struct {
 }
 
 func (c *processClock) getBounds(now time.Duration) shard.ClockBounds {
-	drift := (now - c.bounds.ReceivedAt + driftDivisor - 1) / driftDivisor
+	drift := (now - c.bounds.ReceivedAt + shard.DriftDivisor - 1) / shard.DriftDivisor
 	return shard.ClockBounds{MinOffset: c.bounds.MinOffset - drift, MaxOffset: c.bounds.MaxOffset + drift, ReceivedAt: c.bounds.ReceivedAt}
 }
 
@@ -80,6 +78,8 @@ type peerClocks struct {
 	sendAt      time.Duration
 	// unixOffsetMs converts this node's monotonic time to the peer's wall time.
 	unixOffsetMs int64
+	// messages are the encoded shard.ClockMessages for the next frame.
+	messages []byte
 }
 
 func (e *Engine) getPeerClocks(known *peer) *peerClocks {
@@ -108,7 +108,7 @@ func (e *Engine) acceptClockReading(sender *peer, reading *clockReading) {
 	bounds, drift := shard.ClockBounds{MaxOffset: unboundedOffset, ReceivedAt: now}, time.Duration(0)
 	earlier := reading.receiver
 	if reading.receiver.bootID == e.bootID {
-		drift, earlier = max(now-reading.receiver.value, 0)/driftDivisor, reading.previousReceiver
+		drift, earlier = max(now-reading.receiver.value, 0)/shard.DriftDivisor, reading.previousReceiver
 		bounds.MaxOffset = reading.monotonic - reading.receiver.value + drift
 	}
 	if clocks.current.bootID != sender.bootID {

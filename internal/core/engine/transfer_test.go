@@ -239,26 +239,27 @@ func (c *paymentCluster) shiftClocks(offset time.Duration) {
 
 func TestHoldExpiresByElapsedTime(t *testing.T) {
 	const timeout = 20 * time.Second
-	c := startPaymentCluster(t)
-	hold := c.buildPayment(command.Transfer, "a")
-	hold.HoldTimeoutMs = timeout.Milliseconds()
-	// An earlier hold starts the clock, which then stands still while nothing waits for it.
-	earlier := c.buildPayment(command.Transfer, "earlier")
-	earlier.HoldTimeoutMs = 1
-	c.ExpectStatus(c.submitByKey(1, earlier), command.StatusOK)
-	c.Advance(10 * time.Second)
-	startTime := c.Now
-	c.ExpectStatus(c.submitByKey(1, hold), command.StatusOK)
-	c.shiftClocks(8 * time.Hour)
-	c.Advance(timeout / 2)
-	c.crash(1)
-	leader := c.WaitForLeader(2, 3, 4, 5)
-	c.WaitUntil("the hold has expired", func() bool { return c.getStatus(leader).Store.Payments.HoldCount == 0 })
-	if elapsed := c.Now - startTime; elapsed < timeout || elapsed > timeout+time.Second/4 {
-		t.Fatalf("the hold expired after %v, expected %v and at most 250 ms more", elapsed, timeout)
-	}
-	c.expectReason(c.submitByKey(leader, c.buildPayment(command.Capture, "a")), command.StatusRejected, command.ReasonHoldExpired)
-	c.expectBalances(3, "100", "100")
+	runAtEachVersion(t, func(t *testing.T, c *paymentCluster) {
+		hold := c.buildPayment(command.Transfer, "a")
+		hold.HoldTimeoutMs = timeout.Milliseconds()
+		// An earlier hold starts the clock, which then stands still while nothing waits for it.
+		earlier := c.buildPayment(command.Transfer, "earlier")
+		earlier.HoldTimeoutMs = 1
+		c.ExpectStatus(c.submitByKey(1, earlier), command.StatusOK)
+		c.Advance(10 * time.Second)
+		startTime := c.Now
+		c.ExpectStatus(c.submitByKey(1, hold), command.StatusOK)
+		c.shiftClocks(8 * time.Hour)
+		c.Advance(timeout / 2)
+		c.crash(1)
+		leader := c.WaitForLeader(2, 3, 4, 5)
+		c.WaitUntil("the hold has expired", func() bool { return c.getStatus(leader).Store.Payments.HoldCount == 0 })
+		if elapsed := c.Now - startTime; elapsed < timeout || elapsed > timeout+time.Second/4 {
+			t.Fatalf("the hold expired after %v, expected %v and at most 250 ms more", elapsed, timeout)
+		}
+		c.expectReason(c.submitByKey(leader, c.buildPayment(command.Capture, "a")), command.StatusRejected, command.ReasonHoldExpired)
+		c.expectBalances(3, "100", "100")
+	})
 }
 
 func TestIdempotencyKeySurvivesClockJumpAndRestart(t *testing.T) {

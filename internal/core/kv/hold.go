@@ -66,8 +66,12 @@ const (
 	maxRefundRetryMs = 10_000
 )
 
-func (s *Store) openHold(debited debit, timeoutMs int64, result *command.Result) {
-	s.holds.addHold(&hold{debit: debited, timeoutMs: timeoutMs})
+func (s *Store) openHold(debited debit, startMs, timeoutMs int64, result *command.Result) {
+	opened := &hold{debit: debited, timeoutMs: timeoutMs}
+	if startMs != 0 {
+		opened.deadlineMs = startMs + timeoutMs
+	}
+	s.holds.addHold(opened)
 	if debited.requestMs != retained {
 		s.recordOutcome(&debited.requestDigest, debited.getOutcome(), nil)
 	}
@@ -218,7 +222,7 @@ func (s *Store) ListReleases(limit int) (releases []command.Command) {
 type hold struct {
 	debit
 	timeoutMs int64
-	// deadlineMs is on the shard's clock. It is 0 until the next Advance, since the clock may be old when the hold opens.
+	// deadlineMs is on the shard's clock. If the hold's entry has no start, it is 0 until the next Advance, since the clock may be old when the hold opens.
 	deadlineMs int64
 	heapIndex  int
 }

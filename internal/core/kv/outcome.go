@@ -103,7 +103,7 @@ func readOutcomeFields(fingerprint uint32, reader *codec.Reader) firstOutcome {
 
 // digestRequest hashes the decoded fields, not the received bytes, because a
 // varint has several encodings. It omits the fields in which two attempts of a write can differ:
-// the flags across an upgrade, and the shard count across a restore.
+// the flags across an upgrade, the shard count across a restore, and the times.
 func (s *Store) digestRequest(request *command.Command, keyHash uint64) requestDigest {
 	s.scratch = append(append(s.scratch[:0], request.RequestID[:]...), request.Key...)
 	digest := requestDigest{
@@ -113,10 +113,9 @@ func (s *Store) digestRequest(request *command.Command, keyHash uint64) requestD
 	if request.HasIdempotencyKey() {
 		digest.check, digest.requestMs = digest.check|idempotencyKeyMark, retained
 	}
-	value, flags, shardCount, firstSentMs := request.Value, request.Flags, request.ShardCount, request.UnixMs
-	request.Value, request.Flags, request.ShardCount, request.UnixMs = nil, 0, 0, 0
-	s.scratch = codec.AppendUint64(request.AppendTo(s.scratch[:0]), xxh3.Hash(value))
-	request.Value, request.Flags, request.ShardCount, request.UnixMs = value, flags, shardCount, firstSentMs
+	arguments := *request
+	arguments.Value, arguments.Flags, arguments.ShardCount, arguments.UnixMs, arguments.ClockMs = nil, 0, 0, 0, 0
+	s.scratch = codec.AppendUint64(arguments.AppendTo(s.scratch[:0]), xxh3.Hash(request.Value))
 	digest.fingerprint = uint32(xxh3.Hash(s.scratch))
 	return digest
 }

@@ -224,7 +224,7 @@ func (s *Store) applyTransfer(request *command.Command, digest requestDigest, ve
 	debited := debit{requestDigest: digest, Amount: request.Amount, version: version, balance: balance}
 	debited.setKeys(request.Key, request.Destination)
 	if request.HoldTimeoutMs > 0 {
-		s.openHold(debited, request.HoldTimeoutMs, result)
+		s.openHold(debited, request.ClockMs, request.HoldTimeoutMs, result)
 	} else {
 		s.reportPending(s.transit.addTransfer(debited, destination), RelationSame, result)
 	}

@@ -23,3 +23,5 @@ func (n *node) GetAnchorBootID() uint64 { return 0 }
 func (n *node) FindClockBounds(uint64) (bounds shard.ClockBounds, found bool) { return bounds, false }
 
 func (n *node) IsForRestore() bool { return false }
+
+func (n *node) SendClockMessage(quorum.NodeID, shard.ClockMessage) { panic("unexpected clock message") }

@@ -20,7 +20,7 @@ func (a *application) NoteTruncation(index uint64) {
 func (a *application) NoteStepDown() {
 	(*Shard)(a).abandonProposals()
 	(*Shard)(a).abandonDeliveries()
-	a.clock.lastIndex = 0
+	a.clock.lastIndex, a.clock.query = 0, clockQuery{}
 }
 
 func (a *application) DiscardState() { (*Shard)(a).replaceStore(Checkpoint{}) }

@@ -6,7 +6,7 @@ package shard
 // is early, no wall clock counts, and a change of leader loses no time.
 //
 // A leader that cannot read the anchor well becomes the anchor, from its best lower bound. That loses one
-// network delay, or, if the leader has never heard from the anchor, the time until it saw the last Advance.
+// network delay, or, if no member that answers has heard from the anchor, the time until one saw the last Advance.
 // A shard with nothing to expire logs nothing.
 
 import (
@@ -14,6 +14,7 @@ import (
 
 	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/core/kv"
+	"bunting.example/wqkv/internal/core/quorum"
 )
 
 const (
@@ -24,6 +25,8 @@ const (
 	maxHoldAdvanceInterval = 2 * time.Second
 	// maxAnchorError bounds both the uncertainty of a reading of the anchor and the anchor's silence.
 	maxAnchorError = 500 * time.Millisecond
+	// DriftDivisor lets the rates of two clocks differ by 0.1%. NTP slews each by at most 0.05%.
+	DriftDivisor = 1000
 )
 
 // ClockHost is the part of Host that tells the time.
@@ -36,6 +39,8 @@ type ClockHost interface {
 	GetAnchorBootID() uint64
 	// FindClockBounds returns what the node knows of the monotonic clock of the process bootID.
 	FindClockBounds(bootID uint64) (bounds ClockBounds, found bool)
+	// SendClockMessage passes message to ReceiveClockMessage of a peer's shard, unless it is lost.
+	SendClockMessage(to quorum.NodeID, message ClockMessage)
 }
 
 // ClockBounds contain the offset from this process's monotonic clock to that of another.
@@ -46,14 +51,20 @@ type ClockBounds struct {
 }
 
 type shardClock struct {
-	// offset converts the monotonic time to a lower bound on the clock of which logged is a reading.
-	offset time.Duration
-	logged kv.Clock
+	// offset converts the monotonic time to a lower bound on the clock of anchor, as of observedAt.
+	offset, observedAt time.Duration
+	logged             kv.Clock
+	// anchor is that of logged, or of the Advance at lastIndex until that is applied.
+	anchor        command.ClockAnchor
+	isAnchorKnown bool
+	query         clockQuery
 	// lastIndex is that of this leader's last Advance or Release, or 0. The next is proposed only once it is applied.
 	lastIndex uint64
 	// writtenAt is the time of the last iteration that proposed a write.
 	writtenAt         time.Duration
 	isAdvanceDeferred bool
+	// isAdvanceRequired means that a hold waits for the next Advance.
+	isAdvanceRequired bool
 }
 
 func convertMs(ms int64) time.Duration { return time.Duration(ms) * time.Millisecond }
@@ -62,22 +73,30 @@ func convertMs(ms int64) time.Duration { return time.Duration(ms) * time.Millise
 // call it too, for the case that the anchor is unknown when they lead.
 func (s *Shard) observeClock() (uncertainty time.Duration, isReadable bool) {
 	c, logged := &s.clock, s.machine.getStore().GetClock()
-	if s.GetAppliedIndex() < c.lastIndex {
-		return 0, false
+	if c.anchor.BootID != 0 {
+		c.offset -= (s.env.Now - c.observedAt) / DriftDivisor
 	}
+	c.observedAt = s.env.Now
 	loggedOffset := convertMs(logged.Ms) - s.env.Now
 	if logged != c.logged && c.lastIndex == 0 {
-		c.offset = loggedOffset
+		// An entry that is applied late must not lower the bound from an earlier reading of the same clock.
+		if logged.Anchor != c.anchor || c.anchor.BootID == 0 || loggedOffset > c.offset {
+			c.offset = loggedOffset
+		}
 	}
-	if c.logged = logged; logged.Anchor.BootID == 0 {
+	if s.GetAppliedIndex() >= c.lastIndex {
+		c.logged, c.anchor = logged, logged.Anchor
+	}
+	if c.anchor.BootID == 0 {
 		return 0, false
 	}
-	bounds, found := s.env.Host.FindClockBounds(logged.Anchor.BootID)
+	bounds, found := s.env.Host.FindClockBounds(c.anchor.BootID)
+	c.isAnchorKnown = found
 	if !found {
 		return 0, false
 	}
-	c.offset = max(logged.Anchor.Offset+bounds.MinOffset, loggedOffset)
-	uncertainty = max(logged.Anchor.Offset+bounds.MaxOffset-c.offset, 0)
+	c.offset = max(c.anchor.Offset+bounds.MinOffset, loggedOffset)
+	uncertainty = max(c.anchor.Offset+bounds.MaxOffset-c.offset, 0)
 	return uncertainty, max(uncertainty, s.env.Now-bounds.ReceivedAt) <= maxAnchorError
 }
 
@@ -109,21 +128,43 @@ func (s *Shard) tickClock(store *kv.Store) {
 // noteWrite precedes the proposal of a write. That may have arrived after the iteration's time was read, so an
 // Advance behind it would start its timeout early. A deferred Advance leads the writes of a later iteration instead.
 func (s *Shard) noteWrite() {
+	s.proposeDeferredAdvance()
+	s.clock.writtenAt = s.env.Now
+}
+
+func (s *Shard) proposeDeferredAdvance() {
 	if s.clock.isAdvanceDeferred && s.clock.writtenAt != s.env.Now && s.canProposeExpiry() {
 		s.clock.isAdvanceDeferred = false
 		s.advanceClock(s.machine.getStore())
 	}
-	s.clock.writtenAt = s.env.Now
+}
+
+// readTimeoutStart returns the upper bound on the clock, unless the log first needs an Advance. It needs one
+// that names a readable anchor, and that is recent, since the clock continues from it if all replicas restart.
+func (s *Shard) readTimeoutStart() (startMs int64, isReady bool) {
+	c := &s.clock
+	uncertainty, isReadable := s.observeClock()
+	if !isReadable || s.GetAppliedIndex() >= c.lastIndex && s.env.Now+c.offset-convertMs(c.logged.Ms) >= minAdvanceInterval {
+		c.isAdvanceRequired, c.isAdvanceDeferred = true, true
+		if s.proposeDeferredAdvance(); c.isAdvanceRequired {
+			return 0, false
+		}
+		uncertainty, _ = s.observeClock()
+	}
+	return (s.env.Now + c.offset + uncertainty).Milliseconds() + 1, true
 }
 
 // advanceClock proposes an Advance if one is due.
 func (s *Shard) advanceClock(store *kv.Store) {
 	retentionMs := s.env.Host.GetIdempotencyRetention().Milliseconds()
 	deadlineMs, hasDeadline := store.GetNextDeadlineMs(retentionMs)
-	if !hasDeadline || retentionMs == 0 {
+	if !hasDeadline && !s.clock.isAdvanceRequired || retentionMs == 0 {
 		return
 	}
 	uncertainty, isReadable := s.observeClock()
+	if s.queryClocks() {
+		return
+	}
 	logged, now := s.clock.logged, s.env.Now+s.clock.offset
 	maxInterval := maxAdvanceInterval
 	if store.HasHolds() {
@@ -138,9 +179,10 @@ func (s *Shard) advanceClock(store *kv.Store) {
 	if anchor.BootID != logged.Anchor.BootID {
 		intervalMs = 1
 	}
-	if now.Milliseconds()-logged.Ms < intervalMs {
+	if now.Milliseconds()-logged.Ms < intervalMs && !s.clock.isAdvanceRequired {
 		return
 	}
+	s.clock.anchor, s.clock.isAdvanceRequired = anchor, false
 	advance := command.Command{Kind: command.Advance, ClockMs: now.Milliseconds(), RetentionMs: retentionMs, UnixMs: s.env.Host.GetUnixMs()}
 	if anchor.BootID != 0 {
 		advance.SetAnchor(anchor, (now+uncertainty).Milliseconds()+1-advance.ClockMs)

@@ -14,13 +14,16 @@ func (s *Shard) routeChange(admitted request, body []byte) bool {
 		decoded = s.decodeWrite(body)
 	}
 	switch {
+	case !decoded.Kind.IsClosing() && decoded.HoldTimeoutMs == 0:
+		s.proposeWrite(admitted, body)
+		return true
+	// A request may have arrived after its iteration's time was read, and a new leader's store may lack the hold.
+	case admitted.receivedAt == s.env.Now || !s.hasAppliedCommitted():
+		return false
 	case decoded.Kind.IsClosing():
 		return s.routeClosing(admitted, &decoded)
-	case decoded.HoldTimeoutMs > 0:
-		return s.routeHold(admitted, &decoded)
 	}
-	s.proposeWrite(admitted, body)
-	return true
+	return s.routeHold(admitted, &decoded)
 }
 
 // decodeWrite decodes a validated write. It gives a closing without first_sent_at the earliest
@@ -34,21 +37,23 @@ func (s *Shard) decodeWrite(body []byte) (write command.Command) {
 }
 
 func (s *Shard) routeHold(admitted request, hold *command.Command) bool {
-	switch {
-	case !s.hasAppliedCommitted():
-		return false
-	case s.machine.getStore().AnswerClosedHold(hold, &s.env.result):
+	if s.machine.getStore().AnswerClosedHold(hold, &s.env.result) {
 		s.respond(admitted)
-	default:
-		s.proposeWrite(admitted, hold.AppendTo(nil))
+		return true
 	}
+	if s.env.ProtocolVersion >= protocol.Version4 {
+		var isReady bool
+		if hold.ClockMs, isReady = s.readTimeoutStart(); !isReady {
+			return false
+		}
+	}
+	s.proposeWrite(admitted, hold.AppendTo(nil))
 	return true
 }
 
 func (s *Shard) routeClosing(admitted request, closing *command.Command) bool {
 	switch {
-	// A request may have arrived after its iteration's time was read, and a new leader's store may lack the hold.
-	case admitted.receivedAt == s.env.Now || !s.hasAppliedCommitted() || s.isLoggedClockBehind(closing):
+	case s.isLoggedClockBehind(closing):
 		return false
 	case s.machine.getStore().RefuseClosing(closing, &s.env.result):
 		s.respond(admitted)
@@ -66,5 +71,5 @@ func (s *Shard) isLoggedClockBehind(closing *command.Command) bool {
 		return isOpen && s.GetAppliedIndex() < s.clock.lastIndex
 	}
 	s.observeClock()
-	return store.GetClock().Ms < deadlineMs && deadlineMs <= (s.env.Now+s.clock.offset).Milliseconds()
+	return store.GetClock().Ms < deadlineMs && (deadlineMs <= (s.env.Now+s.clock.offset).Milliseconds() || len(s.listAwaitedClocks()) > 0)
 }

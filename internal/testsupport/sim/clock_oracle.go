@@ -29,7 +29,11 @@ func (o *shardOracle) checkAdvance(advance *command.Command, appendedAt time.Dur
 	} else if uncertaintyMs > 1 {
 		o.cluster.count("clock read from an earlier leader")
 	}
-	if startOffset := offset + time.Duration(uncertaintyMs)*millisecond; !o.hasAdvance || startOffset < o.minStartOffset {
+	o.noteTimeoutStart(advance.ClockMs+uncertaintyMs, appendedAt)
+}
+
+func (o *shardOracle) noteTimeoutStart(startMs int64, appendedAt time.Duration) {
+	if startOffset := time.Duration(startMs)*millisecond - appendedAt; !o.hasAdvance || startOffset < o.minStartOffset {
 		o.clockHistory = clockHistory{startOffset, true}
 	}
 }

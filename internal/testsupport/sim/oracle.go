@@ -161,6 +161,10 @@ func (o *shardOracle) applyCommand(entry *logEntry) {
 	switch request.Kind {
 	case command.Advance:
 		o.checkAdvance(&request, entry.appendedAt)
+	case command.Transfer:
+		if request.ClockMs != 0 {
+			o.noteTimeoutStart(request.ClockMs, entry.appendedAt)
+		}
 	case command.Expire:
 		o.cluster.count("horizon raised")
 		o.horizonMs = max(o.horizonMs, request.HorizonMs)

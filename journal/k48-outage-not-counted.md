@@ -1,0 +1,33 @@
+# An outage of a majority did not count toward a hold's timeout
+
+**Found by** a model-run test of payments, and one that followed its leads.
+
+**Symptoms and causes.**
+
+1. Holds that were acknowledged just before three of five nodes paused got their whole timeout afterward: 6 of the last 100 were captured 7 s late.
+   A timeout started at the first `Advance` after the hold, and the outage came between the two.
+2. Three nodes were killed for 22 s and one restarted: 8 of 96 holds were captured 13 s late. The restarted leader had never heard the clock's anchor, so it continued
+   from the last logged reading, although two running followers knew better.
+
+**Fix 1.** At protocol version 4 the leader writes its upper bound on the clock into the hold's entry. It reads that one iteration after the request's arrival, so it is never early.
+An `Advance` precedes the hold unless the log has one from the last 50 ms with a readable anchor. Without it, a restart of all replicas would add the shard's idle time to the timeout.
+
+| Rejected option | Why |
+|---|---|
+| Log an `Advance` right behind each hold | A message boundary can separate them, and it starts the retention of that iteration's other writes early |
+| Answer the hold only after the next `Advance` | Up to 70 ms more, and a read or a `Resolve` still shows the hold earlier |
+| Let the hold's entry raise the shard's clock | Under a stream of holds no `Advance` would ever be due, so no key would expire |
+
+**Fix 2.** A leader that has holds and does not know the anchor asks the members for their lower bound on its clock. It logs no `Advance` and no closing until all that are not down have replied, or for 2 s.
+A bound counts only for the same anchor: a later anchor may have lost time, and holds that began under it would expire early. A replica that never heard the anchor answers from the time at
+which it saw the last reading, less 0.1% for drift.
+
+Gossip of all dead processes' clocks would need no wait, but no node knows which of them a shard still needs. The replies to votes come too early, since the new leader has not yet applied the entry that names the anchor.
+
+**Tests.** `TestOutageRightAfterHoldCountsTowardTimeout`, `TestOutageOfMajorityCountsTowardTimeout`, `TestRestartedLeaderRejectsClosingAfterTimeout`,
+`TestIdleTimeBeforeHoldDoesNotExtendItAfterPowerLoss`, two mutants, and the simulator's clock oracle, which now checks the start in each hold.
+Two older mutants survived at version 4, so their tests now run at version 3 too.
+
+**Cost.** A field in a hold's entry and a section in the frame header. A hold waits one iteration. After such a restart, holds and closings wait for a round trip to the slowest member.
+
+**Limit.** Time is still lost if every replica that kept running is unreachable when the shard resumes. The others then see the same as after a restart of all.
