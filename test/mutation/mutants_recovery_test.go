@@ -44,7 +44,7 @@ func init() {
 		},
 		{
 			name: "flush_into_unlinked_file", file: "daemon/storage/log.go",
-			original: "l.requireSameFile(l.openName, l.openInfo)", replacement: "error(nil)",
+			original: "l.checkForeignChanges(", replacement: "func(...any) error { return nil }(",
 			testPackage: "daemon/storage", testName: "TestNothingIsWrittenAfterDirectoryIsDeletedOrReplaced",
 		},
 		{

@@ -6,6 +6,7 @@ import (
 
 	"bunting.example/wqkv/internal/base/invariant"
 	"bunting.example/wqkv/internal/core/shard"
+	"bunting.example/wqkv/internal/daemon/storage"
 )
 
 const (
@@ -81,6 +82,10 @@ func (e *Engine) startCheckpoint() {
 	if oldest == nil || e.log.checkpointShard != nil || e.now.Monotonic < e.log.checkpointRetryAt {
 		return
 	}
+	if index := slices.IndexFunc(e.shardList, (*hostedShard).HasDamagedCheckpoint); index >= 0 {
+		e.beginCheckpoint(e.shardList[index])
+		return
+	}
 	limit, logBytes := max(e.options.MinLogBytes, stateBytes/2), e.log.countBytes()
 	if e.resourceLimit != "" {
 		// Few writes arrive at a resource limit, so the log's growth would not free the space of deleted data.
@@ -91,7 +96,7 @@ func (e *Engine) startCheckpoint() {
 		limit /= limitedLogDivisor
 	}
 	isPaced := e.log.writtenBytes-e.log.checkpointedBytes >= limit/int64(len(e.shardList))
-	if logBytes < limit/2 || logBytes < 3*limit/2 && !isPaced {
+	if neededFrom >= e.log.repairTo && (logBytes < limit/2 || logBytes < 3*limit/2 && !isPaced) {
 		return
 	}
 	e.beginCheckpoint(oldest)
@@ -106,6 +111,16 @@ func (e *Engine) beginCheckpoint(target *hostedShard) {
 	if view := target.BeginCheckpoint(); view != nil {
 		e.log.checkpointID, e.log.checkpointShard = e.env.Rand.Uint64()|1, target
 		e.host.WriteCheckpoint(e.log.checkpointID, view)
+	}
+}
+
+// RepairDamage replaces a damaged checkpoint, or makes a damaged part of the log obsolete, with new checkpoints.
+func (e *Engine) RepairDamage(damage storage.Damage) {
+	e.log.repairTo, e.log.needsWrite = max(e.log.repairTo, damage.TruncateTo), true
+	for _, hosted := range e.shardList {
+		if damage.CheckpointID != 0 && hosted.GetCheckpointID() == damage.CheckpointID {
+			hosted.NoteDamagedCheckpoint()
+		}
 	}
 }
 

@@ -28,6 +28,8 @@ type logState struct {
 	// truncateTo becomes safe, and released checkpoints can go, once the given batch is flushed.
 	truncateTo, truncateAfter, truncatedTo uint64
 	released                               []releasedCheckpoint
+	// repairTo is the batch before which the log is damaged, or 0.
+	repairTo uint64
 
 	checkpointID    uint64
 	checkpointShard *hostedShard

@@ -19,6 +19,7 @@ type checkpointState struct {
 	sizeBytes int64
 	// pendingIndex is the applied index of the checkpoint that is being written.
 	pendingIndex uint64
+	isDamaged    bool
 }
 
 // OpenView returns the applied state, which the caller releases.
@@ -32,11 +33,17 @@ func (s *Shard) GetDiskUsage() (baseBatch uint64, checkpointBytes int64) {
 // GetCheckpointID returns the checkpoint that the newest base record names, or 0.
 func (s *Shard) GetCheckpointID() uint64 { return s.checkpoint.id }
 
+// NoteDamagedCheckpoint makes the next BeginCheckpoint replace the checkpoint, even if that is up to date.
+func (s *Shard) NoteDamagedCheckpoint() { s.checkpoint.isDamaged = true }
+
+// HasDamagedCheckpoint is true from NoteDamagedCheckpoint until the checkpoint is replaced.
+func (s *Shard) HasDamagedCheckpoint() bool { return s.checkpoint.isDamaged }
+
 // BeginCheckpoint returns the state to save and pass to FinishCheckpoint. If the
 // current checkpoint is up to date, it renews the base record and returns nil.
 func (s *Shard) BeginCheckpoint() *kv.View {
 	s.replica.BeginBase()
-	if s.GetAppliedIndex() == s.checkpoint.index {
+	if s.GetAppliedIndex() == s.checkpoint.index && !s.checkpoint.isDamaged {
 		s.replica.FinishBase(s.checkpoint.id)
 		return nil
 	}

@@ -128,6 +128,9 @@ func (n *Node) start() error {
 		return fmt.Errorf("restore data directory %s: %w", n.config.DataDirectory, err)
 	}
 	n.logger.Info("replayed the log", "verified", restored.Report.Verified, "old_or_copied", restored.Report.Copied, "damaged", restored.Report.Damaged)
+	if len(restored.CorruptShards) > 0 {
+		n.logger.Error("checkpoints are corrupt or missing; peers restore their shards", "shards", restored.CorruptShards)
+	}
 	poller, err := poll.New()
 	if err != nil {
 		return err
@@ -161,6 +164,7 @@ func (n *Node) start() error {
 	n.startTask(n.watchResources)
 	n.startTask(n.observeEngine)
 	n.startTask(n.watchFiles)
+	n.startTask(n.scrubFiles)
 	return nil
 }
 

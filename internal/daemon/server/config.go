@@ -52,6 +52,9 @@ type Config struct {
 	// EnableFaultInjection allows Admin.SetFault. It is off because a fault degrades
 	// the node until cleared; turn it on for tests and drills. See journal/security.md.
 	EnableFaultInjection bool
+	// AllowVolatileStorage allows a DataDirectory on tmpfs or ramfs. It is off because a power loss then
+	// erases acknowledged writes; turn it on only for test nodes. See journal/k13-damaged-and-volatile-files.md.
+	AllowVolatileStorage bool
 
 	// BinaryVersion is reported in status and metrics.
 	BinaryVersion string

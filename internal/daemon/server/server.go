@@ -20,6 +20,7 @@ import (
 	"bunting.example/wqkv/internal/core/placement"
 	"bunting.example/wqkv/internal/daemon/fault"
 	"bunting.example/wqkv/internal/daemon/node"
+	"bunting.example/wqkv/internal/daemon/storage"
 	"bunting.example/wqkv/internal/frontend/dataapi"
 	"bunting.example/wqkv/internal/frontend/port"
 	"bunting.example/wqkv/internal/network/security"
@@ -112,6 +113,8 @@ func (c *Config) validate(address net.Addr) error {
 	switch {
 	case c.DataDirectory == "":
 		return errors.New("data directory is required")
+	case !c.AllowVolatileStorage && storage.IsVolatile(c.DataDirectory):
+		return fmt.Errorf("data directory %s is on tmpfs or ramfs, which a power loss erases: move it to a disk, or pass --allow-volatile-storage for a test node", c.DataDirectory)
 	case c.ClusterName == "":
 		return errors.New("cluster name is required")
 	case c.Capacity < 1 || c.Capacity > placement.MaxCapacity:

@@ -45,6 +45,7 @@ type directory struct {
 	// manifestInfo identifies the directory. It is zero until Open has found or created the manifest.
 	manifestInfo  FileInfo
 	requiredBlobs nameSet
+	entries       entryWatch
 }
 
 // recordFailure makes err permanent unless it is retryable. After a failed flush the kernel may have
@@ -74,8 +75,23 @@ func (d *directory) syncEntries() error {
 	return d.recordFailure(d.fs.SyncDirectory(d.path))
 }
 
+func (d *directory) openNamedFile(name string, mode OpenMode) (file File, err error) {
+	if mode != ModeCreate {
+		return d.fs.OpenFile(d.joinPath(name), mode)
+	}
+	err = d.changeEntries(func() error {
+		file, err = d.fs.OpenFile(d.joinPath(name), mode)
+		return err
+	})
+	return file, err
+}
+
+func (d *directory) removeFile(name string) error {
+	return d.changeEntries(func() error { return d.fs.Remove(d.joinPath(name)) })
+}
+
 func (d *directory) useFile(name string, mode OpenMode, use func(File) error) error {
-	file, err := d.fs.OpenFile(d.joinPath(name), mode)
+	file, err := d.openNamedFile(name, mode)
 	if err != nil {
 		return err
 	}
@@ -100,7 +116,7 @@ func (d *directory) createFile(name string, write func(File) error) error {
 	if err == nil {
 		return d.syncEntries()
 	}
-	_ = d.fs.Remove(d.joinPath(temporaryName)) // Open removes it otherwise.
+	_ = d.removeFile(temporaryName) // Open removes it otherwise.
 	if isOutOfSpace(err) {
 		err = fmt.Errorf("%w: %w", ErrDiskFull, err)
 	}
@@ -111,7 +127,7 @@ func (d *directory) renameFile(oldName, newName string) error {
 	if err := d.checkWritable(); err != nil {
 		return err
 	}
-	return d.fs.Rename(d.joinPath(oldName), d.joinPath(newName))
+	return d.changeEntries(func() error { return d.fs.Rename(d.joinPath(oldName), d.joinPath(newName)) })
 }
 
 func (d *directory) removeFiles(prefix string, numbers []uint64) error {
@@ -119,7 +135,7 @@ func (d *directory) removeFiles(prefix string, numbers []uint64) error {
 		if err := d.checkWritable(); err != nil {
 			return err
 		}
-		if err := d.fs.Remove(d.joinPath(formatName(prefix, number))); err != nil {
+		if err := d.removeFile(formatName(prefix, number)); err != nil {
 			return err
 		}
 	}

@@ -15,6 +15,8 @@ type FS interface {
 	OpenFile(path string, mode OpenMode) (File, error)
 	// StatPath describes the file that path refers to now.
 	StatPath(path string) (FileInfo, error)
+	// GetChangeTimeNs returns the time of the last change of a file or directory, or 0 if that is unknown.
+	GetChangeTimeNs(path string) int64
 	Rename(oldPath, newPath string) error
 	Remove(path string) error
 	FreeBytes(path string) (int64, error)

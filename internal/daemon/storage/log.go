@@ -5,7 +5,7 @@ package storage
 // blocks ahead of it.
 //
 // Lock order: manifestMutex, then stateMutex. Only manifestMutex is held during I/O, and Append
-// takes it only when it has run out of blocks.
+// takes it only when it has run out of blocks or has found a file changed.
 
 import (
 	"cmp"
@@ -13,6 +13,8 @@ import (
 	"fmt"
 	"sort"
 	"sync"
+	"sync/atomic"
+	"time"
 )
 
 // maxRetainedBufferBytes bounds the memory that one large batch leaves allocated.
@@ -23,7 +25,7 @@ var errNotReplayed = errors.New("storage: Replay must succeed before Append or T
 // segment is a file of one header block and the log blocks from firstBlock up to endBlock.
 type segment struct {
 	firstBlock, endBlock uint64
-	// firstBatch is the first batch that starts in this segment; its sequence is 0 if there is none.
+	// firstBatch is the first batch that starts in this segment, or the first after damage; its sequence is 0 if there is none.
 	firstBatch logPosition
 }
 
@@ -36,12 +38,16 @@ type segmentedLog struct {
 	manifest      *manifestFile
 	// checkedEndBlock is where the log ended at the last CheckFiles.
 	checkedEndBlock uint64
+	// startBlock is the first block that a replay would read. It rises before a segment is dropped.
+	startBlock atomic.Uint64
 
 	stateMutex sync.Mutex
 	segments   []segment
 	endBlock   uint64
 	// next is the position of the next batch; its sequence is 0 until Replay succeeds.
 	next logPosition
+	// needsTruncationPoint makes the next batch the firstBatch of its segment.
+	needsTruncationPoint bool
 	markerState
 
 	// Only Append uses these after Replay.
@@ -51,6 +57,8 @@ type segmentedLog struct {
 	openFirstBlock uint64
 	openName       string
 	openInfo       FileInfo
+	// openChangeTimeNs is the open segment's change time after the last flush.
+	openChangeTimeNs int64
 
 	// extendRequests wakes the goroutine that prepares segments; it is nil with an injected FS.
 	extendRequests chan struct{}
@@ -69,8 +77,8 @@ func (l *segmentedLog) findSegment(block uint64) *segment {
 
 // noteBatch records that a durable batch starts at start. The caller holds stateMutex.
 func (l *segmentedLog) noteBatch(start logPosition) {
-	if target := l.findSegment(start.block); target.firstBatch.sequence == 0 {
-		target.firstBatch = start
+	if target := l.findSegment(start.block); target.firstBatch.sequence == 0 || l.needsTruncationPoint {
+		target.firstBatch, l.needsTruncationPoint = start, false
 	}
 }
 
@@ -112,6 +120,10 @@ func (l *segmentedLog) Append(sequence uint64, batch []byte) error {
 	return nil
 }
 
+func (l *segmentedLog) MeasureBatch(batchBytes int) int {
+	return countBlocks(batchBytes, l.blockBytes) * l.blockBytes
+}
+
 func (l *segmentedLog) getBuffer(sizeBytes int) []byte {
 	if sizeBytes > maxRetainedBufferBytes {
 		return allocateAligned(sizeBytes, l.blockBytes)
@@ -132,10 +144,11 @@ func (l *segmentedLog) writeBlocks(block uint64, blocks []byte) error {
 			return err
 		}
 		byteCount := min(len(blocks), int(target.endBlock-block)*l.blockBytes)
+		timeBeforeNs, startTime := l.fs.GetChangeTimeNs(l.joinPath(l.openName)), time.Now()
 		if err := writeAndSync(l.openFile, blocks[:byteCount], l.computeOffset(target, block)); err != nil {
 			return err
 		}
-		if err := l.requireSameFile(l.openName, l.openInfo); err != nil {
+		if err := l.checkForeignChanges(block, block+uint64(byteCount/l.blockBytes), startTime, timeBeforeNs); err != nil {
 			return err
 		}
 		block, blocks = target.endBlock, blocks[byteCount:]
@@ -173,6 +186,12 @@ func (l *segmentedLog) closeSegment() error {
 
 // saveManifest applies update and records how far the log is durable. The caller holds manifestMutex.
 func (l *segmentedLog) saveManifest(update func(*manifest)) error {
+	// The update would hide an overwrite.
+	if l.hasForeignManifestChange() {
+		if err := cmp.Or(l.checkWritable(), l.checkManifestContent()); err != nil {
+			return l.recordFailure(err)
+		}
+	}
 	next, _ := l.getPosition()
 	updated := l.manifest.current
 	updated.durableSequence = next.sequence

@@ -10,6 +10,7 @@ package storage
 import (
 	"errors"
 	"fmt"
+	"sync/atomic"
 
 	"bunting.example/wqkv/internal/base/codec"
 	"bunting.example/wqkv/internal/base/protocol"
@@ -96,8 +97,12 @@ type manifestFile struct {
 	currentSlot int
 	// actualIdentity differs from current.identity after a copy.
 	actualIdentity FileIdentity
-	slotBytes      int
-	buffer         []byte
+	// changeTimeNs is that of the file when it last had the content of current. Any goroutine may load it.
+	changeTimeNs atomic.Int64
+	// isTruncated means that load found less than both slots.
+	isTruncated bool
+	slotBytes   int
+	buffer      []byte
 }
 
 func newManifestFile(d *directory) *manifestFile {
@@ -112,7 +117,7 @@ func (f *manifestFile) load() error {
 		if err != nil {
 			return err
 		}
-		f.actualIdentity = info.Identity
+		f.actualIdentity, f.isTruncated = info.Identity, len(content) < len(f.buffer)
 		for slotIndex := range 2 {
 			slot := content[:min(f.slotBytes, len(content))]
 			content = content[len(slot):]
@@ -166,6 +171,7 @@ func (f *manifestFile) save(next manifest) error {
 		return f.directory.recordFailure(fmt.Errorf("update %s: %w", f.directory.joinPath(manifestName), err))
 	}
 	f.current = next
+	f.changeTimeNs.Store(f.directory.fs.GetChangeTimeNs(f.directory.joinPath(manifestName)))
 	return nil
 }
 

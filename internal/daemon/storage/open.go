@@ -21,6 +21,10 @@ type fileStore struct {
 	stopExtender context.CancelFunc
 	extender     sync.WaitGroup
 	closeOnce    sync.Once
+
+	// clusterMap is the content of its file, for a repair. mapMutex guards both.
+	mapMutex   sync.Mutex
+	clusterMap []byte
 }
 
 // Open creates or opens the store in options.Directory and locks it. It returns ErrLocked,
@@ -90,6 +94,12 @@ func recoverDirectory(d *directory, options Options) (*manifestFile, error) {
 	if err := d.removeFiles(temporaryPrefix, parseNames(names, temporaryPrefix)); err != nil {
 		return nil, err
 	}
+	// A save extends a truncated manifest, whose size must not change once it identifies the directory.
+	if loadErr == nil && manifest.isTruncated {
+		if err := manifest.save(stored); err != nil {
+			return nil, err
+		}
+	}
 	if loadErr == nil {
 		return manifest, d.syncEntries()
 	}
@@ -124,17 +134,27 @@ func (s *fileStore) ListCheckpoints() ([]uint64, error) {
 }
 
 func (s *fileStore) SaveClusterMap(encoded []byte) error {
+	s.mapMutex.Lock()
+	defer s.mapMutex.Unlock()
 	_, err := s.writeBlob(clusterMapName, bytes.NewReader(encoded))
+	if err == nil {
+		s.clusterMap = bytes.Clone(encoded)
+	}
 	return err
 }
 
 func (s *fileStore) LoadClusterMap() (encoded []byte, err error) {
+	s.mapMutex.Lock()
+	defer s.mapMutex.Unlock()
 	_, err = s.readBlob(clusterMapName, func(reader io.Reader) (err error) {
 		encoded, err = io.ReadAll(reader)
 		return err
 	})
 	if errors.Is(err, ErrCorrupt) {
 		return nil, nil
+	}
+	if err == nil {
+		s.clusterMap = bytes.Clone(encoded)
 	}
 	return encoded, err
 }

@@ -76,6 +76,24 @@ func (osFS) OpenFile(path string, mode OpenMode) (File, error) {
 	return osFile{file, flags}, nil
 }
 
+func (osFS) GetChangeTimeNs(path string) int64 {
+	var stat unix.Stat_t
+	if unix.Stat(path, &stat) != nil {
+		return 0
+	}
+	return stat.Ctim.Nano()
+}
+
+// IsVolatile reports whether the directory at path is on tmpfs or ramfs, or would be created there.
+func IsVolatile(path string) bool {
+	var stat unix.Statfs_t
+	err := unix.Statfs(path, &stat)
+	if parent := filepath.Dir(path); errors.Is(err, fs.ErrNotExist) && parent != path {
+		return IsVolatile(parent)
+	}
+	return err == nil && isMemoryFS(&stat)
+}
+
 func (osFS) Rename(oldPath, newPath string) error { return os.Rename(oldPath, newPath) }
 
 func (osFS) Remove(path string) error { return os.Remove(path) }

@@ -39,6 +39,10 @@ func convertStat(stat *unix.Stat_t) FileInfo {
 // On macOS, Bsize is the unit of the block counts.
 func computeFreeBytes(stat *unix.Statfs_t) int64 { return int64(stat.Bavail * uint64(stat.Bsize)) }
 
+func isMemoryFS(stat *unix.Statfs_t) bool {
+	return unix.ByteSliceToString(stat.Fstypename[:]) == "tmpfs"
+}
+
 func requireMemoryFS(path string) error {
 	return fmt.Errorf("%s must be on tmpfs, which is supported only on Linux", path)
 }

@@ -51,6 +51,10 @@ func statAt(descriptor int, path string) (FileInfo, error) {
 // computeFreeBytes uses Frsize, the unit of the block counts. Bsize is the preferred size of an I/O request.
 func computeFreeBytes(stat *unix.Statfs_t) int64 { return int64(stat.Bavail * uint64(stat.Frsize)) }
 
+func isMemoryFS(stat *unix.Statfs_t) bool {
+	return stat.Type == unix.TMPFS_MAGIC || uint32(stat.Type) == unix.RAMFS_MAGIC
+}
+
 func requireMemoryFS(path string) error {
 	var stat unix.Statfs_t
 	if err := unix.Statfs(path, &stat); err != nil {

@@ -4,7 +4,7 @@ package storage
 // replaced or unmounted. Three checks turn that into a permanent failure:
 //
 //   - Append looks up the segment's path after every flush, so no batch is acknowledged in a file
-//     that a restart would not find.
+//     that a restart would not find. It also looks for changes by other programs: see changes.go.
 //   - Every other change first looks up the manifest, so none touches a directory that replaced this one.
 //   - CheckFiles covers an idle store, the files that are not being written, and overwrites in place.
 
@@ -31,6 +31,12 @@ func (s *nameSet) setName(name string, isRequired bool) {
 	} else {
 		delete(s.names, name)
 	}
+}
+
+func (s *nameSet) hasName(name string) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.names[name]
 }
 
 func (s *nameSet) cloneNames() map[string]bool {
@@ -63,6 +69,11 @@ func (d *directory) checkWritable() error {
 func (l *segmentedLog) CheckFiles() error {
 	l.manifestMutex.Lock()
 	defer l.manifestMutex.Unlock()
+	return l.checkAllFiles()
+}
+
+// checkAllFiles requires manifestMutex.
+func (l *segmentedLog) checkAllFiles() error {
 	for _, check := range []func() error{l.checkWritable, l.checkNames, l.checkManifestContent, l.checkLastBlock} {
 		if err := check(); err != nil {
 			return l.recordFailure(err)
@@ -93,41 +104,58 @@ func (l *segmentedLog) checkNames() error {
 }
 
 func (l *segmentedLog) checkManifestContent() error {
-	stored := newManifestFile(l.directory)
+	stored, changeTimeNs := newManifestFile(l.directory), l.fs.GetChangeTimeNs(l.joinPath(manifestName))
 	if err := stored.load(); err != nil && !errors.Is(err, ErrCorrupt) {
 		return err
 	}
 	if stored.current != l.manifest.current {
 		return l.recordMissing(manifestName)
 	}
+	l.manifest.changeTimeNs.Store(changeTimeNs)
 	return nil
 }
 
 // checkLastBlock reads the block that ended the log at the previous call: later appends would hide an overwrite.
 func (l *segmentedLog) checkLastBlock() error {
-	l.stateMutex.Lock()
-	block, target := l.checkedEndBlock-1, segment{}
-	if len(l.segments) > 0 && l.checkedEndBlock > l.segments[0].firstBlock {
-		target = *l.findSegment(block)
+	block := l.checkedEndBlock - 1
+	if next, _ := l.getPosition(); next.sequence > l.manifest.current.start.sequence {
+		l.checkedEndBlock = next.block
 	}
-	if l.next.sequence > l.manifest.current.start.sequence {
-		l.checkedEndBlock = l.next.block
+	return l.requireBlock(block)
+}
+
+// requireBlock fails the store unless a written block is valid, or is not part of the log.
+func (l *segmentedLog) requireBlock(block uint64) error {
+	l.stateMutex.Lock()
+	var target segment
+	if block >= l.startBlock.Load() && block < l.endBlock {
+		target = *l.findSegment(block)
 	}
 	l.stateMutex.Unlock()
 	if target.endBlock == 0 {
 		return nil
 	}
-	name := formatName(segmentPrefix, target.firstBlock)
-	return l.useFile(name, ModeRead, func(file File) error {
-		content, err := readAvailable(file, allocateAligned(l.blockBytes, l.blockBytes), l.computeOffset(target, block))
+	err := l.verifyBlocks(target, block, allocateAligned(l.blockBytes, l.blockBytes))
+	if errors.Is(err, ErrCorrupt) || errors.Is(err, fs.ErrNotExist) {
+		return l.recordMissing(formatName(segmentPrefix, target.firstBlock))
+	}
+	return err
+}
+
+// verifyBlocks fills buffer with the blocks of target from firstBlock on, and returns ErrCorrupt unless all are valid.
+func (l *segmentedLog) verifyBlocks(target segment, firstBlock uint64, buffer []byte) error {
+	return l.useFile(formatName(segmentPrefix, target.firstBlock), ModeRead, func(file File) error {
+		content, err := readAvailable(file, buffer, l.computeOffset(target, firstBlock))
 		if err != nil {
 			return err
 		}
-		if len(content) == l.blockBytes {
-			if _, valid := decodeBlock(content, l.ownerHash+block); valid {
-				return nil
-			}
+		isValid := len(content) == len(buffer)
+		for index := 0; isValid && index < len(buffer)/l.blockBytes; index++ {
+			_, isValid = decodeBlock(buffer[index*l.blockBytes:][:l.blockBytes], l.ownerHash+firstBlock+uint64(index))
 		}
-		return l.recordMissing(name)
+		if !isValid {
+			return ErrCorrupt
+		}
+		return nil
 	})
 }

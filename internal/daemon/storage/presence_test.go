@@ -96,7 +96,10 @@ func TestOverwriteInPlaceFailsTheStore(t *testing.T) {
 		for path, content := range image {
 			requireNoError(t, os.WriteFile(path, content, 0o600))
 		}
-		m.requireAppends(1, 100)
+		// Append notices the overwrite, unless that has the same change time as the last flush.
+		if err := m.appendBatch([]byte("lost")); err != nil {
+			requireError(t, err, storage.ErrFileMissing)
+		}
 		requireError(t, m.store.CheckFiles(), storage.ErrFileMissing)
 	}
 }

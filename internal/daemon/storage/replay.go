@@ -61,6 +61,7 @@ func (l *segmentedLog) Replay(visit func(sequence uint64, batch []byte) error) (
 	}
 
 	l.epoch = uint32(updated.epoch)
+	l.startBlock.Store(updated.start.block)
 	if next.sequence > updated.start.sequence {
 		l.checkedEndBlock = next.block
 	}

@@ -128,12 +128,13 @@ func (l *segmentedLog) dropSegments(before uint64) (obsolete []uint64, err error
 		return nil, errNotReplayed
 	}
 	dropped, retained := l.findDroppable(before)
-	if len(dropped) == 0 {
+	if len(dropped) == 0 && retained.firstBatch.sequence <= l.manifest.current.start.sequence {
 		return nil, nil
 	}
 	if err := l.saveManifest(func(m *manifest) { m.firstBlock, m.start = retained.firstBlock, retained.firstBatch }); err != nil {
 		return nil, err
 	}
+	l.startBlock.Store(retained.firstBatch.block)
 	l.stateMutex.Lock()
 	l.segments = l.segments[len(dropped):]
 	l.stateMutex.Unlock()

@@ -74,6 +74,11 @@ type Store interface {
 
 	// CheckFiles fails the store, with ErrFileMissing, if a restart would not find all its files. Call it periodically after Replay.
 	CheckFiles() error
+	// Scrub verifies the content of every file once, and reports the damaged ones. It calls pause before each read of
+	// up to 256 KiB, and ends if that returns false. After Replay, it may run concurrently with every other method.
+	Scrub(pause func() bool, report func(Damage)) error
+	// MeasureBatch returns the disk space that Append takes for a batch of batchBytes.
+	MeasureBatch(batchBytes int) int
 	// FreeBytes returns the space available on the file system.
 	FreeBytes() (int64, error)
 	// Close releases the directory. Append must have returned.

@@ -58,6 +58,7 @@ func addServerFlags(command *cobra.Command) func() (config server.Config, maxPro
 	flags.IntVar(&config.MaxClientConnections, "max-client-connections", config.MaxClientConnections, "with TLS, the most connections of the monitor, read and write roles")
 	flags.BoolVar(&config.Insecure, "insecure", false, "allow listening beyond loopback without TLS; every caller then has full access")
 	flags.BoolVar(&config.EnableFaultInjection, "enable-fault-injection", false, "accept 'wqkv fault', for tests and drills")
+	flags.BoolVar(&config.AllowVolatileStorage, "allow-volatile-storage", false, "accept a data directory on tmpfs or ramfs, for tests; a power loss erases it")
 	tuning := newTuningFlags(&config)
 	flags.AddFlagSet(tuning.flagSet)
 

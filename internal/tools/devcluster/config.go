@@ -19,6 +19,7 @@ import (
 
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
 	"bunting.example/wqkv/internal/core/placement"
+	"bunting.example/wqkv/internal/daemon/storage"
 )
 
 // Defaults of a new cluster.
@@ -127,6 +128,11 @@ func (l layout) buildNodes(config Config) []Node {
 	for index := range nodes {
 		id, zone, address := fmt.Sprint("n", index+1), fmt.Sprint("z", index%l.ZoneCount+1), formatAddress(l.BasePort+index)
 		directory := filepath.Join(config.DataDirectory, id)
+		// The flag is passed only where it is needed, because upgrade tests run releases without it.
+		var storageArguments []string
+		if storage.IsVolatile(directory) {
+			storageArguments = []string{"--allow-volatile-storage"}
+		}
 		nodes[index] = Node{
 			ID: id, Zone: zone, APIURL: "http://" + address, DataDirectory: directory, LogFile: directory + ".log",
 			Command: slices.Concat([]string{
@@ -134,7 +140,7 @@ func (l layout) buildNodes(config Config) []Node {
 				"--listen", address, "--zone", zone, "--max-procs", strconv.Itoa(maxProcs), "--enable-fault-injection",
 				// Stop ends all nodes at once, so no leadership handover can succeed and each waits out this timeout.
 				"--shutdown-timeout", "1s",
-			}, config.ServerArguments),
+			}, storageArguments, config.ServerArguments),
 		}
 	}
 	return nodes

@@ -64,6 +64,9 @@ func (n *inode) describe() storage.FileInfo {
 	return storage.FileInfo{SizeBytes: int64(len(n.data)), Identity: n.identity}
 }
 
+// GetChangeTimeNs implements storage.FS, without a clock.
+func (*FS) GetChangeTimeNs(string) int64 { return 0 }
+
 type file struct {
 	owner     *FS
 	node      *inode

@@ -1,0 +1,158 @@
+package storage
+
+// A running node never reads its files, so damage would stay unnoticed until a restart, by when a majority
+// could have it. A scrub finds it while the node's memory can still replace the files.
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"io/fs"
+	"maps"
+	"slices"
+)
+
+// Damage is a corrupt file that Scrub has found. If both numbers are 0, the store has repaired it.
+type Damage struct {
+	Path string
+	// CheckpointID is a checkpoint that the caller must replace.
+	CheckpointID uint64
+	// TruncateTo is the sequence to which the caller must truncate the log.
+	TruncateTo uint64
+}
+
+type scrubber struct {
+	*fileStore
+	pause  func() bool
+	report func(Damage)
+	buffer *ioBuffer
+}
+
+func (s *fileStore) Scrub(pause func() bool, report func(Damage)) error {
+	buffer := ioBuffers.Get().(*ioBuffer)
+	defer ioBuffers.Put(buffer)
+	scrub := scrubber{s, pause, report, buffer}
+	for _, step := range []func() error{s.getFailure, scrub.verifyManifest, scrub.verifyBlobs, scrub.verifySegments} {
+		if err := step(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// isDamage includes an unreadable sector. A missing file was deleted by the store, or is left to CheckFiles.
+func isDamage(err error) bool {
+	return err != nil && !IsRetryable(err) && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, context.Canceled)
+}
+
+// verifyManifest rewrites an invalid slot while the other is valid.
+func (s scrubber) verifyManifest() error {
+	s.manifestMutex.Lock()
+	defer s.manifestMutex.Unlock()
+	stored := newManifestFile(s.directory)
+	if err := stored.load(); err != nil || bytes.Equal(stored.buffer[:stored.slotBytes], stored.buffer[stored.slotBytes:]) {
+		return err
+	}
+	s.report(Damage{Path: s.joinPath(manifestName)})
+	return s.saveManifest(func(*manifest) {})
+}
+
+func (s scrubber) verifyBlobs() error {
+	for _, name := range slices.Sorted(maps.Keys(s.requiredBlobs.cloneNames())) {
+		if !s.pause() {
+			return context.Canceled
+		}
+		if !isDamage(s.verifyBlob(name)) {
+			continue
+		}
+		if ids := parseNames([]string{name}, checkpointPrefix); len(ids) > 0 {
+			s.report(Damage{Path: s.joinPath(name), CheckpointID: ids[0]})
+			continue
+		}
+		s.report(Damage{Path: s.joinPath(name)})
+		if err := s.rewriteClusterMap(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s scrubber) verifyBlob(name string) error {
+	return s.useFile(name, ModeRead, func(file File) error {
+		reader := blobReader{blobCursor: s.newBlobCursor(name, file, s.buffer)}
+		// An open file would keep the disk space of a deleted checkpoint.
+		for s.requiredBlobs.hasName(name) {
+			if _, err := reader.readChunk(); errors.Is(err, io.EOF) {
+				break
+			} else if err != nil {
+				return err
+			} else if !s.pause() {
+				return context.Canceled
+			}
+		}
+		return nil
+	})
+}
+
+func (s scrubber) rewriteClusterMap() error {
+	s.mapMutex.Lock()
+	defer s.mapMutex.Unlock()
+	_, err := s.writeBlob(clusterMapName, bytes.NewReader(s.clusterMap))
+	return err
+}
+
+func (s scrubber) verifySegments() error {
+	s.stateMutex.Lock()
+	segments, endBlock := slices.Clone(s.segments), s.next.block
+	s.stateMutex.Unlock()
+	for _, target := range segments {
+		if err := s.verifySegmentHeader(target); err != nil {
+			return err
+		}
+		for block := target.firstBlock; ; block += chunkBlocks {
+			if block = max(block, s.startBlock.Load()); block >= min(target.endBlock, endBlock) {
+				break
+			} else if !s.pause() {
+				return context.Canceled
+			}
+			blockCount := min(chunkBlocks, min(target.endBlock, endBlock)-block)
+			// A segment that was dropped meanwhile may have been recycled.
+			if isDamage(s.verifyBlocks(target, block, s.buffer[:int(blockCount)*s.blockBytes])) && block >= s.startBlock.Load() {
+				s.report(Damage{Path: s.joinPath(formatName(segmentPrefix, target.firstBlock)), TruncateTo: s.addTruncationPoint()})
+				return nil
+			}
+		}
+	}
+	return nil
+}
+
+// addTruncationPoint lets Truncate drop all batches so far, although their segment is not full. It returns the next sequence.
+func (l *segmentedLog) addTruncationPoint() uint64 {
+	l.stateMutex.Lock()
+	defer l.stateMutex.Unlock()
+	l.needsTruncationPoint = true
+	return l.next.sequence
+}
+
+// verifySegmentHeader rewrites a corrupt header, which has no data, in place.
+func (s scrubber) verifySegmentHeader(target segment) error {
+	s.manifestMutex.Lock()
+	defer s.manifestMutex.Unlock()
+	name, header := formatName(segmentPrefix, target.firstBlock), s.buffer[:s.blockBytes]
+	err := s.useFile(name, ModeRead, func(file File) error {
+		content, err := readAvailable(file, header, 0)
+		return cmp.Or(err, checkFileHeader(content, segmentMagic))
+	})
+	if !isDamage(err) {
+		return nil
+	}
+	s.report(Damage{Path: s.joinPath(name)})
+	if err := s.checkWritable(); err != nil {
+		return err
+	}
+	clear(header)
+	putFileHeader(header, segmentMagic, formatVersion)
+	return s.useFile(name, ModeOverwrite, func(file File) error { return s.recordFailure(writeAndSync(file, header, 0)) })
+}
