@@ -26,7 +26,7 @@ Gossip of all dead processes' clocks would need no wait, but no node knows which
 
 **Tests.** `TestOutageRightAfterHoldCountsTowardTimeout`, `TestOutageOfMajorityCountsTowardTimeout`, `TestRestartedLeaderRejectsClosingAfterTimeout`,
 `TestIdleTimeBeforeHoldDoesNotExtendItAfterPowerLoss`, two mutants, and the simulator's clock oracle, which now checks the start in each hold.
-Two older mutants survived at version 4, so their tests now run at version 3 too.
+Two older mutants survived the fix. The test of one now runs at version 3 too. The other can now shorten only the retention of a key, so it has a new test.
 
 **Cost.** A field in a hold's entry and a section in the frame header. A hold waits one iteration. After such a restart, holds and closings wait for a round trip to the slowest member.
 

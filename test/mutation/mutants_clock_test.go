@@ -20,7 +20,7 @@ func init() {
 		{
 			name: "advance_follows_write_of_its_iteration", file: "core/shard/clock.go",
 			original: "= s.clock.writtenAt == s.env.Now;", replacement: "= false;",
-			testPackage: "core/engine", testName: "TestHoldThatArrivesDuringPauseOfIterationDoesNotExpireEarly",
+			testPackage: "core/engine", testName: "TestKeyThatArrivesDuringPauseOfIterationDoesNotExpireEarly",
 		},
 		{
 			name: "resolve_cancels_key_that_restore_lost", file: "tools/backup/restore.go",

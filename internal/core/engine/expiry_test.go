@@ -55,6 +55,25 @@ func TestHoldThatArrivesDuringPauseOfIterationDoesNotExpireEarly(t *testing.T) {
 	})
 }
 
+func TestKeyThatArrivesDuringPauseOfIterationDoesNotExpireEarly(t *testing.T) {
+	const pause = 300 * time.Millisecond
+	c := startPaymentCluster(t)
+	c.ExpectStatus(c.submitByKey(1, c.buildHold("earlier", time.Second)), command.StatusOK)
+	leader := c.nodes[1]
+	leader.crashed = true
+	c.Advance(pause) // an Advance is due by now
+	leader.engine.SetTime(leader.getTime())
+	c.Advance(pause)
+	startTime, added := c.Now, c.submitByKey(1, c.buildKeyedIncrement("a"))
+	leader.engine.Flush()
+	leader.crashed = false
+	expectedVersion := c.ExpectStatus(added, command.StatusOK).Version
+	c.Advance(startTime + idempotencyRetention - 10*stepInterval - c.Now)
+	if version := c.ExpectStatus(c.submitByKey(1, c.buildKeyedIncrement("a")), command.StatusOK).Version; version != expectedVersion {
+		t.Fatalf("a resend within the retention has version %d, expected %d", version, expectedVersion)
+	}
+}
+
 func TestHoldExpiresUnderWritesInEveryIteration(t *testing.T) {
 	c := startPaymentCluster(t)
 	hold := c.buildPayment(command.Transfer, "a")
