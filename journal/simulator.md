@@ -200,3 +200,8 @@ The check is unchanged, and so is every seed that had flushed in time. With that
 ### The wait for init is withdrawn
 
 A review judged 1d3abbf weaker, since it no longer simulates a crash during `init`. It is reverted with its test. The check should instead count a node that crashes before its first flush as damaged.
+
+## A crash before init has flushed
+
+The check now does that. The oracle knows whether a node has ever flushed a shard's first entry, so a node that loses replicas after flushing them still fails the run.
+`TestOnlyCrashBeforeInitHasFlushedCountsAsDamage` has both cases.

@@ -44,7 +44,7 @@ var mutants = []mutant{
 	},
 	{
 		name: "recovery_ends_on_earlier_entry", file: "core/replica/progress.go",
-		original: "r.propose(noopEntry, nil)", replacement: "",
+		original: "r.proposeRecoveryEntry(incarnation{member.node, reply.BootID, reply.LineageID})", replacement: "",
 		testPackage: "core/replica", testName: "TestDeposedLeaderCannotEndRecovery",
 	},
 	{

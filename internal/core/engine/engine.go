@@ -126,6 +126,7 @@ func (e *Engine) BeginShutdown() { e.shuttingDown = true }
 func (e *Engine) ClearLostState() {
 	e.setLostState(false)
 	e.acceptDisk()
+	e.TrustDisk()
 }
 
 func (e *Engine) setLostState(lost bool) {

@@ -71,14 +71,18 @@ func TestVerifiedReplicaDoesNotCountBeforeOthersAreSilent(t *testing.T) {
 	c.Put(c.WaitForLeader(1, 2, 3), "new")
 }
 
-func TestPowerLossWithOneDeadVoterRecoversAlone(t *testing.T) {
+func TestPowerLossWithOneDeadVoterWaitsForIt(t *testing.T) {
 	c := startCluster(t)
 	c.crash(5)
 	c.start(1, 2, 3, 4)
-	c.waitForRecovery(1, 2, 3, 4)
+	if refusal := c.expectReadsRefused(1); refusal.Refusal != command.RefusalRecoveryBlocked || !slices.Equal(c.getStatus(1).AwaitedVoters, []quorum.NodeID{5}) {
+		t.Fatalf("the refusal is %q and node 1 awaits %v, expected node 5", refusal.Message, c.getStatus(1).AwaitedVoters)
+	}
+	c.start(5)
+	c.waitForRecovery(allNodes...)
 	c.Advance(settleDelay)
 	// The recovery has verified the disks.
-	c.crash(4)
+	c.crash(4, 5)
 	c.restartProcess(1, 2, 3)
 	c.Put(c.WaitForLeader(1, 2, 3), "new")
 }

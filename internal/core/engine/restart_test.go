@@ -11,6 +11,14 @@ import (
 	"bunting.example/wqkv/internal/daemon/storage/memfs"
 )
 
+func (c *cluster) trustDisksAfterRefusal(ids ...quorum.NodeID) {
+	c.T.Helper()
+	c.expectReadsRefused(ids[0])
+	for _, id := range ids {
+		c.nodes[id].engine.TrustDisk()
+	}
+}
+
 // After a restart of all nodes, node 5 is dead and node 1 crashes more often than the recovery timeout.
 func TestCrashingVoterDoesNotBlockRestart(t *testing.T) {
 	const period = 3 * recoveryTimeout / 5
@@ -22,7 +30,7 @@ func TestCrashingVoterDoesNotBlockRestart(t *testing.T) {
 		"mostly down":            {uptime: 5 * time.Millisecond},
 		"longest log":            {uptime: period, hasLongestLog: true},
 		"longest log, half down": {uptime: period / 2, hasLongestLog: true},
-		// With unverified disks, the vote of node 1 is needed.
+		// With the unverified disk of node 2, the vote of node 1 is needed.
 		"power loss": {uptime: period / 2, isPowerLoss: true},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -35,9 +43,9 @@ func TestCrashingVoterDoesNotBlockRestart(t *testing.T) {
 			}
 			if c.crash(5); test.isPowerLoss {
 				c.start(1, 2, 3, 4)
-			} else {
-				c.restartProcess(1, 2, 3, 4)
+				c.trustDisksAfterRefusal(1, 3, 4)
 			}
+			c.restartProcess(1, 2, 3, 4)
 			isRecovering := func(id quorum.NodeID) bool { return c.getStatus(id).Recovering }
 			for crashCount := 0; slices.ContainsFunc([]quorum.NodeID{2, 3, 4}, isRecovering); crashCount++ {
 				if crashCount == 6 {
@@ -65,10 +73,28 @@ func TestVoterThatCannotStoreStateCopyDoesNotBlockRestart(t *testing.T) {
 			}
 			c.start(allNodes...)
 			c.nodes[5].refusesStateCopies = true
+			// Two unverified disks would make the shard wait for node 5.
+			for _, n := range c.nodes[2:5] {
+				n.engine.TrustDisk()
+			}
 			c.ExpectStatus(c.Submit(c.WaitForLeader(1, 2, 3, 4), c.BuildPut("new")), command.StatusOK)
 			if !c.getStatus(5).Recovering && !isEmpty {
 				t.Fatal("node 5 recovered without a state copy")
 			}
 		})
 	}
+}
+
+func TestPowerLossBesideVoterThatCannotStoreStateCopyNamesIt(t *testing.T) {
+	c := startCluster(t)
+	c.nodes[5].disk = memfs.New()
+	c.start(allNodes...)
+	c.nodes[5].refusesStateCopies = true
+	c.WaitUntil("a replica awaits node 5", func() bool {
+		return slices.ContainsFunc(allNodes, func(id quorum.NodeID) bool { return slices.Equal(c.getStatus(id).AwaitedVoters, []quorum.NodeID{5}) })
+	})
+	for _, id := range allNodes {
+		c.nodes[id].engine.TrustDisk()
+	}
+	c.Put(c.WaitForLeader(1, 2, 3, 4), "new")
 }

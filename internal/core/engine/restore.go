@@ -29,6 +29,7 @@ type Restored struct {
 	replicas  []*shard.Shard
 	log       logState
 	witnesses witnessState
+	lineageID uint64
 }
 
 // Restore replays the log, loads up to parallelism checkpoints at a time and deletes those that the log does not name.
@@ -39,7 +40,7 @@ func Restore(store storage.Store, parallelism int) (*Restored, error) {
 	if err != nil {
 		return nil, fmt.Errorf("replay the log: %w", err)
 	}
-	restored.Report = report
+	restored.Report, restored.lineageID = report, store.GetLineageID()
 
 	shards := slices.Sorted(maps.Keys(images))
 	if count := len(shards); count > 0 && shards[count-1] > placement.MaxShardCount {
@@ -119,7 +120,7 @@ func deleteOtherCheckpoints(store storage.Store, referenced map[uint64]bool) err
 
 func (e *Engine) adoptRestored(restored *Restored) {
 	e.log, e.witnesses = restored.log, restored.witnesses
-	e.env.IsDiskVerified = restored.Report.Verified
+	e.env.IsDiskVerified, e.env.LineageID = restored.Report.Verified, restored.lineageID
 	e.env.FlushedBatch = restored.Report.NextSequence - 1
 	e.openBatch(restored.Report.NextSequence)
 	e.isFirstStart = len(restored.replicas) == 0

@@ -126,12 +126,17 @@ func (e *Engine) acceptDisk() {
 	e.witnesses.hasRaised = true
 	e.witnesses.lastNumber = max(e.witnesses.lastNumber, uint64(max(e.now.UnixMs, 0))*1000)
 	e.log.needsWrite = e.log.needsWrite || len(e.shardList) > 0
-	e.TrustDisk()
+	e.markDiskVerified()
 }
 
-// TrustDisk makes the disk verified, for this process and the next. It follows the recovery of
-// every replica, or an operator's word that the disk is current. Lost-state marks stay.
+// TrustDisk takes an operator's word that the disk is current. Lost-state marks stay.
 func (e *Engine) TrustDisk() {
+	e.env.TrustCount++
+	e.markDiskVerified()
+}
+
+// markDiskVerified makes the disk verified, for this process and the next.
+func (e *Engine) markDiskVerified() {
 	e.env.IsDiskVerified = true
 	e.host.MarkDiskVerified()
 }

@@ -36,6 +36,8 @@ const (
 	// Verified: the machine's memory, or an operator, says that the disk of a recovering replica is current.
 	// The flag is positive, so that a release without it never looks verified.
 	Verified
+	// Trusted: an operator has said so during this recovery, which overrides a coordinator's doubt about Verified.
+	Trusted
 )
 
 // Replies is the evidence of one round.
@@ -73,6 +75,8 @@ type indexedTable struct {
 	votes      [2 * MaxMembers]uint8
 	withVotes  Set
 	thresholds [2]int
+	// maxOldDisks is the largest minority of the members, and at least 1.
+	maxOldDisks int
 }
 
 // NewVoters combines up to two tables. Tables without members are skipped.
@@ -82,7 +86,7 @@ func NewVoters(tables ...Table) Voters {
 		if len(table.Members) == 0 {
 			continue
 		}
-		indexed := indexedTable{thresholds: [2]int{Read: table.ReadThreshold, Write: table.WriteThreshold}}
+		indexed := indexedTable{thresholds: [2]int{Read: table.ReadThreshold, Write: table.WriteThreshold}, maxOldDisks: max((len(table.Members)-1)/2, 1)}
 		for _, member := range table.Members {
 			if !slices.Contains(voters.Nodes, member.Node) {
 				voters.Nodes = append(voters.Nodes, member.Node)
@@ -146,18 +150,34 @@ func (t *indexedTable) hasQuorum(kind Kind, replies Replies) bool {
 		return true
 	}
 	return missing&^replies.Silent == 0 && t.sumVotes(replies.Accepted&^replies.Lost&^replies.Waiting) >= threshold &&
-		t.toleratesOldDisk(missing|replies.Lost, replies.Recovering&^replies.Verified)
+		t.toleratesOldDisks(kind, missing|replies.Lost, replies.Recovering&^replies.Verified)
 }
 
-// toleratesOldDisk reports that no write quorum consists of the absent members and one unverified member.
-// Whichever of those has an old disk, another member that replied then remembers every committed write.
-func (t *indexedTable) toleratesOldDisk(absent, unverified Set) bool {
-	for ; unverified != 0; unverified &= unverified - 1 {
-		if t.sumVotes(absent.With(bits.TrailingZeros32(uint32(unverified)))) >= t.thresholds[Write] {
-			return false
+// toleratesOldDisks reports that the absent members and a minority of unverified ones are no quorum that conflicts with kind.
+// Whichever of those have old disks, another member that replied then remembers every committed write. A write also
+// conflicts with a read quorum, since an unverified disk may be the clone of one whose process still answers reads.
+func (t *indexedTable) toleratesOldDisks(kind Kind, absent, unverified Set) bool {
+	limit := t.thresholds[Write]
+	if kind == Write {
+		limit = min(limit, t.thresholds[Read])
+	}
+	return t.sumVotes(absent)+t.sumLargestVotes(unverified&^absent, t.maxOldDisks) < limit
+}
+
+// sumLargestVotes returns the votes of the count members of set that have the most.
+func (t *indexedTable) sumLargestVotes(set Set, count int) int {
+	var votes [len(t.votes)]uint8
+	for index := range votes {
+		if set.Has(index) {
+			votes[index] = t.votes[index]
 		}
 	}
-	return true
+	slices.Sort(votes[:])
+	total := 0
+	for _, memberVotes := range votes[len(votes)-count:] {
+		total += int(memberVotes)
+	}
+	return total
 }
 
 func (t *indexedTable) sumVotes(set Set) int {

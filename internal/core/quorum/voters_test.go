@@ -35,12 +35,13 @@ func hasQuorumNaively(table Table, kind Kind, states map[NodeID]memberState) boo
 	if kind == Write {
 		threshold = table.WriteThreshold
 	}
-	normalVotes, lostVotes, trustedVotes, missingVotes, maxUnverifiedVotes := 0, 0, 0, 0, 0
+	normalVotes, lostVotes, trustedVotes, missingVotes, oldVotes := 0, 0, 0, 0, 0
+	var unverifiedVotes []int
 	allAccepted, allButSilentAccepted := true, true
 	for _, member := range table.Members {
 		state := states[member.Node]
 		if state.accepted && state.flags&(Recovering|Lost|Verified) == Recovering {
-			maxUnverifiedVotes = max(maxUnverifiedVotes, member.Votes)
+			unverifiedVotes = append(unverifiedVotes, member.Votes)
 		}
 		switch {
 		case member.Votes == 0:
@@ -55,8 +56,16 @@ func hasQuorumNaively(table Table, kind Kind, states map[NodeID]memberState) boo
 			lostVotes += member.Votes
 		}
 	}
+	slices.Sort(unverifiedVotes)
+	slices.Reverse(unverifiedVotes)
+	for index, votes := range unverifiedVotes {
+		if index == 0 || 2*(index+1) < len(table.Members) {
+			oldVotes += votes
+		}
+	}
+	doubtfulVotes := oldVotes + missingVotes + lostVotes
 	return normalVotes >= threshold || allAccepted && lostVotes < table.WriteThreshold ||
-		allButSilentAccepted && trustedVotes >= threshold && maxUnverifiedVotes+missingVotes+lostVotes < table.WriteThreshold
+		allButSilentAccepted && trustedVotes >= threshold && doubtfulVotes < table.WriteThreshold && (kind == Read || doubtfulVotes < table.ReadThreshold)
 }
 
 func TestHasQuorumMatchesNaiveVersion(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"bunting.example/wqkv/internal/base/protocol"
 	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/core/quorum"
 	"bunting.example/wqkv/internal/core/replica"
@@ -31,6 +32,8 @@ type cluster struct {
 	network
 	leadersByTerm map[uint64]*shard.Shard
 	startCount    uint64
+	// protocolVersion is that of the processes that start.
+	protocolVersion protocol.Version
 }
 
 // buildTable gives node i+1 votes[i]. A negative count omits the node.

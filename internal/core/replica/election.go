@@ -176,6 +176,9 @@ func (r *Replica) handleVoteReply(from quorum.NodeID, reply *Message) {
 	index := r.members.findIndex(from)
 	if index >= 0 && from != r.env.Self {
 		r.members.peers[index].electionPosition = reply.Position
+		qualified := *reply
+		qualified.Flags = r.qualifyFlags(buildReadReply(from, reply))
+		reply = &qualified
 	}
 	if r.handlePollReply(from, reply) {
 		return

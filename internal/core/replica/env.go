@@ -66,6 +66,10 @@ type Env struct {
 	HasHeardWitnesses bool
 	// IsDiskVerified is true if the disk is known to lack nothing that an earlier reply depended on.
 	IsDiskVerified bool
+	// LineageID is shared by consecutive processes of which each started on the verified disk of the one before.
+	LineageID uint64
+	// TrustCount rises whenever an operator vouches for the disk.
+	TrustCount uint64
 	// DiskFailed is true after a failed flush; replicas then answer only reads.
 	DiskFailed bool
 

@@ -78,6 +78,10 @@ func (r *Replica) handleAppend(from quorum.NodeID, message *Message) {
 func (r *Replica) appendEntry(next entry) {
 	r.log.append(next)
 	r.trackConfig(next, r.log.last.Index)
+	r.trackIncarnation(next, r.log.last.Index)
+	if next.kind == incarnationEntry {
+		r.checkOwnIncarnation(r.log.last.Index)
+	}
 }
 
 func (r *Replica) trackConfig(next entry, index uint64) {
@@ -94,6 +98,7 @@ func (r *Replica) truncateAfter(index uint64) {
 	}
 	r.log.truncateAfter(index)
 	r.disk.savedIndex = min(r.disk.savedIndex, index)
+	r.incarnations = r.incarnations.truncateAfter(index)
 	if r.members.truncateAfter(index) {
 		r.activateConfig()
 	}

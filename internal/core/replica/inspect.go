@@ -18,7 +18,7 @@ func (r *Replica) Inspect() Inspection {
 	}
 }
 
-// InspectedEntry is a log entry. Payload is borrowed: a command, an encoded Config, or empty for a no-op.
+// InspectedEntry is a log entry. Payload is borrowed: a command, an encoded Config, or empty for any other entry.
 type InspectedEntry struct {
 	Term, PreviousTerm uint64
 	Payload            []byte
@@ -28,6 +28,9 @@ type InspectedEntry struct {
 // InspectEntry requires Base.Index < index <= Last.Index.
 func (l *Log) InspectEntry(index uint64) InspectedEntry {
 	found := l.getEntry(index)
+	if found.kind == incarnationEntry {
+		found.payload = nil
+	}
 	return InspectedEntry{Term: found.term, PreviousTerm: l.getTerm(index - 1), Payload: found.payload, IsConfig: found.kind == configEntry}
 }
 

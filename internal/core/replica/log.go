@@ -29,6 +29,7 @@ const (
 	noopEntry entryKind = iota
 	commandEntry
 	configEntry
+	incarnationEntry
 )
 
 type entry struct {
@@ -50,7 +51,7 @@ func checkEntries(encoded []byte) bool {
 			if _, err := decodeConfig(next.payload); err != nil {
 				return false
 			}
-		} else if next.kind > configEntry {
+		} else if next.kind > incarnationEntry || next.kind == incarnationEntry && len(next.payload) != incarnationBytes {
 			return false
 		}
 	}

@@ -65,6 +65,8 @@ type Message struct {
 	RecoveryIndex uint64
 	// SuccessorNumber is one more than the successor's index in the leader's members, or 0.
 	SuccessorNumber uint8
+	// LineageID is the sender's Env.LineageID if it is recovering, from protocol version 4 on, and otherwise 0.
+	LineageID uint64
 	// DataBytes is the size of the sender's applied state.
 	DataBytes uint64
 	Payload   []byte
@@ -77,6 +79,8 @@ const (
 	// variantBit has a meaning that depends on the kind; see decodeVariant.
 	variantBit = 0x40
 	bootIDBit  = 0x80
+	// lineageBit is in the byte of Flags, and announces LineageID.
+	lineageBit = 0x80
 )
 
 func selectBit(condition bool, bit byte) byte {
@@ -96,7 +100,10 @@ func (m *Message) AppendTo(dst []byte) []byte {
 		return dst
 	}
 	if m.BootID != 0 {
-		dst = append(codec.AppendUint64(dst, m.BootID), byte(m.Flags))
+		dst = append(codec.AppendUint64(dst, m.BootID), byte(m.Flags)|selectBit(m.LineageID != 0, lineageBit))
+		if m.LineageID != 0 {
+			dst = codec.AppendUint64(dst, m.LineageID)
+		}
 	}
 	dst = m.Position.appendTo(dst)
 	if m.Kind == ReadReply {
@@ -133,6 +140,9 @@ func (m *Message) Decode(reader *codec.Reader) {
 	}
 	if header&bootIDBit != 0 {
 		m.BootID, m.Flags = reader.Uint64(), quorum.Flags(reader.Byte())
+		if m.Flags&lineageBit != 0 {
+			m.Flags, m.LineageID = m.Flags&^lineageBit, reader.Uint64()
+		}
 	}
 	m.Position = readPosition(reader)
 	if m.Kind == ReadReply {

@@ -31,6 +31,8 @@ type node struct {
 	env     *shard.Env
 	replica *shard.Shard
 	disk    disk
+	// lineageID is that of the machine's flush marker.
+	lineageID uint64
 	// incarnation counts starts, and seenIncarnations contains the peers' counts as last seen from here.
 	incarnation      int
 	seenIncarnations [nodeCount + 1]int
@@ -171,7 +173,7 @@ func (c *cluster) start(ids ...quorum.NodeID) {
 		n.env = &shard.Env{Host: n, Env: replica.Env{
 			Node: n, Self: id, Now: c.Now, Rand: random, LastRPCID: random.Uint64() >> 1,
 			RecoveryTimeout: recoveryTimeout, RetainedLogBytes: 1 << 20, RetainedLogBudgetBytes: 1 << 30, Hedging: true, HasHeardWitnesses: true, IsDiskVerified: true,
-			FlushedBatch: batchCount, OpenBatch: batchCount + 1,
+			FlushedBatch: batchCount, OpenBatch: batchCount + 1, ProtocolVersion: c.protocolVersion, LineageID: n.lineageID,
 		}}
 		n.crashed, n.paused, n.diskStalled, n.inbox = false, false, false, nil
 		n.incarnation++

@@ -18,6 +18,8 @@ const (
 	baseRecord recordKind = iota + 1
 	stateRecord
 	entriesRecord
+	// incarnationsRecord follows a base record that has incarnations.
+	incarnationsRecord
 )
 
 type hardState struct {
@@ -45,6 +47,8 @@ func readHardState(reader *codec.Reader) hardState {
 type Base struct {
 	Position, ConfigPosition Position
 	Config                   Config
+	// incarnations is encoded separately, since protocol version 3 lacks it.
+	incarnations incarnationList
 }
 
 func (b *Base) appendTo(dst []byte) []byte {
@@ -99,6 +103,9 @@ func (r *Replica) saveIdleCommit() {
 
 func (r *Replica) saveBase(base Base, checkpointID uint64) {
 	r.env.Batch = r.state.appendTo(base.appendTo(codec.AppendUint64(r.beginRecord(baseRecord), checkpointID)))
+	if len(base.incarnations) > 0 {
+		r.env.Batch = base.incarnations.appendTo(r.beginRecord(incarnationsRecord))
+	}
 	r.disk.baseBatch, r.disk.savedIndex = r.env.OpenBatch, base.Position.Index
 	r.saveEntries()
 }
@@ -106,7 +113,7 @@ func (r *Replica) saveBase(base Base, checkpointID uint64) {
 // loadBase discards the log.
 func (r *Replica) loadBase(base Base) {
 	r.log.reset(r.env, base.Position)
-	r.disk.pendingBase = nil
+	r.disk.pendingBase, r.incarnations = nil, base.incarnations
 	r.members.configs = []loggedConfig{{base.Config, base.ConfigPosition}}
 	r.activateConfig()
 }
@@ -118,7 +125,10 @@ func (r *Replica) replaceState(base Base, checkpointID uint64) {
 }
 
 func (r *Replica) getAppliedBase() Base {
-	return Base{Position: r.log.getPosition(r.log.appliedIndex), ConfigPosition: r.members.configs[0].position, Config: r.members.configs[0].Config}
+	return Base{
+		Position: r.log.getPosition(r.log.appliedIndex), ConfigPosition: r.members.configs[0].position, Config: r.members.configs[0].Config,
+		incarnations: r.listAppliedIncarnations(),
+	}
 }
 
 // GetBaseBatch returns the oldest batch that the replica needs, or 0.

@@ -87,7 +87,9 @@ func (r *Replica) resetIncarnation(member *peer, reply *Message) {
 	member.becomeUnconfirmed()
 	member.firstIndex = member.nextIndex - 1
 	if reply.Flags&quorum.Recovering != 0 {
-		r.propose(noopEntry, nil)
+		// The entry must not be followed by one for a process that ended before this one started.
+		member.staleRPCID = r.env.LastRPCID
+		r.proposeRecoveryEntry(incarnation{member.node, reply.BootID, reply.LineageID})
 		member.recoveryEntry, r.leadership.broadcastIndex = r.log.last.Index, r.log.last.Index
 	}
 }

@@ -69,12 +69,16 @@ func (r *Replica) catchUpCoordinator(node quorum.NodeID) {
 }
 
 func (r *Replica) handleReadReply(from quorum.NodeID, reply *Message) {
+	// The round keeps the flags as sent, because the log can change before it is counted.
+	received := buildReadReply(from, reply)
 	if member := r.members.findPeer(from); member != nil {
-		r.noteReply(member, quorum.Read, reply)
+		qualified := *reply
+		qualified.Flags = r.qualifyFlags(received)
+		r.noteReply(member, quorum.Read, &qualified)
 	}
 	for _, round := range r.barriers.rounds {
 		if round.rpcID == reply.RPCID && !round.hasReply(from) {
-			round.replies = append(round.replies, readReply{from, reply.Position, reply.Flags})
+			round.replies = append(round.replies, received)
 			return
 		}
 	}
@@ -102,7 +106,7 @@ func (r *Replica) collectPositions(round *readRound, limit Position) quorum.Repl
 	}
 	for _, reply := range round.replies {
 		if index := r.members.findIndex(reply.node); index >= 0 && !reply.position.IsAfter(limit) {
-			replies.Add(index, reply.flags)
+			replies.Add(index, r.qualifyFlags(reply))
 		}
 	}
 	return replies

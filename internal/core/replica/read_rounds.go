@@ -29,10 +29,16 @@ type readRound struct {
 	replies    []readReply
 }
 
+// readReply is what a member reported of its log. A vote reports the same.
 type readReply struct {
-	node     quorum.NodeID
-	position Position
-	flags    quorum.Flags
+	node      quorum.NodeID
+	position  Position
+	flags     quorum.Flags
+	lineageID uint64
+}
+
+func buildReadReply(from quorum.NodeID, reply *Message) readReply {
+	return readReply{from, reply.Position, reply.Flags, reply.LineageID}
 }
 
 func (round *readRound) hasReply(node quorum.NodeID) bool {

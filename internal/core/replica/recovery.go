@@ -12,15 +12,25 @@ type recovery struct {
 	recoveryIndex uint64
 	// flushedIndex is the last flushed entry known to match the current term's leader.
 	flushedIndex uint64
+	// trustCount is Env.TrustCount at the start of the recovery.
+	trustCount uint64
 }
 
 func (r *Replica) beginRecovery() {
-	r.recovery = recovery{bootID: r.env.newBootID(), recovering: true}
+	r.recovery = recovery{bootID: r.env.newBootID(), recovering: true, trustCount: r.env.TrustCount}
 	r.deferred = nil
 }
 
+// isTrusted reports that an operator has vouched for the disk during this recovery.
+func (r *Replica) isTrusted() bool { return r.env.TrustCount != r.recovery.trustCount }
+
 func (r *Replica) finishRecovery() {
 	if !r.recovery.recovering || r.recovery.recoveryIndex == 0 || min(r.recovery.flushedIndex, r.log.commitIndex) < r.recovery.recoveryIndex {
+		return
+	}
+	// The message with recoveryIndex may have been overtaken by later entries for this node.
+	if newest := r.incarnations.findNewest(r.env.Self); newest != nil && newest.position.Index > r.recovery.recoveryIndex {
+		r.restartAsSuperseded()
 		return
 	}
 	r.recovery.recovering = false
@@ -47,6 +57,9 @@ func (r *Replica) getFlags() quorum.Flags {
 	}
 	if r.env.IsDiskVerified {
 		flags |= quorum.Verified
+	}
+	if r.isTrusted() {
+		flags |= quorum.Trusted
 	}
 	return flags
 }

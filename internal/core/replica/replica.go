@@ -33,6 +33,7 @@ type Replica struct {
 	// replicatedIndex is committed on every member, so no peer needs the entries up to it.
 	replicatedIndex uint64
 	members         membership
+	incarnations    incarnationList
 	policy          cachedPolicy
 
 	recovery       recovery
@@ -174,5 +175,8 @@ func (r *Replica) send(to quorum.NodeID, message Message) {
 func (r *Replica) transmit(to quorum.NodeID, message *Message) {
 	r.env.message = *message
 	r.env.message.Shard = r.shard
+	if message.Flags&quorum.Recovering != 0 && r.namesIncarnations() {
+		r.env.message.LineageID = r.env.LineageID
+	}
 	r.env.Node.Send(to, &r.env.message)
 }

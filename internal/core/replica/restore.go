@@ -38,6 +38,10 @@ func ReplayRecords(images map[quorum.ShardID]*Image, sequence uint64, reader *co
 			if image != nil && !image.replayEntries(after, commitIndex, entries) {
 				reader.Fail()
 			}
+		case incarnationsRecord:
+			if incarnations := readIncarnationList(reader); image != nil {
+				image.base.incarnations = incarnations
+			}
 		default:
 			reader.Fail()
 		}
@@ -73,6 +77,7 @@ func (i *Image) Restore(application Application, shard quorum.ShardID, hasCheckp
 	r.disk.baseBatch, r.log.entryLog = i.baseBatch, i.log
 	for index := r.log.base.Index + 1; index <= r.log.last.Index; index++ {
 		r.trackConfig(r.log.getEntry(index), index)
+		r.trackIncarnation(r.log.getEntry(index), index)
 	}
 	r.log.commitThrough(i.commitIndex)
 	r.disk.savedIndex, r.disk.savedCommit = r.log.last.Index, r.log.commitIndex

@@ -62,7 +62,11 @@ func (r *Replica) becomeLeader() {
 		r.members.peers[index].progress = r.newProgress()
 		r.members.peers[index].seedProgress(&r.log)
 	}
-	r.propose(noopEntry, nil)
+	if r.recovery.recovering {
+		r.proposeRecoveryEntry(incarnation{r.env.Self, r.recovery.bootID, r.env.LineageID})
+	} else {
+		r.propose(noopEntry, nil)
+	}
 	r.leadership.termStartIndex, r.leadership.broadcastIndex = r.log.last.Index, r.log.last.Index
 	r.recovery.recoveryIndex = r.leadership.termStartIndex
 	r.env.Counters.Elections++

@@ -13,7 +13,9 @@ func (r *Replica) sendStateCopy(member *peer) {
 	}
 	base := r.getAppliedBase()
 	message := r.newLeaderRequest(member, StateCopy, true)
-	message.Payload = base.appendTo(nil)
+	if message.Payload = base.appendTo(nil); len(base.incarnations) > 0 {
+		message.Payload = base.incarnations.appendTo(message.Payload)
+	}
 	r.env.message = message
 	if r.application.StartStateCopy(member.node, &r.env.message) {
 		member.wasOverrun = member.wasOverrun || member.stateCopyIndex != 0
@@ -48,6 +50,9 @@ func (r *Replica) isSendingStateCopy() bool {
 func (r *Replica) ReceiveStateCopy(from quorum.NodeID, message *Message, checkpointID uint64, install func()) error {
 	reader := codec.NewReader(message.Payload)
 	base := readBase(&reader)
+	if reader.Len() > 0 {
+		base.incarnations = readIncarnationList(&reader)
+	}
 	// A state copy from before the replica's removal is a delayed duplicate, and must not revive it.
 	if err := reader.Finish(); err != nil || r.env.DiskFailed || r.IsHalted() || base.Position.Index < r.state.Tombstone.Index {
 		return err
@@ -60,6 +65,7 @@ func (r *Replica) ReceiveStateCopy(from quorum.NodeID, message *Message, checkpo
 	if base.Position.Index > r.log.commitIndex && !r.log.contains(base.Position) {
 		install()
 		r.replaceState(base, checkpointID)
+		r.checkOwnIncarnation(0)
 		r.env.Counters.StateCopiesInstalled++
 	}
 	r.replyToLeader(from, message, true, base.Position.Index)

@@ -168,7 +168,9 @@ func (r *Replica) answerPoll() {
 
 func (r *Replica) handlePoll(from quorum.NodeID, message *Message) {
 	if message.Term < r.state.Term {
-		r.send(from, Message{Kind: PreVoteReply, Urgent: true, RPCID: message.RPCID})
+		r.send(from, Message{
+			Kind: PreVoteReply, Urgent: true, RPCID: message.RPCID, BootID: r.recovery.bootID, Flags: r.getFlags(), Position: r.getReportedPosition(),
+		})
 		return
 	}
 	r.forgetLeader(from)

@@ -19,6 +19,8 @@ type FlushMarker struct {
 	previousBootID atomic.Uint64
 	nextSequence   atomic.Uint64
 	isVerified     atomic.Bool
+	// lineageID is the last boot that began on an unverified disk. The marker speaks only for the boots since.
+	lineageID atomic.Uint64
 }
 
 // markerState is guarded by stateMutex.
@@ -35,6 +37,7 @@ func (l *segmentedLog) SetMarker(marker *FlushMarker) {
 		isVerified := l.marker.isVerified.Load()
 		marker.isVerified.Store(false)
 		marker.bootID.Store(l.bootID)
+		marker.lineageID.Store(l.marker.lineageID.Load())
 		marker.finishHandover(l.next.sequence)
 		marker.isVerified.Store(isVerified)
 	}
@@ -47,6 +50,12 @@ func (l *segmentedLog) MarkVerified() {
 	l.marker.isVerified.Store(true)
 }
 
+func (l *segmentedLog) GetLineageID() uint64 {
+	l.stateMutex.Lock()
+	defer l.stateMutex.Unlock()
+	return l.marker.lineageID.Load()
+}
+
 // compareDisk judges a log that ends before nextSequence and was last replayed by diskBootID.
 func (m *FlushMarker) compareDisk(diskBootID, nextSequence uint64) (isBehind, isVerified bool) {
 	isBehind = nextSequence < m.nextSequence.Load()
@@ -57,6 +66,9 @@ func (m *FlushMarker) compareDisk(diskBootID, nextSequence uint64) (isBehind, is
 // beginHandover precedes the manifest update that names bootID, so that a crash during it keeps a disk verified.
 func (m *FlushMarker) beginHandover(diskBootID, bootID uint64, isVerified bool) {
 	m.isVerified.Store(isVerified)
+	if !isVerified || m.lineageID.Load() == 0 { // protocol version 3 has none
+		m.lineageID.Store(bootID)
+	}
 	m.previousBootID.Store(diskBootID)
 	m.bootID.Store(bootID)
 }

@@ -51,14 +51,14 @@ func newCluster(seed uint64, trace io.Writer) *cluster {
 	return &cluster{random: rand.New(rand.NewPCG(seed, 0x9e3779b97f4a7c15)), trace: trace, counts: map[string]int{}}
 }
 
-// start does what `wqkv init` does, and returns once every initial replica is on disk.
+// start does what `wqkv init` does. A slow node may not have flushed its replicas when it returns.
 func (c *cluster) start(s scenario) {
 	c.scenario = s
 	c.tracef("scenario %+v", s)
 	var initial []placement.Node
 	for index := range s.nodeCount {
 		name := fmt.Sprintf("n%d", index)
-		n := &node{cluster: c, index: index, bit: 1 << index, name: name, id: placement.DeriveNodeID(name), fs: memfs.New()}
+		n := &node{cluster: c, index: index, bit: 1 << index, name: name, id: placement.DeriveNodeID(name), machineState: newMachineState(memfs.New())}
 		c.nodes = append(c.nodes, n)
 	}
 	c.createLinks(s.nodeCount)
@@ -70,7 +70,7 @@ func (c *cluster) start(s scenario) {
 		}
 	}
 	var err error
-	c.clusterMap, err = placement.NewMap(placement.Config{ClusterID: 1, ClusterName: clusterName, ShardCount: s.dataShardCount, Settings: s.settings}, initial)
+	c.clusterMap, err = placement.NewMap(placement.Config{ClusterID: 1, ClusterName: clusterName, ShardCount: s.dataShardCount, Settings: s.settings, ProtocolVersion: s.protocolVersion}, initial)
 	requireNoError("create the cluster map", err)
 	for index := range c.clusterMap.Shards {
 		id := quorum.ShardID(index)

@@ -38,7 +38,11 @@ func (p *process) drawDiskLatency() time.Duration {
 func (p *process) startDiskOperation(latency time.Duration, perform func() error, complete func(error)) {
 	operation := &diskOperation{perform}
 	p.diskOperations = append(p.diskOperations, operation)
-	p.cluster.schedule(latency, func() {
+	var finish func()
+	finish = func() {
+		if p.isSuspended() {
+			p.cluster.schedule(pollInterval, finish)
+		}
 		if !p.isAlive() {
 			return
 		}
@@ -51,7 +55,8 @@ func (p *process) startDiskOperation(latency time.Duration, perform func() error
 		if complete != nil {
 			complete(err)
 		}
-	})
+	}
+	p.cluster.schedule(latency, finish)
 }
 
 // WriteBatch implements engine.Host.

@@ -17,6 +17,8 @@ type damageState struct {
 	rolledBack nodeSet
 	// recovered contains the damaged nodes whose recovery has ended but may not be flushed yet.
 	recovered nodeSet
+	// hasSecondMachine lowers the limit to R votes too: replaced processes that have those answer reads among themselves.
+	hasSecondMachine bool
 }
 
 func (c *cluster) crashNodes(victims nodeSet) {
@@ -45,6 +47,7 @@ func (c *cluster) restartGracefully() {
 	if p := c.drawVictim().process; p != nil {
 		p.post(p.engine.BeginShutdown)
 		c.scheduleRepair(func() {
+			p.activate()
 			p.stop(cleanShutdown)
 			p.boot()
 		})
@@ -55,7 +58,7 @@ func (c *cluster) injectDiskError() {
 	if p := c.drawVictim().process; p != nil {
 		p.fs.FailAfter(c.random.IntN(8))
 		c.scheduleRepair(func() {
-			if p.isAlive() {
+			if p.activate(); p.isAlive() {
 				p.stop(pick(c.random, powerLoss, processKill, cleanShutdown))
 				p.boot()
 			}
@@ -82,25 +85,54 @@ func (c *cluster) restartFailedNodes() {
 
 // admitDamage reports whether n may lose data now, and records that it does.
 func (c *cluster) admitDamage(n *node, leavesNoSign bool) bool {
-	// Rule C tolerates one such rollback, whatever else is silent. Several are its documented limit.
-	if n.process == nil || leavesNoSign && c.options.RecoveryTimeout != 0 && c.rolledBack&^n.bit != 0 {
+	if n.process == nil || leavesNoSign && c.options.RecoveryTimeout != 0 && c.rolledBack&^n.bit != 0 && !c.hasSeveralOldDisks {
 		return false
 	}
-	for _, shard := range c.shards {
-		configs := shard.listLiveConfigs()
-		if leavesNoSign || c.rolledBack != 0 {
-			configs = shard.configs
-		}
-		for _, config := range configs {
-			if !c.toleratesLoss(config.Table, c.damaged|n.bit) || len(config.Old.Members) > 0 && !c.toleratesLoss(config.Old, c.damaged|n.bit) {
-				return false
-			}
-		}
-	}
-	c.tracef("%s loses data", n.name)
+	previous := c.damageState
 	c.damaged, c.recovered = c.damaged|n.bit, c.recovered&^n.bit
 	if leavesNoSign {
 		c.rolledBack |= n.bit
+	}
+	if !c.isDamageTolerated() {
+		c.damageState = previous
+		return false
+	}
+	c.tracef("%s loses data", n.name)
+	return true
+}
+
+// admitSecondMachine is admitDamage for a node that is to run on two machines.
+func (c *cluster) admitSecondMachine(n *node) bool {
+	hadSecondMachine := c.hasSecondMachine
+	c.hasSecondMachine = true
+	isAdmitted := c.admitDamage(n, true)
+	c.hasSecondMachine = hadSecondMachine || isAdmitted
+	return isAdmitted
+}
+
+// noteUnflushedCreation counts n as damaged if it has restarted before it flushed the replicas that init created.
+func (c *cluster) noteUnflushedCreation(n *node) {
+	for _, shard := range c.shards {
+		if first := shard.committed[0]; !c.isOracleOff && first.config.Table.FindMember(n.id) >= 0 && !first.flushedOn.has(n) && !c.damaged.has(n) {
+			c.count("crash before init has flushed")
+			if c.damaged |= n.bit; !c.isDamageTolerated() {
+				panic(outOfLimits{})
+			}
+		}
+	}
+}
+
+func (c *cluster) isDamageTolerated() bool {
+	for _, shard := range c.shards {
+		configs := shard.listLiveConfigs()
+		if c.rolledBack != 0 {
+			configs = shard.configs
+		}
+		for _, config := range configs {
+			if !c.toleratesLoss(config.Table, c.damaged) || len(config.Old.Members) > 0 && !c.toleratesLoss(config.Old, c.damaged) {
+				return false
+			}
+		}
 	}
 	return true
 }
@@ -148,25 +180,36 @@ func (c *cluster) restoreImage(victim *node, image *memfs.FS, mode memfs.CloneMo
 
 // hideLastCopies lets a minority miss some writes, then rolls back one node that has them and silences the
 // others for longer than the recovery timeout. Independent faults would almost never line up like this.
-func (c *cluster) hideLastCopies() {
+func (c *cluster) hideLastCopies() { c.hideLastCopiesOn(c.drawVictim().bit) }
+
+func (c *cluster) hideLastCopiesOn(victims nodeSet) {
 	const writeDuration, silenceDuration = 150 * millisecond, 3 * shortRecoveryTimeout
-	victim := c.drawVictim()
-	if victim.process == nil {
+	if slices.ContainsFunc(c.nodes, func(n *node) bool { return victims.has(n) && n.process == nil }) {
 		return
 	}
-	image, behind := victim.fs.Clone(memfs.AsImage), nodeSet(0)
-	image.SetCapacity(0)
-	for _, index := range c.random.Perm(len(c.nodes))[:len(c.nodes)/2] {
-		behind |= c.nodes[index].bit &^ victim.bit
-	}
+	behind := c.drawHalf() &^ victims
 	c.isolateNodes(behind, writeDuration)
-	c.schedule(writeDuration, func() {
-		if c.isInjecting && c.admitDamage(victim, true) {
-			c.isolateNodes(behind|victim.bit, silenceDuration)
-			c.restoreImage(victim, image, memfs.AsImage)
-			victim.boot()
+	for _, victim := range c.nodes {
+		if !victims.has(victim) {
+			continue
 		}
-	})
+		image := victim.fs.Clone(memfs.AsImage)
+		image.SetCapacity(0)
+		c.schedule(writeDuration, func() {
+			if c.isInjecting && c.admitDamage(victim, true) {
+				c.isolateNodes(behind|victims, silenceDuration)
+				c.restoreImage(victim, image, memfs.AsImage)
+				victim.boot()
+			}
+		})
+	}
+}
+
+func (c *cluster) drawHalf() (half nodeSet) {
+	for _, index := range c.random.Perm(len(c.nodes))[:len(c.nodes)/2] {
+		half |= c.nodes[index].bit
+	}
+	return half
 }
 
 func (c *cluster) isolateNodes(side nodeSet, duration time.Duration) {

@@ -19,12 +19,10 @@ type node struct {
 	bit     nodeSet
 	name    string
 	id      quorum.NodeID
-	fs      *memfs.FS
 	cpus    *cpuPool
-	// marker is in the machine's memory, which a power loss clears.
-	marker storage.FlushMarker
-	// process is nil while the node is down.
-	process *process
+	machineState
+	// inactive is nil unless a second machine runs the node.
+	inactive *machineState
 
 	pauseCount           int
 	clockOffsetMs        int64
@@ -32,8 +30,6 @@ type node struct {
 	tailFaults
 	// image is an earlier state of the disk, for rollbacks.
 	image *memfs.FS
-	// isCorrupted permits the next start to be refused.
-	isCorrupted bool
 }
 
 func (n *node) describe() placement.Node {
@@ -77,7 +73,7 @@ func (n *node) startProcess() error {
 	if err != nil {
 		return err
 	}
-	store.SetMarker(&n.marker)
+	store.SetMarker(n.marker)
 	encodedMap, err := store.LoadClusterMap()
 	if err != nil {
 		return err
@@ -110,6 +106,7 @@ func (n *node) startProcess() error {
 	}
 	p.observeReplicas()
 	p.markFlushed(p.listSavedEntries())
+	c.noteUnflushedCreation(n)
 	return nil
 }
 
@@ -147,7 +144,7 @@ func (n *node) stop(mode stopMode) {
 func (n *node) loseUnflushedData(mode stopMode) {
 	if mode == powerLoss {
 		n.fs.Crash(n.cluster.random.Uint64())
-		n.marker = storage.FlushMarker{}
+		n.marker = new(storage.FlushMarker)
 	} else {
 		n.fs.KillProcess()
 	}

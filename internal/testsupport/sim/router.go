@@ -49,6 +49,8 @@ func (r *routerHost) readClock() time.Duration { return core.MinTime + r.cluster
 func (r *routerHost) schedule(delay time.Duration, action func()) {
 	r.cluster.schedule(delay, func() {
 		switch {
+		case r.owner != nil && r.owner.isSuspended():
+			r.schedule(pollInterval, action)
 		case !r.isAlive():
 		case r.owner != nil && r.owner.pauseCount > 0:
 			r.schedule(pollInterval, action)

@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"bunting.example/wqkv/internal/base/protocol"
 	"bunting.example/wqkv/internal/core/engine"
 	"bunting.example/wqkv/internal/core/placement"
 	"bunting.example/wqkv/internal/core/planner"
@@ -47,6 +48,10 @@ type scenario struct {
 
 	faults                       []fault
 	faultDuration, faultInterval time.Duration
+	// hasSeveralOldDisks lets a minority of each table lose data without a sign, instead of one node.
+	hasSeveralOldDisks bool
+	// protocolVersion is that of the first map, or zero for the latest.
+	protocolVersion protocol.Version
 	// reweightInterval is zero if no tables are forced.
 	reweightInterval time.Duration
 }

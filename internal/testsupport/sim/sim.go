@@ -38,6 +38,9 @@ func Run(seed uint64, trace io.Writer) (Result, error) {
 			c.count("CPU cost")
 			s.costs, s.sharedCPUCount = buildCPUCosts(pick[float64](c.random, 1, 30, 300)), pick(c.random, 0, 1, 3)
 		}
+		if isExtendedSeed(seed) {
+			c.addExtendedFault(&s)
+		}
 		c.start(s)
 		c.runFaultPhase()
 		c.runQuorumPhase()

@@ -29,7 +29,15 @@ func (c *cluster) hasQuorum(config *replica.Config, kind quorum.Kind, set nodeSe
 }
 
 func (c *cluster) toleratesLoss(table quorum.Table, lost nodeSet) bool {
-	return c.sumVotes(table, lost) < table.WriteThreshold
+	oldDiskCount := 0
+	for _, member := range table.Members {
+		if c.rolledBack.has(c.findNode(member.Node)) {
+			oldDiskCount++
+		}
+	}
+	votes := c.sumVotes(table, lost)
+	return votes < table.WriteThreshold && (!c.hasSecondMachine || votes < table.ReadThreshold) &&
+		(c.options.RecoveryTimeout == 0 || oldDiskCount <= 1 || 2*oldDiskCount < len(table.Members))
 }
 
 // findLeader returns the leader with the highest term, or nil.

@@ -19,7 +19,7 @@ func newTrustDisksCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "trust-disks",
 		Short: "Declare that no disk of a restarted node was rolled back",
-		Long: `After a reboot a node cannot show that its disk is current. If that disk could be the only one
+		Long: `After a reboot a node cannot show that its disk is current. If such disks could be the only ones
 with a write, apart from nodes that are down, the shard waits for one of those nodes.
 
 This command ends the wait, on every node that answers. Prefer starting the nodes that are down: if a disk

@@ -1,0 +1,86 @@
+package mutation
+
+func init() {
+	mutants = append(mutants, []mutant{
+		{
+			name: "replaced_process_counts", file: "core/replica/incarnation.go",
+			original: "return quorum.Recovering | quorum.Lost", replacement: "return 0",
+			testPackage: "core/replica", testName: "TestReplacedProcessCompletesNoQuorum",
+		},
+		{
+			name: "replaced_process_votes", file: "core/replica/election.go",
+			original: "reply = &qualified", replacement: "",
+			testPackage: "core/replica", testName: "TestReplacedProcessCompletesNoQuorum",
+		},
+		{
+			name: "replaced_process_acknowledges", file: "core/replica/follower.go",
+			original: "r.checkOwnIncarnation(r.log.last.Index)", replacement: "",
+			testPackage: "core/replica", testName: "TestReplacedProcessCompletesNoCommit",
+		},
+		{
+			name: "state_copy_supersedes_no_process", file: "core/replica/state_copy.go",
+			original: "r.checkOwnIncarnation(0)", replacement: "",
+			testPackage: "core/replica", testName: "TestStateCopyTellsProcessThatItIsReplaced",
+		},
+		{
+			name: "base_record_omits_incarnations", file: "core/replica/persistence.go",
+			original: "len(base.incarnations) > 0", replacement: "false",
+			testPackage: "core/replica", testName: "TestIncarnationsSurviveStateCopyAndRestart",
+		},
+		{
+			name: "read_reply_counts_as_sent", file: "core/replica/read_barrier.go",
+			original: "r.qualifyFlags(reply)", replacement: "reply.flags",
+			testPackage: "core/replica", testName: "TestReadCountsReplyUnderPresentLog",
+		},
+		{
+			name: "superseded_entry_ends_recovery", file: "core/replica/recovery.go",
+			original: "newest.position.Index > r.recovery.recoveryIndex", replacement: "false",
+			testPackage: "core/replica", testName: "TestRecoveryEntryBeforeReplacementEndsNoRecovery",
+		},
+		{
+			name: "coordinator_believes_obsolete_marker", file: "core/replica/incarnation.go",
+			original: "reply.flags &^ quorum.Verified", replacement: "reply.flags",
+			testPackage: "core/replica", testName: "TestDiskThatRanElsewhereCompletesNoQuorum",
+		},
+		{
+			name: "replica_believes_obsolete_marker", file: "core/replica/incarnation.go",
+			original: "newest.lineageID != r.env.LineageID", replacement: "false",
+			testPackage: "core/replica", testName: "TestDiskThatRanElsewhereIsLostOnceItLearnsOfThat",
+		},
+		{
+			name: "only_newest_lineage_counts", file: "core/replica/incarnation.go",
+			original: "return l.otherLineagePosition", replacement: "return Position{}",
+			testPackage: "core/replica", testName: "TestLaterEntryOfOwnLineageDoesNotVerifyDiskThatRanElsewhere",
+		},
+		{
+			name: "reply_omits_lineage", file: "core/replica/replica.go",
+			original: "r.env.message.LineageID = r.env.LineageID", replacement: "",
+			testPackage: "core/replica", testName: "TestProcessRestartBeforeRecoveryEntryNeedsNoOperator",
+		},
+		{
+			name: "ended_process_is_named", file: "core/replica/progress.go",
+			original: "member.staleRPCID = r.env.LastRPCID", replacement: "",
+			testPackage: "core/replica", testName: "TestDelayedReplyOfEndedProcessSupersedesNoLaterOne",
+		},
+		{
+			name: "old_map_names_no_incarnation", file: "core/replica/incarnation.go",
+			original: " || len(r.incarnations) > 0", replacement: "",
+			testPackage: "core/replica", testName: "TestLeaderWithOldMapNamesIncarnationOnceLogDoes",
+		},
+		{
+			name: "machines_share_a_lineage", file: "daemon/storage/marker.go",
+			original: "m.lineageID.Store(bootID)", replacement: "m.lineageID.Store(1)",
+			testPackage: "core/engine", testName: "TestMarkerOfFirstMachineDoesNotVerifyDiskThatRanElsewhere",
+		},
+		{
+			name: "rule_c_allows_for_one_old_disk", file: "core/quorum/voters.go",
+			original: "max((len(table.Members)-1)/2, 1)", replacement: "1",
+			testPackage: "core/engine", testName: "TestMinorityOfOldDisksLosesNoWrite",
+		},
+		{
+			name: "write_ignores_silent_read_quorum", file: "core/quorum/voters.go",
+			original: "limit = min(limit, t.thresholds[Read])", replacement: "",
+			testPackage: "core/replica", testName: "TestClonedDiskCommitsNothingBesideReadQuorumOfItsOriginal",
+		},
+	}...)
+}
