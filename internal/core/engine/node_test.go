@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"slices"
+	"time"
 
 	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/core/engine"
@@ -27,6 +28,8 @@ type node struct {
 
 	crashed, diskStalled, stateCopiesStalled, refusesStateCopies bool
 	clockErrorMs                                                 int64
+	// flushDelay is the latency of a batch, and flushEndAt when the one in flight completes.
+	flushDelay, flushEndAt time.Duration
 	// diskTasks and stateCopyTasks run in the next step that does not find them stalled.
 	diskTasks, stateCopyTasks []func()
 	applyTasks                []func()
@@ -112,7 +115,7 @@ func (n *node) step(frames []frame) {
 			n.cluster.T.Fatal(err)
 		}
 	}
-	if !n.diskStalled {
+	if !n.diskStalled && n.cluster.Now >= n.flushEndAt {
 		runTasks(&n.diskTasks)
 	}
 	if !n.stateCopiesStalled {
@@ -152,6 +155,7 @@ func (n *node) StartApplyJob(job *shard.ApplyJob) {
 }
 
 func (n *node) WriteBatch(sequence uint64, batch []byte) {
+	n.flushEndAt = n.cluster.Now + n.flushDelay
 	n.diskTasks = append(n.diskTasks, func() { n.engine.CompleteBatch(n.store.Append(sequence, batch)) })
 }
 

@@ -1,6 +1,10 @@
 package health
 
-import "time"
+import (
+	"time"
+
+	"bunting.example/wqkv/internal/core/quorum"
+)
 
 // linkState describes the link between this node and one peer.
 type linkState struct {
@@ -94,4 +98,11 @@ func (m *Monitor) isSettling(node *nodeState, now time.Duration) bool {
 	link := &node.link
 	isLate := link.latest > link.roundTripBeforeDown+m.config.DownTimeout/2+m.computeMargin(node)
 	return isLate && !m.self.network.confirmed && (now-link.reachableAt < settleTimeout || node.network.active)
+}
+
+// MayBeLinked reports whether frames may flow between two nodes: each end that this node hears reports the link.
+func (m *Monitor) MayBeLinked(from, to quorum.NodeID) bool {
+	first, second := m.byID[from], m.byID[to]
+	return first != nil && second != nil &&
+		(!first.link.reachable || first.links[second.index] > 0) && (!second.link.reachable || second.links[first.index] > 0)
 }

@@ -51,6 +51,9 @@ func findMinimalQuorum(inputs *shardpolicy.Inputs, order []int, kind quorum.Kind
 
 // predictQuorumLatency returns the time in which the slowest of members should reply.
 func predictQuorumLatency(inputs *shardpolicy.Inputs, members quorum.Set, kind quorum.Kind) (slowest time.Duration) {
+	if kind == quorum.Write {
+		members = omitSilentMembers(inputs, members)
+	}
 	for index := range inputs.Voters.Nodes {
 		if !members.Has(index) {
 			continue
@@ -61,9 +64,25 @@ func predictQuorumLatency(inputs *shardpolicy.Inputs, members quorum.Set, kind q
 			// An unreachable member is here only if it is needed, and may be merely late.
 			latency = min(latency, inputs.MaxDownLatency)
 		} else if kind == quorum.Write {
-			latency += health.Flush
+			latency = min(latency+health.Flush, inputs.MaxWriteLatency)
 		}
 		slowest = max(slowest, latency)
 	}
 	return slowest
+}
+
+// omitSilentMembers replaces members by the quorum of rule C, if that needs none of those whose flush outlasts its wait.
+func omitSilentMembers(inputs *shardpolicy.Inputs, members quorum.Set) quorum.Set {
+	var silent, down quorum.Set
+	for index := range inputs.Voters.Nodes {
+		if health := &inputs.Health[index]; health.Down {
+			down = down.With(index)
+		} else if inputs.SilentFlushLatency > 0 && health.Flush >= inputs.SilentFlushLatency {
+			silent = silent.With(index)
+		}
+	}
+	if others := inputs.Voters.WithVotes() &^ silent; members&silent != 0 && inputs.Voters.ReachesThreshold(quorum.Write, others&^down) {
+		return others
+	}
+	return members
 }

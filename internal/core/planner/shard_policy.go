@@ -40,6 +40,7 @@ func (p *Planner) ComputeShardPolicy(inputs *shardpolicy.Inputs) shardpolicy.Pol
 		computed.Priorities[index] = priority
 	}
 	classifyMembers(inputs, &computed)
+	computed.HasAlternativeLeader = p.hasAlternativeLeader(inputs, &computed)
 	for _, kind := range [...]quorum.Kind{quorum.Read, quorum.Write} {
 		computed.Fastest[kind] = findFastestQuorum(inputs, &computed, kind)
 		computed.Latency[kind] = predictQuorumLatency(inputs, computed.Fastest[kind], kind)
@@ -58,6 +59,7 @@ func classifyMembers(inputs *shardpolicy.Inputs, policy *shardpolicy.Policy) {
 			}
 		}
 		addIf(&policy.Responsive, policy.Receivers.Has(index) && !health.Stalled)
+		addIf(&policy.Overdue, policy.Receivers.Has(index) && health.RoundTrip+health.Flush >= inputs.MaxWriteLatency)
 		addIf(&policy.Down, health.Down)
 		addIf(&policy.Suspect, health.Suspect)
 		addIf(&policy.Limited, health.Limited)

@@ -34,18 +34,24 @@ func (r *Replica) canCommit() bool {
 	return r.reachesWriteQuorum() && !r.isCommitLate(RoundTimeout+4*r.GetLatency(quorum.Write))
 }
 
-// canEverCommit reports whether the receivers would be a write quorum once the others are silent.
+// canEverCommit reports whether receivers would be a write quorum once the others are silent.
 // They can reach the threshold and still not be one, because members with lost state do not count.
-func (r *Replica) canEverCommit() bool {
-	var replies quorum.Replies
-	for index := range r.members.peers {
-		if r.getPolicy().Receivers.Has(index) {
-			replies.Add(index, r.getLatestFlags(index)&^quorum.Waiting)
-		} else if r.env.RecoveryTimeout > 0 {
-			replies.Silent = replies.Silent.With(index)
-		}
+func (r *Replica) canEverCommit(receivers quorum.Set) bool {
+	replies := r.predictReplies(receivers)
+	if r.env.RecoveryTimeout > 0 {
+		replies.Silent = ^receivers
 	}
 	return r.members.voters.HasQuorum(quorum.Write, replies)
+}
+
+// predictReplies returns the replies of receivers once they no longer wait for witnesses or the recovery timeout.
+func (r *Replica) predictReplies(receivers quorum.Set) (replies quorum.Replies) {
+	for index := range r.members.peers {
+		if receivers.Has(index) {
+			replies.Add(index, r.getLatestFlags(index)&^quorum.Waiting)
+		}
+	}
+	return replies
 }
 
 // Propose appends a command to the leader's log and returns its index.
@@ -96,6 +102,9 @@ func (r *Replica) AdvanceCommit() {
 			if term := r.log.getTerm(index); term != r.state.Term {
 				invariant.Failf("shard %d: the leader of term %d commits index %d of term %d by counting", r.shard, r.state.Term, index, term)
 			}
+			if index >= r.leadership.timedIndex && r.isCommitLate(2*r.policy.latencyLimit.getDuration()) {
+				r.raiseLatencyLimit()
+			}
 			r.log.commitThrough(index)
 		}
 	}
@@ -117,7 +126,7 @@ func (r *Replica) isCommitLate(delay time.Duration) bool {
 
 func (r *Replica) tickLeader() {
 	r.leadership.hasNewAcknowledgement = true // a member may have become silent
-	if r.reachesWriteQuorum() && (!r.isCommitLate(QueueTimeout) || r.canEverCommit()) {
+	if r.reachesWriteQuorum() && (!r.isCommitLate(QueueTimeout) || r.canEverCommit(r.getPolicy().Receivers) && !r.isBlockedByOverdueMembers()) {
 		r.leadership.quorumLostAt = 0
 	} else if r.leadership.quorumLostAt == 0 {
 		r.leadership.quorumLostAt = r.env.Now

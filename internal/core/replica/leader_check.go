@@ -24,6 +24,7 @@ func (r *Replica) acceptsCandidate(node quorum.NodeID) bool {
 
 // checkLeader starts or cancels the election timer to match the leader's health.
 func (r *Replica) checkLeader() {
+	r.updateLatencyLimit()
 	if r.IsLeader() || r.env.DiskFailed || !r.HasData() || r.IsHalted() {
 		return
 	}

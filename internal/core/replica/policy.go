@@ -15,6 +15,8 @@ type cachedPolicy struct {
 	healthEpoch uint64
 	// successorIndex is the member that this replica names while it leads, or -1.
 	successorIndex int
+	// latencyLimit outlives each refresh.
+	latencyLimit latencyLimit
 	shardpolicy.Policy
 }
 
@@ -34,6 +36,7 @@ func (r *Replica) refreshPolicy() {
 	inputs := &r.env.policyInputs
 	inputs.Shard, inputs.Voters, inputs.Table, inputs.SelfIndex = r.shard, &r.members.voters, r.members.getConfig().Table, r.members.selfIndex
 	inputs.MaxDownLatency, inputs.PreferredLeader, inputs.Recovering = RoundTimeout, 0, 0
+	inputs.MaxWriteLatency, inputs.SilentFlushLatency = r.policy.latencyLimit.getDuration(), r.env.getSilentFlushLatency()
 	if len(r.members.intended) > 0 {
 		inputs.PreferredLeader = r.members.intended[0]
 	}
@@ -43,7 +46,8 @@ func (r *Replica) refreshPolicy() {
 		}
 	}
 	policy := &r.policy
-	*policy = cachedPolicy{isValid: true, healthEpoch: r.env.HealthEpoch, successorIndex: -1, Policy: r.env.Node.ComputePolicy(inputs)}
+	*policy = cachedPolicy{isValid: true, healthEpoch: r.env.HealthEpoch, successorIndex: -1, latencyLimit: policy.latencyLimit, Policy: r.env.Node.ComputePolicy(inputs)}
+	policy.latencyLimit.isReached = policy.latencyLimit.isReached || policy.Latency[quorum.Write] >= RoundTimeout
 	if !r.env.Hedging {
 		policy.Fastest = [2]quorum.Set{r.members.voters.WithVotes(), r.members.voters.WithVotes()}
 	}

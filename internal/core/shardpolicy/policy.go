@@ -47,6 +47,10 @@ type Inputs struct {
 	SelfIndex int
 	// MaxDownLatency bounds the latency that is predicted for a member that is Down.
 	MaxDownLatency time.Duration
+	// MaxWriteLatency bounds the latency that is predicted for a write quorum.
+	MaxWriteLatency time.Duration
+	// SilentFlushLatency, unless 0, is the flush latency from which quorum rule C proceeds without a member.
+	SilentFlushLatency time.Duration
 	// Recovering are the members whose latest reply said so.
 	Recovering quorum.Set
 
@@ -74,6 +78,11 @@ type Policy struct {
 	Avoided quorum.Set
 	// Responsive are the receivers that have not stalled.
 	Responsive quorum.Set
+	// Overdue are the receivers whose round trip and flush take Inputs.MaxWriteLatency or longer.
+	Overdue quorum.Set
+	// HasAlternativeLeader is true if some member is overdue, and another member may reach the write threshold without
+	// the overdue ones: with a voter that is no receiver here, or with any voters if the local replica is overdue.
+	HasAlternativeLeader bool
 	// Down, Suspect, Limited and OutboundCut are the members with that field of Health.
 	Down, Suspect, Limited, OutboundCut quorum.Set
 	// Fastest is the quorum of each quorum.Kind that should answer first, and Latency the time that it should take.

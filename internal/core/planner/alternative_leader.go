@@ -1,0 +1,30 @@
+package planner
+
+import (
+	"bunting.example/wqkv/internal/core/quorum"
+	"bunting.example/wqkv/internal/core/shardpolicy"
+)
+
+// hasAlternativeLeader computes the field of policy with the same name, from the links that the peers report.
+func (p *Planner) hasAlternativeLeader(inputs *shardpolicy.Inputs, policy *shardpolicy.Policy) bool {
+	voters := inputs.Voters.WithVotes() &^ policy.Overdue
+	if policy.Overdue == 0 || !inputs.Voters.ReachesThreshold(quorum.Write, voters) {
+		return false
+	}
+	isSelfOverdue := inputs.SelfIndex >= 0 && policy.Overdue.Has(inputs.SelfIndex)
+	for candidateIndex, candidate := range inputs.Voters.Nodes {
+		if candidateIndex == inputs.SelfIndex || policy.Overdue.Has(candidateIndex) {
+			continue
+		}
+		var reached quorum.Set
+		for index, node := range inputs.Voters.Nodes {
+			if voters.Has(index) && (node == candidate || p.monitor.MayBeLinked(candidate, node)) {
+				reached = reached.With(index)
+			}
+		}
+		if inputs.Voters.ReachesThreshold(quorum.Write, reached) && (isSelfOverdue || reached&^policy.Receivers != 0) {
+			return true
+		}
+	}
+	return false
+}
