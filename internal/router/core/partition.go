@@ -2,6 +2,7 @@ package core
 
 import (
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -28,6 +29,9 @@ const (
 
 	// maxRetainedBodyBytes bounds the buffer that a free slot keeps.
 	maxRetainedBodyBytes = 1 << 10
+	// A partition keeps minRetainedSlots, and more only while it has used a quarter of them within trimInterval.
+	minRetainedSlots = 128
+	trimInterval     = 100 * time.Millisecond
 )
 
 func (id attemptID) getPartition() uint64 { return uint64(id) % partitionCount }
@@ -42,20 +46,25 @@ func (id attemptID) getGeneration() uint32 {
 // partition contains the operations and routes of the shards with one remainder
 // modulo partitionCount. Its mutex guards all of them.
 type partition struct {
-	mutex            sync.Mutex
-	core             *Core
-	random           rand.PCG
-	index            uint64
-	isClosed         bool
-	hedgeTokens      int
-	readCount        int      // since the latest tick
-	routes           []*route // indexed by shard / partitionCount
-	slots            []*operation
-	freeSlots        []*operation
-	active           []timerEntry // dense, so that a tick scans it in microseconds
-	backloggedRoutes []*route     // those whose queue may be nonempty
-	failures         []failure    // reported by unlockAndComplete
-	_                [64]byte     // keeps neighboring mutexes on separate cache lines
+	mutex              sync.Mutex
+	core               *Core
+	random             rand.PCG
+	index              uint64
+	isClosed           bool
+	hedgeTokens        int
+	readCount          int      // since the latest tick
+	routes             []*route // indexed by shard / partitionCount
+	slots              []*operation
+	freeSlots          []*operation
+	surplusSlots       []*operation // the free ones from keptSlotCount on, which are reused last
+	keptSlotCount      int
+	trimmedGenerations []uint32 // of the slots after slots, last first
+	peakActiveCount    int      // since the latest trimSlots
+	trimAt             time.Duration
+	active             []timerEntry // dense, so that a tick scans it in microseconds
+	backloggedRoutes   []*route     // those whose queue may be nonempty
+	failures           []failure    // reported by unlockAndComplete
+	_                  [64]byte     // keeps neighboring mutexes on separate cache lines
 }
 
 type timerEntry struct {
@@ -86,12 +95,18 @@ func (p *partition) allocateOperation() *operation {
 	var op *operation
 	if last := len(p.freeSlots) - 1; last >= 0 {
 		op, p.freeSlots = p.freeSlots[last], p.freeSlots[:last]
+	} else if last := len(p.surplusSlots) - 1; last >= 0 {
+		op, p.surplusSlots = p.surplusSlots[last], p.surplusSlots[:last]
 	} else {
 		op = &operation{slot: uint32(len(p.slots)), generation: 1} // the zero attemptID names no operation
+		if last := len(p.trimmedGenerations) - 1; last >= 0 {
+			op.generation, p.trimmedGenerations = p.trimmedGenerations[last], p.trimmedGenerations[:last]
+		}
 		p.slots = append(p.slots, op)
 	}
 	op.activeIndex = len(p.active)
 	p.active = append(p.active, timerEntry{op: op})
+	p.peakActiveCount = max(p.peakActiveCount, len(p.active))
 	return op
 }
 
@@ -118,9 +133,39 @@ func (p *partition) releaseOperation(op *operation) Callback {
 	}
 	if op.generation < maxGeneration {
 		op.generation++
-		p.freeSlots = append(p.freeSlots, op)
+		p.addFreeSlot(op)
 	}
 	return callback
+}
+
+// trimSlots frees the slots of a past burst. MaxInFlight bounds all partitions together, but each could keep that many.
+func (p *partition) trimSlots() {
+	keptCount := max(minRetainedSlots, 2*p.peakActiveCount)
+	if p.peakActiveCount = len(p.active); len(p.slots) <= 2*keptCount {
+		return
+	}
+	count := len(p.slots)
+	for ; count > keptCount && p.slots[count-1].isFree(); count-- {
+		p.trimmedGenerations = append(p.trimmedGenerations, p.slots[count-1].generation)
+	}
+	p.slots, p.active = slices.Clone(p.slots[:count]), slices.Clone(p.active)
+	p.keptSlotCount, p.freeSlots, p.surplusSlots = keptCount, nil, nil
+	for _, op := range p.slots {
+		if op.isFree() {
+			p.addFreeSlot(op)
+		}
+	}
+}
+
+// isFree is false for a retired slot, and so also before its last use.
+func (op *operation) isFree() bool { return op.callback == nil && op.generation < maxGeneration }
+
+func (p *partition) addFreeSlot(op *operation) {
+	if int(op.slot) < p.keptSlotCount {
+		p.freeSlots = append(p.freeSlots, op)
+	} else {
+		p.surplusSlots = append(p.surplusSlots, op)
+	}
 }
 
 // unlockAndComplete releases the mutex, then reports the operations that failed under it.
@@ -144,6 +189,10 @@ func (p *partition) advanceDue(now time.Duration) (readCount int) {
 		}
 	}
 	p.advanceBackloggedRoutes(now)
+	if now >= p.trimAt {
+		p.trimAt = now + trimInterval
+		p.trimSlots()
+	}
 	p.unlockAndComplete()
 	return readCount
 }
