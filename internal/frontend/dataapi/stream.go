@@ -161,11 +161,22 @@ func (s *operationStream) receiveOperations(callDeadline time.Time, call *bidiSt
 		} else if timeout > 0 && (deadline.IsZero() || timeout < time.Until(deadline)) {
 			deadline = time.Now().Add(timeout)
 		}
-		if err := s.startOperations(message.operations, deadline); err != nil {
+		// The decoded message replaces the upload, which compression can make a thousand times smaller.
+		if s.releaseUpload(); !s.reserveBytes(message.sizeBytes) {
+			return connect.NewError(connect.CodeResourceExhausted, port.ErrUploadRefused)
+		}
+		err = s.startOperations(message.operations, deadline)
+		if s.reserveBytes(-message.sizeBytes); err != nil {
 			return err
 		}
-		s.releaseUpload()
 	}
+}
+
+// reserveBytes is Meter.Reserve until the stream is closed.
+func (s *operationStream) reserveBytes(deltaBytes int) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return !s.isClosed && s.meter.Reserve(deltaBytes)
 }
 
 // startOperations waits for the window. It fails only with endError.

@@ -7,6 +7,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"unsafe"
 
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
@@ -29,6 +30,8 @@ const (
 type requestMessage struct {
 	operations  [][]byte
 	otherFields wqkvv1.StreamRequest
+	// sizeBytes is the memory that operations keeps.
+	sizeBytes int
 }
 
 // responseMessage is an encoded StreamResponse.
@@ -66,6 +69,7 @@ func (streamCodec) Unmarshal(data []byte, value any) error {
 		}
 		rest = rest[sizeBytes:]
 	}
+	message.sizeBytes = len(data) + cap(message.operations)*int(unsafe.Sizeof(data))
 	return proto.Unmarshal(otherFields, &message.otherFields)
 }
 
