@@ -9,13 +9,13 @@ import (
 // GetAsync is Get without a waiting goroutine, limited by Config.Timeout.
 //
 // Every asynchronous method calls callback exactly once: on one of the client's
-// goroutines, or before it returns if the request is refused at once. The
-// callback must not block. It may start further asynchronous calls. The Value
+// goroutines, or possibly before it returns if the request is refused at once.
+// The callback must not block. It may start further asynchronous calls. The Value
 // that it receives is valid only until it returns.
 func (c *Client) GetAsync(key string, callback func(Entry, error)) {
 	request := command.Command{Kind: command.Get, Key: []byte(key)}
 	c.router.Submit(c.router.FindShard(request.Key), &request, time.Time{}, func(result *command.Result) {
-		callback(buildEntry(key, result), checkResult(result, command.RequestID{}))
+		runCallback(c, callback, buildEntry(key, result), checkResult(result, command.RequestID{}))
 	})
 }
 
@@ -54,13 +54,28 @@ func (c *Client) VoidAsync(request VoidRequest, callback func(WriteResult, error
 	c.writeAsync(request.prepareWrite(), callback)
 }
 
+// maxNestedCallbacks bounds the stack of a chain of calls that are each refused inside the previous one's callback.
+const maxNestedCallbacks = 1024
+
+// runCallback moves a failure's callback to a new stack once too many are running. A failure's result borrows no Value.
+func runCallback[Result any](c *Client, callback func(Result, error), result Result, err error) {
+	if err != nil {
+		defer c.failureCallbackCount.Add(-1)
+		if c.failureCallbackCount.Add(1) > maxNestedCallbacks {
+			go callback(result, err)
+			return
+		}
+	}
+	callback(result, err)
+}
+
 func (c *Client) writeAsync(request preparedWrite, callback func(WriteResult, error)) {
 	if request.err != nil {
-		callback(WriteResult{}, request.err)
+		runCallback(c, callback, WriteResult{}, request.err)
 		return
 	}
 	kind, id, resolvableID := request.Kind, request.GetRequestID(), request.GetResolvableID()
 	c.router.Submit(c.router.FindShard(request.Key), &request.Command, time.Time{}, func(result *command.Result) {
-		callback(buildWriteResult(result, kind, id), checkResult(result, resolvableID))
+		runCallback(c, callback, buildWriteResult(result, kind, id), checkResult(result, resolvableID))
 	})
 }

@@ -15,6 +15,7 @@ import (
 	"crypto/tls"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"bunting.example/wqkv/internal/core/command"
@@ -53,6 +54,9 @@ type Config struct {
 
 // Client is a connection pool to one cluster. It is safe for concurrent use.
 type Client struct {
+	// failureCallbackCount counts the running callbacks of failed asynchronous calls.
+	failureCallbackCount atomic.Int32
+
 	router  *router.Router
 	timeout time.Duration
 
