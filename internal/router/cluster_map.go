@@ -118,7 +118,7 @@ func (r *Router) fetchMap() *Error {
 	case transport.IsDenial(err):
 		return &Error{Status: command.StatusDenied, Message: err.Error()}
 	case err != nil:
-		return &Error{Status: command.StatusUnavailable, Message: err.Error()}
+		return &Error{Status: command.StatusUnavailable, Cause: transport.FindCertificateAlert(err), Message: err.Error()}
 	case current == nil || source.Map.Version > current.Version && len(source.Map.Shards) == len(current.Shards):
 		r.fetcher.current.Store(source.Map)
 	}

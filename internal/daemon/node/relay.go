@@ -29,7 +29,7 @@ func (n *Node) dialSession(ctx context.Context, target *placement.Node) (*transp
 		}
 		client, server := transport.Pipe()
 		// The router sends only valid frames, so the session's error is always the close.
-		n.startTask(func() { _ = n.serveSession(server, AccessAdmin) })
+		n.startTask(func() { _ = n.serveSession(server, AccessAdmin, nil) })
 		return client, nil
 	}
 	return identity.NewTarget(n.ClusterMap(), target).DialSession(ctx, n.getDialer(target.ID), http.Header{callerHeader: {n.config.Name}})

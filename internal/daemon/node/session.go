@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net/http"
 
 	"bunting.example/wqkv/internal/base/codec"
@@ -41,9 +42,12 @@ type session struct {
 	id     engine.ClientID
 	// caller names the session in the embedded router.
 	caller router.CallerID
+	// auditLogger names the certificate, and is nil unless that has the admin role.
+	auditLogger *slog.Logger
 
 	// The receiving goroutine owns these fields.
 	decoded        command.Command
+	auditedKinds   []command.Kind
 	requests       []clientRequest
 	bodies         []byte
 	bodiesRecycler transport.Recycler
@@ -78,7 +82,7 @@ func (n *Node) SessionHandler(getAccess func(*http.Request) Access) http.Handler
 		}
 		conn.Attach(n.inbox.poller, poll.Deferred)
 		defer buffers.Watch(conn)()
-		err = n.serveSession(conn, access)
+		err = n.serveSession(conn, access, n.buildAuditLogger(request))
 		if (errors.Is(err, transport.ErrMalformedFrame) || errors.Is(err, codec.ErrMalformed)) && n.clientErrors.allowEntry() {
 			n.logger.Warn("closed a client connection after a malformed frame", "client", request.RemoteAddr, "error", err)
 		}
@@ -86,11 +90,11 @@ func (n *Node) SessionHandler(getAccess func(*http.Request) Access) http.Handler
 }
 
 // serveSession answers requests until conn fails or the node closes.
-func (n *Node) serveSession(conn *transport.Conn, access Access) error {
+func (n *Node) serveSession(conn *transport.Conn, access Access, auditLogger *slog.Logger) error {
 	defer context.AfterFunc(n.ctx, func() { conn.Close() })()
 	n.traffic.clientSessions.Add(1)
 	defer n.traffic.clientSessions.Add(-1)
-	s := &session{node: n, conn: conn, access: access, id: engine.ClientID(n.sessionCount.Add(1)), caller: router.NewCallerID()}
+	s := &session{node: n, conn: conn, access: access, id: engine.ClientID(n.sessionCount.Add(1)), caller: router.NewCallerID(), auditLogger: auditLogger}
 	return conn.Serve(pauseBacklogBytes, s.handleFrame)
 }
 
@@ -125,6 +129,9 @@ func (s *session) handleRequest(request *command.SessionRequest, clusterMap *pla
 		return &command.Result{MapVersion: clusterMap.Version}
 	}
 	checked, refusal := checkRequest(request, &s.decoded, s.access, clusterMap)
+	if refusal == nil && s.auditLogger != nil {
+		s.auditRequest(request.Shard, clusterMap)
+	}
 	switch {
 	case refusal != nil:
 		return refusal

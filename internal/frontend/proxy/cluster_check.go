@@ -9,6 +9,7 @@ import (
 
 	"bunting.example/wqkv/internal/base/timeutil"
 	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/network/transport"
 	"bunting.example/wqkv/internal/router"
 )
 
@@ -23,7 +24,7 @@ const (
 // isPermanent reports an error that only other settings can end.
 func isPermanent(err error) bool {
 	failure, isFailure := errors.AsType[*router.Error](err)
-	return isFailure && (failure.Status == command.StatusInvalid || failure.Status == command.StatusDenied)
+	return isFailure && (failure.Status == command.StatusInvalid || failure.Status == command.StatusDenied || transport.FindCertificateAlert(failure.Cause) != nil)
 }
 
 // checkCluster reads random keys, and is ready if any shard answers. Overload is an answer: it is the same for every proxy.

@@ -58,15 +58,21 @@ func (f Files) load() (*material, error) {
 	return loaded, nil
 }
 
+func (m *material) buildVerifyOptions(chain []*x509.Certificate, usage x509.ExtKeyUsage) x509.VerifyOptions {
+	options := x509.VerifyOptions{Roots: m.roots, Intermediates: x509.NewCertPool(), KeyUsages: []x509.ExtKeyUsage{usage}}
+	for _, intermediate := range chain[1:] {
+		options.Intermediates.AddCert(intermediate)
+	}
+	return options
+}
+
 // verifyNodeChain returns every path from chain[0] to a trusted CA that allows usage.
 func (m *material) verifyNodeChain(chain []*x509.Certificate, usage x509.ExtKeyUsage) ([][]*x509.Certificate, error) {
 	if len(chain) == 0 {
 		return nil, errors.New("the node presented no certificate")
 	}
-	options := x509.VerifyOptions{Roots: m.roots, DNSName: nodeServerName, Intermediates: x509.NewCertPool(), KeyUsages: []x509.ExtKeyUsage{usage}}
-	for _, intermediate := range chain[1:] {
-		options.Intermediates.AddCert(intermediate)
-	}
+	options := m.buildVerifyOptions(chain, usage)
+	options.DNSName = nodeServerName
 	if unit := RoleNode.formatUnit(); !slices.Equal(chain[0].Subject.OrganizationalUnit, []string{unit}) {
 		return nil, fmt.Errorf("certificate %q is not a node certificate: expected OU=%s", chain[0].Subject, unit)
 	}
@@ -106,9 +112,38 @@ type Credential struct {
 	loadedAt time.Time
 }
 
-// loadClientCredential loads the credential of a client.
+// loadClientCredential loads the credential of a client. The nodes judge the first certificate; a reload keeps it unless the new one is valid.
 func loadClientCredential(files Files) (*Credential, error) {
-	return newCredential(files.load, slog.Default())
+	credential, err := newCredential(files.load, slog.Default())
+	if err != nil {
+		return nil, err
+	}
+	// Nodes may trust a CA for clients that the client's own file lacks. Only the validity period is checked then.
+	initial := credential.current
+	checksIssuer := initial.verifyClientChain(initial.certificate.Leaf.NotBefore) == nil || initial.verifyClientChain(time.Now()) == nil
+	credential.load = func() (*material, error) {
+		loaded, err := files.load()
+		if err != nil {
+			return nil, err
+		}
+		if leaf, now := loaded.certificate.Leaf, time.Now(); now.Before(leaf.NotBefore) || now.After(leaf.NotAfter) {
+			return nil, fmt.Errorf("certificate %s is valid only from %v to %v", files.Certificate, leaf.NotBefore, leaf.NotAfter)
+		} else if err := loaded.verifyClientChain(now); err != nil && checksIssuer {
+			return nil, fmt.Errorf("verify certificate %s against CA %s: %w", files.Certificate, files.CA, err)
+		}
+		return loaded, nil
+	}
+	return credential, nil
+}
+
+func (m *material) verifyClientChain(now time.Time) error {
+	chain, err := x509.ParseCertificates(slices.Concat(m.certificate.Certificate...))
+	if err == nil {
+		options := m.buildVerifyOptions(chain, x509.ExtKeyUsageClientAuth)
+		options.CurrentTime = now
+		_, err = chain[0].Verify(options)
+	}
+	return err
 }
 
 // LoadNodeCredential loads the credential of a node, which must be a valid node certificate of its own CA.

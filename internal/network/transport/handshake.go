@@ -42,6 +42,27 @@ func IsDenial(err error) bool {
 	return isRefusal && (refusal.StatusCode == http.StatusUnauthorized || refusal.StatusCode == http.StatusForbidden)
 }
 
+// FindCertificateAlert returns the TLS alert in err with which a node refused the caller's certificate, or nil.
+// Unlike a denial it can pass by itself, as during a rotation.
+func FindCertificateAlert(err error) error {
+	// crypto/tls exports neither the type nor the number of a received alert.
+	if alert, isOpError := err.(*net.OpError); isOpError && alert.Op == "remote error" && strings.Contains(alert.Err.Error(), "certificate") { //nolint:errorlint // errors.As stops at another node's dial error.
+		return alert
+	}
+	causes := []error{errors.Unwrap(err)}
+	if joined, isJoined := err.(interface{ Unwrap() []error }); isJoined {
+		causes = joined.Unwrap()
+	}
+	for _, cause := range causes {
+		if cause == nil {
+			continue
+		} else if alert := FindCertificateAlert(cause); alert != nil {
+			return alert
+		}
+	}
+	return nil
+}
+
 // Dialer opens connections to nodes. The zero value uses plain TCP and no credential.
 type Dialer struct {
 	// TLS enables TLS. An empty ServerName defaults to the host of the address.

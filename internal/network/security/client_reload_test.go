@@ -1,0 +1,27 @@
+package security
+
+import (
+	"crypto/x509"
+	"errors"
+	"os"
+	"testing"
+	"time"
+)
+
+func TestClientKeepsItsCertificateUntilAValidOneArrives(t *testing.T) {
+	directory := createDirectory(t)
+	files := GetFiles(directory, "app")
+	credential, err := loadClientCredential(files)
+	requireNoError(t, err)
+	expectRole := func(replacement Files, expected Role) {
+		t.Helper()
+		requireNoError(t, errors.Join(os.Rename(replacement.Certificate, files.Certificate), os.Rename(replacement.Key, files.Key)))
+		credential.loadedAt = time.Time{}
+		if role, err := runHandshake(t, loadCredential(t, GetFiles(directory, "n1")).BuildServerConfig(), credential.BuildClientConfig()); role != expected {
+			t.Errorf("the node saw role %s and error %v, expected role %s", role, err, expected)
+		}
+	}
+	expectRole(issueModified(t, directory, RoleRead, func(c *x509.Certificate) { c.NotAfter = time.Now().Add(-time.Second) }), RoleWrite)
+	expectRole(GetFiles(createDirectory(t), "app"), RoleWrite)
+	expectRole(issueModified(t, directory, RoleRead, func(*x509.Certificate) {}), RoleRead)
+}
