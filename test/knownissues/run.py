@@ -1,0 +1,112 @@
+#!/usr/bin/env python3
+"""Runs the expected-failure tests of the README's known issues, and prints each verdict.
+
+It fails only if the README, cases.txt and the scripts disagree. Some scripts depend on timing, so no verdict fails it.
+"""
+
+import argparse
+import collections
+import concurrent.futures
+import contextlib
+import os
+import pathlib
+import queue
+import re
+import signal
+import subprocess
+import sys
+import tempfile
+import time
+from typing import NamedTuple
+
+SCRIPT_DIRECTORY = pathlib.Path(__file__).resolve().parent
+REPOSITORY_ROOT = SCRIPT_DIRECTORY.parents[1]
+RELEASED_COMMITS = {"WQKV_FIRST": "2b31e5e", "WQKV_OLD": "8f30b3f", "WQKV_PREVIOUS": "6a4e5e2"}
+PORTS_PER_JOB = 200
+SCRIPT_TIMEOUT_S = 600
+VERDICTS = {0: "UNEXPECTED PASS", 1: "expected failure"}
+CONTROL_VERDICTS = {0: "control passes", 1: "CONTROL FAILS"}
+
+
+class Case(NamedTuple):
+    issue_id: str
+    script: str
+    flags: list[str]
+
+
+def read_cases() -> list[Case]:
+    rows = (line.split() for line in (SCRIPT_DIRECTORY / "cases.txt").read_text().splitlines() if not line.startswith("#"))
+    return [Case(issue_id, script, flags) for issue_id, script, *flags in rows]
+
+
+def list_mismatches(cases: list[Case]) -> list[str]:
+    documented_ids = set(re.findall(r"^\| (K\d+) \|", (REPOSITORY_ROOT / "README.md").read_text(), re.MULTILINE))
+    tested_ids, listed_scripts = {case.issue_id for case in cases}, {case.script for case in cases}
+    scripts = {path.name for path in SCRIPT_DIRECTORY.glob("*.py") if os.access(path, os.X_OK)} - {"run.py"}
+    return [f"{name} {problem}" for names, problem in (
+        (documented_ids - tested_ids, "is in README.md, and has no test in cases.txt"),
+        (tested_ids - documented_ids, "is in cases.txt, and has no row in README.md"),
+        (listed_scripts - scripts, "is in cases.txt, and is no executable script"),
+        (scripts - listed_scripts, "is missing from cases.txt"),
+    ) for name in sorted(names)]
+
+
+def build_binaries(output_directory: pathlib.Path) -> dict[str, str]:
+    """Return the environment variables that name the binaries of the checkout and of the releases."""
+    source_directories = {"WQKV": REPOSITORY_ROOT}
+    for variable, commit in RELEASED_COMMITS.items():
+        archive = subprocess.check_output(["git", "archive", "--prefix", commit + "/", commit], cwd=REPOSITORY_ROOT)
+        subprocess.run(["tar", "-x", "-C", output_directory], input=archive, check=True)
+        source_directories[variable] = output_directory / commit
+    paths = {variable: str(output_directory / variable.lower()) for variable in source_directories}
+    for variable, directory in source_directories.items():
+        subprocess.run(["go", "build", "-trimpath", "-buildvcs=false", "-o", paths[variable], "./cmd/wqkv"], cwd=directory, check=True)
+    return paths
+
+
+def run_script(command: list[str], environment: dict[str, str]) -> tuple[int, str]:
+    """Return the exit code and the last line of output."""
+    with tempfile.TemporaryFile("w+", errors="replace") as output_file:
+        process = subprocess.Popen(["timeout", "--kill-after=30", str(SCRIPT_TIMEOUT_S), sys.executable, *command], cwd=REPOSITORY_ROOT, env=environment,
+                                   stdin=subprocess.DEVNULL, stdout=output_file, stderr=output_file, start_new_session=True)
+        exit_code = process.wait()
+        with contextlib.suppress(ProcessLookupError):
+            os.killpg(process.pid, signal.SIGKILL)  # a leftover node would hold the next script's port
+        output_file.seek(0)
+        return exit_code, output_file.read().strip().rpartition("\n")[2]
+
+
+def run_cases() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("issue_ids", nargs="*", metavar="ID", help="default: all")
+    parser.add_argument("--control", action="store_true", help="omit the triggers, so that each script should pass")
+    parser.add_argument("--jobs", type=int, default=max(len(os.sched_getaffinity(0)) // 4, 1))
+    parser.add_argument("--base-port", type=int, default=10000, help=f"each job uses {PORTS_PER_JOB} ports from here")
+    arguments = parser.parse_args()
+    cases = read_cases()
+    if mismatches := list_mismatches(cases):
+        sys.exit("\n".join(mismatches))
+    if unknown_ids := set(arguments.issue_ids) - {case.issue_id for case in cases}:
+        parser.error(f"{sorted(unknown_ids)} are not in cases.txt")
+    base_ports: queue.Queue[int] = queue.Queue()
+    for index in range(arguments.jobs):
+        base_ports.put(arguments.base_port + index * PORTS_PER_JOB)
+
+    with tempfile.TemporaryDirectory() as output_directory, concurrent.futures.ThreadPoolExecutor(arguments.jobs) as executor:
+        os.chmod(output_directory, 0o755)  # some scripts run the binary as an unprivileged user
+        environment = {**os.environ, **build_binaries(pathlib.Path(output_directory)), "PYTHONDONTWRITEBYTECODE": "1"}
+
+        def run_case(case: Case) -> str:
+            base_port, start_time = base_ports.get(), time.monotonic()
+            command = [str(SCRIPT_DIRECTORY / case.script), *case.flags, *["--control"] * arguments.control]
+            exit_code, summary = run_script(command, {**environment, "BASE_PORT": str(base_port)})
+            base_ports.put(base_port)
+            verdict = (CONTROL_VERDICTS if arguments.control else VERDICTS).get(exit_code, "HARNESS ERROR")
+            print(f"{case.issue_id} {verdict} ({time.monotonic() - start_time:.0f} s): {' '.join([case.script, *case.flags])}: {summary[:200]}", flush=True)
+            return verdict
+
+        verdict_counts = collections.Counter(executor.map(run_case, [case for case in cases if not arguments.issue_ids or case.issue_id in arguments.issue_ids]))
+    print("known issues:", ", ".join(f"{verdict}: {count}" for verdict, count in verdict_counts.most_common()))
+
+
+run_cases()
