@@ -5,6 +5,7 @@ package server
 // map only after it has been committed there.
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"net"
@@ -170,7 +171,10 @@ func (s *server) changeMap(ctx context.Context, change mapChange) (*placement.Ma
 			}
 			s.config.Logger.Info("cluster map committed", "version", next.Version)
 		}
-		return next, s.publishMap(ctx, next)
+		// Another map can have arrived meanwhile, which after a rollback need not contain the change.
+		if err := s.publishMap(ctx, next); err != nil || next == current || bytes.Equal(s.node.ClusterMap().Encode(), next.Encode()) {
+			return next, err
+		}
 	}
 }
 
@@ -187,7 +191,10 @@ func (s *server) readCommittedMap(ctx context.Context) (clusterMap *placement.Ma
 	if result.Status == command.StatusNotFound {
 		return local, 0, nil
 	}
-	clusterMap, err = placement.Decode(result.Value)
+	if clusterMap, err = placement.Decode(result.Value); err == nil && clusterMap.Version <= local.Version {
+		// A rollback can take versions from the system shard that nodes keep. They would ignore another map with such a number.
+		clusterMap = local
+	}
 	return clusterMap, result.Version, err
 }
 
