@@ -157,14 +157,13 @@ func (e *Engine) notifyFlushWaiters() {
 	e.flushWaiters = e.flushWaiters[:0]
 }
 
-// countAwaitedReplicas omits a replica that was told of its removal and that no leader has addressed since.
-func (e *Engine) countAwaitedReplicas() int {
-	count := 0
+// listAwaitedReplicas omits a replica that was told of its removal and that no leader has addressed since.
+func (e *Engine) listAwaitedReplicas() (awaited []quorum.ShardID) {
 	for id := 0; e.clusterMap != nil && id < len(e.clusterMap.Shards); id++ {
 		local := e.findShard(quorum.ShardID(id))
 		if (local == nil || local.IsAwaitingData()) && slices.Contains(e.clusterMap.Shards[id].Members, e.self) {
-			count++
+			awaited = append(awaited, quorum.ShardID(id))
 		}
 	}
-	return count
+	return awaited
 }

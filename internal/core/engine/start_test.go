@@ -127,10 +127,10 @@ func TestWipedNodeAwaitsItsReplicas(t *testing.T) {
 	expected := len(c.nodes[5].engine.GetStatus().Shards)
 	c.Partition(5)
 	c.replaceDisk(5, memfs.New())
-	if count := c.nodes[5].engine.GetStatus().AwaitedReplicas; count != expected || count == 0 {
+	if count := len(c.nodes[5].engine.GetStatus().AwaitedReplicas); count != expected || count == 0 {
 		t.Fatalf("the wiped node awaits %d replicas, expected %d", count, expected)
 	}
 	c.Heal()
-	c.WaitUntil("the replicas arrive", func() bool { return c.nodes[5].engine.GetStatus().AwaitedReplicas == 0 })
+	c.WaitUntil("the replicas arrive", func() bool { return len(c.nodes[5].engine.GetStatus().AwaitedReplicas) == 0 })
 	c.expectEqualReplicas()
 }

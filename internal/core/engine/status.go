@@ -56,8 +56,8 @@ type Counters struct {
 type Status struct {
 	// Shards lists the replicas that have data, in shard order.
 	Shards []ShardStatus
-	// AwaitedReplicas counts the replicas that the map assigns to this node and that have not arrived.
-	AwaitedReplicas int
+	// AwaitedReplicas lists, in order, the shards that the map assigns to this node and that have not arrived.
+	AwaitedReplicas []quorum.ShardID
 	Suppressions    []Suppression
 	// Peers includes this node.
 	Peers    []PeerStatus
@@ -86,7 +86,7 @@ func (e *Engine) GetStatus() Status {
 		DiskError:       e.diskError,
 		ResourceLimit:   e.resourceLimit,
 	}
-	status.AwaitedReplicas = e.countAwaitedReplicas()
+	status.AwaitedReplicas = e.listAwaitedReplicas()
 	status.Counters.Counters = e.env.Counters
 	e.monitor.ExportCounters(status.ReasonCounters)
 	e.planner.ExportCounters(status.ReasonCounters)

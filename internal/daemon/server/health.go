@@ -3,7 +3,6 @@ package server
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 
 	"bunting.example/wqkv/internal/core/engine"
@@ -31,15 +30,5 @@ func (s *server) checkStartup(ctx context.Context) error {
 	if slices.ContainsFunc(status.Shards, func(shard engine.ShardStatus) bool { return shard.Store.IsRestoring }) {
 		return errors.New("a restore has not finished")
 	}
-	// Replicas that join later also recover, which must not take the node out of a load balancer.
-	if !s.recovered.Load() && status.AwaitedReplicas > 0 {
-		return fmt.Errorf("%d replicas have not arrived", status.AwaitedReplicas)
-	}
-	if !s.recovered.Load() && slices.ContainsFunc(status.Shards, func(shard engine.ShardStatus) bool { return shard.Recovering }) {
-		return errors.New("replicas are recovering")
-	}
-	if len(status.Shards) > 0 {
-		s.recovered.Store(true)
-	}
-	return nil
+	return s.checkCatchUp(ctx, clusterMap, status)
 }

@@ -47,9 +47,8 @@ type server struct {
 	// adminClient carries Admin calls to other nodes.
 	adminClient *http.Client
 	// faults is nil unless fault injection is enabled.
-	faults *fault.Injector
-	// recovered is set once the replicas found at startup have caught up.
-	recovered atomic.Bool
+	faults  *fault.Injector
+	catchUp *catchUpState
 	// addressError is the result of the last check of the node's address; see address.go.
 	addressError atomic.Pointer[error]
 	moveErrors   rate.Sometimes
@@ -104,6 +103,7 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
+	s.catchUp = newCatchUpState(config.Name, s.node.ClusterMap() == nil)
 	err = errors.Join(s.serve(ctx), s.node.Close())
 	config.Logger.Info("stopped")
 	return err

@@ -176,8 +176,8 @@ func TestWipedNodeAwaitsNoSuppressedReplica(t *testing.T) {
 			victim.boot()
 			c.runFor(settlingTime)
 			status := victim.process.engine.GetStatus()
-			if status.AwaitedReplicas > 0 || slices.ContainsFunc(status.Shards, func(shard engine.ShardStatus) bool { return shard.Recovering }) {
-				failf("%s awaits %d replicas and has %+v, expected none awaited or recovering", victim.name, status.AwaitedReplicas, status.Shards)
+			if len(status.AwaitedReplicas) > 0 || slices.ContainsFunc(status.Shards, func(shard engine.ShardStatus) bool { return shard.Recovering }) {
+				failf("%s awaits %d replicas and has %+v, expected none awaited or recovering", victim.name, len(status.AwaitedReplicas), status.Shards)
 			}
 			c.waitForShare(victim, damping.Window, func(s share) bool { return s.voteCount >= s.replicaCount && s.leaderCount > 0 })
 		})

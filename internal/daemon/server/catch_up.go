@@ -1,0 +1,156 @@
+package server
+
+// A node has caught up once it has recovered a replica of every shard whose vote table names it. Its own disk may
+// lack those tables, and the map has only the intended members, so it asks the other nodes for them.
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
+	"bunting.example/wqkv/internal/core/engine"
+	"bunting.example/wqkv/internal/core/placement"
+	"bunting.example/wqkv/internal/core/quorum"
+	"bunting.example/wqkv/internal/monitoring/clusterstatus"
+)
+
+const (
+	// maxSurveyAge bounds the age of the tables by which the node counts as caught up.
+	maxSurveyAge = 500 * time.Millisecond
+	// recoverySurveyInterval spares the peers while a local replica fails the check anyway.
+	recoverySurveyInterval = 5 * time.Second
+)
+
+var errRecovering = errors.New("replicas are recovering")
+
+// surveyedTable describes the newest vote table that other nodes have of a shard.
+type surveyedTable struct {
+	epoch               uint64
+	hasSelf, isOfLeader bool
+}
+
+// tableSurvey is one query of other nodes. Its other fields are set when done closes.
+type tableSurvey struct {
+	done          chan struct{}
+	tables        map[quorum.ShardID]surveyedTable
+	hasSilentNode bool
+	endedAt       time.Time
+}
+
+type catchUpState struct {
+	nodeName          string
+	startedWithoutMap bool
+	// isComplete stays set: replicas that join later also recover, which must not take the node out of a load balancer.
+	isComplete atomic.Bool
+
+	mutex  sync.Mutex
+	survey *tableSurvey
+	// exemptShards have had a leader whose table lacks this node. Their joins are not awaited, since a drain may never end.
+	exemptShards map[quorum.ShardID]bool
+}
+
+func newCatchUpState(nodeName string, startedWithoutMap bool) *catchUpState {
+	return &catchUpState{nodeName: nodeName, startedWithoutMap: startedWithoutMap, exemptShards: map[quorum.ShardID]bool{}}
+}
+
+// checkCatchUp returns nil once the node has caught up.
+func (s *server) checkCatchUp(ctx context.Context, clusterMap *placement.Map, status engine.Status) error {
+	state := s.catchUp
+	if state.isComplete.Load() {
+		return nil
+	}
+	// Any shard can have a member that lost its map, and no peer that it has heard from so far need know that.
+	isWipedOrAdded := state.startedWithoutMap && clusterMap.FindNodeByName(s.config.Name).InitBootID != s.node.BootID()
+	gatherReports := func() []clusterstatus.Report {
+		targets := slices.DeleteFunc(listCurrentNodes(clusterMap), func(target placement.Node) bool {
+			isPeer := slices.ContainsFunc(status.Peers, func(peer engine.PeerStatus) bool { return peer.Node == target.ID })
+			return s.isLocal(target.Name) || !isPeer && !isWipedOrAdded
+		})
+		// A silent peer can delay the survey beyond the timeout of every health check.
+		return s.gatherReports(context.WithoutCancel(ctx), clusterMap, targets, statusQuery{})
+	}
+	if state.isRecovering(status) {
+		state.getSurvey(recoverySurveyInterval, gatherReports)
+		return errRecovering
+	}
+	survey := state.getSurvey(maxSurveyAge, gatherReports)
+	select {
+	case <-survey.done:
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	if count := state.countMissingReplicas(len(clusterMap.Shards), status, survey, isWipedOrAdded); count > 0 {
+		return fmt.Errorf("%d replicas have not arrived", count)
+	}
+	state.isComplete.Store(true)
+	return nil
+}
+
+func (c *catchUpState) isRecovering(status engine.Status) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return slices.ContainsFunc(status.Shards, func(local engine.ShardStatus) bool { return local.Recovering && !c.exemptShards[local.Shard] })
+}
+
+// getSurvey returns the running survey or one that ended within maxAge, and otherwise starts one.
+func (c *catchUpState) getSurvey(maxAge time.Duration, gatherReports func() []clusterstatus.Report) *tableSurvey {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.survey == nil || !c.survey.endedAt.IsZero() && time.Since(c.survey.endedAt) >= maxAge {
+		survey := &tableSurvey{done: make(chan struct{}), tables: map[quorum.ShardID]surveyedTable{}}
+		c.survey = survey
+		go func() { c.completeSurvey(survey, gatherReports()) }()
+	}
+	return c.survey
+}
+
+func (c *catchUpState) completeSurvey(survey *tableSurvey, reports []clusterstatus.Report) {
+	defer close(survey.done)
+	isSelf := func(member *wqkvv1.Member) bool { return member.Node == c.nodeName }
+	for _, report := range reports {
+		survey.hasSilentNode = survey.hasSilentNode || report.Status == nil
+		for _, replica := range report.Status.GetShards() {
+			table := survey.tables[quorum.ShardID(replica.Shard)]
+			if replica.Epoch < table.epoch {
+				continue
+			} else if replica.Epoch > table.epoch {
+				table = surveyedTable{epoch: replica.Epoch}
+			}
+			table.hasSelf = table.hasSelf || slices.ContainsFunc(replica.Members, isSelf) || slices.ContainsFunc(replica.PreviousMembers, isSelf)
+			table.isOfLeader = table.isOfLeader || replica.Serving && replica.Leader == report.Node.Name
+			survey.tables[quorum.ShardID(replica.Shard)] = table
+		}
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	survey.endedAt = time.Now()
+	for shard, table := range survey.tables {
+		if table.isOfLeader && !table.hasSelf {
+			c.exemptShards[shard] = true
+		}
+	}
+}
+
+// countMissingReplicas falls back on the map for a shard whose table is unknown. With needsAllTables, a silent node may have any such table.
+func (c *catchUpState) countMissingReplicas(shardCount int, status engine.Status, survey *tableSurvey, needsAllTables bool) (count int) {
+	hasData := make([]bool, shardCount)
+	for _, local := range status.Shards {
+		hasData[local.Shard] = true
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for shard := range quorum.ShardID(shardCount) {
+		table, isKnown := survey.tables[shard]
+		_, isIntended := slices.BinarySearch(status.AwaitedReplicas, shard)
+		mayBeMember := table.hasSelf || !isKnown && (isIntended || needsAllTables && survey.hasSilentNode)
+		if mayBeMember && !hasData[shard] && !c.exemptShards[shard] {
+			count++
+		}
+	}
+	return count
+}
