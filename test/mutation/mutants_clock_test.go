@@ -24,8 +24,8 @@ func init() {
 		},
 		{
 			name: "resolve_cancels_key_that_restore_lost", file: "tools/backup/restore.go",
-			original: "time.Now().UnixMilli(), retentionMs)", replacement: "time.Time{}.UnixMilli(), retentionMs)",
-			testPackage: "tools/cli", testName: "TestRestoreCancelsNoIdempotencyKey",
+			original: "cluster.GetTime().UnixMilli(), retentionMs)", replacement: "time.Time{}.UnixMilli(), retentionMs)",
+			testPackage: "tools/backup", testName: "TestRestoreSendsIdempotencyHorizonOfItsTime",
 		},
 		{
 			name: "closing_cancels_hold_that_restore_lost", file: "core/kv/hold.go",

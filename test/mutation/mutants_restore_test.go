@@ -17,5 +17,20 @@ func init() {
 			original: " || s.horizonMs > 0", replacement: "",
 			testPackage: "core/engine", testName: "TestLeaderRefusesRestoreAfterCanceledRequestID",
 		},
+		{
+			name: "restore_trusts_tool_for_lost_horizons", file: "core/shard/restoring.go",
+			original: "s.proposeLostHorizons(step.HorizonMs)", replacement: "",
+			testPackage: "core/engine", testName: "TestRestoredShardCancelsNoWriteThatItMayHaveLost",
+		},
+		{
+			name: "lost_horizon_ignores_fast_clocks", file: "core/kv/restore.go",
+			original: "+command.MaxRequestIDLead.Milliseconds()", replacement: "",
+			testPackage: "core/engine", testName: "TestRestoredShardCancelsNoWriteThatItMayHaveLost",
+		},
+		{
+			name: "backup_evicts_another_backup", file: "core/kv/savepoints.go",
+			original: "return len(c.backupLeaseIDs) == 0", replacement: "return true",
+			testPackage: "core/kv", testName: "TestExportsCannotKeepBackupFromItsSavepoint",
+		},
 	}...)
 }

@@ -33,9 +33,13 @@ type ReadShardRequest struct {
 	// Send the age of each outcome, as a backup of format version 3 stores it.
 	OutcomeAges bool `protobuf:"varint,5,opt,name=outcome_ages,json=outcomeAges,proto3" json:"outcome_ages,omitempty"`
 	// With salvage: add the effect of the log's entries through this index, committed or not. The replica stays unchanged.
-	SalvageIndex  uint64 `protobuf:"varint,6,opt,name=salvage_index,json=salvageIndex,proto3" json:"salvage_index,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SalvageIndex uint64 `protobuf:"varint,6,opt,name=salvage_index,json=salvageIndex,proto3" json:"salvage_index,omitempty"`
+	// If not 0: send the outcomes of the request IDs that are dated from about this Unix time on.
+	RequestOutcomesFromMs int64 `protobuf:"varint,7,opt,name=request_outcomes_from_ms,json=requestOutcomesFromMs,proto3" json:"request_outcomes_from_ms,omitempty"`
+	// The caller reads ShardPart.suspensions. Without that, a shard with a stopped link is refused.
+	ReadsSuspensions bool `protobuf:"varint,8,opt,name=reads_suspensions,json=readsSuspensions,proto3" json:"reads_suspensions,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ReadShardRequest) Reset() {
@@ -110,6 +114,20 @@ func (x *ReadShardRequest) GetSalvageIndex() uint64 {
 	return 0
 }
 
+func (x *ReadShardRequest) GetRequestOutcomesFromMs() int64 {
+	if x != nil {
+		return x.RequestOutcomesFromMs
+	}
+	return 0
+}
+
+func (x *ReadShardRequest) GetReadsSuspensions() bool {
+	if x != nil {
+		return x.ReadsSuspensions
+	}
+	return false
+}
+
 // Every stream has at least one part. It is complete only if it ends without an error.
 // A backup of format version 1 is a run of parts with only fields 1 to 4.
 type ShardPart struct {
@@ -133,7 +151,13 @@ type ShardPart struct {
 	// The setting of the cluster that was copied.
 	IdempotencyRetentionMs int64 `protobuf:"varint,11,opt,name=idempotency_retention_ms,json=idempotencyRetentionMs,proto3" json:"idempotency_retention_ms,omitempty"`
 	// The transfers that are taken as credited, and whose outcome is restored as expired.
-	InDoubt       []*InDoubtTransfer `protobuf:"bytes,12,rep,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
+	InDoubt []*InDoubtTransfer `protobuf:"bytes,12,rep,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
+	// A run of outcomes, as in internal/core/kv/request_outcomes.go.
+	RequestOutcomes []byte `protobuf:"bytes,13,opt,name=request_outcomes,json=requestOutcomes,proto3" json:"request_outcomes,omitempty"`
+	// With request_outcomes: request_horizon_ms without the request IDs of all parts' request_outcomes.
+	OtherRequestHorizonMs int64 `protobuf:"varint,14,opt,name=other_request_horizon_ms,json=otherRequestHorizonMs,proto3" json:"other_request_horizon_ms,omitempty"`
+	// One Suspension of internal/core/command/link.go for each element of transfers. Nodes up to commit 6a4e5e2 omit it.
+	Suspensions   []byte `protobuf:"bytes,15,opt,name=suspensions,proto3" json:"suspensions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -252,6 +276,27 @@ func (x *ShardPart) GetInDoubt() []*InDoubtTransfer {
 	return nil
 }
 
+func (x *ShardPart) GetRequestOutcomes() []byte {
+	if x != nil {
+		return x.RequestOutcomes
+	}
+	return nil
+}
+
+func (x *ShardPart) GetOtherRequestHorizonMs() int64 {
+	if x != nil {
+		return x.OtherRequestHorizonMs
+	}
+	return 0
+}
+
+func (x *ShardPart) GetSuspensions() []byte {
+	if x != nil {
+		return x.Suspensions
+	}
+	return nil
+}
+
 type InDoubtTransfer struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	From          string                 `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
@@ -316,14 +361,16 @@ var File_wqkv_v1_snapshot_proto protoreflect.FileDescriptor
 
 const file_wqkv_v1_snapshot_proto_rawDesc = "" +
 	"\n" +
-	"\x16wqkv/v1/snapshot.proto\x12\awqkv.v1\x1a\x10wqkv/v1/kv.proto\"\xcb\x01\n" +
+	"\x16wqkv/v1/snapshot.proto\x12\awqkv.v1\x1a\x10wqkv/v1/kv.proto\"\xb1\x02\n" +
 	"\x10ReadShardRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12'\n" +
 	"\x0fsnapshot_number\x18\x02 \x01(\x04R\x0esnapshotNumber\x12\x16\n" +
 	"\x06prefix\x18\x03 \x01(\tR\x06prefix\x12\x18\n" +
 	"\asalvage\x18\x04 \x01(\bR\asalvage\x12!\n" +
 	"\foutcome_ages\x18\x05 \x01(\bR\voutcomeAges\x12#\n" +
-	"\rsalvage_index\x18\x06 \x01(\x04R\fsalvageIndex\"\xdd\x03\n" +
+	"\rsalvage_index\x18\x06 \x01(\x04R\fsalvageIndex\x127\n" +
+	"\x18request_outcomes_from_ms\x18\a \x01(\x03R\x15requestOutcomesFromMs\x12+\n" +
+	"\x11reads_suspensions\x18\b \x01(\bR\x10readsSuspensions\"\xe3\x04\n" +
 	"\tShardPart\x12#\n" +
 	"\rapplied_index\x18\x01 \x01(\x04R\fappliedIndex\x12(\n" +
 	"\aentries\x18\x02 \x03(\v2\x0e.wqkv.v1.EntryR\aentries\x12\x1f\n" +
@@ -341,7 +388,10 @@ const file_wqkv_v1_snapshot_proto_rawDesc = "" +
 	" \x01(\fR\n" +
 	"linkProofs\x128\n" +
 	"\x18idempotency_retention_ms\x18\v \x01(\x03R\x16idempotencyRetentionMs\x123\n" +
-	"\bin_doubt\x18\f \x03(\v2\x18.wqkv.v1.InDoubtTransferR\ainDoubt\"M\n" +
+	"\bin_doubt\x18\f \x03(\v2\x18.wqkv.v1.InDoubtTransferR\ainDoubt\x12)\n" +
+	"\x10request_outcomes\x18\r \x01(\fR\x0frequestOutcomes\x127\n" +
+	"\x18other_request_horizon_ms\x18\x0e \x01(\x03R\x15otherRequestHorizonMs\x12 \n" +
+	"\vsuspensions\x18\x0f \x01(\fR\vsuspensions\"M\n" +
 	"\x0fInDoubtTransfer\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12\x16\n" +

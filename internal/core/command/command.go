@@ -87,7 +87,7 @@ func (c *Command) SetBounds(minBalance, maxBalance *int64) {
 
 // GetMinVersion returns the protocol version that a cluster needs for c.
 func (c *Command) GetMinVersion() protocol.Version {
-	if c.Kind == Transfer && c.ClockMs != 0 {
+	if c.Kind == Transfer && c.ClockMs != 0 || c.hasOperatorMark() {
 		return protocol.Version4
 	}
 	if c.Kind == ResetLinks || c.Kind == Restore && c.RetentionMs != 0 || (c.Kind == Capture || c.Kind == Void) && c.UnixMs != 0 {

@@ -4,6 +4,7 @@ package command
 
 import (
 	"encoding/binary"
+	"math"
 
 	"bunting.example/wqkv/internal/base/codec"
 	"bunting.example/wqkv/internal/core/quorum"
@@ -14,7 +15,7 @@ const (
 	epochShift = 48
 	// MaxLinkEpoch keeps sequences below math.MaxInt64.
 	MaxLinkEpoch = 1<<(63-epochShift) - 1
-	// MaxReportedTransfers bounds LinkReport.InDoubt and LinkReset.WriteOffs.
+	// MaxReportedTransfers bounds each list of a LinkReport or a LinkReset.
 	MaxReportedTransfers = 1024
 )
 
@@ -56,23 +57,64 @@ type LinkReset struct {
 	Epoch LinkEpoch
 	// WriteOffs are transfers in doubt, which end with neither a credit nor a refund. Only Peer and Sequence count.
 	WriteOffs []Delivery
+	// KeepsWriteOffs makes the shard keep a list of the transfers that it writes off, and report it. It needs protocol version 4.
+	KeepsWriteOffs bool
+	// Acknowledged, with KeepsWriteOffs, names the transfers to remove from that list.
+	Acknowledged []Delivery
+}
+
+// From protocol version 4 on, a LinkReset can end with nonzero flags, and then the fields of each flag.
+const (
+	keepsWriteOffsFlag = 1 << iota
+	linkResetFlagLimit
+)
+
+func (r LinkReset) getFlags() (flags uint64) {
+	if r.KeepsWriteOffs {
+		flags |= keepsWriteOffsFlag
+	}
+	return flags
 }
 
 // BuildCommand returns the command that carries r.
 func (r LinkReset) BuildCommand() Command {
-	value := binary.AppendUvarint(binary.AppendUvarint(nil, uint64(r.Epoch)), uint64(len(r.WriteOffs)))
-	for _, delivery := range r.WriteOffs {
-		value = delivery.appendTo(value)
+	value := appendDeliveries(binary.AppendUvarint(nil, uint64(r.Epoch)), r.WriteOffs)
+	if flags := r.getFlags(); flags != 0 {
+		value = binary.AppendUvarint(value, flags)
+	}
+	if r.KeepsWriteOffs {
+		value = appendDeliveries(value, r.Acknowledged)
 	}
 	return Command{Kind: ResetLinks, Value: value}
+}
+
+func appendDeliveries(dst []byte, deliveries []Delivery) []byte {
+	dst = binary.AppendUvarint(dst, uint64(len(deliveries)))
+	for _, delivery := range deliveries {
+		dst = delivery.appendTo(dst)
+	}
+	return dst
+}
+
+func readDeliveries(reader *codec.Reader) (deliveries []Delivery) {
+	for range reader.Count(MaxReportedTransfers) {
+		deliveries = append(deliveries, readDelivery(reader))
+	}
+	return deliveries
 }
 
 // DecodeLinkReset parses the Value of a ResetLinks command.
 func DecodeLinkReset(value []byte) (LinkReset, error) {
 	reader := codec.NewReader(value)
-	reset := LinkReset{Epoch: LinkEpoch(reader.Count(MaxLinkEpoch))}
-	for range reader.Count(MaxReportedTransfers) {
-		reset.WriteOffs = append(reset.WriteOffs, readDelivery(&reader))
+	reset := LinkReset{Epoch: LinkEpoch(reader.Count(MaxLinkEpoch)), WriteOffs: readDeliveries(&reader)}
+	if reader.Len() > 0 {
+		flags := reader.Count(linkResetFlagLimit - 1)
+		if flags == 0 { // it would pass for a command of version 3, which refuses the byte
+			reader.Fail()
+		}
+		if reset.KeepsWriteOffs = flags&keepsWriteOffsFlag != 0; reset.KeepsWriteOffs {
+			reset.Acknowledged = readDeliveries(&reader)
+		}
 	}
 	return reset, reader.Finish()
 }
@@ -84,9 +126,12 @@ type LinkReport struct {
 	// StoppedCount is the number of stopped links from the shard.
 	StoppedCount int
 	InDoubt      []ReportedTransfer
+	// WrittenOff is the start of the shard's list, which has WrittenOffCount transfers. Both need LinkReset.KeepsWriteOffs.
+	WrittenOff      []ReportedTransfer
+	WrittenOffCount int
 }
 
-// ReportedTransfer is an unsettled transfer in a LinkReport.
+// ReportedTransfer is a transfer in a LinkReport.
 type ReportedTransfer struct {
 	Destination quorum.ShardID
 	Sequence    uint64
@@ -94,14 +139,30 @@ type ReportedTransfer struct {
 	Amount      int64
 }
 
-// AppendTo appends the encoding of r.
-func (r *LinkReport) AppendTo(dst []byte) []byte {
-	for _, field := range [...]uint64{uint64(r.HighestEpoch), uint64(r.StoppedCount), uint64(len(r.InDoubt))} {
-		dst = binary.AppendUvarint(dst, field)
-	}
-	for _, transfer := range r.InDoubt {
+// AppendReportedTransfers appends at most MaxReportedTransfers transfers.
+func AppendReportedTransfers(dst []byte, transfers []ReportedTransfer) []byte {
+	dst = binary.AppendUvarint(dst, uint64(len(transfers)))
+	for _, transfer := range transfers {
 		dst = Delivery{Peer: transfer.Destination, Sequence: transfer.Sequence}.appendTo(dst)
 		dst = binary.AppendUvarint(codec.AppendBytes(codec.AppendBytes(dst, transfer.From), transfer.To), uint64(transfer.Amount))
+	}
+	return dst
+}
+
+// ReadReportedTransfers reads what AppendReportedTransfers wrote.
+func ReadReportedTransfers(reader *codec.Reader) (transfers []ReportedTransfer) {
+	for range reader.Count(MaxReportedTransfers) {
+		delivery := readDelivery(reader)
+		transfers = append(transfers, ReportedTransfer{delivery.Peer, delivery.Sequence, string(reader.Bytes()), string(reader.Bytes()), readAmount(reader)})
+	}
+	return transfers
+}
+
+// AppendTo appends the encoding of r.
+func (r *LinkReport) AppendTo(dst []byte) []byte {
+	dst = AppendReportedTransfers(binary.AppendUvarint(binary.AppendUvarint(dst, uint64(r.HighestEpoch)), uint64(r.StoppedCount)), r.InDoubt)
+	if r.WrittenOffCount > 0 {
+		dst = AppendReportedTransfers(binary.AppendUvarint(dst, uint64(r.WrittenOffCount)), r.WrittenOff)
 	}
 	return dst
 }
@@ -109,10 +170,9 @@ func (r *LinkReport) AppendTo(dst []byte) []byte {
 // DecodeLinkReport parses what LinkReport.AppendTo wrote.
 func DecodeLinkReport(value []byte) (LinkReport, error) {
 	reader := codec.NewReader(value)
-	report := LinkReport{HighestEpoch: LinkEpoch(reader.Uvarint()), StoppedCount: reader.Count(maxShardID)}
-	for range reader.Count(MaxReportedTransfers) {
-		delivery := readDelivery(&reader)
-		report.InDoubt = append(report.InDoubt, ReportedTransfer{delivery.Peer, delivery.Sequence, string(reader.Bytes()), string(reader.Bytes()), readAmount(&reader)})
+	report := LinkReport{HighestEpoch: LinkEpoch(reader.Uvarint()), StoppedCount: reader.Count(maxShardID), InDoubt: ReadReportedTransfers(&reader)}
+	if reader.Len() > 0 {
+		report.WrittenOffCount, report.WrittenOff = reader.Count(math.MaxInt), ReadReportedTransfers(&reader)
 	}
 	return report, reader.Finish()
 }

@@ -17,6 +17,11 @@ const (
 	RestoreFinish
 	// RestoreRecords adds the kv.Records in Value, back to back, and raises the idempotency horizon to HorizonMs.
 	RestoreRecords
+	// RestoreRequestIDs adds the outcomes in Value, as kv.View.IterateRequestOutcomes yields them. It needs protocol version 4.
+	RestoreRequestIDs
+	// RestoreHorizons keeps a restoring or restored shard from canceling a write that the
+	// old cluster may have applied until HorizonMs. It has RetentionMs, and needs protocol version 4.
+	RestoreHorizons
 )
 
 // RestorePhase is the state of a shard with respect to one backup.

@@ -53,6 +53,8 @@ type SnapshotRequest struct {
 	Pause time.Duration
 	// Keepers is set by the leader. The first Savepoint of a number decides.
 	Keepers Keepers
+	// IsBackup gives the snapshot precedence over exports. It needs the admin role and protocol version 4.
+	IsBackup bool
 }
 
 // Keepers are the replicas that keep a savepoint: the leader, and another or 0. Each copy can grow to the size of the shard.
@@ -69,16 +71,24 @@ func readKeepers(reader *codec.Reader) Keepers {
 // BuildCommand returns the command that carries r.
 func (r SnapshotRequest) BuildCommand() Command {
 	value := binary.AppendUvarint(codec.AppendUint64([]byte{byte(r.Step)}, r.LeaseID), r.Number)
-	return Command{Kind: Snapshot, Value: r.Keepers.appendTo(binary.AppendUvarint(value, uint64(r.Pause.Milliseconds())))}
+	if value = r.Keepers.appendTo(binary.AppendUvarint(value, uint64(r.Pause.Milliseconds()))); r.IsBackup {
+		value = codec.AppendBool(value, true)
+	}
+	return Command{Kind: Snapshot, Value: value}
 }
 
 // DecodeSnapshotRequest parses the Value of a Snapshot command.
 func DecodeSnapshotRequest(value []byte) (SnapshotRequest, error) {
 	reader := codec.NewReader(value)
-	return SnapshotRequest{
+	request := SnapshotRequest{
 		Step: SnapshotStep(reader.Count(int(SnapshotRelease))), LeaseID: reader.Uint64(), Number: uint64(reader.Count(math.MaxInt64)),
 		Pause: time.Duration(reader.Count(int(MaxSnapshotPause.Milliseconds()))) * time.Millisecond, Keepers: readKeepers(&reader),
-	}, reader.Finish()
+	}
+	// Version 3 refuses any further byte, so one must imply the mark.
+	if request.IsBackup = reader.Len() > 0; request.IsBackup && !reader.Bool() {
+		reader.Fail()
+	}
+	return request, reader.Finish()
 }
 
 // SnapshotAnswer is the Value of the result of a Snapshot command.

@@ -54,3 +54,28 @@ func TestLeaderRefusesRestoreAfterCanceledRequestID(t *testing.T) {
 	}
 	expectRefusal(command.RestoreBegin)
 }
+
+// The steps are those that every released tool sends.
+func TestRestoredShardCancelsNoWriteThatItMayHaveLost(t *testing.T) {
+	c := startEmptyCluster(t)
+	restoredAtMs, leadMs := c.getUnixMs(), (2 * time.Minute).Milliseconds()
+	for _, step := range []command.Command{buildRestoreStep(command.RestoreBegin), {Kind: command.Fence, HorizonMs: restoredAtMs}, buildRestoreStep(command.RestoreFinish)} {
+		c.ExpectStatus(c.Submit(1, step), command.StatusOK)
+	}
+	expectOutcome := func(resolve command.Command, expected string) {
+		t.Helper()
+		resolve.Kind, resolve.Key = command.Resolve, []byte("key")
+		if result := c.WaitForResult(c.Submit(1, resolve)); result.GetResolveOutcome() != expected {
+			t.Errorf("Resolve returned %+v, expected %s", result, expected)
+		}
+	}
+	keyed := command.Command{UnixMs: restoredAtMs - 1}
+	if err := keyed.SetIdempotencyKey("lost"); err != nil {
+		t.Fatal(err)
+	}
+	expectOutcome(keyed, "expired")
+	expectOutcome(command.Command{RequestID: command.BuildRequestID(restoredAtMs+leadMs, 0, 1)}, "expired")
+	c.Advance(time.Second)
+	expectOutcome(command.Command{RequestID: command.BuildRequestID(restoredAtMs+command.MaxRequestIDLead.Milliseconds(), 0, 1)}, "canceled")
+	c.expectEqualReplicas()
+}

@@ -55,7 +55,15 @@ func (s *Store) applyLinkReset(request *command.Command, result *command.Result)
 	for _, delivery := range reset.WriteOffs {
 		if doubted := s.FindTransfer(delivery.Peer, delivery.Sequence); doubted != nil && doubted.Suspension == command.SuspensionInDoubt {
 			s.finishTransfer(doubted, firstOutcome{fingerprint: doubted.fingerprint, reason: command.ReasonExpired}, true)
+			if reset.KeepsWriteOffs {
+				s.writtenOff = append(s.writtenOff, doubted.buildReport())
+			}
 		}
+	}
+	if len(reset.Acknowledged) > 0 {
+		s.writtenOff = slices.DeleteFunc(slices.Clone(s.writtenOff), func(transfer command.ReportedTransfer) bool {
+			return slices.Contains(reset.Acknowledged, command.Delivery{Peer: transfer.Destination, Sequence: transfer.Sequence})
+		})
 	}
 	// A link without a transfer gets the epoch too: its destination may remember some that the source has lost.
 	for destination := quorum.ShardID(1); reset.Epoch > 0 && destination <= quorum.ShardID(request.ShardCount); destination++ {
@@ -65,6 +73,9 @@ func (s *Store) applyLinkReset(request *command.Command, result *command.Result)
 		s.transit.compactOutboxes()
 	}
 	report := s.buildLinkReport()
+	if reset.KeepsWriteOffs {
+		report.WrittenOffCount, report.WrittenOff = len(s.writtenOff), s.writtenOff[:min(len(s.writtenOff), command.MaxReportedTransfers)]
+	}
 	s.scratch = report.AppendTo(s.scratch[:0])
 	result.Value = s.scratch
 }
@@ -97,11 +108,13 @@ func (s *Store) buildLinkReport() command.LinkReport {
 		report.HighestEpoch = max(report.HighestEpoch, command.GetLinkEpoch(link.floor))
 		for _, transfer := range link.transfers {
 			if transfer != nil && transfer.Suspension == command.SuspensionInDoubt && len(report.InDoubt) < command.MaxReportedTransfers {
-				report.InDoubt = append(report.InDoubt, command.ReportedTransfer{
-					Destination: transfer.Destination, Sequence: transfer.Sequence, From: string(transfer.From), To: string(transfer.To), Amount: transfer.Amount,
-				})
+				report.InDoubt = append(report.InDoubt, transfer.buildReport())
 			}
 		}
 	}
 	return report
+}
+
+func (t *Transfer) buildReport() command.ReportedTransfer {
+	return command.ReportedTransfer{Destination: t.Destination, Sequence: t.Sequence, From: string(t.From), To: string(t.To), Amount: t.Amount}
 }

@@ -114,7 +114,7 @@ func (s *Store) findEarlierWrite(digest requestDigest, firstSentMs int64) (first
 	isForgettable = max(firstSentMs, 0) < s.idempotency.horizonMs
 	if !found && digest.requestMs != retained {
 		// A hold, and a transfer whose caller got no answer, outlive their request ID.
-		isForgettable = digest.requestMs < s.horizonMs
+		isForgettable = digest.requestMs < max(s.horizonMs, s.lostHorizonMs)
 		first, pending, found = s.findFirstOutcome(&requestDigest{identity: digest.identity, requestMs: retained})
 	}
 	return first, pending, found, isForgettable

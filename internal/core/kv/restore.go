@@ -50,16 +50,17 @@ func (s *Store) applyRestoreStep(request *command.Command, result *command.Resul
 	switch phase, step := s.getRestorePhase(request), request.RestoreStep; {
 	case phase == command.PhaseEmpty && step == command.RestoreBegin:
 		s.restore.backupID = request.BackupID
+	case (phase == command.PhaseRestoring || phase == command.PhaseRestored) && step == command.RestoreHorizons:
+		s.lostHorizonMs = max(s.lostHorizonMs, request.HorizonMs+command.MaxRequestIDLead.Milliseconds())
+		s.idempotency.horizonMs = max(s.idempotency.horizonMs, ComputeIdempotencyHorizonMs(request.HorizonMs, request.RetentionMs))
 	case phase != command.PhaseRestoring:
 	case step == command.RestoreAbort && s.isEmpty():
 		s.restore = restoreState{}
 	case step == command.RestoreTombstones:
 		s.tombstones.addEncodedHashes(request.Value)
-	case step == command.RestoreRecords:
-		if !s.restoreRecords(request) {
-			setError(result, command.StatusInvalid, "a record of the backup is malformed")
-			return
-		}
+	case step == command.RestoreRecords && !s.restoreRecords(request), step == command.RestoreRequestIDs && !s.restoreRequestIDs(request):
+		setError(result, command.StatusInvalid, "a record of the backup is malformed")
+		return
 	case step == command.RestoreFinish:
 		s.restore.isFinished = true
 	}
@@ -95,4 +96,13 @@ func (s *Store) CanBeginRestore(step *command.Command) bool {
 func (s *Store) HasOtherOutcomes(step *command.Command) bool {
 	return s.CanBeginRestore(step) && step.GetMinVersion() >= protocol.Version3 &&
 		(s.outcomes.outcomeCount > 0 || s.horizonMs > 0 || s.idempotency.horizonMs > 0)
+}
+
+// GetBackupID returns the backup of the restore that has begun or finished, or 0.
+func (s *Store) GetBackupID() uint64 { return s.restore.backupID }
+
+// FindUndatedRestore reports a restore that finished without command.RestoreHorizons, and a time that is not before its Fence.
+// That Fence raised the versions to the Unix time in microseconds.
+func (s *Store) FindUndatedRestore(appliedIndex uint64) (restoredByMs int64, found bool) {
+	return int64((s.versionOffset+appliedIndex)/1000) + 1, s.restore.isFinished && s.lostHorizonMs == 0
 }

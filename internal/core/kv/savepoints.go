@@ -35,6 +35,8 @@ type savepoint struct {
 	// isRenewed lasts until ExpireSavepoints sets expiresAt.
 	expiresAt time.Duration
 	isRenewed bool
+	// backupLeaseIDs are not in leaseIDs, so that exports cannot use them up.
+	backupLeaseIDs []uint64
 }
 
 type savepointState struct {
@@ -42,6 +44,9 @@ type savepointState struct {
 	// changeIndex is as in command.SnapshotAnswer. It is 0 until the first entry since the store was created or read.
 	changeIndex uint64
 	list        []*savepoint
+	// evictionBudget is nonzero from a backup's Prepare to its next step. Any entry between them may create its savepoint, and then needs room.
+	evictionBudget  int
+	preparedLeaseID uint64
 }
 
 // GetSnapshotNumber returns the number that the shard's credits must carry.
@@ -60,6 +65,13 @@ func (s *Store) noteEntry(index uint64, request *command.Command) {
 }
 
 func (s *Store) raiseSnapshotNumber(index, number uint64) {
+	if len(s.savepoints.list) == maxSavepoints && s.savepoints.evictionBudget > 0 {
+		s.savepoints.evictionBudget--
+		if oldest := slices.IndexFunc(s.savepoints.list, func(c *savepoint) bool { return len(c.backupLeaseIDs) == 0 }); oldest >= 0 {
+			evicted := s.savepoints.list[oldest]
+			s.releaseSavepointsIf(func(candidate *savepoint) bool { return candidate == evicted })
+		}
+	}
 	if len(s.savepoints.list) < maxSavepoints {
 		s.savepoints.list = append(s.savepoints.list, &savepoint{previousNumber: s.savepoints.number, number: number, index: index, view: s.OpenView(), isRenewed: true})
 	}
@@ -87,30 +99,47 @@ func (s *Store) applySnapshotStep(index uint64, encoded []byte, result *command.
 		if request.Number > s.savepoints.number {
 			s.raiseSnapshotNumber(index, min(request.Number, s.savepoints.number+command.MaxSnapshotNumberStep))
 		}
-		if leased := s.findSavepoint(request.Number); leased != nil && leased.addLease(request.LeaseID) {
+		if leased := s.findSavepoint(request.Number); leased != nil && leased.addLease(request) {
 			leased.keepers = cmp.Or(leased.keepers, request.Keepers)
 			answer.SavepointIndex, answer.Keepers = leased.index, leased.keepers
 		}
 	case command.SnapshotRelease:
-		s.releaseSavepointsIf(func(leased *savepoint) bool { return leased.removeLease(request.LeaseID) && len(leased.leaseIDs) == 0 })
+		s.releaseSavepointsIf(func(leased *savepoint) bool {
+			return leased.removeLease(request) && len(leased.leaseIDs)+len(leased.backupLeaseIDs) == 0
+		})
+	}
+	if request.IsBackup && request.Step == command.SnapshotPrepare {
+		// One less than the limit, so that the first new savepoint is never evicted.
+		s.savepoints.evictionBudget, s.savepoints.preparedLeaseID = maxSavepoints-1, request.LeaseID
+	} else if request.IsBackup && request.LeaseID == s.savepoints.preparedLeaseID {
+		s.savepoints.evictionBudget = 0
 	}
 	answer.Number = s.savepoints.number
 	s.scratch = answer.AppendTo(s.scratch[:0])
 	result.Value = s.scratch
 }
 
-func (c *savepoint) addLease(id uint64) bool {
-	if c.removeLease(id); len(c.leaseIDs) == maxSavepointLeases {
+func (c *savepoint) selectLeases(request command.SnapshotRequest) *[]uint64 {
+	if request.IsBackup {
+		return &c.backupLeaseIDs
+	}
+	return &c.leaseIDs
+}
+
+func (c *savepoint) addLease(request command.SnapshotRequest) bool {
+	ids := c.selectLeases(request)
+	if c.removeLease(request); len(*ids) == maxSavepointLeases {
 		return false
 	}
-	c.leaseIDs, c.isRenewed = append(c.leaseIDs, id), true
+	*ids, c.isRenewed = append(*ids, request.LeaseID), true
 	return true
 }
 
-func (c *savepoint) removeLease(id uint64) (wasFound bool) {
-	count := len(c.leaseIDs)
-	c.leaseIDs = slices.DeleteFunc(c.leaseIDs, func(other uint64) bool { return other == id })
-	return len(c.leaseIDs) < count
+func (c *savepoint) removeLease(request command.SnapshotRequest) (wasFound bool) {
+	ids := c.selectLeases(request)
+	count := len(*ids)
+	*ids = slices.DeleteFunc(*ids, func(other uint64) bool { return other == request.LeaseID })
+	return len(*ids) < count
 }
 
 func (s *Store) releaseSavepointsIf(isUnneeded func(*savepoint) bool) {

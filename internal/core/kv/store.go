@@ -13,6 +13,10 @@ type Store struct {
 	outcomes outcomeTable
 	// horizonMs is the lowest request ID timestamp that is accepted. It only rises.
 	horizonMs int64
+	// lostHorizonMs is above the timestamp of every request ID that a restore may have lost.
+	lostHorizonMs int64
+	// writtenOff lists the transfers in doubt that a reset has ended, until an operator acknowledges them. Views share it.
+	writtenOff []command.ReportedTransfer
 	// versionOffset is added to a log index to give a version. It only rises.
 	versionOffset uint64
 	tombstones    tombstoneSet

@@ -17,6 +17,8 @@ type ShardTransit struct {
 	Links, Transfers []byte
 	// Proofs is a run of Link.AppendProofs for all of Links. It is empty in the snapshots of earlier releases.
 	Proofs []byte
+	// Suspensions has the command.Suspension of each of Transfers. It is empty up to commit 6a4e5e2.
+	Suspensions []byte
 }
 
 // ProofBytes is the size of one answer in Link.AppendProofs.
@@ -36,7 +38,7 @@ func (t *ShardTransit) AppendPart(part ShardTransit) error {
 		return fmt.Errorf("a part has %d bytes of links and %d bytes of proofs: %w", len(part.Links), len(part.Proofs), codec.ErrMalformed)
 	}
 	t.Links, t.Transfers = append(t.Links, part.Links...), append(t.Transfers, part.Transfers...)
-	t.Proofs = append(t.Proofs, part.Proofs[len(part.Proofs)-proofBytes:]...)
+	t.Proofs, t.Suspensions = append(t.Proofs, part.Proofs[len(part.Proofs)-proofBytes:]...), append(t.Suspensions, part.Suspensions...)
 	return nil
 }
 
@@ -55,6 +57,8 @@ func JoinTransfers(shards []ShardTransit) (records []Record, err error) {
 		for reader := codec.NewReader(shards[index].Transfers); reader.Len() > 0; {
 			if unsettled = append(unsettled, ReadTransfer(&reader)); reader.Err() != nil {
 				return nil, fmt.Errorf("the transfers of shard %d: %w", shard, reader.Err())
+			} else if last := len(unsettled) - 1; last < len(shards[index].Suspensions) {
+				unsettled[last].Suspension = command.Suspension(shards[index].Suspensions[last])
 			}
 		}
 		for reader := codec.NewReader(shards[index].Links); reader.Len() > 0; {
@@ -75,7 +79,9 @@ func JoinTransfers(shards []ShardTransit) (records []Record, err error) {
 				unmatched.addMismatch(shard, link.Peer, mismatch)
 			}
 			for _, transfer := range unsettled[:count] {
-				if transfer.Sequence < peerEnd.InboxFloor { // a forgotten answer was almost always a credit, which a second delivery would duplicate
+				if peerEnd.hasRefusedSequence(transfer) {
+					records = append(records, transfer.BuildRecord(false))
+				} else if transfer.Sequence < peerEnd.InboxFloor { // a forgotten answer was almost always a credit, which a second delivery would duplicate
 					records, inDoubt = append(records, transfer.BuildRecord(true).ExpireOutcome()), append(inDoubt, transfer)
 				} else {
 					records = append(records, transfer.BuildRecord(peerEnd.IsCredited(transfer.Sequence) && !peerEnd.hasOtherTransfer(transfer)))
@@ -115,6 +121,12 @@ func (l *Link) enterEpoch(epoch command.LinkEpoch) {
 	if first := epoch.GetFirstSequence(); l.InboxFloor < first {
 		l.InboxFloor, l.InboxNext, l.answers = first, first, nil
 	}
+}
+
+// hasRefusedSequence reports that the inbox has told the source that sent is undelivered, and cannot have credited it since.
+// In a later epoch it may have: the source has then lost the reset that delivered it.
+func (l *Link) hasRefusedSequence(sent *Transfer) bool {
+	return sent.Suspension == command.SuspensionUndelivered && command.GetLinkEpoch(l.InboxFloor) == command.GetLinkEpoch(sent.Sequence)
 }
 
 // hasOtherTransfer reports that the answer to the sequence of sent, which must be at least InboxFloor, has another proof.

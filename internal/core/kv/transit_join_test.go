@@ -23,7 +23,7 @@ func (c *testCluster) copyTransit(shard quorum.ShardID) (copied ShardTransit) {
 		copied.Links, copied.Proofs = view.links[index].AppendTo(copied.Links), view.links[index].AppendProofs(copied.Proofs)
 	}
 	for _, unsettled := range view.transfers {
-		copied.Transfers = unsettled.AppendTo(copied.Transfers)
+		copied.Transfers, copied.Suspensions = unsettled.AppendTo(copied.Transfers), append(copied.Suspensions, byte(unsettled.Suspension))
 	}
 	return copied
 }

@@ -72,6 +72,8 @@ func (l *Link) compareOutbox(peerEnd *Link, unsettled []*Transfer) (mismatch Lin
 	}
 	for _, sent := range unsettled {
 		switch {
+		case sent.Sequence < peerEnd.InboxFloor && peerEnd.hasRefusedSequence(sent):
+			mismatch.CreditOnlyCount++
 		case sent.Sequence < peerEnd.InboxFloor:
 			mismatch.InDoubtCount++
 		case !peerEnd.hasAnswer(sent.Sequence):

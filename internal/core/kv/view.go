@@ -1,17 +1,21 @@
 package kv
 
 import (
+	"math"
 	"slices"
 	"sync/atomic"
 
 	"github.com/zeebo/xxh3"
 
 	"bunting.example/wqkv/internal/base/codec"
+	"bunting.example/wqkv/internal/core/command"
 )
 
 // View is the frozen state of a Store. Any goroutine may use it until Release.
 type View struct {
 	horizonMs     int64
+	lostHorizonMs int64
+	writtenOff    []command.ReportedTransfer
 	versionOffset uint64
 	pages         []page
 	buckets       []bucketView
@@ -51,6 +55,8 @@ func (s *Store) OpenView() *View {
 	}
 	return &View{
 		horizonMs:     s.horizonMs,
+		lostHorizonMs: s.lostHorizonMs,
+		writtenOff:    s.writtenOff,
 		versionOffset: s.versionOffset,
 		pages:         slices.Clone(s.keys.pages),
 		buckets:       buckets,
@@ -74,10 +80,13 @@ func (s *View) Release() {
 func (s *View) GetVersionOffset() uint64 { return s.versionOffset }
 
 // GetRequestHorizonMs returns a time after the timestamp of every request ID that was ever applied.
-func (s *View) GetRequestHorizonMs() int64 {
+func (s *View) GetRequestHorizonMs() int64 { return s.FindRequestHorizonMs(math.MaxInt64) }
+
+// FindRequestHorizonMs is GetRequestHorizonMs without the request IDs of IterateRequestOutcomes(fromMs).
+func (s *View) FindRequestHorizonMs(fromMs int64) int64 {
 	horizonMs := s.horizonMs
-	if len(s.buckets) > 0 {
-		horizonMs = max(horizonMs, (s.buckets[len(s.buckets)-1].number+1)*bucketWidthMs)
+	if count := s.countBucketsBefore(fromMs); count > 0 {
+		horizonMs = max(horizonMs, (s.buckets[count-1].number+1)*bucketWidthMs)
 	}
 	for _, unsettled := range s.payments.transfers { // they have no outcome yet
 		horizonMs = max(horizonMs, unsettled.requestMs+1)

@@ -31,6 +31,12 @@ const (
 	clockAnchorSection
 )
 
+// These sections need protocol version 4.
+const (
+	lostHorizonSection sectionTag = 18
+	writtenOffSection  sectionTag = 19
+)
+
 const maxSectionTombstones = 4096
 
 // iterateSections yields each section. A payload is valid until the next one.
@@ -43,6 +49,14 @@ func (s *View) iterateSections(yield func(tag sectionTag, payload []byte) bool) 
 	}
 	if s.clock.Anchor.BootID != 0 && !yield(clockAnchorSection, binary.AppendVarint(s.clock.Anchor.AppendTo(nil), s.clock.UnixMs)) {
 		return
+	}
+	if s.lostHorizonMs != 0 && !yield(lostHorizonSection, binary.AppendVarint(nil, s.lostHorizonMs)) {
+		return
+	}
+	for transfers := range slices.Chunk(s.writtenOff, command.MaxReportedTransfers) {
+		if !yield(writtenOffSection, command.AppendReportedTransfers(nil, transfers)) {
+			return
+		}
 	}
 	for hashes := range slices.Chunk(s.tombstones, maxSectionTombstones) {
 		payload, _ := binary.Append(nil, binary.LittleEndian, hashes) // fails only for other types
@@ -82,6 +96,10 @@ func (s *Store) loadSection(tag sectionTag, fields *codec.Reader) {
 		s.savepoints.number = fields.Uint64()
 	case clockAnchorSection:
 		s.clockAnchor, s.clockUnixMs = command.ReadClockAnchor(fields), fields.Varint()
+	case lostHorizonSection:
+		s.lostHorizonMs = fields.Varint()
+	case writtenOffSection:
+		s.writtenOff = append(s.writtenOff, command.ReadReportedTransfers(fields)...)
 	case tombstoneSection:
 		s.tombstones.addEncodedHashes(fields.Take(fields.Len() / 8 * 8))
 	default:

@@ -4,6 +4,9 @@ package shard
 // The leader refuses a write before it enters the log, so that its outcome cannot become unknown.
 
 import (
+	"cmp"
+
+	"bunting.example/wqkv/internal/base/protocol"
 	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/core/kv"
 	"bunting.example/wqkv/internal/core/quorum"
@@ -43,11 +46,34 @@ func (s *Shard) routeRestoreStep(admitted request, body []byte) bool {
 	case !s.canProposeChange():
 		return false
 	default:
+		if step.Kind == command.Fence { // its success then implies that of the horizons
+			s.proposeLostHorizons(step.HorizonMs)
+		}
 		s.proposeWrite(admitted, body)
 		return true
 	}
 	s.respond(admitted)
 	return true
+}
+
+// proposeLostHorizons keeps the shard from canceling a write that the old cluster may have applied until restoredAtMs.
+// The leader does this because the tools of earlier releases do not.
+func (s *Shard) proposeLostHorizons(restoredAtMs int64) {
+	step := command.Command{
+		Kind: command.Restore, RestoreStep: command.RestoreHorizons, BackupID: s.machine.getStore().GetBackupID(), ShardCount: 1, // it has no transfer to route
+		HorizonMs: restoredAtMs, RetentionMs: s.env.Host.GetIdempotencyRetention().Milliseconds(),
+	}
+	if s.env.ProtocolVersion < protocol.Version4 { // this covers only idempotency keys
+		step.RestoreStep, step.HorizonMs, step.RetentionMs = command.RestoreRecords, kv.ComputeIdempotencyHorizonMs(restoredAtMs, step.RetentionMs), 0
+	}
+	s.replica.Propose(step.AppendTo(nil))
+}
+
+// dateEarlierRestore precedes a command that may cancel a write, in a shard that was restored below protocol version 4.
+func (s *Shard) dateEarlierRestore() {
+	if restoredByMs, found := s.machine.getStore().FindUndatedRestore(s.GetAppliedIndex()); found && s.env.ProtocolVersion >= protocol.Version4 {
+		s.proposeLostHorizons(min(restoredByMs, cmp.Or(s.env.Host.GetUnixMs(), restoredByMs)))
+	}
 }
 
 // refuseClosed returns false while the restore may have finished in an entry that this leader has not applied.

@@ -83,6 +83,9 @@ func (s *Shard) proposeWrite(admitted request, body []byte) {
 	if kind := command.PeekKind(body); kind.NeedsShardCount() || kind == command.Void {
 		s.stampTerm()
 	}
+	if command.PeekKind(body).NamesEarlierWrite() {
+		s.dateEarlierRestore()
+	}
 	proposed, queue := proposal{request: admitted}, s.findTurnQueue(admitted.keyHash)
 	if queue == nil {
 		proposed.index = s.proposeCommand(body, admitted.keyHash)

@@ -44,5 +44,5 @@ func getRequiredAccess(shard quorum.ShardID, request *command.Command, clusterMa
 // the Unix time in seconds bounds them: that leaves a number for every later snapshot, a few steps from any shard's.
 func isExportStep(step *command.Command, clusterMap *placement.Map) bool {
 	request, _ := command.DecodeSnapshotRequest(step.Value) // Validate refuses a malformed one
-	return (clusterMap == nil || request.Pause <= clusterMap.ChooseSnapshotPause()) && int64(request.Number) <= time.Now().Unix()
+	return !request.IsBackup && (clusterMap == nil || request.Pause <= clusterMap.ChooseSnapshotPause()) && int64(request.Number) <= time.Now().Unix()
 }

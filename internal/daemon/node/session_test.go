@@ -84,6 +84,7 @@ func TestRequestsAreCheckedBeforeTheEngine(t *testing.T) {
 		"relay as reader":       {AccessRead, command.SessionRequest{Shard: add.Shard, Body: add.Body, Flags: command.SessionRelay}, command.StatusDenied},
 		"fence as writer":       {AccessWrite, c.buildRequest(&command.Command{Kind: command.Fence}), command.StatusDenied},
 		"long pause as writer":  {AccessWrite, c.buildRequest(new(command.SnapshotRequest{Pause: time.Second}.BuildCommand())), command.StatusDenied},
+		"backup as writer":      {AccessWrite, c.buildRequest(new(command.SnapshotRequest{IsBackup: true}.BuildCommand())), command.StatusDenied},
 		"system read as writer": {AccessWrite, command.SessionRequest{Body: get.Body}, command.StatusDenied},
 		"read as reader":        {AccessRead, get, command.StatusNotFound},
 	} {

@@ -73,10 +73,21 @@ func newPartWriter(index uint64, view *kv.View, send func(*wqkvv1.ShardPart) err
 }
 
 func (w *partWriter) writeView(request *wqkvv1.ReadShardRequest, isComplete bool) error {
+	links, isReadable := w.view.GetLinks(), request.ReadsSuspensions || !w.view.HasStoppedLink()
+	if isReadable && !request.ReadsSuspensions && !request.OutcomeAges {
+		links, isReadable = w.view.BuildVersion2Links()
+	}
+	if !isReadable { // older commands retry every other code
+		return newError(connect.CodePermissionDenied, "a link of the shard is stopped or partly reset, and this older wqkv would misread its transfers; use the nodes' release")
+	}
 	w.writeEntries([]byte(request.Prefix))
-	w.writePayments([]byte(request.Prefix), isComplete, request.OutcomeAges)
+	w.writeRecords([]byte(request.Prefix), isComplete, request.OutcomeAges)
+	w.writeTransit(links)
 	if isComplete {
 		w.writeTombstones()
+	}
+	if isComplete && request.RequestOutcomesFromMs != 0 {
+		w.writeRequestOutcomes(request.RequestOutcomesFromMs)
 	}
 	return w.sendPart()
 }
@@ -84,8 +95,8 @@ func (w *partWriter) writeView(request *wqkvv1.ReadShardRequest, isComplete bool
 func (w *partWriter) sendPart() error {
 	if p := w.part; w.err == nil {
 		w.err, w.sizeBytes = w.send(p), 0
-		p.Entries, p.Tombstones, p.Records = p.Entries[:0], p.Tombstones[:0], p.Records[:0]
-		p.Links, p.LinkProofs, p.Transfers = p.Links[:0], p.LinkProofs[:0], p.Transfers[:0]
+		p.Entries, p.Tombstones, p.Records, p.RequestOutcomes = p.Entries[:0], p.Tombstones[:0], p.Records[:0], p.RequestOutcomes[:0]
+		p.Links, p.LinkProofs, p.Transfers, p.Suspensions = p.Links[:0], p.LinkProofs[:0], p.Transfers[:0], p.Suspensions[:0]
 	}
 	return w.err
 }
@@ -108,7 +119,7 @@ func (w *partWriter) writeEntries(prefix []byte) {
 	})
 }
 
-func (w *partWriter) writePayments(prefix []byte, hasOutcomes, hasAges bool) {
+func (w *partWriter) writeRecords(prefix []byte, hasOutcomes, hasAges bool) {
 	iterate := w.view.IterateHolds
 	if hasOutcomes {
 		iterate = w.view.IterateRecords
@@ -122,18 +133,30 @@ func (w *partWriter) writePayments(prefix []byte, hasOutcomes, hasAges bool) {
 		}
 		return w.countBytes(0)
 	})
-	links, transfers := w.view.GetLinks(), w.view.GetTransfers()
+}
+
+func (w *partWriter) writeTransit(links []kv.Link) {
+	transfers := w.view.GetTransfers()
 	for index := 0; index < len(links) && w.countBytes(0); index++ {
 		w.part.Links, w.part.LinkProofs = links[index].AppendTo(w.part.Links), links[index].AppendProofs(w.part.LinkProofs)
 	}
 	for index := 0; index < len(transfers) && w.countBytes(0); index++ {
-		w.part.Transfers = transfers[index].AppendTo(w.part.Transfers)
+		w.part.Transfers, w.part.Suspensions = transfers[index].AppendTo(w.part.Transfers), append(w.part.Suspensions, byte(transfers[index].Suspension))
 	}
 }
 
 func (w *partWriter) writeTombstones() {
 	for _, hash := range w.view.GetTombstones() {
 		if w.part.Tombstones = append(w.part.Tombstones, hash); !w.countBytes(8) {
+			return
+		}
+	}
+}
+
+func (w *partWriter) writeRequestOutcomes(fromMs int64) {
+	horizonMs := w.view.FindRequestHorizonMs(fromMs)
+	for encoded := range w.view.IterateRequestOutcomes(fromMs) {
+		if w.part.RequestOutcomes, w.part.OtherRequestHorizonMs = append(w.part.RequestOutcomes, encoded...), horizonMs; !w.countBytes(len(encoded)) {
 			return
 		}
 	}

@@ -4,12 +4,14 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
+	"bunting.example/wqkv/internal/base/codec"
 	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/core/kv"
 	"bunting.example/wqkv/internal/testsupport/storetest"
@@ -55,7 +57,7 @@ func joinParts(t *testing.T, view *kv.View, maxBytes int) (*wqkvv1.ShardPart, ma
 		return nil
 	})
 	writer.maxBytes = maxBytes
-	if err := writer.writeView(&wqkvv1.ReadShardRequest{OutcomeAges: true}, true); err != nil {
+	if err := writer.writeView(&wqkvv1.ReadShardRequest{OutcomeAges: true, RequestOutcomesFromMs: 1}, true); err != nil {
 		t.Fatal(err)
 	}
 	return joined, partCounts
@@ -80,9 +82,40 @@ func TestPartsOfAnySizeConcatenateToTheWholeShard(t *testing.T) {
 			view.Release()
 		}
 	}
-	for _, name := range []protoreflect.Name{"entries", "tombstones", "records", "links", "link_proofs", "transfers"} {
+	for _, name := range []protoreflect.Name{"entries", "tombstones", "records", "links", "link_proofs", "transfers", "request_outcomes"} {
 		if !isSplit[name] {
 			t.Errorf("the field %s never crossed a part boundary", name)
 		}
+	}
+}
+
+func TestOlderCommandsGetLinksThatTheyReadCorrectly(t *testing.T) {
+	c := storetest.NewCluster(2)
+	from, to := c.FindKey(1, "from"), c.FindKey(2, "to")
+	c.PutValue(from, "100")
+	c.FinishTransfer(c.DebitTransfer("", from, to, 1))
+	readShard := func(index int, request *wqkvv1.ReadShardRequest) (last *wqkvv1.ShardPart, err error) {
+		view := c.Stores[index].OpenView()
+		defer view.Release()
+		err = newPartWriter(1, view, func(part *wqkvv1.ShardPart) error {
+			last = proto.CloneOf(part)
+			return nil
+		}).writeView(request, true)
+		return last, err
+	}
+	c.ApplyToShard(1, command.LinkReset{Epoch: 1}.BuildCommand())
+	c.ApplyToShard(2, command.LinkReset{Epoch: 1}.BuildCommand())
+	part, err := readShard(1, &wqkvv1.ReadShardRequest{})
+	if link := kv.ReadLink(new(codec.NewReader(part.GetLinks()))); err != nil || link.Peer != 1 || link.InboxFloor != command.LinkEpoch(1).GetFirstSequence() {
+		t.Errorf("a command of protocol version 2 got the link %+v with error %v, expected an inbox in the epoch of its source", link, err)
+	}
+
+	sent := c.DebitTransfer("", from, to, 1)
+	c.ApplyToShard(1, command.Command{Kind: command.Suspend, Value: command.AppendSuspension(nil, command.Delivery{Peer: 2, Sequence: sent.Sequence}, command.SuspensionUndelivered)})
+	if _, err := readShard(0, &wqkvv1.ReadShardRequest{OutcomeAges: true}); err == nil {
+		t.Error("a command that ignores suspensions got a shard with a stopped link")
+	}
+	if part, err = readShard(0, &wqkvv1.ReadShardRequest{ReadsSuspensions: true}); !slices.Equal(part.GetSuspensions(), []byte{byte(command.SuspensionUndelivered)}) {
+		t.Errorf("the suspensions are %v with error %v, expected one undelivered transfer", part.GetSuspensions(), err)
 	}
 }

@@ -34,7 +34,7 @@ func Create(ctx context.Context, source *Source, directory string, progress bulk
 	}
 	defer output.releaseClaim()
 	clusterMap := source.getMap()
-	source.ClockOffset = MeasureClockOffset(ctx, clusterMap, source.BuildClient)
+	source.isBackup, source.ClockOffset = true, MeasureClockOffset(ctx, clusterMap, source.BuildClient)
 	manifest := &Manifest{ClusterName: clusterMap.ClusterName, Shards: make([]ShardFile, clusterMap.CountDataShards())}
 	manifest.IdempotencyRetention = clusterMap.GetIdempotencyRetention()
 	defer func() {
@@ -90,7 +90,7 @@ func (s *Source) downloadShards(ctx context.Context, taken *snapshot, output *ou
 						if err := contents[index].addPart(part); err != nil {
 							return err
 						}
-						part.Links, part.LinkProofs, part.Transfers = nil, nil, nil // writeTransfers saves what they mean
+						part.Links, part.LinkProofs, part.Transfers, part.Suspensions = nil, nil, nil, nil // writeTransfers saves what they mean
 						return write(part)
 					})
 				})

@@ -44,6 +44,8 @@ type Source struct {
 	// NoSnapshot reads each shard at its own time.
 	NoSnapshot bool
 
+	// isBackup is set by Create.
+	isBackup bool
 	// salvage is set by PrepareSalvage.
 	salvage *Salvage
 	// failedNodes is the set of the nodes from which a read has failed.
@@ -126,7 +128,7 @@ func (r *shardReader) readShard(ctx context.Context, attempt func(stream func(pa
 func (r *shardReader) selectNode(ctx context.Context, failureCount int) (*placement.Node, error) {
 	if r.salvage != nil {
 		nodes := r.salvage.shards[r.index].nodes
-		return nodes[(r.index+failureCount)%len(nodes)], nil
+		return nodes[failureCount%len(nodes)], nil
 	} else if r.snapshot == nil {
 		location, err := r.Router.LocateShard(ctx, quorum.ShardID(r.index+1))
 		return location.Reader, err
@@ -156,6 +158,9 @@ func (r *shardReader) streamParts(ctx context.Context, node *placement.Node, idl
 	partCount := 0
 	for ; stream.Receive(); partCount++ {
 		idleTimer.Stop() // a slow destination is not the node's fault
+		if index := stream.Msg().AppliedIndex; r.salvage != nil && index < r.salvage.shards[r.index].index {
+			return fmt.Errorf("its replica has gone back from index %d to %d; repeat the command", r.salvage.shards[r.index].index, index)
+		}
 		if err := visit(stream.Msg()); err != nil {
 			return outputError{err}
 		}
@@ -171,8 +176,9 @@ func (r *shardReader) streamParts(ctx context.Context, node *placement.Node, idl
 }
 
 func (r *shardReader) openStream(ctx context.Context, node *placement.Node) (*connect.ServerStreamForClient[wqkvv1.ShardPart], error) {
-	request, procedure := &wqkvv1.ReadShardRequest{Shard: uint32(r.index + 1)}, wqkvv1connect.SnapshotsReadShardProcedure
+	request, procedure := &wqkvv1.ReadShardRequest{Shard: uint32(r.index + 1), ReadsSuspensions: true}, wqkvv1connect.SnapshotsReadShardProcedure
 	request.OutcomeAges = r.getMap().Supports(protocol.Version3)
+	request.RequestOutcomesFromMs = r.GetTime().Add(minCarriedLead).UnixMilli()
 	if r.snapshot != nil {
 		request.SnapshotNumber = r.snapshot.number
 	} else if r.salvage != nil {

@@ -12,8 +12,12 @@ import (
 	"bunting.example/wqkv/internal/tools/bulk"
 )
 
-// maxHorizonWait covers the request IDs that a cluster with correct clocks admits.
-const maxHorizonWait = command.MaxRequestIDLead + time.Minute
+const (
+	// maxHorizonWait covers the request IDs that a cluster with correct clocks admits.
+	maxHorizonWait = command.MaxRequestIDLead + time.Minute
+	// A backup has the outcomes of the request IDs that are minCarriedLead or more ahead.
+	minCarriedLead = command.MaxRequestIDLead
+)
 
 // computeVersionFloor returns a version above any that the old cluster, or an earlier restore,
 // has issued by now. It assumes that a shard averages under one log entry per microsecond, so
@@ -27,12 +31,15 @@ func computeVersionFloor(manifest *Manifest, now time.Time) uint64 {
 	return floor
 }
 
-// FindRequestHorizon returns the time, after every request ID in the backup, that a restore waits for.
+// FindRequestHorizon returns the time, after every request ID whose outcome the backup lacks, that a restore waits for.
 // Fencing at a future time instead would refuse the writes of clients with correct clocks.
 func (b *Backup) FindRequestHorizon(options RestoreOptions) (time.Time, error) {
 	now := time.Now().Add(options.ClockOffset)
 	var horizonMs int64
-	for _, shard := range b.Manifest.Shards {
+	for index, shard := range b.Manifest.Shards {
+		if index < len(b.shards) && b.shards[index].otherRequestHorizonMs != nil && !options.omitsRequestOutcomes {
+			shard.RequestHorizonMs = *b.shards[index].otherRequestHorizonMs
+		}
 		horizonMs = max(horizonMs, shard.RequestHorizonMs)
 	}
 	switch horizon := time.UnixMilli(horizonMs); {
@@ -43,8 +50,9 @@ func (b *Backup) FindRequestHorizon(options RestoreOptions) (time.Time, error) {
 		return slices.MinFunc([]time.Time{b.Manifest.FinishedAt, now}, time.Time.Compare).Add(maxHorizonWait), nil
 	default:
 		return horizon, fmt.Errorf("the backup is intact, but has request IDs dated up to %s, which a client with a wrong clock has sent. "+
-			"The new cluster would apply such a write again if it were resent at its date. "+
-			"Make sure that no client still resends one, and pass --ignore-future-request-ids", horizon.UTC().Format(time.RFC3339))
+			"The backup or the new cluster is too old to keep their outcomes, so such a write would apply again if it were resent from %v before its date. "+
+			"Restore after %s, or make sure that no client still resends one and pass --ignore-future-request-ids",
+			horizon.UTC().Format(time.RFC3339), command.MaxRequestIDLead, horizon.Add(-maxHorizonWait).UTC().Format(time.RFC3339))
 	}
 }
 

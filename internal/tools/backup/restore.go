@@ -47,11 +47,14 @@ type RestoreOptions struct {
 	AcceptsShorterRetention bool
 	// ClockOffset is the result of MeasureClockOffset.
 	ClockOffset time.Duration
+
+	// omitsRequestOutcomes is set for a cluster that cannot load them.
+	omitsRequestOutcomes bool
 }
 
 // Restore writes the backup to a new cluster, or resumes an interrupted restore of it.
 func (b *Backup) Restore(ctx context.Context, cluster bulk.Cluster, options RestoreOptions) (summary bulk.WriteSummary, err error) {
-	cluster.ClockOffset = options.ClockOffset
+	cluster.ClockOffset, options.omitsRequestOutcomes = options.ClockOffset, !cluster.Router.GetMap().Supports(protocol.Version4)
 	horizon, err := b.FindRequestHorizon(options)
 	if err != nil {
 		return summary, err
@@ -156,6 +159,11 @@ func (b *Backup) loadShards(ctx context.Context, cluster bulk.Cluster, horizon t
 			return b.shards[index].visitParts(func(part *wqkvv1.ShardPart) error {
 				for _, entry := range part.Entries {
 					if err := write(bulk.Record{Key: []byte(entry.Key), Value: entry.Value}); err != nil {
+						return err
+					}
+				}
+				if !options.omitsRequestOutcomes {
+					if err := b.restoreRequestOutcomes(ctx, cluster, index, part.RequestOutcomes); err != nil {
 						return err
 					}
 				}

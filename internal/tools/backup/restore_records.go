@@ -29,13 +29,31 @@ func (b *Backup) restoreRecords(ctx context.Context, cluster bulk.Cluster, part 
 		err = tombstones.addRecord(ctx, part.Tombstones[index], codec.AppendUint64(nil, part.Tombstones[index]))
 	}
 	for _, batches := range []recordBatches{records, tombstones} {
-		for shard := range batches.values {
-			if err == nil {
-				err = batches.sendBatch(ctx, shard)
-			}
+		if err == nil {
+			err = batches.sendBatches(ctx)
 		}
 	}
 	return err
+}
+
+// restoreRequestOutcomes sends outcomes to every new shard whose range overlaps that of b.shards[index], because they lack their keys.
+func (b *Backup) restoreRequestOutcomes(ctx context.Context, cluster bulk.Cluster, index int, outcomes []byte) error {
+	if len(outcomes) == 0 {
+		return nil
+	}
+	batches := recordBatches{cluster, b.buildStep(cluster, command.RestoreRequestIDs), map[quorum.ShardID][]byte{}}
+	oldCount, newCount := len(b.shards), cluster.Router.GetMap().CountDataShards()
+	for len(outcomes) > 0 {
+		encoded, rest, err := kv.CutRequestOutcome(outcomes)
+		for newIndex := index * newCount / oldCount; newIndex*oldCount < (index+1)*newCount && err == nil; newIndex++ {
+			err = batches.addToShard(ctx, quorum.ShardID(newIndex+1), encoded)
+		}
+		if err != nil {
+			return err
+		}
+		outcomes = rest
+	}
+	return batches.sendBatches(ctx)
 }
 
 // recordBatches collects the Value of request for each shard.
@@ -45,13 +63,25 @@ type recordBatches struct {
 	values  map[quorum.ShardID][]byte
 }
 
-func (b recordBatches) addRecord(ctx context.Context, keyHash uint64, encoded []byte) (err error) {
-	shard := b.cluster.Router.GetMap().FindShard(keyHash)
+func (b recordBatches) addRecord(ctx context.Context, keyHash uint64, encoded []byte) error {
+	return b.addToShard(ctx, b.cluster.Router.GetMap().FindShard(keyHash), encoded)
+}
+
+func (b recordBatches) addToShard(ctx context.Context, shard quorum.ShardID, encoded []byte) (err error) {
 	if len(b.values[shard])+len(encoded) > command.MaxValueBytes {
 		err = b.sendBatch(ctx, shard)
 	}
 	b.values[shard] = append(b.values[shard], encoded...)
 	return err
+}
+
+func (b recordBatches) sendBatches(ctx context.Context) error {
+	for shard := range b.values {
+		if err := b.sendBatch(ctx, shard); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (b recordBatches) sendBatch(ctx context.Context, shard quorum.ShardID) error {

@@ -67,10 +67,10 @@ func (s *Source) PrepareSalvage(ctx context.Context, dialer transport.Dialer, ad
 	return salvage, nil
 }
 
-// ListIncompleteShards returns the shards whose copy in manifest may lack an acknowledged write.
-func (s *Salvage) ListIncompleteShards(manifest *Manifest) (shards []int) {
+// ListIncompleteShards returns the shards whose copy may lack an acknowledged write.
+func (s *Salvage) ListIncompleteShards() (shards []int) {
 	for index, choice := range s.shards {
-		if !choice.isComplete || manifest.Shards[index].AppliedIndex < choice.index {
+		if !choice.isComplete {
 			shards = append(shards, index+1)
 		}
 	}

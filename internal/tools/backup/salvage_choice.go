@@ -49,8 +49,9 @@ func chooseReplica(replicas []reportedReplica) (choice salvageChoice) {
 		// A restarted replica's disk may be old, so it counts only together with all other voters.
 		choice.index, choice.isComplete = best.LastIndex, best.overlapsWriteQuorums(isCurrent) || countAbsentVotes(members, isIntact) == 0
 	}
-	for _, replica := range replicas {
-		if compare(replica, best) == 0 {
+	// A replica that has applied less must copy its store, so it comes later.
+	for _, replica := range slices.SortedStableFunc(slices.Values(replicas), func(a, b reportedReplica) int { return cmp.Compare(b.AppliedIndex, a.AppliedIndex) }) {
+		if replica.AppliedIndex >= choice.index || replica.LastTerm == best.LastTerm && replica.LastIndex >= choice.index {
 			choice.nodes = append(choice.nodes, replica.node)
 		}
 	}

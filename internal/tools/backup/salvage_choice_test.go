@@ -20,7 +20,7 @@ func TestSalvageChoosesReplicaWithEveryAcknowledgedWrite(t *testing.T) {
 		replicas []state // n1 first; the others are absent
 		expected string
 	}{
-		"all current":            {[]state{{term: 2, last: 10, applied: 9}, follower, follower, follower, follower}, "n1 9 true"},
+		"all current":            {[]state{{term: 2, last: 10, applied: 9}, follower, follower, follower, follower}, "n1n2n3n4n5 9 true"},
 		"leader absent":          {[]state{follower, follower, {term: 2, last: 8, applied: 8}}, "n1n2 9 true"},
 		"deposed leader":         {[]state{{term: 1, last: 20, applied: 7}, follower, follower}, "n2n3 9 true"},
 		"write quorum absent":    {[]state{follower, follower}, "n1n2 9 false"},

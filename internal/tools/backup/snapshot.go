@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"bunting.example/wqkv/internal/base/protocol"
 	"bunting.example/wqkv/internal/base/timeutil"
 	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/core/quorum"
@@ -45,6 +46,8 @@ type snapshot struct {
 	keepers         []command.Keepers
 	// isReplaceable means that the reader takes another snapshot after errSnapshotLost.
 	isReplaceable bool
+	// isBackup is that of command.SnapshotRequest.
+	isBackup bool
 
 	mutex      sync.Mutex
 	isReleased []bool
@@ -122,7 +125,8 @@ func (s *Source) alignNumbers(ctx context.Context) error {
 }
 
 func (s *Source) newSnapshot() *snapshot {
-	return &snapshot{router: s.Router, leaseID: rand.Uint64(), isReleased: make([]bool, s.Router.GetMap().CountDataShards())}
+	clusterMap := s.Router.GetMap()
+	return &snapshot{router: s.Router, leaseID: rand.Uint64(), isBackup: s.isBackup && clusterMap.Supports(protocol.Version4), isReleased: make([]bool, clusterMap.CountDataShards())}
 }
 
 // createSavepoints is one attempt.
@@ -177,7 +181,7 @@ func (s *snapshot) runRound(ctx context.Context, request command.SnapshotRequest
 }
 
 func (s *snapshot) submitStep(index int, request command.SnapshotRequest, deadline time.Time, callback router.Callback) {
-	request.LeaseID = s.leaseID
+	request.LeaseID, request.IsBackup = s.leaseID, s.isBackup
 	s.router.Submit(quorum.ShardID(index+1), new(request.BuildCommand()), deadline, callback)
 }
 

@@ -28,7 +28,7 @@ func (c *shardContent) addPart(part *wqkvv1.ShardPart) error {
 	for _, entry := range part.Entries {
 		c.balances.AddValue(entry.Value)
 	}
-	if err := c.transit.AppendPart(kv.ShardTransit{Links: part.Links, Transfers: part.Transfers, Proofs: part.LinkProofs}); err != nil {
+	if err := c.transit.AppendPart(kv.ShardTransit{Links: part.Links, Transfers: part.Transfers, Proofs: part.LinkProofs, Suspensions: part.Suspensions}); err != nil {
 		return err
 	}
 	return visitRecords(part.Records, func(record kv.Record) error {

@@ -30,6 +30,8 @@ type verifiedShard struct {
 	verifiedFile
 	recordCount int
 	maxAgeMs    int64
+	// otherRequestHorizonMs is nil unless the file has outcomes of request IDs.
+	otherRequestHorizonMs *int64
 	repairEvidence
 }
 
@@ -54,6 +56,9 @@ func Open(ctx context.Context, directory string, progress bulk.Progress) (*Backu
 		shard := &b.shards[index]
 		shard.verifiedFile, err = verifyFile(filepath.Join(directory, buildShardName(index)), manifest.Shards[index], func(part *wqkvv1.ShardPart) error {
 			shard.collectEvidence(part, destinations)
+			if len(part.RequestOutcomes) > 0 {
+				shard.otherRequestHorizonMs = new(part.OtherRequestHorizonMs)
+			}
 			return visitRecords(part.Records, func(record kv.Record) error {
 				shard.recordCount, shard.maxAgeMs = shard.recordCount+1, max(shard.maxAgeMs, record.GetAgeMs())
 				return nil

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 
+	"bunting.example/wqkv/internal/base/protocol"
 	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/core/quorum"
 )
@@ -34,16 +35,31 @@ func (c Cluster) ResetLinks(ctx context.Context, inspected LinkReports) (LinkRep
 		return nil, fmt.Errorf("the links have used all %d epochs; restore a backup into a new cluster", command.MaxLinkEpoch)
 	}
 	return c.sendLinkResets(ctx, func(shard quorum.ShardID) command.LinkReset {
-		reset := command.LinkReset{Epoch: epoch}
-		for _, doubted := range inspected[shard-1].InDoubt {
-			reset.WriteOffs = append(reset.WriteOffs, command.Delivery{Peer: doubted.Destination, Sequence: doubted.Sequence})
-		}
-		return reset
+		return command.LinkReset{Epoch: epoch, WriteOffs: listDeliveries(inspected[shard-1].InDoubt)}
 	})
 }
 
+// AcknowledgeWriteOffs makes the shards forget the transfers that inspected lists as written off.
+func (c Cluster) AcknowledgeWriteOffs(ctx context.Context, inspected LinkReports) error {
+	_, err := c.sendLinkResets(ctx, func(shard quorum.ShardID) command.LinkReset {
+		return command.LinkReset{Acknowledged: listDeliveries(inspected[shard-1].WrittenOff)}
+	})
+	return err
+}
+
+func listDeliveries(transfers []command.ReportedTransfer) (deliveries []command.Delivery) {
+	for _, transfer := range transfers {
+		deliveries = append(deliveries, command.Delivery{Peer: transfer.Destination, Sequence: transfer.Sequence})
+	}
+	return deliveries
+}
+
 func (c Cluster) sendLinkResets(ctx context.Context, buildReset func(quorum.ShardID) command.LinkReset) (LinkReports, error) {
-	results, err := c.RunOnDataShards(ctx, func(shard quorum.ShardID) *command.Command { return new(buildReset(shard).BuildCommand()) })
+	results, err := c.RunOnDataShards(ctx, func(shard quorum.ShardID) *command.Command {
+		reset := buildReset(shard)
+		reset.KeepsWriteOffs = c.Router.GetMap().Supports(protocol.Version4)
+		return new(reset.BuildCommand())
+	})
 	reports := make(LinkReports, len(results))
 	for index := 0; index < len(results) && err == nil; index++ {
 		reports[index], err = command.DecodeLinkReport(results[index].Value)

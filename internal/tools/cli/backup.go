@@ -87,7 +87,7 @@ before it started, with the idempotency keys, the holds and the transfers in fli
 			progress.endLine()
 			var incompleteShards []int
 			if salvage != nil {
-				incompleteShards = salvage.ListIncompleteShards(manifest)
+				incompleteShards = salvage.ListIncompleteShards()
 			}
 			if len(incompleteShards) > 0 {
 				command.PrintErrf("warning: the backup may lack acknowledged writes of %d shards, such as shard %d, "+

@@ -64,7 +64,7 @@ func TestSalvageAdoptsNewestMap(t *testing.T) {
 		failOnError(t, err)
 		manifest, err := backup.Create(t.Context(), source, t.TempDir(), ignoreProgress)
 		failOnError(t, err)
-		if shards := salvage.ListIncompleteShards(manifest); len(shards) > 0 || manifest.Totals.Sum != "100" {
+		if shards := salvage.ListIncompleteShards(); len(shards) > 0 || manifest.Totals.Sum != "100" {
 			t.Errorf("from a map with %d nodes, the sum is %s and the shards %v are incomplete; expected 100 and none", nodeCount, manifest.Totals.Sum, shards)
 		}
 	}

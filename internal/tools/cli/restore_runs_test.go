@@ -43,6 +43,16 @@ func TestRestoreRuns(t *testing.T) {
 		requireSubstring(t, runCommand(t, exitSuccess, "restore", directory).stdout, "already_restored")
 	})
 
+	t.Run("clock offset", func(t *testing.T) {
+		cluster := startClosedCluster(t, &wqkvv1.ClusterSettings{})
+		verified, err := backup.Open(t.Context(), directory, ignoreProgress)
+		failOnError(t, err)
+		// The restore's own writes must pass a fence that is ahead of this machine's clock.
+		_, err = verified.Restore(t.Context(), cluster, backup.RestoreOptions{ClockOffset: 5 * time.Minute})
+		failOnError(t, err)
+		runCommand(t, exitFailedPrecondition, "add", "account/1", "1")
+	})
+
 	t.Run("overtaken run", func(t *testing.T) {
 		cluster := startClosedCluster(t, &wqkvv1.ClusterSettings{})
 		var once sync.Once

@@ -1,0 +1,37 @@
+package kv
+
+import (
+	"slices"
+	"testing"
+
+	"bunting.example/wqkv/internal/base/protocol"
+	"bunting.example/wqkv/internal/core/command"
+)
+
+func TestWrittenOffTransferIsListedUntilAcknowledged(t *testing.T) {
+	l := newLinkTest(t)
+	l.execute(l.buildPayment("doubted"))
+	rollBack := l.saveShard(0)
+	l.completePayments("doubted", "lost")
+	rollBack()
+	l.deliverTransfers()
+	doubted, expected := []command.Delivery{{Peer: 2}}, []command.ReportedTransfer{{Destination: 2, From: l.from, To: l.to, Amount: 10}}
+	expectList := func(reset command.LinkReset, expected []command.ReportedTransfer) {
+		t.Helper()
+		l.reloadShard(0)
+		if report := l.sendLinkReset(0, reset); !slices.Equal(report.WrittenOff, expected) || report.WrittenOffCount != len(expected) {
+			t.Fatalf("%+v gave the report %+v, expected the written-off transfers %+v", reset, report, expected)
+		}
+		if version := new(reset.BuildCommand()).GetMinVersion(); (version == protocol.Version4) != reset.KeepsWriteOffs {
+			t.Errorf("%+v needs protocol version %d", reset, version)
+		}
+	}
+	undoWriteOff := l.saveShard(0)
+	expectList(command.LinkReset{WriteOffs: doubted}, nil) // an entry of version 3 keeps its effect
+	expectList(command.LinkReset{KeepsWriteOffs: true}, nil)
+	undoWriteOff()
+	expectList(command.LinkReset{WriteOffs: doubted, KeepsWriteOffs: true}, expected)
+	expectList(command.LinkReset{Epoch: 1, WriteOffs: doubted, KeepsWriteOffs: true}, expected)
+	expectList(command.LinkReset{}, nil)
+	expectList(command.LinkReset{KeepsWriteOffs: true, Acknowledged: doubted}, nil)
+}

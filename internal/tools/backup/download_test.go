@@ -1,0 +1,45 @@
+package backup
+
+import (
+	"context"
+	"net/http/httptest"
+	"slices"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+
+	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
+	"bunting.example/wqkv/api/wqkv/v1/wqkvv1connect"
+	"bunting.example/wqkv/internal/core/placement"
+	"bunting.example/wqkv/internal/network/identity"
+	"bunting.example/wqkv/internal/tools/bulk"
+)
+
+func TestSalvageSkipsReplicaThatHasGoneBack(t *testing.T) {
+	choice, servers := salvageChoice{index: 9}, map[string]*httptest.Server{}
+	for _, appliedIndex := range []uint64{5, 9} {
+		server := httptest.NewServer(connect.NewServerStreamHandler(wqkvv1connect.SnapshotsReadShardProcedure,
+			func(_ context.Context, _ *connect.Request[wqkvv1.ReadShardRequest], stream *connect.ServerStream[wqkvv1.ShardPart]) error {
+				return stream.Send(&wqkvv1.ShardPart{AppliedIndex: appliedIndex})
+			}))
+		defer server.Close()
+		choice.nodes, servers[server.URL] = append(choice.nodes, &placement.Node{Address: server.URL}), server
+	}
+	reader := shardReader{Source: &Source{
+		Cluster: bulk.Cluster{RetryTimeout: time.Minute}, salvage: &Salvage{clusterMap: &placement.Map{}, shards: []salvageChoice{choice}},
+		BuildClient: func(target identity.Target) (connect.HTTPClient, string) {
+			return servers[target.Address].Client(), target.Address
+		},
+	}}
+	var indexes []uint64
+	requireNoError(t, reader.readShard(t.Context(), func(stream func(partVisitor) error) error {
+		return stream(func(part *wqkvv1.ShardPart) error {
+			indexes = append(indexes, part.AppliedIndex)
+			return nil
+		})
+	}))
+	if !slices.Equal(indexes, []uint64{9}) {
+		t.Errorf("the copied parts have the indexes %v, expected 9", indexes)
+	}
+}

@@ -1,0 +1,33 @@
+# K5: request IDs around a restore
+
+**Found by** an independent model-run reproduction of three documented limits.
+
+## An open cluster canceled a write that the backup had
+
+After a plain `init`, `Resolve` canceled a request ID, and `restore` then loaded a backup with that write. The caller's new attempt paid twice: 800 in place of 900. The restore checked the idempotency table, but not the outcomes of request IDs.
+
+The leader now refuses the restore if the shard has an outcome, or has ever expired one, which leaves a horizon. It begins a restore only when no entry is unapplied. The check cannot be in `Store.Apply`, since released logs contain such restores.
+Requiring `init --for-restore` was suggested, and rejected: it breaks restores into untouched clusters, and reads of an empty cluster give no answer that a restore contradicts.
+
+Test: `TestLeaderRefusesRestoreAfterCanceledRequestID`, with the mutants `restore_ignores_unapplied_cancellation` and `restore_ignores_expired_cancellation`. Cost: a cluster in which a test key was written and deleted is no longer a valid target.
+
+## `Resolve` canceled an acknowledged, lost write
+
+A client 2 minutes ahead wrote after the backup. Its request ID was above the restore's fence, so the new cluster took it for one of its own, and canceled it.
+
+At protocol version 4 a restored shard stores the restore's time plus the permitted lead of 10 minutes, and cancels no request ID below it. Writes are not refused.
+An answer from the leader's state alone would need no new version, but a deposed leader would then say `expired` for a write that its successor has applied.
+
+Test: `TestRestoredShardCancelsNoWriteThatItMayHaveLost`, with the mutant `lost_horizon_ignores_fast_clocks`.
+Cost: for 10 minutes after a restore, `Resolve` of an unrecorded request ID says `expired`, as it did for idempotency keys, so the caller must resend to settle it. One checkpoint section and one restore step.
+
+## Future request IDs applied twice
+
+With `--ignore-future-request-ids`, 26 of 26 resends applied again, because a backup had no outcomes of request IDs. A new backup has those that are over 10 minutes ahead, and a cluster of version 4 loads them, so it needs neither the flag nor a wait.
+An outcome lacks its key, so each new shard gets those of all the old shards that overlap it. Test: `TestRestoreKeepsOutcomesOfFutureRequestIDs`.
+
+**Existing backups have no fix.** I checked that argument as an independent reader, and it holds with one addition. Such a backup has, per shard, only a bound H on the dates.
+Take two IDs X and Y of one date d ≤ H, for the same change. A history that applied X and one that applied Y give identical files. After the first a request with X must not apply; after the second, at time d, it is a correct client's new write, and must.
+The addition: refusing both is safe, so what is impossible is to be safe and also available before H. That refusal is the default, in that the restore fails until H is near, and the flag chooses availability.
+The message now gives the time from which the restore is safe, and no longer says that a resend applies only "at its date": it does so from 10 minutes before.
+The same argument covers nodes up to 6a4e5e2, which send no outcomes, and outcomes that expired during a clock jump. A transfer with such an ID that is unsettled in the backup also still needs the wait or the flag.
