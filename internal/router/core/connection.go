@@ -116,6 +116,10 @@ func (c *Connection) ReceiveFrame(frame []byte, now time.Duration) error {
 			}
 			continue
 		}
+		if attemptID(response.ID).getGeneration() == 0 {
+			r.handleProbeResponse(c.session, response.ID, result, now)
+			continue
+		}
 		if isCongested(result) {
 			c.congestedUntil.Store(now + admission.Interval)
 		}

@@ -66,6 +66,9 @@ type Core struct {
 	writeMargin  writeMargin
 	nodeReadRate atomic.Int64 // reads per second and connection
 
+	// nextProbeAt paces the probes of all searches.
+	nextProbeAt atomicDuration
+
 	unknownIDs requestIDSet
 }
 

@@ -2,12 +2,14 @@ package core
 
 import (
 	"fmt"
+	"syscall"
 	"testing"
 	"time"
 
 	"bunting.example/wqkv/internal/base/codec"
 	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/core/placement"
+	"bunting.example/wqkv/internal/core/quorum"
 )
 
 const (
@@ -43,15 +45,20 @@ type fixture struct {
 	now        time.Duration
 	nextTickAt time.Duration
 	links      []*fakeLink // in the order of the members, the initial leader first
+	// dialLink, if set, returns the link that a dial of a node opens, or nil if the dial fails. Otherwise dials never end.
+	dialLink func(quorum.NodeID) *fakeLink
+	dials    []*Session
 }
 
-func (f *fixture) GetMap() *placement.Map { return f.clusterMap }
-func (f *fixture) StartDial(*Session)     {}
-func (f *fixture) NoteStaleMap()          {}
-func (f *fixture) ResumeTicks()           { f.nextTickAt = f.now }
+func (f *fixture) GetMap() *placement.Map     { return f.clusterMap }
+func (f *fixture) StartDial(session *Session) { f.dials = append(f.dials, session) }
+func (f *fixture) NoteStaleMap()              {}
+func (f *fixture) ResumeTicks()               { f.nextTickAt = f.now }
 
-func newFixture(t *testing.T) *fixture {
-	nodes := make([]placement.Node, 6)
+func newFixture(t *testing.T) *fixture { return newFixtureWithNodes(t, 6) }
+
+func newFixtureWithNodes(t *testing.T, nodeCount int) *fixture {
+	nodes := make([]placement.Node, nodeCount)
 	for index := range nodes {
 		nodes[index] = placement.Node{Name: fmt.Sprintf("n%d", index), Address: fmt.Sprintf("n%d:1", index)}
 	}
@@ -81,6 +88,17 @@ func (f *fixture) runFor(duration time.Duration) {
 		}
 		for _, link := range f.links {
 			f.exchangeFrames(link)
+		}
+		f.finishDials()
+	}
+}
+
+func (f *fixture) finishDials() {
+	for ; f.dialLink != nil && len(f.dials) > 0; f.dials = f.dials[1:] {
+		if link := f.dialLink(f.dials[0].id); link == nil {
+			f.dials[0].FailDial(syscall.ECONNREFUSED, false, f.now)
+		} else {
+			link.conn, f.links = f.dials[0].Open(link, f.now), append(f.links, link)
 		}
 	}
 }

@@ -149,6 +149,10 @@ func (p *partition) send(op *operation, conn *Connection, role attemptRole, now 
 // advance sends what op needs now and sets its next wake time, or ends it.
 func (p *partition) advance(op *operation, now time.Duration) {
 	wakeAt := op.deadline
+	if now > op.startedAt {
+		p.getRoute(p.core.host.GetMap(), op.route.shard) // the dials of op may have caused a refresh
+	}
+	isSearching := op.needsSearch(now)
 	switch {
 	case op.hasFinalStatus && (op.attemptMask == 0 || op.isRead):
 		p.fail(op, op.finalStatus, op.refusal, op.message)
@@ -173,6 +177,10 @@ func (p *partition) advance(op *operation, now time.Duration) {
 			p.fail(op, command.StatusDenied, command.RefusalNone, err.Error())
 			return
 		}
+	}
+	if isSearching {
+		p.core.advanceSearch(op.route, now)
+		wakeAt = min(wakeAt, now+searchStepInterval)
 	}
 	op.releaseUnusedPermit(now)
 	p.active[op.activeIndex].wakeAt = min(wakeAt, cmp.Or(op.permitExpiresAt, op.deadline), op.deadline)

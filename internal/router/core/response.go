@@ -72,7 +72,7 @@ func (r *Core) handleResponse(conn *Connection, id attemptID, result *command.Re
 		if op.responder != nil {
 			*op.responder = conn.session.id
 		}
-		op.getProgress().waitingSince = now
+		op.getProgress().waitingSince, shardRoute.search.answeredAt = now, now
 		op.getLane().throughput.AddCompletion(op.weight, now)
 		result.IsCongested = result.IsCongested || op.isCongested
 		callback = p.releaseOperation(op)

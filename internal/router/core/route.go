@@ -17,9 +17,9 @@ const maxHintedMembers = 32
 // attempts go, so a wrong route costs time and never a wrong answer.
 type route struct {
 	shard      quorum.ShardID
-	mapVersion uint64
+	clusterMap *placement.Map
 	// candidates lists the memberCount presumed members, then the fallbacks:
-	// the map's other intended members and its previous ones.
+	// knownReplicas, the map's other intended members and its previous ones.
 	candidates  []*Session
 	memberCount int
 	// capacitySums has the running total of the members' capacities.
@@ -28,6 +28,10 @@ type route struct {
 	// skippedUntil contains the nodes that recently had no replica. Their quick redirects, with
 	// members from different times, would otherwise keep every attempt from the slower members.
 	skippedUntil map[*Session]time.Duration
+
+	// knownReplicas are the nodes that replicas have named most recently. Unlike the presumed members, no map replaces them.
+	knownReplicas []quorum.NodeID
+	search        routeSearch
 
 	// detour relays credits while no member can be reached, and has done so since detourChangedAt.
 	detour          *Session
@@ -62,8 +66,8 @@ func (p *partition) getRoute(clusterMap *placement.Map, shard quorum.ShardID) *r
 		p.routes[index] = &route{shard: shard}
 	}
 	shardRoute := p.routes[index]
-	if shardRoute.mapVersion != clusterMap.Version {
-		shardRoute.mapVersion = clusterMap.Version
+	if shardRoute.clusterMap != clusterMap {
+		shardRoute.clusterMap, shardRoute.search.nextPassAt = clusterMap, 0
 		p.core.setMembers(shardRoute, clusterMap.Shards[shard].Members)
 		if shardRoute.leader == nil {
 			shardRoute.leader = shardRoute.candidates[0]
@@ -102,9 +106,21 @@ func (r *Core) setMembers(shardRoute *route, members []quorum.NodeID) {
 		shardRoute.capacitySums = append(shardRoute.capacitySums, capacitySum)
 	}
 	intended := clusterMap.Shards[shardRoute.shard]
+	appendNew(shardRoute.knownReplicas)
 	appendNew(intended.Members)
 	appendNew(intended.Previous)
 	shardRoute.candidates = candidates
+}
+
+// addKnownReplicas makes ids candidates of the route, in place of the oldest known replicas.
+func (r *Core) addKnownReplicas(shardRoute *route, ids []quorum.NodeID) {
+	older := slices.DeleteFunc(shardRoute.knownReplicas, func(id quorum.NodeID) bool { return slices.Contains(ids, id) })
+	shardRoute.knownReplicas = slices.Concat(ids, older)[:min(len(ids)+len(older), maxHintedMembers)]
+	members := make([]quorum.NodeID, shardRoute.memberCount)
+	for index := range members {
+		members[index] = shardRoute.candidates[index].id
+	}
+	r.setMembers(shardRoute, members)
 }
 
 // applyHints corrects the route of op from a result and reports whether its leader changed.
@@ -123,10 +139,16 @@ func (r *Core) applyHints(op *operation, answered *attempt, result *command.Resu
 	if members := result.Members; len(members) > 0 && len(members) <= maxHintedMembers {
 		isUnchanged := slices.EqualFunc(shardRoute.candidates[:shardRoute.memberCount], members,
 			func(member *Session, id quorum.NodeID) bool { return member.id == id })
+		isUnknown := func(id quorum.NodeID) bool { return !slices.Contains(shardRoute.knownReplicas, id) }
+		if isFromReplica(result) && slices.ContainsFunc(members, isUnknown) {
+			r.addKnownReplicas(shardRoute, members)
+		}
 		if !isUnchanged {
 			r.setMembers(shardRoute, members)
 		}
-		if hint == 0 && !slices.Contains(members, shardRoute.leader.id) && now >= shardRoute.skippedUntil[shardRoute.candidates[0]] {
+		// A node without a replica only repeats its map, and a removed one its last table.
+		isLeaderProven := source != shardRoute.leader && shardRoute.leader.isHealthy() && slices.Contains(shardRoute.knownReplicas, shardRoute.leader.id)
+		if hint == 0 && !isLeaderProven && !slices.Contains(members, shardRoute.leader.id) && now >= shardRoute.skippedUntil[shardRoute.candidates[0]] {
 			hint = members[0]
 		}
 	}
@@ -142,10 +164,14 @@ func (r *Core) applyHints(op *operation, answered *attempt, result *command.Resu
 	if source != shardRoute.leader && named != source && shardRoute.leader.isHealthy() && named.hasFailed() {
 		return false
 	}
-	shardRoute.leader, shardRoute.leaderChangedAt, shardRoute.leaderConfirmedAt = named, now, answered.sentAt
-	shardRoute.writeProgress.nextResendAt = min(shardRoute.writeProgress.nextResendAt, now)
-	shardRoute.leaderVerifiedAt, shardRoute.nextDiscoveryAt = 0, min(shardRoute.nextDiscoveryAt, now+fastTickInterval)
+	shardRoute.setLeader(named, answered.sentAt, now)
 	return true
+}
+
+func (r *route) setLeader(leader *Session, confirmedAt, now time.Duration) {
+	r.leader, r.leaderChangedAt, r.leaderConfirmedAt = leader, now, confirmedAt
+	r.writeProgress.nextResendAt = min(r.writeProgress.nextResendAt, now)
+	r.leaderVerifiedAt, r.nextDiscoveryAt = 0, min(r.nextDiscoveryAt, now+fastTickInterval)
 }
 
 // selectReplica returns a connection for another attempt of op, or nil. It takes
@@ -154,8 +180,9 @@ func (r *Core) applyHints(op *operation, answered *attempt, result *command.Resu
 func (op *operation) selectReplica(now time.Duration, requireHealthy bool) *Connection {
 	shardRoute := op.route
 	candidates := shardRoute.candidates
-	if op.sendCount < shardRoute.memberCount && now-op.startedAt < fallbackDelay {
-		candidates = candidates[:shardRoute.memberCount]
+	if members := candidates[:shardRoute.memberCount]; op.sendCount < len(members) && now-op.startedAt < fallbackDelay &&
+		slices.ContainsFunc(members, func(member *Session) bool { return member.dialError.Load() == nil }) {
+		candidates = members
 	}
 	var fallback *Connection
 	for offset := range candidates {

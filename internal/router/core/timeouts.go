@@ -50,6 +50,20 @@ const (
 	permitLifetime = 300 * time.Millisecond
 )
 
+// Searches.
+const (
+	// refusedSearchDelay replaces fallbackDelay while replicas refuse, which usually means an election or a missing quorum.
+	refusedSearchDelay = 1500 * time.Millisecond
+	// searchStepInterval lets the nodes of one step connect and answer before the next are dialed.
+	searchStepInterval = 50 * time.Millisecond
+	// The pause between two passes is minSearchPause plus half the time without an answer, at most maxSearchPause.
+	minSearchPause = 500 * time.Millisecond
+	maxSearchPause = 10 * time.Second
+	// A router sends one probe per probeInterval however many shards are down, and saves up to maxProbeCredit for a burst.
+	probeInterval  = 500 * time.Microsecond
+	maxProbeCredit = 4 * time.Second
+)
+
 // Reads.
 const (
 	// A read is hedged after three times its node's latency plus hedgeMargin, which covers scheduling delays.

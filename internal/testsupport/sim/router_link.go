@@ -112,6 +112,11 @@ func (l *routerLink) receiveRequests(frame []byte) {
 		} else {
 			c.nodeRequestCount++
 		}
+		if command.PeekKind(request.Body) == command.Scan {
+			probe := &operation{key: &key{shard: c.shards[request.Shard]}, command: command.Command{Kind: command.Scan}, body: request.Body}
+			p.submit(&attempt{operation: probe, client: l.router.id, onAnswer: respond})
+			continue
+		}
 		sent := c.findRoutedOperation(request.Body)
 		if request.Flags&command.SessionRelay != 0 {
 			p.post(func() { p.relay(sent, respond) })

@@ -1,0 +1,111 @@
+package core
+
+// The map names only a shard's intended members and a few earlier ones. After rebuilds, or while moves lag
+// behind the map, none of them may have a replica. A route that stays without an answer therefore probes
+// every node, those of the shard's cell first. A probe is a read of its own, so it leaves no write in doubt.
+
+import (
+	"slices"
+	"time"
+
+	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/core/placement"
+	"bunting.example/wqkv/internal/core/quorum"
+)
+
+// searchStepNodeCount nodes are added to a search in each searchStepInterval. It covers a cell.
+const searchStepNodeCount = 32
+
+// probeBody is a Scan, which unlike a Get needs no key of the shard.
+var probeBody = (&command.Command{Kind: command.Scan, Limit: 1}).AppendTo(nil)
+
+// routeSearch is the state of the passes over a map's nodes.
+type routeSearch struct {
+	// answeredAt is the time of the shard's latest definite answer. Operations have waited in vain since unansweredSince, if that is later.
+	answeredAt, unansweredSince time.Duration
+	// nodeCursor passes over the map's nodes twice: for those in the shard's cell, then for the others.
+	nodeCursor             int
+	nextStepAt, nextPassAt time.Duration
+	// unprobed are the nodes of this pass that have had no connection yet.
+	unprobed []*Session
+}
+
+// A probe's wire ID is its shard plus one, which is neither pingID nor an attemptID of any generation.
+func buildProbeID(shard quorum.ShardID) uint64 { return uint64(shard) + 1 }
+
+// needsSearch reports whether the shard of op has been without an answer for too long. Replicas that
+// refuse only delay the search, because they may have been removed without their knowledge.
+func (op *operation) needsSearch(now time.Duration) bool {
+	if now-op.startedAt < dialGracePeriod || op.queuedUntil != 0 {
+		return false
+	}
+	search := &op.route.search
+	if search.unansweredSince <= search.answeredAt {
+		search.unansweredSince, search.nextPassAt = max(op.startedAt, search.answeredAt+1), 0
+	}
+	if op.message != "" {
+		return now-search.unansweredSince >= refusedSearchDelay
+	}
+	return now-search.unansweredSince >= fallbackDelay && (op.slowestRefusal > 0 || !op.isAnswerExpected())
+}
+
+// advanceSearch probes the next nodes, if a step is due.
+func (r *Core) advanceSearch(shardRoute *route, now time.Duration) {
+	search, nodes := &shardRoute.search, shardRoute.clusterMap.Nodes
+	if now < search.nextStepAt || now < r.nextProbeAt.Load() {
+		return
+	}
+	search.nextStepAt = now + searchStepInterval
+	if search.nextPassAt == 0 || search.nodeCursor == 2*len(nodes) && now >= search.nextPassAt {
+		search.nodeCursor, search.unprobed = 0, nil
+	}
+	cell, addedCount := shardRoute.clusterMap.FindNode(shardRoute.clusterMap.Shards[shardRoute.shard].Members[0]).Cell, 0
+	for ; search.nodeCursor < 2*len(nodes) && addedCount < searchStepNodeCount; search.nodeCursor++ {
+		if node := &nodes[search.nodeCursor%len(nodes)]; node.State != placement.Removed && (node.Cell == cell) == (search.nodeCursor < len(nodes)) {
+			search.unprobed, addedCount = append(search.unprobed, r.GetSession(node.ID)), addedCount+1
+		}
+		search.nextPassAt = now + min((now-search.unansweredSince)/2+minSearchPause, maxSearchPause)
+	}
+	// A lost update lets one more step through.
+	r.nextProbeAt.Store(max(r.nextProbeAt.Load(), now-maxProbeCredit) + time.Duration(addedCount)*probeInterval)
+	search.unprobed = slices.DeleteFunc(search.unprobed, func(target *Session) bool {
+		conn := target.getConnection(now)
+		return conn != nil && conn.enqueue(&command.SessionRequest{ID: buildProbeID(shardRoute.shard), Shard: shardRoute.shard, Body: probeBody})
+	})
+}
+
+// handleProbeResponse corrects a route from a node that has a replica of its shard.
+func (r *Core) handleProbeResponse(source *Session, probeID uint64, result *command.Result, now time.Duration) {
+	if !isFromReplica(result) {
+		return
+	}
+	shard := probeID - buildProbeID(0)
+	p := &r.partitions[shard%partitionCount]
+	p.mutex.Lock()
+	defer p.unlockAndComplete()
+	if shard/partitionCount >= uint64(len(p.routes)) || p.routes[shard/partitionCount] == nil {
+		return // no probe had this ID
+	}
+	shardRoute := p.routes[shard/partitionCount]
+	if !result.Status.IsDefinite() {
+		r.addKnownReplicas(shardRoute, result.Members)
+		return
+	}
+	r.addKnownReplicas(shardRoute, []quorum.NodeID{source.id})
+	if search := &shardRoute.search; search.unansweredSince > search.answeredAt {
+		search.answeredAt, search.unprobed = now, nil
+		if result.Leader != 0 {
+			source = r.GetSession(result.Leader)
+		}
+		shardRoute.readProgress.nextResendAt = 0
+		if source != shardRoute.leader {
+			shardRoute.setLeader(source, now, now)
+			p.redirectWaitingWrites(shardRoute, now)
+		}
+	}
+}
+
+// isFromReplica reports whether only a node with a replica of the shard gives result.
+func isFromReplica(result *command.Result) bool {
+	return result.Status.IsDefinite() || result.Leader != 0 || result.Status != command.StatusRedirect && len(result.Members) > 0
+}
