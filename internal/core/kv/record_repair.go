@@ -1,11 +1,12 @@
 package kv
 
-// What a backup needs to replace the record of a transfer whose outcome its copies do not determine.
+// What a restore needs to check a record, and to replace that of a transfer whose outcome its copies do not determine.
 
 import (
 	"math"
 
 	"bunting.example/wqkv/internal/base/codec"
+	"bunting.example/wqkv/internal/base/protocol"
 	"bunting.example/wqkv/internal/core/command"
 )
 
@@ -13,6 +14,22 @@ func (r Record) decode() decodedRecord { return decodeRecord(new(codec.NewReader
 
 // GetAgeMs returns how much of its retention the record has used.
 func (r Record) GetAgeMs() int64 { return r.decode().ageMs }
+
+// GetMinVersion returns the protocol version of the oldest node that reads EncodeWithoutAge correctly.
+func (r Record) GetMinVersion() protocol.Version {
+	decoded := r.decode()
+	if fingerprint := decoded.getFirstOutcome().fingerprint; decoded.check&closingMark != 0 && fingerprint == markWholeCapture(fingerprint) || decoded.first.reason == command.ReasonExpired {
+		return protocol.Version3
+	}
+	return protocol.Version2
+}
+
+func (d *decodedRecord) getFirstOutcome() firstOutcome {
+	if d.kind == outcomeRecord {
+		return d.first
+	}
+	return d.getOutcome()
+}
 
 // GetTransfer returns the transfer that a restore of r delivers, without its link, or nil for another kind of record.
 func (r Record) GetTransfer() *Transfer {
@@ -25,10 +42,7 @@ func (r Record) GetTransfer() *Transfer {
 // ExpireOutcome returns a record that moves no money, and makes a resend or a Resolve of r's write answer "expired".
 func (r Record) ExpireOutcome() Record {
 	decoded := r.decode()
-	if decoded.kind != outcomeRecord {
-		decoded.first = decoded.getOutcome()
-	}
-	expired := firstOutcome{fingerprint: decoded.first.fingerprint, reason: command.ReasonExpired}
+	expired := firstOutcome{fingerprint: decoded.getFirstOutcome().fingerprint, reason: command.ReasonExpired}
 	return Record{Encoded: appendOutcomeRecord(nil, decoded.identity, expired), KeyHash: r.KeyHash}
 }
 

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
+	"bunting.example/wqkv/internal/base/protocol"
 	"bunting.example/wqkv/internal/core/kv"
 	"bunting.example/wqkv/internal/tools/bulk"
 )
@@ -30,6 +31,7 @@ type verifiedShard struct {
 	verifiedFile
 	recordCount int
 	maxAgeMs    int64
+	minVersion  protocol.Version
 	// otherRequestHorizonMs is nil unless the file has outcomes of request IDs.
 	otherRequestHorizonMs *int64
 	repairEvidence
@@ -61,6 +63,7 @@ func Open(ctx context.Context, directory string, progress bulk.Progress) (*Backu
 			}
 			return visitRecords(part.Records, func(record kv.Record) error {
 				shard.recordCount, shard.maxAgeMs = shard.recordCount+1, max(shard.maxAgeMs, record.GetAgeMs())
+				shard.minVersion = max(shard.minVersion, record.GetMinVersion())
 				return nil
 			})
 		})
