@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"time"
@@ -34,8 +35,12 @@ type updateCall struct {
 	pendingID  RequestID // the unresolved write that contains this call's change, if any
 	entry      Entry
 	err        error
-	panicValue any
 }
+
+// updatePanic is the error of a function that panicked. Like any other, it counts only once the function's argument is confirmed.
+type updatePanic struct{ value any }
+
+func (p updatePanic) Error() string { return fmt.Sprint("the update function panicked: ", p.value) }
 
 // Update replaces the value of key with the result of update, atomically. It
 // retries on conflicts and applies the change at most once. It returns the
@@ -68,8 +73,8 @@ func (c *Client) Update(ctx context.Context, key string, update UpdateFunc) (Ent
 	case <-ctx.Done():
 		call.fail(&Error{Class: ErrUnavailable, Reason: command.RefusalTimeout.String(), Message: "update did not finish: " + ctx.Err().Error(), Cause: ctx.Err()})
 	}
-	if call.panicValue != nil {
-		panic(call.panicValue)
+	if recovered, isPanic := errors.AsType[updatePanic](call.err); isPanic {
+		panic(recovered.value)
 	}
 	if call.err != nil {
 		return Entry{}, call.err

@@ -45,7 +45,20 @@ type updateMerger struct {
 	timeoutCount int
 }
 
+// run continues on a new goroutine if an update function ends this one, as t.Fatal does.
 func (m *updateMerger) run() {
+	hasReturned := false
+	defer func() {
+		if !hasReturned {
+			m.clearPending()
+			m.client.updaters.Go(m.run)
+		}
+	}()
+	m.commitBatches()
+	hasReturned = true
+}
+
+func (m *updateMerger) commitBatches() {
 	for m.collectBatch() {
 		if m.client.isClosed() {
 			m.failBatch(errClosed)
@@ -142,13 +155,18 @@ func (m *updateMerger) evaluateBatch(id RequestID) (value []byte, hasChange bool
 	value, found := m.base.Value, m.base.Found
 	for _, call := range m.batch {
 		call.modify(func() {
+			hasReturned := false
 			defer func() {
-				if call.panicValue = recover(); call.panicValue != nil {
+				if recovered := recover(); recovered != nil {
+					call.err = updatePanic{recovered}
+				} else if !hasReturned {
+					call.err = &Error{Class: ErrInvalidArgument, Message: "the update function called runtime.Goexit"}
 					call.finishLocked()
 				}
 			}()
 			var next []byte
 			next, call.err = call.update(bytes.Clone(value), found)
+			hasReturned = true
 			if call.err == nil && len(next) > MaxValueBytes {
 				call.err = &Error{Class: ErrInvalidArgument, Message: fmt.Sprintf("value has %d bytes; the limit is %d", len(next), MaxValueBytes)}
 			} else if call.err == nil && next == nil && len(value) > 0 {

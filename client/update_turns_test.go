@@ -2,9 +2,11 @@ package client_test
 
 import (
 	"errors"
+	"runtime"
 	"sync/atomic"
 	"testing"
 
+	"bunting.example/wqkv/client"
 	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/router/routertest"
 )
@@ -55,4 +57,23 @@ func TestUpdateWaitsForItsTurnAndRunsOnce(t *testing.T) {
 	if expectValue(t, c, "101"); runCount.Load() != 1 {
 		t.Errorf("the function ran %d times; expected once", runCount.Load())
 	}
+}
+
+func TestUpdatePanicsOnlyOnAConfirmedValue(t *testing.T) {
+	cluster, c := startCluster(t)
+	addDirectly(cluster, 100)
+	answerTurnsWith(cluster, command.Result{Status: command.StatusNotFound})
+	_, err := c.Update(t.Context(), testKey, func(value []byte, _ bool) ([]byte, error) { return value[:2], nil })
+	expectError(t, err, nil)
+	expectValue(t, c, "10")
+}
+
+func TestUpdateFunctionThatEndsItsGoroutineBlocksNoOtherCall(t *testing.T) {
+	_, c := startCluster(t)
+	expectError(t, <-startUpdate(t.Context(), c, func([]byte, bool) ([]byte, error) {
+		runtime.Goexit()
+		return nil, nil
+	}), client.ErrInvalidArgument)
+	expectError(t, <-startUpdate(t.Context(), c, increment), nil)
+	expectValue(t, c, "1")
 }
