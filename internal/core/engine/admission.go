@@ -10,9 +10,6 @@ import (
 	"bunting.example/wqkv/internal/core/quorum"
 )
 
-// maxOpenBatchBytes bounds what a leader accepts while its own disk is stalled.
-const maxOpenBatchBytes = 64 << 20
-
 func (e *Engine) startRequest(request *Request) {
 	ticket, id, body := request.Ticket, request.Shard, request.Body
 	target, kind := e.findShard(id), command.PeekKind(body)
@@ -70,7 +67,7 @@ func (e *Engine) checkAdmission(target *hostedShard, kind command.Kind, body []b
 		*refusal = buildExhausted(command.RefusalResourceLimit, cmp.Or(e.resourceLimit, "too many replicas of the key are near their memory or disk limit"))
 	case kind.IsShardWide():
 		return true
-	case len(e.env.Batch) > maxOpenBatchBytes && target.IsLeader():
+	case target.IsDiskBehind() && target.IsLeader():
 		*refusal = buildExhausted(command.RefusalDiskBehind, "the node is overloaded: its disk is behind")
 	case target.CheckBackpressure(len(body)):
 		*refusal = buildExhausted(command.RefusalReplicaBehind, "the key's shard is overloaded: a replica must first catch up from a state copy")

@@ -74,7 +74,7 @@ func startBenchmarkCluster(b *testing.B) *benchmarkCluster {
 		if err != nil {
 			b.Fatal(err)
 		}
-		restored, err := engine.Restore(store, 1)
+		restored, err := engine.Restore(store, 1, options.RetainedLogBudgetBytes)
 		if err != nil {
 			b.Fatal(err)
 		}

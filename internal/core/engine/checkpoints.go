@@ -16,6 +16,8 @@ const (
 	limitedLogDivisor = 8
 	// scannedShardsPerTick spaces the scans for the oldest shard, unless the last one began a checkpoint.
 	scannedShardsPerTick = 256
+	// maxRenewedBases bounds the scans of one startCheckpoints.
+	maxRenewedBases = 8
 )
 
 // maintainLog frees what flushed base records have made obsolete, and writes checkpoints one
@@ -35,7 +37,7 @@ func (e *Engine) maintainLog() {
 		e.truncateLog(e.log.truncateTo)
 	}
 	if isDue(&e.log.scanAt, e.now.Monotonic, tickInterval*time.Duration(len(e.shardList)/scannedShardsPerTick)) {
-		e.startCheckpoint()
+		e.startCheckpoints()
 	}
 }
 
@@ -62,6 +64,15 @@ func (e *Engine) truncateLog(sequence uint64) {
 	e.host.TruncateLog(sequence)
 }
 
+// startCheckpoints goes on after a shard that needed only a new base record, while the log is over its limit.
+func (e *Engine) startCheckpoints() {
+	for range maxRenewedBases {
+		if e.startCheckpoint(); !e.log.isOverLimit || e.log.checkpointShard != nil || e.now.Monotonic < e.log.checkpointRetryAt {
+			return
+		}
+	}
+}
+
 func (e *Engine) startCheckpoint() {
 	var oldest *hostedShard
 	// The last flushed batch stays, for its witness numbers.
@@ -82,24 +93,43 @@ func (e *Engine) startCheckpoint() {
 	if oldest == nil || e.log.checkpointShard != nil || e.now.Monotonic < e.log.checkpointRetryAt {
 		return
 	}
-	if index := slices.IndexFunc(e.shardList, (*hostedShard).HasDamagedCheckpoint); index >= 0 {
-		e.beginCheckpoint(e.shardList[index])
-		return
-	}
 	limit, logBytes := max(e.options.MinLogBytes, stateBytes/2), e.log.countBytes()
 	if e.resourceLimit != "" {
-		// Few writes arrive at a resource limit, so the log's growth would not free the space of deleted data.
-		if index := slices.IndexFunc(e.shardList, (*hostedShard).HasOversizedCheckpoint); index >= 0 {
-			e.beginCheckpoint(e.shardList[index])
-			return
-		}
 		limit /= limitedLogDivisor
 	}
+	e.log.isOverLimit = logBytes >= 3*limit/2
 	isPaced := e.log.writtenBytes-e.log.checkpointedBytes >= limit/int64(len(e.shardList))
-	if neededFrom >= e.log.repairTo && (logBytes < limit/2 || logBytes < 3*limit/2 && !isPaced) {
-		return
+	isOldestDue := neededFrom < e.log.repairTo || e.log.isOverLimit || logBytes >= limit/2 && isPaced
+	// Rewrites alternate with the oldest shard, so that neither blocks the other, even if it always fails.
+	var rewritten *hostedShard
+	if !isOldestDue || !e.log.wasRewrite {
+		rewritten = e.selectRewrite()
 	}
-	e.beginCheckpoint(oldest)
+	if e.log.wasRewrite = rewritten != nil; e.log.wasRewrite {
+		e.beginCheckpoint(rewritten)
+	} else if isOldestDue {
+		e.beginCheckpoint(oldest)
+	}
+}
+
+// selectRewrite returns the next shard whose checkpoint must be replaced whatever its age, or nil.
+// Few writes arrive at a resource limit, so the log's growth would not free the space of deleted data.
+func (e *Engine) selectRewrite() *hostedShard {
+	for range e.shardList {
+		e.log.rewriteIndex = (e.log.rewriteIndex + 1) % len(e.shardList)
+		if candidate := e.shardList[e.log.rewriteIndex]; candidate.HasDamagedCheckpoint() || e.resourceLimit != "" && candidate.HasOversizedCheckpoint() {
+			return candidate
+		}
+	}
+	return nil
+}
+
+// MeasureLargestShard returns the data bytes of the largest replica.
+func (e *Engine) MeasureLargestShard() (sizeBytes int64) {
+	for _, hosted := range e.shardList {
+		sizeBytes = max(sizeBytes, hosted.EstimateDataBytes())
+	}
+	return sizeBytes
 }
 
 func (e *Engine) beginCheckpoint(target *hostedShard) {
@@ -139,4 +169,8 @@ func (e *Engine) CompleteCheckpoint(id uint64, sizeBytes int64, err error) {
 	e.counters.Checkpoints++
 	target.FinishCheckpoint(shard.Checkpoint{ID: id, SizeBytes: sizeBytes})
 	e.markDirty(target)
+	// Truncation needs a checkpoint of every shard, so at one per tick the log's size would grow with their count.
+	if e.log.isOverLimit && !e.env.DiskFailed {
+		e.startCheckpoints()
+	}
 }

@@ -99,7 +99,7 @@ func restoreBatches(t *testing.T, batches ...[]byte) (*memfs.FS, error) {
 	disk := memfs.New()
 	store, err := openStore(disk, 0)
 	if err == nil {
-		_, err = engine.Restore(store, 1)
+		_, err = engine.Restore(store, 1, 1)
 	}
 	for index, batch := range batches {
 		if err == nil {
@@ -112,7 +112,7 @@ func restoreBatches(t *testing.T, batches ...[]byte) (*memfs.FS, error) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	_, err = engine.Restore(store, 1)
+	_, err = engine.Restore(store, 1, 1)
 	return disk, err
 }
 

@@ -22,7 +22,9 @@ type logState struct {
 	// needsWrite asks for a batch by the next tick even if it has no records.
 	needsWrite bool
 
-	// writtenBytes counts all batches, and marks records it at some of them, oldest first.
+	// measureBatch is that of the store: a small batch takes a whole block.
+	measureBatch func(batchBytes int) int
+	// writtenBytes counts the disk space of all batches, and marks records it at some of them, oldest first.
 	writtenBytes int64
 	marks        []sizeMark
 	// truncateTo becomes safe, and released checkpoints can go, once the given batch is flushed.
@@ -33,6 +35,11 @@ type logState struct {
 
 	checkpointID    uint64
 	checkpointShard *hostedShard
+	// rewriteIndex is where in shardList the search for a checkpoint to rewrite continues. wasRewrite is true if the last checkpoint was one.
+	rewriteIndex int
+	wasRewrite   bool
+	// isOverLimit is true if the last scan found the log above its largest intended size.
+	isOverLimit bool
 	// checkpointedBytes is writtenBytes at the start of the last checkpoint.
 	checkpointedBytes         int64
 	checkpointRetryAt, scanAt time.Duration
@@ -57,7 +64,7 @@ func (l *logState) addBatch(sequence uint64, sizeBytes int) {
 	if len(l.marks) == 0 || l.writtenBytes-l.marks[len(l.marks)-1].bytesBefore > l.countBytes()/sizeMarkCount {
 		l.marks = append(l.marks, sizeMark{sequence, l.writtenBytes})
 	}
-	l.writtenBytes += int64(sizeBytes)
+	l.writtenBytes += int64(l.measureBatch(sizeBytes))
 }
 
 func (e *Engine) openBatch(sequence uint64) {

@@ -2,16 +2,11 @@ package engine
 
 import (
 	"encoding/binary"
-	"errors"
 	"fmt"
-	"io"
 	"maps"
 	"slices"
 
-	"golang.org/x/sync/errgroup"
-
 	"bunting.example/wqkv/internal/base/codec"
-	"bunting.example/wqkv/internal/core/kv"
 	"bunting.example/wqkv/internal/core/placement"
 	"bunting.example/wqkv/internal/core/quorum"
 	"bunting.example/wqkv/internal/core/replica"
@@ -33,10 +28,21 @@ type Restored struct {
 }
 
 // Restore replays the log, loads up to parallelism checkpoints at a time and deletes those that the log does not name.
-func Restore(store storage.Store, parallelism int) (*Restored, error) {
-	restored := &Restored{}
+// However long the log is, it keeps only the committed entries of its last retainedBytes to 2 * retainedBytes.
+func Restore(store storage.Store, parallelism, retainedBytes int) (*Restored, error) {
+	restored := &Restored{log: logState{measureBatch: store.MeasureBatch}}
 	images := map[quorum.ShardID]*replica.Image{}
-	report, err := store.Replay(func(sequence uint64, batch []byte) error { return restored.replayBatch(images, sequence, batch) })
+	loader, bufferedBytes := &checkpointLoader{store: store, parallelism: max(parallelism, 1), loaded: map[quorum.ShardID]*loadedCheckpoint{}}, 0
+	report, err := store.Replay(func(sequence uint64, batch []byte) error {
+		err := restored.replayBatch(images, sequence, batch)
+		if bufferedBytes += len(batch); err == nil && bufferedBytes >= retainedBytes {
+			bufferedBytes = 0
+			loader.visitImages(images, func(_ quorum.ShardID, loaded *loadedCheckpoint) {
+				shard.ApplyOldEntries(loaded.image, loaded.checkpoint)
+			})
+		}
+		return err
+	})
 	if err != nil {
 		return nil, fmt.Errorf("replay the log: %w", err)
 	}
@@ -47,25 +53,19 @@ func Restore(store storage.Store, parallelism int) (*Restored, error) {
 		return nil, fmt.Errorf("the log names shard %d, and the limit is %d: %w", shards[count-1], placement.MaxShardCount, codec.ErrMalformed)
 	}
 	restored.replicas = make([]*shard.Shard, len(shards))
-	checkpoints := make([]*shard.Checkpoint, len(shards))
-	var group errgroup.Group
-	group.SetLimit(max(parallelism, 1))
-	for index, id := range shards {
-		group.Go(func() (err error) {
-			checkpoints[index], err = readCheckpoint(store, images[id].CheckpointID)
-			restored.replicas[index] = shard.Restore(images[id], id, checkpoints[index])
-			return err
-		})
-	}
-	if err := group.Wait(); err != nil {
-		return nil, err
-	}
+	loader.visitImages(images, func(id quorum.ShardID, loaded *loadedCheckpoint) {
+		index, _ := slices.BinarySearch(shards, id)
+		restored.replicas[index] = shard.Restore(loaded.image, id, loaded.checkpoint)
+	})
 	referenced := map[uint64]bool{}
-	for index, checkpoint := range checkpoints {
-		if checkpoint == nil {
-			restored.CorruptShards = append(restored.CorruptShards, shards[index])
-		} else {
-			referenced[checkpoint.ID] = true
+	for _, id := range shards {
+		switch loaded := loader.loaded[id]; {
+		case loaded.err != nil:
+			return nil, loaded.err
+		case loaded.checkpoint == nil:
+			restored.CorruptShards = append(restored.CorruptShards, id)
+		default:
+			referenced[loaded.checkpoint.ID] = true
 		}
 	}
 	return restored, deleteOtherCheckpoints(store, referenced)
@@ -86,26 +86,6 @@ func (r *Restored) replayBatch(images map[quorum.ShardID]*replica.Image, sequenc
 	}
 	r.log.addBatch(sequence, len(batch))
 	return replica.ReplayRecords(images, sequence, &records)
-}
-
-// readCheckpoint returns nil, and no error, for a checkpoint that is corrupt or missing.
-func readCheckpoint(store storage.Store, id uint64) (*shard.Checkpoint, error) {
-	checkpoint := &shard.Checkpoint{ID: id}
-	if id == 0 {
-		return checkpoint, nil
-	}
-	var err error
-	checkpoint.SizeBytes, err = store.ReadCheckpoint(id, func(input io.Reader) (err error) {
-		checkpoint.Store, err = kv.ReadStore(input)
-		return err
-	})
-	switch {
-	case errors.Is(err, storage.ErrCorrupt) || errors.Is(err, kv.ErrCorrupt):
-		return nil, nil
-	case err != nil:
-		return nil, fmt.Errorf("read checkpoint %016x: %w", id, err)
-	}
-	return checkpoint, nil
 }
 
 func deleteOtherCheckpoints(store storage.Store, referenced map[uint64]bool) error {

@@ -40,6 +40,9 @@ func (r *Replica) handleAppend(from quorum.NodeID, message *Message) {
 	}
 	r.noteSuccessor(message)
 	if len(message.Payload) > 0 {
+		if r.IsDiskBehind() {
+			return // as if the message were lost; the leader retransmits it
+		}
 		r.barriers.receivesBatches = !message.Urgent
 	}
 	index := message.Position.Index

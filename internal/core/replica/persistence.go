@@ -131,6 +131,18 @@ func (r *Replica) getAppliedBase() Base {
 	}
 }
 
+// These keep a batch far below the store's limit of 1 GiB.
+const (
+	maxOpenBatchBytes   = 64 << 20
+	maxPendingBaseBytes = 256 << 20
+)
+
+// IsDiskBehind reports that the replica must take no entry for now: too many wait for a flush, or
+// for the end of a checkpoint, whose base record repeats them in one batch.
+func (r *Replica) IsDiskBehind() bool {
+	return len(r.env.Batch) > maxOpenBatchBytes || r.disk.pendingBase != nil && r.log.countBytesAfter(r.disk.pendingBase.Position.Index) > maxPendingBaseBytes
+}
+
 // GetBaseBatch returns the oldest batch that the replica needs, or 0.
 func (r *Replica) GetBaseBatch() uint64 { return r.disk.baseBatch }
 

@@ -11,11 +11,15 @@ import (
 type Image struct {
 	// CheckpointID names the checkpoint to pass to Restore; 0 if there is none.
 	CheckpointID uint64
-	baseBatch    uint64
-	base         Base
-	state        hardState
-	log          entryLog
-	commitIndex  uint64
+	// CheckpointIndex is the applied index of that checkpoint.
+	CheckpointIndex uint64
+	baseBatch       uint64
+	base            Base
+	state           hardState
+	log             entryLog
+	commitIndex     uint64
+	// oldCommitIndex is commitIndex at the last ApplyOldEntries.
+	oldCommitIndex uint64
 }
 
 // ReplayRecords applies the records of one batch to images. Records that precede
@@ -28,6 +32,7 @@ func ReplayRecords(images map[quorum.ShardID]*Image, sequence uint64, reader *co
 		case baseRecord:
 			image = &Image{baseBatch: sequence, CheckpointID: reader.Uint64(), base: readBase(reader), state: readHardState(reader)}
 			image.log = entryLog{base: image.base.Position, last: image.base.Position}
+			image.CheckpointIndex = image.base.Position.Index
 			images[shard] = image
 		case stateRecord:
 			if state := readHardState(reader); image != nil {
@@ -53,7 +58,7 @@ func ReplayRecords(images map[quorum.ShardID]*Image, sequence uint64, reader *co
 }
 
 func (i *Image) replayEntries(after, commitIndex uint64, entries []byte) bool {
-	if after < max(i.log.base.Index, i.commitIndex) || after > i.log.last.Index || !checkEntries(entries) {
+	if after < max(i.log.base.Index, i.commitIndex, i.oldCommitIndex) || after > i.log.last.Index || !checkEntries(entries) {
 		return false
 	}
 	i.log.truncateAfter(after)

@@ -11,6 +11,8 @@ type Checkpoint struct {
 	ID        uint64
 	SizeBytes int64
 	Store     *kv.Store
+	// addedDataBytes is what ApplyOldEntries has added to the data of Store since it was saved.
+	addedDataBytes int64
 }
 
 // checkpointState describes the checkpoint that the replica's base record names.
@@ -19,7 +21,9 @@ type checkpointState struct {
 	sizeBytes int64
 	// pendingIndex is the applied index of the checkpoint that is being written.
 	pendingIndex uint64
-	isDamaged    bool
+	// dataBytes and pendingDataBytes are the CountDataBytes of the two checkpoints, which omits links and framing.
+	dataBytes, pendingDataBytes int64
+	isDamaged                   bool
 }
 
 // OpenView returns the applied state, which the caller releases.
@@ -29,6 +33,9 @@ func (s *Shard) OpenView() *kv.View { return s.machine.getStore().OpenView() }
 func (s *Shard) GetDiskUsage() (baseBatch uint64, checkpointBytes int64) {
 	return s.replica.GetBaseBatch(), s.checkpoint.sizeBytes
 }
+
+// IsDiskBehind is that of the replica.
+func (s *Shard) IsDiskBehind() bool { return s.replica.IsDiskBehind() }
 
 // GetCheckpointID returns the checkpoint that the newest base record names, or 0.
 func (s *Shard) GetCheckpointID() uint64 { return s.checkpoint.id }
@@ -47,7 +54,7 @@ func (s *Shard) BeginCheckpoint() *kv.View {
 		s.replica.FinishBase(s.checkpoint.id)
 		return nil
 	}
-	s.checkpoint.pendingIndex = s.GetAppliedIndex()
+	s.checkpoint.pendingIndex, s.checkpoint.pendingDataBytes = s.GetAppliedIndex(), s.machine.getStore().CountDataBytes()
 	return s.OpenView()
 }
 
@@ -57,7 +64,7 @@ func (s *Shard) FinishCheckpoint(checkpoint Checkpoint) {
 	case checkpoint.ID == 0:
 		s.replica.AbandonBase()
 	case s.replica.FinishBase(checkpoint.ID):
-		s.adoptCheckpoint(checkpoint, s.checkpoint.pendingIndex)
+		s.adoptCheckpoint(checkpoint, s.checkpoint.pendingIndex, s.checkpoint.pendingDataBytes)
 	default:
 		s.env.Host.ReleaseCheckpoint(checkpoint.ID)
 	}
@@ -74,11 +81,11 @@ func (s *Shard) ReceiveStateCopy(from quorum.NodeID, header *replica.Message, ch
 	return err
 }
 
-func (s *Shard) adoptCheckpoint(checkpoint Checkpoint, index uint64) {
+func (s *Shard) adoptCheckpoint(checkpoint Checkpoint, index uint64, dataBytes int64) {
 	if s.checkpoint.id != 0 {
 		s.env.Host.ReleaseCheckpoint(s.checkpoint.id)
 	}
-	s.checkpoint = checkpointState{id: checkpoint.ID, index: index, sizeBytes: checkpoint.SizeBytes}
+	s.checkpoint = checkpointState{id: checkpoint.ID, index: index, sizeBytes: checkpoint.SizeBytes, dataBytes: dataBytes}
 }
 
 // replaceStore leaves the checkpoint's index to the caller, unless it is zero.
@@ -87,12 +94,11 @@ func (s *Shard) replaceStore(checkpoint Checkpoint) {
 	if s.machine.store = checkpoint.Store; s.machine.store == nil {
 		s.machine.store = kv.NewStore()
 	}
-	s.adoptCheckpoint(checkpoint, 0)
+	s.adoptCheckpoint(checkpoint, 0, s.machine.store.CountDataBytes()-checkpoint.addedDataBytes)
 }
 
 // HasOversizedCheckpoint reports whether a new checkpoint would free a quarter of the current one's disk space.
 func (s *Shard) HasOversizedCheckpoint() bool {
 	const minFreedBytes = 64 << 10
-	sizeBytes := s.checkpoint.sizeBytes
-	return s.GetAppliedIndex() != s.checkpoint.index && sizeBytes-s.machine.getStore().CountDataBytes() > max(sizeBytes/4, minFreedBytes)
+	return s.GetAppliedIndex() != s.checkpoint.index && s.checkpoint.dataBytes-s.machine.getStore().CountDataBytes() > max(s.checkpoint.sizeBytes/4, minFreedBytes)
 }

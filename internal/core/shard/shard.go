@@ -99,7 +99,7 @@ func Restore(image *replica.Image, id quorum.ShardID, checkpoint *Checkpoint) *S
 	s.replica = image.Restore((*application)(s), id, checkpoint != nil)
 	if checkpoint != nil {
 		s.replaceStore(*checkpoint)
-		s.checkpoint.index = s.GetAppliedIndex()
+		s.checkpoint.index = image.CheckpointIndex
 	}
 	s.applyEntries()
 	return s

@@ -91,10 +91,12 @@ func (n *Node) appendBatch(batch logBatch) error {
 	return err
 }
 
-// watchFiles notices the deletion or replacement of data files, and replaces a deleted flush marker.
+// watchFiles notices the deletion or replacement of data files, replaces a deleted flush marker, and resizes the disk reserve.
 func (n *Node) watchFiles() {
 	for timeutil.Sleep(n.ctx, fileCheckInterval) {
 		n.attachMarker()
+		n.inbox.pushCall(func(e *engine.Engine) { n.reserve.largestShardBytes.Store(e.MeasureLargestShard()) })
+		n.resizeDiskReserve()
 		if err := n.store.CheckFiles(); err != nil && !storage.IsRetryable(err) {
 			n.inbox.pushCall((*engine.Engine).RequestFlush)
 		}
@@ -115,7 +117,7 @@ func (n *Node) startLimitedTask(limit *semaphore.Weighted, task func()) {
 func (l *eventLoop) WriteCheckpoint(id uint64, view *kv.View) {
 	n := l.node
 	n.startLimitedTask(n.disk.checkpoints, func() {
-		sizeBytes, err := n.saveCheckpoint(id, view)
+		sizeBytes, err := n.saveOwnCheckpoint(id, view)
 		n.inbox.pushCall(func(e *engine.Engine) { e.CompleteCheckpoint(id, sizeBytes, err) })
 	})
 }
@@ -123,15 +125,22 @@ func (l *eventLoop) WriteCheckpoint(id uint64, view *kv.View) {
 func (n *Node) saveCheckpoint(id uint64, view *kv.View) (sizeBytes int64, err error) {
 	defer view.Release()
 	sizeBytes, err = n.store.WriteCheckpoint(id, view)
+	n.logCheckpointError(id, err)
+	return sizeBytes, err
+}
+
+func (n *Node) logCheckpointError(id uint64, err error) {
 	if err != nil && n.diskErrors.allowEntry() {
 		n.logger.Error("cannot write checkpoint", "checkpoint", id, "error", err)
 	}
-	return sizeBytes, err
 }
 
 // DeleteCheckpoint implements engine.Host.
 func (l *eventLoop) DeleteCheckpoint(id uint64) {
-	l.node.startDeletion(func() error { return l.node.store.DeleteCheckpoint(id) })
+	l.node.startDeletion(func() error {
+		defer l.node.resizeDiskReserve()
+		return l.node.store.DeleteCheckpoint(id)
+	})
 }
 
 // TruncateLog implements engine.Host.

@@ -13,6 +13,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"runtime"
+	"runtime/debug"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -67,6 +68,7 @@ type Node struct {
 
 	maps        mapState
 	disk        diskQueues
+	reserve     diskReserve
 	marker      markerState
 	applyJobs   chan *shard.ApplyJob
 	stateCopies stateCopyLimits
@@ -93,6 +95,7 @@ func Open(config Config) (*Node, error) {
 	if err := config.applyResourceDefaults(); err != nil {
 		return nil, err
 	}
+	debug.SetMemoryLimit(min(config.MemoryLimitBytes, debug.SetMemoryLimit(-1)))
 	bootID := drawNonzeroID()
 	store, err := storage.Open(storage.Options{
 		Directory: config.DataDirectory, ClusterName: config.ClusterName, NodeName: config.Name, BootID: bootID, FS: config.FS,
@@ -123,7 +126,7 @@ func (n *Node) start() error {
 	}
 	n.attachMarker() // the store may be bound although its map is lost
 	n.logger.Info("replaying the log", "data_directory", n.config.DataDirectory)
-	restored, err := engine.Restore(n.store, runtime.GOMAXPROCS(0))
+	restored, err := engine.Restore(n.store, runtime.GOMAXPROCS(0), n.config.Engine.RetainedLogBudgetBytes)
 	if err != nil {
 		return fmt.Errorf("restore data directory %s: %w", n.config.DataDirectory, err)
 	}
@@ -188,7 +191,7 @@ func (n *Node) shutDown() error {
 	n.tasks.Wait()
 	n.inbox.poller.Close()
 	n.disk.flusherPoller.Close()
-	return n.closeStore()
+	return errors.Join(n.releaseDiskReserve(), n.closeStore())
 }
 
 // beginTask makes Close wait for a call of n.tasks.Done. It returns false if Close has begun.

@@ -56,7 +56,6 @@ func (c *Config) applyResourceDefaults() error {
 
 // watchResources tunes the garbage collector, and tells the engine when memory or disk runs short.
 func (n *Node) watchResources() {
-	debug.SetMemoryLimit(min(n.config.MemoryLimitBytes, debug.SetMemoryLimit(-1)))
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/gogc:percent"}}
 	wasLimited := false
 	var collectedAt time.Time

@@ -39,6 +39,8 @@ func convertStat(stat *unix.Stat_t) FileInfo {
 // On macOS, Bsize is the unit of the block counts.
 func computeFreeBytes(stat *unix.Statfs_t) int64 { return int64(stat.Bavail * uint64(stat.Bsize)) }
 
+func (*ReservedSpace) allocateBytes(string, int64) error { return unix.ENOTSUP }
+
 func isMemoryFS(stat *unix.Statfs_t) bool {
 	return unix.ByteSliceToString(stat.Fstypename[:]) == "tmpfs"
 }

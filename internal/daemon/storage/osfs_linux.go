@@ -51,6 +51,15 @@ func statAt(descriptor int, path string) (FileInfo, error) {
 // computeFreeBytes uses Frsize, the unit of the block counts. Bsize is the preferred size of an I/O request.
 func computeFreeBytes(stat *unix.Statfs_t) int64 { return int64(stat.Bavail * uint64(stat.Frsize)) }
 
+func (r *ReservedSpace) allocateBytes(directory string, sizeBytes int64) (err error) {
+	if r.file == nil {
+		if r.file, err = os.OpenFile(directory, os.O_WRONLY|unix.O_TMPFILE, 0o600); err != nil {
+			return err
+		}
+	}
+	return os.NewSyscallError("fallocate", unix.Fallocate(int(r.file.Fd()), 0, r.sizeBytes, sizeBytes-r.sizeBytes))
+}
+
 func isMemoryFS(stat *unix.Statfs_t) bool {
 	return stat.Type == unix.TMPFS_MAGIC || uint32(stat.Type) == unix.RAMFS_MAGIC
 }

@@ -78,7 +78,7 @@ func (n *node) startProcess() error {
 	if err != nil {
 		return err
 	}
-	restored, err := engine.Restore(store, 1)
+	restored, err := engine.Restore(store, 1, c.options.RetainedLogBudgetBytes)
 	if err != nil {
 		return err
 	}

@@ -1,0 +1,117 @@
+package engine_test
+
+import (
+	"runtime"
+	"strings"
+	"testing"
+	"time"
+
+	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/core/engine"
+	"bunting.example/wqkv/internal/core/quorum"
+	"bunting.example/wqkv/internal/daemon/storage/memfs"
+)
+
+func measureLiveHeap() int64 {
+	runtime.GC()
+	var stats runtime.MemStats
+	runtime.ReadMemStats(&stats)
+	return int64(stats.HeapAlloc)
+}
+
+func TestReplayOfALongLogKeepsOnlyItsEnd(t *testing.T) {
+	const retainedBytes, logBytes = 256 << 10, 16 << 20
+	c := startCluster(t, func(options *engine.Options) { options.RetainedLogBudgetBytes = retainedBytes })
+	for range logBytes / len(largeValue) {
+		c.Put(1, largeValue)
+	}
+	c.Put(1, "new")
+	previous, initialBytes := c.nodes[3], measureLiveHeap()
+	c.start(3)
+	if grownBytes := measureLiveHeap() - initialBytes; grownBytes > logBytes/4 {
+		t.Errorf("the replay of %d MiB keeps %d KiB", logBytes>>20, grownBytes>>10)
+	}
+	runtime.KeepAlive(previous)
+	c.expectValue("new", 3)
+	c.expectEqualReplicas()
+}
+
+func TestCheckpointAfterReplayHasTheEntriesThatItApplied(t *testing.T) {
+	c := startCluster(t, func(options *engine.Options) { options.RetainedLogBudgetBytes = 1 })
+	c.Put(1, "new")
+	for range 2 { // The second batch follows the one with the last commit index.
+		c.nodes[3].engine.RequestFlush()
+		c.Advance(settleDelay)
+	}
+	_, expected := c.getDigest(3)
+	c.Partition(3)
+	c.options.MinLogBytes = 1
+	for range 2 {
+		c.restartProcess(3)
+		c.Advance(settleDelay)
+		if _, digest := c.getDigest(3); digest != expected {
+			t.Fatalf("the digest is %x after a restart, expected %x", digest, expected)
+		}
+	}
+}
+
+func TestLogSizeCountsWholeBlocks(t *testing.T) {
+	c := startCluster(t)
+	for range 50 {
+		c.Put(1, "v")
+	}
+	if status := c.nodes[1].engine.GetStatus(); status.LogBytes < int64(status.Counters.Flushes)*memfs.BlockBytes {
+		t.Errorf("%d flushes count as %d bytes, expected at least %d each", status.Counters.Flushes, status.LogBytes, memfs.BlockBytes)
+	}
+}
+
+func TestLogOfManyShardsStaysNearItsLimit(t *testing.T) {
+	const shardCount, limitBytes = 100, 256 << 10
+	c := startManyShards(t, shardCount, func(options *engine.Options) { options.MinLogBytes = limitBytes })
+	for index := range 1000 {
+		c.ExpectStatus(c.SubmitToShard(1, quorum.ShardID(1+index%(shardCount-1)), c.BuildPut(strings.Repeat("v", 2000))), command.StatusOK)
+		if index%50 == 0 && c.nodes[1].engine.GetStatus().LogBytes > 3*limitBytes {
+			t.Fatalf("the log exceeds %d bytes after %d writes", 3*limitBytes, index)
+		}
+	}
+}
+
+func TestLinksDoNotMakeACheckpointOversized(t *testing.T) {
+	c := startCluster(t)
+	reset := command.LinkReset{Epoch: 1}.BuildCommand()
+	reset.ShardCount = 10_000
+	c.ExpectStatus(c.Submit(1, reset), command.StatusOK)
+	c.replaceDisk(5, memfs.New()) // The state copy becomes its checkpoint.
+	c.waitForRecovery(5)
+	c.nodes[5].engine.SetResourceLimit("disk is nearly full")
+	for range 10 {
+		deletion := c.BuildPut("")
+		deletion.Kind = command.Delete
+		c.WaitForResult(c.Submit(1, deletion))
+		c.Advance(settleDelay)
+	}
+	if count := c.nodes[5].engine.GetStatus().Counters.Checkpoints; count > 0 {
+		t.Errorf("node 5 wrote %d checkpoints that free nothing", count)
+	}
+}
+
+func TestStalledFollowerBoundsItsOpenBatch(t *testing.T) {
+	const shardCount, maxBatchBytes = 121, 72 << 20 // the open batch and the one in flight
+	c := startManyShards(t, shardCount)
+	// Only node 5 keeps the entries, beside the leader.
+	c.nodes[5].diskStalled = true
+	c.crash(2, 3, 4)
+	for range 15 {
+		for shard := range quorum.ShardID(shardCount - 1) {
+			c.SubmitToShard(1, shard+1, c.BuildPut(largeValue))
+		}
+		c.Advance(5 * stepInterval)
+	}
+	c.Advance(500 * time.Millisecond)
+	c.crash(1)
+	c.nodes[5].diskStalled = false
+	c.Advance(100 * time.Millisecond)
+	if flushedBytes := c.nodes[5].engine.GetStatus().Counters.FlushedBytes; flushedBytes > maxBatchBytes || flushedBytes < maxBatchBytes/2 {
+		t.Errorf("node 5 flushed %d MiB after its stall, expected about 64", flushedBytes>>20)
+	}
+}

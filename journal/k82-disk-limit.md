@@ -1,0 +1,30 @@
+# K82: at the disk limit, deletes filled the disk or freed nothing
+
+**Found by** two independent model-run tests of storage.
+
+## The log outgrew its limit
+
+**Symptom.** Below `--min-free-disk`, 18,364 deletes grew the log until flushes waited for space without end. A restart did not help.
+
+**Cause.** The engine counted a batch's 160 bytes, but it takes a block of 4,096, so a limit of 24 MiB meant 600.
+
+**Fix.** The store measures each batch. **Test:** `TestLogSizeCountsWholeBlocks`.
+
+**Cost.** `wqkv_log_bytes` is up to 25 times higher, and a lightly loaded node writes checkpoints that much more often: at most its state once per 128 MiB, or half its state, of log blocks.
+
+## A large shard had no room for its new checkpoint
+
+**Symptom.** With one shard of 114 MiB and 28 MiB free, deleting 60% of the keys freed nothing, and each attempt filled the disk.
+
+**Cause.** A checkpoint is written beside its predecessor.
+
+| Option | Result |
+|---|---|
+| Delete the old checkpoint first | A power loss then loses the replica, on all nodes at once |
+| Add the largest shard to the minimum of free space | Covers the node's own growth, but not another file that takes the space |
+| Allocate that space in advance | Chosen |
+
+**Fix.** A node keeps an unnamed file of its largest shard's size plus an eighth, less half of `min-free-disk`, and releases it for a checkpoint that needs it. By default that is nothing below 114 MiB per shard.
+A checkpoint that still cannot fit is refused before it writes. **Test:** `TestCheckpointOfLargestShardFitsAfterAnotherFileFillsTheDisk`.
+
+**Cost.** A node with a large shard is limited that much earlier, and `du` does not show the reserve. A disk that another program fills to the last byte still needs space from outside.
