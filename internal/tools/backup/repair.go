@@ -9,6 +9,7 @@ package backup
 // is inferred from the destination's value, and the backup stays unmatched.
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"math/big"
@@ -50,7 +51,7 @@ func (e *repairEvidence) collectEvidence(part *wqkvv1.ShardPart, destinations ma
 	} else if e.destinationValues == nil {
 		e.destinationValues = map[string][]byte{}
 	}
-	e.hasMisreadProofs = e.hasMisreadProofs || len(e.proofs) > 0 && len(part.LinkProofs) > len(e.proofs)
+	e.hasMisreadProofs = e.hasMisreadProofs || len(e.proofs) > 0 && len(part.LinkProofs) > len(e.proofs) && bytes.HasPrefix(part.LinkProofs, e.proofs)
 	e.proofs = part.LinkProofs
 	for _, entry := range part.Entries {
 		if destinations[entry.Key] {

@@ -70,6 +70,18 @@ func TestBackupWithRepeatedProofsRestoresExactSum(t *testing.T) {
 	}
 }
 
+func TestOlderCommandMisreadsNoProofsOfCurrentNodes(t *testing.T) {
+	for index, store := range generateTransfers(0).Stores {
+		var evidence repairEvidence
+		for _, part := range listParts(store, false) {
+			evidence.collectEvidence(part, map[string]bool{"account/0": true})
+		}
+		if evidence.hasMisreadProofs {
+			t.Errorf("the proofs of shard %d count as misread, although none is repeated", index+1)
+		}
+	}
+}
+
 // This is why such a backup still needs --accept-unmatched.
 func TestRepeatedProofsDoNotDetermineACredit(t *testing.T) {
 	buildManifest := func(isCredited bool) (*Manifest, *Totals) {
