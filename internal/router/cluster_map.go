@@ -67,6 +67,9 @@ func (r *Router) LoadMap(ctx context.Context) (*placement.Map, error) {
 		return r.GetMap(), nil
 	case <-ctx.Done():
 		message := fmt.Sprintf("none of the endpoints %s returned the cluster map: %v", strings.Join(r.config.Endpoints, ", "), ctx.Err())
+		if r.config.ClusterID == 0 && len(r.config.Endpoints) > 1 {
+			message += "; " + identity.ErrUnconfirmedCluster.Error()
+		}
 		return nil, &Error{Status: command.StatusUnavailable, Message: message, Cause: ctx.Err()}
 	case <-r.ctx.Done():
 		return nil, &Error{Status: command.StatusUnavailable, Message: core.ClosedMessage}

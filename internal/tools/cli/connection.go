@@ -145,6 +145,8 @@ func (f *clientFlags) openAdmin(ctx context.Context) (wqkvv1connect.AdminClient,
 	switch {
 	case errors.Is(err, identity.ErrSeveralClusters):
 		return nil, usageError{err}
+	case errors.Is(err, identity.ErrUnconfirmedCluster):
+		return nil, connect.NewError(connect.CodeUnavailable, err)
 	case err != nil:
 		return f.findAnsweringEndpoint(ctx, addresses)
 	}

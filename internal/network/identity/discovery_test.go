@@ -1,0 +1,78 @@
+package identity
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"testing"
+	"time"
+
+	"bunting.example/wqkv/internal/network/transport"
+)
+
+// startEndpoints returns the addresses of fake nodes that serve one map. Each letter of kinds is an endpoint that
+// answers (a), is silent (s) or fails (f). The map lists the endpoints whose letter is in listedKinds.
+func startEndpoints(t *testing.T, kinds, listedKinds string) (addresses []string) {
+	var nodes []*fakeNode
+	var listed []string
+	for index, kind := range kinds {
+		node := startFakeNode(t)
+		switch kind {
+		case 's':
+			node.delay = time.Hour
+		case 'f':
+			node.address = "127.0.0.1:7000" + string(rune('0'+index)) // an invalid port fails without a connection
+		}
+		if nodes, addresses = append(nodes, node), append(addresses, node.address); strings.ContainsRune(listedKinds, kind) {
+			listed = append(listed, node.address)
+		}
+	}
+	clusterMap := buildMap(t, 1)
+	for index, address := range listed {
+		clusterMap.Nodes[index].Address = address
+	}
+	for _, node := range nodes {
+		node.clusterMap = clusterMap
+	}
+	return addresses
+}
+
+func TestDiscoveryRefusesMapOfMinorityThatOmitsOtherEndpoints(t *testing.T) {
+	for _, kinds := range []string{"as", "af", "aass", "asf", "aaaaffffs"} {
+		t.Run(kinds, func(t *testing.T) {
+			t.Parallel()
+			addresses := startEndpoints(t, kinds, "a")
+			ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+			defer cancel()
+			// A repeated endpoint counts once.
+			if source, err := DiscoverCluster(ctx, transport.Dialer{}, append(addresses, addresses[0]), 0); !errors.Is(err, ErrUnconfirmedCluster) {
+				t.Errorf("the source is %q, error %v; expected ErrUnconfirmedCluster", source.Address, err)
+			}
+			if _, err := DiscoverCluster(t.Context(), transport.Dialer{}, addresses, 1); err != nil {
+				t.Errorf("with a cluster ID, the error is %v; expected none", err)
+			}
+		})
+	}
+}
+
+func TestDiscoveryAcceptsMajorityOrMapThatListsOtherEndpoints(t *testing.T) {
+	for name, test := range map[string]struct{ kinds, listedKinds, host string }{
+		"one endpoint":                  {"a", "", "127.0.0.1"},
+		"majority":                      {"saa", "", "127.0.0.1"},
+		"majority of many":              {"ssssaaaaa", "", "127.0.0.1"},
+		"listed":                        {"ssa", "as", "127.0.0.1"},
+		"listed under their IP address": {"ssa", "as", "localhost"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			addresses := startEndpoints(t, test.kinds, test.listedKinds)
+			for index, address := range addresses {
+				addresses[index] = strings.Replace(address, "127.0.0.1", test.host, 1)
+			}
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			if _, err := DiscoverCluster(ctx, transport.Dialer{}, addresses, 0); err != nil || ctx.Err() != nil {
+				t.Errorf("the error is %v, and that of the context %v; expected none", err, ctx.Err())
+			}
+		})
+	}
+}

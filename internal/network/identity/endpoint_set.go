@@ -1,0 +1,85 @@
+package identity
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+
+	"bunting.example/wqkv/internal/core/placement"
+)
+
+// ErrSeveralClusters reports endpoints that do not select one cluster.
+var ErrSeveralClusters = errors.New("the endpoints belong to different clusters")
+
+// ErrUnconfirmedCluster reports a map that may come from another cluster's node at a reused address.
+var ErrUnconfirmedCluster = errors.New("without a cluster ID, a map counts only if most endpoints serve it or it lists the others")
+
+// endpointSet is what a discovery knows of its endpoints.
+type endpointSet struct {
+	addresses []string
+	// resolved contains the IP addresses, with ports, of the endpoints that have host names.
+	resolved map[string][]string
+	sources  []Source
+}
+
+// resolveEndpoint returns nothing if the lookup fails; the endpoint is then compared only as it is written.
+func resolveEndpoint(ctx context.Context, address string) []string {
+	host, port, _ := net.SplitHostPort(address)
+	resolved, _ := net.DefaultResolver.LookupHost(ctx, host)
+	for index, ip := range resolved {
+		resolved[index] = net.JoinHostPort(ip, port)
+	}
+	return resolved
+}
+
+func (e *endpointSet) isListed(address string, clusterMap *placement.Map) bool {
+	return slices.ContainsFunc(clusterMap.Nodes, func(node placement.Node) bool {
+		return node.Address == address || slices.Contains(e.resolved[address], node.Address)
+	})
+}
+
+// selectConfirmedSource requires a majority of the endpoints to serve the selected cluster, or its map to list the others.
+func (e *endpointSet) selectConfirmedSource() (Source, error) {
+	selected, err := e.selectSource()
+	if err != nil {
+		return Source{}, err
+	}
+	others := slices.DeleteFunc(slices.Clone(e.addresses), func(address string) bool {
+		return slices.ContainsFunc(e.sources, func(source Source) bool {
+			return source.Address == address && source.Map.ClusterID == selected.Map.ClusterID
+		})
+	})
+	unlistedIndex := slices.IndexFunc(others, func(address string) bool { return !e.isListed(address, selected.Map) })
+	if unlistedIndex < 0 || 2*len(others) < len(e.addresses) {
+		return selected, nil
+	}
+	return Source{}, fmt.Errorf("%w: %d of %d serve cluster %016x (%q), whose map lacks %s; correct the endpoints, or set the cluster ID",
+		ErrUnconfirmedCluster, len(e.addresses)-len(others), len(e.addresses), selected.Map.ClusterID, selected.Map.ClusterName, others[unlistedIndex])
+}
+
+// selectSource resolves a disagreement only if exactly one cluster lists every endpoint that answered:
+// the other clusters' nodes have then taken the addresses of its members.
+func (e *endpointSet) selectSource() (Source, error) {
+	var newest []Source
+	for _, source := range e.sources {
+		index := slices.IndexFunc(newest, func(other Source) bool { return other.Map.ClusterID == source.Map.ClusterID })
+		if index < 0 {
+			newest = append(newest, source)
+		} else if source.Map.Version > newest[index].Map.Version {
+			newest[index] = source
+		}
+	}
+	if len(newest) == 1 {
+		return newest[0], nil
+	}
+	complete := slices.DeleteFunc(slices.Clone(newest), func(candidate Source) bool {
+		return slices.ContainsFunc(e.sources, func(source Source) bool { return !e.isListed(source.Address, candidate.Map) })
+	})
+	if len(complete) == 1 {
+		return complete[0], nil
+	}
+	return Source{}, fmt.Errorf("%w: %s is in cluster %016x and %s in cluster %016x; correct the endpoints, or set the cluster ID",
+		ErrSeveralClusters, newest[0].Address, newest[0].Map.ClusterID, newest[1].Address, newest[1].Map.ClusterID)
+}
