@@ -14,18 +14,33 @@ func init() {
 		},
 		{
 			name: "new_transfer_written_off", file: "core/kv/inbox.go",
-			original: " && delivery.StampMs <= link.floorStampMs", replacement: "",
+			original: " && delivery.StampMs <= link.getDoubtStampMs(delivery.Sequence)", replacement: "",
 			testPackage: "core/kv", testName: "TestDisagreeingLinkStopsUntilItIsReset",
 		},
 		{
 			name: "forgotten_transfer_delivered_again", file: "core/kv/inbox.go",
-			original: "delivery.StampMs <= link.floorStampMs", replacement: "delivery.StampMs < link.floorStampMs",
+			original: "delivery.StampMs <= link.getDoubtStampMs", replacement: "delivery.StampMs < link.getDoubtStampMs",
 			testPackage: "core/kv", testName: "TestForgottenTransferIsWrittenOff",
 		},
 		{
 			name: "reset_renumbers_credited_transfer", file: "core/kv/link_recovery.go",
 			original: "transfer.Suspension != command.SuspensionUndelivered", replacement: "transfer.Suspension == command.SuspensionInDoubt",
 			testPackage: "core/kv", testName: "TestResetSparesTransferWithoutAnswer",
+		},
+		{
+			name: "reset_trusts_suspension_of_earlier_term", file: "core/shard/link_reset.go",
+			original: "s.queueDelivery(tracked)", replacement: "",
+			testPackage: "core/engine", testName: "TestRollbackOfResetCreditsNoTransferTwice",
+		},
+		{
+			name: "earlier_epoch_ignores_current_credits", file: "core/kv/inbox.go",
+			original: "return i.maxStampMs", replacement: "return i.floorStampMs",
+			testPackage: "core/engine", testName: "TestRollbackOfResetCreditsNoTransferTwice",
+		},
+		{
+			name: "reset_lowers_stamp", file: "core/shard/link_reset.go",
+			original: "s.proposeStamp(maxStampMs)", replacement: "",
+			testPackage: "core/engine", testName: "TestRollbackOfResetCreditsNoTransferTwice",
 		},
 		{
 			name: "stall_is_not_replicated", file: "core/kv/transfer.go",

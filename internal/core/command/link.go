@@ -39,6 +39,8 @@ const (
 	SuspensionUndelivered
 	// SuspensionInDoubt means that the destination has forgotten whether it credited the transfer.
 	SuspensionInDoubt
+	// SuspensionOverridingDoubt, in a Suspend from protocol version 4 on, sets SuspensionInDoubt also on an undelivered transfer.
+	SuspensionOverridingDoubt
 )
 
 // AppendSuspension appends one delivery to the Value of a Suspend.
@@ -48,7 +50,7 @@ func AppendSuspension(dst []byte, delivery Delivery, cause Suspension) []byte {
 
 // ReadSuspension reads what AppendSuspension wrote.
 func ReadSuspension(reader *codec.Reader) (Delivery, Suspension) {
-	return readDelivery(reader), Suspension(reader.Count(int(SuspensionInDoubt)))
+	return readDelivery(reader), Suspension(reader.Count(int(SuspensionOverridingDoubt)))
 }
 
 // LinkReset is the Value of a ResetLinks command. Its zero value changes nothing.

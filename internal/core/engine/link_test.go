@@ -64,7 +64,9 @@ func TestReusedSequenceStopsLinkUntilReset(t *testing.T) {
 
 	reset := command.LinkReset{Epoch: 1}.BuildCommand()
 	reset.ShardCount = uint32(c.clusterMap.CountDataShards())
-	c.ExpectStatus(c.SubmitToShard(leader, sourceShard, reset), command.StatusOK)
+	started := c.SubmitToShard(leader, sourceShard, reset)
+	c.completeNextCredit() // confirms the suspension of the earlier term
+	c.ExpectStatus(started, command.StatusOK)
 	c.completeNextCredit()
 	c.ExpectStatus(c.submitByKey(leader, c.buildPayment(command.Transfer, "a")), command.StatusOK)
 	c.waitForSettlement(leader)

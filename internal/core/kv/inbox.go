@@ -54,7 +54,7 @@ var destinationReasons = [...]command.Reason{
 // its sequence, and with StatusExpired if its answer may have been forgotten.
 func (s *Store) applyCredit(request *command.Command, keyHash, version uint64, result *command.Result) {
 	link, delivery := s.transit.inboxes.findOrAddEnd(request.Delivery.Peer, inbox{}), request.Delivery
-	if delivery.Sequence < link.floor && delivery.StampMs <= link.floorStampMs {
+	if delivery.Sequence < link.floor && delivery.StampMs <= link.getDoubtStampMs(delivery.Sequence) {
 		setError(result, command.StatusExpired, "the source has already settled this transfer")
 		return
 	}
@@ -78,6 +78,15 @@ func (s *Store) applyCredit(request *command.Command, keyHash, version uint64, r
 	link.maxStampMs = max(link.maxStampMs, delivery.StampMs)
 	firstOutcome{reason: answer.getReason()}.fillResult(result)
 	result.SnapshotNumber = s.savepoints.number
+}
+
+// getDoubtStampMs returns the highest stamp with which a transfer below the floor may have been credited.
+// One from an earlier epoch may also have had any sequence of the current one.
+func (i *inbox) getDoubtStampMs(sequence uint64) int64 {
+	if command.GetLinkEpoch(sequence) < command.GetLinkEpoch(i.floor) {
+		return i.maxStampMs
+	}
+	return i.floorStampMs
 }
 
 // raiseFloor forgets the answers that the source has settled, unless one of them is missing.

@@ -25,8 +25,12 @@ import (
 func (s *Store) applySuspend(suspensions []byte) {
 	for reader := codec.NewReader(suspensions); reader.Len() > 0; {
 		delivery, cause := command.ReadSuspension(&reader)
+		isOverriding := cause == command.SuspensionOverridingDoubt
+		if isOverriding {
+			cause = command.SuspensionInDoubt
+		}
 		switch unsettled := s.FindTransfer(delivery.Peer, delivery.Sequence); {
-		case unsettled == nil || reader.Err() != nil || cause == command.SuspensionNone || unsettled.Suspension != command.SuspensionNone:
+		case unsettled == nil || reader.Err() != nil || cause == command.SuspensionNone || unsettled.Suspension != command.SuspensionNone && !isOverriding:
 		case cause == command.SuspensionStalled:
 			s.transit.outboxes.findEnd(delivery.Peer).isStalled = true
 		default:

@@ -41,6 +41,9 @@ type Transfer struct {
 	Suspension command.Suspension
 }
 
+// GetStampMs returns the stamp that the credits of t carry.
+func (t *Transfer) GetStampMs() int64 { return t.stampMs }
+
 func (t *Transfer) getDelivery() command.Delivery {
 	return command.Delivery{Peer: t.Destination, Sequence: t.Sequence}
 }

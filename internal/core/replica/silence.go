@@ -1,7 +1,7 @@
 package replica
 
 // Quorum rule C lets recovering replicas proceed without the members that are silent. Silence is a
-// matter of waiting long enough, and protects only against several old disks at once: against one,
+// matter of waiting long enough, and protects only against a majority of old disks: against a minority,
 // the rule's arithmetic suffices. So a member is silent once it has been of no use for the recovery
 // timeout, whether it answers nothing, cannot store the log, or keeps restarting.
 

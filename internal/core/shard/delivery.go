@@ -51,7 +51,7 @@ type delivery struct {
 	state      deliveryState
 	// refusal is the destination's answer; none if it credited the amount.
 	refusal command.Reason
-	// dispute is its answer in state deliveryDisputed.
+	// dispute is its answer from state deliveryDisputed on. It is none if an earlier leader logged the suspension.
 	dispute command.Suspension
 	// isReported is true once a caller has been told that the transfer was applied.
 	isReported bool
@@ -85,7 +85,8 @@ type deliveries struct {
 	stalledCount int
 	// snapshotNumber is the highest in the answers so far.
 	snapshotNumber uint64
-	isStamped      bool
+	// stampMs is that of the term's last Stamp, or 0.
+	stampMs int64
 }
 
 // findOrStartDelivery returns the delivery of an unsettled transfer.
@@ -100,16 +101,23 @@ func (s *Shard) findOrStartDelivery(unsettled *kv.Transfer) *delivery {
 	if d.links[id.destination] == nil {
 		d.links[id.destination] = &outboundLink{}
 	}
-	started, link := &delivery{Transfer: unsettled, deliveryID: id}, d.links[id.destination]
+	started := &delivery{Transfer: unsettled, deliveryID: id}
 	d.list = append(d.list, started)
 	if d.byID[id] = started; unsettled.Suspension != command.SuspensionNone {
 		started.state = deliverySuspended
-		return started
+	} else {
+		s.queueDelivery(started)
 	}
+	return started
+}
+
+// queueDelivery requires that the delivery is new or suspended.
+func (s *Shard) queueDelivery(queued *delivery) {
+	link := s.deliveries.links[queued.destination]
+	queued.state = deliveryQueued
 	if link.openCount++; link.openCount == 1 {
 		link.progressAt = s.env.Now
 	}
-	return started
 }
 
 func (d *deliveries) hasOpenDelivery(destination quorum.ShardID) bool {

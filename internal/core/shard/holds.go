@@ -14,6 +14,8 @@ func (s *Shard) routeChange(admitted request, body []byte) bool {
 		decoded = s.decodeWrite(body)
 	}
 	switch {
+	case command.PeekKind(body) == command.ResetLinks:
+		return s.routeLinkReset(admitted, body)
 	case !decoded.Kind.IsClosing() && decoded.HoldTimeoutMs == 0:
 		s.proposeWrite(admitted, body)
 		return true

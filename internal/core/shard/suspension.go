@@ -5,6 +5,7 @@ package shard
 import (
 	"math"
 
+	"bunting.example/wqkv/internal/base/protocol"
 	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/core/kv"
 )
@@ -17,18 +18,23 @@ var suspensionsByStatus = map[command.Status]command.Suspension{
 
 // stampTerm logs the stamp of the leader's term, unless it has. It returns false if the cluster's protocol version has no stamps.
 func (s *Shard) stampTerm() bool {
-	if !s.deliveries.isStamped {
-		stamp := command.Command{Kind: command.Stamp, UnixMs: s.env.Host.GetStampMs()}
-		if s.deliveries.isStamped = stamp.UnixMs != 0; s.deliveries.isStamped {
-			s.replica.Propose(stamp.AppendTo(nil))
+	if s.deliveries.stampMs == 0 {
+		if stampMs := s.env.Host.GetStampMs(); stampMs != 0 {
+			s.proposeStamp(stampMs)
 		}
 	}
-	return s.deliveries.isStamped
+	return s.deliveries.stampMs != 0
+}
+
+func (s *Shard) proposeStamp(stampMs int64) {
+	stamp := command.Command{Kind: command.Stamp, UnixMs: stampMs}
+	s.deliveries.stampMs = stampMs
+	s.replica.Propose(stamp.AppendTo(nil))
 }
 
 // needsSuspension reports whether the log lacks the dispute of tracked, or the stall of its link.
 func (s *Shard) needsSuspension(store *kv.Store, tracked *delivery) bool {
-	return tracked.state == deliveryDisputed || tracked.state <= deliveryInFlight && s.isLinkStalled(tracked.destination) &&
+	return tracked.state == deliveryDisputed || tracked.state <= deliveryInFlight && tracked.Suspension == command.SuspensionNone && s.isLinkStalled(tracked.destination) &&
 		!store.IsLinkStalled(tracked.destination) && s.deliveries.links[tracked.destination].stallIndex <= s.GetAppliedIndex()
 }
 
@@ -45,7 +51,9 @@ func (s *Shard) proposeSuspensions(store *kv.Store) {
 		}
 		cause := tracked.dispute
 		if link := s.deliveries.links[tracked.destination]; tracked.state == deliveryDisputed {
-			tracked.state = deliverySuspended
+			if tracked.state = deliverySuspended; cause == command.SuspensionInDoubt && s.env.ProtocolVersion >= protocol.Version4 {
+				cause = command.SuspensionOverridingDoubt
+			}
 		} else {
 			cause, stalled, link.stallIndex = command.SuspensionStalled, append(stalled, link), math.MaxUint64
 		}
