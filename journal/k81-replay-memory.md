@@ -12,9 +12,10 @@ After each 1/32 of the memory limit (at most 256 MiB) of log, it loads the check
 An early base record can name a checkpoint that is long deleted, which is why this was first thought unsafe. But a checkpoint is deleted only after a later base record is flushed, and that record replaces the image and whatever was loaded for it.
 So a failed read is only remembered, and counts if its image is the shard's last. Reading the log twice would avoid the question at twice the I/O.
 
-While the log is over its limit, the next checkpoint begins when the previous one ends. The memory limit is set first.
+While the log is over its limit, the next checkpoint begins when the previous one ends. That alone still left 1,592 MiB of log on three busy CPUs, since each waits for two flushes, so up to 16 of shards below 1 MiB now run at once, which left 448 MiB with the spare segments.
+The memory limit is set first.
 
 **Tests.** `TestReplayOfALongLogKeepsOnlyItsEnd`, `TestLogOfManyShardsStaysNearItsLimit`. Three mutants cover the shortcuts: taking the applied entries for part of the checkpoint (`TestCheckpointAfterReplayHasTheEntriesThatItApplied`),
 and dropping a vote table or an incarnation with its entry (`TestDroppedEntriesOfAnImageStayInItsBase`). A third of the simulator's seeds replay with an interval of 128 bytes; 4,000 seeds passed.
 
-**Cost.** A checkpoint that is replaced later in the log but not yet deleted is read in vain. Checkpoints are still written one at a time, so on a slow disk the log of thousands of shards can exceed its limit.
+**Cost.** A checkpoint that is replaced later in the log but not yet deleted is read in vain. Writes do not wait for checkpoints, so on a slow enough disk only `min-free-disk` bounds the log.

@@ -9,4 +9,6 @@
 **Fix.** Every 100 ms a partition frees the unused slots above twice its recent peak. It keeps each slot's generation, 4 bytes, since a late response must never match a new operation.
 One shared generation floor would be smaller, but rises with the busiest slot and could exhaust all. Freeing only an idle partition would miss one with a trickle of traffic.
 
-**Test.** `TestSlotsOfABurstAreFreedAndTheirIDsNeverRepeat`. **Cost:** a burst allocates its slots anew. The Go client and the proxy share the fix.
+**The same mistake elsewhere.** Each shard kept up to eight read batches, its queues, its apply job and slack in its log: bounded one by one, but times the shard count. The sweep that visits every shard now frees those that are empty.
+
+**Tests.** `TestSlotsOfABurstAreFreedAndTheirIDsNeverRepeat`, `TestShardsReleaseTheBuffersOfABurst`. **Cost:** a burst allocates its slots anew. The Go client and the proxy share the fix.

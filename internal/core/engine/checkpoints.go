@@ -16,12 +16,13 @@ const (
 	limitedLogDivisor = 8
 	// scannedShardsPerTick spaces the scans for the oldest shard, unless the last one began a checkpoint.
 	scannedShardsPerTick = 256
-	// maxRenewedBases bounds the scans of one startCheckpoints.
-	maxRenewedBases = 8
+	// The checkpoint of a small shard takes two flushes and no bandwidth, so several of those may run at once.
+	maxPendingCheckpoints   = 16
+	maxConcurrentShardBytes = 1 << 20
 )
 
-// maintainLog frees what flushed base records have made obsolete, and writes checkpoints one
-// at a time, oldest first, at a rate that keeps the log near a fraction of the state's size.
+// maintainLog frees what flushed base records have made obsolete, and writes checkpoints,
+// oldest first, at a rate that keeps the log near a fraction of the state's size.
 func (e *Engine) maintainLog() {
 	if e.env.DiskFailed {
 		return
@@ -64,24 +65,28 @@ func (e *Engine) truncateLog(sequence uint64) {
 	e.host.TruncateLog(sequence)
 }
 
-// startCheckpoints goes on after a shard that needed only a new base record, while the log is over its limit.
+// startCheckpoints begins one, or several while the log is over its limit.
 func (e *Engine) startCheckpoints() {
-	for range maxRenewedBases {
-		if e.startCheckpoint(); !e.log.isOverLimit || e.log.checkpointShard != nil || e.now.Monotonic < e.log.checkpointRetryAt {
+	for range maxPendingCheckpoints {
+		if !e.startCheckpoint() || !e.log.isOverLimit {
 			return
 		}
 	}
 }
 
-func (e *Engine) startCheckpoint() {
+func (e *Engine) startCheckpoint() (hasBegun bool) {
+	oldestBase := e.env.FlushedBatch
 	var oldest *hostedShard
 	// The last flushed batch stays, for its witness numbers.
 	neededFrom, lastBase, stateBytes := e.env.FlushedBatch, uint64(0), int64(0)
 	for _, candidate := range e.shardList {
 		baseBatch, checkpointBytes := candidate.GetDiskUsage()
 		stateBytes, lastBase = stateBytes+checkpointBytes, max(lastBase, baseBatch)
-		if baseBatch != 0 && baseBatch < neededFrom {
-			oldest, neededFrom = candidate, baseBatch
+		if baseBatch == 0 {
+			continue
+		}
+		if neededFrom = min(neededFrom, baseBatch); baseBatch < oldestBase && !e.log.hasPendingCheckpoint(candidate) {
+			oldest, oldestBase = candidate, baseBatch
 		}
 	}
 	if e.log.truncateTo == e.log.truncatedTo && neededFrom > e.log.truncateTo {
@@ -90,14 +95,21 @@ func (e *Engine) startCheckpoint() {
 	for len(e.log.marks) > 1 && e.log.marks[1].sequence <= neededFrom {
 		e.log.marks = e.log.marks[1:]
 	}
-	if oldest == nil || e.log.checkpointShard != nil || e.now.Monotonic < e.log.checkpointRetryAt {
-		return
+	if oldest == nil || e.now.Monotonic < e.log.checkpointRetryAt {
+		return false
 	}
 	limit, logBytes := max(e.options.MinLogBytes, stateBytes/2), e.log.countBytes()
 	if e.resourceLimit != "" {
 		limit /= limitedLogDivisor
 	}
 	e.log.isOverLimit = logBytes >= 3*limit/2
+	if count := len(e.log.pendingCheckpoints); count > 0 {
+		// A rewrite waits until none is pending.
+		if hasBegun = e.log.isOverLimit && count < maxPendingCheckpoints && oldest.EstimateDataBytes() <= maxConcurrentShardBytes && !slices.ContainsFunc(e.shardList, e.needsRewrite); hasBegun {
+			e.beginCheckpoint(oldest)
+		}
+		return hasBegun
+	}
 	isPaced := e.log.writtenBytes-e.log.checkpointedBytes >= limit/int64(len(e.shardList))
 	isOldestDue := neededFrom < e.log.repairTo || e.log.isOverLimit || logBytes >= limit/2 && isPaced
 	// Rewrites alternate with the oldest shard, so that neither blocks the other, even if it always fails.
@@ -110,14 +122,20 @@ func (e *Engine) startCheckpoint() {
 	} else if isOldestDue {
 		e.beginCheckpoint(oldest)
 	}
+	return e.log.wasRewrite || isOldestDue
 }
 
-// selectRewrite returns the next shard whose checkpoint must be replaced whatever its age, or nil.
+// needsRewrite reports that the checkpoint of hosted must be replaced whatever its age.
 // Few writes arrive at a resource limit, so the log's growth would not free the space of deleted data.
+func (e *Engine) needsRewrite(hosted *hostedShard) bool {
+	return hosted.HasDamagedCheckpoint() || e.resourceLimit != "" && hosted.HasOversizedCheckpoint()
+}
+
+// selectRewrite returns the next shard that needs one, or nil.
 func (e *Engine) selectRewrite() *hostedShard {
 	for range e.shardList {
 		e.log.rewriteIndex = (e.log.rewriteIndex + 1) % len(e.shardList)
-		if candidate := e.shardList[e.log.rewriteIndex]; candidate.HasDamagedCheckpoint() || e.resourceLimit != "" && candidate.HasOversizedCheckpoint() {
+		if candidate := e.shardList[e.log.rewriteIndex]; e.needsRewrite(candidate) {
 			return candidate
 		}
 	}
@@ -133,14 +151,15 @@ func (e *Engine) MeasureLargestShard() (sizeBytes int64) {
 }
 
 func (e *Engine) beginCheckpoint(target *hostedShard) {
-	if e.log.checkpointShard != nil {
-		invariant.Failf("shard %d begins a checkpoint during that of shard %d", target.GetShard(), e.log.checkpointShard.GetShard())
+	if e.log.hasPendingCheckpoint(target) {
+		invariant.Failf("shard %d begins a checkpoint during another", target.GetShard())
 	}
 	e.log.checkpointedBytes, e.log.scanAt = e.log.writtenBytes, 0
 	e.markDirty(target)
 	if view := target.BeginCheckpoint(); view != nil {
-		e.log.checkpointID, e.log.checkpointShard = e.env.Rand.Uint64()|1, target
-		e.host.WriteCheckpoint(e.log.checkpointID, view)
+		id := e.env.Rand.Uint64() | 1
+		e.log.pendingCheckpoints = append(e.log.pendingCheckpoints, pendingCheckpoint{id, target})
+		e.host.WriteCheckpoint(id, view)
 	}
 }
 
@@ -156,11 +175,12 @@ func (e *Engine) RepairDamage(damage storage.Damage) {
 
 // CompleteCheckpoint reports the end of a WriteCheckpoint.
 func (e *Engine) CompleteCheckpoint(id uint64, sizeBytes int64, err error) {
-	target := e.log.checkpointShard
-	if target == nil || id != e.log.checkpointID {
+	index := slices.IndexFunc(e.log.pendingCheckpoints, func(pending pendingCheckpoint) bool { return pending.id == id })
+	if index < 0 {
 		return
 	}
-	e.log.checkpointShard, e.log.scanAt = nil, 0
+	target := e.log.pendingCheckpoints[index].target
+	e.log.pendingCheckpoints, e.log.scanAt = slices.Delete(e.log.pendingCheckpoints, index, index+1), 0
 	if err != nil {
 		e.log.checkpointRetryAt = e.now.Monotonic + checkpointRetryDelay
 		target.FinishCheckpoint(shard.Checkpoint{})

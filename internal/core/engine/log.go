@@ -2,6 +2,7 @@ package engine
 
 import (
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"bunting.example/wqkv/internal/base/invariant"
@@ -33,8 +34,7 @@ type logState struct {
 	// repairTo is the batch before which the log is damaged, or 0.
 	repairTo uint64
 
-	checkpointID    uint64
-	checkpointShard *hostedShard
+	pendingCheckpoints []pendingCheckpoint
 	// rewriteIndex is where in shardList the search for a checkpoint to rewrite continues. wasRewrite is true if the last checkpoint was one.
 	rewriteIndex int
 	wasRewrite   bool
@@ -48,6 +48,15 @@ type logState struct {
 type sizeMark struct {
 	sequence    uint64
 	bytesBefore int64
+}
+
+type pendingCheckpoint struct {
+	id     uint64
+	target *hostedShard
+}
+
+func (l *logState) hasPendingCheckpoint(target *hostedShard) bool {
+	return slices.ContainsFunc(l.pendingCheckpoints, func(pending pendingCheckpoint) bool { return pending.target == target })
 }
 
 type releasedCheckpoint struct{ id, batch uint64 }

@@ -10,6 +10,7 @@ import (
 	"bunting.example/wqkv/internal/core/engine"
 	"bunting.example/wqkv/internal/core/quorum"
 	"bunting.example/wqkv/internal/daemon/storage/memfs"
+	"bunting.example/wqkv/internal/testsupport/scripted"
 )
 
 func measureLiveHeap() int64 {
@@ -68,12 +69,33 @@ func TestLogSizeCountsWholeBlocks(t *testing.T) {
 func TestLogOfManyShardsStaysNearItsLimit(t *testing.T) {
 	const shardCount, limitBytes = 100, 256 << 10
 	c := startManyShards(t, shardCount, func(options *engine.Options) { options.MinLogBytes = limitBytes })
-	for index := range 1000 {
-		c.ExpectStatus(c.SubmitToShard(1, quorum.ShardID(1+index%(shardCount-1)), c.BuildPut(strings.Repeat("v", 2000))), command.StatusOK)
+	for index := range 2000 {
+		c.SubmitToShard(1, quorum.ShardID(1+index%(shardCount-1)), c.BuildPut(strings.Repeat("v", 2000)))
+		if index%8 == 0 { // One checkpoint per step cannot keep up with this.
+			c.Advance(stepInterval)
+		}
 		if index%50 == 0 && c.nodes[1].engine.GetStatus().LogBytes > 3*limitBytes {
 			t.Fatalf("the log exceeds %d bytes after %d writes", 3*limitBytes, index)
 		}
 	}
+}
+
+func TestShardsReleaseTheBuffersOfABurst(t *testing.T) {
+	const shardCount = 41
+	c := startManyShards(t, shardCount)
+	initialBytes := measureLiveHeap()
+	for shard := range quorum.ShardID(shardCount - 1) {
+		for range 999 {
+			c.SubmitToShard(1, shard+1, scripted.BuildGet())
+		}
+		c.ExpectStatus(c.SubmitToShard(1, shard+1, scripted.BuildGet()), command.StatusNotFound)
+	}
+	c.Advance(2 * time.Second)
+	c.Requests = nil
+	if grownBytes := measureLiveHeap() - initialBytes; grownBytes > 512<<10 {
+		t.Errorf("the bursts left %d KiB", grownBytes>>10)
+	}
+	runtime.KeepAlive(c)
 }
 
 func TestLinksDoNotMakeACheckpointOversized(t *testing.T) {

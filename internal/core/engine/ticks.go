@@ -4,7 +4,7 @@ package engine
 //   - Every input activates its shard, and an event that concerns all shards activates all.
 //   - An active shard gets at least one tick after its last input, and more until it reports that it is idle.
 //   - A sweep gives a few other shards an input on each tick. It serves the work that has no deadline:
-//     request expiry, a lower share of the log budget, a successor that has become faster.
+//     request expiry, unused buffers, a lower share of the log budget, a successor that has become faster.
 
 import (
 	"slices"
@@ -76,6 +76,7 @@ func (e *Engine) sweepShards() {
 		e.sweepIndex = (e.sweepIndex + 1) % len(e.shardList)
 		swept := e.shardList[e.sweepIndex]
 		e.expireOutcomes(swept)
+		swept.ReleaseBuffers()
 		e.activateShard(swept)
 	}
 }

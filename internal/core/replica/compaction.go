@@ -43,6 +43,11 @@ func (r *Replica) findIndexOfHealthyMembers() uint64 {
 	return lowest
 }
 
+// ReleaseLogSlack frees the capacity that compaction leaves for later entries.
+func (r *Replica) ReleaseLogSlack() {
+	r.log.data, r.log.slots = dropPrefix(r.log.data, 0, 2*minCompactionBytes), dropPrefix(r.log.slots, 0, minCompactionBytes/32)
+}
+
 func (r *Replica) getCompactionLimit() uint64 {
 	limit := min(r.log.appliedIndex, r.disk.savedIndex)
 	if r.disk.pendingBase != nil {

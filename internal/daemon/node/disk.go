@@ -15,10 +15,8 @@ import (
 )
 
 const (
-	// maxCheckpointWriters is small because checkpoints compete with flushes for the disk.
-	maxCheckpointWriters = 2
-	batchPollDuration    = 5 * time.Millisecond
-	flushRetryInterval   = 200 * time.Millisecond
+	batchPollDuration  = 5 * time.Millisecond
+	flushRetryInterval = 200 * time.Millisecond
 	// fileCheckInterval bounds how long a node stays ready without a file that it is not writing to.
 	fileCheckInterval = time.Second
 )
@@ -30,14 +28,14 @@ type logBatch struct {
 
 type diskQueues struct {
 	// batches never blocks: the engine has one batch in flight.
-	batches                chan logBatch
-	flusherPoller          *poll.Poller
-	checkpoints, deletions *semaphore.Weighted
+	batches       chan logBatch
+	flusherPoller *poll.Poller
+	deletions     *semaphore.Weighted
 }
 
 func newDiskQueues() (diskQueues, error) {
 	poller, err := poll.New()
-	return diskQueues{make(chan logBatch, 1), poller, semaphore.NewWeighted(maxCheckpointWriters), semaphore.NewWeighted(1)}, err
+	return diskQueues{make(chan logBatch, 1), poller, semaphore.NewWeighted(1)}, err
 }
 
 // WriteBatch implements engine.Host.
@@ -116,7 +114,7 @@ func (n *Node) startLimitedTask(limit *semaphore.Weighted, task func()) {
 // WriteCheckpoint implements engine.Host.
 func (l *eventLoop) WriteCheckpoint(id uint64, view *kv.View) {
 	n := l.node
-	n.startLimitedTask(n.disk.checkpoints, func() {
+	n.startTask(func() {
 		sizeBytes, err := n.saveOwnCheckpoint(id, view)
 		n.inbox.pushCall(func(e *engine.Engine) { e.CompleteCheckpoint(id, sizeBytes, err) })
 	})

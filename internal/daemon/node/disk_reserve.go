@@ -48,12 +48,15 @@ func (n *Node) saveOwnCheckpoint(id uint64, view *kv.View) (sizeBytes int64, err
 	if err != nil || freeBytes > 2*n.reserve.largestShardBytes.Load()+n.config.MinFreeDiskBytes {
 		return n.saveCheckpoint(id, view)
 	}
+	neededBytes, err := view.WriteTo(io.Discard)
+	if err != nil || neededBytes <= freeBytes-n.config.MinFreeDiskBytes/4 {
+		return n.saveCheckpoint(id, view)
+	}
 	n.reserve.mutex.Lock()
 	defer n.reserve.mutex.Unlock()
-	neededBytes, err := view.WriteTo(io.Discard)
 	if availableBytes := freeBytes + n.reserve.space.GetSizeBytes(); neededBytes > availableBytes {
 		err = fmt.Errorf("%w: a checkpoint needs %d bytes, and %d are available", storage.ErrDiskFull, neededBytes, availableBytes)
-	} else if err == nil && neededBytes > freeBytes-n.config.MinFreeDiskBytes/4 {
+	} else {
 		err = n.releaseDiskReserve()
 	}
 	if err != nil {
