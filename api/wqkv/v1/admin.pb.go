@@ -2586,7 +2586,9 @@ type ClearLostStateRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Node  string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
 	// Clear the marks on every node, instead of on one.
-	AllNodes      bool `protobuf:"varint,2,opt,name=all_nodes,json=allNodes,proto3" json:"all_nodes,omitempty"`
+	AllNodes bool `protobuf:"varint,2,opt,name=all_nodes,json=allNodes,proto3" json:"all_nodes,omitempty"`
+	// Also clear the marks of a node whose log is damaged, and so accept the loss of acknowledged writes.
+	AcceptDamage  bool `protobuf:"varint,3,opt,name=accept_damage,json=acceptDamage,proto3" json:"accept_damage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2631,6 +2633,13 @@ func (x *ClearLostStateRequest) GetNode() string {
 func (x *ClearLostStateRequest) GetAllNodes() bool {
 	if x != nil {
 		return x.AllNodes
+	}
+	return false
+}
+
+func (x *ClearLostStateRequest) GetAcceptDamage() bool {
+	if x != nil {
+		return x.AcceptDamage
 	}
 	return false
 }
@@ -3225,10 +3234,11 @@ const file_wqkv_v1_admin_proto_rawDesc = "" +
 	"\rapplied_index\x18\x02 \x01(\x04R\fappliedIndex\x12\x16\n" +
 	"\x06digest\x18\x03 \x01(\x06R\x06digest\"I\n" +
 	"\x17GetShardDigestsResponse\x12.\n" +
-	"\adigests\x18\x01 \x03(\v2\x14.wqkv.v1.ShardDigestR\adigests\"H\n" +
+	"\adigests\x18\x01 \x03(\v2\x14.wqkv.v1.ShardDigestR\adigests\"m\n" +
 	"\x15ClearLostStateRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x1b\n" +
-	"\tall_nodes\x18\x02 \x01(\bR\ballNodes\".\n" +
+	"\tall_nodes\x18\x02 \x01(\bR\ballNodes\x12#\n" +
+	"\raccept_damage\x18\x03 \x01(\bR\facceptDamage\".\n" +
 	"\x16ClearLostStateResponse\x12\x14\n" +
 	"\x05nodes\x18\x01 \x03(\tR\x05nodes\"D\n" +
 	"\x11TrustDisksRequest\x12\x12\n" +

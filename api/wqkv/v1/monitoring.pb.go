@@ -25,7 +25,7 @@ const (
 type Event struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// node_faulty, node_healthy, leader_elected, handover_started, votes_changed,
-	// members_changed, plan_refused, disk_rollback or replica_stopped.
+	// members_changed, plan_refused, disk_rollback, disk_damaged or replica_stopped.
 	Kind string `protobuf:"bytes,1,opt,name=kind,proto3" json:"kind,omitempty"`
 	// The node that is the subject or the cause. Empty if there is none.
 	Node   string `protobuf:"bytes,2,opt,name=node,proto3" json:"node,omitempty"`

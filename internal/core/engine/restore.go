@@ -98,6 +98,11 @@ func deleteOtherCheckpoints(store storage.Store, referenced map[uint64]bool) err
 	return err
 }
 
+// HasLostData reports whether ClearLostState would remove a mark.
+func (e *Engine) HasLostData() bool {
+	return slices.ContainsFunc(e.shardList, func(hosted *hostedShard) bool { return hosted.HasData() && hosted.Inspect().Lost })
+}
+
 func (e *Engine) adoptRestored(restored *Restored) {
 	e.log, e.witnesses = restored.log, restored.witnesses
 	e.env.IsDiskVerified, e.env.LineageID = restored.Report.Verified, restored.lineageID

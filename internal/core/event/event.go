@@ -27,12 +27,14 @@ const (
 	DiskRollback
 	// ReplicaStopped: a replica of this node no longer takes part in its shard.
 	ReplicaStopped
+	// DiskDamaged: this node started from a damaged log, and has not recovered since.
+	DiskDamaged
 	kindCount
 )
 
 var kindNames = [kindCount]string{
 	"node_faulty", "node_healthy", "leader_elected", "handover_started", "votes_changed", "members_changed",
-	"plan_refused", "disk_rollback", "replica_stopped",
+	"plan_refused", "disk_rollback", "replica_stopped", "disk_damaged",
 }
 
 func (k Kind) String() string { return kindNames[k] }

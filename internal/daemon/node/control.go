@@ -129,11 +129,6 @@ func (n *Node) queryView(ctx context.Context, query func(*engine.Engine) (uint64
 	return index, view, err
 }
 
-// ClearLostState declares that the node's data is current although its files were copied.
-func (n *Node) ClearLostState(ctx context.Context) error {
-	return n.runOnLoop(ctx, func(e *engine.Engine) { e.ClearLostState() })
-}
-
 // TrustDisk declares that the node's disk was not rolled back.
 func (n *Node) TrustDisk(ctx context.Context) error {
 	return n.runOnLoop(ctx, (*engine.Engine).TrustDisk)

@@ -15,7 +15,7 @@ const observeInterval = time.Second
 
 // eventLevels lists the kinds that are logged above the info level.
 var eventLevels = map[event.Kind]slog.Level{
-	event.NodeFaulty: slog.LevelWarn, event.DiskRollback: slog.LevelError, event.ReplicaStopped: slog.LevelError,
+	event.NodeFaulty: slog.LevelWarn, event.DiskRollback: slog.LevelError, event.ReplicaStopped: slog.LevelError, event.DiskDamaged: slog.LevelError,
 }
 
 // ListEvents returns the newest limitPerKind summaries of each kind, oldest first.

@@ -76,6 +76,8 @@ type Node struct {
 	statusLimit *semaphore.Weighted
 	// loadSamples belongs to the event loop. It contains the latest totals, oldest first.
 	loadSamples []RecentLoad
+	// hasLogDamage is true from the replay of a damaged log until the recovery from it.
+	hasLogDamage atomic.Bool
 	// sessionCount numbers the client sessions.
 	sessionCount                         atomic.Uint64
 	peerErrors, clientErrors, diskErrors logLimiter
@@ -134,6 +136,9 @@ func (n *Node) start() error {
 	if len(restored.CorruptShards) > 0 {
 		n.logger.Error("checkpoints are corrupt or missing; peers restore their shards", "shards", restored.CorruptShards)
 	}
+	if err := n.loadLogDamage(restored.Report); err != nil {
+		return fmt.Errorf("record the damage of the log: %w", err)
+	}
 	poller, err := poll.New()
 	if err != nil {
 		return err
@@ -168,6 +173,7 @@ func (n *Node) start() error {
 	n.startTask(n.observeEngine)
 	n.startTask(n.watchFiles)
 	n.startTask(n.scrubFiles)
+	n.startTask(n.watchLogDamage)
 	return nil
 }
 

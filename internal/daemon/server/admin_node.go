@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"runtime"
@@ -15,6 +16,7 @@ import (
 	"bunting.example/wqkv/internal/core/engine"
 	"bunting.example/wqkv/internal/core/health"
 	"bunting.example/wqkv/internal/core/placement"
+	"bunting.example/wqkv/internal/daemon/node"
 )
 
 func (s *server) GetNodeInfo(context.Context, *connect.Request[wqkvv1.GetNodeInfoRequest]) (*connect.Response[wqkvv1.NodeInfo], error) {
@@ -112,24 +114,27 @@ func (s *server) ClearLostState(ctx context.Context, request *connect.Request[wq
 	case request.Msg.AllNodes && name != "":
 		return nil, newError(connect.CodeInvalidArgument, "node and all_nodes are mutually exclusive")
 	case request.Msg.AllNodes:
-		return s.clearAllLostState(ctx)
+		return s.clearAllLostState(ctx, request.Msg.AcceptDamage)
 	case !s.isLocal(name):
 		return forwardRequest(ctx, s, name, wqkvv1connect.AdminClient.ClearLostState, request)
 	}
-	if err := s.node.ClearLostState(ctx); err != nil {
+	if err := s.node.ClearLostState(ctx, request.Msg.AcceptDamage); errors.Is(err, node.ErrDamagedLog) {
+		return nil, newError(connect.CodeFailedPrecondition,
+			"node %s: %w; let it recover from intact peers, or copy the directory again, or pass --accept-damage to accept the loss", s.config.Name, err)
+	} else if err != nil {
 		return nil, connect.NewError(connect.CodeUnknown, err)
 	}
 	s.config.Logger.Warn("lost-state marks cleared by an operator")
 	return connect.NewResponse(&wqkvv1.ClearLostStateResponse{Nodes: []string{s.config.Name}}), nil
 }
 
-func (s *server) clearAllLostState(ctx context.Context) (*connect.Response[wqkvv1.ClearLostStateResponse], error) {
+func (s *server) clearAllLostState(ctx context.Context, acceptsDamage bool) (*connect.Response[wqkvv1.ClearLostStateResponse], error) {
 	clusterMap, err := s.getMap()
 	if err != nil {
 		return nil, err
 	}
 	names, callErrors := callEach(ctx, listCurrentNodes(clusterMap), actionTimeout, func(ctx context.Context, target placement.Node) (string, error) {
-		_, err := s.ClearLostState(ctx, connect.NewRequest(&wqkvv1.ClearLostStateRequest{Node: target.Name}))
+		_, err := s.ClearLostState(ctx, connect.NewRequest(&wqkvv1.ClearLostStateRequest{Node: target.Name, AcceptDamage: acceptsDamage}))
 		return target.Name, err
 	})
 	if err := joinErrors(callErrors); err != nil {

@@ -84,6 +84,14 @@ func (osFS) GetChangeTimeNs(path string) int64 {
 	return stat.Ctim.Nano()
 }
 
+// CreateEmptyFile creates path durably.
+func CreateEmptyFile(path string) error {
+	if err := os.WriteFile(path, nil, 0o600); err != nil {
+		return err
+	}
+	return osFS{}.SyncDirectory(filepath.Dir(path))
+}
+
 // IsVolatile reports whether the directory at path is on tmpfs or ramfs, or would be created there.
 func IsVolatile(path string) bool {
 	var stat unix.Statfs_t

@@ -15,7 +15,7 @@ const maxListedEventsPerKind = 5
 
 var eventSeverities = map[string]severity{
 	event.NodeFaulty.String(): severitySlow, event.NodeHealthy.String(): severityHealthy,
-	event.DiskRollback.String(): severityDown, event.ReplicaStopped.String(): severityDown,
+	event.DiskRollback.String(): severityDown, event.ReplicaStopped.String(): severityDown, event.DiskDamaged.String(): severityDown,
 }
 
 type eventView struct {

@@ -57,13 +57,14 @@ directories by copy. If a directory is in fact old or incomplete, acknowledged w
 		Args: cobra.MaximumNArgs(1),
 	}
 	flags := addClientFlags(command)
+	acceptsDamage := command.Flags().Bool("accept-damage", false, "also clear a node whose log is damaged, which can lose acknowledged writes")
 	selectsAll := command.Flags().Bool("all", false, "clear the marks on every node")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		// An unset shell variable leaves no argument, which must not select every node.
 		if *selectsAll == (len(arguments) == 1) {
 			return newUsageError("exactly one of NODE and --all is required")
 		}
-		request := &wqkvv1.ClearLostStateRequest{AllNodes: *selectsAll}
+		request := &wqkvv1.ClearLostStateRequest{AllNodes: *selectsAll, AcceptDamage: *acceptsDamage}
 		if !request.AllNodes {
 			if request.Node = arguments[0]; request.Node == "" {
 				return newUsageError("NODE is empty")

@@ -1,0 +1,66 @@
+package node
+
+// A replica's lost-state mark does not say whether its directory is a complete copy or is known to lack
+// records. The store reports damage only until the next flush, so a file remembers it for as long as the marks last.
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"bunting.example/wqkv/internal/base/timeutil"
+	"bunting.example/wqkv/internal/core/engine"
+	"bunting.example/wqkv/internal/core/event"
+	"bunting.example/wqkv/internal/daemon/storage"
+)
+
+const damageFileName = "damaged"
+
+// ErrDamagedLog is the refusal of ClearLostState.
+var ErrDamagedLog = errors.New("the log in the data directory is damaged or incomplete, so it can lack acknowledged writes")
+
+func (n *Node) getDamagePath() string { return filepath.Join(n.config.DataDirectory, damageFileName) }
+
+// loadLogDamage must precede the first flush.
+func (n *Node) loadLogDamage(report storage.ReplayReport) error {
+	_, err := os.Stat(n.getDamagePath())
+	n.hasLogDamage.Store(report.Damaged || !errors.Is(err, fs.ErrNotExist))
+	if !report.Damaged || n.config.FS != nil {
+		return nil
+	}
+	return storage.CreateEmptyFile(n.getDamagePath())
+}
+
+// watchLogDamage reports the damage, and forgets it once no replica has data from the damaged log that is marked as lost.
+func (n *Node) watchLogDamage() {
+	if !n.hasLogDamage.Load() {
+		return
+	}
+	n.inbox.pushCall(func(e *engine.Engine) {
+		e.GetEvents().RecordNodeEvent(event.Event{Kind: event.DiskDamaged, Node: n.id, Detail: ErrDamagedLog.Error()})
+	})
+	for timeutil.Sleep(n.ctx, fileCheckInterval) {
+		if n.runOnLoop(n.ctx, func(e *engine.Engine) { n.hasLogDamage.Store(e.HasLostData()) }) == nil && !n.hasLogDamage.Load() {
+			n.startDeletion(func() error { return os.Remove(n.getDamagePath()) })
+			return
+		}
+	}
+}
+
+// ClearLostState declares that the node's data is current although its files were copied.
+// Without acceptsDamage, it returns ErrDamagedLog if the node knows better.
+func (n *Node) ClearLostState(ctx context.Context, acceptsDamage bool) error {
+	var refusal error
+	if err := n.runOnLoop(ctx, func(e *engine.Engine) {
+		if n.hasLogDamage.Load() && e.HasLostData() && !acceptsDamage {
+			refusal = ErrDamagedLog
+		} else {
+			e.ClearLostState()
+		}
+	}); err != nil {
+		return err
+	}
+	return refusal
+}

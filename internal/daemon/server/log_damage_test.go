@@ -1,0 +1,42 @@
+package server
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"connectrpc.com/connect"
+
+	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
+)
+
+func TestClearLostStateRefusesDamagedLogsAlsoAfterARestart(t *testing.T) {
+	nodes := initCluster(t, startNodes(t, 5))
+	for range 30 {
+		mustCall(t, nodes[0].kv.Put, buildOverwrite("k", string(make([]byte, 4096))))
+	}
+	for round := range 2 {
+		for _, node := range nodes {
+			node.stop()
+		}
+		for index, node := range nodes {
+			if round == 0 {
+				requireNoError(t, os.Truncate(filepath.Join(node.config.DataDirectory, "log-0000000000000000"), 16*4096))
+			}
+			nodes[index] = startNode(t, node.config, nil)
+		}
+		waitUntil(t, "the status reports the damage", func() bool {
+			status := mustCall(t, nodes[0].admin.GetClusterStatus, &wqkvv1.GetClusterStatusRequest{IncludeEvents: true})
+			return slices.ContainsFunc(status.Events, func(event *wqkvv1.Event) bool { return event.Kind == "disk_damaged" })
+		})
+		expectCallError(t, nodes[0].admin.ClearLostState, &wqkvv1.ClearLostStateRequest{AllNodes: true}, connect.CodeFailedPrecondition, "--accept-damage")
+	}
+	mustCall(t, nodes[0].admin.ClearLostState, &wqkvv1.ClearLostStateRequest{AllNodes: true, AcceptDamage: true})
+	waitUntil(t, "the damage is forgotten", func() bool {
+		_, err := os.Stat(filepath.Join(nodes[0].config.DataDirectory, "damaged"))
+		return errors.Is(err, fs.ErrNotExist)
+	})
+}
