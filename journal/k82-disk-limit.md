@@ -8,7 +8,9 @@
 
 **Cause.** The engine counted a batch's 160 bytes, but it takes a block of 4,096, so a limit of 24 MiB meant 600.
 
-**Fix.** The store measures each batch. **Test:** `TestLogSizeCountsWholeBlocks`.
+**Fix.** The store measures each batch. A limited node also deletes all but three of its up to 32 spare segments, or a log that had itself crossed the limit would never give the space back.
+
+**Tests.** `TestLogSizeCountsWholeBlocks`, `TestReleaseOfSpareSegmentsSurvivesACrashAtEveryOperation`, `TestReleaseOfSpareSegmentsRunsConcurrentlyWithAppend`.
 
 **Cost.** `wqkv_log_bytes` is up to 25 times higher, and a lightly loaded node writes checkpoints that much more often: at most its state once per 128 MiB, or half its state, of log blocks.
 

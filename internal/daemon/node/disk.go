@@ -94,6 +94,7 @@ func (n *Node) watchFiles() {
 	for timeutil.Sleep(n.ctx, fileCheckInterval) {
 		n.attachMarker()
 		n.inbox.pushCall(func(e *engine.Engine) { n.reserve.largestShardBytes.Store(e.MeasureLargestShard()) })
+		n.releaseSpareSegments()
 		n.resizeDiskReserve()
 		if err := n.store.CheckFiles(); err != nil && !storage.IsRetryable(err) {
 			n.inbox.pushCall((*engine.Engine).RequestFlush)

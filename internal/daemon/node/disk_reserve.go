@@ -39,6 +39,15 @@ func (n *Node) resizeDiskReserve() {
 	}
 }
 
+// releaseSpareSegments lets a node resume whose own log has taken it below MinFreeDiskBytes.
+func (n *Node) releaseSpareSegments() {
+	if n.stateCopies.freeBytes.Load() == 0 {
+		if err := n.store.ReleaseSpareSegments(); err != nil && n.diskErrors.allowEntry() {
+			n.logger.Warn("cannot delete spare log segments", "error", err)
+		}
+	}
+}
+
 // releaseDiskReserve requires the reserve's mutex, unless all tasks have ended.
 func (n *Node) releaseDiskReserve() error { return n.reserve.space.Resize(n.config.DataDirectory, 0) }
 

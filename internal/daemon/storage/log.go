@@ -46,6 +46,8 @@ type segmentedLog struct {
 	endBlock   uint64
 	// next is the position of the next batch; its sequence is 0 until Replay succeeds.
 	next logPosition
+	// claimedBlock is the end of the last batch that Append has begun.
+	claimedBlock uint64
 	// needsTruncationPoint makes the next batch the firstBatch of its segment.
 	needsTruncationPoint bool
 	markerState
@@ -90,7 +92,7 @@ func (l *segmentedLog) Append(sequence uint64, batch []byte) error {
 	if err := l.getFailure(); err != nil {
 		return err
 	}
-	start, endBlock := l.getPosition()
+	start, _ := l.getPosition()
 	switch {
 	case start.sequence == 0:
 		return errNotReplayed
@@ -101,7 +103,7 @@ func (l *segmentedLog) Append(sequence uint64, batch []byte) error {
 	}
 	blockCount := countBlocks(len(batch), l.blockBytes)
 	next := logPosition{block: start.block + uint64(blockCount), sequence: sequence + 1}
-	if next.block > endBlock {
+	if !l.claimBlocks(next.block) {
 		if err := l.extendTo(next.block); err != nil {
 			return err
 		}
@@ -118,6 +120,14 @@ func (l *segmentedLog) Append(sequence uint64, batch []byte) error {
 	l.stateMutex.Unlock()
 	l.requestExtension()
 	return nil
+}
+
+// claimBlocks keeps ReleaseSpareSegments from the blocks below endBlock, and reports whether they exist.
+func (l *segmentedLog) claimBlocks(endBlock uint64) bool {
+	l.stateMutex.Lock()
+	defer l.stateMutex.Unlock()
+	l.claimedBlock = endBlock
+	return endBlock <= l.endBlock
 }
 
 func (l *segmentedLog) MeasureBatch(batchBytes int) int {

@@ -17,6 +17,8 @@ const (
 	minSegmentBlocks = 64
 	// maxSpareSegments bounds the recycled capacity ahead of the log.
 	maxSpareSegments = 32
+	// minSpareSegments stay when the disk is short of space, so that deletes continue even if it then fills.
+	minSpareSegments = 3
 )
 
 // computeSegmentBlocks returns the capacity of a new segment once the log has reached nextBlock.
@@ -139,6 +141,29 @@ func (l *segmentedLog) dropSegments(before uint64) (obsolete []uint64, err error
 	l.segments = l.segments[len(dropped):]
 	l.stateMutex.Unlock()
 	return l.recycleSegments(dropped)
+}
+
+func (l *segmentedLog) ReleaseSpareSegments() error {
+	l.manifestMutex.Lock()
+	defer l.manifestMutex.Unlock()
+	l.stateMutex.Lock()
+	segments, endBlock := l.segments, l.endBlock
+	var released []uint64
+	for last := len(segments) - 1; last > 0 && segments[last].firstBlock >= max(l.next.block, l.claimedBlock)+minSpareSegments*l.fullSegmentBlocks; last-- {
+		l.segments, l.endBlock, released = segments[:last], segments[last].firstBlock, append(released, segments[last].firstBlock)
+	}
+	l.stateMutex.Unlock()
+	if len(released) == 0 {
+		return nil
+	}
+	if err := l.saveManifest(func(m *manifest) { m.endBlock = slices.Min(released) }); err != nil {
+		l.stateMutex.Lock()
+		defer l.stateMutex.Unlock()
+		l.segments, l.endBlock = segments, endBlock
+		return err
+	}
+	// The mutex keeps an extension from creating these names meanwhile.
+	return l.recordFailure(l.removeFiles(segmentPrefix, released))
 }
 
 // findDroppable returns the droppable prefix of l.segments and the segment after it.

@@ -53,6 +53,8 @@ type Store interface {
 	Append(sequence uint64, batch []byte) error
 	// Truncate may drop the batches with a sequence below before. It may run concurrently with Append.
 	Truncate(before uint64) error
+	// ReleaseSpareSegments frees most of the space that is prepared for later batches. It may run concurrently with Append.
+	ReleaseSpareSegments() error
 
 	// WriteCheckpoint stores source atomically and returns its length once it is durable.
 	// The checkpoint methods may run concurrently with every other method.
