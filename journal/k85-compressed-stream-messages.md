@@ -8,4 +8,8 @@
 
 **Fix.** The decoded size replaces that charge. A message that the connection's account refuses ends its stream with `resource_exhausted`, as an uncompressed one does, and none of its operations starts.
 
-**Test.** `TestCompressedStreamMessagesAreChargedTheirDecodedSize`. **Cost:** two more uncontended locks per message.
+**The same mistake elsewhere.** A `BatchGet` in progress kept its keys and an array of results, about 3 MB at 10,000 keys, uncounted. They now share 128 MiB.
+
+**Tests.** `TestCompressedStreamMessagesAreChargedTheirDecodedSize`, `TestKeysOfUnfinishedBatchGetsAreBounded`.
+
+**Cost.** Two more locks per stream message. A node or proxy refuses more than about 48 concurrent calls of 10,000 keys.

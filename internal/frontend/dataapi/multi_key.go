@@ -82,6 +82,9 @@ func (s *Service) serveBatchGet(ctx context.Context, request *wqkvv1.BatchGetReq
 	if count := len(request.Keys); count > router.MaxBatchKeys {
 		return nil, newInvalidError("keys has %d entries; the limit is %d", count, router.MaxBatchKeys)
 	}
+	if !charge.reserveKeys(request.Keys) {
+		return nil, newOverloadError("the keys of unfinished calls have reached their memory limit")
+	}
 	results, err := s.config.Router.BatchGetWithin(ctx, request.Keys, router.BatchLimits{ReserveBytes: charge.reserveBytes, FirstRoundKeys: firstRoundKeys})
 	if errors.Is(err, router.ErrNotReserved) {
 		return nil, charge.describeRefusal()

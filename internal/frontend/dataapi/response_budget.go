@@ -15,6 +15,9 @@ const (
 	defaultMaxResponseBytes = 2 * maxBatchValueBytes
 	// unchargedResponseBytes is the size of a Get, so that large responses never cause the refusal of small ones.
 	unchargedResponseBytes = command.MaxValueBytes
+	// maxBatchKeyBytes bounds the keys of all unfinished BatchGets. batchKeyOverheadBytes is the result of one, and its message.
+	maxBatchKeyBytes      = 128 << 20
+	batchKeyOverheadBytes = 256
 )
 
 // responseBudget bounds the values that BatchGet and Scan responses retain until they are written.
@@ -22,6 +25,7 @@ const (
 type responseBudget struct {
 	limitBytes int64
 	usedBytes  atomic.Int64
+	keyBytes   atomic.Int64
 }
 
 // responseCharge is the share of one response. Its methods are safe for concurrent use.
@@ -29,6 +33,7 @@ type responseCharge struct {
 	budget *responseBudget
 	// valueBytes includes refused and uncharged values.
 	valueBytes, chargedBytes atomic.Int64
+	keyBytes                 atomic.Int64
 }
 
 type responseChargeKey struct{}
@@ -53,7 +58,27 @@ func (c *responseCharge) reserveBytes(sizeBytes int) bool {
 	return true
 }
 
-func (c *responseCharge) release() { c.budget.usedBytes.Add(-c.chargedBytes.Load()) }
+// reserveKeys reports whether the call may keep keys and their results. A further quarter of the limit is open to small calls.
+func (c *responseCharge) reserveKeys(keys []string) bool {
+	sizeBytes, limitBytes := int64(0), int64(maxBatchKeyBytes)
+	for _, key := range keys {
+		sizeBytes += int64(batchKeyOverheadBytes + len(key))
+	}
+	if sizeBytes <= unchargedResponseBytes {
+		limitBytes += limitBytes / 4
+	}
+	if c.budget.keyBytes.Add(sizeBytes) > limitBytes {
+		c.budget.keyBytes.Add(-sizeBytes)
+		return false
+	}
+	c.keyBytes.Add(sizeBytes)
+	return true
+}
+
+func (c *responseCharge) release() {
+	c.budget.usedBytes.Add(-c.chargedBytes.Load())
+	c.budget.keyBytes.Add(-c.keyBytes.Load())
+}
 
 // describeRefusal returns the error for a response whose reserveBytes has failed.
 func (c *responseCharge) describeRefusal() *connect.Error {
