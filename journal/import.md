@@ -78,9 +78,9 @@ A file with only `key` and `value` was taken for an export, so its total row bec
 The check is now skipped only if every row has an export's syntax and the keys ascend by hash. A file of n rows in that syntax has that order by chance once in n! cases,
 and is then what an export of those rows would be.
 
-## Reverted additions
+## Totals added to an export
 
-**Reverted.** The rest of this entry was written with code that is not in the product; see [reverted-speed-work.md](reverted-speed-work.md).
+This was reverted with the [speed work](reverted-speed-work.md), and later [restored and extended](k10-totals-and-truncated-imports.md).
 
 That left two silent cases, which `TestTotalAddedToExportIsNeverSilent` reproduces. Two accounts and a total are in hash order once in six files, and an export with an added row once in n.
 Any CSV file with the column `escaped` skipped the checks, so an export that gained a row `Total Assets` in a spreadsheet stored it. No value was ever misread: the match only disables checks.

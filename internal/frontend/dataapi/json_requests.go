@@ -4,14 +4,18 @@ import (
 	"encoding/json"
 	"errors"
 	"regexp"
+	"strings"
 
 	"google.golang.org/protobuf/proto"
 
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
 )
 
-// decimalPattern matches the numbers that are also base64, in the standard or the URL alphabet. The decoder skips line breaks.
-var decimalPattern = regexp.MustCompile(`^[-+]?[0-9_]+\s*$`)
+// decimalPattern matches the numbers that are also base64, in the standard or the URL alphabet.
+var decimalPattern = regexp.MustCompile(`^[-+]?[0-9_]+([eE][-+]?[0-9]+)?$`)
+
+// lineBreakRemover removes what the base64 decoder skips.
+var lineBreakRemover = strings.NewReplacer("\r", "", "\n", "")
 
 var errAmbiguousValue = errors.New(`value is base64, but this one is also a decimal number: ` +
 	`use "balance" to store the number, or "binary_value" if it is base64`)
@@ -32,7 +36,7 @@ func checkJSONRequest(encoded []byte, message proto.Message) error {
 	if err := json.Unmarshal(encoded, &text); err != nil {
 		return err
 	}
-	if decimalPattern.MatchString(text.Value) {
+	if decimalPattern.MatchString(lineBreakRemover.Replace(text.Value)) {
 		return errAmbiguousValue
 	}
 	return nil

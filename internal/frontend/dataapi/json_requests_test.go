@@ -43,3 +43,19 @@ func TestNullIsRefusedInEveryField(t *testing.T) {
 		t.Errorf("a key that contains the word null returned %d %s", statusCode, text)
 	}
 }
+
+func TestMalformedNumbersAreRefused(t *testing.T) {
+	f := newFixture(t, security.RoleWrite)
+	for method, fields := range map[string][]string{
+		"Put": {`"value": "1e10"`, `"value": "1E+5"`, `"value": "-2e3"`, `"value": "\n1250"`, `"balance": 12E`},
+		"Add": {`"delta": 12e`, `"delta": 12.0e `, `"delta": "12e"`, `"delta": "1,250"`, `"delta": 1, "min_balance": -5e`},
+	} {
+		condition := map[string]string{"Put": "overwrite", "Add": "create"}[method]
+		for index, field := range fields {
+			body := fmt.Sprintf(`{"key": %q, "idempotency_key": "%d", %q: true, %s}`, method, index, condition, field)
+			if statusCode, text := postJSON(t, f.httpClient, f.url+formatProcedure(method), body); statusCode != http.StatusBadRequest {
+				t.Errorf("%s returned %d %s, expected status 400", body, statusCode, text)
+			}
+		}
+	}
+}

@@ -69,16 +69,16 @@ func (c JSONCodec) Unmarshal(encoded []byte, value any) error {
 	if err := protojson.Unmarshal(encoded, message); err != nil {
 		return err
 	}
-	if err := refuseNull(encoded); err != nil || c.Hooks.CheckRequest == nil {
+	if err := checkSyntax(encoded); err != nil || c.Hooks.CheckRequest == nil {
 		return err
 	}
 	return c.Hooks.CheckRequest(encoded, message)
 }
 
-// refuseNull takes valid JSON. protojson reads null as an absent field, which can select a whole capture or an
-// immediate payment, and JSON encoders write null for NaN and for a value that was never set.
-func refuseNull(encoded []byte) error {
-	if !bytes.Contains(encoded, []byte("null")) {
+// checkSyntax refuses what protojson accepts: a number without the digits of its exponent, such as 12e, and null. It reads null as an absent
+// field, which can select a whole capture or an immediate payment, and JSON encoders write null for NaN and for a value that was never set.
+func checkSyntax(encoded []byte) error {
+	if !bytes.Contains(encoded, []byte("null")) && jsontext.Value(encoded).IsValid() {
 		return nil
 	}
 	for decoder := jsontext.NewDecoder(bytes.NewBuffer(encoded)); ; {

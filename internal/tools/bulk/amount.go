@@ -61,6 +61,9 @@ func isDigits(text string) bool {
 	return text != "" && !strings.ContainsFunc(text, func(character rune) bool { return character < '0' || character > '9' })
 }
 
+// isZeroDash reports whether text is how accounting formats show zero.
+func isZeroDash(text string) bool { return text == "-" || text == "–" || text == "—" }
+
 // parseAmount returns the canonical form of an amount. The error completes the sentence "value X ...".
 func (o AmountOptions) parseAmount(text string) (string, error) {
 	text = strings.TrimSpace(text)
@@ -72,7 +75,7 @@ func (o AmountOptions) parseAmount(text string) (string, error) {
 	switch {
 	case text == "":
 		return "", errors.New("is empty, expected an integer")
-	case text == "-" || text == "–" || text == "—": // how accounting formats show zero
+	case isZeroDash(text):
 		return "0", nil
 	case isDigits(magnitude):
 	case scientificPattern.MatchString(text):

@@ -35,6 +35,25 @@ func isSpaceLookalike(character rune) bool {
 	return character > unicode.MaxASCII && (unicode.Is(unicode.Zs, character) || strings.ContainsRune("\u200b\u2060\ufeff", character))
 }
 
+// hasHiddenCharacter reports whether text has a character without a glyph. Joiners and variation
+// selectors are part of the spelling after an emoji or a letter of a script such as Persian.
+func hasHiddenCharacter(text string) bool {
+	previous := ' '
+	for index, character := range text {
+		if character > unicode.MaxASCII && unicode.In(character, unicode.Cf, unicode.Zl, unicode.Zp, unicode.Variation_Selector, unicode.Other_Default_Ignorable_Code_Point) {
+			canBeModified := previous > unicode.MaxASCII && !unicode.In(previous, unicode.Latin, unicode.Greek, unicode.Cyrillic)
+			isKeycapEmoji := strings.HasPrefix(text[index:], "\ufe0f\u20e3")
+			if !isKeycapEmoji && (!canBeModified || !unicode.In(character, unicode.Join_Control, unicode.Variation_Selector)) {
+				return true
+			}
+		}
+		previous = character
+	}
+	return false
+}
+
+func isNoLetter(character rune) bool { return !unicode.IsLetter(character) }
+
 // checkKeyCell returns an error, which completes the sentence "key X ...", if cell is probably not the intended key.
 func checkKeyCell(cell string) error {
 	switch {
@@ -44,6 +63,8 @@ func checkKeyCell(cell string) error {
 		return errors.New("starts or ends with a space or an invisible character")
 	case strings.ContainsFunc(cell, isSpaceLookalike):
 		return errors.New("contains a no-break or zero-width space")
+	case hasHiddenCharacter(cell):
+		return errors.New("contains an invisible character, so it differs from the same key as typed")
 	case !norm.NFC.IsNormalString(cell):
 		return errors.New("is not in Unicode normalization form C, so it differs from the same key as typed")
 	case cell[0] == '\'' || cell[0] == '=':

@@ -5,7 +5,6 @@ import (
 	"encoding/csv"
 	"errors"
 	"fmt"
-	"regexp"
 	"slices"
 	"strings"
 )
@@ -14,12 +13,10 @@ const (
 	maxTitleLines = 20
 	// escapedColumnName is the column in which export names the escaped cells of a row.
 	escapedColumnName = "escaped"
+	exportHeader      = "key,value," + escapedColumnName
 )
 
-var (
-	csvDelimiters = []rune{',', ';', '\t', '|'}
-	scalePattern  = regexp.MustCompile(`(?i)\b(thousands|millions|billions|000s|TEUR|tausend|milliers|in [km](EUR|USD))\b|[\p{Sc}(]['’]?000\b`)
-)
+var csvDelimiters = []rune{',', ';', '\t', '|'}
 
 // csvLayout is the dialect and the columns of a CSV file.
 type csvLayout struct {
@@ -45,6 +42,9 @@ type csvColumn struct {
 // findLayout finds the header in the first bytes of a file. The delimiter is the one that
 // splits a line into the expected names, so the data never influences it.
 func findLayout(start []byte, options ReadOptions) (csvLayout, error) {
+	if len(start) > len("key,value") && strings.HasPrefix(exportHeader[:len(exportHeader)-1], string(start)) {
+		return csvLayout{}, &LineError{1, errors.New("the file ends within the header of an export, so it is truncated")}
+	}
 	keySelector, valueSelector := options.buildSelectors()
 	offset, lineNumber := 0, 0
 	for line := range bytes.Lines(start) {
@@ -77,7 +77,7 @@ func findLayout(start []byte, options ReadOptions) (csvLayout, error) {
 			if err := layout.setOtherColumns(names, normalizeName(options.Sign.Column)); err != nil {
 				return csvLayout{}, &LineError{lineNumber, err}
 			}
-			layout.checkTitle(start[:offset-len(line)])
+			layout.checkTitle(start[:offset-len(line)], options.Amounts)
 			return layout, nil
 		}
 	}
@@ -119,8 +119,12 @@ func splitHeader(line []byte, delimiter rune) (names []string, paddedCount int) 
 	return names, paddedCount
 }
 
-// checkTitle notes the lines above the header. They could be data, as when a file was sorted with its header, or state a scale.
-func (l *csvLayout) checkTitle(title []byte) {
+// checkTitle notes the lines above the header. They could be data, as when a file was sorted with its header, or state a scale, as can the header.
+func (l *csvLayout) checkTitle(title []byte, amounts AmountOptions) {
+	if scale := amounts.findScale(l.valueName); scale != "" {
+		cause := fmt.Errorf("the value column's name has %q, so the amounts could be in another unit; export them in full, or rename the column", scale)
+		l.remarks.doubts = append(l.remarks.doubts, doubt{&LineError{l.dataLine, cause}, true})
+	}
 	if len(title) > 0 {
 		l.remarks.notes = append(l.remarks.notes, fmt.Sprintf("ignored everything above the header on line %d", l.dataLine))
 	}
@@ -128,7 +132,7 @@ func (l *csvLayout) checkTitle(title []byte) {
 		var cause error
 		if cells, _ := splitHeader(line, l.delimiter); l.resemblesDataRow(cells) {
 			cause = fmt.Errorf("the line looks like a row, but is above the header on line %d; move or delete it", l.dataLine)
-		} else if scale := scalePattern.Find(line); scale != nil {
+		} else if scale := amounts.findScale(string(line)); scale != "" {
 			cause = fmt.Errorf("the title has %q, so the amounts could be scaled and rounded; export them in full, or delete the line", scale)
 		} else {
 			continue

@@ -17,7 +17,8 @@ import (
 const readBufferBytes = 64 << 10
 
 func readCSV(source io.Reader, options ReadOptions, visit func(Record) error) (*fileRemarks, error) {
-	limited := &io.LimitedReader{R: source, N: maxRowBytes}
+	var ending lineEndingObserver
+	limited := &io.LimitedReader{R: io.TeeReader(source, &ending), N: maxRowBytes}
 	buffered := bufio.NewReaderSize(limited, readBufferBytes)
 	start, err := buffered.Peek(readBufferBytes)
 	if err != nil && !errors.Is(err, io.EOF) {
@@ -41,8 +42,8 @@ func readCSV(source io.Reader, options ReadOptions, visit func(Record) error) (*
 	if options.Verbatim {
 		rows = transform.NewReader(buffered, &returnRewriter{keepsQuoted: true})
 	}
-	shapes := shapeChecker{layout: &layout, amounts: options.Amounts}
-	layout.remarks.mayHaveDamage = !options.Verbatim && layout.escapedIndex < 0
+	shapes := newShapeChecker(&layout, options.Amounts)
+	layout.remarks.hasExportSyntax = layout.escapedIndex >= 0
 	others := newOtherColumns(options)
 	var otherCells []namedCell
 	reader := csv.NewReader(rows)
@@ -66,15 +67,18 @@ func readCSV(source io.Reader, options ReadOptions, visit func(Record) error) (*
 		case limited.N == 0:
 			return nil, &LineError{line, fmt.Errorf("the row exceeds %d bytes; is a quote not closed?", maxRowBytes)}
 		case err != nil:
-			layout.remarks.doubts = slices.Concat(layout.remarks.doubts, shapes.listDoubts(), others.listDoubts())
+			layout.remarks.doubts = slices.Concat(layout.remarks.doubts, shapes.listDoubts(ending.endsLine), others.listDoubts())
 			return &layout.remarks, nil
+		}
+		shapes.observeLineBreaks(cells, line) // also in a skipped row, which could contain others
+		switch {
 		case !slices.ContainsFunc(cells, hasContent):
 			continue
 		case layout.keyIndex < len(cells) && matchesKey(options.SkippedKeys, strings.TrimSpace(cells[layout.keyIndex])):
 			layout.remarks.skippedCount++
 			continue
 		}
-		if err := shapes.checkRow(cells, line, isCellQuoted(reader, cells, layout.valueIndex)); err != nil {
+		if err := shapes.checkRow(cells, line, func(index int) bool { return isCellQuoted(reader, cells, index) }); err != nil {
 			return nil, err
 		}
 		key, value, err := layout.parseRow(cells, &options)
@@ -85,10 +89,27 @@ func readCSV(source io.Reader, options ReadOptions, visit func(Record) error) (*
 		if err != nil {
 			return nil, &LineError{line, err}
 		}
-		if err := visit(Record{Key: []byte(key), Value: []byte(value), Line: line}); err != nil {
+		if err := visit(Record{Key: []byte(key), Value: []byte(value), Line: line, isEscaped: layout.getEscapeMark(cells) != ""}); err != nil {
 			return nil, err
 		}
 	}
+}
+
+// lineEndingObserver notes whether the text written to it ends with a line ending.
+type lineEndingObserver struct{ endsLine bool }
+
+func (o *lineEndingObserver) Write(text []byte) (int, error) {
+	if len(text) > 0 {
+		o.endsLine = text[len(text)-1] == '\n' || text[len(text)-1] == '\r'
+	}
+	return len(text), nil
+}
+
+func (l *csvLayout) getEscapeMark(cells []string) string {
+	if l.escapedIndex < 0 || l.escapedIndex >= len(cells) {
+		return ""
+	}
+	return strings.TrimSpace(cells[l.escapedIndex])
 }
 
 func (l *csvLayout) appendOtherCells(otherCells []namedCell, cells []string) []namedCell {
@@ -118,16 +139,16 @@ func (l *csvLayout) parseRow(cells []string, options *ReadOptions) (key, value s
 		return "", "", errors.New("the row repeats the header; delete it")
 	}
 	// A decoder replaces invalid input with RuneError, and ContainsRune also matches invalid UTF-8.
-	if !utf8.ValidString(key) || !utf8.ValidString(value) || !options.Verbatim && strings.ContainsRune(key+value, utf8.RuneError) {
-		return "", "", errors.New("the row is not valid text in the file's encoding; save the file as CSV UTF-8, or pass --encoding, such as windows-1252")
+	if !utf8.ValidString(key) || !utf8.ValidString(value) || (!options.Verbatim || options.Encoding != "") && strings.ContainsRune(key+value, utf8.RuneError) {
+		return "", "", errInvalidText
 	}
-	escaped := ""
-	if l.escapedIndex >= 0 && l.escapedIndex < len(cells) {
-		escaped = strings.TrimSpace(cells[l.escapedIndex])
-	}
+	escaped := l.getEscapeMark(cells)
 	isKeyEscaped, isValueEscaped := escaped == "key" || escaped == "both", escaped == "value" || escaped == "both"
 	if escaped != "" && !isKeyEscaped && !isValueEscaped {
 		return "", "", fmt.Errorf("column %q is %s, expected key, value, both or nothing; a cell that contains %q must be quoted", escapedColumnName, quoteCell(escaped), l.delimiter)
+	}
+	if l.escapedIndex >= 0 && escaped == "" && (strings.HasPrefix(key, "'") || strings.HasPrefix(value, "'")) {
+		return "", "", fmt.Errorf("a cell starts with an apostrophe, but column %q is empty: the export is truncated, or the cell has a spreadsheet's text marker", escapedColumnName)
 	}
 
 	if isKeyEscaped {

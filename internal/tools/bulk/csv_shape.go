@@ -6,15 +6,12 @@ package bulk
 import (
 	"errors"
 	"fmt"
-	"regexp"
 	"slices"
 	"strings"
 )
 
-var (
-	groupedHalvesPattern = regexp.MustCompile(`^ *[-+−(]?[1-9][0-9]{0,2},[0-9]{2,3}(\.[0-9]+)?\)? *$`)
-	decimalHalvesPattern = regexp.MustCompile(`^ *[-+−(]?[0-9.]+,[0-9]+\)? *$`)
-)
+// minUniformRowCount is the fewest rows whose equal form is evidence that a program wrote them.
+const minUniformRowCount = 10
 
 // shapeChecker checks the data rows of one file, in order.
 type shapeChecker struct {
@@ -25,16 +22,19 @@ type shapeChecker struct {
 	firstLine, firstCellCount int
 	// firstShortLine is the first row that lacks a cell, and lastLine the last row.
 	firstShortLine, lastLine int
-	// splitDoubt is the first row whose value and next cell could be the halves of one amount.
-	splitDoubt *LineError
-	// The column after the value is numeric if some row has a number there that is no such half,
-	// and no row has text there or lacks a cell.
-	hasNumericNeighbor, hasIrregularNeighbor bool
-	quoteDoubt                               *LineError
+	splits                   splitFinder
+	quoteDoubt               *LineError
+	// The first uniformRowCount of rowCount rows have firstDecimalCount decimals.
+	rowCount, uniformRowCount           int64
+	firstDecimalCount, lastDecimalCount int
+}
+
+func newShapeChecker(layout *csvLayout, amounts AmountOptions) *shapeChecker {
+	return &shapeChecker{layout: layout, amounts: amounts, splits: splitFinder{layout: layout, amounts: amounts}}
 }
 
 // checkRow returns an error if the cell count of the row on line shows that it is damaged.
-func (c *shapeChecker) checkRow(cells []string, line int, isValueQuoted bool) error {
+func (c *shapeChecker) checkRow(cells []string, line int, isQuoted func(index int) bool) error {
 	l := c.layout
 	if c.firstLine == 0 {
 		c.firstLine, c.firstCellCount = line, len(cells)
@@ -50,13 +50,13 @@ func (c *shapeChecker) checkRow(cells []string, line int, isValueQuoted bool) er
 		return c.buildExtraCellError(line, len(cells))
 	// Empty extra cells are harmless if every row has them, or if no column can have taken a part of a cell.
 	case l.columnCount == 2:
-	case isLong && (len(cells) != c.firstCellCount || !isValueQuoted && c.couldBeSplit(cells, decimalHalvesPattern)):
+	case isLong && (len(cells) != c.firstCellCount || l.delimiter == ',' && l.valueIndex+1 != l.keyIndex && !isQuoted(l.valueIndex) && couldBeSplit(cells[l.valueIndex:], maxDecimalPlaces)):
 		return c.buildExtraCellError(line, len(cells))
 	case c.firstCellCount > l.paddedColumnCount && len(cells) != c.firstCellCount:
 		return c.buildExtraCellError(c.firstLine, c.firstCellCount)
 	}
-	c.observeNeighbor(cells, line, isValueQuoted)
-	c.observeLineBreaks(cells, line)
+	c.splits.observeRow(cells, line, isQuoted)
+	c.observeDecimals(cells[l.valueIndex])
 	return nil
 }
 
@@ -64,63 +64,61 @@ func (c *shapeChecker) buildExtraCellError(line, cellCount int) error {
 	return &LineError{line, fmt.Errorf("the row has %d cells, expected %d; a cell that contains %q must be quoted", cellCount, c.layout.columnCount, c.layout.delimiter)}
 }
 
-// couldBeSplit reports whether the value and the next cell form a grouped amount, or match otherPattern.
-func (c *shapeChecker) couldBeSplit(cells []string, otherPattern *regexp.Regexp) bool {
-	index := c.layout.valueIndex
-	if c.layout.delimiter != ',' || index+1 >= len(cells) || index+1 == c.layout.keyIndex || !isDigits(cells[index+1][:min(len(cells[index+1]), 1)]) {
-		return false
+func (c *shapeChecker) observeDecimals(value string) {
+	if c.amounts.DecimalSeparator == "" {
+		return
 	}
-	joined := cells[index] + "," + cells[index+1]
-	return len(cells[index+1]) >= 3 && groupedHalvesPattern.MatchString(joined) || otherPattern != nil && otherPattern.MatchString(joined)
-}
-
-func (c *shapeChecker) observeNeighbor(cells []string, line int, isValueQuoted bool) {
-	var otherPattern *regexp.Regexp
-	if c.amounts.DecimalSeparator == "," {
-		otherPattern = decimalHalvesPattern
+	_, fraction, _ := strings.Cut(value, c.amounts.DecimalSeparator)
+	if c.lastDecimalCount = len(strings.TrimRight(fraction, ") ")); c.rowCount == 0 {
+		c.firstDecimalCount = c.lastDecimalCount
 	}
-	switch index := c.layout.valueIndex + 1; {
-	case len(cells) < c.layout.columnCount:
-		c.hasIrregularNeighbor = true
-	case index >= len(cells) || !hasContent(cells[index]):
-	case !isValueQuoted && c.couldBeSplit(cells, otherPattern):
-		if c.splitDoubt == nil {
-			c.splitDoubt = &LineError{line, fmt.Errorf("the cells %s and %s could be one amount with an unquoted comma; quote the amount", quoteCell(cells[index-1]), quoteCell(cells[index]))}
-		}
-	case !c.hasIrregularNeighbor && (isDigits(cells[index]) || formattedNumberPattern.MatchString(cells[index])):
-		c.hasNumericNeighbor = true
-	default:
-		c.hasIrregularNeighbor = true
+	if c.uniformRowCount == c.rowCount && c.lastDecimalCount == c.firstDecimalCount {
+		c.uniformRowCount++
 	}
+	c.rowCount++
 }
 
 // observeLineBreaks notices two stray quotes that make one cell of the rows between them.
 func (c *shapeChecker) observeLineBreaks(cells []string, line int) {
-	for _, cell := range cells {
-		_, rest, _ := strings.Cut(cell, "\n")
-		for text := range strings.Lines(rest) {
-			if c.quoteDoubt == nil && c.layout.resemblesDataRow(strings.Split(text, string(c.layout.delimiter))) {
-				c.quoteDoubt = &LineError{line, fmt.Errorf("a quoted cell contains the line %s, which looks like a row; remove the stray quotes", quoteCell(strings.TrimSpace(text)))}
-			}
+	for index, cell := range cells {
+		if c.quoteDoubt != nil || !strings.ContainsAny(cell, "\r\n") {
+			continue
+		}
+		// Without the quotes, the cells before this one would start its first line, and those after it would end its last.
+		lines := strings.Split(strings.ReplaceAll(cell, "\r", "\n"), "\n")
+		splitLine := func(text string) []string { return strings.Split(text, string(c.layout.delimiter)) }
+		firstRow, lastRow := slices.Concat(cells[:index], splitLine(lines[0])), slices.Concat(splitLine(lines[len(lines)-1]), cells[index+1:])
+		if c.layout.resemblesDataRow(firstRow) && c.layout.resemblesDataRow(lastRow) && (index < max(c.layout.keyIndex, c.layout.valueIndex) || len(firstRow) == len(lastRow)) ||
+			slices.ContainsFunc(lines[1:], func(text string) bool { return c.layout.resemblesDataRow(splitLine(text)) }) {
+			c.quoteDoubt = &LineError{line, fmt.Errorf("the quoted cell %s spans lines that look like rows; remove the stray quotes", quoteCell(cell))}
 		}
 	}
 }
 
 // listDoubts returns the rows that have a second plausible reading. It is valid after the last row.
-func (c *shapeChecker) listDoubts() (doubts []doubt) {
-	if c.splitDoubt != nil && (c.hasIrregularNeighbor || !c.hasNumericNeighbor) {
-		doubts = append(doubts, doubt{c.splitDoubt, true})
+func (c *shapeChecker) listDoubts(hasFinalLineEnding bool) (doubts []doubt) {
+	for _, cause := range []*LineError{c.splits.findDoubt(), c.quoteDoubt} {
+		if cause != nil {
+			doubts = append(doubts, doubt{cause, true})
+		}
 	}
-	if c.quoteDoubt != nil {
-		doubts = append(doubts, doubt{c.quoteDoubt, true})
-	}
-	if c.firstShortLine == c.lastLine && c.lastLine != c.firstLine && c.layout.columnCount > 2 {
+	switch {
+	case !hasFinalLineEnding && c.layout.escapedIndex >= 0 && c.lastLine > 0 && c.firstShortLine == c.lastLine:
+		// The cut value can be text, which no sum covers.
+		doubts = append(doubts, doubt{&LineError{c.lastLine, errors.New("the last row lacks cells and a line ending, so the export is truncated; copy it again")}, false})
+	case c.firstShortLine == c.lastLine && c.lastLine != c.firstLine && c.layout.columnCount > 2:
 		doubts = append(doubts, doubt{&LineError{c.lastLine, errors.New("only the last row lacks cells, so the file could be truncated")}, true})
+	case !hasFinalLineEnding && c.layout.valueIndex == c.firstCellCount-1 && c.uniformRowCount >= max(c.rowCount-1, minUniformRowCount) && c.lastDecimalCount < c.firstDecimalCount:
+		doubts = append(doubts, doubt{&LineError{c.lastLine, errors.New("only the last row lacks decimals and a line ending, so the file could be truncated")}, true})
 	}
 	return doubts
 }
 
 // resemblesDataRow reports whether cells have a key and an amount in the columns of l.
 func (l *csvLayout) resemblesDataRow(cells []string) bool {
-	return len(cells) > max(l.keyIndex, l.valueIndex) && hasContent(cells[l.keyIndex]) && formattedNumberPattern.MatchString(strings.TrimSpace(cells[l.valueIndex]))
+	if len(cells) <= max(l.keyIndex, l.valueIndex) || !hasContent(cells[l.keyIndex]) {
+		return false
+	}
+	value := strings.TrimSpace(cells[l.valueIndex])
+	return formattedNumberPattern.MatchString(value) || isZeroDash(value) && !isZeroDash(cells[l.keyIndex])
 }

@@ -20,7 +20,7 @@ func EncodeRows(output io.Writer, format Format, produce func(encode func(key, v
 		return buffered.Flush()
 	}
 	// Without a byte order mark, Excel reads UTF-8 in the system's legacy encoding.
-	if _, err := buffered.WriteString("\ufeffkey,value," + escapedColumnName + "\n"); err != nil {
+	if _, err := buffered.WriteString("\ufeff" + exportHeader + "\n"); err != nil {
 		return err
 	}
 	encoder := csv.NewWriter(buffered)

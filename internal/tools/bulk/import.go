@@ -39,6 +39,7 @@ type FileSummary struct {
 func (s *Source) ValidateRows(ctx context.Context) (summary FileSummary, err error) {
 	var (
 		keyHashes      HashSet
+		hashOrder      hashOrderChecker
 		sum            Sum
 		summaryRows    = summaryRowFinder{acceptedKeys: s.Options.AcceptedKeys}
 		firstTextLine  int
@@ -47,12 +48,14 @@ func (s *Source) ValidateRows(ctx context.Context) (summary FileSummary, err err
 	)
 	remarks, s.digest, err = s.visitRecords(ctx, "validating", func(record Record) error {
 		summary.RowCount++
-		keyHashes.AddHash(command.HashKey(record.Key))
+		keyHash := command.HashKey(record.Key)
+		keyHashes.AddHash(keyHash)
+		hashOrder.observeKeyHash(keyHash, record.Line)
 		if amount, isInteger := sum.AddValue(record.Value); isInteger {
 			summaryRows.observeRow(record, amount)
 		} else {
 			summary.TextCount, firstTextLine = summary.TextCount+1, cmp.Or(firstTextLine, record.Line)
-			if mistypedAmount == nil && amountPrefixPattern.Match(record.Value) {
+			if mistypedAmount == nil && !record.isEscaped && amountPrefixPattern.Match(record.Value) {
 				mistypedAmount = &LineError{record.Line, fmt.Errorf("value %s starts like an amount, but is text among integers; correct it", quoteCell(string(record.Value)))}
 			}
 		}
@@ -62,12 +65,23 @@ func (s *Source) ValidateRows(ctx context.Context) (summary FileSummary, err err
 		return summary, err
 	}
 	summary.Notes, summary.Sum = remarks.notes, sum.String()
-	doubts := remarks.doubts
-	if remarks.mayHaveDamage {
-		doubts = append(doubts, summaryRows.listDoubts()...)
-		if mistypedAmount != nil && 2*summary.TextCount <= summary.RowCount {
-			doubts = append(doubts, doubt{mistypedAmount, true})
+	doubts, rowDoubts := remarks.doubts, slices.Concat(remarks.rowDoubts, summaryRows.listDoubts())
+	if mistypedAmount != nil && 2*summary.TextCount <= summary.RowCount {
+		rowDoubts = append(rowDoubts, doubt{mistypedAmount, true})
+	}
+	isExport := remarks.hasExportSyntax && !hashOrder.isUnordered
+	if isExport && s.Expected == (Expectations{}) {
+		if err := hashOrder.checkCompleteness(); err != nil {
+			return summary, err
 		}
+	}
+	switch {
+	case s.Options.Verbatim || len(rowDoubts) == 0:
+	case isExport:
+		doubts = append(doubts, summaryRows.listExportDoubts()...)
+		summary.Notes = append(summary.Notes, fmt.Sprintf("the file has the form of an export; unless it is an unedited one, check %v", rowDoubts[0].LineError))
+	default:
+		doubts = append(doubts, rowDoubts...)
 	}
 	if index := slices.IndexFunc(doubts, func(d doubt) bool { return !d.changesSum }); index >= 0 {
 		return summary, doubts[index].LineError

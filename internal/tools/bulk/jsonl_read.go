@@ -9,10 +9,9 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/go-json-experiment/json/jsontext"
-
-	"bunting.example/wqkv/internal/core/command"
 )
 
 const base64FieldName = "value_base64"
@@ -40,11 +39,9 @@ var errSkippedRow = errors.New("the row is skipped")
 func readJSONLines(source io.Reader, options ReadOptions, visit func(Record) error) (*fileRemarks, error) {
 	parser := &jsonRowParser{options: options}
 	parser.keySelector, parser.valueSelector = options.buildSelectors()
-	remarks, others := &fileRemarks{}, newOtherColumns(options)
+	remarks, others := &fileRemarks{hasExportSyntax: true}, newOtherColumns(options)
 	scanner := bufio.NewScanner(source)
 	scanner.Buffer(make([]byte, readBufferBytes), maxRowBytes)
-	var exportForm exportMatcher
-	var labelDoubts []doubt
 	line := 1
 	for ; scanner.Scan(); line++ {
 		if len(bytes.TrimSpace(scanner.Bytes())) == 0 {
@@ -60,9 +57,11 @@ func readJSONLines(source io.Reader, options ReadOptions, visit func(Record) err
 		} else if err != nil {
 			return nil, &LineError{line, err}
 		}
-		exportForm.observeRow(scanner.Bytes(), key, len(parser.names))
-		if label := strings.TrimSpace(key); labelDoubts == nil && isSummaryLabel(label) && !matchesKey(options.AcceptedKeys, label) {
-			labelDoubts = []doubt{{&LineError{line, fmt.Errorf("key %s marks a trailer or a total row; %s", quoteCell(key), summaryRowRemedy)}, false}}
+		remarks.hasExportSyntax = remarks.hasExportSyntax && hasExportSyntax(scanner.Bytes(), len(parser.names))
+		if remarks.rowDoubts == nil {
+			if err := parser.checkText(scanner.Bytes(), key, value); err != nil {
+				remarks.rowDoubts = []doubt{{&LineError{line, err}, false}}
+			}
 		}
 		if err := visit(Record{Key: []byte(key), Value: []byte(value), Line: line}); err != nil {
 			return nil, err
@@ -71,25 +70,27 @@ func readJSONLines(source io.Reader, options ReadOptions, visit func(Record) err
 	if errors.Is(scanner.Err(), bufio.ErrTooLong) {
 		return nil, &LineError{line, fmt.Errorf("the line exceeds %d bytes", maxRowBytes)}
 	}
-	remarks.doubts, remarks.mayHaveDamage = others.listDoubts(), exportForm.isForeign && !options.Verbatim
-	if remarks.mayHaveDamage {
-		remarks.doubts = append(remarks.doubts, labelDoubts...)
-	}
+	remarks.doubts = others.listDoubts()
 	return remarks, scanner.Err()
 }
 
-// exportMatcher tells an export from other files with the same fields. An export has no marker,
-// but its rows have one syntax and ascend by key hash, which n other rows do once in n! files.
-type exportMatcher struct {
-	lastKeyHash uint64
-	isForeign   bool
+// checkText returns an error if the key or the value of row is probably not the intended one. A \u escape is taken as intended.
+func (p *jsonRowParser) checkText(row []byte, key, value string) error {
+	switch label := strings.TrimSpace(key); {
+	case isSummaryLabel(label) && !matchesKey(p.options.AcceptedKeys, label):
+		return fmt.Errorf("key %s marks a trailer or a total row; %s", quoteCell(key), summaryRowRemedy)
+	case (hasHiddenCharacter(key) || strings.ContainsFunc(key, isSpaceLookalike)) && bytes.Contains(row, []byte(key)):
+		return fmt.Errorf(`key %s contains an invisible character; remove it, write it as a \u escape, or pass --verbatim`, quoteCell(key))
+	case hasReplacedText(row, key, value):
+		return errInvalidText
+	}
+	return nil
 }
 
-func (m *exportMatcher) observeRow(row []byte, key string, fieldCount int) {
-	keyHash := command.HashKey([]byte(key))
-	hasExportSyntax := fieldCount == 2 && bytes.HasPrefix(row, []byte(`{"key":"`)) && bytes.HasSuffix(row, []byte(`"}`)) &&
-		(bytes.Contains(row, []byte(`","value":"`)) || bytes.Contains(row, []byte(`","`+base64FieldName+`":"`)))
-	m.lastKeyHash, m.isForeign = keyHash, m.isForeign || !hasExportSyntax || keyHash < m.lastKeyHash
+// hasReplacedText reports whether key or value has the character with which a decoder replaces invalid input.
+func hasReplacedText(row []byte, key, value string) bool {
+	const replacement = string(utf8.RuneError)
+	return bytes.Contains(row, []byte(replacement)) && strings.Contains(key+value, replacement)
 }
 
 // parseRow also sets p.otherCells.
@@ -119,6 +120,9 @@ func (p *jsonRowParser) parseRow(row []byte) (key, value string, err error) {
 	keyField, valueField := p.fields[keyIndex], p.fields[max(valueIndex, base64Index)]
 	if keyField.kind != '"' && (keyField.kind != '0' || !isDigits(keyField.text)) {
 		return "", "", fmt.Errorf("key %s is neither a string nor a number of plain digits", quoteCell(keyField.text))
+	}
+	if p.options.Encoding != "" && hasReplacedText(row, keyField.text, valueField.text) {
+		return "", "", errInvalidText
 	}
 	value = valueField.text
 	switch {

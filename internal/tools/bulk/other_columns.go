@@ -4,13 +4,12 @@ package bulk
 // sign, the other side of a debit and credit pair, or a currency with another minor unit.
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"regexp"
 	"slices"
 	"strings"
-
-	"golang.org/x/text/currency"
 )
 
 const (
@@ -20,26 +19,29 @@ const (
 	maxObservedColumns = 256
 	// maxCategoryBytes is the compared prefix of a cell.
 	maxCategoryBytes = 64
+	maxExampleCount  = 5
+	nonzeroDigits    = "123456789"
 )
 
-// The words decide only where the structure cannot: in a short file, beside negative amounts, or among many categories.
-var (
-	signNamePattern = regexp.MustCompile(`^(.*_)?(sign|side|(dr?|debit)[/_-]?(cr?|credit)|(cr?|credit)[/_-]?(dr?|debit)|(s|soll)[/_-]?(h|haben)|\+/-|negative|overdrawn)(_.*)?$`)
-	signCodePattern = regexp.MustCompile(`^([-+−dcsh]|[-+]?1|(dr|cr|db|od)\.?|dbit|crdt|debit|credit|soll|haben)$`)
-	signWordPattern = regexp.MustCompile(`^(debit|credit|overdrawn|overdraft|negative|(\w+ )*(liability|liabilities|payable))$`)
-)
+// unitNamePattern matches the name of a column whose cells can state a scale.
+var unitNamePattern = regexp.MustCompile(`^(units?|scale|denomination|einheit|unité|unidad)$`)
+
+// cellCategory counts the rows with a nonzero amount and an equal cell in one column.
+type cellCategory struct {
+	firstCell               string
+	rowCount, positiveCount int64
+}
 
 // columnProfile summarizes one unused column.
 type columnProfile struct {
 	name      string
 	firstLine int
-	// positiveCounts counts the rows with a positive amount by nonempty, lower-case cell. Other
-	// nonzero amounts add a cell with no count. It is nil beyond maxCategoryCount.
-	positiveCounts map[string]int64
-	// complementLine is the first row with a zero amount and a nonzero number in this column.
-	complementLine int
-	// overlapsAmounts is set if a row with a nonzero amount has anything but a zero in this column.
-	overlapsAmounts bool
+	// categories is indexed by nonempty, lower-case cell. Beyond maxCategoryCount, other cells add to uncategorizedCount.
+	categories         map[string]cellCategory
+	uncategorizedCount int64
+	// complementCount rows have a zero amount and a nonzero number in this column, first on complementLine.
+	complementCount int64
+	complementLine  int
 }
 
 // otherColumns applies the sign column, and observes the unused ones.
@@ -96,85 +98,80 @@ func (c *otherColumns) observeCell(name, text, amount string, line int) {
 		if len(c.profiles) == maxObservedColumns {
 			return
 		}
-		profile = &columnProfile{name: name, firstLine: line, positiveCounts: map[string]int64{}}
+		profile = &columnProfile{name: name, firstLine: line, categories: map[string]cellCategory{}}
 		c.profiles[name] = profile
 	}
 	if amount == "0" {
-		if !profile.overlapsAmounts && profile.complementLine == 0 && strings.ContainsAny(text, "123456789") && formattedNumberPattern.MatchString(text) {
-			profile.complementLine = line
+		if strings.ContainsAny(text, nonzeroDigits) && formattedNumberPattern.MatchString(text) {
+			profile.complementCount, profile.complementLine = profile.complementCount+1, cmp.Or(profile.complementLine, line)
 		}
 		return
 	}
-	profile.overlapsAmounts = profile.overlapsAmounts || strings.Trim(text, "0.,-–—$€£ ") != ""
-	if profile.positiveCounts == nil {
+	text = text[:min(len(text), maxCategoryBytes)]
+	categoryName := strings.TrimSuffix(strings.ToLower(text), ".")
+	category, exists := profile.categories[categoryName]
+	if !exists && len(profile.categories) == maxCategoryCount {
+		profile.uncategorizedCount++
 		return
+	} else if !exists {
+		category.firstCell = strings.Clone(text)
 	}
-	category := strings.ToLower(text[:min(len(text), maxCategoryBytes)])
-	count := profile.positiveCounts[category]
-	if amount[0] != '-' {
-		count++
+	if category.rowCount++; amount[0] != '-' {
+		category.positiveCount++
 	}
-	if profile.positiveCounts[category] = count; len(profile.positiveCounts) > maxCategoryCount {
-		profile.positiveCounts = nil
+	profile.categories[categoryName] = category
+}
+
+// complementsAmounts reports whether the column has amounts where the value is zero, and in at most a tenth as many other rows.
+func (p *columnProfile) complementsAmounts(nonzeroCount int64) bool {
+	overlapCount := p.uncategorizedCount
+	for _, category := range p.categories {
+		cell := category.firstCell
+		isZero := strings.Trim(cell, "0.,-–—$€£ ") == "" || !strings.ContainsAny(cell, nonzeroDigits) && formattedNumberPattern.MatchString(cell)
+		if !isZero && !missingValuePattern.MatchString(cell) {
+			overlapCount += category.rowCount
+		}
 	}
+	return p.complementCount > 0 && 10*overlapCount <= min(p.complementCount, nonzeroCount)
+}
+
+// findScale returns the scale that a unit or currency column states, or "".
+func (p *columnProfile) findScale(amounts AmountOptions) (scale string) {
+	if unitNamePattern.MatchString(p.name) || currencyNamePattern.MatchString(p.name) {
+		for _, category := range p.categories {
+			scale = max(scale, amounts.findScale(category.firstCell)) // the same one in any order
+		}
+	}
+	return scale
 }
 
 // listDoubts is valid after the last row.
 func (c *otherColumns) listDoubts() (doubts []doubt) {
 	for _, name := range slices.Sorted(maps.Keys(c.profiles)) {
 		profile := c.profiles[name]
-		categories := slices.Sorted(maps.Keys(profile.positiveCounts))
+		categories := slices.Sorted(maps.Keys(profile.categories))
 		addDoubt := func(line int, changesSum bool, format string, arguments ...any) {
 			cause := fmt.Errorf("the unused column %s %s; if it does not affect the amounts, pass --ignore-column %[1]s", quoteCell(name), fmt.Sprintf(format, arguments...))
 			doubts = append(doubts, doubt{&LineError{line, cause}, changesSum})
 		}
-		examples := categories[:min(len(categories), 5)]
-		scales, isCurrency := listCurrencyScales(categories)
-		isNamed := looksLikeSign(name, categories)
+		examples := categories[:min(len(categories), maxExampleCount)]
+		currencies, scale, isNamed := profile.profileCurrencies(), profile.findScale(c.options.Amounts), profile.looksLikeSign()
+		hasAmounts := profile.complementCount > 0 || strings.ContainsAny(strings.Join(categories, ""), nonzeroDigits)
 		switch {
-		case profile.complementLine > 0 && !profile.overlapsAmounts:
-			addDoubt(profile.complementLine, true, "has amounts only where the value is zero, like one of a debit and a credit column; combine the two into one signed column")
-		case isCurrency:
-			if len(scales) > 1 && c.options.Amounts.DecimalPlaces > 0 {
-				addDoubt(profile.firstLine, false, "has currencies with different minor units (%q), but --decimal-places applies to all rows; import each currency separately", examples)
-			}
+		case profile.complementsAmounts(c.positiveCount + c.negativeCount):
+			addDoubt(profile.complementLine, true, "has amounts where the value is zero, like one of a debit and a credit column; combine the two into one signed column")
+		case hasAmounts && areOppositeSides(normalizeName(c.options.ValueColumn), name):
+			addDoubt(profile.firstLine, true, "and the value column are a debit and a credit column; combine the two into one signed column")
+		case scale != "":
+			addDoubt(profile.firstLine, false, "has %q, so the amounts could be in another unit; export them in full", scale)
+		case len(currencies.conflictingCells) > 0 && c.options.Amounts.DecimalPlaces > 0:
+			addDoubt(profile.firstLine, false, "has currencies with unknown or different minor units (%q), but --decimal-places applies to all rows; import each currency separately",
+				currencies.conflictingCells[:min(len(currencies.conflictingCells), maxExampleCount)])
+		case currencies.hasOnlyCurrencies:
 		case c.signName == "" && c.couldGiveSign(profile, isNamed):
 			// A source's control total may be that of the unsigned amounts, so it does not overrule a named sign.
 			addDoubt(profile.firstLine, !isNamed, "has the values %q, so it could give the amounts their sign; if it does, pass --sign-column %s with --negative-sign and --positive-sign", examples, quoteCell(name))
 		}
 	}
 	return doubts
-}
-
-func looksLikeSign(name string, categories []string) bool {
-	isNoCode := func(category string) bool { return !signCodePattern.MatchString(category) }
-	hasOnlyCodes := !slices.ContainsFunc(categories, isNoCode) && !slices.Equal(categories, []string{"1"})
-	return len(categories) > 0 && (hasOnlyCodes || signNamePattern.MatchString(name) || slices.ContainsFunc(categories, signWordPattern.MatchString))
-}
-
-// couldGiveSign reports whether the column could mark some positive amounts as negative.
-func (c *otherColumns) couldGiveSign(profile *columnProfile, isNamed bool) bool {
-	classCount, emptyCount := int64(0), c.positiveCount // classes of the positive amounts, by cell
-	for _, count := range profile.positiveCounts {
-		classCount, emptyCount = classCount+min(count, 1), emptyCount-count
-	}
-	classCount += min(emptyCount, 1)
-	if isNamed { // beside signed amounts, a column with one class only repeats their sign
-		return classCount > 1 || c.negativeCount == 0
-	}
-	return c.negativeCount == 0 && len(profile.positiveCounts) <= 2 && classCount > 1 && classCount < c.positiveCount
-}
-
-// listCurrencyScales returns the distinct decimal places of categories, if all are ISO 4217 codes.
-func listCurrencyScales(categories []string) (scales []int, isCurrency bool) {
-	for _, category := range categories {
-		unit, err := currency.ParseISO(category)
-		if err != nil {
-			return nil, false
-		}
-		if scale, _ := currency.Standard.Rounding(unit); !slices.Contains(scales, scale) {
-			scales = append(scales, scale)
-		}
-	}
-	return scales, len(scales) > 0
 }

@@ -20,6 +20,8 @@ import (
 // maxRowBytes exceeds the longest escaped key and value. It bounds the memory that an unclosed quote can take.
 const maxRowBytes = 1 << 20
 
+var errInvalidText = errors.New("the row is not valid text in the file's encoding; save the file as UTF-8, or pass its --encoding, such as windows-1252")
+
 // Format is a file format.
 type Format string
 
@@ -89,6 +91,8 @@ func (o ReadOptions) buildDecoder() (transform.Transformer, error) {
 type Record struct {
 	Key, Value []byte
 	Line       int
+	// isEscaped means that export marked the row, so it is meant as it stands.
+	isEscaped bool
 }
 
 // LineError is a problem in one row of a file.
@@ -112,8 +116,9 @@ type fileRemarks struct {
 	// notes name the parts of the file that were ignored.
 	notes  []string
 	doubts []doubt
-	// mayHaveDamage is false for an export and with Verbatim, where every row is meant as it stands.
-	mayHaveDamage bool
+	// rowDoubts do not count for an export or with Verbatim, where every row is meant as it stands.
+	rowDoubts       []doubt
+	hasExportSyntax bool
 	// skippedCount rows matched ReadOptions.SkippedKeys.
 	skippedCount int64
 }

@@ -5,7 +5,6 @@ package bulk
 // other keys lack, by its position, and by its arithmetic.
 
 import (
-	"cmp"
 	"fmt"
 	"regexp"
 	"strings"
@@ -29,6 +28,8 @@ const (
 var (
 	summaryLabelPattern = regexp.MustCompile(`(?i)^[-=*#<\[ ]*(?:(?:` + totalWords + `|` + trailerWords + `)` + labelSuffix + `|.* (?:sub)?total|(?:count|rows|records|end) ?:|(?-i:COUNT|END))[-=*#>\]:. ]*$`)
 	totalWordPattern    = regexp.MustCompile(`(?i)(?:^|[ _-])(?:` + totalWords + `)(?:$|[ _-]|: )`)
+	// totalHintPattern has the words that are evidence only together with a matching sum.
+	totalHintPattern = regexp.MustCompile(`(?i)(?:^|\PL)(?:all|alle|tous|todos|todas|tutti|overall|combined|consolidated|aggregate|insgesamt|razem|ogółem|yhteensä|summa|totalt|i alt|összesen|celkem|spolu|toplam|ukupno|jumlah|tổng|σύνολο|всего|всього|разом|المجموع|الإجمالي|कुल|รวม)(?:$|\PL)|[合总總総小][计計]|[합총소]계`)
 )
 
 // isNumberedKey reports whether key has the usual form, which needs no pattern to tell it from a label.
@@ -36,6 +37,10 @@ func isNumberedKey(key string) bool { return isDigits(key[len(key)-1:]) && !stri
 
 func isSummaryLabel(key string) bool {
 	return key != "" && !isNumberedKey(key) && summaryLabelPattern.MatchString(key)
+}
+
+func isNamedLikeTotal(key string) bool {
+	return isSummaryLabel(key) || !isNumberedKey(key) && (totalWordPattern.MatchString(key) || totalHintPattern.MatchString(key))
 }
 
 // keyTrait is a property that labels tend to have and account keys tend to lack.
@@ -54,7 +59,6 @@ const (
 
 func getKeyTraits(key string) (traits [traitCount]bool) {
 	firstWord, _, hasSpace := strings.Cut(key, " ")
-	isNoLetter := func(character rune) bool { return !unicode.IsLetter(character) }
 	traits[traitTotalWord] = !isNumberedKey(key) && totalWordPattern.MatchString(key)
 	traits[traitNoDigit] = !strings.ContainsFunc(key, unicode.IsDigit)
 	traits[traitOnlyWords] = !strings.ContainsFunc(key, func(character rune) bool { return character != ' ' && isNoLetter(character) })
@@ -126,13 +130,37 @@ func (g *rowGroup) closeSection(next amountRow) {
 	g.sectionSum = 0
 }
 
+// headedSections reads a file as sections that each start with their own sum.
+type headedSections struct {
+	// remainder is the part of the current section's sum that its rows have not yet reached.
+	remainder, sectionCount, addendCount int64
+}
+
+func (s *headedSections) addAmount(amount int64) {
+	switch {
+	case amount == 0:
+	case s.remainder == 0:
+		s.remainder, s.sectionCount = amount, s.sectionCount+1
+	default:
+		s.remainder, s.addendCount = s.remainder-amount, s.addendCount+1
+	}
+}
+
+// coversFile excludes sections of one row, which any file of equal amounts has.
+func (s *headedSections) coversFile() bool {
+	return s.remainder == 0 && s.addendCount >= max(minAddendCount, 2*s.sectionCount)
+}
+
 // summaryRowFinder looks for rows that could be totals, in constant memory.
 type summaryRowFinder struct {
 	acceptedKeys *regexp.Regexp
 
-	firstLine int
-	rowCount  int64
-	groups    [traitCount]rowGroup
+	firstRow, lastRow amountRow
+	// largestRow has the amount of the highest magnitude, as a total does wherever a sort has moved it.
+	largestRow amountRow
+	sections   headedSections
+	rowCount   int64
+	groups     [traitCount]rowGroup
 	// The sums cover all rows so far.
 	netSum, positiveSum, negativeSum runningSum
 	// statedSum states one of those sums. It is the first such row with a label's key, or else the last row.
@@ -142,7 +170,7 @@ type summaryRowFinder struct {
 
 func (f *summaryRowFinder) observeRow(record Record, amount int64) {
 	row, key := amountRow{record, amount}, string(record.Key)
-	isAccepted := matchesKey(f.acceptedKeys, key)
+	isAccepted := f.isAccepted(row)
 	traits := getKeyTraits(key)
 	for trait, hasTrait := range traits {
 		if group := &f.groups[trait]; hasTrait && !isAccepted {
@@ -157,10 +185,43 @@ func (f *summaryRowFinder) observeRow(record Record, amount int64) {
 			f.statedSum, f.isStatedSumLabel = row, traits[traitLabel]
 		}
 	}
-	f.firstLine, f.rowCount = cmp.Or(f.firstLine, record.Line), f.rowCount+1
+	if f.lastRow, f.rowCount = row, f.rowCount+1; f.rowCount == 1 {
+		f.firstRow = row
+	}
+	if max(amount, -amount) > max(f.largestRow.amount, -f.largestRow.amount) {
+		f.largestRow = row
+	}
+	f.sections.addAmount(amount)
 	f.netSum.addAmount(amount)
 	f.positiveSum.addAmount(max(amount, 0))
 	f.negativeSum.addAmount(min(amount, 0))
+}
+
+func (f *summaryRowFinder) isAccepted(row amountRow) bool {
+	return row.isEscaped || matchesKey(f.acceptedKeys, string(row.Key))
+}
+
+// statesSumOfOthers is valid after the last row.
+func (f *summaryRowFinder) statesSumOfOthers(row amountRow) bool {
+	return row.amount != 0 && f.netSum.total == 2*row.amount && !f.isAccepted(row)
+}
+
+// findGrandTotal returns a row in any position that states the sum of all others, or that heads the first of several sections, or the zero value.
+func (f *summaryRowFinder) findGrandTotal() amountRow {
+	if f.sections.coversFile() && !f.isAccepted(f.firstRow) && f.firstRow.amount != 0 {
+		return f.firstRow
+	}
+	for _, row := range [...]amountRow{f.firstRow, f.lastRow, f.largestRow} {
+		if addendCount := f.netSum.addendCount - 1; f.statesSumOfOthers(row) &&
+			(addendCount > 1 && isNamedLikeTotal(string(row.Key)) || addendCount >= minAddendCount && !isNumberedKey(string(row.Key))) {
+			return row
+		}
+	}
+	return amountRow{}
+}
+
+func buildSummaryDoubt(row amountRow, cause string, changesSum bool) doubt {
+	return doubt{&LineError{row.Line, fmt.Errorf("key %s %s; %s", quoteCell(string(row.Key)), cause, summaryRowRemedy)}, changesSum}
 }
 
 // findSuspect returns a row with the trait that could be a total, and why. The cause is empty if there is none.
@@ -175,7 +236,7 @@ func (f *summaryRowFinder) findSuspect(trait keyTrait) (row amountRow, cause str
 	case group.rowCount == 0 || otherCount < 2:
 	case isMinority && 2*group.subtotalCount >= group.rowCount:
 		return group.firstSubtotal, "is unlike the others, and its value is the sum of the other rows of its section"
-	case group.rowCount == 1 && group.first.amount == otherCount && (group.trailingCount == 1 || group.first.Line == f.firstLine):
+	case group.rowCount == 1 && group.first.amount == otherCount && (group.trailingCount == 1 || group.first.Line == f.firstRow.Line):
 		return group.first, "is unlike the others, and its value is the count of the other rows"
 	case isRare && (group.trailingCount == group.rowCount || isMinority && group.trailingCount > 0):
 		return group.firstTrailing, "is unlike the others, and is at the end of the file"
@@ -188,7 +249,7 @@ func (f *summaryRowFinder) findSuspect(trait keyTrait) (row amountRow, cause str
 // listDoubts is valid after the last row.
 func (f *summaryRowFinder) listDoubts() (doubts []doubt) {
 	addDoubt := func(row amountRow, cause string, changesSum bool) {
-		doubts = append(doubts, doubt{&LineError{row.Line, fmt.Errorf("key %s %s; %s", quoteCell(string(row.Key)), cause, summaryRowRemedy)}, changesSum})
+		doubts = append(doubts, buildSummaryDoubt(row, cause, changesSum))
 	}
 	for trait, group := range f.groups {
 		if row, cause := f.findSuspect(keyTrait(trait)); cause != "" {
@@ -198,6 +259,9 @@ func (f *summaryRowFinder) listDoubts() (doubts []doubt) {
 	}
 	if f.statedSum.amount != 0 {
 		addDoubt(f.statedSum, "has a value that is the sum of the other rows above it", f.negativeSum.addendCount == 0 || !f.isStatedSumLabel)
+	}
+	if row := f.findGrandTotal(); row.amount != 0 {
+		addDoubt(row, "has a value that is the sum of the other rows of the file or of its section", true)
 	}
 	return doubts
 }

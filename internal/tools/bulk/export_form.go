@@ -1,0 +1,57 @@
+package bulk
+
+// Every row of an export is a key, however much it resembles a total. An export has no marker, so it is
+// recognized by its syntax and by its order of key hashes. A file of n other rows has that order once in
+// n! cases, and an export with an added row once in n, so the match only lowers a doubt to a note.
+
+import (
+	"bytes"
+	"fmt"
+	"math"
+)
+
+// truncationFalseAlarmRate is the share of complete exports that are taken for truncated.
+const truncationFalseAlarmRate = 1e-6
+
+// hasExportSyntax reports whether EncodeRows could have written a row of JSON Lines.
+func hasExportSyntax(row []byte, fieldCount int) bool {
+	return fieldCount == 2 && bytes.HasPrefix(row, []byte(`{"key":"`)) && bytes.HasSuffix(row, []byte(`"}`)) &&
+		(bytes.Contains(row, []byte(`","value":"`)) || bytes.Contains(row, []byte(`","`+base64FieldName+`":"`)))
+}
+
+type hashOrderChecker struct {
+	lastKeyHash uint64
+	lastLine    int
+	rowCount    int64
+	isUnordered bool
+}
+
+func (c *hashOrderChecker) observeKeyHash(keyHash uint64, line int) {
+	*c = hashOrderChecker{keyHash, line, c.rowCount + 1, c.isUnordered || keyHash < c.lastKeyHash}
+}
+
+// checkCompleteness refuses an export that ends too early. Key hashes are uniform, so all n
+// of them are in the lowest fraction f of their range with probability f^n.
+func (c *hashOrderChecker) checkCompleteness() error {
+	fraction, rowCount := float64(c.lastKeyHash)/math.MaxUint64, float64(c.rowCount)
+	if math.Pow(fraction, rowCount) >= truncationFalseAlarmRate {
+		return nil
+	}
+	return &LineError{c.lastLine, fmt.Errorf("the file is a truncated export: by the hash of its last key, about %.0f rows are missing after it; "+
+		"copy it again or, if the part is intended, pass --expect-rows or --expect-sum", rowCount/fraction-rowCount)}
+}
+
+// listExportDoubts is listDoubts for a file in the form of an export. It keeps the case that is far likelier
+// a total than a key: the first or last row has a label, and states the sum of all others.
+func (f *summaryRowFinder) listExportDoubts() []doubt {
+	for _, row := range [...]amountRow{f.lastRow, f.firstRow} {
+		if !f.statesSumOfOthers(row) {
+			continue
+		}
+		traits, addendCount := getKeyTraits(string(row.Key)), f.netSum.addendCount-1
+		if isNamedLikeTotal(string(row.Key)) || traits[traitLabel] && addendCount > 1 || traits[traitNoDigit] && addendCount >= minAddendCount {
+			return []doubt{buildSummaryDoubt(row, "has a value that is the sum of the other rows", true)}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,31 @@
+# K10: `import` stored totals and truncated files
+
+**Found** in the documents' caveats, and shown by an independent model-run test.
+
+## Totals
+
+**Cause.** Among keys that are all words, a row was compared only with the sum of the rows above it. A file in the form of an export skipped the checks, and for CSV the column `escaped` sufficed.
+
+**Fix.** The first, the last and the largest row are compared with the sum of all others, and the file is also read as sections that start with their sums.
+The [check of exports](import.md#totals-added-to-an-export) is restored. It passed `All accounts`, which is on no list, so any label now counts. A row that `export` escaped is never a total.
+
+**Tests.** `TestTotalsAmongNamesAreRefusedInAnyPosition`, `TestTotalAddedToExportIsNeverSilent`.
+
+## Truncated files
+
+The test's report argued that a truncated file equals a shorter one. That holds only in part.
+
+| Cut | Result |
+|---|---|
+| An export, inside a row | Refused. A cut in the first row, in the header, or before the `escaped` mark used to pass |
+| An export, between rows | Refused if more than about 14 rows are missing. Rows ascend by a uniform hash, so n rows end below the fraction f of its range with probability f^n. The limit is 10^-6, and it covers released exports |
+| Within the last amount, after ten or more rows with fixed decimals | Refused: only that row lacks decimals and a line ending |
+| Another file, within an integer or between rows | No fix. `a,125` is a cut `a,125000` and also a complete file without a final line ending, which RFC 4180 allows and editors write |
+| An export that lacks a few rows | No fix in the reader: it has the bytes of the export of a cluster without those keys |
+
+An end mark would close the last case for new exports. As a row, other programs would read it as an account. As a field, strict readers and released versions of `import` can refuse it.
+As white space, an editor drops it. None was built. `export` publishes only complete files and prints its row count, which `--expect-rows` checks exactly.
+
+**Tests.** bulk/truncation_test.go, which cuts exports at every byte within their rows.
+
+**Cost.** An intended first part of an export, and one complete export in a million, need `--expect-rows`. A re-sorted CSV export is checked like any other file.
