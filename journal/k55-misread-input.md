@@ -20,6 +20,8 @@ The sum row added to an export is in [K10](k10-totals-and-truncated-imports.md).
 It took any debit code with any credit code for a sign (the countries AF and CR), and counted placeholders as empty cells. With codes paired by notation, 2 remain:
 a status with two values and one outlier, and a first balance that happens to be the sum of the other four. Both versions refuse another 219 of them.
 
+Four samples in 210 saved forms gave one more kind: under `value`, `Infinity` and a number after a word were stored as text among integers, with only a note. After a currency, a sign or a word such as "approx." it is now refused.
+
 **Tests.** bulk/misread_test.go, with every order of three columns, and `TestMalformedNumbersAreRefused`.
 
 **Cost.** One more dependency, and a second pass over each JSON request. The checks remain heuristics: a scale in an unlisted language passes, and only `--expect-sum` is exact.

@@ -27,7 +27,24 @@ var (
 	convertedWordPattern = regexp.MustCompile(`(?i)^(true|false|(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*[-/., ]*[0-9][-/., 0-9:]*)$`)
 	// amountPrefixPattern matches text that starts like an amount, such as 12O0 or 5 eur.
 	amountPrefixPattern = regexp.MustCompile(`^\s*[-+−('\p{Sc}]*\p{Nd}`)
+	// prefixedAmountPattern captures what precedes a final number, as in R$5 or approx. 5.
+	prefixedAmountPattern = regexp.MustCompile(`^[-+−(\s]*([\pL\p{Sc}~≈<>]+)\.?\s*[-+−]?[0-9][0-9.,'’\pZ]*\)?$`)
+	estimatePattern       = regexp.MustCompile(`(?i)^([~≈<>]|approx|about|ca|circa|est)$`)
+	infinityPattern       = regexp.MustCompile(`(?i)^\s*[-+]?(inf|infinity|∞)\s*$`)
 )
+
+// resemblesAmount reports whether a text value was probably meant as an amount.
+func resemblesAmount(value []byte) bool {
+	if amountPrefixPattern.Match(value) || infinityPattern.Match(value) {
+		return true
+	}
+	groups := prefixedAmountPattern.FindSubmatch(value)
+	if groups == nil {
+		return false
+	}
+	prefix := string(groups[1])
+	return isCurrency(prefix) || unitWordPattern.MatchString(prefix) || estimatePattern.MatchString(prefix) || len(prefix) > 1 && isSignCode(strings.ToLower(prefix))
+}
 
 func isInvisible(character rune) bool { return character == ' ' || !strconv.IsPrint(character) }
 

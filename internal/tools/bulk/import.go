@@ -55,8 +55,8 @@ func (s *Source) ValidateRows(ctx context.Context) (summary FileSummary, err err
 			summaryRows.observeRow(record, amount)
 		} else {
 			summary.TextCount, firstTextLine = summary.TextCount+1, cmp.Or(firstTextLine, record.Line)
-			if mistypedAmount == nil && !record.isEscaped && amountPrefixPattern.Match(record.Value) {
-				mistypedAmount = &LineError{record.Line, fmt.Errorf("value %s starts like an amount, but is text among integers; correct it", quoteCell(string(record.Value)))}
+			if mistypedAmount == nil && !record.isEscaped && resemblesAmount(record.Value) {
+				mistypedAmount = &LineError{record.Line, fmt.Errorf("value %s looks like an amount, but is text among integers; correct it", quoteCell(string(record.Value)))}
 			}
 		}
 		return nil

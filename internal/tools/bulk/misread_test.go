@@ -169,3 +169,12 @@ func TestDecoderReplacesNoText(t *testing.T) {
 		}
 	}
 }
+
+func TestPrefixedAmountsAmongIntegersAreRefused(t *testing.T) {
+	for _, value := range []string{"approx. 1250", "~1250", "EUR1250", "R$ 12.50", "kr 1250", "DR 1250", "-Infinity"} {
+		expectRefusal(t, "key,value\na,5\nb,"+value+"\n", csvOptions, "line 3: ", "text among integers")
+	}
+	for _, value := range []string{"v2", "c3", "tier 2", "order-17"} {
+		expectRows(t, "key,value\na,5\nb,"+value+"\n", csvOptions, "a=5 b="+value+" ")
+	}
+}
