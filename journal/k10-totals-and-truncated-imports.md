@@ -29,3 +29,12 @@ As white space, an editor drops it. None was built. `export` publishes only comp
 **Tests.** bulk/truncation_test.go, which cuts exports at every byte within their rows.
 
 **Cost.** An intended first part of an export, and one complete export in a million, need `--expect-rows`. A re-sorted CSV export is checked like any other file.
+
+## A repeated `--overwrite`
+
+**No fix for a second command.** A file sets a balance to 1,000, a client debits 400, and the same command runs again. The operator (1) repeats it, unsure that it ended, or (2) resets the balances to the file, which is the flag's purpose.
+The file, the flags and the cluster are equal, and the results must be 600 and 1,000. Idempotency keys from the file's digest would make (2) report success and do nothing for a day, at one record per row.
+Without the flag a repeat changes nothing. The error of an interrupted run advised the repeat without a caveat, and now names its effect.
+
+**Within one run it was a bug,** found by reading. A row with an unknown outcome got a new request ID after a later refusal or after the ID's expiry, so it could apply twice.
+It now keeps the ID, and a run that overwrites or recreates stops if the ID expires. `TestRowWithUnknownOutcomeAppliesAtMostOnce` covers the decision; the double write was not reproduced on a cluster.

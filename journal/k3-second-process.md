@@ -42,3 +42,5 @@ take turns on the two sides of a partition. The three cases with real processes 
 A replacement that recovered before the raise to version 4 fences nothing. Replaced processes that have R votes among themselves still answer stale reads: they need no other node, so nothing can tell them.
 A virtual machine that returns to a *memory snapshot* has the boot ID that the log names. After (1) a pause without writes and (2) a write that it acknowledged and then forgot,
 it and the voters that missed the write are in the same state, and (1) requires an answer.
+A second, model-run reading confirmed this. Distrusting a node after each long pause would not be enough either: a snapshot also restores the guest's clocks, so the node can answer before it sees any pause.
+Only a signal from the hypervisor differs, which not every one sends.

@@ -77,6 +77,8 @@ type pendingWrite struct {
 	weight        int64
 	failureCount  int
 	retryDeadline time.Time
+	// mayBeApplied means that an attempt with requestID had an unknown outcome.
+	mayBeApplied bool
 }
 
 // WriteRecords writes each record that produce passes to write, in no particular order, and
@@ -135,17 +137,27 @@ func (w *writer) scheduleRetry(write *pendingWrite, status command.Status) bool 
 	if write.failureCount++; write.failureCount == 1 {
 		write.retryDeadline = time.Now().Add(w.cluster.RetryTimeout)
 	}
-	if !isTransient(status) || w.ctx.Err() != nil || time.Now().After(write.retryDeadline) {
+	if !isTransient(status) || w.ctx.Err() != nil || time.Now().After(write.retryDeadline) || !w.noteFailure(write, status) {
 		return false
 	}
 	w.retryCount.Add(1)
 	time.AfterFunc(ComputeBackoff(write.failureCount), func() {
-		// An attempt with an unknown outcome keeps its ID, or it could be applied after the run has ended.
-		if status != command.StatusUnknown {
+		if !write.mayBeApplied {
 			write.requestID = w.cluster.NewRequestID()
 		}
 		w.submitWrite(write)
 	})
+	return true
+}
+
+// noteFailure reports whether write can be repeated. After an unknown outcome it keeps its ID, so that it applies at most once.
+// Once that ID has expired, a repeat is safe only if it cannot undo a client's write.
+func (w *writer) noteFailure(write *pendingWrite, status command.Status) bool {
+	undoesWrites := w.options.BackupID == 0 && (w.options.Overwrite || w.options.RecreateDeleted)
+	if status == command.StatusExpired && write.mayBeApplied && undoesWrites {
+		return false
+	}
+	write.mayBeApplied = status == command.StatusUnknown || write.mayBeApplied && status != command.StatusExpired
 	return true
 }
 

@@ -27,7 +27,7 @@ func newImportCommand() *cobra.Command {
 The whole file is validated first, so a bad row or a duplicate key writes nothing. A key that
 exists keeps its value unless --overwrite is set; the exit code is 3 if that value differs from
 the file's. A key that was deleted after an earlier import is not created again. After an
-interruption, run the same command again.
+interruption, run the same command again; with --overwrite, that undoes clients' updates.
 
 The row count and the sum are printed. Pass the source's control totals as --expect-rows and
 --expect-sum: they also catch a truncated file and a wrong digit.`,
@@ -103,7 +103,11 @@ The row count and the sum are printed. Pass the source's control totals as --exp
 			writeOptions := bulk.WriteOptions{Overwrite: *overwrite, RecreateDeleted: *recreateDeleted, MaxInFlight: int(flags.maxInFlight)}
 			result.WriteSummary, err = source.ImportRows(ctx, cluster, writeOptions)
 			if err != nil {
-				return fmt.Errorf("the import stopped after writing %d of %d rows; run the same command to finish it: %w", result.WrittenCount, result.RowCount, err)
+				remedy := "run the same command to finish it"
+				if *overwrite || *recreateDeleted {
+					remedy = "a repeat finishes it, but also undoes clients' later changes of the written keys"
+				}
+				return fmt.Errorf("the import stopped after writing %d of %d rows; %s: %w", result.WrittenCount, result.RowCount, remedy, err)
 			}
 			return nil
 		})
