@@ -30,15 +30,19 @@ const (
 )
 
 // generator is a machine's share of the load. Its router is shared by all steps, so that connections stay open.
-type generator struct{ schedule }
+type generator struct {
+	schedule
+	// verifyTimeout and fenceTimeout are fields so that tests can shorten them.
+	verifyTimeout, fenceTimeout time.Duration
+	// hasUnresolvedWrites means that a write of this generator has no definite outcome, and may be applied at any time.
+	hasUnresolvedWrites bool
+}
 
-// runGenerator continues after a step that failed.
 func (m *machine) runGenerator(ctx context.Context) error {
 	debug.SetGCPercent(gcPercent)
-	g := &generator{schedule{m, m.newRouter()}}
+	g := &generator{schedule: schedule{m, m.newRouter()}, verifyTimeout: verifyTimeout, fenceTimeout: generatorJoinTimeout}
 	defer g.router.Close()
-	isCoordinator := m.getGeneratorIndex() == 0
-	if isCoordinator {
+	if m.getGeneratorIndex() == 0 {
 		if err := m.formCluster(ctx); err != nil {
 			return err
 		}
@@ -46,9 +50,17 @@ func (m *machine) runGenerator(ctx context.Context) error {
 	if err := pollUntil(ctx, func() bool { _, err := g.router.LoadMap(ctx); return err == nil }); err != nil {
 		return fmt.Errorf("wait for the cluster map: %w", err)
 	}
+	stepsErr := g.runSteps(ctx)
+	end, err := g.joinStep(ctx, &step{Name: endStepName})
+	sleepUntil(ctx, end) // a next run must not find these nodes
+	return errors.Join(stepsErr, err)
+}
+
+// runSteps continues after a step that failed.
+func (g *generator) runSteps(ctx context.Context) error {
 	var stepErrors []error
-	for index := range m.plan.Steps {
-		current, run := &m.plan.Steps[index], g.runBench
+	for index := range g.plan.Steps {
+		current, run := &g.plan.Steps[index], g.runBench
 		if current.Interface == "echo" {
 			run = g.runEcho
 		}
@@ -57,13 +69,11 @@ func (m *machine) runGenerator(ctx context.Context) error {
 			stepErrors = append(stepErrors, fmt.Errorf("step %s: %w", current.Name, err))
 			g.skipStep(ctx, current)
 		}
-		if isCoordinator && current.Interface != "echo" {
-			m.logCommand(ctx, "status")
+		if g.getGeneratorIndex() == 0 && current.Interface != "echo" {
+			g.logCommand(ctx, "status")
 		}
 	}
-	end, err := g.joinStep(ctx, &step{Name: endStepName})
-	sleepUntil(ctx, end) // a next run must not find these nodes
-	return errors.Join(append(stepErrors, err)...)
+	return errors.Join(stepErrors...)
 }
 
 // skipStep lets the others start a step that this generator failed to join, and waits for its end.
@@ -73,15 +83,19 @@ func (g *generator) skipStep(ctx context.Context, skipped *step) {
 		wait = func() (time.Time, error) { return g.joinStep(ctx, skipped) }
 	}
 	if start, err := wait(); err == nil {
-		// The next step reads the initial balances, which another generator's resends could otherwise still change.
-		sleepUntil(ctx, skipped.getTime(start, skipped.countSeconds()).Add(verifyTimeout+operationTimeout))
+		sleepUntil(ctx, skipped.getTime(start, skipped.countSeconds()))
 	}
+}
+
+// countTenants is also the difference between the indexes of a tenant's consecutive generators.
+func (g *generator) countTenants(current *step) int {
+	return max(g.countGenerators()/cmp.Or(current.TenantSize, g.countGenerators()), 1)
 }
 
 // buildConfig returns this generator's part of its tenant's run.
 func (g *generator) buildConfig(current *step) (config loadgen.Config, tenant int) {
 	index, generatorCount := g.getGeneratorIndex(), g.countGenerators()
-	tenantCount := max(generatorCount/cmp.Or(current.TenantSize, generatorCount), 1)
+	tenantCount := g.countTenants(current)
 	config, tenant = loadgen.DefaultConfig(), index%tenantCount
 	config.GeneratorIndex, config.GeneratorCount = index/tenantCount, (generatorCount-tenant+tenantCount-1)/tenantCount
 	machineShare := float64(g.storageCount*config.GeneratorCount) / float64(generatorCount)
@@ -104,6 +118,10 @@ func (g *generator) runBench(ctx context.Context, current *step) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	config, tenant := g.buildConfig(current)
+	if err := g.waitForFence(ctx, current); err != nil {
+		log.Printf("step %s will be inconclusive: %v", current.Name, err)
+		config.MayOverlapEarlierRun = true
+	}
 	direct := newTenantStore(g.router, tenant, current.CellCount)
 	direct.openConnections()
 	store := loadgen.Store(direct)
@@ -129,12 +147,14 @@ func (g *generator) runBench(ctx context.Context, current *step) error {
 		config.HotStores = append(config.HotStores, hotStore)
 	}
 
+	hadUnresolvedWrites := g.hasUnresolvedWrites
 	config.WaitForStart = func() (start time.Time, err error) {
 		if start, err = g.joinStep(ctx, current); err == nil && time.Now().After(start) {
 			err = fmt.Errorf("joined the step %v after its start", time.Since(start))
 		}
 		if err == nil {
-			verifyDuration := verifyTimeout + time.Duration(config.KeyCount/config.GeneratorCount/verifiedKeysPerSecond)*time.Second
+			g.hasUnresolvedWrites = true // until a result proves otherwise
+			verifyDuration := g.verifyTimeout + time.Duration(config.KeyCount/config.GeneratorCount/verifiedKeysPerSecond)*time.Second
 			time.AfterFunc(time.Until(current.getTime(start, current.countSeconds()))+verifyDuration, cancel)
 			if g.getGeneratorIndex() == 0 {
 				go g.coordinatePhases(ctx, current, start)
@@ -153,6 +173,7 @@ func (g *generator) runBench(ctx context.Context, current *step) error {
 	if result == nil {
 		return err
 	}
+	g.hasUnresolvedWrites = hadUnresolvedWrites || result.UnresolvedCount > 0
 	return errors.Join(err, g.saveResult(current, *result))
 }
 

@@ -73,11 +73,18 @@ func readPlan(path string) (parsed plan, err error) {
 		return parsed, fmt.Errorf("plan %s: %w", path, err)
 	}
 	parsed.NodesPerMachine = cmp.Or(parsed.NodesPerMachine, 1)
+	tenantSizes := map[string]int{}
 	for index := range parsed.Steps {
 		s := &parsed.Steps[index]
 		s.HotOperation, s.HotKey, s.KeySet = cmp.Or(s.HotOperation, loadgen.HotAdd), cmp.Or(s.HotKey, "bench/merchant"), cmp.Or(s.KeySet, "account")
 		if s.Name == "" || len(s.Phases) == 0 || s.HotRate > 0 && s.TenantSize > 0 {
 			return parsed, fmt.Errorf("plan %s: step %d needs a name and phases, and cannot have both hot_rate and tenant_size", path, index+1)
+		}
+		// The fence between steps covers only a tenant's own generators.
+		if size, isUsed := tenantSizes[s.KeySet]; isUsed && s.TenantSize > 0 && s.TenantSize != size {
+			return parsed, fmt.Errorf("plan %s: step %d has tenant_size %d, expected %d as in the earlier steps of key_set %q", path, index+1, s.TenantSize, size, s.KeySet)
+		} else if s.TenantSize > 0 {
+			tenantSizes[s.KeySet] = s.TenantSize
 		}
 	}
 	return parsed, nil

@@ -105,6 +105,8 @@ type Config struct {
 	// WaitForStart, if set, is called once the keys are loaded, and returns StartAt. A time in the past is
 	// accepted, and delays the first operations.
 	WaitForStart func() (time.Time, error)
+	// MayOverlapEarlierRun means that an earlier run's writes may still be applied, which makes the balances unverifiable.
+	MayOverlapEarlierRun bool
 	// RecordDeltas keeps per-key deltas in the Result, so that a merge can name a wrong key.
 	RecordDeltas bool
 

@@ -63,6 +63,8 @@ func describeMissingEvidence(results []*Result, unresolvedCount int64) string {
 			return fmt.Sprintf("generator %d did not finish, and saved no history of its writes", result.GeneratorIndex)
 		case result.IsLoadedLate:
 			return fmt.Sprintf("generator %d had not loaded its keys when the others started", result.GeneratorIndex)
+		case result.MayOverlapEarlierRun:
+			return fmt.Sprintf("generator %d read its initial balances while an earlier run's writes may have been in flight", result.GeneratorIndex)
 		}
 	}
 	if unresolvedCount > 0 {

@@ -30,6 +30,8 @@ type Result struct {
 	MissingKeys map[int]Violations
 	// IsLoadedLate means that the load ended after StartAt, when the other generators were already running.
 	IsLoadedLate bool
+	// MayOverlapEarlierRun is Config.MayOverlapEarlierRun.
+	MayOverlapEarlierRun bool
 	// IsUnfinished marks a result that was saved during the run, and has only the timeline and the wrong answers so far.
 	IsUnfinished bool
 
@@ -49,6 +51,7 @@ func (g *generator) buildUnfinishedResult() *Result {
 	result := &Result{
 		Plan: g.config.Plan, GeneratorIndex: g.config.GeneratorIndex, StartAt: g.config.StartAt, Timeline: g.recorder.timeline,
 		IsUnfinished: true, IsLoadedLate: g.config.GeneratorCount > 1 && g.ledger.loadedAt.After(g.config.StartAt),
+		MayOverlapEarlierRun: g.config.MayOverlapEarlierRun,
 	}
 	result.Violations, result.MissingKeys = g.ledger.copyViolations()
 	return result

@@ -106,5 +106,5 @@ func readPartition(ctx context.Context, config *Config, ledger *ledger) (*Checks
 		}
 	}
 	first, end := config.getPartition(config.GeneratorIndex)
-	return readBalances(ctx, config.BulkStore, ledger, first, end, config.GeneratorCount == 1, config.Progress)
+	return readBalances(ctx, config.BulkStore, ledger, first, end, config.GeneratorCount == 1 && !config.MayOverlapEarlierRun, config.Progress)
 }
