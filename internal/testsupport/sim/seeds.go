@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"io"
 	"sync"
 	"sync/atomic"
 )
@@ -17,6 +18,15 @@ type Summary struct {
 
 // RunSeeds runs seedCount seeds from firstSeed on workerCount goroutines. It starts no run after maxFailures failures.
 func RunSeeds(firstSeed, seedCount uint64, workerCount, maxFailures int) Summary {
+	return runSeedRange(Run, firstSeed, seedCount, workerCount, maxFailures)
+}
+
+// RunOutageSeeds is like RunSeeds for RunOutage.
+func RunOutageSeeds(firstSeed, seedCount uint64, workerCount, maxFailures int) Summary {
+	return runSeedRange(RunOutage, firstSeed, seedCount, workerCount, maxFailures)
+}
+
+func runSeedRange(runSeed func(uint64, io.Writer) (Result, error), firstSeed, seedCount uint64, workerCount, maxFailures int) Summary {
 	summary := Summary{Totals: map[string]Total{}}
 	var mutex sync.Mutex
 	var startedCount atomic.Uint64
@@ -28,7 +38,7 @@ func RunSeeds(firstSeed, seedCount uint64, workerCount, maxFailures int) Summary
 				if offset >= seedCount {
 					return
 				}
-				result, err := Run(firstSeed+offset, nil)
+				result, err := runSeed(firstSeed+offset, nil)
 				mutex.Lock()
 				summary.addRun(result, err)
 				isStopped = len(summary.Failures) >= maxFailures

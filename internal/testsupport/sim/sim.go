@@ -47,8 +47,13 @@ func Run(seed uint64, trace io.Writer) (Result, error) {
 		c.runConvergencePhase()
 		c.checkLinearizability()
 	})
+	return c.finishRun(seed, "", err)
+}
+
+// finishRun adds the command that replays seed to err.
+func (c *cluster) finishRun(seed uint64, replayFlags string, err error) (Result, error) {
 	if err != nil {
-		err = fmt.Errorf("seed %d: %w\nreplay: go run ./internal/testsupport/sim/cmd/simulate -first %d -count 1 -trace", seed, err, seed)
+		err = fmt.Errorf("seed %d: %w\nreplay: go run ./internal/testsupport/sim/cmd/simulate%s -first %d -count 1 -trace", seed, err, replayFlags, seed)
 	}
 	c.counts["virtual milliseconds"] = int(c.now.Milliseconds())
 	return Result{TraceHash: c.traceHash, Counts: c.counts}, err

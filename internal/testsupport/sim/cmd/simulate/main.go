@@ -21,6 +21,7 @@ func main() {
 	workerCount := flag.Int("workers", runtime.GOMAXPROCS(0), "number of cores to use")
 	maxFailures := flag.Int("max-failures", 10, "stop after this many failures")
 	trace := flag.Bool("trace", false, "run only the first seed and print its events")
+	outages := flag.Bool("outages", false, "inject long faults beside a healthy quorum, and require progress while they last")
 	flag.Parse()
 	if *workerCount < 1 || *maxFailures < 1 || flag.NArg() > 0 {
 		fmt.Fprintln(os.Stderr, "expected -workers and -max-failures of at least 1, and no positional arguments")
@@ -30,16 +31,20 @@ func main() {
 	// The live heap is a few megabytes, so the default would collect several times per seed.
 	debug.SetGCPercent(1600)
 
+	runSeed, runSeeds := sim.Run, sim.RunSeeds
+	if *outages {
+		runSeed, runSeeds = sim.RunOutage, sim.RunOutageSeeds
+	}
 	var failures []error
 	if *trace {
 		output := bufio.NewWriter(os.Stdout)
-		if _, err := sim.Run(*firstSeed, output); err != nil {
+		if _, err := runSeed(*firstSeed, output); err != nil {
 			failures = append(failures, err)
 		}
 		output.Flush()
 	} else {
 		startTime := time.Now()
-		summary := sim.RunSeeds(*firstSeed, *seedCount, *workerCount, *maxFailures)
+		summary := runSeeds(*firstSeed, *seedCount, *workerCount, *maxFailures)
 		printSummary(summary, time.Since(startTime))
 		failures = summary.Failures
 	}
