@@ -82,8 +82,10 @@ func (s *Shard) finishReadBatch(barrier replica.BarrierID, result replica.Barrie
 }
 
 func (s *Shard) answerOrWait(read request, body []byte) {
-	index := s.replica.GetLog().GetLastIndex()
-	if command.PeekKind(body) != command.Scan {
+	var index uint64
+	if command.PeekKind(body) == command.Scan {
+		index = s.findLastWriteInScan(body)
+	} else {
 		index = s.findLastWrite(read.keyHash)
 	}
 	if index > s.GetAppliedIndex() {

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"bytes"
 	"fmt"
 
 	"bunting.example/wqkv/internal/core/command"
@@ -87,6 +88,20 @@ func (s *Shard) findLastWrite(keyHash uint64) uint64 {
 	for offset := len(hashes) - 1; offset >= 0; offset-- {
 		if hashes[offset] == keyHash {
 			return s.unapplied.firstIndex + uint64(offset)
+		}
+	}
+	return 0
+}
+
+// findLastWriteInScan returns the last unapplied index whose entry may change the result of an encoded Scan, or 0.
+func (s *Shard) findLastWriteInScan(body []byte) uint64 {
+	var scan, logged command.Command
+	_ = scan.Decode(body) // Submit takes only validated commands
+	log := s.replica.GetLog()
+	for index := log.GetLastIndex(); index > s.GetAppliedIndex(); index-- {
+		payload, isCommand := log.GetCommand(index)
+		if isCommand && (logged.Decode(payload) != nil || logged.Kind.ChangesSnapshot() && (len(logged.Key) == 0 || bytes.HasPrefix(logged.Key, scan.Key))) {
+			return index
 		}
 	}
 	return 0
