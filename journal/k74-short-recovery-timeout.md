@@ -6,8 +6,8 @@
 
 **Cause.** A member is silent after a run of unanswered requests, and a gap of half the timeout ended a run. Requests are repeated every 200 ms, so each began a new one.
 
-**Fix.** The gap is at least two retransmission intervals. Refusing short values instead would have stopped such nodes at their upgrade.
+**Fix.** The gap is at least two retransmission intervals. The wait for witnesses counted at most a tenth of the timeout per tick, and now at least a whole tick. Refusing short values instead would have stopped such nodes at their upgrade.
 
-**Test.** `TestShortRecoveryTimeoutEnds`, from 1 µs to 399 ms. On real processes every shard served after 0.6 s.
+**Test.** `TestShortRecoveryTimeoutEnds`, from 1 ns to 399 ms. On real processes every shard served after 0.6 s.
 
 **Cost.** None at 800 ms or more. A timeout below 200 ms acts as about 200 ms, since silence needs a repeated request.

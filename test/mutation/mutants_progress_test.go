@@ -37,5 +37,20 @@ func init() {
 			original: "limit.raiseCount++", replacement: "",
 			testPackage: "core/engine", testName: "TestQuorumOfVerySlowDisksElectsAndCommits",
 		},
+		{
+			name: "slow_voter_is_silent_without_timeout", file: "core/engine/peers.go",
+			original: "e.options.RecoveryTimeout > 0 && ", replacement: "",
+			testPackage: "core/engine", testName: "TestRecoveryTimeoutOffWaitsForStalledVoter",
+		},
+		{
+			name: "scan_waits_only_for_its_prefix", file: "core/shard/unapplied.go",
+			original: "bytes.HasPrefix(", replacement: "bytes.Equal(",
+			testPackage: "core/engine", testName: "TestScanWaitsOnlyForEntriesThatCanChangeItsKeys",
+		},
+		{
+			name: "router_does_not_search", file: "router/core/operation.go",
+			original: "op.needsSearch(now)", replacement: "false",
+			testPackage: "router/core", testName: "TestSearchFindsShardOnNodesThatTheMapDoesNotName",
+		},
 	}...)
 }

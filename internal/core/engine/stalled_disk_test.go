@@ -166,7 +166,7 @@ func TestQuorumOfVerySlowDisksElectsAndCommits(t *testing.T) {
 }
 
 func TestShortRecoveryTimeoutEnds(t *testing.T) {
-	for _, timeout := range []time.Duration{time.Microsecond, time.Millisecond, 100 * time.Millisecond, 300 * time.Millisecond, 399 * time.Millisecond} {
+	for _, timeout := range []time.Duration{time.Nanosecond, time.Millisecond, 100 * time.Millisecond, 300 * time.Millisecond, 399 * time.Millisecond} {
 		for _, restarted := range []quorum.NodeID{1, 3} {
 			t.Run(fmt.Sprintf("%v, node %d", timeout, restarted), func(t *testing.T) {
 				c := startCluster(t, func(options *engine.Options) { options.RecoveryTimeout = timeout })
@@ -176,4 +176,27 @@ func TestShortRecoveryTimeoutEnds(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestSlowDiskDoesNotProlongOutageAfterRestarts(t *testing.T) {
+	for _, flushDelay := range []time.Duration{800 * time.Millisecond, 1500 * time.Millisecond, recoveryTimeout, 3 * time.Second} {
+		t.Run(flushDelay.String(), func(t *testing.T) {
+			c := startCluster(t)
+			c.nodes[5].flushDelay = flushDelay
+			c.Put(1, "slow")
+			c.Advance(2 * flushDelay)
+			c.restartProcess(1, 2, 3, 4)
+			c.expectWriteWithin(recoveryTimeout+settleDelay, 1, 2, 3, 4)
+		})
+	}
+}
+
+func TestRecoveryTimeoutOffWaitsForStalledVoter(t *testing.T) {
+	c := startCluster(t, func(options *engine.Options) { options.RecoveryTimeout = 0 })
+	c.setDisksStalled(true, 5)
+	c.restartProcess(2, 3)
+	c.Advance(longStallDuration)
+	c.ExpectFlags(2, true, false)
+	c.setDisksStalled(false, 5)
+	c.expectWriteWithin(time.Second, allNodes...)
 }

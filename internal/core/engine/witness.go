@@ -110,7 +110,7 @@ func (e *Engine) tickWitnesses() {
 	}
 	if !e.env.HasHeardWitnesses {
 		timeout, now := e.options.RecoveryTimeout, e.now.Monotonic
-		e.witnesses.waited += min(now-cmp.Or(e.witnesses.tickedAt, now), timeout/10)
+		e.witnesses.waited += min(now-cmp.Or(e.witnesses.tickedAt, now), max(timeout/10, tickInterval))
 		e.witnesses.tickedAt = now
 		e.env.HasHeardWitnesses = timeout > 0 && e.witnesses.waited > timeout ||
 			!slices.ContainsFunc(e.peerList, func(known *peer) bool { return !known.hasWitnessed })

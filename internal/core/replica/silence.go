@@ -38,14 +38,6 @@ type silenceTimers struct {
 // getMaxRequestGap ends a run of requests: one lost request, or a pause of this process, says nothing about the member.
 func (e *Env) getMaxRequestGap() time.Duration { return max(e.RecoveryTimeout/2, 2*retransmitInterval) }
 
-// getSilentFlushLatency is a flush latency that is certain to make a member silent, or 0 if none does.
-func (e *Env) getSilentFlushLatency() time.Duration {
-	if e.RecoveryTimeout == 0 {
-		return 0
-	}
-	return e.RecoveryTimeout + 4*RoundTimeout
-}
-
 // getMaxRestartGap is an uptime in which a member with the newest log can wait out the others and be elected.
 func (e *Env) getMaxRestartGap() time.Duration { return 2 * e.RecoveryTimeout }
 

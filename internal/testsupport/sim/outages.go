@@ -163,6 +163,11 @@ func (c *cluster) killMembersInTurn(shard *shardOracle) nodeSet {
 
 // restartAfterReplacement changes the links between two cells, which leaves peers that neither end needs.
 func (c *cluster) restartAfterReplacement(shard *shardOracle) nodeSet {
+	// Two nodes that started together would drop each other at the same instant.
+	for _, n := range c.nodes {
+		c.restartSomeNodes([]*node{n})
+		c.runFor(c.drawDuration(500 * millisecond))
+	}
 	spare, replaced := c.nodes[len(c.nodes)-1], pick(c.random, c.nodes[:len(c.nodes)-1]...)
 	next, err := c.clusterMap.ReplaceNode(replaced.name, spare.describe())
 	requireNoError("replace a node", err)
@@ -175,6 +180,7 @@ func (c *cluster) restartAfterReplacement(shard *shardOracle) nodeSet {
 	c.runFor(peerSettleDuration + c.drawDuration(peerSettleDuration))
 	members := c.drawMembers(shard)
 	dead := c.killNodes(append([]*node{replaced}, members[:2]...))
+	c.runFor(c.drawDuration(2 * time.Second))
 	c.restartSomeNodes(members[2:])
 	return ^dead
 }
