@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -34,6 +35,8 @@ type modelShard struct {
 	seenTables   map[quorum.NodeID]quorum.Table
 	plannedEpoch uint64
 	workRate     int
+	// isExemptFromZoneRule describes the last proposed table.
+	isExemptFromZoneRule bool
 }
 
 // simulation runs real monitors and planners over modelShards.
@@ -207,9 +210,11 @@ func (s *simulation) planShard(shard *modelShard, hasInput bool) {
 }
 
 func (s *simulation) checkProposal(shard *modelShard, action Action) {
-	readyVotes := 0
+	readyVotes, runningCount := 0, 0
 	for _, entry := range action.Table.Members {
-		if index := shard.Table.FindMember(entry.Node); index >= 0 && shard.Ready[index] {
+		index := shard.Table.FindMember(entry.Node)
+		isReady := index >= 0 && shard.Ready[index]
+		if runningCount += countIf(s.isRunning(entry.Node) && (isReady || entry.Votes > 0)); isReady {
 			readyVotes += entry.Votes
 		} else if entry.Votes > shard.Table.GetVotes(entry.Node) {
 			s.t.Errorf("shard %d: %+v gives votes to a member that is not ready", shard.ID, action)
@@ -218,6 +223,15 @@ func (s *simulation) checkProposal(shard *modelShard, action Action) {
 	err := CheckTable(action.Table, s.clusterMap, func(id quorum.NodeID) bool {
 		return !s.FindNode(shard.leader).Monitor.GetVerdict(id).IsPromotable()
 	})
+	// If the running members that can have votes are a bare majority, no table survives the loss of one of their zones.
+	// The vote that a dead member loses then cannot be restored before that member is replaced.
+	lacksDeadVote := slices.ContainsFunc(action.Table.Members, func(entry quorum.Member) bool {
+		return !s.isRunning(entry.Node) && shard.Table.GetVotes(entry.Node) == 0
+	})
+	shard.isExemptFromZoneRule = errors.Is(err, errZoneRule) && (2*runningCount == s.clusterMap.ReplicaCount+1 || shard.isExemptFromZoneRule && lacksDeadVote)
+	if shard.isExemptFromZoneRule {
+		err = nil
+	}
 	if err != nil || readyVotes < action.Table.WriteThreshold {
 		s.t.Errorf("shard %d: %+v has %d ready votes, policy error %v", shard.ID, action, readyVotes, err)
 	}

@@ -17,6 +17,8 @@ const (
 	marginDeficit
 	// needsSlowVoter is 1 if no write quorum consists of fast members.
 	needsSlowVoter
+	// blocksReboot is 1 if R is below findRebootReadThreshold.
+	blocksReboot
 	downVotes
 	// probationPromotions ranks below the criteria that restore availability,
 	// so those are never damped, and above all that only improve latency.
@@ -80,6 +82,31 @@ func (s *tableSearch) buildLimits() policy {
 	return buildPolicy(s.settings, degradedCount)
 }
 
+// isMinorityDown reports that an odd number of replicas has as many down as it tolerates. The loss of a
+// zone with any other member then stops the shard under every table, so the zone rule protects nothing.
+func (s *tableSearch) isMinorityDown() bool {
+	upCount := countMembers(s.members, func(m *member) bool { return !m.isLost && (m.votes > 0 || m.ready) })
+	return s.weighted && s.settings.ReplicaCount%2 == 1 && upCount <= s.settings.ReplicaCount/2+1 &&
+		countMembers(s.members, func(m *member) bool { return m.isLost }) > 0
+}
+
+// findRebootReadThreshold returns the lowest R with which a voter recovers from a reboot without the
+// voters that are down, or 0 if R makes no difference. See quorum rule C.
+func (s *tableSearch) findRebootReadThreshold(table quorum.Table) int {
+	absentVotes, rebootedVotes := 0, 0
+	for index, entry := range table.Members {
+		if s.members[index].class == classDown {
+			absentVotes += entry.Votes
+		} else {
+			rebootedVotes = max(rebootedVotes, entry.Votes)
+		}
+	}
+	if threshold := absentVotes + rebootedVotes + 1; s.weighted && absentVotes > 0 && threshold <= table.WriteThreshold {
+		return threshold
+	}
+	return 0
+}
+
 func (s *tableSearch) scoreTable(table quorum.Table, limits policy) score {
 	var result score
 	var zones [quorum.MaxMembers]string
@@ -105,7 +132,8 @@ func (s *tableSearch) scoreTable(table quorum.Table, limits policy) score {
 	copies, margin := CountWriteCopies(table), ComputeFailureMargin(table)
 	result[copiesDeficit] = max(limits.minWriteCopies-copies, 0)
 	result[marginDeficit] = max(limits.failureMargin-margin, 0)
-	result[zoneViolation] = countIf(!s.ignoresZones && findCriticalZone(table, zones[:len(s.members)]) >= 0)
+	result[zoneViolation] = countIf(!s.ignoresZones && findCriticalZone(table, zones[:len(s.members)]) >= 0 && !s.isMinorityDown())
+	result[blocksReboot] = countIf(table.ReadThreshold < s.findRebootReadThreshold(table))
 	result[needsSlowVoter] = countIf(fastVotes < table.WriteThreshold)
 	result[totalVotes], result[heaviestVotes] = table.SumVotes(), maxVotes
 	if s.weighted {
@@ -159,6 +187,7 @@ func (s *tableSearch) searchTables(heavyOrder []int) (best quorum.Table, bestSco
 			if readyVotes < table.WriteThreshold {
 				continue
 			}
+			table.ReadThreshold = max(table.ReadThreshold, s.findRebootReadThreshold(table))
 			if tableScore := s.scoreTable(table, limits); !found || tableScore.isBetterThan(&bestScore, changedMembers) {
 				bestScore, found = tableScore, true
 				best.Members = append(best.Members[:0], candidate...)

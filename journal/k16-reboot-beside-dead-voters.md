@@ -1,0 +1,25 @@
+# Shards waited for dead voters after a reboot
+
+**Found by** an independent model-run test of the documented limits. With one of three zones down and 5 replicas, a planned reboot of one more node stopped 5 of 16 shards until `recover trust-disks`.
+
+**Cause.** The two dead members kept their votes, so with the rebooted one they were a write quorum, and rule C had to wait. In one zone a dead member loses its vote. In three, the zone rule forbade that.
+
+**Fix.** With 5 or 7 replicas of which f are dead, the planner ignores the zone rule: the loss of another zone stops the shard under every table.
+Taking the vote leaves R < W, and the [fence of replaced processes](k3-second-process.md) makes rule C wait if the dead voter and the rebooted one have R. So while a voter is down, R rises just above that.
+
+My first version counted every member that the leader saw as down. `TestLeadersLeaveSlowLinksWithinThreeSeconds` caught it: behind one slow direction a living zone looks down, and the zone rule still matters.
+Now only nodes count that no peer reaches. The second version left such a table looking like one that has yet to spread over zones, so a rebuild ignored the rule too (`TestDeadMinorityWithoutVotesIsRebuilt`).
+
+**Test.** `TestRebootBesideDeadMinorityNeedsNoOperator`, for 5 to 7 replicas in one and three zones. On real processes all 16 shards serve 6 s after the reboot.
+
+**Cost.** One more vote change per shard. With f dead, a read needs 3 replicas where 2 sufficed. A dead member without a vote cannot replace a voter that fails before it has returned.
+
+## The waits that remain
+
+Rule C waits only if the silent voters, those with lost state and a minority M of rebooted members have W votes, or for a write R votes. Two histories then give every running node the same disk, marker and messages:
+
+1. Nothing has happened since the reboot. The brief requires an answer.
+2. With W: the silent voters and M were cut off from the rest, committed a write, and M rebooted from earlier images. With R: M's disks are clones, whose originals still answer reads together with the silent voters.
+
+An answer in the first is wrong in the second. So a power loss with a voter still down waits, and so does a node that crashes together with f others, before any vote can move.
+Equal votes at 6 replicas would not help: two dead and two old disks have W. A setting that declares disks never rolled back would be `trust-disks` given in advance, and was not added.
