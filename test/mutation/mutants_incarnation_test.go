@@ -82,5 +82,15 @@ func init() {
 			original: "limit = min(limit, t.thresholds[Read])", replacement: "",
 			testPackage: "core/replica", testName: "TestClonedDiskCommitsNothingBesideReadQuorumOfItsOriginal",
 		},
+		{
+			name: "entries_of_voter_follow_any_log", file: "core/replica/log_sharing.go",
+			original: "previous != r.log.last", replacement: "previous.IsAfter(r.log.last)",
+			testPackage: "core/replica", testName: "TestRepeatedEntriesOfVoterAreIgnored",
+		},
+		{
+			name: "blocked_voter_keeps_its_entries", file: "core/replica/vote.go",
+			original: "r.encodeEntriesForCandidate(message.Position)", replacement: "nil",
+			testPackage: "core/replica", testName: "TestPowerLossWithCutLinkRecoversAlone",
+		},
 	}...)
 }

@@ -25,7 +25,7 @@ const (
 	StateCopy
 	// PreVote asks whether the sender, at Position, could win the term after Term. With IsPoll it is a successor's poll.
 	PreVote
-	// PreVoteReply has Position, BootID and Flags. IsLeaderless is set if only Position can have prevented acceptance.
+	// PreVoteReply has Position, BootID and Flags. IsLeaderless is set if only Position can have prevented acceptance. For Payload, see log_sharing.go.
 	PreVoteReply
 	// Vote has the candidate's Position and BootID.
 	Vote

@@ -110,6 +110,7 @@ func (r *Replica) Receive(from quorum.NodeID, message *Message) {
 	case Vote:
 		r.handleVote(from, message)
 	case PreVoteReply, VoteReply:
+		r.appendEntriesOfVoter(message.Payload)
 		r.handleVoteReply(from, message)
 	case CampaignHint:
 		r.handleCampaignHint(message)

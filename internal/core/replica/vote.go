@@ -28,6 +28,7 @@ func (r *Replica) handlePreVote(from quorum.NodeID, message *Message) {
 	}
 	r.replyAfterFlush(from, Message{
 		Kind: PreVoteReply, Urgent: true, RPCID: message.RPCID, Accepted: accepted, IsLeaderless: leaderless && r.HasData(), Position: position,
+		Payload: r.encodeEntriesForCandidate(message.Position),
 	})
 }
 

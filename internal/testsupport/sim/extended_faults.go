@@ -14,6 +14,7 @@ var (
 	extendedFaults = []fault{
 		{"second machine", (*cluster).startSecondMachine},
 		{"last copies hidden on several disks", (*cluster).hideLastCopiesOnTwoDisks},
+		{"power loss with a cut link", (*cluster).cutPowerAndLink},
 		versionRaise,
 	}
 )
@@ -34,6 +35,17 @@ func (c *cluster) addExtendedFault(s *scenario) {
 func (c *cluster) hideLastCopiesOnTwoDisks() {
 	first, second := c.drawVictim(), c.drawVictim()
 	c.hideLastCopiesOn(first.bit | second.bit)
+}
+
+// cutPowerAndLink reboots all nodes, and cuts one link, preferably a leader's, for longer than the recovery timeout.
+func (c *cluster) cutPowerAndLink() {
+	first, second := c.drawVictim(), pick(c.random, c.nodes...)
+	for _, n := range c.nodes {
+		n.stop(powerLoss)
+		n.boot()
+	}
+	c.changeBlockCounts(first.bit, second.bit, 1)
+	c.scheduleRepairAfter(3*shortRecoveryTimeout, func() { c.changeBlockCounts(first.bit, second.bit, -1) })
 }
 
 // raiseProtocolVersion gives the new map to one node, from which it spreads.
