@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"bunting.example/wqkv/client"
@@ -69,6 +70,14 @@ func TestDirectoryOfVersion1IsBoundOnlyByAPeer(t *testing.T) {
 	requireNoError(t, expectFormatVersion(protocol.Version1))
 	c.startProcess(nodes[2])
 	c.waitUntil(func(context.Context) error { return expectFormatVersion(protocol.Version3) })
+}
+
+func TestDirectoryOfVersion1RefusesVersionLimit2(t *testing.T) {
+	c, nodes := prepareFixtureCluster(t, "testdata/format-1.zip")
+	output, exitCode := c.runBinary(slices.Concat(nodes[0].Command[1:], []string{"--max-protocol-version", "2"})...)
+	if exitCode == 0 || !strings.Contains(output, "--max-protocol-version is 2, and") {
+		t.Fatalf("the node exited with code %d, expected a refusal that names the flag: %s", exitCode, output)
+	}
 }
 
 // The backup has the keys account/0 to account/99, each with its number as the balance.

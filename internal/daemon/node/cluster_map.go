@@ -116,6 +116,10 @@ func (n *Node) loadMap() (*encodedMap, error) {
 	if err != nil {
 		return nil, fmt.Errorf("decode the cluster map in %s: %w", n.config.DataDirectory, err)
 	}
+	if decoded.ProtocolVersion == protocol.Version1 && n.config.MaxProtocolVersion == protocol.Version2 {
+		return nil, fmt.Errorf("--max-protocol-version is 2, and %s has version 1, which this release raises to at least 3: "+
+			"raise the setting, or upgrade to commit 8f30b3f first", n.config.DataDirectory)
+	}
 	return newEncodedMap(decoded), n.bindStore(decoded.ClusterID, decoded.ProtocolVersion)
 }
 

@@ -20,6 +20,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"bunting.example/wqkv/internal/base/protocol"
 	"bunting.example/wqkv/internal/core/engine"
 	"bunting.example/wqkv/internal/core/placement"
 	"bunting.example/wqkv/internal/core/quorum"
@@ -50,6 +51,8 @@ type Config struct {
 	// The node refuses new data near MemoryLimitBytes and below MinFreeDiskBytes. Zero selects
 	// the default: 90% of the container's or machine's memory, and 256 MiB.
 	MemoryLimitBytes, MinFreeDiskBytes int64
+	// MaxProtocolVersion is the operator's limit, or 0 for none.
+	MaxProtocolVersion protocol.Version
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger
 }

@@ -98,7 +98,8 @@ func Run(ctx context.Context, config Config) error {
 		MemoryLimitBytes: config.MemoryLimitBytes,
 		MinFreeDiskBytes: config.MinFreeDiskBytes,
 
-		Logger: config.Logger,
+		MaxProtocolVersion: config.MaxProtocolVersion,
+		Logger:             config.Logger,
 	})
 	if err != nil {
 		return err
