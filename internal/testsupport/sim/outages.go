@@ -37,7 +37,7 @@ var outages = []outage{
 		s.nodeCount, s.zoneCount, s.settings.RebuildDelay = 2*s.settings.ReplicaCount+2, 1, 200*millisecond
 	}},
 	{name: "restarts after a change of peers", inject: (*cluster).restartAfterReplacement, configure: func(s *scenario) {
-		s.nodeCount, s.spareCount, s.zoneCount, s.settings.CellSize = 17, 1, 1, 8
+		s.nodeCount, s.spareCount, s.zoneCount, s.settings.ReplicaCount, s.settings.CellSize = 17, 1, 1, 5, 8
 	}},
 }
 
@@ -168,7 +168,7 @@ func (c *cluster) restartAfterReplacement(shard *shardOracle) nodeSet {
 		c.restartSomeNodes([]*node{n})
 		c.runFor(c.drawDuration(500 * millisecond))
 	}
-	spare, replaced := c.nodes[len(c.nodes)-1], pick(c.random, c.nodes[:len(c.nodes)-1]...)
+	spare, replaced := c.nodes[len(c.nodes)-1], pick(c.random, c.nodes[:4]...) // only the later nodes of its cell get other links
 	next, err := c.clusterMap.ReplaceNode(replaced.name, spare.describe())
 	requireNoError("replace a node", err)
 	c.clusterMap = next

@@ -1,0 +1,17 @@
+# Simulated outages
+
+**Problem.** The simulator missed K63, K64 and K65. Its faults last at most 1.5 s, and it requires progress only after it has repaired them, with a timeout of 30 s.
+
+**Decision.** `simulate -outages` runs one long fault per seed, with the production options and all safety checks. While the fault lasts, a new router beside the healthy nodes must write and read within 12 s, if they have a write quorum.
+It is a separate range of seeds, so the existing ones keep their faults.
+
+| Mutant | Failing seeds of the first 100 |
+|---|---|
+| `stalled_flush_extends_timeouts` | 11 |
+| `leader_waits_for_stalled_disk` | 11 |
+| `router_does_not_search` | 22 |
+| `returning_witness_is_asked_again` | 4 |
+
+It also showed that [K125](k125-slow-voter-prolongs-restart.md) had survived the fix of K65.
+
+**Failed attempts.** At first no seed showed K63, nor did any of 20 after a rolling restart was added to put the nodes' timers out of phase. It took five replicas, and replacing one of the first nodes, which changes the most links.
