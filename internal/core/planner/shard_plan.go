@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"math/bits"
 	"time"
 
 	"bunting.example/wqkv/internal/core/health"
@@ -45,6 +46,7 @@ func (s *shardPlan) chooseAction() Action {
 	}
 	designated := s.designateLeader()
 	s.protectVotes()
+	s.protectVotesOfFullShard()
 	if action := s.planMembership(); action.Kind != None {
 		return action
 	}
@@ -90,4 +92,18 @@ func (s *shardPlan) admitAction(level priority) bool {
 		return false
 	}
 	return s.budget.admitChange(level, s.now)
+}
+
+// protectVotesOfFullShard keeps the votes of limited members if no table would have a write quorum without them.
+// Taking one gains nothing, and lowers the margin until that member has room.
+func (s *shardPlan) protectVotesOfFullShard() {
+	policy := s.view.Policy
+	if !policy.IsFull || len(s.members)-bits.OnesCount(uint(policy.Limited|policy.Down)) >= buildPolicy(s.clusterMap.Settings, 0).minWriteCopies {
+		return
+	}
+	for index := range s.members {
+		if m := &s.members[index]; m.votes > 0 && policy.Limited.Has(index) {
+			m.keepsVote = true
+		}
+	}
 }
