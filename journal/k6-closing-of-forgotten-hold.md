@@ -12,10 +12,11 @@ and the hold's resend as `canceled`, although the merchant had the money.
 - Found while fixing: if `idempotency_retention` is the shorter retention, a request ID's hold is remembered for longer than its closing, which also gave `hold_not_found`.
 
 **Fix.** The leader logs a missing time as -1 ms, which every replica of protocol version 3 takes as earlier than all forgotten keys. For a request ID it refuses the closing
-if the hold may have opened and a closing of that age may be forgotten. From version 4 the store applies both rules itself, which covers an expiry between the leader's check and the entry.
+if the hold may have opened and a closing of that age may be forgotten. From version 4 the store applies that rule itself, which covers an expiry between the leader's check and the entry.
+It also stops trusting the cancellations that earlier releases stored on that presumption.
 
 Failing every closing of an expired request ID would be simpler. But a closing is kept for a day and a request ID for 10 minutes, so in between `hold_not_found` is provably right, and callers get it today.
 
-**Tests.** `TestClosingDoesNotDenyForgottenCapture` and the mutant `closing_presumes_recent_hold`. `TestFirstVoidOfAShardDoesNotReportAForgottenKeyAsCanceled` expected the wrong answer, and now expects the refusal.
+**Tests.** `TestClosingDoesNotDenyForgottenCapture`, `TestLoggedClosingDoesNotDenyForgottenCapture` and the mutant `closing_presumes_recent_hold`. `TestFirstVoidOfAShardDoesNotReportAForgottenKeyAsCanceled` expected the wrong answer, and now expects the refusal.
 
 **Cost.** Once a shard has forgotten any key, a closing without `first_sent_at` no longer cancels a hold that has not arrived. At protocol version 2 an idempotency key still has the bug, since those entries have no time.

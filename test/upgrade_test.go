@@ -108,11 +108,17 @@ func testUpgradeFailsNoOperation(t *testing.T, released release) {
 	requireNoError(t, stopCurrentLoad())
 	c.verifyData(data)
 	requireNoError(t, c.CompareDigests(ctx))
-	for _, arguments := range [][]string{{"status"}, {"get", data.getKey(0)}, {"backup", backupDirectory + "-2"}} {
+	for _, arguments := range [][]string{{"status"}, {"get", data.getKey(0)}, {"export", "--sum"}} {
 		if output, exitCode := c.runReleasedCommand(append(arguments, "--endpoints", endpoints)...); exitCode != 0 {
 			t.Errorf("the released command %q failed after the upgrade: %s", arguments, output)
 		}
 	}
+	// It would label keyed identities with a format that its own release restores, and misreads.
+	output, exitCode := c.runReleasedCommand("backup", backupDirectory+"-2", "--endpoints", endpoints)
+	if _, err := os.Stat(filepath.Join(backupDirectory+"-2", "manifest.json")); exitCode == 0 || err == nil || !strings.Contains(output, "use the nodes' release") {
+		t.Errorf("the released backup command exited with %d after the upgrade, expected a refusal and no manifest: %s", exitCode, output)
+	}
+	requireNoError(t, c.runCommand("backup", backupDirectory+"-3"))
 
 	config := c.Config
 	restored := &testCluster{t: t, directory: filepath.Join(c.directory, "restored")}

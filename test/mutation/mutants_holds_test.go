@@ -22,5 +22,20 @@ func init() {
 			original: " || len(s.listAwaitedClocks()) > 0", replacement: "",
 			testPackage: "core/engine", testName: "TestRestartedLeaderRejectsClosingAfterTimeout",
 		},
+		{
+			name: "secret_hides_earlier_records", file: "core/kv/digest.go",
+			original: "!s.hasAnyRecord(request, digest) ||", replacement: "true ||",
+			testPackage: "core/kv", testName: "TestWriteFromBeforeSecretFindsItsOutcome",
+		},
+		{
+			name: "hold_is_kept_with_closing_before_version_4", file: "core/kv/store.go",
+			original: "s.transit.stampMs = max(", replacement: "s.idempotency.transit, s.transit.stampMs = &s.transit, max(",
+			testPackage: "core/engine", testName: "TestRerunOfHoldWithDelayedCaptureDebitsOnce",
+		},
+		{
+			name: "backup_omits_hold_of_unexpired_closing", file: "core/kv/backup_records.go",
+			original: "!generations.hasUnexpiredClosing(", replacement: "true || generations.hasUnexpiredClosing(",
+			testPackage: "core/kv", testName: "TestHoldAndClosingAreForgottenTogether",
+		},
 	}...)
 }

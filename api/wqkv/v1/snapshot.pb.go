@@ -38,8 +38,10 @@ type ReadShardRequest struct {
 	RequestOutcomesFromMs int64 `protobuf:"varint,7,opt,name=request_outcomes_from_ms,json=requestOutcomesFromMs,proto3" json:"request_outcomes_from_ms,omitempty"`
 	// The caller reads ShardPart.suspensions. Without that, a shard with a stopped link is refused.
 	ReadsSuspensions bool `protobuf:"varint,8,opt,name=reads_suspensions,json=readsSuspensions,proto3" json:"reads_suspensions,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The caller reads the records of protocol version 4. Without that, ReadShard refuses a shard that has any.
+	ReadsSecrets  bool `protobuf:"varint,9,opt,name=reads_secrets,json=readsSecrets,proto3" json:"reads_secrets,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReadShardRequest) Reset() {
@@ -124,6 +126,13 @@ func (x *ReadShardRequest) GetRequestOutcomesFromMs() int64 {
 func (x *ReadShardRequest) GetReadsSuspensions() bool {
 	if x != nil {
 		return x.ReadsSuspensions
+	}
+	return false
+}
+
+func (x *ReadShardRequest) GetReadsSecrets() bool {
+	if x != nil {
+		return x.ReadsSecrets
 	}
 	return false
 }
@@ -361,7 +370,7 @@ var File_wqkv_v1_snapshot_proto protoreflect.FileDescriptor
 
 const file_wqkv_v1_snapshot_proto_rawDesc = "" +
 	"\n" +
-	"\x16wqkv/v1/snapshot.proto\x12\awqkv.v1\x1a\x10wqkv/v1/kv.proto\"\xb1\x02\n" +
+	"\x16wqkv/v1/snapshot.proto\x12\awqkv.v1\x1a\x10wqkv/v1/kv.proto\"\xd6\x02\n" +
 	"\x10ReadShardRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12'\n" +
 	"\x0fsnapshot_number\x18\x02 \x01(\x04R\x0esnapshotNumber\x12\x16\n" +
@@ -370,7 +379,8 @@ const file_wqkv_v1_snapshot_proto_rawDesc = "" +
 	"\foutcome_ages\x18\x05 \x01(\bR\voutcomeAges\x12#\n" +
 	"\rsalvage_index\x18\x06 \x01(\x04R\fsalvageIndex\x127\n" +
 	"\x18request_outcomes_from_ms\x18\a \x01(\x03R\x15requestOutcomesFromMs\x12+\n" +
-	"\x11reads_suspensions\x18\b \x01(\bR\x10readsSuspensions\"\xe3\x04\n" +
+	"\x11reads_suspensions\x18\b \x01(\bR\x10readsSuspensions\x12#\n" +
+	"\rreads_secrets\x18\t \x01(\bR\freadsSecrets\"\xe3\x04\n" +
 	"\tShardPart\x12#\n" +
 	"\rapplied_index\x18\x01 \x01(\x04R\fappliedIndex\x12(\n" +
 	"\aentries\x18\x02 \x03(\v2\x0e.wqkv.v1.EntryR\aentries\x12\x1f\n" +

@@ -7,6 +7,7 @@ package command
 
 import (
 	"fmt"
+	"math"
 	"math/bits"
 
 	"github.com/zeebo/xxh3"
@@ -119,4 +120,16 @@ func HashKey(key []byte) uint64 { return xxh3.Hash(key) }
 func FindDataShard(keyHash uint64, shardCount int) quorum.ShardID {
 	index, _ := bits.Mul64(keyHash, uint64(shardCount))
 	return quorum.ShardID(index + 1)
+}
+
+// GetHashRange returns the lowest and the highest key hash for which FindDataShard returns shard.
+func GetHashRange(shard quorum.ShardID, shardCount int) (firstHash, lastHash uint64) {
+	findLastHash := func(shard quorum.ShardID) uint64 {
+		quotient, _ := bits.Div64(uint64(shard)-1, math.MaxUint64, uint64(shardCount))
+		return quotient
+	}
+	if shard > 1 {
+		firstHash = findLastHash(shard-1) + 1
+	}
+	return firstHash, findLastHash(shard)
 }

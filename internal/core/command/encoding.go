@@ -63,7 +63,7 @@ func (c *Command) AppendTo(dst []byte) []byte {
 		dst = c.Delivery.appendStamp(binary.AppendUvarint(dst, uint64(c.Amount)))
 	case Refund:
 		dst = append(AppendSettlement(dst, c.Delivery), byte(c.Delivery.Reason))
-	case Settle, Release, Snapshot, Suspend, ResetLinks:
+	case Settle, Release, Snapshot, Suspend, ResetLinks, SetSecret:
 		dst = codec.AppendBytes(dst, c.Value)
 	case Advance:
 		dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(c.ClockMs)), uint64(c.RetentionMs))
@@ -148,7 +148,7 @@ func (c *Command) Decode(src []byte) error {
 	case Refund:
 		c.Delivery = ReadSettlement(&reader)
 		c.Delivery.Reason = Reason(reader.Byte())
-	case Settle, Release, Snapshot, Suspend, ResetLinks:
+	case Settle, Release, Snapshot, Suspend, ResetLinks, SetSecret:
 		c.Value = reader.Bytes()
 	case Advance:
 		c.ClockMs, c.RetentionMs, c.UnixMs = int64(reader.Count(maxClockMs)), int64(reader.Count(maxClockMs)), reader.Varint()

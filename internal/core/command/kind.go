@@ -50,6 +50,8 @@ const (
 	Suspend
 	// ResetLinks performs the LinkReset in Value.
 	ResetLinks
+	// SetSecret adds the kv.SecretRange in Value. It needs protocol version 4.
+	SetSecret
 
 	// KindCount is one more than the highest Kind.
 	KindCount
@@ -58,7 +60,7 @@ const (
 var kindNames = []string{
 	"", "get", "scan", "put", "delete", "add", "expire", "fence", "import", "restore",
 	"resolve", "transfer", "capture", "void", "credit", "settle", "refund", "release", "advance", "snapshot", "turn",
-	"stamp", "suspend", "reset_links",
+	"stamp", "suspend", "reset_links", "set_secret",
 }
 
 func (k Kind) String() string { return formatEnum(kindNames, "kind", uint8(k)) }
@@ -87,12 +89,12 @@ func (k Kind) IsShardWide() bool { return k.isIn(1<<Fence | 1<<Restore | 1<<Snap
 
 // ChangesSnapshot reports whether k can change a key or an outcome that a client can read.
 func (k Kind) ChangesSnapshot() bool {
-	return !k.isIn(1<<Expire | 1<<Settle | 1<<Advance | 1<<Snapshot | 1<<Stamp | 1<<Suspend)
+	return !k.isIn(1<<Expire | 1<<Settle | 1<<Advance | 1<<Snapshot | 1<<Stamp | 1<<Suspend | 1<<SetSecret)
 }
 
 // IsLeaderOnly reports whether only a shard's leader may propose k.
 func (k Kind) IsLeaderOnly() bool {
-	return k.isIn(1<<Expire | 1<<Settle | 1<<Refund | 1<<Release | 1<<Advance | 1<<Stamp | 1<<Suspend)
+	return k.isIn(1<<Expire | 1<<Settle | 1<<Refund | 1<<Release | 1<<Advance | 1<<Stamp | 1<<Suspend | 1<<SetSecret)
 }
 
 // NeedsShardCount reports whether k can start a delivery, whose destination depends on Command.ShardCount.

@@ -61,7 +61,7 @@ type Engine struct {
 func New(config Config, host Host, restored *Restored, now Time) *Engine {
 	e := &Engine{self: config.Self, bootID: config.BootID, options: config.Options, host: host, now: now}
 	random := rand.New(rand.NewPCG(config.BootID, uint64(config.Self)))
-	e.env.Host = (*replicaHost)(e)
+	e.env.Host, e.env.Secret = (*replicaHost)(e), config.Secret
 	e.env.Env = replica.Env{
 		Node: (*replicaHost)(e), Self: e.self, Now: now.Monotonic, Rand: random,
 		RecoveryTimeout:        e.options.RecoveryTimeout,
@@ -94,6 +94,7 @@ func (e *Engine) SetMap(clusterMap *placement.Map) {
 		return
 	}
 	e.clusterMap, e.env.ProtocolVersion = clusterMap, clusterMap.ProtocolVersion
+	e.env.DataShardCount = clusterMap.CountDataShards()
 	e.planner.SetMap(clusterMap)
 	e.env.FastTakeover = e.options.Mechanisms.MoveLeaders
 	e.env.HealthEpoch++

@@ -24,10 +24,14 @@ func TestRerunOfHoldWithDelayedCaptureDebitsOnce(t *testing.T) {
 	runAtEachVersion(t, func(t *testing.T, c *paymentCluster) {
 		hold := c.buildHold("a", time.Hour)
 		capture := deriveClosing(command.Capture, hold)
-		c.ExpectStatus(c.submitByKey(1, hold), command.StatusOK)
+		first := c.ExpectStatus(c.submitByKey(1, hold), command.StatusOK)
 		expectNoNewHold := func() {
 			t.Helper()
-			c.ExpectStatus(c.submitByKey(1, hold), command.StatusExpired)
+			if !c.clusterMap.Supports(protocol.Version4) {
+				c.ExpectStatus(c.submitByKey(1, hold), command.StatusExpired)
+			} else if result := c.ExpectStatus(c.submitByKey(1, hold), command.StatusOK); result.Version != first.Version {
+				t.Fatalf("the rerun has version %d, expected %d", result.Version, first.Version)
+			}
 		}
 		c.submitByKey(1, capture)
 		c.Advance(idempotencyRetention * 5 / 4)

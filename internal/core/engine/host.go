@@ -60,7 +60,9 @@ type Host interface {
 type Config struct {
 	Self quorum.NodeID
 	// BootID is random, nonzero and new at every start. It seeds all the engine's randomness.
-	BootID  uint64
+	BootID uint64
+	// Secret must be unpredictable, also to those who know BootID.
+	Secret  kv.Secret
 	Options Options
 }
 

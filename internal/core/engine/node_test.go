@@ -63,7 +63,7 @@ func (c *cluster) restartProcess(ids ...quorum.NodeID) {
 		if err != nil {
 			c.T.Fatalf("start node %d: %v", id, err)
 		}
-		n.engine = engine.New(engine.Config{Self: id, BootID: n.bootID, Options: c.options}, n, n.restored, n.getTime())
+		n.engine = engine.New(engine.Config{Self: id, BootID: n.bootID, Secret: kv.Secret{byte(n.bootID)}, Options: c.options}, n, n.restored, n.getTime())
 		c.nodes[id] = n
 		if c.clusterMap != nil {
 			c.sendMap(id)

@@ -21,6 +21,9 @@ const (
 	transferRecord
 	// agedOutcomeRecord is an age in milliseconds, followed by an outcomeRecord. It needs protocol version 3.
 	agedOutcomeRecord
+	// secretRecord and keyedTombstoneRecord need protocol version 4.
+	secretRecord
+	keyedTombstoneRecord
 )
 
 // Record is an encoded record, and what a backup must know of it.
@@ -30,6 +33,17 @@ type Record struct {
 	// Amount is the money that the record carries, which is in no key, and From is the key that it was debited from.
 	Amount int64
 	From   []byte
+}
+
+// IsPayment reports whether r is an outcome, a hold or a transfer.
+func (r Record) IsPayment() bool { return recordKind(r.Encoded[0]) < secretRecord }
+
+// GetLastKeyHash returns the end of the range, from KeyHash, whose shards need r.
+func (r Record) GetLastKeyHash() uint64 {
+	if recordKind(r.Encoded[0]) == secretRecord {
+		return r.decode().secret.LastHash
+	}
+	return r.KeyHash
 }
 
 // EncodeWithoutAge returns the encoding for protocol version 2, in which an outcome starts a whole new retention.
@@ -44,31 +58,60 @@ func (r Record) EncodeWithoutAge() []byte {
 // GetIdempotencyHorizonMs returns the HorizonMs that every shard of a restored cluster needs; use the highest of all shards.
 func (s *View) GetIdempotencyHorizonMs() int64 { return s.payments.generations.horizonMs }
 
-// IterateRecords yields the retained outcomes and the holds; GetTransfers has the rest. Encoded is valid until the next one.
+// IterateRecords yields the secrets, the keyed tombstones, the retained outcomes and the holds; GetTransfers has the rest. Encoded is valid until the next one.
 // After a restore, an outcome has the rest of its retention, and a hold the rest of its timeout.
 func (s *View) IterateRecords(yield func(Record) bool) {
 	var encoded []byte
-	generations := &s.payments.generations
+	for _, secret := range s.secrets {
+		if encoded = secret.appendTo(append(encoded[:0], byte(secretRecord))); !yield(Record{Encoded: encoded, KeyHash: secret.FirstHash}) {
+			return
+		}
+	}
+	for _, tombstone := range s.keyedTombstones {
+		if encoded = tombstone.appendTo(append(encoded[:0], byte(keyedTombstoneRecord))); !yield(Record{Encoded: encoded, KeyHash: tombstone.keyHash}) {
+			return
+		}
+	}
+	generations, transfers := &s.payments.generations, map[identity]*Transfer{}
+	for _, unsettled := range s.payments.transfers {
+		transfers[unsettled.identity] = unsettled
+	}
 	for _, data := range s.payments.segments {
 		for current := range iterateRetained(data) {
-			if generations.isExpired(current.getGeneration()) {
-				continue
+			generation := current.getGeneration()
+			if generations.isExpired(generation) {
+				if !generations.hasUnexpiredClosing(current, data, transfers) {
+					continue
+				}
+				generation = generations.current - uint16(len(generations.seals))
 			}
 			id, first := current.decode()
-			encoded = binary.AppendUvarint(append(encoded[:0], byte(agedOutcomeRecord)), uint64(generations.getAgeMs(current.getGeneration(), s.payments.clockMs)))
+			encoded = binary.AppendUvarint(append(encoded[:0], byte(agedOutcomeRecord)), uint64(generations.getAgeMs(generation, s.payments.clockMs)))
 			if encoded = appendOutcomeRecord(encoded, id, first); !yield(Record{Encoded: encoded, KeyHash: id.keyHash}) {
 				return
 			}
 		}
 	}
-	s.IterateHolds(yield)
+	s.iterateHolds(yield, true)
 }
 
-// IterateHolds yields the records of the holds alone.
-func (s *View) IterateHolds(yield func(Record) bool) {
+// IterateHolds yields the records of the holds alone, for an export. They have no fingerprints, so that every release reads them.
+func (s *View) IterateHolds(yield func(Record) bool) { s.iterateHolds(yield, false) }
+
+// OmitFingerprint returns a copy of t for an export, which every release reads.
+func (t *Transfer) OmitFingerprint() *Transfer {
+	exported := *t
+	exported.fingerprint = 0
+	return &exported
+}
+
+func (s *View) iterateHolds(yield func(Record) bool, hasFingerprints bool) {
 	var encoded []byte
 	for _, open := range s.payments.holds {
 		restarted := hold{debit: open.debit, timeoutMs: open.timeoutMs}
+		if !hasFingerprints {
+			restarted.fingerprint = 0
+		}
 		if restarted.requestMs = retained; open.deadlineMs != 0 {
 			restarted.timeoutMs = max(open.deadlineMs-s.payments.clockMs, 1)
 		}
@@ -90,14 +133,16 @@ func (t *Transfer) BuildRecord(isCredited bool) Record {
 }
 
 func appendOutcomeRecord(dst []byte, id identity, first firstOutcome) []byte {
-	return first.appendFields(binary.LittleEndian.AppendUint32(id.appendTo(append(dst, byte(outcomeRecord))), first.fingerprint))
+	return first.appendFields(binary.LittleEndian.AppendUint32(id.appendTo(append(dst, byte(outcomeRecord))), uint32(first.fingerprint)))
 }
 
-// decodedRecord has an outcome, a hold or a transfer, as kind says.
+// decodedRecord has the fields that its kind needs.
 type decodedRecord struct {
-	kind  recordKind
-	first firstOutcome
-	ageMs int64
+	kind      recordKind
+	first     firstOutcome
+	ageMs     int64
+	secret    SecretRange
+	tombstone keyedTombstone
 	hold
 }
 
@@ -113,6 +158,12 @@ func decodeRecord(reader *codec.Reader) decodedRecord {
 		decoded.hold = *readHold(reader)
 	case transferRecord:
 		decoded.debit = readDebit(reader)
+	case secretRecord:
+		decoded.secret = readSecretRange(reader)
+		decoded.keyHash = decoded.secret.FirstHash
+	case keyedTombstoneRecord:
+		decoded.tombstone = readKeyedTombstone(reader)
+		decoded.keyHash = decoded.tombstone.keyHash
 	default:
 		reader.Fail()
 	}
@@ -135,6 +186,10 @@ func (s *Store) restoreRecords(request *command.Command) bool {
 		switch decoded := decodeRecord(&reader); {
 		case reader.Err() != nil:
 			return false
+		case decoded.kind == secretRecord:
+			s.addSecret(decoded.secret)
+		case decoded.kind == keyedTombstoneRecord:
+			s.keyedTombstones.addHash(decoded.tombstone)
 		case decoded.kind == outcomeRecord:
 			if first, found := s.idempotency.findOutcome(decoded.identity); !found || first != decoded.first {
 				s.idempotency.addToGeneration(decoded.identity, decoded.first, s.idempotency.findRestoredGeneration(decoded.ageMs, request.RetentionMs))

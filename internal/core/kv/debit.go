@@ -40,7 +40,7 @@ func (d *debit) getOutcome() firstOutcome {
 }
 
 func (d *debit) appendTo(dst []byte) []byte {
-	dst = d.getOutcome().appendFields(binary.LittleEndian.AppendUint32(d.identity.appendTo(dst), d.fingerprint))
+	dst = d.getOutcome().appendFields(binary.LittleEndian.AppendUint32(d.identity.appendTo(dst), uint32(d.fingerprint)))
 	dst = binary.AppendUvarint(binary.AppendVarint(dst, d.requestMs), uint64(d.Amount))
 	return codec.AppendBytes(codec.AppendBytes(dst, d.From), d.To)
 }

@@ -23,7 +23,7 @@ const (
 	wholeCaptureMark  = 4
 )
 
-func markWholeCapture(fingerprint uint32) uint32 { return fingerprint&^1 | wholeCaptureMark }
+func markWholeCapture(fingerprint uint64) uint64 { return fingerprint&^1 | wholeCaptureMark }
 
 // Relation says how a request relates to the one whose outcome decides its answer.
 type Relation uint8
@@ -50,7 +50,7 @@ func (o firstOutcome) fillRelatedResult(relation Relation, result *command.Resul
 }
 
 // relateToCapture compares a Capture or a Void, whose fingerprint is own, with the Capture that has the fingerprint first.
-func relateToCapture(request *command.Command, own, first uint32) Relation {
+func relateToCapture(request *command.Command, own, first uint64) Relation {
 	switch isWhole := first == markWholeCapture(first); {
 	case request.Kind == command.Void:
 		return RelationVoid
@@ -123,9 +123,12 @@ func (s *Store) getHoldFirstSentMs(closing *command.Command) int64 {
 // closeMissingHold answers a closing whose hold is neither open nor closed. A rejection is final, so it cancels a hold
 // that is still on its way. A hold that may have been lost must stay open to its resend, so its closing gets no outcome.
 func (s *Store) closeMissingHold(closing *command.Command, digest requestDigest, result *command.Result) {
-	_, _, found, isForgettable := s.findEarlierWrite(digest, s.getHoldFirstSentMs(closing))
+	first, _, found, isForgettable := s.findEarlierWrite(digest, s.getHoldFirstSentMs(closing))
 	switch {
-	case !found && isForgettable && closing.HasIdempotencyKey():
+	case s.hasSecrets() && !closing.HasIdempotencyKey() && s.mayHaveLostClosing(digest):
+		refuseLostClosing(result)
+		return
+	case (!found || s.hasSecrets() && first.isPresumedCancellation()) && isForgettable && closing.HasIdempotencyKey():
 		setError(result, command.StatusExpired, "idempotency_key has no hold, and a restore or idempotency_retention may have removed one: "+
 			"resend the hold first or, to cancel a recent one, pass its first_sent_at")
 		return
@@ -170,7 +173,7 @@ func (s *Store) closeHold(open *hold) {
 }
 
 // returnHold closes a hold in favor of its source, and returns the outcome of that.
-func (s *Store) returnHold(open *hold, fingerprint uint32, version uint64) firstOutcome {
+func (s *Store) returnHold(open *hold, fingerprint uint64, version uint64) firstOutcome {
 	s.closeHold(open)
 	first := firstOutcome{fingerprint: fingerprint}
 	first.version, first.balance = s.returnAmount(&open.debit, open.Amount, version, 0)

@@ -19,7 +19,7 @@ func (s *Store) AnswerClosedHold(hold *command.Command, result *command.Result) 
 	switch first, pending, found, _ := s.findEarlierWrite(digest, 0); {
 	case !found:
 		setError(result, command.StatusExpired, "the hold with this identity is closed, and its first outcome is forgotten: repeat its Capture or Void")
-	case pending != nil || first.reason != command.ReasonNone:
+	case s.hasSecrets() || pending != nil || first.reason != command.ReasonNone:
 		return false
 	case first.fingerprint != digest.fingerprint:
 		refuseReuse(hold, result)

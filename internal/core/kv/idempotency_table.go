@@ -8,6 +8,7 @@ package kv
 // Invariants:
 //   - The bytes of a segment never change once appended, so a view shares them.
 //   - A record is valid until it is removed, and is removed only when its generation has expired.
+//   - From protocol version 4, the record of a hold is removed together with that of its closing.
 //
 // It is not the outcome table because it is a hundred times larger: it trades copying on every
 // few insertions for almost no unused capacity. journal/idempotency-keys.md has the measurements.
@@ -71,6 +72,8 @@ type idempotencyTable struct {
 	recordCount, dataBytes, capacityBytes int64
 	// loadingCount is the segment count that a view stream has announced.
 	loadingCount int
+	// transit has the closings that have no record yet. It is nil before protocol version 4.
+	transit *transitState
 }
 
 func (t *idempotencyTable) findOutcome(id identity) (first firstOutcome, found bool) {
@@ -97,8 +100,8 @@ func (t *idempotencyTable) addOutcome(id identity, first firstOutcome) {
 }
 
 func (t *idempotencyTable) addToGeneration(id identity, first firstOutcome, generation uint16) {
-	var buffer [retainedHeaderBytes + 1 + 2*binary.MaxVarintLen64]byte
-	added := binary.LittleEndian.AppendUint32(id.appendTo(buffer[:0]), first.fingerprint)
+	var buffer [retainedHeaderBytes + maxOutcomeFieldBytes]byte
+	added := binary.LittleEndian.AppendUint32(id.appendTo(buffer[:0]), uint32(first.fingerprint))
 	added = first.appendFields(append(binary.LittleEndian.AppendUint16(added, generation), 0))
 	added[retainedHeaderBytes-1] = byte(len(added) - retainedHeaderBytes)
 	if len(t.segments) == 0 {
@@ -143,13 +146,31 @@ func (t *idempotencyTable) mergeSegment() {
 	}
 }
 
+// hasUnexpiredClosing reports whether record is that of a hold whose closing is in transit or unexpired. Both have one hash, and so one segment.
+func (g *generations) hasUnexpiredClosing(record retainedOutcome, segment []byte, transfers map[identity]*Transfer) bool {
+	id, _ := record.decode()
+	closing := id.deriveClosing()
+	if id == closing {
+		return false
+	}
+	for current := range iterateRetained(segment) {
+		if current.getHash() == id.hash && !g.isExpired(current.getGeneration()) {
+			if candidate, _ := current.decode(); candidate == closing {
+				return true
+			}
+		}
+	}
+	return transfers[closing] != nil
+}
+
 // rebuildSegment sets the segment at index to the unexpired records of sources that it addresses.
 func (t *idempotencyTable) rebuildSegment(index int, sources ...[]byte) {
 	var buffer [4 * meanRetainedBytes]byte
 	kept := buffer[:0]
 	for _, source := range sources {
 		for current := range iterateRetained(source) {
-			if !t.isExpired(current.getGeneration()) && findSegmentIndex(current.getHash(), len(t.segments)) == index {
+			if findSegmentIndex(current.getHash(), len(t.segments)) == index &&
+				(!t.isExpired(current.getGeneration()) || t.transit != nil && t.hasUnexpiredClosing(current, source, t.transit.byIdentity)) {
 				kept = append(kept, current...)
 			}
 		}

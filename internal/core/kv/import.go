@@ -7,6 +7,7 @@ package kv
 
 import (
 	"encoding/binary"
+	"unsafe"
 
 	"bunting.example/wqkv/internal/core/command"
 )
@@ -19,33 +20,34 @@ const (
 )
 
 // tombstoneSet only grows, so a view shares a prefix of hashes.
-type tombstoneSet struct {
-	hashes []uint64
-	index  map[uint64]struct{}
+type tombstoneSet[Hash uint64 | keyedTombstone] struct {
+	hashes []Hash
+	index  map[Hash]struct{}
 }
 
-func (t *tombstoneSet) containsHash(hash uint64) bool {
+func (t *tombstoneSet[Hash]) containsHash(hash Hash) bool {
 	_, found := t.index[hash]
 	return found
 }
 
-func (t *tombstoneSet) addHash(hash uint64) {
+func (t *tombstoneSet[Hash]) addHash(hash Hash) {
 	if t.index == nil {
-		t.index = map[uint64]struct{}{}
+		t.index = map[Hash]struct{}{}
 	}
 	if !t.containsHash(hash) {
 		t.hashes, t.index[hash] = append(t.hashes, hash), struct{}{}
 	}
 }
 
-func (t *tombstoneSet) addEncodedHashes(encoded []byte) {
+func (s *Store) addEncodedTombstones(encoded []byte) {
 	for ; len(encoded) >= 8; encoded = encoded[8:] {
-		t.addHash(binary.LittleEndian.Uint64(encoded))
+		s.tombstones.addHash(binary.LittleEndian.Uint64(encoded))
 	}
 }
 
-func (t *tombstoneSet) getMemoryBytes() int64 {
-	return int64(8*cap(t.hashes) + tombstoneIndexBytes*len(t.hashes))
+func (t *tombstoneSet[Hash]) getMemoryBytes() int64 {
+	wordCount := int(unsafe.Sizeof(t.hashes[0])) / 8
+	return int64(wordCount * (8*cap(t.hashes) + tombstoneIndexBytes*len(t.hashes)))
 }
 
 // GetTombstones returns the key hashes of the imported keys that were deleted. It must not be modified.
@@ -54,7 +56,7 @@ func (s *View) GetTombstones() []uint64 { return s.tombstones }
 // deleteKey removes the key at location, which must exist.
 func (s *Store) deleteKey(location *keyLocation) {
 	if location.record.getImportedFlag() != 0 {
-		s.tombstones.addHash(location.hash)
+		s.addTombstone(location.record.key(), location.hash)
 	}
 	s.keys.deleteKey(location)
 }
@@ -62,7 +64,7 @@ func (s *Store) deleteKey(location *keyLocation) {
 // evaluateImport returns the reason not to write request's value. It flags a key that it leaves unchanged.
 func (s *Store) evaluateImport(request *command.Command, location *keyLocation) (reason command.Reason) {
 	switch current := location.record; {
-	case current == nil && !request.Create && s.tombstones.containsHash(location.hash):
+	case current == nil && !request.Create && s.hasTombstone(request.Key, location.hash):
 		return command.ReasonDeleted
 	case current == nil || request.Overwrite:
 		return command.ReasonNone

@@ -107,6 +107,10 @@ func (s *Store) recordOutcome(digest *requestDigest, first firstOutcome, value [
 // presumedCancellation is the fingerprint of a cancellation that did not rule out a forgotten record.
 const presumedCancellation = 1
 
+func (o firstOutcome) isPresumedCancellation() bool {
+	return o.reason == command.ReasonCanceled && o.fingerprint == presumedCancellation
+}
+
 // findEarlierWrite is findFirstOutcome for a write of any age. isForgettable reports that it may have had a
 // record that is gone: that depends on the request ID's timestamp, or else on firstSentMs.
 func (s *Store) findEarlierWrite(digest requestDigest, firstSentMs int64) (first firstOutcome, pending *Transfer, found, isForgettable bool) {
@@ -123,7 +127,7 @@ func (s *Store) findEarlierWrite(digest requestDigest, firstSentMs int64) (first
 // resolveWrite answers with the first outcome of digest. Without one it cancels the write, unless the record may have been forgotten.
 func (s *Store) resolveWrite(digest requestDigest, firstSentMs int64, result *command.Result) {
 	first, pending, found, isForgettable := s.findEarlierWrite(digest, firstSentMs)
-	isPresumed := first.reason == command.ReasonCanceled && first.fingerprint == presumedCancellation
+	isPresumed := first.isPresumedCancellation()
 	switch {
 	case pending != nil:
 		s.reportPending(pending, RelationSame, result)

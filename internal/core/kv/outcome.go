@@ -3,21 +3,19 @@ package kv
 // An outcome is the stored result of a write:
 //
 //	identity (8)     hash of the request ID and the key
-//	fingerprint (4)  hash of the whole command
-//	size (uvarint)   of the rest: reason (1), version (uvarint), balance (varint), value
+//	fingerprint (4)  low half of the hash of the whole command
+//	size (uvarint)   of the rest: reason (1), high half (0 or 4), version (uvarint), balance (varint), value
 //
 // Only a rejected Put of protocol version 1 has a value. It is never read, and keeps the digest equal to that of every replica that replays the same log.
 //
 // A new request meets another's identity with probability n/2^64, where n is the
 // outcome count of its bucket, and is then refused as reused. To be answered
-// with the other's outcome it must match the fingerprint too: n/2^96. Arguments
-// that differ under one request ID go unnoticed with probability 2^-32. No
-// collision can apply a request twice.
+// with the other's outcome it must match the fingerprint too: n/2^128. Arguments
+// that differ under one request ID go unnoticed with probability 2^-64. A fingerprint from before protocol version 4
+// has 32 bits. No collision can apply a request twice.
 
 import (
 	"encoding/binary"
-
-	"github.com/zeebo/xxh3"
 
 	"bunting.example/wqkv/internal/base/codec"
 	"bunting.example/wqkv/internal/core/command"
@@ -67,7 +65,7 @@ func readUint32(reader *codec.Reader) uint32 {
 // requestDigest stands for a write request in the tables of outcomes.
 type requestDigest struct {
 	identity
-	fingerprint uint32
+	fingerprint uint64
 	// requestMs is the timestamp of a request ID, or retained.
 	requestMs int64
 }
@@ -77,7 +75,7 @@ const retained = -1
 
 // firstOutcome is what both tables keep of a result.
 type firstOutcome struct {
-	fingerprint uint32
+	fingerprint uint64
 	reason      command.Reason
 	version     uint64
 	balance     int64
@@ -92,39 +90,35 @@ func (o firstOutcome) fillResult(result *command.Result) {
 	}
 }
 
-// appendFields appends all but the fingerprint.
+const (
+	// wideFingerprintBit, in the byte of the reason, announces the high half of the fingerprint. It needs protocol version 4.
+	wideFingerprintBit   = 0x80
+	maxOutcomeFieldBytes = 1 + 4 + 2*binary.MaxVarintLen64
+)
+
+// appendFields appends all but the low half of the fingerprint.
 func (o firstOutcome) appendFields(dst []byte) []byte {
-	return binary.AppendVarint(binary.AppendUvarint(append(dst, byte(o.reason)), o.version), o.balance)
+	if highHalf := uint32(o.fingerprint >> 32); highHalf == 0 {
+		dst = append(dst, byte(o.reason))
+	} else {
+		dst = binary.LittleEndian.AppendUint32(append(dst, byte(o.reason)|wideFingerprintBit), highHalf)
+	}
+	return binary.AppendVarint(binary.AppendUvarint(dst, o.version), o.balance)
 }
 
-func readOutcomeFields(fingerprint uint32, reader *codec.Reader) firstOutcome {
-	return firstOutcome{fingerprint, command.Reason(reader.Byte()), reader.Uvarint(), reader.Varint()}
-}
-
-// digestRequest hashes the decoded fields, not the received bytes, because a
-// varint has several encodings. It omits the fields in which two attempts of a write can differ:
-// the flags across an upgrade, the shard count across a restore, and the times.
-func (s *Store) digestRequest(request *command.Command, keyHash uint64) requestDigest {
-	s.scratch = append(append(s.scratch[:0], request.RequestID[:]...), request.Key...)
-	digest := requestDigest{
-		identity:  identity{xxh3.Hash(s.scratch), keyHash, binary.BigEndian.Uint32(request.RequestID[12:]) << 3},
-		requestMs: request.RequestID.UnixMilli(),
+func readOutcomeFields(lowHalf uint32, reader *codec.Reader) firstOutcome {
+	fingerprint, reason := uint64(lowHalf), reader.Byte()
+	if reason&wideFingerprintBit != 0 {
+		fingerprint |= uint64(readUint32(reader)) << 32
 	}
-	if request.HasIdempotencyKey() {
-		digest.check, digest.requestMs = digest.check|idempotencyKeyMark, retained
-	}
-	arguments := *request
-	arguments.Value, arguments.Flags, arguments.ShardCount, arguments.UnixMs, arguments.ClockMs = nil, 0, 0, 0, 0
-	s.scratch = codec.AppendUint64(arguments.AppendTo(s.scratch[:0]), xxh3.Hash(request.Value))
-	digest.fingerprint = uint32(xxh3.Hash(s.scratch))
-	return digest
+	return firstOutcome{fingerprint, command.Reason(reason &^ wideFingerprintBit), reader.Uvarint(), reader.Varint()}
 }
 
 // appendOutcomePrefix appends all of an outcome except its value of valueBytes, which must follow.
 func appendOutcomePrefix(dst []byte, hash uint64, first firstOutcome, valueBytes int) []byte {
-	var buffer [1 + 2*binary.MaxVarintLen64]byte
+	var buffer [maxOutcomeFieldBytes]byte
 	fields := first.appendFields(buffer[:0])
-	dst = binary.LittleEndian.AppendUint32(codec.AppendUint64(dst, hash), first.fingerprint)
+	dst = binary.LittleEndian.AppendUint32(codec.AppendUint64(dst, hash), uint32(first.fingerprint))
 	return append(binary.AppendUvarint(dst, uint64(len(fields)+valueBytes)), fields...)
 }
 

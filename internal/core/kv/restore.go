@@ -50,6 +50,7 @@ func (s *Store) applyRestoreStep(request *command.Command, result *command.Resul
 	switch phase, step := s.getRestorePhase(request), request.RestoreStep; {
 	case phase == command.PhaseEmpty && step == command.RestoreBegin:
 		s.restore.backupID = request.BackupID
+		s.clearSecrets()
 	case (phase == command.PhaseRestoring || phase == command.PhaseRestored) && step == command.RestoreHorizons:
 		s.lostHorizonMs = max(s.lostHorizonMs, request.HorizonMs+command.MaxRequestIDLead.Milliseconds())
 		s.idempotency.horizonMs = max(s.idempotency.horizonMs, ComputeIdempotencyHorizonMs(request.HorizonMs, request.RetentionMs))
@@ -57,7 +58,7 @@ func (s *Store) applyRestoreStep(request *command.Command, result *command.Resul
 	case step == command.RestoreAbort && s.isEmpty():
 		s.restore = restoreState{}
 	case step == command.RestoreTombstones:
-		s.tombstones.addEncodedHashes(request.Value)
+		s.addEncodedTombstones(request.Value)
 	case step == command.RestoreRecords && !s.restoreRecords(request), step == command.RestoreRequestIDs && !s.restoreRequestIDs(request):
 		setError(result, command.StatusInvalid, "a record of the backup is malformed")
 		return

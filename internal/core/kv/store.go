@@ -4,6 +4,7 @@
 package kv
 
 import (
+	"bunting.example/wqkv/internal/base/codec"
 	"bunting.example/wqkv/internal/core/command"
 )
 
@@ -18,9 +19,11 @@ type Store struct {
 	// writtenOff lists the transfers in doubt that a reset has ended, until an operator acknowledges them. Views share it.
 	writtenOff []command.ReportedTransfer
 	// versionOffset is added to a log index to give a version. It only rises.
-	versionOffset uint64
-	tombstones    tombstoneSet
-	restore       restoreState
+	versionOffset   uint64
+	tombstones      tombstoneSet[uint64]
+	keyedTombstones tombstoneSet[keyedTombstone]
+	secrets         secretRanges
+	restore         restoreState
 	// clockMs, clockAnchor and clockUnixMs are the fields of Clock.
 	clockMs, clockUnixMs int64
 	clockAnchor          command.ClockAnchor
@@ -111,6 +114,8 @@ func (s *Store) applyPaymentStep(request *command.Command, keyHash, version uint
 		s.applyRelease(request, keyHash, version)
 	case command.Advance:
 		s.applyAdvance(request)
+	case command.SetSecret:
+		s.readSecret(new(codec.NewReader(request.Value)))
 	}
 }
 
@@ -139,7 +144,7 @@ func (s *Store) IsRestoring() bool { return s.restore.getActiveID() != 0 }
 
 // CountDataBytes returns the size of the keys, values, outcomes, holds and transfers. Unlike Stats, it is equal on equal replicas.
 func (s *Store) CountDataBytes() int64 {
-	return s.keys.recordBytes + s.outcomes.dataBytes + 8*int64(len(s.tombstones.hashes)) +
+	return s.keys.recordBytes + s.outcomes.dataBytes + 8*int64(len(s.tombstones.hashes)) + keyedTombstoneBytes*int64(len(s.keyedTombstones.hashes)) +
 		s.idempotency.dataBytes + s.holds.totals.dataBytes + s.transit.totals.dataBytes
 }
 
@@ -148,7 +153,7 @@ func (s *Store) Stats() Stats {
 	return Stats{
 		KeyCount:     s.keys.keyCount,
 		OutcomeCount: s.outcomes.outcomeCount,
-		KeyBytes:     s.keys.getMemoryBytes() + s.tombstones.getMemoryBytes(),
+		KeyBytes:     s.keys.getMemoryBytes() + s.tombstones.getMemoryBytes() + s.keyedTombstones.getMemoryBytes(),
 		OutcomeBytes: s.outcomes.getMemoryBytes() + s.idempotency.getMemoryBytes() + s.holds.totals.getMemoryBytes() + s.transit.totals.getMemoryBytes() +
 			s.transit.outboxes.getMemoryBytes() + s.transit.inboxes.getMemoryBytes(),
 		Payments: PaymentStats{

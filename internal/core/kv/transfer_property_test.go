@@ -123,7 +123,9 @@ func (m *paymentMachine) restoreBackup(t *rapid.T) {
 		if err != nil || cut.Amount != record.Amount {
 			t.Fatalf("CutRecord = %+v, %v; expected %+v", cut, err, record)
 		}
-		sendStep(restored.shards[command.FindDataShard(cut.KeyHash, len(restored.shards))-1], command.RestoreRecords, slices.Repeat(cut.Encoded, 2))
+		for _, shard := range restored.listRecordShards(cut) {
+			sendStep(shard, command.RestoreRecords, slices.Repeat(cut.Encoded, 2))
+		}
 	})
 	for _, shard := range restored.shards {
 		sendStep(shard, command.RestoreFinish, nil)
@@ -147,6 +149,9 @@ func TestTransfersConserveMoney(t *testing.T) {
 			"resendRequest": m.resendRequest,
 			"stepDelivery":  m.stepDelivery,
 			"restoreBackup": m.restoreBackup,
+			"setSecret": func(t *rapid.T) {
+				m.setSecret(rapid.IntRange(0, len(m.shards)-1).Draw(t, "shard"), rapid.Byte().Draw(t, "secret"))
+			},
 			"resetLinks": func(t *rapid.T) {
 				if inDoubt := m.resetLinks(); len(inDoubt) > 0 {
 					t.Fatalf("%+v are in doubt without a rollback", inDoubt)

@@ -13,18 +13,20 @@ import (
 
 // View is the frozen state of a Store. Any goroutine may use it until Release.
 type View struct {
-	horizonMs     int64
-	lostHorizonMs int64
-	writtenOff    []command.ReportedTransfer
-	versionOffset uint64
-	pages         []page
-	buckets       []bucketView
-	tombstones    []uint64
-	restore       restoreState
-	payments      paymentsView
-	clock         Clock
-	liveViews     *atomic.Int32
-	released      atomic.Bool
+	horizonMs       int64
+	lostHorizonMs   int64
+	writtenOff      []command.ReportedTransfer
+	versionOffset   uint64
+	pages           []page
+	buckets         []bucketView
+	tombstones      []uint64
+	keyedTombstones []keyedTombstone
+	secrets         secretRanges
+	restore         restoreState
+	payments        paymentsView
+	clock           Clock
+	liveViews       *atomic.Int32
+	released        atomic.Bool
 	// extraReferences counts the users of a savepoint besides the store.
 	extraReferences atomic.Int32
 	number          uint64
@@ -54,18 +56,20 @@ func (s *Store) OpenView() *View {
 		buckets[index] = bucketView{number: source.number, segments: segments[start:]}
 	}
 	return &View{
-		horizonMs:     s.horizonMs,
-		lostHorizonMs: s.lostHorizonMs,
-		writtenOff:    s.writtenOff,
-		versionOffset: s.versionOffset,
-		pages:         slices.Clone(s.keys.pages),
-		buckets:       buckets,
-		tombstones:    s.tombstones.hashes,
-		restore:       s.restore,
-		payments:      s.buildPaymentsView(),
-		clock:         s.GetClock(),
-		number:        s.savepoints.number,
-		liveViews:     &s.keys.liveViews,
+		horizonMs:       s.horizonMs,
+		lostHorizonMs:   s.lostHorizonMs,
+		writtenOff:      s.writtenOff,
+		versionOffset:   s.versionOffset,
+		pages:           slices.Clone(s.keys.pages),
+		buckets:         buckets,
+		tombstones:      s.tombstones.hashes,
+		keyedTombstones: s.keyedTombstones.hashes,
+		secrets:         s.secrets,
+		restore:         s.restore,
+		payments:        s.buildPaymentsView(),
+		clock:           s.GetClock(),
+		number:          s.savepoints.number,
+		liveViews:       &s.keys.liveViews,
 	}
 }
 

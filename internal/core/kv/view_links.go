@@ -129,11 +129,11 @@ func (v *transitView) yieldSections(yield func(tag sectionTag, payload []byte) b
 			return false
 		}
 	}
-	if !yieldDebits(transferSection, v.transfers, (*Transfer).AppendTo, yield) {
+	if !yieldRuns(transferSection, v.transfers, (*Transfer).AppendTo, yield) {
 		return false
 	}
 	// A Stamp precedes the first Suspend.
-	return v.stampMs == 0 || yield(stampSection, binary.AppendVarint(nil, v.stampMs)) && yieldDebits(transferStateSection, v.transfers, (*Transfer).appendState, yield)
+	return v.stampMs == 0 || yield(stampSection, binary.AppendVarint(nil, v.stampMs)) && yieldRuns(transferStateSection, v.transfers, (*Transfer).appendState, yield)
 }
 
 func (l *Link) encodeState() []byte {

@@ -51,12 +51,12 @@ func (v *paymentsView) iterateSections(yield func(tag sectionTag, payload []byte
 	holds := slices.SortedFunc(slices.Values(v.holds), func(a, b *hold) int {
 		return cmp.Or(cmp.Compare(a.hash, b.hash), cmp.Compare(a.keyHash, b.keyHash), cmp.Compare(a.check, b.check))
 	})
-	_ = v.yieldSections(yield) && yieldDebits(holdSection, holds, (*hold).appendTo, yield)
+	_ = v.yieldSections(yield) && yieldRuns(holdSection, holds, (*hold).appendTo, yield)
 }
 
-func yieldDebits[Debit *Transfer | *hold](tag sectionTag, debits []Debit, appendTo func(Debit, []byte) []byte, yield func(sectionTag, []byte) bool) bool {
+func yieldRuns[Item any](tag sectionTag, items []Item, appendTo func(Item, []byte) []byte, yield func(sectionTag, []byte) bool) bool {
 	var payload []byte
-	for run := range slices.Chunk(debits, maxSectionDebits) {
+	for run := range slices.Chunk(items, maxSectionDebits) {
 		payload = payload[:0]
 		for _, current := range run {
 			payload = appendTo(current, payload)

@@ -33,8 +33,10 @@ const (
 
 // These sections need protocol version 4.
 const (
-	lostHorizonSection sectionTag = 18
-	writtenOffSection  sectionTag = 19
+	secretSection         sectionTag = 13
+	keyedTombstoneSection sectionTag = 14
+	lostHorizonSection    sectionTag = 18
+	writtenOffSection     sectionTag = 19
 )
 
 const maxSectionTombstones = 4096
@@ -64,7 +66,14 @@ func (s *View) iterateSections(yield func(tag sectionTag, payload []byte) bool) 
 			return
 		}
 	}
-	s.payments.iterateSections(yield)
+	for _, secret := range s.secrets {
+		if !yield(secretSection, secret.appendTo(nil)) {
+			return
+		}
+	}
+	if yieldRuns(keyedTombstoneSection, s.keyedTombstones, keyedTombstone.appendTo, yield) {
+		s.payments.iterateSections(yield)
+	}
 }
 
 // readSections reads sections up to and including the empty block.
@@ -101,7 +110,13 @@ func (s *Store) loadSection(tag sectionTag, fields *codec.Reader) {
 	case writtenOffSection:
 		s.writtenOff = append(s.writtenOff, command.ReadReportedTransfers(fields)...)
 	case tombstoneSection:
-		s.tombstones.addEncodedHashes(fields.Take(fields.Len() / 8 * 8))
+		s.addEncodedTombstones(fields.Take(fields.Len() / 8 * 8))
+	case secretSection:
+		s.readSecret(fields)
+	case keyedTombstoneSection:
+		for fields.Len() > 0 {
+			s.keyedTombstones.addHash(readKeyedTombstone(fields))
+		}
 	default:
 		s.loadPaymentSection(tag, fields)
 	}

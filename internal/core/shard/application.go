@@ -21,6 +21,7 @@ func (a *application) NoteStepDown() {
 	(*Shard)(a).abandonProposals()
 	(*Shard)(a).abandonDeliveries()
 	a.clock.lastIndex, a.clock.query = 0, clockQuery{}
+	a.isSecretLogged = false
 }
 
 func (a *application) DiscardState() { (*Shard)(a).replaceStore(Checkpoint{}) }

@@ -40,6 +40,9 @@ type Host interface {
 type Env struct {
 	replica.Env
 	Host Host
+	// DataShardCount is 0 until the node has a map. Secret is for the shards that have none when this process leads them.
+	DataShardCount int
+	Secret         kv.Secret
 	// PendingRequests and PendingBytes measure the requests that are submitted and not answered.
 	PendingRequests, PendingBytes int
 	// CreditsInFlight counts the calls of Host.SendCredit without a result. The driver decrements it.
@@ -71,6 +74,8 @@ type Shard struct {
 	pendingRequests, pendingBytes int
 	// cancellationsAtLimit counts those requested of this leader since it last had capacity for a write.
 	cancellationsAtLimit int
+	// isSecretLogged means that this leader's log gives every key a secret.
+	isSecretLogged bool
 	reads
 	writes
 }

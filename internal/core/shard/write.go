@@ -79,6 +79,11 @@ func (s *Shard) redirectWrite(admitted request) bool {
 
 func (s *Shard) proposeWrite(admitted request, body []byte) {
 	s.noteWrite()
+	if kind := command.PeekKind(body); kind.IsWrite() {
+		s.proposeSecret()
+	} else if kind == command.Restore {
+		s.isSecretLogged = false // its first step clears the secrets
+	}
 	// The stamp also switches on the rules of protocol version 3 for closings.
 	if kind := command.PeekKind(body); kind.NeedsShardCount() || kind == command.Void {
 		s.stampTerm()

@@ -7,6 +7,7 @@ package node
 import (
 	"cmp"
 	"context"
+	cryptorand "crypto/rand"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -164,7 +165,9 @@ func (n *Node) start() error {
 		Logger:        n.logger,
 	})
 	n.loop = &eventLoop{node: n, startTime: time.Now(), stopped: make(chan struct{})}
-	n.loop.engine = engine.New(engine.Config{Self: n.id, BootID: n.bootID, Options: n.config.Engine}, n.loop, restored, n.loop.readClock())
+	engineConfig := engine.Config{Self: n.id, BootID: n.bootID, Options: n.config.Engine}
+	_, _ = cryptorand.Read(engineConfig.Secret[:]) // it never fails
+	n.loop.engine = engine.New(engineConfig, n.loop, restored, n.loop.readClock())
 	if stored != nil {
 		n.installMap(n.loop.engine, stored)
 	}

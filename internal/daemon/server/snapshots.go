@@ -80,9 +80,12 @@ func (w *partWriter) writeView(request *wqkvv1.ReadShardRequest, isComplete bool
 	if !isReadable { // older commands retry every other code
 		return newError(connect.CodePermissionDenied, "a link of the shard is stopped or partly reset, and this older wqkv would misread its transfers; use the nodes' release")
 	}
+	if isComplete && w.view.HasSecrets() && !request.ReadsSecrets {
+		return newError(connect.CodePermissionDenied, "the shard has records of protocol version 4, which this older wqkv cannot back up; upgrade the command to use the nodes' release")
+	}
 	w.writeEntries([]byte(request.Prefix))
 	w.writeRecords([]byte(request.Prefix), isComplete, request.OutcomeAges)
-	w.writeTransit(links)
+	w.writeTransit(links, isComplete)
 	if isComplete {
 		w.writeTombstones()
 	}
@@ -135,13 +138,17 @@ func (w *partWriter) writeRecords(prefix []byte, hasOutcomes, hasAges bool) {
 	})
 }
 
-func (w *partWriter) writeTransit(links []kv.Link) {
+func (w *partWriter) writeTransit(links []kv.Link, isComplete bool) {
 	transfers := w.view.GetTransfers()
 	for index := 0; index < len(links) && w.countBytes(0); index++ {
 		w.part.Links, w.part.LinkProofs = links[index].AppendTo(w.part.Links), links[index].AppendProofs(w.part.LinkProofs)
 	}
 	for index := 0; index < len(transfers) && w.countBytes(0); index++ {
-		w.part.Transfers, w.part.Suspensions = transfers[index].AppendTo(w.part.Transfers), append(w.part.Suspensions, byte(transfers[index].Suspension))
+		unsettled := transfers[index]
+		if !isComplete {
+			unsettled = unsettled.OmitFingerprint()
+		}
+		w.part.Transfers, w.part.Suspensions = unsettled.AppendTo(w.part.Transfers), append(w.part.Suspensions, byte(unsettled.Suspension))
 	}
 }
 

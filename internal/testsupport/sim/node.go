@@ -94,7 +94,7 @@ func (n *node) startProcess() error {
 	}
 	p := &process{node: n, store: store, bootID: bootID, startedAt: c.now, wakeAt: c.now, replicas: make([]observedReplica, c.dataShardCount+1)}
 	p.isVerified = restored.Report.Verified
-	p.engine = engine.New(engine.Config{Self: n.id, BootID: p.bootID, Options: c.options}, p, restored, p.readClock())
+	p.engine = engine.New(engine.Config{Self: n.id, BootID: p.bootID, Secret: [16]byte{byte(p.bootID)}, Options: c.options}, p, restored, p.readClock())
 	n.process, p.commitIndexesAtBoot = p, make([]uint64, len(p.replicas))
 	for id, shard := range c.shards {
 		p.commitIndexesAtBoot[id] = shard.getLastCommitted().position.Index

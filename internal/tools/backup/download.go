@@ -176,7 +176,7 @@ func (r *shardReader) streamParts(ctx context.Context, node *placement.Node, idl
 }
 
 func (r *shardReader) openStream(ctx context.Context, node *placement.Node) (*connect.ServerStreamForClient[wqkvv1.ShardPart], error) {
-	request, procedure := &wqkvv1.ReadShardRequest{Shard: uint32(r.index + 1), ReadsSuspensions: true}, wqkvv1connect.SnapshotsReadShardProcedure
+	request, procedure := &wqkvv1.ReadShardRequest{Shard: uint32(r.index + 1), ReadsSuspensions: true, ReadsSecrets: true}, wqkvv1connect.SnapshotsReadShardProcedure
 	request.OutcomeAges = r.getMap().Supports(protocol.Version3)
 	request.RequestOutcomesFromMs = r.GetTime().Add(minCarriedLead).UnixMilli()
 	if r.snapshot != nil {

@@ -20,7 +20,7 @@ import (
 )
 
 const (
-	formatVersion = 3
+	formatVersion = 4
 	transfersName = "transfers.pb"
 	manifestName  = "manifest.json"
 	// Balances are readable only by the user who made the backup.

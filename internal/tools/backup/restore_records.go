@@ -23,7 +23,13 @@ func (b *Backup) restoreRecords(ctx context.Context, cluster bulk.Cluster, part 
 		if records.request.RetentionMs == 0 {
 			record.Encoded = record.EncodeWithoutAge()
 		}
-		return records.addRecord(ctx, record.KeyHash, record.Encoded)
+		clusterMap := cluster.Router.GetMap()
+		for shard := clusterMap.FindShard(record.KeyHash); shard <= clusterMap.FindShard(record.GetLastKeyHash()); shard++ {
+			if err := records.addToShard(ctx, shard, record.Encoded); err != nil {
+				return err
+			}
+		}
+		return nil
 	})
 	for index := 0; index < len(part.Tombstones) && err == nil; index++ {
 		err = tombstones.addRecord(ctx, part.Tombstones[index], codec.AppendUint64(nil, part.Tombstones[index]))

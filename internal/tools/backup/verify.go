@@ -62,7 +62,9 @@ func Open(ctx context.Context, directory string, progress bulk.Progress) (*Backu
 				shard.otherRequestHorizonMs = new(part.OtherRequestHorizonMs)
 			}
 			return visitRecords(part.Records, func(record kv.Record) error {
-				shard.recordCount, shard.maxAgeMs = shard.recordCount+1, max(shard.maxAgeMs, record.GetAgeMs())
+				if record.IsPayment() {
+					shard.recordCount, shard.maxAgeMs = shard.recordCount+1, max(shard.maxAgeMs, record.GetAgeMs())
+				}
 				shard.minVersion = max(shard.minVersion, record.GetMinVersion())
 				return nil
 			})
