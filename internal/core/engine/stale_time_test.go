@@ -55,8 +55,8 @@ func TestResolveCancelsNoAppliedWriteAfterClockCorrection(t *testing.T) {
 	c.expectReason(c.submitByKey(1, resolve), command.StatusNotFound, command.ReasonExpired)
 }
 
-func TestOutcomesExpireWithHalfOfPeersDead(t *testing.T) {
-	c := startPaymentCluster(t)
+// addDeadNodes doubles the nodes of the map.
+func (c *cluster) addDeadNodes() {
 	extended := *c.clusterMap
 	extended.Version++
 	for id := quorum.NodeID(nodeCount + 1); id <= 2*nodeCount; id++ {
@@ -64,6 +64,22 @@ func TestOutcomesExpireWithHalfOfPeersDead(t *testing.T) {
 	}
 	c.clusterMap = &extended
 	c.sendMap(allNodes...)
+}
+
+func TestSlowMinorityAfterRestartCancelsNoAppliedWrite(t *testing.T) {
+	c := startPaymentCluster(t)
+	c.addDeadNodes()
+	c.shiftClocks(-2 * time.Minute)
+	c.restartProcess(allNodes...)
+	leader, resolve := c.WaitForLeader(allNodes...), c.buildResolve("applied", c.getUnixMs())
+	c.ExpectStatus(c.submitByKey(leader, c.buildKeyedIncrement("applied")), command.StatusOK)
+	c.Advance(2 * idempotencyRetention)
+	c.ExpectStatus(c.submitByKey(leader, resolve), command.StatusOK)
+}
+
+func TestOutcomesExpireWithHalfOfPeersDead(t *testing.T) {
+	c := startPaymentCluster(t)
+	c.addDeadNodes()
 	resolve := c.buildResolve("applied", c.getUnixMs())
 	c.ExpectStatus(c.submitByKey(1, c.buildKeyedIncrement("applied")), command.StatusOK)
 	c.waitForIdempotencyExpiry()
