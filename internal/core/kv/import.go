@@ -3,7 +3,7 @@ package kv
 // An import must not recreate an account that was imported, spent and deleted, however late
 // it is rerun and however the file was edited. So every key that an Import has named carries
 // importedFlag, and deleting such a key leaves its hash as a tombstone. Keys that no Import
-// has named cost nothing. journal/import.md has the alternatives.
+// has named cost nothing, unless they are from before protocol version 4. journal/import.md has the alternatives.
 
 import (
 	"encoding/binary"

@@ -115,7 +115,10 @@ func (s *Store) applyPaymentStep(request *command.Command, keyHash, version uint
 	case command.Advance:
 		s.applyAdvance(request)
 	case command.SetSecret:
-		s.readSecret(new(codec.NewReader(request.Value)))
+		hadSecrets := s.hasSecrets()
+		if s.readSecret(new(codec.NewReader(request.Value))); !hadSecrets && s.hasSecrets() {
+			s.keys.markKeysImported()
+		}
 	}
 }
 

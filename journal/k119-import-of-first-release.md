@@ -1,0 +1,17 @@
+# K119: a repeated import recreated an account that the first release imported
+
+**Found** by an independent model-run test of upgrades. Commit 2b31e5e imported 50 balances. After the upgrade one was spent and deleted, and a repeat of the import gave it 1,000 again.
+
+**Cause.** That release imported with `Put`, so its keys lack `importedFlag`, and their deletion left no tombstone.
+
+**Fix.** A shard's first `SetSecret`, which precedes its first write at protocol version 4, flags every key, as a restore does. Entries of released versions keep their effect.
+
+**Rejected.** Flagging only in shards from version 1: a store does not record that origin. A tombstone for every deletion: short-lived keys would grow it without limit.
+
+**Test.** `TestImportRecreatesNoKeyFromBeforeVersion4`.
+
+**Cost.** The entry blocks its event loop once, for 17 to 18 ms per million keys (`BenchmarkMarkMillionKeysImported`, three runs), and longer if an open view makes it copy the pages.
+Every key from before the upgrade leaves a tombstone when it is deleted, and then needs `--recreate-deleted`, even if it was never imported.
+
+**Remains.** A key of 2b31e5e that was deleted before version 4 has left no trace, so it equals a row that an interrupted import never wrote.
+That includes the seconds between the start of the new binary and the raise, in which the original test deletes its key.
