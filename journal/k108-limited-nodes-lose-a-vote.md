@@ -12,3 +12,4 @@ That gained nothing, lowered the tolerated failures from two to one, and lasted:
 **Test.** `TestRestartWithAllNodesLimitedMovesNoVotes` fails without it. The flaky test is unchanged: with four copies on three CPUs it failed 1 of 100 runs before, and 0 of 200 after.
 
 **Cost.** None found. Nodes that reach their limits one after another still lose the first one's vote, which is useful at that time.
+With six replicas one member still loses its votes, as an independent model-run test saw; the margin stays 2.

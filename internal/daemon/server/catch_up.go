@@ -20,8 +20,7 @@ import (
 )
 
 const (
-	// maxSurveyAge bounds the age of the tables by which the node counts as caught up.
-	maxSurveyAge = 500 * time.Millisecond
+	surveyInterval = 500 * time.Millisecond
 	// recoverySurveyInterval spares the peers while a local replica fails the check anyway.
 	recoverySurveyInterval = 5 * time.Second
 )
@@ -64,8 +63,9 @@ func (s *server) checkCatchUp(ctx context.Context, clusterMap *placement.Map, st
 	if state.isComplete.Load() {
 		return nil
 	}
-	// Any shard can have a member that lost its map, and no peer that it has heard from so far need know that.
-	isWipedOrAdded := state.startedWithoutMap && clusterMap.FindNodeByName(s.config.Name).InitBootID != s.node.BootID()
+	own := clusterMap.FindNodeByName(s.config.Name)
+	// A wiped node asks all nodes, since a leader in another cell may not be its peer yet.
+	isWipedOrAdded := state.startedWithoutMap && own.InitBootID != s.node.BootID()
 	gatherReports := func() []clusterstatus.Report {
 		targets := slices.DeleteFunc(listCurrentNodes(clusterMap), func(target placement.Node) bool {
 			isPeer := slices.ContainsFunc(status.Peers, func(peer engine.PeerStatus) bool { return peer.Node == target.ID })
@@ -75,20 +75,28 @@ func (s *server) checkCatchUp(ctx context.Context, clusterMap *placement.Map, st
 		return s.gatherReports(context.WithoutCancel(ctx), clusterMap, targets, statusQuery{})
 	}
 	if state.isRecovering(status) {
-		state.getSurvey(recoverySurveyInterval, gatherReports)
+		state.getSurvey(recoverySurveyInterval, gatherReports, func(*tableSurvey) {})
 		return errRecovering
 	}
-	survey := state.getSurvey(maxSurveyAge, gatherReports)
+	// A wiped node can be a member of any shard of its cell, as a substitute or until a drain ends.
+	needsTable := func(shard quorum.ShardID) bool {
+		return isWipedOrAdded && clusterMap.FindNode(clusterMap.Shards[shard].Members[0]).Cell == own.Cell
+	}
+	checkSurvey := func(survey *tableSurvey) error {
+		if count := state.countMissingReplicas(len(clusterMap.Shards), status, survey, needsTable); count > 0 {
+			return fmt.Errorf("%d replicas have not arrived", count)
+		}
+		state.isComplete.Store(true)
+		return nil
+	}
+	// The survey counts even if its caller has timed out.
+	survey := state.getSurvey(surveyInterval, gatherReports, func(survey *tableSurvey) { _ = checkSurvey(survey) })
 	select {
 	case <-survey.done:
+		return checkSurvey(survey)
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-	if count := state.countMissingReplicas(len(clusterMap.Shards), status, survey, isWipedOrAdded); count > 0 {
-		return fmt.Errorf("%d replicas have not arrived", count)
-	}
-	state.isComplete.Store(true)
-	return nil
 }
 
 func (c *catchUpState) isRecovering(status engine.Status) bool {
@@ -97,14 +105,17 @@ func (c *catchUpState) isRecovering(status engine.Status) bool {
 	return slices.ContainsFunc(status.Shards, func(local engine.ShardStatus) bool { return local.Recovering && !c.exemptShards[local.Shard] })
 }
 
-// getSurvey returns the running survey or one that ended within maxAge, and otherwise starts one.
-func (c *catchUpState) getSurvey(maxAge time.Duration, gatherReports func() []clusterstatus.Report) *tableSurvey {
+// getSurvey returns the running survey or one that ended within maxAge, and otherwise starts one that ends with onEnd.
+func (c *catchUpState) getSurvey(maxAge time.Duration, gatherReports func() []clusterstatus.Report, onEnd func(*tableSurvey)) *tableSurvey {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.survey == nil || !c.survey.endedAt.IsZero() && time.Since(c.survey.endedAt) >= maxAge {
 		survey := &tableSurvey{done: make(chan struct{}), tables: map[quorum.ShardID]surveyedTable{}}
 		c.survey = survey
-		go func() { c.completeSurvey(survey, gatherReports()) }()
+		go func() {
+			c.completeSurvey(survey, gatherReports())
+			onEnd(survey)
+		}()
 	}
 	return c.survey
 }
@@ -136,8 +147,8 @@ func (c *catchUpState) completeSurvey(survey *tableSurvey, reports []clusterstat
 	}
 }
 
-// countMissingReplicas falls back on the map for a shard whose table is unknown. With needsAllTables, a silent node may have any such table.
-func (c *catchUpState) countMissingReplicas(shardCount int, status engine.Status, survey *tableSurvey, needsAllTables bool) (count int) {
+// countMissingReplicas falls back on the map for a shard whose table is unknown. If a silent node may have that table, needsTable decides too.
+func (c *catchUpState) countMissingReplicas(shardCount int, status engine.Status, survey *tableSurvey, needsTable func(quorum.ShardID) bool) (count int) {
 	hasData := make([]bool, shardCount)
 	for _, local := range status.Shards {
 		hasData[local.Shard] = true
@@ -147,7 +158,7 @@ func (c *catchUpState) countMissingReplicas(shardCount int, status engine.Status
 	for shard := range quorum.ShardID(shardCount) {
 		table, isKnown := survey.tables[shard]
 		_, isIntended := slices.BinarySearch(status.AwaitedReplicas, shard)
-		mayBeMember := table.hasSelf || !isKnown && (isIntended || needsAllTables && survey.hasSilentNode)
+		mayBeMember := table.hasSelf || !isKnown && (isIntended || survey.hasSilentNode && needsTable(shard))
 		if mayBeMember && !hasData[shard] && !c.exemptShards[shard] {
 			count++
 		}

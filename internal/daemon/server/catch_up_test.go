@@ -1,9 +1,11 @@
 package server
 
 import (
+	"net"
 	"net/http"
 	"slices"
 	"testing"
+	"time"
 
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
 	"bunting.example/wqkv/internal/core/engine"
@@ -70,10 +72,29 @@ func TestOnlyReplicasOfVoteTablesAreAwaited(t *testing.T) {
 			status.AwaitedReplicas = []quorum.ShardID{0}
 		}
 		for _, survey := range test.surveys {
-			<-state.getSurvey(0, func() reports { return survey }).done
+			<-state.getSurvey(0, func() reports { return survey }, func(*tableSurvey) {}).done
 		}
-		if count := state.countMissingReplicas(1, status, state.survey, test.isWiped); count != test.expectedCount {
+		if count := state.countMissingReplicas(1, status, state.survey, func(quorum.ShardID) bool { return test.isWiped }); count != test.expectedCount {
 			t.Errorf("%s: %d replicas are missing, expected %d", name, count, test.expectedCount)
 		}
 	}
+}
+
+func TestCheckThatTimesOutStillCompletesTheStartup(t *testing.T) {
+	nodes := initCluster(t, startNodes(t, 5))
+	nodes[4].stop()
+	silentPeer, err := net.Listen("tcp", nodes[4].address)
+	requireNoError(t, err)
+	defer silentPeer.Close()
+	// Each check is shorter than a survey, and the next one comes after that survey is outdated.
+	checker := &http.Client{Timeout: gatherInterval, Transport: nodes[0].httpClient.Transport}
+	waitUntil(t, "/startupz passes", func() bool {
+		response, err := checker.Get(nodes[0].url + "/startupz")
+		if err != nil {
+			time.Sleep(queryTimeout + 2*surveyInterval)
+			return false
+		}
+		defer response.Body.Close()
+		return response.StatusCode == http.StatusOK
+	})
 }
