@@ -128,7 +128,7 @@ func TestInvalidArguments(t *testing.T) {
 		"long key":           getError(c.Get(ctx, strings.Repeat("k", client.MaxKeyBytes+1))),
 		"long value":         getError(c.Put(ctx, client.PutRequest{Key: testKey, Value: make([]byte, client.MaxValueBytes+1)})),
 		"zero hold timeout":  getError(c.Hold(ctx, client.TransferRequest{From: testKey, To: "other", Amount: 1})),
-		"request ID":         getError(c.Put(ctx, client.PutRequest{Key: testKey, RequestID: client.RequestID{1}})),
+		"request ID":         getError(c.Put(ctx, client.PutRequest{Key: testKey, Value: []byte{}, RequestID: client.RequestID{1}})),
 		"batch size":         getError(c.BatchGet(ctx, make([]string, client.MaxBatchKeys+1))),
 		"batch key":          getError(c.BatchGet(ctx, []string{testKey, ""})),
 		"cursor":             getError(c.Scan(ctx, client.ScanRequest{Cursor: "x"})),

@@ -121,7 +121,7 @@ func (c *testCluster) checkClientLimits() {
 		c.t.Errorf("the largest key and value: %+v, error %v", result, err)
 	}
 	reused, oversized := largest, largest
-	reused.Value, oversized.Key = nil, largest.Key+"k"
+	reused.Value, oversized.Key = []byte{}, largest.Key+"k"
 	if _, err := goClient.Put(ctx, reused); !errors.Is(err, client.ErrFailedPrecondition) {
 		c.t.Errorf("a reused request ID: error %v, expected failed_precondition", err)
 	}

@@ -141,8 +141,8 @@ func TestFaultMakesCallersReconnectWithoutFailingARequest(t *testing.T) {
 			if count := countConnections(2*shedInterval, 2); count != 1 {
 				t.Errorf("a healthy server was called on %d connections, expected 1", count)
 			}
+			startTime := time.Now() // SetFault starts the interval
 			s.health.SetFault(errors.New("slow"))
-			startTime := time.Now()
 			if count := countConnections(time.Minute, 4); count != 4 || time.Since(startTime) < shedInterval {
 				t.Errorf("%d connections were used in %v, expected a new one once per %v", count, time.Since(startTime), shedInterval)
 			}
