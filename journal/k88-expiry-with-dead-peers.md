@@ -6,14 +6,12 @@
 
 **Cause.** Expiry needed agreement among more than half of all peers' clocks, and a dead peer counted as disagreeing.
 
-**Fix.** Expiry needs at least three agreeing clocks that are a majority of those that answer. The final refusals of admission still need a majority of all peers.
-The remaining clocks could all be slow, so the horizon of forgotten keys is never below the last time on which most peers agreed.
+**Fix.** Without a majority, expiry continues from the last time on which a majority had settled, by the monotonic clock. At least three clocks, and most of those that answer, must confirm that time. They cannot move it.
 
-The first version of the fix caused a wrong answer, which an independent model-run test found. A process that starts during the outage has no such earlier time, so three slow clocks
-lowered the horizon, and `Resolve` canceled an applied write. Such a process now expires only request IDs, and keeps idempotency keys until most of its peers have agreed once.
+**Failed attempts.** The first version let most of the answering clocks set the time. An independent model-run test broke it twice, with three wrong clocks among seven and two other nodes down.
+Slow clocks lowered the horizon of forgotten keys, so `Resolve` canceled an applied write. After a guard against that, fast clocks expired new request IDs and moved that horizon a day ahead.
+A quorum of a shard's own members could be just such a minority.
 
-Counting each shard's own members would be as good, but needs a median and a settled time per shard.
+**Tests.** `TestOutcomesExpireWithHalfOfPeersDead`, `TestSlowMinorityAfterRestartCancelsNoAppliedWrite`, `TestFastMinorityMovesNoHorizon`.
 
-**Tests.** `TestOutcomesExpireWithHalfOfPeersDead`, `TestSlowMinorityAfterRestartCancelsNoAppliedWrite`.
-
-**Cost.** Three equally fast clocks that are cut off from the rest for a whole retention can expire request IDs early. Those are then refused, never applied twice.
+**What remains.** A process that starts during the outage, or within a minute before it, has no settled time. The shards that it leads expire nothing until most peers answer, or the dead ones are removed.

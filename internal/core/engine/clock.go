@@ -82,11 +82,12 @@ func (e *Engine) updateClock() {
 		}
 	}
 	e.scratch.clocks = offsets
-	e.clock.offsetMs, e.clock.isAgreedForExpiry = median, e.clusterMap != nil && agreeingCount >= 3 && 2*agreeingCount > len(offsets)
-	if e.clock.isAgreed = e.clock.isAgreedForExpiry && 2*agreeingCount > len(e.peerList)+1; e.clock.isAgreed {
+	e.clock.offsetMs, e.clock.isAgreed = median, e.clusterMap != nil && agreeingCount >= 3 && 2*agreeingCount > len(e.peerList)+1
+	// The clocks that answer may be a wrong minority, so they can confirm the settled time, and never move it.
+	e.clock.isAgreedForExpiry = e.clock.isAgreed ||
+		agreeingCount >= 3 && 2*agreeingCount > len(offsets) && e.clock.expiry.isSet && isWithin(median, e.clock.expiry.offsetMs, clockToleranceMs)
+	if e.clock.isAgreed {
 		e.clock.admission.update(median, e.now.Monotonic, 0, admissionSettleDelay)
-	}
-	if e.clock.isAgreedForExpiry {
 		retention := e.clusterMap.RequestRetention
 		e.clock.expiry.update(median, e.now.Monotonic, min(retention, maxInitialSettleDelay), retention)
 	}

@@ -45,8 +45,7 @@ func (h *replicaHost) GetIdempotencyRetention() time.Duration {
 	switch {
 	case h.clusterMap == nil:
 		return 0
-	// Unless most peers have agreed at some time, the clocks that answer may be a slow minority.
-	case !h.clock.isAgreedForExpiry || !h.clock.admission.isSet || h.clock.expiry.isSet && h.clock.offsetMs-h.clock.expiry.offsetMs > maxClockStepMs:
+	case !h.clock.isAgreedForExpiry || h.clock.expiry.isSet && h.clock.offsetMs-h.clock.expiry.offsetMs > maxClockStepMs:
 		return math.MaxInt64
 	}
 	return h.clusterMap.GetIdempotencyRetention()
@@ -55,10 +54,8 @@ func (h *replicaHost) GetIdempotencyRetention() time.Duration {
 // GetUnixMs ignores a jump of all clocks for as long as request expiry does.
 func (h *replicaHost) GetUnixMs() int64 {
 	switch {
-	case !h.clock.isAgreedForExpiry || !h.clock.admission.isSet:
+	case !h.clock.isAgreedForExpiry:
 		return 0
-	case h.clock.expiry.isSet && !h.clock.isAgreed: // the remaining clocks may be a slow minority
-		return h.now.Monotonic.Milliseconds() + max(h.clock.expiry.offsetMs, h.clock.admission.offsetMs)
 	case h.clock.expiry.isSet:
 		return h.now.Monotonic.Milliseconds() + h.clock.expiry.offsetMs
 	}

@@ -77,8 +77,25 @@ func TestSlowMinorityAfterRestartCancelsNoAppliedWrite(t *testing.T) {
 	c.ExpectStatus(c.submitByKey(leader, resolve), command.StatusOK)
 }
 
+func TestFastMinorityMovesNoHorizon(t *testing.T) {
+	c := startPaymentCluster(t)
+	c.Advance(2 * retention)
+	c.addDeadNodes()
+	c.shiftClocks(clockJump)
+	put := c.BuildPut("1")
+	c.ExpectStatus(c.submitByKey(1, c.buildKeyedIncrement("applied")), command.StatusOK)
+	c.Advance(2 * idempotencyRetention)
+	put.Key, put.RequestID = c.from, c.BuildWrite(command.Put).RequestID
+	for range 2 {
+		c.ExpectStatus(c.submitByKey(1, put), command.StatusOK)
+		c.Advance(retention / 4)
+	}
+	c.expectReason(c.submitByKey(1, c.buildResolve("lost", c.getUnixMs())), command.StatusRejected, command.ReasonCanceled)
+}
+
 func TestOutcomesExpireWithHalfOfPeersDead(t *testing.T) {
 	c := startPaymentCluster(t)
+	c.Advance(2 * retention)
 	c.addDeadNodes()
 	resolve := c.buildResolve("applied", c.getUnixMs())
 	c.ExpectStatus(c.submitByKey(1, c.buildKeyedIncrement("applied")), command.StatusOK)
