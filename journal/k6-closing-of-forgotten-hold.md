@@ -18,5 +18,6 @@ It also stops trusting the cancellations that earlier releases stored on that pr
 Failing every closing of an expired request ID would be simpler. But a closing is kept for a day and a request ID for 10 minutes, so in between `hold_not_found` is provably right, and callers get it today.
 
 **Tests.** `TestClosingDoesNotDenyForgottenCapture`, `TestLoggedClosingDoesNotDenyForgottenCapture` and the mutant `closing_presumes_recent_hold`. `TestFirstVoidOfAShardDoesNotReportAForgottenKeyAsCanceled` expected the wrong answer, and now expects the refusal.
+No rule for a `Void` with a time depends on a `Stamp`, so it no longer logs one, and the mutant for that is gone.
 
 **Cost.** Once a shard has forgotten any key, a closing without `first_sent_at` no longer cancels a hold that has not arrived. At protocol version 2 an idempotency key still has the bug, since those entries have no time.

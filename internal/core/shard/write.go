@@ -84,8 +84,7 @@ func (s *Shard) proposeWrite(admitted request, body []byte) {
 	} else if kind == command.Restore {
 		s.isSecretLogged = false // its first step clears the secrets
 	}
-	// The stamp also switches on the rules of protocol version 3 for closings.
-	if kind := command.PeekKind(body); kind.NeedsShardCount() || kind == command.Void {
+	if command.PeekKind(body).NeedsShardCount() {
 		s.stampTerm()
 	}
 	if command.PeekKind(body).NamesEarlierWrite() {
