@@ -65,14 +65,7 @@ func TestCrashingVoterDoesNotBlockRestart(t *testing.T) {
 func TestVoterThatCannotStoreStateCopyDoesNotBlockRestart(t *testing.T) {
 	for _, isEmpty := range []bool{true, false} {
 		t.Run(fmt.Sprint("empty ", isEmpty), func(t *testing.T) {
-			c := startCluster(t, enableFrequentCheckpoints)
-			c.Partition(5)
-			c.writeKeys(100)
-			if c.Heal(); isEmpty {
-				c.nodes[5].disk = memfs.New()
-			}
-			c.start(allNodes...)
-			c.nodes[5].refusesStateCopies = true
+			c := rebootBesideVoterWithoutStateCopy(t, isEmpty)
 			// Two unverified disks would make the shard wait for node 5.
 			for _, n := range c.nodes[2:5] {
 				n.engine.TrustDisk()
@@ -86,15 +79,28 @@ func TestVoterThatCannotStoreStateCopyDoesNotBlockRestart(t *testing.T) {
 }
 
 func TestPowerLossBesideVoterThatCannotStoreStateCopyNamesIt(t *testing.T) {
-	c := startCluster(t)
-	c.nodes[5].disk = memfs.New()
+	for _, isEmpty := range []bool{true, false} {
+		t.Run(fmt.Sprint("empty ", isEmpty), func(t *testing.T) {
+			c := rebootBesideVoterWithoutStateCopy(t, isEmpty)
+			c.WaitUntil("a replica awaits node 5", func() bool {
+				return slices.ContainsFunc(allNodes, func(id quorum.NodeID) bool { return slices.Equal(c.getStatus(id).AwaitedVoters, []quorum.NodeID{5}) })
+			})
+			c.nodes[5].refusesStateCopies = false
+			c.waitForRecovery(allNodes...)
+			c.Put(c.WaitForLeader(allNodes...), "new")
+		})
+	}
+}
+
+// rebootBesideVoterWithoutStateCopy reboots all nodes. Node 5 needs a state copy, and refuses it.
+func rebootBesideVoterWithoutStateCopy(t *testing.T, isEmpty bool) *cluster {
+	c := startCluster(t, enableFrequentCheckpoints)
+	c.Partition(5)
+	c.writeKeys(100)
+	if c.Heal(); isEmpty {
+		c.nodes[5].disk = memfs.New()
+	}
 	c.start(allNodes...)
 	c.nodes[5].refusesStateCopies = true
-	c.WaitUntil("a replica awaits node 5", func() bool {
-		return slices.ContainsFunc(allNodes, func(id quorum.NodeID) bool { return slices.Equal(c.getStatus(id).AwaitedVoters, []quorum.NodeID{5}) })
-	})
-	for _, id := range allNodes {
-		c.nodes[id].engine.TrustDisk()
-	}
-	c.Put(c.WaitForLeader(1, 2, 3, 4), "new")
+	return c
 }

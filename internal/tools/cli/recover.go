@@ -23,7 +23,8 @@ func newTrustDisksCommand() *cobra.Command {
 with a write, apart from nodes that are down, the shard waits for one of those nodes.
 
 This command ends the wait, on every node that answers. Prefer starting the nodes that are down: if a disk
-was in fact restored from a snapshot or an image, acknowledged writes can be lost.`,
+was in fact restored from a snapshot or an image, acknowledged writes can be lost. If a node has moved to
+another machine, first reboot its former one, and do not start the node there.`,
 		Example: "  wqkv recover trust-disks",
 		Args:    cobra.NoArgs,
 	}
