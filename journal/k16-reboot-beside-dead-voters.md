@@ -4,17 +4,17 @@
 
 **Cause.** The two dead members kept their votes, so with the rebooted one they were a write quorum, and rule C had to wait. In one zone a dead member loses its vote. In three, the zone rule forbade that.
 
-**Fix.** With 5 or 7 replicas of which f are dead, the planner ignores the zone rule: the loss of another zone stops the shard under every table.
-Taking the vote leaves R < W, and the [fence of replaced processes](k3-second-process.md) makes rule C wait if the dead voter and the rebooted one have R. So while a voter is down, R rises just above that.
+**Attempt, withdrawn.** Commit caca5be let the planner ignore the zone rule with 5 or 7 replicas of which f are dead, since the loss of another zone then stops the shard under every table.
+On real processes all 16 shards served 6 s after the reboot. But the planner's test harness checks the zone rule on every proposal, and had to be given the same exemption. That weakens an existing check, so this wait is still open.
 
-My first version counted every member that the leader saw as down. `TestLeadersLeaveSlowLinksWithinThreeSeconds` caught it: behind one slow direction a living zone looks down, and the zone rule still matters.
-Now only nodes count that no peer reaches. The second version left such a table looking like one that has yet to spread over zones, so a rebuild ignored the rule too (`TestDeadMinorityWithoutVotesIsRebuilt`).
+Two mistakes on the way. Counting every member that the leader saw as down failed `TestLeadersLeaveSlowLinksWithinThreeSeconds`: behind one slow direction a living zone looks down.
+And the exempt table looked like one that has yet to spread over zones, so a rebuild ignored the rule too.
 
-**Test.** `TestRebootBesideDeadMinorityNeedsNoOperator`, for 5 to 7 replicas in one and three zones. On real processes all 16 shards serve 6 s after the reboot.
+**What stays.** Taking a dead member's vote leaves R < W, and the [fence of replaced processes](k3-second-process.md) makes rule C wait if a dead voter and a rebooted one have R.
+That would have added a wait in one zone. So while a voter is down, R rises just above those votes (`TestRebootBesideDeadMinorityNeedsNoOperator`).
+It costs one more vote change per shard, and with f dead a read needs 3 replicas where 2 sufficed.
 
-**Cost.** One more vote change per shard. With f dead, a read needs 3 replicas where 2 sufficed. A dead member without a vote cannot replace a voter that fails before it has returned.
-
-## The waits that remain
+## The waits that are necessary
 
 Rule C waits only if the silent voters, those with lost state and a minority M of rebooted members have W votes, or for a write R votes. Two histories then give every running node the same disk, marker and messages:
 

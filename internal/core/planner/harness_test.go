@@ -1,7 +1,6 @@
 package planner
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -35,8 +34,6 @@ type modelShard struct {
 	seenTables   map[quorum.NodeID]quorum.Table
 	plannedEpoch uint64
 	workRate     int
-	// isExemptFromZoneRule describes the last proposed table.
-	isExemptFromZoneRule bool
 }
 
 // simulation runs real monitors and planners over modelShards.
@@ -210,11 +207,9 @@ func (s *simulation) planShard(shard *modelShard, hasInput bool) {
 }
 
 func (s *simulation) checkProposal(shard *modelShard, action Action) {
-	readyVotes, runningCount := 0, 0
+	readyVotes := 0
 	for _, entry := range action.Table.Members {
-		index := shard.Table.FindMember(entry.Node)
-		isReady := index >= 0 && shard.Ready[index]
-		if runningCount += countIf(s.isRunning(entry.Node) && (isReady || entry.Votes > 0)); isReady {
+		if index := shard.Table.FindMember(entry.Node); index >= 0 && shard.Ready[index] {
 			readyVotes += entry.Votes
 		} else if entry.Votes > shard.Table.GetVotes(entry.Node) {
 			s.t.Errorf("shard %d: %+v gives votes to a member that is not ready", shard.ID, action)
@@ -223,15 +218,6 @@ func (s *simulation) checkProposal(shard *modelShard, action Action) {
 	err := CheckTable(action.Table, s.clusterMap, func(id quorum.NodeID) bool {
 		return !s.FindNode(shard.leader).Monitor.GetVerdict(id).IsPromotable()
 	})
-	// If the running members that can have votes are a bare majority, no table survives the loss of one of their zones.
-	// The vote that a dead member loses then cannot be restored before that member is replaced.
-	lacksDeadVote := slices.ContainsFunc(action.Table.Members, func(entry quorum.Member) bool {
-		return !s.isRunning(entry.Node) && shard.Table.GetVotes(entry.Node) == 0
-	})
-	shard.isExemptFromZoneRule = errors.Is(err, errZoneRule) && (2*runningCount == s.clusterMap.ReplicaCount+1 || shard.isExemptFromZoneRule && lacksDeadVote)
-	if shard.isExemptFromZoneRule {
-		err = nil
-	}
 	if err != nil || readyVotes < action.Table.WriteThreshold {
 		s.t.Errorf("shard %d: %+v has %d ready votes, policy error %v", shard.ID, action, readyVotes, err)
 	}

@@ -82,14 +82,6 @@ func (s *tableSearch) buildLimits() policy {
 	return buildPolicy(s.settings, degradedCount)
 }
 
-// isMinorityDown reports that an odd number of replicas has as many down as it tolerates. The loss of a
-// zone with any other member then stops the shard under every table, so the zone rule protects nothing.
-func (s *tableSearch) isMinorityDown() bool {
-	upCount := countMembers(s.members, func(m *member) bool { return !m.isLost && (m.votes > 0 || m.ready) })
-	return s.weighted && s.settings.ReplicaCount%2 == 1 && upCount <= s.settings.ReplicaCount/2+1 &&
-		countMembers(s.members, func(m *member) bool { return m.isLost }) > 0
-}
-
 // findRebootReadThreshold returns the lowest R with which a voter recovers from a reboot without the
 // voters that are down, or 0 if R makes no difference. See quorum rule C.
 func (s *tableSearch) findRebootReadThreshold(table quorum.Table) int {
@@ -132,7 +124,7 @@ func (s *tableSearch) scoreTable(table quorum.Table, limits policy) score {
 	copies, margin := CountWriteCopies(table), ComputeFailureMargin(table)
 	result[copiesDeficit] = max(limits.minWriteCopies-copies, 0)
 	result[marginDeficit] = max(limits.failureMargin-margin, 0)
-	result[zoneViolation] = countIf(!s.ignoresZones && findCriticalZone(table, zones[:len(s.members)]) >= 0 && !s.isMinorityDown())
+	result[zoneViolation] = countIf(!s.ignoresZones && findCriticalZone(table, zones[:len(s.members)]) >= 0)
 	result[blocksReboot] = countIf(table.ReadThreshold < s.findRebootReadThreshold(table))
 	result[needsSlowVoter] = countIf(fastVotes < table.WriteThreshold)
 	result[totalVotes], result[heaviestVotes] = table.SumVotes(), maxVotes

@@ -3,7 +3,6 @@ package planner
 import (
 	"cmp"
 	"fmt"
-	"slices"
 	"strings"
 
 	"bunting.example/wqkv/internal/core/quorum"
@@ -20,22 +19,10 @@ func (s *shardPlan) findNextTable(members []member) (table quorum.Table, best, c
 	before, after := s.buildSearch(s.members), s.buildSearch(members)
 	// The zone rule cannot stop a move that has yet to reach enough zones, or that leaves them.
 	after.ignoresZones = len(members) != len(s.members) &&
-		(!survivesZoneLoss(s.restoreDeadVotes(), s.clusterMap) || !survivesZoneLoss(BuildInitialTable(s.clusterMap, s.view.ID), s.clusterMap))
+		(!survivesZoneLoss(s.view.Table, s.clusterMap) || !survivesZoneLoss(BuildInitialTable(s.clusterMap, s.view.ID), s.clusterMap))
 	current = before.scoreTable(s.view.Table, before.buildLimits())
 	table, best, found = after.findBestTable()
 	return table, best, current, found && !best.weakensPolicy(&current)
-}
-
-// restoreDeadVotes returns the current table with the votes that isMinorityDown may have let dead members lose, which left W unchanged.
-func (s *shardPlan) restoreDeadVotes() quorum.Table {
-	table := s.view.Table
-	table.Members = slices.Clone(table.Members)
-	for index := range s.members {
-		if s.members[index].isLost && s.clusterMap.ReplicaCount%2 == 1 && table.SumVotes() < s.clusterMap.ReplicaCount {
-			table.Members[index].Votes = max(table.Members[index].Votes, 1)
-		}
-	}
-	return table
 }
 
 // isManualInForce reports that an operator set the table recently and that all its voters are fast.
