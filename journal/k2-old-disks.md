@@ -32,19 +32,11 @@ n1 and n2 return from older images while n3 is paused: 16 of 16 reads were stale
 The wait is exactly the cases in which the silent voters and a minority of unverified ones could have committed alone. So it does not follow process restarts,
 one reboot beside one dead voter of five, or a power loss after the dead member has lost its vote.
 
-Three tests expected progress after a power loss beside one absent voter. They now expect the refusal, or keep only one disk unverified.
+Two tests expected progress after a power loss beside one dead voter. They now expect the refusal, and full recovery once it returns.
 
-## What an independent model-run test of the fix found
-
-**A cut link after a power loss.** With all five nodes back, an election needs every vote. If n1 had the longest log and did not reach n2, it could not win and refused everyone else: 2 of 10 shards stopped.
-Now a voter that waits for a silent one attaches the missing entries to its refusal of a pre-vote. The candidate takes them only if they extend its log. Truncating for a voter, or a state copy from one, was not attempted,
-so the wait remains if every member that reaches all voters has a conflicting or compacted tail. It also remains beside a stalled disk, whose vote needs a flush; `status` now mentions disks and links.
-That wait is probably not necessary. A stalled voter could send its vote and its acknowledgements unflushed too, to count only against the second old disk. That is a new kind of evidence in elections and commits, and was not built.
-
-**A truthful `trust-disks`.** n1 moves to a second machine beside two dead nodes, the operator vouches for it, and later the old disk returns to the first machine while the other two are silent. The writes are lost.
-No running node has seen the second machine, so all three have exactly the state of a process restart beside two dead voters, which must serve. The runbook now has the former machine rebooted first, which clears its marker.
+The first version [also waited for voters that had returned](k127-power-loss-with-all-voters-up.md). One case [remains open](k128-trusted-disk-returns.md).
 
 ## Tests
 
-`engine/second_machine_test.go`, `replica/incarnation_test.go`, their mutants, and the simulator's faults "second machine" and "last copies hidden on several disks".
+`engine/second_machine_test.go`, `replica/incarnation_test.go`, `log_sharing_test.go`, `observation_test.go`, their mutants, and the simulator's faults in `extended_faults.go`.
 Those run on every fifth seed from 10,000 on, so that the other seeds keep their scenarios.

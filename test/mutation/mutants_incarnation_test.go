@@ -92,5 +92,25 @@ func init() {
 			original: "r.encodeEntriesForCandidate(message.Position)", replacement: "nil",
 			testPackage: "core/replica", testName: "TestPowerLossWithCutLinkRecoversAlone",
 		},
+		{
+			name: "refusing_voter_is_observed", file: "core/replica/observation.go",
+			original: "case reply.Accepted && ", replacement: "case ",
+			testPackage: "core/replica", testName: "TestStalledDiskWithLastCopyLosesNoWrite",
+		},
+		{
+			name: "unflushed_reply_counts", file: "core/replica/observation.go",
+			original: "reply.Flags |= quorum.Unflushed", replacement: "",
+			testPackage: "core/replica", testName: "TestUnflushedRepliesReachNoThreshold",
+		},
+		{
+			name: "unflushed_reply_reaches_old_version", file: "core/replica/observation.go",
+			original: " && r.namesIncarnations()", replacement: "",
+			testPackage: "core/replica", testName: "TestNoReplyPrecedesItsFlushBeforeVersion4",
+		},
+		{
+			name: "observation_outlasts_restart", file: "core/replica/progress.go",
+			original: "r.forgetObservations()", replacement: "",
+			testPackage: "core/replica", testName: "TestObservationEndsAtRestartOfAnotherMember",
+		},
 	}...)
 }

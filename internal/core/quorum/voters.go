@@ -38,6 +38,8 @@ const (
 	Verified
 	// Trusted: an operator has said so during this recovery, which overrides a coordinator's doubt about Verified.
 	Trusted
+	// Unflushed marks the early copy of a reply that waits for a flush. It can only make a member observed.
+	Unflushed
 )
 
 // Replies is the evidence of one round.
@@ -45,6 +47,8 @@ type Replies struct {
 	Accepted, Recovering, Lost, Waiting, Verified Set
 	// Silent members have been of no use for the recovery timeout.
 	Silent Set
+	// Observed members have not accepted, but have shown that they know of nothing that the coordinator lacks.
+	Observed Set
 }
 
 // Add records an accepting reply with the flags that it carried.
@@ -149,19 +153,23 @@ func (t *indexedTable) hasQuorum(kind Kind, replies Replies) bool {
 	if missing == 0 && t.sumVotes(replies.Lost) < t.thresholds[Write] {
 		return true
 	}
+	oldDiskCount := t.maxOldDisks
+	if missing&^replies.Observed == 0 {
+		oldDiskCount = 1 // every voter has replied, as under rule B, but not durably
+	}
 	return missing&^replies.Silent == 0 && t.sumVotes(replies.Accepted&^replies.Lost&^replies.Waiting) >= threshold &&
-		t.toleratesOldDisks(kind, missing|replies.Lost, replies.Recovering&^replies.Verified)
+		t.toleratesOldDisks(kind, missing|replies.Lost, replies.Recovering&^replies.Verified, oldDiskCount)
 }
 
-// toleratesOldDisks reports that the absent members and a minority of unverified ones are no quorum that conflicts with kind.
+// toleratesOldDisks reports that the absent members and oldDiskCount unverified ones are no quorum that conflicts with kind.
 // Whichever of those have old disks, another member that replied then remembers every committed write. A write also
 // conflicts with a read quorum, since an unverified disk may be the clone of one whose process still answers reads.
-func (t *indexedTable) toleratesOldDisks(kind Kind, absent, unverified Set) bool {
+func (t *indexedTable) toleratesOldDisks(kind Kind, absent, unverified Set, oldDiskCount int) bool {
 	limit := t.thresholds[Write]
 	if kind == Write {
 		limit = min(limit, t.thresholds[Read])
 	}
-	return t.sumVotes(absent)+t.sumLargestVotes(unverified&^absent, t.maxOldDisks) < limit
+	return t.sumVotes(absent)+t.sumLargestVotes(unverified&^absent, oldDiskCount) < limit
 }
 
 // sumLargestVotes returns the votes of the count members of set that have the most.

@@ -19,6 +19,8 @@ type leadership struct {
 	quorumLostAt time.Duration
 	// hasNewAcknowledgement avoids recounting votes when nothing has changed.
 	hasNewAcknowledgement bool
+	// lastRestartRPCID is the last request before the newest incarnation of any member became known.
+	lastRestartRPCID uint64
 
 	handoverTarget   quorum.NodeID
 	handoverDeadline time.Duration
@@ -39,7 +41,7 @@ func (r *Replica) canCommit() bool {
 func (r *Replica) canEverCommit(receivers quorum.Set) bool {
 	replies := r.predictReplies(receivers)
 	if r.env.RecoveryTimeout > 0 {
-		replies.Silent = ^receivers
+		replies.Silent, replies.Observed = ^receivers, r.members.collectObserved()
 	}
 	return r.members.voters.HasQuorum(quorum.Write, replies)
 }

@@ -68,7 +68,7 @@ func (m *membership) findPeer(node quorum.NodeID) *peer {
 }
 
 func (m *membership) collectAcknowledgements(index uint64) quorum.Replies {
-	var replies quorum.Replies
+	replies := quorum.Replies{Observed: m.collectObserved()}
 	for memberIndex := range m.peers {
 		if member := &m.peers[memberIndex]; member.matchIndex >= index {
 			replies.Add(memberIndex, member.flags)

@@ -73,6 +73,8 @@ type persistence struct {
 	savedIndex           uint64
 	savedCommit          uint64
 	savedAt              time.Duration
+	// deferringSince is when the queue of deferred replies was last empty.
+	deferringSince time.Duration
 }
 
 func (r *Replica) beginRecord(kind recordKind) []byte {
@@ -173,6 +175,12 @@ func (r *Replica) replyAfterFlush(to quorum.NodeID, message Message) {
 	}
 	if message.Urgent && r.disk.lastBatch == r.env.OpenBatch {
 		r.env.BatchUrgent = true
+	}
+	if len(r.deferred) == 0 {
+		r.disk.deferringSince = r.env.Now
+	}
+	if r.sendUnflushedCopy(to, message); len(r.deferred) > 0 {
+		message.Payload = nil // at most one waits
 	}
 	r.deferred.add(deferredReply{r.disk.lastBatch, to, message})
 }

@@ -39,6 +39,8 @@ type progress struct {
 	unconfirmedRPCID         uint64
 	// needsReply asks for one more reply without doubting the last.
 	needsReply bool
+	// isObserved is explained in observation.go.
+	isObserved bool
 
 	sentCommit, acknowledgedCommit uint64
 	// awaitedCommit is the index that the member's reads wait for, or 0.
@@ -82,6 +84,7 @@ func (r *Replica) resetIncarnation(member *peer, reply *Message) {
 	if member.bootID != 0 {
 		member.staleRPCID = reply.RPCID
 	}
+	r.forgetObservations()
 	member.bootID, member.recoveryEntry = reply.BootID, 0
 	member.matchIndex, member.acknowledgedCommit = 0, 0
 	member.becomeUnconfirmed()

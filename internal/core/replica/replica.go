@@ -100,6 +100,10 @@ func (r *Replica) Receive(from quorum.NodeID, message *Message) {
 		return
 	}
 	r.observeTerm(message.Term)
+	if message.Flags&quorum.Unflushed != 0 {
+		r.handleUnflushedReply(from, message)
+		return
+	}
 	switch message.Kind {
 	case Append:
 		r.handleAppend(from, message)

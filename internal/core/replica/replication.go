@@ -131,6 +131,7 @@ func (r *Replica) handleAppendReply(from quorum.NodeID, reply *Message) {
 	if reply.BootID != member.bootID {
 		r.resetIncarnation(member, reply)
 	}
+	r.observeMember(member, reply)
 	switch {
 	case !reply.Accepted:
 		r.rewind(member, reply)

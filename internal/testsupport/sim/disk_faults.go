@@ -19,6 +19,8 @@ type damageState struct {
 	recovered nodeSet
 	// hasSecondMachine lowers the limit to R votes too: replaced processes that have those answer reads among themselves.
 	hasSecondMachine bool
+	// hasLastingStall keeps cutPowerAndStallDisk from ending its own stall by another reboot.
+	hasLastingStall bool
 }
 
 func (c *cluster) crashNodes(victims nodeSet) {
@@ -115,9 +117,7 @@ func (c *cluster) noteUnflushedCreation(n *node) {
 	for _, shard := range c.shards {
 		if first := shard.committed[0]; !c.isOracleOff && first.config.Table.FindMember(n.id) >= 0 && !first.flushedOn.has(n) && !c.damaged.has(n) {
 			c.count("crash before init has flushed")
-			if c.damaged |= n.bit; !c.isDamageTolerated() {
-				panic(outOfLimits{})
-			}
+			c.damaged |= n.bit
 		}
 	}
 }

@@ -2,8 +2,11 @@ package sim
 
 import (
 	"slices"
+	"time"
 
 	"bunting.example/wqkv/internal/base/protocol"
+	"bunting.example/wqkv/internal/daemon/storage"
+	"bunting.example/wqkv/internal/daemon/storage/memfs"
 )
 
 // From firstExtendedSeed on, one seed in extendedSeedInterval has an extended fault. The other seeds keep their schedules.
@@ -15,6 +18,7 @@ var (
 		{"second machine", (*cluster).startSecondMachine},
 		{"last copies hidden on several disks", (*cluster).hideLastCopiesOnTwoDisks},
 		{"power loss with a cut link", (*cluster).cutPowerAndLink},
+		{"power loss with old disks and a stalled one", (*cluster).cutPowerAndStallDisk},
 		versionRaise,
 	}
 )
@@ -46,6 +50,35 @@ func (c *cluster) cutPowerAndLink() {
 	}
 	c.changeBlockCounts(first.bit, second.bit, 1)
 	c.scheduleRepairAfter(3*shortRecoveryTimeout, func() { c.changeBlockCounts(first.bit, second.bit, -1) })
+}
+
+// cutPowerAndStallDisk lets some nodes miss writes, and then reboots all: two with old disks, and one whose flushes outlast the recovery timeout.
+func (c *cluster) cutPowerAndStallDisk() {
+	const writeDuration = 100 * millisecond
+	if c.hasLastingStall {
+		return
+	}
+	c.hasLastingStall = true
+	order := c.random.Perm(len(c.nodes))
+	stalled, first, second := c.nodes[order[0]], c.nodes[order[1]], c.nodes[order[2]]
+	images := map[*node]*memfs.FS{first: first.fs.Clone(memfs.AsImage), second: second.fs.Clone(memfs.AsImage)}
+	c.isolateNodes(stalled.bit|first.bit|second.bit, writeDuration)
+	c.schedule(writeDuration, func() {
+		if !c.isInjecting {
+			return
+		}
+		for _, n := range c.nodes {
+			if image := images[n]; image != nil && c.admitDamage(n, true) {
+				image.SetCapacity(0)
+				c.restoreImage(n, image, memfs.AsImage)
+				n.marker = new(storage.FlushMarker)
+			}
+			n.stop(powerLoss)
+			n.boot()
+		}
+		stalled.diskDelay = 3 * time.Second
+		c.scheduleRepairAfter(stalled.diskDelay, func() { stalled.diskDelay = 0 })
+	})
 }
 
 // raiseProtocolVersion gives the new map to one node, from which it spreads.

@@ -1,0 +1,92 @@
+package replica_test
+
+import (
+	"fmt"
+	"testing"
+
+	"bunting.example/wqkv/internal/core/quorum"
+	"bunting.example/wqkv/internal/core/replica"
+)
+
+func (c *cluster) rebootNodes(ids ...quorum.NodeID) {
+	for _, id := range ids {
+		c.start(id)
+		c.nodes[id].env.IsDiskVerified = false
+	}
+}
+
+// stallDisk makes every later reply of the node wait for a flush that does not end.
+func (c *cluster) stallDisk(id quorum.NodeID) {
+	c.setDiskStalled(true, id)
+	c.nodes[id].replica.SetLostState(true)
+	c.nodes[id].replica.SetLostState(false)
+}
+
+func TestPowerLossWithStalledDiskRecoversAlone(t *testing.T) {
+	// Node 1 has the longest log.
+	for _, stalled := range (nodeIDs{1, 5}) {
+		t.Run(fmt.Sprint("node ", stalled), func(t *testing.T) {
+			c := startUpgradedCluster(t, majorityTable)
+			undetected := c.dropAcross(1)
+			c.Submit(1, c.BuildPut("uncommitted"))
+			undetected.remove()
+			c.rebootNodes(1, 2, 3, 4, 5)
+			c.stallDisk(stalled)
+			c.Put(c.WaitForLeader(1, 2, 3, 4, 5), "new")
+		})
+	}
+}
+
+func TestStalledDiskWithLastCopyLosesNoWrite(t *testing.T) {
+	c := startUpgradedCluster(t, majorityTable)
+	first, second := c.copyDisk(1), c.copyDisk(2)
+	c.Partition(4, 5)
+	c.Put(1, "new")
+	c.nodes[1].disk, c.nodes[2].disk = first, second
+	c.rebootNodes(1, 2, 3, 4, 5)
+	c.stallDisk(3)
+	c.Heal()
+	c.expectValue("new", c.WaitForLeader(1, 2, 4, 5))
+}
+
+func TestUnflushedRepliesReachNoThreshold(t *testing.T) {
+	c := startUpgradedCluster(t, majorityTable)
+	c.rebootNodes(1, 2, 3, 4, 5)
+	for _, id := range (nodeIDs{3, 4, 5}) {
+		c.stallDisk(id)
+	}
+	c.expectNoLeader(3*recoveryTimeout, 1, 2, 3, 4, 5)
+}
+
+func TestNoReplyPrecedesItsFlushBeforeVersion4(t *testing.T) {
+	c := startCluster(t, majorityTable)
+	c.rebootNodes(5)
+	c.stallDisk(5)
+	replies := c.record(filter{from: nodeIDs{5}, kind: replica.AppendReply})
+	if c.Advance(recoveryTimeout); len(replies.intercepted) > 0 {
+		t.Fatalf("node 5 sent %+v", replies.intercepted[0].Message)
+	}
+}
+
+// Node 1 observes node 5, which later elects another leader with nodes 2 and 3. Those two then forget it.
+func TestObservationEndsAtRestartOfAnotherMember(t *testing.T) {
+	c := startUpgradedCluster(t, majorityTable)
+	c.drop(filter{from: nodeIDs{1}, to: nodeIDs{5}, predicate: func(sent *envelope) bool { return len(sent.Payload) > 0 }})
+	c.rebootNodes(5)
+	c.Advance(settleDelay)
+	second, third := c.copyDisk(2), c.copyDisk(3)
+	c.pause(1)
+	c.pause(4)
+	c.nodes[5].env.IsDiskVerified, c.nodes[5].env.TrustCount = true, 1
+	c.Put(c.WaitForLeader(2, 3), "new")
+
+	c.crash(5)
+	c.nodes[2].disk, c.nodes[3].disk, c.nodes[1].inbox, c.nodes[4].inbox = second, third, nil, nil
+	c.rebootNodes(2, 3)
+	c.resume(1)
+	c.resume(4)
+	c.expectReadsRefused(1, 3*recoveryTimeout)
+	c.start(5)
+	c.waitForRecovery(2, 3, 5)
+	c.expectValue("new", 2)
+}
