@@ -14,11 +14,12 @@ const firstExtendedSeed, extendedSeedInterval = 10_000, 5
 
 var (
 	versionRaise   = fault{"protocol version raised", (*cluster).raiseProtocolVersion}
+	lastingStall   = fault{"power loss with old disks and a stalled one", (*cluster).cutPowerAndStallDisk}
 	extendedFaults = []fault{
 		{"second machine", (*cluster).startSecondMachine},
 		{"last copies hidden on several disks", (*cluster).hideLastCopiesOnTwoDisks},
 		{"power loss with a cut link", (*cluster).cutPowerAndLink},
-		{"power loss with old disks and a stalled one", (*cluster).cutPowerAndStallDisk},
+		lastingStall,
 		versionRaise,
 	}
 )
@@ -31,8 +32,13 @@ func isExtendedSeed(seed uint64) bool {
 func (c *cluster) addExtendedFault(s *scenario) {
 	added := pick(c.random, extendedFaults...)
 	s.faults, s.hasSeveralOldDisks = append(s.faults, slices.Repeat([]fault{added}, 1+len(s.faults)/3)...), true
-	if added.name == versionRaise.name {
+	switch added.name {
+	case versionRaise.name:
 		s.protocolVersion = protocol.Latest - 1
+	case lastingStall.name:
+		// The recovery takes about 2 s, which frequent other faults would not leave it.
+		s.faults, s.faultDuration, s.faultInterval = []fault{s.faults[0], added, added}, 4*time.Second, 300*millisecond
+		s.options.RecoveryTimeout = shortRecoveryTimeout
 	}
 }
 
