@@ -1,14 +1,29 @@
 package core
 
-// A credit has no caller who could try another node. So while no replica of its destination can be
-// reached from here, as when this node is cut off from a cell, a replica of its source relays it.
+// A credit has no caller who could try another node. So while its destination gives no answer, as when this node
+// is cut off from a cell, a node near its source relays it too. The direct attempts go on: the destination may be only slow.
 
 import (
 	"slices"
 	"time"
 
 	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/core/placement"
+	"bunting.example/wqkv/internal/core/quorum"
 )
+
+// maxDetourAttempts leaves most of an operation's attempts for the destination.
+const maxDetourAttempts = 3
+
+// routeDetour is a route's relay for credits.
+type routeDetour struct {
+	relay    *Session
+	rotation int
+	// answeredAt is the time of the latest definite answer through a relay.
+	changedAt, answeredAt time.Duration
+	// nextSendAt paces the relayed attempts during an outage.
+	nextSendAt time.Duration
+}
 
 // isCutOff reports that every member has been unreachable for longer than a failover. It keeps dialing them.
 func (r *route) isCutOff(now time.Duration) bool {
@@ -20,25 +35,48 @@ func (r *route) isCutOff(now time.Duration) bool {
 }
 
 func (op *operation) needsDetour(now time.Duration) bool {
-	return op.canRelay && op.route.leader.unreachableSince.Load() != 0 && command.PeekKind(op.body) == command.Credit && op.route.isCutOff(now)
+	r := op.route
+	return op.canRelay && command.PeekKind(op.body) == command.Credit &&
+		(now-r.writeProgress.waitingSince > relayDelay || now-r.detour.answeredAt < relayDelay || r.leader.unreachableSince.Load() != 0 && r.isCutOff(now))
 }
 
-// advanceDetour sends op through the route's relay, and tries the next one after each relayDelay. It returns the next wake time.
-func (p *partition) advanceDetour(op *operation, now time.Duration) time.Duration {
-	shardRoute := op.route
-	if shardRoute.detour == nil || now-max(op.startedAt, shardRoute.detourChangedAt) > relayDelay {
+// advanceDetour sends op through the route's relay. It tries the next relay after a failed dial, or relayDelay without an answer.
+func (p *partition) advanceDetour(op *operation, now time.Duration) {
+	detour := &op.route.detour
+	if detour.relay == nil || detour.relay.dialError.Load() != nil && now > detour.changedAt || now-max(op.startedAt, detour.changedAt, detour.answeredAt) > relayDelay {
 		var credit command.Command
 		_ = credit.Decode(op.body) // Submit has encoded it
-		shards := p.core.host.GetMap().Shards
-		if int(credit.Delivery.Peer) >= len(shards) {
-			return op.deadline
+		if int(credit.Delivery.Peer) >= len(op.route.clusterMap.Shards) {
+			return
 		}
-		members := shards[credit.Delivery.Peer].Members
-		shardRoute.rotation++
-		shardRoute.detour, shardRoute.detourChangedAt = p.core.GetSession(members[shardRoute.rotation%len(members)]), now
+		relays := listRelays(op.route.clusterMap, credit.Delivery.Peer)
+		detour.rotation++
+		detour.relay, detour.changedAt = p.core.GetSession(relays[detour.rotation%len(relays)]), now
 	}
-	if conn := shardRoute.detour.getConnection(now); conn != nil && op.findAttempt(conn) < 0 && now >= op.retryAt {
-		p.send(op, conn, roleRelay, now)
+	conn, relayedCount := detour.relay.getConnection(now), 0
+	for pending := range op.iterateAttempts {
+		if pending.role == roleDetour {
+			relayedCount++
+		}
 	}
-	return op.getPollTime(now)
+	isDue := now >= detour.nextSendAt || now >= op.retryAt && !op.route.writeProgress.isInOutage(now)
+	// A connection has one attempt per operation, and the leader's is for the direct one.
+	if conn != nil && detour.relay != op.route.leader && op.findAttempt(conn) < 0 && relayedCount < maxDetourAttempts && isDue && p.send(op, conn, roleDetour, now) {
+		detour.nextSendAt = now + maxUnavailableBackoff
+	}
+}
+
+// listRelays returns the intended members of source, and then the rest of its cell, since rebuilds may have replaced them all.
+func listRelays(clusterMap *placement.Map, source quorum.ShardID) []quorum.NodeID {
+	relays, cell := slices.Clone(clusterMap.Shards[source].Members), findShardCell(clusterMap, source)
+	for index := range clusterMap.Nodes {
+		if node := &clusterMap.Nodes[index]; node.Cell == cell && node.State != placement.Removed && !slices.Contains(relays, node.ID) {
+			relays = append(relays, node.ID)
+		}
+	}
+	return relays
+}
+
+func findShardCell(clusterMap *placement.Map, shard quorum.ShardID) int {
+	return clusterMap.FindNode(clusterMap.Shards[shard].Members[0]).Cell
 }

@@ -52,6 +52,8 @@ type connectionHealth struct {
 	// recentStalls is a decaying sum of the waits for a frame that exceeded the hedge delay. Updates race benignly.
 	recentStalls atomicDuration
 	degradedAt   atomicDuration
+	// unresponsiveAt is the latest tick that found the node unresponsive.
+	unresponsiveAt atomicDuration
 	// congestedUntil follows a result that had waited in the node's queue.
 	congestedUntil atomicDuration
 
@@ -146,6 +148,7 @@ func (c *Connection) updateHealth(now, silence, baseline time.Duration) {
 	switch {
 	case silence > max(minUnresponsiveSilence, 2*computeHedgeDelay(latency)):
 		next = unresponsive
+		c.unresponsiveAt.Store(now)
 	case isSlow || silence > computeHedgeDelay(latency) || now < c.slowUntil:
 		next = degraded
 	case previous != healthy && c.pingAnsweredAt.Load() < c.degradedAt.Load():

@@ -25,7 +25,10 @@ const (
 	rolePrimary   attemptRole = iota // a read, or a write sent to the presumed leader
 	roleDiscovery                    // a write sent to another replica to discover the leader
 	roleRelay                        // a write that another replica passes to the leader
+	roleDetour                       // a credit that a node near its source passes to the leader
 )
+
+func (r attemptRole) isRelayed() bool { return r == roleRelay || r == roleDetour }
 
 type attempt struct {
 	conn   *Connection
@@ -123,14 +126,14 @@ func (p *partition) noteRefusal(op *operation, source *Session, now, base, limit
 // send starts an attempt on conn and reports whether it could.
 func (p *partition) send(op *operation, conn *Connection, role attemptRole, now time.Duration) bool {
 	index := bits.TrailingZeros8(^op.attemptMask)
-	// Discovery attempts have their own interval.
+	// Discovery attempts and detours have their own intervals.
 	classProgress := op.getProgress()
-	isPaced := op.sendCount > 0 && role != roleDiscovery && classProgress.isInOutage(now)
+	isPaced := op.sendCount > 0 && role != roleDiscovery && role != roleDetour && classProgress.isInOutage(now)
 	if index == maxAttempts || isPaced && now < classProgress.nextResendAt {
 		return false
 	}
 	request := command.SessionRequest{ID: uint64(p.buildAttemptID(op, index)), Shard: op.route.shard, Body: op.body}
-	if role == roleRelay {
+	if role.isRelayed() {
 		request.Flags = command.SessionRelay
 	}
 	if !conn.enqueue(&request) {

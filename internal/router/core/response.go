@@ -45,6 +45,9 @@ func (r *Core) handleResponse(conn *Connection, id attemptID, result *command.Re
 	op.removeAttempt(int(id.getIndex()))
 	shardRoute := op.route
 	hasNewLeader := r.applyHints(op, &answered, result, now)
+	if !op.isRead && result.Status == command.StatusRedirect && result.Leader == shardRoute.leader.id {
+		shardRoute.leaderConfirmedBy = conn.session
+	}
 	r.noteSuccessor(op, &answered, result)
 	if answered.role != roleDiscovery {
 		shardRoute.lanes[answered.laneID].window.NoteResult(isCongested(result), answered.windowPosition, now)
@@ -68,6 +71,9 @@ func (r *Core) handleResponse(conn *Connection, id attemptID, result *command.Re
 			if op.isRead && !op.waitsForTurn && earlier.sentAt < answered.sentAt && earlier.conn.readAnsweredAt.Load() < answered.sentAt {
 				earlier.conn.readLatency.add(now - earlier.sentAt)
 			}
+		}
+		if answered.role == roleDetour {
+			shardRoute.detour.answeredAt = now
 		}
 		if op.responder != nil {
 			*op.responder = conn.session.id
@@ -96,7 +102,8 @@ func (p *partition) recordFailure(op *operation, answered *attempt, result *comm
 	if result.Message != "" && !op.hasFinalStatus && (status != command.StatusRedirect || op.message == "") {
 		op.message, op.refusal = result.Message, result.Refusal
 	}
-	op.slowestRefusal = max(op.slowestRefusal, now-answered.sentAt)
+	// The time for which the node was paused or cut off does not predict its next refusal.
+	op.slowestRefusal = max(op.slowestRefusal, now-max(answered.sentAt, answered.conn.unresponsiveAt.Load()), 1)
 
 	base, limit := minUnavailableBackoff, maxUnavailableBackoff
 	switch status {

@@ -33,13 +33,13 @@ type route struct {
 	knownReplicas []quorum.NodeID
 	search        routeSearch
 
-	// detour relays credits while no member can be reached, and has done so since detourChangedAt.
-	detour          *Session
-	detourChangedAt time.Duration
+	detour routeDetour
 
 	leader            *Session
 	leaderChangedAt   time.Duration
 	leaderConfirmedAt time.Duration // send time of the latest attempt whose answer named leader
+	// leaderConfirmedBy is the latest follower that redirected a write to leader, and so reaches it; or nil.
+	leaderConfirmedBy *Session
 	// successor is the replica that would replace leader, or nil. leaderVerifiedAt is the send time of its latest redirect to leader.
 	successor        *Session
 	leaderVerifiedAt time.Duration
@@ -133,7 +133,7 @@ func (r *Core) applyHints(op *operation, answered *attempt, result *command.Resu
 	switch {
 	case op.isRead && result.Status == command.StatusRedirect && source != shardRoute.leader:
 		hint = 0 // names a replica that is ahead, not necessarily the leader
-	case hint == 0 && !op.isRead && answered.role != roleRelay && result.Status.IsDefinite():
+	case hint == 0 && !op.isRead && !answered.role.isRelayed() && result.Status.IsDefinite():
 		hint = source.id
 	}
 	if members := result.Members; len(members) > 0 && len(members) <= maxHintedMembers {
@@ -160,8 +160,9 @@ func (r *Core) applyHints(op *operation, answered *attempt, result *command.Resu
 		return false
 	}
 	named := r.GetSession(hint)
-	// A lagging follower may still name a failed leader after its successor is known.
-	if source != shardRoute.leader && named != source && shardRoute.leader.isHealthy() && named.hasFailed() {
+	// A lagging follower may still name a failed leader after its successor is known. But a presumed
+	// leader that refuses may be a follower which, like this router, is cut off from the named one.
+	if source != shardRoute.leader && named != source && shardRoute.leader.isHealthy() && named.hasFailed() && op.refusedBy != shardRoute.leader {
 		return false
 	}
 	shardRoute.setLeader(named, answered.sentAt, now)
@@ -169,7 +170,7 @@ func (r *Core) applyHints(op *operation, answered *attempt, result *command.Resu
 }
 
 func (r *route) setLeader(leader *Session, confirmedAt, now time.Duration) {
-	r.leader, r.leaderChangedAt, r.leaderConfirmedAt = leader, now, confirmedAt
+	r.leader, r.leaderChangedAt, r.leaderConfirmedAt, r.leaderConfirmedBy = leader, now, confirmedAt, nil
 	r.writeProgress.nextResendAt = min(r.writeProgress.nextResendAt, now)
 	r.leaderVerifiedAt, r.nextDiscoveryAt = 0, min(r.nextDiscoveryAt, now+fastTickInterval)
 }

@@ -59,7 +59,7 @@ func (r *Core) advanceSearch(shardRoute *route, now time.Duration) {
 	if search.nextPassAt == 0 || search.nodeCursor == 2*len(nodes) && now >= search.nextPassAt {
 		search.nodeCursor, search.unprobed = 0, nil
 	}
-	cell, addedCount := shardRoute.clusterMap.FindNode(shardRoute.clusterMap.Shards[shardRoute.shard].Members[0]).Cell, 0
+	cell, addedCount := findShardCell(shardRoute.clusterMap, shardRoute.shard), 0
 	for ; search.nodeCursor < 2*len(nodes) && addedCount < searchStepNodeCount; search.nodeCursor++ {
 		if node := &nodes[search.nodeCursor%len(nodes)]; node.State != placement.Removed && (node.Cell == cell) == (search.nodeCursor < len(nodes)) {
 			search.unprobed, addedCount = append(search.unprobed, r.GetSession(node.ID)), addedCount+1

@@ -13,22 +13,32 @@ import (
 // maxEagerDiscoveries bounds the attempts of a write that follow successor hints without a pause.
 const maxEagerDiscoveries = 4
 
-// advanceWrite sends op to the leader if it can, and otherwise, or when the
-// leader is overdue, asks another replica. It returns the next wake time.
+// advanceWrite starts the attempts that are due, and returns the next wake time.
 func (p *partition) advanceWrite(op *operation, now time.Duration) time.Duration {
+	wakeAt := p.advanceReplicaAttempts(op, now)
 	if op.needsDetour(now) {
-		return p.advanceDetour(op, now)
+		p.advanceDetour(op, now)
+		return min(wakeAt, op.getPollTime(now))
 	}
+	return wakeAt
+}
+
+// advanceReplicaAttempts sends op to the leader if it can, and otherwise, or when the
+// leader is overdue, asks another replica. It returns the next wake time.
+func (p *partition) advanceReplicaAttempts(op *operation, now time.Duration) time.Duration {
 	shardRoute := op.route
 	leader := shardRoute.leader
 	reserve := min(2*op.slowestRefusal+finalAttemptMargin, (op.deadline-op.startedAt)/2)
-	isEnding := op.slowestRefusal > 0 && now > op.deadline-reserve
+	// The reserve keeps a refusal from becoming unknown, which an uncertain write is already.
+	isEnding := op.slowestRefusal > 0 && !op.isUncertain && now > op.deadline-reserve
 
 	conn := leader.getConnection(now)
 	isReachable := conn != nil && conn.getHealth() != unresponsive
 	if isReachable {
 		index := op.findAttempt(conn)
-		if index < 0 && now >= op.retryAt && (!isEnding || op.refusalCount <= immediateRetryCount) && p.send(op, conn, rolePrimary, now) {
+		// A refusal by another node says nothing about this leader.
+		isWorthSending := !isEnding || op.refusalCount <= immediateRetryCount || op.refusedBy != leader
+		if index < 0 && now >= op.retryAt && isWorthSending && p.send(op, conn, rolePrimary, now) {
 			index = op.findAttempt(conn)
 		}
 		if index >= 0 {
@@ -47,17 +57,20 @@ func (p *partition) advanceWrite(op *operation, now time.Duration) time.Duration
 		return op.getPollTime(now)
 	}
 
-	role := roleDiscovery
+	// Any other relay may be cut off from the leader too, and would keep the write for its whole timeout.
 	if op.shouldRelay(conn, now) {
-		role = roleRelay
-	} else if now < shardRoute.nextDiscoveryAt {
+		if relay := op.selectFollower(shardRoute.leaderConfirmedBy, now); relay != nil && p.send(op, relay, roleRelay, now) {
+			return op.getPollTime(now)
+		}
+	}
+	if now < shardRoute.nextDiscoveryAt {
 		return max(op.getPollTime(now), min(shardRoute.nextDiscoveryAt, now+minDiscoveryInterval))
 	}
 	target := op.selectSuccessor(now)
 	if target == nil {
 		target = op.selectReplica(now, false)
 	}
-	if target != nil && p.send(op, target, role, now) && role == roleDiscovery {
+	if target != nil && p.send(op, target, roleDiscovery, now) {
 		shardRoute.nextDiscoveryAt = now + min(max((now-shardRoute.writeProgress.waitingSince)/8, minDiscoveryInterval), maxUnavailableBackoff)
 	}
 	return op.getPollTime(now)
@@ -73,11 +86,18 @@ func (r *route) getOverdueTime(leader *Connection, sentAt time.Duration) time.Du
 
 // selectSuccessor returns the connection to the successor, unless it is unfit. Later attempts take turns with the other replicas.
 func (op *operation) selectSuccessor(now time.Duration) *Connection {
-	successor := op.route.successor
-	if successor == nil || successor == op.route.leader || op.sendCount >= maxEagerDiscoveries && op.sendCount%2 == 0 {
+	if op.sendCount >= maxEagerDiscoveries && op.sendCount%2 == 0 {
 		return nil
 	}
-	conn := successor.getConnection(now)
+	return op.selectFollower(op.route.successor, now)
+}
+
+// selectFollower returns the connection to follower, which may be nil, if it can take an attempt of op.
+func (op *operation) selectFollower(follower *Session, now time.Duration) *Connection {
+	if follower == nil || follower == op.route.leader {
+		return nil
+	}
+	conn := follower.getConnection(now)
 	if conn == nil || conn.getHealth() == unresponsive || op.findAttempt(conn) >= 0 || !conn.confirmAlive(now) {
 		return nil
 	}
@@ -87,7 +107,7 @@ func (op *operation) selectSuccessor(now time.Duration) *Connection {
 // noteSuccessor records the successor that result names. A redirect from the successor itself verifies the leader, which it has probed.
 func (r *Core) noteSuccessor(op *operation, answered *attempt, result *command.Result) {
 	shardRoute, source := op.route, answered.conn.session
-	if result.Successor == 0 || answered.role == roleRelay {
+	if result.Successor == 0 || answered.role.isRelayed() {
 		return
 	}
 	if shardRoute.successor == nil || shardRoute.successor.id != result.Successor {
