@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/url"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -21,10 +22,11 @@ import (
 )
 
 const (
-	// Routes are corrected by responses, so only an unknown node makes a map urgent.
+	// Routes are corrected by responses, so a failed dial alone makes no map urgent.
 	urgentRefreshInterval     = 500 * time.Millisecond
 	backgroundRefreshInterval = 10 * time.Second
 	maxRefreshNodes           = 3
+	maxFallbackNodes          = 16
 )
 
 // mapFetcher contains the map of a router that has no Config.GetMap.
@@ -33,6 +35,10 @@ type mapFetcher struct {
 	mutex     sync.Mutex
 	running   *mapFetch // nil if none
 	lastEndAt time.Duration
+	// contradictedAt is the time of the first of consecutive fetches that returned an older or different map, or 0.
+	contradictedAt atomic.Int64
+	// withdrawn is the newest map that an older one has replaced, or nil. The running fetch owns it.
+	withdrawn *placement.Map
 }
 
 // mapFetch is the single fetch that all callers share.
@@ -89,10 +95,11 @@ func (r *Router) requestMapRefresh(minInterval time.Duration) *mapFetch {
 		fetch := &mapFetch{done: make(chan struct{})}
 		fetcher.running = fetch
 		r.startWorker(func() {
+			previous := fetcher.current.Load()
 			fetch.err = r.fetchMap()
 			fetcher.mutex.Lock()
 			fetcher.running = nil
-			if minInterval > 0 { // the first load does not delay a refresh
+			if minInterval > 0 && fetcher.current.Load() == previous { // only a useless refresh delays the next
 				fetcher.lastEndAt = r.now()
 			}
 			fetcher.mutex.Unlock()
@@ -122,23 +129,17 @@ func (r *Router) fetchMap() *Error {
 		return &Error{Status: command.StatusDenied, Message: err.Error()}
 	case err != nil:
 		return &Error{Status: command.StatusUnavailable, Cause: transport.FindCertificateAlert(err), Message: err.Error()}
-	case current == nil || source.Map.Version > current.Version && len(source.Map.Shards) == len(current.Shards):
-		r.fetcher.current.Store(source.Map)
+	case current == nil || len(source.Map.Shards) == len(current.Shards):
+		r.fetcher.adoptMap(source.Map, r.now())
 	}
 	return nil
 }
 
-// listMapSources returns a few known nodes and then the endpoints, each in
+// listMapSources returns a few known nodes, the endpoints, and more known nodes, each in
 // random order, so that clients that refresh together spread over the cluster.
 func (r *Router) listMapSources() ([]string, error) {
-	var addresses []string
-	if clusterMap := r.GetMap(); clusterMap != nil {
-		for _, index := range rand.Perm(len(clusterMap.Nodes)) {
-			if node := &clusterMap.Nodes[index]; node.State != placement.Removed && len(addresses) < maxRefreshNodes {
-				addresses = append(addresses, node.Address)
-			}
-		}
-	}
+	known := drawAddresses(r.GetMap())
+	addresses := slices.Clone(known[:min(len(known), maxRefreshNodes)])
 	for _, index := range rand.Perm(len(r.config.Endpoints)) {
 		address, err := parseEndpoint(r.config.Endpoints[index])
 		if err != nil {
@@ -149,7 +150,21 @@ func (r *Router) listMapSources() ([]string, error) {
 	if len(addresses) == 0 {
 		return nil, errors.New("no endpoints are configured")
 	}
-	return addresses, nil
+	// The withdrawn map is still the newest if only lagging nodes were reachable.
+	return slices.Concat(addresses, known, drawAddresses(r.fetcher.withdrawn)), nil
+}
+
+// drawAddresses returns those of up to maxFallbackNodes nodes of clusterMap, which may be nil.
+func drawAddresses(clusterMap *placement.Map) (addresses []string) {
+	if clusterMap == nil {
+		return nil
+	}
+	for _, index := range rand.Perm(len(clusterMap.Nodes)) {
+		if node := &clusterMap.Nodes[index]; node.State != placement.Removed && len(addresses) < maxFallbackNodes {
+			addresses = append(addresses, node.Address)
+		}
+	}
+	return addresses
 }
 
 // parseEndpoint returns the host:port of an endpoint.

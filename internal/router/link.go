@@ -27,6 +27,7 @@ func (l *link) Close()                { l.stream.Close() }
 
 // runSession dials the session's node, and serves the connection until it fails or a frame is malformed.
 func (r *Router) runSession(session *core.Session) {
+	defer r.noteSessionEnd()
 	stream, err := r.dialNode(session.GetNodeID())
 	if err != nil {
 		r.requestMapRefresh(backgroundRefreshInterval) // the address may have changed

@@ -58,6 +58,7 @@ type Router struct {
 	core         *core.Core
 	tickRequests chan struct{}
 	fetcher      mapFetcher
+	watcher      mapWatcher
 	batchWindow  *batchWindow
 }
 
@@ -115,6 +116,7 @@ func (r *Router) runTicks() {
 		case <-r.tickRequests:
 		}
 		timer.Reset(r.core.Tick(r.now()))
+		r.watchMap(r.now())
 	}
 }
 
@@ -122,7 +124,7 @@ func (r *Router) runTicks() {
 type coreHost struct{ *Router }
 
 func (h coreHost) StartDial(session *core.Session) { h.startWorker(func() { h.runSession(session) }) }
-func (h coreHost) NoteStaleMap()                   { h.requestMapRefresh(backgroundRefreshInterval) }
+func (h coreHost) NoteStaleMap()                   { h.requestMapRefresh(urgentRefreshInterval) }
 func (h coreHost) ResumeTicks()                    { notify(h.tickRequests) }
 
 // notify signals a channel of capacity 1 without blocking.

@@ -11,6 +11,7 @@ type connectionMonitor struct {
 	latencies      []time.Duration
 	nextBaselineAt time.Duration
 	reads          rateMeter
+	pingIndex      int
 }
 
 func (m *connectionMonitor) checkConnections(r *Core, now time.Duration) {
@@ -54,4 +55,18 @@ func (m *connectionMonitor) computeBaseline() time.Duration {
 	}
 	slices.Sort(m.latencies)
 	return m.latencies[len(m.latencies)/3]
+}
+
+// PingNextNode pings the responsive connections in turn, and reports whether there is one.
+// The response calls Host.NoteStaleMap if the node has a newer map. Calls must not overlap with Tick.
+func (r *Core) PingNextNode(now time.Duration) bool {
+	m := &r.monitor
+	for range m.connections {
+		m.pingIndex = (m.pingIndex + 1) % len(m.connections)
+		if conn := m.connections[m.pingIndex]; !conn.isClosed.Load() && conn.getHealth() != unresponsive {
+			conn.sendPing(now)
+			return true
+		}
+	}
+	return false
 }
