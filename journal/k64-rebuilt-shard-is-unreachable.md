@@ -17,7 +17,7 @@ For the system shard, that included the `node remove` that would have repaired t
 - Sending the operation itself to every node. A write to a node that has just paused ends as `unknown`, and resends are paced to five a second.
 - Recording substitutes in the map. Progress would then need the system shard.
 
-**Wrong guesses.** The first version timed each operation, so calls of 100 ms never searched. It also took any node that named a leader for a replica; now a node must answer the probe, or be listed by a replica.
+**Wrong guesses.** The first version timed each operation, so calls of 100 ms never searched; the second ignored calls younger than 10 ms, which an independent model-run test of the fix found. The first also took any node that named a leader for a replica; now a node must answer the probe, or be listed by a replica.
 
 **Tests.** `router/core/search_test.go`, with 12 and 200 nodes, and the simulator's outage "deaths in turn".
 

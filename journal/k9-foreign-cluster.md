@@ -12,6 +12,11 @@
 An endpoint that refuses the connection counts like a silent one. Host names are resolved for the comparison, so a name for a listed IP address is listed.
 The admin commands, which fell back on any endpoint that answers, return this error too.
 
+**Corrections** after an independent model-run test of the fix.
+- A foreign map still counted if it listed the silent endpoints as removed nodes. Those addresses are the likeliest to be reused, so they no longer count.
+- Only the endpoints were resolved, so a map with host names did not list endpoints given as IP addresses. Both sides are resolved now.
+- `node add` failed if the endpoints were one member and the new node. An endpoint that answers that it is in no cluster is now excused, unless such endpoints outnumber those that serve the map. One foreign node beside one empty node looks the same, and is adopted.
+
 **Tests.** `identity/discovery_test.go`. On real processes the `add` now waits for the paused node, and credits the right cluster.
 
 **Cost.** A client without a cluster ID no longer starts if at most half of its endpoints answer and the map lacks one of the others, such as a node's former address.

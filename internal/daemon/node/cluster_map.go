@@ -30,7 +30,7 @@ const (
 var errForeignMap = errors.New("cluster map does not belong to this node")
 
 // ErrNotInitialized reports a node without a cluster map.
-var ErrNotInitialized = errors.New("node is not initialized: run `wqkv init`, or `wqkv node add` for an existing cluster")
+var ErrNotInitialized = errors.New(transport.NotInitializedPrefix + ": run `wqkv init`, or `wqkv node add` for an existing cluster")
 
 // encodedMap keeps the encodings, so that serving the map to many clients costs no CPU.
 type encodedMap struct {

@@ -8,6 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"bunting.example/wqkv/internal/core/placement"
 	"bunting.example/wqkv/internal/network/transport"
 )
@@ -17,7 +19,8 @@ const (
 	maxComparedEndpoints = 7
 	// memberGracePeriod is how long endpoints may answer after the first, once a map is confirmed.
 	// Until then, one more endpoint is asked in each such period. So it is all that a slow node costs.
-	memberGracePeriod = 100 * time.Millisecond
+	memberGracePeriod    = 100 * time.Millisecond
+	maxConcurrentLookups = 16
 )
 
 // Source is an endpoint and the map that it served.
@@ -52,12 +55,22 @@ func DiscoverCluster(ctx context.Context, dialer transport.Dialer, addresses []s
 		}
 	}
 	unasked, pendingCount, lookupCount := endpoints.addresses, 0, 0
-	outcomes, lookups := make(chan outcome, len(unasked)), make(chan lookup, len(unasked))
-	resolveEndpoints := func() {
-		lookupCount = len(endpoints.addresses)
-		for _, address := range endpoints.addresses {
-			requests.Go(func() { lookups <- lookup{address, resolveEndpoint(ctx, address)} })
-		}
+	outcomes := make(chan outcome, len(unasked))
+	var lookups chan lookup
+	startLookups := func(clusterMap *placement.Map) {
+		unresolved := endpoints.listAddressesToResolve(clusterMap)
+		lookups, lookupCount = make(chan lookup, len(unresolved)), len(unresolved)
+		requests.Go(func() {
+			var resolvers errgroup.Group
+			resolvers.SetLimit(maxConcurrentLookups)
+			for _, address := range unresolved {
+				resolvers.Go(func() error {
+					lookups <- lookup{address, resolveEndpoint(ctx, address)}
+					return nil
+				})
+			}
+			_ = resolvers.Wait() // none fails
+		})
 	}
 	askEndpoints := func(count int) {
 		count = min(count, len(unasked))
@@ -95,8 +108,14 @@ func DiscoverCluster(ctx context.Context, dialer transport.Dialer, addresses []s
 		case answer := <-outcomes:
 			switch pendingCount--; {
 			case answer.err != nil:
+				if transport.IsNotInitialized(answer.err) {
+					endpoints.empty = append(endpoints.empty, answer.Address)
+				}
 				if !transport.IsDenial(failure) {
 					failure = answer.err
+				}
+				if len(endpoints.sources) > 0 {
+					selected, _ = endpoints.selectConfirmedSource()
 				}
 			case clusterID != 0:
 				return answer.Source, nil
@@ -105,7 +124,7 @@ func DiscoverCluster(ctx context.Context, dialer transport.Dialer, addresses []s
 				selected, _ = endpoints.selectConfirmedSource() // the error is final only once all have answered
 				if len(endpoints.sources) == 1 {
 					if firstAnswerAt = time.Now(); selected.Map == nil {
-						resolveEndpoints()
+						startLookups(answer.Map)
 					}
 				}
 			}

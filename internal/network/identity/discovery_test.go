@@ -3,16 +3,19 @@ package identity
 import (
 	"context"
 	"errors"
+	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
 	"time"
 
+	"bunting.example/wqkv/internal/core/placement"
 	"bunting.example/wqkv/internal/network/transport"
 )
 
 // startEndpoints returns the addresses of fake nodes that serve one map. Each letter of kinds is an endpoint that
-// answers (a), is silent (s) or fails (f). The map lists the endpoints whose letter is in listedKinds.
-func startEndpoints(t *testing.T, kinds, listedKinds string) (addresses []string) {
+// answers (a), is silent (s), fails (f) or is empty (e). The map lists the endpoints whose letter is in listedKinds.
+func startEndpoints(t *testing.T, kinds, listedKinds string, changeNode ...func(*placement.Node)) (addresses []string) {
 	var nodes []*fakeNode
 	var listed []string
 	for index, kind := range kinds {
@@ -20,6 +23,12 @@ func startEndpoints(t *testing.T, kinds, listedKinds string) (addresses []string
 		switch kind {
 		case 's':
 			node.delay = time.Hour
+		case 'e':
+			empty := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+				http.Error(writer, transport.NotInitializedPrefix, http.StatusServiceUnavailable)
+			}))
+			t.Cleanup(empty.Close)
+			node.address = empty.Listener.Addr().String()
 		case 'f':
 			node.address = "127.0.0.1:7000" + string(rune('0'+index)) // an invalid port fails without a connection
 		}
@@ -30,6 +39,9 @@ func startEndpoints(t *testing.T, kinds, listedKinds string) (addresses []string
 	clusterMap := buildMap(t, 1)
 	for index, address := range listed {
 		clusterMap.Nodes[index].Address = address
+		for _, change := range changeNode {
+			change(&clusterMap.Nodes[index])
+		}
 	}
 	for _, node := range nodes {
 		node.clusterMap = clusterMap
@@ -38,7 +50,7 @@ func startEndpoints(t *testing.T, kinds, listedKinds string) (addresses []string
 }
 
 func TestDiscoveryRefusesMapOfMinorityThatOmitsOtherEndpoints(t *testing.T) {
-	for _, kinds := range []string{"as", "af", "aass", "asf", "aaaaffffs"} {
+	for _, kinds := range []string{"as", "af", "aass", "asf", "aee", "aef", "aaaaffffs"} {
 		t.Run(kinds, func(t *testing.T) {
 			t.Parallel()
 			addresses := startEndpoints(t, kinds, "a")
@@ -60,6 +72,7 @@ func TestDiscoveryAcceptsMajorityOrMapThatListsOtherEndpoints(t *testing.T) {
 		"one endpoint":                  {"a", "", "127.0.0.1"},
 		"majority":                      {"saa", "", "127.0.0.1"},
 		"majority of many":              {"ssssaaaaa", "", "127.0.0.1"},
+		"a node to add":                 {"ae", "a", "127.0.0.1"},
 		"listed":                        {"ssa", "as", "127.0.0.1"},
 		"listed under their IP address": {"ssa", "as", "localhost"},
 	} {
@@ -74,5 +87,19 @@ func TestDiscoveryAcceptsMajorityOrMapThatListsOtherEndpoints(t *testing.T) {
 				t.Errorf("the error is %v, and that of the context %v; expected none", err, ctx.Err())
 			}
 		})
+	}
+}
+
+func TestDiscoveryComparesEndpointsWithCurrentNodesByIPAddress(t *testing.T) {
+	for name, test := range map[string]struct {
+		changeNode func(*placement.Node)
+		expected   error
+	}{
+		"removed nodes": {func(node *placement.Node) { node.State = placement.Removed }, ErrUnconfirmedCluster},
+		"host names":    {func(node *placement.Node) { node.Address = strings.Replace(node.Address, "127.0.0.1", "localhost", 1) }, nil},
+	} {
+		if _, err := DiscoverCluster(t.Context(), transport.Dialer{}, startEndpoints(t, "aff", "f", test.changeNode), 0); !errors.Is(err, test.expected) {
+			t.Errorf("%s: the error is %v; expected %v", name, err, test.expected)
+		}
 	}
 }

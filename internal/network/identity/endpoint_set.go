@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"slices"
+	"strings"
 
 	"bunting.example/wqkv/internal/core/placement"
 )
@@ -19,9 +20,11 @@ var ErrUnconfirmedCluster = errors.New("without a cluster ID, a map counts only 
 // endpointSet is what a discovery knows of its endpoints.
 type endpointSet struct {
 	addresses []string
-	// resolved contains the IP addresses, with ports, of the endpoints that have host names.
+	// resolved contains the IP addresses, with ports, of the endpoints and of the first map's nodes.
 	resolved map[string][]string
 	sources  []Source
+	// empty are the endpoints that answered that they belong to no cluster.
+	empty []string
 }
 
 // resolveEndpoint returns nothing if the lookup fails; the endpoint is then compared only as it is written.
@@ -34,9 +37,23 @@ func resolveEndpoint(ctx context.Context, address string) []string {
 	return resolved
 }
 
+// listAddressesToResolve returns the endpoints, and the addresses in clusterMap that have the port of one.
+func (e *endpointSet) listAddressesToResolve(clusterMap *placement.Map) []string {
+	addresses := slices.Clone(e.addresses)
+	for _, node := range clusterMap.Nodes {
+		_, port, _ := net.SplitHostPort(node.Address)
+		if slices.ContainsFunc(e.addresses, func(endpoint string) bool { return strings.HasSuffix(endpoint, ":"+port) }) {
+			addresses = append(addresses, node.Address)
+		}
+	}
+	return addresses
+}
+
+// isListed ignores removed nodes, whose addresses are free for another cluster.
 func (e *endpointSet) isListed(address string, clusterMap *placement.Map) bool {
+	isEndpoint := func(other string) bool { return other == address || slices.Contains(e.resolved[address], other) }
 	return slices.ContainsFunc(clusterMap.Nodes, func(node placement.Node) bool {
-		return node.Address == address || slices.Contains(e.resolved[address], node.Address)
+		return node.State != placement.Removed && (isEndpoint(node.Address) || slices.ContainsFunc(e.resolved[node.Address], isEndpoint))
 	})
 }
 
@@ -51,7 +68,11 @@ func (e *endpointSet) selectConfirmedSource() (Source, error) {
 			return source.Address == address && source.Map.ClusterID == selected.Map.ClusterID
 		})
 	})
-	unlistedIndex := slices.IndexFunc(others, func(address string) bool { return !e.isListed(address, selected.Map) })
+	// Empty nodes wait to be added, unless they outnumber the members: then they are a new cluster, and those members foreign.
+	areEmptyNodesJoining := len(e.empty) <= len(e.addresses)-len(others)
+	unlistedIndex := slices.IndexFunc(others, func(address string) bool {
+		return !e.isListed(address, selected.Map) && (!areEmptyNodesJoining || !slices.Contains(e.empty, address))
+	})
 	if unlistedIndex < 0 || 2*len(others) < len(e.addresses) {
 		return selected, nil
 	}

@@ -156,6 +156,9 @@ func (p *partition) advance(op *operation, now time.Duration) {
 		p.getRoute(p.core.host.GetMap(), op.route.shard) // the dials of op may have caused a refresh
 	}
 	isSearching := op.needsSearch(now)
+	if isSearching {
+		p.core.advanceSearch(op.route, now)
+	}
 	switch {
 	case op.hasFinalStatus && (op.attemptMask == 0 || op.isRead):
 		p.fail(op, op.finalStatus, op.refusal, op.message)
@@ -182,7 +185,6 @@ func (p *partition) advance(op *operation, now time.Duration) {
 		}
 	}
 	if isSearching {
-		p.core.advanceSearch(op.route, now)
 		wakeAt = min(wakeAt, now+searchStepInterval)
 	}
 	op.releaseUnusedPermit(now)

@@ -36,7 +36,7 @@ func buildProbeID(shard quorum.ShardID) uint64 { return uint64(shard) + 1 }
 // needsSearch reports whether the shard of op has been without an answer for too long. Replicas that
 // refuse only delay the search, because they may have been removed without their knowledge.
 func (op *operation) needsSearch(now time.Duration) bool {
-	if now-op.startedAt < dialGracePeriod || op.queuedUntil != 0 {
+	if now-op.startedAt < min(dialGracePeriod, (op.deadline-op.startedAt)/2) || op.queuedUntil != 0 {
 		return false
 	}
 	search := &op.route.search

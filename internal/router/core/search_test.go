@@ -54,15 +54,16 @@ func TestRouteKeepsFoundReplicasAcrossMapVersions(t *testing.T) {
 }
 
 func TestSearchContinuesAcrossCallsWithShortTimeouts(t *testing.T) {
-	m := newShardModel(t, 12)
-	m.replicas = m.listOutsiders()[:5]
-	m.disconnect(m.listIntended()...)
-	const timeout = 100 * time.Millisecond
-	for range 10 {
-		m.core.Submit(testShard, buildRequest(command.Get), Options{Timeout: timeout}, m.now, func(*command.Result) {})
-		m.runFor(2 * timeout)
+	for _, timeout := range []time.Duration{3 * time.Millisecond, 10 * time.Millisecond, 100 * time.Millisecond} {
+		m := newShardModel(t, 12)
+		m.replicas = m.listOutsiders()[:5]
+		m.disconnect(m.listIntended()...)
+		for range 10 {
+			m.core.Submit(testShard, buildRequest(command.Get), Options{Timeout: timeout}, m.now, func(*command.Result) {})
+			m.runFor(200 * time.Millisecond)
+		}
+		m.expectStatus(buildRequest(command.Get), timeout, command.StatusOK)
 	}
-	m.expectStatus(buildRequest(command.Get), timeout, command.StatusOK)
 }
 
 func TestSearchForDeadShardIsBoundedAndLeavesNoWriteInDoubt(t *testing.T) {
