@@ -30,3 +30,6 @@
 A checkpoint that still cannot fit is refused before it writes. **Test:** `TestCheckpointOfLargestShardFitsAfterAnotherFileFillsTheDisk`.
 
 **Cost.** A node with a large shard is limited that much earlier, and `du` does not show the reserve. A disk that another program fills to the last byte still needs space from outside.
+
+**The first version kept the reserve from state copies,** as an independent model-run test found: a lagging replica with room for one more copy of its shard, but not two, never caught up.
+They may now use it too (`TestStateCopyMayUseTheDiskReserve`).

@@ -116,7 +116,7 @@ func (n *Node) startLimitedTask(limit *semaphore.Weighted, task func()) {
 func (l *eventLoop) WriteCheckpoint(id uint64, view *kv.View) {
 	n := l.node
 	n.startTask(func() {
-		sizeBytes, err := n.saveOwnCheckpoint(id, view)
+		sizeBytes, err := n.saveCheckpointWithReserve(id, view)
 		n.inbox.pushCall(func(e *engine.Engine) { e.CompleteCheckpoint(id, sizeBytes, err) })
 	})
 }

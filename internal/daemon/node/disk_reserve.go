@@ -51,8 +51,8 @@ func (n *Node) releaseSpareSegments() {
 // releaseDiskReserve requires the reserve's mutex, unless all tasks have ended.
 func (n *Node) releaseDiskReserve() error { return n.reserve.space.Resize(n.config.DataDirectory, 0) }
 
-// saveOwnCheckpoint is saveCheckpoint that may use the reserve, and fails without filling the disk if view cannot fit.
-func (n *Node) saveOwnCheckpoint(id uint64, view *kv.View) (sizeBytes int64, err error) {
+// saveCheckpointWithReserve is saveCheckpoint that may use the reserve, and fails without filling the disk if view cannot fit.
+func (n *Node) saveCheckpointWithReserve(id uint64, view *kv.View) (sizeBytes int64, err error) {
 	freeBytes, err := n.store.FreeBytes()
 	if err != nil || freeBytes > 2*n.reserve.largestShardBytes.Load()+n.config.MinFreeDiskBytes {
 		return n.saveCheckpoint(id, view)

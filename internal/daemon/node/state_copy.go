@@ -144,7 +144,7 @@ func (n *Node) receiveStateCopy(from quorum.NodeID, body io.Reader) error {
 		return fmt.Errorf("read state copy: %w", err)
 	}
 	checkpointID := drawNonzeroID()
-	sizeBytes, err := n.saveCheckpoint(checkpointID, store.OpenView())
+	sizeBytes, err := n.saveCheckpointWithReserve(checkpointID, store.OpenView())
 	if err != nil {
 		return err
 	}
