@@ -26,28 +26,36 @@ type salvageChoice struct {
 
 // chooseReplica requires at least one replica.
 func chooseReplica(replicas []reportedReplica) (choice salvageChoice) {
-	isIntact, isCurrent, hasPositions := map[string]bool{}, map[string]bool{}, true
+	isCurrent, hasLog, hasIntactLog, hasCurrentLog := map[string]bool{}, map[string]bool{}, map[string]bool{}, map[string]bool{}
 	for _, replica := range replicas {
-		isIntact[replica.node.Name], isCurrent[replica.node.Name] = !replica.LostState, !replica.LostState && !replica.Recovering
-		hasPositions = hasPositions && replica.LastIndex > 0
+		name := replica.node.Name
+		isCurrent[name] = !replica.LostState && !replica.Recovering
+		if replica.LastIndex > 0 { // nodes up to commit 6a4e5e2 report no log position
+			hasLog[name], hasIntactLog[name], hasCurrentLog[name] = true, !replica.LostState, isCurrent[name]
+		}
 	}
-	compare := func(a, b reportedReplica) int {
+	best := slices.MaxFunc(replicas, func(a, b reportedReplica) int {
 		return cmp.Or(cmp.Compare(a.LastTerm, b.LastTerm), cmp.Compare(a.LastIndex, b.LastIndex))
+	})
+	mostApplied := slices.MaxFunc(replicas, func(a, b reportedReplica) int { return cmp.Compare(a.AppliedIndex, b.AppliedIndex) })
+	newestTable := best
+	for _, replica := range replicas {
+		if !hasLog[replica.node.Name] && replica.Epoch > newestTable.Epoch {
+			newestTable = replica
+		}
 	}
-	if !hasPositions {
-		compare = func(a, b reportedReplica) int { return cmp.Compare(a.Epoch, b.Epoch) }
-	}
-	best := slices.MaxFunc(replicas, compare)
-	members := slices.Concat(best.Members, best.PreviousMembers)
+	members := slices.Concat(newestTable.Members, newestTable.PreviousMembers)
 	choice.isComplete = !slices.ContainsFunc(members, func(member *wqkvv1.Member) bool { return !isCurrent[member.Node] })
+	// Without one of these proofs, the best log may be a deposed leader's, and contradict what mostApplied knows to be committed.
+	isLogUsable := len(hasLog) > 0 && (best.LastTerm >= mostApplied.Term || newestTable.overlapsWriteQuorums(hasLog) ||
+		slices.ContainsFunc(replicas, func(r reportedReplica) bool { return hasLog[r.node.Name] && r.AppliedIndex == mostApplied.AppliedIndex }))
 	// During a change, the last leader may no longer be a member.
-	if choice.isComplete && !best.Changing || !hasPositions {
-		compare = func(a, b reportedReplica) int { return cmp.Compare(a.AppliedIndex, b.AppliedIndex) }
-		best = slices.MaxFunc(replicas, compare)
-		choice.index = best.AppliedIndex
+	if choice.isComplete && !newestTable.Changing || !isLogUsable || !hasLog[mostApplied.node.Name] && mostApplied.AppliedIndex > best.LastIndex {
+		best, choice.index = mostApplied, mostApplied.AppliedIndex
 	} else {
 		// A restarted replica's disk may be old, so it counts only together with all other voters.
-		choice.index, choice.isComplete = best.LastIndex, best.overlapsWriteQuorums(isCurrent) || countAbsentVotes(members, isIntact) == 0
+		choice.index = best.LastIndex
+		choice.isComplete = best == newestTable && (best.overlapsWriteQuorums(hasCurrentLog) || countAbsentVotes(members, hasIntactLog) == 0)
 	}
 	// A replica that has applied less must copy its store, so it comes later.
 	for _, replica := range slices.SortedStableFunc(slices.Values(replicas), func(a, b reportedReplica) int { return cmp.Compare(b.AppliedIndex, a.AppliedIndex) }) {

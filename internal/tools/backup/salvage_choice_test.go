@@ -20,16 +20,21 @@ func TestSalvageChoosesReplicaWithEveryAcknowledgedWrite(t *testing.T) {
 		replicas []state // n1 first; the others are absent
 		expected string
 	}{
-		"all current":            {[]state{{term: 2, last: 10, applied: 9}, follower, follower, follower, follower}, "n1n2n3n4n5 9 true"},
-		"leader absent":          {[]state{follower, follower, {term: 2, last: 8, applied: 8}}, "n1n2 9 true"},
-		"deposed leader":         {[]state{{term: 1, last: 20, applied: 7}, follower, follower}, "n2n3 9 true"},
-		"write quorum absent":    {[]state{follower, follower}, "n1n2 9 false"},
-		"all restarted":          {[]state{restarted, restarted, restarted, restarted, restarted}, "n1n2n3n4n5 9 true"},
-		"restarted beside gaps":  {[]state{follower, follower, restarted}, "n1n2n3 9 false"},
-		"write quorum copied":    {[]state{follower, follower, copied, copied, copied}, "n1n2n3n4n5 9 false"},
-		"old nodes":              {[]state{legacy, {applied: 9}, legacy, legacy, legacy}, "n2 9 true"},
-		"old nodes, one absent":  {[]state{legacy, legacy, legacy, {applied: 8}}, "n4 8 false"},
-		"old node has restarted": {[]state{follower, follower, follower, follower, {applied: 8, isRecovering: true}}, "n5 8 false"},
+		"all current":             {[]state{{term: 2, last: 10, applied: 9}, follower, follower, follower, follower}, "n1n2n3n4n5 9 true"},
+		"leader absent":           {[]state{follower, follower, {term: 2, last: 8, applied: 8}}, "n1n2 9 true"},
+		"deposed leader":          {[]state{{term: 1, last: 20, applied: 7}, follower, follower}, "n2n3 9 true"},
+		"write quorum absent":     {[]state{follower, follower}, "n1n2 9 false"},
+		"all restarted":           {[]state{restarted, restarted, restarted, restarted, restarted}, "n1n2n3n4n5 9 true"},
+		"restarted beside gaps":   {[]state{follower, follower, restarted}, "n1n2n3 9 false"},
+		"write quorum copied":     {[]state{follower, follower, copied, copied, copied}, "n1n2n3n4n5 9 false"},
+		"old nodes":               {[]state{legacy, {applied: 9}, legacy, legacy, legacy}, "n2 9 true"},
+		"old nodes, one absent":   {[]state{legacy, legacy, legacy, {applied: 8}}, "n4 8 false"},
+		"old node has restarted":  {[]state{follower, follower, follower, follower, {applied: 8, isRecovering: true}}, "n1n2n3n4 9 true"},
+		"copies and an old node":  {[]state{copied, copied, copied, copied, {0, 0, 8, true, true}}, "n1n2n3n4 9 false"},
+		"one empty log":           {[]state{restarted, restarted, restarted, restarted, {isRecovering: true, isLost: true}}, "n1n2n3n4 9 false"},
+		"one log among old nodes": {[]state{legacy, legacy, legacy, {applied: 8}, restarted}, "n5 9 false"},
+		"old node is ahead":       {[]state{legacy, legacy, {applied: 10}, restarted, restarted}, "n3 10 false"},
+		"deposed among old nodes": {[]state{{term: 1, last: 20, applied: 7}, legacy, legacy, {applied: 8}}, "n4 8 false"},
 	} {
 		var members []*wqkvv1.Member
 		for index := range 5 {
@@ -39,7 +44,7 @@ func TestSalvageChoosesReplicaWithEveryAcknowledgedWrite(t *testing.T) {
 		for index, replica := range test.replicas {
 			replicas = append(replicas, reportedReplica{&wqkvv1.ShardStatus{
 				Members: members, ReadThreshold: 3, WriteThreshold: 3, Recovering: replica.isRecovering, LostState: replica.isLost,
-				LastTerm: replica.term, LastIndex: replica.last, AppliedIndex: replica.applied,
+				Term: 2, LastTerm: replica.term, LastIndex: replica.last, AppliedIndex: replica.applied,
 			}, &placement.Node{Name: members[index].Node}})
 		}
 		var names strings.Builder
