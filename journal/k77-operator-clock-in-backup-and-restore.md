@@ -9,8 +9,13 @@
 **Fix.** Both commands ask up to nine nodes for their clocks, and use the median. The restore's own request IDs use it too, or a slow local clock would put them below the fence.
 The refusal of a backup dated in the future is gone, so existing ones restore. It guarded against a slow local clock, which no longer matters; the check of the backup's request IDs remains, and the fence still follows them.
 
-Nodes up to 6a4e5e2 do not report their clocks, so a restore into them still uses the local one.
+The first fix assumed that nodes up to 6a4e5e2 report no clock, and used the local one for them. An independent model-run test of it showed both symptoms there: from 5 minutes ahead 0 of 20 new writes applied,
+and from 45 s behind `Resolve` canceled 20 of 20 lost writes. It also noticed that these nodes send the HTTP `Date` header, which the commands now use.
+That header has whole seconds. A local clock that fits it is kept; any other is set to the start of that second, since rounding up would refuse new writes.
 
-**Tests.** `TestClockOffsetFollowsMajorityOfNodes`, `TestRestoreIgnoresDateOfBackupFromFastClock`.
+**What remains.** The `restore` of an earlier release uses its own clock, also with new nodes. A leader cannot correct its `Fence`: that command has waited for the backup's request IDs only by its own clock,
+so a lower horizon could apply one twice, and a higher one would refuse the command's own writes.
+
+**Tests.** `TestClockOffsetFollowsMajorityOfNodes`, `TestRestoreIgnoresDateOfBackupFromFastClock`, `TestClockOffsetOfOlderNodeComesFromDateHeader`.
 
 **Cost.** One round trip per command; 2 s if no majority answers and agrees.

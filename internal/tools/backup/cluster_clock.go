@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 	"math/rand/v2"
+	"net/http"
 	"slices"
 	"time"
 
@@ -52,8 +53,22 @@ func MeasureClockOffset(ctx context.Context, clusterMap *placement.Map, buildCli
 func measureNodeOffset(ctx context.Context, admin wqkvv1connect.AdminClient) *time.Duration {
 	sentAtMs := time.Now().UnixMilli()
 	info, err := admin.GetNodeInfo(ctx, connect.NewRequest(&wqkvv1.GetNodeInfoRequest{}))
-	if err != nil || info.Msg.UnixMs == 0 {
+	if err != nil {
 		return nil
+	} else if info.Msg.UnixMs == 0 {
+		return computeDateOffset(info.Header().Get("Date"), time.UnixMilli(sentAtMs), time.Now())
 	}
 	return new(time.Duration(info.Msg.UnixMs-min(max(info.Msg.UnixMs, sentAtMs), time.Now().UnixMilli())) * time.Millisecond)
+}
+
+// computeDateOffset serves nodes up to commit 6a4e5e2, whose only report of their clock is the Date header, in whole seconds.
+// A correction never puts the time ahead of the node's, because a Fence in the future refuses new writes.
+func computeDateOffset(header string, sentAt, receivedAt time.Time) *time.Duration {
+	date, err := http.ParseTime(header)
+	if err != nil {
+		return nil
+	} else if !date.After(receivedAt) && sentAt.Sub(date) < time.Second {
+		return new(time.Duration(0))
+	}
+	return new(date.Sub(receivedAt))
 }
