@@ -31,3 +31,17 @@ Take two IDs X and Y of one date d ≤ H, for the same change. A history that ap
 The addition: refusing both is safe, so what is impossible is to be safe and also available before H. That refusal is the default, in that the restore fails until H is near, and the flag chooses availability.
 The message now gives the time from which the restore is safe, and no longer says that a resend applies only "at its date": it does so from 10 minutes before.
 The same argument covers nodes up to 6a4e5e2, which send no outcomes, and outcomes that expired during a clock jump. A transfer with such an ID that is unsettled in the backup also still needs the wait or the flag.
+
+## With the flag, `Resolve` canceled a write that the backup had
+
+An independent model-run test of these fixes obeyed the flag's condition, and resent nothing. But `Resolve` of such a request ID, from 10 minutes before its date, said `canceled`: 26 of 26 in a repeat.
+
+Here a safe answer exists that refuses no write, `expired`. At version 4 the restore now raises the horizon of lost writes to H, with the step that the leader logs before a `Fence`.
+
+Cost: until H the cluster cancels nothing, so callers settle a failed write by a resend. That includes idempotency keys, because the one step raises both horizons.
+A horizon never falls, so a single request ID of the year 2099 would end cancellations for good. The step is therefore sent only if H is at most 24 hours ahead, which covers a wrong time zone.
+
+**What remains.** The wrong answer still occurs with a later H, below version 4, and after a second backup and restore before H. The refusal now tells the operator that no client may resend *or resolve* such a write.
+A step that raises only the horizon of request IDs would spare idempotency keys, and needs a protocol change.
+
+Test: `TestRestoreRuns/ignored_request_IDs`.

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"bunting.example/wqkv/internal/base/protocol"
 	"bunting.example/wqkv/internal/base/timeutil"
 	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/core/quorum"
@@ -17,6 +18,8 @@ const (
 	maxHorizonWait = command.MaxRequestIDLead + time.Minute
 	// A backup has the outcomes of the request IDs that are minCarriedLead or more ahead.
 	minCarriedLead = command.MaxRequestIDLead
+	// maxCancellationDelay covers a clock that is set to the wrong time zone. No command can undo a longer delay.
+	maxCancellationDelay = 24 * time.Hour
 )
 
 // computeVersionFloor returns a version above any that the old cluster, or an earlier restore,
@@ -31,10 +34,8 @@ func computeVersionFloor(manifest *Manifest, now time.Time) uint64 {
 	return floor
 }
 
-// FindRequestHorizon returns the time, after every request ID whose outcome the backup lacks, that a restore waits for.
-// Fencing at a future time instead would refuse the writes of clients with correct clocks.
-func (b *Backup) FindRequestHorizon(options RestoreOptions) (time.Time, error) {
-	now := time.Now().Add(options.ClockOffset)
+// findMissingOutcomeHorizon returns a time after every request ID whose outcome the new cluster does not get.
+func (b *Backup) findMissingOutcomeHorizon(options RestoreOptions) time.Time {
 	var horizonMs int64
 	for index, shard := range b.Manifest.Shards {
 		if index < len(b.shards) && b.shards[index].otherRequestHorizonMs != nil && !options.omitsRequestOutcomes {
@@ -42,7 +43,14 @@ func (b *Backup) FindRequestHorizon(options RestoreOptions) (time.Time, error) {
 		}
 		horizonMs = max(horizonMs, shard.RequestHorizonMs)
 	}
-	switch horizon := time.UnixMilli(horizonMs); {
+	return time.UnixMilli(horizonMs)
+}
+
+// FindRequestHorizon returns the time, after every request ID whose outcome the backup lacks, that a restore waits for.
+// Fencing at a future time instead would refuse the writes of clients with correct clocks.
+func (b *Backup) FindRequestHorizon(options RestoreOptions) (time.Time, error) {
+	now := time.Now().Add(options.ClockOffset)
+	switch horizon := b.findMissingOutcomeHorizon(options); {
 	case horizon.Sub(now) <= maxHorizonWait:
 		return horizon, nil
 	case options.IgnoresFutureRequestIDs:
@@ -51,7 +59,7 @@ func (b *Backup) FindRequestHorizon(options RestoreOptions) (time.Time, error) {
 	default:
 		return horizon, fmt.Errorf("the backup is intact, but has request IDs dated up to %s, which a client with a wrong clock has sent. "+
 			"The backup or the new cluster is too old to keep their outcomes, so such a write would apply again if it were resent from %v before its date. "+
-			"Restore after %s, or make sure that no client still resends one and pass --ignore-future-request-ids",
+			"Restore after %s, or make sure that no client still resends or resolves one and pass --ignore-future-request-ids",
 			horizon.UTC().Format(time.RFC3339), command.MaxRequestIDLead, horizon.Add(-maxHorizonWait).UTC().Format(time.RFC3339))
 	}
 }
@@ -76,6 +84,19 @@ func (b *Backup) fenceShards(ctx context.Context, cluster bulk.Cluster) error {
 	}
 	fence := &command.Command{Kind: command.Fence, VersionFloor: computeVersionFloor(b.Manifest, now), HorizonMs: now.UnixMilli()}
 	_, err := cluster.RunOnDataShards(ctx, func(quorum.ShardID) *command.Command { return fence })
+	return err
+}
+
+// delayCancellations makes Resolve answer "expired" for the request IDs that the restore has not waited for.
+// The shards cannot tell those from new ones, so until their date they cancel no write at all.
+func (b *Backup) delayCancellations(ctx context.Context, cluster bulk.Cluster, options RestoreOptions) error {
+	horizon := b.findMissingOutcomeHorizon(options)
+	if lead := horizon.Sub(cluster.GetTime()); lead <= 0 || lead > maxCancellationDelay || !cluster.Router.GetMap().Supports(protocol.Version4) {
+		return nil
+	}
+	step := b.buildStep(cluster, command.RestoreHorizons)
+	step.HorizonMs = horizon.Add(-command.MaxRequestIDLead).UnixMilli() // the store adds the lead
+	_, err := cluster.RunOnDataShards(ctx, func(quorum.ShardID) *command.Command { return step })
 	return err
 }
 

@@ -53,6 +53,29 @@ func TestRestoreRuns(t *testing.T) {
 		runCommand(t, exitFailedPrecondition, "add", "account/1", "1")
 	})
 
+	// Beyond a day, the new cluster's own writes must stay cancelable.
+	for lead, expected := range map[time.Duration]string{time.Hour: "expired", 48 * time.Hour: "canceled"} {
+		t.Run("ignored request IDs "+lead.String()+" ahead", func(t *testing.T) {
+			cluster := startClosedCluster(t, &wqkvv1.ClusterSettings{})
+			verified, err := backup.Open(t.Context(), directory, ignoreProgress)
+			failOnError(t, err)
+			verified.Manifest.FinishedAt, verified.Manifest.Shards[0].RequestHorizonMs = time.Now().Add(-time.Hour), time.Now().Add(lead).UnixMilli()
+			_, err = verified.Restore(t.Context(), cluster, backup.RestoreOptions{IgnoresFutureRequestIDs: true})
+			failOnError(t, err)
+			// This request ID is past the horizon that a Fence sets. It is at the limit of admission, so a node may refuse it at first.
+			resolve := &command.Command{Kind: command.Resolve, Key: []byte("account/1"), RequestID: command.BuildRequestID(time.Now().Add(command.MaxRequestIDLead).UnixMilli(), 0, 1)}
+			shard := cluster.Router.GetMap().FindShard(command.HashKey(resolve.Key))
+			result, err := cluster.Router.DoOnShard(t.Context(), shard, resolve)
+			for deadline := time.Now().Add(time.Minute); err != nil && time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {
+				result, err = cluster.Router.DoOnShard(t.Context(), shard, resolve)
+			}
+			if failOnError(t, err); result.GetResolveOutcome() != expected {
+				t.Errorf("Resolve returned %+v, expected %s", result, expected)
+			}
+			runCommand(t, exitSuccess, "add", "account/1", "1")
+		})
+	}
+
 	t.Run("overtaken run", func(t *testing.T) {
 		cluster := startClosedCluster(t, &wqkvv1.ClusterSettings{})
 		var once sync.Once
