@@ -166,7 +166,9 @@ type ShardPart struct {
 	// With request_outcomes: request_horizon_ms without the request IDs of all parts' request_outcomes.
 	OtherRequestHorizonMs int64 `protobuf:"varint,14,opt,name=other_request_horizon_ms,json=otherRequestHorizonMs,proto3" json:"other_request_horizon_ms,omitempty"`
 	// One Suspension of internal/core/command/link.go for each element of transfers. Nodes up to commit 6a4e5e2 omit it.
-	Suspensions   []byte `protobuf:"bytes,15,opt,name=suspensions,proto3" json:"suspensions,omitempty"`
+	Suspensions []byte `protobuf:"bytes,15,opt,name=suspensions,proto3" json:"suspensions,omitempty"`
+	// The transfers that `wqkv recover reset-links` has written off, and that no operator has acknowledged. Only ReadShard sends them.
+	WrittenOff    []*InDoubtTransfer `protobuf:"bytes,16,rep,name=written_off,json=writtenOff,proto3" json:"written_off,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -306,6 +308,13 @@ func (x *ShardPart) GetSuspensions() []byte {
 	return nil
 }
 
+func (x *ShardPart) GetWrittenOff() []*InDoubtTransfer {
+	if x != nil {
+		return x.WrittenOff
+	}
+	return nil
+}
+
 type InDoubtTransfer struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	From          string                 `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
@@ -380,7 +389,7 @@ const file_wqkv_v1_snapshot_proto_rawDesc = "" +
 	"\rsalvage_index\x18\x06 \x01(\x04R\fsalvageIndex\x127\n" +
 	"\x18request_outcomes_from_ms\x18\a \x01(\x03R\x15requestOutcomesFromMs\x12+\n" +
 	"\x11reads_suspensions\x18\b \x01(\bR\x10readsSuspensions\x12#\n" +
-	"\rreads_secrets\x18\t \x01(\bR\freadsSecrets\"\xe3\x04\n" +
+	"\rreads_secrets\x18\t \x01(\bR\freadsSecrets\"\x9e\x05\n" +
 	"\tShardPart\x12#\n" +
 	"\rapplied_index\x18\x01 \x01(\x04R\fappliedIndex\x12(\n" +
 	"\aentries\x18\x02 \x03(\v2\x0e.wqkv.v1.EntryR\aentries\x12\x1f\n" +
@@ -401,7 +410,9 @@ const file_wqkv_v1_snapshot_proto_rawDesc = "" +
 	"\bin_doubt\x18\f \x03(\v2\x18.wqkv.v1.InDoubtTransferR\ainDoubt\x12)\n" +
 	"\x10request_outcomes\x18\r \x01(\fR\x0frequestOutcomes\x127\n" +
 	"\x18other_request_horizon_ms\x18\x0e \x01(\x03R\x15otherRequestHorizonMs\x12 \n" +
-	"\vsuspensions\x18\x0f \x01(\fR\vsuspensions\"M\n" +
+	"\vsuspensions\x18\x0f \x01(\fR\vsuspensions\x129\n" +
+	"\vwritten_off\x18\x10 \x03(\v2\x18.wqkv.v1.InDoubtTransferR\n" +
+	"writtenOff\"M\n" +
 	"\x0fInDoubtTransfer\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12\x16\n" +
@@ -432,15 +443,16 @@ var file_wqkv_v1_snapshot_proto_goTypes = []any{
 var file_wqkv_v1_snapshot_proto_depIdxs = []int32{
 	3, // 0: wqkv.v1.ShardPart.entries:type_name -> wqkv.v1.Entry
 	2, // 1: wqkv.v1.ShardPart.in_doubt:type_name -> wqkv.v1.InDoubtTransfer
-	0, // 2: wqkv.v1.Snapshots.ReadShard:input_type -> wqkv.v1.ReadShardRequest
-	0, // 3: wqkv.v1.Snapshots.ReadShardRows:input_type -> wqkv.v1.ReadShardRequest
-	1, // 4: wqkv.v1.Snapshots.ReadShard:output_type -> wqkv.v1.ShardPart
-	1, // 5: wqkv.v1.Snapshots.ReadShardRows:output_type -> wqkv.v1.ShardPart
-	4, // [4:6] is the sub-list for method output_type
-	2, // [2:4] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	2, // 2: wqkv.v1.ShardPart.written_off:type_name -> wqkv.v1.InDoubtTransfer
+	0, // 3: wqkv.v1.Snapshots.ReadShard:input_type -> wqkv.v1.ReadShardRequest
+	0, // 4: wqkv.v1.Snapshots.ReadShardRows:input_type -> wqkv.v1.ReadShardRequest
+	1, // 5: wqkv.v1.Snapshots.ReadShard:output_type -> wqkv.v1.ShardPart
+	1, // 6: wqkv.v1.Snapshots.ReadShardRows:output_type -> wqkv.v1.ShardPart
+	5, // [5:7] is the sub-list for method output_type
+	3, // [3:5] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_wqkv_v1_snapshot_proto_init() }

@@ -189,3 +189,6 @@ func (s *Store) loadTransitSection(tag sectionTag, fields *codec.Reader) {
 		fields.Fail()
 	}
 }
+
+// GetWriteOffs returns the written-off transfers that no operator has acknowledged. The caller must not modify them.
+func (s *View) GetWriteOffs() []command.ReportedTransfer { return s.writtenOff }

@@ -88,6 +88,7 @@ func (w *partWriter) writeView(request *wqkvv1.ReadShardRequest, isComplete bool
 	w.writeTransit(links, isComplete)
 	if isComplete {
 		w.writeTombstones()
+		w.writeWriteOffs()
 	}
 	if isComplete && request.RequestOutcomesFromMs != 0 {
 		w.writeRequestOutcomes(request.RequestOutcomesFromMs)
@@ -100,6 +101,7 @@ func (w *partWriter) sendPart() error {
 		w.err, w.sizeBytes = w.send(p), 0
 		p.Entries, p.Tombstones, p.Records, p.RequestOutcomes = p.Entries[:0], p.Tombstones[:0], p.Records[:0], p.RequestOutcomes[:0]
 		p.Links, p.LinkProofs, p.Transfers, p.Suspensions = p.Links[:0], p.LinkProofs[:0], p.Transfers[:0], p.Suspensions[:0]
+		p.WrittenOff = p.WrittenOff[:0]
 	}
 	return w.err
 }
@@ -155,6 +157,15 @@ func (w *partWriter) writeTransit(links []kv.Link, isComplete bool) {
 func (w *partWriter) writeTombstones() {
 	for _, hash := range w.view.GetTombstones() {
 		if w.part.Tombstones = append(w.part.Tombstones, hash); !w.countBytes(8) {
+			return
+		}
+	}
+}
+
+func (w *partWriter) writeWriteOffs() {
+	for _, ended := range w.view.GetWriteOffs() {
+		w.part.WrittenOff = append(w.part.WrittenOff, &wqkvv1.InDoubtTransfer{From: ended.From, To: ended.To, Amount: ended.Amount})
+		if !w.countBytes(len(ended.From) + len(ended.To) + 8) {
 			return
 		}
 	}

@@ -119,3 +119,24 @@ func TestOlderCommandsGetLinksThatTheyReadCorrectly(t *testing.T) {
 		t.Errorf("the suspensions are %v with error %v, expected one undelivered transfer", part.GetSuspensions(), err)
 	}
 }
+
+func TestPartsHaveEachUnacknowledgedWriteOffOnce(t *testing.T) {
+	c := storetest.NewCluster(2)
+	from, to := c.FindKey(1, "from"), c.FindKey(2, "to")
+	c.PutValue(from, "100")
+	var doubted []command.Delivery
+	for index := range 3 {
+		doubted = append(doubted, command.Delivery{Peer: 2, Sequence: c.DebitTransfer("", from, to, int64(index+1)).Sequence})
+	}
+	for _, delivery := range doubted {
+		c.ApplyToShard(1, command.Command{Kind: command.Suspend, Value: command.AppendSuspension(nil, delivery, command.SuspensionInDoubt)})
+	}
+	c.ApplyToShard(1, command.LinkReset{Epoch: 1, WriteOffs: doubted, KeepsWriteOffs: true, Acknowledged: doubted[:1]}.BuildCommand())
+	view := c.Stores[0].OpenView()
+	defer view.Release()
+	joined, _ := joinParts(t, view, 1)
+	expected := []*wqkvv1.InDoubtTransfer{{From: from, To: to, Amount: 2}, {From: from, To: to, Amount: 3}}
+	if !proto.Equal(&wqkvv1.ShardPart{WrittenOff: joined.WrittenOff}, &wqkvv1.ShardPart{WrittenOff: expected}) {
+		t.Errorf("the parts have the write-offs %v, expected %v", joined.WrittenOff, expected)
+	}
+}

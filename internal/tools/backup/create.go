@@ -116,6 +116,9 @@ func (d *outputDirectory) writeTransfers(manifest *Manifest, shards []shardConte
 	} else if err != nil {
 		return fmt.Errorf("join the copied shards: %w", err)
 	}
+	for index := range shards {
+		manifest.WrittenOff = append(manifest.WrittenOff, shards[index].writtenOff...)
+	}
 	description, err := d.writeShardFile(transfersName, func(write partVisitor) error {
 		if err := write(&wqkvv1.ShardPart{IdempotencyRetentionMs: manifest.IdempotencyRetention.Milliseconds()}); err != nil {
 			return err

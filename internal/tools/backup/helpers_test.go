@@ -60,7 +60,7 @@ func writeBackup(t *testing.T, isLegacy bool, shards ...[]*wqkvv1.ShardPart) (di
 		manifest.Shards[index], err = output.writeShardFile(buildShardName(index), func(write partVisitor) error {
 			for _, part := range parts {
 				requireNoError(t, contents[index].addPart(part))
-				requireNoError(t, write(&wqkvv1.ShardPart{Entries: part.Entries, Records: part.Records, LinkProofs: part.LinkProofs}))
+				requireNoError(t, write(&wqkvv1.ShardPart{Entries: part.Entries, Records: part.Records, LinkProofs: part.LinkProofs, WrittenOff: part.WrittenOff}))
 				allProofs = append(allProofs, part.LinkProofs...)
 			}
 			return nil

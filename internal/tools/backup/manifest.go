@@ -48,6 +48,8 @@ type Manifest struct {
 	// These are stored in the file of the transfers. Backups up to commit 6a4e5e2 lack them.
 	IdempotencyRetention time.Duration             `json:"-"`
 	InDoubt              []*wqkvv1.InDoubtTransfer `json:"-"`
+	// WrittenOff is stored in the shard files. A restored cluster does not get this list.
+	WrittenOff []*wqkvv1.InDoubtTransfer `json:"-"`
 }
 
 // ShardFile describes one shard at one log index.

@@ -22,12 +22,14 @@ type Totals struct {
 type shardContent struct {
 	balances, held bulk.Sum
 	transit        kv.ShardTransit
+	writtenOff     []*wqkvv1.InDoubtTransfer
 }
 
 func (c *shardContent) addPart(part *wqkvv1.ShardPart) error {
 	for _, entry := range part.Entries {
 		c.balances.AddValue(entry.Value)
 	}
+	c.writtenOff = append(c.writtenOff, part.WrittenOff...)
 	if err := c.transit.AppendPart(kv.ShardTransit{Links: part.Links, Transfers: part.Transfers, Proofs: part.LinkProofs, Suspensions: part.Suspensions}); err != nil {
 		return err
 	}

@@ -32,6 +32,7 @@ type verifiedShard struct {
 	recordCount int
 	maxAgeMs    int64
 	minVersion  protocol.Version
+	writtenOff  []*wqkvv1.InDoubtTransfer
 	// otherRequestHorizonMs is nil unless the file has outcomes of request IDs.
 	otherRequestHorizonMs *int64
 	repairEvidence
@@ -58,6 +59,7 @@ func Open(ctx context.Context, directory string, progress bulk.Progress) (*Backu
 		shard := &b.shards[index]
 		shard.verifiedFile, err = verifyFile(filepath.Join(directory, buildShardName(index)), manifest.Shards[index], func(part *wqkvv1.ShardPart) error {
 			shard.collectEvidence(part, destinations)
+			shard.writtenOff = append(shard.writtenOff, part.WrittenOff...)
 			if len(part.RequestOutcomes) > 0 {
 				shard.otherRequestHorizonMs = new(part.OtherRequestHorizonMs)
 			}
@@ -72,6 +74,9 @@ func Open(ctx context.Context, directory string, progress bulk.Progress) (*Backu
 		return err
 	}); err != nil {
 		return nil, err
+	}
+	for index := range b.shards {
+		manifest.WrittenOff = append(manifest.WrittenOff, b.shards[index].writtenOff...)
 	}
 	b.repairTransfers()
 	return b, nil

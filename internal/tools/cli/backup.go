@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
 	"bunting.example/wqkv/internal/network/transport"
 	"bunting.example/wqkv/internal/tools/backup"
 	"bunting.example/wqkv/internal/tools/bulk"
@@ -26,14 +27,23 @@ type backupResult struct {
 	*backup.Totals
 	Unmatched *backup.Unmatched `json:"unmatched,omitempty"`
 	InDoubt   []doubtedTransfer `json:"in_doubt,omitempty"`
+	// WrittenOff is the list of `recover reset-links` at the time of the backup.
+	WrittenOff []doubtedTransfer `json:"written_off,omitempty"`
 	// IncompleteShards may lack acknowledged writes.
 	IncompleteShards []int `json:"incomplete_shards,omitempty"`
 }
 
+func convertTransfers(transfers []*wqkvv1.InDoubtTransfer) (converted []doubtedTransfer) {
+	for _, transfer := range transfers {
+		converted = append(converted, doubtedTransfer{transfer.From, transfer.To, transfer.Amount})
+	}
+	return converted
+}
+
 func printBackupResult(command *cobra.Command, status string, manifest *backup.Manifest, incompleteShards ...int) error {
-	result := backupResult{status, manifest.Checksum, manifest.CountKeys(), manifest.StartedAt, manifest.FinishedAt, cmp.Or(manifest.Consistency, backup.ConsistencyNone), manifest.Totals, manifest.Unmatched, nil, incompleteShards}
-	for _, doubted := range manifest.InDoubt {
-		result.InDoubt = append(result.InDoubt, doubtedTransfer{doubted.From, doubted.To, doubted.Amount})
+	result := backupResult{
+		status, manifest.Checksum, manifest.CountKeys(), manifest.StartedAt, manifest.FinishedAt, cmp.Or(manifest.Consistency, backup.ConsistencyNone), manifest.Totals, manifest.Unmatched,
+		convertTransfers(manifest.InDoubt), convertTransfers(manifest.WrittenOff), incompleteShards,
 	}
 	return printResult(command, result, func(output io.Writer) {
 		fmt.Fprintf(output, "backup:\t%.12s\nstatus:\t%s\nkeys:\t%d\ntaken:\t%s to %s\n", result.Checksum, status, result.KeyCount,
@@ -45,6 +55,10 @@ func printBackupResult(command *cobra.Command, status string, manifest *backup.M
 		if len(result.InDoubt) > 0 {
 			fmt.Fprintf(output, "in doubt, taken as credited:\t%d\n", len(result.InDoubt))
 			printTransfers(output, result.InDoubt)
+		}
+		if len(result.WrittenOff) > 0 {
+			fmt.Fprintf(output, "written off by reset-links, not acknowledged:\t%d\n", len(result.WrittenOff))
+			printTransfers(output, result.WrittenOff)
 		}
 	})
 }
