@@ -13,6 +13,9 @@
 - An operation compares the map whenever it advances.
 - An older or different map is adopted once every fetch for 3 s has returned one. The replaced map's addresses stay sources, in case only lagging nodes were reachable.
 
+**Regression**, found by an independent model-run test of the fix. During an outage, a client took the stale map of a removed node among its endpoints, and kept it afterwards, because that node always answered first.
+The replaced map's nodes are now asked first, and while there is one, every failed dial causes a fetch.
+
 **Rejected.** An urgent fetch at each failed dial. One dead node would make every client download the map each second.
 
 **Tests.** `router/map_watch_test.go` and `TestOperationInFlightFollowsANewMap`.

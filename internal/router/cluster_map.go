@@ -37,8 +37,8 @@ type mapFetcher struct {
 	lastEndAt time.Duration
 	// contradictedAt is the time of the first of consecutive fetches that returned an older or different map, or 0.
 	contradictedAt atomic.Int64
-	// withdrawn is the newest map that an older one has replaced, or nil. The running fetch owns it.
-	withdrawn *placement.Map
+	// withdrawn is the newest map that an older one has replaced, or nil.
+	withdrawn atomic.Pointer[placement.Map]
 }
 
 // mapFetch is the single fetch that all callers share.
@@ -150,8 +150,8 @@ func (r *Router) listMapSources() ([]string, error) {
 	if len(addresses) == 0 {
 		return nil, errors.New("no endpoints are configured")
 	}
-	// The withdrawn map is still the newest if only lagging nodes were reachable.
-	return slices.Concat(addresses, known, drawAddresses(r.fetcher.withdrawn)), nil
+	// The withdrawn map is still the newest if only lagging nodes were reachable, so its nodes come before those.
+	return slices.Concat(drawAddresses(r.fetcher.withdrawn.Load()), addresses, known), nil
 }
 
 // drawAddresses returns those of up to maxFallbackNodes nodes of clusterMap, which may be nil.

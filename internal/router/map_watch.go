@@ -49,7 +49,9 @@ func (r *Router) watchMap(now time.Duration) {
 	}
 	watcher.checkedAt = now
 	hasSessionEnded, isConnected := watcher.hasSessionEnded.Swap(false), r.core.PingNextNode(now)
-	if r.fetcher.contradictedAt.Load() != 0 || !isConnected && (hasSessionEnded || now-watcher.contactedAt >= time.Duration(len(current.Nodes))*idleRefreshPerNode) {
+	// The node that served an older map also answers pings with its version, so they cannot expose it.
+	isMapDoubtful := r.fetcher.contradictedAt.Load() != 0 || hasSessionEnded && r.fetcher.withdrawn.Load() != nil
+	if isMapDoubtful || !isConnected && (hasSessionEnded || now-watcher.contactedAt >= time.Duration(len(current.Nodes))*idleRefreshPerNode) {
 		r.requestMapRefresh(urgentRefreshInterval)
 	} else if !isConnected {
 		return
@@ -60,14 +62,17 @@ func (r *Router) watchMap(now time.Duration) {
 // adoptMap takes a newer map at once. It takes an older or different one, as after a rollback of
 // the cluster, only once every fetch for rollbackDelay has returned one: a single node may lag.
 func (f *mapFetcher) adoptMap(fetched *placement.Map, now time.Duration) {
-	switch current := f.current.Load(); {
+	switch current, withdrawn := f.current.Load(), f.withdrawn.Load(); {
 	case current == nil || fetched.Version > current.Version:
+		if withdrawn != nil && fetched.Version >= withdrawn.Version {
+			f.withdrawn.Store(nil)
+		}
 	case fetched.Version == current.Version && slices.Equal(fetched.Nodes, current.Nodes):
 		fetched = current
 	case f.contradictedAt.CompareAndSwap(0, int64(now)) || now-time.Duration(f.contradictedAt.Load()) < rollbackDelay:
 		return
-	case f.withdrawn == nil || current.Version > f.withdrawn.Version:
-		f.withdrawn = current
+	case withdrawn == nil || current.Version > withdrawn.Version:
+		f.withdrawn.Store(current)
 	}
 	f.contradictedAt.Store(0)
 	f.current.Store(fetched)

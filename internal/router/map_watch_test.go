@@ -3,7 +3,9 @@ package router
 import (
 	"fmt"
 	"testing"
+	"time"
 
+	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/core/placement"
 	"bunting.example/wqkv/internal/router/core"
 	"bunting.example/wqkv/internal/router/routertest"
@@ -51,5 +53,21 @@ func TestLaggingNodeDoesNotRollBackTheMap(t *testing.T) {
 		if fetcher.adoptMap(fetched, now); fetcher.current.Load() != newer {
 			t.Fatalf("fetch %d left map version %d; expected %d", index, fetcher.current.Load().Version, newer.Version)
 		}
+	}
+}
+
+func TestCallReturnsToWithdrawnMapPastAStaleEndpoint(t *testing.T) {
+	t.Parallel()
+	cluster, stale := routertest.NewCluster(t, 7, 4), routertest.NewCluster(t, 7, 4)
+	cluster.AddNode("n8")
+	copy(stale.GetMap().Nodes[1:], moveAllNodes(stale.GetMap()).Nodes[1:])
+	stale.ListNodes()[0].SetScript(replyWith(command.StatusRedirect, ""))
+	r := New(Config{Endpoints: stale.ListEndpoints()[:1], Timeout: 20 * time.Second})
+	defer r.Close()
+	for index, fetched := range []*placement.Map{cluster.GetMap(), stale.GetMap(), stale.GetMap()} {
+		r.fetcher.adoptMap(fetched, r.now()+time.Duration(index)*rollbackDelay)
+	}
+	if _, err := r.Do(t.Context(), buildAdd(testKey)); err != nil {
+		t.Fatal(err)
 	}
 }
