@@ -40,8 +40,9 @@ const (
 )
 
 var (
-	errAddressUnchecked = errors.New("no peer has confirmed this node's address yet")
-	errNoDescriptor     = fmt.Errorf("%w: it has no free file descriptor", node.ErrUnreachable)
+	errAddressUnchecked   = errors.New("no peer has confirmed this node's address yet")
+	errNoDescriptor       = fmt.Errorf("%w: it has no free file descriptor", node.ErrUnreachable)
+	errCertificateExpired = fmt.Errorf("%w: its certificate has expired", node.ErrUnreachable)
 )
 
 // getAddressError returns nil if the node's address is confirmed.
@@ -87,7 +88,7 @@ func (s *server) watchAddress(ctx context.Context) error {
 
 		var candidates []string
 		switch {
-		case errors.Is(err, node.ErrIsolated), errors.Is(err, errNoDescriptor):
+		case errors.Is(err, node.ErrIsolated), errors.Is(err, errNoDescriptor), errors.Is(err, errCertificateExpired):
 		case s.config.AdvertiseAddress != "":
 			candidates = []string{s.config.AdvertiseAddress}
 		case err != nil && time.Since(failingSince) >= moveDelay && local != s.loadLocalAddress():
@@ -100,11 +101,13 @@ func (s *server) watchAddress(ctx context.Context) error {
 	return nil
 }
 
-// checkAddress tells a descriptor shortage from isolation. Neither lets the node ask a peer, but in a shortage
-// its open connections keep it a leader that no client or relay can connect to.
+// checkAddress tells a descriptor shortage and an expired certificate from isolation. None lets the node ask a peer,
+// but with the first two its open connections keep it a leader that no client or relay can connect to.
 func (s *server) checkAddress(ctx context.Context, address string) (sourceHost string, err error) {
 	if sourceHost, err = s.node.CheckAddress(ctx, address); errors.Is(err, node.ErrIsolated) && isOutOfDescriptors() {
 		err = errNoDescriptor
+	} else if errors.Is(err, node.ErrIsolated) && s.credential != nil && time.Now().After(s.credential.GetExpiry()) {
+		err = errCertificateExpired
 	}
 	return sourceHost, err
 }
