@@ -19,6 +19,9 @@ Two simpler rules failed on paper:
 
 `recover trust-disks` must override the check, since a rebooted disk may lack an entry of the lineage before. So replies have a flag for the operator's word, which lasts for one recovery.
 
+Seed 3025600 found a false mark during the raise. A replica that lacks the new map sends no lineage, its entry had 0, and its next process took that for another machine.
+I had seen the case and dismissed it as rare. An unknown lineage now raises no doubt, as at version 3.
+
 ## Two disks across a reboot
 
 n1 and n2 return from older images while n3 is paused: 16 of 16 reads were stale.

@@ -44,7 +44,7 @@ func init() {
 		},
 		{
 			name: "replica_believes_obsolete_marker", file: "core/replica/incarnation.go",
-			original: "newest.lineageID != r.env.LineageID", replacement: "false",
+			original: "newest.hasOtherLineage(r.env.LineageID)", replacement: "false",
 			testPackage: "core/replica", testName: "TestDiskThatRanElsewhereIsLostOnceItLearnsOfThat",
 		},
 		{
@@ -55,7 +55,7 @@ func init() {
 		{
 			name: "reply_omits_lineage", file: "core/replica/replica.go",
 			original: "r.env.message.LineageID = r.env.LineageID", replacement: "",
-			testPackage: "core/replica", testName: "TestProcessRestartBeforeRecoveryEntryNeedsNoOperator",
+			testPackage: "core/replica", testName: "TestDiskThatRanElsewhereCompletesNoQuorum",
 		},
 		{
 			name: "ended_process_is_named", file: "core/replica/progress.go",

@@ -29,6 +29,11 @@ type incarnation struct {
 
 const incarnationBytes = 24
 
+// hasOtherLineage is false if the lineage is unknown, because the replica had yet to learn of protocol version 4.
+func (i incarnation) hasOtherLineage(lineageID uint64) bool {
+	return i.lineageID != 0 && i.lineageID != lineageID
+}
+
 func (i incarnation) appendTo(dst []byte) []byte {
 	return codec.AppendUint64(codec.AppendUint64(codec.AppendUint64(dst, uint64(i.node)), i.bootID), i.lineageID)
 }
@@ -119,7 +124,7 @@ func (r *Replica) trackIncarnation(next entry, index uint64) {
 
 // findPositionOutside returns the position of the node's newest entry up to this one that has another lineage than lineageID.
 func (l *loggedIncarnation) findPositionOutside(lineageID uint64) Position {
-	if l.lineageID == lineageID {
+	if !l.hasOtherLineage(lineageID) {
 		return l.otherLineagePosition
 	}
 	return l.position
@@ -145,7 +150,7 @@ func (r *Replica) checkOwnIncarnation(firstIndex uint64) {
 	case newest == nil || newest.position.Index < firstIndex || newest.bootID == r.recovery.bootID:
 	case !r.recovery.recovering:
 		r.restartAsSuperseded()
-	case r.env.IsDiskVerified && newest.lineageID != r.env.LineageID && !r.isTrusted():
+	case r.env.IsDiskVerified && newest.hasOtherLineage(r.env.LineageID) && !r.isTrusted():
 		// The flush marker knows nothing of what that process acknowledged.
 		r.SetLostState(true)
 	}

@@ -191,23 +191,23 @@ func TestLaterEntryOfOwnLineageDoesNotVerifyDiskThatRanElsewhere(t *testing.T) {
 	first := c.replaceNode3(c.copyDisk(3))
 	c.Heal()
 	c.switchMachine(first)
-	c.restartWithoutRecoveryEntry(3)
+	c.restartWithoutRecoveryEntry()
 	c.expectNoQuorumWithNode3()
 }
 
-// restartWithoutRecoveryEntry restarts node id, and lets only the others receive the entry that names it.
-func (c *cluster) restartWithoutRecoveryEntry(id quorum.NodeID) {
+// restartWithoutRecoveryEntry restarts node 3, and lets only the others receive the entry that names it.
+func (c *cluster) restartWithoutRecoveryEntry() {
 	c.T.Helper()
 	lastIndex := c.getStatus(1).Last.Index
-	c.drop(filter{from: nodeIDs{1}, to: nodeIDs{id}, predicate: func(sent *envelope) bool { return len(sent.Payload) > 0 }})
-	c.start(id)
+	c.drop(filter{from: nodeIDs{1}, to: nodeIDs{3}, predicate: func(sent *envelope) bool { return len(sent.Payload) > 0 }})
+	c.start(3)
 	c.WaitUntil("node 5 has the recovery entry", func() bool { return c.getStatus(5).CommitIndex > lastIndex })
 }
 
 func TestProcessRestartBeforeRecoveryEntryNeedsNoOperator(t *testing.T) {
 	c := startUpgradedCluster(t, majorityTable)
 	c.nodes[3].lineageID = 7
-	c.restartWithoutRecoveryEntry(3)
+	c.restartWithoutRecoveryEntry()
 	c.crash(1, 2)
 	c.start(3)
 	c.Put(c.WaitForLeader(3, 4, 5), "new")
@@ -215,7 +215,8 @@ func TestProcessRestartBeforeRecoveryEntryNeedsNoOperator(t *testing.T) {
 
 func TestOperatorTrustsDiskThatLacksEntryFromBeforeReboot(t *testing.T) {
 	c := startUpgradedCluster(t, majorityTable)
-	c.restartWithoutRecoveryEntry(3)
+	c.nodes[3].lineageID = 1
+	c.restartWithoutRecoveryEntry()
 	c.crash(1, 2)
 	c.startOnSecondMachine(3, c.copyDisk(3))
 	c.expectNoLeader(2*recoveryTimeout, 3, 4, 5)
@@ -258,4 +259,15 @@ func TestClonedDiskCommitsNothingBesideReadQuorumOfItsOriginal(t *testing.T) {
 	c.ExpectFlags(4, true, false)
 	c.Partition(6)
 	c.waitForRecovery(4)
+}
+
+// Node 3 lacks the map of version 4, so its reply has no lineage.
+func TestEntryWithoutLineageRaisesNoDoubt(t *testing.T) {
+	c := startUpgradedCluster(t, majorityTable)
+	c.nodes[3].lineageID, c.protocolVersion = 7, protocol.Version3
+	c.restartWithoutRecoveryEntry()
+	c.crash(1, 2)
+	c.protocolVersion = protocol.Version4
+	c.start(3)
+	c.Put(c.WaitForLeader(3, 4, 5), "new")
 }
