@@ -36,8 +36,9 @@ func TestCrashingVoterDoesNotBlockRestart(t *testing.T) {
 			if c.crash(5); test.isPowerLoss {
 				c.start(1, 2, 3, 4)
 				// Two of these disks could be old, so node 5 is needed too.
-				c.expectReadsRefused(2)
-				c.start(allNodes...)
+				if refusal := c.expectReadsRefused(2); refusal.Refusal != command.RefusalRecoveryBlocked {
+					t.Fatalf("the refusal is %v, expected recovery_blocked", refusal.Refusal)
+				}
 			} else {
 				c.restartProcess(1, 2, 3, 4)
 			}
@@ -47,7 +48,9 @@ func TestCrashingVoterDoesNotBlockRestart(t *testing.T) {
 					t.Fatalf("nodes 2 to 4 have not recovered after %d crashes of node 1", crashCount)
 				}
 				c.Advance(test.uptime)
-				c.crash(1)
+				if c.crash(1); test.isPowerLoss && crashCount == 0 {
+					c.start(5)
+				}
 				c.Advance(period - test.uptime)
 				c.restartProcess(1)
 			}
