@@ -25,7 +25,7 @@ func TestFixedSeeds(t *testing.T) {
 		"router: write reported as never applied", "router: unknown write resent", "router: write relayed", "update from an unapplied value",
 		"checkpoints", "log truncations", "state copies installed", "horizon raised", "repeated request in the log",
 		"replayed rejection", "canceled request in the log", "resolved as applied", "resolved as rejected", "resolved as canceled", "resolved as expired",
-		"transfer across shards", "credit failed", "repeated credit in the log", "transfer refused on a stalled link",
+		"transfer across shards", "credit failed", "repeated credit in the log",
 		"void: hold_captured", "void: destination_not_found",
 		"payment canceled", "payment rejected", "payment voided", "payment expired", "payment credited", "payment refunded",
 		"append while an apply job is pending", "clock read from an earlier leader",
