@@ -13,6 +13,9 @@ thresholds are still reached by flushed replies alone, and no write can hide, si
 - A leader forgets its observations when any member restarts. The observed voter may since have elected another leader with two members that then forgot it.
 - Only a voter that is itself unverified or has lost state is observed. Any other could answer reads together with two replaced processes. So two reboots beside a stalled voter that did not reboot still wait.
 
+**Open.** A second independent model-run test found two remainders beside a stalled disk. At version 3 all 32 keys stop, and none with commit 6a4e5e2.
+With a cut link between two other voters as well, 15 to 17 stop at version 4, and 8 or 9 with that commit. The cause of the second was not investigated.
+
 **Tests.** `replica/log_sharing_test.go` and `observation_test.go`, six mutants, and two faults of the simulator. On real processes all 32 keys accept writes in both cases.
 
 **Cost.** A recovering replica whose flush is overdue sends its replies twice.
