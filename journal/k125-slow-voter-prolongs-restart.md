@@ -1,18 +1,19 @@
-# K125: one slow disk prolonged the outage after a restart
+# K125: one slow disk prolongs the outage after a restart (open)
 
 **Found by** an independent model-run test of the core.
 
 **Symptom.** One of five voters had flushes of 3 s, and the other four restarted. Keys took their first write after up to 26 s; with that voter dead, after 5.3 s.
 
-**Cause.** Each late reply ends a member's silence, so rule C never applied. Under rule B the vote and the recovery entry waited for the slow disk, and its latency spread the campaigns over seconds.
+**Cause.** Each late reply ends a member's silence, so rule C never applies. Under rule B the vote and the recovery entry wait for the slow disk, and its latency spreads the campaigns over seconds.
 
-**Fix** (`replica/slow_flush.go`). For commits and elections, a member is also silent once its reported flush latency has been 500 ms or more for the recovery timeout, if every recovering member that replied is verified and has no lost state.
-Timers leave such a member out from the start. Rule C's arithmetic is unchanged, and holds however wrongly members are judged silent. With `--recovery-timeout off`, every voter is still awaited.
+**Wrong guess.** That the fix of K65 had covered it: the script then passed its one run. With flushes of up to 10 s, about one simulated seed in eight still had no write within 12 s.
 
-**Wrong guesses.**
-- That the fix of K65 had covered it: the script then passed its one run. The simulator's outage "restarts beside a slow disk" still failed in about one seed of eight.
-- The fix of K65 left a stalled disk out of the timers whatever the others' flags. After a power loss rule B needs that disk, and ballots would have been too short for its votes. This was seen by reading.
+**Failed attempt** (commit 11e94c2, undone). A member also counted as silent once its flushes had taken 500 ms for the recovery timeout, if every recovering disk was verified. That passed 500 such seeds, and it lost writes.
+An independent model-run test at protocol version 3 returned one disk that had run elsewhere, beside two slow voters that had the writes and answered. All 24 to 33 writes were lost in each of three runs; the release lost 0, 0 and 2.
+"Verified" is no proof for such a disk, and a slow voter's refusal with a longer log was overruled. A limit to version 4 would leave disks that moved before the raise. An outage of seconds is the lesser fault.
 
-**Tests.** `TestSlowDiskDoesNotProlongOutageAfterRestarts`, and `TestRecoveryTimeoutOffWaitsForStalledVoter` with the mutant `slow_voter_is_silent_without_timeout`.
+After the undoing, three runs lost nothing, and the restart took up to 11.2 s in one run.
 
-**Cost.** Until the recovery timeout ends, ballots can be too short for the slow member, so such a restart may take that whole timeout. After a reboot, the slow voter is awaited as before.
+**Kept.** The fix of K65 left a stalled disk out of the timers whatever the others' flags. After a power loss rule B needs that disk, so it is now left out only if the recovering disks are verified. That affects timers alone.
+
+**Lead.** A slow voter answers position requests without a flush. It could be skipped once it has reported a position that is not after the candidate's.

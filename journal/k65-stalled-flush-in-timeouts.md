@@ -14,7 +14,7 @@ Campaign timers were absolute, so nothing shortened them afterwards. A leader st
 - The prediction is limited to 1 s (`replica/latency_limit.go`), which bounds every timeout that uses it.
 - The limit quadruples, up to 64 s, when slow members have answered too late for it: a commit took twice the limit, or a replica that lost a term wins another pre-vote. A stall does neither.
 - When the prediction falls below 1 s, the limit is reset and a running campaign timer is shortened.
-- A member with slow flushes is left out of the prediction, if rule C can do without it: see [K125](k125-slow-voter-prolongs-restart.md).
+- A member whose flush outlasts the recovery timeout by 4 s is left out of the prediction, if rule C can do without it. For shorter flushes, see [K125](k125-slow-voter-prolongs-restart.md).
 - A leader steps down if its commits need a member beyond the limit, and the links that its peers report allow another member a quorum without it (`planner/alternative_leader.go`).
   That includes a leader whose own disk has stalled beside restarted followers: it is never silent to itself, so rule C never applied.
 

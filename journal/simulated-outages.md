@@ -12,6 +12,6 @@ It is a separate range of seeds, so the existing ones keep their faults.
 | `router_does_not_search` | 22 |
 | `returning_witness_is_asked_again` | 4 |
 
-It also showed that [K125](k125-slow-voter-prolongs-restart.md) had survived the fix of K65.
+These figures are from five outages. The fifth, restarts beside a slow disk, showed that [K125](k125-slow-voter-prolongs-restart.md) had survived the fix of K65, and was removed when the fix of K125 was undone.
 
 **Failed attempts.** At first no seed showed K63, nor did any of 20 after a rolling restart was added to put the nodes' timers out of phase. It took five replicas, and replacing one of the first nodes, which changes the most links.

@@ -38,11 +38,6 @@ func init() {
 			testPackage: "core/engine", testName: "TestQuorumOfVerySlowDisksElectsAndCommits",
 		},
 		{
-			name: "slow_voter_is_silent_without_timeout", file: "core/engine/peers.go",
-			original: "e.options.RecoveryTimeout > 0 && ", replacement: "",
-			testPackage: "core/engine", testName: "TestRecoveryTimeoutOffWaitsForStalledVoter",
-		},
-		{
 			name: "scan_waits_only_for_its_prefix", file: "core/shard/unapplied.go",
 			original: "bytes.HasPrefix(", replacement: "bytes.Equal(",
 			testPackage: "core/engine", testName: "TestScanWaitsOnlyForEntriesThatCanChangeItsKeys",

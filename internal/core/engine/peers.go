@@ -27,8 +27,6 @@ type peer struct {
 	// isNeeded is true for a neighbour in the map or a member of a local shard.
 	isNeeded bool
 	usedAt   time.Duration
-	// fastFlushAt is when the peer's flush latency was last below shardpolicy.SlowFlushLatency.
-	fastFlushAt time.Duration
 
 	// messages wait for the next frame, which leaves in this iteration if isUrgent.
 	messages []byte
@@ -161,10 +159,6 @@ func (e *Engine) evaluateHealth() {
 		next := e.computePeerHealth(known.id, known.flags)
 		next.Rank = [2]int{slices.Index(ranking[quorum.Read], known.id) + 1, slices.Index(ranking[quorum.Write], known.id) + 1}
 		next.Stalled = known.health.Stalled
-		if next.Flush < shardpolicy.SlowFlushLatency || known.fastFlushAt == 0 {
-			known.fastFlushAt = now
-		}
-		next.HasSustainedSlowFlush = e.options.RecoveryTimeout > 0 && now-known.fastFlushAt >= e.options.RecoveryTimeout
 		update(&known.health, next)
 		known.probe.timeout.update(known.health.RoundTrip, e.ownHealth.Flush, e.monitor.GetExcusedLateness(known.id), now)
 	}

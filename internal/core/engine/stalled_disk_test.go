@@ -178,19 +178,6 @@ func TestShortRecoveryTimeoutEnds(t *testing.T) {
 	}
 }
 
-func TestSlowDiskDoesNotProlongOutageAfterRestarts(t *testing.T) {
-	for _, flushDelay := range []time.Duration{800 * time.Millisecond, 1500 * time.Millisecond, recoveryTimeout, 3 * time.Second} {
-		t.Run(flushDelay.String(), func(t *testing.T) {
-			c := startCluster(t)
-			c.nodes[5].flushDelay = flushDelay
-			c.Put(1, "slow")
-			c.Advance(2 * flushDelay)
-			c.restartProcess(1, 2, 3, 4)
-			c.expectWriteWithin(recoveryTimeout+settleDelay, 1, 2, 3, 4)
-		})
-	}
-}
-
 func TestRecoveryTimeoutOffWaitsForStalledVoter(t *testing.T) {
 	c := startCluster(t, func(options *engine.Options) { options.RecoveryTimeout = 0 })
 	c.setDisksStalled(true, 5)

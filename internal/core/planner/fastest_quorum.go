@@ -71,13 +71,13 @@ func predictQuorumLatency(inputs *shardpolicy.Inputs, members quorum.Set, kind q
 	return slowest
 }
 
-// omitSilentMembers replaces members by the quorum of rule C, if that needs none of those with slow flushes.
+// omitSilentMembers replaces members by the quorum of rule C, if that needs none of those whose flush outlasts its wait.
 func omitSilentMembers(inputs *shardpolicy.Inputs, members quorum.Set) quorum.Set {
 	var silent, down quorum.Set
 	for index := range inputs.Voters.Nodes {
 		if health := &inputs.Health[index]; health.Down {
 			down = down.With(index)
-		} else if inputs.CanOmitSlowFlushes && health.Flush >= shardpolicy.SlowFlushLatency {
+		} else if inputs.SilentFlushLatency > 0 && health.Flush >= inputs.SilentFlushLatency {
 			silent = silent.With(index)
 		}
 	}

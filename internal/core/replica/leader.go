@@ -100,7 +100,7 @@ func (r *Replica) AdvanceCommit() {
 	r.leadership.hasNewAcknowledgement = false
 	for candidate := range r.members.peers {
 		index := r.members.peers[candidate].matchIndex
-		if index > r.log.commitIndex && index >= r.leadership.termStartIndex && r.hasWriteQuorum(r.members.collectAcknowledgements(index)) {
+		if index > r.log.commitIndex && index >= r.leadership.termStartIndex && r.members.hasQuorum(r.env, quorum.Write, r.members.collectAcknowledgements(index)) {
 			if term := r.log.getTerm(index); term != r.state.Term {
 				invariant.Failf("shard %d: the leader of term %d commits index %d of term %d by counting", r.shard, r.state.Term, index, term)
 			}

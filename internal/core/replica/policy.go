@@ -36,7 +36,7 @@ func (r *Replica) refreshPolicy() {
 	inputs := &r.env.policyInputs
 	inputs.Shard, inputs.Voters, inputs.Table, inputs.SelfIndex = r.shard, &r.members.voters, r.members.getConfig().Table, r.members.selfIndex
 	inputs.MaxDownLatency, inputs.PreferredLeader, inputs.Recovering = RoundTimeout, 0, 0
-	inputs.MaxWriteLatency, inputs.CanOmitSlowFlushes = r.policy.latencyLimit.getDuration(), r.canOmitSlowFlushes()
+	inputs.MaxWriteLatency, inputs.SilentFlushLatency = r.policy.latencyLimit.getDuration(), r.getSilentFlushLatency()
 	if len(r.members.intended) > 0 {
 		inputs.PreferredLeader = r.members.intended[0]
 	}

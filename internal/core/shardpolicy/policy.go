@@ -8,9 +8,6 @@ import (
 	"bunting.example/wqkv/internal/core/quorum"
 )
 
-// SlowFlushLatency is the flush latency from which a member would delay a recovery more than the recovery timeout does.
-const SlowFlushLatency = 500 * time.Millisecond
-
 // Health is a node's opinion of a peer or of itself.
 type Health struct {
 	Down bool
@@ -26,8 +23,6 @@ type Health struct {
 	// Limited peers are near their memory or disk limit.
 	Limited          bool
 	RoundTrip, Flush time.Duration
-	// HasSustainedSlowFlush is true once Flush has been at least SlowFlushLatency for the recovery timeout.
-	HasSustainedSlowFlush bool
 	// Rank orders peers by predicted latency for each quorum.Kind; lower is faster.
 	Rank [2]int
 }
@@ -54,8 +49,8 @@ type Inputs struct {
 	MaxDownLatency time.Duration
 	// MaxWriteLatency bounds the latency that is predicted for a write quorum.
 	MaxWriteLatency time.Duration
-	// CanOmitSlowFlushes is true if quorum rule C will proceed without the members whose flush takes SlowFlushLatency.
-	CanOmitSlowFlushes bool
+	// SilentFlushLatency, unless 0, is the flush latency from which quorum rule C proceeds without a member.
+	SilentFlushLatency time.Duration
 	// Recovering are the members whose latest reply said so.
 	Recovering quorum.Set
 

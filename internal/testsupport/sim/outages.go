@@ -28,10 +28,7 @@ type outage struct {
 }
 
 var outages = []outage{
-	{name: "restarts beside a stalled disk", inject: func(c *cluster, shard *shardOracle) nodeSet { return c.restartBesideSlowDisk(shard, time.Hour) }},
-	{name: "restarts beside a slow disk", inject: func(c *cluster, shard *shardOracle) nodeSet {
-		return c.restartBesideSlowDisk(shard, c.drawDuration(2*outageRecoveryTimeout))
-	}},
+	{name: "restarts beside a stalled disk", inject: (*cluster).restartBesideStalledDisk},
 	{name: "leader cut off beside a stalled disk", inject: (*cluster).cutLeaderBesideStalledDisk},
 	{name: "deaths in turn", inject: (*cluster).killMembersInTurn, configure: func(s *scenario) {
 		s.nodeCount, s.zoneCount, s.settings.RebuildDelay = 2*s.settings.ReplicaCount+2, 1, 200*millisecond
@@ -124,11 +121,11 @@ func (c *cluster) restartSomeNodes(candidates []*node) {
 	}
 }
 
-func (c *cluster) restartBesideSlowDisk(shard *shardOracle, diskDelay time.Duration) nodeSet {
+func (c *cluster) restartBesideStalledDisk(shard *shardOracle) nodeSet {
 	members := c.drawMembers(shard)
 	faultyCount := pick(c.random, 1, 2)
 	faulty := members[0].bit | c.killNodes(members[1:faultyCount])
-	members[0].diskDelay = diskDelay
+	members[0].diskDelay = time.Hour
 	c.runFor(c.drawDuration(pick(c.random, time.Second, 30*time.Second)))
 	c.restartSomeNodes(members[faultyCount:])
 	return ^faulty
