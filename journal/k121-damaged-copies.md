@@ -12,3 +12,8 @@ The file goes once no replica with data is marked, so recovery from peers needs 
 **Test.** `TestClearLostStateRefusesDamagedLogsAlsoAfterARestart`.
 
 **Cost.** One more file name, which older releases ignore. `--all` fails if any node refuses, though it has cleared the intact ones.
+
+**The first version exited if it could not create the file,** as an independent model-run test found on a disk without free inodes. A flag in memory alone would lose the refusal at the next restart.
+The node now starts and retries, and its first flush waits for the file; until that flush the store itself reports the damage at each start. The event `disk_damaged` waits too, and an error line gives the cause.
+Test: `TestNodeThatCannotRecordDamageStartsAndStillRefusesAfterARestart`.
+While it waits, `/startupz` returns 503.

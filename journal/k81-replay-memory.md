@@ -19,3 +19,5 @@ The memory limit is set first.
 and dropping a vote table or an incarnation with its entry (`TestDroppedEntriesOfAnImageStayInItsBase`). A third of the simulator's seeds replay with an interval of 128 bytes; 4,000 seeds passed.
 
 **Cost.** A checkpoint that is replaced later in the log but not yet deleted is read in vain. Writes do not wait for checkpoints, so on a slow enough disk only `min-free-disk` bounds the log.
+
+**A review** found that `TestLogOfManyShardsStaysNearItsLimit` had stopped checking its writes' results when its load was raised, so refusals would have passed. It requires all 2,000 to succeed again.

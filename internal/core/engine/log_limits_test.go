@@ -1,6 +1,7 @@
 package engine_test
 
 import (
+	"fmt"
 	"runtime"
 	"strings"
 	"testing"
@@ -69,14 +70,45 @@ func TestLogSizeCountsWholeBlocks(t *testing.T) {
 func TestLogOfManyShardsStaysNearItsLimit(t *testing.T) {
 	const shardCount, limitBytes = 100, 256 << 10
 	c := startManyShards(t, shardCount, func(options *engine.Options) { options.MinLogBytes = limitBytes })
-	for index := range 2000 {
-		c.SubmitToShard(1, quorum.ShardID(1+index%(shardCount-1)), c.BuildPut(strings.Repeat("v", 2000)))
+	writes := make([]*scripted.Request, 2000)
+	for index := range writes {
+		writes[index] = c.SubmitToShard(1, quorum.ShardID(1+index%(shardCount-1)), c.BuildPut(strings.Repeat("v", 2000)))
 		if index%8 == 0 { // One checkpoint per step cannot keep up with this.
 			c.Advance(stepInterval)
 		}
 		if index%50 == 0 && c.nodes[1].engine.GetStatus().LogBytes > 3*limitBytes {
 			t.Fatalf("the log exceeds %d bytes after %d writes", 3*limitBytes, index)
 		}
+	}
+	for _, write := range writes {
+		c.ExpectStatus(write, command.StatusOK)
+	}
+}
+
+func TestIdleNodeStopsFlushingAndStillBoundsItsLog(t *testing.T) {
+	const shardCount = 50
+	for _, limitBlocks := range []int64{1, shardCount / 2, shardCount, 2 * shardCount} {
+		t.Run(fmt.Sprintf("%d blocks", limitBlocks), func(t *testing.T) {
+			c := startManyShards(t, shardCount, func(options *engine.Options) { options.MinLogBytes = limitBlocks * memfs.BlockBytes })
+			for index := range 4 * shardCount {
+				c.ExpectStatus(c.SubmitToShard(1, quorum.ShardID(1+index%5), c.BuildPut("v")), command.StatusOK)
+			}
+			c.Advance(20 * time.Second) // The leaders log entries of their own after 10 s.
+			idle := c.nodes[1].engine
+			initialCount := idle.GetStatus().Counters.Flushes
+			c.Advance(2 * time.Second)
+			if count := idle.GetStatus().Counters.Flushes - initialCount; count > 0 {
+				t.Errorf("node 1 flushed %d times without a write", count)
+			}
+			// Batches without entries must also be truncated.
+			for range 12 * shardCount {
+				idle.RequestFlush()
+				c.Advance(20 * time.Millisecond)
+				if blockCount := idle.GetStatus().LogBytes / memfs.BlockBytes; blockCount > 5*shardCount {
+					t.Fatalf("the log has %d blocks, expected at most %d", blockCount, 5*shardCount)
+				}
+			}
+		})
 	}
 }
 

@@ -23,14 +23,24 @@ var ErrDamagedLog = errors.New("the log in the data directory is damaged or inco
 
 func (n *Node) getDamagePath() string { return filepath.Join(n.config.DataDirectory, damageFileName) }
 
-// loadLogDamage must precede the first flush.
-func (n *Node) loadLogDamage(report storage.ReplayReport) error {
+func (n *Node) loadLogDamage(report storage.ReplayReport) {
 	_, err := os.Stat(n.getDamagePath())
 	n.hasLogDamage.Store(report.Damaged || !errors.Is(err, fs.ErrNotExist))
+}
+
+// saveLogDamage must precede the first flush. It retries after an error, such as a full disk, and returns false if the node closes first.
+func (n *Node) saveLogDamage(report storage.ReplayReport) bool {
 	if !report.Damaged || n.config.FS != nil {
-		return nil
+		return true
 	}
-	return storage.CreateEmptyFile(n.getDamagePath())
+	err := storage.CreateEmptyFile(n.getDamagePath())
+	if err != nil {
+		n.logger.Error("log flush is waiting to record the damage of the log", "error", err)
+	}
+	for err != nil && timeutil.Sleep(n.ctx, flushRetryInterval) {
+		err = storage.CreateEmptyFile(n.getDamagePath())
+	}
+	return err == nil
 }
 
 // watchLogDamage reports the damage, and forgets it once no replica has data from the damaged log that is marked as lost.

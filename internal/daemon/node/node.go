@@ -140,9 +140,7 @@ func (n *Node) start() error {
 	if len(restored.CorruptShards) > 0 {
 		n.logger.Error("checkpoints are corrupt or missing; peers restore their shards", "shards", restored.CorruptShards)
 	}
-	if err := n.loadLogDamage(restored.Report); err != nil {
-		return fmt.Errorf("record the damage of the log: %w", err)
-	}
+	n.loadLogDamage(restored.Report)
 	poller, err := poll.New()
 	if err != nil {
 		return err
@@ -173,13 +171,17 @@ func (n *Node) start() error {
 	}
 	n.router = n.newRouter()
 	n.startTask(n.loop.run)
-	n.startTask(n.runFlusher)
+	n.startTask(func() {
+		if n.saveLogDamage(restored.Report) {
+			n.startTask(n.watchLogDamage)
+			n.runFlusher()
+		}
+	})
 	n.startTask(n.runApplyJobs)
 	n.startTask(n.watchResources)
 	n.startTask(n.observeEngine)
 	n.startTask(n.watchFiles)
 	n.startTask(n.scrubFiles)
-	n.startTask(n.watchLogDamage)
 	return nil
 }
 

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"connectrpc.com/connect"
@@ -39,4 +40,40 @@ func TestClearLostStateRefusesDamagedLogsAlsoAfterARestart(t *testing.T) {
 		_, err := os.Stat(filepath.Join(nodes[0].config.DataDirectory, "damaged"))
 		return errors.Is(err, fs.ErrNotExist)
 	})
+}
+
+func TestNodeThatCannotRecordDamageStartsAndStillRefusesAfterARestart(t *testing.T) {
+	nodes := initCluster(t, startNodes(t, 5))
+	for range 30 {
+		mustCall(t, nodes[0].kv.Put, buildOverwrite("k", string(make([]byte, 4096))))
+	}
+	for round := range 2 {
+		for _, node := range nodes {
+			node.stop()
+		}
+		for index, node := range nodes {
+			if round == 0 {
+				requireNoError(t, os.Truncate(filepath.Join(node.config.DataDirectory, "log-0000000000000000"), 16*4096))
+				// A dangling link makes the creation fail, as a full disk does.
+				requireNoError(t, os.Symlink("missing/target", filepath.Join(node.config.DataDirectory, "damaged")))
+			}
+			nodes[index] = startNode(t, node.config, nil)
+		}
+		for _, node := range nodes {
+			waitUntil(t, "ClearLostState is refused", func() bool {
+				_, err := node.admin.ClearLostState(t.Context(), connect.NewRequest(&wqkvv1.ClearLostStateRequest{AllNodes: true}))
+				return connect.CodeOf(err) == connect.CodeFailedPrecondition && strings.Contains(err.Error(), "--accept-damage")
+			})
+		}
+	}
+	for _, node := range nodes {
+		path := filepath.Join(node.config.DataDirectory, "damaged")
+		requireNoError(t, os.Remove(path))
+		waitUntil(t, "the damage is recorded", func() bool {
+			_, err := os.Stat(path)
+			return err == nil
+		})
+	}
+	mustCall(t, nodes[0].admin.ClearLostState, &wqkvv1.ClearLostStateRequest{AllNodes: true, AcceptDamage: true})
+	waitForStatus(t, nodes[0], "all shards serve", (*wqkvv1.ClusterStatus).GetAllShardsServing)
 }
