@@ -40,3 +40,5 @@ A checkpoint that is corrupt at a start is now logged.
 `TestDamageOnAllIdleNodesIsRepairedFromMemory`, `TestScrubAcceptsEveryOwnChange`. `TestOverwriteInPlaceFailsTheStore` required the append after an overwrite to succeed, and now accepts its refusal.
 
 **Cost.** Four more `stat` calls per flush; three block reads per new segment, or when the flusher was descheduled just before its write; 20 background reads a second. A pass over 10 GB takes over half an hour.
+
+**A review** found that no mutant removed the comparison of the open segment's inode and size alone any more. `flush_skips_segment_identity` does, and `TestFirstAppendAfterResizeOfTheOpenSegmentFails` catches it.

@@ -43,6 +43,11 @@ func init() {
 			testPackage: "core/engine", testName: "TestReplicaHaltsWhenLeaderContradictsCommittedEntry",
 		},
 		{
+			name: "flush_skips_segment_identity", file: "daemon/storage/changes.go",
+			original: "l.requireSameFile(l.openName, l.openInfo)", replacement: "error(nil)",
+			testPackage: "daemon/storage", testName: "TestFirstAppendAfterResizeOfTheOpenSegmentFails",
+		},
+		{
 			name: "flush_into_unlinked_file", file: "daemon/storage/log.go",
 			original: "l.checkForeignChanges(", replacement: "func(...any) error { return nil }(",
 			testPackage: "daemon/storage", testName: "TestNothingIsWrittenAfterDirectoryIsDeletedOrReplaced",

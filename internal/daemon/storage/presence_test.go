@@ -163,3 +163,16 @@ func TestOnlyTransientErrorsBeforeAWriteAreRetryable(t *testing.T) {
 		}
 	}
 }
+
+// A resized segment keeps its name and valid blocks, so only requireSameFile detects it.
+func TestFirstAppendAfterResizeOfTheOpenSegmentFails(t *testing.T) {
+	options, m := makeOSOptions(t), newModel(t)
+	m.requireReopen(options, false, false)
+	t.Cleanup(func() { requireNoError(t, m.store.Close()) })
+	m.requireAppends(1, 100)
+	path := filepath.Join(options.Directory, "log-0000000000000000")
+	info, err := os.Stat(path)
+	requireNoError(t, err)
+	requireNoError(t, os.Truncate(path, info.Size()+1))
+	requireError(t, m.appendBatch([]byte("lost")), storage.ErrFileMissing)
+}
