@@ -6,8 +6,8 @@
 
 **Ruled out.** A product that depends on the job being run. The whole package passes if every job runs at once, and also if none is ever run.
 
-**Fix.** The fixture takes three cases in turn: at once, after the next step, and never. So a pending job is still covered, now in every run.
-A job that is in the middle of running cannot be scripted there; `shard/apply_job_test.go` covers it by holding the job's mutex.
+**Fix.** The fixture takes four cases in turn: at once, after the next step, on a goroutine that is joined after the next step, and never. So a pending job is covered in every run.
+The first version lacked the goroutine, and an independent model-run review judged it weaker for that. `shard/apply_job_test.go` covers a job that still runs at the next tick.
 
 **Measured.** Six processes on two CPUs: 54 of 600 runs failed before, and 0 of 600 after.
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	"bunting.example/wqkv/internal/core/command"
@@ -143,14 +144,18 @@ func (n *node) Respond(ticket shard.Ticket, result *command.Result) {
 	n.cluster.Respond(ticket, result)
 }
 
-// StartApplyJob in turn runs a job at once, runs it after the next step, and leaves it to the engine.
-// A goroutine that is descheduled would hold the job for any amount of virtual time.
+// StartApplyJob in turn runs a job at once, runs it after the next step, runs it on a goroutine until then, and leaves it to the engine.
+// Without that bound, a descheduled goroutine would hold the job for any amount of virtual time.
 func (n *node) StartApplyJob(job *shard.ApplyJob) {
-	switch n.applyJobCount++; n.applyJobCount % 3 {
+	switch n.applyJobCount++; n.applyJobCount % 4 {
 	case 0:
 		job.Run()
 	case 1:
 		n.applyTasks = append(n.applyTasks, job.Run)
+	case 2:
+		var running sync.WaitGroup
+		running.Go(job.Run)
+		n.applyTasks = append(n.applyTasks, running.Wait)
 	}
 }
 

@@ -79,8 +79,16 @@ func (c lingeringConnection) Close() error {
 
 // startServer selects the requests for selectedPath.
 func startServer(t *testing.T, selectedPath string, readTimeout time.Duration) *testServer {
+	return startServerOn(t, openListener(t), selectedPath, readTimeout)
+}
+
+func openListener(t *testing.T) net.Listener {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	requireNoError(t, err)
+	return listener
+}
+
+func startServerOn(t *testing.T, listener net.Listener, selectedPath string, readTimeout time.Duration) *testServer {
 	s, budget := &testServer{address: listener.Addr().String(), release: make(chan struct{})}, bufferlimit.NewBudget(1<<20)
 	httpServer := &http.Server{
 		ReadTimeout: readTimeout, IdleTimeout: time.Hour, ConnContext: func(ctx context.Context, _ net.Conn) context.Context { return ctx },
@@ -104,7 +112,7 @@ func startServer(t *testing.T, selectedPath string, readTimeout time.Duration) *
 		ShouldClose:  func(context.Context) bool { return s.shouldClose.Load() },
 		SelectBudget: func(*tls.ConnectionState) *bufferlimit.Budget { return budget },
 	})
-	go httpServer.Serve(lingeringListener{listener}) //nolint:errcheck // Close ends it.
+	go httpServer.Serve(listener) //nolint:errcheck // Close ends it.
 	t.Cleanup(func() {
 		s.Close()
 		httpServer.Close()
@@ -150,17 +158,25 @@ func TestResponsesEqualThoseOfNetHTTP(t *testing.T) {
 		formatRequest("/fast", "Host: second\r\n", "k"), strings.Replace(plain, "Host: localhost\r\n", "", 1), strings.Replace(plain, "1.1", "1.0", 1),
 		formatRequest("/fast", "Value: \x00\r\n", "l"), strings.Replace(plain, "localhost", "local host", 1), "\r\n\r\n\r\n",
 	}
-	selecting, reference := startServer(t, "/fast", time.Minute), startServer(t, "", time.Minute)
+	selecting := startServerOn(t, lingeringListener{openListener(t)}, "/fast", time.Minute)
+	reference := startServerOn(t, lingeringListener{openListener(t)}, "", time.Minute)
+	withoutLingering := startServer(t, "/fast", time.Minute)
 	rapid.Check(t, func(t *rapid.T) {
 		input := strings.Join(rapid.SliceOfN(rapid.SampledFrom(requests), 0, 12).Draw(t, "requests"), "")
 		input += strings.Repeat(plain, attachRequestCount) + rapid.SampledFrom(lastRequests).Draw(t, "last")
 		pieceBytes := rapid.SampledFrom([]int{37, 1000, 1 << 20}).Draw(t, "pieceBytes")
-		if actual, expected := selecting.exchange(t, input, pieceBytes), reference.exchange(t, input, pieceBytes); !slices.Equal(actual, expected) {
-			t.Fatalf("the responses are %.30q, expected %.30q", actual, expected)
+		expected, servers := reference.exchange(t, input, pieceBytes), []*testServer{selecting}
+		if expected[len(expected)-1] == "200 last" { // all input is read, so nothing excuses a reset
+			servers = append(servers, withoutLingering)
+		}
+		for index, server := range servers {
+			if actual := server.exchange(t, input, pieceBytes); !slices.Equal(actual, expected) {
+				t.Fatalf("the responses of server %d are %.30q, expected %.30q", index, actual, expected)
+			}
 		}
 	})
-	if selecting.selectedCount.Load() < 100 {
-		t.Errorf("only %d requests were selected", selecting.selectedCount.Load())
+	if count, plainCount := selecting.selectedCount.Load(), withoutLingering.selectedCount.Load(); count < 100 || plainCount == 0 {
+		t.Errorf("only %d requests were selected, and %d without lingering", count, plainCount)
 	}
 }
 
