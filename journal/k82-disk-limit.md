@@ -33,3 +33,20 @@ A checkpoint that still cannot fit is refused before it writes. **Test:** `TestC
 
 **The first version kept the reserve from state copies,** as an independent model-run test found: a lagging replica with room for one more copy of its shard, but not two, never caught up.
 They may now use it too (`TestStateCopyMayUseTheDiskReserve`).
+
+## Counting whole blocks made an idle node flush without end
+
+**Found by** an independent model-run test of this fix. With 300 replicas and `--min-log-size 1MiB`, an idle node flushed 48 times a second.
+
+**Cause.** The checkpoint of an unchanged shard only renews its base record. That now counted as a block, which was enough growth to make the next checkpoint due.
+
+| Option | Result |
+|---|---|
+| Raise the limit to some blocks per replica | Not built. It lengthens the log of a node that lacks space, and peers add blocks when they witness a renewal |
+| Replace only base records that precede an applied entry | Chosen; the rule under load stays the same |
+
+**Fix.** A base record is due only if, since its batch, any replica has applied an entry, the limit has changed, or batches without entries have filled half the limit and outnumber the replicas.
+
+**Test.** `TestIdleNodeStopsFlushingAndStillBoundsItsLog`. It first failed with the fix too, which looked like nodes answering each other's flushes; its observation had begun just as the leaders logged one last entry, 10 s after the writes.
+
+**Cost.** None measured. With a limit below a block per replica, a single write still renews every base record once.

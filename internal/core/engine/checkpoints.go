@@ -19,6 +19,8 @@ const (
 	// The checkpoint of a small shard takes two flushes and no bandwidth, so several of those may run at once.
 	maxPendingCheckpoints   = 16
 	maxConcurrentShardBytes = 1 << 20
+	// minIdleBatchCount exceeds the batches in which a node with few replicas witnesses its peers' renewed base records.
+	minIdleBatchCount = 16
 )
 
 // maintainLog frees what flushed base records have made obsolete, and writes checkpoints,
@@ -79,7 +81,9 @@ func (e *Engine) startCheckpoint() (hasBegun bool) {
 	var oldest *hostedShard
 	// The last flushed batch stays, for its witness numbers.
 	neededFrom, lastBase, stateBytes := e.env.FlushedBatch, uint64(0), int64(0)
+	var appliedSum uint64
 	for _, candidate := range e.shardList {
+		appliedSum += candidate.GetAppliedIndex()
 		baseBatch, checkpointBytes := candidate.GetDiskUsage()
 		stateBytes, lastBase = stateBytes+checkpointBytes, max(lastBase, baseBatch)
 		if baseBatch == 0 {
@@ -102,7 +106,9 @@ func (e *Engine) startCheckpoint() (hasBegun bool) {
 	if e.resourceLimit != "" {
 		limit /= limitedLogDivisor
 	}
-	e.log.isOverLimit = logBytes >= 3*limit/2
+	e.advanceReclaimableBatch(appliedSum, lastBase, limit)
+	isReclaimable := oldestBase <= e.log.reclaimableBatch
+	e.log.isOverLimit = isReclaimable && logBytes >= 3*limit/2
 	if count := len(e.log.pendingCheckpoints); count > 0 {
 		// A rewrite waits until none is pending.
 		if hasBegun = e.log.isOverLimit && count < maxPendingCheckpoints && oldest.EstimateDataBytes() <= maxConcurrentShardBytes && !slices.ContainsFunc(e.shardList, e.needsRewrite); hasBegun {
@@ -111,7 +117,7 @@ func (e *Engine) startCheckpoint() (hasBegun bool) {
 		return hasBegun
 	}
 	isPaced := e.log.writtenBytes-e.log.checkpointedBytes >= limit/int64(len(e.shardList))
-	isOldestDue := neededFrom < e.log.repairTo || e.log.isOverLimit || logBytes >= limit/2 && isPaced
+	isOldestDue := neededFrom < e.log.repairTo || e.log.isOverLimit || isReclaimable && logBytes >= limit/2 && isPaced
 	// Rewrites alternate with the oldest shard, so that neither blocks the other, even if it always fails.
 	var rewritten *hostedShard
 	if !isOldestDue || !e.log.wasRewrite {
@@ -123,6 +129,16 @@ func (e *Engine) startCheckpoint() (hasBegun bool) {
 		e.beginCheckpoint(oldest)
 	}
 	return e.log.wasRewrite || isOldestDue
+}
+
+// advanceReclaimableBatch keeps checkpoints from causing each other without end: a base record can take a whole
+// block, so those of all replicas alone can exceed limit. Batches without entries count once they outnumber those.
+func (e *Engine) advanceReclaimableBatch(appliedSum, lastBase uint64, limit int64) {
+	hasIdleGrowth := e.log.writtenBytes-e.log.checkpointedBytes >= limit/2 &&
+		e.env.FlushedBatch > lastBase+uint64(max(len(e.shardList), minIdleBatchCount))
+	if hasIdleGrowth || appliedSum != e.log.scannedAppliedSum || limit != e.log.scannedLimitBytes {
+		e.log.reclaimableBatch, e.log.scannedAppliedSum, e.log.scannedLimitBytes = e.env.OpenBatch, appliedSum, limit
+	}
 }
 
 // needsRewrite reports that the checkpoint of hosted must be replaced whatever its age.

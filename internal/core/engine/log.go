@@ -38,8 +38,13 @@ type logState struct {
 	// rewriteIndex is where in shardList the search for a checkpoint to rewrite continues. wasRewrite is true if the last checkpoint was one.
 	rewriteIndex int
 	wasRewrite   bool
-	// isOverLimit is true if the last scan found the log above its largest intended size.
+	// isOverLimit is true if the last scan found the log above its largest intended size, and a checkpoint can shorten it.
 	isOverLimit bool
+	// reclaimableBatch is the last batch whose base records are worth replacing to shorten the log.
+	reclaimableBatch uint64
+	// The last scan found this sum of the replicas' applied indexes, and this limit.
+	scannedAppliedSum uint64
+	scannedLimitBytes int64
 	// checkpointedBytes is writtenBytes at the start of the last checkpoint.
 	checkpointedBytes         int64
 	checkpointRetryAt, scanAt time.Duration

@@ -1,6 +1,7 @@
 package engine_test
 
 import (
+	"fmt"
 	"runtime"
 	"strings"
 	"testing"
@@ -81,6 +82,33 @@ func TestLogOfManyShardsStaysNearItsLimit(t *testing.T) {
 	}
 	for _, write := range writes {
 		c.ExpectStatus(write, command.StatusOK)
+	}
+}
+
+func TestIdleNodeStopsFlushingAndStillBoundsItsLog(t *testing.T) {
+	const shardCount = 50
+	for _, limitBlocks := range []int64{1, shardCount / 2, shardCount, 2 * shardCount} {
+		t.Run(fmt.Sprintf("%d blocks", limitBlocks), func(t *testing.T) {
+			c := startManyShards(t, shardCount, func(options *engine.Options) { options.MinLogBytes = limitBlocks * memfs.BlockBytes })
+			for index := range 4 * shardCount {
+				c.ExpectStatus(c.SubmitToShard(1, quorum.ShardID(1+index%5), c.BuildPut("v")), command.StatusOK)
+			}
+			c.Advance(20 * time.Second) // The leaders log entries of their own after 10 s.
+			idle := c.nodes[1].engine
+			initialCount := idle.GetStatus().Counters.Flushes
+			c.Advance(2 * time.Second)
+			if count := idle.GetStatus().Counters.Flushes - initialCount; count > 0 {
+				t.Errorf("node 1 flushed %d times without a write", count)
+			}
+			// Batches without entries must also be truncated.
+			for range 12 * shardCount {
+				idle.RequestFlush()
+				c.Advance(20 * time.Millisecond)
+				if blockCount := idle.GetStatus().LogBytes / memfs.BlockBytes; blockCount > 5*shardCount {
+					t.Fatalf("the log has %d blocks, expected at most %d", blockCount, 5*shardCount)
+				}
+			}
+		})
 	}
 }
 
