@@ -10,4 +10,6 @@
 
 **Tests.** `TestOtherArgumentsAreRefusedAsReused`, `TestWriteFromBeforeSecretFindsItsOutcome`.
 
-**Cost.** None beyond that of the keyed fingerprint.
+**The fault runs failed at first.** Their workload resends a write through another interface. It sent a bound of 0 explicitly over gRPC, but left it out in Go, so the store rightly said `REUSED`. Both now send it.
+
+**Cost.** That of the keyed fingerprint. A program that resends like that workload must send the same bound both times.
