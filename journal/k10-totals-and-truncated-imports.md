@@ -11,6 +11,10 @@ The [check of exports](import.md#totals-added-to-an-export) is restored. It pass
 
 **Tests.** `TestTotalsAmongNamesAreRefusedInAnyPosition`, `TestTotalAddedToExportIsNeverSilent`.
 
+**That fix refused unedited exports,** as an independent model-run test found: 4 of 12 with keys such as `wallet/frank_total`, whenever the hash put that key first or last.
+A path, or a namespace that the first and the last key share, now excludes a label, and a label without a word for a total must differ from the other keys or state the sum of three.
+`TestExportWithSumUnderOrdinaryKeyIsAccepted` covers it. A total that is added under such a key, in hash order by chance, gets only a note. A real account `Reserve` with the sum of all others can still need `--accept-keys`.
+
 ## Truncated files
 
 The test's report argued that a truncated file equals a shorter one. That holds only in part.
@@ -18,10 +22,13 @@ The test's report argued that a truncated file equals a shorter one. That holds 
 | Cut | Result |
 |---|---|
 | An export, inside a row | Refused. A cut in the first row, in the header, or before the `escaped` mark used to pass |
-| An export, between rows | Refused if more than about 14 rows are missing. Rows ascend by a uniform hash, so n rows end below the fraction f of its range with probability f^n. The limit is 10^-6, and it covers released exports |
+| An export, between rows | Refused with a probability that grows with the missing and the remaining rows. Rows ascend by a uniform hash, so n rows end below the fraction f of its range with probability f^n. The limit is 10^-6, and it covers released exports |
 | Within the last amount, after ten or more rows with fixed decimals | Refused: only that row lacks decimals and a line ending |
 | Another file, within an integer or between rows | No fix. `a,125` is a cut `a,125000` and also a complete file without a final line ending, which RFC 4180 allows and editors write |
 | An export that lacks a few rows | No fix in the reader: it has the bytes of the export of a cluster without those keys |
+
+The first claim, that more than about 14 missing rows are refused, was false: the same test imported 2 rows of 1,000. In 100,000 simulated cuts each, with 1,000 rows left,
+19% of those that lack 10 rows were refused, 58% for 14, 95% for 20 and 99.99% for 30. With 10 rows left of 30 it was 20%. The manual now says so; a higher limit would refuse more complete exports.
 
 An end mark would close the last case for new exports. As a row, other programs would read it as an account. As a field, strict readers and released versions of `import` can refuse it.
 As white space, an editor drops it. None was built. `export` publishes only complete files and prints its row count, which `--expect-rows` checks exactly.

@@ -8,10 +8,17 @@ import (
 	"bytes"
 	"fmt"
 	"math"
+	"regexp"
+	"strings"
 )
 
 // truncationFalseAlarmRate is the share of complete exports that are taken for truncated.
 const truncationFalseAlarmRate = 1e-6
+
+var (
+	namespacePattern = regexp.MustCompile(`^[\pL\pN]*[/:_.#|-]`)
+	pathPattern      = regexp.MustCompile(`^\p{Ll}[^ ]*[/:][^ ]`)
+)
 
 // hasExportSyntax reports whether EncodeRows could have written a row of JSON Lines.
 func hasExportSyntax(row []byte, fieldCount int) bool {
@@ -44,14 +51,22 @@ func (c *hashOrderChecker) checkCompleteness() error {
 // listExportDoubts is listDoubts for a file in the form of an export. It keeps the case that is far likelier
 // a total than a key: the first or last row has a label, and states the sum of all others.
 func (f *summaryRowFinder) listExportDoubts() []doubt {
+	if namespace := namespacePattern.Find(f.firstRow.Key); namespace != nil && bytes.HasPrefix(f.lastRow.Key, namespace) {
+		return nil
+	}
 	for _, row := range [...]amountRow{f.lastRow, f.firstRow} {
-		if !f.statesSumOfOthers(row) {
-			continue
-		}
-		traits, addendCount := getKeyTraits(string(row.Key)), f.netSum.addendCount-1
-		if isNamedLikeTotal(string(row.Key)) || traits[traitLabel] && addendCount > 1 || traits[traitNoDigit] && addendCount >= minAddendCount {
+		if f.statesSumOfOthers(row) && !pathPattern.Match(row.Key) && f.isAddedLabel(string(row.Key)) {
 			return []doubt{buildSummaryDoubt(row, "has a value that is the sum of the other rows", true)}
 		}
 	}
 	return nil
+}
+
+// isAddedLabel judges the key of a row that states the sum of all others. The fewer they are, the more it must differ from their keys.
+func (f *summaryRowFinder) isAddedLabel(key string) bool {
+	traits, addendCount := getKeyTraits(key), f.netSum.addendCount-1
+	hasUniqueTrait := func(trait keyTrait) bool { return traits[trait] && f.groups[trait].rowCount == 1 }
+	isUnusual := traits[traitLabel] || hasUniqueTrait(traitNoDigit) || hasUniqueTrait(traitOnlyWords)
+	return isNamedLikeTotal(key) && (isUnusual || traits[traitSpace] || isSummaryLabel(key) && key != strings.ToLower(key)) ||
+		hasUniqueTrait(traitLabel) && addendCount > 1 || isUnusual && addendCount >= minAddendCount
 }

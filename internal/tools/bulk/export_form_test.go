@@ -68,3 +68,18 @@ func TestExportWithKeysLikeTotalsIsAccepted(t *testing.T) {
 		}
 	}
 }
+
+func TestExportWithSumUnderOrdinaryKeyIsAccepted(t *testing.T) {
+	for _, keys := range []string{
+		"wallet/%_available wallet/%_reserved wallet/%_total", "Wallet:%:1 Wallet:%:2 Wallet:%:all", "%_1 %_2 %_total", "a/1 a/2 stats/%_total", "cash_% card_% total_%", "Ada% Bo% Cy%",
+	} {
+		for letter := 'a'; letter <= 'z'; letter++ {
+			names := strings.Fields(strings.ReplaceAll(keys, "%", string(letter)))
+			rows := [][2]string{{names[0], "700"}, {names[1], "300"}, {names[2], "1000"}}
+			slices.SortFunc(rows, compareKeyHashes)
+			for _, format := range []Format{FormatCSV, FormatJSONLines} {
+				expectAcceptance(t, encodeFile(t, format, rows), ReadOptions{Format: format})
+			}
+		}
+	}
+}
