@@ -22,6 +22,19 @@ a status with two values and one outlier, and a first balance that happens to be
 
 Four samples in 210 saved forms gave one more kind: under `value`, `Infinity` and a number after a word were stored as text among integers, with only a note. After a currency, a sign or a word such as "approx." it is now refused.
 
+**The fix stored files that the release refuses.** Each exception for ordinary files had been checked only for false refusals. An independent model-run test found the first two kinds, and a comparison with the release the others.
+
+| Kind | Cause | Fix |
+|---|---|---|
+| "(Thousands) December" | Any capitalized word after a scale made a proper name | Only a singular, one space and such a word do |
+| Signs D, C, S and H in one column | Codes had to be of one notation | Several codes of any notation decide, with few other cells |
+| Signs in a column `cur` | The name excluded a sign | Only the cells do |
+| ITL beside DEM | The ISO table lacks withdrawn codes | x/text recognizes the column |
+| `1234,5678` with a decimal comma | Excess decimals excluded a split | Any count of them matches |
+
+Of 1,050 generated misreads of seven kinds, none now passes that the release refuses; 43 pass both, and the release passes 92. Of 150 ordinary files, 3 are newly refused, for a column with two dominant values.
+Both versions also stored `Saldo (TEUR)`, because names were compared in lower case, and any scaled JSON field name. `listNameDoubts` now serves both formats (bulk/scale_test.go).
+
 **Tests.** bulk/misread_test.go, with every order of three columns, and `TestMalformedNumbersAreRefused`.
 
 **Cost.** One more dependency, and a second pass over each JSON request. The checks remain heuristics: a scale in an unlisted language passes, and only `--expect-sum` is exact.

@@ -121,10 +121,7 @@ func splitHeader(line []byte, delimiter rune) (names []string, paddedCount int) 
 
 // checkTitle notes the lines above the header. They could be data, as when a file was sorted with its header, or state a scale, as can the header.
 func (l *csvLayout) checkTitle(title []byte, amounts AmountOptions) {
-	if scale := amounts.findScale(l.valueName); scale != "" {
-		cause := fmt.Errorf("the value column's name has %q, so the amounts could be in another unit; export them in full, or rename the column", scale)
-		l.remarks.doubts = append(l.remarks.doubts, doubt{&LineError{l.dataLine, cause}, true})
-	}
+	l.remarks.doubts = append(l.remarks.doubts, amounts.listNameDoubts(l.valueName, l.dataLine)...)
 	if len(title) > 0 {
 		l.remarks.notes = append(l.remarks.notes, fmt.Sprintf("ignored everything above the header on line %d", l.dataLine))
 	}

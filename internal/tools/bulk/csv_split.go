@@ -13,7 +13,7 @@ import (
 
 var (
 	// Both patterns capture what follows the number.
-	groupedHalvesPattern = regexp.MustCompile(`^[-+−(\p{Sc} ]*[1-9][0-9]{0,2}(?:,[0-9]{2})*,[0-9]{3}(?:\.[0-9]*)?([^0-9]*)$`)
+	groupedHalvesPattern = regexp.MustCompile(`^[-+−(\p{Sc} ]*[1-9][0-9]{0,2}(?:,[0-9]{2})*,(?:[0-9]{3}(?:\.[0-9]*)?|[0-9]{2} )([^0-9]*)$`)
 	decimalHalvesPattern = regexp.MustCompile(`^[-+−(\p{Sc} ]*[0-9][0-9.'’\pZ]*,[0-9]+(?:\.[0-9]+)?([^0-9]*)$`)
 )
 
@@ -55,7 +55,7 @@ func (f *splitFinder) observeRow(cells []string, line int, isQuoted func(index i
 		return hasKey && index != f.layout.keyIndex && couldBeSplit(cells[index:], decimalLimit) && !isQuoted(index) && !isQuoted(index+1)
 	}
 	switch {
-	case isSplitAt(valueIndex, decimalLimit):
+	case isSplitAt(valueIndex, decimalLimit) || decimalLimit > 0 && !isKey && isSplitAt(valueIndex, len(neighbor)):
 		if f.valueDoubt == nil {
 			f.valueDoubt = buildSplitError(cells[valueIndex:], line)
 		}

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/bojanz/currency"
+	cldr "golang.org/x/text/currency"
 )
 
 var (
@@ -37,9 +38,19 @@ type currencyProfile struct {
 	conflictingCells []string
 }
 
+// hasOnlyISOCodes also knows withdrawn codes such as ITL, which getMinorUnitDigits lacks.
+func (p *columnProfile) hasOnlyISOCodes() bool {
+	for name := range p.categories {
+		if _, err := cldr.ParseISO(name); err != nil {
+			return false
+		}
+	}
+	return true
+}
+
 // profileCurrencies judges a column by its recognized cells, so that an unknown one does not hide the others.
 func (p *columnProfile) profileCurrencies() currencyProfile {
-	isNamed := currencyNamePattern.MatchString(p.name)
+	isCertain := currencyNamePattern.MatchString(p.name) || p.hasOnlyISOCodes()
 	cellsByDigits := map[uint8]string{}
 	var unknownCells []string
 	var knownCount, categoryCount int
@@ -53,14 +64,14 @@ func (p *columnProfile) profileCurrencies() currencyProfile {
 		if digitCount, isKnown := getMinorUnitDigits(strings.ToUpper(name)); isKnown {
 			cellsByDigits[digitCount] = category.firstCell
 			knownCount, knownRowCount = knownCount+1, knownRowCount+category.rowCount
-		} else if isNamed || currencyShapePattern.MatchString(category.firstCell) {
+		} else if isCertain || currencyShapePattern.MatchString(category.firstCell) {
 			unknownCells = append(unknownCells, category.firstCell)
 		}
 	}
 	// Some names and country codes are currency codes too, such as Bob and CHE.
 	isMostlyKnown := 2*knownRowCount > rowCount+p.uncategorizedCount || p.uncategorizedCount == 0 && 2*knownCount >= categoryCount
-	profile := currencyProfile{hasOnlyCurrencies: categoryCount > 0 && (isNamed || knownCount == categoryCount)}
-	if !isNamed && !isMostlyKnown && (len(cellsByDigits) < 2 || 2*(knownCount+len(unknownCells)) < categoryCount || p.uncategorizedCount > 0) {
+	profile := currencyProfile{hasOnlyCurrencies: categoryCount > 0 && (p.hasOnlyISOCodes() || knownCount == categoryCount)}
+	if !isCertain && !isMostlyKnown && (len(cellsByDigits) < 2 || 2*(knownCount+len(unknownCells)) < categoryCount || p.uncategorizedCount > 0) {
 		return profile
 	}
 	if cells := append(slices.Sorted(maps.Values(cellsByDigits)), unknownCells...); len(cells) > 1 {

@@ -70,7 +70,8 @@ func readJSONLines(source io.Reader, options ReadOptions, visit func(Record) err
 	if errors.Is(scanner.Err(), bufio.ErrTooLong) {
 		return nil, &LineError{line, fmt.Errorf("the line exceeds %d bytes", maxRowBytes)}
 	}
-	remarks.doubts = others.listDoubts()
+	// No default name of the value field states a scale.
+	remarks.doubts = append(options.Amounts.listNameDoubts(normalizeName(options.ValueColumn), 1), others.listDoubts()...)
 	return remarks, scanner.Err()
 }
 

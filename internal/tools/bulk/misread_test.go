@@ -178,3 +178,33 @@ func TestPrefixedAmountsAmongIntegersAreRefused(t *testing.T) {
 		expectRows(t, "key,value\na,5\nb,"+value+"\n", csvOptions, "a=5 b="+value+" ")
 	}
 }
+
+func TestMixedSignCodesAreRefused(t *testing.T) {
+	for _, debit := range strings.Fields("D S DR DB OD DBIT Soll - -1") {
+		for _, credit := range strings.Fields("C H CR CRDT Haben + 1") {
+			expectRefusal(t, buildColumnFile("type", debit, credit)+"b,-5,"+credit+"\n", csvOptions, "--sign-column")
+			cells := slices.Repeat([]string{debit, credit, "D", "H"}, 10)
+			for _, irregular := range []string{"", "n/a", "unknown"} {
+				expectRefusal(t, buildColumnFile("type", append(cells, irregular)...), csvOptions, "--sign-column")
+			}
+		}
+	}
+}
+
+func TestCurrencyNameHidesNoSignColumn(t *testing.T) {
+	for _, pair := range [][]string{{"D", "C"}, {"DBIT", "CRDT"}, {"EUR DR", "EUR CR"}, {"-EUR", "EUR"}, {"asset", "liability"}} {
+		expectRefusal(t, buildColumnFile("cur", slices.Repeat(pair, 5)...), csvOptions, "--sign-column")
+	}
+	expectAcceptance(t, buildColumnFile("cur", "EUR", "USD", "EUR"), csvOptions)
+}
+
+func TestWithdrawnCurrenciesAreRefused(t *testing.T) {
+	for _, cells := range []string{"DEM ITL FRF", "eur byr usd"} {
+		expectRefusal(t, buildColumnFile("x", strings.Fields(cells)...), buildAmountOptions(".", 2), "different minor units")
+	}
+}
+
+func TestSplitAmountWithIrregularDecimalsIsRefused(t *testing.T) {
+	expectRefusal(t, "account,balance,note\na,5,x\nb,12,50 \n", csvOptions, "line 3: ", "unquoted comma")
+	expectRefusal(t, "account,balance,note\na,5,x\nb,1234,5678\n", buildAmountOptions(",", 2), "line 3: ", "unquoted comma")
+}

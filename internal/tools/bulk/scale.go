@@ -1,6 +1,7 @@
 package bulk
 
 import (
+	"fmt"
 	"regexp"
 	"slices"
 	"strings"
@@ -13,10 +14,18 @@ var (
 	scaleNotationPattern = regexp.MustCompile(`(?i)(?:^|[^0-9]['’]|^['’]|(?:[(\p{Sc}]|\bin|\b(?-i:[A-Z]{3}))\pZ*)000\b|\b000['’]?s\b|(?:\b(?:in|x|en|of)|[×*(\p{Sc}])\pZ*(?-i:[A-Z]{3}\pZ*)?1[.,'’\pZ]?000s?(?:[^0-9.,\pZ]|\pZ*$|\pZ+(?-i:[A-Z]{3}\b|\p{Sc})|[.,\pZ]000)|\ben miles\b|\bmiles de\b|(?:千|万|萬|億|亿)(?:円|元|美元|ドル)|(?:천|백만|억) ?원`)
 	minorUnitPattern     = regexp.MustCompile(`(?i)\b(cents?|pence|centavos|centimes|minor(?: units?|$))\b`)
 	wordPattern          = regexp.MustCompile(`\pL+|\p{Sc}|[0-9]+`)
-	capitalizedPattern   = regexp.MustCompile(`^\p{Lu}\p{Ll}+$`)
 	unitWordPattern      = regexp.MustCompile(`(?i)^(of|euros?|dollars?|pounds?|francs?|franken|yen|yuan|rupees?|pesos?|kr|kronor|kroner|zł|kč|ft|lei|rs|руб|円|元)$`)
+	// certainScalePattern matches the words that state a scale in any case and context.
+	certainScalePattern = regexp.MustCompile(`(?i)(?:^|\P{Latin})(thousands|[mb]illions|tausend|milliers|[tkm](?:eur|usd|gbp|chf))\b`)
+	// properNamePattern matches a name such as Thousand Oaks, and captures its second word.
+	properNamePattern = regexp.MustCompile(`^(?:Thousand|[MB]illion) (\p{Lu}\p{Ll}+)`)
+	// scaleLabelPattern matches a word that announces a scale.
+	scaleLabelPattern = regexp.MustCompile(`(?i)^(in|scale|units?)$`)
+	// nameWordPattern finds word boundaries in an upper-case name such as BALANCEINKEUR.
+	nameWordPattern   = regexp.MustCompile(`(BALANCE|AMOUNT|VALUE|SALDO|BETRAG|THOUSANDS?|[MB]ILLIONS?)(IN)?`)
+	nameSuffixPattern = regexp.MustCompile(`[ _(\[](K|MM?)[)\]]?$`)
 	// scaleAffixes state a scale only next to a currency, as in kEUR or $ m.
-	scaleAffixes = []string{"k", "K", "m", "M", "mm", "MM", "mn", "bn", "mil", "T"}
+	scaleAffixes = []string{"k", "K", "m", "M", "mm", "MM", "mn", "MN", "bn", "BN", "mil", "MIL", "T"}
 )
 
 // findScale returns the part of a title or a label that states another unit than the one in which the amounts are read, or "".
@@ -25,23 +34,44 @@ func (o AmountOptions) findScale(text string) string {
 	if unit := minorUnitPattern.FindString(text); unit != "" && o.DecimalPlaces > 0 {
 		return unit
 	}
+	if groups := certainScalePattern.FindStringSubmatch(text); groups != nil {
+		return groups[1]
+	}
 	words := slices.Concat([]string{""}, wordPattern.FindAllString(text, -1), []string{""})
-	for index := 1; index < len(words)-1; index++ {
-		if isScaleWord(words[index-1], words[index], words[index+1]) {
-			return words[index]
+	for index, bounds := range wordPattern.FindAllStringIndex(text, -1) {
+		if isScaleWord(words[index], words[index+1], words[index+2], startsWithProperName(text[bounds[0]:])) {
+			return words[index+1]
 		}
 	}
 	return scaleNotationPattern.FindString(text)
 }
 
-func isScaleWord(previous, word, next string) bool {
+// listNameDoubts returns a doubt for line if the name of the value column or field states a scale, in any case.
+func (o AmountOptions) listNameDoubts(name string, line int) []doubt {
+	text := nameWordPattern.ReplaceAllString(strings.ToUpper(name), " $1 $2 ")
+	scale := o.findScale(text)
+	if groups := nameSuffixPattern.FindStringSubmatch(text); groups != nil {
+		scale = groups[1]
+	}
+	if scale == "" {
+		return nil
+	}
+	cause := fmt.Errorf("the value column's name has %q, so the amounts could be in another unit; export them in full, or rename the column", strings.ToLower(scale))
+	return []doubt{{&LineError{line, cause}, true}}
+}
+
+func startsWithProperName(text string) bool {
+	groups := properNamePattern.FindStringSubmatch(text)
+	return groups != nil && !unitWordPattern.MatchString(groups[1])
+}
+
+func isScaleWord(previous, word, next string, isProperName bool) bool {
 	adjoinsCurrency := isCurrency(previous) || isCurrency(next)
 	if scaleWordPattern.MatchString(strings.ToLower(word)) {
-		isProperName := capitalizedPattern.MatchString(word) && capitalizedPattern.MatchString(next) && !unitWordPattern.MatchString(next) // Thousand Oaks
-		return !isProperName || adjoinsCurrency || strings.EqualFold(previous, "in")
+		return !isProperName || adjoinsCurrency || scaleLabelPattern.MatchString(previous)
 	}
 	if strings.EqualFold(previous, "in") || strings.EqualFold(previous, "balance") || strings.EqualFold(previous, "amount") {
-		word = strings.ToUpper(word) // a column's name is in lower case
+		word = strings.ToUpper(word) // as in "in ksek"
 	}
 	return slices.ContainsFunc(scaleAffixes, func(affix string) bool {
 		afterPrefix, hasPrefix := strings.CutPrefix(word, affix)

@@ -45,7 +45,25 @@ func isSignCode(word string) bool {
 func (p *columnProfile) looksLikeSign() bool {
 	names := slices.Collect(maps.Keys(p.categories))
 	return len(names) > 0 && p.uncategorizedCount == 0 && (signNamePattern.MatchString(p.name) || slices.ContainsFunc(names, signWordPattern.MatchString)) ||
-		slices.ContainsFunc(signNotations, p.usesNotation)
+		slices.ContainsFunc(signNotations, p.usesNotation) || p.mixesNotations()
+}
+
+// mixesNotations reports whether the column has several codes of any notation, as a file merged from two sources does,
+// and at most a tenth as many other cells.
+func (p *columnProfile) mixesNotations() bool {
+	var distinctCount, codeCount int64
+	otherCount := p.uncategorizedCount
+	for name, category := range p.categories {
+		switch {
+		case name == "1" || name == "-": // beside other cells, a count or a placeholder
+			distinctCount++
+		case isSignCode(name):
+			distinctCount, codeCount = distinctCount+1, codeCount+category.rowCount
+		case !missingValuePattern.MatchString(name):
+			otherCount += category.rowCount
+		}
+	}
+	return distinctCount > 1 && 10*otherCount <= codeCount
 }
 
 func (p *columnProfile) usesNotation(notation signNotation) bool {
