@@ -77,9 +77,9 @@ func (c lingeringConnection) Close() error {
 	return errors.Join(c.CloseWrite(), c.TCPConn.Close())
 }
 
-// startServer selects the requests for selectedPath.
-func startServer(t *testing.T, selectedPath string, readTimeout time.Duration) *testServer {
-	return startServerOn(t, openListener(t), selectedPath, readTimeout)
+// startServer selects the requests for /fast.
+func startServer(t *testing.T, readTimeout time.Duration) *testServer {
+	return startServerOn(t, openListener(t), "/fast", readTimeout)
 }
 
 func openListener(t *testing.T) net.Listener {
@@ -160,7 +160,7 @@ func TestResponsesEqualThoseOfNetHTTP(t *testing.T) {
 	}
 	selecting := startServerOn(t, lingeringListener{openListener(t)}, "/fast", time.Minute)
 	reference := startServerOn(t, lingeringListener{openListener(t)}, "", time.Minute)
-	withoutLingering := startServer(t, "/fast", time.Minute)
+	withoutLingering := startServer(t, time.Minute)
 	rapid.Check(t, func(t *rapid.T) {
 		input := strings.Join(rapid.SliceOfN(rapid.SampledFrom(requests), 0, 12).Draw(t, "requests"), "")
 		input += strings.Repeat(plain, attachRequestCount) + rapid.SampledFrom(lastRequests).Draw(t, "last")
@@ -205,21 +205,21 @@ func expectRest(t *testing.T, reader io.Reader, substring string) {
 }
 
 func TestMalformedLineIsRefusedBeforeTheHeaderBlockEnds(t *testing.T) {
-	s := startServer(t, "/fast", time.Hour)
+	s := startServer(t, time.Hour)
 	for _, input := range []string{"no request line\r\n", "POST /fast HTTP/1.1\r\nno header\r\n"} {
 		expectRest(t, s.openTakenConnection(t, input), "400 Bad Request")
 	}
 }
 
 func TestIncompleteRequestTimesOut(t *testing.T) {
-	s, request := startServer(t, "/fast", time.Second), formatRequest("/fast", "", "body")
+	s, request := startServer(t, time.Second), formatRequest("/fast", "", "body")
 	inHead, inBody := s.openTakenConnection(t, request[:10]), s.openTakenConnection(t, request[:len(request)-1])
 	expectRest(t, inHead, "")
 	expectRest(t, inBody, "")
 }
 
 func TestConnectionEndsAfterItsResponseOnRequestAndAtShutdown(t *testing.T) {
-	s := startServer(t, "/fast", time.Minute)
+	s := startServer(t, time.Minute)
 	shed := s.openTakenConnection(t, formatRequest("/fast", "", "wait"))
 	<-s.release
 	s.shouldClose.Store(true)
