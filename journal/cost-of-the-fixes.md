@@ -1,0 +1,16 @@
+# What the fixes after 6a4e5e2 cost in speed
+
+`bench/run-local.sh` ran on an otherwise idle 32-core machine, alternating 6a4e5e2 and 7db6239, for 8 s per load. Every run was verified and had no failure. Cells list the four runs in order.
+
+| Figure | 6a4e5e2 | 7db6239 |
+|---|---|---|
+| Saturation, million/s | 1.54, 1.64, 2.17, 2.00 | 1.68, 1.99, 1.90, 1.93 |
+| Saturation, server µs per operation | 5.98, 5.47, 4.66, 4.92 | 5.91, 5.32, 5.47, 5.41 |
+| 750,000/s, server µs per operation | 9.82, 9.58, 9.37, 9.45 | 10.21, 10.02, 10.25, 10.37 |
+| 750,000/s, write p99 in ms | 8.6, 8.2, 8.1, 8.4 | 10.9, 9.7, 10.5, 12.9 |
+| 100,000/s with a pause of 2 s, write p99.9 in ms | 7.7, 6.2, 7.7, 7.2 | 9.2, 8.0, 7.2, 8.0 |
+
+Saturation is within the noise. At the peak rate the CPU time rose by 7% and the write p99 by about 2.4 ms, to above 10 ms in three runs of four.
+
+The fixes were not timed one by one. The candidates are [four more `stat` calls per flush](k13-damaged-and-volatile-files.md), [keyed hashes](k15-chosen-hash-collisions.md),
+and [more checkpoints](k82-disk-limit.md) now that the log counts whole blocks.
