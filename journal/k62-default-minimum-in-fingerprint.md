@@ -10,6 +10,6 @@
 
 **Tests.** `TestOtherArgumentsAreRefusedAsReused`, `TestWriteFromBeforeSecretFindsItsOutcome`.
 
-**The fault runs failed at first.** Their workload resends a write through another interface. It sent a bound of 0 explicitly over gRPC, but left it out in Go, so the store rightly said `REUSED`. Both now send it.
+**The fault runs failed at first.** Their workload resends a write through another interface. It sent a bound of 0 explicitly over gRPC, but left it out in Go, so the store rightly said `REUSED`. Both now omit it for a credit.
 
 **Cost.** That of the keyed fingerprint. A program that resends like that workload must send the same bound both times.

@@ -119,6 +119,7 @@ func testUpgradeFailsNoOperation(t *testing.T, released release) {
 		t.Errorf("the released backup command exited with %d after the upgrade, expected a refusal and no manifest: %s", exitCode, output)
 	}
 	requireNoError(t, c.runCommand("backup", backupDirectory+"-3"))
+	requireNoError(t, c.runCommand("restore", backupDirectory+"-3", "--dry-run"))
 
 	config := c.Config
 	restored := &testCluster{t: t, directory: filepath.Join(c.directory, "restored")}

@@ -124,7 +124,7 @@ func (d goDriver) sendRequest(ctx context.Context, request history.Request) (his
 		})
 	case history.Add:
 		result, err = d.client.Add(ctx, client.AddRequest{
-			Key: request.Key, Delta: request.Delta, MinBalance: request.MinBalance, HasMinBalance: true, Create: request.Create,
+			Key: request.Key, Delta: request.Delta, MinBalance: request.MinBalance, Create: request.Create,
 			RequestID: id, IdempotencyKey: idempotencyKey,
 		})
 		result.Value = formatValue(result.Balance)

@@ -49,6 +49,9 @@ func buildCommand(kind command.Kind, request history.Request) *command.Command {
 	if request.UsesIdempotencyKey {
 		built.Flags = command.FlagIdempotencyKey
 	}
+	if kind == command.Add && request.MinBalance == 0 {
+		built.SetBounds(nil, nil) // as in the Go client, since a resend can use either
+	}
 	return built
 }
 

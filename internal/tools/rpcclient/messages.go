@@ -37,9 +37,13 @@ func BuildOperation(request *command.Command) *wqkvv1.StreamOperation {
 			ExpectedVersion: expectedVersion, Overwrite: request.Overwrite,
 		}}
 	case command.Add:
+		minBalance := new(request.MinBalance)
+		if request.Flags&command.FlagDefaultMinimum != 0 {
+			minBalance = nil
+		}
 		operation.Request = &wqkvv1.StreamOperation_Add{Add: &wqkvv1.AddRequest{
 			Key: key, Delta: new(request.Delta), RequestId: id, IdempotencyKey: idempotencyKey,
-			MinBalance: new(request.MinBalance), MaxBalance: new(request.MaxBalance), Create: request.Create,
+			MinBalance: minBalance, MaxBalance: new(request.MaxBalance), Create: request.Create,
 		}}
 	case command.Resolve:
 		operation.Request = &wqkvv1.StreamOperation_Resolve{Resolve: &wqkvv1.ResolveRequest{Key: key, RequestId: id, IdempotencyKey: idempotencyKey}}
