@@ -16,3 +16,14 @@ On a file system without hard links, an export reserves its name with an empty f
 **Tests.** `TestStaleRunLeavesLaterBackupUnchanged`, `TestOneConcurrentRunClaimsTheDirectory`, `TestFailedRunLeavesDirectoryEmpty`, `TestBackupUnderUnreadableParent`, `TestConcurrentExportsDoNotReplaceEachOther`.
 
 **Cost.** One rename per file. An incomplete backup contains the directory `incomplete` in place of `manifest.json.partial`.
+
+## The fix let a backup succeed without its files
+
+**Found by** an independent model-run test of this fix. After `rm DIRECTORY/*` during a backup, it exited with 0, and shard files were missing.
+
+**Cause.** Without `-r`, `rm` deletes the finished files and skips the staging directory, so every later rename succeeded. The earlier claim was a plain file, which it deleted too.
+
+**Fix.** Before it writes the manifest, a backup reads each file back and compares its SHA-256. Afterwards it checks that each still exists, since the reading can take long.
+Metadata would not do: inode numbers are reused, and an overwritten file can keep its size.
+
+**Test.** `TestBackupFailsIfAWrittenFileIsDeletedOrChanged`. It does not cover a deletion between the two checks. **Cost:** one more read of the backup, not timed.

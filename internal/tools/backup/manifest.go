@@ -78,10 +78,29 @@ func (m *Manifest) computeChecksum() (string, error) {
 	return fmt.Sprintf("%x", sha256.Sum256(encoded)), err
 }
 
-// commitManifest completes the backup.
+// getFileChecksums returns the SHA-256 of each file that m describes, by file name.
+func (m *Manifest) getFileChecksums() map[string]string {
+	checksums := map[string]string{}
+	for index, shard := range m.Shards {
+		checksums[buildShardName(index)] = shard.SHA256
+	}
+	if m.Transfers != nil {
+		checksums[transfersName] = m.Transfers.SHA256
+	}
+	return checksums
+}
+
+// commitManifest completes the backup. It fails if a file of manifest was deleted or changed,
+// which writeFile does not detect while the staging directory exists.
 func (d *outputDirectory) commitManifest(manifest *Manifest) (err error) {
 	if manifest.Checksum, err = manifest.computeChecksum(); err != nil {
 		return err
+	}
+	checksums := manifest.getFileChecksums()
+	for name, checksum := range checksums {
+		if err := d.verifyChecksum(name, checksum); err != nil {
+			return d.wrapError(err)
+		}
 	}
 	if err := d.writeFile(manifestName, func(file io.Writer) error {
 		encoder := json.NewEncoder(file)
@@ -89,6 +108,12 @@ func (d *outputDirectory) commitManifest(manifest *Manifest) (err error) {
 		return errors.Join(encoder.Encode(manifest), syncDirectory(d.path)) // the other files' names precede the manifest's
 	}); err != nil {
 		return err
+	}
+	// Reading a large backup is slow, so a file may have been deleted since its verification.
+	for name := range checksums {
+		if _, err := os.Stat(filepath.Join(d.path, name)); err != nil {
+			return d.wrapError(err)
+		}
 	}
 	return syncDirectory(d.path)
 }

@@ -6,6 +6,7 @@ package backup
 
 import (
 	"crypto/rand"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -104,6 +105,23 @@ func (d *outputDirectory) writeFile(name string, write func(io.Writer) error) er
 		return err
 	}
 	return d.wrapError(os.Rename(file.Name(), filepath.Join(d.path, name)))
+}
+
+// verifyChecksum reads the file name back, because its inode number, size and modification time do not identify its content.
+func (d *outputDirectory) verifyChecksum(name, expectedSHA256 string) error {
+	file, err := os.Open(filepath.Join(d.path, name))
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	digest := sha256.New()
+	if _, err := io.Copy(digest, file); err != nil {
+		return err
+	}
+	if fmt.Sprintf("%x", digest.Sum(nil)) != expectedSHA256 {
+		return fmt.Errorf("%s was changed during the backup: its SHA-256 is no longer %s", file.Name(), expectedSHA256)
+	}
+	return nil
 }
 
 func (d *outputDirectory) wrapError(err error) error {

@@ -1,12 +1,15 @@
 package backup
 
 import (
+	"errors"
 	"io"
 	"os"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"testing"
+
+	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
 )
 
 func TestStaleRunLeavesLaterBackupUnchanged(t *testing.T) {
@@ -79,5 +82,36 @@ func TestFailedRunLeavesDirectoryEmpty(t *testing.T) {
 	output.releaseClaim()
 	if entries, err := os.ReadDir(output.path); err != nil || len(entries) > 0 {
 		t.Errorf("the directory contains %v with error %v, expected nothing", entries, err)
+	}
+}
+
+func TestBackupFailsIfAWrittenFileIsDeletedOrChanged(t *testing.T) {
+	for changeName, changeFile := range map[string]func(path string) error{
+		"deleted":   os.Remove,
+		"truncated": func(path string) error { return os.Truncate(path, 0) },
+		"overwritten with equal size": func(path string) error {
+			content, err := os.ReadFile(path)
+			return errors.Join(err, os.WriteFile(path, make([]byte, len(content)), fileMode))
+		},
+	} {
+		fileNames := []string{buildShardName(0), buildShardName(1), transfersName}
+		for _, changedName := range fileNames {
+			t.Run(changedName+" "+changeName, func(t *testing.T) {
+				output, err := claimDirectory(t.TempDir())
+				requireNoError(t, err)
+				defer output.releaseClaim()
+				descriptions := make([]ShardFile, len(fileNames))
+				for index, name := range fileNames {
+					descriptions[index], err = output.writeShardFile(name, func(write partVisitor) error {
+						return write(&wqkvv1.ShardPart{IdempotencyRetentionMs: 1})
+					})
+					requireNoError(t, err)
+				}
+				requireNoError(t, changeFile(filepath.Join(output.path, changedName)))
+				requireErrorText(t, output.commitManifest(&Manifest{Shards: descriptions[:2], Transfers: &descriptions[2]}), "during the backup")
+				_, err = readManifest(output.path)
+				requireErrorText(t, err, "the backup is incomplete")
+			})
+		}
 	}
 }
