@@ -80,10 +80,14 @@ func connectNode(t testing.TB, config Config, clientTLS *tls.Config) *testNode {
 	return node
 }
 
-func startNodes(t testing.TB, count int) []*testNode {
+func startNodes(t testing.TB, count int, modifiers ...func(*Config)) []*testNode {
 	nodes := make([]*testNode, count)
 	for index := range nodes {
-		nodes[index] = startNode(t, buildTestConfig(t, fmt.Sprintf("n%d", index+1)), nil)
+		config := buildTestConfig(t, fmt.Sprintf("n%d", index+1))
+		for _, modify := range modifiers {
+			modify(&config)
+		}
+		nodes[index] = startNode(t, config, nil)
 	}
 	return nodes
 }

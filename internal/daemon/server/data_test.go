@@ -30,7 +30,8 @@ func expectMessage(t *testing.T, actual, expected proto.Message) {
 }
 
 func TestDataAPI(t *testing.T) {
-	nodes := initCluster(t, startNodes(t, 6))
+	// If votes moved between the last subtest's stops, its two survivors could be a read quorum.
+	nodes := initCluster(t, startNodes(t, 6, func(config *Config) { config.Engine.Mechanisms.MoveVotes = false }))
 	first, last := nodes[0].kv, nodes[5].kv
 
 	t.Run("conditional writes", func(t *testing.T) {

@@ -116,7 +116,7 @@ func (n *Node) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	var responses []byte
 	for {
 		frame, err := conn.Receive()
-		if err != nil {
+		if err != nil || n.ctx.Err() != nil { // Kill returns before conn is closed
 			return
 		}
 		if !n.IsSilent.Load() {
