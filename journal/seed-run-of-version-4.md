@@ -1,0 +1,62 @@
+# Simulator seed run of protocol version 4
+
+Seeds 3423676 and 3562732 each fail at 4f22b7e, dcfe995 and 2a7e147. Neither
+reports a wrong answer or a loss, but both end before the final linearizability
+check. The experiments below ran on a temporary copy of 2a7e147 and are not
+committed. To replay a seed:
+
+    go run ./internal/testsupport/sim/cmd/simulate -first SEED -count 1 -trace
+
+## Seed 3562732: a removed leader sends frames to itself
+
+**Symptom.** At 4.212 s: `receive a frame: peer frame of 32 bytes: malformed encoding`.
+
+**Cause.** A product bug. The frame is a heartbeat whose sender and receiver are
+the same node, which `Engine.ReceiveFrame` rejects. A temporary panic in
+`findOrAddPeer` showed that the node becomes its own peer at 3.561 s. It still
+leads a shard whose configurations no longer name it, and the planner lists it
+as replaced, so `repeatRemovals` calls `Replica.RepeatRemoval` with the node's
+own ID. Unlike `notifyIfRemoved`, that method does not exclude `r.env.Self`.
+The release 6a4e5e2 lacks the condition too.
+
+The effect on a real server was not tested. By the code, `Mesh.Send` starts a
+dial for the node's own ID, and a rejected frame causes a log entry and a
+disconnect from its sender only.
+
+**Proposed fix.** Add `node != r.env.Self` to `RepeatRemoval`, with a scripted
+test of a leader that removes itself. With that condition the seed passes; no
+other seed or test ran with it apart from 3423676, which still fails.
+
+## Seed 3423676: the liveness check sustains an overload
+
+**Symptom.** At 33.0225 s: `no progress within 30s: the healed cluster does not serve every key`.
+
+**Cause, as far as shown.** Nine nodes share one simulated CPU, and operations
+cost 300 times the normal amount. `startLivenessCheck` is open loop: for each of
+five keys, it sends a read to every node and a write to the leader every 50 ms,
+until one of that kind has a definite answer. That is up to 900 reads and 100
+writes per second. At 0.51 ms per request, and 0.69 ms per entry on each of seven
+replicas, these probes alone need about one CPU. Thirty routed checks add their
+retries.
+
+The data shard has a leader and keeps committing, to index 4605 at 2a7e147. All
+10 direct checks succeed in the end. None of the 30 routed checks does; each of
+their calls has a timeout of 1 s.
+
+| Diagnostic change | Result |
+| --- | --- |
+| Direct probes every 200 ms | Passes; the run ends at 24.9 s |
+| A second CPU in the convergence phase | Passes; the run ends at 16.3 s |
+
+So the failure depends on the check's own load, and is no deadlock. Either change
+also alters the schedule, so this is evidence and not proof. Routed calls do lack
+progress for 30 s, and it was not determined whether admission control should
+have shed enough load for some to meet their timeout.
+
+At 4f22b7e, n1 also ends as an empty, recovering member of shard 0. That was not
+examined: at 2a7e147 n1 is no member of shard 0, and the seed fails all the same.
+
+**Proposed fix, not tried.** Bound the outstanding direct probes per key and node,
+and keep the timeouts of 30 s and 1 s. This changes a fault test's workload, so it
+needs an independent review. Keep this seed's load as a separate overload test,
+to decide whether admission control needs a fix too.
