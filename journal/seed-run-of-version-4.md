@@ -1,5 +1,17 @@
 # Simulator seed run of protocol version 4
 
+Seeds 3,000,000 to 3,849,999 ran in batches of 10,000, each on the newest commit of its time, from b4fdedb on. The last 410,000 ran one binary, that of 4dcd430.
+That is short of the million that a protocol change should get. None gave a wrong answer or lost a write, and five failed:
+
+| Seeds | Failure |
+|---|---|
+| 3025600 | No progress after a false lost-state mark during the raise to version 4. Fixed in 0a7a7a4 |
+| 3562732; 3760428 and 3797501 have the same message, and were not examined | K141, open; see below |
+| 3423676 | No progress under overload; see below |
+
+With `-outages`, 6 of the 3,000 seeds from 500,000 on had no progress within 12 s, all after restarts beside a stalled disk: 500000, 500072, 500716, 501304, 501760 and 502940.
+They were not examined. [K125](k125-slow-voter-prolongs-restart.md), whose fix is undone, is the first suspect.
+
 Seeds 3423676 and 3562732 each fail at 4f22b7e, dcfe995 and 2a7e147. Neither
 reports a wrong answer or a loss, but both end before the final linearizability
 check. The experiments below ran on a temporary copy of 2a7e147 and are not
