@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""After the raise to version 3, a running proxy (a Go client) still refuses first_sent_at on Void.
+"""After the raise from version 2, a running proxy (a Go client) still refuses first_sent_at on Void.
 
 The application already sends that call shortly before the raise. --control starts the proxy after the raise.
 """
@@ -38,9 +38,9 @@ def check_raise() -> tuple[bool, str]:
     def is_raised() -> bool:
         if not IS_CONTROL:
             void_hold(proxy_port)
-        return get_cluster_status(ports[0])["protocol_version"] == 3
+        return get_cluster_status(ports[0])["protocol_version"] >= 3
     if not wait_until(is_raised, 30):
-        raise RuntimeError("the protocol version is not 3 after 30 s")
+        raise RuntimeError("the protocol version is below 3 after 30 s")
     if IS_CONTROL:
         start_proxy(proxy_port, ports)
     raised_at, refusals = time.monotonic(), []
@@ -49,7 +49,7 @@ def check_raise() -> tuple[bool, str]:
         time.sleep(0.1)
     elapsed_s = time.monotonic() - raised_at
     print(refusals[-1:] and (refusals[-1]["code"], refusals[-1]["message"]))
-    return elapsed_s < 2, f"the proxy refused {len(refusals)} calls in the {elapsed_s:.1f} s after status showed version 3"
+    return elapsed_s < 2, f"the proxy refused {len(refusals)} calls in the {elapsed_s:.1f} s after status showed the raise"
 
 
 run_scenario(check_raise)
