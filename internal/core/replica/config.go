@@ -146,7 +146,7 @@ func (r *Replica) notifyIfRemoved(node quorum.NodeID) {
 // RepeatRemoval makes a leader tell node, which may have lost its disk since, that it is no member.
 // The position is the configuration's, so that a repetition writes nothing.
 func (r *Replica) RepeatRemoval(node quorum.NodeID) {
-	if committed := &r.members.configs[0]; r.IsLeader() && committed.position.Index > 0 && !r.members.isInAnyConfig(node) {
+	if committed := &r.members.configs[0]; r.IsLeader() && node != r.env.Self && committed.position.Index > 0 && !r.members.isInAnyConfig(node) {
 		r.send(node, Message{Kind: Remove, Position: committed.position, Payload: committed.appendTo(nil)})
 	}
 }

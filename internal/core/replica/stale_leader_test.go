@@ -86,3 +86,17 @@ func TestRemovedReplicaAsksIntendedMembersWhenItsPeersAreGone(t *testing.T) {
 	c.nodes[3].replica.SetIntendedMembers([]quorum.NodeID{4, 5})
 	c.WaitUntil("node 3 deletes its data", func() bool { return !c.nodes[3].replica.HasData() })
 }
+
+func TestRemovedLeaderSendsNoRemovalNoticeToItself(t *testing.T) {
+	c := startCluster(t, majorityTable)
+	c.beginReweight(1, buildTable(2, 3, omitted, 1, 1, 1, 1))
+	if status := c.getStatus(1); !status.IsLeader || status.Changing {
+		t.Fatalf("node 1 has status %+v, expected it to lead after its removal", status)
+	}
+	notices := c.drop(filter{kind: replica.Remove})
+	c.nodes[1].replica.RepeatRemoval(1)
+	c.nodes[1].replica.RepeatRemoval(6)
+	if c.deliverAll(); len(notices.intercepted) != 1 || notices.intercepted[0].to != 6 {
+		t.Fatalf("node 1 sent %d removal notices, expected one, to node 6", len(notices.intercepted))
+	}
+}
