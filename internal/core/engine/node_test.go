@@ -35,6 +35,9 @@ type node struct {
 	diskTasks, stateCopyTasks []func()
 	applyTasks                []func()
 	applyJobCount             int
+	// With defersStateLoads, a state copy is installed without its store, which finishStateLoad passes or loses.
+	defersStateLoads bool
+	finishStateLoad  func(isReadable bool)
 }
 
 func openStore(disk *memfs.FS, bootID uint64) (storage.Store, error) {
@@ -209,6 +212,15 @@ func (n *node) receiveStateCopy(from quorum.NodeID, header []byte, view *kv.View
 	sizeBytes, err := n.store.WriteCheckpoint(id, view)
 	if err != nil {
 		return err
+	}
+	if n.defersStateLoads {
+		n.finishStateLoad = func(isReadable bool) {
+			if n.defersStateLoads = false; !isReadable {
+				store = nil
+			}
+			n.engine.CompleteStateLoad(id, store)
+		}
+		return n.engine.ReceiveStateCopy(from, header, nil, id, sizeBytes)
 	}
 	return n.engine.ReceiveStateCopy(from, header, store, id, sizeBytes)
 }

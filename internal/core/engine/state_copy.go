@@ -54,26 +54,69 @@ func (e *Engine) CompleteStateCopySend(sendID uint64, err error) {
 	}
 	ended := e.stateCopySends.active[index]
 	e.stateCopySends.active = slices.Delete(e.stateCopySends.active, index, index+1)
+	if slices.ContainsFunc(e.stateCopySends.active[index:], func(later stateCopySend) bool { return later.shard == ended.shard && later.to == ended.to }) {
+		return // the replica would take this for the end of the later send
+	}
 	source := e.findShard(ended.shard)
 	source.NoteStateCopyEnd(ended.to, err == nil)
 	e.markDirty(source)
 }
 
-// ReceiveStateCopy offers a peer's state copy, which the host has decoded into store and
-// saved as a checkpoint. The engine owns the checkpoint from here on, even on an error.
-func (e *Engine) ReceiveStateCopy(from quorum.NodeID, header []byte, store *kv.Store, checkpointID uint64, sizeBytes int64) error {
+// findStateCopyTarget decodes header into message.
+func (e *Engine) findStateCopyTarget(from quorum.NodeID, header []byte, message *replica.Message) (*hostedShard, error) {
 	reader := codec.NewReader(header)
-	var message replica.Message
 	message.Decode(&reader)
 	err := reader.Finish()
-	var target *hostedShard
 	if err == nil && message.Kind == replica.StateCopy && from != e.self {
-		target = e.findOrCreateShard(message.Shard)
+		if target := e.findOrCreateShard(message.Shard); target != nil {
+			return target, nil
+		}
 	}
-	if target == nil {
+	return nil, errors.Join(fmt.Errorf("state copy header of %d bytes names no shard of this cluster", len(header)), err)
+}
+
+// MeasureReplacedState returns the data bytes that the state copy with header would replace.
+func (e *Engine) MeasureReplacedState(from quorum.NodeID, header []byte) (int64, error) {
+	target, err := e.findStateCopyTarget(from, header, new(replica.Message))
+	if err != nil {
+		return 0, err
+	}
+	return target.EstimateDataBytes(), nil
+}
+
+// ReceiveStateCopy offers a peer's state copy, which the host has decoded into store and
+// saved as a checkpoint. The engine owns the checkpoint from here on, even on an error.
+// With a nil store, the engine frees the old state; the host then loads the checkpoint and calls CompleteStateLoad.
+func (e *Engine) ReceiveStateCopy(from quorum.NodeID, header []byte, store *kv.Store, checkpointID uint64, sizeBytes int64) error {
+	var message replica.Message
+	target, err := e.findStateCopyTarget(from, header, &message)
+	if err != nil {
 		e.host.DeleteCheckpoint(checkpointID)
-		return errors.Join(fmt.Errorf("state copy header of %d bytes names no shard of this cluster", len(header)), err)
+		return err
 	}
 	e.markDirty(target)
 	return target.ReceiveStateCopy(from, &message, shard.Checkpoint{ID: checkpointID, SizeBytes: sizeBytes, Store: store})
+}
+
+func (e *Engine) findLoadingShard(checkpointID uint64) *hostedShard {
+	for _, hosted := range e.shardList {
+		if hosted.IsLoading() && hosted.GetCheckpointID() == checkpointID {
+			return hosted
+		}
+	}
+	return nil
+}
+
+// GetStateLoadStatus reports whether a replica waits for CompleteStateLoad, and whether a WriteCheckpoint still retains its old state.
+func (e *Engine) GetStateLoadStatus(checkpointID uint64) (isAwaited, isOldStateRetained bool) {
+	target := e.findLoadingShard(checkpointID)
+	return target != nil, e.log.hasPendingCheckpoint(target)
+}
+
+// CompleteStateLoad passes the store that ReceiveStateCopy lacked. With nil, the replica has lost its state.
+func (e *Engine) CompleteStateLoad(checkpointID uint64, store *kv.Store) {
+	if target := e.findLoadingShard(checkpointID); target != nil {
+		target.FinishStateLoad(store)
+		e.markDirty(target)
+	}
 }

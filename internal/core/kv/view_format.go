@@ -96,10 +96,10 @@ func (r *blockReader) readFields(fields ...*int64) error {
 	return nil
 }
 
-// ReadStore reads input to its end and returns the store that View.WriteTo wrote.
-func ReadStore(input io.Reader) (*Store, error) {
+// openStream checks the first block of input.
+func openStream(input io.Reader) (*blockReader, error) {
 	reader := &blockReader{input: bufio.NewReaderSize(input, streamBufferBytes)}
-	var magic, version, versionOffset, pageCount, bucketCount int64
+	var magic, version int64
 	if err := reader.readFields(&magic, &version); err != nil {
 		return nil, err
 	}
@@ -109,6 +109,30 @@ func ReadStore(input io.Reader) (*Store, error) {
 	if version > formatVersion {
 		return nil, fmt.Errorf("%w: version %d; this release reads up to %d", ErrNewerFormat, version, formatVersion)
 	}
+	return reader, nil
+}
+
+// VerifyStream reads input to its end, and checks its format version and checksums without building a store.
+func VerifyStream(input io.Reader) error {
+	reader, err := openStream(input)
+	for err == nil {
+		var payload []byte
+		if payload, err = reader.readBlock(0); err == nil && len(payload) == 0 {
+			if _, err = reader.input.Peek(1); errors.Is(err, io.EOF) {
+				return nil
+			}
+		}
+	}
+	return err
+}
+
+// ReadStore reads input to its end and returns the store that View.WriteTo wrote.
+func ReadStore(input io.Reader) (*Store, error) {
+	reader, err := openStream(input)
+	if err != nil {
+		return nil, err
+	}
+	var versionOffset, pageCount, bucketCount int64
 	store := NewStore()
 	if err := reader.readFields(&store.horizonMs, &versionOffset, &pageCount, &bucketCount); err != nil {
 		return nil, err

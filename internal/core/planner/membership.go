@@ -159,7 +159,7 @@ func (s *shardPlan) hasFailedDuringJoin(m *member) bool {
 // listLeavers returns the members that may leave, the least useful first, or none while the joining member catches up.
 func (s *shardPlan) listLeavers() (leavers []*member) {
 	isWaiting := countMembers(s.members, isCatchingUp) > 0
-	if isWaiting && s.view.TableAge < joinTimeout {
+	if isWaiting && s.view.TableAge-s.view.CatchUpDuration < joinTimeout {
 		return nil
 	}
 	isUnhealthy := func(m *member) bool { return !m.isFast() && (s.mechanisms.MoveReplicas || m.votes == 0) }

@@ -35,6 +35,8 @@ type ShardView struct {
 	Manual bool
 	// TableAge is the time since this replica first saw Table.
 	TableAge time.Duration
+	// CatchUpDuration is the part of TableAge before the joining members stopped advancing.
+	CatchUpDuration time.Duration
 	// Policy is the result of ComputeShardPolicy for Table.
 	Policy *shardpolicy.Policy
 	// PreviousLeader led the shard before this node, or is 0.

@@ -49,7 +49,7 @@ const (
 	// downVoterDelay is how long a Down voter keeps a vote that could move to a new replica instead.
 	// A node with a long delay is Down for up to 1.5 s before it is Slow.
 	downVoterDelay = 2 * time.Second
-	// joinTimeout cancels a join whose replica does not catch up.
+	// joinTimeout cancels a join whose replica has made no progress for this long.
 	joinTimeout = 2 * time.Minute
 	// joinBackoff delays the next join of an intended member after a cancelled join.
 	// A node that is not a peer looks healthy, so only a join shows that it is down.

@@ -119,6 +119,9 @@ func (r *Replica) tickElection() {
 }
 
 func (r *Replica) startPreVote() {
+	if r.isLoading {
+		return
+	}
 	if r.election.attemptCount == 0 {
 		r.election.firstAttemptAt = r.env.Now
 	}
@@ -141,6 +144,9 @@ func (r *Replica) startPreVote() {
 }
 
 func (r *Replica) startElection() {
+	if r.isLoading { // a handover or a takeover has no pre-vote
+		return
+	}
 	r.becomeCandidate()
 	r.startBallot(4 * minCampaignRetry)
 }

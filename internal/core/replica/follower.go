@@ -30,7 +30,7 @@ func (r *Replica) acceptLeader(from quorum.NodeID, message *Message) bool {
 func (r *Replica) replyToLeader(to quorum.NodeID, request *Message, accepted bool, index uint64) {
 	r.replyAfterFlush(to, Message{
 		Kind: AppendReply, Urgent: request.Urgent || !accepted, Accepted: accepted,
-		RPCID: request.RPCID, Position: Position{Index: index}, Commit: r.log.commitIndex, DataBytes: uint64(r.application.EstimateDataBytes()),
+		RPCID: request.RPCID, Position: Position{Index: index}, Commit: r.getReportedCommit(), DataBytes: uint64(r.application.EstimateDataBytes()),
 	})
 }
 
@@ -40,7 +40,7 @@ func (r *Replica) handleAppend(from quorum.NodeID, message *Message) {
 	}
 	r.noteSuccessor(message)
 	if len(message.Payload) > 0 {
-		if r.IsDiskBehind() {
+		if r.IsDiskBehind() || r.isLoadBehind() {
 			return // as if the message were lost; the leader retransmits it
 		}
 		r.barriers.receivesBatches = !message.Urgent

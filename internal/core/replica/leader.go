@@ -157,7 +157,7 @@ func (r *Replica) IsReady(node quorum.NodeID) bool {
 		return false
 	}
 	member := r.members.findPeer(node)
-	return member.matchIndex >= max(r.members.getConfig().position.Index, r.log.base.Index) &&
+	return !member.isLoading && member.matchIndex >= max(r.members.getConfig().position.Index, r.log.base.Index) &&
 		r.log.countBytesAfter(member.matchIndex)-r.log.countBytesAfter(r.log.commitIndex) <= maxInFlightBytes/2
 }
 

@@ -116,6 +116,7 @@ func (r *Replica) saveBase(base Base, checkpointID uint64) {
 func (r *Replica) loadBase(base Base) {
 	r.log.reset(r.env, base.Position)
 	r.disk.pendingBase, r.incarnations = nil, base.incarnations
+	r.isLoading = false
 	r.members.configs = []loggedConfig{{base.Config, base.ConfigPosition}}
 	r.activateConfig()
 }

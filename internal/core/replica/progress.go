@@ -51,6 +51,9 @@ type progress struct {
 	// stateCopyIndex is nonzero from the start of a state copy until the member has caught up from it.
 	stateCopyIndex   uint64
 	stateCopyRetryAt time.Duration
+	catchUp          catchUpProgress
+	// isLoading is true if the member's last acknowledgement had no commit index.
+	isLoading bool
 	// wasOverrun is true from a state copy whose successor entries were compacted until the member has
 	// caught up. needsBackpressure is then set once the log after a state copy passes largeWriteBacklogFactor.
 	wasOverrun, needsBackpressure bool
@@ -76,7 +79,7 @@ func (p *progress) becomeUnconfirmed() {
 }
 
 func (p *progress) isUpToDate(log *Log) bool {
-	return p.state == replicating && !p.needsReply && p.flags == 0 && p.matchIndex == log.last.Index && p.acknowledgedCommit >= log.commitIndex
+	return p.state == replicating && !p.needsReply && !p.isLoading && p.flags == 0 && p.matchIndex == log.last.Index && p.acknowledgedCommit >= log.commitIndex
 }
 
 // resetIncarnation forgets what an earlier incarnation acknowledged, since its disk may be gone.

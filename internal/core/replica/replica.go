@@ -27,6 +27,8 @@ type Replica struct {
 
 	// haltReason is empty unless the replica has stopped.
 	haltReason string
+	// isLoading is explained in state_load.go.
+	isLoading bool
 
 	state hardState
 	log   Log

@@ -136,7 +136,11 @@ func (r *Replica) handleAppendReply(from quorum.NodeID, reply *Message) {
 	case !reply.Accepted:
 		r.rewind(member, reply)
 	case index >= member.matchIndex && index <= r.log.last.Index:
+		if index > member.matchIndex {
+			member.catchUp.noteAdvance(r.env.Now)
+		}
 		member.matchIndex, member.flags = index, reply.Flags
+		member.isLoading = reply.Commit == 0
 		member.nextIndex = max(member.nextIndex, index+1)
 		member.acknowledgedCommit = max(member.acknowledgedCommit, reply.Commit)
 		if member.state == sendingStateCopy && index >= member.stateCopyIndex {
@@ -152,7 +156,7 @@ func (r *Replica) handleAppendReply(from quorum.NodeID, reply *Message) {
 			member.retransmitAt = 0 // it recovered with the flush that followed this reply's creation
 		}
 		if index >= member.stateCopyIndex && r.log.countBytesAfter(index) <= r.env.RetainedLogBytes {
-			member.stateCopyIndex, member.wasOverrun = 0, false
+			member.stateCopyIndex, member.wasOverrun, member.catchUp.deliveredCopyCount = 0, false, 0
 		}
 		r.leadership.hasNewAcknowledgement = true
 		if r.log.countBytesAfter(member.nextIndex-1) >= maxAppendBytes {

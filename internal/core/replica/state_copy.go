@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"slices"
 
 	"bunting.example/wqkv/internal/base/codec"
@@ -11,6 +12,7 @@ func (r *Replica) sendStateCopy(member *peer) {
 	if r.env.Now < member.stateCopyRetryAt {
 		return
 	}
+	member.catchUp.copyRequestedAt = cmp.Or(member.catchUp.copyRequestedAt, r.env.Now)
 	base := r.getAppliedBase()
 	message := r.newLeaderRequest(member, StateCopy, true)
 	if message.Payload = base.appendTo(nil); len(base.incarnations) > 0 {
@@ -33,7 +35,10 @@ func (r *Replica) NoteStateCopyEnd(to quorum.NodeID, delivered bool) {
 		return
 	}
 	member.state, member.rewoundRPCID = unconfirmed, r.env.LastRPCID
+	member.catchUp.copyRequestedAt = 0
 	if delivered {
+		member.catchUp.deliveredCopyCount++
+		member.catchUp.noteAdvance(r.env.Now)
 		member.nextIndex = max(member.nextIndex, member.stateCopyIndex+1)
 		member.wasOverrun = member.wasOverrun || member.stateCopyIndex < r.log.base.Index
 	} else {

@@ -43,14 +43,14 @@ func (s *Shard) GetCheckpointID() uint64 { return s.checkpoint.id }
 // NoteDamagedCheckpoint makes the next BeginCheckpoint replace the checkpoint, even if that is up to date.
 func (s *Shard) NoteDamagedCheckpoint() { s.checkpoint.isDamaged = true }
 
-// HasDamagedCheckpoint is true from NoteDamagedCheckpoint until the checkpoint is replaced.
-func (s *Shard) HasDamagedCheckpoint() bool { return s.checkpoint.isDamaged }
+// HasDamagedCheckpoint is true from NoteDamagedCheckpoint until the checkpoint is replaced, except while it is loaded.
+func (s *Shard) HasDamagedCheckpoint() bool { return s.checkpoint.isDamaged && !s.IsLoading() }
 
 // BeginCheckpoint returns the state to save and pass to FinishCheckpoint. If the
 // current checkpoint is up to date, it renews the base record and returns nil.
 func (s *Shard) BeginCheckpoint() *kv.View {
 	s.replica.BeginBase()
-	if s.GetAppliedIndex() == s.checkpoint.index && !s.checkpoint.isDamaged {
+	if s.GetAppliedIndex() == s.checkpoint.index && !s.checkpoint.isDamaged || s.IsLoading() {
 		s.replica.FinishBase(s.checkpoint.id)
 		return nil
 	}
@@ -71,14 +71,28 @@ func (s *Shard) FinishCheckpoint(checkpoint Checkpoint) {
 }
 
 // ReceiveStateCopy offers a leader's state, which the node has already saved as checkpoint. The shard owns it from here on.
+// Without checkpoint.Store, FinishStateLoad must follow.
 func (s *Shard) ReceiveStateCopy(from quorum.NodeID, header *replica.Message, checkpoint Checkpoint) error {
 	err := s.replica.ReceiveStateCopy(from, header, checkpoint.ID, func() { s.replaceStore(checkpoint) })
 	if s.checkpoint.id == checkpoint.ID {
 		s.checkpoint.index = s.GetAppliedIndex()
+		if checkpoint.Store == nil {
+			s.replica.BeginStateLoad()
+		}
 	} else {
 		s.env.Host.ReleaseCheckpoint(checkpoint.ID)
 	}
 	return err
+}
+
+// FinishStateLoad passes the content of the checkpoint while IsLoading, or nil if it cannot be loaded.
+func (s *Shard) FinishStateLoad(store *kv.Store) {
+	if store == nil {
+		s.replica.AbandonStateLoad()
+		return
+	}
+	s.machine.store, s.checkpoint.dataBytes = store, store.CountDataBytes()
+	s.replica.FinishStateLoad()
 }
 
 func (s *Shard) adoptCheckpoint(checkpoint Checkpoint, index uint64, dataBytes int64) {

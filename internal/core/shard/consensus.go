@@ -50,12 +50,14 @@ func (s *Shard) IsAwaitingData() bool            { return s.replica.IsAwaitingDa
 func (s *Shard) IsChanging() bool                { return s.replica.IsChanging() }
 func (s *Shard) IsHalted() bool                  { return s.replica.IsHalted() }
 func (s *Shard) IsLeader() bool                  { return s.replica.IsLeader() }
+func (s *Shard) IsLoading() bool                 { return s.replica.IsLoading() }
 func (s *Shard) IsReady(node quorum.NodeID) bool { return s.replica.IsReady(node) }
 func (s *Shard) IsRecovering() bool              { return s.replica.IsRecovering() }
 func (s *Shard) WasHandedOver() bool             { return s.replica.WasHandedOver() }
 func (s *Shard) GetTable() (table quorum.Table, manual bool, age time.Duration) {
 	return s.replica.GetTable()
 }
+func (s *Shard) MeasureCatchUpDuration() time.Duration { return s.replica.MeasureCatchUpDuration() }
 func (s *Shard) ListAwaitedVoters(kind quorum.Kind) []quorum.NodeID {
 	return s.replica.ListAwaitedVoters(kind)
 }

@@ -82,6 +82,10 @@ func (s *Shard) finishReadBatch(barrier replica.BarrierID, result replica.Barrie
 }
 
 func (s *Shard) answerOrWait(read request, body []byte) {
+	if !s.IsAvailable() { // the state was replaced during the barrier
+		s.redirect(read, s.GetLeader())
+		return
+	}
 	var index uint64
 	if command.PeekKind(body) == command.Scan {
 		index = s.findLastWriteInScan(body)

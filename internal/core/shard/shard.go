@@ -116,8 +116,8 @@ func (s *Shard) Attach(env *Env) {
 	s.replica.Attach(&env.Env)
 }
 
-// IsAvailable reports that the shard has data and has not stopped, so that it accepts requests.
-func (s *Shard) IsAvailable() bool { return s.HasData() && !s.IsHalted() }
+// IsAvailable reports that the shard has loaded data and has not stopped, so that it accepts requests.
+func (s *Shard) IsAvailable() bool { return s.HasData() && !s.IsLoading() && !s.IsHalted() }
 
 // Flush acts on the inputs since the last call. It leaves the committed entries that no request waits for to BeginApplyJob.
 func (s *Shard) Flush() {
@@ -174,5 +174,5 @@ type Inspection struct {
 
 // Inspect changes nothing, unlike GetStatus, which finishes a pending job.
 func (s *Shard) Inspect() Inspection {
-	return Inspection{s.replica.Inspect(), s.checkpoint.id, s.machine.hasJob && s.machine.job.isPending()}
+	return Inspection{s.replica.Inspect(), s.checkpoint.id, s.IsLoading() || s.machine.hasJob && s.machine.job.isPending()}
 }

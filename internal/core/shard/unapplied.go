@@ -64,7 +64,7 @@ func (s *Shard) indexEntries(index uint64) uint64 {
 // that it cannot decode, it halts the replica: skipping the command would make its state differ from the others'.
 func (s *Shard) countApplicable() int {
 	appliedIndex, commitIndex := s.GetAppliedIndex(), s.replica.GetLog().GetCommitIndex()
-	if appliedIndex == commitIndex || s.IsHalted() {
+	if appliedIndex == commitIndex || s.IsHalted() || s.IsLoading() {
 		return 0
 	}
 	index := s.indexEntries(commitIndex)

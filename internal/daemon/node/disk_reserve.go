@@ -75,3 +75,28 @@ func (n *Node) saveCheckpointWithReserve(id uint64, view *kv.View) (sizeBytes in
 	}
 	return n.saveCheckpoint(id, view)
 }
+
+// saveStreamWithReserve is saveCheckpointWithReserve for a view stream of unknown size, which it verifies.
+func (n *Node) saveStreamWithReserve(id uint64, stream io.Reader) (sizeBytes int64, err error) {
+	isReserveUsed := false
+	defer func() {
+		if isReserveUsed {
+			n.reserve.mutex.Unlock()
+		}
+	}()
+	guarded := readerFunc(func(dst []byte) (int, error) {
+		switch freeBytes, err := n.store.FreeBytes(); {
+		case err != nil || freeBytes > n.config.MinFreeDiskBytes/4:
+		case !isReserveUsed:
+			n.reserve.mutex.Lock()
+			isReserveUsed = true
+			if err := n.releaseDiskReserve(); err != nil {
+				return 0, err
+			}
+		case freeBytes <= n.config.MinFreeDiskBytes/8:
+			return 0, fmt.Errorf("%w: the last %d bytes are kept for the log", storage.ErrDiskFull, freeBytes)
+		}
+		return stream.Read(dst)
+	})
+	return n.store.WriteCheckpoint(id, writerToFunc(func(file io.Writer) error { return kv.VerifyStream(io.TeeReader(guarded, file)) }))
+}

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -27,7 +28,7 @@ func createNodeWithFullDisk(t *testing.T) (n *Node, state *kv.Store) {
 	store, err := storage.Open(storage.Options{Directory: directory})
 	requireNoError(t, err)
 	t.Cleanup(func() { requireNoError(t, errors.Join(store.Close(), syscall.Unmount(directory, syscall.MNT_DETACH))) })
-	n = &Node{config: Config{DataDirectory: directory, MinFreeDiskBytes: 2 << 20}, store: store, logger: slog.New(slog.DiscardHandler)}
+	n = &Node{config: Config{DataDirectory: directory, MinFreeDiskBytes: 2 << 20, MemoryLimitBytes: 1 << 40}, store: store, logger: slog.New(slog.DiscardHandler)}
 	state = kv.NewStore()
 	for index := range 160 {
 		put := command.Command{Kind: command.Put, Key: buildKey(index), Value: make([]byte, command.MaxValueBytes), Overwrite: true, RequestID: command.NewRequestID()}
@@ -49,7 +50,7 @@ func TestStateCopyMayUseTheDiskReserve(t *testing.T) {
 	_, err := state.OpenView().WriteTo(&body)
 	requireNoError(t, err)
 	// The engine refuses the empty header, which it sees only once the copy is saved.
-	if err := n.receiveStateCopy(2, &body); err == nil || !strings.Contains(err.Error(), "header") {
+	if err := n.receiveStateCopy(2, &body, func(time.Duration) {}); err == nil || !strings.Contains(err.Error(), "header") {
 		t.Errorf("receiveStateCopy returned %v, expected the engine's refusal of the header", err)
 	}
 }

@@ -36,6 +36,8 @@ const (
 	// is collected after 20% growth. A small one may grow by gcHeadroomBytes.
 	minGCPercent, maxGCPercent = 20, 800
 	gcHeadroomBytes            = 48 << 20
+
+	liveHeapMetric = "/gc/heap/live:bytes"
 )
 
 func (c *Config) applyResourceDefaults() error {
@@ -56,7 +58,7 @@ func (c *Config) applyResourceDefaults() error {
 
 // watchResources tunes the garbage collector, and tells the engine when memory or disk runs short.
 func (n *Node) watchResources() {
-	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/gogc:percent"}}
+	samples := []metrics.Sample{{Name: liveHeapMetric}, {Name: "/gc/gogc:percent"}}
 	wasLimited := false
 	var collectedAt time.Time
 	for running := true; running; running = timeutil.Sleep(n.ctx, resourceCheckInterval) {
@@ -73,7 +75,6 @@ func (n *Node) watchResources() {
 		}
 		freeBytes, message := n.measureFreeBytes(liveBytes, wasLimited)
 		n.stateCopies.freeBytes.Store(freeBytes)
-		n.stateCopies.isOutOfMemory.Store(liveBytes > n.config.MemoryLimitBytes/100*maxStateCopyHeapPercent)
 		if isLimited := message != ""; isLimited != wasLimited {
 			wasLimited = isLimited
 			n.logger.Warn("resource limit changed", "refusing_new_data", isLimited, "reason", message)

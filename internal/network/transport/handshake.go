@@ -103,6 +103,8 @@ type Request struct {
 	Path   string
 	Header http.Header
 	Body   io.Reader
+	// NoteProgress, if set, is called for each report of the handler's ProgressReporter.
+	NoteProgress func()
 }
 
 // Fetch sends request on a connection of its own and returns the response body, which
@@ -146,7 +148,7 @@ func (d Dialer) connect(ctx context.Context, address string) (stream net.Conn, r
 	return tls.Client(socket, config), release, nil
 }
 
-func (d Dialer) roundTrip(stream io.Writer, reader *bufio.Reader, address string, request Request, expectedStatus int) (*http.Response, error) {
+func (d Dialer) roundTrip(stream net.Conn, reader *bufio.Reader, address string, request Request, expectedStatus int) (*http.Response, error) {
 	method := http.MethodGet
 	if request.Body != nil {
 		method = http.MethodPost
@@ -157,10 +159,14 @@ func (d Dialer) roundTrip(stream io.Writer, reader *bufio.Reader, address string
 	}
 	setVersion(message.Header, protocol.Latest)
 	maps.Copy(message.Header, request.Header)
-	if err := message.Write(stream); err != nil {
+	var response *http.Response
+	if request.NoteProgress != nil {
+		response, err = exchangeWithProgress(stream, reader, message, request.NoteProgress)
+	} else if err = message.Write(stream); err != nil {
 		return nil, fmt.Errorf("send request %s to %s: %w", request.Path, address, err)
+	} else {
+		response, err = http.ReadResponse(reader, message)
 	}
-	response, err := http.ReadResponse(reader, message)
 	if err != nil {
 		return nil, fmt.Errorf("read response to %s from %s: %w", request.Path, address, err)
 	}

@@ -133,10 +133,10 @@ func (p *process) SendStateCopy(transferID uint64, to quorum.NodeID, header []by
 			p.post(func() { p.engine.CompleteStateCopySend(transferID, err) })
 		}
 	}
-	c.schedule(time.Second+2*(p.sendDelay+target.diskDelay), func() { complete(errStateCopySendFailed) })
-	c.schedule(c.drawFrameDelay(p.node)+c.drawDuration(20*millisecond), func() {
+	c.schedule(c.stateCopyDelay+time.Second+2*(p.sendDelay+target.diskDelay), func() { complete(errStateCopySendFailed) })
+	c.schedule(c.stateCopyDelay+c.drawFrameDelay(p.node)+c.drawDuration(20*millisecond), func() {
 		defer view.Release()
-		if !c.isConnected(p.node, target) || c.drawPercent(c.lossPercent) {
+		if c.refusesStateCopies || !c.isConnected(p.node, target) || c.drawPercent(c.lossPercent) {
 			complete(errStateCopySendFailed)
 			return
 		}
@@ -163,6 +163,16 @@ func (p *process) receiveStateCopy(from quorum.NodeID, header, stream []byte, co
 			complete(err)
 			return
 		}
-		p.post(func() { complete(p.engine.ReceiveStateCopy(from, header, store, id, sizeBytes)) })
+		if !p.cluster.defersStateLoads || p.cluster.drawPercent(30) {
+			p.post(func() { complete(p.engine.ReceiveStateCopy(from, header, store, id, sizeBytes)) })
+			return
+		}
+		p.cluster.count("state copy loaded after its installation")
+		p.post(func() {
+			complete(p.engine.ReceiveStateCopy(from, header, nil, id, sizeBytes))
+			p.startDiskOperation(p.cluster.drawDuration(200*millisecond), func() error { return nil }, func(error) {
+				p.post(func() { p.engine.CompleteStateLoad(id, store) })
+			})
+		})
 	})
 }

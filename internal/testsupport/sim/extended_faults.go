@@ -32,6 +32,7 @@ func isExtendedSeed(seed uint64) bool {
 func (c *cluster) addExtendedFault(s *scenario) {
 	added := pick(c.random, extendedFaults...)
 	s.faults, s.hasSeveralOldDisks = append(s.faults, slices.Repeat([]fault{added}, 1+len(s.faults)/3)...), true
+	s.defersStateLoads = true
 	switch added.name {
 	case versionRaise.name:
 		s.protocolVersion = protocol.Latest - 1

@@ -50,6 +50,11 @@ type scenario struct {
 	faultDuration, faultInterval time.Duration
 	// hasSeveralOldDisks lets a minority of each table lose data without a sign, instead of one node.
 	hasSeveralOldDisks bool
+	// defersStateLoads makes nodes install most state copies before they load them, as if they were short of memory.
+	defersStateLoads bool
+	// stateCopyDelay is how long a state copy is in transit. With refusesStateCopies it then fails.
+	stateCopyDelay     time.Duration
+	refusesStateCopies bool
 	// protocolVersion is that of the first map, or zero for the latest.
 	protocolVersion protocol.Version
 	// reweightInterval is zero if no tables are forced.

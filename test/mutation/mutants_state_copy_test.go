@@ -1,0 +1,26 @@
+package mutation
+
+func init() {
+	mutants = append(mutants, []mutant{
+		{
+			name: "loading_replica_serves", file: "core/shard/shard.go",
+			original: " && !s.IsLoading()", replacement: "",
+			testPackage: "core/engine", testName: "TestLoadingReplicaAcknowledgesButServesNothing",
+		},
+		{
+			name: "loading_replica_applies", file: "core/shard/unapplied.go",
+			original: " || s.IsLoading()", replacement: "",
+			testPackage: "core/engine", testName: "TestLoadingReplicaAcknowledgesButServesNothing",
+		},
+		{
+			name: "loading_replica_writes_checkpoint", file: "core/shard/checkpoint.go",
+			original: " || s.IsLoading()", replacement: "",
+			testPackage: "core/engine", testName: "TestLoadingReplicaKeepsItsCheckpointThroughRepairAndRestart",
+		},
+		{
+			name: "unreadable_state_copy_is_not_lost", file: "core/replica/state_load.go",
+			original: "r.state.Lost = true", replacement: "",
+			testPackage: "core/engine", testName: "TestUnreadableStateCopyCountsAsLostState",
+		},
+	}...)
+}
