@@ -25,17 +25,30 @@ The test's report argued that a truncated file equals a shorter one. That holds 
 | An export, between rows | Refused with a probability that grows with the missing and the remaining rows. Rows ascend by a uniform hash, so n rows end below the fraction f of its range with probability f^n. The limit is 10^-6, and it covers released exports |
 | Within the last amount, after ten or more rows with fixed decimals | Refused: only that row lacks decimals and a line ending |
 | Another file, within an integer or between rows | No fix. `a,125` is a cut `a,125000` and also a complete file without a final line ending, which RFC 4180 allows and editors write |
-| An export that lacks a few rows | No fix in the reader: it has the bytes of the export of a cluster without those keys |
+| An export that lacks a few rows | Refused by its boundary marks. No fix for a released version's export: it has the bytes of the export of a cluster without those keys |
 
 The first claim, that more than about 14 missing rows are refused, was false: the same test imported 2 rows of 1,000. In 100,000 simulated cuts each, with 1,000 rows left,
 19% of those that lack 10 rows were refused, 58% for 14, 95% for 20 and 99.99% for 30. With 10 rows left of 30 it was 20%. The manual now says so; a higher limit would refuse more complete exports.
 
-An end mark would close the last case for new exports. As a row, other programs would read it as an account. As a field, strict readers and released versions of `import` can refuse it.
-As white space, an editor drops it. None was built. `export` publishes only complete files and prints its row count, which `--expect-rows` checks exactly.
+### Boundary marks
 
-**Tests.** bulk/truncation_test.go, which cuts exports at every byte within their rows.
+An end mark was first given up. As a row, other programs would read it as an account. As a field, strict readers and released versions of `import` can refuse it. As trailing white space, an editor drops it.
+An independent model-run reading showed that this list was incomplete: syntax without a meaning is none of these.
 
-**Cost.** An intended first part of an export, and one complete export in a million, need `--expect-rows`. A re-sorted CSV export is checked like any other file.
+| Format | Start | Last row |
+|---|---|---|
+| CSV | `key,value,"escaped"` | `a/1,5,""` |
+| JSON Lines | `{"key":"a/2","value":"7"  }` | `{"key":"a/1","value":"5" }` |
+
+`import` refuses a file with more start marks than end marks. A text editor keeps both, and so do sorting and appended rows; a spreadsheet or `jq` drops both, and the statistical test then applies.
+A file with both marks skips that test, which had refused every export of a cluster that held the first part of an export. A `\u` escape in a field name was rejected as the mark, because `grep '"key"'` would miss that row.
+A file that is cut to nothing, or to `key,value`, is a valid empty file, and `import` notes that it has no rows.
+
+The first version of the new test passed without the fix: `expectRefusal` checks nothing if it gets no expected text.
+
+**Tests.** bulk/truncation_test.go, which cuts exports at every byte.
+
+**Cost.** A part of an export without its last row, and one complete export without marks in a million, need `--expect-rows`. A re-sorted CSV export is checked like any other file.
 
 ## A repeated `--overwrite`
 

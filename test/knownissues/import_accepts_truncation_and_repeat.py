@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """`import` stores truncated files, and a repeat with --overwrite undoes an acknowledged debit.
 
-Arguments select cases: truncated, truncated-export, overwrite. The default is all.
+Arguments select cases: truncated, overwrite. The default is all.
 --control: --expect-rows and --expect-sum have the source's totals, and the repeat has no --overwrite.
 """
 
@@ -9,7 +9,7 @@ import sys
 from typing import Sequence
 
 from common import IS_CONTROL, run_cli, run_scenario, start_cluster
-from faults import FIVE_REPLICAS, call_until_outcome, get_balance, get_path, put_balance, require_cli
+from faults import FIVE_REPLICAS, call_until_outcome, get_balance, get_path
 
 
 def import_text(ports: Sequence[int], file_name: str, text: str, row_count: int, total: int, *flags: str) -> int:
@@ -25,16 +25,6 @@ def check_truncated(ports: Sequence[int]) -> str | None:
     return balance and f"a file that ends within 125000 stores {balance}"
 
 
-def check_truncated_export(ports: Sequence[int]) -> str | None:
-    for index in range(20):
-        put_balance(ports[0], f"exported/{index}", 100)
-    require_cli(ports, "export", get_path("export.jsonl"), "--prefix", "exported/")
-    with open(get_path("export.jsonl")) as export_file:
-        lines = export_file.readlines()
-    if import_text(ports, "half.jsonl", "".join(lines[:10]), 20, 2000) == 0:
-        return "the first half of an export is imported with exit code 0"
-
-
 def check_overwrite(ports: Sequence[int]) -> str | None:
     text = "account,balance\nrepeat/1,1000\n"
     import_text(ports, "repeat.csv", text, 1, 1000, "--overwrite")
@@ -46,7 +36,7 @@ def check_overwrite(ports: Sequence[int]) -> str | None:
 
 
 def check_import() -> tuple[bool, str]:
-    cases = {"truncated": check_truncated, "truncated-export": check_truncated_export, "overwrite": check_overwrite}
+    cases = {"truncated": check_truncated, "overwrite": check_overwrite}
     ports, _ = start_cluster(5, init_flags=FIVE_REPLICAS)
     failures = {name: cases[name](ports) for name in [name for name in cases if name in sys.argv] or cases}
     for name, failure in failures.items():

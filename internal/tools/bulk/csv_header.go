@@ -32,6 +32,8 @@ type csvLayout struct {
 	// otherColumns are the remaining columns, in order.
 	otherColumns []csvColumn
 	remarks      fileRemarks
+	// hasStartMark means that the header is markedExportHeader.
+	hasStartMark bool
 }
 
 type csvColumn struct {
@@ -42,8 +44,10 @@ type csvColumn struct {
 // findLayout finds the header in the first bytes of a file. The delimiter is the one that
 // splits a line into the expected names, so the data never influences it.
 func findLayout(start []byte, options ReadOptions) (csvLayout, error) {
-	if len(start) > len("key,value") && strings.HasPrefix(exportHeader[:len(exportHeader)-1], string(start)) {
-		return csvLayout{}, &LineError{1, errors.New("the file ends within the header of an export, so it is truncated")}
+	for _, header := range [...]string{exportHeader, markedExportHeader} {
+		if len(start) > len("key,value") && strings.HasPrefix(header[:len(header)-1], string(start)) {
+			return csvLayout{}, &LineError{1, errors.New("the file ends within the header of an export, so it is truncated")}
+		}
 	}
 	keySelector, valueSelector := options.buildSelectors()
 	offset, lineNumber := 0, 0
@@ -72,7 +76,7 @@ func findLayout(start []byte, options ReadOptions) (csvLayout, error) {
 			layout := csvLayout{
 				delimiter: delimiter, dataOffset: offset, dataLine: lineNumber, columnCount: len(names), keyIndex: keyIndex,
 				valueIndex: valueIndex, escapedIndex: slices.Index(names, escapedColumnName), paddedColumnCount: paddedColumnCount,
-				keyName: names[keyIndex], valueName: names[valueIndex],
+				keyName: names[keyIndex], valueName: names[valueIndex], hasStartMark: string(bytes.TrimRight(line, "\r\n")) == markedExportHeader,
 			}
 			if err := layout.setOtherColumns(names, normalizeName(options.Sign.Column)); err != nil {
 				return csvLayout{}, &LineError{lineNumber, err}

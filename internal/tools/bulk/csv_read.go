@@ -18,7 +18,8 @@ const readBufferBytes = 64 << 10
 
 func readCSV(source io.Reader, options ReadOptions, visit func(Record) error) (*fileRemarks, error) {
 	var ending lineEndingObserver
-	limited := &io.LimitedReader{R: io.TeeReader(source, &ending), N: maxRowBytes}
+	var finalQuotes finalQuoteCounter
+	limited := &io.LimitedReader{R: io.TeeReader(source, io.MultiWriter(&ending, &finalQuotes)), N: maxRowBytes}
 	buffered := bufio.NewReaderSize(limited, readBufferBytes)
 	start, err := buffered.Peek(readBufferBytes)
 	if err != nil && !errors.Is(err, io.EOF) {
@@ -67,6 +68,9 @@ func readCSV(source io.Reader, options ReadOptions, visit func(Record) error) (*
 		case limited.N == 0:
 			return nil, &LineError{line, fmt.Errorf("the row exceeds %d bytes; is a quote not closed?", maxRowBytes)}
 		case err != nil:
+			if layout.hasStartMark {
+				layout.remarks.marks = finalQuotes.getMarks()
+			}
 			layout.remarks.doubts = slices.Concat(layout.remarks.doubts, shapes.listDoubts(ending.endsLine), others.listDoubts())
 			return &layout.remarks, nil
 		}

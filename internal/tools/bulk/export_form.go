@@ -1,6 +1,6 @@
 package bulk
 
-// Every row of an export is a key, however much it resembles a total. An export has no marker, so it is
+// Every row of an export is a key, however much it resembles a total. An export can lack its boundary marks, so it is
 // recognized by its syntax and by its order of key hashes. A file of n other rows has that order once in
 // n! cases, and an export with an added row once in n, so the match only lowers a doubt to a note.
 
@@ -12,19 +12,15 @@ import (
 	"strings"
 )
 
-// truncationFalseAlarmRate is the share of complete exports that are taken for truncated.
+// truncationFalseAlarmRate is the share of complete exports without boundary marks that are taken for truncated.
 const truncationFalseAlarmRate = 1e-6
+
+const truncationRemedy = "copy it again or, if the part is intended, pass --expect-rows or --expect-sum"
 
 var (
 	namespacePattern = regexp.MustCompile(`^[\pL\pN]*[/:_.#|-]`)
 	pathPattern      = regexp.MustCompile(`^\p{Ll}[^ ]*[/:][^ ]`)
 )
-
-// hasExportSyntax reports whether EncodeRows could have written a row of JSON Lines.
-func hasExportSyntax(row []byte, fieldCount int) bool {
-	return fieldCount == 2 && bytes.HasPrefix(row, []byte(`{"key":"`)) && bytes.HasSuffix(row, []byte(`"}`)) &&
-		(bytes.Contains(row, []byte(`","value":"`)) || bytes.Contains(row, []byte(`","`+base64FieldName+`":"`)))
-}
 
 type hashOrderChecker struct {
 	lastKeyHash uint64
@@ -37,15 +33,21 @@ func (c *hashOrderChecker) observeKeyHash(keyHash uint64, line int) {
 	*c = hashOrderChecker{keyHash, line, c.rowCount + 1, c.isUnordered || keyHash < c.lastKeyHash}
 }
 
-// checkCompleteness refuses an export that ends too early. Key hashes are uniform, so all n
-// of them are in the lowest fraction f of their range with probability f^n.
-func (c *hashOrderChecker) checkCompleteness() error {
+// checkCompleteness refuses an export that ends too early. Without boundary marks the test is statistical:
+// key hashes are uniform, so all n of them are in the lowest fraction f of their range with probability f^n.
+func (c *hashOrderChecker) checkCompleteness(remarks *fileRemarks) error {
+	switch {
+	case remarks.marks.startCount > remarks.marks.endCount:
+		return &LineError{max(c.lastLine, 1), errMissingLastRow}
+	case remarks.marks.startCount > 0 || !remarks.hasExportSyntax || c.isUnordered:
+		return nil
+	}
 	fraction, rowCount := float64(c.lastKeyHash)/math.MaxUint64, float64(c.rowCount)
 	if math.Pow(fraction, rowCount) >= truncationFalseAlarmRate {
 		return nil
 	}
-	return &LineError{c.lastLine, fmt.Errorf("the file is a truncated export: by the hash of its last key, about %.0f rows are missing after it; "+
-		"copy it again or, if the part is intended, pass --expect-rows or --expect-sum", rowCount/fraction-rowCount)}
+	return &LineError{c.lastLine, fmt.Errorf("the file is a truncated export: by the hash of its last key, about %.0f rows are missing after it; %s",
+		rowCount/fraction-rowCount, truncationRemedy)}
 }
 
 // listExportDoubts is listDoubts for a file in the form of an export. It keeps the case that is far likelier

@@ -42,7 +42,7 @@ func TestTotalAddedToExportIsNeverSilent(t *testing.T) {
 				if isOrdered {
 					orderedCount++
 				}
-				content := strings.Replace(encodeFile(t, format, rows), "'Total,35,key", "Total,35,", 1) // an added row is not escaped
+				content := strings.NewReplacer("'Total,35,key", "Total,35,", `'Total,35,"key"`, `Total,35,""`).Replace(encodeFile(t, format, rows)) // an added row is not escaped
 				summary, err := validateFile(t, content, ReadOptions{Format: format}, Expectations{})
 				if isOrdered && !isLabel {
 					if err != nil || len(summary.Notes) != 1 || !strings.Contains(summary.Notes[0], label) {

@@ -70,8 +70,8 @@ func (s *Source) ValidateRows(ctx context.Context) (summary FileSummary, err err
 		rowDoubts = append(rowDoubts, doubt{mistypedAmount, true})
 	}
 	isExport := remarks.hasExportSyntax && !hashOrder.isUnordered
-	if isExport && s.Expected == (Expectations{}) {
-		if err := hashOrder.checkCompleteness(); err != nil {
+	if s.Expected == (Expectations{}) {
+		if err := hashOrder.checkCompleteness(remarks); err != nil {
 			return summary, err
 		}
 	}

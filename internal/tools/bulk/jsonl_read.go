@@ -48,6 +48,7 @@ func readJSONLines(source io.Reader, options ReadOptions, visit func(Record) err
 			continue
 		}
 		key, value, err := parser.parseRow(scanner.Bytes())
+		hasExportSyntax := remarks.marks.observeJSONRow(scanner.Bytes(), len(parser.names))
 		if err == nil {
 			value, err = others.readRow(value, parser.otherCells, line)
 		}
@@ -57,7 +58,7 @@ func readJSONLines(source io.Reader, options ReadOptions, visit func(Record) err
 		} else if err != nil {
 			return nil, &LineError{line, err}
 		}
-		remarks.hasExportSyntax = remarks.hasExportSyntax && hasExportSyntax(scanner.Bytes(), len(parser.names))
+		remarks.hasExportSyntax = remarks.hasExportSyntax && hasExportSyntax
 		if remarks.rowDoubts == nil {
 			if err := parser.checkText(scanner.Bytes(), key, value); err != nil {
 				remarks.rowDoubts = []doubt{{&LineError{line, err}, false}}

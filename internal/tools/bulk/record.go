@@ -119,6 +119,7 @@ type fileRemarks struct {
 	// rowDoubts do not count for an export or with Verbatim, where every row is meant as it stands.
 	rowDoubts       []doubt
 	hasExportSyntax bool
+	marks           boundaryMarks
 	// skippedCount rows matched ReadOptions.SkippedKeys.
 	skippedCount int64
 }

@@ -2,6 +2,7 @@ package bulk
 
 import (
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -24,16 +25,74 @@ func TestExportCutInsideRowIsRefused(t *testing.T) {
 	}
 }
 
+// removeBoundaryMarks turns an export into that of an earlier release, or into one that a spreadsheet has saved.
+var removeBoundaryMarks = strings.NewReplacer(`"escaped"`, "escaped", ",\"\"\n", ",\n", `"  }`, `"}`, `" }`, `"}`).Replace
+
+func buildOrderedRows(rowCount int) (rows [][2]string) {
+	for index := range rowCount {
+		rows = append(rows, [2]string{fmt.Sprintf("a%d/%d", rowCount, index), "5"})
+	}
+	slices.SortFunc(rows, compareKeyHashes)
+	return rows
+}
+
+func TestExportCutAtAnyByteIsRefused(t *testing.T) {
+	for _, format := range []Format{FormatCSV, FormatJSONLines} {
+		for rowCount := range 7 {
+			rows := buildOrderedRows(rowCount)
+			for index := range rows {
+				rows[index][1] = []string{"125000", `say "a"`, "=1", "", "\xff", `" }`}[(index+rowCount)%6]
+			}
+			content, options := encodeFile(t, format, rows), ReadOptions{Format: format}
+			for size := 1; size < len(content)-1; size++ {
+				// Both prefixes are also complete files, without a row.
+				if part := content[:size]; part != "\ufeffkey,value" && part != "\ufeff" {
+					expectRefusal(t, part, options, "")
+				}
+			}
+			expectAcceptance(t, content, options)
+		}
+	}
+}
+
+func TestEditedExportIsAccepted(t *testing.T) {
+	rows := buildOrderedRows(4)
+	for format, addedRow := range map[Format]string{FormatCSV: "b/1,7,\n", FormatJSONLines: `{"key": "b/1", "value": 7}`} {
+		content, options := encodeFile(t, format, rows), ReadOptions{Format: format}
+		lines := slices.Collect(strings.Lines(content))
+		part := strings.Join(lines[:len(lines)-1], "")
+		slices.Reverse(lines[len(lines)-len(rows):])
+		for _, edited := range []string{
+			strings.TrimSuffix(content, "\n"), strings.TrimPrefix(content, "\ufeff"), strings.ReplaceAll(content, "\n", "\r\n"),
+			content + "\n\x1a", content + addedRow, strings.Join(lines, ""), removeBoundaryMarks(content),
+		} {
+			expectAcceptance(t, edited, options)
+		}
+		for _, row := range rows {
+			expectAcceptance(t, content, ReadOptions{Format: format, SkippedKeys: regexp.MustCompile(row[0])})
+		}
+		for _, edited := range []string{part, strings.ReplaceAll(part, "\n", "\r\n"), part + addedRow} {
+			expectRefusal(t, edited, options, "truncated export", "--expect-rows")
+		}
+		if _, err := validateFile(t, part, options, Expectations{RowCount: new(int64(len(rows) - 1))}); err != nil {
+			t.Errorf("%s: a matching --expect-rows gave the error %v", format, err)
+		}
+	}
+}
+
+// A cluster that has imported the first part of an export has only low key hashes.
+func TestCompleteExportOfLowKeyHashesIsAccepted(t *testing.T) {
+	for _, format := range []Format{FormatCSV, FormatJSONLines} {
+		expectAcceptance(t, encodeFile(t, format, buildOrderedRows(200)[:100]), ReadOptions{Format: format})
+	}
+}
+
 func TestExportCutBetweenRowsIsRefused(t *testing.T) {
 	for _, format := range []Format{FormatCSV, FormatJSONLines} {
 		for rowCount := 100; rowCount < 2000; rowCount += 190 {
-			var rows [][2]string
-			for index := range rowCount {
-				rows = append(rows, [2]string{fmt.Sprintf("a%d/%d", rowCount, index), "5"})
-			}
-			slices.SortFunc(rows, compareKeyHashes)
-			options, part := ReadOptions{Format: format}, encodeFile(t, format, rows[:rowCount-40])
-			expectAcceptance(t, strings.TrimSuffix(encodeFile(t, format, rows), "\n"), options)
+			rows := buildOrderedRows(rowCount)
+			options, part := ReadOptions{Format: format}, removeBoundaryMarks(encodeFile(t, format, rows[:rowCount-40]))
+			expectAcceptance(t, strings.TrimSuffix(removeBoundaryMarks(encodeFile(t, format, rows)), "\n"), options)
 			expectRefusal(t, part, options, "truncated export", "--expect-rows")
 			if _, err := validateFile(t, part, options, Expectations{RowCount: new(int64(rowCount - 40))}); err != nil {
 				t.Errorf("a matching --expect-rows gave the error %v", err)
