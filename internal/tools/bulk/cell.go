@@ -7,6 +7,7 @@ package bulk
 import (
 	"errors"
 	"fmt"
+	"net"
 	"net/url"
 	"regexp"
 	"strconv"
@@ -21,7 +22,8 @@ import (
 const maxExactKeyDigits = 11
 
 var (
-	reformattedKeyPattern = regexp.MustCompile(`^([0-9]+[.,]0+|[0-9]{1,3}([,\pZ][0-9]{3})+([.,]0+)?|[0-9]+([.,][0-9]+)?[eE][-+][0-9]+)$`)
+	// reformattedKeyPattern spares 1.100 and 12e34, which are usual as an account code and as a hexadecimal ID.
+	reformattedKeyPattern = regexp.MustCompile(`^([0-9]+[.,]0+|[0-9]{1,3}(([,'’\pZ][0-9]{3})+([.,]0+)?|(\.[0-9]{3})+(\.[0-9]{3}|,0+))|[0-9]+([.,][0-9]+[eE][-+]?|[eE][-+])[0-9]+)$`)
 	missingValuePattern   = regexp.MustCompile(`(?i)^(#[A-Z/0]+[!?]|#N/A|#+|N/?A|NaN|null|none|[-–—])$`)
 	// convertedWordPattern matches text that starts with a letter and still becomes a date or a Boolean.
 	convertedWordPattern = regexp.MustCompile(`(?i)^(true|false|(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*[-/., ]*[0-9][-/., 0-9:]*)$`)
@@ -32,6 +34,9 @@ var (
 	estimatePattern       = regexp.MustCompile(`(?i)^([~≈<>]|approx|about|ca|circa|est)$`)
 	infinityPattern       = regexp.MustCompile(`(?i)^\s*[-+]?(inf|infinity|∞)\s*$`)
 )
+
+var errReformattedKey = errors.New("was reformatted as a number (scientific notation, decimals or digit grouping); " +
+	"export the column from its source as text or, if the key is right, pass --accept-keys")
 
 // resemblesAmount reports whether a text value was probably meant as an amount.
 func resemblesAmount(value []byte) bool {
@@ -90,8 +95,8 @@ func checkKeyCell(cell string) error {
 		return errors.New("is a spreadsheet's error marker")
 	case strings.Trim(cell, "-–—") == "":
 		return errors.New("is a placeholder; delete the row")
-	case isDigits(cell[:1]) && !isDigits(cell) && reformattedKeyPattern.MatchString(cell):
-		return errors.New("was reformatted as a number (scientific notation, decimals or digit grouping); export the column from its source as text")
+	case isDigits(cell[:1]) && !isDigits(cell) && reformattedKeyPattern.MatchString(cell) && net.ParseIP(cell) == nil:
+		return errReformattedKey
 	case strings.ContainsFunc(cell, unicode.IsControl):
 		return errors.New("contains a line break or another control character")
 	case strings.HasPrefix(cell, "# ") || strings.HasPrefix(cell, "// "):

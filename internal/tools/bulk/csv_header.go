@@ -91,11 +91,16 @@ func findLayout(start []byte, options ReadOptions) (csvLayout, error) {
 	return csvLayout{}, fmt.Errorf("no header row: expected a column named %v and one named %v; pass --no-header if the file has none, or --format jsonl", keySelector, valueSelector)
 }
 
-// checkOneDelimiter refuses a first row such as "a;1,5", which two delimiters split into two columns.
+// checkOneDelimiter refuses a first row such as "a;1,5", which two delimiters split into two columns,
+// or "a;EUR;1,5", whose comma can be part of an amount.
 func checkOneDelimiter(line []byte, lineNumber int) error {
+	isAmountWithComma := func(cell string) bool {
+		return strings.Contains(cell, ",") && formattedNumberPattern.MatchString(strings.TrimSpace(cell))
+	}
 	matchCount := 0
 	for _, delimiter := range csvDelimiters {
-		if names, _ := splitHeader(line, delimiter); len(names) == 2 {
+		cells := strings.Split(string(line), string(delimiter))
+		if names, _ := splitHeader(line, delimiter); len(names) == 2 || len(names) > 2 && slices.ContainsFunc(cells, isAmountWithComma) {
 			matchCount++
 		}
 	}
@@ -131,14 +136,16 @@ func (l *csvLayout) checkTitle(title []byte, amounts AmountOptions) {
 	}
 	for index, line := range slices.Collect(bytes.Lines(title)) {
 		var cause error
-		if cells, _ := splitHeader(line, l.delimiter); l.resemblesDataRow(cells) {
+		cells, _ := splitHeader(line, l.delimiter)
+		isRow := l.resemblesDataRow(cells)
+		if isRow {
 			cause = fmt.Errorf("the line looks like a row, but is above the header on line %d; move or delete it", l.dataLine)
 		} else if scale := amounts.findScale(string(line)); scale != "" {
 			cause = fmt.Errorf("the title has %q, so the amounts could be scaled and rounded; export them in full, or delete the line", scale)
 		} else {
 			continue
 		}
-		l.remarks.doubts = append(l.remarks.doubts, doubt{&LineError{index + 1, cause}, true})
+		l.remarks.doubts = append(l.remarks.doubts, doubt{&LineError{index + 1, cause}, isRow})
 	}
 }
 

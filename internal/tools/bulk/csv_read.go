@@ -161,7 +161,9 @@ func (l *csvLayout) parseRow(cells []string, options *ReadOptions) (key, value s
 		if label := strings.TrimSpace(key); isReportLabel(label) && !matchesKey(options.AcceptedKeys, label) {
 			return "", "", fmt.Errorf("key %s marks a repeated header, a trailer or a total row; %s", quoteCell(key), summaryRowRemedy)
 		}
-		err = checkKeyCell(key)
+		if err = checkKeyCell(key); errors.Is(err, errReformattedKey) && matchesKey(options.AcceptedKeys, key) {
+			err = nil
+		}
 	}
 	if err != nil {
 		return "", "", describeCellError("key", cells[l.keyIndex], err)

@@ -27,6 +27,8 @@ type shapeChecker struct {
 	// The first uniformRowCount of rowCount rows have firstDecimalCount decimals.
 	rowCount, uniformRowCount           int64
 	firstDecimalCount, lastDecimalCount int
+	// hasUnshiftedRow means that some row cannot be a row number followed by the header's columns.
+	hasUnshiftedRow bool
 }
 
 func newShapeChecker(layout *csvLayout, amounts AmountOptions) *shapeChecker {
@@ -55,6 +57,7 @@ func (c *shapeChecker) checkRow(cells []string, line int, isQuoted func(index in
 	case c.firstCellCount > l.paddedColumnCount && len(cells) != c.firstCellCount:
 		return c.buildExtraCellError(c.firstLine, c.firstCellCount)
 	}
+	c.hasUnshiftedRow = c.hasUnshiftedRow || len(cells) != l.paddedColumnCount+1 || !isDigits(cells[0]) || !l.resemblesDataRow(cells[1:])
 	c.splits.observeRow(cells, line, isQuoted)
 	c.observeDecimals(cells[l.valueIndex])
 	return nil
@@ -101,6 +104,10 @@ func (c *shapeChecker) listDoubts(hasFinalLineEnding bool) (doubts []doubt) {
 		if cause != nil {
 			doubts = append(doubts, doubt{cause, true})
 		}
+	}
+	if c.firstLine > 0 && !c.hasUnshiftedRow {
+		cause := errors.New("every row has one cell more than the header, so its first could be a row number; name that column, or the last one")
+		doubts = append(doubts, doubt{&LineError{c.firstLine, cause}, true})
 	}
 	switch {
 	case !hasFinalLineEnding && c.layout.escapedIndex >= 0 && c.lastLine > 0 && c.firstShortLine == c.lastLine:

@@ -8,8 +8,6 @@ import (
 	"io"
 	"slices"
 
-	"github.com/zeebo/xxh3"
-
 	"bunting.example/wqkv/internal/core/command"
 )
 
@@ -21,7 +19,7 @@ type Source struct {
 	Expected Expectations
 	Progress Progress
 
-	digest uint64 // of the validated content
+	blockDigests []uint64 // of the validated content
 }
 
 // FileSummary describes a valid file.
@@ -46,7 +44,7 @@ func (s *Source) ValidateRows(ctx context.Context) (summary FileSummary, err err
 		mistypedAmount *LineError
 		remarks        *fileRemarks
 	)
-	remarks, s.digest, err = s.visitRecords(ctx, "validating", func(record Record) error {
+	remarks, err = s.visitRecords(ctx, "validating", func(record Record) error {
 		summary.RowCount++
 		keyHash := command.HashKey(record.Key)
 		keyHashes.AddHash(keyHash)
@@ -108,7 +106,7 @@ func (s *Source) ValidateRows(ctx context.Context) (summary FileSummary, err err
 // findDuplicateKey returns an error for the first repeated key, or nil if the hashes only collided.
 func (s *Source) findDuplicateKey(ctx context.Context, repeated *HashSet, repeatCount int) error {
 	firstLines := map[string]int{}
-	_, _, err := s.visitRecords(ctx, "finding duplicates", func(record Record) error {
+	_, err := s.visitRecords(ctx, "finding duplicates", func(record Record) error {
 		if !repeated.ContainsHash(command.HashKey(record.Key)) {
 			return nil
 		}
@@ -124,38 +122,19 @@ func (s *Source) findDuplicateKey(ctx context.Context, repeated *HashSet, repeat
 // ImportRows writes the rows to cluster. ValidateRows must have succeeded.
 func (s *Source) ImportRows(ctx context.Context, cluster Cluster, options WriteOptions) (WriteSummary, error) {
 	return cluster.WriteRecords(ctx, options, func(write func(Record) error) error {
-		_, digest, err := s.visitRecords(ctx, "importing", write)
-		if err == nil && digest != s.digest {
-			return errors.New("the file changed during the import")
-		}
+		_, err := s.visitRecords(ctx, "importing", write)
 		return err
 	})
 }
 
-func (s *Source) visitRecords(ctx context.Context, phase string, visit func(Record) error) (remarks *fileRemarks, digest uint64, err error) {
-	hasher := xxh3.New()
-	reader := &progressReader{ctx: ctx, file: io.NewSectionReader(s.File, 0, s.File.Size()), phase: phase, progress: s.Progress}
-	remarks, err = readRecords(io.TeeReader(reader, hasher), s.Options, visit)
-	if ctx.Err() != nil { // a row that the cancellation truncated is not a bad row
+func (s *Source) visitRecords(ctx context.Context, phase string, visit func(Record) error) (*fileRemarks, error) {
+	reader := &fileReader{ctx: ctx, source: s, phase: phase}
+	remarks, err := readRecords(reader, s.Options, visit)
+	// A row that a cancellation or a failed read truncated is not a bad row.
+	if ctx.Err() != nil {
 		err = context.Cause(ctx)
+	} else if reader.err != nil && !errors.Is(reader.err, io.EOF) {
+		err = reader.err
 	}
-	return remarks, hasher.Sum64(), err
-}
-
-type progressReader struct {
-	ctx      context.Context
-	file     *io.SectionReader
-	offset   int64
-	phase    string
-	progress Progress
-}
-
-func (r *progressReader) Read(buffer []byte) (int, error) {
-	if r.ctx.Err() != nil {
-		return 0, context.Cause(r.ctx)
-	}
-	size, err := r.file.Read(buffer)
-	r.offset += int64(size)
-	r.progress(r.phase, float64(r.offset)/float64(max(r.file.Size(), 1)))
-	return size, err
+	return remarks, err
 }

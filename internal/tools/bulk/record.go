@@ -108,6 +108,7 @@ func (e *LineError) Unwrap() error { return e.Cause }
 type doubt struct {
 	*LineError
 	// changesSum is set if that reading has another sum, so that a matching control total excludes it.
+	// A scale does not count: the source's total has the same one.
 	changesSum bool
 }
 

@@ -57,7 +57,7 @@ func (o AmountOptions) listNameDoubts(name string, line int) []doubt {
 		return nil
 	}
 	cause := fmt.Errorf("the value column's name has %q, so the amounts could be in another unit; export them in full, or rename the column", strings.ToLower(scale))
-	return []doubt{{&LineError{line, cause}, true}}
+	return []doubt{{&LineError{line, cause}, false}}
 }
 
 func startsWithProperName(text string) bool {

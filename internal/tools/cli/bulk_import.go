@@ -59,7 +59,7 @@ The row count and the sum are printed. Pass the source's control totals as --exp
 	command.Flags().StringArrayVar(&options.Sign.Positive, "positive-sign", nil, "`value` of the sign column that leaves an amount positive; repeatable, and may be empty")
 	command.Flags().StringArrayVar(&options.IgnoredColumns, "ignore-column", nil, "`name` of a column that does not affect the amounts, although it could; repeatable")
 	addKeyPatternFlag(command, &options.SkippedKeys, "skip-keys", "skip the rows, such as totals, whose whole key matches this `regexp`; repeatable")
-	addKeyPatternFlag(command, &options.AcceptedKeys, "accept-keys", "the rows whose whole key matches this `regexp` are accounts, although they resemble totals; repeatable")
+	addKeyPatternFlag(command, &options.AcceptedKeys, "accept-keys", "the rows whose whole key matches this `regexp` are accounts, although they resemble totals or formatted numbers; repeatable")
 
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
 		ctx, path := command.Context(), arguments[0]
@@ -87,7 +87,10 @@ The row count and the sum are printed. Pass the source's control totals as --exp
 		defer progress.endLine()
 		source := bulk.Source{File: io.NewSectionReader(file, 0, sizeBytes), Options: options, Expected: expected, Progress: progress.reportProgress}
 		var result importResult
-		if result.FileSummary, err = source.ValidateRows(ctx); err != nil {
+		if result.FileSummary, err = source.ValidateRows(ctx); err == nil {
+			err = checkFileSize(file, sizeBytes)
+		}
+		if err != nil {
 			return fmt.Errorf("%s: %w\nNothing was imported", path, err)
 		}
 		progress.endLine()
@@ -118,6 +121,15 @@ The row count and the sum are printed. Pass the source's control totals as --exp
 		return printImportResult(command, result)
 	}
 	return command
+}
+
+// checkFileSize refuses a file that is still being written, whose first expectedBytes can end within an amount.
+func checkFileSize(file *os.File, expectedBytes int64) error {
+	info, err := file.Stat()
+	if err == nil && info.Size() != expectedBytes {
+		return bulk.ErrFileChanged
+	}
+	return err
 }
 
 func addKeyPatternFlag(command *cobra.Command, pattern **regexp.Regexp, name, usage string) {
