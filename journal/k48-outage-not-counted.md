@@ -30,4 +30,24 @@ Two older mutants survived the fix. The test of one now runs at version 3 too. T
 
 **Cost.** A field in a hold's entry and a section in the frame header. A hold waits one iteration. After such a restart, holds and closings wait for a round trip to the slowest member.
 
-**Limit.** Time is still lost if every replica that kept running is unreachable when the shard resumes. The others then see the same as after a restart of all.
+## Unreachable survivors
+
+Time was still lost if every replica that kept running was unreachable when the shard resumed. The others then see the same as after a restart of all, and no monotonic clock among them spans the outage.
+
+**Fix 3.** Expiry needs a lower bound on a hold's age, and a capture an upper bound. One clock had served both. Every `Advance` now has the wall time too, and one whose leader never heard the anchor is marked.
+If the two clocks have then drifted apart by over 50 ms, the store records a gap for the open holds. The leader refuses their `Capture` as `unavailable` once the wall time is past the timeout,
+or is a minute behind the shard's clock, which proves that it was set back. The refusal records nothing, so wrong clocks cost only the time until they are corrected.
+
+| Rejected option | Why |
+|---|---|
+| Refuse every capture until the absent members answer | A restart beside one dead node would block holds with a week left |
+| Expire by the wall time after a gap | Clocks that are ahead after a boot would expire holds early, for good |
+| Record a gap only if a member did not answer | A survivor that restarts before the shard resumes answers, and has forgotten the outage |
+| Keep the gap in the leader's memory | The next leader can read the new anchor, and would capture |
+
+**Tests.** `TestNoHoldIsCapturedLateAfterUncountedOutage`, `TestUncountedOutageRefusesNoTimelyClosing`, `TestFastWallClocksAfterOutageExpireNoHold`, and two mutants.
+
+**Cost.** 7 bytes per `Advance` and section 25, at version 4. Closings wait for one commit after a change of anchor.
+
+**Limit.** The money of such a hold still returns late, unless it is voided. If most wall clocks go back by d during an outage of at least d, the nodes see exactly an outage that is shorter by d,
+in which the capture must succeed. So that capture can be late by d.

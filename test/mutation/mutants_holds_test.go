@@ -3,6 +3,16 @@ package mutation
 func init() {
 	mutants = append(mutants, []mutant{
 		{
+			name: "capture_ignores_clock_gap", file: "core/kv/clock_gaps.go",
+			original: "estimatedMs >= open.deadlineMs || ", replacement: "",
+			testPackage: "core/engine", testName: "TestNoHoldIsCapturedLateAfterUncountedOutage",
+		},
+		{
+			name: "capture_believes_reset_wall_clock", file: "core/kv/clock_gaps.go",
+			original: " || estimatedMs < s.clockMs-maxWallClockLagMs", replacement: "",
+			testPackage: "core/engine", testName: "TestNoHoldIsCapturedLateAfterUncountedOutage",
+		},
+		{
 			name: "closing_is_judged_by_old_clock", file: "core/shard/holds.go",
 			original: "return store.GetClock().Ms < deadlineMs &&", replacement: "return false &&",
 			testPackage: "core/engine", testName: "TestClosingAfterTimeoutIsRejectedAroundOutage",
@@ -19,7 +29,7 @@ func init() {
 		},
 		{
 			name: "closing_does_not_await_clock_replies", file: "core/shard/holds.go",
-			original: " || len(s.listAwaitedClocks()) > 0", replacement: "",
+			original: " || s.isAnchorChanging()", replacement: "",
 			testPackage: "core/engine", testName: "TestRestartedLeaderRejectsClosingAfterTimeout",
 		},
 		{

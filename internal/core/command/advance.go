@@ -33,3 +33,17 @@ func (c *Command) GetAnchor() (anchor ClockAnchor, uncertaintyMs int64) {
 	reader := codec.NewReader(c.Value)
 	return ReadClockAnchor(&reader), int64(reader.Count(maxClockMs))
 }
+
+// SetWallTime follows SetAnchor. unixMs is the leader's estimate even if the clocks disagree, and mayFollowGap
+// means that ClockMs may omit time since the previous Advance. It needs protocol version 4.
+func (c *Command) SetWallTime(unixMs int64, mayFollowGap bool) {
+	c.Value = codec.AppendBool(binary.AppendVarint(c.Value, unixMs), mayFollowGap)
+}
+
+// GetWallTime returns the arguments of SetWallTime, or zeros.
+func (c *Command) GetWallTime() (unixMs int64, mayFollowGap bool) {
+	reader := codec.NewReader(c.Value)
+	ReadClockAnchor(&reader)
+	reader.Uvarint()
+	return reader.Varint(), reader.Bool()
+}

@@ -19,6 +19,10 @@ func (h *replicaHost) SendClockMessage(to quorum.NodeID, message shard.ClockMess
 	clocks.messages, receiver.isUrgent = binary.AppendVarint(message.Anchor.AppendTo(encoded), int64(message.Minimum)), true
 }
 
+func (h *replicaHost) EstimateUnixMs() int64 {
+	return h.now.Monotonic.Milliseconds() + h.clock.offsetMs
+}
+
 func (e *Engine) receiveClockMessages(from quorum.NodeID, encoded []byte) (isWellFormed bool) {
 	for reader := codec.NewReader(encoded); reader.Len() > 0; {
 		message := shard.ClockMessage{

@@ -82,3 +82,79 @@ func TestIdleTimeBeforeHoldDoesNotExtendItAfterPowerLoss(t *testing.T) {
 	c.Advance(timeout + settleDelay)
 	c.expectReason(c.submitByKey(leader, c.buildPayment(command.Void, "a")), command.StatusRejected, command.ReasonHoldExpired)
 }
+
+// resumeWithoutSurvivors keeps nodes 1 to 3 down for duration, restarts them while nodes 4 and 5 are unreachable, and returns the leader.
+func (c *paymentCluster) resumeWithoutSurvivors(duration time.Duration) quorum.NodeID {
+	c.T.Helper()
+	c.crash(1, 2, 3)
+	c.Advance(duration)
+	c.Partition(1, 2, 3)
+	c.restartProcess(1, 2, 3)
+	return c.WaitForLeader(1, 2, 3)
+}
+
+func (c *paymentCluster) setWallClockErrors(clockError time.Duration, ids ...quorum.NodeID) {
+	for _, id := range ids {
+		c.nodes[id].clockErrorMs = clockError.Milliseconds()
+	}
+}
+
+func TestNoHoldIsCapturedLateAfterUncountedOutage(t *testing.T) {
+	const timeout = 20 * time.Second
+	for name, clockError := range map[string]time.Duration{"correct wall clocks": 0, "wall clocks are reset": -time.Hour} {
+		t.Run(name, func(t *testing.T) {
+			c := startPaymentCluster(t)
+			c.ExpectStatus(c.submitByKey(1, c.buildHold("a", timeout)), command.StatusOK)
+			c.crash(1, 2, 3)
+			c.setWallClockErrors(clockError, 1, 2, 3)
+			c.Advance(timeout)
+			c.Partition(1, 2, 3)
+			// The second restart shows that the gap is durable, and that the shorter gap does not replace it.
+			for range 2 {
+				c.restartProcess(1, 2, 3)
+				for end := c.Now + recoveryTimeout + 2*time.Second; c.Now < end; c.Advance(20 * time.Millisecond) {
+					for _, id := range allNodes[:3] {
+						c.submitByKey(id, c.buildPayment(command.Capture, "a"))
+					}
+				}
+				if len(c.credits) > 0 {
+					t.Fatal("the hold was captured after its timeout")
+				}
+			}
+			leader := c.WaitForLeader(1, 2, 3)
+			c.ExpectStatus(c.submitByKey(leader, c.buildPayment(command.Capture, "a")), command.StatusUnavailable)
+			c.Advance(timeout)
+			c.expectReason(c.submitByKey(leader, c.buildPayment(command.Capture, "a")), command.StatusRejected, command.ReasonHoldExpired)
+		})
+	}
+}
+
+func (c *paymentCluster) expectCapture(leader quorum.NodeID, idempotencyKey string) {
+	c.T.Helper()
+	transferCount := c.getStatus(leader).Store.Payments.TransitCount
+	c.submitByKey(leader, c.buildPayment(command.Capture, idempotencyKey))
+	c.WaitUntil("the hold is captured", func() bool { return c.getStatus(leader).Store.Payments.TransitCount > transferCount })
+}
+
+func TestUncountedOutageRefusesNoTimelyClosing(t *testing.T) {
+	c := startPaymentCluster(t)
+	c.ExpectStatus(c.submitByKey(1, c.buildHold("long", time.Hour)), command.StatusOK)
+	c.ExpectStatus(c.submitByKey(1, c.buildHold("overdue", 20*time.Second)), command.StatusOK)
+	leader := c.resumeWithoutSurvivors(20 * time.Second)
+	c.ExpectStatus(c.submitByKey(leader, c.buildHold("new", 5*time.Second)), command.StatusOK)
+	c.expectCapture(leader, "new")
+	c.expectCapture(leader, "long")
+	c.ExpectStatus(c.submitByKey(leader, c.buildPayment(command.Void, "overdue")), command.StatusOK)
+}
+
+func TestFastWallClocksAfterOutageExpireNoHold(t *testing.T) {
+	c := startPaymentCluster(t)
+	c.ExpectStatus(c.submitByKey(1, c.buildHold("a", time.Hour)), command.StatusOK)
+	c.setWallClockErrors(24*time.Hour, 1, 2, 3)
+	leader := c.resumeWithoutSurvivors(time.Second)
+	c.Advance(settleDelay)
+	c.ExpectStatus(c.submitByKey(leader, c.buildPayment(command.Capture, "a")), command.StatusUnavailable)
+	c.setWallClockErrors(0, 1, 2)
+	c.Advance(2 * time.Second)
+	c.expectCapture(leader, "a")
+}

@@ -12,15 +12,16 @@ const noDeadline = math.MaxInt64
 type Clock struct {
 	Ms     int64
 	Anchor command.ClockAnchor
-	// UnixMs is the wall time of the reading, or 0 if that is unknown or nothing was left to expire. Only a metric uses it.
+	// UnixMs is the wall time of the reading, or 0 if that is unknown or nothing was left to expire.
 	UnixMs int64
 }
 
 // applyAdvance starts timeouts at the upper bound of the reading, and ends them at its lower bound.
 func (s *Store) applyAdvance(request *command.Command) {
+	s.advanceWallClock(request)
 	anchor, uncertaintyMs := request.GetAnchor()
 	s.clockMs, s.clockAnchor, s.clockUnixMs = max(s.clockMs, request.ClockMs), anchor, 0
-	s.holds.startTimeouts(s.clockMs + uncertaintyMs)
+	s.holds.startTimeouts(s.wallClock.delayStartMs(s.clockMs + uncertaintyMs))
 	s.idempotency.advance(s.clockMs, uncertaintyMs, request.RetentionMs, request.UnixMs)
 	if _, hasDeadline := s.GetNextDeadlineMs(request.RetentionMs); hasDeadline && anchor.BootID != 0 {
 		s.clockUnixMs = request.UnixMs

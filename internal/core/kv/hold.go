@@ -69,7 +69,7 @@ const (
 func (s *Store) openHold(debited debit, startMs, timeoutMs int64, result *command.Result) {
 	opened := &hold{debit: debited, timeoutMs: timeoutMs}
 	if startMs != 0 {
-		opened.deadlineMs = startMs + timeoutMs
+		opened.deadlineMs = s.wallClock.delayStartMs(startMs) + timeoutMs
 	}
 	s.holds.addHold(opened)
 	if debited.requestMs != retained {

@@ -27,6 +27,7 @@ type Store struct {
 	// clockMs, clockAnchor and clockUnixMs are the fields of Clock.
 	clockMs, clockUnixMs int64
 	clockAnchor          command.ClockAnchor
+	wallClock            wallClock
 	idempotency          idempotencyTable
 	holds                holdTable
 	transit              transitState

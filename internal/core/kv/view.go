@@ -25,6 +25,7 @@ type View struct {
 	restore         restoreState
 	payments        paymentsView
 	clock           Clock
+	wallClock       wallClock
 	liveViews       *atomic.Int32
 	released        atomic.Bool
 	// extraReferences counts the users of a savepoint besides the store.
@@ -68,6 +69,7 @@ func (s *Store) OpenView() *View {
 		restore:         s.restore,
 		payments:        s.buildPaymentsView(),
 		clock:           s.GetClock(),
+		wallClock:       s.wallClock,
 		number:          s.savepoints.number,
 		liveViews:       &s.keys.liveViews,
 	}

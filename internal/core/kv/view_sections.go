@@ -37,6 +37,7 @@ const (
 	keyedTombstoneSection sectionTag = 14
 	lostHorizonSection    sectionTag = 18
 	writtenOffSection     sectionTag = 19
+	wallClockSection      sectionTag = 25
 )
 
 const maxSectionTombstones = 4096
@@ -50,6 +51,9 @@ func (s *View) iterateSections(yield func(tag sectionTag, payload []byte) bool) 
 		return
 	}
 	if s.clock.Anchor.BootID != 0 && !yield(clockAnchorSection, binary.AppendVarint(s.clock.Anchor.AppendTo(nil), s.clock.UnixMs)) {
+		return
+	}
+	if (s.wallClock.offsetMs != 0 || len(s.wallClock.gaps) > 0) && !yield(wallClockSection, s.wallClock.appendTo(nil)) {
 		return
 	}
 	if s.lostHorizonMs != 0 && !yield(lostHorizonSection, binary.AppendVarint(nil, s.lostHorizonMs)) {
@@ -105,6 +109,8 @@ func (s *Store) loadSection(tag sectionTag, fields *codec.Reader) {
 		s.savepoints.number = fields.Uint64()
 	case clockAnchorSection:
 		s.clockAnchor, s.clockUnixMs = command.ReadClockAnchor(fields), fields.Varint()
+	case wallClockSection:
+		s.wallClock = readWallClock(fields)
 	case lostHorizonSection:
 		s.lostHorizonMs = fields.Varint()
 	case writtenOffSection:

@@ -18,6 +18,8 @@ func (n *node) GetIdempotencyRetention() time.Duration { return 0 }
 
 func (n *node) GetUnixMs() int64 { return 0 }
 
+func (n *node) EstimateUnixMs() int64 { return 0 }
+
 func (n *node) GetAnchorBootID() uint64 { return 0 }
 
 func (n *node) FindClockBounds(uint64) (bounds shard.ClockBounds, found bool) { return bounds, false }

@@ -7,11 +7,12 @@ package shard
 //
 // A leader that cannot read the anchor well becomes the anchor, from its best lower bound. That loses one
 // network delay, or, if no member that answers has heard from the anchor, the time until one saw the last Advance.
-// A shard with nothing to expire logs nothing.
+// kv/clock_gaps.go keeps that from causing a late capture. A shard with nothing to expire logs nothing.
 
 import (
 	"time"
 
+	"bunting.example/wqkv/internal/base/protocol"
 	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/core/kv"
 	"bunting.example/wqkv/internal/core/quorum"
@@ -35,6 +36,8 @@ type ClockHost interface {
 	GetIdempotencyRetention() time.Duration
 	// GetUnixMs returns the cluster's wall-clock time, or 0 if that is unknown.
 	GetUnixMs() int64
+	// EstimateUnixMs returns the median of the wall clocks that answer, whether or not they agree.
+	EstimateUnixMs() int64
 	// GetAnchorBootID returns the boot ID of this process, or 0 below protocol version 3, which logs no anchor.
 	GetAnchorBootID() uint64
 	// FindClockBounds returns what the node knows of the monotonic clock of the process bootID.
@@ -186,6 +189,9 @@ func (s *Shard) advanceClock(store *kv.Store) {
 	advance := command.Command{Kind: command.Advance, ClockMs: now.Milliseconds(), RetentionMs: retentionMs, UnixMs: s.env.Host.GetUnixMs()}
 	if anchor.BootID != 0 {
 		advance.SetAnchor(anchor, (now+uncertainty).Milliseconds()+1-advance.ClockMs)
+		if s.env.ProtocolVersion >= protocol.Version4 {
+			advance.SetWallTime(s.env.Host.EstimateUnixMs(), logged.Anchor.BootID != 0 && !s.clock.isAnchorKnown)
+		}
 	}
 	if anchor != logged.Anchor && logged.UnixMs != 0 && advance.UnixMs != 0 {
 		s.env.LostClockTime += convertMs(max(advance.UnixMs-logged.UnixMs-(advance.ClockMs-logged.Ms), 0))

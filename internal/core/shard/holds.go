@@ -59,6 +59,9 @@ func (s *Shard) routeClosing(admitted request, closing *command.Command) bool {
 		return false
 	case s.machine.getStore().RefuseClosing(closing, &s.env.result):
 		s.respond(admitted)
+	case s.machine.getStore().MayBeLateCapture(closing, s.env.Host.EstimateUnixMs()):
+		s.fail(admitted, command.StatusUnavailable, command.RefusalNone, "the hold spans an outage of its shard, and the nodes' wall clocks do not show it to be "+
+			"within its hold_timeout: void it, let it expire, or correct the clocks if they are wrong")
 	default:
 		s.proposeWrite(admitted, closing.AppendTo(nil))
 	}
@@ -73,5 +76,11 @@ func (s *Shard) isLoggedClockBehind(closing *command.Command) bool {
 		return isOpen && s.GetAppliedIndex() < s.clock.lastIndex
 	}
 	s.observeClock()
-	return store.GetClock().Ms < deadlineMs && (deadlineMs <= (s.env.Now+s.clock.offset).Milliseconds() || len(s.listAwaitedClocks()) > 0)
+	return store.GetClock().Ms < deadlineMs && (deadlineMs <= (s.env.Now+s.clock.offset).Milliseconds() || s.isAnchorChanging())
+}
+
+// isAnchorChanging reports that the store has yet to apply an Advance that may reveal a gap. observeClock must precede it.
+func (s *Shard) isAnchorChanging() bool {
+	c := &s.clock
+	return s.env.ProtocolVersion >= protocol.Version4 && c.anchor.BootID != 0 && (!c.isAnchorKnown || c.anchor != c.logged.Anchor)
 }

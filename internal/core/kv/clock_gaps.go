@@ -1,0 +1,119 @@
+package kv
+
+// A gap is time that the shard's clock did not count, because no replica that ran through it answered. Only the wall clock
+// measures it. That may be wrong, so it expires no hold: it only keeps one that spans a gap from being captured late.
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+
+	"bunting.example/wqkv/internal/base/codec"
+	"bunting.example/wqkv/internal/core/command"
+)
+
+const (
+	// minGapMs is the precision of a hold's timeout.
+	minGapMs = 50
+	// maxWallClockLagMs is the difference up to which the clocks of two nodes agree.
+	maxWallClockLagMs = 60_000
+)
+
+// wallClock relates the shard's clock to the wall time. It is empty below protocol version 4.
+type wallClock struct {
+	// offsetMs is the wall time less the shard's clock at the latest Advance, or 0.
+	offsetMs int64
+	// gaps is ordered by lastStartMs. Views share it, so it is never changed in place.
+	gaps []clockGap
+}
+
+// clockGap is the first gap of the holds that started after the previous one, and by lastStartMs.
+type clockGap struct {
+	lastStartMs int64
+	// offsetMs is that of wallClock before the gap. If it is unknown, 0 makes these holds look overdue.
+	offsetMs int64
+}
+
+func (c *wallClock) appendTo(dst []byte) []byte {
+	dst = binary.AppendVarint(dst, c.offsetMs)
+	for _, gap := range c.gaps {
+		dst = binary.AppendVarint(binary.AppendVarint(dst, gap.lastStartMs), gap.offsetMs)
+	}
+	return dst
+}
+
+func readWallClock(fields *codec.Reader) wallClock {
+	decoded := wallClock{offsetMs: fields.Varint()}
+	for fields.Len() > 0 {
+		decoded.gaps = append(decoded.gaps, clockGap{fields.Varint(), fields.Varint()})
+	}
+	return decoded
+}
+
+func (h *hold) getStartMs() int64 { return h.deadlineMs - h.timeoutMs }
+
+// findGapIndex returns len(c.gaps) if open spans no gap.
+func (c *wallClock) findGapIndex(open *hold) int {
+	index, _ := slices.BinarySearchFunc(c.gaps, open.getStartMs(), func(gap clockGap, startMs int64) int { return cmp.Compare(gap.lastStartMs, startMs) })
+	return index
+}
+
+// delayStartMs returns the start of a new hold. The clock continues from a lower bound, so startMs could fall among the holds before a gap.
+func (c *wallClock) delayStartMs(startMs int64) int64 {
+	if len(c.gaps) == 0 {
+		return startMs
+	}
+	return max(startMs, c.gaps[len(c.gaps)-1].lastStartMs+1)
+}
+
+// advanceWallClock precedes the other effects of advance.
+func (s *Store) advanceWallClock(advance *command.Command) {
+	previousOffsetMs := s.wallClock.offsetMs
+	if previousOffsetMs == 0 && s.clockUnixMs != 0 {
+		previousOffsetMs = s.clockUnixMs - s.clockMs
+	}
+	unixMs, mayFollowGap := advance.GetWallTime()
+	if s.wallClock.offsetMs = 0; unixMs != 0 {
+		s.wallClock.offsetMs = unixMs - advance.ClockMs
+	}
+	if lostMs := s.wallClock.offsetMs - previousOffsetMs; !s.HasHolds() {
+		s.wallClock.gaps = nil
+	} else if mayFollowGap && max(lostMs, -lostMs) > minGapMs {
+		s.addClockGap(previousOffsetMs)
+	}
+}
+
+// addClockGap keeps only the gaps that are the first of an open hold.
+func (s *Store) addClockGap(offsetMs int64) {
+	gaps, added := s.wallClock.gaps, clockGap{offsetMs: offsetMs}
+	isUsed := make([]bool, len(gaps)+1)
+	for _, open := range s.holds.byDeadline {
+		if open.deadlineMs != 0 && !open.isRefund() {
+			isUsed[s.wallClock.findGapIndex(open)], added.lastStartMs = true, max(added.lastStartMs, open.getStartMs())
+		}
+	}
+	s.wallClock.gaps = nil
+	for index, gap := range append(slices.Clip(gaps), added) {
+		if isUsed[index] {
+			s.wallClock.gaps = append(s.wallClock.gaps, gap)
+		}
+	}
+}
+
+// MayBeLateCapture reports that closing captures a hold that spans a gap, and that the wall time unixMs does not show it to be within its timeout.
+func (s *Store) MayBeLateCapture(closing *command.Command, unixMs int64) bool {
+	if closing.Kind != command.Capture || len(s.wallClock.gaps) == 0 {
+		return false
+	}
+	open := s.holds.byIdentity[s.digestRequest(closing, command.HashKey(closing.Key)).identity]
+	if open == nil || open.deadlineMs <= s.clockMs {
+		return false
+	}
+	index := s.wallClock.findGapIndex(open)
+	if index == len(s.wallClock.gaps) {
+		return false
+	}
+	// The shard's clock is a lower bound, so a wall time behind it has been set back.
+	estimatedMs := unixMs - s.wallClock.gaps[index].offsetMs
+	return estimatedMs >= open.deadlineMs || estimatedMs < s.clockMs-maxWallClockLagMs
+}
