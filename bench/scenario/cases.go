@@ -67,4 +67,5 @@ var scenarios = []scenario{
 	{name: "peak-delay", description: "the same with 800 ms", measure: measurePeakFault(injectFault(delayOutbound(grayDelay, victim))), pattern: spreadPattern, losesVictim: true},
 	{name: "outage", description: "four of seven nodes are down for 6 s: requests per operation", measure: measureOutage},
 	{name: "pause-all", description: "all nodes paused for 1 to 3 s under contended Updates", measure: measurePauseOfAll},
+	{name: "pause-all-closed", description: "pause-all with eight clients in a closed loop", measure: measurePauseOfAllInClosedLoop},
 }

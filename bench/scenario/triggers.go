@@ -107,11 +107,19 @@ func measureOutage(r *run) error {
 	return nil
 }
 
-// measurePauseOfAll uses a closed loop: in an open one, a client that gets few turns hides that by merging more calls.
-func measurePauseOfAll(r *run) error {
-	const clientCount, lastSecond = 8, baseSeconds + 15
-	config := r.buildHeavyConfig(oneKeyPattern, 0, lastSecond)
-	config.GeneratorCount, config.HotOperation, config.Concurrency = 1, loadgen.HotUpdate, clientCount
+// measurePauseOfAll uses an open loop, in which the pause leaves each client a backlog.
+func measurePauseOfAll(r *run) error { return measureSharesAfterPause(r, 100, cmp.Or(r.rate, hotRate)) }
+
+// measurePauseOfAllInClosedLoop shows a client that gets few turns, which an open loop hides by merging more calls.
+func measurePauseOfAllInClosedLoop(r *run) error { return measureSharesAfterPause(r, 8, 0) }
+
+// measureSharesAfterPause uses a closed loop if rate is 0.
+func measureSharesAfterPause(r *run, clientCount int, rate float64) error {
+	const lastSecond = baseSeconds + 15
+	config := r.buildHeavyConfig(oneKeyPattern, rate, lastSecond)
+	if config.GeneratorCount, config.HotOperation = 1, loadgen.HotUpdate; rate == 0 {
+		config.Concurrency = clientCount
+	}
 	logs := make([]*outcomeLog, clientCount)
 	for index := range logs {
 		store, err := r.openStore()
@@ -138,19 +146,20 @@ func measurePauseOfAll(r *run) error {
 	if err := r.finishHeavyLoad(heavy, lastSecond); err != nil {
 		return err
 	}
-	// A client lacks its share while it completes less than half of the mean in a second, or nothing.
+	// A client lacks its share while it completes less than half of an equal share of the offered or healthy rate in a second.
+	healthy := heavy.sumOutcomes(0, baseSeconds-1)
+	minCount := cmp.Or(rate, float64(healthy.completedCount)/(baseSeconds-1)) / float64(clientCount) / 2
 	resumeSecond, starvedUntil := baseSeconds+pause.Seconds(), 0.0
 	for second := resumeSecond; second+1 <= lastSecond; second += 0.25 {
-		minCount := max(sumOutcomes(logs, second, second+1).completedCount/clientCount/2, 1)
 		if slices.ContainsFunc(logs, func(log *outcomeLog) bool {
-			return sumOutcomes([]*outcomeLog{log}, second, second+1).completedCount < minCount
+			return float64(sumOutcomes([]*outcomeLog{log}, second, second+1).completedCount) < minCount
 		}) {
 			if starvedUntil = second + 1; second+1.25 > lastSecond {
 				starvedUntil = math.Inf(1)
 			}
 		}
 	}
-	healthy, after := heavy.sumOutcomes(0, baseSeconds-1), sumOutcomes(logs, resumeSecond+2, lastSecond)
+	after := sumOutcomes(logs, resumeSecond+2, lastSecond)
 	var counts []int64
 	for index := range logs {
 		counts = append(counts, sumOutcomes(logs[index:index+1], resumeSecond+2, lastSecond).completedCount)
