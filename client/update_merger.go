@@ -30,6 +30,10 @@ const (
 	// minAttemptTimeout doubles with each attempt in a row that times out, up to maxTimeoutDoublings times.
 	minAttemptTimeout   = time.Second
 	maxTimeoutDoublings = 6
+	// A batch's functions run for about maxEvaluationTime, so that its write arrives within a turn. That halves
+	// with each rejection, up to maxEvaluationHalvings times, and doubles with each success.
+	maxEvaluationTime     = 64 * time.Millisecond
+	maxEvaluationHalvings = 4
 )
 
 type updateMerger struct {
@@ -42,7 +46,8 @@ type updateMerger struct {
 	base            Entry
 	isRejectionBase bool
 	// timeoutCount counts the attempts that have timed out since the last write with an outcome.
-	timeoutCount int
+	timeoutCount           int
+	evaluationHalvingCount int
 }
 
 // run continues on a new goroutine if an update function ends this one, as t.Fatal does.
@@ -150,10 +155,15 @@ func (m *updateMerger) commitChanges() bool {
 }
 
 // evaluateBatch runs the functions in order on the base. It marks each call
-// that changes the value as pending on id.
+// that changes the value as pending on id. The calls that it has no time for return to the queue.
 func (m *updateMerger) evaluateBatch(id RequestID) (value []byte, hasChange bool) {
 	value, found := m.base.Value, m.base.Found
-	for _, call := range m.batch {
+	deadline := time.Now().Add(maxEvaluationTime >> m.evaluationHalvingCount)
+	for index, call := range m.batch {
+		if index > 0 && time.Now().After(deadline) {
+			m.requeueFrom(index)
+			break
+		}
 		call.modify(func() {
 			hasReturned := false
 			defer func() {
@@ -179,6 +189,13 @@ func (m *updateMerger) evaluateBatch(id RequestID) (value []byte, hasChange bool
 		})
 	}
 	return value, hasChange
+}
+
+func (m *updateMerger) requeueFrom(index int) {
+	m.client.updateMutex.Lock()
+	defer m.client.updateMutex.Unlock()
+	m.queue.calls = slices.Insert(m.queue.calls, 0, m.batch[index:]...)
+	m.batch = slices.Delete(m.batch, index, len(m.batch))
 }
 
 // commit sends request until its outcome is known or no caller waits for it.
@@ -208,9 +225,11 @@ func (m *updateMerger) commit(request *command.Command) {
 func (m *updateMerger) handleOutcome(result WriteResult) {
 	m.timeoutCount = 0
 	if result.Applied {
+		m.evaluationHalvingCount = max(m.evaluationHalvingCount-1, 0)
 		m.finishBatch(result.Version)
 		return
 	}
+	m.evaluationHalvingCount = min(m.evaluationHalvingCount+1, maxEvaluationHalvings)
 	m.base, m.isRejectionBase = Entry{Found: result.Version != 0, Value: result.Value, Version: result.Version}, true
 	m.clearPending()
 }

@@ -47,4 +47,4 @@ standard workload was worse than before in all three pairs. At 1,200/s the read 
 
 ## Limits
 
-A function slower than 10 ms loses its turn. `Add`s on the same key still defeat `Update`, as they defeat any compare-and-set.
+A function slower than 10 ms lost its turn, and `Add`s on the same key defeated `Update`, until the fixes of [K71](k71-update-starvation.md) and [K29](k29-adds-starve-update.md).

@@ -18,18 +18,22 @@ import (
 const (
 	// minTurnTimeout is what a caller that sends no Put costs the others. A later Put is likely to be rejected.
 	minTurnTimeout = 10 * time.Millisecond
-	// After maxTurnWait a caller is answered out of turn, so that it cannot wait behind many that have gone.
-	maxTurnWait = time.Second
+	// A caller is answered out of turn after maxTurnWait in which no turn was completed, so that it cannot wait behind
+	// many that have gone, and after maxTotalTurnWait, when it has probably gone itself.
+	maxTurnWait      = time.Second
+	maxTotalTurnWait = 5 * time.Second
 	// maxTurnKeys bounds the linear search of turnQueues. Callers on further keys get a base and no turn.
 	maxTurnKeys = 256
 )
 
-// turnQueue exists while a turn on its key is open or a caller waits.
+// turnQueue exists while a turn on its key is open or a caller waits, and while its turnHistory matters.
 type turnQueue struct {
 	keyHash uint64
 	// endsAt is zero between turns.
-	endsAt  time.Duration
-	waiters []queuedWrite
+	endsAt time.Duration
+	// startedAt is the start of the last turn, and completedAt the last end of one before its timeout.
+	startedAt, completedAt time.Duration
+	waiters                []queuedWrite
 	// baseDigest is that of the open turn's base. It is zero if the Put of this turn should not be predicted to succeed.
 	baseDigest command.ValueDigest
 	// value is the key's predicted value after the entry at valueIndex, which is zero without a prediction.
@@ -37,6 +41,7 @@ type turnQueue struct {
 	valueIndex uint64
 	// awaitedIndex, unless zero, is an entry of unknown effect that must be applied before the next turn.
 	awaitedIndex uint64
+	turnHistory
 }
 
 func (s *Shard) findTurnQueue(keyHash uint64) *turnQueue {
@@ -53,15 +58,15 @@ func (s *Shard) submitTurn(admitted request, body []byte) {
 	switch {
 	case step == command.TurnEnd:
 		if queue != nil {
-			queue.endsAt = 0
+			queue.completeTurn(s.env.Now)
 		}
 		s.submitRead(admitted, body)
-	case !s.IsLeader() || queue == nil && len(s.turnQueues) >= maxTurnKeys:
+	case !s.IsLeader() || queue == nil && !s.makeRoomForTurnQueue():
 		s.answerRead(admitted, body)
 	case queue == nil && s.findLastWrite(admitted.keyHash) == 0:
-		s.turnQueues = append(s.turnQueues, turnQueue{keyHash: admitted.keyHash, endsAt: s.getTurnDeadline()})
+		s.turnQueues = append(s.turnQueues, turnQueue{keyHash: admitted.keyHash, startedAt: s.env.Now, endsAt: s.env.Now + s.getMinTurnDuration()})
 		s.answerRead(admitted, body)
-	case step == command.TurnTry:
+	case step == command.TurnTry && (s.findLastWrite(admitted.keyHash) != 0 || queue.isBusy(s.env.Now)):
 		s.env.result = command.Result{Status: command.StatusRejected}
 		s.respond(admitted)
 	case queue == nil:
@@ -71,21 +76,50 @@ func (s *Shard) submitTurn(admitted request, body []byte) {
 	}
 }
 
-// getTurnDeadline takes the round trip to a peer for that to a client.
-func (s *Shard) getTurnDeadline() time.Duration {
-	return s.env.Now + minTurnTimeout + 4*s.replica.GetLatency(quorum.Read)
+func (queue *turnQueue) isBusy(now time.Duration) bool {
+	return now < queue.endsAt || len(queue.waiters) > 0
+}
+
+// makeRoomForTurnQueue drops, at maxTurnKeys, the least recently used queue that is kept only for its history.
+func (s *Shard) makeRoomForTurnQueue() (hasRoom bool) {
+	oldest := -1
+	for index := 0; len(s.turnQueues) >= maxTurnKeys && index < len(s.turnQueues); index++ {
+		if queue := &s.turnQueues[index]; !queue.isBusy(s.env.Now) && (oldest < 0 || queue.startedAt < s.turnQueues[oldest].startedAt) {
+			oldest = index
+		}
+	}
+	if oldest >= 0 {
+		s.turnQueues = slices.Delete(s.turnQueues, oldest, oldest+1)
+	}
+	return len(s.turnQueues) < maxTurnKeys
+}
+
+// getMinTurnDuration takes the round trip to a peer for that to a client.
+func (s *Shard) getMinTurnDuration() time.Duration {
+	return minTurnTimeout + 4*s.replica.GetLatency(quorum.Read)
+}
+
+// isPutOfTurn reports whether body has the condition that SetBase gives. It decodes any Put into put.
+func isPutOfTurn(body []byte, put *command.Command) bool {
+	return command.PeekKind(body) == command.Put && put.Decode(body) == nil && !put.Overwrite && put.ExpectedVersion == 0
 }
 
 // endTurn handles a write that was proposed at index, and reports whether later turns assume that it succeeds.
 // previousIndex is the key's unapplied entry before it, or 0.
-func (queue *turnQueue) endTurn(body []byte, previousIndex, index uint64) (isPredicted bool) {
+func (queue *turnQueue) endTurn(now time.Duration, body []byte, previousIndex, index uint64) (isPredicted bool) {
 	var put command.Command
+	if queue.expireTurn(now); isPutOfTurn(body, &put) {
+		queue.extendAfterLatePut(now, put.ExpectedDigest)
+	} else {
+		queue.noteOtherWrite(now, index)
+	}
 	switch {
-	case command.PeekKind(body) != command.Put || put.Decode(body) != nil:
+	case put.Kind != command.Put:
 	case queue.baseDigest == command.ValueDigest{}:
-		queue.endsAt = 0
+		queue.completeTurn(now)
 	case put.ExpectedDigest == queue.baseDigest:
-		queue.endsAt, queue.baseDigest = 0, command.ValueDigest{}
+		queue.completeTurn(now)
+		queue.baseDigest = command.ValueDigest{}
 		queue.value, queue.valueIndex = append(queue.value[:0], put.Value...), index
 		return true
 	case put.HasExpectedDigest() && previousIndex != 0 && queue.valueIndex == previousIndex:
@@ -106,7 +140,8 @@ func (s *Shard) advanceTurns() {
 	remaining := s.turnQueues[:0]
 	for index := range s.turnQueues {
 		queue := &s.turnQueues[index]
-		for len(queue.waiters) > 0 && (!s.IsLeader() || s.env.Now-queue.waiters[0].receivedAt > maxTurnWait) {
+		queue.expireTurn(s.env.Now)
+		for len(queue.waiters) > 0 && (!s.IsLeader() || queue.isFirstWaiterOverdue(s.env.Now)) {
 			if s.IsLeader() && s.IsAvailable() {
 				s.answerRead(queue.waiters[0].request, queue.waiters[0].body)
 			} else {
@@ -117,12 +152,20 @@ func (s *Shard) advanceTurns() {
 		if len(queue.waiters) > 0 && s.env.Now >= queue.endsAt {
 			s.startTurn(queue)
 		}
-		if s.IsLeader() && (len(queue.waiters) > 0 || s.env.Now < queue.endsAt) {
+		if !queue.isBusy(s.env.Now) && queue.valueIndex <= s.GetAppliedIndex() {
+			queue.value, queue.valueIndex, queue.awaitedIndex = nil, 0, 0
+		}
+		if s.IsLeader() && (queue.isBusy(s.env.Now) || queue.isRelevant(s.env.Now)) {
 			remaining = append(remaining, *queue)
 		}
 	}
 	clear(s.turnQueues[len(remaining):])
 	s.turnQueues = remaining
+}
+
+func (queue *turnQueue) isFirstWaiterOverdue(now time.Duration) bool {
+	receivedAt := queue.waiters[0].receivedAt
+	return now-max(receivedAt, queue.completedAt) > maxTurnWait || now-receivedAt > maxTotalTurnWait
 }
 
 // startTurn answers the first waiter, unless the key's value depends on an unapplied entry of unknown effect.
@@ -139,7 +182,8 @@ func (s *Shard) startTurn(queue *turnQueue) {
 		}
 		s.readStore(first.body, first.keyHash)
 	}
-	queue.waiters, queue.endsAt, queue.awaitedIndex = queue.waiters[1:], s.getTurnDeadline(), 0
+	queue.waiters, queue.awaitedIndex = queue.waiters[1:], 0
+	queue.startedAt, queue.endsAt = s.env.Now, s.env.Now+max(s.getMinTurnDuration(), queue.getExtendedDuration(s.env.Now))
 	if queue.baseDigest = (command.ValueDigest{}); result.Status == command.StatusOK {
 		queue.baseDigest = command.DigestValue(result.Value)
 	}

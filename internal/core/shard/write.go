@@ -49,7 +49,7 @@ func (s *Shard) routeWrite(admitted request, body []byte) bool {
 	case command.PeekKind(body) == command.Snapshot && s.replica.CanPropose():
 		s.proposeWrite(admitted, s.beginSnapshotStep(body))
 	case s.canProposeChange():
-		return s.routeChange(admitted, body)
+		return !s.mustAwaitTurnEnd(admitted, body) && s.routeChange(admitted, body)
 	case s.IsLeader():
 		return false
 	case s.env.DiskFailed || !s.IsAvailable():
@@ -96,7 +96,7 @@ func (s *Shard) proposeWrite(admitted request, body []byte) {
 	} else {
 		previousIndex := s.findLastWrite(admitted.keyHash)
 		proposed.index = s.proposeCommand(body, admitted.keyHash)
-		proposed.isPredicted = queue.endTurn(body, previousIndex, proposed.index)
+		proposed.isPredicted = queue.endTurn(s.env.Now, body, previousIndex, proposed.index)
 	}
 	s.proposals = append(s.proposals, proposed)
 }
@@ -133,6 +133,9 @@ func (s *Shard) expireWrites() {
 	allowance := 4 * s.replica.GetLatency(quorum.Write)
 	count := 0
 	for ; count < len(s.queuedWrites) && s.env.Now-s.queuedWrites[count].receivedAt > replica.QueueTimeout+allowance; count++ {
+		if s.canProposeChange() && s.isDelayedByTurn(s.queuedWrites[count]) {
+			break
+		}
 		s.fail(s.queuedWrites[count].request, command.StatusUnavailable, command.RefusalNoQuorum, s.describeWriteShortfall())
 	}
 	s.queuedWrites = slices.Delete(s.queuedWrites, 0, count)
