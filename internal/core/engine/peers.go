@@ -45,6 +45,8 @@ type peer struct {
 type peerSet struct {
 	// isUnreachable is true while the peers cannot dial this node.
 	isUnreachable bool
+	// isolatedAt is the last time at which every peer was Down.
+	isolatedAt time.Duration
 	// peerIDs is parallel to peerList. A scan of it beats a map lookup at the size of a cell.
 	peerIDs  []quorum.NodeID
 	peerList []*peer
@@ -121,6 +123,12 @@ func (e *Engine) notifyPeerRestart(id quorum.NodeID) {
 // SetUnreachable reports whether peers and clients cannot dial this node. It then hands over its shards, as in a shutdown.
 func (e *Engine) SetUnreachable(isUnreachable bool) { e.isUnreachable = isUnreachable }
 
+// NoteUnconfirmedAddress reports that no peer dialed this node in time during a check that took duration.
+// That counts as unreachable unless the node was isolated meanwhile, since it must be able to lead as soon as its peers return.
+func (e *Engine) NoteUnconfirmedAddress(duration time.Duration) {
+	e.SetUnreachable(!e.ownHealth.Isolated && e.now.Monotonic-e.isolatedAt > duration)
+}
+
 // NoteConnectionReset reports that frames to or from a peer may have been lost.
 func (e *Engine) NoteConnectionReset(id quorum.NodeID) {
 	for _, hosted := range e.shardList {
@@ -164,6 +172,9 @@ func (e *Engine) evaluateHealth() {
 	}
 	own := e.computePeerHealth(e.self, e.getOwnFlags())
 	own.RoundTrip, own.Isolated = 0, e.monitor.IsIsolated()
+	if own.Isolated {
+		e.isolatedAt = now
+	}
 	if e.monitor.GetVerdict(e.self).State != health.Healthy {
 		own.Rank[quorum.Write] = len(e.peerList) + 1
 	}

@@ -41,3 +41,19 @@ func TestShardServesWhileAllNodesAreUnreachable(t *testing.T) {
 	c.Partition(leader)
 	c.Put(c.WaitForLeader(slices.DeleteFunc(ids, func(id quorum.NodeID) bool { return id == leader })...), "second")
 }
+
+func TestUnconfirmedAddressEndsLeadershipUnlessPartitioned(t *testing.T) {
+	const checkDuration = 4 * time.Second
+	c := startCluster(t)
+	c.CutLinks(allNodes, allNodes)
+	c.Advance(500 * time.Millisecond)
+	c.Heal()
+	c.Advance(time.Second)
+	leader := c.WaitForLeader(allNodes...)
+	for _, expected := range []bool{true, false} {
+		c.nodes[leader].engine.NoteUnconfirmedAddress(checkDuration)
+		if c.Advance(checkDuration); c.getStatus(leader).IsLeader != expected {
+			t.Fatalf("IsLeader is %t at %v, expected %t", !expected, c.Now, expected)
+		}
+	}
+}

@@ -127,3 +127,8 @@ func (n *Node) serveDialBack(writer http.ResponseWriter, request *http.Request, 
 func (n *Node) SetUnreachable(isUnreachable bool) {
 	n.inbox.pushCall(func(e *engine.Engine) { e.SetUnreachable(isUnreachable) })
 }
+
+// NoteUnconfirmedAddress keeps the node from leading, unless a partition explains the check that took duration.
+func (n *Node) NoteUnconfirmedAddress(duration time.Duration) {
+	n.inbox.pushCall(func(e *engine.Engine) { e.NoteUnconfirmedAddress(duration) })
+}

@@ -4,6 +4,9 @@ package server
 // not ready and leads no shard that another member can lead. If it listens elsewhere than it did when
 // that address last worked, it has moved, and it commits its new address to the map.
 //
+// Open connections can keep a node the leader while no client gets a new one in time. So it also stops
+// leading while its checks are late, or while it can ask no peer although their frames arrive.
+//
 // An address that fails while the node listens where it always did is kept: it belongs to a proxy or
 // a port mapping that is down, and clients may have no other way to the node.
 
@@ -29,9 +32,11 @@ import (
 
 const (
 	// addressCheckInterval applies while the checks succeed. One costs two connections.
-	addressCheckInterval    = 5 * time.Second
+	addressCheckInterval    = 2 * time.Second
 	minAddressRetryInterval = 50 * time.Millisecond
 	maxAddressRetryInterval = time.Second
+	// lateAddressCheckDuration is the time after which a router gives up a dial.
+	lateAddressCheckDuration = 4 * time.Second
 	// moveDelay lets a port mapping or a DNS record follow a restarted node before the map does.
 	moveDelay = 2 * time.Second
 
@@ -64,10 +69,12 @@ func (s *server) watchAddress(ctx context.Context) error {
 			continue
 		}
 		registered := clusterMap.FindNodeByName(s.config.Name).Address
-		sourceHost, err := s.checkAddress(ctx, registered)
+		startedAt := time.Now()
+		sourceHost, err := s.checkAddress(ctx, registered, failureCount == 0)
 		if ctx.Err() != nil {
 			break
 		}
+		s.updateEligibility(err, failureCount > 0, time.Since(startedAt))
 		local := s.getLocalAddress(sourceHost)
 		if err == nil {
 			s.setAddressError(nil)
@@ -103,7 +110,13 @@ func (s *server) watchAddress(ctx context.Context) error {
 
 // checkAddress tells a descriptor shortage and an expired certificate from isolation. None lets the node ask a peer,
 // but with the first two its open connections keep it a leader that no client or relay can connect to.
-func (s *server) checkAddress(ctx context.Context, address string) (sourceHost string, err error) {
+// With endsWhenLate it fails after lateAddressCheckDuration.
+func (s *server) checkAddress(ctx context.Context, address string, endsWhenLate bool) (sourceHost string, err error) {
+	if endsWhenLate {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, lateAddressCheckDuration)
+		defer cancel()
+	}
 	if sourceHost, err = s.node.CheckAddress(ctx, address); errors.Is(err, node.ErrIsolated) && isOutOfDescriptors() {
 		err = errNoDescriptor
 	} else if errors.Is(err, node.ErrIsolated) && s.credential != nil && time.Now().After(s.credential.GetExpiry()) {
@@ -125,12 +138,23 @@ func (s *server) isRemoved(clusterMap *placement.Map) bool {
 	return hasState(clusterMap, s.config.Name, placement.Removed)
 }
 
+// updateEligibility decides from a check that took duration and returned err whether the node may lead.
+func (s *server) updateEligibility(err error, followsFailure bool, duration time.Duration) {
+	switch {
+	case followsFailure && errors.Is(err, node.ErrUnreachable):
+		s.node.SetUnreachable(true)
+	case errors.As(err, new(*net.DNSError)): // that says nothing about inbound connections
+	case duration >= lateAddressCheckDuration, followsFailure && err != nil:
+		s.node.NoteUnconfirmedAddress(duration)
+	case err == nil:
+		s.node.SetUnreachable(false)
+	}
+}
+
 func (s *server) setAddressError(err error) {
 	previous := s.getAddressError()
 	s.addressError.Store(&err)
-	// An isolated node leads nothing anyway, and must be able to as soon as its peers return.
 	isUnreachable := errors.Is(err, node.ErrUnreachable)
-	s.node.SetUnreachable(isUnreachable)
 	switch {
 	case isUnreachable && !errors.Is(previous, node.ErrUnreachable):
 		s.config.Logger.Error("this node hands over its leaderships and is not ready", "error", err)

@@ -16,6 +16,11 @@ import (
 func startPortMapping(t *testing.T, address, target string) net.Listener {
 	listener, err := net.Listen("tcp", address)
 	requireNoError(t, err)
+	forwardConnections(t, listener, target)
+	return listener
+}
+
+func forwardConnections(t *testing.T, listener net.Listener, target string) {
 	t.Cleanup(func() { listener.Close() })
 	copyStream := func(destination, source net.Conn) {
 		_, _ = io.Copy(destination, source) // either end's close ends it
@@ -31,7 +36,6 @@ func startPortMapping(t *testing.T, address, target string) net.Listener {
 			}
 		}
 	}()
-	return listener
 }
 
 func waitForReadiness(t *testing.T, node *testNode, expected string) {
