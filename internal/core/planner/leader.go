@@ -72,7 +72,7 @@ func (s *shardPlan) planFullShardHandover() Action {
 }
 
 func (s *shardPlan) admitHandover(target *member, level priority) bool {
-	if !s.mechanisms.MoveLeaders || target == nil || target.id == s.self {
+	if !s.mechanisms.MoveLeaders || target == nil || target.id == s.self || s.wouldHandOverForCapacity(target) {
 		return false
 	}
 	s.scheduleRetry()

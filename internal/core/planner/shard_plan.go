@@ -44,6 +44,9 @@ func (s *shardPlan) chooseAction() Action {
 	if !s.isAsIntended() || s.areVotesFixed() {
 		s.scheduleRecheck(recheckInterval)
 	}
+	if action := s.planCapacityHandover(); action.Kind != None {
+		return action
+	}
 	designated := s.designateLeader()
 	s.protectVotes()
 	s.protectVotesOfFullShard()

@@ -1,0 +1,68 @@
+package engine_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"bunting.example/wqkv/internal/core/quorum"
+)
+
+func listNodesExcept(excluded ...quorum.NodeID) []quorum.NodeID {
+	return slices.DeleteFunc(slices.Clone(allNodes), func(id quorum.NodeID) bool { return slices.Contains(excluded, id) })
+}
+
+func (c *cluster) limitNodes(ids ...quorum.NodeID) {
+	for _, id := range ids {
+		c.nodes[id].engine.SetResourceLimit("disk is nearly full")
+	}
+}
+
+// countElections advances by duration, and returns by how much the term of observer rose.
+func (c *cluster) countElections(observer quorum.NodeID, duration time.Duration) uint64 {
+	term := c.getStatus(observer).Term
+	c.Advance(duration)
+	return c.getStatus(observer).Term - term
+}
+
+func TestLeaderWithoutCapacityHandsOverAcrossCutLink(t *testing.T) {
+	for _, cut := range allNodes[1:] {
+		for _, hub := range listNodesExcept(1, cut) {
+			for _, isCutFirst := range []bool{false, true} {
+				t.Run(fmt.Sprintf("node %d cut from 1, hub %d, cut first %t", cut, hub, isCutFirst), func(t *testing.T) {
+					c := startCluster(t, enablePlanner)
+					faults := []func(){
+						func() { c.limitNodes(listNodesExcept(1, cut, hub)...) },
+						func() { c.CutLinks(allNodes[:1], []quorum.NodeID{cut}) },
+					}
+					if isCutFirst {
+						slices.Reverse(faults)
+					}
+					for _, inject := range faults {
+						inject()
+						c.Advance(3 * time.Second)
+					}
+					c.expectWriteWithin(time.Second, allNodes...)
+					if count := c.countElections(hub, 25*time.Second); count != 0 {
+						t.Fatalf("%d more elections followed, expected 0", count)
+					}
+					c.expectWriteWithin(time.Second, allNodes...)
+				})
+			}
+		}
+	}
+}
+
+// Nodes 1 and 3 each miss the limit of one node, so each takes the other for a leader with capacity.
+func TestFullShardWithCutLinksSettles(t *testing.T) {
+	c := startCluster(t, enablePlanner)
+	c.CutLinks([]quorum.NodeID{1}, []quorum.NodeID{2})
+	c.CutLinks([]quorum.NodeID{3}, []quorum.NodeID{4})
+	c.Advance(time.Second)
+	c.limitNodes(2, 4, 5)
+	c.Advance(time.Minute)
+	if count := c.countElections(5, time.Minute); count > 4 {
+		t.Fatalf("%d elections in a minute, expected at most 4", count)
+	}
+}
