@@ -14,4 +14,16 @@ A quorum of a shard's own members could be just such a minority.
 
 **Tests.** `TestOutcomesExpireWithHalfOfPeersDead`, `TestSlowMinorityAfterRestartCancelsNoAppliedWrite`, `TestFastMinorityMovesNoHorizon`.
 
-**What remains.** A process that starts during the outage, or within a minute before it, has no settled time. The shards that it leads expire nothing until most peers answer, or the dead ones are removed.
+## A process that starts during the outage
+
+It has no settled time, so its shards still expired nothing: 10 of 10 outcomes were stored after ten retentions.
+
+**Fix.** If at least three clocks answer and all of them agree, the leader counts the outcomes that they call expired. It drops them one retention later, by its monotonic clock, if none has joined them (`engine/unagreed_expiry.go`).
+So even if all those clocks are fast, every outcome is kept for the retention, and the horizon rises only past it.
+
+**Test.** `TestOutcomesExpireAfterRestartWithHalfOfPeersDead`, with right and with fast clocks, and two mutants in `mutants_expiry_test.go`.
+
+**Cost.** Such outcomes stay for up to three retentions.
+
+**What remains.** Such a leader expires no idempotency keys. Their expiry logs a wall time that must not be too early, or `Resolve` cancels an applied write, as the first failed attempt showed.
+A process that has never heard a majority has no upper bound on the true time. Outcomes also stay while a live clock disagrees, or while new request IDs keep arriving that the live clocks call expired.

@@ -23,7 +23,9 @@ type Command struct {
 	// Overwrite makes a Put or Delete unconditional, and an Import replace another value.
 	Overwrite bool
 	// Create makes an Add treat a missing key as a zero balance, and an Import recreate a deleted key.
-	Create      bool
+	Create bool
+	// KeepsGaps makes an Expire spare long ranges of timestamps without an outcome. It needs protocol version 4.
+	KeepsGaps   bool
 	RestoreStep RestoreStep
 	TurnStep    TurnStep
 	// Limit is the maximum entry count of a Scan page, 1 to MaxScanLimit.
@@ -88,7 +90,7 @@ func (c *Command) SetBounds(minBalance, maxBalance *int64) {
 
 // GetMinVersion returns the protocol version that a cluster needs for c.
 func (c *Command) GetMinVersion() protocol.Version {
-	if c.Kind == Transfer && c.ClockMs != 0 || c.hasOperatorMark() {
+	if c.Kind == Transfer && c.ClockMs != 0 || c.KeepsGaps || c.hasOperatorMark() {
 		return protocol.Version4
 	}
 	if c.Kind == ResetLinks || c.Kind == Restore && c.RetentionMs != 0 || (c.Kind == Capture || c.Kind == Void) && c.UnixMs != 0 {

@@ -38,6 +38,8 @@ func (c *Command) AppendTo(dst []byte) []byte {
 		dst = binary.AppendVarint(dst, c.HorizonMs)
 		if c.Kind == Fence {
 			dst = binary.AppendUvarint(dst, c.VersionFloor)
+		} else if c.KeepsGaps {
+			dst = codec.AppendBool(dst, true)
 		}
 	case Import:
 		dst = codec.AppendBool(codec.AppendBool(dst, c.Overwrite), c.Create)
@@ -115,6 +117,10 @@ func (c *Command) Decode(src []byte) error {
 		c.HorizonMs = reader.Varint()
 		if c.Kind == Fence {
 			c.VersionFloor = reader.Uvarint()
+		} else if reader.Len() > 0 {
+			if c.KeepsGaps = reader.Bool(); !c.KeepsGaps {
+				reader.Fail()
+			}
 		}
 	case Import:
 		c.Overwrite, c.Create = reader.Bool(), reader.Bool()

@@ -1,7 +1,7 @@
 package engine
 
 // The request horizon never falls, which makes at-most-once independent of clocks. A horizon or a request ID
-// from the future would cause refusals until that time comes, so the time is doubted three times over:
+// from the future would cause refusals when that time comes, so the time is doubted three times over:
 //   - It is the median of the clocks of this node and its peers, and unused unless most of them agree.
 //   - A jump forward, even of all clocks, counts only once it has lasted.
 //   - The horizon rises no further than the outcomes that it drops.
@@ -33,6 +33,9 @@ type clusterClock struct {
 	// isAgreed needs most peers. isAgreedForExpiry needs most of those that answer, so that dead nodes do not stop the expiry of shards that serve.
 	isAgreed, isAgreedForExpiry bool
 	admission, expiry           settledOffset
+	// isUnanimous is true if at least three clocks answer, and all of them agree.
+	isUnanimous      bool
+	expiryCandidates map[quorum.ShardID]expiryCandidate
 	// peers has an element for each peer that has exchanged a frame.
 	peers map[quorum.NodeID]*peerClocks
 }
@@ -86,11 +89,13 @@ func (e *Engine) updateClock() {
 	// The clocks that answer may be a wrong minority, so they can confirm the settled time, and never move it.
 	e.clock.isAgreedForExpiry = e.clock.isAgreed ||
 		agreeingCount >= 3 && 2*agreeingCount > len(offsets) && e.clock.expiry.isSet && isWithin(median, e.clock.expiry.offsetMs, clockToleranceMs)
+	e.clock.isUnanimous = e.clusterMap != nil && agreeingCount >= 3 && agreeingCount == len(offsets)
 	if e.clock.isAgreed {
 		e.clock.admission.update(median, e.now.Monotonic, 0, admissionSettleDelay)
 		retention := e.clusterMap.RequestRetention
 		e.clock.expiry.update(median, e.now.Monotonic, min(retention, maxInitialSettleDelay), retention)
 	}
+	e.env.IsJumpBackPending = e.clock.isAgreed && median < e.clock.admission.offsetMs
 }
 
 // getClusterTimeMs returns the time against which request IDs are admitted. Without agreement it is the later of
@@ -116,5 +121,10 @@ func (e *Engine) expireOutcomes(target *hostedShard) {
 	if e.clock.isAgreedForExpiry && e.clock.expiry.isSet && target.IsLeader() {
 		nowMs := e.now.Monotonic.Milliseconds() + min(e.clock.offsetMs, e.clock.expiry.offsetMs)
 		target.ExpireOutcomes(nowMs - e.clusterMap.RequestRetention.Milliseconds())
+	}
+	if e.clock.isUnanimous && !e.clock.isAgreedForExpiry && target.IsLeader() {
+		e.expireWithoutAgreedTime(target)
+	} else {
+		delete(e.clock.expiryCandidates, target.GetShard())
 	}
 }

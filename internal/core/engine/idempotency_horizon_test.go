@@ -72,3 +72,26 @@ func TestFirstVoidOfAShardDoesNotReportAForgottenKeyAsCanceled(t *testing.T) {
 	c.ExpectStatus(c.submitByKey(1, c.buildPayment(command.Void, "applied")), command.StatusExpired)
 	c.expectReason(c.submitByKey(1, c.buildResolve("applied", firstSentMs)), command.StatusNotFound, command.ReasonExpired)
 }
+
+func TestOutcomesExpireAfterRestartWithHalfOfPeersDead(t *testing.T) {
+	for _, clockError := range []time.Duration{0, clockJump} {
+		t.Run(clockError.String(), func(t *testing.T) {
+			c := startCluster(t)
+			c.addDeadNodes()
+			c.setAllClockErrors(clockError)
+			c.restartProcess(allNodes...)
+			c.Advance(recoveryTimeout + time.Second)
+			leader := c.WaitForLeader(allNodes...)
+			// No outcome expires early, whenever it is stored.
+			for range 8 {
+				put := c.BuildPut("new")
+				c.ExpectStatus(c.Submit(leader, put), command.StatusOK)
+				c.Advance(retention - time.Second)
+				c.ExpectStatus(c.Submit(leader, put), command.StatusOK)
+			}
+			if c.Advance(3 * retention); c.getStatus(leader).Store.OutcomeCount != 0 {
+				t.Fatalf("%d outcomes remain, expected 0", c.getStatus(leader).Store.OutcomeCount)
+			}
+		})
+	}
+}

@@ -9,3 +9,11 @@ func (s *Store) FindExpiryHorizon(limitMs int64) (horizonMs int64, found bool) {
 	}
 	return (s.outcomes.buckets[count-1].number + 1) * bucketWidthMs, true
 }
+
+// CountOutcomesBefore counts the outcomes that an expiry at limitMs would drop.
+func (s *Store) CountOutcomesBefore(limitMs int64) (count int64) {
+	for _, expired := range s.outcomes.buckets[:s.outcomes.countExpiredBuckets(limitMs)] {
+		count += expired.outcomeCount
+	}
+	return count
+}

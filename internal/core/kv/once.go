@@ -16,6 +16,11 @@ func BuildExpiredRefusal() command.Result {
 
 // IsExpired reports that Apply refuses an encoded write as expired, now and at every later index.
 func (s *Store) IsExpired(encoded []byte) bool {
+	return s.IsBelowHorizon(encoded) && s.isTimestampExpired(command.PeekRequestID(encoded).UnixMilli())
+}
+
+// IsBelowHorizon reports that an encoded write is expired, or has a request ID in a gap of the horizon.
+func (s *Store) IsBelowHorizon(encoded []byte) bool {
 	kind := command.PeekKind(encoded)
 	return kind.IsWrite() && !kind.NamesEarlierWrite() && command.PeekFlags(encoded)&command.FlagIdempotencyKey == 0 &&
 		command.PeekRequestID(encoded).UnixMilli() < s.horizonMs
@@ -24,7 +29,7 @@ func (s *Store) IsExpired(encoded []byte) bool {
 // applyWriteOnce executes a write, unless its request ID is expired or its identity already has a record.
 func (s *Store) applyWriteOnce(request *command.Command, keyHash, version uint64, result *command.Result) {
 	digest := s.digestRequest(request, keyHash)
-	if digest.requestMs != retained && digest.requestMs < s.horizonMs {
+	if digest.requestMs != retained && s.isTimestampExpired(digest.requestMs) {
 		*result = BuildExpiredRefusal()
 		return
 	}
@@ -98,7 +103,7 @@ func (s *Store) findFirstOutcome(digest *requestDigest) (first firstOutcome, pen
 func (s *Store) recordOutcome(digest *requestDigest, first firstOutcome, value []byte) {
 	if digest.requestMs == retained {
 		s.idempotency.addOutcome(digest.identity, first)
-	} else if digest.requestMs >= s.horizonMs {
+	} else if !s.isTimestampExpired(digest.requestMs) {
 		s.scratch = appendOutcomePrefix(s.scratch[:0], digest.hash, first, len(value))
 		s.outcomes.addOutcome(digest.requestMs/bucketWidthMs, s.scratch, value)
 	}
@@ -118,7 +123,7 @@ func (s *Store) findEarlierWrite(digest requestDigest, firstSentMs int64) (first
 	isForgettable = max(firstSentMs, 0) < s.idempotency.horizonMs
 	if !found && digest.requestMs != retained {
 		// A hold, and a transfer whose caller got no answer, outlive their request ID.
-		isForgettable = digest.requestMs < max(s.horizonMs, s.lostHorizonMs)
+		isForgettable = s.isTimestampExpired(digest.requestMs) || digest.requestMs < s.lostHorizonMs
 		first, pending, found = s.findFirstOutcome(&requestDigest{identity: digest.identity, requestMs: retained})
 	}
 	return first, pending, found, isForgettable

@@ -12,8 +12,9 @@ import (
 type Store struct {
 	keys     keyTable
 	outcomes outcomeTable
-	// horizonMs is the lowest request ID timestamp that is accepted. It only rises.
-	horizonMs int64
+	// horizonMs is the lowest request ID timestamp that is accepted outside horizonGaps. It only rises.
+	horizonMs   int64
+	horizonGaps []horizonGap
 	// lostHorizonMs is above the timestamp of every request ID that a restore may have lost.
 	lostHorizonMs int64
 	// writtenOff lists the transfers in doubt that a reset has ended, until an operator acknowledges them. Views share it.
@@ -80,8 +81,7 @@ func (s *Store) Apply(index uint64, encoded []byte, keyHash uint64, result *comm
 		if request.VersionFloor > index+s.versionOffset {
 			s.versionOffset = request.VersionFloor - index
 		}
-		s.horizonMs = max(s.horizonMs, request.HorizonMs)
-		s.outcomes.dropExpiredBuckets(s.horizonMs)
+		s.expireOutcomes(request.HorizonMs, request.KeepsGaps)
 	case request.Kind == command.Stamp:
 		s.transit.stampMs = max(request.UnixMs, 1)
 	case request.BackupID != s.restore.getActiveID():

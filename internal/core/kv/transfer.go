@@ -264,7 +264,7 @@ func (s *Store) finishTransfer(finished *Transfer, first firstOutcome, isUnanswe
 	s.transit.removeTransfer(finished)
 	s.transit.outboxes.findEnd(finished.Destination).isStalled = false
 	s.recordOutcome(&finished.requestDigest, first, nil)
-	if finished.requestMs != retained && (isUnanswered || finished.requestMs < s.horizonMs) {
+	if finished.requestMs != retained && (isUnanswered || s.isTimestampExpired(finished.requestMs)) {
 		s.idempotency.addOutcome(finished.identity, first)
 	}
 }

@@ -14,6 +14,7 @@ import (
 // View is the frozen state of a Store. Any goroutine may use it until Release.
 type View struct {
 	horizonMs       int64
+	horizonGaps     []horizonGap
 	lostHorizonMs   int64
 	writtenOff      []command.ReportedTransfer
 	versionOffset   uint64
@@ -58,6 +59,7 @@ func (s *Store) OpenView() *View {
 	}
 	return &View{
 		horizonMs:       s.horizonMs,
+		horizonGaps:     s.horizonGaps,
 		lostHorizonMs:   s.lostHorizonMs,
 		writtenOff:      s.writtenOff,
 		versionOffset:   s.versionOffset,

@@ -37,6 +37,7 @@ const (
 	keyedTombstoneSection sectionTag = 14
 	lostHorizonSection    sectionTag = 18
 	writtenOffSection     sectionTag = 19
+	horizonGapSection     sectionTag = 24
 	wallClockSection      sectionTag = 25
 )
 
@@ -57,6 +58,9 @@ func (s *View) iterateSections(yield func(tag sectionTag, payload []byte) bool) 
 		return
 	}
 	if s.lostHorizonMs != 0 && !yield(lostHorizonSection, binary.AppendVarint(nil, s.lostHorizonMs)) {
+		return
+	}
+	if !yieldRuns(horizonGapSection, s.horizonGaps, horizonGap.appendTo, yield) {
 		return
 	}
 	for transfers := range slices.Chunk(s.writtenOff, command.MaxReportedTransfers) {
@@ -113,6 +117,8 @@ func (s *Store) loadSection(tag sectionTag, fields *codec.Reader) {
 		s.wallClock = readWallClock(fields)
 	case lostHorizonSection:
 		s.lostHorizonMs = fields.Varint()
+	case horizonGapSection:
+		s.readHorizonGaps(fields)
 	case writtenOffSection:
 		s.writtenOff = append(s.writtenOff, command.ReadReportedTransfers(fields)...)
 	case tombstoneSection:

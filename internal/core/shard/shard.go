@@ -52,6 +52,8 @@ type Env struct {
 	CreditResendBudget int
 	// LostClockTime is the wall time that the clocks of led shards have not counted.
 	LostClockTime time.Duration
+	// IsJumpBackPending is true from a backward jump of the agreed time until it has lasted.
+	IsJumpBackPending bool
 
 	expiry expiryBudget
 	// result and credit live here because they would otherwise escape to the heap.

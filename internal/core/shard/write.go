@@ -3,6 +3,7 @@ package shard
 import (
 	"slices"
 
+	"bunting.example/wqkv/internal/base/protocol"
 	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/core/kv"
 	"bunting.example/wqkv/internal/core/quorum"
@@ -46,6 +47,8 @@ func (s *Shard) routeWrite(admitted request, body []byte) bool {
 	case s.IsLeader() && s.machine.getStore().IsExpired(body): // in the log, a change of leader would make it unknown
 		s.env.result = kv.BuildExpiredRefusal()
 		s.respond(admitted)
+	case s.IsLeader() && s.env.IsJumpBackPending && s.machine.getStore().IsBelowHorizon(body): // a brief jump must not split a gap
+		s.fail(admitted, command.StatusUnavailable, command.RefusalClockSkew, "the cluster's time has just jumped back to that of request_id: retry in 10 s")
 	case command.PeekKind(body) == command.Snapshot && s.replica.CanPropose():
 		s.proposeWrite(admitted, s.beginSnapshotStep(body))
 	case s.canProposeChange():
@@ -159,7 +162,12 @@ func (s *Shard) ExpireOutcomes(limitMs int64) {
 		return // a follower would first wait for its apply job
 	}
 	if horizonMs, found := s.machine.getStore().FindExpiryHorizon(limitMs); found {
-		expire := command.Command{Kind: command.Expire, HorizonMs: horizonMs}
+		expire := command.Command{Kind: command.Expire, HorizonMs: horizonMs, KeepsGaps: s.env.ProtocolVersion >= protocol.Version4}
 		s.replica.Propose(expire.AppendTo(nil))
 	}
+}
+
+// CountOutcomesBefore counts the outcomes that ExpireOutcomes(limitMs) would drop.
+func (s *Shard) CountOutcomesBefore(limitMs int64) int64 {
+	return s.machine.getStore().CountOutcomesBefore(limitMs)
 }

@@ -131,8 +131,9 @@ func (o *shardOracle) followSuspensions(suspensions []byte) {
 	}
 }
 
+// isExpired lets the store accept a request ID below the horizon. The caller then requires the first outcome, as for any other.
 func (o *shardOracle) isExpired(write *command.Command) bool {
-	return !write.HasIdempotencyKey() && write.RequestID.UnixMilli() < o.horizonMs
+	return !write.HasIdempotencyKey() && write.RequestID.UnixMilli() < o.horizonMs && o.store.IsExpired(write.AppendTo(nil))
 }
 
 func (o *shardOracle) followTransfer(subject *payment, result *command.Result, version uint64) {

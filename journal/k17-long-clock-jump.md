@@ -1,0 +1,25 @@
+# K17: a long jump of all clocks refused all writes (partly fixed)
+
+**Found** as a stated limit of [the first fix](clock-jumps.md), and reproduced by a model-run test.
+
+**Symptom.** All clocks, the client's too, were an hour ahead for 80 s, with a retention of 5 s. After their correction every request ID was refused as expired, for that hour.
+
+**Cause.** The horizon was one number. To drop the outcomes from the future it had to pass the true time, although nothing in between had ever been stored.
+
+**Fix.** From version 4, an `Expire` keeps the *gaps* below the horizon: ranges of at least a minute in which no outcome was ever dropped (`kv/horizon_gaps.go`). Request IDs in a gap are accepted.
+Gaps only shrink, so an expired timestamp stays expired and no request applies twice, whatever the clocks do. A restore's fence closes all gaps.
+A shard keeps 16, and closes the one that is furthest away in its own widths. The widest would be old idle nights, and the newest the pauses since the jump.
+
+**Rejected.** An entry that lowers the horizon into a gap once the clocks are back. A write that `Resolve` had called expired could then apply afterwards.
+
+**Failed attempt.** The first version failed `TestBriefJumpOfAllClocksLeavesNoTrace`: during a brief jump back, it accepted request IDs from before the shard's first write.
+A leader now answers `unavailable` to those in a gap until a jump back has lasted 10 s, as for a jump forward.
+
+**Tests.** `TestLongJumpOfClientAndNodeClocksRefusesNoWriteAfterItEnds`, `TestExpiredTimestampsStayExpired`, `TestGapOfJumpOutlastsGapsOfIdleTimesButNoFence`, and two mutants in `mutants_expiry_test.go`.
+The simulator's oracle now lets a store accept an ID below the horizon, and then requires its first outcome.
+
+**What remains, and why.** When the true time reaches the timestamps that were used during the jump, request IDs are refused for as long as the jump had lasted: 80 s above, instead of an hour.
+A new ID with such a timestamp cannot be told from a resend of one whose outcome is gone, so accepting it could apply a write twice. Only keeping every outcome for good would avoid that.
+Writes with idempotency keys are not affected. A horizon that rose before version 4 has no gaps.
+
+**Cost.** One byte per `Expire`, and section 24 of a checkpoint. `Resolve` can now answer `canceled` for an old request ID that was never applied, where it answered `expired`.

@@ -1,0 +1,26 @@
+package mutation
+
+func init() {
+	mutants = append(mutants, []mutant{
+		{
+			name: "expiry_keeps_no_gap", file: "core/shard/write.go",
+			original: "KeepsGaps: s.env.ProtocolVersion >= protocol.Version4", replacement: "KeepsGaps: s.env.ProtocolVersion < protocol.Version4",
+			testPackage: "core/engine", testName: "TestLongJumpOfClientAndNodeClocksRefusesNoWriteAfterItEnds",
+		},
+		{
+			name: "gap_covers_dropped_outcome", file: "core/kv/horizon_gaps.go",
+			original: "max(gap.startMs, endMs)", replacement: "max(gap.startMs, startMs)",
+			testPackage: "core/kv", testName: "TestExpiredTimestampsStayExpired",
+		},
+		{
+			name: "no_expiry_without_agreed_time", file: "core/engine/clock.go",
+			original: "e.expireWithoutAgreedTime(target)", replacement: "",
+			testPackage: "core/engine", testName: "TestOutcomesExpireAfterRestartWithHalfOfPeersDead",
+		},
+		{
+			name: "unagreed_time_drops_recent_outcomes", file: "core/engine/unagreed_expiry.go",
+			original: " && target.CountOutcomesBefore(candidate.horizonMs) == candidate.outcomeCount", replacement: "",
+			testPackage: "core/engine", testName: "TestOutcomesExpireAfterRestartWithHalfOfPeersDead",
+		},
+	}...)
+}
