@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"net"
 	"net/http"
 	"slices"
 	"time"
@@ -17,6 +18,7 @@ import (
 	"bunting.example/wqkv/internal/core/quorum"
 	"bunting.example/wqkv/internal/daemon/node"
 	"bunting.example/wqkv/internal/network/identity"
+	"bunting.example/wqkv/internal/network/transport"
 )
 
 const (
@@ -36,6 +38,9 @@ const (
 func newAdminClient(tlsConfig *tls.Config) *http.Client {
 	return &http.Client{
 		Transport: &http.Transport{
+			DialContext: func(ctx context.Context, _, address string) (net.Conn, error) {
+				return transport.DialAddress(ctx, new(net.Dialer), address)
+			},
 			TLSClientConfig:     tlsConfig,
 			TLSHandshakeTimeout: actionTimeout,
 			IdleConnTimeout:     15 * time.Second,

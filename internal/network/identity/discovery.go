@@ -65,7 +65,8 @@ func DiscoverCluster(ctx context.Context, dialer transport.Dialer, addresses []s
 			resolvers.SetLimit(maxConcurrentLookups)
 			for _, address := range unresolved {
 				resolvers.Go(func() error {
-					lookups <- lookup{address, resolveEndpoint(ctx, address)}
+					resolved, _ := transport.ResolveAddress(ctx, address) // after a failure it is compared only as it is written
+					lookups <- lookup{address, resolved}
 					return nil
 				})
 			}
@@ -111,7 +112,7 @@ func DiscoverCluster(ctx context.Context, dialer transport.Dialer, addresses []s
 				if transport.IsNotInitialized(answer.err) {
 					endpoints.empty = append(endpoints.empty, answer.Address)
 				}
-				if !transport.IsDenial(failure) {
+				if !transport.IsDenial(failure) && (transport.IsDenial(answer.err) || transport.FindCertificateAlert(failure) == nil) {
 					failure = answer.err
 				}
 				if len(endpoints.sources) > 0 {

@@ -1,7 +1,6 @@
 package identity
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"net"
@@ -25,16 +24,6 @@ type endpointSet struct {
 	sources  []Source
 	// empty are the endpoints that answered that they belong to no cluster.
 	empty []string
-}
-
-// resolveEndpoint returns nothing if the lookup fails; the endpoint is then compared only as it is written.
-func resolveEndpoint(ctx context.Context, address string) []string {
-	host, port, _ := net.SplitHostPort(address)
-	resolved, _ := net.DefaultResolver.LookupHost(ctx, host)
-	for index, ip := range resolved {
-		resolved[index] = net.JoinHostPort(ip, port)
-	}
-	return resolved
 }
 
 // listAddressesToResolve returns the endpoints, and the addresses in clusterMap that have the port of one.

@@ -129,7 +129,7 @@ func (d Dialer) Fetch(ctx context.Context, address string, request Request, limi
 
 // connect returns a stream that is closed when ctx ends, unless release was called before.
 func (d Dialer) connect(ctx context.Context, address string) (stream net.Conn, release func() bool, err error) {
-	socket, err := (&net.Dialer{Timeout: connectTimeout}).DialContext(ctx, "tcp", address)
+	socket, err := DialAddress(ctx, &net.Dialer{Timeout: connectTimeout}, address)
 	if err != nil {
 		return nil, nil, err
 	}
