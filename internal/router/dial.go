@@ -28,3 +28,6 @@ func (r *Router) dialNode(id quorum.NodeID) (*transport.Conn, error) {
 	}
 	return identity.NewTarget(r.GetMap(), node).DialSession(ctx, r.config.Dialer, http.Header{})
 }
+
+// CountAnswers returns how many attempts the nodes have answered with a result or with their overload.
+func (r *Router) CountAnswers() uint64 { return r.core.CountAnswers() }

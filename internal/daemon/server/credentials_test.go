@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"log/slog"
+	"net"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -19,6 +20,18 @@ import (
 )
 
 func TestProxyExitsIfTheHandshakeRefusesItsCertificate(t *testing.T) {
+	expectProxyExit(t, waitTimeout)
+}
+
+// The discovery outlasts the proxy's first check, and the silent endpoint's error is its last.
+func TestProxyWithRefusedCertificateExitsBesideSilentEndpoint(t *testing.T) {
+	silent, err := net.Listen("tcp", "127.0.0.1:0")
+	requireNoError(t, err)
+	defer silent.Close()
+	expectProxyExit(t, 5*time.Second, silent.Addr().String())
+}
+
+func expectProxyExit(t *testing.T, routerTimeout time.Duration, otherEndpoints ...string) {
 	node, _ := startTLSNode(t, buildTestConfig(t, "n1"))
 	foreign, _ := issueCredential(t, t.TempDir(), "foreign", security.RoleWrite)
 	foreign.CA = node.config.TLS.CA
@@ -30,7 +43,7 @@ func TestProxyExitsIfTheHandshakeRefusesItsCertificate(t *testing.T) {
 	defer cancel()
 	err = proxy.Run(ctx, proxy.Config{
 		Listener: listener, Logger: node.config.Logger, ShutdownTimeout: time.Second,
-		Router: router.Config{Endpoints: []string{node.url}, Dialer: transport.Dialer{TLS: credential}, Timeout: waitTimeout},
+		Router: router.Config{Endpoints: append(otherEndpoints, node.url), Dialer: transport.Dialer{TLS: credential}, Timeout: routerTimeout},
 	})
 	if err == nil || !strings.Contains(err.Error(), "certificate") {
 		t.Errorf("the proxy ended with %v, expected an error that names the certificate", err)

@@ -14,7 +14,8 @@ import (
 )
 
 const (
-	checkInterval = time.Second
+	checkInterval      = time.Second
+	answerPollInterval = 100 * time.Millisecond
 	// checkTimeout exceeds a read through nodes that all delay their messages by 800 ms.
 	checkTimeout = 4 * time.Second
 	// checkKeyCount keys lie on different shards, so that one stopped shard does not fail a check.
@@ -27,27 +28,31 @@ func isPermanent(err error) bool {
 	return isFailure && (failure.Status == command.StatusInvalid || failure.Status == command.StatusDenied || transport.FindCertificateAlert(failure.Cause) != nil)
 }
 
-// checkCluster reads random keys, and is ready if any shard answers. Overload is an answer: it is the same for every proxy.
+// checkCluster reads random keys, and is ready if any shard answers. A node's overload is an answer: it is the same for every proxy.
+// The proxy's own limit can refuse the reads, so the answers to its callers count too.
 func (p *proxy) checkCluster(ctx context.Context) (err error) {
 	checkCtx, cancel := context.WithTimeout(ctx, checkTimeout)
 	defer cancel()
-	type outcome struct {
-		status command.Status
-		err    error
-	}
-	outcomes := make(chan outcome, checkKeyCount)
+	answerCount, readErrors := p.router.CountAnswers(), make(chan error, checkKeyCount)
 	for range checkKeyCount {
 		go func() {
-			result, err := p.router.Do(checkCtx, &command.Command{Kind: command.Get, Key: fmt.Appendf(nil, "wqkv/probe/%x", rand.Uint64())})
-			outcomes <- outcome{result.Status, err}
+			_, err := p.router.Do(checkCtx, &command.Command{Kind: command.Get, Key: fmt.Appendf(nil, "wqkv/probe/%x", rand.Uint64())})
+			readErrors <- err
 		}()
 	}
+	isRefused := false
 	for range checkKeyCount {
-		answer := <-outcomes
-		if err = answer.err; err == nil || answer.status == command.StatusExhausted {
-			err = nil
+		err = <-readErrors
+		failure, isFailure := errors.AsType[*router.Error](err)
+		if isRefused = isRefused || isFailure && failure.Status == command.StatusExhausted; p.router.CountAnswers() != answerCount {
 			break
 		}
+	}
+	for isRefused && p.router.CountAnswers() == answerCount && checkCtx.Err() == nil {
+		timeutil.Sleep(checkCtx, answerPollInterval)
+	}
+	if p.router.CountAnswers() != answerCount {
+		err = nil
 	}
 	if ctx.Err() == nil {
 		p.health.SetFault(err)
@@ -55,8 +60,16 @@ func (p *proxy) checkCluster(ctx context.Context) (err error) {
 	return err
 }
 
-func (p *proxy) watchCluster(ctx context.Context) {
-	for timeutil.Sleep(ctx, checkInterval) {
+// watchCluster runs until ctx ends, or until the first map is refused for good.
+func (p *proxy) watchCluster(ctx context.Context) error {
+	for {
+		// A discovery beside a silent endpoint outlasts a check.
+		if _, err := p.router.LoadMap(ctx); isPermanent(err) {
+			return err
+		}
 		_ = p.checkCluster(ctx) // It reports the error.
+		if !timeutil.Sleep(ctx, checkInterval) {
+			return nil
+		}
 	}
 }

@@ -65,10 +65,14 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	var checks sync.WaitGroup
+	var refusal error
 	defer checks.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	checks.Go(func() { p.watchCluster(ctx) })
+	checks.Go(func() {
+		refusal = p.watchCluster(ctx)
+		cancel()
+	})
 
 	config.Logger.Info("listening", "address", config.Listener.Addr().String(), "tls_to_cluster", config.Router.Dialer.TLS != nil)
 	if err := p.port.Serve(ctx, config.Listener); err != nil {
@@ -80,7 +84,9 @@ func Run(ctx context.Context, config Config) error {
 	if err := p.port.Shutdown(shutdownCtx); err != nil {
 		config.Logger.Warn("requests were still in flight at the shutdown timeout", "error", err)
 	}
-	return nil
+	cancel()
+	checks.Wait()
+	return refusal
 }
 
 func (p *proxy) checkStartup(context.Context) error {

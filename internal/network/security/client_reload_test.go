@@ -23,5 +23,22 @@ func TestClientKeepsItsCertificateUntilAValidOneArrives(t *testing.T) {
 	}
 	expectRole(issueModified(t, directory, RoleRead, func(c *x509.Certificate) { c.NotAfter = time.Now().Add(-time.Second) }), RoleWrite)
 	expectRole(GetFiles(createDirectory(t), "app"), RoleWrite)
+	expectRole(issueModified(t, directory, RoleRead, func(c *x509.Certificate) { c.Subject.OrganizationalUnit = nil }), RoleWrite)
 	expectRole(issueModified(t, directory, RoleRead, func(*x509.Certificate) {}), RoleRead)
+}
+
+// Nodes can move to a new CA while they still trust the old one for clients.
+func TestClientAdoptsCAFileThatLacksItsOwnIssuer(t *testing.T) {
+	oldDirectory, newDirectory := createDirectory(t), createDirectory(t)
+	files, nodeFiles := GetFiles(oldDirectory, "app"), GetFiles(newDirectory, "n1")
+	newCA := nodeFiles.CA
+	nodeFiles.CA = files.CA
+	node := loadCredential(t, nodeFiles)
+	node.loadedAt = time.Now().Add(time.Hour)
+	credential, err := loadClientCredential(files)
+	requireNoError(t, errors.Join(err, os.Rename(newCA, files.CA)))
+	credential.loadedAt = time.Time{}
+	if role, err := runHandshake(t, node.BuildServerConfig(), credential.BuildClientConfig()); role != RoleWrite || err != nil {
+		t.Errorf("the node saw role %s and error %v, expected role %s", role, err, RoleWrite)
+	}
 }

@@ -1,6 +1,7 @@
 package security
 
 import (
+	"bytes"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
@@ -118,14 +119,21 @@ func loadClientCredential(files Files) (*Credential, error) {
 	if err != nil {
 		return nil, err
 	}
-	// Nodes may trust a CA for clients that the client's own file lacks. Only the validity period is checked then.
-	initial := credential.current
-	checksIssuer := initial.verifyClientChain(initial.certificate.Leaf.NotBefore) == nil || initial.verifyClientChain(time.Now()) == nil
 	credential.load = func() (*material, error) {
 		loaded, err := files.load()
 		if err != nil {
 			return nil, err
 		}
+		credential.mutex.Lock()
+		current := credential.current
+		credential.mutex.Unlock()
+		if slices.EqualFunc(loaded.certificate.Certificate, current.certificate.Certificate, bytes.Equal) {
+			return loaded, nil
+		} else if getRole(loaded.certificate.Leaf.Subject) == RoleNone {
+			return nil, fmt.Errorf("certificate %s has no role: expected one OU, such as %s", files.Certificate, RoleWrite.formatUnit())
+		}
+		// Nodes may trust a CA for clients that the client's own file lacks. The issuer is not checked then.
+		checksIssuer := current.verifyClientChain(current.certificate.Leaf.NotBefore) == nil || current.verifyClientChain(time.Now()) == nil
 		if leaf, now := loaded.certificate.Leaf, time.Now(); now.Before(leaf.NotBefore) || now.After(leaf.NotAfter) {
 			return nil, fmt.Errorf("certificate %s is valid only from %v to %v", files.Certificate, leaf.NotBefore, leaf.NotAfter)
 		} else if err := loaded.verifyClientChain(now); err != nil && checksIssuer {

@@ -5,6 +5,7 @@ package security
 
 import (
 	"crypto/tls"
+	"crypto/x509/pkix"
 	"fmt"
 	"slices"
 )
@@ -51,10 +52,14 @@ func Identify(state *tls.ConnectionState) (name string, role Role) {
 		return "", RoleNone
 	}
 	subject := state.VerifiedChains[0][0].Subject
-	if len(subject.OrganizationalUnit) == 1 && CheckName(subject.CommonName) == nil {
-		role = rolesByUnit[subject.OrganizationalUnit[0]]
+	return subject.CommonName, getRole(subject)
+}
+
+func getRole(subject pkix.Name) Role {
+	if len(subject.OrganizationalUnit) != 1 || CheckName(subject.CommonName) != nil {
+		return RoleNone
 	}
-	return subject.CommonName, role
+	return rolesByUnit[subject.OrganizationalUnit[0]]
 }
 
 var rolesByUnit = map[string]Role{

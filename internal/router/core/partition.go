@@ -52,6 +52,7 @@ type partition struct {
 	index              uint64
 	isClosed           bool
 	hedgeTokens        int
+	answerCount        uint64
 	readCount          int      // since the latest tick
 	routes             []*route // indexed by shard / partitionCount
 	slots              []*operation

@@ -31,6 +31,17 @@ func isCongested(result *command.Result) bool {
 	return result.IsCongested || result.Refusal == command.RefusalQueueFull || result.Refusal == command.RefusalOverload
 }
 
+// CountAnswers returns how many attempts the nodes have answered with a result or with their overload.
+func (r *Core) CountAnswers() (answerCount uint64) {
+	for index := range r.partitions {
+		p := &r.partitions[index]
+		p.mutex.Lock()
+		answerCount += p.answerCount
+		p.mutex.Unlock()
+	}
+	return answerCount
+}
+
 // handleResponse applies the answer to one attempt on conn.
 func (r *Core) handleResponse(conn *Connection, id attemptID, result *command.Result, now time.Duration, sample *latencySample) {
 	p := &r.partitions[id.getPartition()]
@@ -53,6 +64,9 @@ func (r *Core) handleResponse(conn *Connection, id attemptID, result *command.Re
 		shardRoute.lanes[answered.laneID].window.NoteResult(isCongested(result), answered.windowPosition, now)
 	}
 
+	if result.Status.IsDefinite() || result.Status == command.StatusExhausted {
+		p.answerCount++
+	}
 	var callback Callback
 	if !result.Status.IsDefinite() {
 		if p.recordFailure(op, &answered, result, now); op.hasFinalStatus {
