@@ -98,6 +98,14 @@ func TestFinalRefusalsCountAsThroughput(t *testing.T) {
 		if limit := ordinary.getQueueLimit(f.now); limit < 1000 {
 			t.Errorf("%v: the queue limit is %d after 10000 refusals/s with results %v; expected at least 1000", refusal, limit, totals.counts)
 		}
+		// The leader slows to a tenth of that rate, and its marks close the window.
+		f.limitLeader(10 * stepDuration)
+		for end := f.now + time.Second; ordinary.queue.IsEmpty() && f.now < end; {
+			f.offerLoad(1, stepDuration)
+		}
+		if totals := f.offerLoad(1, 50*time.Millisecond); totals.counts[command.StatusExhausted] > 0 || ordinary.queue.GetFlowWeight(0) < 400 {
+			t.Errorf("%v: the counts are %v with %d queued; expected the queue to take 50 ms of the earlier rate", refusal, totals.counts, ordinary.queue.GetFlowWeight(0))
+		}
 	}
 }
 
