@@ -10,12 +10,15 @@ import (
 
 	"bunting.example/wqkv/internal/core/admission"
 	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/core/quorum"
 )
 
 const (
 	queueFullMessage = "the key's shard is overloaded: the queue of requests for it is full"
 	// maxLatePermits keeps the resends of a full link's transfers from filling the queue of a new leader.
-	maxLatePermits = 1024
+	// It rises to the completions of maxLateRoundTrip, so that it does not limit a shard that is only slow.
+	maxLatePermits   = 1024
+	maxLateRoundTrip = 2 * time.Second
 )
 
 // laneID separates operations, so that none waits for a permit whose holder waits for it, or for another shard.
@@ -27,8 +30,10 @@ const (
 	laneCredit
 	// laneTurn has the callers that wait for a turn, and so for another's write.
 	laneTurn
-	// laneLate has the operations that have outlived a permit, such as transfers to a stopped shard.
+	// laneLate has the operations that have outlived a permit and may wait for another shard, such as transfers to a stopped one.
 	laneLate
+	// laneSlow has the other operations that have outlived a permit.
+	laneSlow
 	laneCount
 )
 
@@ -40,6 +45,14 @@ func selectLane(request *command.Command) laneID {
 		return laneTurn
 	}
 	return laneOrdinary
+}
+
+// selectLateLane returns the lane of an operation whose permit has expired.
+func selectLateLane(op *operation) laneID {
+	if op.hasTwoCommits || command.PeekKind(op.body).NamesEarlierWrite() {
+		return laneLate
+	}
+	return laneSlow
 }
 
 type lane struct {
@@ -58,6 +71,8 @@ type routeAdmission struct {
 	// weight is the sum of the weights of the unfinished operations.
 	weight                      int
 	readProgress, writeProgress progress
+	// nextWriteResendAt paces the resends of writes by writeResendInterval.
+	nextWriteResendAt time.Duration
 }
 
 // progress tracks whether a shard answers one class of operations.
@@ -75,6 +90,22 @@ func (p *progress) addOperation(now time.Duration) {
 }
 
 func (p *progress) isInOutage(now time.Duration) bool { return now-p.waitingSince > outageDelay }
+
+// FindReadOutages returns the shards that have left all reads unanswered for outageDelay.
+func (r *Core) FindReadOutages(now time.Duration) map[quorum.ShardID]bool {
+	shards := map[quorum.ShardID]bool{}
+	for index := range r.partitions {
+		p := &r.partitions[index]
+		p.mutex.Lock()
+		for _, shardRoute := range p.routes {
+			if shardRoute != nil && shardRoute.readProgress.unfinishedCount > 0 && shardRoute.readProgress.isInOutage(now) {
+				shards[shardRoute.shard] = true
+			}
+		}
+		p.mutex.Unlock()
+	}
+	return shards
+}
 
 func (op *operation) getProgress() *progress {
 	if op.isRead {
@@ -94,8 +125,8 @@ func selectFlow(caller CallerID, kind command.Kind) admission.FlowID {
 func (op *operation) getLane() *lane { return &op.route.lanes[op.laneID] }
 
 func (r *route) hasPermit(id laneID, now time.Duration) bool {
-	window := &r.lanes[id].window
-	return window.HasPermit(now) && (id != laneLate || window.CountPermits() < maxLatePermits)
+	l := &r.lanes[id]
+	return l.window.HasPermit(now) && (id != laneLate || l.window.CountPermits() < max(maxLatePermits, l.throughput.GetWeight(maxLateRoundTrip)))
 }
 
 func (r *route) mustQueue(id laneID, now time.Duration) bool {
@@ -177,7 +208,7 @@ func (op *operation) releaseUnusedPermit(now time.Duration) {
 	case now >= op.permitExpiresAt:
 		op.releasePermit()
 		op.getLane().throughput.AddCompletion(op.weight, now)
-		op.laneID = laneLate
+		op.laneID = selectLateLane(op)
 	}
 }
 

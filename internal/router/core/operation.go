@@ -128,8 +128,9 @@ func (p *partition) send(op *operation, conn *Connection, role attemptRole, now 
 	index := bits.TrailingZeros8(^op.attemptMask)
 	// Discovery attempts and detours have their own intervals.
 	classProgress := op.getProgress()
-	isPaced := op.sendCount > 0 && role != roleDiscovery && role != roleDetour && classProgress.isInOutage(now)
-	if index == maxAttempts || isPaced && now < classProgress.nextResendAt {
+	isResend := op.sendCount > 0 && role != roleDiscovery && role != roleDetour
+	isPaced, isLateWrite := isResend && classProgress.isInOutage(now), isResend && !op.isRead && now-op.startedAt >= permitLifetime
+	if index == maxAttempts || isPaced && now < classProgress.nextResendAt || isLateWrite && now < op.route.nextWriteResendAt {
 		return false
 	}
 	request := command.SessionRequest{ID: uint64(p.buildAttemptID(op, index)), Shard: op.route.shard, Body: op.body}
@@ -141,6 +142,9 @@ func (p *partition) send(op *operation, conn *Connection, role attemptRole, now 
 	}
 	if isPaced {
 		classProgress.nextResendAt = max(classProgress.nextResendAt, now-maxResendCredit) + maxUnavailableBackoff
+	}
+	if isLateWrite {
+		op.route.nextWriteResendAt = max(op.route.nextWriteResendAt, now-maxLatePermits*writeResendInterval) + writeResendInterval
 	}
 	op.attempts[index] = attempt{conn: conn, sentAt: now, windowPosition: op.getLane().window.GetPosition(), laneID: op.laneID, role: role}
 	op.attemptMask |= 1 << index

@@ -46,6 +46,8 @@ const (
 	outageDelay = 300 * time.Millisecond
 	// maxResendCredit lets unused resends accumulate for a burst. A slow majority looks like an outage, and its hedges must not wait.
 	maxResendCredit = 6 * maxUnavailableBackoff
+	// writeResendInterval spreads the old writes of a shard, which would otherwise overflow the queue of its new leader.
+	writeResendInterval = 25 * time.Microsecond
 	// permitLifetime exceeds the wait in a node's queue. An operation that takes longer waits for something else, such as a stopped shard.
 	permitLifetime = 300 * time.Millisecond
 )
