@@ -32,6 +32,11 @@ func (r *Router) SubmitRelayed(caller CallerID, shard quorum.ShardID, request *c
 	r.submit(shard, request, deadline, core.Options{Caller: caller}, callback)
 }
 
+// RefuseRequest returns the result of a request that its caller does not submit: status, or unknown if an earlier call of it may take effect.
+func (r *Router) RefuseRequest(request *command.Command, status command.Status, refusal command.Refusal, message string) command.Result {
+	return r.core.Refuse(request, status, refusal, message)
+}
+
 // FindShard returns the shard that owns key. Without a map it returns a shard
 // on which operations fail as unavailable.
 func (r *Router) FindShard(key []byte) quorum.ShardID {

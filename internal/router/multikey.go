@@ -1,15 +1,16 @@
 package router
 
-// A BatchGet reads its keys in rounds. Under overload it is refused as one read would be, at its first key.
+// A BatchGet reads its keys in rounds. Under overload it is refused by the batchQueue, or as one read would be, at its first key.
 // Later refusals are retried until the deadline, because failing then would waste the other reads.
-// Each round starts its first read outside the batchWindow, so a call never waits for another, and
-// Config.MaxInFlight also bounds the calls.
+// Each round starts its first read outside the batchWindow, so an active call never waits for another, and
+// Config.MaxInFlight also bounds those calls.
 
 import (
 	"context"
 	"errors"
 	"fmt"
 	"sync/atomic"
+	"time"
 
 	"bunting.example/wqkv/internal/base/timeutil"
 	"bunting.example/wqkv/internal/core/admission"
@@ -60,25 +61,56 @@ func (r *Router) BatchGetWithin(ctx context.Context, keys []string, limits Batch
 		ctx, cancel = context.WithTimeout(ctx, r.config.Timeout)
 		defer cancel()
 	}
-	call := batchCall{router: r, limits: limits, keys: keys, results: make([]command.Result, len(keys)), unread: make([]int, len(keys))}
-	for index := range keys {
-		call.unread[index] = index
-	}
-	for len(call.unread) > 0 {
-		if err := call.runRound(ctx); err != nil {
-			return nil, err
-		}
+	call := batchCall{router: r, limits: limits, keys: keys}
+	if err := call.runRounds(ctx); err != nil {
+		return nil, err
 	}
 	return call.results, nil
 }
 
 type batchCall struct {
-	router  *Router
-	limits  BatchLimits
-	keys    []string
+	router *Router
+	limits BatchLimits
+	keys   []string
+	// results is nil until the first round, so that a waiting call costs little.
 	results []command.Result
 	// unread has the indexes of the keys without a definite result.
 	unread []int
+	ticket *batchTicket
+}
+
+func (c *batchCall) countUnreadKeys() int {
+	if c.results == nil {
+		return len(c.keys)
+	}
+	return len(c.unread)
+}
+
+func (c *batchCall) runRounds(ctx context.Context) error {
+	defer c.releaseTicket()
+	queue := c.router.batchQueue
+	for c.countUnreadKeys() > 0 {
+		if err := c.waitForTicket(ctx); err != nil {
+			return err
+		}
+		if c.results == nil {
+			c.results, c.unread = make([]command.Result, len(c.keys)), make([]int, len(c.keys))
+			for index := range c.keys {
+				c.unread[index] = index
+			}
+		}
+		if err := c.runRound(ctx); err != nil {
+			if failure, _ := errors.AsType[*Error](err); c.ticket != nil && failure != nil && failure.Refusal == command.RefusalTimeout && !errors.Is(err, context.Canceled) {
+				queue.adjustKeyLimit(-len(c.keys))
+			}
+			return err
+		}
+		if c.ticket != nil {
+			queue.resizeTicket(c.ticket, len(c.unread))
+		}
+	}
+	queue.adjustKeyLimit(1 + len(c.keys)/limitIncreaseDivisor)
+	return nil
 }
 
 // runRound reads some of the unread keys, and backs off if any was refused.
@@ -98,7 +130,7 @@ func (c *batchCall) runRound(ctx context.Context) error {
 			answeredCount--
 			c.unread[answeredCount] = index
 		default:
-			return c.buildError(ctx, index)
+			return buildKeyError(ctx, index, &c.results[index])
 		}
 	}
 	if c.unread = c.unread[answeredCount:]; answeredCount > 0 {
@@ -110,13 +142,12 @@ func (c *batchCall) runRound(ctx context.Context) error {
 	// A call that MaxInFlight refuses entirely must end, because nothing else would count it.
 	isRefused := answeredCount == 0 && (isFirstRound || c.results[c.unread[0]].Refusal == command.RefusalClientLimit)
 	if isRefused || !timeutil.Sleep(ctx, admission.TargetDelay) {
-		return c.buildError(ctx, c.unread[0])
+		return buildKeyError(ctx, c.unread[0], &c.results[c.unread[0]])
 	}
 	return nil
 }
 
-func (c *batchCall) buildError(ctx context.Context, index int) error {
-	result := &c.results[index]
+func buildKeyError(ctx context.Context, index int, result *command.Result) error {
 	return &Error{Status: result.Status, Refusal: result.Refusal, Message: fmt.Sprintf("keys[%d]: %s", index, result.Message), Cause: ctx.Err()}
 }
 
@@ -154,13 +185,20 @@ func (c *batchCall) readKeys(ctx context.Context, isFirstRound bool) (startedCou
 		}))
 	}
 	finish()
-	select {
-	case <-done:
-	case <-ctx.Done():
-		for _, handle := range handles {
-			r.core.Abort(handle, ctx.Err().Error())
+	for checks := time.Tick(outageCheckInterval); ; {
+		select {
+		case <-checks:
+			if c.ticket != nil && c.findStoppedKey() >= 0 {
+				c.releaseTicket()
+			}
+			continue
+		case <-done:
+		case <-ctx.Done():
+			for _, handle := range handles {
+				r.core.Abort(handle, ctx.Err().Error())
+			}
+			<-done
 		}
-		<-done
+		return len(handles), !isRefused.Load()
 	}
-	return len(handles), !isRefused.Load()
 }

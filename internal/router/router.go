@@ -55,11 +55,13 @@ type Router struct {
 	workerMutex sync.Mutex
 	workers     sync.WaitGroup
 
-	core         *core.Core
-	tickRequests chan struct{}
-	fetcher      mapFetcher
-	watcher      mapWatcher
-	batchWindow  *batchWindow
+	core          *core.Core
+	tickRequests  chan struct{}
+	fetcher       mapFetcher
+	watcher       mapWatcher
+	batchWindow   *batchWindow
+	batchQueue    *batchQueue
+	stoppedShards stoppedShardCache
 }
 
 // New returns a Router. It does no I/O: the map is fetched by LoadMap or by the
@@ -75,6 +77,7 @@ func New(config Config) *Router {
 		tickRequests: make(chan struct{}, 1),
 		batchWindow:  newBatchWindow(),
 	}
+	r.batchQueue = &batchQueue{window: r.batchWindow, maxQueuedCalls: config.MaxInFlight, keyLimit: maxActiveBatchKeys}
 	r.ctx, r.cancel = context.WithCancel(context.Background())
 	r.core = core.New(core.Config{
 		MaxInFlight: config.MaxInFlight, IdleTimeout: config.IdleTimeout, DisableHedging: config.DisableHedging, Seed: rand.Uint64(),

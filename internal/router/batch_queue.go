@@ -1,0 +1,190 @@
+package router
+
+// Concurrent BatchGet calls share the reads equally, so too many of them would all reach their deadline half done.
+// Only a bounded number of keys is therefore read at a time. The other calls wait, for at most half of their timeout.
+
+import (
+	"context"
+	"math/bits"
+	"sync"
+	"time"
+
+	"bunting.example/wqkv/internal/core/admission"
+	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/core/quorum"
+)
+
+const (
+	// The keys of the active calls are limited to between these counts. A call that times out lowers the limit.
+	minActiveBatchKeys = 1 << 10
+	maxActiveBatchKeys = 1 << 16
+	// A completed call raises it by 1/limitIncreaseDivisor of its keys.
+	limitIncreaseDivisor = 32
+	// outageCheckInterval is how often a call that waits looks for a stopped shard among its own.
+	outageCheckInterval = 100 * time.Millisecond
+)
+
+type batchState uint8
+
+const (
+	batchIdle batchState = iota
+	batchQueued
+	batchActive
+)
+
+// batchTicket is one wait in a batchQueue, and the permission to read that follows it.
+type batchTicket struct {
+	keyCount  int
+	state     batchState
+	activated chan struct{}
+}
+
+type batchQueue struct {
+	window         *batchWindow
+	maxQueuedCalls int
+
+	mutex                    sync.Mutex
+	queue                    admission.Queue[*batchTicket]
+	activeKeyCount, keyLimit int
+}
+
+// selectBatchFlow keeps a caller's small calls from waiting behind its large ones.
+func selectBatchFlow(caller CallerID, keyCount int) admission.FlowID {
+	return admission.FlowID(caller)<<3 | admission.FlowID(bits.Len(uint(keyCount))/3)
+}
+
+// takeTicket returns nil if the queue is full.
+func (q *batchQueue) takeTicket(caller CallerID, keyCount int) *batchTicket {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	flow := selectBatchFlow(caller, keyCount)
+	if !q.queue.HasShare(flow, q.maxQueuedCalls) {
+		return nil
+	}
+	ticket := &batchTicket{keyCount: keyCount, state: batchQueued, activated: make(chan struct{})}
+	q.queue.Push(flow, ticket, 1, 0)
+	q.activateTickets()
+	return ticket
+}
+
+// activateTickets requires the mutex.
+func (q *batchQueue) activateTickets() {
+	for !q.queue.IsEmpty() && q.activeKeyCount < min(q.keyLimit, int(maxBatchWindowBytes/q.window.resultBytes.Load())) {
+		if ticket, _ := q.queue.Pop(0); ticket.state == batchQueued {
+			ticket.state = batchActive
+			q.activeKeyCount += ticket.keyCount
+			close(ticket.activated)
+		}
+	}
+}
+
+// resizeTicket sets the unread keys of ticket. With none, the ticket ends.
+func (q *batchQueue) resizeTicket(ticket *batchTicket, keyCount int) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if ticket.state == batchActive {
+		q.activeKeyCount += keyCount - ticket.keyCount
+	}
+	if ticket.keyCount = keyCount; keyCount == 0 {
+		ticket.state = batchIdle
+	}
+	q.activateTickets()
+}
+
+func (q *batchQueue) isActive(ticket *batchTicket) bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return ticket.state == batchActive
+}
+
+func (q *batchQueue) adjustKeyLimit(delta int) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.keyLimit = min(max(q.keyLimit+delta, minActiveBatchKeys), maxActiveBatchKeys)
+}
+
+// waitForTicket returns nil once the call has an active ticket. A call that needs a stopped shard
+// leaves the queue, where it would delay others, and waits for one read of that shard.
+func (c *batchCall) waitForTicket(ctx context.Context) error {
+	for c.ticket == nil {
+		if c.ticket = c.router.batchQueue.takeTicket(GetCaller(ctx), c.countUnreadKeys()); c.ticket == nil {
+			return buildBatchRefusal(ctx)
+		}
+		stoppedIndex, err := c.waitInQueue(ctx)
+		if stoppedIndex < 0 {
+			return err
+		}
+		c.releaseTicket()
+		if result, err := c.router.Do(ctx, &command.Command{Kind: command.Get, Key: []byte(c.keys[stoppedIndex])}); err != nil {
+			return buildKeyError(ctx, stoppedIndex, &result)
+		}
+	}
+	return nil
+}
+
+// waitInQueue returns the result of findStoppedKey if that ends the wait, and otherwise -1.
+func (c *batchCall) waitInQueue(ctx context.Context) (stoppedIndex int, err error) {
+	deadline, _ := ctx.Deadline()
+	for checks, expired := time.Tick(outageCheckInterval), time.After(time.Until(deadline)/2); ; {
+		select {
+		case <-c.ticket.activated:
+			return -1, nil
+		case <-checks:
+			if index := c.findStoppedKey(); index >= 0 {
+				return index, nil
+			}
+			continue
+		case <-ctx.Done():
+		case <-expired:
+		}
+		if c.router.batchQueue.isActive(c.ticket) { // select chooses at random
+			return -1, nil
+		}
+		return -1, buildBatchRefusal(ctx)
+	}
+}
+
+func buildBatchRefusal(ctx context.Context) error {
+	if err := ctx.Err(); err != nil {
+		return &Error{Status: command.StatusUnavailable, Refusal: command.RefusalTimeout, Message: err.Error(), Cause: err}
+	}
+	return &Error{Status: command.StatusExhausted, Refusal: command.RefusalQueueFull, Message: "too many BatchGet calls are in progress"}
+}
+
+func (c *batchCall) releaseTicket() {
+	if c.ticket != nil {
+		c.router.batchQueue.resizeTicket(c.ticket, 0)
+		c.ticket = nil
+	}
+}
+
+// findStoppedKey returns the index of an unread key whose shard answers no read, or -1.
+func (c *batchCall) findStoppedKey() int {
+	stoppedShards := c.router.stoppedShards.getShards(c.router)
+	for position := 0; len(stoppedShards) > 0 && position < c.countUnreadKeys(); position++ {
+		index := position
+		if c.results != nil {
+			index = c.unread[position]
+		}
+		if stoppedShards[c.router.FindShard([]byte(c.keys[index]))] {
+			return index
+		}
+	}
+	return -1
+}
+
+// stoppedShardCache lets all calls share one search for outages.
+type stoppedShardCache struct {
+	mutex     sync.Mutex
+	shards    map[quorum.ShardID]bool
+	expiresAt time.Duration
+}
+
+func (s *stoppedShardCache) getShards(r *Router) map[quorum.ShardID]bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if now := r.now(); now >= s.expiresAt {
+		s.shards, s.expiresAt = r.core.FindReadOutages(now), now+outageCheckInterval/2
+	}
+	return s.shards
+}
