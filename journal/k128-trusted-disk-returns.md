@@ -1,11 +1,46 @@
-# An old disk loses writes after a truthful `trust-disks` (open)
+# An old disk lost writes after a truthful `trust-disks`
 
 **Found by** an independent model-run test of the [fix for old disks](k2-old-disks.md). Commit 6a4e5e2 has it too.
 
-n1 moves to a second machine beside two dead nodes, the operator vouches for it, and later the old disk returns to the first machine while the other two are silent. The writes are lost.
-No running node has seen the second machine, so all three have exactly the state of a process restart beside two dead voters, which must serve. The runbook now has the former machine rebooted first, which clears its marker.
+n1 moves to a second machine beside two dead nodes, and the operator vouches for it. Later the old disk returns to the first machine, whose marker verifies it, together with the two dead nodes. They overrule n2 and n3, and the writes are lost.
 
-Two ways around that were considered, and not built:
+**Wrong guess.** That there is no fix, because the three have exactly the state of a process restart beside two dead voters. An independent model-run reading showed that this holds only if n2 and n3 are wholly silent:
+with 3 s flushes and no link to n1 they answered, and 48 of 48 writes were lost. And for silent voters it only proves that the *return* cannot be made safe. The mistake is earlier, in the trust.
 
-- A marker that expires. Any long stop of a process beside a dead minority would then need the operator.
-- `trust-disks` refuses a disk that has changed machines. A move beside dead voters is when it is needed most, so it would need an override, which is the same word of the operator.
+## Cause 1: trust without a fence
+
+"This disk is current" does not imply "no other machine takes its copy for current", and the command took one for the other.
+
+**Fix.** The data directory lists the hosts on which it was used since it was last verified. A node accepts trust only once each is fenced:
+
+| Earlier host | Fence |
+|---|---|
+| Same machine ID and hostname, another boot | The reboot has ended its process and marker |
+| Same boot, another runtime directory | The node removes that marker, and refuses while a process has it locked |
+| Any other | The command fails and names it, until the operator passes `--fenced NODE` |
+
+`clear-lost-state` had the same hole. On an unfenced disk it now clears the marks and leaves the disk unverified, so a cluster that is moved whole still starts with that one command.
+
+A marker that expires was rejected: every long stop beside a dead minority would need the operator, and a paused process needs no marker.
+
+## Cause 2: silence was one coordinator's view of flushed replies
+
+A refusal waited for the voter's flush, and a voter that n1 could not reach was silent to it, whatever n4 and n5 had heard.
+
+**Fix.** While a recovery is late, members exchange the latest committed position that they know of, without a flush, and relay it. A replica that is behind it neither leads nor coordinates reads.
+It remembers that after the source has died, until it restarts or the operator trusts the disks again. If the source missed the commit, it sends the entries instead, and the lineage check does the rest.
+
+| Rejected option | Why |
+|---|---|
+| Wait for any voter with a longer log | A stalled disk with an uncommitted tail would block a healthy quorum |
+| Report the known position as the replica's own, like a tombstone | The old disk would seem to have the entry that supersedes it |
+| Send the messages only at version 4 | Version 3 needs them most. They travel inside a `Handover` that released versions ignore |
+
+## Tests, cost and limits
+
+`test/moved_disk_linux_test.go`, `replica/recovery_query_test.go` at both versions, and four mutants. The tests on one machine stand in for a second by editing the list of hosts.
+
+A move beside dead voters needs one more step, as does a reboot without `/etc/machine-id`. A late recovery sends 5 small messages per second to each member.
+
+After a false `--fenced`, writes are still lost if no voter that has them is heard, or if the old process was only paused and the two others never restarted. The same holds for a second container on one kernel whose marker this one cannot see,
+and for a host that could not write the list because the disk was full.

@@ -37,7 +37,7 @@ one reboot beside one dead voter of five, or a power loss after the dead member 
 
 Two tests expected progress after a power loss beside one dead voter. They now expect the refusal, and full recovery once it returns.
 
-The first version [also waited for voters that had returned](k127-power-loss-with-all-voters-up.md). One case [remains open](k128-trusted-disk-returns.md).
+The first version [also waited for voters that had returned](k127-power-loss-with-all-voters-up.md). One case [needed a second fix](k128-trusted-disk-returns.md).
 
 ## Tests
 

@@ -2692,7 +2692,9 @@ type TrustDisksRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Node  string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
 	// Trust the disk of every node that answers, instead of one.
-	AllNodes      bool `protobuf:"varint,2,opt,name=all_nodes,json=allNodes,proto3" json:"all_nodes,omitempty"`
+	AllNodes bool `protobuf:"varint,2,opt,name=all_nodes,json=allNodes,proto3" json:"all_nodes,omitempty"`
+	// The nodes whose earlier machines were rebooted or powered off. Any other node that has changed machines refuses.
+	FencedNodes   []string `protobuf:"bytes,3,rep,name=fenced_nodes,json=fencedNodes,proto3" json:"fenced_nodes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2741,13 +2743,22 @@ func (x *TrustDisksRequest) GetAllNodes() bool {
 	return false
 }
 
+func (x *TrustDisksRequest) GetFencedNodes() []string {
+	if x != nil {
+		return x.FencedNodes
+	}
+	return nil
+}
+
 type TrustDisksResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Nodes []string               `protobuf:"bytes,1,rep,name=nodes,proto3" json:"nodes,omitempty"`
-	// With all_nodes: the nodes that did not answer or do not support the call.
+	// With all_nodes: the nodes that did not answer, refused, or do not support the call.
 	UnconfirmedNodes []string `protobuf:"bytes,2,rep,name=unconfirmed_nodes,json=unconfirmedNodes,proto3" json:"unconfirmed_nodes,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// With all_nodes: the error of each node that refused.
+	Refusals      []string `protobuf:"bytes,3,rep,name=refusals,proto3" json:"refusals,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TrustDisksResponse) Reset() {
@@ -2790,6 +2801,13 @@ func (x *TrustDisksResponse) GetNodes() []string {
 func (x *TrustDisksResponse) GetUnconfirmedNodes() []string {
 	if x != nil {
 		return x.UnconfirmedNodes
+	}
+	return nil
+}
+
+func (x *TrustDisksResponse) GetRefusals() []string {
+	if x != nil {
+		return x.Refusals
 	}
 	return nil
 }
@@ -3240,13 +3258,15 @@ const file_wqkv_v1_admin_proto_rawDesc = "" +
 	"\tall_nodes\x18\x02 \x01(\bR\ballNodes\x12#\n" +
 	"\raccept_damage\x18\x03 \x01(\bR\facceptDamage\".\n" +
 	"\x16ClearLostStateResponse\x12\x14\n" +
-	"\x05nodes\x18\x01 \x03(\tR\x05nodes\"D\n" +
+	"\x05nodes\x18\x01 \x03(\tR\x05nodes\"g\n" +
 	"\x11TrustDisksRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x1b\n" +
-	"\tall_nodes\x18\x02 \x01(\bR\ballNodes\"W\n" +
+	"\tall_nodes\x18\x02 \x01(\bR\ballNodes\x12!\n" +
+	"\ffenced_nodes\x18\x03 \x03(\tR\vfencedNodes\"s\n" +
 	"\x12TrustDisksResponse\x12\x14\n" +
 	"\x05nodes\x18\x01 \x03(\tR\x05nodes\x12+\n" +
-	"\x11unconfirmed_nodes\x18\x02 \x03(\tR\x10unconfirmedNodes\"4\n" +
+	"\x11unconfirmed_nodes\x18\x02 \x03(\tR\x10unconfirmedNodes\x12\x1a\n" +
+	"\brefusals\x18\x03 \x03(\tR\brefusals\"4\n" +
 	"\x11InstallMapRequest\x12\x1f\n" +
 	"\vencoded_map\x18\x01 \x01(\fR\n" +
 	"encodedMap\"\x14\n" +

@@ -125,9 +125,15 @@ func (e *Engine) BeginShutdown() { e.shuttingDown = true }
 
 // ClearLostState removes the lost-state marks, on an operator's word that the data is complete.
 func (e *Engine) ClearLostState() {
+	e.ClearLostMarks()
+	e.markDiskVerified()
+}
+
+// ClearLostMarks is ClearLostState for a disk that must stay unverified, because its earlier process may return.
+func (e *Engine) ClearLostMarks() {
 	e.setLostState(false)
 	e.acceptDisk()
-	e.TrustDisk()
+	e.env.TrustCount++
 }
 
 func (e *Engine) setLostState(lost bool) {

@@ -25,6 +25,8 @@ type witnessState struct {
 	// waited counts only a small part of a long gap between ticks, so that a pause of this process makes no peer silent.
 	waited, tickedAt time.Duration
 	hasRaised        bool
+	// isMarkerVerified is true once this process has told the flush marker that the disk is current.
+	isMarkerVerified bool
 	// saveAt is when to flush stored, if no batch has done so by then; 0 while the disk has all of it.
 	saveAt time.Duration
 }
@@ -115,8 +117,10 @@ func (e *Engine) tickWitnesses() {
 		e.env.HasHeardWitnesses = timeout > 0 && e.witnesses.waited > timeout ||
 			!slices.ContainsFunc(e.peerList, func(known *peer) bool { return !known.hasWitnessed })
 	}
-	if !e.witnesses.hasRaised && !slices.ContainsFunc(e.shardList, func(s *hostedShard) bool { return s.HasData() && s.IsRecovering() }) {
+	isAccepted := e.witnesses.hasRaised && e.witnesses.isMarkerVerified
+	if !isAccepted && !slices.ContainsFunc(e.shardList, func(s *hostedShard) bool { return s.HasData() && s.IsRecovering() }) {
 		e.acceptDisk()
+		e.markDiskVerified()
 	}
 }
 
@@ -126,7 +130,6 @@ func (e *Engine) acceptDisk() {
 	e.witnesses.hasRaised = true
 	e.witnesses.lastNumber = max(e.witnesses.lastNumber, uint64(max(e.now.UnixMs, 0))*1000)
 	e.log.needsWrite = e.log.needsWrite || len(e.shardList) > 0
-	e.markDiskVerified()
 }
 
 // TrustDisk takes an operator's word that the disk is current. Lost-state marks stay.
@@ -137,6 +140,6 @@ func (e *Engine) TrustDisk() {
 
 // markDiskVerified makes the disk verified, for this process and the next.
 func (e *Engine) markDiskVerified() {
-	e.env.IsDiskVerified = true
+	e.env.IsDiskVerified, e.witnesses.isMarkerVerified = true, true
 	e.host.MarkDiskVerified()
 }

@@ -211,7 +211,7 @@ func (r *Replica) handleVoteReply(from quorum.NodeID, reply *Message) {
 
 func (r *Replica) countVotes() {
 	switch {
-	case !r.election.ballot.flushed || !r.members.hasQuorum(r.env, quorum.Write, r.election.ballot.replies):
+	case !r.election.ballot.flushed || r.lacksCommittedEntry() || !r.members.hasQuorum(r.env, quorum.Write, r.election.ballot.replies):
 		if !r.members.voters.ReachesThreshold(quorum.Write, r.getPolicy().Responsive&^r.election.ballot.refused) {
 			r.sendCampaignHint()
 		}

@@ -14,14 +14,18 @@ func (r *Replica) encodeEntriesForCandidate(last Position) []byte {
 	if last == r.log.last || !r.log.contains(last) || !r.repliesBeforeFlush() && len(r.ListAwaitedVoters(quorum.Write)) == 0 {
 		return nil
 	}
+	return r.encodeEntriesAfter(last)
+}
+
+func (r *Replica) encodeEntriesAfter(last Position) []byte {
 	return append(last.appendTo(nil), r.log.getRange(last.Index, r.log.findIndexAtOffset(r.log.getEnd(last.Index)+maxAppendBytes))...)
 }
 
-// appendEntriesOfVoter takes the Payload of a PreVoteReply.
+// appendEntriesOfVoter takes the Payload of a PreVoteReply or a RecoveryReply.
 func (r *Replica) appendEntriesOfVoter(payload []byte) {
 	reader := codec.NewReader(payload)
 	previous := readPosition(&reader)
-	if reader.Err() != nil || r.role != preCandidate || previous != r.log.last || r.IsDiskBehind() || !checkEntries(payload[len(payload)-reader.Len():]) {
+	if reader.Err() != nil || !r.isCampaignDue() || r.role == candidate || previous != r.log.last || r.IsDiskBehind() || !checkEntries(payload[len(payload)-reader.Len():]) {
 		return
 	}
 	for reader.Len() > 0 {

@@ -44,6 +44,10 @@ const (
 	Remove
 	// Probe is between nodes, which answer it at once with Accepted and the same RPCID. It has no shard and no Term.
 	Probe
+	// RecoveryQuery has the sender's Position; see recovery_query.go. The kinds from here on are extensions.
+	RecoveryQuery
+	// RecoveryReply has a later Position that is committed, with IsRelayed if the sender lacks it too, or a Payload like PreVoteReply.
+	RecoveryReply
 )
 
 // Message is a request or reply between two replicas of a shard.
@@ -53,12 +57,12 @@ type Message struct {
 	Urgent   bool
 	Accepted bool
 	// Each of these belongs to the kinds that name it above. They share variantBit with SuccessorNumber.
-	IsPoll, IsLeaderless, NamesSuccessor bool
-	Flags                                quorum.Flags
-	Shard                                quorum.ShardID
-	RPCID, Term, BootID                  uint64
-	Position                             Position
-	Commit                               uint64
+	IsPoll, IsLeaderless, NamesSuccessor, IsRelayed bool
+	Flags                                           quorum.Flags
+	Shard                                           quorum.ShardID
+	RPCID, Term, BootID                             uint64
+	Position                                        Position
+	Commit                                          uint64
 	// Replicated is an index that every member has, up to which logs can be compacted.
 	Replicated uint64
 	// RecoveryIndex, if nonzero, is an entry that the leader appended after it saw the receiver's BootID.
@@ -90,10 +94,10 @@ func selectBit(condition bool, bit byte) byte {
 	return 0
 }
 
-// AppendTo appends the encoding of the message. Read messages, the most frequent, stop early.
-func (m *Message) AppendTo(dst []byte) []byte {
-	dst = append(dst, byte(m.Kind)|selectBit(m.Urgent, urgentBit)|selectBit(m.Accepted, acceptedBit)|
-		selectBit(m.IsPoll || m.IsLeaderless || m.NamesSuccessor || m.SuccessorNumber != 0, variantBit)|selectBit(m.BootID != 0, bootIDBit))
+// appendFields stops early for read messages, the most frequent.
+func (m *Message) appendFields(dst []byte) []byte {
+	dst = append(dst, byte(m.Kind)&kindMask|selectBit(m.Urgent, urgentBit)|selectBit(m.Accepted, acceptedBit)|
+		selectBit(m.IsPoll || m.IsLeaderless || m.NamesSuccessor || m.IsRelayed || m.SuccessorNumber != 0, variantBit)|selectBit(m.BootID != 0, bootIDBit))
 	dst = binary.AppendUvarint(dst, uint64(m.Shard))
 	dst = codec.AppendUint64(dst, m.RPCID)
 	if m.Kind == ReadRequest || m.Kind == Probe {
@@ -122,11 +126,10 @@ func (m *Message) AppendTo(dst []byte) []byte {
 	return codec.AppendBytes(dst, m.Payload)
 }
 
-// Decode reads one message. Payload aliases the reader's data.
-func (m *Message) Decode(reader *codec.Reader) {
+func (m *Message) decodeFields(reader *codec.Reader, highKindBits byte) {
 	header := reader.Byte()
 	*m = Message{
-		Kind:     MessageKind(header & kindMask),
+		Kind:     MessageKind(highKindBits | header&kindMask),
 		Urgent:   header&urgentBit != 0,
 		Accepted: header&acceptedBit != 0,
 		Shard:    readShardID(reader),
@@ -171,6 +174,8 @@ func (m *Message) decodeVariant(reader *codec.Reader) {
 		m.IsLeaderless = true
 	case CampaignHint:
 		m.NamesSuccessor = true
+	case RecoveryReply:
+		m.IsRelayed = true
 	}
 }
 

@@ -133,7 +133,7 @@ func (r *Replica) evaluateRound(round *readRound) (result BarrierResult, isFinis
 		return BarrierResult{Status: BarrierBehind}, true
 	case len(round.replies) == 0 && round.askedCount > 0 && round.widenedAt == 0:
 		return BarrierResult{}, false
-	case r.members.hasQuorum(r.env, quorum.Read, r.collectPositions(round, r.log.last)):
+	case r.members.hasQuorum(r.env, quorum.Read, r.collectPositions(round, r.log.last)) && !r.lacksCommittedEntry():
 		return BarrierResult{Status: BarrierPassed}, true
 	}
 	ahead := r.findReplicaAhead(round)

@@ -39,6 +39,7 @@ type Replica struct {
 	policy          cachedPolicy
 
 	recovery       recovery
+	queries        recoveryQueries
 	disk           persistence
 	deferred       replyQueue
 	election       election
@@ -93,6 +94,12 @@ func (r *Replica) Receive(from quorum.NodeID, message *Message) {
 		return
 	case ReadReply:
 		r.handleReadReply(from, message)
+		return
+	case RecoveryQuery:
+		r.handleRecoveryQuery(from, message)
+		return
+	case RecoveryReply:
+		r.handleRecoveryReply(message)
 		return
 	}
 	if r.env.DiskFailed {
@@ -153,6 +160,7 @@ func (r *Replica) Tick() {
 		r.tickLeader()
 	}
 	r.checkLeader()
+	r.tickRecoveryQueries()
 	r.expireBarriers()
 	r.saveIdleCommit()
 	r.compactLog()

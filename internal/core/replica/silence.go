@@ -105,7 +105,7 @@ func (r *Replica) ListAwaitedVoters(kind quorum.Kind) (awaited []quorum.NodeID) 
 			replies.Silent, awaited = replies.Silent.With(index), append(awaited, member.node)
 		}
 	}
-	isBlocked := !r.members.voters.HasQuorum(kind, replies)
+	isBlocked := !r.members.voters.HasQuorum(kind, replies) || r.awaitsCommittedEntry()
 	if replies.Verified = replies.Accepted; isBlocked && r.members.voters.HasQuorum(kind, replies) {
 		return awaited
 	}

@@ -129,11 +129,6 @@ func (n *Node) queryView(ctx context.Context, query func(*engine.Engine) (uint64
 	return index, view, err
 }
 
-// TrustDisk declares that the node's disk was not rolled back.
-func (n *Node) TrustDisk(ctx context.Context) error {
-	return n.runOnLoop(ctx, (*engine.Engine).TrustDisk)
-}
-
 // HandOverLeadership begins a graceful shutdown and waits until the node leads no shard that a peer could take over.
 func (n *Node) HandOverLeadership(ctx context.Context) error {
 	if err := n.runOnLoop(ctx, func(e *engine.Engine) { e.BeginShutdown() }); err != nil {

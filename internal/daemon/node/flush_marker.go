@@ -21,11 +21,13 @@ type markerState struct {
 	err  error
 	// isVolatile means that the previous process's file was lost although the machine did not reboot.
 	isVolatile bool
+	hosts      hostHistory
 }
 
 // attachMarker gives the store a marker file, unless it has one that still exists. The file is keyed by
 // cluster ID, so a call must precede the first use of a map. Without a file the node runs all the same.
 func (n *Node) attachMarker() {
+	n.updateHosts(host.isRebootOf)
 	state, clusterID := &n.marker, n.store.GetBinding().ClusterID
 	state.mutex.Lock()
 	defer state.mutex.Unlock()
@@ -51,7 +53,7 @@ func (n *Node) attachMarker() {
 // swapKernelBootID records in which boot of which machine the node last had a marker, and reports whether that was the current one.
 func (n *Node) swapKernelBootID() (isSameBoot bool) {
 	path := filepath.Join(n.config.DataDirectory, kernelBootIDFileName)
-	current, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	current, err := os.ReadFile(kernelBootIDPath)
 	if err != nil {
 		return false // only Linux has it
 	}
@@ -70,7 +72,11 @@ func (n *Node) HasFlushMarker() bool {
 }
 
 // MarkDiskVerified implements engine.Host.
-func (l *eventLoop) MarkDiskVerified() { l.node.store.MarkVerified() }
+func (l *eventLoop) MarkDiskVerified() {
+	l.node.store.MarkVerified()
+	// The recovery entries, or an operator, have fenced the earlier hosts.
+	l.node.startTask(func() { l.node.updateHosts(func(_, _ host) bool { return true }) })
+}
 
 func (s *markerState) closeFile() error {
 	if s.file == nil {

@@ -63,11 +63,15 @@ func (n *Node) watchLogDamage() {
 // Without acceptsDamage, it returns ErrDamagedLog if the node knows better.
 func (n *Node) ClearLostState(ctx context.Context, acceptsDamage bool) error {
 	var refusal error
+	isFenced := n.fenceHosts() == nil
 	if err := n.runOnLoop(ctx, func(e *engine.Engine) {
-		if n.hasLogDamage.Load() && e.HasLostData() && !acceptsDamage {
+		switch {
+		case n.hasLogDamage.Load() && e.HasLostData() && !acceptsDamage:
 			refusal = ErrDamagedLog
-		} else {
+		case isFenced:
 			e.ClearLostState()
+		default:
+			e.ClearLostMarks()
 		}
 	}); err != nil {
 		return err

@@ -2,12 +2,15 @@ package server
 
 import (
 	"context"
+	"errors"
+	"slices"
 
 	"connectrpc.com/connect"
 
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
 	"bunting.example/wqkv/api/wqkv/v1/wqkvv1connect"
 	"bunting.example/wqkv/internal/core/placement"
+	"bunting.example/wqkv/internal/daemon/node"
 )
 
 func (s *server) TrustDisks(ctx context.Context, request *connect.Request[wqkvv1.TrustDisksRequest]) (*connect.Response[wqkvv1.TrustDisksResponse], error) {
@@ -15,11 +18,13 @@ func (s *server) TrustDisks(ctx context.Context, request *connect.Request[wqkvv1
 	case request.Msg.AllNodes && name != "":
 		return nil, newError(connect.CodeInvalidArgument, "node and all_nodes are mutually exclusive")
 	case request.Msg.AllNodes:
-		return s.trustAllDisks(ctx)
+		return s.trustAllDisks(ctx, request.Msg.FencedNodes)
 	case !s.isLocal(name):
 		return forwardRequest(ctx, s, name, wqkvv1connect.AdminClient.TrustDisks, request)
 	}
-	if err := s.node.TrustDisk(ctx); err != nil {
+	if err := s.node.TrustDisk(ctx, slices.Contains(request.Msg.FencedNodes, s.config.Name)); errors.Is(err, node.ErrUnfencedHost) {
+		return nil, newError(connect.CodeFailedPrecondition, "%w; reboot or power off the earlier machine, then pass --fenced %s", err, s.config.Name)
+	} else if err != nil {
 		return nil, connect.NewError(connect.CodeUnknown, err)
 	}
 	s.config.Logger.Warn("an operator declared the disk current")
@@ -27,16 +32,21 @@ func (s *server) TrustDisks(ctx context.Context, request *connect.Request[wqkvv1
 }
 
 // trustAllDisks succeeds although nodes do not answer: they are the reason for the call.
-func (s *server) trustAllDisks(ctx context.Context) (*connect.Response[wqkvv1.TrustDisksResponse], error) {
+func (s *server) trustAllDisks(ctx context.Context, fencedNodes []string) (*connect.Response[wqkvv1.TrustDisksResponse], error) {
 	clusterMap, err := s.getMap()
 	if err != nil {
 		return nil, err
+	}
+	for _, name := range fencedNodes {
+		if _, err := findNode(clusterMap, name); err != nil {
+			return nil, err
+		}
 	}
 	ctx, cancel := shortenDeadline(ctx, actionTimeout)
 	defer cancel()
 	nodes := listCurrentNodes(clusterMap)
 	_, callErrors := callEach(ctx, nodes, queryTimeout, func(ctx context.Context, target placement.Node) (*connect.Response[wqkvv1.TrustDisksResponse], error) {
-		return s.TrustDisks(ctx, connect.NewRequest(&wqkvv1.TrustDisksRequest{Node: target.Name}))
+		return s.TrustDisks(ctx, connect.NewRequest(&wqkvv1.TrustDisksRequest{Node: target.Name, FencedNodes: fencedNodes}))
 	})
 	response := &wqkvv1.TrustDisksResponse{}
 	for index, target := range nodes {
@@ -44,6 +54,9 @@ func (s *server) trustAllDisks(ctx context.Context) (*connect.Response[wqkvv1.Tr
 			response.Nodes = append(response.Nodes, target.Name)
 		} else {
 			response.UnconfirmedNodes = append(response.UnconfirmedNodes, target.Name)
+		}
+		if refusal, found := errors.AsType[*connect.Error](callErrors[index]); found && refusal.Code() == connect.CodeFailedPrecondition {
+			response.Refusals = append(response.Refusals, refusal.Message())
 		}
 	}
 	return connect.NewResponse(response), nil

@@ -35,7 +35,7 @@ func GetDefaultRuntimeDirectory() string { return fmt.Sprintf("/dev/shm/wqkv-%d"
 // OpenMarkerFile creates or opens a node's marker in directory, and locks it. After an
 // error it removes the file, which would otherwise describe a log that has since grown.
 func OpenMarkerFile(directory string, clusterID, nodeID uint64) (*MarkerFile, error) {
-	path := filepath.Join(directory, fmt.Sprintf("%016x-%016x.flush", clusterID, nodeID))
+	path := buildMarkerPath(directory, clusterID, nodeID)
 	opened, err := mapMarkerFile(path)
 	if err != nil {
 		_ = os.Remove(path) // it may not exist
@@ -43,6 +43,29 @@ func OpenMarkerFile(directory string, clusterID, nodeID uint64) (*MarkerFile, er
 	}
 	pruneMarkerFiles(directory)
 	return opened, nil
+}
+
+func buildMarkerPath(directory string, clusterID, nodeID uint64) string {
+	return filepath.Join(directory, fmt.Sprintf("%016x-%016x.flush", clusterID, nodeID))
+}
+
+// RemoveMarkerFile removes a node's marker from directory, if there is one. It fails if a process has it open.
+func RemoveMarkerFile(directory string, clusterID, nodeID uint64) error {
+	return removeUnlockedFile(buildMarkerPath(directory, clusterID, nodeID))
+}
+
+func removeUnlockedFile(path string) error {
+	file, err := os.Open(path)
+	if errors.Is(err, os.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	defer file.Close()
+	if err := lockFile(file); err != nil {
+		return fmt.Errorf("a process may be using %s: %w", path, err)
+	}
+	return os.Remove(path)
 }
 
 // pruneMarkerFiles keeps the files of former clusters from filling a small tmpfs. It ignores
@@ -56,12 +79,7 @@ func pruneMarkerFiles(directory string) {
 		if info, err := os.Stat(path); err != nil || time.Since(info.ModTime()) < minPrunedMarkerAge {
 			continue
 		}
-		if file, err := os.Open(path); err == nil {
-			if lockFile(file) == nil {
-				_ = os.Remove(path)
-			}
-			_ = file.Close()
-		}
+		_ = removeUnlockedFile(path)
 	}
 }
 

@@ -23,23 +23,33 @@ func newTrustDisksCommand() *cobra.Command {
 with a write, apart from nodes that are down, the shard waits for one of those nodes.
 
 This command ends the wait, on every node that answers. Prefer starting the nodes that are down: if a disk
-was in fact restored from a snapshot or an image, acknowledged writes can be lost. If a node has moved to
-another machine, first reboot its former one, and do not start the node there.`,
-		Example: "  wqkv recover trust-disks",
-		Args:    cobra.NoArgs,
+was in fact restored from a snapshot or an image, acknowledged writes can be lost.
+
+A node that has moved to another machine refuses, since the earlier machine could return with an old disk that it
+takes for current. Reboot or power off that machine, then name the node in --fenced.`,
+		Example: `  wqkv recover trust-disks
+  wqkv recover trust-disks --fenced n1`,
+		Args: cobra.NoArgs,
 	}
 	flags := addClientFlags(command)
+	fencedNodes := command.Flags().StringSlice("fenced", nil, "`nodes` whose earlier machines were rebooted or powered off")
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		response, err := callAdmin(command.Context(), flags, wqkvv1connect.AdminClient.TrustDisks, &wqkvv1.TrustDisksRequest{AllNodes: true})
+		response, err := callAdmin(command.Context(), flags, wqkvv1connect.AdminClient.TrustDisks, &wqkvv1.TrustDisksRequest{AllNodes: true, FencedNodes: *fencedNodes})
 		if err != nil {
 			return err
 		}
-		return printResult(command, response, func(output io.Writer) {
-			fmt.Fprintf(output, "Trusted the disks of %s.\n", escapeText(strings.Join(response.GetNodes(), ", ")))
+		err = printResult(command, response, func(output io.Writer) {
+			if trusted := response.GetNodes(); len(trusted) > 0 {
+				fmt.Fprintf(output, "Trusted the disks of %s.\n", escapeText(strings.Join(trusted, ", ")))
+			}
 			if unconfirmed := response.GetUnconfirmedNodes(); len(unconfirmed) > 0 {
 				fmt.Fprintf(output, "No confirmation from %s.\n", escapeText(strings.Join(unconfirmed, ", ")))
 			}
 		})
+		if refusals := response.GetRefusals(); err == nil && len(refusals) > 0 {
+			return fmt.Errorf("%d of the nodes refused: %s", len(refusals), strings.Join(refusals, ". "))
+		}
+		return err
 	}
 	return command
 }

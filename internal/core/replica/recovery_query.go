@@ -1,0 +1,97 @@
+package replica
+
+// Quorum rule C proceeds without the voters that are silent to one coordinator. Such a voter may only be slow, or reach only
+// other members, and know of a write that a wrongly verified disk lacks. So while a recovery is late, the members ask each
+// other for the latest committed position that they know of. The answer needs no flush, and passes from member to member.
+//
+// A replica whose log ends before that position neither leads nor coordinates reads. Among current disks it would gather no quorum anyway.
+
+import (
+	"time"
+
+	"bunting.example/wqkv/internal/core/quorum"
+)
+
+type recoveryQueries struct {
+	// sendAt is 0 unless a recovery is late.
+	sendAt time.Duration
+	// committed is the latest position that a peer has reported, at Env.TrustCount trustCount. The log has ended before it since behindSince.
+	committed   Position
+	trustCount  uint64
+	behindSince time.Duration
+}
+
+// lacksCommittedEntry is false after an operator's word, until a member that has the entry reports it again.
+func (r *Replica) lacksCommittedEntry() bool {
+	return r.queries.committed.IsAfter(r.log.last) && r.queries.trustCount == r.env.TrustCount
+}
+
+func (r *Replica) hasRecoveringMember() bool {
+	for index := range r.members.peers {
+		if r.getLatestFlags(index)&quorum.Recovering != 0 {
+			return true
+		}
+	}
+	return false
+}
+
+func (r *Replica) tickRecoveryQueries() {
+	needsQuorum := r.isCampaignDue() || r.isCommitLate(QueueTimeout)
+	switch {
+	case r.env.RecoveryTimeout == 0 || !r.recovery.recovering && (!needsQuorum || !r.hasRecoveringMember()):
+		r.queries.sendAt = 0
+	case r.queries.sendAt == 0:
+		r.queries.sendAt = r.env.Now + leaderCheckDelay
+	case r.env.Now >= r.queries.sendAt:
+		r.queries.sendAt = r.env.Now + retransmitInterval
+		r.sendRecoveryQueries()
+	}
+}
+
+func (r *Replica) sendRecoveryQueries() {
+	for index := range r.members.peers {
+		if member := &r.members.peers[index]; index != r.members.selfIndex {
+			r.send(member.node, Message{Kind: RecoveryQuery, Position: r.log.last})
+		}
+	}
+}
+
+func (r *Replica) handleRecoveryQuery(from quorum.NodeID, query *Message) {
+	if !r.HasData() {
+		return
+	}
+	committed := r.log.getPosition(r.log.commitIndex)
+	switch count := len(r.incarnations); {
+	case committed.IsAfter(query.Position):
+		r.send(from, Message{Kind: RecoveryReply, Position: committed})
+	case r.lacksCommittedEntry() && r.queries.committed.IsAfter(query.Position):
+		r.send(from, Message{Kind: RecoveryReply, Position: r.queries.committed, IsRelayed: true})
+	case count > 0 && r.incarnations[count-1].position.IsAfter(query.Position) && r.isCampaignDue() && r.log.contains(query.Position):
+		// This replica may have missed the commit of an entry that supersedes a process.
+		r.send(from, Message{Kind: RecoveryReply, Payload: r.encodeEntriesAfter(query.Position)})
+	}
+}
+
+func (r *Replica) handleRecoveryReply(reply *Message) {
+	if len(reply.Payload) > 0 && !r.env.DiskFailed {
+		r.observeTerm(reply.Term)
+		r.appendEntriesOfVoter(reply.Payload)
+	}
+	// Members that an operator has vouched for would otherwise keep reminding each other.
+	if !reply.Position.IsAfter(r.log.last) || reply.IsRelayed && r.isTrusted() {
+		return
+	}
+	if queries := &r.queries; !r.lacksCommittedEntry() {
+		queries.committed, queries.trustCount, queries.behindSince = reply.Position, r.env.TrustCount, r.env.Now
+	} else if reply.Position.IsAfter(queries.committed) {
+		queries.committed = reply.Position
+	}
+	if r.IsLeader() {
+		r.becomeFollower(0)
+	}
+}
+
+// awaitsCommittedEntry reports that no member has supplied a committed entry for longer than a recovery and an election take.
+func (r *Replica) awaitsCommittedEntry() bool {
+	return r.lacksCommittedEntry() && r.env.Now-r.queries.behindSince > 2*r.env.RecoveryTimeout+RoundTimeout
+}

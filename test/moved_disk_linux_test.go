@@ -1,0 +1,61 @@
+package test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/gofrs/flock"
+)
+
+func TestMovedDiskIsTrustedOnlyOnceEarlierMachineIsFenced(t *testing.T) {
+	c := startCluster(t, 5, 5, "--recovery-timeout", "1s", "--reweighting", "off")
+	survivors, data, markerPath := c.Nodes[:3], dataSet{"key", 20, 20}, c.listMarkerPaths()["n1"]
+	hostsPath := filepath.Join(survivors[0].DataDirectory, "hosts")
+	c.writeData(data)
+	requireNoError(t, errors.Join(c.KillNodes(c.Nodes...), os.Remove(markerPath),
+		os.WriteFile(hostsPath, []byte(`[{"hostname": "first-machine", "machine_id": "1", "kernel_boot_id": "2"}]`), 0o600), c.RestartNodes(t.Context(), survivors...)))
+	c.waitForMetric(survivors[0], `wqkv_shards_awaiting_voter{voter="n4"} 9`)
+	// A restart on the second machine does not forget the first.
+	requireNoError(t, errors.Join(c.KillNodes(survivors[0]), c.RestartNodes(t.Context(), survivors[0])))
+	c.waitForMetric(survivors[0], `wqkv_shards_awaiting_voter{voter="n4"} 9`)
+	if err := c.runCommand("recover", "trust-disks", "--fenced", "n2"); err == nil || !strings.Contains(err.Error(), "first-machine") || !strings.Contains(err.Error(), "--fenced n1") {
+		t.Fatalf("trust-disks returned %v, expected a refusal that names the earlier machine and the flag", err)
+	}
+	requireNoError(t, c.runCommand("recover", "clear-lost-state", "n1"))
+	_ = c.requireReadsRefused(data.getKey(0), 2*time.Second, survivors...)
+	requireNoError(t, c.runCommand("recover", "trust-disks", "--fenced", "n1"))
+	c.verifyData(data)
+	c.waitUntil(func(context.Context) error {
+		if listed, _ := os.ReadFile(hostsPath); len(listed) == 0 || strings.Contains(string(listed), "first-machine") {
+			return fmt.Errorf("%s contains %q, expected only the current host", hostsPath, listed)
+		}
+		return nil
+	})
+}
+
+func TestTrustRemovesMarkerInEarlierRuntimeDirectory(t *testing.T) {
+	c := startCluster(t, 5, 5, "--recovery-timeout", "1s", "--reweighting", "off")
+	survivors, data, markerPath := c.Nodes[:3], dataSet{"key", 20, 20}, c.listMarkerPaths()["n1"]
+	hostsPath, earlierPath := filepath.Join(survivors[0].DataDirectory, "hosts"), filepath.Join(t.TempDir(), filepath.Base(markerPath))
+	c.writeData(data)
+	requireNoError(t, c.KillNodes(c.Nodes...))
+	listed, err := os.ReadFile(hostsPath)
+	edited := strings.ReplaceAll(string(listed), filepath.Dir(markerPath), filepath.Dir(earlierPath))
+	earlierProcess := flock.New(earlierPath)
+	requireNoError(t, errors.Join(err, earlierProcess.Lock(), os.Remove(markerPath), os.WriteFile(hostsPath, []byte(edited), 0o600), c.RestartNodes(t.Context(), survivors...)))
+	c.waitForMetric(survivors[0], `wqkv_shards_awaiting_voter{voter="n4"} 9`)
+	if err := c.runCommand("recover", "trust-disks"); err == nil || !strings.Contains(err.Error(), earlierPath) {
+		t.Fatalf("trust-disks returned %v, expected a refusal that names the locked marker", err)
+	}
+	requireNoError(t, errors.Join(earlierProcess.Unlock(), c.runCommand("recover", "trust-disks")))
+	if _, err := os.Stat(earlierPath); !errors.Is(err, os.ErrNotExist) {
+		t.Fatalf("stat of the earlier marker returned %v, expected it to be removed", err)
+	}
+	c.verifyData(data)
+}
