@@ -95,8 +95,7 @@ func (s *Store) CanBeginRestore(step *command.Command) bool {
 // HasOtherOutcomes reports that step would find the store empty, although it has answered a write or a Resolve.
 // The expiry of an outcome raises a horizon, so this stays true.
 func (s *Store) HasOtherOutcomes(step *command.Command) bool {
-	return s.CanBeginRestore(step) && step.GetMinVersion() >= protocol.Version3 &&
-		(s.outcomes.outcomeCount > 0 || s.horizonMs > 0 || s.idempotency.horizonMs > 0)
+	return s.CanBeginRestore(step) && (s.outcomes.outcomeCount > 0 || s.idempotency.recordCount > 0 || s.horizonMs > 0 || s.idempotency.horizonMs > 0)
 }
 
 // GetBackupID returns the backup of the restore that has begun or finished, or 0.

@@ -41,6 +41,9 @@ func (s *Shard) routeRestoreStep(admitted request, body []byte) bool {
 		s.env.result = command.Result{Status: command.StatusInvalid, Message: "the shard is not being restored; another run of the restore may have finished"}
 	case step.Kind == command.Restore && !s.isClosed() && store.HasOtherOutcomes(&step):
 		s.env.result = command.Result{RestorePhase: command.PhaseOtherOutcomes}
+		if step.GetMinVersion() < protocol.Version3 { // which lacks that phase
+			s.env.result = command.Result{Status: command.StatusInvalid, Message: "the cluster has answered writes that the backup may contradict; restore into a new one"}
+		}
 	case step.RestoreStep == command.RestoreBegin && !s.isClosed() && store.CanBeginRestore(&step) && s.GetAppliedIndex() < s.replica.GetLog().GetLastIndex():
 		return false // an unapplied write may add an outcome
 	case !s.canProposeChange():
