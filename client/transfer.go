@@ -96,6 +96,7 @@ func (c *Client) Transfer(ctx context.Context, request TransferRequest) (WriteRe
 }
 
 // Hold debits From and keeps the amount until a Capture, a Void, or HoldTimeout, which must be positive.
+// Only the Capture checks To.
 func (c *Client) Hold(ctx context.Context, request TransferRequest) (WriteResult, error) {
 	return c.write(ctx, request.prepareTransfer(true))
 }

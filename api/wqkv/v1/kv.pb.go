@@ -937,7 +937,7 @@ func (x *ResolveResponse) GetBalance() int64 {
 
 type TransferRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Two different keys. Both must exist and hold a balance.
+	// Two different keys. Both must exist and hold a balance. A hold's to is checked only by its Capture.
 	From string `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
 	To   string `protobuf:"bytes,2,opt,name=to,proto3" json:"to,omitempty"`
 	// At least 1.

@@ -1,0 +1,15 @@
+# K45: the fee recipe paid the merchant without the fee
+
+**Found** in the documents' caveats, and shown by an independent model-run test. Without the key `fees`, both holds applied, the merchant got 50, and only then was the fee rejected.
+
+**Cause.** A hold does not ask its destination. The manual of 8f30b3f said so, its shortening dropped the sentence, and the recipe then relied on the opposite.
+
+**Fix.** The recipe captures the fee first, and after a rejection voids both holds and refunds a captured fee. The manual, the API and the Go client say again that `Capture` checks `to`.
+
+**Rejected: a check of `to` when the hold opens.** It was designed and not built: the router reads `to`, and marks the hold so that the source records a rejection unless the identity has an outcome.
+It would not keep the recipe's promise, because `to` can be deleted, overflow, or outlast the hold before the capture. And it would break programs that follow the manual of 8f30b3f and create `to` after the hold.
+So the original script, which has the old recipe's commands, still fails, and the changelog tells users to reorder their captures.
+
+**Test.** `TestFeeRecipePaysBothOrNeither` runs the manual's text twice in a shell, with each account missing or deleted between the steps.
+
+**Cost.** A payer can briefly be charged a fee that is then refunded.
