@@ -210,7 +210,8 @@ func (p *partition) fail(op *operation, status command.Status, refusal command.R
 	switch {
 	case op.isRead || status == command.StatusReused: // an ID that is recorded with other arguments cannot apply these
 	case command.PeekKind(op.body).IsWrite():
-		result = p.core.classifyFailure(command.PeekRequestID(op.body), isUncertain, result)
+		id := writeIdentity{command.PeekRequestID(op.body), command.HashEncodedKey(op.body), command.PeekKind(op.body).IsClosing()}
+		result = p.core.classifyFailure(id, isUncertain, result)
 	case isUncertain:
 		result.Status = command.StatusUnknown // the command has no request ID
 	}

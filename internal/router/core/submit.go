@@ -112,7 +112,7 @@ func (r *Core) Refuse(request *command.Command, status command.Status, refusal c
 	if !request.Kind.IsWrite() {
 		return failure
 	}
-	return r.classifyFailure(request.RequestID, false, failure)
+	return r.classifyFailure(writeIdentity{request.RequestID, command.HashKey(request.Key), request.Kind.IsClosing()}, false, failure)
 }
 
 // Abort ends the operation of handle, unless it has already ended.
