@@ -92,6 +92,8 @@ of 16 MiB until the member has caught up, and all writes above 24 MiB. Balance u
 The first version did this during every transfer, and failed the test in which a stalled transfer must not block writes. Now the
 first transfer is never waited for, and neither is a slow, down or limited member. This was tested in scripted schedules only.
 
+The fix of [K24](k24-catch-up-under-writes.md) replaced the backpressure.
+
 ## What remains
 
 - With limited nodes and a cut link together, a leader can refuse Puts although another member reaches a write quorum with capacity.

@@ -11,7 +11,6 @@ import (
 	"testing"
 	"time"
 
-	"connectrpc.com/connect"
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
@@ -118,21 +117,13 @@ func TestSlowCatchUpConvergesInBoundedSpace(t *testing.T) {
 		requireNoError(t, <-recoveries)
 	}
 
-	// Unpaced writes can exceed the victim's throughput, one send window per round trip. Its recovery must end even so.
+	// The delayed victim must catch up with every leader under unpaced writes.
 	for range minWrittenBytes / (data.keyCount * data.valueBytes) {
 		writeBatch(data)
 	}
-	c.waitUntil(func(ctx context.Context) error {
-		writeBatch(data)
-		status, err := c.ConnectAdmin(victim.APIURL).GetNodeStatus(ctx, connect.NewRequest(&wqkvv1.GetNodeStatusRequest{}))
-		if err == nil && (status.Msg.RecoveringCount > 0 || len(status.Msg.Shards) <= int(c.Config.Settings.ShardCount)) {
-			err = fmt.Errorf("the victim has not recovered: %v", status.Msg.Shards)
-		}
-		return err
-	})
-	// Below that throughput, it must also catch up with every leader while the writes continue.
+	writeUntilReady(data, 0)
 	writeUntilReady(dataSet{data.prefix, 32, data.valueBytes}, 100*time.Millisecond)
-	// Once the delay ends, it must catch up under unpaced writes too.
+	// Once the delay ends, it must be ready again.
 	for range minWrittenBytes / 2 / (data.keyCount * data.valueBytes) {
 		writeBatch(data)
 	}

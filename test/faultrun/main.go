@@ -36,7 +36,8 @@ type options struct {
 }
 
 func parseOptions() *options {
-	o := &options{faultKinds: harness.AllFaultKinds}
+	knownKinds := slices.Concat(harness.AllFaultKinds, harness.CompoundFaultKinds)
+	o := &options{faultKinds: knownKinds}
 	o.run.Logf = log.Printf
 	flag.Uint64Var(&o.run.Workload.Seed, "seed", 1, "seed of the fault schedule and the operations; timing is not reproduced")
 	flag.DurationVar(&o.duration, "duration", time.Minute, "length of the load; a local run injects every fault at least once")
@@ -52,10 +53,10 @@ func parseOptions() *options {
 	flag.IntVar(&o.cluster.BasePort, "base-port", 0, "local: port of the first node (default: a free range)")
 	flag.UintVar(&o.replicaCount, "replicas", 6, "local: replicas per shard")
 	flag.UintVar(&o.shardCount, "shards", 8, "local: data shard count")
-	flag.Func("faults", fmt.Sprintf("local: comma-separated `list` out of %v (default: all)", harness.AllFaultKinds), func(list string) error {
+	flag.Func("faults", fmt.Sprintf("local: comma-separated `list` out of %v (default: all)", knownKinds), func(list string) error {
 		o.faultKinds = nil
 		for name := range strings.SplitSeq(list, ",") {
-			if !slices.Contains(harness.AllFaultKinds, harness.FaultKind(name)) {
+			if !slices.Contains(knownKinds, harness.FaultKind(name)) {
 				return fmt.Errorf("unknown fault %q", name)
 			}
 			o.faultKinds = append(o.faultKinds, harness.FaultKind(name))

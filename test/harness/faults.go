@@ -39,6 +39,7 @@ const (
 	RestoreCopy     FaultKind = "restore-copy"
 	RestoreSnapshot FaultKind = "restore-snapshot"
 	CorruptLog      FaultKind = "corrupt-log"
+	SlowStateCopy   FaultKind = "slow-state-copy"
 )
 
 // The faults of the whole cluster.
@@ -54,7 +55,10 @@ var nodeFaultKinds = []FaultKind{
 	Stall, StarveCPU, LateMessages, LateFlushes, LosePackets, LimitBandwidth, SlowLinks,
 }
 
-// AllFaultKinds lists every fault.
+// CompoundFaultKinds combine several of AllFaultKinds.
+var CompoundFaultKinds = []FaultKind{SlowStateCopy}
+
+// AllFaultKinds lists every simple fault.
 var AllFaultKinds = append([]FaultKind{KillAll, Split}, nodeFaultKinds...)
 
 // faultRound contains the faults that are active together.
@@ -140,6 +144,20 @@ func (r *faultRound) injectFault(ctx context.Context, kind FaultKind, victim dev
 		}
 	case Wipe:
 		return r.replaceDisk(ctx, victim, DiskImage{}.RestoreAsCopy)
+	case SlowStateCopy:
+		for _, other := range r.ListOtherNodes(victim) {
+			r.settings[other.ID].LinkDelays = map[string]*durationpb.Duration{victim.ID: durationpb.New(800 * time.Millisecond)}
+		}
+		if err := errors.Join(r.applySettings(ctx), r.replaceDisk(ctx, victim, DiskImage{}.RestoreAsCopy)); err != nil {
+			return err
+		}
+		// Progress is required from the arrival of the first state copy on, while the node catches up.
+		return WaitUntil(ctx, func(ctx context.Context) error {
+			if len(r.listReplicas(ctx, []devcluster.Node{victim})[victim.ID]) == 0 {
+				return errors.New("the wiped node has received no state copy")
+			}
+			return nil
+		})
 	case CorruptLog:
 		return r.replaceDisk(ctx, victim, func(directory string) error { return CorruptFiles(directory, "log-*") })
 	case RestoreCopy, RestoreSnapshot:

@@ -22,5 +22,10 @@ func init() {
 			original: "r.state.Lost = true", replacement: "",
 			testPackage: "core/engine", testName: "TestUnreadableStateCopyCountsAsLostState",
 		},
+		{
+			name: "backlog_entries_get_wrong_indexes", file: "core/replica/backlog.go",
+			original: "entries[len(entries)-reader.Len():]", replacement: "entries",
+			testPackage: "core/engine", testName: "TestTwoMembersShareBacklog",
+		},
 	}...)
 }

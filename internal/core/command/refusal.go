@@ -13,7 +13,7 @@ const (
 	RefusalOverload
 	// RefusalDiskBehind means that the leader's unflushed log is at its limit.
 	RefusalDiskBehind
-	// RefusalReplicaBehind means that a replica must first catch up from a state copy.
+	// RefusalReplicaBehind means that a replica must first catch up from a state copy. Only earlier releases send it.
 	RefusalReplicaBehind
 	// RefusalResourceLimit means that too many replicas are near their memory or disk limit.
 	RefusalResourceLimit

@@ -69,8 +69,6 @@ func (e *Engine) checkAdmission(target *hostedShard, kind command.Kind, body []b
 		return true
 	case target.IsDiskBehind() && target.IsLeader():
 		*refusal = buildExhausted(command.RefusalDiskBehind, "the node is overloaded: its disk is behind")
-	case target.CheckBackpressure(len(body)):
-		*refusal = buildExhausted(command.RefusalReplicaBehind, "the key's shard is overloaded: a replica must first catch up from a state copy")
 	case kind == command.Transfer && target.FindStalledDestination(body) != 0:
 		message := fmt.Sprintf("shard %d, which has the key `to`, is not answering, so this attempt did not debit `from`", target.FindStalledDestination(body))
 		*refusal = command.Result{Status: command.StatusUnavailable, Refusal: command.RefusalDestinationUnavailable, Message: message}

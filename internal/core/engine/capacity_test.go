@@ -155,40 +155,6 @@ func TestLimitedNodeRewritesCheckpointOfDeletedData(t *testing.T) {
 	}
 }
 
-func TestCatchUpConvergesUnderLargeWrites(t *testing.T) {
-	const retainedBytes = 4 * command.MaxValueBytes
-	c := startCluster(t, func(options *engine.Options) { options.RetainedLogBytes = retainedBytes })
-	c.Partition(5)
-	for range 20 {
-		c.Put(1, largeValue)
-	}
-	c.Advance(settleDelay)
-	c.nodes[1].stateCopiesStalled = true
-	c.Heal()
-	c.Advance(settleDelay)
-
-	// During each state copy send, clients write twice the log that the leader keeps for it.
-	for _, expectsRefusals := range []bool{false, true} {
-		refusedCount := 0
-		for range 32 * retainedBytes / command.MaxValueBytes {
-			if c.WaitForResult(c.Submit(1, c.BuildPut(largeValue))).Status == command.StatusExhausted {
-				refusedCount++
-			}
-			c.Put(1, "small")
-		}
-		if (refusedCount > 0) != expectsRefusals {
-			t.Fatalf("%d writes were refused, expected refusals only during the second state copy send", refusedCount)
-		}
-		runTasks(&c.nodes[1].stateCopyTasks)
-		c.Advance(50 * stepInterval)
-	}
-	c.expectEqualReplicas()
-	if count := c.nodes[1].engine.GetStatus().Counters.StateCopiesSent; count != 2 {
-		t.Fatalf("the leader sent %d state copies, expected 2", count)
-	}
-	c.Put(1, largeValue)
-}
-
 func TestHandoverEndsWhenNoPeerCanTakeOver(t *testing.T) {
 	c := startCluster(t)
 	c.nodes[1].engine.BeginShutdown()

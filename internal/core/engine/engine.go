@@ -43,7 +43,9 @@ type Engine struct {
 	log            logState
 	witnesses      witnessState
 	stateCopySends stateCopySendSet
-	clock          clusterClock
+	// backlogWriteCount counts the calls of Host.WriteBacklog without a result.
+	backlogWriteCount int
+	clock             clusterClock
 
 	// isFirstStart is true until a node that started with an empty log has seen a map.
 	isFirstStart  bool
@@ -63,7 +65,7 @@ func New(config Config, host Host, restored *Restored, now Time) *Engine {
 	random := rand.New(rand.NewPCG(config.BootID, uint64(config.Self)))
 	e.env.Host, e.env.Secret = (*replicaHost)(e), config.Secret
 	e.env.Env = replica.Env{
-		Node: (*replicaHost)(e), Self: e.self, Now: now.Monotonic, Rand: random,
+		Node: (*replicaHost)(e), Backlogs: (*replicaHost)(e), Self: e.self, Now: now.Monotonic, Rand: random,
 		RecoveryTimeout:        e.options.RecoveryTimeout,
 		RetainedLogBytes:       e.options.RetainedLogBytes,
 		RetainedLogBudgetBytes: e.options.RetainedLogBudgetBytes,

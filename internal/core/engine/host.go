@@ -50,6 +50,11 @@ type Host interface {
 	// SendStateCopy delivers header and view to the peer's ReceiveStateCopy,
 	// releases view, then calls CompleteStateCopySend. The host owns header.
 	SendStateCopy(sendID uint64, to quorum.NodeID, header []byte, view *kv.View)
+	// WriteBacklog saves entries under a checkpoint ID, unless disk space is short, then calls CompleteBacklogWrite.
+	// They stay valid until then. DeleteCheckpoint or the next start removes them.
+	WriteBacklog(shard quorum.ShardID, id uint64, entries []byte)
+	// ReadBacklog passes those entries to CompleteBacklogRead.
+	ReadBacklog(shard quorum.ShardID, id uint64)
 	// StartApplyJob should call job.Run soon, on another goroutine. Otherwise the engine does the work itself.
 	StartApplyJob(job *shard.ApplyJob)
 	// FetchMap reports that a peer contains a newer cluster map. It is repeated until SetMap.

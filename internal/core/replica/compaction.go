@@ -9,7 +9,7 @@ const (
 )
 
 // compactLog drops applied entries from memory once every member has them, or once they exceed RetainedLogBytes or this
-// replica's share of the node's budget; a member that lags further gets a state copy. The budget spares what healthy members need.
+// replica's share of the node's budget; a member that lags further gets the backlog or a state copy. The budget spares what healthy members need.
 func (r *Replica) compactLog() {
 	retainedBytes := r.env.RetainedLogBytes
 	threshold := min(minCompactionBytes, retainedBytes)
@@ -17,8 +17,9 @@ func (r *Replica) compactLog() {
 		if r.isSendingStateCopy() {
 			retainedBytes *= stateCopyRetentionFactor
 		}
-		index := max(r.replicatedIndex, r.log.findIndexRetaining(retainedBytes))
-		if shareBytes := r.env.RetainedLogBudgetBytes / max(r.env.retainingCount, 1); len(r.log.data) > shareBytes {
+		inFlightBytes := r.env.grantExtension(r.leadership.windowDemandBytes)
+		index := max(r.replicatedIndex, r.log.findIndexRetaining(retainedBytes+inFlightBytes))
+		if shareBytes := r.env.RetainedLogBudgetBytes/max(r.env.retainingCount, 1) + inFlightBytes; len(r.log.data) > shareBytes {
 			index = max(index, min(r.log.findIndexRetaining(shareBytes), r.findIndexOfHealthyMembers()))
 		}
 		index = min(index, r.getCompactionLimit())
@@ -37,7 +38,7 @@ func (r *Replica) findIndexOfHealthyMembers() uint64 {
 		member, policy := &r.members.peers[index], r.getPolicy()
 		isHealthy := !(policy.Suspect | policy.Limited).Has(index) && member.nextIndex > r.log.base.Index
 		if index != r.members.selfIndex && !policy.Down.Has(index) && (isHealthy || member.stateCopyIndex != 0) {
-			lowest = min(lowest, max(member.matchIndex, member.firstIndex, member.stateCopyIndex))
+			lowest = min(lowest, member.getWindowStart())
 		}
 	}
 	return lowest
@@ -60,5 +61,6 @@ func (r *Replica) compactThrough(index uint64) {
 	if limit := r.getCompactionLimit(); index > limit {
 		invariant.Failf("shard %d: compacting through index %d, after the limit %d", r.shard, index, limit)
 	}
+	r.extendBacklog(index)
 	r.log.compactThrough(index)
 }

@@ -53,6 +53,10 @@ type Env struct {
 	RetainedLogBytes int
 	// RetainedLogBudgetBytes is shared equally by the retainingCount replicas that keep entries for a lagging member.
 	RetainedLogBudgetBytes, retainingCount int
+	// windowDemandBytes is the sum of the leaders' extensions of their send windows.
+	windowDemandBytes int
+	// Backlogs is optional.
+	Backlogs BacklogStore
 	// Hedging asks the fastest quorum first. Without it, every round goes to every member.
 	Hedging bool
 

@@ -22,6 +22,10 @@ type leadership struct {
 	// lastRestartRPCID is the last request before the newest incarnation of any member became known.
 	lastRestartRPCID uint64
 
+	backlog backlog
+	// windowDemandBytes is this replica's part of that of Env.
+	windowDemandBytes int
+
 	handoverTarget   quorum.NodeID
 	handoverDeadline time.Duration
 }
@@ -158,7 +162,7 @@ func (r *Replica) IsReady(node quorum.NodeID) bool {
 	}
 	member := r.members.findPeer(node)
 	return !member.isLoading && member.matchIndex >= max(r.members.getConfig().position.Index, r.log.base.Index) &&
-		r.log.countBytesAfter(member.matchIndex)-r.log.countBytesAfter(r.log.commitIndex) <= maxInFlightBytes/2
+		r.log.countBytesAfter(member.matchIndex)-r.log.countBytesAfter(r.log.commitIndex) <= minWindowBytes/2+r.env.grantExtension(member.window.extensionBytes)
 }
 
 func (r *Replica) isResponsive(node quorum.NodeID) bool {

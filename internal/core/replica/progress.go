@@ -28,6 +28,9 @@ type progress struct {
 	nextIndex  uint64
 	// firstIndex is where the send window starts until matchIndex passes it.
 	firstIndex uint64
+	window     sendWindow
+	// repliedAt is the time of the last reply to an append, or of the delivery of a state copy.
+	repliedAt time.Duration
 	// urgentIndex is the last index that the member was asked to flush at once.
 	urgentIndex uint64
 
@@ -54,9 +57,6 @@ type progress struct {
 	catchUp          catchUpProgress
 	// isLoading is true if the member's last acknowledgement had no commit index.
 	isLoading bool
-	// wasOverrun is true from a state copy whose successor entries were compacted until the member has
-	// caught up. needsBackpressure is then set once the log after a state copy passes largeWriteBacklogFactor.
-	wasOverrun, needsBackpressure bool
 
 	// dataBytes is the size of the member's state in its last reply.
 	dataBytes uint64
@@ -71,6 +71,9 @@ func (p *progress) requestConfirmation(lastRPCID uint64) {
 	p.becomeUnconfirmed()
 	p.unconfirmedRPCID, p.retransmitAt = lastRPCID, 0
 }
+
+// getWindowStart returns the index after which the member may lack entries.
+func (p *progress) getWindowStart() uint64 { return max(p.matchIndex, p.firstIndex, p.stateCopyIndex) }
 
 func (p *progress) becomeUnconfirmed() {
 	if p.state == replicating {

@@ -4,11 +4,7 @@ import (
 	"bunting.example/wqkv/internal/core/quorum"
 )
 
-const (
-	// maxInFlightBytes bounds what a leader sends to one member without an acknowledgement.
-	maxInFlightBytes = 1 << 20
-	maxAppendBytes   = 256 << 10
-)
+const maxAppendBytes = 256 << 10
 
 // replicate sends new entries to the fastest quorum. The other members get them from tickReplication.
 func (r *Replica) replicate() {
@@ -34,6 +30,9 @@ func (r *Replica) replicate() {
 }
 
 func (r *Replica) tickReplication() {
+	if r.updateWindowDemand(); len(r.leadership.backlog) > 0 {
+		r.trimBacklog()
+	}
 	reachable := r.getPolicy().Receivers
 	r.replicatedIndex = r.log.commitIndex
 	for index := range r.members.peers {
@@ -65,31 +64,39 @@ func (r *Replica) sendEntries(member *peer, urgent bool) (sent bool) {
 	if member.state == sendingStateCopy {
 		return false
 	}
-	if member.nextIndex <= r.log.base.Index {
+	if member.nextIndex <= r.getBacklogBase() {
 		r.sendStateCopy(member)
 		return false
 	}
-	windowStart := max(member.matchIndex, member.firstIndex, member.stateCopyIndex)
-	for member.nextIndex <= r.log.last.Index {
-		after := member.nextIndex - 1
-		if r.log.countBytesAfter(windowStart)-r.log.countBytesAfter(after) >= maxInFlightBytes {
+	lagBytes, windowBytes := r.countLagBytes(member.getWindowStart()), minWindowBytes+r.env.grantExtension(member.window.extensionBytes)
+	for member.nextIndex <= r.log.last.Index && lagBytes-r.countLagBytes(member.nextIndex-1) < windowBytes {
+		if after := member.nextIndex - 1; after >= r.log.base.Index {
+			r.sendAppend(member, r.log.findIndexAtOffset(r.log.getEnd(after)+maxAppendBytes), urgent)
+		} else if !r.sendBacklogSegment(member) {
 			break
 		}
-		r.sendAppend(member, r.log.findIndexAtOffset(r.log.getEnd(after)+maxAppendBytes), urgent)
 		sent = true
+	}
+	if sent {
+		member.window.noteSend(r.env.Now, member.nextIndex-1, lagBytes-r.countLagBytes(member.nextIndex-1))
 	}
 	return sent
 }
 
 // sendAppend sends the entries from nextIndex through the given index, which may be none.
 func (r *Replica) sendAppend(member *peer, through uint64, urgent bool) {
-	after := max(member.nextIndex-1, r.log.base.Index)
-	message := r.newLeaderRequest(member, Append, urgent)
-	message.Position, message.SuccessorNumber = r.log.getPosition(after), uint8(r.getPolicy().successorIndex+1)
-	if through > after {
-		message.Payload = r.log.getRange(after, through)
-		member.nextIndex = through + 1
+	previous := r.findPositionUpTo(member.nextIndex - 1)
+	var entries []byte
+	if through > previous.Index {
+		entries, member.nextIndex = r.log.getRange(previous.Index, through), through+1
 	}
+	r.transmitAppend(member, previous, entries, urgent)
+}
+
+// transmitAppend follows the update of member.nextIndex.
+func (r *Replica) transmitAppend(member *peer, previous Position, entries []byte, urgent bool) {
+	message := r.newLeaderRequest(member, Append, urgent)
+	message.Position, message.Payload, message.SuccessorNumber = previous, entries, uint8(r.getPolicy().successorIndex+1)
 	if urgent {
 		member.urgentIndex = member.nextIndex - 1
 	}
@@ -127,7 +134,7 @@ func (r *Replica) handleAppendReply(from quorum.NodeID, reply *Message) {
 	}
 	r.noteReply(member, quorum.Write, reply)
 	member.needsReply = false
-	member.dataBytes = reply.DataBytes
+	member.dataBytes, member.repliedAt = reply.DataBytes, r.env.Now
 	if reply.BootID != member.bootID {
 		r.resetIncarnation(member, reply)
 	}
@@ -140,6 +147,7 @@ func (r *Replica) handleAppendReply(from quorum.NodeID, reply *Message) {
 			member.catchUp.noteAdvance(r.env.Now)
 		}
 		member.matchIndex, member.flags = index, reply.Flags
+		member.window.noteAcknowledgement(r.env.Now, index)
 		member.isLoading = reply.Commit == 0
 		member.nextIndex = max(member.nextIndex, index+1)
 		member.acknowledgedCommit = max(member.acknowledgedCommit, reply.Commit)
@@ -155,11 +163,11 @@ func (r *Replica) handleAppendReply(from quorum.NodeID, reply *Message) {
 		} else if reply.Commit >= member.recoveryEntry {
 			member.retransmitAt = 0 // it recovered with the flush that followed this reply's creation
 		}
-		if index >= member.stateCopyIndex && r.log.countBytesAfter(index) <= r.env.RetainedLogBytes {
-			member.stateCopyIndex, member.wasOverrun, member.catchUp.deliveredCopyCount = 0, false, 0
+		if index >= member.stateCopyIndex && r.countLagBytes(index) <= r.env.RetainedLogBytes+r.env.grantExtension(member.window.extensionBytes) {
+			member.stateCopyIndex, member.catchUp.deliveredCopyCount = 0, 0
 		}
 		r.leadership.hasNewAcknowledgement = true
-		if r.log.countBytesAfter(member.nextIndex-1) >= maxAppendBytes {
+		if r.countLagBytes(member.nextIndex-1) >= maxAppendBytes {
 			r.sendCatchUp(member) // a member that is far behind catches up at its own pace
 		}
 	}
@@ -170,7 +178,10 @@ func (r *Replica) rewind(member *peer, reply *Message) {
 		return
 	}
 	member.firstIndex = max(member.matchIndex, min(reply.Position.Index, r.log.last.Index))
-	member.nextIndex, member.urgentIndex, member.stateCopyIndex = member.firstIndex+1, 0, 0
+	member.nextIndex, member.urgentIndex, member.window.timedIndex = member.firstIndex+1, 0, 0
+	if member.firstIndex < member.stateCopyIndex {
+		member.stateCopyIndex = 0
+	}
 	member.rewoundRPCID = r.env.LastRPCID
 	r.sendCatchUp(member)
 }

@@ -27,6 +27,7 @@ func (r *Replica) becomeFollower(newLeader quorum.NodeID) {
 	r.role, r.leader = follower, newLeader
 	r.election.campaignTimer.stop()
 	if wasLeader {
+		r.releaseCatchUpResources()
 		r.leadership = leadership{}
 		r.application.NoteStepDown()
 	}

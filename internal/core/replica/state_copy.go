@@ -20,8 +20,7 @@ func (r *Replica) sendStateCopy(member *peer) {
 	}
 	r.env.message = message
 	if r.application.StartStateCopy(member.node, &r.env.message) {
-		member.wasOverrun = member.wasOverrun || member.stateCopyIndex != 0
-		member.state, member.stateCopyIndex, member.needsBackpressure = sendingStateCopy, base.Position.Index, false
+		member.state, member.stateCopyIndex, member.window = sendingStateCopy, base.Position.Index, sendWindow{}
 		r.env.Counters.StateCopiesSent++
 	} else {
 		member.stateCopyRetryAt = r.env.Now + retransmitInterval/20
@@ -40,7 +39,7 @@ func (r *Replica) NoteStateCopyEnd(to quorum.NodeID, delivered bool) {
 		member.catchUp.deliveredCopyCount++
 		member.catchUp.noteAdvance(r.env.Now)
 		member.nextIndex = max(member.nextIndex, member.stateCopyIndex+1)
-		member.wasOverrun = member.wasOverrun || member.stateCopyIndex < r.log.base.Index
+		member.repliedAt = r.env.Now
 	} else {
 		member.stateCopyIndex, member.stateCopyRetryAt = 0, r.env.Now+retransmitInterval
 	}

@@ -32,7 +32,10 @@ func (s *Shard) Halt(reason string)                         { s.replica.Halt(rea
 func (s *Shard) Reweight(table quorum.Table, reason string, manual bool) (uint64, error) {
 	return s.replica.Reweight(table, reason, manual)
 }
-func (s *Shard) CheckBackpressure(sizeBytes int) bool { return s.replica.CheckBackpressure(sizeBytes) }
+func (s *Shard) NoteBacklogWrite(id uint64, isWritten bool) {
+	s.replica.NoteBacklogWrite(id, isWritten)
+}
+func (s *Shard) NoteBacklogRead(id uint64, entries []byte) { s.replica.NoteBacklogRead(id, entries) }
 
 // Queries.
 

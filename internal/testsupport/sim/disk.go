@@ -123,6 +123,23 @@ func (p *process) WriteCheckpoint(id uint64, view *kv.View) {
 	})
 }
 
+// WriteBacklog implements engine.Host.
+func (p *process) WriteBacklog(shard quorum.ShardID, id uint64, entries []byte) {
+	p.startDiskOperation(p.drawDiskLatency(), func() error {
+		_, err := p.store.WriteCheckpoint(id, bytes.NewReader(entries))
+		return err
+	}, func(err error) { p.post(func() { p.engine.CompleteBacklogWrite(shard, id, err) }) })
+}
+
+// ReadBacklog implements engine.Host.
+func (p *process) ReadBacklog(shard quorum.ShardID, id uint64) {
+	p.cluster.count("backlog read from disk")
+	p.startDiskOperation(p.drawDiskLatency(), func() error { return nil }, func(error) {
+		entries, _ := storage.ReadCheckpointBytes(p.store, id) // The engine may have deleted the file.
+		p.post(func() { p.engine.CompleteBacklogRead(shard, id, entries) })
+	})
+}
+
 // SendStateCopy implements engine.Host. A state copy that the sender gives up may still be delivered.
 func (p *process) SendStateCopy(transferID uint64, to quorum.NodeID, header []byte, view *kv.View) {
 	c, target, isComplete := p.cluster, p.cluster.findNode(to), false

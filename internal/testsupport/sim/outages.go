@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"bunting.example/wqkv/internal/core/quorum"
+	"bunting.example/wqkv/internal/daemon/storage/memfs"
 )
 
 const (
@@ -38,9 +39,19 @@ var outages = []outage{
 	}},
 }
 
+// extendedOutages are for the extended seeds, so that the others keep their schedules.
+var extendedOutages = []outage{
+	{name: "slow state copy", inject: (*cluster).copyStateSlowly, configure: func(s *scenario) {
+		s.options.RetainedLogBytes, s.requestInterval, s.defersStateLoads = 128, 100*millisecond, true
+	}},
+}
+
 // RunOutage is like Run for the outage that seed selects.
 func RunOutage(seed uint64, trace io.Writer) (Result, error) {
 	c, selected := newCluster(seed, trace), outages[seed%uint64(len(outages))]
+	if isExtendedSeed(seed) {
+		selected = pick(c.random, extendedOutages...)
+	}
 	return c.finishRun(seed, " -outages", c.catchViolation(func() {
 		replicaCount := pick(c.random, 5, 5, 6, 7)
 		s := buildProductionScenario(replicaCount, replicaCount, 1)
@@ -180,4 +191,22 @@ func (c *cluster) restartAfterReplacement(shard *shardOracle) nodeSet {
 	c.runFor(c.drawDuration(2 * time.Second))
 	c.restartSomeNodes(members[2:])
 	return ^dead
+}
+
+// copyStateSlowly wipes a member, requires progress during its state copy, and requires that one copy suffices.
+func (c *cluster) copyStateSlowly(shard *shardOracle) nodeSet {
+	victim := c.drawMembers(shard)[0]
+	victim.stop(powerLoss)
+	c.runFor(peerSettleDuration)
+	victim.fs, c.stateCopyDelay = memfs.New(), pick(c.random, 5*time.Second, 20*time.Second)
+	victim.boot()
+	c.runFor(c.stateCopyDelay * 3 / 4)
+	c.requireProgress("during a state copy", shard, ^victim.bit)
+	c.runUntil(c.stateCopyDelay/4+peerSettleDuration, func() string {
+		if state := victim.process.replicas[shard.id]; state.last == nil || state.Recovering {
+			return fmt.Sprintf("%s has not recovered from a state copy of %v", victim.name, c.stateCopyDelay)
+		}
+		return ""
+	})
+	return ^nodeSet(0)
 }

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"maps"
 	"testing"
 	"time"
 )
@@ -33,5 +34,25 @@ func TestJoinIsCanceledOnlyWithoutProgress(t *testing.T) {
 				t.Fatal(err)
 			}
 		})
+	}
+}
+
+func TestHealthyQuorumServesDuringExtendedOutages(t *testing.T) {
+	counts := map[string]int{}
+	for index := range 10 * len(extendedOutages) {
+		result, err := RunOutage(firstExtendedSeed+uint64(index)*extendedSeedInterval, nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		maps.Copy(counts, result.Counts)
+	}
+	expected := []string{"progress: during a state copy", "backlog read from disk", "state copy loaded after its installation"}
+	for _, injected := range extendedOutages {
+		expected = append(expected, "progress: "+injected.name)
+	}
+	for _, name := range expected {
+		if counts[name] == 0 {
+			t.Errorf("no seed reached %q", name)
+		}
 	}
 }

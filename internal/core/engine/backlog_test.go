@@ -1,0 +1,205 @@
+package engine_test
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/core/engine"
+	"bunting.example/wqkv/internal/core/quorum"
+	"bunting.example/wqkv/internal/daemon/storage"
+	"bunting.example/wqkv/internal/daemon/storage/memfs"
+)
+
+// backlogTestValueCount values fill RetainedLogBytes. A leader keeps 16 to 24 times as many in memory during a state copy.
+const backlogTestValueCount = 4
+
+func (n *node) WriteBacklog(shard quorum.ShardID, id uint64, entries []byte) {
+	n.diskTasks = append(n.diskTasks, func() {
+		_, err := n.store.WriteCheckpoint(id, bytes.NewReader(entries))
+		n.engine.CompleteBacklogWrite(shard, id, err)
+	})
+}
+
+func (n *node) ReadBacklog(shard quorum.ShardID, id uint64) {
+	n.diskTasks = append(n.diskTasks, func() {
+		entries, _ := storage.ReadCheckpointBytes(n.store, id)
+		n.engine.CompleteBacklogRead(shard, id, entries)
+	})
+}
+
+// writeLargeValues requires every write to succeed.
+func (c *cluster) writeLargeValues(writeCount, keyCount int) {
+	c.T.Helper()
+	for index := range writeCount {
+		put := c.BuildPut(largeValue)
+		put.Key = fmt.Append(nil, "key/", index%keyCount)
+		c.ExpectStatus(c.Submit(1, put), command.StatusOK)
+		c.Put(1, "small")
+	}
+}
+
+func (c *cluster) listBacklogFiles(id quorum.NodeID) []uint64 {
+	n := c.nodes[id]
+	ids, err := n.store.ListCheckpoints()
+	if err != nil {
+		c.T.Fatal(err)
+	}
+	return slices.DeleteFunc(ids, func(id uint64) bool {
+		return id == n.engine.InspectReplica(dataShard).GetCheckpointID() || id == n.engine.InspectReplica(quorum.SystemShard).GetCheckpointID()
+	})
+}
+
+func (c *cluster) expectCatchUpAfter(expectedCopyCount uint64) {
+	c.T.Helper()
+	c.nodes[1].stateCopiesStalled = false
+	c.WaitUntil("node 5 is ready", func() bool { return slices.Contains(c.getStatus(1).Ready, 5) })
+	c.expectEqualReplicas()
+	if count, files := c.nodes[1].engine.GetStatus().Counters.StateCopiesSent, c.listBacklogFiles(1); count != expectedCopyCount || len(files) > 0 {
+		c.T.Fatalf("the leader sent %d state copies and keeps %d backlog files, expected %d and 0", count, len(files), expectedCopyCount)
+	}
+}
+
+// startClusterWithStalledCopy returns while a state copy from node 1 to node 5 is in flight.
+func startClusterWithStalledCopy(t *testing.T) *cluster {
+	c := startCluster(t, func(options *engine.Options) {
+		options.RetainedLogBytes = backlogTestValueCount * command.MaxValueBytes
+	})
+	c.Partition(5)
+	c.writeLargeValues(20, 1)
+	c.Advance(settleDelay)
+	c.nodes[1].stateCopiesStalled = true
+	c.Heal()
+	c.Advance(settleDelay)
+	return c
+}
+
+func TestCatchUpConvergesUnderLargeWrites(t *testing.T) {
+	for name, counts := range map[string]struct{ writeCount, keyCount int }{
+		"small state": {32 * backlogTestValueCount, 1},
+		"large state": {80 * backlogTestValueCount, 25 * backlogTestValueCount},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startClusterWithStalledCopy(t)
+			c.writeLargeValues(counts.writeCount, counts.keyCount)
+			c.Advance(settleDelay)
+			c.nodes[1].stateCopiesStalled = false
+			c.writeLargeValues(32*backlogTestValueCount, 1)
+			c.expectCatchUpAfter(1)
+		})
+	}
+}
+
+func TestEndlessStateCopiesRefuseNoWriteAndKeepNoBacklog(t *testing.T) {
+	c := startClusterWithStalledCopy(t)
+	for range 2 {
+		c.writeLargeValues(45*backlogTestValueCount, 1)
+		if c.Advance(settleDelay); len(c.listBacklogFiles(1)) > 0 {
+			t.Fatalf("the leader keeps %d files of a backlog that has passed its limit", len(c.listBacklogFiles(1)))
+		}
+		runTasks(&c.nodes[1].stateCopyTasks)
+		c.Advance(settleDelay)
+	}
+	c.expectCatchUpAfter(3)
+}
+
+func TestBacklogOutlastsLostMessages(t *testing.T) {
+	for delay := range 12 {
+		c := startClusterWithStalledCopy(t)
+		c.writeLargeValues(32*backlogTestValueCount, 1)
+		c.nodes[1].stateCopiesStalled = false
+		c.Advance(time.Duration(1+3*delay) * stepInterval)
+		c.Partition(5)
+		c.Advance(3 * time.Second)
+		c.Heal()
+		c.expectCatchUpAfter(1)
+	}
+}
+
+// The second member's state copy ends at a different entry of a segment in each run.
+func TestTwoMembersShareBacklog(t *testing.T) {
+	for extraCount := range 3 {
+		c := startClusterWithStalledCopy(t)
+		c.crash(4)
+		for range 1 + extraCount {
+			c.Put(1, "small")
+		}
+		c.replaceDisk(4, memfs.New())
+		c.Advance(settleDelay)
+		c.writeLargeValues(32*backlogTestValueCount, 32*backlogTestValueCount)
+		c.nodes[1].stateCopiesStalled = false
+		c.expectEqualReplicas()
+	}
+}
+
+func TestUnreadableBacklogCausesAnotherStateCopy(t *testing.T) {
+	c := startClusterWithStalledCopy(t)
+	c.writeLargeValues(32*backlogTestValueCount, 1)
+	c.Advance(settleDelay)
+	if err := c.nodes[1].store.DeleteCheckpoint(c.listBacklogFiles(1)[0]); err != nil {
+		t.Fatal(err)
+	}
+	c.expectCatchUpAfter(2)
+}
+
+func TestBacklogEndsWithLeadership(t *testing.T) {
+	c := startClusterWithStalledCopy(t)
+	c.writeLargeValues(32*backlogTestValueCount, 1)
+	countBefore := len(c.listBacklogFiles(1))
+	c.Partition(1)
+	c.WaitUntil("node 1 has stepped down", func() bool { return !c.getStatus(1).IsLeader })
+	if count := len(c.listBacklogFiles(1)) + len(c.listBacklogFiles(2)); countBefore == 0 || count > 0 {
+		t.Fatalf("the backlog went from %d files to %d, expected from some to none", countBefore, count)
+	}
+}
+
+// writeBesideDistantMember writes 9 MB/s, while frames to node 5 pass a link of bytesPerSecond and then take delay.
+// It returns the longest wait for the link, and the share of the last second in which node 5 was ready.
+func writeBesideDistantMember(t *testing.T, delay time.Duration, bytesPerSecond int) (c *cluster, longestWait time.Duration, readyPercent int) {
+	const writeInterval, writeCount, sampleCount = 7 * time.Millisecond, 700, 140
+	c = startCluster(t)
+	c.writeLargeValues(200, 200)
+	var delayed []frame
+	var arrivalTimes []time.Duration
+	var linkFreeAt time.Duration
+	c.intercept = func(sent frame) bool {
+		if sent.to == 5 {
+			linkFreeAt = max(linkFreeAt, c.Now) + time.Duration(len(sent.data))*time.Second/time.Duration(bytesPerSecond)
+			delayed, arrivalTimes, longestWait = append(delayed, sent), append(arrivalTimes, linkFreeAt+delay), max(longestWait, linkFreeAt-c.Now)
+		}
+		return sent.to == 5
+	}
+	advance := func(duration time.Duration) {
+		for endAt := c.Now + duration; c.Now < endAt; c.Advance(stepInterval) {
+			for len(delayed) > 0 && arrivalTimes[0] <= c.Now {
+				c.inFlight, delayed, arrivalTimes = append(c.inFlight, delayed[0]), delayed[1:], arrivalTimes[1:]
+			}
+		}
+	}
+	advance(5 * time.Second)
+	readyCount := 0
+	for index := range writeCount {
+		c.Submit(1, c.BuildPut(largeValue))
+		if advance(writeInterval); index >= writeCount-sampleCount && slices.Contains(c.getStatus(1).Ready, 5) {
+			readyCount++
+		}
+	}
+	return c, longestWait, 100 * readyCount / sampleCount
+}
+
+func TestDistantMemberKeepsUpWithoutStateCopy(t *testing.T) {
+	c, _, readyPercent := writeBesideDistantMember(t, 300*time.Millisecond, 100<<20)
+	if count := c.nodes[1].engine.GetStatus().Counters.StateCopiesSent; count > 0 || readyPercent < 100 {
+		t.Fatalf("node 5 got %d state copies and was ready for %d%% of the last second, expected 0 and 100%%", count, readyPercent)
+	}
+}
+
+func TestSendWindowStaysSmallOnSaturatedLink(t *testing.T) {
+	const bytesPerSecond, maxQueuedBytes = 6 << 20, 3 << 20
+	if _, longestWait, _ := writeBesideDistantMember(t, 0, bytesPerSecond); longestWait > time.Second*maxQueuedBytes/bytesPerSecond {
+		t.Fatalf("a frame waited %v for the link, expected at most %d bytes before it", longestWait, maxQueuedBytes)
+	}
+}

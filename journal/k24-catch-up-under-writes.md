@@ -1,0 +1,32 @@
+# K24: a state copy stops all writes, and a distant replica never catches up
+
+**Found** in the first [fault runs](fault-runs.md) and documented as limits; reproduced by an independent model-run test.
+A shard refused every write for seconds while one wiped member got its copy. A member 150 ms away from a shard with 9 MB/s was ready in 0 of 11 samples, and got one copy after another.
+
+**Causes.** The leader kept the entries after a copy only in memory, 32 MiB of them, and [refused writes](resource-limits.md#catch-up) to stay below that. It sent a member 1 MiB per round trip, and counted it as ready only within half of that.
+
+## The backlog
+
+No write is refused for a lagging member any more. Entries that leave the memory and that it still needs go to files of 1 MiB on the leader's disk, and are later sent as ordinary appends, also to old releases.
+They are stored like checkpoints that no base record names, so every start deletes them.
+
+If a member can keep up at all, the shard writes less than its own size during a copy. So the backlog is bounded by four times the state, or 80 MiB. A member that merely lags gets one of twice the state, beyond which a copy is cheaper.
+
+| Rejected on paper | Why |
+|---|---|
+| More memory | It only moves the threshold |
+| Reading the node's log | It interleaves all shards, has no index, and would have to outlive their checkpoints |
+| Entries inside the copy's stream | The receiver must then save a second checkpoint, during which the next backlog grows |
+| Throttling writes to the member's speed | One slow replica would set the shard's throughput |
+
+## The window
+
+The leader times one append per round trip, and doubles a member's window while more data in flight does not delay the acknowledgement. Scaling by the measured round trip alone would feed on its own queue on a saturated link.
+All extensions of a node share 32 MiB, or a 32nd of its memory limit. Entries in flight stay in memory, and count as caught up.
+
+`TestSlowCatchUpConvergesInBoundedSpace` again requires readiness of the delayed node under unpaced writes.
+
+**Tests.** `backlog_test.go` of the engine, the mutant `backlog_entries_get_wrong_indexes`, the simulator's outage "slow state copy" and the fault `slow-state-copy`.
+`TestCatchUpConvergesUnderLargeWrites` expected refusals and two copies; it now expects none and one.
+
+**Cost.** Those entries are written twice. A member that is slower than its shard's writes stays behind until they slow down, as does one whose leader has no disk space for the backlog.
