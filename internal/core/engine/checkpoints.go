@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -21,6 +22,12 @@ const (
 	maxConcurrentShardBytes = 1 << 20
 	// minIdleBatchCount exceeds the batches in which a node with few replicas witnesses its peers' renewed base records.
 	minIdleBatchCount = 16
+	// renewalLogDivisor gives the part of the limit that new entries take before renewed base records are renewed again.
+	renewalLogDivisor = 4
+	// minRenewalBytesPerShard, a fraction of a base record, applies instead if the limit is far below the size of those.
+	minRenewalBytesPerShard = 64
+	// maxJointRenewalBytes bounds the base records that join the oldest one in its batch.
+	maxJointRenewalBytes = 64 << 10
 )
 
 // maintainLog frees what flushed base records have made obsolete, and writes checkpoints,
@@ -126,18 +133,42 @@ func (e *Engine) startCheckpoint() (hasBegun bool) {
 	if e.log.wasRewrite = rewritten != nil; e.log.wasRewrite {
 		e.beginCheckpoint(rewritten)
 	} else if isOldestDue {
-		e.beginCheckpoint(oldest)
+		if e.beginCheckpoint(oldest); len(e.log.pendingCheckpoints) == 0 && !e.log.isOverLimit { // over the limit, startCheckpoints continues
+			e.renewUnchangedBases(int(min(limit/renewalLogDivisor, maxJointRenewalBytes)))
+		}
 	}
 	return e.log.wasRewrite || isOldestDue
 }
 
+// renewUnchangedBases renews the oldest base records that need no new checkpoint. Alone, each would take a flush and a block.
+func (e *Engine) renewUnchangedBases(maxBytes int) {
+	getBaseBatch := func(hosted *hostedShard) uint64 {
+		baseBatch, _ := hosted.GetDiskUsage()
+		return baseBatch
+	}
+	candidates := slices.DeleteFunc(slices.Clone(e.shardList), func(hosted *hostedShard) bool {
+		baseBatch := getBaseBatch(hosted)
+		return baseBatch == 0 || baseBatch > min(e.log.reclaimableBatch, e.env.FlushedBatch) || !hosted.HasCurrentCheckpoint() || e.log.hasPendingCheckpoint(hosted)
+	})
+	slices.SortStableFunc(candidates, func(a, b *hostedShard) int { return cmp.Compare(getBaseBatch(a), getBaseBatch(b)) })
+	initialBytes := len(e.env.Batch)
+	for index := 0; index < len(candidates) && len(e.env.Batch)-initialBytes < maxBytes; index++ {
+		e.beginCheckpoint(candidates[index])
+	}
+}
+
 // advanceReclaimableBatch keeps checkpoints from causing each other without end: a base record can take a whole
-// block, so those of all replicas alone can exceed limit. Batches without entries count once they outnumber those.
+// block, so those of all replicas alone can exceed limit. They are renewed again only after entries of a part of limit.
+// Batches without entries count once they outnumber half of the base records.
 func (e *Engine) advanceReclaimableBatch(appliedSum, lastBase uint64, limit int64) {
 	hasIdleGrowth := e.log.writtenBytes-e.log.checkpointedBytes >= limit/2 &&
-		e.env.FlushedBatch > lastBase+uint64(max(len(e.shardList), minIdleBatchCount))
-	if hasIdleGrowth || appliedSum != e.log.scannedAppliedSum || limit != e.log.scannedLimitBytes {
-		e.log.reclaimableBatch, e.log.scannedAppliedSum, e.log.scannedLimitBytes = e.env.OpenBatch, appliedSum, limit
+		e.env.FlushedBatch > lastBase+uint64(max(len(e.shardList)/2, minIdleBatchCount))
+	if appliedSum != e.log.scannedAppliedSum {
+		e.log.entryBytes += max(e.log.writtenBytes-e.log.scannedBytes, 0)
+		e.log.scannedAppliedSum, e.log.scannedBytes = appliedSum, max(e.log.writtenBytes, e.log.scannedBytes)
+	}
+	if hasIdleGrowth || e.log.entryBytes >= max(limit/renewalLogDivisor, int64(len(e.shardList))*minRenewalBytesPerShard) || limit != e.log.scannedLimitBytes {
+		e.log.reclaimableBatch, e.log.entryBytes, e.log.scannedLimitBytes = e.env.OpenBatch, 0, limit
 	}
 }
 
@@ -176,6 +207,8 @@ func (e *Engine) beginCheckpoint(target *hostedShard) {
 		id := e.env.Rand.Uint64() | 1
 		e.log.pendingCheckpoints = append(e.log.pendingCheckpoints, pendingCheckpoint{id, target})
 		e.host.WriteCheckpoint(id, view)
+	} else {
+		e.log.scannedBytes = e.log.writtenBytes + int64(e.log.measureBatch(len(e.env.Batch))) // a base record is no entry
 	}
 }
 

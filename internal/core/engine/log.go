@@ -45,6 +45,8 @@ type logState struct {
 	// The last scan found this sum of the replicas' applied indexes, and this limit.
 	scannedAppliedSum uint64
 	scannedLimitBytes int64
+	// entryBytes estimates the batches with entries since reclaimableBatch, up to a writtenBytes of scannedBytes.
+	entryBytes, scannedBytes int64
 	// checkpointedBytes is writtenBytes at the start of the last checkpoint.
 	checkpointedBytes         int64
 	checkpointRetryAt, scanAt time.Duration

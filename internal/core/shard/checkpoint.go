@@ -116,3 +116,8 @@ func (s *Shard) HasOversizedCheckpoint() bool {
 	const minFreedBytes = 64 << 10
 	return s.GetAppliedIndex() != s.checkpoint.index && s.checkpoint.dataBytes-s.machine.getStore().CountDataBytes() > max(s.checkpoint.sizeBytes/4, minFreedBytes)
 }
+
+// HasCurrentCheckpoint reports that a new base record would need no checkpoint and repeat no entry.
+func (s *Shard) HasCurrentCheckpoint() bool {
+	return s.replica.GetLog().GetLastIndex() == s.checkpoint.index && !s.checkpoint.isDamaged
+}
