@@ -67,7 +67,7 @@ func (s *View) IterateRecords(yield func(Record) bool) {
 			return
 		}
 	}
-	for _, tombstone := range s.keyedTombstones {
+	for tombstone := range s.iterateKeyedTombstones {
 		if encoded = tombstone.appendTo(append(encoded[:0], byte(keyedTombstoneRecord))); !yield(Record{Encoded: encoded, KeyHash: tombstone.keyHash}) {
 			return
 		}

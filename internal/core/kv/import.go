@@ -7,7 +7,6 @@ package kv
 
 import (
 	"encoding/binary"
-	"unsafe"
 
 	"bunting.example/wqkv/internal/core/command"
 )
@@ -20,19 +19,19 @@ const (
 )
 
 // tombstoneSet only grows, so a view shares a prefix of hashes.
-type tombstoneSet[Hash uint64 | keyedTombstone] struct {
-	hashes []Hash
-	index  map[Hash]struct{}
+type tombstoneSet struct {
+	hashes []uint64
+	index  map[uint64]struct{}
 }
 
-func (t *tombstoneSet[Hash]) containsHash(hash Hash) bool {
+func (t *tombstoneSet) containsHash(hash uint64) bool {
 	_, found := t.index[hash]
 	return found
 }
 
-func (t *tombstoneSet[Hash]) addHash(hash Hash) {
+func (t *tombstoneSet) addHash(hash uint64) {
 	if t.index == nil {
-		t.index = map[Hash]struct{}{}
+		t.index = map[uint64]struct{}{}
 	}
 	if !t.containsHash(hash) {
 		t.hashes, t.index[hash] = append(t.hashes, hash), struct{}{}
@@ -45,9 +44,8 @@ func (s *Store) addEncodedTombstones(encoded []byte) {
 	}
 }
 
-func (t *tombstoneSet[Hash]) getMemoryBytes() int64 {
-	wordCount := int(unsafe.Sizeof(t.hashes[0])) / 8
-	return int64(wordCount * (8*cap(t.hashes) + tombstoneIndexBytes*len(t.hashes)))
+func (t *tombstoneSet) getMemoryBytes() int64 {
+	return int64(8*cap(t.hashes) + tombstoneIndexBytes*len(t.hashes))
 }
 
 // GetTombstones returns the key hashes of the imported keys that were deleted. It must not be modified.

@@ -21,8 +21,8 @@ type Store struct {
 	writtenOff []command.ReportedTransfer
 	// versionOffset is added to a log index to give a version. It only rises.
 	versionOffset   uint64
-	tombstones      tombstoneSet[uint64]
-	keyedTombstones tombstoneSet[keyedTombstone]
+	tombstones      tombstoneSet
+	keyedTombstones keyedTombstoneSet
 	secrets         secretRanges
 	restore         restoreState
 	// clockMs, clockAnchor and clockUnixMs are the fields of Clock.
@@ -148,7 +148,7 @@ func (s *Store) IsRestoring() bool { return s.restore.getActiveID() != 0 }
 
 // CountDataBytes returns the size of the keys, values, outcomes, holds and transfers. Unlike Stats, it is equal on equal replicas.
 func (s *Store) CountDataBytes() int64 {
-	return s.keys.recordBytes + s.outcomes.dataBytes + 8*int64(len(s.tombstones.hashes)) + keyedTombstoneBytes*int64(len(s.keyedTombstones.hashes)) +
+	return s.keys.recordBytes + s.outcomes.dataBytes + 8*int64(len(s.tombstones.hashes)) + keyedTombstoneBytes*int64(s.keyedTombstones.tombstoneCount) +
 		s.idempotency.dataBytes + s.holds.totals.dataBytes + s.transit.totals.dataBytes
 }
 

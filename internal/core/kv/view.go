@@ -21,7 +21,7 @@ type View struct {
 	pages           []page
 	buckets         []bucketView
 	tombstones      []uint64
-	keyedTombstones []keyedTombstone
+	keyedTombstones [][]keyedTombstone
 	secrets         secretRanges
 	restore         restoreState
 	payments        paymentsView
@@ -66,7 +66,7 @@ func (s *Store) OpenView() *View {
 		pages:           slices.Clone(s.keys.pages),
 		buckets:         buckets,
 		tombstones:      s.tombstones.hashes,
-		keyedTombstones: s.keyedTombstones.hashes,
+		keyedTombstones: slices.Clone(s.keyedTombstones.runs),
 		secrets:         s.secrets,
 		restore:         s.restore,
 		payments:        s.buildPaymentsView(),

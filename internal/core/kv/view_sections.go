@@ -79,7 +79,7 @@ func (s *View) iterateSections(yield func(tag sectionTag, payload []byte) bool) 
 			return
 		}
 	}
-	if yieldRuns(keyedTombstoneSection, s.keyedTombstones, keyedTombstone.appendTo, yield) {
+	if s.yieldKeyedTombstones(yield) {
 		s.payments.iterateSections(yield)
 	}
 }
