@@ -188,7 +188,7 @@ func (e *Engine) evaluateHealth() {
 func (e *Engine) computePeerHealth(id quorum.NodeID, flags frameFlags) shardpolicy.Health {
 	verdict := e.monitor.GetVerdict(id)
 	computed := shardpolicy.Health{
-		Down: verdict.State == health.Down, Suspect: verdict.IsSuspect(),
+		Down: verdict.State == health.Down, Suspect: verdict.IsSuspect(), HasSlowDisk: verdict.HasSlowDisk(),
 		ShuttingDown: flags&shuttingDownFlag != 0, Limited: flags&limitedFlag != 0,
 		OutboundCut: verdict.IsOutboundCut(), RoundTrip: verdict.RoundTrip, Flush: verdict.Flush,
 	}

@@ -48,6 +48,9 @@ func (v Verdict) IsPromotable() bool { return v.State == Healthy && !v.Probation
 // IsSuspect reports that the node should not lead, whatever the shard.
 func (v Verdict) IsSuspect() bool { return v.State == Slow || v.State == Down }
 
+// HasSlowDisk reports that a Slow node's frames are in time, and its flushes are not.
+func (v Verdict) HasSlowDisk() bool { return v.Cause == causeSlowDisk }
+
 // IsSettling reports that a Down node's frames flow again, but so late that it may turn out to be Slow.
 func (v Verdict) IsSettling() bool { return v.State == Down && v.Cause == causeSlowNetwork }
 

@@ -11,7 +11,7 @@ import (
 func (s *shardPlan) selectLeader(matches func(*member) bool) *member {
 	var candidates quorum.Set
 	for index := range s.members {
-		if matches(&s.members[index]) {
+		if m := &s.members[index]; matches(m) && s.mayBeElected(m) {
 			candidates = candidates.With(index)
 		}
 	}
@@ -19,6 +19,17 @@ func (s *shardPlan) selectLeader(matches func(*member) bool) *member {
 		return &s.members[index]
 	}
 	return nil
+}
+
+// mayBeElected is false if the links that the peers report leave target without a write quorum.
+func (s *shardPlan) mayBeElected(target *member) bool {
+	votes := 0
+	for index := range s.members {
+		if m := &s.members[index]; m.id == target.id || m.id == s.self || s.monitor.MayBeLinked(target.id, m.id) {
+			votes += m.votes
+		}
+	}
+	return votes >= s.view.Table.WriteThreshold
 }
 
 // planHandover hands leadership over to a healthy voter at once, if there is one.
@@ -49,7 +60,7 @@ func (s *shardPlan) buildHandover(target *member, cause trigger, reason string) 
 func (s *shardPlan) planUrgentHandover() Action {
 	self := findMember(s.members, s.self)
 	switch {
-	case self != nil && s.mechanisms.MoveLeaders && (self.isSuspect() || !self.isEligible):
+	case self != nil && s.mechanisms.MoveLeaders && (self.isSuspect() && !self.isRetained || !self.isEligible):
 		return s.planHandover(triggerFault, self.describeStatus())
 	case self == nil || self.votes == 0:
 		described := s.describeNode(s.self, s.intended)
@@ -72,7 +83,7 @@ func (s *shardPlan) planFullShardHandover() Action {
 }
 
 func (s *shardPlan) admitHandover(target *member, level priority) bool {
-	if !s.mechanisms.MoveLeaders || target == nil || target.id == s.self || s.wouldHandOverForCapacity(target) {
+	if !s.mechanisms.MoveLeaders || target == nil || target.id == s.self || !s.mayBeElected(target) || s.wouldHandOverForCapacity(target) {
 		return false
 	}
 	s.scheduleRetry()

@@ -46,8 +46,8 @@ type member struct {
 	intended bool
 	// isDesignated marks the member that should lead, and so receives extra votes first.
 	isDesignated bool
-	// isEligible comes from the shard's policy.
-	isEligible bool
+	// These come from the shard's policy.
+	isEligible, isRetained bool
 	// keepsVote is true for a faulty voter whose vote the failure margin still counts on.
 	keepsVote bool
 	// latency is the predicted write latency if the member led the shard.

@@ -25,7 +25,7 @@ func (p *Planner) preparePlan(shard *ShardView, state *shardState) shardPlan {
 	intended, members := p.clusterMap.Shards[shard.ID].Members, p.memberScratch[:0]
 	for index, entry := range shard.Table.Members {
 		m := p.describeNode(entry.Node, intended)
-		m.votes, m.isEligible = entry.Votes, state.inputs.eligible.Has(index)
+		m.votes, m.isEligible, m.isRetained = entry.Votes, state.inputs.eligible.Has(index), shard.Policy.Retained.Has(index)
 		m.ready = state.inputs.ready.Has(index) && m.verdict.State != health.Down
 		members = append(members, m)
 	}

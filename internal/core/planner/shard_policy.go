@@ -45,7 +45,21 @@ func (p *Planner) ComputeShardPolicy(inputs *shardpolicy.Inputs) shardpolicy.Pol
 		computed.Fastest[kind] = findFastestQuorum(inputs, &computed, kind)
 		computed.Latency[kind] = predictQuorumLatency(inputs, computed.Fastest[kind], kind)
 	}
+	computed.Retained = findRetained(inputs, &computed)
 	return computed
+}
+
+// retainedFlushFactor allows for disks that turned slow a little later, whose first slow flush is still in flight.
+const retainedFlushFactor = 8
+
+// findRetained computes the field of policy with the same name.
+func findRetained(inputs *shardpolicy.Inputs, policy *shardpolicy.Policy) (retained quorum.Set) {
+	for index := range inputs.Voters.Nodes {
+		if health := &inputs.Health[index]; health.HasSlowDisk && !health.Stalled && health.Flush <= retainedFlushFactor*policy.Latency[quorum.Write] {
+			retained = retained.With(index)
+		}
+	}
+	return retained
 }
 
 // classifyMembers sets the fields of policy that repeat verdicts.

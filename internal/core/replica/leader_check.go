@@ -19,7 +19,12 @@ func (r *Replica) acceptsCandidate(node quorum.NodeID) bool {
 	if r.leader == 0 || r.IsLeader() || !r.HasData() {
 		return !r.IsLeader()
 	}
-	return r.env.prefersToLeader(node, r.leader, r.isCampaignDue())
+	return r.env.prefersToLeader(node, r.leader, r.isCampaignDue()) && !r.isLeaderRetained()
+}
+
+func (r *Replica) isLeaderRetained() bool {
+	index := r.members.findIndex(r.leader)
+	return index >= 0 && r.getPolicy().Retained.Has(index)
 }
 
 // checkLeader starts or cancels the election timer to match the leader's health.

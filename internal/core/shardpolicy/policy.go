@@ -17,6 +17,8 @@ type Health struct {
 	Isolated bool
 	// Suspect peers should not lead: followers campaign against them.
 	Suspect bool
+	// HasSlowDisk peers are Suspect only for their flushes.
+	HasSlowDisk bool
 	// Stalled peers have left a probe unanswered for the stall timeout, a few milliseconds, and have not answered in time since.
 	Stalled      bool
 	ShuttingDown bool
@@ -80,6 +82,9 @@ type Policy struct {
 	Responsive quorum.Set
 	// Overdue are the receivers whose round trip and flush take Inputs.MaxWriteLatency or longer.
 	Overdue quorum.Set
+	// Retained members keep a leadership although they are Suspect: only their disks are slow, and so is the fastest write quorum.
+	// A successor would commit no sooner, and its election would wait for slow flushes.
+	Retained quorum.Set
 	// HasAlternativeLeader is true if some member is overdue, and another member may reach the write threshold without
 	// the overdue ones: with a voter that is no receiver here, or with any voters if the local replica is overdue.
 	HasAlternativeLeader bool
