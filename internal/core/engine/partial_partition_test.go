@@ -66,3 +66,32 @@ func TestFullShardWithCutLinksSettles(t *testing.T) {
 		t.Fatalf("%d elections in a minute, expected at most 4", count)
 	}
 }
+
+// Only the hub reaches a write quorum, and it has missed writes. Node 1 leads at first.
+func TestStaleHubIsElected(t *testing.T) {
+	for _, hub := range allNodes {
+		for _, missedCount := range []int{1, 200} {
+			for _, isolation := range []time.Duration{300 * time.Millisecond, 3 * time.Second} {
+				t.Run(fmt.Sprintf("hub %d misses %d writes in %v", hub, missedCount, isolation), func(t *testing.T) {
+					c, spokes := startCluster(t, enablePlanner), listNodesExcept(hub)
+					c.Partition(hub)
+					c.Submit(hub, c.BuildPut("uncommitted"))
+					c.Advance(isolation)
+					for range missedCount {
+						c.Put(c.WaitForLeader(spokes...), "missed")
+					}
+					c.CutLinks(allNodes, allNodes)
+					c.Advance(3 * time.Second)
+					c.Heal()
+					c.CutLinks(spokes, spokes)
+					c.Advance(stepDownTimeout)
+					c.expectValue("missed", hub)
+					c.expectWriteWithin(time.Second, hub)
+					if count := c.countElections(hub, 25*time.Second); count != 0 {
+						t.Fatalf("%d more elections followed, expected 0", count)
+					}
+				})
+			}
+		}
+	}
+}

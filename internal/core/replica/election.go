@@ -170,15 +170,20 @@ func (r *Replica) requestVotes() {
 		kind = Vote
 	}
 	r.election.ballot.retransmitAt = r.env.Now + retransmitInterval
+	repairSource := r.selectRepairSource()
 	for index := range r.members.peers {
 		if member := &r.members.peers[index]; index != r.members.selfIndex && !(r.election.ballot.replies.Accepted | r.election.ballot.refused).Has(index) {
 			member.silence.noteRequest(r.env, quorum.Write)
-			r.send(member.node, Message{Kind: kind, Urgent: true, RPCID: r.election.ballot.rpcID, BootID: r.recovery.bootID, Position: r.log.last})
+			r.send(member.node, Message{Kind: kind, Urgent: true, RPCID: r.election.ballot.rpcID, BootID: r.recovery.bootID, Position: r.log.last, Accepted: member.node == repairSource})
 		}
 	}
 }
 
 func (r *Replica) handleVoteReply(from quorum.NodeID, reply *Message) {
+	if reply.BootID == 0 && len(reply.Payload) > 0 {
+		r.replaceEntriesByVoters(reply)
+		return
+	}
 	index := r.members.findIndex(from)
 	if index >= 0 && from != r.env.Self {
 		r.members.peers[index].electionPosition = reply.Position

@@ -57,10 +57,24 @@ func (r *Replica) handleAppend(from quorum.NodeID, message *Message) {
 		r.replyToLeader(from, message, false, r.log.commitIndex)
 		return
 	}
-	for reader := codec.NewReader(message.Payload); reader.Len() > 0; {
+	index, isMerged := r.mergeEntries(index, message.Payload)
+	if !isMerged {
+		return
+	}
+	r.log.commitThrough(min(message.Commit, index))
+	r.replicatedIndex = message.Replicated
+	if r.disk.savedIndex < r.log.last.Index {
+		r.saveEntries()
+	}
+	r.replyToLeader(from, message, true, index)
+}
+
+// mergeEntries takes entries of the current term's leader that follow index, where the logs match. It returns the last one's index, or false after a halt.
+func (r *Replica) mergeEntries(index uint64, entries []byte) (lastIndex uint64, isMerged bool) {
+	for reader := codec.NewReader(entries); reader.Len() > 0; {
 		next := readEntry(&reader)
 		if index++; !r.checkCommitted(Position{next.term, index}) {
-			return
+			return 0, false
 		}
 		if index <= r.log.commitIndex || r.log.contains(Position{next.term, index}) {
 			continue
@@ -70,12 +84,7 @@ func (r *Replica) handleAppend(from quorum.NodeID, message *Message) {
 		}
 		r.appendEntry(next)
 	}
-	r.log.commitThrough(min(message.Commit, index))
-	r.replicatedIndex = message.Replicated
-	if r.disk.savedIndex < r.log.last.Index {
-		r.saveEntries()
-	}
-	r.replyToLeader(from, message, true, index)
+	return index, true
 }
 
 func (r *Replica) appendEntry(next entry) {

@@ -1,6 +1,6 @@
 package replica
 
-// After a power loss an election may need every voter. If the voter with the longest log cannot reach one of them, or cannot flush, it can neither
+// After a power loss an election may need every voter. If the voter with the longest log cannot reach one of them or any write quorum, or cannot flush, it can neither
 // win nor vote for another. So it sends a pre-candidate the entries that it lacks. They only extend a log that they
 // match, and are not acknowledged, so they commit nothing and the candidate's log stays a prefix of some leader's.
 
@@ -11,7 +11,7 @@ import (
 
 // encodeEntriesForCandidate returns the Payload of the reply to a pre-vote from a log that ends at last: nothing, or last and the next entries.
 func (r *Replica) encodeEntriesForCandidate(last Position) []byte {
-	if last == r.log.last || !r.log.contains(last) || !r.repliesBeforeFlush() && len(r.ListAwaitedVoters(quorum.Write)) == 0 {
+	if last == r.log.last || !r.log.contains(last) || !r.repliesBeforeFlush() && r.reachesWriteQuorum() && len(r.ListAwaitedVoters(quorum.Write)) == 0 {
 		return nil
 	}
 	return r.encodeEntriesAfter(last)

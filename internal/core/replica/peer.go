@@ -12,6 +12,7 @@ type peer struct {
 	// electionPosition is the log position in the latest reply to a vote request or a poll.
 	electionPosition Position
 	silence          silenceTimers
+	repair           repairCopy
 	progress
 }
 

@@ -15,9 +15,7 @@ func (r *Replica) sendStateCopy(member *peer) {
 	member.catchUp.copyRequestedAt = cmp.Or(member.catchUp.copyRequestedAt, r.env.Now)
 	base := r.getAppliedBase()
 	message := r.newLeaderRequest(member, StateCopy, true)
-	if message.Payload = base.appendTo(nil); len(base.incarnations) > 0 {
-		message.Payload = base.incarnations.appendTo(message.Payload)
-	}
+	message.Payload = encodeStateCopyBase(base)
 	r.env.message = message
 	if r.application.StartStateCopy(member.node, &r.env.message) {
 		member.state, member.stateCopyIndex, member.window = sendingStateCopy, base.Position.Index, sendWindow{}
@@ -27,9 +25,19 @@ func (r *Replica) sendStateCopy(member *peer) {
 	}
 }
 
+func encodeStateCopyBase(base Base) []byte {
+	if len(base.incarnations) == 0 {
+		return base.appendTo(nil)
+	}
+	return base.incarnations.appendTo(base.appendTo(nil))
+}
+
 // NoteStateCopyEnd resumes replication to a member after Application.StartStateCopy.
 func (r *Replica) NoteStateCopyEnd(to quorum.NodeID, delivered bool) {
 	member := r.members.findPeer(to)
+	if member != nil {
+		member.repair = repairCopy{retryAt: r.env.Now + repairDelay}
+	}
 	if !r.IsLeader() || member == nil || member.state != sendingStateCopy {
 		return
 	}
@@ -49,7 +57,7 @@ func (r *Replica) isSendingStateCopy() bool {
 	return r.IsLeader() && slices.ContainsFunc(r.members.peers, func(member peer) bool { return member.stateCopyIndex != 0 })
 }
 
-// ReceiveStateCopy offers a leader's state, which the node has already saved as checkpointID.
+// ReceiveStateCopy offers a leader's or a voter's state, which the node has already saved as checkpointID.
 // It calls install if the application must replace its state by that one.
 func (r *Replica) ReceiveStateCopy(from quorum.NodeID, message *Message, checkpointID uint64, install func()) error {
 	reader := codec.NewReader(message.Payload)
@@ -62,7 +70,8 @@ func (r *Replica) ReceiveStateCopy(from quorum.NodeID, message *Message, checkpo
 		return err
 	}
 	r.observeTerm(message.Term)
-	if !r.acceptLeader(from, message) || !r.checkCommitted(base.Position) {
+	isRepair := message.Accepted
+	if isRepair && !r.acceptsRepair(base.Position) || !isRepair && !r.acceptLeader(from, message) || !r.checkCommitted(base.Position) {
 		return nil
 	}
 	// Entries that follow a matching position may have been acknowledged, so they must stay.
@@ -72,6 +81,8 @@ func (r *Replica) ReceiveStateCopy(from quorum.NodeID, message *Message, checkpo
 		r.checkOwnIncarnation(0)
 		r.env.Counters.StateCopiesInstalled++
 	}
-	r.replyToLeader(from, message, true, base.Position.Index)
+	if !isRepair {
+		r.replyToLeader(from, message, true, base.Position.Index)
+	}
 	return nil
 }

@@ -12,6 +12,9 @@ func (r *Replica) handlePreVote(from quorum.NodeID, message *Message) {
 	r.forgetLeader(from)
 	r.notifyIfRemoved(from)
 	r.yieldToCandidate(from, message.Term)
+	if message.Accepted {
+		r.sendRepair(from, message.Position)
+	}
 	position := r.getReportedPosition()
 	leaderless := r.acceptsCandidate(from)
 	accepted := leaderless && message.Term == r.state.Term && !position.IsAfter(message.Position) && !r.outranksSuspect(from, message.Position)
