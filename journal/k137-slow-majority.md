@@ -1,4 +1,4 @@
-# K137: operations time out when most members of a shard turn slow (open)
+# K137: operations time out when most members of a shard turn slow
 
 **Found** by an independent model-run check of the [reverted fix](slow-quorums.md) of the 167 failures on 300 machines (K20).
 
@@ -7,8 +7,35 @@
 **But the bug that it names is real.** Nine nodes got only reads and `Add`s, and four or five of them an 800 ms delay of the disk or network.
 Up to 145 of about 14,000 operations timed out: in 10 of 14 runs of this code, 7 of 8 of 6a4e5e2, and 0 of 14 of the reverted work.
 
-**Not taken over.** That fix is six changes to elections and joint tables, five of them built together, plus health verdicts. Which of them matters here is unknown.
+**Not taken over at first.** That fix is six changes to elections and joint tables, five of them built together, plus health verdicts. Which of them mattered was unknown.
 Recovery and elections have changed since, so they need new schedules and a large seed run. [K125](k125-slow-voter-prolongs-restart.md) shows how a smaller change for a slow voter lost writes.
 
 **Also named by the reverted work, and not reproduced here.** `RepeatRemoval` lets a removed leader send its notice to itself. Nodes that are delayed together can pass for healthy for half a second,
 a silent node can alternate between down and healthy, and a hot shard can return at once to a leader that stalled.
+
+## Causes and fix
+
+The simulator shows it with nine nodes, six replicas and 24 shards. Its traces gave three causes, so three rules were taken over, two of them in a simpler form.
+
+| Cause | Rule | Test |
+|---|---|---|
+| A leader with a slow disk was replaced although every quorum was as slow. Each round of that election waits for up to two flushes | It stays while its flush takes at most 8 times the fastest quorum's latency | `TestSlowDiskEndsLeadershipOnlyBesideFastQuorum` |
+| A candidate dropped its ballot after a timeout that it had predicted before the delay | A ballot without a rival stays open for 2 s | `TestBallotWaitsForLateVotesWithinItsBound` |
+| The old leader's delayed last entry reached the voters between pre-vote and vote. A slow member then won, and was replaced | The refusal brings the entry, and the candidate starts the next term at once | `TestCandidateTakesEntriesOfSlowVoter` |
+
+| Simulated, four or five nodes slow | Seeds with a failed write | Longest write |
+|---|---|---|
+| Disks, before | 4 of 24 | Timeout |
+| Disks, rule 1 | 0 of 24 | 3.2 s |
+| Network, rule 1 | 2 of 80 | Timeout |
+| Network, rules 1 and 2 | 1 of 80 | Timeout |
+| Network, all rules | 0 of 160 | 4.9 s |
+
+`TestOnsetOfSlowMajorityFailsNoWrite` keeps twelve such runs, and `mutants_election_test.go` has three mutants.
+
+**Tried without a gain.** Dropping a healthy voter's refusal of a slow rival, and entries in a slow voter's pre-vote reply, each left the failing seed as it was.
+Restarting a link's minimum round trip when it returns lowered the longest write only to 4.8 s, and was left out.
+
+**What remains.** With a slow network an election and its first commit still take three slow round trips, and a contested one more, so the margin to a timeout of 5 s is small.
+
+**Cost.** A candidate whose requests are lost repeats them after 200 ms instead of starting again after about 40 ms.

@@ -51,6 +51,9 @@ type ballot struct {
 	flushed         bool
 	retransmitAt    time.Duration
 	betterCandidate candidateChoice
+	startedAt       time.Duration
+	// hasRival is true after a refusal that the voter's log does not explain.
+	hasRival bool
 }
 
 // candidateChoice is the leaderless voter whose log is furthest ahead of this replica's.
@@ -109,7 +112,7 @@ func (r *Replica) tickElection() {
 		r.election.campaignTimer.stop()
 	case r.role != candidate && r.isIsolated():
 		r.election.campaignTimer.postponeTo(r.env.Now + r.getCampaignDelay())
-	case r.env.Now >= r.election.campaignTimer.expiresAt:
+	case r.env.Now >= r.election.campaignTimer.expiresAt && !r.awaitsLateVotes():
 		r.sendCampaignHint()
 		r.startPreVote()
 	case r.role != follower && r.env.Now >= r.election.ballot.retransmitAt:
@@ -155,7 +158,7 @@ func (r *Replica) startBallot(timeout time.Duration) {
 	timeout = timeout<<min(r.election.attemptCount, maxRetryDoublings) + 4*r.GetLatency(quorum.Write)
 	r.election.campaignTimer.reset(r.env.Now + timeout + r.env.drawJitter(timeout/2))
 	rpcID := r.env.newRPCID()
-	r.election.ballot = ballot{firstRPCID: rpcID, rpcID: rpcID}
+	r.election.ballot = ballot{firstRPCID: rpcID, rpcID: rpcID, startedAt: r.env.Now}
 	r.requestVotes()
 	kind := PreVoteReply
 	if r.role == candidate {
@@ -209,7 +212,11 @@ func (r *Replica) handleVoteReply(from quorum.NodeID, reply *Message) {
 		r.election.ballot.replies.Add(index, reply.Flags)
 	case !reply.Accepted:
 		r.election.ballot.refused = r.election.ballot.refused.With(index)
+		r.election.ballot.hasRival = r.election.ballot.hasRival || !reply.Position.IsAfter(r.log.last)
 		r.election.ballot.betterCandidate.consider(from, reply, r.log.last)
+		if r.retryWithEntriesOfVoter(from, reply) {
+			return
+		}
 	}
 	r.countVotes()
 }

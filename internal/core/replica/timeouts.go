@@ -30,6 +30,8 @@ const (
 	// A failed attempt is retried after minCampaignRetry, doubled maxRetryDoublings times at most.
 	minCampaignRetry  = 8 * time.Millisecond
 	maxRetryDoublings = 6
+	// lateVoteTimeout covers a slow round trip or two slow flushes. Like RoundTimeout, it bounds the disk losses that a ballot can span.
+	lateVoteTimeout = 2 * RoundTimeout
 	// suspectCampaignDelay lets healthy members win before a slow one tries.
 	suspectCampaignDelay = 500 * time.Millisecond
 	// suspectRefusalDuration is how long a healthy member that campaigns refuses a slow competitor,

@@ -56,5 +56,6 @@ func (r *Replica) handleVote(from quorum.NodeID, message *Message) {
 	}
 	r.replyAfterFlush(from, Message{
 		Kind: VoteReply, Urgent: true, RPCID: message.RPCID, Accepted: accepted, IsLeaderless: r.HasData(), Position: position,
+		Payload: r.encodeEntriesForRefusal(message.Position),
 	})
 }

@@ -1,0 +1,35 @@
+package replica
+
+// If every write quorum includes a slow member, each round of an election costs a slow round trip.
+// These rules let a fast candidate finish, so that no slow member wins and is then replaced.
+
+import "bunting.example/wqkv/internal/core/quorum"
+
+// awaitsLateVotes keeps an uncontested ballot open beyond its timeout, which was predicted before its voters turned slow.
+// A new attempt would need the same voters, and two more of their round trips.
+func (r *Replica) awaitsLateVotes() bool {
+	current := &r.election.ballot
+	return r.role == candidate && !current.hasRival && r.env.Now-current.startedAt < lateVoteTimeout && r.members.voters.ReachesThreshold(quorum.Write, ^current.refused)
+}
+
+// encodeEntriesForRefusal returns the Payload of a VoteReply to a candidate whose log ends at last: the entries that are this voter's only objection.
+func (r *Replica) encodeEntriesForRefusal(last Position) []byte {
+	if r.state.VotedFor != 0 || r.leader != 0 || last == r.log.last || !r.log.contains(last) {
+		return nil
+	}
+	return r.encodeEntriesAfter(last)
+}
+
+// retryWithEntriesOfVoter starts the next term at once if the refusal of a slow voter has lost the ballot and brings the missing entries.
+// A healthy voter is the better candidate itself. It reports whether the ballot has ended.
+func (r *Replica) retryWithEntriesOfVoter(voter quorum.NodeID, refusal *Message) bool {
+	if r.role != candidate || len(refusal.Payload) == 0 || !r.env.isSuspect(voter) || r.members.voters.ReachesThreshold(quorum.Write, ^r.election.ballot.refused) {
+		return false
+	}
+	previous := r.log.last
+	r.becomeWaitingFollower()
+	if r.appendEntriesOfVoter(refusal.Payload); r.log.last != previous && r.members.isInAnyConfig(r.env.Self) {
+		r.startElection()
+	}
+	return true
+}

@@ -1,0 +1,36 @@
+package mutation
+
+func init() {
+	mutants = append(mutants, []mutant{
+		{
+			name: "cut_off_voter_keeps_its_entries", file: "core/replica/log_sharing.go",
+			original: " && r.reachesWriteQuorum()", replacement: "",
+			testPackage: "core/engine", testName: "TestStaleHubIsElected",
+		},
+		{
+			name: "voter_sends_no_repair", file: "core/replica/vote.go",
+			original: "r.sendRepair(from, message.Position)", replacement: "",
+			testPackage: "core/replica", testName: "TestDivergedHubTakesUncommittedEntries",
+		},
+		{
+			name: "delayed_repair_truncates", file: "core/replica/candidate_repair.go",
+			original: "!r.acceptsRepair(reply.Position) || reply.Position.Term != r.state.Term || ", replacement: "",
+			testPackage: "core/replica", testName: "TestDelayedRepairTruncatesNoLaterTerm",
+		},
+		{
+			name: "ballot_ignores_late_votes", file: "core/replica/election.go",
+			original: " && !r.awaitsLateVotes()", replacement: "",
+			testPackage: "core/replica", testName: "TestBallotWaitsForLateVotesWithinItsBound",
+		},
+		{
+			name: "ballot_has_no_deadline", file: "core/replica/slow_quorum.go",
+			original: " && r.env.Now-current.startedAt < lateVoteTimeout", replacement: "",
+			testPackage: "core/replica", testName: "TestBallotWaitsForLateVotesWithinItsBound",
+		},
+		{
+			name: "slow_voter_keeps_its_entries", file: "core/replica/vote.go",
+			original: "r.encodeEntriesForRefusal(message.Position)", replacement: "nil",
+			testPackage: "core/replica", testName: "TestCandidateTakesEntriesOfSlowVoter",
+		},
+	}...)
+}
