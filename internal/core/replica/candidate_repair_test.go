@@ -7,19 +7,20 @@ import (
 	"bunting.example/wqkv/internal/core/replica"
 )
 
-// startWithDivergedHub leaves node 1 with an entry of its lost term. The others have an uncommitted one of the next term, and reach only node 1.
-func startWithDivergedHub(t *testing.T) *cluster {
+// startWithDivergedHub leaves node 1 with an entry of its lost term. Node 2 has won the next and lost its messages of the kind dropped.
+// The others then reach only node 1.
+func startWithDivergedHub(t *testing.T, dropped replica.MessageKind) *cluster {
 	c, spokes := startCluster(t, majorityTable), nodeIDs{2, 3, 4, 5}
 	c.Put(1, "committed")
 	undetected := c.dropAcross(1)
 	c.Submit(1, c.BuildPut("uncommitted"))
 	c.Partition(1)
 	undetected.remove()
-	acknowledgements := c.drop(filter{kind: replica.AppendReply})
+	lost := c.drop(filter{kind: dropped})
 	c.winElection(2)
 	c.Advance(50 * time.Millisecond)
 	c.CutLinks(spokes, spokes)
-	acknowledgements.remove()
+	lost.remove()
 	c.Advance(5 * time.Second)
 	c.Heal()
 	c.CutLinks(spokes, spokes)
@@ -27,19 +28,23 @@ func startWithDivergedHub(t *testing.T) *cluster {
 }
 
 func TestDivergedHubTakesUncommittedEntries(t *testing.T) {
-	c := startWithDivergedHub(t)
+	c := startWithDivergedHub(t, replica.AppendReply)
 	c.WaitForLeader(1)
 	c.expectValue("committed", 1)
 }
 
 func TestDelayedRepairTruncatesNoLaterTerm(t *testing.T) {
-	c := startWithDivergedHub(t)
-	repairs := c.record(filter{to: nodeIDs{1}, kind: replica.PreVoteReply, predicate: func(sent *envelope) bool { return len(sent.Payload) > 0 }})
+	c := startWithDivergedHub(t, replica.Append)
+	repairs := c.drop(filter{to: nodeIDs{1}, kind: replica.PreVoteReply, predicate: func(sent *envelope) bool { return len(sent.Payload) > 0 }})
+	preVotes := c.drop(filter{from: nodeIDs{3, 4, 5}, kind: replica.PreVoteReply})
+	c.WaitUntil("node 2 sends its entry", func() bool { return len(repairs.intercepted) > 0 })
+	preVotes.remove()
 	c.drop(filter{kind: replica.AppendReply})
 	c.WaitUntil("node 1 leads", func() bool { return c.getStatus(1).IsLeader })
 	c.Partition(1)
 	c.Advance(5 * time.Second)
 	expected := c.getStatus(1).Last
+	c.Heal()
 	if repairs.replay(); c.getStatus(1).Last != expected {
 		t.Fatalf("the log ends at %v, expected %v", c.getStatus(1).Last, expected)
 	}
