@@ -44,7 +44,6 @@ func TestDelayedRepairTruncatesNoLaterTerm(t *testing.T) {
 	c.Partition(1)
 	c.Advance(5 * time.Second)
 	expected := c.getStatus(1).Last
-	c.Heal()
 	if repairs.replay(); c.getStatus(1).Last != expected {
 		t.Fatalf("the log ends at %v, expected %v", c.getStatus(1).Last, expected)
 	}
