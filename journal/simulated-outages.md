@@ -15,3 +15,10 @@ It is a separate range of seeds, so the existing ones keep their faults.
 These figures are from five outages. The fifth, restarts beside a slow disk, showed that [K125](k125-slow-voter-prolongs-restart.md) had survived the fix of K65, and was removed when the fix of K125 was undone.
 
 **Failed attempts.** At first no seed showed K63, nor did any of 20 after a rolling restart was added to put the nodes' timers out of phase. It took five replicas, and replacing one of the first nodes, which changes the most links.
+
+## Partial partitions, and the fault runner
+
+The extended seeds also draw a stale hub (with and without a compaction), a one-way partition of a minority, and a cut link beside limited nodes. Each cut is in one direction or both.
+
+The fault runner had no long fault. It now has `restart-beside-stall`, `cut-beside-stall`, `stale-hub` and `deaths-in-turn`, and requires a write and a read of every shard before it heals them.
+`TestHealthyQuorumServesDuringOutage` runs each once. Their timeout is the runner's usual minute, so they detect an outage that lasts, and the simulator one that is only too long.

@@ -56,7 +56,7 @@ var nodeFaultKinds = []FaultKind{
 }
 
 // CompoundFaultKinds combine several of AllFaultKinds.
-var CompoundFaultKinds = []FaultKind{SlowStateCopy}
+var CompoundFaultKinds = []FaultKind{SlowStateCopy, RestartBesideStall, CutBesideStall, StaleHub, DeathsInTurn}
 
 // AllFaultKinds lists every simple fault.
 var AllFaultKinds = append([]FaultKind{KillAll, Split}, nodeFaultKinds...)
@@ -158,6 +158,8 @@ func (r *faultRound) injectFault(ctx context.Context, kind FaultKind, victim dev
 			}
 			return nil
 		})
+	case RestartBesideStall, CutBesideStall, StaleHub, DeathsInTurn:
+		return r.injectOutage(ctx, kind, victim)
 	case CorruptLog:
 		return r.replaceDisk(ctx, victim, func(directory string) error { return CorruptFiles(directory, "log-*") })
 	case RestoreCopy, RestoreSnapshot:

@@ -44,6 +44,10 @@ var extendedOutages = []outage{
 	{name: "slow state copy", inject: (*cluster).copyStateSlowly, configure: func(s *scenario) {
 		s.options.RetainedLogBytes, s.requestInterval, s.defersStateLoads = 128, 100*millisecond, true
 	}},
+	{name: "stale hub", inject: (*cluster).connectOnlyStaleHub},
+	{name: "stale hub behind a compaction", inject: (*cluster).connectOnlyStaleHub, configure: func(s *scenario) { s.options.RetainedLogBytes = 128 }},
+	{name: "one-way partition", inject: (*cluster).cutMinorityOneWay},
+	{name: "cut link beside limited nodes", inject: (*cluster).cutLinkBesideLimitedNodes},
 }
 
 // RunOutage is like Run for the outage that seed selects.
