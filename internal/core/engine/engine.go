@@ -101,7 +101,8 @@ func (e *Engine) SetMap(clusterMap *placement.Map) {
 	e.env.FastTakeover = e.options.Mechanisms.MoveLeaders
 	e.env.HealthEpoch++
 	// Only the process that init contacted creates shards: a wiped node must never initialize itself again.
-	if own := clusterMap.FindNode(e.self); e.isFirstStart && clusterMap.Version == 1 && own != nil && own.InitBootID == e.bootID {
+	// Its first map can be a later version, since its peers commit their advertised addresses at once.
+	if own := clusterMap.FindNode(e.self); e.isFirstStart && clusterMap.HasInitialPlacement() && own != nil && own.InitBootID == e.bootID {
 		e.createShards()
 	}
 	e.isFirstStart = false

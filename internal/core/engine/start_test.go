@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/core/placement"
 	"bunting.example/wqkv/internal/core/quorum"
 	"bunting.example/wqkv/internal/daemon/storage/memfs"
 	"bunting.example/wqkv/internal/testsupport/scripted"
@@ -20,14 +21,31 @@ func (c *cluster) expectNoShards(ids ...quorum.NodeID) {
 }
 
 func TestEmptyNodeNeverInitializesItself(t *testing.T) {
+	// A map that a node has joined or left is not an init, even with the right boot IDs.
+	for _, other := range []placement.Node{{}, {InitBootID: 1, State: placement.Draining}, {InitBootID: 1, State: placement.Removed}} {
+		c := createCluster(t)
+		c.Advance(2 * recoveryTimeout)
+		c.expectNoShards(allNodes...)
+		other.ID, other.Name = nodeCount+1, "other"
+		c.clusterMap.Version, c.clusterMap.Nodes = 2, append(c.clusterMap.Nodes, other)
+		c.sendMap(allNodes...)
+		c.expectReadsRefused(1)
+		c.expectNoShards(allNodes...)
+	}
+}
+
+func TestLaterMapWithInitialPlacementCreatesShardsOnlyOnce(t *testing.T) {
 	c := createCluster(t)
+	c.sendMap(1, 2)
 	c.Advance(2 * recoveryTimeout)
-	c.expectNoShards(allNodes...)
-	// A later version of the map is not an init, even with the right boot IDs.
-	c.clusterMap.Version = 2
-	c.sendMap(allNodes...)
-	c.expectReadsRefused(1)
-	c.expectNoShards(allNodes...)
+	for version := uint64(2); version <= 3; version++ {
+		next := *c.clusterMap
+		next.Version, c.clusterMap = version, &next
+		if c.sendMap(allNodes...); version == 2 {
+			c.Put(c.WaitForLeader(allNodes...), "new")
+		}
+		c.expectValue("new", allNodes...)
+	}
 }
 
 func TestInterruptedInitResumes(t *testing.T) {

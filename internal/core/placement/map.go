@@ -72,6 +72,11 @@ func (m *Map) Supports(version protocol.Version) bool {
 	return m != nil && max(m.ProtocolVersion, protocol.Oldest) >= version
 }
 
+// HasInitialPlacement reports that no node has joined or left since init, so that Shards is that of version 1.
+func (m *Map) HasInitialPlacement() bool {
+	return m.Version == 1 || !slices.ContainsFunc(m.Nodes, func(node Node) bool { return node.InitBootID == 0 || node.State != Active })
+}
+
 // CountDataShards returns the number of shards other than the system shard.
 func (m *Map) CountDataShards() int { return len(m.Shards) - 1 }
 

@@ -49,8 +49,8 @@ func NewMap(config Config, nodes []Node) (*Map, error) {
 	return m, m.checkReplicasPerNode()
 }
 
-// checkReplicasPerNode applies only at init: a later change, such as the removal of a dead node, must stay possible.
-func (m *Map) checkReplicasPerNode() error {
+// findBusiestNode returns the node with the most intended data replicas, and their count.
+func (m *Map) findBusiestNode() (Node, int) {
 	counts := map[quorum.NodeID]int{}
 	for _, shard := range m.Shards[1:] {
 		for _, id := range shard.Members {
@@ -58,7 +58,21 @@ func (m *Map) checkReplicasPerNode() error {
 		}
 	}
 	busiest := slices.MaxFunc(m.Nodes, func(a, b Node) int { return cmp.Compare(counts[a.ID], counts[b.ID]) })
-	if count := counts[busiest.ID]; count > MaxInitialNodeReplicas {
+	return busiest, counts[busiest.ID]
+}
+
+// CheckReplicaGrowth returns an error if m exceeds the limit of replicas per node by more than previous does.
+func (m *Map) CheckReplicaGrowth(previous *Map) error {
+	_, previousCount := previous.findBusiestNode()
+	if busiest, count := m.findBusiestNode(); count > max(previousCount, MaxInitialNodeReplicas) {
+		return fmt.Errorf("the change gives node %q %d replicas, and the limit is %d", busiest.Name, count, MaxInitialNodeReplicas)
+	}
+	return nil
+}
+
+// checkReplicasPerNode applies only at init: a later change, such as the removal of a dead node, must stay possible.
+func (m *Map) checkReplicasPerNode() error {
+	if busiest, count := m.findBusiestNode(); count > MaxInitialNodeReplicas {
 		return fmt.Errorf("shard count is %d, which gives node %q %d replicas, expected at most %d: use at most about %d shards, or more nodes",
 			m.CountDataShards(), busiest.Name, count, MaxInitialNodeReplicas, m.CountDataShards()*MaxInitialNodeReplicas/count)
 	}
@@ -175,6 +189,9 @@ func (m *Map) registerNodes(nodes []Node) error {
 	for _, node := range nodes {
 		node.ID, node.Cell, node.State = DeriveNodeID(node.Name), unassignedCell, Active
 		node.Capacity = cmp.Or(node.Capacity, 1)
+		if m.Version > 1 {
+			node.InitBootID = 0 // HasInitialPlacement relies on it, or the node would create its shards a second time
+		}
 		if err := validateNode(node); err != nil {
 			return err
 		}

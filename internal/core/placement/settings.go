@@ -32,7 +32,7 @@ const (
 	MaxCapacity     = 1000
 	MaxLabelBytes   = 255
 
-	// MaxInitialNodeReplicas bounds the data replicas that init gives one node. See journal/shard-count.md.
+	// MaxInitialNodeReplicas bounds the data replicas that the map gives one node, unless a dead node has left. See journal/shard-count.md.
 	MaxInitialNodeReplicas = 1 << 14
 
 	maxPreviousMembers = 12

@@ -92,12 +92,9 @@ func (n *Node) AdoptMap(next *placement.Map) error {
 	case next.FindNode(n.id) == nil:
 		return fmt.Errorf("%w: version %d has no node %q", errForeignMap, next.Version, n.config.Name)
 	}
-	if err := n.bindStore(next.ClusterID, next.ProtocolVersion); err != nil {
-		return err
-	}
 	adopted := newEncodedMap(next)
-	if err := n.store.SaveClusterMap(adopted.encodings[protocol.Latest]()); err != nil {
-		return fmt.Errorf("save cluster map version %d: %w", next.Version, err)
+	if err := n.storeMap(adopted); err != nil {
+		return err
 	}
 	n.logger.Info("adopted cluster map", "version", next.Version, "node_count", len(next.Nodes))
 	if err := n.runOnLoop(n.ctx, func(e *engine.Engine) { n.installMap(e, adopted) }); err != nil {
@@ -105,6 +102,20 @@ func (n *Node) AdoptMap(next *placement.Map) error {
 	}
 	// No later process can create the shards, so init must not succeed before they are durable.
 	return n.waitUntil(n.ctx, (*engine.Engine).IsCreationFlushed)
+}
+
+// storeMap saves next and binds the store to it. The first binding follows its map, from which loadMap completes it:
+// a crash must not leave the directory bound to a cluster of which no node has a map.
+func (n *Node) storeMap(next *encodedMap) error {
+	if n.store.GetBinding().ClusterID != 0 {
+		if err := n.bindStore(next.decoded.ClusterID, next.decoded.ProtocolVersion); err != nil {
+			return err
+		}
+	}
+	if err := n.store.SaveClusterMap(next.encodings[protocol.Latest]()); err != nil {
+		return fmt.Errorf("save cluster map version %d: %w", next.decoded.Version, err)
+	}
+	return n.bindStore(next.decoded.ClusterID, next.decoded.ProtocolVersion)
 }
 
 func (n *Node) loadMap() (*encodedMap, error) {
