@@ -107,7 +107,27 @@ func (e *Engine) planShard(hosted *hostedShard) time.Duration {
 		e.recordAction(hosted, view, action, hosted.HandOverTo(action.Target))
 		e.markDirty(hosted)
 	}
+	e.retainFaultyJoiners(view.ID)
 	return e.planner.GetRecheckTime(view.ID)
+}
+
+// retainFaultyJoiners keeps monitoring the faulty nodes that a move waits for. A node of another cell would otherwise
+// be forgotten, look healthy, and join again. The limit keeps such nodes from making this one look isolated.
+func (e *Engine) retainFaultyJoiners(id quorum.ShardID) {
+	for _, blocked := range e.planner.GetBlockedMoves(id) {
+		if known := e.findPeer(blocked.Node); known != nil && !known.isNeeded && e.monitor.GetVerdict(known.id).State != health.Healthy && 2*e.countDownPeers() < len(e.peerList)-1 {
+			known.usedAt = e.now.Monotonic
+		}
+	}
+}
+
+func (e *Engine) countDownPeers() (count int) {
+	for _, known := range e.peerList {
+		if known.health.Down {
+			count++
+		}
+	}
+	return count
 }
 
 // repeatRemovals keeps a wiped node from awaiting a replica whose return is suppressed, which would fail its startup check.
@@ -138,6 +158,11 @@ func (e *Engine) Reweight(id quorum.ShardID, members []quorum.Member) (epoch uin
 		// The map decides who is a member, so the planner would remove a replica that an operator had added.
 		if node := e.clusterMap.FindNode(member.Node); node != nil && current.FindMember(member.Node) < 0 {
 			return 0, fmt.Errorf("node %s is not a member of the shard: a reweight sets only the votes of the members in `wqkv shard show`, and the `wqkv node` commands move replicas", node.Name)
+		}
+	}
+	for _, member := range current.Members {
+		if node := e.clusterMap.FindNode(member.Node); node != nil && (quorum.Table{Members: members}).FindMember(member.Node) < 0 {
+			return 0, fmt.Errorf("member %s is not listed: a reweight lists every member in `wqkv shard show`, with 0 for no vote", node.Name)
 		}
 	}
 	table, err := planner.BuildTable(members, e.clusterMap, func(node quorum.NodeID) bool {

@@ -41,6 +41,12 @@ type Suppression struct {
 	Remaining time.Duration
 }
 
+// BlockedMove is a node that the move of a led shard waits for.
+type BlockedMove struct {
+	planner.BlockedMove
+	Shard quorum.ShardID
+}
+
 // Counters count events since the node started.
 type Counters struct {
 	replica.Counters
@@ -59,6 +65,7 @@ type Status struct {
 	// AwaitedReplicas lists, in order, the shards that the map assigns to this node and that have not arrived.
 	AwaitedReplicas []quorum.ShardID
 	Suppressions    []Suppression
+	BlockedMoves    []BlockedMove
 	// Peers includes this node.
 	Peers    []PeerStatus
 	Counters Counters
@@ -93,6 +100,9 @@ func (e *Engine) GetStatus() Status {
 	for _, hosted := range e.shardList {
 		if hosted.HasData() {
 			status.Shards = append(status.Shards, hosted.GetStatus())
+		}
+		for _, blocked := range e.planner.GetBlockedMoves(hosted.GetShard()) {
+			status.BlockedMoves = append(status.BlockedMoves, BlockedMove{blocked, hosted.GetShard()})
 		}
 		if suppression := e.planner.GetSuppression(hosted.GetShard()); suppression.Until > e.now.Monotonic {
 			status.Suppressions = append(status.Suppressions, Suppression{suppression, hosted.GetShard(), suppression.Until - e.now.Monotonic})

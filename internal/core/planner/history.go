@@ -7,6 +7,7 @@ package planner
 
 import (
 	"slices"
+	"time"
 
 	"bunting.example/wqkv/internal/core/damping"
 	"bunting.example/wqkv/internal/core/health"
@@ -20,6 +21,9 @@ type changeHistory struct {
 	table, leadership damping.Damper
 	// replaced lists the intended members that left for a fault. Any other missing member joins by an operator's move.
 	replaced []quorum.NodeID
+	// assigned lists the members that changes of the map have added, the last at assignedAt.
+	assigned   []quorum.NodeID
+	assignedAt time.Duration
 }
 
 // GetReplacedMembers returns the intended members that left a shard for a fault. The caller must not modify the slice.
@@ -27,13 +31,28 @@ func (p *Planner) GetReplacedMembers(id quorum.ShardID) []quorum.NodeID {
 	return p.histories[id].replaced
 }
 
-// noteMapMoves forgets the history of each shard that next moves.
+// noteMapMoves starts a new history for each shard that next moves.
 func (p *Planner) noteMapMoves(next *placement.Map) {
-	for id := range p.histories {
-		if !slices.Equal(p.clusterMap.Shards[id].Members, next.Shards[id].Members) {
-			delete(p.histories, id)
+	isDraining := func(node quorum.NodeID) bool { return next.FindNode(node).State == placement.Draining }
+	for index, shard := range next.Shards {
+		id := quorum.ShardID(index)
+		switch {
+		case p.clusterMap == nil && slices.ContainsFunc(shard.Previous, isDraining):
+			// This process has started during the move, so any member may be new.
+			p.histories[id] = changeHistory{assigned: shard.Members, assignedAt: p.now}
+		case p.clusterMap != nil && !slices.Equal(p.clusterMap.Shards[id].Members, shard.Members):
+			p.histories[id] = changeHistory{assignedAt: p.now, assigned: slices.DeleteFunc(slices.Clone(shard.Members), func(node quorum.NodeID) bool {
+				return slices.Contains(p.clusterMap.Shards[id].Members, node) && !p.isNewlyAssigned(id, node)
+			})}
 		}
 	}
+}
+
+// isNewlyAssigned reports that the join of node is an operator's move, even if a fault has interrupted it.
+// The tables cannot tell: a replica that has missed some takes every absent member for a replaced one.
+func (p *Planner) isNewlyAssigned(id quorum.ShardID, node quorum.NodeID) bool {
+	history := p.histories[id]
+	return p.now-history.assignedAt < damping.Window && slices.Contains(history.assigned, node)
 }
 
 // NoteTableChange records that a local replica, leader or not, went from one table to a later one.

@@ -3,8 +3,8 @@ package planner
 import (
 	"fmt"
 	"slices"
+	"time"
 
-	"bunting.example/wqkv/internal/core/health"
 	"bunting.example/wqkv/internal/core/quorum"
 )
 
@@ -35,12 +35,19 @@ func (s *shardPlan) planJoin() Action {
 		if joiner, found = s.findSubstitute(leaver); found {
 			reason = fmt.Sprintf("%s; %s joins to replace it", leaver.describeStatus(), joiner.getName())
 		}
+	case len(s.members) < len(s.intended) && s.hasFailedSuccessor():
+		if joiner, found = s.findSubstitute(nil); found {
+			reason = joiner.getName() + " joins in place of a missing replica"
+		}
 	}
 	if !found {
 		return Action{}
 	}
 	members := s.listMembersAfterJoin(joiner, level)
 	table, _, _, feasible := s.findNextTable(members)
+	if !feasible && s.view.TableAge >= slowMoveDelay {
+		s.noteMissingTable(&joiner)
+	}
 	if !feasible || !s.budget.hasJoinSlot(level) || !s.admitAction(level) {
 		s.scheduleRetry()
 		return Action{}
@@ -74,32 +81,35 @@ func (s shardPlan) listMembersAfterJoin(joiner member, level priority) []member 
 	return s.members
 }
 
-// findMissingMember returns an intended member that is not in the table and may join now.
-func (s *shardPlan) findMissingMember(level priority) (member, bool) {
-	// An operator waits for a member that is being emptied, so no damping applies.
-	isDamped := countMembers(s.members, (*member).isActive) == len(s.members)
+// findMissingMember returns an intended member that is not in the table and may join now. One whose join has failed comes last.
+// None can harm the spread: if its zone or machine is full, that has an unintended member, which listLeavers puts first.
+func (s *shardPlan) findMissingMember(level priority) (best member, found bool) {
+	// An operator waits for a member that is being emptied, so no damping applies, nor to a table that lacks a replica.
+	isDamped := countMembers(s.members, (*member).isActive) == len(s.intended)
 	for _, id := range s.intended {
-		missing := s.describeNode(id, s.intended)
-		if s.now < s.state.joinAfter || findMember(s.members, id) != nil || missing.verdict.State != health.Healthy || isDamped && missing.verdict.Probation || !s.fitsOn(id) {
+		if findMember(s.members, id) != nil {
 			continue
 		}
-		isReturn := isDamped && level == optional && missing.verdict.FaultStart > 0 && slices.Contains(s.history.replaced, id)
-		if len(s.members) < len(s.intended) ||
-			s.canReplaceAny(&missing) && (!isReturn || !s.isSuppressed(changeReplica, id, 1+countIf(s.hadRecentFault(missing.verdict)))) {
-			return missing, true
+		missing := s.describeNode(id, s.intended)
+		if obstacle := s.describeJoinObstacle(&missing, isDamped); obstacle != "" {
+			s.noteBlockedMove(&missing, obstacle)
+			continue
+		}
+		isReturn := isDamped && level == optional && missing.verdict.FaultStart > 0 && slices.Contains(s.history.replaced, id) && !s.isNewlyAssigned(s.view.ID, id)
+		if (!found || s.state.joinAfter[id] < s.state.joinAfter[best.id]) &&
+			(!isReturn || !s.isSuppressed(changeReplica, id, 1+countIf(s.hadRecentFault(missing.verdict)))) {
+			best, found = missing, true
 		}
 	}
-	return member{}, false
+	return best, found
 }
 
-// canReplaceAny reports that joiner can replace an unintended member without harming the spread.
-func (s *shardPlan) canReplaceAny(joiner *member) bool {
-	return countMembers(s.members, func(m *member) bool { return !m.intended && s.keepsSpread(m, joiner) }) > 0
-}
+func (s *shardPlan) isJoinDelayed(id quorum.NodeID) bool { return s.now < s.state.joinAfter[id] }
 
 // planLeave removes the least useful member that the policy can do without.
 func (s *shardPlan) planLeave() Action {
-	for rank, leaver := range s.listLeavers() {
+	leavers := s.listLeavers()
+	for rank, leaver := range leavers {
 		if rank > 0 && leaver.votes == 0 && leaver.isFast() && !isCatchingUp(leaver) {
 			continue // it has just joined
 		}
@@ -108,6 +118,14 @@ func (s *shardPlan) planLeave() Action {
 		if table, _, _, found := s.findNextTable(remaining); found {
 			return s.planRemoval(leaver, table)
 		}
+	}
+	switch joiner := s.pickMember(isCatchingUp); {
+	case s.view.TableAge < slowMoveDelay:
+	case joiner != nil:
+		s.noteBlockedMove(joiner, "is still catching up with a shard: if this lasts, see its log and that of the shard's leader")
+	case len(leavers) > 0:
+		s.noteMissingTable(leavers[0])
+		s.budget.releaseJoinSlot(s.view.ID) // nothing is being copied, so the other shards need not wait
 	}
 	return Action{}
 }
@@ -122,8 +140,12 @@ func (s *shardPlan) planRemoval(leaver *member, table quorum.Table) Action {
 	if !s.admitAction(corrective) {
 		return Action{}
 	}
-	if s.hasFailedDuringJoin(leaver) || isCatchingUp(leaver) {
-		s.state.joinAfter = s.now + joinBackoff
+	isFaultyJoiner := leaver == &s.members[len(s.members)-1] && leaver.votes == 0 && !leaver.isFast()
+	if s.hasFailedDuringJoin(leaver) || isCatchingUp(leaver) || isFaultyJoiner {
+		if s.state.joinAfter == nil {
+			s.state.joinAfter = map[quorum.NodeID]time.Duration{}
+		}
+		s.state.joinAfter[leaver.id] = s.now + joinBackoff
 	}
 	s.budget.releaseJoinSlot(s.view.ID)
 	return Action{Kind: Reweight, Table: table, Reason: explainLeave(leaver), trigger: triggerMembership}

@@ -96,12 +96,14 @@ type shardState struct {
 	recheckAt, leadingSince time.Duration
 	// firstEpoch is the table's epoch at leadingSince.
 	firstEpoch uint64
-	// handoverAfter and joinAfter delay the repetition of a failed handover or join.
-	handoverAfter, joinAfter time.Duration
+	// handoverAfter and joinAfter delay the repetition of a failed handover, and of a node's failed join.
+	handoverAfter time.Duration
+	joinAfter     map[quorum.NodeID]time.Duration
 	// candidate has been a better designated leader than the current one since candidateSince.
 	candidate      quorum.NodeID
 	candidateSince time.Duration
 	suppression    Suppression
+	blockedMoves   []BlockedMove
 	// work is counted since the last measurement, which gave the rates.
 	work                     int
 	workRate, latestWorkRate float64
@@ -207,6 +209,7 @@ func (p *Planner) Plan(shard *ShardView) Action {
 		return Action{}
 	}
 	state.inputs, state.latencyGeneration, state.recheckAt, state.suppression = inputs, p.survey.generation, Never, Suppression{}
+	state.blockedMoves = nil
 	plan := p.preparePlan(shard, state)
 	action := plan.chooseAction()
 	if action.Kind != None {

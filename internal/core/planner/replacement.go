@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"cmp"
 	"slices"
 
 	"bunting.example/wqkv/internal/core/health"
@@ -34,11 +35,15 @@ func (s *shardPlan) findMemberToReplace() (*member, priority) {
 			return failed, optional
 		}
 	}
-	// A node that is being emptied does not wait for a successor that is slow or down.
-	hasFailedSuccessor := slices.ContainsFunc(s.intended, func(id quorum.NodeID) bool {
-		return findMember(s.members, id) == nil && s.monitor.GetVerdict(id).Sustained
+	// A node that is being emptied does not wait for a failed successor.
+	return s.pickReplaceable(func(m *member) bool { return !m.isActive() && s.hasFailedSuccessor() }), optional
+}
+
+// hasFailedSuccessor reports that a missing intended member is slow or down, has no room, or has failed to join.
+func (s *shardPlan) hasFailedSuccessor() bool {
+	return slices.ContainsFunc(s.intended, func(id quorum.NodeID) bool {
+		return findMember(s.members, id) == nil && (s.monitor.GetVerdict(id).Sustained || !s.fitsOn(id) || s.isJoinDelayed(id))
 	})
-	return s.pickReplaceable(func(m *member) bool { return hasFailedSuccessor && !m.isActive() }), optional
 }
 
 func (s *shardPlan) pickReplaceable(matches func(*member) bool) *member {
@@ -84,8 +89,8 @@ func (s *shardPlan) isOutage(zone string) bool {
 	return failedCount > 1 && (4*failedCount > nodeCount || !zoneSurvives)
 }
 
-// findSubstitute returns a healthy peer that can replace leaver: one of the shard's
-// cell if possible, else a linked peer of another cell.
+// findSubstitute returns a healthy peer that can replace leaver, which may be nil: one whose join has not failed
+// if possible, and then one of the shard's cell, else a linked peer of another cell.
 func (s *shardPlan) findSubstitute(leaver *member) (best member, found bool) {
 	preferred := s.clusterMap.FindNode(s.intended[0])
 	var bestRank uint64
@@ -96,7 +101,7 @@ func (s *shardPlan) findSubstitute(leaver *member) (best member, found bool) {
 			continue
 		}
 		rank := drawWeightedRank(s.view.ID, peer.node)>>1 | uint64(countIf(peer.node.Cell == preferred.Cell))<<63
-		if !found || rank > bestRank {
+		if !found || cmp.Or(cmp.Compare(s.state.joinAfter[best.id], s.state.joinAfter[id]), cmp.Compare(rank, bestRank)) > 0 {
 			best, bestRank, found = peer, rank, true
 		}
 	}
@@ -129,7 +134,8 @@ func (s *shardPlan) keepsSpread(leaver, joiner *member) bool {
 }
 
 // countDomainExcess counts, after leaver is replaced by joiner (either may be nil), the
-// replicas in one zone or on one machine beyond the most that the intended placement has.
+// replicas in one zone or on one machine beyond the most that the intended placement has. A zone outweighs all machines.
+// A machine label counts only within its zone: otherwise no single replacement may keep both limits.
 func (s *shardPlan) countDomainExcess(leaver, joiner *member) int {
 	var actualBuffer, intendedBuffer [quorum.MaxMembers + 1]*placement.Node
 	actual, intended := actualBuffer[:0], intendedBuffer[:0]
@@ -144,8 +150,8 @@ func (s *shardPlan) countDomainExcess(leaver, joiner *member) int {
 	for _, id := range s.intended {
 		intended = append(intended, s.clusterMap.FindNode(id))
 	}
-	return countExcess(actual, intended, func(a, b *placement.Node) bool { return a.Zone == b.Zone }) +
-		countExcess(actual, intended, func(a, b *placement.Node) bool { return a.Machine != "" && a.Machine == b.Machine })
+	return quorum.MaxMembers*countExcess(actual, intended, func(a, b *placement.Node) bool { return a.Zone == b.Zone }) +
+		countExcess(actual, intended, func(a, b *placement.Node) bool { return a.Machine != "" && a.Machine == b.Machine && a.Zone == b.Zone })
 }
 
 func countExcess(actual, intended []*placement.Node, sharesDomain func(a, b *placement.Node) bool) int {

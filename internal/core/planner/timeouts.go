@@ -51,9 +51,11 @@ const (
 	downVoterDelay = 2 * time.Second
 	// joinTimeout cancels a join whose replica has made no progress for this long.
 	joinTimeout = 2 * time.Minute
-	// joinBackoff delays the next join of an intended member after a cancelled join.
+	// joinBackoff delays the next join of an intended member after its cancelled join.
 	// A node that is not a peer looks healthy, so only a join shows that it is down.
 	joinBackoff = 30 * time.Second
+	// slowMoveDelay is the age from which a step of a move is reported to operators.
+	slowMoveDelay = 5 * time.Second
 	// joinExpiry frees the slot of a join whose shard this node no longer plans.
 	joinExpiry = 5 * time.Second
 )

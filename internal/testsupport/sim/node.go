@@ -37,8 +37,12 @@ func (n *node) describe() placement.Node {
 	if zones := n.cluster.zones; zones != "" {
 		zone = zones[n.index : n.index+1]
 	}
+	var machine string
+	if machines := n.cluster.machines; machines != "" {
+		machine = machines[n.index : n.index+1]
+	}
 	return placement.Node{
-		Name: n.name, Address: n.name + ":1", Zone: zone, InitBootID: n.process.bootID,
+		Name: n.name, Address: n.name + ":1", Zone: zone, Machine: machine, InitBootID: n.process.bootID,
 		Capacity: 2*n.countCores() - 1,
 	}
 }

@@ -32,6 +32,8 @@ type scenario struct {
 	sharedCPUCount int
 	// zones, if set, has a letter for each node and overrides zoneCount.
 	zones string
+	// machines, if set, has a letter for each node.
+	machines string
 	// coreCounts, if set, gives the nodes different speeds and capacities.
 	coreCounts []int
 	// isOracleOff leaves the checks to the clients in load.go.
