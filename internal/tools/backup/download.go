@@ -119,6 +119,7 @@ func (r *shardReader) readShard(ctx context.Context, attempt func(stream func(pa
 			}
 			return fmt.Errorf("read shard %d: %w", r.index+1, err)
 		}
+		r.NoteRetry(progressAt, fmt.Errorf("read shard %d: %w", r.index+1, err))
 		timeutil.Sleep(ctx, bulk.ComputeBackoff(failureCount)) // the loop condition checks ctx
 	}
 	return context.Cause(ctx)

@@ -13,16 +13,30 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
+	"slices"
 	"syscall"
+
+	"github.com/gofrs/flock"
 )
 
-// claimName is the parent of the staging directory. Its exclusive creation keeps a concurrent run out.
+// claimName is the parent of the staging directory. Its exclusive creation keeps a concurrent run out,
+// and its lock tells a running or suspended backup from one that was killed.
 const claimName = "incomplete"
 
-// outputDirectory is the directory of a backup that is being written.
-type outputDirectory struct{ path, stagingPath string }
+var (
+	shardNamePattern = regexp.MustCompile(`^shard-\d{5}\.pb$`)
+	// stagingNamePattern matches the results of rand.Text.
+	stagingNamePattern = regexp.MustCompile(`^[A-Z2-7]{26,}$`)
+)
 
-// claimDirectory reserves path, which must be absent or empty, until releaseClaim.
+// outputDirectory is the directory of a backup that is being written.
+type outputDirectory struct {
+	path, stagingPath string
+	lock              *flock.Flock
+}
+
+// claimDirectory reserves path until releaseClaim. It must be absent or empty, or contain only what a killed run has left.
 func claimDirectory(path string) (*outputDirectory, error) {
 	if err := createDirectory(path); err != nil {
 		return nil, err
@@ -33,13 +47,22 @@ func claimDirectory(path string) (*outputDirectory, error) {
 	}
 	notEmptyError := fmt.Errorf("%s is not empty, and a backup never overwrites files; choose a new directory", path)
 	claimPath := filepath.Join(resolvedPath, claimName)
-	if err := os.Mkdir(claimPath, directoryMode); errors.Is(err, fs.ErrExist) {
-		return nil, notEmptyError
-	} else if err != nil {
+	err = os.Mkdir(claimPath, directoryMode)
+	wasClaimed := errors.Is(err, fs.ErrExist)
+	if err != nil && !wasClaimed {
 		return nil, err
 	}
-	d := &outputDirectory{resolvedPath, filepath.Join(claimPath, rand.Text())}
-	err = os.Mkdir(d.stagingPath, directoryMode)
+	d := &outputDirectory{resolvedPath, filepath.Join(claimPath, rand.Text()), flock.New(claimPath, flock.SetFlag(os.O_RDONLY))}
+	// On a file system that cannot lock a directory, only a new claim proceeds.
+	if isLocked, err := d.lock.TryLock(); !isLocked && (wasClaimed || err == nil) {
+		return nil, notEmptyError
+	}
+	if wasClaimed {
+		d.replaceKilledRun()
+	}
+	if err = os.Mkdir(d.stagingPath, directoryMode); errors.Is(err, fs.ErrExist) {
+		err = nil // it is the killed run's
+	}
 	for _, parent := range []string{claimPath, d.path} {
 		if entries, listError := os.ReadDir(parent); len(entries) > 1 {
 			err = notEmptyError
@@ -52,6 +75,37 @@ func claimDirectory(path string) (*outputDirectory, error) {
 		return nil, err
 	}
 	return d, nil
+}
+
+// replaceKilledRun takes over the staging directory of the run that left the claim, and discards that run's files.
+// It changes nothing if the directory has a manifest or any other file. The caller detects what remains.
+func (d *outputDirectory) replaceKilledRun() {
+	claimPath := filepath.Dir(d.stagingPath)
+	staging, _ := os.ReadDir(claimPath)
+	if len(staging) != 1 || !staging[0].IsDir() || !stagingNamePattern.MatchString(staging[0].Name()) || d.listUnfinishedFiles() == nil ||
+		os.Rename(filepath.Join(claimPath, staging[0].Name()), d.stagingPath) != nil {
+		return
+	}
+	// A lock may not reach another machine, so only the rename has stopped that run from adding its manifest.
+	for _, entry := range d.listUnfinishedFiles() {
+		if entry.Name() != claimName {
+			d.discardFile(entry.Name())
+		}
+	}
+}
+
+// listUnfinishedFiles returns the directory's entries, or nil unless a backup creates each of them before its manifest.
+func (d *outputDirectory) listUnfinishedFiles() []fs.DirEntry {
+	entries, err := os.ReadDir(d.path)
+	if err != nil || slices.ContainsFunc(entries, func(entry fs.DirEntry) bool {
+		if entry.Name() == claimName {
+			return !entry.IsDir()
+		}
+		return !entry.Type().IsRegular() || entry.Name() != transfersName && !shardNamePattern.MatchString(entry.Name())
+	}) {
+		return nil
+	}
+	return entries
 }
 
 // createDirectory is os.MkdirAll, and flushes the names of path and of the ancestors that it creates.
@@ -143,4 +197,5 @@ func (d *outputDirectory) discardFile(name string) {
 func (d *outputDirectory) releaseClaim() {
 	_ = os.RemoveAll(d.stagingPath)
 	_ = os.Remove(filepath.Dir(d.stagingPath)) // fails if it contains another run's staging directory
+	_ = d.lock.Close()
 }

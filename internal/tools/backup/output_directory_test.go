@@ -63,13 +63,46 @@ func TestOneConcurrentRunClaimsTheDirectory(t *testing.T) {
 	path := t.TempDir()
 	for range 8 {
 		group.Go(func() {
-			if _, err := claimDirectory(path); err == nil {
+			if output, err := claimDirectory(path); err == nil {
+				t.Cleanup(output.releaseClaim)
 				claimCount.Add(1)
 			}
 		})
 	}
 	if group.Wait(); claimCount.Load() != 1 {
 		t.Errorf("%d runs claimed the directory, expected 1", claimCount.Load())
+	}
+}
+
+func TestBackupReplacesOnlyTheFilesOfAKilledRun(t *testing.T) {
+	for _, test := range []struct {
+		lastName             string
+		isKilled, isReplaced bool
+	}{{transfersName, true, true}, {transfersName, false, false}, {manifestName, true, false}, {"notes.txt", true, false}} {
+		first, err := claimDirectory(t.TempDir())
+		requireNoError(t, err)
+		t.Cleanup(first.releaseClaim)
+		names := []string{buildShardName(0), test.lastName}
+		for _, name := range names {
+			requireNoError(t, first.writeFile(name, func(io.Writer) error { return nil }))
+		}
+		if test.isKilled {
+			requireNoError(t, first.lock.Close())
+		}
+		second, err := claimDirectory(first.path)
+		if (err == nil) != test.isReplaced {
+			t.Fatalf("%+v: the second claim returned %v", test, err)
+		}
+		for _, name := range names {
+			if _, err := os.Stat(filepath.Join(first.path, name)); (err != nil) != test.isReplaced {
+				t.Errorf("%+v: stat of %s returned %v", test, name, err)
+			}
+		}
+		if test.isReplaced {
+			// The first run may be alive on a machine that does not share the lock.
+			requireErrorText(t, first.writeFile(manifestName, func(io.Writer) error { return nil }), "during the backup")
+			second.releaseClaim()
+		}
 	}
 }
 

@@ -76,7 +76,7 @@ func (s *Source) withSnapshot(ctx context.Context, read func(*snapshot) error) e
 }
 
 func (s *Source) takeSnapshot(ctx context.Context) (*snapshot, error) {
-	deadline := time.Now().Add(s.RetryTimeout)
+	startTime := time.Now()
 	// This round finds the leaders, so that no later one does that while writes wait.
 	if err := s.RetryCall(ctx, func() error {
 		return s.alignNumbers(ctx)
@@ -94,9 +94,11 @@ func (s *Source) takeSnapshot(ctx context.Context) (*snapshot, error) {
 		}
 		attempt.releaseShards()
 		spacing := max((command.SnapshotPauseSpacing+1)*s.MaxPause, 100*time.Millisecond)
-		if err != nil && (isPermanent(err) || time.Now().After(deadline)) || !timeutil.Sleep(ctx, spacing+rand.N(spacing)) {
+		if err != nil && (isPermanent(err) || time.Since(startTime) > s.RetryTimeout) || !timeutil.Sleep(ctx, spacing+rand.N(spacing)) {
 			attempt.releases.Wait()
 			return nil, cmp.Or(context.Cause(ctx), err)
+		} else if err != nil {
+			s.NoteRetry(startTime, err)
 		}
 	}
 }

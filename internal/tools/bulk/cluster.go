@@ -21,6 +21,18 @@ type Cluster struct {
 	RetryTimeout time.Duration
 	// ClockOffset is how far the cluster's time is known to be ahead of this machine's clock.
 	ClockOffset time.Duration
+	// ReportStall, if set, receives the errors of a request that is still retried after stallReportDelay. It may be called concurrently.
+	ReportStall func(error)
+}
+
+// stallReportDelay exceeds a failover, which needs no operator.
+const stallReportDelay = 2 * time.Second
+
+// NoteRetry records that a request which began at startTime has failed with err, and is repeated.
+func (c Cluster) NoteRetry(startTime time.Time, err error) {
+	if c.ReportStall != nil && time.Since(startTime) >= stallReportDelay {
+		c.ReportStall(err)
+	}
 }
 
 // GetTime returns the cluster's time.
@@ -47,13 +59,13 @@ func ComputeBackoff(failureCount int) time.Duration {
 
 // RetryCall repeats an idempotent call of the router until it has an answer or RetryTimeout has passed.
 func (c Cluster) RetryCall(ctx context.Context, call func() error) error {
-	deadline := time.Now().Add(c.RetryTimeout)
+	startTime := time.Now()
 	for failureCount := 1; ; failureCount++ {
 		err := call()
-		if failure, isFailure := errors.AsType[*router.Error](err); !isFailure || !isTransient(failure.Status) || time.Now().After(deadline) {
+		if failure, isFailure := errors.AsType[*router.Error](err); !isFailure || !isTransient(failure.Status) || time.Since(startTime) > c.RetryTimeout {
 			return err
 		}
-		if !timeutil.Sleep(ctx, ComputeBackoff(failureCount)) {
+		if c.NoteRetry(startTime, err); !timeutil.Sleep(ctx, ComputeBackoff(failureCount)) {
 			return context.Cause(ctx)
 		}
 	}

@@ -76,6 +76,7 @@ type pendingWrite struct {
 	requestID     command.RequestID
 	weight        int64
 	failureCount  int
+	startTime     time.Time
 	retryDeadline time.Time
 	// mayBeApplied means that an attempt with requestID had an unknown outcome.
 	mayBeApplied bool
@@ -94,7 +95,7 @@ func (c Cluster) WriteRecords(ctx context.Context, options WriteOptions, produce
 			return context.Cause(w.ctx)
 		}
 		// The ID is created only now, so that request_retention does not limit the length of a run.
-		w.submitWrite(&pendingWrite{record: record, requestID: w.cluster.NewRequestID(), weight: weight})
+		w.submitWrite(&pendingWrite{record: record, requestID: w.cluster.NewRequestID(), weight: weight, startTime: time.Now()})
 		return nil
 	})
 	if err != nil {
@@ -123,7 +124,7 @@ func (w *writer) submitWrite(write *pendingWrite) {
 			w.deleted.addConflict(write.record)
 		case result.Status == command.StatusRejected:
 			w.conflicts.addConflict(write.record)
-		case w.scheduleRetry(write, result.Status):
+		case w.scheduleRetry(write, result):
 			return
 		default:
 			w.cancel(&router.Error{Status: result.Status, Message: result.Message, RequestID: write.requestID})
@@ -133,7 +134,8 @@ func (w *writer) submitWrite(write *pendingWrite) {
 }
 
 // scheduleRetry reports whether write will be submitted again.
-func (w *writer) scheduleRetry(write *pendingWrite, status command.Status) bool {
+func (w *writer) scheduleRetry(write *pendingWrite, result *command.Result) bool {
+	status := result.Status
 	if write.failureCount++; write.failureCount == 1 {
 		write.retryDeadline = time.Now().Add(w.cluster.RetryTimeout)
 	}
@@ -141,6 +143,7 @@ func (w *writer) scheduleRetry(write *pendingWrite, status command.Status) bool 
 		return false
 	}
 	w.retryCount.Add(1)
+	w.cluster.NoteRetry(write.startTime, &router.Error{Status: status, Message: result.Message})
 	time.AfterFunc(ComputeBackoff(write.failureCount), func() {
 		if !write.mayBeApplied {
 			write.requestID = w.cluster.NewRequestID()

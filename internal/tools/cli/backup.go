@@ -70,7 +70,8 @@ func newBackupCommand() *cobra.Command {
 		Long: `Copy a running cluster's data to a new or empty directory. It requires the admin role.
 
 The backup is a consistent snapshot, taken while clients keep writing. It has every write acknowledged
-before it started, with the idempotency keys, the holds and the transfers in flight.`,
+before it started, with the idempotency keys, the holds and the transfers in flight.
+After an interruption, run the same command again.`,
 		Example: `  wqkv backup /backups/2027-01-07
   wqkv restore /backups/2027-01-07 --dry-run   # verify it`,
 		Args: expectArguments("DIRECTORY"),
@@ -81,6 +82,7 @@ before it started, with the idempotency keys, the holds and the transfers in fli
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		progress := newPhaseProgress(command)
 		defer progress.endLine()
+		flags.reportStall = progress.reportStall
 		return flags.runOnSource(command, func(source *backup.Source) error {
 			var salvage *backup.Salvage
 			if *isSalvage {
@@ -149,6 +151,7 @@ Idempotency keys and holds carry over, and the transfers in flight are finished.
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		progress := newPhaseProgress(command)
 		defer progress.endLine()
+		flags.reportStall = progress.reportStall
 		verified, err := backup.Open(command.Context(), arguments[0], progress.reportProgress)
 		if err != nil {
 			return err

@@ -13,6 +13,7 @@ import (
 	"github.com/schollz/progressbar/v3"
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
+	"golang.org/x/time/rate"
 
 	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/network/transport"
@@ -25,6 +26,8 @@ type bulkFlags struct {
 	*clientFlags
 	retryTimeout time.Duration
 	maxInFlight  uint16
+	// reportStall is that of bulk.Cluster.
+	reportStall func(error)
 }
 
 func addBulkFlags(command *cobra.Command) *bulkFlags {
@@ -45,7 +48,7 @@ func (f *bulkFlags) runOnCluster(ctx context.Context, run func(bulk.Cluster) err
 	defer cancel()
 	_, err := connection.LoadMap(loadContext)
 	if err == nil {
-		err = run(bulk.Cluster{Router: connection, RetryTimeout: f.retryTimeout})
+		err = run(bulk.Cluster{Router: connection, RetryTimeout: f.retryTimeout, ReportStall: f.reportStall})
 	}
 	if failure, isFailure := errors.AsType[*router.Error](err); isFailure {
 		return routerError{err, connect.NewError(bulkErrorCodes[failure.Status], nil)}
@@ -82,10 +85,11 @@ type phaseProgress struct {
 	phase  string
 	step   int
 	bar    *progressbar.ProgressBar
+	stalls rate.Sometimes
 }
 
 func newPhaseProgress(command *cobra.Command) *phaseProgress {
-	return &phaseProgress{output: command.ErrOrStderr()}
+	return &phaseProgress{output: command.ErrOrStderr(), stalls: rate.Sometimes{Interval: 10 * time.Second}}
 }
 
 func (p *phaseProgress) reportProgress(phase string, fraction float64) {
@@ -105,6 +109,15 @@ func (p *phaseProgress) reportProgress(phase string, fraction float64) {
 		p.step = step
 		_ = p.bar.Set(step) // a failure to draw does not stop the work
 	}
+}
+
+func (p *phaseProgress) reportStall(err error) {
+	p.stalls.Do(func() {
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		p.endLine()
+		fmt.Fprintf(p.output, "retrying until --retry-timeout: %s; 'wqkv status' shows the nodes to start or repair\n", escapeMessage(err.Error()))
+	})
 }
 
 // endLine must be called before anything else is printed.
