@@ -195,9 +195,11 @@ type NodeInfo struct {
 	// The highest protocol version that the node supports and allows.
 	MaxProtocolVersion uint32 `protobuf:"varint,13,opt,name=max_protocol_version,json=maxProtocolVersion,proto3" json:"max_protocol_version,omitempty"`
 	// The node's wall clock. Nodes up to commit 6a4e5e2 omit it.
-	UnixMs        int64 `protobuf:"varint,14,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	UnixMs int64 `protobuf:"varint,14,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	// The setting advertise-address, or empty.
+	AdvertiseAddress string `protobuf:"bytes,15,opt,name=advertise_address,json=advertiseAddress,proto3" json:"advertise_address,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *NodeInfo) Reset() {
@@ -326,6 +328,13 @@ func (x *NodeInfo) GetUnixMs() int64 {
 		return x.UnixMs
 	}
 	return 0
+}
+
+func (x *NodeInfo) GetAdvertiseAddress() string {
+	if x != nil {
+		return x.AdvertiseAddress
+	}
+	return ""
 }
 
 type InitRequest struct {
@@ -550,9 +559,11 @@ type ShardStatus struct {
 	// Absent if every figure is zero.
 	Payments *PaymentStatus `protobuf:"bytes,23,opt,name=payments,proto3" json:"payments,omitempty"`
 	// The position of the log's last entry. Nodes up to commit 6a4e5e2 omit these and halted.
-	LastTerm      uint64 `protobuf:"varint,24,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
-	LastIndex     uint64 `protobuf:"varint,25,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
-	Halted        bool   `protobuf:"varint,26,opt,name=halted,proto3" json:"halted,omitempty"`
+	LastTerm  uint64 `protobuf:"varint,24,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
+	LastIndex uint64 `protobuf:"varint,25,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	Halted    bool   `protobuf:"varint,26,opt,name=halted,proto3" json:"halted,omitempty"`
+	// Like serving, but also true while restoring. Nodes up to commit 6a4e5e2 omit it.
+	LeadsQuorum   bool `protobuf:"varint,27,opt,name=leads_quorum,json=leadsQuorum,proto3" json:"leads_quorum,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -769,6 +780,13 @@ func (x *ShardStatus) GetHalted() bool {
 	return false
 }
 
+func (x *ShardStatus) GetLeadsQuorum() bool {
+	if x != nil {
+		return x.LeadsQuorum
+	}
+	return false
+}
+
 type PeerHealth struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Node  string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
@@ -945,6 +963,69 @@ func (x *Suppression) GetSeconds() float64 {
 	return 0
 }
 
+// A move of replicas that cannot proceed.
+type BlockedMove struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The node that the move waits for.
+	Node string `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	// The cause and the remedy, for operators.
+	Reason        string   `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
+	Shards        []uint32 `protobuf:"varint,3,rep,packed,name=shards,proto3" json:"shards,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BlockedMove) Reset() {
+	*x = BlockedMove{}
+	mi := &file_wqkv_v1_admin_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BlockedMove) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BlockedMove) ProtoMessage() {}
+
+func (x *BlockedMove) ProtoReflect() protoreflect.Message {
+	mi := &file_wqkv_v1_admin_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BlockedMove.ProtoReflect.Descriptor instead.
+func (*BlockedMove) Descriptor() ([]byte, []int) {
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *BlockedMove) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *BlockedMove) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+func (x *BlockedMove) GetShards() []uint32 {
+	if x != nil {
+		return x.Shards
+	}
+	return nil
+}
+
 type GetNodeStatusRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Node  string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
@@ -958,7 +1039,7 @@ type GetNodeStatusRequest struct {
 
 func (x *GetNodeStatusRequest) Reset() {
 	*x = GetNodeStatusRequest{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[9]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -970,7 +1051,7 @@ func (x *GetNodeStatusRequest) String() string {
 func (*GetNodeStatusRequest) ProtoMessage() {}
 
 func (x *GetNodeStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[9]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -983,7 +1064,7 @@ func (x *GetNodeStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetNodeStatusRequest) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{9}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GetNodeStatusRequest) GetNode() string {
@@ -1033,14 +1114,16 @@ type NodeStatus struct {
 	// Oldest first.
 	Events []*Event `protobuf:"bytes,16,rep,name=events,proto3" json:"events,omitempty"`
 	// One entry for each led shard that suppresses a change.
-	Suppressions  []*Suppression `protobuf:"bytes,17,rep,name=suppressions,proto3" json:"suppressions,omitempty"`
+	Suppressions []*Suppression `protobuf:"bytes,17,rep,name=suppressions,proto3" json:"suppressions,omitempty"`
+	// One entry for each led shard and each node that its move waits for.
+	BlockedMoves  []*BlockedMove `protobuf:"bytes,18,rep,name=blocked_moves,json=blockedMoves,proto3" json:"blocked_moves,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[10]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1052,7 +1135,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[10]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1065,7 +1148,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{10}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *NodeStatus) GetInfo() *NodeInfo {
@@ -1187,6 +1270,13 @@ func (x *NodeStatus) GetSuppressions() []*Suppression {
 	return nil
 }
 
+func (x *NodeStatus) GetBlockedMoves() []*BlockedMove {
+	if x != nil {
+		return x.BlockedMoves
+	}
+	return nil
+}
+
 type GetClusterStatusRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Also return each shard's vote table.
@@ -1199,7 +1289,7 @@ type GetClusterStatusRequest struct {
 
 func (x *GetClusterStatusRequest) Reset() {
 	*x = GetClusterStatusRequest{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[11]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1211,7 +1301,7 @@ func (x *GetClusterStatusRequest) String() string {
 func (*GetClusterStatusRequest) ProtoMessage() {}
 
 func (x *GetClusterStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[11]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1224,7 +1314,7 @@ func (x *GetClusterStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClusterStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetClusterStatusRequest) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GetClusterStatusRequest) GetIncludeShards() bool {
@@ -1295,7 +1385,7 @@ type NodeSummary struct {
 
 func (x *NodeSummary) Reset() {
 	*x = NodeSummary{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[12]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1307,7 +1397,7 @@ func (x *NodeSummary) String() string {
 func (*NodeSummary) ProtoMessage() {}
 
 func (x *NodeSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[12]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1320,7 +1410,7 @@ func (x *NodeSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeSummary.ProtoReflect.Descriptor instead.
 func (*NodeSummary) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *NodeSummary) GetName() string {
@@ -1569,14 +1659,16 @@ type ClusterStatus struct {
 	// With include_events: the events of the nodes that answered, newest first.
 	Events []*Event `protobuf:"bytes,18,rep,name=events,proto3" json:"events,omitempty"`
 	// The sum over the shards that serve. Absent if every figure is zero.
-	Payments      *PaymentStatus `protobuf:"bytes,19,opt,name=payments,proto3" json:"payments,omitempty"`
+	Payments *PaymentStatus `protobuf:"bytes,19,opt,name=payments,proto3" json:"payments,omitempty"`
+	// What the shards_moving wait for, one entry for each node and reason.
+	BlockedMoves  []*BlockedMove `protobuf:"bytes,20,rep,name=blocked_moves,json=blockedMoves,proto3" json:"blocked_moves,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[13]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1588,7 +1680,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[13]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1601,7 +1693,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ClusterStatus) GetClusterName() string {
@@ -1737,6 +1829,13 @@ func (x *ClusterStatus) GetPayments() *PaymentStatus {
 	return nil
 }
 
+func (x *ClusterStatus) GetBlockedMoves() []*BlockedMove {
+	if x != nil {
+		return x.BlockedMoves
+	}
+	return nil
+}
+
 type ShowShardRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Target:
@@ -1752,7 +1851,7 @@ type ShowShardRequest struct {
 
 func (x *ShowShardRequest) Reset() {
 	*x = ShowShardRequest{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[14]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1764,7 +1863,7 @@ func (x *ShowShardRequest) String() string {
 func (*ShowShardRequest) ProtoMessage() {}
 
 func (x *ShowShardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[14]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1777,7 +1876,7 @@ func (x *ShowShardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShowShardRequest.ProtoReflect.Descriptor instead.
 func (*ShowShardRequest) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{14}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ShowShardRequest) GetTarget() isShowShardRequest_Target {
@@ -1835,7 +1934,7 @@ type ReweightRequest struct {
 	//	*ReweightRequest_Key
 	//	*ReweightRequest_Shard
 	Target isReweightRequest_Target `protobuf_oneof:"target"`
-	// The members of the new table.
+	// Every current member, with its new votes.
 	Members []*Member `protobuf:"bytes,3,rep,name=members,proto3" json:"members,omitempty"`
 	// Do not forward: fail with aborted unless the node that is asked can make the change now.
 	Local         bool `protobuf:"varint,4,opt,name=local,proto3" json:"local,omitempty"`
@@ -1845,7 +1944,7 @@ type ReweightRequest struct {
 
 func (x *ReweightRequest) Reset() {
 	*x = ReweightRequest{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[15]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1857,7 +1956,7 @@ func (x *ReweightRequest) String() string {
 func (*ReweightRequest) ProtoMessage() {}
 
 func (x *ReweightRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[15]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1870,7 +1969,7 @@ func (x *ReweightRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReweightRequest.ProtoReflect.Descriptor instead.
 func (*ReweightRequest) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ReweightRequest) GetTarget() isReweightRequest_Target {
@@ -1938,7 +2037,7 @@ type AddNodesRequest struct {
 
 func (x *AddNodesRequest) Reset() {
 	*x = AddNodesRequest{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[16]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1950,7 +2049,7 @@ func (x *AddNodesRequest) String() string {
 func (*AddNodesRequest) ProtoMessage() {}
 
 func (x *AddNodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[16]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1963,7 +2062,7 @@ func (x *AddNodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddNodesRequest.ProtoReflect.Descriptor instead.
 func (*AddNodesRequest) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{16}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *AddNodesRequest) GetAddresses() []string {
@@ -1982,7 +2081,7 @@ type DrainNodeRequest struct {
 
 func (x *DrainNodeRequest) Reset() {
 	*x = DrainNodeRequest{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[17]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1994,7 +2093,7 @@ func (x *DrainNodeRequest) String() string {
 func (*DrainNodeRequest) ProtoMessage() {}
 
 func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[17]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2007,7 +2106,7 @@ func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainNodeRequest.ProtoReflect.Descriptor instead.
 func (*DrainNodeRequest) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{17}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *DrainNodeRequest) GetNode() string {
@@ -2026,7 +2125,7 @@ type RemoveNodeRequest struct {
 
 func (x *RemoveNodeRequest) Reset() {
 	*x = RemoveNodeRequest{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[18]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2038,7 +2137,7 @@ func (x *RemoveNodeRequest) String() string {
 func (*RemoveNodeRequest) ProtoMessage() {}
 
 func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[18]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2051,7 +2150,7 @@ func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeRequest.ProtoReflect.Descriptor instead.
 func (*RemoveNodeRequest) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{18}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RemoveNodeRequest) GetNode() string {
@@ -2072,7 +2171,7 @@ type ReplaceNodeRequest struct {
 
 func (x *ReplaceNodeRequest) Reset() {
 	*x = ReplaceNodeRequest{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[19]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2084,7 +2183,7 @@ func (x *ReplaceNodeRequest) String() string {
 func (*ReplaceNodeRequest) ProtoMessage() {}
 
 func (x *ReplaceNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[19]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2097,7 +2196,7 @@ func (x *ReplaceNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceNodeRequest.ProtoReflect.Descriptor instead.
 func (*ReplaceNodeRequest) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{19}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ReplaceNodeRequest) GetNode() string {
@@ -2122,13 +2221,17 @@ type MembershipResponse struct {
 	Done bool `protobuf:"varint,2,opt,name=done,proto3" json:"done,omitempty"`
 	// The number of shards that name the departing node, are changing their table, or whose leader did not answer.
 	ShardsRemaining uint32 `protobuf:"varint,3,opt,name=shards_remaining,json=shardsRemaining,proto3" json:"shards_remaining,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// AddNodes and ReplaceNode: the names of the nodes at the given addresses.
+	JoiningNodes []string `protobuf:"bytes,4,rep,name=joining_nodes,json=joiningNodes,proto3" json:"joining_nodes,omitempty"`
+	// A limit that the change exceeds, or empty.
+	Warning       string `protobuf:"bytes,5,opt,name=warning,proto3" json:"warning,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MembershipResponse) Reset() {
 	*x = MembershipResponse{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[20]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2140,7 +2243,7 @@ func (x *MembershipResponse) String() string {
 func (*MembershipResponse) ProtoMessage() {}
 
 func (x *MembershipResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[20]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2153,7 +2256,7 @@ func (x *MembershipResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembershipResponse.ProtoReflect.Descriptor instead.
 func (*MembershipResponse) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{20}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *MembershipResponse) GetMapVersion() uint64 {
@@ -2175,6 +2278,20 @@ func (x *MembershipResponse) GetShardsRemaining() uint32 {
 		return x.ShardsRemaining
 	}
 	return 0
+}
+
+func (x *MembershipResponse) GetJoiningNodes() []string {
+	if x != nil {
+		return x.JoiningNodes
+	}
+	return nil
+}
+
+func (x *MembershipResponse) GetWarning() string {
+	if x != nil {
+		return x.Warning
+	}
+	return ""
 }
 
 // A request with only node set clears the faults.
@@ -2210,7 +2327,7 @@ type SetFaultRequest struct {
 
 func (x *SetFaultRequest) Reset() {
 	*x = SetFaultRequest{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[21]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2222,7 +2339,7 @@ func (x *SetFaultRequest) String() string {
 func (*SetFaultRequest) ProtoMessage() {}
 
 func (x *SetFaultRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[21]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2235,7 +2352,7 @@ func (x *SetFaultRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetFaultRequest.ProtoReflect.Descriptor instead.
 func (*SetFaultRequest) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{21}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SetFaultRequest) GetNode() string {
@@ -2347,7 +2464,7 @@ type DurationRange struct {
 
 func (x *DurationRange) Reset() {
 	*x = DurationRange{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[22]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2359,7 +2476,7 @@ func (x *DurationRange) String() string {
 func (*DurationRange) ProtoMessage() {}
 
 func (x *DurationRange) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[22]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2372,7 +2489,7 @@ func (x *DurationRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DurationRange.ProtoReflect.Descriptor instead.
 func (*DurationRange) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{22}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *DurationRange) GetMin() *durationpb.Duration {
@@ -2399,7 +2516,7 @@ type SetFaultResponse struct {
 
 func (x *SetFaultResponse) Reset() {
 	*x = SetFaultResponse{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[23]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2411,7 +2528,7 @@ func (x *SetFaultResponse) String() string {
 func (*SetFaultResponse) ProtoMessage() {}
 
 func (x *SetFaultResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[23]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2424,7 +2541,7 @@ func (x *SetFaultResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetFaultResponse.ProtoReflect.Descriptor instead.
 func (*SetFaultResponse) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{23}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SetFaultResponse) GetSupportsRandomFaults() bool {
@@ -2443,7 +2560,7 @@ type GetShardDigestsRequest struct {
 
 func (x *GetShardDigestsRequest) Reset() {
 	*x = GetShardDigestsRequest{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[24]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2455,7 +2572,7 @@ func (x *GetShardDigestsRequest) String() string {
 func (*GetShardDigestsRequest) ProtoMessage() {}
 
 func (x *GetShardDigestsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[24]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2468,7 +2585,7 @@ func (x *GetShardDigestsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetShardDigestsRequest.ProtoReflect.Descriptor instead.
 func (*GetShardDigestsRequest) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{24}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *GetShardDigestsRequest) GetNode() string {
@@ -2489,7 +2606,7 @@ type ShardDigest struct {
 
 func (x *ShardDigest) Reset() {
 	*x = ShardDigest{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[25]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2501,7 +2618,7 @@ func (x *ShardDigest) String() string {
 func (*ShardDigest) ProtoMessage() {}
 
 func (x *ShardDigest) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[25]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2514,7 +2631,7 @@ func (x *ShardDigest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardDigest.ProtoReflect.Descriptor instead.
 func (*ShardDigest) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{25}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ShardDigest) GetShard() uint32 {
@@ -2547,7 +2664,7 @@ type GetShardDigestsResponse struct {
 
 func (x *GetShardDigestsResponse) Reset() {
 	*x = GetShardDigestsResponse{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[26]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2559,7 +2676,7 @@ func (x *GetShardDigestsResponse) String() string {
 func (*GetShardDigestsResponse) ProtoMessage() {}
 
 func (x *GetShardDigestsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[26]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2572,7 +2689,7 @@ func (x *GetShardDigestsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetShardDigestsResponse.ProtoReflect.Descriptor instead.
 func (*GetShardDigestsResponse) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{26}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *GetShardDigestsResponse) GetDigests() []*ShardDigest {
@@ -2595,7 +2712,7 @@ type ClearLostStateRequest struct {
 
 func (x *ClearLostStateRequest) Reset() {
 	*x = ClearLostStateRequest{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[27]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2607,7 +2724,7 @@ func (x *ClearLostStateRequest) String() string {
 func (*ClearLostStateRequest) ProtoMessage() {}
 
 func (x *ClearLostStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[27]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2620,7 +2737,7 @@ func (x *ClearLostStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClearLostStateRequest.ProtoReflect.Descriptor instead.
 func (*ClearLostStateRequest) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{27}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ClearLostStateRequest) GetNode() string {
@@ -2653,7 +2770,7 @@ type ClearLostStateResponse struct {
 
 func (x *ClearLostStateResponse) Reset() {
 	*x = ClearLostStateResponse{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[28]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2665,7 +2782,7 @@ func (x *ClearLostStateResponse) String() string {
 func (*ClearLostStateResponse) ProtoMessage() {}
 
 func (x *ClearLostStateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[28]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2678,7 +2795,7 @@ func (x *ClearLostStateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClearLostStateResponse.ProtoReflect.Descriptor instead.
 func (*ClearLostStateResponse) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{28}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ClearLostStateResponse) GetNodes() []string {
@@ -2701,7 +2818,7 @@ type TrustDisksRequest struct {
 
 func (x *TrustDisksRequest) Reset() {
 	*x = TrustDisksRequest{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[29]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2713,7 +2830,7 @@ func (x *TrustDisksRequest) String() string {
 func (*TrustDisksRequest) ProtoMessage() {}
 
 func (x *TrustDisksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[29]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2726,7 +2843,7 @@ func (x *TrustDisksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrustDisksRequest.ProtoReflect.Descriptor instead.
 func (*TrustDisksRequest) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{29}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *TrustDisksRequest) GetNode() string {
@@ -2763,7 +2880,7 @@ type TrustDisksResponse struct {
 
 func (x *TrustDisksResponse) Reset() {
 	*x = TrustDisksResponse{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[30]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2775,7 +2892,7 @@ func (x *TrustDisksResponse) String() string {
 func (*TrustDisksResponse) ProtoMessage() {}
 
 func (x *TrustDisksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[30]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2788,7 +2905,7 @@ func (x *TrustDisksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrustDisksResponse.ProtoReflect.Descriptor instead.
 func (*TrustDisksResponse) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{30}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *TrustDisksResponse) GetNodes() []string {
@@ -2821,7 +2938,7 @@ type InstallMapRequest struct {
 
 func (x *InstallMapRequest) Reset() {
 	*x = InstallMapRequest{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[31]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2833,7 +2950,7 @@ func (x *InstallMapRequest) String() string {
 func (*InstallMapRequest) ProtoMessage() {}
 
 func (x *InstallMapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[31]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2846,7 +2963,7 @@ func (x *InstallMapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InstallMapRequest.ProtoReflect.Descriptor instead.
 func (*InstallMapRequest) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{31}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *InstallMapRequest) GetEncodedMap() []byte {
@@ -2864,7 +2981,7 @@ type InstallMapResponse struct {
 
 func (x *InstallMapResponse) Reset() {
 	*x = InstallMapResponse{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[32]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2876,7 +2993,7 @@ func (x *InstallMapResponse) String() string {
 func (*InstallMapResponse) ProtoMessage() {}
 
 func (x *InstallMapResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[32]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2889,7 +3006,7 @@ func (x *InstallMapResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InstallMapResponse.ProtoReflect.Descriptor instead.
 func (*InstallMapResponse) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{32}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{33}
 }
 
 // PaymentStatus describes the money that is in no key. Amounts stop at the largest int64.
@@ -2915,7 +3032,7 @@ type PaymentStatus struct {
 
 func (x *PaymentStatus) Reset() {
 	*x = PaymentStatus{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[33]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2927,7 +3044,7 @@ func (x *PaymentStatus) String() string {
 func (*PaymentStatus) ProtoMessage() {}
 
 func (x *PaymentStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[33]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2940,7 +3057,7 @@ func (x *PaymentStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PaymentStatus.ProtoReflect.Descriptor instead.
 func (*PaymentStatus) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{33}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *PaymentStatus) GetHoldCount() int64 {
@@ -3016,7 +3133,7 @@ const file_wqkv_v1_admin_proto_rawDesc = "" +
 	"\x15idempotency_retention\x18\b \x01(\v2\x19.google.protobuf.DurationR\x14idempotencyRetention\x12\x1f\n" +
 	"\vfor_restore\x18\t \x01(\bR\n" +
 	"forRestore\"\x14\n" +
-	"\x12GetNodeInfoRequest\"\xb6\x03\n" +
+	"\x12GetNodeInfoRequest\"\xe3\x03\n" +
 	"\bNodeInfo\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04zone\x18\x02 \x01(\tR\x04zone\x12\x18\n" +
@@ -3035,7 +3152,8 @@ const file_wqkv_v1_admin_proto_rawDesc = "" +
 	"shardCount\x12%\n" +
 	"\x0ebinary_version\x18\f \x01(\tR\rbinaryVersion\x120\n" +
 	"\x14max_protocol_version\x18\r \x01(\rR\x12maxProtocolVersion\x12\x17\n" +
-	"\aunix_ms\x18\x0e \x01(\x03R\x06unixMs\"a\n" +
+	"\aunix_ms\x18\x0e \x01(\x03R\x06unixMs\x12+\n" +
+	"\x11advertise_address\x18\x0f \x01(\tR\x10advertiseAddress\"a\n" +
 	"\vInitRequest\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\x124\n" +
 	"\bsettings\x18\x02 \x01(\v2\x18.wqkv.v1.ClusterSettingsR\bsettings\"\xbb\x02\n" +
@@ -3052,7 +3170,7 @@ const file_wqkv_v1_admin_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"2\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
-	"\x05votes\x18\x02 \x01(\rR\x05votes\"\xe8\x06\n" +
+	"\x05votes\x18\x02 \x01(\rR\x05votes\"\x8b\a\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +
@@ -3085,7 +3203,8 @@ const file_wqkv_v1_admin_proto_rawDesc = "" +
 	"\tlast_term\x18\x18 \x01(\x04R\blastTerm\x12\x1d\n" +
 	"\n" +
 	"last_index\x18\x19 \x01(\x04R\tlastIndex\x12\x16\n" +
-	"\x06halted\x18\x1a \x01(\bR\x06halted\"\xff\x01\n" +
+	"\x06halted\x18\x1a \x01(\bR\x06halted\x12!\n" +
+	"\fleads_quorum\x18\x1b \x01(\bR\vleadsQuorum\"\xff\x01\n" +
 	"\n" +
 	"PeerHealth\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x16\n" +
@@ -3100,12 +3219,16 @@ const file_wqkv_v1_admin_proto_rawDesc = "" +
 	"\x06change\x18\x01 \x01(\tR\x06change\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x16\n" +
 	"\x06shards\x18\x03 \x03(\rR\x06shards\x12\x18\n" +
-	"\aseconds\x18\x04 \x01(\x01R\aseconds\"n\n" +
+	"\aseconds\x18\x04 \x01(\x01R\aseconds\"Q\n" +
+	"\vBlockedMove\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\x12\x16\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x16\n" +
+	"\x06shards\x18\x03 \x03(\rR\x06shards\"n\n" +
 	"\x14GetNodeStatusRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12!\n" +
 	"\fleaders_only\x18\x02 \x01(\bR\vleadersOnly\x12\x1f\n" +
 	"\vevent_limit\x18\x03 \x01(\rR\n" +
-	"eventLimit\"\x80\x06\n" +
+	"eventLimit\"\xbb\x06\n" +
 	"\n" +
 	"NodeStatus\x12%\n" +
 	"\x04info\x18\x01 \x01(\v2\x11.wqkv.v1.NodeInfoR\x04info\x12,\n" +
@@ -3127,7 +3250,8 @@ const file_wqkv_v1_admin_proto_rawDesc = "" +
 	"\x0eawaited_voters\x18\x0e \x03(\tR\rawaitedVoters\x12!\n" +
 	"\x04load\x18\x0f \x01(\v2\r.wqkv.v1.LoadR\x04load\x12&\n" +
 	"\x06events\x18\x10 \x03(\v2\x0e.wqkv.v1.EventR\x06events\x128\n" +
-	"\fsuppressions\x18\x11 \x03(\v2\x14.wqkv.v1.SuppressionR\fsuppressions\x1a;\n" +
+	"\fsuppressions\x18\x11 \x03(\v2\x14.wqkv.v1.SuppressionR\fsuppressions\x129\n" +
+	"\rblocked_moves\x18\x12 \x03(\v2\x14.wqkv.v1.BlockedMoveR\fblockedMoves\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"g\n" +
@@ -3168,7 +3292,7 @@ const file_wqkv_v1_admin_proto_rawDesc = "" +
 	"\x0efaulty_seconds\x18\x1b \x01(\x01R\rfaultySeconds\x12!\n" +
 	"\x04load\x18\x1c \x01(\v2\r.wqkv.v1.LoadR\x04load\x12+\n" +
 	"\x11probation_seconds\x18\x1d \x01(\x01R\x10probationSeconds\x128\n" +
-	"\fsuppressions\x18\x1e \x03(\v2\x14.wqkv.v1.SuppressionR\fsuppressions\"\xb1\x06\n" +
+	"\fsuppressions\x18\x1e \x03(\v2\x14.wqkv.v1.SuppressionR\fsuppressions\"\xec\x06\n" +
 	"\rClusterStatus\x12!\n" +
 	"\fcluster_name\x18\x01 \x01(\tR\vclusterName\x12\x1d\n" +
 	"\n" +
@@ -3191,7 +3315,8 @@ const file_wqkv_v1_admin_proto_rawDesc = "" +
 	"\x10shards_restoring\x18\x10 \x03(\rR\x0fshardsRestoring\x12!\n" +
 	"\x04load\x18\x11 \x01(\v2\r.wqkv.v1.LoadR\x04load\x12&\n" +
 	"\x06events\x18\x12 \x03(\v2\x0e.wqkv.v1.EventR\x06events\x122\n" +
-	"\bpayments\x18\x13 \x01(\v2\x16.wqkv.v1.PaymentStatusR\bpayments\"^\n" +
+	"\bpayments\x18\x13 \x01(\v2\x16.wqkv.v1.PaymentStatusR\bpayments\x129\n" +
+	"\rblocked_moves\x18\x14 \x03(\v2\x14.wqkv.v1.BlockedMoveR\fblockedMoves\"^\n" +
 	"\x10ShowShardRequest\x12\x12\n" +
 	"\x03key\x18\x01 \x01(\tH\x00R\x03key\x12\x16\n" +
 	"\x05shard\x18\x02 \x01(\rH\x00R\x05shard\x12\x14\n" +
@@ -3211,12 +3336,14 @@ const file_wqkv_v1_admin_proto_rawDesc = "" +
 	"\x04node\x18\x01 \x01(\tR\x04node\"B\n" +
 	"\x12ReplaceNodeRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x18\n" +
-	"\aaddress\x18\x02 \x01(\tR\aaddress\"t\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\"\xb3\x01\n" +
 	"\x12MembershipResponse\x12\x1f\n" +
 	"\vmap_version\x18\x01 \x01(\x04R\n" +
 	"mapVersion\x12\x12\n" +
 	"\x04done\x18\x02 \x01(\bR\x04done\x12)\n" +
-	"\x10shards_remaining\x18\x03 \x01(\rR\x0fshardsRemaining\"\xe7\x05\n" +
+	"\x10shards_remaining\x18\x03 \x01(\rR\x0fshardsRemaining\x12#\n" +
+	"\rjoining_nodes\x18\x04 \x03(\tR\fjoiningNodes\x12\x18\n" +
+	"\awarning\x18\x05 \x01(\tR\awarning\"\xe7\x05\n" +
 	"\x0fSetFaultRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12>\n" +
 	"\rnetwork_delay\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\fnetworkDelay\x128\n" +
@@ -3314,7 +3441,7 @@ func file_wqkv_v1_admin_proto_rawDescGZIP() []byte {
 	return file_wqkv_v1_admin_proto_rawDescData
 }
 
-var file_wqkv_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
+var file_wqkv_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_wqkv_v1_admin_proto_goTypes = []any{
 	(*ClusterSettings)(nil),         // 0: wqkv.v1.ClusterSettings
 	(*GetNodeInfoRequest)(nil),      // 1: wqkv.v1.GetNodeInfoRequest
@@ -3325,108 +3452,111 @@ var file_wqkv_v1_admin_proto_goTypes = []any{
 	(*ShardStatus)(nil),             // 6: wqkv.v1.ShardStatus
 	(*PeerHealth)(nil),              // 7: wqkv.v1.PeerHealth
 	(*Suppression)(nil),             // 8: wqkv.v1.Suppression
-	(*GetNodeStatusRequest)(nil),    // 9: wqkv.v1.GetNodeStatusRequest
-	(*NodeStatus)(nil),              // 10: wqkv.v1.NodeStatus
-	(*GetClusterStatusRequest)(nil), // 11: wqkv.v1.GetClusterStatusRequest
-	(*NodeSummary)(nil),             // 12: wqkv.v1.NodeSummary
-	(*ClusterStatus)(nil),           // 13: wqkv.v1.ClusterStatus
-	(*ShowShardRequest)(nil),        // 14: wqkv.v1.ShowShardRequest
-	(*ReweightRequest)(nil),         // 15: wqkv.v1.ReweightRequest
-	(*AddNodesRequest)(nil),         // 16: wqkv.v1.AddNodesRequest
-	(*DrainNodeRequest)(nil),        // 17: wqkv.v1.DrainNodeRequest
-	(*RemoveNodeRequest)(nil),       // 18: wqkv.v1.RemoveNodeRequest
-	(*ReplaceNodeRequest)(nil),      // 19: wqkv.v1.ReplaceNodeRequest
-	(*MembershipResponse)(nil),      // 20: wqkv.v1.MembershipResponse
-	(*SetFaultRequest)(nil),         // 21: wqkv.v1.SetFaultRequest
-	(*DurationRange)(nil),           // 22: wqkv.v1.DurationRange
-	(*SetFaultResponse)(nil),        // 23: wqkv.v1.SetFaultResponse
-	(*GetShardDigestsRequest)(nil),  // 24: wqkv.v1.GetShardDigestsRequest
-	(*ShardDigest)(nil),             // 25: wqkv.v1.ShardDigest
-	(*GetShardDigestsResponse)(nil), // 26: wqkv.v1.GetShardDigestsResponse
-	(*ClearLostStateRequest)(nil),   // 27: wqkv.v1.ClearLostStateRequest
-	(*ClearLostStateResponse)(nil),  // 28: wqkv.v1.ClearLostStateResponse
-	(*TrustDisksRequest)(nil),       // 29: wqkv.v1.TrustDisksRequest
-	(*TrustDisksResponse)(nil),      // 30: wqkv.v1.TrustDisksResponse
-	(*InstallMapRequest)(nil),       // 31: wqkv.v1.InstallMapRequest
-	(*InstallMapResponse)(nil),      // 32: wqkv.v1.InstallMapResponse
-	(*PaymentStatus)(nil),           // 33: wqkv.v1.PaymentStatus
-	nil,                             // 34: wqkv.v1.InitResponse.OmittedAddressesEntry
-	nil,                             // 35: wqkv.v1.NodeStatus.CountersEntry
-	nil,                             // 36: wqkv.v1.SetFaultRequest.LinkDelaysEntry
-	(*durationpb.Duration)(nil),     // 37: google.protobuf.Duration
-	(*Load)(nil),                    // 38: wqkv.v1.Load
-	(*Event)(nil),                   // 39: wqkv.v1.Event
+	(*BlockedMove)(nil),             // 9: wqkv.v1.BlockedMove
+	(*GetNodeStatusRequest)(nil),    // 10: wqkv.v1.GetNodeStatusRequest
+	(*NodeStatus)(nil),              // 11: wqkv.v1.NodeStatus
+	(*GetClusterStatusRequest)(nil), // 12: wqkv.v1.GetClusterStatusRequest
+	(*NodeSummary)(nil),             // 13: wqkv.v1.NodeSummary
+	(*ClusterStatus)(nil),           // 14: wqkv.v1.ClusterStatus
+	(*ShowShardRequest)(nil),        // 15: wqkv.v1.ShowShardRequest
+	(*ReweightRequest)(nil),         // 16: wqkv.v1.ReweightRequest
+	(*AddNodesRequest)(nil),         // 17: wqkv.v1.AddNodesRequest
+	(*DrainNodeRequest)(nil),        // 18: wqkv.v1.DrainNodeRequest
+	(*RemoveNodeRequest)(nil),       // 19: wqkv.v1.RemoveNodeRequest
+	(*ReplaceNodeRequest)(nil),      // 20: wqkv.v1.ReplaceNodeRequest
+	(*MembershipResponse)(nil),      // 21: wqkv.v1.MembershipResponse
+	(*SetFaultRequest)(nil),         // 22: wqkv.v1.SetFaultRequest
+	(*DurationRange)(nil),           // 23: wqkv.v1.DurationRange
+	(*SetFaultResponse)(nil),        // 24: wqkv.v1.SetFaultResponse
+	(*GetShardDigestsRequest)(nil),  // 25: wqkv.v1.GetShardDigestsRequest
+	(*ShardDigest)(nil),             // 26: wqkv.v1.ShardDigest
+	(*GetShardDigestsResponse)(nil), // 27: wqkv.v1.GetShardDigestsResponse
+	(*ClearLostStateRequest)(nil),   // 28: wqkv.v1.ClearLostStateRequest
+	(*ClearLostStateResponse)(nil),  // 29: wqkv.v1.ClearLostStateResponse
+	(*TrustDisksRequest)(nil),       // 30: wqkv.v1.TrustDisksRequest
+	(*TrustDisksResponse)(nil),      // 31: wqkv.v1.TrustDisksResponse
+	(*InstallMapRequest)(nil),       // 32: wqkv.v1.InstallMapRequest
+	(*InstallMapResponse)(nil),      // 33: wqkv.v1.InstallMapResponse
+	(*PaymentStatus)(nil),           // 34: wqkv.v1.PaymentStatus
+	nil,                             // 35: wqkv.v1.InitResponse.OmittedAddressesEntry
+	nil,                             // 36: wqkv.v1.NodeStatus.CountersEntry
+	nil,                             // 37: wqkv.v1.SetFaultRequest.LinkDelaysEntry
+	(*durationpb.Duration)(nil),     // 38: google.protobuf.Duration
+	(*Load)(nil),                    // 39: wqkv.v1.Load
+	(*Event)(nil),                   // 40: wqkv.v1.Event
 }
 var file_wqkv_v1_admin_proto_depIdxs = []int32{
-	37, // 0: wqkv.v1.ClusterSettings.request_retention:type_name -> google.protobuf.Duration
-	37, // 1: wqkv.v1.ClusterSettings.rebuild_delay:type_name -> google.protobuf.Duration
-	37, // 2: wqkv.v1.ClusterSettings.idempotency_retention:type_name -> google.protobuf.Duration
+	38, // 0: wqkv.v1.ClusterSettings.request_retention:type_name -> google.protobuf.Duration
+	38, // 1: wqkv.v1.ClusterSettings.rebuild_delay:type_name -> google.protobuf.Duration
+	38, // 2: wqkv.v1.ClusterSettings.idempotency_retention:type_name -> google.protobuf.Duration
 	0,  // 3: wqkv.v1.InitRequest.settings:type_name -> wqkv.v1.ClusterSettings
 	0,  // 4: wqkv.v1.InitResponse.settings:type_name -> wqkv.v1.ClusterSettings
-	34, // 5: wqkv.v1.InitResponse.omitted_addresses:type_name -> wqkv.v1.InitResponse.OmittedAddressesEntry
+	35, // 5: wqkv.v1.InitResponse.omitted_addresses:type_name -> wqkv.v1.InitResponse.OmittedAddressesEntry
 	5,  // 6: wqkv.v1.ShardStatus.members:type_name -> wqkv.v1.Member
 	5,  // 7: wqkv.v1.ShardStatus.previous_members:type_name -> wqkv.v1.Member
-	33, // 8: wqkv.v1.ShardStatus.payments:type_name -> wqkv.v1.PaymentStatus
+	34, // 8: wqkv.v1.ShardStatus.payments:type_name -> wqkv.v1.PaymentStatus
 	2,  // 9: wqkv.v1.NodeStatus.info:type_name -> wqkv.v1.NodeInfo
 	6,  // 10: wqkv.v1.NodeStatus.shards:type_name -> wqkv.v1.ShardStatus
 	7,  // 11: wqkv.v1.NodeStatus.peers:type_name -> wqkv.v1.PeerHealth
-	35, // 12: wqkv.v1.NodeStatus.counters:type_name -> wqkv.v1.NodeStatus.CountersEntry
-	38, // 13: wqkv.v1.NodeStatus.load:type_name -> wqkv.v1.Load
-	39, // 14: wqkv.v1.NodeStatus.events:type_name -> wqkv.v1.Event
+	36, // 12: wqkv.v1.NodeStatus.counters:type_name -> wqkv.v1.NodeStatus.CountersEntry
+	39, // 13: wqkv.v1.NodeStatus.load:type_name -> wqkv.v1.Load
+	40, // 14: wqkv.v1.NodeStatus.events:type_name -> wqkv.v1.Event
 	8,  // 15: wqkv.v1.NodeStatus.suppressions:type_name -> wqkv.v1.Suppression
-	38, // 16: wqkv.v1.NodeSummary.load:type_name -> wqkv.v1.Load
-	8,  // 17: wqkv.v1.NodeSummary.suppressions:type_name -> wqkv.v1.Suppression
-	0,  // 18: wqkv.v1.ClusterStatus.settings:type_name -> wqkv.v1.ClusterSettings
-	12, // 19: wqkv.v1.ClusterStatus.nodes:type_name -> wqkv.v1.NodeSummary
-	6,  // 20: wqkv.v1.ClusterStatus.shards:type_name -> wqkv.v1.ShardStatus
-	38, // 21: wqkv.v1.ClusterStatus.load:type_name -> wqkv.v1.Load
-	39, // 22: wqkv.v1.ClusterStatus.events:type_name -> wqkv.v1.Event
-	33, // 23: wqkv.v1.ClusterStatus.payments:type_name -> wqkv.v1.PaymentStatus
-	5,  // 24: wqkv.v1.ReweightRequest.members:type_name -> wqkv.v1.Member
-	37, // 25: wqkv.v1.SetFaultRequest.network_delay:type_name -> google.protobuf.Duration
-	37, // 26: wqkv.v1.SetFaultRequest.disk_delay:type_name -> google.protobuf.Duration
-	36, // 27: wqkv.v1.SetFaultRequest.link_delays:type_name -> wqkv.v1.SetFaultRequest.LinkDelaysEntry
-	22, // 28: wqkv.v1.SetFaultRequest.stall_duration:type_name -> wqkv.v1.DurationRange
-	22, // 29: wqkv.v1.SetFaultRequest.late_delay:type_name -> wqkv.v1.DurationRange
-	37, // 30: wqkv.v1.DurationRange.min:type_name -> google.protobuf.Duration
-	37, // 31: wqkv.v1.DurationRange.max:type_name -> google.protobuf.Duration
-	25, // 32: wqkv.v1.GetShardDigestsResponse.digests:type_name -> wqkv.v1.ShardDigest
-	37, // 33: wqkv.v1.SetFaultRequest.LinkDelaysEntry.value:type_name -> google.protobuf.Duration
-	1,  // 34: wqkv.v1.Admin.GetNodeInfo:input_type -> wqkv.v1.GetNodeInfoRequest
-	3,  // 35: wqkv.v1.Admin.Init:input_type -> wqkv.v1.InitRequest
-	9,  // 36: wqkv.v1.Admin.GetNodeStatus:input_type -> wqkv.v1.GetNodeStatusRequest
-	11, // 37: wqkv.v1.Admin.GetClusterStatus:input_type -> wqkv.v1.GetClusterStatusRequest
-	14, // 38: wqkv.v1.Admin.ShowShard:input_type -> wqkv.v1.ShowShardRequest
-	15, // 39: wqkv.v1.Admin.Reweight:input_type -> wqkv.v1.ReweightRequest
-	16, // 40: wqkv.v1.Admin.AddNodes:input_type -> wqkv.v1.AddNodesRequest
-	17, // 41: wqkv.v1.Admin.DrainNode:input_type -> wqkv.v1.DrainNodeRequest
-	18, // 42: wqkv.v1.Admin.RemoveNode:input_type -> wqkv.v1.RemoveNodeRequest
-	19, // 43: wqkv.v1.Admin.ReplaceNode:input_type -> wqkv.v1.ReplaceNodeRequest
-	21, // 44: wqkv.v1.Admin.SetFault:input_type -> wqkv.v1.SetFaultRequest
-	24, // 45: wqkv.v1.Admin.GetShardDigests:input_type -> wqkv.v1.GetShardDigestsRequest
-	27, // 46: wqkv.v1.Admin.ClearLostState:input_type -> wqkv.v1.ClearLostStateRequest
-	29, // 47: wqkv.v1.Admin.TrustDisks:input_type -> wqkv.v1.TrustDisksRequest
-	31, // 48: wqkv.v1.Admin.InstallMap:input_type -> wqkv.v1.InstallMapRequest
-	2,  // 49: wqkv.v1.Admin.GetNodeInfo:output_type -> wqkv.v1.NodeInfo
-	4,  // 50: wqkv.v1.Admin.Init:output_type -> wqkv.v1.InitResponse
-	10, // 51: wqkv.v1.Admin.GetNodeStatus:output_type -> wqkv.v1.NodeStatus
-	13, // 52: wqkv.v1.Admin.GetClusterStatus:output_type -> wqkv.v1.ClusterStatus
-	6,  // 53: wqkv.v1.Admin.ShowShard:output_type -> wqkv.v1.ShardStatus
-	6,  // 54: wqkv.v1.Admin.Reweight:output_type -> wqkv.v1.ShardStatus
-	20, // 55: wqkv.v1.Admin.AddNodes:output_type -> wqkv.v1.MembershipResponse
-	20, // 56: wqkv.v1.Admin.DrainNode:output_type -> wqkv.v1.MembershipResponse
-	20, // 57: wqkv.v1.Admin.RemoveNode:output_type -> wqkv.v1.MembershipResponse
-	20, // 58: wqkv.v1.Admin.ReplaceNode:output_type -> wqkv.v1.MembershipResponse
-	23, // 59: wqkv.v1.Admin.SetFault:output_type -> wqkv.v1.SetFaultResponse
-	26, // 60: wqkv.v1.Admin.GetShardDigests:output_type -> wqkv.v1.GetShardDigestsResponse
-	28, // 61: wqkv.v1.Admin.ClearLostState:output_type -> wqkv.v1.ClearLostStateResponse
-	30, // 62: wqkv.v1.Admin.TrustDisks:output_type -> wqkv.v1.TrustDisksResponse
-	32, // 63: wqkv.v1.Admin.InstallMap:output_type -> wqkv.v1.InstallMapResponse
-	49, // [49:64] is the sub-list for method output_type
-	34, // [34:49] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	9,  // 16: wqkv.v1.NodeStatus.blocked_moves:type_name -> wqkv.v1.BlockedMove
+	39, // 17: wqkv.v1.NodeSummary.load:type_name -> wqkv.v1.Load
+	8,  // 18: wqkv.v1.NodeSummary.suppressions:type_name -> wqkv.v1.Suppression
+	0,  // 19: wqkv.v1.ClusterStatus.settings:type_name -> wqkv.v1.ClusterSettings
+	13, // 20: wqkv.v1.ClusterStatus.nodes:type_name -> wqkv.v1.NodeSummary
+	6,  // 21: wqkv.v1.ClusterStatus.shards:type_name -> wqkv.v1.ShardStatus
+	39, // 22: wqkv.v1.ClusterStatus.load:type_name -> wqkv.v1.Load
+	40, // 23: wqkv.v1.ClusterStatus.events:type_name -> wqkv.v1.Event
+	34, // 24: wqkv.v1.ClusterStatus.payments:type_name -> wqkv.v1.PaymentStatus
+	9,  // 25: wqkv.v1.ClusterStatus.blocked_moves:type_name -> wqkv.v1.BlockedMove
+	5,  // 26: wqkv.v1.ReweightRequest.members:type_name -> wqkv.v1.Member
+	38, // 27: wqkv.v1.SetFaultRequest.network_delay:type_name -> google.protobuf.Duration
+	38, // 28: wqkv.v1.SetFaultRequest.disk_delay:type_name -> google.protobuf.Duration
+	37, // 29: wqkv.v1.SetFaultRequest.link_delays:type_name -> wqkv.v1.SetFaultRequest.LinkDelaysEntry
+	23, // 30: wqkv.v1.SetFaultRequest.stall_duration:type_name -> wqkv.v1.DurationRange
+	23, // 31: wqkv.v1.SetFaultRequest.late_delay:type_name -> wqkv.v1.DurationRange
+	38, // 32: wqkv.v1.DurationRange.min:type_name -> google.protobuf.Duration
+	38, // 33: wqkv.v1.DurationRange.max:type_name -> google.protobuf.Duration
+	26, // 34: wqkv.v1.GetShardDigestsResponse.digests:type_name -> wqkv.v1.ShardDigest
+	38, // 35: wqkv.v1.SetFaultRequest.LinkDelaysEntry.value:type_name -> google.protobuf.Duration
+	1,  // 36: wqkv.v1.Admin.GetNodeInfo:input_type -> wqkv.v1.GetNodeInfoRequest
+	3,  // 37: wqkv.v1.Admin.Init:input_type -> wqkv.v1.InitRequest
+	10, // 38: wqkv.v1.Admin.GetNodeStatus:input_type -> wqkv.v1.GetNodeStatusRequest
+	12, // 39: wqkv.v1.Admin.GetClusterStatus:input_type -> wqkv.v1.GetClusterStatusRequest
+	15, // 40: wqkv.v1.Admin.ShowShard:input_type -> wqkv.v1.ShowShardRequest
+	16, // 41: wqkv.v1.Admin.Reweight:input_type -> wqkv.v1.ReweightRequest
+	17, // 42: wqkv.v1.Admin.AddNodes:input_type -> wqkv.v1.AddNodesRequest
+	18, // 43: wqkv.v1.Admin.DrainNode:input_type -> wqkv.v1.DrainNodeRequest
+	19, // 44: wqkv.v1.Admin.RemoveNode:input_type -> wqkv.v1.RemoveNodeRequest
+	20, // 45: wqkv.v1.Admin.ReplaceNode:input_type -> wqkv.v1.ReplaceNodeRequest
+	22, // 46: wqkv.v1.Admin.SetFault:input_type -> wqkv.v1.SetFaultRequest
+	25, // 47: wqkv.v1.Admin.GetShardDigests:input_type -> wqkv.v1.GetShardDigestsRequest
+	28, // 48: wqkv.v1.Admin.ClearLostState:input_type -> wqkv.v1.ClearLostStateRequest
+	30, // 49: wqkv.v1.Admin.TrustDisks:input_type -> wqkv.v1.TrustDisksRequest
+	32, // 50: wqkv.v1.Admin.InstallMap:input_type -> wqkv.v1.InstallMapRequest
+	2,  // 51: wqkv.v1.Admin.GetNodeInfo:output_type -> wqkv.v1.NodeInfo
+	4,  // 52: wqkv.v1.Admin.Init:output_type -> wqkv.v1.InitResponse
+	11, // 53: wqkv.v1.Admin.GetNodeStatus:output_type -> wqkv.v1.NodeStatus
+	14, // 54: wqkv.v1.Admin.GetClusterStatus:output_type -> wqkv.v1.ClusterStatus
+	6,  // 55: wqkv.v1.Admin.ShowShard:output_type -> wqkv.v1.ShardStatus
+	6,  // 56: wqkv.v1.Admin.Reweight:output_type -> wqkv.v1.ShardStatus
+	21, // 57: wqkv.v1.Admin.AddNodes:output_type -> wqkv.v1.MembershipResponse
+	21, // 58: wqkv.v1.Admin.DrainNode:output_type -> wqkv.v1.MembershipResponse
+	21, // 59: wqkv.v1.Admin.RemoveNode:output_type -> wqkv.v1.MembershipResponse
+	21, // 60: wqkv.v1.Admin.ReplaceNode:output_type -> wqkv.v1.MembershipResponse
+	24, // 61: wqkv.v1.Admin.SetFault:output_type -> wqkv.v1.SetFaultResponse
+	27, // 62: wqkv.v1.Admin.GetShardDigests:output_type -> wqkv.v1.GetShardDigestsResponse
+	29, // 63: wqkv.v1.Admin.ClearLostState:output_type -> wqkv.v1.ClearLostStateResponse
+	31, // 64: wqkv.v1.Admin.TrustDisks:output_type -> wqkv.v1.TrustDisksResponse
+	33, // 65: wqkv.v1.Admin.InstallMap:output_type -> wqkv.v1.InstallMapResponse
+	51, // [51:66] is the sub-list for method output_type
+	36, // [36:51] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_wqkv_v1_admin_proto_init() }
@@ -3436,11 +3566,11 @@ func file_wqkv_v1_admin_proto_init() {
 	}
 	file_wqkv_v1_kv_proto_init()
 	file_wqkv_v1_monitoring_proto_init()
-	file_wqkv_v1_admin_proto_msgTypes[14].OneofWrappers = []any{
+	file_wqkv_v1_admin_proto_msgTypes[15].OneofWrappers = []any{
 		(*ShowShardRequest_Key)(nil),
 		(*ShowShardRequest_Shard)(nil),
 	}
-	file_wqkv_v1_admin_proto_msgTypes[15].OneofWrappers = []any{
+	file_wqkv_v1_admin_proto_msgTypes[16].OneofWrappers = []any{
 		(*ReweightRequest_Key)(nil),
 		(*ReweightRequest_Shard)(nil),
 	}
@@ -3450,7 +3580,7 @@ func file_wqkv_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wqkv_v1_admin_proto_rawDesc), len(file_wqkv_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   37,
+			NumMessages:   38,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -3,10 +3,12 @@ package node
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"time"
 
 	"bunting.example/wqkv/internal/base/timeutil"
+	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/core/engine"
 	"bunting.example/wqkv/internal/core/kv"
 	"bunting.example/wqkv/internal/core/quorum"
@@ -52,6 +54,13 @@ func (n *Node) waitUntil(ctx context.Context, isDone func(*engine.Engine) (bool,
 			return ctx.Err()
 		}
 	}
+}
+
+// NewRequestID returns an ID with the cluster's time, which a leader admits even if this node's clock is wrong.
+func (n *Node) NewRequestID(ctx context.Context) (command.RequestID, error) {
+	return queryLoop(ctx, n, func(e *engine.Engine) (command.RequestID, error) {
+		return e.BuildRequestID(rand.Uint64(), rand.Uint64()), nil
+	})
 }
 
 // GetStatus returns the state of the engine. It visits every shard, and a readiness check needs no

@@ -28,6 +28,7 @@ import (
 	"bunting.example/wqkv/internal/base/timeutil"
 	"bunting.example/wqkv/internal/core/placement"
 	"bunting.example/wqkv/internal/daemon/node"
+	"bunting.example/wqkv/internal/network/transport"
 )
 
 const (
@@ -40,7 +41,8 @@ const (
 	// moveDelay lets a port mapping or a DNS record follow a restarted node before the map does.
 	moveDelay = 2 * time.Second
 
-	// localAddressFileName is in the data directory. It has the node's own IP address and port at the last successful check.
+	// localAddressFileName is in the data directory. It has the node's own IP address and port at the last
+	// successful check, and on a second line the address that was checked.
 	localAddressFileName = "local-address"
 )
 
@@ -62,7 +64,7 @@ func (s *server) getAddressError() error {
 func (s *server) watchAddress(ctx context.Context) error {
 	var failureCount int
 	var failingSince time.Time
-	isRecorded := false
+	var recordedAddress string
 	for interval := time.Duration(0); timeutil.Sleep(ctx, interval); {
 		clusterMap := s.node.ClusterMap()
 		if interval = minAddressRetryInterval; clusterMap == nil || s.isRemoved(clusterMap) {
@@ -78,10 +80,11 @@ func (s *server) watchAddress(ctx context.Context) error {
 		local := s.getLocalAddress(sourceHost)
 		if err == nil {
 			s.setAddressError(nil)
-			if !isRecorded && local != "" {
-				s.recordLocalAddress(local)
+			if registered != recordedAddress && local != "" {
+				s.recordLocalAddress(local, registered)
+				recordedAddress = registered
 			}
-			interval, failureCount, isRecorded = addressCheckInterval, 0, local != ""
+			interval, failureCount = addressCheckInterval, 0
 		} else if failureCount++; failureCount == 1 {
 			// One failure decides nothing: this process may have been paused, or its map be out of date.
 			failingSince = time.Now()
@@ -98,7 +101,7 @@ func (s *server) watchAddress(ctx context.Context) error {
 		case errors.Is(err, node.ErrIsolated), errors.Is(err, errNoDescriptor), errors.Is(err, errCertificateExpired):
 		case s.config.AdvertiseAddress != "":
 			candidates = []string{s.config.AdvertiseAddress}
-		case err != nil && time.Since(failingSince) >= moveDelay && local != s.loadLocalAddress():
+		case err != nil && time.Since(failingSince) >= moveDelay && !s.wasReachedAt(local, registered):
 			candidates = listAddressCandidates(registered, local)
 		}
 		if s.moveAddress(ctx, slices.DeleteFunc(candidates, func(candidate string) bool { return candidate == registered })) {
@@ -121,6 +124,8 @@ func (s *server) checkAddress(ctx context.Context, address string, endsWhenLate 
 		err = errNoDescriptor
 	} else if errors.Is(err, node.ErrIsolated) && s.credential != nil && time.Now().After(s.credential.GetExpiry()) {
 		err = errCertificateExpired
+	} else if errors.Is(err, node.ErrIsolated) && !transport.IsDenial(err) {
+		err = fmt.Errorf("%w; if it has a new address and its peers have too, run `wqkv node add` with its address", err)
 	}
 	return sourceHost, err
 }
@@ -180,12 +185,19 @@ func (s *server) loadLocalAddress() string {
 	return string(content)
 }
 
-func (s *server) recordLocalAddress(local string) {
-	if local == s.loadLocalAddress() {
+// wasReachedAt reports that registered last worked while the node listened at local. An earlier release recorded only local.
+func (s *server) wasReachedAt(local, registered string) bool {
+	record := s.loadLocalAddress()
+	return record == local || record == local+"\n"+registered
+}
+
+func (s *server) recordLocalAddress(local, registered string) {
+	record := local + "\n" + registered
+	if record == s.loadLocalAddress() {
 		return
 	}
 	path := filepath.Join(s.config.DataDirectory, localAddressFileName)
-	if err := renameio.WriteFile(path, []byte(local), 0o600, renameio.WithTempDir(s.config.DataDirectory)); err != nil {
+	if err := renameio.WriteFile(path, []byte(record), 0o600, renameio.WithTempDir(s.config.DataDirectory)); err != nil {
 		s.config.Logger.Warn("cannot record the local address", "error", err)
 	}
 }

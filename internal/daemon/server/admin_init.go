@@ -3,6 +3,7 @@ package server
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync/atomic"
@@ -16,6 +17,7 @@ import (
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
 	"bunting.example/wqkv/internal/base/protocol"
 	"bunting.example/wqkv/internal/core/placement"
+	"bunting.example/wqkv/internal/daemon/storage"
 	"bunting.example/wqkv/internal/network/identity"
 )
 
@@ -62,10 +64,17 @@ func (s *server) Init(ctx context.Context, request *connect.Request[wqkvv1.InitR
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
 	}
 	if existing != nil {
-		if !haveEqualInitArguments(existing, clusterMap, addresses) {
+		if !haveEqualInitArguments(existing, clusterMap, len(addresses)) {
 			return nil, newError(connect.CodeAlreadyExists, "cluster %q is already initialized with other nodes or settings; use `wqkv node add` to extend it", existing.ClusterName)
 		}
 		clusterMap = existing
+	}
+	// The map can have another address for a silent member than the argument.
+	if len(listAbsentNodes(listInitialNodes(clusterMap), nodes)) == len(omitted) {
+		clear(omitted)
+	}
+	for _, member := range clusterMap.Nodes {
+		delete(omitted, member.Address)
 	}
 	var targets []placement.Node
 	for _, node := range nodes {
@@ -76,13 +85,10 @@ func (s *server) Init(ctx context.Context, request *connect.Request[wqkvv1.InitR
 			targets = append(targets, node)
 		}
 	}
-	for _, member := range clusterMap.Nodes {
-		delete(omitted, member.Address)
-	}
 	if err := s.installInitialMap(ctx, clusterMap, targets, maxOmittedCount); err != nil {
 		return nil, annotateError(err, "init is incomplete and can be repeated")
 	}
-	if existing != nil && existing.Version == 1 {
+	if existing != nil && existing.HasInitialPlacement() {
 		if err := s.checkShardsCanStart(ctx, clusterMap); err != nil {
 			return nil, err
 		}
@@ -116,7 +122,7 @@ func (s *server) fetchExistingMap(ctx context.Context, nodes []placement.Node, i
 	}
 	for _, info := range infos {
 		if info.Initialized && info.ClusterId != infos[first].ClusterId {
-			return nil, newError(connect.CodeFailedPrecondition, "nodes %q and %q belong to different clusters", infos[first].Name, info.Name)
+			return nil, newError(connect.CodeFailedPrecondition, "nodes %q and %q belong to different clusters; correct the addresses, or empty the data directory of a node that an abandoned init has reached", infos[first].Name, info.Name)
 		}
 	}
 	ctx, cancel := context.WithTimeout(ctx, actionTimeout)
@@ -156,15 +162,23 @@ func buildInitialMap(clusterName string, settings *wqkvv1.ClusterSettings, nodes
 	return clusterMap, nil
 }
 
-// haveEqualInitArguments allows for the addresses that were silent at either call. requested has those that answer now.
-func haveEqualInitArguments(existing, requested *placement.Map, addresses []string) bool {
-	initialNodes := slices.DeleteFunc(slices.Clone(existing.Nodes), func(node placement.Node) bool { return node.InitBootID == 0 })
-	isMissing := func(initial placement.Node) bool {
-		index := slices.IndexFunc(requested.Nodes, func(node placement.Node) bool { return node.Address == initial.Address })
-		return !slices.Contains(addresses, initial.Address) || index >= 0 && requested.Nodes[index].Name != initial.Name
-	}
+// haveEqualInitArguments compares nodes by name, since their addresses in the map can change. It allows
+// for the addresses that were silent at either call. requested has the nodes that answer now.
+func haveEqualInitArguments(existing, requested *placement.Map, addressCount int) bool {
+	initialNodes := listInitialNodes(existing)
 	return existing.Settings == requested.Settings && len(existing.Shards) == len(requested.Shards) &&
-		!slices.ContainsFunc(initialNodes, isMissing) && len(addresses)-len(initialNodes) <= len(addresses)/nodesPerOmission
+		len(listAbsentNodes(initialNodes, requested.Nodes)) <= addressCount-len(requested.Nodes) && addressCount-len(initialNodes) <= addressCount/nodesPerOmission
+}
+
+func listInitialNodes(clusterMap *placement.Map) []placement.Node {
+	return slices.DeleteFunc(slices.Clone(clusterMap.Nodes), func(node placement.Node) bool { return node.InitBootID == 0 })
+}
+
+// listAbsentNodes returns the expected nodes whose names are not among actual.
+func listAbsentNodes(expected, actual []placement.Node) []placement.Node {
+	return slices.DeleteFunc(slices.Clone(expected), func(node placement.Node) bool {
+		return slices.ContainsFunc(actual, func(other placement.Node) bool { return other.Name == node.Name })
+	})
 }
 
 func convertSettings(clusterMap *placement.Map) *wqkvv1.ClusterSettings {
@@ -206,7 +220,9 @@ func (s *server) InstallMap(_ context.Context, request *connect.Request[wqkvv1.I
 	if err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
 	}
-	if err := s.node.AdoptMap(clusterMap); err != nil {
+	if err := s.node.AdoptMap(clusterMap); errors.Is(err, storage.ErrForeignDirectory) {
+		return nil, newError(connect.CodeFailedPrecondition, "%w; if that cluster is abandoned, stop the node, empty the directory and start it again", err)
+	} else if err != nil {
 		return nil, connect.NewError(connect.CodeFailedPrecondition, err)
 	}
 	return connect.NewResponse(&wqkvv1.InstallMapResponse{}), nil

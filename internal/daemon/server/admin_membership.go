@@ -8,6 +8,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"net"
 	"net/url"
 	"slices"
@@ -19,6 +20,7 @@ import (
 	"bunting.example/wqkv/internal/core/placement"
 	"bunting.example/wqkv/internal/core/quorum"
 	"bunting.example/wqkv/internal/frontend/dataapi"
+	"bunting.example/wqkv/internal/monitoring/clusterstatus"
 )
 
 // mapKey contains the cluster map in the system shard. It is absent until version 2.
@@ -39,44 +41,84 @@ func validateAddress(address string) error {
 }
 
 func (s *server) AddNodes(ctx context.Context, request *connect.Request[wqkvv1.AddNodesRequest]) (*membershipResponse, error) {
-	nodes, err := s.discoverJoiningNodes(ctx, request.Msg.Addresses)
+	nodes, infos, err := s.discoverJoiningNodes(ctx, request.Msg.Addresses)
 	if err != nil {
 		return nil, err
 	}
 	clusterMap, err := s.changeMap(ctx, func(current *placement.Map) (*placement.Map, error) {
-		missing := slices.DeleteFunc(slices.Clone(nodes), func(node placement.Node) bool { return isRegistered(current, node) })
+		var missing []placement.Node
+		for index, node := range nodes {
+			if !isRegistered(current, node, infos[index]) {
+				missing = append(missing, node)
+			}
+		}
 		if len(missing) == 0 {
 			return current, nil
 		}
-		return current.AddNodes(missing...)
+		next, err := current.AddNodes(missing...)
+		if err == nil {
+			_, err = s.checkReplicaLimit(ctx, current, next, "")
+		}
+		return next, err
 	})
 	if err != nil {
 		return nil, err
 	}
-	return connect.NewResponse(&wqkvv1.MembershipResponse{MapVersion: clusterMap.Version, Done: true}), nil
-}
-
-func (s *server) discoverJoiningNodes(ctx context.Context, addresses []string) ([]placement.Node, error) {
-	clusterMap, err := s.getMap()
-	if err != nil {
+	response := &wqkvv1.MembershipResponse{MapVersion: clusterMap.Version, Done: true}
+	var movedNodes []placement.Node
+	for index, node := range nodes {
+		response.JoiningNodes = append(response.JoiningNodes, node.Name)
+		// Gossip cannot reach a member at a new address if all the peers in its own map are gone.
+		if infos[index].Initialized && infos[index].MapVersion < clusterMap.Version && clusterMap.FindNodeByName(node.Name).Address != node.Address {
+			movedNodes = append(movedNodes, node)
+		}
+	}
+	if err := joinErrors(s.pushMap(ctx, clusterMap, movedNodes, 0)); err != nil {
 		return nil, err
 	}
-	nodes, infos, _, err := s.discoverNodes(ctx, addresses, 0)
+	return connect.NewResponse(response), nil
+}
+
+// discoverJoiningNodes returns infos indexed like nodes.
+func (s *server) discoverJoiningNodes(ctx context.Context, addresses []string) (nodes []placement.Node, infos []*wqkvv1.NodeInfo, err error) {
+	clusterMap, err := s.getMap()
+	if err != nil {
+		return nil, nil, err
+	}
+	if nodes, infos, _, err = s.discoverNodes(ctx, addresses, 0); isSilence(err) {
+		return nil, nil, annotateError(err, "a joining node does not answer; start it, or correct its address")
+	}
 	for _, info := range infos {
 		if info.Initialized && info.ClusterId != clusterMap.ClusterID {
-			return nil, newError(connect.CodeFailedPrecondition, "node %q belongs to another cluster", info.Name)
+			return nil, nil, newError(connect.CodeFailedPrecondition, "node %q belongs to another cluster", info.Name)
 		}
 		// If the version rises before the node is added, its peers refuse it until it is upgraded.
 		if err := checkVersion(info, s.node.GetRequiredVersion()); err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 	}
-	return nodes, err
+	return nodes, infos, err
 }
 
-func isRegistered(clusterMap *placement.Map, node placement.Node) bool {
+// isRegistered reports that node is the active member of its name. An empty node is that only
+// at the member's address: elsewhere it is a second node with the same name.
+func isRegistered(clusterMap *placement.Map, node placement.Node, info *wqkvv1.NodeInfo) bool {
 	existing := clusterMap.FindNodeByName(node.Name)
-	return existing != nil && existing.State == placement.Active && existing.Address == node.Address
+	return existing != nil && existing.State == placement.Active && (info.Initialized || existing.Address == node.Address || existing.Address == info.AdvertiseAddress)
+}
+
+// checkReplicaLimit refuses next if it takes a node beyond the limit of replicas. If the node called
+// departingName is down it only warns, since the others rebuild that node's replicas in any case.
+func (s *server) checkReplicaLimit(ctx context.Context, current, next *placement.Map, departingName string) (warning string, err error) {
+	if err = next.CheckReplicaGrowth(current); err == nil {
+		return "", nil
+	}
+	if slices.ContainsFunc(s.collectStatus(ctx, current, 0).Summarize(false).Nodes, func(node *wqkvv1.NodeSummary) bool {
+		return node.Name == departingName && node.Health == clusterstatus.Down
+	}) {
+		return fmt.Sprintf("%v: add nodes soon", err), nil
+	}
+	return "", fmt.Errorf("%w: add more nodes to its zone", err)
 }
 
 func hasState(clusterMap *placement.Map, name string, state placement.NodeState) bool {
@@ -85,12 +127,16 @@ func hasState(clusterMap *placement.Map, name string, state placement.NodeState)
 }
 
 func (s *server) DrainNode(ctx context.Context, request *connect.Request[wqkvv1.DrainNodeRequest]) (*membershipResponse, error) {
-	name := request.Msg.Node
+	name, warning := request.Msg.Node, ""
 	clusterMap, err := s.changeMap(ctx, func(current *placement.Map) (*placement.Map, error) {
 		if hasState(current, name, placement.Draining) || hasState(current, name, placement.Removed) {
 			return current, nil
 		}
-		return current.DrainNode(name)
+		next, err := current.DrainNode(name)
+		if err == nil {
+			warning, err = s.checkReplicaLimit(ctx, current, next, name)
+		}
+		return next, err
 	})
 	if err != nil {
 		return nil, err
@@ -99,7 +145,7 @@ func (s *server) DrainNode(ctx context.Context, request *connect.Request[wqkvv1.
 	if hasState(clusterMap, name, placement.Draining) {
 		remaining = s.collectStatus(ctx, clusterMap, 0).CountDependentShards(name)
 	}
-	return connect.NewResponse(&wqkvv1.MembershipResponse{MapVersion: clusterMap.Version, Done: remaining == 0, ShardsRemaining: uint32(remaining)}), nil
+	return connect.NewResponse(&wqkvv1.MembershipResponse{MapVersion: clusterMap.Version, Done: remaining == 0, ShardsRemaining: uint32(remaining), Warning: warning}), nil
 }
 
 // RemoveNode marks the node removed only when no vote table names it, because peers disconnect from a removed node.
@@ -123,16 +169,19 @@ func (s *server) RemoveNode(ctx context.Context, request *connect.Request[wqkvv1
 }
 
 func (s *server) ReplaceNode(ctx context.Context, request *connect.Request[wqkvv1.ReplaceNodeRequest]) (*membershipResponse, error) {
-	name := request.Msg.Node
-	nodes, err := s.discoverJoiningNodes(ctx, []string{request.Msg.Address})
+	name, warning := request.Msg.Node, ""
+	nodes, infos, err := s.discoverJoiningNodes(ctx, []string{request.Msg.Address})
 	if err != nil {
 		return nil, err
 	}
 	_, err = s.changeMap(ctx, func(current *placement.Map) (*placement.Map, error) {
-		if isRegistered(current, nodes[0]) && !hasState(current, name, placement.Active) {
+		if isRegistered(current, nodes[0], infos[0]) && !hasState(current, name, placement.Active) {
 			return current, nil
 		}
 		next, err := current.ReplaceNode(name, nodes[0])
+		if err == nil {
+			warning, err = s.checkReplicaLimit(ctx, current, next, name)
+		}
 		if err != nil {
 			return nil, err
 		}
@@ -143,7 +192,11 @@ func (s *server) ReplaceNode(ctx context.Context, request *connect.Request[wqkvv
 	if err != nil {
 		return nil, err
 	}
-	return s.RemoveNode(ctx, connect.NewRequest(&wqkvv1.RemoveNodeRequest{Node: name}))
+	response, err := s.RemoveNode(ctx, connect.NewRequest(&wqkvv1.RemoveNodeRequest{Node: name}))
+	if err == nil {
+		response.Msg.JoiningNodes, response.Msg.Warning = []string{nodes[0].Name}, warning
+	}
+	return response, err
 }
 
 // changeMap commits change by compare-and-set, adopts the result and returns it.
@@ -160,8 +213,12 @@ func (s *server) changeMap(ctx context.Context, change mapChange) (*placement.Ma
 			return nil, connect.NewError(connect.CodeInvalidArgument, err)
 		}
 		if next != current {
+			requestID, err := s.node.NewRequestID(ctx)
+			if err != nil {
+				return nil, annotateError(err, "write the cluster map")
+			}
 			result, err := s.node.Router().DoOnShard(ctx, quorum.SystemShard, &command.Command{
-				Kind: command.Put, Key: []byte(mapKey), Value: next.Encode(), RequestID: command.NewRequestID(), ExpectedVersion: keyVersion,
+				Kind: command.Put, Key: []byte(mapKey), Value: next.Encode(), RequestID: requestID, ExpectedVersion: keyVersion,
 			})
 			if err != nil {
 				return nil, annotateError(dataapi.ConvertRouterError(err), "write the cluster map")
@@ -215,5 +272,8 @@ func (s *server) publishMap(ctx context.Context, clusterMap *placement.Map) erro
 	if err := joinErrors(s.pushMap(ctx, clusterMap, targets, 0)); err != nil {
 		s.config.Logger.Warn("cluster map push incomplete; gossip continues", "version", clusterMap.Version, "error", err)
 	}
-	return s.node.AdoptMap(clusterMap)
+	if err := s.node.AdoptMap(clusterMap); err != nil {
+		return newError(connect.CodeUnavailable, "the cluster map is committed, but node %s cannot adopt it, so ask another node: %w", s.config.Name, err)
+	}
+	return nil
 }

@@ -26,7 +26,7 @@ func (s *server) GetNodeInfo(context.Context, *connect.Request[wqkvv1.GetNodeInf
 func (s *server) buildNodeInfo(clusterMap *placement.Map) *wqkvv1.NodeInfo {
 	info := &wqkvv1.NodeInfo{
 		Name: s.config.Name, Zone: s.config.Zone, Machine: s.config.Machine, Capacity: uint32(s.config.Capacity),
-		BootId: s.node.BootID(), ClusterName: s.config.ClusterName, CpuCount: uint32(runtime.NumCPU()),
+		BootId: s.node.BootID(), ClusterName: s.config.ClusterName, CpuCount: uint32(runtime.NumCPU()), AdvertiseAddress: s.config.AdvertiseAddress,
 		BinaryVersion: s.config.BinaryVersion, MaxProtocolVersion: uint32(s.getMaxVersion()), UnixMs: time.Now().UnixMilli(),
 	}
 	if clusterMap != nil {
@@ -90,6 +90,9 @@ func (s *server) GetNodeStatus(ctx context.Context, request *connect.Request[wqk
 		response.Suppressions = append(response.Suppressions, &wqkvv1.Suppression{
 			Change: suppression.Change, Node: s.getNodeName(suppression.Node), Shards: []uint32{uint32(suppression.Shard)}, Seconds: suppression.Remaining.Seconds(),
 		})
+	}
+	for _, blocked := range status.BlockedMoves {
+		response.BlockedMoves = append(response.BlockedMoves, &wqkvv1.BlockedMove{Node: s.getNodeName(blocked.Node), Reason: blocked.Reason, Shards: []uint32{uint32(blocked.Shard)}})
 	}
 	if err := s.addActivity(ctx, response, int(request.Msg.EventLimit)); err != nil {
 		return nil, connect.NewError(connect.CodeUnavailable, err)

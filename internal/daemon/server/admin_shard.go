@@ -65,7 +65,7 @@ func (s *server) convertShardStatus(status engine.ShardStatus) *wqkvv1.ShardStat
 		LastTerm: status.Last.Term, LastIndex: status.Last.Index, Halted: status.HaltReason != "",
 		KeyCount: uint64(status.Store.KeyCount), Recovering: status.Recovering, LostState: status.LostState,
 		Members: s.convertMembers(status.Table), PreviousMembers: s.convertMembers(status.PreviousTable),
-		Restoring: status.Store.IsRestoring, PreviousWriteThreshold: uint32(status.PreviousTable.WriteThreshold),
+		Restoring: status.Store.IsRestoring, LeadsQuorum: status.Serving, PreviousWriteThreshold: uint32(status.PreviousTable.WriteThreshold),
 	}
 	if stats := status.Store.Payments; stats != (kv.PaymentStats{}) {
 		converted.Payments = &wqkvv1.PaymentStatus{

@@ -2,14 +2,20 @@ package server
 
 import (
 	"context"
+	"errors"
+	"sync"
 	"time"
 
 	"connectrpc.com/connect"
 
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
 	"bunting.example/wqkv/api/wqkv/v1/wqkvv1connect"
+	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/core/placement"
 	"bunting.example/wqkv/internal/core/quorum"
+	"bunting.example/wqkv/internal/monitoring/clusterstatus"
 	"bunting.example/wqkv/internal/network/identity"
+	"bunting.example/wqkv/internal/router"
 )
 
 const (
@@ -18,16 +24,29 @@ const (
 	leaderSearchInterval = 100 * time.Millisecond
 )
 
-// findLeader returns the status of the replica that reports itself a serving leader.
+// findLeader returns the status of the replica that reports itself a leader with a write quorum.
 func (s *server) findLeader(ctx context.Context, shard quorum.ShardID) (*wqkvv1.ShardStatus, error) {
-	if status, err := s.getLocalShard(ctx, shard); err == nil && status.Serving {
+	if status, err := s.getLocalShard(ctx, shard); err == nil && clusterstatus.LeadsQuorum(status) {
 		return status, nil
 	}
 	ctx, cancel := shortenDeadline(ctx, leaderSearchTimeout)
 	defer cancel()
 	found := make(chan *wqkvv1.ShardStatus, 1)
+	// A restoring shard refuses the router's read, so only the nodes' reports show its leader.
+	findReporter := sync.OnceValue(func() *placement.Node {
+		clusterMap := s.node.ClusterMap()
+		return clusterMap.FindNodeByName(s.collectStatus(ctx, clusterMap, 0).Summarize(true).Shards[shard].ReportedBy)
+	})
 	for {
-		go s.askPresumedLeader(ctx, shard, found)
+		go func() {
+			location, err := s.node.Router().LocateShard(ctx, shard)
+			if failure, isFailure := errors.AsType[*router.Error](err); isFailure && failure.Refusal == command.RefusalRestoring {
+				location.Leader = findReporter()
+			}
+			if location.Leader != nil {
+				s.askPresumedLeader(ctx, shard, location.Leader, found)
+			}
+		}()
 		select {
 		case status := <-found:
 			return status, nil
@@ -38,18 +57,14 @@ func (s *server) findLeader(ctx context.Context, shard quorum.ShardID) (*wqkvv1.
 	}
 }
 
-// askPresumedLeader offers found the status of the node that the router names, if that node serves.
-func (s *server) askPresumedLeader(ctx context.Context, shard quorum.ShardID, found chan<- *wqkvv1.ShardStatus) {
-	location, err := s.node.Router().LocateShard(ctx, shard)
-	if err != nil {
-		return
-	}
+// askPresumedLeader offers found the status of leader, if that node leads a write quorum.
+func (s *server) askPresumedLeader(ctx context.Context, shard quorum.ShardID, leader *placement.Node, found chan<- *wqkvv1.ShardStatus) {
 	// Canceling the call when the search ends would close its connection.
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), leaderSearchTimeout)
 	defer cancel()
 	message := &wqkvv1.ShowShardRequest{Target: &wqkvv1.ShowShardRequest_Shard{Shard: uint32(shard)}, Local: true}
-	response, err := s.buildClient(identity.NewTarget(s.node.ClusterMap(), location.Leader)).ShowShard(ctx, connect.NewRequest(message))
-	if err == nil && response.Msg.Serving {
+	response, err := s.buildClient(identity.NewTarget(s.node.ClusterMap(), leader)).ShowShard(ctx, connect.NewRequest(message))
+	if err == nil && clusterstatus.LeadsQuorum(response.Msg) {
 		select {
 		case found <- response.Msg:
 		default:

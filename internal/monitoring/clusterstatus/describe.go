@@ -98,6 +98,9 @@ func ListCaveats(status *wqkvv1.ClusterStatus) (caveats []string) {
 	if status.KeyCountIsPartial {
 		caveats = append(caveats, fmt.Sprintf("The number of keys is unknown. The shards that serve have %s.", humanize.Comma(int64(status.KeyCount))))
 	}
+	for _, blocked := range status.BlockedMoves {
+		caveats = append(caveats, fmt.Sprintf("The moves of %d shards wait: %s.", len(blocked.Shards), blocked.Reason))
+	}
 	caveats = append(caveats, listPaymentCaveats(status.Payments)...)
 	if upgrade := describeUpgrade(status); upgrade != "" {
 		caveats = append(caveats, upgrade)

@@ -62,9 +62,9 @@ func (s *shardView) compareAuthority(other *shardView) int {
 	switch {
 	case s.isFromLeader() && other.isFromLeader():
 		return cmp.Compare(s.status.Term, other.status.Term)
-	case s.status.Serving:
+	case LeadsQuorum(s.status):
 		return 1
-	case other.status.Serving:
+	case LeadsQuorum(other.status):
 		return -1
 	}
 	return cmp.Or(cmp.Compare(s.status.Epoch, other.status.Epoch), cmp.Compare(s.status.CommitIndex, other.status.CommitIndex))
@@ -84,15 +84,20 @@ func (v *View) FindCellsNotServing() map[int]bool {
 }
 
 // CountDependentShards counts the shards that may still need the named node. A shard is
-// known not to only if a serving leader with the current map has committed a table without it.
+// known not to only if a leader with a quorum and the current map has committed a table without it.
 func (v *View) CountDependentShards(name string) int {
 	count := 0
 	for _, shard := range v.shards {
-		if !shard.status.GetServing() || shard.status.Changing || shard.reporter.MapVersion < v.clusterMap.Version || HasMember(shard.status, name) {
+		if !LeadsQuorum(shard.status) || shard.status.Changing || shard.reporter.MapVersion < v.clusterMap.Version || HasMember(shard.status, name) {
 			count++
 		}
 	}
 	return count
+}
+
+// LeadsQuorum reports whether status is from a leader that reaches a write quorum, whether or not it admits clients.
+func LeadsQuorum(status *wqkvv1.ShardStatus) bool {
+	return status.GetLeadsQuorum() || status.GetServing()
 }
 
 // HasMember reports whether the shard's vote table names the node.

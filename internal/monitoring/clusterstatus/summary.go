@@ -48,6 +48,7 @@ func (v *View) Summarize(includeShards bool) *wqkvv1.ClusterStatus {
 			summary.Shards = append(summary.Shards, status)
 		}
 	}
+	summary.BlockedMoves = v.mergeBlockedMoves(summary.ShardsMoving)
 	summary.AllShardsServing = len(summary.ShardsNotServing) == 0
 	for index, report := range v.reports {
 		if node := summary.Nodes[index]; report.Error == nil {

@@ -133,11 +133,18 @@ func (f *clientFlags) buildHTTPClient(target identity.Target) (httpClient connec
 	return identity.HTTPClient{Target: target, Client: f.httpClient}, f.getScheme() + "://" + target.Address
 }
 
-// openAdmin returns an admin client of a fast endpoint in the cluster that the endpoints select.
-func (f *clientFlags) openAdmin(ctx context.Context) (wqkvv1connect.AdminClient, error) {
+// adminEndpoint is a node that has answered.
+type adminEndpoint struct {
+	wqkvv1connect.AdminClient
+	// Source has no Map if the node served none.
+	identity.Source
+}
+
+// openAdmin returns a fast one of endpoints in the cluster that they select.
+func (f *clientFlags) openAdmin(ctx context.Context, endpoints []string) (*adminEndpoint, error) {
 	ctx, cancel := context.WithTimeout(ctx, f.timeout)
 	defer cancel()
-	addresses, err := f.parseNodeAddresses(f.endpoints)
+	addresses, err := f.parseNodeAddresses(endpoints)
 	if err != nil {
 		return nil, err
 	}
@@ -151,28 +158,28 @@ func (f *clientFlags) openAdmin(ctx context.Context) (wqkvv1connect.AdminClient,
 		return f.findAnsweringEndpoint(ctx, addresses)
 	}
 	f.clusterID.Store(source.Map.ClusterID)
-	return f.buildAdminClient(source.GetTarget()), nil
+	return &adminEndpoint{f.buildAdminClient(source.GetTarget()), source}, nil
 }
 
 // findAnsweringEndpoint is for endpoints that serve no map: they are empty, or the role may only read status.
 // It returns the first that answers, and prefers a node that is in a cluster to an empty one.
-func (f *clientFlags) findAnsweringEndpoint(ctx context.Context, addresses []string) (wqkvv1connect.AdminClient, error) {
+func (f *clientFlags) findAnsweringEndpoint(ctx context.Context, addresses []string) (*adminEndpoint, error) {
 	type endpointResult struct {
-		admin         wqkvv1connect.AdminClient
+		admin         *adminEndpoint
 		isInitialized bool
 		err           error
 	}
-	results := make(chan endpointResult, len(f.endpoints))
+	results := make(chan endpointResult, len(addresses))
 	for _, address := range addresses {
 		go func() {
 			admin := f.buildAdminClient(identity.Target{Identity: identity.Identity{ClusterID: f.getClusterID()}, Address: address})
 			info, err := admin.GetNodeInfo(ctx, connect.NewRequest(&wqkvv1.GetNodeInfoRequest{}))
-			results <- endpointResult{admin, err == nil && info.Msg.GetInitialized(), err}
+			results <- endpointResult{&adminEndpoint{admin, identity.Source{Address: address}}, err == nil && info.Msg.GetInitialized(), err}
 		}()
 	}
-	var emptyNode wqkvv1connect.AdminClient
+	var emptyNode *adminEndpoint
 	var refusal, lastError error
-	for range f.endpoints {
+	for range addresses {
 		switch result := <-results; {
 		case result.isInitialized:
 			return result.admin, nil
@@ -190,7 +197,7 @@ func (f *clientFlags) findAnsweringEndpoint(ctx context.Context, addresses []str
 	case refusal != nil:
 		return nil, refusal
 	}
-	return nil, connect.NewError(connect.CodeUnavailable, fmt.Errorf("none of %d endpoints answered; check --endpoints and the --tls flags, or start a local cluster with 'wqkv dev': %w", len(f.endpoints), lastError))
+	return nil, connect.NewError(connect.CodeUnavailable, fmt.Errorf("none of %d endpoints answered; check --endpoints and the --tls flags, or start a local cluster with 'wqkv dev': %w", len(addresses), lastError))
 }
 
 // adminMethod is a method expression of the admin client, such as wqkvv1connect.AdminClient.ShowShard.
@@ -198,7 +205,7 @@ type adminMethod[Request, Response any] func(wqkvv1connect.AdminClient, context.
 
 // callAdmin calls method on the endpoint that answers first.
 func callAdmin[Request, Response any](ctx context.Context, flags *clientFlags, method adminMethod[Request, Response], request *Request) (*Response, error) {
-	admin, err := flags.openAdmin(ctx)
+	admin, err := flags.openAdmin(ctx, flags.endpoints)
 	if err != nil {
 		return nil, err
 	}

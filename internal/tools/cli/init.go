@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
+	"bunting.example/wqkv/internal/base/timeutil"
 	"bunting.example/wqkv/internal/core/placement"
 	"bunting.example/wqkv/internal/monitoring/clusterstatus"
 )
@@ -103,11 +104,14 @@ One address in 50 may be silent: it is left out and named.`,
 		}
 		ctx, cancel := context.WithTimeout(command.Context(), *startTimeout)
 		defer cancel()
-		response, err := flags.callInit(ctx, command, request)
+		admin := newFailoverClient(command, flags)
+		response, err := admin.callInit(ctx, request)
 		if err != nil {
 			return err
 		}
-		status, err := flags.waitForShards(ctx, command)
+		flags.clusterID.Store(response.GetClusterId())
+		flags.endpoints = slices.DeleteFunc(request.Addresses, func(address string) bool { return response.GetOmittedAddresses()[address] != "" })
+		status, err := admin.waitForShards(ctx)
 		if err != nil {
 			return err
 		}
@@ -127,38 +131,53 @@ One address in 50 may be silent: it is left out and named.`,
 	return command
 }
 
-// callInit asks the first node, or the next while one does not answer, and makes it the endpoint.
-func (f *clientFlags) callInit(ctx context.Context, command *cobra.Command, request *wqkvv1.InitRequest) (response *wqkvv1.InitResponse, err error) {
-	endpoints, err := f.normalizeEndpoints(request.Addresses)
-	if err != nil {
-		return nil, err
-	}
-	index := 0
-	err = pollUntilDone(ctx, command, func() (string, error) {
-		f.endpoints = []string{endpoints[index]}
-		admin, err := f.openAdmin(ctx)
-		if err != nil {
-			index = (index + 1) % len(endpoints)
+// callInit asks the first node, and the next after each failure, which may be that of the node's own links.
+func (c *failoverClient) callInit(ctx context.Context, request *wqkvv1.InitRequest) (response *wqkvv1.InitResponse, err error) {
+	index := -1
+	err = pollUntilDone(ctx, c.progress, func() (_ string, err error) {
+		index = (index + 1) % len(request.Addresses)
+		if err := c.openNode(ctx, request.Addresses[index:index+1]); err != nil {
 			return "", err
 		}
-		if err := checkForRestoreSupport(ctx, admin, request); err != nil {
-			return "", err
-		}
-		// The node bounds each step, and a large cluster needs longer than --timeout.
-		answer, err := admin.Init(ctx, connect.NewRequest(request))
-		if err == nil {
-			response = answer.Msg
-		}
+		c.progress.runSlowStep(fmt.Sprintf("%s waits for the other nodes to answer and to store the cluster map", c.current.Address), func() {
+			response, err = callInitWhileAlive(ctx, c.current, request, c.flags.timeout)
+		})
 		return "", err
 	})
 	return response, err
 }
 
+// callInitWhileAlive fails once admin leaves a probe unanswered for probeTimeout. The call itself
+// has no timeout: the node bounds each step, and a large cluster needs longer than --timeout.
+func callInitWhileAlive(ctx context.Context, admin *adminEndpoint, request *wqkvv1.InitRequest, probeTimeout time.Duration) (*wqkvv1.InitResponse, error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	go func() {
+		for timeutil.Sleep(ctx, pollInterval) {
+			probeContext, cancelProbe := context.WithTimeout(ctx, probeTimeout)
+			_, err := admin.GetNodeInfo(probeContext, connect.NewRequest(&wqkvv1.GetNodeInfoRequest{}))
+			if cancelProbe(); err != nil {
+				cancel(connect.NewError(connect.CodeUnavailable, fmt.Errorf("%s has stopped answering: %w", admin.Address, err)))
+			}
+		}
+	}()
+	if err := checkForRestoreSupport(ctx, admin, request); err != nil {
+		return nil, err
+	}
+	response, err := admin.Init(ctx, connect.NewRequest(request))
+	if probeError := context.Cause(ctx); err != nil && isTransientError(probeError) {
+		return nil, probeError
+	} else if err != nil {
+		return nil, err
+	}
+	return response.Msg, nil
+}
+
 // waitForShards returns the last status once each shard has been seen to serve. In a large cluster they may never all do so at one instant.
-func (f *clientFlags) waitForShards(ctx context.Context, command *cobra.Command) (status *wqkvv1.ClusterStatus, err error) {
+func (c *failoverClient) waitForShards(ctx context.Context) (status *wqkvv1.ClusterStatus, err error) {
 	var awaited []uint32 // nil before the first status
-	err = pollUntilDone(ctx, command, func() (string, error) {
-		if status, err = f.getClusterStatus(ctx); err != nil {
+	err = pollUntilDone(ctx, c.progress, func() (string, error) {
+		if status, err = c.getStatus(ctx, &wqkvv1.GetClusterStatusRequest{}, 0); err != nil {
 			return "", err
 		}
 		starting := clusterstatus.ListStartingShards(status)
@@ -172,7 +191,7 @@ func (f *clientFlags) waitForShards(ctx context.Context, command *cobra.Command)
 		if len(awaited) == 0 {
 			return "", nil
 		}
-		return fmt.Sprintf("%d shards are not yet serving", len(awaited)), nil
+		return fmt.Sprintf("%d shards are not yet serving%s", len(awaited), describeOutage(status)), nil
 	})
 	return status, err
 }

@@ -9,11 +9,12 @@ import (
 
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
 	"bunting.example/wqkv/api/wqkv/v1/wqkvv1connect"
+	"bunting.example/wqkv/internal/core/damping"
 )
 
-// membershipCall is an admin call that is repeated until its response is done. name is
+// membershipCall is the admin call that starts or resumes a change. name is
 // the node that leaves, and addresses are those of the nodes that join.
-type membershipCall func(ctx context.Context, flags *clientFlags, name string, addresses []string) (*wqkvv1.MembershipResponse, error)
+type membershipCall func(ctx context.Context, admin *failoverClient, name string, addresses []string) (*wqkvv1.MembershipResponse, error)
 
 func newNodeCommand() *cobra.Command {
 	add := addMembershipAction(&cobra.Command{
@@ -21,37 +22,39 @@ func newNodeCommand() *cobra.Command {
 		Short:   "Add running, empty nodes and move their share of replicas to them",
 		Example: "  wqkv node add 10.0.0.8:7400 10.0.0.9:7400",
 		Args:    cobra.MinimumNArgs(1),
-	}, "The nodes are added and have their replicas.", func(ctx context.Context, flags *clientFlags, _ string, addresses []string) (*wqkvv1.MembershipResponse, error) {
-		return callAdmin(ctx, flags, wqkvv1connect.AdminClient.AddNodes, &wqkvv1.AddNodesRequest{Addresses: addresses})
+	}, "The nodes are added and have their replicas.", func(ctx context.Context, admin *failoverClient, _ string, addresses []string) (*wqkvv1.MembershipResponse, error) {
+		return callWithFailover(ctx, admin, wqkvv1connect.AdminClient.AddNodes, &wqkvv1.AddNodesRequest{Addresses: addresses})
 	})
 	drain := addMembershipAction(&cobra.Command{
 		Use:     "drain NODE",
 		Short:   "Move all replicas off a node",
 		Example: "  wqkv node drain n3",
 		Args:    expectArguments("NODE"),
-	}, "The node has no replicas.", func(ctx context.Context, flags *clientFlags, name string, _ []string) (*wqkvv1.MembershipResponse, error) {
-		return callAdmin(ctx, flags, wqkvv1connect.AdminClient.DrainNode, &wqkvv1.DrainNodeRequest{Node: name})
+	}, "The node has no replicas.", func(ctx context.Context, admin *failoverClient, name string, _ []string) (*wqkvv1.MembershipResponse, error) {
+		return callWithFailover(ctx, admin, wqkvv1connect.AdminClient.DrainNode, &wqkvv1.DrainNodeRequest{Node: name})
 	})
 	remove := addMembershipAction(&cobra.Command{
 		Use:     "remove NODE",
 		Short:   "Drain a running or dead node, then retire its name",
 		Example: "  wqkv node remove n3",
 		Args:    expectArguments("NODE"),
-	}, "The node is removed and can be stopped.", func(ctx context.Context, flags *clientFlags, name string, _ []string) (*wqkvv1.MembershipResponse, error) {
-		return callAdmin(ctx, flags, wqkvv1connect.AdminClient.RemoveNode, &wqkvv1.RemoveNodeRequest{Node: name})
-	})
+	}, "The node is removed and can be stopped.", callRemoveNode)
 	replace := addMembershipAction(&cobra.Command{
 		Use:     "replace NODE ADDRESS",
 		Short:   "Give a node's replicas to an empty node with a new name, then remove it",
 		Example: "  wqkv node replace n3 10.0.0.8:7400",
 		Args:    expectArguments("NODE", "ADDRESS"),
-	}, "The node is replaced and can be stopped.", func(ctx context.Context, flags *clientFlags, name string, addresses []string) (*wqkvv1.MembershipResponse, error) {
+	}, "The node is replaced and can be stopped.", func(ctx context.Context, admin *failoverClient, name string, addresses []string) (*wqkvv1.MembershipResponse, error) {
 		if len(addresses) != 1 {
 			return nil, newUsageError("got %d addresses, expected 1", len(addresses))
 		}
-		return callAdmin(ctx, flags, wqkvv1connect.AdminClient.ReplaceNode, &wqkvv1.ReplaceNodeRequest{Node: name, Address: addresses[0]})
+		return callWithFailover(ctx, admin, wqkvv1connect.AdminClient.ReplaceNode, &wqkvv1.ReplaceNodeRequest{Node: name, Address: addresses[0]})
 	})
 	return newParentCommand("node", "Add, drain, remove or replace nodes", add, drain, remove, replace)
+}
+
+func callRemoveNode(ctx context.Context, admin *failoverClient, name string, _ []string) (*wqkvv1.MembershipResponse, error) {
+	return callWithFailover(ctx, admin, wqkvv1connect.AdminClient.RemoveNode, &wqkvv1.RemoveNodeRequest{Node: name})
 }
 
 // addMembershipAction makes command start a change with call, and show progress until the moves finish.
@@ -69,29 +72,41 @@ func addMembershipAction(command *cobra.Command, doneMessage string, call member
 		if err != nil {
 			return err
 		}
-		response, err := call(ctx, flags, name, addresses)
+		admin := newFailoverClient(command, flags)
+		response, err := call(ctx, admin, name, addresses)
 		if err != nil {
 			return err
+		}
+		if warning := response.GetWarning(); warning != "" {
+			command.PrintErrln("warning:", escapeMessage(warning))
 		}
 		if *skipsWait {
 			return printResult(command, response, func(output io.Writer) {
 				fmt.Fprintln(output, "The change has started; 'wqkv status' shows the moves. Repeat the command to wait for them and finish it.")
 			})
 		}
-		moves := newMoveTracker(addresses)
-		if err := pollUntilDone(ctx, command, func() (string, error) {
+		moves, pollChange := newMoveTracker(addresses, response.GetJoiningNodes()...), call
+		if command.Name() == "replace" {
+			pollChange = callRemoveNode // the rest does not depend on the new node's address
+		}
+		if err := pollUntilDone(ctx, admin.progress, func() (string, error) {
 			if !response.GetDone() {
-				if response, err = call(ctx, flags, name, addresses); err != nil {
+				next, err := pollChange(ctx, admin, name, addresses)
+				if err != nil {
 					return "", err
 				}
+				response.MapVersion, response.Done, response.ShardsRemaining = next.GetMapVersion(), next.GetDone(), next.GetShardsRemaining()
 			}
-			status, err := callAdmin(ctx, flags, wqkvv1connect.AdminClient.GetClusterStatus, &wqkvv1.GetClusterStatusRequest{IncludeShards: true})
+			status, err := admin.getStatus(ctx, &wqkvv1.GetClusterStatusRequest{IncludeShards: true}, response.GetMapVersion())
 			if !response.GetDone() {
 				return fmt.Sprintf("%d shards have yet to leave the node%s", response.GetShardsRemaining(), describeBlockers(status, name)), err
 			}
 			return moves.describeRemaining(status, response.GetMapVersion()), err
 		}); err != nil {
 			return err
+		}
+		if moves.deferredCount > 0 {
+			command.PrintErrf("note: after faults, %d shards have a substitute for a new node; their replicas move to it within %v\n", moves.deferredCount, damping.Window)
 		}
 		return printResult(command, response, func(output io.Writer) { fmt.Fprintln(output, doneMessage) })
 	}

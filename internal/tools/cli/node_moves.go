@@ -5,19 +5,26 @@ import (
 	"slices"
 
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
-	"bunting.example/wqkv/internal/core/health"
+	"bunting.example/wqkv/internal/core/planner"
 	"bunting.example/wqkv/internal/monitoring/clusterstatus"
 )
 
 // moveTracker follows the moves of one membership change. It ignores the moves that faults
 // cause meanwhile, because the limit on a shard's changes can defer those for minutes.
 type moveTracker struct {
-	joiningAddresses []string
-	finishedShards   map[uint32]bool
+	// joiningNames is empty if a node of an earlier release made the change. Only joiningAddresses identify the nodes then.
+	joiningAddresses, joiningNames []string
+	finishedShards                 map[uint32]bool
+	// deferredCount counts the finishedShards in which the return of a joining node is suppressed.
+	deferredCount int
 }
 
-func newMoveTracker(joiningAddresses []string) *moveTracker {
-	return &moveTracker{joiningAddresses: joiningAddresses, finishedShards: map[uint32]bool{}}
+func newMoveTracker(joiningAddresses []string, joiningNames ...string) *moveTracker {
+	return &moveTracker{joiningAddresses: joiningAddresses, joiningNames: joiningNames, finishedShards: map[uint32]bool{}}
+}
+
+func (t *moveTracker) isJoining(node *wqkvv1.NodeSummary) bool {
+	return slices.Contains(t.joiningNames, node.GetName()) || len(t.joiningNames) == 0 && slices.Contains(t.joiningAddresses, node.GetAddress())
 }
 
 // describeRemaining returns "" once every shard has been seen with its joining nodes and no extra member. status must include the shards.
@@ -25,51 +32,95 @@ func (t *moveTracker) describeRemaining(status *wqkvv1.ClusterStatus, mapVersion
 	if status.GetMapVersion() < mapVersion {
 		return fmt.Sprintf("waiting for cluster map version %d", mapVersion)
 	}
-	var joiningNames []string
-	var probationClauses string
+	joiningNodes := map[string]*wqkvv1.NodeSummary{}
 	for _, node := range status.GetNodes() {
-		if !slices.Contains(t.joiningAddresses, node.GetAddress()) {
+		if !t.isJoining(node) {
 			continue
 		}
-		if node.GetHealth() != health.Healthy.String() {
-			return fmt.Sprintf("waiting for node %s, which is %s", node.GetName(), node.GetHealth())
+		if node.GetHealth() != clusterstatus.Healthy {
+			return fmt.Sprintf("waiting for node %s, which is %s: %s", node.GetName(), node.GetHealth(), planner.DescribeRemedy(node.GetName()))
 		}
-		if node.GetProbationSeconds() > 0 {
-			probationClauses += fmt.Sprintf("; %s had a fault, and gets no replica while it is on probation", node.GetName())
-		}
-		joiningNames = append(joiningNames, node.GetName())
+		joiningNodes[node.GetName()] = node
 	}
-	if !status.GetAllShardsServing() {
-		return fmt.Sprintf("%d shards are not serving", len(status.GetShardsNotServing()))
+	if count := countStoppedShards(status); count > 0 {
+		return fmt.Sprintf("%d shards are not serving%s", count, describeOutage(status))
 	}
-	// A node that advertises another address than the given one cannot be identified, so every intended member is awaited.
-	hasUnidentifiedNode := len(joiningNames) < len(t.joiningAddresses)
+	// If an address identifies no node, every intended member is awaited.
+	hasUnidentifiedNode := len(t.joiningNames) == 0 && len(joiningNodes) < len(t.joiningAddresses)
 	for _, shard := range status.GetShards() {
-		isAwaited := func(name string) bool {
-			return (hasUnidentifiedNode || slices.Contains(joiningNames, name)) && !clusterstatus.HasMember(shard, name)
+		missing := slices.DeleteFunc(slices.Clone(shard.GetIntendedMembers()), func(name string) bool {
+			return !hasUnidentifiedNode && joiningNodes[name] == nil || clusterstatus.HasMember(shard, name)
+		})
+		isAwaited := func(name string) bool { return !isReturnSuppressed(joiningNodes[name], shard.GetShard()) }
+		if t.finishedShards[shard.GetShard()] || len(shard.GetMembers()) != len(shard.GetIntendedMembers()) || slices.ContainsFunc(missing, isAwaited) {
+			continue
 		}
-		if len(shard.GetMembers()) == len(shard.GetIntendedMembers()) && !slices.ContainsFunc(shard.GetIntendedMembers(), isAwaited) {
-			t.finishedShards[shard.GetShard()] = true
+		if t.finishedShards[shard.GetShard()] = true; len(missing) > 0 {
+			t.deferredCount++
 		}
 	}
 	if movingCount := len(status.GetShards()) - len(t.finishedShards); movingCount > 0 {
-		return fmt.Sprintf("%d shards are moving%s", movingCount, probationClauses)
+		return fmt.Sprintf("%d shards are moving%s", movingCount, describeBlockedMoves(status, func(shard *wqkvv1.ShardStatus) bool { return !t.finishedShards[shard.GetShard()] }))
 	}
 	return ""
 }
 
-// describeBlockers returns a clause for each faulty node that should take a replica from leavingName, or "". status must include the shards.
-func describeBlockers(status *wqkvv1.ClusterStatus, leavingName string) (clauses string) {
-	for _, node := range status.GetNodes() {
-		isAwaited := func(shard *wqkvv1.ShardStatus) bool {
-			return clusterstatus.HasMember(shard, leavingName) && slices.Contains(shard.GetIntendedMembers(), node.GetName()) && !clusterstatus.HasMember(shard, node.GetName())
-		}
-		if node.GetHealth() != clusterstatus.Healthy && slices.ContainsFunc(status.GetShards(), isAwaited) {
-			clauses += fmt.Sprintf("; %[1]s should take replicas but is %[2]s: if this lasts, repair it or run 'wqkv node replace %[1]s ADDRESS'", node.GetName(), node.GetHealth())
+func isReturnSuppressed(node *wqkvv1.NodeSummary, shard uint32) bool {
+	return slices.ContainsFunc(node.GetSuppressions(), func(suppression *wqkvv1.Suppression) bool {
+		return suppression.GetChange() == "replica" && slices.Contains(suppression.GetShards(), shard)
+	})
+}
+
+// countStoppedShards omits the shards that only wait for a restore, since they can move. status must include the shards.
+func countStoppedShards(status *wqkvv1.ClusterStatus) (count int) {
+	for _, shard := range status.GetShards() {
+		if _, isListed := slices.BinarySearch(status.GetShardsNotServing(), shard.GetShard()); isListed && !clusterstatus.LeadsQuorum(shard) {
+			count++
 		}
 	}
-	if count := len(status.GetShardsNotServing()); count > 0 {
-		clauses += fmt.Sprintf("; %d shards are not serving and cannot move: see 'wqkv status'", count)
+	return count
+}
+
+// describeOutage returns the clause that follows a count of shards that do not serve.
+func describeOutage(status *wqkvv1.ClusterStatus) string {
+	if faults := clusterstatus.DescribeFaultyNodes(status); faults != "" {
+		return fmt.Sprintf(" (%s): start or repair these nodes, and see 'wqkv status'", faults)
+	}
+	return ": if this lasts, see 'wqkv status'"
+}
+
+// describeBlockers returns a clause for each cause that keeps shards from leaving leavingName, or "". status must include the shards.
+func describeBlockers(status *wqkvv1.ClusterStatus, leavingName string) string {
+	clauses := describeBlockedMoves(status, func(shard *wqkvv1.ShardStatus) bool { return clusterstatus.HasMember(shard, leavingName) })
+	if count := countStoppedShards(status); count > 0 {
+		clauses += fmt.Sprintf("; %d shards are not serving and cannot move%s", count, describeOutage(status))
+	}
+	return clauses
+}
+
+// describeBlockedMoves returns a clause for each faulty node that an awaited shard lacks, and for the other causes that their leaders report.
+func describeBlockedMoves(status *wqkvv1.ClusterStatus, isAwaited func(*wqkvv1.ShardStatus) bool) (clauses string) {
+	awaitedShards, missingNames := map[uint32]bool{}, map[string]bool{}
+	for _, shard := range status.GetShards() {
+		if !isAwaited(shard) {
+			continue
+		}
+		awaitedShards[shard.GetShard()] = true
+		for _, name := range shard.GetIntendedMembers() {
+			missingNames[name] = missingNames[name] || !clusterstatus.HasMember(shard, name)
+		}
+	}
+	var faultyNames []string
+	for _, node := range status.GetNodes() {
+		if name := node.GetName(); node.GetHealth() != clusterstatus.Healthy && missingNames[name] {
+			faultyNames = append(faultyNames, name)
+			clauses += fmt.Sprintf("; %s should take replicas but is %s: %s", name, node.GetHealth(), planner.DescribeRemedy(name))
+		}
+	}
+	for _, blocked := range status.GetBlockedMoves() {
+		if !slices.Contains(faultyNames, blocked.GetNode()) && slices.ContainsFunc(blocked.GetShards(), func(shard uint32) bool { return awaitedShards[shard] }) {
+			clauses += "; " + blocked.GetReason()
+		}
 	}
 	return clauses
 }

@@ -62,3 +62,20 @@ func TestRemovalNamesTheFaultySuccessor(t *testing.T) {
 		t.Errorf("the blockers are %q, expected %q", actual, expected)
 	}
 }
+
+func TestMembershipChangeFindsJoiningNodeByNameAndNamesItsBlockers(t *testing.T) {
+	status := &wqkvv1.ClusterStatus{
+		Nodes:        []*wqkvv1.NodeSummary{{Name: "new", Address: "advertised:1", Health: "healthy"}},
+		Shards:       []*wqkvv1.ShardStatus{{IntendedMembers: []string{"new", "dead"}, Members: []*wqkvv1.Member{{Node: "old"}, {Node: "substitute"}}}},
+		BlockedMoves: []*wqkvv1.BlockedMove{{Node: "new", Reason: "new has no room", Shards: []uint32{0}}, {Reason: "unrelated", Shards: []uint32{1}}},
+	}
+	moves := newMoveTracker([]string{"given:1"}, "new")
+	if remaining, expected := moves.describeRemaining(status, 0), "1 shards are moving; new has no room"; remaining != expected {
+		t.Errorf("before the join: got %q, expected %q", remaining, expected)
+	}
+	requireSubstring(t, describeBlockers(status, "old"), "new has no room")
+	status.Shards[0].Members[0].Node = "new"
+	if remaining := moves.describeRemaining(status, 0); remaining != "" {
+		t.Errorf("after the join: got %q, expected the change to be done", remaining)
+	}
+}

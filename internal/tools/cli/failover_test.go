@@ -1,0 +1,147 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"syscall"
+	"testing"
+
+	"connectrpc.com/connect"
+
+	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
+	"bunting.example/wqkv/api/wqkv/v1/wqkvv1connect"
+	"bunting.example/wqkv/internal/core/placement"
+	"bunting.example/wqkv/internal/frontend/port"
+	"bunting.example/wqkv/internal/network/identity"
+	"bunting.example/wqkv/internal/network/transport"
+)
+
+// fakeAdminNode serves a cluster map. Without a fault it confirms every change as map version 2.
+type fakeAdminNode struct {
+	wqkvv1connect.UnimplementedAdminHandler
+	changeError error
+	// status replaces that of a healthy cluster.
+	status *wqkvv1.ClusterStatus
+	// pausedAtInit is closed by Init, after which the node answers nothing.
+	pausedAtInit chan struct{}
+}
+
+func (n *fakeAdminNode) GetNodeInfo(ctx context.Context, _ *connect.Request[wqkvv1.GetNodeInfoRequest]) (*connect.Response[wqkvv1.NodeInfo], error) {
+	select {
+	case <-n.pausedAtInit:
+		<-ctx.Done()
+	default:
+	}
+	return connect.NewResponse(&wqkvv1.NodeInfo{}), ctx.Err()
+}
+
+func (n *fakeAdminNode) Init(ctx context.Context, _ *connect.Request[wqkvv1.InitRequest]) (*connect.Response[wqkvv1.InitResponse], error) {
+	if n.pausedAtInit != nil {
+		close(n.pausedAtInit)
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
+	return connect.NewResponse(&wqkvv1.InitResponse{ClusterId: 1}), n.changeError
+}
+
+func (n *fakeAdminNode) RemoveNode(context.Context, *connect.Request[wqkvv1.RemoveNodeRequest]) (*connect.Response[wqkvv1.MembershipResponse], error) {
+	return connect.NewResponse(&wqkvv1.MembershipResponse{MapVersion: 2, Done: true}), n.changeError
+}
+
+func (n *fakeAdminNode) GetClusterStatus(context.Context, *connect.Request[wqkvv1.GetClusterStatusRequest]) (*connect.Response[wqkvv1.ClusterStatus], error) {
+	if n.status != nil {
+		return connect.NewResponse(n.status), nil
+	}
+	return connect.NewResponse(&wqkvv1.ClusterStatus{MapVersion: 2, AllShardsServing: true}), nil
+}
+
+// startFakeAdminNodes returns the addresses of first and of four nodes without a fault.
+func startFakeAdminNodes(t *testing.T, first *fakeAdminNode) (addresses []string) {
+	var servers []*httptest.Server
+	var nodes []placement.Node
+	for index := range 5 {
+		servers = append(servers, httptest.NewUnstartedServer(nil))
+		addresses = append(addresses, servers[index].Listener.Addr().String())
+		nodes = append(nodes, placement.Node{Name: fmt.Sprint("n", index), Address: addresses[index]})
+	}
+	clusterMap, err := placement.NewMap(placement.Config{ClusterID: 1, ClusterName: "test", Settings: placement.Settings{ReplicaCount: 5}}, nodes)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for index, node := range []*fakeAdminNode{first, {}, {}, {}, {}} {
+		mux := http.NewServeMux()
+		mux.Handle(wqkvv1connect.NewAdminHandler(node))
+		mux.HandleFunc(transport.MapPath, func(writer http.ResponseWriter, request *http.Request) {
+			if _, err := transport.AcceptVersion(writer, request); err == nil {
+				_, _ = writer.Write(clusterMap.Encode()) // the client detects a short body
+			}
+		})
+		servers[index].Config.Handler = port.RequireTarget(mux, func() identity.Identity { return identity.Identity{ClusterID: 1, NodeName: nodes[index].Name} })
+		servers[index].Start()
+		t.Cleanup(servers[index].Close)
+	}
+	return addresses
+}
+
+func TestCommandsMoveOnFromAFaultyFirstEndpoint(t *testing.T) {
+	for name, faulty := range map[string]*fakeAdminNode{
+		"failed disk": {changeError: errors.New("save cluster map version 2")},
+		"no quorum":   {changeError: connect.NewError(connect.CodeUnavailable, errors.New("read the cluster map"))},
+		"old map":     {status: &wqkvv1.ClusterStatus{MapVersion: 1, AllShardsServing: true}},
+		"cut off": {status: &wqkvv1.ClusterStatus{
+			MapVersion: 2, ShardsNotServing: []uint32{0}, Shards: []*wqkvv1.ShardStatus{{}}, Nodes: []*wqkvv1.NodeSummary{{StatusError: "no answer"}},
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			addresses := startFakeAdminNodes(t, faulty)
+			runCommand(t, exitSuccess, "node", "remove", "n0", "--cluster-id", "0000000000000001", "--endpoints", strings.Join(addresses, ","))
+			runCommand(t, exitSuccess, "node", "remove", "n0", "--endpoints", addresses[0])
+			runCommand(t, exitSuccess, "init", strings.Join(addresses, ","))
+		})
+	}
+}
+
+func TestRefusalIsNotRepeatedAtAnotherEndpoint(t *testing.T) {
+	addresses := startFakeAdminNodes(t, &fakeAdminNode{changeError: connect.NewError(connect.CodeInvalidArgument, errors.New("too few nodes"))})
+	requireSubstring(t, runCommand(t, exitUsage, "node", "remove", "n0", "--endpoints", addresses[0]).stderr, "too few nodes")
+}
+
+func TestInitMovesOnFromANodeThatPausesDuringTheCall(t *testing.T) {
+	addresses := startFakeAdminNodes(t, &fakeAdminNode{pausedAtInit: make(chan struct{})})
+	requireSubstring(t, runCommand(t, exitSuccess, "init", strings.Join(addresses, ","), "--timeout", "2s").stderr, addresses[0]+" has stopped answering")
+}
+
+func TestBackupAndRestoreNameWhatTheyWaitFor(t *testing.T) {
+	cluster, directory := startTestCluster(t, 5), t.TempDir()
+	runCommand(t, exitSuccess, "backup", directory)
+	for _, node := range cluster.Describe().Nodes[2:] {
+		failOnError(t, cluster.SignalNode(node.ID, syscall.SIGKILL))
+	}
+	for _, arguments := range [][]string{{"backup", t.TempDir()}, {"restore", directory}} {
+		ctx, cancel := context.WithCancel(t.Context())
+		stderr := &cancelingWriter{text: "retrying until --retry-timeout: ", cancel: cancel}
+		if Run(ctx, append(arguments, "--timeout", "3s", "--retry-timeout", "30s"), nil, io.Discard, stderr); ctx.Err() == nil {
+			t.Errorf("wqkv %s ended without printing %q", arguments[0], stderr.text)
+		}
+		cancel()
+	}
+}
+
+// cancelingWriter calls cancel when text is written.
+type cancelingWriter struct {
+	text   string
+	cancel func()
+}
+
+func (w *cancelingWriter) Write(data []byte) (int, error) {
+	if strings.Contains(string(data), w.text) {
+		w.cancel()
+	}
+	return len(data), nil
+}
