@@ -97,7 +97,8 @@ func (s *shardPlan) findSubstitute(leaver *member) (best member, found bool) {
 	s.nodeScratch = s.monitor.AppendNodes(s.nodeScratch[:0])
 	for _, id := range s.nodeScratch {
 		peer := s.describeNode(id, s.intended)
-		if peer.class != classHealthy || !peer.isActive() || findMember(s.members, id) != nil || !s.keepsSpread(leaver, &peer) || !s.fitsOn(id) {
+		if peer.class != classHealthy || !peer.isActive() || findMember(s.members, id) != nil || !s.keepsSpread(leaver, &peer) || !s.fitsOn(id) ||
+			peer.intended && s.isJoinDelayed(id) {
 			continue
 		}
 		rank := drawWeightedRank(s.view.ID, peer.node)>>1 | uint64(countIf(peer.node.Cell == preferred.Cell))<<63
