@@ -16,6 +16,9 @@ import (
 // TargetDelay is the wait above which a request is congested. A lower one takes scheduling delays for overload.
 const TargetDelay = 25 * time.Millisecond
 
+// maxLightFlowWeight bounds what each flow may add to a full Queue.
+const maxLightFlowWeight = 32
+
 // FlowID names the requests of one caller. A Queue keeps their order, and serves the flows in turn.
 type FlowID uint64
 
@@ -50,10 +53,11 @@ func (q *Queue[Item]) GetFlowWeight(id FlowID) int {
 	return 0
 }
 
-// HasShare reports whether a flow may add an item, given a limit on the weight of all. An empty flow always may.
+// HasShare reports whether a flow may add an item, given a limit on the weight of all. A light one within an equal share always may,
+// since the others can exceed a limit that has just fallen.
 func (q *Queue[Item]) HasShare(id FlowID, limit int) bool {
 	flowWeight := q.GetFlowWeight(id)
-	return flowWeight == 0 || HasShare(flowWeight, q.weight, limit)
+	return flowWeight == 0 || flowWeight < maxLightFlowWeight && flowWeight*len(q.flows) < limit || HasShare(flowWeight, q.weight, limit)
 }
 
 // Push adds item, which has a positive weight.
