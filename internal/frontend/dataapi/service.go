@@ -30,7 +30,7 @@ const (
 // ServiceNames are the services that AddRoutes serves.
 var ServiceNames = []string{wqkvv1connect.KVName, wqkvv1connect.KVStreamName}
 
-var jsonHooks = port.JSONHooks{AppendResponse: appendReadResponse, CheckRequest: checkJSONRequest}
+var jsonHooks = port.JSONHooks{AppendResponse: appendReadResponse, CheckSize: checkJSONKeyCount, CheckRequest: checkJSONRequest}
 
 // Config configures a Service.
 type Config struct {
@@ -66,7 +66,7 @@ func formatProcedure(methodName string) string { return "/" + wqkvv1connect.KVNa
 // AddRoutes routes each method with the lowest role that may call it.
 func (s *Service) AddRoutes(route port.RouteFunc) {
 	options := connect.WithHandlerOptions(
-		port.BuildHandlerOptions(MaxRequestBytes, jsonHooks),
+		port.BuildHandlerOptions(MaxRequestBytes, jsonHooks), connect.WithCodec(unaryCodec{}),
 		connect.WithInterceptors(connect.UnaryInterceptorFunc(rejectUnknownFields)))
 	for _, method := range keyMethods {
 		route(method.role, s.buildJSONHandler(method, port.CheckBody(method.buildHandler(s, options), MaxRequestBytes)), formatProcedure(method.name))

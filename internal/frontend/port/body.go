@@ -10,6 +10,8 @@ import (
 	"strings"
 
 	"connectrpc.com/connect"
+
+	"bunting.example/wqkv/internal/base/bufferlimit"
 )
 
 const (
@@ -51,11 +53,27 @@ func CheckBody(next http.Handler, limitBytes int64) http.Handler {
 			if isGRPC(request) {
 				bodyLimitBytes += envelopeBytes
 			}
-			limited := *request
-			limited.Body = LimitBody(writer, request.Body, bodyLimitBytes)
-			next.ServeHTTP(writer, &limited)
+			serveCompleteBody(next, writer, request, bodyLimitBytes)
 		}
 	})
+}
+
+// serveCompleteBody charges a compressed request its decoded size, which can be a thousand times that of its upload.
+func serveCompleteBody(next http.Handler, writer http.ResponseWriter, request *http.Request, limitBytes int64) {
+	body := &MessageReader{ReadCloser: request.Body}
+	body.unread, body.err = io.ReadAll(LimitBody(writer, request.Body, limitBytes))
+	// Doubling covers the decompressed bytes and the message.
+	if sizeBytes := 2 * measureDecompressedBytes(request, body.unread, limitBytes); sizeBytes > unchargedBytes {
+		account := bufferlimit.GetAccount(request.Context())
+		if !account.Reserve(sizeBytes) {
+			WriteError(writer, request, connect.NewError(connect.CodeResourceExhausted, ErrUploadRefused))
+			return
+		}
+		defer account.Release(sizeBytes)
+	}
+	complete := *request
+	complete.Body = body
+	next.ServeHTTP(writer, &complete)
 }
 
 // LimitBody is http.MaxBytesReader whose error is invalid_argument.
@@ -74,7 +92,7 @@ func (b limitedBody) Read(buffer []byte) (int, error) {
 }
 
 func isGRPC(request *http.Request) bool {
-	return strings.HasPrefix(request.Header.Get("Content-Type"), "application/grpc")
+	return strings.HasPrefix(strings.ToLower(request.Header.Get("Content-Type")), "application/grpc")
 }
 
 // peekMessageSize returns the declared size of the request's message, or -1.

@@ -19,6 +19,8 @@ type JSONAppender func(encoded []byte, message proto.Message) ([]byte, bool)
 // JSONHooks adapt the JSON codec to one service. A nil field does nothing.
 type JSONHooks struct {
 	AppendResponse JSONAppender
+	// CheckSize can refuse a request before it is decoded into message.
+	CheckSize func(encoded []byte, message proto.Message) error
 	// CheckRequest can refuse a decoded message for something that only its text shows.
 	CheckRequest func(encoded []byte, message proto.Message) error
 }
@@ -65,6 +67,11 @@ func (c JSONCodec) Unmarshal(encoded []byte, value any) error {
 	message, isMessage := value.(proto.Message)
 	if !isMessage {
 		return fmt.Errorf("%T is not a protobuf message", value)
+	}
+	if c.Hooks.CheckSize != nil {
+		if err := c.Hooks.CheckSize(encoded, message); err != nil {
+			return err
+		}
 	}
 	if err := protojson.Unmarshal(encoded, message); err != nil {
 		return err

@@ -1,11 +1,13 @@
 package port
 
 import (
+	"bytes"
 	"compress/gzip"
 	"compress/zlib"
 	"io"
 	"math"
 	"net/http"
+	"strings"
 
 	"connectrpc.com/connect"
 )
@@ -37,6 +39,38 @@ func (d *limitedDecompressor) Reset(source io.Reader) error {
 	reader, err := d.open(source)
 	d.ReadCloser = LimitBody(nil, reader, d.limitBytes)
 	return err
+}
+
+// measureDecompressedBytes returns the size, up to limitBytes, to which the one message in body expands, or 0 if it is not compressed.
+func measureDecompressedBytes(request *http.Request, body []byte, limitBytes int64) int {
+	encoding := request.Header.Get("Content-Encoding")
+	if isGRPC(request) {
+		encoding, body = request.Header.Get("Grpc-Encoding"), getCompressedContent(body)
+	} else if strings.HasPrefix(strings.ToLower(request.Header.Get("Content-Type")), "application/connect") {
+		encoding, body = request.Header.Get("Connect-Content-Encoding"), getCompressedContent(body)
+	}
+	var reader io.Reader
+	var err error
+	switch {
+	case len(body) > 0 && encoding == "gzip":
+		reader, err = gzip.NewReader(bytes.NewReader(body))
+	case len(body) > 0 && encoding == "deflate":
+		reader, err = zlib.NewReader(bytes.NewReader(body))
+	default:
+		return 0
+	}
+	if err != nil {
+		return 0
+	}
+	sizeBytes, _ := io.CopyN(io.Discard, reader, limitBytes) // connect reports an error.
+	return int(sizeBytes)
+}
+
+func getCompressedContent(enveloped []byte) []byte {
+	if len(enveloped) < envelopeBytes || enveloped[0]&1 == 0 {
+		return nil
+	}
+	return enveloped[envelopeBytes:]
 }
 
 // refuseUnknownEncoding reports whether it has answered request. connect's refusal has

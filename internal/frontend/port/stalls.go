@@ -78,6 +78,7 @@ func (g *stallGuard) wrapHandler(next http.Handler) http.Handler {
 		if request.ProtoMajor == 1 {
 			guarded.timeout = g.timeout
 			guarded.account = g.selectBudget(request.TLS).NewAccount(guarded.expireDeadlines)
+			request = request.WithContext(bufferlimit.WithAccount(request.Context(), guarded.account))
 			// net/http writes the end of the response after the handler has returned.
 			defer guarded.extendDeadline()
 			// anonymousConn has charged the headers of a caller without a role.

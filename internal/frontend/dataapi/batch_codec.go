@@ -1,0 +1,65 @@
+package dataapi
+
+// A decoded key takes many times the two bytes of an empty one, so the keys of a BatchGet are counted first.
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/go-json-experiment/json/jsontext"
+	"google.golang.org/protobuf/proto"
+
+	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
+	"bunting.example/wqkv/internal/router"
+)
+
+const batchKeysField = 1 // of BatchGetRequest
+
+// unaryCodec is connect's protobuf codec with unmarshalRequest.
+type unaryCodec struct{ streamCodec }
+
+func (unaryCodec) Unmarshal(encoded []byte, value any) error {
+	return unmarshalRequest(encoded, value.(proto.Message))
+}
+
+func unmarshalRequest(encoded []byte, request proto.Message) error {
+	_, isBatch := request.(*wqkvv1.BatchGetRequest)
+	keyCount := 0
+	for rest := encoded; isBatch && len(rest) > 0; {
+		number, _, _, sizeBytes := consumeField(rest)
+		if sizeBytes < 0 {
+			break
+		} else if rest = rest[sizeBytes:]; number == batchKeysField {
+			keyCount++
+		}
+	}
+	if err := checkKeyCount(keyCount); err != nil {
+		return err
+	}
+	return proto.Unmarshal(encoded, request)
+}
+
+func checkJSONKeyCount(encoded []byte, request proto.Message) error {
+	if _, isBatch := request.(*wqkvv1.BatchGetRequest); !isBatch {
+		return nil
+	}
+	for decoder, keyCount := jsontext.NewDecoder(bytes.NewBuffer(encoded), jsontext.AllowDuplicateNames(true)), 0; ; {
+		switch token, err := decoder.ReadToken(); {
+		case errors.Is(err, io.EOF):
+			return checkKeyCount(keyCount)
+		case err != nil:
+			return err
+		case token.Kind() == '"' && decoder.StackDepth() > 1:
+			keyCount++
+		}
+	}
+}
+
+func checkKeyCount(keyCount int) error {
+	if keyCount > router.MaxBatchKeys {
+		return fmt.Errorf("keys has %d entries; the limit is %d", keyCount, router.MaxBatchKeys)
+	}
+	return nil
+}
