@@ -267,7 +267,7 @@ type StreamResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Results []*StreamResult        `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
 	// The server is shutting down or not ready. Close your side, read the remaining results, and send further
-	// operations on a new call. A call that is still open after 0.5 s ends with unavailable.
+	// operations on a new call. Those that arrive over 0.5 s later fail with unavailable.
 	Draining      bool `protobuf:"varint,2,opt,name=draining,proto3" json:"draining,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -67,6 +67,11 @@ func (a *Account) Reserve(sizeBytes int) bool {
 	return true
 }
 
+// HasSpareCapacity reports whether optional buffers may grow without causing the refusal of necessary ones.
+func (a *Account) HasSpareCapacity() bool {
+	return a.budget.GetStats().UsedBytes < a.budget.limitBytes/4
+}
+
 // Charge is Reserve for memory that is already allocated and cannot be refused.
 func (a *Account) Charge(sizeBytes int) {
 	a.budget.mutex.Lock()

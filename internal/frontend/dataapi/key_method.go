@@ -61,19 +61,48 @@ func (m *keyMethod) buildOwnedResponse(result *command.Result) proto.Message {
 	return m.buildResponse(&owned)
 }
 
-// submit starts request and calls done exactly once, with a borrowed result or an error. done must not block.
-func (s *Service) submit(caller router.CallerID, method *keyMethod, request proto.Message, callerDeadline time.Time, done func(*command.Result, *failure)) {
-	parsed, err := method.buildCommand(request)
+func (m *keyMethod) parseCommand(request proto.Message) (command.Command, *connect.Error) {
+	parsed, err := m.buildCommand(request)
 	if err == nil {
 		err = parsed.Validate(command.MaxValueBytes)
 	}
 	if err != nil {
-		done(nil, newFailure(ConvertRouterError(&router.Error{Status: command.StatusInvalid, Message: err.Error()})))
-		return
+		return parsed, ConvertRouterError(&router.Error{Status: command.StatusInvalid, Message: err.Error()})
 	}
-	startTime, requestID := s.beginRequest(), parsed.GetResolvableID()
-	deadline := ComputeDeadline(startTime, callerDeadline, s.config.Timeout)
-	s.config.Router.SubmitAs(caller, s.config.Router.FindShard(parsed.Key), &parsed, deadline, func(result *command.Result) {
+	return parsed, nil
+}
+
+// submit starts request and calls done exactly once, with a borrowed result or an error. done must not block.
+func (s *Service) submit(caller router.CallerID, method *keyMethod, request proto.Message, callerDeadline time.Time, done func(*command.Result, *failure)) {
+	if parsed, err := method.parseCommand(request); err != nil {
+		done(nil, newFailure(err))
+	} else {
+		s.submitCommand(caller, method, &parsed, ComputeDeadline(time.Now(), callerDeadline, s.config.Timeout), done)
+	}
+}
+
+// refusal is the cause for which a request is not passed to the router.
+type refusal struct {
+	status  command.Status
+	reason  command.Refusal
+	message string
+}
+
+var overdueRefusal = refusal{command.StatusExhausted, command.RefusalOverload, "the server is overloaded: it reads the calls of this connection too late"}
+
+// refuseCommand asks the router for the error, which is unknown if an earlier call of the same write may still apply.
+func (s *Service) refuseCommand(method *keyMethod, request *command.Command, cause *refusal) *failure {
+	startTime := s.beginRequest()
+	result := s.config.Router.RefuseRequest(request, cause.status, cause.reason, cause.message)
+	failed := s.refusals.convertResult(&result, request.GetResolvableID())
+	s.endRequest(method.name, startTime, failed.err)
+	return failed
+}
+
+// submitCommand is submit for a valid request, and a deadline from ComputeDeadline.
+func (s *Service) submitCommand(caller router.CallerID, method *keyMethod, request *command.Command, deadline time.Time, done func(*command.Result, *failure)) {
+	startTime, requestID := s.beginRequest(), request.GetResolvableID()
+	s.config.Router.SubmitAs(caller, s.config.Router.FindShard(request.Key), request, deadline, func(result *command.Result) {
 		if result.Status.IsDefinite() {
 			s.endRequest(method.name, startTime, nil)
 			done(result, nil)
@@ -106,6 +135,12 @@ func (s *Service) buildUnaryHandler(method *keyMethod, caller router.CallerID) h
 			failCall(call, err)
 			return
 		}
+		if call.IsOverdue() {
+			if parsed, err := method.parseCommand(request); err == nil {
+				call.Fail(s.refuseCommand(method, &parsed, &overdueRefusal).getGRPCStatus())
+				return
+			}
+		}
 		s.submit(caller, method, request, call.GetDeadline(), func(result *command.Result, failed *failure) {
 			if failed != nil {
 				call.Fail(failed.getGRPCStatus())
@@ -117,7 +152,7 @@ func (s *Service) buildUnaryHandler(method *keyMethod, caller router.CallerID) h
 }
 
 func decodeRequest(message []byte, request proto.Message) *connect.Error {
-	err := proto.Unmarshal(message, request)
+	err := unmarshalRequest(message, request)
 	if err == nil {
 		err = checkUnknownFields(request)
 	}

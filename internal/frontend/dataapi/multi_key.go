@@ -79,9 +79,6 @@ func defineMultiKeyMethod[Request, Response any, RequestPointer messagePointer[R
 }
 
 func (s *Service) serveBatchGet(ctx context.Context, request *wqkvv1.BatchGetRequest, charge *responseCharge) (*wqkvv1.BatchGetResponse, *connect.Error) {
-	if count := len(request.Keys); count > router.MaxBatchKeys {
-		return nil, newInvalidError("keys has %d entries; the limit is %d", count, router.MaxBatchKeys)
-	}
 	if !charge.reserveKeys(request.Keys) {
 		return nil, newOverloadError("the keys of unfinished calls have reached their memory limit")
 	}

@@ -7,7 +7,6 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"unsafe"
 
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
@@ -30,7 +29,7 @@ const (
 type requestMessage struct {
 	operations  [][]byte
 	otherFields wqkvv1.StreamRequest
-	// sizeBytes is the memory that operations keeps.
+	// sizeBytes is the memory that operations keeps, here or in a backlog.
 	sizeBytes int
 }
 
@@ -69,7 +68,7 @@ func (streamCodec) Unmarshal(data []byte, value any) error {
 		}
 		rest = rest[sizeBytes:]
 	}
-	message.sizeBytes = len(data) + cap(message.operations)*int(unsafe.Sizeof(data))
+	message.sizeBytes = len(data) + len(message.operations)*queuedOverheadBytes
 	return proto.Unmarshal(otherFields, &message.otherFields)
 }
 

@@ -5,9 +5,11 @@ import (
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
 
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
 	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/frontend/h2server"
 	"bunting.example/wqkv/internal/network/security"
 	"bunting.example/wqkv/internal/router"
 )
@@ -30,46 +32,104 @@ var streamMethods = func() (methods [maxMethodField + 1]*keyMethod) {
 	return methods
 }()
 
-// startOperation takes an encoded StreamOperation that has shareBytes of the window.
-func (s *operationStream) startOperation(encoded []byte, shareBytes int, deadline time.Time) {
-	operation, err := parseOperation(encoded)
-	id, field := operation.id, operation.methodField
-	if err != nil {
-		s.queueError(id, shareBytes, connect.NewError(connect.CodeInvalidArgument, err))
-		return
+// operationStarter has the state of one goroutine that starts a stream's operations.
+type operationStarter struct {
+	stream    *operationStream
+	permit    *h2server.IntakePermit
+	workCount int
+	// requests are reused. The index is that of streamMethods.
+	requests [len(streamMethods)]proto.Message
+}
+
+// extendTurn acquires the permit, and lets the others pass after each permitOperations calls.
+func (s *operationStarter) extendTurn() {
+	if s.workCount++; s.workCount%permitOperations == 0 {
+		s.permit.Release()
 	}
+	s.permit.Acquire()
+}
+
+// startOperations starts, queues or refuses each encoded StreamOperation of a message. It keeps the permit.
+func (s *operationStarter) startOperations(operations [][]byte, timing *messageTiming) {
+	s.extendTurn() // An empty message is work too.
+	for _, encoded := range operations {
+		s.extendTurn()
+		operation, request, err := s.decodeOperation(encoded)
+		if err != nil {
+			s.stream.queueError(operation.id, windowShare{}, err)
+			continue
+		}
+		flow := flowID{s.stream.service.config.Router.FindShard(request.Key), request.Kind.IsRead()}
+		if share, refused := s.stream.admitOperation(flow, queuedOperation{encoded, timing}); refused != nil {
+			s.stream.refuseOperation(operation, &request, refused)
+		} else if share.flow != nil {
+			s.stream.submitOperation(operation, &request, share, timing.deadline)
+		}
+	}
+}
+
+// resumeOperation acquires the permit. It decodes the operation again, because a decoded one takes several times the memory.
+func (s *operationStarter) resumeOperation(dequeued *dequeuedOperation) {
+	s.permit.Acquire()
+	switch operation, request, err := s.decodeOperation(dequeued.encoded); {
+	case err != nil:
+		s.stream.queueError(operation.id, dequeued.share, err)
+	case dequeued.share.flow == nil:
+		s.stream.refuseOperation(operation, &request, &backlogRefusal)
+	default:
+		s.stream.submitOperation(operation, &request, dequeued.share, dequeued.deadline)
+	}
+}
+
+// decodeOperation returns the operation's id also with an error.
+func (s *operationStarter) decodeOperation(encoded []byte) (streamOperation, command.Command, *connect.Error) {
+	operation, err := parseOperation(encoded)
+	if err != nil {
+		return operation, command.Command{}, connect.NewError(connect.CodeInvalidArgument, err)
+	}
+	field := operation.methodField
 	method := streamMethods[field]
-	if method.role > security.RoleRead && !s.canWrite {
-		s.queueError(id, shareBytes, newError(connect.CodePermissionDenied, "%s requires role %s", method.name, method.role))
-		return
+	if method.role > security.RoleRead && !s.stream.canWrite {
+		return operation, command.Command{}, newError(connect.CodePermissionDenied, "%s requires role %s", method.name, method.role)
 	}
 	if s.requests[field] == nil {
 		s.requests[field] = method.newRequest()
 	}
+	defer proto.Reset(s.requests[field]) // An idle stream would keep its fields, which no account has.
 	if err := decodeRequest(operation.request, s.requests[field]); err != nil {
-		s.queueError(id, shareBytes, err)
-		return
+		return operation, command.Command{}, err
 	}
-	s.service.submit(s.caller, method, s.requests[field], deadline, func(result *command.Result, failed *failure) {
+	request, invalid := method.parseCommand(s.requests[field])
+	return operation, request, invalid
+}
+
+func (s *operationStream) refuseOperation(operation streamOperation, request *command.Command, cause *refusal) {
+	failed := s.service.refuseCommand(streamMethods[operation.methodField], request, cause)
+	s.queueResult(operation.id, errorField, failed.getStreamError(), windowShare{})
+}
+
+func (s *operationStream) submitOperation(operation streamOperation, request *command.Command, share windowShare, deadline time.Time) {
+	id, field, method := operation.id, operation.methodField, streamMethods[operation.methodField]
+	s.service.submitCommand(s.caller, method, request, deadline, func(result *command.Result, failed *failure) {
 		switch {
 		case failed != nil:
-			s.queueResult(id, errorField, failed.getStreamError(), shareBytes)
-		case s.queueResult(id, field, mustMarshal(method.buildResponse(result)), shareBytes):
+			s.queueResult(id, errorField, failed.getStreamError(), share)
+		case s.queueResult(id, field, mustMarshal(method.buildResponse(result)), share):
 		case method.role == security.RoleRead:
-			s.queueError(id, shareBytes, newOverloadError("unsent results have reached their memory limit"))
+			s.queueError(id, share, newOverloadError("unsent results have reached their memory limit"))
 		default:
 			const message = "the result was dropped because unsent results have reached their memory limit"
-			s.queueError(id, shareBytes, ConvertRouterError(&router.Error{Status: command.StatusUnknown, Refusal: command.RefusalOverload, Message: message}))
+			s.queueError(id, share, ConvertRouterError(&router.Error{Status: command.StatusUnknown, Refusal: command.RefusalOverload, Message: message}))
 		}
 	})
 }
 
-func (s *operationStream) queueError(id uint64, shareBytes int, err *connect.Error) {
-	s.queueResult(id, errorField, newFailure(err).getStreamError(), shareBytes)
+func (s *operationStream) queueError(id uint64, share windowShare, err *connect.Error) {
+	s.queueResult(id, errorField, newFailure(err).getStreamError(), share)
 }
 
-// queueResult returns false, and does nothing, if outcome is a large response that the connection's account refuses.
-func (s *operationStream) queueResult(id uint64, outcomeField protowire.Number, outcome []byte, shareBytes int) bool {
+// queueResult returns false, and queues nothing, if outcome is a large response that the connection's account refuses.
+func (s *operationStream) queueResult(id uint64, outcomeField protowire.Number, outcome []byte, share windowShare) bool {
 	header := appendResultHeader(make([]byte, 0, 32), id, outcomeField, len(outcome))
 	sizeBytes := len(header) + len(outcome)
 	s.mutex.Lock()
@@ -77,21 +137,24 @@ func (s *operationStream) queueResult(id uint64, outcomeField protowire.Number, 
 	if s.isClosed {
 		return true
 	}
-	// The estimate rises at once and falls slowly: one that is too high only costs throughput.
-	s.estimatedResultBytes = max(sizeBytes, s.estimatedResultBytes*7/8)
+	if outcomeField != errorField {
+		s.window.noteAnswer(share.flow, sizeBytes)
+	}
 	if sizeBytes <= maxUnrefusedResultBytes || outcomeField == errorField {
 		s.meter.Add(sizeBytes)
 	} else if !s.meter.Reserve(sizeBytes) {
 		return false
 	}
 	if len(s.unsent) == 0 {
-		s.wakeSender()
+		sendSignal(s.hasWork)
 	}
 	if len(s.unsent) == 0 || len(*s.unsent[len(s.unsent)-1].message) >= maxStreamResponseBytes {
 		s.unsent = append(s.unsent, unsentResponse{message: responseMessages.Get().(*responseMessage)})
 	}
 	response := &s.unsent[len(s.unsent)-1]
 	*response.message = append(append(*response.message, header...), outcome...)
-	response.shareBytes += shareBytes
+	response.shareBytes += share.sizeBytes
+	response.resultCount++
+	s.window.addResult(share)
 	return true
 }

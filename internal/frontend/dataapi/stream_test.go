@@ -185,6 +185,12 @@ func TestDrainAnswersEveryStartedWrite(t *testing.T) {
 		f.health.SetFault(errors.New("slow"))
 	}()
 	results, err := receiveResults(t, stream)
+	for id, result := range results {
+		if result.GetError() != nil {
+			expectStreamError(t, result, connect.CodeUnavailable, drainRefusal.message)
+			delete(results, id)
+		}
+	}
 	total := 0
 	for index := range 8 {
 		balance, _ := strconv.Atoi(string(f.cluster.Apply(command.Command{Kind: command.Get, Key: fmt.Append(nil, "k", index)}).Value))

@@ -64,6 +64,7 @@ type connection struct {
 
 	// Used only by the reading goroutine.
 	permit              IntakePermit
+	backlog             backlogProbe
 	unaryRoutes         map[unaryRoute]UnaryHandler
 	unacknowledgedBytes uint32 // of the connection's receive window
 
@@ -114,7 +115,7 @@ func newConnection(server *Server, socket net.Conn, tlsState *tls.ConnectionStat
 	account := server.options.SelectBudget(tlsState).NewAccount(c.abortLocking)
 	c.streamMeter.Account, c.outputMeter.Account, c.encoderMeter.Account, c.drainBegan = account, account, account, make(chan struct{})
 	c.ctx = context.WithValue(bufferlimit.WithAccount(c.ctx, account), drainSignalKey{}, c.drainBegan)
-	c.ctx, c.permit.gate = context.WithValue(c.ctx, intakeGateKey{}, server.intake), server.intake
+	c.permit.gate = server.intake
 	c.output = &c.emptyOutput
 	c.hasOutput.L, c.hasCapacity.L = &c.mutex, &c.mutex
 	c.framer, c.headerEncoder = http2.NewFramer(outputWriter{c}, nil), hpack.NewEncoder(&c.headerBlock)
@@ -134,7 +135,7 @@ func (c *connection) serve(input io.Reader, preface string) {
 	var workers sync.WaitGroup
 	workers.Go(c.writeOutput)
 	workers.Go(func() { c.enforceTimeouts(ended) })
-	err := c.readFrames(bufio.NewReaderSize(releasingReader{input, &c.permit}, c.inputBufferBytes), preface)
+	err := c.readFrames(bufio.NewReaderSize(releasingReader{input, &c.permit, &c.backlog}, c.inputBufferBytes), preface)
 	c.permit.Release()
 	if errors.Is(err, http2.ErrFrameTooLarge) {
 		err = http2.ConnectionError(http2.ErrCodeFrameSize)

@@ -32,7 +32,8 @@ func (s *stream) startHandler() {
 		s.sendHeaders([]hpack.HeaderField{{Name: ":status", Value: "100"}}, false)
 	}
 	var ctx context.Context
-	ctx, s.cancel = context.WithCancel(s.connection.ctx)
+	s.readerPermit.gate = s.connection.server.intake
+	ctx, s.cancel = context.WithCancel(context.WithValue(s.connection.ctx, readerPermitKey{}, &s.readerPermit))
 	s.isStarted, s.isHandlerRunning = true, true
 	s.connection.handlerCount++
 	go s.runHandler(s.request.WithContext(ctx))

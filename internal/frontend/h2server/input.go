@@ -68,6 +68,9 @@ func (c *connection) processFrame(frame http2.Frame, err error, isFirst bool) er
 	if err != nil {
 		err = c.resetOnStreamError(err)
 	}
+	if call != nil && c.backlog.addCall() {
+		mustQueue(c.framer.WritePing(false, backlogPingData))
+	}
 	if err == nil {
 		err = c.waitForCapacity()
 	}
@@ -136,6 +139,8 @@ func (c *connection) processControlFrame(frame http2.Frame) error {
 			mustQueue(c.framer.WritePing(true, frame.Data))
 		} else if frame.Data == drainPingData {
 			c.queueFinalGoAway()
+		} else if frame.Data == backlogPingData {
+			c.backlog.noteAcknowledgement()
 		}
 	case *http2.WindowUpdateFrame:
 		return c.processWindowUpdate(frame)

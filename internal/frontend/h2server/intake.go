@@ -9,6 +9,7 @@ import (
 	"context"
 	"io"
 	"runtime"
+	"time"
 )
 
 // intakeGate has one element for each goroutine that is starting requests.
@@ -24,11 +25,17 @@ type IntakePermit struct {
 	isHeld bool
 }
 
-type intakeGateKey struct{}
+type readerPermitKey struct{}
 
-// NewIntakePermit returns a released permit for a goroutine of the request with ctx.
+// GetReaderPermit returns the permit of the goroutine that reads the body of the request with ctx. A read releases it before
+// it waits, so one turn can cover many small messages.
+func GetReaderPermit(ctx context.Context) *IntakePermit {
+	return ctx.Value(readerPermitKey{}).(*IntakePermit)
+}
+
+// NewIntakePermit returns a released permit for another goroutine of the request with ctx.
 func NewIntakePermit(ctx context.Context) *IntakePermit {
-	return &IntakePermit{gate: ctx.Value(intakeGateKey{}).(intakeGate)}
+	return &IntakePermit{gate: GetReaderPermit(ctx).gate}
 }
 
 // Acquire waits for the permit, unless it is held.
@@ -47,13 +54,17 @@ func (p *IntakePermit) Release() {
 	}
 }
 
-// releasingReader releases a permit before each read.
+// releasingReader releases a permit before each read, and reports the time between reads to a backlogProbe.
 type releasingReader struct {
-	source io.Reader
-	permit *IntakePermit
+	source  io.Reader
+	permit  *IntakePermit
+	backlog *backlogProbe
 }
 
 func (r releasingReader) Read(buffer []byte) (int, error) {
 	r.permit.Release()
-	return r.source.Read(buffer)
+	r.backlog.beginRead(time.Now())
+	count, err := r.source.Read(buffer)
+	r.backlog.endRead(time.Now())
+	return count, err
 }

@@ -38,6 +38,8 @@ type stream struct {
 	// request and cancel are for an http.Handler.
 	request *http.Request
 	cancel  context.CancelFunc
+	// readerPermit belongs to the goroutine that reads the body.
+	readerPermit IntakePermit
 	// requestAge and writeAge count the stall checks that found the request incomplete, and pendingData unsent.
 	requestAge, writeAge int
 	isRequestUnbounded   bool
@@ -205,6 +207,7 @@ func (b *requestBody) Read(destination []byte) (int, error) {
 	s.connection.mutex.Lock()
 	defer s.connection.mutex.Unlock()
 	for s.body.Len() == 0 && !s.isRequestComplete && !s.isClosed {
+		s.readerPermit.Release()
 		s.changed.Wait()
 	}
 	switch {

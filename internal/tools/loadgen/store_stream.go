@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
@@ -123,7 +124,9 @@ func (s *operationStream) run(ctx context.Context, connection *grpc.ClientConn) 
 		return
 	}
 	s.isOpen.Store(true)
-	workers.Go(func() { s.sendOperations(ctx, call) })
+	sendCtx, stopSending := context.WithCancel(ctx)
+	defer stopSending()
+	workers.Go(func() { s.sendOperations(sendCtx, call) })
 	workers.Go(func() {
 		defer cancel()
 		for timeutil.Sleep(ctx, overdueMargin) && !s.isOverdue() {
@@ -137,11 +140,16 @@ func (s *operationStream) run(ctx context.Context, connection *grpc.ClientConn) 
 			return
 		}
 		if response.Draining {
-			s.isOpen.Store(false) // The server ends the stream after the results.
+			s.isOpen.Store(false)
+			stopSending() // The server ends the stream after the results.
 		}
 		finished = finished[:0]
 		s.mutex.Lock()
 		for _, result := range response.Results {
+			if sendCtx.Err() != nil && codes.Code(result.GetError().GetCode()) == codes.Unavailable {
+				continue // resendPending takes what a draining server refuses.
+			}
+			response.Results[len(finished)] = result
 			finished = append(finished, s.pending[result.Id])
 			delete(s.pending, result.Id)
 		}
@@ -152,11 +160,12 @@ func (s *operationStream) run(ctx context.Context, connection *grpc.ClientConn) 
 	}
 }
 
-// sendOperations ends with the stream.
+// sendOperations ends with the stream, or closes the caller's side when ctx ends.
 func (s *operationStream) sendOperations(ctx context.Context, call grpc.ClientStream) {
 	for {
 		select {
 		case <-ctx.Done():
+			_ = call.CloseSend() // It always returns nil.
 			return
 		case <-s.hasWork:
 		}

@@ -41,7 +41,7 @@ const (
 type KVStreamClient interface {
 	// Execute starts each operation as it arrives and returns one result for each, in any order.
 	// The operations are independent: one that must follow another is sent after that one's result.
-	// The server stops reading while too many are unanswered, so read results while sending.
+	// The server stops reading, or refuses operations, while too many are unanswered, so read results while sending.
 	//
 	// The status OK means that every operation has its result. Any other status says nothing about an
 	// operation without a result: it may have been applied, so resend it unchanged on a new call.
@@ -82,7 +82,7 @@ func (c *kVStreamClient) Execute(ctx context.Context) *connect.BidiStreamForClie
 type KVStreamHandler interface {
 	// Execute starts each operation as it arrives and returns one result for each, in any order.
 	// The operations are independent: one that must follow another is sent after that one's result.
-	// The server stops reading while too many are unanswered, so read results while sending.
+	// The server stops reading, or refuses operations, while too many are unanswered, so read results while sending.
 	//
 	// The status OK means that every operation has its result. Any other status says nothing about an
 	// operation without a result: it may have been applied, so resend it unchanged on a new call.

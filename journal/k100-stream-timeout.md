@@ -1,0 +1,12 @@
+# K100: a stream's writes applied long after the server's timeout
+
+**Found** by an independent model-run test of the gateways: with a timeout of 1 s, writes of one message applied after 3.5 s.
+
+**Cause.** The server's timeout was counted from each operation's start, after its wait for the window.
+
+**Fix.** The deadline is computed once, when the message is read. An operation that has waited for half of it is refused. The last result now comes after 1.0 s.
+A message that flow control has kept unread has no deadline yet, which the caller's own timeout must cover.
+
+**Test.** `TestOperationNeverStartsAfterTheServersTimeout`.
+
+**Cost.** On a slow cluster, the end of a large message gets `resource_exhausted`.

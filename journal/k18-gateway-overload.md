@@ -1,0 +1,22 @@
+# K18: overload through a gateway (partly fixed)
+
+**Found** in measurements of overload, and reproduced by an independent model-run test at 2.5 times saturation. [overload-gateways.md](overload-gateways.md) has the earlier attempts.
+All figures here are single runs on CPUs shared with other load.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| A light client was refused, 17 of 2,400 | A router's queue exempted only an empty flow, and its limit falls sixfold at the first refusal | A flow of under 32 within an equal share is admitted |
+| Unary calls through the proxy: no refusal, 567,000 timeouts, no goodput for 6 s | The backlog was in the sockets and the caller's library, so the server served abandoned calls | A PING per 256 calls measures it. Calls before an acknowledgement that is late by a tenth of their timeout are refused |
+| The same by stream | Flow control kept the backlog at the caller | Messages with a `timeout` are read ahead, and the excess is refused after a quarter of it |
+
+The PING's delay omits waits for input and the longest step, so distance or one pause refuses nothing. It restarts with each PING, so every cycle serves some calls.
+A connection that never runs out of input is no signal: a closed loop does that too, with short waits.
+
+**Failed attempt.** Reading ahead at first made streams worse: 765,000 timeouts where there were none. A receiver took one turn per message, behind turns of 512 queued operations,
+and callers that are not blocked send one operation per message. A receiver's turn now spans its buffered messages.
+
+**Tests.** `TestLightFlowHasAShareAfterTheLimitFalls`, `TestOnlyABacklogMakesCallsOverdue`, `TestBusyConnectionIsProbedAgainAfterEachAcknowledgement`, `TestOverloadedStreamRefusesOnlyMessagesWithATimeout`.
+
+**Cost.** A bulk job that sets `timeout` and relies on flow control sends the same bytes as an open loop, so it now gets refusals. It must omit `timeout`, or limit its operations in flight.
+
+**Open.** Once refusals alone use a server's CPU time, calls still time out. HTTP/1.1 and calls without a deadline have no such measure.
