@@ -60,7 +60,7 @@ func init() {
 		{
 			name: "horizon_follows_the_clock", file: "core/kv/expiry_horizon.go",
 			original: "(s.outcomes.buckets[count-1].number + 1) * bucketWidthMs", replacement: "limitMs",
-			testPackage: "core/engine", testName: "TestLongJumpOfAllNodeClocksRefusesNoWriteAfterItEnds",
+			testPackage: "core/engine", testName: "TestLongJumpOfNodeClocksRefusesNoWriteAtVersion3",
 		},
 		{
 			name: "rejected_append_ends_silence", file: "core/replica/silence.go",

@@ -104,7 +104,7 @@ func (e *Engine) checkIdentityTime(kind command.Kind, body []byte, refusal *comm
 		name, unixMs = "first_sent_at", max(request.UnixMs, 0)
 	}
 	switch age, retention := e.getClusterTimeMs()-unixMs, e.clusterMap.RequestRetention; {
-	case age > retention.Milliseconds() && !kind.NamesEarlierWrite() && e.clock.isAgreed:
+	case min(age, e.getEarliestTimeMs()-unixMs) > retention.Milliseconds() && !kind.NamesEarlierWrite() && e.clock.isAgreed:
 		*refusal = command.Result{Status: command.StatusExpired, Message: fmt.Sprintf("request_id is %d ms old, and request_retention is %v", age, retention)}
 	case -age > command.MaxRequestIDLead.Milliseconds():
 		message := fmt.Sprintf("%s is %d ms ahead of the cluster's time, and the limit is %v: check the client's clock", name, -age, command.MaxRequestIDLead)

@@ -30,6 +30,11 @@ const (
 type clusterClock struct {
 	// offsetMs is the present median.
 	offsetMs int64
+	// earliestMs and latestMs span the clocks that last agreed. Those were a majority, so the span includes
+	// a right clock, whereas the median can be that of a wrong minority while other nodes are dead.
+	earliestMs, latestMs int64
+	// secondLatestMs is the latest time that two of the present clocks have reached.
+	secondLatestMs int64
 	// isAgreed needs most peers. isAgreedForExpiry needs most of those that answer, so that dead nodes do not stop the expiry of shards that serve.
 	isAgreed, isAgreedForExpiry bool
 	admission, expiry           settledOffset
@@ -79,18 +84,21 @@ func (e *Engine) updateClock() {
 	}
 	slices.Sort(offsets)
 	median, agreeingCount := offsets[(len(offsets)-1)/2], 0
+	earliest, latest := median, median
 	for _, offset := range offsets {
 		if isWithin(offset, median, clockToleranceMs) {
 			agreeingCount++
+			earliest, latest = min(earliest, offset), max(latest, offset)
 		}
 	}
-	e.scratch.clocks = offsets
+	e.scratch.clocks, e.clock.secondLatestMs = offsets, offsets[max(len(offsets)-2, 0)]
 	e.clock.offsetMs, e.clock.isAgreed = median, e.clusterMap != nil && agreeingCount >= 3 && 2*agreeingCount > len(e.peerList)+1
 	// The clocks that answer may be a wrong minority, so they can confirm the settled time, and never move it.
 	e.clock.isAgreedForExpiry = e.clock.isAgreed ||
 		agreeingCount >= 3 && 2*agreeingCount > len(offsets) && e.clock.expiry.isSet && isWithin(median, e.clock.expiry.offsetMs, clockToleranceMs)
 	e.clock.isUnanimous = e.clusterMap != nil && agreeingCount >= 3 && agreeingCount == len(offsets)
 	if e.clock.isAgreed {
+		e.clock.earliestMs, e.clock.latestMs = earliest, latest
 		e.clock.admission.update(median, e.now.Monotonic, 0, admissionSettleDelay)
 		retention := e.clusterMap.RequestRetention
 		e.clock.expiry.update(median, e.now.Monotonic, min(retention, maxInitialSettleDelay), retention)
@@ -99,16 +107,21 @@ func (e *Engine) updateClock() {
 }
 
 // getClusterTimeMs returns the time against which request IDs are admitted. Without agreement it is the later of
-// the median and the last agreed time, so that a bare quorum can write whichever of the two is right.
+// secondLatestMs and the last agreed time, so that a bare quorum can write whichever of the two is right.
 func (e *Engine) getClusterTimeMs() int64 {
 	switch nowMs := e.now.Monotonic.Milliseconds(); {
 	case e.clock.isAgreed:
 		return nowMs + min(e.clock.offsetMs, e.clock.admission.offsetMs)
 	case e.clock.admission.isSet:
-		return nowMs + max(e.clock.offsetMs, e.clock.admission.offsetMs)
+		return nowMs + max(e.clock.secondLatestMs, e.clock.admission.offsetMs)
 	default:
-		return nowMs + e.clock.offsetMs
+		return nowMs + e.clock.secondLatestMs
 	}
+}
+
+// getEarliestTimeMs returns the time of the slowest clock that last agreed.
+func (e *Engine) getEarliestTimeMs() int64 {
+	return e.now.Monotonic.Milliseconds() + e.clock.earliestMs
 }
 
 // getLatestTimeMs returns the later of the present median and this node's own clock, however recently they have jumped.
@@ -119,7 +132,7 @@ func (e *Engine) getLatestTimeMs() int64 {
 // expireOutcomes drops a led shard's outcomes that are older than the retention by both the present and the settled time.
 func (e *Engine) expireOutcomes(target *hostedShard) {
 	if e.clock.isAgreedForExpiry && e.clock.expiry.isSet && target.IsLeader() {
-		nowMs := e.now.Monotonic.Milliseconds() + min(e.clock.offsetMs, e.clock.expiry.offsetMs)
+		nowMs := e.now.Monotonic.Milliseconds() + min(e.clock.offsetMs, e.clock.earliestMs, e.clock.expiry.offsetMs)
 		target.ExpireOutcomes(nowMs - e.clusterMap.RequestRetention.Milliseconds())
 	}
 	if e.clock.isUnanimous && !e.clock.isAgreedForExpiry && target.IsLeader() {

@@ -51,13 +51,17 @@ func (h *replicaHost) GetIdempotencyRetention() time.Duration {
 	return h.clusterMap.GetIdempotencyRetention()
 }
 
-// GetUnixMs ignores a jump of all clocks for as long as request expiry does.
+// GetUnixMs returns the time of the fastest clock that last agreed. It ignores a jump of all clocks for as long as request expiry does.
 func (h *replicaHost) GetUnixMs() int64 {
-	switch {
-	case !h.clock.isAgreedForExpiry:
+	if !h.clock.isAgreedForExpiry {
 		return 0
-	case h.clock.expiry.isSet:
-		return h.now.Monotonic.Milliseconds() + h.clock.expiry.offsetMs
 	}
-	return (*Engine)(h).getClusterTimeMs()
+	nowMs, settledMs := h.now.Monotonic.Milliseconds(), (*Engine)(h).getClusterTimeMs()
+	if h.clock.expiry.isSet {
+		settledMs = nowMs + h.clock.expiry.offsetMs
+	}
+	if latestMs := nowMs + h.clock.latestMs; isWithin(latestMs, settledMs, clockToleranceMs+maxClockStepMs) {
+		return max(settledMs, latestMs)
+	}
+	return settledMs
 }

@@ -1,0 +1,50 @@
+package engine_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"bunting.example/wqkv/internal/core/command"
+)
+
+// runWithWrongMinority gives nodes 1 and 2 clockError, and runs test once with each count of dead nodes. Node 1 leads.
+func runWithWrongMinority(t *testing.T, clockError time.Duration, test func(c *paymentCluster)) {
+	for deadCount := range 3 {
+		t.Run(fmt.Sprint(deadCount, " dead"), func(t *testing.T) {
+			c := startPaymentCluster(t)
+			c.crash(allNodes[nodeCount-deadCount:]...)
+			c.nodes[1].clockErrorMs, c.nodes[2].clockErrorMs = clockError.Milliseconds(), clockError.Milliseconds()
+			c.Advance(2 * retention)
+			test(c)
+		})
+	}
+}
+
+func TestSlightlySlowMinorityCancelsNoAppliedWrite(t *testing.T) {
+	runWithWrongMinority(t, -50*time.Second, func(c *paymentCluster) {
+		resolve := c.buildResolve("applied", c.getUnixMs())
+		c.ExpectStatus(c.submitByKey(1, c.buildKeyedIncrement("applied")), command.StatusOK)
+		c.waitForIdempotencyExpiry()
+		c.expectReason(c.submitByKey(1, resolve), command.StatusNotFound, command.ReasonExpired)
+	})
+}
+
+func TestSlightlyFastMinorityExpiresNoRequestIDEarly(t *testing.T) {
+	runWithWrongMinority(t, 50*time.Second, func(c *paymentCluster) {
+		put := c.BuildPut("1")
+		put.Key = c.from
+		for range 2 {
+			c.ExpectStatus(c.submitByKey(1, put), command.StatusOK)
+			c.Advance(retention - time.Second)
+		}
+	})
+}
+
+func TestSlowHalfOfLiveClocksRefusesNoRequestID(t *testing.T) {
+	c := startCluster(t)
+	c.crash(5)
+	c.nodes[1].clockErrorMs, c.nodes[2].clockErrorMs = -clockJump.Milliseconds(), -clockJump.Milliseconds()
+	c.restartProcess(allNodes[:4]...)
+	c.expectWriteWithin(recoveryTimeout+stepDownTimeout, allNodes[:4]...)
+}
