@@ -8,6 +8,9 @@
 
 **Fix.** No sum overrules a scale, as was already so for a unit column. An exception for 0 alone would have missed the likelier case: the total that the operator copies from a report is in thousands too.
 
-**Test.** `TestMatchingSumConfirmsNoScale`.
+**The first search for the same mistake was too narrow.** The same test then showed that a trial balance's debit total confirmed a file without its credit column, and that stray quotes can swallow rows whose balance is 0.
+No sum overrules a debit and a credit column now, and only `--expect-rows` confirms such quotes.
+
+**Tests.** `TestMatchingSumConfirmsNoScale`, `TestMatchingSumHidesNoCreditColumnOrRow`.
 
 **Cost.** A title or column name that is wrongly taken for a scale must be edited.

@@ -72,6 +72,7 @@ func readCSV(source io.Reader, options ReadOptions, visit func(Record) error) (*
 				layout.remarks.marks = finalQuotes.getMarks()
 			}
 			layout.remarks.doubts = slices.Concat(layout.remarks.doubts, shapes.listDoubts(ending.endsLine), others.listDoubts())
+			layout.remarks.quoteDoubt = shapes.quoteDoubt
 			return &layout.remarks, nil
 		}
 		shapes.observeLineBreaks(cells, line) // also in a skipped row, which could contain others

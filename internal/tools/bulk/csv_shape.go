@@ -100,10 +100,8 @@ func (c *shapeChecker) observeLineBreaks(cells []string, line int) {
 
 // listDoubts returns the rows that have a second plausible reading. It is valid after the last row.
 func (c *shapeChecker) listDoubts(hasFinalLineEnding bool) (doubts []doubt) {
-	for _, cause := range []*LineError{c.splits.findDoubt(), c.quoteDoubt} {
-		if cause != nil {
-			doubts = append(doubts, doubt{cause, true})
-		}
+	if cause := c.splits.findDoubt(); cause != nil {
+		doubts = append(doubts, doubt{cause, true})
 	}
 	if c.firstLine > 0 && !c.hasUnshiftedRow {
 		cause := errors.New("every row has one cell more than the header, so its first could be a row number; name that column, or the last one")

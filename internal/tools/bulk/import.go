@@ -81,6 +81,9 @@ func (s *Source) ValidateRows(ctx context.Context) (summary FileSummary, err err
 	default:
 		doubts = append(doubts, rowDoubts...)
 	}
+	if remarks.quoteDoubt != nil && s.Expected.RowCount == nil {
+		return summary, fmt.Errorf("%w. If it is right as it stands, --expect-rows with the count from the file's source confirms that", remarks.quoteDoubt)
+	}
 	if index := slices.IndexFunc(doubts, func(d doubt) bool { return !d.changesSum }); index >= 0 {
 		return summary, doubts[index].LineError
 	} else if len(doubts) > 0 && s.Expected.Sum != summary.Sum {

@@ -157,11 +157,11 @@ func (c *otherColumns) listDoubts() (doubts []doubt) {
 		examples := categories[:min(len(categories), maxExampleCount)]
 		currencies, scale, isNamed := profile.profileCurrencies(), profile.findScale(c.options.Amounts), profile.looksLikeSign()
 		hasAmounts := profile.complementCount > 0 || strings.ContainsAny(strings.Join(categories, ""), nonzeroDigits)
-		switch {
+		switch { // A trial balance states the total of one side, so no sum overrules the first two.
 		case profile.complementsAmounts(c.positiveCount + c.negativeCount):
-			addDoubt(profile.complementLine, true, "has amounts where the value is zero, like one of a debit and a credit column; combine the two into one signed column")
+			addDoubt(profile.complementLine, false, "has amounts where the value is zero, like one of a debit and a credit column; combine the two into one signed column")
 		case hasAmounts && areOppositeSides(normalizeName(c.options.ValueColumn), name):
-			addDoubt(profile.firstLine, true, "and the value column are a debit and a credit column; combine the two into one signed column")
+			addDoubt(profile.firstLine, false, "and the value column are a debit and a credit column; combine the two into one signed column")
 		case scale != "":
 			addDoubt(profile.firstLine, false, "has %q, so the amounts could be in another unit; export them in full", scale)
 		case len(currencies.conflictingCells) > 0 && c.options.Amounts.DecimalPlaces > 0:

@@ -121,6 +121,8 @@ type fileRemarks struct {
 	rowDoubts       []doubt
 	hasExportSyntax bool
 	marks           boundaryMarks
+	// quoteDoubt is a second reading with more rows, which can have the same sum.
+	quoteDoubt *LineError
 	// skippedCount rows matched ReadOptions.SkippedKeys.
 	skippedCount int64
 }

@@ -51,3 +51,18 @@ func TestDecimalCommaIsNoDelimiterWithoutHeader(t *testing.T) {
 	}
 	expectRows(t, "eu|shop|a7,50\n", options, "eu|shop|a7=50 ")
 }
+
+// A trial balance states its debit total, and rows with a balance of 0 add nothing.
+func TestMatchingSumHidesNoCreditColumnOrRow(t *testing.T) {
+	const quoted = "account,balance,note\na1,9,\"x\na2,0,y\na3,0,z\"\n"
+	for content, valueColumn := range map[string]string{
+		"account,debit,credit\na1,9,0\na2,0,9\n": "debit", "account,x,y\na1,4,0\na2,0,3\na3,5,0\na4,0,6\n": "x", quoted: "",
+	} {
+		if _, err := validateFile(t, content, ReadOptions{Format: FormatCSV, ValueColumn: valueColumn}, Expectations{Sum: "9"}); err == nil {
+			t.Errorf("%q was accepted with the expected sum 9", content)
+		}
+	}
+	if _, err := validateFile(t, quoted, csvOptions, Expectations{RowCount: new(int64(1))}); err != nil {
+		t.Errorf("a matching row count gave the error %v", err)
+	}
+}
