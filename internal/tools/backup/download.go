@@ -158,6 +158,11 @@ func (r *shardReader) streamParts(ctx context.Context, node *placement.Node, idl
 	defer stream.Close()
 	partCount := 0
 	for ; stream.Receive(); partCount++ {
+		if r.salvage != nil && partCount == 0 {
+			if err := r.checkSameProcess(ctx, node); err != nil {
+				return cmp.Or(context.Cause(ctx), err)
+			}
+		}
 		idleTimer.Stop() // a slow destination is not the node's fault
 		if index := stream.Msg().AppliedIndex; r.salvage != nil && index < r.salvage.shards[r.index].index {
 			return fmt.Errorf("its replica has gone back from index %d to %d; repeat the command", r.salvage.shards[r.index].index, index)

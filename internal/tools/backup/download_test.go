@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"net/http"
 	"net/http/httptest"
 	"slices"
 	"testing"
@@ -16,13 +17,20 @@ import (
 	"bunting.example/wqkv/internal/tools/bulk"
 )
 
+// The replica at index 12 has restarted since it was selected, so its log can be a deposed leader's.
 func TestSalvageSkipsReplicaThatHasGoneBack(t *testing.T) {
 	choice, servers := salvageChoice{index: 9}, map[string]*httptest.Server{}
-	for _, appliedIndex := range []uint64{5, 9} {
-		server := httptest.NewServer(connect.NewServerStreamHandler(wqkvv1connect.SnapshotsReadShardProcedure,
+	for _, appliedIndex := range []uint64{5, 12, 9} {
+		mux := http.NewServeMux()
+		mux.Handle(wqkvv1connect.AdminGetNodeInfoProcedure, connect.NewUnaryHandler(wqkvv1connect.AdminGetNodeInfoProcedure,
+			func(context.Context, *connect.Request[wqkvv1.GetNodeInfoRequest]) (*connect.Response[wqkvv1.NodeInfo], error) {
+				return connect.NewResponse(&wqkvv1.NodeInfo{BootId: appliedIndex / 12}), nil
+			}))
+		mux.Handle("/", connect.NewServerStreamHandler(wqkvv1connect.SnapshotsReadShardProcedure,
 			func(_ context.Context, _ *connect.Request[wqkvv1.ReadShardRequest], stream *connect.ServerStream[wqkvv1.ShardPart]) error {
 				return stream.Send(&wqkvv1.ShardPart{AppliedIndex: appliedIndex})
 			}))
+		server := httptest.NewServer(mux)
 		defer server.Close()
 		choice.nodes, servers[server.URL] = append(choice.nodes, &placement.Node{Address: server.URL}), server
 	}

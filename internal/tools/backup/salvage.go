@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"time"
@@ -24,12 +25,14 @@ type Salvage struct {
 	clusterMap  *placement.Map
 	// shards[i] is data shard i+1.
 	shards []salvageChoice
+	// bootIDs are those of the processes whose reports decided, by node name.
+	bootIDs map[string]uint64
 }
 
 // PrepareSalvage makes Create copy each shard from the replica that has the most, which needs no quorum.
 // Every host:port of addresses is asked for its map: the router's may be that of a removed node, or of one that cannot save a newer one.
 func (s *Source) PrepareSalvage(ctx context.Context, dialer transport.Dialer, addresses []string) (*Salvage, error) {
-	salvage := &Salvage{}
+	salvage := &Salvage{bootIDs: map[string]uint64{}}
 	var reports []*wqkvv1.NodeStatus
 	for newest := s.Router.GetMap(); newest != salvage.clusterMap; addresses = nil {
 		salvage.clusterMap = newest
@@ -48,6 +51,7 @@ func (s *Source) PrepareSalvage(ctx context.Context, dialer transport.Dialer, ad
 	replicas := make([][]reportedReplica, len(salvage.clusterMap.Shards))
 	for index, report := range reports {
 		node := &salvage.clusterMap.Nodes[index]
+		salvage.bootIDs[node.Name] = report.GetInfo().GetBootId()
 		if report == nil && node.State != placement.Removed {
 			salvage.SilentNames = append(salvage.SilentNames, node.Name)
 		}
@@ -65,6 +69,16 @@ func (s *Source) PrepareSalvage(ctx context.Context, dialer transport.Dialer, ad
 	}
 	s.NoSnapshot, s.salvage = true, salvage
 	return salvage, nil
+}
+
+// checkSameProcess fails if node has restarted since PrepareSalvage: it may have another directory, with other entries at the same indexes.
+func (s *Source) checkSameProcess(ctx context.Context, node *placement.Node) error {
+	admin := wqkvv1connect.NewAdminClient(s.BuildClient(identity.NewTarget(s.salvage.clusterMap, node)))
+	info, err := admin.GetNodeInfo(ctx, connect.NewRequest(&wqkvv1.GetNodeInfoRequest{}))
+	if err == nil && info.Msg.BootId != s.salvage.bootIDs[node.Name] {
+		return errors.New("it has restarted since its replica was selected; repeat the command")
+	}
+	return err
 }
 
 // ListIncompleteShards returns the shards whose copy may lack an acknowledged write.
