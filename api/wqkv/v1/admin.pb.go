@@ -196,6 +196,8 @@ type NodeInfo struct {
 	MaxProtocolVersion uint32 `protobuf:"varint,13,opt,name=max_protocol_version,json=maxProtocolVersion,proto3" json:"max_protocol_version,omitempty"`
 	// The node's wall clock. Nodes up to commit 6a4e5e2 omit it.
 	UnixMs int64 `protobuf:"varint,14,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	// The node started from a damaged log, and has not recovered since.
+	LogDamaged bool `protobuf:"varint,20,opt,name=log_damaged,json=logDamaged,proto3" json:"log_damaged,omitempty"`
 	// The setting advertise-address, or empty.
 	AdvertiseAddress string `protobuf:"bytes,15,opt,name=advertise_address,json=advertiseAddress,proto3" json:"advertise_address,omitempty"`
 	unknownFields    protoimpl.UnknownFields
@@ -328,6 +330,13 @@ func (x *NodeInfo) GetUnixMs() int64 {
 		return x.UnixMs
 	}
 	return 0
+}
+
+func (x *NodeInfo) GetLogDamaged() bool {
+	if x != nil {
+		return x.LogDamaged
+	}
+	return false
 }
 
 func (x *NodeInfo) GetAdvertiseAddress() string {
@@ -3133,7 +3142,7 @@ const file_wqkv_v1_admin_proto_rawDesc = "" +
 	"\x15idempotency_retention\x18\b \x01(\v2\x19.google.protobuf.DurationR\x14idempotencyRetention\x12\x1f\n" +
 	"\vfor_restore\x18\t \x01(\bR\n" +
 	"forRestore\"\x14\n" +
-	"\x12GetNodeInfoRequest\"\xe3\x03\n" +
+	"\x12GetNodeInfoRequest\"\x84\x04\n" +
 	"\bNodeInfo\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04zone\x18\x02 \x01(\tR\x04zone\x12\x18\n" +
@@ -3152,7 +3161,9 @@ const file_wqkv_v1_admin_proto_rawDesc = "" +
 	"shardCount\x12%\n" +
 	"\x0ebinary_version\x18\f \x01(\tR\rbinaryVersion\x120\n" +
 	"\x14max_protocol_version\x18\r \x01(\rR\x12maxProtocolVersion\x12\x17\n" +
-	"\aunix_ms\x18\x0e \x01(\x03R\x06unixMs\x12+\n" +
+	"\aunix_ms\x18\x0e \x01(\x03R\x06unixMs\x12\x1f\n" +
+	"\vlog_damaged\x18\x14 \x01(\bR\n" +
+	"logDamaged\x12+\n" +
 	"\x11advertise_address\x18\x0f \x01(\tR\x10advertiseAddress\"a\n" +
 	"\vInitRequest\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\x124\n" +

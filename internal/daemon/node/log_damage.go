@@ -23,6 +23,9 @@ var ErrDamagedLog = errors.New("the log in the data directory is damaged or inco
 
 func (n *Node) getDamagePath() string { return filepath.Join(n.config.DataDirectory, damageFileName) }
 
+// HasLogDamage reports that the node started from a damaged log, and has not recovered since.
+func (n *Node) HasLogDamage() bool { return n.hasLogDamage.Load() }
+
 func (n *Node) loadLogDamage(report storage.ReplayReport) {
 	_, err := os.Stat(n.getDamagePath())
 	n.hasLogDamage.Store(report.Damaged || !errors.Is(err, fs.ErrNotExist))

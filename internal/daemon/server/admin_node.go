@@ -28,6 +28,7 @@ func (s *server) buildNodeInfo(clusterMap *placement.Map) *wqkvv1.NodeInfo {
 		Name: s.config.Name, Zone: s.config.Zone, Machine: s.config.Machine, Capacity: uint32(s.config.Capacity),
 		BootId: s.node.BootID(), ClusterName: s.config.ClusterName, CpuCount: uint32(runtime.NumCPU()), AdvertiseAddress: s.config.AdvertiseAddress,
 		BinaryVersion: s.config.BinaryVersion, MaxProtocolVersion: uint32(s.getMaxVersion()), UnixMs: time.Now().UnixMilli(),
+		LogDamaged: s.node.HasLogDamage(),
 	}
 	if clusterMap != nil {
 		info.Initialized, info.ClusterId = true, clusterMap.ClusterID
@@ -135,6 +136,9 @@ func (s *server) clearAllLostState(ctx context.Context, acceptsDamage bool) (*co
 	clusterMap, err := s.getMap()
 	if err != nil {
 		return nil, err
+	}
+	if err := s.checkAllCanClear(ctx, clusterMap, acceptsDamage); err != nil {
+		return nil, annotateError(err, "no node was cleared")
 	}
 	names, callErrors := callEach(ctx, listCurrentNodes(clusterMap), actionTimeout, func(ctx context.Context, target placement.Node) (string, error) {
 		_, err := s.ClearLostState(ctx, connect.NewRequest(&wqkvv1.ClearLostStateRequest{Node: target.Name, AcceptDamage: acceptsDamage}))

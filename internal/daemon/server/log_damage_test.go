@@ -77,3 +77,34 @@ func TestNodeThatCannotRecordDamageStartsAndStillRefusesAfterARestart(t *testing
 	mustCall(t, nodes[0].admin.ClearLostState, &wqkvv1.ClearLostStateRequest{AllNodes: true, AcceptDamage: true})
 	waitForStatus(t, nodes[0], "all shards serve", (*wqkvv1.ClusterStatus).GetAllShardsServing)
 }
+
+// A shard that served after the failed call would lose its writes when the operator copies the directories again.
+func TestRefusedClearLostStateClearsNoNode(t *testing.T) {
+	nodes := initCluster(t, startNodes(t, 5))
+	for range 30 {
+		mustCall(t, nodes[0].kv.Put, buildOverwrite("k", string(make([]byte, 4096))))
+	}
+	for _, node := range nodes {
+		node.stop()
+	}
+	for index, node := range nodes {
+		original := node.config.DataDirectory
+		node.config.DataDirectory = filepath.Join(t.TempDir(), "copy")
+		requireNoError(t, os.CopyFS(node.config.DataDirectory, os.DirFS(original)))
+		if index < 4 {
+			nodes[index] = startNode(t, node.config, nil)
+		}
+	}
+	request := &wqkvv1.ClearLostStateRequest{AllNodes: true}
+	expectCallError(t, nodes[0].admin.ClearLostState, request, connect.CodeUnavailable, "no node was cleared")
+	requireNoError(t, os.Truncate(filepath.Join(nodes[4].config.DataDirectory, "log-0000000000000000"), 16*4096))
+	nodes[4] = startNode(t, nodes[4].config, nil)
+	expectCallError(t, nodes[0].admin.ClearLostState, request, connect.CodeFailedPrecondition, "no node was cleared")
+	for _, node := range nodes {
+		for _, shard := range mustCall(t, node.admin.GetNodeStatus, &wqkvv1.GetNodeStatusRequest{}).Shards {
+			if !shard.LostState {
+				t.Errorf("shard %d on %s has no lost-state mark", shard.Shard, node.config.Name)
+			}
+		}
+	}
+}
