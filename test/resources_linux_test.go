@@ -50,8 +50,10 @@ func TestFullDiskRefusesAndRecovers(t *testing.T) {
 	for index := range config.NodeCount {
 		directory := filepath.Join(config.DataDirectory, fmt.Sprint("n", index+1))
 		requireNoError(t, os.MkdirAll(directory, 0o700))
-		if err := syscall.Mount("tmpfs", directory, "tmpfs", 0, "size=32m"); err != nil {
+		if err := syscall.Mount("tmpfs", directory, "tmpfs", 0, "size=32m"); err != nil && os.Getenv("CI") == "" {
 			t.Skipf("cannot mount a tmpfs (%v); TestFreeSpaceLimitRefusesAndRecovers covers the refusal", err)
+		} else if err != nil {
+			t.Fatal(err)
 		}
 		t.Cleanup(func() { requireNoError(t, syscall.Unmount(directory, syscall.MNT_DETACH)) })
 		fillerPaths = append(fillerPaths, filepath.Join(directory, "filler"))

@@ -22,8 +22,10 @@ import (
 // createNodeWithFullDisk returns a stopped node whose only room for state is its reserve.
 func createNodeWithFullDisk(t *testing.T) (n *Node, state *kv.Store) {
 	directory := t.TempDir()
-	if err := syscall.Mount("tmpfs", directory, "tmpfs", 0, "size=32m"); err != nil {
+	if err := syscall.Mount("tmpfs", directory, "tmpfs", 0, "size=32m"); err != nil && os.Getenv("CI") == "" {
 		t.Skipf("cannot mount a tmpfs: %v", err)
+	} else if err != nil {
+		t.Fatal(err)
 	}
 	store, err := storage.Open(storage.Options{Directory: directory})
 	requireNoError(t, err)
