@@ -1,4 +1,4 @@
-# K125: one slow disk prolongs the outage after a restart (open)
+# K125: one slow disk prolonged the outage after a restart
 
 **Found by** an independent model-run test of the core.
 
@@ -16,4 +16,11 @@ After the undoing, three runs lost nothing, and the restart took up to 11.2 s in
 
 **Kept.** The fix of K65 left a stalled disk out of the timers whatever the others' flags. After a power loss rule B needs that disk, so it is now left out only if the recovering disks are verified. That affects timers alone.
 
-**Lead.** A slow voter answers position requests without a flush. It could be skipped once it has reported a position that is not after the candidate's.
+**Fix.** The failed attempt skipped a voter for being slow, whatever it had to say. Now a voter is skipped only after it has *agreed*: while a recovery is late it sends each reply also before its flush,
+and a granted vote or a reply to an append ends rule C's wait for it. That is more evidence than silence, which already sufficed. A refusal ends nothing,
+and [the committed position that it reports](k128-trusted-disk-returns.md) stops even a candidate that it cannot reach. Campaign timers omit a voter with flushes of 500 ms once it has replied early.
+
+**Tests.** `TestSlowVotersAreNotOverruledByDiskThatRanElsewhere` shows the loss: it fails at 11e94c2, and at 99b322c too, and has a mutant. `TestSlowDiskDoesNotProlongOutageAfterRestarts` covers flushes of 0.3 to 10 s.
+In one run each on real processes, the last key took its write after 9.4 s before and 5.2 s after, and the script of the loss lost 0 of 30.
+
+**Cost.** Replies are sent twice during a late recovery.

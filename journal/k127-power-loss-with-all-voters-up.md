@@ -13,9 +13,27 @@ thresholds are still reached by flushed replies alone, and no write can hide, si
 - A leader forgets its observations when any member restarts. The observed voter may since have elected another leader with two members that then forgot it.
 - Only a voter that is itself unverified or has lost state is observed. Any other could answer reads together with two replaced processes. So two reboots beside a stalled voter that did not reboot still wait.
 
-**Open.** A second independent model-run test found two remainders beside a stalled disk. At version 3 all 32 keys stop, and none with commit 6a4e5e2.
-With a cut link between two other voters as well, 15 to 17 stop at version 4, and 8 or 9 with that commit. The cause of the second was not investigated.
+**Tests.** `replica/log_sharing_test.go` and `observation_test.go`, six mutants, and two faults of the simulator.
 
-**Tests.** `replica/log_sharing_test.go` and `observation_test.go`, six mutants, and two faults of the simulator. On real processes all 32 keys accept writes in both cases.
+## Remainders of that fix
 
-**Cost.** A recovering replica whose flush is overdue sends its replies twice.
+Two more independent model-run tests and the simulator found five.
+
+| Case | Cause | Fix |
+|---|---|---|
+| Version 3: 32 of 32 keys stop | An old node would take the unflushed copy for the reply, so none was sent | It travels inside a `Handover` that old nodes ignore |
+| A cut link too: 16 of 32 | The viable candidate yielded to one that could not win. Its delays were multiples of the stalled flush, and each pause restarted its silence timer | An unflushed reply makes its sender silent at once. Timers omit a member that the quorum can do without, and a yield no longer ends the run of a faulty member |
+| Outage seeds 500000, 500072, 500716, 501304, 501760, 502940 | By two traces: the stalled voter granted the pre-vote, which needs no flush and reset its timer, and the vote was not won before the ballot ended | The same |
+| The stalled voter has not rebooted | It could not be observed | It revokes its verification when a coordinator asks, as if it had rebooted. The marker is in memory, so that needs no flush |
+| K151: its first flush fails with EIO, 32 of 32 | A replica with a failed disk ignored votes and appends | It sends the unflushed replies alone |
+
+Observing a verified voter without the revocation is a mutant: after its restart it forms a quorum with the first machines of two moved disks.
+
+**Wrong guess.** That early replies alone would do. They made the quorum available within a second, but nobody campaigned for 4 to 9 s, because each rank still waited twice the stalled latency.
+
+**Tests.** `engine/late_voter_test.go`, two mutants, and a fault of the simulator on every 40th seed from 100,000 on. On real processes all 32 keys accept writes at version 3, with the cut link, and after EIO.
+
+**Cost.** While a recovery is late, replicas send their replies twice. A voter that has revoked its verification counts as rebooted until it has recovered.
+
+**Limits.** A stalled voter beside a dead or lost one still counts as dead, as in commit 6a4e5e2; I did not prove that necessary. A stalled voter that runs an older release sends nothing early.
+`trust-disks` on an observed voter, before it has stored the log, lets it form that quorum with two old disks again.

@@ -103,8 +103,8 @@ func init() {
 			testPackage: "core/replica", testName: "TestUnflushedRepliesReachNoThreshold",
 		},
 		{
-			name: "unflushed_reply_reaches_old_version", file: "core/replica/observation.go",
-			original: " && r.namesIncarnations()", replacement: "",
+			name: "unflushed_reply_reaches_old_version", file: "core/replica/extension.go",
+			original: "m.Flags&quorum.Unflushed == 0", replacement: "quorum.Unflushed != 0",
 			testPackage: "core/replica", testName: "TestNoReplyPrecedesItsFlushBeforeVersion4",
 		},
 		{

@@ -22,5 +22,20 @@ func init() {
 			original: "r.appendEntriesOfVoter(reply.Payload)", replacement: "",
 			testPackage: "core/replica", testName: "TestVotersThatMissedTheCommitAreNotOverruled",
 		},
+		{
+			name: "slow_voters_are_overruled", file: "core/replica/replica.go",
+			original: "r.handleRecoveryReply(message)", replacement: "",
+			testPackage: "core/engine", testName: "TestSlowVotersAreNotOverruledByDiskThatRanElsewhere",
+		},
+		{
+			name: "verified_voter_is_observed", file: "core/replica/observation.go",
+			original: "return flags&quorum.Lost != 0 ||", replacement: "return true ||",
+			testPackage: "core/engine", testName: "TestObservedVoterStaysUnverifiedAcrossRestart",
+		},
+		{
+			name: "restart_ends_revocation", file: "core/replica/observation.go",
+			original: "r.env.Node.MarkDiskUnverified()", replacement: "",
+			testPackage: "core/engine", testName: "TestObservedVoterStaysUnverifiedAcrossRestart",
+		},
 	}...)
 }

@@ -54,6 +54,7 @@ func (n *benchmarkNode) Respond(_ engine.Ticket, result *command.Result) {
 
 func (n *benchmarkNode) WriteBatch(uint64, []byte) { n.isFlushing = true }
 func (n *benchmarkNode) TruncateLog(uint64)        {}
+func (n *benchmarkNode) MarkDiskUnverified()       {}
 func (n *benchmarkNode) MarkDiskVerified()         {}
 func (n *benchmarkNode) StartApplyJob(job *shard.ApplyJob) {
 	n.cluster.jobs = append(n.cluster.jobs, job)

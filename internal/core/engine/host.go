@@ -41,6 +41,8 @@ type Host interface {
 	WriteBatch(sequence uint64, batch []byte)
 	// MarkDiskVerified calls storage.Store.MarkVerified.
 	MarkDiskVerified()
+	// MarkDiskUnverified calls storage.Store.MarkUnverified before it returns.
+	MarkDiskUnverified()
 	// TruncateLog allows the batches below sequence to be dropped.
 	TruncateLog(sequence uint64)
 	// WriteCheckpoint saves and releases view, then calls CompleteCheckpoint.

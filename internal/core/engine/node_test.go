@@ -169,6 +169,8 @@ func (n *node) WriteBatch(sequence uint64, batch []byte) {
 
 func (n *node) MarkDiskVerified() { n.store.MarkVerified() }
 
+func (n *node) MarkDiskUnverified() { n.store.MarkUnverified() }
+
 // TruncateLog and DeleteCheckpoint fail only by injection, and then leave garbage that the next start removes.
 func (n *node) TruncateLog(sequence uint64) { _ = n.store.Truncate(sequence) }
 

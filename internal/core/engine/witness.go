@@ -138,6 +138,11 @@ func (e *Engine) TrustDisk() {
 	e.markDiskVerified()
 }
 
+func (h *replicaHost) MarkDiskUnverified() {
+	h.witnesses.isMarkerVerified = false
+	h.host.MarkDiskUnverified()
+}
+
 // markDiskVerified makes the disk verified, for this process and the next.
 func (e *Engine) markDiskVerified() {
 	e.env.IsDiskVerified, e.witnesses.isMarkerVerified = true, true

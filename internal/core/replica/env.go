@@ -19,6 +19,8 @@ type Node interface {
 	Probe(node quorum.NodeID, since time.Duration) ProbeState
 	// ComputePolicy adds the health to inputs, and returns the planner's result.
 	ComputePolicy(inputs *shardpolicy.Inputs) shardpolicy.Policy
+	// MarkDiskUnverified makes the next process start unverified, unless all replicas recover first.
+	MarkDiskUnverified()
 }
 
 // Application is the state machine above one replica, and the requests that wait for it. Its methods
@@ -74,7 +76,7 @@ type Env struct {
 	LineageID uint64
 	// TrustCount rises whenever an operator vouches for the disk.
 	TrustCount uint64
-	// DiskFailed is true after a failed flush; replicas then answer only reads.
+	// DiskFailed is true after a failed flush; replicas then store and acknowledge nothing.
 	DiskFailed bool
 
 	// Batch collects the records of the batch with sequence OpenBatch.

@@ -72,6 +72,8 @@ func (m *membership) collectAcknowledgements(index uint64) quorum.Replies {
 	for memberIndex := range m.peers {
 		if member := &m.peers[memberIndex]; member.matchIndex >= index {
 			replies.Add(memberIndex, member.flags)
+		} else if member.hasRepliedEarly {
+			replies.Silent = replies.Silent.With(memberIndex)
 		}
 	}
 	return replies

@@ -44,7 +44,8 @@ const (
 	Remove
 	// Probe is between nodes, which answer it at once with Accepted and the same RPCID. It has no shard and no Term.
 	Probe
-	// RecoveryQuery has the sender's Position; see recovery_query.go. The kinds from here on are extensions.
+	// RecoveryQuery has the sender's Position, and is Urgent if the sender needs a quorum; see recovery_query.go.
+	// With IsAwaited, that quorum needs to observe the receiver. The kinds from here on are extensions.
 	RecoveryQuery
 	// RecoveryReply has a later Position that is committed, with IsRelayed if the sender lacks it too, or a Payload like PreVoteReply.
 	RecoveryReply
@@ -57,12 +58,12 @@ type Message struct {
 	Urgent   bool
 	Accepted bool
 	// Each of these belongs to the kinds that name it above. They share variantBit with SuccessorNumber.
-	IsPoll, IsLeaderless, NamesSuccessor, IsRelayed bool
-	Flags                                           quorum.Flags
-	Shard                                           quorum.ShardID
-	RPCID, Term, BootID                             uint64
-	Position                                        Position
-	Commit                                          uint64
+	IsPoll, IsLeaderless, NamesSuccessor, IsRelayed, IsAwaited bool
+	Flags                                                      quorum.Flags
+	Shard                                                      quorum.ShardID
+	RPCID, Term, BootID                                        uint64
+	Position                                                   Position
+	Commit                                                     uint64
 	// Replicated is an index that every member has, up to which logs can be compacted.
 	Replicated uint64
 	// RecoveryIndex, if nonzero, is an entry that the leader appended after it saw the receiver's BootID.
@@ -97,7 +98,7 @@ func selectBit(condition bool, bit byte) byte {
 // appendFields stops early for read messages, the most frequent.
 func (m *Message) appendFields(dst []byte) []byte {
 	dst = append(dst, byte(m.Kind)&kindMask|selectBit(m.Urgent, urgentBit)|selectBit(m.Accepted, acceptedBit)|
-		selectBit(m.IsPoll || m.IsLeaderless || m.NamesSuccessor || m.IsRelayed || m.SuccessorNumber != 0, variantBit)|selectBit(m.BootID != 0, bootIDBit))
+		selectBit(m.IsPoll || m.IsLeaderless || m.NamesSuccessor || m.IsRelayed || m.IsAwaited || m.SuccessorNumber != 0, variantBit)|selectBit(m.BootID != 0, bootIDBit))
 	dst = binary.AppendUvarint(dst, uint64(m.Shard))
 	dst = codec.AppendUint64(dst, m.RPCID)
 	if m.Kind == ReadRequest || m.Kind == Probe {
@@ -174,6 +175,8 @@ func (m *Message) decodeVariant(reader *codec.Reader) {
 		m.IsLeaderless = true
 	case CampaignHint:
 		m.NamesSuccessor = true
+	case RecoveryQuery:
+		m.IsAwaited = true
 	case RecoveryReply:
 		m.IsRelayed = true
 	}

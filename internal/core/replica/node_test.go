@@ -88,6 +88,8 @@ func (n *node) ComputePolicy(inputs *shardpolicy.Inputs) shardpolicy.Policy {
 
 func (n *node) Probe(quorum.NodeID, time.Duration) replica.ProbeState { return replica.ProbeAnswered }
 
+func (n *node) MarkDiskUnverified() {}
+
 func (n *node) ReleaseCheckpoint(uint64) {}
 
 func (n *node) loadCheckpoint(id uint64) shard.Checkpoint {

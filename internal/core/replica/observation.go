@@ -4,8 +4,10 @@ package replica
 // what its disk has. So it also replies before its flush, and is then observed: it has shown that no quorum of itself and
 // old disks has passed the coordinator. Such a reply is never counted toward a threshold.
 //
-// Only a replica that is itself unverified is observed. Any other could complete a quorum with replaced
-// processes, and might never store the entries that supersede them.
+// Only a replica that is itself unverified is observed. Any other could complete a quorum with replaced processes,
+// and might never store the entries that supersede them. So one that a quorum waits for first revokes its verification.
+//
+// Any such reply also ends the wait for its sender, which can say no more after its flush.
 
 import "bunting.example/wqkv/internal/core/quorum"
 
@@ -13,26 +15,80 @@ func canBeObserved(flags quorum.Flags) bool {
 	return flags&quorum.Lost != 0 || flags&(quorum.Recovering|quorum.Verified) == quorum.Recovering
 }
 
-// sendUnflushedCopy precedes the deferral of reply. An older protocol version would take the copy for the reply.
+// sendUnflushedCopy precedes the deferral of reply.
 func (r *Replica) sendUnflushedCopy(to quorum.NodeID, reply Message) {
-	if to != r.env.Self && r.repliesBeforeFlush() {
+	if to != r.env.Self && (r.repliesBeforeFlush() || r.isQuorumLate() && !canBeObserved(reply.Flags)) {
 		reply.Flags |= quorum.Unflushed
 		r.transmit(to, &reply)
 	}
 }
 
 func (r *Replica) repliesBeforeFlush() bool {
-	return len(r.deferred) > 0 && r.env.Now-r.disk.deferringSince >= RoundTimeout && canBeObserved(r.getFlags()) && r.namesIncarnations()
+	return r.isFlushOverdue() && (canBeObserved(r.getFlags()) || r.isQuorumLate())
+}
+
+func (r *Replica) isFlushOverdue() bool {
+	return r.env.DiskFailed || r.recovery.isRevoked || len(r.deferred) > 0 && r.env.Now-r.disk.deferringSince >= RoundTimeout
+}
+
+// revokeVerification makes the replica count as rebooted until it has recovered, in this process and the next.
+func (r *Replica) revokeVerification() {
+	r.env.Node.MarkDiskUnverified()
+	if r.role != follower {
+		r.becomeFollower(0)
+	}
+	r.beginRecovery()
+	r.recovery.isRevoked = true
+	r.policy.invalidate()
+}
+
+// findVotersToObserve returns the members that answer and cannot flush, if a write quorum without their flushes needs to observe them.
+func (r *Replica) findVotersToObserve() (overdue quorum.Set) {
+	faulty := r.getPolicy().Overdue | r.getPolicy().Down // a failed disk makes its node Down
+	for index := range r.members.peers {
+		if repliedAt := r.members.peers[index].silence.unflushedReplyAt; faulty.Has(index) && repliedAt != 0 && r.env.Now-repliedAt < RoundTimeout {
+			overdue = overdue.With(index)
+		}
+	}
+	replies := r.predictReplies(^faulty)
+	replies.Silent = faulty
+	isBlocked := !r.members.voters.HasQuorum(quorum.Write, replies)
+	if replies.Observed = overdue; isBlocked && r.members.voters.HasQuorum(quorum.Write, replies) {
+		return overdue
+	}
+	return 0
+}
+
+// receiveAfterDiskFailure stores nothing, and sends only unflushed replies.
+func (r *Replica) receiveAfterDiskFailure(from quorum.NodeID, message *Message) {
+	if message.Kind == LeaderCheck {
+		r.handleLeaderCheck(from, message)
+	} else if r.repliesBeforeFlush() {
+		switch r.observeTerm(message.Term); {
+		case message.Kind == PreVote && !message.IsPoll:
+			r.handlePreVote(from, message)
+		case message.Kind == Vote:
+			r.handleVote(from, message)
+		case message.Kind == Append && r.acceptLeader(from, message):
+			r.replyToLeader(from, message, false, 0)
+		}
+	}
 }
 
 func (r *Replica) handleUnflushedReply(from quorum.NodeID, reply *Message) {
 	index, ballot := r.members.findIndex(from), &r.election.ballot
+	if index >= 0 {
+		r.members.peers[index].silence.unflushedReplyAt = r.env.Now
+		r.policy.invalidate()
+	}
 	switch {
 	case index < 0 || reply.Term != r.state.Term || reply.RPCID > r.env.LastRPCID:
 	case reply.Kind == AppendReply:
 		r.observeMember(&r.members.peers[index], reply)
 	case reply.Accepted && (r.role == preCandidate || r.role == candidate) && reply.RPCID >= ballot.firstRPCID && reply.RPCID <= ballot.rpcID:
-		ballot.replies.Observed = ballot.replies.Observed.With(index)
+		if ballot.replies.Silent = ballot.replies.Silent.With(index); canBeObserved(reply.Flags) {
+			ballot.replies.Observed = ballot.replies.Observed.With(index)
+		}
 		r.countVotes()
 	default:
 		r.appendEntriesOfVoter(reply.Payload)
@@ -42,6 +98,7 @@ func (r *Replica) handleUnflushedReply(from quorum.NodeID, reply *Message) {
 // observeMember takes any reply to an append of the current term. It shows that the member has voted in no later one.
 func (r *Replica) observeMember(member *peer, reply *Message) {
 	if r.IsLeader() && reply.RPCID > r.leadership.lastRestartRPCID {
+		member.hasRepliedEarly = member.hasRepliedEarly || reply.Flags&quorum.Unflushed != 0
 		member.isObserved = canBeObserved(reply.Flags)
 	}
 }
@@ -50,7 +107,7 @@ func (r *Replica) observeMember(member *peer, reply *Message) {
 func (r *Replica) forgetObservations() {
 	r.leadership.lastRestartRPCID = r.env.LastRPCID
 	for index := range r.members.peers {
-		r.members.peers[index].isObserved = false
+		r.members.peers[index].isObserved, r.members.peers[index].hasRepliedEarly = false, false
 	}
 }
 

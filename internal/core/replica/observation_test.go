@@ -58,14 +58,29 @@ func TestUnflushedRepliesReachNoThreshold(t *testing.T) {
 	c.expectNoLeader(3*recoveryTimeout, 1, 2, 3, 4, 5)
 }
 
+// A released version would take an unflushed AppendReply for an acknowledgement.
 func TestNoReplyPrecedesItsFlushBeforeVersion4(t *testing.T) {
+	const kindMask = 0x0f
 	c := startCluster(t, majorityTable)
 	c.rebootNodes(5)
 	c.stallDisk(5)
-	replies := c.record(filter{from: nodeIDs{5}, kind: replica.AppendReply})
+	replies := c.record(filter{from: nodeIDs{5}, predicate: func(sent *envelope) bool {
+		return replica.MessageKind(sent.AppendTo(nil)[0]&kindMask) == replica.AppendReply
+	}})
 	if c.Advance(recoveryTimeout); len(replies.intercepted) > 0 {
 		t.Fatalf("node 5 sent %+v", replies.intercepted[0].Message)
 	}
+}
+
+func TestFailedDiskWithLastCopyLosesNoWrite(t *testing.T) {
+	c := startUpgradedCluster(t, majorityTable)
+	first, second := c.copyDisk(1), c.copyDisk(2)
+	c.crash(4, 5)
+	c.Put(1, "new")
+	c.nodes[1].disk, c.nodes[2].disk = first, second
+	c.rebootNodes(1, 2, 3, 4, 5)
+	c.nodes[3].env.DiskFailed, c.nodes[3].diskStalled = true, true
+	c.expectValue("new", c.WaitForLeader(1, 2, 4, 5))
 }
 
 // Node 1 observes node 5, which later elects another leader with nodes 2 and 3. Those two then forget it.

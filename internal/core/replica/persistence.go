@@ -170,6 +170,10 @@ func (r *Replica) AbandonBase() { r.disk.pendingBase = nil }
 // replyAfterFlush sends message, with the replica's present term and flags, once its records so far are durable.
 func (r *Replica) replyAfterFlush(to quorum.NodeID, message Message) {
 	message.Term, message.BootID, message.Flags = r.state.Term, r.recovery.bootID, r.getFlags()
+	if r.env.DiskFailed {
+		r.sendUnflushedCopy(to, message)
+		return
+	}
 	if r.disk.lastBatch <= r.env.FlushedBatch && len(r.deferred) == 0 {
 		r.deliverReply(to, &message)
 		return

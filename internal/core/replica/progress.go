@@ -42,8 +42,8 @@ type progress struct {
 	unconfirmedRPCID         uint64
 	// needsReply asks for one more reply without doubting the last.
 	needsReply bool
-	// isObserved is explained in observation.go.
-	isObserved bool
+	// These are explained in observation.go.
+	isObserved, hasRepliedEarly bool
 
 	sentCommit, acknowledgedCommit uint64
 	// awaitedCommit is the index that the member's reads wait for, or 0.

@@ -14,6 +14,8 @@ type recovery struct {
 	flushedIndex uint64
 	// trustCount is Env.TrustCount at the start of the recovery.
 	trustCount uint64
+	// isRevoked is set by revokeVerification.
+	isRevoked bool
 }
 
 func (r *Replica) beginRecovery() {
@@ -55,7 +57,7 @@ func (r *Replica) getFlags() quorum.Flags {
 	if !r.env.HasHeardWitnesses {
 		flags |= quorum.Waiting
 	}
-	if r.env.IsDiskVerified {
+	if r.env.IsDiskVerified && (!r.recovery.isRevoked || r.isTrusted()) {
 		flags |= quorum.Verified
 	}
 	if r.isTrusted() {

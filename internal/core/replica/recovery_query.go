@@ -15,6 +15,8 @@ import (
 type recoveryQueries struct {
 	// sendAt is 0 unless a recovery is late.
 	sendAt time.Duration
+	// lateUntil follows the last query of a member that needs a quorum.
+	lateUntil time.Duration
 	// committed is the latest position that a peer has reported, at Env.TrustCount trustCount. The log has ended before it since behindSince.
 	committed   Position
 	trustCount  uint64
@@ -44,19 +46,35 @@ func (r *Replica) tickRecoveryQueries() {
 		r.queries.sendAt = r.env.Now + leaderCheckDelay
 	case r.env.Now >= r.queries.sendAt:
 		r.queries.sendAt = r.env.Now + retransmitInterval
-		r.sendRecoveryQueries()
+		r.sendRecoveryQueries(needsQuorum)
 	}
 }
 
-func (r *Replica) sendRecoveryQueries() {
+func (r *Replica) sendRecoveryQueries(needsQuorum bool) {
+	awaited := r.findVotersToObserve()
 	for index := range r.members.peers {
-		if member := &r.members.peers[index]; index != r.members.selfIndex {
-			r.send(member.node, Message{Kind: RecoveryQuery, Position: r.log.last})
+		member := &r.members.peers[index]
+		if index == r.members.selfIndex {
+			continue
 		}
+		// A candidate that yields to another sends no request for seconds, which must not restart its wait for a faulty member.
+		if policy := r.getPolicy(); (policy.Down | policy.Overdue).Has(index) && member.silence.unanswered[quorum.Write].firstAt != 0 {
+			member.silence.noteRequest(r.env, quorum.Write)
+		}
+		r.send(member.node, Message{Kind: RecoveryQuery, Urgent: needsQuorum, IsAwaited: needsQuorum && awaited.Has(index), Position: r.log.last})
 	}
 }
+
+// isQuorumLate reports that a peer waits for a quorum with a recovering member.
+func (r *Replica) isQuorumLate() bool { return r.env.Now < r.queries.lateUntil }
 
 func (r *Replica) handleRecoveryQuery(from quorum.NodeID, query *Message) {
+	if query.Urgent {
+		r.queries.lateUntil = r.env.Now + RoundTimeout
+	}
+	if query.IsAwaited && r.isFlushOverdue() && !canBeObserved(r.getFlags()) {
+		r.revokeVerification()
+	}
 	if !r.HasData() {
 		return
 	}

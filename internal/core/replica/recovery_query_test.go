@@ -6,6 +6,7 @@ import (
 
 	"bunting.example/wqkv/internal/core/quorum"
 	"bunting.example/wqkv/internal/core/replica"
+	"bunting.example/wqkv/internal/testsupport/scripted"
 )
 
 func (c *cluster) trustDisks(ids ...quorum.NodeID) {
@@ -30,12 +31,13 @@ func (c *cluster) returnDiskThatRanElsewhere() {
 	c.start(3, 4, 5)
 }
 
-// expectNoSecondHistory requires that nodes 3 to 5 serve nothing while nodes 1 and 2 do not campaign.
+// expectNoSecondHistory requires that nodes 3 to 5 give no stale answer while nodes 1 and 2 do not campaign.
 func (c *cluster) expectNoSecondHistory() {
 	c.T.Helper()
 	c.suppressCampaigns(3, 4, 5)
-	c.expectNoLeader(2*recoveryTimeout, 3, 4, 5)
-	c.expectReadsRefused(3, 2*recoveryTimeout)
+	for end := c.Now + 4*recoveryTimeout; c.Now < end; c.Advance(tickInterval) {
+		c.expectValueOrRefusal("new", c.Submit(3, scripted.BuildGet()))
+	}
 	c.rules = nil
 	c.Heal()
 	c.start(1, 2)

@@ -103,9 +103,7 @@ func (r *Replica) Receive(from quorum.NodeID, message *Message) {
 		return
 	}
 	if r.env.DiskFailed {
-		if message.Kind == LeaderCheck {
-			r.handleLeaderCheck(from, message)
-		}
+		r.receiveAfterDiskFailure(from, message)
 		return
 	}
 	r.observeTerm(message.Term)

@@ -33,6 +33,8 @@ type silenceTimers struct {
 	restarts   eventRun
 	// bootSeenAt is when this replica learned of the member's present incarnation.
 	bootSeenAt time.Duration
+	// unflushedReplyAt is when the member last replied before a flush, or 0 if its present process has not.
+	unflushedReplyAt time.Duration
 }
 
 // getMaxRequestGap ends a run of requests: one lost request, or a pause of this process, says nothing about the member.
@@ -66,6 +68,7 @@ func (t *silenceTimers) noteIncarnation(env *Env) {
 
 func (t *silenceTimers) noteRestart(env *Env) {
 	t.noteIncarnation(env)
+	t.unflushedReplyAt = 0
 	t.restarts.addEvent(env.Now, env.getMaxRestartGap())
 }
 
@@ -76,7 +79,9 @@ func (t *silenceTimers) isSilent(env *Env, kind quorum.Kind) bool {
 
 // hasQuorum adds the silent members to replies, which matter only if a recovering member replied.
 func (m *membership) hasQuorum(env *Env, kind quorum.Kind, replies quorum.Replies) bool {
-	if timeout := env.RecoveryTimeout; replies.Recovering != 0 && timeout > 0 {
+	if timeout := env.RecoveryTimeout; timeout == 0 {
+		replies.Silent = 0
+	} else if replies.Recovering != 0 {
 		for index := range m.peers {
 			member := &m.peers[index]
 			if member.silence.isSilent(env, kind) {

@@ -78,6 +78,9 @@ func (l *eventLoop) MarkDiskVerified() {
 	l.node.startTask(func() { l.node.updateHosts(func(_, _ host) bool { return true }) })
 }
 
+// MarkDiskUnverified implements engine.Host.
+func (l *eventLoop) MarkDiskUnverified() { l.node.store.MarkUnverified() }
+
 func (s *markerState) closeFile() error {
 	if s.file == nil {
 		return nil

@@ -44,10 +44,13 @@ func (l *segmentedLog) SetMarker(marker *FlushMarker) {
 	l.marker = marker
 }
 
-func (l *segmentedLog) MarkVerified() {
+func (l *segmentedLog) MarkVerified()   { l.setVerified(true) }
+func (l *segmentedLog) MarkUnverified() { l.setVerified(false) }
+
+func (l *segmentedLog) setVerified(isVerified bool) {
 	l.stateMutex.Lock()
 	defer l.stateMutex.Unlock()
-	l.marker.isVerified.Store(true)
+	l.marker.isVerified.Store(isVerified)
 }
 
 func (l *segmentedLog) GetLineageID() uint64 {

@@ -42,6 +42,8 @@ type Store interface {
 	SetMarker(marker *FlushMarker)
 	// MarkVerified declares that the log lacks nothing that any reply depended on, so that the next start can verify it.
 	MarkVerified()
+	// MarkUnverified undoes that. Neither does I/O.
+	MarkUnverified()
 	// GetLineageID returns, after Replay, the boot ID of the last start that the marker did not verify.
 	GetLineageID() uint64
 

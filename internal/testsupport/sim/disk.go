@@ -90,6 +90,13 @@ func (p *process) appendBatch(latency time.Duration, sequence uint64, batch []by
 	})
 }
 
+// MarkDiskUnverified implements engine.Host.
+func (p *process) MarkDiskUnverified() {
+	p.cluster.count("verification revoked")
+	p.isVerified = false
+	p.store.MarkUnverified()
+}
+
 // MarkDiskVerified implements engine.Host.
 func (p *process) MarkDiskVerified() {
 	p.isVerified = true

@@ -43,6 +43,15 @@ func (c *cluster) addExtendedFault(s *scenario) {
 	}
 }
 
+func isRunningStallSeed(seed uint64) bool { return seed >= 10*firstExtendedSeed && seed%40 == 3 }
+
+// configureRunningStall stalls the disk of a node that does not reboot, which must then revoke its verification.
+func configureRunningStall(s *scenario) {
+	added := fault{"reboots with old disks beside a stalled one", func(c *cluster) { c.rebootBesideStalledDisk(false) }}
+	s.faults, s.faultDuration, s.faultInterval = []fault{s.faults[0], extendedFaults[0], added, added, added}, 4*time.Second, 500*millisecond
+	s.options.RecoveryTimeout, s.hasSeveralOldDisks = shortRecoveryTimeout, true
+}
+
 func (c *cluster) hideLastCopiesOnTwoDisks() {
 	first, second := c.drawVictim(), c.drawVictim()
 	c.hideLastCopiesOn(first.bit | second.bit)
@@ -60,7 +69,9 @@ func (c *cluster) cutPowerAndLink() {
 }
 
 // cutPowerAndStallDisk lets some nodes miss writes, and then reboots all: two with old disks, and one whose flushes outlast the recovery timeout.
-func (c *cluster) cutPowerAndStallDisk() {
+func (c *cluster) cutPowerAndStallDisk() { c.rebootBesideStalledDisk(true) }
+
+func (c *cluster) rebootBesideStalledDisk(rebootsStalledNode bool) {
 	const writeDuration = 100 * millisecond
 	if c.hasLastingStall {
 		return
@@ -80,8 +91,10 @@ func (c *cluster) cutPowerAndStallDisk() {
 				c.restoreImage(n, image, memfs.AsImage)
 				n.marker = new(storage.FlushMarker)
 			}
-			n.stop(powerLoss)
-			n.boot()
+			if n != stalled || rebootsStalledNode {
+				n.stop(powerLoss)
+				n.boot()
+			}
 		}
 		stalled.diskDelay = 3 * time.Second
 		c.scheduleRepairAfter(stalled.diskDelay, func() { stalled.diskDelay = 0 })

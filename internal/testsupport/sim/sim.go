@@ -40,6 +40,8 @@ func Run(seed uint64, trace io.Writer) (Result, error) {
 		}
 		if isExtendedSeed(seed) {
 			c.addExtendedFault(&s)
+		} else if isRunningStallSeed(seed) {
+			configureRunningStall(&s)
 		}
 		c.start(s)
 		c.runFaultPhase()
