@@ -72,9 +72,9 @@ func TestShortPauseMovesNoVotes(t *testing.T) {
 	s.Nodes[0].Paused = true
 	s.runFor(400 * ms)
 	s.Nodes[0].Paused = false
-	s.runFor(9 * time.Second)
-	s.expectAtMost("handovers", 0, getHandoverCount)
 	s.runFor(3 * time.Second)
+	s.expectAtMost("handovers", 0, getHandoverCount)
+	s.runFor(2 * time.Second)
 	s.expectIntendedState()
 	if reweights, handovers := s.findMaximum(getReweightCount), s.findMaximum(getHandoverCount); reweights != 0 || handovers != 1 {
 		t.Errorf("%d reweights and %d handovers per shard, expected 0 and 1", reweights, handovers)

@@ -247,13 +247,18 @@ func (s *simulation) expectAtMost(name string, limit int, getCount func(*modelSh
 func (s *simulation) expectIntendedState() {
 	s.t.Helper()
 	for _, shard := range s.shards {
-		expected := BuildInitialTable(s.clusterMap, shard.ID)
-		differs := slices.ContainsFunc(expected.Members, func(entry quorum.Member) bool {
-			return s.mechanisms.MoveVotes && shard.Table.GetVotes(entry.Node) != entry.Votes || shard.Table.GetVotes(entry.Node) == 0
-		})
-		if differs || len(shard.Table.Members) != len(expected.Members) || s.mechanisms.MoveLeaders && shard.leader != expected.Members[0].Node {
-			s.t.Fatalf("at %v shard %d, which changed at %v and suppresses %+v, has leader %d and %+v, expected %+v",
-				s.Now, shard.ID, shard.changeTimes, s.planners[shard.leader].GetSuppression(shard.ID), shard.leader, shard.Table, expected)
-		}
+		s.expectIntendedShard(shard)
+	}
+}
+
+func (s *simulation) expectIntendedShard(shard *modelShard) {
+	s.t.Helper()
+	expected := BuildInitialTable(s.clusterMap, shard.ID)
+	differs := slices.ContainsFunc(expected.Members, func(entry quorum.Member) bool {
+		return s.mechanisms.MoveVotes && shard.Table.GetVotes(entry.Node) != entry.Votes || shard.Table.GetVotes(entry.Node) == 0
+	})
+	if differs || len(shard.Table.Members) != len(expected.Members) || s.mechanisms.MoveLeaders && shard.leader != expected.Members[0].Node {
+		s.t.Fatalf("at %v shard %d, which changed at %v and suppresses %+v, has leader %d and %+v, expected %+v",
+			s.Now, shard.ID, shard.changeTimes, s.planners[shard.leader].GetSuppression(shard.ID), shard.leader, shard.Table, expected)
 	}
 }

@@ -99,9 +99,20 @@ func (p *Planner) countMissedChanges(previous, next quorum.Table, intended []quo
 	case !slices.Contains(intended, p.self):
 		return damping.MaxPenalty // a substitute cannot know
 	case p.hadRecentFault(own) && !own.FollowsShutdown && previous.Epoch > 0:
-		return int(min((next.Epoch-previous.Epoch)/2, damping.MaxPenalty)) // a replacement takes two tables
+		return int(min((next.Epoch-previous.Epoch)/2, p.getMaxChangesBeforeReturn(next))) // a replacement takes two tables
 	}
 	return 0
+}
+
+// getMaxChangesBeforeReturn bounds the recent changes before this node's return in table. If no member has been faulty
+// during the join, it was optional, and its leader has left room for it and one more change.
+func (p *Planner) getMaxChangesBeforeReturn(table quorum.Table) uint64 {
+	for _, entry := range table.Members {
+		if verdict := p.monitor.GetVerdict(entry.Node); verdict.State != health.Healthy || p.now-verdict.Since < joinTimeout {
+			return damping.MaxPenalty
+		}
+	}
+	return damping.MaxPenalty - 2
 }
 
 func (p *Planner) hadRecentFault(verdict health.Verdict) bool {

@@ -2,6 +2,7 @@ package planner
 
 import (
 	"fmt"
+	"time"
 
 	"bunting.example/wqkv/internal/core/health"
 	"bunting.example/wqkv/internal/core/quorum"
@@ -90,6 +91,15 @@ func (s *shardPlan) admitHandover(target *member, level priority) bool {
 	return s.now >= s.state.handoverAfter && s.admitAction(level)
 }
 
+// computeReturnDelay returns how long this leader keeps the shard from the one that it replaced.
+func (s *shardPlan) computeReturnDelay(replaced *member) time.Duration {
+	hadVerdict := replaced.verdict.FaultStart > 0 && replaced.verdict.Since >= s.state.leadingSince
+	if backoff := s.history.leadership.ComputeBackoff(takeoverBackoff, s.state.leadingSince); backoff > takeoverBackoff || !hadVerdict {
+		return backoff
+	}
+	return firstReturnDelay
+}
+
 // planHandoverToDesignated moves leadership to the designated leader.
 func (s *shardPlan) planHandoverToDesignated(designated *member) Action {
 	if designated == nil || designated.votes == 0 || !s.canBeDesignated(designated) {
@@ -97,7 +107,7 @@ func (s *shardPlan) planHandoverToDesignated(designated *member) Action {
 	}
 	// A leader that was replaced for one short stall gets no verdict, and stalls come in bursts.
 	isStraightBack := designated.id == s.view.PreviousLeader && s.view.Table.Epoch == s.state.firstEpoch
-	if isStraightBack && s.suppressUntil(changeLeadership, designated.id, s.state.leadingSince+s.history.leadership.ComputeBackoff(takeoverBackoff, s.state.leadingSince)) {
+	if isStraightBack && s.suppressUntil(changeLeadership, designated.id, s.state.leadingSince+s.computeReturnDelay(designated)) {
 		return Action{}
 	}
 	self, level := findMember(s.members, s.self), optional

@@ -146,7 +146,7 @@ func TestDrainDoesNotWaitForDeadSuccessor(t *testing.T) {
 // The harness checks every proposal; after the faults end, the planner must undo all that it did.
 func TestRandomFaultsEndInIntendedState(t *testing.T) {
 	// Under seeds 35, 36 and 67, the only feasible tables violate the policy at some point.
-	for _, seed := range []uint64{1, 2, 35, 36, 67} {
+	for _, seed := range []uint64{0, 1, 2, 3, 4, 5, 35, 36, 67} {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			random, settings := rand.New(rand.NewPCG(seed, 0)), shortRebuild
@@ -163,7 +163,15 @@ func TestRandomFaultsEndInIntendedState(t *testing.T) {
 			for _, node := range s.Nodes {
 				node.SendDelay, node.DiskDelay, node.Paused = 0, 0, false
 			}
-			s.runFor(damping.Window + 30*time.Second)
+			const settleTimeout = 3 * time.Minute
+			s.runFor(settleTimeout)
+			for _, shard := range s.shards {
+				// Only the limit on a table's changes may delay a shard beyond settleTimeout.
+				if history := s.planners[shard.leader].histories[shard.ID]; s.Now >= history.table.GetAdmissionTime(2) {
+					s.expectIntendedShard(shard)
+				}
+			}
+			s.runFor(damping.Window + 30*time.Second - settleTimeout)
 			s.expectIntendedState()
 		})
 	}

@@ -30,6 +30,8 @@ const (
 	urgentPersistence = time.Second
 	// takeoverBackoff keeps a shard from the leader that it has just replaced. It doubles with each recent return.
 	takeoverBackoff = 10 * time.Second
+	// firstReturnDelay applies instead to a shard without a recent return, if the stall got a verdict and therefore a probation.
+	firstReturnDelay = 4 * time.Second
 )
 
 // Load.

@@ -1,0 +1,27 @@
+# K43: two tests of the planner had been loosened
+
+**Found by** a model-run review of the tests' history. Commit 264a876 loosened both, and be04ca2 had dropped four seeds.
+
+## `TestShortPauseMovesNoVotes`
+
+It required the leaderships to return within 5 s of one short pause. That became 12 s, when a replaced leader got a backoff of 10 s.
+
+**Fix.** A shard's first return in 5 minutes waits 4 s if the stall got a verdict, which brings its own probation. Later ones still wait 20, 40, 80 and 160 s. The test has its 5 s again, and forbids a return in the first 3 s.
+
+**Failed attempt.** 4 s for every first return failed `TestOneStallMovesNoVoteAndReturnsNoLeadershipAtOnce`. A stall without a verdict has no other damping, and keeps its 10 s.
+
+**Cost.** A node whose second stall comes 4 to 10 s after its first stalls its shards once more.
+
+## `TestRandomFaultsEndInIntendedState`
+
+It required the intended state 3 minutes after the last fault, for seeds 0 to 5. That became 5.5 minutes, without seeds 0, 3, 4 and 5.
+
+**Seed 0 hid a bug.** It failed even at 5.5 minutes. A preferred leader returned after 6 minutes, took the changes that it had missed for new ones, and suppressed another member's return until minute 11.
+
+**Fix.** If no member has been faulty during its join, the return was optional, so the previous leader had room for two changes. The node then assumes at most two missed ones.
+
+**Failed attempt.** Assuming that for every return gave five changes in 5 minutes in `TestRandomSlownessStaysWithinTheChangeLimit`: a return that restores a fast quorum waits for no room.
+
+**Not restored: 3 minutes for every shard.** With that bound 8 of 9 seeds fail, and it contradicts the documented limit of four changes in 5 minutes.
+In seed 0, faults change shard 7 five times between 42 and 75 s. A member's return by 265 s would be a sixth within 5 minutes, and restores no rule. Those earlier changes cannot all be refused, since they restore the margin or a fast quorum.
+The test now has all nine seeds, and requires the intended state after 3 minutes of every shard whose leader has room for two changes, and after 5.5 minutes of the rest.
