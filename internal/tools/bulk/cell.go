@@ -23,7 +23,7 @@ const maxExactKeyDigits = 11
 
 var (
 	// reformattedKeyPattern spares 1.100 and 12e34, which are usual as an account code and as a hexadecimal ID.
-	reformattedKeyPattern = regexp.MustCompile(`^([0-9]+[.,]0+|[0-9]{1,3}(([,'’\pZ][0-9]{3})+([.,]0+)?|(\.[0-9]{3})+(\.[0-9]{3}|,0+))|[0-9]+([.,][0-9]+[eE][-+]?|[eE][-+])[0-9]+)$`)
+	reformattedKeyPattern = regexp.MustCompile(`^([0-9]+[.,]0+|[0-9]{1,3}((,[0-9]{2})*([,'’\pZ][0-9]{3})+([.,]0+)?|(\.[0-9]{3})+(\.[0-9]{3}|,0+))|[0-9]+([.,][0-9]+[eE][-+]?|[eE][-+])[0-9]+)$`)
 	missingValuePattern   = regexp.MustCompile(`(?i)^(#[A-Z/0]+[!?]|#N/A|#+|N/?A|NaN|null|none|[-–—])$`)
 	// convertedWordPattern matches text that starts with a letter and still becomes a date or a Boolean.
 	convertedWordPattern = regexp.MustCompile(`(?i)^(true|false|(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*[-/., ]*[0-9][-/., 0-9:]*)$`)

@@ -71,7 +71,7 @@ func readCSV(source io.Reader, options ReadOptions, visit func(Record) error) (*
 			if layout.hasStartMark {
 				layout.remarks.marks = finalQuotes.getMarks()
 			}
-			layout.remarks.doubts = slices.Concat(layout.remarks.doubts, shapes.listDoubts(ending.endsLine), others.listDoubts())
+			layout.remarks.doubts = slices.Concat(layout.remarks.doubts, shapes.listDoubts(ending.endsLine), others.listDoubts(), others.listCaptionDoubts(&layout))
 			layout.remarks.quoteDoubt = shapes.quoteDoubt
 			return &layout.remarks, nil
 		}

@@ -4,6 +4,7 @@ package bulk
 // row still parses. These checks compare each row's shape with the header and the other rows.
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -12,6 +13,8 @@ import (
 
 // minUniformRowCount is the fewest rows whose equal form is evidence that a program wrote them.
 const minUniformRowCount = 10
+
+const minAccountNumberDigits = 5
 
 // shapeChecker checks the data rows of one file, in order.
 type shapeChecker struct {
@@ -29,6 +32,7 @@ type shapeChecker struct {
 	firstDecimalCount, lastDecimalCount int
 	// hasUnshiftedRow means that some row cannot be a row number followed by the header's columns.
 	hasUnshiftedRow bool
+	shiftedKeySize  int
 }
 
 func newShapeChecker(layout *csvLayout, amounts AmountOptions) *shapeChecker {
@@ -57,10 +61,20 @@ func (c *shapeChecker) checkRow(cells []string, line int, isQuoted func(index in
 	case c.firstCellCount > l.paddedColumnCount && len(cells) != c.firstCellCount:
 		return c.buildExtraCellError(c.firstLine, c.firstCellCount)
 	}
-	c.hasUnshiftedRow = c.hasUnshiftedRow || len(cells) != l.paddedColumnCount+1 || !isDigits(cells[0]) || !l.resemblesDataRow(cells[1:])
+	c.observeRowName(cells)
 	c.splits.observeRow(cells, line, isQuoted)
 	c.observeDecimals(cells[l.valueIndex])
 	return nil
+}
+
+// observeRowName takes a row name that is no number for one only if the keys after it have the equal lengths of account numbers.
+func (c *shapeChecker) observeRowName(cells []string) {
+	if c.hasUnshiftedRow = c.hasUnshiftedRow || len(cells) != c.layout.paddedColumnCount+1 || !c.layout.resemblesDataRow(cells[1:]); c.hasUnshiftedRow {
+		return
+	}
+	keySize := len(cells[c.layout.keyIndex+1])
+	c.shiftedKeySize = cmp.Or(c.shiftedKeySize, keySize)
+	c.hasUnshiftedRow = !isDigits(cells[0]) && (keySize != c.shiftedKeySize || keySize < minAccountNumberDigits)
 }
 
 func (c *shapeChecker) buildExtraCellError(line, cellCount int) error {
@@ -104,7 +118,7 @@ func (c *shapeChecker) listDoubts(hasFinalLineEnding bool) (doubts []doubt) {
 		doubts = append(doubts, doubt{cause, true})
 	}
 	if c.firstLine > 0 && !c.hasUnshiftedRow {
-		cause := errors.New("every row has one cell more than the header, so its first could be a row number; name that column, or the last one")
+		cause := errors.New("every row has one cell more than the header, so its first could be a row number or name; name that column, or the last one")
 		doubts = append(doubts, doubt{&LineError{c.firstLine, cause}, true})
 	}
 	switch {

@@ -9,6 +9,7 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"unicode"
 	"unicode/utf8"
 
 	"github.com/go-json-experiment/json/jsontext"
@@ -81,7 +82,7 @@ func (p *jsonRowParser) checkText(row []byte, key, value string) error {
 	switch label := strings.TrimSpace(key); {
 	case isSummaryLabel(label) && !matchesKey(p.options.AcceptedKeys, label):
 		return fmt.Errorf("key %s marks a trailer or a total row; %s", quoteCell(key), summaryRowRemedy)
-	case (hasHiddenCharacter(key) || strings.ContainsFunc(key, isSpaceLookalike)) && bytes.Contains(row, []byte(key)):
+	case (hasHiddenCharacter(key) || strings.ContainsFunc(key, isSpaceLookalike) || strings.ContainsFunc(key, unicode.IsControl)) && bytes.Contains(row, []byte(key)):
 		return fmt.Errorf(`key %s contains an invisible character; remove it, write it as a \u escape, or pass --verbatim`, quoteCell(key))
 	case hasReplacedText(row, key, value):
 		return errInvalidText

@@ -24,7 +24,10 @@ const (
 )
 
 // unitNamePattern matches the name of a column whose cells can state a scale.
-var unitNamePattern = regexp.MustCompile(`^(units?|scale|denomination|einheit|unité|unidad)$`)
+var unitNamePattern = regexp.MustCompile(`^(units?|scale|denomination|multiplier|factor|faktor|einheit|unité|unidad)$`)
+
+// factorPattern matches a scale that could also be the code of a business unit.
+var factorPattern = regexp.MustCompile(`^(k|mm?|1([.,'’\pZ]?000)+)$`)
 
 // cellCategory counts the rows with a nonzero amount and an equal cell in one column.
 type cellCategory struct {
@@ -138,11 +141,25 @@ func (p *columnProfile) complementsAmounts(nonzeroCount int64) bool {
 // findScale returns the scale that a unit or currency column states, or "".
 func (p *columnProfile) findScale(amounts AmountOptions) (scale string) {
 	if unitNamePattern.MatchString(p.name) || currencyNamePattern.MatchString(p.name) {
-		for _, category := range p.categories {
+		for name, category := range p.categories {
+			if len(p.categories) == 1 && factorPattern.MatchString(name) {
+				return category.firstCell
+			}
 			scale = max(scale, amounts.findScale(category.firstCell)) // the same one in any order
 		}
 	}
 	return scale
+}
+
+// listCaptionDoubts finds a header cell that states a scale and has no column below it. It is valid after the last row.
+func (c *otherColumns) listCaptionDoubts(layout *csvLayout) (doubts []doubt) {
+	for _, column := range layout.otherColumns {
+		if scale := c.options.Amounts.findScale(column.name); scale != "" && c.profiles[column.name] == nil && !slices.Contains(c.ignoredNames, column.name) {
+			cause := fmt.Errorf("the header has %q, so the amounts could be in another unit; export them in full, or pass --ignore-column %s", scale, quoteCell(column.name))
+			doubts = append(doubts, doubt{&LineError{layout.dataLine, cause}, false})
+		}
+	}
+	return doubts
 }
 
 // listDoubts is valid after the last row.

@@ -21,7 +21,7 @@ func TestMatchingSumConfirmsNoScale(t *testing.T) {
 }
 
 func TestKeysInOtherNumberFormatsAreRefused(t *testing.T) {
-	for _, key := range []string{"1.2345678E7", "1,2345678E7", "1.0E10", "22.345.678", "1.022.345.678", "22.345.678,00", "1.234,00", "32'345'678", "2’345"} {
+	for _, key := range []string{"1.2345678E7", "1,2345678E7", "1.0E10", "22.345.678", "1.022.345.678", "22.345.678,00", "1.234,00", "32'345'678", "2’345", "12,34,567"} {
 		content := "account;balance\n" + key + ";5\n"
 		expectRefusal(t, content, csvOptions, "line 2: ", "reformatted as a number", "--accept-keys")
 		expectRows(t, content, ReadOptions{Format: FormatCSV, AcceptedKeys: regexp.MustCompile(".*")}, key+"=5 ")
@@ -35,6 +35,7 @@ func TestUnnamedRowNumbersAreRefused(t *testing.T) {
 	for _, content := range []string{
 		"account\tbalance\tnote\n\"1\"\t700100\t1250\t\"\"\n\"2\"\t700101\t1387\t\"\"\n",
 		"account;balance;note\n0;700100;1250;\n1;700101;1387;\n",
+		"account;balance;note\nr1;700100;1250;\nr2;700101;1387;\n",
 		"account;balance;note\n3;700100;1250;\n8;700101;1387;\n",
 		"name;account;balance;note\n1;Ada;700100;1250;\n2;Bo;700101;1387;\n",
 	} {
@@ -65,4 +66,19 @@ func TestMatchingSumHidesNoCreditColumnOrRow(t *testing.T) {
 	if _, err := validateFile(t, quoted, csvOptions, Expectations{RowCount: new(int64(1))}); err != nil {
 		t.Errorf("a matching row count gave the error %v", err)
 	}
+}
+
+func TestScaleInOtherColumnIsRefused(t *testing.T) {
+	for _, content := range []string{"in thousands\na1,5,", "unit\na1,5,1000", "unit\na1,5,1'000'000", "scale\na1,5,K", "multiplier\na1,5,1000"} {
+		expectRefusal(t, "account,balance,"+content+"\n", csvOptions, "another unit", "--ignore-column")
+	}
+	for _, content := range []string{"limit in thousands\na1,5,7", "unit\na1,5,1", "unit\na1,5,Sales"} {
+		expectRows(t, "account,balance,"+content+"\n", csvOptions, "a1=5 ")
+	}
+	expectRows(t, "account,balance,unit\na1,5,1000\na2,-6,2000\n", csvOptions, "a1=5 a2=-6 ")
+}
+
+func TestControlCharacterInJSONKeyMustBeEscaped(t *testing.T) {
+	expectRefusal(t, "{\"id\": \"a\u0085\", \"balance\": 5}", jsonOptions, "invisible character")
+	expectAcceptance(t, `{"id": "a\u0085", "balance": 5}`, jsonOptions)
 }
