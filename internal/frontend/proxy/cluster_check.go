@@ -2,6 +2,7 @@ package proxy
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -66,6 +67,10 @@ func (p *proxy) watchCluster(ctx context.Context) error {
 		// A discovery beside a silent endpoint outlasts a check.
 		if _, err := p.router.LoadMap(ctx); isPermanent(err) {
 			return err
+		}
+		if config := p.config.Router.Dialer.TLS; config != nil && config.GetClientCertificate != nil {
+			// This reloads it. With stable sessions no handshake would, and a later invalid file would leave an expired one in use.
+			_, _ = config.GetClientCertificate(new(tls.CertificateRequestInfo))
 		}
 		_ = p.checkCluster(ctx) // It reports the error.
 		if !timeutil.Sleep(ctx, checkInterval) {

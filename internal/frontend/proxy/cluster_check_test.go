@@ -1,6 +1,9 @@
 package proxy
 
 import (
+	"context"
+	"crypto/tls"
+	"errors"
 	"log/slog"
 	"strconv"
 	"testing"
@@ -43,4 +46,17 @@ func TestProxyOfOverloadedClusterIsReady(t *testing.T) {
 		call.Reply(command.Result{Status: command.StatusExhausted, Refusal: command.RefusalOverload, Message: "overloaded"})
 	})
 	requireNoError(t, p.checkCluster(t.Context()))
+}
+
+func TestProxyReloadsItsCertificateWithoutHandshake(t *testing.T) {
+	p := newCheckedProxy(t, func(call *routertest.Call) { call.Reply(call.Execute()) })
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	p.config.Router.Dialer.TLS = &tls.Config{GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
+		cancel()
+		return new(tls.Certificate), nil
+	}}
+	if requireNoError(t, p.watchCluster(ctx)); !errors.Is(ctx.Err(), context.Canceled) {
+		t.Error("the certificate was not requested")
+	}
 }

@@ -29,16 +29,23 @@ func TestClientKeepsItsCertificateUntilAValidOneArrives(t *testing.T) {
 
 // Nodes can move to a new CA while they still trust the old one for clients.
 func TestClientAdoptsCAFileThatLacksItsOwnIssuer(t *testing.T) {
-	oldDirectory, newDirectory := createDirectory(t), createDirectory(t)
-	files, nodeFiles := GetFiles(oldDirectory, "app"), GetFiles(newDirectory, "n1")
-	newCA := nodeFiles.CA
-	nodeFiles.CA = files.CA
-	node := loadCredential(t, nodeFiles)
-	node.loadedAt = time.Now().Add(time.Hour)
-	credential, err := loadClientCredential(files)
-	requireNoError(t, errors.Join(err, os.Rename(newCA, files.CA)))
-	credential.loadedAt = time.Time{}
-	if role, err := runHandshake(t, node.BuildServerConfig(), credential.BuildClientConfig()); role != RoleWrite || err != nil {
-		t.Errorf("the node saw role %s and error %v, expected role %s", role, err, RoleWrite)
+	for _, expected := range []Role{RoleWrite, RoleRead} {
+		oldDirectory, newDirectory := createDirectory(t), createDirectory(t)
+		files, nodeFiles := GetFiles(oldDirectory, "app"), GetFiles(newDirectory, "n1")
+		newCA := nodeFiles.CA
+		nodeFiles.CA = files.CA
+		node := loadCredential(t, nodeFiles)
+		node.loadedAt = time.Now().Add(time.Hour)
+		credential, err := loadClientCredential(files)
+		requireNoError(t, err)
+		if expected != RoleWrite {
+			renewed := issueModified(t, oldDirectory, expected, func(*x509.Certificate) {})
+			requireNoError(t, errors.Join(os.Rename(renewed.Certificate, files.Certificate), os.Rename(renewed.Key, files.Key)))
+		}
+		requireNoError(t, os.Rename(newCA, files.CA))
+		credential.loadedAt = time.Time{}
+		if role, err := runHandshake(t, node.BuildServerConfig(), credential.BuildClientConfig()); role != expected || err != nil {
+			t.Errorf("the node saw role %s and error %v, expected role %s", role, err, expected)
+		}
 	}
 }

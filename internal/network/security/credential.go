@@ -134,9 +134,10 @@ func loadClientCredential(files Files) (*Credential, error) {
 		}
 		// Nodes may trust a CA for clients that the client's own file lacks. The issuer is not checked then.
 		checksIssuer := current.verifyClientChain(current.certificate.Leaf.NotBefore) == nil || current.verifyClientChain(time.Now()) == nil
+		renewed := material{roots: current.roots, certificate: loaded.certificate}
 		if leaf, now := loaded.certificate.Leaf, time.Now(); now.Before(leaf.NotBefore) || now.After(leaf.NotAfter) {
 			return nil, fmt.Errorf("certificate %s is valid only from %v to %v", files.Certificate, leaf.NotBefore, leaf.NotAfter)
-		} else if err := loaded.verifyClientChain(now); err != nil && checksIssuer {
+		} else if err := loaded.verifyClientChain(now); err != nil && checksIssuer && renewed.verifyClientChain(now) != nil {
 			return nil, fmt.Errorf("verify certificate %s against CA %s: %w", files.Certificate, files.CA, err)
 		}
 		return loaded, nil
