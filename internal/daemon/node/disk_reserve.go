@@ -5,6 +5,7 @@ package node
 // allocates it in advance, where no other file can take it, and the free space then excludes it.
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"sync"
@@ -78,7 +79,7 @@ func (n *Node) saveCheckpointWithReserve(id uint64, view *kv.View) (sizeBytes in
 
 // saveStreamWithReserve is saveCheckpointWithReserve for a view stream of unknown size, which it verifies.
 func (n *Node) saveStreamWithReserve(id uint64, stream io.Reader) (sizeBytes int64, err error) {
-	isReserveUsed := false
+	isReserveUsed, hasStreamFailed := false, false
 	defer func() {
 		if isReserveUsed {
 			n.reserve.mutex.Unlock()
@@ -96,7 +97,13 @@ func (n *Node) saveStreamWithReserve(id uint64, stream io.Reader) (sizeBytes int
 		case freeBytes <= n.config.MinFreeDiskBytes/8:
 			return 0, fmt.Errorf("%w: the last %d bytes are kept for the log", storage.ErrDiskFull, freeBytes)
 		}
-		return stream.Read(dst)
+		count, err := stream.Read(dst)
+		hasStreamFailed = err != nil && !errors.Is(err, io.EOF)
+		return count, err
 	})
-	return n.store.WriteCheckpoint(id, writerToFunc(func(file io.Writer) error { return kv.VerifyStream(io.TeeReader(guarded, file)) }))
+	sizeBytes, err = n.store.WriteCheckpoint(id, writerToFunc(func(file io.Writer) error { return kv.VerifyStream(io.TeeReader(guarded, file)) }))
+	if !hasStreamFailed {
+		n.logCheckpointError(id, err)
+	}
+	return sizeBytes, err
 }
