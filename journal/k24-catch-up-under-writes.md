@@ -19,6 +19,18 @@ If a member can keep up at all, the shard writes less than its own size during a
 | Entries inside the copy's stream | The receiver must then save a second checkpoint, during which the next backlog grows |
 | Throttling writes to the member's speed | One slow replica would set the shard's throughput |
 
+## Changes of leader
+
+That passed the scripts, and still failed a harder run: 240 MB, a copy of about 25 s, 4.8 MB/s of writes, and CPUs so busy that a takeover came every 5 s. After 80 s the replica had installed nothing.
+It refused each copy for its old term, and each new leader began another. Three rules end that:
+
+- A deposed leader's copy is installed if it is ahead of the whole log. Its state is committed, so it replaces nothing that could still commit.
+- The receiver tells all members, in a `CatchUpNotice` every 200 ms, which entries it will need. All keep a backlog, until it has caught up or has been silent for 15 s.
+- A leader that has those entries starts no copy, unless the receiver finds the sender down.
+
+The first version withdrew the third request at the installation, before the new leader knew of that, and so caused a second copy. With that fixed, the replica caught up in 52 s, across a takeover.
+The simulator (seed 735) then found notices without end on an idle shard; the replica now asks its leader for an append. It also found backlog files that outlived the catch-up by 15 s, which a last notice now ends.
+
 ## The window
 
 The leader times one append per round trip, and doubles a member's window while more data in flight does not delay the acknowledgement. Scaling by the measured round trip alone would feed on its own queue on a saturated link.
@@ -26,7 +38,7 @@ All extensions of a node share 32 MiB, or a 32nd of its memory limit. Entries in
 
 `TestSlowCatchUpConvergesInBoundedSpace` again requires readiness of the delayed node under unpaced writes.
 
-**Tests.** `backlog_test.go` of the engine, the mutant `backlog_entries_get_wrong_indexes`, the simulator's outage "slow state copy" and the fault `slow-state-copy`.
+**Tests.** `backlog_test.go` of the engine, two mutants, the simulator's outage "slow state copy" and the fault `slow-state-copy`.
 `TestCatchUpConvergesUnderLargeWrites` expected refusals and two copies; it now expects none and one.
 
-**Cost.** Those entries are written twice. A member that is slower than its shard's writes stays behind until they slow down, as does one whose leader has no disk space for the backlog.
+**Cost.** Every member writes those entries twice. Members of an earlier release keep none, so a copy is repeated if one of them takes over. A member that is slower than its shard's writes stays behind until they slow down, as does one whose leader has no disk space for the backlog.

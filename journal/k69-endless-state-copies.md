@@ -22,4 +22,4 @@ Loading first and installing afterwards leaves a replica without any store if th
 the schedules of `state_load_test.go` with four mutants, and deferred loads in the simulator's extended seeds.
 
 **Cost.** A copy is read back from disk once. If only a loading replica can win an election, that waits for the load. A load that fails, on a damaged file or after 15 s without memory, leaves the replica with lost state.
-A receiver of an earlier release reports no progress. A change of leader still restarts a copy.
+A receiver of an earlier release reports no progress. [K24](k24-catch-up-under-writes.md#changes-of-leader) covers a change of leader during a copy.

@@ -27,5 +27,10 @@ func init() {
 			original: "entries[len(entries)-reader.Len():]", replacement: "entries",
 			testPackage: "core/engine", testName: "TestTwoMembersShareBacklog",
 		},
+		{
+			name: "old_state_copy_replaces_later_entries", file: "core/replica/state_copy.go",
+			original: " && base.Position.Index > r.log.last.Index && base.Position.IsAfter(r.log.last)", replacement: "",
+			testPackage: "core/engine", testName: "TestStateCopyOfDeposedLeaderReplacesNoLaterEntry",
+		},
 	}...)
 }

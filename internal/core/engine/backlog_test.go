@@ -12,6 +12,7 @@ import (
 	"bunting.example/wqkv/internal/core/quorum"
 	"bunting.example/wqkv/internal/daemon/storage"
 	"bunting.example/wqkv/internal/daemon/storage/memfs"
+	"bunting.example/wqkv/internal/testsupport/scripted"
 )
 
 // backlogTestValueCount values fill RetainedLogBytes. A leader keeps 16 to 24 times as many in memory during a state copy.
@@ -145,14 +146,51 @@ func TestUnreadableBacklogCausesAnotherStateCopy(t *testing.T) {
 	c.expectCatchUpAfter(2)
 }
 
-func TestBacklogEndsWithLeadership(t *testing.T) {
+func (c *cluster) handOver(from, to quorum.NodeID) {
+	c.T.Helper()
+	c.WaitUntil("the handover has begun", func() bool { return c.nodes[from].engine.InspectReplica(dataShard).HandOverTo(to) == nil })
+	c.Submit(from, scripted.BuildGet()) // InspectReplica does not activate the shard.
+	c.WaitForLeader(to)
+}
+
+func TestStateCopyOutlastsChangesOfLeader(t *testing.T) {
 	c := startClusterWithStalledCopy(t)
-	c.writeLargeValues(32*backlogTestValueCount, 1)
-	countBefore := len(c.listBacklogFiles(1))
+	for leader := quorum.NodeID(2); leader <= 4; leader++ {
+		c.handOver(leader-1, leader)
+		for range 10 * backlogTestValueCount {
+			c.Put(leader, largeValue)
+		}
+	}
+	c.nodes[1].stateCopiesStalled = false
+	c.expectEqualReplicas()
+	c.Advance(16 * time.Second)
+	var copyCount uint64
+	for _, id := range allNodes {
+		if copyCount += c.nodes[id].engine.GetStatus().Counters.StateCopiesSent; len(c.listBacklogFiles(id)) > 0 {
+			t.Errorf("node %d keeps its backlog", id)
+		}
+	}
+	if copyCount != 1 {
+		t.Errorf("the leaders sent %d state copies, expected 1", copyCount)
+	}
+}
+
+func TestStateCopyOfDeadLeaderIsNotAwaited(t *testing.T) {
+	c := startClusterWithStalledCopy(t)
+	c.crash(1, 2)
+	c.expectWriteWithin(5*time.Second, 3, 4, 5)
+}
+
+func TestStateCopyOfDeposedLeaderReplacesNoLaterEntry(t *testing.T) {
+	c := startClusterWithStalledCopy(t)
 	c.Partition(1)
-	c.WaitUntil("node 1 has stepped down", func() bool { return !c.getStatus(1).IsLeader })
-	if count := len(c.listBacklogFiles(1)) + len(c.listBacklogFiles(2)); countBefore == 0 || count > 0 {
-		t.Fatalf("the backlog went from %d files to %d, expected from some to none", countBefore, count)
+	leader := c.WaitForLeader(2, 3, 4)
+	c.Put(leader, "new")
+	c.WaitUntil("node 5 has caught up", func() bool { return c.getStatus(5).Last == c.getStatus(leader).Last })
+	c.Heal()
+	runTasks(&c.nodes[1].stateCopyTasks)
+	if actual, expected := c.getStatus(5).Last, c.getStatus(leader).Last; actual != expected {
+		t.Fatalf("the log of node 5 ends at %v, expected %v", actual, expected)
 	}
 }
 

@@ -188,7 +188,14 @@ func (n *node) SendStateCopy(transferID uint64, to quorum.NodeID, header []byte,
 	if n.cluster.observeStateCopy != nil {
 		n.cluster.observeStateCopy(header)
 	}
+	noteTransfer := func(bool) {}
+	if to <= nodeCount && !n.cluster.nodes[to].crashed && !n.cluster.IsCut[n.id][to] {
+		receiver := n.cluster.nodes[to].engine
+		noteTransfer = func(isInFlight bool) { receiver.NoteStateCopyTransfer(n.id, header, isInFlight) }
+	}
+	noteTransfer(true)
 	n.stateCopyTasks = append(n.stateCopyTasks, func() {
+		defer noteTransfer(false)
 		defer view.Release()
 		err := errors.New("the receiver is unreachable")
 		if to <= nodeCount && !n.cluster.nodes[to].crashed && !n.cluster.IsCut[n.id][to] {

@@ -75,6 +75,15 @@ func (e *Engine) findStateCopyTarget(from quorum.NodeID, header []byte, message 
 	return nil, errors.Join(fmt.Errorf("state copy header of %d bytes names no shard of this cluster", len(header)), err)
 }
 
+// NoteStateCopyTransfer is called when the header of a state copy arrives, and again, without isInFlight, after ReceiveStateCopy or a failure.
+func (e *Engine) NoteStateCopyTransfer(from quorum.NodeID, header []byte, isInFlight bool) {
+	var message replica.Message
+	if target, err := e.findStateCopyTarget(from, header, &message); err == nil { // ReceiveStateCopy reports the error
+		target.NoteStateCopyTransfer(from, &message, isInFlight)
+		e.markDirty(target)
+	}
+}
+
 // MeasureReplacedState returns the data bytes that the state copy with header would replace.
 func (e *Engine) MeasureReplacedState(from quorum.NodeID, header []byte) (int64, error) {
 	target, err := e.findStateCopyTarget(from, header, new(replica.Message))

@@ -2,6 +2,7 @@ package replica
 
 // The entries that a member misses during a state copy can exceed any memory limit. The leader therefore moves those that
 // a catching-up member needs to its disk, as the backlog, and never delays a write for that member.
+// The other members keep one too, since any may lead next; see catch_up_notice.go.
 //
 // The backlog's segments are committed and consecutive, and the last one ends at the base of the log.
 
@@ -57,7 +58,7 @@ func (b backlog) findSegment(id uint64) int {
 
 // getBacklogBase returns the index after which a leader can send every entry.
 func (r *Replica) getBacklogBase() uint64 {
-	if segments := r.leadership.backlog; len(segments) > 0 {
+	if segments := r.backlog; len(segments) > 0 {
 		return segments[0].base.Index
 	}
 	return r.log.base.Index
@@ -65,7 +66,7 @@ func (r *Replica) getBacklogBase() uint64 {
 
 // countLagBytes returns the size of the entries after index, rounded up to whole segments of the backlog.
 func (r *Replica) countLagBytes(index uint64) int {
-	sizeBytes, segments := r.log.countBytesAfter(index), r.leadership.backlog
+	sizeBytes, segments := r.log.countBytesAfter(index), r.backlog
 	if index < r.log.base.Index && len(segments) > 0 {
 		sizeBytes += segments[len(segments)-1].endOffset - segments[segments.findSegmentAfter(index)].startOffset
 	}
@@ -74,7 +75,7 @@ func (r *Replica) countLagBytes(index uint64) int {
 
 // findPositionUpTo returns the last known position at or before index, or the base of the log if there is none.
 func (r *Replica) findPositionUpTo(index uint64) Position {
-	if segments := r.leadership.backlog; index < r.log.base.Index && index >= r.getBacklogBase() {
+	if segments := r.backlog; index < r.log.base.Index && index >= r.getBacklogBase() {
 		return segments[segments.findSegmentAfter(index)].base
 	}
 	return r.log.getPosition(max(index, r.log.base.Index))
@@ -83,20 +84,28 @@ func (r *Replica) findPositionUpTo(index uint64) Position {
 // findBacklogStart returns the index after which entries are worth keeping on disk, or math.MaxUint64.
 func (r *Replica) findBacklogStart() uint64 {
 	lowest := uint64(math.MaxUint64)
-	if !r.IsLeader() || r.env.Backlogs == nil || r.env.Node.GetHealth(r.env.Self).Limited {
+	if r.env.Backlogs == nil || r.IsHalted() || r.env.Node.GetHealth(r.env.Self).Limited {
 		return lowest
 	}
+	keepEntries := func(after uint64, limitBytes int64) {
+		if after >= r.getBacklogBase() && after <= r.log.last.Index && int64(r.countLagBytes(after)) <= limitBytes {
+			lowest = min(lowest, after)
+		}
+	}
 	dataBytes := r.application.EstimateDataBytes()
+	copyLimitBytes := max(backlogStateFactor*dataBytes, backlogRetentionFactor*int64(r.env.RetainedLogBytes))
 	for index := range r.members.peers {
 		member := &r.members.peers[index]
-		// A state copy is written and read back, so it costs about as much as a backlog of twice the state's size.
-		isFollowing, limitBytes := r.getPolicy().Receivers.Has(index) && !member.window.isOverdue(r.env.Now), 2*dataBytes
-		if member.stateCopyIndex != 0 {
-			isFollowing = member.state == sendingStateCopy || r.env.Now-member.repliedAt < backlogSilenceTimeout
-			limitBytes = max(backlogStateFactor*dataBytes, backlogRetentionFactor*int64(r.env.RetainedLogBytes))
+		if member.notice.asksForEntries(r.env.Now) {
+			keepEntries(max(member.notice.index, r.replicatedIndex), copyLimitBytes)
 		}
-		if start := member.getWindowStart(); index != r.members.selfIndex && isFollowing && start >= r.getBacklogBase() && int64(r.countLagBytes(start)) <= limitBytes {
-			lowest = min(lowest, start)
+		switch {
+		case !r.IsLeader() || index == r.members.selfIndex:
+		case member.stateCopyIndex != 0 && (member.state == sendingStateCopy || r.env.Now-member.repliedAt < backlogSilenceTimeout):
+			keepEntries(member.getWindowStart(), copyLimitBytes)
+		case r.getPolicy().Receivers.Has(index) && !member.window.isOverdue(r.env.Now):
+			// A state copy is written and read back, so it costs about as much as a backlog of twice the state's size.
+			keepEntries(member.getWindowStart(), 2*dataBytes)
 		}
 	}
 	return lowest
@@ -108,25 +117,25 @@ func (r *Replica) extendBacklog(index uint64) {
 		through := min(r.log.findIndexAtOffset(r.log.getEnd(after)+1+r.env.RetainedLogBytes/2), index)
 		segment := backlogSegment{base: r.log.getPosition(after), lastIndex: through, entries: slices.Clone(r.log.getRange(after, through))}
 		if segment.id = r.env.Backlogs.WriteBacklog(r.shard, segment.entries); segment.id == 0 {
-			r.dropBacklogSegments(len(r.leadership.backlog))
+			r.dropBacklogSegments(len(r.backlog))
 			return
 		}
-		if count := len(r.leadership.backlog); count > 0 {
-			segment.startOffset = r.leadership.backlog[count-1].endOffset
+		if count := len(r.backlog); count > 0 {
+			segment.startOffset = r.backlog[count-1].endOffset
 		}
 		segment.endOffset = segment.startOffset + len(segment.entries)
-		r.leadership.backlog, after = append(r.leadership.backlog, segment), through
+		r.backlog, after = append(r.backlog, segment), through
 	}
 }
 
 // trimBacklog frees the disk space and memory that no member needs, and returns findBacklogStart.
 func (r *Replica) trimBacklog() (startIndex uint64) {
 	startIndex = r.findBacklogStart()
-	r.dropBacklogSegments(r.leadership.backlog.findSegmentAfter(startIndex))
-	segments := r.leadership.backlog
+	r.dropBacklogSegments(r.backlog.findSegmentAfter(startIndex))
+	segments := r.backlog
 	for index := range segments {
 		if segment := &segments[index]; segment.isWritten && segment.entries != nil && !slices.ContainsFunc(r.members.peers, func(member peer) bool {
-			return member.nextIndex > segments[max(index-1, 0)].base.Index && member.nextIndex <= segment.lastIndex
+			return r.IsLeader() && member.nextIndex > segments[max(index-1, 0)].base.Index && member.nextIndex <= segment.lastIndex
 		}) {
 			segment.entries = nil
 		}
@@ -136,17 +145,17 @@ func (r *Replica) trimBacklog() (startIndex uint64) {
 
 // dropBacklogSegments leaves the deletion of an unwritten segment to NoteBacklogWrite.
 func (r *Replica) dropBacklogSegments(count int) {
-	for _, segment := range r.leadership.backlog[:count] {
+	for _, segment := range r.backlog[:count] {
 		if segment.isWritten {
 			r.env.Backlogs.DeleteBacklog(segment.id)
 		}
 	}
-	r.leadership.backlog = slices.Delete(r.leadership.backlog, 0, count)
+	r.backlog = slices.Delete(r.backlog, 0, count)
 }
 
 // sendBacklogSegment sends the rest of the segment with the member's next entry, unless that must first be read. It reads one segment ahead.
 func (r *Replica) sendBacklogSegment(member *peer) (sent bool) {
-	segments := r.leadership.backlog[r.leadership.backlog.findSegmentAfter(member.nextIndex-1):]
+	segments := r.backlog[r.backlog.findSegmentAfter(member.nextIndex-1):]
 	for index := range min(len(segments), 2) {
 		if segment := &segments[index]; segment.entries == nil && !segment.isReading {
 			segment.isReading = true
@@ -168,9 +177,9 @@ func (r *Replica) sendBacklogSegment(member *peer) (sent bool) {
 
 // NoteBacklogWrite reports the end of a BacklogStore.WriteBacklog.
 func (r *Replica) NoteBacklogWrite(id uint64, isWritten bool) {
-	switch index := r.leadership.backlog.findSegment(id); {
+	switch index := r.backlog.findSegment(id); {
 	case index >= 0 && isWritten:
-		r.leadership.backlog[index].isWritten = true
+		r.backlog[index].isWritten = true
 	default:
 		r.env.Backlogs.DeleteBacklog(id)
 		r.dropBacklogSegments(index + 1)
@@ -179,22 +188,16 @@ func (r *Replica) NoteBacklogWrite(id uint64, isWritten bool) {
 
 // NoteBacklogRead passes the result of a BacklogStore.ReadBacklog, or nil after a failure.
 func (r *Replica) NoteBacklogRead(id uint64, entries []byte) {
-	index := r.leadership.backlog.findSegment(id)
+	index := r.backlog.findSegment(id)
 	if index < 0 || entries == nil {
 		r.dropBacklogSegments(index + 1)
 		return
 	}
-	segment := &r.leadership.backlog[index]
+	segment := &r.backlog[index]
 	segment.entries, segment.isReading = entries, false
 	for index := range r.members.peers {
-		if member := &r.members.peers[index]; index != r.members.selfIndex && member.nextIndex > segment.base.Index && member.nextIndex <= segment.lastIndex {
+		if member := &r.members.peers[index]; r.IsLeader() && index != r.members.selfIndex && member.nextIndex > segment.base.Index && member.nextIndex <= segment.lastIndex {
 			r.sendCatchUp(member)
 		}
 	}
-}
-
-// releaseCatchUpResources precedes the end of a leadership.
-func (r *Replica) releaseCatchUpResources() {
-	r.dropBacklogSegments(len(r.leadership.backlog))
-	r.env.windowDemandBytes -= r.leadership.windowDemandBytes
 }

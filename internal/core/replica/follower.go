@@ -63,6 +63,9 @@ func (r *Replica) handleAppend(from quorum.NodeID, message *Message) {
 	}
 	r.log.commitThrough(min(message.Commit, index))
 	r.replicatedIndex = message.Replicated
+	if r.ownCatchUp.isBehind && index >= message.Commit {
+		r.finishCatchUp()
+	}
 	if r.disk.savedIndex < r.log.last.Index {
 		r.saveEntries()
 	}

@@ -4,6 +4,8 @@ package replica
 // a driver can skip it. A member that is down is no work: the change of its verdict resumes the retransmissions.
 func (r *Replica) IsIdle() bool {
 	switch {
+	case r.ownCatchUp.isActive() && !r.IsHalted():
+		return false
 	case !r.HasData() || r.IsHalted():
 		return true
 	case r.recovery.recovering || r.IsChanging() || r.NeedsFastTick() || r.HasDeferredReplies() || r.disk.savedCommit < r.log.commitIndex:

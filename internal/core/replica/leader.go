@@ -22,7 +22,6 @@ type leadership struct {
 	// lastRestartRPCID is the last request before the newest incarnation of any member became known.
 	lastRestartRPCID uint64
 
-	backlog backlog
 	// windowDemandBytes is this replica's part of that of Env.
 	windowDemandBytes int
 

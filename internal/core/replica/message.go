@@ -49,6 +49,8 @@ const (
 	RecoveryQuery
 	// RecoveryReply has a later Position that is committed, with IsRelayed if the sender lacks it too, or a Payload like PreVoteReply.
 	RecoveryReply
+	// CatchUpNotice asks to keep the entries after Position.Index. With Accepted, the sender has or is receiving the state at that index. It has no Term.
+	CatchUpNotice
 )
 
 // Message is a request or reply between two replicas of a shard.

@@ -13,6 +13,7 @@ type peer struct {
 	electionPosition Position
 	silence          silenceTimers
 	repair           repairCopy
+	notice           catchUpNotice
 	progress
 }
 

@@ -117,6 +117,7 @@ func (r *Replica) loadBase(base Base) {
 	r.log.reset(r.env, base.Position)
 	r.disk.pendingBase, r.incarnations = nil, base.incarnations
 	r.isLoading = false
+	r.dropBacklogSegments(len(r.backlog))
 	r.members.configs = []loggedConfig{{base.Config, base.ConfigPosition}}
 	r.activateConfig()
 }

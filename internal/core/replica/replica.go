@@ -47,6 +47,8 @@ type Replica struct {
 	takeover       takeover
 	commitRequests commitRequests
 	barriers       barriers
+	backlog        backlog
+	ownCatchUp     ownCatchUp
 }
 
 // New returns a replica without data. It answers as one that has lost its state until a leader has caught it up.
@@ -131,6 +133,8 @@ func (r *Replica) Receive(from quorum.NodeID, message *Message) {
 		r.handleLeaderCheck(from, message)
 	case NotLeader:
 		r.forgetLeader(from)
+	case CatchUpNotice:
+		r.handleCatchUpNotice(from, message)
 	case Remove:
 		r.handleRemove(message)
 	}
@@ -151,6 +155,9 @@ func (r *Replica) Flush() {
 
 // Tick does the periodic work: deferred replication, retransmission and timeouts. Call it about every 20 ms.
 func (r *Replica) Tick() {
+	if r.tickCatchUpNotices(); len(r.backlog) > 0 {
+		r.trimBacklog()
+	}
 	if !r.HasData() || r.IsHalted() {
 		return
 	}

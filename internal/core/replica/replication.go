@@ -30,9 +30,7 @@ func (r *Replica) replicate() {
 }
 
 func (r *Replica) tickReplication() {
-	if r.updateWindowDemand(); len(r.leadership.backlog) > 0 {
-		r.trimBacklog()
-	}
+	r.updateWindowDemand()
 	reachable := r.getPolicy().Receivers
 	r.replicatedIndex = r.log.commitIndex
 	for index := range r.members.peers {
@@ -145,6 +143,9 @@ func (r *Replica) handleAppendReply(from quorum.NodeID, reply *Message) {
 	case index >= member.matchIndex && index <= r.log.last.Index:
 		if index > member.matchIndex {
 			member.catchUp.noteAdvance(r.env.Now)
+			if member.state != sendingStateCopy {
+				member.catchUp.copyRequestedAt = 0
+			}
 		}
 		member.matchIndex, member.flags = index, reply.Flags
 		member.window.noteAcknowledgement(r.env.Now, index)

@@ -27,7 +27,7 @@ func (r *Replica) becomeFollower(newLeader quorum.NodeID) {
 	r.role, r.leader = follower, newLeader
 	r.election.campaignTimer.stop()
 	if wasLeader {
-		r.releaseCatchUpResources()
+		r.env.windowDemandBytes -= r.leadership.windowDemandBytes
 		r.leadership = leadership{}
 		r.application.NoteStepDown()
 	}
@@ -57,7 +57,7 @@ func (r *Replica) becomeLeader() {
 		invariant.Failf("shard %d: leading term %d from role %d, without a flushed vote for itself", r.shard, r.state.Term, r.role)
 	}
 	r.role, r.leader = leader, r.env.Self
-	r.election = election{}
+	r.election, r.ownCatchUp.isBehind = election{}, false
 	r.leadership = leadership{}
 	for index := range r.members.peers {
 		r.members.peers[index].progress = r.newProgress()

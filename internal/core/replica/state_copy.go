@@ -13,6 +13,9 @@ func (r *Replica) sendStateCopy(member *peer) {
 		return
 	}
 	member.catchUp.copyRequestedAt = cmp.Or(member.catchUp.copyRequestedAt, r.env.Now)
+	if r.awaitsEarlierStateCopy(member) {
+		return
+	}
 	base := r.getAppliedBase()
 	message := r.newLeaderRequest(member, StateCopy, true)
 	message.Payload = encodeStateCopyBase(base)
@@ -20,6 +23,7 @@ func (r *Replica) sendStateCopy(member *peer) {
 	if r.application.StartStateCopy(member.node, &r.env.message) {
 		member.state, member.stateCopyIndex, member.window = sendingStateCopy, base.Position.Index, sendWindow{}
 		r.env.Counters.StateCopiesSent++
+		r.sendCatchUpNotices(r.members.voters.Nodes, base.Position.Index, false)
 	} else {
 		member.stateCopyRetryAt = r.env.Now + retransmitInterval/20
 	}
@@ -70,19 +74,29 @@ func (r *Replica) ReceiveStateCopy(from quorum.NodeID, message *Message, checkpo
 		return err
 	}
 	r.observeTerm(message.Term)
+	if message.Term < r.state.Term && !r.IsLeader() && r.role != candidate && base.Position.Index > r.log.last.Index && base.Position.IsAfter(r.log.last) {
+		// The state of a deposed leader is committed too, and here replaces no entry after it.
+		r.becomeFollower(r.leader)
+		r.installStateCopy(base, checkpointID, install)
+	}
 	isRepair := message.Accepted
 	if isRepair && !r.acceptsRepair(base.Position) || !isRepair && !r.acceptLeader(from, message) || !r.checkCommitted(base.Position) {
 		return nil
 	}
 	// Entries that follow a matching position may have been acknowledged, so they must stay.
 	if base.Position.Index > r.log.commitIndex && !r.log.contains(base.Position) {
-		install()
-		r.replaceState(base, checkpointID)
-		r.checkOwnIncarnation(0)
-		r.env.Counters.StateCopiesInstalled++
+		r.installStateCopy(base, checkpointID, install)
 	}
 	if !isRepair {
 		r.replyToLeader(from, message, true, base.Position.Index)
 	}
 	return nil
+}
+
+func (r *Replica) installStateCopy(base Base, checkpointID uint64, install func()) {
+	install()
+	r.replaceState(base, checkpointID)
+	r.checkOwnIncarnation(0)
+	r.env.Counters.StateCopiesInstalled++
+	r.ownCatchUp.isBehind = true
 }

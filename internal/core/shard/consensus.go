@@ -25,6 +25,9 @@ func (s *Shard) NoteConnectionReset(node quorum.NodeID) { s.replica.NoteConnecti
 func (s *Shard) NoteStateCopyEnd(to quorum.NodeID, delivered bool) {
 	s.replica.NoteStateCopyEnd(to, delivered)
 }
+func (s *Shard) NoteStateCopyTransfer(from quorum.NodeID, header *replica.Message, isInFlight bool) {
+	s.replica.NoteStateCopyTransfer(from, header, isInFlight)
+}
 func (s *Shard) SetIntendedMembers(members []quorum.NodeID) { s.replica.SetIntendedMembers(members) }
 func (s *Shard) SetLostState(lost bool)                     { s.replica.SetLostState(lost) }
 func (s *Shard) HandOverTo(target quorum.NodeID) error      { return s.replica.HandOverTo(target) }

@@ -73,6 +73,8 @@ func (n *Node) receiveStateCopy(from quorum.NodeID, body io.Reader, noteProgress
 	if err := n.checkStateCopyMemory(); err != nil {
 		return err
 	}
+	n.inbox.pushCall(func(e *engine.Engine) { e.NoteStateCopyTransfer(from, header, true) })
+	defer n.inbox.pushCall(func(e *engine.Engine) { e.NoteStateCopyTransfer(from, header, false) })
 	checkpointID, receivedBytes := drawNonzeroID(), int64(0)
 	sizeBytes, err := n.saveStreamWithReserve(checkpointID, readerFunc(func(dst []byte) (int, error) {
 		count, err := body.Read(dst)

@@ -13,7 +13,7 @@ var messageKindNames = map[replica.MessageKind]string{
 	replica.ReadRequest: "ReadRequest", replica.ReadReply: "ReadReply", replica.Append: "Append", replica.AppendReply: "AppendReply",
 	replica.PreVote: "PreVote", replica.PreVoteReply: "PreVoteReply", replica.Vote: "Vote", replica.VoteReply: "VoteReply",
 	replica.CampaignHint: "CampaignHint", replica.Handover: "Handover", replica.LeaderCheck: "LeaderCheck",
-	replica.NotLeader: "NotLeader", replica.Remove: "Remove", replica.Probe: "Probe",
+	replica.NotLeader: "NotLeader", replica.Remove: "Remove", replica.Probe: "Probe", replica.CatchUpNotice: "CatchUpNotice",
 	replica.RecoveryQuery: "RecoveryQuery", replica.RecoveryReply: "RecoveryReply",
 }
 

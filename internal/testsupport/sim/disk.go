@@ -151,9 +151,17 @@ func (p *process) ReadBacklog(shard quorum.ShardID, id uint64) {
 func (p *process) SendStateCopy(transferID uint64, to quorum.NodeID, header []byte, view *kv.View) {
 	c, target, isComplete := p.cluster, p.cluster.findNode(to), false
 	c.tracef("%s -> %s state copy", p.name, target.name)
+	noteTransfer := func(bool) {}
+	if receiver := target.process; c.isConnected(p.node, target) {
+		noteTransfer = func(isInFlight bool) {
+			c.schedule(c.networkLatency, func() { receiver.post(func() { receiver.engine.NoteStateCopyTransfer(p.id, header, isInFlight) }) })
+		}
+	}
+	noteTransfer(true)
 	complete := func(err error) {
 		if !isComplete {
 			isComplete = true
+			noteTransfer(false)
 			p.post(func() { p.engine.CompleteStateCopySend(transferID, err) })
 		}
 	}

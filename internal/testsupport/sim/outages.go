@@ -197,14 +197,19 @@ func (c *cluster) restartAfterReplacement(shard *shardOracle) nodeSet {
 	return ^dead
 }
 
-// copyStateSlowly wipes a member, requires progress during its state copy, and requires that one copy suffices.
+// copyStateSlowly wipes a member, requires progress during its state copy, and requires that one copy suffices even if the leader changes.
 func (c *cluster) copyStateSlowly(shard *shardOracle) nodeSet {
 	victim := c.drawMembers(shard)[0]
 	victim.stop(powerLoss)
 	c.runFor(peerSettleDuration)
 	victim.fs, c.stateCopyDelay = memfs.New(), pick(c.random, 5*time.Second, 20*time.Second)
 	victim.boot()
-	c.runFor(c.stateCopyDelay * 3 / 4)
+	for range 3 {
+		c.runFor(c.stateCopyDelay / 4)
+		if leader, successor := c.findLeader(shard), c.drawMembers(shard)[0]; leader != nil && c.drawPercent(50) {
+			leader.post(func() { _ = leader.engine.InspectReplica(shard.id).HandOverTo(successor.id) }) // It refuses an unfit successor.
+		}
+	}
 	c.requireProgress("during a state copy", shard, ^victim.bit)
 	c.runUntil(c.stateCopyDelay/4+peerSettleDuration, func() string {
 		if state := victim.process.replicas[shard.id]; state.last == nil || state.Recovering {

@@ -1,0 +1,107 @@
+package replica
+
+// A state copy can take longer than a leadership lasts. It is committed state, so it stays valid, but the next leader
+// needs the entries after it, and must not send another. Until it has caught up, the receiver therefore tells all members
+// which entries to keep in their backlogs. The sender does so once, for the time until the copy begins to arrive.
+// Only progress depends on these notices.
+
+import (
+	"slices"
+	"time"
+
+	"bunting.example/wqkv/internal/base/codec"
+	"bunting.example/wqkv/internal/core/quorum"
+)
+
+// noticeTimeout is how long a leader waits for another's state copy after its last notice.
+const noticeTimeout = 2 * RoundTimeout
+
+// catchUpNotice is the last CatchUpNotice from a member. Its index is 0 if the member needs nothing.
+type catchUpNotice struct {
+	index       uint64
+	needsNoCopy bool
+	receivedAt  time.Duration
+}
+
+// asksForEntries outlasts a pause of a member whose state copy depends on them.
+func (n *catchUpNotice) asksForEntries(now time.Duration) bool {
+	return n.index != 0 && (now-n.receivedAt < noticeTimeout || n.needsNoCopy && now-n.receivedAt < backlogSilenceTimeout)
+}
+
+type incomingCopy struct {
+	from    quorum.NodeID
+	index   uint64
+	members []quorum.NodeID
+}
+
+// ownCatchUp is what this replica announces.
+type ownCatchUp struct {
+	// copies are in the order of their start.
+	copies []incomingCopy
+	// isBehind is true from the installation of a state copy until the replica has all committed entries.
+	isBehind bool
+	noticeAt time.Duration
+}
+
+func (c *ownCatchUp) isActive() bool { return c.isBehind || len(c.copies) > 0 }
+
+// NoteStateCopyTransfer reports that the node has begun, or has ended, to receive the state copy with the given header.
+func (r *Replica) NoteStateCopyTransfer(from quorum.NodeID, header *Message, isInFlight bool) {
+	reader := codec.NewReader(header.Payload)
+	base, own := readBase(&reader), &r.ownCatchUp
+	if reader.Err() != nil || r.IsHalted() {
+		own.copies = nil
+		return
+	}
+	transfer := incomingCopy{from, base.Position.Index, quorum.NewVoters(base.Config.Table, base.Config.Old).Nodes}
+	if own.noticeAt = 0; isInFlight {
+		own.copies = append(own.copies, transfer)
+	} else if index := slices.IndexFunc(own.copies, func(other incomingCopy) bool { return other.from == from && other.index == transfer.index }); index >= 0 {
+		if own.copies = slices.Delete(own.copies, index, index+1); !own.isActive() {
+			r.sendCatchUpNotices(transfer.members, transfer.index, false)
+		}
+	}
+}
+
+func (r *Replica) tickCatchUpNotices() {
+	own := &r.ownCatchUp
+	if own.isBehind = own.isBehind && r.HasData(); !own.isActive() || r.env.Now < own.noticeAt || r.IsHalted() {
+		return
+	}
+	if own.noticeAt = r.env.Now + retransmitInterval; len(own.copies) == 0 {
+		r.sendCatchUpNotices(r.members.voters.Nodes, r.log.commitIndex, true)
+		r.verifyLeader() // only an append ends the notices, and an idle leader sends none
+	} else {
+		// A leader starts a further copy only if it cannot use the earlier ones.
+		newest := own.copies[len(own.copies)-1]
+		r.sendCatchUpNotices(newest.members, newest.index, !r.env.isDown(newest.from))
+	}
+}
+
+// finishCatchUp lets the members drop their backlogs.
+func (r *Replica) finishCatchUp() {
+	r.ownCatchUp.isBehind = false
+	r.sendCatchUpNotices(r.members.voters.Nodes, 0, false)
+}
+
+func (r *Replica) sendCatchUpNotices(members []quorum.NodeID, index uint64, needsNoCopy bool) {
+	notice := Message{Kind: CatchUpNotice, Urgent: true, Accepted: needsNoCopy, Position: Position{Index: index}}
+	for _, node := range members {
+		if node == r.env.Self {
+			r.handleCatchUpNotice(node, &notice)
+		} else {
+			r.transmit(node, &notice)
+		}
+	}
+}
+
+func (r *Replica) handleCatchUpNotice(from quorum.NodeID, notice *Message) {
+	if member := r.members.findPeer(from); member != nil && (from != r.env.Self || r.IsLeader()) {
+		member.notice = catchUpNotice{notice.Position.Index, notice.Accepted, r.env.Now}
+	}
+}
+
+// awaitsEarlierStateCopy reports that member receives or has installed a state copy from which this leader can continue.
+func (r *Replica) awaitsEarlierStateCopy(member *peer) bool {
+	return member.notice.needsNoCopy && r.env.Now-member.notice.receivedAt < noticeTimeout && member.notice.index >= r.getBacklogBase()
+}
