@@ -54,11 +54,12 @@ type Conflict struct {
 // writer pipelines Import commands. A write keeps its share of the window while it backs off, so
 // refusals by an overloaded cluster slow the producer down.
 type writer struct {
-	cluster Cluster
-	options WriteOptions
-	ctx     context.Context
-	cancel  context.CancelCauseFunc
-	window  *semaphore.Weighted
+	cluster    Cluster
+	options    WriteOptions
+	ctx        context.Context
+	cancel     context.CancelCauseFunc
+	window     *semaphore.Weighted
+	byteWindow *byteWindow
 
 	writtenCount, unchangedCount, retryCount atomic.Int64
 
@@ -86,12 +87,12 @@ type pendingWrite struct {
 // returns once none is in flight. write blocks while the window is full, and retains its record.
 func (c Cluster) WriteRecords(ctx context.Context, options WriteOptions, produce func(write func(Record) error) error) (WriteSummary, error) {
 	windowSize := int64(cmp.Or(options.MaxInFlight, DefaultMaxInFlight))
-	w := &writer{cluster: c, options: options, window: semaphore.NewWeighted(windowSize)}
+	w := &writer{cluster: c, options: options, window: semaphore.NewWeighted(windowSize), byteWindow: newByteWindow()}
 	w.ctx, w.cancel = context.WithCancelCause(ctx)
 	defer w.cancel(nil)
 	err := produce(func(record Record) error {
 		weight := min(1+int64(len(record.Key)+len(record.Value))>>10, windowSize)
-		if w.window.Acquire(w.ctx, weight) != nil {
+		if w.byteWindow.free.Acquire(w.ctx, measureRecordBytes(&record)) != nil || w.window.Acquire(w.ctx, weight) != nil {
 			return context.Cause(w.ctx)
 		}
 		// The ID is created only now, so that request_retention does not limit the length of a run.
@@ -129,6 +130,7 @@ func (w *writer) submitWrite(write *pendingWrite) {
 		default:
 			w.cancel(&router.Error{Status: result.Status, Message: result.Message, RequestID: write.requestID})
 		}
+		w.byteWindow.releaseBytes(measureRecordBytes(&write.record), time.Since(write.startTime))
 		w.window.Release(write.weight)
 	})
 }
