@@ -19,6 +19,8 @@ const (
 	// It rises to the completions of maxLateRoundTrip, so that it does not limit a shard that is only slow.
 	maxLatePermits   = 1024
 	maxLateRoundTrip = 2 * time.Second
+	// minLatePermits lets resends drain while new work causes marks.
+	minLatePermits = 64
 )
 
 // laneID separates operations, so that none waits for a permit whose holder waits for it, or for another shard.
@@ -126,6 +128,9 @@ func (op *operation) getLane() *lane { return &op.route.lanes[op.laneID] }
 
 func (r *route) hasPermit(id laneID, now time.Duration) bool {
 	l := &r.lanes[id]
+	if (id == laneLate || id == laneSlow) && l.window.CountPermits() < minLatePermits {
+		return true
+	}
 	return l.window.HasPermit(now) && (id != laneLate || l.window.CountPermits() < max(maxLatePermits, l.throughput.GetWeight(maxLateRoundTrip)))
 }
 
@@ -166,6 +171,9 @@ func (r *Core) admit(shardRoute *route, id laneID, flow admission.FlowID, kind c
 // acquirePermit reports whether op may proceed, and otherwise has queued it.
 func (p *partition) acquirePermit(op *operation, now time.Duration) bool {
 	shardRoute := op.route
+	if op.isUncertain && !op.isRead && op.laneID == laneOrdinary && op.queuedUntil == 0 && op.permitExpiresAt == 0 {
+		op.laneID = selectLateLane(op) // so that it does not wait behind new work
+	}
 	switch {
 	case op.queuedUntil != 0:
 		return false
@@ -174,7 +182,10 @@ func (p *partition) acquirePermit(op *operation, now time.Duration) bool {
 		op.takePermit(now)
 	default:
 		// An operation that starts just before its deadline costs the shard as much as one that finishes.
-		op.queuedUntil = now + (op.deadline-now)/2
+		// An uncertain write has cost it already, and can no longer be refused.
+		if op.queuedUntil = now + (op.deadline-now)/2; op.isUncertain && !op.isRead {
+			op.queuedUntil = op.deadline
+		}
 		op.getLane().queue.Push(op.flow, p.buildAttemptID(op, 0), op.weight, now)
 		if !shardRoute.isBacklogged {
 			shardRoute.isBacklogged, p.backloggedRoutes = true, append(p.backloggedRoutes, shardRoute)

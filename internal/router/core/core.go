@@ -69,6 +69,7 @@ type Core struct {
 	// nextProbeAt paces the probes of all searches.
 	nextProbeAt atomicDuration
 
+	copies     copyBudget
 	unknownIDs requestIDSet
 }
 

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/core/placement"
 	"bunting.example/wqkv/internal/core/quorum"
 )
@@ -36,20 +35,27 @@ func (r *route) isCutOff(now time.Duration) bool {
 
 func (op *operation) needsDetour(now time.Duration) bool {
 	r := op.route
-	return op.canRelay && command.PeekKind(op.body) == command.Credit &&
-		(now-r.writeProgress.waitingSince > relayDelay || now-r.detour.answeredAt < relayDelay || r.leader.unreachableSince.Load() != 0 && r.isCutOff(now))
+	return op.canRelay && op.creditSource != 0 &&
+		(now-op.getProgress().waitingSince > relayDelay || now-r.detour.answeredAt < relayDelay || r.leader.unreachableSince.Load() != 0 && r.isCutOff(now))
+}
+
+// addDetour starts a detour if one is due, and returns the next wake time, given that of the direct attempts.
+func (p *partition) addDetour(op *operation, now, wakeAt time.Duration) time.Duration {
+	if !op.needsDetour(now) {
+		return wakeAt
+	}
+	p.advanceDetour(op, now)
+	return min(wakeAt, op.getPollTime(now))
 }
 
 // advanceDetour sends op through the route's relay. It tries the next relay after a failed dial, or relayDelay without an answer.
 func (p *partition) advanceDetour(op *operation, now time.Duration) {
 	detour := &op.route.detour
 	if detour.relay == nil || detour.relay.dialError.Load() != nil && now > detour.changedAt || now-max(op.startedAt, detour.changedAt, detour.answeredAt) > relayDelay {
-		var credit command.Command
-		_ = credit.Decode(op.body) // Submit has encoded it
-		if int(credit.Delivery.Peer) >= len(op.route.clusterMap.Shards) {
+		if int(op.creditSource) >= len(op.route.clusterMap.Shards) {
 			return
 		}
-		relays := listRelays(op.route.clusterMap, credit.Delivery.Peer)
+		relays := listRelays(op.route.clusterMap, op.creditSource)
 		detour.rotation++
 		detour.relay, detour.changedAt = p.core.GetSession(relays[detour.rotation%len(relays)]), now
 	}
@@ -59,7 +65,7 @@ func (p *partition) advanceDetour(op *operation, now time.Duration) {
 			relayedCount++
 		}
 	}
-	isDue := now >= detour.nextSendAt || now >= op.retryAt && !op.route.writeProgress.isInOutage(now)
+	isDue := now >= detour.nextSendAt || now >= op.retryAt && !op.getProgress().isInOutage(now)
 	// A connection has one attempt per operation, and the leader's is for the direct one.
 	if conn != nil && detour.relay != op.route.leader && op.findAttempt(conn) < 0 && relayedCount < maxDetourAttempts && isDue && p.send(op, conn, roleDetour, now) {
 		detour.nextSendAt = now + maxUnavailableBackoff

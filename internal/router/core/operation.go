@@ -67,8 +67,9 @@ type operationState struct {
 	isRead, canRelay    bool
 	// isTurn marks a read that only the leader answers well, and waitsForTurn one that the leader may queue.
 	isTurn, waitsForTurn bool
-	isUncertain          bool // an attempt that is no longer in flight may take effect
-	hasTwoCommits        bool // the leader answers only after another shard has committed the credit
+	isUncertain          bool           // an attempt that is no longer in flight may take effect
+	creditSource         quorum.ShardID // of a credit, or of the read that probes its destination
+	hasTwoCommits        bool           // the leader answers only after another shard has committed the credit
 	attemptMask          uint8
 	sendCount            int
 
@@ -177,9 +178,9 @@ func (p *partition) advance(op *operation, now time.Duration) {
 	case !p.acquirePermit(op, now):
 		wakeAt = op.queuedUntil
 	case op.isRead:
-		wakeAt = p.advanceRead(op, now)
+		wakeAt = p.addDetour(op, now, p.advanceRead(op, now))
 	default:
-		wakeAt = p.advanceWrite(op, now)
+		wakeAt = p.addDetour(op, now, p.advanceReplicaAttempts(op, now))
 	}
 	// This follows the attempt to send, whose dials find out when a denial has ended.
 	if op.attemptMask == 0 {

@@ -59,6 +59,7 @@ func (r *Core) handleResponse(conn *Connection, id attemptID, result *command.Re
 	if !op.isRead && result.Status == command.StatusRedirect && result.Leader == shardRoute.leader.id {
 		shardRoute.leaderConfirmedBy = conn.session
 	}
+	r.noteAnsweredCopy(op, &answered, hasNewLeader || result.Status.IsDefinite(), now)
 	r.noteSuccessor(op, &answered, result)
 	if answered.role != roleDiscovery {
 		shardRoute.lanes[answered.laneID].window.NoteResult(isCongested(result), answered.windowPosition, now)

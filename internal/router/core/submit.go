@@ -94,6 +94,10 @@ func (r *Core) Submit(shard quorum.ShardID, request *command.Command, options Op
 	}
 	op.hasTwoCommits = request.Kind == command.Capture || request.Kind == command.Transfer && request.HoldTimeoutMs == 0
 	op.laneID = selectedLane
+	if request.Kind == command.Credit || request.Kind == command.Get {
+		op.creditSource = request.Delivery.Peer
+	}
+	r.copies.addBytes(op.getCopyBytes()/copyShareDivisor, now)
 	op.getProgress().addOperation(now)
 	timeout := min(options.Timeout, maxTimeout)
 	op.startedAt, op.deadline = now, now+timeout-min(timeout/20, maxDeadlineMargin)

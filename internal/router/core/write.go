@@ -13,16 +13,6 @@ import (
 // maxEagerDiscoveries bounds the attempts of a write that follow successor hints without a pause.
 const maxEagerDiscoveries = 4
 
-// advanceWrite starts the attempts that are due, and returns the next wake time.
-func (p *partition) advanceWrite(op *operation, now time.Duration) time.Duration {
-	wakeAt := p.advanceReplicaAttempts(op, now)
-	if op.needsDetour(now) {
-		p.advanceDetour(op, now)
-		return min(wakeAt, op.getPollTime(now))
-	}
-	return wakeAt
-}
-
 // advanceReplicaAttempts sends op to the leader if it can, and otherwise, or when the
 // leader is overdue, asks another replica. It returns the next wake time.
 func (p *partition) advanceReplicaAttempts(op *operation, now time.Duration) time.Duration {
@@ -59,7 +49,7 @@ func (p *partition) advanceReplicaAttempts(op *operation, now time.Duration) tim
 
 	// Any other relay may be cut off from the leader too, and would keep the write for its whole timeout.
 	if op.shouldRelay(conn, now) {
-		if relay := op.selectFollower(shardRoute.leaderConfirmedBy, now); relay != nil && p.send(op, relay, roleRelay, now) {
+		if relay := op.selectFollower(shardRoute.leaderConfirmedBy, now); relay != nil && p.sendCopy(op, relay, roleRelay, now) {
 			return op.getPollTime(now)
 		}
 	}
@@ -70,7 +60,7 @@ func (p *partition) advanceReplicaAttempts(op *operation, now time.Duration) tim
 	if target == nil {
 		target = op.selectReplica(now, false)
 	}
-	if target != nil && p.send(op, target, roleDiscovery, now) {
+	if target != nil && p.sendCopy(op, target, roleDiscovery, now) {
 		shardRoute.nextDiscoveryAt = now + min(max((now-shardRoute.writeProgress.waitingSince)/8, minDiscoveryInterval), maxUnavailableBackoff)
 	}
 	return op.getPollTime(now)
