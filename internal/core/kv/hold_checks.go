@@ -43,6 +43,14 @@ func (s *Store) RefuseClosing(closing *command.Command, result *command.Result) 
 	return true
 }
 
+// FindCapturableDestination returns the key that capture would credit, or nil if its hold is not open or is due.
+func (s *Store) FindCapturableDestination(capture *command.Command) []byte {
+	if open := s.holds.byIdentity[s.digestRequest(capture, command.HashKey(capture.Key)).identity]; open != nil && !open.isRefund() && !open.isDue(s.GetClock().Ms) {
+		return open.To
+	}
+	return nil
+}
+
 func (s *Store) hasClosing(id identity) bool {
 	_, _, found := s.findFirstOutcome(&requestDigest{identity: id.deriveClosing(), requestMs: retained})
 	return found

@@ -14,6 +14,7 @@ import (
 	"slices"
 	"time"
 
+	"bunting.example/wqkv/internal/core/admission"
 	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/core/kv"
 	"bunting.example/wqkv/internal/core/quorum"
@@ -73,6 +74,9 @@ type outboundLink struct {
 	progressAt time.Duration
 	// stallIndex is that of the last entry that stalls the link.
 	stallIndex uint64
+	// isCongested is the mark of the latest answer.
+	isCongested bool
+	throughput  admission.Throughput
 }
 
 type deliveries struct {
@@ -148,6 +152,7 @@ func (s *Shard) sendCredit(queued *delivery) {
 	queued.state = deliveryInFlight
 	link.inFlightCount++
 	s.env.CreditsInFlight++
+	s.env.getDestination(queued.Destination).noteCredit(s.env.Now)
 	s.env.credit = queued.BuildCredit(s.GetShard(), floor)
 	s.env.credit.Delivery.SnapshotNumber = store.GetSnapshotNumber()
 	s.env.Host.SendCredit(queued.Destination, &s.env.credit)
@@ -171,6 +176,7 @@ func BuildCreditResult(destination quorum.ShardID, delivery command.Delivery, re
 
 // CompleteCredit takes the result of a credit. One from an earlier term is as good as any, since the destination's answer never changes.
 func (s *Shard) CompleteCredit(result CreditResult) {
+	s.env.getDestination(result.destination).noteResult(&result, s.env.Now)
 	sent := s.deliveries.byID[deliveryID{result.destination, result.Delivery.Sequence}]
 	if sent == nil || sent.state != deliveryInFlight || !sent.IsDeliveredBy(result.Delivery) {
 		return
@@ -187,6 +193,8 @@ func (s *Shard) CompleteCredit(result CreditResult) {
 	}
 	s.deliveries.snapshotNumber = max(s.deliveries.snapshotNumber, result.snapshotNumber)
 	link.openCount, link.progressAt = link.openCount-1, s.env.Now
+	link.isCongested = result.isCongested
+	link.throughput.AddCompletion(1, s.env.Now)
 	switch {
 	case sent.state == deliveryDisputed:
 	case sent.refusal == command.ReasonNone:

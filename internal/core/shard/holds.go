@@ -17,8 +17,7 @@ func (s *Shard) routeChange(admitted request, body []byte) bool {
 	case command.PeekKind(body) == command.ResetLinks:
 		return s.routeLinkReset(admitted, body)
 	case !decoded.Kind.IsClosing() && decoded.HoldTimeoutMs == 0:
-		s.proposeWrite(admitted, body)
-		return true
+		return s.proposeChange(admitted, &decoded, body)
 	// A request may have arrived after its iteration's time was read, and a new leader's store may lack the hold.
 	case admitted.receivedAt == s.env.Now || !s.hasAppliedCommitted():
 		return false
@@ -63,7 +62,7 @@ func (s *Shard) routeClosing(admitted request, closing *command.Command) bool {
 		s.fail(admitted, command.StatusUnavailable, command.RefusalNone, "the hold spans an outage of its shard, and the nodes' wall clocks do not show it to be "+
 			"within its hold_timeout: void it, let it expire, or correct the clocks if they are wrong")
 	default:
-		s.proposeWrite(admitted, closing.AppendTo(nil))
+		return s.proposeChange(admitted, closing, closing.AppendTo(nil))
 	}
 	return true
 }

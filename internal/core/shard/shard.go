@@ -23,8 +23,10 @@ type Host interface {
 	Respond(ticket Ticket, result *command.Result)
 	// GetName returns a node's name for messages.
 	GetName(node quorum.NodeID) string
-	// SendCredit is that of engine.Host.
+	// SendCredit is that of engine.Host. It also carries the read that probes a destination.
 	SendCredit(destination quorum.ShardID, credit *command.Command)
+	// FindMajorityLoss reports whether half of a shard's intended members are known to be down, and since when the last of them is.
+	FindMajorityLoss(id quorum.ShardID) (since time.Duration, isLost bool)
 	// GetStampMs returns the node's own wall-clock time, or 0 before protocol version 3.
 	GetStampMs() int64
 	ClockHost
@@ -56,6 +58,8 @@ type Env struct {
 	IsJumpBackPending bool
 
 	expiry expiryBudget
+	// destinations is indexed by shard.
+	destinations []destinationState
 	// result and credit live here because they would otherwise escape to the heap.
 	result command.Result
 	credit command.Command

@@ -179,8 +179,11 @@ func (p *process) SendCredit(destination quorum.ShardID, credit *command.Command
 	p.chargeCPU(c.costs.request, 1)
 	// The oracle learns of a commit at the end of the iteration.
 	request, r := *credit, p.getEmbeddedRouter()
+	request.Key = slices.Clone(credit.Key)
 	r.schedule(0, func() {
-		if !c.isOracleOff {
+		if request.Kind == command.Get {
+			c.count("destination probed")
+		} else if !c.isOracleOff {
 			c.expectCredit(destination, request)
 		}
 		if c.areCreditsRefused {

@@ -1,0 +1,84 @@
+package engine_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/core/quorum"
+	"bunting.example/wqkv/internal/testsupport/scripted"
+)
+
+func (c *paymentCluster) submitUnitTransfer(index int) *scripted.Request {
+	transfer := c.buildPayment(command.Transfer, fmt.Sprint(index))
+	transfer.Amount = 1
+	return c.submitByKey(1, transfer)
+}
+
+func TestCongestedLinkRefusesBeforeTheDebit(t *testing.T) {
+	const transferCount = 60
+	c := startPaymentCluster(t)
+	var credits []sentCredit
+	for index := range transferCount {
+		c.submitUnitTransfer(index)
+		credits = append(credits, c.takeCredit())
+	}
+	credits[0].complete(command.Result{IsCongested: true})
+	if result := c.ExpectStatus(c.submitUnitTransfer(transferCount), command.StatusExhausted); result.Refusal != command.RefusalQueueFull {
+		t.Fatalf("the refusal is %v, expected queue_full", result.Refusal)
+	}
+	c.ExpectStatus(c.submitUnitTransfer(0), command.StatusOK)
+	c.expectBalances(1, "40", "100")
+	credits[1].complete(command.Result{})
+	c.submitUnitTransfer(transferCount)
+	c.expectBalances(1, "39", "100")
+}
+
+// suspectDestination stops two nodes, which the map names as two of the destination's three members. The shard serves on the others.
+func (c *paymentCluster) suspectDestination() {
+	c.crash(4)
+	c.crash(5)
+	c.Advance(time.Second)
+	c.clusterMap.Version++
+	c.clusterMap.Shards[destinationShard].Members = []quorum.NodeID{destinationLeader, 4, 5}
+	c.sendMap(1)
+}
+
+func TestIdleLinkToSilentDestinationMovesNothing(t *testing.T) {
+	c := startPaymentCluster(t)
+	applied, hold := c.submitUnitTransfer(0), c.buildPayment(command.Transfer, "hold")
+	credit := c.takeCredit()
+	credit.complete(c.deliverCredit(credit))
+	c.ExpectStatus(applied, command.StatusOK)
+	hold.HoldTimeoutMs = time.Hour.Milliseconds()
+	c.ExpectStatus(c.submitByKey(1, hold), command.StatusOK)
+	c.suspectDestination()
+	for attemptCount := 1; c.ExpectStatus(c.submitUnitTransfer(1), command.StatusUnavailable).Refusal != command.RefusalDestinationUnavailable; attemptCount++ {
+		if attemptCount > 30 {
+			t.Fatal("30 attempts got no final refusal")
+		}
+	}
+	c.ExpectStatus(c.submitByKey(1, c.buildPayment(command.Capture, "hold")), command.StatusUnavailable)
+	c.ExpectStatus(c.submitUnitTransfer(0), command.StatusOK)
+	c.ExpectStatus(c.submitByKey(1, c.buildPayment(command.Void, "hold")), command.StatusOK)
+	if c.expectBalances(1, "99", "101"); len(c.credits) != 1 || c.credits[0].Kind != command.Get {
+		t.Fatalf("the leader sent %v, expected one probe", c.credits)
+	}
+}
+
+func TestAnsweredProbeEndsTheSuspicion(t *testing.T) {
+	c := startPaymentCluster(t)
+	c.suspectDestination()
+	for index, expectedKinds := range [][]command.Kind{{command.Get, command.Credit}, {command.Credit}} {
+		transfer := c.submitUnitTransfer(index)
+		for _, expected := range expectedKinds {
+			sent := c.takeCredit()
+			if sent.Kind != expected {
+				t.Fatalf("transfer %d sent a %v, expected a %v", index, sent.Kind, expected)
+			}
+			sent.complete(c.deliverCredit(sent))
+		}
+		c.ExpectStatus(transfer, command.StatusOK)
+	}
+}
