@@ -5,7 +5,7 @@ func init() {
 		{name: "credit_shares_window", original: "return laneCredit", replacement: "return laneOrdinary", testName: "TestCreditDoesNotWaitForTransfers"},
 		{name: "turn_waiter_shares_window", original: "return laneTurn", replacement: "return laneOrdinary", testName: "TestWriteThatEndsATurnDoesNotWaitForLaterTurns"},
 		{name: "permit_never_expires", original: "op.permitExpiresAt = now + permitLifetime", testName: "TestTransfersInTransitDoNotKeepTheirPermits"},
-		{name: "late_resend_shares_window", original: "op.laneID = selectLateLane(op)", testName: "TestResendsOfTransfersInTransitAreBoundedAndBlockNoWrite"},
+		{name: "late_resend_shares_window", original: "return laneLate", replacement: "return laneOrdinary", testName: "TestResendsOfTransfersInTransitAreBoundedAndBlockNoWrite"},
 		{name: "permit_leaks", original: "op.getLane().window.ReleasePermit()", testName: "TestEveryPermitAndWeightIsReleased"},
 	} {
 		added.file, added.testPackage = "router/core/admission.go", "router/core"
