@@ -54,6 +54,8 @@ type mapState struct {
 	fetching   atomic.Bool
 	// boundVersion is the protocol.Version of the store's binding.
 	boundVersion atomic.Uint32
+	// isRaisePending means that the store is bound to a protocol version that only the next map can have.
+	isRaisePending atomic.Bool
 }
 
 // ClusterMap returns the newest map that the node has saved, or nil before init.
@@ -91,6 +93,9 @@ func (n *Node) AdoptMap(next *placement.Map) error {
 		return nil
 	case next.FindNode(n.id) == nil:
 		return fmt.Errorf("%w: version %d has no node %q", errForeignMap, next.Version, n.config.Name)
+	}
+	if err := n.endPendingRaise(next); err != nil {
+		return err
 	}
 	adopted := newEncodedMap(next)
 	if err := n.storeMap(adopted); err != nil {
@@ -131,6 +136,8 @@ func (n *Node) loadMap() (*encodedMap, error) {
 		return nil, fmt.Errorf("--max-protocol-version is 2, and %s has version 1, which this release raises to at least 3: "+
 			"raise the setting, or upgrade to commit 8f30b3f first", n.config.DataDirectory)
 	}
+	// Earlier releases require their versions without naming a map.
+	n.maps.isRaisePending.Store(n.store.GetBinding().ProtocolVersion > max(decoded.ProtocolVersion, protocol.Version3))
 	return newEncodedMap(decoded), n.bindStore(decoded.ClusterID, decoded.ProtocolVersion)
 }
 

@@ -2,11 +2,14 @@ package node
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"encoding/binary"
 	"fmt"
 	"io"
 	"net/http"
 
+	"bunting.example/wqkv/internal/base/codec"
 	"bunting.example/wqkv/internal/base/protocol"
 	"bunting.example/wqkv/internal/core/placement"
 	"bunting.example/wqkv/internal/daemon/storage"
@@ -40,39 +43,70 @@ func (n *Node) admitPeerVersion(version protocol.Version) error {
 		return fmt.Errorf("node %q requires protocol version %d of its peers, and this peer supports only version %d; upgrade its binary", n.config.Name, required, version)
 	case uint32(required) > n.maps.boundVersion.Load():
 		// A directory of version 1 is bound only now, so that a node that was upgraded alone can go back.
-		return n.requireVersion(required)
+		return n.requireVersion(required, 0)
 	}
 	return nil
 }
 
 // RequireVersionOn makes target, which may be this node, require version of its peers and of every later binary.
-func (n *Node) RequireVersionOn(ctx context.Context, target *placement.Node, version protocol.Version) error {
+// Its map must have mapVersion. If its next map lacks version, the requirement ends.
+func (n *Node) RequireVersionOn(ctx context.Context, target *placement.Node, version protocol.Version, mapVersion uint64) error {
 	if target.ID == n.id {
-		return n.requireVersion(version)
+		return n.requireVersion(version, mapVersion)
 	}
-	request := transport.Request{Path: peerVersionPath, Header: n.buildPeerHeader(target.Name), Body: bytes.NewReader([]byte{byte(version)})}
+	body := binary.AppendUvarint([]byte{byte(version)}, mapVersion)
+	request := transport.Request{Path: peerVersionPath, Header: n.buildPeerHeader(target.Name), Body: bytes.NewReader(body)}
 	_, err := n.getDialer(target.ID).Fetch(ctx, target.Address, request, 0)
 	return err
 }
 
-func (n *Node) requireVersion(version protocol.Version) error {
+// requireVersion is permanent if mapVersion is 0.
+func (n *Node) requireVersion(version protocol.Version, mapVersion uint64) error {
 	if version > protocol.Latest {
 		return fmt.Errorf("protocol version is %d, expected at most %d", version, protocol.Latest)
 	}
 	n.maps.adoptMutex.Lock()
 	defer n.maps.adoptMutex.Unlock()
-	if err := n.bindStore(n.ClusterMap().ClusterID, version); err != nil {
+	current := n.ClusterMap()
+	if mapVersion != 0 && mapVersion != current.Version {
+		return fmt.Errorf("the cluster map has version %d, expected %d", current.Version, mapVersion)
+	}
+	n.maps.isRaisePending.Store(mapVersion != 0)
+	if err := n.bindStore(current.ClusterID, version); err != nil {
 		return err
 	}
 	n.mesh.SetMinVersion(n.GetRequiredVersion())
 	return nil
 }
 
+// IsRaisePending reports that the node requires a protocol version that its map lacks, until its next map.
+func (n *Node) IsRaisePending() bool { return n.maps.isRaisePending.Load() }
+
+// endPendingRaise precedes the adoption of next. If that lacks the required version, no later map has it before this node requires it again.
+func (n *Node) endPendingRaise(next *placement.Map) error {
+	version, bound := next.ProtocolVersion, n.store.GetBinding().ProtocolVersion
+	if version == protocol.Version1 {
+		version = n.GetRequiredVersion()
+	}
+	if n.IsRaisePending() && version < bound {
+		if err := n.store.LowerProtocolVersion(version); err != nil {
+			return err
+		}
+		n.logger.Info("the raise of the protocol version was canceled", "version", bound)
+	}
+	n.maps.isRaisePending.Store(false)
+	return nil
+}
+
 func (n *Node) serveRequiredVersion(writer http.ResponseWriter, request *http.Request) {
-	var version [1]byte
-	_, err := io.ReadFull(request.Body, version[:])
-	if err == nil {
-		err = n.requireVersion(protocol.Version(version[0]))
+	body, err := io.ReadAll(io.LimitReader(request.Body, 1+binary.MaxVarintLen64))
+	reader := codec.NewReader(body)
+	version, mapVersion := protocol.Version(reader.Byte()), uint64(0)
+	if reader.Len() > 0 {
+		mapVersion = reader.Uvarint()
+	}
+	if err = cmp.Or(err, reader.Finish()); err == nil {
+		err = n.requireVersion(version, mapVersion)
 	}
 	if err != nil {
 		http.Error(writer, err.Error(), http.StatusConflict)

@@ -7,6 +7,7 @@ package server
 //  3. The version is committed to the map, unless the map has changed since step 1. Only now are new commands accepted.
 //
 // Without step 2 a node could be downgraded after step 1, or before it learns of step 3, and then skip new commands.
+// If a node fails in between, a map without the version is committed. That excludes step 3, so each node that adopts it undoes step 2.
 
 import (
 	"context"
@@ -25,7 +26,8 @@ import (
 	"bunting.example/wqkv/internal/network/identity"
 )
 
-const raiseInterval = time.Second
+// The interval doubles after each failed raise, since that costs a version of the map.
+const raiseInterval, maxRaiseInterval = time.Second, time.Minute
 
 // getMaxVersion returns the highest protocol version that this node agrees to.
 func (s *server) getMaxVersion() protocol.Version {
@@ -48,10 +50,15 @@ func checkVersion(info *wqkvv1.NodeInfo, version protocol.Version) error {
 // watchProtocolVersion runs until ctx ends or the cluster is at this node's highest version.
 func (s *server) watchProtocolVersion(ctx context.Context) {
 	var blocker quorum.NodeID
-	for timeutil.Sleep(ctx, raiseInterval) {
+	for interval, pendingSince := raiseInterval, time.Now(); timeutil.Sleep(ctx, interval); {
 		clusterMap, version := s.node.ClusterMap(), s.getMaxVersion()
 		if clusterMap.Supports(version) {
 			return
+		}
+		if !s.node.IsRaisePending() {
+			pendingSince = time.Now()
+		} else if time.Since(pendingSince) > actionTimeout {
+			s.cancelRaise(ctx, clusterMap) // the leader has died, and its successor may not know of the raise
 		}
 		if status, err := s.node.GetShardStatus(ctx, quorum.SystemShard); err != nil || !status.Serving || clusterMap == nil {
 			continue
@@ -62,10 +69,31 @@ func (s *server) watchProtocolVersion(ctx context.Context) {
 			if blocker != previous {
 				s.config.Logger.Info("the protocol version waits for a node", "version", version, "peer", s.getNodeName(blocker), "reason", err)
 			}
+			if s.node.IsRaisePending() {
+				s.cancelRaise(ctx, clusterMap)
+			}
 		} else if err := s.raiseVersion(ctx, clusterMap, version); err != nil {
 			s.config.Logger.Warn("cannot raise the protocol version", "version", version, "error", err)
+			s.cancelRaise(ctx, clusterMap)
+			interval = min(2*interval, maxRaiseInterval)
 		}
 	}
+}
+
+func (s *server) cancelRaise(ctx context.Context, checked *placement.Map) {
+	if _, err := s.commitVersion(ctx, checked, checked.ProtocolVersion); err != nil {
+		s.config.Logger.Warn("cannot cancel the raise of the protocol version", "error", err)
+	}
+}
+
+// commitVersion commits the successor of checked with version, unless checked already has a successor.
+func (s *server) commitVersion(ctx context.Context, checked *placement.Map, version protocol.Version) (*placement.Map, error) {
+	return s.changeMap(ctx, func(current *placement.Map) (*placement.Map, error) {
+		if current.Version != checked.Version {
+			return current, nil // changeMap adopts it for the next round
+		}
+		return current.RaiseProtocolVersion(version), nil
+	})
 }
 
 // findBlocker returns a node that does not confirm version. It asks the previous one first, so that an upgrade costs one call per round.
@@ -88,7 +116,7 @@ func (s *server) findBlocker(ctx context.Context, clusterMap *placement.Map, ver
 
 func (s *server) raiseVersion(ctx context.Context, checked *placement.Map, version protocol.Version) error {
 	_, callErrors := callEach(ctx, listCurrentNodes(checked), actionTimeout, func(ctx context.Context, target placement.Node) (struct{}, error) {
-		if err := s.node.RequireVersionOn(ctx, &target, version); err != nil {
+		if err := s.node.RequireVersionOn(ctx, &target, version, checked.Version); err != nil {
 			return struct{}{}, fmt.Errorf("node %s: %w", target.Name, err)
 		}
 		return struct{}{}, nil
@@ -96,12 +124,7 @@ func (s *server) raiseVersion(ctx context.Context, checked *placement.Map, versi
 	if err := joinErrors(callErrors); err != nil {
 		return err
 	}
-	committed, err := s.changeMap(ctx, func(current *placement.Map) (*placement.Map, error) {
-		if current.Version != checked.Version {
-			return current, nil // changeMap adopts it for the next round
-		}
-		return current.RaiseProtocolVersion(version), nil
-	})
+	committed, err := s.commitVersion(ctx, checked, version)
 	if err == nil && !committed.Supports(version) {
 		return errors.New("the cluster map has changed meanwhile")
 	} else if err == nil {

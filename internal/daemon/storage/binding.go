@@ -22,6 +22,14 @@ func (s *fileStore) GetBinding() Binding {
 	return s.manifest.current.binding
 }
 
+func (s *fileStore) LowerProtocolVersion(version protocol.Version) error {
+	s.manifestMutex.Lock()
+	defer s.manifestMutex.Unlock()
+	updated := s.manifest.current
+	updated.binding.ProtocolVersion = min(version, updated.binding.ProtocolVersion)
+	return s.manifest.save(updated)
+}
+
 func (s *fileStore) Bind(binding Binding) error {
 	s.manifestMutex.Lock()
 	defer s.manifestMutex.Unlock()

@@ -9,6 +9,8 @@ import (
 	"os"
 	"slices"
 	"syscall"
+
+	"bunting.example/wqkv/internal/base/protocol"
 )
 
 // Errors that callers distinguish with errors.Is.
@@ -72,6 +74,8 @@ type Store interface {
 	GetBinding() Binding
 	// Bind durably sets the cluster ID, or returns ErrForeignDirectory if another is set. It never lowers the protocol version.
 	Bind(binding Binding) error
+	// LowerProtocolVersion undoes a Bind to a later version. The directory must have no data of that version.
+	LowerProtocolVersion(version protocol.Version) error
 
 	// SaveClusterMap replaces the stored cluster map atomically and durably.
 	SaveClusterMap(encoded []byte) error
