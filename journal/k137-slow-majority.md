@@ -32,6 +32,7 @@ The simulator shows it with nine nodes, six replicas and 24 shards. Its traces g
 | Network, all rules | 0 of 160 | 4.9 s |
 
 `TestOnsetOfSlowMajorityFailsNoWrite` keeps twelve such runs, and `mutants_election_test.go` has three mutants.
+On real processes with five slow disks, 99b322c failed 21 to 144 operations in each of four runs, and the fix none in four. It failed none in eight runs with a slow network.
 
 **Tried without a gain.** Dropping a healthy voter's refusal of a slow rival, and entries in a slow voter's pre-vote reply, each left the failing seed as it was.
 Restarting a link's minimum round trip when it returns lowered the longest write only to 4.8 s, and was left out.

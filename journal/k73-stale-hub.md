@@ -17,7 +17,7 @@
 The candidate asks one voter for the last two, after a second without a leader. Otherwise every voter would send a copy, and every brief partition would start some.
 
 **A second bug behind it.** The new leader had lost its vote while it was cut off, so it handed over at once to a voter that could not win: about 157 elections in 25 virtual seconds.
-The planner now hands over only to a member whose reported links allow a write quorum.
+The planner now hands over only to a member whose reported links allow a write quorum. So does a leader that is limited or unreachable (`TestIneligibleHubKeepsLeading`).
 
 **Tests.** `TestStaleHubIsElected`, `TestDivergedHubTakesUncommittedEntries`, `TestDelayedRepairTruncatesNoLaterTerm`, and three mutants in `mutants_election_test.go`.
 

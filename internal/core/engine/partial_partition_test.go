@@ -95,3 +95,15 @@ func TestStaleHubIsElected(t *testing.T) {
 		}
 	}
 }
+
+func TestIneligibleHubKeepsLeading(t *testing.T) {
+	c, spokes := startCluster(t, enablePlanner), listNodesExcept(1)
+	c.CutLinks(spokes, spokes)
+	c.Advance(time.Second)
+	c.nodes[1].engine.SetUnreachable(true)
+	if count := c.countElections(1, 5*time.Second); count != 0 {
+		t.Fatalf("%d elections followed, expected 0", count)
+	}
+	c.Heal()
+	c.WaitForLeader(spokes...)
+}

@@ -16,15 +16,30 @@ func (p *Planner) hasAlternativeLeader(inputs *shardpolicy.Inputs, policy *shard
 		if candidateIndex == inputs.SelfIndex || policy.Overdue.Has(candidateIndex) {
 			continue
 		}
-		var reached quorum.Set
-		for index, node := range inputs.Voters.Nodes {
-			if voters.Has(index) && (node == candidate || p.monitor.MayBeLinked(candidate, node)) {
-				reached = reached.With(index)
-			}
-		}
+		reached := voters & p.findLinkedMembers(inputs, candidate)
 		if inputs.Voters.ReachesThreshold(quorum.Write, reached) && (isSelfOverdue || reached&^policy.Receivers != 0) {
 			return true
 		}
 	}
 	return false
+}
+
+// findLinkedMembers returns the members that candidate may reach, itself included.
+func (p *Planner) findLinkedMembers(inputs *shardpolicy.Inputs, candidate quorum.NodeID) (linked quorum.Set) {
+	for index, node := range inputs.Voters.Nodes {
+		if node == candidate || p.monitor.MayBeLinked(candidate, node) {
+			linked = linked.With(index)
+		}
+	}
+	return linked
+}
+
+// findElectableMembers returns the members that may reach the write threshold.
+func (p *Planner) findElectableMembers(inputs *shardpolicy.Inputs) (electable quorum.Set) {
+	for index, candidate := range inputs.Voters.Nodes {
+		if inputs.Voters.ReachesThreshold(quorum.Write, p.findLinkedMembers(inputs, candidate)) {
+			electable = electable.With(index)
+		}
+	}
+	return electable
 }

@@ -39,6 +39,10 @@ func (p *Planner) ComputeShardPolicy(inputs *shardpolicy.Inputs) shardpolicy.Pol
 		}
 		computed.Priorities[index] = priority
 	}
+	if inputs.SelfIndex >= 0 && !computed.Eligible.Has(inputs.SelfIndex) {
+		// Such a leader hands over at every tick, and would be elected again after each successor that cannot win.
+		computed.Eligible &= p.findElectableMembers(inputs)
+	}
 	classifyMembers(inputs, &computed)
 	computed.HasAlternativeLeader = p.hasAlternativeLeader(inputs, &computed)
 	for _, kind := range [...]quorum.Kind{quorum.Read, quorum.Write} {
