@@ -47,5 +47,15 @@ func init() {
 			original: "!generations.hasUnexpiredClosing(", replacement: "true || generations.hasUnexpiredClosing(",
 			testPackage: "core/kv", testName: "TestHoldAndClosingAreForgottenTogether",
 		},
+		{
+			name: "backup_uses_logged_clock", file: "core/kv/backup_records.go",
+			original: "s.getRemainingMs(open, now)", replacement: "max(open.deadlineMs-s.payments.clockMs, 1)",
+			testPackage: "core/engine", testName: "TestBackupRevivesNoOverdueHold",
+		},
+		{
+			name: "overdue_hold_is_open_after_restore", file: "core/shard/holds.go",
+			original: " || s.machine.getStore().WasOverdueInBackup(closing)", replacement: "",
+			testPackage: "core/engine", testName: "TestBackupRevivesNoOverdueHold",
+		},
 	}...)
 }

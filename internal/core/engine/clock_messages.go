@@ -7,6 +7,7 @@ import (
 
 	"bunting.example/wqkv/internal/base/codec"
 	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/core/kv"
 	"bunting.example/wqkv/internal/core/quorum"
 	"bunting.example/wqkv/internal/core/shard"
 )
@@ -21,6 +22,15 @@ func (h *replicaHost) SendClockMessage(to quorum.NodeID, message shard.ClockMess
 
 func (h *replicaHost) EstimateUnixMs() int64 {
 	return h.now.Monotonic.Milliseconds() + h.clock.offsetMs
+}
+
+// EstimateClock returns the present time on the clock that anchor defines, and the wall time.
+func (e *Engine) EstimateClock(anchor command.ClockAnchor) kv.ClockEstimate {
+	estimate := kv.ClockEstimate{UnixMs: (*replicaHost)(e).EstimateUnixMs()}
+	if bounds, found := (*replicaHost)(e).FindClockBounds(anchor.BootID); found && anchor.BootID != 0 {
+		estimate.MinimumMs = (e.now.Monotonic + anchor.Offset + bounds.MinOffset).Milliseconds()
+	}
+	return estimate
 }
 
 func (e *Engine) receiveClockMessages(from quorum.NodeID, encoded []byte) (isWellFormed bool) {

@@ -6,6 +6,7 @@ package kv
 
 import (
 	"encoding/binary"
+	"iter"
 	"math"
 
 	"bunting.example/wqkv/internal/base/codec"
@@ -60,7 +61,14 @@ func (s *View) GetIdempotencyHorizonMs() int64 { return s.payments.generations.h
 
 // IterateRecords yields the secrets, the keyed tombstones, the retained outcomes and the holds; GetTransfers has the rest. Encoded is valid until the next one.
 // After a restore, an outcome has the rest of its retention, and a hold the rest of its timeout.
-func (s *View) IterateRecords(yield func(Record) bool) {
+func (s *View) IterateRecords(yield func(Record) bool) { s.iterateRecords(yield, ClockEstimate{}) }
+
+// IterateRecordsAt is IterateRecords with the holds' timeouts as of now. The logged clock omits an outage that lasts, or that left a gap.
+func (s *View) IterateRecordsAt(now ClockEstimate) iter.Seq[Record] {
+	return func(yield func(Record) bool) { s.iterateRecords(yield, now) }
+}
+
+func (s *View) iterateRecords(yield func(Record) bool, now ClockEstimate) {
 	var encoded []byte
 	for _, secret := range s.secrets {
 		if encoded = secret.appendTo(append(encoded[:0], byte(secretRecord))); !yield(Record{Encoded: encoded, KeyHash: secret.FirstHash}) {
@@ -92,11 +100,11 @@ func (s *View) IterateRecords(yield func(Record) bool) {
 			}
 		}
 	}
-	s.iterateHolds(yield, true)
+	s.iterateHolds(yield, now, true)
 }
 
 // IterateHolds yields the records of the holds alone, for an export. They have no fingerprints, so that every release reads them.
-func (s *View) IterateHolds(yield func(Record) bool) { s.iterateHolds(yield, false) }
+func (s *View) IterateHolds(yield func(Record) bool) { s.iterateHolds(yield, ClockEstimate{}, false) }
 
 // OmitFingerprint returns a copy of t for an export, which every release reads.
 func (t *Transfer) OmitFingerprint() *Transfer {
@@ -105,7 +113,7 @@ func (t *Transfer) OmitFingerprint() *Transfer {
 	return &exported
 }
 
-func (s *View) iterateHolds(yield func(Record) bool, hasFingerprints bool) {
+func (s *View) iterateHolds(yield func(Record) bool, now ClockEstimate, hasFingerprints bool) {
 	var encoded []byte
 	for _, open := range s.payments.holds {
 		restarted := hold{debit: open.debit, timeoutMs: open.timeoutMs}
@@ -113,7 +121,7 @@ func (s *View) iterateHolds(yield func(Record) bool, hasFingerprints bool) {
 			restarted.fingerprint = 0
 		}
 		if restarted.requestMs = retained; open.deadlineMs != 0 {
-			restarted.timeoutMs = max(open.deadlineMs-s.payments.clockMs, 1)
+			restarted.timeoutMs = s.getRemainingMs(open, now)
 		}
 		if encoded = restarted.appendTo(append(encoded[:0], byte(holdRecord))); !yield(Record{encoded, open.keyHash, open.Amount, open.From}) {
 			return

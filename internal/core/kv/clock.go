@@ -45,9 +45,13 @@ func (s *Store) GetNextExpiryMs(retentionMs int64) int64 {
 // HasHolds reports whether a hold or a deferred refund is open.
 func (s *Store) HasHolds() bool { return s.holds.totals.count > 0 }
 
+func (s *Store) findHold(closing *command.Command) *hold {
+	return s.holds.byIdentity[s.digestRequest(closing, command.HashKey(closing.Key)).identity]
+}
+
 // FindHoldDeadline returns the deadline of the open hold that closing names, or 0 if its timeout has not started.
 func (s *Store) FindHoldDeadline(closing *command.Command) (deadlineMs int64, isOpen bool) {
-	if open := s.holds.byIdentity[s.digestRequest(closing, command.HashKey(closing.Key)).identity]; open != nil {
+	if open := s.findHold(closing); open != nil {
 		return open.deadlineMs, true
 	}
 	return 0, false

@@ -17,6 +17,8 @@ const (
 	minGapMs = 50
 	// maxWallClockLagMs is the difference up to which the clocks of two nodes agree.
 	maxWallClockLagMs = 60_000
+	// overdueTimeoutMs is the timeout with which a backup has a hold that is due.
+	overdueTimeoutMs = 1
 )
 
 // wallClock relates the shard's clock to the wall time. It is empty below protocol version 4.
@@ -50,6 +52,14 @@ func readWallClock(fields *codec.Reader) wallClock {
 	return decoded
 }
 
+// getOffsetMs falls back on the wall time that protocol version 3 has logged.
+func (c *wallClock) getOffsetMs(logged Clock) int64 {
+	if c.offsetMs == 0 && logged.UnixMs != 0 {
+		return logged.UnixMs - logged.Ms
+	}
+	return c.offsetMs
+}
+
 func (h *hold) getStartMs() int64 { return h.deadlineMs - h.timeoutMs }
 
 // findGapIndex returns len(c.gaps) if open spans no gap.
@@ -68,10 +78,7 @@ func (c *wallClock) delayStartMs(startMs int64) int64 {
 
 // advanceWallClock precedes the other effects of advance.
 func (s *Store) advanceWallClock(advance *command.Command) {
-	previousOffsetMs := s.wallClock.offsetMs
-	if previousOffsetMs == 0 && s.clockUnixMs != 0 {
-		previousOffsetMs = s.clockUnixMs - s.clockMs
-	}
+	previousOffsetMs := s.wallClock.getOffsetMs(s.GetClock())
 	unixMs, mayFollowGap := advance.GetWallTime()
 	if s.wallClock.offsetMs = 0; unixMs != 0 {
 		s.wallClock.offsetMs = unixMs - advance.ClockMs
@@ -105,7 +112,7 @@ func (s *Store) MayBeLateCapture(closing *command.Command, unixMs int64) bool {
 	if closing.Kind != command.Capture || len(s.wallClock.gaps) == 0 {
 		return false
 	}
-	open := s.holds.byIdentity[s.digestRequest(closing, command.HashKey(closing.Key)).identity]
+	open := s.findHold(closing)
 	if open == nil || open.deadlineMs <= s.clockMs {
 		return false
 	}
@@ -116,4 +123,37 @@ func (s *Store) MayBeLateCapture(closing *command.Command, unixMs int64) bool {
 	// The shard's clock is a lower bound, so a wall time behind it has been set back.
 	estimatedMs := unixMs - s.wallClock.gaps[index].offsetMs
 	return estimatedMs >= open.deadlineMs || estimatedMs < s.clockMs-maxWallClockLagMs
+}
+
+// ClockEstimate is what a node knows of the present time. The zero value knows nothing.
+type ClockEstimate struct {
+	// MinimumMs is a lower bound on the shard's clock, or 0 if the node never heard its anchor.
+	MinimumMs int64
+	UnixMs    int64
+}
+
+// GetClockAnchor returns the anchor of the latest Advance.
+func (s *View) GetClockAnchor() command.ClockAnchor { return s.clock.Anchor }
+
+// getRemainingMs returns the rest of the timeout of open, which has started. The wall time counts only where no monotonic clock did.
+func (s *View) getRemainingMs(open *hold, now ClockEstimate) int64 {
+	clockMs, offsetMs := max(s.clock.Ms, now.MinimumMs), int64(0)
+	if index := s.wallClock.findGapIndex(open); index < len(s.wallClock.gaps) {
+		offsetMs = s.wallClock.gaps[index].offsetMs
+	} else if now.MinimumMs == 0 {
+		offsetMs = s.wallClock.getOffsetMs(s.clock)
+	}
+	if offsetMs != 0 {
+		clockMs = max(clockMs, now.UnixMs-offsetMs)
+	}
+	return max(open.deadlineMs-clockMs, overdueTimeoutMs)
+}
+
+// WasOverdueInBackup reports that the open hold of closing may have been restored with no time left.
+func (s *Store) WasOverdueInBackup(closing *command.Command) bool {
+	if !s.IsRestored() {
+		return false
+	}
+	open := s.findHold(closing)
+	return open != nil && open.timeoutMs == overdueTimeoutMs && !open.isDue(s.clockMs)
 }

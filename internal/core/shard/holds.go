@@ -54,7 +54,7 @@ func (s *Shard) routeHold(admitted request, hold *command.Command) bool {
 
 func (s *Shard) routeClosing(admitted request, closing *command.Command) bool {
 	switch {
-	case s.isLoggedClockBehind(closing):
+	case s.isLoggedClockBehind(closing) || s.machine.getStore().WasOverdueInBackup(closing):
 		return false
 	case s.machine.getStore().RefuseClosing(closing, &s.env.result):
 		s.respond(admitted)

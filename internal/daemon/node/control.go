@@ -129,6 +129,12 @@ func (n *Node) OpenSavepoint(ctx context.Context, shard quorum.ShardID, number u
 	})
 }
 
+// EstimateClock returns the present time for the holds of view.
+func (n *Node) EstimateClock(ctx context.Context, view *kv.View) (kv.ClockEstimate, error) {
+	anchor := view.GetClockAnchor()
+	return queryLoop(ctx, n, func(e *engine.Engine) (kv.ClockEstimate, error) { return e.EstimateClock(anchor), nil })
+}
+
 func (n *Node) queryView(ctx context.Context, query func(*engine.Engine) (uint64, *kv.View, error)) (index uint64, view *kv.View, err error) {
 	// An abandoned call would leave a view that nobody releases.
 	view, err = queryLoop(context.WithoutCancel(ctx), n, func(e *engine.Engine) (opened *kv.View, err error) {

@@ -52,12 +52,17 @@ func (s *server) streamShard(ctx context.Context, request *wqkvv1.ReadShardReque
 	if view.IsRestoring() {
 		return newError(connect.CodeFailedPrecondition, "shard %d has only a part of a backup, because its restore has not finished", shard)
 	}
-	return newPartWriter(index, view, stream.Send).writeView(request, isComplete)
+	writer := newPartWriter(index, view, stream.Send)
+	if writer.now, err = s.node.EstimateClock(ctx, view); err != nil {
+		return newError(connect.CodeUnavailable, "shard %d: %v", shard, err)
+	}
+	return writer.writeView(request, isComplete)
 }
 
 // partWriter splits a view into parts. After an error it writes nothing, and sendPart returns that error.
 type partWriter struct {
 	view *kv.View
+	now  kv.ClockEstimate
 	send func(*wqkvv1.ShardPart) error
 	part *wqkvv1.ShardPart
 	// A part is sent once it has maxBytes.
@@ -127,7 +132,7 @@ func (w *partWriter) writeEntries(prefix []byte) {
 func (w *partWriter) writeRecords(prefix []byte, hasOutcomes, hasAges bool) {
 	iterate := w.view.IterateHolds
 	if hasOutcomes {
-		iterate = w.view.IterateRecords
+		iterate = w.view.IterateRecordsAt(w.now)
 	}
 	iterate(func(record kv.Record) bool {
 		if !hasAges {
