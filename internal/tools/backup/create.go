@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -64,6 +65,10 @@ func Create(ctx context.Context, source *Source, directory string, progress bulk
 	manifest.Consistency = consistency
 	if err := output.writeTransfers(manifest, shards); err != nil {
 		return nil, err
+	}
+	if source.salvage != nil && len(source.salvage.missingShards) > 0 {
+		manifest.Unmatched = cmp.Or(manifest.Unmatched, &Unmatched{})
+		manifest.Unmatched.MissingShards = source.salvage.missingShards
 	}
 	// Until the upgrade is final, the previous release must be able to restore the backup.
 	manifest.FormatVersion = getFormatVersion(source.getMap())

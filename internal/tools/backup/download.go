@@ -80,6 +80,9 @@ func (e outputError) Unwrap() error { return e.error }
 
 // readShard calls attempt until it succeeds. Each call must start anew, with one call of stream.
 func (r *shardReader) readShard(ctx context.Context, attempt func(stream func(partVisitor) error) error) error {
+	if r.salvage != nil && len(r.salvage.shards[r.index].nodes) == 0 {
+		return attempt(func(visit partVisitor) error { return visit(&wqkvv1.ShardPart{}) })
+	}
 	var progressAt time.Time
 	for failureCount, missingCount := 0, 0; ctx.Err() == nil; failureCount++ {
 		previousPartCount := r.maxPartCount

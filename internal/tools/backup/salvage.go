@@ -25,6 +25,8 @@ type Salvage struct {
 	clusterMap  *placement.Map
 	// shards[i] is data shard i+1.
 	shards []salvageChoice
+	// missingShards have no replica that answered.
+	missingShards []int
 	// bootIDs are those of the processes whose reports decided, by node name.
 	bootIDs map[string]uint64
 }
@@ -62,10 +64,16 @@ func (s *Source) PrepareSalvage(ctx context.Context, dialer transport.Dialer, ad
 		}
 	}
 	for shard := 1; shard < len(replicas); shard++ {
-		if len(replicas[shard]) == 0 {
-			return nil, fmt.Errorf("no node that answered has a replica of shard %d; the nodes %q did not answer", shard, salvage.SilentNames)
+		var choice salvageChoice
+		if len(replicas[shard]) > 0 {
+			choice = chooseReplica(replicas[shard])
+		} else {
+			salvage.missingShards = append(salvage.missingShards, shard)
 		}
-		salvage.shards = append(salvage.shards, chooseReplica(replicas[shard]))
+		salvage.shards = append(salvage.shards, choice)
+	}
+	if len(salvage.missingShards) == len(salvage.shards) {
+		return nil, fmt.Errorf("no node that answered has a replica of a data shard; the nodes %q did not answer", salvage.SilentNames)
 	}
 	s.NoSnapshot, s.salvage = true, salvage
 	return salvage, nil

@@ -17,6 +17,8 @@ type Unmatched struct {
 	kv.LinkMismatch
 	// Links lists the first maxListedLinks.
 	Links []kv.UnmatchedLink `json:"links"`
+	// MissingShards had no replica during a salvage, and are empty in the backup.
+	MissingShards []int `json:"missing_shards,omitempty"`
 	// MisreadCount is the part of CreditOnlyCount that Open attributes to misread proofs; see repair.go. No manifest file has it.
 	MisreadCount int `json:"misread,omitempty"`
 }
@@ -32,6 +34,13 @@ func summarizeUnmatched(links []kv.UnmatchedLink) *Unmatched {
 func (u *Unmatched) String() string {
 	disagreement := fmt.Sprintf("the backup does not conserve money, because the two ends of %d links between shards disagree: %s; %s lists the links",
 		u.LinkCount, u.DescribeCounts(), manifestName)
+	if len(u.MissingShards) > 0 {
+		omission := fmt.Sprintf("the backup lacks all keys of %d shards, of which no replica answered; %s lists them", len(u.MissingShards), manifestName)
+		if u.LinkCount == 0 {
+			return omission
+		}
+		disagreement = omission + ". Also, " + disagreement
+	}
 	if u.MisreadCount == 0 {
 		return disagreement
 	}

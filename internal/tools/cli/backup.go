@@ -117,7 +117,7 @@ After an interruption, run the same command again.`,
 			} else if !source.NoSnapshot {
 				return rejectionError{fmt.Errorf("%v. The shards of the cluster itself disagree; see `wqkv status`. %s", manifest.Unmatched, unmatchedRemedy)}
 			}
-			command.PrintErrf("warning: %v. If you can, stop the transfers and make another backup. %s\n", manifest.Unmatched, unmatchedRemedy)
+			command.PrintErrf("warning: %v. If you can, start any silent node, stop the transfers and make another backup. %s\n", manifest.Unmatched, unmatchedRemedy)
 			return nil
 		})
 	}

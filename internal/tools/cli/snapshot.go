@@ -23,7 +23,7 @@ func addSnapshotFlags(command *cobra.Command) *snapshotFlags {
 	f := &snapshotFlags{bulkFlags: addBulkFlags(command)}
 	command.Flags().DurationVar(&f.maxPause, "max-pause", 0, "how long an attempt at a snapshot may defer writes; with 0s it only conserves money (default: 40ms, more on over 10 machines; a longer one requires the admin role)")
 	// It gains a copy of a cluster that cannot commit. It is off because totals then need not add up; see journal/snapshot.md.
-	command.Flags().BoolVar(&f.noSnapshot, "no-snapshot", false, "read each shard at its own time, which needs only a read quorum")
+	command.Flags().BoolVar(&f.noSnapshot, "no-snapshot", false, "read each shard at its own time, which needs only a read quorum unless a write is unsettled")
 	command.MarkFlagsMutuallyExclusive("max-pause", "no-snapshot")
 	return f
 }
