@@ -30,6 +30,7 @@ It refused each copy for its old term, and each new leader began another. Three 
 
 The first version withdrew the third request at the installation, before the new leader knew of that, and so caused a second copy. With that fixed, the replica caught up in 52 s, across a takeover.
 The simulator (seed 735) then found notices without end on an idle shard; the replica now asks its leader for an append. It also found backlog files that outlived the catch-up by 15 s, which a last notice now ends.
+Its other failures (outage seed 107660) came from its model: a real empty node fetches the map before it reads a copy's header, and the simulated one did not.
 
 ## The window
 

@@ -153,6 +153,9 @@ func (p *process) SendStateCopy(transferID uint64, to quorum.NodeID, header []by
 	c.tracef("%s -> %s state copy", p.name, target.name)
 	noteTransfer := func(bool) {}
 	if receiver := target.process; c.isConnected(p.node, target) {
+		if receiver.clusterMap == nil && c.stateCopyDelay > 0 {
+			target.adoptMap(p.clusterMap) // A real node fetches its first map before it reads the header.
+		}
 		noteTransfer = func(isInFlight bool) {
 			c.schedule(c.networkLatency, func() { receiver.post(func() { receiver.engine.NoteStateCopyTransfer(p.id, header, isInFlight) }) })
 		}
