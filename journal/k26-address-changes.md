@@ -18,3 +18,12 @@ Killed just after it had committed a new one, and started at the old one, it too
 **Fix.** `/startupz` says to run `wqkv node add` with the node's address, which now gives a member the current map. The node then moves as usual.
 
 **Test.** `TestAddNodesReconnectsAMemberThatKnowsNoCurrentAddress`.
+
+## A majority at once
+
+The limit was narrower than recorded: with three or four of five nodes at new ports the cluster recovered alone, through the member of the system shard that had stayed. With all five moved, no node reached another.
+
+**Fix.** `wqkv node add` with the new addresses also gives each moved member those of the others. It dials them for a minute, and commits its own address as usual.
+Editing the stored maps was rejected, since nodes could then have different maps of one version. A member that still answers at its address in the map gets no such hint, so an alias or a running copy changes nothing.
+
+**Test.** `TestAddNodesReconnectsAClusterWhoseAddressesAllChanged`. **Cost:** one API field.

@@ -2939,8 +2939,10 @@ func (x *TrustDisksResponse) GetRefusals() []string {
 }
 
 type InstallMapRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	EncodedMap    []byte                 `protobuf:"bytes,1,opt,name=encoded_map,json=encodedMap,proto3" json:"encoded_map,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	EncodedMap []byte                 `protobuf:"bytes,1,opt,name=encoded_map,json=encodedMap,proto3" json:"encoded_map,omitempty"`
+	// By node name: where members answer that the map has elsewhere. The node dials them there for a minute.
+	AddressHints  map[string]string `protobuf:"bytes,2,rep,name=address_hints,json=addressHints,proto3" json:"address_hints,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2978,6 +2980,13 @@ func (*InstallMapRequest) Descriptor() ([]byte, []int) {
 func (x *InstallMapRequest) GetEncodedMap() []byte {
 	if x != nil {
 		return x.EncodedMap
+	}
+	return nil
+}
+
+func (x *InstallMapRequest) GetAddressHints() map[string]string {
+	if x != nil {
+		return x.AddressHints
 	}
 	return nil
 }
@@ -3404,10 +3413,14 @@ const file_wqkv_v1_admin_proto_rawDesc = "" +
 	"\x12TrustDisksResponse\x12\x14\n" +
 	"\x05nodes\x18\x01 \x03(\tR\x05nodes\x12+\n" +
 	"\x11unconfirmed_nodes\x18\x02 \x03(\tR\x10unconfirmedNodes\x12\x1a\n" +
-	"\brefusals\x18\x03 \x03(\tR\brefusals\"4\n" +
+	"\brefusals\x18\x03 \x03(\tR\brefusals\"\xc8\x01\n" +
 	"\x11InstallMapRequest\x12\x1f\n" +
 	"\vencoded_map\x18\x01 \x01(\fR\n" +
-	"encodedMap\"\x14\n" +
+	"encodedMap\x12Q\n" +
+	"\raddress_hints\x18\x02 \x03(\v2,.wqkv.v1.InstallMapRequest.AddressHintsEntryR\faddressHints\x1a?\n" +
+	"\x11AddressHintsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x14\n" +
 	"\x12InstallMapResponse\"\xdc\x02\n" +
 	"\rPaymentStatus\x12\x1d\n" +
 	"\n" +
@@ -3452,7 +3465,7 @@ func file_wqkv_v1_admin_proto_rawDescGZIP() []byte {
 	return file_wqkv_v1_admin_proto_rawDescData
 }
 
-var file_wqkv_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
+var file_wqkv_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
 var file_wqkv_v1_admin_proto_goTypes = []any{
 	(*ClusterSettings)(nil),         // 0: wqkv.v1.ClusterSettings
 	(*GetNodeInfoRequest)(nil),      // 1: wqkv.v1.GetNodeInfoRequest
@@ -3492,14 +3505,15 @@ var file_wqkv_v1_admin_proto_goTypes = []any{
 	nil,                             // 35: wqkv.v1.InitResponse.OmittedAddressesEntry
 	nil,                             // 36: wqkv.v1.NodeStatus.CountersEntry
 	nil,                             // 37: wqkv.v1.SetFaultRequest.LinkDelaysEntry
-	(*durationpb.Duration)(nil),     // 38: google.protobuf.Duration
-	(*Load)(nil),                    // 39: wqkv.v1.Load
-	(*Event)(nil),                   // 40: wqkv.v1.Event
+	nil,                             // 38: wqkv.v1.InstallMapRequest.AddressHintsEntry
+	(*durationpb.Duration)(nil),     // 39: google.protobuf.Duration
+	(*Load)(nil),                    // 40: wqkv.v1.Load
+	(*Event)(nil),                   // 41: wqkv.v1.Event
 }
 var file_wqkv_v1_admin_proto_depIdxs = []int32{
-	38, // 0: wqkv.v1.ClusterSettings.request_retention:type_name -> google.protobuf.Duration
-	38, // 1: wqkv.v1.ClusterSettings.rebuild_delay:type_name -> google.protobuf.Duration
-	38, // 2: wqkv.v1.ClusterSettings.idempotency_retention:type_name -> google.protobuf.Duration
+	39, // 0: wqkv.v1.ClusterSettings.request_retention:type_name -> google.protobuf.Duration
+	39, // 1: wqkv.v1.ClusterSettings.rebuild_delay:type_name -> google.protobuf.Duration
+	39, // 2: wqkv.v1.ClusterSettings.idempotency_retention:type_name -> google.protobuf.Duration
 	0,  // 3: wqkv.v1.InitRequest.settings:type_name -> wqkv.v1.ClusterSettings
 	0,  // 4: wqkv.v1.InitResponse.settings:type_name -> wqkv.v1.ClusterSettings
 	35, // 5: wqkv.v1.InitResponse.omitted_addresses:type_name -> wqkv.v1.InitResponse.OmittedAddressesEntry
@@ -3510,64 +3524,65 @@ var file_wqkv_v1_admin_proto_depIdxs = []int32{
 	6,  // 10: wqkv.v1.NodeStatus.shards:type_name -> wqkv.v1.ShardStatus
 	7,  // 11: wqkv.v1.NodeStatus.peers:type_name -> wqkv.v1.PeerHealth
 	36, // 12: wqkv.v1.NodeStatus.counters:type_name -> wqkv.v1.NodeStatus.CountersEntry
-	39, // 13: wqkv.v1.NodeStatus.load:type_name -> wqkv.v1.Load
-	40, // 14: wqkv.v1.NodeStatus.events:type_name -> wqkv.v1.Event
+	40, // 13: wqkv.v1.NodeStatus.load:type_name -> wqkv.v1.Load
+	41, // 14: wqkv.v1.NodeStatus.events:type_name -> wqkv.v1.Event
 	8,  // 15: wqkv.v1.NodeStatus.suppressions:type_name -> wqkv.v1.Suppression
 	9,  // 16: wqkv.v1.NodeStatus.blocked_moves:type_name -> wqkv.v1.BlockedMove
-	39, // 17: wqkv.v1.NodeSummary.load:type_name -> wqkv.v1.Load
+	40, // 17: wqkv.v1.NodeSummary.load:type_name -> wqkv.v1.Load
 	8,  // 18: wqkv.v1.NodeSummary.suppressions:type_name -> wqkv.v1.Suppression
 	0,  // 19: wqkv.v1.ClusterStatus.settings:type_name -> wqkv.v1.ClusterSettings
 	13, // 20: wqkv.v1.ClusterStatus.nodes:type_name -> wqkv.v1.NodeSummary
 	6,  // 21: wqkv.v1.ClusterStatus.shards:type_name -> wqkv.v1.ShardStatus
-	39, // 22: wqkv.v1.ClusterStatus.load:type_name -> wqkv.v1.Load
-	40, // 23: wqkv.v1.ClusterStatus.events:type_name -> wqkv.v1.Event
+	40, // 22: wqkv.v1.ClusterStatus.load:type_name -> wqkv.v1.Load
+	41, // 23: wqkv.v1.ClusterStatus.events:type_name -> wqkv.v1.Event
 	34, // 24: wqkv.v1.ClusterStatus.payments:type_name -> wqkv.v1.PaymentStatus
 	9,  // 25: wqkv.v1.ClusterStatus.blocked_moves:type_name -> wqkv.v1.BlockedMove
 	5,  // 26: wqkv.v1.ReweightRequest.members:type_name -> wqkv.v1.Member
-	38, // 27: wqkv.v1.SetFaultRequest.network_delay:type_name -> google.protobuf.Duration
-	38, // 28: wqkv.v1.SetFaultRequest.disk_delay:type_name -> google.protobuf.Duration
+	39, // 27: wqkv.v1.SetFaultRequest.network_delay:type_name -> google.protobuf.Duration
+	39, // 28: wqkv.v1.SetFaultRequest.disk_delay:type_name -> google.protobuf.Duration
 	37, // 29: wqkv.v1.SetFaultRequest.link_delays:type_name -> wqkv.v1.SetFaultRequest.LinkDelaysEntry
 	23, // 30: wqkv.v1.SetFaultRequest.stall_duration:type_name -> wqkv.v1.DurationRange
 	23, // 31: wqkv.v1.SetFaultRequest.late_delay:type_name -> wqkv.v1.DurationRange
-	38, // 32: wqkv.v1.DurationRange.min:type_name -> google.protobuf.Duration
-	38, // 33: wqkv.v1.DurationRange.max:type_name -> google.protobuf.Duration
+	39, // 32: wqkv.v1.DurationRange.min:type_name -> google.protobuf.Duration
+	39, // 33: wqkv.v1.DurationRange.max:type_name -> google.protobuf.Duration
 	26, // 34: wqkv.v1.GetShardDigestsResponse.digests:type_name -> wqkv.v1.ShardDigest
-	38, // 35: wqkv.v1.SetFaultRequest.LinkDelaysEntry.value:type_name -> google.protobuf.Duration
-	1,  // 36: wqkv.v1.Admin.GetNodeInfo:input_type -> wqkv.v1.GetNodeInfoRequest
-	3,  // 37: wqkv.v1.Admin.Init:input_type -> wqkv.v1.InitRequest
-	10, // 38: wqkv.v1.Admin.GetNodeStatus:input_type -> wqkv.v1.GetNodeStatusRequest
-	12, // 39: wqkv.v1.Admin.GetClusterStatus:input_type -> wqkv.v1.GetClusterStatusRequest
-	15, // 40: wqkv.v1.Admin.ShowShard:input_type -> wqkv.v1.ShowShardRequest
-	16, // 41: wqkv.v1.Admin.Reweight:input_type -> wqkv.v1.ReweightRequest
-	17, // 42: wqkv.v1.Admin.AddNodes:input_type -> wqkv.v1.AddNodesRequest
-	18, // 43: wqkv.v1.Admin.DrainNode:input_type -> wqkv.v1.DrainNodeRequest
-	19, // 44: wqkv.v1.Admin.RemoveNode:input_type -> wqkv.v1.RemoveNodeRequest
-	20, // 45: wqkv.v1.Admin.ReplaceNode:input_type -> wqkv.v1.ReplaceNodeRequest
-	22, // 46: wqkv.v1.Admin.SetFault:input_type -> wqkv.v1.SetFaultRequest
-	25, // 47: wqkv.v1.Admin.GetShardDigests:input_type -> wqkv.v1.GetShardDigestsRequest
-	28, // 48: wqkv.v1.Admin.ClearLostState:input_type -> wqkv.v1.ClearLostStateRequest
-	30, // 49: wqkv.v1.Admin.TrustDisks:input_type -> wqkv.v1.TrustDisksRequest
-	32, // 50: wqkv.v1.Admin.InstallMap:input_type -> wqkv.v1.InstallMapRequest
-	2,  // 51: wqkv.v1.Admin.GetNodeInfo:output_type -> wqkv.v1.NodeInfo
-	4,  // 52: wqkv.v1.Admin.Init:output_type -> wqkv.v1.InitResponse
-	11, // 53: wqkv.v1.Admin.GetNodeStatus:output_type -> wqkv.v1.NodeStatus
-	14, // 54: wqkv.v1.Admin.GetClusterStatus:output_type -> wqkv.v1.ClusterStatus
-	6,  // 55: wqkv.v1.Admin.ShowShard:output_type -> wqkv.v1.ShardStatus
-	6,  // 56: wqkv.v1.Admin.Reweight:output_type -> wqkv.v1.ShardStatus
-	21, // 57: wqkv.v1.Admin.AddNodes:output_type -> wqkv.v1.MembershipResponse
-	21, // 58: wqkv.v1.Admin.DrainNode:output_type -> wqkv.v1.MembershipResponse
-	21, // 59: wqkv.v1.Admin.RemoveNode:output_type -> wqkv.v1.MembershipResponse
-	21, // 60: wqkv.v1.Admin.ReplaceNode:output_type -> wqkv.v1.MembershipResponse
-	24, // 61: wqkv.v1.Admin.SetFault:output_type -> wqkv.v1.SetFaultResponse
-	27, // 62: wqkv.v1.Admin.GetShardDigests:output_type -> wqkv.v1.GetShardDigestsResponse
-	29, // 63: wqkv.v1.Admin.ClearLostState:output_type -> wqkv.v1.ClearLostStateResponse
-	31, // 64: wqkv.v1.Admin.TrustDisks:output_type -> wqkv.v1.TrustDisksResponse
-	33, // 65: wqkv.v1.Admin.InstallMap:output_type -> wqkv.v1.InstallMapResponse
-	51, // [51:66] is the sub-list for method output_type
-	36, // [36:51] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	38, // 35: wqkv.v1.InstallMapRequest.address_hints:type_name -> wqkv.v1.InstallMapRequest.AddressHintsEntry
+	39, // 36: wqkv.v1.SetFaultRequest.LinkDelaysEntry.value:type_name -> google.protobuf.Duration
+	1,  // 37: wqkv.v1.Admin.GetNodeInfo:input_type -> wqkv.v1.GetNodeInfoRequest
+	3,  // 38: wqkv.v1.Admin.Init:input_type -> wqkv.v1.InitRequest
+	10, // 39: wqkv.v1.Admin.GetNodeStatus:input_type -> wqkv.v1.GetNodeStatusRequest
+	12, // 40: wqkv.v1.Admin.GetClusterStatus:input_type -> wqkv.v1.GetClusterStatusRequest
+	15, // 41: wqkv.v1.Admin.ShowShard:input_type -> wqkv.v1.ShowShardRequest
+	16, // 42: wqkv.v1.Admin.Reweight:input_type -> wqkv.v1.ReweightRequest
+	17, // 43: wqkv.v1.Admin.AddNodes:input_type -> wqkv.v1.AddNodesRequest
+	18, // 44: wqkv.v1.Admin.DrainNode:input_type -> wqkv.v1.DrainNodeRequest
+	19, // 45: wqkv.v1.Admin.RemoveNode:input_type -> wqkv.v1.RemoveNodeRequest
+	20, // 46: wqkv.v1.Admin.ReplaceNode:input_type -> wqkv.v1.ReplaceNodeRequest
+	22, // 47: wqkv.v1.Admin.SetFault:input_type -> wqkv.v1.SetFaultRequest
+	25, // 48: wqkv.v1.Admin.GetShardDigests:input_type -> wqkv.v1.GetShardDigestsRequest
+	28, // 49: wqkv.v1.Admin.ClearLostState:input_type -> wqkv.v1.ClearLostStateRequest
+	30, // 50: wqkv.v1.Admin.TrustDisks:input_type -> wqkv.v1.TrustDisksRequest
+	32, // 51: wqkv.v1.Admin.InstallMap:input_type -> wqkv.v1.InstallMapRequest
+	2,  // 52: wqkv.v1.Admin.GetNodeInfo:output_type -> wqkv.v1.NodeInfo
+	4,  // 53: wqkv.v1.Admin.Init:output_type -> wqkv.v1.InitResponse
+	11, // 54: wqkv.v1.Admin.GetNodeStatus:output_type -> wqkv.v1.NodeStatus
+	14, // 55: wqkv.v1.Admin.GetClusterStatus:output_type -> wqkv.v1.ClusterStatus
+	6,  // 56: wqkv.v1.Admin.ShowShard:output_type -> wqkv.v1.ShardStatus
+	6,  // 57: wqkv.v1.Admin.Reweight:output_type -> wqkv.v1.ShardStatus
+	21, // 58: wqkv.v1.Admin.AddNodes:output_type -> wqkv.v1.MembershipResponse
+	21, // 59: wqkv.v1.Admin.DrainNode:output_type -> wqkv.v1.MembershipResponse
+	21, // 60: wqkv.v1.Admin.RemoveNode:output_type -> wqkv.v1.MembershipResponse
+	21, // 61: wqkv.v1.Admin.ReplaceNode:output_type -> wqkv.v1.MembershipResponse
+	24, // 62: wqkv.v1.Admin.SetFault:output_type -> wqkv.v1.SetFaultResponse
+	27, // 63: wqkv.v1.Admin.GetShardDigests:output_type -> wqkv.v1.GetShardDigestsResponse
+	29, // 64: wqkv.v1.Admin.ClearLostState:output_type -> wqkv.v1.ClearLostStateResponse
+	31, // 65: wqkv.v1.Admin.TrustDisks:output_type -> wqkv.v1.TrustDisksResponse
+	33, // 66: wqkv.v1.Admin.InstallMap:output_type -> wqkv.v1.InstallMapResponse
+	52, // [52:67] is the sub-list for method output_type
+	37, // [37:52] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_wqkv_v1_admin_proto_init() }
@@ -3591,7 +3606,7 @@ func file_wqkv_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wqkv_v1_admin_proto_rawDesc), len(file_wqkv_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   38,
+			NumMessages:   39,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -56,6 +56,8 @@ type mapState struct {
 	boundVersion atomic.Uint32
 	// isRaisePending means that the store is bound to a protocol version that only the next map can have.
 	isRaisePending atomic.Bool
+	// addressHints maps a quorum.NodeID to an addressHint.
+	addressHints sync.Map
 }
 
 // ClusterMap returns the newest map that the node has saved, or nil before init.
@@ -159,7 +161,7 @@ func (n *Node) installMap(e *engine.Engine, next *encodedMap) {
 
 func (n *Node) findNode(id quorum.NodeID) *placement.Node {
 	if clusterMap := n.ClusterMap(); clusterMap != nil {
-		return clusterMap.FindNode(id)
+		return n.applyAddressHint(clusterMap.FindNode(id))
 	}
 	return nil
 }

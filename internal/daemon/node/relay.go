@@ -32,7 +32,7 @@ func (n *Node) dialSession(ctx context.Context, target *placement.Node) (*transp
 		n.startTask(func() { _ = n.serveSession(server, AccessAdmin, nil) })
 		return client, nil
 	}
-	return identity.NewTarget(n.ClusterMap(), target).DialSession(ctx, n.getDialer(target.ID), http.Header{callerHeader: {n.config.Name}})
+	return identity.NewTarget(n.ClusterMap(), n.applyAddressHint(target)).DialSession(ctx, n.getDialer(target.ID), http.Header{callerHeader: {n.config.Name}})
 }
 
 // relayRequest passes a checked request to the embedded router, whose result covers all of its attempts.

@@ -125,7 +125,7 @@ func (s *server) checkAddress(ctx context.Context, address string, endsWhenLate 
 	} else if errors.Is(err, node.ErrIsolated) && s.credential != nil && time.Now().After(s.credential.GetExpiry()) {
 		err = errCertificateExpired
 	} else if errors.Is(err, node.ErrIsolated) && !transport.IsDenial(err) {
-		err = fmt.Errorf("%w; if it has a new address and its peers have too, run `wqkv node add` with its address", err)
+		err = fmt.Errorf("%w; if it has a new address and its peers have too, run `wqkv node add` with the new addresses", err)
 	}
 	return sourceHost, err
 }

@@ -197,10 +197,13 @@ func convertSettings(clusterMap *placement.Map) *wqkvv1.ClusterSettings {
 
 // pushMap returns errors that are indexed like targets. The last optionalCount of them get only queryTimeout after the others.
 func (s *server) pushMap(ctx context.Context, clusterMap *placement.Map, targets []placement.Node, optionalCount int) []error {
+	return s.callInstallMap(ctx, &wqkvv1.InstallMapRequest{EncodedMap: clusterMap.Encode()}, targets, optionalCount)
+}
+
+func (s *server) callInstallMap(ctx context.Context, message *wqkvv1.InstallMapRequest, targets []placement.Node, optionalCount int) []error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var installedCount atomic.Int64
-	message := &wqkvv1.InstallMapRequest{EncodedMap: clusterMap.Encode()}
 	_, callErrors := callEach(ctx, targets, actionTimeout, func(ctx context.Context, target placement.Node) (struct{}, error) {
 		// The target may be empty, so it has no cluster ID to check. It checks that of the map.
 		client := s.buildClient(identity.Target{Identity: identity.Identity{NodeName: target.Name}, Address: target.Address})
@@ -225,5 +228,6 @@ func (s *server) InstallMap(_ context.Context, request *connect.Request[wqkvv1.I
 	} else if err != nil {
 		return nil, connect.NewError(connect.CodeFailedPrecondition, err)
 	}
+	s.node.SetAddressHints(request.Msg.AddressHints)
 	return connect.NewResponse(&wqkvv1.InstallMapResponse{}), nil
 }

@@ -42,6 +42,9 @@ func validateAddress(address string) error {
 
 func (s *server) AddNodes(ctx context.Context, request *connect.Request[wqkvv1.AddNodesRequest]) (*membershipResponse, error) {
 	nodes, infos, err := s.discoverJoiningNodes(ctx, request.Msg.Addresses)
+	if err == nil {
+		err = s.reconnectMovedMembers(ctx, nodes, infos)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -65,16 +68,8 @@ func (s *server) AddNodes(ctx context.Context, request *connect.Request[wqkvv1.A
 		return nil, err
 	}
 	response := &wqkvv1.MembershipResponse{MapVersion: clusterMap.Version, Done: true}
-	var movedNodes []placement.Node
-	for index, node := range nodes {
+	for _, node := range nodes {
 		response.JoiningNodes = append(response.JoiningNodes, node.Name)
-		// Gossip cannot reach a member at a new address if all the peers in its own map are gone.
-		if infos[index].Initialized && infos[index].MapVersion < clusterMap.Version && clusterMap.FindNodeByName(node.Name).Address != node.Address {
-			movedNodes = append(movedNodes, node)
-		}
-	}
-	if err := joinErrors(s.pushMap(ctx, clusterMap, movedNodes, 0)); err != nil {
-		return nil, err
 	}
 	return connect.NewResponse(response), nil
 }

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"maps"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -117,6 +118,27 @@ func TestAddNodesReconnectsAMemberThatKnowsNoCurrentAddress(t *testing.T) {
 	waitForReadiness(t, returned, "no peer accepts this node")
 	mustCall(t, nodes[1].admin.AddNodes, &wqkvv1.AddNodesRequest{Addresses: []string{returned.address}})
 	waitForReadiness(t, returned, "ok")
+}
+
+func TestAddNodesReconnectsAClusterWhoseAddressesAllChanged(t *testing.T) {
+	nodes := initCluster(t, startNodes(t, 5))
+	expected := putKeys(t, nodes[0], 8)
+	for _, node := range nodes {
+		node.stop()
+	}
+	for index := range nodes {
+		nodes[index] = restartAtNewPort(t, nodes[index])
+	}
+	waitUntil(t, "AddNodes succeeds", func() bool {
+		_, err := nodes[0].admin.AddNodes(t.Context(), connect.NewRequest(&wqkvv1.AddNodesRequest{Addresses: buildInitRequest(nodes).Addresses}))
+		return err == nil
+	})
+	for _, node := range nodes {
+		waitForReadiness(t, node, "ok")
+	}
+	if actual := scanKeys(t, nodes[0], ""); !maps.Equal(actual, expected) {
+		t.Errorf("the keys are %v, expected %v", actual, expected)
+	}
 }
 
 func restartAtNewPort(t *testing.T, node *testNode) *testNode {

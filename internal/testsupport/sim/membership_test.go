@@ -208,7 +208,7 @@ func TestMembershipCommandsConvergeAndKeepTheMargin(t *testing.T) {
 // Each new leader of a shard needs one join to learn that a node of another cell is dead.
 func TestDeadNodeOfAnotherCellDoesNotJoinRepeatedly(t *testing.T) {
 	t.Parallel()
-	c, test := newCluster(1, nil), membershipCase{replicaCount: 6, zones: "abcabcabcabcabcab", addedZones: "cab", dead: "n9", cellSize: 8, shardCount: 16}
+	c, test := newCluster(1, nil), membershipCase{replicaCount: 5, zones: "aaaaaaaaaaaaaaaaa", addedZones: "aaaaa", dead: "n3", cellSize: 8, shardCount: 24}
 	if err := c.catchViolation(func() {
 		test.run(c)
 		isAbsent, joinCounts := make([]bool, len(c.shards)), make([]int, len(c.shards))

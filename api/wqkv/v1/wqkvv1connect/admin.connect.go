@@ -81,7 +81,7 @@ type AdminClient interface {
 	// A table that policy forbids is invalid_argument, and the message names the rule.
 	Reweight(context.Context, *connect.Request[v1.ReweightRequest]) (*connect.Response[v1.ShardStatus], error)
 	// AddNodes registers running, empty nodes. Replicas then move in the background;
-	// ClusterStatus.shards_moving shows the progress. A member only receives the current cluster map.
+	// ClusterStatus.shards_moving shows the progress. Members at new addresses are only reconnected.
 	AddNodes(context.Context, *connect.Request[v1.AddNodesRequest]) (*connect.Response[v1.MembershipResponse], error)
 	// DrainNode starts to move all replicas off a node.
 	DrainNode(context.Context, *connect.Request[v1.DrainNodeRequest]) (*connect.Response[v1.MembershipResponse], error)
@@ -318,7 +318,7 @@ type AdminHandler interface {
 	// A table that policy forbids is invalid_argument, and the message names the rule.
 	Reweight(context.Context, *connect.Request[v1.ReweightRequest]) (*connect.Response[v1.ShardStatus], error)
 	// AddNodes registers running, empty nodes. Replicas then move in the background;
-	// ClusterStatus.shards_moving shows the progress. A member only receives the current cluster map.
+	// ClusterStatus.shards_moving shows the progress. Members at new addresses are only reconnected.
 	AddNodes(context.Context, *connect.Request[v1.AddNodesRequest]) (*connect.Response[v1.MembershipResponse], error)
 	// DrainNode starts to move all replicas off a node.
 	DrainNode(context.Context, *connect.Request[v1.DrainNodeRequest]) (*connect.Response[v1.MembershipResponse], error)

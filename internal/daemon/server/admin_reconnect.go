@@ -1,0 +1,34 @@
+package server
+
+import (
+	"context"
+
+	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
+	"bunting.example/wqkv/internal/core/placement"
+)
+
+// reconnectMovedMembers finds the members among nodes that no longer answer at their addresses in the map. Each gets the map
+// and the others' addresses, with which it can commit its own although it knew no current one. infos is indexed like nodes.
+func (s *server) reconnectMovedMembers(ctx context.Context, nodes []placement.Node, infos []*wqkvv1.NodeInfo) error {
+	clusterMap := s.node.ClusterMap()
+	var candidates, moved []placement.Node
+	for index, node := range nodes {
+		if member, err := findNode(clusterMap, node.Name); err == nil && infos[index].Initialized && member.Address != node.Address {
+			candidates = append(candidates, node)
+		}
+	}
+	answers, _ := callEach(ctx, candidates, queryTimeout, func(ctx context.Context, node placement.Node) (*wqkvv1.NodeInfo, error) {
+		return s.fetchNodeInfo(ctx, clusterMap.FindNodeByName(node.Name).Address) // an error leaves the answer nil
+	})
+	hints := map[string]string{}
+	for index, node := range candidates {
+		if answers[index].GetName() != node.Name || answers[index].GetClusterId() != clusterMap.ClusterID {
+			moved, hints[node.Name] = append(moved, node), node.Address
+		}
+	}
+	if len(moved) == 0 {
+		return nil
+	}
+	s.node.SetAddressHints(hints)
+	return joinErrors(s.callInstallMap(ctx, &wqkvv1.InstallMapRequest{EncodedMap: clusterMap.Encode(), AddressHints: hints}, moved, 0))
+}
