@@ -10,6 +10,9 @@
 It would not keep the recipe's promise, because `to` can be deleted, overflow, or outlast the hold before the capture. And it would break programs that follow the manual of 8f30b3f and create `to` after the hold.
 So the original script, which has the old recipe's commands, still fails, and the changelog tells users to reorder their captures.
 
+**An independent model-run test** swept the fee account before the refund, which was then rejected for good behind exit code 3. The refund may now overdraw that account, and its failure gives 1.
+It also reran a half-finished script after the retention. The fee's capture is then forgotten, and may have been rejected, so the script must not go on to the merchant; the manual says so.
+
 **Test.** `TestFeeRecipePaysBothOrNeither` runs the manual's text twice in a shell, with each account missing or deleted between the steps.
 
 **Cost.** A payer can briefly be charged a fee that is then refunded.

@@ -27,6 +27,7 @@ func TestFeeRecipePaysBothOrNeither(t *testing.T) {
 		"fees_deleted":     {"capture", "delete fees --overwrite", "100 0 absent"},
 		"merchant_deleted": {"capture", "delete merchant/7 --overwrite", "100 absent 0"},
 		"fee_not_covered":  {"transfer", "add account/1 -49 --idempotency-key fault", "51 0 0"},
+		"fees_swept":       {"void", "transfer fees bank 2 --idempotency-key sweep", "100 absent -2"},
 		"payment_voided":   {"capture", "void account/1 --idempotency-key order-1", "100 0 0"},
 	} {
 		keys := strings.NewReplacer("account/1", name+"/payer", "merchant/7", name+"/merchant", "fees", name+"/fees")
@@ -36,6 +37,9 @@ func TestFeeRecipePaysBothOrNeither(t *testing.T) {
 				{ ` + recipe + ` } >&2
 				echo $(for key in account/1 merchant/7 fees; do { wqkv get $key || echo value: absent; } | sed -n "s/^value://p"; done)
 			done`
+		if name == "fees_swept" {
+			script = strings.Replace(script, "put merchant/7", "put bank", 1)
+		}
 		process := exec.CommandContext(t.Context(), "sh", "-c", keys.Replace(script), os.Args[0])
 		var log strings.Builder
 		process.Stderr = &log
