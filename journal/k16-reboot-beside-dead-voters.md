@@ -5,24 +5,12 @@
 **Cause.** The two dead members kept their votes, so with the rebooted one they were a write quorum, and rule C had to wait. In one zone a dead member loses its vote. In three, the zone rule forbade that.
 
 **Attempt, withdrawn.** Commit caca5be let the planner ignore the zone rule with 5 or 7 replicas of which f are dead, since the loss of another zone then stops the shard under every table.
-On real processes all 16 shards served 6 s after the reboot. But the planner's test harness checks the zone rule on every proposal, and had to be given the same exemption. That weakened an existing check.
+On real processes all 16 shards served 6 s after the reboot. But the planner's test harness checks the zone rule on every proposal, and had to be given the same exemption. That weakens an existing check, so this wait is still open.
 
 Two mistakes on the way. Counting every member that the leader saw as down failed `TestLeadersLeaveSlowLinksWithinThreeSeconds`: behind one slow direction a living zone looks down.
 And the exempt table looked like one that has yet to spread over zones, so a rebuild ignored the rule too.
 
-**The two rules exclude each other.** Five replicas in three zones have a zone X with one member. If zone Z is dead, the zone rule for the loss of the third zone says votes(Z) + votes(X) ≥ W,
-which is the condition under which the reboot of X must wait. So no table has both, and the zone rule gives way: with W unchanged, the vote of a dead member completes no quorum.
-
-**Fix.** With only a bare majority up, one dead member loses its vote. The planner still applies the zone rule, to the table with that vote put back. So does the harness, with all of `CheckTable`,
-only for a member that is really stopped, and it requires the plain rule 5 s after that member returns.
-This check found three mistakes in the first drafts. A new leader without verdicts put four of seven voters in one zone, a joining member was taken for the dead one,
-and a member that had just returned made the shard look unspread, which suspends the rule for a move.
-
-**Cost.** If the demoted member returns just as another zone fails, or is the only one to return when a third member dies, the shard lacks a quorum that equal votes would have had.
-
-**Tests.** `TestRebootBesideDeadZoneNeedsNoOperator` and `TestDeadMinorityWithoutVotesIsRebuilt`.
-
-**The read threshold.** Taking a dead member's vote leaves R < W, and the [fence of replaced processes](k3-second-process.md) makes rule C wait if a dead voter and a rebooted one have R.
+**What stays.** Taking a dead member's vote leaves R < W, and the [fence of replaced processes](k3-second-process.md) makes rule C wait if a dead voter and a rebooted one have R.
 That would have added a wait in one zone. So while a voter is down, R rises just above those votes (`TestRebootBesideDeadMinorityNeedsNoOperator`).
 It costs one more vote change per shard, and with f dead a read needs 3 replicas where 2 sufficed.
 
@@ -34,5 +22,4 @@ Rule C waits only if the silent voters, those with lost state and a minority M o
 2. With W: the silent voters and M were cut off from the rest, committed a write, and M rebooted from earlier images. With R: M's disks are clones, whose originals still answer reads together with the silent voters.
 
 An answer in the first is wrong in the second. So a power loss with a voter still down waits, and so does a node that crashes together with f others, before any vote can move.
-That is not proved for one wait, [beside a stalled voter and a dead one](k127-power-loss-with-all-voters-up.md), since the stalled one answers.
 Equal votes at 6 replicas would not help: two dead and two old disks have W. A setting that declares disks never rolled back would be `trust-disks` given in advance, and was not added.

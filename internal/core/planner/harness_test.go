@@ -34,9 +34,6 @@ type modelShard struct {
 	seenTables   map[quorum.NodeID]quorum.Table
 	plannedEpoch uint64
 	workRate     int
-	// demotedMember lacks a vote that the zone rule needs, and was last seen stopped at demotedStoppedAt.
-	demotedMember    quorum.NodeID
-	demotedStoppedAt time.Duration
 }
 
 // simulation runs real monitors and planners over modelShards.
@@ -107,7 +104,6 @@ func (s *simulation) runFor(duration time.Duration) {
 			if s.isRunning(shard.leader) {
 				s.planShard(shard, affectsAll[shard.leader])
 			}
-			s.checkZoneRuleIsRestored(shard)
 			joiningCount += countIf(len(shard.Table.Members) > s.clusterMap.ReplicaCount)
 		}
 		s.maxJoining = max(s.maxJoining, joiningCount)
@@ -219,7 +215,7 @@ func (s *simulation) checkProposal(shard *modelShard, action Action) {
 			s.t.Errorf("shard %d: %+v gives votes to a member that is not ready", shard.ID, action)
 		}
 	}
-	err := s.checkPolicy(shard, action.Table, func(id quorum.NodeID) bool {
+	err := CheckTable(action.Table, s.clusterMap, func(id quorum.NodeID) bool {
 		return !s.FindNode(shard.leader).Monitor.GetVerdict(id).IsPromotable()
 	})
 	if err != nil || readyVotes < action.Table.WriteThreshold {

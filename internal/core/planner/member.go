@@ -41,8 +41,6 @@ type member struct {
 	votes   int
 	verdict health.Verdict
 	class   class
-	// isLost is true if the node is down, and no bad link explains that.
-	isLost bool
 	// ready is true if the replica is responsive, caught up and not recovering.
 	ready    bool
 	intended bool
@@ -58,10 +56,9 @@ type member struct {
 
 func (p *Planner) describeNode(id quorum.NodeID, intended []quorum.NodeID) member {
 	verdict := p.monitor.GetVerdict(id)
-	verdictClass := classifyVerdict(verdict)
 	return member{
 		id: id, node: p.clusterMap.FindNode(id), verdict: verdict,
-		class: verdictClass, isLost: verdictClass == classDown && p.monitor.IsLost(id), intended: slices.Contains(intended, id),
+		class: classifyVerdict(verdict), intended: slices.Contains(intended, id),
 	}
 }
 

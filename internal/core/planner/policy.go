@@ -2,7 +2,6 @@ package planner
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"slices"
 
@@ -12,8 +11,6 @@ import (
 
 // minZoneCount is the number of zones from which the zone rule applies.
 const minZoneCount = 3
-
-var errZoneRule = errors.New("zone rule")
 
 // policy contains the limits that a table must satisfy beyond quorum intersection.
 type policy struct {
@@ -136,7 +133,7 @@ func CheckTable(table quorum.Table, clusterMap *placement.Map, unhealthy func(qu
 			margin, table.WriteThreshold, limits.minWriteCopies, limits.failureMargin)
 	}
 	if critical := findCriticalZone(table, zones); critical >= 0 {
-		return fmt.Errorf("%w: losing zone %q leaves fewer than W=%d votes", errZoneRule, zones[critical], table.WriteThreshold)
+		return fmt.Errorf("zone rule: losing zone %q leaves fewer than W=%d votes", zones[critical], table.WriteThreshold)
 	}
 	return nil
 }

@@ -82,31 +82,6 @@ func (s *tableSearch) buildLimits() policy {
 	return buildPolicy(s.settings, degradedCount)
 }
 
-// restoreDeadVote returns the table to which the zone rule applies. If only a bare majority of an odd replica count is up, one reboot
-// would wait for the dead voters, so one of them may lose its vote. W is unchanged, so that costs no quorum until the member returns.
-func (s *tableSearch) restoreDeadVote(table quorum.Table) quorum.Table {
-	isBareMajority := 2*countMembers(s.members, func(m *member) bool { return !m.isLost && (m.votes > 0 || m.ready) }) <= s.settings.ReplicaCount+1
-	isDemoted := countMembers(s.members, func(m *member) bool { return m.votes > 0 }) < s.settings.ReplicaCount
-	// A new leader may have no verdict yet on a member that is already demoted.
-	return s.restoreVote(table, func(m *member) bool { return m.isLost && isBareMajority || isDemoted && m.votes == 0 && !m.ready })
-}
-
-// restoreVote returns table with the one vote that it lacks of an odd replica count, if isExcused accepts that member.
-func (s *tableSearch) restoreVote(table quorum.Table, isExcused func(*member) bool) quorum.Table {
-	count := s.settings.ReplicaCount
-	if !s.weighted || count%2 == 0 || table.SumVotes() != count-1 || table.WriteThreshold != count/2+1 {
-		return table
-	}
-	for index := range min(len(s.members), count) { // a joining member is last
-		if table.Members[index].Votes == 0 && isExcused(&s.members[index]) {
-			table.Members = slices.Clone(table.Members)
-			table.Members[index].Votes = 1
-			break
-		}
-	}
-	return table
-}
-
 // findRebootReadThreshold returns the lowest R with which a voter recovers from a reboot without the
 // voters that are down, or 0 if R makes no difference. See quorum rule C.
 func (s *tableSearch) findRebootReadThreshold(table quorum.Table) int {
@@ -149,7 +124,7 @@ func (s *tableSearch) scoreTable(table quorum.Table, limits policy) score {
 	copies, margin := CountWriteCopies(table), ComputeFailureMargin(table)
 	result[copiesDeficit] = max(limits.minWriteCopies-copies, 0)
 	result[marginDeficit] = max(limits.failureMargin-margin, 0)
-	result[zoneViolation] = countIf(!s.ignoresZones && findCriticalZone(s.restoreDeadVote(table), zones[:len(s.members)]) >= 0)
+	result[zoneViolation] = countIf(!s.ignoresZones && findCriticalZone(table, zones[:len(s.members)]) >= 0)
 	result[blocksReboot] = countIf(table.ReadThreshold < s.findRebootReadThreshold(table))
 	result[needsSlowVoter] = countIf(fastVotes < table.WriteThreshold)
 	result[totalVotes], result[heaviestVotes] = table.SumVotes(), maxVotes

@@ -19,7 +19,7 @@ func (s *shardPlan) findNextTable(members []member) (table quorum.Table, best, c
 	before, after := s.buildSearch(s.members), s.buildSearch(members)
 	// The zone rule cannot stop a move that has yet to reach enough zones, or that leaves them.
 	after.ignoresZones = len(members) != len(s.members) &&
-		(!survivesZoneLoss(before.restoreVote(s.view.Table, func(*member) bool { return true }), s.clusterMap) || !survivesZoneLoss(BuildInitialTable(s.clusterMap, s.view.ID), s.clusterMap))
+		(!survivesZoneLoss(s.view.Table, s.clusterMap) || !survivesZoneLoss(BuildInitialTable(s.clusterMap, s.view.ID), s.clusterMap))
 	current = before.scoreTable(s.view.Table, before.buildLimits())
 	table, best, found = after.findBestTable()
 	return table, best, current, found && !best.weakensPolicy(&current)
