@@ -15,11 +15,15 @@ with 3 s flushes and no link to n1 they answered, and 48 of 48 writes were lost.
 
 | Earlier host | Fence |
 |---|---|
-| Same machine ID and hostname, another boot | The reboot has ended its process and marker |
+| Same machine ID, hostname and hardware, another boot | The reboot has ended its process and marker |
 | Same boot, another runtime directory | The node removes that marker, and refuses while a process has it locked |
 | Any other | The command fails and names it, until the operator passes `--fenced NODE` |
 
 `clear-lost-state` had the same hole. On an unfenced disk it now clears the marks and leaves the disk unverified, so a cluster that is moved whole still starts with that one command.
+
+An independent model-run test lost 16 of 16 writes through two holes in the first version. A directory of an earlier release has no list, which I had read as "no earlier host"; it now means an unknown one.
+And a clone of a virtual machine keeps its machine ID and hostname, so the firmware's UUID and the devices' addresses now count too. A clone that keeps even those cannot be told from a reboot.
+Requiring `--fenced` after every reboot would cover it, but the flag would then always be passed, and say nothing.
 
 A marker that expires was rejected: every long stop beside a dead minority would need the operator, and a paused process needs no marker.
 

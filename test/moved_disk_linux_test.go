@@ -39,6 +39,23 @@ func TestMovedDiskIsTrustedOnlyOnceEarlierMachineIsFenced(t *testing.T) {
 	})
 }
 
+func TestDirectoryWithoutHostsIsTrustedOnlyIfVerifiedOrFenced(t *testing.T) {
+	c := startCluster(t, 5, 5, "--recovery-timeout", "1s", "--reweighting", "off")
+	survivors, data, markerPath := c.Nodes[:3], dataSet{"key", 20, 20}, c.listMarkerPaths()["n1"]
+	c.writeData(data)
+	requireNoError(t, errors.Join(c.KillNodes(c.Nodes...), os.Remove(markerPath)))
+	for _, node := range survivors {
+		requireNoError(t, os.Remove(filepath.Join(node.DataDirectory, "hosts"))) // as earlier releases leave it
+	}
+	requireNoError(t, c.RestartNodes(t.Context(), survivors...))
+	c.waitForMetric(survivors[0], `wqkv_shards_awaiting_voter{voter="n4"} 9`)
+	if err := c.runCommand("recover", "trust-disks"); err == nil || !strings.Contains(err.Error(), "--fenced n1") {
+		t.Fatalf("trust-disks returned %v, expected a refusal by n1", err)
+	}
+	requireNoError(t, c.runCommand("recover", "trust-disks", "--fenced", "n1"))
+	c.verifyData(data)
+}
+
 func TestTrustRemovesMarkerInEarlierRuntimeDirectory(t *testing.T) {
 	c := startCluster(t, 5, 5, "--recovery-timeout", "1s", "--reweighting", "off")
 	survivors, data, markerPath := c.Nodes[:3], dataSet{"key", 20, 20}, c.listMarkerPaths()["n1"]

@@ -74,8 +74,7 @@ func (n *Node) HasFlushMarker() bool {
 // MarkDiskVerified implements engine.Host.
 func (l *eventLoop) MarkDiskVerified() {
 	l.node.store.MarkVerified()
-	// The recovery entries, or an operator, have fenced the earlier hosts.
-	l.node.startTask(func() { l.node.updateHosts(func(_, _ host) bool { return true }) })
+	l.node.startTask(l.node.forgetHosts)
 }
 
 // MarkDiskUnverified implements engine.Host.

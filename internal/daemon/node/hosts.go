@@ -5,11 +5,11 @@ package node
 // earlier hosts are fenced. The data directory lists them until the disk is verified.
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -35,6 +35,7 @@ var ErrUnfencedHost = errors.New("an earlier process of this node, or its flush 
 type host struct {
 	Hostname         string `json:"hostname"`
 	MachineID        string `json:"machine_id"`
+	HardwareID       string `json:"hardware_id"`
 	KernelBootID     string `json:"kernel_boot_id"`
 	RuntimeDirectory string `json:"runtime_directory"`
 }
@@ -44,32 +45,54 @@ func identifyHost(runtimeDirectory string) host {
 	machineID, _ := os.ReadFile("/etc/machine-id")
 	kernelBootID, _ := os.ReadFile(kernelBootIDPath)
 	runtimeDirectory, _ = filepath.Abs(runtimeDirectory)
-	return host{hostname, strings.TrimSpace(string(machineID)), strings.TrimSpace(string(kernelBootID)), runtimeDirectory}
+	return host{hostname, strings.TrimSpace(string(machineID)), readHardwareID(), strings.TrimSpace(string(kernelBootID)), runtimeDirectory}
 }
 
-// isRebootOf compares the hostnames too, since cloned machines can share an ID.
+// readHardwareID returns what a disk image does not carry: the firmware's UUID, which only root can read, and the addresses of the network devices.
+func readHardwareID() string {
+	productUUID, _ := os.ReadFile("/sys/class/dmi/id/product_uuid")
+	identifiers := strings.Fields(string(productUUID))
+	devices, _ := filepath.Glob("/sys/class/net/*/device") // a bridge has none, and can derive its address from the machine ID
+	for _, device := range devices {
+		address, _ := os.ReadFile(filepath.Join(filepath.Dir(device), "address"))
+		identifiers = append(identifiers, strings.Fields(string(address))...)
+	}
+	slices.Sort(identifiers)
+	return strings.Join(identifiers, " ")
+}
+
+// isRebootOf compares every identifier, since a clone of a machine keeps some.
 func (h host) isRebootOf(earlier host) bool {
-	return h.MachineID != "" && h.MachineID == earlier.MachineID && h.Hostname == earlier.Hostname && h.KernelBootID != earlier.KernelBootID
+	return h.MachineID != "" && h.MachineID == earlier.MachineID && h.HardwareID != "" && h.HardwareID == earlier.HardwareID &&
+		h.Hostname == earlier.Hostname && h.KernelBootID != earlier.KernelBootID
 }
 
 type hostHistory struct {
 	mutex   sync.Mutex
 	current host
-	// unfenced has the zero host if the file was unreadable.
+	// unfenced has the zero host if the file was unreadable, or an earlier release wrote none.
 	unfenced          []host
 	isLoaded, isSaved bool
+	// isNewDirectory means that this process found the directory unbound.
+	isNewDirectory bool
 }
 
 // updateHosts forgets the earlier hosts for which isFenced is true, and saves the rest with the current one.
 func (n *Node) updateHosts(isFenced func(current, earlier host) bool) {
-	if n.config.RuntimeDirectory == "" || n.config.FS != nil || n.store.GetBinding().ClusterID == 0 {
+	if n.config.RuntimeDirectory == "" || n.config.FS != nil {
 		return
 	}
 	history, path := &n.marker.hosts, filepath.Join(n.config.DataDirectory, hostsFileName)
 	history.mutex.Lock()
 	defer history.mutex.Unlock()
+	if n.store.GetBinding().ClusterID == 0 {
+		history.isNewDirectory = true
+		return
+	}
 	if !history.isLoaded {
-		history.current, history.unfenced, history.isLoaded = identifyHost(n.config.RuntimeDirectory), readHosts(path), true
+		if history.current, history.isLoaded = identifyHost(n.config.RuntimeDirectory), true; !history.isNewDirectory {
+			history.unfenced = readHosts(path)
+		}
 		history.isSaved = slices.Contains(history.unfenced, history.current)
 		history.unfenced = slices.DeleteFunc(history.unfenced, func(listed host) bool { return listed == history.current })
 	}
@@ -85,9 +108,12 @@ func (n *Node) updateHosts(isFenced func(current, earlier host) bool) {
 	}
 }
 
+// forgetHosts follows the verification of the disk, before which recovery entries or an operator have fenced the earlier hosts.
+func (n *Node) forgetHosts() { n.updateHosts(func(_, _ host) bool { return true }) }
+
 func readHosts(path string) (hosts []host) {
 	encoded, err := os.ReadFile(path)
-	if !errors.Is(err, fs.ErrNotExist) && (err != nil || json.Unmarshal(encoded, &hosts) != nil) {
+	if err != nil || json.Unmarshal(encoded, &hosts) != nil {
 		return []host{{}}
 	}
 	return hosts
@@ -96,7 +122,7 @@ func readHosts(path string) (hosts []host) {
 // fenceHosts removes the flush markers that earlier processes left on this machine. It returns ErrUnfencedHost if any other host remains.
 func (n *Node) fenceHosts() (refusal error) {
 	n.updateHosts(func(current, earlier host) bool {
-		err := fmt.Errorf("the data directory was in use on host %q, and /etc/machine-id and the hostname do not show that this is the same machine", earlier.Hostname)
+		err := fmt.Errorf("the data directory was in use on host %q, and nothing shows that this is the same machine", cmp.Or(earlier.Hostname, "unknown"))
 		if earlier.KernelBootID == current.KernelBootID {
 			err = storage.RemoveMarkerFile(earlier.RuntimeDirectory, n.store.GetBinding().ClusterID, uint64(n.id))
 		}
