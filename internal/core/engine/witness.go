@@ -132,6 +132,9 @@ func (e *Engine) acceptDisk() {
 	e.log.needsWrite = e.log.needsWrite || len(e.shardList) > 0
 }
 
+// IsDiskVerified reports that the flush marker, a recovery or an operator has shown the disk to be current.
+func (e *Engine) IsDiskVerified() bool { return e.env.IsDiskVerified }
+
 // TrustDisk takes an operator's word that the disk is current. Lost-state marks stay.
 func (e *Engine) TrustDisk() {
 	e.env.TrustCount++

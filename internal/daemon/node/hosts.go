@@ -121,6 +121,9 @@ func readHosts(path string) (hosts []host) {
 
 // fenceHosts removes the flush markers that earlier processes left on this machine. It returns ErrUnfencedHost if any other host remains.
 func (n *Node) fenceHosts() (refusal error) {
+	if isVerified, _ := queryLoop(n.ctx, n, func(e *engine.Engine) (bool, error) { return e.IsDiskVerified(), nil }); isVerified {
+		return nil
+	}
 	n.updateHosts(func(current, earlier host) bool {
 		err := fmt.Errorf("the data directory was in use on host %q, and nothing shows that this is the same machine", cmp.Or(earlier.Hostname, "unknown"))
 		if earlier.KernelBootID == current.KernelBootID {
