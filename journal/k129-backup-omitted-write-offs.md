@@ -8,9 +8,9 @@
 
 **Fix.** `ReadShard` sends it, the shard files keep it under their checksums, and `backup`, `restore` and `restore --dry-run` print it. In the manifest it would fail the checksum test of earlier releases.
 
-**What remains.** The list is not loaded into the new cluster, so that cluster's `reset-links` and its backups lack it. Loading it needs a new restore step,
-and new names for the entries: an acknowledgment names a destination shard and a sequence, which collide when a restore merges shards.
+**The first fix left the list out of the new cluster,** so that cluster's `reset-links` and its backups lacked it. An acknowledgment names a destination shard and a sequence, which collide when a restore merges shards.
+A new restore step now gives each entry to its source's shard under a new name: the destination 0, which no link has, and its index in the backup. The name also makes the step idempotent, and keeps two equal transfers apart.
 
-**Tests.** `TestPartsHaveEachUnacknowledgedWriteOffOnce`, `TestBackupListsWriteOffsOfAllShards`.
+**Tests.** `TestPartsHaveEachUnacknowledgedWriteOffOnce`, `TestBackupListsWriteOffsOfAllShards`, `TestRestoredWriteOffsAreListedOnceUntilAcknowledged`.
 
-**Cost.** One additive protobuf field, `ShardPart.written_off`.
+**Cost.** One additive protobuf field, `ShardPart.written_off`, and restore step 8 in protocol version 4. A cluster below that version keeps no list, so there `restore` only prints it.

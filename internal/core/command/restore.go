@@ -22,6 +22,9 @@ const (
 	// RestoreHorizons keeps a restoring or restored shard from canceling a write that the
 	// old cluster may have applied until HorizonMs. It has RetentionMs, and needs protocol version 4.
 	RestoreHorizons
+	// RestoreWriteOffs adds the written-off transfers in Value, as lists of AppendReportedTransfers. Each has
+	// the Destination 0, which no link has, and a Sequence that is unique in the backup. It needs protocol version 4.
+	RestoreWriteOffs
 )
 
 // RestorePhase is the state of a shard with respect to one backup.

@@ -84,6 +84,24 @@ func (s *Store) applyLinkReset(request *command.Command, result *command.Result)
 	result.Value = s.scratch
 }
 
+// restoreWriteOffs returns false, and adds nothing, if encoded is malformed.
+func (s *Store) restoreWriteOffs(encoded []byte) bool {
+	var transfers []command.ReportedTransfer
+	reader := codec.NewReader(encoded)
+	for reader.Len() > 0 && reader.Err() == nil {
+		transfers = append(transfers, command.ReadReportedTransfers(&reader)...)
+	}
+	if reader.Err() != nil {
+		return false
+	}
+	for _, transfer := range transfers {
+		if !slices.Contains(s.writtenOff, transfer) {
+			s.writtenOff = append(s.writtenOff, transfer)
+		}
+	}
+	return true
+}
+
 // resetLink starts epoch, unless the link has a transfer that the destination may have credited.
 func (t *transitState) resetLink(destination quorum.ShardID, epoch command.LinkEpoch) {
 	link := t.findOrAddOutbox(destination)

@@ -59,7 +59,8 @@ func (s *Store) applyRestoreStep(request *command.Command, result *command.Resul
 		s.restore = restoreState{}
 	case step == command.RestoreTombstones:
 		s.addEncodedTombstones(request.Value)
-	case step == command.RestoreRecords && !s.restoreRecords(request), step == command.RestoreRequestIDs && !s.restoreRequestIDs(request):
+	case step == command.RestoreRecords && !s.restoreRecords(request), step == command.RestoreRequestIDs && !s.restoreRequestIDs(request),
+		step == command.RestoreWriteOffs && !s.restoreWriteOffs(request.Value):
 		setError(result, command.StatusInvalid, "a record of the backup is malformed")
 		return
 	case step == command.RestoreFinish:

@@ -48,7 +48,7 @@ type Manifest struct {
 	// These are stored in the file of the transfers. Backups up to commit 6a4e5e2 lack them.
 	IdempotencyRetention time.Duration             `json:"-"`
 	InDoubt              []*wqkvv1.InDoubtTransfer `json:"-"`
-	// WrittenOff is stored in the shard files. A restored cluster does not get this list.
+	// WrittenOff is stored in the shard files.
 	WrittenOff []*wqkvv1.InDoubtTransfer `json:"-"`
 }
 

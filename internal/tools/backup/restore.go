@@ -151,6 +151,9 @@ func (b *Backup) loadShards(ctx context.Context, cluster bulk.Cluster, horizon t
 	if _, err := b.runStep(ctx, cluster, command.RestoreRecords); err != nil { // it carries the idempotency horizon
 		return summary, err
 	}
+	if err := b.restoreWriteOffs(ctx, cluster); err != nil {
+		return summary, err
+	}
 	writeOptions := bulk.WriteOptions{MaxInFlight: options.MaxInFlight, BackupID: b.id, RecreateDeleted: true}
 	return cluster.WriteRecords(ctx, writeOptions, func(write func(bulk.Record) error) error {
 		for run := range slices.Chunk(b.transfers, maxPartTransfers) {

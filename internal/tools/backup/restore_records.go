@@ -6,6 +6,7 @@ import (
 
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
 	"bunting.example/wqkv/internal/base/codec"
+	"bunting.example/wqkv/internal/base/protocol"
 	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/core/kv"
 	"bunting.example/wqkv/internal/core/quorum"
@@ -58,6 +59,21 @@ func (b *Backup) restoreRequestOutcomes(ctx context.Context, cluster bulk.Cluste
 			return err
 		}
 		outcomes = rest
+	}
+	return batches.sendBatches(ctx)
+}
+
+// restoreWriteOffs gives each written-off transfer to its source's shard. Below protocol version 4 a shard keeps no such list.
+func (b *Backup) restoreWriteOffs(ctx context.Context, cluster bulk.Cluster) error {
+	if !cluster.Router.GetMap().Supports(protocol.Version4) {
+		return nil
+	}
+	batches := recordBatches{cluster, b.buildStep(cluster, command.RestoreWriteOffs), map[quorum.ShardID][]byte{}}
+	for index, transfer := range b.Manifest.WrittenOff {
+		encoded := command.AppendReportedTransfers(nil, []command.ReportedTransfer{{Sequence: uint64(index), From: transfer.From, To: transfer.To, Amount: transfer.Amount}})
+		if err := batches.addRecord(ctx, command.HashKey([]byte(transfer.From)), encoded); err != nil {
+			return err
+		}
 	}
 	return batches.sendBatches(ctx)
 }
