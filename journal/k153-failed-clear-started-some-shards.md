@@ -11,4 +11,9 @@ The runbook said to repeat the move from the originals, which lost 24 of 24 ackn
 
 **Test.** `TestRefusedClearLostStateClearsNoNode`.
 
+**The first fix missed three kinds of copy,** two of them found by another independent model-run test. Without a manifest no replica survived, so the node forgot the damage after a second.
+A corrupt checkpoint was only logged. An empty directory looks like a new disk. With three copies of the first kind, `--all` exited with 0, and 24 of 40 keys accepted writes.
+A node now keeps the damage while a replica is missing, and counts corrupt checkpoints. For empty directories the call reads every node's replicas, and refuses if those without data have a write quorum of some shard.
+Fewer empty ones pass, since every shard then recovers whole. Test: `TestClearLostStateWithThreeIncompleteCopies`.
+
 **Cost.** One field, `NodeInfo.log_damaged`. Beside a dead node, the operator must name each node. A node that dies between the two rounds still leaves the others cleared; the error then lacks "no node was cleared".

@@ -98,9 +98,20 @@ func deleteOtherCheckpoints(store storage.Store, referenced map[uint64]bool) err
 	return err
 }
 
-// HasLostData reports whether ClearLostState would remove a mark.
+// AcceptMissingReplicas lets the replicas without data vote, on an operator's word that their loss is acceptable.
+func (e *Engine) AcceptMissingReplicas() {
+	for _, id := range e.listAwaitedReplicas() {
+		e.findOrCreateShard(id)
+	}
+	for _, hosted := range e.shardList {
+		hosted.AcceptMissingData()
+	}
+}
+
+// HasLostData reports whether a replica is marked as lost, or may be missing.
 func (e *Engine) HasLostData() bool {
-	return slices.ContainsFunc(e.shardList, func(hosted *hostedShard) bool { return hosted.HasData() && hosted.Inspect().Lost })
+	return e.clusterMap == nil || len(e.listAwaitedReplicas()) > 0 ||
+		slices.ContainsFunc(e.shardList, func(hosted *hostedShard) bool { return hosted.HasData() && hosted.Inspect().Lost })
 }
 
 func (e *Engine) adoptRestored(restored *Restored) {

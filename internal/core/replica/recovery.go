@@ -16,6 +16,8 @@ type recovery struct {
 	trustCount uint64
 	// isRevoked is set by revokeVerification.
 	isRevoked bool
+	// isLossAccepted is set by AcceptMissingData.
+	isLossAccepted bool
 }
 
 func (r *Replica) beginRecovery() {
@@ -49,6 +51,9 @@ func (r *Replica) finishRecovery() {
 func (r *Replica) getFlags() quorum.Flags {
 	if !r.recovery.recovering {
 		return 0
+	}
+	if r.recovery.isLossAccepted {
+		return quorum.Recovering | quorum.Waiting
 	}
 	flags := quorum.Recovering
 	if r.state.Lost {
@@ -84,6 +89,14 @@ func (r *Replica) SetLostState(lost bool) {
 		r.state.Lost = lost
 		r.saveState()
 		r.env.BatchUrgent = true
+	}
+}
+
+// AcceptMissingData lets a replica without data count during this recovery, on an operator's word. It stays
+// unverified and waiting, so it counts only together with every other voter, and never outvotes a silent one.
+func (r *Replica) AcceptMissingData() {
+	if r.IsAwaitingData() {
+		r.recovery.isLossAccepted = true
 	}
 }
 

@@ -30,6 +30,7 @@ func (s *Shard) NoteStateCopyTransfer(from quorum.NodeID, header *replica.Messag
 }
 func (s *Shard) SetIntendedMembers(members []quorum.NodeID) { s.replica.SetIntendedMembers(members) }
 func (s *Shard) SetLostState(lost bool)                     { s.replica.SetLostState(lost) }
+func (s *Shard) AcceptMissingData()                         { s.replica.AcceptMissingData() }
 func (s *Shard) HandOverTo(target quorum.NodeID) error      { return s.replica.HandOverTo(target) }
 func (s *Shard) Halt(reason string)                         { s.replica.Halt(reason) }
 func (s *Shard) Reweight(table quorum.Table, reason string, manual bool) (uint64, error) {

@@ -19,21 +19,21 @@ import (
 const damageFileName = "damaged"
 
 // ErrDamagedLog is the refusal of ClearLostState.
-var ErrDamagedLog = errors.New("the log in the data directory is damaged or incomplete, so it can lack acknowledged writes")
+var ErrDamagedLog = errors.New("the log or a checkpoint in the data directory is damaged or incomplete, so it can lack acknowledged writes")
 
 func (n *Node) getDamagePath() string { return filepath.Join(n.config.DataDirectory, damageFileName) }
 
-// HasLogDamage reports that the node started from a damaged log, and has not recovered since.
+// HasLogDamage reports that the node started from a damaged log or checkpoint, and has not recovered since.
 func (n *Node) HasLogDamage() bool { return n.hasLogDamage.Load() }
 
-func (n *Node) loadLogDamage(report storage.ReplayReport) {
+func (n *Node) loadLogDamage(isDamaged bool) {
 	_, err := os.Stat(n.getDamagePath())
-	n.hasLogDamage.Store(report.Damaged || !errors.Is(err, fs.ErrNotExist))
+	n.hasLogDamage.Store(isDamaged || !errors.Is(err, fs.ErrNotExist))
 }
 
 // saveLogDamage must precede the first flush. It retries after an error, such as a full disk, and returns false if the node closes first.
-func (n *Node) saveLogDamage(report storage.ReplayReport) bool {
-	if !report.Damaged || n.config.FS != nil {
+func (n *Node) saveLogDamage(isDamaged bool) bool {
+	if !isDamaged || n.config.FS != nil {
 		return true
 	}
 	err := storage.CreateEmptyFile(n.getDamagePath())
@@ -46,7 +46,7 @@ func (n *Node) saveLogDamage(report storage.ReplayReport) bool {
 	return err == nil
 }
 
-// watchLogDamage reports the damage, and forgets it once no replica has data from the damaged log that is marked as lost.
+// watchLogDamage reports the damage, and forgets it once no replica is missing or marked as lost.
 func (n *Node) watchLogDamage() {
 	if !n.hasLogDamage.Load() {
 		return
@@ -68,6 +68,9 @@ func (n *Node) ClearLostState(ctx context.Context, acceptsDamage bool) error {
 	var refusal error
 	isFenced := n.fenceHosts() == nil
 	if err := n.runOnLoop(ctx, func(e *engine.Engine) {
+		if acceptsDamage {
+			e.AcceptMissingReplicas()
+		}
 		switch {
 		case n.hasLogDamage.Load() && e.HasLostData() && !acceptsDamage:
 			refusal = ErrDamagedLog

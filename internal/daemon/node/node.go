@@ -140,7 +140,8 @@ func (n *Node) start() error {
 	if len(restored.CorruptShards) > 0 {
 		n.logger.Error("checkpoints are corrupt or missing; peers restore their shards", "shards", restored.CorruptShards)
 	}
-	n.loadLogDamage(restored.Report)
+	isDamaged := restored.Report.Damaged || len(restored.CorruptShards) > 0
+	n.loadLogDamage(isDamaged)
 	poller, err := poll.New()
 	if err != nil {
 		return err
@@ -172,7 +173,7 @@ func (n *Node) start() error {
 	n.router = n.newRouter()
 	n.startTask(n.loop.run)
 	n.startTask(func() {
-		if n.saveLogDamage(restored.Report) {
+		if n.saveLogDamage(isDamaged) {
 			n.startTask(n.watchLogDamage)
 			n.runFlusher()
 		}

@@ -11,7 +11,6 @@ import (
 	"bunting.example/wqkv/api/wqkv/v1/wqkvv1connect"
 	"bunting.example/wqkv/internal/core/placement"
 	"bunting.example/wqkv/internal/daemon/node"
-	"bunting.example/wqkv/internal/network/identity"
 )
 
 func (s *server) TrustDisks(ctx context.Context, request *connect.Request[wqkvv1.TrustDisksRequest]) (*connect.Response[wqkvv1.TrustDisksResponse], error) {
@@ -61,19 +60,4 @@ func (s *server) trustAllDisks(ctx context.Context, fencedNodes []string) (*conn
 		}
 	}
 	return connect.NewResponse(response), nil
-}
-
-// checkAllCanClear keeps a failing call from starting some shards, whose writes a second copy of the directories would lose.
-func (s *server) checkAllCanClear(ctx context.Context, clusterMap *placement.Map, acceptsDamage bool) error {
-	_, callErrors := callEach(ctx, listCurrentNodes(clusterMap), queryTimeout, func(ctx context.Context, target placement.Node) (struct{}, error) {
-		info, err := s.buildClient(identity.NewTarget(clusterMap, &target)).GetNodeInfo(ctx, connect.NewRequest(&wqkvv1.GetNodeInfoRequest{}))
-		if err != nil {
-			return struct{}{}, annotateError(err, "node "+target.Name)
-		} else if info.Msg.LogDamaged && !acceptsDamage {
-			return struct{}{}, newError(connect.CodeFailedPrecondition,
-				"node %s: %w; copy the directories again, or clear the intact nodes by name, or pass --accept-damage to accept the loss", target.Name, node.ErrDamagedLog)
-		}
-		return struct{}{}, nil
-	})
-	return joinErrors(callErrors)
 }

@@ -79,10 +79,11 @@ func (v *View) describeShard(index int) *wqkvv1.ShardStatus {
 func (v *View) mayServeUnobserved(status *wqkvv1.ShardStatus, nodes nodeIndex) bool {
 	isSilent := func(name string) bool { return nodes[name].GetStatusError() != "" }
 	isUnconfirmed := func(name string) bool { return isSilent(name) && nodes[name].Health != Down }
-	return sumVotes(status.Members, isSilent) >= status.WriteThreshold || slices.ContainsFunc(v.shards[status.Shard].namedLeaders, isUnconfirmed)
+	return SumVotes(status.Members, isSilent) >= status.WriteThreshold || slices.ContainsFunc(v.shards[status.Shard].namedLeaders, isUnconfirmed)
 }
 
-func sumVotes(members []*wqkvv1.Member, isCounted func(name string) bool) (votes uint32) {
+// SumVotes returns the votes of the members for which isCounted is true.
+func SumVotes(members []*wqkvv1.Member, isCounted func(name string) bool) (votes uint32) {
 	for _, member := range members {
 		if isCounted(member.Node) {
 			votes += member.Votes

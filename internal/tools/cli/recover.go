@@ -68,7 +68,7 @@ directories by copy. If a directory is in fact old or incomplete, acknowledged w
 		Args: cobra.MaximumNArgs(1),
 	}
 	flags := addClientFlags(command)
-	acceptsDamage := command.Flags().Bool("accept-damage", false, "also clear a node whose log is damaged, which can lose acknowledged writes")
+	acceptsDamage := command.Flags().Bool("accept-damage", false, "also clear a node whose data is damaged or missing, which can lose acknowledged writes")
 	selectsAll := command.Flags().Bool("all", false, "clear the marks on every node")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		// An unset shell variable leaves no argument, which must not select every node.

@@ -1,0 +1,62 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"connectrpc.com/connect"
+
+	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
+	"bunting.example/wqkv/internal/core/placement"
+	"bunting.example/wqkv/internal/daemon/node"
+	"bunting.example/wqkv/internal/monitoring/clusterstatus"
+)
+
+const damageRemedy = "copy the directories again, or clear the intact nodes by name, or pass --accept-damage to accept the loss"
+
+// checkAllCanClear keeps a call from starting only some shards, whose writes a second copy of the directories would lose.
+func (s *server) checkAllCanClear(ctx context.Context, clusterMap *placement.Map, acceptsDamage bool) error {
+	statuses, callErrors := callEach(ctx, listCurrentNodes(clusterMap), queryTimeout, func(ctx context.Context, target placement.Node) (*wqkvv1.NodeStatus, error) {
+		status, err := s.GetNodeStatus(ctx, connect.NewRequest(&wqkvv1.GetNodeStatusRequest{Node: target.Name}))
+		if err != nil {
+			return nil, err
+		} else if status.Msg.Info.GetLogDamaged() && !acceptsDamage {
+			return nil, newError(connect.CodeFailedPrecondition, "node %s: %w; %s", target.Name, node.ErrDamagedLog, damageRemedy)
+		} else if !status.Msg.Info.GetInitialized() {
+			return nil, newError(connect.CodeUnavailable, "node %s has no cluster map yet, so its data directory is empty or incomplete", target.Name)
+		}
+		return status.Msg, nil
+	})
+	if err := joinErrors(callErrors); err != nil {
+		return err
+	}
+	return checkReplicasExist(len(clusterMap.Shards), statuses, acceptsDamage)
+}
+
+// checkReplicasExist also finds an empty directory, which its node cannot tell from a new disk.
+func checkReplicasExist(shardCount int, statuses []*wqkvv1.NodeStatus, acceptsDamage bool) error {
+	holders, newest := map[uint32][]string{}, map[uint32]*wqkvv1.ShardStatus{}
+	for _, status := range statuses {
+		for _, replica := range status.Shards {
+			holders[replica.Shard] = append(holders[replica.Shard], status.Info.Name)
+			if other := newest[replica.Shard]; other == nil || cmp.Or(cmp.Compare(replica.LastTerm, other.LastTerm), cmp.Compare(replica.Epoch, other.Epoch)) > 0 {
+				newest[replica.Shard] = replica
+			}
+		}
+	}
+	for shard := range uint32(shardCount) {
+		replica := newest[shard]
+		if replica == nil {
+			return newError(connect.CodeFailedPrecondition,
+				"no node has data of shard %d; copy the directories again, or restore a backup, or clear the nodes by name to start only the other shards", shard)
+		}
+		lacksData := func(name string) bool { return !slices.Contains(holders[shard], name) }
+		if !acceptsDamage && (clusterstatus.SumVotes(replica.Members, lacksData) >= replica.WriteThreshold ||
+			len(replica.PreviousMembers) > 0 && clusterstatus.SumVotes(replica.PreviousMembers, lacksData) >= replica.PreviousWriteThreshold) {
+			return newError(connect.CodeFailedPrecondition, "only the nodes %v have data of shard %d, and they can lack acknowledged writes; "+
+				"copy the directories again, or pass --accept-damage to accept the loss", holders[shard], shard)
+		}
+	}
+	return nil
+}
