@@ -7,7 +7,7 @@ All figures here are single runs on CPUs shared with other load.
 |---|---|---|
 | A light client was refused, 17 of 2,400 | A router's queue exempted only an empty flow, and its limit falls sixfold at the first refusal | A flow of under 32 within an equal share is admitted |
 | Unary calls through the proxy: no refusal, 567,000 timeouts, no goodput for 6 s | The backlog was in the sockets and the caller's library, so the server served abandoned calls | A PING per 256 calls measures it. Calls before an acknowledgement that is late by a tenth of their timeout are refused |
-| The same by stream | Flow control kept the backlog at the caller | Messages with a `timeout` are read ahead, and the excess is refused after a quarter of it |
+| The same by stream | Flow control kept the backlog at the caller | Messages with a `timeout` are read ahead, and the excess is refused after an eighth of it, or once the stream is read a sixteenth late |
 
 The PING's delay omits waits for input and the longest step, so distance or one pause refuses nothing. It restarts with each PING, so every cycle serves some calls.
 A connection that never runs out of input is no signal: a closed loop does that too, with short waits.
@@ -15,8 +15,21 @@ A connection that never runs out of input is no signal: a closed loop does that 
 **Failed attempt.** Reading ahead at first made streams worse: 765,000 timeouts where there were none. A receiver took one turn per message, behind turns of 512 queued operations,
 and callers that are not blocked send one operation per message. A receiver's turn now spans its buffered messages.
 
-**Tests.** `TestLightFlowHasAShareAfterTheLimitFalls`, `TestOnlyABacklogMakesCallsOverdue`, `TestBusyConnectionIsProbedAgainAfterEachAcknowledgement`, `TestOverloadedStreamRefusesOnlyMessagesWithATimeout`.
+Turns of 2,048 or 4,096 operations, meant to move the backlog into the server, had timeouts in 5 of 6 runs through nodes. A starved server never fills the window, so the age of the
+unread input is the signal. The number of operations that a late stream may keep in progress trades goodput for catching up:
+
+| Path | Runs without a timeout | Worst second, % of saturation |
+|---|---|---|
+| Streams to nodes, about 900 kept | 3 of 3 | 92 to 119 |
+| The same, about 100 kept (chosen) | 1 of 1 | 54 |
+| Streams to a proxy that shares one CPU with seven nodes, 900 kept | 0 of 3 | 0 |
+| The same, 100 kept | 1 of 2 | 31, 38 |
+| Unary calls to that proxy | 1 of 1 | 14 |
+
+**Tests.** `TestLateStreamShedsUntilItHasCaughtUp`, `TestReadBytesKeepTheirArrivalTime`, `TestLightFlowHasAShareAfterTheLimitFalls`, `TestOnlyABacklogMakesCallsOverdue`, `TestBusyConnectionIsProbedAgainAfterEachAcknowledgement`, `TestOverloadedStreamRefusesOnlyMessagesWithATimeout`.
 
 **Cost.** A bulk job that sets `timeout` and relies on flow control sends the same bytes as an open loop, so it now gets refusals. It must omit `timeout`, or limit its operations in flight.
 
-**Open.** Once refusals alone use a server's CPU time, calls still time out. HTTP/1.1 and calls without a deadline have no such measure.
+**Open.** A few fast streams to the proxy still collapsed, with no refusal. The inferred cause: HTTP/2's window of 128 KiB holds less than the threshold's delay, so the server sees no lateness.
+The generator ignores flow control, and turns overdue streams into unary calls that saturate its own CPUs. Unary calls to nodes could not be judged, since the generators were late.
+Once refusals alone use a server's CPU time, calls still time out. HTTP/1.1 and calls without a deadline have no such measure.

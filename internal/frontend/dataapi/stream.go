@@ -120,7 +120,7 @@ func (s *operationStream) serve(ctx context.Context, call *bidiStream) error {
 		return err
 	}
 	// The end of the handler closes the HTTP/2 stream, which ends a Receive.
-	go func() { s.stop(s.receiveOperations(getDeadline(ctx), call)) }()
+	go func() { s.stop(s.receiveOperations(ctx, call)) }()
 	var drainTicks <-chan time.Time
 	for draining := h2server.GetDrainSignal(ctx); ; {
 		select {
@@ -163,7 +163,7 @@ func (s *operationStream) receiveMessage(call *bidiStream) (*requestMessage, err
 }
 
 // receiveOperations returns the error that ends the call.
-func (s *operationStream) receiveOperations(callDeadline time.Time, call *bidiStream) error {
+func (s *operationStream) receiveOperations(ctx context.Context, call *bidiStream) error {
 	idleTimer := time.AfterFunc(port.IdleTimeout, func() {
 		s.stop(newReconnectError(fmt.Sprintf("the stream has had no complete message for %v", port.IdleTimeout)))
 	})
@@ -180,7 +180,8 @@ func (s *operationStream) receiveOperations(callDeadline time.Time, call *bidiSt
 			return connect.NewError(connect.CodeInvalidArgument, err)
 		}
 		timing := &messageTiming{arrivedAt: time.Now(), timeout: request.Timeout.AsDuration()}
-		deadline := callDeadline
+		timing.readDelay = timing.arrivedAt.Sub(h2server.GetArrivalTime(ctx))
+		deadline := getDeadline(ctx)
 		if request.Timeout != nil && timing.timeout <= 0 {
 			return newError(connect.CodeInvalidArgument, "timeout is %v, expected a positive duration", timing.timeout)
 		} else if timing.timeout > 0 && (deadline.IsZero() || timing.timeout < deadline.Sub(timing.arrivedAt)) {

@@ -22,6 +22,8 @@ func (s *operationStream) admitOperation(id flowID, operation queuedOperation) (
 	switch {
 	case s.isClosed || !s.drainDeadline.IsZero() && operation.arrivedAt.After(s.drainDeadline):
 		return windowShare{}, &drainRefusal
+	case s.window.shedOperation(operation.messageTiming):
+		return windowShare{}, &overdueRefusal
 	case s.window.canStart(flow):
 		return s.window.takeShare(flow, &operation, operation.arrivedAt), nil
 	case !s.window.admitToBacklog(flow, &operation):

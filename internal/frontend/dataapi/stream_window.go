@@ -29,7 +29,9 @@ const (
 	// stallTimeout exceeds a failover.
 	stallTimeout = time.Second
 	// A stream is overloaded once its backlog has been full, or an operation has waited, for 1/burstDivisor of a message's timeout.
-	burstDivisor = 4
+	burstDivisor = 8
+	// minActiveBytes is the part of the window that a stream keeps however late it is read.
+	minActiveBytes = windowBytes / 32
 )
 
 // flowID separates reads from writes, because a shard can have a quorum for only the former.
@@ -68,6 +70,8 @@ type messageTiming struct {
 	arrivedAt, deadline time.Time
 	// timeout is the message's own, or zero.
 	timeout time.Duration
+	// readDelay is how long the message was unread before arrivedAt.
+	readDelay time.Duration
 }
 
 // isExpired leaves a queued operation half of its time. One that starts later would cost as much, and probably end as unknown.
@@ -210,6 +214,17 @@ func (w *streamWindow) adjustBacklogLimit(hasSpareMemory bool) {
 
 func (w *streamWindow) isOverloaded(timeout time.Duration, now time.Time) bool {
 	return timeout > 0 && (now.Sub(w.overloadedAt) < admission.BurstDelay || !w.fullSince.IsZero() && now.Sub(w.fullSince) >= timeout/burstDivisor)
+}
+
+// shedOperation reports whether to refuse an operation so that the receiver catches up. A server without spare CPU time
+// leaves the backlog with the caller and never fills the window. Only the end of that backlog is seen, so half the usual delay counts.
+func (w *streamWindow) shedOperation(timing *messageTiming) bool {
+	isLate := timing.timeout > 0 && timing.readDelay >= admission.OverloadDelay && w.responsive.activeBytes >= minActiveBytes &&
+		(timing.readDelay >= timing.timeout/burstDivisor/2 || w.isOverloaded(timing.timeout, timing.arrivedAt))
+	if isLate {
+		w.overloadedAt = timing.arrivedAt
+	}
+	return isLate
 }
 
 // canReceive reports whether to read the message after one with timeout.

@@ -59,7 +59,7 @@ func runWindowLoad(t *testing.T, load windowLoad) (totals windowTotals) {
 		for ; sentCount < min(int(now.UnixMilli()), messageCount) && w.canReceive(load.timeout, now); sentCount++ {
 			totals.longestSendDelay = max(totals.longestSendDelay, now.Sub(time.UnixMilli(int64(sentCount))))
 			for index := range load.heavyCount + 1 {
-				operation, id := queuedOperation{nil, &messageTiming{now, now.Add(5 * time.Second), load.timeout}}, flowID{shard: lightShard}
+				operation, id := queuedOperation{nil, &messageTiming{now, now.Add(5 * time.Second), load.timeout, 0}}, flowID{shard: lightShard}
 				if index < load.heavyCount {
 					operation.encoded, id.shard = encoded, quorum.ShardID(1+(sentCount*load.heavyCount+index)%load.heavyShardCount)
 				}
@@ -105,5 +105,30 @@ func TestOverloadedStreamRefusesOnlyMessagesWithATimeout(t *testing.T) {
 	load.timeout = 5 * time.Second
 	if totals := runWindowLoad(t, load); totals.lightRefusalCount > 0 || totals.longestSendDelay > load.timeout/burstDivisor || totals.heavyAnswerCount < 280_000 {
 		t.Errorf("with a timeout the totals are %+v; expected full goodput, and an early refusal of the heavy shards' excess", totals)
+	}
+}
+
+func TestLateStreamShedsUntilItHasCaughtUp(t *testing.T) {
+	const timeout = 5 * time.Second
+	w, now := newStreamWindow(), time.UnixMilli(0)
+	isShed := func(timeout, readDelay time.Duration) bool {
+		return w.shedOperation(&messageTiming{arrivedAt: now, timeout: timeout, readDelay: readDelay})
+	}
+	for w.usedBytes < minActiveBytes {
+		if isShed(timeout, time.Second) {
+			t.Fatalf("an operation was shed with %d bytes in progress", w.usedBytes)
+		}
+		w.takeShare(w.getFlow(flowID{}), &queuedOperation{}, now)
+	}
+	for index, step := range []struct {
+		timeout, readDelay time.Duration
+		isShed             bool
+	}{
+		{0, time.Second, false}, {timeout, 100 * time.Millisecond, false}, {timeout, 400 * time.Millisecond, true},
+		{timeout, 100 * time.Millisecond, true}, {timeout, time.Millisecond, false},
+	} {
+		if isShed(step.timeout, step.readDelay) != step.isShed {
+			t.Errorf("step %d did not match %+v", index, step)
+		}
 	}
 }

@@ -33,7 +33,7 @@ func (s *stream) startHandler() {
 	}
 	var ctx context.Context
 	s.readerPermit.gate = s.connection.server.intake
-	ctx, s.cancel = context.WithCancel(context.WithValue(s.connection.ctx, readerPermitKey{}, &s.readerPermit))
+	ctx, s.cancel = context.WithCancel(context.WithValue(s.connection.ctx, streamKey{}, s))
 	s.isStarted, s.isHandlerRunning = true, true
 	s.connection.handlerCount++
 	go s.runHandler(s.request.WithContext(ctx))

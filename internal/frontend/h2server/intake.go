@@ -25,12 +25,14 @@ type IntakePermit struct {
 	isHeld bool
 }
 
-type readerPermitKey struct{}
+type streamKey struct{}
+
+func getStream(ctx context.Context) *stream { return ctx.Value(streamKey{}).(*stream) }
 
 // GetReaderPermit returns the permit of the goroutine that reads the body of the request with ctx. A read releases it before
 // it waits, so one turn can cover many small messages.
 func GetReaderPermit(ctx context.Context) *IntakePermit {
-	return ctx.Value(readerPermitKey{}).(*IntakePermit)
+	return &getStream(ctx).readerPermit
 }
 
 // NewIntakePermit returns a released permit for another goroutine of the request with ctx.

@@ -45,6 +45,7 @@ type stream struct {
 	isRequestUnbounded   bool
 
 	body              bytes.Buffer
+	arrivals          bodyArrivals
 	receiveWindow     int
 	contentLength     int64 // -1 if not declared
 	receivedBytes     int64
@@ -159,6 +160,7 @@ func (s *stream) receiveBody(data []byte, isLast bool) (message []byte, err erro
 	s.isRequestComplete = isLast
 	if s.unaryHandler == nil {
 		s.body.Write(data)
+		s.arrivals.addBytes(len(data), s.connection.backlog.busySince)
 		s.changed.Broadcast()
 		s.returnWindow()
 		return nil, nil
@@ -217,6 +219,7 @@ func (b *requestBody) Read(destination []byte) (int, error) {
 		return 0, io.EOF
 	}
 	defer s.returnWindow()
+	s.arrivals.removeBytes(min(len(destination), s.body.Len()))
 	return s.body.Read(destination)
 }
 
