@@ -75,7 +75,7 @@ func findNode(clusterMap *placement.Map, name string) (*placement.Node, error) {
 	if found := clusterMap.FindNodeByName(name); found != nil && found.State != placement.Removed {
 		return found, nil
 	}
-	return nil, newError(connect.CodeInvalidArgument, "node %q is not in the cluster", name)
+	return nil, newError(connect.CodeInvalidArgument, "node %.128q is not in the cluster", name)
 }
 
 func listCurrentNodes(clusterMap *placement.Map) []placement.Node {
@@ -94,7 +94,7 @@ func (s *server) isLocal(name string) bool { return name == "" || name == s.conf
 // forwardRequest passes request to the node called name.
 func forwardRequest[Request, Response any](ctx context.Context, s *server, name string, method unaryMethod[Request, Response], request *connect.Request[Request]) (*connect.Response[Response], error) {
 	if request.Header().Get(forwardedHeader) != "" {
-		return nil, newError(connect.CodeUnavailable, "the address of node %q is served by node %q", name, s.config.Name)
+		return nil, newError(connect.CodeUnavailable, "the address of node %.128q is served by node %q", name, s.config.Name)
 	}
 	clusterMap, err := s.getMap()
 	if err != nil {

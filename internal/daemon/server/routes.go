@@ -21,15 +21,16 @@ const maxAdminRequestBytes = command.MaxMapBytes + 1<<10
 const metricsPath = "/metrics"
 
 func (s *server) buildPortConfig() port.Config {
+	memoryLimitBytes, _ := s.node.GetResourceLimits()
+	bufferBytes := cmp.Or(s.config.maxBufferBytes, port.ComputeBufferBytes(memoryLimitBytes))
 	service := dataapi.New(dataapi.Config{
 		Router: s.node.Router(), Timeout: s.config.RequestTimeout,
-		MaxResponseBytes: s.config.maxResponseBytes, IsAllowed: s.isAllowed,
+		MaxResponseBytes: cmp.Or(s.config.maxResponseBytes, int64(min(bufferBytes, dataapi.DefaultMaxResponseBytes))), IsAllowed: s.isAllowed,
 	})
-	memoryLimitBytes, _ := s.node.GetResourceLimits()
 	config := port.Config{
 		Handler: s.buildHandler(service), SelectUnary: service.SelectUnary, SelectJSON: service.SelectJSON, Health: s.health,
 		ChecksHost:  port.IsLoopback(s.address) && !s.config.TLS.IsSet(),
-		BufferBytes: cmp.Or(s.config.maxBufferBytes, port.ComputeBufferBytes(memoryLimitBytes)), StallTimeout: s.config.stallTimeout,
+		BufferBytes: bufferBytes, StallTimeout: s.config.stallTimeout,
 		UnchargedPathPrefix: node.PeerPathPrefix, Logger: s.config.Logger,
 	}
 	if s.connections != nil {

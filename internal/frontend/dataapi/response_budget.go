@@ -11,22 +11,24 @@ import (
 )
 
 const (
-	// defaultMaxResponseBytes admits two of the largest responses. Encoding them takes as much again, or a third more for JSON.
-	defaultMaxResponseBytes = 2 * maxBatchValueBytes
+	// DefaultMaxResponseBytes admits two of the largest responses. Encoding them takes as much again, or a third more for JSON.
+	DefaultMaxResponseBytes = 2 * maxBatchValueBytes
 	// unchargedResponseBytes is the size of a Get, so that large responses never cause the refusal of small ones.
 	unchargedResponseBytes = command.MaxValueBytes
-	// maxBatchKeyBytes bounds the keys of all unfinished BatchGets. batchKeyOverheadBytes is the result of one, and its message.
-	maxBatchKeyBytes      = 128 << 20
+	// batchKeyOverheadBytes is the result of one key, and its message.
 	batchKeyOverheadBytes = 256
 )
 
-// responseBudget bounds the values that BatchGet and Scan responses retain until they are written.
+// responseBudget bounds the values that BatchGet and Scan responses retain until they are written, and separately the keys of unfinished BatchGets.
 // A response is charged as its values arrive and never waits, so responses cannot deadlock.
 type responseBudget struct {
 	limitBytes int64
 	usedBytes  atomic.Int64
 	keyBytes   atomic.Int64
 }
+
+// getMaxValueBytes returns the limit of one response, above which no retry would succeed.
+func (b *responseBudget) getMaxValueBytes() int64 { return min(maxBatchValueBytes, b.limitBytes) }
 
 // responseCharge is the share of one response. Its methods are safe for concurrent use.
 type responseCharge struct {
@@ -48,7 +50,7 @@ func (c *responseCharge) reserveBytes(sizeBytes int) bool {
 	switch totalBytes := c.valueBytes.Add(size); {
 	case totalBytes <= unchargedResponseBytes:
 		return true
-	case totalBytes > maxBatchValueBytes:
+	case totalBytes > c.budget.getMaxValueBytes():
 		return false
 	case c.budget.usedBytes.Add(size) > c.budget.limitBytes:
 		c.budget.usedBytes.Add(-size)
@@ -60,7 +62,7 @@ func (c *responseCharge) reserveBytes(sizeBytes int) bool {
 
 // reserveKeys reports whether the call may keep keys and their results. A further quarter of the limit is open to small calls.
 func (c *responseCharge) reserveKeys(keys []string) bool {
-	sizeBytes, limitBytes := int64(0), int64(maxBatchKeyBytes)
+	sizeBytes, limitBytes := int64(0), c.budget.limitBytes
 	for _, key := range keys {
 		sizeBytes += int64(batchKeyOverheadBytes + len(key))
 	}
@@ -82,8 +84,8 @@ func (c *responseCharge) release() {
 
 // describeRefusal returns the error for a response whose reserveBytes has failed.
 func (c *responseCharge) describeRefusal() *connect.Error {
-	if c.valueBytes.Load() > maxBatchValueBytes {
-		return newInvalidError("the values exceed the limit of %d bytes per response; request fewer keys", maxBatchValueBytes)
+	if limitBytes := c.budget.getMaxValueBytes(); c.valueBytes.Load() > limitBytes {
+		return newInvalidError("the values exceed the limit of %d bytes per response; request fewer keys", limitBytes)
 	}
 	return newOverloadError("unsent responses have reached their limit of %d bytes", c.budget.limitBytes)
 }

@@ -37,7 +37,7 @@ type Config struct {
 	Router *router.Router
 	// Timeout bounds a request, whether or not its caller sets a deadline.
 	Timeout time.Duration
-	// MaxResponseBytes bounds the values of all unsent BatchGet and Scan responses. Zero selects defaultMaxResponseBytes.
+	// MaxResponseBytes bounds the values of all unsent BatchGet and Scan responses, and the keys of unfinished BatchGets. Zero selects DefaultMaxResponseBytes.
 	MaxResponseBytes int64
 	// IsAllowed reports whether the routes of AddRoutes would pass request to a handler that requires the role.
 	IsAllowed func(request *http.Request, required security.Role) bool
@@ -55,7 +55,7 @@ type Service struct {
 
 // New returns a Service, which needs no Close.
 func New(config Config) *Service {
-	return &Service{config: config, responses: responseBudget{limitBytes: cmp.Or(config.MaxResponseBytes, defaultMaxResponseBytes)}}
+	return &Service{config: config, responses: responseBudget{limitBytes: cmp.Or(config.MaxResponseBytes, DefaultMaxResponseBytes)}}
 }
 
 // CountPendingRequests returns the number of requests without an outcome.

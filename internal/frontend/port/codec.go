@@ -63,7 +63,18 @@ func (c JSONCodec) MarshalAppend(buffer []byte, value any) ([]byte, error) {
 	return JSONOptions.MarshalAppend(buffer, message)
 }
 
+// maxErrorRunes bounds a decoding error, which quotes its input. Escaped, that can be six times the request, and no budget counts it.
+const maxErrorRunes = 512
+
 func (c JSONCodec) Unmarshal(encoded []byte, value any) error {
+	err := c.decodeMessage(encoded, value)
+	if err != nil && len(err.Error()) > maxErrorRunes {
+		return fmt.Errorf("%.*s (truncated)", maxErrorRunes, err.Error())
+	}
+	return err
+}
+
+func (c JSONCodec) decodeMessage(encoded []byte, value any) error {
 	message, isMessage := value.(proto.Message)
 	if !isMessage {
 		return fmt.Errorf("%T is not a protobuf message", value)
