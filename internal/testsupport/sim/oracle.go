@@ -54,6 +54,10 @@ type shardOracle struct {
 
 	store     *kv.Store
 	horizonMs int64
+	// gaplessHorizonMs is horizonMs at the last Expire without KeepsGaps.
+	gaplessHorizonMs int64
+	// expiredIDs has the request IDs that the store has reported as expired.
+	expiredIDs map[command.RequestID]bool
 	snapshotHistory
 	clockHistory
 }
@@ -168,6 +172,9 @@ func (o *shardOracle) applyCommand(entry *logEntry) {
 	case command.Expire:
 		o.cluster.count("horizon raised")
 		o.horizonMs = max(o.horizonMs, request.HorizonMs)
+		if !request.KeepsGaps {
+			o.gaplessHorizonMs = o.horizonMs
+		}
 		return
 	}
 	write, expected := o.cluster.writes[request.RequestID], outcome{status: command.StatusExpired}

@@ -131,9 +131,18 @@ func (o *shardOracle) followSuspensions(suspensions []byte) {
 	}
 }
 
-// isExpired lets the store accept a request ID below the horizon. The caller then requires the first outcome, as for any other.
+// isExpired lets the store accept a request ID in a gap of the horizon, unless it has expired before. The caller then requires the first outcome.
 func (o *shardOracle) isExpired(write *command.Command) bool {
-	return !write.HasIdempotencyKey() && write.RequestID.UnixMilli() < o.horizonMs && o.store.IsExpired(write.AppendTo(nil))
+	if write.HasIdempotencyKey() || write.RequestID.UnixMilli() >= o.horizonMs {
+		return false
+	}
+	if o.expiredIDs == nil {
+		o.expiredIDs = map[command.RequestID]bool{}
+	}
+	if write.RequestID.UnixMilli() < o.gaplessHorizonMs || o.store.IsExpired(write.AppendTo(nil)) {
+		o.expiredIDs[write.RequestID] = true
+	}
+	return o.expiredIDs[write.RequestID]
 }
 
 func (o *shardOracle) followTransfer(subject *payment, result *command.Result, version uint64) {
