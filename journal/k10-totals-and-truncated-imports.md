@@ -44,6 +44,9 @@ An independent model-run reading showed that this list was incomplete: syntax wi
 A file with both marks skips that test, which had refused every export of a cluster that held the first part of an export. A `\u` escape in a field name was rejected as the mark, because `grep '"key"'` would miss that row.
 A file that is cut to nothing, or to `key,value`, is a valid empty file, and `import` notes that it has no rows.
 
+An independent model-run test found two costs. The `import` of 6a4e5e2 no longer recognizes a marked JSON Lines file as an export, so it needs `--verbatim` for a key such as `total`; its test leaves no place for a mark but inside a key or a value.
+And `awk`, which is no CSV parser, sees the quotes in the last row's third cell. It also showed that `--expect-sum` switched the check off although the missing rows can add up to 0; only `--expect-rows` does now.
+
 The first version of the new test passed without the fix: `expectRefusal` checks nothing if it gets no expected text.
 
 **Tests.** bulk/truncation_test.go, which cuts exports at every byte.

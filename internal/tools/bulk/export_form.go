@@ -15,7 +15,7 @@ import (
 // truncationFalseAlarmRate is the share of complete exports without boundary marks that are taken for truncated.
 const truncationFalseAlarmRate = 1e-6
 
-const truncationRemedy = "copy it again or, if the part is intended, pass --expect-rows or --expect-sum"
+const truncationRemedy = "copy it again or, if the part is intended, pass --expect-rows"
 
 var (
 	namespacePattern = regexp.MustCompile(`^[\pL\pN]*[/:_.#|-]`)

@@ -68,7 +68,7 @@ func (s *Source) ValidateRows(ctx context.Context) (summary FileSummary, err err
 		rowDoubts = append(rowDoubts, doubt{mistypedAmount, true})
 	}
 	isExport := remarks.hasExportSyntax && !hashOrder.isUnordered
-	if s.Expected == (Expectations{}) {
+	if s.Expected.RowCount == nil { // the missing rows can have the sum 0
 		if err := hashOrder.checkCompleteness(remarks); err != nil {
 			return summary, err
 		}

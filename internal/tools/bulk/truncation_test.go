@@ -74,6 +74,9 @@ func TestEditedExportIsAccepted(t *testing.T) {
 		for _, edited := range []string{part, strings.ReplaceAll(part, "\n", "\r\n"), part + addedRow} {
 			expectRefusal(t, edited, options, "truncated export", "--expect-rows")
 		}
+		if _, err := validateFile(t, part, options, Expectations{Sum: "15"}); err == nil {
+			t.Errorf("%s: a matching --expect-sum confirmed the lack of a row", format)
+		}
 		if _, err := validateFile(t, part, options, Expectations{RowCount: new(int64(len(rows) - 1))}); err != nil {
 			t.Errorf("%s: a matching --expect-rows gave the error %v", format, err)
 		}
