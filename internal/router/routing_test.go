@@ -85,6 +85,7 @@ func TestLateHintDoesNotUndoNewerOne(t *testing.T) {
 func TestReadHintCorrectsLeader(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, Config{})
+	f.replicas[2].SetScript(func(*routertest.Call) {}) // the leader's answer to a hedge would have no hint
 	f.setLeader(f.replicas[2])
 	f.mustDo(buildGet())
 	if leader := f.getPresumedLeader(); leader != f.replicas[2].ID {
