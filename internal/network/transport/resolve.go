@@ -97,6 +97,11 @@ func ResolveAddress(ctx context.Context, address string) (resolved []string, err
 	return resolved, err
 }
 
+// DialHTTP is DialAddress as the DialContext of an http.Transport.
+func DialHTTP(ctx context.Context, _, address string) (net.Conn, error) {
+	return DialAddress(ctx, new(net.Dialer), address)
+}
+
 // DialAddress is dialer.DialContext for TCP, with the addresses of ResolveAddress. dialer.Timeout excludes the lookup.
 func DialAddress(ctx context.Context, dialer *net.Dialer, address string) (conn net.Conn, err error) {
 	resolved, err := ResolveAddress(ctx, address)

@@ -70,7 +70,7 @@ func addClientFlags(command *cobra.Command) *clientFlags {
 		if f.tlsConfig, err = security.LoadClientConfig(files); err != nil {
 			return err
 		}
-		f.httpClient = &http.Client{Transport: &http.Transport{TLSClientConfig: f.tlsConfig, IdleConnTimeout: time.Minute}}
+		f.httpClient = &http.Client{Transport: &http.Transport{DialContext: transport.DialHTTP, TLSClientConfig: f.tlsConfig, IdleConnTimeout: time.Minute}}
 		f.endpoints, err = f.normalizeEndpoints(f.endpoints)
 		return err
 	}
