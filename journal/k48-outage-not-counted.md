@@ -45,7 +45,9 @@ or is a minute behind the shard's clock, which proves that it was set back. The 
 | Record a gap only if a member did not answer | A survivor that restarts before the shard resumes answers, and has forgotten the outage |
 | Keep the gap in the leader's memory | The next leader can read the new anchor, and would capture |
 
-**Tests.** `TestNoHoldIsCapturedLateAfterUncountedOutage`, `TestUncountedOutageRefusesNoTimelyClosing`, `TestFastWallClocksAfterOutageExpireNoHold`, and two mutants.
+An independent model-run test then captured 16 of 16 holds late with two slow clocks among four running nodes: I had used the lower median throughout. The log now has the lower one, and the check uses the upper.
+
+**Tests.** `TestSlowMinorityOfWallClocksAdmitsNoLateCapture`, `TestNoHoldIsCapturedLateAfterUncountedOutage`, `TestUncountedOutageRefusesNoTimelyClosing`, `TestFastWallClocksAfterOutageExpireNoHold`, and two mutants.
 
 **Cost.** 7 bytes per `Advance` and section 25, at version 4. Closings wait for one commit after a change of anchor.
 

@@ -30,6 +30,8 @@ const (
 type clusterClock struct {
 	// offsetMs is the present median.
 	offsetMs int64
+	// upperMedianMs differs from offsetMs for an even count.
+	upperMedianMs int64
 	// earliestMs and latestMs span the clocks that last agreed. Those were a majority, so the span includes
 	// a right clock, whereas the median can be that of a wrong minority while other nodes are dead.
 	earliestMs, latestMs int64
@@ -91,6 +93,7 @@ func (e *Engine) updateClock() {
 			earliest, latest = min(earliest, offset), max(latest, offset)
 		}
 	}
+	e.clock.upperMedianMs = offsets[len(offsets)/2]
 	e.scratch.clocks, e.clock.secondLatestMs = offsets, offsets[max(len(offsets)-2, 0)]
 	e.clock.offsetMs, e.clock.isAgreed = median, e.clusterMap != nil && agreeingCount >= 3 && 2*agreeingCount > len(e.peerList)+1
 	// The clocks that answer may be a wrong minority, so they can confirm the settled time, and never move it.

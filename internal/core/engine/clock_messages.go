@@ -20,13 +20,14 @@ func (h *replicaHost) SendClockMessage(to quorum.NodeID, message shard.ClockMess
 	clocks.messages, receiver.isUrgent = binary.AppendVarint(message.Anchor.AppendTo(encoded), int64(message.Minimum)), true
 }
 
-func (h *replicaHost) EstimateUnixMs() int64 {
-	return h.now.Monotonic.Milliseconds() + h.clock.offsetMs
+func (h *replicaHost) EstimateUnixMs() shard.WallTime {
+	nowMs := h.now.Monotonic.Milliseconds()
+	return shard.WallTime{LowerMs: nowMs + h.clock.offsetMs, UpperMs: nowMs + h.clock.upperMedianMs}
 }
 
 // EstimateClock returns the present time on the clock that anchor defines, and the wall time.
 func (e *Engine) EstimateClock(anchor command.ClockAnchor) kv.ClockEstimate {
-	estimate := kv.ClockEstimate{UnixMs: (*replicaHost)(e).EstimateUnixMs()}
+	estimate := kv.ClockEstimate{UnixMs: (*replicaHost)(e).EstimateUnixMs().LowerMs}
 	if bounds, found := (*replicaHost)(e).FindClockBounds(anchor.BootID); found && anchor.BootID != 0 {
 		estimate.MinimumMs = (e.now.Monotonic + anchor.Offset + bounds.MinOffset).Milliseconds()
 	}

@@ -158,3 +158,15 @@ func TestFastWallClocksAfterOutageExpireNoHold(t *testing.T) {
 	c.Advance(2 * time.Second)
 	c.expectCapture(leader, "a")
 }
+
+func TestSlowMinorityOfWallClocksAdmitsNoLateCapture(t *testing.T) {
+	c := startPaymentCluster(t)
+	c.ExpectStatus(c.submitByKey(1, c.buildHold("a", 20*time.Second)), command.StatusOK)
+	c.crash(allNodes...)
+	c.Advance(20 * time.Second)
+	c.setWallClockErrors(-15*time.Second, 1, 2)
+	c.restartProcess(1, 2, 3, 4)
+	leader := c.WaitForLeader(1, 2, 3, 4)
+	c.Advance(settleDelay)
+	c.ExpectStatus(c.submitByKey(leader, c.buildPayment(command.Capture, "a")), command.StatusUnavailable)
+}

@@ -18,7 +18,7 @@ func (n *node) GetIdempotencyRetention() time.Duration { return 0 }
 
 func (n *node) GetUnixMs() int64 { return 0 }
 
-func (n *node) EstimateUnixMs() int64 { return 0 }
+func (n *node) EstimateUnixMs() shard.WallTime { return shard.WallTime{} }
 
 func (n *node) GetAnchorBootID() uint64 { return 0 }
 

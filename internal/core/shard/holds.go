@@ -58,7 +58,7 @@ func (s *Shard) routeClosing(admitted request, closing *command.Command) bool {
 		return false
 	case s.machine.getStore().RefuseClosing(closing, &s.env.result):
 		s.respond(admitted)
-	case s.machine.getStore().MayBeLateCapture(closing, s.env.Host.EstimateUnixMs()):
+	case s.machine.getStore().MayBeLateCapture(closing, s.env.Host.EstimateUnixMs().UpperMs):
 		s.fail(admitted, command.StatusUnavailable, command.RefusalNone, "the hold spans an outage of its shard, and the nodes' wall clocks do not show it to be "+
 			"within its hold_timeout: void it, let it expire, or correct the clocks if they are wrong")
 	default:
