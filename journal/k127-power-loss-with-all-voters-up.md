@@ -35,5 +35,5 @@ Observing a verified voter without the revocation is a mutant: after its restart
 
 **Cost.** While a recovery is late, replicas send their replies twice. A voter that has revoked its verification counts as rebooted until it has recovered.
 
-**Limits.** A stalled voter beside a dead or lost one still counts as dead, as in commit 6a4e5e2; I did not prove that necessary. A stalled voter that runs an older release sends nothing early.
+**Limits.** A stalled voter beside a dead, lost or second stalled one still counts as dead, as in commit 6a4e5e2; I did not prove that necessary. A stalled voter that runs an older release sends nothing early.
 `trust-disks` on an observed voter, before it has stored the log, lets it form that quorum with two old disks again.

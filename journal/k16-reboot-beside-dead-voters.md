@@ -5,12 +5,21 @@
 **Cause.** The two dead members kept their votes, so with the rebooted one they were a write quorum, and rule C had to wait. In one zone a dead member loses its vote. In three, the zone rule forbade that.
 
 **Attempt, withdrawn.** Commit caca5be let the planner ignore the zone rule with 5 or 7 replicas of which f are dead, since the loss of another zone then stops the shard under every table.
-On real processes all 16 shards served 6 s after the reboot. But the planner's test harness checks the zone rule on every proposal, and had to be given the same exemption. That weakens an existing check, so this wait is still open.
+On real processes all 16 shards served 6 s after the reboot. But the planner's test harness checks the zone rule on every proposal, and had to be given the same exemption. That weakened an existing check.
 
 Two mistakes on the way. Counting every member that the leader saw as down failed `TestLeadersLeaveSlowLinksWithinThreeSeconds`: behind one slow direction a living zone looks down.
 And the exempt table looked like one that has yet to spread over zones, so a rebuild ignored the rule too.
 
-**What stays.** Taking a dead member's vote leaves R < W, and the [fence of replaced processes](k3-second-process.md) makes rule C wait if a dead voter and a rebooted one have R.
+**Second attempt, withdrawn.** Commit ac0969d took one dead vote, and checked the zone rule on the table with that vote put back. An independent model-run review judged its harness weaker too, since an existing seed passed only that way.
+An independent model-run test showed the harm: if a second zone died just before the first returned, 0 of 32 keys took a write, which no command could end.
+
+**The two rules exclude each other.** Five replicas in three zones have a zone X with one member. If a zone Z with two is dead, the zone rule for the loss of the third says votes(Z) + votes(X) ≥ W,
+which is the condition under which the reboot of X must wait. No table of these members has both, so that wait stays.
+
+**Fix within the zone rule.** X gets a second vote, and R and W become 4 of 6. Every zone can still be lost, and the other two survivors can reboot: one of three blocks, where all did.
+The search now counts blocking reboots instead of only comparing R. Its test is `TestRebootBesideDeadZoneWaitsOnlyWhereZoneRuleRequires`, with the harness unchanged. The failure margin is 1 until the zone has returned.
+
+**The read threshold.** Taking a dead member's vote leaves R < W, and the [fence of replaced processes](k3-second-process.md) makes rule C wait if a dead voter and a rebooted one have R.
 That would have added a wait in one zone. So while a voter is down, R rises just above those votes (`TestRebootBesideDeadMinorityNeedsNoOperator`).
 It costs one more vote change per shard, and with f dead a read needs 3 replicas where 2 sufficed.
 
@@ -22,4 +31,5 @@ Rule C waits only if the silent voters, those with lost state and a minority M o
 2. With W: the silent voters and M were cut off from the rest, committed a write, and M rebooted from earlier images. With R: M's disks are clones, whose originals still answer reads together with the silent voters.
 
 An answer in the first is wrong in the second. So a power loss with a voter still down waits, and so does a node that crashes together with f others, before any vote can move.
+That is not proved for the waits [beside stalled voters](k127-power-loss-with-all-voters-up.md), which answer.
 Equal votes at 6 replicas would not help: two dead and two old disks have W. A setting that declares disks never rolled back would be `trust-disks` given in advance, and was not added.

@@ -6,11 +6,11 @@ That is short of the million that a protocol change should get. None gave a wron
 | Seeds | Failure |
 |---|---|
 | 3025600 | No progress after a false lost-state mark during the raise to version 4. Fixed in 0a7a7a4 |
-| 3562732; 3760428 and 3797501 have the same message, and were not examined | K141, open; see below |
+| 3562732; 3760428 and 3797501 have the same message, and were not examined | K141, since fixed; see below |
 | 3423676 | No progress under overload; see below |
 
 With `-outages`, 6 of the 3,000 seeds from 500,000 on had no progress within 12 s, all after restarts beside a stalled disk: 500000, 500072, 500716, 501304, 501760 and 502940.
-They were not examined. [K125](k125-slow-voter-prolongs-restart.md), whose fix is undone, is the first suspect.
+They pass with the [fix of K127](k127-power-loss-with-all-voters-up.md). Three of them now select another outage, and were rerun with their first one.
 
 Seeds 3423676 and 3562732 each fail at 4f22b7e, dcfe995 and 2a7e147. Neither
 reports a wrong answer or a loss, but both end before the final linearizability
@@ -72,3 +72,6 @@ examined: at 2a7e147 n1 is no member of shard 0, and the seed fails all the same
 and keep the timeouts of 30 s and 1 s. This changes a fault test's workload, so it
 needs an independent review. Keep this seed's load as a separate overload test,
 to decide whether admission control needs a fix too.
+
+**Later trace.** The seed still fails after the fixes of K125 and K127. In one run all checks succeeded, but the
+replicas were not idle at 30 s: the leader was still refusing writes over 5,000 operations old. The check's load is unchanged.

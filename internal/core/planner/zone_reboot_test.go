@@ -1,0 +1,32 @@
+package planner
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"bunting.example/wqkv/internal/core/placement"
+)
+
+// At five replicas, the zone rule makes the dead zone and the only member of another a write quorum, so that member's reboot must wait.
+func TestRebootBesideDeadZoneWaitsOnlyWhereZoneRuleRequires(t *testing.T) {
+	for replicaCount, expectedCount := range map[int]int{5: 1, 6: 0, 7: 0} {
+		for _, interval := range []time.Duration{0, 20 * time.Second} {
+			t.Run(fmt.Sprintf("%d replicas, deaths %v apart", replicaCount, interval), func(t *testing.T) {
+				t.Parallel()
+				s := startSimulation(t, buildNodes(0, 9, 3), placement.Settings{ReplicaCount: replicaCount}, allMechanisms)
+				for index := range 3 {
+					s.Nodes[3*index].Paused = true
+					s.runFor(interval)
+				}
+				s.runFor(8 * time.Second)
+				s.expectAtMost("reboots that block the shard", expectedCount, s.countBlockingReboots)
+				for _, node := range s.Nodes {
+					node.Paused = false
+				}
+				s.runFor(6 * time.Minute)
+				s.expectIntendedState()
+			})
+		}
+	}
+}
