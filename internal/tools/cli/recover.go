@@ -26,7 +26,8 @@ This command ends the wait, on every node that answers. Prefer starting the node
 was in fact restored from a snapshot or an image, acknowledged writes can be lost.
 
 A node that has moved to another machine refuses, since the earlier machine could return with an old disk that it
-takes for current. Reboot or power off that machine, then name the node in --fenced.`,
+takes for current. Reboot or power off that machine, then name the node in --fenced. A clone with the same
+hostname, machine ID and hardware addresses looks like a reboot, so power off its original first.`,
 		Example: `  wqkv recover trust-disks
   wqkv recover trust-disks --fenced n1`,
 		Args: cobra.NoArgs,
