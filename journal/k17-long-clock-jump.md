@@ -16,7 +16,9 @@ A shard keeps 16, and closes the one that is furthest away in its own widths. Th
 A leader now answers `unavailable` to those in a gap until a jump back has lasted 10 s, as for a jump forward.
 
 **Tests.** `TestLongJumpOfClientAndNodeClocksRefusesNoWriteAfterItEnds`, `TestExpiredTimestampsStayExpired`, `TestGapOfJumpOutlastsGapsOfIdleTimesButNoFence`, and two mutants in `mutants_expiry_test.go`.
-The simulator's oracle now lets a store accept an ID below the horizon, and then requires its first outcome.
+The simulator's oracle lets a store accept an ID in a gap, and then requires its first outcome. Its first form only asked the store, which an independent model-run review judged weaker; it again requires that an expired ID stays expired.
+
+That review also closed the present gap with 20 `Resolve`s of day-old IDs, because distances were measured from the dropped outcome. The `Expire` now has the leader's time for that: `TestOldResolvesCloseNoGapOfJump`.
 
 **What remains, and why.** When the true time reaches the timestamps that were used during the jump, request IDs are refused for as long as the jump had lasted: 80 s above, instead of an hour.
 A new ID with such a timestamp cannot be told from a resend of one whose outcome is gone, so accepting it could apply a write twice. Only keeping every outcome for good would avoid that.

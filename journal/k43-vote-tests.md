@@ -10,6 +10,8 @@ It required the leaderships to return within 5 s of one short pause. That became
 
 **Failed attempt.** 4 s for every first return failed `TestOneStallMovesNoVoteAndReturnsNoLeadershipAtOnce`. A stall without a verdict has no other damping, and keeps its 10 s.
 
+An independent model-run review found this test stricter than the loosened one, but weaker than the original: the check after 3 minutes exempts 270 of 333 shards.
+
 **Cost.** A node whose second stall comes 4 to 10 s after its first stalls its shards once more.
 
 ## `TestRandomFaultsEndInIntendedState`

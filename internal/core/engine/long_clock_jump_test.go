@@ -58,3 +58,23 @@ func TestLongJumpOfNodeClocksRefusesNoWriteAtVersion3(t *testing.T) {
 	put.Key = c.from
 	c.ExpectStatus(c.submitByKey(1, put), command.StatusOK)
 }
+
+// Each cancellation of an old request ID splits a gap of the past, and a shard keeps only 16 gaps.
+func TestOldResolvesCloseNoGapOfJump(t *testing.T) {
+	c := startCluster(t)
+	c.Put(1, "before")
+	c.setAllClockErrors(clockJump)
+	c.Advance(2 * retention)
+	during := c.BuildPut("during")
+	during.RequestID = c.buildIncrementAhead(clockJump).RequestID
+	c.ExpectStatus(c.Submit(1, during), command.StatusOK)
+	c.Advance(2 * retention)
+	c.setAllClockErrors(0)
+	c.Advance(retention + 2*settleDelay)
+	oldMs := c.getUnixMs() - 100*clockJump.Milliseconds()
+	for index := range int64(20) {
+		c.WaitForResult(c.Submit(1, command.Command{Kind: command.Resolve, Key: during.Key, RequestID: command.BuildRequestID(oldMs+index*120_000, 0, 1)}))
+		c.Advance(retention)
+	}
+	c.Put(1, "after")
+}

@@ -57,13 +57,13 @@ func (s *Store) expireOutcomes(limitMs int64, keepsGaps bool) {
 		return
 	}
 	for _, dropped := range s.outcomes.buckets[:s.outcomes.countExpiredBuckets(limitMs)] {
-		s.expireRange(dropped.number*bucketWidthMs, (dropped.number+1)*bucketWidthMs)
+		s.expireRange(dropped.number*bucketWidthMs, (dropped.number+1)*bucketWidthMs, limitMs)
 	}
 	s.outcomes.dropExpiredBuckets(limitMs)
 }
 
 // expireRange expires at least [startMs, endMs). It replaces horizonGaps, which views share.
-func (s *Store) expireRange(startMs, endMs int64) {
+func (s *Store) expireRange(startMs, endMs, limitMs int64) {
 	var gaps []horizonGap
 	for _, gap := range append(slices.Clip(s.horizonGaps), horizonGap{s.horizonMs, startMs}) {
 		if below := (horizonGap{gap.startMs, min(gap.endMs, startMs)}); below.endMs-below.startMs >= minHorizonGapMs {
@@ -76,7 +76,7 @@ func (s *Store) expireRange(startMs, endMs int64) {
 	if len(gaps) > maxHorizonGaps {
 		// Corrected clocks return into the gap of their jump only while they are less than its width beyond it.
 		closed := slices.MaxFunc(gaps, func(a, b horizonGap) int {
-			return cmp.Compare(a.computeRelativeDistance(endMs), b.computeRelativeDistance(endMs))
+			return cmp.Compare(a.computeRelativeDistance(limitMs), b.computeRelativeDistance(limitMs))
 		})
 		gaps = slices.DeleteFunc(gaps, func(gap horizonGap) bool { return gap == closed })
 	}

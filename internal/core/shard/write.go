@@ -163,6 +163,9 @@ func (s *Shard) ExpireOutcomes(limitMs int64) {
 	}
 	if horizonMs, found := s.machine.getStore().FindExpiryHorizon(limitMs); found {
 		expire := command.Command{Kind: command.Expire, HorizonMs: horizonMs, KeepsGaps: s.env.ProtocolVersion >= protocol.Version4}
+		if expire.KeepsGaps { // the store then derives the horizon itself, and keeps the gaps near this time
+			expire.HorizonMs = limitMs
+		}
 		s.replica.Propose(expire.AppendTo(nil))
 	}
 }
