@@ -12,6 +12,7 @@ So the original script, which has the old recipe's commands, still fails, and th
 
 **An independent model-run test** swept the fee account before the refund, which was then rejected for good behind exit code 3. The refund may now overdraw that account, and its failure gives 1.
 It also reran a half-finished script after the retention. The fee's capture is then forgotten, and may have been rejected, so the script must not go on to the merchant; the manual says so.
+And under `set -e` the first version went on after an unknown capture; it is now a function that returns the exit code.
 
 **Test.** `TestFeeRecipePaysBothOrNeither` runs the manual's text twice in a shell, with each account missing or deleted between the steps.
 
