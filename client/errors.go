@@ -16,7 +16,7 @@ var (
 	ErrInvalidArgument = errors.New("invalid_argument")
 	// ErrPermissionDenied reports a missing or insufficient credential. The call had no effect.
 	ErrPermissionDenied = errors.New("permission_denied")
-	// ErrUnavailable reports that no quorum answered in time. The call never takes effect.
+	// ErrUnavailable reports that no quorum answered in time, or another wait that Error.Reason names. The call never takes effect.
 	ErrUnavailable = errors.New("unavailable")
 	// ErrResourceExhausted reports overload, or a memory or disk limit. The call never takes effect.
 	ErrResourceExhausted = errors.New("resource_exhausted")

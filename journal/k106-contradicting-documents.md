@@ -1,0 +1,19 @@
+# K106: the documents contradicted each other in twelve places
+
+**Found by** a model-run listing of the documents' promises. Each case was then run once on real processes.
+
+| | The two statements | The run | Result |
+|---|---|---|---|
+| X1 | An old disk loses nothing; two rollbacks go undetected | Both rollbacks lost 0 of 6 and 0 of 16 writes | The [code was fixed](k2-old-disks.md) |
+| X2 | `Resolve` settles any write; not a `Void` | After a `Void` it said `applied`, of the hold, and after the retention `expired`. A resend settled the `Void` | The README already says "a resend or `Resolve`", within the retention |
+| X3 | After a restore a lost write's resend applies; it is refused | It applied with an idempotency key, and got `failed_precondition` with a request ID | Text. A backup lacks those outcomes, so a resend could apply twice |
+| X4 | The proxy admits 32,768 requests; 65,536 | Beside a paused cluster it kept 77,491, and refused the rest | Text: 65,536 and the reserve |
+| X5 | Back off from 2 ms, at the second rejection; from 10 ms | 64 callers made 640 increments in 3,359 and in 2,292 attempts | Text: 10 ms, as in the examples |
+| X6 | A rejected write has no effect; a rejected transfer's debit is visible | 360 of 604 reads saw a debit during 200 transfers to missing keys. The final balance was exact | Text. The promise's page already excludes isolation, which would need a lock across two shards |
+| X7 | Health checks take 2 s; 5 s, or until a flush | Under load, five faults failed `/readyz` 0.3 to 1.7 s after the `fault` command returned. An idle node with 800 ms flushes stayed ready for 20 s | Text. An idle node [does not flush](k139-idle-flushes.md) |
+| X9 | A version never repeats; after a restore, only below a million writes/s | Versions rose across two restores: 15, about 1.8 × 10¹⁵, and 1.1 million more | Text. No run reached that rate on one shard; one key takes 272,000 writes/s |
+| X10 | A stalled disk blocks no read; a read can wait for flushes | With 30 s flushes on all nodes, a quiet key took 4 ms, and one with a pending write was `unavailable` after 5 s | Text. Another leader may have committed that write, so neither value is safe |
+| X11 | A forgotten hold gives `hold_not_found`; `failed_precondition` | A forgotten hold gave the error. An unknown one gave the rejection only before the shard forgot a key, or with `first_sent_at` | Text: the error takes precedence |
+| X12 | `unavailable` means no quorum; also other waits | A restoring cluster and a wrong cluster ID gave it | Text, also in the Go client |
+
+**Cost.** None. The changes are to text, and have no test.
