@@ -17,3 +17,24 @@ And under `set -e` the first version went on after an unknown capture; it is now
 **Test.** `TestFeeRecipePaysBothOrNeither` runs the manual's text twice in a shell, with each account missing or deleted between the steps.
 
 **Cost.** A payer can briefly be charged a fee that is then refunded.
+
+## Other statements that the shortening dropped
+
+The user and operator pages of 8f30b3f were compared with today's. The pages on internals and performance were only searched for warnings, and the end of the benchmark page was not compared. These still hold, and are back:
+
+| Page | Statement |
+|---|---|
+| Payments | A key with an open hold can be deleted or overwritten |
+| Streaming | A message has at most 1 MiB |
+| Proxy | A killed proxy's writes are unknown |
+| Security | A renewal revokes nothing. A revoked caller's writes in flight may apply. The cluster ID stops no attacker, and gRPC and JSON need the header. Without TLS, connections are unlimited |
+| Runbook | `status --check` describes one moment |
+| Guarantees | `--recovery-timeout off` waits for every voter |
+| Deployment | An interrupted `node` command's moves continue |
+| Command line | `scan` stops at 1,000 keys |
+| Bulk data | A `value` column stores text |
+| Monitoring | Events are in memory. A credited transfer briefly counts as in transit, and a deferred refund as a hold |
+| Benchmarks | Too small a `--clock-error` gives false violations. Histories end at `--history-limit` |
+
+The delete, the scan and the import were run; the others rest on the old text and today's help texts.
+Not restored, because later fixes outdated them: the undetected rollbacks, the unbounded writes to a hot key, the hold's extension at a change of leader, the refusals during a repeated state copy, and the 10 ms limit of a turn.
