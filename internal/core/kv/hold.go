@@ -130,7 +130,7 @@ func (s *Store) closeMissingHold(closing *command.Command, digest requestDigest,
 		return
 	case (!found || s.hasSecrets() && first.isPresumedCancellation()) && isForgettable && closing.HasIdempotencyKey():
 		setError(result, command.StatusExpired, "idempotency_key has no hold, and a restore or idempotency_retention may have removed one: "+
-			"resend the hold first or, to cancel a recent one, pass its first_sent_at")
+			"if it is recent, resend it first or pass its first_sent_at; an older one would apply again, so reconcile it by reading")
 		return
 	case !found && !isForgettable:
 		cancellation := firstOutcome{reason: command.ReasonCanceled}
