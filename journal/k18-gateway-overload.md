@@ -21,10 +21,10 @@ unread input is the signal. The number of operations that a late stream may keep
 | Path | Runs without a timeout | Worst second, % of saturation |
 |---|---|---|
 | Streams to nodes, about 900 kept | 3 of 3 | 92 to 119 |
-| The same, about 100 kept (chosen) | 1 of 1 | 54 |
+| The same, about 100 kept (chosen) | 2 of 2 | 54, 64 |
 | Streams to a proxy that shares one CPU with seven nodes, 900 kept | 0 of 3 | 0 |
 | The same, 100 kept | 1 of 2 | 31, 38 |
-| Unary calls to that proxy | 1 of 1 | 14 |
+| Unary calls to that proxy | 1 of 2; in the other, the generators were late | 14 |
 
 **Tests.** `TestLateStreamShedsUntilItHasCaughtUp`, `TestReadBytesKeepTheirArrivalTime`, `TestLightFlowHasAShareAfterTheLimitFalls`, `TestOnlyABacklogMakesCallsOverdue`, `TestBusyConnectionIsProbedAgainAfterEachAcknowledgement`, `TestOverloadedStreamRefusesOnlyMessagesWithATimeout`.
 

@@ -16,7 +16,10 @@ An uncertain write waits in a late lane until its deadline, and those lanes keep
 | With the changes to resends | 0; 0; 0 |
 
 The resends' changes were not run without the refusal.
+A fourth run had 244 `unavailable`, and earlier ones had reported the destination as not answering: a link's credits can wait a second behind those of the node's other shards.
+While the node gets marked answers from the destination, such a link now counts as overloaded and not as stalled.
+One of three further runs then had 169 transfers that the leader refused until their deadline, which made them `unavailable`. A full queue is now final after half of the timeout.
 
-**Tests.** `TestCongestedLinkRefusesBeforeTheDebit`, `TestUncertainWritesFinishUnderOverload`.
+**Tests.** `TestFullQueueIsFinalAfterHalfOfTheTimeoutUnlessTheWriteMayApply`, `TestOverloadedDestinationIsNotReportedAsSilent`, `TestCongestedLinkRefusesBeforeTheDebit`, `TestUncertainWritesFinishUnderOverload`.
 
 **Cost.** A light caller's transfer to the overloaded shard is retried too while its link is full.

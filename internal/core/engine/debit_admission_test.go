@@ -7,6 +7,7 @@ import (
 
 	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/core/quorum"
+	"bunting.example/wqkv/internal/core/shard"
 	"bunting.example/wqkv/internal/testsupport/scripted"
 )
 
@@ -81,4 +82,17 @@ func TestAnsweredProbeEndsTheSuspicion(t *testing.T) {
 		}
 		c.ExpectStatus(transfer, command.StatusOK)
 	}
+}
+
+// The link's credit waits in the node's queue, behind those of another shard.
+func TestOverloadedDestinationIsNotReportedAsSilent(t *testing.T) {
+	c := startPaymentCluster(t)
+	c.submitUnitTransfer(0)
+	sender := c.takeCredit().sender
+	c.Advance(900 * time.Millisecond)
+	sender.engine.CompleteCredit(shard.BuildCreditResult(destinationShard, command.Delivery{Peer: sourceShard, Sequence: 99}, &command.Result{IsCongested: true}))
+	c.Advance(500 * time.Millisecond)
+	c.ExpectStatus(c.submitUnitTransfer(1), command.StatusExhausted)
+	c.Advance(time.Second)
+	c.ExpectStatus(c.submitUnitTransfer(1), command.StatusUnavailable)
 }

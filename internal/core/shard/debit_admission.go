@@ -28,7 +28,8 @@ const (
 
 // destinationState is what a node knows of a shard that it sends credits to.
 type destinationState struct {
-	answeredAt time.Duration
+	// congestedAt is the time of the latest credit that was answered with a mark.
+	answeredAt, congestedAt time.Duration
 	// awaitedSince is the time of the first credit since answeredAt, and probedSince that of the first of consecutive probes, or zero.
 	awaitedSince, probedSince time.Duration
 	probeEndsAt               time.Duration
@@ -49,7 +50,10 @@ func (d *destinationState) noteCredit(now time.Duration) {
 
 func (d *destinationState) noteResult(result *CreditResult, now time.Duration) {
 	if result.status != command.StatusUnavailable && result.status != command.StatusUnknown {
-		*d = destinationState{answeredAt: now}
+		*d = destinationState{answeredAt: now, congestedAt: d.congestedAt}
+		if result.isCongested && result.status.IsDefinite() && result.Delivery.Sequence != probeSequence {
+			d.congestedAt = now
+		}
 	} else if result.Delivery.Sequence == probeSequence {
 		d.probeEndsAt = now + admission.Interval
 	}
@@ -80,8 +84,8 @@ func (s *Shard) proposeChange(admitted request, write *command.Command, body []b
 // checkDestination returns the refusal of a debit for the key to, or the zero Result.
 func (s *Shard) checkDestination(to []byte) command.Result {
 	id := command.FindDataShard(command.HashKey(to), s.env.DataShardCount)
-	switch link := s.deliveries.links[id]; {
-	case link != nil && link.isCongested && int(link.openCount) >= link.throughput.GetWeight(admission.BurstDelay):
+	switch {
+	case s.isLinkOverloaded(id):
 		return command.Result{Status: command.StatusExhausted, Refusal: command.RefusalQueueFull, Message: "the shard of `to` is overloaded: too many credits wait for it"}
 	case id == s.GetShard() || s.deliveries.hasOpenDelivery(id) || !s.isDestinationSuspect(id):
 		return command.Result{}
@@ -93,9 +97,16 @@ func (s *Shard) checkDestination(to []byte) command.Result {
 	return refusal
 }
 
+// isLinkOverloaded is also true for a link that would be stalled, but whose credits wait behind those of other shards.
+func (s *Shard) isLinkOverloaded(id quorum.ShardID) bool {
+	link := s.deliveries.links[id]
+	return s.deliveries.hasOpenDelivery(id) && !s.isLinkStalled(id) &&
+		(link.isCongested && int(link.openCount) >= link.throughput.GetWeight(admission.BurstDelay) || s.isSilentSince(link.progressAt))
+}
+
 func (s *Shard) isDestinationSuspect(id quorum.ShardID) bool {
 	state := s.env.getDestination(id)
-	if state.awaitedSince != 0 && s.env.Now-state.awaitedSince > linkStallTimeout+4*s.replica.GetLatency(quorum.Write) {
+	if state.awaitedSince != 0 && s.isSilentSince(state.awaitedSince) {
 		return true
 	}
 	downSince, isDown := s.env.Host.FindMajorityLoss(id)

@@ -130,7 +130,11 @@ func (d *deliveries) hasOpenDelivery(destination quorum.ShardID) bool {
 
 func (s *Shard) isLinkStalled(destination quorum.ShardID) bool {
 	return s.deliveries.hasOpenDelivery(destination) &&
-		s.env.Now-s.deliveries.links[destination].progressAt > linkStallTimeout+4*s.replica.GetLatency(quorum.Write)
+		s.isSilentSince(max(s.deliveries.links[destination].progressAt, s.env.getDestination(destination).congestedAt))
+}
+
+func (s *Shard) isSilentSince(since time.Duration) bool {
+	return s.env.Now-since > linkStallTimeout+4*s.replica.GetLatency(quorum.Write)
 }
 
 // isLinkThrottled reports whether the link to destination may have only one credit in flight.

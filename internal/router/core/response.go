@@ -145,7 +145,8 @@ func (p *partition) recordFailure(op *operation, answered *attempt, result *comm
 		// the queue if that alone should decide on a refusal, or if the alternative is to report unknown.
 		if answered.role != roleDiscovery && op.attemptMask == 0 {
 			op.releasePermit()
-			if result.Refusal != command.RefusalQueueFull && (op.isRead || !op.isUncertain) {
+			canWait := result.Refusal == command.RefusalQueueFull && now-op.startedAt < op.deadline-now
+			if !canWait && (op.isRead || !op.isUncertain) {
 				op.finalStatus, op.hasFinalStatus = status, true
 			}
 		}

@@ -30,3 +30,16 @@ func TestUncertainWritesFinishUnderOverload(t *testing.T) {
 		t.Errorf("the counts are %v; expected %d completions", counts, transferCount)
 	}
 }
+
+func TestFullQueueIsFinalAfterHalfOfTheTimeoutUnlessTheWriteMayApply(t *testing.T) {
+	for _, firstStatus := range []command.Status{command.StatusExhausted, command.StatusUnknown} {
+		f := newFixture(t)
+		f.redirectFollowers()
+		f.links[0].answer = answerWith(command.Result{Status: firstStatus, Refusal: command.RefusalQueueFull})
+		result := f.submitRequest(buildTransfer(), Options{Timeout: 2 * time.Second})
+		f.runFor(stepDuration)
+		f.links[0].answer = answerWith(command.Result{Status: command.StatusExhausted, Refusal: command.RefusalQueueFull, Message: "full"})
+		f.runFor(2 * time.Second)
+		f.expectResult(result, firstStatus, command.RefusalQueueFull)
+	}
+}
