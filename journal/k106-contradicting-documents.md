@@ -1,6 +1,6 @@
 # K106: the documents contradicted each other in twelve places
 
-**Found by** a model-run listing of the documents' promises. Each case was then run once on real processes.
+**Found by** a model-run listing of the documents' promises. Each case was then run on real processes.
 
 | | The two statements | The run | Result |
 |---|---|---|---|
@@ -11,6 +11,7 @@
 | X5 | Back off from 2 ms, at the second rejection; from 10 ms | 64 callers made 640 increments in 3,359 and in 2,292 attempts | Text: 10 ms, as in the examples |
 | X6 | A rejected write has no effect; a rejected transfer's debit is visible | 360 of 604 reads saw a debit during 200 transfers to missing keys. The final balance was exact | Text. The promise's page already excludes isolation, which would need a lock across two shards |
 | X7 | Health checks take 2 s; 5 s, or until a flush | Under load, five faults failed `/readyz` 0.3 to 1.7 s after the `fault` command returned. An idle node with 800 ms flushes stayed ready for 20 s | Text. An idle node [does not flush](k139-idle-flushes.md) |
+| X8 | No refusal of a light client, or for a stall; both were measured | A light stream client had no failure in two overloads, whose heavy generators were late. At 5,000 operations/s, pausing one or four nodes for 2 s failed none. `peak-pause` on two busy CPUs had no refusal and 32 conflict timeouts | The [code was fixed](k18-gateway-overload.md) for the light client. Text for a stall near saturation, since one small run does not outweigh the earlier ones |
 | X9 | A version never repeats; after a restore, only below a million writes/s | Versions rose across two restores: 15, about 1.8 × 10¹⁵, and 1.1 million more | Text. No run reached that rate on one shard; one key takes 272,000 writes/s |
 | X10 | A stalled disk blocks no read; a read can wait for flushes | With 30 s flushes on all nodes, a quiet key took 4 ms, and one with a pending write was `unavailable` after 5 s | Text. Another leader may have committed that write, so neither value is safe |
 | X11 | A forgotten hold gives `hold_not_found`; `failed_precondition` | A forgotten hold gave the error. An unknown one gave the rejection only before the shard forgot a key, or with `first_sent_at` | Text: the error takes precedence |

@@ -20,7 +20,7 @@ And under `set -e` the first version went on after an unknown capture; it is now
 
 ## Other statements that the shortening dropped
 
-The user and operator pages of 8f30b3f were compared with today's. The pages on internals and performance were only searched for warnings, and the end of the benchmark page was not compared. These still hold, and are back:
+The user and operator pages of 8f30b3f were compared with today's. The pages on internals and performance were only searched for warnings. These still hold, and are back:
 
 | Page | Statement |
 |---|---|
