@@ -71,11 +71,20 @@ func TestWalletPaymentsSurviveCrashAfterDebit(t *testing.T) {
 			requireNoError(t, cluster.SignalNode(name, signal))
 		}
 	}
+	setDiskDelay := func(delay time.Duration) {
+		for _, name := range pausedNodes {
+			request := &wqkvv1.SetFaultRequest{Node: name, DiskDelay: durationpb.New(delay)}
+			_, err := wqkvv1connect.NewAdminClient(http.DefaultClient, endpoints[0]).SetFault(t.Context(), connect.NewRequest(request))
+			requireNoError(t, err)
+		}
+	}
 
-	signalNodes(syscall.SIGSTOP)
+	// A transfer to a silent shard is not debited, so the nodes first lose only their disks.
+	setDiskDelay(time.Minute)
 	order := fmt.Sprintf(`{"to":%q,"amount":30}`, payee)
 	go callWallet("PUT", crashingURL+"payer/payments/p1", order)
 	waitForResponse(t, url+"payer", `200 {"balance":70}`)
+	signalNodes(syscall.SIGSTOP)
 	requireNoError(t, crashingProcess.Kill())
 	time.Sleep(requestRetention + time.Second)
 	if result, err := store.Resolve(t.Context(), client.ResolveRequest{Key: walletAccountPrefix + "payer", IdempotencyKey: "payment/p1"}); err != nil || result.Outcome != client.OutcomePending {
@@ -84,6 +93,7 @@ func TestWalletPaymentsSurviveCrashAfterDebit(t *testing.T) {
 
 	// No caller takes part in the recovery.
 	signalNodes(syscall.SIGCONT)
+	setDiskDelay(0)
 	waitForResponse(t, url+payee, `200 {"balance":30}`)
 	expectResponse(t, "PUT", url+"payer/payments/p1", order, `200 {"applied":true}`)
 	expectResponse(t, "GET", url+"payer", "", `200 {"balance":70}`)

@@ -13,6 +13,7 @@ It then probes with a read, which takes the same detours as a credit, and debits
 - A probe before every debit on an idle link: at 2,400 shards that is a further round trip and read for nearly every transfer.
 
 **Tests.** `TestIdleLinkToSilentDestinationMovesNothing`, `TestAnsweredProbeEndsTheSuspicion`.
+`TestWalletPaymentsSurviveCrashAfterDebit` had relied on the bug, and failed once in CI: it paused the payee's quorum and then expected a debit. It now stalls those disks until the debit, and pauses the nodes after it.
 
 **Cost.** After such a fault, each node's first transfer to the shard waits for one read. A refusal can take 2 s.
 
