@@ -31,12 +31,17 @@ func (c *cluster) returnDiskThatRanElsewhere() {
 	c.start(3, 4, 5)
 }
 
-// expectNoSecondHistory requires that nodes 3 to 5 give no stale answer while nodes 1 and 2 do not campaign.
+// expectNoSecondHistory requires that nodes 3 to 5 serve nothing without the entries of nodes 1 and 2, while those do not campaign.
 func (c *cluster) expectNoSecondHistory() {
 	c.T.Helper()
 	c.suppressCampaigns(3, 4, 5)
-	for end := c.Now + 4*recoveryTimeout; c.Now < end; c.Advance(tickInterval) {
-		c.expectValueOrRefusal("new", c.Submit(3, scripted.BuildGet()))
+	if c.nodes[1].env.DiskFailed { // such a voter passes its entries to a candidate, which may then lead
+		for end := c.Now + 4*recoveryTimeout; c.Now < end; c.Advance(tickInterval) {
+			c.expectValueOrRefusal("new", c.Submit(3, scripted.BuildGet()))
+		}
+	} else {
+		c.expectNoLeader(2*recoveryTimeout, 3, 4, 5)
+		c.expectReadsRefused(3, 2*recoveryTimeout)
 	}
 	c.rules = nil
 	c.Heal()
