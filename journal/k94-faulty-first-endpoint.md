@@ -15,3 +15,6 @@ and discards the unfinished files. A manifest or any other file still refuses it
 **Tests.** `TestCommandsMoveOnFromAFaultyFirstEndpoint`, `TestRefusalIsNotRepeatedAtAnotherEndpoint`, `TestInitMovesOnFromANodeThatPausesDuringTheCall`, `TestBackupAndRestoreNameWhatTheyWaitFor`, `TestBackupReplacesOnlyTheFilesOfAKilledRun`.
 
 **Cost.** While the system shard is down, a `node` command fails after five attempts instead of one.
+
+**The takeover of a killed backup corrupted backups,** 6 of 10 in an independent model-run test. It reopened the old run's staging files, and a run that was only suspended, without a visible lock, later wrote into the finished backup.
+Each file is now created anew: `TestReplacedRunCannotWriteIntoTheNewBackup`.

@@ -146,7 +146,8 @@ func syncDirectory(path string) error {
 
 // writeFile replaces the file name with the flushed output of write.
 func (d *outputDirectory) writeFile(name string, write func(io.Writer) error) error {
-	file, err := os.OpenFile(filepath.Join(d.stagingPath, name), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, fileMode)
+	_ = os.Remove(filepath.Join(d.stagingPath, name)) // a replaced run may still have it open; O_EXCL reports a failure
+	file, err := os.OpenFile(filepath.Join(d.stagingPath, name), os.O_WRONLY|os.O_CREATE|os.O_EXCL, fileMode)
 	if err != nil {
 		return d.wrapError(err)
 	}

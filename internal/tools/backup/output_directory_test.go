@@ -148,3 +148,21 @@ func TestBackupFailsIfAWrittenFileIsDeletedOrChanged(t *testing.T) {
 		}
 	}
 }
+
+// The first run is suspended within a write, on a machine that does not share the lock.
+func TestReplacedRunCannotWriteIntoTheNewBackup(t *testing.T) {
+	first, err := claimDirectory(t.TempDir())
+	requireNoError(t, errors.Join(err, first.lock.Close()))
+	name := buildShardName(0)
+	requireErrorText(t, first.writeFile(name, func(file io.Writer) error {
+		second, err := claimDirectory(first.path)
+		requireNoError(t, err)
+		defer second.releaseClaim()
+		requireNoError(t, second.writeFile(name, func(io.Writer) error { return nil }))
+		_, err = io.WriteString(file, "stale")
+		return err
+	}), "during the backup")
+	if content, err := os.ReadFile(filepath.Join(first.path, name)); err != nil || len(content) > 0 {
+		t.Errorf("the second run's empty file has %q, with the error %v", content, err)
+	}
+}
