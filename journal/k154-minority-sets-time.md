@@ -22,3 +22,16 @@ So a restarted node still refuses writes if only one live clock is right, and th
 **Tests.** `clock_minority_test.go`, with none, one and two nodes dead.
 
 **Cost.** One clock that is up to 60 s fast makes `Resolve` answer `expired` instead of `canceled` that much earlier. One that is as slow keeps outcomes that much longer.
+
+## Regression: a fast minority admitted request IDs from the future
+
+**Found by** an independent model-run test of this fix. With two of five clocks a day fast and one node dead, a request ID that was a day ahead applied. The release refused it.
+
+**Cause.** The second latest clock also overrode the last agreed time, which already shows which half of the live clocks is right.
+
+**Fix.** The third row now holds only until a node's first agreement. After it, the time is again the later of the median and the last agreed time.
+
+**Test.** `TestFastHalfOfLiveClocksAdmitsNoFutureRequestID`, with a fast leader and with a right one.
+
+**Remains.** A node that starts in that state admits such an ID until most clocks agree. It sees two pairs of clocks, exactly as beside two slow ones, so no rule on these clocks serves both cases.
+Admitting keeps one outcome for longer, and the write still applies once; refusing would stop all writes in the slow case. As in the release, fast clocks that are most of the live ones also admit it.

@@ -110,13 +110,14 @@ func (e *Engine) updateClock() {
 }
 
 // getClusterTimeMs returns the time against which request IDs are admitted. Without agreement it is the later of
-// secondLatestMs and the last agreed time, so that a bare quorum can write whichever of the two is right.
+// the median and the last agreed time, so that a bare quorum can write whichever of the two is right.
+// Before the first agreement a slow minority is indistinguishable from a fast one, and secondLatestMs keeps writes available.
 func (e *Engine) getClusterTimeMs() int64 {
 	switch nowMs := e.now.Monotonic.Milliseconds(); {
 	case e.clock.isAgreed:
 		return nowMs + min(e.clock.offsetMs, e.clock.admission.offsetMs)
 	case e.clock.admission.isSet:
-		return nowMs + max(e.clock.secondLatestMs, e.clock.admission.offsetMs)
+		return nowMs + max(e.clock.offsetMs, e.clock.admission.offsetMs)
 	default:
 		return nowMs + e.clock.secondLatestMs
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/core/quorum"
 )
 
 // runWithWrongMinority gives nodes 1 and 2 clockError, and runs test once with each count of dead nodes. Node 1 leads.
@@ -47,4 +48,20 @@ func TestSlowHalfOfLiveClocksRefusesNoRequestID(t *testing.T) {
 	c.nodes[1].clockErrorMs, c.nodes[2].clockErrorMs = -clockJump.Milliseconds(), -clockJump.Milliseconds()
 	c.restartProcess(allNodes[:4]...)
 	c.expectWriteWithin(recoveryTimeout+stepDownTimeout, allNodes[:4]...)
+}
+
+func TestFastHalfOfLiveClocksAdmitsNoFutureRequestID(t *testing.T) {
+	for _, fastNodes := range [][]quorum.NodeID{{1, 2}, {3, 4}} {
+		c := startCluster(t)
+		c.Put(1, "0")
+		c.crash(5)
+		for _, id := range fastNodes {
+			c.nodes[id].clockErrorMs = clockJump.Milliseconds()
+		}
+		c.Advance(2 * retention)
+		if result := c.WaitForResult(c.Submit(1, c.buildIncrementAhead(clockJump))); result.Refusal != command.RefusalClockSkew {
+			t.Errorf("with the fast nodes %v, the status is %v with refusal %v, expected clock_skew", fastNodes, result.Status, result.Refusal)
+		}
+		c.ExpectStatus(c.Submit(1, c.buildIncrement()), command.StatusOK)
+	}
 }
