@@ -17,3 +17,34 @@ The two differences were not measured separately. The first version lets one lat
 **Tests.** `TestExcessBatchGetIsRefusedWithoutARead`, `TestBatchQueueServesLargeCallsInOrderAndSmallOnesInTurn`, `TestBatchGetsOfAStoppedShardBlockNoOther`.
 
 **Cost.** A distant client reads at most about 65,536 keys per round trip by `BatchGet`. Until a router has seen some results it assumes the largest values, and so admits 256 keys and one more call.
+
+## Regressions: blocked and large calls delayed all others
+
+**Found** by an independent model-run test of this fix.
+
+**Causes.** Calls that waited for one key behind an uncommitted write kept their whole tickets, since their shard answered other reads and so was not in an outage. Their timeouts also lowered the limit.
+Separately, one call with more keys than the limit filled it alone: with values of 8 KiB the limit is about 2,000 keys.
+
+**Fix.**
+
+- Each of five size classes has its own queue, and may use a quarter of the limit however much the others use.
+- A round is stalled after 200 to 300 ms without a result, if half of its reads are answered or the call has at most 32 keys. Only its pending reads then count against the limit, and only they lower it at a timeout.
+  Exempt calls total at most four times the limit and one call, which bounds their results in memory.
+- The pending keys are marked as blocked. On a busy router, a call with such a key returns its ticket and waits for one read of the key, before it allocates any result.
+
+**Rejected without a run.** Releasing the ticket of every round without a result for 300 ms. Under overload a round waits that long behind others, so each release would admit more load; and nothing would bound the released calls' results.
+Letting all small tickets pass has no bound either, and leaves medium calls blocked.
+
+| Case | Before (one run) | After (two runs, except the second row) |
+|---|---|---|
+| One healthy key beside 80 blocked loops: refused of 300 | 243 | 0, 0 |
+| 1,000 healthy keys beside them | 232 | 0 |
+| Two keys beside one large call: refused of 600 | 88 | 0, 0 |
+| Completed calls with 1,000 loops, against 16 loops | See above | 833 against 836, and 1,079 against 1,147; no timeout |
+
+**Tests.** `TestBatchGetsOfABlockedKeyBlockNoOther`, `TestSmallerCallsPassAFullLimitWithinTheirReserve` and `batch_stall_test.go`. The last showed that the first version subtracted a ticket twice if it ended during its stall.
+Two earlier tests required a small call to wait for a large one. The test of order is now `TestBatchQueueServesLargeCallsInOrderAndSmallOnesAtOnce`, and the refused call of the other is large.
+
+**Cost.** With all sizes in use, the active keys can reach about twice the limit, and one more call per class. Under overload, smaller calls take the shared part first.
+
+**Remains, by reading.** Calls still delay others of their own size class if many of them wait for different blocked keys, beyond the bound on exemptions, or if most keys of a large round are blocked.

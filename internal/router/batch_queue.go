@@ -20,6 +20,10 @@ const (
 	maxActiveBatchKeys = 1 << 16
 	// A completed call raises it by 1/limitIncreaseDivisor of its keys.
 	limitIncreaseDivisor = 32
+	// batchClassCount is the number of size classes, each for 8 times the keys of the previous one.
+	batchClassCount = 5
+	// Each size class may use 1/classReserveDivisor of the limit even if the others exceed it.
+	classReserveDivisor = 4
 	// outageCheckInterval is how often a call that waits looks for a stopped shard among its own.
 	outageCheckInterval = 100 * time.Millisecond
 )
@@ -35,8 +39,15 @@ const (
 // batchTicket is one wait in a batchQueue, and the permission to read that follows it.
 type batchTicket struct {
 	keyCount  int
+	class     *batchClass
 	state     batchState
 	activated chan struct{}
+}
+
+// batchClass has the calls of similar size, so that small ones do not wait for large ones.
+type batchClass struct {
+	queue          admission.Queue[*batchTicket]
+	activeKeyCount int
 }
 
 type batchQueue struct {
@@ -44,38 +55,52 @@ type batchQueue struct {
 	maxQueuedCalls int
 
 	mutex                    sync.Mutex
-	queue                    admission.Queue[*batchTicket]
+	classes                  [batchClassCount]batchClass
 	activeKeyCount, keyLimit int
-}
-
-// selectBatchFlow keeps a caller's small calls from waiting behind its large ones.
-func selectBatchFlow(caller CallerID, keyCount int) admission.FlowID {
-	return admission.FlowID(caller)<<3 | admission.FlowID(bits.Len(uint(keyCount))/3)
+	// stalledKeyCount is the number of keys, read or not, of the calls that have an exemption.
+	stalledKeyCount int
+	// blockedKeys counts the stalled reads of each key.
+	blockedKeys map[string]int
 }
 
 // takeTicket returns nil if the queue is full.
 func (q *batchQueue) takeTicket(caller CallerID, keyCount int) *batchTicket {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	flow := selectBatchFlow(caller, keyCount)
-	if !q.queue.HasShare(flow, q.maxQueuedCalls) {
+	flow, class := admission.FlowID(caller), &q.classes[min(bits.Len(uint(keyCount))/3, batchClassCount-1)]
+	if !class.queue.HasShare(flow, q.maxQueuedCalls) {
 		return nil
 	}
-	ticket := &batchTicket{keyCount: keyCount, state: batchQueued, activated: make(chan struct{})}
-	q.queue.Push(flow, ticket, 1, 0)
+	ticket := &batchTicket{keyCount: keyCount, class: class, state: batchQueued, activated: make(chan struct{})}
+	class.queue.Push(flow, ticket, 1, 0)
 	q.activateTickets()
 	return ticket
 }
 
 // activateTickets requires the mutex.
 func (q *batchQueue) activateTickets() {
-	for !q.queue.IsEmpty() && q.activeKeyCount < min(q.keyLimit, int(maxBatchWindowBytes/q.window.resultBytes.Load())) {
-		if ticket, _ := q.queue.Pop(0); ticket.state == batchQueued {
-			ticket.state = batchActive
-			q.activeKeyCount += ticket.keyCount
-			close(ticket.activated)
+	limit := q.getEffectiveLimit()
+	for index := range q.classes {
+		class := &q.classes[index]
+		for !class.queue.IsEmpty() && (q.activeKeyCount < limit || class.activeKeyCount < limit/classReserveDivisor) {
+			if ticket, _ := class.queue.Pop(0); ticket.state == batchQueued {
+				ticket.state = batchActive
+				q.addActiveKeys(ticket, ticket.keyCount)
+				close(ticket.activated)
+			}
 		}
 	}
+}
+
+// getEffectiveLimit requires the mutex.
+func (q *batchQueue) getEffectiveLimit() int {
+	return min(q.keyLimit, int(maxBatchWindowBytes/q.window.resultBytes.Load()))
+}
+
+// addActiveKeys requires the mutex.
+func (q *batchQueue) addActiveKeys(ticket *batchTicket, delta int) {
+	q.activeKeyCount += delta
+	ticket.class.activeKeyCount += delta
 }
 
 // resizeTicket sets the unread keys of ticket. With none, the ticket ends.
@@ -83,7 +108,7 @@ func (q *batchQueue) resizeTicket(ticket *batchTicket, keyCount int) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if ticket.state == batchActive {
-		q.activeKeyCount += keyCount - ticket.keyCount
+		q.addActiveKeys(ticket, keyCount-ticket.keyCount)
 	}
 	if ticket.keyCount = keyCount; keyCount == 0 {
 		ticket.state = batchIdle
@@ -103,14 +128,18 @@ func (q *batchQueue) adjustKeyLimit(delta int) {
 	q.keyLimit = min(max(q.keyLimit+delta, minActiveBatchKeys), maxActiveBatchKeys)
 }
 
-// waitForTicket returns nil once the call has an active ticket. A call that needs a stopped shard
-// leaves the queue, where it would delay others, and waits for one read of that shard.
+// waitForTicket returns nil once the call has an active ticket. A call that needs a stopped shard or a blocked key
+// leaves the queue, where it would delay others, and waits for one read of it.
 func (c *batchCall) waitForTicket(ctx context.Context) error {
 	for c.ticket == nil {
 		if c.ticket = c.router.batchQueue.takeTicket(GetCaller(ctx), c.countUnreadKeys()); c.ticket == nil {
 			return buildBatchRefusal(ctx)
 		}
 		stoppedIndex, err := c.waitInQueue(ctx)
+		if stoppedIndex < 0 && err == nil && !c.hasReadBlockedKey {
+			stoppedIndex = c.router.batchQueue.findBlockedKey(c.keys)
+			c.hasReadBlockedKey = stoppedIndex >= 0
+		}
 		if stoppedIndex < 0 {
 			return err
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 	"testing"
@@ -13,7 +14,7 @@ import (
 	"bunting.example/wqkv/internal/router/routertest"
 )
 
-func TestBatchQueueServesLargeCallsInOrderAndSmallOnesInTurn(t *testing.T) {
+func TestBatchQueueServesLargeCallsInOrderAndSmallOnesAtOnce(t *testing.T) {
 	queue := &batchQueue{window: newBatchWindow(), maxQueuedCalls: 100, keyLimit: MaxBatchKeys}
 	queue.window.resultBytes.Store(resultOverheadBytes)
 	var tickets []*batchTicket
@@ -23,7 +24,7 @@ func TestBatchQueueServesLargeCallsInOrderAndSmallOnesInTurn(t *testing.T) {
 	for _, step := range []struct {
 		endedIndex int
 		expected   []int
-	}{{2, []int{0}}, {0, []int{1}}, {1, []int{3, 5}}, {5, []int{3}}, {3, []int{4}}} {
+	}{{2, []int{0, 5}}, {0, []int{1, 5}}, {1, []int{3, 5}}, {5, []int{3}}, {3, []int{4}}} {
 		queue.resizeTicket(tickets[step.endedIndex], 0)
 		var active []int
 		for index, ticket := range tickets {
@@ -37,12 +38,28 @@ func TestBatchQueueServesLargeCallsInOrderAndSmallOnesInTurn(t *testing.T) {
 	}
 }
 
+func TestSmallerCallsPassAFullLimitWithinTheirReserve(t *testing.T) {
+	const keyLimit = 2048
+	queue := &batchQueue{window: newBatchWindow(), maxQueuedCalls: keyLimit, keyLimit: keyLimit}
+	queue.window.resultBytes.Store(resultOverheadBytes)
+	queue.takeTicket(0, MaxBatchKeys)
+	for _, keyCount := range []int{256, 64, 16, 2} {
+		previousCount := queue.activeKeyCount
+		for range keyLimit {
+			queue.takeTicket(0, keyCount)
+		}
+		if addedCount := queue.activeKeyCount - previousCount; addedCount != keyLimit/4 {
+			t.Errorf("calls of %d keys activated %d keys; expected %d", keyCount, addedCount, keyLimit/4)
+		}
+	}
+}
+
 func TestExcessBatchGetIsRefusedWithoutARead(t *testing.T) {
 	f := newFixture(t, Config{})
 	ticket := f.router.batchQueue.takeTicket(0, maxActiveBatchKeys)
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
 	defer cancel()
-	if _, err := f.router.BatchGet(ctx, []string{testKey}); !isExhausted(err) || f.replicas[0].ReadCount.Load() > 0 {
+	if _, err := f.router.BatchGet(ctx, slices.Repeat([]string{testKey}, MaxBatchKeys)); !isExhausted(err) || f.replicas[0].ReadCount.Load() > 0 {
 		t.Errorf("BatchGet returned %v after %d reads; expected a refusal after none", err, f.replicas[0].ReadCount.Load())
 	}
 	f.router.batchQueue.resizeTicket(ticket, 0)
@@ -78,5 +95,44 @@ func TestBatchGetsOfAStoppedShardBlockNoOther(t *testing.T) {
 	routertest.WaitUntil(t, "the calls have started", func() bool { return f.router.core.CountInFlight() >= callCount })
 	if _, err := f.router.BatchGet(ctx, slices.Repeat([]string{healthyKey}, MaxBatchKeys)); err != nil {
 		t.Errorf("the call of a healthy shard returned %v", err)
+	}
+}
+
+func TestBatchGetsOfABlockedKeyBlockNoOther(t *testing.T) {
+	const callCount, keyCount, healthyKey = 30, 1000, "healthy"
+	f := newFixture(t, Config{})
+	// As if other reads of the blocked key's shard succeeded all the time.
+	f.router.stoppedShards.expiresAt = math.MaxInt64
+	setScripts(f.cluster.ListNodes(), func(call *routertest.Call) {
+		if call.Request.Shard != f.cluster.FindShard(testKey) {
+			call.Reply(call.Execute())
+		}
+	})
+	healthyKeys := slices.Repeat([]string{healthyKey}, keyCount)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	var calls sync.WaitGroup
+	for range callCount {
+		calls.Go(func() {
+			_, err := f.router.BatchGet(ctx, append([]string{testKey}, healthyKeys...))
+			if failure, _ := errors.AsType[*Error](err); failure == nil || failure.Status != command.StatusUnavailable {
+				t.Errorf("a call of the blocked key returned %v, expected unavailable", err)
+			}
+		})
+	}
+	t.Cleanup(calls.Wait)
+	routertest.WaitUntil(t, "each call waits for one read", func() bool {
+		queue := f.router.batchQueue
+		queue.mutex.Lock()
+		defer queue.mutex.Unlock()
+		return queue.activeKeyCount < keyCount && f.router.core.CountInFlight() == callCount
+	})
+	if _, err := f.router.BatchGet(ctx, healthyKeys); err != nil {
+		t.Errorf("the call of a healthy key returned %v", err)
+	}
+	cancel()
+	calls.Wait()
+	if count := f.router.batchQueue.activeKeyCount; count != 0 {
+		t.Errorf("%d keys remain active", count)
 	}
 }

@@ -77,6 +77,10 @@ type batchCall struct {
 	// unread has the indexes of the keys without a definite result.
 	unread []int
 	ticket *batchTicket
+	// hasReadBlockedKey lets a call leave the queue only once for a blocked key, which may have been answered since.
+	hasReadBlockedKey bool
+	// stall is nil unless the latest round has stalled.
+	stall *batchStall
 }
 
 func (c *batchCall) countUnreadKeys() int {
@@ -101,7 +105,7 @@ func (c *batchCall) runRounds(ctx context.Context) error {
 		}
 		if err := c.runRound(ctx); err != nil {
 			if failure, _ := errors.AsType[*Error](err); c.ticket != nil && failure != nil && failure.Refusal == command.RefusalTimeout && !errors.Is(err, context.Canceled) {
-				queue.adjustKeyLimit(-len(c.keys))
+				queue.adjustKeyLimit(-c.countTimedOutKeys())
 			}
 			return err
 		}
@@ -161,6 +165,7 @@ func (c *batchCall) readKeys(ctx context.Context, isFirstRound bool) (startedCou
 	options, done := core.Options{Caller: GetCaller(ctx)}, make(chan struct{})
 	var pendingCount atomic.Int64
 	var isRefused atomic.Bool
+	isAnswered := make([]atomic.Bool, cap(handles))
 	finish := func() {
 		if pendingCount.Add(-1) == 0 {
 			close(done)
@@ -181,15 +186,21 @@ func (c *batchCall) readKeys(ctx context.Context, isFirstRound bool) (startedCou
 			} else {
 				isRefused.Store(true)
 			}
+			isAnswered[position].Store(true)
 			finish()
 		}))
 	}
 	finish()
+	var detector stallDetector
+	c.stall = nil
 	for checks := time.Tick(outageCheckInterval); ; {
 		select {
 		case <-checks:
 			if c.ticket != nil && c.findStoppedKey() >= 0 {
 				c.releaseTicket()
+			}
+			if c.ticket != nil && c.stall == nil && detector.detectStall(int(pendingCount.Load()), len(handles), len(c.keys)) {
+				c.stall = r.batchQueue.beginStall(c.ticket, c.listPendingKeys(isAnswered[:len(handles)]), len(c.keys))
 			}
 			continue
 		case <-done:
@@ -198,6 +209,9 @@ func (c *batchCall) readKeys(ctx context.Context, isFirstRound bool) (startedCou
 				r.core.Abort(handle, ctx.Err().Error())
 			}
 			<-done
+		}
+		if c.stall != nil {
+			r.batchQueue.endStall(c.stall)
 		}
 		return len(handles), !isRefused.Load()
 	}

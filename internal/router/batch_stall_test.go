@@ -1,0 +1,52 @@
+package router
+
+import (
+	"fmt"
+	"testing"
+)
+
+func TestOnlyAnIdleAndMostlyAnsweredRoundIsStalled(t *testing.T) {
+	for name, test := range map[string]struct {
+		keyCount      int
+		pendingCounts []int
+		expected      bool
+	}{
+		"blocked key":    {1000, []int{1, 1, 1}, true},
+		"small call":     {2, []int{2, 2, 2}, true},
+		"slow progress":  {1000, []int{3, 3, 2, 2, 1, 1}, false},
+		"behind a queue": {1000, []int{900, 900, 900, 900}, false},
+	} {
+		var detector stallDetector
+		isStalled := false
+		for _, pendingCount := range test.pendingCounts {
+			isStalled = isStalled || detector.detectStall(pendingCount, test.keyCount, test.keyCount)
+		}
+		if isStalled != test.expected {
+			t.Errorf("%s: isStalled is %v, expected %v", name, isStalled, test.expected)
+		}
+	}
+}
+
+func TestExemptionsOfStalledCallsAreBounded(t *testing.T) {
+	queue := &batchQueue{window: newBatchWindow(), maxQueuedCalls: 100, keyLimit: MaxBatchKeys}
+	queue.window.resultBytes.Store(resultOverheadBytes)
+	var stalls []*batchStall
+	for index := range 20 {
+		if ticket := queue.takeTicket(0, MaxBatchKeys); queue.isActive(ticket) {
+			stalls = append(stalls, queue.beginStall(ticket, []string{fmt.Sprint("k/", index)}, MaxBatchKeys))
+		} else {
+			queue.resizeTicket(ticket, 0)
+		}
+	}
+	if len(stalls) != stalledLimitFactor+1 {
+		t.Fatalf("%d calls became active, expected %d", len(stalls), stalledLimitFactor+1)
+	}
+	queue.resizeTicket(stalls[0].ticket, 0) // an outage ends a ticket during its stall
+	for _, stall := range stalls {
+		queue.endStall(stall)
+		queue.resizeTicket(stall.ticket, 0)
+	}
+	if queue.activeKeyCount != 0 || queue.stalledKeyCount != 0 || len(queue.blockedKeys) != 0 {
+		t.Errorf("%d active, %d stalled and %d blocked keys remain", queue.activeKeyCount, queue.stalledKeyCount, len(queue.blockedKeys))
+	}
+}
