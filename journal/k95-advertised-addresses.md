@@ -13,6 +13,10 @@ A process with the boot ID that `init` collected creates its shards from any fir
 **A mistake on the way.** The simulator gave added nodes an `InitBootID`, which no release does. With the new rule they created shards a second time, and the convergence test found two leaders in one term.
 The placement now clears that field for every later node, so the rule no longer depends on its callers.
 
+**Regression.** `init` lacked that check of an empty node's address. An independent model-run test initialized a second cluster with the same node names and, by mistake, one address of a running one.
+The empty nodes got its map and took its members' identities, and up to 13 of its 16 shards stopped. `init` now requires the member's address or its first boot ID (`TestInitRefusesEmptyNodeWithNameOfMember`).
+The same review added `TestWipedNodesIgnoreLaterMapWithInitialPlacement`.
+
 **Tests.** `TestRepeatedCallsIdentifyNodesByName`, `TestShardsStartFromAFirstMapWithAChangedAddress`, `TestLaterMapWithInitialPlacementCreatesShardsOnlyOnce`, `TestOnlyMembershipChangesEndTheInitialPlacement`,
 `TestMembershipChangeFindsJoiningNodeByNameAndNamesItsBlockers`. `TestEmptyNodeNeverInitializesItself` required the old rule; it now has a joined, a draining and a removed node, and catches the mutant `init_ignores_membership_changes`.
 

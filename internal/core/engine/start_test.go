@@ -70,6 +70,20 @@ func TestWipedNodesIgnoreReplayedInit(t *testing.T) {
 	c.expectNoShards(3, 4, 5)
 }
 
+// Only the boot ID guards a later map with the initial placement, as after an address change.
+func TestWipedNodesIgnoreLaterMapWithInitialPlacement(t *testing.T) {
+	c := startCluster(t)
+	next := *c.clusterMap
+	next.Version, c.clusterMap = 2, &next
+	c.sendMap(allNodes...)
+	c.Partition(3, 4, 5)
+	for _, id := range []quorum.NodeID{3, 4, 5} {
+		c.replaceDisk(id, memfs.New())
+	}
+	c.expectReadsRefused(3)
+	c.expectNoShards(3, 4, 5)
+}
+
 func TestRepeatedInitKeepsData(t *testing.T) {
 	c := startCluster(t)
 	c.sendMap(allNodes...)

@@ -44,6 +44,11 @@ func (s *server) Init(ctx context.Context, request *connect.Request[wqkvv1.InitR
 	if err != nil {
 		return nil, err
 	}
+	if existing != nil {
+		if err := checkEmptyNodes(existing, nodes, infos); err != nil {
+			return nil, err
+		}
+	}
 	slices.SortFunc(nodes, func(a, b placement.Node) int { return cmp.Compare(a.Name, b.Name) })
 	smallest := slices.MinFunc(infos, func(a, b *wqkvv1.NodeInfo) int { return cmp.Compare(a.CpuCount, b.CpuCount) })
 	version := protocol.Latest
@@ -100,6 +105,17 @@ func (s *server) Init(ctx context.Context, request *connect.Request[wqkvv1.InitR
 		Settings:         convertSettings(clusterMap),
 		Resumed:          existing != nil,
 	}), nil
+}
+
+// checkEmptyNodes refuses an empty node that shares only its name with a member of existing. With the map, it would take that member's identity.
+func checkEmptyNodes(existing *placement.Map, nodes []placement.Node, infos []*wqkvv1.NodeInfo) error {
+	for index, info := range infos {
+		if member := existing.FindNodeByName(info.Name); member != nil && member.InitBootID != info.BootId && !isSameNode(member, nodes[index], info) {
+			return newError(connect.CodeAlreadyExists, "cluster %q is already initialized, and its node %q is at %s, not at %s; for a new cluster, list only empty nodes",
+				existing.ClusterName, member.Name, member.Address, nodes[index].Address)
+		}
+	}
+	return nil
 }
 
 // installInitialMap requires the first of targets to accept the map. Up to maxFailedCount of the others may get it from their peers instead.

@@ -99,7 +99,12 @@ func (s *server) discoverJoiningNodes(ctx context.Context, addresses []string) (
 // at the member's address: elsewhere it is a second node with the same name.
 func isRegistered(clusterMap *placement.Map, node placement.Node, info *wqkvv1.NodeInfo) bool {
 	existing := clusterMap.FindNodeByName(node.Name)
-	return existing != nil && existing.State == placement.Active && (info.Initialized || existing.Address == node.Address || existing.Address == info.AdvertiseAddress)
+	return existing != nil && existing.State == placement.Active && isSameNode(existing, node, info)
+}
+
+// isSameNode reports that node, which has the name of member, has the map or the member's address.
+func isSameNode(member *placement.Node, node placement.Node, info *wqkvv1.NodeInfo) bool {
+	return info.Initialized || member.Address == node.Address || member.Address == info.AdvertiseAddress
 }
 
 // checkReplicaLimit refuses next if it takes a node beyond the limit of replicas. If the node called

@@ -46,6 +46,17 @@ func TestRepeatedCallsIdentifyNodesByName(t *testing.T) {
 	expectCallError(t, admin.AddNodes, &wqkvv1.AddNodesRequest{Addresses: []string{duplicate.address}}, connect.CodeInvalidArgument, "already in use")
 }
 
+func TestInitRefusesEmptyNodeWithNameOfMember(t *testing.T) {
+	nodes := initCluster(t, startNodes(t, 5))
+	duplicate, request := startNode(t, buildTestConfig(t, "n2"), nil), buildInitRequest(nodes)
+	mustCall(t, duplicate.admin.GetNodeInfo, &wqkvv1.GetNodeInfoRequest{})
+	request.Addresses[1] = duplicate.address
+	expectCallError(t, nodes[0].admin.Init, request, connect.CodeAlreadyExists, "already initialized")
+	if mustCall(t, duplicate.admin.GetNodeInfo, &wqkvv1.GetNodeInfoRequest{}).Initialized {
+		t.Error("the empty node has received the map")
+	}
+}
+
 func buildMapOfNodes(t *testing.T, nodes []*testNode, shardCount uint32) *placement.Map {
 	var members []placement.Node
 	for _, node := range nodes {
