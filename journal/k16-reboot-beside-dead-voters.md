@@ -16,8 +16,9 @@ An independent model-run test showed the harm: if a second zone died just before
 **The two rules exclude each other.** Five replicas in three zones have a zone X with one member. If a zone Z with two is dead, the zone rule for the loss of the third says votes(Z) + votes(X) ≥ W,
 which is the condition under which the reboot of X must wait. No table of these members has both, so that wait stays.
 
-**Fix within the zone rule.** X gets a second vote, and R and W become 4 of 6. Every zone can still be lost, and the other two survivors can reboot: one of three blocks, where all did.
-The search now counts blocking reboots instead of only comparing R. Its test is `TestRebootBesideDeadZoneWaitsOnlyWhereZoneRuleRequires`, with the harness unchanged. The failure margin is 1 until the zone has returned.
+**Third attempt, withdrawn.** Commit 1ecf087 gave X a second vote, with R and W at 4 of 6, so that the other two survivors could reboot.
+An independent model-run test then started one member of the dead zone and killed X. With only two of five down, 5 of 32 keys took a write, against all before.
+A promised margin counts for more than this wait, so the change and its test are reverted. `TestAnyThreeOfFiveMembersCommitAfterZoneOutage` fails with it.
 
 **The read threshold.** Taking a dead member's vote leaves R < W, and the [fence of replaced processes](k3-second-process.md) makes rule C wait if a dead voter and a rebooted one have R.
 That would have added a wait in one zone. So while a voter is down, R rises just above those votes (`TestRebootBesideDeadMinorityNeedsNoOperator`).

@@ -17,7 +17,7 @@ const (
 	marginDeficit
 	// needsSlowVoter is 1 if no write quorum consists of fast members.
 	needsSlowVoter
-	// blocksReboot is the result of countBlockingReboots.
+	// blocksReboot is 1 if R is below findRebootReadThreshold.
 	blocksReboot
 	downVotes
 	// probationPromotions ranks below the criteria that restore availability,
@@ -82,32 +82,21 @@ func (s *tableSearch) buildLimits() policy {
 	return buildPolicy(s.settings, degradedCount)
 }
 
-func (s *tableSearch) sumDownVotes(table quorum.Table) (votes int) {
-	for index, entry := range table.Members {
-		votes += entry.Votes * countIf(s.weighted && s.members[index].class == classDown)
-	}
-	return votes
-}
-
-// findRebootReadThreshold returns the lowest R with which the most voters recover from a reboot without the
+// findRebootReadThreshold returns the lowest R with which a voter recovers from a reboot without the
 // voters that are down, or 0 if R makes no difference. See quorum rule C.
-func (s *tableSearch) findRebootReadThreshold(table quorum.Table) (threshold int) {
-	absentVotes := s.sumDownVotes(table)
+func (s *tableSearch) findRebootReadThreshold(table quorum.Table) int {
+	absentVotes, rebootedVotes := 0, 0
 	for index, entry := range table.Members {
-		if absentVotes > 0 && entry.Votes > 0 && s.members[index].class != classDown && absentVotes+entry.Votes < table.WriteThreshold {
-			threshold = max(threshold, absentVotes+entry.Votes+1)
+		if s.members[index].class == classDown {
+			absentVotes += entry.Votes
+		} else {
+			rebootedVotes = max(rebootedVotes, entry.Votes)
 		}
 	}
-	return threshold
-}
-
-// countBlockingReboots returns the number of voters after whose reboot the shard would wait for one that is down.
-func (s *tableSearch) countBlockingReboots(table quorum.Table) (count int) {
-	absentVotes := s.sumDownVotes(table)
-	for index, entry := range table.Members {
-		count += countIf(absentVotes > 0 && s.members[index].class != classDown && absentVotes+max(entry.Votes, 1) >= min(table.ReadThreshold, table.WriteThreshold))
+	if threshold := absentVotes + rebootedVotes + 1; s.weighted && absentVotes > 0 && threshold <= table.WriteThreshold {
+		return threshold
 	}
-	return count
+	return 0
 }
 
 func (s *tableSearch) scoreTable(table quorum.Table, limits policy) score {
@@ -136,7 +125,7 @@ func (s *tableSearch) scoreTable(table quorum.Table, limits policy) score {
 	result[copiesDeficit] = max(limits.minWriteCopies-copies, 0)
 	result[marginDeficit] = max(limits.failureMargin-margin, 0)
 	result[zoneViolation] = countIf(!s.ignoresZones && findCriticalZone(table, zones[:len(s.members)]) >= 0)
-	result[blocksReboot] = s.countBlockingReboots(table)
+	result[blocksReboot] = countIf(table.ReadThreshold < s.findRebootReadThreshold(table))
 	result[needsSlowVoter] = countIf(fastVotes < table.WriteThreshold)
 	result[totalVotes], result[heaviestVotes] = table.SumVotes(), maxVotes
 	if s.weighted {
@@ -153,10 +142,9 @@ func (s *tableSearch) findBestTable() (best quorum.Table, bestScore score, found
 	heavyOrder := s.listHeavyOrder()
 	best, bestScore, found = s.searchTables(heavyOrder)
 	// If the designated leader's zone has half the members, the zone rule needs the extra vote in another zone.
-	// Beside a dead zone, an extra vote for the only member of another lets the rest reboot.
-	for count := 1; count < len(heavyOrder) && found && bestScore[zoneViolation]+bestScore[blocksReboot] > 0; count++ {
+	for count := 1; count < len(heavyOrder) && found && bestScore[zoneViolation] > 0; count++ {
 		table, tableScore, isFeasible := s.searchTables(slices.Concat(heavyOrder[count:], heavyOrder[:count]))
-		if isFeasible && (tableScore.isBetterThan(&bestScore, zoneViolation) || bestScore[blocksReboot] > 0 && tableScore.isBetterThan(&bestScore, blocksReboot)) {
+		if isFeasible && tableScore.isBetterThan(&bestScore, zoneViolation) {
 			best, bestScore = table, tableScore
 		}
 	}
