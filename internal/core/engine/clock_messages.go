@@ -27,7 +27,7 @@ func (h *replicaHost) EstimateUnixMs() shard.WallTime {
 
 // EstimateClock returns the present time on the clock that anchor defines, and the wall time.
 func (e *Engine) EstimateClock(anchor command.ClockAnchor) kv.ClockEstimate {
-	estimate := kv.ClockEstimate{UnixMs: (*replicaHost)(e).EstimateUnixMs().LowerMs}
+	estimate := kv.ClockEstimate{UnixMs: (*replicaHost)(e).EstimateUnixMs().UpperMs}
 	if bounds, found := (*replicaHost)(e).FindClockBounds(anchor.BootID); found && anchor.BootID != 0 {
 		estimate.MinimumMs = (e.now.Monotonic + anchor.Offset + bounds.MinOffset).Milliseconds()
 	}

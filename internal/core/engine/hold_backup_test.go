@@ -47,6 +47,14 @@ func TestBackupRevivesNoOverdueHold(t *testing.T) {
 			c.Advance(timeout)
 			return 4
 		},
+		"two of four running nodes have slow wall clocks": func(c *paymentCluster) quorum.NodeID {
+			c.crash(allNodes...)
+			c.Advance(timeout)
+			c.setWallClockErrors(-15*time.Second, 1, 2)
+			c.restartProcess(1, 2, 3, 4)
+			defer c.Advance(settleDelay)
+			return c.WaitForLeader(1, 2, 3, 4)
+		},
 		"salvage of a restarted node": func(c *paymentCluster) quorum.NodeID {
 			c.crash(allNodes...)
 			c.Advance(timeout)
