@@ -11,6 +11,9 @@ A check that took 7 s counted as a success. One that could ask no peer counted a
 The engine ignores both if every peer was Down at some time during the check, so a healed partition moves no leader. A failed DNS lookup decides nothing. Readiness still needs two failures, the second with the long timeout.
 The writes above now fail for 5.5 s, and 0 of 48 fail.
 
+**Regression.** An independent model-run test delayed all nodes by 600 ms, with TLS, and counted 34 elections where there had been none: every check was late.
+The engine now also ignores a late check if no live peer was within a round trip of 400 ms (`TestLateAddressCheckKeepsLeaderIfAllLinksAreSlow`). On such links only a failed check ends a leadership.
+
 **Rejected.** A dial-back timeout of 4 s. If all nodes are 800 ms slow, a dial with TLS takes 4.8 s, so all would be unready. No probation was added, since the planner already delays a handover straight back.
 
 **Tests.** `TestNodeThatAcceptsLateHandsOver`, `TestUnconfirmedAddressEndsLeadershipUnlessPartitioned`.

@@ -45,8 +45,8 @@ type peer struct {
 type peerSet struct {
 	// isUnreachable is true while the peers cannot dial this node.
 	isUnreachable bool
-	// isolatedAt is the last time at which every peer was Down.
-	isolatedAt time.Duration
+	// noNearPeerAt is the last time at which every peer was Down or beyond maxNearRoundTrip.
+	noNearPeerAt time.Duration
 	// peerIDs is parallel to peerList. A scan of it beats a map lookup at the size of a cell.
 	peerIDs  []quorum.NodeID
 	peerList []*peer
@@ -124,9 +124,17 @@ func (e *Engine) notifyPeerRestart(id quorum.NodeID) {
 func (e *Engine) SetUnreachable(isUnreachable bool) { e.isUnreachable = isUnreachable }
 
 // NoteUnconfirmedAddress reports that no peer dialed this node in time during a check that took duration.
-// That counts as unreachable unless the node was isolated meanwhile, since it must be able to lead as soon as its peers return.
+// That counts as unreachable unless the node was isolated meanwhile, since it must be able to lead as soon as its peers return,
+// or all its links were slow, which is no fault if every node's are.
 func (e *Engine) NoteUnconfirmedAddress(duration time.Duration) {
-	e.SetUnreachable(!e.ownHealth.Isolated && e.now.Monotonic-e.isolatedAt > duration)
+	e.SetUnreachable(e.hasNearPeer() && e.now.Monotonic-e.noNearPeerAt > duration)
+}
+
+// maxNearRoundTrip leaves slack for an address check, which with TLS takes six round trips and is late after 4 s.
+const maxNearRoundTrip = 400 * time.Millisecond
+
+func (e *Engine) hasNearPeer() bool {
+	return slices.ContainsFunc(e.peerList, func(known *peer) bool { return !known.health.Down && known.health.RoundTrip <= maxNearRoundTrip })
 }
 
 // NoteConnectionReset reports that frames to or from a peer may have been lost.
@@ -172,8 +180,8 @@ func (e *Engine) evaluateHealth() {
 	}
 	own := e.computePeerHealth(e.self, e.getOwnFlags())
 	own.RoundTrip, own.Isolated = 0, e.monitor.IsIsolated()
-	if own.Isolated {
-		e.isolatedAt = now
+	if !e.hasNearPeer() {
+		e.noNearPeerAt = now
 	}
 	if e.monitor.GetVerdict(e.self).State != health.Healthy {
 		own.Rank[quorum.Write] = len(e.peerList) + 1

@@ -57,3 +57,30 @@ func TestUnconfirmedAddressEndsLeadershipUnlessPartitioned(t *testing.T) {
 		}
 	}
 }
+
+func TestLateAddressCheckKeepsLeaderIfAllLinksAreSlow(t *testing.T) {
+	const checkDuration = 4 * time.Second
+	c := startCluster(t)
+	var delay time.Duration
+	delayed := map[time.Duration][]frame{}
+	c.intercept = func(sent frame) bool {
+		delayed[c.Now+delay] = append(delayed[c.Now+delay], sent)
+		return true
+	}
+	advanceTime := func(duration time.Duration) {
+		for range duration / stepInterval {
+			c.inFlight = append(c.inFlight, delayed[c.Now]...)
+			c.Advance(stepInterval)
+		}
+	}
+	for delay < 400*time.Millisecond {
+		delay += 10 * time.Millisecond
+		advanceTime(500 * time.Millisecond)
+	}
+	advanceTime(5 * checkDuration)
+	leader := c.FindLeader(allNodes...)
+	c.nodes[leader].engine.NoteUnconfirmedAddress(checkDuration)
+	if advanceTime(2 * checkDuration); !c.getStatus(leader).IsLeader {
+		t.Fatalf("node %d has lost its leadership", leader)
+	}
+}
