@@ -32,6 +32,9 @@ The first version withdrew the third request at the installation, before the new
 The simulator (seed 735) then found notices without end on an idle shard; the replica now asks its leader for an append. It also found backlog files that outlived the catch-up by 15 s, which a last notice now ends.
 Its other failures (outage seed 107660) came from its model: a real empty node fetches the map before it reads a copy's header, and the simulated one did not.
 
+**Regression.** An independent model-run test throttled the leader to 2 Mbit/s during a copy. Its successor waited for that copy for over 40 s, where a new one took 0.6 s.
+The receiver now also asks for a second copy once a deposed sender has been suspect for 2 s (`TestStateCopyOfSlowDeposedLeaderIsNotAwaited`). It asks for no third while both run, so that a busy cell still finishes one.
+
 ## The window
 
 The leader times one append per round trip, and doubles a member's window while more data in flight does not delay the acknowledgement. Scaling by the measured round trip alone would feed on its own queue on a saturated link.

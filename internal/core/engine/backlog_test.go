@@ -65,10 +65,10 @@ func (c *cluster) expectCatchUpAfter(expectedCopyCount uint64) {
 }
 
 // startClusterWithStalledCopy returns while a state copy from node 1 to node 5 is in flight.
-func startClusterWithStalledCopy(t *testing.T) *cluster {
-	c := startCluster(t, func(options *engine.Options) {
+func startClusterWithStalledCopy(t *testing.T, configure ...func(*engine.Options)) *cluster {
+	c := startCluster(t, append(configure, func(options *engine.Options) {
 		options.RetainedLogBytes = backlogTestValueCount * command.MaxValueBytes
-	})
+	})...)
 	c.Partition(5)
 	c.writeLargeValues(20, 1)
 	c.Advance(settleDelay)
@@ -179,6 +179,20 @@ func TestStateCopyOfDeadLeaderIsNotAwaited(t *testing.T) {
 	c := startClusterWithStalledCopy(t)
 	c.crash(1, 2)
 	c.expectWriteWithin(5*time.Second, 3, 4, 5)
+}
+
+func TestStateCopyOfSlowDeposedLeaderIsNotAwaited(t *testing.T) {
+	c := startClusterWithStalledCopy(t, enablePlanner)
+	c.nodes[1].flushDelay = 500 * time.Millisecond
+	c.Submit(1, c.BuildPut("slow"))
+	leader := c.WaitForLeader(2, 3, 4)
+	for range 10 {
+		c.Put(leader, "new")
+		c.Advance(500 * time.Millisecond)
+	}
+	if actual, expected := c.getStatus(5).Last, c.getStatus(leader).Last; actual != expected {
+		t.Fatalf("the log of node 5 ends at %v, expected %v", actual, expected)
+	}
 }
 
 func TestStateCopyOfDeposedLeaderReplacesNoLaterEntry(t *testing.T) {

@@ -16,6 +16,9 @@ import (
 // noticeTimeout is how long a leader waits for another's state copy after its last notice.
 const noticeTimeout = 2 * RoundTimeout
 
+// slowSenderTimeout is how long a deposed leader may be suspect before the receiver of its state copy asks for another.
+const slowSenderTimeout = 2 * RoundTimeout
+
 // catchUpNotice is the last CatchUpNotice from a member. Its index is 0 if the member needs nothing.
 type catchUpNotice struct {
 	index       uint64
@@ -32,6 +35,8 @@ type incomingCopy struct {
 	from    quorum.NodeID
 	index   uint64
 	members []quorum.NodeID
+	// healthyAt is the start of the copy, or the last time since then at which its sender was not suspect.
+	healthyAt time.Duration
 }
 
 // ownCatchUp is what this replica announces.
@@ -53,7 +58,7 @@ func (r *Replica) NoteStateCopyTransfer(from quorum.NodeID, header *Message, isI
 		own.copies = nil
 		return
 	}
-	transfer := incomingCopy{from, base.Position.Index, quorum.NewVoters(base.Config.Table, base.Config.Old).Nodes}
+	transfer := incomingCopy{from, base.Position.Index, quorum.NewVoters(base.Config.Table, base.Config.Old).Nodes, r.env.Now}
 	if own.noticeAt = 0; isInFlight {
 		own.copies = append(own.copies, transfer)
 	} else if index := slices.IndexFunc(own.copies, func(other incomingCopy) bool { return other.from == from && other.index == transfer.index }); index >= 0 {
@@ -73,8 +78,13 @@ func (r *Replica) tickCatchUpNotices() {
 		r.verifyLeader() // only an append ends the notices, and an idle leader sends none
 	} else {
 		// A leader starts a further copy only if it cannot use the earlier ones.
-		newest := own.copies[len(own.copies)-1]
-		r.sendCatchUpNotices(newest.members, newest.index, !r.env.isDown(newest.from))
+		newest := &own.copies[len(own.copies)-1]
+		if !r.env.isSuspect(newest.from) {
+			newest.healthyAt = r.env.Now
+		}
+		// A copy beside a slow sender's is not replaced in turn, or none might finish in a busy cell.
+		isLate := len(own.copies) == 1 && newest.from != r.leader && r.env.Now-newest.healthyAt > slowSenderTimeout
+		r.sendCatchUpNotices(newest.members, newest.index, !isLate && !r.env.isDown(newest.from))
 	}
 }
 

@@ -99,4 +99,5 @@ func (r *Replica) installStateCopy(base Base, checkpointID uint64, install func(
 	r.checkOwnIncarnation(0)
 	r.env.Counters.StateCopiesInstalled++
 	r.ownCatchUp.isBehind = true
+	r.ownCatchUp.copies = slices.DeleteFunc(r.ownCatchUp.copies, func(other incomingCopy) bool { return other.index < base.Position.Index })
 }
