@@ -55,6 +55,8 @@ type Env struct {
 	RetainedLogBytes int
 	// RetainedLogBudgetBytes is shared equally by the retainingCount replicas that keep entries for a lagging member.
 	RetainedLogBudgetBytes, retainingCount int
+	// lastRecoveryQueryAt is the end of the replicas' shared schedule of recovery queries.
+	lastRecoveryQueryAt time.Duration
 	// windowDemandBytes is the sum of the leaders' extensions of their send windows.
 	windowDemandBytes int
 	// Backlogs is optional.

@@ -17,11 +17,14 @@ func canBeObserved(flags quorum.Flags) bool {
 
 // sendUnflushedCopy precedes the deferral of reply.
 func (r *Replica) sendUnflushedCopy(to quorum.NodeID, reply Message) {
-	if to != r.env.Self && (r.repliesBeforeFlush() || r.isQuorumLate() && !canBeObserved(reply.Flags)) {
+	if to != r.env.Self && (r.repliesBeforeFlush() || r.isQuorumLate() && !canBeObserved(reply.Flags) && r.env.isFlushSlow()) {
 		reply.Flags |= quorum.Unflushed
 		r.transmit(to, &reply)
 	}
 }
+
+// isFlushSlow reports that a coordinator may prefer not to wait for this node's flushes. Otherwise a copy only doubles its load.
+func (e *Env) isFlushSlow() bool { return e.Node.GetHealth(e.Self).Flush >= slowFlushLatency/2 }
 
 func (r *Replica) repliesBeforeFlush() bool {
 	return r.isFlushOverdue() && (canBeObserved(r.getFlags()) || r.isQuorumLate())

@@ -12,6 +12,9 @@ import (
 	"bunting.example/wqkv/internal/core/quorum"
 )
 
+// recoveryQuerySpacing separates the queries of a node's replicas. With thousands, the queries would otherwise keep the recovery late.
+const recoveryQuerySpacing = time.Millisecond
+
 type recoveryQueries struct {
 	// sendAt is 0 unless a recovery is late.
 	sendAt time.Duration
@@ -37,15 +40,24 @@ func (r *Replica) hasRecoveringMember() bool {
 	return false
 }
 
+// getMaxQueryInterval lets a position be reported and relayed before a voter counts as silent.
+func (e *Env) getMaxQueryInterval() time.Duration { return e.RecoveryTimeout / 3 }
+
+// scheduleRecoveryQuery returns the time of a replica's next query, at least minDelay from now.
+func (e *Env) scheduleRecoveryQuery(minDelay time.Duration) time.Duration {
+	e.lastRecoveryQueryAt = min(max(e.lastRecoveryQueryAt, e.Now)+recoveryQuerySpacing, e.Now+e.getMaxQueryInterval())
+	return max(e.lastRecoveryQueryAt, e.Now+minDelay)
+}
+
 func (r *Replica) tickRecoveryQueries() {
 	needsQuorum := r.isCampaignDue() || r.isCommitLate(QueueTimeout)
 	switch {
 	case r.env.RecoveryTimeout == 0 || !r.recovery.recovering && (!needsQuorum || !r.hasRecoveringMember()):
 		r.queries.sendAt = 0
 	case r.queries.sendAt == 0:
-		r.queries.sendAt = r.env.Now + leaderCheckDelay
+		r.queries.sendAt = r.env.scheduleRecoveryQuery(leaderCheckDelay)
 	case r.env.Now >= r.queries.sendAt:
-		r.queries.sendAt = r.env.Now + retransmitInterval
+		r.queries.sendAt = r.env.scheduleRecoveryQuery(retransmitInterval)
 		r.sendRecoveryQueries(needsQuorum)
 	}
 }
@@ -70,7 +82,7 @@ func (r *Replica) isQuorumLate() bool { return r.env.Now < r.queries.lateUntil }
 
 func (r *Replica) handleRecoveryQuery(from quorum.NodeID, query *Message) {
 	if query.Urgent {
-		r.queries.lateUntil = r.env.Now + RoundTimeout
+		r.queries.lateUntil = r.env.Now + max(RoundTimeout, r.env.getMaxQueryInterval())
 	}
 	if query.IsAwaited && r.isFlushOverdue() && !canBeObserved(r.getFlags()) {
 		r.revokeVerification()

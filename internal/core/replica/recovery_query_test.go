@@ -110,3 +110,15 @@ func TestOperatorOverrulesReportOfVotersThatHaveDied(t *testing.T) {
 	}
 	c.Put(c.WaitForLeader(3, 4, 5), "other")
 }
+
+func TestFastDisksSendNoUnflushedRepliesInLateRecovery(t *testing.T) {
+	c := startUpgradedCluster(t, majorityTable)
+	c.crash(1, 2, 3, 4, 5)
+	unflushed := c.record(filter{predicate: func(sent *envelope) bool { return sent.Flags&quorum.Unflushed != 0 }})
+	c.start(1, 2, 3)
+	c.trustDisks(1, 2, 3)
+	c.waitForRecovery(1, 2, 3)
+	if count := len(unflushed.intercepted); count != 0 {
+		t.Fatalf("the nodes sent %d unflushed replies, expected 0", count)
+	}
+}
