@@ -19,6 +19,10 @@ If a member can keep up at all, the shard writes less than its own size during a
 | Entries inside the copy's stream | The receiver must then save a second checkpoint, during which the next backlog grows |
 | Throttling writes to the member's speed | One slow replica would set the shard's throughput |
 
+**Regression.** An independent model-run test saw a healthy node fail its disk for a "deleted" file. Every successful read marked a checkpoint as required, which was right while only a start read them.
+A change of leader deleted a backlog file during its read, and the read then required it again. Only a file that the store found at its start, and has not deleted, now becomes required so
+(`TestReadCheckpointIsRequiredUnlessDeletedDuringRead`). That covers the load of a state copy too.
+
 ## Changes of leader
 
 That passed the scripts, and still failed a harder run: 240 MB, a copy of about 25 s, 4.8 MB/s of writes, and CPUs so busy that a takeover came every 5 s. After 80 s the replica had installed nothing.

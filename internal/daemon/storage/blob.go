@@ -154,6 +154,6 @@ func (d *directory) readBlob(name string, read func(io.Reader) error) (sizeBytes
 	if err != nil {
 		return 0, fmt.Errorf("read %s: %w", d.joinPath(name), err)
 	}
-	d.requiredBlobs.setName(name, true)
+	d.requiredBlobs.noteRead(name)
 	return sizeBytes, nil
 }

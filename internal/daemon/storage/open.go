@@ -50,7 +50,7 @@ func openFileStore(options Options) (*fileStore, error) {
 	if options.SegmentBytes < 0 {
 		return nil, fmt.Errorf("SegmentBytes is %d, expected 0 or more", options.SegmentBytes)
 	}
-	d := &directory{fs: options.FS, path: options.Directory, requiredBlobs: nameSet{names: map[string]bool{}}}
+	d := &directory{fs: options.FS, path: options.Directory, requiredBlobs: nameSet{names: map[string]bool{}, unread: map[string]bool{}}}
 	if d.fs == nil {
 		d.fs = osFS{}
 	}
@@ -90,6 +90,9 @@ func recoverDirectory(d *directory, options Options) (*manifestFile, error) {
 	names, err := d.fs.ListDirectory(d.path)
 	if err != nil {
 		return nil, err
+	}
+	for _, name := range names {
+		d.requiredBlobs.unread[name] = true
 	}
 	if err := d.removeFiles(temporaryPrefix, parseNames(names, temporaryPrefix)); err != nil {
 		return nil, err

@@ -21,11 +21,24 @@ import (
 type nameSet struct {
 	mutex sync.Mutex
 	names map[string]bool
+	// unread contains the files that Open found, until they are read, written or deleted.
+	unread map[string]bool
+}
+
+// noteRead requires a blob of an earlier process. It never requires one again that was deleted during the read.
+func (s *nameSet) noteRead(name string) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.unread[name] {
+		s.names[name] = true
+		delete(s.unread, name)
+	}
 }
 
 func (s *nameSet) setName(name string, isRequired bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	delete(s.unread, name)
 	if isRequired {
 		s.names[name] = true
 	} else {
