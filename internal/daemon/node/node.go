@@ -82,6 +82,8 @@ type Node struct {
 	loadSamples []RecentLoad
 	// hasLogDamage is true from the replay of a damaged log until the recovery from it.
 	hasLogDamage atomic.Bool
+	// duplicateCheck precedes the first dial of a frame connection.
+	duplicateCheck duplicateCheck
 	// sessionCount numbers the client sessions.
 	sessionCount                         atomic.Uint64
 	peerErrors, clientErrors, diskErrors logLimiter

@@ -81,6 +81,9 @@ func (n *Node) dialPeer(ctx context.Context, id quorum.NodeID) (*transport.Conn,
 	if err != nil {
 		return nil, 0, err
 	}
+	if err := n.checkNoDuplicate(ctx); err != nil {
+		return nil, 0, err
+	}
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	conn, header, err := n.getDialer(id).Dial(ctx, peer.Address, peerFramesPath, n.buildPeerHeader(peer.Name))
