@@ -21,6 +21,19 @@ const damageFileName = "damaged"
 // ErrDamagedLog is the refusal of ClearLostState.
 var ErrDamagedLog = errors.New("the log or a checkpoint in the data directory is damaged or incomplete, so it can lack acknowledged writes")
 
+// ErrMissingReplicas reports that ClearLostState with AcceptDamagedLog has cleared only some replicas.
+var ErrMissingReplicas = errors.New("the replicas with data were cleared, but those without data still do not vote")
+
+// LossAcceptance is the loss that an operator accepts. Each value includes the previous ones.
+type LossAcceptance uint8
+
+// The values of LossAcceptance.
+const (
+	AcceptNoLoss LossAcceptance = iota
+	AcceptDamagedLog
+	AcceptMissingReplicas
+)
+
 func (n *Node) getDamagePath() string { return filepath.Join(n.config.DataDirectory, damageFileName) }
 
 // HasLogDamage reports that the node started from a damaged log or checkpoint, and has not recovered since.
@@ -63,21 +76,24 @@ func (n *Node) watchLogDamage() {
 }
 
 // ClearLostState declares that the node's data is current although its files were copied.
-// Without acceptsDamage, it returns ErrDamagedLog if the node knows better.
-func (n *Node) ClearLostState(ctx context.Context, acceptsDamage bool) error {
+// With AcceptNoLoss, it returns ErrDamagedLog if the node knows better.
+func (n *Node) ClearLostState(ctx context.Context, acceptance LossAcceptance) error {
 	var refusal error
 	isFenced := n.fenceHosts() == nil
 	if err := n.runOnLoop(ctx, func(e *engine.Engine) {
-		if acceptsDamage {
+		if acceptance == AcceptMissingReplicas {
 			e.AcceptMissingReplicas()
 		}
 		switch {
-		case n.hasLogDamage.Load() && e.HasLostData() && !acceptsDamage:
+		case n.hasLogDamage.Load() && e.HasLostData() && acceptance == AcceptNoLoss:
 			refusal = ErrDamagedLog
 		case isFenced:
 			e.ClearLostState()
 		default:
 			e.ClearLostMarks()
+		}
+		if acceptance == AcceptDamagedLog && e.HasLostData() {
+			refusal = ErrMissingReplicas
 		}
 	}); err != nil {
 		return err

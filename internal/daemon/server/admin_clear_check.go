@@ -17,6 +17,18 @@ const damageRemedy = "copy the directories again, or clear the intact nodes by n
 
 // checkAllCanClear keeps a call from starting only some shards, whose writes a second copy of the directories would lose.
 func (s *server) checkAllCanClear(ctx context.Context, clusterMap *placement.Map, acceptsDamage bool) error {
+	statuses, err := s.fetchClearableStatuses(ctx, clusterMap, acceptsDamage)
+	if err != nil {
+		return err
+	}
+	if err := checkReplicasExist(len(clusterMap.Shards), statuses, acceptsDamage); err != nil || !acceptsDamage {
+		return err
+	}
+	return checkNoStaleCandidate(statuses)
+}
+
+// fetchClearableStatuses returns the status of each node. It is nil for a node that the error reports.
+func (s *server) fetchClearableStatuses(ctx context.Context, clusterMap *placement.Map, acceptsDamage bool) ([]*wqkvv1.NodeStatus, error) {
 	statuses, callErrors := callEach(ctx, listCurrentNodes(clusterMap), queryTimeout, func(ctx context.Context, target placement.Node) (*wqkvv1.NodeStatus, error) {
 		status, err := s.GetNodeStatus(ctx, connect.NewRequest(&wqkvv1.GetNodeStatusRequest{Node: target.Name}))
 		if err != nil {
@@ -25,13 +37,12 @@ func (s *server) checkAllCanClear(ctx context.Context, clusterMap *placement.Map
 			return nil, newError(connect.CodeFailedPrecondition, "node %s: %w; %s", target.Name, node.ErrDamagedLog, damageRemedy)
 		} else if !status.Msg.Info.GetInitialized() {
 			return nil, newError(connect.CodeUnavailable, "node %s has no cluster map yet, so its data directory is empty or incomplete", target.Name)
+		} else if status.Msg.Info.MapVersion > clusterMap.Version && acceptsDamage {
+			return nil, newError(connect.CodeUnavailable, "node %s has a newer cluster map than node %s, which may list more nodes; repeat the command", target.Name, s.config.Name)
 		}
 		return status.Msg, nil
 	})
-	if err := joinErrors(callErrors); err != nil {
-		return err
-	}
-	return checkReplicasExist(len(clusterMap.Shards), statuses, acceptsDamage)
+	return statuses, joinErrors(callErrors)
 }
 
 // checkReplicasExist also finds an empty directory, which its node cannot tell from a new disk.

@@ -42,10 +42,16 @@ func startIncompleteCopies(t *testing.T, pattern string, incompleteCount int) []
 		}
 		nodes[index] = startNode(t, node.config, nil)
 	}
-	for _, node := range nodes {
-		waitUntil(t, "the node has the map", func() bool { return mustCall(t, node.admin.GetNodeInfo, &wqkvv1.GetNodeInfoRequest{}).Initialized })
-	}
+	waitForMaps(t, nodes, 1)
 	return nodes
+}
+
+func waitForMaps(t *testing.T, nodes []*testNode, minVersion uint64) {
+	for _, node := range nodes {
+		waitUntil(t, "the node has the map", func() bool {
+			return mustCall(t, node.admin.GetNodeInfo, &wqkvv1.GetNodeInfoRequest{}).MapVersion >= minVersion
+		})
+	}
 }
 
 func TestClearLostStateWithThreeIncompleteCopies(t *testing.T) {

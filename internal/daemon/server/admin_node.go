@@ -122,7 +122,11 @@ func (s *server) ClearLostState(ctx context.Context, request *connect.Request[wq
 	case !s.isLocal(name):
 		return forwardRequest(ctx, s, name, wqkvv1connect.AdminClient.ClearLostState, request)
 	}
-	if err := s.node.ClearLostState(ctx, request.Msg.AcceptDamage); errors.Is(err, node.ErrDamagedLog) {
+	if request.Msg.AcceptDamage {
+		if err := s.acceptLocalDamage(ctx, request.Header().Get(replicasCheckedHeader) != ""); err != nil {
+			return nil, err
+		}
+	} else if err := s.node.ClearLostState(ctx, node.AcceptNoLoss); errors.Is(err, node.ErrDamagedLog) {
 		return nil, newError(connect.CodeFailedPrecondition,
 			"node %s: %w; let it recover from intact peers, or copy the directory again, or pass --accept-damage to accept the loss", s.config.Name, err)
 	} else if err != nil {
@@ -141,7 +145,9 @@ func (s *server) clearAllLostState(ctx context.Context, acceptsDamage bool) (*co
 		return nil, annotateError(err, "no node was cleared")
 	}
 	names, callErrors := callEach(ctx, listCurrentNodes(clusterMap), actionTimeout, func(ctx context.Context, target placement.Node) (string, error) {
-		_, err := s.ClearLostState(ctx, connect.NewRequest(&wqkvv1.ClearLostStateRequest{Node: target.Name, AcceptDamage: acceptsDamage}))
+		request := connect.NewRequest(&wqkvv1.ClearLostStateRequest{Node: target.Name, AcceptDamage: acceptsDamage})
+		request.Header().Set(replicasCheckedHeader, "true")
+		_, err := s.ClearLostState(ctx, request)
 		return target.Name, err
 	})
 	if err := joinErrors(callErrors); err != nil {

@@ -108,6 +108,9 @@ func forwardRequest[Request, Response any](ctx context.Context, s *server, name 
 	defer cancel()
 	forwarded := connect.NewRequest(request.Msg)
 	forwarded.Header().Set(forwardedHeader, s.config.Name)
+	if value := request.Header().Get(replicasCheckedHeader); value != "" {
+		forwarded.Header().Set(replicasCheckedHeader, value)
+	}
 	response, err := method(s.buildClient(identity.NewTarget(clusterMap, target)), ctx, forwarded)
 	if err != nil {
 		return nil, annotateError(err, "node "+name)
