@@ -14,3 +14,11 @@ A verified replica replies twice only if its flushes take 250 ms, or one is over
 **Tests.** `TestRecoveryQueriesOfManyShardsShareOneRate`, `TestFastDisksSendNoUnflushedRepliesInLateRecovery`.
 
 **Cost.** With over 200 late replicas on a node, a voter must answer for up to 1.7 s, not 200 ms, to stop a wrongly verified disk.
+The remaining queries still cost time near the limit of replicas. In seconds, from one to three runs each on a busy machine:
+
+| Shards | Build | `init` | Full restart | Failover |
+|---|---|---|---|---|
+| 12,000 | 99b322c | 11 | 8 | 1 |
+| 12,000 | Fixed | 13 | 9 | 4 |
+| 18,000 | 99b322c | 17 to 23 | 17 | 26 |
+| 18,000 | Fixed | 25 to 38 | 18 | 9 |
