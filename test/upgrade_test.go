@@ -43,7 +43,11 @@ func (c *upgradeCluster) restartWith(path string, nodes ...devcluster.Node) {
 	requireNoError(c.t, errors.Join(os.Remove(c.installedPath), os.Symlink(path, c.installedPath)))
 	for _, node := range nodes {
 		requireNoError(c.t, c.RestartNodes(c.t.Context(), node))
-		c.waitForReadiness(node, http.StatusOK, "ok")
+		if path == c.releasedPath {
+			c.waitUntil(func(ctx context.Context) error { return c.checkReleasedReadiness(ctx, node) })
+		} else {
+			c.waitForReadiness(node, http.StatusOK, "ok")
+		}
 		c.waitUntil(func(context.Context) error { return c.runCommand("status", "--check") })
 	}
 }

@@ -40,22 +40,25 @@ func (c *testCluster) waitForOutput(expected string, arguments ...string) {
 	})
 }
 
+// fetchBody returns the body also with the error for a status other than expectedStatus.
+func (c *testCluster) fetchBody(ctx context.Context, url string, expectedStatus int) (string, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+	requireNoError(c.t, err)
+	response, err := c.HTTPClient.Do(request)
+	if err != nil {
+		return "", err
+	}
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	if response.StatusCode != expectedStatus {
+		err = fmt.Errorf("%s answered with status %d, expected %d: %s", url, response.StatusCode, expectedStatus, body)
+	}
+	return string(body), err
+}
+
 func (c *testCluster) waitForResponse(url string, expectedStatus int, expected string) {
 	c.t.Helper()
-	c.waitForText(expected, func(ctx context.Context) (string, error) {
-		request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
-		requireNoError(c.t, err)
-		response, err := c.HTTPClient.Do(request)
-		if err != nil {
-			return "", err
-		}
-		defer response.Body.Close()
-		body, err := io.ReadAll(response.Body)
-		if response.StatusCode != expectedStatus {
-			err = fmt.Errorf("%s answered with status %d, expected %d: %s", url, response.StatusCode, expectedStatus, body)
-		}
-		return string(body), err
-	})
+	c.waitForText(expected, func(ctx context.Context) (string, error) { return c.fetchBody(ctx, url, expectedStatus) })
 }
 
 func (c *testCluster) waitForReadiness(node devcluster.Node, expectedStatus int, expected string) {
