@@ -10,3 +10,11 @@ A message that flow control has kept unread has no deadline yet, which the calle
 **Test.** `TestOperationNeverStartsAfterTheServersTimeout`.
 
 **Cost.** On a slow cluster, the end of a large message gets `resource_exhausted`.
+
+## Regression: a new stream refused all but 121 deposits
+
+An independent model-run test of the fix sent 2,000 Adds with a timeout of 2 s into a pause of 1.2 s. 1,879 were refused; 6a4e5e2 refused none.
+Before its first result a stream charged each operation 20 KiB for its result. That had only delayed the others, but their wait now ends in a refusal.
+Methods that return no value are no longer charged the estimate (`TestNewStreamStartsAddsWithoutAResultEstimate`).
+
+**Open.** Gets and Puts, whose results can hold a value, still start about 100 at a time until the first result.

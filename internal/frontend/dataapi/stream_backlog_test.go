@@ -107,3 +107,18 @@ func TestLateCloseOfADrainingStreamEndsWithOK(t *testing.T) {
 	expectStreamError(t, results[1], connect.CodeUnknown, "draining")
 	expectStreamError(t, results[2], connect.CodeUnavailable, "draining")
 }
+
+func TestNewStreamStartsAddsWithoutAResultEstimate(t *testing.T) {
+	const operationCount = 300 // With initialResultBytes the window takes about 100.
+	f := newFixture(t, security.RoleWrite)
+	f.service.config.Timeout = 200 * time.Millisecond
+	f.stopFirstShard()
+	request, key := &wqkvv1.StreamRequest{}, f.findKey(1)
+	for id := range uint64(operationCount) {
+		request.Operations = append(request.Operations, buildAddOperation(id, key))
+	}
+	failed := f.executeOperations(t, request)[operationCount-1].GetError()
+	if code := connect.Code(failed.GetCode()); code != connect.CodeUnknown && code != connect.CodeUnavailable {
+		t.Errorf("the last Add has error %v, expected the timeout of a started operation", failed)
+	}
+}

@@ -60,7 +60,8 @@ func (s *operationStarter) startOperations(operations [][]byte, timing *messageT
 			continue
 		}
 		flow := flowID{s.stream.service.config.Router.FindShard(request.Key), request.Kind.IsRead()}
-		if share, refused := s.stream.admitOperation(flow, queuedOperation{encoded, timing}); refused != nil {
+		hasSmallResult := !flow.isRead && request.Kind != command.Put // A rejected Put returns the current value.
+		if share, refused := s.stream.admitOperation(flow, queuedOperation{encoded, timing, hasSmallResult}); refused != nil {
 			s.stream.refuseOperation(operation, &request, refused)
 		} else if share.flow != nil {
 			s.stream.submitOperation(operation, &request, share, timing.deadline)

@@ -82,6 +82,8 @@ func (t *messageTiming) isExpired(now time.Time) bool {
 type queuedOperation struct {
 	encoded []byte
 	*messageTiming
+	// hasSmallResult is true if the method returns no value, so that operationOverheadBytes covers its result.
+	hasSmallResult bool
 }
 
 func (o *queuedOperation) getUsage() flowUsage {
@@ -165,7 +167,10 @@ func (w *streamWindow) takeShare(flow *streamFlow, operation *queuedOperation, n
 	if flow.activeBytes == 0 {
 		flow.answeredAt = now
 	}
-	share := windowShare{flow, operationOverheadBytes + len(operation.encoded) + w.estimatedResultBytes}
+	share := windowShare{flow, operationOverheadBytes + len(operation.encoded)}
+	if !operation.hasSmallResult {
+		share.sizeBytes += w.estimatedResultBytes
+	}
 	w.usedBytes += share.sizeBytes
 	w.addUsage(flow, flowUsage{activeBytes: share.sizeBytes}, 1)
 	return share

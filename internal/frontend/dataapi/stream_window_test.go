@@ -59,7 +59,7 @@ func runWindowLoad(t *testing.T, load windowLoad) (totals windowTotals) {
 		for ; sentCount < min(int(now.UnixMilli()), messageCount) && w.canReceive(load.timeout, now); sentCount++ {
 			totals.longestSendDelay = max(totals.longestSendDelay, now.Sub(time.UnixMilli(int64(sentCount))))
 			for index := range load.heavyCount + 1 {
-				operation, id := queuedOperation{nil, &messageTiming{now, now.Add(5 * time.Second), load.timeout, 0}}, flowID{shard: lightShard}
+				operation, id := queuedOperation{messageTiming: &messageTiming{now, now.Add(5 * time.Second), load.timeout, 0}}, flowID{shard: lightShard}
 				if index < load.heavyCount {
 					operation.encoded, id.shard = encoded, quorum.ShardID(1+(sentCount*load.heavyCount+index)%load.heavyShardCount)
 				}
