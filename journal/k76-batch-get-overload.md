@@ -48,3 +48,13 @@ Two earlier tests required a small call to wait for a large one. The test of ord
 **Cost.** With all sizes in use, the active keys can reach about twice the limit, and one more call per class. Under overload, smaller calls take the shared part first.
 
 **Remains, by reading.** Calls still delay others of their own size class if many of them wait for different blocked keys, beyond the bound on exemptions, or if most keys of a large round are blocked.
+
+## Regression: short timeouts hid a stopped shard
+
+In an independent model-run test of the fix, calls with a timeout of 100 ms to a stopped shard caused the refusal of 57 to 68 of 100 calls to a healthy one; 6a4e5e2 refused none.
+They ended before their first outage check, so they kept their tickets, and their timeouts lowered the key limit.
+A call now also checks when its ticket becomes active, and then waits for one read without a ticket. None of the 100 is refused (`TestShortBatchGetOfAStoppedShardKeepsTheKeyLimit`).
+
+**Cost.** One lookup in the shared outage cache per call.
+
+**Open**, by reading. Such calls still lower the limit until the outage is detected, or if only their key is blocked.

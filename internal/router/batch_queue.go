@@ -137,7 +137,8 @@ func (c *batchCall) waitForTicket(ctx context.Context) error {
 		}
 		stoppedIndex, err := c.waitInQueue(ctx)
 		if stoppedIndex < 0 && err == nil && !c.hasReadBlockedKey {
-			stoppedIndex = c.router.batchQueue.findBlockedKey(c.keys)
+			// A call whose timeout is below outageCheckInterval has no other check for a stopped shard.
+			stoppedIndex = max(c.findStoppedKey(), c.router.batchQueue.findBlockedKey(c.keys))
 			c.hasReadBlockedKey = stoppedIndex >= 0
 		}
 		if stoppedIndex < 0 {

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/core/quorum"
 	"bunting.example/wqkv/internal/router/routertest"
 )
 
@@ -134,5 +135,20 @@ func TestBatchGetsOfABlockedKeyBlockNoOther(t *testing.T) {
 	calls.Wait()
 	if count := f.router.batchQueue.activeKeyCount; count != 0 {
 		t.Errorf("%d keys remain active", count)
+	}
+}
+
+func TestShortBatchGetOfAStoppedShardKeepsTheKeyLimit(t *testing.T) {
+	f := newFixture(t, Config{})
+	if _, err := f.router.BatchGet(t.Context(), []string{testKey}); err != nil {
+		t.Fatal(err)
+	}
+	setScripts(f.cluster.ListNodes(), func(*routertest.Call) {})
+	f.router.stoppedShards.shards, f.router.stoppedShards.expiresAt = map[quorum.ShardID]bool{f.cluster.FindShard(testKey): true}, math.MaxInt64
+	ctx, cancel := context.WithTimeout(t.Context(), outageCheckInterval/2)
+	defer cancel()
+	_, err := f.router.BatchGet(ctx, slices.Repeat([]string{testKey}, 200))
+	if limit := f.router.batchQueue.keyLimit; err == nil || limit != maxActiveBatchKeys {
+		t.Errorf("BatchGet returned %v and keyLimit is %d; expected an error and %d", err, limit, maxActiveBatchKeys)
 	}
 }

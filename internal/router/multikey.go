@@ -77,7 +77,7 @@ type batchCall struct {
 	// unread has the indexes of the keys without a definite result.
 	unread []int
 	ticket *batchTicket
-	// hasReadBlockedKey lets a call leave the queue only once for a blocked key, which may have been answered since.
+	// hasReadBlockedKey lets a call return a new ticket only once for a blocked or stopped key, which may have been answered since.
 	hasReadBlockedKey bool
 	// stall is nil unless the latest round has stalled.
 	stall *batchStall
