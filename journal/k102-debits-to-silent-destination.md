@@ -17,4 +17,5 @@ It then probes with a read, which takes the same detours as a credit, and debits
 
 **Cost.** After such a fault, each node's first transfer to the shard waits for one read. A refusal can take 2 s.
 
-**Open.** A node has no verdicts on another cell, so each node, though no longer each shard, debits for a second. A destination with a read quorum but no write quorum, such as three of six replicas, answers the probe, and is still detected per link.
+**Open.** A node has no verdicts on another cell, so each node, though no longer each shard, debits for a second. A destination with a read quorum but no write quorum, such as one with three of five disks stalled, answers the probe, and is still detected per link.
+On real processes, 6 of 6 and 8 of 11 transfers were debited in these cases. Killing three of six replicas did not show the latter: their 7 votes give equal thresholds.

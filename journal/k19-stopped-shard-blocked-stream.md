@@ -17,3 +17,8 @@ Refusals pass through the router, so a resend of a write that ended as `unknown`
 **Tests.** `TestStoppedShardBlocksNoOtherOnAStream`; `TestStoppedShardsDelayAStreamOnlyBriefly` in virtual time, also with 300 stopped shards and with large values.
 
 **Cost.** Healthy operations can wait about a second at the onset, or two with large values. A queued operation is decoded twice. The backlog is charged to the connection, and shrinks once a quarter of the callers' buffers is used.
+
+## Open regression: a stall of all shards refuses a bulk job
+
+An independent model-run test of the fix paused three of five nodes for 2 s. Of 400,000 deposits without a timeout, 80,000 to 310,000 were refused; 6a4e5e2 refused none.
+Stalled flows never stop the receiver, even if all are stalled. Blocking while no flow answers was considered but not tried: a healthy shard's operation behind a full backlog would wait again, which is the original bug.
