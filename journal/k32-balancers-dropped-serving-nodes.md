@@ -13,4 +13,7 @@
 
 **Tests.** `TestHAProxyUsesLiveNodesIfNoneIsReady`, `TestNginxUsesRestartedNodesIfAllHaveFailed`. The HAProxy script appends its servers to the last section, so its pass shows only the second backend; the Go test has both.
 
+**What remains.** An independent model-run test showed the same outage with gRPC's client-side health checks, which have no fallback: at most 1 of 29 servable keys was read.
+Not yet tried: to stay ready while most of the node's own replicas have a leader, which the small side of a partition would still fail. That changes the documented meaning of `/readyz`.
+
 **Cost.** Both files list each node twice.
