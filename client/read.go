@@ -12,7 +12,7 @@ type Entry struct {
 	Key   string
 	Found bool
 	Value []byte
-	// Version increases with every write of the key and never repeats. It is 0 if the key is missing.
+	// Version increases with every write of the key and never repeats; a restore relies on the clock for that. It is 0 if the key is missing.
 	Version uint64
 }
 

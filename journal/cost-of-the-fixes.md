@@ -14,3 +14,18 @@ Saturation is within the noise. At the peak rate the CPU time rose by 7% and the
 
 The fixes were not timed one by one. The candidates are [four more `stat` calls per flush](k13-damaged-and-volatile-files.md), [keyed hashes](k15-chosen-hash-collisions.md),
 and [more checkpoints](k82-disk-limit.md) now that the log counts whole blocks.
+
+## After the fixes of the outages
+
+The same runs with 6a411a8. The host was contended in the first five of the eight runs (36 to 171 s of waits for a CPU, against 4), so only the last pair is clean.
+All were verified. One run of 6a4e5e2 had 2 failed operations at saturation.
+
+| Figure | 6a4e5e2 | 6a411a8 |
+|---|---|---|
+| Saturation, million/s | 1.37, 1.71, 1.60, 1.97 | 1.25, 0.97, 1.82, 1.88 |
+| Saturation, server µs per operation | 6.30, 5.44, 5.61, 4.99 | 6.84, 7.98, 5.60, 5.49 |
+| 750,000/s, server µs per operation | 9.07, 9.36, 9.80, 9.75 | 9.81, 9.57, 10.40, 10.39 |
+| 750,000/s, write p99 in ms | 20.2, 19.6, 11.0, 9.0 | 20.9, 32.0, 11.5, 11.1 |
+| 100,000/s with a pause of 2 s, write p99.9 in ms | 12.7, 20.0, 10.9, 7.3 | 13.3, 20.4, 9.9, 8.4 |
+
+The clean pair has the same 7% and 2 ms as before, so these runs show no further cost.

@@ -18,3 +18,5 @@
 | X12 | `unavailable` means no quorum; also other waits | A restoring cluster and a wrong cluster ID gave it | Text, also in the Go client |
 
 **Cost.** None. The changes are to text, and have no test.
+
+An independent model-run check found that a refunded debit also changes the version of `from` for good. It judged X6 a weaker promise and not a corrected text, so that case stays a known issue.
