@@ -10,8 +10,6 @@ It required the leaderships to return within 5 s of one short pause. That became
 
 **Failed attempt.** 4 s for every first return failed `TestOneStallMovesNoVoteAndReturnsNoLeadershipAtOnce`. A stall without a verdict has no other damping, and keeps its 10 s.
 
-An independent model-run review found this test stricter than the loosened one, but weaker than the original: the check after 3 minutes exempts 270 of 333 shards.
-
 **Cost.** A node whose second stall comes 4 to 10 s after its first stalls its shards once more.
 
 ## `TestRandomFaultsEndInIntendedState`
@@ -27,3 +25,4 @@ It required the intended state 3 minutes after the last fault, for seeds 0 to 5.
 **Not restored: 3 minutes for every shard.** With that bound 8 of 9 seeds fail, and it contradicts the documented limit of four changes in 5 minutes.
 In seed 0, faults change shard 7 five times between 42 and 75 s. A member's return by 265 s would be a sixth within 5 minutes, and restores no rule. Those earlier changes cannot all be refused, since they restore the margin or a fast quorum.
 The test now has all nine seeds, and requires the intended state after 3 minutes of every shard whose leader has room for two changes, and after 5.5 minutes of the rest.
+An independent model-run review found this test stricter than the loosened one, but weaker than the original: the check after 3 minutes exempts 270 of 333 shards.

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Overload through the stream, unary gRPC or the proxy ends in timeouts, and a light client on its own connection fails.
 
-Seven nodes and the proxy share --cpus (the last two CPUs). The heavy load is --multiple (2.5) times the
+Seven nodes and the proxy share --cpus (the last --cpu-count CPUs, by default 2). The heavy load is --multiple (2.5) times the
 throughput of a closed loop, through --path (stream, grpc, proxy-stream, proxy-grpc or go). --control offers half of that throughput.
 Unary calls cost the generators more than the servers: give --cpus one CPU and --generators (2) 4, with about 8 further CPUs.
 """
@@ -19,7 +19,7 @@ MAX_SEND_DELAY_MS = 500
 
 def check_overload() -> tuple[bool, str]:
     path, available_cpus = get_option("--path", "stream"), sorted(os.sched_getaffinity(0))
-    node_cpus = set(map(int, get_option("--cpus", ",".join(map(str, available_cpus[-2:]))).split(",")))
+    node_cpus = set(map(int, get_option("--cpus", ",".join(map(str, available_cpus[-int(get_option("--cpu-count", "2")):]))).split(",")))
     os.sched_setaffinity(0, node_cpus)  # Child processes inherit it.
     ports, _ = start_cluster(7, init_flags=("--shards", "32"))
     flags = ["--timeout", "5s", "--history-keys", "1", "--interface", path.removeprefix("proxy-")]

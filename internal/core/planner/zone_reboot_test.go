@@ -1,29 +1,32 @@
 package planner
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"bunting.example/wqkv/internal/core/placement"
 )
 
-// A second vote for the only member of a zone would let the other survivors reboot, but make that member critical.
-func TestAnyThreeOfFiveMembersCommitAfterZoneOutage(t *testing.T) {
-	s := startSimulation(t, buildNodes(0, 5, 3), placement.Settings{ReplicaCount: 5}, allMechanisms)
-	s.Nodes[0].Paused, s.Nodes[3].Paused = true, true
-	s.runFor(8 * time.Second)
-	s.Nodes[0].Paused = false
-	for range 20 {
-		s.expectAtMost("members whose death stops it", 0, func(shard *modelShard) (criticalCount int) {
-			runningVotes := 0
-			for _, entry := range shard.Table.Members {
-				runningVotes += entry.Votes * countIf(s.isRunning(entry.Node))
-			}
-			for _, entry := range shard.Table.Members {
-				criticalCount += countIf(s.isRunning(entry.Node) && runningVotes-entry.Votes < shard.Table.WriteThreshold)
-			}
-			return criticalCount
-		})
-		s.runFor(time.Second)
+// At five replicas, the zone rule keeps the dead zone's votes, so a reboot must wait.
+func TestRebootBesideDeadZoneBlocksNoShard(t *testing.T) {
+	for _, replicaCount := range []int{6, 7} {
+		for _, interval := range []time.Duration{0, 20 * time.Second} {
+			t.Run(fmt.Sprintf("%d replicas, deaths %v apart", replicaCount, interval), func(t *testing.T) {
+				t.Parallel()
+				s := startSimulation(t, buildNodes(0, 9, 3), placement.Settings{ReplicaCount: replicaCount}, allMechanisms)
+				for index := range 3 {
+					s.Nodes[3*index].Paused = true
+					s.runFor(interval)
+				}
+				s.runFor(8 * time.Second)
+				s.expectAtMost("reboots that block the shard", 0, s.countBlockingReboots)
+				for _, node := range s.Nodes {
+					node.Paused = false
+				}
+				s.runFor(6 * time.Minute)
+				s.expectIntendedState()
+			})
+		}
 	}
 }
