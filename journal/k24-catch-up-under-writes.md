@@ -50,3 +50,6 @@ All extensions of a node share 32 MiB, or a 32nd of its memory limit. Entries in
 `TestCatchUpConvergesUnderLargeWrites` expected refusals and two copies; it now expects none and one.
 
 **Cost.** Every member writes those entries twice. Members of an earlier release keep none, so a copy is repeated if one of them takes over. A member that is slower than its shard's writes stays behind until they slow down, as does one whose leader has no disk space for the backlog.
+
+**The slow, deposed sender is still open.** An independent model-run retest failed in 6 of 7 runs. A throttled sender is suspect for only 0.25 s, since its round trip then recovers, and the Go test uses a slow disk.
+Not yet tried: to replace a deposed sender's copy once, by time or by its progress, whatever its verdict.

@@ -1,11 +1,9 @@
 """Fault injection, shard status and background load."""
 
 import json
-import threading
-import time
 from concurrent.futures import ThreadPoolExecutor
 
-from common import BASE_PORT, call_method, create_request_id, format_address, run_cli, send_request, wait_for_status, wait_until
+from common import BASE_PORT, call_method, create_request_id, format_address, run_cli, send_request, wait_for_status
 
 
 def get_name(port: int) -> str:
@@ -50,38 +48,6 @@ def find_shard_keys(port: int, shard_count: int) -> dict[int, str]:
 
 def add_one(port: int, key: str) -> dict:
     return call_method(port, "Add", {"key": key, "delta": 1, "create": True, "request_id": create_request_id()})
-
-
-class Writers:
-    """One thread per key that adds 1 through the given ports in turn, until stop or for at most max_duration_s."""
-
-    def __init__(self, ports: list[int], keys: list[str], interval_s: float = 0.05, max_duration_s: float = 600):
-        self.ports, self.interval_s, self.deadline = list(ports), interval_s, time.monotonic() + max_duration_s
-        self.acknowledged_at: dict[str, list[float]] = {key: [] for key in keys}
-        self.failures: dict[str, list[tuple[float, dict]]] = {key: [] for key in keys}
-        for index, key in enumerate(keys):
-            threading.Thread(target=self.write_key, args=(key, index), daemon=True).start()
-
-    def write_key(self, key: str, count: int) -> None:
-        while time.monotonic() < self.deadline:
-            count, ports = count + 1, self.ports
-            response = add_one(ports[count % len(ports)], key)
-            if response.get("applied"):
-                self.acknowledged_at[key].append(time.monotonic())
-            else:
-                self.failures[key].append((time.monotonic(), response))
-            time.sleep(self.interval_s)
-
-    def measure_recovery(self, since: float, timeout_s: float) -> dict[str, float | None]:
-        """Return, per key, the seconds from since to its second acknowledgement after since, or None after timeout_s."""
-        def get_delay(key: str) -> float | None:
-            later = [at for at in self.acknowledged_at[key][-2000:] if at > since]
-            return round(later[1] - since, 1) if len(later) > 1 else None
-        wait_until(lambda: all(get_delay(key) is not None for key in self.acknowledged_at), since + timeout_s - time.monotonic())
-        return {key: get_delay(key) for key in self.acknowledged_at}
-
-    def stop(self) -> None:
-        self.deadline = 0
 
 
 def initialize_cluster(ports: list[int], *flags: str) -> None:

@@ -1,6 +1,5 @@
 """Helpers for balances, Go programs and TCP relays."""
 
-import base64
 import os
 import subprocess
 
@@ -17,13 +16,6 @@ def put_balance(port: int, key: str, balance: int) -> None:
     response = call_method(port, "Put", {"key": key, "balance": balance, "overwrite": True, "request_id": create_request_id()})
     if not response.get("applied"):
         raise RuntimeError(f"Put of {key} returned {response}")
-
-
-def get_value(port: int, key: str) -> bytes | None:
-    response = call_method(port, "Get", {"key": key})
-    if "code" in response:
-        raise RuntimeError(f"Get of {key} returned {response}")
-    return base64.b64decode(response["value"]) if response["found"] else None
 
 
 def build_go_helper(name: str) -> str:

@@ -1,13 +1,12 @@
 """Helpers that the scripts of this directory share. WQKV_OLD is the binary of commit 8f30b3f, and WQKV_FIRST that of 2b31e5e."""
 
 import base64
-import datetime
 import json
 import os
 import subprocess
 import time
 
-from common import BASE_PORT, BINARY, ENVIRONMENT, WORK_DIRECTORY, call_method, format_address, start_node, wait_for_status, wait_until
+from common import BASE_PORT, BINARY, ENVIRONMENT, WORK_DIRECTORY, call_method, format_address, wait_until
 
 FIVE_REPLICAS = ("--shards", "8", "--replicas", "5")
 
@@ -35,16 +34,6 @@ def run_checked(ports: list[int], *arguments: str, binary: str = BINARY, timeout
     if result.returncode != 0:
         raise RuntimeError(f"{arguments} exited with {result.returncode}: {result.stdout} {result.stderr}")
     return json.loads(result.stdout)
-
-
-def create_cluster(node_count: int, *init_flags: str, first_index: int = 0, binary: str = BINARY, server_flags: tuple = ()) -> tuple[list[int], list]:
-    ports = [BASE_PORT + first_index + index for index in range(node_count)]
-    nodes = [start_node(get_node_name(port), port, *server_flags, binary=binary) for port in ports]
-    wait_for_status(ports, "/healthz")
-    run_checked(ports, "init", *map(format_address, ports), *init_flags, binary=binary)
-    if "--for-restore" not in init_flags:
-        wait_for_recovery(ports)
-    return ports, nodes
 
 
 def wait_for_recovery(ports: list[int], timeout_s: float = 60) -> None:
@@ -75,7 +64,3 @@ def put_balance(port: int, key: str, balance: int) -> None:
 def get_balance(port: int, key: str) -> int | None:
     response = call_until_outcome(port, "Get", {"key": key})
     return int(base64.b64decode(response["value"])) if response["found"] else None
-
-
-def format_current_time() -> str:
-    return datetime.datetime.now(datetime.timezone.utc).isoformat().replace("+00:00", "Z")
