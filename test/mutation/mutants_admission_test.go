@@ -6,6 +6,8 @@ func init() {
 		{name: "turn_waiter_shares_window", original: "return laneTurn", replacement: "return laneOrdinary", testName: "TestWriteThatEndsATurnDoesNotWaitForLaterTurns"},
 		{name: "permit_never_expires", original: "op.permitExpiresAt = now + permitLifetime", testName: "TestTransfersInTransitDoNotKeepTheirPermits"},
 		{name: "late_resend_shares_window", original: "return laneLate", replacement: "return laneOrdinary", testName: "TestResendsOfTransfersInTransitAreBoundedAndBlockNoWrite"},
+		{name: "uncertain_write_keeps_lane", original: "op.laneID = selectLateLane(op) //", replacement: "//", testName: "TestUncertainWriteWithoutPermitMovesToLateLane"},
+		{name: "expired_permit_keeps_lane", original: "op.laneID = selectLateLane(op)\n", testName: "TestWriteWithExpiredPermitMovesToLateLane"},
 		{name: "permit_leaks", original: "op.getLane().window.ReleasePermit()", testName: "TestEveryPermitAndWeightIsReleased"},
 	} {
 		added.file, added.testPackage = "router/core/admission.go", "router/core"
