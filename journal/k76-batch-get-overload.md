@@ -58,3 +58,27 @@ A call now also checks when its ticket becomes active, and then waits for one re
 **Cost.** One lookup in the shared outage cache per call.
 
 **Open**, by reading. Such calls still lower the limit until the outage is detected, or if only their key is blocked.
+
+## Regression: timeouts on a slow network
+
+In an independent model-run test of these fixes, a fifth of the calls to a healthy cluster with 350 ms of delay reached their timeout of 2 s.
+
+**Causes.** Both fixes above made a healthy call read one key first, which costs a round trip.
+Every small call stalled and marked its keys, and a busy router acted on any mark. Also, a shard that answers after more than 300 ms seems to be in an outage between its answers.
+
+**Fix.** Marks count only while stalled calls hold half of the key limit. Only a call with under 200 ms left checks for an outage when its ticket becomes active.
+
+| Version, one run each | Failed calls |
+|---|---|
+| Before | 64 of 326 |
+| Only the rule for marks (the first attempt, which missed the second cause) | 59 of 329 |
+| Only the rule for outages | 66 of 330 |
+| Both | 0 of 353 |
+
+**Rejected without a run.** Marking only after 1 s, and only if some read was answered. Blocked calls could use up the exemptions in that second, and calls of blocked keys alone would mark none.
+
+**Tests.** `TestPendingKeyIsReadFirstOnlyIfManyKeysAreStalled`, `TestLongBatchGetAddsNoReadForASlowShard`.
+
+**Cost.** More calls of a blocked key start a round before the marks count. A call of a stopped shard with a longer timeout keeps its ticket for 100 ms.
+
+**Open**, by reading. On a slow network a call still reads one key first if stalled calls hold half of the limit, or if it waits in the queue while a shard seems stopped.

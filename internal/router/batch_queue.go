@@ -137,8 +137,12 @@ func (c *batchCall) waitForTicket(ctx context.Context) error {
 		}
 		stoppedIndex, err := c.waitInQueue(ctx)
 		if stoppedIndex < 0 && err == nil && !c.hasReadBlockedKey {
-			// A call whose timeout is below outageCheckInterval has no other check for a stopped shard.
-			stoppedIndex = max(c.findStoppedKey(), c.router.batchQueue.findBlockedKey(c.keys))
+			stoppedIndex = c.router.batchQueue.findBlockedKey(c.keys)
+			// Only a call that may end before its first periodic check looks for a stopped shard here.
+			// Others would lose a round trip on a slow network, where a healthy shard seems stopped between its answers.
+			if deadline, _ := ctx.Deadline(); time.Until(deadline) < 2*outageCheckInterval {
+				stoppedIndex = max(stoppedIndex, c.findStoppedKey())
+			}
 			c.hasReadBlockedKey = stoppedIndex >= 0
 		}
 		if stoppedIndex < 0 {

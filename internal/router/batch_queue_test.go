@@ -152,3 +152,18 @@ func TestShortBatchGetOfAStoppedShardKeepsTheKeyLimit(t *testing.T) {
 		t.Errorf("BatchGet returned %v and keyLimit is %d; expected an error and %d", err, limit, maxActiveBatchKeys)
 	}
 }
+
+func TestLongBatchGetAddsNoReadForASlowShard(t *testing.T) {
+	f := newFixture(t, Config{})
+	if _, err := f.router.LoadMap(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	// A shard with a long round trip seems stopped between its answers.
+	f.router.stoppedShards.shards, f.router.stoppedShards.expiresAt = map[quorum.ShardID]bool{f.cluster.FindShard(testKey): true}, math.MaxInt64
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	call := batchCall{router: f.router, keys: []string{testKey}}
+	if err := call.waitForTicket(ctx); err != nil || call.hasReadBlockedKey {
+		t.Errorf("waitForTicket returned %v and hasReadBlockedKey is %v; expected a ticket without a read", err, call.hasReadBlockedKey)
+	}
+}

@@ -76,12 +76,12 @@ func (q *batchQueue) endStall(stall *batchStall) {
 	}
 }
 
-// findBlockedKey returns the index of a blocked key, or -1. Below half of the limit it returns -1,
+// findBlockedKey returns the index of a blocked key, or -1. It returns -1 while stalledKeyCount is below half of the limit,
 // because a key can seem blocked on a slow network, where reading it first would cost a round trip.
 func (q *batchQueue) findBlockedKey(keys []string) int {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if len(q.blockedKeys) == 0 || 2*(q.activeKeyCount+q.stalledKeyCount) < q.getEffectiveLimit() {
+	if len(q.blockedKeys) == 0 || 2*q.stalledKeyCount < q.getEffectiveLimit() {
 		return -1
 	}
 	return slices.IndexFunc(keys, func(key string) bool { return q.blockedKeys[key] > 0 })

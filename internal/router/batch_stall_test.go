@@ -50,3 +50,19 @@ func TestExemptionsOfStalledCallsAreBounded(t *testing.T) {
 		t.Errorf("%d active, %d stalled and %d blocked keys remain", queue.activeKeyCount, queue.stalledKeyCount, len(queue.blockedKeys))
 	}
 }
+
+func TestPendingKeyIsReadFirstOnlyIfManyKeysAreStalled(t *testing.T) {
+	const keyLimit = 2048
+	queue := &batchQueue{window: newBatchWindow(), maxQueuedCalls: 100, keyLimit: keyLimit}
+	queue.window.resultBytes.Store(resultOverheadBytes)
+	keys := []string{"a", "b"}
+	largeTicket := queue.takeTicket(0, keyLimit/2)
+	queue.beginStall(queue.takeTicket(0, len(keys)), keys, len(keys)) // as does every small call on a slow network
+	if index := queue.findBlockedKey(keys); index != -1 {
+		t.Errorf("findBlockedKey returned %d with %d stalled keys, expected -1", index, queue.stalledKeyCount)
+	}
+	queue.beginStall(largeTicket, keys[:1], keyLimit/2)
+	if index := queue.findBlockedKey(keys); index != 0 {
+		t.Errorf("findBlockedKey returned %d with %d stalled keys, expected 0", index, queue.stalledKeyCount)
+	}
+}
