@@ -9,3 +9,8 @@
 **Tests.** `TestBatchKeysAreCountedBeforeDecoding`, `TestCompressedCallsAreChargedTheirDecodedSize`.
 
 **Cost.** A compressed request is decompressed twice, and many large ones on one connection are refused sooner.
+
+## Regression: the error lacked its `ErrorInfo`
+
+An independent model-run test of the fix found no `ErrorInfo` in the error for 10,001 keys. The codec now reported it, and connect drops the details of a codec's error.
+The request's wrapper now passes that error to the handler, still without decoding a key. `TestKeyCountErrorHasErrorInfo` covers gRPC, compressed gRPC, Connect and JSON.

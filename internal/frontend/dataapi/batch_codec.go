@@ -5,13 +5,15 @@ package dataapi
 import (
 	"bytes"
 	"errors"
-	"fmt"
 	"io"
 
+	"connectrpc.com/connect"
 	"github.com/go-json-experiment/json/jsontext"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
 
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
+	"bunting.example/wqkv/internal/frontend/port"
 	"bunting.example/wqkv/internal/router"
 )
 
@@ -20,8 +22,29 @@ const batchKeysField = 1 // of BatchGetRequest
 // unaryCodec is connect's protobuf codec with unmarshalRequest.
 type unaryCodec struct{ streamCodec }
 
-func (unaryCodec) Unmarshal(encoded []byte, value any) error {
+func (c unaryCodec) Unmarshal(encoded []byte, value any) error {
+	if decoder, isDecoder := value.(port.RequestDecoder); isDecoder {
+		return decoder.DecodeRequest(c, encoded)
+	}
 	return unmarshalRequest(encoded, value.(proto.Message))
+}
+
+// checkedRequest passes the error of checkKeyCount to the handler, because connect drops the details of a codec's error.
+type checkedRequest[Request any, RequestPointer messagePointer[Request]] struct {
+	message  Request
+	limitErr *connect.Error
+}
+
+func (r *checkedRequest[Request, RequestPointer]) DecodeRequest(codec connect.Codec, encoded []byte) error {
+	if err := codec.Unmarshal(encoded, &r.message); !errors.As(err, &r.limitErr) {
+		return err
+	}
+	return nil
+}
+
+// ProtoReflect lets rejectUnknownFields examine the message.
+func (r *checkedRequest[Request, RequestPointer]) ProtoReflect() protoreflect.Message {
+	return RequestPointer(&r.message).ProtoReflect()
 }
 
 func unmarshalRequest(encoded []byte, request proto.Message) error {
@@ -59,7 +82,7 @@ func checkJSONKeyCount(encoded []byte, request proto.Message) error {
 
 func checkKeyCount(keyCount int) error {
 	if keyCount > router.MaxBatchKeys {
-		return fmt.Errorf("keys has %d entries; the limit is %d", keyCount, router.MaxBatchKeys)
+		return newInvalidError("keys has %d entries; the limit is %d", keyCount, router.MaxBatchKeys)
 	}
 	return nil
 }

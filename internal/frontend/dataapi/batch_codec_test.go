@@ -2,6 +2,7 @@ package dataapi
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"strings"
 	"sync"
@@ -51,5 +52,19 @@ func TestCompressedCallsAreChargedTheirDecodedSize(t *testing.T) {
 				t.Errorf("the first call ended with %v, expected a refusal of its upload", err)
 			}
 		})
+	}
+}
+
+func TestKeyCountErrorHasErrorInfo(t *testing.T) {
+	f := newFixture(t, security.RoleRead)
+	for name, options := range map[string][]connect.ClientOption{
+		"gRPC": {connect.WithGRPC()}, "compressed gRPC": {connect.WithGRPC(), connect.WithSendGzip()}, "Connect": nil, "JSON": {connect.WithProtoJSON()},
+	} {
+		request := connect.NewRequest(&wqkvv1.BatchGetRequest{Keys: slices.Repeat([]string{"k"}, router.MaxBatchKeys+1)})
+		_, err := wqkvv1connect.NewKVClient(f.httpClient, f.url, options...).BatchGet(t.Context(), request)
+		expected := newInvalidError("keys has 10001 entries; the limit is 10000")
+		if actual, _ := errors.AsType[*connect.Error](err); actual == nil || actual.Error() != expected.Error() || getReason(actual) != getReason(expected) {
+			t.Errorf("%s: BatchGet returned %v; expected %v with the reason %s", name, err, expected, getReason(expected))
+		}
 	}
 }

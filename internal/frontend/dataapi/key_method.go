@@ -3,6 +3,7 @@ package dataapi
 import (
 	"bytes"
 	"context"
+	"errors"
 	"net/http"
 	"time"
 
@@ -155,6 +156,9 @@ func decodeRequest(message []byte, request proto.Message) *connect.Error {
 	err := unmarshalRequest(message, request)
 	if err == nil {
 		err = checkUnknownFields(request)
+	}
+	if limitErr, isLimitErr := errors.AsType[*connect.Error](err); isLimitErr {
+		return limitErr
 	}
 	if err != nil {
 		return connect.NewError(connect.CodeInvalidArgument, err)

@@ -47,8 +47,11 @@ func defineMultiKeyMethod[Request, Response any, RequestPointer messagePointer[R
 	return multiKeyMethod{
 		name: name,
 		buildHandler: func(s *Service, options connect.HandlerOption) http.Handler {
-			handler := connect.NewUnaryHandlerSimple(formatProcedure(name), func(ctx context.Context, request *Request) (*Response, error) {
-				response, err := execute(ctx, s, request, getDeadline(ctx), getResponseCharge(ctx))
+			handler := connect.NewUnaryHandlerSimple(formatProcedure(name), func(ctx context.Context, request *checkedRequest[Request, RequestPointer]) (*Response, error) {
+				if request.limitErr != nil {
+					return nil, request.limitErr
+				}
+				response, err := execute(ctx, s, &request.message, getDeadline(ctx), getResponseCharge(ctx))
 				if err != nil {
 					return nil, err
 				}

@@ -66,7 +66,15 @@ func (c JSONCodec) MarshalAppend(buffer []byte, value any) ([]byte, error) {
 // maxErrorRunes bounds a decoding error, which quotes its input. Escaped, that can be six times the request, and no budget counts it.
 const maxErrorRunes = 512
 
+// RequestDecoder is a request wrapper that calls the codec itself, to examine its error.
+type RequestDecoder interface {
+	DecodeRequest(codec connect.Codec, encoded []byte) error
+}
+
 func (c JSONCodec) Unmarshal(encoded []byte, value any) error {
+	if decoder, isDecoder := value.(RequestDecoder); isDecoder {
+		return decoder.DecodeRequest(c, encoded)
+	}
 	err := c.decodeMessage(encoded, value)
 	if err != nil && len(err.Error()) > maxErrorRunes {
 		return fmt.Errorf("%.*s (truncated)", maxErrorRunes, err.Error())
