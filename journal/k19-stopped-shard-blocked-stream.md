@@ -18,7 +18,21 @@ Refusals pass through the router, so a resend of a write that ended as `unknown`
 
 **Cost.** Healthy operations can wait about a second at the onset, or two with large values. A queued operation is decoded twice. The backlog is charged to the connection, and shrinks once a quarter of the callers' buffers is used.
 
-## Open regression: a stall of all shards refuses a bulk job
+## Regression: a stall of all shards refused a bulk job
 
 An independent model-run test of the fix paused three of five nodes for 2 s. Of 400,000 deposits without a timeout, 80,000 to 310,000 were refused; 6a4e5e2 refused none.
-Stalled flows never stop the receiver, even if all are stalled. Blocking while no flow answers was considered but not tried: a healthy shard's operation behind a full backlog would wait again, which is the original bug.
+Stalled flows never stopped the receiver, even if all were stalled.
+
+**Fix** (`blockReceiver`). If the stalled flows' backlog is full, and no flow has answered since the first of them stalled, a message without a timeout is queued whole and stops the receiver.
+That ends when the stalled flows have recovered, when a flow that never stalled answers, or half a timeout after the stall began, when queued operations expire anyway.
+The same job then had no refusal in three runs, against 310,281 before. Beside one stopped shard, the slowest healthy read still took 0.94 s.
+
+**Rejected by reasoning.**
+
+- Blocking after each second without an answer: beside a stopped shard, infrequent healthy operations would wait again and again.
+- Ending the block at the first answer: shards recover one by one, and the later ones would refuse their part of the job.
+
+**Test.** `TestStallOfAllShardsBlocksABulkJob`, in virtual time.
+
+**Cost.** Once per stall, a healthy operation behind megabytes of operations of stopped shards can wait for half of the server's timeout (2.5 s by default) instead of 1 s.
+The backlog can exceed its limit by one message. A stall of over half the timeout still refuses the job's excess.

@@ -114,6 +114,10 @@ type streamWindow struct {
 	fullSince time.Time
 	// overloadedAt is the latest sign of an overload, such as a refusal.
 	overloadedAt time.Time
+	// unansweredSince is the answeredAt of the first stalled flow. It is zero once any flow has answered during that stall.
+	unansweredSince time.Time
+	// blockedUntil ends the flow control that blockReceiver has started.
+	blockedUntil time.Time
 }
 
 func newStreamWindow() *streamWindow {
@@ -180,6 +184,9 @@ func (w *streamWindow) takeShare(flow *streamFlow, operation *queuedOperation, n
 func (w *streamWindow) noteAnswer(flow *streamFlow, sizeBytes int) {
 	// The estimate rises at once and falls slowly: one that is too high only costs throughput.
 	w.estimatedResultBytes = max(sizeBytes, w.estimatedResultBytes*7/8)
+	if w.unansweredSince = (time.Time{}); flow.stalledAt.IsZero() {
+		w.blockedUntil = time.Time{} // Stalled flows recover one by one, so only a healthy one ends the flow control.
+	}
 	w.setStalled(flow, false)
 	flow.answeredAt = time.Time{} // detectStalls dates it, which saves a clock reading per result
 }
@@ -202,6 +209,9 @@ func (w *streamWindow) detectStalls(now time.Time) {
 		if flow.answeredAt.IsZero() {
 			flow.answeredAt = now
 		} else if flow.activeBytes > 0 && now.Sub(flow.answeredAt) >= stallTimeout {
+			if w.stalled == (flowUsage{}) {
+				w.unansweredSince, w.blockedUntil = flow.answeredAt, time.Time{}
+			}
 			w.setStalled(flow, true)
 			flow.stalledAt = now
 		}
@@ -234,14 +244,25 @@ func (w *streamWindow) shedOperation(timing *messageTiming) bool {
 
 // canReceive reports whether to read the message after one with timeout.
 func (w *streamWindow) canReceive(timeout time.Duration, now time.Time) bool {
-	return w.unsentCount < maxUnsentResults && w.responsive.untimedCount == 0 &&
+	return w.unsentCount < maxUnsentResults && w.responsive.untimedCount == 0 && (w.stalled.untimedCount == 0 || !now.Before(w.blockedUntil)) &&
 		(w.responsive.queuedBytes < w.backlogLimitBytes || w.isOverloaded(timeout, now))
+}
+
+// blockReceiver reports whether flow control replaces a refusal by the full backlog of the stalled flows. That lets a bulk job outlast
+// a brief stall of all its shards. A healthy shard's operation may be unread, so it ends half a timeout after the start of the stall.
+func (w *streamWindow) blockReceiver(timing *messageTiming) bool {
+	end := w.unansweredSince.Add(timing.deadline.Sub(timing.arrivedAt) / 2)
+	if timing.timeout > 0 || w.unansweredSince.IsZero() || !timing.arrivedAt.Before(end) {
+		return false
+	}
+	w.blockedUntil = end
+	return true
 }
 
 // admitToBacklog reports whether operation may be queued. A message may exceed the limit wherever canReceive stops the next one.
 func (w *streamWindow) admitToBacklog(flow *streamFlow, operation *queuedOperation) bool {
 	if flow.isStalled {
-		return admission.HasShare(flow.queuedBytes, w.stalled.queuedBytes, w.backlogLimitBytes)
+		return admission.HasShare(flow.queuedBytes, w.stalled.queuedBytes, w.backlogLimitBytes) || w.blockReceiver(operation.messageTiming)
 	}
 	// Only a flow with a standing queue is refused, so that the admitted operations wait briefly and a burst to a healthy shard passes.
 	isRefused := flow.queue.Len() > 0 && w.isOverloaded(operation.timeout, operation.arrivedAt) &&
