@@ -5,12 +5,29 @@
 **Cause.** A process dialed its peers at once, and checked its address in parallel. A leader heard the copy's boot ID and logged it, which [fences](k3-second-process.md) the live process as lost state. With three of five fenced, nothing recovers.
 
 **Fix.** A process dials no frame connection until one address check has found no other process at its registered address. It still accepts connections, since a peer that reaches it has dialed that address.
-A check that fails at once because no peer accepts the node is repeated. The fencing is unchanged.
+Until then each dial asks its own peer to connect to that address, and fails without an answer. If the peer reaches no process, the others get 2 s to contradict it, and a duplicate reported in the last 20 s overrules it. The fencing is unchanged.
+
+**The first fix was incomplete.** Its one shared check passed after 2 s even if no peer had answered. An independent model-run test delayed the running nodes by 800 ms: the copies stopped 7 to 12 of 16 shards in three runs. Now they stop none, in two runs.
 
 **Rejected.** A check only if the listen address differs from `local-address`. An empty directory has no such record, and behind a wildcard the host is unknown until a peer has answered.
+Also a shared check with a timeout of 20 s: in a full restart the other peers refuse it at once, and one paused peer would then block all dials for that long.
 
-**Test.** `TestStartedCopiesSupersedeNoRunningNode`.
+**Tests.** `TestStartedCopiesSupersedeNoRunningNode`, `TestPeerDialRequiresDialBackResponse`.
 
-**Cost.** One more address check per start. It delays the node's own dials by up to 2 s if its registered address or its peers drop packets.
+**Cost.** One more request per dialed peer, until the check has passed. A moved node whose old address accepts connections and never answers looks like a copy of a slow node, so it joins as a replica 10 s later than with the first fix.
+Seconds from the start of a node, with the first fix and now. These are single runs with five nodes, beside other clusters on three CPUs.
 
-**Limit.** If no peer reports the original within 2 s, as when it is paused or has moved since the copy, the copy cannot be told from a moved node, and supersedes it.
+| Start | It has routed writes to all shards | It is ready |
+|---|---|---|
+| All nodes | 1.5, 1.6 | 1.5, 1.6 |
+| All but a dead node | 0.9, 0.9 | 0.8, 0.9 |
+| All but a paused node | 0.9, 1.0 | 3.3, 3.3 |
+| All but a cut-off node | 1.5, 1.7 | 4.4, 1.7 |
+| One, beside a paused node | 0.4, 0.3 | 1.3, 1.2 |
+| One, beside a cut-off node | 0.3, 0.3 | 0.2, 0.2 |
+| New address | 0.3, 0.3 | 2.5, 2.5 |
+| New address, beside a paused node | 0.5, 0.5 | 6.1, 5.6 |
+| New address, the old one silent (first peer connection: 2.5, 12.3) | 0.7, 0.5 | 14.9, 14.8 |
+
+**Limit.** If the peers cannot reach the original, as when it is paused or has moved since the copy, the copy cannot be told from a moved node, and supersedes it.
+The same holds if one peer's connection to the original fails over 2 s before any other peer reports it.

@@ -26,6 +26,8 @@ import (
 const (
 	// dialBackStagger is the head start of each peer over the next one.
 	dialBackStagger = 200 * time.Millisecond
+	// dialBackTimeout covers the request and the peer's own connection.
+	dialBackTimeout = 2 * handshakeTimeout
 	// maxFailedDialBacks keeps one peer with a bad link from deciding.
 	maxFailedDialBacks       = 3
 	maxDialBackResponseBytes = 4 << 10
@@ -56,7 +58,7 @@ func (n *Node) CheckAddress(ctx context.Context, address string) (sourceHost str
 	}
 	peers := n.ClusterMap().ListPeers(n.id)
 	rand.Shuffle(len(peers), func(a, b int) { peers[a], peers[b] = peers[b], peers[a] })
-	ctx, cancel := context.WithTimeout(ctx, 2*handshakeTimeout)
+	ctx, cancel := context.WithTimeout(ctx, dialBackTimeout)
 	var requests sync.WaitGroup
 	defer requests.Wait()
 	defer cancel()

@@ -7,42 +7,57 @@ package node
 import (
 	"context"
 	"errors"
-	"sync"
+	"sync/atomic"
 	"time"
+
+	"bunting.example/wqkv/internal/core/quorum"
 )
 
-const (
-	// duplicateCheckTimeout bounds the delay if the address drops packets, as that of a replaced machine can.
-	duplicateCheckTimeout = 2 * time.Second
-	// duplicateCheckInterval is the time for which all dials share a failed check.
-	duplicateCheckInterval = 50 * time.Millisecond
-)
+// duplicateCheckTimeout is the time that the other peers get to contradict one that reached no process.
+const duplicateCheckTimeout = 2 * time.Second
 
 type duplicateCheck struct {
-	mutex     sync.Mutex
-	hasPassed bool
-	// err is the result until retryAt.
-	err     error
-	retryAt time.Time
+	// pending is canceled by markPassed.
+	pending    context.Context
+	markPassed context.CancelFunc
+	// reportedAt is when a peer last reached another process.
+	reportedAt atomic.Pointer[time.Time]
 }
 
-// checkNoDuplicate returns ErrDuplicate or ErrIsolated until one check has found no other process of this node.
-// The node must have a map.
-func (n *Node) checkNoDuplicate(ctx context.Context) error {
+// checkNoDuplicate returns an error until the peers' answers have once shown no other process of this node.
+// It asks the peer to be dialed, so that an unresponsive peer delays only its own connection. The node must have a map.
+func (n *Node) checkNoDuplicate(ctx context.Context, peer quorum.NodeID) error {
 	check := &n.duplicateCheck
-	check.mutex.Lock()
-	defer check.mutex.Unlock()
-	if check.hasPassed || time.Now().Before(check.retryAt) {
-		return check.err
+	if check.pending.Err() != nil {
+		return nil
 	}
-	deadline := time.Now().Add(duplicateCheckTimeout)
-	ctx, cancel := context.WithDeadline(ctx, deadline)
+	address := n.ClusterMap().FindNode(n.id).Address
+	ctx, cancel := context.WithTimeout(ctx, dialBackTimeout)
 	defer cancel()
-	_, err := n.CheckAddress(ctx, n.ClusterMap().FindNode(n.id).Address)
-	if errors.Is(err, ErrDuplicate) || errors.Is(err, ErrIsolated) && time.Now().Before(deadline) {
-		check.err, check.retryAt = err, time.Now().Add(duplicateCheckInterval)
-	} else {
-		check.err, check.hasPassed = nil, true
+	defer context.AfterFunc(check.pending, cancel)()
+	result, err := n.requestDialBack(ctx, peer, address)
+	switch {
+	case check.pending.Err() != nil:
+	case err != nil:
+		return err
+	case result.BootID == n.bootID:
+	case result.BootID != 0 || n.hasReachableDuplicate(ctx, address):
+		now := time.Now()
+		check.reportedAt.Store(&now)
+		return ErrDuplicate
+	default:
+		if reportedAt := check.reportedAt.Load(); reportedAt != nil && time.Since(*reportedAt) < dialBackTimeout {
+			return ErrDuplicate
+		}
 	}
-	return check.err
+	check.markPassed()
+	return nil
+}
+
+// hasReachableDuplicate reports whether a peer reaches another process at address within duplicateCheckTimeout.
+func (n *Node) hasReachableDuplicate(ctx context.Context, address string) bool {
+	ctx, cancel := context.WithTimeout(ctx, duplicateCheckTimeout)
+	defer cancel()
+	_, err := n.CheckAddress(ctx, address)
+	return errors.Is(err, ErrDuplicate)
 }

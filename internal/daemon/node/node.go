@@ -154,6 +154,7 @@ func (n *Node) start() error {
 	}
 	n.inbox = &inbox{poller: poller}
 	n.ctx, n.cancel = context.WithCancel(context.Background())
+	n.duplicateCheck.pending, n.duplicateCheck.markPassed = context.WithCancel(context.Background())
 	n.closeOnce = sync.OnceValue(n.shutDown)
 	n.mesh = mesh.New(mesh.Config{
 		Self:          n.id,

@@ -81,7 +81,7 @@ func (n *Node) dialPeer(ctx context.Context, id quorum.NodeID) (*transport.Conn,
 	if err != nil {
 		return nil, 0, err
 	}
-	if err := n.checkNoDuplicate(ctx); err != nil {
+	if err := n.checkNoDuplicate(ctx, id); err != nil {
 		return nil, 0, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
