@@ -10,4 +10,4 @@
 | No restart; the three nodes are delayed by 50 ms instead | 1 of 1 | 1 of 1 |
 
 **Probable cause.** In one run an emulated node was judged slow and replaced, which led to the last row. With three slow nodes, every shard has four voters and W = 3, and both killed nodes are among them.
-Both builds had the same tables. Two of four votes are no quorum, and guarantee 5 states that lower margin. That the lead's runs had such tables is an inference.
+Both builds had the same tables. Two of four votes are no quorum, and guarantee 5 states that lower margin. That the reported runs had such tables is an inference.

@@ -19,3 +19,5 @@ The engine now also ignores a late check if no live peer was within a round trip
 **Tests.** `TestNodeThatAcceptsLateHandsOver`, `TestUnconfirmedAddressEndsLeadershipUnlessPartitioned`.
 
 **Cost.** Two short connections per node every 2 s instead of 5 s.
+
+On slow links the correction has a cost: in an independent model-run test, an inbound drop stopped writes for 17 to 18 s, against 6.5 s without it.

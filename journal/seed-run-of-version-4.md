@@ -12,6 +12,9 @@ That is short of the million that a protocol change should get. None gave a wron
 With `-outages`, 6 of the 3,000 seeds from 500,000 on had no progress within 12 s, all after restarts beside a stalled disk: 500000, 500072, 500716, 501304, 501760 and 502940.
 They pass with the [fix of K127](k127-power-loss-with-all-voters-up.md). Three of them now select another outage, and were rerun with their first one.
 
+During the fixes of the outages, seeds 3,850,000 to 4,879,999 and 6,000,000 to 6,249,999 ran in the same way, and none of these 1,280,000 failed.
+The 710,000 from 4,420,000 on ran the core of 6a411a8, which is again short of a million. On that core the 3,000 outage seeds pass too.
+
 Seeds 3423676 and 3562732 each fail at 4f22b7e, dcfe995 and 2a7e147. Neither
 reports a wrong answer or a loss, but both end before the final linearizability
 check. The experiments below ran on a temporary copy of 2a7e147 and are not
