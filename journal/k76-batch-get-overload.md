@@ -81,4 +81,25 @@ Every small call stalled and marked its keys, and a busy router acted on any mar
 
 **Cost.** More calls of a blocked key start a round before the marks count. A call of a stopped shard with a longer timeout keeps its ticket for 100 ms.
 
-**Open**, by reading. On a slow network a call still reads one key first if stalled calls hold half of the limit, or if it waits in the queue while a shard seems stopped.
+## Regression: many calls on a slow network
+
+In an independent model-run test of that fix, 3 to 4% of the calls of 1,200 loops of 32 keys timed out at 350 ms of delay, where a read takes over 1 s.
+
+**Cause.** A round counted as stalled after a fixed 200 ms, so all healthy calls were stalled. From 1,024 loops they held half of the limit, and later calls read one key first.
+
+**Fix.** A round is stalled only once its pending reads are older than three times the read latency of their shards' leaders. That latency omits reads that waited for their key.
+
+| Failed calls, one run each | 1,200 loops | 2,500 loops, beyond the limit | 90 loops of 1,000 keys, beyond it |
+|---|---|---|---|
+| 6a4e5e2, which has no limit | 0 of 9,456 | 0 of 15,489 | 0 of 564 |
+| Before | 329 of 9,253 | 1,978 of 13,211 | Not run |
+| The same rule for outages too (failed attempt) | 0 of 9,550 | 1,242 of 14,163 | 646 of 776 |
+| Only for stalls (chosen) | 0 of 9,302 | 194 of 15,115 | 71 of 545 |
+
+A distant shard that seems stopped between its answers ends tickets early, which lets more keys be in flight. The failed attempt removed that.
+
+**Tests.** `TestReadWithinTheLatencyOfItsShardIsNotStalled`. `TestExcessBatchGetOfEachSizeIsRefusedWithoutARead` restores the check of small calls.
+
+**Cost.** On a slow network or an overloaded cluster, calls of a blocked key keep their tickets for three read latencies.
+
+**Remains.** Beyond the documented 65,536 keys a call waits for one round, which a timeout of under two round trips does not allow.

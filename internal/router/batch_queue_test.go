@@ -69,6 +69,23 @@ func TestExcessBatchGetIsRefusedWithoutARead(t *testing.T) {
 	}
 }
 
+func TestExcessBatchGetOfEachSizeIsRefusedWithoutARead(t *testing.T) {
+	for _, keyCount := range []int{1, 16, 100, 1000} {
+		t.Run(fmt.Sprint(keyCount), func(t *testing.T) {
+			t.Parallel()
+			f := newFixture(t, Config{})
+			for f.router.batchQueue.isActive(f.router.batchQueue.takeTicket(0, keyCount)) {
+				continue
+			}
+			ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+			defer cancel()
+			if _, err := f.router.BatchGet(ctx, slices.Repeat([]string{testKey}, keyCount)); !isExhausted(err) || f.replicas[0].ReadCount.Load() > 0 {
+				t.Errorf("BatchGet returned %v after %d reads; expected a refusal after none", err, f.replicas[0].ReadCount.Load())
+			}
+		})
+	}
+}
+
 func TestBatchGetsOfAStoppedShardBlockNoOther(t *testing.T) {
 	const callCount = 30
 	f := newFixture(t, Config{})

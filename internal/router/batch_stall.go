@@ -6,6 +6,7 @@ package router
 import (
 	"slices"
 	"sync/atomic"
+	"time"
 )
 
 const (
@@ -77,7 +78,7 @@ func (q *batchQueue) endStall(stall *batchStall) {
 }
 
 // findBlockedKey returns the index of a blocked key, or -1. It returns -1 while stalledKeyCount is below half of the limit,
-// because a key can seem blocked on a slow network, where reading it first would cost a round trip.
+// because a key can seem blocked when the network turns slow, and reading it first would cost a round trip.
 func (q *batchQueue) findBlockedKey(keys []string) int {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
@@ -95,6 +96,11 @@ func (c *batchCall) listPendingKeys(isAnswered []atomic.Bool) (keys []string) {
 		}
 	}
 	return keys
+}
+
+// areReadsOverdue reports whether the reads of keys, started age ago, are all older than the latency of their shards explains.
+func (r *Router) areReadsOverdue(keys []string, age time.Duration) bool {
+	return !slices.ContainsFunc(keys, func(key string) bool { return age < r.core.GetOverdueReadAge(r.FindShard([]byte(key))) })
 }
 
 // countTimedOutKeys returns the amount by which the call's timeout lowers the limit.

@@ -1,8 +1,13 @@
 package router
 
 import (
+	"context"
 	"fmt"
+	"math"
 	"testing"
+	"time"
+
+	"bunting.example/wqkv/internal/router/routertest"
 )
 
 func TestOnlyAnIdleAndMostlyAnsweredRoundIsStalled(t *testing.T) {
@@ -64,5 +69,28 @@ func TestPendingKeyIsReadFirstOnlyIfManyKeysAreStalled(t *testing.T) {
 	queue.beginStall(largeTicket, keys[:1], keyLimit/2)
 	if index := queue.findBlockedKey(keys); index != 0 {
 		t.Errorf("findBlockedKey returned %d with %d stalled keys, expected 0", index, queue.stalledKeyCount)
+	}
+}
+
+func TestReadWithinTheLatencyOfItsShardIsNotStalled(t *testing.T) {
+	const latency = 5 * outageCheckInterval
+	cluster := routertest.NewCluster(t, 7, 128)
+	for _, node := range cluster.ListNodes() {
+		node.SetDelay(latency)
+	}
+	router := New(Config{Endpoints: cluster.ListEndpoints(), Timeout: time.Minute})
+	t.Cleanup(router.Close)
+	router.stoppedShards.expiresAt = math.MaxInt64 // An outage would end the ticket before a stall.
+	if _, err := router.BatchGet(t.Context(), []string{testKey}); err != nil {
+		t.Fatal(err)
+	}
+	for _, node := range cluster.ListReplicas(testKey) {
+		routertest.WaitUntil(t, "the replica has answered a ping", func() bool { return router.core.GetSession(node.ID).Connect(router.now()) })
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	call := batchCall{router: router, keys: []string{testKey}, limits: BatchLimits{ReserveBytes: func(int) bool { return true }, FirstRoundKeys: 1}}
+	if err := call.runRounds(ctx); err != nil || call.stall != nil {
+		t.Errorf("runRounds returned %v and stall is %+v; expected neither", err, call.stall)
 	}
 }

@@ -193,14 +193,16 @@ func (c *batchCall) readKeys(ctx context.Context, isFirstRound bool) (startedCou
 	finish()
 	var detector stallDetector
 	c.stall = nil
-	for checks := time.Tick(outageCheckInterval); ; {
+	for checks, startedAt := time.Tick(outageCheckInterval), time.Now(); ; {
 		select {
 		case <-checks:
 			if c.ticket != nil && c.findStoppedKey() >= 0 {
 				c.releaseTicket()
 			}
 			if c.ticket != nil && c.stall == nil && detector.detectStall(int(pendingCount.Load()), len(handles), len(c.keys)) {
-				c.stall = r.batchQueue.beginStall(c.ticket, c.listPendingKeys(isAnswered[:len(handles)]), len(c.keys))
+				if pendingKeys := c.listPendingKeys(isAnswered[:len(handles)]); r.areReadsOverdue(pendingKeys, time.Since(startedAt)) {
+					c.stall = r.batchQueue.beginStall(c.ticket, pendingKeys, len(c.keys))
+				}
 			}
 			continue
 		case <-done:

@@ -93,6 +93,18 @@ func (p *progress) addOperation(now time.Duration) {
 
 func (p *progress) isInOutage(now time.Duration) bool { return now-p.waitingSince > outageDelay }
 
+// GetOverdueReadAge returns the age from which the latency of shard does not explain an unanswered read.
+func (r *Core) GetOverdueReadAge(shard quorum.ShardID) time.Duration {
+	p := &r.partitions[shard%partitionCount]
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	latency := r.baseline.Load()
+	if conn := p.getRoute(r.host.GetMap(), shard).leader.conn.Load(); conn != nil {
+		latency = max(latency, conn.readLatency.Load())
+	}
+	return computeHedgeDelay(latency)
+}
+
 // FindReadOutages returns the shards that have left all reads unanswered for outageDelay.
 func (r *Core) FindReadOutages(now time.Duration) map[quorum.ShardID]bool {
 	shards := map[quorum.ShardID]bool{}
