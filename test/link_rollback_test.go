@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -36,7 +37,11 @@ func (c *testCluster) rollBackUnevenly() {
 		requireNoError(c.t, images[index].RestoreAsCopy(node.DataDirectory))
 	}
 	requireNoError(c.t, c.RestartNodes(c.t.Context(), c.Nodes...))
-	c.waitForCommand("recover", "clear-lost-state", "--all")
+	// The flush marker or the last node shows that the other copies lack flushes.
+	if err := c.runCommand("recover", "clear-lost-state", "--all"); err == nil || !strings.Contains(err.Error(), "no node was cleared") {
+		c.t.Fatalf("clear-lost-state without --accept-damage returned %v, expected a refusal", err)
+	}
+	c.waitForCommand("recover", "clear-lost-state", "--all", "--accept-damage")
 	requireNoError(c.t, c.WaitForRecovery(c.t.Context()))
 }
 

@@ -196,7 +196,7 @@ type NodeInfo struct {
 	MaxProtocolVersion uint32 `protobuf:"varint,13,opt,name=max_protocol_version,json=maxProtocolVersion,proto3" json:"max_protocol_version,omitempty"`
 	// The node's wall clock. Nodes up to commit 6a4e5e2 omit it.
 	UnixMs int64 `protobuf:"varint,14,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
-	// The node started from a damaged log, and has not recovered since.
+	// The node started from a damaged or incomplete log, and has not recovered since.
 	LogDamaged bool `protobuf:"varint,20,opt,name=log_damaged,json=logDamaged,proto3" json:"log_damaged,omitempty"`
 	// The setting advertise-address, or empty.
 	AdvertiseAddress string `protobuf:"bytes,15,opt,name=advertise_address,json=advertiseAddress,proto3" json:"advertise_address,omitempty"`
@@ -1125,9 +1125,11 @@ type NodeStatus struct {
 	// One entry for each led shard that suppresses a change.
 	Suppressions []*Suppression `protobuf:"bytes,17,rep,name=suppressions,proto3" json:"suppressions,omitempty"`
 	// One entry for each led shard and each node that its move waits for.
-	BlockedMoves  []*BlockedMove `protobuf:"bytes,18,rep,name=blocked_moves,json=blockedMoves,proto3" json:"blocked_moves,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	BlockedMoves []*BlockedMove `protobuf:"bytes,18,rep,name=blocked_moves,json=blockedMoves,proto3" json:"blocked_moves,omitempty"`
+	// Since the node's start, a peer has not yet returned the last flush that it witnessed.
+	AwaitsWitnesses bool `protobuf:"varint,25,opt,name=awaits_witnesses,json=awaitsWitnesses,proto3" json:"awaits_witnesses,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -1284,6 +1286,13 @@ func (x *NodeStatus) GetBlockedMoves() []*BlockedMove {
 		return x.BlockedMoves
 	}
 	return nil
+}
+
+func (x *NodeStatus) GetAwaitsWitnesses() bool {
+	if x != nil {
+		return x.AwaitsWitnesses
+	}
+	return false
 }
 
 type GetClusterStatusRequest struct {
@@ -3248,7 +3257,7 @@ const file_wqkv_v1_admin_proto_rawDesc = "" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12!\n" +
 	"\fleaders_only\x18\x02 \x01(\bR\vleadersOnly\x12\x1f\n" +
 	"\vevent_limit\x18\x03 \x01(\rR\n" +
-	"eventLimit\"\xbb\x06\n" +
+	"eventLimit\"\xe6\x06\n" +
 	"\n" +
 	"NodeStatus\x12%\n" +
 	"\x04info\x18\x01 \x01(\v2\x11.wqkv.v1.NodeInfoR\x04info\x12,\n" +
@@ -3271,7 +3280,8 @@ const file_wqkv_v1_admin_proto_rawDesc = "" +
 	"\x04load\x18\x0f \x01(\v2\r.wqkv.v1.LoadR\x04load\x12&\n" +
 	"\x06events\x18\x10 \x03(\v2\x0e.wqkv.v1.EventR\x06events\x128\n" +
 	"\fsuppressions\x18\x11 \x03(\v2\x14.wqkv.v1.SuppressionR\fsuppressions\x129\n" +
-	"\rblocked_moves\x18\x12 \x03(\v2\x14.wqkv.v1.BlockedMoveR\fblockedMoves\x1a;\n" +
+	"\rblocked_moves\x18\x12 \x03(\v2\x14.wqkv.v1.BlockedMoveR\fblockedMoves\x12)\n" +
+	"\x10awaits_witnesses\x18\x19 \x01(\bR\x0fawaitsWitnesses\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"g\n" +

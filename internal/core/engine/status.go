@@ -64,6 +64,7 @@ type Status struct {
 	Shards []ShardStatus
 	// AwaitedReplicas lists, in order, the shards that the map assigns to this node and that have not arrived.
 	AwaitedReplicas []quorum.ShardID
+	AwaitsWitnesses bool
 	Suppressions    []Suppression
 	BlockedMoves    []BlockedMove
 	// Peers includes this node.
@@ -93,7 +94,7 @@ func (e *Engine) GetStatus() Status {
 		DiskError:       e.diskError,
 		ResourceLimit:   e.resourceLimit,
 	}
-	status.AwaitedReplicas = e.listAwaitedReplicas()
+	status.AwaitedReplicas, status.AwaitsWitnesses = e.listAwaitedReplicas(), e.AwaitsWitnesses()
 	status.Counters.Counters = e.env.Counters
 	e.monitor.ExportCounters(status.ReasonCounters)
 	e.planner.ExportCounters(status.ReasonCounters)

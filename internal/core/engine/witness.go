@@ -25,6 +25,11 @@ type witnessState struct {
 	// waited counts only a small part of a long gap between ticks, so that a pause of this process makes no peer silent.
 	waited, tickedAt time.Duration
 	hasRaised        bool
+	// isBehindWitness is true once a peer has returned a later number than startNumber, unless the disk was empty.
+	isBehindWitness bool
+	// hasOnlyLostReplicas suspends the storing of numbers. After a move of all directories by copy, those of a
+	// discarded attempt would otherwise make a peer's second, complete copy look old.
+	hasOnlyLostReplicas bool
 	// isMarkerVerified is true once this process has told the flush marker that the disk is current.
 	isMarkerVerified bool
 	// saveAt is when to flush stored, if no batch has done so by then; 0 while the disk has all of it.
@@ -90,7 +95,7 @@ func (e *Engine) fillWitnessFields(receiver *peer, header *frameHeader) {
 }
 
 func (e *Engine) acceptWitnessFields(sender *peer, header *frameHeader) {
-	if stored := e.witnesses.findStored(sender.id); header.flushNumber > stored.number {
+	if stored := e.witnesses.findStored(sender.id); header.flushNumber > stored.number && !e.witnesses.hasOnlyLostReplicas {
 		stored.number, e.witnesses.saveAt = header.flushNumber, cmp.Or(e.witnesses.saveAt, e.now.Monotonic+witnessFlushDelay)
 	}
 	if header.flags&witnessReplyFlag == 0 || header.witnessedBootID != e.bootID || sender.hasWitnessed {
@@ -101,6 +106,7 @@ func (e *Engine) acceptWitnessFields(sender *peer, header *frameHeader) {
 		e.setLostState(true)
 		if e.witnesses.startNumber > 0 { // an empty disk is no rollback
 			e.recordDiskRollback("is older than a flush that its peers witnessed")
+			e.witnesses.isBehindWitness, e.log.needsWrite = true, true
 		}
 	}
 	e.witnesses.lastNumber = max(e.witnesses.lastNumber, header.witnessedNumber)
@@ -114,15 +120,26 @@ func (e *Engine) tickWitnesses() {
 		timeout, now := e.options.RecoveryTimeout, e.now.Monotonic
 		e.witnesses.waited += min(now-cmp.Or(e.witnesses.tickedAt, now), max(timeout/10, tickInterval))
 		e.witnesses.tickedAt = now
-		e.env.HasHeardWitnesses = timeout > 0 && e.witnesses.waited > timeout ||
-			!slices.ContainsFunc(e.peerList, func(known *peer) bool { return !known.hasWitnessed })
+		e.env.HasHeardWitnesses = timeout > 0 && e.witnesses.waited > timeout || e.hasHeardAllWitnesses()
 	}
+	e.witnesses.hasOnlyLostReplicas = !e.witnesses.hasRaised &&
+		!slices.ContainsFunc(e.shardList, func(s *hostedShard) bool { return s.HasData() && !s.Inspect().Lost })
 	isAccepted := e.witnesses.hasRaised && e.witnesses.isMarkerVerified
 	if !isAccepted && !slices.ContainsFunc(e.shardList, func(s *hostedShard) bool { return s.HasData() && s.IsRecovering() }) {
 		e.acceptDisk()
 		e.markDiskVerified()
 	}
 }
+
+func (e *Engine) hasHeardAllWitnesses() bool {
+	return !slices.ContainsFunc(e.peerList, func(known *peer) bool { return !known.hasWitnessed })
+}
+
+// AwaitsWitnesses reports that a peer may still show the disk to lack a flush.
+func (e *Engine) AwaitsWitnesses() bool { return !e.witnesses.hasRaised && !e.hasHeardAllWitnesses() }
+
+// IsBehindWitness reports that a peer has shown the disk to lack a flush. The next batch erases that evidence.
+func (e *Engine) IsBehindWitness() bool { return e.witnesses.isBehindWitness }
 
 // acceptDisk ends the comparison of the disk with the numbers of earlier processes, also for later starts. Otherwise a
 // witness that answers late would report a rollback that a recovery has repaired, or that an operator has accepted.

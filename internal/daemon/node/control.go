@@ -71,7 +71,10 @@ func (n *Node) GetStatus(ctx context.Context) (engine.Status, error) {
 	}
 	defer n.statusLimit.Release(1)
 	// An abandoned call would still run, outside the limit.
-	return queryLoop(context.WithoutCancel(ctx), n, func(e *engine.Engine) (engine.Status, error) { return e.GetStatus(), nil })
+	return queryLoop(context.WithoutCancel(ctx), n, func(e *engine.Engine) (engine.Status, error) {
+		n.noteWitnessedRollback(e)
+		return e.GetStatus(), nil
+	})
 }
 
 // GetShardStatus returns the state of the local replica, or engine.ErrNoReplica.

@@ -40,6 +40,7 @@ func newDiskQueues() (diskQueues, error) {
 
 // WriteBatch implements engine.Host.
 func (l *eventLoop) WriteBatch(sequence uint64, batch []byte) {
+	l.node.noteWitnessedRollback(l.engine)
 	l.node.disk.batches <- logBatch{sequence, batch}
 	l.node.disk.flusherPoller.Wake()
 }
@@ -49,6 +50,9 @@ func (n *Node) runFlusher() {
 	for {
 		select {
 		case batch := <-n.disk.batches:
+			if !n.saveWitnessedRollback() {
+				return
+			}
 			startTime := time.Now()
 			n.config.Faults.DelayFlush(n.ctx)
 			err := n.appendBatch(batch)

@@ -59,6 +59,24 @@ func (n *Node) saveLogDamage(isDamaged bool) bool {
 	return err == nil
 }
 
+// noteWitnessedRollback treats a log that lacks a witnessed flush as damaged. It runs on the event loop.
+func (n *Node) noteWitnessedRollback(e *engine.Engine) {
+	if e.IsBehindWitness() && !n.hasNotedRollback {
+		n.hasNotedRollback = true
+		n.isRollbackUnsaved.Store(!n.hasLogDamage.Swap(true))
+	}
+}
+
+// saveWitnessedRollback precedes every flush. It returns false if the node closes first.
+func (n *Node) saveWitnessedRollback() bool {
+	if !n.isRollbackUnsaved.Swap(false) {
+		return true
+	}
+	isSaved := n.saveLogDamage(true)
+	n.startTask(n.watchLogDamage)
+	return isSaved
+}
+
 // watchLogDamage reports the damage, and forgets it once no replica is missing or marked as lost.
 func (n *Node) watchLogDamage() {
 	if !n.hasLogDamage.Load() {
@@ -81,6 +99,7 @@ func (n *Node) ClearLostState(ctx context.Context, acceptance LossAcceptance) er
 	var refusal error
 	isFenced := n.fenceHosts() == nil
 	if err := n.runOnLoop(ctx, func(e *engine.Engine) {
+		n.noteWitnessedRollback(e)
 		if acceptance == AcceptMissingReplicas {
 			e.AcceptMissingReplicas()
 		}

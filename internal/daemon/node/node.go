@@ -82,6 +82,9 @@ type Node struct {
 	loadSamples []RecentLoad
 	// hasLogDamage is true from the replay of a damaged log until the recovery from it.
 	hasLogDamage atomic.Bool
+	// hasNotedRollback belongs to the event loop. isRollbackUnsaved is true from then until the next flush begins.
+	hasNotedRollback  bool
+	isRollbackUnsaved atomic.Bool
 	// duplicateCheck precedes the first dial of a frame connection.
 	duplicateCheck duplicateCheck
 	// sessionCount numbers the client sessions.

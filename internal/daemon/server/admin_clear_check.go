@@ -4,20 +4,41 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"time"
 
 	"connectrpc.com/connect"
 
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
+	"bunting.example/wqkv/internal/base/timeutil"
 	"bunting.example/wqkv/internal/core/placement"
 	"bunting.example/wqkv/internal/daemon/node"
 	"bunting.example/wqkv/internal/monitoring/clusterstatus"
 )
 
-const damageRemedy = "copy the directories again, or clear the intact nodes by name, or pass --accept-damage to accept the loss"
+const (
+	damageRemedy = "copy the directories again, or clear the intact nodes by name, or pass --accept-damage to accept the loss"
+	// witnessTimeout covers the first connections of nodes that start together, and is below the timeout of a command.
+	witnessTimeout      = 3 * time.Second
+	witnessPollInterval = 100 * time.Millisecond
+)
+
+// awaitWitnesses repeats pollAwaiting while that returns true, since a cleared node ignores its witnesses. A silent one delays it by witnessTimeout.
+func awaitWitnesses(ctx context.Context, pollAwaiting func() bool) {
+	for deadline := time.Now().Add(witnessTimeout); pollAwaiting() && time.Now().Before(deadline); {
+		if !timeutil.Sleep(ctx, witnessPollInterval) {
+			return
+		}
+	}
+}
 
 // checkAllCanClear keeps a call from starting only some shards, whose writes a second copy of the directories would lose.
 func (s *server) checkAllCanClear(ctx context.Context, clusterMap *placement.Map, acceptsDamage bool) error {
-	statuses, err := s.fetchClearableStatuses(ctx, clusterMap, acceptsDamage)
+	var statuses []*wqkvv1.NodeStatus
+	var err error
+	awaitWitnesses(ctx, func() bool {
+		statuses, err = s.fetchClearableStatuses(ctx, clusterMap, acceptsDamage)
+		return err == nil && !acceptsDamage && slices.ContainsFunc(statuses, (*wqkvv1.NodeStatus).GetAwaitsWitnesses)
+	})
 	if err != nil {
 		return err
 	}

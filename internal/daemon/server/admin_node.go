@@ -53,6 +53,7 @@ func (s *server) GetNodeStatus(ctx context.Context, request *connect.Request[wqk
 		PendingRequests: uint32(status.PendingRequests),
 		LogBytes:        uint64(status.LogBytes),
 		DiskError:       status.DiskError,
+		AwaitsWitnesses: status.AwaitsWitnesses,
 		ResourceLimit:   status.ResourceLimit,
 		Counters:        convertCounters(status.Counters),
 	}
@@ -121,6 +122,12 @@ func (s *server) ClearLostState(ctx context.Context, request *connect.Request[wq
 		return s.clearAllLostState(ctx, request.Msg.AcceptDamage)
 	case !s.isLocal(name):
 		return forwardRequest(ctx, s, name, wqkvv1connect.AdminClient.ClearLostState, request)
+	}
+	if !request.Msg.AcceptDamage && request.Header().Get(replicasCheckedHeader) == "" {
+		awaitWitnesses(ctx, func() bool {
+			status, err := s.node.GetStatus(ctx)
+			return err == nil && status.AwaitsWitnesses && slices.ContainsFunc(status.Shards, func(shard engine.ShardStatus) bool { return shard.LostState })
+		})
 	}
 	if request.Msg.AcceptDamage {
 		if err := s.acceptLocalDamage(ctx, request.Header().Get(replicasCheckedHeader) != ""); err != nil {

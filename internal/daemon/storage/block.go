@@ -9,13 +9,18 @@ package storage
 //     combine with the blocks of a later torn batch of the same sequence.
 //   - A batch is written only after its predecessor is durable, so a valid block of a later batch
 //     proves that an invalid batch is corrupt, not torn.
+//   - An unwritten block contains fillByte, so a zeroed tail differs from a log that ends there.
 
-import "slices"
+import (
+	"bytes"
+	"slices"
+)
 
 const (
 	// The block header is checksum (8), tag (8), sequence (8), epoch (4), remaining batch bytes (4).
 	blockHeaderBytes = 32
 	maxBatchBytes    = 1 << 30
+	fillByte         = 0xff
 )
 
 type blockHeader struct {
@@ -69,6 +74,8 @@ type logDecoder struct {
 	ended bool
 	// foundLoss is set if a block proves that the log once reached further.
 	foundLoss bool
+	// foundZeroBlock is set if a block after the intact prefix contains only zeros.
+	foundZeroBlock bool
 	// highestEpoch exceeds epoch if the manifest was replaced by an older one.
 	highestEpoch uint32
 	previous     blockHeader
@@ -81,6 +88,7 @@ func (d *logDecoder) consumeBlock(number uint64, block []byte) error {
 	payload := block[blockHeaderBytes:]
 	if d.ended || !valid || !d.continuesLog(header, len(payload)) {
 		d.ended = true
+		d.foundZeroBlock = d.foundZeroBlock || bytes.Count(block, []byte{0}) == len(block)
 		if valid {
 			d.noteUnreachableBlock(header, header.sequence > d.next.sequence)
 		}

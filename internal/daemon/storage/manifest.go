@@ -44,6 +44,9 @@ type manifest struct {
 	binding         Binding
 	// bootID began the epoch.
 	bootID uint64
+	// isFilled means that no block after the end of the log was zero when the epoch began. An earlier release,
+	// whose new segments are zero, clears it.
+	isFilled bool
 }
 
 func (m *manifest) listIntegerFields() []*uint64 {
@@ -61,7 +64,7 @@ func (m *manifest) encodeSlot(slot []byte) {
 	body = codec.AppendBool(codec.AppendBool(body, m.damaged), m.copied)
 	body = codec.AppendBytes(codec.AppendBytes(body, m.clusterName), m.nodeName)
 	body = append(codec.AppendUint64(body, m.binding.ClusterID), byte(m.binding.ProtocolVersion))
-	body = codec.AppendUint64(body, m.bootID)
+	body = codec.AppendBool(codec.AppendUint64(body, m.bootID), m.isFilled)
 	clear(slot[len(body):])
 	putChecksum(slot[fileHeaderBytes:])
 }
@@ -82,7 +85,7 @@ func decodeManifestSlot(slot []byte) (m manifest, err error) {
 	m.clusterName, m.nodeName = string(reader.Bytes()), string(reader.Bytes())
 	// Version 1 has zeros here, and its binary ignores these bytes.
 	m.binding = Binding{reader.Uint64(), protocol.Version(reader.Byte())}
-	m.bootID = reader.Uint64()
+	m.bootID, m.isFilled = reader.Uint64(), reader.Bool()
 	if reader.Err() != nil {
 		return m, ErrCorrupt
 	}

@@ -60,10 +60,10 @@ func (l *segmentedLog) GetLineageID() uint64 {
 }
 
 // compareDisk judges a log that ends before nextSequence and was last replayed by diskBootID.
-func (m *FlushMarker) compareDisk(diskBootID, nextSequence uint64) (isBehind, isVerified bool) {
+func (m *FlushMarker) compareDisk(diskBootID, nextSequence uint64) (isBehind, isSameBoot, isVerified bool) {
 	isBehind = nextSequence < m.nextSequence.Load()
-	isSameBoot := diskBootID != 0 && (diskBootID == m.bootID.Load() || diskBootID == m.previousBootID.Load())
-	return isBehind, !isBehind && isSameBoot && m.isVerified.Load()
+	isSameBoot = diskBootID != 0 && (diskBootID == m.bootID.Load() || diskBootID == m.previousBootID.Load())
+	return isBehind, isSameBoot, !isBehind && isSameBoot && m.isVerified.Load()
 }
 
 // beginHandover precedes the manifest update that names bootID, so that a crash during it keeps a disk verified.

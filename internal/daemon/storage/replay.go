@@ -37,11 +37,15 @@ func (l *segmentedLog) Replay(visit func(sequence uint64, batch []byte) error) (
 	next := decoder.next
 	flagsPending := next.sequence <= stored.epochSequence
 	updated := stored
-	updated.damaged = stored.damaged && flagsPending ||
-		decoder.foundLoss || next.sequence < stored.durableSequence || l.endBlock != stored.endBlock
-	isBehind, isVerified := l.marker.compareDisk(stored.bootID, next.sequence)
-	isVerified = isVerified && !updated.damaged
+	isBehind, isSameBoot, isVerified := l.marker.compareDisk(stored.bootID, next.sequence)
 	updated.copied = stored.copied && flagsPending || stored.identity != l.manifest.actualIdentity || isBehind
+	// The marker of another boot may count the flushes of a discarded copy. A zero block counts
+	// only in a copy, which needs its peers or an operator anyway: a torn write may leave one too.
+	isIncomplete := isBehind && isSameBoot || updated.copied && stored.isFilled && decoder.foundZeroBlock
+	updated.damaged = stored.damaged && flagsPending || isIncomplete ||
+		decoder.foundLoss || next.sequence < stored.durableSequence || l.endBlock != stored.endBlock
+	updated.isFilled = !decoder.foundZeroBlock
+	isVerified = isVerified && !updated.damaged
 	if len(l.segments) == 0 {
 		l.endBlock, next.block = stored.endBlock, stored.endBlock
 		updated.firstBlock, updated.start = next.block, next

@@ -88,16 +88,23 @@ func (l *segmentedLog) createSegment(added segment) error {
 	return l.createFile(formatName(segmentPrefix, added.firstBlock), func(file File) error {
 		buffer := ioBuffers.Get().(*ioBuffer)
 		defer ioBuffers.Put(buffer)
-		clear(buffer[:min(maxIOBytes, sizeBytes)])
+		fillBytes(buffer[:min(maxIOBytes, sizeBytes)])
+		clear(buffer[:l.blockBytes])
 		putFileHeader(buffer[:], segmentMagic, formatVersion)
 		for offset := int64(0); offset < sizeBytes; offset += maxIOBytes {
 			if _, err := file.WriteAt(buffer[:min(maxIOBytes, sizeBytes-offset)], offset); err != nil {
 				return err
 			}
-			clear(buffer[:fileHeaderBytes])
+			fillBytes(buffer[:l.blockBytes])
 		}
 		return nil
 	})
+}
+
+func fillBytes(dst []byte) {
+	for index := range dst {
+		dst[index] = fillByte
+	}
 }
 
 // publishSegments hands durable segment files to Append. The caller holds manifestMutex.
@@ -178,7 +185,7 @@ func (l *segmentedLog) findDroppable(before uint64) (dropped []segment, retained
 	return nil, segment{}
 }
 
-// recycleSegments renames full-size segments to the end of the log, which saves writing zeros.
+// recycleSegments renames full-size segments to the end of the log, which saves filling a new one.
 func (l *segmentedLog) recycleSegments(dropped []segment) (obsolete []uint64, err error) {
 	next, endBlock := l.getPosition()
 	var recycled []segment

@@ -100,7 +100,7 @@ type Store interface {
 type ReplayReport struct {
 	// NextSequence is the sequence for the next Append, at least 1.
 	NextSequence uint64
-	// Damaged reports corruption other than a torn tail: only the intact prefix was visited.
+	// Damaged reports corruption other than a torn tail, or the loss of flushed batches: only the intact prefix was visited.
 	Damaged bool
 	// Copied reports that the files may be an old copy: they were recreated, or are behind the marker.
 	Copied bool
