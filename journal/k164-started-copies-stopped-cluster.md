@@ -29,5 +29,26 @@ Seconds from the start of a node, with the first fix and now. These are single r
 | New address, beside a paused node | 0.5, 0.5 | 6.1, 5.6 |
 | New address, the old one silent (first peer connection: 2.5, 12.3) | 0.7, 0.5 | 14.9, 14.8 |
 
-**Limit.** If the peers cannot reach the original, as when it is paused or has moved since the copy, the copy cannot be told from a moved node, and supersedes it.
-The same holds if one peer's connection to the original fails over 2 s before any other peer reports it.
+## A copy from before a move
+
+**Cause.** A copy checked the address in its own map. If the node had moved since, the copy found no process there, or itself, and superseded the running original.
+
+**Fix.** The peer's answer includes the caller's address in the peer's map, and that map's version. If it is newer and the address differs, the copy checks that one.
+Test: `TestCopyFromBeforeMoveSupersedesNoRunningNode`. It costs one more request in that case, and earlier releases omit the two fields.
+
+## Limit: an original that no peer reaches
+
+A copy still supersedes it. The same holds if one peer's connection to the original fails over 2 s before any other peer reports it.
+
+**No check can prevent that.** In history 1 the machine of n1 has died, and its directory is started elsewhere from a copy. In history 2 the first process is paused, or cut off from all peers, and the same copy is started.
+Until it resumes, every other process receives the same messages in both. History 1 must end with n1 recovered, or no dead node could be moved; a pause has no bound, so no timeout separates them.
+
+**It loses nothing.** A copy by files has lost state and recovers before it counts, and [the entry that ends its recovery](k3-second-process.md) fences the original. A block-level copy is an old disk, which is safe for a minority.
+Five real processes, with deposits and then reads through all originals and copies, before, during and after a pause of over 18 s:
+
+| Copied by files | During the pause | After it | Stale reads or lost deposits |
+|---|---|---|---|
+| 2 of 5, one run | All shards served | All served | 0 |
+| 3 of 5, two runs | None served | Some stayed stopped, since three replicas had lost state | 0 |
+
+In one of the two runs `clear-lost-state --all` restarted those shards. In the other it named n2 as damaged, and [refused](k166-zeroed-log-tail.md); probably its old copy had taken over the address, since the other run's logs show the copies trying to.

@@ -47,6 +47,9 @@ type dialBackResult struct {
 	Error  string `json:"error"`
 	// CallerHost is the IP address that the request came from.
 	CallerHost string `json:"caller_host"`
+	// RegisteredAddress is the caller's address in the peer's map, which has MapVersion. Earlier releases omit both.
+	RegisteredAddress string `json:"registered_address"`
+	MapVersion        uint64 `json:"map_version"`
 }
 
 // CheckAddress returns nil if a peer reaches this process at address. The node must have a map.
@@ -115,6 +118,11 @@ func (n *Node) serveDialBack(writer http.ResponseWriter, request *http.Request, 
 	var result dialBackResult
 	result.CallerHost, _, _ = net.SplitHostPort(request.RemoteAddr)
 	caller := &placement.Node{ID: placement.DeriveNodeID(callerName), Name: callerName, Address: request.URL.Query().Get("address")}
+	if clusterMap := n.ClusterMap(); clusterMap != nil {
+		if member := clusterMap.FindNode(caller.ID); member != nil {
+			result.RegisteredAddress, result.MapVersion = member.Address, clusterMap.Version
+		}
+	}
 	encoded, err := n.fetchFromPeer(ctx, caller, peerBootIDPath, maxDialBackResponseBytes)
 	if err == nil {
 		result.BootID, err = strconv.ParseUint(string(encoded), 10, 64)

@@ -31,11 +31,17 @@ func (n *Node) checkNoDuplicate(ctx context.Context, peer quorum.NodeID) error {
 	if check.pending.Err() != nil {
 		return nil
 	}
-	address := n.ClusterMap().FindNode(n.id).Address
+	clusterMap := n.ClusterMap()
+	address := clusterMap.FindNode(n.id).Address
 	ctx, cancel := context.WithTimeout(ctx, dialBackTimeout)
 	defer cancel()
 	defer context.AfterFunc(check.pending, cancel)()
 	result, err := n.requestDialBack(ctx, peer, address)
+	// The node may have moved since its directory was copied.
+	if err == nil && result.MapVersion > clusterMap.Version && result.RegisteredAddress != address {
+		address = result.RegisteredAddress
+		result, err = n.requestDialBack(ctx, peer, address)
+	}
 	switch {
 	case check.pending.Err() != nil:
 	case err != nil:

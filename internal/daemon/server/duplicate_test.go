@@ -100,3 +100,27 @@ func TestPeerDialRequiresDialBackResponse(t *testing.T) {
 		t.Fatal("the copy dialed a frame connection, expected none")
 	}
 }
+
+func TestCopyFromBeforeMoveSupersedesNoRunningNode(t *testing.T) {
+	nodes, copies := startCopiedCluster(t)
+	nodes[0].stop()
+	// The old address refuses requests, and no other test can take its port.
+	listener, err := net.Listen("tcp", nodes[0].address)
+	requireNoError(t, err)
+	oldAddress := &httptest.Server{Listener: listener, Config: &http.Server{Handler: http.NotFoundHandler(), ReadHeaderTimeout: waitTimeout}}
+	oldAddress.Start()
+	defer oldAddress.Close()
+	moved := nodes[0].config
+	moved.ListenAddress = "127.0.0.1:0"
+	nodes[0] = startNode(t, moved, nil)
+	waitForMaps(t, nodes, 2)
+	duplicate := openCopy(t, copies[0])
+	defer duplicate.Close()
+	waitUntil(t, "the copy has dropped 50 frames", func() bool {
+		traffic := duplicate.GetTraffic()
+		if traffic.PeerConnections > 0 {
+			t.Fatalf("the copy has %d peer connections, expected 0", traffic.PeerConnections)
+		}
+		return traffic.DroppedPeerFrames >= 50
+	})
+}
