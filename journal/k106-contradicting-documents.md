@@ -20,3 +20,27 @@
 **Cost.** None. The changes are to text, and have no test.
 
 An independent model-run check found that a refunded debit also changes the version of `from` for good. It judged X6 a weaker promise and not a corrected text, so that case stays a known issue.
+
+## Open: X6 has no fix that keeps the other promises
+
+The source's shard S and the destination's shard D can be cut off from each other at any moment. Three promises apply:
+
+1. A shard with a write quorum completes the reads and writes of its keys, whatever other shards do.
+2. Those are linearizable, and a transfer credits only an existing balance.
+3. No reader sees the credit before the debit.
+
+By 3, some moment has S committed to the debit while D has not credited: S must from then on show the lower balance, or block. Cut the link there.
+By 1, S answers a `Get` of `from`. It shows the debit, since S cannot tell this history from one in which D has credited and only the answer was lost.
+By 1, D completes a `Delete` of `to`, conditional on its unchanged version. By 2, the transfer can now only be rejected, and its debit has been seen.
+The refund then needs a new version too: a reader has seen the debit's, and versions only rise.
+
+| Option | What it breaks |
+|---|---|
+| Lock `from` until the answer | 1: a dead destination blocks the payer's account |
+| Reserve the credit at D first, and block a `Delete` or `Put` of `to` | 1: a dead source blocks the payee's account |
+| Reserve, and let the credit recreate `to` | 2: money arrives in an account that was closed at balance 0 |
+| Restore the old version with the refund | A reader sees a version fall and repeat |
+| Read `to` before every debit | Nothing, but the history above remains: the `Delete` follows the read |
+
+The last option would hide the debit when `to` is already missing, which is the usual case. It was not built. It adds a quorum read to every transfer, and the source must log the rejection, or a resend could apply.
+That is a new kind of entry, which a node of commit dedad21 could not decode although it has protocol version 4.

@@ -48,3 +48,15 @@ A move beside dead voters needs one more step, as does a reboot without `/etc/ma
 
 After a false `--fenced`, writes are still lost if no voter that has them is heard, or if the old process was only paused and the two others never restarted. The same holds for a second container on one kernel whose marker this one cannot see,
 and for a host that could not write the list because the disk was full.
+
+## Open: an identical clone
+
+No fix exists that keeps the other promises, because both points of decision have two histories that look the same.
+
+| Decision | Must proceed | Must not | What the deciding processes see |
+|---|---|---|---|
+| n1, n2 and n3 accept `trust-disks` | The machine of n1 has rebooted, and n4 and n5 are dead | n1 runs on a clone with all its identifiers, and the original is unreachable but has kept its marker | The same disk, identifiers and command, a new kernel boot ID, no marker, and silence from all else |
+| The original n1, n4 and n5 serve | Their processes restarted, and n2 and n3 are dead | The clone has committed writes with n2 and n3, which are now silent | The same three disks and markers, and silence from all else. The clone could reach none of them, so it left no trace |
+
+Refusing at the first point ends the only recovery from a reboot beside dead voters, or makes `--fenced` mandatory, which only moves the same operator's word into a flag.
+Refusing at the second ends the recovery from process restarts beside a dead minority; `--recovery-timeout off` makes that choice. Clocks do not help, since the first column allows any downtime.

@@ -16,3 +16,17 @@ An inbox now releases the array of a past burst, and `Stats` counts the links.
 20 MB at 2,400 shards on 300 nodes, but 1.4 GB at 3,072 on five, after about ten million transfers. The sizing rule has that term. Retiring idle links would need an exchange between both shards.
 
 **Cost.** A binary search per access. No format changes.
+
+## Why the floors stay
+
+A delayed copy of a settled credit must be ignored, and a first credit must be applied. Both can arrive after any delay: the first from a paused former leader, the second after an outage of its source.
+They differ only in whether the source has settled that sequence, so the destination must keep that per source, or ask it.
+
+| Option | Why it is not plainly safe |
+|---|---|
+| Drop an idle inbox | The delayed copy is credited twice |
+| One stamp per shard, below which credits are refused | It also refuses the first credit of a source that was down for longer, whose money then stays in transit |
+| Drop the outbox alone, and continue from a sequence above all dropped ones | The destination takes the skipped sequences for lost credits, and stops the link. Without that check a rollback of the destination goes undetected |
+| Open each link by an exchange with a number from the destination, and retire it by another | Safe on paper. It needs new entries and a protocol version, two more commits on every cold link, and new rules for snapshots, restores and `reset-links`, which all compare the two floors |
+
+None was built. The remainder costs memory that the sizing rule predicts, and a mistake here creates money.
