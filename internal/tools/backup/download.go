@@ -41,6 +41,8 @@ type Source struct {
 	BuildClient ClientBuilder
 	// MaxPause is how long one attempt at a snapshot may defer writes.
 	MaxPause time.Duration
+	// ExtendsPause lets the last attempts exceed MaxPause, if it proves too short.
+	ExtendsPause bool
 	// NoSnapshot reads each shard at its own time.
 	NoSnapshot bool
 

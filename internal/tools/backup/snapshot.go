@@ -32,10 +32,8 @@ const (
 )
 
 const (
-	// maxPausedAttempts, about three seconds' worth, outlast the move of leaders off a slow node.
-	maxPausedAttempts = 10
-	renewalInterval   = command.SnapshotLeaseTimeout / 6
-	releaseTimeout    = time.Second
+	renewalInterval = command.SnapshotLeaseTimeout / 6
+	releaseTimeout  = time.Second
 )
 
 // snapshot is a lease on one savepoint of every data shard. Index i is shard i+1.
@@ -83,17 +81,18 @@ func (s *Source) takeSnapshot(ctx context.Context) (*snapshot, error) {
 	}); err != nil {
 		return nil, err
 	}
-	for attemptCount := 1; ; attemptCount++ {
-		attempt, pause := s.newSnapshot(), s.MaxPause
-		if attemptCount > maxPausedAttempts {
-			pause = 0
-		}
-		err := attempt.createSavepoints(ctx, pause)
-		if err == nil && (attempt.consistency == ConsistencySnapshot || attemptCount >= maxPausedAttempts || pause == 0) {
+	for schedule := newPauseSchedule(s.MaxPause, s.ExtendsPause); ; {
+		attempt, pause := s.newSnapshot(), schedule.pause
+		roundTime, err := attempt.createSavepoints(ctx, pause)
+		isExtensionDenied := schedule.isExtended() && isPermanent(err) // a longer pause needs the admin role
+		if schedule.recordAttempt(roundTime); isExtensionDenied {
+			schedule.isExtensible = false
+			continue
+		} else if err == nil && (attempt.consistency == ConsistencySnapshot || schedule.pause == 0) {
 			return attempt, nil
 		}
 		attempt.releaseShards()
-		spacing := max((command.SnapshotPauseSpacing+1)*s.MaxPause, 100*time.Millisecond)
+		spacing := max((command.SnapshotPauseSpacing+1)*max(pause, s.MaxPause), 100*time.Millisecond)
 		if err != nil && (isPermanent(err) || time.Since(startTime) > s.RetryTimeout) || !timeutil.Sleep(ctx, spacing+rand.N(spacing)) {
 			attempt.releases.Wait()
 			return nil, cmp.Or(context.Cause(ctx), err)
@@ -131,29 +130,31 @@ func (s *Source) newSnapshot() *snapshot {
 	return &snapshot{router: s.Router, leaseID: rand.Uint64(), isBackup: s.isBackup && clusterMap.Supports(protocol.Version4), isReleased: make([]bool, clusterMap.CountDataShards())}
 }
 
-// createSavepoints is one attempt.
-func (s *snapshot) createSavepoints(ctx context.Context, pause time.Duration) error {
+// createSavepoints is one attempt. roundTime is the duration of its Prepare round, or 0 after an error.
+func (s *snapshot) createSavepoints(ctx context.Context, pause time.Duration) (roundTime time.Duration, err error) {
+	startTime := time.Now()
 	prepared, err := s.runRound(ctx, command.SnapshotRequest{Step: command.SnapshotPrepare, Pause: pause})
 	if err != nil {
-		return err
+		return 0, err
 	}
+	roundTime = time.Since(startTime)
 	for _, answer := range prepared {
 		s.number = max(s.number, answer.Number+1)
 	}
 	saved, err := s.runRound(ctx, command.SnapshotRequest{Step: command.SnapshotSavepoint, Number: s.number})
 	if err != nil {
-		return err
+		return 0, err
 	}
 	s.consistency = ConsistencySnapshot
 	for index, answer := range saved {
 		s.keepers = append(s.keepers, answer.Keepers)
 		if answer.SavepointIndex == 0 {
-			return &router.Error{Status: command.StatusUnavailable, Message: fmt.Sprintf("the leader of shard %d has changed, or keeps too many snapshots already", index+1)}
+			return 0, &router.Error{Status: command.StatusUnavailable, Message: fmt.Sprintf("the leader of shard %d has changed, or keeps too many snapshots already", index+1)}
 		} else if !answer.IsUnchangedSince(prepared[index]) {
 			s.consistency = ConsistencyTransfers
 		}
 	}
-	return nil
+	return roundTime, nil
 }
 
 // runRound sends request to all shards at once.

@@ -21,7 +21,7 @@ type snapshotFlags struct {
 
 func addSnapshotFlags(command *cobra.Command) *snapshotFlags {
 	f := &snapshotFlags{bulkFlags: addBulkFlags(command)}
-	command.Flags().DurationVar(&f.maxPause, "max-pause", 0, "how long an attempt at a snapshot may defer writes; with 0s it only conserves money (default: 40ms, more on over 10 machines; a longer one requires the admin role)")
+	command.Flags().DurationVar(&f.maxPause, "max-pause", 0, "how long an attempt at a snapshot may defer writes; with 0s it only conserves money (default: 40ms, more on over 10 machines, and up to 1s if that proves too short; a longer one requires the admin role)")
 	// It gains a copy of a cluster that cannot commit. It is off because totals then need not add up; see journal/snapshot.md.
 	command.Flags().BoolVar(&f.noSnapshot, "no-snapshot", false, "read each shard at its own time, which needs only a read quorum unless a write is unsettled")
 	command.MarkFlagsMutuallyExclusive("max-pause", "no-snapshot")
@@ -36,7 +36,7 @@ func (f *snapshotFlags) runOnSource(command *cobra.Command, run func(*backup.Sou
 		clusterMap := cluster.Router.GetMap()
 		source := &backup.Source{Cluster: cluster, BuildClient: f.buildHTTPClient, MaxPause: f.maxPause, NoSnapshot: f.noSnapshot}
 		if !command.Flags().Changed("max-pause") {
-			source.MaxPause = clusterMap.ChooseSnapshotPause()
+			source.MaxPause, source.ExtendsPause = clusterMap.ChooseSnapshotPause(), true
 		}
 		return run(source)
 	})

@@ -1,0 +1,23 @@
+# K12: distance alone lowered a snapshot to `transfers`
+
+**Found by** an independent model-run test of the documented limits.
+
+**How it showed.** From a host 75 ms further from two of five nodes, `backup` and `export` exited with 0 and `consistency: transfers`. Up to 7 of 16 keys lacked a write that had preceded a copied one.
+
+**Cause.** A shard's pause must last from its `Prepare` to its `Savepoint`, which is one whole round of the command. All ten attempts had the same 40 ms, whatever a round took.
+Attempts that failed counted too, so after a few seconds without a leader the snapshot had no pause at all.
+
+**Fix.** After the ten attempts, up to four more have twice the fastest measured round or twice the previous pause, up to the protocol's limit of 1 s (`backup/pause_schedule.go`).
+A pause still ends with the `Savepoint`, so writes wait for one round. An explicit `--max-pause` stays a hard limit.
+
+| Rejected option | Why |
+|---|---|
+| Derive the first attempt's pause from the round | A node that has just turned slow would delay the writes of all shards, although its leaders are about to move |
+| Longer pauses for the read role | A reader could then defer every write by a second |
+| Fail instead of `transfers` | That copy is labeled and has the exact sum, and scheduled backups rely on it |
+
+**Tests.** `TestDistantExportExtendsPauseIfRolePermits`, `TestPauseFollowsFastestRoundAfterInitialAttempts`.
+
+**Cost.** Only a snapshot that would have been `transfers` pays: up to four deferrals of at most 1 s each, and up to about 30 s more.
+
+**Limit.** A round of 1 s or more, and an export with the read role whose round exceeds the default pause, still give `transfers`, with the note.
