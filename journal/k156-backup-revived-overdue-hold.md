@@ -8,10 +8,29 @@ Also, a due hold is stored with 1 ms left, which starts only at the restored sha
 **Fix.** The node that serves the backup reads the shard's clock at that moment, from its own bound on the anchor. It uses the wall time only for a hold that spans a gap, or if it never heard the anchor.
 A restored shard delays the closing of a hold with 1 ms until it is due. No format changes.
 
-An independent model-run test still revived 16 of 16 holds with two slow clocks among four running nodes. The backup took the lower median; it now takes the upper, as a `Capture` does.
-Two fast clocks of four therefore shorten a hold that spans such an outage.
-
 **Test.** `TestBackupRevivesNoOverdueHold`, with wrong wall clocks on the survivors too, and a mutant for each cause.
 
-**Cost and limits.** A backup has one time per hold, so wall clocks that are ahead after such an outage shorten the restored hold. The time from a backup to its restore still does not count, as documented.
+## Regression: a backup shortened holds
+
+**Found by** independent model-run tests of the fix. With the lower median, two slow clocks among four running nodes revived 16 of 16 holds. With the upper one, two fast clocks shortened 4 of 4 holds of an hour to nothing.
+
+**Cause.** Both were guesses. Two fast clocks after a short outage look exactly like two slow ones after a long outage, and a backup has one time per hold.
+
+**Fix.** The node computes each hold's rest from both [bounds on the wall time](k48-outage-not-counted.md#a-slow-minority-that-is-most-of-the-running-nodes), and stores the longer one, so that no hold expires early.
+It refuses the shard, before it sends a part, if they differ by over 60 s, or by over 2 s for a hold that is due by one. The command retries, and then fails with the cause and the remedy. A salvage takes the same path.
+Both limits existed: clocks agree within 60 s, and a reading of a peer's clock can be 2 s old. With the smaller alone, an ordinary skew would block backups for as long as one long hold is open.
+
+The wall time from before the outage had the same fault: two slow clocks of four were logged, and their correction looked like a long outage. Without agreement, the leader now logs the last agreed time, within the present bounds.
+
+| Rejected option | Why |
+|---|---|
+| Store both times in the backup | A new record format, and the restored cluster could never settle which was right |
+| Also refuse if all clocks are behind the shard's clock | Clocks that were fast before the outage and are now right look the same, so no correction would end the refusal |
+
+**Tests.** `TestBackupIsRefusedWhileWallClocksDisagreeOnHold`, `TestAgreeingWallClocksShortenNoRestoredHold`, `TestSlowWallClocksBeforeOutageShortenNoRestoredHold`, `TestWrongWallClocksRefuseNoBackupWithoutOutage`, and three mutants.
+The case of two slow clocks in `TestBackupRevivesNoOverdueHold` required the guess. It now requires the refusal, and then the same answers once the fifth node runs.
+
+**Cost.** Such a backup waits for the clocks or the other nodes. Clocks that agree can lengthen an open hold by their difference. The time from a backup to its restore still does not count, as documented.
 Nodes of earlier releases still serve the logged time.
+
+**Open.** If every clock that the serving node hears is fast, or most of the cluster's, it sees exactly a longer outage, and shortens the hold. That holds too if most of the running clocks were slow before the outage, and either agreed or never had.

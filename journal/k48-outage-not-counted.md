@@ -51,5 +51,19 @@ An independent model-run test then captured 16 of 16 holds late with two slow cl
 
 **Cost.** 7 bytes per `Advance` and section 25, at version 4. Closings wait for one commit after a change of anchor.
 
-**Limit.** The money of such a hold still returns late, unless it is voided. If most wall clocks go back by d during an outage of at least d, the nodes see exactly an outage that is shorter by d,
+## A slow minority that is most of the running nodes
+
+Three of five nodes restarted, two with clocks 55 s slow, and 16 of 16 holds were captured late. The median of the running clocks ignores that the silent nodes may have the right ones.
+
+**Fix 4.** With n nodes, at most f = (n-1)/2 clocks are taken to be wrong. So the true time is at most the (f+1)th earliest clock that answers, or the latest if fewer answer. A `Capture` uses that bound.
+With all nodes running it is the median, as before.
+
+**Tests.** `TestSlowMajorityOfRunningClocksAdmitsNoLateCapture`, and a mutant. `TestFastWallClocksAfterOutageExpireNoHold` had required a capture beside one fast clock and two right ones.
+Those nodes see what they would see beside two slow clocks after a long outage, so it now requires the refusal, and the capture once the other nodes answer.
+
+**Cost.** On a bare quorum, one fast clock refuses the captures of holds that span a gap, until it is corrected or another node starts.
+
+## Open
+
+The money of a hold that spans a gap returns late, unless it is voided. If all running wall clocks, or most of all, go back by d during an outage of at least d, the nodes see exactly an outage that is shorter by d,
 in which the capture must succeed. So that capture can be late by d.

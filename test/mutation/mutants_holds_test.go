@@ -57,5 +57,25 @@ func init() {
 			original: " || s.machine.getStore().WasOverdueInBackup(closing)", replacement: "",
 			testPackage: "core/engine", testName: "TestBackupRevivesNoOverdueHold",
 		},
+		{
+			name: "backup_guesses_between_wall_clocks", file: "core/kv/clock_gaps.go",
+			original: "longestMs-shortestMs > toleranceMs", replacement: "false && longestMs-shortestMs > toleranceMs",
+			testPackage: "core/engine", testName: "TestBackupIsRefusedWhileWallClocksDisagreeOnHold",
+		},
+		{
+			name: "backup_takes_fast_wall_clock", file: "core/kv/clock_gaps.go",
+			original: "now.MinimumMs, now.LowerUnixMs)", replacement: "now.MinimumMs, now.UpperUnixMs)",
+			testPackage: "core/engine", testName: "TestAgreeingWallClocksShortenNoRestoredHold",
+		},
+		{
+			name: "median_of_running_clocks_admits_capture", file: "core/engine/clock.go",
+			original: "max(len(e.peerList), len(offsets))/2", replacement: "len(offsets)/2",
+			testPackage: "core/engine", testName: "TestSlowMajorityOfRunningClocksAdmitsNoLateCapture",
+		},
+		{
+			name: "log_takes_slow_half_of_wall_clocks", file: "core/engine/clock_messages.go",
+			original: "!c.isAgreed && c.admission.isSet", replacement: "false",
+			testPackage: "core/engine", testName: "TestSlowWallClocksBeforeOutageShortenNoRestoredHold",
+		},
 	}...)
 }

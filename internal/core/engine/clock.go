@@ -30,8 +30,8 @@ const (
 type clusterClock struct {
 	// offsetMs is the present median.
 	offsetMs int64
-	// upperMedianMs differs from offsetMs for an even count.
-	upperMedianMs int64
+	// lowerBoundMs and upperBoundMs contain a right clock if one answers, and most of all nodes' clocks are right.
+	lowerBoundMs, upperBoundMs int64
 	// earliestMs and latestMs span the clocks that last agreed. Those were a majority, so the span includes
 	// a right clock, whereas the median can be that of a wrong minority while other nodes are dead.
 	earliestMs, latestMs int64
@@ -93,7 +93,9 @@ func (e *Engine) updateClock() {
 			earliest, latest = min(earliest, offset), max(latest, offset)
 		}
 	}
-	e.clock.upperMedianMs = offsets[len(offsets)/2]
+	// The silent nodes may have the right clocks, so the wrong minority is counted among all nodes.
+	upperIndex := min(max(len(e.peerList), len(offsets))/2, len(offsets)-1)
+	e.clock.lowerBoundMs, e.clock.upperBoundMs = offsets[len(offsets)-1-upperIndex], offsets[upperIndex]
 	e.scratch.clocks, e.clock.secondLatestMs = offsets, offsets[max(len(offsets)-2, 0)]
 	e.clock.offsetMs, e.clock.isAgreed = median, e.clusterMap != nil && agreeingCount >= 3 && 2*agreeingCount > len(e.peerList)+1
 	// The clocks that answer may be a wrong minority, so they can confirm the settled time, and never move it.

@@ -21,13 +21,18 @@ func (h *replicaHost) SendClockMessage(to quorum.NodeID, message shard.ClockMess
 }
 
 func (h *replicaHost) EstimateUnixMs() shard.WallTime {
-	nowMs := h.now.Monotonic.Milliseconds()
-	return shard.WallTime{LowerMs: nowMs + h.clock.offsetMs, UpperMs: nowMs + h.clock.upperMedianMs}
+	c, nowMs := &h.clock, h.now.Monotonic.Milliseconds()
+	offsetMs := c.offsetMs
+	if !c.isAgreed && c.admission.isSet { // the last agreed time shows which of the clocks are right
+		offsetMs = min(max(c.admission.offsetMs, c.lowerBoundMs), c.upperBoundMs)
+	}
+	return shard.WallTime{EstimateMs: nowMs + offsetMs, UpperMs: nowMs + c.upperBoundMs}
 }
 
 // EstimateClock returns the present time on the clock that anchor defines, and the wall time.
 func (e *Engine) EstimateClock(anchor command.ClockAnchor) kv.ClockEstimate {
-	estimate := kv.ClockEstimate{UnixMs: (*replicaHost)(e).EstimateUnixMs().UpperMs}
+	nowMs := e.now.Monotonic.Milliseconds()
+	estimate := kv.ClockEstimate{LowerUnixMs: nowMs + e.clock.lowerBoundMs, UpperUnixMs: nowMs + e.clock.upperBoundMs}
 	if bounds, found := (*replicaHost)(e).FindClockBounds(anchor.BootID); found && anchor.BootID != 0 {
 		estimate.MinimumMs = (e.now.Monotonic + anchor.Offset + bounds.MinOffset).Milliseconds()
 	}

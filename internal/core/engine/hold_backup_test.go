@@ -1,6 +1,7 @@
 package engine_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -8,11 +9,22 @@ import (
 	"bunting.example/wqkv/internal/core/quorum"
 )
 
+// checkHoldTimeouts returns the error with which node id refuses a backup.
+func (c *paymentCluster) checkHoldTimeouts(id quorum.NodeID) error {
+	source := c.nodes[id].engine
+	view := source.InspectReplica(dataShard).OpenView()
+	defer view.Release()
+	return view.CheckHoldTimeouts(source.EstimateClock(view.GetClockAnchor()))
+}
+
 // restoreRecordsOf returns a new cluster with the records that a backup reads from node id.
 func (c *paymentCluster) restoreRecordsOf(t *testing.T, id quorum.NodeID) *paymentCluster {
 	source := c.nodes[id].engine
 	view := source.InspectReplica(dataShard).OpenView()
 	defer view.Release()
+	if err := c.checkHoldTimeouts(id); err != nil {
+		t.Fatal(err)
+	}
 	var records []byte
 	for record := range view.IterateRecordsAt(source.EstimateClock(view.GetClockAnchor())) {
 		records = append(records, record.Encoded...)
@@ -52,8 +64,14 @@ func TestBackupRevivesNoOverdueHold(t *testing.T) {
 			c.Advance(timeout)
 			c.setWallClockErrors(-15*time.Second, 1, 2)
 			c.restartProcess(1, 2, 3, 4)
-			defer c.Advance(settleDelay)
-			return c.WaitForLeader(1, 2, 3, 4)
+			leader := c.WaitForLeader(1, 2, 3, 4)
+			c.Advance(settleDelay)
+			if c.checkHoldTimeouts(leader) == nil {
+				c.T.Fatal("the backup is served, although the hold is due by only two of four clocks")
+			}
+			c.restartProcess(5)
+			c.Advance(settleDelay)
+			return leader
 		},
 		"salvage of a restarted node": func(c *paymentCluster) quorum.NodeID {
 			c.crash(allNodes...)
@@ -72,4 +90,73 @@ func TestBackupRevivesNoOverdueHold(t *testing.T) {
 			restored.expectCapture(1, "long")
 		})
 	}
+}
+
+// startWithHold returns a cluster with the hold "a".
+func startWithHold(t *testing.T, timeout time.Duration) *paymentCluster {
+	c := startPaymentCluster(t)
+	c.ExpectStatus(c.submitByKey(1, c.buildHold("a", timeout)), command.StatusOK)
+	c.Advance(time.Second)
+	return c
+}
+
+func TestBackupIsRefusedWhileWallClocksDisagreeOnHold(t *testing.T) {
+	// Two running nodes have no quorum, as in a salvage.
+	for _, test := range []struct {
+		runningCount, wrongCount int
+		clockError               time.Duration
+	}{{4, 2, 2 * time.Hour}, {4, 2, 5 * time.Minute}, {4, 2, -5 * time.Minute}, {3, 2, 2 * time.Hour}, {3, 2, -5 * time.Minute}, {2, 1, 2 * time.Hour}} {
+		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
+			c := startWithHold(t, time.Hour)
+			running := allNodes[:test.runningCount]
+			c.crash(allNodes...)
+			c.Now += 10 * time.Minute
+			c.setWallClockErrors(test.clockError, running[:test.wrongCount]...)
+			c.restartProcess(running...)
+			c.Advance(recoveryTimeout + settleDelay)
+			for _, id := range running {
+				if c.checkHoldTimeouts(id) == nil {
+					t.Errorf("node %d serves the backup, expected a refusal", id)
+				}
+			}
+			c.setWallClockErrors(0, running...)
+			c.Advance(settleDelay)
+			c.restoreRecordsOf(t, 1).expectCapture(1, "a")
+		})
+	}
+}
+
+func TestWrongWallClocksRefuseNoBackupWithoutOutage(t *testing.T) {
+	c := startWithHold(t, time.Hour)
+	c.crash(5)
+	c.setWallClockErrors(2*time.Hour, 1, 2)
+	c.Advance(settleDelay)
+	c.restoreRecordsOf(t, 1).expectCapture(1, "a")
+}
+
+func TestAgreeingWallClocksShortenNoRestoredHold(t *testing.T) {
+	const timeout = 22 * time.Second
+	c := startPaymentCluster(t)
+	deadline := c.Now + timeout
+	c.ExpectStatus(c.submitByKey(1, c.buildHold("a", timeout)), command.StatusOK)
+	c.crash(allNodes...)
+	c.Advance(10 * time.Second)
+	c.setWallClockErrors(5*time.Second, 1, 2)
+	c.restartProcess(1, 2, 3, 4)
+	c.Advance(recoveryTimeout + settleDelay)
+	restored := c.restoreRecordsOf(t, 1)
+	restored.expectExpiryAt(1, restored.Now+deadline-c.Now-10*time.Millisecond)
+}
+
+func TestSlowWallClocksBeforeOutageShortenNoRestoredHold(t *testing.T) {
+	c := startWithHold(t, time.Hour)
+	c.crash(5)
+	c.Advance(3 * time.Second)
+	c.setWallClockErrors(-2*time.Hour, 1, 2)
+	c.Advance(5 * time.Second)
+	c.crash(allNodes...)
+	c.setWallClockErrors(0, 1, 2)
+	c.restartProcess(allNodes...)
+	c.Advance(recoveryTimeout + settleDelay)
+	c.restoreRecordsOf(t, 1).expectCapture(1, "a")
 }

@@ -154,7 +154,11 @@ func TestFastWallClocksAfterOutageExpireNoHold(t *testing.T) {
 	leader := c.resumeWithoutSurvivors(time.Second)
 	c.Advance(settleDelay)
 	c.ExpectStatus(c.submitByKey(leader, c.buildPayment(command.Capture, "a")), command.StatusUnavailable)
+	// The nodes now see what they would see after an outage of a day, with two slow clocks.
 	c.setWallClockErrors(0, 1, 2)
+	c.Advance(2 * time.Second)
+	c.ExpectStatus(c.submitByKey(leader, c.buildPayment(command.Capture, "a")), command.StatusUnavailable)
+	c.Heal()
 	c.Advance(2 * time.Second)
 	c.expectCapture(leader, "a")
 }
@@ -167,6 +171,17 @@ func TestSlowMinorityOfWallClocksAdmitsNoLateCapture(t *testing.T) {
 	c.setWallClockErrors(-15*time.Second, 1, 2)
 	c.restartProcess(1, 2, 3, 4)
 	leader := c.WaitForLeader(1, 2, 3, 4)
+	c.Advance(settleDelay)
+	c.ExpectStatus(c.submitByKey(leader, c.buildPayment(command.Capture, "a")), command.StatusUnavailable)
+}
+
+func TestSlowMajorityOfRunningClocksAdmitsNoLateCapture(t *testing.T) {
+	c := startWithHold(t, 20*time.Second)
+	c.crash(allNodes...)
+	c.Advance(20 * time.Second)
+	c.setWallClockErrors(-55*time.Second, 1, 2)
+	c.restartProcess(1, 2, 3)
+	leader := c.WaitForLeader(1, 2, 3)
 	c.Advance(settleDelay)
 	c.ExpectStatus(c.submitByKey(leader, c.buildPayment(command.Capture, "a")), command.StatusUnavailable)
 }

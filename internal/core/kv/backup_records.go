@@ -64,6 +64,7 @@ func (s *View) GetIdempotencyHorizonMs() int64 { return s.payments.generations.h
 func (s *View) IterateRecords(yield func(Record) bool) { s.iterateRecords(yield, ClockEstimate{}) }
 
 // IterateRecordsAt is IterateRecords with the holds' timeouts as of now. The logged clock omits an outage that lasts, or that left a gap.
+// CheckHoldTimeouts must precede it.
 func (s *View) IterateRecordsAt(now ClockEstimate) iter.Seq[Record] {
 	return func(yield func(Record) bool) { s.iterateRecords(yield, now) }
 }

@@ -6,6 +6,7 @@ package kv
 import (
 	"cmp"
 	"encoding/binary"
+	"fmt"
 	"slices"
 
 	"bunting.example/wqkv/internal/base/codec"
@@ -17,6 +18,8 @@ const (
 	minGapMs = 50
 	// maxWallClockLagMs is the difference up to which the clocks of two nodes agree.
 	maxWallClockLagMs = 60_000
+	// maxWallClockReadingErrorMs is the network delay up to which a node uses the reading of a peer's wall clock.
+	maxWallClockReadingErrorMs = 2_000
 	// overdueTimeoutMs is the timeout with which a backup has a hold that is due.
 	overdueTimeoutMs = 1
 )
@@ -129,22 +132,47 @@ func (s *Store) MayBeLateCapture(closing *command.Command, unixMs int64) bool {
 type ClockEstimate struct {
 	// MinimumMs is a lower bound on the shard's clock, or 0 if the node never heard its anchor.
 	MinimumMs int64
-	UnixMs    int64
+	// LowerUnixMs and UpperUnixMs bound the wall time.
+	LowerUnixMs, UpperUnixMs int64
 }
 
 // GetClockAnchor returns the anchor of the latest Advance.
 func (s *View) GetClockAnchor() command.ClockAnchor { return s.clock.Anchor }
 
-// getRemainingMs returns the rest of the timeout of open, which has started. The wall time counts only where no monotonic clock did.
+// CheckHoldTimeouts fails if the rest of a hold's timeout depends on which wall clocks are right. A backup has one value
+// per hold, so a guess would expire it early or admit a late capture. Clocks that agree pass, unless the hold is due by some.
+func (s *View) CheckHoldTimeouts(now ClockEstimate) error {
+	for _, open := range s.payments.holds {
+		if open.deadlineMs == 0 || open.isRefund() {
+			continue
+		}
+		longestMs, shortestMs, toleranceMs := s.getRemainingMs(open, now), s.computeRemainingMs(open, now.MinimumMs, now.UpperUnixMs), int64(maxWallClockLagMs)
+		if shortestMs == overdueTimeoutMs {
+			toleranceMs = maxWallClockReadingErrorMs
+		}
+		if longestMs-shortestMs > toleranceMs {
+			return fmt.Errorf("a hold spans an outage that only wall clocks have measured, and those of the running nodes differ by %d ms, so it has between %d and %d ms left: "+
+				"correct the clocks, which needs no restart, or start the other nodes", now.UpperUnixMs-now.LowerUnixMs, shortestMs, longestMs)
+		}
+	}
+	return nil
+}
+
+// getRemainingMs returns the longest possible rest of the timeout of open, which has started.
 func (s *View) getRemainingMs(open *hold, now ClockEstimate) int64 {
-	clockMs, offsetMs := max(s.clock.Ms, now.MinimumMs), int64(0)
+	return s.computeRemainingMs(open, now.MinimumMs, now.LowerUnixMs)
+}
+
+// computeRemainingMs uses the wall time unixMs only where no monotonic clock has counted. minimumMs is that of ClockEstimate.
+func (s *View) computeRemainingMs(open *hold, minimumMs, unixMs int64) int64 {
+	clockMs, offsetMs := max(s.clock.Ms, minimumMs), int64(0)
 	if index := s.wallClock.findGapIndex(open); index < len(s.wallClock.gaps) {
 		offsetMs = s.wallClock.gaps[index].offsetMs
-	} else if now.MinimumMs == 0 {
+	} else if minimumMs == 0 {
 		offsetMs = s.wallClock.getOffsetMs(s.clock)
 	}
 	if offsetMs != 0 {
-		clockMs = max(clockMs, now.UnixMs-offsetMs)
+		clockMs = max(clockMs, unixMs-offsetMs)
 	}
 	return max(open.deadlineMs-clockMs, overdueTimeoutMs)
 }

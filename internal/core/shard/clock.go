@@ -36,7 +36,7 @@ type ClockHost interface {
 	GetIdempotencyRetention() time.Duration
 	// GetUnixMs returns the cluster's wall-clock time, or 0 if that is unknown.
 	GetUnixMs() int64
-	// EstimateUnixMs returns the median of the wall clocks that answer, whether or not they agree.
+	// EstimateUnixMs returns the time by the wall clocks that answer, whether or not they agree.
 	EstimateUnixMs() WallTime
 	// GetAnchorBootID returns the boot ID of this process, or 0 below protocol version 3, which logs no anchor.
 	GetAnchorBootID() uint64
@@ -46,9 +46,8 @@ type ClockHost interface {
 	SendClockMessage(to quorum.NodeID, message ClockMessage)
 }
 
-// WallTime has the two medians of an even count of clocks, either of which can be a wrong minority's.
-// The age of a hold is at most the time from the lower to the upper.
-type WallTime struct{ LowerMs, UpperMs int64 }
+// WallTime has the estimate that the log records, and an upper bound that a minority of slow clocks cannot lower.
+type WallTime struct{ EstimateMs, UpperMs int64 }
 
 // ClockBounds contain the offset from this process's monotonic clock to that of another.
 type ClockBounds struct {
@@ -194,7 +193,7 @@ func (s *Shard) advanceClock(store *kv.Store) {
 	if anchor.BootID != 0 {
 		advance.SetAnchor(anchor, (now+uncertainty).Milliseconds()+1-advance.ClockMs)
 		if s.env.ProtocolVersion >= protocol.Version4 {
-			advance.SetWallTime(s.env.Host.EstimateUnixMs().LowerMs, logged.Anchor.BootID != 0 && !s.clock.isAnchorKnown)
+			advance.SetWallTime(s.env.Host.EstimateUnixMs().EstimateMs, logged.Anchor.BootID != 0 && !s.clock.isAnchorKnown)
 		}
 	}
 	if anchor != logged.Anchor && logged.UnixMs != 0 && advance.UnixMs != 0 {

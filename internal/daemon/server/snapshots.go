@@ -53,7 +53,10 @@ func (s *server) streamShard(ctx context.Context, request *wqkvv1.ReadShardReque
 		return newError(connect.CodeFailedPrecondition, "shard %d has only a part of a backup, because its restore has not finished", shard)
 	}
 	writer := newPartWriter(index, view, stream.Send)
-	if writer.now, err = s.node.EstimateClock(ctx, view); err != nil {
+	if writer.now, err = s.node.EstimateClock(ctx, view); err == nil && isComplete {
+		err = view.CheckHoldTimeouts(writer.now)
+	}
+	if err != nil {
 		return newError(connect.CodeUnavailable, "shard %d: %v", shard, err)
 	}
 	return writer.writeView(request, isComplete)
