@@ -13,9 +13,11 @@ The first fix assumed that nodes up to 6a4e5e2 report no clock, and used the loc
 and from 45 s behind `Resolve` canceled 20 of 20 lost writes. It also noticed that these nodes send the HTTP `Date` header, which the commands now use.
 That header has whole seconds. A local clock that fits it is kept; any other is set to the start of that second, since rounding up would refuse new writes.
 
-**What remains.** The `restore` of an earlier release uses its own clock, also with new nodes. A leader cannot correct its `Fence`: that command has waited for the backup's request IDs only by its own clock,
+The `restore` of an earlier release uses its own clock, also with new nodes. A leader cannot correct its `Fence`: that command has waited for the backup's request IDs only by its own clock,
 so a lower horizon could apply one twice, and a higher one would refuse the command's own writes.
+The leader can delay it, though. It now answers `unavailable` while the `Fence` is ahead of every clock that may be right. The command retries, so a lead below `--retry-timeout` only delays the restore.
+A longer one fails it with the cause, before any key is written, and a repeat with a corrected clock resumes it.
 
-**Tests.** `TestClockOffsetFollowsMajorityOfNodes`, `TestRestoreIgnoresDateOfBackupFromFastClock`, `TestClockOffsetOfOlderNodeComesFromDateHeader`.
+**Tests.** `TestClockOffsetFollowsMajorityOfNodes`, `TestRestoreIgnoresDateOfBackupFromFastClock`, `TestClockOffsetOfOlderNodeComesFromDateHeader`, `future_fence_test.go`.
 
-**Cost.** One round trip per command; 2 s if no majority answers and agrees.
+**Cost.** One round trip per command; 2 s if no majority answers and agrees. Nodes of earlier releases still accept such a `Fence`.

@@ -5,6 +5,7 @@ package shard
 
 import (
 	"cmp"
+	"fmt"
 
 	"bunting.example/wqkv/internal/base/protocol"
 	"bunting.example/wqkv/internal/core/command"
@@ -39,6 +40,10 @@ func (s *Shard) routeRestoreStep(admitted request, body []byte) bool {
 		return false // every Restore has this key hash, and an unapplied one may change the phase
 	case step.Kind == command.Fence && !store.IsRestoring():
 		s.env.result = command.Result{Status: command.StatusInvalid, Message: "the shard is not being restored; another run of the restore may have finished"}
+	case step.Kind == command.Fence && s.measureLeadMs(step.HorizonMs) > 0:
+		// The tools of earlier releases send their machine's time. They retry, so a short lead only delays the restore.
+		s.env.result = command.Result{Status: command.StatusUnavailable, Refusal: command.RefusalClockSkew, Message: fmt.Sprintf(
+			"the time of the restore is %d ms ahead of the nodes' clocks, and new writes would be refused for that long: correct the clock of the command's machine", s.measureLeadMs(step.HorizonMs))}
 	case step.Kind == command.Restore && !s.isClosed() && store.HasOtherOutcomes(&step):
 		s.env.result = command.Result{RestorePhase: command.PhaseOtherOutcomes}
 		if step.GetMinVersion() < protocol.Version3 { // which lacks that phase
@@ -57,6 +62,11 @@ func (s *Shard) routeRestoreStep(admitted request, body []byte) bool {
 	}
 	s.respond(admitted)
 	return true
+}
+
+// measureLeadMs returns how far unixMs is ahead of every wall clock that may be right.
+func (s *Shard) measureLeadMs(unixMs int64) int64 {
+	return unixMs - max(s.env.Host.EstimateUnixMs().UpperMs, s.env.Host.GetUnixMs())
 }
 
 // proposeLostHorizons keeps the shard from canceling a write that the old cluster may have applied until restoredAtMs.
