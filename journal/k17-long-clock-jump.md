@@ -21,7 +21,12 @@ The simulator's oracle lets a store accept an ID in a gap, and then requires its
 That review also closed the present gap with 20 `Resolve`s of day-old IDs, because distances were measured from the dropped outcome. The `Expire` now has the leader's time for that: `TestOldResolvesCloseNoGapOfJump`.
 
 **What remains, and why.** When the true time reaches the timestamps that were used during the jump, request IDs are refused for as long as the jump had lasted: 80 s above, instead of an hour.
-A new ID with such a timestamp cannot be told from a resend of one whose outcome is gone, so accepting it could apply a write twice. Only keeping every outcome for good would avoid that.
+A new ID with such a timestamp cannot be told from a resend of one whose outcome is gone, so accepting it could apply a write twice. Only keeping every outcome for good would avoid that:
+
+1. All clocks are right for an hour, and a write with the ID x applies and expires. Then all go back by an hour, and later x is resent. It must be refused.
+2. All clocks are an hour ahead, a write with another ID of the same second applies and expires, and they are corrected. Later x is sent for the first time. It should apply.
+
+Once the outcome is dropped, the stores are equal, and so are all clock readings. The monotonic clock does not help, since it shows the same step in both.
 Writes with idempotency keys are not affected. A horizon that rose before version 4 has no gaps.
 
 **Cost.** One byte per `Expire`, and section 24 of a checkpoint. `Resolve` can now answer `canceled` for an old request ID that was never applied, where it answered `expired`.
