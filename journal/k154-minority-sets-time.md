@@ -33,5 +33,15 @@ So a restarted node still refuses writes if only one live clock is right, and th
 
 **Test.** `TestFastHalfOfLiveClocksAdmitsNoFutureRequestID`, with a fast leader and with a right one.
 
-**Remains.** A node that starts in that state admits such an ID until most clocks agree. It sees two pairs of clocks, exactly as beside two slow ones, so no rule on these clocks serves both cases.
-Admitting keeps one outcome for longer, and the write still applies once; refusing would stop all writes in the slow case. As in the release, fast clocks that are most of the live ones also admit it.
+## A restart in that state
+
+**Fix.** A process [inherits the last agreed time](k48-outage-not-counted.md#a-restart-without-a-reboot) of its predecessor in the same boot, which settles both cases.
+Its first own agreement replaces that time at once, so a correction of all clocks before a restart refuses no write.
+
+**Tests.** `TestRestartBesideSlowClocksRefusesNoRequestID`, `TestRestartBesideFastClocksAdmitsNoFutureRequestID`, `TestCorrectionOfAllClocksDuringRestartRefusesNoRequestID`.
+
+**Remains.** After a reboot, a node has only the live clocks. One right clock beside two slow ones looks exactly like one fast clock beside two right ones after a shorter outage.
+A request ID with the latest clock's time must apply in the first history, and must be refused as from the future in the second. No rule serves both, and the node refuses.
+
+With two pairs of clocks it admits the ID, since refusing would stop all writes in the slow case. That causes no wrong answer: an outcome stays until the horizon passes its ID, whatever admitted it.
+`TestFutureRequestIDAdmittedAfterRebootAppliesOnce` resends and resolves such a write from the correction of the clocks until after its date.

@@ -33,4 +33,6 @@ The case of two slow clocks in `TestBackupRevivesNoOverdueHold` required the gue
 **Cost.** Such a backup waits for the clocks or the other nodes. Clocks that agree can lengthen an open hold by their difference. The time from a backup to its restore still does not count, as documented.
 Nodes of earlier releases still serve the logged time.
 
-**Open.** If every clock that the serving node hears is fast, or most of the cluster's, it sees exactly a longer outage, and shortens the hold. That holds too if most of the running clocks were slow before the outage, and either agreed or never had.
+A restart without a reboot now [needs no wall clock](k48-outage-not-counted.md#a-restart-without-a-reboot) at all.
+
+**Open.** After a reboot, if every clock that the serving node hears is fast, or most of the cluster's, it sees exactly a longer outage, and shortens the hold. That holds too if most of the running clocks were slow before the outage, and either agreed or never had.

@@ -63,7 +63,28 @@ Those nodes see what they would see beside two slow clocks after a long outage, 
 
 **Cost.** On a bare quorum, one fast clock refuses the captures of holds that span a gap, until it is corrected or another node starts.
 
+## A restart without a reboot
+
+**Fix 5.** The kernel's clock spans such an outage. Every second a node writes its lower bounds on all known process clocks, and its last agreed time, into the marker file on tmpfs, with `CLOCK_BOOTTIME`.
+The next process adopts them if the kernel's boot ID and the time namespace's offsets are the same (`engine/inherited_clocks.go`). It then knows what a survivor knows: the outage counts, no gap is recorded, and no wall clock matters.
+A process that it hears itself overrides the inherited bound, since that clock may have stopped meanwhile.
+
+| Rejected option | Why |
+|---|---|
+| Keep the readings in the data directory | Two machines resumed from one image have one boot ID and different clocks, and the write would wait for the disk |
+| `CLOCK_MONOTONIC` | A suspension would neither count nor leave a gap |
+| A persisted high-water mark of the wall time | The log is one already. It reveals only a step that exceeds the outage, and a step within it admits the same late capture |
+
+**Tests.** `TestHoldExpiresDuringOutageOfAllProcesses` on real processes, `inherited_clocks_test.go` in the engine and the node, and three mutants.
+
+**Cost.** One write of at most 3 KB to tmpfs per second. Such an outage now counts toward `idempotency_retention` too, as one with a survivor always did.
+
 ## Open
 
-The money of a hold that spans a gap returns late, unless it is voided. If all running wall clocks, or most of all, go back by d during an outage of at least d, the nodes see exactly an outage that is shorter by d,
-in which the capture must succeed. So that capture can be late by d.
+It takes a reboot, or a lost marker file, of every replica that answers when the shard resumes. The money of a hold that spans such a gap returns late, unless it is voided.
+If all running wall clocks, or most of all, also go back, a capture can be late, and no rule can prevent that:
+
+1. All machines are off for 10 s and boot with right clocks. A hold with 30 s left must be capturable.
+2. All are off for 40 s and boot with clocks 30 s slow. The same hold must not be.
+
+The disks, the boot IDs, the kernel's clocks, the wall clocks and all messages are the same in both. Refusing in both would end every hold at every power loss.

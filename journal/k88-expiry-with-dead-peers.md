@@ -25,5 +25,14 @@ So even if all those clocks are fast, every outcome is kept for the retention, a
 
 **Cost.** Such outcomes stay for up to three retentions.
 
-**What remains.** Such a leader expires no idempotency keys. Their expiry logs a wall time that must not be too early, or `Resolve` cancels an applied write, as the first failed attempt showed.
-A process that has never heard a majority has no upper bound on the true time. Outcomes also stay while a live clock disagrees, or while new request IDs keep arriving that the live clocks call expired.
+## Idempotency keys after such a start
+
+Their expiry logs a wall time that must not be too early, or `Resolve` cancels an applied write, as the first failed attempt showed. So such a leader expired none.
+
+**Fix.** A process [inherits the last agreed time](k48-outage-not-counted.md#a-restart-without-a-reboot) of its predecessor in the same boot. The live clocks confirm it under the rule above, and the first real agreement replaces it.
+
+**Test.** `TestKeysExpireAfterRestartWithHalfOfPeersDeadIfClocksConfirmAgreedTime`, with right, slow and fast clocks.
+
+**What remains.** After a reboot the leader has no upper bound on the true time until a majority answers, and keeps the keys. Right live clocks look exactly like a slow minority, so no logged time is safe,
+and the horizon never falls, so a generous one would disable `Resolve` for that long. A fix needs a new entry, which forgets keys and leaves the horizon open until the next agreement. That changes the log format, and was not tried.
+Outcomes also stay while a live clock disagrees, or while new request IDs keep arriving that the live clocks call expired.

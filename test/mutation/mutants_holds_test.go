@@ -77,5 +77,20 @@ func init() {
 			original: "!c.isAgreed && c.admission.isSet", replacement: "false",
 			testPackage: "core/engine", testName: "TestSlowWallClocksBeforeOutageShortenNoRestoredHold",
 		},
+		{
+			name: "restart_forgets_clocks", file: "core/engine/inherited_clocks.go",
+			original: "e.clock = c\n", replacement: "_ = c\n",
+			testPackage: "core/engine", testName: "TestOutageOfAllProcessesCountsWithoutWallClocks",
+		},
+		{
+			name: "inherited_bound_overrides_heard_clock", file: "core/engine/peer_clock.go",
+			original: "if !found {", replacement: "if !found || len(h.clock.inherited) > 0 {",
+			testPackage: "core/engine", testName: "TestHeardClockOverridesInheritedBound",
+		},
+		{
+			name: "inherited_time_outlasts_agreement", file: "core/engine/clock.go",
+			original: "if e.clock.isAgreedTimeInherited {", replacement: "if false {",
+			testPackage: "core/engine", testName: "TestCorrectionOfAllClocksDuringRestartRefusesNoRequestID",
+		},
 	}...)
 }

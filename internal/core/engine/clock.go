@@ -45,6 +45,10 @@ type clusterClock struct {
 	expiryCandidates map[quorum.ShardID]expiryCandidate
 	// peers has an element for each peer that has exchanged a frame.
 	peers map[quorum.NodeID]*peerClocks
+	// inherited are the clocks that this node's earlier processes knew, the most recent first.
+	inherited []processClock
+	// isAgreedTimeInherited means that admission and expiry are an earlier process's.
+	isAgreedTimeInherited bool
 }
 
 // settledOffset follows an offset through small steps at once, and through a jump after a delay.
@@ -103,6 +107,9 @@ func (e *Engine) updateClock() {
 		agreeingCount >= 3 && 2*agreeingCount > len(offsets) && e.clock.expiry.isSet && isWithin(median, e.clock.expiry.offsetMs, clockToleranceMs)
 	e.clock.isUnanimous = e.clusterMap != nil && agreeingCount >= 3 && agreeingCount == len(offsets)
 	if e.clock.isAgreed {
+		if e.clock.isAgreedTimeInherited { // a correction of the clocks before a restart is no jump
+			e.clock.admission, e.clock.expiry, e.clock.isAgreedTimeInherited = settledOffset{}, settledOffset{}, false
+		}
 		e.clock.earliestMs, e.clock.latestMs = earliest, latest
 		e.clock.admission.update(median, e.now.Monotonic, 0, admissionSettleDelay)
 		retention := e.clusterMap.RequestRetention

@@ -65,3 +65,36 @@ func TestFastHalfOfLiveClocksAdmitsNoFutureRequestID(t *testing.T) {
 		c.ExpectStatus(c.Submit(1, c.buildIncrement()), command.StatusOK)
 	}
 }
+
+// After a reboot, two fast clocks of four look like two slow ones, so the request ID is admitted.
+func TestFutureRequestIDAdmittedAfterRebootAppliesOnce(t *testing.T) {
+	const lead = command.MaxRequestIDLead + 2*time.Minute
+	c := startCluster(t)
+	c.Put(1, "0")
+	c.crash(5)
+	c.nodes[1].clockErrorMs, c.nodes[2].clockErrorMs = lead.Milliseconds(), lead.Milliseconds()
+	c.restartProcess(allNodes[:4]...)
+	leader := c.WaitForLeader(allNodes[:4]...)
+	c.Advance(settleDelay)
+	increment := c.buildIncrementAhead(lead)
+	expectedVersion := c.ExpectStatus(c.Submit(leader, increment), command.StatusOK).Version
+	c.Advance(3 * retention)
+	c.setAllClockErrors(0)
+	c.restartProcess(5)
+	resolve := command.Command{Kind: command.Resolve, Key: increment.Key, RequestID: increment.RequestID}
+	answeredCount := 0
+	for end := c.Now + lead + retention; c.Now < end; c.Advance(retention) {
+		leader = c.WaitForLeader(allNodes...)
+		if result := c.WaitForResult(c.Submit(leader, resolve)); result.GetResolveOutcome() == "canceled" {
+			t.Fatalf("at %v Resolve canceled the applied write", c.Now)
+		}
+		if result := c.WaitForResult(c.Submit(leader, increment)); result.Status.IsDefinite() {
+			if answeredCount++; result.Status != command.StatusOK || result.Version != expectedVersion {
+				t.Fatalf("at %v a resend returned %+v, expected version %d", c.Now, result, expectedVersion)
+			}
+		}
+	}
+	if answeredCount == 0 {
+		t.Error("no resend returned the first outcome")
+	}
+}

@@ -139,7 +139,10 @@ func (h *replicaHost) FindClockBounds(bootID uint64) (best shard.ClockBounds, fo
 			}
 		}
 	}
-	return best, found
+	if !found {
+		return (*Engine)(h).findInheritedBounds(bootID)
+	}
+	return best, true
 }
 
 func (h *replicaHost) GetAnchorBootID() uint64 {

@@ -173,6 +173,7 @@ func (n *Node) start() error {
 	engineConfig := engine.Config{Self: n.id, BootID: n.bootID, Options: n.config.Engine}
 	_, _ = cryptorand.Read(engineConfig.Secret[:]) // it never fails
 	n.loop.engine = engine.New(engineConfig, n.loop, restored, n.loop.readClock())
+	n.inheritClocks()
 	if stored != nil {
 		n.installMap(n.loop.engine, stored)
 	}
