@@ -20,4 +20,4 @@ The same review added `TestWipedNodesIgnoreLaterMapWithInitialPlacement`.
 **Tests.** `TestRepeatedCallsIdentifyNodesByName`, `TestShardsStartFromAFirstMapWithAChangedAddress`, `TestLaterMapWithInitialPlacementCreatesShardsOnlyOnce`, `TestOnlyMembershipChangesEndTheInitialPlacement`,
 `TestMembershipChangeFindsJoiningNodeByNameAndNamesItsBlockers`. `TestEmptyNodeNeverInitializesItself` required the old rule; it now has a joined, a draining and a removed node, and catches the mutant `init_ignores_membership_changes`.
 
-**Limit.** If an operator changes the membership while most members of a shard have yet to get their first map, that shard still never starts. **Cost:** none.
+A membership change before the first map had the same effect: [K182](k182-membership-change-before-first-map.md). **Cost:** none.

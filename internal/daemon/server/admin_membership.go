@@ -212,6 +212,11 @@ func (s *server) changeMap(ctx context.Context, change mapChange) (*placement.Ma
 		if err != nil {
 			return nil, connect.NewError(connect.CodeInvalidArgument, err)
 		}
+		if current.HasInitialPlacement() && !next.HasInitialPlacement() {
+			if err := s.checkInitialPlacementCanEnd(ctx, current); err != nil {
+				return nil, err
+			}
+		}
 		if next != current {
 			requestID, err := s.node.NewRequestID(ctx)
 			if err != nil {
