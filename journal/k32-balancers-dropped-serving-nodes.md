@@ -13,7 +13,25 @@
 
 **Tests.** `TestHAProxyUsesLiveNodesIfNoneIsReady`, `TestNginxUsesRestartedNodesIfAllHaveFailed`. The HAProxy script appends its servers to the last section, so its pass shows only the second backend; the Go test has both.
 
-**What remains.** An independent model-run test showed the same outage with gRPC's client-side health checks, which have no fallback: at most 1 of 29 servable keys was read.
-Not yet tried: to stay ready while most of the node's own replicas have a leader, which the small side of a partition would still fail. That changes the documented meaning of `/readyz`.
-
 **Cost.** Both files list each node twice.
+
+## gRPC's client-side health checks
+
+An independent model-run test showed the same outage with those checks, which have no fallback: none of 29 servable keys was read after 8 of 15 processes were killed.
+
+**Fix.** gRPC health, and the shedding of callers, no longer count a peer that has exited: its connection ended without a preceding silence, and its address refuses dials. Such a peer is on no side of a partition, so no better node can be behind it.
+All 29 keys are read now. The rule only removes peers that are down from the count, so no node is unready that was ready before. A lone survivor still fails its address check, and `/startupz` and `/readyz` are unchanged.
+A refusal alone would not do, since a firewall can reject the dials across a partition. It silences the open connection first, unless it forges resets.
+
+**First version.** It changed `/readyz` too, and failed `TestHAProxyUsesLiveNodesIfNoneIsReady`, which relies on its documented meaning. So does an alert on `wqkv_ready`. A second judge now keeps that meaning.
+
+**Rejected** by arithmetic: staying ready while most of the node's replicas have a leader. With 7 of 15 nodes alive, only about a third of a survivor's shards of six have four live members. The small side of a partition has the same share.
+
+**Tests.** `TestSurvivorsOfExitedMajorityPassGRPCHealthUnlessCutOff`, `TestPeerHasExitedOnlyAfterCloseAndRefusal`.
+
+**Cost.** gRPC health can pass on the survivors of a mass exit although no shard has a quorum. A partition that resets connections and refuses new ones, as stopped proxies on each link would, looks like an exit, and its small side passes gRPC health.
+
+## Open: silent deaths
+
+If 8 of 15 machines lose power, the 7 others get no packet from them. Neither do they if the 8 run behind a partition, where callers reach both sides. A health check carries nothing about the caller's other backends.
+The first history needs `SERVING`, and the second `NOT_SERVING`, so only the caller can decide, by falling back when no node is ready. The Go client, the proxy and the example balancers do. A survivor that restarts is unready too, since it cannot catch up.

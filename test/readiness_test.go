@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"connectrpc.com/grpchealth"
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
@@ -46,4 +47,35 @@ func TestSlowOrCutOffNodeIsNotReadyButStarted(t *testing.T) {
 		requireNoError(t, c.SetFault(t.Context(), &wqkvv1.SetFaultRequest{}, victim))
 	}
 	c.waitForProbe("/readyz", http.StatusOK, c.Nodes...)
+}
+
+// waitForGRPCHealth waits until the gRPC health of each of nodes is expected.
+func (c *testCluster) waitForGRPCHealth(expected grpchealth.Status, nodes ...devcluster.Node) {
+	c.t.Helper()
+	for _, node := range nodes {
+		c.waitUntil(func(ctx context.Context) error {
+			response, err := grpchealth.NewClient(c.HTTPClient, node.APIURL).Check(ctx, &grpchealth.CheckRequest{})
+			if err == nil && response.Status != expected {
+				return fmt.Errorf("the gRPC health of %s is %v, expected %v", node.ID, response.Status, expected)
+			}
+			return err
+		})
+	}
+}
+
+func TestSurvivorsOfExitedMajorityPassGRPCHealthUnlessCutOff(t *testing.T) {
+	c := startCluster(t, 7, 5)
+	c.waitForProbe("/readyz", http.StatusOK, c.Nodes...)
+	survivors, exited := c.Nodes[:3], c.Nodes[3:]
+	c.isolateNodes(survivors...)
+	c.waitForGRPCHealth(grpchealth.StatusNotServing, survivors...)
+	c.clearFaults()
+	c.waitForProbe("/readyz", http.StatusOK, c.Nodes...)
+
+	requireNoError(t, c.KillNodes(exited...))
+	c.waitForProbe("/readyz", http.StatusServiceUnavailable, survivors...)
+	c.waitForGRPCHealth(grpchealth.StatusServing, survivors...)
+
+	requireNoError(t, c.SetFault(t.Context(), &wqkvv1.SetFaultRequest{DropTo: harness.ListNames(survivors[1:])}, survivors[0]))
+	c.waitForGRPCHealth(grpchealth.StatusNotServing, survivors[0])
 }

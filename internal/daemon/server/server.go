@@ -148,7 +148,7 @@ func (s *server) serve(ctx context.Context) error {
 	defer s.port.Close()
 	watchCtx, stopWatching := context.WithCancel(ctx)
 	defer stopWatching()
-	go s.node.WatchReadiness(watchCtx, s.health.SetFault)
+	go s.node.WatchReadiness(watchCtx, s.health.SetFault, s.health.SetCellFault)
 
 	logger.Info("listening", "address", listener.Addr().String(), "tls", s.config.TLS.IsSet(), "initialized", s.node.ClusterMap() != nil)
 	if !port.IsLoopback(s.address) && !s.config.TLS.IsSet() {

@@ -24,6 +24,8 @@ var errShuttingDown = errors.New("shutting down")
 //   - /healthz: does the process serve HTTP?
 //   - /startupz: has it started and caught up, so that a rolling restart may move on?
 //   - /readyz and gRPC health: should a load balancer use it? A server with a fault also sheds its callers.
+//
+// /readyz alone also fails with a cell fault. gRPC libraries have no fallback for the case that all servers fail their checks.
 type Health struct {
 	checkStartup func(context.Context) error
 	logger       *slog.Logger
@@ -32,7 +34,7 @@ type Health struct {
 	faultBegan                  chan struct{}
 
 	mutex                     sync.Mutex
-	fault                     error
+	fault, cellFault          error
 	isStopping, isEndingWatch bool
 	watches                   map[*func()]struct{}
 	// startupError is the result of checkStartup that the watches were last told of.
@@ -65,6 +67,13 @@ func (h *Health) SetFault(fault error) {
 	case h.faultBegan <- struct{}{}:
 	default:
 	}
+}
+
+// SetCellFault gives a reason to fail /readyz although no other server may be better, or nil.
+func (h *Health) SetCellFault(fault error) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.cellFault = fault
 }
 
 func (h *Health) getFault() error {
@@ -121,9 +130,17 @@ func (h *Health) checkStarted(ctx context.Context) error {
 }
 
 // CheckReadiness returns the reason for which /readyz fails, or nil.
-func (h *Health) CheckReadiness(ctx context.Context) error {
+func (h *Health) CheckReadiness(ctx context.Context) error { return h.checkReady(ctx, true) }
+
+func (h *Health) checkReady(ctx context.Context, includesCellFault bool) error {
+	h.mutex.Lock()
+	fault := h.fault
+	if fault == nil && includesCellFault {
+		fault = h.cellFault
+	}
+	h.mutex.Unlock()
 	// The fault comes first, since checkStartup may wait for what is stalled.
-	if fault := h.getFault(); fault != nil {
+	if fault != nil {
 		return fault
 	}
 	return h.checkStarted(ctx)
@@ -158,7 +175,7 @@ func (h grpcHealth) Check(ctx context.Context, request *grpchealth.CheckRequest)
 		return nil, connect.NewError(connect.CodeUnavailable, errShuttingDown)
 	case !isLive && !slices.Contains(h.readyServices, request.Service):
 		return nil, newError(connect.CodeNotFound, "unknown service %q", request.Service)
-	case isLive || h.CheckReadiness(ctx) == nil:
+	case isLive || h.checkReady(ctx, false) == nil:
 		return &grpchealth.CheckResponse{Status: grpchealth.StatusServing}, nil
 	}
 	return &grpchealth.CheckResponse{Status: grpchealth.StatusNotServing}, nil

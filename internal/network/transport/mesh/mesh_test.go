@@ -2,9 +2,9 @@ package mesh
 
 import (
 	"context"
-	"errors"
 	"log/slog"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -25,7 +25,7 @@ type testNode struct {
 func (n *testNode) dialOther(context.Context, quorum.NodeID) (*transport.Conn, uint64, error) {
 	n.dialCount.Add(1)
 	if n.other.refusesDials.Load() {
-		return nil, 0, errors.New("connection refused")
+		return nil, 0, syscall.ECONNREFUSED
 	}
 	local, remote := transport.Pipe()
 	n.other.AddAccepted(n.id, 1, remote)
@@ -157,4 +157,31 @@ func TestLostFrameIsFollowedByANewConnection(t *testing.T) {
 			expectCount(t, "receiver's connection count", high.connectionCount.Load(), 2)
 		})
 	}
+}
+
+func TestPeerHasExitedOnlyAfterCloseAndRefusal(t *testing.T) {
+	runWithPair(t, func(t *testing.T, low, high *testNode) {
+		expectExit := func(situation string, expected bool) {
+			t.Helper()
+			if low.sendFrames(50); low.HasExited(high.id) != expected {
+				t.Errorf("%s: HasExited is %t, expected %t", situation, !expected, expected)
+			}
+		}
+		high.refusesDials.Store(true)
+		expectExit("never connected", false)
+		high.refusesDials.Store(false)
+		expectExit("connected", false)
+
+		high.refusesDials.Store(true)
+		high.Disconnect(low.id)
+		expectExit("closed and refusing", true)
+		high.refusesDials.Store(false)
+		expectExit("restarted", false)
+
+		high.refusesDials.Store(true)
+		high.dropsFrames.Store(true)
+		low.sendFrames(100 * (maxSilentTicks + 2))
+		expectCount(t, "connection count after the silence", int64(low.CountConnections()), 0)
+		expectExit("silent and refusing", false)
+	})
 }
