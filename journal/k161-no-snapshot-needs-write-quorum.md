@@ -4,4 +4,6 @@
 
 **Cause.** The text was wrong. The guarantees say that a read behind an uncommitted write needs W votes, since a read quorum cannot tell whether that write was acknowledged. A shard's copy reads every key.
 
-**Fix.** The manual and the flag's help state the condition, and the manual names `--salvage` for this case. Skipping the write would drop one that may be acknowledged, and the failure is explicit, so the code is unchanged and there is no new test.
+**Fix.** The manual and the flag's help state the condition, and the manual names `--salvage` for this case. Skipping the write would drop one that may be acknowledged, and the failure is explicit, so the code is unchanged.
+
+**Test.** `TestReadWithoutSnapshotNeedsWriteQuorumOnlyBehindUncommittedWrite` holds the code to that text: with three disks stalled, the shard with the write fails explicitly, its salvage succeeds, and another shard is read.

@@ -8,7 +8,7 @@
 
 **Fix.** All of a node's and a client's dials resolve through one cache (transport/resolve.go). A lookup runs to its end even if its dial gives up. A dial waits 100 ms for a fresh answer, and otherwise uses the last one.
 
-The first version missed the command line, as an independent model-run test showed: `node add` timed out at every endpoint. It uses the cache now, and `init`, `node add`, `node remove` and a salvage took 5 to 43 s beside a silent server. Only that script covers this.
+The first version missed the command line, as an independent model-run test showed: `node add` timed out at every endpoint. It uses the cache now, and `init`, `node add`, `node remove` and a salvage took 5 to 43 s beside a silent server. `TestAdminCallUsesLastAddressDuringDNSOutage` fails without that.
 
 **Rejected.** Keeping a confirmed address after an inconclusive check: it helps no restarted node, no status query and no reconnect. Longer timeouts: each is a limit for a slow node too.
 Dropping the last answer at NXDOMAIN: a lost zone would again make all nodes unready.
