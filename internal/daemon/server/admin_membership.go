@@ -32,6 +32,9 @@ type membershipResponse = connect.Response[wqkvv1.MembershipResponse]
 type mapChange func(current *placement.Map) (*placement.Map, error)
 
 func validateAddress(address string) error {
+	if len(address) > placement.MaxLabelBytes {
+		return newError(connect.CodeInvalidArgument, "address has %d bytes, expected at most %d", len(address), placement.MaxLabelBytes)
+	}
 	host, port, splitErr := net.SplitHostPort(address)
 	parsed, parseErr := url.Parse("http://" + address)
 	if errors.Join(splitErr, parseErr) != nil || host == "" || port == "" || parsed.Host != address {

@@ -25,7 +25,7 @@ var errorWriter = connect.NewErrorWriter()
 
 // WriteError answers in the caller's protocol, and in JSON for plain HTTP.
 func WriteError(writer http.ResponseWriter, request *http.Request, err error) {
-	_ = errorWriter.Write(infallibleWriter{writer}, request, err) // It fails only if the caller has disconnected.
+	_ = errorWriter.Write(infallibleWriter{writer}, request, truncateError(err)) // It fails only if the caller has disconnected.
 }
 
 // infallibleWriter hides write errors, at which connect's ErrorWriter dereferences a nil context in a streaming response.

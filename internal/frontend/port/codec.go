@@ -11,6 +11,8 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
+
+	"bunting.example/wqkv/internal/base/textlimit"
 )
 
 // JSONAppender writes the JSON of the messages that it knows faster than protojson, and reports whether message is one.
@@ -32,6 +34,7 @@ func BuildHandlerOptions(maxRequestBytes int, hooks JSONHooks) connect.HandlerOp
 		connect.WithCodec(JSONCodec{"json; charset=utf-8", hooks}),
 		connect.WithReadMaxBytes(maxRequestBytes),
 		buildCompressionOptions(maxRequestBytes),
+		connect.WithInterceptors(errorLimiter{}),
 	)
 }
 
@@ -63,8 +66,8 @@ func (c JSONCodec) MarshalAppend(buffer []byte, value any) ([]byte, error) {
 	return JSONOptions.MarshalAppend(buffer, message)
 }
 
-// maxErrorRunes bounds a decoding error, which quotes its input. Escaped, that can be six times the request, and no budget counts it.
-const maxErrorRunes = 512
+// maxDecodingErrorBytes bounds a decoding error, which quotes its input and passes no interceptor. Escaped, that can be six times the request, and no budget counts it.
+const maxDecodingErrorBytes = 512
 
 // RequestDecoder is a request wrapper that calls the codec itself, to examine its error.
 type RequestDecoder interface {
@@ -76,8 +79,8 @@ func (c JSONCodec) Unmarshal(encoded []byte, value any) error {
 		return decoder.DecodeRequest(c, encoded)
 	}
 	err := c.decodeMessage(encoded, value)
-	if err != nil && len(err.Error()) > maxErrorRunes {
-		return fmt.Errorf("%.*s (truncated)", maxErrorRunes, err.Error())
+	if err != nil && len(err.Error()) > maxDecodingErrorBytes {
+		return errors.New(textlimit.Truncate(err.Error(), maxDecodingErrorBytes))
 	}
 	return err
 }
