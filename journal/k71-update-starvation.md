@@ -16,7 +16,35 @@ The extension lapses 3 s after the last turn that needed it. The client runs fun
 **Tests.** `TestDistantUpdaterCommitsBesideNearOne`, `TestManyDistantUpdatersAllCommit`, `TestUpdateBacklogIsSplitIntoWritesThatFitInATurn`.
 The script for 20 ms passed once without the fix, on busy CPUs; a turn includes four measured round trips between the nodes.
 
-**Cost.** Near callers wait for a distant one's turn, and an abandoned turn on such a key costs the longer duration. A caller that needs over 900 ms can still starve beside others.
+**Cost.** Near callers wait for a distant one's turn, and an abandoned turn of such a caller costs the longer duration.
+
+## Regression: many slow callers delayed fast ones by seconds
+
+**Found** by an independent model-run test of that fix.
+
+**Cause.** The extension belonged to the key, and turns were in arrival order, so a fast caller waited for the sum of all slow turns.
+
+**Fix.** An extension belongs to the connection whose `Put` was late. It therefore needs no limit on its growth, and a slow caller commits at its second attempt.
+After a turn, the callers that waited for it pass a first waiter that needs at least twice as long, for as long as that turn lasted. That bounds the delay of the slow callers too.
+
+| Slow callers beside 50 fast `Update`s/s, one run each | Slowest fast one before, ms | After | Failed slow ones before | After |
+|---|---|---|---|---|
+| 10 of 400 ms | 3,054 | 446 | 15 of 46 | 0 of 45 |
+| 20 of 800 ms, which exceed their timeout in any order | 4,223 | 915 | 65 of 79 | 66 of 81 |
+| 4 of 800 ms, and 200 `Add`s/s | 3,250 | 944 | 7 of 18 | 4 of 17 |
+| 40 of 50 ms | 2,464 | 997 | 0 of 299 | 0 of 307 |
+
+**Rejected on paper.** Fair queueing by virtual time gives all slow callers about the same tag, so they still run in a row.
+
+**Tests.** `TestFastUpdatersWaitForOneOfManySlowTurns`, `TestTurnIsExtendedOnlyForTheClientThatNeededIt`.
+
+**Cost.** Each slow `Client` loses its first attempt, also after a new connection or 3 s without an `Update` of the key. A fast caller that is late once counts as slow for 3 s.
+
+## Open: callers that need over 900 ms
+
+Such an `Update` still never commits while others keep changing its key. If it needs the time D, it can commit only if the value at the start of D is the value at its end, so every other change of the key must wait for D.
+One history has a slow caller and an `Add` with a timeout below D, which arrives just after the slow turn starts. Either the `Add` times out on a healthy cluster, or the `Update` loses again; repeating it starves one of them.
+So any limit leaves this case, and a higher one brings back the delay of seconds above for all of the key's writes. The limit stays below a second. A higher one was not run.
 
 ## After `runtime.Goexit`
 

@@ -44,6 +44,8 @@ type cluster struct {
 	// nodes is indexed by node ID, from 1.
 	nodes    [nodeCount + 1]*node
 	inFlight []frame
+	// client is the connection of the next requests.
+	client engine.ClientID
 	// intercept, if set, sees every frame on a working link and blocks it by returning true.
 	intercept func(frame) bool
 	// observeStateCopy, if set, sees the header of every state copy.
@@ -60,7 +62,7 @@ func createCluster(t testing.TB, configure ...func(*engine.Options)) *cluster {
 		Shard: dataShard, RunStep: c.stepAll, GetStatus: c.getStatus,
 		NewRequestID: func() command.RequestID { return command.BuildRequestID(c.getUnixMs(), 0, c.newID()) },
 		Submit: func(id quorum.NodeID, ticket engine.Ticket, target quorum.ShardID, keyHash uint64, body []byte) {
-			c.nodes[id].engine.Submit(engine.Request{Ticket: ticket, Shard: target, KeyHash: keyHash, Body: body})
+			c.nodes[id].engine.Submit(engine.Request{Ticket: ticket, Client: c.client, Shard: target, KeyHash: keyHash, Body: body})
 		},
 	})
 	c.options.RecoveryTimeout, c.options.Mechanisms = recoveryTimeout, planner.Mechanisms{}

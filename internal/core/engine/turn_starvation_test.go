@@ -8,11 +8,13 @@ import (
 	"time"
 
 	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/core/engine"
 	"bunting.example/wqkv/internal/testsupport/scripted"
 )
 
 // updater increments the key in a closed loop. Each Put reaches the leader turnDuration after its base was sent.
 type updater struct {
+	client                   engine.ClientID
 	turnDuration, putAt      time.Duration
 	turn, put                *scripted.Request
 	appliedCount             int
@@ -20,7 +22,7 @@ type updater struct {
 }
 
 func (u *updater) runStep(c *cluster) {
-	u.longestUpdate = max(u.longestUpdate, c.Now-u.appliedAt)
+	c.client, u.longestUpdate = u.client, max(u.longestUpdate, c.Now-u.appliedAt)
 	switch {
 	case u.put != nil:
 		if u.put.IsAnswered {
@@ -45,14 +47,14 @@ func (u *updater) runStep(c *cluster) {
 	}
 }
 
-// expectNoStarvation runs an updater per element of turnDurations, and an Add per addInterval unless that is 0.
-func expectNoStarvation(t *testing.T, addInterval time.Duration, turnDurations ...time.Duration) {
+// expectNoStarvation runs and returns an updater per element of turnDurations, and an Add per addInterval unless that is 0.
+func expectNoStarvation(t *testing.T, addInterval time.Duration, turnDurations ...time.Duration) []*updater {
 	const callTimeout = 5 * time.Second
 	c := startCluster(t)
 	c.Put(1, "0")
 	var updaters []*updater
-	for _, duration := range turnDurations {
-		updaters = append(updaters, &updater{turnDuration: duration, appliedAt: c.Now})
+	for index, duration := range turnDurations {
+		updaters = append(updaters, &updater{client: engine.ClientID(index), turnDuration: duration, appliedAt: c.Now})
 	}
 	var adds []*scripted.Request
 	for endAt := c.Now + 2*callTimeout; c.Now < endAt; c.Advance(stepInterval) {
@@ -78,6 +80,7 @@ func expectNoStarvation(t *testing.T, addInterval time.Duration, turnDurations .
 		}
 	}
 	c.expectValue(strconv.Itoa(balance), 1)
+	return updaters
 }
 
 func TestDistantUpdaterCommitsBesideNearOne(t *testing.T) {
@@ -88,6 +91,35 @@ func TestDistantUpdaterCommitsBesideNearOne(t *testing.T) {
 
 func TestManyDistantUpdatersAllCommit(t *testing.T) {
 	expectNoStarvation(t, 0, slices.Repeat([]time.Duration{30 * time.Millisecond}, 60)...)
+}
+
+func TestFastUpdatersWaitForOneOfManySlowTurns(t *testing.T) {
+	for slowDuration, slowCount := range map[time.Duration]int{800 * time.Millisecond: 4, 300 * time.Millisecond: 10} {
+		t.Run(slowDuration.String(), func(t *testing.T) {
+			fastDurations := []time.Duration{time.Millisecond, time.Millisecond, 20 * time.Millisecond}
+			updaters := expectNoStarvation(t, 0, append(slices.Repeat([]time.Duration{slowDuration}, slowCount), fastDurations...)...)
+			for _, fast := range updaters[slowCount:] {
+				if limit := 2 * slowDuration; fast.longestUpdate > limit {
+					t.Errorf("an updater with turns of %v committed nothing for %v, expected at most %v", fast.turnDuration, fast.longestUpdate, limit)
+				}
+			}
+		})
+	}
+}
+
+func TestTurnIsExtendedOnlyForTheClientThatNeededIt(t *testing.T) {
+	c := startCluster(t)
+	c.Put(1, "0")
+	slow := &updater{client: 1, turnDuration: 500 * time.Millisecond}
+	for ; slow.appliedCount < 4; c.Advance(stepInterval) {
+		slow.runStep(c)
+	}
+	c.client = 2
+	c.expectBase(c.submitTurn(command.TurnTry), "4")
+	next := c.submitTurn(command.TurnWait)
+	if c.Advance(100 * time.Millisecond); !next.IsAnswered {
+		t.Error("the abandoned turn of client 2 has lasted 100 ms, expected the minimum duration")
+	}
 }
 
 func TestUpdatersCommitBesideAdds(t *testing.T) {
