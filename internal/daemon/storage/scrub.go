@@ -34,7 +34,7 @@ func (s *fileStore) Scrub(pause func() bool, report func(Damage)) error {
 	buffer := ioBuffers.Get().(*ioBuffer)
 	defer ioBuffers.Put(buffer)
 	scrub := scrubber{s, pause, report, buffer}
-	for _, step := range []func() error{s.getFailure, scrub.verifyManifest, scrub.verifyBlobs, scrub.verifySegments} {
+	for _, step := range []func() error{s.getFailure, scrub.verifyManifest, scrub.verifyBlobs, scrub.verifySpareSegments, scrub.verifySegments} {
 		if err := step(); err != nil {
 			return err
 		}
@@ -101,6 +101,23 @@ func (s scrubber) rewriteClusterMap() error {
 	defer s.mapMutex.Unlock()
 	_, err := s.writeBlob(clusterMapName, bytes.NewReader(s.clusterMap))
 	return err
+}
+
+// verifySpareSegments replaces an unwritten segment that is truncated. It has no data, but Replay would report damage.
+func (s scrubber) verifySpareSegments() error {
+	s.manifestMutex.Lock()
+	defer s.manifestMutex.Unlock()
+	s.stateMutex.Lock()
+	segments, nextBlock := slices.Clone(s.segments), s.next.block
+	s.stateMutex.Unlock()
+	for _, target := range segments {
+		if target.firstBlock >= nextBlock && s.isTruncated(target) {
+			s.report(Damage{Path: s.joinPath(formatName(segmentPrefix, target.firstBlock))})
+			defer s.requestExtension()
+			return s.releaseSegments(target.firstBlock, 0)
+		}
+	}
+	return nil
 }
 
 func (s scrubber) verifySegments() error {

@@ -153,10 +153,17 @@ func (l *segmentedLog) dropSegments(before uint64) (obsolete []uint64, err error
 func (l *segmentedLog) ReleaseSpareSegments() error {
 	l.manifestMutex.Lock()
 	defer l.manifestMutex.Unlock()
+	return l.releaseSegments(0, minSpareSegments*l.fullSegmentBlocks)
+}
+
+// releaseSegments removes the segments that start at or after firstBlock, and at least spareBlocks ahead of Append.
+// The caller holds manifestMutex.
+func (l *segmentedLog) releaseSegments(firstBlock, spareBlocks uint64) error {
 	l.stateMutex.Lock()
 	segments, endBlock := l.segments, l.endBlock
+	firstBlock = max(firstBlock, max(l.next.block, l.claimedBlock)+spareBlocks)
 	var released []uint64
-	for last := len(segments) - 1; last > 0 && segments[last].firstBlock >= max(l.next.block, l.claimedBlock)+minSpareSegments*l.fullSegmentBlocks; last-- {
+	for last := len(segments) - 1; last > 0 && segments[last].firstBlock >= firstBlock; last-- {
 		l.segments, l.endBlock, released = segments[:last], segments[last].firstBlock, append(released, segments[last].firstBlock)
 	}
 	l.stateMutex.Unlock()
@@ -185,12 +192,18 @@ func (l *segmentedLog) findDroppable(before uint64) (dropped []segment, retained
 	return nil, segment{}
 }
 
+// isTruncated reports whether the file of target lacks blocks. A missing file is left to CheckFiles.
+func (l *segmentedLog) isTruncated(target segment) bool {
+	info, err := l.fs.StatPath(l.joinPath(formatName(segmentPrefix, target.firstBlock)))
+	return err == nil && info.SizeBytes < l.computeOffset(target, target.endBlock)
+}
+
 // recycleSegments renames full-size segments to the end of the log, which saves filling a new one.
 func (l *segmentedLog) recycleSegments(dropped []segment) (obsolete []uint64, err error) {
 	next, endBlock := l.getPosition()
 	var recycled []segment
 	for _, candidate := range dropped {
-		if candidate.endBlock-candidate.firstBlock == l.fullSegmentBlocks && endBlock-next.block < maxSpareSegments*l.fullSegmentBlocks {
+		if candidate.endBlock-candidate.firstBlock == l.fullSegmentBlocks && endBlock-next.block < maxSpareSegments*l.fullSegmentBlocks && !l.isTruncated(candidate) {
 			err := l.renameFile(formatName(segmentPrefix, candidate.firstBlock), formatName(segmentPrefix, endBlock))
 			if err == nil {
 				recycled = append(recycled, segment{firstBlock: endBlock, endBlock: endBlock + l.fullSegmentBlocks})
