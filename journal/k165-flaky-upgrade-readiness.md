@@ -28,10 +28,31 @@ With `repeatRemovals` disabled in current leaders, the new check still refuses t
 
 **Failed attempts.** With 6 replicas, one or two slow nodes are not replaced. A first version of the check also exempted current leaders that report a suppression, which would have hidden a missing notice.
 
-## Open: a node of 8f30b3f can keep judging itself slow
+## A node of 8f30b3f kept judging itself slow
 
 Among newer peers, a node of 8f30b3f often went on with "repeated stalls" after its fault had ended: slow for 4.3 s, healthy for 0.25 s, and unready throughout. The CI log has about that period for n7.
 When a suspicion changes, that release sets its next tick to time 0, and then takes its whole uptime for a stall. A traced build showed one such stall at each change of its own verdict, which sustains the cycle.
 Since 6a4e5e2 the deadline is at least the present time. The cycle appeared with peers of 6a4e5e2 too, and in none of the runs with peers of 8f30b3f, perhaps because their own false stalls raise the reference.
 
-A restart or upgrade of the node ends it. With two such nodes in a shard of six, `status --check` passes only in their healthy moments, which slows an upgrade, and with three it could time the test out. That has not been seen.
+The documented rolling upgrade of 7 nodes shows it without any fault, since each restart changes two suspicions. That guess about the reference was right.
+
+**Fix.** To a peer of protocol version 2, a node reports the share of stalls that 8f30b3f would measure: its real ones, and one for each change of a suspicion. Other peers get the real share, and the header is unchanged.
+One run each on real processes, unless stated:
+
+| Case | dedad21 | Fixed | Only 8f30b3f |
+|---|---|---|---|
+| Longest step of the upgrade, until `status --check` passes | 27 s; over 40 s | 0.6 to 0.9 s in 3 runs | 0.5 s; 0.6 s |
+| The last old node is unready | 32 s; 82 s, to the end | Never | Never |
+| It is unready after 6 s of real stalls, which both builds find | 50 s, to the end | 7 s | |
+
+**Rejected.** The highest share for such peers: they would find no real stall. The adjusted share for all peers of a version 2 cluster: current nodes would find theirs later.
+
+**Tests.** `TestRollingRestartMakesNoVersion2NodeSlow`, whose control without the adjustment turns slow, and `TestRealStallsOfVersion2NodeAreFoundAndEnd`. Both imitate the old measurement in virtual time.
+
+**Cost.** A node of 8f30b3f finds its real stalls only as well as among its own release. Peers of 6a4e5e2 or dedad21 still start the cycle, and the wait of a wiped node under a leader of 8f30b3f remains: both are released code.
+
+## Not reproduced: `node replace` took over 50 s under leaders of 6a4e5e2
+
+An independent model-run test reported it without a script. With 7 nodes and 128 shards, 8 runs with old leaders took 6 to 12 s: with either binary on the new node, and a live, dead or slow old node, or a rolling upgrade meanwhile.
+If the new node crashed for 3 s during the moves, the command took 33 s with only old nodes, mixed ones and only current ones alike. That is the 30 s for which a leader defers a canceled join.
+An old leader also has [K126](k126-replace-waits-for-suppression.md), which would explain the report. It plans its shard's moves alone, so only its upgrade helps.

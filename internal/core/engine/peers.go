@@ -137,6 +137,11 @@ func (e *Engine) hasNearPeer() bool {
 	return slices.ContainsFunc(e.peerList, func(known *peer) bool { return !known.health.Down && known.health.RoundTrip <= maxNearRoundTrip })
 }
 
+// SetPeerVersion records the protocol version of a new connection to a peer.
+func (e *Engine) SetPeerVersion(id quorum.NodeID, version protocol.Version) {
+	e.monitor.SetPeerVersion(id, version)
+}
+
 // NoteConnectionReset reports that frames to or from a peer may have been lost.
 func (e *Engine) NoteConnectionReset(id quorum.NodeID) {
 	for _, hosted := range e.shardList {
@@ -166,6 +171,7 @@ func (e *Engine) evaluateHealth() {
 		}
 		if current.Suspect != next.Suspect {
 			e.tickAt = 0 // start elections without waiting for the tick
+			e.monitor.NoteSuspicionChange()
 		}
 		current.RoundTrip, current.Flush = next.RoundTrip, next.Flush
 		changed = changed || *current != next

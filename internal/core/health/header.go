@@ -72,8 +72,9 @@ func (m *Monitor) AppendHeader(dst []byte, to quorum.NodeID, now time.Duration) 
 	dst = append(appendLatency(dst, link.lateness.unreported), byte(own.tailFault.source)|selectFlag(sustainedBit, own.tailFault.isSustained))
 	link.lateness.unreported = 0
 	if flags&flagReport != 0 {
+		shares := m.getReportedShares(to)
 		for source := sourceStalls; source < tailSourceCount; source++ {
-			dst = append(dst, own.lateShares[source][:]...)
+			dst = append(dst, shares[source][:]...)
 		}
 		dst = binary.AppendUvarint(appendLatency(dst, own.peak), own.load.WorkRate)
 		dst = binary.AppendUvarint(append(dst, own.load.CapacityPercent, own.load.BusyPercent), own.load.FreeBytes)

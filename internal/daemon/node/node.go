@@ -164,7 +164,7 @@ func (n *Node) start() error {
 		Dial:          n.dialPeer,
 		DropsTo:       n.config.Faults.DropsTo,
 		Deliver:       n.inbox.pushFrame,
-		NoteConnected: func(peer quorum.NodeID) { n.inbox.pushCall(func(e *engine.Engine) { e.NoteConnectionReset(peer) }) },
+		NoteConnected: n.notePeerConnected,
 		GetName:       n.getNodeName,
 		TickInterval:  time.Second,
 		Logger:        n.logger,

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"bunting.example/wqkv/internal/base/protocol"
+	"bunting.example/wqkv/internal/core/engine"
 	"bunting.example/wqkv/internal/core/placement"
 	"bunting.example/wqkv/internal/core/quorum"
 	"bunting.example/wqkv/internal/network/poll"
@@ -101,6 +102,13 @@ func (n *Node) dialPeer(ctx context.Context, id quorum.NodeID) (*transport.Conn,
 	}
 	conn.Attach(n.inbox.poller, poll.Prompt)
 	return conn, bootID, nil
+}
+
+func (n *Node) notePeerConnected(peer quorum.NodeID) {
+	n.inbox.pushCall(func(e *engine.Engine) {
+		e.SetPeerVersion(peer, n.mesh.GetPeerVersion(peer))
+		e.NoteConnectionReset(peer)
+	})
 }
 
 // fetchFromPeer returns the body of the response to a GET of path.
