@@ -22,6 +22,9 @@ export function openChannel(target) {
   const options = {
     "grpc.service_config": readFileSync(new URL("../service_config.json", import.meta.url), "utf8"),
     "grpc.max_receive_message_length": 65 << 20, // the largest BatchGet response
+    // Without PINGs, a paused node's connection stays in use.
+    "grpc.keepalive_time_ms": 4000,
+    "grpc.keepalive_timeout_ms": 4000,
   };
   if (!process.env.WQKV_TLS_CA) {
     return new grpc.Channel(target, grpc.credentials.createInsecure(), options);

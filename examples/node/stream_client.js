@@ -1,4 +1,4 @@
-// Many deposits through a stream, which survives the restart of its server.
+// Many deposits through a stream, which survives a restart or pause of its server.
 //
 // Usage: npm ci && node stream_client.js KEY COUNT [TARGET]
 
@@ -10,6 +10,7 @@ import { DEFAULT_TARGET, KVStream, backOff, openChannel } from "./channel.js";
 
 const MAX_IN_FLIGHT = 2000;
 const MAX_FAILURES = 30;
+const RESPONSE_TIMEOUT_MS = 10_000; // twice the server's default timeout
 const RETRYABLE_CODES = [grpc.status.UNAVAILABLE, grpc.status.RESOURCE_EXHAUSTED, grpc.status.UNKNOWN];
 
 /** Sends the operations of queue on one stream. Those that get no outcome return to queue. Returns the error that ended the stream, if any. */
@@ -23,10 +24,13 @@ async function runStream(streams, queue, handleResult) {
     if (operations.length > 0) stream.write({ operations });
     if (queue.length === 0) stream.end();
   };
+  // A call over TLS can miss the reset of its connection, and then never ends by itself.
+  const responseTimer = setTimeout(() => stream.cancel(), RESPONSE_TIMEOUT_MS);
   let failure;
   try {
     sendOperations();
     for await (const response of stream) {
+      responseTimer.refresh();
       // grpc-js discards unread results when a stream ends with an error. Closing this side makes it end with OK.
       if (response.draining) stream.end();
       for (const result of response.results) {
@@ -44,6 +48,7 @@ async function runStream(streams, queue, handleResult) {
     failure = error;
     stream.cancel();
   }
+  clearTimeout(responseTimer);
   // Whatever the error, these may have been applied. Their idempotency keys make the resend safe.
   queue.push(...inFlight.values());
   return failure;
