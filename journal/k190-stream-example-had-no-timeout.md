@@ -7,6 +7,8 @@ Over TLS it also exited with 13 and no output in the middle of its job when its 
 
 **Fix.** A stream without a response for 10 s is canceled, and its operations are resent under their idempotency keys. The channel sends PINGs, so that the next stream avoids the silent connection.
 
+The limit of 30 failures now counts those since the last result: one restart of a proxy had used 10.
+
 **Failed attempt.** PINGs alone: the client still exited with 13.
 
 **Test.** `TestNodeStreamLeavesASilentConnection`. It does not force the missed reset, which is a race; on real processes 40 jobs then finished across 5 kills.

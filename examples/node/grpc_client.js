@@ -26,9 +26,17 @@ function callMethod(kv, method, request) {
   return promisify(kv[method]).call(kv, request, ...buildCallArguments());
 }
 
-/** Returns the response of method or of Resolve. Whatever fails, it is true, or UnsettledError or FAILED_PRECONDITION is thrown. */
-async function sendWrite(kv, method, request) {
-  const firstSentAt = { seconds: Math.floor(Date.now() / 1000) };
+/** A real service stores both fields with the payment, before the first send. */
+function createIdentity() {
+  return { idempotencyKey: randomUUID(), firstSentAt: { seconds: Math.floor(Date.now() / 1000) } };
+}
+
+/**
+ * Returns the response of method or of Resolve. Whatever fails, it is true, or UnsettledError or FAILED_PRECONDITION is thrown.
+ * A repeat passes the first send's firstSentAt: with a later one, Resolve would cancel an applied write that it has forgotten.
+ */
+async function sendWrite(kv, method, fields, { idempotencyKey, firstSentAt }) {
+  const request = { ...fields, idempotency_key: idempotencyKey };
   try {
     return await callMethod(kv, method, request);
   } catch (error) {
@@ -44,8 +52,8 @@ async function update(kv, key, computeValue) {
   const deadline = performance.now() + UPDATE_TIMEOUT_MS;
   for (let conflictCount = 0; performance.now() < deadline; await backOff(conflictCount++)) {
     const { value, version } = await callMethod(kv, "Get", { key });
-    const request = { key, value: computeValue(value), expected_version: version, idempotency_key: randomUUID() };
-    if ((await sendWrite(kv, "Put", request)).applied) return true;
+    const fields = { key, value: computeValue(value), expected_version: version };
+    if ((await sendWrite(kv, "Put", fields, createIdentity())).applied) return true;
   }
   return false;
 }
@@ -89,10 +97,9 @@ async function readValues(streams, keys) {
 async function runExample(key, target) {
   const channel = openChannel(target);
   const [kv, streams] = [KV, KVStream].map((Service) => new Service(target, null, { channelOverride: channel }));
-  // A real service uses the payment's own ID, stored before the first send.
-  const depositId = randomUUID();
-  for (const [name, delta, paymentId] of [["deposit", "100", depositId], ["repeat", "100", depositId], ["overdraft", "-101", randomUUID()]]) {
-    const { applied, balance, reason } = await sendWrite(kv, "Add", { key, delta, create: true, idempotency_key: paymentId });
+  const deposit = createIdentity();
+  for (const [name, delta, identity] of [["deposit", "100", deposit], ["repeat", "100", deposit], ["overdraft", "-101", createIdentity()]]) {
+    const { applied, balance, reason } = await sendWrite(kv, "Add", { key, delta, create: true }, identity);
     console.log(applied ? `${name}: applied, balance ${balance}` : `${name}: not applied, ${reason}`);
   }
   const updates = await Promise.all(Array.from({ length: 8 }, () => update(kv, `${key}/marks`, (value) => Buffer.from(`${value}x`))));

@@ -9,7 +9,7 @@ import grpc from "@grpc/grpc-js";
 import { DEFAULT_TARGET, KVStream, backOff, openChannel } from "./channel.js";
 
 const MAX_IN_FLIGHT = 2000;
-const MAX_FAILURES = 30;
+const MAX_CONSECUTIVE_FAILURES = 30;
 const RESPONSE_TIMEOUT_MS = 10_000; // twice the server's default timeout
 const RETRYABLE_CODES = [grpc.status.UNAVAILABLE, grpc.status.RESOURCE_EXHAUSTED, grpc.status.UNKNOWN];
 
@@ -59,14 +59,17 @@ async function runExample(key, count, target) {
   const streams = new KVStream(target, null, { channelOverride: channel });
   // A real service uses each payment's own ID, stored before the first send.
   const queue = Array.from({ length: count }, (_, id) => ({ id: String(id), add: { key, delta: "1", create: true, idempotency_key: randomUUID() } }));
-  let [appliedCount, streamCount, failureCount] = [0, 0, 0];
+  let [appliedCount, streamCount, failureCount, consecutiveFailureCount] = [0, 0, 0, 0];
   for (; queue.length > 0; streamCount++) {
     const failure = await runStream(streams, queue, (result) => {
+      consecutiveFailureCount = 0;
       if (result.add?.applied) appliedCount++;
       else console.error(`deposit ${result.id}: ${result.add?.reason ?? result.error.message}`);
     });
-    if (failure && ++failureCount === MAX_FAILURES) throw new Error(`${queue.length} deposits have no known outcome`, { cause: failure });
-    if (failure) await backOff(failureCount);
+    if (!failure) continue;
+    failureCount++;
+    if (++consecutiveFailureCount === MAX_CONSECUTIVE_FAILURES) throw new Error(`${queue.length} deposits have no known outcome`, { cause: failure });
+    await backOff(consecutiveFailureCount);
   }
   console.log(`applied: ${appliedCount}, streams: ${streamCount}, failed streams: ${failureCount}`);
   channel.close();

@@ -52,10 +52,18 @@ def back_off(failure_count):
     time.sleep(random.uniform(0, min(0.01 * 2**failure_count, 1)))
 
 
-def send_write(kv, method, request):
-    """Return the response of method or of Resolve. Whatever fails, it is true, or UnsettledError or FAILED_PRECONDITION is raised."""
+def create_identity():
+    """Return an idempotency key and its first_sent_at. A real service stores both with the payment, before the first send."""
     first_sent_at = timestamp_pb2.Timestamp()
     first_sent_at.GetCurrentTime()
+    return str(uuid.uuid4()), first_sent_at
+
+
+def send_write(kv, method, request, first_sent_at):
+    """Return the response of method or of Resolve. Whatever fails, it is true, or UnsettledError or FAILED_PRECONDITION is raised.
+
+    A repeat passes the first send's first_sent_at: with a later one, Resolve would cancel an applied write that it has forgotten.
+    """
     try:
         return method(request, timeout=CALL_TIMEOUT_SECONDS, wait_for_ready=True)
     except grpc.RpcError as error:
@@ -66,9 +74,9 @@ def send_write(kv, method, request):
     return settle_write(kv, method, request, first_sent_at)
 
 
-def add(kv, key, delta, idempotency_key):
+def add(kv, key, delta, idempotency_key, first_sent_at):
     """Return (applied, balance, reason)."""
-    response = send_write(kv, kv.Add, kv_pb2.AddRequest(key=key, delta=delta, create=True, idempotency_key=idempotency_key))
+    response = send_write(kv, kv.Add, kv_pb2.AddRequest(key=key, delta=delta, create=True, idempotency_key=idempotency_key), first_sent_at)
     return response.applied, response.balance, response.reason
 
 
@@ -77,8 +85,9 @@ def update(kv, key, compute_value):
     deadline = time.monotonic() + UPDATE_TIMEOUT_SECONDS
     for conflict_count in itertools.count():
         entry = kv.Get(kv_pb2.GetRequest(key=key), timeout=CALL_TIMEOUT_SECONDS, wait_for_ready=True)
-        request = kv_pb2.PutRequest(key=key, value=compute_value(entry.value), expected_version=entry.version, idempotency_key=str(uuid.uuid4()))
-        if send_write(kv, kv.Put, request).applied:
+        idempotency_key, first_sent_at = create_identity()
+        request = kv_pb2.PutRequest(key=key, value=compute_value(entry.value), expected_version=entry.version, idempotency_key=idempotency_key)
+        if send_write(kv, kv.Put, request, first_sent_at).applied:
             return True
         if time.monotonic() > deadline:
             return False
@@ -126,10 +135,9 @@ def read_values(channel, keys):
 def run_example(key, target):
     with open_channel(target) as channel:
         kv = kv_pb2_grpc.KVStub(channel)
-        # A real service uses the payment's own ID, stored before the first send.
-        deposit_id = str(uuid.uuid4())
-        for name, delta, payment_id in ("deposit", 100, deposit_id), ("repeat", 100, deposit_id), ("overdraft", -101, str(uuid.uuid4())):
-            applied, balance, reason = add(kv, key, delta, payment_id)
+        deposit = create_identity()
+        for name, delta, identity in ("deposit", 100, deposit), ("repeat", 100, deposit), ("overdraft", -101, create_identity()):
+            applied, balance, reason = add(kv, key, delta, *identity)
             print(f"{name}: applied, balance {balance}" if applied else f"{name}: not applied, {reason}")
         with concurrent.futures.ThreadPoolExecutor(8) as pool:
             updates = [pool.submit(update, kv, key + "/marks", lambda value: value + b"x") for _ in range(8)]
