@@ -51,5 +51,16 @@ All extensions of a node share 32 MiB, or a 32nd of its memory limit. Entries in
 
 **Cost.** Every member writes those entries twice. Members of an earlier release keep none, so a copy is repeated if one of them takes over. A member that is slower than its shard's writes stays behind until they slow down, as does one whose leader has no disk space for the backlog.
 
-**The slow, deposed sender is still open.** An independent model-run retest failed in 6 of 7 runs. A throttled sender is suspect for only 0.25 s, since its round trip then recovers, and the Go test uses a slow disk.
-Not yet tried: to replace a deposed sender's copy once, by time or by its progress, whatever its verdict.
+## The slow, deposed sender
+
+An independent model-run retest of the rule above failed in 6 of 7 runs. A throttled sender is suspect for only 0.25 s, since its round trip then recovers, and the Go test used a slow disk.
+
+**Fix.** The receiver asks for another copy 2 s after the sender has ceased to lead, whatever its verdict. The timeout grows 16 times with each copy in flight, so a second slow sender is replaced too, and a busy cell still finishes one.
+After an installation only a suspect sender is replaced. Otherwise each finished copy would make room for another while leaders change faster than copies finish.
+With the leader throttled to 2 Mbit/s, the replica caught up in 2.6 to 2.8 s in three runs; dedad21 took 18 s in one.
+
+**Rejected on paper.** A minimum rate is a threshold that a sender just above it defeats, and the copy's own earlier rate misses a sender that was slow from the start.
+
+**Tests.** `TestStateCopyOfHealthyDeposedLeaderIsReplaced`, and `TestCatchUpEndsUnderFrequentChangesOfLeader` for the busy cell.
+
+**Cost.** A healthy copy that outlasts a change of leader by 2 s is sent twice, and the two share the receiver's link and disk.

@@ -195,6 +195,54 @@ func TestStateCopyOfSlowDeposedLeaderIsNotAwaited(t *testing.T) {
 	}
 }
 
+func (c *cluster) countSentStateCopies() (copyCount uint64) {
+	for _, id := range allNodes {
+		copyCount += c.nodes[id].engine.GetStatus().Counters.StateCopiesSent
+	}
+	return copyCount
+}
+
+// A sender with little bandwidth answers heartbeats in time, so it has no verdict.
+func TestStateCopyOfHealthyDeposedLeaderIsReplaced(t *testing.T) {
+	for slowSenderCount, timeout := range map[quorum.NodeID]time.Duration{1: 3 * time.Second, 2: 35 * time.Second} {
+		c := startClusterWithStalledCopy(t)
+		for sender := quorum.NodeID(1); sender <= slowSenderCount; sender++ {
+			c.nodes[sender+1].stateCopiesStalled = sender < slowSenderCount
+			c.handOver(sender, sender+1)
+			c.Put(sender+1, "new")
+			c.Advance(timeout)
+		}
+		if actual, expected := c.getStatus(5).Last, c.getStatus(slowSenderCount+1).Last; actual != expected {
+			t.Errorf("the log of node 5 ends at %v after %d slow senders, expected %v", actual, slowSenderCount, expected)
+		}
+	}
+}
+
+// Each state copy takes 25 s, and each leadership 5 s.
+func TestCatchUpEndsUnderFrequentChangesOfLeader(t *testing.T) {
+	const copySeconds, leadershipSeconds, timeoutSeconds = 25, 5, 40
+	c := startClusterWithStalledCopy(t)
+	tasksBySecond, leader := map[int][]func(){}, quorum.NodeID(1)
+	for second := range timeoutSeconds {
+		for _, id := range allNodes {
+			sender := c.nodes[id]
+			tasksBySecond[second+copySeconds] = append(tasksBySecond[second+copySeconds], sender.stateCopyTasks...)
+			sender.stateCopyTasks, sender.stateCopiesStalled = nil, true
+		}
+		dueTasks := tasksBySecond[second]
+		runTasks(&dueTasks)
+		if second%leadershipSeconds == 0 {
+			c.handOver(leader, leader%4+1)
+			leader = leader%4 + 1
+		}
+		c.Put(leader, largeValue)
+		c.Advance(time.Second)
+	}
+	if actual, expected, copyCount := c.getStatus(5).Last, c.getStatus(leader).Last, c.countSentStateCopies(); actual != expected || copyCount > 2 {
+		t.Fatalf("the log of node 5 ends at %v after %d state copies, expected %v after at most 2", actual, copyCount, expected)
+	}
+}
+
 func TestStateCopyOfDeposedLeaderReplacesNoLaterEntry(t *testing.T) {
 	c := startClusterWithStalledCopy(t)
 	c.Partition(1)

@@ -16,8 +16,12 @@ import (
 // noticeTimeout is how long a leader waits for another's state copy after its last notice.
 const noticeTimeout = 2 * RoundTimeout
 
-// slowSenderTimeout is how long a deposed leader may be suspect before the receiver of its state copy asks for another.
-const slowSenderTimeout = 2 * RoundTimeout
+const (
+	// slowSenderTimeout is how long the receiver of a deposed leader's state copy waits before it asks for another.
+	slowSenderTimeout = 2 * RoundTimeout
+	// slowSenderBackoffShift multiplies that by 16 for each earlier copy in flight, so that one finishes in a busy cell.
+	slowSenderBackoffShift = 4
+)
 
 // catchUpNotice is the last CatchUpNotice from a member. Its index is 0 if the member needs nothing.
 type catchUpNotice struct {
@@ -37,6 +41,8 @@ type incomingCopy struct {
 	members []quorum.NodeID
 	// healthyAt is the start of the copy, or the last time since then at which its sender was not suspect.
 	healthyAt time.Duration
+	// leadingAt is the same for the last time at which its sender led.
+	leadingAt time.Duration
 }
 
 // ownCatchUp is what this replica announces.
@@ -58,7 +64,7 @@ func (r *Replica) NoteStateCopyTransfer(from quorum.NodeID, header *Message, isI
 		own.copies = nil
 		return
 	}
-	transfer := incomingCopy{from, base.Position.Index, quorum.NewVoters(base.Config.Table, base.Config.Old).Nodes, r.env.Now}
+	transfer := incomingCopy{from, base.Position.Index, quorum.NewVoters(base.Config.Table, base.Config.Old).Nodes, r.env.Now, r.env.Now}
 	if own.noticeAt = 0; isInFlight {
 		own.copies = append(own.copies, transfer)
 	} else if index := slices.IndexFunc(own.copies, func(other incomingCopy) bool { return other.from == from && other.index == transfer.index }); index >= 0 {
@@ -82,10 +88,21 @@ func (r *Replica) tickCatchUpNotices() {
 		if !r.env.isSuspect(newest.from) {
 			newest.healthyAt = r.env.Now
 		}
-		// A copy beside a slow sender's is not replaced in turn, or none might finish in a busy cell.
-		isLate := len(own.copies) == 1 && newest.from != r.leader && r.env.Now-newest.healthyAt > slowSenderTimeout
-		r.sendCatchUpNotices(newest.members, newest.index, !isLate && !r.env.isDown(newest.from))
+		if newest.from == r.leader {
+			newest.leadingAt = r.env.Now
+		}
+		r.sendCatchUpNotices(newest.members, newest.index, !r.isStateCopyLate(newest) && !r.env.isDown(newest.from))
 	}
+}
+
+// isStateCopyLate needs no verdict, since a sender with little bandwidth can still answer heartbeats in time.
+// After an installation it does: each copy would otherwise be followed by another while leaders change faster than copies finish.
+func (r *Replica) isStateCopyLate(newest *incomingCopy) bool {
+	since := newest.leadingAt
+	if r.ownCatchUp.isBehind {
+		since = newest.healthyAt
+	}
+	return newest.from != r.leader && r.env.Now-since > slowSenderTimeout<<(slowSenderBackoffShift*(len(r.ownCatchUp.copies)-1))
 }
 
 // finishCatchUp lets the members drop their backlogs.
