@@ -40,3 +40,37 @@ Restarting a link's minimum round trip when it returns lowered the longest write
 **What remains.** With a slow network an election and its first commit still take three slow round trips, and a contested one more, so the margin to a timeout of 5 s is small.
 
 **Cost.** A candidate whose requests are lost repeats them after 200 ms instead of starting again after about 40 ms.
+
+## Seven to nine slow nodes of nine
+
+An independent model-run test of that fix delayed nearly all nodes at once, and operations timed out for about 12 s.
+Fewer than three fast nodes are no reference, so nobody becomes Slow and an election gains nothing. But the onset looks like a partition for 0.8 s, and the verdicts then changed one at a time. Simulator traces gave six causes.
+
+| Cause | Change |
+|---|---|
+| A leader stepped down for the pre-vote of a node that turned slow a moment later. The election took 4.8 s | It grants the pre-vote and sends its log, but leads until the term rises |
+| A slow peer is Down twice, first for its frames and then for its echoes, and each return began a new second of settling | That second counts from the first late frame, and an isolated node's peers end it together. Writes resume after 1.8 s instead of 2.6 s |
+| Pre-votes from before an isolation completed their ballot just after it | An isolated pre-candidate drops its ballot |
+| After the isolation every leader still counted as stalled, which kept the campaigns going | A stall is no evidence after an isolation |
+| A read in flight was refused after 300 ms, on all replicas at once, and the router paced its resend | Only a round that began without a quorum ends that early; others have their ordinary second |
+| Later handovers, to the preferred leader or to the one fast node, took over 5 s | None goes from a busy shard to a member with a predicted latency of 1 s or more, unless the leader must leave |
+
+Simulated, with 1,000 operations/s, half of them `Add`s. Cells are the failed calls of all seeds.
+
+| Slow nodes | Delay, spread of the onsets, seeds | dedad21 | Now |
+|---|---|---|---|
+| 7, 8, 9 | 800 ms, 20 ms, 4 | 312, 2,016, 5,345 | 0, 13, 38 |
+| 7, 8, 9 | 300 ms, 20 ms, 4 | 31, 42, 348 | 0, 0, 0 |
+| 4, 5, 6 | 800 ms, 200 ms, 32 | 0, 52, 412 | 0, 8, 63 |
+| 7, 8, 9 | 1,200 ms, 20 ms, 2 | 1,126, 3,519, 4,626 | 1,035, 4,425, 4,664 |
+
+A peer whose frames are late too is now Down for "late frames in both directions". Counted as a sign of this node's own delay, it made nodes unready once others settled sooner, which `TestFaultOfAllNodesLeavesThePoolInUse` showed.
+
+**Tests.** `TestOnsetOfCellWideDelayKeepsLeaders`, `TestLeaderOutlastsPreVoteThatElectsNobody`, `TestUniformDelaySettlesWithinTwoSeconds`, `TestReadInFlightOutlastsBriefLossOfQuorum` and `TestBusyShardIsNotHandedOverAcrossSlowNetwork`.
+
+**Tried and left out.** One unpaced resend after a refusal that took over 600 ms halved the few remaining failures, and would add a request per operation to real outages.
+
+**Open.** Some operations from the first second and a half still time out. At this delay a write takes 2.4 s, and a read behind a write 4 s, so one redirect or paced resend uses up the 5 s.
+With a delay above 1 s, leaders step down before the first late frame arrives, as before.
+
+**Cost.** A read that is in flight when its replica is cut off is refused there after 1 s instead of 300 ms. A single fast node among slow ones does not collect the busy shards' leaderships.

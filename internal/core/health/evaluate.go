@@ -3,15 +3,16 @@ package health
 import "time"
 
 const (
-	causeNoFrames    = "no frames received"
-	causeNoEcho      = "does not receive our frames"
-	causeDiskFailure = "disk failure"
-	causeSlowNetwork = "slow network"
-	causeSlowDisk    = "slow disk"
-	causeStalls      = "repeated stalls"
-	causeLateFlushes = "late flushes"
-	causeLateFrames  = "late or lost packets"
-	causeLimit       = "memory or disk limit"
+	causeNoFrames     = "no frames received"
+	causeNoEcho       = "does not receive our frames"
+	causeLateBothWays = "late frames in both directions"
+	causeDiskFailure  = "disk failure"
+	causeSlowNetwork  = "slow network"
+	causeSlowDisk     = "slow disk"
+	causeStalls       = "repeated stalls"
+	causeLateFlushes  = "late flushes"
+	causeLateFrames   = "late or lost packets"
+	causeLimit        = "memory or disk limit"
 )
 
 // Evaluate updates all verdicts and reports whether any State changed.
@@ -36,6 +37,7 @@ func (m *Monitor) Evaluate(now time.Duration) (changed bool) {
 		m.closeInterval()
 		m.judgeOwnTail()
 	}
+	m.alignSettling(now)
 	downCount := 0
 	m.hasReachablePeer = false
 	for _, node := range m.nodes {
@@ -62,6 +64,8 @@ func (m *Monitor) classifyNode(node *nodeState, now time.Duration) (State, strin
 		return Healthy, ""
 	case !link.reachable && now-link.heardAt > m.config.DownTimeout:
 		return Down, causeNoFrames
+	case !link.reachable && m.isLinkLate(node): // the peer is delayed too, so this is no evidence against this node alone
+		return Down, causeLateBothWays
 	case !link.reachable:
 		return Down, causeNoEcho
 	case node.network.confirmed:

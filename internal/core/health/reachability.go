@@ -38,6 +38,8 @@ type linkState struct {
 	reachableAt time.Duration
 	// roundTripBeforeDown is the window's minimum when the peer was last unreachable.
 	roundTripBeforeDown time.Duration
+	// lateSince is the arrival of the first late echo after the last silence of the peer, or zero.
+	lateSince time.Duration
 }
 
 func (l *linkState) recordEcho(elapsed, echoDelay, now time.Duration) {
@@ -86,6 +88,11 @@ func (m *Monitor) updateReachability(node *nodeState, now time.Duration) {
 			link.roundTripBeforeDown = roundTrip
 		}
 	}
+	if !m.isLinkLate(node) || now-link.heardAt > m.config.DownTimeout {
+		link.lateSince = 0
+	} else if link.lateSince == 0 {
+		link.lateSince = now
+	}
 	if !reachable {
 		roundTrip = 0
 	}
@@ -96,8 +103,31 @@ func (m *Monitor) updateReachability(node *nodeState, now time.Duration) {
 // unless the delay is known to be our own.
 func (m *Monitor) isSettling(node *nodeState, now time.Duration) bool {
 	link := &node.link
-	isLate := link.latest > link.roundTripBeforeDown+m.config.DownTimeout/2+m.computeMargin(node)
-	return isLate && !m.self.network.confirmed && (now-link.reachableAt < settleTimeout || node.network.active)
+	return m.isLinkLate(node) && !m.self.network.confirmed &&
+		(now-link.lateSince < settleTimeout || now-link.reachableAt < confirmDuration || node.network.active)
+}
+
+// alignSettling makes the peers of an isolated node settle together. The first to become Healthy would otherwise
+// end the isolation, and let this node campaign against leaders that are no slower.
+func (m *Monitor) alignSettling(now time.Duration) {
+	if m.hasReachablePeer {
+		return
+	}
+	earliest := now
+	for _, node := range m.nodes {
+		if node.verdict.IsSettling() && node.link.lateSince != 0 {
+			earliest = min(earliest, node.link.lateSince)
+		}
+	}
+	for _, node := range m.nodes {
+		if node.verdict.IsSettling() {
+			node.link.lateSince = min(node.link.lateSince, earliest)
+		}
+	}
+}
+
+func (m *Monitor) isLinkLate(node *nodeState) bool {
+	return node.link.latest > node.link.roundTripBeforeDown+m.config.DownTimeout/2+m.computeMargin(node)
 }
 
 // MayBeLinked reports whether frames may flow between two nodes: each end that this node hears reports the link.

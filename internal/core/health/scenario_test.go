@@ -350,3 +350,19 @@ func TestLocalPausesWidenTheMarginsForSlow(t *testing.T) {
 		t.Errorf("node 1 pauses for 60 ms and sees a 40 ms disk as %v, expected healthy", state)
 	}
 }
+
+// The peers' frames are absent for one delay, and their echoes for a second one.
+func TestUniformDelaySettlesWithinTwoSeconds(t *testing.T) {
+	r := startCluster(t)
+	for _, node := range r.Nodes {
+		node.SendDelay = 800 * ms
+	}
+	r.AdvanceTime(2 * time.Second)
+	for _, observer := range r.Nodes {
+		for _, node := range r.Nodes {
+			if verdict := r.getVerdict(observer.ID, node.ID); verdict.State != health.Healthy {
+				t.Errorf("observer %d sees node %d as %s after 2 s, expected healthy", observer.ID, node.ID, verdict.Describe())
+			}
+		}
+	}
+}

@@ -84,11 +84,20 @@ func (s *shardPlan) planFullShardHandover() Action {
 }
 
 func (s *shardPlan) admitHandover(target *member, level priority) bool {
-	if !s.mechanisms.MoveLeaders || target == nil || target.id == s.self || !s.mayBeElected(target) || s.wouldHandOverForCapacity(target) {
+	if !s.mechanisms.MoveLeaders || target == nil || target.id == s.self || !s.mayBeElected(target) || s.wouldHandOverForCapacity(target) || s.isHandoverTooSlow(target) {
 		return false
 	}
 	s.scheduleRetry()
 	return s.now >= s.state.handoverAfter && s.admitAction(level)
+}
+
+// maxHandoverLatency bounds the predicted latency of a target. A handover delays writes by about four times that, and their default timeout is 5 s.
+const maxHandoverLatency = time.Second
+
+// isHandoverTooSlow reports that a handover to target would time out this shard's writes, and that this leader may stay.
+func (s *shardPlan) isHandoverTooSlow(target *member) bool {
+	self := findMember(s.members, s.self)
+	return self != nil && self.intended && (s.state.work > 0 || s.state.workRate > 0) && target.latency >= maxHandoverLatency && target.latency < unreachableLatency
 }
 
 // computeReturnDelay returns how long this leader keeps the shard from the one that it replaced.

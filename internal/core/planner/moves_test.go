@@ -113,3 +113,22 @@ func TestMoveWithoutAFeasibleTableFreesItsJoinSlot(t *testing.T) {
 		t.Errorf("got the action %+v, the join slots %+v and the blocked moves %+v, expected only one blocked move", action, planner.budget.joins, planner.GetBlockedMoves(shard.ID))
 	}
 }
+
+func TestBusyShardIsNotHandedOverAcrossSlowNetwork(t *testing.T) {
+	s := startCell(t, 6, 1)
+	for _, node := range s.Nodes {
+		node.SendDelay = 800 * ms
+	}
+	s.runFor(5 * time.Second)
+	shard := s.shards[1]
+	shard.workRate, shard.handoverCount = 100, 0
+	s.setLeader(shard, s.clusterMap.Shards[shard.ID].Members[1])
+	if s.runFor(time.Minute); shard.handoverCount != 0 {
+		t.Fatalf("%d handovers during the delay, expected 0", shard.handoverCount)
+	}
+	for _, node := range s.Nodes {
+		node.SendDelay = 0
+	}
+	s.runFor(time.Minute)
+	s.expectIntendedShard(shard)
+}

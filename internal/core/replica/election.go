@@ -23,6 +23,8 @@ type election struct {
 	firstAttemptAt time.Duration
 	// yielded is true once this attempt has been postponed for another candidate.
 	yielded bool
+	// wasIsolated is true if every peer was Down at some time since the campaign became due.
+	wasIsolated bool
 	// leaderCheckAt is when to ask the presumed leader whether it leads; 0 once it has shown that.
 	leaderCheckAt time.Duration
 
@@ -111,6 +113,8 @@ func (r *Replica) tickElection() {
 	case r.env.DiskFailed || !r.HasData():
 		r.election.campaignTimer.stop()
 	case r.role != candidate && r.isIsolated():
+		r.becomeWaitingFollower() // late pre-votes could otherwise complete the ballot just as the isolation ends
+		r.election.wasIsolated = true
 		r.election.campaignTimer.postponeTo(r.env.Now + r.getCampaignDelay())
 	case r.env.Now >= r.election.campaignTimer.expiresAt && !r.awaitsLateVotes():
 		r.sendCampaignHint()

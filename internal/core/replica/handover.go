@@ -62,20 +62,20 @@ func (r *Replica) advanceHandover() {
 	}
 }
 
-// yieldToCandidate makes a leader step down on a pre-vote if its outbound frames are late and it has no
-// write quorum. It first sends its whole log to every member. Otherwise it would refuse the pre-vote,
-// resume proposing once its frames arrive, and leave the healthy candidate's log behind its own.
-func (r *Replica) yieldToCandidate(node quorum.NodeID, term uint64) {
+// yieldToCandidate reports whether a leader grants a pre-vote: its outbound frames are late and it has no write quorum.
+// It then sends its whole log to every member, which would otherwise leave the healthy candidate's log behind its own.
+// It leads until the term rises, since the candidate may turn slow too, and an election would then take three slow round trips.
+func (r *Replica) yieldToCandidate(node quorum.NodeID, term uint64) (hasYielded bool) {
 	index := r.members.findIndex(node)
 	if !r.IsLeader() || term != r.state.Term || index < 0 || !r.getPolicy().OutboundCut.Has(index) || r.reachesWriteQuorum() {
-		return
+		return false
 	}
 	for index := range r.members.peers {
 		if member := &r.members.peers[index]; index != r.members.selfIndex && member.nextIndex > r.log.base.Index {
 			r.sendEntries(member, true)
 		}
 	}
-	r.becomeFollower(0)
+	return true
 }
 
 // WasHandedOver reports whether this replica began the current term at its predecessor's request.

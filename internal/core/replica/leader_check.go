@@ -19,7 +19,8 @@ func (r *Replica) acceptsCandidate(node quorum.NodeID) bool {
 	if r.leader == 0 || r.IsLeader() || !r.HasData() {
 		return !r.IsLeader()
 	}
-	return r.env.prefersToLeader(node, r.leader, r.isCampaignDue()) && !r.isLeaderRetained()
+	// After an isolation every peer counts as stalled, so a stall is no evidence against the leader.
+	return r.env.prefersToLeader(node, r.leader, r.isCampaignDue() && !r.election.wasIsolated) && !r.isLeaderRetained()
 }
 
 func (r *Replica) isLeaderRetained() bool {
@@ -36,6 +37,7 @@ func (r *Replica) checkLeader() {
 	if r.acceptsCandidate(r.env.Self) {
 		if !r.isCampaignDue() {
 			r.election.campaignTimer.reset(r.env.Now + r.getCampaignDelay())
+			r.election.wasIsolated = false
 		}
 	} else if r.isCampaignDue() {
 		r.becomeFollower(r.leader)

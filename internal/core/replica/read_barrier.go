@@ -118,6 +118,7 @@ func (r *Replica) advanceBarriers() {
 		return
 	}
 	round := r.barriers.startRound(r.env)
+	round.hadReachableQuorum = r.reachesReadQuorum()
 	r.env.Counters.ReadRounds++
 	if round.askedCount = r.askForPositions(round, r.getPolicy().Fastest[quorum.Read]); round.askedCount == 0 {
 		r.barriers.retireRounds(r.application, r.evaluateRound)
@@ -172,14 +173,19 @@ func (r *Replica) expireBarriers() {
 	if len(r.barriers.rounds) == 0 {
 		return
 	}
-	timeout := RoundTimeout
-	if !r.members.voters.ReachesThreshold(quorum.Read, r.getPolicy().Receivers) {
-		timeout = QueueTimeout
-	}
 	r.barriers.retireRounds(r.application, func(round *readRound) (BarrierResult, bool) {
+		// The onset of a network delay looks like a partition until the first late frames arrive, so only a round that began without a quorum ends early.
+		timeout := RoundTimeout
+		if !round.hadReachableQuorum && !r.reachesReadQuorum() {
+			timeout = QueueTimeout
+		}
 		if r.env.Now-round.sentAt <= timeout+4*r.GetLatency(quorum.Read) {
 			return BarrierResult{}, false
 		}
 		return BarrierResult{Status: BarrierFailed, Shortfall: r.computeShortfall(quorum.Read, r.collectPositions(round, r.log.last).Accepted)}, true
 	})
+}
+
+func (r *Replica) reachesReadQuorum() bool {
+	return r.members.voters.ReachesThreshold(quorum.Read, r.getPolicy().Receivers)
 }

@@ -27,6 +27,8 @@ type readRound struct {
 	// askedCount is the size of the first set of members asked, without this replica.
 	askedCount int
 	replies    []readReply
+	// hadReachableQuorum is true if a read quorum was reachable at sentAt.
+	hadReachableQuorum bool
 }
 
 // readReply is what a member reported of its log. A vote reports the same.

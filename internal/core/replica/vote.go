@@ -11,19 +11,19 @@ func (r *Replica) handlePreVote(from quorum.NodeID, message *Message) {
 	}
 	r.forgetLeader(from)
 	r.notifyIfRemoved(from)
-	r.yieldToCandidate(from, message.Term)
+	hasYielded := r.yieldToCandidate(from, message.Term)
 	if message.Accepted {
 		r.sendRepair(from, message.Position)
 	}
 	position := r.getReportedPosition()
 	leaderless := r.acceptsCandidate(from)
-	accepted := leaderless && message.Term == r.state.Term && !position.IsAfter(message.Position) && !r.outranksSuspect(from, message.Position)
+	accepted := (leaderless || hasYielded) && message.Term == r.state.Term && !position.IsAfter(message.Position) && !r.outranksSuspect(from, message.Position)
 	if member := r.members.findPeer(from); r.IsLeader() && member != nil {
 		member.requestConfirmation(r.env.LastRPCID)
 	} else if !leaderless {
 		r.verifyLeader()
 	}
-	if accepted && !r.election.yielded && r.HasData() && r.role != candidate &&
+	if accepted && !r.election.yielded && r.HasData() && r.role != candidate && !r.IsLeader() &&
 		(r.role == follower || message.Position.IsAfter(position) || r.getPriority(from) > r.getPriority(r.env.Self)) {
 		r.becomeWaitingFollower()
 		r.election.yielded = true

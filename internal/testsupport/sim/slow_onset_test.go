@@ -48,3 +48,56 @@ func (c *cluster) checkSlowOnset(injectDelay func(*node)) {
 		}
 	}
 }
+
+// Fewer than three fast nodes are no reference, so no node becomes Slow and an election gains nothing.
+func TestOnsetOfCellWideDelayKeepsLeaders(t *testing.T) {
+	for _, slowCount := range []int{8, 9} {
+		for seed := range uint64(2) {
+			t.Run(fmt.Sprint(slowCount, " slow nodes, seed ", seed), func(t *testing.T) {
+				t.Parallel()
+				c := newCluster(seed, nil)
+				if err := c.catchViolation(func() { c.checkCellWideOnset(slowCount) }); err != nil {
+					t.Fatal(err)
+				}
+			})
+		}
+	}
+}
+
+func (c *cluster) sumTerms() (sum uint64) {
+	for _, n := range c.nodes {
+		for _, shard := range c.shards {
+			if local := n.process.engine.InspectReplica(shard.id); local != nil {
+				sum += local.Inspect().Term
+			}
+		}
+	}
+	return sum
+}
+
+// checkCellWideOnset tolerates 1% of failed calls: a read that waits for a write takes 4 s of its 5 s even in the steady state.
+func (c *cluster) checkCellWideOnset(slowCount int) {
+	s := buildProductionScenario(9, 6, 24)
+	s.zoneCount, s.isOracleOff = 3, true
+	c.start(s)
+	c.runFor(3 * time.Second)
+	group := c.newLoadGroup("account", Spread, 1, 5*time.Second)
+	group.routers[0].home = &node{cluster: c} // a machine whose frames are not delayed
+	group.startOpenLoop(1000, 8*time.Second)
+	c.runFor(time.Second)
+	expectedSum := c.sumTerms()
+	for _, index := range c.random.Perm(len(c.nodes))[:slowCount] {
+		c.nodes[index].sendDelay = grayDelay
+	}
+	c.runFor(7 * time.Second)
+	failedCount := 0
+	for _, finished := range group.calls {
+		if finished.status != command.StatusOK {
+			failedCount++
+		}
+	}
+	if sum := c.sumTerms(); sum != expectedSum || 100*failedCount > len(group.calls) {
+		failf("%d of %d calls failed and the sum of the terms is %d, expected at most 1%% and %d", failedCount, len(group.calls), sum, expectedSum)
+	}
+	group.verifyBalances()
+}
