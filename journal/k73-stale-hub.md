@@ -12,7 +12,7 @@
 |---|---|---|
 | Is a prefix of the voter's | The missing entries | It stays a prefix of a leader's log |
 | Ends before the voter's applied position, and diverges or was compacted away | A state copy | The copy is committed, and includes every replaced entry that can commit |
-| Diverges after that position | Its uncommitted entries, which count only if they end in the candidate's current term | They equal a delayed `Append` of that term's leader |
+| Diverges after that position | Its uncommitted entries | They equal a delayed `Append` of the leader of their last term |
 
 The candidate asks one voter for the last two, after a second without a leader. Otherwise every voter would send a copy, and every brief partition would start some.
 
@@ -21,7 +21,13 @@ The planner now hands over only to a member whose reported links allow a write q
 
 **Tests.** `TestStaleHubIsElected`, `TestDivergedHubTakesUncommittedEntries`, `TestDelayedRepairTruncatesNoLaterTerm`, and three mutants in `mutants_election_test.go`.
 
-**What remains.** If the logs diverge, no voter knows the later entries to be committed, and the term has risen since, the candidate keeps its log and the shard waits for a link.
-Truncating there could undo what the candidate has acknowledged to a leader of that later term.
+**Entries of an earlier term.** At first the entries counted only if they ended in the candidate's current term, so an interrupted election after them left the shard without a leader.
+The fear was that truncating could undo what the candidate had acknowledged to a leader of that later term. But that leader commits only by acknowledgements of its own entries, and a candidate that had one would not be behind the voter.
+Two effects remain, and each has a rule:
 
-**Cost.** A state copy where a leader would have sent a few entries.
+- That leader never resends what was acknowledged. So the candidate raises its term when it takes such entries.
+- It may have committed the candidate's entries, and told it so. The voter's then contradict a committed entry, which would halt the candidate, so it ignores them.
+
+`TestDivergedHubTakesEntriesOfEarlierTerm` shows the bug. `TestRepairOfEarlierTermKeepsCommittedEntry` and a mutant cover the second rule.
+
+**Cost.** A state copy where a leader would have sent a few entries. One more term after a repair by entries of an earlier one.

@@ -14,8 +14,13 @@ func init() {
 		},
 		{
 			name: "delayed_repair_truncates", file: "core/replica/candidate_repair.go",
-			original: "!r.acceptsRepair(reply.Position) || reply.Position.Term != r.state.Term || ", replacement: "",
+			original: "!r.acceptsRepair(reply.Position) || ", replacement: "",
 			testPackage: "core/replica", testName: "TestDelayedRepairTruncatesNoLaterTerm",
+		},
+		{
+			name: "repair_contradicts_committed_entry", file: "core/replica/candidate_repair.go",
+			original: "r.contradictsCommittedEntry(previous.Index, entries) {", replacement: "false {",
+			testPackage: "core/replica", testName: "TestRepairOfEarlierTermKeepsCommittedEntry",
 		},
 		{
 			name: "ballot_ignores_late_votes", file: "core/replica/election.go",

@@ -3,7 +3,8 @@ package replica
 // In a partial partition, the only member that reaches a write quorum may have a log that log_sharing.go cannot extend:
 // it ends with entries of a lost term, or before those that the voters retain. It then asks one voter for a repair.
 //   - If the voter has applied a later position, it sends a state copy. That replaces only entries that it includes or that cannot commit.
-//   - Otherwise it sends its uncommitted entries, if they end in the current term. They then equal a delayed Append of that term's leader.
+//   - Otherwise it sends its uncommitted entries. They equal a delayed Append of the leader of their last term, which is later than the candidate's.
+//     A still later leader commits only by acknowledgements of its own term, of which the candidate's log has no entry.
 //
 // Neither is acknowledged, so neither commits anything. The request is a PreVote with Accepted, the copy has
 // Accepted too, and the entries are a PreVoteReply without BootID. Earlier releases ignore the request.
@@ -63,10 +64,25 @@ func (r *Replica) replaceEntriesByVoters(reply *Message) {
 	reader := codec.NewReader(reply.Payload)
 	previous := readPosition(&reader)
 	entries := reply.Payload[len(reply.Payload)-reader.Len():]
-	if reader.Err() != nil || !r.acceptsRepair(reply.Position) || reply.Position.Term != r.state.Term || !r.log.contains(previous) || r.IsDiskBehind() || !checkEntries(entries) {
+	if reader.Err() != nil || !r.acceptsRepair(reply.Position) || !r.log.contains(previous) || r.IsDiskBehind() || !checkEntries(entries) ||
+		r.contradictsCommittedEntry(previous.Index, entries) {
 		return
 	}
 	if _, isMerged := r.mergeEntries(previous.Index, entries); isMerged && r.disk.savedIndex < r.log.last.Index {
 		r.saveEntries()
+		if reply.Position.Term < r.state.Term {
+			// The current term may have a leader, which would never resend the entries that this replica has acknowledged to it.
+			r.observeTerm(r.state.Term + 1)
+		}
 	}
+}
+
+// contradictsCommittedEntry reports that a later leader has committed other entries than a voter's, which follow index.
+func (r *Replica) contradictsCommittedEntry(index uint64, entries []byte) bool {
+	for reader := codec.NewReader(entries); reader.Len() > 0 && index < r.log.commitIndex; {
+		if index++; !r.log.contains(Position{readEntry(&reader).term, index}) {
+			return true
+		}
+	}
+	return false
 }

@@ -48,3 +48,35 @@ func TestDelayedRepairTruncatesNoLaterTerm(t *testing.T) {
 		t.Fatalf("the log ends at %v, expected %v", c.getStatus(1).Last, expected)
 	}
 }
+
+// raiseTermWithoutLeader passes a vote request of a later term, whose candidate loses, to every node.
+func (c *cluster) raiseTermWithoutLeader() {
+	c.T.Helper()
+	request := replica.Message{Kind: replica.Vote, Shard: c.nodes[2].replica.GetShard(), Term: c.getStatus(2).Term + 1}
+	for _, id := range (nodeIDs{1, 2, 3, 4}) {
+		c.nodes[id].receive(&envelope{Message: request, from: 5, to: id})
+	}
+}
+
+func TestDivergedHubTakesEntriesOfEarlierTerm(t *testing.T) {
+	c := startWithDivergedHub(t, replica.AppendReply)
+	c.raiseTermWithoutLeader()
+	c.WaitForLeader(1)
+	c.expectValue("committed", 1)
+}
+
+// A later leader can commit the hub's entry instead of node 2's, and tell the hub before it sends an entry of its own term.
+func TestRepairOfEarlierTermKeepsCommittedEntry(t *testing.T) {
+	c := startWithDivergedHub(t, replica.Append)
+	repairs := c.drop(filter{to: nodeIDs{1}, kind: replica.PreVoteReply, predicate: func(sent *envelope) bool { return len(sent.Payload) > 0 }})
+	c.drop(filter{from: nodeIDs{3, 4, 5}, kind: replica.PreVoteReply})
+	c.WaitUntil("node 2 sends its entry", func() bool { return len(repairs.intercepted) > 0 })
+	expected := c.getStatus(1).Last
+	commit := replica.Message{Kind: replica.Append, Shard: c.nodes[1].replica.GetShard(), Term: c.getStatus(2).Term + 1, Position: expected, Commit: expected.Index}
+	c.nodes[1].receive(&envelope{Message: commit, from: 3, to: 1})
+	c.Partition(1)
+	c.Advance(5 * time.Second)
+	if repairs.replay(); c.getStatus(1).Last != expected || c.nodes[1].replica.IsHalted() {
+		t.Fatalf("the log ends at %v and IsHalted is %t, expected %v and false", c.getStatus(1).Last, c.nodes[1].replica.IsHalted(), expected)
+	}
+}
