@@ -78,3 +78,10 @@ to decide whether admission control needs a fix too.
 
 **Later trace.** The seed still fails after the fixes of K125 and K127. In one run all checks succeeded, but the
 replicas were not idle at 30 s: the leader was still refusing writes over 5,000 operations old. The check's load is unchanged.
+
+**Cause and fix.** The backlog is finite: with a longer timeout, dedad21 passes at 33.4 s, which is 0.4 s late. The scenario multiplies the cost of an operation by 300 but, unlike `overload.go`,
+not the weight of an iteration. So a node admits 2,500 queued and 1,000 pending writes, about 18 s of the one CPU, where a real one would hold 60 ms of work.
+The direct probes queued behind the writes of the fault phase, and added 100 writes and 900 reads per second until the first of them was answered. No routed call could meet its 1 s before all that had drained.
+
+The check now sends a node its next probe only after the answer to the last. Its timeouts are unchanged, and it has fewer attempts, so a probe that is never answered now fails it.
+With that, dedad21 passes the seed at 19.4 s. `TestLivenessCheckAddsNoBacklog` keeps it.

@@ -95,16 +95,21 @@ var livenessCommands = [...]command.Command{
 }
 
 // startLivenessCheck sends operations to the receivers until one has a definite answer or the caller sets isDone.
+// A node gets the next only after it has answered the last, so the check adds no backlog, and an unanswered operation fails it.
 func (c *cluster) startLivenessCheck(target *key, kind quorum.Kind, receivers nodeSet) (isDone *bool) {
 	isDone = new(bool)
+	var awaited nodeSet
 	var send func()
 	send = func() {
 		if *isDone {
 			return
 		}
 		for _, n := range c.nodes {
-			if receivers.has(n) && (kind == quorum.Read || n.process.replicas[target.shard.id].IsLeader) {
-				c.sendAttempt(c.newOperation(target, livenessCommands[kind]), n, func(result *command.Result) { *isDone = *isDone || result.Status.IsDefinite() })
+			if (receivers &^ awaited).has(n) && (kind == quorum.Read || n.process.replicas[target.shard.id].IsLeader) {
+				awaited |= n.bit
+				c.sendAttempt(c.newOperation(target, livenessCommands[kind]), n, func(result *command.Result) {
+					awaited, *isDone = awaited&^n.bit, *isDone || result.Status.IsDefinite()
+				})
 			}
 		}
 		c.schedule(livenessRetryInterval, send)
