@@ -37,3 +37,16 @@ Observing a verified voter without the revocation is a mutant: after its restart
 
 **Limits.** A stalled voter beside a dead, lost or second stalled one still counts as dead, as in commit 6a4e5e2; I did not prove that necessary. A stalled voter that runs an older release sends nothing early.
 `trust-disks` on an observed voter, before it has stored the log, lets it form that quorum with two old disks again.
+
+## Is the wait beside a second faulty voter necessary?
+
+This is an argument on paper; no rule was changed. Five replicas have R = W = 3, n1 has rebooted, and n2 and n3 are healthy.
+
+| n4 and n5 | Wait |
+|---|---|
+| n4 is stalled and has rebooted, n5 is dead | Necessary. The same replies arrive if n1 and n4 have old disks, and only n5 has a write that the three acknowledged |
+| n4 is stalled and has revoked its verification, n5 is dead | Not necessary, but the reply does not tell this from the first row. It would need a new flag, which a rolling upgrade must gate |
+| Both are stalled and observed | Probably not necessary with equal votes. Every voter has replied, so no earlier write hides. A quorum of a replaced n1 with n4 and n5 needs rule C, which fails for two absent members and an unverified one |
+
+The last argument fails if the rebooted member has more votes than the observed ones, and `trust-disks` on both observed voters would complete that quorum with one replaced process instead of two.
+So it needs a new condition in the quorum rules and a large seed run. The wait stays.

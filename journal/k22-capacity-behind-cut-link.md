@@ -15,5 +15,10 @@
 **Tests.** `TestLeaderWithoutCapacityHandsOverAcrossCutLink` has every choice of nodes and both orders of the faults. `TestFullShardWithCutLinksSettles` bounds the loop.
 
 **What remains.** A leader hands over only to a voter that it reaches. If several cut links separate it from every better one, it keeps the shard.
+That needs six or more replicas. It does not hear those members' limits or links, so stepping down for them would be a guess.
+
+The script for this remainder shows something else. Its shards have W = 4 and are led by n3 to n5, which reach three nodes with room; n1 and n2 lead none.
+Only the limited n6 and n7 reach four, and a leader stores every write. So no leader can take new data without filling a limited node, and the refusal is right.
+A handover to a limited member would pass the script, and was rejected for that reason. The 2 of 16 shards that did accept writes were led by n6, which had no electable successor and so grew beyond its limit.
 
 **Cost.** None found.
