@@ -59,6 +59,9 @@ An independent model-run retest of the rule above failed in 6 of 7 runs. A throt
 After an installation only a suspect sender is replaced. Otherwise each finished copy would make room for another while leaders change faster than copies finish.
 With the leader throttled to 2 Mbit/s, the replica caught up in 2.6 to 2.8 s in three runs; dedad21 took 18 s in one.
 
+The first version made the new leader wait for its own copy, so a healthy first one that was nearly done no longer counted (outage seed 10095).
+Now whichever ends first counts: the members keep the entries after the older copy, and the leader continues from it once it is installed (`TestReplacedStateCopyCountsIfItEndsFirst`).
+
 **Rejected on paper.** A minimum rate is a threshold that a sender just above it defeats, and the copy's own earlier rate misses a sender that was slow from the start.
 
 **Tests.** `TestStateCopyOfHealthyDeposedLeaderIsReplaced`, and `TestCatchUpEndsUnderFrequentChangesOfLeader` for the busy cell.

@@ -218,6 +218,26 @@ func TestStateCopyOfHealthyDeposedLeaderIsReplaced(t *testing.T) {
 	}
 }
 
+func TestReplacedStateCopyCountsIfItEndsFirst(t *testing.T) {
+	c := startClusterWithStalledCopy(t)
+	c.nodes[2].stateCopiesStalled = true
+	c.handOver(1, 2)
+	for range 4 {
+		for range 10 * backlogTestValueCount / 4 {
+			c.Put(2, largeValue)
+		}
+		c.Advance(time.Second)
+	}
+	c.nodes[1].stateCopiesStalled = false
+	c.Advance(time.Second)
+	if actual, expected, copyCount := c.getStatus(5).Last, c.getStatus(2).Last, c.countSentStateCopies(); actual != expected || copyCount != 2 {
+		t.Fatalf("the log of node 5 ends at %v after %d state copies, expected %v after 2", actual, copyCount, expected)
+	}
+	c.nodes[2].stateCopiesStalled = false
+	c.Put(2, "new")
+	c.expectEqualReplicas()
+}
+
 // Each state copy takes 25 s, and each leadership 5 s.
 func TestCatchUpEndsUnderFrequentChangesOfLeader(t *testing.T) {
 	const copySeconds, leadershipSeconds, timeoutSeconds = 25, 5, 40

@@ -43,6 +43,8 @@ type incomingCopy struct {
 	healthyAt time.Duration
 	// leadingAt is the same for the last time at which its sender led.
 	leadingAt time.Duration
+	// isReplacement is true if the copy began while an earlier one was late. Whichever ends first counts.
+	isReplacement bool
 }
 
 // ownCatchUp is what this replica announces.
@@ -56,6 +58,15 @@ type ownCatchUp struct {
 
 func (c *ownCatchUp) isActive() bool { return c.isBehind || len(c.copies) > 0 }
 
+// findNeededIndex returns the index of the newest copy, or of the one that it replaces, since that may still end first.
+func (c *ownCatchUp) findNeededIndex() uint64 {
+	needed := len(c.copies) - 1
+	for needed > 0 && c.copies[needed].isReplacement {
+		needed--
+	}
+	return c.copies[needed].index
+}
+
 // NoteStateCopyTransfer reports that the node has begun, or has ended, to receive the state copy with the given header.
 func (r *Replica) NoteStateCopyTransfer(from quorum.NodeID, header *Message, isInFlight bool) {
 	reader := codec.NewReader(header.Payload)
@@ -64,8 +75,9 @@ func (r *Replica) NoteStateCopyTransfer(from quorum.NodeID, header *Message, isI
 		own.copies = nil
 		return
 	}
-	transfer := incomingCopy{from, base.Position.Index, quorum.NewVoters(base.Config.Table, base.Config.Old).Nodes, r.env.Now, r.env.Now}
+	transfer := incomingCopy{from, base.Position.Index, quorum.NewVoters(base.Config.Table, base.Config.Old).Nodes, r.env.Now, r.env.Now, false}
 	if own.noticeAt = 0; isInFlight {
+		transfer.isReplacement = len(own.copies) > 0 && r.isStateCopyLate(&own.copies[len(own.copies)-1])
 		own.copies = append(own.copies, transfer)
 	} else if index := slices.IndexFunc(own.copies, func(other incomingCopy) bool { return other.from == from && other.index == transfer.index }); index >= 0 {
 		if own.copies = slices.Delete(own.copies, index, index+1); !own.isActive() {
@@ -91,7 +103,7 @@ func (r *Replica) tickCatchUpNotices() {
 		if newest.from == r.leader {
 			newest.leadingAt = r.env.Now
 		}
-		r.sendCatchUpNotices(newest.members, newest.index, !r.isStateCopyLate(newest) && !r.env.isDown(newest.from))
+		r.sendCatchUpNotices(newest.members, own.findNeededIndex(), !r.isStateCopyLate(newest) && !r.env.isDown(newest.from))
 	}
 }
 

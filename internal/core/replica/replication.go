@@ -137,6 +137,7 @@ func (r *Replica) handleAppendReply(from quorum.NodeID, reply *Message) {
 		r.resetIncarnation(member, reply)
 	}
 	r.observeMember(member, reply)
+	r.resumeAfterEarlierStateCopy(member, reply.Commit)
 	switch {
 	case !reply.Accepted:
 		r.rewind(member, reply)

@@ -57,6 +57,14 @@ func (r *Replica) NoteStateCopyEnd(to quorum.NodeID, delivered bool) {
 	}
 }
 
+// resumeAfterEarlierStateCopy stops waiting for this leader's state copy once member has installed another that the backlog continues.
+func (r *Replica) resumeAfterEarlierStateCopy(member *peer, commitIndex uint64) {
+	if member.state == sendingStateCopy && commitIndex >= r.getBacklogBase() && commitIndex < member.stateCopyIndex {
+		member.stateCopyIndex = commitIndex
+		r.NoteStateCopyEnd(member.node, true)
+	}
+}
+
 func (r *Replica) isSendingStateCopy() bool {
 	return r.IsLeader() && slices.ContainsFunc(r.members.peers, func(member peer) bool { return member.stateCopyIndex != 0 })
 }
@@ -99,5 +107,5 @@ func (r *Replica) installStateCopy(base Base, checkpointID uint64, install func(
 	r.checkOwnIncarnation(0)
 	r.env.Counters.StateCopiesInstalled++
 	r.ownCatchUp.isBehind = true
-	r.ownCatchUp.copies = slices.DeleteFunc(r.ownCatchUp.copies, func(other incomingCopy) bool { return other.index < base.Position.Index })
+	r.ownCatchUp.copies = slices.DeleteFunc(r.ownCatchUp.copies, func(other incomingCopy) bool { return other.index < base.Position.Index || other.isReplacement })
 }
