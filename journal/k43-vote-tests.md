@@ -26,3 +26,14 @@ It required the intended state 3 minutes after the last fault, for seeds 0 to 5.
 In seed 0, faults change shard 7 five times between 42 and 75 s. A member's return by 265 s would be a sixth within 5 minutes, and restores no rule. Those earlier changes cannot all be refused, since they restore the margin or a fast quorum.
 The test now has all nine seeds, and requires the intended state after 3 minutes of every shard whose leader has room for two changes, and after 5.5 minutes of the rest.
 An independent model-run review found this test stricter than the loosened one, but weaker than the original: the check after 3 minutes exempts 270 of 333 shards.
+
+## The other seeds
+
+That review also saw other seeds fail. Of seeds 0 to 74, four missed the intended state after 5.5 minutes: 17, 28, 62 and 71. All four show one product bug.
+
+**Cause.** Several members had been replaced, and the limit on changes spaced their returns. The preferred leader came back first and got the leadership.
+It cannot know when the changes that it missed took place, so it dates two of them at its own return. That suppressed the last member's return until minute 11, where the previous leader would have admitted it by minute 7.
+
+**Fix.** A leader makes no optional handover while a member is replaced and a join is in flight or a replica's move is suppressed. Seeds 0 to 129 pass, and `TestReturnedLeaderDelaysNoOtherReturn` keeps the four.
+
+**Cost.** The preferred leader of such a shard returns after the other members, up to 5 minutes later. The check after 3 minutes keeps its exemption, for the reason above.

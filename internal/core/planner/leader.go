@@ -109,6 +109,12 @@ func (s *shardPlan) computeReturnDelay(replaced *member) time.Duration {
 	return firstReturnDelay
 }
 
+// isReturnPending reports that a replaced member is joining again, or that the limit on changes delays a replica's move.
+// The next leader may have been away itself. It would date the changes that it missed at its own return, and delay that member by a whole damping.Window.
+func (s *shardPlan) isReturnPending() bool {
+	return len(s.history.replaced) > 0 && (len(s.members) > len(s.intended) || s.state.suppression.Change == changeReplica)
+}
+
 // planHandoverToDesignated moves leadership to the designated leader.
 func (s *shardPlan) planHandoverToDesignated(designated *member) Action {
 	if designated == nil || designated.votes == 0 || !s.canBeDesignated(designated) {
@@ -127,7 +133,7 @@ func (s *shardPlan) planHandoverToDesignated(designated *member) Action {
 	case !urgentTolerance.acceptsLatency(self.latency, designated.latency):
 		level = corrective
 	}
-	if !s.admitHandover(designated, level) {
+	if level == optional && s.isReturnPending() || !s.admitHandover(designated, level) {
 		return Action{}
 	}
 	if isStraightBack {

@@ -146,7 +146,14 @@ func TestDrainDoesNotWaitForDeadSuccessor(t *testing.T) {
 // The harness checks every proposal; after the faults end, the planner must undo all that it did.
 func TestRandomFaultsEndInIntendedState(t *testing.T) {
 	// Under seeds 35, 36 and 67, the only feasible tables violate the policy at some point.
-	for _, seed := range []uint64{0, 1, 2, 3, 4, 5, 35, 36, 67} {
+	checkRandomFaults(t, 0, 1, 2, 3, 4, 5, 35, 36, 67)
+}
+
+// Under these seeds the preferred leader returns before another replaced member.
+func TestReturnedLeaderDelaysNoOtherReturn(t *testing.T) { checkRandomFaults(t, 17, 28, 62, 71) }
+
+func checkRandomFaults(t *testing.T, seeds ...uint64) {
+	for _, seed := range seeds {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			random, settings := rand.New(rand.NewPCG(seed, 0)), shortRebuild
