@@ -17,8 +17,10 @@ A restored shard delays the closing of a hold with 1 ms until it is due. No form
 **Cause.** Both were guesses. Two fast clocks after a short outage look exactly like two slow ones after a long outage, and a backup has one time per hold.
 
 **Fix.** The node computes each hold's rest from both [bounds on the wall time](k48-outage-not-counted.md#a-slow-minority-that-is-most-of-the-running-nodes), and stores the longer one, so that no hold expires early.
-It refuses the shard, before it sends a part, if they differ by over 60 s, or by over 2 s for a hold that is due by one. The command retries, and then fails with the cause and the remedy. A salvage takes the same path.
+It refuses the shard, before it sends a part, if they differ by over 60 s, or if the hold is due by only one and the bounds are over 2 s apart. The command retries, and then fails with the cause and the remedy. A salvage takes the same path.
 Both limits existed: clocks agree within 60 s, and a reading of a peer's clock can be 2 s old. With the smaller alone, an ordinary skew would block backups for as long as one long hold is open.
+
+**Failed attempt.** The 2 s at first applied to the hold's rest. The command then retried until just that much was left, and 16 of 16 overdue holds were captured right after the restore: `TestRetriedBackupRevivesNoOverdueHold`.
 
 The wall time from before the outage had the same fault: two slow clocks of four were logged, and their correction looked like a long outage. Without agreement, the leader now logs the last agreed time, within the present bounds.
 

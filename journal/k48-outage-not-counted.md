@@ -65,7 +65,7 @@ Those nodes see what they would see beside two slow clocks after a long outage, 
 
 ## A restart without a reboot
 
-**Fix 5.** The kernel's clock spans such an outage. Every second a node writes its lower bounds on all known process clocks, and its last agreed time, into the marker file on tmpfs, with `CLOCK_BOOTTIME`.
+**Fix 5.** The kernel's clock spans such an outage. Every 100 ms a node writes its lower bounds on all known process clocks, and its last agreed time, into the marker file on tmpfs, with `CLOCK_BOOTTIME`.
 The next process adopts them if the kernel's boot ID and the time namespace's offsets are the same (`engine/inherited_clocks.go`). It then knows what a survivor knows: the outage counts, no gap is recorded, and no wall clock matters.
 A process that it hears itself overrides the inherited bound, since that clock may have stopped meanwhile.
 
@@ -77,7 +77,7 @@ A process that it hears itself overrides the inherited bound, since that clock m
 
 **Tests.** `TestHoldExpiresDuringOutageOfAllProcesses` on real processes, `inherited_clocks_test.go` in the engine and the node, and three mutants.
 
-**Cost.** One write of at most 3 KB to tmpfs per second. Such an outage now counts toward `idempotency_retention` too, as one with a survivor always did.
+**Cost.** Ten writes of at most 3 KB to tmpfs per second. Such an outage now counts toward `idempotency_retention` too, as one with a survivor always did.
 
 ## Open
 

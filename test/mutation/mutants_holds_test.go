@@ -59,7 +59,7 @@ func init() {
 		},
 		{
 			name: "backup_guesses_between_wall_clocks", file: "core/kv/clock_gaps.go",
-			original: "longestMs-shortestMs > toleranceMs", replacement: "false && longestMs-shortestMs > toleranceMs",
+			original: " || longestMs-shortestMs > maxWallClockLagMs", replacement: "",
 			testPackage: "core/engine", testName: "TestBackupIsRefusedWhileWallClocksDisagreeOnHold",
 		},
 		{

@@ -160,3 +160,18 @@ func TestSlowWallClocksBeforeOutageShortenNoRestoredHold(t *testing.T) {
 	c.Advance(recoveryTimeout + settleDelay)
 	c.restoreRecordsOf(t, 1).expectCapture(1, "a")
 }
+
+// The command retries, so it takes the first moment at which the backup is served.
+func TestRetriedBackupRevivesNoOverdueHold(t *testing.T) {
+	const timeout = 10 * time.Second
+	c := startWithHold(t, timeout)
+	c.crash(allNodes...)
+	c.Advance(timeout)
+	c.setWallClockErrors(-55*time.Second, 1, 2)
+	c.restartProcess(1, 2, 3, 4)
+	leader := c.WaitForLeader(1, 2, 3, 4)
+	c.Advance(settleDelay)
+	c.WaitUntil("the backup is served", func() bool { return c.checkHoldTimeouts(leader) == nil })
+	restored := c.restoreRecordsOf(t, leader)
+	restored.expectReason(restored.submitByKey(1, restored.buildPayment(command.Capture, "a")), command.StatusRejected, command.ReasonHoldExpired)
+}

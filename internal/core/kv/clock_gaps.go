@@ -146,11 +146,9 @@ func (s *View) CheckHoldTimeouts(now ClockEstimate) error {
 		if open.deadlineMs == 0 || open.isRefund() {
 			continue
 		}
-		longestMs, shortestMs, toleranceMs := s.getRemainingMs(open, now), s.computeRemainingMs(open, now.MinimumMs, now.UpperUnixMs), int64(maxWallClockLagMs)
-		if shortestMs == overdueTimeoutMs {
-			toleranceMs = maxWallClockReadingErrorMs
-		}
-		if longestMs-shortestMs > toleranceMs {
+		longestMs, shortestMs := s.getRemainingMs(open, now), s.computeRemainingMs(open, now.MinimumMs, now.UpperUnixMs)
+		mayBeRevived := shortestMs == overdueTimeoutMs && longestMs > shortestMs && now.UpperUnixMs-now.LowerUnixMs > maxWallClockReadingErrorMs
+		if mayBeRevived || longestMs-shortestMs > maxWallClockLagMs {
 			return fmt.Errorf("a hold spans an outage that only wall clocks have measured, and those of the running nodes differ by %d ms, so it has between %d and %d ms left: "+
 				"correct the clocks, which needs no restart, or start the other nodes", now.UpperUnixMs-now.LowerUnixMs, shortestMs, longestMs)
 		}

@@ -10,7 +10,7 @@ import (
 	"bunting.example/wqkv/internal/core/event"
 )
 
-// observeInterval is the period at which events are logged, the load is sampled and the clocks are saved.
+// observeInterval is the period at which events are logged and the load is sampled.
 const observeInterval = time.Second
 
 // eventLevels lists the kinds that are logged above the info level.
@@ -28,14 +28,11 @@ func (n *Node) observeEngine() {
 	for timeutil.Sleep(n.ctx, observeInterval) {
 		var summaries []event.Summary
 		var droppedCount int
-		var clocks []byte
 		// An abandoned call would take events that nobody logs. An error means that the loop has stopped.
 		_ = n.runOnLoop(context.WithoutCancel(n.ctx), func(e *engine.Engine) {
 			summaries, droppedCount = e.GetEvents().TakeClosed(false)
 			n.sampleLoad()
-			clocks = n.loop.encodeClocks()
 		})
-		n.saveClocks(clocks)
 		n.logEvents(summaries, droppedCount)
 	}
 	<-n.loop.stopped

@@ -8,7 +8,12 @@ import (
 	"time"
 
 	"bunting.example/wqkv/internal/base/codec"
+	"bunting.example/wqkv/internal/base/timeutil"
+	"bunting.example/wqkv/internal/core/engine"
 )
+
+// clockSaveInterval is that of the peers' readings. The next process knows nothing of a peer that started within the last one.
+const clockSaveInterval = 100 * time.Millisecond
 
 func appendKernelTime(dst []byte, now time.Duration, clockID []byte) []byte {
 	return binary.AppendVarint(codec.AppendBytes(dst, clockID), int64(now))
@@ -31,17 +36,20 @@ func (l *eventLoop) encodeClocks() []byte {
 	return append(appendKernelTime(nil, now-age, clockID), l.engine.EncodeClocks()...)
 }
 
-// saveClocks takes the result of encodeClocks, or nil.
-func (n *Node) saveClocks(record []byte) {
-	n.marker.mutex.Lock()
-	defer n.marker.mutex.Unlock()
-	if n.marker.file != nil && record != nil {
-		n.marker.file.WriteClocks(record)
+func (n *Node) saveClocksPeriodically() {
+	for timeutil.Sleep(n.ctx, clockSaveInterval) {
+		record, err := queryLoop(n.ctx, n, func(*engine.Engine) ([]byte, error) { return n.loop.encodeClocks(), nil })
+		n.marker.mutex.Lock()
+		if err == nil && n.marker.file != nil {
+			n.marker.file.WriteClocks(record)
+		}
+		n.marker.mutex.Unlock()
 	}
 }
 
-// inheritClocks precedes the start of the event loop and of every task.
+// inheritClocks adopts the previous process's readings, and starts to save this one's. It precedes the start of the event loop and of every task.
 func (n *Node) inheritClocks() {
+	defer n.startTask(n.saveClocksPeriodically)
 	if n.marker.file != nil {
 		now, clockID := readKernelClock()
 		age, encoded := cutKernelTime(n.marker.file.ReadClocks(), now, clockID)
