@@ -181,7 +181,7 @@ func (p *process) SendCredit(destination quorum.ShardID, credit *command.Command
 	request, r := *credit, p.getEmbeddedRouter()
 	request.Key = slices.Clone(credit.Key)
 	r.schedule(0, func() {
-		if request.Kind == command.Get {
+		if request.Kind.IsRead() {
 			c.count("destination probed")
 		} else if !c.isOracleOff {
 			c.expectCredit(destination, request)
