@@ -1,4 +1,4 @@
-# K102: transfers were debited long after their destination fell silent
+# K102: transfers were debited long after their destination fell silent (partly fixed)
 
 **Found** by an independent model-run test of payments: 5 s after the destination had lost its majority, 7 of 8 source shards debited a transfer.
 
@@ -17,31 +17,27 @@ It then probes with a read, which takes the same detours as a credit, and debits
 
 **Cost.** After such a fault, each node's first transfer to the shard waits for one read. A refusal can take 2 s.
 
-## Another cell, and a destination that only reads
+**Open.** A node has no verdicts on another cell, so each node, though no longer each shard, debits for a second. A destination with a read quorum but no write quorum, such as one with three of five disks stalled, answers the probe, and is still detected per link.
+On real processes, 6 of 6 and 8 of 11 transfers were debited in these cases. Killing three of six replicas did not show the latter: their 7 votes give equal thresholds.
 
-**Symptom.** On real processes, 6 of 6 transfers were debited for a dead destination in another cell, and 8 of 11 for one with three of five disks stalled.
+## A fix for both was built and reverted
 
-**Cause.** A debit needed no evidence, only the absence of a suspicion, and a node has no verdicts on another cell. And a read shows only a read quorum.
+A node that has exchanged no message with a shard cannot tell whether it died over a second ago, so any fix needs the probe that is rejected above.
+The commit "Probe an unheard destination before a debit" requires an answer from the last second. Its probe is a new request, which only a leader that can commit answers. With it, 0 of 6 and 0 of 11 transfers were debited.
 
-**Fix.** The probe that I had rejected above is necessary: a node that has exchanged no message with a shard cannot tell whether it died over a second ago.
-A debit on an idle link now needs an answer from the destination, to any shard of the node, within the last second. From protocol version 4 the probe is the command `Probe`,
-which only a leader that can propose answers, once its log is applied. It logs nothing. Without a suspicion the refusal is final after 4 s, not 2 s, to allow for new connections to a distant cell. Now 0 of 6 and 0 of 11 are debited.
+It was reverted, because it harms every cluster and the bug only delays money during an outage:
 
-**Found on the way.** A `Void` overtook the `Capture` that waited for a probe (`TestVoidWaitsForPendingCapture`), so it now waits behind it. A probe's result was dropped if its source shard had left the node.
-Routed like a read, the probe avoided a slow leader and was redirected: with the destination's cell 800 ms slow, transfers took about 4.5 s and one of five timed out. It is now routed like a credit.
+- Most transfers of a quiet or large cluster take one more round trip, and one to a slow but live destination comes near its 5 s timeout. The table has the medians of five transfers to another cell, 1.3 s apart, on three busy CPUs.
+- `TestTransferToStoppedCellFinishesAfterRestartOfAllNodes` and `TestWalletPaymentsSurviveCrashAfterDebit` failed. They need a debit without its credit, which then happens only within a second of a fault. I had no replacement that is free of that race.
+- It adds a kind of request to protocol version 4.
 
-**Rejected by reasoning.** A `Scan` as the probe, which needs no new command: it is answered by a shard that can elect no leader. A `Credit` of 0: earlier releases would apply it.
-
-**Tests.** `TestUnsuspectedSilentDestinationMovesNothing`, `TestProbeFailsWithoutWriteQuorum`, `TestProbeResultOutlivesItsSourceShard`, and two more mutants. The scripted cluster answers probes by itself unless a test routes them.
-
-**Cost.** One more round trip for a transfer or capture whose node has not heard from the destination for a second, which is most of them in a quiet cluster or one with thousands of shards.
-A transfer that the source would reject also gets `unavailable` while the destination is down. The table has the medians of five transfers to another cell, 1.3 s apart, on three busy CPUs.
-
-| Delay on every node of the destination's cell | Before, one run | After, two runs |
+| Delay on every node of the destination's cell | Without, one run | With, two runs |
 |---|---|---|
 | None | 13 ms | 10 and 18 ms |
 | 175 ms | 539 ms | 712 and 897 ms |
 | 400 ms | 1.2 s | 1.6 and 1.6 s |
-| 800 ms | 2.4 s | 3.5 and 3.5 s |
+| 800 ms | 2.4 s | 3.5 and 3.5 s, at most 4.3 s |
 
-**Limits.** Stalled disks of an idle shard show only at its next write, which may be a credit. Below version 4 the probe is a `Get`, and a node of commit dedad21 refuses a `Probe`, which counts as an answer.
+A next attempt must keep three findings of that one. A `Void` overtakes a `Capture` that waits for a probe. A probe's result is dropped if its source shard has left the node.
+Routed like a read, the probe avoids a slow leader and is redirected, so one of five transfers timed out at 800 ms.
+Neither a `Scan` nor a `Credit` of 0 can replace the new request: a shard that can elect no leader answers the first, and earlier releases apply the second.

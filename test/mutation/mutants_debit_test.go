@@ -4,9 +4,7 @@ func init() {
 	for _, added := range []mutant{
 		{name: "refusal_hides_first_outcome", original: "s.machine.getStore().HasRecord(write)", replacement: "false", testName: "TestCongestedLinkRefusesBeforeTheDebit"},
 		{name: "congested_link_debits", original: "link.isCongested &&", replacement: "false &&", testName: "TestCongestedLinkRefusesBeforeTheDebit"},
-		{name: "idle_link_debits", original: "s.deliveries.hasOpenDelivery(id):", replacement: "true:", testName: "TestIdleLinkToSilentDestinationMovesNothing"},
-		{name: "old_answer_admits_debit", original: " && s.env.Now-answeredAt <= linkStallTimeout", testName: "TestUnsuspectedSilentDestinationMovesNothing"},
-		{name: "probe_ignores_uncommitted_entries", original: "index > s.GetAppliedIndex()", replacement: "false", testName: "TestProbeFailsWithoutWriteQuorum"},
+		{name: "idle_link_debits", original: "!s.isDestinationSuspect(id)", replacement: "true", testName: "TestIdleLinkToSilentDestinationMovesNothing"},
 		{name: "suspicion_outlasts_probe", original: "state.answeredAt < suspectSince &&", testName: "TestAnsweredProbeEndsTheSuspicion"},
 	} {
 		added.file, added.testPackage = "core/shard/debit_admission.go", "core/engine"

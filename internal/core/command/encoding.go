@@ -95,7 +95,7 @@ func (c *Command) Decode(src []byte) error {
 		snapshotNumber = uint64(reader.Count(math.MaxInt64))
 	}
 	switch c.Kind {
-	case Get, Probe:
+	case Get:
 	case Scan:
 		c.Cursor = reader.Uint64()
 		c.Limit = uint32(reader.Count(1<<31 - 1))

@@ -52,8 +52,6 @@ const (
 	ResetLinks
 	// SetSecret adds the kv.SecretRange in Value. It needs protocol version 4.
 	SetSecret
-	// Probe asks whether the shard of Key can commit. It is a read without a value, and needs protocol version 4.
-	Probe
 
 	// KindCount is one more than the highest Kind.
 	KindCount
@@ -62,7 +60,7 @@ const (
 var kindNames = []string{
 	"", "get", "scan", "put", "delete", "add", "expire", "fence", "import", "restore",
 	"resolve", "transfer", "capture", "void", "credit", "settle", "refund", "release", "advance", "snapshot", "turn",
-	"stamp", "suspend", "reset_links", "set_secret", "probe",
+	"stamp", "suspend", "reset_links", "set_secret",
 }
 
 func (k Kind) String() string { return formatEnum(kindNames, "kind", uint8(k)) }
@@ -70,7 +68,7 @@ func (k Kind) String() string { return formatEnum(kindNames, "kind", uint8(k)) }
 func (k Kind) isIn(kinds uint32) bool { return kinds>>k&1 != 0 }
 
 // IsRead reports whether k is answered without a log entry.
-func (k Kind) IsRead() bool { return k.isIn(1<<Get | 1<<Scan | 1<<Turn | 1<<Probe) }
+func (k Kind) IsRead() bool { return k == Get || k == Scan || k == Turn }
 
 // IsWrite reports whether k is a client's command that may modify one key and carries an identity.
 func (k Kind) IsWrite() bool {

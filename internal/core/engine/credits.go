@@ -33,7 +33,6 @@ func (e *Engine) CompleteCredit(result CreditResult) {
 	if e.env.CreditsInFlight--; e.env.CreditsInFlight < 0 {
 		invariant.Failf("credit %d from shard %d completed with none in flight", result.Delivery.Sequence, result.Delivery.Peer)
 	}
-	e.env.NoteCreditResult(&result)
 	if source := e.findShard(result.Delivery.Peer); source != nil {
 		source.CompleteCredit(result)
 		e.markDirty(source)

@@ -9,8 +9,7 @@ import (
 	"bunting.example/wqkv/internal/core/shard"
 )
 
-// sentCredit is one SendCredit. The script plays the router: nothing is delivered or answered without it,
-// except a probe while the script has not set routesProbes.
+// sentCredit is one SendCredit. The script plays the router: nothing is delivered or answered without it.
 type sentCredit struct {
 	sender      *node
 	destination quorum.ShardID
@@ -20,11 +19,7 @@ type sentCredit struct {
 func (n *node) SendCredit(destination quorum.ShardID, credit *command.Command) {
 	owned := *credit
 	owned.Key = bytes.Clone(credit.Key)
-	if sent := (sentCredit{n, destination, owned}); credit.Kind.IsRead() && !n.routesProbes {
-		n.probeTasks = append(n.probeTasks, func() { sent.complete(command.Result{}) })
-	} else {
-		n.cluster.credits = append(n.cluster.credits, sent)
-	}
+	n.cluster.credits = append(n.cluster.credits, sentCredit{n, destination, owned})
 }
 
 // takeCredit returns the oldest credit that the script has not seen.

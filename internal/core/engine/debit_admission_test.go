@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"bunting.example/wqkv/internal/base/protocol"
 	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/core/quorum"
 	"bunting.example/wqkv/internal/core/shard"
@@ -39,7 +38,6 @@ func TestCongestedLinkRefusesBeforeTheDebit(t *testing.T) {
 
 // suspectDestination stops two nodes, which the map names as two of the destination's three members. The shard serves on the others.
 func (c *paymentCluster) suspectDestination() {
-	c.nodes[1].routesProbes = true
 	c.crash(4)
 	c.crash(5)
 	c.Advance(time.Second)
@@ -65,7 +63,7 @@ func TestIdleLinkToSilentDestinationMovesNothing(t *testing.T) {
 	c.ExpectStatus(c.submitByKey(1, c.buildPayment(command.Capture, "hold")), command.StatusUnavailable)
 	c.ExpectStatus(c.submitUnitTransfer(0), command.StatusOK)
 	c.ExpectStatus(c.submitByKey(1, c.buildPayment(command.Void, "hold")), command.StatusOK)
-	if c.expectBalances(1, "99", "101"); len(c.credits) != 1 || c.credits[0].Kind != command.Probe {
+	if c.expectBalances(1, "99", "101"); len(c.credits) != 1 || c.credits[0].Kind != command.Get {
 		t.Fatalf("the leader sent %v, expected one probe", c.credits)
 	}
 }
@@ -73,7 +71,7 @@ func TestIdleLinkToSilentDestinationMovesNothing(t *testing.T) {
 func TestAnsweredProbeEndsTheSuspicion(t *testing.T) {
 	c := startPaymentCluster(t)
 	c.suspectDestination()
-	for index, expectedKinds := range [][]command.Kind{{command.Probe, command.Credit}, {command.Credit}} {
+	for index, expectedKinds := range [][]command.Kind{{command.Get, command.Credit}, {command.Credit}} {
 		transfer := c.submitUnitTransfer(index)
 		for _, expected := range expectedKinds {
 			sent := c.takeCredit()
@@ -97,62 +95,4 @@ func TestOverloadedDestinationIsNotReportedAsSilent(t *testing.T) {
 	c.ExpectStatus(c.submitUnitTransfer(1), command.StatusExhausted)
 	c.Advance(time.Second)
 	c.ExpectStatus(c.submitUnitTransfer(1), command.StatusUnavailable)
-}
-
-// All members of the destination look healthy to the source, as those of another cell do.
-func TestUnsuspectedSilentDestinationMovesNothing(t *testing.T) {
-	for version, expectedKind := range map[protocol.Version]command.Kind{protocol.Version3: command.Get, protocol.Version4: command.Probe} {
-		c := startPaymentClusterAt(t, version)
-		applied := c.submitUnitTransfer(0)
-		credit := c.takeCredit()
-		credit.complete(c.deliverCredit(credit))
-		c.ExpectStatus(applied, command.StatusOK)
-		c.nodes[1].routesProbes = true
-		c.Advance(1100 * time.Millisecond)
-		startedAt := c.Now
-		for c.ExpectStatus(c.submitUnitTransfer(1), command.StatusUnavailable).Refusal != command.RefusalDestinationUnavailable {
-			if c.Now-startedAt > 5*time.Second {
-				t.Fatal("5 s of attempts got no final refusal")
-			}
-		}
-		if elapsed := c.Now - startedAt; elapsed < 4*time.Second {
-			t.Errorf("the final refusal came after %v, expected 4 s for a destination that may be distant", elapsed)
-		}
-		if c.expectBalances(1, "99", "101"); len(c.credits) != 1 || c.credits[0].Kind != expectedKind {
-			t.Fatalf("the leader sent %v at version %d, expected one %v", c.credits, version, expectedKind)
-		}
-	}
-}
-
-func TestProbeFailsWithoutWriteQuorum(t *testing.T) {
-	c := startPaymentCluster(t)
-	probe := command.Command{Kind: command.Probe, Key: c.to}
-	if result := c.ExpectStatus(c.submitByKey(destinationLeader, probe), command.StatusOK); len(result.Value) > 0 {
-		t.Errorf("the probe returned %q, expected no value, since it passes no read barrier", result.Value)
-	}
-	for _, id := range []quorum.NodeID{3, 4, 5} {
-		c.nodes[id].diskStalled = true
-	}
-	put := c.BuildPut("1")
-	put.Key = c.findKey("other", destinationShard)
-	c.submitByKey(destinationLeader, put)
-	for endAt := c.Now + 8*time.Second; c.Now < endAt; {
-		for _, id := range allNodes {
-			if result := c.WaitForResult(c.submitByKey(id, probe)); result.Status.IsDefinite() {
-				t.Fatalf("node %d answered the probe with %v while three of five disks are stalled", id, result.Status)
-			}
-		}
-	}
-}
-
-func TestProbeResultOutlivesItsSourceShard(t *testing.T) {
-	c := startPaymentCluster(t)
-	c.nodes[1].routesProbes = true
-	c.submitUnitTransfer(0)
-	probe := c.takeCredit()
-	probe.Delivery.Peer = 9 // node 1 has no such shard
-	probe.complete(command.Result{})
-	if sent := c.takeCredit(); sent.Kind != command.Credit {
-		t.Fatalf("the leader sent a %v, expected a credit", sent.Kind)
-	}
 }

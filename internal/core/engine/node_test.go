@@ -28,13 +28,12 @@ type node struct {
 	marker   *storage.FlushMarker
 
 	crashed, diskStalled, stateCopiesStalled, refusesStateCopies bool
-	routesProbes                                                 bool
 	clockErrorMs                                                 int64
 	// flushDelay is the latency of a batch, and flushEndAt when the one in flight completes.
 	flushDelay, flushEndAt time.Duration
 	// diskTasks and stateCopyTasks run in the next step that does not find them stalled.
 	diskTasks, stateCopyTasks []func()
-	applyTasks, probeTasks    []func()
+	applyTasks                []func()
 	applyJobCount             int
 	// With defersStateLoads, a state copy is installed without its store, which finishStateLoad passes or loses.
 	defersStateLoads bool
@@ -123,7 +122,6 @@ func (n *node) step(frames []frame) {
 	if !n.diskStalled && n.cluster.Now >= n.flushEndAt {
 		runTasks(&n.diskTasks)
 	}
-	runTasks(&n.probeTasks)
 	if !n.stateCopiesStalled {
 		runTasks(&n.stateCopyTasks)
 	}

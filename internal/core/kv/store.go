@@ -134,7 +134,6 @@ func (s *Store) Read(encoded []byte, keyHash uint64, result *command.Result) {
 		s.refuseForRestore(result)
 	case request.Kind == command.Scan:
 		result.Value = s.keys.scanKeys(request.Key, request.Cursor, int(request.Limit))
-	case request.Kind == command.Probe:
 	default:
 		if current := s.keys.findKey(keyHash, request.Key).record; current != nil {
 			result.Value, result.Version = current.value(), current.version()

@@ -3,17 +3,14 @@ package shard
 // A debit cannot be refused afterward, so the leader first checks what its node knows of the destination. Such a refusal
 // covers only this attempt, which is in no log. A resend with a record passes, since it is owed its first outcome.
 //
-// A link without an open delivery has no evidence of its own, and a node has no verdicts on another cell. So unless the destination
-// has answered this node within linkStallTimeout, a probe precedes the debit. The credits of other shards and the health of
-// the destination's intended members only raise a suspicion, since the shard may serve on other nodes.
+// A link without an open delivery has no evidence of its own. The credits of other shards and the health of the destination's
+// intended members only raise a suspicion, since the shard may serve on other nodes. A probe, which is a read, then decides.
 
 import (
 	"fmt"
 	"math"
-	"slices"
 	"time"
 
-	"bunting.example/wqkv/internal/base/protocol"
 	"bunting.example/wqkv/internal/core/admission"
 	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/core/quorum"
@@ -25,9 +22,7 @@ const (
 	probeSequence = math.MaxUint64
 	// probeTimeout allows for a detour through several relays.
 	probeTimeout = 2 * linkStallTimeout
-	// unsuspectedProbeTimeout also allows for new connections to a distant cell.
-	unsuspectedProbeTimeout = 2 * probeTimeout
-	// probeLifetime exceeds the router's timeout.
+	// probeLifetime exceeds the router's timeout. A result is lost if its source shard has left the node.
 	probeLifetime = 6 * time.Second
 )
 
@@ -53,9 +48,7 @@ func (d *destinationState) noteCredit(now time.Duration) {
 	}
 }
 
-// NoteCreditResult takes the result of every Host.SendCredit, even if its source shard has left the node: others may wait for it.
-func (e *Env) NoteCreditResult(result *CreditResult) {
-	d, now := e.getDestination(result.destination), e.Now
+func (d *destinationState) noteResult(result *CreditResult, now time.Duration) {
 	if result.status != command.StatusUnavailable && result.status != command.StatusUnknown {
 		*d = destinationState{answeredAt: now, congestedAt: d.congestedAt}
 		if result.isCongested && result.status.IsDefinite() && result.Delivery.Sequence != probeSequence {
@@ -77,28 +70,15 @@ func (s *Shard) proposeChange(admitted request, write *command.Command, body []b
 		refusal = s.checkDestination(to)
 	}
 	switch {
-	case write.Kind == command.Void && s.followsWaitingCapture(admitted, write.RequestID):
-		return false
 	case refusal.Status == command.StatusOK || write.Kind == command.Transfer && s.machine.getStore().HasRecord(write):
 		s.proposeWrite(admitted, body)
 	// Most probes end before their caller need retry.
 	case refusal.Refusal == command.RefusalNone && s.env.Now-admitted.receivedAt < replica.QueueTimeout/2:
-		if write.Kind == command.Capture {
-			s.deliveries.captureWaitedAt = s.env.Now
-		}
 		return false
 	default:
 		s.fail(admitted, refusal.Status, refusal.Refusal, refusal.Message)
 	}
 	return true
-}
-
-// followsWaitingCapture keeps a Void from overtaking an earlier Capture of its hold that waits for a probe.
-func (s *Shard) followsWaitingCapture(void request, id command.RequestID) bool {
-	return s.deliveries.captureWaitedAt == s.env.Now && slices.ContainsFunc(s.queuedWrites, func(queued queuedWrite) bool {
-		return queued.keyHash == void.keyHash && queued.receivedAt <= void.receivedAt &&
-			command.PeekKind(queued.body) == command.Capture && command.PeekRequestID(queued.body) == id
-	})
 }
 
 // checkDestination returns the refusal of a debit for the key to, or the zero Result.
@@ -107,18 +87,11 @@ func (s *Shard) checkDestination(to []byte) command.Result {
 	switch {
 	case s.isLinkOverloaded(id):
 		return command.Result{Status: command.StatusExhausted, Refusal: command.RefusalQueueFull, Message: "the shard of `to` is overloaded: too many credits wait for it"}
-	case id == s.GetShard() || s.deliveries.hasOpenDelivery(id):
+	case id == s.GetShard() || s.deliveries.hasOpenDelivery(id) || !s.isDestinationSuspect(id):
 		return command.Result{}
 	}
-	timeout := probeTimeout
-	if !s.isDestinationSuspect(id) {
-		if answeredAt := s.env.getDestination(id).answeredAt; answeredAt != 0 && s.env.Now-answeredAt <= linkStallTimeout {
-			return command.Result{}
-		}
-		timeout = unsuspectedProbeTimeout
-	}
-	refusal := command.Result{Status: command.StatusUnavailable, Message: fmt.Sprintf("shard %d, which has the key `to`, is not answering, so this attempt moved nothing", id)}
-	if s.probeDestination(id, to) > timeout+4*s.replica.GetLatency(quorum.Write) {
+	refusal := command.Result{Status: command.StatusUnavailable, Message: fmt.Sprintf("shard %d, which has the key `to`, answers no read, so this attempt moved nothing", id)}
+	if s.probeDestination(id, to) > probeTimeout+4*s.replica.GetLatency(quorum.Write) {
 		refusal.Refusal = command.RefusalDestinationUnavailable // which ends a router's retries
 	}
 	return refusal
@@ -141,7 +114,7 @@ func (s *Shard) isDestinationSuspect(id quorum.ShardID) bool {
 	return isDown && state.answeredAt < suspectSince && suspectSince <= s.env.Now
 }
 
-// probeDestination keeps a probe of key in flight, and returns for how long none has been answered.
+// probeDestination keeps a read of key in flight, and returns for how long none has been answered.
 func (s *Shard) probeDestination(id quorum.ShardID, key []byte) time.Duration {
 	state, now := s.env.getDestination(id), s.env.Now
 	if state.probedSince == 0 || now-state.probeEndsAt > linkStallTimeout {
@@ -150,25 +123,8 @@ func (s *Shard) probeDestination(id quorum.ShardID, key []byte) time.Duration {
 	if now >= state.probeEndsAt {
 		state.probeEndsAt = now + probeLifetime
 		s.env.CreditsInFlight++
-		s.env.credit = command.Command{Kind: command.Probe, Key: key, Delivery: command.Delivery{Peer: s.GetShard(), Sequence: probeSequence}}
-		if s.env.ProtocolVersion < protocol.Version4 {
-			s.env.credit.Kind = command.Get
-		}
+		s.env.credit = command.Command{Kind: command.Get, Key: key, Delivery: command.Delivery{Peer: s.GetShard(), Sequence: probeSequence}}
 		s.env.Host.SendCredit(id, &s.env.credit)
 	}
 	return now - state.probedSince
-}
-
-// answerProbe succeeds at a leader that can propose, once its present log is applied. It needs no entry and no barrier.
-func (s *Shard) answerProbe(probe request, body []byte) {
-	switch index := s.replica.GetLog().GetLastIndex(); {
-	case !s.IsLeader() && s.GetLeader() != 0:
-		s.redirect(probe, s.GetLeader())
-	case !s.replica.CanPropose():
-		s.fail(probe, command.StatusUnavailable, command.RefusalNoQuorum, s.describeWriteShortfall())
-	case index > s.GetAppliedIndex():
-		s.waitingReads = append(s.waitingReads, waitingRead{probe, slices.Clone(body), index})
-	default:
-		s.answerRead(probe, body)
-	}
 }

@@ -91,8 +91,6 @@ type deliveries struct {
 	snapshotNumber uint64
 	// stampMs is that of the term's last Stamp, or 0.
 	stampMs int64
-	// captureWaitedAt is when a Capture last stayed queued for a probe.
-	captureWaitedAt time.Duration
 }
 
 // findOrStartDelivery returns the delivery of an unsettled transfer.
@@ -182,6 +180,7 @@ func BuildCreditResult(destination quorum.ShardID, delivery command.Delivery, re
 
 // CompleteCredit takes the result of a credit. One from an earlier term is as good as any, since the destination's answer never changes.
 func (s *Shard) CompleteCredit(result CreditResult) {
+	s.env.getDestination(result.destination).noteResult(&result, s.env.Now)
 	sent := s.deliveries.byID[deliveryID{result.destination, result.Delivery.Sequence}]
 	if sent == nil || sent.state != deliveryInFlight || !sent.IsDeliveredBy(result.Delivery) {
 		return

@@ -38,10 +38,6 @@ type waitingRead struct {
 }
 
 func (s *Shard) submitRead(admitted request, body []byte) {
-	if command.PeekKind(body) == command.Probe {
-		s.answerProbe(admitted, body)
-		return
-	}
 	barrier := s.replica.RequestBarrier()
 	if count := len(s.readBatches); count == 0 || s.readBatches[count-1].barrier != barrier {
 		s.readBatches = append(s.readBatches, s.allocateReadBatch(barrier))

@@ -23,7 +23,7 @@ type Host interface {
 	Respond(ticket Ticket, result *command.Result)
 	// GetName returns a node's name for messages.
 	GetName(node quorum.NodeID) string
-	// SendCredit is that of engine.Host. It also carries the probe of a destination.
+	// SendCredit is that of engine.Host. It also carries the read that probes a destination.
 	SendCredit(destination quorum.ShardID, credit *command.Command)
 	// FindMajorityLoss reports whether half of a shard's intended members are known to be down, and since when the last of them is.
 	FindMajorityLoss(id quorum.ShardID) (since time.Duration, isLost bool)

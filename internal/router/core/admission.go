@@ -41,7 +41,7 @@ const (
 
 func selectLane(request *command.Command) laneID {
 	switch {
-	case request.Kind == command.Credit || request.Kind == command.Probe:
+	case request.Kind == command.Credit:
 		return laneCredit
 	case request.Kind == command.Turn && request.TurnStep == command.TurnWait:
 		return laneTurn

@@ -94,11 +94,7 @@ func (r *Core) Submit(shard quorum.ShardID, request *command.Command, options Op
 	}
 	op.hasTwoCommits = request.Kind == command.Capture || request.Kind == command.Transfer && request.HoldTimeoutMs == 0
 	op.laneID = selectedLane
-	// Only the leader answers a Probe, so it takes the route of a credit. It is no sample of the write latency.
-	if request.Kind == command.Probe {
-		op.isRead, op.isTurn = false, true
-	}
-	if request.Kind == command.Credit || request.Kind == command.Get || request.Kind == command.Probe {
+	if request.Kind == command.Credit || request.Kind == command.Get {
 		op.creditSource = request.Delivery.Peer
 	}
 	r.copies.addBytes(op.getCopyBytes()/copyShareDivisor, now)

@@ -24,8 +24,7 @@ func (o *operation) addAttemptBalance(delta int) {
 
 // handleAnswer checks a response against the committed log.
 func (c *cluster) handleAnswer(responder *process, answered *attempt, result *command.Result) {
-	// A router discards the rows of its Scan, and a Probe has no value.
-	if kind := answered.operation.command.Kind; c.isOracleOff || kind == command.Scan || kind == command.Probe {
+	if c.isOracleOff || answered.operation.command.Kind == command.Scan { // a router discards the rows of its probe
 		answered.onAnswer(result)
 		return
 	}

@@ -181,7 +181,7 @@ func (p *process) SendCredit(destination quorum.ShardID, credit *command.Command
 	request, r := *credit, p.getEmbeddedRouter()
 	request.Key = slices.Clone(credit.Key)
 	r.schedule(0, func() {
-		if request.Kind.IsRead() {
+		if request.Kind == command.Get {
 			c.count("destination probed")
 		} else if !c.isOracleOff {
 			c.expectCredit(destination, request)
