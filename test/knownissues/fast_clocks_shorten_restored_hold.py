@@ -1,14 +1,15 @@
 #!/usr/bin/env python3
-"""A hold never expires early, also in a backup that was taken beside a minority of wrong clocks.
+"""A hold never expires early, also in a backup that was taken beside wrong clocks.
 
-All five nodes stop, and n1 to n4 restart at once. The clocks of n3 and n4 are then two hours fast. Holds of one hour are backed up and restored.
+All five machines reboot. The clocks of n3 to n5 are then two hours fast. Holds of one hour are backed up and restored.
 With --control all clocks are right.
 """
 
 from backup_helpers import build_path, run_checked
-from clock_offset import create_launcher
+from clock_offset import create_launcher, set_clock_offset
 from cluster_helpers import get_name
 from common import BINARY, IS_CONTROL, call_method, run_scenario, start_cluster, start_node, stop_processes, wait_until
+from reboot_helpers import power_off
 
 OFFSET_S = 0 if IS_CONTROL else 7200
 INIT_FLAGS = ("--shards", "1", "--replicas", "5")
@@ -26,12 +27,12 @@ def check_holds() -> tuple[bool, str]:
         require_applied(ports[0], "Add", {"key": key, "delta": 1000, "create": True, "idempotency_key": "deposit"})
     for hold in HOLDS:
         require_applied(ports[0], "Transfer", {**hold, "to": "merchant", "amount": 100, "hold_timeout": "3600s"})
-    stop_processes(nodes)
+    power_off(ports, nodes)
     launcher = create_launcher("fast", OFFSET_S)
-    nodes = [start_node(get_name(port), port, binary=BINARY if port in ports[:2] else launcher) for port in ports[:4]]
+    nodes = [start_node(get_name(port), port, binary=BINARY if port in ports[:2] else launcher) for port in ports]
     require_applied(ports[0], "Add", {"key": "account", "delta": 1, "idempotency_key": "restart"})
-    run_checked(ports[:4], "backup", build_path("backup"))
-    nodes.append(start_node(get_name(ports[4]), ports[4]))
+    run_checked(ports, "backup", build_path("backup"))
+    set_clock_offset("fast", 0)
     require_applied(ports[0], "Capture", HOLDS[0])  # the source has kept the hold
     stop_processes(nodes)
     ports, _ = start_cluster(5, init_flags=(*INIT_FLAGS, "--for-restore"), first_index=5)

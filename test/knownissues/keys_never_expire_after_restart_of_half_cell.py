@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """An idempotency key is forgotten after idempotency_retention, so that memory stays bounded.
 
-Four of eight nodes are dead, the others restart, and the retention is 3 s. The writes go to shards that still serve. With --control none restarts.
+Four of eight nodes are dead, the others reboot, and the retention is 3 s. The writes go to shards that still serve. With --control none reboots.
 """
 
 import time
@@ -9,6 +9,7 @@ import time
 from cluster_helpers import find_shard_keys, get_name
 from common import IS_CONTROL, call_method, run_scenario, start_cluster, start_node, stop_processes, wait_until
 from lead_helpers import FIVE_REPLICAS, list_members
+from reboot_helpers import power_off, trust_disks
 
 WAIT_S = 30
 
@@ -20,9 +21,10 @@ def check_expiry() -> tuple[bool, str]:
     time.sleep(4)
     stop_processes(nodes[len(live_ports):])
     if not IS_CONTROL:
-        stop_processes(nodes)
+        power_off(live_ports, nodes[:len(live_ports)])
         for port in live_ports:
             start_node(get_name(port), port)
+        trust_disks(live_ports)
     identities = [{"key": key, "idempotency_key": "order/1"} for key in keys]
     if not keys or not wait_until(lambda: all(call_method(ports[0], "Add", {**identity, "delta": 1, "create": True}).get("applied") for identity in identities), 30):
         raise RuntimeError("a shard with a live majority does not serve")

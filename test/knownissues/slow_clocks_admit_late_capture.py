@@ -1,17 +1,16 @@
 #!/usr/bin/env python3
-"""K48: holds time out while all nodes are down. Three nodes restart, two of them with wall clocks 55 s slow, and the holds are captured late.
+"""K48: holds time out while all machines are off. Three of five boot with wall clocks 55 s slow, and the holds are captured late.
 
---backup: four nodes restart and refuse the Captures, but a cluster that is restored from their backup applies them.
 --control leaves all clocks right. Needs qemu-user and libfaketime.
 """
 
-import os
 import sys
 import time
 
 sys.dont_write_bytecode = True
 import clock_offset  # noqa: E402
 import common  # noqa: E402
+from reboot_helpers import power_off  # noqa: E402
 
 KEYS = [f"account/{index}" for index in range(16)]
 HOLD_TIMEOUT_S = 30
@@ -25,27 +24,19 @@ def require_applied(port: int, method: str, body: dict) -> None:
 def check_captures() -> tuple[bool, str]:
     ports, nodes = common.start_cluster(5, (), ("--shards", "8", "--replicas", "5"))
     for key in ("merchant", *KEYS):
-        require_applied(ports[2], "Put", {"key": key, "balance": 100, "overwrite": True, "idempotency_key": "open"})
+        require_applied(ports[4], "Put", {"key": key, "balance": 100, "overwrite": True, "idempotency_key": "open"})
     for key in KEYS:
-        require_applied(ports[2], "Transfer", {"from": key, "to": "merchant", "amount": 100, "hold_timeout": f"{HOLD_TIMEOUT_S}s", "idempotency_key": "order"})
+        require_applied(ports[4], "Transfer", {"from": key, "to": "merchant", "amount": 100, "hold_timeout": f"{HOLD_TIMEOUT_S}s", "idempotency_key": "order"})
     deadline = time.monotonic() + HOLD_TIMEOUT_S
-    common.stop_processes(nodes)
+    power_off(ports, nodes)
     time.sleep(32)
     launcher_path = clock_offset.create_launcher("slow", 0 if common.IS_CONTROL else -55)
-    for index in range(4 if "--backup" in sys.argv else 3):
-        common.start_node(f"n{index + 1}", ports[index], binary=launcher_path if index < 2 else common.BINARY)
+    for index in range(5):
+        common.start_node(f"n{index + 1}", ports[index], binary=launcher_path if index < 3 else common.BINARY)
     for key in KEYS:
-        require_applied(ports[2], "Add", {"key": key, "delta": 0, "idempotency_key": "probe"})
+        require_applied(ports[4], "Add", {"key": key, "delta": 0, "idempotency_key": "probe"})
     lateness_s = time.monotonic() - deadline
-    if "--backup" in sys.argv:
-        backup_path = os.path.join(common.WORK_DIRECTORY, "backup")
-        backup_result = common.run_cli(ports[2:4], "backup", backup_path)
-        common.stop_processes(common.processes)
-        ports, _ = common.start_cluster(5, (), ("--shards", "8", "--replicas", "5", "--for-restore"), 5)
-        restore_result = common.run_cli(ports, "restore", backup_path)
-        if backup_result[0] or restore_result[0]:
-            raise RuntimeError(f"backup returned {backup_result} and restore {restore_result}")
-    captured_count = sum(bool(common.call_method(ports[2], "Capture", {"from": key, "idempotency_key": "order"}).get("applied")) for key in KEYS)
+    captured_count = sum(bool(common.call_method(ports[4], "Capture", {"from": key, "idempotency_key": "order"}).get("applied")) for key in KEYS)
     return captured_count == 0, f"{captured_count} of {len(KEYS)} holds were captured {lateness_s:.0f} s after their timeout"
 
 
