@@ -18,3 +18,8 @@ Fetching version 1 from a peer: nobody stores it.
 
 **Cost.** A cluster's first membership change takes one status query more, up to 2 s beside a silent node. It is refused while all replicas of a shard are silent, even in an old cluster,
 because that looks the same. A node of an earlier release does not make the check.
+
+## Not reproduced: one node of 140 stopped answering after a paused `init`
+
+The same tests reported it once. In 6 runs of dedad21 with 52 nodes, the coordinator, a third of the nodes or all of them were paused for 3 to 12 s while the map spread.
+`init` succeeded and every node passed `/startupz`. Runs with 140 nodes on 3 CPUs did not end within 200 s, and gave no result.
