@@ -1,16 +1,18 @@
 #!/usr/bin/env python3
-"""With 8 of 15 nodes dead, a grpcio channel with examples/service_config.json passes no call to the shards that serve.
+"""After 8 of 15 nodes fall silent and die, a grpcio channel with examples/service_config.json passes no call to the shards that serve.
 
---control kills 7 nodes.
+--control kills them without the silence, so that they close their connections.
 """
 
 import pathlib
+import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 import grpc
 
 from common import IS_CONTROL, format_address, run_scenario, send_request, start_cluster, stop_processes, wait_until
+from faults import signal_processes
 
 KEYS = [f"account/{index}" for index in range(64)]
 
@@ -29,7 +31,10 @@ def check_channel() -> tuple[bool, str]:
     channel = grpc.insecure_channel("ipv4:" + ",".join(map(format_address, ports)), options)
     if not wait_until(lambda: all(is_readable(channel, key) for key in KEYS), 20):
         raise RuntimeError("reads fail before the kills")
-    stop_processes(nodes[8 if IS_CONTROL else 7:])
+    if not IS_CONTROL:
+        signal_processes(nodes[7:], signal.SIGSTOP)
+        time.sleep(6)
+    stop_processes(nodes[7:])
     time.sleep(15)
     with ThreadPoolExecutor(len(KEYS)) as pool:
         statuses = pool.map(lambda key: send_request(ports[0], "/wqkv.v1.KV/Get", {"key": key}, 3)[0], KEYS)
