@@ -30,6 +30,17 @@ unread input is the signal. The number of operations that a late stream may keep
 
 **Cost.** A bulk job that sets `timeout` and relies on flow control sends the same bytes as an open loop, so it now gets refusals. It must omit `timeout`, or limit its operations in flight.
 
-**Open.** A few fast streams to the proxy still collapsed, with no refusal. The inferred cause: HTTP/2's window of 128 KiB holds less than the threshold's delay, so the server sees no lateness.
-The generator ignores flow control, and turns overdue streams into unary calls that saturate its own CPUs. Unary calls to nodes could not be judged, since the generators were late.
-Once refusals alone use a server's CPU time, calls still time out. HTTP/1.1 and calls without a deadline have no such measure.
+## Regression: an idle proxy refused part of a burst
+
+In an independent model-run test of that fix, bursts of 6,000 unary calls with a timeout of 1 s ended within 0.5 s, and 9,278 of 48,000 were refused.
+
+**Cause.** A tenth of the timeout is how long each probe's calls are served under overload. It was also the test for overload.
+
+**Fix.** Calls are overdue only if the previous probe's delay, less the idle time since, and the current one's add up to half of the timeout. None of the 48,000 is refused.
+Half of the timeout for each probe alone was rejected on paper: at 2.5 times saturation a cycle lasts two to four times the threshold.
+
+**Tests.** `TestStandingBacklogMakesCallsOverdueEarlierThanABurst`, and the case `burst` of `TestOnlyABacklogMakesCallsOverdue`.
+Its case `backlog` and `TestOverdueUnaryCallIsRefused` required the refusal of such a burst; their timeouts are now a fifth as long.
+
+**Cost.** Under overload, unary calls wait longer before the first refusals. A burst that takes over half of its timeout to read is still partly refused: until then it looks like an overload.
+

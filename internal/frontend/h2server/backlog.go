@@ -8,7 +8,8 @@ import "time"
 const (
 	// callsPerProbe keeps the probes, and so the refusals, away from light connections.
 	callsPerProbe = 256
-	// A call is overdue once it has waited for 1/overdueDivisor of its timeout. The measured wait is a lower bound, and restarts with each probe.
+	// A call is overdue once it may have waited for half of its timeout, as in the other queues. Each probe's calls are still served
+	// for 1/overdueDivisor of their timeout, so that a standing backlog has goodput.
 	overdueDivisor  = 10
 	minOverdueDelay = 100 * time.Millisecond
 )
@@ -23,7 +24,10 @@ type backlogProbe struct {
 	// delay is the time since the PING in flight, without the waits for input, which distance alone causes.
 	// It also omits longestStep, the longest time between two reads, which may be a pause of the process.
 	delay, longestStep time.Duration
-	busySince          time.Time
+	// previousDelay is the delay of the previous probe, less the waits for input since. The calls that are read now were sent
+	// after its PING, so the sum of both delays estimates their longest wait.
+	previousDelay        time.Duration
+	busySince, idleSince time.Time
 }
 
 // addCall reports whether to send a PING.
@@ -35,20 +39,28 @@ func (p *backlogProbe) addCall() bool {
 	return true
 }
 
-func (p *backlogProbe) noteAcknowledgement() { p.isInFlight, p.delay, p.longestStep = false, 0, 0 }
+func (p *backlogProbe) noteAcknowledgement() {
+	p.isInFlight, p.previousDelay, p.delay, p.longestStep = false, p.delay, 0, 0
+}
 
 func (p *backlogProbe) beginRead(now time.Time) {
-	if p.isInFlight {
+	if p.idleSince = now; p.isInFlight {
 		step := now.Sub(p.busySince)
 		p.delay, p.longestStep = p.delay+min(step, p.longestStep), max(step, p.longestStep)
 	}
 }
 
-func (p *backlogProbe) endRead(now time.Time) { p.busySince = now }
+func (p *backlogProbe) endRead(now time.Time) {
+	p.busySince, p.previousDelay = now, max(p.previousDelay-now.Sub(p.idleSince), 0)
+}
 
 // isOverdue is false without a deadline.
 func (p *backlogProbe) isOverdue(deadline time.Time) bool {
-	return p.delay >= minOverdueDelay && p.callCount >= callsPerProbe && !deadline.IsZero() && p.delay >= deadline.Sub(p.busySince)/overdueDivisor
+	if p.delay < minOverdueDelay || p.callCount < callsPerProbe || deadline.IsZero() {
+		return false
+	}
+	timeout := deadline.Sub(p.busySince)
+	return p.delay >= timeout/overdueDivisor && p.previousDelay+p.delay >= timeout/2
 }
 
 // IsOverdue reports that the call has waited behind its connection's backlog for so long that it should be refused.
