@@ -66,6 +66,8 @@ Simulated, with 1,000 operations/s, half of them `Add`s. Cells are the failed ca
 
 A peer whose frames are late too is now Down for "late frames in both directions". Counted as a sign of this node's own delay, it made nodes unready once others settled sooner, which `TestFaultOfAllNodesLeavesThePoolInUse` showed.
 
+On real processes, with 14,000 operations on a busy host, dedad21 failed 454, 852 and 1,936 with 7, 8 and 9 slow nodes. Two runs of this code failed 0 and 31, 2 and 2, and 50 and 120.
+
 **Tests.** `TestOnsetOfCellWideDelayKeepsLeaders`, `TestLeaderOutlastsPreVoteThatElectsNobody`, `TestUniformDelaySettlesWithinTwoSeconds`, `TestReadInFlightOutlastsBriefLossOfQuorum` and `TestBusyShardIsNotHandedOverAcrossSlowNetwork`.
 
 **Tried and left out.** One unpaced resend after a refusal that took over 600 ms halved the few remaining failures, and would add a request per operation to real outages.
