@@ -30,4 +30,7 @@ Two effects remain, and each has a rule:
 
 `TestDivergedHubTakesEntriesOfEarlierTerm` shows the bug. `TestRepairOfEarlierTermKeepsCommittedEntry` and a mutant cover the second rule.
 
+**A long uncommitted prefix.** An independent model-run test found no leader if the logs diverged more than 256 KiB after the voter's commit index: the voter repeated its first chunk, which changed nothing.
+It now cycles through its uncommitted entries, one chunk per pre-vote (`TestDivergedHubWithLongUncommittedPrefixIsElected`). Sending all at each pre-vote would flood the link, and the candidate's last position does not show where the logs diverge.
+
 **Cost.** A state copy where a leader would have sent a few entries. One more term after a repair by entries of an earlier one.

@@ -23,6 +23,8 @@ const repairDelay = RoundTimeout
 type repairCopy struct {
 	isSending bool
 	retryAt   time.Duration
+	// sentIndex is the end of the last chunk of uncommitted entries that was sent instead.
+	sentIndex uint64
 }
 
 // selectRepairSource returns the reachable member whose log is furthest ahead, or 0 if no repair is due.
@@ -45,13 +47,23 @@ func (r *Replica) sendRepair(to quorum.NodeID, last Position) {
 	switch {
 	case member == nil || r.IsLeader() || r.isLoading || !r.log.last.IsAfter(last) || r.log.contains(last) || r.reachesWriteQuorum():
 	case !r.log.getPosition(r.log.appliedIndex).IsAfter(last):
-		r.send(to, Message{Kind: PreVoteReply, Urgent: true, Position: r.log.last, Payload: r.encodeEntriesAfter(r.log.getPosition(r.log.commitIndex))})
+		r.send(to, Message{Kind: PreVoteReply, Urgent: true, Position: r.log.last, Payload: r.encodeNextRepairChunk(&member.repair)})
 	case !member.repair.isSending && r.env.Now >= member.repair.retryAt:
 		r.env.message = Message{Kind: StateCopy, Accepted: true, Shard: r.shard, Term: r.state.Term, Payload: encodeStateCopyBase(r.getAppliedBase())}
 		if member.repair.isSending = r.application.StartStateCopy(to, &r.env.message); member.repair.isSending {
 			r.env.Counters.StateCopiesSent++
 		}
 	}
+}
+
+// encodeNextRepairChunk cycles through the uncommitted entries, since the voter does not know at which of them the logs diverge.
+func (r *Replica) encodeNextRepairChunk(repair *repairCopy) []byte {
+	after := repair.sentIndex
+	if after < r.log.commitIndex || after >= r.log.last.Index {
+		after = r.log.commitIndex
+	}
+	repair.sentIndex = r.log.findIndexAtOffset(r.log.getEnd(after) + maxAppendBytes)
+	return r.encodeEntriesAfter(r.log.getPosition(after))
 }
 
 // acceptsRepair reports that this replica campaigns, has no vote open, and is behind position.

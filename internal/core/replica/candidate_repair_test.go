@@ -1,9 +1,11 @@
 package replica_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
+	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/core/replica"
 )
 
@@ -79,4 +81,26 @@ func TestRepairOfEarlierTermKeepsCommittedEntry(t *testing.T) {
 	if repairs.replay(); c.getStatus(1).Last != expected || c.nodes[1].replica.IsHalted() {
 		t.Fatalf("the log ends at %v and IsHalted is %t, expected %v and false", c.getStatus(1).Last, c.nodes[1].replica.IsHalted(), expected)
 	}
+}
+
+// The logs share several appends' worth of uncommitted entries before they diverge.
+func TestDivergedHubWithLongUncommittedPrefixIsElected(t *testing.T) {
+	c, spokes := startCluster(t, majorityTable), nodeIDs{2, 3, 4, 5}
+	c.Put(1, "committed")
+	c.drop(filter{kind: replica.AppendReply, predicate: func(*envelope) bool { return !c.IsCut[2][3] }})
+	for range 12 {
+		c.Submit(1, c.BuildPut(strings.Repeat("x", command.MaxValueBytes)))
+	}
+	c.Advance(50 * time.Millisecond)
+	undetected := c.dropAcross(1)
+	c.Submit(1, c.BuildPut("uncommitted"))
+	c.Partition(1)
+	undetected.remove()
+	c.winElection(2)
+	c.Advance(50 * time.Millisecond)
+	c.CutLinks(spokes, spokes)
+	c.Advance(5 * time.Second)
+	c.Heal()
+	c.CutLinks(spokes, spokes)
+	c.WaitForLeader(1)
 }
