@@ -44,14 +44,14 @@ Its case `backlog` and `TestOverdueUnaryCallIsRefused` required the refusal of s
 
 **Cost.** Under overload, unary calls wait longer before the first refusals. A burst that takes over half of its timeout to read is still partly refused: until then it looks like an overload.
 
-## A few fast streams to the proxy
+## A few fast streams to the proxy (reverted)
 
 They ended in timeouts with almost no goodput. With four streams at 80,000 operations/s, and the proxy and seven nodes on one CPU, results came up to 37 s late.
 
 **Causes.** HTTP/2's window of 128 KiB hid the caller's backlog, so the stream settled just below the threshold while that backlog grew.
 And the 100 operations that a late stream keeps in progress kept the nodes busy, which left the proxy too little CPU time for the refusals.
 
-**Fix.** The window of a stream whose messages have a `timeout` doubles up to 4 MiB while half of it is unread, within an eighth of the buffer budget. Input that follows a full window is dated from when it filled.
+**Attempt** (a8745e9). The window of a stream whose messages have a `timeout` doubles up to 4 MiB while half of it is unread, within an eighth of the buffer budget. Input that follows a full window is dated from when it filled.
 Once the input is a quarter of the timeout old, the stream starts 100 operations per 200 ms and refuses the rest. The case above was then answered within 2.6 s, with at least 3,797 successes in each second (first version).
 
 | Attempt | Result |
@@ -62,11 +62,10 @@ Once the input is a quarter of the timeout old, the stream starts 100 operations
 | Read-ahead bytes enter the usual window early, so the sixteenth applies to them | A closed loop of 20,000 had 137,000 to 157,000 refusals; 59,000 to 103,000 before |
 | They enter it when they are read (chosen) | That loop had no refusal in one run. The reproduction passed 2 of 2, with 24 and 48% in the worst second |
 
-**Tests.** `TestBusyStreamReadsMessagesWithATimeoutAhead`, `TestStreamFarBehindItsCallerStartsOneBatchPerInterval`, `read_ahead_test.go`.
+**Why it is reverted.** An independent model-run test found that each refusal lets a closed loop refill the window, so the window never stops counting as full.
+With no fault, a pipelined job with a timeout of 5 s fell from 100,000 to 500 operations/s, with 2.5 million refusals. One pause of 1.5 s did the same to 10,000 `Put`s in flight, for good. That is worse than the bug.
 
-**Cost.** Up to 4 MiB per busy stream, charged to its connection. A caller that always sends faster than the server refuses gets 500 operations/s per stream.
-
-**Open.** Once refusals alone use a server's CPU time, operations still time out. A proxy with an eighth of a busy CPU refuses about 30,000 to 40,000 stream operations/s, and was late in 2 of 4 runs at 40,000;
+**Open.** The case above. Even with the attempt, operations timed out once refusals alone used a server's CPU time. A proxy with an eighth of a busy CPU refuses about 30,000 to 40,000 stream operations/s, and was late in 2 of 4 runs at 40,000;
 sixteen streams at 60,000/s were always late. Unary calls at 2.5 times saturation had timeouts in 1 of 4 runs, and in 1 of 3 before these fixes. HTTP/1.1 and calls without a deadline have no such measure.
 
 A new stream starts only about 100 `Get`s and `Put`s before its first result. That is documented, bounds the memory of results of unknown size, and was the same in 6a4e5e2.

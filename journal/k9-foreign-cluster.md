@@ -33,7 +33,7 @@ That start and the first start of the new cluster's node have the same flags, fi
 - The machine, or its flush marker: a lost disk often comes with a reboot or a new machine.
 - A wait for `init`: it can come at any later time, and every wait prolongs a shard's reduced redundancy.
 - The new cluster's other nodes: before `init`, a node knows none of them.
-- Its `zone`, `machine` or `capacity`, against the map: they are empty or equal by default, and a node that lost its disk with its machine must rejoin with new ones.
+- Its `zone`, `machine` or `capacity`, against the map: they are empty or equal by default.
 - Leaving the cluster when `init` lists it: the write can come first. And a member that has just replaced its disk, and is listed by mistake in another cluster's `init`, gets the same call and must stay.
 - A confirmation by the operator, or a required cluster ID on the server: that is the further input, and it would stop every unattended recovery from a lost disk.
 

@@ -72,11 +72,6 @@ func (a *Account) HasSpareCapacity() bool {
 	return a.budget.GetStats().UsedBytes < a.budget.limitBytes/4
 }
 
-// CanReadAhead reports whether sizeBytes more of unread input leave half of the spare capacity, and as much again for another account.
-func (a *Account) CanReadAhead(sizeBytes int) bool {
-	return a.budget.GetStats().UsedBytes+2*sizeBytes <= a.budget.limitBytes/8
-}
-
 // Charge is Reserve for memory that is already allocated and cannot be refused.
 func (a *Account) Charge(sizeBytes int) {
 	a.budget.mutex.Lock()

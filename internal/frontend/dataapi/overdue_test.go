@@ -26,7 +26,7 @@ func TestStreamRefusesAnOverdueOperation(t *testing.T) {
 	for readDelay, expected := range map[time.Duration]*refusal{0: nil, time.Second: &overdueRefusal} {
 		stream, now := &operationStream{window: newStreamWindow()}, time.UnixMilli(0)
 		stream.window.takeShare(stream.window.getFlow(flowID{}), &queuedOperation{encoded: make([]byte, minActiveBytes)}, now)
-		share, refused := stream.admitOperation(flowID{}, queuedOperation{messageTiming: &messageTiming{now, now.Add(timeout), timeout, readDelay, 0}})
+		share, refused := stream.admitOperation(flowID{}, queuedOperation{messageTiming: &messageTiming{now, now.Add(timeout), timeout, readDelay}})
 		if isStarted := share.flow != nil; refused != expected || isStarted != (expected == nil) {
 			t.Errorf("with readDelay %v the share is %v and the refusal %v, expected refusal %v", readDelay, share, refused, expected)
 		}

@@ -181,7 +181,6 @@ func (s *operationStream) receiveOperations(ctx context.Context, call *bidiStrea
 		}
 		timing := &messageTiming{arrivedAt: time.Now(), timeout: request.Timeout.AsDuration()}
 		timing.readDelay = timing.arrivedAt.Sub(h2server.GetArrivalTime(ctx))
-		timing.backlogDelay = h2server.SetReadAhead(ctx, timing.timeout > 0)
 		deadline := getDeadline(ctx)
 		if request.Timeout != nil && timing.timeout <= 0 {
 			return newError(connect.CodeInvalidArgument, "timeout is %v, expected a positive duration", timing.timeout)

@@ -1,7 +1,6 @@
 package dataapi
 
 import (
-	"context"
 	"errors"
 	"io"
 	"slices"
@@ -122,25 +121,4 @@ func TestNewStreamStartsAddsWithoutAResultEstimate(t *testing.T) {
 	if code := connect.Code(failed.GetCode()); code != connect.CodeUnknown && code != connect.CodeUnavailable {
 		t.Errorf("the last Add has error %v, expected the timeout of a started operation", failed)
 	}
-}
-
-func TestBusyStreamReadsMessagesWithATimeoutAhead(t *testing.T) {
-	const messageCount = 40 // Together they are over three times HTTP/2's usual window.
-	f, receiverBlocked := newLimitedFixture(t, security.RoleRead, 1), make(chan struct{})
-	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
-	defer cancel()
-	blockReceiver := sync.OnceFunc(func() { close(receiverBlocked); <-ctx.Done() })
-	f.service.config.ObserveCall = func(string, string, time.Duration) { blockReceiver() } // The receiver reports the router's refusals.
-	f.stopFirstShard()
-	stream, request := f.openStream(ctx), buildReads(f.findKey(1), 1000)
-	request.Timeout = durationpb.New(time.Minute)
-	requireNoError(t, stream.Send(request))
-	<-receiverBlocked
-	for index := range messageCount {
-		if err := stream.Send(request); err != nil || ctx.Err() != nil {
-			t.Fatalf("message %d of %d bytes was blocked by flow control: %v", index, len(mustMarshal(request)), err)
-		}
-	}
-	cancel()
-	_ = stream.CloseResponse() // It returns the context's error.
 }

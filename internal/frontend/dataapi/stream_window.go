@@ -32,11 +32,6 @@ const (
 	burstDivisor = 8
 	// minActiveBytes is the part of the window that a stream keeps however late it is read.
 	minActiveBytes = windowBytes / 32
-	// Once its input has waited for 1/backlogDivisor of a timeout, a stream starts only lateBatchOperations per lateBatchInterval.
-	// A continuous load, however small, would take the CPU time that the refusals need.
-	backlogDivisor      = 4
-	lateBatchOperations = 100
-	lateBatchInterval   = 200 * time.Millisecond
 )
 
 // flowID separates reads from writes, because a shard can have a quorum for only the former.
@@ -75,9 +70,8 @@ type messageTiming struct {
 	arrivedAt, deadline time.Time
 	// timeout is the message's own, or zero.
 	timeout time.Duration
-	// readDelay is how long the message was unread, before arrivedAt, less its time in h2server's read-ahead.
-	// backlogDelay is how long the input in that read-ahead may have waited by then.
-	readDelay, backlogDelay time.Duration
+	// readDelay is how long the message was unread before arrivedAt.
+	readDelay time.Duration
 }
 
 // isExpired leaves a queued operation half of its time. One that starts later would cost as much, and probably end as unknown.
@@ -124,9 +118,6 @@ type streamWindow struct {
 	unansweredSince time.Time
 	// blockedUntil ends the flow control that blockReceiver has started.
 	blockedUntil time.Time
-	// lateBatchCount operations have passed isBeyondLateBatch since lateBatchStartedAt.
-	lateBatchCount     int
-	lateBatchStartedAt time.Time
 }
 
 func newStreamWindow() *streamWindow {
@@ -245,23 +236,10 @@ func (w *streamWindow) isOverloaded(timeout time.Duration, now time.Time) bool {
 func (w *streamWindow) shedOperation(timing *messageTiming) bool {
 	isLate := timing.timeout > 0 && timing.readDelay >= admission.OverloadDelay && w.responsive.activeBytes >= minActiveBytes &&
 		(timing.readDelay >= timing.timeout/burstDivisor/2 || w.isOverloaded(timing.timeout, timing.arrivedAt))
-	if isLate = isLate || w.isBeyondLateBatch(timing); isLate {
+	if isLate {
 		w.overloadedAt = timing.arrivedAt
 	}
 	return isLate
-}
-
-// isBeyondLateBatch counts an operation whose stream is far behind its caller, and reports whether it exceeds lateBatchOperations.
-func (w *streamWindow) isBeyondLateBatch(timing *messageTiming) bool {
-	if timing.timeout == 0 || timing.backlogDelay < max(timing.timeout/backlogDivisor, admission.OverloadDelay) {
-		return false
-	}
-	// All streams share the intervals, and so the nodes' flushes.
-	if startedAt := timing.arrivedAt.Truncate(lateBatchInterval); !startedAt.Equal(w.lateBatchStartedAt) {
-		w.lateBatchCount, w.lateBatchStartedAt = 0, startedAt
-	}
-	w.lateBatchCount++
-	return w.lateBatchCount > lateBatchOperations
 }
 
 // canReceive reports whether to read the message after one with timeout.

@@ -59,7 +59,7 @@ func runWindowLoad(t *testing.T, load windowLoad) (totals windowTotals) {
 		for ; sentCount < min(int(now.UnixMilli()), messageCount) && w.canReceive(load.timeout, now); sentCount++ {
 			totals.longestSendDelay = max(totals.longestSendDelay, now.Sub(time.UnixMilli(int64(sentCount))))
 			for index := range load.heavyCount + 1 {
-				operation, id := queuedOperation{messageTiming: &messageTiming{now, now.Add(5 * time.Second), load.timeout, 0, 0}}, flowID{shard: lightShard}
+				operation, id := queuedOperation{messageTiming: &messageTiming{now, now.Add(5 * time.Second), load.timeout, 0}}, flowID{shard: lightShard}
 				if index < load.heavyCount {
 					operation.encoded, id.shard = encoded, quorum.ShardID(1+(sentCount*load.heavyCount+index)%load.heavyShardCount)
 				}
@@ -129,29 +129,6 @@ func TestLateStreamShedsUntilItHasCaughtUp(t *testing.T) {
 	} {
 		if isShed(step.timeout, step.readDelay) != step.isShed {
 			t.Errorf("step %d did not match %+v", index, step)
-		}
-	}
-}
-
-func TestStreamFarBehindItsCallerStartsOneBatchPerInterval(t *testing.T) {
-	const timeout, operationCount = 5 * time.Second, 1000
-	w, now := newStreamWindow(), time.UnixMilli(0)
-	for index, step := range []struct {
-		elapsed, timeout, backlogDelay time.Duration
-		expectedCount                  int
-	}{
-		{0, timeout, time.Second, operationCount}, {0, 0, time.Minute, operationCount}, {0, timeout, 2 * time.Second, lateBatchOperations},
-		{time.Millisecond, timeout, 2 * time.Second, 0}, {lateBatchInterval, timeout, 2 * time.Second, lateBatchOperations}, {0, timeout, 0, operationCount},
-	} {
-		now = now.Add(step.elapsed)
-		startedCount := 0
-		for range operationCount {
-			if !w.shedOperation(&messageTiming{arrivedAt: now, timeout: step.timeout, backlogDelay: step.backlogDelay}) {
-				startedCount++
-			}
-		}
-		if startedCount != step.expectedCount {
-			t.Errorf("step %d (%+v) started %d operations", index, step, startedCount)
 		}
 	}
 }

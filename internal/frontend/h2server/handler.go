@@ -177,7 +177,7 @@ func (w *responseWriter) finish() {
 	s := w.stream
 	s.connection.mutex.Lock()
 	defer s.connection.mutex.Unlock()
-	s.trailers, s.isResponseComplete, s.body, s.readAhead = trailers, true, bytes.Buffer{}, readAhead{}
+	s.trailers, s.isResponseComplete, s.body = trailers, true, bytes.Buffer{}
 	s.updateCharge()
 	w.startSending(w.buffer)
 }

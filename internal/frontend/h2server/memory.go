@@ -19,7 +19,7 @@ func (s *stream) measureBytes() int {
 		return 0
 	case s.unaryHandler == nil:
 		// The fields, and their copies in the request.
-		return handlerOverheadBytes + 3*s.headerBytes + s.body.Cap() + s.measureReadAheadBytes()
+		return handlerOverheadBytes + 3*s.headerBytes + s.body.Cap()
 	case !s.isRequestComplete:
 		return streamOverheadBytes + 2*s.headerBytes + s.body.Cap()
 	case len(s.pendingData) > 0 && s.isResponseBorrowed:

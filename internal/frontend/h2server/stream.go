@@ -46,7 +46,6 @@ type stream struct {
 
 	body              bytes.Buffer
 	arrivals          bodyArrivals
-	readAhead         readAhead
 	receiveWindow     int
 	contentLength     int64 // -1 if not declared
 	receivedBytes     int64
@@ -65,7 +64,7 @@ type stream struct {
 
 func (s *stream) close() {
 	c := s.connection
-	s.isClosed, s.pendingData, s.body, s.readAhead = true, nil, bytes.Buffer{}, readAhead{}
+	s.isClosed, s.pendingData, s.body = true, nil, bytes.Buffer{}
 	s.updateCharge()
 	s.leaveSendQueue()
 	s.changed.Broadcast()
@@ -160,7 +159,8 @@ func (s *stream) receiveBody(data []byte, isLast bool) (message []byte, err erro
 	}
 	s.isRequestComplete = isLast
 	if s.unaryHandler == nil {
-		s.bufferBody(data, s.connection.backlog.busySince)
+		s.body.Write(data)
+		s.arrivals.addBytes(len(data), s.connection.backlog.busySince)
 		s.changed.Broadcast()
 		s.returnWindow()
 		return nil, nil
@@ -194,7 +194,7 @@ func (s *stream) startCall() {
 
 // returnWindow lets the peer replace the bytes that the handler has read, and padding.
 func (s *stream) returnWindow() {
-	freeBytes := s.getWindowBytes() - s.receiveWindow - s.countUnreadBytes()
+	freeBytes := streamWindowBytes - s.receiveWindow - s.body.Len()
 	if freeBytes >= streamWindowBytes/4 && !s.isRequestComplete && !s.isClosed {
 		s.receiveWindow += freeBytes
 		mustQueue(s.connection.framer.WriteWindowUpdate(s.id, uint32(freeBytes)))
@@ -218,12 +218,9 @@ func (b *requestBody) Read(destination []byte) (int, error) {
 	case s.body.Len() == 0:
 		return 0, io.EOF
 	}
-	count, err := s.body.Read(destination)
-	s.arrivals.removeBytes(count)
-	s.refillBody()
-	s.returnWindow()
-	s.updateCharge()
-	return count, err
+	defer s.returnWindow()
+	s.arrivals.removeBytes(min(len(destination), s.body.Len()))
+	return s.body.Read(destination)
 }
 
 // Close does nothing: the end of the response discards the unread body.
