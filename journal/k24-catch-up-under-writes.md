@@ -62,8 +62,11 @@ With the leader throttled to 2 Mbit/s, the replica caught up in 2.6 to 2.8 s in 
 The first version made the new leader wait for its own copy, so a healthy first one that was nearly done no longer counted (outage seed 10095).
 Now whichever ends first counts: the members keep the entries after the older copy, and the leader continues from it once it is installed (`TestReplacedStateCopyCountsIfItEndsFirst`).
 
+An independent model-run test then put the receiver behind a link of 2 MB/s. One change of leader raised its catch-up from 11 s to 20 s, since both copies shared that link.
+The receiver now aborts a replacement that after 2 s is behind the earlier copy and not twice as fast, and waits 16 times longer before the next (`TestReplacementIsAbortedUnlessFaster`). That run then took 14 s, and one with four changes 12 s.
+
 **Rejected on paper.** A minimum rate is a threshold that a sender just above it defeats, and the copy's own earlier rate misses a sender that was slow from the start.
 
 **Tests.** `TestStateCopyOfHealthyDeposedLeaderIsReplaced`, and `TestCatchUpEndsUnderFrequentChangesOfLeader` for the busy cell.
 
-**Cost.** A healthy copy that outlasts a change of leader by 2 s is sent twice, and the two share the receiver's link and disk.
+**Cost.** A healthy copy that outlasts a change of leader by 2 s shares the receiver's link and disk with a second one for about 2 s.

@@ -2,6 +2,7 @@ package engine_test
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 	"testing"
@@ -236,6 +237,40 @@ func TestReplacedStateCopyCountsIfItEndsFirst(t *testing.T) {
 	c.nodes[2].stateCopiesStalled = false
 	c.Put(2, "new")
 	c.expectEqualReplicas()
+}
+
+// The first copy has a lead of 10 MB, and gains 1 MB/s.
+func TestReplacementIsAbortedUnlessFaster(t *testing.T) {
+	for bytesPerSecond, expectsAbort := range map[int64]bool{1 << 20: true, 3 << 20: false} {
+		var headers [][]byte
+		c := startCluster(t, func(options *engine.Options) {
+			options.RetainedLogBytes = backlogTestValueCount * command.MaxValueBytes
+		})
+		c.observeStateCopy = func(header []byte) { headers = append(headers, header) }
+		c.nodes[1].stateCopiesStalled, c.nodes[2].stateCopiesStalled = true, true
+		c.Partition(5)
+		c.writeLargeValues(20, 1)
+		c.Advance(settleDelay)
+		c.Heal()
+		c.WaitUntil("node 1 sends a state copy", func() bool { return len(headers) == 1 })
+		receiver := c.nodes[5].engine
+		firstErr := receiver.NoteStateCopyProgress(1, headers[0], 10<<20)
+		c.handOver(1, 2)
+		c.WaitUntil("node 2 sends a state copy", func() bool { return len(headers) == 2 })
+		c.Advance(2 * time.Second)
+		firstErr = cmp.Or(firstErr, receiver.NoteStateCopyProgress(1, headers[0], 12<<20))
+		err := receiver.NoteStateCopyProgress(2, headers[1], 2*bytesPerSecond)
+		if firstErr != nil || (err != nil) != expectsAbort {
+			t.Fatalf("at %d bytes/s the copies got the errors %v and %v, expected none and an abort: %t", bytesPerSecond, firstErr, err, expectsAbort)
+		}
+		if expectsAbort {
+			c.nodes[5].refusesStateCopies = true
+			runTasks(&c.nodes[2].stateCopyTasks)
+			if c.Advance(20 * time.Second); len(headers) != 2 {
+				t.Fatalf("%d state copies began within 20 s of the abort, expected 0", len(headers)-2)
+			}
+		}
+	}
 }
 
 // Each state copy takes 25 s, and each leadership 5 s.

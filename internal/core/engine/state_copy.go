@@ -84,6 +84,17 @@ func (e *Engine) NoteStateCopyTransfer(from quorum.NodeID, header []byte, isInFl
 	}
 }
 
+var errStateCopyRedundant = errors.New("an earlier state copy of the shard is arriving about as fast")
+
+// NoteStateCopyProgress is called periodically while a state copy arrives. The host aborts the copy on an error.
+func (e *Engine) NoteStateCopyProgress(from quorum.NodeID, header []byte, receivedBytes int64) error {
+	var message replica.Message
+	if target, err := e.findStateCopyTarget(from, header, &message); err == nil && target.NoteStateCopyProgress(from, &message, receivedBytes) {
+		return errStateCopyRedundant
+	}
+	return nil
+}
+
 // MeasureReplacedState returns the data bytes that the state copy with header would replace.
 func (e *Engine) MeasureReplacedState(from quorum.NodeID, header []byte) (int64, error) {
 	target, err := e.findStateCopyTarget(from, header, new(replica.Message))

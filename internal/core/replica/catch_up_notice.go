@@ -19,7 +19,7 @@ const noticeTimeout = 2 * RoundTimeout
 const (
 	// slowSenderTimeout is how long the receiver of a deposed leader's state copy waits before it asks for another.
 	slowSenderTimeout = 2 * RoundTimeout
-	// slowSenderBackoffShift multiplies that by 16 for each earlier copy in flight, so that one finishes in a busy cell.
+	// slowSenderBackoffShift multiplies that by 16 for each earlier copy in flight and each aborted replacement, so that one finishes in a busy cell.
 	slowSenderBackoffShift = 4
 )
 
@@ -45,6 +45,11 @@ type incomingCopy struct {
 	leadingAt time.Duration
 	// isReplacement is true if the copy began while an earlier one was late. Whichever ends first counts.
 	isReplacement bool
+	// abortCount counts the replacements of this copy that were no faster.
+	abortCount int
+	startedAt  time.Duration
+	// earlierBytes is receivedBytes of the previous copy at startedAt.
+	receivedBytes, earlierBytes int64
 }
 
 // ownCatchUp is what this replica announces.
@@ -57,6 +62,10 @@ type ownCatchUp struct {
 }
 
 func (c *ownCatchUp) isActive() bool { return c.isBehind || len(c.copies) > 0 }
+
+func (c *ownCatchUp) findCopy(from quorum.NodeID, index uint64) int {
+	return slices.IndexFunc(c.copies, func(other incomingCopy) bool { return other.from == from && other.index == index })
+}
 
 // findNeededIndex returns the index of the newest copy, or of the one that it replaces, since that may still end first.
 func (c *ownCatchUp) findNeededIndex() uint64 {
@@ -75,15 +84,41 @@ func (r *Replica) NoteStateCopyTransfer(from quorum.NodeID, header *Message, isI
 		own.copies = nil
 		return
 	}
-	transfer := incomingCopy{from, base.Position.Index, quorum.NewVoters(base.Config.Table, base.Config.Old).Nodes, r.env.Now, r.env.Now, false}
+	transfer := incomingCopy{
+		from: from, index: base.Position.Index, members: quorum.NewVoters(base.Config.Table, base.Config.Old).Nodes,
+		healthyAt: r.env.Now, leadingAt: r.env.Now, startedAt: r.env.Now,
+	}
 	if own.noticeAt = 0; isInFlight {
-		transfer.isReplacement = len(own.copies) > 0 && r.isStateCopyLate(&own.copies[len(own.copies)-1])
+		if len(own.copies) > 0 {
+			earlier := &own.copies[len(own.copies)-1]
+			transfer.isReplacement, transfer.earlierBytes = r.isStateCopyLate(earlier), earlier.receivedBytes
+		}
 		own.copies = append(own.copies, transfer)
-	} else if index := slices.IndexFunc(own.copies, func(other incomingCopy) bool { return other.from == from && other.index == transfer.index }); index >= 0 {
+	} else if index := own.findCopy(from, transfer.index); index >= 0 {
 		if own.copies = slices.Delete(own.copies, index, index+1); !own.isActive() {
 			r.sendCatchUpNotices(transfer.members, transfer.index, false)
 		}
 	}
+}
+
+// NoteStateCopyProgress reports whether the node should abort the state copy with the given header. A replacement that is
+// behind the earlier copy and not twice as fast shows that the receiver is the bottleneck, and only takes that copy's bandwidth.
+func (r *Replica) NoteStateCopyProgress(from quorum.NodeID, header *Message, receivedBytes int64) (shouldAbort bool) {
+	reader, copies := codec.NewReader(header.Payload), r.ownCatchUp.copies
+	index := r.ownCatchUp.findCopy(from, readBase(&reader).Position.Index)
+	if index < 0 {
+		return false
+	}
+	current := &copies[index]
+	if current.receivedBytes = receivedBytes; index == 0 || !current.isReplacement || r.env.Now-current.startedAt < slowSenderTimeout {
+		return false
+	}
+	earlier := &copies[index-1]
+	if receivedBytes >= min(earlier.receivedBytes, 2*(earlier.receivedBytes-current.earlierBytes)) {
+		return false
+	}
+	earlier.abortCount, earlier.healthyAt, earlier.leadingAt = earlier.abortCount+1, r.env.Now, r.env.Now
+	return true
 }
 
 func (r *Replica) tickCatchUpNotices() {
@@ -114,7 +149,7 @@ func (r *Replica) isStateCopyLate(newest *incomingCopy) bool {
 	if r.ownCatchUp.isBehind {
 		since = newest.healthyAt
 	}
-	return newest.from != r.leader && r.env.Now-since > slowSenderTimeout<<(slowSenderBackoffShift*(len(r.ownCatchUp.copies)-1))
+	return newest.from != r.leader && r.env.Now-since > slowSenderTimeout<<(slowSenderBackoffShift*(len(r.ownCatchUp.copies)-1+newest.abortCount))
 }
 
 // finishCatchUp lets the members drop their backlogs.

@@ -28,6 +28,9 @@ func (s *Shard) NoteStateCopyEnd(to quorum.NodeID, delivered bool) {
 func (s *Shard) NoteStateCopyTransfer(from quorum.NodeID, header *replica.Message, isInFlight bool) {
 	s.replica.NoteStateCopyTransfer(from, header, isInFlight)
 }
+func (s *Shard) NoteStateCopyProgress(from quorum.NodeID, header *replica.Message, receivedBytes int64) (shouldAbort bool) {
+	return s.replica.NoteStateCopyProgress(from, header, receivedBytes)
+}
 func (s *Shard) SetIntendedMembers(members []quorum.NodeID) { s.replica.SetIntendedMembers(members) }
 func (s *Shard) SetLostState(lost bool)                     { s.replica.SetLostState(lost) }
 func (s *Shard) AcceptMissingData()                         { s.replica.AcceptMissingData() }

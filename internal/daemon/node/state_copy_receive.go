@@ -26,6 +26,8 @@ import (
 
 const (
 	progressReportsPerTimeout = 15
+	// receivedBytesInterval is how often the engine learns how much of a state copy has arrived.
+	receivedBytesInterval = 100 * time.Millisecond
 	// minSyncBytesPerSecond bounds the final flush of a checkpoint, which writes all of it where direct I/O is unsupported.
 	minSyncBytesPerSecond = 4 << 20
 	// A store takes less than maxStoreExpansion times the size of its checkpoint.
@@ -75,11 +77,17 @@ func (n *Node) receiveStateCopy(from quorum.NodeID, body io.Reader, noteProgress
 	}
 	n.inbox.pushCall(func(e *engine.Engine) { e.NoteStateCopyTransfer(from, header, true) })
 	defer n.inbox.pushCall(func(e *engine.Engine) { e.NoteStateCopyTransfer(from, header, false) })
-	checkpointID, receivedBytes := drawNonzeroID(), int64(0)
+	checkpointID, receivedBytes, reportedAt := drawNonzeroID(), int64(0), time.Now()
 	sizeBytes, err := n.saveStreamWithReserve(checkpointID, readerFunc(func(dst []byte) (int, error) {
 		count, err := body.Read(dst)
 		if receivedBytes += int64(count); errors.Is(err, io.EOF) {
 			noteProgress(time.Duration(receivedBytes/minSyncBytesPerSecond) * time.Second)
+		} else if err == nil && time.Since(reportedAt) >= receivedBytesInterval {
+			reportedBytes := receivedBytes
+			_, err = queryLoop(n.ctx, n, func(e *engine.Engine) (struct{}, error) {
+				return struct{}{}, e.NoteStateCopyProgress(from, header, reportedBytes)
+			})
+			reportedAt = time.Now()
 		}
 		return count, err
 	}))
