@@ -21,3 +21,6 @@ A longer one fails it with the cause, before any key is written, and a repeat wi
 **Tests.** `TestClockOffsetFollowsMajorityOfNodes`, `TestRestoreIgnoresDateOfBackupFromFastClock`, `TestClockOffsetOfOlderNodeComesFromDateHeader`, `future_fence_test.go`.
 
 **Cost.** One round trip per command; 2 s if no majority answers and agrees. Nodes of earlier releases still accept such a `Fence`.
+
+**A replaced test.** `TestRestoreRuns/clock offset` imitated a slow operator's clock by a fence 5 minutes ahead of the nodes, and expected the refusals that are this bug. It now expects that fence to be refused, and the restore to resume.
+Its other claim, that the rows pass such a fence, is in `TestRowsHaveRequestIDsOfTheClusterTime`, which fails if either the first attempt or a retry takes this machine's time.

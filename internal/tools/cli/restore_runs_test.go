@@ -47,10 +47,14 @@ func TestRestoreRuns(t *testing.T) {
 		cluster := startClosedCluster(t, &wqkvv1.ClusterSettings{})
 		verified, err := backup.Open(t.Context(), directory, ignoreProgress)
 		failOnError(t, err)
-		// The restore's own writes must pass a fence that is ahead of this machine's clock.
-		_, err = verified.Restore(t.Context(), cluster, backup.RestoreOptions{ClockOffset: 5 * time.Minute})
-		failOnError(t, err)
-		runCommand(t, exitFailedPrecondition, "add", "account/1", "1")
+		// The fence has the offset, which these nodes' clocks lack. TestRowsHaveRequestIDsOfTheClusterTime shows that the rows pass it.
+		cluster.RetryTimeout = 5 * time.Second
+		if _, err = verified.Restore(t.Context(), cluster, backup.RestoreOptions{ClockOffset: 5 * time.Minute}); err == nil {
+			t.Fatal("the nodes accepted a fence that is 5m ahead of their clocks")
+		}
+		requireSubstring(t, err.Error(), "ahead of the nodes' clocks")
+		runCommand(t, exitSuccess, "restore", directory)
+		requireSubstring(t, runCommand(t, exitSuccess, "add", "account/1", "1").stdout, "101")
 	})
 
 	// Beyond a day, the new cluster's own writes must stay cancelable.
