@@ -82,6 +82,8 @@ func (m *Monitor) updateReachability(node *nodeState, now time.Duration) {
 		echoDelay -= m.pauseDuration
 	}
 	reachable := link.connectDeadline == 0 && max(now-link.echoedAt, echoDelay) <= m.config.DownTimeout+m.computeMargin(node)
+	// The margin depends on which peers are reachable, so only a new echo restores a link.
+	reachable = reachable && (link.reachable || link.echoedAt > link.reachableAt)
 	if reachable != link.reachable {
 		link.reachable, link.reachableAt = reachable, now
 		if !reachable && node.verdict.State == Healthy {

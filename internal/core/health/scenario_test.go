@@ -366,3 +366,19 @@ func TestUniformDelaySettlesWithinTwoSeconds(t *testing.T) {
 		}
 	}
 }
+
+// Without the quiet peer the median lateness is higher, and so is the margin by which that peer is judged.
+func TestSilentPeerStaysDownAmongNoisyPeers(t *testing.T) {
+	for seed := range uint64(8) {
+		r := startSeededCluster(t, seed)
+		r.Nodes[6].Dead = true
+		for _, node := range r.Nodes[1:4] {
+			node.Stalls = healthtest.Disturbance{Percent: 10, Duration: 40 * ms}
+		}
+		r.AdvanceTime(10 * time.Second)
+		clear(r.states)
+		r.Nodes[0].Dead = true
+		r.AdvanceTime(time.Second)
+		r.expectStates(1, []health.State{health.Down}, 7)
+	}
+}
