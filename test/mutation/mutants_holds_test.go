@@ -64,7 +64,7 @@ func init() {
 		},
 		{
 			name: "backup_takes_fast_wall_clock", file: "core/kv/clock_gaps.go",
-			original: "now.MinimumMs, now.LowerUnixMs)", replacement: "now.MinimumMs, now.UpperUnixMs)",
+			original: "now, now.LowerUnixMs)", replacement: "now, now.UpperUnixMs)",
 			testPackage: "core/engine", testName: "TestAgreeingWallClocksShortenNoRestoredHold",
 		},
 		{
@@ -91,6 +91,16 @@ func init() {
 			name: "inherited_time_outlasts_agreement", file: "core/engine/clock.go",
 			original: "if e.clock.isAgreedTimeInherited {", replacement: "if false {",
 			testPackage: "core/engine", testName: "TestCorrectionOfAllClocksDuringRestartRefusesNoRequestID",
+		},
+		{
+			name: "drift_is_no_gap", file: "core/shard/clock.go",
+			original: " || c.hasDrifted", replacement: "",
+			testPackage: "core/engine", testName: "TestNoHoldIsCapturedLateAfterLongOutage",
+		},
+		{
+			name: "inherited_bound_outlasts_later_advances", file: "core/shard/clock.go",
+			original: "if !b.IsInherited {", replacement: "if true {",
+			testPackage: "core/engine", testName: "TestInheritedBoundFromBeforeHoldDoesNotExpireIt",
 		},
 	}...)
 }

@@ -35,6 +35,8 @@ func (e *Engine) EstimateClock(anchor command.ClockAnchor) kv.ClockEstimate {
 	estimate := kv.ClockEstimate{LowerUnixMs: nowMs + e.clock.lowerBoundMs, UpperUnixMs: nowMs + e.clock.upperBoundMs}
 	if bounds, found := (*replicaHost)(e).FindClockBounds(anchor.BootID); found && anchor.BootID != 0 {
 		estimate.MinimumMs = (e.now.Monotonic + anchor.Offset + bounds.MinOffset).Milliseconds()
+		estimate.DriftMs = ((e.now.Monotonic - bounds.ReceivedAt) / shard.DriftDivisor).Milliseconds()
+		estimate.MaxLoggedMs = bounds.GetMaxLoggedMs(anchor)
 	}
 	return estimate
 }

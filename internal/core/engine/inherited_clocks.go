@@ -12,8 +12,11 @@ import (
 	"bunting.example/wqkv/internal/core/shard"
 )
 
-// maxEncodedClocks keeps the result of EncodeClocks below 2,400 bytes.
-const maxEncodedClocks = 128
+const (
+	// maxEncodedClocks keeps the result of EncodeClocks below 2,700 bytes.
+	maxEncodedClocks    = 128
+	clockEncodingFormat = 2
+)
 
 // listAgreedOffsets returns the offsets that outlast an agreement, in the order of their encoding.
 func (c *clusterClock) listAgreedOffsets() []*int64 {
@@ -21,9 +24,9 @@ func (c *clusterClock) listAgreedOffsets() []*int64 {
 }
 
 // EncodeClocks returns the last agreed time, and lower bounds on the clocks of this process, of its peers, and then of earlier processes.
-// All are as of the start of the iteration.
+// A bound is the last reading with its age at the start of the iteration, both rounded down.
 func (e *Engine) EncodeClocks() []byte {
-	encoded := codec.AppendBool(codec.AppendBool(nil, e.clock.admission.isSet), e.clock.expiry.isSet)
+	encoded := codec.AppendBool(codec.AppendBool([]byte{clockEncodingFormat}, e.clock.admission.isSet), e.clock.expiry.isSet)
 	for _, offsetMs := range e.clock.listAgreedOffsets() {
 		encoded = binary.AppendVarint(encoded, e.now.Monotonic.Milliseconds()+*offsetMs)
 	}
@@ -37,7 +40,8 @@ func (e *Engine) EncodeClocks() []byte {
 	for _, clock := range slices.Concat(known, previous, e.clock.inherited) {
 		if clock.bootID != 0 && len(bootIDs) < maxEncodedClocks && !slices.Contains(bootIDs, clock.bootID) {
 			bootIDs = append(bootIDs, clock.bootID)
-			encoded = binary.AppendVarint(codec.AppendUint64(encoded, clock.bootID), int64(clock.getMinimum(e.now.Monotonic).value))
+			encoded = binary.AppendVarint(codec.AppendUint64(encoded, clock.bootID), clock.getMinimum(clock.bounds.ReceivedAt).value.Milliseconds())
+			encoded = binary.AppendVarint(encoded, (e.now.Monotonic - clock.bounds.ReceivedAt).Milliseconds())
 		}
 	}
 	return encoded
@@ -47,13 +51,17 @@ func (e *Engine) EncodeClocks() []byte {
 // It must directly follow New.
 func (e *Engine) InheritClocks(encoded []byte, age, now time.Duration) {
 	reader, c := codec.NewReader(encoded), e.clock
+	if reader.Byte() != clockEncodingFormat {
+		return
+	}
 	c.admission.isSet, c.expiry.isSet, c.isAgreedTimeInherited = reader.Bool(), reader.Bool(), true
 	for _, offsetMs := range c.listAgreedOffsets() {
 		*offsetMs = reader.Varint() - (now - age).Milliseconds()
 	}
 	for reader.Len() > 0 {
-		bootID, minimum := reader.Uint64(), time.Duration(reader.Varint())
-		bounds := shard.ClockBounds{MinOffset: minimum - (now - age), MaxOffset: unboundedOffset, ReceivedAt: now - age}
+		bootID, reading := reader.Uint64(), time.Duration(reader.Varint())*time.Millisecond
+		receivedAt := now - age - time.Duration(reader.Varint())*time.Millisecond
+		bounds := shard.ClockBounds{MinOffset: reading - receivedAt, MaxOffset: unboundedOffset, ReceivedAt: receivedAt}
 		c.inherited = append(c.inherited, processClock{bootID, bounds})
 	}
 	if reader.Err() == nil {
@@ -65,7 +73,9 @@ func (e *Engine) InheritClocks(encoded []byte, age, now time.Duration) {
 func (e *Engine) findInheritedBounds(bootID uint64) (bounds shard.ClockBounds, found bool) {
 	for index := range e.clock.inherited {
 		if clock := &e.clock.inherited[index]; clock.bootID == bootID {
-			return clock.getBounds(e.now.Monotonic), true
+			bounds = clock.getBounds(e.now.Monotonic)
+			bounds.IsInherited, bounds.InheritedReading = true, clock.getMinimum(clock.bounds.ReceivedAt).value
+			return bounds, true
 		}
 	}
 	return bounds, false

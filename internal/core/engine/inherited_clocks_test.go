@@ -12,12 +12,18 @@ import (
 // restartWithInheritedClocks stops all nodes for duration, and restarts those of ids on machines that have not rebooted.
 func (c *paymentCluster) restartWithInheritedClocks(duration time.Duration, ids ...quorum.NodeID) {
 	c.T.Helper()
-	saved := map[quorum.NodeID][]byte{}
+	c.restartAround(func() { c.Advance(duration) }, ids...)
+}
+
+func (c *paymentCluster) restartAround(runOutage func(), ids ...quorum.NodeID) {
+	c.T.Helper()
+	saved, savedAt := map[quorum.NodeID][]byte{}, c.Now
 	for _, id := range ids {
 		saved[id] = c.nodes[id].engine.EncodeClocks()
 	}
 	c.crash(allNodes...)
-	c.Advance(duration)
+	runOutage()
+	duration := c.Now - savedAt
 	c.restartProcess(ids...)
 	for _, id := range ids {
 		c.nodes[id].engine.InheritClocks(saved[id], duration, c.Now)
@@ -98,6 +104,82 @@ func TestKeysExpireAfterRestartWithHalfOfPeersDeadIfClocksConfirmAgreedTime(t *t
 		}
 		if result := c.WaitForResult(c.submitByKey(leader, resolve)); result.GetResolveOutcome() == "canceled" {
 			t.Errorf("with the clock error %v, Resolve canceled an applied write", clockError)
+		}
+	}
+}
+
+// restartAfterSkip is restartWithInheritedClocks for all nodes, without the steps of a long duration.
+func (c *paymentCluster) restartAfterSkip(duration time.Duration) {
+	c.restartAround(func() { c.Now += duration }, allNodes...)
+}
+
+// A bound loses 0.1% of its age, which is 86 s after a day.
+func TestNoHoldIsCapturedLateAfterLongOutage(t *testing.T) {
+	const outage = 24 * time.Hour
+	for name, runOutage := range map[string]func(c *paymentCluster){
+		"all processes restart": func(c *paymentCluster) { c.restartAfterSkip(outage) },
+		"all processes restart twice": func(c *paymentCluster) {
+			c.restartAfterSkip(outage)
+			c.restartWithInheritedClocks(time.Second, allNodes...)
+		},
+		"two processes survive": func(c *paymentCluster) {
+			c.crash(1, 2, 3)
+			c.Now += outage
+			c.restartProcess(1, 2, 3)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startWithHold(t, outage)
+			c.ExpectStatus(c.submitByKey(1, c.buildHold("long", outage+time.Minute)), command.StatusOK)
+			runOutage(c)
+			for end := c.Now + recoveryTimeout + settleDelay; c.Now < end; c.Advance(20 * time.Millisecond) {
+				for _, id := range allNodes {
+					c.submitByKey(id, c.buildPayment(command.Capture, "a"))
+				}
+			}
+			leader := c.WaitForLeader(allNodes...)
+			c.ExpectStatus(c.submitByKey(leader, c.buildPayment(command.Capture, "a")), command.StatusUnavailable)
+			c.expectCapture(leader, "long")
+		})
+	}
+}
+
+func TestSalvageAfterLongOutageRevivesNoHold(t *testing.T) {
+	const outage = 24 * time.Hour
+	for _, clockError := range []time.Duration{0, time.Hour} {
+		c := startWithHold(t, outage)
+		c.ExpectStatus(c.submitByKey(1, c.buildHold("long", outage+time.Minute)), command.StatusOK)
+		c.Advance(settleDelay)
+		c.restartAround(func() { c.Now += outage }, 4)
+		c.setWallClockErrors(clockError, 4)
+		c.Advance(settleDelay)
+		restored := c.restoreRecordsOf(t, 4)
+		restored.expectReason(restored.submitByKey(1, restored.buildPayment(command.Capture, "a")), command.StatusRejected, command.ReasonHoldExpired)
+		restored.expectCapture(1, "long")
+	}
+}
+
+// The excess age of node 5's readings is what it sees if the anchor's machine was suspended while node 5 was down.
+func TestInheritedBoundFromBeforeHoldDoesNotExpireIt(t *testing.T) {
+	for _, running := range [][]quorum.NodeID{allNodes, {3, 4, 5}} {
+		for _, isCaughtUp := range []bool{false, true} {
+			c := startPaymentCluster(t)
+			c.ExpectStatus(c.submitByKey(1, c.buildHold("earlier", 2*time.Hour)), command.StatusOK)
+			c.Advance(settleDelay)
+			saved := c.nodes[5].engine.EncodeClocks()
+			if !isCaughtUp {
+				c.crash(5)
+			}
+			c.Advance(2 * time.Second)
+			c.ExpectStatus(c.submitByKey(1, c.buildHold("a", time.Minute)), command.StatusOK)
+			c.Advance(settleDelay)
+			c.crash(allNodes...)
+			c.restartProcess(running...)
+			c.nodes[5].engine.InheritClocks(saved, time.Hour, c.Now)
+			leader := c.WaitForLeader(running...)
+			c.Advance(settleDelay)
+			c.restoreRecordsOf(t, 5).expectCapture(1, "a")
+			c.expectCapture(leader, "a")
 		}
 	}
 }

@@ -14,8 +14,8 @@ import (
 )
 
 const (
-	// minGapMs is the precision of a hold's timeout.
-	minGapMs = 50
+	// MinGapMs is the precision of a hold's timeout.
+	MinGapMs = 50
 	// maxWallClockLagMs is the difference up to which the clocks of two nodes agree.
 	maxWallClockLagMs = 60_000
 	// maxWallClockReadingErrorMs is the network delay up to which a node uses the reading of a peer's wall clock.
@@ -88,7 +88,7 @@ func (s *Store) advanceWallClock(advance *command.Command) {
 	}
 	if lostMs := s.wallClock.offsetMs - previousOffsetMs; !s.HasHolds() {
 		s.wallClock.gaps = nil
-	} else if mayFollowGap && max(lostMs, -lostMs) > minGapMs {
+	} else if mayFollowGap && max(lostMs, -lostMs) > MinGapMs {
 		s.addClockGap(previousOffsetMs)
 	}
 }
@@ -132,6 +132,10 @@ func (s *Store) MayBeLateCapture(closing *command.Command, unixMs int64) bool {
 type ClockEstimate struct {
 	// MinimumMs is a lower bound on the shard's clock, or 0 if the node never heard its anchor.
 	MinimumMs int64
+	// DriftMs is the allowance for drift by which MinimumMs is lowered.
+	DriftMs int64
+	// MaxLoggedMs is the latest logged reading for which MinimumMs is valid.
+	MaxLoggedMs int64
 	// LowerUnixMs and UpperUnixMs bound the wall time.
 	LowerUnixMs, UpperUnixMs int64
 }
@@ -146,7 +150,7 @@ func (s *View) CheckHoldTimeouts(now ClockEstimate) error {
 		if open.deadlineMs == 0 || open.isRefund() {
 			continue
 		}
-		longestMs, shortestMs := s.getRemainingMs(open, now), s.computeRemainingMs(open, now.MinimumMs, now.UpperUnixMs)
+		longestMs, shortestMs := s.getRemainingMs(open, now), s.computeRemainingMs(open, now, now.UpperUnixMs)
 		mayBeRevived := shortestMs == overdueTimeoutMs && longestMs > shortestMs && now.UpperUnixMs-now.LowerUnixMs > maxWallClockReadingErrorMs
 		if mayBeRevived || longestMs-shortestMs > maxWallClockLagMs {
 			return fmt.Errorf("a hold spans an outage that only wall clocks have measured, and those of the running nodes differ by %d ms, so it has between %d and %d ms left: "+
@@ -158,16 +162,19 @@ func (s *View) CheckHoldTimeouts(now ClockEstimate) error {
 
 // getRemainingMs returns the longest possible rest of the timeout of open, which has started.
 func (s *View) getRemainingMs(open *hold, now ClockEstimate) int64 {
-	return s.computeRemainingMs(open, now.MinimumMs, now.LowerUnixMs)
+	return s.computeRemainingMs(open, now, now.LowerUnixMs)
 }
 
-// computeRemainingMs uses the wall time unixMs only where no monotonic clock has counted. minimumMs is that of ClockEstimate.
-func (s *View) computeRemainingMs(open *hold, minimumMs, unixMs int64) int64 {
-	clockMs, offsetMs := max(s.clock.Ms, minimumMs), int64(0)
+// computeRemainingMs uses the wall time unixMs only where no monotonic clock has counted, and within the allowance for drift.
+func (s *View) computeRemainingMs(open *hold, now ClockEstimate, unixMs int64) int64 {
+	if s.clock.Ms > now.MaxLoggedMs {
+		now.MinimumMs = 0
+	}
+	clockMs, offsetMs := max(s.clock.Ms, now.MinimumMs), s.wallClock.getOffsetMs(s.clock)
 	if index := s.wallClock.findGapIndex(open); index < len(s.wallClock.gaps) {
 		offsetMs = s.wallClock.gaps[index].offsetMs
-	} else if minimumMs == 0 {
-		offsetMs = s.wallClock.getOffsetMs(s.clock)
+	} else if now.MinimumMs != 0 {
+		unixMs = min(unixMs, now.MinimumMs+now.DriftMs+offsetMs)
 	}
 	if offsetMs != 0 {
 		clockMs = max(clockMs, unixMs-offsetMs)

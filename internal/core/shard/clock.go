@@ -6,10 +6,12 @@ package shard
 // is early, no wall clock counts, and a change of leader loses no time.
 //
 // A leader that cannot read the anchor well becomes the anchor, from its best lower bound. That loses one
-// network delay, or, if no member that answers has heard from the anchor, the time until one saw the last Advance.
-// kv/clock_gaps.go keeps that from causing a late capture. A shard with nothing to expire logs nothing.
+// network delay and 0.1% of the anchor's silence, or, if no member that answers has heard from the anchor,
+// the time until one saw the last Advance. kv/clock_gaps.go keeps that from causing a late capture.
+// A shard with nothing to expire logs nothing.
 
 import (
+	"math"
 	"time"
 
 	"bunting.example/wqkv/internal/base/protocol"
@@ -54,6 +56,18 @@ type ClockBounds struct {
 	MinOffset, MaxOffset time.Duration
 	// ReceivedAt is the time of the last reading from that process.
 	ReceivedAt time.Duration
+	// IsInherited means that an earlier process of this node received that reading, which was InheritedReading.
+	IsInherited      bool
+	InheritedReading time.Duration
+}
+
+// GetMaxLoggedMs returns the latest logged reading of the clock of anchor for which b is valid. If the anchor ran on after
+// this node's process had stopped, its machine may have been suspended before a timeout started, which b would count.
+func (b ClockBounds) GetMaxLoggedMs(anchor command.ClockAnchor) int64 {
+	if !b.IsInherited {
+		return math.MaxInt64
+	}
+	return (b.InheritedReading + anchor.Offset + maxAnchorError).Milliseconds()
 }
 
 type shardClock struct {
@@ -63,7 +77,9 @@ type shardClock struct {
 	// anchor is that of logged, or of the Advance at lastIndex until that is applied.
 	anchor        command.ClockAnchor
 	isAnchorKnown bool
-	query         clockQuery
+	// hasDrifted means that the anchor is known from so old a reading that the allowance for drift can be a gap.
+	hasDrifted bool
+	query      clockQuery
 	// lastIndex is that of this leader's last Advance or Release, or 0. The next is proposed only once it is applied.
 	lastIndex uint64
 	// writtenAt is the time of the last iteration that proposed a write.
@@ -97,14 +113,25 @@ func (s *Shard) observeClock() (uncertainty time.Duration, isReadable bool) {
 		return 0, false
 	}
 	bounds, found := s.env.Host.FindClockBounds(c.anchor.BootID)
-	c.isAnchorKnown = found
+	if found && logged.Ms > bounds.GetMaxLoggedMs(c.anchor) {
+		if found = false; c.isAnchorKnown {
+			c.offset = loggedOffset
+		}
+	}
+	c.isAnchorKnown, c.hasDrifted = found, false
 	if !found {
 		return 0, false
 	}
 	c.offset = max(c.anchor.Offset+bounds.MinOffset, loggedOffset)
 	uncertainty = max(c.anchor.Offset+bounds.MaxOffset-c.offset, 0)
-	return uncertainty, max(uncertainty, s.env.Now-bounds.ReceivedAt) <= maxAnchorError
+	isReadable = max(uncertainty, s.env.Now-bounds.ReceivedAt) <= maxAnchorError
+	// A bound that a peer has relayed is older than ReceivedAt, but then so is the last Advance.
+	c.hasDrifted = !isReadable && max(s.env.Now-bounds.ReceivedAt, c.offset-loggedOffset)/DriftDivisor > convertMs(kv.MinGapMs)
+	return uncertainty, isReadable
 }
+
+// mayOmitTime reports that offset can lack more than the precision of a hold's timeout. observeClock must precede it.
+func (c *shardClock) mayOmitTime() bool { return !c.isAnchorKnown || c.hasDrifted }
 
 // hasAppliedCommitted reports that a leader's store has every committed entry, those of earlier terms included.
 func (s *Shard) hasAppliedCommitted() bool { return s.HasCommittedInTerm() && s.countApplicable() == 0 }
@@ -193,7 +220,7 @@ func (s *Shard) advanceClock(store *kv.Store) {
 	if anchor.BootID != 0 {
 		advance.SetAnchor(anchor, (now+uncertainty).Milliseconds()+1-advance.ClockMs)
 		if s.env.ProtocolVersion >= protocol.Version4 {
-			advance.SetWallTime(s.env.Host.EstimateUnixMs().EstimateMs, logged.Anchor.BootID != 0 && !s.clock.isAnchorKnown)
+			advance.SetWallTime(s.env.Host.EstimateUnixMs().EstimateMs, logged.Anchor.BootID != 0 && s.clock.mayOmitTime())
 		}
 	}
 	if anchor != logged.Anchor && logged.UnixMs != 0 && advance.UnixMs != 0 {

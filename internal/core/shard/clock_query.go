@@ -25,7 +25,7 @@ type ClockMessage struct {
 	Shard   quorum.ShardID
 	IsReply bool
 	Anchor  command.ClockAnchor
-	// Minimum, in a reply, is a lower bound on that clock, or 0.
+	// Minimum is a lower bound on that clock, or 0. In a request it is the last logged reading.
 	Minimum time.Duration
 }
 
@@ -55,7 +55,7 @@ func (s *Shard) queryClocks() bool {
 			query.startedAt = s.env.Now
 		}
 		for _, member := range awaited {
-			s.env.Host.SendClockMessage(member, ClockMessage{Shard: s.GetShard(), Anchor: s.clock.anchor})
+			s.env.Host.SendClockMessage(member, ClockMessage{Shard: s.GetShard(), Anchor: s.clock.anchor, Minimum: convertMs(s.clock.logged.Ms)})
 		}
 	}
 	return len(awaited) > 0
@@ -67,9 +67,10 @@ func (s *Shard) ReceiveClockMessage(from quorum.NodeID, message ClockMessage) {
 	// A later anchor may have lost time, so the bound on another anchor's clock could expire a hold early.
 	c, isOwnAnchor := &s.clock, message.Anchor == s.clock.anchor
 	if !message.IsReply {
-		if bounds, found := s.env.Host.FindClockBounds(message.Anchor.BootID); found {
+		switch bounds, found := s.env.Host.FindClockBounds(message.Anchor.BootID); {
+		case found && message.Minimum.Milliseconds() <= bounds.GetMaxLoggedMs(message.Anchor):
 			message.Minimum = s.env.Now + message.Anchor.Offset + bounds.MinOffset
-		} else if isOwnAnchor {
+		case isOwnAnchor && !c.isAnchorKnown:
 			message.Minimum = s.env.Now + c.offset
 		}
 		message.IsReply = true

@@ -81,5 +81,5 @@ func (s *Shard) isLoggedClockBehind(closing *command.Command) bool {
 // isAnchorChanging reports that the store has yet to apply an Advance that may reveal a gap. observeClock must precede it.
 func (s *Shard) isAnchorChanging() bool {
 	c := &s.clock
-	return s.env.ProtocolVersion >= protocol.Version4 && c.anchor.BootID != 0 && (!c.isAnchorKnown || c.anchor != c.logged.Anchor)
+	return s.env.ProtocolVersion >= protocol.Version4 && c.anchor.BootID != 0 && (c.mayOmitTime() || c.anchor != c.logged.Anchor)
 }
