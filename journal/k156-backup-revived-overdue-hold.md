@@ -22,7 +22,7 @@ Both limits existed: clocks agree within 60 s, and a reading of a peer's clock c
 
 **Failed attempt.** The 2 s at first applied to the hold's rest. The command then retried until just that much was left, and 16 of 16 overdue holds were captured right after the restore: `TestRetriedBackupRevivesNoOverdueHold`.
 
-The wall time from before the outage had the same fault: two slow clocks of four were logged, and their correction looked like a long outage. Without agreement, the leader now logs the last agreed time, within the present bounds.
+The wall time from before the outage had the same fault: two slow clocks of four were logged, and their correction looked like a long outage. The leader now logs a time [within all earlier bounds](k48-outage-not-counted.md#a-fast-minority-before-a-power-loss).
 
 | Rejected option | Why |
 |---|---|
@@ -37,4 +37,4 @@ Nodes of earlier releases still serve the logged time.
 
 A restart without a reboot now [needs no wall clock](k48-outage-not-counted.md#a-restart-without-a-reboot) at all.
 
-**Open.** After a reboot, if every clock that the serving node hears is fast, or most of the cluster's, it sees exactly a longer outage, and shortens the hold. That holds too if most of the running clocks were slow before the outage, and either agreed or never had.
+**Open.** After a reboot, if every clock that the serving node hears is fast, or most of the cluster's, it sees exactly a longer outage, and shortens the hold. That holds too if most of the running clocks were slow before the outage, and their nodes had not heard the others since their last reboot.

@@ -79,6 +79,20 @@ A process that it hears itself overrides the inherited bound, since that clock m
 
 **Cost.** Ten writes of at most 3 KB to tmpfs per second. Such an outage now counts toward `idempotency_retention` too, as one with a survivor always did.
 
+## A fast minority before a power loss
+
+An independent model-run test ran three of five nodes, two of them 55 s fast, and rebooted all. 8 of 8 holds were captured 16 s late: fix 4 had bounded only the end of the gap. Its start was the median of the running clocks.
+
+**Fix 6.** A node intersects its bounds on the wall time while most nodes answer, keeps the result across a restart, and logs the median within it. So it remembers which clocks are right when others stop.
+If it never could tell, the `Advance` also has the distance to the lower bound, from which a `Capture` measures the gap.
+
+**Rejected.** To log only the lower bound: one slow clock on a bare quorum would then shorten holds in a backup.
+
+**Tests.** `TestFastMinorityBeforePowerLossAdmitsNoLateCapture`, `TestWrongMinorityBeforePowerLossMisleadsNoCaptureOrBackup`, and a mutant.
+
+**Cost.** Section 26, which exists only after such an `Advance`. If a bare quorum has rebooted with one slow clock, and then loses power again, its holds cannot be captured for that much before their timeout.
+A backup still uses the median there, so two fast clocks of three lengthen a restored hold by their error.
+
 ## Open
 
 It takes a reboot, or a lost marker file, of every replica that answers when the shard resumes. The money of a hold that spans such a gap returns late, unless it is voided.

@@ -73,8 +73,8 @@ func init() {
 			testPackage: "core/engine", testName: "TestSlowMajorityOfRunningClocksAdmitsNoLateCapture",
 		},
 		{
-			name: "log_takes_slow_half_of_wall_clocks", file: "core/engine/clock_messages.go",
-			original: "!c.isAgreed && c.admission.isSet", replacement: "false",
+			name: "log_takes_slow_half_of_wall_clocks", file: "core/engine/clock.go",
+			original: "if !c.isNarrowed {", replacement: "if true {",
 			testPackage: "core/engine", testName: "TestSlowWallClocksBeforeOutageShortenNoRestoredHold",
 		},
 		{
@@ -101,6 +101,21 @@ func init() {
 			name: "inherited_bound_outlasts_later_advances", file: "core/shard/clock.go",
 			original: "if !b.IsInherited {", replacement: "if true {",
 			testPackage: "core/engine", testName: "TestInheritedBoundFromBeforeHoldDoesNotExpireIt",
+		},
+		{
+			name: "capture_believes_fast_clocks_before_gap", file: "core/kv/clock_gaps.go",
+			original: " + before.uncertaintyMs", replacement: "",
+			testPackage: "core/engine", testName: "TestFastMinorityBeforePowerLossAdmitsNoLateCapture",
+		},
+		{
+			name: "upgrade_forgets_unlogged_gaps", file: "core/kv/clock_gaps.go",
+			original: "if len(wall.UnloggedGaps) > 0 {", replacement: "if false {",
+			testPackage: "core/engine", testName: "TestHoldFromBeforeUpgradeIsNotCapturedLate",
+		},
+		{
+			name: "capture_precedes_pending_gap", file: "core/shard/holds.go",
+			original: ", s.clock.isGapPending()):", replacement: ", false):",
+			testPackage: "core/engine", testName: "TestHoldFromBeforeUpgradeIsNotCapturedLate",
 		},
 	}...)
 }

@@ -34,16 +34,28 @@ func (c *Command) GetAnchor() (anchor ClockAnchor, uncertaintyMs int64) {
 	return ReadClockAnchor(&reader), int64(reader.Count(maxClockMs))
 }
 
-// SetWallTime follows SetAnchor. unixMs is the leader's estimate even if the clocks disagree, and mayFollowGap
-// means that ClockMs may omit time since the previous Advance. It needs protocol version 4.
-func (c *Command) SetWallTime(unixMs int64, mayFollowGap bool) {
-	c.Value = codec.AppendBool(binary.AppendVarint(c.Value, unixMs), mayFollowGap)
+// WallTime is the part of an Advance that needs protocol version 4.
+type WallTime struct {
+	// UnixMs is the leader's estimate even if the clocks disagree. The true time is at most UncertaintyMs earlier.
+	UnixMs, UncertaintyMs int64
+	// MayFollowGap means that ClockMs may omit time since the previous Advance.
+	MayFollowGap bool
+	// UnloggedGaps are those from before protocol version 4; see kv/unlogged_gaps.go.
+	UnloggedGaps []byte
 }
 
-// GetWallTime returns the arguments of SetWallTime, or zeros.
-func (c *Command) GetWallTime() (unixMs int64, mayFollowGap bool) {
+// SetWallTime follows SetAnchor.
+func (c *Command) SetWallTime(wall WallTime) {
+	c.Value = codec.AppendBool(binary.AppendVarint(c.Value, wall.UnixMs), wall.MayFollowGap)
+	if wall.UncertaintyMs != 0 || len(wall.UnloggedGaps) > 0 {
+		c.Value = codec.AppendBytes(binary.AppendVarint(c.Value, wall.UncertaintyMs), wall.UnloggedGaps)
+	}
+}
+
+// GetWallTime returns the argument of SetWallTime, or zeros.
+func (c *Command) GetWallTime() WallTime {
 	reader := codec.NewReader(c.Value)
 	ReadClockAnchor(&reader)
 	reader.Uvarint()
-	return reader.Varint(), reader.Bool()
+	return WallTime{UnixMs: reader.Varint(), MayFollowGap: reader.Bool(), UncertaintyMs: reader.Varint(), UnloggedGaps: reader.Bytes()}
 }

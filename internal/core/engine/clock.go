@@ -32,6 +32,10 @@ type clusterClock struct {
 	offsetMs int64
 	// lowerBoundMs and upperBoundMs contain a right clock if one answers, and most of all nodes' clocks are right.
 	lowerBoundMs, upperBoundMs int64
+	// narrowedLowerMs and narrowedUpperMs are the intersection of those bounds over the times at which most nodes answered.
+	// So it stays known which clocks are right when those nodes stop.
+	narrowedLowerMs, narrowedUpperMs int64
+	isNarrowed                       bool
 	// earliestMs and latestMs span the clocks that last agreed. Those were a majority, so the span includes
 	// a right clock, whereas the median can be that of a wrong minority while other nodes are dead.
 	earliestMs, latestMs int64
@@ -77,6 +81,14 @@ func (s *settledOffset) update(offsetMs int64, now, initialDelay, jumpDelay time
 	}
 }
 
+// computeNarrowedBounds intersects the present bounds with the narrowed ones. If they exclude each other, it returns the nearer present bound twice.
+func (c *clusterClock) computeNarrowedBounds() (lowerMs, upperMs int64) {
+	if !c.isNarrowed {
+		return c.lowerBoundMs, c.upperBoundMs
+	}
+	return min(max(c.narrowedLowerMs, c.lowerBoundMs), c.upperBoundMs), min(max(c.narrowedUpperMs, c.lowerBoundMs), c.upperBoundMs)
+}
+
 func (e *Engine) updateClock() {
 	offsets := append(e.scratch.clocks[:0], e.now.UnixMs-e.now.Monotonic.Milliseconds())
 	for _, known := range e.peerList {
@@ -100,6 +112,10 @@ func (e *Engine) updateClock() {
 	// The silent nodes may have the right clocks, so the wrong minority is counted among all nodes.
 	upperIndex := min(max(len(e.peerList), len(offsets))/2, len(offsets)-1)
 	e.clock.lowerBoundMs, e.clock.upperBoundMs = offsets[len(offsets)-1-upperIndex], offsets[upperIndex]
+	if e.clusterMap != nil && len(offsets) >= 3 && 2*len(offsets) > len(e.peerList)+1 {
+		e.clock.narrowedLowerMs, e.clock.narrowedUpperMs = e.clock.computeNarrowedBounds()
+		e.clock.isNarrowed = true
+	}
 	e.scratch.clocks, e.clock.secondLatestMs = offsets, offsets[max(len(offsets)-2, 0)]
 	e.clock.offsetMs, e.clock.isAgreed = median, e.clusterMap != nil && agreeingCount >= 3 && 2*agreeingCount > len(e.peerList)+1
 	// The clocks that answer may be a wrong minority, so they can confirm the settled time, and never move it.

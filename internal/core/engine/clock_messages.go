@@ -22,11 +22,8 @@ func (h *replicaHost) SendClockMessage(to quorum.NodeID, message shard.ClockMess
 
 func (h *replicaHost) EstimateUnixMs() shard.WallTime {
 	c, nowMs := &h.clock, h.now.Monotonic.Milliseconds()
-	offsetMs := c.offsetMs
-	if !c.isAgreed && c.admission.isSet { // the last agreed time shows which of the clocks are right
-		offsetMs = min(max(c.admission.offsetMs, c.lowerBoundMs), c.upperBoundMs)
-	}
-	return shard.WallTime{EstimateMs: nowMs + offsetMs, UpperMs: nowMs + c.upperBoundMs}
+	lowerMs, upperMs := c.computeNarrowedBounds()
+	return shard.WallTime{LowerMs: nowMs + lowerMs, EstimateMs: nowMs + min(max(c.offsetMs, lowerMs), upperMs), UpperMs: nowMs + c.upperBoundMs}
 }
 
 // EstimateClock returns the present time on the clock that anchor defines, and the wall time.

@@ -185,3 +185,55 @@ func TestSlowMajorityOfRunningClocksAdmitsNoLateCapture(t *testing.T) {
 	c.Advance(settleDelay)
 	c.ExpectStatus(c.submitByKey(leader, c.buildPayment(command.Capture, "a")), command.StatusUnavailable)
 }
+
+// openHoldsBeforePowerLoss opens the holds "a" and "long" on nodes 1 to 3, and restarts all nodes after the timeout of "a". It returns the leader.
+func (c *paymentCluster) openHoldsBeforePowerLoss(prepareRestart func()) quorum.NodeID {
+	c.T.Helper()
+	leader := c.WaitForLeader(1, 2, 3)
+	c.Advance(15 * time.Second)
+	c.ExpectStatus(c.submitByKey(leader, c.buildHold("a", 20*time.Second)), command.StatusOK)
+	c.ExpectStatus(c.submitByKey(leader, c.buildHold("long", time.Hour)), command.StatusOK)
+	c.crash(allNodes...)
+	c.Advance(20 * time.Second)
+	prepareRestart()
+	// The second restart shows that the gap is durable.
+	for range 2 {
+		c.restartProcess(allNodes...)
+		leader = c.WaitForLeader(allNodes...)
+		c.Advance(settleDelay)
+	}
+	return leader
+}
+
+func TestFastMinorityBeforePowerLossAdmitsNoLateCapture(t *testing.T) {
+	for name, restart := range map[string]func(c *paymentCluster){
+		"nodes have heard all clocks":  func(*paymentCluster) {},
+		"nodes have heard only theirs": func(c *paymentCluster) { c.restartProcess(1, 2, 3) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startPaymentCluster(t)
+			c.setWallClockErrors(55*time.Second, 1, 2)
+			c.Advance(settleDelay)
+			c.crash(4, 5)
+			restart(c)
+			leader := c.openHoldsBeforePowerLoss(func() {})
+			c.ExpectStatus(c.submitByKey(leader, c.buildPayment(command.Capture, "a")), command.StatusUnavailable)
+			c.expectCapture(leader, "long")
+		})
+	}
+}
+
+func TestWrongMinorityBeforePowerLossMisleadsNoCaptureOrBackup(t *testing.T) {
+	for clockError, wrongNodes := range map[time.Duration][]quorum.NodeID{-2 * time.Hour: {1}, -3 * time.Hour: {1, 2}, 55 * time.Second: {1, 2}} {
+		t.Run(clockError.String(), func(t *testing.T) {
+			c := startPaymentCluster(t)
+			c.setWallClockErrors(clockError, wrongNodes...)
+			c.restartWithInheritedClocks(time.Second, 1, 2, 3)
+			leader := c.openHoldsBeforePowerLoss(func() { c.setWallClockErrors(0, wrongNodes...) })
+			restored := c.restoreRecordsOf(t, leader)
+			restored.expectReason(restored.submitByKey(1, restored.buildPayment(command.Capture, "a")), command.StatusRejected, command.ReasonHoldExpired)
+			restored.expectCapture(1, "long")
+			c.expectCapture(leader, "long")
+		})
+	}
+}

@@ -20,13 +20,14 @@ const (
 
 // listAgreedOffsets returns the offsets that outlast an agreement, in the order of their encoding.
 func (c *clusterClock) listAgreedOffsets() []*int64 {
-	return []*int64{&c.admission.offsetMs, &c.expiry.offsetMs, &c.earliestMs, &c.latestMs}
+	return []*int64{&c.admission.offsetMs, &c.expiry.offsetMs, &c.earliestMs, &c.latestMs, &c.narrowedLowerMs, &c.narrowedUpperMs}
 }
 
 // EncodeClocks returns the last agreed time, and lower bounds on the clocks of this process, of its peers, and then of earlier processes.
 // A bound is the last reading with its age at the start of the iteration, both rounded down.
 func (e *Engine) EncodeClocks() []byte {
 	encoded := codec.AppendBool(codec.AppendBool([]byte{clockEncodingFormat}, e.clock.admission.isSet), e.clock.expiry.isSet)
+	encoded = codec.AppendBool(encoded, e.clock.isNarrowed)
 	for _, offsetMs := range e.clock.listAgreedOffsets() {
 		encoded = binary.AppendVarint(encoded, e.now.Monotonic.Milliseconds()+*offsetMs)
 	}
@@ -54,7 +55,7 @@ func (e *Engine) InheritClocks(encoded []byte, age, now time.Duration) {
 	if reader.Byte() != clockEncodingFormat {
 		return
 	}
-	c.admission.isSet, c.expiry.isSet, c.isAgreedTimeInherited = reader.Bool(), reader.Bool(), true
+	c.admission.isSet, c.expiry.isSet, c.isNarrowed, c.isAgreedTimeInherited = reader.Bool(), reader.Bool(), reader.Bool(), true
 	for _, offsetMs := range c.listAgreedOffsets() {
 		*offsetMs = reader.Varint() - (now - age).Milliseconds()
 	}

@@ -24,10 +24,13 @@ const (
 	overdueTimeoutMs = 1
 )
 
+// wallOffset is the wall time less the shard's clock. The true offset is at most uncertaintyMs lower.
+type wallOffset struct{ offsetMs, uncertaintyMs int64 }
+
 // wallClock relates the shard's clock to the wall time. It is empty below protocol version 4.
 type wallClock struct {
-	// offsetMs is the wall time less the shard's clock at the latest Advance, or 0.
-	offsetMs int64
+	// wallOffset is that of the latest Advance, or 0.
+	wallOffset
 	// gaps is ordered by lastStartMs. Views share it, so it is never changed in place.
 	gaps []clockGap
 }
@@ -35,8 +38,8 @@ type wallClock struct {
 // clockGap is the first gap of the holds that started after the previous one, and by lastStartMs.
 type clockGap struct {
 	lastStartMs int64
-	// offsetMs is that of wallClock before the gap. If it is unknown, 0 makes these holds look overdue.
-	offsetMs int64
+	// wallOffset is that of wallClock before the gap. If it is unknown, 0 makes these holds look overdue.
+	wallOffset
 }
 
 func (c *wallClock) appendTo(dst []byte) []byte {
@@ -48,11 +51,31 @@ func (c *wallClock) appendTo(dst []byte) []byte {
 }
 
 func readWallClock(fields *codec.Reader) wallClock {
-	decoded := wallClock{offsetMs: fields.Varint()}
+	decoded := wallClock{wallOffset: wallOffset{offsetMs: fields.Varint()}}
 	for fields.Len() > 0 {
-		decoded.gaps = append(decoded.gaps, clockGap{fields.Varint(), fields.Varint()})
+		decoded.gaps = append(decoded.gaps, clockGap{fields.Varint(), wallOffset{offsetMs: fields.Varint()}})
 	}
 	return decoded
+}
+
+func (c *wallClock) hasUncertainty() bool {
+	return c.uncertaintyMs != 0 || slices.ContainsFunc(c.gaps, func(gap clockGap) bool { return gap.uncertaintyMs != 0 })
+}
+
+func (c *wallClock) appendUncertainties(dst []byte) []byte {
+	dst = binary.AppendVarint(dst, c.uncertaintyMs)
+	for _, gap := range c.gaps {
+		dst = binary.AppendVarint(dst, gap.uncertaintyMs)
+	}
+	return dst
+}
+
+// readUncertainties follows readWallClock.
+func (c *wallClock) readUncertainties(fields *codec.Reader) {
+	c.uncertaintyMs = fields.Varint()
+	for index := range c.gaps {
+		c.gaps[index].uncertaintyMs = fields.Varint()
+	}
 }
 
 // getOffsetMs falls back on the wall time that protocol version 3 has logged.
@@ -81,50 +104,62 @@ func (c *wallClock) delayStartMs(startMs int64) int64 {
 
 // advanceWallClock precedes the other effects of advance.
 func (s *Store) advanceWallClock(advance *command.Command) {
-	previousOffsetMs := s.wallClock.getOffsetMs(s.GetClock())
-	unixMs, mayFollowGap := advance.GetWallTime()
-	if s.wallClock.offsetMs = 0; unixMs != 0 {
-		s.wallClock.offsetMs = unixMs - advance.ClockMs
+	wall, next := advance.GetWallTime(), wallOffset{}
+	if wall.UnixMs == 0 {
+		s.trackUnloggedGaps(advance)
+	} else {
+		next, s.unloggedWallClock = wallOffset{wall.UnixMs - advance.ClockMs, wall.UncertaintyMs}, nil
 	}
-	if lostMs := s.wallClock.offsetMs - previousOffsetMs; !s.HasHolds() {
-		s.wallClock.gaps = nil
-	} else if mayFollowGap && max(lostMs, -lostMs) > MinGapMs {
-		s.addClockGap(previousOffsetMs)
+	c := &s.wallClock
+	if len(wall.UnloggedGaps) > 0 {
+		*c = decodeUnloggedGaps(wall.UnloggedGaps)
+		wall.MayFollowGap = wall.MayFollowGap || s.clockAnchor.BootID == 0 && c.offsetMs != 0
 	}
+	c.offsetMs = c.getOffsetMs(s.GetClock())
+	if lostMs := next.offsetMs - c.offsetMs; !s.HasHolds() {
+		c.gaps = nil
+	} else if wall.MayFollowGap && max(lostMs+c.uncertaintyMs, -lostMs) > MinGapMs {
+		c.addGap(s.holds.byDeadline)
+	}
+	c.wallOffset = next
 }
 
-// addClockGap keeps only the gaps that are the first of an open hold.
-func (s *Store) addClockGap(offsetMs int64) {
-	gaps, added := s.wallClock.gaps, clockGap{offsetMs: offsetMs}
+// addGap records a gap after the present offset. It keeps only the gaps that are the first of an open hold.
+func (c *wallClock) addGap(holds []*hold) {
+	gaps, added := c.gaps, clockGap{wallOffset: c.wallOffset}
 	isUsed := make([]bool, len(gaps)+1)
-	for _, open := range s.holds.byDeadline {
+	for _, open := range holds {
 		if open.deadlineMs != 0 && !open.isRefund() {
-			isUsed[s.wallClock.findGapIndex(open)], added.lastStartMs = true, max(added.lastStartMs, open.getStartMs())
+			isUsed[c.findGapIndex(open)], added.lastStartMs = true, max(added.lastStartMs, open.getStartMs())
 		}
 	}
-	s.wallClock.gaps = nil
+	c.gaps = nil
 	for index, gap := range append(slices.Clip(gaps), added) {
 		if isUsed[index] {
-			s.wallClock.gaps = append(s.wallClock.gaps, gap)
+			c.gaps = append(c.gaps, gap)
 		}
 	}
 }
 
-// MayBeLateCapture reports that closing captures a hold that spans a gap, and that the wall time unixMs does not show it to be within its timeout.
-func (s *Store) MayBeLateCapture(closing *command.Command, unixMs int64) bool {
-	if closing.Kind != command.Capture || len(s.wallClock.gaps) == 0 {
+// MayBeLateCapture reports that closing captures a hold that spans a gap, and that the wall time unixMs does not show it to be
+// within its timeout. isGapPending means that a gap may have followed the last Advance.
+func (s *Store) MayBeLateCapture(closing *command.Command, unixMs int64, isGapPending bool) bool {
+	known := s.getKnownWallClock()
+	if closing.Kind != command.Capture || len(known.gaps) == 0 && !isGapPending {
 		return false
 	}
 	open := s.findHold(closing)
 	if open == nil || open.deadlineMs <= s.clockMs {
 		return false
 	}
-	index := s.wallClock.findGapIndex(open)
-	if index == len(s.wallClock.gaps) {
+	before := known.wallOffset
+	if index := known.findGapIndex(open); index < len(known.gaps) {
+		before = known.gaps[index].wallOffset
+	} else if !isGapPending || before.offsetMs == 0 {
 		return false
 	}
 	// The shard's clock is a lower bound, so a wall time behind it has been set back.
-	estimatedMs := unixMs - s.wallClock.gaps[index].offsetMs
+	estimatedMs := unixMs - before.offsetMs + before.uncertaintyMs
 	return estimatedMs >= open.deadlineMs || estimatedMs < s.clockMs-maxWallClockLagMs
 }
 

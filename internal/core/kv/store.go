@@ -34,6 +34,8 @@ type Store struct {
 	transit              transitState
 	savepoints           savepointState
 	scratch              []byte
+	// unloggedWallClock is nil unless the last applied Advance was below protocol version 4. Replicas can differ in it.
+	unloggedWallClock *wallClock
 }
 
 // Stats describes the size of a Store.

@@ -33,12 +33,13 @@ const (
 
 // These sections need protocol version 4.
 const (
-	secretSection         sectionTag = 13
-	keyedTombstoneSection sectionTag = 14
-	lostHorizonSection    sectionTag = 18
-	writtenOffSection     sectionTag = 19
-	horizonGapSection     sectionTag = 24
-	wallClockSection      sectionTag = 25
+	secretSection               sectionTag = 13
+	keyedTombstoneSection       sectionTag = 14
+	lostHorizonSection          sectionTag = 18
+	writtenOffSection           sectionTag = 19
+	horizonGapSection           sectionTag = 24
+	wallClockSection            sectionTag = 25
+	wallClockUncertaintySection sectionTag = 26
 )
 
 const maxSectionTombstones = 4096
@@ -55,6 +56,9 @@ func (s *View) iterateSections(yield func(tag sectionTag, payload []byte) bool) 
 		return
 	}
 	if (s.wallClock.offsetMs != 0 || len(s.wallClock.gaps) > 0) && !yield(wallClockSection, s.wallClock.appendTo(nil)) {
+		return
+	}
+	if s.wallClock.hasUncertainty() && !yield(wallClockUncertaintySection, s.wallClock.appendUncertainties(nil)) {
 		return
 	}
 	if s.lostHorizonMs != 0 && !yield(lostHorizonSection, binary.AppendVarint(nil, s.lostHorizonMs)) {
@@ -115,6 +119,8 @@ func (s *Store) loadSection(tag sectionTag, fields *codec.Reader) {
 		s.clockAnchor, s.clockUnixMs = command.ReadClockAnchor(fields), fields.Varint()
 	case wallClockSection:
 		s.wallClock = readWallClock(fields)
+	case wallClockUncertaintySection:
+		s.wallClock.readUncertainties(fields)
 	case lostHorizonSection:
 		s.lostHorizonMs = fields.Varint()
 	case horizonGapSection:

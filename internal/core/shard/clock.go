@@ -48,8 +48,8 @@ type ClockHost interface {
 	SendClockMessage(to quorum.NodeID, message ClockMessage)
 }
 
-// WallTime has the estimate that the log records, and an upper bound that a minority of slow clocks cannot lower.
-type WallTime struct{ EstimateMs, UpperMs int64 }
+// WallTime has the estimate that the log records, and bounds that hold if only a minority of clocks is wrong.
+type WallTime struct{ LowerMs, EstimateMs, UpperMs int64 }
 
 // ClockBounds contain the offset from this process's monotonic clock to that of another.
 type ClockBounds struct {
@@ -132,6 +132,9 @@ func (s *Shard) observeClock() (uncertainty time.Duration, isReadable bool) {
 
 // mayOmitTime reports that offset can lack more than the precision of a hold's timeout. observeClock must precede it.
 func (c *shardClock) mayOmitTime() bool { return !c.isAnchorKnown || c.hasDrifted }
+
+// isGapPending reports that the store has yet to apply an Advance that may reveal a gap. observeClock must precede it.
+func (c *shardClock) isGapPending() bool { return c.mayOmitTime() || c.anchor != c.logged.Anchor }
 
 // hasAppliedCommitted reports that a leader's store has every committed entry, those of earlier terms included.
 func (s *Shard) hasAppliedCommitted() bool { return s.HasCommittedInTerm() && s.countApplicable() == 0 }
@@ -220,7 +223,11 @@ func (s *Shard) advanceClock(store *kv.Store) {
 	if anchor.BootID != 0 {
 		advance.SetAnchor(anchor, (now+uncertainty).Milliseconds()+1-advance.ClockMs)
 		if s.env.ProtocolVersion >= protocol.Version4 {
-			advance.SetWallTime(s.env.Host.EstimateUnixMs().EstimateMs, logged.Anchor.BootID != 0 && s.clock.mayOmitTime())
+			wall := s.env.Host.EstimateUnixMs()
+			advance.SetWallTime(command.WallTime{
+				UnixMs: wall.EstimateMs, UncertaintyMs: wall.EstimateMs - wall.LowerMs,
+				MayFollowGap: logged.Anchor.BootID != 0 && s.clock.mayOmitTime(), UnloggedGaps: store.EncodeUnloggedGaps(),
+			})
 		}
 	}
 	if anchor != logged.Anchor && logged.UnixMs != 0 && advance.UnixMs != 0 {

@@ -58,7 +58,7 @@ func (s *Shard) routeClosing(admitted request, closing *command.Command) bool {
 		return false
 	case s.machine.getStore().RefuseClosing(closing, &s.env.result):
 		s.respond(admitted)
-	case s.machine.getStore().MayBeLateCapture(closing, s.env.Host.EstimateUnixMs().UpperMs):
+	case s.machine.getStore().MayBeLateCapture(closing, s.env.Host.EstimateUnixMs().UpperMs, s.clock.isGapPending()):
 		s.fail(admitted, command.StatusUnavailable, command.RefusalNone, "the hold spans an outage of its shard, and the nodes' wall clocks do not show it to be "+
 			"within its hold_timeout: void it, let it expire, or correct the clocks if they are wrong")
 	default:
@@ -78,8 +78,8 @@ func (s *Shard) isLoggedClockBehind(closing *command.Command) bool {
 	return store.GetClock().Ms < deadlineMs && (deadlineMs <= (s.env.Now+s.clock.offset).Milliseconds() || s.isAnchorChanging())
 }
 
-// isAnchorChanging reports that the store has yet to apply an Advance that may reveal a gap. observeClock must precede it.
+// isAnchorChanging reports that a gap is pending, and that its Advance is due. observeClock must precede it.
 func (s *Shard) isAnchorChanging() bool {
 	c := &s.clock
-	return s.env.ProtocolVersion >= protocol.Version4 && c.anchor.BootID != 0 && (c.mayOmitTime() || c.anchor != c.logged.Anchor)
+	return s.env.ProtocolVersion >= protocol.Version4 && c.anchor.BootID != 0 && c.isGapPending()
 }
