@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"bunting.example/wqkv/internal/base/codec"
+	"bunting.example/wqkv/internal/core/placement"
 	"bunting.example/wqkv/internal/core/quorum"
 )
 
@@ -135,8 +136,18 @@ func (e *Engine) hasHeardAllWitnesses() bool {
 	return !slices.ContainsFunc(e.peerList, func(known *peer) bool { return !known.hasWitnessed })
 }
 
-// AwaitsWitnesses reports that a peer may still show the disk to lack a flush.
-func (e *Engine) AwaitsWitnesses() bool { return !e.witnesses.hasRaised && !e.hasHeardAllWitnesses() }
+// AwaitsWitnesses reports that a peer may still show the disk to lack a flush. A removed node never answers, although an old vote table may name it.
+func (e *Engine) AwaitsWitnesses() bool {
+	return !e.witnesses.hasRaised && slices.ContainsFunc(e.peerList, func(known *peer) bool { return !known.hasWitnessed && !e.isRemovedNode(known.id) })
+}
+
+func (e *Engine) isRemovedNode(id quorum.NodeID) bool {
+	if e.clusterMap == nil {
+		return false
+	}
+	node := e.clusterMap.FindNode(id)
+	return node != nil && node.State == placement.Removed
+}
 
 // IsBehindWitness reports that a peer has shown the disk to lack a flush. The next batch erases that evidence.
 func (e *Engine) IsBehindWitness() bool { return e.witnesses.isBehindWitness }

@@ -1,8 +1,10 @@
 package engine_test
 
 import (
+	"slices"
 	"testing"
 
+	"bunting.example/wqkv/internal/core/placement"
 	"bunting.example/wqkv/internal/core/quorum"
 	"bunting.example/wqkv/internal/daemon/storage/memfs"
 	"bunting.example/wqkv/internal/testsupport/scripted"
@@ -152,5 +154,27 @@ func TestLateWitnessDoesNotRestoreClearedMarks(t *testing.T) {
 		}
 		c.Heal()
 		c.expectValue("new", allNodes...)
+	}
+}
+
+// The vote table still names node 5, as that of a replica does which missed the removal.
+func TestRemovedNodeIsNotAwaitedAsWitness(t *testing.T) {
+	c := startCluster(t)
+	c.crash(allNodes...)
+	for _, id := range allNodes[:4] {
+		c.replaceDisk(id, c.copyDisk(id, memfs.AsCopy))
+	}
+	c.Advance(settleDelay)
+	if !c.nodes[1].engine.AwaitsWitnesses() {
+		t.Fatal("AwaitsWitnesses is false, although node 5 has not answered")
+	}
+	next := *c.clusterMap
+	next.Version, next.Nodes = 2, slices.Clone(next.Nodes)
+	next.Nodes[4].State = placement.Removed
+	c.clusterMap = &next
+	c.sendMap(1)
+	c.Advance(settleDelay)
+	if c.nodes[1].engine.AwaitsWitnesses() {
+		t.Fatal("AwaitsWitnesses is true, although only the removed node 5 has not answered")
 	}
 }

@@ -42,10 +42,27 @@ func (s *server) checkAllCanClear(ctx context.Context, clusterMap *placement.Map
 	if err != nil {
 		return err
 	}
-	if err := checkReplicasExist(len(clusterMap.Shards), statuses, acceptsDamage); err != nil || !acceptsDamage {
+	if err := checkReplicasExist(len(clusterMap.Shards), statuses, acceptsDamage); err != nil {
 		return err
+	} else if acceptsDamage {
+		return checkNoStaleCandidate(statuses)
 	}
-	return checkNoStaleCandidate(statuses)
+	return checkWitnessesAnswered(statuses)
+}
+
+// checkWitnessesAnswered fails while a peer can still show a copy to lack a flush.
+func checkWitnessesAnswered(statuses []*wqkvv1.NodeStatus) error {
+	var names []string
+	for _, status := range statuses {
+		if status.AwaitsWitnesses {
+			names = append(names, status.Info.Name)
+		}
+	}
+	if len(names) == 0 {
+		return nil
+	}
+	return newError(connect.CodeUnavailable, "the nodes %v have not heard from all of their peers, which may know that they lack acknowledged writes; "+
+		"repeat the command once the links between the nodes work", names)
 }
 
 // fetchClearableStatuses returns the status of each node. It is nil for a node that the error reports.

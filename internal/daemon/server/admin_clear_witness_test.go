@@ -3,6 +3,7 @@ package server
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"connectrpc.com/connect"
@@ -58,4 +59,28 @@ func TestClearLostStateRefusesCopiesBehindTheirWitnesses(t *testing.T) {
 	if entry := mustCall(t, nodes[2].kv.Get, &wqkvv1.GetRequest{Key: "k"}); string(entry.GetValue()) != "saved" {
 		t.Errorf("read %v, expected the saved value", entry)
 	}
+}
+
+// n3 answers the command, but its frames, which could show another copy to be old, do not arrive.
+func TestClearLostStateOfAllNodesRequiresAllWitnesses(t *testing.T) {
+	nodes := initCluster(t, startNodes(t, 5))
+	mustCall(t, nodes[0].kv.Put, buildOverwrite("k", "saved"))
+	for _, node := range nodes {
+		node.stop()
+	}
+	nodes[2] = startNode(t, copyDataDirectory(t, nodes[2].config), nil)
+	mustCall(t, nodes[2].admin.SetFault, &wqkvv1.SetFaultRequest{DropTo: []string{"n1"}})
+	for _, index := range []int{0, 1, 3, 4} {
+		nodes[index] = startNode(t, copyDataDirectory(t, nodes[index].config), nil)
+	}
+	request := &wqkvv1.ClearLostStateRequest{AllNodes: true}
+	expectCallError(t, nodes[3].admin.ClearLostState, request, connect.CodeUnavailable, "have not heard from all of their peers")
+	mustCall(t, nodes[2].admin.SetFault, &wqkvv1.SetFaultRequest{})
+	waitUntil(t, "all nodes have heard their witnesses", func() bool {
+		return !slices.ContainsFunc(nodes, func(node *testNode) bool {
+			return mustCall(t, node.admin.GetNodeStatus, &wqkvv1.GetNodeStatusRequest{}).AwaitsWitnesses
+		})
+	})
+	mustCall(t, nodes[3].admin.ClearLostState, request)
+	waitForStatus(t, nodes[3], "all shards serve", (*wqkvv1.ClusterStatus).GetAllShardsServing)
 }
