@@ -11,9 +11,9 @@ but they only set the lost-state mark, which every copy has anyway. [The refusal
 
 | Evidence | It does not count |
 |---|---|
-| The log is behind the flush marker | If the marker is of another start. A discarded first copy has advanced it, and the runbook's second copy would be refused |
-| A peer has witnessed a later flush. The command waits up to 3 s for the witnesses, since a cleared node ignores them | For the same reason, a node that has only lost replicas stores no new numbers |
-| A block after the end of the log is zero. New segments are now filled with `0xff` | In the original directory, where a torn write may leave zeros and a power loss must need no operator. Nor until a start has found none, since earlier releases fill with zeros |
+| The log is behind the flush marker | If the marker has no sequence of the log's own start ([K197](k197-refused-copy-erased-marker.md)). A discarded first copy has advanced it, and the runbook's second copy would be refused |
+| A peer has witnessed a later flush. The command [waits](k196-clear-ignored-unheard-witness.md) for the witnesses, since a cleared node ignores them | For the same reason, a node that has only lost replicas stores no new numbers |
+| A block after the end of the log is zero. New segments are now filled with `0xff` | In the original directory, where a torn write may leave zeros and a power loss must need no operator. Nor until a start has [replaced](k198-zero-check-off-after-upgrade.md) the zeros of an earlier release |
 
 | Real processes, 30 writes in the tail | Before | After |
 |---|---|---|
@@ -27,7 +27,7 @@ After each refusal, a second move from the originals passed and lost nothing.
 
 **Rejected.** Recording the log's end in the manifest every second: two more flushes, for which an append can wait, and it still misses the last second.
 
-**Tests.** `storage/incomplete_copy_test.go` and `TestClearLostStateRefusesCopiesBehindTheirWitnesses`.
+**Tests.** `storage/incomplete_copy_test.go` and `TestClearLostStateRefusesCopiesBehindTheirWitnesses`, with the mutants in `mutants_copies_test.go`.
 `TestTransfersAfterRollbackOfAllDisks` had relied on the bug to start from old copies. It now requires the refusal, and then passes `--accept-damage`.
 
 **Cost.** One byte in the manifest, which earlier releases ignore and clear, and the field `NodeStatus.awaits_witnesses`. A deliberate start from old copies needs the flag.

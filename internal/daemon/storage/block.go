@@ -74,8 +74,8 @@ type logDecoder struct {
 	ended bool
 	// foundLoss is set if a block proves that the log once reached further.
 	foundLoss bool
-	// foundZeroBlock is set if a block after the intact prefix contains only zeros.
-	foundZeroBlock bool
+	// zeroBlocks lists the blocks after the intact prefix that contain only zeros.
+	zeroBlocks []uint64
 	// highestEpoch exceeds epoch if the manifest was replaced by an older one.
 	highestEpoch uint32
 	previous     blockHeader
@@ -88,7 +88,9 @@ func (d *logDecoder) consumeBlock(number uint64, block []byte) error {
 	payload := block[blockHeaderBytes:]
 	if d.ended || !valid || !d.continuesLog(header, len(payload)) {
 		d.ended = true
-		d.foundZeroBlock = d.foundZeroBlock || bytes.Count(block, []byte{0}) == len(block)
+		if bytes.Count(block, []byte{0}) == len(block) {
+			d.zeroBlocks = append(d.zeroBlocks, number)
+		}
 		if valid {
 			d.noteUnreachableBlock(header, header.sequence > d.next.sequence)
 		}

@@ -15,3 +15,8 @@ func FinishExtension(store Store) error {
 	targetBlock, _ := log.getTargetBlock()
 	return log.extendTo(targetBlock)
 }
+
+// ClearFilledFlag rewrites the manifest as an earlier release would.
+func ClearFilledFlag(store Store) error {
+	return store.(*fileStore).saveManifest(func(m *manifest) { m.isFilled = false })
+}

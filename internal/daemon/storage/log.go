@@ -27,6 +27,8 @@ type segment struct {
 	firstBlock, endBlock uint64
 	// firstBatch is the first batch that starts in this segment, or the first after damage; its sequence is 0 if there is none.
 	firstBatch logPosition
+	// isFaulty prevents recycling: the file may have a zero block or an unreadable sector. A change requires both mutexes.
+	isFaulty bool
 }
 
 type segmentedLog struct {

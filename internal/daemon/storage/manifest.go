@@ -44,9 +44,11 @@ type manifest struct {
 	binding         Binding
 	// bootID began the epoch.
 	bootID uint64
-	// isFilled means that no block after the end of the log was zero when the epoch began. An earlier release,
+	// isFilled means that no block after the end of the log is zero. An earlier release,
 	// whose new segments are zero, clears it.
 	isFilled bool
+	// isFirstSegmentFaulty stores segment.isFaulty, since Replay does not read the blocks before start.
+	isFirstSegmentFaulty bool
 }
 
 func (m *manifest) listIntegerFields() []*uint64 {
@@ -65,6 +67,7 @@ func (m *manifest) encodeSlot(slot []byte) {
 	body = codec.AppendBytes(codec.AppendBytes(body, m.clusterName), m.nodeName)
 	body = append(codec.AppendUint64(body, m.binding.ClusterID), byte(m.binding.ProtocolVersion))
 	body = codec.AppendBool(codec.AppendUint64(body, m.bootID), m.isFilled)
+	body = codec.AppendBool(body, m.isFirstSegmentFaulty)
 	clear(slot[len(body):])
 	putChecksum(slot[fileHeaderBytes:])
 }
@@ -85,7 +88,7 @@ func decodeManifestSlot(slot []byte) (m manifest, err error) {
 	m.clusterName, m.nodeName = string(reader.Bytes()), string(reader.Bytes())
 	// Version 1 has zeros here, and its binary ignores these bytes.
 	m.binding = Binding{reader.Uint64(), protocol.Version(reader.Byte())}
-	m.bootID, m.isFilled = reader.Uint64(), reader.Bool()
+	m.bootID, m.isFilled, m.isFirstSegmentFaulty = reader.Uint64(), reader.Bool(), reader.Bool()
 	if reader.Err() != nil {
 		return m, ErrCorrupt
 	}

@@ -10,7 +10,13 @@ package storage
 //   - isVerified is set only if that boot began on a verified disk, or has since called MarkVerified.
 //   - The process may be killed between any two stores. No intermediate state verifies an old disk.
 
-import "sync/atomic"
+import (
+	"cmp"
+	"sync/atomic"
+)
+
+// maxReplacedBootCount bounds the discarded copies after which a marker still knows the original's last flush.
+const maxReplacedBootCount = 32
 
 // FlushMarker is the layout of a marker file. The zero value is the state after a reboot.
 type FlushMarker struct {
@@ -21,6 +27,10 @@ type FlushMarker struct {
 	isVerified     atomic.Bool
 	// lineageID is the last boot that began on an unverified disk. The marker speaks only for the boots since.
 	lineageID atomic.Uint64
+	// replacedBootCount selects the next element of replacedBoots. An earlier release zeroes its first byte.
+	replacedBootCount atomic.Uint64
+	// replacedBoots is a ring buffer of the boots that a start on another disk has replaced, with the ends of their logs.
+	replacedBoots [maxReplacedBootCount]struct{ bootID, nextSequence atomic.Uint64 }
 }
 
 // markerState is guarded by stateMutex.
@@ -36,6 +46,7 @@ func (l *segmentedLog) SetMarker(marker *FlushMarker) {
 	if l.next.sequence != 0 {
 		isVerified := l.marker.isVerified.Load()
 		marker.isVerified.Store(false)
+		marker.recordReplacedBoot()
 		marker.bootID.Store(l.bootID)
 		marker.lineageID.Store(l.marker.lineageID.Load())
 		marker.finishHandover(l.next.sequence)
@@ -64,6 +75,28 @@ func (m *FlushMarker) compareDisk(diskBootID, nextSequence uint64) (isBehind, is
 	isBehind = nextSequence < m.nextSequence.Load()
 	isSameBoot = diskBootID != 0 && (diskBootID == m.bootID.Load() || diskBootID == m.previousBootID.Load())
 	return isBehind, isSameBoot, !isBehind && isSameBoot && m.isVerified.Load()
+}
+
+// findReplacedSequence returns the next sequence of the replaced boot bootID, or 0.
+func (m *FlushMarker) findReplacedSequence(bootID uint64) uint64 {
+	for index := range m.replacedBoots {
+		if boot := &m.replacedBoots[index]; bootID != 0 && boot.bootID.Load() == bootID {
+			return boot.nextSequence.Load()
+		}
+	}
+	return 0
+}
+
+// recordReplacedBoot precedes a handover to a disk that may be discarded, so that a later copy is still compared with its original.
+func (m *FlushMarker) recordReplacedBoot() {
+	bootID := cmp.Or(m.previousBootID.Load(), m.bootID.Load())
+	if bootID == 0 || m.findReplacedSequence(bootID) != 0 {
+		return
+	}
+	boot := &m.replacedBoots[(m.replacedBootCount.Add(1)-1)%maxReplacedBootCount]
+	boot.bootID.Store(0)
+	boot.nextSequence.Store(m.nextSequence.Load())
+	boot.bootID.Store(bootID)
 }
 
 // beginHandover precedes the manifest update that names bootID, so that a crash during it keeps a disk verified.

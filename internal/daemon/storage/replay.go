@@ -38,22 +38,29 @@ func (l *segmentedLog) Replay(visit func(sequence uint64, batch []byte) error) (
 	flagsPending := next.sequence <= stored.epochSequence
 	updated := stored
 	isBehind, isSameBoot, isVerified := l.marker.compareDisk(stored.bootID, next.sequence)
-	updated.copied = stored.copied && flagsPending || stored.identity != l.manifest.actualIdentity || isBehind
+	lacksOwnFlush := isBehind && isSameBoot || next.sequence < l.marker.findReplacedSequence(stored.bootID)
+	isNewCopy := stored.identity != l.manifest.actualIdentity || isBehind || lacksOwnFlush
+	updated.copied = stored.copied && flagsPending || isNewCopy
 	// The marker of another boot may count the flushes of a discarded copy. A zero block counts
 	// only in a copy, which needs its peers or an operator anyway: a torn write may leave one too.
-	isIncomplete := isBehind && isSameBoot || updated.copied && stored.isFilled && decoder.foundZeroBlock
+	isIncomplete := lacksOwnFlush || updated.copied && stored.isFilled && len(decoder.zeroBlocks) > 0
 	updated.damaged = stored.damaged && flagsPending || isIncomplete ||
 		decoder.foundLoss || next.sequence < stored.durableSequence || l.endBlock != stored.endBlock
-	updated.isFilled = !decoder.foundZeroBlock
+	updated.isFilled = len(decoder.zeroBlocks) == 0
 	isVerified = isVerified && !updated.damaged
 	if len(l.segments) == 0 {
 		l.endBlock, next.block = stored.endBlock, stored.endBlock
-		updated.firstBlock, updated.start = next.block, next
+		updated.firstBlock, updated.start, updated.isFirstSegmentFaulty = next.block, next, false
+	} else {
+		l.segments[0].isFaulty = stored.isFirstSegmentFaulty
 	}
 	updated.endBlock, updated.identity = l.endBlock, l.manifest.actualIdentity
 	updated.epoch = max(stored.epoch, uint64(decoder.highestEpoch)) + 1
 	updated.epochSequence, updated.durableSequence = next.sequence, next.sequence
 	updated.bootID = l.bootID
+	if isNewCopy || !isSameBoot {
+		l.marker.recordReplacedBoot()
+	}
 	l.marker.beginHandover(stored.bootID, l.bootID, isVerified)
 	if err := l.manifest.save(updated); err != nil {
 		return ReplayReport{}, err
@@ -61,6 +68,10 @@ func (l *segmentedLog) Replay(visit func(sequence uint64, batch []byte) error) (
 	l.marker.finishHandover(next.sequence)
 	// The directory sync that precedes every extension makes these removals durable in time.
 	if err := l.removeFiles(segmentPrefix, unlisted); err != nil {
+		return ReplayReport{}, l.recordFailure(err)
+	}
+	// A sparse copy on a full disk must still start. The next start tries again.
+	if err := l.fillZeroBlocks(decoder.zeroBlocks); err != nil && !isOutOfSpace(err) && !IsRetryable(err) {
 		return ReplayReport{}, l.recordFailure(err)
 	}
 
@@ -74,6 +85,38 @@ func (l *segmentedLog) Replay(visit func(sequence uint64, batch []byte) error) (
 	l.stateMutex.Unlock()
 	l.requestExtension()
 	return ReplayReport{NextSequence: next.sequence, Damaged: updated.damaged, Copied: updated.copied, Verified: isVerified}, nil
+}
+
+// fillZeroBlocks overwrites blocks, which ascend and follow the end of the log, with fillByte, and then sets isFilled.
+func (l *segmentedLog) fillZeroBlocks(blocks []uint64) error {
+	if len(blocks) == 0 {
+		return nil
+	}
+	buffer := ioBuffers.Get().(*ioBuffer)
+	defer ioBuffers.Put(buffer)
+	fillBytes(buffer[:maxIOBytes])
+	for len(blocks) > 0 {
+		target := *l.findSegment(blocks[0])
+		err := l.useFile(formatName(segmentPrefix, target.firstBlock), ModeOverwrite, func(file File) error {
+			for len(blocks) > 0 && blocks[0] < target.endBlock {
+				count, maxCount := 1, min(len(blocks), maxIOBytes/l.blockBytes, int(target.endBlock-blocks[0]))
+				for count < maxCount && blocks[count] == blocks[count-1]+1 {
+					count++
+				}
+				if _, err := file.WriteAt(buffer[:count*l.blockBytes], l.computeOffset(target, blocks[0])); err != nil {
+					return err
+				}
+				blocks = blocks[count:]
+			}
+			return file.Sync()
+		})
+		if err != nil {
+			return fmt.Errorf("fill the unwritten log blocks in %s: %w", l.path, err)
+		}
+	}
+	updated := l.manifest.current
+	updated.isFilled = true
+	return l.manifest.save(updated)
 }
 
 // scanSegments decodes the listed segments up to the first gap, and sets l.segments and l.endBlock

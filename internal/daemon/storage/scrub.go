@@ -137,12 +137,27 @@ func (s scrubber) verifySegments() error {
 			blockCount := min(chunkBlocks, min(target.endBlock, endBlock)-block)
 			// A segment that was dropped meanwhile may have been recycled.
 			if isDamage(s.verifyBlocks(target, block, s.buffer[:int(blockCount)*s.blockBytes])) && block >= s.startBlock.Load() {
+				// The repair also drops the later segments, which this pass has not verified.
+				s.manifestMutex.Lock()
+				s.markFaultySegments(target.firstBlock, endBlock)
+				s.manifestMutex.Unlock()
 				s.report(Damage{Path: s.joinPath(formatName(segmentPrefix, target.firstBlock)), TruncateTo: s.addTruncationPoint()})
 				return nil
 			}
 		}
 	}
 	return nil
+}
+
+// markFaultySegments marks the segments that start from firstBlock up to endBlock. The caller holds manifestMutex.
+func (l *segmentedLog) markFaultySegments(firstBlock, endBlock uint64) {
+	l.stateMutex.Lock()
+	defer l.stateMutex.Unlock()
+	for index := range l.segments {
+		if target := &l.segments[index]; target.firstBlock >= firstBlock && target.firstBlock < endBlock {
+			target.isFaulty = true
+		}
+	}
 }
 
 // addTruncationPoint lets Truncate drop all batches so far, although their segment is not full. It returns the next sequence.
@@ -165,6 +180,7 @@ func (s scrubber) verifySegmentHeader(target segment) error {
 	if !isDamage(err) {
 		return nil
 	}
+	s.markFaultySegments(target.firstBlock, target.endBlock)
 	s.report(Damage{Path: s.joinPath(name)})
 	if err := s.checkWritable(); err != nil {
 		return err

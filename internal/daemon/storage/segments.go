@@ -140,7 +140,9 @@ func (l *segmentedLog) dropSegments(before uint64) (obsolete []uint64, err error
 	if len(dropped) == 0 && retained.firstBatch.sequence <= l.manifest.current.start.sequence {
 		return nil, nil
 	}
-	if err := l.saveManifest(func(m *manifest) { m.firstBlock, m.start = retained.firstBlock, retained.firstBatch }); err != nil {
+	if err := l.saveManifest(func(m *manifest) {
+		m.firstBlock, m.start, m.isFirstSegmentFaulty = retained.firstBlock, retained.firstBatch, retained.isFaulty
+	}); err != nil {
 		return nil, err
 	}
 	l.startBlock.Store(retained.firstBatch.block)
@@ -203,7 +205,8 @@ func (l *segmentedLog) recycleSegments(dropped []segment) (obsolete []uint64, er
 	next, endBlock := l.getPosition()
 	var recycled []segment
 	for _, candidate := range dropped {
-		if candidate.endBlock-candidate.firstBlock == l.fullSegmentBlocks && endBlock-next.block < maxSpareSegments*l.fullSegmentBlocks && !l.isTruncated(candidate) {
+		isReusable := candidate.endBlock-candidate.firstBlock == l.fullSegmentBlocks && !candidate.isFaulty
+		if isReusable && endBlock-next.block < maxSpareSegments*l.fullSegmentBlocks && !l.isTruncated(candidate) {
 			err := l.renameFile(formatName(segmentPrefix, candidate.firstBlock), formatName(segmentPrefix, endBlock))
 			if err == nil {
 				recycled = append(recycled, segment{firstBlock: endBlock, endBlock: endBlock + l.fullSegmentBlocks})
