@@ -19,17 +19,21 @@
 
 An independent model-run test showed the same outage with those checks, which have no fallback: none of 29 servable keys was read after 8 of 15 processes were killed.
 
-**Fix.** gRPC health, and the shedding of callers, no longer count a peer that has exited: its connection ended without a preceding silence, and its address refuses dials. Such a peer is on no side of a partition, so no better node can be behind it.
+**Fix.** gRPC health no longer counts a peer that has exited: its connection ended without a preceding silence, and its address refuses dials.
 All 29 keys are read now. The rule only removes peers that are down from the count, so no node is unready that was ready before. A lone survivor still fails its address check, and `/startupz` and `/readyz` are unchanged.
 A refusal alone would not do, since a firewall can reject the dials across a partition. It silences the open connection first, unless it forges resets.
 
 **First version.** It changed `/readyz` too, and failed `TestHAProxyUsesLiveNodesIfNoneIsReady`, which relies on its documented meaning. So does an alert on `wqkv_ready`. A second judge now keeps that meaning.
 
+**Regression.** The shedding of callers ignored those peers too. An independent model-run test cut 2 of 7 nodes off with a firewall that rejects with TCP resets, and 4 of 14 connections through HAProxy stayed there and failed every read.
+Shedding follows `/readyz` again. It fails no request, so the survivors of a mass exit stay usable.
+
 **Rejected** by arithmetic: staying ready while most of the node's replicas have a leader. With 7 of 15 nodes alive, only about a third of a survivor's shards of six have four live members. The small side of a partition has the same share.
 
-**Tests.** `TestSurvivorsOfExitedMajorityPassGRPCHealthUnlessCutOff`, `TestPeerHasExitedOnlyAfterCloseAndRefusal`.
+**Tests.** `TestSurvivorsOfExitedMajorityPassGRPCHealthUnlessCutOff`, `TestPeerHasExitedOnlyAfterCloseAndRefusal`, `TestCellFaultMakesCallersReconnectAndPassesGRPCHealth`.
 
-**Cost.** gRPC health can pass on the survivors of a mass exit although no shard has a quorum. A partition that resets connections and refuses new ones, as stopped proxies on each link would, looks like an exit, and its small side passes gRPC health.
+**Cost.** gRPC health can pass on the survivors of a mass exit although no shard has a quorum. A partition that resets connections and refuses new ones, as a firewall that rejects with TCP resets or stopped proxies on each link do, looks like an exit, and its small side passes gRPC health.
+With 2 or 3 of 7 nodes cut off in that way, 2 or 5 of 70 reads failed on a channel with the example's retries, against all reads after a mass exit without the fix. The packets are the same, so no rule serves both.
 
 ## Open: silent deaths
 

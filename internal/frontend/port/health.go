@@ -1,6 +1,7 @@
 package port
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -25,7 +26,7 @@ var errShuttingDown = errors.New("shutting down")
 //   - /startupz: has it started and caught up, so that a rolling restart may move on?
 //   - /readyz and gRPC health: should a load balancer use it? A server with a fault also sheds its callers.
 //
-// /readyz alone also fails with a cell fault. gRPC libraries have no fallback for the case that all servers fail their checks.
+// A cell fault fails /readyz and sheds callers, but passes gRPC health. gRPC libraries have no fallback for the case that all servers fail their checks.
 type Health struct {
 	checkStartup func(context.Context) error
 	logger       *slog.Logger
@@ -63,23 +64,30 @@ func (h *Health) SetFault(fault error) {
 		return
 	}
 	h.logger.Warn("not ready; callers are told to reconnect", "reason", fault)
+	h.requestShedding()
+}
+
+func (h *Health) requestShedding() {
 	select {
 	case h.faultBegan <- struct{}{}:
 	default:
 	}
 }
 
-// SetCellFault gives a reason to fail /readyz although no other server may be better, or nil.
+// SetCellFault gives a reason to fail /readyz and to shed callers although no other server may be better, or nil.
 func (h *Health) SetCellFault(fault error) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
+	if fault != nil && h.cellFault == nil && h.fault == nil {
+		h.requestShedding()
+	}
 	h.cellFault = fault
 }
 
 func (h *Health) getFault() error {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	return h.fault
+	return cmp.Or(h.fault, h.cellFault)
 }
 
 func (h *Health) beginShutdown() {

@@ -149,3 +149,25 @@ func TestFaultMakesCallersReconnectWithoutFailingARequest(t *testing.T) {
 		})
 	}
 }
+
+// A balancer that polls /readyz leaves open connections, and the server may be on the small side of a partition.
+func TestCellFaultMakesCallersReconnectAndPassesGRPCHealth(t *testing.T) {
+	for name, usesHTTP2 := range map[string]bool{"HTTP1": false, "HTTP2": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s, transport := startServer(t), newTransport(t, usesHTTP2)
+			s.isStarted.Store(true)
+			s.health.SetCellFault(errors.New("most peers are unreachable"))
+			connections := map[string]bool{}
+			for endTime := time.Now().Add(30 * time.Second); len(connections) < 3; time.Sleep(time.Millisecond) {
+				statusCode, connection := s.sendRequest(t, transport, http.MethodPost, dataPathPrefix+"/Get")
+				if connections[connection] = true; statusCode != http.StatusOK || time.Now().After(endTime) {
+					t.Fatalf("a request returned %d after %d connections, expected status 200 on 3 connections", statusCode, len(connections))
+				}
+			}
+			if err := s.health.checkReady(t.Context(), false); err != nil {
+				t.Errorf("the gRPC health check failed: %v", err)
+			}
+		})
+	}
+}
