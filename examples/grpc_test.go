@@ -81,6 +81,10 @@ func TestGRPCClients(t *testing.T) {
 	binary := buildBinary(t, "../cmd/wqkv")
 	cluster := clustertest.Start(t, devcluster.Config{BinaryPath: binary})
 	addresses := listAddresses(cluster)
+	// Until all replicas have recovered, a death costs the recovery timeout, which exceeds the examples' call timeout.
+	for _, address := range addresses {
+		routertest.WaitUntil(t, address+" has started", func() bool { return postJSON(address, "/startupz", "") == http.StatusOK })
+	}
 	// The first address is dead, so every way to the cluster must fail over.
 	requireNoError(t, cluster.SignalNode("n1", syscall.SIGKILL))
 	startNamedBalancer := func(t *testing.T) string {

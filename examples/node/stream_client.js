@@ -67,6 +67,7 @@ async function runExample(key, count, target) {
       else console.error(`deposit ${result.id}: ${result.add?.reason ?? result.error.message}`);
     });
     if (!failure) continue;
+    console.error(`stream ${streamCount}: ${failure.message}`);
     failureCount++;
     if (++consecutiveFailureCount === MAX_CONSECUTIVE_FAILURES) throw new Error(`${queue.length} deposits have no known outcome`, { cause: failure });
     await backOff(consecutiveFailureCount);
