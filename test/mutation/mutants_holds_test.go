@@ -30,7 +30,7 @@ func init() {
 		{
 			name: "closing_does_not_await_clock_replies", file: "core/shard/holds.go",
 			original: " || s.isAnchorChanging()", replacement: "",
-			testPackage: "core/engine", testName: "TestRestartedLeaderRejectsClosingAfterTimeout",
+			testPackage: "core/engine", testName: "TestRestartedLeaderWithSlowWallClocksRejectsClosingAfterTimeout",
 		},
 		{
 			name: "secret_hides_earlier_records", file: "core/kv/digest.go",
@@ -85,7 +85,7 @@ func init() {
 		{
 			name: "inherited_bound_overrides_heard_clock", file: "core/engine/peer_clock.go",
 			original: "if !found {", replacement: "if !found || len(h.clock.inherited) > 0 {",
-			testPackage: "core/engine", testName: "TestHeardClockOverridesInheritedBound",
+			testPackage: "core/engine", testName: "TestHeardClockOverridesInheritedBoundWithoutQuorum",
 		},
 		{
 			name: "inherited_time_outlasts_agreement", file: "core/engine/clock.go",

@@ -70,6 +70,18 @@ func TestRestartedLeaderRejectsClosingAfterTimeout(t *testing.T) {
 	c.expectClosingsExpire(c.buildPayment(command.Capture, "a"), func() {}, 3)
 }
 
+// The wall clocks do not show the outage, so only the survivors' replies prevent the capture.
+func TestRestartedLeaderWithSlowWallClocksRejectsClosingAfterTimeout(t *testing.T) {
+	c := startPaymentCluster(t)
+	c.ExpectStatus(c.submitByKey(1, c.buildHold("a", 8*time.Second)), command.StatusOK)
+	c.restartMajority(9 * time.Second)
+	c.setWallClockErrors(-9*time.Second, allNodes...)
+	for deadline := c.Now + 2*recoveryTimeout; !c.getStatus(3).Serving && c.Now < deadline; c.Advance(stepInterval) {
+		c.submitByKey(3, c.buildPayment(command.Capture, "a"))
+	}
+	c.expectClosingsExpire(c.buildPayment(command.Capture, "a"), func() {}, 3)
+}
+
 // A leader that knows nothing of the anchor continues from the last logged reading, which is old in an idle shard.
 func TestIdleTimeBeforeHoldDoesNotExtendItAfterPowerLoss(t *testing.T) {
 	const timeout = 2 * time.Second

@@ -61,6 +61,17 @@ func TestHeardClockOverridesInheritedBound(t *testing.T) {
 	c.restoreRecordsOf(t, 2).expectCapture(1, "a")
 }
 
+// Without a quorum no later Advance invalidates the inherited bound.
+func TestHeardClockOverridesInheritedBoundWithoutQuorum(t *testing.T) {
+	c := startWithHold(t, time.Minute)
+	saved := c.nodes[2].engine.EncodeClocks()
+	c.crash(3, 4, 5)
+	c.restartProcess(2)
+	c.nodes[2].engine.InheritClocks(saved, time.Hour, c.Now)
+	c.Advance(recoveryTimeout + settleDelay)
+	c.restoreRecordsOf(t, 2).expectCapture(1, "a")
+}
+
 func TestRestartBesideSlowClocksRefusesNoRequestID(t *testing.T) {
 	c := startPaymentCluster(t)
 	c.setWallClockErrors(-clockJump, 1, 2)
