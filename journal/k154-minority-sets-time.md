@@ -46,6 +46,8 @@ A request ID with the latest clock's time must apply in the first history, and m
 With two pairs of clocks it admits the ID, since refusing would stop all writes in the slow case. That causes no wrong answer: an outcome stays until the horizon passes its ID, whatever admitted it.
 `TestFutureRequestIDAdmittedAfterRebootAppliesOnce` resends and resolves such a write from the correction of the clocks until after its date.
 
+**Untried.** An independent model-run review noted that slow clocks are behind a shard's last logged wall time if the outage is shorter than their error. That would tell the cases apart, unless the logged time was itself fast.
+
 ## A wrong guess: fast clocks delay readiness
 
 `/readyz` once failed for 60 s after a start with two fast clocks. In 70 starts with them and 70 with right ones, the longest waits were 8.3 s and 7.6 s.
