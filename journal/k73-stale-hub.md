@@ -28,7 +28,8 @@ Two effects remain, and each has a rule:
 - That leader never resends what was acknowledged. So the candidate raises its term when it takes such entries.
 - It may have committed the candidate's entries, and told it so. The voter's then contradict a committed entry, which would halt the candidate, so it ignores them.
 
-`TestDivergedHubTakesEntriesOfEarlierTerm` shows the bug. `TestRepairOfEarlierTermKeepsCommittedEntry` and a mutant cover the second rule.
+`TestDivergedHubTakesEntriesOfEarlierTerm` shows the bug. `TestRepairOfEarlierTermRaisesTheTerm` and `TestRepairOfEarlierTermKeepsCommittedEntry` cover the rules, each with a mutant.
+An independent model-run test found that none of 3,000 simulator seeds reaches a repair by entries, so the large seed run says nothing about it. Its own 2,580 random schedules, with 409 repairs, passed, but missed a mutant.
 
 **A long uncommitted prefix.** An independent model-run test found no leader if the logs diverged more than 256 KiB after the voter's commit index: the voter repeated its first chunk, which changed nothing.
 It now cycles through its uncommitted entries, one chunk per pre-vote (`TestDivergedHubWithLongUncommittedPrefixIsElected`). Sending all at each pre-vote would flood the link, and the candidate's last position does not show where the logs diverge.

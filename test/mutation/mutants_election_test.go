@@ -18,6 +18,11 @@ func init() {
 			testPackage: "core/replica", testName: "TestDelayedRepairTruncatesNoLaterTerm",
 		},
 		{
+			name: "repair_keeps_term", file: "core/replica/candidate_repair.go",
+			original: "reply.Position.Term < r.state.Term {", replacement: "false {",
+			testPackage: "core/replica", testName: "TestRepairOfEarlierTermRaisesTheTerm",
+		},
+		{
 			name: "repair_contradicts_committed_entry", file: "core/replica/candidate_repair.go",
 			original: "r.contradictsCommittedEntry(previous.Index, entries) {", replacement: "false {",
 			testPackage: "core/replica", testName: "TestRepairOfEarlierTermKeepsCommittedEntry",

@@ -104,3 +104,20 @@ func TestDivergedHubWithLongUncommittedPrefixIsElected(t *testing.T) {
 	c.CutLinks(spokes, spokes)
 	c.WaitForLeader(1)
 }
+
+// A leader of the hub's term never resends what the hub has acknowledged, so the repair must end that term.
+func TestRepairOfEarlierTermRaisesTheTerm(t *testing.T) {
+	c := startWithDivergedHub(t, replica.Append)
+	repairs := c.drop(filter{to: nodeIDs{1}, kind: replica.PreVoteReply, predicate: func(sent *envelope) bool { return len(sent.Payload) > 0 }})
+	c.drop(filter{from: nodeIDs{3, 4, 5}, kind: replica.PreVoteReply})
+	c.WaitUntil("node 2 sends its entry", func() bool { return len(repairs.intercepted) > 0 })
+	leaderTerm := c.getStatus(2).Term + 1
+	heartbeat := replica.Message{Kind: replica.Append, Shard: c.nodes[1].replica.GetShard(), Term: leaderTerm, Position: c.getStatus(1).Last}
+	c.nodes[1].receive(&envelope{Message: heartbeat, from: 3, to: 1})
+	c.Partition(1)
+	c.Advance(5 * time.Second)
+	repairs.replay()
+	if status := c.getStatus(1); status.Last != c.getStatus(2).Last || status.Term <= leaderTerm {
+		t.Fatalf("the log ends at %v in term %d, expected %v and a term above %d", status.Last, status.Term, c.getStatus(2).Last, leaderTerm)
+	}
+}
