@@ -11,3 +11,6 @@ With one empty node the entry commits, and with three it does not. Until the com
 Withholding would therefore hide the first case, a real rollback. The quorum rules tolerate that for a minority, but beyond one the witnesses are the only evidence, so I did not weaken them. This is by reasoning; no fix was built.
 
 **Changed.** The runbook has the way out, which it had forbidden. Since [K166](k166-zeroed-log-tail.md) it needs `--accept-damage`. In three of three runs on real processes the plain command was refused, and with the flag the balance was served.
+
+**The first steps lost writes.** They assumed that a stopped shard had acknowledged nothing on the empty directories. An independent model-run test restarted all five nodes there in turn, so the shards stopped only at the remount, and 32 of 32 writes were lost.
+The runbook now sends such nodes back to the directories under the mount points. With three and with five nodes, two runs each, that lost no write.

@@ -38,9 +38,15 @@ func (c *testCluster) rollBackUnevenly() {
 	}
 	requireNoError(c.t, c.RestartNodes(c.t.Context(), c.Nodes...))
 	// The flush marker or the last node shows that the other copies lack flushes.
-	if err := c.runCommand("recover", "clear-lost-state", "--all"); err == nil || !strings.Contains(err.Error(), "no node was cleared") {
-		c.t.Fatalf("clear-lost-state without --accept-damage returned %v, expected a refusal", err)
-	}
+	c.waitUntil(func(context.Context) error {
+		err := c.runCommand("recover", "clear-lost-state", "--all")
+		if err == nil {
+			c.t.Fatal("clear-lost-state without --accept-damage succeeded, expected a refusal")
+		} else if strings.Contains(err.Error(), "no node was cleared") && strings.Contains(err.Error(), "damaged or incomplete") {
+			return nil
+		}
+		return err // a silent node is refused too
+	})
 	c.waitForCommand("recover", "clear-lost-state", "--all", "--accept-damage")
 	requireNoError(c.t, c.WaitForRecovery(c.t.Context()))
 }
