@@ -20,6 +20,9 @@ A pause still ends with the `Savepoint`, so writes wait for one round. An explic
 
 With 1,024 shards on seven nodes and three CPUs, under light writes, 2 of 2 backups were `transfers` before and 2 of 2 `snapshot` after. The slowest write took 0.21 to 0.24 s before and 0.19 to 0.23 s after.
 
+**Regression.** An independent model-run test made a slow cluster's backup fail at its first error: the extra attempts had used up `--retry-timeout`.
+That now counts from the last answered attempt (`TestAnsweredAttemptsDoNotUseTheRetryTimeout`).
+
 **Cost.** Only a snapshot that would have been `transfers` pays: up to four deferrals of at most 1 s each, and up to about 30 s more.
 
 **Limit.** A round of 1 s or more, and an export with the read role whose round exceeds the default pause, still give `transfers`, with the note.

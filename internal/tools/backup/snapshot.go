@@ -98,6 +98,8 @@ func (s *Source) takeSnapshot(ctx context.Context) (*snapshot, error) {
 			return nil, cmp.Or(context.Cause(ctx), err)
 		} else if err != nil {
 			s.NoteRetry(startTime, err)
+		} else {
+			startTime = time.Now() // RetryTimeout limits the failures, and the schedule the other attempts
 		}
 	}
 }
