@@ -170,7 +170,7 @@ func TestFastWallClocksAfterOutageExpireNoHold(t *testing.T) {
 	c.setWallClockErrors(0, 1, 2)
 	c.Advance(2 * time.Second)
 	c.ExpectStatus(c.submitByKey(leader, c.buildPayment(command.Capture, "a")), command.StatusUnavailable)
-	c.Heal()
+	c.setWallClockErrors(0, 3)
 	c.Advance(2 * time.Second)
 	c.expectCapture(leader, "a")
 }
