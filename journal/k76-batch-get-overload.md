@@ -100,6 +100,24 @@ A distant shard that seems stopped between its answers ends tickets early, which
 
 **Tests.** `TestReadWithinTheLatencyOfItsShardIsNotStalled`. `TestExcessBatchGetOfEachSizeIsRefusedWithoutARead` restores the check of small calls.
 
-**Cost.** On a slow network or an overloaded cluster, calls of a blocked key keep their tickets for three read latencies.
+**Cost.** On a slow network or an overloaded cluster, calls of a blocked key keep their tickets for three read latencies; see the next section.
+
+## Regression: a blocked key on a slow network
+
+In an independent model-run test of that fix, at 200 ms of delay, 200 loops with one blocked key made 47% of the calls of healthy keys fail. With dedad21 none failed.
+
+**Cause.** Three read latencies were 1.8 s of a timeout of 2 s, so the blocked calls kept their whole tickets although all their other reads were answered.
+
+**Fix.** The age applies only to a small round with most reads pending, which is what the healthy calls above were. A mostly answered round is stalled after 200 to 300 ms again.
+
+| Failed calls | Healthy keys beside the blocked one | 1,200 loops of 32 keys | 2,500 loops |
+|---|---|---|---|
+| Before, one run each | 20 of 50 | See above | 23 of 16,008 |
+| After | 0 of 80, 1 of 65, 0 of 80, 0 of 75 | 0 of 9,420, 0 of 9,585 | 0 of 17,102 |
+
+**Test.** `TestMostlyAnsweredRoundIsStalledWithinTheLatencyOfItsShard`.
+
+**Cost.** As in dedad21, a healthy round counts as stalled while it waits for a few shards that are over 200 ms slower than the others.
 
 **Remains.** Beyond the documented 65,536 keys a call waits for one round, which a timeout of under two round trips does not allow.
+Of 100 loops of 1,000 keys at 350 ms of delay, 6 to 45% fail; 6 to 46% did before this fix, and 9 to 46% with dedad21 (at least four runs each).

@@ -29,8 +29,10 @@ func (d *stallDetector) detectStall(pendingCount, startedCount, callKeyCount int
 	if d.idleCheckCount++; pendingCount != d.pendingCount {
 		*d = stallDetector{pendingCount: pendingCount}
 	}
-	return d.idleCheckCount >= stallCheckCount && (2*pendingCount <= startedCount || callKeyCount <= maxSmallBatchKeys)
+	return d.idleCheckCount >= stallCheckCount && (isMostlyAnswered(pendingCount, startedCount) || callKeyCount <= maxSmallBatchKeys)
 }
+
+func isMostlyAnswered(pendingCount, startedCount int) bool { return 2*pendingCount <= startedCount }
 
 // batchStall is what beginStall has added to a batchQueue.
 type batchStall struct {

@@ -72,8 +72,8 @@ func TestPendingKeyIsReadFirstOnlyIfManyKeysAreStalled(t *testing.T) {
 	}
 }
 
-func TestReadWithinTheLatencyOfItsShardIsNotStalled(t *testing.T) {
-	const latency = 5 * outageCheckInterval
+// startDistantRouter returns a router that has measured latency for the replicas of testKey.
+func startDistantRouter(t *testing.T, latency time.Duration) (*Router, *routertest.Cluster) {
 	cluster := routertest.NewCluster(t, 7, 128)
 	for _, node := range cluster.ListNodes() {
 		node.SetDelay(latency)
@@ -87,10 +87,34 @@ func TestReadWithinTheLatencyOfItsShardIsNotStalled(t *testing.T) {
 	for _, node := range cluster.ListReplicas(testKey) {
 		routertest.WaitUntil(t, "the replica has answered a ping", func() bool { return router.core.GetSession(node.ID).Connect(router.now()) })
 	}
+	return router, cluster
+}
+
+func TestReadWithinTheLatencyOfItsShardIsNotStalled(t *testing.T) {
+	router, _ := startDistantRouter(t, 5*outageCheckInterval)
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	call := batchCall{router: router, keys: []string{testKey}, limits: BatchLimits{ReserveBytes: func(int) bool { return true }, FirstRoundKeys: 1}}
 	if err := call.runRounds(ctx); err != nil || call.stall != nil {
 		t.Errorf("runRounds returned %v and stall is %+v; expected neither", err, call.stall)
+	}
+}
+
+func TestMostlyAnsweredRoundIsStalledWithinTheLatencyOfItsShard(t *testing.T) {
+	const latency = 5 * outageCheckInterval
+	router, cluster := startDistantRouter(t, latency)
+	for _, node := range cluster.ListNodes() {
+		node.SetDelay(0)
+	}
+	setScripts(cluster.ListNodes(), func(call *routertest.Call) {
+		if call.Request.Shard != cluster.FindShard(testKey) {
+			call.Reply(call.Execute())
+		}
+	})
+	ctx, cancel := context.WithTimeout(t.Context(), 2*latency)
+	defer cancel()
+	call := batchCall{router: router, keys: []string{testKey, "healthy"}, limits: BatchLimits{ReserveBytes: func(int) bool { return true }, FirstRoundKeys: 2}}
+	if err := call.runRounds(ctx); err == nil || call.stall == nil {
+		t.Errorf("runRounds returned %v and stall is %+v; expected both", err, call.stall)
 	}
 }

@@ -200,7 +200,9 @@ func (c *batchCall) readKeys(ctx context.Context, isFirstRound bool) (startedCou
 				c.releaseTicket()
 			}
 			if c.ticket != nil && c.stall == nil && detector.detectStall(int(pendingCount.Load()), len(handles), len(c.keys)) {
-				if pendingKeys := c.listPendingKeys(isAnswered[:len(handles)]); r.areReadsOverdue(pendingKeys, time.Since(startedAt)) {
+				// Latency can explain a round without results, but not a few reads that are far behind the others.
+				pendingKeys := c.listPendingKeys(isAnswered[:len(handles)])
+				if isMostlyAnswered(len(pendingKeys), len(handles)) || r.areReadsOverdue(pendingKeys, time.Since(startedAt)) {
 					c.stall = r.batchQueue.beginStall(c.ticket, pendingKeys, len(c.keys))
 				}
 			}
