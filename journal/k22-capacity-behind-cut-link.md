@@ -17,8 +17,13 @@
 **What remains.** A leader hands over only to a voter that it reaches. If several cut links separate it from every better one, it keeps the shard.
 That needs six or more replicas. It does not hear those members' limits or links, so stepping down for them would be a guess.
 
-The script for this remainder shows something else. Its shards have W = 4 and are led by n3 to n5, which reach three nodes with room; n1 and n2 lead none.
-Only the limited n6 and n7 reach four, and a leader stores every write. So no leader can take new data without filling a limited node, and the refusal is right.
-A handover to a limited member would pass the script, and was rejected for that reason. The 2 of 16 shards that did accept writes were led by n6, which had no electable successor and so grew beyond its limit.
+With seven replicas, n1 reaches only n2, n6 and n7, and n2 also n3. When n6 and n7 become limited, n3 reaches four nodes with room, but n1 and n2 only two and three.
+On real processes n1 kept its 2 of 32 shards, which refused writes for the 30 s observed. The limit must arrive without a restart, which would take n1's write quorum and so depose it.
+
+**Not built.** n1 could hand over to n2 because n2 reaches a node that n1 does not. But n1 receives the same frames whether n3 has room and reaches n4 and n5, or not.
+If not, n2 has the same reason to hand the shard on or back, without end. A fix needs peers to relay the limits and links of third nodes, which changes the frames.
+
+**A wrong diagnosis.** The first script for this remainder showed something else. Its shards had W = 4 and were led by n3 to n5, which reached three nodes with room.
+Only the limited n6 and n7 reached four, and a leader stores every write, so the refusal was right. The 2 of 16 shards that did accept writes were [K174](k174-limited-leader-without-successor.md).
 
 **Cost.** None found.

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/core/quorum"
 )
 
@@ -106,4 +107,47 @@ func TestIneligibleHubKeepsLeading(t *testing.T) {
 	}
 	c.Heal()
 	c.WaitForLeader(spokes...)
+}
+
+// The spokes have room and form a write quorum, but only the hub can be elected, and a leader stores every write.
+func TestLimitedHubRefusesNewData(t *testing.T) {
+	spokes := listNodesExcept(1)
+	for name, repair := range map[string]func(*cluster){
+		"links restored": func(c *cluster) { c.Heal() },
+		"limit ended":    func(c *cluster) { c.nodes[1].engine.SetResourceLimit("") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, enablePlanner)
+			c.CutLinks(spokes, spokes)
+			c.Advance(time.Second)
+			c.limitNodes(1)
+			for range 20 {
+				if count := c.countElections(1, time.Second); count != 0 {
+					t.Fatalf("%d elections followed, expected 0", count)
+				}
+				if result := c.ExpectStatus(c.Submit(1, c.BuildPut("refused")), command.StatusExhausted); result.Refusal != command.RefusalResourceLimit {
+					t.Fatalf("the refusal is %v, expected %v", result.Refusal, command.RefusalResourceLimit)
+				}
+			}
+			c.expectValue("old", 1)
+			c.deleteKey(1)
+			repair(c)
+			c.expectWriteWithin(time.Second, allNodes...)
+		})
+	}
+}
+
+func TestLimitedLeaderWithSuccessorRefusesNoWrite(t *testing.T) {
+	c := startCluster(t, enablePlanner)
+	c.limitNodes(1)
+	for range 200 {
+		c.Submit(1, c.BuildPut("new"))
+		c.Advance(stepInterval)
+	}
+	c.WaitForLeader(listNodesExcept(1)...)
+	for index, write := range c.Requests {
+		if c.WaitForResult(write); write.Status == command.StatusExhausted {
+			t.Fatalf("write %d was refused: %s", index, write.Message)
+		}
+	}
 }

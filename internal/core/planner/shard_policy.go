@@ -44,6 +44,10 @@ func (p *Planner) ComputeShardPolicy(inputs *shardpolicy.Inputs) shardpolicy.Pol
 		computed.Eligible &= p.findElectableMembers(inputs)
 	}
 	classifyMembers(inputs, &computed)
+	if inputs.OwnHealth.Limited && computed.Eligible&^computed.Down == 0 {
+		// A leader stores every write, and this one has no successor.
+		computed.HasCapacity = false
+	}
 	computed.HasAlternativeLeader = p.hasAlternativeLeader(inputs, &computed)
 	for _, kind := range [...]quorum.Kind{quorum.Read, quorum.Write} {
 		computed.Fastest[kind] = findFastestQuorum(inputs, &computed, kind)

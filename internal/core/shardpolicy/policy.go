@@ -95,9 +95,9 @@ type Policy struct {
 	Latency [2]time.Duration
 	// IsSelfSuspect is the local node's Suspect, also if it is no member.
 	IsSelfSuspect bool
-	// HasCapacity is false if a write would need a member that is at a resource limit.
+	// HasCapacity is false if a write would need a member that is at a resource limit: in its quorum, or as the only possible leader.
 	HasCapacity bool
-	// IsFull is true if that would be so even if every member were reachable, so that all leaders agree on it.
+	// IsFull is true if its quorum would need one even if every member were reachable, so that all leaders agree on it.
 	IsFull bool
 	// Priorities orders the members as leaders, highest first. Nodes with equal verdicts compute equal orders.
 	Priorities [MaxMembers]uint64
