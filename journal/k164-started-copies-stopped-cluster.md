@@ -52,3 +52,7 @@ Five real processes, with deposits and then reads through all originals and copi
 | 3 of 5, two runs | None served | Some stayed stopped, since three replicas had lost state | 0 |
 
 In one of the two runs `clear-lost-state --all` restarted those shards. In the other it named n2 as damaged, and [refused](k166-zeroed-log-tail.md); probably its old copy had taken over the address, since the other run's logs show the copies trying to.
+
+A later script paused three of five originals for 35 s beside their copies, and 9 to 19 of 32 shards stayed stopped in each of 8 runs. If the originals resumed after 18 s and the copies were ended at most 8 s later, no shard stopped in 8 runs.
+With the longer pause the copies can register their own addresses, and the originals then exit. In one run the copies had exited, and `clear-lost-state --all` restarted every shard.
+In another they had taken over; stopping them and restarting the originals was not enough, since the map kept the copies' addresses and the command could not reach them.

@@ -37,3 +37,6 @@ It cannot know when the changes that it missed took place, so it dates two of th
 **Fix.** A leader makes no optional handover while a member is replaced and a join is in flight or a replica's move is suppressed. Seeds 0 to 129 pass, and `TestReturnedLeaderDelaysNoOtherReturn` keeps the four.
 
 **Cost.** The preferred leader of such a shard returns after the other members, up to 5 minutes later. The check after 3 minutes keeps its exemption, for the reason above.
+
+**What remains.** An independent model-run test of seeds 130 to 259 found three more that miss the intended state after 5.5 minutes. In 173 and 192 a replica's return is suppressed until minute 11, with or without this fix.
+Seed 160 fails only with it: the preferred leader leads, but its extra vote is not back. All three reach the intended state within 10.5 minutes. The fix stays, since a missing member is worse than a misplaced vote.
