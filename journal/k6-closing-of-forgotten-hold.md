@@ -20,4 +20,19 @@ Failing every closing of an expired request ID would be simpler. But a closing i
 **Tests.** `TestClosingDoesNotDenyForgottenCapture`, `TestLoggedClosingDoesNotDenyForgottenCapture` and the mutant `closing_presumes_recent_hold`. `TestFirstVoidOfAShardDoesNotReportAForgottenKeyAsCanceled` expected the wrong answer, and now expects the refusal.
 No rule for a `Void` with a time depends on a `Stamp`, so it no longer logs one, and the mutant for that is gone.
 
-**Cost.** Once a shard has forgotten any key, a closing without `first_sent_at` no longer cancels a hold that has not arrived. At protocol version 2 an idempotency key still has the bug, since those entries have no time.
+**Cost.** Once a shard has forgotten any key, a closing without `first_sent_at` no longer cancels a hold that has not arrived.
+
+## Protocol version 2
+
+Those entries have no time, so I took an idempotency key there for unfixable. An independent model-run reading showed that the leader can refuse it too.
+
+**Fix.** If the key has no record and the shard has forgotten any, the leader logs a `Resolve` without a time in place of the closing. Every release applies that without effect, and the leader turns its `expired` into `failed_precondition`.
+A closing of a closed hold also waits while an expiry is due, since the `Advance` could remove its record between the check and the entry.
+
+**Rejected.** A refusal from the leader's state alone. A deposed leader, or one with the hold in an unapplied entry, would give a final error for an open hold.
+
+**Tests.** `engine/closing_probe_test.go`, and the mutants `undated_closing_is_logged` and `undated_closing_follows_expiry`.
+
+**Cost.** As at version 3, a `Void` no longer cancels a hold that has not arrived, once the shard has forgotten any key; a `Resolve` with `first_sent_at` does. A closing that overtakes the commit of its hold gets `unavailable`, and is retried.
+
+**Limit.** A leader that still runs commit 8f30b3f has the bug, and the cancellation that it stores cannot be told from a true one.

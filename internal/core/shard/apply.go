@@ -53,6 +53,9 @@ func (s *Shard) applyEntries() {
 			if s.proposals[answeredCount].isPredicted && s.env.result.Status != command.StatusOK {
 				s.cancelPrediction(keyHash)
 			}
+			if s.proposals[answeredCount].isClosingProbe {
+				s.env.result = convertProbeResult(&s.env.result)
+			}
 			if s.env.result.Refusal == command.RefusalTransferPending {
 				s.awaitDelivery(s.proposals[answeredCount].request, payload)
 			} else {

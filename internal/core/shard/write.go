@@ -24,6 +24,8 @@ type proposal struct {
 	index uint64
 	// isPredicted means that later turns on the key assume that the write succeeds.
 	isPredicted bool
+	// isClosingProbe means that the entry is a Resolve in place of the request: see closing_probe.go.
+	isClosingProbe bool
 }
 
 type queuedWrite struct {
