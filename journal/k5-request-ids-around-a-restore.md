@@ -41,7 +41,15 @@ Here a safe answer exists that refuses no write, `expired`. At version 4 the res
 Cost: until H the cluster cancels nothing, so callers settle a failed write by a resend. That includes idempotency keys, because the one step raises both horizons.
 A horizon never falls, so a single request ID of the year 2099 would end cancellations for good. The step is therefore sent only if H is at most 24 hours ahead, which covers a wrong time zone.
 
-**What remains.** The wrong answer still occurs with a later H, below version 4, and after a second backup and restore before H. The refusal now tells the operator that no client may resend *or resolve* such a write.
-A step that raises only the horizon of request IDs would spare idempotency keys, and needs a protocol change.
+That left the wrong answer with a later H, and after a second backup and restore before H. An independent model-run reading pointed out that both have a fix:
 
-Test: `TestRestoreRuns/ignored_request_IDs`.
+- For a later H, the new step `RestoreRequestHorizon` raises only the horizon of request IDs. Idempotency keys stay cancelable.
+- A backup's bound on request IDs includes that horizon, so a second restore is refused without the flag, and raises it again with the flag.
+- Found while fixing: below that horizon the leader refused a closing from its own state, so a deposed one gave `failed_precondition` for a hold that its successor had opened. At version 4 the closing now goes through the log.
+
+Cost: after a request ID of the year 2099, the cluster never again cancels a request ID, and every restore of its backups needs the flag. Callers settle by a resend, or use idempotency keys.
+Nodes of commit dedad21 refuse the new step, so such a restore needs this release on every node.
+
+**What remains.** The wrong answer still occurs in a cluster that is held below version 4, which has no horizon of lost writes. The refusal tells the operator that no client may resend *or resolve* such a write.
+
+Tests: `TestDeposedLeaderOfRestoredShardRefusesNoClosing`, and `TestRestoreRuns/ignored_request_IDs`, which expected `canceled` at 48 hours. It now expects that of an idempotency key, and `expired` of a request ID.

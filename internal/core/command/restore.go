@@ -25,6 +25,8 @@ const (
 	// RestoreWriteOffs adds the written-off transfers in Value, as lists of AppendReportedTransfers. Each has
 	// the Destination 0, which no link has, and a Sequence that is unique in the backup. It needs protocol version 4.
 	RestoreWriteOffs
+	// RestoreRequestHorizon keeps a restoring shard from canceling a request ID below HorizonMs. It needs protocol version 4.
+	RestoreRequestHorizon
 )
 
 // RestorePhase is the state of a shard with respect to one backup.

@@ -34,7 +34,7 @@ func (c *Command) Validate(maxValueBytes int) error {
 		return fmt.Errorf("limit is %d; expected 1 to %d", c.Limit, MaxScanLimit)
 	case c.Kind == Fence && c.VersionFloor > MaxVersionFloor:
 		return fmt.Errorf("version floor is %d; the limit is %d", c.VersionFloor, uint64(MaxVersionFloor))
-	case c.Kind == Restore && (c.BackupID == 0 || c.RestoreStep > RestoreWriteOffs || len(c.Value) > maxValueBytes):
+	case c.Kind == Restore && (c.BackupID == 0 || c.RestoreStep > RestoreRequestHorizon || len(c.Value) > maxValueBytes):
 		return fmt.Errorf("restore step %d has backup ID %x and %d bytes of records; expected a known step, a nonzero ID and at most %d bytes", c.RestoreStep, c.BackupID, len(c.Value), maxValueBytes)
 	case c.Kind == Snapshot:
 		_, err := DecodeSnapshotRequest(c.Value)

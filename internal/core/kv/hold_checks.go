@@ -30,12 +30,13 @@ func (s *Store) AnswerClosedHold(hold *command.Command, result *command.Result) 
 }
 
 // RefuseClosing reports whether closing names another key's hold, or one that may be forgotten, and then sets *result.
+// From protocol version 4, Apply refuses the latter, which a deposed leader cannot tell from a hold that its successor has opened.
 func (s *Store) RefuseClosing(closing *command.Command, result *command.Result) bool {
 	digest := s.digestRequest(closing, command.HashKey(closing.Key))
 	switch open := s.holds.byIdentity[digest.identity]; {
 	case open != nil && !bytes.Equal(open.From, closing.Key):
 		setError(result, command.StatusReused, "the identity was already used for a hold on another key with the same hash as `from`")
-	case open == nil && !closing.HasIdempotencyKey() && !s.hasClosing(digest.identity) && s.mayHaveLostClosing(digest):
+	case open == nil && !s.hasSecrets() && !closing.HasIdempotencyKey() && !s.hasClosing(digest.identity) && s.mayHaveLostClosing(digest):
 		refuseLostClosing(result)
 	default:
 		return false

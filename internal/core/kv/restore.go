@@ -57,6 +57,8 @@ func (s *Store) applyRestoreStep(request *command.Command, result *command.Resul
 	case phase != command.PhaseRestoring:
 	case step == command.RestoreAbort && s.isEmpty():
 		s.restore = restoreState{}
+	case step == command.RestoreRequestHorizon:
+		s.lostHorizonMs = max(s.lostHorizonMs, request.HorizonMs)
 	case step == command.RestoreTombstones:
 		s.addEncodedTombstones(request.Value)
 	case step == command.RestoreRecords && !s.restoreRecords(request), step == command.RestoreRequestIDs && !s.restoreRequestIDs(request),

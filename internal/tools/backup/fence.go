@@ -18,7 +18,7 @@ const (
 	maxHorizonWait = command.MaxRequestIDLead + time.Minute
 	// A backup has the outcomes of the request IDs that are minCarriedLead or more ahead.
 	minCarriedLead = command.MaxRequestIDLead
-	// maxCancellationDelay covers a clock that is set to the wrong time zone. No command can undo a longer delay.
+	// maxCancellationDelay covers a clock that is set to the wrong time zone. A longer delay spares idempotency keys, since no command can undo it.
 	maxCancellationDelay = 24 * time.Hour
 )
 
@@ -88,14 +88,18 @@ func (b *Backup) fenceShards(ctx context.Context, cluster bulk.Cluster) error {
 }
 
 // delayCancellations makes Resolve answer "expired" for the request IDs that the restore has not waited for.
-// The shards cannot tell those from new ones, so until their date they cancel no write at all.
+// The shards cannot tell those from new ones, so until their date they cancel no request ID at all.
 func (b *Backup) delayCancellations(ctx context.Context, cluster bulk.Cluster, options RestoreOptions) error {
 	horizon := b.findMissingOutcomeHorizon(options)
-	if lead := horizon.Sub(cluster.GetTime()); lead <= 0 || lead > maxCancellationDelay || !cluster.Router.GetMap().Supports(protocol.Version4) {
+	lead := horizon.Sub(cluster.GetTime())
+	if lead <= 0 || !cluster.Router.GetMap().Supports(protocol.Version4) {
 		return nil
 	}
 	step := b.buildStep(cluster, command.RestoreHorizons)
 	step.HorizonMs = horizon.Add(-command.MaxRequestIDLead).UnixMilli() // the store adds the lead
+	if lead > maxCancellationDelay {                                    // nodes of commit dedad21 refuse this step
+		step.RestoreStep, step.HorizonMs = command.RestoreRequestHorizon, horizon.UnixMilli()
+	}
 	_, err := cluster.RunOnDataShards(ctx, func(quorum.ShardID) *command.Command { return step })
 	return err
 }

@@ -57,8 +57,8 @@ func TestRestoreRuns(t *testing.T) {
 		requireSubstring(t, runCommand(t, exitSuccess, "add", "account/1", "1").stdout, "101")
 	})
 
-	// Beyond a day, the new cluster's own writes must stay cancelable.
-	for lead, expected := range map[time.Duration]string{time.Hour: "expired", 48 * time.Hour: "canceled"} {
+	// Beyond a day, the new cluster's writes with idempotency keys must stay cancelable.
+	for lead, expectedForKey := range map[time.Duration]string{time.Hour: "expired", 48 * time.Hour: "canceled"} {
 		t.Run("ignored request IDs "+lead.String()+" ahead", func(t *testing.T) {
 			cluster := startClosedCluster(t, &wqkvv1.ClusterSettings{})
 			verified, err := backup.Open(t.Context(), directory, ignoreProgress)
@@ -73,10 +73,21 @@ func TestRestoreRuns(t *testing.T) {
 			for deadline := time.Now().Add(time.Minute); err != nil && time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {
 				result, err = cluster.Router.DoOnShard(t.Context(), shard, resolve)
 			}
-			if failOnError(t, err); result.GetResolveOutcome() != expected {
-				t.Errorf("Resolve returned %+v, expected %s", result, expected)
+			if failOnError(t, err); result.GetResolveOutcome() != "expired" {
+				t.Errorf("Resolve of the request ID returned %+v, expected expired", result)
+			}
+			resolve.UnixMs = resolve.RequestID.UnixMilli()
+			failOnError(t, resolve.SetIdempotencyKey("new"))
+			result, err = cluster.Router.DoOnShard(t.Context(), shard, resolve)
+			if failOnError(t, err); result.GetResolveOutcome() != expectedForKey {
+				t.Errorf("Resolve of the idempotency key returned %+v, expected %s", result, expectedForKey)
 			}
 			runCommand(t, exitSuccess, "add", "account/1", "1")
+
+			// A backup of this cluster lacks the same outcomes.
+			secondDirectory := filepath.Join(t.TempDir(), "backup")
+			runCommand(t, exitSuccess, "backup", secondDirectory)
+			requireSubstring(t, runCommand(t, exitFailure, "restore", secondDirectory, "--dry-run").stderr, "--ignore-future-request-ids")
 		})
 	}
 
