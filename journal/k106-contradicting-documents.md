@@ -21,7 +21,9 @@
 
 An independent model-run check found that a refunded debit also changes the version of `from` for good. It judged X6 a weaker promise and not a corrected text, so that case stays a known issue.
 
-## Open: X6 has no fix that keeps the other promises
+## Open: X6
+
+The race with a `Delete` of `to` has no fix that keeps the other promises. The usual case, a `to` that is already missing, has one that was not built.
 
 The source's shard S and the destination's shard D can be cut off from each other at any moment. Three promises apply:
 
@@ -43,4 +45,4 @@ The refund then needs a new version too: a reader has seen the debit's, and vers
 | Read `to` before every debit | Nothing, but the history above remains: the `Delete` follows the read |
 
 The last option would hide the debit when `to` is already missing, which is the usual case. It was not built. It adds a quorum read to every transfer, and the source must log the rejection, or a resend could apply.
-That is a new kind of entry, which a node of commit dedad21 could not decode although it has protocol version 4.
+That is a new kind of entry, so it needs a new protocol version. These are costs, and do not show that it is impossible.

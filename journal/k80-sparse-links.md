@@ -22,11 +22,11 @@ An inbox now releases the array of a past burst, and `Stats` counts the links.
 A delayed copy of a settled credit must be ignored, and a first credit must be applied. Both can arrive after any delay: the first from a paused former leader, the second after an outage of its source.
 They differ only in whether the source has settled that sequence, so the destination must keep that per source, or ask it.
 
-| Option | Why it is not plainly safe |
+| Option | Flaw or cost |
 |---|---|
 | Drop an idle inbox | The delayed copy is credited twice |
 | One stamp per shard, below which credits are refused | It also refuses the first credit of a source that was down for longer, whose money then stays in transit |
 | Drop the outbox alone, and continue from a sequence above all dropped ones | The destination takes the skipped sequences for lost credits, and stops the link. Without that check a rollback of the destination goes undetected |
 | Open each link by an exchange with a number from the destination, and retire it by another | Safe on paper. It needs new entries and a protocol version, two more commits on every cold link, and new rules for snapshots, restores and `reset-links`, which all compare the two floors |
 
-None was built. The remainder costs memory that the sizing rule predicts, and a mistake here creates money.
+None was built, so this does not show that no safe fix exists. Leaving out the last option is a judgment of risk: the remainder costs memory that the sizing rule predicts, and a mistake here creates money.
