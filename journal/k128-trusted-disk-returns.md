@@ -15,7 +15,7 @@ with 3 s flushes and no link to n1 they answered, and 48 of 48 writes were lost.
 
 | Earlier host | Fence |
 |---|---|
-| Same machine ID, hostname and hardware, another boot | The reboot has ended its process and marker |
+| Same machine ID, hostname and hardware, another boot | The operator passes `--rebooted`: see [below](#an-identical-clone) |
 | Same boot, another runtime directory | The node removes that marker, and refuses while a process has it locked |
 | Any other | The command fails and names it, until the operator passes `--fenced NODE` |
 
@@ -23,7 +23,6 @@ with 3 s flushes and no link to n1 they answered, and 48 of 48 writes were lost.
 
 An independent model-run test lost 16 of 16 writes through two holes in the first version. A directory of an earlier release has no list, which I had read as "no earlier host"; it now means an unknown one.
 And a clone of a virtual machine keeps its machine ID and hostname, so the firmware's UUID and the devices' addresses now count too. A clone that keeps even those cannot be told from a reboot.
-Requiring `--fenced` after every reboot would cover it, but the flag would then always be passed, and say nothing.
 
 A marker that expires was rejected: every long stop beside a dead minority would need the operator, and a paused process needs no marker.
 
@@ -49,14 +48,24 @@ A move beside dead voters needs one more step, as does a reboot without `/etc/ma
 After a false `--fenced`, writes are still lost if no voter that has them is heard, or if the old process was only paused and the two others never restarted. The same holds for a second container on one kernel whose marker this one cannot see,
 and for a host that could not write the list because the disk was full.
 
-## Open: an identical clone
+## An identical clone
 
-No fix exists that keeps the other promises, because both points of decision have two histories that look the same.
+No node can decide this alone, because both points of decision have two histories that look the same.
 
 | Decision | Must proceed | Must not | What the deciding processes see |
 |---|---|---|---|
 | n1, n2 and n3 accept `trust-disks` | The machine of n1 has rebooted, and n4 and n5 are dead | n1 runs on a clone with all its identifiers, and the original is unreachable but has kept its marker | The same disk, identifiers and command, a new kernel boot ID, no marker, and silence from all else |
 | The original n1, n4 and n5 serve | Their processes restarted, and n2 and n3 are dead | The clone has committed writes with n2 and n3, which are now silent | The same three disks and markers, and silence from all else. The clone could reach none of them, so it left no trace |
 
-Refusing at the first point ends the only recovery from a reboot beside dead voters, or makes `--fenced` mandatory, which only moves the same operator's word into a flag.
 Refusing at the second ends the recovery from process restarts beside a dead minority; `--recovery-timeout off` makes that choice. Clocks do not help, since the first column allows any downtime.
+
+**Wrong guess.** That a mandatory flag at the first point would only repeat the operator's word. An independent model-run reading pointed to cause 1: "current" and "fenced" are two statements, and the node made the second one itself, without proof.
+
+**Fix.** An earlier boot with the same identifiers stays in the list of hosts. `trust-disks` refuses until the operator passes `--rebooted`, and `clear-lost-state` leaves such a disk unverified.
+One flag covers all nodes, and the command prints equal refusals once. It does not cover a node whose identifiers have changed, so a move that the operator forgot is still refused by name.
+
+**Rejected.** `--fenced` for every reboot. After a power loss it needs 300 names, and a wildcard would cover the moved nodes too.
+
+**Test.** `TestRebootedDiskIsTrustedOnlyOnceOperatorRulesOutClone`.
+
+**Cost and limit.** One more flag after a reboot beside dead voters. A false `--rebooted` loses writes like a false `--fenced`.

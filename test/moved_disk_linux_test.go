@@ -76,3 +76,36 @@ func TestTrustRemovesMarkerInEarlierRuntimeDirectory(t *testing.T) {
 	}
 	c.verifyData(data)
 }
+
+// A clone with every identifier of its original has this list of hosts too.
+func TestRebootedDiskIsTrustedOnlyOnceOperatorRulesOutClone(t *testing.T) {
+	c := startCluster(t, 5, 5, "--recovery-timeout", "1s", "--reweighting", "off")
+	survivors, data, markerPaths := c.Nodes[:3], dataSet{"key", 20, 20}, c.listMarkerPaths()
+	c.writeData(data)
+	requireNoError(t, c.KillNodes(c.Nodes...))
+	for _, node := range survivors {
+		hostsPath := filepath.Join(node.DataDirectory, "hosts")
+		listed, err := os.ReadFile(hostsPath)
+		edited := strings.ReplaceAll(string(listed), `"kernel_boot_id":"`, `"kernel_boot_id":"earlier-`)
+		if node.ID == "n3" {
+			edited = strings.ReplaceAll(edited, `"hostname":"`, `"hostname":"other-`)
+		}
+		requireNoError(t, errors.Join(err, os.Remove(markerPaths[node.ID]), os.WriteFile(hostsPath, []byte(edited), 0o600)))
+	}
+	requireNoError(t, c.RestartNodes(t.Context(), survivors...))
+	c.waitForMetric(survivors[0], `wqkv_shards_awaiting_voter{voter="n4"} 9`)
+	err := c.runCommand("recover", "trust-disks")
+	if err == nil || !strings.Contains(err.Error(), "3 of the nodes refused") || strings.Count(err.Error(), "--rebooted") > 1 {
+		t.Fatalf("trust-disks returned %v, expected a refusal by all 3 nodes, with each message once", err)
+	}
+	_ = c.requireReadsRefused(data.getKey(0), time.Second, survivors...)
+	fencedNodes := "n3"
+	if !strings.Contains(err.Error(), "--rebooted") { // this machine lacks an identifier, so every reboot looks like a move
+		fencedNodes = "n1,n2,n3"
+	}
+	if err := c.runCommand("recover", "trust-disks", "--rebooted"); err == nil || !strings.Contains(err.Error(), "--fenced n3") {
+		t.Fatalf("trust-disks --rebooted returned %v, expected a refusal by n3, which has moved", err)
+	}
+	requireNoError(t, c.runCommand("recover", "trust-disks", "--rebooted", "--fenced", fencedNodes))
+	c.verifyData(data)
+}

@@ -2829,7 +2829,9 @@ type TrustDisksRequest struct {
 	// Trust the disk of every node that answers, instead of one.
 	AllNodes bool `protobuf:"varint,2,opt,name=all_nodes,json=allNodes,proto3" json:"all_nodes,omitempty"`
 	// The nodes whose earlier machines were rebooted or powered off. Any other node that has changed machines refuses.
-	FencedNodes   []string `protobuf:"bytes,3,rep,name=fenced_nodes,json=fencedNodes,proto3" json:"fenced_nodes,omitempty"`
+	FencedNodes []string `protobuf:"bytes,3,rep,name=fenced_nodes,json=fencedNodes,proto3" json:"fenced_nodes,omitempty"`
+	// No node runs on a clone whose original is still on. Without it a rebooted node refuses, unless it is in fenced_nodes.
+	Rebooted      bool `protobuf:"varint,4,opt,name=rebooted,proto3" json:"rebooted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2883,6 +2885,13 @@ func (x *TrustDisksRequest) GetFencedNodes() []string {
 		return x.FencedNodes
 	}
 	return nil
+}
+
+func (x *TrustDisksRequest) GetRebooted() bool {
+	if x != nil {
+		return x.Rebooted
+	}
+	return false
 }
 
 type TrustDisksResponse struct {
@@ -3415,11 +3424,12 @@ const file_wqkv_v1_admin_proto_rawDesc = "" +
 	"\tall_nodes\x18\x02 \x01(\bR\ballNodes\x12#\n" +
 	"\raccept_damage\x18\x03 \x01(\bR\facceptDamage\".\n" +
 	"\x16ClearLostStateResponse\x12\x14\n" +
-	"\x05nodes\x18\x01 \x03(\tR\x05nodes\"g\n" +
+	"\x05nodes\x18\x01 \x03(\tR\x05nodes\"\x83\x01\n" +
 	"\x11TrustDisksRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x1b\n" +
 	"\tall_nodes\x18\x02 \x01(\bR\ballNodes\x12!\n" +
-	"\ffenced_nodes\x18\x03 \x03(\tR\vfencedNodes\"s\n" +
+	"\ffenced_nodes\x18\x03 \x03(\tR\vfencedNodes\x12\x1a\n" +
+	"\brebooted\x18\x04 \x01(\bR\brebooted\"s\n" +
 	"\x12TrustDisksResponse\x12\x14\n" +
 	"\x05nodes\x18\x01 \x03(\tR\x05nodes\x12+\n" +
 	"\x11unconfirmed_nodes\x18\x02 \x03(\tR\x10unconfirmedNodes\x12\x1a\n" +

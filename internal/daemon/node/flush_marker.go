@@ -27,7 +27,7 @@ type markerState struct {
 // attachMarker gives the store a marker file, unless it has one that still exists. The file is keyed by
 // cluster ID, so a call must precede the first use of a map. Without a file the node runs all the same.
 func (n *Node) attachMarker() {
-	n.updateHosts(host.isRebootOf)
+	n.updateHosts(func(_, _ host) bool { return false })
 	state, clusterID := &n.marker, n.store.GetBinding().ClusterID
 	state.mutex.Lock()
 	defer state.mutex.Unlock()

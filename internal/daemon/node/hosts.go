@@ -28,8 +28,23 @@ const (
 	kernelBootIDPath = "/proc/sys/kernel/random/boot_id"
 )
 
-// ErrUnfencedHost is the refusal of TrustDisk.
-var ErrUnfencedHost = errors.New("an earlier process of this node, or its flush marker, may still exist")
+// The refusals of TrustDisk.
+var (
+	ErrUnfencedHost      = errors.New("an earlier process of this node, or its flush marker, may still exist")
+	ErrUnconfirmedReboot = errors.New("the machine was rebooted, or is a clone whose original may still have this node's process or flush marker")
+)
+
+// Fencing is the operator's declaration about the earlier hosts of a node.
+type Fencing uint8
+
+const (
+	// FenceNoHost declares nothing.
+	FenceNoHost Fencing = iota
+	// FenceSameMachine declares that each host with the identifiers of the current one was rebooted or powered off.
+	FenceSameMachine
+	// FenceAllHosts declares that of every host.
+	FenceAllHosts
+)
 
 // host is one boot of a machine, and the directory of the node's flush marker there. An unknown field is empty.
 type host struct {
@@ -61,7 +76,7 @@ func readHardwareID() string {
 	return strings.Join(identifiers, " ")
 }
 
-// isRebootOf compares every identifier, since a clone of a machine keeps some.
+// isRebootOf compares every identifier, since a clone of a machine keeps some. It is also true for a clone that keeps all.
 func (h host) isRebootOf(earlier host) bool {
 	return h.MachineID != "" && h.MachineID == earlier.MachineID && h.HardwareID != "" && h.HardwareID == earlier.HardwareID &&
 		h.Hostname == earlier.Hostname && h.KernelBootID != earlier.KernelBootID
@@ -119,12 +134,19 @@ func readHosts(path string) (hosts []host) {
 	return hosts
 }
 
-// fenceHosts removes the flush markers that earlier processes left on this machine. It returns ErrUnfencedHost if any other host remains.
-func (n *Node) fenceHosts() (refusal error) {
+// fenceHosts removes the flush markers that earlier processes left in this boot. It returns a refusal if another host
+// remains. isRebootConfirmed fences the hosts that have the identifiers of this machine.
+func (n *Node) fenceHosts(isRebootConfirmed bool) (refusal error) {
 	if isVerified, _ := queryLoop(n.ctx, n, func(e *engine.Engine) (bool, error) { return e.IsDiskVerified(), nil }); isVerified {
 		return nil
 	}
 	n.updateHosts(func(current, earlier host) bool {
+		if current.isRebootOf(earlier) {
+			if !isRebootConfirmed && refusal == nil {
+				refusal = ErrUnconfirmedReboot
+			}
+			return isRebootConfirmed
+		}
 		err := fmt.Errorf("the data directory was in use on host %q, and nothing shows that this is the same machine", cmp.Or(earlier.Hostname, "unknown"))
 		if earlier.KernelBootID == current.KernelBootID {
 			err = storage.RemoveMarkerFile(earlier.RuntimeDirectory, n.store.GetBinding().ClusterID, uint64(n.id))
@@ -137,9 +159,9 @@ func (n *Node) fenceHosts() (refusal error) {
 	return refusal
 }
 
-// TrustDisk declares that the node's disk was not rolled back. isFenced declares too that its earlier hosts were rebooted or powered off.
-func (n *Node) TrustDisk(ctx context.Context, isFenced bool) error {
-	if err := n.fenceHosts(); err != nil && !isFenced {
+// TrustDisk declares that the node's disk was not rolled back.
+func (n *Node) TrustDisk(ctx context.Context, fencing Fencing) error {
+	if err := n.fenceHosts(fencing != FenceNoHost); err != nil && fencing != FenceAllHosts {
 		return err
 	}
 	return n.runOnLoop(ctx, (*engine.Engine).TrustDisk)

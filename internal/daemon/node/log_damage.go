@@ -97,7 +97,7 @@ func (n *Node) watchLogDamage() {
 // With AcceptNoLoss, it returns ErrDamagedLog if the node knows better.
 func (n *Node) ClearLostState(ctx context.Context, acceptance LossAcceptance) error {
 	var refusal error
-	isFenced := n.fenceHosts() == nil
+	isFenced := n.fenceHosts(false) == nil
 	if err := n.runOnLoop(ctx, func(e *engine.Engine) {
 		n.noteWitnessedRollback(e)
 		if acceptance == AcceptMissingReplicas {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 
 	"connectrpc.com/connect"
 
@@ -18,13 +19,22 @@ func (s *server) TrustDisks(ctx context.Context, request *connect.Request[wqkvv1
 	case request.Msg.AllNodes && name != "":
 		return nil, newError(connect.CodeInvalidArgument, "node and all_nodes are mutually exclusive")
 	case request.Msg.AllNodes:
-		return s.trustAllDisks(ctx, request.Msg.FencedNodes)
+		return s.trustAllDisks(ctx, request.Msg.FencedNodes, request.Msg.Rebooted)
 	case !s.isLocal(name):
 		return forwardRequest(ctx, s, name, wqkvv1connect.AdminClient.TrustDisks, request)
 	}
-	if err := s.node.TrustDisk(ctx, slices.Contains(request.Msg.FencedNodes, s.config.Name)); errors.Is(err, node.ErrUnfencedHost) {
+	fencing := node.FenceNoHost
+	if slices.Contains(request.Msg.FencedNodes, s.config.Name) {
+		fencing = node.FenceAllHosts
+	} else if request.Msg.Rebooted {
+		fencing = node.FenceSameMachine
+	}
+	switch err := s.node.TrustDisk(ctx, fencing); {
+	case errors.Is(err, node.ErrUnfencedHost):
 		return nil, newError(connect.CodeFailedPrecondition, "%w; reboot or power off the earlier machine, then pass --fenced %s", err, s.config.Name)
-	} else if err != nil {
+	case errors.Is(err, node.ErrUnconfirmedReboot):
+		return nil, newError(connect.CodeFailedPrecondition, "%w; power off the original of any clone, then pass --rebooted", err)
+	case err != nil:
 		return nil, connect.NewError(connect.CodeUnknown, err)
 	}
 	s.config.Logger.Warn("an operator declared the disk current")
@@ -32,7 +42,7 @@ func (s *server) TrustDisks(ctx context.Context, request *connect.Request[wqkvv1
 }
 
 // trustAllDisks succeeds although nodes do not answer: they are the reason for the call.
-func (s *server) trustAllDisks(ctx context.Context, fencedNodes []string) (*connect.Response[wqkvv1.TrustDisksResponse], error) {
+func (s *server) trustAllDisks(ctx context.Context, fencedNodes []string, isRebooted bool) (*connect.Response[wqkvv1.TrustDisksResponse], error) {
 	clusterMap, err := s.getMap()
 	if err != nil {
 		return nil, err
@@ -46,7 +56,7 @@ func (s *server) trustAllDisks(ctx context.Context, fencedNodes []string) (*conn
 	defer cancel()
 	nodes := listCurrentNodes(clusterMap)
 	_, callErrors := callEach(ctx, nodes, queryTimeout, func(ctx context.Context, target placement.Node) (*connect.Response[wqkvv1.TrustDisksResponse], error) {
-		return s.TrustDisks(ctx, connect.NewRequest(&wqkvv1.TrustDisksRequest{Node: target.Name, FencedNodes: fencedNodes}))
+		return s.TrustDisks(ctx, connect.NewRequest(&wqkvv1.TrustDisksRequest{Node: target.Name, FencedNodes: fencedNodes, Rebooted: isRebooted}))
 	})
 	response := &wqkvv1.TrustDisksResponse{}
 	for index, target := range nodes {
@@ -56,7 +66,8 @@ func (s *server) trustAllDisks(ctx context.Context, fencedNodes []string) (*conn
 			response.UnconfirmedNodes = append(response.UnconfirmedNodes, target.Name)
 		}
 		if refusal, found := errors.AsType[*connect.Error](callErrors[index]); found && refusal.Code() == connect.CodeFailedPrecondition {
-			response.Refusals = append(response.Refusals, refusal.Message())
+			// Without the prefix, the refusals after a power loss are equal, and the command prints one.
+			response.Refusals = append(response.Refusals, strings.TrimPrefix(refusal.Message(), "node "+target.Name+": "))
 		}
 	}
 	return connect.NewResponse(response), nil

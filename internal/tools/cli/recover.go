@@ -3,6 +3,7 @@ package cli
 import (
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -25,17 +26,19 @@ with a write, apart from nodes that are down, the shard waits for one of those n
 This command ends the wait, on every node that answers. Prefer starting the nodes that are down: if a disk
 was in fact restored from a snapshot or an image, acknowledged writes can be lost.
 
-A node that has moved to another machine refuses, since the earlier machine could return with an old disk that it
-takes for current. Reboot or power off that machine, then name the node in --fenced. A clone with the same
-hostname, machine ID and hardware addresses looks like a reboot, so power off its original first.`,
-		Example: `  wqkv recover trust-disks
-  wqkv recover trust-disks --fenced n1`,
+A node refuses while an earlier machine could return with an old disk that it takes for current. A rebooted
+node cannot tell its machine from an identical clone: power off the original of any clone, then pass --rebooted.
+For a node that has moved, reboot or power off the earlier machine, then name the node in --fenced.`,
+		Example: `  wqkv recover trust-disks --rebooted
+  wqkv recover trust-disks --rebooted --fenced n1`,
 		Args: cobra.NoArgs,
 	}
 	flags := addClientFlags(command)
 	fencedNodes := command.Flags().StringSlice("fenced", nil, "`nodes` whose earlier machines were rebooted or powered off")
+	isRebooted := command.Flags().Bool("rebooted", false, "declare that no rebooted machine is a clone whose original is still on")
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		response, err := callAdmin(command.Context(), flags, wqkvv1connect.AdminClient.TrustDisks, &wqkvv1.TrustDisksRequest{AllNodes: true, FencedNodes: *fencedNodes})
+		request := &wqkvv1.TrustDisksRequest{AllNodes: true, FencedNodes: *fencedNodes, Rebooted: *isRebooted}
+		response, err := callAdmin(command.Context(), flags, wqkvv1connect.AdminClient.TrustDisks, request)
 		if err != nil {
 			return err
 		}
@@ -48,7 +51,7 @@ hostname, machine ID and hardware addresses looks like a reboot, so power off it
 			}
 		})
 		if refusals := response.GetRefusals(); err == nil && len(refusals) > 0 {
-			return fmt.Errorf("%d of the nodes refused: %s", len(refusals), strings.Join(refusals, ". "))
+			return fmt.Errorf("%d of the nodes refused: %s", len(refusals), strings.Join(slices.Compact(slices.Sorted(slices.Values(refusals))), ". "))
 		}
 		return err
 	}
