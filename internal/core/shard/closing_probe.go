@@ -5,12 +5,12 @@ package shard
 // An answer from the leader's state alone could refuse a hold that is in an unapplied entry, or in a successor's log.
 
 import (
+	"bunting.example/wqkv/internal/base/protocol"
 	"bunting.example/wqkv/internal/core/command"
 )
 
-// isUndatedClosing is false from protocol version 3 on: see decodeWrite.
-func isUndatedClosing(closing *command.Command) bool {
-	return closing.HasIdempotencyKey() && closing.UnixMs == 0
+func (s *Shard) isUndatedClosing(closing *command.Command) bool {
+	return s.env.ProtocolVersion < protocol.Version3 && closing.HasIdempotencyKey() && closing.UnixMs == 0
 }
 
 // routeUndatedClosing returns false if closing must wait.

@@ -61,7 +61,7 @@ func (s *Shard) routeClosing(admitted request, closing *command.Command) bool {
 	case s.machine.getStore().MayBeLateCapture(closing, s.env.Host.EstimateUnixMs().UpperMs, s.clock.isGapPending()):
 		s.fail(admitted, command.StatusUnavailable, command.RefusalNone, "the hold spans an outage of its shard, and the nodes' wall clocks do not show it to be "+
 			"within its hold_timeout: void it, let it expire, or correct the clocks if they are wrong")
-	case isUndatedClosing(closing):
+	case s.isUndatedClosing(closing):
 		return s.routeUndatedClosing(admitted, closing)
 	default:
 		return s.proposeChange(admitted, closing, closing.AppendTo(nil))
