@@ -18,3 +18,21 @@ The runbook therefore advises deletion only for large values.
 
 **Remains.** A key of 2b31e5e that was deleted before version 4 has left no trace, so it equals a row that an interrupted import never wrote.
 That includes the seconds between the start of the new binary and the raise, in which the original test deletes its key.
+
+## An attempt to refuse instead
+
+That argument only rules out being both safe and available. An independent model-run reading suggested refusing every absent row, without `--recreate-deleted`, in a shard that had writes before version 4.
+I built that in the store, as a flag that the first `SetSecret` sets, and ran each case once on five processes.
+
+| Case | This release | With the refusal |
+|---|---|---|
+| The case above, with the repeat 10 s after the raise | The account is recreated | It stays deleted |
+| The same without a wait, probably before the raise | Recreated | Recreated |
+| Commit 6a4e5e2 imports 50 accounts. After the upgrade one is deleted, and the file gains 50 rows | 50 written, 1 skipped | 0 written, and 51 reported as deleted |
+| That import with `--recreate-deleted`, as the error advises | Not needed for the new rows | 51 written: the deleted account has 1,000 again |
+
+It was not kept. No shard or map records that it began at version 1, and the rolling upgrade passes through 8f30b3f, so the refusal hits every upgraded cluster for good.
+Each import of a new account then fails, and its remedy switches off the tombstones that do protect such a cluster.
+
+A second flag that spares the tombstones was not built. It needs a bit in the `Import` entry, in checkpoints and in backups, and still breaks every documented import of new rows after an upgrade.
+It would also miss the shards that commit dedad21 has already raised, which have no record of their earlier writes.
