@@ -19,3 +19,6 @@ Its leader checks captures against them, and against the last `Advance` while it
 
 **Open.** A checkpoint of version 2 has no wall time for a hold, and one of version 3 only the latest. So time that was lost before the leader's last checkpoint or state copy stays unknown, as does a loss at version 2 that directly follows one.
 Leaders of the earlier releases check nothing, and a backup below version 4 ignores these gaps. The expiry itself stays late by the lost time.
+
+**Unreleased commits.** The new fields are part of version 4, which no release has. An independent model-run test showed what that means for the unreleased dedad21: it takes such a checkpoint for corrupt and deletes it,
+and its replicas' digests differ in a mixed cluster. Replicas of 8f30b3f and 6a4e5e2 do not diverge. The changelog says not to mix with or return to such a commit.
