@@ -33,7 +33,7 @@ def check_power_loss() -> tuple[bool, str]:
         for shard in get_cluster_status(ports[0])["shards"]:
             if not shard.get("serving"):
                 print("shard", shard.get("shard", 0), "does not serve:", get_votes(shard), "W =", shard["write_threshold"])
-        print(run_cli(ports[:1], "recover", "trust-disks")[1])
+        print(run_cli(ports[:1], "recover", "trust-disks", "--rebooted")[1])
         summary += f"; after trust-disks: {dict(wait_for_writes(ports[0], keys, 20)[1])}"
     return is_serving, summary
 

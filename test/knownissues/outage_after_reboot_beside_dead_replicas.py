@@ -45,7 +45,7 @@ def check_reboot() -> tuple[bool, str]:
     is_serving, outcomes, elapsed_s = wait_for_writes(ports[0], keys, 30)
     summary = f"{node_count - dead_count} of {node_count} nodes run; writes to 16 shards after {elapsed_s:.0f} s: {dict(outcomes)}"
     if not is_serving:
-        print(run_cli(ports[:1], "recover", "trust-disks")[1])
+        print(run_cli(ports[:1], "recover", "trust-disks", "--rebooted")[1])
         summary += f"; after trust-disks: {dict(wait_for_writes(ports[0], keys, 20)[1])}"
     return is_serving, summary
 
