@@ -16,15 +16,15 @@ The extension lapses 3 s after the last turn that needed it. The client runs fun
 **Tests.** `TestDistantUpdaterCommitsBesideNearOne`, `TestManyDistantUpdatersAllCommit`, `TestUpdateBacklogIsSplitIntoWritesThatFitInATurn`.
 The script for 20 ms passed once without the fix, on busy CPUs; a turn includes four measured round trips between the nodes.
 
-**Cost.** Near callers wait for a distant one's turn, and an abandoned turn of such a caller costs the longer duration.
+**Cost.** Near callers wait for a distant one's turn, and an abandoned turn on such a key costs the longer duration.
 
-## Regression: many slow callers delayed fast ones by seconds
+## Open: many slow callers delay fast ones by seconds (fix reverted)
 
 **Found** by an independent model-run test of that fix.
 
 **Cause.** The extension belonged to the key, and turns were in arrival order, so a fast caller waited for the sum of all slow turns.
 
-**Fix.** An extension belongs to the connection whose `Put` was late. It therefore needs no limit on its growth, and a slow caller commits at its second attempt.
+**Attempt** (3c11bfd). An extension belongs to the connection whose `Put` was late. It therefore needs no limit on its growth, and a slow caller commits at its second attempt.
 After a turn, the callers that waited for it pass a first waiter that needs at least twice as long, for as long as that turn lasted. That bounds the delay of the slow callers too.
 
 | Slow callers beside 50 fast `Update`s/s, one run each | Slowest fast one before, ms | After | Failed slow ones before | After |
@@ -36,15 +36,28 @@ After a turn, the callers that waited for it pass a first waiter that needs at l
 
 **Rejected on paper.** Fair queueing by virtual time gives all slow callers about the same tag, so they still run in a row.
 
-**Tests.** `TestFastUpdatersWaitForOneOfManySlowTurns`, `TestTurnIsExtendedOnlyForTheClientThatNeededIt`.
+**Its cost.** Each slow `Client` loses its first attempt, also after a new connection or 3 s without an `Update` of the key. A fast caller that is late once counts as slow for 3 s.
 
-**Cost.** Each slow `Client` loses its first attempt, also after a new connection or 3 s without an `Update` of the key. A fast caller that is late once counts as slow for 3 s.
+**Why it is reverted.** An independent model-run test had 40 clients that each call less often than every 3 s, with functions of 100 ms that need two thirds of the key's time.
+Every call lost its first attempt, and with flushes of 15 or 30 ms, 35 to 57% timed out. None did before, or with the commit reverted. The old bug delays fast calls,
+and fails slow ones only where one round of turns takes most of their timeout. The attempt still failed those in 2 of 6 runs.
+
+| Further attempts, not kept | Slowest fast call beside 10 clients of 400 ms | Failed slow calls of about 45 | Failed calls of 126: infrequent clients, 10 to 210 ms, 5 ms of delay |
+|---|---|---|---|
+| dedad21 | 2.6 to 3.8 s | 16 to 17 | 0 |
+| 3c11bfd | 0.4 to 1.2 s | 0 to 16 | 0 to 27 |
+| The key's extension for all turns, and each client's last turn for the order | 3.2 to 4.0 s | 14 to 22 | 0 (one run) |
+| The same; an unknown client ranks as slow, and a client known to be fast keeps the short turn | 0.8 to 1.2 s | 13 to 20 | 0 |
+
+The last row is the most promising. It adds three rules to the reverted ones, still fails the slow calls, and had no independent test.
+
+**Test.** `TestNewSlowClientCommitsInItsFirstTurn` fails with 3c11bfd. The attempt's two tests were removed with it.
 
 ## Open: callers that need over 900 ms
 
 Such an `Update` still never commits while others keep changing its key. If it needs the time D, it can commit only if the value at the start of D is the value at its end, so every other change of the key must wait for D.
 One history has a slow caller and an `Add` with a timeout below D, which arrives just after the slow turn starts. Either the `Add` times out on a healthy cluster, or the `Update` loses again; repeating it starves one of them.
-So any limit leaves this case, and a higher one brings back the delay of seconds above for all of the key's writes. The limit stays below a second. A higher one was not run.
+So any limit leaves this case, and a higher one extends the delay of seconds above to all of the key's writes. The limit stays below a second. A higher one was not run.
 
 ## After `runtime.Goexit`
 

@@ -35,7 +35,7 @@ func (e *Engine) startRequest(request *Request) {
 		command.SetEncodedFlags(body, flags|command.FlagSmallOutcome)
 		defer command.SetEncodedFlags(body, flags)
 	}
-	target.Submit(ticket, request.Client, request.KeyHash, body)
+	target.Submit(ticket, request.KeyHash, body)
 	e.markDirty(target)
 }
 

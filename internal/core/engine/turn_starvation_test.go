@@ -14,7 +14,6 @@ import (
 
 // updater increments the key in a closed loop. Each Put reaches the leader turnDuration after its base was sent.
 type updater struct {
-	client                   engine.ClientID
 	turnDuration, putAt      time.Duration
 	turn, put                *scripted.Request
 	appliedCount             int
@@ -22,7 +21,7 @@ type updater struct {
 }
 
 func (u *updater) runStep(c *cluster) {
-	c.client, u.longestUpdate = u.client, max(u.longestUpdate, c.Now-u.appliedAt)
+	u.longestUpdate = max(u.longestUpdate, c.Now-u.appliedAt)
 	switch {
 	case u.put != nil:
 		if u.put.IsAnswered {
@@ -47,14 +46,14 @@ func (u *updater) runStep(c *cluster) {
 	}
 }
 
-// expectNoStarvation runs and returns an updater per element of turnDurations, and an Add per addInterval unless that is 0.
-func expectNoStarvation(t *testing.T, addInterval time.Duration, turnDurations ...time.Duration) []*updater {
+// expectNoStarvation runs an updater per element of turnDurations, and an Add per addInterval unless that is 0.
+func expectNoStarvation(t *testing.T, addInterval time.Duration, turnDurations ...time.Duration) {
 	const callTimeout = 5 * time.Second
 	c := startCluster(t)
 	c.Put(1, "0")
 	var updaters []*updater
-	for index, duration := range turnDurations {
-		updaters = append(updaters, &updater{client: engine.ClientID(index), turnDuration: duration, appliedAt: c.Now})
+	for _, duration := range turnDurations {
+		updaters = append(updaters, &updater{turnDuration: duration, appliedAt: c.Now})
 	}
 	var adds []*scripted.Request
 	for endAt := c.Now + 2*callTimeout; c.Now < endAt; c.Advance(stepInterval) {
@@ -80,7 +79,6 @@ func expectNoStarvation(t *testing.T, addInterval time.Duration, turnDurations .
 		}
 	}
 	c.expectValue(strconv.Itoa(balance), 1)
-	return updaters
 }
 
 func TestDistantUpdaterCommitsBesideNearOne(t *testing.T) {
@@ -93,32 +91,22 @@ func TestManyDistantUpdatersAllCommit(t *testing.T) {
 	expectNoStarvation(t, 0, slices.Repeat([]time.Duration{30 * time.Millisecond}, 60)...)
 }
 
-func TestFastUpdatersWaitForOneOfManySlowTurns(t *testing.T) {
-	for slowDuration, slowCount := range map[time.Duration]int{800 * time.Millisecond: 4, 300 * time.Millisecond: 10} {
-		t.Run(slowDuration.String(), func(t *testing.T) {
-			fastDurations := []time.Duration{time.Millisecond, time.Millisecond, 20 * time.Millisecond}
-			updaters := expectNoStarvation(t, 0, append(slices.Repeat([]time.Duration{slowDuration}, slowCount), fastDurations...)...)
-			for _, fast := range updaters[slowCount:] {
-				if limit := 2 * slowDuration; fast.longestUpdate > limit {
-					t.Errorf("an updater with turns of %v committed nothing for %v, expected at most %v", fast.turnDuration, fast.longestUpdate, limit)
-				}
-			}
-		})
-	}
-}
-
-func TestTurnIsExtendedOnlyForTheClientThatNeededIt(t *testing.T) {
+func TestNewSlowClientCommitsInItsFirstTurn(t *testing.T) {
+	const turnDuration = 100 * time.Millisecond
 	c := startCluster(t)
 	c.Put(1, "0")
-	slow := &updater{client: 1, turnDuration: 500 * time.Millisecond}
-	for ; slow.appliedCount < 4; c.Advance(stepInterval) {
-		slow.runStep(c)
-	}
-	c.client = 2
-	c.expectBase(c.submitTurn(command.TurnTry), "4")
-	next := c.submitTurn(command.TurnWait)
-	if c.Advance(100 * time.Millisecond); !next.IsAnswered {
-		t.Error("the abandoned turn of client 2 has lasted 100 ms, expected the minimum duration")
+	// The fast updater takes over each turn that expires.
+	fast := &updater{turnDuration: time.Millisecond}
+	for client := engine.ClientID(1); client < 50; client++ {
+		for slow := (&updater{turnDuration: turnDuration}); slow.appliedCount == 0; c.Advance(stepInterval) {
+			if client > 1 && slow.put != nil && slow.put.IsAnswered && slow.put.Status != command.StatusOK {
+				t.Fatalf("the first Put of client %d has status %v, expected OK", client, slow.put.Status)
+			}
+			c.client = client
+			slow.runStep(c)
+			c.client = 0
+			fast.runStep(c)
+		}
 	}
 }
 

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"bunting.example/wqkv/internal/base/invariant"
-	"bunting.example/wqkv/internal/core/admission"
 	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/core/quorum"
 )
@@ -15,16 +14,15 @@ type Ticket uint64
 // request is an admitted client request that has not been answered.
 type request struct {
 	ticket     Ticket
-	client     admission.FlowID
 	keyHash    uint64
 	sizeBytes  int
 	receivedAt time.Duration
 }
 
-// Submit starts a validated, encoded command from the connection client. Host.Respond is called exactly once for ticket.
-func (s *Shard) Submit(ticket Ticket, client admission.FlowID, keyHash uint64, body []byte) {
+// Submit starts a validated, encoded command. Host.Respond is called exactly once for ticket.
+func (s *Shard) Submit(ticket Ticket, keyHash uint64, body []byte) {
 	s.addPending(1, len(body))
-	admitted := request{ticket: ticket, client: client, keyHash: keyHash, sizeBytes: len(body), receivedAt: s.env.Now}
+	admitted := request{ticket: ticket, keyHash: keyHash, sizeBytes: len(body), receivedAt: s.env.Now}
 	switch {
 	case !s.IsAvailable():
 		s.redirect(admitted, 0)

@@ -4,11 +4,9 @@ package shard
 // function, and other writes of the key during its turn. The leader reacts to each once it has seen it on a key.
 
 import (
-	"maps"
 	"slices"
 	"time"
 
-	"bunting.example/wqkv/internal/core/admission"
 	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/core/replica"
 )
@@ -16,8 +14,8 @@ import (
 const (
 	// maxExtendedTurn is below maxTurnWait, after which a waiter would compete with the turn.
 	maxExtendedTurn = 900 * time.Millisecond
-	// A turn renews its client's extension if it uses over 1/renewalDivisor of it.
-	renewalDivisor = 4
+	// maxTurnGrowth keeps one paused caller from making abandoned turns expensive.
+	maxTurnGrowth = 4
 	// turnHistoryLifetime spans the retry of a caller with the longest turn.
 	turnHistoryLifetime = 3 * time.Second
 )
@@ -25,51 +23,27 @@ const (
 type turnHistory struct {
 	// expiredTurns may still get their Put, oldest first.
 	expiredTurns []expiredTurn
-	// extensions has the clients that need longer turns. All have expired at extendedUntil.
-	extensions    map[admission.FlowID]turnExtension
-	extendedUntil time.Duration
-	// Waiters received by reorderFrom may pass slower ones until reorderUntil.
-	reorderFrom, reorderUntil time.Duration
+	// Turns last extendedDuration until extendedUntil.
+	extendedDuration, extendedUntil time.Duration
 	// Until exclusiveUntil, turns alternate with the key's other writes. Those received by releasedAt precede the next turn.
 	exclusiveUntil, releasedAt time.Duration
 }
 
-type turnExtension struct{ duration, expiresAt time.Duration }
-
 type expiredTurn struct {
-	client admission.FlowID
 	// baseDigest is zero if it is unknown.
-	baseDigest command.ValueDigest
-	startedAt  time.Duration
+	baseDigest          command.ValueDigest
+	startedAt, duration time.Duration
 }
 
 func (h *turnHistory) isRelevant(now time.Duration) bool {
 	return len(h.expiredTurns) > 0 || now < max(h.extendedUntil, h.exclusiveUntil)
 }
 
-func (h *turnHistory) getExtendedDuration(now time.Duration, client admission.FlowID) time.Duration {
-	if extension := h.extensions[client]; now < extension.expiresAt {
-		return extension.duration
+func (h *turnHistory) getExtendedDuration(now time.Duration) time.Duration {
+	if now >= h.extendedUntil {
+		return 0
 	}
-	return 0
-}
-
-func (h *turnHistory) extendTurns(now time.Duration, client admission.FlowID, duration time.Duration) {
-	if h.extensions == nil {
-		h.extensions = map[admission.FlowID]turnExtension{}
-	} else if _, found := h.extensions[client]; !found {
-		maps.DeleteFunc(h.extensions, func(_ admission.FlowID, extension turnExtension) bool { return now >= extension.expiresAt })
-	}
-	h.extendedUntil = now + turnHistoryLifetime
-	h.extensions[client] = turnExtension{duration, h.extendedUntil}
-}
-
-// closeTurn ends the open turn.
-func (queue *turnQueue) closeTurn(now time.Duration) {
-	if reorderUntil := now + min(now, queue.endsAt) - queue.startedAt; !queue.isOutOfOrder && reorderUntil > queue.reorderUntil {
-		queue.reorderFrom, queue.reorderUntil = now, reorderUntil
-	}
-	queue.endsAt, queue.releasedAt = 0, now
+	return h.extendedDuration
 }
 
 // completeTurn ends the open turn, if any, at its caller's request.
@@ -77,35 +51,35 @@ func (queue *turnQueue) completeTurn(now time.Duration) {
 	if queue.endsAt == 0 {
 		return
 	}
-	if queue.extendedDuration > 0 && now-queue.startedAt > queue.extendedDuration/renewalDivisor {
-		queue.extendTurns(now, queue.client, queue.extendedDuration)
+	if now < queue.extendedUntil && now-queue.startedAt > queue.extendedDuration/maxTurnGrowth {
+		queue.extendedUntil = now + turnHistoryLifetime
 	}
-	queue.completedAt = now
-	queue.closeTurn(now)
+	queue.endsAt, queue.completedAt, queue.releasedAt = 0, now, now
 }
 
 // expireTurn ends the open turn if it has timed out.
 func (queue *turnQueue) expireTurn(now time.Duration) {
 	if queue.endsAt != 0 && now >= queue.endsAt {
-		queue.expiredTurns = append(queue.expiredTurns, expiredTurn{queue.client, queue.baseDigest, queue.startedAt})
-		queue.closeTurn(now)
+		queue.expiredTurns = append(queue.expiredTurns, expiredTurn{queue.baseDigest, queue.startedAt, queue.endsAt - queue.startedAt})
+		queue.endsAt, queue.releasedAt = 0, now
 	}
 	for len(queue.expiredTurns) > 0 && now-queue.expiredTurns[0].startedAt > maxExtendedTurn {
 		queue.expiredTurns = queue.expiredTurns[1:]
 	}
 }
 
-// extendAfterLatePut lengthens the turns of client if its Put on baseDigest belongs to an expired one.
-func (queue *turnQueue) extendAfterLatePut(now time.Duration, client admission.FlowID, baseDigest command.ValueDigest) {
+// extendAfterLatePut lengthens the key's turns if a Put on baseDigest belongs to an expired one.
+func (queue *turnQueue) extendAfterLatePut(now time.Duration, baseDigest command.ValueDigest) {
 	index := slices.IndexFunc(queue.expiredTurns, func(turn expiredTurn) bool {
-		return turn.client == client && (turn.baseDigest == baseDigest || turn.baseDigest == command.ValueDigest{})
+		return turn.baseDigest == baseDigest || turn.baseDigest == command.ValueDigest{}
 	})
 	// The turn after an abandoned one has the same base.
-	if index < 0 || queue.endsAt != 0 && queue.client == client && queue.baseDigest == baseDigest {
+	if index < 0 || queue.endsAt != 0 && queue.baseDigest == baseDigest {
 		return
 	}
-	queue.extendTurns(now, client, min(2*(now-queue.expiredTurns[index].startedAt), maxExtendedTurn))
-	queue.expiredTurns = slices.Delete(queue.expiredTurns, index, index+1)
+	late := queue.expiredTurns[index]
+	queue.extendedDuration = max(queue.getExtendedDuration(now), min(2*(now-late.startedAt), maxTurnGrowth*late.duration, maxExtendedTurn))
+	queue.extendedUntil, queue.expiredTurns = now+turnHistoryLifetime, slices.Delete(queue.expiredTurns, index, index+1)
 }
 
 // noteOtherWrite follows the proposal, at index, of a write that belongs to no turn.

@@ -11,7 +11,6 @@ import (
 	"slices"
 	"time"
 
-	"bunting.example/wqkv/internal/core/admission"
 	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/core/quorum"
 )
@@ -34,11 +33,7 @@ type turnQueue struct {
 	endsAt time.Duration
 	// startedAt is the start of the last turn, and completedAt the last end of one before its timeout.
 	startedAt, completedAt time.Duration
-	// client and extendedDuration are those of the last turn, which isOutOfOrder if it passed an earlier waiter.
-	client           admission.FlowID
-	extendedDuration time.Duration
-	isOutOfOrder     bool
-	waiters          []turnWaiter
+	waiters                []queuedWrite
 	// baseDigest is that of the open turn's base. It is zero if the Put of this turn should not be predicted to succeed.
 	baseDigest command.ValueDigest
 	// value is the key's predicted value after the entry at valueIndex, which is zero without a prediction.
@@ -47,12 +42,6 @@ type turnQueue struct {
 	// awaitedIndex, unless zero, is an entry of unknown effect that must be applied before the next turn.
 	awaitedIndex uint64
 	turnHistory
-}
-
-type turnWaiter struct {
-	queuedWrite
-	// extendedDuration is that of its client on arrival, which the wait may outlast.
-	extendedDuration time.Duration
 }
 
 func (s *Shard) findTurnQueue(keyHash uint64) *turnQueue {
@@ -75,15 +64,15 @@ func (s *Shard) submitTurn(admitted request, body []byte) {
 	case !s.IsLeader() || queue == nil && !s.makeRoomForTurnQueue():
 		s.answerRead(admitted, body)
 	case queue == nil && s.findLastWrite(admitted.keyHash) == 0:
-		s.turnQueues = append(s.turnQueues, turnQueue{keyHash: admitted.keyHash, client: admitted.client, startedAt: s.env.Now, endsAt: s.env.Now + s.getMinTurnDuration()})
+		s.turnQueues = append(s.turnQueues, turnQueue{keyHash: admitted.keyHash, startedAt: s.env.Now, endsAt: s.env.Now + s.getMinTurnDuration()})
 		s.answerRead(admitted, body)
 	case step == command.TurnTry && (s.findLastWrite(admitted.keyHash) != 0 || queue.isBusy(s.env.Now)):
 		s.env.result = command.Result{Status: command.StatusRejected}
 		s.respond(admitted)
 	case queue == nil:
-		s.turnQueues = append(s.turnQueues, turnQueue{keyHash: admitted.keyHash, waiters: []turnWaiter{{queuedWrite: queuedWrite{admitted, slices.Clone(body)}}}})
+		s.turnQueues = append(s.turnQueues, turnQueue{keyHash: admitted.keyHash, waiters: []queuedWrite{{admitted, slices.Clone(body)}}})
 	default:
-		queue.waiters = append(queue.waiters, turnWaiter{queuedWrite{admitted, slices.Clone(body)}, queue.getExtendedDuration(s.env.Now, admitted.client)})
+		queue.waiters = append(queue.waiters, queuedWrite{admitted, slices.Clone(body)})
 	}
 }
 
@@ -117,10 +106,10 @@ func isPutOfTurn(body []byte, put *command.Command) bool {
 
 // endTurn handles a write that was proposed at index, and reports whether later turns assume that it succeeds.
 // previousIndex is the key's unapplied entry before it, or 0.
-func (queue *turnQueue) endTurn(now time.Duration, client admission.FlowID, body []byte, previousIndex, index uint64) (isPredicted bool) {
+func (queue *turnQueue) endTurn(now time.Duration, body []byte, previousIndex, index uint64) (isPredicted bool) {
 	var put command.Command
 	if queue.expireTurn(now); isPutOfTurn(body, &put) {
-		queue.extendAfterLatePut(now, client, put.ExpectedDigest)
+		queue.extendAfterLatePut(now, put.ExpectedDigest)
 	} else {
 		queue.noteOtherWrite(now, index)
 	}
@@ -179,10 +168,9 @@ func (queue *turnQueue) isFirstWaiterOverdue(now time.Duration) bool {
 	return now-max(receivedAt, queue.completedAt) > maxTurnWait || now-receivedAt > maxTotalTurnWait
 }
 
-// startTurn answers the next waiter, unless the key's value depends on an unapplied entry of unknown effect.
+// startTurn answers the first waiter, unless the key's value depends on an unapplied entry of unknown effect.
 func (s *Shard) startTurn(queue *turnQueue) {
-	position := queue.selectWaiter(s.env.Now)
-	next, lastIndex, result := queue.waiters[position], s.findLastWrite(queue.keyHash), &s.env.result
+	first, lastIndex, result := queue.waiters[0], s.findLastWrite(queue.keyHash), &s.env.result
 	if lastIndex != 0 && lastIndex == queue.valueIndex {
 		*result = command.Result{Value: queue.value}
 	} else {
@@ -192,27 +180,14 @@ func (s *Shard) startTurn(queue *turnQueue) {
 		if queue.awaitedIndex > s.GetAppliedIndex() {
 			return
 		}
-		s.readStore(next.body, next.keyHash)
+		s.readStore(first.body, first.keyHash)
 	}
-	queue.waiters, queue.awaitedIndex = slices.Delete(queue.waiters, position, position+1), 0
-	queue.client, queue.extendedDuration, queue.isOutOfOrder = next.client, next.extendedDuration, position > 0
-	queue.startedAt, queue.endsAt = s.env.Now, s.env.Now+max(s.getMinTurnDuration(), next.extendedDuration)
+	queue.waiters, queue.awaitedIndex = queue.waiters[1:], 0
+	queue.startedAt, queue.endsAt = s.env.Now, s.env.Now+max(s.getMinTurnDuration(), queue.getExtendedDuration(s.env.Now))
 	if queue.baseDigest = (command.ValueDigest{}); result.Status == command.StatusOK {
 		queue.baseDigest = command.DigestValue(result.Value)
 	}
-	s.respond(next.request)
-}
-
-// selectWaiter returns the index of the first waiter, or of one that has waited behind a long turn and needs at most half as long.
-// Such waiters precede the first for as long as that turn lasted, so many slow callers neither add up their delays nor starve.
-func (queue *turnQueue) selectWaiter(now time.Duration) int {
-	firstDuration := queue.waiters[0].extendedDuration
-	if firstDuration == 0 || now >= queue.reorderUntil {
-		return 0
-	}
-	return max(0, slices.IndexFunc(queue.waiters, func(waiter turnWaiter) bool {
-		return waiter.receivedAt <= queue.reorderFrom && 2*waiter.extendedDuration <= firstDuration
-	}))
+	s.respond(first.request)
 }
 
 func (s *Shard) hasTurnWaiters() bool {

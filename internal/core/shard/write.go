@@ -101,7 +101,7 @@ func (s *Shard) proposeWrite(admitted request, body []byte) {
 	} else {
 		previousIndex := s.findLastWrite(admitted.keyHash)
 		proposed.index = s.proposeCommand(body, admitted.keyHash)
-		proposed.isPredicted = queue.endTurn(s.env.Now, admitted.client, body, previousIndex, proposed.index)
+		proposed.isPredicted = queue.endTurn(s.env.Now, body, previousIndex, proposed.index)
 	}
 	s.proposals = append(s.proposals, proposed)
 }
