@@ -10,4 +10,7 @@
 
 **Tests.** `TestMarkerExposesIncompleteCopyAfterDiscardedAttempts`, and the mutant `marker_forgets_replaced_boot`.
 
+**Regression.** An independent model-run test killed a start at its first manifest write, after a discarded copy. The marker then paired the original's boot with the discarded copy's sequence, and refused every complete copy.
+A handover now names the disk's boot only if the sequence is that boot's (`TestInterruptedStartOfACopyMakesNoLaterCopyDamaged`).
+
 **Cost.** 520 bytes in the marker's page, which earlier releases ignore. After 32 starts on other disks, the oldest pair is overwritten. Restarts on one disk do not count.

@@ -166,3 +166,20 @@ func TestOnlySegmentWithRepairedHeaderIsRemoved(t *testing.T) {
 		t.Errorf("the segments are %v, expected the current one and two recycled ones", paths)
 	}
 }
+
+func TestInterruptedStartOfACopyMakesNoLaterCopyDamaged(t *testing.T) {
+	for operationCount, err := 0, memfs.ErrCrashed; errors.Is(err, memfs.ErrCrashed); operationCount++ {
+		m, original := startVerifiedMachine(t)
+		m.marker = new(storage.FlushMarker) // another machine
+		m.requireStart(original.Clone(memfs.AsCopy), true, false)
+		m.appendBatches(3)
+		interrupted := original.Clone(memfs.AsCopy)
+		interrupted.CrashAfter(operationCount)
+		err = m.start(interrupted)
+		for attempt := range 2 {
+			if m.requireStart(original.Clone(memfs.AsCopy), true, false); m.report.Damaged {
+				t.Fatalf("after a crash at operation %d, complete copy %d has the report %+v, expected no damage", operationCount, attempt, m.report)
+			}
+		}
+	}
+}

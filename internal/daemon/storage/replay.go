@@ -61,7 +61,11 @@ func (l *segmentedLog) Replay(visit func(sequence uint64, batch []byte) error) (
 	if isNewCopy || !isSameBoot {
 		l.marker.recordReplacedBoot()
 	}
-	l.marker.beginHandover(stored.bootID, l.bootID, isVerified)
+	previousBootID := stored.bootID
+	if !isSameBoot {
+		previousBootID = 0 // the marker's sequence does not describe that boot
+	}
+	l.marker.beginHandover(previousBootID, l.bootID, isVerified)
 	if err := l.manifest.save(updated); err != nil {
 		return ReplayReport{}, err
 	}
