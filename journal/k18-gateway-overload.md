@@ -44,6 +44,22 @@ Its case `backlog` and `TestOverdueUnaryCallIsRefused` required the refusal of s
 
 **Cost.** Under overload, unary calls wait longer before the first refusals. A burst that takes over half of its timeout to read is still partly refused: until then it looks like an overload.
 
+## Regression: a moderate unary overload ended in timeouts
+
+In an independent model-run test of that fix, 60,000 calls/s with a timeout of 5 s, about 1.3 times saturation, had 37 to 54% timeouts and no goodput from the eighth second. dedad21 had no timeout.
+
+**Cause.** Half of that timeout is 150,000 calls, and a connection has at most 98,304 open. The rest stayed with the caller, where a PING passes them, so the measured delay seldom reached the threshold.
+
+**Fix.** The calls of the two probes also count: at two thirds of the connection's limit, a tenth of the timeout is enough. Five runs at 60,000/s with timeouts of 3 to 10 s, and one at 70,000/s, had no timeout. None of the 48,000 calls in bursts is refused.
+
+**Failed attempt.** Half of the limit had no timeouts either, but refused the bursts of 51,000 calls in `TestStandingBacklogMakesCallsOverdueEarlierThanABurst`.
+
+**Test.** `TestBacklogNearMaxStreamsMakesCallsOverdue`.
+
+**Cost.** A burst of over 65,536 calls on one connection is partly refused after a tenth of its timeout, as in dedad21.
+
+**Remains.** At 90,000/s, refusals cannot keep up: 22 to 28% timed out with dedad21, and 16 to 24% with half of the limit (two runs each). By reading, a caller with a lower limit of its own hides its backlog in the same way.
+
 ## A few fast streams to the proxy (reverted)
 
 They ended in timeouts with almost no goodput. With four streams at 80,000 operations/s, and the proxy and seven nodes on one CPU, results came up to 37 s late.

@@ -12,6 +12,8 @@ const (
 	// for 1/overdueDivisor of their timeout, so that a standing backlog has goodput.
 	overdueDivisor  = 10
 	minOverdueDelay = 100 * time.Millisecond
+	// From maxBacklogCalls the delay is no measure of the wait, because calls beyond maxStreams stay with the caller, where a PING passes them.
+	maxBacklogCalls = maxStreams * 2 / 3
 )
 
 var backlogPingData = [8]byte{'b', 'a', 'c', 'k', 'l', 'o', 'g'}
@@ -26,7 +28,9 @@ type backlogProbe struct {
 	delay, longestStep time.Duration
 	// previousDelay is the delay of the previous probe, less the waits for input since. The calls that are read now were sent
 	// after its PING, so the sum of both delays estimates their longest wait.
-	previousDelay        time.Duration
+	previousDelay time.Duration
+	// previousCallCount is the callCount of the previous probe, and zero once previousDelay is.
+	previousCallCount    int
 	busySince, idleSince time.Time
 }
 
@@ -41,6 +45,7 @@ func (p *backlogProbe) addCall() bool {
 
 func (p *backlogProbe) noteAcknowledgement() {
 	p.isInFlight, p.previousDelay, p.delay, p.longestStep = false, p.delay, 0, 0
+	p.previousCallCount = p.callCount
 }
 
 func (p *backlogProbe) beginRead(now time.Time) {
@@ -52,6 +57,9 @@ func (p *backlogProbe) beginRead(now time.Time) {
 
 func (p *backlogProbe) endRead(now time.Time) {
 	p.busySince, p.previousDelay = now, max(p.previousDelay-now.Sub(p.idleSince), 0)
+	if p.previousDelay == 0 {
+		p.previousCallCount = 0
+	}
 }
 
 // isOverdue is false without a deadline.
@@ -60,7 +68,7 @@ func (p *backlogProbe) isOverdue(deadline time.Time) bool {
 		return false
 	}
 	timeout := deadline.Sub(p.busySince)
-	return p.delay >= timeout/overdueDivisor && p.previousDelay+p.delay >= timeout/2
+	return p.delay >= timeout/overdueDivisor && (p.previousDelay+p.delay >= timeout/2 || p.previousCallCount+p.callCount >= maxBacklogCalls)
 }
 
 // IsOverdue reports that the call has waited behind its connection's backlog for so long that it should be refused.

@@ -80,6 +80,42 @@ func TestStandingBacklogMakesCallsOverdueEarlierThanABurst(t *testing.T) {
 	}
 }
 
+func TestBacklogNearMaxStreamsMakesCallsOverdue(t *testing.T) {
+	const timeout, stepCount, step = 5 * time.Second, 60, 10 * time.Millisecond
+	for name, test := range map[string]struct {
+		// Two probes of 600 ms each see these calls, with idleTime between them.
+		previousCallCount, callCount int
+		idleTime                     time.Duration
+		isOverdue                    bool
+	}{
+		"one probe":              {callCount: maxStreams * 4 / 5, isOverdue: true},
+		"two probes":             {previousCallCount: maxStreams * 2 / 5, callCount: maxStreams * 2 / 5, isOverdue: true},
+		"few calls":              {previousCallCount: maxStreams / 5, callCount: maxStreams / 5},
+		"burst after an earlier": {previousCallCount: maxStreams * 2 / 5, callCount: maxStreams * 2 / 5, idleTime: time.Second},
+	} {
+		var probe backlogProbe
+		now := time.UnixMilli(0)
+		readCalls := func(callCount int) {
+			for range stepCount {
+				for range callCount / stepCount {
+					probe.addCall()
+				}
+				now = now.Add(step)
+				probe.beginRead(now)
+				probe.endRead(now)
+			}
+		}
+		probe.endRead(now)
+		readCalls(test.previousCallCount)
+		probe.noteAcknowledgement()
+		now = now.Add(test.idleTime)
+		probe.endRead(now)
+		if readCalls(test.callCount); probe.isOverdue(now.Add(timeout)) != test.isOverdue {
+			t.Errorf("%s: the probe is %+v; expected isOverdue to be %v", name, probe, test.isOverdue)
+		}
+	}
+}
+
 func TestBusyConnectionIsProbedAgainAfterEachAcknowledgement(t *testing.T) {
 	c := startServer(t, time.Minute).dialFrames(t)
 	for index := range uint32(2 * callsPerProbe) {
