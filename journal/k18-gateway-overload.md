@@ -30,13 +30,13 @@ unread input is the signal. The number of operations that a late stream may keep
 
 **Cost.** A bulk job that sets `timeout` and relies on flow control sends the same bytes as an open loop, so it now gets refusals. It must omit `timeout`, or limit its operations in flight.
 
-## Regression: an idle proxy refused part of a burst
+## Regression: an idle proxy refuses part of a burst (open)
 
 In an independent model-run test of that fix, bursts of 6,000 unary calls with a timeout of 1 s ended within 0.5 s, and 9,278 of 48,000 were refused.
 
 **Cause.** A tenth of the timeout is how long each probe's calls are served under overload. It was also the test for overload.
 
-**Fix.** Calls are overdue only if the previous probe's delay, less the idle time since, and the current one's add up to half of the timeout. None of the 48,000 is refused.
+**Attempt** (470c49d, reverted). Calls are overdue only if the previous probe's delay, less the idle time since, and the current one's add up to half of the timeout. None of the 48,000 is refused.
 Half of the timeout for each probe alone was rejected on paper: at 2.5 times saturation a cycle lasts two to four times the threshold.
 
 **Tests.** `TestStandingBacklogMakesCallsOverdueEarlierThanABurst`, and the case `burst` of `TestOnlyABacklogMakesCallsOverdue`.
@@ -44,13 +44,13 @@ Its case `backlog` and `TestOverdueUnaryCallIsRefused` required the refusal of s
 
 **Cost.** Under overload, unary calls wait longer before the first refusals. A burst that takes over half of its timeout to read is still partly refused: until then it looks like an overload.
 
-## Regression: a moderate unary overload ended in timeouts
+## That attempt made a moderate unary overload end in timeouts
 
 In an independent model-run test of that fix, 60,000 calls/s with a timeout of 5 s, about 1.3 times saturation, had 37 to 54% timeouts and no goodput from the eighth second. dedad21 had no timeout.
 
 **Cause.** Half of that timeout is 150,000 calls, and a connection has at most 98,304 open. The rest stayed with the caller, where a PING passes them, so the measured delay seldom reached the threshold.
 
-**Fix.** The calls of the two probes also count: at two thirds of the connection's limit, a tenth of the timeout is enough. Five runs at 60,000/s with timeouts of 3 to 10 s, and one at 70,000/s, had no timeout. None of the 48,000 calls in bursts is refused.
+**Second attempt** (41cfb9e, reverted). The calls of the two probes also count: at two thirds of the connection's limit, a tenth of the timeout is enough. Five runs at 60,000/s with timeouts of 3 to 10 s, and one at 70,000/s, had no timeout. None of the 48,000 calls in bursts is refused.
 
 **Failed attempt.** Half of the limit had no timeouts either, but refused the bursts of 51,000 calls in `TestStandingBacklogMakesCallsOverdueEarlierThanABurst`.
 
@@ -59,6 +59,9 @@ In an independent model-run test of that fix, 60,000 calls/s with a timeout of 5
 **Cost.** A burst of over 65,536 calls on one connection is partly refused after a tenth of its timeout, as in dedad21.
 
 **Remains.** At 90,000/s, refusals cannot keep up: 22 to 28% timed out with dedad21, and 16 to 24% with half of the limit (two runs each). By reading, a caller with a lower limit of its own hides its backlog in the same way.
+
+**Why both are reverted.** The independent reviewer judged the two changed tests weaker, since they allowed five times the delay, and the second attempt left them so.
+It also left such a caller with timeouts and no goodput. A refused part of a burst is explicit, and a resend completes it.
 
 ## A few fast streams to the proxy (reverted)
 

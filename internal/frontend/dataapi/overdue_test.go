@@ -68,7 +68,7 @@ func TestOverdueUnaryCallIsRefused(t *testing.T) {
 	for index := range uint32(callCount) {
 		headers.Reset()
 		for _, field := range [][2]string{
-			{":method", "POST"}, {":scheme", "http"}, {":authority", "localhost"}, {":path", formatProcedure("Get")}, {"content-type", "application/grpc"}, {"grpc-timeout", "400m"},
+			{":method", "POST"}, {":scheme", "http"}, {":authority", "localhost"}, {":path", formatProcedure("Get")}, {"content-type", "application/grpc"}, {"grpc-timeout", "2S"},
 		} {
 			requireNoError(t, encoder.WriteField(hpack.HeaderField{Name: field[0], Value: field[1]}))
 		}

@@ -14,8 +14,7 @@ func TestOnlyABacklogMakesCallsOverdue(t *testing.T) {
 		idleTime, busyTime, timeout time.Duration
 		isAcknowledged, isOverdue   bool
 	}{
-		"backlog":          {readCount: 60, callsPerRead: 300, busyTime: 10 * time.Millisecond, timeout: time.Second, isOverdue: true},
-		"burst":            {readCount: 40, callsPerRead: 300, busyTime: 10 * time.Millisecond, timeout: time.Second},
+		"backlog":          {readCount: 60, callsPerRead: 300, busyTime: 10 * time.Millisecond, timeout: 5 * time.Second, isOverdue: true},
 		"closed loop":      {readCount: 60, callsPerRead: 300, busyTime: 10 * time.Millisecond, timeout: 5 * time.Second, isAcknowledged: true},
 		"long timeout":     {readCount: 60, callsPerRead: 300, busyTime: 10 * time.Millisecond, timeout: time.Minute},
 		"distant caller":   {readCount: 60, callsPerRead: 300, idleTime: 30 * time.Millisecond, busyTime: time.Millisecond, timeout: time.Second},
@@ -38,80 +37,6 @@ func TestOnlyABacklogMakesCallsOverdue(t *testing.T) {
 		}
 		if probe.isOverdue(now.Add(test.timeout)) != test.isOverdue || probe.isOverdue(time.Time{}) {
 			t.Errorf("%s: the probe is %+v; expected isOverdue to be %v, and false without a deadline", name, probe, test.isOverdue)
-		}
-	}
-}
-
-func TestStandingBacklogMakesCallsOverdueEarlierThanABurst(t *testing.T) {
-	const timeout, step = 5 * time.Second, 10 * time.Millisecond
-	for name, test := range map[string]struct {
-		// The previous probe was acknowledged after previousDelay, and the connection then had no input for idleTime.
-		previousDelay, idleTime, delay time.Duration
-		isOverdue                      bool
-	}{
-		"standing backlog":       {previousDelay: 2 * time.Second, delay: 600 * time.Millisecond, isOverdue: true},
-		"start of a cycle":       {previousDelay: 3 * time.Second, delay: 400 * time.Millisecond},
-		"burst of two probes":    {previousDelay: time.Second, delay: time.Second},
-		"burst after an earlier": {previousDelay: 2 * time.Second, idleTime: 2 * time.Second, delay: 2 * time.Second},
-	} {
-		var probe backlogProbe
-		now := time.UnixMilli(0)
-		waitForInput := func(idleTime time.Duration) {
-			probe.beginRead(now)
-			now = now.Add(idleTime)
-			probe.endRead(now)
-		}
-		readBacklog := func(duration time.Duration) {
-			for range duration / step {
-				for range callsPerProbe {
-					probe.addCall()
-				}
-				now = now.Add(step)
-				waitForInput(0)
-			}
-		}
-		waitForInput(0)
-		readBacklog(test.previousDelay)
-		probe.noteAcknowledgement()
-		waitForInput(test.idleTime)
-		if readBacklog(test.delay); probe.isOverdue(now.Add(timeout)) != test.isOverdue {
-			t.Errorf("%s: the probe is %+v; expected isOverdue to be %v", name, probe, test.isOverdue)
-		}
-	}
-}
-
-func TestBacklogNearMaxStreamsMakesCallsOverdue(t *testing.T) {
-	const timeout, stepCount, step = 5 * time.Second, 60, 10 * time.Millisecond
-	for name, test := range map[string]struct {
-		// Two probes of 600 ms each see these calls, with idleTime between them.
-		previousCallCount, callCount int
-		idleTime                     time.Duration
-		isOverdue                    bool
-	}{
-		"one probe":              {callCount: maxStreams * 4 / 5, isOverdue: true},
-		"two probes":             {previousCallCount: maxStreams * 2 / 5, callCount: maxStreams * 2 / 5, isOverdue: true},
-		"few calls":              {previousCallCount: maxStreams / 5, callCount: maxStreams / 5},
-		"burst after an earlier": {previousCallCount: maxStreams * 2 / 5, callCount: maxStreams * 2 / 5, idleTime: time.Second},
-	} {
-		var probe backlogProbe
-		now := time.UnixMilli(0)
-		readCalls := func(callCount int) {
-			for range stepCount {
-				for range callCount / stepCount {
-					probe.addCall()
-				}
-				now = now.Add(step)
-				probe.beginRead(now)
-				probe.endRead(now)
-			}
-		}
-		probe.endRead(now)
-		readCalls(test.previousCallCount)
-		probe.noteAcknowledgement()
-		now = now.Add(test.idleTime)
-		probe.endRead(now)
-		if readCalls(test.callCount); probe.isOverdue(now.Add(timeout)) != test.isOverdue {
-			t.Errorf("%s: the probe is %+v; expected isOverdue to be %v", name, probe, test.isOverdue)
 		}
 	}
 }
