@@ -36,3 +36,8 @@ The same job then had no refusal in three runs, against 310,281 before. Beside o
 
 **Cost.** Once per stall, a healthy operation behind megabytes of operations of stopped shards can wait for half of the server's timeout (2.5 s by default) instead of 1 s.
 The backlog can exceed its limit by one message. A stall of over half the timeout still refuses the job's excess.
+
+## Open: refusals of a bulk job on many shards
+
+Two independent model-run tests had up to 0.3% of a bulk job refused at 128 shards on busy nodes, also without a stall and with 6a4e5e2.
+In an instrumented build, about 100 of the stream's operations gathered at one slow shard, whose router queue admitted 66 to 96. No fix was tried: three other changes of overload thresholds had just been reverted for worse effects.

@@ -1,13 +1,12 @@
 //go:build ignore
 
-// Command distant_batch_gets runs closed loops of BatchGet on one Go client for 10 s, and prints the count of each outcome as JSON.
-//
-// Usage: distant_batch_gets ENDPOINT TIMEOUT LOOP_COUNT
+// Command batch_get_load runs closed loops of BatchGet on one Go client, and prints the count of each outcome as JSON.
 package main
 
 import (
 	"context"
 	"encoding/json"
+	"flag"
 	"log"
 	"os"
 	"strconv"
@@ -17,8 +16,6 @@ import (
 	"bunting.example/wqkv/client"
 )
 
-const warmUpKeyCount, keyCount = 1000, 32
-
 func requireNoError(err error) {
 	if err != nil {
 		log.Fatal(err)
@@ -26,30 +23,31 @@ func requireNoError(err error) {
 }
 
 func main() {
-	timeout, err := time.ParseDuration(os.Args[2])
+	endpoint := flag.String("endpoint", "", "host:port of a node")
+	timeout := flag.Duration("timeout", 2*time.Second, "timeout of a call")
+	loopCount := flag.Int("loops", 90, "number of closed loops")
+	keyCount := flag.Int("keys", 1000, "keys per call")
+	flag.Parse()
+	store, err := client.New(context.Background(), client.Config{Endpoints: []string{*endpoint}})
 	requireNoError(err)
-	loopCount, err := strconv.Atoi(os.Args[3])
-	requireNoError(err)
-	store, err := client.New(context.Background(), client.Config{Endpoints: []string{os.Args[1]}})
-	requireNoError(err)
-	keys := make([]string, warmUpKeyCount)
+	keys := make([]string, max(*keyCount, 1000))
 	for index := range keys {
 		keys[index] = "account/" + strconv.Itoa(index)
 	}
 	for range 5 { // opens the connections, and lets the client estimate the size of a result
-		_, err := store.BatchGet(context.Background(), keys)
+		_, err := store.BatchGet(context.Background(), keys[:1000])
 		requireNoError(err)
 	}
 
 	var mutex sync.Mutex
 	var loops sync.WaitGroup
 	outcomeCounts, endTime := map[string]int{"ok": 0, "failed": 0}, time.Now().Add(10*time.Second)
-	for range loopCount {
+	for range *loopCount {
 		loops.Go(func() {
 			for time.Now().Before(endTime) {
-				ctx, cancel := context.WithTimeout(context.Background(), timeout)
+				ctx, cancel := context.WithTimeout(context.Background(), *timeout)
 				outcome := "ok"
-				if _, err := store.BatchGet(ctx, keys[:keyCount]); err != nil {
+				if _, err := store.BatchGet(ctx, keys[:*keyCount]); err != nil {
 					outcome = "failed"
 				}
 				cancel()
