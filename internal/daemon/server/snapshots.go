@@ -3,11 +3,14 @@ package server
 import (
 	"bytes"
 	"context"
+	"errors"
+	"slices"
 
 	"connectrpc.com/connect"
 
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
 	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/core/engine"
 	"bunting.example/wqkv/internal/core/kv"
 	"bunting.example/wqkv/internal/core/quorum"
 	"bunting.example/wqkv/internal/router"
@@ -46,7 +49,7 @@ func (s *server) streamShard(ctx context.Context, request *wqkvv1.ReadShardReque
 	if err != nil {
 		return newError(connect.CodeUnavailable, "shard %d: %v", shard, err)
 	} else if view == nil {
-		return newError(connect.CodeNotFound, "this node has no copy of snapshot %d of shard %d", request.SnapshotNumber, shard)
+		return s.buildMissingSavepointError(ctx, shard, request.SnapshotNumber)
 	}
 	defer view.Release()
 	if view.IsRestoring() {
@@ -60,6 +63,18 @@ func (s *server) streamShard(ctx context.Context, request *wqkvv1.ReadShardReque
 		return newError(connect.CodeUnavailable, "shard %d: %v", shard, err)
 	}
 	return writer.writeView(request, isComplete)
+}
+
+// buildMissingSavepointError returns not_found with the cause, as far as the node knows it.
+func (s *server) buildMissingSavepointError(ctx context.Context, shard quorum.ShardID, number uint64) error {
+	clusterMap := s.node.ClusterMap()
+	self := clusterMap.FindNodeByName(s.node.GetIdentity().NodeName)
+	isMember := self != nil && slices.Contains(clusterMap.Shards[shard].Members, self.ID)
+	if _, err := s.node.GetShardStatus(ctx, shard); !isMember && errors.Is(err, engine.ErrNoReplica) {
+		return newError(connect.CodeNotFound, "a membership change, such as `node drain` or `node add`, has moved shard %d off this node, which discarded snapshot %d", shard, number)
+	}
+	return newError(connect.CodeNotFound, "this node has no copy of snapshot %d of shard %d, as after a restart, a state copy, a memory or disk limit, an eviction by a backup, or %v without a renewal",
+		number, shard, command.SnapshotLeaseTimeout)
 }
 
 // partWriter splits a view into parts. After an error it writes nothing, and sendPart returns that error.

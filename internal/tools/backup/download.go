@@ -33,7 +33,7 @@ const (
 )
 
 // errSnapshotLost reports that no node has a shard of the snapshot any longer.
-var errSnapshotLost = errors.New("the nodes that kept the snapshot are down, have restarted or have reached their memory or disk limit")
+var errSnapshotLost = errors.New("no node serves the snapshot any longer, so repeat the command")
 
 // Source is the cluster to back up or export.
 type Source struct {
@@ -86,6 +86,7 @@ func (r *shardReader) readShard(ctx context.Context, attempt func(stream func(pa
 		return attempt(func(visit partVisitor) error { return visit(&wqkvv1.ShardPart{}) })
 	}
 	var progressAt time.Time
+	var previousErr error
 	for failureCount, missingCount := 0, 0; ctx.Err() == nil; failureCount++ {
 		previousPartCount := r.maxPartCount
 		err := attempt(func(visit partVisitor) error {
@@ -117,17 +118,26 @@ func (r *shardReader) readShard(ctx context.Context, attempt func(stream func(pa
 		case isPermanent(err):
 			return fmt.Errorf("read shard %d: %w", r.index+1, err)
 		case missingCount == maxMissingCount || r.snapshot != nil && r.snapshot.isReplaceable && stallTime > min(keeperTimeout, r.RetryTimeout):
-			return fmt.Errorf("read shard %d: %w", r.index+1, errSnapshotLost)
+			return fmt.Errorf("read shard %d: %w: %s", r.index+1, errSnapshotLost, describeKeeperErrors(previousErr, err))
 		case stallTime > r.RetryTimeout:
 			if _, isFailure := errors.AsType[*connect.Error](err); isFailure && !connect.IsWireError(err) {
 				err = connect.NewError(connect.CodeUnavailable, err) // a broken stream has any code, even that of an unknown outcome
 			}
 			return fmt.Errorf("read shard %d: %w", r.index+1, err)
 		}
+		previousErr = err
 		r.NoteRetry(progressAt, fmt.Errorf("read shard %d: %w", r.index+1, err))
 		timeutil.Sleep(ctx, bulk.ComputeBackoff(failureCount)) // the loop condition checks ctx
 	}
 	return context.Cause(ctx)
+}
+
+// describeKeeperErrors joins the errors of the last two attempts, which alternate between the keepers. previousErr may be nil.
+func describeKeeperErrors(previousErr, lastErr error) string {
+	if previousErr == nil || previousErr.Error() == lastErr.Error() {
+		return lastErr.Error()
+	}
+	return previousErr.Error() + "; " + lastErr.Error()
 }
 
 // selectNode alternates between the keepers of a savepoint, and starts with one that has not failed for another shard.

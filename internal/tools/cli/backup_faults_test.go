@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -143,4 +145,48 @@ func TestSnapshotReadsSurviveFailingStreams(t *testing.T) {
 			t.Errorf("the backup has %d keys, expected %d", manifest.CountKeys(), rowCount)
 		}
 	})
+}
+
+// discardAwaitingClient repeats a read until it returns not_found: a node discards its replica shortly after `node drain` has ended.
+type discardAwaitingClient struct{}
+
+func (discardAwaitingClient) Do(request *http.Request) (*http.Response, error) {
+	requestBody, err := io.ReadAll(request.Body)
+	for err == nil {
+		var response *http.Response
+		attempt := request.Clone(request.Context())
+		attempt.Body = io.NopCloser(bytes.NewReader(requestBody))
+		if response, err = responseFilter(func(*http.Response) {}).Do(attempt); err != nil {
+			break
+		}
+		var responseBody []byte
+		responseBody, err = io.ReadAll(response.Body)
+		if err = errors.Join(err, response.Body.Close()); err == nil && bytes.Contains(responseBody, []byte("not_found")) {
+			response.Body = io.NopCloser(bytes.NewReader(responseBody))
+			return response, nil
+		}
+		time.Sleep(10 * time.Millisecond)
+	}
+	return nil, err
+}
+
+func TestExportNamesDrainOfKeepers(t *testing.T) {
+	var drainedNames []string
+	source := &backup.Source{Cluster: connectBulkCluster(t, startTestCluster(t, 7))}
+	nodes := source.Router.GetMap().Nodes
+	source.BuildClient = func(target identity.Target) (connect.HTTPClient, string) {
+		name := nodes[slices.IndexFunc(nodes, func(node placement.Node) bool { return node.Address == target.Address })].Name
+		if !slices.Contains(drainedNames, name) {
+			drainedNames = append(drainedNames, name)
+			runCommand(t, exitSuccess, "node", "drain", name)
+		}
+		return discardAwaitingClient{}, "http://" + target.Address
+	}
+	_, err := source.VisitRows(t.Context(), "", ignoreProgress, func(_, _ []byte) error { return nil })
+	if err == nil || len(drainedNames) == 0 {
+		t.Fatalf("the export returned %v after the drain of %v, expected a lost snapshot", err, drainedNames)
+	}
+	for _, name := range drainedNames {
+		requireSubstring(t, err.Error(), "node "+name+": not_found: a membership change")
+	}
 }

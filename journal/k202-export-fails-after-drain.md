@@ -1,0 +1,24 @@
+# K202: a membership change fails a running export
+
+**Found by** an independent model-run test of exports. `6a4e5e2` has it too.
+
+**How it showed.** An export with a slow reader ended after 2,450 of 30,000 rows when 3 of 9 healthy nodes were drained. Its error blamed nodes that were down, restarted or at a limit.
+`node remove` of three nodes does the same, and so does `node add` of four nodes to seven. A `backup` that was stopped during the drain or the addition took a new snapshot and had every key.
+
+**Cause.** A savepoint and its leases live in the stores of its two keepers. A replica that moves discards its store, and a state copy has no savepoints. An export cannot take a new snapshot, because its rows are already written.
+The error was a fixed list of causes, which dropped the nodes' answers.
+
+**Fix, of the error only.** A node that neither has nor should have a replica of the shard names the membership change. The command reports the last error of each keeper. Nodes of earlier releases only say that they have no copy.
+
+**Test.** `TestExportNamesDrainOfKeepers`.
+
+**Open.** The export still fails, with exit code 1 and no file, and must be repeated. A backup fails if three snapshots in a row lose a shard's keepers, which was not observed. No option below was implemented:
+
+| Option | Why not |
+|---|---|
+| Keep the savepoint after the replica's removal | Renewals travel in the log, which no longer reaches the node, and no remaining replica knows the lease. It would last 30 s more at most |
+| Delay the removal of the last keeper | A pager, or any caller with the read role, could block a drain indefinitely |
+| Continue from a new snapshot | Rows of two instants can count a transfer twice or not at all |
+| Spool the rows to a temporary file | Every piped export would need its whole size on a disk that may be a node's, and a long download would still fail |
+
+A complete fix needs the first option with a new call that renews and releases a lease at the keeper, and a `node remove` that reports or awaits such leases.
