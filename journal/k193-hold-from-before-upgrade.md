@@ -17,7 +17,7 @@ Its leader checks captures against them, and against the last `Advance` while it
 
 **Cost.** Up to 20 KB in one `Advance`. The holds that span such a gap depend on wall clocks as after a reboot, and at version 2 all do. A forward step of the wall clocks at version 2 counts as a gap.
 
-**Open.** A checkpoint of version 2 has no wall time for a hold, and one of version 3 only the latest. So time that was lost before the leader's last checkpoint or state copy stays unknown, as does a loss at version 2 that directly follows one.
+**Open.** A checkpoint of version 2 has no wall time for a hold, and one of version 3 only the latest. So time that was lost before the leader's last checkpoint or state copy stays unknown, as does a loss at version 2 that directly follows one, or that precedes the shard's first `Advance`.
 Leaders of the earlier releases check nothing, and a backup below version 4 ignores these gaps. The expiry itself stays late by the lost time.
 
 **Unreleased commits.** The new fields are part of version 4, which no release has. An independent model-run test showed what that means for the unreleased dedad21: it takes such a checkpoint for corrupt and deletes it,
