@@ -29,3 +29,17 @@ All were verified. One run of 6a4e5e2 had 2 failed operations at saturation.
 | 100,000/s with a pause of 2 s, write p99.9 in ms | 12.7, 20.0, 10.9, 7.3 | 13.3, 20.4, 9.9, 8.4 |
 
 The clean pair has the same 7% and 2 ms as before, so these runs show no further cost.
+
+## After the remaining fixes
+
+The same runs with 8d0c555. The waits for a CPU were 64, 88, 19 and 6 s for 6a4e5e2, and 135, 45, 13 and 8 s for 8d0c555. All runs were verified, with no failure.
+
+| Figure | 6a4e5e2 | 8d0c555 |
+|---|---|---|
+| Saturation, million/s | 1.35, 1.29, 1.72, 1.89 | 1.16, 1.36, 1.66, 1.55 |
+| Saturation, server µs per operation | 6.34, 6.23, 5.52, 5.28 | 7.10, 6.70, 6.06, 6.39 |
+| 750,000/s, server µs per operation | 9.55, 9.35, 9.81, 10.01 | 9.17, 10.66, 10.83, 10.53 |
+| 750,000/s, write p99 in ms | 14.1, 15.5, 10.6, 10.7 | 27.4, 13.2, 14.5, 15.3 |
+| 100,000/s with a pause of 2 s, write p99.9 in ms | 8.6, 11.1, 8.6, 9.4 | 13.4, 8.8, 8.1, 8.6 |
+
+In the last two pairs the write p99 is 4 ms higher, where it was 2 before.
