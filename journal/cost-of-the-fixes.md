@@ -43,3 +43,6 @@ The same runs with 8d0c555. The waits for a CPU were 64, 88, 19 and 6 s for 6a4e
 | 100,000/s with a pause of 2 s, write p99.9 in ms | 8.6, 11.1, 8.6, 9.4 | 13.4, 8.8, 8.1, 8.6 |
 
 In the last two pairs the write p99 is 4 ms higher, where it was 2 before.
+
+Four pairs of dedad21 and 8d0c555, meant to attribute that, show nothing: the host was contended in all of them (127 to 278 s of waits). They saturated at 0.78 to 0.98 and 0.76 to 1.20 million/s.
+At 750,000/s, so near saturation, two runs of each had failures: 222,253 and 95,093, against 35,779 and 257,726. All were verified.
