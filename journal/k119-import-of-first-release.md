@@ -36,3 +36,5 @@ Each import of a new account then fails, and its remedy switches off the tombsto
 
 A second flag that spares the tombstones was not built. It needs a bit in the `Import` entry, in checkpoints and in backups, and still breaks every documented import of new rows after an upgrade.
 It would also miss the shards that commit dedad21 has already raised, which have no record of their earlier writes.
+
+**Left to try,** by an independent model-run reading: a binary that opens format 1 directly could record that origin, and refuse only there, with a remedy other than `--recreate-deleted`.

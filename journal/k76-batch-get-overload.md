@@ -121,3 +121,6 @@ In an independent model-run test of that fix, at 200 ms of delay, 200 loops with
 
 **Remains.** Beyond the documented 65,536 keys a call waits for one round, which a timeout of under two round trips does not allow.
 Of 100 loops of 1,000 keys at 350 ms of delay, 6 to 45% fail; 6 to 46% did before this fix, and 9 to 46% with dedad21 (at least four runs each).
+
+An independent model-run retest kept both fixes. It found that 4 KiB values reach the limit at 16,000 keys, and that no test required a stall beyond the shard's latency (now `TestReadBeyondTheLatencyOfItsShardIsStalled`).
+Beside thousands of mostly blocked calls, 7 to 64% of healthy ones failed, against 0 to 61% before; the runs were too noisy to show a difference.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"sync"
 	"testing"
 	"time"
 
@@ -117,4 +118,20 @@ func TestMostlyAnsweredRoundIsStalledWithinTheLatencyOfItsShard(t *testing.T) {
 	if err := call.runRounds(ctx); err == nil || call.stall == nil {
 		t.Errorf("runRounds returned %v and stall is %+v; expected both", err, call.stall)
 	}
+}
+
+func TestReadBeyondTheLatencyOfItsShardIsStalled(t *testing.T) {
+	router, cluster := startDistantRouter(t, 0)
+	setScripts(cluster.ListNodes(), func(*routertest.Call) {})
+	ctx, cancel := context.WithCancel(t.Context())
+	var caller sync.WaitGroup
+	defer caller.Wait()
+	defer cancel()
+	call := batchCall{router: router, keys: []string{testKey}, limits: BatchLimits{ReserveBytes: func(int) bool { return true }, FirstRoundKeys: 1}}
+	caller.Go(func() { _ = call.runRounds(ctx) })
+	routertest.WaitUntil(t, "the key is marked as blocked", func() bool {
+		router.batchQueue.mutex.Lock()
+		defer router.batchQueue.mutex.Unlock()
+		return router.batchQueue.blockedKeys[testKey] > 0
+	})
 }
