@@ -8,6 +8,8 @@
 
 **Test.** `TestGRPCClientsResolveARepeatWithTheFirstSendTime`.
 
+The first version made the time a required argument in Python, which broke the script of K57. Without it, the example now sends none, which is safe.
+
 **Cost.** Code that was copied from the examples must store the time.
 
 The same test found that the changelog told users of `8f30b3f` to pass `first_sent_at` in closings before the upgrade, although version 2 refuses it. The step now names the version.

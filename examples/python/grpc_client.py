@@ -59,10 +59,11 @@ def create_identity():
     return str(uuid.uuid4()), first_sent_at
 
 
-def send_write(kv, method, request, first_sent_at):
+def send_write(kv, method, request, first_sent_at=None):
     """Return the response of method or of Resolve. Whatever fails, it is true, or UnsettledError or FAILED_PRECONDITION is raised.
 
     A repeat passes the first send's first_sent_at: with a later one, Resolve would cancel an applied write that it has forgotten.
+    Without it, an unrecorded write stays unsettled once its shard has forgotten any key.
     """
     try:
         return method(request, timeout=CALL_TIMEOUT_SECONDS, wait_for_ready=True)
@@ -74,7 +75,7 @@ def send_write(kv, method, request, first_sent_at):
     return settle_write(kv, method, request, first_sent_at)
 
 
-def add(kv, key, delta, idempotency_key, first_sent_at):
+def add(kv, key, delta, idempotency_key, first_sent_at=None):
     """Return (applied, balance, reason)."""
     response = send_write(kv, kv.Add, kv_pb2.AddRequest(key=key, delta=delta, create=True, idempotency_key=idempotency_key), first_sent_at)
     return response.applied, response.balance, response.reason
