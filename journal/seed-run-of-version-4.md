@@ -85,3 +85,8 @@ The direct probes queued behind the writes of the fault phase, and added 100 wri
 
 The check now sends a node its next probe only after the answer to the last. Its timeouts are unchanged, and it has fewer attempts, so a probe that is never answered now fails it.
 With that, dedad21 passes the seed at 19.4 s. `TestLivenessCheckAddsNoBacklog` keeps it.
+
+## The core of 8d0c555
+
+Seeds 7,100,000 to 7,519,999 and 3,000 outage seeds from 600,000 on ran without a failure, which is again short of a million.
+The simulator exercises neither inherited clock readings nor, in the 3,000 seeds examined, a candidate's repair by entries.
