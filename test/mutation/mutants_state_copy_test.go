@@ -32,5 +32,15 @@ func init() {
 			original: " && base.Position.Index > r.log.last.Index && base.Position.IsAfter(r.log.last)", replacement: "",
 			testPackage: "core/engine", testName: "TestStateCopyOfDeposedLeaderReplacesNoLaterEntry",
 		},
+		{
+			name: "tombstone_refuses_state_copy_of_later_leader", file: "core/replica/state_copy.go",
+			original: "&& !isFromLaterLeader", replacement: "&& (!isFromLaterLeader || true)",
+			testPackage: "core/replica", testName: "TestLeaderThatHasNotAppliedRemovalRestoresAddedMember",
+		},
+		{
+			name: "state_copy_from_term_of_removal_revives_member", file: "core/replica/state_copy.go",
+			original: " && message.Term > r.state.Tombstone.Term", replacement: "",
+			testPackage: "core/replica", testName: "TestStateCopyFromTermOfRemovalRevivesNoMember",
+		},
 	}...)
 }

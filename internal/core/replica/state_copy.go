@@ -77,8 +77,7 @@ func (r *Replica) ReceiveStateCopy(from quorum.NodeID, message *Message, checkpo
 	if reader.Len() > 0 {
 		base.incarnations = readIncarnationList(&reader)
 	}
-	// A state copy from before the replica's removal is a delayed duplicate, and must not revive it.
-	if err := reader.Finish(); err != nil || r.env.DiskFailed || r.IsHalted() || base.Position.Index < r.state.Tombstone.Index {
+	if err := reader.Finish(); err != nil || r.env.DiskFailed || r.IsHalted() || r.wasSentBeforeRemoval(message, base) {
 		return err
 	}
 	r.observeTerm(message.Term)
@@ -99,6 +98,14 @@ func (r *Replica) ReceiveStateCopy(from quorum.NodeID, message *Message, checkpo
 		r.replyToLeader(from, message, true, base.Position.Index)
 	}
 	return nil
+}
+
+// wasSentBeforeRemoval reports that a state copy may be a delayed duplicate, which must not revive the replica.
+// A current leader of a later term than the tombstone's has the removal in its log, so it has added the replica again.
+// Its state can still precede the removal, until it commits an entry, for which it may need this replica.
+func (r *Replica) wasSentBeforeRemoval(message *Message, base Base) bool {
+	isFromLaterLeader := !message.Accepted && message.Term >= r.state.Term && message.Term > r.state.Tombstone.Term
+	return base.Position.Index < r.state.Tombstone.Index && !isFromLaterLeader
 }
 
 func (r *Replica) installStateCopy(base Base, checkpointID uint64, install func()) {
