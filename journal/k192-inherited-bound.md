@@ -27,4 +27,4 @@ One node was down while the anchor's machine was suspended for 30 s. Holds opene
 
 **Tests.** `TestInheritedBoundFromBeforeHoldDoesNotExpireIt`, and a mutant.
 
-**Limit.** A stopped clock is outside the 0.1% that the promise assumes. A process that kept running, and was cut off from before the suspension until the anchor's end, still counts it. To discard its bound would delay the expiry after every partition that precedes an outage.
+**Limit.** A stopped clock is outside the 0.1% that the promise assumes. A process that kept running and was cut off had the same fault: see [k214](k214-cut-off-node-counted-suspension.md).

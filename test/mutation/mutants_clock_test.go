@@ -57,5 +57,25 @@ func init() {
 			original: "clockMs: clockMs + g.seals[index].clockMs", replacement: "clockMs: g.seals[index].clockMs",
 			testPackage: "core/kv", testName: "TestRestoredIdempotencyKeysKeepTheRestOfTheirRetention",
 		},
+		{
+			name: "relayed_bound_needs_no_confirmation", file: "core/engine/peer_clock.go",
+			original: " || needsConfirmation && clock == &clocks.ownPrevious", replacement: "",
+			testPackage: "core/engine", testName: "TestBoundFromBeforeSuspensionExpiresNoLaterHold",
+		},
+		{
+			name: "late_reading_confirms_bound", file: "core/engine/peer_clock.go",
+			original: "!known.IsConfirmedBy(next)", replacement: "false",
+			testPackage: "core/engine", testName: "TestBoundFromBeforeSuspensionExpiresNoLaterHold",
+		},
+		{
+			name: "clock_reply_counts_from_old_reading", file: "core/shard/clock_query.go",
+			original: " && s.isOffsetValidAt(message.Minimum.Milliseconds())", replacement: "",
+			testPackage: "core/engine", testName: "TestBoundFromBeforeSuspensionExpiresNoLaterHold",
+		},
+		{
+			name: "old_logged_reading_outlasts_later_advances", file: "core/shard/clock.go",
+			original: " || !s.isOffsetValidAt(logged.Ms)", replacement: "",
+			testPackage: "core/engine", testName: "TestLoggedReadingFromBeforeSuspensionExpiresNoLaterHold",
+		},
 	}...)
 }

@@ -99,7 +99,7 @@ func init() {
 		},
 		{
 			name: "inherited_bound_outlasts_later_advances", file: "core/shard/clock.go",
-			original: "if !b.IsInherited {", replacement: "if true {",
+			original: "if b.ConfirmedReading == 0 {", replacement: "if true {",
 			testPackage: "core/engine", testName: "TestInheritedBoundFromBeforeHoldDoesNotExpireIt",
 		},
 		{

@@ -62,7 +62,7 @@ func (e *Engine) InheritClocks(encoded []byte, age, now time.Duration) {
 	for reader.Len() > 0 {
 		bootID, reading := reader.Uint64(), time.Duration(reader.Varint())*time.Millisecond
 		receivedAt := now - age - time.Duration(reader.Varint())*time.Millisecond
-		bounds := shard.ClockBounds{MinOffset: reading - receivedAt, MaxOffset: unboundedOffset, ReceivedAt: receivedAt}
+		bounds := shard.ClockBounds{MinOffset: reading - receivedAt, MaxOffset: unboundedOffset, ReceivedAt: receivedAt, ConfirmedReading: max(reading, 1)}
 		c.inherited = append(c.inherited, processClock{bootID, bounds})
 	}
 	if reader.Err() == nil {
@@ -74,9 +74,7 @@ func (e *Engine) InheritClocks(encoded []byte, age, now time.Duration) {
 func (e *Engine) findInheritedBounds(bootID uint64) (bounds shard.ClockBounds, found bool) {
 	for index := range e.clock.inherited {
 		if clock := &e.clock.inherited[index]; clock.bootID == bootID {
-			bounds = clock.getBounds(e.now.Monotonic)
-			bounds.IsInherited, bounds.InheritedReading = true, clock.getMinimum(clock.bounds.ReceivedAt).value
-			return bounds, true
+			return clock.getBounds(e.now.Monotonic), true
 		}
 	}
 	return bounds, false

@@ -29,6 +29,8 @@ type node struct {
 
 	crashed, diskStalled, stateCopiesStalled, refusesStateCopies bool
 	clockErrorMs                                                 int64
+	// suspendedTime is the time for which the monotonic clock of this process has stopped.
+	suspendedTime time.Duration
 	// flushDelay is the latency of a batch, and flushEndAt when the one in flight completes.
 	flushDelay, flushEndAt time.Duration
 	// diskTasks and stateCopyTasks run in the next step that does not find them stalled.
@@ -97,7 +99,7 @@ func (c *cluster) replaceDisk(id quorum.NodeID, disk *memfs.FS) {
 }
 
 func (n *node) getTime() engine.Time {
-	return engine.Time{Monotonic: n.cluster.Now, UnixMs: n.cluster.getUnixMs() + n.clockErrorMs}
+	return engine.Time{Monotonic: n.cluster.Now - n.suspendedTime, UnixMs: n.cluster.getUnixMs() + n.clockErrorMs}
 }
 
 func (c *cluster) getUnixMs() int64 { return startUnixMs + c.Now.Milliseconds() }

@@ -55,7 +55,9 @@ type processClock struct {
 
 func (c *processClock) getBounds(now time.Duration) shard.ClockBounds {
 	drift := (now - c.bounds.ReceivedAt + shard.DriftDivisor - 1) / shard.DriftDivisor
-	return shard.ClockBounds{MinOffset: c.bounds.MinOffset - drift, MaxOffset: c.bounds.MaxOffset + drift, ReceivedAt: c.bounds.ReceivedAt}
+	bounds := c.bounds
+	bounds.MinOffset, bounds.MaxOffset = bounds.MinOffset-drift, bounds.MaxOffset+drift
+	return bounds
 }
 
 func (c *processClock) getMinimum(now time.Duration) clockMinimum {
@@ -65,6 +67,9 @@ func (c *processClock) getMinimum(now time.Duration) clockMinimum {
 // addBounds intersects next with the known bounds. If they exclude each other a clock has stopped, as in a suspended machine, and next counts alone.
 func (c *processClock) addBounds(bootID uint64, next shard.ClockBounds) {
 	if known := c.getBounds(next.ReceivedAt); bootID == c.bootID && known.MinOffset <= next.MaxOffset && next.MinOffset <= known.MaxOffset {
+		if !known.IsConfirmedBy(next) {
+			next.ConfirmedReading = known.ConfirmedReading
+		}
 		next.MinOffset, next.MaxOffset = max(next.MinOffset, known.MinOffset), min(next.MaxOffset, known.MaxOffset)
 	}
 	*c = processClock{bootID, next}
@@ -105,7 +110,7 @@ func (e *Engine) acceptWallTime(sender *peer, header *frameHeader) {
 
 func (e *Engine) acceptClockReading(sender *peer, reading *clockReading) {
 	clocks, now := e.getPeerClocks(sender), e.now.Monotonic
-	bounds, drift := shard.ClockBounds{MaxOffset: unboundedOffset, ReceivedAt: now}, time.Duration(0)
+	bounds, drift := shard.ClockBounds{MaxOffset: unboundedOffset, ReceivedAt: now, ConfirmedReading: reading.monotonic}, time.Duration(0)
 	earlier := reading.receiver
 	if reading.receiver.bootID == e.bootID {
 		drift, earlier = max(now-reading.receiver.value, 0)/shard.DriftDivisor, reading.previousReceiver
@@ -128,10 +133,13 @@ func (h *replicaHost) FindClockBounds(bootID uint64) (best shard.ClockBounds, fo
 	if bootID == h.bootID {
 		return shard.ClockBounds{ReceivedAt: h.now.Monotonic}, true
 	}
+	// From version 4 a leader queries the members, and a gap covers the time that none of them has counted.
+	// Only then can it discard an unconfirmed bound, such as one that a peer has relayed without its age.
+	needsConfirmation := h.clusterMap.Supports(protocol.Version4)
 	for _, known := range h.peerList {
 		clocks := (*Engine)(h).getPeerClocks(known)
 		for _, clock := range [...]*processClock{&clocks.current, &clocks.previous, &clocks.ownPrevious} {
-			if clock.bootID != bootID {
+			if clock.bootID != bootID || needsConfirmation && clock == &clocks.ownPrevious {
 				continue
 			}
 			if bounds := clock.getBounds(h.now.Monotonic); !found || bounds.MinOffset > best.MinOffset {
@@ -141,6 +149,9 @@ func (h *replicaHost) FindClockBounds(bootID uint64) (best shard.ClockBounds, fo
 	}
 	if !found {
 		return (*Engine)(h).findInheritedBounds(bootID)
+	}
+	if !needsConfirmation {
+		best.ConfirmedReading = 0
 	}
 	return best, true
 }

@@ -56,24 +56,30 @@ type ClockBounds struct {
 	MinOffset, MaxOffset time.Duration
 	// ReceivedAt is the time of the last reading from that process.
 	ReceivedAt time.Duration
-	// IsInherited means that an earlier process of this node received that reading, which was InheritedReading.
-	IsInherited      bool
-	InheritedReading time.Duration
+	// ConfirmedReading is the last value of that clock that a reading has confirmed the bounds for, or 0 if they need no confirmation.
+	ConfirmedReading time.Duration
+}
+
+// IsConfirmedBy reports that b is at most maxAnchorError above the bounds of one reading. A lower reading was either delayed, or its clock has stopped.
+func (b ClockBounds) IsConfirmedBy(reading ClockBounds) bool {
+	return b.MinOffset-reading.MinOffset <= maxAnchorError
 }
 
 // GetMaxLoggedMs returns the latest logged reading of the clock of anchor for which b is valid. If the anchor ran on after
-// this node's process had stopped, its machine may have been suspended before a timeout started, which b would count.
+// this node had last heard it, its machine may have been suspended before a timeout started, which b would count.
 func (b ClockBounds) GetMaxLoggedMs(anchor command.ClockAnchor) int64 {
-	if !b.IsInherited {
+	if b.ConfirmedReading == 0 {
 		return math.MaxInt64
 	}
-	return (b.InheritedReading + anchor.Offset + maxAnchorError).Milliseconds()
+	return (b.ConfirmedReading + anchor.Offset + maxAnchorError).Milliseconds()
 }
 
 type shardClock struct {
 	// offset converts the monotonic time to a lower bound on the clock of anchor, as of observedAt.
 	offset, observedAt time.Duration
-	logged             kv.Clock
+	// maxLoggedMs is the latest logged reading for which offset is valid; see GetMaxLoggedMs.
+	maxLoggedMs int64
+	logged      kv.Clock
 	// anchor is that of logged, or of the Advance at lastIndex until that is applied.
 	anchor        command.ClockAnchor
 	isAnchorKnown bool
@@ -102,8 +108,8 @@ func (s *Shard) observeClock() (uncertainty time.Duration, isReadable bool) {
 	loggedOffset := convertMs(logged.Ms) - s.env.Now
 	if logged != c.logged && c.lastIndex == 0 {
 		// An entry that is applied late must not lower the bound from an earlier reading of the same clock.
-		if logged.Anchor != c.anchor || c.anchor.BootID == 0 || loggedOffset > c.offset {
-			c.offset = loggedOffset
+		if logged.Anchor != c.anchor || c.anchor.BootID == 0 || loggedOffset > c.offset || !s.isOffsetValidAt(logged.Ms) {
+			c.offset, c.maxLoggedMs = loggedOffset, logged.Ms+maxAnchorError.Milliseconds()
 		}
 	}
 	if s.GetAppliedIndex() >= c.lastIndex {
@@ -115,19 +121,25 @@ func (s *Shard) observeClock() (uncertainty time.Duration, isReadable bool) {
 	bounds, found := s.env.Host.FindClockBounds(c.anchor.BootID)
 	if found && logged.Ms > bounds.GetMaxLoggedMs(c.anchor) {
 		if found = false; c.isAnchorKnown {
-			c.offset = loggedOffset
+			c.offset, c.maxLoggedMs = loggedOffset, logged.Ms+maxAnchorError.Milliseconds()
 		}
 	}
 	c.isAnchorKnown, c.hasDrifted = found, false
 	if !found {
 		return 0, false
 	}
-	c.offset = max(c.anchor.Offset+bounds.MinOffset, loggedOffset)
+	c.offset, c.maxLoggedMs = max(c.anchor.Offset+bounds.MinOffset, loggedOffset), bounds.GetMaxLoggedMs(c.anchor)
 	uncertainty = max(c.anchor.Offset+bounds.MaxOffset-c.offset, 0)
 	isReadable = max(uncertainty, s.env.Now-bounds.ReceivedAt) <= maxAnchorError
 	// A bound that a peer has relayed is older than ReceivedAt, but then so is the last Advance.
 	c.hasDrifted = !isReadable && max(s.env.Now-bounds.ReceivedAt, c.offset-loggedOffset)/DriftDivisor > convertMs(kv.MinGapMs)
 	return uncertainty, isReadable
+}
+
+// isOffsetValidAt reports that s.clock.offset is a lower bound on a clock that has logged loggedMs.
+// Below protocol version 4 nothing would prevent the late capture of a hold whose time is discarded.
+func (s *Shard) isOffsetValidAt(loggedMs int64) bool {
+	return loggedMs <= s.clock.maxLoggedMs || s.env.ProtocolVersion < protocol.Version4
 }
 
 // mayOmitTime reports that offset can lack more than the precision of a hold's timeout. observeClock must precede it.

@@ -70,7 +70,7 @@ func (s *Shard) ReceiveClockMessage(from quorum.NodeID, message ClockMessage) {
 		switch bounds, found := s.env.Host.FindClockBounds(message.Anchor.BootID); {
 		case found && message.Minimum.Milliseconds() <= bounds.GetMaxLoggedMs(message.Anchor):
 			message.Minimum = s.env.Now + message.Anchor.Offset + bounds.MinOffset
-		case isOwnAnchor && !c.isAnchorKnown:
+		case isOwnAnchor && !c.isAnchorKnown && s.isOffsetValidAt(message.Minimum.Milliseconds()):
 			message.Minimum = s.env.Now + c.offset
 		}
 		message.IsReply = true
