@@ -12,7 +12,10 @@ The error was a fixed list of causes, which dropped the nodes' answers.
 
 **Test.** `TestExportNamesDrainOfKeepers`.
 
-**Open.** The export still fails, with exit code 1 and no file, and must be repeated. A backup fails if three snapshots in a row lose a shard's keepers, which was not observed. No option below was implemented:
+**Fix, of an export to a file.** Its rows are in a temporary file, so it now discards that and starts again from a new snapshot, by [the rule of a backup](k208-moves-use-up-snapshots.md). So does `--sum` without rows.
+Like a backup, it then waits only 10 s for two silent keepers, except in its last attempt. `TestExportToFileStartsAgainAfterLossOfSnapshot` shows it.
+
+**Open.** An export to standard output still fails, with exit code 1, and must be repeated. No option below was implemented:
 
 | Option | Why not |
 |---|---|

@@ -19,8 +19,6 @@ import (
 const (
 	// shardParallelism is low, so that a backup takes little from the cluster's clients.
 	shardParallelism = 4
-	// maxSnapshotCount bounds the new starts after a snapshot was lost.
-	maxSnapshotCount = 3
 	// maxPartTransfers keeps a part of transfers between the longest keys under protodelim's limit of 4 MiB.
 	maxPartTransfers = 1024
 )
@@ -50,15 +48,14 @@ func Create(ctx context.Context, source *Source, directory string, progress bulk
 
 	shards := make([]shardContent, len(manifest.Shards))
 	var consistency Consistency
-	for snapshotCount := 0; snapshotCount == 0 || errors.Is(err, errSnapshotLost) && snapshotCount < maxSnapshotCount; snapshotCount++ {
+	source.Restarts = &SnapshotRestarts{}
+	err = source.Restarts.RunAttempts(func() error {
 		manifest.StartedAt = source.GetTime().UTC()
-		err = source.withSnapshot(ctx, func(taken *snapshot) error {
-			if consistency = taken.getConsistency(); taken != nil {
-				taken.isReplaceable = snapshotCount+1 < maxSnapshotCount
-			}
+		return source.withSnapshot(ctx, func(taken *snapshot) error {
+			consistency = taken.getConsistency()
 			return source.downloadShards(ctx, taken, output, manifest.Shards, shards, progress)
 		})
-	}
+	})
 	if err != nil {
 		return nil, err
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 	"sync"
 	"time"
 
@@ -28,12 +29,9 @@ const (
 	initialIdleTimeout = time.Second
 	// maxMissingCount is three answers from each keeper, by which time a follower has applied the savepoint.
 	maxMissingCount = 6
-	// keeperTimeout is how long a backup waits for a shard's keepers before it prefers a new snapshot.
+	// keeperTimeout is how long a read that can restart waits for a shard's keepers before it prefers a new snapshot.
 	keeperTimeout = 10 * time.Second
 )
-
-// errSnapshotLost reports that no node has a shard of the snapshot any longer.
-var errSnapshotLost = errors.New("no node serves the snapshot any longer, so repeat the command")
 
 // Source is the cluster to back up or export.
 type Source struct {
@@ -45,6 +43,8 @@ type Source struct {
 	ExtendsPause bool
 	// NoSnapshot reads each shard at its own time.
 	NoSnapshot bool
+	// Restarts is nil unless the read starts again after the loss of its snapshot. Create sets it.
+	Restarts *SnapshotRestarts
 
 	// isBackup is set by Create.
 	isBackup bool
@@ -117,8 +117,8 @@ func (r *shardReader) readShard(ctx context.Context, attempt func(stream func(pa
 		switch stallTime := now.Sub(progressAt); {
 		case isPermanent(err):
 			return fmt.Errorf("read shard %d: %w", r.index+1, err)
-		case missingCount == maxMissingCount || r.snapshot != nil && r.snapshot.isReplaceable && stallTime > min(keeperTimeout, r.RetryTimeout):
-			return fmt.Errorf("read shard %d: %w: %s", r.index+1, errSnapshotLost, describeKeeperErrors(previousErr, err))
+		case missingCount == maxMissingCount || r.snapshot != nil && r.Restarts.canRestart() && stallTime > min(keeperTimeout, r.RetryTimeout):
+			return &lostSnapshotError{quorum.ShardID(r.index + 1), r.listMovedKeepers(), describeKeeperErrors(previousErr, err)}
 		case stallTime > r.RetryTimeout:
 			if _, isFailure := errors.AsType[*connect.Error](err); isFailure && !connect.IsWireError(err) {
 				err = connect.NewError(connect.CodeUnavailable, err) // a broken stream has any code, even that of an unknown outcome
@@ -130,6 +130,15 @@ func (r *shardReader) readShard(ctx context.Context, attempt func(stream func(pa
 		timeutil.Sleep(ctx, bulk.ComputeBackoff(failureCount)) // the loop condition checks ctx
 	}
 	return context.Cause(ctx)
+}
+
+// listMovedKeepers returns the keepers that the cluster map no longer assigns to the shard.
+func (r *shardReader) listMovedKeepers() []quorum.NodeID {
+	if r.snapshot == nil {
+		return nil
+	}
+	keepers, members := r.snapshot.keepers[r.index], r.getMap().Shards[r.index+1].Members
+	return slices.DeleteFunc(keepers[:], func(keeper quorum.NodeID) bool { return keeper == 0 || slices.Contains(members, keeper) })
 }
 
 // describeKeeperErrors joins the errors of the last two attempts, which alternate between the keepers. previousErr may be nil.

@@ -42,8 +42,6 @@ type snapshot struct {
 	leaseID, number uint64
 	consistency     Consistency
 	keepers         []command.Keepers
-	// isReplaceable means that the reader takes another snapshot after errSnapshotLost.
-	isReplaceable bool
 	// isBackup is that of command.SnapshotRequest.
 	isBackup bool
 

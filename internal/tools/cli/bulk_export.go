@@ -43,23 +43,26 @@ in no row; --sum includes them.`,
 		}
 		var summary backup.ExportSummary
 		progress := newPhaseProgress(command)
-		visitRows := func(visit func(key, value []byte) error) error {
+		visitRows := func(restarts *backup.SnapshotRestarts, visit func(key, value []byte) error) error {
 			defer progress.endLine()
 			return flags.runOnSource(command, func(source *backup.Source) (err error) {
+				source.Restarts = restarts
 				summary, err = source.VisitRows(ctx, *prefix, progress.reportProgress, visit)
 				return err
 			})
 		}
 		switch {
 		case path != "-":
-			err = writeExportFile(path, *overwrite, func(output io.Writer) error { return bulk.EncodeRows(output, format, visitRows) })
+			err = exportToFile(path, *overwrite, format, visitRows)
 		case *isSum:
-			err = visitRows(func(_, _ []byte) error { return nil })
+			restarts := &backup.SnapshotRestarts{}
+			err = restarts.RunAttempts(func() error { return visitRows(restarts, func(_, _ []byte) error { return nil }) })
 		default:
 			if isTerminal(command.OutOrStdout()) {
 				progress.output = io.Discard // a bar would garble the rows
 			}
-			err = bulk.EncodeRows(command.OutOrStdout(), format, visitRows)
+			// Rows on standard output cannot be discarded, so this export never restarts.
+			err = bulk.EncodeRows(command.OutOrStdout(), format, func(encode func(key, value []byte) error) error { return visitRows(nil, encode) })
 		}
 		if err != nil {
 			return err
@@ -79,6 +82,16 @@ in no row; --sum includes them.`,
 		})
 	}
 	return command
+}
+
+// exportToFile starts a new temporary file after each lost snapshot.
+func exportToFile(path string, overwrite bool, format bulk.Format, visitRows func(*backup.SnapshotRestarts, func(key, value []byte) error) error) error {
+	restarts := &backup.SnapshotRestarts{}
+	return restarts.RunAttempts(func() error {
+		return writeExportFile(path, overwrite, func(output io.Writer) error {
+			return bulk.EncodeRows(output, format, func(encode func(key, value []byte) error) error { return visitRows(restarts, encode) })
+		})
+	})
 }
 
 // writeExportFile creates path atomically, so that a truncated export is never taken for a whole one.
