@@ -51,5 +51,7 @@ Cost: after a request ID of the year 2099, the cluster never again cancels a req
 Nodes of commit dedad21 refuse the new step, so such a restore needs this release on every node.
 
 **What remains.** The wrong answer still occurs in a cluster that is held below version 4, which has no horizon of lost writes. The refusal tells the operator that no client may resend *or resolve* such a write.
+It also occurs at version 4 if the flag is passed to the `restore` of commit 6a4e5e2: 26 of 26 were canceled in one run. That command sends neither H nor the flag, so the nodes get the same requests as for a backup without such IDs.
+They could only refuse every restore by that command, or never cancel a request ID after one. A gap of one minute in the second restore was [K210](k210-second-restore-canceled-ignored-ids.md).
 
 Tests: `TestDeposedLeaderOfRestoredShardRefusesNoClosing`, and `TestRestoreRuns/ignored_request_IDs`, which expected `canceled` at 48 hours. It now expects that of an idempotency key, and `expired` of a request ID.

@@ -2,6 +2,7 @@ package kv
 
 import (
 	"testing"
+	"time"
 
 	"bunting.example/wqkv/internal/core/command"
 )
@@ -31,4 +32,34 @@ func TestRequestHorizonCoversTransfersInTransit(t *testing.T) {
 	restored.execute(transfer)
 	restored.deliverTransfers()
 	restored.expectValues("from", "70", "to", "30")
+}
+
+func TestSecondRestoreCancelsNoIgnoredRequestID(t *testing.T) {
+	restoreCluster := func(t *testing.T, fenceMs, ignoredHorizonMs int64) *testCluster {
+		c := newTestCluster(t, 1, map[string]int64{})
+		for _, request := range []command.Command{
+			{Kind: command.Restore, BackupID: 1, RestoreStep: command.RestoreBegin},
+			{Kind: command.Restore, BackupID: 1, RestoreStep: command.RestoreHorizons, HorizonMs: fenceMs},
+			{Kind: command.Fence, HorizonMs: fenceMs},
+			{Kind: command.Restore, BackupID: 1, RestoreStep: command.RestoreRequestHorizon, HorizonMs: ignoredHorizonMs},
+			{Kind: command.Restore, BackupID: 1, RestoreStep: command.RestoreFinish},
+		} {
+			c.expectOutcome(request, "applied")
+		}
+		return c
+	}
+	const maxLead = command.MaxRequestIDLead
+	for _, lead := range []time.Duration{maxLead, maxLead + time.Millisecond, maxLead + time.Minute, time.Hour} {
+		t.Run(lead.String(), func(t *testing.T) {
+			ignoredHorizonMs := testStartMs + lead.Milliseconds()
+			view := restoreCluster(t, testStartMs, ignoredHorizonMs).shards[0].OpenView()
+			defer view.Release()
+			fenceMs := view.GetRequestHorizonMs() // the earliest time of the second restore
+			if lead == maxLead && fenceMs != testStartMs {
+				t.Errorf("the second restore waits for %d ms, expected 0 after an ordinary restore", fenceMs-testStartMs)
+			}
+			resolve := command.Command{Kind: command.Resolve, Key: []byte("account"), RequestID: command.BuildRequestID(ignoredHorizonMs-1, 0, 1)}
+			restoreCluster(t, fenceMs, 0).expectOutcome(resolve, "expired")
+		})
+	}
 }

@@ -4,7 +4,6 @@ import (
 	"math"
 	"slices"
 	"sync/atomic"
-	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -94,8 +93,8 @@ func (s *View) GetRequestHorizonMs() int64 { return s.FindRequestHorizonMs(math.
 // FindRequestHorizonMs is GetRequestHorizonMs without the request IDs of IterateRequestOutcomes(fromMs).
 func (s *View) FindRequestHorizonMs(fromMs int64) int64 {
 	horizonMs := s.horizonMs
-	// A restore that ignored future request IDs has left their effects here. The lead of any other is covered by the next one's.
-	if s.lostHorizonMs > s.horizonMs+(command.MaxRequestIDLead+time.Minute).Milliseconds() {
+	// A restore that ignored future request IDs has left their effects here. The next restore's own horizon covers only MaxRequestIDLead.
+	if s.lostHorizonMs > s.horizonMs+command.MaxRequestIDLead.Milliseconds() {
 		horizonMs = s.lostHorizonMs
 	}
 	if count := s.countBucketsBefore(fromMs); count > 0 {
