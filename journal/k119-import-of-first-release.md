@@ -37,4 +37,26 @@ Each import of a new account then fails, and its remedy switches off the tombsto
 A second flag that spares the tombstones was not built. It needs a bit in the `Import` entry, in checkpoints and in backups, and still breaks every documented import of new rows after an upgrade.
 It would also miss the shards that commit dedad21 has already raised, which have no record of their earlier writes.
 
-**Left to try,** by an independent model-run reading: a binary that opens format 1 directly could record that origin, and refuse only there, with a remedy other than `--recreate-deleted`.
+## An attempt to refuse only where the origin is known
+
+An independent model-run reading suggested that a binary which opens format 1 directly record that origin. I built it as a flag of the cluster map, which a raise from version 1 to 4 sets.
+With that flag, or at version 1, `import` first read every key, and refused a file with both existing and absent keys. Refusing every absent row would have refused each new file too. The remedy, `--create-absent`, kept the tombstones in force.
+
+Commit 2b31e5e imported 50 accounts and a file of two, and deleted one of the 50 and both of the two. Each case ran on five processes.
+
+| Case | Commit 5b398fd | With the origin |
+|---|---|---|
+| Direct upgrade, repeat of the 50 | Recreated | Refused, so it stays deleted |
+| Direct upgrade, repeat of the two | Recreated | Recreated: it looks like a new file |
+| Upgrade through 8f30b3f, either repeat | Recreated | Recreated |
+| Restore of the first release's backup, either repeat | Recreated | Recreated |
+| Direct upgrade, a file of new accounts | Written | Written |
+| That file with 50 more rows | 50 written | Refused |
+| The documented repeat of an interrupted import | Finished | Refused |
+| The file of 50 with one more row | Written, and recreated | Refused. With `--create-absent`: written, and recreated |
+
+It was not kept. It prevents one of the six wrong repeats, and refuses ordinary imports in that cluster for good. The script of the known issue passed with it, since it is that one case.
+A flag in backups would cover the restore, and a digest of each started file the interrupted import; neither was built, because the other rows have no such remedy.
+
+**No fix both prevents it and accepts ordinary imports.** In one history, 2b31e5e imports 50 rows, and account 9 is deleted. In another, it imports the same file without that row, and two other entries are logged.
+Once the outcomes have expired and the log is compacted, the shards can be equal, with equal origins. The import of the 50 rows must then skip account 9 in the first, and create it in the second.
