@@ -42,6 +42,7 @@ func (s *Source) ValidateRows(ctx context.Context) (summary FileSummary, err err
 		summaryRows    = summaryRowFinder{acceptedKeys: s.Options.AcceptedKeys}
 		firstTextLine  int
 		mistypedAmount *LineError
+		keyDoubt       *LineError
 		remarks        *fileRemarks
 	)
 	remarks, err = s.visitRecords(ctx, "validating", func(record Record) error {
@@ -49,6 +50,9 @@ func (s *Source) ValidateRows(ctx context.Context) (summary FileSummary, err err
 		keyHash := command.HashKey(record.Key)
 		keyHashes.AddHash(keyHash)
 		hashOrder.observeKeyHash(keyHash, record.Line)
+		if keyDoubt == nil {
+			keyDoubt = s.Options.findKeyDoubt(record)
+		}
 		if amount, isInteger := sum.AddValue(record.Value); isInteger {
 			summaryRows.observeRow(record, amount)
 		} else {
@@ -66,6 +70,9 @@ func (s *Source) ValidateRows(ctx context.Context) (summary FileSummary, err err
 	doubts, rowDoubts := remarks.doubts, slices.Concat(remarks.rowDoubts, summaryRows.listDoubts())
 	if mistypedAmount != nil && 2*summary.TextCount <= summary.RowCount {
 		rowDoubts = append(rowDoubts, doubt{mistypedAmount, true})
+	}
+	if keyDoubt != nil {
+		rowDoubts = append(rowDoubts, doubt{keyDoubt, false})
 	}
 	isExport := remarks.hasExportSyntax && !hashOrder.isUnordered
 	if s.Expected.RowCount == nil { // the missing rows can have the sum 0

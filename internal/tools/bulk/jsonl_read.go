@@ -65,7 +65,7 @@ func readJSONLines(source io.Reader, options ReadOptions, visit func(Record) err
 				remarks.rowDoubts = []doubt{{&LineError{line, err}, false}}
 			}
 		}
-		if err := visit(Record{Key: []byte(key), Value: []byte(value), Line: line}); err != nil {
+		if err := visit(Record{Key: []byte(key), Value: []byte(value), Line: line, hasLiteralJSONKey: bytes.Contains(scanner.Bytes(), []byte(key))}); err != nil {
 			return nil, err
 		}
 	}

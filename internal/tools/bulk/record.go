@@ -58,7 +58,7 @@ type ReadOptions struct {
 	Sign     SignOptions
 	// IgnoredColumns are known not to affect the amounts.
 	IgnoredColumns []string
-	// Rows that match SkippedKeys are not read. Those that match AcceptedKeys are known not to be totals. Either may be nil.
+	// Rows that match SkippedKeys are not read. Those that match AcceptedKeys are known to be accounts. Either may be nil.
 	SkippedKeys, AcceptedKeys *regexp.Regexp
 }
 
@@ -93,6 +93,8 @@ type Record struct {
 	Line       int
 	// isEscaped means that export marked the row, so it is meant as it stands.
 	isEscaped bool
+	// hasLiteralJSONKey means that the key is in a JSON row without escapes, which would show that its characters are intended.
+	hasLiteralJSONKey bool
 }
 
 // LineError is a problem in one row of a file.

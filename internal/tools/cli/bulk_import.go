@@ -59,7 +59,7 @@ The row count and the sum are printed. Pass the source's control totals as --exp
 	command.Flags().StringArrayVar(&options.Sign.Positive, "positive-sign", nil, "`value` of the sign column that leaves an amount positive; repeatable, and may be empty")
 	command.Flags().StringArrayVar(&options.IgnoredColumns, "ignore-column", nil, "`name` of a column that does not affect the amounts, although it could; repeatable")
 	addKeyPatternFlag(command, &options.SkippedKeys, "skip-keys", "skip the rows, such as totals, whose whole key matches this `regexp`; repeatable")
-	addKeyPatternFlag(command, &options.AcceptedKeys, "accept-keys", "the rows whose whole key matches this `regexp` are accounts, although they resemble totals or formatted numbers; repeatable")
+	addKeyPatternFlag(command, &options.AcceptedKeys, "accept-keys", "the rows whose whole key matches this `regexp` are accounts, although they resemble totals, formatted numbers or damaged text; repeatable")
 
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
 		ctx, path := command.Context(), arguments[0]
