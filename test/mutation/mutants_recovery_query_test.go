@@ -37,5 +37,25 @@ func init() {
 			original: "r.env.Node.MarkDiskUnverified()", replacement: "",
 			testPackage: "core/engine", testName: "TestObservedVoterStaysUnverifiedAcrossRestart",
 		},
+		{
+			name: "observed_voter_recovers_early", file: "core/replica/membership.go",
+			original: " && !member.mayRecoverEarly", replacement: "",
+			testPackage: "core/replica", testName: "TestObservedVoterCompletesNoQuorumWithReplacedProcesses",
+		},
+		{
+			name: "voter_keeps_first_recovery_entry", file: "core/replica/follower.go",
+			original: "message.BootID == r.recovery.bootID {", replacement: "message.BootID == r.recovery.bootID && r.recovery.recoveryIndex == 0 {",
+			testPackage: "core/replica", testName: "TestObservedVoterCompletesNoQuorumWithReplacedProcesses",
+		},
+		{
+			name: "recovery_is_never_postponed", file: "core/replica/leader.go",
+			original: "r.postponeObservedRecoveries()", replacement: "",
+			testPackage: "core/replica", testName: "TestObservedVoterCompletesNoQuorumWithReplacedProcesses",
+		},
+		{
+			name: "recovery_is_postponed_without_need", file: "core/replica/observation.go",
+			original: "!isBlocked || !r.members.voters.HasQuorum(quorum.Write, replies) {", replacement: "!isBlocked || postponed == 0 {",
+			testPackage: "core/replica", testName: "TestRebootDoesNotPostponeCommittedRecoveryOfAnotherMember",
+		},
 	}...)
 }

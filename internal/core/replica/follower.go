@@ -21,8 +21,8 @@ func (r *Replica) acceptLeader(from quorum.NodeID, message *Message) bool {
 		r.election.attemptCount = 0
 	}
 	r.election.leaderCheckAt = 0
-	if message.BootID == r.recovery.bootID && r.recovery.recoveryIndex == 0 {
-		r.recovery.recoveryIndex = message.RecoveryIndex
+	if message.BootID == r.recovery.bootID {
+		r.recovery.recoveryIndex = max(r.recovery.recoveryIndex, message.RecoveryIndex)
 	}
 	return true
 }

@@ -21,6 +21,8 @@ type leadership struct {
 	hasNewAcknowledgement bool
 	// lastRestartRPCID is the last request before the newest incarnation of any member became known.
 	lastRestartRPCID uint64
+	// lastRecoveryEntry is the index of this term's newest recovery entry for another member, or 0.
+	lastRecoveryEntry uint64
 
 	// windowDemandBytes is this replica's part of that of Env.
 	windowDemandBytes int
@@ -150,6 +152,7 @@ func (r *Replica) tickLeader() {
 	if own != nil && len(r.deferred) == 0 && (own.matchIndex < r.log.last.Index || own.flags != r.getFlags()) {
 		r.acknowledgeOwnLog()
 	}
+	r.postponeObservedRecoveries()
 	r.tickReplication()
 }
 

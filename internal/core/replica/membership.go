@@ -68,9 +68,13 @@ func (m *membership) findPeer(node quorum.NodeID) *peer {
 }
 
 func (m *membership) collectAcknowledgements(index uint64) quorum.Replies {
-	replies := quorum.Replies{Observed: m.collectObserved()}
+	var replies quorum.Replies
 	for memberIndex := range m.peers {
-		if member := &m.peers[memberIndex]; member.matchIndex >= index {
+		member := &m.peers[memberIndex]
+		if member.isObserved && !member.mayRecoverEarly {
+			replies.Observed = replies.Observed.With(memberIndex)
+		}
+		if member.matchIndex >= index {
 			replies.Add(memberIndex, member.flags)
 		} else if member.hasRepliedEarly {
 			replies.Silent = replies.Silent.With(memberIndex)

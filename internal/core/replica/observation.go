@@ -6,6 +6,7 @@ package replica
 //
 // Only a replica that is itself unverified is observed. Any other could complete a quorum with replaced processes,
 // and might never store the entries that supersede them. So one that a quorum waits for first revokes its verification.
+// It must also stay unverified until it has stored those entries, so the leader first moves its recovery entry behind them.
 //
 // Any such reply also ends the wait for its sender, which can say no more after its flush.
 
@@ -103,7 +104,30 @@ func (r *Replica) observeMember(member *peer, reply *Message) {
 	if r.IsLeader() && reply.RPCID > r.leadership.lastRestartRPCID {
 		member.hasRepliedEarly = member.hasRepliedEarly || reply.Flags&quorum.Unflushed != 0
 		member.isObserved = canBeObserved(reply.Flags)
+		member.mayRecoverEarly = reply.BootID == member.bootID && member.recoveryEntry < r.leadership.lastRecoveryEntry
 	}
+}
+
+// postponeObservedRecoveries makes the observations count that a late commit needs. It does so only then, because a
+// member that can end its recovery with an entry that is already committed may restore a quorum after another failure.
+func (r *Replica) postponeObservedRecoveries() {
+	if !r.isCommitLate(QueueTimeout) {
+		return
+	}
+	replies := r.members.collectAcknowledgements(r.leadership.timedIndex)
+	postponed := r.members.collectObserved() &^ replies.Observed &^ replies.Accepted
+	replies.Silent, replies.Waiting = ^replies.Accepted, 0
+	isBlocked := !r.members.voters.HasQuorum(quorum.Write, replies)
+	if replies.Observed |= postponed; !isBlocked || !r.members.voters.HasQuorum(quorum.Write, replies) {
+		return
+	}
+	for index := range r.members.peers {
+		if member := &r.members.peers[index]; postponed.Has(index) {
+			member.recoveryEntry, member.retransmitAt = r.leadership.lastRecoveryEntry, 0
+		}
+	}
+	// Only a reply to a later append shows that the member knows its new recovery entry.
+	r.forgetObservations()
 }
 
 // forgetObservations follows a new incarnation, whose disk may have forgotten a term that began after them.

@@ -3,6 +3,7 @@ package replica_test
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"bunting.example/wqkv/internal/core/quorum"
 	"bunting.example/wqkv/internal/core/replica"
@@ -104,4 +105,67 @@ func TestObservationEndsAtRestartOfAnotherMember(t *testing.T) {
 	c.start(5)
 	c.waitForRecovery(2, 3, 5)
 	c.expectValue("new", 2)
+}
+
+// observeVoterBeforeItsRecoveryEntryIsFlushed lets node 5 learn that its recovery entry is committed while it flushes that entry.
+// It then replaces nodes 2 and 3 by clones, of which node 5 receives no entry, and returns their first machines.
+func (c *cluster) observeVoterBeforeItsRecoveryEntryIsFlushed() (firstMachines []*node) {
+	c.suppressCampaigns()
+	recoveryEntry := c.drop(filter{to: nodeIDs{5}, predicate: func(sent *envelope) bool { return sent.RecoveryIndex != 0 }})
+	c.rebootNodes(5)
+	c.Advance(settleDelay)
+	c.setDiskStalled(true, 5)
+	recoveryEntry.release()
+	c.Advance(2 * replica.RoundTimeout)
+	c.drop(filter{to: nodeIDs{5}, kind: replica.Append, predicate: func(sent *envelope) bool { return len(sent.Payload) > 0 }})
+	return []*node{c.startOnSecondMachine(2, c.copyDisk(2)), c.startOnSecondMachine(3, c.copyDisk(3))}
+}
+
+// Node 5 is cut off after each tick in turn, until the leader commits with its observation.
+func TestObservedVoterCompletesNoQuorumWithReplacedProcesses(t *testing.T) {
+	commitCount := 0
+	for partitionDelay := time.Duration(0); partitionDelay <= replica.RoundTimeout && commitCount < 3; partitionDelay += tickInterval {
+		c := startUpgradedCluster(t, majorityTable)
+		firstMachines := c.observeVoterBeforeItsRecoveryEntryIsFlushed()
+		c.Advance(partitionDelay)
+		c.Partition(5)
+		c.Advance(2 * recoveryTimeout)
+		if c.getStatus(2).Recovering {
+			continue
+		}
+		commitCount++
+		c.Put(1, "new")
+
+		c.Partition(2, 3, 5)
+		for _, machine := range firstMachines {
+			c.switchMachine(machine)
+		}
+		c.setDiskStalled(false, 5)
+		c.expectReadsRefused(2, 2*recoveryTimeout)
+		c.rules = nil
+		c.Heal()
+		c.Advance(settleDelay)
+		c.waitForRecovery(2, 3, 5)
+		c.expectValue("new", 2, 3, 5)
+	}
+	if commitCount == 0 {
+		t.Fatal("no schedule committed with the observation of node 5")
+	}
+}
+
+// Node 4 is dead, so observing node 5 would complete no quorum. The shard needs node 5 to recover instead.
+func TestRebootDoesNotPostponeCommittedRecoveryOfAnotherMember(t *testing.T) {
+	c := startUpgradedCluster(t, majorityTable)
+	recoveryEntry := c.drop(filter{to: nodeIDs{5}, predicate: func(sent *envelope) bool { return sent.RecoveryIndex != 0 }})
+	c.rebootNodes(5)
+	c.Advance(settleDelay)
+	c.setDiskStalled(true, 5)
+	recoveryEntry.release()
+	c.Advance(2 * replica.RoundTimeout)
+	c.crash(4)
+	c.rebootNodes(3)
+	c.Advance(replica.RoundTimeout)
+	c.setDiskStalled(false, 5)
+	c.waitForRecovery(3, 5)
+	c.Put(c.WaitForLeader(1, 2, 3, 5), "new")
 }

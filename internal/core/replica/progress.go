@@ -44,6 +44,8 @@ type progress struct {
 	needsReply bool
 	// These are explained in observation.go.
 	isObserved, hasRepliedEarly bool
+	// mayRecoverEarly is true if the member was observed while its recoveryEntry preceded another member's, or by a reply from before it recovered.
+	mayRecoverEarly bool
 
 	sentCommit, acknowledgedCommit uint64
 	// awaitedCommit is the index that the member's reads wait for, or 0.
@@ -100,6 +102,7 @@ func (r *Replica) resetIncarnation(member *peer, reply *Message) {
 		member.staleRPCID = r.env.LastRPCID
 		r.proposeRecoveryEntry(incarnation{member.node, reply.BootID, reply.LineageID})
 		member.recoveryEntry, r.leadership.broadcastIndex = r.log.last.Index, r.log.last.Index
+		r.leadership.lastRecoveryEntry = member.recoveryEntry
 	}
 }
 
