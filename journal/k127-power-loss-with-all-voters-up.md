@@ -40,13 +40,21 @@ Observing a verified voter without the revocation is a mutant: after its restart
 
 ## Is the wait beside a second faulty voter necessary?
 
-This is an argument on paper; no rule was changed. Five replicas have R = W = 3, n1 has rebooted, and n2 and n3 are healthy.
+Five replicas have R = W = 3, n1 has rebooted, and n2 and n3 are healthy.
 
-| n4 and n5 | Wait |
+| n4 and n5 | First guess, on paper |
 |---|---|
 | n4 is stalled and has rebooted, n5 is dead | Necessary. The same replies arrive if n1 and n4 have old disks, and only n5 has a write that the three acknowledged |
 | n4 is stalled and has revoked its verification, n5 is dead | Not necessary, but the reply does not tell this from the first row. It would need a new flag, which a rolling upgrade must gate |
 | Both are stalled and observed | Probably not necessary with equal votes. Every voter has replied, so no earlier write hides. A quorum of a replaced n1 with n4 and n5 needs rule C, which fails for two absent members and an unverified one |
 
 The last argument fails if the rebooted member has more votes than the observed ones, and `trust-disks` on both observed voters would complete that quorum with one replaced process instead of two.
-So it needs a new condition in the quorum rules and a large seed run. The wait stays.
+
+**Failed attempt.** Rule C stopped counting observed voters as absent, which for the last two rows is what the flag and the new condition would do. On real processes both scripts then passed, with 32 of 32 keys. But it loses a write:
+
+1. The rebooted node is a second machine of n3. It commits a write with n1 and n2, beside the observed n4 and the observed or dead n5.
+2. All stop. n4 and n5 reboot, and the operator vouches for their disks, which is true.
+3. The first machine of n3 returns with its disk and marker. The three serve without the write.
+
+At step 1 a second machine looks like a reboot. At step 2, n4 has no record of its revocation, since its disk was stalled and its marker is gone. At step 3 the three have the state of a history without step 1, in which they must serve.
+So the guesses were wrong: the wait is necessary while one old disk must cause no loss. `TestTrustedDisksBesideOneDiskThatRanElsewhereHideNoWrite` has both rows, and the attempt is its mutant. The wait stays.

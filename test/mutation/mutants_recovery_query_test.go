@@ -57,5 +57,10 @@ func init() {
 			original: "!isBlocked || !r.members.voters.HasQuorum(quorum.Write, replies) {", replacement: "!isBlocked || postponed == 0 {",
 			testPackage: "core/replica", testName: "TestRebootDoesNotPostponeCommittedRecoveryOfAnotherMember",
 		},
+		{
+			name: "observed_voters_are_not_absent", file: "core/quorum/voters.go",
+			original: "missing|replies.Lost", replacement: "missing&^replies.Observed|replies.Lost",
+			testPackage: "core/engine", testName: "TestTrustedDisksBesideOneDiskThatRanElsewhereHideNoWrite",
+		},
 	}...)
 }

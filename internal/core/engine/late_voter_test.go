@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/core/quorum"
 	"bunting.example/wqkv/internal/daemon/storage/memfs"
 )
@@ -100,6 +101,35 @@ func TestObservedVoterStaysUnverifiedAcrossRestart(t *testing.T) {
 	c.crash(1, 4)
 	c.restartProcess(2, 3, 5)
 	c.expectValue("new", 5)
+}
+
+// A stalled disk records nothing, so after a reboot node 4 cannot know that it revoked its verification, and the operator's word for it is true.
+// If the second machine of node 3 had committed a write without nodes 4 and 5, the later return of its first disk would hide it.
+func TestTrustedDisksBesideOneDiskThatRanElsewhereHideNoWrite(t *testing.T) {
+	for name, stalled := range map[string][]quorum.NodeID{"node 5 is stalled too": {4, 5}, "node 5 is dead": {4}} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t)
+			image, marker := c.copyDisk(3, memfs.AsImage), c.nodes[3].marker
+			if c.setDisksStalled(true, stalled...); len(stalled) == 1 {
+				c.crash(5)
+			}
+			c.start(3)
+			c.Advance(3 * recoveryTimeout)
+			expected := "old"
+			if leader := c.FindLeader(1, 2, 3); leader != 0 && c.WaitForResult(c.Submit(leader, c.BuildPut("new"))).Status == command.StatusOK {
+				expected = "new"
+			}
+
+			c.crash(allNodes...)
+			c.start(4, 5)
+			c.nodes[4].engine.TrustDisk()
+			c.nodes[5].engine.TrustDisk()
+			c.nodes[3].disk, c.nodes[3].marker = image, marker
+			c.restartProcess(3)
+			c.waitForRecovery(3, 4, 5)
+			c.expectValue(expected, 3, 4, 5)
+		})
+	}
 }
 
 func TestRebootsBesideFailedDiskRecoverAlone(t *testing.T) {
