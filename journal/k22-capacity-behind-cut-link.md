@@ -14,16 +14,26 @@
 
 **Tests.** `TestLeaderWithoutCapacityHandsOverAcrossCutLink` has every choice of nodes and both orders of the faults. `TestFullShardWithCutLinksSettles` bounds the loop.
 
-**What remains.** A leader hands over only to a voter that it reaches. If several cut links separate it from every better one, it keeps the shard.
-That needs six or more replicas. It does not hear those members' limits or links, so stepping down for them would be a guess.
-
-With seven replicas, n1 reaches only n2, n6 and n7, and n2 also n3. When n6 and n7 become limited, n3 reaches four nodes with room, but n1 and n2 only two and three.
+**A better leader two links away.** With seven replicas, n1 reaches only n2, n6 and n7, and n2 also n3. When n6 and n7 become limited, n3 reaches four nodes with room, but n1 and n2 only two and three.
 On real processes n1 kept its 2 of 32 shards, which refused writes for the 30 s observed. The limit must arrive without a restart, which would take n1's write quorum and so depose it.
 
-**Not built.** n1 could hand over to n2 because n2 reaches a node that n1 does not. But n1 receives the same frames whether n3 has room and reaches n4 and n5, or not.
-If not, n2 has the same reason to hand the shard on or back, without end. A fix needs peers to relay the limits and links of third nodes, which changes the frames.
+Now a leader without a better member in reach hands over to one that reaches a member that may be better, by the same prediction and with the same backoff. All 32 shards then accept writes.
+The first version asked that the distant member have votes. It passed on real processes, but not in the simulator, where n1 had taken that vote. The next leader returns it.
+`TestLeaderWithoutCapacityHandsOverThroughRelay` has both outcomes.
+
+n1 receives the same frames whether n3 has room and reaches n4 and n5, or not. If not, the shard is handed back and forth, which the backoff bounds. A comparison ran 160 simulated topologies of 5 to 7 replicas, each with a leader that reached a bare majority:
+
+| After 20 s, for one minute | Before | After |
+|---|---|---|
+| Accepts writes | 75 | 91 |
+| Refuses writes, no election | 84 | 63 |
+| Refuses writes, 4 or 8 elections | 1 | 6 |
+
+No topology lost its capacity. Those that still refuse were not checked for a leader with capacity; many are full.
+
+**What remains.** A leader keeps the shard if only limited or slow members link it to every better one, or if those are three links away.
 
 **A wrong diagnosis.** The first script for this remainder showed something else. Its shards had W = 4 and were led by n3 to n5, which reached three nodes with room.
 Only the limited n6 and n7 reached four, and a leader stores every write, so the refusal was right. The 2 of 16 shards that did accept writes were [K174](k174-limited-leader-without-successor.md).
 
-**Cost.** None found.
+**Cost.** A full shard behind several cut links can have 8 elections per minute instead of none.

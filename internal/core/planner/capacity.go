@@ -53,15 +53,28 @@ func (s *shardPlan) wouldHandOverForCapacity(target *member) bool {
 	}) > 0
 }
 
+// reachesBetterLeader reports that relay could hand over to a member that this leader does not reach, and that may have more capacity than own.
+func (s *shardPlan) reachesBetterLeader(relay *member, own capacityLevel) bool {
+	return countMembers(s.members, func(m *member) bool {
+		return m.verdict.State == health.Down && !s.monitor.IsLost(m.id) && s.monitor.MayBeLinked(relay.id, m.id) && s.predictCapacity(m.id) > own
+	}) > 0
+}
+
 // planCapacityHandover gives the shard to a member that can accept the writes that this leader refuses.
 func (s *shardPlan) planCapacityHandover() Action {
 	if s.view.Policy.HasCapacity {
 		return Action{}
 	}
 	own := s.predictCapacity(s.self)
-	target := s.selectLeader(func(m *member) bool {
-		return m.id != s.self && m.ready && m.votes > 0 && m.verdict.State == health.Healthy && s.predictCapacity(m.id) > own
-	})
+	isCandidate := func(m *member) bool {
+		return m.id != s.self && m.ready && m.votes > 0 && m.verdict.State == health.Healthy
+	}
+	reason := " reaches a write quorum without limited nodes"
+	target := s.selectLeader(func(m *member) bool { return isCandidate(m) && s.predictCapacity(m.id) > own })
+	if target == nil {
+		reason = " reaches a node that may have a write quorum without limited nodes"
+		target = s.selectLeader(func(m *member) bool { return isCandidate(m) && s.reachesBetterLeader(m, own) })
+	}
 	if target == nil {
 		return Action{}
 	}
@@ -72,5 +85,5 @@ func (s *shardPlan) planCapacityHandover() Action {
 	}
 	s.history.leadership.AddPenalty(s.now)
 	s.histories[s.view.ID] = s.history
-	return s.buildHandover(target, triggerPolicy, target.getName()+" reaches a write quorum without limited nodes")
+	return s.buildHandover(target, triggerPolicy, target.getName()+reason)
 }
