@@ -91,7 +91,7 @@ If it never could tell, the `Advance` also has the distance to the lower bound, 
 **Tests.** `TestFastMinorityBeforePowerLossAdmitsNoLateCapture`, `TestWrongMinorityBeforePowerLossMisleadsNoCaptureOrBackup`, and a mutant.
 
 **Cost.** Section 26, which exists only after such an `Advance`. If a bare quorum has rebooted with one slow clock, and then loses power again, its holds cannot be captured for that much before their timeout.
-A backup still uses the median there, so two fast clocks of three lengthen a restored hold by their error.
+A backup at first used the median there, which [lengthened restored holds](k207-backup-lengthened-holds.md).
 
 ## Open
 

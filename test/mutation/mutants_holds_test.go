@@ -4,12 +4,12 @@ func init() {
 	mutants = append(mutants, []mutant{
 		{
 			name: "capture_ignores_clock_gap", file: "core/kv/clock_gaps.go",
-			original: "estimatedMs >= open.deadlineMs || ", replacement: "",
+			original: "(unixMs, s.clockMs) >= open.getCaptureDeadlineMs()", replacement: "(unixMs, s.clockMs) == noDeadline",
 			testPackage: "core/engine", testName: "TestNoHoldIsCapturedLateAfterUncountedOutage",
 		},
 		{
 			name: "capture_believes_reset_wall_clock", file: "core/kv/clock_gaps.go",
-			original: " || estimatedMs < s.clockMs-maxWallClockLagMs", replacement: "",
+			original: "estimatedMs < loggedMs-maxWallClockLagMs", replacement: "false",
 			testPackage: "core/engine", testName: "TestNoHoldIsCapturedLateAfterUncountedOutage",
 		},
 		{
@@ -61,6 +61,21 @@ func init() {
 			name: "backup_guesses_between_wall_clocks", file: "core/kv/clock_gaps.go",
 			original: " || longestMs-shortestMs > maxWallClockLagMs", replacement: "",
 			testPackage: "core/engine", testName: "TestBackupIsRefusedWhileWallClocksDisagreeOnHold",
+		},
+		{
+			name: "backup_has_no_margin", file: "core/kv/backup_records.go",
+			original: "s.computeMarginMs(open, now, restarted.timeoutMs)", replacement: "0",
+			testPackage: "core/engine", testName: "TestFastMinorityBeforePowerLossLengthensNoRestoredHold",
+		},
+		{
+			name: "margin_takes_slow_wall_clock", file: "core/kv/clock_gaps.go",
+			original: "computeLatestClockMs(now.UpperUnixMs,", replacement: "computeLatestClockMs(now.LowerUnixMs,",
+			testPackage: "core/engine", testName: "TestBackupBesideSkewedClocksRevivesNoOverdueHold",
+		},
+		{
+			name: "margin_ignores_gap_after_restore", file: "core/kv/clock_gaps.go",
+			original: "(unixMs, s.clockMs) >= open.getCaptureDeadlineMs()", replacement: "(unixMs, s.clockMs) >= open.deadlineMs",
+			testPackage: "core/engine", testName: "TestMarginOfRestoredHoldEndsCapturesOnTime",
 		},
 		{
 			name: "backup_takes_fast_wall_clock", file: "core/kv/clock_gaps.go",

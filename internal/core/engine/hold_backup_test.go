@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"bunting.example/wqkv/internal/base/protocol"
 	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/core/quorum"
 )
@@ -59,19 +60,13 @@ func TestBackupRevivesNoOverdueHold(t *testing.T) {
 			c.Advance(timeout)
 			return 4
 		},
-		"two of four running nodes have slow wall clocks": func(c *paymentCluster) quorum.NodeID {
+		"two of five nodes have slow wall clocks": func(c *paymentCluster) quorum.NodeID {
+			defer c.Advance(settleDelay)
 			c.crash(allNodes...)
 			c.Advance(timeout)
 			c.setWallClockErrors(-15*time.Second, 1, 2)
-			c.restartProcess(1, 2, 3, 4)
-			leader := c.WaitForLeader(1, 2, 3, 4)
-			c.Advance(settleDelay)
-			if c.checkHoldTimeouts(leader) == nil {
-				c.T.Fatal("the backup is served, although the hold is due by only two of four clocks")
-			}
-			c.restartProcess(5)
-			c.Advance(settleDelay)
-			return leader
+			c.restartProcess(allNodes...)
+			return c.WaitForLeader(allNodes...)
 		},
 		"salvage of a restarted node": func(c *paymentCluster) quorum.NodeID {
 			c.crash(allNodes...)
@@ -161,17 +156,123 @@ func TestSlowWallClocksBeforeOutageShortenNoRestoredHold(t *testing.T) {
 	c.restoreRecordsOf(t, 1).expectCapture(1, "a")
 }
 
-// The command retries, so it takes the first moment at which the backup is served.
+// expectNoCaptureUntilExpiry repeats the Capture of a hold of a restored cluster. It requires refusals, and then the expiry within timeout.
+func (c *paymentCluster) expectNoCaptureUntilExpiry(idempotencyKey string, timeout time.Duration) {
+	c.T.Helper()
+	for deadline := c.Now + timeout; c.Now < deadline; c.Advance(100 * time.Millisecond) {
+		capture := c.submitByKey(1, c.buildPayment(command.Capture, idempotencyKey))
+		c.WaitUntil("the Capture is answered", func() bool { return capture.IsAnswered })
+		if capture.Status != command.StatusUnavailable {
+			c.expectReason(capture, command.StatusRejected, command.ReasonHoldExpired)
+			return
+		}
+	}
+	c.T.Fatalf("the hold %q has not expired within %v", idempotencyKey, timeout)
+}
+
+func TestBackupBesideSkewedClocksRevivesNoOverdueHold(t *testing.T) {
+	const timeout = 20 * time.Second
+	// Two running nodes have no quorum, as in a salvage.
+	for _, test := range []struct {
+		runningCount int
+		clockError   time.Duration
+	}{{4, -55 * time.Second}, {4, -15 * time.Second}, {2, -15 * time.Second}, {2, -3 * time.Second}} {
+		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
+			c := startWithHold(t, timeout)
+			c.ExpectStatus(c.submitByKey(1, c.buildHold("long", time.Hour)), command.StatusOK)
+			c.Advance(time.Second)
+			c.crash(allNodes...)
+			c.Advance(timeout - 2*time.Second)
+			c.setWallClockErrors(test.clockError, allNodes[:test.runningCount/2]...)
+			c.restartProcess(allNodes[:test.runningCount]...)
+			c.Advance(settleDelay)
+			restored := c.restoreRecordsOf(t, 1)
+			again := restored.restoreRecordsOf(t, 1)
+			for _, checked := range []*paymentCluster{restored, again} {
+				checked.expectNoCaptureUntilExpiry("a", timeout)
+				checked.expectCapture(1, "long")
+			}
+		})
+	}
+}
+
+// The command retries, so it takes the first moment at which the backup is served. Below protocol version 4 that has no margins.
 func TestRetriedBackupRevivesNoOverdueHold(t *testing.T) {
 	const timeout = 10 * time.Second
+	c := startPaymentClusterAt(t, protocol.Version3)
+	c.ExpectStatus(c.submitByKey(1, c.buildHold("a", timeout)), command.StatusOK)
+	c.Advance(time.Second)
+	c.crash(allNodes...)
+	c.Advance(timeout)
+	c.setWallClockErrors(-55*time.Second, 1)
+	c.restartProcess(1, 2)
+	c.Advance(settleDelay)
+	if c.checkHoldTimeouts(1) == nil {
+		t.Fatal("the backup is served, although the hold is due by only one of two clocks")
+	}
+	for deadline := c.Now + time.Minute; c.Now < deadline && c.checkHoldTimeouts(1) != nil; {
+		c.Advance(10 * time.Millisecond)
+	}
+	restored := c.restoreRecordsOf(t, 1)
+	restored.expectReason(restored.submitByKey(1, restored.buildPayment(command.Capture, "a")), command.StatusRejected, command.ReasonHoldExpired)
+}
+
+func TestFastMinorityBeforePowerLossLengthensNoRestoredHold(t *testing.T) {
+	c := startPaymentCluster(t)
+	c.setWallClockErrors(55*time.Second, 1, 2)
+	c.crash(allNodes...)
+	c.restartProcess(1, 2, 3)
+	restored := c.restoreRecordsOf(t, c.openHoldsBeforePowerLoss(func() { c.setWallClockErrors(0, 1, 2) }))
+	restored.expectNoCaptureUntilExpiry("a", 21*time.Second)
+	restored.expectCapture(1, "long")
+}
+
+func TestResetWallClocksLengthenNoRestoredHold(t *testing.T) {
+	const timeout = 20 * time.Second
 	c := startWithHold(t, timeout)
 	c.crash(allNodes...)
 	c.Advance(timeout)
-	c.setWallClockErrors(-55*time.Second, 1, 2)
-	c.restartProcess(1, 2, 3, 4)
-	leader := c.WaitForLeader(1, 2, 3, 4)
-	c.Advance(settleDelay)
-	c.WaitUntil("the backup is served", func() bool { return c.checkHoldTimeouts(leader) == nil })
-	restored := c.restoreRecordsOf(t, leader)
-	restored.expectReason(restored.submitByKey(1, restored.buildPayment(command.Capture, "a")), command.StatusRejected, command.ReasonHoldExpired)
+	c.setWallClockErrors(-time.Hour, allNodes...)
+	c.restartProcess(allNodes...)
+	c.Advance(recoveryTimeout + settleDelay)
+	c.restoreRecordsOf(t, 1).expectNoCaptureUntilExpiry("a", timeout)
+}
+
+func TestMarginOfRestoredHoldEndsCapturesOnTime(t *testing.T) {
+	const timeout, skew = time.Minute, 15 * time.Second
+	for name, advance := range map[string]func(c *paymentCluster, until time.Duration) quorum.NodeID{
+		"no fault": func(c *paymentCluster, until time.Duration) quorum.NodeID {
+			c.Advance(until - c.Now)
+			return 1
+		},
+		"power loss": func(c *paymentCluster, until time.Duration) quorum.NodeID {
+			c.Advance(settleDelay)
+			c.crash(allNodes...)
+			c.Advance(10 * time.Second)
+			c.restartProcess(allNodes...)
+			c.Advance(until - c.Now)
+			return c.WaitForLeader(allNodes...)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startPaymentCluster(t)
+			deadline := c.Now + timeout
+			for _, key := range []string{"timely", "late", "voided"} {
+				c.ExpectStatus(c.submitByKey(1, c.buildHold(key, timeout)), command.StatusOK)
+			}
+			c.Advance(time.Second)
+			c.crash(allNodes...)
+			c.Advance(20 * time.Second)
+			c.setWallClockErrors(-skew, 1)
+			c.restartProcess(1, 2)
+			c.Advance(settleDelay)
+			restored := c.restoreRecordsOf(t, 1)
+			deadline += restored.Now - c.Now
+			leader := advance(restored, deadline-300*time.Millisecond)
+			restored.expectCapture(leader, "timely")
+			restored.Advance(deadline + 200*time.Millisecond - restored.Now)
+			restored.ExpectStatus(restored.submitByKey(leader, restored.buildPayment(command.Capture, "late")), command.StatusUnavailable)
+			restored.ExpectStatus(restored.submitByKey(leader, restored.buildPayment(command.Void, "voided")), command.StatusOK)
+		})
+	}
 }

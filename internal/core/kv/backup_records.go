@@ -22,9 +22,11 @@ const (
 	transferRecord
 	// agedOutcomeRecord is an age in milliseconds, followed by an outcomeRecord. It needs protocol version 3.
 	agedOutcomeRecord
-	// secretRecord and keyedTombstoneRecord need protocol version 4.
+	// secretRecord and the later kinds need protocol version 4.
 	secretRecord
 	keyedTombstoneRecord
+	// marginHoldRecord is a holdRecord's fields, followed by the hold's margin.
+	marginHoldRecord
 )
 
 // Record is an encoded record, and what a backup must know of it.
@@ -37,7 +39,10 @@ type Record struct {
 }
 
 // IsPayment reports whether r is an outcome, a hold or a transfer.
-func (r Record) IsPayment() bool { return recordKind(r.Encoded[0]) < secretRecord }
+func (r Record) IsPayment() bool {
+	kind := recordKind(r.Encoded[0])
+	return kind != secretRecord && kind != keyedTombstoneRecord
+}
 
 // GetLastKeyHash returns the end of the range, from KeyHash, whose shards need r.
 func (r Record) GetLastKeyHash() uint64 {
@@ -104,7 +109,7 @@ func (s *View) iterateRecords(yield func(Record) bool, now ClockEstimate) {
 	s.iterateHolds(yield, now, true)
 }
 
-// IterateHolds yields the records of the holds alone, for an export. They have no fingerprints, so that every release reads them.
+// IterateHolds yields the records of the holds alone, for an export. They have no fingerprints or margins, so that every release reads them.
 func (s *View) IterateHolds(yield func(Record) bool) { s.iterateHolds(yield, ClockEstimate{}, false) }
 
 // OmitFingerprint returns a copy of t for an export, which every release reads.
@@ -114,17 +119,23 @@ func (t *Transfer) OmitFingerprint() *Transfer {
 	return &exported
 }
 
-func (s *View) iterateHolds(yield func(Record) bool, now ClockEstimate, hasFingerprints bool) {
+func (s *View) iterateHolds(yield func(Record) bool, now ClockEstimate, isComplete bool) {
 	var encoded []byte
 	for _, open := range s.payments.holds {
-		restarted := hold{debit: open.debit, timeoutMs: open.timeoutMs}
-		if !hasFingerprints {
-			restarted.fingerprint = 0
-		}
+		restarted := hold{debit: open.debit, timeoutMs: open.timeoutMs, marginMs: open.marginMs}
 		if restarted.requestMs = retained; open.deadlineMs != 0 {
 			restarted.timeoutMs = s.getRemainingMs(open, now)
+			restarted.marginMs = s.computeMarginMs(open, now, restarted.timeoutMs)
 		}
-		if encoded = restarted.appendTo(append(encoded[:0], byte(holdRecord))); !yield(Record{encoded, open.keyHash, open.Amount, open.From}) {
+		if !isComplete {
+			restarted.fingerprint, restarted.marginMs = 0, 0
+		}
+		if restarted.marginMs == 0 {
+			encoded = restarted.appendTo(append(encoded[:0], byte(holdRecord)))
+		} else {
+			encoded = restarted.appendWithMargin(append(encoded[:0], byte(marginHoldRecord)))
+		}
+		if !yield(Record{encoded, open.keyHash, open.Amount, open.From}) {
 			return
 		}
 	}
@@ -165,6 +176,8 @@ func decodeRecord(reader *codec.Reader) decodedRecord {
 		decoded.identity, decoded.first = readIdentity(reader), readOutcomeFields(readUint32(reader), reader)
 	case holdRecord:
 		decoded.hold = *readHold(reader)
+	case marginHoldRecord:
+		decoded.kind, decoded.hold = holdRecord, *readHoldWithMargin(reader)
 	case transferRecord:
 		decoded.debit = readDebit(reader)
 	case secretRecord:

@@ -158,9 +158,17 @@ func (s *Store) MayBeLateCapture(closing *command.Command, unixMs int64, isGapPe
 	} else if !isGapPending || before.offsetMs == 0 {
 		return false
 	}
-	// The shard's clock is a lower bound, so a wall time behind it has been set back.
+	return before.computeLatestClockMs(unixMs, s.clockMs) >= open.getCaptureDeadlineMs()
+}
+
+// computeLatestClockMs returns the time that the shard's clock would have at the wall time unixMs, at most, without the gaps since before.
+// loggedMs is a lower bound, so a wall time behind it has been set back, and bounds nothing.
+func (before wallOffset) computeLatestClockMs(unixMs, loggedMs int64) int64 {
 	estimatedMs := unixMs - before.offsetMs + before.uncertaintyMs
-	return estimatedMs >= open.deadlineMs || estimatedMs < s.clockMs-maxWallClockLagMs
+	if estimatedMs < loggedMs-maxWallClockLagMs {
+		return noDeadline
+	}
+	return estimatedMs
 }
 
 // ClockEstimate is what a node knows of the present time. The zero value knows nothing.
@@ -178,8 +186,8 @@ type ClockEstimate struct {
 // GetClockAnchor returns the anchor of the latest Advance.
 func (s *View) GetClockAnchor() command.ClockAnchor { return s.clock.Anchor }
 
-// CheckHoldTimeouts fails if the rest of a hold's timeout depends on which wall clocks are right. A backup has one value
-// per hold, so a guess would expire it early or admit a late capture. Clocks that agree pass, unless the hold is due by some.
+// CheckHoldTimeouts fails if wall clocks that do not agree leave the rest of a hold's timeout in doubt, since no later correction would shorten its margin.
+// Below protocol version 4 a backup has no margins, so it also fails if the hold is due by only some clocks.
 func (s *View) CheckHoldTimeouts(now ClockEstimate) error {
 	for _, open := range s.payments.holds {
 		if open.deadlineMs == 0 || open.isRefund() {
@@ -187,7 +195,7 @@ func (s *View) CheckHoldTimeouts(now ClockEstimate) error {
 		}
 		longestMs, shortestMs := s.getRemainingMs(open, now), s.computeRemainingMs(open, now, now.UpperUnixMs)
 		mayBeRevived := shortestMs == overdueTimeoutMs && longestMs > shortestMs && now.UpperUnixMs-now.LowerUnixMs > maxWallClockReadingErrorMs
-		if mayBeRevived || longestMs-shortestMs > maxWallClockLagMs {
+		if mayBeRevived && !s.HasSecrets() || longestMs-shortestMs > maxWallClockLagMs {
 			return fmt.Errorf("a hold spans an outage that only wall clocks have measured, and those of the running nodes differ by %d ms, so it has between %d and %d ms left: "+
 				"correct the clocks, which needs no restart, or start the other nodes", now.UpperUnixMs-now.LowerUnixMs, shortestMs, longestMs)
 		}
@@ -200,21 +208,55 @@ func (s *View) getRemainingMs(open *hold, now ClockEstimate) int64 {
 	return s.computeRemainingMs(open, now, now.LowerUnixMs)
 }
 
-// computeRemainingMs uses the wall time unixMs only where no monotonic clock has counted, and within the allowance for drift.
+// computeRemainingMs returns the rest of the timeout of open if the wall time is unixMs.
 func (s *View) computeRemainingMs(open *hold, now ClockEstimate, unixMs int64) int64 {
+	clockMs := s.estimateClockMs(open, now, func(before wallOffset) int64 {
+		if before.offsetMs == 0 {
+			return 0
+		}
+		return unixMs - before.offsetMs
+	})
+	return max(open.deadlineMs-clockMs, overdueTimeoutMs)
+}
+
+// computeMarginMs returns the part of remainingMs in which a Capture of open may be late.
+func (s *View) computeMarginMs(open *hold, now ClockEstimate, remainingMs int64) int64 {
+	if !s.HasSecrets() || open.isRefund() || remainingMs == overdueTimeoutMs {
+		return 0
+	}
+	latestMs := s.estimateClockMs(open, now, func(before wallOffset) int64 { return before.computeLatestClockMs(now.UpperUnixMs, s.clock.Ms) })
+	return remainingMs - min(max(open.getCaptureDeadlineMs()-latestMs, 0), remainingMs)
+}
+
+// estimateClockMs returns the present time for open. It uses convertWallTime only where no monotonic clock has counted, and within the allowance for drift.
+func (s *View) estimateClockMs(open *hold, now ClockEstimate, convertWallTime func(before wallOffset) int64) int64 {
 	if s.clock.Ms > now.MaxLoggedMs {
 		now.MinimumMs = 0
 	}
-	clockMs, offsetMs := max(s.clock.Ms, now.MinimumMs), s.wallClock.getOffsetMs(s.clock)
+	clockMs, limitMs, before := max(s.clock.Ms, now.MinimumMs), int64(noDeadline), s.wallClock.wallOffset
+	before.offsetMs = s.wallClock.getOffsetMs(s.clock)
 	if index := s.wallClock.findGapIndex(open); index < len(s.wallClock.gaps) {
-		offsetMs = s.wallClock.gaps[index].offsetMs
+		before = s.wallClock.gaps[index].wallOffset
+	} else if before.offsetMs == 0 {
+		return clockMs
 	} else if now.MinimumMs != 0 {
-		unixMs = min(unixMs, now.MinimumMs+now.DriftMs+offsetMs)
+		limitMs = now.MinimumMs + now.DriftMs
 	}
-	if offsetMs != 0 {
-		clockMs = max(clockMs, unixMs-offsetMs)
+	return max(clockMs, min(convertWallTime(before), limitMs))
+}
+
+// IsInMargin reports that closing captures a restored hold whose margin has begun at clockMs, and that is not due.
+func (s *Store) IsInMargin(closing *command.Command, clockMs int64) bool {
+	if closing.Kind != command.Capture || !s.IsRestored() {
+		return false
 	}
-	return max(open.deadlineMs-clockMs, overdueTimeoutMs)
+	open := s.findHold(closing)
+	if open == nil || open.marginMs == 0 || open.isDue(s.clockMs) {
+		return false
+	} else if open.deadlineMs == 0 {
+		return open.marginMs >= open.timeoutMs
+	}
+	return clockMs >= open.getCaptureDeadlineMs()
 }
 
 // WasOverdueInBackup reports that the open hold of closing may have been restored with no time left.

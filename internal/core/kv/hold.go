@@ -227,18 +227,41 @@ type hold struct {
 	timeoutMs int64
 	// deadlineMs is on the shard's clock. If the hold's entry has no start, it is 0 until the next Advance, since the clock may be old when the hold opens.
 	deadlineMs int64
-	heapIndex  int
+	// marginMs is the end of the timeout that may have passed before the hold's backup, in an outage that only wall clocks
+	// measured. The hold neither expires nor is captured in it. It is 0 unless the hold was restored.
+	marginMs  int64
+	heapIndex int
 }
 
 func (h *hold) isRefund() bool { return h.check&refundMark != 0 }
 
 func (h *hold) isDue(clockMs int64) bool { return h.deadlineMs != 0 && h.deadlineMs <= clockMs }
 
+// getCaptureDeadlineMs returns the start of the margin of a hold whose timeout has started. The timeout
+// starts at an upper bound on the clock, so it returns 0, and not that bound, if the margin covers it all.
+func (h *hold) getCaptureDeadlineMs() int64 {
+	if h.marginMs >= h.timeoutMs {
+		return 0
+	}
+	return h.deadlineMs - h.marginMs
+}
+
 func (h *hold) appendTo(dst []byte) []byte {
 	return binary.AppendUvarint(binary.AppendUvarint(h.debit.appendTo(dst), uint64(h.timeoutMs)), uint64(h.deadlineMs))
 }
 
+func (h *hold) appendWithMargin(dst []byte) []byte {
+	return binary.AppendUvarint(h.appendTo(dst), uint64(h.marginMs))
+}
+
+const maxHoldTimeMs = 1 << 60
+
 func readHold(reader *codec.Reader) *hold {
-	const maxTimeMs = 1 << 60
-	return &hold{debit: readDebit(reader), timeoutMs: max(int64(reader.Count(maxTimeMs)), 1), deadlineMs: int64(reader.Count(maxTimeMs))}
+	return &hold{debit: readDebit(reader), timeoutMs: max(int64(reader.Count(maxHoldTimeMs)), 1), deadlineMs: int64(reader.Count(maxHoldTimeMs))}
+}
+
+func readHoldWithMargin(reader *codec.Reader) *hold {
+	decoded := readHold(reader)
+	decoded.marginMs = int64(reader.Count(maxHoldTimeMs))
+	return decoded
 }

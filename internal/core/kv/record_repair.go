@@ -18,7 +18,7 @@ func (r Record) GetAgeMs() int64 { return r.decode().ageMs }
 // GetMinVersion returns the protocol version of the oldest node that reads EncodeWithoutAge correctly.
 func (r Record) GetMinVersion() protocol.Version {
 	decoded := r.decode()
-	if !r.IsPayment() || decoded.getFirstOutcome().fingerprint > math.MaxUint32 {
+	if !r.IsPayment() || decoded.marginMs != 0 || decoded.getFirstOutcome().fingerprint > math.MaxUint32 {
 		return protocol.Version4
 	}
 	if fingerprint := decoded.getFirstOutcome().fingerprint; decoded.check&closingMark != 0 && fingerprint == markWholeCapture(fingerprint) || decoded.first.reason == command.ReasonExpired {

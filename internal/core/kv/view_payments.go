@@ -7,6 +7,7 @@ package kv
 //	link:         both ends of the links with one shard; see view_links.go
 //	transfer:     a run of unsettled transfers
 //	hold:         a run of holds, ordered by identity
+//	margin hold:  the same for the holds that have a margin
 
 import (
 	"cmp"
@@ -51,7 +52,14 @@ func (v *paymentsView) iterateSections(yield func(tag sectionTag, payload []byte
 	holds := slices.SortedFunc(slices.Values(v.holds), func(a, b *hold) int {
 		return cmp.Or(cmp.Compare(a.hash, b.hash), cmp.Compare(a.keyHash, b.keyHash), cmp.Compare(a.check, b.check))
 	})
-	_ = v.yieldSections(yield) && yieldRuns(holdSection, holds, (*hold).appendTo, yield)
+	var marginHolds []*hold
+	holds = slices.DeleteFunc(holds, func(open *hold) bool {
+		if open.marginMs != 0 {
+			marginHolds = append(marginHolds, open)
+		}
+		return open.marginMs != 0
+	})
+	_ = v.yieldSections(yield) && yieldRuns(holdSection, holds, (*hold).appendTo, yield) && yieldRuns(marginHoldSection, marginHolds, (*hold).appendWithMargin, yield)
 }
 
 func yieldRuns[Item any](tag sectionTag, items []Item, appendTo func(Item, []byte) []byte, yield func(sectionTag, []byte) bool) bool {
@@ -102,6 +110,10 @@ func (s *Store) loadPaymentSection(tag sectionTag, fields *codec.Reader) {
 	case holdSection:
 		for fields.Len() > 0 {
 			s.holds.addHold(readHold(fields))
+		}
+	case marginHoldSection:
+		for fields.Len() > 0 {
+			s.holds.addHold(readHoldWithMargin(fields))
 		}
 	default:
 		s.loadTransitSection(tag, fields)

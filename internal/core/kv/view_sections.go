@@ -40,6 +40,7 @@ const (
 	horizonGapSection           sectionTag = 24
 	wallClockSection            sectionTag = 25
 	wallClockUncertaintySection sectionTag = 26
+	marginHoldSection           sectionTag = 27
 )
 
 const maxSectionTombstones = 4096

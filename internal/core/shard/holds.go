@@ -61,6 +61,9 @@ func (s *Shard) routeClosing(admitted request, closing *command.Command) bool {
 	case s.machine.getStore().MayBeLateCapture(closing, s.env.Host.EstimateUnixMs().UpperMs, s.clock.isGapPending()):
 		s.fail(admitted, command.StatusUnavailable, command.RefusalNone, "the hold spans an outage of its shard, and the nodes' wall clocks do not show it to be "+
 			"within its hold_timeout: void it, let it expire, or correct the clocks if they are wrong")
+	case s.machine.getStore().IsInMargin(closing, (s.env.Now + s.clock.offset).Milliseconds()): // isLoggedClockBehind has observed the clock
+		s.fail(admitted, command.StatusUnavailable, command.RefusalNone, "the hold spans an outage before its backup, and the wall clocks at the backup do not show it to be "+
+			"within its hold_timeout: void it or let it expire")
 	case s.isUndatedClosing(closing):
 		return s.routeUndatedClosing(admitted, closing)
 	default:
