@@ -37,4 +37,24 @@ Nodes of earlier releases still serve the logged time.
 
 A restart without a reboot now [needs no wall clock](k48-outage-not-counted.md#a-restart-without-a-reboot) at all.
 
-**Open.** After a reboot, if every clock that the serving node hears is fast, or most of the cluster's, it sees exactly a longer outage, and shortens the hold. That holds too if most of the running clocks were slow before the outage, and their nodes had not heard the others since their last reboot.
+## Wrong clocks of a majority
+
+After a reboot, if every clock that the serving node heard was fast, or most of the cluster's, it saw exactly a longer outage, and the restored hold expired early. So it did if most running clocks were slow before the outage.
+
+**Fix.** I was wrong to reject two times per hold: the restored cluster need not settle which is right. With a [margin](k194-skew-blocks-salvage.md), a backup of format version 4 takes a hold's timeout from monotonic clocks alone,
+and uses the wall clocks only for the margin. So no wall clock expires a hold, as in the source.
+
+**Tests.** `TestWrongWallClocksShortenNoRestoredHold`, and a mutant. Four tests required `hold_expired` at once for a hold that only wall clocks show to be overdue, which is the early expiry of the other history.
+They now require that every `Capture` is refused until the expiry. `TestAgreeingWallClocksShortenNoRestoredHold` now runs at protocol version 3.
+
+**Cost.** With right clocks too, the money of such a hold returns late by the unmeasured outage, at most one timeout after the restore, unless it is voided. Until then a `Capture` gets `unavailable`, not `hold_expired`.
+
+**Open.** Such clocks still make the margin too long, so a restored hold cannot be captured for the end of its timeout, or for all of it. The money stays held. These histories give the same backup:
+
+1. All machines are off for a second, and boot with clocks two hours fast. A hold of one hour should be capturable.
+2. All are off for two hours, and boot with right clocks. It must not be.
+
+The restored cluster could compare its own wall time with the hold's original deadline, which is still ahead in the first history. But it is also ahead in the second if the new cluster's clocks are slow, and an overdue hold would then pay.
+That trades a refusal for a wrong answer, so it was not built.
+
+Below protocol version 4 a backup has no margins, and such clocks still expire a restored hold early.

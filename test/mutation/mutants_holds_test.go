@@ -63,6 +63,11 @@ func init() {
 			testPackage: "core/engine", testName: "TestBackupIsRefusedWhileWallClocksDisagreeOnHold",
 		},
 		{
+			name: "wall_clocks_expire_restored_hold", file: "core/kv/clock_gaps.go",
+			original: "if s.HasSecrets() {", replacement: "if false {",
+			testPackage: "core/engine", testName: "TestWrongWallClocksShortenNoRestoredHold",
+		},
+		{
 			name: "backup_has_no_margin", file: "core/kv/backup_records.go",
 			original: "s.computeMarginMs(open, now, restarted.timeoutMs)", replacement: "0",
 			testPackage: "core/engine", testName: "TestFastMinorityBeforePowerLossLengthensNoRestoredHold",
@@ -79,7 +84,7 @@ func init() {
 		},
 		{
 			name: "backup_takes_fast_wall_clock", file: "core/kv/clock_gaps.go",
-			original: "now, now.LowerUnixMs)", replacement: "now, now.UpperUnixMs)",
+			original: "return s.computeRemainingMs(open, now, now.LowerUnixMs)", replacement: "return s.computeRemainingMs(open, now, now.UpperUnixMs)",
 			testPackage: "core/engine", testName: "TestAgreeingWallClocksShortenNoRestoredHold",
 		},
 		{

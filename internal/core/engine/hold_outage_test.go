@@ -243,7 +243,7 @@ func TestWrongMinorityBeforePowerLossMisleadsNoCaptureOrBackup(t *testing.T) {
 			c.restartWithInheritedClocks(time.Second, 1, 2, 3)
 			leader := c.openHoldsBeforePowerLoss(func() { c.setWallClockErrors(0, wrongNodes...) })
 			restored := c.restoreRecordsOf(t, leader)
-			restored.expectReason(restored.submitByKey(1, restored.buildPayment(command.Capture, "a")), command.StatusRejected, command.ReasonHoldExpired)
+			restored.expectNoCaptureUntilExpiry("a", 21*time.Second)
 			restored.expectCapture(1, "long")
 			c.expectCapture(leader, "long")
 		})

@@ -44,7 +44,7 @@ func TestHoldFromBeforeUpgradeIsNotCapturedLate(t *testing.T) {
 				leader := c.WaitForLeader(allNodes...)
 				c.ExpectStatus(c.submitByKey(leader, c.buildPayment(command.Capture, "a")), command.StatusUnavailable)
 				restored := c.restoreRecordsOf(t, leader)
-				restored.expectReason(restored.submitByKey(1, restored.buildPayment(command.Capture, "a")), command.StatusRejected, command.ReasonHoldExpired)
+				restored.expectNoCaptureUntilExpiry("a", timeout)
 				c.expectCapture(leader, "new")
 				c.expectCapture(leader, "long")
 			})

@@ -165,8 +165,9 @@ func TestSalvageAfterLongOutageRevivesNoHold(t *testing.T) {
 		c.setWallClockErrors(clockError, 4)
 		c.Advance(settleDelay)
 		restored := c.restoreRecordsOf(t, 4)
-		restored.expectReason(restored.submitByKey(1, restored.buildPayment(command.Capture, "a")), command.StatusRejected, command.ReasonHoldExpired)
+		restored.ExpectStatus(restored.submitByKey(1, restored.buildPayment(command.Capture, "a")), command.StatusUnavailable)
 		restored.expectCapture(1, "long")
+		restored.expectNoCaptureUntilExpiry("a", outage/1000+time.Second)
 	}
 }
 

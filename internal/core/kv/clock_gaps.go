@@ -193,7 +193,7 @@ func (s *View) CheckHoldTimeouts(now ClockEstimate) error {
 		if open.deadlineMs == 0 || open.isRefund() {
 			continue
 		}
-		longestMs, shortestMs := s.getRemainingMs(open, now), s.computeRemainingMs(open, now, now.UpperUnixMs)
+		longestMs, shortestMs := s.computeRemainingMs(open, now, now.LowerUnixMs), s.computeRemainingMs(open, now, now.UpperUnixMs)
 		mayBeRevived := shortestMs == overdueTimeoutMs && longestMs > shortestMs && now.UpperUnixMs-now.LowerUnixMs > maxWallClockReadingErrorMs
 		if mayBeRevived && !s.HasSecrets() || longestMs-shortestMs > maxWallClockLagMs {
 			return fmt.Errorf("a hold spans an outage that only wall clocks have measured, and those of the running nodes differ by %d ms, so it has between %d and %d ms left: "+
@@ -203,8 +203,12 @@ func (s *View) CheckHoldTimeouts(now ClockEstimate) error {
 	return nil
 }
 
-// getRemainingMs returns the longest possible rest of the timeout of open, which has started.
+// getRemainingMs returns the longest possible rest of the timeout of open, which has started. All wall clocks may be fast,
+// so they count only toward the margin, except in a backup below protocol version 4, which has none.
 func (s *View) getRemainingMs(open *hold, now ClockEstimate) int64 {
+	if s.HasSecrets() {
+		return max(open.deadlineMs-s.estimateClockMs(open, now, func(wallOffset) int64 { return 0 }), overdueTimeoutMs)
+	}
 	return s.computeRemainingMs(open, now, now.LowerUnixMs)
 }
 
