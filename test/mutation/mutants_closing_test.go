@@ -12,5 +12,15 @@ func init() {
 			original: "s.idempotency.getExpiryDeadlineMs(retentionMs) <= clockMs", replacement: "false",
 			testPackage: "core/engine", testName: "TestVersion2ClosingWaitsForExpiryOfItsRecord",
 		},
+		{
+			name: "undated_closing_follows_sweep", file: "core/kv/hold_checks.go",
+			original: "s.idempotency.isExpired(record.getGeneration())", replacement: "false",
+			testPackage: "core/engine", testName: "TestVersion2ClosingWaitsForSweepOfItsRecord",
+		},
+		{
+			name: "closing_is_checked_only_before_its_entry", file: "core/shard/apply.go",
+			original: "s.recheckMissingHold(payload)", replacement: "_ = payload",
+			testPackage: "core/engine", testName: "TestClosingByRequestIDDoesNotDenyCaptureAtItsExpiry",
+		},
 	}...)
 }

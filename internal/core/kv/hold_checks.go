@@ -51,9 +51,14 @@ func (s *Store) MayHaveForgottenHold(closing *command.Command) bool {
 	return !found && isForgettable && !s.hasClosing(digest.identity)
 }
 
-// MayForgetClosing reports that the hold of closing is closed, and that an Advance to clockMs would expire some records.
+// MayForgetClosing reports that the hold of closing is closed, and that an Advance to clockMs would expire some records,
+// or that the closing's record has expired. Any write can remove such a record before the sweep does.
 func (s *Store) MayForgetClosing(closing *command.Command, clockMs, retentionMs int64) bool {
-	return s.idempotency.getExpiryDeadlineMs(retentionMs) <= clockMs && s.hasClosing(s.digestRequest(closing, command.HashKey(closing.Key)).identity)
+	id := s.digestRequest(closing, command.HashKey(closing.Key)).identity
+	if record := s.idempotency.findRecord(id.deriveClosing()); record != nil && s.idempotency.isExpired(record.getGeneration()) {
+		return true
+	}
+	return s.idempotency.getExpiryDeadlineMs(retentionMs) <= clockMs && s.hasClosing(id)
 }
 
 // FindCapturableDestination returns the key that capture would credit, or nil if its hold is not open or is due.

@@ -77,22 +77,31 @@ type idempotencyTable struct {
 }
 
 func (t *idempotencyTable) findOutcome(id identity) (first firstOutcome, found bool) {
+	record := t.findRecord(id)
+	if record != nil {
+		_, first = record.decode()
+	}
+	return first, record != nil
+}
+
+// findRecord returns the record of id, or nil.
+func (t *idempotencyTable) findRecord(id identity) (record retainedOutcome) {
 	if len(t.segments) == 0 {
-		return first, false
+		return nil
 	}
 	candidates := &t.segments[findSegmentIndex(id.hash, len(t.segments))]
 	if mask := getFilterMask(id.hash); candidates.filter[id.hash>>60]&mask != mask {
-		return first, false
+		return nil
 	}
 	// The last record counts: a restore, or a reuse of a half-forgotten hold's identity, can add a second.
 	for current := range iterateRetained(candidates.data) {
 		if current.getHash() == id.hash {
-			if candidate, decoded := current.decode(); candidate == id {
-				first, found = decoded, true
+			if candidate, _ := current.decode(); candidate == id {
+				record = current
 			}
 		}
 	}
-	return first, found
+	return record
 }
 
 func (t *idempotencyTable) addOutcome(id identity, first firstOutcome) {

@@ -1,0 +1,62 @@
+package engine_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"bunting.example/wqkv/internal/base/protocol"
+	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/testsupport/scripted"
+)
+
+// repeatCaptureAcrossExpiry captures hold, and repeats the Capture at every step, so that one follows each Advance in the log.
+func (c *paymentCluster) repeatCaptureAcrossExpiry(hold command.Command) {
+	c.T.Helper()
+	capture := deriveClosing(command.Capture, hold)
+	c.ExpectStatus(c.submitByKey(1, hold), command.StatusOK)
+	c.submitByKey(1, capture)
+	c.completeNextCredit()
+	c.Advance(idempotencyRetention * 99 / 100)
+	var repeats []*scripted.Request
+	for endAt := c.Now + idempotencyRetention/15; c.Now < endAt; c.Advance(stepInterval) {
+		repeats = append(repeats, c.submitByKey(1, capture))
+	}
+	c.ExpectStatus(repeats[0], command.StatusOK)
+	for index, repeat := range repeats {
+		if result := c.WaitForResult(repeat); result.Status == command.StatusRejected {
+			c.T.Fatalf("repeat %d of a paid Capture was rejected as %v", index, result.Reason)
+		}
+	}
+	c.ExpectStatus(repeats[len(repeats)-1], command.StatusExpired)
+	c.expectBalances(3, "70", "130")
+}
+
+func TestClosingByRequestIDDoesNotDenyCaptureAtItsExpiry(t *testing.T) {
+	for version := protocol.Version2; version <= protocol.Latest; version++ {
+		for _, requestRetention := range []time.Duration{retention, time.Hour} {
+			t.Run(fmt.Sprint("version ", version, " retention ", requestRetention), func(t *testing.T) {
+				c := startPaymentClusterAt(t, version)
+				hold := c.buildHold("a", time.Hour)
+				c.clusterMap.RequestRetention, hold.Flags, hold.RequestID = requestRetention, 0, c.BuildWrite(command.Transfer).RequestID
+				c.repeatCaptureAcrossExpiry(hold)
+			})
+		}
+	}
+}
+
+func TestVersion2ClosingWaitsForSweepOfItsRecord(t *testing.T) {
+	const batchCount, batchSize = 100, 400
+	c := startPaymentClusterAt(t, protocol.Version2)
+	// These records make the sweep take several Advances.
+	for batch := range batchCount {
+		var last *scripted.Request
+		for index := range batchSize {
+			add := c.buildPayment(command.Add, fmt.Sprint(batch, "/", index))
+			add.MaxBalance = command.NoMaxBalance
+			last = c.submitByKey(1, add)
+		}
+		c.ExpectStatus(last, command.StatusOK)
+	}
+	c.repeatCaptureAcrossExpiry(c.buildHold("a", time.Hour))
+}
