@@ -16,5 +16,5 @@ The margin is in the hold's state, so it outlasts checkpoints, further outages a
 **Tests.** `TestBackupBesideSkewedClocksRevivesNoOverdueHold`, `TestMarginOfRestoredHoldEndsCapturesOnTime`, `TestMarginOutlastsBackupAndCheckpoint`, and three mutants.
 The first replaces two checks that required the refusal. `TestRetriedBackupRevivesNoOverdueHold` now requires it at protocol version 3.
 
-**Cost.** Record kind 7 and section 27, which exist only for such holds, and 8 bytes of memory for every hold. A restored hold cannot be captured in the last part of its timeout, up to the clocks' difference.
+**Cost.** Record kind 7 and section 27, for the holds that have a margin, and one field in memory for every hold. Without an outage, a margin can cover the allowance for drift, or the time for which the serving node has no bound on the clock. A restored hold cannot be captured in the last part of its timeout, up to the clocks' difference.
 Commit `5b398fd` cannot read a backup or a checkpoint with a margin. Below protocol version 4 a backup must open in the earlier release, so it has no margins and keeps the refusal.

@@ -8,6 +8,7 @@
 It also lacked the two other checks of a `Capture`: a wall time that is over a minute behind the shard's clock, and a gap whose start has no wall time.
 
 **Fix.** The [margin](k194-skew-blocks-salvage.md) of a restored hold comes from the function with which the source judges a `Capture`. So the restored cluster captures no hold that the source would have refused at the backup.
+That needs protocol version 4: an earlier backup still ignores [the gaps of an upgrade](k193-hold-from-before-upgrade.md).
 
 **Tests.** `TestFastMinorityBeforePowerLossLengthensNoRestoredHold`, `TestResetWallClocksLengthenNoRestoredHold`.
 
