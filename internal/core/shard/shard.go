@@ -131,6 +131,7 @@ func (s *Shard) Flush() {
 	if s.mustApply() {
 		s.applyEntries()
 	}
+	s.proposeDeferredReturns()
 	s.routeQueuedWrites()
 	s.replica.Flush()
 	s.advanceTurns()
