@@ -8,7 +8,7 @@
 2. All five stop, and n5 reboots. The operator runs `recover trust-disks --rebooted`, which only n5 answers. Its disk is current.
 3. The first machines of n2 and n3 return with their disks and flush markers, and serve with n5.
 
-The runbook's step to power off the original of any clone prevents it.
+The runbook's step to power off the originals prevents it. That step and the command's refusal now name every cloned or moved node of the cluster.
 
 **Cause.** The commit relies on n5 staying unverified until it has the entries that name the second machines. The operator's word ends that.
 

@@ -31,9 +31,9 @@ func (s *server) TrustDisks(ctx context.Context, request *connect.Request[wqkvv1
 	}
 	switch err := s.node.TrustDisk(ctx, fencing); {
 	case errors.Is(err, node.ErrUnfencedHost):
-		return nil, newError(connect.CodeFailedPrecondition, "%w; reboot or power off the earlier machine, then pass --fenced %s", err, s.config.Name)
+		return nil, newError(connect.CodeFailedPrecondition, "%w; reboot or power off the earlier machine of this and every other cloned or moved node, then pass --fenced %s", err, s.config.Name)
 	case errors.Is(err, node.ErrUnconfirmedReboot):
-		return nil, newError(connect.CodeFailedPrecondition, "%w; power off the original of any clone, then pass --rebooted", err)
+		return nil, newError(connect.CodeFailedPrecondition, "%w; power off the original of every cloned or moved node in the cluster, also of one that is down, then pass --rebooted", err)
 	case err != nil:
 		return nil, connect.NewError(connect.CodeUnknown, err)
 	}

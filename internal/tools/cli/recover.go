@@ -27,7 +27,8 @@ This command ends the wait, on every node that answers. Prefer starting the node
 was in fact restored from a snapshot or an image, acknowledged writes can be lost.
 
 A node refuses while an earlier machine could return with an old disk that it takes for current. A rebooted
-node cannot tell its machine from an identical clone: power off the original of any clone, then pass --rebooted.
+node cannot tell its machine from an identical clone: power off the original of every cloned or moved node in
+the cluster, also of one that is down or healthy, then pass --rebooted.
 For a node that has moved, reboot or power off the earlier machine, then name the node in --fenced.`,
 		Example: `  wqkv recover trust-disks --rebooted
   wqkv recover trust-disks --rebooted --fenced n1`,
@@ -35,7 +36,7 @@ For a node that has moved, reboot or power off the earlier machine, then name th
 	}
 	flags := addClientFlags(command)
 	fencedNodes := command.Flags().StringSlice("fenced", nil, "`nodes` whose earlier machines were rebooted or powered off")
-	isRebooted := command.Flags().Bool("rebooted", false, "declare that no rebooted machine is a clone whose original is still on")
+	isRebooted := command.Flags().Bool("rebooted", false, "declare that no machine of the cluster is a clone whose original is still on")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		request := &wqkvv1.TrustDisksRequest{AllNodes: true, FencedNodes: *fencedNodes, Rebooted: *isRebooted}
 		response, err := callAdmin(command.Context(), flags, wqkvv1connect.AdminClient.TrustDisks, request)
