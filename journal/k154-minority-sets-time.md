@@ -43,10 +43,35 @@ Its first own agreement replaces that time at once, so a correction of all clock
 **Remains.** After a reboot, a node has only the live clocks. One right clock beside two slow ones looks exactly like one fast clock beside two right ones after a shorter outage.
 A request ID with the latest clock's time must apply in the first history, and must be refused as from the future in the second. No rule serves both, and the node refuses.
 
-With two pairs of clocks it admits the ID, since refusing would stop all writes in the slow case. That causes no wrong answer: an outcome stays until the horizon passes its ID, whatever admitted it.
+With two pairs of clocks it admits the ID, since refusing would stop all writes in the slow case. Except for [a hold](k215-future-hold-reported-missing.md), that causes no wrong answer: an outcome stays until the horizon passes its ID, whatever admitted it.
 `TestFutureRequestIDAdmittedAfterRebootAppliesOnce` resends and resolves such a write from the correction of the clocks until after its date.
 
-**Untried.** An independent model-run review noted that slow clocks are behind a shard's last logged wall time if the outage is shorter than their error. That would tell the cases apart, unless the logged time was itself fast.
+## Clocks that are behind the log
+
+An independent model-run review noted that slow clocks are behind a shard's log if the outage is shorter than their error, as after a reset of the hardware clock.
+
+**Fix.** Before its first agreement, a node compares the second latest clock with the shard's latest applied request ID. If that clock would refuse the ID by over 60 s, it has gone back, and the latest live clock sets the limit.
+The wall time of the last `Advance` was rejected as the evidence, since a shard without holds and keys logs none. If the applied ID was itself from the future, one fast clock admits more of them, and each applies once.
+The rule does not cover `first_sent_at`, nor the request ID of a hold, because [their lead affects answers](k215-future-hold-reported-missing.md).
+
+**Tests.** `request_lead_test.go`, and a mutant.
+
+**Open.** Request IDs are still refused if the shard has applied none, or its last one is older than the clocks' error less 11 minutes. Those are the two histories above.
+
+## Each test was seen to fail
+
+Each part of the fix was undone by itself.
+
+| Undone | Fails |
+|---|---|
+| The latest clock for the horizon of keys | `TestSlightlySlowMinorityCancelsNoAppliedWrite`, with one and two nodes dead |
+| The earliest clock for the expiry, or for the age | `TestSlightlyFastMinorityExpiresNoRequestIDEarly`, with two dead |
+| The second latest clock | `TestSlowHalfOfLiveClocksRefusesNoRequestID` |
+| Its restriction to the time before an agreement | `TestFastHalfOfLiveClocksAdmitsNoFutureRequestID` |
+| The inherited time | `TestRestartBesideSlowClocksRefusesNoRequestID`, `TestRestartBesideFastClocksAdmitsNoFutureRequestID` |
+| Its replacement at the first agreement | `TestCorrectionOfAllClocksDuringRestartRefusesNoRequestID` |
+
+The two tests with slow clocks and refusals fail only without the comparison with the log, which serves their histories too. `TestSlowClocksRefuseNoRequestIDAfterLongOutage` repeats them where it cannot, and fails for each.
 
 ## A wrong guess: fast clocks delay readiness
 

@@ -22,5 +22,15 @@ func init() {
 			original: " && target.CountOutcomesBefore(candidate.horizonMs) == candidate.outcomeCount", replacement: "",
 			testPackage: "core/engine", testName: "TestOutcomesExpireAfterRestartWithHalfOfPeersDead",
 		},
+		{
+			name: "slow_half_limits_request_ids", file: "core/engine/clock.go",
+			original: "return nowMs + e.clock.secondLatestMs", replacement: "return nowMs + e.clock.offsetMs",
+			testPackage: "core/engine", testName: "TestSlowClocksRefuseNoRequestIDAfterLongOutage",
+		},
+		{
+			name: "fast_minority_admits_future_hold", file: "core/engine/request_id.go",
+			original: "EstimateUnixMs().LowerMs", replacement: "EstimateUnixMs().EstimateMs",
+			testPackage: "core/engine", testName: "TestFastMinorityMakesNoClosedHoldLookMissing",
+		},
 	}...)
 }

@@ -39,8 +39,8 @@ type clusterClock struct {
 	// earliestMs and latestMs span the clocks that last agreed. Those were a majority, so the span includes
 	// a right clock, whereas the median can be that of a wrong minority while other nodes are dead.
 	earliestMs, latestMs int64
-	// secondLatestMs is the latest time that two of the present clocks have reached.
-	secondLatestMs int64
+	// fastestMs is the latest of the present clocks, and secondLatestMs the latest time that two of them have reached.
+	fastestMs, secondLatestMs int64
 	// isAgreed needs most peers. isAgreedForExpiry needs most of those that answer, so that dead nodes do not stop the expiry of shards that serve.
 	isAgreed, isAgreedForExpiry bool
 	admission, expiry           settledOffset
@@ -116,7 +116,7 @@ func (e *Engine) updateClock() {
 		e.clock.narrowedLowerMs, e.clock.narrowedUpperMs = e.clock.computeNarrowedBounds()
 		e.clock.isNarrowed = true
 	}
-	e.scratch.clocks, e.clock.secondLatestMs = offsets, offsets[max(len(offsets)-2, 0)]
+	e.scratch.clocks, e.clock.fastestMs, e.clock.secondLatestMs = offsets, offsets[len(offsets)-1], offsets[max(len(offsets)-2, 0)]
 	e.clock.offsetMs, e.clock.isAgreed = median, e.clusterMap != nil && agreeingCount >= 3 && 2*agreeingCount > len(e.peerList)+1
 	// The clocks that answer may be a wrong minority, so they can confirm the settled time, and never move it.
 	e.clock.isAgreedForExpiry = e.clock.isAgreed ||

@@ -10,6 +10,14 @@ func (s *Store) FindExpiryHorizon(limitMs int64) (horizonMs int64, found bool) {
 	return (s.outcomes.buckets[count-1].number + 1) * bucketWidthMs, true
 }
 
+// GetLatestRequestMs returns about the highest timestamp of a request ID that has or had an outcome, or 0.
+func (s *Store) GetLatestRequestMs() int64 {
+	if count := len(s.outcomes.buckets); count > 0 {
+		return max(s.horizonMs, s.outcomes.buckets[count-1].number*bucketWidthMs)
+	}
+	return s.horizonMs
+}
+
 // CountOutcomesBefore counts the outcomes that an expiry at limitMs would drop.
 func (s *Store) CountOutcomesBefore(limitMs int64) (count int64) {
 	for _, expired := range s.outcomes.buckets[:s.outcomes.countExpiredBuckets(limitMs)] {

@@ -1,0 +1,108 @@
+package engine_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/core/quorum"
+)
+
+// rebootWithClockErrors stops all nodes for outage, starts as many as there are clockErrors, and returns the leader.
+func (c *cluster) rebootWithClockErrors(outage time.Duration, clockErrors ...time.Duration) quorum.NodeID {
+	c.T.Helper()
+	c.crash(allNodes...)
+	c.Now += outage
+	running := allNodes[:len(clockErrors)]
+	for index, id := range running {
+		c.nodes[id].clockErrorMs = clockErrors[index].Milliseconds()
+	}
+	c.restartProcess(running...)
+	leader := c.WaitForLeader(running...)
+	c.Advance(settleDelay)
+	return leader
+}
+
+func TestClocksBehindAppliedRequestIDRefuseNoWriteAfterReboot(t *testing.T) {
+	for _, clockErrors := range [][]time.Duration{{0, -clockJump, -clockJump}, {-clockJump, -2 * clockJump, 0}} {
+		for _, idleTime := range []time.Duration{0, 3 * retention} { // the outcome is stored, or has expired
+			c := startCluster(t)
+			c.Put(1, "0")
+			c.Advance(idleTime)
+			leader := c.rebootWithClockErrors(time.Hour, clockErrors...)
+			increment := c.buildIncrement()
+			for range 2 {
+				c.ExpectStatus(c.Submit(leader, increment), command.StatusOK)
+				c.Advance(2 * retention)
+			}
+			c.expectValue("1", leader)
+			if result := c.WaitForResult(c.Submit(leader, c.buildIncrementAhead(time.Hour))); result.Refusal != command.RefusalClockSkew {
+				t.Errorf("a request ID ahead of all clocks got %+v, expected clock_skew", result)
+			}
+		}
+	}
+}
+
+// The outage exceeds the clocks' error, so no applied request ID shows them to be slow.
+func TestSlowClocksRefuseNoRequestIDAfterLongOutage(t *testing.T) {
+	t.Run("reboot with two right clocks", func(t *testing.T) {
+		c := startCluster(t)
+		c.Put(c.rebootWithClockErrors(2*clockJump, -clockJump, -clockJump, 0, 0), "new")
+	})
+	t.Run("restart with one right clock", func(t *testing.T) {
+		c := startPaymentCluster(t)
+		c.setWallClockErrors(-clockJump, 1, 2)
+		c.restartAround(func() { c.Now += 2 * clockJump }, 1, 2, 3)
+		c.expectWriteWithin(recoveryTimeout+stepDownTimeout, 1, 2, 3)
+	})
+}
+
+func TestOneFastClockAdmitsNoFutureRequestIDAfterReboot(t *testing.T) {
+	c := startCluster(t)
+	c.Put(1, "0")
+	c.ExpectStatus(c.Submit(1, c.buildIncrementAhead(command.MaxRequestIDLead-time.Second)), command.StatusOK)
+	leader := c.rebootWithClockErrors(0, clockJump, -50*time.Second, -50*time.Second)
+	if result := c.WaitForResult(c.Submit(leader, c.buildIncrementAhead(clockJump))); result.Refusal != command.RefusalClockSkew {
+		t.Errorf("the result is %+v, expected clock_skew", result)
+	}
+	c.ExpectStatus(c.Submit(leader, c.buildIncrement()), command.StatusOK)
+}
+
+func (c *paymentCluster) buildHoldAhead(lead time.Duration) command.Command {
+	hold := c.buildHold("replaced", time.Hour)
+	hold.Flags &^= command.FlagIdempotencyKey
+	hold.RequestID = command.BuildRequestID(c.getUnixMs()+lead.Milliseconds(), 0, c.newID())
+	return hold
+}
+
+func TestFastMinorityMakesNoClosedHoldLookMissing(t *testing.T) {
+	const lead = command.MaxRequestIDLead + 2*time.Minute
+	for _, clockErrors := range [][]time.Duration{{lead, lead, 0, 0}, {lead, lead, 0}} {
+		t.Run(fmt.Sprint(len(clockErrors), " nodes"), func(t *testing.T) {
+			c := startPaymentCluster(t)
+			leader := c.rebootWithClockErrors(0, clockErrors...)
+			c.ExpectStatus(c.submitByKey(leader, c.buildHoldAhead(0)), command.StatusOK)
+			hold := c.buildHoldAhead(lead)
+			result := c.WaitForResult(c.submitByKey(leader, hold))
+			if result.Status == command.StatusUnavailable && result.Refusal == command.RefusalClockSkew {
+				return
+			}
+			c.ExpectStatus(c.submitByKey(leader, deriveClosing(command.Void, hold)), command.StatusOK)
+			c.setAllClockErrors(0)
+			c.restartProcess(allNodes[len(clockErrors):]...)
+			c.Advance(3 * idempotencyRetention)
+			result = c.WaitForResult(c.submitByKey(c.WaitForLeader(allNodes...), deriveClosing(command.Void, hold)))
+			t.Errorf("a hold from the future was admitted, and the repeat of its Void got %v with reason %v", result.Status, result.Reason)
+		})
+	}
+}
+
+func TestSlowClockRefusesNoHoldAfterRestartOrBesideAgreedClocks(t *testing.T) {
+	c := startPaymentCluster(t)
+	c.setWallClockErrors(-clockJump, 1)
+	c.restartWithInheritedClocks(time.Second, 1, 2, 3)
+	c.ExpectStatus(c.submitByKey(c.WaitForLeader(1, 2, 3), c.buildHoldAhead(0)), command.StatusOK)
+	leader := c.rebootWithClockErrors(time.Second, -clockJump, 0, 0, 0)
+	c.ExpectStatus(c.submitByKey(leader, c.buildHoldAhead(0)), command.StatusOK)
+}
