@@ -34,5 +34,34 @@ Their expiry logs a wall time that must not be too early, or `Resolve` cancels a
 **Test.** `TestKeysExpireAfterRestartWithHalfOfPeersDeadIfClocksConfirmAgreedTime`, with right, slow and fast clocks.
 
 **What remains.** After a reboot the leader has no upper bound on the true time until a majority answers, and keeps the keys. Right live clocks look exactly like a slow minority, so no logged time is safe,
-and the horizon never falls, so a generous one would disable `Resolve` for that long. A fix needs a new entry, which forgets keys and leaves the horizon open until the next agreement. That changes the log format, and was not tried.
+and the horizon never falls, so a generous one would disable `Resolve` for that long.
 Outcomes also stay while a live clock disagrees, or while new request IDs keep arriving that the live clocks call expired.
+
+## Failed attempt: an open horizon
+
+In a prototype, a leader with unanimous live clocks and no agreed time expired keys by the shard's clock. An `Advance` without a wall time then set the horizon to infinity, and the next one with a wall time closed it.
+On real processes 0 of 10 keys remained, and no `Resolve` in the scripted tests canceled an applied write. But from the first forgotten key until the dead nodes return, no lost write can be settled. With all clocks right:
+
+| Request, for a write that was lost 1 s ago | Now | Prototype |
+|---|---|---|
+| `Resolve` | `canceled` | `expired` |
+| `Void` of a hold, with `first_sent_at` | `hold_not_found` | `failed_precondition` |
+| The late arrival of the resolved write | Rejected | Applied |
+
+No variant avoids that, since a shard that forgets keys cannot tell these histories apart:
+
+1. The live clocks are right. `Resolve` names a lost write that was first sent 1 s ago by them. It should be canceled.
+2. They are slow by twice the retention. `Resolve` has the same `first_sent_at`, and names a write that was applied and forgotten. It must not be canceled.
+
+So the choice is between memory, which `memory-limit` bounds by refusing new data, and the settling of payments during an outage. The keys stay.
+
+## Each test was seen to fail
+
+Each part of the fix was undone by itself.
+
+| Undone | Fails |
+|---|---|
+| The confirmation by live clocks | `TestOutcomesExpireWithHalfOfPeersDead` |
+| That they cannot set the time, as in the first attempt | `TestSlowMinorityAfterRestartCancelsNoAppliedWrite`, `TestFastMinorityMovesNoHorizon` |
+| The expiry without an agreed time | `TestOutcomesExpireAfterRestartWithHalfOfPeersDead` |
+| The inherited time, or the check that live clocks match it | `TestKeysExpireAfterRestartWithHalfOfPeersDeadIfClocksConfirmAgreedTime` |
