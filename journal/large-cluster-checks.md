@@ -13,8 +13,7 @@ The CPUs were saturated at about 200 writes/s and the data was on tmpfs, so thes
 
 **The stopped shard** was the harness's doing. It wiped two nodes per cell just after a drain had moved that shard across two cells, so three of its five disks were empty. Refusing is right.
 
-**The slow `node add`** is an open lead. All nodes were killed 3 s into the addition of 23 nodes. Two new nodes then each had a replica change suppressed for 5 minutes, and the command said only "2 shards are moving".
-[K126](k126-replace-waits-for-suppression.md) should have exempted the join, or ended the wait. It was seen once, and not reproduced.
+**The slow `node add`** was [K217](k217-node-add-waited-after-restart.md). All nodes were killed 3 s into the addition of 23 nodes. Two new nodes then each had a replica change suppressed for 5 minutes, and the command said only "2 shards are moving".
 
 ## The scripts that first showed the bugs
 

@@ -105,8 +105,10 @@ func (e *Engine) GetStatus() Status {
 		for _, blocked := range e.planner.GetBlockedMoves(hosted.GetShard()) {
 			status.BlockedMoves = append(status.BlockedMoves, BlockedMove{blocked, hosted.GetShard()})
 		}
-		if suppression := e.planner.GetSuppression(hosted.GetShard()); suppression.Until > e.now.Monotonic {
-			status.Suppressions = append(status.Suppressions, Suppression{suppression, hosted.GetShard(), suppression.Until - e.now.Monotonic})
+		for _, suppression := range e.planner.GetSuppressions(hosted.GetShard()) {
+			if suppression.Until > e.now.Monotonic {
+				status.Suppressions = append(status.Suppressions, Suppression{suppression, hosted.GetShard(), suppression.Until - e.now.Monotonic})
+			}
 		}
 	}
 	for _, peer := range e.peerList {

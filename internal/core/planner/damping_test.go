@@ -228,8 +228,8 @@ func TestLeadershipReturnsLaterAfterEachTakeover(t *testing.T) {
 	for _, expected := range []time.Duration{10 * time.Second, 20 * time.Second, 40 * time.Second} {
 		s.setLeader(shard, shard.Table.Members[1].Node)
 		s.runFor(expected - time.Second)
-		if suppression := s.planners[shard.leader].GetSuppression(shard.ID); suppression.Change != changeLeadership || suppression.Node != preferred {
-			t.Fatalf("%+v is suppressed just before %v, expected the leadership of %d", suppression, expected, preferred)
+		if suppressions := s.planners[shard.leader].GetSuppressions(shard.ID); len(suppressions) != 1 || suppressions[0].Change != changeLeadership || suppressions[0].Node != preferred {
+			t.Fatalf("%+v is suppressed just before %v, expected the leadership of %d", suppressions, expected, preferred)
 		}
 		s.runFor(3 * time.Second)
 		s.expectIntendedState()

@@ -259,6 +259,6 @@ func (s *simulation) expectIntendedShard(shard *modelShard) {
 	})
 	if differs || len(shard.Table.Members) != len(expected.Members) || s.mechanisms.MoveLeaders && shard.leader != expected.Members[0].Node {
 		s.t.Fatalf("at %v shard %d, which changed at %v and suppresses %+v, has leader %d and %+v, expected %+v",
-			s.Now, shard.ID, shard.changeTimes, s.planners[shard.leader].GetSuppression(shard.ID), shard.leader, shard.Table, expected)
+			s.Now, shard.ID, shard.changeTimes, s.planners[shard.leader].GetSuppressions(shard.ID), shard.leader, shard.Table, expected)
 	}
 }

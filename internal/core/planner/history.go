@@ -62,7 +62,7 @@ func (p *Planner) NoteTableChange(id quorum.ShardID, previous, next quorum.Table
 		return
 	}
 	history, intended := p.histories[id], p.clusterMap.Shards[id].Members
-	missedCount := p.countMissedChanges(previous, next, intended)
+	missedCount := p.countMissedChanges(previous, next, &p.clusterMap.Shards[id])
 	for _, node := range intended {
 		// A joining member is listed last, and a cancelled join replaces nobody.
 		wasMember := missedCount > 0 || previous.FindMember(node) >= 0 && previous.FindMember(node) < len(intended)
@@ -92,11 +92,13 @@ func (p *Planner) isPenalized(previous, next quorum.Table, hasSubstitutes bool) 
 }
 
 // countMissedChanges estimates the changes that a replica missed before it joined the shard.
-func (p *Planner) countMissedChanges(previous, next quorum.Table, intended []quorum.NodeID) int {
+func (p *Planner) countMissedChanges(previous, next quorum.Table, shard *placement.Shard) int {
 	switch own := p.monitor.GetVerdict(p.self); {
 	case next.Epoch == previous.Epoch+1, previous.GetVotes(p.self) > 0 && next.GetVotes(p.self) > 0: // it has not been away
 		return 0
-	case !slices.Contains(intended, p.self):
+	case previous.Epoch == 0 && next.GetVotes(p.self) > 0 && slices.Contains(shard.Previous, p.self):
+		return 0 // it has restarted before an operator's move has ended; a substitute joins without a vote
+	case !slices.Contains(shard.Members, p.self):
 		return damping.MaxPenalty // a substitute cannot know
 	case p.hadRecentFault(own) && !own.FollowsShutdown && previous.Epoch > 0:
 		return int(min((next.Epoch-previous.Epoch)/2, p.getMaxChangesBeforeReturn(next))) // a replacement takes two tables

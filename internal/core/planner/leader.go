@@ -112,7 +112,7 @@ func (s *shardPlan) computeReturnDelay(replaced *member) time.Duration {
 // isReturnPending reports that a replaced member is joining again, or that the limit on changes delays a replica's move.
 // The next leader may have been away itself. It would date the changes that it missed at its own return, and delay that member by a whole damping.Window.
 func (s *shardPlan) isReturnPending() bool {
-	return len(s.history.replaced) > 0 && (len(s.members) > len(s.intended) || s.state.suppression.Change == changeReplica)
+	return len(s.history.replaced) > 0 && (len(s.members) > len(s.intended) || len(s.state.suppressions) > 0 && s.state.suppressions[0].Change == changeReplica)
 }
 
 // planHandoverToDesignated moves leadership to the designated leader.

@@ -102,7 +102,7 @@ type shardState struct {
 	// candidate has been a better designated leader than the current one since candidateSince.
 	candidate      quorum.NodeID
 	candidateSince time.Duration
-	suppression    Suppression
+	suppressions   []Suppression
 	blockedMoves   []BlockedMove
 	// work is counted since the last measurement, which gave the rates.
 	work                     int
@@ -208,7 +208,7 @@ func (p *Planner) Plan(shard *ShardView) Action {
 	if inputs == state.inputs && p.now < state.recheckAt {
 		return Action{}
 	}
-	state.inputs, state.latencyGeneration, state.recheckAt, state.suppression = inputs, p.survey.generation, Never, Suppression{}
+	state.inputs, state.latencyGeneration, state.recheckAt, state.suppressions = inputs, p.survey.generation, Never, nil
 	state.blockedMoves = nil
 	plan := p.preparePlan(shard, state)
 	action := plan.chooseAction()

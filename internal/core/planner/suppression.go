@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"slices"
 	"time"
 
 	"bunting.example/wqkv/internal/core/quorum"
@@ -11,19 +12,18 @@ const changeVotes, changeReplica, changeLeadership = "votes", "replica", "leader
 
 // Suppression is a change that waits for a shard's penalty to decay.
 type Suppression struct {
-	// Change is empty if nothing waits.
 	Change string
 	// Node would gain or lose that.
 	Node  quorum.NodeID
 	Until time.Duration
 }
 
-// GetSuppression returns what the last plan of a led shard has suppressed.
-func (p *Planner) GetSuppression(id quorum.ShardID) Suppression {
+// GetSuppressions returns all that the last plan of a led shard has suppressed. The caller must not modify the slice.
+func (p *Planner) GetSuppressions(id quorum.ShardID) []Suppression {
 	if state := p.shards[id]; state != nil {
-		return state.suppression
+		return state.suppressions
 	}
-	return Suppression{}
+	return nil
 }
 
 // isSuppressed reports whether changeCount more changes of the table would exceed the limit, and then records change for operators.
@@ -35,8 +35,9 @@ func (s *shardPlan) suppressUntil(change string, node quorum.NodeID, until time.
 	if s.now >= until {
 		return false
 	}
-	if s.scheduleRecheck(recheckInterval); s.state.suppression.Change == "" {
-		s.state.suppression = Suppression{change, node, until}
+	s.scheduleRecheck(recheckInterval)
+	if !slices.ContainsFunc(s.state.suppressions, func(recorded Suppression) bool { return recorded.Change == change && recorded.Node == node }) {
+		s.state.suppressions = append(s.state.suppressions, Suppression{change, node, until})
 	}
 	return true
 }
