@@ -42,7 +42,7 @@ groups:
         for: 30s
         labels: {severity: critical}
         annotations:
-          summary: "Shards of {{ $labels.job }} wait for {{ $labels.voter }}. Start it or, if no disk was rolled back, run `wqkv recover trust-disks`."
+          summary: "Shards of {{ $labels.job }} wait for {{ $labels.voter }}. Start it or, if no disk was rolled back and the original of any cloned machine is off, run `wqkv recover trust-disks --rebooted`."
           runbook: docs/runbook.md#shards-wait-for-a-voter
 
       - alert: WqkvReplicaHalted

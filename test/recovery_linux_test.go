@@ -133,7 +133,7 @@ func TestRestartBesideDeadVotersNeedsOperatorOnlyAfterReboot(t *testing.T) {
 	refusal := c.requireReadsRefused(data.getKey(0), time.Second, survivors...).Error()
 	status, _ := c.runBinary("status", "--endpoints", survivors[0].APIURL)
 	for _, text := range []string{refusal, status} {
-		if !strings.Contains(text, "n4, n5") || !strings.Contains(text, "wqkv recover trust-disks") {
+		if !strings.Contains(text, "n4, n5") || !strings.Contains(text, "wqkv recover trust-disks --rebooted") {
 			t.Fatalf("expected the awaited voters and the override in: %s", text)
 		}
 	}

@@ -39,7 +39,7 @@ func TestUnverifiedDiskWaitsForVoterThatMayHaveNewerWrite(t *testing.T) {
 	c.restartProcess(4, 5)
 	read, write := c.expectReadsRefused(4), c.ExpectStatus(c.Submit(4, c.BuildPut("refused")), command.StatusUnavailable)
 	for _, result := range []command.Result{read, write} {
-		if result.Refusal != command.RefusalRecoveryBlocked || !strings.Contains(result.Message, "waits for 2, 3") || !strings.Contains(result.Message, "wqkv recover trust-disks") {
+		if result.Refusal != command.RefusalRecoveryBlocked || !strings.Contains(result.Message, "waits for 2, 3") || !strings.Contains(result.Message, "wqkv recover trust-disks --rebooted") {
 			t.Fatalf("the refusal is %v with message %q, expected it to name the awaited voters and the override", result.Refusal, result.Message)
 		}
 	}

@@ -19,7 +19,7 @@ func (s *Shard) describeShortfall(shortfall *replica.Shortfall) string {
 	message := fmt.Sprintf("shard %d has no %s quorum: reached %d votes, needed %d", s.GetShard(), operation, shortfall.ReachedVotes, shortfall.NeededVotes)
 	if len(shortfall.AwaitedVoters) > 0 {
 		message += fmt.Sprintf(", but restarted replicas cannot show that their disks are current, so it waits for %s;"+
-			" if no disk was rolled back, `wqkv recover trust-disks` ends the wait", s.joinNames(shortfall.AwaitedVoters))
+			" if no disk was rolled back and the original of any cloned machine is off, `wqkv recover trust-disks --rebooted` ends the wait", s.joinNames(shortfall.AwaitedVoters))
 	} else if shortfall.ReachedVotes >= shortfall.NeededVotes {
 		message += ", but an election, a recovery or a flush has not finished"
 	}

@@ -84,7 +84,8 @@ func ListCaveats(status *wqkvv1.ClusterStatus) (caveats []string) {
 	}
 	if slices.Sort(awaited); len(awaited) > 0 {
 		caveats = append(caveats, fmt.Sprintf("Restarted nodes cannot show that their disks are current, so shards wait for %s. "+
-			"Start these nodes, or repair their disks and links. If you cannot, and no disk was rolled back, run `wqkv recover trust-disks`.", joinNames(slices.Compact(awaited))))
+			"Start these nodes, or repair their disks and links. If you cannot, no disk was rolled back, and the original of any cloned machine is off, "+
+			"run `wqkv recover trust-disks --rebooted`.", joinNames(slices.Compact(awaited))))
 	}
 	if count := len(status.ShardsRestoring); count > 0 {
 		caveats = append(caveats, fmt.Sprintf("%d shards refuse clients until a restore finishes. If none is running, run `wqkv restore`, which also resumes an interrupted one.", count))
