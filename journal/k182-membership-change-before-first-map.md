@@ -19,6 +19,10 @@ Fetching version 1 from a peer: nobody stores it.
 **Cost.** A cluster's first membership change takes one status query more, up to 2 s beside a silent node. It is refused while all replicas of a shard are silent, even in an old cluster,
 because that looks the same. A node of an earlier release does not make the check.
 
+**The refusal prevents no repair of a shard.** On 13 nodes, all five members of one shard were killed. `node add`, `remove` and `replace` were refused within 2 s, and `recover trust-disks` ran.
+No change of membership can move a shard that has no quorum, and the other shards rebuild on substitutes without one. After empty nodes had started under the five names, `node add` changed the map.
+Until then it cannot add capacity for the other shards. The message now also names the remedy for destroyed disks, a restore.
+
 ## Not reproduced: one node of 140 stopped answering after a paused `init`
 
 The same tests reported it once. In 6 runs of dedad21 with 52 nodes, the coordinator, a third of the nodes or all of them were paused for 3 to 12 s while the map spread.

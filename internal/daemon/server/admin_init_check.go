@@ -44,7 +44,8 @@ func (s *server) checkInitialPlacementCanEnd(ctx context.Context, clusterMap *pl
 	for _, shard := range s.listUnstartedShards(ctx, clusterMap) {
 		if len(shard.silentMembers) > 0 {
 			return newError(connect.CodeUnavailable, "shard %d has not started, or no replica that shows its start answers, and the first membership change would keep it from starting: "+
-				"start or reconnect its %d silent members, such as %s, and repeat the command", shard.id, len(shard.silentMembers), s.getNodeName(shard.silentMembers[0]))
+				"start or reconnect its %d silent members, such as %s, and repeat the command. If their disks are destroyed, restore a backup into a new cluster",
+				shard.id, len(shard.silentMembers), s.getNodeName(shard.silentMembers[0]))
 		}
 	}
 	return nil
