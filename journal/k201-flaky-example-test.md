@@ -7,5 +7,5 @@ That happened in 2 of 12 rounds, also before this release's changes of readiness
 
 **Fix.** The test waits for `/startupz` before the kill, as the manual requires of an operator. Its assertions and timeouts are unchanged.
 
-**Another failure, unexplained.** `TestNodeStreamLosesNoResultInADrain` once counted a failed stream, with the right balance, in a run that took four times as long as usual.
-The guess is that the client missed the drain's 0.5 s. Eight further runs that got as far passed. The example now prints each stream's error.
+**Another failure.** `TestNodeStreamLosesNoResultInADrain` once counted a failed stream, with the right balance, in a run that took four times as long as usual.
+That was [K219](k219-drain-refusal-counted-as-failure.md).

@@ -26,18 +26,21 @@ async function runStream(streams, queue, handleResult) {
   };
   // A call over TLS can miss the reset of its connection, and then never ends by itself.
   const responseTimer = setTimeout(() => stream.cancel(), RESPONSE_TIMEOUT_MS);
-  let failure;
+  let [failure, drainRefusal, isDraining, hasOutcome] = [undefined, undefined, false, false];
   try {
     sendOperations();
     for await (const response of stream) {
       responseTimer.refresh();
       // grpc-js discards unread results when a stream ends with an error. Closing this side makes it end with OK.
-      if (response.draining) stream.end();
+      if ((isDraining ||= response.draining)) stream.end();
       for (const result of response.results) {
-        if (RETRYABLE_CODES.includes(result.error?.code)) {
+        if (isDraining && result.error?.reason === "UNAVAILABLE") {
+          drainRefusal = new Error(result.error.message);
+        } else if (RETRYABLE_CODES.includes(result.error?.code)) {
           failure = new Error(result.error.message);
           stream.end();
         } else {
+          hasOutcome = true;
           inFlight.delete(result.id);
           handleResult(result);
         }
@@ -51,7 +54,8 @@ async function runStream(streams, queue, handleResult) {
   clearTimeout(responseTimer);
   // Whatever the error, these may have been applied. Their idempotency keys make the resend safe.
   queue.push(...inFlight.values());
-  return failure;
+  // A draining server refuses what a busy caller sent before it read the notice. That is a failure only if the stream made no progress.
+  return failure ?? (hasOutcome ? undefined : drainRefusal);
 }
 
 async function runExample(key, count, target) {
