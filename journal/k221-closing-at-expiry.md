@@ -16,6 +16,10 @@ In those cases the entry has no effect at any version, so the answer equals that
 A closing waited for the `Advance` that expires its generation. But one `Advance` sweeps only 128 segments, about 8,000 records, so in a larger shard a later one, or a split, removes the record.
 The closing then got `hold_not_found`, and stored a cancellation. That effect rules out a conversion of the answer, so the closing now also waits while its own record is expired and unswept.
 
+The same test of the clients found this too, with 3 to 15 of 24 holds, whose `Resolve` then said `canceled`.
+
+The wait also ended too early if the clocks jumped or began to disagree while the `Advance` was unapplied, since the retention is then unlimited. The leader now uses the retention that it logged until that entry is applied.
+
 **Cost.** At version 2, such a repeat, which is past `idempotency_retention`, can get `unavailable` until the sweep has reached its record.
 
 **Other checks of the applied state.** `IsExpired` can only become true. `HasRecord` and `WouldCancel` decide admission and no outcome. `AnswerClosedHold` logs no closed hold below version 4, and from then on a hold and its closing are removed together.

@@ -10,6 +10,15 @@ import (
 	"bunting.example/wqkv/internal/testsupport/scripted"
 )
 
+func (c *paymentCluster) expectNoRejection(repeats []*scripted.Request) {
+	c.T.Helper()
+	for index, repeat := range repeats {
+		if result := c.WaitForResult(repeat); result.Status == command.StatusRejected {
+			c.T.Fatalf("repeat %d of a paid Capture was rejected as %v", index, result.Reason)
+		}
+	}
+}
+
 // repeatCaptureAcrossExpiry captures hold, and repeats the Capture at every step, so that one follows each Advance in the log.
 func (c *paymentCluster) repeatCaptureAcrossExpiry(hold command.Command) {
 	c.T.Helper()
@@ -23,11 +32,7 @@ func (c *paymentCluster) repeatCaptureAcrossExpiry(hold command.Command) {
 		repeats = append(repeats, c.submitByKey(1, capture))
 	}
 	c.ExpectStatus(repeats[0], command.StatusOK)
-	for index, repeat := range repeats {
-		if result := c.WaitForResult(repeat); result.Status == command.StatusRejected {
-			c.T.Fatalf("repeat %d of a paid Capture was rejected as %v", index, result.Reason)
-		}
-	}
+	c.expectNoRejection(repeats)
 	c.ExpectStatus(repeats[len(repeats)-1], command.StatusExpired)
 	c.expectBalances(3, "70", "130")
 }
@@ -59,4 +64,25 @@ func TestVersion2ClosingWaitsForSweepOfItsRecord(t *testing.T) {
 		c.ExpectStatus(last, command.StatusOK)
 	}
 	c.repeatCaptureAcrossExpiry(c.buildHold("a", time.Hour))
+}
+
+// A jump of the clocks suspends the expiry, but not that by an Advance which is in the log already.
+func TestVersion2ClosingWaitsForExpiryAcrossClockJump(t *testing.T) {
+	for jumpDelay := time.Duration(0); jumpDelay < time.Second; jumpDelay += 100 * time.Millisecond {
+		t.Run(jumpDelay.String(), func(t *testing.T) {
+			c, hold := startClusterWithCapture(t)
+			c.Advance(idempotencyRetention + 500*time.Millisecond)
+			for _, id := range allNodes {
+				c.nodes[id].flushDelay = 200 * time.Millisecond
+			}
+			var repeats []*scripted.Request
+			for startTime := c.Now; c.Now < startTime+2*time.Second; c.Advance(10 * time.Millisecond) {
+				if c.Now-startTime == jumpDelay {
+					c.shiftClocks(time.Hour)
+				}
+				repeats = append(repeats, c.submitByKey(1, deriveClosing(command.Capture, hold)))
+			}
+			c.expectNoRejection(repeats)
+		})
+	}
 }

@@ -88,6 +88,8 @@ type shardClock struct {
 	query      clockQuery
 	// lastIndex is that of this leader's last Advance or Release, or 0. The next is proposed only once it is applied.
 	lastIndex uint64
+	// retentionMs is that of this leader's last Advance.
+	retentionMs int64
 	// writtenAt is the time of the last iteration that proposed a write.
 	writtenAt         time.Duration
 	isAdvanceDeferred bool
@@ -226,7 +228,7 @@ func (s *Shard) advanceClock(store *kv.Store) {
 	if now.Milliseconds()-logged.Ms < intervalMs && !s.clock.isAdvanceRequired {
 		return
 	}
-	s.clock.anchor, s.clock.isAdvanceRequired = anchor, false
+	s.clock.anchor, s.clock.retentionMs, s.clock.isAdvanceRequired = anchor, retentionMs, false
 	advance := command.Command{Kind: command.Advance, ClockMs: now.Milliseconds(), RetentionMs: retentionMs, UnixMs: s.env.Host.GetUnixMs()}
 	if anchor.BootID != 0 {
 		advance.SetAnchor(anchor, (now+uncertainty).Milliseconds()+1-advance.ClockMs)

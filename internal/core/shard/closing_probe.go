@@ -17,8 +17,12 @@ func (s *Shard) isUndatedClosing(closing *command.Command) bool {
 func (s *Shard) routeUndatedClosing(admitted request, closing *command.Command) bool {
 	s.observeClock()
 	store, clockMs := s.machine.getStore(), (s.env.Now + s.clock.offset).Milliseconds()
+	retentionMs := s.env.Host.GetIdempotencyRetention().Milliseconds()
+	if s.GetAppliedIndex() < s.clock.lastIndex && s.clock.retentionMs != 0 {
+		retentionMs = min(retentionMs, s.clock.retentionMs) // the host's is unlimited if the clocks have disagreed since that Advance
+	}
 	switch {
-	case store.MayForgetClosing(closing, clockMs, s.env.Host.GetIdempotencyRetention().Milliseconds()):
+	case store.MayForgetClosing(closing, clockMs, retentionMs):
 		return false // the Advance that expires its record could precede it in the log
 	case store.MayHaveForgottenHold(closing):
 		probe := command.Command{Kind: command.Resolve, Key: closing.Key, RequestID: closing.RequestID, Flags: command.FlagIdempotencyKey}
