@@ -23,7 +23,7 @@ An independent model-run check found that a refunded debit also changes the vers
 
 ## Open: X6
 
-The race with a `Delete` of `to` has no fix that keeps the other promises. The usual case, a `to` that is already missing, has one that was not built.
+The race with a `Delete` of `to` has no fix that keeps the other promises. The usual case, a `to` that is already missing, has one that was built, measured and not kept.
 
 The source's shard S and the destination's shard D can be cut off from each other at any moment. Three promises apply:
 
@@ -44,5 +44,22 @@ The refund then needs a new version too: a reader has seen the debit's, and vers
 | Restore the old version with the refund | A reader sees a version fall and repeat |
 | Read `to` before every debit | Nothing, but the history above remains: the `Delete` follows the read |
 
-The last option would hide the debit when `to` is already missing, which is the usual case. It was not built. It adds a quorum read to every transfer, and the source must log the rejection, or a resend could apply.
-That is a new kind of entry, so it needs a new protocol version. These are costs, and do not show that it is impossible.
+### The read of `to` was built, and not kept
+
+It hides the debit when `to` is already missing. In the prototype, the source's leader queued each transfer without a record, and sent a `Get` of `to` along the route of a credit.
+After "not found" it logged the transfer with a mark, for which the store recorded the rejection without a debit. The store looks for a record first, so no resend can change its answer:
+an applied transfer's resend kept its outcome after a `Delete` of `to`, and a rejected one's after `to` was created. In the known issue's script, 0 of 16 conditional `Put`s were then rejected.
+
+The source must have the answer before it logs the debit, so every transfer waits for one more quorum read. Alternating or simultaneous runs against 5b398fd, on three CPUs of a shared machine:
+
+| | Without | With |
+|---|---|---|
+| Transfers per second, seven nodes, 1,024 in flight | 13,800, 13,300, 11,000 | 8,700, 7,300, 8,700 |
+| Median of 40 transfers, 50 ms of delay on all five nodes | 462, 461 ms | 577, 576 ms |
+| 175 ms | 1.2, 1.4 s | 1.9, 1.8 s |
+| 400 ms | 3.0, 3.6 s | 4.4, 4.4 s; 3 and 1 of the 40 ended as `unknown` |
+
+The prototype was not tuned, so its CPU cost could fall, but not its round trip. It also failed 13 engine tests of transfers, which were not examined, and it needs a new mark in the log's format.
+That harms every payment, while the bug costs a retry after a transfer to a missing account, and would remain for a concurrent `Delete`. [K102's probe](k102-debits-to-silent-destination.md) was reverted for the same round trip.
+
+**Rejected by reasoning.** Consulting only a local replica of the destination saves that read, but few nodes of a large cluster have one. A check in the router would reject an applied transfer's resend after a `Delete` of `to`.
