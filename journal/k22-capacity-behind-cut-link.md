@@ -31,7 +31,8 @@ n1 receives the same frames whether n3 has room and reaches n4 and n5, or not. I
 
 No topology lost its capacity. Those that still refuse were not checked for a leader with capacity; many are full.
 
-**What remains.** A leader keeps the shard if only limited or slow members link it to every better one, or if those are three links away.
+**What remains.** A leader keeps the shard if only limited or slow members link it to every better one. With six replicas, and n1 linked only to two limited nodes, its 9 or 10 of 32 shards refused writes in 3 of 3 runs:
+`test/knownissues/writes_refused_behind_limited_nodes.py`. Letting a limited member pass the shard on was tried, and left that result as it was; I did not find out why. A better leader three links away was not tested.
 
 **A wrong diagnosis.** The first script for this remainder showed something else. Its shards had W = 4 and were led by n3 to n5, which reached three nodes with room.
 Only the limited n6 and n7 reached four, and a leader stores every write, so the refusal was right. The 2 of 16 shards that did accept writes were [K174](k174-limited-leader-without-successor.md).
