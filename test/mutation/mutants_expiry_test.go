@@ -32,5 +32,10 @@ func init() {
 			original: "EstimateUnixMs().LowerMs", replacement: "EstimateUnixMs().EstimateMs",
 			testPackage: "core/engine", testName: "TestFastMinorityMakesNoClosedHoldLookMissing",
 		},
+		{
+			name: "seal_forgets_future_request_ids", file: "core/kv/future_holds.go",
+			original: " || requestMs < g.futureRequestHorizonMs", replacement: "",
+			testPackage: "core/kv", testName: "TestForgottenHoldWithFutureRequestIDIsNotReportedMissing",
+		},
 	}...)
 }

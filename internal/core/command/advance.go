@@ -42,13 +42,18 @@ type WallTime struct {
 	MayFollowGap bool
 	// UnloggedGaps are those from before protocol version 4; see kv/unlogged_gaps.go.
 	UnloggedGaps []byte
+	// TracksRequestIDs makes a seal keep a bound on request IDs from the future; see kv/future_holds.go. Logs of commit 5b398fd lack it.
+	TracksRequestIDs bool
 }
 
 // SetWallTime follows SetAnchor.
 func (c *Command) SetWallTime(wall WallTime) {
 	c.Value = codec.AppendBool(binary.AppendVarint(c.Value, wall.UnixMs), wall.MayFollowGap)
-	if wall.UncertaintyMs != 0 || len(wall.UnloggedGaps) > 0 {
+	if wall.UncertaintyMs != 0 || len(wall.UnloggedGaps) > 0 || wall.TracksRequestIDs {
 		c.Value = codec.AppendBytes(binary.AppendVarint(c.Value, wall.UncertaintyMs), wall.UnloggedGaps)
+	}
+	if wall.TracksRequestIDs {
+		c.Value = codec.AppendBool(c.Value, true)
 	}
 }
 
@@ -57,5 +62,5 @@ func (c *Command) GetWallTime() WallTime {
 	reader := codec.NewReader(c.Value)
 	ReadClockAnchor(&reader)
 	reader.Uvarint()
-	return WallTime{UnixMs: reader.Varint(), MayFollowGap: reader.Bool(), UncertaintyMs: reader.Varint(), UnloggedGaps: reader.Bytes()}
+	return WallTime{UnixMs: reader.Varint(), MayFollowGap: reader.Bool(), UncertaintyMs: reader.Varint(), UnloggedGaps: reader.Bytes(), TracksRequestIDs: reader.Bool()}
 }

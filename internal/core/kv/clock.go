@@ -22,7 +22,7 @@ func (s *Store) applyAdvance(request *command.Command) {
 	anchor, uncertaintyMs := request.GetAnchor()
 	s.clockMs, s.clockAnchor, s.clockUnixMs = max(s.clockMs, request.ClockMs), anchor, 0
 	s.holds.startTimeouts(s.wallClock.delayStartMs(s.clockMs + uncertaintyMs))
-	s.idempotency.advance(s.clockMs, uncertaintyMs, request.RetentionMs, request.UnixMs)
+	s.idempotency.advance(s.clockMs, uncertaintyMs, request.RetentionMs, request.UnixMs, s.findFutureRequestHorizonMs(request))
 	if _, hasDeadline := s.GetNextDeadlineMs(request.RetentionMs); hasDeadline && anchor.BootID != 0 {
 		s.clockUnixMs = request.UnixMs
 	}

@@ -78,8 +78,8 @@ func (s *Store) hasClosing(id identity) bool {
 func (s *Store) mayHaveLostClosing(digest requestDigest) bool {
 	first, pending, found, isForgettable := s.findEarlierWrite(digest, 0)
 	mayHaveOpened := !found && isForgettable || found && pending == nil && first.reason == command.ReasonNone
-	// A closing is kept for idempotency_retention, whatever its identity.
-	return mayHaveOpened && (digest.requestMs-command.MaxRequestIDLead.Milliseconds() < s.idempotency.horizonMs || !found && s.IsRestored())
+	// A closing is kept for idempotency_retention, whatever its identity. A backup can have the outcome of a future request ID without its closing.
+	return mayHaveOpened && (s.idempotency.mayHaveForgottenClosing(digest.requestMs) || s.IsRestored() && (!found || s.hasSecrets()))
 }
 
 func refuseLostClosing(result *command.Result) {

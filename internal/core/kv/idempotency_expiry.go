@@ -19,7 +19,11 @@ const (
 )
 
 // generationSeal is the end of a generation, on the shard's clock and on the wall clock.
-type generationSeal struct{ clockMs, unixMs int64 }
+type generationSeal struct {
+	clockMs, unixMs int64
+	// futureRequestHorizonMs is 0, or after the request ID of every hold that was closed until the seal.
+	futureRequestHorizonMs int64
+}
 
 type generations struct {
 	// current marks new records. It may wrap, which at worst keeps an expired record longer.
@@ -29,6 +33,8 @@ type generations struct {
 	seals []generationSeal
 	// horizonMs is a wall-clock time: every write that was first sent after it still has its record.
 	horizonMs int64
+	// futureRequestHorizonMs is the highest of the expired seals that horizonMs did not cover.
+	futureRequestHorizonMs int64
 	// A sweep has the segments below sweepCursor left. needsSweep asks for another one.
 	sweepCursor int
 	needsSweep  bool
@@ -65,15 +71,16 @@ func (t *idempotencyTable) getNextDeadlineMs(retentionMs int64) int64 {
 }
 
 // advance seals and expires the generations that are due, and does a bounded part of the sweep.
-func (t *idempotencyTable) advance(clockMs, uncertaintyMs, retentionMs, unixMs int64) {
+func (t *idempotencyTable) advance(clockMs, uncertaintyMs, retentionMs, unixMs, futureRequestHorizonMs int64) {
 	t.startRelativeSeals(clockMs + uncertaintyMs)
 	if clockMs >= t.getSealDeadlineMs(retentionMs) {
-		t.seals, t.current, t.hasUnsealed = append(t.seals, generationSeal{clockMs + uncertaintyMs, unixMs}), t.current+1, false
+		t.seals, t.current, t.hasUnsealed = append(t.seals, generationSeal{clockMs + uncertaintyMs, unixMs, futureRequestHorizonMs}), t.current+1, false
 	}
 	for clockMs >= t.getExpiryDeadlineMs(retentionMs) {
 		// Either reading of the wall clock may have been behind, so the later one counts.
 		sealedAtMs := max(t.seals[0].unixMs, unixMs-retentionMs)
 		t.horizonMs = max(t.horizonMs, ComputeIdempotencyHorizonMs(sealedAtMs, retentionMs))
+		t.futureRequestHorizonMs = max(t.futureRequestHorizonMs, omitCoveredHorizon(t.seals[0].futureRequestHorizonMs, t.horizonMs))
 		t.seals, t.needsSweep = slices.Delete(t.seals, 0, 1), true
 	}
 	if t.sweepCursor == 0 && t.needsSweep {

@@ -31,7 +31,7 @@ func (g *generations) findRestoredGeneration(ageMs, retentionMs int64) uint16 {
 		return g.current
 	}
 	for len(g.seals) < count {
-		g.seals = slices.Insert(g.seals, 0, generationSeal{-int64(len(g.seals)+1) * widthMs, relativeSealMark})
+		g.seals = slices.Insert(g.seals, 0, generationSeal{clockMs: -int64(len(g.seals)+1) * widthMs, unixMs: relativeSealMark})
 	}
 	return g.current - uint16(count)
 }

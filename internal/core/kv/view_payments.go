@@ -3,6 +3,7 @@ package kv
 // The sections of idempotency keys, holds and transfers, in this order:
 //
 //	clock:        the shard's clock, the generations and the segment count of the idempotency table
+//	future:       the bounds on request IDs from the future; see future_holds.go
 //	idempotency:  one segment, as in memory
 //	link:         both ends of the links with one shard; see view_links.go
 //	transfer:     a run of unsettled transfers
@@ -42,6 +43,9 @@ func (s *Store) buildPaymentsView() paymentsView {
 
 func (v *paymentsView) iterateSections(yield func(tag sectionTag, payload []byte) bool) {
 	if (v.clockMs != 0 || len(v.segments) > 0 || v.generations.horizonMs != 0 || len(v.generations.seals) > 0) && !yield(clockSection, v.encodeClock()) {
+		return
+	}
+	if v.generations.hasFutureRequestIDs() && !yield(futureRequestSection, v.generations.encodeFutureRequestHorizons()) {
 		return
 	}
 	for _, data := range v.segments {
@@ -95,7 +99,7 @@ func (s *Store) loadClock(fields *codec.Reader) {
 	table.current, table.sweepCursor = uint16(fields.Count(math.MaxUint16)), fields.Count(math.MaxInt32)
 	table.loadingCount = fields.Count(math.MaxInt32)
 	for fields.Len() > 0 {
-		table.seals = append(table.seals, generationSeal{fields.Varint(), fields.Varint()})
+		table.seals = append(table.seals, generationSeal{clockMs: fields.Varint(), unixMs: fields.Varint()})
 	}
 }
 
@@ -103,6 +107,8 @@ func (s *Store) loadPaymentSection(tag sectionTag, fields *codec.Reader) {
 	switch tag {
 	case clockSection:
 		s.loadClock(fields)
+	case futureRequestSection:
+		s.idempotency.readFutureRequestHorizons(fields)
 	case idempotencySection:
 		if !s.idempotency.loadSegment(fields.Take(fields.Len())) {
 			fields.Fail()

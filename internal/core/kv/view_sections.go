@@ -41,6 +41,7 @@ const (
 	wallClockSection            sectionTag = 25
 	wallClockUncertaintySection sectionTag = 26
 	marginHoldSection           sectionTag = 27
+	futureRequestSection        sectionTag = 28
 )
 
 const maxSectionTombstones = 4096

@@ -235,7 +235,7 @@ func (s *Shard) advanceClock(store *kv.Store) {
 		if s.env.ProtocolVersion >= protocol.Version4 {
 			wall := s.env.Host.EstimateUnixMs()
 			advance.SetWallTime(command.WallTime{
-				UnixMs: wall.EstimateMs, UncertaintyMs: wall.EstimateMs - wall.LowerMs,
+				UnixMs: wall.EstimateMs, UncertaintyMs: wall.EstimateMs - wall.LowerMs, TracksRequestIDs: true,
 				MayFollowGap: logged.Anchor.BootID != 0 && s.clock.mayOmitTime(), UnloggedGaps: store.EncodeUnloggedGaps(),
 			})
 		}
