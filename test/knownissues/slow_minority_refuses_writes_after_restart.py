@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """A minority of wrong clocks must not refuse the request IDs of a caller whose clock is right.
 
-The clocks of n2 and n3 are 15 minutes slow. All five machines lose power, and only n1 to n3 boot. With --control all clocks are right.
+The clocks of n2 and n3 are 15 minutes slow. All five machines lose power, and only n1 to n3 boot.
+No earlier request ID shows those clocks to be slow, as after an outage that exceeds their error. With --control all clocks are right.
 """
 
 from clock_offset import create_launcher
@@ -16,7 +17,7 @@ TIMEOUT_S = 20
 def check_writes() -> tuple[bool, str]:
     ports, nodes = start_cluster(5, init_flags=("--shards", "1", "--replicas", "5"))
     launcher = create_launcher("slow", OFFSET_S)
-    if not add_one(ports[0], "account/1").get("applied"):
+    if not call_method(ports[0], "Add", {"key": "account/1", "delta": 1, "create": True, "idempotency_key": "order/0"}).get("applied"):
         raise RuntimeError("an Add fails before the restart")
     power_off(ports, nodes)
     start_node(get_name(ports[0]), ports[0])

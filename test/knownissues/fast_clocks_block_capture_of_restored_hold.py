@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A hold never expires early, also in a backup that was taken beside wrong clocks.
+"""K156: a restored hold can be captured within its timeout, also from a backup that was taken beside wrong clocks.
 
 All five machines reboot. The clocks of n3 to n5 are then two hours fast. Holds of one hour are backed up and restored.
 With --control all clocks are right.
@@ -38,7 +38,7 @@ def check_holds() -> tuple[bool, str]:
     ports, _ = start_cluster(5, init_flags=(*INIT_FLAGS, "--for-restore"), first_index=5)
     run_checked(ports, "restore", build_path("backup"))
     failures = [response for hold in HOLDS if not (response := call_method(ports[0], "Capture", hold)).get("applied")]
-    return not failures, f"{len(failures)} of {len(HOLDS)} restored holds of one hour cannot be captured: {failures[:1]}"
+    return not failures, f"{len(failures)} of {len(HOLDS)} restored holds of one hour cannot be captured: {str(failures[:1])[:200]}"
 
 
 run_scenario(check_holds)
