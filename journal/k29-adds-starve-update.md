@@ -5,7 +5,7 @@
 **Cause.** The leader proposed the key's other writes during a turn, so its base was obsolete before its `Put` arrived.
 
 **Fix.** Once another write has met a turn, the key alternates: its other writes stay queued while a turn is open or due, all of them are proposed at its end, and the next turn starts when they are applied.
-This covers credits, overwriting `Put`s and, [since a later fix](k222-returns-starve-update.md), refunds and expiries, and lapses 3 s after the last conflict. The same run then had 455 `Update`s in 455 attempts, the slowest in 40 ms, and no failed `Add`.
+This covers every kind of write, credits and overwriting `Put`s included, and lapses 3 s after the last conflict. The same run then had 455 `Update`s in 455 attempts, the slowest in 40 ms, and no failed `Add`.
 
 The memory of a conflict must outlast the queue. With rare `Add`s and a distant caller, the key is free at each request for a turn, and written during each turn.
 

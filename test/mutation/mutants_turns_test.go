@@ -9,9 +9,5 @@ func init() {
 		name: "declined_update_is_confirmed_locally", file: "core/shard/turns.go",
 		original: "s.submitRead(admitted, body)", replacement: "s.answerRead(admitted, body)",
 		testPackage: "core/engine", testName: "TestEndOfATurnIsALinearizableRead",
-	}, mutant{
-		name: "deferred_releases_use_the_budget", file: "core/shard/turn_returns.go",
-		original: "store.ListReleases(limit + deferredCount)", replacement: "store.ListReleases(limit + 0*deferredCount)",
-		testPackage: "core/engine", testName: "TestLongTurnsDelayExpiryByOneTurn",
 	})
 }

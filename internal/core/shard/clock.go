@@ -167,7 +167,11 @@ func (s *Shard) tickClock(store *kv.Store) {
 		s.advanceClock(store)
 	}
 	if store.HasHolds() {
-		s.env.expiry.addReleases(s.releaseDueHolds(store, s.env.expiry.getShare(s.env.Now)))
+		releases := store.ListReleases(s.env.expiry.getShare(s.env.Now))
+		s.env.expiry.addReleases(len(releases))
+		for _, release := range releases {
+			s.clock.lastIndex = s.replica.Propose(release.AppendTo(nil))
+		}
 	}
 }
 

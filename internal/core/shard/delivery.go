@@ -212,18 +212,12 @@ func (s *Shard) CompleteCredit(result CreditResult) {
 	}
 }
 
-// proposeRefund leaves refused in state deliveryAnswered while its key has an exclusive turn.
 func (s *Shard) proposeRefund(refused *delivery) {
-	queue := s.findTurnQueue(command.HashKey(refused.From))
-	if s.mustDeferReturn(queue) {
-		queue.returns.hasRefunds = true
-		return
-	}
 	refund := command.Command{Kind: command.Refund, Key: refused.From, Delivery: command.Delivery{
 		Peer: refused.Destination, Sequence: refused.Sequence, Reason: refused.refusal, IsUnanswered: len(refused.waiters) == 0,
 		SnapshotNumber: s.deliveries.snapshotNumber,
 	}}
-	refused.state, refused.entryIndex = deliveryProposed, s.proposeReturn(queue, refund.AppendTo(nil))
+	refused.state, refused.entryIndex = deliveryProposed, s.replica.Propose(refund.AppendTo(nil))
 }
 
 // tickDeliveries forgets the settled transfers, adopts those without a delivery, resends, and proposes the settlements.

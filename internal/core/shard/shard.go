@@ -131,7 +131,6 @@ func (s *Shard) Flush() {
 	if s.mustApply() {
 		s.applyEntries()
 	}
-	s.proposeDeferredReturns()
 	s.routeQueuedWrites()
 	s.replica.Flush()
 	s.advanceTurns()

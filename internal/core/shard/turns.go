@@ -41,7 +41,6 @@ type turnQueue struct {
 	valueIndex uint64
 	// awaitedIndex, unless zero, is an entry of unknown effect that must be applied before the next turn.
 	awaitedIndex uint64
-	returns      deferredReturns
 	turnHistory
 }
 
