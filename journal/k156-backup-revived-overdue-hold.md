@@ -30,7 +30,7 @@ The wall time from before the outage had the same fault: two slow clocks of four
 | Also refuse if all clocks are behind the shard's clock | Clocks that were fast before the outage and are now right look the same, so no correction would end the refusal |
 
 **Tests.** `TestBackupIsRefusedWhileWallClocksDisagreeOnHold`, `TestAgreeingWallClocksShortenNoRestoredHold`, `TestSlowWallClocksBeforeOutageShortenNoRestoredHold`, `TestWrongWallClocksRefuseNoBackupWithoutOutage`, and three mutants.
-The case of two slow clocks in `TestBackupRevivesNoOverdueHold` required the guess. It now requires the refusal, and then the same answers once the fifth node runs.
+The case of two slow clocks in `TestBackupRevivesNoOverdueHold` required the guess. It then required the refusal, which a [margin](k194-skew-blocks-salvage.md) has since replaced.
 
 **Cost.** Such a backup waits for the clocks or the other nodes. Clocks that agree can lengthen an open hold by their difference. The time from a backup to its restore still does not count, as documented.
 Nodes of earlier releases still serve the logged time.
@@ -45,7 +45,7 @@ After a reboot, if every clock that the serving node heard was fast, or most of 
 and uses the wall clocks only for the margin. So no wall clock expires a hold, as in the source.
 
 **Tests.** `TestWrongWallClocksShortenNoRestoredHold`, and a mutant. Four tests required `hold_expired` at once for a hold that only wall clocks show to be overdue, which is the early expiry of the other history.
-They now require that every `Capture` is refused until the expiry. `TestAgreeingWallClocksShortenNoRestoredHold` now runs at protocol version 3.
+[Their replacements](#review-of-the-replaced-tests) require that every `Capture` is refused until the expiry.
 
 **Cost.** With right clocks too, the money of such a hold returns late by the unmeasured outage, at most one timeout after the restore, unless it is voided. Until then a `Capture` gets `unavailable`, not `hold_expired`.
 
@@ -58,3 +58,23 @@ The restored cluster could compare its own wall time with the hold's original de
 That trades a refusal for a wrong answer, so it was not built.
 
 Below protocol version 4 a backup has no margins, and such clocks still expire a restored hold early.
+
+## Review of the replaced tests
+
+An independent model-run review judged five of the first replacements weaker. Four accepted any expiry within 21 to 87 s. `TestAgreeingWallClocksShortenNoRestoredHold` had moved to protocol version 3, so an expiry 500 ms late passed at version 4.
+`TestRetriedBackupRevivesNoOverdueHold` had moved too, and the schedule of two slow clocks among four running nodes had left `TestBackupRevivesNoOverdueHold`.
+
+All the original schedules now run at version 4, with the expiry pinned to 0 to 150 ms after an expected time that does not come from the backup.
+Except in the last row, whose hold is not overdue, they use `expectMarginUntilExpiryAt`: every `Capture` gets the margin's `unavailable`, and then `hold_expired` and the refund both come within that window.
+
+| Test | Expected time |
+|---|---|
+| `TestBackupRevivesNoOverdueHold` | The source's own expiry. For the salvage of a restarted node, the whole timeout, of which its log counts nothing. A survivor's salvage still requires `hold_expired` at once |
+| `TestWrongMinorityBeforePowerLossMisleadsNoCaptureOrBackup`, `TestHoldFromBeforeUpgradeIsNotCapturedLate`, `TestRetriedBackupWithMarginRevivesNoOverdueHold` | The source's own expiry |
+| `TestSalvageAfterLongOutageRevivesNoHold` | The deadline plus 0.1% of the time since the crash |
+| `TestRestoredHoldWithMarginExpiresWithSource`, from the review | The source's own expiry |
+
+Twelve mutants, `restored_hold_expires_*`, shift the expiry of a hold with a margin by 500 ms in each direction. Each fails every case of its test that has a margin.
+
+The original `hold_expired` at once also runs at version 3 for all salvages. It cannot for a shard that has resumed: version 3 logs no gap, so its backup revives the overdue hold, as it did before the margins.
+One assertion has no successor at version 4: that the backup is refused for two slow clocks among four. That refusal was [a bug](k194-skew-blocks-salvage.md), so the test requires that the backup is served. `TestRetriedBackupRevivesNoOverdueHold` requires the refusal at version 3.

@@ -138,4 +138,23 @@ func init() {
 			testPackage: "core/engine", testName: "TestHoldFromBeforeUpgradeIsNotCapturedLate",
 		},
 	}...)
+	// Each test of a restored hold's expiry must catch a shift in either direction. The start of the margin stays the same.
+	const computeMargin = "restarted.marginMs = s.computeMarginMs(open, now, restarted.timeoutMs)"
+	for _, test := range []struct{ suffix, testName string }{
+		{"after_outage", "TestBackupRevivesNoOverdueHold"},
+		{"after_wrong_minority", "TestWrongMinorityBeforePowerLossMisleadsNoCaptureOrBackup"},
+		{"after_upgrade", "TestHoldFromBeforeUpgradeIsNotCapturedLate"},
+		{"after_long_outage", "TestSalvageAfterLongOutageRevivesNoHold"},
+		{"after_retried_backup", "TestRetriedBackupWithMarginRevivesNoOverdueHold"},
+		{"after_partial_margin", "TestRestoredHoldWithMarginExpiresWithSource"},
+	} {
+		for _, shift := range []struct{ direction, assignment string }{{"late", " += 500"}, {"early", " -= 500"}} {
+			mutants = append(mutants, mutant{
+				name: "restored_hold_expires_" + shift.direction + "_" + test.suffix, file: "core/kv/backup_records.go",
+				original:    computeMargin,
+				replacement: computeMargin + "; if restarted.marginMs > 500 { restarted.timeoutMs" + shift.assignment + "; restarted.marginMs" + shift.assignment + " }",
+				testPackage: "core/engine", testName: test.testName,
+			})
+		}
+	}
 }

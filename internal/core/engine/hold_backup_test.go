@@ -47,6 +47,14 @@ func (c *paymentCluster) restoreRecordsOf(t *testing.T, id quorum.NodeID) *payme
 
 func TestBackupRevivesNoOverdueHold(t *testing.T) {
 	const timeout = 20 * time.Second
+	restartWithSlowClocks := func(c *paymentCluster, ids ...quorum.NodeID) quorum.NodeID {
+		defer c.Advance(settleDelay)
+		c.crash(allNodes...)
+		c.Advance(timeout)
+		c.setWallClockErrors(-15*time.Second, 1, 2)
+		c.restartProcess(ids...)
+		return c.WaitForLeader(ids...)
+	}
 	for name, runOutage := range map[string]func(c *paymentCluster) quorum.NodeID{
 		"shard resumes without the survivors": func(c *paymentCluster) quorum.NodeID {
 			defer c.Advance(settleDelay)
@@ -64,13 +72,17 @@ func TestBackupRevivesNoOverdueHold(t *testing.T) {
 			c.Advance(timeout)
 			return 4
 		},
+		"two of four running nodes have slow wall clocks": func(c *paymentCluster) quorum.NodeID {
+			return restartWithSlowClocks(c, 1, 2, 3, 4)
+		},
+		"fifth node joins two slow wall clocks of four": func(c *paymentCluster) quorum.NodeID {
+			leader := restartWithSlowClocks(c, 1, 2, 3, 4)
+			c.restartProcess(5)
+			c.Advance(settleDelay)
+			return leader
+		},
 		"two of five nodes have slow wall clocks": func(c *paymentCluster) quorum.NodeID {
-			defer c.Advance(settleDelay)
-			c.crash(allNodes...)
-			c.Advance(timeout)
-			c.setWallClockErrors(-15*time.Second, 1, 2)
-			c.restartProcess(allNodes...)
-			return c.WaitForLeader(allNodes...)
+			return restartWithSlowClocks(c, allNodes...)
 		},
 		"salvage of a restarted node": func(c *paymentCluster) quorum.NodeID {
 			c.crash(allNodes...)
@@ -79,19 +91,31 @@ func TestBackupRevivesNoOverdueHold(t *testing.T) {
 			return 4
 		},
 	} {
-		t.Run(name, func(t *testing.T) {
-			c := startPaymentCluster(t)
-			c.ExpectStatus(c.submitByKey(1, c.buildHold("overdue", timeout)), command.StatusOK)
-			c.ExpectStatus(c.submitByKey(1, c.buildHold("long", time.Hour)), command.StatusOK)
-			c.Advance(time.Second)
-			restored := c.restoreRecordsOf(t, runOutage(c))
-			if isMeasured := strings.HasPrefix(name, "salvage of a survivor"); isMeasured {
-				restored.expectReason(restored.submitByKey(1, restored.buildPayment(command.Capture, "overdue")), command.StatusRejected, command.ReasonHoldExpired)
-			} else {
-				restored.expectNoCaptureUntilExpiry("overdue", timeout+time.Second)
-			}
-			restored.expectCapture(1, "long")
-		})
+		versions := []protocol.Version{protocol.Latest}
+		// Below protocol version 4 a shard that resumes logs no gap, so only a salvage counts the outage.
+		if strings.HasPrefix(name, "salvage") {
+			versions = append(versions, protocol.Version3)
+		}
+		for _, version := range versions {
+			t.Run(fmt.Sprintf("%s, version %d", name, version), func(t *testing.T) {
+				c := startPaymentClusterAt(t, version)
+				c.ExpectStatus(c.submitByKey(1, c.buildHold("overdue", timeout)), command.StatusOK)
+				c.ExpectStatus(c.submitByKey(1, c.buildHold("long", time.Hour)), command.StatusOK)
+				c.Advance(time.Second)
+				source := runOutage(c)
+				restored := c.restoreRecordsOf(t, source)
+				switch {
+				case version == protocol.Version3 || strings.HasPrefix(name, "salvage of a survivor"):
+					restored.expectReason(restored.submitByKey(1, restored.buildPayment(command.Capture, "overdue")), command.StatusRejected, command.ReasonHoldExpired)
+				case name == "salvage of a restarted node":
+					// The crash precedes the first Advance after the hold, so the log counts none of the timeout.
+					restored.expectMarginUntilExpiryAt("overdue", restored.Now+timeout)
+				default:
+					restored.expectMarginUntilExpiryAt("overdue", restored.Now+c.measureRemainingTimeout(source, "overdue", c.Now))
+				}
+				restored.expectCapture(1, "long")
+			})
+		}
 	}
 }
 
@@ -158,7 +182,7 @@ func TestWrongWallClocksShortenNoRestoredHold(t *testing.T) {
 			if restored.Advance(deadline - c.Now); restored.getStatus(1).Store.Payments.HoldCount != 1 {
 				t.Fatal("the restored hold has expired before its timeout")
 			}
-			restored.expectNoCaptureUntilExpiry("a", timeout-(deadline-c.Now))
+			restored.expectNoCaptureUntilExpiry(timeout - (deadline - c.Now))
 		})
 	}
 }
@@ -192,18 +216,17 @@ func TestSlowWallClocksBeforeOutageShortenNoRestoredHold(t *testing.T) {
 	c.restoreRecordsOf(t, 1).expectCapture(1, "a")
 }
 
-// expectNoCaptureUntilExpiry repeats the Capture of a hold of a restored cluster. It requires refusals, and then the expiry within timeout.
-func (c *paymentCluster) expectNoCaptureUntilExpiry(idempotencyKey string, timeout time.Duration) {
+// expectNoCaptureUntilExpiry repeats the Capture of the hold "a" of a restored cluster. It requires refusals, and then the expiry within timeout.
+func (c *paymentCluster) expectNoCaptureUntilExpiry(timeout time.Duration) {
 	c.T.Helper()
 	for deadline := c.Now + timeout; c.Now < deadline; c.Advance(100 * time.Millisecond) {
-		capture := c.submitByKey(1, c.buildPayment(command.Capture, idempotencyKey))
-		c.WaitUntil("the Capture is answered", func() bool { return capture.IsAnswered })
+		capture := c.submitCapture(1, "a")
 		if capture.Status != command.StatusUnavailable {
 			c.expectReason(capture, command.StatusRejected, command.ReasonHoldExpired)
 			return
 		}
 	}
-	c.T.Fatalf("the hold %q has not expired within %v", idempotencyKey, timeout)
+	c.T.Fatalf("the hold has not expired within %v", timeout)
 }
 
 func TestBackupBesideSkewedClocksRevivesNoOverdueHold(t *testing.T) {
@@ -225,7 +248,7 @@ func TestBackupBesideSkewedClocksRevivesNoOverdueHold(t *testing.T) {
 			restored := c.restoreRecordsOf(t, 1)
 			again := restored.restoreRecordsOf(t, 1)
 			for _, checked := range []*paymentCluster{restored, again} {
-				checked.expectNoCaptureUntilExpiry("a", timeout)
+				checked.expectNoCaptureUntilExpiry(timeout)
 				checked.expectCapture(1, "long")
 			}
 		})
@@ -253,13 +276,27 @@ func TestRetriedBackupRevivesNoOverdueHold(t *testing.T) {
 	restored.expectReason(restored.submitByKey(1, restored.buildPayment(command.Capture, "a")), command.StatusRejected, command.ReasonHoldExpired)
 }
 
+func TestRetriedBackupWithMarginRevivesNoOverdueHold(t *testing.T) {
+	const timeout = 10 * time.Second
+	c := startWithHold(t, timeout)
+	c.crash(allNodes...)
+	c.Advance(timeout)
+	c.setWallClockErrors(-55*time.Second, 1, 2)
+	c.restartProcess(1, 2, 3, 4)
+	leader := c.WaitForLeader(1, 2, 3, 4)
+	c.Advance(settleDelay)
+	c.WaitUntil("the backup is served", func() bool { return c.checkHoldTimeouts(leader) == nil })
+	restored := c.restoreRecordsOf(t, leader)
+	restored.expectMarginUntilExpiryAt("a", restored.Now+c.measureRemainingTimeout(leader, "a", c.Now))
+}
+
 func TestFastMinorityBeforePowerLossLengthensNoRestoredHold(t *testing.T) {
 	c := startPaymentCluster(t)
 	c.setWallClockErrors(55*time.Second, 1, 2)
 	c.crash(allNodes...)
 	c.restartProcess(1, 2, 3)
 	restored := c.restoreRecordsOf(t, c.openHoldsBeforePowerLoss(func() { c.setWallClockErrors(0, 1, 2) }))
-	restored.expectNoCaptureUntilExpiry("a", 21*time.Second)
+	restored.expectNoCaptureUntilExpiry(21 * time.Second)
 	restored.expectCapture(1, "long")
 }
 
@@ -271,7 +308,7 @@ func TestResetWallClocksLengthenNoRestoredHold(t *testing.T) {
 	c.setWallClockErrors(-time.Hour, allNodes...)
 	c.restartProcess(allNodes...)
 	c.Advance(recoveryTimeout + settleDelay)
-	c.restoreRecordsOf(t, 1).expectNoCaptureUntilExpiry("a", timeout)
+	c.restoreRecordsOf(t, 1).expectNoCaptureUntilExpiry(timeout)
 }
 
 func TestMarginOfRestoredHoldEndsCapturesOnTime(t *testing.T) {

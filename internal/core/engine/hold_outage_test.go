@@ -243,9 +243,10 @@ func TestWrongMinorityBeforePowerLossMisleadsNoCaptureOrBackup(t *testing.T) {
 			c.restartWithInheritedClocks(time.Second, 1, 2, 3)
 			leader := c.openHoldsBeforePowerLoss(func() { c.setWallClockErrors(0, wrongNodes...) })
 			restored := c.restoreRecordsOf(t, leader)
-			restored.expectNoCaptureUntilExpiry("a", 21*time.Second)
-			restored.expectCapture(1, "long")
+			backupTime := c.Now
 			c.expectCapture(leader, "long")
+			restored.expectMarginUntilExpiryAt("a", restored.Now+c.measureRemainingTimeout(leader, "a", backupTime))
+			restored.expectCapture(1, "long")
 		})
 	}
 }

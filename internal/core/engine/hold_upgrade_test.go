@@ -44,9 +44,10 @@ func TestHoldFromBeforeUpgradeIsNotCapturedLate(t *testing.T) {
 				leader := c.WaitForLeader(allNodes...)
 				c.ExpectStatus(c.submitByKey(leader, c.buildPayment(command.Capture, "a")), command.StatusUnavailable)
 				restored := c.restoreRecordsOf(t, leader)
-				restored.expectNoCaptureUntilExpiry("a", timeout)
+				backupTime := c.Now
 				c.expectCapture(leader, "new")
 				c.expectCapture(leader, "long")
+				restored.expectMarginUntilExpiryAt("a", restored.Now+c.measureRemainingTimeout(leader, "a", backupTime))
 			})
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"bunting.example/wqkv/internal/base/protocol"
 	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/core/quorum"
 )
@@ -157,17 +158,32 @@ func TestNoHoldIsCapturedLateAfterLongOutage(t *testing.T) {
 
 func TestSalvageAfterLongOutageRevivesNoHold(t *testing.T) {
 	const outage = 24 * time.Hour
-	for _, clockError := range []time.Duration{0, time.Hour} {
-		c := startWithHold(t, outage)
-		c.ExpectStatus(c.submitByKey(1, c.buildHold("long", outage+time.Minute)), command.StatusOK)
-		c.Advance(settleDelay)
-		c.restartAround(func() { c.Now += outage }, 4)
-		c.setWallClockErrors(clockError, 4)
-		c.Advance(settleDelay)
-		restored := c.restoreRecordsOf(t, 4)
-		restored.ExpectStatus(restored.submitByKey(1, restored.buildPayment(command.Capture, "a")), command.StatusUnavailable)
-		restored.expectCapture(1, "long")
-		restored.expectNoCaptureUntilExpiry("a", outage/1000+time.Second)
+	for _, version := range []protocol.Version{protocol.Version3, protocol.Latest} {
+		for _, clockError := range []time.Duration{0, time.Hour} {
+			t.Run(fmt.Sprintf("version %d, clock error %v", version, clockError), func(t *testing.T) {
+				c := startPaymentClusterAt(t, version)
+				deadline := c.Now + outage
+				c.ExpectStatus(c.submitByKey(1, c.buildHold("a", outage)), command.StatusOK)
+				c.Advance(time.Second)
+				c.ExpectStatus(c.submitByKey(1, c.buildHold("long", outage+time.Minute)), command.StatusOK)
+				c.Advance(settleDelay)
+				crashTime := c.Now
+				c.restartAround(func() { c.Now += outage }, 4)
+				c.setWallClockErrors(clockError, 4)
+				c.Advance(settleDelay)
+				restored := c.restoreRecordsOf(t, 4)
+				if version == protocol.Version3 {
+					restored.expectReason(restored.submitByKey(1, restored.buildPayment(command.Capture, "a")), command.StatusRejected, command.ReasonHoldExpired)
+					restored.expectCapture(1, "long")
+					return
+				}
+				// The inherited bound on the shard's clock loses 0.1% of its age.
+				expectedTime := restored.Now + deadline - c.Now + (c.Now-crashTime)/1000
+				restored.ExpectStatus(restored.submitByKey(1, restored.buildPayment(command.Capture, "a")), command.StatusUnavailable)
+				restored.expectCapture(1, "long")
+				restored.expectMarginUntilExpiryAt("a", expectedTime)
+			})
+		}
 	}
 }
 
