@@ -46,3 +46,18 @@ In the last two pairs the write p99 is 4 ms higher, where it was 2 before.
 
 Four pairs of dedad21 and 8d0c555, meant to attribute that, show nothing: the host was contended in all of them (127 to 278 s of waits). They saturated at 0.78 to 0.98 and 0.76 to 1.20 million/s.
 At 750,000/s, so near saturation, two runs of each had failures: 222,253 and 95,093, against 35,779 and 257,726. All were verified.
+
+## The release
+
+The same runs with 935b118. The host was contended throughout: the waits for a CPU were 106, 63, 88 and 86 s for 6a4e5e2, and 158, 36, 75 and 32 s for 935b118.
+All runs were verified. The first of 6a4e5e2 had 28,197 failed operations at 750,000/s, and no other had any.
+
+| Figure | 6a4e5e2 | 935b118 |
+|---|---|---|
+| Saturation, million/s | 1.37, 1.53, 1.31, 1.39 | 1.05, 1.50, 1.25, 1.55 |
+| Saturation, server µs per operation | 6.35, 5.66, 6.14, 6.08 | 7.50, 6.28, 7.07, 6.20 |
+| 750,000/s, server µs per operation | 9.19, 9.86, 9.46, 9.11 | 9.10, 10.59, 10.26, 10.48 |
+| 750,000/s, write p99 in ms | 456.7, 12.9, 17.7, 19.8 | 46.3, 13.6, 18.2, 12.1 |
+| 100,000/s with a pause of 2 s, write p99.9 in ms | 19.2, 27.9, 12.4, 9.2 | 19.3, 9.0, 9.5, 8.3 |
+
+At 750,000/s the median CPU time is 11% higher. The contention hides any difference in latency, so the 4 ms above remain the best estimate.
