@@ -78,3 +78,6 @@ Twelve mutants, `restored_hold_expires_*`, shift the expiry of a hold with a mar
 
 The original `hold_expired` at once also runs at version 3 for all salvages. It cannot for a shard that has resumed: version 3 logs no gap, so its backup revives the overdue hold, as it did before the margins.
 One assertion has no successor at version 4: that the backup is refused for two slow clocks among four. That refusal was [a bug](k194-skew-blocks-salvage.md), so the test requires that the backup is served. `TestRetriedBackupRevivesNoOverdueHold` requires the refusal at version 3.
+
+A second independent model-run review, with about 30 mutants, found five of the six as strict as the originals. In the sixth, the source's own expiry could vary by 22 s, so shifts of +300 and −500 ms at a gap passed.
+That expiry is now pinned to 150 ms after the election plus the timeout, which detects both. One mutant of +100 ms still fails only the originals: the window is as wide, and lies about 20 ms later.

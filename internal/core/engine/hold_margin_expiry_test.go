@@ -21,14 +21,20 @@ func TestRestoredHoldWithMarginExpiresWithSource(t *testing.T) {
 	c.Advance(10 * time.Second)
 	c.setWallClockErrors(skew, 1, 2)
 	c.restartProcess(1, 2, 3, 4)
-	c.Advance(recoveryTimeout + settleDelay)
-	backupTime := c.Now
+	backupTime := c.Now + recoveryTimeout + settleDelay
+	c.WaitForLeader(1, 2, 3, 4)
+	// The log counts none of the timeout, so all of it follows the election.
+	sourceDeadline := c.Now + timeout
+	c.Advance(backupTime - c.Now)
 	restored := c.restoreRecordsOf(t, 1)
 	for c.Now < deadline+timeout && c.getStatus(1).Store.Payments.HoldCount == 1 {
 		c.Advance(10 * time.Millisecond)
 	}
 	if c.Now < deadline || c.Now >= deadline+timeout {
 		t.Fatalf("the source's hold expired %v after its deadline, expected 0 to %v", c.Now-deadline, timeout)
+	}
+	if lag := c.Now - sourceDeadline; lag < 0 || lag > 150*time.Millisecond {
+		t.Fatalf("the source's hold expired %v after sourceDeadline, expected 0 to 150 ms", lag)
 	}
 	// The expiry of the source can itself lag by one Advance interval.
 	expectedTime := restored.Now + c.Now - backupTime - 60*time.Millisecond
