@@ -37,14 +37,14 @@ The same job then had no refusal in three runs, against 310,281 before. Beside o
 **Cost.** Once per stall, a healthy operation behind megabytes of operations of stopped shards can wait for half of the server's timeout (2.5 s by default) instead of 1 s.
 The backlog can exceed its limit by one message. A stall of over half the timeout still refuses the job's excess.
 
-## Refusals of a bulk job on many shards
+## Open: refusals of a bulk job on many shards
 
 Two independent model-run tests had up to 0.3% of a bulk job refused at 128 shards on busy nodes, also without a stall and with 6a4e5e2.
 In an instrumented build, about 100 of the stream's operations gathered at one slow shard, whose router queue admitted 66 to 96.
 
 **Cause.** Only the stream's own window applied flow control. The router's queue for a shard can be far shorter, and refused on arrival.
 
-**Fix** (`deferOperation`). An operation without a timeout that finds that queue full returns to the stream's backlog, where it stops the receiver. Each result of its flow allows two more starts.
+**Reverted fix** (6e9319f). An operation without a timeout that finds that queue full returns to the stream's backlog, where it stops the receiver. Each result of its flow allows two more starts.
 The router admits what it did before, and no threshold changes. The script's jobs then had no refusal in three runs, against 2,605 to 8,735 in the first job of each run before.
 
 **Rejected.**
@@ -52,9 +52,9 @@ The router admits what it did before, and no threshold changes. The script's job
 - Letting such operations exceed the router's queue, by reasoning: they would displace other callers, and up to 4,000 would gather at the slow shard and be refused after half their timeout.
 - A retry of every deferred flow each 20 ms. With 100 streams, goodput was 27 and 35% lower than before. Now only a flow without a started operation is retried by time.
 
-**Tests.** `TestBulkJobWaitsForCongestedShard`, `TestDeferredFlowStopsReceiverAndPacesItsStarts`.
+**Its tests** were `TestBulkJobWaitsForCongestedShard`, `TestDeferredFlowStopsReceiverAndPacesItsStarts`.
 
-**Cost.** An overloaded shard now delays the other operations of a stream without timeouts, by up to half the server's timeout per message, and the other shards can idle meanwhile.
+**Its cost.** An overloaded shard delays the other operations of a stream without timeouts, by up to half the server's timeout per message, and the other shards can idle meanwhile.
 The table has three alternating runs of 10 s on a shared machine, in thousands: 128 shards, five nodes on one CPU, a proxy, messages of 1,000 deposits, and a light stream with a timeout beside them.
 
 | Streams | Applied in 10 s, before | After | Refused, before | After | Light stream's refusals of 3, before | After |
@@ -64,3 +64,8 @@ The table has three alternating runs of 10 s on a shared machine, in thousands: 
 | 100 | 426, 275, 308 | 433, 284, 259 | 578, 339, 621 | 0, 3, 8 | 1.0, 1.7, 1.3 | 0.3, 0.5, 0.6 |
 
 An operation that waits for half its timeout is still refused, as the manual says. That remained with 100 streams, whose accepted messages alone were about 3 s of work.
+
+**Why it was reverted.** An independent model-run test found two regressions, each in three of three runs. Both are worse than an explicit refusal of a few operations.
+
+- A deferred flow with one transfer to a stopped destination never retried. Its deposits to a healthy, idle shard waited 5 s and were refused, until that transfer timed out.
+- `Resolve` queued behind the deferred deposits for 1.7 to 5.7 s, and 3 of 9 were refused. Operations that settle an outcome must pass an overload.

@@ -78,7 +78,7 @@ func (s *Service) submit(caller router.CallerID, method *keyMethod, request prot
 	if parsed, err := method.parseCommand(request); err != nil {
 		done(nil, newFailure(err))
 	} else {
-		s.submitCommand(caller, method, &parsed, ComputeDeadline(time.Now(), callerDeadline, s.config.Timeout), false, done)
+		s.submitCommand(caller, method, &parsed, ComputeDeadline(time.Now(), callerDeadline, s.config.Timeout), done)
 	}
 }
 
@@ -100,10 +100,10 @@ func (s *Service) refuseCommand(method *keyMethod, request *command.Command, cau
 	return failed
 }
 
-// submitCommand is submit for a valid request, and a deadline from ComputeDeadline. It returns false, and never calls done, if the router defers request.
-func (s *Service) submitCommand(caller router.CallerID, method *keyMethod, request *command.Command, deadline time.Time, canDefer bool, done func(*command.Result, *failure)) bool {
+// submitCommand is submit for a valid request, and a deadline from ComputeDeadline.
+func (s *Service) submitCommand(caller router.CallerID, method *keyMethod, request *command.Command, deadline time.Time, done func(*command.Result, *failure)) {
 	startTime, requestID := s.beginRequest(), request.GetResolvableID()
-	isSubmitted := s.config.Router.SubmitOrDefer(caller, s.config.Router.FindShard(request.Key), request, deadline, canDefer, func(result *command.Result) {
+	s.config.Router.SubmitAs(caller, s.config.Router.FindShard(request.Key), request, deadline, func(result *command.Result) {
 		if result.Status.IsDefinite() {
 			s.endRequest(method.name, startTime, nil)
 			done(result, nil)
@@ -113,10 +113,6 @@ func (s *Service) submitCommand(caller router.CallerID, method *keyMethod, reque
 		s.endRequest(method.name, startTime, failed.err)
 		done(nil, failed)
 	})
-	if !isSubmitted {
-		s.pendingCount.Add(-1)
-	}
-	return isSubmitted
 }
 
 // execute is submit that waits. The router ends every request by its deadline.

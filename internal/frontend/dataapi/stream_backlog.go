@@ -30,29 +30,12 @@ func (s *operationStream) admitOperation(id flowID, operation queuedOperation) (
 		return windowShare{}, &backlogRefusal
 	}
 	s.messageBytes -= operation.getUsage().queuedBytes
-	s.window.enqueueOperation(flow, operation)
-	s.startServingBacklog(operation.arrivedAt)
-	return windowShare{}, nil
-}
-
-// deferOperation takes an operation for which the router has no room. In the backlog it stops the receiver, as it does beside a full window.
-func (s *operationStream) deferOperation(share windowShare, operation queuedOperation) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if !s.isClosed {
-		s.meter.Add(operation.getUsage().queuedBytes)
-		s.window.deferOperation(share, operation)
-		s.startServingBacklog(time.Now())
-	}
-}
-
-// startServingBacklog requires the mutex.
-func (s *operationStream) startServingBacklog(now time.Time) {
-	if !s.isServingBacklog {
+	if s.window.enqueueOperation(flow, operation); !s.isServingBacklog {
 		s.isServingBacklog = true
-		s.checkBacklog(now)
+		s.checkBacklog(operation.arrivedAt)
 		go s.serveBacklog()
 	}
+	return windowShare{}, nil
 }
 
 // checkBacklog requires the mutex.
@@ -62,7 +45,6 @@ func (s *operationStream) checkBacklog(now time.Time) {
 	}
 	s.backlogCheckedAt = now
 	s.window.detectStalls(now)
-	s.window.allowRetries()
 	s.window.adjustBacklogLimit(s.meter.Account.HasSpareCapacity())
 }
 

@@ -32,8 +32,6 @@ const (
 	burstDivisor = 8
 	// minActiveBytes is the part of the window that a stream keeps however late it is read.
 	minActiveBytes = windowBytes / 32
-	// startsPerResult lets a deferred flow double in each round trip, and wastes at most one start per result.
-	startsPerResult = 2
 )
 
 // flowID separates reads from writes, because a shard can have a quorum for only the former.
@@ -65,9 +63,6 @@ type streamFlow struct {
 	isStalled  bool
 	// stalledAt is the latest time at which detectStalls set isStalled.
 	stalledAt time.Time
-	// isDeferred lasts from a deferral by the router until queue is empty. Meanwhile each start takes one of allowedStartCount.
-	isDeferred        bool
-	allowedStartCount int
 }
 
 // messageTiming applies to all operations of a message.
@@ -161,9 +156,6 @@ func (w *streamWindow) getFlow(id flowID) *streamFlow {
 
 // hasShare does not count stalled flows against the others, however many they are.
 func (w *streamWindow) hasShare(flow *streamFlow) bool {
-	if flow.isDeferred && flow.allowedStartCount == 0 {
-		return false
-	}
 	usedBytes := w.usedBytes
 	if !flow.isStalled {
 		usedBytes -= w.stalled.activeBytes
@@ -203,7 +195,6 @@ func (w *streamWindow) noteAnswer(flow *streamFlow, sizeBytes int) {
 func (w *streamWindow) addResult(share windowShare) {
 	if w.unsentCount++; share.flow != nil {
 		w.addUsage(share.flow, flowUsage{activeBytes: share.sizeBytes}, -1)
-		share.flow.allowedStartCount += startsPerResult
 	}
 }
 
@@ -293,25 +284,6 @@ func (w *streamWindow) enqueueOperation(flow *streamFlow, operation queuedOperat
 	}
 }
 
-// deferOperation undoes takeShare, and makes operation the first of its flow's queue.
-func (w *streamWindow) deferOperation(share windowShare, operation queuedOperation) {
-	flow := share.flow
-	w.enqueueOperation(flow, operation)
-	flow.queue.Rotate(-1)
-	w.addUsage(flow, flowUsage{activeBytes: share.sizeBytes}, -1)
-	w.usedBytes -= share.sizeBytes
-	flow.isDeferred, flow.allowedStartCount = true, 0
-}
-
-// allowRetries lets each deferred flow that expects no result start an operation. Other calls of its connection have filled the router's queue.
-func (w *streamWindow) allowRetries() {
-	for flow := range w.backloggedFlows.Iter() {
-		if flow.activeBytes == 0 {
-			flow.allowedStartCount = max(flow.allowedStartCount, 1)
-		}
-	}
-}
-
 // noteWait takes an operation that leaves the backlog to start. A wait that a stall has caused is no overload.
 func (w *streamWindow) noteWait(flow *streamFlow, timing *messageTiming, now time.Time) {
 	if timing.timeout > 0 && flow.stalledAt.Before(timing.arrivedAt) && now.Sub(timing.arrivedAt) >= timing.timeout/burstDivisor {
@@ -333,7 +305,6 @@ func (w *streamWindow) dequeueOperations(batch []dequeuedOperation, now time.Tim
 		if isExpired := next.isExpired(now); isExpired || w.hasShare(flow) {
 			if !isExpired {
 				next.share = w.takeShare(flow, &next.queuedOperation, now)
-				flow.allowedStartCount--
 				w.noteWait(flow, next.messageTiming, now)
 			}
 			flow.queue.PopFront()
@@ -344,8 +315,6 @@ func (w *streamWindow) dequeueOperations(batch []dequeuedOperation, now time.Tim
 		}
 		if flow.queue.Len() > 0 {
 			w.backloggedFlows.PushBack(flow)
-		} else {
-			flow.isDeferred = false
 		}
 	}
 	if w.responsive.queuedBytes < w.backlogLimitBytes/2 {

@@ -33,17 +33,12 @@ type Options struct {
 	Timeout time.Duration
 	// CanRelay lets a write reach an unreachable leader through another replica.
 	CanRelay bool
-	// CanDefer replaces the refusal by a full queue with DeferredHandle, for a caller that has flow control.
-	CanDefer bool
 	// Responder, if not nil, is set before the callback to the node that gave a definite result.
 	Responder *quorum.NodeID
 }
 
 // Handle names an operation for Abort. The zero Handle names none.
 type Handle attemptID
-
-// DeferredHandle names no operation either. Submit has done nothing, and will not call its callback.
-const DeferredHandle Handle = 1
 
 // Submit starts request on shard, and does not retain request.
 func (r *Core) Submit(shard quorum.ShardID, request *command.Command, options Options, now time.Duration, callback Callback) Handle {
@@ -83,9 +78,7 @@ func (r *Core) Submit(shard quorum.ShardID, request *command.Command, options Op
 	flow, weight := selectFlow(options.Caller, request.Kind), admission.GetWeight(len(request.Key)+len(request.Value))
 	switch refusal := r.admit(shardRoute, selectedLane, flow, request.Kind, weight, now); refusal {
 	case command.RefusalQueueFull:
-		if p.mutex.Unlock(); options.CanDefer {
-			return DeferredHandle
-		}
+		p.mutex.Unlock()
 		return refuse(command.StatusExhausted, refusal, queueFullMessage)
 	case command.RefusalClientLimit:
 		p.mutex.Unlock()
