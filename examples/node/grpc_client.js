@@ -34,6 +34,7 @@ function createIdentity() {
 /**
  * Returns the response of method or of Resolve. Whatever fails, it is true, or UnsettledError or FAILED_PRECONDITION is thrown.
  * A repeat passes the first send's firstSentAt: with a later one, Resolve would cancel an applied write that it has forgotten.
+ * method is Add, Put or Delete. For a Transfer, pass its `from` as the key in settleWrite.
  */
 async function sendWrite(kv, method, fields, { idempotencyKey, firstSentAt }) {
   const request = { ...fields, idempotency_key: idempotencyKey };

@@ -64,6 +64,7 @@ def send_write(kv, method, request, first_sent_at=None):
 
     A repeat passes the first send's first_sent_at: with a later one, Resolve would cancel an applied write that it has forgotten.
     Without it, an unrecorded write stays unsettled once its shard has forgotten any key.
+    method is Add, Put or Delete. For a Transfer, pass its `from` as the key in settle_write.
     """
     try:
         return method(request, timeout=CALL_TIMEOUT_SECONDS, wait_for_ready=True)
