@@ -88,5 +88,10 @@ With that, dedad21 passes the seed at 19.4 s. `TestLivenessCheckAddsNoBacklog` k
 
 ## The core of 8d0c555
 
-Seeds 7,100,000 to 7,519,999 and 3,000 outage seeds from 600,000 on ran without a failure, which is again short of a million.
+Seeds 7,100,000 to 7,749,999 and 8,000,000 to 8,099,999 had one failure, [K203](k203-simulated-shard-stays-in-recovery.md), and 3,000 outage seeds from 600,000 on had none. That is again short of a million.
 The simulator exercises neither inherited clock readings nor, in the 3,000 seeds examined, a candidate's repair by entries.
+
+## The released core
+
+Seeds 10,000,000 to 10,499,999 and 11,000,000 to 11,499,999 ran on b18aea9, and none of that million failed. They took 92 minutes on 32 CPUs that other tests shared.
+The only later change to the product reverts a deferral in the gateway and the router. With it, 400 of those seeds give the same event counts, and 3,000 outage seeds from 700,000 on pass.
