@@ -14,6 +14,8 @@ type Summary struct {
 	RunCount int
 	Totals   map[string]Total
 	Failures []error
+	// TraceHashes has the Result.TraceHash of each seed that was run.
+	TraceHashes map[uint64]uint64
 }
 
 // RunSeeds runs seedCount seeds from firstSeed on workerCount goroutines. It starts no run after maxFailures failures.
@@ -27,7 +29,7 @@ func RunOutageSeeds(firstSeed, seedCount uint64, workerCount, maxFailures int) S
 }
 
 func runSeedRange(runSeed func(uint64, io.Writer) (Result, error), firstSeed, seedCount uint64, workerCount, maxFailures int) Summary {
-	summary := Summary{Totals: map[string]Total{}}
+	summary := Summary{Totals: map[string]Total{}, TraceHashes: map[uint64]uint64{}}
 	var mutex sync.Mutex
 	var startedCount atomic.Uint64
 	var workers sync.WaitGroup
@@ -41,6 +43,7 @@ func runSeedRange(runSeed func(uint64, io.Writer) (Result, error), firstSeed, se
 				result, err := runSeed(firstSeed+offset, nil)
 				mutex.Lock()
 				summary.addRun(result, err)
+				summary.TraceHashes[firstSeed+offset] = result.TraceHash
 				isStopped = len(summary.Failures) >= maxFailures
 				mutex.Unlock()
 			}

@@ -21,6 +21,7 @@ func main() {
 	workerCount := flag.Int("workers", runtime.GOMAXPROCS(0), "number of cores to use")
 	maxFailures := flag.Int("max-failures", 10, "stop after this many failures")
 	trace := flag.Bool("trace", false, "run only the first seed and print its events")
+	hashes := flag.Bool("hashes", false, "print only each seed's trace hash, to compare two builds that must behave alike")
 	outages := flag.Bool("outages", false, "inject long faults beside a healthy quorum, and require progress while they last")
 	flag.Parse()
 	if *workerCount < 1 || *maxFailures < 1 || flag.NArg() > 0 {
@@ -45,7 +46,11 @@ func main() {
 	} else {
 		startTime := time.Now()
 		summary := runSeeds(*firstSeed, *seedCount, *workerCount, *maxFailures)
-		printSummary(summary, time.Since(startTime))
+		if *hashes {
+			printTraceHashes(summary)
+		} else {
+			printSummary(summary, time.Since(startTime))
+		}
 		failures = summary.Failures
 	}
 	for _, failure := range failures {
@@ -62,4 +67,10 @@ func printSummary(summary sim.Summary, elapsed time.Duration) {
 		fmt.Printf("%12d %9d  %s\n", summary.Totals[name].EventCount, summary.Totals[name].SeedCount, name)
 	}
 	fmt.Printf("%d seeds in %v, %d failed\n", summary.RunCount, elapsed.Round(time.Millisecond), len(summary.Failures))
+}
+
+func printTraceHashes(summary sim.Summary) {
+	for _, seed := range slices.Sorted(maps.Keys(summary.TraceHashes)) {
+		fmt.Printf("%d %016x\n", seed, summary.TraceHashes[seed])
+	}
 }
