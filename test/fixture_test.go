@@ -24,6 +24,9 @@ var newFixturePath = flag.String("write-fixture", "", "save a new data directory
 
 const fixtureClusterName = "fixture"
 
+// fixtureHosts replaces the identifiers of the machine that writes a fixture, so that no reader is that machine.
+const fixtureHosts = `[{"hostname":"fixture","machine_id":"fixture","kernel_boot_id":"fixture","runtime_directory":"/run/wqkv"}]`
+
 var fixtureServerArguments = []string{"--cluster-name", fixtureClusterName, "--min-log-size", "16KiB"}
 
 // A fixture has the directories of five stopped nodes, with this data in checkpoints and in the log.
@@ -144,6 +147,7 @@ func TestWriteFixture(t *testing.T) {
 func (c *testCluster) saveFixture(staging string) {
 	t := c.t
 	for _, node := range c.Nodes {
+		requireNoError(t, os.WriteFile(filepath.Join(node.DataDirectory, "hosts"), []byte(fixtureHosts), 0o600))
 		requireNoError(t, os.Rename(node.DataDirectory, filepath.Join(staging, node.ID)))
 	}
 	file, err := os.Create(*newFixturePath)

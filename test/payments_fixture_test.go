@@ -4,32 +4,47 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
-	"strings"
 	"sync"
 	"testing"
 	"time"
 
 	"google.golang.org/protobuf/types/known/durationpb"
 
-	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
 	"bunting.example/wqkv/client"
+	"bunting.example/wqkv/internal/base/protocol"
 	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/tools/backup"
+	"bunting.example/wqkv/internal/tools/devcluster"
 )
 
-// The payments fixture has the directories of five nodes of commit 8f30b3f, which were killed with transfers
-// in flight, and a backup with other transfers in flight. Payer N pays only payee N.
+// A payments fixture has the directories of five nodes of a release, which were killed with transfers in flight
+// and an unapplied log tail, and a backup with other transfers in flight. Payer N pays only payee N.
 const (
-	paymentsFixturePath = "testdata/payments-2.zip"
-	fixturePairCount    = 16
-	fixtureBalance      = 1000
+	fixturePairCount = 16
+	fixtureBalance   = 1000
 	// Each payer makes fixtureTransferCount transfers of 1 during the backup, and as many at the kill.
 	fixtureTransferCount = 20
 	// fixtureRetention keeps the idempotency keys valid whenever the test runs.
 	fixtureRetention = 100 * 365 * 24 * time.Hour
 )
+
+// paymentsFixture is a file in testdata. Each release writes its own, with the tests in fixture_writer_test.go.
+type paymentsFixture struct {
+	name string
+	// hasRareState means that the fixture also has the state of writeRareState.
+	hasRareState bool
+}
+
+var paymentsFixtures = []paymentsFixture{
+	{name: "payments-2"},                     // commit 8f30b3f
+	{name: "payments-3", hasRareState: true}, // commit 6a4e5e2
+	{name: "payments-4", hasRareState: true}, // commit ef65440
+	// Commit ef65440 restored the backup of payments-3, so it has restored holds and identities of both versions.
+	{name: "restored-4", hasRareState: true},
+}
+
+func (f paymentsFixture) getPath() string { return filepath.Join("testdata", f.name+".zip") }
 
 func buildFixtureTransfer(pair int, idempotencyKey string, amount int64, holdTimeout time.Duration) client.TransferRequest {
 	return client.TransferRequest{From: fmt.Sprint("payer/", pair), To: fmt.Sprint("payee/", pair), Amount: amount, IdempotencyKey: idempotencyKey, HoldTimeout: holdTimeout}
@@ -86,8 +101,9 @@ func sendFixtureTransfers(ctx context.Context, store *client.Client, phase strin
 }
 
 // verifyFixturePayments repeats every payment of the fixture, and requires that each has taken effect exactly once.
-func (c *testCluster) verifyFixturePayments(writtenAt time.Time) {
+func (c *testCluster) verifyFixturePayments(fixture paymentsFixture) {
 	ctx, store := c.t.Context(), c.openClient()
+	writtenAt := c.readBackupTime(filepath.Join(c.directory, "backup"))
 	// Transfers in flight must settle without a resend.
 	c.waitUntil(func(context.Context) error {
 		if totals := runJSONCommand[backup.ExportSummary](c, "export", "--sum", "--prefix=paye"); totals.Sum != fmt.Sprint(fixturePairCount*fixtureBalance) {
@@ -113,6 +129,9 @@ func (c *testCluster) verifyFixturePayments(writtenAt time.Time) {
 			}
 		}
 	}
+	if fixture.hasRareState {
+		c.verifyRareState(store, writtenAt)
+	}
 	c.verifyData(checkpointedData)
 	requireNoError(c.t, c.CompareDigests(ctx))
 }
@@ -122,50 +141,33 @@ func (c *testCluster) readBackupTime(directory string) time.Time {
 }
 
 func TestCommittedPaymentDirectoriesOpen(t *testing.T) {
-	c, nodes := prepareFixtureCluster(t, paymentsFixturePath)
-	c.clearLostState(nodes)
-	c.verifyFixturePayments(c.readBackupTime(filepath.Join(c.directory, "backup")))
+	t.Parallel()
+	for _, fixture := range paymentsFixtures {
+		t.Run(fixture.name, func(t *testing.T) {
+			c, nodes := prepareFixtureCluster(t, fixture.getPath())
+			c.clearLostState(nodes)
+			c.verifyFixturePayments(fixture)
+			c.waitForProtocolVersion(protocol.Latest, nodes...)
+		})
+	}
 }
 
 func TestCommittedPaymentBackupRestores(t *testing.T) {
-	c, config := prepareCluster(t, 5, 5)
-	config.Settings.ShardCount, config.Settings.IdempotencyRetention = 5, durationpb.New(fixtureRetention)
-	c.startNodes(config)
-	c.extractFixture(paymentsFixturePath)
-	directory := filepath.Join(c.directory, "backup")
-	requireNoError(t, c.runCommand("restore", directory))
-	c.verifyFixturePayments(c.readBackupTime(directory))
+	t.Parallel()
+	for _, fixture := range paymentsFixtures {
+		t.Run(fixture.name, func(t *testing.T) {
+			c, config := prepareCluster(t, 5, 5)
+			config.Settings.ShardCount = 5
+			c.restoreFixture(config, fixture.getPath())
+			c.verifyFixturePayments(fixture)
+		})
+	}
 }
 
-func TestWritePaymentsFixture(t *testing.T) {
-	if *newFixturePath == "" {
-		t.Skip("runs only with -write-fixture")
-	}
-	c, config := prepareCluster(t, 5, 5)
-	config.BinaryPath, config.Settings.IdempotencyRetention = c.getReleasedBuild().binaryPath, durationpb.New(fixtureRetention)
-	config.ServerArguments = append(config.ServerArguments, fixtureServerArguments...)
+// restoreFixture starts a cluster, and loads the backup of the fixture at path into it.
+func (c *testCluster) restoreFixture(config devcluster.Config, path string) {
+	config.Settings.IdempotencyRetention = durationpb.New(fixtureRetention)
 	c.startNodes(config)
-	store, staging := c.openClient(), t.TempDir()
-	c.sendClosedPayments(store)
-	c.writeUntilCheckpointed(checkpointedData)
-	requireNoError(t, c.SetFault(t.Context(), &wqkvv1.SetFaultRequest{DiskDelay: durationpb.New(30 * time.Millisecond)}, c.Nodes...))
-
-	ctx, cancel := context.WithCancel(t.Context())
-	var senders sync.WaitGroup
-	senders.Go(func() { _ = sendFixtureTransfers(ctx, store, "backup") }) // the reader repeats them
-	c.waitUntil(func(context.Context) error {
-		directory := filepath.Join(staging, "backup")
-		requireNoError(t, os.RemoveAll(directory))
-		if output, _ := c.runExecutable(config.BinaryPath, "backup", directory, "--max-pause=0s", "--json", "--endpoints", c.Endpoints[0]); !strings.Contains(output, `"in_transit"`) || strings.Contains(output, `"in_transit":"0"`) {
-			return fmt.Errorf("no transfer was in flight: %s", output)
-		}
-		return nil
-	})
-	senders.Wait()
-	senders.Go(func() { _ = sendFixtureTransfers(ctx, store, "kill") })
-	time.Sleep(500 * time.Millisecond)
-	requireNoError(t, c.KillNodes(c.Nodes...))
-	cancel()
-	senders.Wait()
-	c.saveFixture(staging)
+	c.extractFixture(path)
+	requireNoError(c.t, c.runCommand("restore", filepath.Join(c.directory, "backup")))
 }
