@@ -38,7 +38,7 @@ func (c *paymentCluster) repeatCaptureAcrossExpiry(hold command.Command) {
 }
 
 func TestClosingByRequestIDDoesNotDenyCaptureAtItsExpiry(t *testing.T) {
-	for version := protocol.Version2; version <= protocol.Latest; version++ {
+	for version := protocol.Oldest; version <= protocol.Latest; version++ {
 		for _, requestRetention := range []time.Duration{retention, time.Hour} {
 			t.Run(fmt.Sprint("version ", version, " retention ", requestRetention), func(t *testing.T) {
 				c := startPaymentClusterAt(t, version)
@@ -50,9 +50,9 @@ func TestClosingByRequestIDDoesNotDenyCaptureAtItsExpiry(t *testing.T) {
 	}
 }
 
-func TestVersion2ClosingWaitsForSweepOfItsRecord(t *testing.T) {
+func TestClosingDoesNotDenyCaptureDuringSweep(t *testing.T) {
 	const batchCount, batchSize = 100, 400
-	c := startPaymentClusterAt(t, protocol.Version2)
+	c := startPaymentCluster(t)
 	// These records make the sweep take several Advances.
 	for batch := range batchCount {
 		var last *scripted.Request
@@ -67,10 +67,15 @@ func TestVersion2ClosingWaitsForSweepOfItsRecord(t *testing.T) {
 }
 
 // A jump of the clocks suspends the expiry, but not that by an Advance which is in the log already.
-func TestVersion2ClosingWaitsForExpiryAcrossClockJump(t *testing.T) {
+func TestClosingDoesNotDenyCaptureAcrossClockJump(t *testing.T) {
 	for jumpDelay := time.Duration(0); jumpDelay < time.Second; jumpDelay += 100 * time.Millisecond {
 		t.Run(jumpDelay.String(), func(t *testing.T) {
-			c, hold := startClusterWithCapture(t)
+			c := startPaymentCluster(t)
+			hold := c.buildHold("paid", time.Hour)
+			c.ExpectStatus(c.submitByKey(1, hold), command.StatusOK)
+			c.submitByKey(1, deriveClosing(command.Capture, hold))
+			c.completeNextCredit()
+			c.waitForSettlement(1)
 			c.Advance(idempotencyRetention + 500*time.Millisecond)
 			for _, id := range allNodes {
 				c.nodes[id].flushDelay = 200 * time.Millisecond

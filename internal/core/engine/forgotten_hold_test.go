@@ -9,9 +9,9 @@ import (
 	"bunting.example/wqkv/internal/core/command"
 )
 
-// runAtEachVersion runs test on a cluster of each protocol version from 3 on.
+// runAtEachVersion runs test on a cluster of each supported protocol version.
 func runAtEachVersion(t *testing.T, test func(t *testing.T, c *paymentCluster)) {
-	for version := protocol.Version3; version <= protocol.Latest; version++ {
+	for version := protocol.Oldest; version <= protocol.Latest; version++ {
 		t.Run(fmt.Sprint("version ", version), func(t *testing.T) { test(t, startPaymentClusterAt(t, version)) })
 	}
 }
@@ -27,9 +27,7 @@ func TestRerunOfHoldWithDelayedCaptureDebitsOnce(t *testing.T) {
 		first := c.ExpectStatus(c.submitByKey(1, hold), command.StatusOK)
 		expectNoNewHold := func() {
 			t.Helper()
-			if !c.clusterMap.Supports(protocol.Version4) {
-				c.ExpectStatus(c.submitByKey(1, hold), command.StatusExpired)
-			} else if result := c.ExpectStatus(c.submitByKey(1, hold), command.StatusOK); result.Version != first.Version {
+			if result := c.ExpectStatus(c.submitByKey(1, hold), command.StatusOK); result.Version != first.Version {
 				t.Fatalf("the rerun has version %d, expected %d", result.Version, first.Version)
 			}
 		}

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"bunting.example/wqkv/internal/base/protocol"
 	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/core/quorum"
 )
@@ -29,9 +28,6 @@ func (c *paymentCluster) restoreRecordsOf(t *testing.T, id quorum.NodeID) *payme
 	}
 	var records []byte
 	for record := range view.IterateRecordsAt(source.EstimateClock(view.GetClockAnchor())) {
-		if version := record.GetMinVersion(); version > c.clusterMap.ProtocolVersion {
-			t.Fatalf("a record needs protocol version %d, and the source runs %d", version, c.clusterMap.ProtocolVersion)
-		}
 		records = append(records, record.Encoded...)
 	}
 	restored := &paymentCluster{cluster: createCluster(t), from: c.from, to: c.to}
@@ -91,31 +87,24 @@ func TestBackupRevivesNoOverdueHold(t *testing.T) {
 			return 4
 		},
 	} {
-		versions := []protocol.Version{protocol.Latest}
-		// Below protocol version 4 a shard that resumes logs no gap, so only a salvage counts the outage.
-		if strings.HasPrefix(name, "salvage") {
-			versions = append(versions, protocol.Version3)
-		}
-		for _, version := range versions {
-			t.Run(fmt.Sprintf("%s, version %d", name, version), func(t *testing.T) {
-				c := startPaymentClusterAt(t, version)
-				c.ExpectStatus(c.submitByKey(1, c.buildHold("overdue", timeout)), command.StatusOK)
-				c.ExpectStatus(c.submitByKey(1, c.buildHold("long", time.Hour)), command.StatusOK)
-				c.Advance(time.Second)
-				source := runOutage(c)
-				restored := c.restoreRecordsOf(t, source)
-				switch {
-				case version == protocol.Version3 || strings.HasPrefix(name, "salvage of a survivor"):
-					restored.expectReason(restored.submitByKey(1, restored.buildPayment(command.Capture, "overdue")), command.StatusRejected, command.ReasonHoldExpired)
-				case name == "salvage of a restarted node":
-					// The crash precedes the first Advance after the hold, so the log counts none of the timeout.
-					restored.expectMarginUntilExpiryAt("overdue", restored.Now+timeout)
-				default:
-					restored.expectMarginUntilExpiryAt("overdue", restored.Now+c.measureRemainingTimeout(source, "overdue", c.Now))
-				}
-				restored.expectCapture(1, "long")
-			})
-		}
+		t.Run(name, func(t *testing.T) {
+			c := startPaymentCluster(t)
+			c.ExpectStatus(c.submitByKey(1, c.buildHold("overdue", timeout)), command.StatusOK)
+			c.ExpectStatus(c.submitByKey(1, c.buildHold("long", time.Hour)), command.StatusOK)
+			c.Advance(time.Second)
+			source := runOutage(c)
+			restored := c.restoreRecordsOf(t, source)
+			switch {
+			case strings.HasPrefix(name, "salvage of a survivor"):
+				restored.expectReason(restored.submitByKey(1, restored.buildPayment(command.Capture, "overdue")), command.StatusRejected, command.ReasonHoldExpired)
+			case name == "salvage of a restarted node":
+				// The crash precedes the first Advance after the hold, so the log counts none of the timeout.
+				restored.expectMarginUntilExpiryAt("overdue", restored.Now+timeout)
+			default:
+				restored.expectMarginUntilExpiryAt("overdue", restored.Now+c.measureRemainingTimeout(source, "overdue", c.Now))
+			}
+			restored.expectCapture(1, "long")
+		})
 	}
 }
 
@@ -187,22 +176,6 @@ func TestWrongWallClocksShortenNoRestoredHold(t *testing.T) {
 	}
 }
 
-// Below protocol version 4 the wall clocks decide the expiry.
-func TestAgreeingWallClocksShortenNoRestoredHold(t *testing.T) {
-	const timeout = 22 * time.Second
-	c := startPaymentClusterAt(t, protocol.Version3)
-	deadline := c.Now + timeout
-	c.ExpectStatus(c.submitByKey(1, c.buildHold("a", timeout)), command.StatusOK)
-	c.Advance(time.Second)
-	c.crash(allNodes...)
-	c.Advance(9 * time.Second)
-	c.setWallClockErrors(5*time.Second, 1)
-	c.restartProcess(1, 2)
-	c.Advance(recoveryTimeout + settleDelay)
-	restored := c.restoreRecordsOf(t, 1)
-	restored.expectExpiryAt(1, restored.Now+deadline-c.Now-10*time.Millisecond)
-}
-
 func TestSlowWallClocksBeforeOutageShortenNoRestoredHold(t *testing.T) {
 	c := startWithHold(t, time.Hour)
 	c.crash(5)
@@ -253,27 +226,6 @@ func TestBackupBesideSkewedClocksRevivesNoOverdueHold(t *testing.T) {
 			}
 		})
 	}
-}
-
-// The command retries, so it takes the first moment at which the backup is served. Below protocol version 4 that has no margins.
-func TestRetriedBackupRevivesNoOverdueHold(t *testing.T) {
-	const timeout = 10 * time.Second
-	c := startPaymentClusterAt(t, protocol.Version3)
-	c.ExpectStatus(c.submitByKey(1, c.buildHold("a", timeout)), command.StatusOK)
-	c.Advance(time.Second)
-	c.crash(allNodes...)
-	c.Advance(timeout)
-	c.setWallClockErrors(-55*time.Second, 1)
-	c.restartProcess(1, 2)
-	c.Advance(settleDelay)
-	if c.checkHoldTimeouts(1) == nil {
-		t.Fatal("the backup is served, although the hold is due by only one of two clocks")
-	}
-	for deadline := c.Now + time.Minute; c.Now < deadline && c.checkHoldTimeouts(1) != nil; {
-		c.Advance(10 * time.Millisecond)
-	}
-	restored := c.restoreRecordsOf(t, 1)
-	restored.expectReason(restored.submitByKey(1, restored.buildPayment(command.Capture, "a")), command.StatusRejected, command.ReasonHoldExpired)
 }
 
 func TestRetriedBackupWithMarginRevivesNoOverdueHold(t *testing.T) {

@@ -158,7 +158,7 @@ func TestNoHoldIsCapturedLateAfterLongOutage(t *testing.T) {
 
 func TestSalvageAfterLongOutageRevivesNoHold(t *testing.T) {
 	const outage = 24 * time.Hour
-	for _, version := range []protocol.Version{protocol.Version3, protocol.Latest} {
+	for _, version := range []protocol.Version{protocol.Oldest, protocol.Latest} {
 		for _, clockError := range []time.Duration{0, time.Hour} {
 			t.Run(fmt.Sprintf("version %d, clock error %v", version, clockError), func(t *testing.T) {
 				c := startPaymentClusterAt(t, version)
@@ -172,11 +172,6 @@ func TestSalvageAfterLongOutageRevivesNoHold(t *testing.T) {
 				c.setWallClockErrors(clockError, 4)
 				c.Advance(settleDelay)
 				restored := c.restoreRecordsOf(t, 4)
-				if version == protocol.Version3 {
-					restored.expectReason(restored.submitByKey(1, restored.buildPayment(command.Capture, "a")), command.StatusRejected, command.ReasonHoldExpired)
-					restored.expectCapture(1, "long")
-					return
-				}
 				// The inherited bound on the shard's clock loses 0.1% of its age.
 				expectedTime := restored.Now + deadline - c.Now + (c.Now-crashTime)/1000
 				restored.ExpectStatus(restored.submitByKey(1, restored.buildPayment(command.Capture, "a")), command.StatusUnavailable)

@@ -2,9 +2,7 @@ package engine_test
 
 import (
 	"testing"
-	"time"
 
-	"bunting.example/wqkv/internal/base/protocol"
 	"bunting.example/wqkv/internal/core/command"
 )
 
@@ -45,18 +43,6 @@ func TestLongJumpOfClientAndNodeClocksRefusesNoWriteAfterItEnds(t *testing.T) {
 			c.expectValue("1", leader)
 		})
 	}
-}
-
-// Version 3 has no gaps, so only the leader's choice of the horizon keeps it below the true time.
-func TestLongJumpOfNodeClocksRefusesNoWriteAtVersion3(t *testing.T) {
-	c := startPaymentClusterAt(t, protocol.Version3)
-	for _, clockError := range []time.Duration{clockJump, 0} {
-		c.shiftClocks(clockError)
-		c.Advance(2 * retention)
-	}
-	put := c.BuildPut("1")
-	put.Key = c.from
-	c.ExpectStatus(c.submitByKey(1, put), command.StatusOK)
 }
 
 // Each cancellation of an old request ID splits a gap of the past, and a shard keeps only 16 gaps.

@@ -109,18 +109,6 @@ func TestRollbackOfResetCreditsNoTransferTwice(t *testing.T) {
 	}
 }
 
-func TestResetAfterRollbackOfResetIsRefusedAtVersion3(t *testing.T) {
-	c := startRollbackCluster(t, protocol.Version3)
-	c.deliverCredits()
-	rollBack := c.saveDisks()
-	c.sendLinkReset(command.LinkReset{Epoch: 1})
-	rollBack()
-	if result := c.sendLinkReset(command.LinkReset{Epoch: 2}); result.Refusal != command.RefusalUpgradeIncomplete {
-		t.Fatalf("the second reset gave %+v, expected upgrade_incomplete", result)
-	}
-	c.expectOneCredit()
-}
-
 // The destination has since lost the other transfer, so it credits the suspended one when the leader asks again.
 func TestResetDoesNotRepeatCreditThatConfirmationDelivered(t *testing.T) {
 	c := startRollbackCluster(t, protocol.Latest)

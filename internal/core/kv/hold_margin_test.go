@@ -3,7 +3,6 @@ package kv
 import (
 	"testing"
 
-	"bunting.example/wqkv/internal/base/protocol"
 	"bunting.example/wqkv/internal/core/command"
 )
 
@@ -22,8 +21,8 @@ func TestMarginOutlastsBackupAndCheckpoint(t *testing.T) {
 	sendStep(command.RestoreBegin, nil)
 	for record := range view.IterateRecordsAt(ClockEstimate{LowerUnixMs: gapTestStartMs, UpperUnixMs: gapTestStartMs + skewMs}) {
 		cut, rest, err := CutRecord(record.Encoded)
-		if err != nil || len(rest) > 0 || cut.Amount != record.Amount || record.Amount > 0 && (!cut.IsPayment() || cut.GetMinVersion() != protocol.Version4) {
-			t.Fatalf("CutRecord = %+v, %v, %v; expected %+v, and that a hold is a payment of version 4", cut, rest, err, record)
+		if err != nil || len(rest) > 0 || cut.Amount != record.Amount || record.Amount > 0 && !cut.IsPayment() {
+			t.Fatalf("CutRecord = %+v, %v, %v; expected %+v, and that a hold is a payment", cut, rest, err, record)
 		}
 		sendStep(command.RestoreRecords, record.Encoded)
 	}

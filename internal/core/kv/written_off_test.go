@@ -4,7 +4,6 @@ import (
 	"slices"
 	"testing"
 
-	"bunting.example/wqkv/internal/base/protocol"
 	"bunting.example/wqkv/internal/core/command"
 )
 
@@ -21,9 +20,6 @@ func TestWrittenOffTransferIsListedUntilAcknowledged(t *testing.T) {
 		l.reloadShard(0)
 		if report := l.sendLinkReset(0, reset); !slices.Equal(report.WrittenOff, expected) || report.WrittenOffCount != len(expected) {
 			t.Fatalf("%+v gave the report %+v, expected the written-off transfers %+v", reset, report, expected)
-		}
-		if version := new(reset.BuildCommand()).GetMinVersion(); (version == protocol.Version4) != reset.KeepsWriteOffs {
-			t.Errorf("%+v needs protocol version %d", reset, version)
 		}
 	}
 	undoWriteOff := l.saveShard(0)

@@ -29,11 +29,21 @@ func (n *Node) bindStore(clusterID uint64, version protocol.Version) error {
 
 // GetRequiredVersion returns the protocol version that this node requires of its peers.
 func (n *Node) GetRequiredVersion() protocol.Version {
-	// This binary logs commands of version 2 even then, and a peer of version 2 would pass them to a node of version 1.
-	if clusterMap := n.ClusterMap(); clusterMap != nil && clusterMap.ProtocolVersion == protocol.Version1 {
-		return protocol.Version3
+	bound := protocol.Version(n.maps.boundVersion.Load())
+	if clusterMap := n.ClusterMap(); clusterMap != nil {
+		return max(bound, getMinPeerVersion(clusterMap))
 	}
-	return protocol.Version(n.maps.boundVersion.Load())
+	return bound
+}
+
+// getMinPeerVersion returns the protocol version that the nodes of a cluster with clusterMap need.
+// Under a map below protocol.Oldest this binary logs commands of protocol.Oldest all the same. A peer of
+// that version would pass them on to the older nodes that it accepts, so only peers of this release are safe.
+func getMinPeerVersion(clusterMap *placement.Map) protocol.Version {
+	if clusterMap.ProtocolVersion < protocol.Oldest {
+		return protocol.Oldest + 1
+	}
+	return clusterMap.ProtocolVersion
 }
 
 // admitPeerVersion refuses a node that would skip commands in this node's log. The node must have a map.
@@ -42,7 +52,7 @@ func (n *Node) admitPeerVersion(version protocol.Version) error {
 	case version < required:
 		return fmt.Errorf("node %q requires protocol version %d of its peers, and this peer supports only version %d; upgrade its binary", n.config.Name, required, version)
 	case uint32(required) > n.maps.boundVersion.Load():
-		// A directory of version 1 is bound only now, so that a node that was upgraded alone can go back.
+		// A directory below protocol.Oldest is bound only now, so that a node that was upgraded alone can go back.
 		return n.requireVersion(required, 0)
 	}
 	return nil
@@ -84,10 +94,8 @@ func (n *Node) IsRaisePending() bool { return n.maps.isRaisePending.Load() }
 
 // endPendingRaise precedes the adoption of next. If that lacks the required version, no later map has it before this node requires it again.
 func (n *Node) endPendingRaise(next *placement.Map) error {
-	version, bound := next.ProtocolVersion, n.store.GetBinding().ProtocolVersion
-	if version == protocol.Version1 {
-		version = n.GetRequiredVersion()
-	}
+	version := getMinPeerVersion(next)
+	bound := n.store.GetBinding().ProtocolVersion
 	if n.IsRaisePending() && version < bound {
 		if err := n.store.LowerProtocolVersion(version); err != nil {
 			return err
@@ -101,10 +109,8 @@ func (n *Node) endPendingRaise(next *placement.Map) error {
 func (n *Node) serveRequiredVersion(writer http.ResponseWriter, request *http.Request) {
 	body, err := io.ReadAll(io.LimitReader(request.Body, 1+binary.MaxVarintLen64))
 	reader := codec.NewReader(body)
-	version, mapVersion := protocol.Version(reader.Byte()), uint64(0)
-	if reader.Len() > 0 {
-		mapVersion = reader.Uvarint()
-	}
+	version := protocol.Version(reader.Byte())
+	mapVersion := reader.Uvarint()
 	if err = cmp.Or(err, reader.Finish()); err == nil {
 		err = n.requireVersion(version, mapVersion)
 	}

@@ -23,7 +23,7 @@ func TestBothEndsUseTheLowerVersion(t *testing.T) {
 		expected protocol.Version
 	}{
 		{nil, protocol.Latest},
-		{http.Header{versionHeader: {"2"}}, protocol.Version2},
+		{http.Header{versionHeader: {"4"}}, protocol.Version4},
 		{http.Header{versionHeader: {"257"}}, protocol.Latest},
 	} {
 		conn, _, err := Dialer{}.Dial(t.Context(), server.Listener.Addr().String(), "/", test.header)

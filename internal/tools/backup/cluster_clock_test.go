@@ -2,7 +2,6 @@ package backup
 
 import (
 	"context"
-	"net/http"
 	"net/http/httptest"
 	"testing"
 	"time"
@@ -41,24 +40,4 @@ func TestRestoreIgnoresDateOfBackupFromFastClock(t *testing.T) {
 	}
 	_, err := dated.FindRequestHorizon(RestoreOptions{ClockOffset: -time.Hour})
 	requireErrorText(t, err, "request IDs dated up to")
-}
-
-func TestClockOffsetOfOlderNodeComesFromDateHeader(t *testing.T) {
-	for _, lead := range []time.Duration{-5 * time.Minute, 5 * time.Minute} {
-		date := time.Now().Add(lead).Truncate(time.Second)
-		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
-			writer.Header().Set("Content-Type", "application/proto") // an empty NodeInfo
-			writer.Header().Set("Date", date.UTC().Format(http.TimeFormat))
-		}))
-		defer server.Close()
-		maxOffset := time.Until(date)
-		offset := measureNodeOffset(t.Context(), wqkvv1connect.NewAdminClient(server.Client(), server.URL))
-		if minOffset := time.Until(date); offset == nil || *offset < minOffset || *offset > maxOffset {
-			t.Errorf("the offset is %v, expected %v to %v", offset, minOffset, maxOffset)
-		}
-	}
-	now := time.Date(2030, 1, 1, 0, 0, 0, 999e6, time.UTC)
-	if offset := computeDateOffset(now.Format(http.TimeFormat), now, now); offset == nil || *offset != 0 {
-		t.Errorf("the offset of an equal clock is %v, expected 0", offset)
-	}
 }

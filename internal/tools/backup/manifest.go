@@ -20,7 +20,7 @@ import (
 )
 
 const (
-	formatVersion = 4
+	formatVersion = 5
 	transfersName = "transfers.pb"
 	manifestName  = "manifest.json"
 	// Balances are readable only by the user who made the backup.
