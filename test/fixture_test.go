@@ -69,16 +69,16 @@ func TestDirectoryOfVersion1IsBoundOnlyByAPeer(t *testing.T) {
 	}
 	c.startProcess(nodes[0])
 	c.startExecutable(c.getReleasedBuild().binaryPath, nodes[1])
-	c.waitForLogLine(nodes[0], "requires protocol version 3 of its peers")
+	c.waitForLogLine(nodes[0], "requires protocol version 5 of its peers")
 	requireNoError(t, expectFormatVersion(protocol.Version1))
 	c.startProcess(nodes[2])
-	c.waitUntil(func(context.Context) error { return expectFormatVersion(protocol.Version3) })
+	c.waitUntil(func(context.Context) error { return expectFormatVersion(protocol.Version5) })
 }
 
-func TestDirectoryOfVersion1RefusesVersionLimit2(t *testing.T) {
+func TestDirectoryOfVersion1RefusesVersionLimit(t *testing.T) {
 	c, nodes := prepareFixtureCluster(t, "testdata/format-1.zip")
-	output, exitCode := c.runBinary(slices.Concat(nodes[0].Command[1:], []string{"--max-protocol-version", "2"})...)
-	if exitCode == 0 || !strings.Contains(output, "--max-protocol-version is 2, and") {
+	output, exitCode := c.runBinary(slices.Concat(nodes[0].Command[1:], []string{"--max-protocol-version", "4"})...)
+	if exitCode == 0 || !strings.Contains(output, "--max-protocol-version is 4, and") {
 		t.Fatalf("the node exited with code %d, expected a refusal that names the flag: %s", exitCode, output)
 	}
 }

@@ -13,12 +13,11 @@ import (
 	"strconv"
 	"sync"
 	"sync/atomic"
-	"testing"
 
 	"bunting.example/wqkv/internal/base/protocol"
 )
 
-// release is an earlier commit from which a cluster can be upgraded. Tests that use one need the git history.
+// release is an earlier commit. Tests that use one need the git history.
 type release struct {
 	commit  string
 	version protocol.Version
@@ -29,17 +28,8 @@ func newRelease(commit string, version protocol.Version) release {
 	return release{commit, version, sync.OnceValues(func() (releasedBuild, error) { return buildReleasedCommit(commit) })}
 }
 
-var (
-	oldestRelease = newRelease("8f30b3f", protocol.Version2)
-	releases      = []release{oldestRelease, newRelease("6a4e5e2", protocol.Version3)}
-)
-
-// runWithEachRelease runs test as a subtest for each of releases.
-func runWithEachRelease(t *testing.T, test func(*testing.T, release)) {
-	for _, released := range releases {
-		t.Run(released.commit, func(t *testing.T) { test(t, released) })
-	}
-}
+// previousRelease is the only one from which a cluster is upgraded node by node.
+var previousRelease = newRelease("ef65440", protocol.Version4)
 
 // releasedKeyCount is the number of workers in testdata/released_client. Each also has two keys for transfers.
 const releasedKeyCount = 32
@@ -66,7 +56,7 @@ func buildReleasedCommit(releasedCommit string) (releasedBuild, error) {
 	return releasedBuild{filepath.Join(directory, "bin", "wqkv"), filepath.Join(directory, "bin", "released_client")}, nil
 }
 
-func (c *testCluster) getReleasedBuild() releasedBuild { return c.getBuildOf(oldestRelease) }
+func (c *testCluster) getReleasedBuild() releasedBuild { return c.getBuildOf(previousRelease) }
 
 func (c *testCluster) getBuildOf(released release) releasedBuild {
 	build, err := released.build()
@@ -85,12 +75,8 @@ type releasedLoad struct {
 }
 
 func (c *testCluster) startReleasedLoad(keyPrefix string, endpoints []string) *releasedLoad {
-	return c.startLoadOf(oldestRelease, keyPrefix, endpoints)
-}
-
-func (c *testCluster) startLoadOf(released release, keyPrefix string, endpoints []string) *releasedLoad {
 	load := &releasedLoad{cluster: c, exited: make(chan struct{})}
-	process := exec.CommandContext(c.t.Context(), c.getBuildOf(released).clientPath, append([]string{keyPrefix}, endpoints...)...)
+	process := exec.CommandContext(c.t.Context(), c.getReleasedBuild().clientPath, append([]string{keyPrefix}, endpoints...)...)
 	var errorOutput bytes.Buffer
 	process.Stderr = &errorOutput
 	input, inputErr := process.StdinPipe()

@@ -25,12 +25,8 @@ type upgradeCluster struct {
 }
 
 func startReleasedCluster(t *testing.T, nodeCount int, replicaCount uint32) *upgradeCluster {
-	return startClusterOf(t, oldestRelease, nodeCount, replicaCount)
-}
-
-func startClusterOf(t *testing.T, released release, nodeCount int, replicaCount uint32) *upgradeCluster {
 	base, config := prepareCluster(t, nodeCount, replicaCount)
-	c := &upgradeCluster{base, base.getBuildOf(released).binaryPath, filepath.Join(base.directory, "wqkv")}
+	c := &upgradeCluster{base, base.getReleasedBuild().binaryPath, filepath.Join(base.directory, "wqkv")}
 	requireNoError(t, os.Symlink(c.releasedPath, c.installedPath))
 	config.BinaryPath = c.installedPath
 	c.startNodes(config)
@@ -43,11 +39,7 @@ func (c *upgradeCluster) restartWith(path string, nodes ...devcluster.Node) {
 	requireNoError(c.t, errors.Join(os.Remove(c.installedPath), os.Symlink(path, c.installedPath)))
 	for _, node := range nodes {
 		requireNoError(c.t, c.RestartNodes(c.t.Context(), node))
-		if path == c.releasedPath {
-			c.waitUntil(func(ctx context.Context) error { return c.checkReleasedReadiness(ctx, node) })
-		} else {
-			c.waitForReadiness(node, http.StatusOK, "ok")
-		}
+		c.waitForReadiness(node, http.StatusOK, "ok")
 		c.waitUntil(func(context.Context) error { return c.runCommand("status", "--check") })
 	}
 }
@@ -72,11 +64,7 @@ func (c *testCluster) requireBalances(keyPrefix string, expected int64) {
 }
 
 func TestUpgradeFromReleasedCommitFailsNoOperation(t *testing.T) {
-	runWithEachRelease(t, testUpgradeFailsNoOperation)
-}
-
-func testUpgradeFailsNoOperation(t *testing.T, released release) {
-	c := startClusterOf(t, released, 7, 6)
+	c := startReleasedCluster(t, 7, 6)
 	ctx, endpoints, backupDirectory := t.Context(), strings.Join(c.Endpoints, ","), filepath.Join(c.directory, "backup")
 	// More than --min-log-size, so that the directories have checkpoints.
 	data := dataSet{"before", 400, 4000}
@@ -84,7 +72,7 @@ func testUpgradeFailsNoOperation(t *testing.T, released release) {
 	if output, exitCode := c.runReleasedCommand("backup", backupDirectory, "--endpoints", endpoints); exitCode != 0 {
 		t.Fatalf("the released backup command failed: %s", output)
 	}
-	load := c.startLoadOf(released, "released", c.Endpoints)
+	load := c.startReleasedLoad("released", c.Endpoints)
 	stopCurrentLoad := c.startCurrentLoad("current")
 
 	for index, node := range c.Nodes {
@@ -94,7 +82,7 @@ func testUpgradeFailsNoOperation(t *testing.T, released release) {
 			continue
 		}
 		// Until the last node is upgraded, a node can go back, and be rebuilt from either version's state copies.
-		c.waitForProtocolVersion(released.version, c.Nodes[:index+1]...)
+		c.waitForProtocolVersion(previousRelease.version, c.Nodes[:index+1]...)
 		c.restartWith(c.releasedPath, c.Nodes[:index+1]...)
 		c.restartWith(binaryPath, c.Nodes[:index+1]...)
 		for wiped, path := range map[int]string{0: binaryPath, 6: c.releasedPath} {
@@ -116,11 +104,6 @@ func testUpgradeFailsNoOperation(t *testing.T, released release) {
 		if output, exitCode := c.runReleasedCommand(append(arguments, "--endpoints", endpoints)...); exitCode != 0 {
 			t.Errorf("the released command %q failed after the upgrade: %s", arguments, output)
 		}
-	}
-	// It would label keyed identities with a format that its own release restores, and misreads.
-	output, exitCode := c.runReleasedCommand("backup", backupDirectory+"-2", "--endpoints", endpoints)
-	if _, err := os.Stat(filepath.Join(backupDirectory+"-2", "manifest.json")); exitCode == 0 || err == nil || !strings.Contains(output, "use the nodes' release") {
-		t.Errorf("the released backup command exited with %d after the upgrade, expected a refusal and no manifest: %s", exitCode, output)
 	}
 	requireNoError(t, c.runCommand("backup", backupDirectory+"-3"))
 	requireNoError(t, c.runCommand("restore", backupDirectory+"-3", "--dry-run"))
@@ -159,37 +142,21 @@ func (c *testCluster) startCurrentLoad(key string) (stop func() error) {
 }
 
 func TestProtocolVersionWaitsForEveryNodeAndThenExcludesOldBinaries(t *testing.T) {
-	runWithEachRelease(t, testRaiseWaitsAndExcludesOldBinaries)
-}
-
-func testRaiseWaitsAndExcludesOldBinaries(t *testing.T, released release) {
-	c := startClusterOf(t, released, 7, 5)
+	c := startReleasedCluster(t, 7, 5)
 	data, dead := dataSet{"before", 50, 20}, c.Nodes[6]
 	c.writeData(data)
-	newCommand := []string{"recover", "reset-links", "--retry-timeout=1s"}
-	requireRefusal := func() {
-		if released.version >= protocol.Version3 {
-			return
-		}
-		if err := c.runCommand(newCommand...); err == nil || !strings.Contains(err.Error(), "requires protocol version 3") {
-			t.Errorf("the error of %q is %v, expected a refusal that names the version", newCommand, err)
-		}
-	}
-	requireRefusal()
 	c.restartWith(binaryPath, c.Nodes[:6]...)
-	requireRefusal()
 	requireNoError(t, c.KillNodes(dead))
 	c.Endpoints = c.Endpoints[:6]
 	c.waitForOutput("are removed: n7.", "status")
-	c.waitForProtocolVersion(released.version, c.Nodes[:6]...)
+	c.waitForProtocolVersion(previousRelease.version, c.Nodes[:6]...)
 
 	requireNoError(t, c.runCommand("node", "remove", dead.ID))
 	c.waitForProtocolVersion(protocol.Latest, c.Nodes[:6]...)
-	requireNoError(t, c.runCommand(newCommand...))
 
 	spare := c.buildSpareNode()
 	c.startExecutable(c.releasedPath, spare)
-	c.waitForOutput(fmt.Sprintf("supports protocol version %d, expected %d", released.version, protocol.Latest), "node", "add", spare.GetAddress())
+	c.waitForOutput(fmt.Sprintf("supports protocol version %d, expected %d", previousRelease.version, protocol.Latest), "node", "add", spare.GetAddress())
 
 	// A downgrade. The manifest alone must stop it, since the map's file can be lost or lag behind the log.
 	downgraded := c.Nodes[0]
@@ -212,10 +179,10 @@ func TestMaxProtocolVersionDefersTheRaise(t *testing.T) {
 	requireNoError(t, c.KillNodes(c.Nodes...))
 
 	config := c.Config
-	config.DataDirectory, config.ServerArguments = filepath.Join(c.directory, "limited"), append(config.ServerArguments, "--max-protocol-version", "2")
+	config.DataDirectory, config.ServerArguments = filepath.Join(c.directory, "limited"), append(config.ServerArguments, "--max-protocol-version", fmt.Sprint(protocol.Oldest))
 	c.startNodes(config)
 	for index, node := range c.Nodes {
-		c.waitForProtocolVersion(protocol.Version2, c.Nodes...)
+		c.waitForProtocolVersion(protocol.Oldest, c.Nodes...)
 		node.Command = append(slices.Clone(node.Command), "--max-protocol-version", fmt.Sprint(protocol.Latest))
 		c.restartAtAddress(node, node.GetAddress())
 		if index < len(c.Nodes)-1 {

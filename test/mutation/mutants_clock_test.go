@@ -9,7 +9,7 @@ func init() {
 		},
 		{
 			name: "every_leader_becomes_the_anchor", file: "core/shard/clock.go",
-			original: "!isReadable || ownBootID == 0", replacement: "!isReadable || ownBootID != anchor.BootID",
+			original: "if !isReadable {", replacement: "if !isReadable || ownBootID != anchor.BootID {",
 			testPackage: "testsupport/sim", testName: "TestLeaderChangesDelayNoExpiry",
 		},
 		{
@@ -56,11 +56,6 @@ func init() {
 			name: "restored_key_ages_with_first_reading", file: "core/kv/restored_ages.go",
 			original: "clockMs: clockMs + g.seals[index].clockMs", replacement: "clockMs: g.seals[index].clockMs",
 			testPackage: "core/kv", testName: "TestRestoredIdempotencyKeysKeepTheRestOfTheirRetention",
-		},
-		{
-			name: "relayed_bound_needs_no_confirmation", file: "core/engine/peer_clock.go",
-			original: " || needsConfirmation && clock == &clocks.ownPrevious", replacement: "",
-			testPackage: "core/engine", testName: "TestBoundFromBeforeSuspensionExpiresNoLaterHold",
 		},
 		{
 			name: "late_reading_confirms_bound", file: "core/engine/peer_clock.go",

@@ -4,7 +4,7 @@ func init() {
 	mutants = append(mutants, []mutant{
 		{
 			name: "expiry_keeps_no_gap", file: "core/shard/write.go",
-			original: "KeepsGaps: s.env.ProtocolVersion >= protocol.Version4", replacement: "KeepsGaps: s.env.ProtocolVersion < protocol.Version4",
+			original: "KeepsGaps: true", replacement: "KeepsGaps: false",
 			testPackage: "core/engine", testName: "TestLongJumpOfClientAndNodeClocksRefusesNoWriteAfterItEnds",
 		},
 		{

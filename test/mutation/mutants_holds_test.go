@@ -83,11 +83,6 @@ func init() {
 			testPackage: "core/engine", testName: "TestMarginOfRestoredHoldEndsCapturesOnTime",
 		},
 		{
-			name: "backup_takes_fast_wall_clock", file: "core/kv/clock_gaps.go",
-			original: "return s.computeRemainingMs(open, now, now.LowerUnixMs)", replacement: "return s.computeRemainingMs(open, now, now.UpperUnixMs)",
-			testPackage: "core/engine", testName: "TestAgreeingWallClocksShortenNoRestoredHold",
-		},
-		{
 			name: "median_of_running_clocks_admits_capture", file: "core/engine/clock.go",
 			original: "max(len(e.peerList), len(offsets))/2", replacement: "len(offsets)/2",
 			testPackage: "core/engine", testName: "TestSlowMajorityOfRunningClocksAdmitsNoLateCapture",
@@ -127,23 +122,12 @@ func init() {
 			original: " + before.uncertaintyMs", replacement: "",
 			testPackage: "core/engine", testName: "TestFastMinorityBeforePowerLossAdmitsNoLateCapture",
 		},
-		{
-			name: "upgrade_forgets_unlogged_gaps", file: "core/kv/clock_gaps.go",
-			original: "if len(wall.UnloggedGaps) > 0 {", replacement: "if false {",
-			testPackage: "core/engine", testName: "TestHoldFromBeforeUpgradeIsNotCapturedLate",
-		},
-		{
-			name: "capture_precedes_pending_gap", file: "core/shard/holds.go",
-			original: ", s.clock.isGapPending()):", replacement: ", false):",
-			testPackage: "core/engine", testName: "TestHoldFromBeforeUpgradeIsNotCapturedLate",
-		},
 	}...)
 	// Each test of a restored hold's expiry must catch a shift in either direction. The start of the margin stays the same.
 	const computeMargin = "restarted.marginMs = s.computeMarginMs(open, now, restarted.timeoutMs)"
 	for _, test := range []struct{ suffix, testName string }{
 		{"after_outage", "TestBackupRevivesNoOverdueHold"},
 		{"after_wrong_minority", "TestWrongMinorityBeforePowerLossMisleadsNoCaptureOrBackup"},
-		{"after_upgrade", "TestHoldFromBeforeUpgradeIsNotCapturedLate"},
 		{"after_long_outage", "TestSalvageAfterLongOutageRevivesNoHold"},
 		{"after_retried_backup", "TestRetriedBackupWithMarginRevivesNoOverdueHold"},
 		{"after_partial_margin", "TestRestoredHoldWithMarginExpiresWithSource"},

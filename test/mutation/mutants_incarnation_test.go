@@ -63,11 +63,6 @@ func init() {
 			testPackage: "core/replica", testName: "TestDelayedReplyOfEndedProcessSupersedesNoLaterOne",
 		},
 		{
-			name: "old_map_names_no_incarnation", file: "core/replica/incarnation.go",
-			original: " || len(r.incarnations) > 0", replacement: "",
-			testPackage: "core/replica", testName: "TestLeaderWithOldMapNamesIncarnationOnceLogDoes",
-		},
-		{
 			name: "machines_share_a_lineage", file: "daemon/storage/marker.go",
 			original: "m.lineageID.Store(bootID)", replacement: "m.lineageID.Store(1)",
 			testPackage: "core/engine", testName: "TestMarkerOfFirstMachineDoesNotVerifyDiskThatRanElsewhere",

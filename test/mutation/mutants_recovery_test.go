@@ -58,11 +58,6 @@ func init() {
 			testPackage: "core/engine", testName: "TestBriefJumpOfAllClocksLeavesNoTrace",
 		},
 		{
-			name: "horizon_follows_the_clock", file: "core/kv/expiry_horizon.go",
-			original: "(s.outcomes.buckets[count-1].number + 1) * bucketWidthMs", replacement: "limitMs",
-			testPackage: "core/engine", testName: "TestLongJumpOfNodeClocksRefusesNoWriteAtVersion3",
-		},
-		{
 			name: "rejected_append_ends_silence", file: "core/replica/silence.go",
 			original: "reply.Kind != AppendReply || reply.Accepted", replacement: "true",
 			testPackage: "core/engine", testName: "TestVoterThatCannotStoreStateCopyDoesNotBlockRestart",

@@ -79,23 +79,3 @@ func TestRestoredShardCancelsNoWriteThatItMayHaveLost(t *testing.T) {
 	expectOutcome(command.Command{RequestID: command.BuildRequestID(restoredAtMs+command.MaxRequestIDLead.Milliseconds(), 0, 1)}, "canceled")
 	c.expectEqualReplicas()
 }
-
-// A step without RetentionMs comes from the tool of commit 8f30b3f, or from any tool at protocol version 2.
-func TestLeaderRefusesVersion2RestoreAfterCancellation(t *testing.T) {
-	for _, hasIdempotencyKey := range []bool{false, true} {
-		c := startEmptyCluster(t)
-		resolve := command.Command{Kind: command.Resolve, Key: []byte("key"), RequestID: command.BuildRequestID(c.getUnixMs(), 0, 1)}
-		if hasIdempotencyKey {
-			if err := resolve.SetIdempotencyKey("payment"); err != nil {
-				t.Fatal(err)
-			}
-		}
-		step := buildRestoreStep(command.RestoreInspect)
-		step.RetentionMs = 0
-		c.ExpectStatus(c.Submit(1, step), command.StatusOK)
-		c.ExpectStatus(c.Submit(1, resolve), command.StatusRejected)
-		for _, step.RestoreStep = range []command.RestoreStep{command.RestoreInspect, command.RestoreBegin} {
-			c.ExpectStatus(c.Submit(1, step), command.StatusInvalid)
-		}
-	}
-}

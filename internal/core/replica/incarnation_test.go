@@ -241,15 +241,6 @@ func TestDelayedReplyOfEndedProcessSupersedesNoLaterOne(t *testing.T) {
 	}
 }
 
-func TestLeaderWithOldMapNamesIncarnationOnceLogDoes(t *testing.T) {
-	c := startUpgradedCluster(t, majorityTable)
-	c.start(3)
-	c.waitForRecovery(3)
-	c.nodes[1].env.ProtocolVersion = protocol.Version3
-	c.switchMachine(c.replaceNode3(disk{}))
-	c.expectNoQuorumWithNode3()
-}
-
 // The first node 4 and the two silent nodes have R votes, so they would answer reads that miss the write.
 func TestClonedDiskCommitsNothingBesideReadQuorumOfItsOriginal(t *testing.T) {
 	c := startUpgradedCluster(t, buildTable(3, 4, 1, 1, 1, 1, 1, 1))
