@@ -114,7 +114,7 @@ func TestEndpointsOfTwoClustersAreRefused(t *testing.T) {
 	requireNoError(t, own.runCommand("add", "balance", "1", "--create"))
 	clusterID := own.getClusterID()
 	own.Endpoints = []string{foreign.Endpoints[0], own.Endpoints[0], foreign.Endpoints[1]}
-	for _, arguments := range [][]string{{"get", "balance"}, {"status"}, {"export", filepath.Join(own.directory, "export.csv")}} {
+	for _, arguments := range [][]string{{"get", "balance"}, {"status"}, {"export", filepath.Join(own.directory, "export.csv"), "--retry-timeout=5s"}} {
 		if err := own.runCommand(arguments...); err == nil || !strings.Contains(err.Error(), "different clusters") {
 			t.Errorf("the error of %q is %v, expected a refusal of the endpoints", arguments, err)
 		}

@@ -31,7 +31,10 @@ const (
 func runJSONCommand[Result any](c *testCluster, arguments ...string) (result Result) {
 	c.t.Helper()
 	output, exitCode := c.runBinary(append(arguments, "--json", "--endpoints", strings.Join(c.Endpoints, ","))...)
-	if _, encoded, _ := strings.Cut(output, "{"); exitCode != 0 || json.Unmarshal([]byte("{"+encoded), &result) != nil {
+	_, encoded, _ := strings.Cut(output, "{")
+	// A backup or export that missed its pause is kept, and exits with 3.
+	isKept := exitCode == 3 && strings.Contains(output, "has `consistency: transfers`")
+	if exitCode != 0 && !isKept || json.NewDecoder(strings.NewReader("{"+encoded)).Decode(&result) != nil {
 		c.t.Fatalf("wqkv %q exited with code %d: %s", arguments, exitCode, output)
 	}
 	return result
@@ -78,7 +81,7 @@ func (c *testCluster) checkExport(arguments ...string) backup.Consistency {
 	count, lowest, highest := 0, 1<<62, -1
 	for line := range strings.Lines(string(content)) {
 		if _, text, isStep := strings.Cut(line, ",step "); isStep {
-			step, err := strconv.Atoi(strings.TrimSuffix(text, ",\n"))
+			step, err := strconv.Atoi(strings.Split(text, ",")[0])
 			requireNoError(c.t, err)
 			count, lowest, highest = count+1, min(lowest, step), max(highest, step)
 		}
@@ -106,7 +109,8 @@ func TestSnapshotAddsUpAndRestoresPayments(t *testing.T) {
 		rows += fmt.Sprintf("account/%d,1000\n", index)
 	}
 	requireNoError(t, os.WriteFile(accountsPath, []byte(rows), 0o600))
-	requireNoError(t, c.runCommand("import", accountsPath, "--expect-sum", snapshotSum))
+	importArguments := []string{"import", accountsPath, "--expect-rows", fmt.Sprint(snapshotAccountCount + 1), "--expect-sum", snapshotSum}
+	requireNoError(t, c.runCommand(importArguments...))
 	requireNoError(t, c.runCommand("delete", "closed", "--overwrite"))
 	payment := client.TransferRequest{From: "account/1", To: "account/2", Amount: 5, IdempotencyKey: "payment"}
 	paid, err := store.Transfer(ctx, payment)
@@ -156,7 +160,7 @@ func TestSnapshotAddsUpAndRestoresPayments(t *testing.T) {
 		}
 		return nil
 	})
-	if err := restored.runCommand("import", accountsPath); err == nil || !strings.Contains(err.Error(), "1 keys were deleted") {
+	if err := restored.runCommand(importArguments...); err == nil || !strings.Contains(err.Error(), "1 keys were deleted") {
 		t.Errorf("an import after the restore returned %v, expected it to skip the closed account", err)
 	}
 }

@@ -69,10 +69,14 @@ func (r *run) runBackup(isKilled bool) (string, error) {
 		return "", nil
 	}
 	output, err := process.Output()
-	if err != nil {
+	var result struct {
+		Consistency string
+		Unmatched   any
+	}
+	decodeError := json.Unmarshal(output, &result)
+	missedPause := result.Consistency == "transfers" && result.Unmatched == nil // the backup is kept, and exits with 3
+	if err != nil && !missedPause {
 		return "", fmt.Errorf("backup: %w: %s", err, output)
 	}
-	var result struct{ Consistency string }
-	err = json.Unmarshal(output, &result)
-	return result.Consistency, err
+	return result.Consistency, decodeError
 }

@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"strings"
 	"time"
 
@@ -22,11 +24,28 @@ type snapshotSummary struct {
 	Consistency string `json:"consistency"`
 	Held        int64  `json:"held,string"`
 	InTransit   int64  `json:"in_transit,string"`
+	Unmatched   any    `json:"unmatched"`
+}
+
+// runSnapshotCommand accepts the exit code 3 of a copy that was kept with the consistency "transfers".
+func runSnapshotCommand(ctx context.Context, c *cluster.Cluster, arguments ...string) (summary snapshotSummary, err error) {
+	output, err := c.RunCommand(ctx, append(arguments, "--json")...)
+	exitError, hasExited := errors.AsType[*exec.ExitError](err)
+	if err != nil && (!hasExited || exitError.ExitCode() != 3) {
+		return summary, err
+	}
+	if decodeError := json.Unmarshal(output, &summary); decodeError != nil {
+		return summary, decodeError
+	}
+	if summary.Consistency == "transfers" && summary.Unmatched == nil {
+		return summary, nil
+	}
+	return summary, err
 }
 
 func (r *run) exportCluster(ctx context.Context, c *cluster.Cluster, flags ...string) (record.Snapshot, error) {
 	path, start := r.getPath("export.jsonl"), r.getTime()
-	summary, err := cluster.RunJSONCommand[snapshotSummary](ctx, c, append([]string{"export", path, "--sum", "--overwrite", "--retry-timeout", "10s"}, flags...)...)
+	summary, err := runSnapshotCommand(ctx, c, append([]string{"export", path, "--sum", "--overwrite", "--retry-timeout", "10s"}, flags...)...)
 	if err != nil {
 		return record.Snapshot{}, err
 	}
@@ -54,7 +73,7 @@ func (r *run) exportSnapshot() {
 func (r *run) backUpBesideDeadNode() error {
 	cluster.KillNodes(r.shuffleMembers()[:1])
 	start := r.getTime()
-	summary, err := cluster.RunJSONCommand[snapshotSummary](r.ctx, r.cluster, "backup", r.getPath("backup"))
+	summary, err := runSnapshotCommand(r.ctx, r.cluster, "backup", r.getPath("backup"))
 	if err == nil {
 		r.backup = record.Snapshot{Interval: record.Interval{Start: start, End: r.getTime()}, Consistency: summary.Consistency}
 	}

@@ -8,6 +8,8 @@ Commit 2b31e5e (WQKV_FIRST) imports the file. This release then opens the direct
 from common import BASE_PORT, IS_CONTROL, format_address, run_scenario, start_node, start_process, stop_processes, wait_for_status
 from upgrade_helpers import FIVE_REPLICAS, build_path, get_balance, get_binary, get_node_name, run_checked, run_command, wait_for_recovery
 
+TOTALS = ("--expect-rows", "50", "--expect-sum", "50000")
+
 
 def check_repeated_import() -> tuple[bool, str]:
     first_binary, ports, csv_path = get_binary("WQKV_FIRST"), [BASE_PORT + index for index in range(5)], build_path("accounts.csv")
@@ -24,10 +26,10 @@ def check_repeated_import() -> tuple[bool, str]:
         start_node(get_node_name(port), port)
     wait_for_recovery(ports)
     if IS_CONTROL:
-        run_checked(ports, "import", csv_path)
+        run_checked(ports, "import", csv_path, *TOTALS)
     run_checked(ports, "add", "account/9", "-1000")
     run_checked(ports, "delete", "account/9", "--overwrite")
-    exit_code, balance = run_command(ports, "import", csv_path).returncode, get_balance(ports[0], "account/9")
+    exit_code, balance = run_command(ports, "import", csv_path, *TOTALS).returncode, get_balance(ports[0], "account/9")
     return balance is None, f"the repeated import exits with {exit_code}, and the deleted account has the balance {balance}; expected None"
 
 

@@ -46,7 +46,7 @@ def check_collisions() -> tuple[bool, str]:
     for key in (deleted, imported):
         with open(get_path("row.csv"), "w") as source_file:
             source_file.write(f"account,balance\n{key},5\n")
-        exit_code = run_cli(ports, "import", get_path("row.csv"))[0]
+        exit_code = run_cli(ports, "import", get_path("row.csv"), "--expect-rows", "1", "--expect-sum", "5")[0]
         call_until_outcome(port, "Delete", {"key": key, "overwrite": True, "request_id": create_request_id()})
     if exit_code != 0:
         failures.append(f"the import of a new key exits with {exit_code}, because another key was deleted")

@@ -1,10 +1,14 @@
 package backup
 
 import (
+	"bytes"
 	"context"
+	"errors"
+	"slices"
 
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
 	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/core/kv"
 	"bunting.example/wqkv/internal/tools/bulk"
 )
 
@@ -13,60 +17,104 @@ type ExportSummary struct {
 	RowCount    int64       `json:"rows"`
 	Consistency Consistency `json:"consistency"`
 	*Totals
+	// heldByKey has the amounts of Totals.Held and Totals.InTransit under the keys that they were debited from.
+	heldByKey amountsByKey
 }
 
-// VisitRows calls visit with each key that starts with prefix, in hash order. With NoSnapshot, the totals lack what is held or in transit.
-func (s *Source) VisitRows(ctx context.Context, prefix string, progress bulk.Progress, visit func(key, value []byte) error) (summary ExportSummary, err error) {
+// amountsByKey has no zero amounts.
+type amountsByKey map[string]*bulk.Sum
+
+func (a amountsByKey) addRecord(record kv.Record) {
+	if record.Amount == 0 {
+		return
+	}
+	if a[string(record.From)] == nil {
+		a[string(record.From)] = &bulk.Sum{}
+	}
+	a[string(record.From)].AddAmount(record.Amount)
+}
+
+// VisitRows calls visit with each key that starts with prefix, in hash order.
+func (s *Source) VisitRows(ctx context.Context, prefix string, progress bulk.Progress, visit func(key, value []byte) error) (ExportSummary, error) {
+	summary := ExportSummary{heldByKey: amountsByKey{}}
 	shards := make([]shardContent, s.Router.GetMap().CountDataShards())
 	visitRow := func(key, value []byte) error {
 		summary.RowCount++
 		return visit(key, value)
 	}
-	err = s.withSnapshot(ctx, func(taken *snapshot) error {
-		if summary.Consistency = taken.getConsistency(); taken == nil {
-			return s.ScanEntries(ctx, prefix, func(entry command.ScanEntry) error {
-				if summary.RowCount%progressIntervalRows == 0 {
-					progress("exporting", float64(s.Router.FindShard(entry.Key)-1)/float64(len(shards)))
-				}
-				shards[0].balances.AddValue(entry.Value)
-				return visitRow(entry.Key, entry.Value)
-			})
-		}
+	err := s.withSnapshot(ctx, func(taken *snapshot) error {
+		summary.Consistency = taken.getConsistency()
 		for index := range shards {
 			progress("exporting", float64(index)/float64(len(shards)))
 			reader := shardReader{Source: s, snapshot: taken, index: index, rowPrefix: &prefix}
-			if err := reader.visitShardRows(ctx, &shards[index], visitRow); err != nil {
+			holds, err := reader.visitShardRows(ctx, &shards[index], visitRow)
+			if err != nil {
 				return err
+			}
+			for _, hold := range holds {
+				summary.heldByKey.addRecord(hold)
 			}
 		}
 		return nil
 	})
-	if err == nil {
-		progress("exporting", 1)
-		summary.Totals, _, err = joinShards(shards, prefix)
+	if err != nil {
+		return summary, err
+	}
+	progress("exporting", 1)
+	totals, transfers, err := joinShards(shards, prefix)
+	summary.Totals = totals
+	for _, transfer := range transfers {
+		if bytes.HasPrefix(transfer.From, []byte(prefix)) {
+			summary.heldByKey.addRecord(transfer)
+		}
+	}
+	if _, ok := errors.AsType[*kv.UnmatchedLinksError](err); ok && s.NoSnapshot {
+		return summary, nil // shards that are read at different times need not agree
 	}
 	return summary, err
 }
 
-const progressIntervalRows = 4096
-
-// visitShardRows visits each row once: every keeper has the same rows in the same order, so a retry skips those already visited.
-func (r *shardReader) visitShardRows(ctx context.Context, content *shardContent, visit func(key, value []byte) error) error {
-	visitedCount := 0
-	return r.readShard(ctx, func(stream func(partVisitor) error) error {
+// visitShardRows visits each row once, and returns the shard's holds.
+func (r *shardReader) visitShardRows(ctx context.Context, content *shardContent, visit func(key, value []byte) error) (holds []kv.Record, err error) {
+	var cursor rowCursor
+	err = r.readShard(ctx, func(stream func(partVisitor) error) error {
 		*content = shardContent{}
-		receivedCount := 0
+		holds = nil
 		return stream(func(part *wqkvv1.ShardPart) error {
 			for _, entry := range part.Entries {
-				if receivedCount++; receivedCount <= visitedCount {
+				if !cursor.advanceTo(entry.Key) {
 					continue
 				}
-				visitedCount++
 				if err := visit([]byte(entry.Key), entry.Value); err != nil {
 					return err
 				}
 			}
-			return content.addPart(part)
+			return errors.Join(content.addPart(part), visitRecords(part.Records, func(hold kv.Record) error {
+				holds = append(holds, hold)
+				return nil
+			}))
 		})
 	})
+	return holds, err
+}
+
+// rowCursor lets a retry skip the rows that were visited. A count would not do: without a snapshot, the retry can have other rows.
+type rowCursor struct {
+	keyHash uint64
+	// keys are the visited ones with keyHash.
+	keys []string
+}
+
+// advanceTo reports whether key is new. An attempt must pass its keys in hash order.
+func (c *rowCursor) advanceTo(key string) bool {
+	keyHash := command.HashKey([]byte(key))
+	if keyHash < c.keyHash || keyHash == c.keyHash && slices.Contains(c.keys, key) {
+		return false
+	}
+	if keyHash > c.keyHash {
+		c.keyHash = keyHash
+		c.keys = c.keys[:0]
+	}
+	c.keys = append(c.keys, key)
+	return true
 }

@@ -1,3 +1,4 @@
+// Package bulk runs the requests of import, export, backup and restore on a whole cluster, with retries.
 package bulk
 
 import (
@@ -87,27 +88,4 @@ func (c Cluster) RunOnDataShards(ctx context.Context, buildRequest func(quorum.S
 		})
 	}
 	return results, group.Wait()
-}
-
-// ScanEntries calls visit once with each key that starts with prefix, in hash order.
-func (c Cluster) ScanEntries(ctx context.Context, prefix string, visit func(command.ScanEntry) error) error {
-	for cursor := ""; ; {
-		var entries []command.ScanEntry
-		var nextCursor string
-		err := c.RetryCall(ctx, func() (err error) {
-			entries, nextCursor, err = c.Router.Scan(ctx, prefix, cursor, command.MaxScanLimit)
-			return err
-		})
-		if err != nil {
-			return err
-		}
-		for _, entry := range entries {
-			if err := visit(entry); err != nil {
-				return err
-			}
-		}
-		if cursor = nextCursor; cursor == "" {
-			return nil
-		}
-	}
 }

@@ -20,6 +20,12 @@ const (
 	maxReportedConflicts = 10
 )
 
+// Record is a key and its value. Line is its position in a file, counted from 1.
+type Record struct {
+	Key, Value []byte
+	Line       int
+}
+
 // WriteOptions configure WriteRecords.
 type WriteOptions struct {
 	Overwrite bool

@@ -110,8 +110,7 @@ After an interruption, run the same command again.`,
 					"because too many of their replicas are silent, empty, copied or restarted; --json lists them\n", len(incompleteShards), incompleteShards[0])
 			}
 			if manifest.Unmatched == nil {
-				noteConsistency(command, manifest.Consistency)
-				return printBackupResult(command, "created", manifest, incompleteShards...)
+				return cmp.Or(printBackupResult(command, "created", manifest, incompleteShards...), flags.checkConsistency(command, manifest.Consistency))
 			} else if err := printBackupResult(command, "created", manifest, incompleteShards...); err != nil {
 				return err
 			} else if !source.NoSnapshot {

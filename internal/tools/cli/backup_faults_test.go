@@ -100,7 +100,7 @@ func TestSnapshotReadsSurviveFailingStreams(t *testing.T) {
 	for index := range rowCount {
 		content += fmt.Sprintf("key%d,%s\n", index, strings.Repeat("x", 60000))
 	}
-	runCommand(t, exitSuccess, "import", writeImportFile(t, content))
+	runCommand(t, exitSuccess, buildImportArguments(t, writeImportFile(t, content), "--allow-text")...)
 	buildSource := func(filter responseFilter) *backup.Source {
 		return &backup.Source{Cluster: cluster, BuildClient: filter.buildClient}
 	}

@@ -40,7 +40,7 @@ func openBackupTestClient(t *testing.T, cluster *devcluster.Cluster) *client.Cli
 func TestBackupAndRestore(t *testing.T) {
 	oldCluster := startTestCluster(t, 5)
 	oldStore := openBackupTestClient(t, oldCluster)
-	runCommand(t, exitSuccess, "import", writeImportFile(t, generateBalancesCSV()))
+	runCommand(t, exitSuccess, buildImportArguments(t, writeImportFile(t, generateBalancesCSV()))...)
 	expectedRows := runCommand(t, exitSuccess, "export", "--prefix=account/").stdout
 	increment := client.AddRequest{Key: "counter", Delta: 1, Create: true}
 	beforeBackup, err := oldStore.Add(t.Context(), increment)
@@ -153,7 +153,7 @@ func checkCorruptBackups(t *testing.T, directory string) {
 func checkClientsRefused(t *testing.T, cluster *devcluster.Cluster) {
 	for _, arguments := range [][]string{
 		{"get", "account/1"}, {"get", "absent"}, {"scan"}, {"put", "foreign", "1", "--overwrite"}, {"add", "account/1", "1"},
-		{"export", "--retry-timeout=1ms"}, {"import", writeImportFile(t, "key,value\na,1\n"), "--retry-timeout=1ms"},
+		{"export", "--retry-timeout=1ms"}, buildImportArguments(t, writeImportFile(t, "key,value\na,1\n"), "--retry-timeout=1ms"),
 	} {
 		requireSubstring(t, runCommand(t, exitUnavailable, append(arguments, "--timeout=2s")...).stderr, "restore of this cluster has not finished")
 	}

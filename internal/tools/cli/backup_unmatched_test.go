@@ -19,7 +19,7 @@ func TestUnmatchedBackupIsKeptAndNeedsAFlag(t *testing.T) {
 	for index := range accountCount {
 		content += fmt.Sprintf("account/%d,1000000\n", index)
 	}
-	runCommand(t, exitSuccess, "import", writeImportFile(t, content))
+	runCommand(t, exitSuccess, buildImportArguments(t, writeImportFile(t, content))...)
 	ctx, stopTransfers := context.WithCancel(t.Context())
 	var payers sync.WaitGroup
 	defer payers.Wait()

@@ -44,14 +44,18 @@ func (f *bulkFlags) addMaxInFlightFlag(command *cobra.Command) {
 func (f *bulkFlags) runOnCluster(ctx context.Context, run func(bulk.Cluster) error) error {
 	connection := router.New(router.Config{Endpoints: f.endpoints, ClusterID: f.getClusterID(), Dialer: transport.Dialer{TLS: f.tlsConfig}, Timeout: f.timeout})
 	defer connection.Close()
-	loadContext, cancel := context.WithTimeout(ctx, f.timeout)
-	defer cancel()
-	_, err := connection.LoadMap(loadContext)
+	cluster := bulk.Cluster{Router: connection, RetryTimeout: f.retryTimeout, ReportStall: f.reportStall}
+	err := cluster.RetryCall(ctx, func() error {
+		loadContext, cancel := context.WithTimeout(ctx, f.timeout)
+		defer cancel()
+		_, err := connection.LoadMap(loadContext)
+		return err
+	})
 	if err == nil {
-		err = run(bulk.Cluster{Router: connection, RetryTimeout: f.retryTimeout, ReportStall: f.reportStall})
+		err = run(cluster)
 	}
 	if failure, isFailure := errors.AsType[*router.Error](err); isFailure {
-		return routerError{err, connect.NewError(bulkErrorCodes[failure.Status], nil)}
+		return classifiedError{err, connect.NewError(bulkErrorCodes[failure.Status], nil)}
 	}
 	return err
 }
@@ -68,13 +72,25 @@ var bulkErrorCodes = map[command.Status]connect.Code{
 	command.StatusUnknown:     connect.CodeAborted,
 }
 
-// routerError is an error with the class that classifyError looks for.
-type routerError struct {
+// classifiedError is an error with the class that classifyError looks for.
+type classifiedError struct {
 	error
 	class *connect.Error
 }
 
-func (e routerError) Unwrap() error { return e.class }
+func (e classifiedError) Unwrap() error { return e.class }
+
+// createSpoolFile returns an unlinked file, so that even a killed command leaves no balances behind.
+func createSpoolFile(directory string) (*os.File, error) {
+	file, err := os.CreateTemp(directory, ".wqkv-spool-")
+	if err != nil {
+		return nil, err
+	}
+	if err := os.Remove(file.Name()); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
+}
 
 const progressSteps = 1000
 
@@ -128,7 +144,8 @@ func (p *phaseProgress) endLine() {
 	}
 }
 
-func isTerminal(output io.Writer) bool {
-	file, isFile := output.(*os.File)
+// isTerminal takes an io.Reader or an io.Writer.
+func isTerminal(stream any) bool {
+	file, isFile := stream.(*os.File)
 	return isFile && term.IsTerminal(int(file.Fd()))
 }

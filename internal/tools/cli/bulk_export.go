@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -12,7 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"bunting.example/wqkv/internal/tools/backup"
-	"bunting.example/wqkv/internal/tools/bulk"
+	"bunting.example/wqkv/internal/tools/importfile"
 )
 
 func newExportCommand() *cobra.Command {
@@ -22,8 +24,8 @@ func newExportCommand() *cobra.Command {
 		Long: `Write all keys and values to a CSV or JSON Lines file, or to standard output, in hash order.
 
 FILE appears only when it is complete, and is readable only by its owner. The rows are a
-consistent snapshot, taken while clients keep writing. Amounts that are held or in transit are
-in no row; --sum includes them.`,
+consistent snapshot, taken while clients keep writing. The column "held" has what each key has on
+hold or in transit. The rows are first copied to a temporary file, beside FILE or in $TMPDIR.`,
 		Example: `  wqkv export balances.csv --prefix account/
   wqkv export --format jsonl | gzip > all.jsonl.gz
   wqkv export --sum`,
@@ -37,61 +39,88 @@ in no row; --sum includes them.`,
 	command.MarkFlagsMutuallyExclusive("sum", "no-snapshot")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		ctx, path := command.Context(), append(arguments, "-")[0]
-		format, err := bulk.ResolveFormat(*formatName, path)
+		format, err := importfile.ResolveFormat(*formatName, path)
 		if err != nil {
 			return usageError{err}
 		}
-		var summary backup.ExportSummary
 		progress := newPhaseProgress(command)
-		visitRows := func(restarts *backup.SnapshotRestarts, visit func(key, value []byte) error) error {
+		flags.reportStall = progress.reportStall
+		readRows := func(restarts *backup.SnapshotRestarts, visit func(key, value []byte) error) (summary backup.ExportSummary, err error) {
 			defer progress.endLine()
-			return flags.runOnSource(command, func(source *backup.Source) (err error) {
+			err = flags.runOnSource(command, func(source *backup.Source) (err error) {
 				source.Restarts = restarts
 				summary, err = source.VisitRows(ctx, *prefix, progress.reportProgress, visit)
 				return err
 			})
+			return summary, err
 		}
+		var summary backup.ExportSummary
 		switch {
 		case path != "-":
-			err = exportToFile(path, *overwrite, format, visitRows)
+			err = writeExportFile(path, *overwrite, func(output io.Writer) (err error) {
+				summary, err = exportRows(ctx, output, format, filepath.Dir(path), readRows)
+				return err
+			})
 		case *isSum:
 			restarts := &backup.SnapshotRestarts{}
-			err = restarts.RunAttempts(func() error { return visitRows(restarts, func(_, _ []byte) error { return nil }) })
+			err = restarts.RunAttempts(func() (err error) {
+				summary, err = readRows(restarts, func(_, _ []byte) error { return nil })
+				return err
+			})
 		default:
-			if isTerminal(command.OutOrStdout()) {
-				progress.output = io.Discard // a bar would garble the rows
-			}
-			// Rows on standard output cannot be discarded, so this export never restarts.
-			err = bulk.EncodeRows(command.OutOrStdout(), format, func(encode func(key, value []byte) error) error { return visitRows(nil, encode) })
+			summary, err = exportRows(ctx, command.OutOrStdout(), format, os.TempDir(), readRows)
 		}
 		if err != nil {
 			return err
 		}
-		noteConsistency(command, summary.Consistency)
 		if !*isSum {
 			if summary.Sum != summary.Balances {
-				command.PrintErrf("note: the rows omit %s that is held and %s in transit; `wqkv backup` keeps those too\n", summary.Held, summary.InTransit)
+				command.PrintErrf("note: the column \"held\" has %s on hold and %s in transit, which `wqkv import` refuses; `wqkv backup` keeps those too\n", summary.Held, summary.InTransit)
 			}
-			if summary.Totals = nil; path == "-" {
-				return nil
-			}
+			summary.Totals = nil
 		}
-		return printResult(command, summary, func(output io.Writer) {
-			fmt.Fprintf(output, "rows:\t%d\n", summary.RowCount)
-			printTotals(output, summary.Consistency, summary.Totals)
-		})
+		if *isSum || path != "-" {
+			err = printResult(command, summary, func(output io.Writer) {
+				fmt.Fprintf(output, "rows:\t%d\n", summary.RowCount)
+				printTotals(output, summary.Consistency, summary.Totals)
+			})
+		}
+		return cmp.Or(err, flags.checkConsistency(command, summary.Consistency))
 	}
 	return command
 }
 
-// exportToFile starts a new temporary file after each lost snapshot.
-func exportToFile(path string, overwrite bool, format bulk.Format, visitRows func(*backup.SnapshotRestarts, func(key, value []byte) error) error) error {
+// rowReader is backup.Source.VisitRows, on a Source with restarts.
+type rowReader func(restarts *backup.SnapshotRestarts, visit func(key, value []byte) error) (backup.ExportSummary, error)
+
+// exportRows writes nothing to output until it has all rows of one snapshot, in a temporary file in spoolDirectory.
+func exportRows(ctx context.Context, output io.Writer, format importfile.Format, spoolDirectory string, readRows rowReader) (summary backup.ExportSummary, err error) {
+	file, err := createSpoolFile(spoolDirectory)
+	if err != nil {
+		return summary, err
+	}
+	defer file.Close()
+	var spool *backup.RowSpool
 	restarts := &backup.SnapshotRestarts{}
-	return restarts.RunAttempts(func() error {
-		return writeExportFile(path, overwrite, func(output io.Writer) error {
-			return bulk.EncodeRows(output, format, func(encode func(key, value []byte) error) error { return visitRows(restarts, encode) })
+	err = restarts.RunAttempts(func() (err error) {
+		spool, err = backup.SpoolRows(file, func(visit func(key, value []byte) error) (backup.ExportSummary, error) {
+			return readRows(restarts, visit)
 		})
+		return err
 	})
+	if err != nil {
+		return summary, err
+	}
+	err = importfile.EncodeRows(output, format, func(encode func(key, value []byte, held string) error) (err error) {
+		summary, err = spool.VisitRows(func(key, value []byte, held string) error {
+			if ctx.Err() != nil {
+				return context.Cause(ctx)
+			}
+			return encode(key, value, held)
+		})
+		return err
+	})
+	return summary, err
 }
 
 // writeExportFile creates path atomically, so that a truncated export is never taken for a whole one.

@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"bufio"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -8,13 +10,15 @@ import (
 	"regexp"
 	"strings"
 
+	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
 
 	"bunting.example/wqkv/internal/tools/bulk"
+	"bunting.example/wqkv/internal/tools/importfile"
 )
 
 type importResult struct {
-	bulk.FileSummary
+	importfile.FileSummary
 	bulk.WriteSummary
 }
 
@@ -29,17 +33,18 @@ exists keeps its value unless --overwrite is set; the exit code is 3 if that val
 the file's. A key that was deleted after an earlier import is not created again. After an
 interruption, run the same command again; with --overwrite, that undoes clients' updates.
 
-The row count and the sum are printed. Pass the source's control totals as --expect-rows and
---expect-sum: they also catch a truncated file and a wrong digit.`,
+A file that is not a complete export needs the control totals of its source, as --expect-rows and
+--expect-sum: only they reveal a truncated file, a total among the accounts or a wrong digit.
+On a terminal, the command shows the file's totals and asks instead.`,
 		Example: `  wqkv import balances.csv --expect-rows 40000000 --expect-sum 912345678900
   wqkv import ledger.csv --key-column iban --value-column eur --decimal-separator , --decimal-places 2
   wqkv import report.csv --sign-column dr/cr --negative-sign DR --positive-sign CR --skip-keys 'Total .*'
-  zcat balances.jsonl.gz | wqkv import - --format jsonl`,
+  zcat export.jsonl.gz | wqkv import - --format jsonl`,
 		Args: expectArguments("FILE"),
 	}
 	flags := addBulkFlags(command)
 	flags.addMaxInFlightFlag(command)
-	var options bulk.ReadOptions
+	var options importfile.ReadOptions
 	formatName := addFormatFlag(command)
 	overwrite := command.Flags().Bool("overwrite", false, "replace the values of keys that exist")
 	recreateDeleted := command.Flags().Bool("recreate-deleted", false, "also write keys that were deleted after an earlier import")
@@ -51,7 +56,8 @@ The row count and the sum are printed. Pass the source's control totals as --exp
 	command.Flags().StringVar(&options.ValueColumn, "value-column", "", "`name` of the value column (default: the one of value, balance and amount that the file has)")
 	command.Flags().BoolVar(&options.NoHeader, "no-header", false, "the CSV file has no header, and two columns: key and value")
 	command.Flags().BoolVar(&options.Verbatim, "verbatim", false, "store cells unchanged, even if they look altered by a spreadsheet")
-	command.Flags().BoolVar(&options.Amounts.Required, "integers", false, "refuse values that are not integers; implied by a column named balance or amount")
+	command.Flags().BoolVar(&options.AllowsText, "allow-text", false, "store values that are not integers as text; a complete export does not need it")
+	command.Flags().BoolVar(&options.Amounts.Required, "integers", false, "read every value as an amount, such as 007 as 7 and a dash as 0; implied by a column named balance or amount")
 	command.Flags().StringVar(&options.Amounts.DecimalSeparator, "decimal-separator", "", `"." or ",": read amounts such as 1,234.50 or 1.234,50`)
 	command.Flags().IntVar(&options.Amounts.DecimalPlaces, "decimal-places", 0, "convert amounts to minor units: 2 stores 12.34 as 1234")
 	command.Flags().StringVar(&options.Sign.Column, "sign-column", "", "`name` of a column that gives each amount its sign, such as DR/CR")
@@ -63,13 +69,13 @@ The row count and the sum are printed. Pass the source's control totals as --exp
 
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
 		ctx, path := command.Context(), arguments[0]
-		if options.Format, err = bulk.ResolveFormat(*formatName, path); err != nil {
+		if options.Format, err = importfile.ResolveFormat(*formatName, path); err != nil {
 			return usageError{err}
 		}
 		if err := options.Validate(); err != nil {
 			return usageError{err}
 		}
-		var expected bulk.Expectations
+		var expected importfile.Expectations
 		if command.Flags().Changed("expect-rows") {
 			expected.RowCount = expectedRowCount
 		}
@@ -85,10 +91,14 @@ The row count and the sum are printed. Pass the source's control totals as --exp
 		defer file.Close()
 		progress := newPhaseProgress(command)
 		defer progress.endLine()
-		source := bulk.Source{File: io.NewSectionReader(file, 0, sizeBytes), Options: options, Expected: expected, Progress: progress.reportProgress}
+		flags.reportStall = progress.reportStall
+		source := importfile.Source{File: io.NewSectionReader(file, 0, sizeBytes), Options: options, Expected: expected, Progress: progress.reportProgress}
 		var result importResult
 		if result.FileSummary, err = source.ValidateRows(ctx); err == nil {
 			err = checkFileSize(file, sizeBytes)
+		}
+		if _, ok := errors.AsType[importfile.ContentError](err); ok {
+			err = classifiedError{err, connect.NewError(connect.CodeInvalidArgument, nil)}
 		}
 		if err != nil {
 			return fmt.Errorf("%s: %w\nNothing was imported", path, err)
@@ -97,10 +107,19 @@ The row count and the sum are printed. Pass the source's control totals as --exp
 		for _, note := range result.Notes {
 			command.PrintErrln("note:", escapeMessage(note))
 		}
+		isConfirmed := expected.ConfirmsFile(result.FileSummary)
 		if *isDryRun {
+			if !isConfirmed {
+				command.PrintErrln("note:", missingTotalsCause)
+			}
 			return printResult(command, result.FileSummary, func(output io.Writer) {
 				fmt.Fprintf(output, "valid rows:\t%d\nsum:\t%s\n", result.RowCount, result.Sum)
 			})
+		}
+		if !isConfirmed {
+			if err := confirmTotals(command, result.FileSummary); err != nil {
+				return fmt.Errorf("%s: %w\nNothing was imported", path, err)
+			}
 		}
 		err = flags.runOnCluster(ctx, func(cluster bulk.Cluster) (err error) {
 			writeOptions := bulk.WriteOptions{Overwrite: *overwrite, RecreateDeleted: *recreateDeleted, MaxInFlight: int(flags.maxInFlight)}
@@ -123,11 +142,35 @@ The row count and the sum are printed. Pass the source's control totals as --exp
 	return command
 }
 
+const missingTotalsCause = "the file is not a complete export, so an import needs --expect-rows and --expect-sum, with the totals that its source states"
+
+// confirmTotals asks the operator whether summary has the totals of the file's source.
+func confirmTotals(command *cobra.Command, summary importfile.FileSummary) error {
+	if !isTerminal(command.InOrStdin()) || !isTerminal(command.ErrOrStderr()) {
+		return newUsageError("%s. As read, it has %d rows with the sum %s", missingTotalsCause, summary.RowCount, summary.Sum)
+	}
+	command.PrintErrf("The file has %d rows with the sum %s, in stored units.\nDoes its source state both totals? [y/N] ", summary.RowCount, summary.Sum)
+	answers := make(chan string, 1)
+	go func() { // a read of a terminal does not end with the context
+		line, _ := bufio.NewReader(command.InOrStdin()).ReadString('\n') // after a failure, line is no "y"
+		answers <- strings.ToLower(strings.TrimSpace(line))
+	}()
+	select {
+	case <-command.Context().Done():
+		return context.Cause(command.Context())
+	case answer := <-answers:
+		if answer != "y" && answer != "yes" {
+			return newUsageError("the totals were not confirmed")
+		}
+		return nil
+	}
+}
+
 // checkFileSize refuses a file that is still being written, whose first expectedBytes can end within an amount.
 func checkFileSize(file *os.File, expectedBytes int64) error {
 	info, err := file.Stat()
 	if err == nil && info.Size() != expectedBytes {
-		return bulk.ErrFileChanged
+		return importfile.ErrFileChanged
 	}
 	return err
 }
@@ -136,7 +179,7 @@ func addKeyPatternFlag(command *cobra.Command, pattern **regexp.Regexp, name, us
 	var expressions []string
 	command.Flags().Func(name, usage, func(expression string) (err error) {
 		expressions = append(expressions, expression)
-		*pattern, err = bulk.CompileKeyPattern(strings.Join(expressions, "|"))
+		*pattern, err = importfile.CompileKeyPattern(strings.Join(expressions, "|"))
 		return err
 	})
 }
@@ -189,13 +232,11 @@ func openImportFile(path string, stdin io.Reader) (_ *os.File, sizeBytes int64, 
 		}
 		stream = file
 	}
-	spool, err := os.CreateTemp("", "wqkv-import-")
+	spool, err := createSpoolFile(os.TempDir())
 	if err != nil {
 		return nil, 0, err
 	}
-	if err = os.Remove(spool.Name()); err == nil {
-		sizeBytes, err = io.Copy(spool, stream)
-	}
+	sizeBytes, err = io.Copy(spool, stream)
 	if err != nil {
 		return nil, 0, errors.Join(err, spool.Close())
 	}

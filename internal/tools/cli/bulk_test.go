@@ -16,6 +16,7 @@ import (
 	"bunting.example/wqkv/internal/tools/backup"
 	"bunting.example/wqkv/internal/tools/bulk"
 	"bunting.example/wqkv/internal/tools/devcluster"
+	"bunting.example/wqkv/internal/tools/importfile"
 )
 
 const bulkRowCount = 20000
@@ -32,6 +33,14 @@ func writeImportFile(t *testing.T, content string) string {
 	path := filepath.Join(t.TempDir(), "input.csv")
 	failOnError(t, os.WriteFile(path, []byte(content), 0o600))
 	return path
+}
+
+// buildImportArguments returns the command line that imports the file at path, with the file's own control totals.
+func buildImportArguments(t *testing.T, path string, flags ...string) []string {
+	t.Helper()
+	arguments := append([]string{"import", path}, flags...)
+	summary := runJSONCommand[importfile.FileSummary](t, exitSuccess, append(arguments, "--dry-run")...)
+	return append(arguments, "--expect-rows", fmt.Sprint(summary.RowCount), "--expect-sum", summary.Sum)
 }
 
 func generateBalancesCSV() string {
@@ -66,7 +75,7 @@ func TestImportAndExport(t *testing.T) {
 	content := generateBalancesCSV()
 	path := writeImportFile(t, content)
 
-	output := runCommand(t, exitFailure, "import", writeImportFile(t, content+"last,1.23E+18\n"))
+	output := runCommand(t, exitUsage, "import", writeImportFile(t, content+"last,1.23E+18\n"))
 	requireSubstring(t, output.stderr, fmt.Sprintf("line %d: ", bulkRowCount+2))
 	if rows := runCommand(t, exitSuccess, "export", "--format=jsonl").stdout; rows != "" {
 		t.Fatalf("a file with a bad row wrote %.100q", rows)
@@ -75,7 +84,7 @@ func TestImportAndExport(t *testing.T) {
 	// The first run is canceled halfway. The rerun loses a node.
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
-	source := bulk.Source{File: io.NewSectionReader(strings.NewReader(content), 0, int64(len(content))), Options: bulk.ReadOptions{Format: bulk.FormatCSV}}
+	source := importfile.Source{File: io.NewSectionReader(strings.NewReader(content), 0, int64(len(content))), Options: importfile.ReadOptions{Format: importfile.FormatCSV}}
 	source.Progress = func(phase string, fraction float64) {
 		if phase == "importing" && fraction > 0.5 {
 			cancel()
@@ -88,25 +97,25 @@ func TestImportAndExport(t *testing.T) {
 		t.Fatalf("the interrupted import returned %+v and %v, expected a part of the rows", first, err)
 	}
 	failOnError(t, cluster.SignalNode("n2", syscall.SIGKILL))
-	if rerun := runJSONCommand[importResult](t, exitSuccess, "import", path); rerun.UnchangedCount < first.WrittenCount || rerun.WrittenCount+rerun.UnchangedCount != bulkRowCount {
+	if rerun := runJSONCommand[importResult](t, exitSuccess, buildImportArguments(t, path)...); rerun.UnchangedCount < first.WrittenCount || rerun.WrittenCount+rerun.UnchangedCount != bulkRowCount {
 		t.Fatalf("the rerun returned %+v after %+v, expected it to write the rest", rerun, first)
 	}
 
 	runCommand(t, exitSuccess, "add", "account/7", "-1")
-	requireSubstring(t, runCommand(t, exitRejected, "import", path).stderr, `line 9: "account/7"`)
+	requireSubstring(t, runCommand(t, exitRejected, buildImportArguments(t, path)...).stderr, `line 9: "account/7"`)
 	requireSubstring(t, runCommand(t, exitSuccess, "get", "account/7").stdout, "9223372036854775799")
 
 	// No later import brings back an account that was spent and deleted, whichever file names it.
 	runCommand(t, exitSuccess, "delete", "account/7", "--overwrite")
 	editedPath := writeImportFile(t, "key,value\naccount/7,5\n")
-	for _, arguments := range [][]string{{"import", path}, {"import", editedPath, "--overwrite"}} {
+	for _, arguments := range [][]string{buildImportArguments(t, path), buildImportArguments(t, editedPath, "--overwrite")} {
 		requireSubstring(t, runCommand(t, exitRejected, arguments...).stderr, "1 keys were deleted")
 		runCommand(t, exitRejected, "get", "account/7")
 	}
-	runCommand(t, exitSuccess, "import", editedPath, "--recreate-deleted")
+	runCommand(t, exitSuccess, buildImportArguments(t, editedPath, "--recreate-deleted")...)
 
 	// An export restores a binary value and a formula-like key, but only with --overwrite.
-	runCommand(t, exitSuccess, "import", writeImportFile(t, "key,value,escaped\n'=1+1,'%00%FF%0D%0A,both\n"))
+	runCommand(t, exitSuccess, buildImportArguments(t, writeImportFile(t, "key,value,escaped\n'=1+1,'%00%FF%0D%0A,both\n"), "--allow-text")...)
 	for _, name := range []string{"out.csv", "out.jsonl"} {
 		exportPath := filepath.Join(t.TempDir(), name)
 		if result := runJSONCommand[backup.ExportSummary](t, exitSuccess, "export", exportPath); result.RowCount != bulkRowCount+1 {
@@ -149,7 +158,7 @@ func TestImportRetriesUnderOverload(t *testing.T) {
 		failOnError(t, cluster.SignalNode(id, syscall.SIGKILL))
 	}
 	directory := t.TempDir()
-	for _, arguments := range [][]string{{"import", writeImportFile(t, "key,value\na,1\n")}, {"export", directory + "/out.csv"}, {"backup", directory}} {
+	for _, arguments := range [][]string{buildImportArguments(t, writeImportFile(t, "key,value\na,1\n")), {"export", directory + "/out.csv"}, {"backup", directory}} {
 		if Run(t.Context(), append(arguments, "--timeout=500ms", "--retry-timeout=100ms"), nil, io.Discard, io.Discard) == exitSuccess {
 			t.Errorf("%s succeeded without a quorum", arguments[0])
 		}

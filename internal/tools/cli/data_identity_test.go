@@ -89,7 +89,7 @@ func TestScanThatFailsAfterAPagePrintsOneJSONObject(t *testing.T) {
 	for index := range 2 * client.MaxScanLimit {
 		rows = fmt.Appendf(rows, "account/%d,1\n", index)
 	}
-	runCommand(t, exitSuccess, "import", writeImportFile(t, string(rows)))
+	runCommand(t, exitSuccess, buildImportArguments(t, writeImportFile(t, string(rows)))...)
 	stdout := &hookWriter{hook: sync.OnceFunc(func() { failOnError(t, cluster.Stop()) })}
 	exitCode := Run(t.Context(), []string{"scan", "--limit=0", "--json", "--timeout=5s"}, nil, stdout, t.Output())
 	var report struct {

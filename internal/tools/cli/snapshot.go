@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"time"
@@ -21,7 +22,7 @@ type snapshotFlags struct {
 
 func addSnapshotFlags(command *cobra.Command) *snapshotFlags {
 	f := &snapshotFlags{bulkFlags: addBulkFlags(command)}
-	command.Flags().DurationVar(&f.maxPause, "max-pause", 0, "how long an attempt at a snapshot may defer writes; with 0s it only conserves money (default: 40ms, more on over 10 machines, and up to 1s if that proves too short; a longer one requires the admin role)")
+	command.Flags().DurationVar(&f.maxPause, "max-pause", 0, "how long an attempt at a snapshot may defer writes; 0s requests the consistency \"transfers\", which only conserves money (default: 40ms, more on over 10 machines, and up to 1s if that proves too short; a longer one requires the admin role)")
 	// It gains a copy of a cluster that cannot commit. It is off because totals then need not add up; see journal/snapshot.md.
 	command.Flags().BoolVar(&f.noSnapshot, "no-snapshot", false, "read each shard at its own time, which needs only a read quorum unless a write is unsettled")
 	command.MarkFlagsMutuallyExclusive("max-pause", "no-snapshot")
@@ -42,10 +43,15 @@ func (f *snapshotFlags) runOnSource(command *cobra.Command, run func(*backup.Sou
 	})
 }
 
-func noteConsistency(command *cobra.Command, consistency backup.Consistency) {
-	if consistency == backup.ConsistencyTransfers {
-		command.PrintErrln("note: the shards did not all answer within --max-pause, so they were not read at one instant; every transfer is still whole, and the sum is exact")
+// checkConsistency returns an error with exit code 3 if a copy, which is kept, has a lower consistency than the flags request.
+func (f *snapshotFlags) checkConsistency(command *cobra.Command, consistency backup.Consistency) error {
+	isRequested := command.Flags().Changed("max-pause") && f.maxPause == 0
+	if consistency != backup.ConsistencyTransfers || isRequested {
+		return nil
 	}
+	return rejectionError{errors.New("the copy is complete and was kept, but has `consistency: transfers`, because the shards did not all answer within the pause: " +
+		"its sum is exact, but it can have a write without an earlier one on another shard. " +
+		"Repeat the command closer to the nodes or with a longer --max-pause, or request this level with --max-pause 0s")}
 }
 
 // printTotals accepts nil totals.

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"net/http"
 	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -15,9 +14,9 @@ import (
 	"bunting.example/wqkv/internal/core/placement"
 	"bunting.example/wqkv/internal/network/identity"
 	"bunting.example/wqkv/internal/tools/backup"
-	"bunting.example/wqkv/internal/tools/bulk"
 	"bunting.example/wqkv/internal/tools/devcluster"
 	"bunting.example/wqkv/internal/tools/devcluster/clustertest"
+	"bunting.example/wqkv/internal/tools/importfile"
 )
 
 // drainKeepersIf drains each node before it is read, while isDraining returns true.
@@ -32,30 +31,31 @@ func drainKeepersIf(t *testing.T, source *backup.Source, isDraining func() bool)
 	}
 }
 
-func TestExportToFileStartsAgainAfterLossOfSnapshot(t *testing.T) {
+func TestExportStartsAgainAfterLossOfSnapshot(t *testing.T) {
 	const rowCount = 64
-	cluster, path := startTestCluster(t, 7), filepath.Join(t.TempDir(), "rows.csv")
+	cluster, spoolDirectory := startTestCluster(t, 7), t.TempDir()
 	content := "key,value\n"
 	for index := range rowCount {
 		content += fmt.Sprintf("key%d,1\n", index)
 	}
-	runCommand(t, exitSuccess, "import", writeImportFile(t, content))
+	runCommand(t, exitSuccess, buildImportArguments(t, writeImportFile(t, content))...)
 	attemptCount, visitedCount := 0, 0
-	failOnError(t, exportToFile(path, false, bulk.FormatCSV, func(restarts *backup.SnapshotRestarts, visit func(key, value []byte) error) error {
+	var stream strings.Builder
+	_, err := exportRows(t.Context(), &stream, importfile.FormatCSV, spoolDirectory, func(restarts *backup.SnapshotRestarts, visit func(key, value []byte) error) (backup.ExportSummary, error) {
 		attemptCount++
 		source := &backup.Source{Cluster: connectBulkCluster(t, cluster), Restarts: restarts}
 		source.BuildClient = drainKeepersIf(t, source, func() bool { return attemptCount == 1 && visitedCount > 0 })
-		_, err := source.VisitRows(t.Context(), "", ignoreProgress, func(key, value []byte) error {
+		return source.VisitRows(t.Context(), "", ignoreProgress, func(key, value []byte) error {
 			if visitedCount++; visitedCount == 1 {
 				runCommand(t, exitSuccess, "add", "key-after-snapshot", "1", "--create")
 			}
 			return visit(key, value)
 		})
-		return err
-	}))
-	runCommand(t, exitSuccess, "import", path, "--dry-run", "--expect-rows", fmt.Sprint(rowCount+1))
-	if entries, _ := os.ReadDir(filepath.Dir(path)); len(entries) != 1 {
-		t.Errorf("the directory contains %v, expected only the export", entries)
+	})
+	failOnError(t, err)
+	runCommand(t, exitSuccess, "import", writeImportFile(t, stream.String()), "--dry-run", "--expect-rows", fmt.Sprint(rowCount+1))
+	if entries, _ := os.ReadDir(spoolDirectory); len(entries) != 0 {
+		t.Errorf("the directory contains %v, expected no file", entries)
 	}
 }
 

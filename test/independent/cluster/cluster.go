@@ -133,7 +133,7 @@ func (c *Cluster) ListEndpoints() (endpoints []string) {
 	return endpoints
 }
 
-// RunCommand runs a client command against this cluster, and returns its standard output.
+// RunCommand runs a client command against this cluster, and returns its standard output, also after an error.
 func (c *Cluster) RunCommand(ctx context.Context, arguments ...string) ([]byte, error) {
 	command := exec.CommandContext(ctx, c.Binary, arguments...)
 	command.Env = []string{"GOMAXPROCS=2", "WQKV_ENDPOINTS=" + strings.Join(c.ListEndpoints(), ","), "WQKV_CLUSTER_ID=" + c.ID}
@@ -142,7 +142,7 @@ func (c *Cluster) RunCommand(ctx context.Context, arguments ...string) ([]byte, 
 	command.Stderr = &stderr
 	output, err := command.Output()
 	if err != nil {
-		return nil, fmt.Errorf("wqkv %s: %w: %s %q", strings.Join(arguments, " "), err, output, stderr.Bytes()[max(0, stderr.Len()-400):])
+		return output, fmt.Errorf("wqkv %s: %w: %s %q", strings.Join(arguments, " "), err, output, stderr.Bytes()[max(0, stderr.Len()-400):])
 	}
 	return output, nil
 }
