@@ -24,7 +24,7 @@ import (
 
 const (
 	repositoryRoot = "../.."
-	releasedCommit = "8f30b3f" // The release with protocol version 2.
+	releasedCommit = "ef65440" // The release with protocol version 4.
 )
 
 type options struct {

@@ -53,11 +53,11 @@ func (r *run) upgradeNodes() error {
 	}
 	start := r.getTime()
 	defer func() {
-		log.Printf("%d replicas: version 3 was in use %v after the last restart", r.record.ReplicaCount, (r.getTime() - start).Round(100*time.Millisecond))
+		log.Printf("%d replicas: version 5 was in use %v after the last restart", r.record.ReplicaCount, (r.getTime() - start).Round(100*time.Millisecond))
 	}()
 	return cluster.WaitUntil(r.ctx, recoveryTimeout, func() error {
 		for _, node := range r.cluster.ListMembers() {
-			if status, err := node.GetClusterStatus(r.ctx); err != nil || status.ProtocolVersion < 3 {
+			if status, err := node.GetClusterStatus(r.ctx); err != nil || status.ProtocolVersion < 5 {
 				return errors.Join(err, fmt.Errorf("%s reports protocol version %d", node.Name, status.ProtocolVersion))
 			}
 		}
@@ -104,7 +104,6 @@ func (r *run) payDuringUpgrade() {
 	r.sendDuringUpgrade(record.Request{Method: record.Get, Key: hold.To})
 }
 
-// closeHoldDuringUpgrade sends one closing, because a Void of the released commit does not wait for a Capture.
 func (r *run) closeHoldDuringUpgrade(hold record.Request) {
 	r.sendDuringUpgrade(copyIdentity(pickRandom([]record.Method{record.Capture, record.Void}), hold))
 }

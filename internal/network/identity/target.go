@@ -39,7 +39,7 @@ func (t Target) checkResponse(header http.Header) error {
 	actual, err := ParseHeader(header)
 	if err == nil && actual.ClusterID == 0 && t.ClusterID != 0 {
 		// An empty node of a later version refuses a request that names a cluster.
-		err = fmt.Errorf("%w: the response names no cluster; if the node has protocol version 1, upgrade its cluster to commit 8f30b3f", ErrMismatch)
+		err = fmt.Errorf("%w: the response names no cluster; if the node has protocol version 1, upgrade its cluster", ErrMismatch)
 	} else if err == nil {
 		err = t.CheckMatch(actual)
 	}

@@ -53,7 +53,7 @@ func TestEitherEndRefusesVersion1(t *testing.T) {
 		server := httptest.NewServer(test.handler)
 		_, _, err := Dialer{}.Dial(t.Context(), server.Listener.Addr().String(), "/", test.header)
 		server.Close()
-		if err == nil || !strings.Contains(err.Error(), "protocol version 1 is no longer supported") {
+		if err == nil || !strings.Contains(err.Error(), "protocol version is no longer supported") {
 			t.Errorf("%s: the error is %v, expected a refusal that names the version", name, err)
 		}
 	}

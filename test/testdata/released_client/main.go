@@ -26,6 +26,9 @@ const (
 	roundsPerClient = 10
 )
 
+// startTime precedes the first send of every write.
+var startTime = time.Now()
+
 func openClient() *client.Client {
 	opened, err := client.New(context.Background(), client.Config{Endpoints: os.Args[2:], Timeout: 20 * time.Second})
 	if err != nil {
@@ -52,7 +55,16 @@ func incrementTwice(store *client.Client, key string, expected int64) error {
 	return nil
 }
 
-// transferOnce moves 1 between two keys beside key, in every other round through a hold. The destination then has round+1.
+func expectOutcome(store *client.Client, key, idempotencyKey string, expected client.Outcome) error {
+	request := client.ResolveRequest{Key: key, IdempotencyKey: idempotencyKey, FirstSentAt: startTime}
+	resolved, err := store.Resolve(context.Background(), request)
+	if err != nil || resolved.Outcome != expected {
+		return fmt.Errorf("Resolve of %s returned %+v, error %v; expected %s", idempotencyKey, resolved, err, expected)
+	}
+	return nil
+}
+
+// transferOnce moves 1 between two keys beside key, in every other round through a hold, and resolves it. The destination then has round+1.
 func transferOnce(store *client.Client, key string, round int64) error {
 	ctx := context.Background()
 	request := client.TransferRequest{From: "source/" + key, To: "destination/" + key, Amount: 1, IdempotencyKey: fmt.Sprint("order-", round)}
@@ -69,7 +81,13 @@ func transferOnce(store *client.Client, key string, round int64) error {
 	if err != nil || !result.Applied || result.Balance != 1<<30-round-1 {
 		return fmt.Errorf("Transfer %d returned %+v, error %v", round, result, err)
 	}
+	if err := expectOutcome(store, request.From, request.IdempotencyKey, client.OutcomeApplied); err != nil {
+		return err
+	}
 	if request.HoldTimeout != 0 {
+		if err := expectOutcome(store, request.From, fmt.Sprint("unsent-", round), client.OutcomeCanceled); err != nil {
+			return err
+		}
 		if captured, err := store.Capture(ctx, client.CaptureRequest{From: request.From, IdempotencyKey: request.IdempotencyKey}); err != nil || !captured.Applied {
 			return fmt.Errorf("Capture %d returned %+v, error %v", round, captured, err)
 		}
