@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"bunting.example/wqkv/internal/base/protocol"
 	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/core/quorum"
 	"bunting.example/wqkv/internal/core/replica"
@@ -32,8 +31,6 @@ type cluster struct {
 	network
 	leadersByTerm map[uint64]*shard.Shard
 	startCount    uint64
-	// protocolVersion is that of the processes that start.
-	protocolVersion protocol.Version
 }
 
 // buildTable gives node i+1 votes[i]. A negative count omits the node.

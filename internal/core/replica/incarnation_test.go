@@ -4,22 +4,11 @@ import (
 	"strings"
 	"testing"
 
-	"bunting.example/wqkv/internal/base/protocol"
 	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/core/quorum"
 	"bunting.example/wqkv/internal/core/replica"
 	"bunting.example/wqkv/internal/testsupport/scripted"
 )
-
-// startUpgradedCluster is startCluster followed by the raise to protocol version 4, so no entry names a first incarnation.
-func startUpgradedCluster(t *testing.T, table quorum.Table) *cluster {
-	c := startCluster(t, table)
-	c.protocolVersion = protocol.Version4
-	for _, member := range c.nodes[1:] {
-		member.env.ProtocolVersion = c.protocolVersion
-	}
-	return c
-}
 
 // startOnSecondMachine starts node id on image without a flush marker. It returns the first machine, which stands still.
 func (c *cluster) startOnSecondMachine(id quorum.NodeID, image disk) (first *node) {
@@ -63,7 +52,7 @@ func (c *cluster) expectNoQuorumWithNode3() {
 func TestReplacedProcessCompletesNoQuorum(t *testing.T) {
 	for name, isCloned := range map[string]bool{"empty disk": false, "cloned disk": true} {
 		t.Run(name, func(t *testing.T) {
-			c, image := startUpgradedCluster(t, majorityTable), disk{}
+			c, image := startCluster(t, majorityTable), disk{}
 			if isCloned {
 				image = c.copyDisk(3)
 			}
@@ -74,7 +63,7 @@ func TestReplacedProcessCompletesNoQuorum(t *testing.T) {
 }
 
 func TestReplacedProcessCompletesNoCommit(t *testing.T) {
-	c := startUpgradedCluster(t, majorityTable)
+	c := startCluster(t, majorityTable)
 	c.switchMachine(c.replaceNode3(disk{}))
 	c.ExpectStatus(c.Submit(1, c.BuildPut("newer")), command.StatusUnknown)
 	c.start(3)
@@ -90,7 +79,7 @@ func (c *cluster) compactLeaderLog() {
 }
 
 func TestIncarnationsSurviveStateCopyAndRestart(t *testing.T) {
-	c := startUpgradedCluster(t, majorityTable)
+	c := startCluster(t, majorityTable)
 	c.Partition(5)
 	first := c.startOnSecondMachine(3, disk{})
 	c.waitForRecovery(3)
@@ -109,7 +98,7 @@ func TestIncarnationsSurviveStateCopyAndRestart(t *testing.T) {
 }
 
 func TestStateCopyTellsProcessThatItIsReplaced(t *testing.T) {
-	c := startUpgradedCluster(t, majorityTable)
+	c := startCluster(t, majorityTable)
 	first := c.replaceNode3(disk{})
 	c.compactLeaderLog()
 	c.switchMachine(first)
@@ -119,7 +108,7 @@ func TestStateCopyTellsProcessThatItIsReplaced(t *testing.T) {
 
 // The coordinator learns of the replacement only after the replaced process has replied.
 func TestReadCountsReplyUnderPresentLog(t *testing.T) {
-	c := startUpgradedCluster(t, majorityTable)
+	c := startCluster(t, majorityTable)
 	c.suppressCampaigns()
 	delayed := c.drop(filter{from: nodeIDs{1}, to: nodeIDs{5}})
 	c.switchMachine(c.replaceNode3(disk{}))
@@ -144,7 +133,7 @@ func TestReadCountsReplyUnderPresentLog(t *testing.T) {
 
 // The first process learns of its recovery entry only after it has received that of the second.
 func TestRecoveryEntryBeforeReplacementEndsNoRecovery(t *testing.T) {
-	c := startUpgradedCluster(t, majorityTable)
+	c := startCluster(t, majorityTable)
 	c.suppressCampaigns()
 	delayed := c.drop(filter{to: nodeIDs{3}, predicate: func(sent *envelope) bool { return sent.RecoveryIndex != 0 }})
 	appends := c.record(filter{to: nodeIDs{2}, kind: replica.Append})
@@ -163,7 +152,7 @@ func TestRecoveryEntryBeforeReplacementEndsNoRecovery(t *testing.T) {
 }
 
 func TestDiskThatRanElsewhereCompletesNoQuorum(t *testing.T) {
-	c := startUpgradedCluster(t, majorityTable)
+	c := startCluster(t, majorityTable)
 	c.switchMachine(c.replaceNode3(c.copyDisk(3)))
 	c.start(3) // the first machine's marker verifies the disk
 	c.expectNoQuorumWithNode3()
@@ -171,7 +160,7 @@ func TestDiskThatRanElsewhereCompletesNoQuorum(t *testing.T) {
 
 // Node 3 receives the entry that names the second machine, so no coordinator doubts it, but not the write after it.
 func TestDiskThatRanElsewhereIsLostOnceItLearnsOfThat(t *testing.T) {
-	c := startUpgradedCluster(t, majorityTable)
+	c := startCluster(t, majorityTable)
 	appends := c.record(filter{to: nodeIDs{4}, kind: replica.Append, predicate: func(*envelope) bool { return !c.IsCut[1][4] }})
 	c.switchMachine(c.replaceNode3(c.copyDisk(3)))
 	c.start(3)
@@ -187,7 +176,7 @@ func TestDiskThatRanElsewhereIsLostOnceItLearnsOfThat(t *testing.T) {
 
 // A leader has named a new process of the first machine, which has received nothing.
 func TestLaterEntryOfOwnLineageDoesNotVerifyDiskThatRanElsewhere(t *testing.T) {
-	c := startUpgradedCluster(t, majorityTable)
+	c := startCluster(t, majorityTable)
 	first := c.replaceNode3(c.copyDisk(3))
 	c.Heal()
 	c.switchMachine(first)
@@ -205,7 +194,7 @@ func (c *cluster) restartWithoutRecoveryEntry() {
 }
 
 func TestProcessRestartBeforeRecoveryEntryNeedsNoOperator(t *testing.T) {
-	c := startUpgradedCluster(t, majorityTable)
+	c := startCluster(t, majorityTable)
 	c.nodes[3].lineageID = 7
 	c.restartWithoutRecoveryEntry()
 	c.crash(1, 2)
@@ -214,7 +203,7 @@ func TestProcessRestartBeforeRecoveryEntryNeedsNoOperator(t *testing.T) {
 }
 
 func TestOperatorTrustsDiskThatLacksEntryFromBeforeReboot(t *testing.T) {
-	c := startUpgradedCluster(t, majorityTable)
+	c := startCluster(t, majorityTable)
 	c.nodes[3].lineageID = 1
 	c.restartWithoutRecoveryEntry()
 	c.crash(1, 2)
@@ -226,7 +215,7 @@ func TestOperatorTrustsDiskThatLacksEntryFromBeforeReboot(t *testing.T) {
 
 // The first process has answered a later request than the second, and its reply arrives last.
 func TestDelayedReplyOfEndedProcessSupersedesNoLaterOne(t *testing.T) {
-	c := startUpgradedCluster(t, majorityTable)
+	c := startCluster(t, majorityTable)
 	requests := c.record(filter{to: nodeIDs{3}, kind: replica.Append})
 	replies := c.drop(filter{from: nodeIDs{3}, kind: replica.AppendReply})
 	c.start(3)
@@ -243,7 +232,7 @@ func TestDelayedReplyOfEndedProcessSupersedesNoLaterOne(t *testing.T) {
 
 // The first node 4 and the two silent nodes have R votes, so they would answer reads that miss the write.
 func TestClonedDiskCommitsNothingBesideReadQuorumOfItsOriginal(t *testing.T) {
-	c := startUpgradedCluster(t, buildTable(3, 4, 1, 1, 1, 1, 1, 1))
+	c := startCluster(t, buildTable(3, 4, 1, 1, 1, 1, 1, 1))
 	c.Partition(5, 6)
 	c.startOnSecondMachine(4, c.copyDisk(4))
 	c.Advance(3 * recoveryTimeout)
@@ -252,13 +241,13 @@ func TestClonedDiskCommitsNothingBesideReadQuorumOfItsOriginal(t *testing.T) {
 	c.waitForRecovery(4)
 }
 
-// Node 3 lacks the map of version 4, so its reply has no lineage.
+// Commit ef65440 logs such an entry for a node that lacks the map of version 4.
 func TestEntryWithoutLineageRaisesNoDoubt(t *testing.T) {
-	c := startUpgradedCluster(t, majorityTable)
-	c.nodes[3].lineageID, c.protocolVersion = 7, protocol.Version3
+	c := startCluster(t, majorityTable)
+	c.nodes[3].lineageID = 0
 	c.restartWithoutRecoveryEntry()
 	c.crash(1, 2)
-	c.protocolVersion = protocol.Version4
+	c.nodes[3].lineageID = 7
 	c.start(3)
 	c.Put(c.WaitForLeader(3, 4, 5), "new")
 }

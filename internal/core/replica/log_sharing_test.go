@@ -9,7 +9,7 @@ import (
 
 // startAfterPowerLossWithCutLink reboots all nodes. Node 1 has the longest log, by several messages, and does not reach node 2.
 func startAfterPowerLossWithCutLink(t *testing.T) *cluster {
-	c := startUpgradedCluster(t, majorityTable)
+	c := startCluster(t, majorityTable)
 	undetected := c.dropAcross(1)
 	for range 12 {
 		c.Submit(1, c.BuildPut(strings.Repeat("x", 50<<10)))

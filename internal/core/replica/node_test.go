@@ -175,7 +175,7 @@ func (c *cluster) start(ids ...quorum.NodeID) {
 		n.env = &shard.Env{Host: n, Env: replica.Env{
 			Node: n, Self: id, Now: c.Now, Rand: random, LastRPCID: random.Uint64() >> 1,
 			RecoveryTimeout: recoveryTimeout, RetainedLogBytes: 1 << 20, RetainedLogBudgetBytes: 1 << 30, Hedging: true, HasHeardWitnesses: true, IsDiskVerified: true,
-			FlushedBatch: batchCount, OpenBatch: batchCount + 1, ProtocolVersion: c.protocolVersion, LineageID: n.lineageID,
+			FlushedBatch: batchCount, OpenBatch: batchCount + 1, LineageID: n.lineageID,
 		}}
 		n.crashed, n.paused, n.diskStalled, n.inbox = false, false, false, nil
 		n.incarnation++

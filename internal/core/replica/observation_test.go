@@ -27,7 +27,7 @@ func TestPowerLossWithStalledDiskRecoversAlone(t *testing.T) {
 	// Node 1 has the longest log.
 	for _, stalled := range (nodeIDs{1, 5}) {
 		t.Run(fmt.Sprint("node ", stalled), func(t *testing.T) {
-			c := startUpgradedCluster(t, majorityTable)
+			c := startCluster(t, majorityTable)
 			undetected := c.dropAcross(1)
 			c.Submit(1, c.BuildPut("uncommitted"))
 			undetected.remove()
@@ -39,7 +39,7 @@ func TestPowerLossWithStalledDiskRecoversAlone(t *testing.T) {
 }
 
 func TestStalledDiskWithLastCopyLosesNoWrite(t *testing.T) {
-	c := startUpgradedCluster(t, majorityTable)
+	c := startCluster(t, majorityTable)
 	first, second := c.copyDisk(1), c.copyDisk(2)
 	c.Partition(4, 5)
 	c.Put(1, "new")
@@ -51,7 +51,7 @@ func TestStalledDiskWithLastCopyLosesNoWrite(t *testing.T) {
 }
 
 func TestUnflushedRepliesReachNoThreshold(t *testing.T) {
-	c := startUpgradedCluster(t, majorityTable)
+	c := startCluster(t, majorityTable)
 	c.rebootNodes(1, 2, 3, 4, 5)
 	for _, id := range (nodeIDs{3, 4, 5}) {
 		c.stallDisk(id)
@@ -74,7 +74,7 @@ func TestNoReplyPrecedesItsFlushBeforeVersion4(t *testing.T) {
 }
 
 func TestFailedDiskWithLastCopyLosesNoWrite(t *testing.T) {
-	c := startUpgradedCluster(t, majorityTable)
+	c := startCluster(t, majorityTable)
 	first, second := c.copyDisk(1), c.copyDisk(2)
 	c.crash(4, 5)
 	c.Put(1, "new")
@@ -86,7 +86,7 @@ func TestFailedDiskWithLastCopyLosesNoWrite(t *testing.T) {
 
 // Node 1 observes node 5, which later elects another leader with nodes 2 and 3. Those two then forget it.
 func TestObservationEndsAtRestartOfAnotherMember(t *testing.T) {
-	c := startUpgradedCluster(t, majorityTable)
+	c := startCluster(t, majorityTable)
 	c.drop(filter{from: nodeIDs{1}, to: nodeIDs{5}, predicate: func(sent *envelope) bool { return len(sent.Payload) > 0 }})
 	c.rebootNodes(5)
 	c.Advance(settleDelay)
@@ -125,7 +125,7 @@ func (c *cluster) observeVoterBeforeItsRecoveryEntryIsFlushed() (firstMachines [
 func TestObservedVoterCompletesNoQuorumWithReplacedProcesses(t *testing.T) {
 	commitCount := 0
 	for partitionDelay := time.Duration(0); partitionDelay <= replica.RoundTimeout && commitCount < 3; partitionDelay += tickInterval {
-		c := startUpgradedCluster(t, majorityTable)
+		c := startCluster(t, majorityTable)
 		firstMachines := c.observeVoterBeforeItsRecoveryEntryIsFlushed()
 		c.Advance(partitionDelay)
 		c.Partition(5)
@@ -155,7 +155,7 @@ func TestObservedVoterCompletesNoQuorumWithReplacedProcesses(t *testing.T) {
 
 // Node 4 is dead, so observing node 5 would complete no quorum. The shard needs node 5 to recover instead.
 func TestRebootDoesNotPostponeCommittedRecoveryOfAnotherMember(t *testing.T) {
-	c := startUpgradedCluster(t, majorityTable)
+	c := startCluster(t, majorityTable)
 	recoveryEntry := c.drop(filter{to: nodeIDs{5}, predicate: func(sent *envelope) bool { return sent.RecoveryIndex != 0 }})
 	c.rebootNodes(5)
 	c.Advance(settleDelay)

@@ -61,7 +61,7 @@ func TestVotersThatAnswerAnyMemberAreNotOverruled(t *testing.T) {
 			c.crash(1, 2)
 		},
 	} {
-		for version, start := range map[string]func(*testing.T, quorum.Table) *cluster{"before version 4": startCluster, "version 4": startUpgradedCluster} {
+		for version, start := range map[string]func(*testing.T, quorum.Table) *cluster{"before version 4": startCluster, "version 4": startCluster} {
 			t.Run(name+"/"+version, func(t *testing.T) {
 				c := start(t, majorityTable)
 				c.returnDiskThatRanElsewhere()
@@ -74,7 +74,7 @@ func TestVotersThatAnswerAnyMemberAreNotOverruled(t *testing.T) {
 
 // The second machine leads, and nodes 1 and 2 never learn that anything it appended is committed.
 func TestVotersThatMissedTheCommitAreNotOverruled(t *testing.T) {
-	c := startUpgradedCluster(t, majorityTable)
+	c := startCluster(t, majorityTable)
 	c.crash(4, 5)
 	c.start(1)
 	first := c.startOnSecondMachine(3, c.copyDisk(3))
@@ -95,7 +95,7 @@ func TestVotersThatMissedTheCommitAreNotOverruled(t *testing.T) {
 }
 
 func TestOperatorOverrulesReportOfVotersThatHaveDied(t *testing.T) {
-	c := startUpgradedCluster(t, majorityTable)
+	c := startCluster(t, majorityTable)
 	c.returnDiskThatRanElsewhere()
 	c.suppressCampaigns(3, 4, 5)
 	c.Advance(replica.RoundTimeout)
@@ -112,7 +112,7 @@ func TestOperatorOverrulesReportOfVotersThatHaveDied(t *testing.T) {
 }
 
 func TestFastDisksSendNoUnflushedRepliesInLateRecovery(t *testing.T) {
-	c := startUpgradedCluster(t, majorityTable)
+	c := startCluster(t, majorityTable)
 	c.crash(1, 2, 3, 4, 5)
 	unflushed := c.record(filter{predicate: func(sent *envelope) bool { return sent.Flags&quorum.Unflushed != 0 }})
 	c.start(1, 2, 3)

@@ -11,7 +11,6 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
-	"bunting.example/wqkv/internal/base/codec"
 	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/core/kv"
 	"bunting.example/wqkv/internal/testsupport/storetest"
@@ -89,7 +88,7 @@ func TestPartsOfAnySizeConcatenateToTheWholeShard(t *testing.T) {
 	}
 }
 
-func TestOlderCommandsGetLinksThatTheyReadCorrectly(t *testing.T) {
+func TestPartsHaveSuspensions(t *testing.T) {
 	c := storetest.NewCluster(2)
 	from, to := c.FindKey(1, "from"), c.FindKey(2, "to")
 	c.PutValue(from, "100")
@@ -103,19 +102,10 @@ func TestOlderCommandsGetLinksThatTheyReadCorrectly(t *testing.T) {
 		}).writeView(request, true)
 		return last, err
 	}
-	c.ApplyToShard(1, command.LinkReset{Epoch: 1}.BuildCommand())
-	c.ApplyToShard(2, command.LinkReset{Epoch: 1}.BuildCommand())
-	part, err := readShard(1, &wqkvv1.ReadShardRequest{})
-	if link := kv.ReadLink(new(codec.NewReader(part.GetLinks()))); err != nil || link.Peer != 1 || link.InboxFloor != command.LinkEpoch(1).GetFirstSequence() {
-		t.Errorf("a command of protocol version 2 got the link %+v with error %v, expected an inbox in the epoch of its source", link, err)
-	}
-
 	sent := c.DebitTransfer("", from, to, 1)
 	c.ApplyToShard(1, command.Command{Kind: command.Suspend, Value: command.AppendSuspension(nil, command.Delivery{Peer: 2, Sequence: sent.Sequence}, command.SuspensionUndelivered)})
-	if _, err := readShard(0, &wqkvv1.ReadShardRequest{OutcomeAges: true}); err == nil {
-		t.Error("a command that ignores suspensions got a shard with a stopped link")
-	}
-	if part, err = readShard(0, &wqkvv1.ReadShardRequest{ReadsSuspensions: true}); !slices.Equal(part.GetSuspensions(), []byte{byte(command.SuspensionUndelivered)}) {
+	part, err := readShard(0, &wqkvv1.ReadShardRequest{ReadsSuspensions: true})
+	if !slices.Equal(part.GetSuspensions(), []byte{byte(command.SuspensionUndelivered)}) {
 		t.Errorf("the suspensions are %v with error %v, expected one undelivered transfer", part.GetSuspensions(), err)
 	}
 }

@@ -25,7 +25,7 @@ func TestRestoredRowsPassAFenceAheadOfThisMachine(t *testing.T) {
 	failOnError(t, err)
 
 	nodes := routertest.NewCluster(t, 6, 1)
-	nodes.SetProtocolVersion(protocol.Version4)
+	nodes.SetProtocolVersion(protocol.Latest)
 	var fenceMs, rowMs atomic.Int64
 	for _, node := range nodes.ListNodes() {
 		node.SetScript(func(call *routertest.Call) {
