@@ -74,7 +74,7 @@ func init() {
 		},
 		{
 			name: "write_ignores_silent_read_quorum", file: "core/quorum/voters.go",
-			original: "limit = min(limit, t.thresholds[Read])", replacement: "",
+			original: "limit = min(limit, t.storedReadThreshold)", replacement: "",
 			testPackage: "core/replica", testName: "TestClonedDiskCommitsNothingBesideReadQuorumOfItsOriginal",
 		},
 		{

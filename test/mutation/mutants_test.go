@@ -17,7 +17,7 @@ var mutants = []mutant{
 	},
 	{
 		name: "r_plus_w_equals_t", file: "core/quorum/voters.go",
-		original: "Read: table.ReadThreshold", replacement: "Read: table.SumVotes() - table.WriteThreshold",
+		original: "Read: table.GetEffectiveReadThreshold()", replacement: "Read: table.SumVotes() - table.WriteThreshold",
 		testPackage: "core/replica", testName: "TestReadOneVoteShortOfQuorumIsRefused",
 	},
 	{

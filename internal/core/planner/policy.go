@@ -15,6 +15,8 @@ const minZoneCount = 3
 // policy contains the limits that a table must satisfy beyond quorum intersection.
 type policy struct {
 	minWriteCopies, failureMargin int
+	// minoritySize is the largest minority of the replica count, which a joining member does not raise.
+	minoritySize int
 }
 
 // buildPolicy returns the limits for a shard with degradedCount slow or down members.
@@ -23,7 +25,7 @@ func buildPolicy(settings placement.Settings, degradedCount int) policy {
 	copies := cmp.Or(settings.MinWriteCopies, minority+1)
 	// No table has a margin above ReplicaCount - copies.
 	margin := min(max(minority-degradedCount, 1), minority, settings.ReplicaCount-copies)
-	return policy{minWriteCopies: copies, failureMargin: cmp.Or(settings.FailureMargin, margin)}
+	return policy{minWriteCopies: copies, failureMargin: cmp.Or(settings.FailureMargin, margin), minoritySize: minority}
 }
 
 // ComputeRequiredMargin returns the failure margin that policy requires with degradedCount slow or down members.
@@ -93,15 +95,31 @@ func survivesZoneLoss(table quorum.Table, clusterMap *placement.Map) bool {
 	return true
 }
 
+// computeMinReadThreshold returns the lowest R that intersects every write quorum and exceeds the votes of any minority.
+// It exceeds the total votes if a minority has them all.
+func computeMinReadThreshold(table quorum.Table, limits policy) int {
+	table.ReadThreshold = max(table.SumVotes()-table.WriteThreshold, table.SumHeaviestVotes(limits.minoritySize)) + 1
+	return table.GetEffectiveReadThreshold()
+}
+
+// checkReadThreshold fails if a minority of replaced processes could answer reads among themselves.
+func checkReadThreshold(table quorum.Table, limits policy) error {
+	if votes := table.SumHeaviestVotes(limits.minoritySize); votes >= table.ReadThreshold {
+		return fmt.Errorf("minority rule: %d members have %d votes, expected fewer than R=%d", limits.minoritySize, votes, table.ReadThreshold)
+	}
+	return nil
+}
+
 // chooseThresholds returns the table with the lowest W that gives minWriteCopies, and the lowest R for that W.
-func chooseThresholds(members []quorum.Member, minWriteCopies int) quorum.Table {
+// If a minority has all votes, the result fails checkReadThreshold.
+func chooseThresholds(members []quorum.Member, limits policy) quorum.Table {
 	table := quorum.Table{Members: members}
 	total := table.SumVotes()
 	table.WriteThreshold = total/2 + 1
-	for table.WriteThreshold < total && CountWriteCopies(table) < minWriteCopies {
+	for table.WriteThreshold < total && CountWriteCopies(table) < limits.minWriteCopies {
 		table.WriteThreshold++
 	}
-	table.ReadThreshold = total - table.WriteThreshold + 1
+	table.ReadThreshold = min(computeMinReadThreshold(table, limits), total)
 	return table
 }
 
@@ -135,7 +153,7 @@ func CheckTable(table quorum.Table, clusterMap *placement.Map, unhealthy func(qu
 	if critical := findCriticalZone(table, zones); critical >= 0 {
 		return fmt.Errorf("zone rule: losing zone %q leaves fewer than W=%d votes", zones[critical], table.WriteThreshold)
 	}
-	return nil
+	return checkReadThreshold(table, limits)
 }
 
 // BuildTable returns the table with these votes and the lowest thresholds that the
@@ -147,7 +165,7 @@ func BuildTable(members []quorum.Member, clusterMap *placement.Map, unhealthy fu
 	if err := table.Validate(); err != nil {
 		return quorum.Table{}, err
 	}
-	table = chooseThresholds(table.Members, buildPolicy(clusterMap.Settings, 0).minWriteCopies)
+	table = chooseThresholds(table.Members, buildPolicy(clusterMap.Settings, 0))
 	if err := CheckTable(table, clusterMap, unhealthy); err != nil {
 		return quorum.Table{}, err
 	}

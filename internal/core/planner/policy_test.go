@@ -51,19 +51,19 @@ func TestSearchChoosesDocumentedTables(t *testing.T) {
 		{zones: "aaaaaa", classes: "hhhhss", votes: "111110", expected: "111110 W3 R3"},
 		{zones: "aaaaaa", classes: "hhhsss", votes: "111110", expected: "111110 W3 R3"},
 		{zones: "aaaaaaa", classes: "hhhhhhh", votes: "1111110", expected: "1111111 W4 R4"},
-		{zones: "aaaaaaa", classes: "hhhhhhs", votes: "1111111", expected: "1111110 W4 R3"},
-		{zones: "aaaaaaa", classes: "hhhhhss", votes: "1111111", expected: "1111100 W4 R2"},
-		{zones: "aaaaa", classes: "hhhhs", votes: "11111", expected: "11110 W3 R2"},
-		{zones: "aaaaaaa", classes: "hhhhhhh", votes: "1111111", settings: lowered, expected: "2211111 W5 R5"},
+		{zones: "aaaaaaa", classes: "hhhhhhs", votes: "1111111", expected: "1111110 W4 R4"},
+		{zones: "aaaaaaa", classes: "hhhhhss", votes: "1111111", expected: "1111100 W4 R4"},
+		{zones: "aaaaa", classes: "hhhhs", votes: "11111", expected: "11110 W3 R3"},
+		{zones: "aaaaaaa", classes: "hhhhhhh", votes: "1111111", settings: lowered, expected: "2211111 W5 R6"},
 		// The zone rule wins at 5 and 7, and never conflicts at 6.
 		{zones: "aabbc", classes: "hhhhs", votes: "11111", expected: "11111 W3 R3"},
 		{zones: "aaabbcc", classes: "hhhhhhs", votes: "1111111", expected: "1111111 W4 R4"},
-		{zones: "aaabbcc", classes: "hhshhhs", votes: "1111111", expected: "1101111 W4 R3"},
+		{zones: "aaabbcc", classes: "hhshhhs", votes: "1111111", expected: "1101111 W4 R4"},
 		{zones: "aabbcc", classes: "hhhhhs", votes: "211111", expected: "111110 W3 R3"},
 		// Probation delays a promotion, except one that restores the margin or a fast quorum.
 		{zones: "aaaaaaa", classes: "hhhhhhp", votes: "1111110", expected: "1111111 W4 R4"},
 		{zones: "aaaaaa", classes: "hhhhsp", votes: "111110", expected: "111110 W3 R3"},
-		{zones: "aaaaaaa", classes: "hhhhhdp", votes: "1111110", expected: "1111101 W4 R3"},
+		{zones: "aaaaaaa", classes: "hhhhhdp", votes: "1111110", expected: "1111101 W4 R4"},
 		{zones: "aaaaaa", classes: "hhhhdp", votes: "111110", expected: "111101 W3 R3"},
 		{zones: "aaaaaa", classes: "hhsssp", votes: "111110", expected: "111101 W3 R3"},
 	} {
@@ -88,6 +88,7 @@ func TestBuildTableNamesViolatedRule(t *testing.T) {
 	for _, test := range []struct{ zones, votes, expected string }{
 		{"aaaaaa", "211111", "211111 W4 R4"},
 		{"aaaaaa", "111111", "111111 W4 R3"},
+		{"aaaaa", "11111", "11111 W3 R3"},
 		{"aaaaaa", "110000", "min_write_copies"},
 		{"aaaaaa", "511111", "failure_margin"},
 		{"aaaaaaa", "1111110", "failure_margin"},
@@ -110,13 +111,7 @@ func isAllowedNaively(table quorum.Table, zones string, unhealthyCount int) bool
 	for index, zone := range zones {
 		zoneMasks[zone] |= 1 << index
 	}
-	hasWriteQuorum := func(mask int) bool {
-		votes := 0
-		for index, entry := range table.Members {
-			votes += entry.Votes * (mask >> index & 1)
-		}
-		return votes >= table.WriteThreshold
-	}
+	hasWriteQuorum := func(mask int) bool { return sumVotesNaively(table, mask) >= table.WriteThreshold }
 	for mask := range 1 << len(zones) {
 		size := bits.OnesCount(uint(mask))
 		if size <= minority && hasWriteQuorum(mask) || size <= max(minority-unhealthyCount, 1) && !hasWriteQuorum(^mask) {
@@ -128,7 +123,23 @@ func isAllowedNaively(table quorum.Table, zones string, unhealthyCount int) bool
 			return false
 		}
 	}
-	return table.Validate() == nil
+	return table.Validate() == nil && !hasMinorityReadQuorum(table, len(zones))
+}
+
+func sumVotesNaively(table quorum.Table, mask int) (votes int) {
+	for index, entry := range table.Members {
+		votes += entry.Votes * (mask >> index & 1)
+	}
+	return votes
+}
+
+func hasMinorityReadQuorum(table quorum.Table, replicaCount int) bool {
+	for mask := range 1 << len(table.Members) {
+		if 2*bits.OnesCount(uint(mask)) < replicaCount && sumVotesNaively(table, mask) >= table.ReadThreshold {
+			return true
+		}
+	}
+	return false
 }
 
 func TestCheckTableAgreesWithNaiveVersion(t *testing.T) {
@@ -141,7 +152,7 @@ func TestCheckTableAgreesWithNaiveVersion(t *testing.T) {
 		}
 		table, unhealthyCount := quorum.Table{Members: parseVotes(votes)}, random.IntN(4)
 		table.WriteThreshold = table.SumVotes()/2 + random.IntN(3)
-		table.ReadThreshold = table.SumVotes() - table.WriteThreshold + 1
+		table.ReadThreshold = table.SumVotes() - table.WriteThreshold + 1 + random.IntN(3)
 		err := CheckTable(table, buildShardMap(zones, placement.Settings{}), func(id quorum.NodeID) bool { return int(id) <= unhealthyCount })
 		if expected := isAllowedNaively(table, zones, unhealthyCount); expected != (err == nil) {
 			t.Fatalf("%s in zones %s with %d unhealthy: error %v, expected allowed=%v", formatTable(table), zones, unhealthyCount, err, expected)

@@ -4,6 +4,7 @@ import (
 	"math/bits"
 	"slices"
 
+	"bunting.example/wqkv/internal/base/invariant"
 	"bunting.example/wqkv/internal/core/placement"
 	"bunting.example/wqkv/internal/core/quorum"
 )
@@ -13,6 +14,8 @@ import (
 // constant inputs the search reaches a fixed point in one step.
 const (
 	copiesDeficit = iota
+	// minorityReads is 1 if R is below computeMinReadThreshold, as in a table of an earlier release.
+	minorityReads
 	zoneViolation
 	marginDeficit
 	// needsSlowVoter is 1 if no write quorum consists of fast members.
@@ -123,6 +126,7 @@ func (s *tableSearch) scoreTable(table quorum.Table, limits policy) score {
 	}
 	copies, margin := CountWriteCopies(table), ComputeFailureMargin(table)
 	result[copiesDeficit] = max(limits.minWriteCopies-copies, 0)
+	result[minorityReads] = countIf(table.ReadThreshold < computeMinReadThreshold(table, limits))
 	result[marginDeficit] = max(limits.failureMargin-margin, 0)
 	result[zoneViolation] = countIf(!s.ignoresZones && findCriticalZone(table, zones[:len(s.members)]) >= 0)
 	result[blocksReboot] = countIf(table.ReadThreshold < s.findRebootReadThreshold(table))
@@ -175,8 +179,8 @@ func (s *tableSearch) searchTables(heavyOrder []int) (best quorum.Table, bestSco
 			if !valid || len(s.members)-bits.OnesCount(uint(nonVoters)) > maxVoters {
 				continue
 			}
-			table := chooseThresholds(candidate, limits.minWriteCopies)
-			if readyVotes < table.WriteThreshold {
+			table := chooseThresholds(candidate, limits)
+			if readyVotes < table.WriteThreshold || table.SumHeaviestVotes(limits.minoritySize) == table.SumVotes() {
 				continue
 			}
 			table.ReadThreshold = max(table.ReadThreshold, s.findRebootReadThreshold(table))
@@ -187,9 +191,16 @@ func (s *tableSearch) searchTables(heavyOrder []int) (best quorum.Table, bestSco
 			}
 		}
 		if nonVoters == 0 {
-			return best, bestScore, found
+			break
 		}
 	}
+	if !found {
+		return best, bestScore, false
+	}
+	if err := checkReadThreshold(best, limits); err != nil {
+		invariant.Failf("the search chose the table %+v: %v", best, err)
+	}
+	return best, bestScore, true
 }
 
 // assignVotes fills candidate. nonVoters is a bit set of member indexes.

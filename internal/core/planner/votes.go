@@ -136,10 +136,15 @@ func (s *shardPlan) explainVotes(table quorum.Table) string {
 			clauses = append(clauses, m.getName()+" should lead and has the extra vote")
 		}
 	}
-	if margin, full := ComputeFailureMargin(table), buildPolicy(s.clusterMap.Settings, 0).failureMargin; margin < full {
-		clauses = append(clauses, fmt.Sprintf("the shard tolerates the failure of %d voters instead of %d", margin, full))
+	limits := buildPolicy(s.clusterMap.Settings, 0)
+	margin := ComputeFailureMargin(table)
+	if margin < limits.failureMargin {
+		clauses = append(clauses, fmt.Sprintf("the shard tolerates the failure of %d voters instead of %d", margin, limits.failureMargin))
 	}
-	if table.ReadThreshold > table.SumVotes()-table.WriteThreshold+1 {
+	if s.view.Table.ReadThreshold < computeMinReadThreshold(s.view.Table, limits) {
+		clauses = append(clauses, "R rises, so that no minority is a read quorum")
+	}
+	if table.ReadThreshold > computeMinReadThreshold(table, limits) {
 		clauses = append(clauses, fmt.Sprintf("R is %d, so that a reboot does not make the shard wait for a voter that is down", table.ReadThreshold))
 	}
 	if len(clauses) == 0 {

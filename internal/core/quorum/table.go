@@ -48,6 +48,31 @@ func (t Table) SumVotes() int {
 	return total
 }
 
+// SumHeaviestVotes returns the most votes that memberCount members have together.
+func (t Table) SumHeaviestVotes(memberCount int) int {
+	var buffer [MaxMembers]int
+	votes := buffer[:0]
+	for _, member := range t.Members {
+		votes = append(votes, member.Votes)
+	}
+	slices.Sort(votes)
+	total := 0
+	for _, memberVotes := range votes[max(len(votes)-memberCount, 0):] {
+		total += memberVotes
+	}
+	return total
+}
+
+// GetEffectiveReadThreshold returns the votes that a read needs. Replaced processes cannot learn from each other
+// that they are replaced, so no minority may be a read quorum, whatever ReadThreshold an earlier release has stored.
+//
+// The raise stops at W. The members that join during a move would otherwise enlarge the minority until a shard
+// could write but not read, and a set with W votes needs no read quorum to serve: it can elect a leader.
+func (t Table) GetEffectiveReadThreshold() int {
+	minorityVotes := t.SumHeaviestVotes((len(t.Members) - 1) / 2)
+	return max(t.ReadThreshold, min(minorityVotes+1, t.WriteThreshold))
+}
+
 // FindMember returns the index of node in Members, or -1.
 func (t Table) FindMember(node NodeID) int {
 	return slices.IndexFunc(t.Members, func(member Member) bool { return member.Node == node })

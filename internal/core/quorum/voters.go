@@ -79,6 +79,8 @@ type indexedTable struct {
 	votes      [2 * MaxMembers]uint8
 	withVotes  Set
 	thresholds [2]int
+	// storedReadThreshold is at most thresholds[Read]. A process of an earlier release reads with it.
+	storedReadThreshold int
 	// maxOldDisks is the largest minority of the members, and at least 1.
 	maxOldDisks int
 }
@@ -90,7 +92,11 @@ func NewVoters(tables ...Table) Voters {
 		if len(table.Members) == 0 {
 			continue
 		}
-		indexed := indexedTable{thresholds: [2]int{Read: table.ReadThreshold, Write: table.WriteThreshold}, maxOldDisks: max((len(table.Members)-1)/2, 1)}
+		indexed := indexedTable{
+			thresholds:          [2]int{Read: table.GetEffectiveReadThreshold(), Write: table.WriteThreshold},
+			storedReadThreshold: table.ReadThreshold,
+			maxOldDisks:         max((len(table.Members)-1)/2, 1),
+		}
 		for _, member := range table.Members {
 			if !slices.Contains(voters.Nodes, member.Node) {
 				voters.Nodes = append(voters.Nodes, member.Node)
@@ -167,7 +173,7 @@ func (t *indexedTable) hasQuorum(kind Kind, replies Replies) bool {
 func (t *indexedTable) toleratesOldDisks(kind Kind, absent, unverified Set, oldDiskCount int) bool {
 	limit := t.thresholds[Write]
 	if kind == Write {
-		limit = min(limit, t.thresholds[Read])
+		limit = min(limit, t.storedReadThreshold)
 	}
 	return t.sumVotes(absent)+t.sumLargestVotes(unverified&^absent, oldDiskCount) < limit
 }

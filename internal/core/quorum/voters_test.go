@@ -1,6 +1,7 @@
 package quorum
 
 import (
+	"math/bits"
 	"math/rand/v2"
 	"reflect"
 	"slices"
@@ -31,7 +32,7 @@ type memberState struct {
 
 // hasQuorumNaively restates the three rules one member at a time.
 func hasQuorumNaively(table Table, kind Kind, states map[NodeID]memberState) bool {
-	threshold := table.ReadThreshold
+	threshold := table.GetEffectiveReadThreshold()
 	if kind == Write {
 		threshold = table.WriteThreshold
 	}
@@ -105,6 +106,25 @@ func TestEveryQuorumIntersectsEveryWriteQuorum(t *testing.T) {
 		for set := range Set(1) << len(voters.Nodes) {
 			if voters.ReachesThreshold(Write, set) && (voters.ReachesThreshold(Read, ^set) || voters.ReachesThreshold(Write, ^set)) {
 				t.Fatalf("table %v has a quorum that is disjoint from the write quorum %b", table, set)
+			}
+		}
+	}
+}
+
+func TestNoMinorityIsOnlyAReadQuorum(t *testing.T) {
+	random := rand.New(rand.NewPCG(5, 5))
+	for range 2000 {
+		table := drawTable(random)
+		voters := NewVoters(table)
+		for set := range Set(1) << len(voters.Nodes) {
+			isMinority := 2*bits.OnesCount32(uint32(set)) < len(table.Members)
+			isReadQuorum := voters.ReachesThreshold(Read, set)
+			isWriteQuorum := voters.ReachesThreshold(Write, set)
+			if isMinority && isReadQuorum && !isWriteQuorum {
+				t.Fatalf("the minority %b is a read quorum of table %v", set, table)
+			}
+			if isWriteQuorum && !isReadQuorum && table.ReadThreshold <= table.WriteThreshold {
+				t.Fatalf("the write quorum %b is no read quorum of table %v", set, table)
 			}
 		}
 	}

@@ -9,10 +9,10 @@ import (
 )
 
 func TestReadNeedsNoLeaderAndNoDisk(t *testing.T) {
-	c := startCluster(t, buildTable(2, 4, 1, 1, 1, 1, 1))
-	c.crash(1, 2, 3)
-	c.setDiskStalled(true, 4, 5)
-	c.expectValue("old", 4, 5)
+	c := startCluster(t, buildTable(3, 4, 1, 1, 1, 1, 1))
+	c.crash(1, 2)
+	c.setDiskStalled(true, 3, 4, 5)
+	c.expectValue("old", 3, 4, 5)
 }
 
 func TestReadOneVoteShortOfQuorumIsRefused(t *testing.T) {

@@ -17,7 +17,7 @@ type damageState struct {
 	rolledBack nodeSet
 	// recovered contains the damaged nodes whose recovery has ended but may not be flushed yet.
 	recovered nodeSet
-	// hasSecondMachine lowers the limit to R votes too: replaced processes that have those answer reads among themselves.
+	// hasSecondMachine lowers the limit to a minority or R votes too: more replaced processes answer reads among themselves.
 	hasSecondMachine bool
 	// hasLastingStall keeps cutPowerAndStallDisk from ending its own stall by another reboot.
 	hasLastingStall bool

@@ -114,6 +114,7 @@ func (o *shardOracle) recordEntry(observed *process, index uint64, seen replica.
 		if c.trace != nil {
 			c.tracef("shard %d %s appends %v %s: %s", o.id, observed.name, position, c.describeConfig(&config), config.Reason)
 		}
+		c.checkPlannedReadThreshold(&config)
 		if !c.toleratesLoss(config.Table, c.damaged) {
 			panic(outOfLimits{})
 		}

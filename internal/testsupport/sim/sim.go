@@ -42,6 +42,8 @@ func Run(seed uint64, trace io.Writer) (Result, error) {
 			c.addExtendedFault(&s)
 		} else if isRunningStallSeed(seed) {
 			configureRunningStall(&s)
+		} else if isReplacedMinoritySeed(seed) {
+			configureReplacedMinority(&s)
 		}
 		c.start(s)
 		c.runFaultPhase()

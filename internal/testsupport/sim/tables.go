@@ -21,7 +21,7 @@ func (c *cluster) sumVotes(table quorum.Table, set nodeSet) int {
 
 func (c *cluster) hasQuorum(config *replica.Config, kind quorum.Kind, set nodeSet) bool {
 	for _, table := range [...]quorum.Table{config.Table, config.Old} {
-		if c.sumVotes(table, set) < [...]int{quorum.Read: table.ReadThreshold, quorum.Write: table.WriteThreshold}[kind] {
+		if c.sumVotes(table, set) < [...]int{quorum.Read: table.GetEffectiveReadThreshold(), quorum.Write: table.WriteThreshold}[kind] {
 			return false
 		}
 	}
@@ -30,13 +30,18 @@ func (c *cluster) hasQuorum(config *replica.Config, kind quorum.Kind, set nodeSe
 
 func (c *cluster) toleratesLoss(table quorum.Table, lost nodeSet) bool {
 	oldDiskCount := 0
+	lostCount := 0
 	for _, member := range table.Members {
+		if lost.has(c.findNode(member.Node)) {
+			lostCount++
+		}
 		if c.rolledBack.has(c.findNode(member.Node)) {
 			oldDiskCount++
 		}
 	}
 	votes := c.sumVotes(table, lost)
-	return votes < table.WriteThreshold && (!c.hasSecondMachine || votes < table.ReadThreshold) &&
+	// A replaced minority is tolerated whatever R the table has.
+	return votes < table.WriteThreshold && (!c.hasSecondMachine || votes < table.ReadThreshold || 2*lostCount < len(table.Members)) &&
 		(c.options.RecoveryTimeout == 0 || oldDiskCount <= 1 || 2*oldDiskCount < len(table.Members))
 }
 
