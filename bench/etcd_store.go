@@ -73,7 +73,7 @@ func readEtcdKey(ctx context.Context, client *clientv3.Client, key string) comma
 func compareAndSetEtcdKey(ctx context.Context, client *clientv3.Client, request *command.Command) command.Result {
 	key := string(request.Key)
 	response, err := client.Txn(ctx).
-		If(clientv3.Compare(clientv3.ModRevision(key), "=", int64(request.ExpectedVersion))).
+		If(clientv3.Compare(clientv3.ModRevision(key), "=", int64(request.Condition.ExpectedVersion))).
 		Then(clientv3.OpPut(key, string(request.Value))).Commit()
 	switch {
 	case errors.Is(err, rpctypes.ErrTooManyRequests):

@@ -48,7 +48,9 @@ type ResolveResult struct {
 // settles an Update, by the RequestID of its [Error]. After an error, call it again.
 // For a hold it describes the opening, never a Capture or a Void.
 func (c *Client) Resolve(ctx context.Context, request ResolveRequest) (ResolveResult, error) {
-	resolve := preparedWrite{Command: command.Command{Kind: command.Resolve, Key: []byte(request.Key), UnixMs: convertFirstSend(request.FirstSentAt)}}
+	resolve := preparedWrite{Command: command.Command{
+		Kind: command.Resolve, Key: []byte(request.Key), FirstSentMs: convertFirstSend(request.FirstSentAt),
+	}}
 	if resolve.setIdentity(request.RequestID, request.IdempotencyKey); resolve.err != nil {
 		return ResolveResult{}, resolve.err
 	}

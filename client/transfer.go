@@ -67,7 +67,8 @@ func (r *TransferRequest) prepareWrite() preparedWrite { return r.prepareTransfe
 
 func (r *TransferRequest) prepareTransfer(isHold bool) preparedWrite {
 	write := preparedWrite{Command: command.Command{
-		Kind: command.Transfer, Key: []byte(r.From), Destination: []byte(r.To), Amount: r.Amount, MinBalance: r.MinBalance,
+		Kind: command.Transfer, Key: []byte(r.From),
+		Transfer: command.TransferArguments{Destination: []byte(r.To), Amount: r.Amount, MinBalance: r.MinBalance},
 	}}
 	if write.setIdentity(r.RequestID, r.IdempotencyKey); isHold {
 		write.noteError(write.SetHoldTimeout(r.HoldTimeout))
@@ -76,14 +77,18 @@ func (r *TransferRequest) prepareTransfer(isHold bool) preparedWrite {
 }
 
 func (r *CaptureRequest) prepareWrite() preparedWrite {
-	write := preparedWrite{Command: command.Command{Kind: command.Capture, Key: []byte(r.From), UnixMs: convertFirstSend(r.FirstSentAt)}}
+	write := preparedWrite{Command: command.Command{
+		Kind: command.Capture, Key: []byte(r.From), FirstSentMs: convertFirstSend(r.FirstSentAt),
+	}}
 	write.setIdentity(r.RequestID, r.IdempotencyKey)
 	write.noteError(write.SetCaptureAmount(r.Amount))
 	return write
 }
 
 func (r *VoidRequest) prepareWrite() preparedWrite {
-	write := preparedWrite{Command: command.Command{Kind: command.Void, Key: []byte(r.From), UnixMs: convertFirstSend(r.FirstSentAt)}}
+	write := preparedWrite{Command: command.Command{
+		Kind: command.Void, Key: []byte(r.From), FirstSentMs: convertFirstSend(r.FirstSentAt),
+	}}
 	write.setIdentity(r.RequestID, r.IdempotencyKey)
 	return write
 }

@@ -126,7 +126,7 @@ func (m *updateMerger) takeTurn() bool {
 func (m *updateMerger) readBase(step command.TurnStep) (isBusy, isRead bool) {
 	ctx, cancel := m.buildContext()
 	defer cancel()
-	request := command.Command{Kind: command.Turn, TurnStep: step, Key: []byte(m.key)}
+	request := command.Command{Kind: command.Turn, Key: []byte(m.key), Turn: command.TurnArguments{Step: step}}
 	result, err := m.client.router.Do(ctx, &request)
 	if failure, isFailure := errors.AsType[*Error](convertError(err)); isFailure {
 		m.handleFailure(ctx, failure)
@@ -145,7 +145,10 @@ func (m *updateMerger) readBase(step command.TurnStep) (isBusy, isRead bool) {
 
 // commitChanges evaluates the batch on the base. It returns false, and writes nothing, if every function declines.
 func (m *updateMerger) commitChanges() bool {
-	request := command.Command{Kind: command.Put, Key: []byte(m.key), ExpectedVersion: m.base.Version, RequestID: command.NewRequestID()}
+	request := command.Command{
+		Kind: command.Put, Key: []byte(m.key), RequestID: command.NewRequestID(),
+		Condition: command.Condition{ExpectedVersion: m.base.Version},
+	}
 	request.SetBase(m.base.Value, m.base.Found)
 	var hasChange bool
 	if request.Value, hasChange = m.evaluateBatch(RequestID(request.RequestID)); hasChange {

@@ -45,8 +45,8 @@ func startUpdate(ctx context.Context, c *client.Client, update client.UpdateFunc
 
 func addDirectly(cluster *routertest.Cluster, delta int64) {
 	cluster.Apply(command.Command{
-		Kind: command.Add, Key: []byte(testKey), Delta: delta, Create: true,
-		MaxBalance: command.NoMaxBalance, RequestID: command.NewRequestID(),
+		Kind: command.Add, Key: []byte(testKey), RequestID: command.NewRequestID(),
+		Add: command.AddArguments{Delta: delta, Create: true, MaxBalance: command.NoMaxBalance},
 	})
 }
 

@@ -88,7 +88,8 @@ type WriteResult struct {
 
 func (r *PutRequest) prepareWrite() preparedWrite {
 	write := preparedWrite{Command: command.Command{
-		Kind: command.Put, Key: []byte(r.Key), Value: r.Value, ExpectedVersion: r.ExpectedVersion, Overwrite: r.Overwrite,
+		Kind: command.Put, Key: []byte(r.Key), Value: r.Value,
+		Condition: command.Condition{ExpectedVersion: r.ExpectedVersion, Overwrite: r.Overwrite},
 	}}
 	write.setIdentity(r.RequestID, r.IdempotencyKey)
 	if r.Balance != nil && r.Value != nil {
@@ -102,13 +103,19 @@ func (r *PutRequest) prepareWrite() preparedWrite {
 }
 
 func (r *DeleteRequest) prepareWrite() preparedWrite {
-	write := preparedWrite{Command: command.Command{Kind: command.Delete, Key: []byte(r.Key), ExpectedVersion: r.ExpectedVersion, Overwrite: r.Overwrite}}
+	write := preparedWrite{Command: command.Command{
+		Kind: command.Delete, Key: []byte(r.Key),
+		Condition: command.Condition{ExpectedVersion: r.ExpectedVersion, Overwrite: r.Overwrite},
+	}}
 	write.setIdentity(r.RequestID, r.IdempotencyKey)
 	return write
 }
 
 func (r *AddRequest) prepareWrite() preparedWrite {
-	write := preparedWrite{Command: command.Command{Kind: command.Add, Key: []byte(r.Key), Delta: r.Delta, Create: r.Create}}
+	write := preparedWrite{Command: command.Command{
+		Kind: command.Add, Key: []byte(r.Key),
+		Add: command.AddArguments{Delta: r.Delta, Create: r.Create},
+	}}
 	write.setIdentity(r.RequestID, r.IdempotencyKey)
 	if r.MinBalance != 0 || r.HasMinBalance {
 		write.SetBounds(&r.MinBalance, r.MaxBalance)

@@ -34,9 +34,12 @@ func (c *testCluster) listCloseFuncs(holdID command.RequestID) map[string]closeF
 	}
 	adaptCall := func(call func(*command.Command) (command.Result, error)) closeFunc {
 		return func(from string, amount int64) string {
-			request := command.Command{Kind: command.Capture, Key: []byte(from), Amount: amount, RequestID: holdID}
+			request := command.Command{
+				Kind: command.Capture, Key: []byte(from), RequestID: holdID,
+				Capture: command.CaptureArguments{Amount: amount},
+			}
 			if amount == voidAmount {
-				request.Kind, request.Amount = command.Void, 0
+				request.Kind, request.Capture.Amount = command.Void, 0
 			}
 			result, err := call(&request)
 			return describeAnswer(result.GetRejection(), err)

@@ -63,7 +63,10 @@ func (c *testCluster) checkMalformedCommands() {
 	requireNoError(c.t, err)
 	defer conn.Close()
 	encodePut := func(key string, valueBytes int) []byte {
-		return (&command.Command{Kind: command.Put, Key: []byte(key), Value: make([]byte, valueBytes), Overwrite: true, RequestID: command.NewRequestID()}).AppendTo(nil)
+		return (&command.Command{
+			Kind: command.Put, Key: []byte(key), Value: make([]byte, valueBytes), RequestID: command.NewRequestID(),
+			Condition: command.Condition{Overwrite: true},
+		}).AppendTo(nil)
 	}
 	key := c.findKey("frame/", 1)
 	for name, request := range map[string]command.SessionRequest{
@@ -74,7 +77,7 @@ func (c *testCluster) checkMalformedCommands() {
 		"oversized value":   {Shard: 1, Body: encodePut(key, command.MaxValueBytes+1)},
 		"wrong shard":       {Shard: 2, Body: encodePut(key, 1)},
 		"unknown shard":     {Shard: 9999, Body: encodePut(key, 1)},
-		"internal command":  {Shard: 1, Body: (&command.Command{Kind: command.Expire, HorizonMs: math.MaxInt64}).AppendTo(nil)},
+		"internal command":  {Shard: 1, Body: (new(command.ExpireArguments{HorizonMs: math.MaxInt64}.BuildCommand())).AppendTo(nil)},
 	} {
 		conn.Send(request.AppendTo(nil))
 		frame, err := conn.Receive()

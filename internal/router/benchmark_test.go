@@ -16,7 +16,7 @@ import (
 func fillWalletRequest(request *command.Command, keys [][]byte) {
 	*request = command.Command{Kind: command.Get, Key: keys[rand.N(len(keys))]}
 	if rand.N(5) == 0 {
-		request.Kind, request.Create, request.RequestID = command.Add, true, command.NewRequestID()
+		request.Kind, request.Add.Create, request.RequestID = command.Add, true, command.NewRequestID()
 	}
 }
 

@@ -46,8 +46,8 @@ func newFixture(t testing.TB, config Config) *fixture {
 
 func buildAdd(key string) *command.Command {
 	return &command.Command{
-		Kind: command.Add, Key: []byte(key), Delta: 1, Create: true,
-		MaxBalance: command.NoMaxBalance, RequestID: command.NewRequestID(),
+		Kind: command.Add, Key: []byte(key), RequestID: command.NewRequestID(),
+		Add: command.AddArguments{Delta: 1, Create: true, MaxBalance: command.NoMaxBalance},
 	}
 }
 

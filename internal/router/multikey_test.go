@@ -13,7 +13,10 @@ import (
 )
 
 func (f *fixture) storeKey(key string, valueBytes int) {
-	f.cluster.Apply(command.Command{Kind: command.Put, Key: []byte(key), Value: make([]byte, valueBytes), Overwrite: true, RequestID: command.NewRequestID()})
+	f.cluster.Apply(command.Command{
+		Kind: command.Put, Key: []byte(key), Value: make([]byte, valueBytes), RequestID: command.NewRequestID(),
+		Condition: command.Condition{Overwrite: true},
+	})
 }
 
 // The keys are sparse in the first half of the hashes and dense in the second, so that reads ahead exceed the limit.

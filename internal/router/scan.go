@@ -118,12 +118,12 @@ func (s *scanCall) selectParallelism(merged *scanRange) int {
 // readShard reads from cursor until the end of its shard, stopAt, or the capacity that merged leaves.
 func (s *scanCall) readShard(ctx context.Context, cursor uint64, merged *scanRange) (read scanRange, err error) {
 	shard := s.clusterMap.FindShard(cursor)
-	request := command.Command{Kind: command.Scan, Key: s.prefix, Cursor: cursor}
+	request := command.Command{Kind: command.Scan, Key: s.prefix, Scan: command.ScanArguments{Cursor: cursor}}
 	var page command.ScanPage
 	for {
-		request.Limit = uint32(s.limit - len(merged.entries) - len(read.entries))
+		request.Scan.Limit = uint32(s.limit - len(merged.entries) - len(read.entries))
 		result, err := s.router.DoOnShard(ctx, shard, &request)
-		if isExhausted(err) && request.Cursor != cursor {
+		if isExhausted(err) && request.Scan.Cursor != cursor {
 			return read, nil
 		} else if err != nil {
 			return read, err
@@ -132,8 +132,8 @@ func (s *scanCall) readShard(ctx context.Context, cursor uint64, merged *scanRan
 			return read, &Error{Status: command.StatusUnavailable, Message: fmt.Sprintf("scan page of shard %d: %v", shard, err)}
 		}
 		read.entries, read.sizeBytes = append(read.entries, page.Entries...), read.sizeBytes+len(result.Value)
-		read.nextCursor, read.isDone, request.Cursor = page.NextCursor, page.Done, page.NextCursor
-		if page.Done || len(page.Entries) >= int(request.Limit) || merged.sizeBytes+read.sizeBytes >= maxScanBytes || time.Now().After(s.stopAt) {
+		read.nextCursor, read.isDone, request.Scan.Cursor = page.NextCursor, page.Done, page.NextCursor
+		if page.Done || len(page.Entries) >= int(request.Scan.Limit) || merged.sizeBytes+read.sizeBytes >= maxScanBytes || time.Now().After(s.stopAt) {
 			return read, nil
 		}
 	}

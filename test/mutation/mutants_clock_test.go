@@ -44,7 +44,7 @@ func init() {
 		},
 		{
 			name: "closing_presumes_recent_hold", file: "core/shard/holds.go",
-			original: "write.UnixMs = -1", replacement: "",
+			original: "write.FirstSentMs = -1", replacement: "",
 			testPackage: "core/engine", testName: "TestFirstVoidOfAShardDoesNotReportAForgottenKeyAsCanceled",
 		},
 		{

@@ -19,7 +19,7 @@ func init() {
 		},
 		{
 			name: "restore_trusts_tool_for_lost_horizons", file: "core/shard/restoring.go",
-			original: "s.proposeLostHorizons(step.HorizonMs)", replacement: "",
+			original: "s.proposeLostHorizons(fence.HorizonMs)", replacement: "",
 			testPackage: "core/engine", testName: "TestRestoredShardCancelsNoWriteThatItMayHaveLost",
 		},
 		{

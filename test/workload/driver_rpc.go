@@ -42,9 +42,16 @@ func (d *rpcDriver) sendCommand(ctx context.Context, request *command.Command) (
 func buildCommand(kind command.Kind, request history.Request) *command.Command {
 	built := &command.Command{
 		Kind: kind, Key: []byte(request.Key), RequestID: command.RequestID(request.RequestID),
-		Value: formatValue(request.Value), ExpectedVersion: request.ExpectedVersion, Overwrite: request.Overwrite,
-		Delta: request.Delta, MinBalance: request.MinBalance, MaxBalance: command.NoMaxBalance, Create: request.Create,
-		Destination: []byte(request.To), Amount: request.Amount, HoldTimeoutMs: request.HoldTimeout.Milliseconds(),
+		Value:     formatValue(request.Value),
+		Condition: command.Condition{ExpectedVersion: request.ExpectedVersion, Overwrite: request.Overwrite},
+		Add: command.AddArguments{
+			Delta: request.Delta, MinBalance: request.MinBalance, MaxBalance: command.NoMaxBalance, Create: request.Create,
+		},
+		Transfer: command.TransferArguments{
+			Destination: []byte(request.To), Amount: request.Amount, MinBalance: request.MinBalance,
+			HoldTimeoutMs: request.HoldTimeout.Milliseconds(),
+		},
+		Capture: command.CaptureArguments{Amount: request.Amount},
 	}
 	if request.UsesIdempotencyKey {
 		built.Flags = command.FlagIdempotencyKey

@@ -52,7 +52,7 @@ func (s schedule) readNumber(ctx context.Context, stepName, field string) int64 
 func (s schedule) addNumber(ctx context.Context, stepName, field string, delta int64) error {
 	request := command.Command{
 		Kind: command.Add, Key: buildScheduleKey(stepName, field), RequestID: command.NewRequestID(),
-		Delta: delta, MaxBalance: command.NoMaxBalance, Create: true,
+		Add: command.AddArguments{Delta: delta, MaxBalance: command.NoMaxBalance, Create: true},
 	}
 	return pollUntil(ctx, func() bool { _, err := s.router.Do(ctx, &request); return err == nil })
 }

@@ -17,23 +17,32 @@ var (
 	sampleKey      = []byte("account/00001234")
 	sampleCommands = []Command{
 		{Kind: Get, Key: sampleKey},
-		{Kind: Scan, Key: []byte{}, Cursor: math.MaxUint64, Limit: MaxScanLimit},
-		{Kind: Put, Key: sampleKey, RequestID: sampleID, Value: []byte("42"), ExpectedVersion: 1 << 40},
-		{Kind: Delete, Key: sampleKey, RequestID: sampleID, Overwrite: true},
-		{Kind: Add, Key: sampleKey, RequestID: sampleID, Delta: math.MinInt64, MaxBalance: NoMaxBalance},
-		{Kind: Add, Key: sampleKey, RequestID: sampleID, Create: true, Delta: 5, MinBalance: -9, MaxBalance: -1},
-		{Kind: Expire, Key: []byte{}, HorizonMs: 1 << 41},
-		{Kind: Fence, Key: []byte{}, HorizonMs: 7, VersionFloor: MaxVersionFloor},
-		{Kind: Add, Flags: FlagDefaultMinimum | FlagIdempotencyKey, Key: sampleKey, RequestID: RequestID{1}, Delta: 5, MaxBalance: -1},
-		{Kind: Resolve, Key: sampleKey, RequestID: sampleID, UnixMs: 1 << 41},
-		{Kind: Transfer, Key: sampleKey, RequestID: sampleID, ShardCount: 128, Destination: []byte("b"), Amount: math.MaxInt64, MinBalance: -5, HoldTimeoutMs: 9},
-		{Kind: Capture, Key: sampleKey, RequestID: sampleID, ShardCount: 1 << 16, Amount: 3},
+		{Kind: Scan, Key: []byte{}, Scan: ScanArguments{Cursor: math.MaxUint64, Limit: MaxScanLimit}},
+		{Kind: Put, Key: sampleKey, RequestID: sampleID, Value: []byte("42"), Condition: Condition{ExpectedVersion: 1 << 40}},
+		{Kind: Delete, Key: sampleKey, RequestID: sampleID, Condition: Condition{Overwrite: true}},
+		{Kind: Add, Key: sampleKey, RequestID: sampleID, Add: AddArguments{Delta: math.MinInt64, MaxBalance: NoMaxBalance}},
+		{Kind: Add, Key: sampleKey, RequestID: sampleID, Add: AddArguments{Create: true, Delta: 5, MinBalance: -9, MaxBalance: -1}},
+		ExpireArguments{HorizonMs: 1 << 41}.BuildCommand(),
+		FenceArguments{HorizonMs: 7, VersionFloor: MaxVersionFloor}.BuildCommand(),
+		{
+			Kind: Add, Flags: FlagDefaultMinimum | FlagIdempotencyKey, Key: sampleKey, RequestID: RequestID{1},
+			Add: AddArguments{Delta: 5, MaxBalance: -1},
+		},
+		{Kind: Resolve, Key: sampleKey, RequestID: sampleID, FirstSentMs: 1 << 41},
+		{
+			Kind: Transfer, Key: sampleKey, RequestID: sampleID, ShardCount: 128,
+			Transfer: TransferArguments{Destination: []byte("b"), Amount: math.MaxInt64, MinBalance: -5, HoldTimeoutMs: 9},
+		},
+		{Kind: Capture, Key: sampleKey, RequestID: sampleID, ShardCount: 1 << 16, Capture: CaptureArguments{Amount: 3}},
 		{Kind: Void, Key: sampleKey, RequestID: sampleID},
-		{Kind: Credit, Key: sampleKey, Amount: 3, Delivery: Delivery{Peer: 7, Sequence: 1 << 40, Floor: 1<<40 - MaxLinkTransfers + 1}},
-		{Kind: Refund, Key: sampleKey, Delivery: Delivery{Peer: 7, Sequence: 3, Reason: ReasonDestinationOverflow, IsUnanswered: true}},
+		{
+			Kind: Credit, Key: sampleKey,
+			Credit: CreditArguments{Amount: 3, Delivery: Delivery{Peer: 7, Sequence: 1 << 40, Floor: 1<<40 - MaxLinkTransfers + 1}},
+		},
+		RefundArguments{Delivery: Delivery{Peer: 7, Sequence: 3, Reason: ReasonDestinationOverflow, IsUnanswered: true}}.BuildCommand(sampleKey),
 		{Kind: Settle, Key: []byte{}, Value: AppendSettlement(nil, Delivery{Peer: 7, Sequence: 3})},
 		{Kind: Release, Key: sampleKey, Value: []byte("identity")},
-		{Kind: Advance, Key: []byte{}, ClockMs: 5, RetentionMs: 6, UnixMs: 7},
+		AdvanceArguments{ClockMs: 5, RetentionMs: 6, UnixMs: 7}.BuildCommand(),
 	}
 )
 
@@ -58,6 +67,9 @@ func TestCommandRoundTrip(t *testing.T) {
 	for _, expected := range sampleCommands {
 		encoded := expected.AppendTo(nil)
 		assertDecodesExactly(t, encoded, actual.Decode)
+		if expected.Key == nil {
+			expected.Key = []byte{}
+		}
 		if err := actual.Validate(MaxValueBytes); err != nil || !reflect.DeepEqual(actual, expected) {
 			t.Errorf("decoded %+v (validation error %v), expected %+v", actual, err, expected)
 		}
@@ -102,18 +114,30 @@ func TestValidateNamesInvalidArgument(t *testing.T) {
 		"key has 513 bytes":    {Kind: Get, Key: make([]byte, MaxKeyBytes+1)},
 		"UTF-8":                {Kind: Get, Key: []byte{0xff}},
 		"limit is 0":           {Kind: Scan},
-		"version floor":        {Kind: Fence, VersionFloor: MaxVersionFloor + 1},
+		"version floor":        FenceArguments{VersionFloor: MaxVersionFloor + 1}.BuildCommand(),
 		"value has 65537":      {Kind: Put, Key: sampleKey, RequestID: sampleID, Value: make([]byte, MaxValueBytes+1)},
-		"mutually exclusive":   {Kind: Put, Key: sampleKey, RequestID: sampleID, Overwrite: true, ExpectedVersion: 1},
-		"exceeds max_balance":  {Kind: Add, Key: sampleKey, RequestID: sampleID, MinBalance: 1},
-		"request_id is req":    {Kind: Delete, Key: sampleKey},
-		"from is empty":        {Kind: Void, RequestID: sampleID},
-		"to has 0 bytes":       {Kind: Transfer, Key: sampleKey, RequestID: sampleID, Amount: 1},
-		"the same key":         {Kind: Transfer, Key: sampleKey, RequestID: sampleID, Destination: sampleKey, Amount: 1},
-		"amount is 0":          {Kind: Transfer, Key: sampleKey, RequestID: sampleID, Destination: []byte("b")},
-		"amount is -1":         {Kind: Transfer, Key: sampleKey, RequestID: sampleID, Destination: []byte("b"), Amount: -1},
-		"amount is -2":         {Kind: Capture, Key: sampleKey, RequestID: sampleID, Amount: -2},
-		"version 4 UUID":       {Kind: Delete, Key: sampleKey, RequestID: RequestID(uuid.New())},
+		"mutually exclusive": {
+			Kind: Put, Key: sampleKey, RequestID: sampleID,
+			Condition: Condition{Overwrite: true, ExpectedVersion: 1},
+		},
+		"exceeds max_balance": {Kind: Add, Key: sampleKey, RequestID: sampleID, Add: AddArguments{MinBalance: 1}},
+		"request_id is req":   {Kind: Delete, Key: sampleKey},
+		"from is empty":       {Kind: Void, RequestID: sampleID},
+		"to has 0 bytes":      {Kind: Transfer, Key: sampleKey, RequestID: sampleID, Transfer: TransferArguments{Amount: 1}},
+		"the same key": {
+			Kind: Transfer, Key: sampleKey, RequestID: sampleID,
+			Transfer: TransferArguments{Destination: sampleKey, Amount: 1},
+		},
+		"amount is 0": {
+			Kind: Transfer, Key: sampleKey, RequestID: sampleID,
+			Transfer: TransferArguments{Destination: []byte("b")},
+		},
+		"amount is -1": {
+			Kind: Transfer, Key: sampleKey, RequestID: sampleID,
+			Transfer: TransferArguments{Destination: []byte("b"), Amount: -1},
+		},
+		"amount is -2":   {Kind: Capture, Key: sampleKey, RequestID: sampleID, Capture: CaptureArguments{Amount: -2}},
+		"version 4 UUID": {Kind: Delete, Key: sampleKey, RequestID: RequestID(uuid.New())},
 	} {
 		if err := invalid.Validate(MaxValueBytes); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("error = %v, expected it to contain %q", err, expected)

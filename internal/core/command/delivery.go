@@ -29,27 +29,12 @@ type Delivery struct {
 	// Floor, in a Credit, is a sequence below which the source has committed every transfer as settled.
 	Floor uint64
 	// SnapshotNumber is the source's in a Credit, whose result has the destination's.
-	// In a Settle or a Refund it is at least that of the destinations' answers.
+	// In a Refund it is at least that of the destination's answer.
 	SnapshotNumber uint64
 	// StampMs and IdentityHash, in a Credit, tell its transfer from another with the same sequence.
 	// Both are 0 for a transfer that was debited before protocol version 3.
 	StampMs      int64
 	IdentityHash uint64
-}
-
-func (d *Delivery) appendStamp(dst []byte) []byte {
-	if d.StampMs == 0 {
-		return dst
-	}
-	return codec.AppendUint64(binary.AppendUvarint(dst, uint64(d.StampMs)), d.IdentityHash)
-}
-
-func (d *Delivery) readStamp(reader *codec.Reader) {
-	if reader.Len() > 0 {
-		if d.StampMs, d.IdentityHash = int64(reader.Count(math.MaxInt64)), reader.Uint64(); d.StampMs == 0 {
-			reader.Fail()
-		}
-	}
 }
 
 func (d Delivery) appendTo(dst []byte) []byte {
@@ -60,14 +45,4 @@ func readDelivery(reader *codec.Reader) Delivery {
 	return Delivery{Peer: quorum.ShardID(reader.Count(maxShardID)), Sequence: reader.Uvarint()}
 }
 
-// AppendSettlement appends one delivery to the Value of a Settle.
-func AppendSettlement(dst []byte, delivery Delivery) []byte {
-	return codec.AppendBool(delivery.appendTo(dst), delivery.IsUnanswered)
-}
-
-// ReadSettlement reads what AppendSettlement wrote.
-func ReadSettlement(reader *codec.Reader) Delivery {
-	delivery := readDelivery(reader)
-	delivery.IsUnanswered = reader.Bool()
-	return delivery
-}
+func readSnapshotNumber(reader *codec.Reader) uint64 { return uint64(reader.Count(math.MaxInt64)) }

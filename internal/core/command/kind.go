@@ -1,110 +1,208 @@
 package command
 
-import "fmt"
+import (
+	"fmt"
 
-// Kind selects the operation. It shares the first byte of a command with three flags, so it is below 32.
-type Kind uint8
-
-// The zero Kind is invalid.
-const (
-	Get Kind = iota + 1
-	Scan
-	Put
-	Delete
-	Add
-	// Expire raises the request horizon to HorizonMs.
-	Expire
-	// Fence makes later versions exceed VersionFloor and raises the request
-	// horizon to HorizonMs. Only a restore proposes it.
-	Fence
-	// Import writes one row of an import or, with a BackupID, one key of a restore. It
-	// creates a missing key unless an earlier Import named that key and Create is unset.
-	Import
-	// Restore performs one RestoreStep on a whole shard.
-	Restore
-	// Resolve returns the first outcome of the write with its identity, or cancels that write.
-	Resolve
-	// Transfer debits Key, and delivers Amount to Destination or, with HoldTimeoutMs, holds it.
-	Transfer
-	// Capture delivers Amount of the hold with its identity, or all of it if Amount is 0.
-	Capture
-	// Void returns the hold with its identity to Key.
-	Void
-	// Credit adds the Amount of Delivery to Key, at most once. The source shard's leader sends it.
-	Credit
-	// Settle records that the deliveries in Value were credited; see AppendSettlement.
-	Settle
-	// Refund returns the amount of Delivery to Key, because its destination refused it.
-	Refund
-	// Release returns the expired hold that Value names to Key.
-	Release
-	// Advance raises the shard's clock, which times holds and idempotency keys.
-	Advance
-	// Snapshot performs the SnapshotRequest in Value.
-	Snapshot
-	// Turn reads the base of a Put; see TurnStep.
-	Turn
-	// Stamp makes UnixMs the stamp of the transfers that follow.
-	Stamp
-	// Suspend stalls or stops the links of the deliveries in Value; see AppendSuspension.
-	Suspend
-	// ResetLinks performs the LinkReset in Value.
-	ResetLinks
-	// SetSecret adds the kv.SecretRange in Value. It needs protocol version 4.
-	SetSecret
-
-	// KindCount is one more than the highest Kind.
-	KindCount
+	"bunting.example/wqkv/internal/base/protocol"
 )
 
-var kindNames = []string{
-	"", "get", "scan", "put", "delete", "add", "expire", "fence", "import", "restore",
-	"resolve", "transfer", "capture", "void", "credit", "settle", "refund", "release", "advance", "snapshot", "turn",
-	"stamp", "suspend", "reset_links", "set_secret",
+// Kind selects the operation. Its numeric values are a stored format, and their order has no meaning.
+type Kind uint8
+
+// The zero Kind is invalid, and 31 is longHeaderMark. docs/formats.md assigns a range of the others to each area.
+const (
+	// Get reads Key.
+	Get Kind = 1
+	// Scan reads one page of the keys that start with Key.
+	Scan Kind = 2
+	// Put stores Value at Key, if its Condition holds.
+	Put Kind = 3
+	// Delete removes Key, if its Condition holds.
+	Delete Kind = 4
+	// Add changes the balance of Key, within bounds.
+	Add Kind = 5
+	// Expire raises the request horizon.
+	Expire Kind = 6
+	// Fence raises the shard's versions and its request horizon. Only a restore proposes it.
+	Fence Kind = 7
+	// Import writes one row of an import or one key of a restore.
+	Import Kind = 8
+	// Restore performs one RestoreStep on a whole shard.
+	Restore Kind = 9
+	// Resolve returns the first outcome of the write with its identity, or cancels that write.
+	Resolve Kind = 10
+	// Transfer debits Key, and delivers the amount to another key or holds it.
+	Transfer Kind = 11
+	// Capture delivers all or a part of the hold with its identity.
+	Capture Kind = 12
+	// Void returns the hold with its identity to Key.
+	Void Kind = 13
+	// Credit adds the amount of a Delivery to Key, at most once. The source shard's leader sends it.
+	Credit Kind = 14
+	// Settle records that the deliveries in Value were credited; see AppendSettlement.
+	Settle Kind = 15
+	// Refund returns the amount of a Delivery to Key, because its destination refused it.
+	Refund Kind = 16
+	// Release returns the expired hold that Value names to Key.
+	Release Kind = 17
+	// Advance raises the shard's clock, which times holds and idempotency keys.
+	Advance Kind = 18
+	// Snapshot performs a SnapshotRequest.
+	Snapshot Kind = 19
+	// Turn reads the base of a Put; see TurnStep.
+	Turn Kind = 20
+	// Stamp sets the stamp of the transfers that follow.
+	Stamp Kind = 21
+	// Suspend stalls or stops the links of the deliveries in Value; see AppendSuspension.
+	Suspend Kind = 22
+	// ResetLinks performs a LinkReset.
+	ResetLinks Kind = 23
+	// SetSecret adds the range of key hashes, with its secret, in Value.
+	SetSecret Kind = 24
+)
+
+// kindProperties is a set of the facts that the methods of Kind report.
+type kindProperties uint16
+
+const (
+	isRead kindProperties = 1 << iota
+	isWrite
+	namesEarlierWrite
+	isClosing
+	isSettling
+	isShardWide
+	isLeaderOnly
+	isAllowedOnSystemShard
+	needsShardCount
+	// needsValidKey makes Validate require a key of the data API. Every write needs one too.
+	needsValidKey
+	// preservesSnapshot is the negation of ChangesSnapshot, so that an omission errs on the safe side.
+	preservesSnapshot
+	// hasLengthPrefix means that the encoded arguments are stored with their length. Command.Decode accepts any
+	// such bytes, since logged entries of these kinds have always replayed that way.
+	hasLengthPrefix
+)
+
+// kindInfo is one row of kinds.
+type kindInfo struct {
+	// name is empty for an unassigned number.
+	name       string
+	properties kindProperties
+	// minVersion is the protocol version that added the kind, or 0 if every supported version has it.
+	minVersion protocol.Version
+	// decode checks that the encoded arguments in Command.Value are well-formed. It is nil for a kind with
+	// hasLengthPrefix, and for one whose arguments are a field of Command: see Command.readArguments.
+	decode func(value []byte) error
+	// validate, unless it is nil, checks the encoded arguments of a caller's command against their limits.
+	validate func(value []byte, maxValueBytes int) error
 }
 
-func (k Kind) String() string { return formatEnum(kindNames, "kind", uint8(k)) }
+// kinds describes every kind of command.
+var kinds = [...]kindInfo{
+	Get:     {name: "get", properties: isRead | needsValidKey | isAllowedOnSystemShard},
+	Scan:    {name: "scan", properties: isRead | isAllowedOnSystemShard},
+	Turn:    {name: "turn", properties: isRead | needsValidKey},
+	Put:     {name: "put", properties: isWrite | isAllowedOnSystemShard},
+	Delete:  {name: "delete", properties: isWrite | isAllowedOnSystemShard},
+	Add:     {name: "add", properties: isWrite | isAllowedOnSystemShard},
+	Import:  {name: "import", properties: isWrite | isAllowedOnSystemShard},
+	Resolve: {name: "resolve", properties: isWrite | namesEarlierWrite | isSettling | isAllowedOnSystemShard},
 
-func (k Kind) isIn(kinds uint32) bool { return kinds>>k&1 != 0 }
+	Transfer: {name: "transfer", properties: isWrite | needsShardCount},
+	Capture:  {name: "capture", properties: isWrite | namesEarlierWrite | isClosing | isSettling | needsShardCount},
+	Void:     {name: "void", properties: isWrite | namesEarlierWrite | isClosing | isSettling},
+	Credit:   {name: "credit", properties: isSettling | needsValidKey},
+	Settle:   {name: "settle", properties: isLeaderOnly | preservesSnapshot},
+	Refund:   {name: "refund", properties: isLeaderOnly, decode: adaptDecoder(decodeRefund)},
+	Release:  {name: "release", properties: isLeaderOnly | hasLengthPrefix},
+	Suspend:  {name: "suspend", properties: isLeaderOnly | preservesSnapshot | hasLengthPrefix},
+
+	Expire:    {name: "expire", properties: isLeaderOnly | preservesSnapshot, decode: adaptDecoder(decodeExpire)},
+	Advance:   {name: "advance", properties: isLeaderOnly | preservesSnapshot, decode: adaptDecoder(decodeAdvance)},
+	Stamp:     {name: "stamp", properties: isLeaderOnly | preservesSnapshot, decode: adaptDecoder(decodeStamp)},
+	SetSecret: {name: "set_secret", properties: isLeaderOnly | preservesSnapshot | hasLengthPrefix},
+
+	Fence: {
+		name: "fence", properties: isShardWide | isAllowedOnSystemShard,
+		decode: adaptDecoder(decodeFence), validate: validateFence,
+	},
+	Restore: {
+		name: "restore", properties: isShardWide | needsShardCount | isAllowedOnSystemShard,
+		decode: adaptDecoder(decodeRestore), validate: validateRestore,
+	},
+	Snapshot: {
+		name: "snapshot", properties: isShardWide | preservesSnapshot | hasLengthPrefix,
+		validate: validateSnapshot,
+	},
+	ResetLinks: {
+		name: "reset_links", properties: isShardWide | needsShardCount | hasLengthPrefix,
+		validate: validateLinkReset,
+	},
+}
+
+// KindCount is one more than the highest Kind. Not every lower number is assigned: see Kind.IsKnown.
+const KindCount = Kind(len(kinds))
+
+// adaptDecoder turns the decoder of an argument type into a kindInfo.decode.
+func adaptDecoder[Arguments any](decode func(value []byte) (Arguments, error)) func(value []byte) error {
+	return func(value []byte) error {
+		_, err := decode(value)
+		return err
+	}
+}
+
+// getInfo returns the row of k, which is empty for an unknown kind.
+func (k Kind) getInfo() *kindInfo {
+	if k >= KindCount {
+		return &kinds[0]
+	}
+	return &kinds[k]
+}
+
+// hasAny reports whether k has at least one of properties.
+func (k Kind) hasAny(properties kindProperties) bool { return k.getInfo().properties&properties != 0 }
+
+func (k Kind) String() string {
+	if !k.IsKnown() {
+		return fmt.Sprintf("kind(%d)", uint8(k))
+	}
+	return k.getInfo().name
+}
+
+// IsKnown reports whether this release has the kind k.
+func (k Kind) IsKnown() bool { return k.getInfo().name != "" }
 
 // IsRead reports whether k is answered without a log entry.
-func (k Kind) IsRead() bool { return k == Get || k == Scan || k == Turn }
+func (k Kind) IsRead() bool { return k.hasAny(isRead) }
 
 // IsWrite reports whether k is a client's command that may modify one key and carries an identity.
-func (k Kind) IsWrite() bool {
-	return k.isIn(1<<Put | 1<<Delete | 1<<Add | 1<<Import | 1<<Resolve | 1<<Transfer | 1<<Capture | 1<<Void)
-}
+func (k Kind) IsWrite() bool { return k.hasAny(isWrite) }
 
 // NamesEarlierWrite reports whether the identity of k is that of another write, which may be of any age.
-func (k Kind) NamesEarlierWrite() bool { return k.isIn(1<<Resolve | 1<<Capture | 1<<Void) }
+func (k Kind) NamesEarlierWrite() bool { return k.hasAny(namesEarlierWrite) }
+
+// HasOwnIdentity reports whether k is a write that is applied at most once under its identity.
+func (k Kind) HasOwnIdentity() bool {
+	return k.getInfo().properties&(isWrite|namesEarlierWrite) == isWrite
+}
 
 // IsClosing reports whether k closes a hold at a client's request.
-func (k Kind) IsClosing() bool { return k == Capture || k == Void }
+func (k Kind) IsClosing() bool { return k.hasAny(isClosing) }
 
 // IsSettling reports whether k finishes earlier work, so that refusing it under overload would save nothing.
-func (k Kind) IsSettling() bool { return k == Credit || k.NamesEarlierWrite() }
+func (k Kind) IsSettling() bool { return k.hasAny(isSettling) }
 
 // IsShardWide reports whether k is a caller's command that names a shard and no key.
-func (k Kind) IsShardWide() bool { return k.isIn(1<<Fence | 1<<Restore | 1<<Snapshot | 1<<ResetLinks) }
+func (k Kind) IsShardWide() bool { return k.hasAny(isShardWide) }
 
 // ChangesSnapshot reports whether k can change a key or an outcome that a client can read.
-func (k Kind) ChangesSnapshot() bool {
-	return !k.isIn(1<<Expire | 1<<Settle | 1<<Advance | 1<<Snapshot | 1<<Stamp | 1<<Suspend | 1<<SetSecret)
-}
+func (k Kind) ChangesSnapshot() bool { return !k.hasAny(preservesSnapshot) }
 
 // IsLeaderOnly reports whether only a shard's leader may propose k.
-func (k Kind) IsLeaderOnly() bool {
-	return k.isIn(1<<Expire | 1<<Settle | 1<<Refund | 1<<Release | 1<<Advance | 1<<Stamp | 1<<Suspend | 1<<SetSecret)
-}
+func (k Kind) IsLeaderOnly() bool { return k.hasAny(isLeaderOnly) }
+
+// IsAllowedOnSystemShard reports whether a caller may send k to the system shard, which has no payments and no snapshots.
+func (k Kind) IsAllowedOnSystemShard() bool { return k.hasAny(isAllowedOnSystemShard) }
 
 // NeedsShardCount reports whether k can start a delivery, whose destination depends on Command.ShardCount.
-func (k Kind) NeedsShardCount() bool {
-	return k.isIn(1<<Transfer | 1<<Capture | 1<<Restore | 1<<ResetLinks)
-}
-
-func formatEnum(names []string, typeName string, value uint8) string {
-	if int(value) < len(names) && names[value] != "" {
-		return names[value]
-	}
-	return fmt.Sprintf("%s(%d)", typeName, value)
-}
+func (k Kind) NeedsShardCount() bool { return k.hasAny(needsShardCount) }

@@ -121,6 +121,11 @@ func DecodeLinkReset(value []byte) (LinkReset, error) {
 	return reset, reader.Finish()
 }
 
+func validateLinkReset(value []byte, _ int) error {
+	_, err := DecodeLinkReset(value)
+	return err
+}
+
 // LinkReport is the Value of the result of a ResetLinks command. It describes the shard after the command.
 type LinkReport struct {
 	// HighestEpoch covers the links from and to the shard.

@@ -1,5 +1,61 @@
 package command
 
+import (
+	"encoding/binary"
+	"fmt"
+
+	"bunting.example/wqkv/internal/base/codec"
+)
+
+// RestoreArguments are those of a Restore.
+type RestoreArguments struct {
+	Step RestoreStep
+	// BackupID identifies the backup. It is never 0.
+	BackupID uint64
+	// Records and HorizonMs belong to the steps that name them.
+	Records   []byte
+	HorizonMs int64
+	// RetentionMs is the cluster's idempotency_retention. It is 0, and not encoded, in entries of protocol version 2.
+	RetentionMs int64
+}
+
+// BuildCommand returns the command that carries a.
+func (a RestoreArguments) BuildCommand() Command {
+	value := binary.AppendUvarint([]byte{byte(a.Step)}, a.BackupID)
+	value = codec.AppendBytes(value, a.Records)
+	value = binary.AppendVarint(value, a.HorizonMs)
+	if a.RetentionMs != 0 {
+		value = binary.AppendUvarint(value, uint64(a.RetentionMs))
+	}
+	return Command{Kind: Restore, Value: value}
+}
+
+// GetRestore returns the arguments of a Restore, and zeros for another kind. Records aliases c.Value.
+func (c *Command) GetRestore() RestoreArguments { return getArguments(c, Restore, decodeRestore) }
+
+func decodeRestore(value []byte) (RestoreArguments, error) {
+	reader := codec.NewReader(value)
+	arguments := RestoreArguments{
+		Step:      RestoreStep(reader.Byte()),
+		BackupID:  reader.Uvarint(),
+		Records:   reader.Bytes(),
+		HorizonMs: reader.Varint(),
+	}
+	if reader.Len() > 0 {
+		arguments.RetentionMs = readDurationMs(&reader)
+	}
+	return arguments, reader.Finish()
+}
+
+func validateRestore(value []byte, maxValueBytes int) error {
+	a, err := decodeRestore(value)
+	if err == nil && (a.BackupID == 0 || a.Step > RestoreRequestHorizon || len(a.Records) > maxValueBytes) {
+		const format = "restore step %d has backup ID %x and %d bytes of records; expected a known step, a nonzero ID and at most %d bytes"
+		return fmt.Errorf(format, a.Step, a.BackupID, len(a.Records), maxValueBytes)
+	}
+	return err
+}
+
 // RestoreStep selects what a Restore command does. Its numeric values are a stored format.
 // Every step is idempotent, and is answered with the shard's RestorePhase.
 type RestoreStep uint8
@@ -11,18 +67,18 @@ const (
 	RestoreBegin
 	// RestoreAbort undoes RestoreBegin on a shard that is still empty.
 	RestoreAbort
-	// RestoreTombstones adds the key hashes in Value, 8 little-endian bytes each, to the shard's tombstones.
+	// RestoreTombstones adds the key hashes in Records, 8 little-endian bytes each, to the shard's tombstones.
 	RestoreTombstones
 	// RestoreFinish makes the shard serve clients. It accepts no more of the backup's keys.
 	RestoreFinish
-	// RestoreRecords adds the kv.Records in Value, back to back, and raises the idempotency horizon to HorizonMs.
+	// RestoreRecords adds the kv.Records in Records, back to back, and raises the idempotency horizon to HorizonMs.
 	RestoreRecords
-	// RestoreRequestIDs adds the outcomes in Value, as kv.View.IterateRequestOutcomes yields them. It needs protocol version 4.
+	// RestoreRequestIDs adds the outcomes in Records, as kv.View.IterateRequestOutcomes yields them. It needs protocol version 4.
 	RestoreRequestIDs
 	// RestoreHorizons keeps a restoring or restored shard from canceling a write that the
 	// old cluster may have applied until HorizonMs. It has RetentionMs, and needs protocol version 4.
 	RestoreHorizons
-	// RestoreWriteOffs adds the written-off transfers in Value, as lists of AppendReportedTransfers. Each has
+	// RestoreWriteOffs adds the written-off transfers in Records, as lists of AppendReportedTransfers. Each has
 	// the Destination 0, which no link has, and a Sequence that is unique in the backup. It needs protocol version 4.
 	RestoreWriteOffs
 	// RestoreRequestHorizon keeps a restoring shard from canceling a request ID below HorizonMs. It needs protocol version 4.
@@ -43,12 +99,4 @@ const (
 	PhaseRestored
 	// PhaseOtherOutcomes means that the shard has no data, but has rejected or canceled idempotency keys that the backup may have applied.
 	PhaseOtherOutcomes
-)
-
-// The reasons of an Import. They have a range of their own, because the data API never returns them.
-const (
-	// ReasonSameValue means that the key already has the value.
-	ReasonSameValue Reason = iota + 64
-	// ReasonDeleted means that the key was deleted after an earlier Import named it.
-	ReasonDeleted
 )

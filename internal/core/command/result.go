@@ -2,6 +2,7 @@ package command
 
 import (
 	"encoding/binary"
+	"fmt"
 
 	"bunting.example/wqkv/internal/base/codec"
 	"bunting.example/wqkv/internal/core/quorum"
@@ -84,6 +85,14 @@ var reasonNames = []string{
 }
 
 func (r Reason) String() string { return formatEnum(reasonNames, "reason", uint8(r)) }
+
+// formatEnum returns the name of value, or its type and number if names has none.
+func formatEnum(names []string, typeName string, value uint8) string {
+	if int(value) < len(names) && names[value] != "" {
+		return names[value]
+	}
+	return fmt.Sprintf("%s(%d)", typeName, value)
+}
 
 // maxMemberHints bounds the allocation that a malformed result can cause.
 const maxMemberHints = 256

@@ -91,6 +91,11 @@ func DecodeSnapshotRequest(value []byte) (SnapshotRequest, error) {
 	return request, reader.Finish()
 }
 
+func validateSnapshot(value []byte, _ int) error {
+	_, err := DecodeSnapshotRequest(value)
+	return err
+}
+
 // SnapshotAnswer is the Value of the result of a Snapshot command.
 type SnapshotAnswer struct {
 	// Number is the shard's snapshot number.

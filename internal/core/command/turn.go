@@ -1,6 +1,10 @@
 package command
 
-import "crypto/sha256"
+import (
+	"crypto/sha256"
+
+	"bunting.example/wqkv/internal/base/codec"
+)
 
 // TurnStep selects what a Turn does. The contenders for one key take turns, so that their Puts do not conflict.
 //
@@ -17,6 +21,20 @@ const (
 	TurnEnd
 )
 
+// TurnArguments are those of a Turn.
+type TurnArguments struct {
+	Step TurnStep
+}
+
+func (a *TurnArguments) appendTo(dst []byte) []byte { return append(dst, byte(a.Step)) }
+
+func (a *TurnArguments) readFrom(reader *codec.Reader) {
+	a.Step = TurnStep(reader.Byte())
+	if a.Step > TurnEnd {
+		reader.Fail()
+	}
+}
+
 // ValueDigest identifies a value. It is cryptographic, because users choose the values. The zero digest means none.
 type ValueDigest [16]byte
 
@@ -25,17 +43,6 @@ func DigestValue(value []byte) ValueDigest {
 	sum := sha256.Sum256(value)
 	return ValueDigest(sum[:len(ValueDigest{})])
 }
-
-// SetBase makes a Put conditional on the key having value or, unless isFound, being missing.
-func (c *Command) SetBase(value []byte, isFound bool) {
-	c.Overwrite, c.ExpectedVersion, c.ExpectedDigest = false, 0, ValueDigest{}
-	if isFound {
-		c.ExpectedDigest = DigestValue(value)
-	}
-}
-
-// HasExpectedDigest reports whether the condition of a Put is a value rather than a version.
-func (c *Command) HasExpectedDigest() bool { return c.Kind == Put && c.ExpectedDigest != ValueDigest{} }
 
 // PeekTurnStep returns the step of an encoded Turn.
 func PeekTurnStep(encoded []byte) TurnStep { return TurnStep(encoded[len(encoded)-1]) }

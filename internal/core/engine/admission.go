@@ -101,7 +101,7 @@ func (e *Engine) checkIdentityTime(target *hostedShard, kind command.Kind, body 
 		if !kind.NamesEarlierWrite() || request.Decode(body) != nil {
 			return true
 		}
-		name, unixMs = "first_sent_at", max(request.UnixMs, 0)
+		name, unixMs = "first_sent_at", max(request.FirstSentMs, 0)
 	} else if !e.clock.isAgreed {
 		nowMs = e.chooseUnagreedTimeMs(target, kind, body)
 	}

@@ -14,7 +14,7 @@ import (
 
 func (c *cluster) buildIncrement() command.Command {
 	add := c.BuildPut("")
-	add.Kind, add.Overwrite, add.Delta, add.MaxBalance = command.Add, false, 1, command.NoMaxBalance
+	add.Kind, add.Condition.Overwrite, add.Add.Delta, add.Add.MaxBalance = command.Add, false, 1, command.NoMaxBalance
 	return add
 }
 

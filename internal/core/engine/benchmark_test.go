@@ -126,7 +126,7 @@ func BenchmarkEventLoops(b *testing.B) {
 		key = strconv.AppendInt(append(key[:0], "account/"...), random.Int64N(keyCount), 10)
 		request := command.Command{Kind: command.Get, Key: key}
 		if index%5 == 0 {
-			request.Kind, request.Create, request.Delta, request.MaxBalance = command.Add, true, 1, command.NoMaxBalance
+			request.Kind, request.Add.Create, request.Add.Delta, request.Add.MaxBalance = command.Add, true, 1, command.NoMaxBalance
 			request.RequestID = command.BuildRequestID(c.getTime().UnixMs, 0, uint64(index))
 		}
 		body = request.AppendTo(body[:0])

@@ -95,7 +95,7 @@ func TestRejectedPutsDoNotStoreValue(t *testing.T) {
 	c.Put(1, largeValue)
 	for range 100 {
 		create := c.BuildPut("")
-		create.Overwrite = false
+		create.Condition.Overwrite = false
 		for range 2 {
 			if result := c.ExpectStatus(c.Submit(1, create), command.StatusRejected); string(result.Value) != largeValue {
 				t.Fatalf("the rejection has a value of %d bytes, expected %d", len(result.Value), len(largeValue))
@@ -114,7 +114,7 @@ func TestLimitedNodeExpiresOutcomesOfRejectedPuts(t *testing.T) {
 	const rejectedCount = 20
 	for range rejectedCount {
 		create := c.BuildPut("")
-		create.Overwrite = false
+		create.Condition.Overwrite = false
 		c.ExpectStatus(c.Submit(1, create), command.StatusRejected)
 	}
 	c.Advance(settleDelay)

@@ -58,7 +58,7 @@ func TestClosingDoesNotDenyCaptureDuringSweep(t *testing.T) {
 		var last *scripted.Request
 		for index := range batchSize {
 			add := c.buildPayment(command.Add, fmt.Sprint(batch, "/", index))
-			add.MaxBalance = command.NoMaxBalance
+			add.Add.MaxBalance = command.NoMaxBalance
 			last = c.submitByKey(1, add)
 		}
 		c.ExpectStatus(last, command.StatusOK)

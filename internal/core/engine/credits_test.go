@@ -37,5 +37,5 @@ func (c *cluster) deliverCredit(sent sentCredit) command.Result {
 }
 
 func (s sentCredit) complete(result command.Result) {
-	s.sender.engine.CompleteCredit(shard.BuildCreditResult(s.destination, s.Delivery, &result))
+	s.sender.engine.CompleteCredit(shard.BuildCreditResult(s.destination, s.Credit.Delivery, &result))
 }

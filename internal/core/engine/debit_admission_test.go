@@ -13,7 +13,7 @@ import (
 
 func (c *paymentCluster) submitUnitTransfer(index int) *scripted.Request {
 	transfer := c.buildPayment(command.Transfer, fmt.Sprint(index))
-	transfer.Amount = 1
+	transfer.Transfer.Amount = 1
 	return c.submitByKey(1, transfer)
 }
 
@@ -52,7 +52,7 @@ func TestIdleLinkToSilentDestinationMovesNothing(t *testing.T) {
 	credit := c.takeCredit()
 	credit.complete(c.deliverCredit(credit))
 	c.ExpectStatus(applied, command.StatusOK)
-	hold.HoldTimeoutMs = time.Hour.Milliseconds()
+	hold.Transfer.HoldTimeoutMs = time.Hour.Milliseconds()
 	c.ExpectStatus(c.submitByKey(1, hold), command.StatusOK)
 	c.suspectDestination()
 	for attemptCount := 1; c.ExpectStatus(c.submitUnitTransfer(1), command.StatusUnavailable).Refusal != command.RefusalDestinationUnavailable; attemptCount++ {

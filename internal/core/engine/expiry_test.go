@@ -14,7 +14,7 @@ func TestBacklogOfDueHoldsIsReleasedInBoundedSteps(t *testing.T) {
 	c := startPaymentCluster(t)
 	for index := range holdCount {
 		hold := c.buildPayment(command.Transfer, fmt.Sprint(index))
-		hold.HoldTimeoutMs, hold.MinBalance = 1000, -30*holdCount
+		hold.Transfer.HoldTimeoutMs, hold.Transfer.MinBalance = 1000, -30*holdCount
 		c.submitByKey(1, hold)
 	}
 	countHolds := func() int64 { return c.getStatus(1).Store.Payments.HoldCount }
@@ -37,7 +37,7 @@ func TestHoldThatArrivesDuringPauseOfIterationDoesNotExpireEarly(t *testing.T) {
 	const timeout, pause = time.Second, 300 * time.Millisecond
 	runAtEachVersion(t, func(t *testing.T, c *paymentCluster) {
 		earlier, hold := c.buildPayment(command.Transfer, "earlier"), c.buildPayment(command.Transfer, "a")
-		earlier.HoldTimeoutMs, hold.HoldTimeoutMs = timeout.Milliseconds(), timeout.Milliseconds()
+		earlier.Transfer.HoldTimeoutMs, hold.Transfer.HoldTimeoutMs = timeout.Milliseconds(), timeout.Milliseconds()
 		c.ExpectStatus(c.submitByKey(1, earlier), command.StatusOK)
 		leader := c.nodes[1]
 		leader.crashed = true
@@ -77,7 +77,7 @@ func TestKeyThatArrivesDuringPauseOfIterationDoesNotExpireEarly(t *testing.T) {
 func TestHoldExpiresUnderWritesInEveryIteration(t *testing.T) {
 	c := startPaymentCluster(t)
 	hold := c.buildPayment(command.Transfer, "a")
-	hold.HoldTimeoutMs = 1000
+	hold.Transfer.HoldTimeoutMs = 1000
 	c.ExpectStatus(c.submitByKey(1, hold), command.StatusOK)
 	for start := c.Now; c.getStatus(1).Store.Payments.HoldCount > 0; c.Advance(stepInterval) {
 		if c.Now-start > 1200*time.Millisecond {

@@ -62,7 +62,7 @@ func TestClosingDoesNotDenyForgottenCapture(t *testing.T) {
 				c.ExpectStatus(c.submitByKey(1, deriveClosing(command.Void, hold)), command.StatusExpired)
 
 				recent := c.buildPayment(command.Void, "recent")
-				recent.UnixMs = c.getUnixMs()
+				recent.FirstSentMs = c.getUnixMs()
 				c.expectReason(c.submitByKey(1, recent), command.StatusRejected, command.ReasonHoldNotFound)
 			})
 		})

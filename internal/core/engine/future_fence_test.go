@@ -11,7 +11,7 @@ func TestFenceFromFastClockWaitsForItsTime(t *testing.T) {
 	const lead = 5 * time.Second
 	c := startEmptyCluster(t)
 	c.ExpectStatus(c.Submit(1, buildRestoreStep(command.RestoreBegin)), command.StatusOK)
-	fence := command.Command{Kind: command.Fence, HorizonMs: c.getUnixMs() + lead.Milliseconds()}
+	fence := command.FenceArguments{HorizonMs: c.getUnixMs() + lead.Milliseconds()}.BuildCommand()
 	c.ExpectStatus(c.Submit(1, fence), command.StatusUnavailable)
 	c.Advance(lead)
 	c.ExpectStatus(c.Submit(1, fence), command.StatusOK)
@@ -25,5 +25,5 @@ func TestSlowLeaderAcceptsFenceWithCorrectTime(t *testing.T) {
 	c.crash(4, 5)
 	c.Advance(3 * time.Second)
 	c.ExpectStatus(c.Submit(1, buildRestoreStep(command.RestoreBegin)), command.StatusOK)
-	c.ExpectStatus(c.Submit(1, command.Command{Kind: command.Fence, HorizonMs: c.getUnixMs() - 100}), command.StatusOK)
+	c.ExpectStatus(c.Submit(1, command.FenceArguments{HorizonMs: c.getUnixMs() - 100}.BuildCommand()), command.StatusOK)
 }

@@ -34,8 +34,10 @@ func (c *paymentCluster) restoreRecordsOf(t *testing.T, id quorum.NodeID) *payme
 	restored.clusterMap.Shards, restored.clusterMap.IdempotencyRetention = c.clusterMap.Shards, idempotencyRetention
 	restored.sendMap(allNodes...)
 	restored.waitForRecovery(allNodes...)
-	for _, step := range []command.Command{{RestoreStep: command.RestoreBegin}, {RestoreStep: command.RestoreRecords, Value: records}, {RestoreStep: command.RestoreFinish}} {
-		step.Kind, step.BackupID, step.ShardCount = command.Restore, 1, 2
+	for _, arguments := range []command.RestoreArguments{{Step: command.RestoreBegin}, {Step: command.RestoreRecords, Records: records}, {Step: command.RestoreFinish}} {
+		arguments.BackupID = 1
+		step := arguments.BuildCommand()
+		step.ShardCount = 2
 		restored.ExpectStatus(restored.Submit(1, step), command.StatusOK)
 	}
 	return restored

@@ -105,7 +105,7 @@ func (c *paymentCluster) expectMarginUntilExpiryAt(idempotencyKey string, expect
 	if lag := c.Now - expectedTime; lag < 0 || lag > maxLag {
 		c.T.Fatalf("the hold %q has expired %v after expectedTime, or is still open then, expected its expiry after 0 to %v", idempotencyKey, lag, maxLag)
 	}
-	expectedBalance := balanceBefore + c.buildPayment(command.Transfer, idempotencyKey).Amount
+	expectedBalance := balanceBefore + c.buildPayment(command.Transfer, idempotencyKey).Transfer.Amount
 	c.WaitUntil("the hold is refunded", func() bool { return c.readRefundedAmount() != balanceBefore })
 	if balance, lag := c.readRefundedAmount(), c.Now-expectedTime; balance != expectedBalance || lag > maxLag {
 		c.T.Fatalf("the balance is %d at %v after expectedTime, expected %d within %v", balance, lag, expectedBalance, maxLag)

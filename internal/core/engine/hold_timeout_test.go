@@ -11,7 +11,7 @@ import (
 
 func (c *paymentCluster) buildHold(idempotencyKey string, timeout time.Duration) command.Command {
 	hold := c.buildPayment(command.Transfer, idempotencyKey)
-	hold.HoldTimeoutMs = timeout.Milliseconds()
+	hold.Transfer.HoldTimeoutMs = timeout.Milliseconds()
 	return hold
 }
 

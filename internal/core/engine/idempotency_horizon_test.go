@@ -9,13 +9,13 @@ import (
 
 func (c *paymentCluster) buildKeyedIncrement(idempotencyKey string) command.Command {
 	add := c.buildPayment(command.Add, idempotencyKey)
-	add.Delta, add.MaxBalance = 1, command.NoMaxBalance
+	add.Add.Delta, add.Add.MaxBalance = 1, command.NoMaxBalance
 	return add
 }
 
 func (c *paymentCluster) buildResolve(idempotencyKey string, firstSentMs int64) command.Command {
 	resolve := c.buildPayment(command.Resolve, idempotencyKey)
-	resolve.UnixMs = firstSentMs
+	resolve.FirstSentMs = firstSentMs
 	return resolve
 }
 

@@ -23,7 +23,7 @@ func (c *paymentCluster) expectDestinationRefusal(leader quorum.NodeID, refused 
 func (c *paymentCluster) openHold(idempotencyKey string, to []byte) {
 	c.T.Helper()
 	hold := c.buildPayment(command.Transfer, idempotencyKey)
-	hold.Destination, hold.HoldTimeoutMs = to, 600_000
+	hold.Transfer.Destination, hold.Transfer.HoldTimeoutMs = to, 600_000
 	c.ExpectStatus(c.submitByKey(1, hold), command.StatusOK)
 }
 
@@ -50,7 +50,7 @@ func TestReusedSequenceStopsLinkUntilReset(t *testing.T) {
 	transfer := c.submitByKey(1, c.buildPayment(command.Transfer, "a"))
 	credit := c.takeCredit()
 	lost := credit
-	lost.Delivery.IdentityHash++
+	lost.Credit.Delivery.IdentityHash++
 	c.deliverCredit(lost)
 	credit.complete(c.deliverCredit(credit))
 	c.ExpectStatus(transfer, command.StatusUnknown)

@@ -81,7 +81,7 @@ func TestPersistentBacklogIsBoundedAndMarked(t *testing.T) {
 func TestCreditOfAnotherConnectionPassesAFullQueue(t *testing.T) {
 	c := startQueueCluster(t)
 	queued := c.fillQueue()
-	credit, started := command.Command{Kind: command.Credit, Key: scripted.Key, Amount: 1}, &scripted.Request{}
+	credit, started := command.Command{Kind: command.Credit, Key: scripted.Key, Credit: command.CreditArguments{Amount: 1}}, &scripted.Request{}
 	c.Requests = append(c.Requests, started)
 	c.nodes[1].engine.Submit(engine.Request{
 		Ticket: engine.Ticket(len(c.Requests) - 1), Client: 1, Shard: dataShard, KeyHash: command.HashKey(credit.Key), Body: credit.AppendTo(nil),

@@ -12,7 +12,7 @@ func (e *Engine) chooseUnagreedTimeMs(target *hostedShard, kind command.Kind, bo
 	nowMs := e.getClusterTimeMs()
 	var transfer command.Command
 	// A closing takes the ID to show that its hold is too recent to be forgotten, so that must not be from the future.
-	if kind == command.Transfer && transfer.Decode(body) == nil && transfer.HoldTimeoutMs > 0 {
+	if kind == command.Transfer && transfer.Decode(body) == nil && transfer.Transfer.HoldTimeoutMs > 0 {
 		return min(nowMs, (*replicaHost)(e).EstimateUnixMs().LowerMs)
 	}
 	// Clocks that would refuse an applied request ID have gone back. Any other write applies once whatever its ID's lead.

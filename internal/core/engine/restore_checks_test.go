@@ -8,7 +8,7 @@ import (
 )
 
 func buildRestoreStep(step command.RestoreStep) command.Command {
-	return command.Command{Kind: command.Restore, RestoreStep: step, BackupID: 1, RetentionMs: time.Hour.Milliseconds()}
+	return command.RestoreArguments{Step: step, BackupID: 1, RetentionMs: time.Hour.Milliseconds()}.BuildCommand()
 }
 
 func startEmptyCluster(t *testing.T) *cluster {
@@ -20,7 +20,7 @@ func startEmptyCluster(t *testing.T) *cluster {
 
 func TestLeaderRefusesFenceOutsideRestore(t *testing.T) {
 	c := startEmptyCluster(t)
-	write, fence := c.BuildPut("new"), command.Command{Kind: command.Fence, HorizonMs: c.getUnixMs() + time.Minute.Milliseconds()}
+	write, fence := c.BuildPut("new"), command.FenceArguments{HorizonMs: c.getUnixMs() + time.Minute.Milliseconds()}.BuildCommand()
 	c.ExpectStatus(c.Submit(1, fence), command.StatusInvalid)
 	c.ExpectStatus(c.Submit(1, buildRestoreStep(command.RestoreBegin)), command.StatusOK)
 	// The fence arrives while the end of the restore is logged and not applied.
@@ -59,7 +59,7 @@ func TestLeaderRefusesRestoreAfterCanceledRequestID(t *testing.T) {
 func TestRestoredShardCancelsNoWriteThatItMayHaveLost(t *testing.T) {
 	c := startEmptyCluster(t)
 	restoredAtMs, leadMs := c.getUnixMs(), (2 * time.Minute).Milliseconds()
-	for _, step := range []command.Command{buildRestoreStep(command.RestoreBegin), {Kind: command.Fence, HorizonMs: restoredAtMs}, buildRestoreStep(command.RestoreFinish)} {
+	for _, step := range []command.Command{buildRestoreStep(command.RestoreBegin), command.FenceArguments{HorizonMs: restoredAtMs}.BuildCommand(), buildRestoreStep(command.RestoreFinish)} {
 		c.ExpectStatus(c.Submit(1, step), command.StatusOK)
 	}
 	expectOutcome := func(resolve command.Command, expected string) {
@@ -69,7 +69,7 @@ func TestRestoredShardCancelsNoWriteThatItMayHaveLost(t *testing.T) {
 			t.Errorf("Resolve returned %+v, expected %s", result, expected)
 		}
 	}
-	keyed := command.Command{UnixMs: restoredAtMs - 1}
+	keyed := command.Command{FirstSentMs: restoredAtMs - 1}
 	if err := keyed.SetIdempotencyKey("lost"); err != nil {
 		t.Fatal(err)
 	}

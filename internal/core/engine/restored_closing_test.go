@@ -9,7 +9,7 @@ import (
 // Every request ID is below the horizon, so a leader cannot tell a lost hold from one that its successor has opened.
 func TestDeposedLeaderOfRestoredShardRefusesNoClosing(t *testing.T) {
 	c := startEmptyCluster(t)
-	for _, step := range []command.Command{buildRestoreStep(command.RestoreBegin), {Kind: command.Fence, HorizonMs: c.getUnixMs()}, buildRestoreStep(command.RestoreFinish)} {
+	for _, step := range []command.Command{buildRestoreStep(command.RestoreBegin), command.FenceArguments{HorizonMs: c.getUnixMs()}.BuildCommand(), buildRestoreStep(command.RestoreFinish)} {
 		c.ExpectStatus(c.Submit(1, step), command.StatusOK)
 	}
 	c.ExpectStatus(c.Submit(1, c.BuildPut("100")), command.StatusOK)

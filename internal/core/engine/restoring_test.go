@@ -18,10 +18,10 @@ func TestRefusalsOfRestoreDoNotEnterTheLog(t *testing.T) {
 		c.ExpectStatus(c.Submit(1, write), expected)
 		c.Heal()
 	}
-	c.ExpectStatus(c.Submit(1, command.Command{Kind: command.Restore, RestoreStep: command.RestoreBegin, BackupID: 1}), command.StatusOK)
+	c.ExpectStatus(c.Submit(1, command.RestoreArguments{Step: command.RestoreBegin, BackupID: 1}.BuildCommand()), command.StatusOK)
 	expectRefusal(c.BuildPut("new"), command.StatusUnavailable)
-	c.ExpectStatus(c.Submit(1, command.Command{Kind: command.Fence, HorizonMs: c.getUnixMs()}), command.StatusOK)
-	c.ExpectStatus(c.Submit(1, command.Command{Kind: command.Restore, RestoreStep: command.RestoreFinish, BackupID: 1}), command.StatusOK)
+	c.ExpectStatus(c.Submit(1, command.FenceArguments{HorizonMs: c.getUnixMs()}.BuildCommand()), command.StatusOK)
+	c.ExpectStatus(c.Submit(1, command.RestoreArguments{Step: command.RestoreFinish, BackupID: 1}.BuildCommand()), command.StatusOK)
 	expectRefusal(old, command.StatusExpired)
 	c.Put(1, "new")
 }

@@ -11,7 +11,7 @@ func TestScanWaitsOnlyForEntriesThatCanChangeItsKeys(t *testing.T) {
 	c := startCluster(t)
 	expectScanStatus := func(prefix []byte, expected command.Status) {
 		t.Helper()
-		c.ExpectStatus(c.Submit(1, command.Command{Kind: command.Scan, Key: prefix, Limit: 10}), expected)
+		c.ExpectStatus(c.Submit(1, command.Command{Kind: command.Scan, Key: prefix, Scan: command.ScanArguments{Limit: 10}}), expected)
 	}
 	c.setDisksStalled(true, 3, 4, 5)
 	c.WaitUntil("the leader has an uncommitted entry of its own", func() bool {

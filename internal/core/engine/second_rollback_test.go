@@ -25,8 +25,8 @@ func startRollbackCluster(t *testing.T, version protocol.Version) rollbackCluste
 	c.submitByKey(1, c.buildPayment(command.Transfer, "a"))
 	c.WaitUntil("a credit is sent", func() bool { return len(c.credits) > 0 })
 	lost := c.credits[0].Command
-	lost.Delivery.IdentityHash++
-	lost.Delivery.StampMs--
+	lost.Credit.Delivery.IdentityHash++
+	lost.Credit.Delivery.StampMs--
 	c.applyAtDestination(lost)
 	return c
 }

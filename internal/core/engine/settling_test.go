@@ -40,7 +40,7 @@ func TestSettlingIsAdmittedAtResourceLimit(t *testing.T) {
 	applied := []command.Command{put, c.buildKeyedIncrement("applied")}
 	for _, name := range []string{"voided", "captured"} {
 		hold := c.buildPayment(command.Transfer, name)
-		hold.HoldTimeoutMs = time.Hour.Milliseconds()
+		hold.Transfer.HoldTimeoutMs = time.Hour.Milliseconds()
 		applied = append(applied, hold)
 	}
 	var versions []uint64
@@ -80,8 +80,8 @@ func TestRestoreAddsNoRecordsAtResourceLimit(t *testing.T) {
 	c.waitForRecovery(allNodes...)
 	c.limitAllNodes()
 	leader := c.WaitForLeader(allNodes...)
-	step := command.Command{Kind: command.Restore, RestoreStep: command.RestoreBegin, BackupID: 1}
+	step := command.RestoreArguments{Step: command.RestoreBegin, BackupID: 1}.BuildCommand()
 	c.ExpectStatus(c.Submit(leader, step), command.StatusOK)
-	step.RestoreStep, step.Value = command.RestoreTombstones, make([]byte, 8)
+	step = command.RestoreArguments{Step: command.RestoreTombstones, BackupID: 1, Records: make([]byte, 8)}.BuildCommand()
 	c.ExpectStatus(c.Submit(leader, step), command.StatusExhausted)
 }

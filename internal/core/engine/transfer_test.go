@@ -62,7 +62,11 @@ func (c *paymentCluster) submitByKey(id quorum.NodeID, submitted command.Command
 
 // buildPayment returns a command of kind for a transfer of 30 with idempotencyKey.
 func (c *paymentCluster) buildPayment(kind command.Kind, idempotencyKey string) command.Command {
-	built := command.Command{Kind: kind, Key: c.from, Destination: c.to, Amount: 30}
+	built := command.Command{
+		Kind: kind, Key: c.from,
+		Transfer: command.TransferArguments{Destination: c.to, Amount: 30},
+		Capture:  command.CaptureArguments{Amount: 30},
+	}
 	if err := built.SetIdempotencyKey(idempotencyKey); err != nil {
 		c.T.Fatal(err)
 	}
@@ -128,7 +132,7 @@ func TestNewLeaderSpreadsItsCreditsOverTicks(t *testing.T) {
 	c := startPaymentCluster(t, func(options *engine.Options) { options.MaxIterationWeight = creditsPerTick })
 	for index := range transferCount {
 		transfer := c.buildPayment(command.Transfer, fmt.Sprint(index))
-		transfer.Amount = 1
+		transfer.Transfer.Amount = 1
 		c.submitByKey(1, transfer)
 		c.takeCredit()
 	}
@@ -196,7 +200,7 @@ func TestFloorWaitsForOldestTransfer(t *testing.T) {
 func TestRefusalIsAnsweredAfterRefund(t *testing.T) {
 	c := startPaymentCluster(t)
 	refused := c.buildPayment(command.Transfer, "a")
-	refused.Destination = c.findKey("missing", destinationShard)
+	refused.Transfer.Destination = c.findKey("missing", destinationShard)
 	transfer := c.submitByKey(1, refused)
 	credit := c.takeCredit()
 	credit.complete(c.deliverCredit(credit))
@@ -241,10 +245,10 @@ func TestHoldExpiresByElapsedTime(t *testing.T) {
 	const timeout = 20 * time.Second
 	runAtEachVersion(t, func(t *testing.T, c *paymentCluster) {
 		hold := c.buildPayment(command.Transfer, "a")
-		hold.HoldTimeoutMs = timeout.Milliseconds()
+		hold.Transfer.HoldTimeoutMs = timeout.Milliseconds()
 		// An earlier hold starts the clock, which then stands still while nothing waits for it.
 		earlier := c.buildPayment(command.Transfer, "earlier")
-		earlier.HoldTimeoutMs = 1
+		earlier.Transfer.HoldTimeoutMs = 1
 		c.ExpectStatus(c.submitByKey(1, earlier), command.StatusOK)
 		c.Advance(10 * time.Second)
 		startTime := c.Now
@@ -265,7 +269,7 @@ func TestHoldExpiresByElapsedTime(t *testing.T) {
 func TestIdempotencyKeySurvivesClockJumpAndRestart(t *testing.T) {
 	c := startPaymentCluster(t, enableFrequentCheckpoints)
 	add := c.buildPayment(command.Add, "a")
-	add.Delta, add.MaxBalance = 1, command.NoMaxBalance
+	add.Add.Delta, add.Add.MaxBalance = 1, command.NoMaxBalance
 	first := c.ExpectStatus(c.submitByKey(1, add), command.StatusOK)
 	c.shiftClocks(48 * time.Hour)
 	c.Advance(idempotencyRetention / 2)

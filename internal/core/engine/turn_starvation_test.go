@@ -62,7 +62,7 @@ func expectNoStarvation(t *testing.T, addInterval time.Duration, turnDurations .
 		}
 		if addInterval > 0 && c.Now%addInterval == 0 {
 			add := c.BuildWrite(command.Add)
-			add.Delta, add.MaxBalance = 1, command.NoMaxBalance
+			add.Add.Delta, add.Add.MaxBalance = 1, command.NoMaxBalance
 			adds = append(adds, c.Submit(1, add))
 		}
 	}

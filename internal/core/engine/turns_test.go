@@ -9,7 +9,7 @@ import (
 )
 
 func (c *cluster) submitTurn(step command.TurnStep) *scripted.Request {
-	return c.Submit(1, command.Command{Kind: command.Turn, Key: scripted.Key, TurnStep: step})
+	return c.Submit(1, command.Command{Kind: command.Turn, Key: scripted.Key, Turn: command.TurnArguments{Step: step}})
 }
 
 func (c *cluster) expectBase(turn *scripted.Request, expected string) {

@@ -54,8 +54,8 @@ func (w *workload) encodeRequest(kind command.Kind, number int) (keyHash uint64)
 		w.index++
 		timestampMs := w.index * 1000 * 128 / peakWritesPerSecond / uint64(max(len(w.shards), 1))
 		request.RequestID = command.BuildRequestID(int64(timestampMs), 0, w.index)
-		request.Value, request.Overwrite = initialBalance, true
-		request.Delta, request.MaxBalance = 1, command.NoMaxBalance
+		request.Value, request.Condition.Overwrite = initialBalance, true
+		request.Add.Delta, request.Add.MaxBalance = 1, command.NoMaxBalance
 	}
 	w.encoded = request.AppendTo(w.encoded[:0])
 	return command.HashKey(w.key)
@@ -95,7 +95,7 @@ func (w *workload) execute(kind command.Kind, number int) {
 func (w *workload) executeRandom(kind command.Kind) { w.execute(kind, w.random.IntN(w.keyCount)) }
 
 func (w *workload) expireOutcomes(horizonMs int64) {
-	encoded := (&command.Command{Kind: command.Expire, HorizonMs: horizonMs}).AppendTo(nil)
+	encoded := (new(command.ExpireArguments{HorizonMs: horizonMs}.BuildCommand())).AppendTo(nil)
 	for _, shard := range w.shards {
 		shard.Apply(w.index, encoded, 0, &w.result)
 	}

@@ -17,7 +17,7 @@ type Clock struct {
 }
 
 // applyAdvance starts timeouts at the upper bound of the reading, and ends them at its lower bound.
-func (s *Store) applyAdvance(request *command.Command) {
+func (s *Store) applyAdvance(request *command.AdvanceArguments) {
 	s.advanceWallClock(request)
 	anchor, uncertaintyMs := request.GetAnchor()
 	s.clockMs, s.clockAnchor, s.clockUnixMs = max(s.clockMs, request.ClockMs), anchor, 0

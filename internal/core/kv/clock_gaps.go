@@ -103,7 +103,7 @@ func (c *wallClock) delayStartMs(startMs int64) int64 {
 }
 
 // advanceWallClock precedes the other effects of advance.
-func (s *Store) advanceWallClock(advance *command.Command) {
+func (s *Store) advanceWallClock(advance *command.AdvanceArguments) {
 	wall, next := advance.GetWallTime(), wallOffset{}
 	if wall.UnixMs == 0 {
 		s.trackUnloggedGaps(advance)

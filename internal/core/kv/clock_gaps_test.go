@@ -18,10 +18,10 @@ func openTestHold(c *testCluster, number int) *command.Command {
 }
 
 func advanceWithWallTime(s *testShard, clockMs int64, wall command.WallTime) {
-	advance := command.Command{Kind: command.Advance, ClockMs: clockMs, RetentionMs: gapTestHourMs}
+	advance := command.AdvanceArguments{ClockMs: clockMs, RetentionMs: gapTestHourMs}
 	advance.SetAnchor(command.ClockAnchor{BootID: 1}, 0)
 	advance.SetWallTime(wall)
-	s.execute(advance)
+	s.execute(advance.BuildCommand())
 }
 
 // expectCaptureDeadline requires that deadlineMs is the first wall time at which a reloaded copy of s refuses capture.
@@ -52,7 +52,7 @@ func TestUnloggedGapsAreBoundedAndReplicatedOnlyAtVersion4(t *testing.T) {
 	var captures []*command.Command
 	for number := range int64(holdCount) {
 		captures = append(captures, openTestHold(c, int(number)))
-		c.shards[0].execute(command.Command{Kind: command.Advance, ClockMs: number + 1, RetentionMs: gapTestHourMs, UnixMs: gapTestStartMs + number*lostMs})
+		c.shards[0].execute(command.AdvanceArguments{ClockMs: number + 1, RetentionMs: gapTestHourMs, UnixMs: gapTestStartMs + number*lostMs}.BuildCommand())
 	}
 	if logged, unlogged := c.shards[0].wallClock, c.shards[0].unloggedWallClock; logged.offsetMs != 0 || len(logged.gaps) != 0 || len(unlogged.gaps) != maxUnloggedGaps {
 		t.Fatalf("the replicated wall clock is %v with %d unlogged gaps, expected an empty one with %d", logged, len(unlogged.gaps), maxUnloggedGaps)

@@ -47,7 +47,7 @@ func TestEveryPairOfClosingsMatchesTheMoney(t *testing.T) {
 						c, hold := newTestCluster(t, 2, map[string]int64{"a": 100, "b": 0}), identify(buildTransfer("a", "b", 30, 5000))
 						expected := first.expected[index]
 						if first.isRefused {
-							hold.Destination, expected = []byte("missing"), "destination_not_found"
+							hold.Transfer.Destination, expected = []byte("missing"), "destination_not_found"
 						}
 						buildClosing := func(amount int64) command.Command {
 							if amount == void {
@@ -115,12 +115,12 @@ func TestClosingCancelsNoHoldThatARestoreLost(t *testing.T) {
 			c, hold := newTestCluster(t, 1, map[string]int64{"a": 100, "b": 0}), withKey("lost", buildTransfer("a", "b", 30, 5000))
 			c.shards[0].restore, c.shards[0].idempotency.horizonMs = restoreState{1, true}, testStartMs
 			closing := deriveCommand(kind, hold, 0)
-			closing.UnixMs = firstSentMs
+			closing.FirstSentMs = firstSentMs
 			c.expectOutcome(closing, "expired")
 			c.expectOutcome(deriveCommand(command.Resolve, hold, 0), "expired")
 			c.expectOutcome(hold, "applied")
 			// first_sent_at is no argument of the closing, so a repeat may differ in it.
-			for _, closing.UnixMs = range []int64{firstSentMs, testStartMs - 2} {
+			for _, closing.FirstSentMs = range []int64{firstSentMs, testStartMs - 2} {
 				if actual := describeOutcome(c.awaitOutcome(closing)); actual != "applied" {
 					t.Fatalf("%v of the resent hold gave %s, expected applied", kind, actual)
 				}
@@ -128,7 +128,7 @@ func TestClosingCancelsNoHoldThatARestoreLost(t *testing.T) {
 
 			recent := withKey("recent", hold)
 			closing = deriveCommand(kind, recent, 0)
-			closing.UnixMs = testStartMs
+			closing.FirstSentMs = testStartMs
 			c.expectOutcome(closing, "hold_not_found")
 			c.expectOutcome(recent, "canceled")
 		}
@@ -143,9 +143,9 @@ func TestResolveDoesNotTrustTheCancellationOfAForgottenHold(t *testing.T) {
 	c.advanceClock(2 * testRetentionMs)
 	c.expectOutcome(capture, "hold_not_found")
 	c.reloadShard(0)
-	resolve.UnixMs = testStartMs
+	resolve.FirstSentMs = testStartMs
 	c.expectOutcome(resolve, "expired")
-	resolve.UnixMs += c.clockMs
+	resolve.FirstSentMs += c.clockMs
 	c.expectOutcome(resolve, "canceled")
 }
 

@@ -43,7 +43,7 @@ func (s *Store) identifyRequest(request *command.Command, keyHash uint64, secret
 // attempts of a write can differ: the flags outside keptFlags, the shard count across a restore, and the times.
 func (s *Store) encodeArguments(request *command.Command, keptFlags command.Flags, valueHash uint64) []byte {
 	arguments := *request
-	arguments.Value, arguments.Flags, arguments.ShardCount, arguments.UnixMs, arguments.ClockMs = nil, request.Flags&keptFlags, 0, 0, 0
+	arguments.Value, arguments.Flags, arguments.ShardCount, arguments.FirstSentMs, arguments.Transfer.ClockMs = nil, request.Flags&keptFlags, 0, 0, 0
 	s.scratch = codec.AppendUint64(arguments.AppendTo(s.scratch[:0]), valueHash)
 	return s.scratch
 }

@@ -12,7 +12,7 @@ import (
 )
 
 // findFutureRequestHorizonMs returns a time after every applied request ID, or 0 if the wall time of advance covers them.
-func (s *Store) findFutureRequestHorizonMs(advance *command.Command) int64 {
+func (s *Store) findFutureRequestHorizonMs(advance *command.AdvanceArguments) int64 {
 	if !advance.GetWallTime().TracksRequestIDs {
 		return 0
 	}

@@ -11,10 +11,10 @@ const futureRequestMs = testStartMs + 3_600_000
 // advanceAndReload is advanceClock for one shard whose wall time is leadMs ahead.
 func (c *testCluster) advanceAndReload(elapsedMs, leadMs int64, tracksRequestIDs bool) {
 	c.clockMs += elapsedMs
-	advance := command.Command{Kind: command.Advance, ClockMs: c.clockMs, RetentionMs: testRetentionMs, UnixMs: testStartMs + c.clockMs + leadMs}
+	advance := command.AdvanceArguments{ClockMs: c.clockMs, RetentionMs: testRetentionMs, UnixMs: testStartMs + c.clockMs + leadMs}
 	advance.SetAnchor(command.ClockAnchor{BootID: 1}, 0)
 	advance.SetWallTime(command.WallTime{UnixMs: advance.UnixMs, TracksRequestIDs: tracksRequestIDs})
-	c.shards[0].execute(advance)
+	c.shards[0].execute(advance.BuildCommand())
 	c.reloadShard(0)
 }
 
@@ -40,7 +40,7 @@ func TestForgottenHoldWithFutureRequestIDIsNotReportedMissing(t *testing.T) {
 			c.expectOutcome(hold, "applied")
 			c.awaitOutcome(closing)
 			if isExpired {
-				c.shards[0].execute(command.Command{Kind: command.Expire, HorizonMs: futureRequestMs + bucketWidthMs, KeepsGaps: true})
+				c.shards[0].execute(command.ExpireArguments{HorizonMs: futureRequestMs + bucketWidthMs, KeepsGaps: true}.BuildCommand())
 			}
 			c.advanceAndReload(1, 0, true)
 			c.expectOutcome(closing, "applied")
@@ -62,7 +62,7 @@ func TestCorrectClocksKeepHoldNotFound(t *testing.T) {
 		c.expectOutcome(deriveCommand(command.Void, hold, 0), "applied")
 	}
 	c.advanceAndReload(1, 0, true)
-	c.shards[0].execute(command.Command{Kind: command.Expire, HorizonMs: testStartMs + bucketWidthMs})
+	c.shards[0].execute(command.ExpireArguments{HorizonMs: testStartMs + bucketWidthMs}.BuildCommand())
 	c.expectOutcome(deriveCommand(command.Void, buildDatedHold(testStartMs-1), 0), "hold_not_found")
 	c.advanceAndReload(testRetentionMs, 0, true)
 	if horizonMs := c.shards[0].idempotency.futureRequestHorizonMs; horizonMs != 0 {
@@ -95,7 +95,7 @@ func TestRestoredHoldWithFutureRequestIDIsNotReportedMissing(t *testing.T) {
 
 	restored := newTestCluster(t, 1, nil)
 	runStep := func(step command.RestoreStep, value []byte) {
-		restored.expectOutcome(command.Command{Kind: command.Restore, BackupID: 1, RestoreStep: step, Value: value}, "applied")
+		restored.expectOutcome(command.RestoreArguments{BackupID: 1, Step: step, Records: value}.BuildCommand(), "applied")
 	}
 	runStep(command.RestoreBegin, nil)
 	for record := range view.IterateRecords {

@@ -40,18 +40,24 @@ func (s *testShard) execute(request command.Command) command.Result {
 // overwriteKey puts value under a new request ID whose timestamp is the log index.
 func (s *testShard) overwriteKey(key, value []byte) command.Result {
 	id := command.BuildRequestID(int64(s.index), 0, s.index)
-	return s.execute(command.Command{Kind: command.Put, Key: key, Value: value, Overwrite: true, RequestID: id})
+	return s.execute(command.Command{
+		Kind: command.Put, Key: key, Value: value, RequestID: id,
+		Condition: command.Condition{Overwrite: true},
+	})
 }
 
 func (s *testShard) deleteKey(key []byte) {
 	id := command.BuildRequestID(int64(s.index), 0, s.index)
-	s.execute(command.Command{Kind: command.Delete, Key: key, Overwrite: true, RequestID: id})
+	s.execute(command.Command{Kind: command.Delete, Key: key, RequestID: id, Condition: command.Condition{Overwrite: true}})
 }
 
 func (s *testShard) scanPage(t reporter, prefix string, cursor uint64, limit uint32) command.ScanPage {
 	t.Helper()
 	var page command.ScanPage
-	result := s.execute(command.Command{Kind: command.Scan, Key: []byte(prefix), Cursor: cursor, Limit: limit})
+	result := s.execute(command.Command{
+		Kind: command.Scan, Key: []byte(prefix),
+		Scan: command.ScanArguments{Cursor: cursor, Limit: limit},
+	})
 	if err := page.Decode(result.Value); err != nil {
 		t.Fatalf("decode scan page: %v", err)
 	}

@@ -54,7 +54,7 @@ func relateToCapture(request *command.Command, own, first uint64) Relation {
 	switch isWhole := first == markWholeCapture(first); {
 	case request.Kind == command.Void:
 		return RelationVoid
-	case own == first || isWhole && (request.Amount == 0 || markWholeCapture(own) == first):
+	case own == first || isWhole && (request.Capture.Amount == 0 || markWholeCapture(own) == first):
 		return RelationSame
 	}
 	return RelationOtherAmount
@@ -114,10 +114,10 @@ func (s *Store) applyClosing(request *command.Command, keyHash, version uint64, 
 // getHoldFirstSentMs returns the first send of the hold that closing names. Without one, the hold is presumed to be
 // recent, as in protocol version 2, except in a restored shard, which can lack a hold of any age.
 func (s *Store) getHoldFirstSentMs(closing *command.Command) int64 {
-	if closing.UnixMs == 0 && (s.transit.stampMs == 0 || !s.IsRestored()) {
+	if closing.FirstSentMs == 0 && (s.transit.stampMs == 0 || !s.IsRestored()) {
 		return noDeadline
 	}
-	return closing.UnixMs
+	return closing.FirstSentMs
 }
 
 // closeMissingHold answers a closing whose hold is neither open nor closed. A rejection is final, so it cancels a hold
@@ -134,7 +134,7 @@ func (s *Store) closeMissingHold(closing *command.Command, digest requestDigest,
 		return
 	case !found && !isForgettable:
 		cancellation := firstOutcome{reason: command.ReasonCanceled}
-		if closing.HasIdempotencyKey() && closing.UnixMs == 0 && s.idempotency.horizonMs > 0 && s.transit.stampMs != 0 {
+		if closing.HasIdempotencyKey() && closing.FirstSentMs == 0 && s.idempotency.horizonMs > 0 && s.transit.stampMs != 0 {
 			cancellation.fingerprint = presumedCancellation
 		}
 		s.recordOutcome(&digest, cancellation, nil)
@@ -143,19 +143,19 @@ func (s *Store) closeMissingHold(closing *command.Command, digest requestDigest,
 }
 
 func (s *Store) captureHold(open *hold, request *command.Command, closing requestDigest, version uint64, result *command.Result) {
-	captured, destination := open.debit, findDestination(open.To, request)
-	if request.Amount > open.Amount {
+	captured, destination := open.debit, findDestination(open.To, request.ShardCount)
+	if request.Capture.Amount > open.Amount {
 		firstOutcome{reason: command.ReasonAmountExceedsHold}.fillResult(result)
 		return
 	} else if !s.admitTransfer(destination, result) {
 		return
 	}
-	if captured.requestDigest = closing; request.Amount > 0 {
-		captured.Amount = request.Amount
+	if captured.requestDigest = closing; request.Capture.Amount > 0 {
+		captured.Amount = request.Capture.Amount
 	}
 	if captured.Amount == open.Amount && s.transit.stampMs != 0 {
 		explicit := *request
-		explicit.Amount = open.Amount
+		explicit.Capture.Amount = open.Amount
 		captured.fingerprint = markWholeCapture(s.digestRequest(&explicit, open.keyHash).fingerprint)
 	}
 	s.closeHold(open)

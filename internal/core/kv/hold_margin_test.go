@@ -16,7 +16,7 @@ func TestMarginOutlastsBackupAndCheckpoint(t *testing.T) {
 	defer view.Release()
 	restored := newTestCluster(t, 1, nil)
 	sendStep := func(step command.RestoreStep, records []byte) {
-		restored.expectOutcome(command.Command{Kind: command.Restore, BackupID: 1, RestoreStep: step, Value: records, RetentionMs: testRetentionMs}, "applied")
+		restored.expectOutcome(command.RestoreArguments{BackupID: 1, Step: step, Records: records, RetentionMs: testRetentionMs}.BuildCommand(), "applied")
 	}
 	sendStep(command.RestoreBegin, nil)
 	for record := range view.IterateRecordsAt(ClockEstimate{LowerUnixMs: gapTestStartMs, UpperUnixMs: gapTestStartMs + skewMs}) {

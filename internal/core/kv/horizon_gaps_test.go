@@ -13,13 +13,16 @@ const (
 )
 
 func encodeAddAt(unixMs int64) []byte {
-	add := command.Command{Kind: command.Add, Key: []byte("k"), Create: true, Delta: 1, MaxBalance: command.NoMaxBalance, RequestID: command.BuildRequestID(unixMs, 0, 1)}
+	add := command.Command{
+		Kind: command.Add, Key: []byte("k"), RequestID: command.BuildRequestID(unixMs, 0, 1),
+		Add: command.AddArguments{Create: true, Delta: 1, MaxBalance: command.NoMaxBalance},
+	}
 	return add.AppendTo(nil)
 }
 
 // addAndExpire applies an Add with the timestamp unixMs, and drops its outcome.
 func addAndExpire(s *Store, unixMs int64) {
-	expire := command.Command{Kind: command.Expire, HorizonMs: unixMs + bucketWidthMs, KeepsGaps: true}
+	expire := command.ExpireArguments{HorizonMs: unixMs + bucketWidthMs, KeepsGaps: true}.BuildCommand()
 	for _, encoded := range [][]byte{encodeAddAt(unixMs), expire.AppendTo(nil)} {
 		s.Apply(1, encoded, command.HashEncodedKey(encoded), new(command.Result))
 	}
@@ -60,7 +63,7 @@ func TestGapOfJumpOutlastsGapsOfIdleTimesButNoFence(t *testing.T) {
 	if s.IsExpired(encodeAddAt(nowMs)) {
 		t.Fatalf("the true time %d is expired; the gaps are %v", nowMs, s.horizonGaps)
 	}
-	fence := command.Command{Kind: command.Fence, HorizonMs: nowMs + 1}
+	fence := command.FenceArguments{HorizonMs: nowMs + 1}.BuildCommand()
 	if s.Apply(1, fence.AppendTo(nil), 0, new(command.Result)); !s.IsExpired(encodeAddAt(nowMs)) {
 		t.Fatal("a timestamp below a fence is accepted")
 	}

@@ -62,9 +62,9 @@ func (s *Store) deleteKey(location *keyLocation) {
 // evaluateImport returns the reason not to write request's value. It flags a key that it leaves unchanged.
 func (s *Store) evaluateImport(request *command.Command, location *keyLocation) (reason command.Reason) {
 	switch current := location.record; {
-	case current == nil && !request.Create && s.hasTombstone(request.Key, location.hash):
+	case current == nil && !request.Import.Create && s.hasTombstone(request.Key, location.hash):
 		return command.ReasonDeleted
-	case current == nil || request.Overwrite:
+	case current == nil || request.Import.Overwrite:
 		return command.ReasonNone
 	case string(current.value()) == string(request.Value):
 		reason = command.ReasonSameValue

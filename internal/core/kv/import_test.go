@@ -6,8 +6,8 @@ import (
 	"bunting.example/wqkv/internal/core/command"
 )
 
-func (s *testShard) importKey(request command.Command, key, value string) command.Result {
-	request.Kind, request.Key, request.Value = command.Import, []byte(key), []byte(value)
+func (s *testShard) importKey(arguments command.ImportArguments, key, value string) command.Result {
+	request := command.Command{Kind: command.Import, Key: []byte(key), Value: []byte(value), Import: arguments}
 	request.RequestID = command.BuildRequestID(int64(s.index), 0, s.index)
 	return s.execute(request)
 }
@@ -29,9 +29,9 @@ func TestImportNeverRecreatesDeletedKey(t *testing.T) {
 	shard.overwriteKey([]byte("unnamed"), []byte("6"))
 	beforeImport := shard.OpenView()
 	digest := beforeImport.Digest()
-	assertResult(t, shard.importKey(command.Command{}, "new", "5"), command.Result{Version: 4})
-	assertResult(t, shard.importKey(command.Command{}, "equal", "5"), command.Result{Status: command.StatusRejected, Reason: command.ReasonSameValue, Version: 1})
-	assertResult(t, shard.importKey(command.Command{}, "other", "5"), command.Result{Status: command.StatusRejected, Reason: command.ReasonVersionMismatch, Version: 2})
+	assertResult(t, shard.importKey(command.ImportArguments{}, "new", "5"), command.Result{Version: 4})
+	assertResult(t, shard.importKey(command.ImportArguments{}, "equal", "5"), command.Result{Status: command.StatusRejected, Reason: command.ReasonSameValue, Version: 1})
+	assertResult(t, shard.importKey(command.ImportArguments{}, "other", "5"), command.Result{Status: command.StatusRejected, Reason: command.ReasonVersionMismatch, Version: 2})
 	assertResult(t, shard.execute(command.Command{Kind: command.Get, Key: []byte("other")}), command.Result{Version: 2, Value: []byte("6")})
 	if beforeImport.Digest() != digest {
 		t.Error("an import modified a live view")
@@ -43,12 +43,12 @@ func TestImportNeverRecreatesDeletedKey(t *testing.T) {
 		shard.deleteKey([]byte(key))
 		shard.reloadStore(t)
 		for _, overwrite := range []bool{false, true} {
-			assertResult(t, shard.importKey(command.Command{Overwrite: overwrite}, key, "7"), command.Result{Status: command.StatusRejected, Reason: command.ReasonDeleted})
+			assertResult(t, shard.importKey(command.ImportArguments{Overwrite: overwrite}, key, "7"), command.Result{Status: command.StatusRejected, Reason: command.ReasonDeleted})
 		}
-		assertResult(t, shard.importKey(command.Command{Create: true}, key, "7"), command.Result{Version: shard.index})
+		assertResult(t, shard.importKey(command.ImportArguments{Create: true}, key, "7"), command.Result{Version: shard.index})
 	}
 	shard.deleteKey([]byte("unnamed"))
-	assertResult(t, shard.importKey(command.Command{}, "unnamed", "7"), command.Result{Version: shard.index})
+	assertResult(t, shard.importKey(command.ImportArguments{}, "unnamed", "7"), command.Result{Version: shard.index})
 }
 
 func TestRestoreRefusesClientsUntilItFinishes(t *testing.T) {
@@ -56,7 +56,7 @@ func TestRestoreRefusesClientsUntilItFinishes(t *testing.T) {
 	shard := newTestShard()
 	expectPhase := func(step command.RestoreStep, id uint64, expected command.RestorePhase) {
 		t.Helper()
-		result := shard.execute(command.Command{Kind: command.Restore, RestoreStep: step, BackupID: id})
+		result := shard.execute(command.RestoreArguments{Step: step, BackupID: id}.BuildCommand())
 		if phase := result.RestorePhase; phase != expected {
 			t.Fatalf("step %d of backup %d gave phase %d, expected %d", step, id, phase, expected)
 		}
@@ -67,12 +67,18 @@ func TestRestoreRefusesClientsUntilItFinishes(t *testing.T) {
 	expectPhase(command.RestoreAbort, otherID, command.PhaseEmpty)
 	expectPhase(command.RestoreFinish, backupID, command.PhaseEmpty)
 	expectPhase(command.RestoreBegin, backupID, command.PhaseRestoring)
-	assertResult(t, shard.importKey(command.Command{BackupID: backupID}, "a", "5"), command.Result{Version: shard.index})
+	assertResult(t, shard.importKey(command.ImportArguments{BackupID: backupID}, "a", "5"), command.Result{Version: shard.index})
 	expectPhase(command.RestoreAbort, backupID, command.PhaseRestoring)
 	expectPhase(command.RestoreFinish, otherID, command.PhaseOtherRestore)
 
-	add := command.Command{Kind: command.Add, Key: []byte("a"), Delta: 1, MaxBalance: command.NoMaxBalance, RequestID: command.BuildRequestID(1, 2, 3)}
-	for _, request := range []command.Command{add, {Kind: command.Get, Key: add.Key}, {Kind: command.Scan, Limit: 1}, {Kind: command.Import, Key: add.Key}} {
+	add := command.Command{
+		Kind: command.Add, Key: []byte("a"), RequestID: command.BuildRequestID(1, 2, 3),
+		Add: command.AddArguments{Delta: 1, MaxBalance: command.NoMaxBalance},
+	}
+	for _, request := range []command.Command{add, {Kind: command.Get, Key: add.Key}, {
+		Kind: command.Scan,
+		Scan: command.ScanArguments{Limit: 1},
+	}, {Kind: command.Import, Key: add.Key}} {
 		if result := shard.execute(request); result.Status != command.StatusUnavailable || !shard.Stats().IsRestoring {
 			t.Errorf("%v during the restore returned %+v, expected unavailable", request.Kind, result)
 		}
@@ -83,7 +89,7 @@ func TestRestoreRefusesClientsUntilItFinishes(t *testing.T) {
 	shard.deleteKey(add.Key)
 	expectPhase(command.RestoreBegin, backupID, command.PhaseRestored)
 	expectPhase(command.RestoreBegin, otherID, command.PhaseOtherData)
-	if result := shard.importKey(command.Command{BackupID: backupID, Create: true}, "a", "5"); result.Status != command.StatusInvalid {
+	if result := shard.importKey(command.ImportArguments{BackupID: backupID, Create: true}, "a", "5"); result.Status != command.StatusInvalid {
 		t.Errorf("a late write of the restore returned %+v, expected invalid_argument", result)
 	}
 }

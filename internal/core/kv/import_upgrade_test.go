@@ -32,10 +32,10 @@ func TestImportRecreatesNoKeyFromBeforeVersion4(t *testing.T) {
 		key := fmt.Append(nil, "account/", index)
 		assertResult(t, shard.execute(command.Command{Kind: command.Get, Key: key}), command.Result{Version: uint64(index + 1), Value: []byte("1000")})
 		shard.deleteKey(key)
-		assertResult(t, shard.importKey(command.Command{}, string(key), "1000"), command.Result{Status: command.StatusRejected, Reason: command.ReasonDeleted})
+		assertResult(t, shard.importKey(command.ImportArguments{}, string(key), "1000"), command.Result{Status: command.StatusRejected, Reason: command.ReasonDeleted})
 	}
 	shard.deleteKey([]byte("later"))
-	assertResult(t, shard.importKey(command.Command{}, "later", "7"), command.Result{Version: shard.index})
+	assertResult(t, shard.importKey(command.ImportArguments{}, "later", "7"), command.Result{Version: shard.index})
 }
 
 func BenchmarkMarkMillionKeysImported(b *testing.B) {

@@ -53,7 +53,7 @@ var destinationReasons = [...]command.Reason{
 // applyCredit answers with StatusReused if the transfer has not been credited and never will be under
 // its sequence, and with StatusExpired if its answer may have been forgotten.
 func (s *Store) applyCredit(request *command.Command, keyHash, version uint64, result *command.Result) {
-	link, delivery := s.transit.inboxes.findOrAddEnd(request.Delivery.Peer, inbox{}), request.Delivery
+	link, delivery := s.transit.inboxes.findOrAddEnd(request.Credit.Delivery.Peer, inbox{}), request.Credit.Delivery
 	if delivery.Sequence < link.floor && delivery.StampMs <= link.getDoubtStampMs(delivery.Sequence) {
 		setError(result, command.StatusExpired, "the source has already settled this transfer")
 		return
@@ -61,7 +61,7 @@ func (s *Store) applyCredit(request *command.Command, keyHash, version uint64, r
 	link.raiseFloor(delivery)
 	answer, proof := link.findAnswer(delivery.Sequence), creditAnswer(0)
 	if delivery.StampMs != 0 {
-		proof = computeProof(delivery.IdentityHash, keyHash, request.Amount)
+		proof = computeProof(delivery.IdentityHash, keyHash, request.Credit.Amount)
 	}
 	if answer == nil || *answer != 0 && answer.getProof() != proof {
 		setError(result, command.StatusReused, "the two ends of the link disagree")
@@ -69,7 +69,7 @@ func (s *Store) applyCredit(request *command.Command, keyHash, version uint64, r
 	}
 	if *answer == 0 {
 		location := s.keys.findKey(keyHash, request.Key)
-		balance, reason := buildCredit(request.Amount, false).evaluate(location.record)
+		balance, reason := buildCredit(request.Credit.Amount, false).evaluate(location.record)
 		if reason == command.ReasonNone {
 			s.putBalance(&location, request.Key, balance, version)
 		}

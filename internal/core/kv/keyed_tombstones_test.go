@@ -32,7 +32,7 @@ func TestDeletingOldBalancesFreesHalfOfTheirMemory(t *testing.T) {
 		}
 	}
 	for index := range keyCount {
-		assertResult(t, shard.importKey(command.Command{}, fmt.Sprint("account/", index), "1000"), command.Result{Status: command.StatusRejected, Reason: command.ReasonDeleted})
+		assertResult(t, shard.importKey(command.ImportArguments{}, fmt.Sprint("account/", index), "1000"), command.Result{Status: command.StatusRejected, Reason: command.ReasonDeleted})
 	}
-	assertResult(t, shard.importKey(command.Command{}, "other", "7"), command.Result{Version: shard.index})
+	assertResult(t, shard.importKey(command.ImportArguments{}, "other", "7"), command.Result{Version: shard.index})
 }

@@ -234,7 +234,7 @@ func TestTransfersAfterRollbackAreExact(t *testing.T) {
 				c.expectOutcome(transfer, "destination_not_found")
 			} else {
 				c.expectOutcome(transfer, "applied")
-				c.expectValues(string(transfer.Destination), "1")
+				c.expectValues(string(transfer.Transfer.Destination), "1")
 			}
 		}
 		if _, err := JoinTransfers([]ShardTransit{c.copyTransit(1), c.copyTransit(2)}); err != nil || len(c.listTransfers()) > 0 {

@@ -38,7 +38,10 @@ func TestUnusedLinksTakeNoMemory(t *testing.T) {
 		runtime.KeepAlive(s)
 	}
 	s.useLink(shardCount)
-	s.execute(command.Command{Kind: command.Credit, Key: []byte("a"), Amount: 1, Delivery: command.Delivery{Peer: shardCount}})
+	s.execute(command.Command{
+		Kind: command.Credit, Key: []byte("a"),
+		Credit: command.CreditArguments{Amount: 1, Delivery: command.Delivery{Peer: shardCount}},
+	})
 	checkMemory("a transfer and a credit")
 	if s.Stats().OutcomeBytes == 0 {
 		t.Error("Stats does not count the used links")

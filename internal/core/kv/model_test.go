@@ -40,9 +40,9 @@ func (m *model) execute(request command.Command) command.Result {
 		}
 		return command.Result{Status: command.StatusNotFound}
 	}
-	m.lastVersion = max(m.lastVersion+1, request.VersionFloor)
+	m.lastVersion = max(m.lastVersion+1, request.GetFence().VersionFloor)
 	if !request.Kind.IsWrite() {
-		m.horizonMs = max(m.horizonMs, request.HorizonMs)
+		m.horizonMs = max(m.horizonMs, request.GetExpire().HorizonMs, request.GetFence().HorizonMs)
 		return command.Result{}
 	}
 	if request.RequestID.UnixMilli() < m.horizonMs {
@@ -70,21 +70,21 @@ func (m *model) applyWrite(request command.Command) command.Result {
 	applied := command.Result{Version: m.lastVersion}
 	if request.Kind == command.Add {
 		balance, _ := strconv.ParseInt(string(current.Value), 10, 64)
-		sum := new(big.Int).Add(big.NewInt(balance), big.NewInt(request.Delta))
+		sum := new(big.Int).Add(big.NewInt(balance), big.NewInt(request.Add.Delta))
 		switch {
-		case !found && !request.Create:
+		case !found && !request.Add.Create:
 			rejection.Reason = command.ReasonNotFound
 		case found && strconv.FormatInt(balance, 10) != string(current.Value):
 			rejection.Reason, balance = command.ReasonNotANumber, 0
 		case !sum.IsInt64():
 			rejection.Reason = command.ReasonOverflow
-		case sum.Int64() < request.MinBalance && (request.Delta < 0 || request.Flags&command.FlagDefaultMinimum == 0):
+		case sum.Int64() < request.Add.MinBalance && (request.Add.Delta < 0 || request.Flags&command.FlagDefaultMinimum == 0):
 			rejection.Reason = command.ReasonBelowMinBalance
-		case sum.Int64() > request.MaxBalance:
+		case sum.Int64() > request.Add.MaxBalance:
 			rejection.Reason = command.ReasonAboveMaxBalance
 		}
 		rejection.Balance, applied.Balance, request.Value = balance, sum.Int64(), []byte(sum.String())
-	} else if !request.Overwrite && request.ExpectedVersion != current.Version {
+	} else if !request.Condition.Overwrite && request.Condition.ExpectedVersion != current.Version {
 		rejection.Reason = command.ReasonVersionMismatch
 		if request.Kind == command.Put {
 			rejection.Value = current.Value

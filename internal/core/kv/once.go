@@ -35,7 +35,7 @@ func (s *Store) applyWriteOnce(request *command.Command, keyHash, version uint64
 	}
 	first, pending, found := s.findFirstOutcome(&digest)
 	// A restore keeps a hold without the outcome of its request ID. Replicas of protocol version 2 would open it again.
-	if !found && request.HoldTimeoutMs > 0 && digest.requestMs != retained && s.transit.stampMs != 0 {
+	if !found && request.Transfer.HoldTimeoutMs > 0 && digest.requestMs != retained && s.transit.stampMs != 0 {
 		first, pending, found = s.findFirstOutcome(&requestDigest{identity: digest.identity, requestMs: retained})
 	}
 	switch {
@@ -149,7 +149,7 @@ func (s *Store) resolveWrite(digest requestDigest, firstSentMs int64, result *co
 
 // WouldCancel reports whether a Resolve, Capture or Void would add the record of a cancellation.
 func (s *Store) WouldCancel(request *command.Command) bool {
-	digest, firstSentMs := s.digestRequest(request, command.HashKey(request.Key)), request.UnixMs
+	digest, firstSentMs := s.digestRequest(request, command.HashKey(request.Key)), request.FirstSentMs
 	if request.Kind != command.Resolve {
 		if s.hasClosing(digest.identity) {
 			return false

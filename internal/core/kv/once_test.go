@@ -28,7 +28,7 @@ func TestResolveReturnsFirstOutcomeOrCancels(t *testing.T) {
 				t.Fatalf("balance = %d, expected the current 500", result.Balance)
 			}
 		}
-		applied.Delta++
+		applied.Add.Delta++
 		c.expectOutcome(applied, "reused")
 		c.expectValues("a", "500")
 	})
@@ -40,16 +40,16 @@ func TestResolveNeverCancelsForgottenWrite(t *testing.T) {
 	byID.RequestID = command.BuildRequestID(testStartMs, 0, 1)
 	c.expectOutcome(byID, "applied")
 	c.expectOutcome(byKey, "applied")
-	c.shards[0].execute(command.Command{Kind: command.Expire, HorizonMs: testStartMs + 5000})
+	c.shards[0].execute(command.ExpireArguments{HorizonMs: testStartMs + 5000}.BuildCommand())
 	c.expectOutcome(deriveCommand(command.Resolve, byID, 0), "expired")
 
 	c.advanceClock(testRetentionMs)
 	resolve := deriveCommand(command.Resolve, byKey, 0)
-	for _, resolve.UnixMs = range []int64{0, testStartMs, testStartMs + testRetentionMs/5} {
+	for _, resolve.FirstSentMs = range []int64{0, testStartMs, testStartMs + testRetentionMs/5} {
 		c.expectOutcome(resolve, "expired")
 	}
 	recent := deriveCommand(command.Resolve, withKey("recent", buildAdd("a", 1)), 0)
-	recent.UnixMs = testStartMs + c.clockMs - 1000
+	recent.FirstSentMs = testStartMs + c.clockMs - 1000
 	c.expectOutcome(recent, "canceled")
 }
 
@@ -158,7 +158,10 @@ func measureIdempotencyBytes(keyCount int, firstVersion, balance int64) float64 
 	var encoded []byte
 	var result command.Result
 	for number := range keyCount {
-		add := withKey(strconv.Itoa(number), command.Command{Kind: command.Add, Key: accounts[random.IntN(accountCount)], Delta: 1, MaxBalance: command.NoMaxBalance})
+		add := withKey(strconv.Itoa(number), command.Command{
+			Kind: command.Add, Key: accounts[random.IntN(accountCount)],
+			Add: command.AddArguments{Delta: 1, MaxBalance: command.NoMaxBalance},
+		})
 		encoded = add.AppendTo(encoded[:0])
 		c.findShard(add.Key).Apply(uint64(firstVersion)+uint64(number), encoded, command.HashKey(add.Key), &result)
 	}

@@ -37,7 +37,7 @@ func newTestCluster(t reporter, shardCount int, balances map[string]int64) *test
 func (c *testCluster) stampShards() {
 	c.stampMs++
 	for _, shard := range c.shards {
-		shard.execute(command.Command{Kind: command.Stamp, UnixMs: testStartMs + c.stampMs})
+		shard.execute(command.StampArguments{UnixMs: testStartMs + c.stampMs}.BuildCommand())
 	}
 }
 
@@ -53,7 +53,10 @@ func (c *testCluster) execute(request command.Command) command.Result {
 }
 
 func (c *testCluster) putValue(key, value string) {
-	c.execute(command.Command{Kind: command.Put, Key: []byte(key), Value: []byte(value), Overwrite: true, RequestID: command.NewRequestID()})
+	c.execute(command.Command{
+		Kind: command.Put, Key: []byte(key), Value: []byte(value), RequestID: command.NewRequestID(),
+		Condition: command.Condition{Overwrite: true},
+	})
 }
 
 func (c *testCluster) getValue(key string) string {
@@ -108,7 +111,7 @@ func (c *testCluster) settleTransfer(sent *Transfer, answer command.Result) comm
 	delivery := command.Delivery{Peer: sent.Destination, Sequence: sent.Sequence, Reason: answer.Reason}
 	entry := map[command.Status]command.Command{
 		command.StatusOK:       {Kind: command.Settle, Value: command.AppendSettlement(nil, delivery)},
-		command.StatusRejected: {Kind: command.Refund, Key: sent.From, Delivery: delivery},
+		command.StatusRejected: command.RefundArguments{Delivery: delivery}.BuildCommand(sent.From),
 		command.StatusReused:   {Kind: command.Suspend, Value: command.AppendSuspension(nil, delivery, command.SuspensionUndelivered)},
 		command.StatusExpired:  {Kind: command.Suspend, Value: command.AppendSuspension(nil, delivery, command.SuspensionInDoubt)},
 		command.StatusUnknown:  {Kind: command.Settle},
@@ -127,7 +130,7 @@ func (c *testCluster) advanceClock(elapsedMs int64) {
 	for _, step := range []int64{0, elapsedMs} {
 		c.clockMs += step
 		for _, shard := range c.shards {
-			shard.execute(command.Command{Kind: command.Advance, ClockMs: c.clockMs, RetentionMs: testRetentionMs, UnixMs: testStartMs + c.clockMs})
+			shard.execute(command.AdvanceArguments{ClockMs: c.clockMs, RetentionMs: testRetentionMs, UnixMs: testStartMs + c.clockMs}.BuildCommand())
 			for _, release := range shard.ListReleases(1000) {
 				shard.execute(release)
 			}
@@ -155,16 +158,25 @@ func withKey(idempotencyKey string, request command.Command) command.Command {
 }
 
 func buildAdd(key string, delta int64) command.Command {
-	return command.Command{Kind: command.Add, Key: []byte(key), Delta: delta, MaxBalance: command.NoMaxBalance}
+	return command.Command{
+		Kind: command.Add, Key: []byte(key),
+		Add: command.AddArguments{Delta: delta, MaxBalance: command.NoMaxBalance},
+	}
 }
 
 func buildTransfer(from, to string, amount, holdTimeoutMs int64) command.Command {
-	return command.Command{Kind: command.Transfer, Key: []byte(from), Destination: []byte(to), Amount: amount, HoldTimeoutMs: holdTimeoutMs}
+	return command.Command{
+		Kind: command.Transfer, Key: []byte(from),
+		Transfer: command.TransferArguments{Destination: []byte(to), Amount: amount, HoldTimeoutMs: holdTimeoutMs},
+	}
 }
 
 // deriveCommand returns the Resolve, Capture or Void with the identity of write.
 func deriveCommand(kind command.Kind, write command.Command, amount int64) command.Command {
-	return command.Command{Kind: kind, Key: write.Key, RequestID: write.RequestID, Flags: write.Flags & command.FlagIdempotencyKey, Amount: amount}
+	return command.Command{
+		Kind: kind, Key: write.Key, RequestID: write.RequestID, Flags: write.Flags & command.FlagIdempotencyKey,
+		Capture: command.CaptureArguments{Amount: amount},
+	}
 }
 
 // runWithEachIdentity runs test with a function that gives a write a new identity of one kind.

@@ -46,7 +46,7 @@ func (m *storeMachine) generateWrite(random *rand.Rand, kind command.Kind, keyCo
 		case 0:
 			repeated.Key = formatAccountKey(random.IntN(keyCount))
 		case 1:
-			repeated.Value, repeated.Delta = generateValue(random), 3
+			repeated.Value, repeated.Add.Delta = generateValue(random), 3
 		case 2:
 			repeated.Flags = 0
 		}
@@ -60,18 +60,18 @@ func (m *storeMachine) generateWrite(random *rand.Rand, kind command.Kind, keyCo
 	request := command.Command{Kind: kind, Key: key, RequestID: command.BuildRequestID(timestampMs, 0, random.Uint64())}
 	request.Flags = pickOne(random, 0, command.FlagSmallOutcome, command.FlagDefaultMinimum)
 	if kind == command.Add {
-		request.Create = random.IntN(4) > 0
-		request.Delta = pickOne[int64](random, 0, 1, -1, 995, -1000, math.MaxInt64, math.MinInt64)
-		request.MinBalance = pickOne[int64](random, 0, 0, math.MinInt64)
-		request.MaxBalance = pickOne[int64](random, 1000, command.NoMaxBalance)
+		request.Add.Create = random.IntN(4) > 0
+		request.Add.Delta = pickOne[int64](random, 0, 1, -1, 995, -1000, math.MaxInt64, math.MinInt64)
+		request.Add.MinBalance = pickOne[int64](random, 0, 0, math.MinInt64)
+		request.Add.MaxBalance = pickOne[int64](random, 1000, command.NoMaxBalance)
 		return request
 	}
 	if kind == command.Put {
 		request.Value = generateValue(random)
 	}
-	if request.Overwrite = random.IntN(2) == 0; !request.Overwrite {
+	if request.Condition.Overwrite = random.IntN(2) == 0; !request.Condition.Overwrite {
 		current := m.model.entries[string(key)].Version
-		request.ExpectedVersion = pickOne(random, current, current, 0, current+1)
+		request.Condition.ExpectedVersion = pickOne(random, current, current, 0, current+1)
 	}
 	return request
 }
@@ -97,11 +97,13 @@ func (m *storeMachine) applyBatch(t *rapid.T) {
 
 func (m *storeMachine) advanceHorizon(t *rapid.T) {
 	m.nowMs += rapid.Int64Range(0, 3000).Draw(t, "elapsedMs")
-	request := command.Command{Kind: command.Expire, HorizonMs: m.nowMs - rapid.Int64Range(0, 5000).Draw(t, "retentionMs")}
+	horizonMs := m.nowMs - rapid.Int64Range(0, 5000).Draw(t, "retentionMs")
+	request := command.ExpireArguments{HorizonMs: horizonMs}.BuildCommand()
 	if rapid.Bool().Draw(t, "fence") {
-		request.Kind, request.VersionFloor = command.Fence, rapid.Uint64Range(0, command.MaxVersionFloor).Draw(t, "floor")
+		versionFloor := rapid.Uint64Range(0, command.MaxVersionFloor).Draw(t, "floor")
+		request = command.FenceArguments{HorizonMs: horizonMs, VersionFloor: versionFloor}.BuildCommand()
 	}
-	_, predicted := m.shard.FindExpiryHorizon(request.HorizonMs)
+	_, predicted := m.shard.FindExpiryHorizon(horizonMs)
 	before := m.shard.Stats()
 	m.executeAll(t, request)
 	if freed := m.shard.Stats().OutcomeBytes < before.OutcomeBytes; freed != predicted {

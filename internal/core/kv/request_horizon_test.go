@@ -18,10 +18,10 @@ func TestRequestHorizonCoversTransfersInTransit(t *testing.T) {
 
 	restored := newTestCluster(t, 1, map[string]int64{})
 	step := func(step command.RestoreStep, records []byte) {
-		restored.expectOutcome(command.Command{Kind: command.Restore, BackupID: 1, RestoreStep: step, Value: records}, "applied")
+		restored.expectOutcome(command.RestoreArguments{BackupID: 1, Step: step, Records: records}.BuildCommand(), "applied")
 	}
 	step(command.RestoreBegin, nil)
-	restored.expectOutcome(command.Command{Kind: command.Fence, HorizonMs: view.GetRequestHorizonMs()}, "applied")
+	restored.expectOutcome(command.FenceArguments{HorizonMs: view.GetRequestHorizonMs()}.BuildCommand(), "applied")
 	step(command.RestoreRecords, view.GetTransfers()[0].BuildRecord(false).Encoded)
 	step(command.RestoreFinish, nil)
 	view.Range(func(key, value []byte, _ uint64) bool {
@@ -38,11 +38,11 @@ func TestSecondRestoreCancelsNoIgnoredRequestID(t *testing.T) {
 	restoreCluster := func(t *testing.T, fenceMs, ignoredHorizonMs int64) *testCluster {
 		c := newTestCluster(t, 1, map[string]int64{})
 		for _, request := range []command.Command{
-			{Kind: command.Restore, BackupID: 1, RestoreStep: command.RestoreBegin},
-			{Kind: command.Restore, BackupID: 1, RestoreStep: command.RestoreHorizons, HorizonMs: fenceMs},
-			{Kind: command.Fence, HorizonMs: fenceMs},
-			{Kind: command.Restore, BackupID: 1, RestoreStep: command.RestoreRequestHorizon, HorizonMs: ignoredHorizonMs},
-			{Kind: command.Restore, BackupID: 1, RestoreStep: command.RestoreFinish},
+			command.RestoreArguments{BackupID: 1, Step: command.RestoreBegin}.BuildCommand(),
+			command.RestoreArguments{BackupID: 1, Step: command.RestoreHorizons, HorizonMs: fenceMs}.BuildCommand(),
+			command.FenceArguments{HorizonMs: fenceMs}.BuildCommand(),
+			command.RestoreArguments{BackupID: 1, Step: command.RestoreRequestHorizon, HorizonMs: ignoredHorizonMs}.BuildCommand(),
+			command.RestoreArguments{BackupID: 1, Step: command.RestoreFinish}.BuildCommand(),
 		} {
 			c.expectOutcome(request, "applied")
 		}

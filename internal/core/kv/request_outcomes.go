@@ -50,8 +50,8 @@ func CutRequestOutcome(data []byte) (first, rest []byte, err error) {
 }
 
 // restoreRequestIDs adds the outcomes that the store lacks, and reports whether all are well formed.
-func (s *Store) restoreRequestIDs(request *command.Command) bool {
-	for reader := codec.NewReader(request.Value); reader.Len() > 0; {
+func (s *Store) restoreRequestIDs(request *command.RestoreArguments) bool {
+	for reader := codec.NewReader(request.Records); reader.Len() > 0; {
 		number, stored := readRequestOutcome(&reader)
 		if reader.Err() != nil {
 			return false

@@ -21,13 +21,13 @@ func TestRestoreKeepsOutcomesOfFutureRequestIDs(t *testing.T) {
 	}
 
 	restored := newTestCluster(t, 1, nil)
-	step := command.Command{Kind: command.Restore, RestoreStep: command.RestoreRequestIDs, BackupID: 1}
+	step := command.RestoreArguments{Step: command.RestoreRequestIDs}
 	for encoded := range view.IterateRequestOutcomes(fromMs) {
-		step.Value = append(step.Value, encoded...)
+		step.Records = append(step.Records, encoded...)
 	}
-	for _, request := range []command.Command{{RestoreStep: command.RestoreBegin}, step, step, {RestoreStep: command.RestoreHorizons, HorizonMs: testStartMs}, {RestoreStep: command.RestoreFinish}} {
-		request.Kind, request.BackupID = command.Restore, 1
-		restored.expectOutcome(request, "applied")
+	for _, request := range []command.RestoreArguments{{Step: command.RestoreBegin}, step, step, {Step: command.RestoreHorizons, HorizonMs: testStartMs}, {Step: command.RestoreFinish}} {
+		request.BackupID = 1
+		restored.expectOutcome(request.BuildCommand(), "applied")
 	}
 	if restored.reloadShard(0); restored.shards[0].Stats().OutcomeCount != 1 {
 		t.Errorf("the restored shard has %d outcomes, expected 1", restored.shards[0].Stats().OutcomeCount)

@@ -11,7 +11,7 @@ func TestRestoredWriteOffsAreListedOnceUntilAcknowledged(t *testing.T) {
 	c := newTestCluster(t, 1, nil)
 	expected := []command.ReportedTransfer{{Sequence: 0, From: "a", To: "b", Amount: 5}, {Sequence: 1, From: "a", To: "b", Amount: 5}}
 	runStep := func(step command.RestoreStep, value []byte) command.Status {
-		return c.shards[0].execute(command.Command{Kind: command.Restore, BackupID: 1, RestoreStep: step, Value: value}).Status
+		return c.shards[0].execute(command.RestoreArguments{BackupID: 1, Step: step, Records: value}.BuildCommand()).Status
 	}
 	encoded, other := command.AppendReportedTransfers(nil, expected), command.AppendReportedTransfers(nil, []command.ReportedTransfer{{Sequence: 2}})
 	runStep(command.RestoreBegin, nil)

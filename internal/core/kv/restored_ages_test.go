@@ -10,7 +10,10 @@ import (
 func TestRestoredIdempotencyKeysKeepTheRestOfTheirRetention(t *testing.T) {
 	const keyCount, intervalMs = 16, testRetentionMs / 16
 	buildAdd := func(index int) command.Command {
-		add := command.Command{Kind: command.Add, Key: []byte("a"), Delta: 1, MaxBalance: command.NoMaxBalance}
+		add := command.Command{
+			Kind: command.Add, Key: []byte("a"),
+			Add: command.AddArguments{Delta: 1, MaxBalance: command.NoMaxBalance},
+		}
 		if err := add.SetIdempotencyKey(fmt.Sprint(index)); err != nil {
 			t.Fatal(err)
 		}
@@ -25,7 +28,7 @@ func TestRestoredIdempotencyKeysKeepTheRestOfTheirRetention(t *testing.T) {
 	defer view.Release()
 	restored := newTestCluster(t, 1, nil)
 	sendStep := func(step command.RestoreStep, records []byte) {
-		restored.expectOutcome(command.Command{Kind: command.Restore, BackupID: 1, RestoreStep: step, Value: records, RetentionMs: testRetentionMs}, "applied")
+		restored.expectOutcome(command.RestoreArguments{BackupID: 1, Step: step, Records: records, RetentionMs: testRetentionMs}.BuildCommand(), "applied")
 	}
 	sendStep(command.RestoreBegin, nil)
 	for record := range view.IterateRecords {

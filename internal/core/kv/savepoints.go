@@ -54,8 +54,9 @@ func (s *Store) GetSnapshotNumber() uint64 { return s.savepoints.number }
 
 // noteEntry precedes the execution of request, the entry at index.
 func (s *Store) noteEntry(index uint64, request *command.Command) {
-	if request.Delivery.SnapshotNumber > s.savepoints.number {
-		s.raiseSnapshotNumber(index, request.Delivery.SnapshotNumber)
+	number := request.GetSnapshotNumber()
+	if number > s.savepoints.number {
+		s.raiseSnapshotNumber(index, number)
 	}
 	if request.Kind.ChangesSnapshot() {
 		s.savepoints.changeIndex = index

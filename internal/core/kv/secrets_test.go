@@ -40,7 +40,14 @@ func (c *testCluster) restoreInto(shardCount int) {
 	c.shards = newTestCluster(c.t, shardCount, nil).shards
 	runStep := func(shards []*testShard, step command.RestoreStep, value []byte) {
 		for _, shard := range shards {
-			shard.execute(command.Command{Kind: command.Restore, RestoreStep: step, BackupID: 1, Value: value, ShardCount: uint32(shardCount), RetentionMs: testRetentionMs})
+			request := command.RestoreArguments{
+				Step:        step,
+				BackupID:    1,
+				Records:     value,
+				RetentionMs: testRetentionMs,
+			}.BuildCommand()
+			request.ShardCount = uint32(shardCount)
+			shard.execute(request)
 		}
 	}
 	restoreRecord := func(record Record) bool {
@@ -51,7 +58,10 @@ func (c *testCluster) restoreInto(shardCount int) {
 	for _, shard := range previous {
 		view := shard.OpenView()
 		view.Range(func(key, value []byte, _ uint64) bool {
-			c.execute(command.Command{Kind: command.Import, Key: key, Value: value, BackupID: 1, Create: true, RequestID: command.NewRequestID()})
+			c.execute(command.Command{
+				Kind: command.Import, Key: key, Value: value, RequestID: command.NewRequestID(),
+				Import: command.ImportArguments{BackupID: 1, Create: true},
+			})
 			return true
 		})
 		view.IterateRecords(restoreRecord)
@@ -103,7 +113,10 @@ func TestTombstoneSparesKeyWithEqualHash(t *testing.T) {
 		return command.Command{Kind: command.Import, Key: []byte(key), Value: []byte("5"), RequestID: command.NewRequestID()}
 	}
 	c.expectOutcome(buildImport(collidingKey), "applied")
-	c.expectOutcome(withKey("delete", command.Command{Kind: command.Delete, Key: []byte(collidingKey), Overwrite: true}), "applied")
+	c.expectOutcome(withKey("delete", command.Command{
+		Kind: command.Delete, Key: []byte(collidingKey),
+		Condition: command.Condition{Overwrite: true},
+	}), "applied")
 	c.restoreInto(3)
 	c.expectOutcome(buildImport(collidingKey), command.ReasonDeleted.String())
 	c.expectOutcome(buildImport(otherCollidingKey), "applied")
@@ -113,10 +126,10 @@ func TestOtherArgumentsAreRefusedAsReused(t *testing.T) {
 	c := newTestCluster(t, 1, nil)
 	c.setSecrets()
 	first := withKey("order-1", buildAdd("account/1", 18526))
-	first.Create = true
+	first.Add.Create = true
 	// The two deltas have one unkeyed fingerprint.
 	otherDelta, otherMinimum := first, first
-	otherDelta.Delta = 32171
+	otherDelta.Add.Delta = 32171
 	otherMinimum.SetBounds(nil, nil)
 	expected := c.expectOutcome(first, "applied")
 	c.expectOutcome(otherDelta, "reused")
@@ -157,7 +170,7 @@ func TestKeyedOutcomesSurviveRestoresIntoOtherShardCounts(t *testing.T) {
 	for round, shardCount := range []int{2, 7, 1, 4} {
 		for index := range keyCount {
 			add := withKey(fmt.Sprint(round), buildAdd(fmt.Sprint("account/", index), 1))
-			add.Create = true
+			add.Add.Create = true
 			adds = append(adds, add)
 			c.expectOutcome(add, "applied")
 		}
@@ -190,7 +203,7 @@ func TestHoldAndClosingAreForgottenTogether(t *testing.T) {
 		c.expectValues("a", "70", "b", "30")
 
 		c.advanceClock(2 * stepMs)
-		hold.Amount = 80
+		hold.Transfer.Amount = 80
 		c.expectOutcome(hold, "below_min_balance")
 		c.expectOutcome(capture, "hold_not_found")
 	}
@@ -205,7 +218,7 @@ func TestLoggedClosingDoesNotDenyForgottenCapture(t *testing.T) {
 		c.advanceClock(2 * testRetentionMs)
 		c.expectOutcome(capture, "hold_not_found") // as logged by an earlier release
 		c.setSecrets()
-		capture.UnixMs = -1
+		capture.FirstSentMs = -1
 		c.expectOutcome(capture, "expired")
 	})
 }

@@ -75,20 +75,25 @@ func (s *Store) Apply(index uint64, encoded []byte, keyHash uint64, result *comm
 		return
 	}
 	switch s.noteEntry(index, &request); {
-	case !isWithinLimits(request.Key, request.Value) || len(request.Destination) > command.MaxKeyBytes || request.VersionFloor > command.MaxVersionFloor:
+	case !isWithinLimits(request.Key, request.Value) || len(request.Transfer.Destination) > command.MaxKeyBytes ||
+		request.Kind == command.Fence && request.GetFence().VersionFloor > command.MaxVersionFloor:
 		setError(result, command.StatusInvalid, "key, value or version floor exceeds its limit")
 	case request.Kind == command.Restore:
-		s.applyRestoreStep(&request, result)
-	case request.Kind == command.Expire || request.Kind == command.Fence:
-		if request.VersionFloor > index+s.versionOffset {
-			s.versionOffset = request.VersionFloor - index
+		s.applyRestoreStep(new(request.GetRestore()), request.ShardCount, result)
+	case request.Kind == command.Expire:
+		expire := request.GetExpire()
+		s.expireOutcomes(expire.HorizonMs, expire.KeepsGaps)
+	case request.Kind == command.Fence:
+		fence := request.GetFence()
+		if fence.VersionFloor > index+s.versionOffset {
+			s.versionOffset = fence.VersionFloor - index
 		}
-		s.expireOutcomes(request.HorizonMs, request.KeepsGaps)
+		s.expireOutcomes(fence.HorizonMs, false)
 	case request.Kind == command.Stamp:
-		s.transit.stampMs = max(request.UnixMs, 1)
-	case request.BackupID != s.restore.getActiveID():
+		s.transit.stampMs = max(request.GetStamp().UnixMs, 1)
+	case request.Import.BackupID != s.restore.getActiveID():
 		s.refuseForRestore(result)
-	case request.Kind < command.Resolve || request.Kind == command.Transfer:
+	case request.Kind.HasOwnIdentity():
 		s.applyWriteOnce(&request, keyHash, index+s.versionOffset, result)
 	case request.Kind == command.Snapshot:
 		s.applySnapshotStep(index, request.Value, result)
@@ -100,7 +105,7 @@ func (s *Store) Apply(index uint64, encoded []byte, keyHash uint64, result *comm
 func (s *Store) applyPaymentStep(request *command.Command, keyHash, version uint64, result *command.Result) {
 	switch request.Kind {
 	case command.Resolve:
-		s.resolveWrite(s.digestRequest(request, keyHash), request.UnixMs, result)
+		s.resolveWrite(s.digestRequest(request, keyHash), request.FirstSentMs, result)
 	case command.Capture, command.Void:
 		s.applyClosing(request, keyHash, version, result)
 	case command.Credit:
@@ -108,7 +113,7 @@ func (s *Store) applyPaymentStep(request *command.Command, keyHash, version uint
 	case command.Settle:
 		s.applySettle(request.Value)
 	case command.Refund:
-		s.applyRefund(request, keyHash, version, result)
+		s.applyRefund(request.GetRefund().Delivery, keyHash, version, result)
 	case command.Suspend:
 		s.applySuspend(request.Value)
 	case command.ResetLinks:
@@ -116,7 +121,7 @@ func (s *Store) applyPaymentStep(request *command.Command, keyHash, version uint
 	case command.Release:
 		s.applyRelease(request, keyHash, version)
 	case command.Advance:
-		s.applyAdvance(request)
+		s.applyAdvance(new(request.GetAdvance()))
 	case command.SetSecret:
 		hadSecrets := s.hasSecrets()
 		if s.readSecret(new(codec.NewReader(request.Value))); !hadSecrets && s.hasSecrets() {
@@ -135,7 +140,7 @@ func (s *Store) Read(encoded []byte, keyHash uint64, result *command.Result) {
 	case s.restore.getActiveID() != 0:
 		s.refuseForRestore(result)
 	case request.Kind == command.Scan:
-		result.Value = s.keys.scanKeys(request.Key, request.Cursor, int(request.Limit))
+		result.Value = s.keys.scanKeys(request.Key, request.Scan.Cursor, int(request.Scan.Limit))
 	default:
 		if current := s.keys.findKey(keyHash, request.Key).record; current != nil {
 			result.Value, result.Version = current.value(), current.version()

@@ -21,7 +21,7 @@ func TestRepeatReturnsFirstOutcomeUntilExpiry(t *testing.T) {
 	rejection.Version, rejection.Value = shard.overwriteKey(key, []byte("second")).Version, []byte("second")
 	assertResult(t, shard.execute(request), rejection)
 	shard.deleteKey(key) // The condition of request is now true.
-	shard.execute(command.Command{Kind: command.Expire, HorizonMs: 5000})
+	shard.execute(command.ExpireArguments{HorizonMs: 5000}.BuildCommand())
 	rejection.Version, rejection.Value = 0, nil
 	assertResult(t, shard.execute(request), rejection)
 
@@ -30,7 +30,7 @@ func TestRepeatReturnsFirstOutcomeUntilExpiry(t *testing.T) {
 	assertResult(t, shard.execute(modified), command.Result{Status: command.StatusReused})
 
 	for _, horizonMs := range []int64{5001, 9000, 0} {
-		shard.execute(command.Command{Kind: command.Expire, HorizonMs: horizonMs})
+		shard.execute(command.ExpireArguments{HorizonMs: horizonMs}.BuildCommand())
 		assertResult(t, shard.execute(request), command.Result{Status: command.StatusExpired})
 	}
 	if stats := shard.Stats(); stats != (Stats{}) {
@@ -139,8 +139,15 @@ func TestFindPageMatchesBinarySearch(t *testing.T) {
 
 func FuzzApply(f *testing.F) {
 	key := formatAccountKey(1)
-	for kind := command.Get; kind <= command.Fence; kind++ {
-		request := command.Command{Kind: kind, Key: key, Value: key, Overwrite: true, HorizonMs: -1, MaxBalance: 9}
+	for _, request := range []command.Command{
+		{Kind: command.Get, Key: key},
+		{Kind: command.Scan, Key: key},
+		{Kind: command.Put, Key: key, Value: key, Condition: command.Condition{Overwrite: true}},
+		{Kind: command.Delete, Key: key, Condition: command.Condition{Overwrite: true}},
+		{Kind: command.Add, Key: key, Add: command.AddArguments{MaxBalance: 9}},
+		command.ExpireArguments{HorizonMs: -1}.BuildCommand(),
+		command.FenceArguments{HorizonMs: -1}.BuildCommand(),
+	} {
 		encoded := request.AppendTo(nil)
 		f.Add(encoded)
 		f.Add(encoded[:len(encoded)-1])

@@ -54,7 +54,7 @@ func (t *Transfer) BuildCredit(source quorum.ShardID, floor uint64) command.Comm
 	if t.stampMs != 0 {
 		delivery.StampMs, delivery.IdentityHash = t.stampMs, t.hash
 	}
-	return command.Command{Kind: command.Credit, Key: t.To, Amount: t.Amount, Delivery: delivery}
+	return command.Command{Kind: command.Credit, Key: t.To, Credit: command.CreditArguments{Amount: t.Amount, Delivery: delivery}}
 }
 
 // IsDeliveredBy reports whether delivery, which has the sequence of t, is that of a credit of t.
@@ -206,28 +206,28 @@ func refuseDestination(destination quorum.ShardID, fault string) command.Result 
 	return command.Result{Status: command.StatusUnavailable, Refusal: command.RefusalDestinationUnavailable, Message: message}
 }
 
-func findDestination(key []byte, request *command.Command) quorum.ShardID {
-	return command.FindDataShard(command.HashKey(key), int(request.ShardCount))
+func findDestination(key []byte, shardCount uint32) quorum.ShardID {
+	return command.FindDataShard(command.HashKey(key), int(shardCount))
 }
 
 func (s *Store) applyTransfer(request *command.Command, digest requestDigest, version uint64, result *command.Result) {
 	location := s.keys.findKey(digest.keyHash, request.Key)
-	balance, reason := balanceChange{-request.Amount, request.MinBalance, command.NoMaxBalance, false}.evaluate(location.record)
+	balance, reason := balanceChange{-request.Transfer.Amount, request.Transfer.MinBalance, command.NoMaxBalance, false}.evaluate(location.record)
 	if reason != command.ReasonNone {
 		rejection := firstOutcome{digest.fingerprint, reason, location.getVersion(), balance}
 		s.recordOutcome(&digest, rejection, nil)
 		rejection.fillResult(result)
 		return
 	}
-	destination := findDestination(request.Destination, request)
-	if request.HoldTimeoutMs == 0 && !s.admitTransfer(destination, result) {
+	destination := findDestination(request.Transfer.Destination, request.ShardCount)
+	if request.Transfer.HoldTimeoutMs == 0 && !s.admitTransfer(destination, result) {
 		return
 	}
 	s.putBalance(&location, request.Key, balance, version)
-	debited := debit{requestDigest: digest, Amount: request.Amount, version: version, balance: balance}
-	debited.setKeys(request.Key, request.Destination)
-	if request.HoldTimeoutMs > 0 {
-		s.openHold(debited, request.ClockMs, request.HoldTimeoutMs, result)
+	debited := debit{requestDigest: digest, Amount: request.Transfer.Amount, version: version, balance: balance}
+	debited.setKeys(request.Key, request.Transfer.Destination)
+	if request.Transfer.HoldTimeoutMs > 0 {
+		s.openHold(debited, request.Transfer.ClockMs, request.Transfer.HoldTimeoutMs, result)
 	} else {
 		s.reportPending(s.transit.addTransfer(debited, destination), RelationSame, result)
 	}
@@ -247,15 +247,15 @@ func (s *Store) applySettle(settlements []byte) {
 }
 
 // applyRefund answers with the outcome of the transfer.
-func (s *Store) applyRefund(request *command.Command, keyHash, version uint64, result *command.Result) {
-	refused := s.FindTransfer(request.Delivery.Peer, request.Delivery.Sequence)
+func (s *Store) applyRefund(delivery command.Delivery, keyHash, version uint64, result *command.Result) {
+	refused := s.FindTransfer(delivery.Peer, delivery.Sequence)
 	if refused == nil || refused.keyHash != keyHash {
 		setError(result, command.StatusUnknown, "another leader has settled the transfer")
 		return
 	}
-	first := firstOutcome{fingerprint: refused.fingerprint, reason: request.Delivery.Reason}
+	first := firstOutcome{fingerprint: refused.fingerprint, reason: delivery.Reason}
 	first.version, first.balance = s.returnAmount(&refused.debit, refused.Amount, version, 0)
-	s.finishTransfer(refused, first, request.Delivery.IsUnanswered)
+	s.finishTransfer(refused, first, delivery.IsUnanswered)
 	s.raiseFloor(refused.Destination)
 	first.fillResult(result)
 }

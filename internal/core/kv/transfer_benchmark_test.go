@@ -22,10 +22,13 @@ func BenchmarkTransfer(b *testing.B) {
 			w.index++
 			from, to := formatAccountKey(random.IntN(w.keyCount)), formatAccountKey(random.IntN(w.keyCount))
 			source, destination := command.FindDataShard(command.HashKey(from), shardCount), command.FindDataShard(command.HashKey(to), shardCount)
-			transfer := command.Command{Kind: command.Transfer, Key: from, Destination: to, Amount: 1, ShardCount: shardCount}
+			transfer := command.Command{
+				Kind: command.Transfer, Key: from, ShardCount: shardCount,
+				Transfer: command.TransferArguments{Destination: to, Amount: 1},
+			}
 			transfer.RequestID = command.BuildRequestID(testStartMs+int64(w.index)/300, 0, w.index)
 			delivery := command.Delivery{Peer: source, Sequence: sequences[source-1][destination], Floor: floors[source-1][destination]}
-			credit := command.Command{Kind: command.Credit, Key: to, Amount: 1, Delivery: delivery}
+			credit := command.Command{Kind: command.Credit, Key: to, Credit: command.CreditArguments{Amount: 1, Delivery: delivery}}
 			logs[source-1] = append(logs[source-1], transfer.AppendTo(nil))
 			logs[destination-1] = append(logs[destination-1], credit.AppendTo(nil))
 			delivery.Peer = destination

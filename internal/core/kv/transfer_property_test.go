@@ -34,7 +34,7 @@ const initialPaymentBalance = 100
 func (m *paymentMachine) startRequest(t *rapid.T) {
 	from, to := rapid.IntRange(0, 3).Draw(t, "from"), rapid.IntRange(1, 4).Draw(t, "offset")
 	request := buildTransfer(paymentAccounts[from], paymentAccounts[(from+to)%5], rapid.Int64Range(1, 60).Draw(t, "amount"), 0)
-	request.HoldTimeoutMs = rapid.SampledFrom([]int64{0, 0, 50, 500}).Draw(t, "holdTimeoutMs")
+	request.Transfer.HoldTimeoutMs = rapid.SampledFrom([]int64{0, 0, 50, 500}).Draw(t, "holdTimeoutMs")
 	request = withKey(fmt.Sprint(len(m.requests)), request)
 	if kind := rapid.SampledFrom([]command.Kind{0, 0, 0, command.Capture, command.Void, command.Resolve}).Draw(t, "kind"); kind != 0 && len(m.requests) > 0 {
 		request = deriveCommand(kind, rapid.SampledFrom(m.requests).Draw(t, "named"), 1)
@@ -111,13 +111,18 @@ func (m *paymentMachine) verifyTotal(t *rapid.T) {
 func (m *paymentMachine) restoreBackup(t *rapid.T) {
 	restored := newTestCluster(t, rapid.IntRange(1, 4).Draw(t, "shardCount"), nil)
 	sendStep := func(shard *testShard, step command.RestoreStep, value []byte) {
-		shard.execute(command.Command{Kind: command.Restore, RestoreStep: step, BackupID: 1, Value: value, ShardCount: uint32(len(restored.shards))})
+		request := command.RestoreArguments{Step: step, BackupID: 1, Records: value}.BuildCommand()
+		request.ShardCount = uint32(len(restored.shards))
+		shard.execute(request)
 	}
 	for _, shard := range restored.shards {
 		sendStep(shard, command.RestoreBegin, nil)
 	}
 	m.collectRecords(func(key, value []byte) {
-		restored.execute(command.Command{Kind: command.Import, Key: key, Value: value, BackupID: 1, RequestID: command.NewRequestID()})
+		restored.execute(command.Command{
+			Kind: command.Import, Key: key, Value: value, RequestID: command.NewRequestID(),
+			Import: command.ImportArguments{BackupID: 1},
+		})
 	}, func(record Record) {
 		cut, _, err := CutRecord(record.Encoded)
 		if err != nil || cut.Amount != record.Amount {
@@ -176,13 +181,13 @@ func (m *paymentMachine) verifyBalances(t *rapid.T) {
 	}
 	changes := map[string]int64{}
 	for index, request := range m.requests {
-		amount, isApplied := request.Amount, m.outcomes[index].Status == command.StatusOK
-		if request.HoldTimeoutMs > 0 {
+		amount, isApplied := request.Transfer.Amount, m.outcomes[index].Status == command.StatusOK
+		if request.Transfer.HoldTimeoutMs > 0 {
 			amount, isApplied = 1, m.execute(deriveCommand(command.Capture, request, 1)).Status == command.StatusOK
 		}
 		if request.Kind == command.Transfer && isApplied {
 			changes[string(request.Key)] -= amount
-			changes[string(request.Destination)] += amount
+			changes[string(request.Transfer.Destination)] += amount
 		}
 	}
 	for _, account := range paymentAccounts[:4] {

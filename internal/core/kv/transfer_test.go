@@ -100,7 +100,7 @@ func TestLateOutcomeOutlivesRequestID(t *testing.T) {
 	transfer := buildTransfer("a", "b", 1, 0)
 	transfer.RequestID = command.BuildRequestID(testStartMs, 0, 1)
 	c.execute(transfer)
-	c.shards[0].execute(command.Command{Kind: command.Expire, HorizonMs: testStartMs + 5000})
+	c.shards[0].execute(command.ExpireArguments{HorizonMs: testStartMs + 5000}.BuildCommand())
 	c.expectOutcome(deriveCommand(command.Resolve, transfer, 0), "transfer_pending")
 	c.deliverTransfers()
 	c.expectOutcome(deriveCommand(command.Resolve, transfer, 0), "applied")
@@ -171,7 +171,10 @@ func TestChangedSourceLosesNoMoney(t *testing.T) {
 				c, hold := newTestCluster(t, 1, map[string]int64{"a": 100}), withKey("hold", buildTransfer("a", "missing", 30, 5000))
 				c.expectOutcome(hold, "applied")
 				if value == "" {
-					c.execute(withKey("delete", command.Command{Kind: command.Delete, Key: hold.Key, Overwrite: true}))
+					c.execute(withKey("delete", command.Command{
+						Kind: command.Delete, Key: hold.Key,
+						Condition: command.Condition{Overwrite: true},
+					}))
 					returnMoney(c, hold)
 					c.expectValues("a", "30")
 					return

@@ -22,7 +22,7 @@ func (s *Store) getKnownWallClock() wallClock {
 }
 
 // trackUnloggedGaps precedes the effects of an advance below protocol version 4. At version 2, which has no anchor, any can follow a change of leader.
-func (s *Store) trackUnloggedGaps(advance *command.Command) {
+func (s *Store) trackUnloggedGaps(advance *command.AdvanceArguments) {
 	known, offsetMs := s.getKnownWallClock(), int64(0)
 	if advance.UnixMs != 0 {
 		offsetMs = advance.UnixMs - advance.ClockMs

@@ -19,7 +19,7 @@ func buildSampleShard() *testShard {
 	for number := range 260 {
 		shard.overwriteKey(formatAccountKey(number%110), []byte("42"))
 	}
-	shard.execute(command.Command{Kind: command.Fence, VersionFloor: 1000, HorizonMs: 5})
+	shard.execute(command.FenceArguments{VersionFloor: 1000, HorizonMs: 5}.BuildCommand())
 	return shard
 }
 

@@ -42,9 +42,9 @@ func (s *Store) applyWrite(request *command.Command, keyHash, version uint64, re
 // meetsCondition evaluates the condition of a Put or a Delete.
 func (l *keyLocation) meetsCondition(request *command.Command) bool {
 	if request.HasExpectedDigest() {
-		return l.record != nil && command.DigestValue(l.record.value()) == request.ExpectedDigest
+		return l.record != nil && command.DigestValue(l.record.value()) == request.Condition.ExpectedDigest
 	}
-	return request.Overwrite || request.ExpectedVersion == l.getVersion()
+	return request.Condition.Overwrite || request.Condition.ExpectedVersion == l.getVersion()
 }
 
 // rejectWrite adds the key's current version to result and, for a Put, its value. Callers use the two as their next base.
@@ -66,8 +66,8 @@ func (s *Store) putBalance(location *keyLocation, key []byte, balance int64, ver
 
 // evaluateAdd returns the new balance, or the unchanged balance and the reason for the rejection.
 func evaluateAdd(request *command.Command, current record) (int64, command.Reason) {
-	change := balanceChange{request.Delta, request.MinBalance, request.MaxBalance, request.Create}
-	if request.Flags&command.FlagDefaultMinimum != 0 && request.Delta >= 0 {
+	change := balanceChange{request.Add.Delta, request.Add.MinBalance, request.Add.MaxBalance, request.Add.Create}
+	if request.Flags&command.FlagDefaultMinimum != 0 && request.Add.Delta >= 0 {
 		change.minBalance = math.MinInt64
 	}
 	return change.evaluate(current)

@@ -10,7 +10,7 @@ import (
 
 func (c *cluster) buildCompareAndSet(expectedVersion uint64, value string) command.Command {
 	put := c.BuildPut(value)
-	put.Overwrite, put.ExpectedVersion = false, expectedVersion
+	put.Condition.Overwrite, put.Condition.ExpectedVersion = false, expectedVersion
 	return put
 }
 

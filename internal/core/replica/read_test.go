@@ -86,7 +86,7 @@ func TestReadWaitsOnlyForUnappliedEntryOfItsKey(t *testing.T) {
 	read := c.Submit(2, scripted.BuildGet())
 	c.expectPending(read, 5*tickInterval)
 	c.ExpectStatus(c.Submit(2, command.Command{Kind: command.Get, Key: []byte("other")}), command.StatusNotFound)
-	scan := c.Submit(2, command.Command{Kind: command.Scan, Limit: 1})
+	scan := c.Submit(2, command.Command{Kind: command.Scan, Scan: command.ScanArguments{Limit: 1}})
 	c.expectPending(scan, tickInterval)
 
 	appends.release()

@@ -176,7 +176,7 @@ func TestRetriedWriteAppliesOnce(t *testing.T) {
 	c := startCluster(t, majorityTable)
 	c.Put(1, "100")
 	add := c.BuildWrite(command.Add)
-	add.Delta, add.MaxBalance = 5, command.NoMaxBalance
+	add.Add.Delta, add.Add.MaxBalance = 5, command.NoMaxBalance
 	replies := c.drop(filter{kind: replica.AppendReply})
 	c.Submit(1, add)
 	c.Submit(1, add)
@@ -202,7 +202,7 @@ func TestRetryAfterAnotherWriteReturnsFirstOutcome(t *testing.T) {
 	c.ExpectStatus(c.Submit(1, rejected), command.StatusRejected)
 	// After this delete, the first condition would fail and the second would succeed.
 	deletion := c.BuildWrite(command.Delete)
-	deletion.ExpectedVersion = appliedVersion
+	deletion.Condition.ExpectedVersion = appliedVersion
 	c.ExpectStatus(c.Submit(1, deletion), command.StatusOK)
 
 	c.crash(1)
@@ -221,7 +221,7 @@ func TestDeletedKeyDoesNotReturnAndVersionsNeverRepeat(t *testing.T) {
 	c.Partition(5)
 	c.nodes[1].env.RetainedLogBytes = 1
 	deletion := c.BuildWrite(command.Delete)
-	deletion.ExpectedVersion = oldVersion
+	deletion.Condition.ExpectedVersion = oldVersion
 	c.ExpectStatus(c.Submit(1, deletion), command.StatusOK)
 	c.Advance(settleDelay)
 	c.Heal()

@@ -61,7 +61,7 @@ func (d *destinationState) noteResult(result *CreditResult, now time.Duration) {
 
 // proposeChange proposes write, whose encoding is body, unless it must not debit. It returns false if write must wait.
 func (s *Shard) proposeChange(admitted request, write *command.Command, body []byte) bool {
-	to := write.Destination
+	to := write.Transfer.Destination
 	if write.Kind == command.Capture {
 		to = s.machine.getStore().FindCapturableDestination(write)
 	}
@@ -123,7 +123,8 @@ func (s *Shard) probeDestination(id quorum.ShardID, key []byte) time.Duration {
 	if now >= state.probeEndsAt {
 		state.probeEndsAt = now + probeLifetime
 		s.env.CreditsInFlight++
-		s.env.credit = command.Command{Kind: command.Get, Key: key, Delivery: command.Delivery{Peer: s.GetShard(), Sequence: probeSequence}}
+		s.env.credit = command.Command{Kind: command.Get, Key: key}
+		s.env.credit.Credit.Delivery = command.Delivery{Peer: s.GetShard(), Sequence: probeSequence}
 		s.env.Host.SendCredit(id, &s.env.credit)
 	}
 	return now - state.probedSince

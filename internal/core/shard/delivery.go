@@ -158,7 +158,7 @@ func (s *Shard) sendCredit(queued *delivery) {
 	s.env.CreditsInFlight++
 	s.env.getDestination(queued.Destination).noteCredit(s.env.Now)
 	s.env.credit = queued.BuildCredit(s.GetShard(), floor)
-	s.env.credit.Delivery.SnapshotNumber = store.GetSnapshotNumber()
+	s.env.credit.Credit.Delivery.SnapshotNumber = store.GetSnapshotNumber()
 	s.env.Host.SendCredit(queued.Destination, &s.env.credit)
 }
 
@@ -213,10 +213,12 @@ func (s *Shard) CompleteCredit(result CreditResult) {
 }
 
 func (s *Shard) proposeRefund(refused *delivery) {
-	refund := command.Command{Kind: command.Refund, Key: refused.From, Delivery: command.Delivery{
-		Peer: refused.Destination, Sequence: refused.Sequence, Reason: refused.refusal, IsUnanswered: len(refused.waiters) == 0,
-		SnapshotNumber: s.deliveries.snapshotNumber,
-	}}
+	refund := command.RefundArguments{
+		Delivery: command.Delivery{
+			Peer: refused.Destination, Sequence: refused.Sequence, Reason: refused.refusal, IsUnanswered: len(refused.waiters) == 0,
+			SnapshotNumber: s.deliveries.snapshotNumber,
+		},
+	}.BuildCommand(refused.From)
 	refused.state, refused.entryIndex = deliveryProposed, s.replica.Propose(refund.AppendTo(nil))
 }
 
@@ -275,7 +277,7 @@ func (s *Shard) tickDeliveries(store *kv.Store) {
 }
 
 func (s *Shard) proposeSettlements(credited []*delivery) {
-	settle := command.Command{Kind: command.Settle, Delivery: command.Delivery{SnapshotNumber: s.deliveries.snapshotNumber}}
+	settle := command.Command{Kind: command.Settle, Settle: command.SettleArguments{SnapshotNumber: s.deliveries.snapshotNumber}}
 	for _, settled := range credited {
 		settle.Value = command.AppendSettlement(settle.Value, command.Delivery{Peer: settled.destination, Sequence: settled.sequence, IsUnanswered: !settled.isReported})
 	}
@@ -309,10 +311,10 @@ func (s *Shard) FindStalledDestination(body []byte) quorum.ShardID {
 		return 0
 	}
 	var transfer command.Command
-	if transfer.Decode(body) != nil || transfer.HoldTimeoutMs > 0 {
+	if transfer.Decode(body) != nil || transfer.Transfer.HoldTimeoutMs > 0 {
 		return 0
 	}
-	destination := command.FindDataShard(command.HashKey(transfer.Destination), int(transfer.ShardCount))
+	destination := command.FindDataShard(command.HashKey(transfer.Transfer.Destination), int(transfer.ShardCount))
 	store := s.machine.getStore()
 	isStillStalled := store.IsLinkStalled(destination) && s.deliveries.hasOpenDelivery(destination)
 	if (isStillStalled || s.isLinkStalled(destination)) && !store.HasRecord(&transfer) {

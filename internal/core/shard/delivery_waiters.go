@@ -46,7 +46,9 @@ func (s *Shard) reportCredited(credited *delivery) {
 func (s *Shard) reportRefund(payload []byte) {
 	var refund command.Command
 	if refund.Decode(payload) == nil {
-		if refunded := s.deliveries.byID[deliveryID{refund.Delivery.Peer, refund.Delivery.Sequence}]; refunded != nil {
+		delivery := refund.GetRefund().Delivery
+		refunded := s.deliveries.byID[deliveryID{delivery.Peer, delivery.Sequence}]
+		if refunded != nil {
 			s.answerWaiters(refunded, func(kv.Relation, *command.Result) {})
 		}
 	}

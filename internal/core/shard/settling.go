@@ -17,7 +17,7 @@ func (s *Shard) ReserveCapacity(body []byte) bool {
 	case command.Put, command.Add, command.Import, command.Transfer:
 		return store.HasRecord(&request)
 	case command.Restore:
-		return len(request.Value) == 0
+		return len(request.GetRestore().Records) == 0
 	case command.Resolve, command.Capture, command.Void:
 		if store.WouldCancel(&request) {
 			s.cancellationsAtLimit++

@@ -101,7 +101,7 @@ func (s *Shard) getMinTurnDuration() time.Duration {
 
 // isPutOfTurn reports whether body has the condition that SetBase gives. It decodes any Put into put.
 func isPutOfTurn(body []byte, put *command.Command) bool {
-	return command.PeekKind(body) == command.Put && put.Decode(body) == nil && !put.Overwrite && put.ExpectedVersion == 0
+	return command.PeekKind(body) == command.Put && put.Decode(body) == nil && !put.Condition.Overwrite && put.Condition.ExpectedVersion == 0
 }
 
 // endTurn handles a write that was proposed at index, and reports whether later turns assume that it succeeds.
@@ -109,7 +109,7 @@ func isPutOfTurn(body []byte, put *command.Command) bool {
 func (queue *turnQueue) endTurn(now time.Duration, body []byte, previousIndex, index uint64) (isPredicted bool) {
 	var put command.Command
 	if queue.expireTurn(now); isPutOfTurn(body, &put) {
-		queue.extendAfterLatePut(now, put.ExpectedDigest)
+		queue.extendAfterLatePut(now, put.Condition.ExpectedDigest)
 	} else {
 		queue.noteOtherWrite(now, index)
 	}
@@ -117,7 +117,7 @@ func (queue *turnQueue) endTurn(now time.Duration, body []byte, previousIndex, i
 	case put.Kind != command.Put:
 	case queue.baseDigest == command.ValueDigest{}:
 		queue.completeTurn(now)
-	case put.ExpectedDigest == queue.baseDigest:
+	case put.Condition.ExpectedDigest == queue.baseDigest:
 		queue.completeTurn(now)
 		queue.baseDigest = command.ValueDigest{}
 		queue.value, queue.valueIndex = append(queue.value[:0], put.Value...), index

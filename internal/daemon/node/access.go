@@ -23,7 +23,7 @@ func (a Access) String() string { return [...]string{"none", "read", "write", "a
 
 // getRequiredAccess lists what the lower roles may send, so that a new kind is not exposed by omission.
 func getRequiredAccess(shard quorum.ShardID, request *command.Command, clusterMap *placement.Map) Access {
-	if shard == quorum.SystemShard || request.BackupID != 0 {
+	if shard == quorum.SystemShard || request.GetBackupID() != 0 {
 		return AccessAdmin
 	}
 	switch request.Kind {

@@ -162,7 +162,10 @@ func (c *testCluster) findLeader(key []byte) (leader *testNode, followers []*tes
 func buildKey(index int) []byte { return fmt.Appendf(nil, "account/%08d", index) }
 
 func buildAdd(key []byte) *command.Command {
-	return &command.Command{Kind: command.Add, Key: key, Delta: 1, Create: true, MaxBalance: command.NoMaxBalance, RequestID: command.NewRequestID()}
+	return &command.Command{
+		Kind: command.Add, Key: key, RequestID: command.NewRequestID(),
+		Add: command.AddArguments{Delta: 1, Create: true, MaxBalance: command.NoMaxBalance},
+	}
 }
 
 func (c *testCluster) buildRequest(cmd *command.Command) command.SessionRequest {

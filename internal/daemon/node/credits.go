@@ -18,7 +18,7 @@ type creditResults struct {
 
 // SendCredit implements engine.Host. A credit has a client's default timeout, so a shard that serves clients also takes credits.
 func (l *eventLoop) SendCredit(destination quorum.ShardID, credit *command.Command) {
-	delivery, inbox := credit.Delivery, l.node.inbox
+	delivery, inbox := credit.Credit.Delivery, l.node.inbox
 	l.node.router.Submit(destination, credit, time.Time{}, func(result *command.Result) {
 		if inbox.credits.addResult(shard.BuildCreditResult(destination, delivery, result)) {
 			inbox.pushCall(inbox.credits.drainResults)

@@ -33,7 +33,10 @@ func createNodeWithFullDisk(t *testing.T) (n *Node, state *kv.Store) {
 	n = &Node{config: Config{DataDirectory: directory, MinFreeDiskBytes: 2 << 20, MemoryLimitBytes: 1 << 40}, store: store, logger: slog.New(slog.DiscardHandler)}
 	state = kv.NewStore()
 	for index := range 160 {
-		put := command.Command{Kind: command.Put, Key: buildKey(index), Value: make([]byte, command.MaxValueBytes), Overwrite: true, RequestID: command.NewRequestID()}
+		put := command.Command{
+			Kind: command.Put, Key: buildKey(index), Value: make([]byte, command.MaxValueBytes), RequestID: command.NewRequestID(),
+			Condition: command.Condition{Overwrite: true},
+		}
 		state.Apply(uint64(index+1), put.AppendTo(nil), command.HashKey(put.Key), new(command.Result))
 	}
 	n.reserve.largestShardBytes.Store(state.CountDataBytes())

@@ -46,7 +46,10 @@ func sendToSlowDisk(t *testing.T, progressTimeout time.Duration, beforeWrite fun
 	n.maps.current.Store(&encodedMap{decoded: &placement.Map{Nodes: []placement.Node{{ID: 2, Name: "n2", Address: server.Listener.Addr().String()}}}})
 	state := kv.NewStore()
 	for index := range 1000 {
-		put := command.Command{Kind: command.Put, Key: buildKey(index), Value: make([]byte, 1000), Overwrite: true, RequestID: command.NewRequestID()}
+		put := command.Command{
+			Kind: command.Put, Key: buildKey(index), Value: make([]byte, 1000), RequestID: command.NewRequestID(),
+			Condition: command.Condition{Overwrite: true},
+		}
 		state.Apply(uint64(index+1), put.AppendTo(nil), command.HashKey(put.Key), new(command.Result))
 	}
 	return n.sendStateCopy(2, nil, state.OpenView())

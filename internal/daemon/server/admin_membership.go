@@ -226,7 +226,8 @@ func (s *server) changeMap(ctx context.Context, change mapChange) (*placement.Ma
 				return nil, annotateError(err, "write the cluster map")
 			}
 			result, err := s.node.Router().DoOnShard(ctx, quorum.SystemShard, &command.Command{
-				Kind: command.Put, Key: []byte(mapKey), Value: next.Encode(), RequestID: requestID, ExpectedVersion: keyVersion,
+				Kind: command.Put, Key: []byte(mapKey), Value: next.Encode(), RequestID: requestID,
+				Condition: command.Condition{ExpectedVersion: keyVersion},
 			})
 			if err != nil {
 				return nil, annotateError(dataapi.ConvertRouterError(err), "write the cluster map")

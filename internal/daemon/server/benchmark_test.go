@@ -32,7 +32,7 @@ func buildMix(number int64) []command.Command {
 	request := command.Command{Kind: command.Get, Key: formatAccountKey(number)}
 	if number%5 == 0 {
 		request.Kind, request.RequestID = command.Add, command.NewRequestID()
-		request.Delta, request.MaxBalance, request.Create = 1, command.NoMaxBalance, true
+		request.Add.Delta, request.Add.MaxBalance, request.Add.Create = 1, command.NoMaxBalance, true
 	}
 	return []command.Command{request}
 }

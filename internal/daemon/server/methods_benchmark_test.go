@@ -13,13 +13,16 @@ import (
 )
 
 func buildPut(key []byte, value []byte) command.Command {
-	return command.Command{Kind: command.Put, Key: key, Value: value, Overwrite: true, RequestID: command.NewRequestID()}
+	return command.Command{
+		Kind: command.Put, Key: key, Value: value, RequestID: command.NewRequestID(),
+		Condition: command.Condition{Overwrite: true},
+	}
 }
 
 func buildTransfer(number int64, holdTimeoutMs int64) command.Command {
 	return command.Command{
-		Kind: command.Transfer, Key: formatAccountKey(number), Destination: formatAccountKey(number + 1),
-		Amount: 1, HoldTimeoutMs: holdTimeoutMs, RequestID: command.NewRequestID(),
+		Kind: command.Transfer, Key: formatAccountKey(number), RequestID: command.NewRequestID(),
+		Transfer: command.TransferArguments{Destination: formatAccountKey(number + 1), Amount: 1, HoldTimeoutMs: holdTimeoutMs},
 	}
 }
 
@@ -78,7 +81,10 @@ func BenchmarkMethods(b *testing.B) {
 		},
 		"Put+Delete": func(int64) []command.Command {
 			key := []byte(newRequestID())
-			return []command.Command{buildPut(key, []byte("1")), {Kind: command.Delete, Key: key, Overwrite: true, RequestID: command.NewRequestID()}}
+			return []command.Command{buildPut(key, []byte("1")), {
+				Kind: command.Delete, Key: key, RequestID: command.NewRequestID(),
+				Condition: command.Condition{Overwrite: true},
+			}}
 		},
 		"Add": func(number int64) []command.Command { return buildMix(5 * number) },
 		"Resolve": func(number int64) []command.Command {

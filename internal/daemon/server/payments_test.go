@@ -140,12 +140,17 @@ func TestOnlyNodesDeliverCreditsUnderTLS(t *testing.T) {
 	}
 	framed := router.New(router.Config{Endpoints: []string{nodes[0].url}, Dialer: transport.Dialer{TLS: writerTLS}})
 	defer framed.Close()
-	for kind, expected := range map[command.Kind]command.Status{
-		command.Credit: command.StatusDenied, command.Refund: command.StatusInvalid, command.Settle: command.StatusInvalid,
-		command.Release: command.StatusInvalid, command.Advance: command.StatusInvalid,
+	payer := []byte("payer")
+	for request, expected := range map[*command.Command]command.Status{
+		{Kind: command.Credit, Key: payer, Credit: command.CreditArguments{Amount: 1}}: command.StatusDenied,
+		new(command.RefundArguments{}.BuildCommand(payer)):                             command.StatusInvalid,
+		{Kind: command.Settle, Key: payer}:                                             command.StatusInvalid,
+		{Kind: command.Release, Key: payer}:                                            command.StatusInvalid,
+		new(command.AdvanceArguments{}.BuildCommand()):                                 command.StatusInvalid,
 	} {
-		if result, _ := framed.Do(t.Context(), &command.Command{Kind: kind, Key: []byte("payer"), Amount: 1}); result.Status != expected {
-			t.Errorf("a client's %v gave %v, expected %v", kind, result.Status, expected)
+		result, _ := framed.Do(t.Context(), request)
+		if result.Status != expected {
+			t.Errorf("a client's %v gave %v, expected %v", request.Kind, result.Status, expected)
 		}
 	}
 }

@@ -25,7 +25,7 @@ func TestReadRoleNeitherTakesTurnsNorDisablesSnapshots(t *testing.T) {
 	defer reader.Close()
 
 	for _, step := range []command.TurnStep{command.TurnTry, command.TurnWait, command.TurnEnd} {
-		if result, _ := reader.Do(ctx, &command.Command{Kind: command.Turn, TurnStep: step, Key: []byte("k")}); result.Status != command.StatusDenied {
+		if result, _ := reader.Do(ctx, &command.Command{Kind: command.Turn, Key: []byte("k"), Turn: command.TurnArguments{Step: step}}); result.Status != command.StatusDenied {
 			t.Errorf("turn step %d has the status %s, expected permission_denied", step, result.Status)
 		}
 	}

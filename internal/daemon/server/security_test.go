@@ -81,9 +81,12 @@ func TestRolesApplyToEveryInterface(t *testing.T) {
 
 		framed := router.New(router.Config{Endpoints: []string{nodes[0].url}, Dialer: transport.Dialer{TLS: credential}})
 		for required, request := range map[security.Role]*command.Command{
-			security.RoleRead:  {Kind: command.Get, Key: []byte("k")},
-			security.RoleWrite: {Kind: command.Put, Key: []byte("k"), Overwrite: true, RequestID: command.NewRequestID()},
-			security.RoleAdmin: {Kind: command.Restore, BackupID: 1},
+			security.RoleRead: {Kind: command.Get, Key: []byte("k")},
+			security.RoleWrite: {
+				Kind: command.Put, Key: []byte("k"), RequestID: command.NewRequestID(),
+				Condition: command.Condition{Overwrite: true},
+			},
+			security.RoleAdmin: new(command.RestoreArguments{BackupID: 1}.BuildCommand()),
 		} {
 			if result, err := framed.Do(t.Context(), request); (result.Status == command.StatusDenied) != (role < required) || (role >= required && err != nil) {
 				t.Errorf("role %s, framed %s: status %s, error %v", role, request.Kind, result.Status, err)

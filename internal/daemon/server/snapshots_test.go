@@ -23,14 +23,17 @@ func generateShards(random *rand.Rand) *storetest.Cluster {
 		c.PutValue(fmt.Sprint("account/", index), "1000")
 		deletedKey := fmt.Append(nil, "deleted/", index)
 		c.ApplyToShard(c.FindShard(deletedKey), command.Command{Kind: command.Import, Key: deletedKey, RequestID: command.BuildRequestID(int64(index)<<20, 0, 1)})
-		c.ApplyWrite("", command.Command{Kind: command.Delete, Key: deletedKey, Overwrite: true})
+		c.ApplyWrite("", command.Command{Kind: command.Delete, Key: deletedKey, Condition: command.Condition{Overwrite: true}})
 	}
 	for range 200 {
 		from, to := fmt.Sprint("account/", random.IntN(accountCount)), fmt.Sprint("account/", random.IntN(accountCount+5))
 		switch step := random.IntN(4); {
 		case from == to:
 		case step == 0:
-			c.ApplyWrite("", command.Command{Kind: command.Transfer, Key: []byte(from), Destination: []byte(to), Amount: 1, HoldTimeoutMs: 1000})
+			c.ApplyWrite("", command.Command{
+				Kind: command.Transfer, Key: []byte(from),
+				Transfer: command.TransferArguments{Destination: []byte(to), Amount: 1, HoldTimeoutMs: 1000},
+			})
 		default:
 			if sent := c.DebitTransfer("", from, to, 1); sent != nil && step == 1 {
 				c.CreditTransfer(sent)

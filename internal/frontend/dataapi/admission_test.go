@@ -55,7 +55,10 @@ func TestShardThatFillsAdmissionLimitBlocksNoOtherShard(t *testing.T) {
 		t.Run(stalledName, func(t *testing.T) {
 			f := newLimitedFixture(t, security.RoleRead, maxInFlight)
 			stoppedKey, healthyKey := f.findKey(1), f.findKey(2)
-			f.cluster.Apply(command.Command{Kind: command.Put, Key: []byte(healthyKey), Overwrite: true, RequestID: command.NewRequestID()})
+			f.cluster.Apply(command.Command{
+				Kind: command.Put, Key: []byte(healthyKey), RequestID: command.NewRequestID(),
+				Condition: command.Condition{Overwrite: true},
+			})
 			f.setScripts(func(call *routertest.Call) {
 				if call.Request.Shard != 1 {
 					call.Reply(call.Execute())
@@ -88,7 +91,10 @@ func TestLightConnectionIsNotRefusedBesideAHeavyOne(t *testing.T) {
 	const maxInFlight = 200
 	f := newLimitedFixture(t, security.RoleRead, maxInFlight)
 	key := f.findKey(1)
-	f.cluster.Apply(command.Command{Kind: command.Put, Key: []byte(key), Overwrite: true, RequestID: command.NewRequestID()})
+	f.cluster.Apply(command.Command{
+		Kind: command.Put, Key: []byte(key), RequestID: command.NewRequestID(),
+		Condition: command.Condition{Overwrite: true},
+	})
 	// The marks shrink the shard's window to a few requests, so the others wait in the router.
 	f.setScripts(func(call *routertest.Call) {
 		result := call.Execute()

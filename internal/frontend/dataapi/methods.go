@@ -41,8 +41,8 @@ func buildConditionalWrite(kind command.Kind, key string, request identifiedRequ
 		return write, errors.New("exactly one of expected_version (0: the key must not exist) and overwrite is required")
 	}
 	write, err = buildWrite(kind, key, request)
-	if write.Overwrite = overwrite; expectedVersion != nil {
-		write.ExpectedVersion = *expectedVersion
+	if write.Condition.Overwrite = overwrite; expectedVersion != nil {
+		write.Condition.ExpectedVersion = *expectedVersion
 	}
 	return write, err
 }
@@ -90,7 +90,7 @@ func buildAddCommand(request *wqkvv1.AddRequest) (add command.Command, err error
 		return add, errors.New("delta is required; a delta of 0 must be explicit")
 	}
 	add, err = buildWrite(command.Add, request.Key, request)
-	add.Delta, add.Create = *request.Delta, request.Create
+	add.Add.Delta, add.Add.Create = *request.Delta, request.Create
 	add.SetBounds(request.MinBalance, request.MaxBalance)
 	return add, err
 }
@@ -107,7 +107,7 @@ func buildResolveCommand(request *wqkvv1.ResolveRequest) (command.Command, error
 // addFirstSend completes the results of buildWrite with firstSentAt, which may be nil.
 func addFirstSend(write command.Command, err error, firstSentAt *timestamppb.Timestamp) (command.Command, error) {
 	if err == nil && firstSentAt != nil {
-		write.UnixMs, err = firstSentAt.AsTime().UnixMilli(), firstSentAt.CheckValid()
+		write.FirstSentMs, err = firstSentAt.AsTime().UnixMilli(), firstSentAt.CheckValid()
 	}
 	return write, err
 }
@@ -122,7 +122,7 @@ func buildResolveResponse(result *command.Result) *wqkvv1.ResolveResponse {
 
 func buildTransferCommand(request *wqkvv1.TransferRequest) (command.Command, error) {
 	transfer, err := buildWrite(command.Transfer, request.From, request)
-	transfer.Destination, transfer.Amount, transfer.MinBalance = []byte(request.To), request.Amount, request.MinBalance
+	transfer.Transfer.Destination, transfer.Transfer.Amount, transfer.Transfer.MinBalance = []byte(request.To), request.Amount, request.MinBalance
 	if err == nil && request.HoldTimeout != nil {
 		err = transfer.SetHoldTimeout(request.HoldTimeout.AsDuration())
 	}

@@ -154,7 +154,10 @@ func sendUntilEnd(stream *clientStream, sentCount *atomic.Uint64, maxCount uint6
 func TestUnreadResultsStopTheSender(t *testing.T) {
 	const operationCount = 4000 // Their results have 250 MiB.
 	f, key := newFixture(t, security.RoleRead), strings.Repeat("k", 500)
-	f.cluster.Apply(command.Command{Kind: command.Put, Key: []byte(key), Value: make([]byte, command.MaxValueBytes), Overwrite: true, RequestID: command.NewRequestID()})
+	f.cluster.Apply(command.Command{
+		Kind: command.Put, Key: []byte(key), Value: make([]byte, command.MaxValueBytes), RequestID: command.NewRequestID(),
+		Condition: command.Condition{Overwrite: true},
+	})
 	stream := f.openStream(t.Context())
 	requireNoError(t, stream.Send(nil))
 	var sentCount atomic.Uint64

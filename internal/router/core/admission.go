@@ -43,7 +43,7 @@ func selectLane(request *command.Command) laneID {
 	switch {
 	case request.Kind == command.Credit:
 		return laneCredit
-	case request.Kind == command.Turn && request.TurnStep == command.TurnWait:
+	case request.Kind == command.Turn && request.Turn.Step == command.TurnWait:
 		return laneTurn
 	}
 	return laneOrdinary

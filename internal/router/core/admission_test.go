@@ -9,7 +9,10 @@ import (
 )
 
 func buildAdd() *command.Command {
-	return &command.Command{Kind: command.Add, Key: []byte("key"), Delta: 1, RequestID: command.NewRequestID()}
+	return &command.Command{
+		Kind: command.Add, Key: []byte("key"), RequestID: command.NewRequestID(),
+		Add: command.AddArguments{Delta: 1},
+	}
 }
 
 func buildGet() *command.Command { return &command.Command{Kind: command.Get, Key: []byte("key")} }
@@ -117,7 +120,7 @@ func TestOtherCallersAndSettlingRequestsPassAFullQueue(t *testing.T) {
 	for _, kind := range []command.Kind{command.Credit, command.Resolve, command.Void} {
 		request := command.Command{Kind: kind, Key: []byte("key"), RequestID: command.NewRequestID()}
 		if kind == command.Credit {
-			request.Amount = 1
+			request.Credit.Amount = 1
 		}
 		results = append(results, f.submitRequest(&request, Options{Timeout: time.Second}))
 	}

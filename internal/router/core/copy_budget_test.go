@@ -8,7 +8,10 @@ import (
 )
 
 func buildLargePut() *command.Command {
-	return &command.Command{Kind: command.Put, Key: []byte("key"), Value: make([]byte, command.MaxValueBytes), Overwrite: true, RequestID: command.NewRequestID()}
+	return &command.Command{
+		Kind: command.Put, Key: []byte("key"), Value: make([]byte, command.MaxValueBytes), RequestID: command.NewRequestID(),
+		Condition: command.Condition{Overwrite: true},
+	}
 }
 
 func TestOnlySlowlyAnsweredCopiesUseUpTheBudget(t *testing.T) {

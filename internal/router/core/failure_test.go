@@ -11,7 +11,7 @@ func TestUnknownWriteAffectsOnlyItsOwnResends(t *testing.T) {
 	buildRequest := func(kind command.Kind, key string) *command.Command {
 		request := &command.Command{Kind: kind, Key: []byte(key)}
 		if kind == command.Transfer {
-			request.Destination, request.Amount, request.HoldTimeoutMs = []byte("to"), 1, 1000
+			request.Transfer.Destination, request.Transfer.Amount, request.Transfer.HoldTimeoutMs = []byte("to"), 1, 1000
 		}
 		if err := request.SetIdempotencyKey("open"); err != nil {
 			t.Fatal(err)

@@ -8,11 +8,14 @@ import (
 )
 
 func buildTransfer() *command.Command {
-	return &command.Command{Kind: command.Transfer, Key: []byte("from"), Destination: []byte("to"), Amount: 1, RequestID: command.NewRequestID()}
+	return &command.Command{
+		Kind: command.Transfer, Key: []byte("from"), RequestID: command.NewRequestID(),
+		Transfer: command.TransferArguments{Destination: []byte("to"), Amount: 1},
+	}
 }
 
 func buildTurnWait() *command.Command {
-	return &command.Command{Kind: command.Turn, Key: []byte("key"), TurnStep: command.TurnWait}
+	return &command.Command{Kind: command.Turn, Key: []byte("key"), Turn: command.TurnArguments{Step: command.TurnWait}}
 }
 
 // fillSmallestWindow shrinks the window by a mark, and then submits requests that no node answers.
@@ -45,7 +48,7 @@ func (f *fixture) expectSuccessWithin(request *command.Command, duration time.Du
 // Otherwise two nodes deadlock if each has a window full of transfers that wait for the other's credits.
 func TestCreditDoesNotWaitForTransfers(t *testing.T) {
 	f := fillSmallestWindow(t, buildTransfer, 10)
-	f.expectSuccessWithin(&command.Command{Kind: command.Credit, Key: []byte("key"), Amount: 1}, 3*time.Millisecond)
+	f.expectSuccessWithin(&command.Command{Kind: command.Credit, Key: []byte("key"), Credit: command.CreditArguments{Amount: 1}}, 3*time.Millisecond)
 }
 
 func TestWriteThatEndsATurnDoesNotWaitForLaterTurns(t *testing.T) {
@@ -124,7 +127,10 @@ func TestEveryPermitAndWeightIsReleased(t *testing.T) {
 	}
 	unfinishedCount, p := 0, &f.core.partitions[testShard]
 	for index := range 3000 {
-		requests := []*command.Command{buildAdd(), buildGet(), buildTransfer(), buildTurnWait(), {Kind: command.Credit, Key: []byte("key"), Amount: 1}}
+		requests := []*command.Command{buildAdd(), buildGet(), buildTransfer(), buildTurnWait(), {
+			Kind: command.Credit, Key: []byte("key"),
+			Credit: command.CreditArguments{Amount: 1},
+		}}
 		unfinishedCount++
 		options := Options{Caller: CallerID(index % 3), Timeout: time.Duration(1+index%900) * time.Millisecond}
 		handle := f.core.Submit(testShard, requests[index%len(requests)], options, f.now, func(*command.Result) { unfinishedCount-- })

@@ -39,7 +39,10 @@ func TestWriteIsRelayedThroughTheReplicaThatReachesTheLeader(t *testing.T) {
 }
 
 func buildCredit() *command.Command {
-	return &command.Command{Kind: command.Credit, Key: []byte("key"), Amount: 1, Delivery: command.Delivery{Peer: testShard, Sequence: 1}}
+	return &command.Command{
+		Kind: command.Credit, Key: []byte("key"),
+		Credit: command.CreditArguments{Amount: 1, Delivery: command.Delivery{Peer: testShard, Sequence: 1}},
+	}
 }
 
 func TestCreditIsRelayedPastAMemberWithoutQuorum(t *testing.T) {

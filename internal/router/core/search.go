@@ -17,7 +17,7 @@ import (
 const searchStepNodeCount = 32
 
 // probeBody is a Scan, which unlike a Get needs no key of the shard.
-var probeBody = (&command.Command{Kind: command.Scan, Limit: 1}).AppendTo(nil)
+var probeBody = (&command.Command{Kind: command.Scan, Scan: command.ScanArguments{Limit: 1}}).AppendTo(nil)
 
 // routeSearch is the state of the passes over a map's nodes.
 type routeSearch struct {

@@ -77,7 +77,7 @@ func (m *shardModel) disconnect(ids ...quorum.NodeID) {
 func buildRequest(kind command.Kind) *command.Command {
 	request := &command.Command{Kind: kind, Key: []byte("key")}
 	if kind == command.Add {
-		request.Delta, request.MaxBalance, request.RequestID = 1, command.NoMaxBalance, command.NewRequestID()
+		request.Add.Delta, request.Add.MaxBalance, request.RequestID = 1, command.NoMaxBalance, command.NewRequestID()
 	}
 	return request
 }

@@ -28,7 +28,7 @@ func (c *Cluster) BuildWrite(kind command.Kind) command.Command {
 // BuildPut returns an unconditional Put of Key.
 func (c *Cluster) BuildPut(value string) command.Command {
 	put := c.BuildWrite(command.Put)
-	put.Value, put.Overwrite = []byte(value), true
+	put.Value, put.Condition.Overwrite = []byte(value), true
 	return put
 }
 

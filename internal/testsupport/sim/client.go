@@ -128,11 +128,17 @@ func (c *cluster) drawCommand(target *key) command.Command {
 	}
 	switch kind := pick(c.random, command.Add, command.Add, command.Add, command.Put, command.Put, command.Delete); kind {
 	case command.Add:
-		return command.Command{Kind: kind, Create: true, Delta: c.random.Int64N(100) - 40, MaxBalance: command.NoMaxBalance}
+		return command.Command{
+			Kind: kind,
+			Add:  command.AddArguments{Create: true, Delta: c.random.Int64N(100) - 40, MaxBalance: command.NoMaxBalance},
+		}
 	case command.Put:
-		return command.Command{Kind: kind, ExpectedVersion: target.seenVersion, Value: strconv.AppendInt(nil, c.random.Int64N(100), 10)}
+		return command.Command{
+			Kind: kind, Value: strconv.AppendInt(nil, c.random.Int64N(100), 10),
+			Condition: command.Condition{ExpectedVersion: target.seenVersion},
+		}
 	default:
-		return command.Command{Kind: kind, ExpectedVersion: target.seenVersion}
+		return command.Command{Kind: kind, Condition: command.Condition{ExpectedVersion: target.seenVersion}}
 	}
 }
 

@@ -18,7 +18,7 @@ type clockHistory struct {
 	hasAdvance     bool
 }
 
-func (o *shardOracle) checkAdvance(advance *command.Command, appendedAt time.Duration) {
+func (o *shardOracle) checkAdvance(advance *command.AdvanceArguments, appendedAt time.Duration) {
 	offset := time.Duration(advance.ClockMs)*millisecond - appendedAt
 	if o.hasAdvance && offset > o.minStartOffset {
 		failf("shard %d: the clock at %d ms would end an earlier timeout %v early", o.id, advance.ClockMs, offset-o.minStartOffset)
@@ -41,8 +41,8 @@ func (o *shardOracle) noteTimeoutStart(startMs int64, appendedAt time.Duration) 
 // checkExpiryLag applies to runs whose faults always leave a quorum.
 func (c *cluster) checkExpiryLag() {
 	for _, subject := range c.payments {
-		if lag := c.now - subject.heldAt - time.Duration(subject.command.HoldTimeoutMs)*millisecond; subject.phase == phaseHeld && lag > maxExpiryLag {
-			failf("payment %d is still held %v after its timeout of %d ms", subject.command.Amount, lag, subject.command.HoldTimeoutMs)
+		if lag := c.now - subject.heldAt - time.Duration(subject.command.Transfer.HoldTimeoutMs)*millisecond; subject.phase == phaseHeld && lag > maxExpiryLag {
+			failf("payment %d is still held %v after its timeout of %d ms", subject.command.Transfer.Amount, lag, subject.command.Transfer.HoldTimeoutMs)
 		}
 	}
 }

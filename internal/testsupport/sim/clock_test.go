@@ -13,8 +13,13 @@ func (c *cluster) startHold(timeout time.Duration) *payment {
 	amount := int64(len(c.payments) + 1)
 	started := &payment{to: c.keys[1], startTime: c.now}
 	started.operation = c.newCheckedOperation(c.keys[0], command.Command{
-		Kind: command.Transfer, Destination: started.to.name, Amount: amount, MinBalance: -1e9,
-		HoldTimeoutMs: timeout.Milliseconds(), RequestID: command.BuildRequestID(c.readClientClockMs(), 1, uint64(amount)),
+		Kind: command.Transfer, RequestID: command.BuildRequestID(c.readClientClockMs(), 1, uint64(amount)),
+		Transfer: command.TransferArguments{
+			Destination:   started.to.name,
+			Amount:        amount,
+			MinBalance:    -1e9,
+			HoldTimeoutMs: timeout.Milliseconds(),
+		},
 	}, started.checkTransferAnswer)
 	c.payments, c.paymentsByID[started.command.RequestID] = append(c.payments, started), started
 	c.sendWithRetries(started.operation, pick(c.random, c.nodes...))

@@ -91,7 +91,7 @@ func (c *cluster) hasLiveQuorums(shard *shardOracle, kind quorum.Kind, set nodeS
 
 var livenessCommands = [...]command.Command{
 	quorum.Read:  {Kind: command.Get},
-	quorum.Write: {Kind: command.Add, Create: true, Delta: 1, MaxBalance: command.NoMaxBalance},
+	quorum.Write: {Kind: command.Add, Add: command.AddArguments{Create: true, Delta: 1, MaxBalance: command.NoMaxBalance}},
 }
 
 // startLivenessCheck sends operations to the receivers until one has a definite answer or the caller sets isDone.

@@ -85,11 +85,17 @@ func (g *loadGroup) buildWrite(request command.Command, target, destination *acc
 }
 
 func (g *loadGroup) buildAdd(target *account, delta int64) *loadOperation {
-	return g.buildWrite(command.Command{Kind: command.Add, Create: true, Delta: delta, MaxBalance: command.NoMaxBalance}, target, nil)
+	return g.buildWrite(command.Command{
+		Kind: command.Add,
+		Add:  command.AddArguments{Create: true, Delta: delta, MaxBalance: command.NoMaxBalance},
+	}, target, nil)
 }
 
 func (g *loadGroup) buildTransfer(source, destination *account) *loadOperation {
-	return g.buildWrite(command.Command{Kind: command.Transfer, Destination: destination.name, Amount: 1}, source, destination)
+	return g.buildWrite(command.Command{
+		Kind:     command.Transfer,
+		Transfer: command.TransferArguments{Destination: destination.name, Amount: 1},
+	}, source, destination)
 }
 
 func buildGet(target *account) *loadOperation {
@@ -123,9 +129,9 @@ func (g *loadGroup) submit(sent *loadOperation, timeout time.Duration, onResult 
 		case result.Status != command.StatusOK || sent.Kind == command.Get && result.Version < minVersion:
 			failf("%v of %s gave %v with version %d; expected a success with at least %d", sent.Kind, target.name, result.Status, result.Version, minVersion)
 		case sent.Kind == command.Transfer:
-			target.balance, sent.destination.balance = target.balance-sent.Amount, sent.destination.balance+sent.Amount
+			target.balance, sent.destination.balance = target.balance-sent.Transfer.Amount, sent.destination.balance+sent.Transfer.Amount
 		default:
-			target.balance, target.version = target.balance+sent.Delta, max(target.version, result.Version)
+			target.balance, target.version = target.balance+sent.Add.Delta, max(target.version, result.Version)
 		}
 		onResult(result)
 	})

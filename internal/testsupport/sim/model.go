@@ -37,8 +37,8 @@ var modelKinds = map[command.Kind]keymodel.Kind{
 
 func convertRequest(request *command.Command) keymodel.Request {
 	converted := keymodel.Request{
-		Kind: modelKinds[request.Kind], ExpectedVersion: request.ExpectedVersion, Overwrite: request.Overwrite,
-		Delta: request.Delta, MinBalance: request.MinBalance, Create: request.Create,
+		Kind: modelKinds[request.Kind], ExpectedVersion: request.Condition.ExpectedVersion, Overwrite: request.Condition.Overwrite,
+		Delta: request.Add.Delta, MinBalance: request.Add.MinBalance, Create: request.Add.Create,
 	}
 	if request.Kind == command.Put {
 		converted.Value = parseValue(request.Value)

@@ -118,7 +118,7 @@ func (o *shardOracle) recordEntry(observed *process, index uint64, seen replica.
 		if !c.toleratesLoss(config.Table, c.damaged) {
 			panic(outOfLimits{})
 		}
-	} else if kind := command.PeekKind(seen.Payload); kind.IsWrite() && kind < command.Resolve {
+	} else if kind := command.PeekKind(seen.Payload); kind.HasOwnIdentity() && kind != command.Transfer {
 		c.writes[command.PeekRequestID(seen.Payload)].addAttemptBalance(-1)
 	}
 }
@@ -165,15 +165,15 @@ func (o *shardOracle) applyCommand(entry *logEntry) {
 	entry.digest = computeDigest(o.store.OpenView())
 	switch request.Kind {
 	case command.Advance:
-		o.checkAdvance(&request, entry.appendedAt)
+		o.checkAdvance(new(request.GetAdvance()), entry.appendedAt)
 	case command.Transfer:
-		if request.ClockMs != 0 {
-			o.noteTimeoutStart(request.ClockMs, entry.appendedAt)
+		if request.Transfer.ClockMs != 0 {
+			o.noteTimeoutStart(request.Transfer.ClockMs, entry.appendedAt)
 		}
 	case command.Expire:
 		o.cluster.count("horizon raised")
-		o.horizonMs = max(o.horizonMs, request.HorizonMs)
-		if !request.KeepsGaps {
+		o.horizonMs = max(o.horizonMs, request.GetExpire().HorizonMs)
+		if !request.GetExpire().KeepsGaps {
 			o.gaplessHorizonMs = o.horizonMs
 		}
 		return

@@ -31,20 +31,20 @@ func (c *cluster) findDelivery(link paymentLink, sequence uint64) *payment {
 
 // checkCredit returns the payment that credit delivers.
 func (c *cluster) checkCredit(destination quorum.ShardID, credit *command.Command) *payment {
-	link := paymentLink{credit.Delivery.Peer, destination}
-	delivered := c.findDelivery(link, credit.Delivery.Sequence)
-	if credit.Delivery.StampMs == 0 || credit.Amount != delivered.transitAmount || string(credit.Key) != string(delivered.to.name) {
-		failf("payment %d is delivered as %d to %s, with stamp %d", delivered.command.Amount, credit.Amount, credit.Key, credit.Delivery.StampMs)
+	link := paymentLink{credit.Credit.Delivery.Peer, destination}
+	delivered := c.findDelivery(link, credit.Credit.Delivery.Sequence)
+	if credit.Credit.Delivery.StampMs == 0 || credit.Credit.Amount != delivered.transitAmount || string(credit.Key) != string(delivered.to.name) {
+		failf("payment %d is delivered as %d to %s, with stamp %d", delivered.command.Transfer.Amount, credit.Credit.Amount, credit.Key, credit.Credit.Delivery.StampMs)
 	}
-	if slices.ContainsFunc(c.paymentsByLink[link][:credit.Delivery.Floor], func(earlier *payment) bool { return !earlier.isSettled }) {
-		failf("payment %d is delivered with floor %d, below which a transfer is unsettled", delivered.command.Amount, credit.Delivery.Floor)
+	if slices.ContainsFunc(c.paymentsByLink[link][:credit.Credit.Delivery.Floor], func(earlier *payment) bool { return !earlier.isSettled }) {
+		failf("payment %d is delivered with floor %d, below which a transfer is unsettled", delivered.command.Transfer.Amount, credit.Credit.Delivery.Floor)
 	}
 	return delivered
 }
 
 // changeBalance applies one step of a payment to the model, as an Add that the linearizability check also sees.
 func (c *cluster) changeBalance(target *key, delta, minBalance int64, createsKey bool, version uint64) (isApplied bool) {
-	add := command.Command{Kind: command.Add, Delta: delta, MinBalance: minBalance, Create: createsKey}
+	add := command.Command{Kind: command.Add, Add: command.AddArguments{Delta: delta, MinBalance: minBalance, Create: createsKey}}
 	step := &operation{key: target, command: add, committedOutcome: target.applyWrite(&add, version), committedAt: c.takeTimestamp()}
 	c.operations = append(c.operations, step)
 	return step.committedOutcome.status == command.StatusOK
@@ -64,7 +64,7 @@ func (c *cluster) enterPhase(subject *payment, phase paymentPhase) {
 func (c *cluster) startTransit(subject *payment, amount int64) {
 	link := subject.getLink()
 	if c.isLinkStalled[link] {
-		failf("payment %d was debited on a stalled link", subject.command.Amount)
+		failf("payment %d was debited on a stalled link", subject.command.Transfer.Amount)
 	}
 	subject.transitAmount, c.paymentsByLink[link] = amount, append(c.paymentsByLink[link], subject)
 	if c.enterPhase(subject, phaseDebited); link.source != link.destination {
@@ -91,7 +91,7 @@ func (o *shardOracle) applyPaymentCommand(request *command.Command, result *comm
 	case command.Credit:
 		if subject = c.checkCredit(o.id, request); subject.phase != phaseDebited {
 			c.count("repeated credit in the log")
-		} else if c.changeBalance(subject.to, request.Amount, math.MinInt64, false, version) {
+		} else if c.changeBalance(subject.to, request.Credit.Amount, math.MinInt64, false, version) {
 			c.enterPhase(subject, phaseCredited)
 		} else {
 			c.enterPhase(subject, phaseRefused)
@@ -104,7 +104,8 @@ func (o *shardOracle) applyPaymentCommand(request *command.Command, result *comm
 			c.settlePayment(subject)
 		}
 	case command.Refund:
-		subject = c.findDelivery(paymentLink{o.id, request.Delivery.Peer}, request.Delivery.Sequence)
+		delivery := request.GetRefund().Delivery
+		subject = c.findDelivery(paymentLink{o.id, delivery.Peer}, delivery.Sequence)
 		if subject.requirePhase("refund", phaseRefused, phaseRefunded); !subject.isSettled {
 			c.returnAmount(subject, subject.transitAmount, version)
 			c.enterPhase(subject, phaseRefunded)
@@ -157,18 +158,18 @@ func (o *shardOracle) followTransfer(subject *payment, result *command.Result, v
 	subject.committedAt = c.takeTimestamp()
 	subject.checkNeverApplied()
 	switch {
-	case !c.changeBalance(subject.key, -subject.command.Amount, subject.command.MinBalance, false, version):
+	case !c.changeBalance(subject.key, -subject.command.Transfer.Amount, subject.command.Transfer.MinBalance, false, version):
 		c.enterPhase(subject, phaseRejected)
 	case subject.isHold():
 		subject.heldAt = c.now
 		c.enterPhase(subject, phaseHeld)
 	default:
-		c.startTransit(subject, subject.command.Amount)
+		c.startTransit(subject, subject.command.Transfer.Amount)
 	}
 }
 
 func (o *shardOracle) followClosing(subject *payment, request *command.Command, version uint64) {
-	switch c, amount := o.cluster, subject.command.Amount; {
+	switch c, amount := o.cluster, subject.command.Transfer.Amount; {
 	case subject.phase == phaseUnseen:
 		c.enterPhase(subject, phaseCanceled) // or its request ID has expired, which has the same effect
 	case subject.phase != phaseHeld:
@@ -176,10 +177,10 @@ func (o *shardOracle) followClosing(subject *payment, request *command.Command, 
 		c.returnAmount(subject, amount, version)
 		c.enterPhase(subject, phaseVoided)
 	case request.Kind == command.Capture && !c.isLinkStalled[subject.getLink()]:
-		if request.Amount > 0 {
-			amount = request.Amount
+		if request.Capture.Amount > 0 {
+			amount = request.Capture.Amount
 		}
-		c.returnAmount(subject, subject.command.Amount-amount, version)
+		c.returnAmount(subject, subject.command.Transfer.Amount-amount, version)
 		c.startTransit(subject, amount)
 	}
 }
@@ -193,13 +194,13 @@ func (o *shardOracle) followExpiries(request *command.Command, version uint64) {
 		isHeld[record.Amount] = true
 	}
 	for _, subject := range c.payments {
-		if subject.phase != phaseHeld || subject.key.shard != o || isHeld[subject.command.Amount] {
+		if subject.phase != phaseHeld || subject.key.shard != o || isHeld[subject.command.Transfer.Amount] {
 			continue
 		}
-		if age := c.now - subject.startTime; age < time.Duration(subject.command.HoldTimeoutMs)*millisecond || string(request.Key) != string(subject.key.name) {
-			failf("payment %d expired after %v by an entry for %s; its timeout is %d ms", subject.command.Amount, age, request.Key, subject.command.HoldTimeoutMs)
+		if age := c.now - subject.startTime; age < time.Duration(subject.command.Transfer.HoldTimeoutMs)*millisecond || string(request.Key) != string(subject.key.name) {
+			failf("payment %d expired after %v by an entry for %s; its timeout is %d ms", subject.command.Transfer.Amount, age, request.Key, subject.command.Transfer.HoldTimeoutMs)
 		}
-		c.returnAmount(subject, subject.command.Amount, version)
+		c.returnAmount(subject, subject.command.Transfer.Amount, version)
 		c.enterPhase(subject, phaseExpired)
 	}
 }

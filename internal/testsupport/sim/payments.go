@@ -48,7 +48,7 @@ type payment struct {
 	isSettled                    bool
 }
 
-func (p *payment) isHold() bool { return p.command.HoldTimeoutMs > 0 }
+func (p *payment) isHold() bool { return p.command.Transfer.HoldTimeoutMs > 0 }
 
 type paymentWorkload struct {
 	payments       []*payment
@@ -82,8 +82,13 @@ func (c *cluster) startPayment() {
 	indexes, amount := c.random.Perm(c.keyCount), int64(len(c.payments)+1)
 	started := &payment{to: c.keys[indexes[1]], startTime: c.now, captureAmount: pick(c.random, 0, (amount+1)/2)}
 	transfer := command.Command{
-		Kind: command.Transfer, Destination: started.to.name, Amount: amount, MinBalance: pick[int64](c.random, 0, -1e9, -1e9),
-		HoldTimeoutMs: pick[int64](c.random, 0, 0, 0, 100, 1000), RequestID: command.BuildRequestID(c.readClientClockMs(), 1, uint64(amount)),
+		Kind: command.Transfer, RequestID: command.BuildRequestID(c.readClientClockMs(), 1, uint64(amount)),
+		Transfer: command.TransferArguments{
+			Destination:   started.to.name,
+			Amount:        amount,
+			MinBalance:    pick[int64](c.random, 0, -1e9, -1e9),
+			HoldTimeoutMs: pick[int64](c.random, 0, 0, 0, 100, 1000),
+		},
 	}
 	if c.drawPercent(50) {
 		requireNoError("set an idempotency key", transfer.SetIdempotencyKey(fmt.Sprint("payment ", amount)))
@@ -106,10 +111,10 @@ func (c *cluster) sendFollowUp(subject *payment, kind command.Kind) {
 	request := command.Command{Kind: kind, RequestID: subject.command.RequestID, Flags: subject.command.Flags}
 	check := subject.checkTransferAnswer
 	if kind != command.Resolve {
-		request.Amount, check = subject.captureAmount, func(result *command.Result) { subject.checkClosingAnswer(kind, result) }
+		request.Capture.Amount, check = subject.captureAmount, func(result *command.Result) { subject.checkClosingAnswer(kind, result) }
 	}
-	if kind == command.Capture && request.Amount == 0 {
-		request.Amount = pick(c.random, 0, subject.command.Amount) // the two are the same request
+	if kind == command.Capture && request.Capture.Amount == 0 {
+		request.Capture.Amount = pick(c.random, 0, subject.command.Transfer.Amount) // the two are the same request
 	}
 	if !c.areClientsStopped {
 		c.sendOperation(c.newCheckedOperation(subject.key, request, check))
@@ -132,7 +137,7 @@ func (c *cluster) sendOperation(sent *operation) {
 
 func (p *payment) requirePhase(answer string, allowed ...paymentPhase) {
 	if !slices.Contains(allowed, p.phase) {
-		failf("payment %d got the answer %q in phase %q, expected one of %q", p.command.Amount, answer, p.phase, allowed)
+		failf("payment %d got the answer %q in phase %q, expected one of %q", p.command.Transfer.Amount, answer, p.phase, allowed)
 	}
 }
 
@@ -175,7 +180,7 @@ func (p *payment) checkClosingAnswer(kind command.Kind, result *command.Result) 
 
 // SendCredit implements engine.Host.
 func (p *process) SendCredit(destination quorum.ShardID, credit *command.Command) {
-	c, delivery := p.cluster, credit.Delivery
+	c, delivery := p.cluster, credit.Credit.Delivery
 	p.chargeCPU(c.costs.request, 1)
 	// The oracle learns of a commit at the end of the iteration.
 	request, r := *credit, p.getEmbeddedRouter()
@@ -218,7 +223,7 @@ func (c *cluster) expectCredit(destination quorum.ShardID, request command.Comma
 func (c *cluster) findUnfinishedPayment() string {
 	for _, checked := range c.payments {
 		if checked.phase == phaseHeld || checked.transitAmount > 0 && !checked.isSettled {
-			return fmt.Sprintf("payment %d is still %s", checked.command.Amount, checked.phase)
+			return fmt.Sprintf("payment %d is still %s", checked.command.Transfer.Amount, checked.phase)
 		}
 	}
 	return ""

@@ -10,7 +10,7 @@ import (
 
 // startUpdate takes a turn as Client.Update does, and then increments the base, declines, or abandons the turn.
 func (c *cluster) startUpdate(r *routerHost, target *key, step command.TurnStep) {
-	c.callRouter(r, c.newOperation(target, command.Command{Kind: command.Turn, TurnStep: step}), 2*time.Second, func(result *command.Result) {
+	c.callRouter(r, c.newOperation(target, command.Command{Kind: command.Turn, Turn: command.TurnArguments{Step: step}}), 2*time.Second, func(result *command.Result) {
 		switch {
 		case c.areClientsStopped || !result.Status.IsDefinite() || step == command.TurnEnd || c.drawPercent(5):
 		case result.Status == command.StatusRejected:
@@ -30,7 +30,7 @@ func (c *cluster) startUpdate(r *routerHost, target *key, step command.TurnStep)
 
 // isBaseRead reports whether the answer to o is only a guess, which promises nothing.
 func (o *operation) isBaseRead() bool {
-	return o.command.Kind == command.Turn && o.command.TurnStep != command.TurnEnd
+	return o.command.Kind == command.Turn && o.command.Turn.Step != command.TurnEnd
 }
 
 // translateDigest gives a Put, as it commits, the version condition that its digest amounts to. The key model knows only versions.
@@ -39,8 +39,8 @@ func (o *operation) translateDigest(committed *command.Command) {
 		return
 	}
 	state := o.key.getState()
-	if state.Version == 0 || command.DigestValue(strconv.AppendInt(nil, state.Value, 10)) != committed.ExpectedDigest {
+	if state.Version == 0 || command.DigestValue(strconv.AppendInt(nil, state.Value, 10)) != committed.Condition.ExpectedDigest {
 		state.Version = math.MaxUint64
 	}
-	o.command.ExpectedVersion, committed.ExpectedVersion = state.Version, state.Version
+	o.command.Condition.ExpectedVersion, committed.Condition.ExpectedVersion = state.Version, state.Version
 }

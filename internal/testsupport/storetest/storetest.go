@@ -20,7 +20,7 @@ func NewCluster(shardCount int) *Cluster {
 	c := &Cluster{}
 	for index := range shardCount {
 		c.Stores = append(c.Stores, kv.NewStore())
-		c.ApplyToShard(quorum.ShardID(index+1), command.Command{Kind: command.Stamp, UnixMs: 1})
+		c.ApplyToShard(quorum.ShardID(index+1), command.StampArguments{UnixMs: 1}.BuildCommand())
 	}
 	return c
 }
@@ -60,12 +60,18 @@ func (c *Cluster) ApplyWrite(idempotencyKey string, request command.Command) com
 
 // PutValue overwrites key.
 func (c *Cluster) PutValue(key, value string) {
-	c.ApplyWrite("", command.Command{Kind: command.Put, Key: []byte(key), Value: []byte(value), Overwrite: true})
+	c.ApplyWrite("", command.Command{
+		Kind: command.Put, Key: []byte(key), Value: []byte(value),
+		Condition: command.Condition{Overwrite: true},
+	})
 }
 
 // DebitTransfer begins a transfer, and returns it, or nil if the source has rejected it.
 func (c *Cluster) DebitTransfer(idempotencyKey, from, to string, amount int64) *kv.Transfer {
-	result := c.ApplyWrite(idempotencyKey, command.Command{Kind: command.Transfer, Key: []byte(from), Destination: []byte(to), Amount: amount})
+	result := c.ApplyWrite(idempotencyKey, command.Command{
+		Kind: command.Transfer, Key: []byte(from),
+		Transfer: command.TransferArguments{Destination: []byte(to), Amount: amount},
+	})
 	if result.Refusal != command.RefusalTransferPending {
 		return nil
 	}
@@ -85,7 +91,7 @@ func (c *Cluster) FinishTransfer(sent *kv.Transfer) {
 	delivery := command.Delivery{Peer: sent.Destination, Sequence: sent.Sequence, Reason: c.CreditTransfer(sent).Reason}
 	entry := command.Command{Kind: command.Settle, Value: command.AppendSettlement(nil, delivery)}
 	if delivery.Reason != command.ReasonNone {
-		entry = command.Command{Kind: command.Refund, Key: sent.From, Delivery: delivery}
+		entry = command.RefundArguments{Delivery: delivery}.BuildCommand(sent.From)
 	}
 	c.ApplyToShard(c.FindShard(sent.From), entry)
 }

@@ -90,9 +90,9 @@ func openBackup(t *testing.T, directory string) *Backup {
 // restoreIntoStore loads the keys and the transfers of b into one shard, and finishes the transfers.
 func restoreIntoStore(t *testing.T, b *Backup) *storetest.Cluster {
 	c := storetest.NewCluster(1)
-	c.ApplyToShard(1, command.Command{Kind: command.Restore, RestoreStep: command.RestoreBegin, BackupID: b.id})
-	c.ApplyToShard(1, command.Command{Kind: command.Restore, RestoreStep: command.RestoreRecords, BackupID: b.id, Value: buildRecordsPart(b.transfers).Records})
-	c.ApplyToShard(1, command.Command{Kind: command.Restore, RestoreStep: command.RestoreFinish, BackupID: b.id})
+	c.ApplyToShard(1, command.RestoreArguments{Step: command.RestoreBegin, BackupID: b.id}.BuildCommand())
+	c.ApplyToShard(1, command.RestoreArguments{Step: command.RestoreRecords, BackupID: b.id, Records: buildRecordsPart(b.transfers).Records}.BuildCommand())
+	c.ApplyToShard(1, command.RestoreArguments{Step: command.RestoreFinish, BackupID: b.id}.BuildCommand())
 	for _, shard := range b.shards {
 		requireNoError(t, shard.visitParts(func(part *wqkvv1.ShardPart) error {
 			for _, entry := range part.Entries {

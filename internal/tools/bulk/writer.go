@@ -119,7 +119,7 @@ func (c Cluster) WriteRecords(ctx context.Context, options WriteOptions, produce
 func (w *writer) submitWrite(write *pendingWrite) {
 	request := command.Command{
 		Kind: command.Import, Key: write.record.Key, Value: write.record.Value, RequestID: write.requestID,
-		Overwrite: w.options.Overwrite, Create: w.options.RecreateDeleted, BackupID: w.options.BackupID,
+		Import: command.ImportArguments{Overwrite: w.options.Overwrite, Create: w.options.RecreateDeleted, BackupID: w.options.BackupID},
 	}
 	w.cluster.Router.Submit(w.cluster.Router.FindShard(request.Key), &request, time.Time{}, func(result *command.Result) {
 		switch {

@@ -36,10 +36,10 @@ func TestRestoredRowsPassAFenceAheadOfThisMachine(t *testing.T) {
 			result := command.Result{Status: command.StatusOK, RestorePhase: command.PhaseRestoring}
 			switch {
 			case request.Kind == command.Fence:
-				fenceMs.Store(request.HorizonMs)
+				fenceMs.Store(request.GetFence().HorizonMs)
 			case request.Kind == command.Import:
 				rowMs.Store(request.RequestID.UnixMilli())
-			case request.Kind == command.Restore && request.RestoreStep == command.RestoreFinish:
+			case request.Kind == command.Restore && request.GetRestore().Step == command.RestoreFinish:
 				result.RestorePhase = command.PhaseRestored
 			}
 			call.Reply(result)

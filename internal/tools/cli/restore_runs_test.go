@@ -76,7 +76,7 @@ func TestRestoreRuns(t *testing.T) {
 			if failOnError(t, err); result.GetResolveOutcome() != "expired" {
 				t.Errorf("Resolve of the request ID returned %+v, expected expired", result)
 			}
-			resolve.UnixMs = resolve.RequestID.UnixMilli()
+			resolve.FirstSentMs = resolve.RequestID.UnixMilli()
 			failOnError(t, resolve.SetIdempotencyKey("new"))
 			result, err = cluster.Router.DoOnShard(t.Context(), shard, resolve)
 			if failOnError(t, err); result.GetResolveOutcome() != expectedForKey {
@@ -108,7 +108,7 @@ func TestRestoreRuns(t *testing.T) {
 	t.Run("wrong value from an earlier run", func(t *testing.T) {
 		cluster, backupID := startClosedCluster(t, &wqkvv1.ClusterSettings{}), xxh3.HashString(checksum)
 		_, err := cluster.RunOnDataShards(t.Context(), func(quorum.ShardID) *command.Command {
-			return &command.Command{Kind: command.Restore, RestoreStep: command.RestoreBegin, BackupID: backupID}
+			return new(command.RestoreArguments{Step: command.RestoreBegin, BackupID: backupID}.BuildCommand())
 		})
 		failOnError(t, err)
 		_, err = cluster.WriteRecords(t.Context(), bulk.WriteOptions{BackupID: backupID}, func(write func(bulk.Record) error) error {
@@ -125,7 +125,7 @@ func TestRestoreRuns(t *testing.T) {
 		defer watcher.Wait()
 		defer cancel()
 		watcher.Go(func() {
-			inspect := &command.Command{Kind: command.Restore, BackupID: xxh3.HashString(checksum)}
+			inspect := new(command.RestoreArguments{BackupID: xxh3.HashString(checksum)}.BuildCommand())
 			for ctx.Err() == nil {
 				if result, _ := cluster.Router.DoOnShard(ctx, 1, inspect); result.RestorePhase == command.PhaseRestored {
 					cancel()

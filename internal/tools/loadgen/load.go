@@ -44,7 +44,7 @@ func (l *loader) beginKey(slot *pipelineSlot) {
 
 func (l *loader) preparePut(slot *pipelineSlot, expectedVersion uint64, balance int64) {
 	request := &slot.request
-	request.Kind, request.RequestID, request.ExpectedVersion = command.Put, command.NewRequestID(), expectedVersion
+	request.Kind, request.RequestID, request.Condition.ExpectedVersion = command.Put, command.NewRequestID(), expectedVersion
 	request.Value = l.config.appendValue(request.Value[:0], slot.call.index, balance)
 }
 

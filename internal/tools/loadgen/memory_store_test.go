@@ -74,7 +74,10 @@ func (s *memoryStore) getValue(key string) string {
 }
 
 func (s *memoryStore) putValue(key, value string) {
-	execute(s, &command.Command{Kind: command.Put, Key: []byte(key), Value: []byte(value), Overwrite: true, RequestID: command.NewRequestID()})
+	execute(s, &command.Command{
+		Kind: command.Put, Key: []byte(key), Value: []byte(value), RequestID: command.NewRequestID(),
+		Condition: command.Condition{Overwrite: true},
+	})
 }
 
 func (s *memoryStore) BatchGet(_ context.Context, keys []string) (results []command.Result, err error) {
@@ -87,7 +90,10 @@ func (s *memoryStore) BatchGet(_ context.Context, keys []string) (results []comm
 func (s *memoryStore) Scan(_ context.Context, prefix, cursor string, limit int) ([]command.ScanEntry, string, error) {
 	firstHash, _ := strconv.ParseUint(cursor, 10, 64)
 	var page command.ScanPage
-	err := page.Decode(execute(s, &command.Command{Kind: command.Scan, Key: []byte(prefix), Cursor: firstHash, Limit: uint32(limit)}).Value)
+	err := page.Decode(execute(s, &command.Command{
+		Kind: command.Scan, Key: []byte(prefix),
+		Scan: command.ScanArguments{Cursor: firstHash, Limit: uint32(limit)},
+	}).Value)
 	if page.Done {
 		return page.Entries, "", err
 	}

@@ -90,9 +90,9 @@ func (o *operation) begin(intended, now time.Duration) {
 	case o.payment.amount != 0:
 		o.submit(command.Transfer)
 	case isAdd:
-		o.request.Delta, o.request.MinBalance, o.request.MaxBalance = o.delta, minBalance, maxBalance
+		o.request.Add.Delta, o.request.Add.MinBalance, o.request.Add.MaxBalance = o.delta, minBalance, maxBalance
 		if o.isHot {
-			o.request.MinBalance, o.request.MaxBalance = math.MinInt64, command.NoMaxBalance
+			o.request.Add.MinBalance, o.request.Add.MaxBalance = math.MinInt64, command.NoMaxBalance
 		}
 		o.submit(command.Add)
 	default:
@@ -104,7 +104,7 @@ func (o *operation) getDeadline() time.Duration { return o.intended + o.generato
 
 func (o *operation) submit(kind command.Kind) {
 	if kind == command.Get && o.class == classWrite && o.generator.config.UsesTurns {
-		kind, o.request.TurnStep = command.Turn, command.TurnTry
+		kind, o.request.Turn.Step = command.Turn, command.TurnTry
 	}
 	o.request.Kind = kind
 	if !kind.IsRead() && !kind.NamesEarlierWrite() {
@@ -120,7 +120,7 @@ func (o *operation) handleResult(result *command.Result) {
 		o.generator.abortIfDenied(result)
 		o.handleError(result.Status)
 	case kind == command.Turn && result.Status == command.StatusRejected:
-		o.request.TurnStep = command.TurnWait
+		o.request.Turn.Step = command.TurnWait
 		o.continueWith(command.Turn)
 	case kind == command.Turn:
 		o.handleBase(result)
@@ -156,7 +156,7 @@ func (o *operation) handleRead(result *command.Result) {
 	case o.delta == 0:
 		o.finish("")
 	default:
-		o.request.ExpectedVersion, o.request.ExpectedDigest = result.Version, command.ValueDigest{}
+		o.request.Condition.ExpectedVersion, o.request.Condition.ExpectedDigest = result.Version, command.ValueDigest{}
 		o.putBalance(balance + o.delta)
 	}
 }

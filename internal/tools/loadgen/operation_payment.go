@@ -18,20 +18,20 @@ type payment struct {
 func (o *operation) drawPayment(now time.Duration) (source int) {
 	g, config, request := o.generator, o.generator.config, &o.request
 	source, destination := o.drawAccount(g.writeRanks), config.KeyCount
-	request.MinBalance, request.HoldTimeoutMs = minBalance, 0
+	request.Transfer.MinBalance, request.Transfer.HoldTimeoutMs = minBalance, 0
 	switch config.PaymentPattern {
 	case AmongAccounts:
 		for destination = source; destination == source; {
 			destination = o.drawAccount(g.writeRanks)
 		}
 	case FromPayroll:
-		source, destination, request.MinBalance = destination, source, math.MinInt64
+		source, destination, request.Transfer.MinBalance = destination, source, math.MinInt64
 	}
 	o.payment = payment{1 + o.random.Int64N(maxAccountDelta), g.ledger.beginInvocation(destination, now)}
-	request.Amount, request.Destination = o.payment.amount, config.appendKey(request.Destination[:0], destination)
+	request.Transfer.Amount, request.Transfer.Destination = o.payment.amount, config.appendKey(request.Transfer.Destination[:0], destination)
 	if o.random.IntN(100) < config.HoldPercent {
 		// The hold outlasts all attempts to close it, and returns its amount after an interrupted run.
-		request.HoldTimeoutMs = (config.Timeout + resolveTimeout + 2*attemptTimeout).Milliseconds()
+		request.Transfer.HoldTimeoutMs = (config.Timeout + resolveTimeout + 2*attemptTimeout).Milliseconds()
 	}
 	if config.UsesIdempotencyKeys {
 		request.Flags = command.FlagIdempotencyKey
@@ -48,12 +48,12 @@ func (o *operation) handlePayment(result *command.Result) {
 		o.finish(result.Status.String())
 		return
 	case result.Status != command.StatusOK:
-		ledger.reportViolation(o.call.index, "%v to %q was rejected with %v", request.Kind, request.Destination, result.Reason)
+		ledger.reportViolation(o.call.index, "%v to %q was rejected with %v", request.Kind, request.Transfer.Destination, result.Reason)
 		o.finish(failureWrongAnswer)
 		return
 	case isTransfer:
 		ledger.recordPayment(o.call, -o.payment.amount)
-		if request.HoldTimeoutMs != 0 {
+		if request.Transfer.HoldTimeoutMs != 0 {
 			o.closeHold()
 			return
 		}
@@ -61,8 +61,8 @@ func (o *operation) handlePayment(result *command.Result) {
 	credited := o.payment.amount
 	if request.Kind == command.Void {
 		credited = 0
-	} else if request.Amount != 0 {
-		credited = request.Amount
+	} else if request.Kind == command.Capture && request.Capture.Amount != 0 {
+		credited = request.Capture.Amount
 	}
 	ledger.recordPayment(o.call, o.payment.amount-credited)
 	ledger.recordPayment(o.payment.destination, credited)
@@ -72,12 +72,12 @@ func (o *operation) handlePayment(result *command.Result) {
 // closeHold captures 60% of the holds in whole and 20% in part, and voids the rest.
 func (o *operation) closeHold() {
 	ledger := o.generator.ledger
-	o.call, o.isUnknown, o.request.Amount = ledger.beginInvocation(o.call.index, ledger.getTime()), false, 0
+	o.call, o.isUnknown, o.request.Capture.Amount = ledger.beginInvocation(o.call.index, ledger.getTime()), false, 0
 	switch o.random.IntN(5) {
 	case 0:
 		o.submit(command.Void)
 	case 1:
-		o.request.Amount = 1 + o.random.Int64N(o.payment.amount)
+		o.request.Capture.Amount = 1 + o.random.Int64N(o.payment.amount)
 		fallthrough
 	default:
 		o.submit(command.Capture)

@@ -111,7 +111,7 @@ func TestFaultyWrites(t *testing.T) {
 					duplicate.RequestID = command.NewRequestID()
 				}
 				if test.applyCount == 0 && test.status == command.StatusOK {
-					duplicate.Delta = 0 // a new version, so that only the balance reveals the loss
+					duplicate.Add.Delta = 0 // a new version, so that only the balance reveals the loss
 					store.apply(&duplicate, result)
 				}
 				result.Status = test.status

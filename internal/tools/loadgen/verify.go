@@ -83,8 +83,8 @@ func awaitGenerators(ctx context.Context, config *Config) error {
 	ctx, cancel := context.WithTimeoutCause(ctx, barrierTimeout, fmt.Errorf("not all %d generators finished within %v", config.GeneratorCount, barrierTimeout))
 	defer cancel()
 	request := command.Command{
-		Kind: command.Add, Key: fmt.Appendf(nil, "bench/barrier/%d/%x", config.StartAt.UnixMilli(), xxh3.HashString(config.KeyPrefix)),
-		RequestID: command.NewRequestID(), Delta: 1, MaxBalance: command.NoMaxBalance, Create: true,
+		Kind: command.Add, Key: fmt.Appendf(nil, "bench/barrier/%d/%x", config.StartAt.UnixMilli(), xxh3.HashString(config.KeyPrefix)), RequestID: command.NewRequestID(),
+		Add: command.AddArguments{Delta: 1, MaxBalance: command.NoMaxBalance, Create: true},
 	}
 	for {
 		result := execute(config.BulkStore, &request)

@@ -17,48 +17,49 @@ func BuildOperation(request *command.Command) *wqkvv1.StreamOperation {
 	if request.Kind == command.Get {
 		return &wqkvv1.StreamOperation{Request: &wqkvv1.StreamOperation_Get{Get: &wqkvv1.GetRequest{Key: key}}}
 	}
-	operation, id, expectedVersion := &wqkvv1.StreamOperation{}, request.RequestID.String(), new(request.ExpectedVersion)
+	operation, id, expectedVersion := &wqkvv1.StreamOperation{}, request.RequestID.String(), new(request.Condition.ExpectedVersion)
 	var idempotencyKey string
 	if request.HasIdempotencyKey() {
 		id, idempotencyKey = "", id
 	}
-	if request.Overwrite {
+	if request.Condition.Overwrite {
 		expectedVersion = nil
 	}
 	switch request.Kind {
 	case command.Put:
 		operation.Request = &wqkvv1.StreamOperation_Put{Put: &wqkvv1.PutRequest{
 			Key: key, Value: append([]byte{}, request.Value...), RequestId: id, IdempotencyKey: idempotencyKey,
-			ExpectedVersion: expectedVersion, Overwrite: request.Overwrite,
+			ExpectedVersion: expectedVersion, Overwrite: request.Condition.Overwrite,
 		}}
 	case command.Delete:
 		operation.Request = &wqkvv1.StreamOperation_Delete{Delete: &wqkvv1.DeleteRequest{
 			Key: key, RequestId: id, IdempotencyKey: idempotencyKey,
-			ExpectedVersion: expectedVersion, Overwrite: request.Overwrite,
+			ExpectedVersion: expectedVersion, Overwrite: request.Condition.Overwrite,
 		}}
 	case command.Add:
-		minBalance := new(request.MinBalance)
+		minBalance := new(request.Add.MinBalance)
 		if request.Flags&command.FlagDefaultMinimum != 0 {
 			minBalance = nil
 		}
 		operation.Request = &wqkvv1.StreamOperation_Add{Add: &wqkvv1.AddRequest{
-			Key: key, Delta: new(request.Delta), RequestId: id, IdempotencyKey: idempotencyKey,
-			MinBalance: minBalance, MaxBalance: new(request.MaxBalance), Create: request.Create,
+			Key: key, Delta: new(request.Add.Delta), RequestId: id, IdempotencyKey: idempotencyKey,
+			MinBalance: minBalance, MaxBalance: new(request.Add.MaxBalance), Create: request.Add.Create,
 		}}
 	case command.Resolve:
 		operation.Request = &wqkvv1.StreamOperation_Resolve{Resolve: &wqkvv1.ResolveRequest{Key: key, RequestId: id, IdempotencyKey: idempotencyKey}}
 	case command.Transfer:
 		transfer := &wqkvv1.TransferRequest{
-			From: key, To: string(request.Destination), Amount: request.Amount, MinBalance: request.MinBalance, RequestId: id, IdempotencyKey: idempotencyKey,
+			From: key, To: string(request.Transfer.Destination), Amount: request.Transfer.Amount,
+			MinBalance: request.Transfer.MinBalance, RequestId: id, IdempotencyKey: idempotencyKey,
 		}
-		if request.HoldTimeoutMs != 0 {
-			transfer.HoldTimeout = durationpb.New(time.Duration(request.HoldTimeoutMs) * time.Millisecond)
+		if request.Transfer.HoldTimeoutMs != 0 {
+			transfer.HoldTimeout = durationpb.New(time.Duration(request.Transfer.HoldTimeoutMs) * time.Millisecond)
 		}
 		operation.Request = &wqkvv1.StreamOperation_Transfer{Transfer: transfer}
 	case command.Capture:
 		capture := &wqkvv1.CaptureRequest{From: key, RequestId: id, IdempotencyKey: idempotencyKey}
-		if request.Amount != 0 {
-			capture.Amount = new(request.Amount)
+		if request.Capture.Amount != 0 {
+			capture.Amount = new(request.Capture.Amount)
 		}
 		operation.Request = &wqkvv1.StreamOperation_Capture{Capture: capture}
 	case command.Void:

@@ -1,0 +1,58 @@
+package command
+
+// The commands that close a hold: Capture and Void. Their identity and FirstSentMs are those of the hold.
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"bunting.example/wqkv/internal/base/codec"
+)
+
+// CaptureArguments are those of a Capture. A Void has none.
+type CaptureArguments struct {
+	// Amount is the part of the hold to deliver, or 0 for all of it.
+	Amount int64
+}
+
+// SetCaptureAmount sets the amount of a Capture; nil captures the whole hold.
+func (c *Command) SetCaptureAmount(amount *int64) error {
+	if amount == nil {
+		return nil
+	}
+	c.Capture.Amount = *amount
+	if *amount <= 0 {
+		return fmt.Errorf("amount is %d; expected at least 1, or none for the whole hold", *amount)
+	}
+	return nil
+}
+
+func (a *CaptureArguments) appendTo(dst []byte) []byte {
+	return binary.AppendUvarint(dst, uint64(a.Amount))
+}
+
+func (a *CaptureArguments) readFrom(reader *codec.Reader) { a.Amount = readAmount(reader) }
+
+func (a *CaptureArguments) validate() error {
+	if a.Amount < 0 {
+		return fmt.Errorf("amount is %d; expected at least 1", a.Amount)
+	}
+	return nil
+}
+
+// appendHoldFirstSend omits a FirstSentMs of 0, which gives a Capture or a Void its encoding of protocol version 2.
+func (c *Command) appendHoldFirstSend(dst []byte) []byte {
+	if c.FirstSentMs == 0 {
+		return dst
+	}
+	return binary.AppendVarint(dst, c.FirstSentMs)
+}
+
+func (c *Command) readHoldFirstSend(reader *codec.Reader) {
+	if reader.Len() > 0 {
+		c.FirstSentMs = reader.Varint()
+		if c.FirstSentMs == 0 {
+			reader.Fail()
+		}
+	}
+}

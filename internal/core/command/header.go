@@ -1,0 +1,92 @@
+package command
+
+// An encoded command starts with a header. The short form is one byte: the kind in the low five bits, and three
+// flags. A kind above 30 or any other flag needs the long form of protocol version 5: that byte with longHeaderMark
+// as its kind, then the kind, then the high byte of the flags. The long form is valid only where the short one
+// cannot be used, so that a command has one header.
+
+import "bunting.example/wqkv/internal/base/codec"
+
+// Flags modify a write. Their numeric values are a stored format, and docs/formats.md assigns the free ones.
+type Flags uint16
+
+const (
+	// FlagSmallOutcome keeps the key's value out of the stored outcome of a rejected Put. The leader sets it.
+	FlagSmallOutcome Flags = 1 << 5
+	// FlagDefaultMinimum makes an Add that is no debit ignore MinBalance.
+	FlagDefaultMinimum Flags = 1 << 6
+	// FlagIdempotencyKey means that RequestID comes from SetIdempotencyKey.
+	FlagIdempotencyKey Flags = 1 << 7
+
+	shortHeaderFlags = FlagSmallOutcome | FlagDefaultMinimum | FlagIdempotencyKey
+	// knownFlags are those that Decode accepts.
+	knownFlags = shortHeaderFlags
+)
+
+const (
+	shortKindMask  = 1<<5 - 1
+	longHeaderMark = shortKindMask
+)
+
+func needsLongHeader(kind Kind, flags Flags) bool {
+	return kind >= longHeaderMark || flags&^shortHeaderFlags != 0
+}
+
+func appendHeader(dst []byte, kind Kind, flags Flags) []byte {
+	if needsLongHeader(kind, flags) {
+		return append(dst, longHeaderMark|byte(flags), byte(kind), byte(flags>>8))
+	}
+	return append(dst, byte(kind)|byte(flags))
+}
+
+// cutHeader returns the header of an encoded command and what follows it. The kind is 0 if the header is malformed.
+func cutHeader(encoded []byte) (kind Kind, flags Flags, rest []byte) {
+	if len(encoded) == 0 {
+		return 0, 0, nil
+	}
+	kind = Kind(encoded[0] & shortKindMask)
+	flags = Flags(encoded[0] &^ shortKindMask)
+	if kind != longHeaderMark {
+		return kind, flags, encoded[1:]
+	}
+	if len(encoded) < 3 || encoded[1] < longHeaderMark && encoded[2] == 0 {
+		return 0, 0, nil
+	}
+	return Kind(encoded[1]), flags | Flags(encoded[2])<<8, encoded[3:]
+}
+
+// PeekKind returns the kind of an encoded command, or 0 if it has no header.
+func PeekKind(encoded []byte) Kind {
+	kind, _, _ := cutHeader(encoded)
+	return kind
+}
+
+// PeekFlags returns the flags of an encoded command.
+func PeekFlags(encoded []byte) Flags {
+	_, flags, _ := cutHeader(encoded)
+	return flags
+}
+
+// SetEncodedFlags replaces the flags of an encoded write. Only those of the short header can change.
+func SetEncodedFlags(encoded []byte, flags Flags) {
+	encoded[0] = encoded[0]&shortKindMask | byte(flags)
+}
+
+// HashEncodedKey returns HashKey of an encoded command's key, without a full decode.
+func HashEncodedKey(encoded []byte) uint64 {
+	_, _, rest := cutHeader(encoded)
+	reader := codec.NewReader(rest)
+	return HashKey(reader.Bytes())
+}
+
+// PeekRequestID returns Command.RequestID of an encoded write, and otherwise zero.
+func PeekRequestID(encoded []byte) RequestID {
+	var id RequestID
+	kind, _, rest := cutHeader(encoded)
+	if kind.IsWrite() {
+		reader := codec.NewReader(rest)
+		reader.Bytes()
+		copy(id[:], reader.Take(len(id)))
+	}
+	return id
+}

@@ -1,0 +1,36 @@
+package command
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math"
+
+	"bunting.example/wqkv/internal/base/codec"
+)
+
+// MaxScanLimit bounds ScanArguments.Limit.
+const MaxScanLimit = 10000
+
+// ScanArguments are those of a Scan, whose prefix is Command.Key.
+type ScanArguments struct {
+	// Cursor is the lowest key hash to visit.
+	Cursor uint64
+	// Limit is the maximum entry count of the page, 1 to MaxScanLimit.
+	Limit uint32
+}
+
+func (a *ScanArguments) appendTo(dst []byte) []byte {
+	return binary.AppendUvarint(codec.AppendUint64(dst, a.Cursor), uint64(a.Limit))
+}
+
+func (a *ScanArguments) readFrom(reader *codec.Reader) {
+	a.Cursor = reader.Uint64()
+	a.Limit = uint32(reader.Count(math.MaxInt32))
+}
+
+func (a *ScanArguments) validate() error {
+	if a.Limit == 0 || a.Limit > MaxScanLimit {
+		return fmt.Errorf("limit is %d; expected 1 to %d", a.Limit, MaxScanLimit)
+	}
+	return nil
+}

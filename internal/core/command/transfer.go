@@ -1,0 +1,77 @@
+package command
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"time"
+	"unicode/utf8"
+
+	"bunting.example/wqkv/internal/base/codec"
+)
+
+// MaxHoldTimeout bounds how long a forgotten hold keeps its money from the account.
+const MaxHoldTimeout = 366 * 24 * time.Hour
+
+// TransferArguments are those of a Transfer, whose source is Command.Key.
+type TransferArguments struct {
+	// Destination is the key to credit.
+	Destination []byte
+	Amount      int64
+	// MinBalance is the inclusive lower bound on the source's balance after the debit.
+	MinBalance int64
+	// HoldTimeoutMs, unless it is 0, makes the transfer a hold.
+	HoldTimeoutMs int64
+	// ClockMs is the start of a hold's timeout on the shard's clock. The leader sets it. It is 0, and
+	// not encoded, in a caller's command and in the entries of protocol versions below 4.
+	ClockMs int64
+}
+
+// SetHoldTimeout makes a Transfer a hold. It rounds up to a millisecond, so that no timeout means none.
+func (c *Command) SetHoldTimeout(timeout time.Duration) error {
+	if timeout <= 0 || timeout > MaxHoldTimeout {
+		return fmt.Errorf("hold_timeout is %v; expected 1ms to %v", timeout, MaxHoldTimeout)
+	}
+	c.Transfer.HoldTimeoutMs = (timeout + time.Millisecond - 1).Milliseconds()
+	return nil
+}
+
+func (a *TransferArguments) appendTo(dst []byte) []byte {
+	dst = codec.AppendBytes(dst, a.Destination)
+	dst = binary.AppendUvarint(dst, uint64(a.Amount))
+	dst = binary.AppendVarint(dst, a.MinBalance)
+	dst = binary.AppendUvarint(dst, uint64(a.HoldTimeoutMs))
+	if a.ClockMs != 0 {
+		dst = binary.AppendUvarint(dst, uint64(a.ClockMs))
+	}
+	return dst
+}
+
+func (a *TransferArguments) readFrom(reader *codec.Reader) {
+	a.Destination = reader.Bytes()
+	a.Amount = readAmount(reader)
+	a.MinBalance = reader.Varint()
+	a.HoldTimeoutMs = readDurationMs(reader)
+	if reader.Len() > 0 {
+		a.ClockMs = readDurationMs(reader)
+		if a.ClockMs == 0 {
+			reader.Fail()
+		}
+	}
+}
+
+func (a *TransferArguments) validate(source []byte) error {
+	switch {
+	case len(a.Destination) == 0 || len(a.Destination) > MaxKeyBytes:
+		return fmt.Errorf("to has %d bytes; expected 1 to %d", len(a.Destination), MaxKeyBytes)
+	case !utf8.Valid(a.Destination):
+		return errors.New("to is not valid UTF-8")
+	case string(a.Destination) == string(source):
+		return errors.New("from and to are the same key")
+	case a.Amount <= 0:
+		return fmt.Errorf("amount is %d; expected at least 1", a.Amount)
+	case a.HoldTimeoutMs < 0 || a.HoldTimeoutMs > MaxHoldTimeout.Milliseconds():
+		return fmt.Errorf("hold_timeout is %d ms; expected 1 ms to %v", a.HoldTimeoutMs, MaxHoldTimeout)
+	}
+	return nil
+}
