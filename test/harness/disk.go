@@ -44,7 +44,7 @@ func (image DiskImage) RestoreInPlace(directory string) error {
 }
 
 // CorruptFiles inverts one byte in every second 4 KiB block of the files that match pattern.
-// The intact blocks in between distinguish the damage from a torn write.
+// In a log without sector checksums, the intact blocks in between distinguish the damage from a torn write.
 func CorruptFiles(directory, pattern string) error {
 	paths, err := filepath.Glob(filepath.Join(directory, pattern))
 	if err != nil || len(paths) == 0 {

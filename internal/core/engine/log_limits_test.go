@@ -87,6 +87,8 @@ func TestLogOfManyShardsStaysNearItsLimit(t *testing.T) {
 
 func TestIdleNodeStopsFlushingAndStillBoundsItsLog(t *testing.T) {
 	const shardCount = 50
+	// The bound is 480 bytes of batches per shard, and a memfs block holds 88.
+	const maxBlockCount = shardCount * 480 / 88
 	for _, limitBlocks := range []int64{1, shardCount / 2, shardCount, 2 * shardCount} {
 		t.Run(fmt.Sprintf("%d blocks", limitBlocks), func(t *testing.T) {
 			c := startManyShards(t, shardCount, func(options *engine.Options) { options.MinLogBytes = limitBlocks * memfs.BlockBytes })
@@ -104,8 +106,8 @@ func TestIdleNodeStopsFlushingAndStillBoundsItsLog(t *testing.T) {
 			for range 12 * shardCount {
 				idle.RequestFlush()
 				c.Advance(20 * time.Millisecond)
-				if blockCount := idle.GetStatus().LogBytes / memfs.BlockBytes; blockCount > 5*shardCount {
-					t.Fatalf("the log has %d blocks, expected at most %d", blockCount, 5*shardCount)
+				if blockCount := idle.GetStatus().LogBytes / memfs.BlockBytes; blockCount > maxBlockCount {
+					t.Fatalf("the log has %d blocks, expected at most %d", blockCount, maxBlockCount)
 				}
 			}
 		})

@@ -64,6 +64,7 @@ func (c *cluster) restartProcess(ids ...quorum.NodeID) {
 		var err error
 		if n.store, err = openStore(n.disk, n.bootID); err == nil {
 			n.store.SetMarker(n.marker)
+			n.store.EnableSectorChecksums()
 			n.restored, err = engine.Restore(n.store, 1, c.options.RetainedLogBudgetBytes)
 		}
 		if err != nil {

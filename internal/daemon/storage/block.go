@@ -9,12 +9,9 @@ package storage
 //     combine with the blocks of a later torn batch of the same sequence.
 //   - A batch is written only after its predecessor is durable, so a valid block of a later batch
 //     proves that an invalid batch is corrupt, not torn.
-//   - An unwritten block contains fillByte, so a zeroed tail differs from a log that ends there.
+//   - A torn write leaves only valid sectors (sector_format.go), so a corrupt last batch differs from a torn one.
 
-import (
-	"bytes"
-	"slices"
-)
+import "slices"
 
 const (
 	// The block header is checksum (8), tag (8), sequence (8), epoch (4), remaining batch bytes (4).
@@ -32,38 +29,93 @@ type blockHeader struct {
 	remainingBytes uint32
 }
 
-func countBlocks(batchBytes, blockBytes int) int {
-	return max(1, divideRoundingUp(batchBytes, blockBytes-blockHeaderBytes))
+// encode leaves the checksum to the blockFormat.
+func (h blockHeader) encode(block []byte) {
+	byteOrder.PutUint64(block[8:], h.tag)
+	byteOrder.PutUint64(block[16:], h.sequence)
+	byteOrder.PutUint32(block[24:], h.epoch)
+	byteOrder.PutUint32(block[28:], h.remainingBytes)
 }
 
-// encodeBlocks fills dst with the blocks of batch. first describes the first of them.
-func encodeBlocks(dst []byte, blockBytes int, first blockHeader, batch []byte) {
-	for block := range slices.Chunk(dst, blockBytes) {
-		byteOrder.PutUint64(block[8:], first.tag)
-		byteOrder.PutUint64(block[16:], first.sequence)
-		byteOrder.PutUint32(block[24:], first.epoch)
-		byteOrder.PutUint32(block[28:], uint32(len(batch)))
-		copiedBytes := copy(block[blockHeaderBytes:], batch)
-		clear(block[blockHeaderBytes+copiedBytes:])
-		putChecksum(block)
-		batch = batch[copiedBytes:]
-		first.tag++
-	}
+// blockFormat is the layout of one segment file. blockIndex counts its log blocks from 0.
+type blockFormat interface {
+	encodeSegmentHeader(block []byte)
+	// getPayloadBytes returns how much of a batch a block holds.
+	getPayloadBytes() int
+	// encodeBlock stores header and at most getPayloadBytes of payload.
+	encodeBlock(block []byte, blockIndex uint64, header blockHeader, payload []byte)
+	encodeUnwrittenBlock(block []byte, blockIndex uint64)
+	// decodeBlock returns the padded payload of a complete block. It may overwrite block after its header.
+	decodeBlock(block []byte, blockIndex uint64) (payload []byte, state blockState)
 }
 
-func decodeBlock(block []byte, expectedTag uint64) (header blockHeader, valid bool) {
-	header = blockHeader{
-		tag:            byteOrder.Uint64(block[8:]),
-		sequence:       byteOrder.Uint64(block[16:]),
-		epoch:          byteOrder.Uint32(block[24:]),
-		remainingBytes: byteOrder.Uint32(block[28:]),
+type blockState uint8
+
+const (
+	// blockComplete has all sectors of one write of this block.
+	blockComplete blockState = iota
+	// blockIncomplete is unwritten, torn, or left from the earlier use of a recycled segment.
+	blockIncomplete
+	// blockCorrupt has a sector that no torn write leaves.
+	blockCorrupt
+	// blockZero is a legacy block of zeros, which is unwritten or corrupt: see manifest.isFilled.
+	blockZero
+)
+
+// decodedBlock has a header and a payload only if it is complete.
+type decodedBlock struct {
+	state   blockState
+	header  blockHeader
+	payload []byte
+}
+
+func countBlocks(batchBytes, payloadBytes int) int {
+	return max(1, divideRoundingUp(batchBytes, payloadBytes))
+}
+
+// encodeBlocks fills buffer with the blocks of target from firstBlock on, and returns the rest of batch.
+func (l *segmentedLog) encodeBlocks(target segment, firstBlock uint64, buffer []byte, sequence uint64, batch []byte) []byte {
+	payloadBytes := target.format.getPayloadBytes()
+	block := firstBlock
+	for content := range slices.Chunk(buffer, l.blockBytes) {
+		header := blockHeader{tag: l.ownerHash + block, sequence: sequence, epoch: l.epoch, remainingBytes: uint32(len(batch))}
+		target.format.encodeBlock(content, block-target.firstBlock, header, batch)
+		batch = batch[min(len(batch), payloadBytes):]
+		block++
 	}
-	return header, header.tag == expectedTag && hasValidChecksum(block)
+	return batch
+}
+
+// decodeBlock may overwrite content, which was read from block of target.
+func (l *segmentedLog) decodeBlock(target segment, block uint64, content []byte) decodedBlock {
+	payload, state := target.format.decodeBlock(content, block-target.firstBlock)
+	if state != blockComplete {
+		return decodedBlock{state: state}
+	}
+	header := blockHeader{
+		tag:            byteOrder.Uint64(content[8:]),
+		sequence:       byteOrder.Uint64(content[16:]),
+		epoch:          byteOrder.Uint32(content[24:]),
+		remainingBytes: byteOrder.Uint32(content[28:]),
+	}
+	if header.tag != l.ownerHash+block {
+		return decodedBlock{state: blockIncomplete}
+	}
+	return decodedBlock{blockComplete, header, payload}
+}
+
+// copyPadded copies as much of src as fits, and clears the rest of dst.
+func copyPadded(dst, src []byte) { clear(dst[copy(dst, src):]) }
+
+func fillBytes(dst []byte) {
+	dst[0] = fillByte
+	for filledBytes := 1; filledBytes < len(dst); filledBytes *= 2 {
+		copy(dst[filledBytes:], dst[:filledBytes])
+	}
 }
 
 // logDecoder turns the block stream into batches.
 type logDecoder struct {
-	ownerHash     uint64
 	epoch         uint32
 	epochSequence uint64
 	visit         func(start logPosition, batch []byte) error
@@ -74,8 +126,9 @@ type logDecoder struct {
 	ended bool
 	// foundLoss is set if a block proves that the log once reached further.
 	foundLoss bool
-	// zeroBlocks lists the blocks after the intact prefix that contain only zeros.
-	zeroBlocks []uint64
+	// corruptBlocks and zeroBlocks list the blocks after the intact prefix that have those states.
+	corruptBlocks []uint64
+	zeroBlocks    []uint64
 	// highestEpoch exceeds epoch if the manifest was replaced by an older one.
 	highestEpoch uint32
 	previous     blockHeader
@@ -83,16 +136,18 @@ type logDecoder struct {
 }
 
 // consumeBlock must be called for every block from next.block to the end of the last segment, in order.
-func (d *logDecoder) consumeBlock(number uint64, block []byte) error {
-	header, valid := decodeBlock(block, d.ownerHash+number)
-	payload := block[blockHeaderBytes:]
-	if d.ended || !valid || !d.continuesLog(header, len(payload)) {
+func (d *logDecoder) consumeBlock(number uint64, block decodedBlock) error {
+	header, payload := block.header, block.payload
+	if d.ended || block.state != blockComplete || !d.continuesLog(header, len(payload)) {
 		d.ended = true
-		if bytes.Count(block, []byte{0}) == len(block) {
-			d.zeroBlocks = append(d.zeroBlocks, number)
-		}
-		if valid {
+		switch block.state {
+		case blockComplete:
 			d.noteUnreachableBlock(header, header.sequence > d.next.sequence)
+		case blockCorrupt:
+			d.corruptBlocks = append(d.corruptBlocks, number)
+		case blockZero:
+			d.zeroBlocks = append(d.zeroBlocks, number)
+		case blockIncomplete:
 		}
 		return nil
 	}

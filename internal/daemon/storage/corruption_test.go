@@ -16,7 +16,26 @@ const manifestPath = testDirectory + "/manifest"
 
 // createLog returns an open store with batchCount batches of one block each, 8 in a segment.
 func createLog(t testing.TB, batchCount int) (*memfs.FS, *model) {
+	return createLogInFormat(t, batchCount, false)
+}
+
+func createLegacyLog(t testing.TB, batchCount int) (*memfs.FS, *model) {
+	return createLogInFormat(t, batchCount, true)
+}
+
+// runInBothFormats runs test as two parallel subtests.
+func runInBothFormats(t *testing.T, test func(t *testing.T, isLegacy bool)) {
+	for name, isLegacy := range map[string]bool{"sector checksums": false, "legacy": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			test(t, isLegacy)
+		})
+	}
+}
+
+func createLogInFormat(t testing.TB, batchCount int, isLegacy bool) (*memfs.FS, *model) {
 	disk, m := memfs.New(), newModel(t)
+	m.isLegacy = isLegacy
 	m.requireReopen(makeOptions(disk), false, false)
 	m.requireAppends(batchCount, blockPayloadBytes)
 	return disk, m
@@ -59,47 +78,52 @@ func (m *model) requireRecovery(disk *memfs.FS, damaged, copied bool, expectedBa
 }
 
 func TestBitFlipInLogGivesIntactPrefix(t *testing.T) {
-	t.Parallel()
-	const batchCount = 20
-	for block := range batchCount {
-		for offset := 0; offset < memfs.BlockBytes; offset += 3 {
-			disk, m := createLog(t, batchCount)
-			if block == batchCount-1 {
-				requireNoError(t, m.store.Close()) // Otherwise the last batch counts as a torn tail.
+	runInBothFormats(t, func(t *testing.T, isLegacy bool) {
+		const batchCount = 20
+		for block := range batchCount {
+			for offset := 0; offset < memfs.BlockBytes; offset += 3 {
+				disk, m := createLogInFormat(t, batchCount, isLegacy)
+				if isLegacy && block == batchCount-1 {
+					requireNoError(t, m.store.Close()) // Otherwise the last batch counts as a torn tail.
+				}
+				flipBit(disk, listPaths(disk, "log-")[block/8], (1+block%8)*memfs.BlockBytes+offset)
+				m.requireRecovery(disk, true, false, block)
 			}
-			flipBit(disk, listPaths(disk, "log-")[block/8], (1+block%8)*memfs.BlockBytes+offset)
-			m.requireRecovery(disk, true, false, block)
 		}
-	}
+	})
 }
 
 func TestMissingOrTruncatedSegmentIsDamage(t *testing.T) {
-	const removed = -1
-	for segmentIndex := range 3 {
-		for _, sizeBytes := range []int{removed, 0, 7, memfs.BlockBytes, 3*memfs.BlockBytes + 5, 8 * memfs.BlockBytes} {
-			t.Run(fmt.Sprintf("segment %d size %d", segmentIndex, sizeBytes), func(t *testing.T) {
-				disk, m := createLog(t, 24)
-				if path := listPaths(disk, "log-")[segmentIndex]; sizeBytes == removed {
-					requireNoError(t, disk.Remove(path))
-					requireNoError(t, disk.SyncDirectory(testDirectory))
-				} else {
-					disk.EditFile(path, func(data []byte) []byte { return data[:sizeBytes] })
-				}
-				m.requireRecovery(disk, true, false, 8*segmentIndex+max(0, sizeBytes/memfs.BlockBytes-1))
-			})
+	runInBothFormats(t, func(t *testing.T, isLegacy bool) {
+		const removed = -1
+		for segmentIndex := range 3 {
+			for _, sizeBytes := range []int{removed, 0, 7, memfs.BlockBytes, 3*memfs.BlockBytes + 5, 8 * memfs.BlockBytes} {
+				t.Run(fmt.Sprintf("segment %d size %d", segmentIndex, sizeBytes), func(t *testing.T) {
+					disk, m := createLogInFormat(t, 24, isLegacy)
+					if path := listPaths(disk, "log-")[segmentIndex]; sizeBytes == removed {
+						requireNoError(t, disk.Remove(path))
+						requireNoError(t, disk.SyncDirectory(testDirectory))
+					} else {
+						disk.EditFile(path, func(data []byte) []byte { return data[:sizeBytes] })
+					}
+					m.requireRecovery(disk, true, false, 8*segmentIndex+max(0, sizeBytes/memfs.BlockBytes-1))
+				})
+			}
 		}
-	}
+	})
 }
 
 func TestZeroedSegmentIsDamage(t *testing.T) {
-	for segmentIndex := range 2 {
-		disk, m := createLog(t, 17)
-		disk.EditFile(listPaths(disk, "log-")[segmentIndex], func(data []byte) []byte {
-			clear(data[memfs.BlockBytes:])
-			return data
-		})
-		m.requireRecovery(disk, true, false, 8*segmentIndex)
-	}
+	runInBothFormats(t, func(t *testing.T, isLegacy bool) {
+		for segmentIndex := range 2 {
+			disk, m := createLogInFormat(t, 17, isLegacy)
+			disk.EditFile(listPaths(disk, "log-")[segmentIndex], func(data []byte) []byte {
+				clear(data[memfs.BlockBytes:])
+				return data
+			})
+			m.requireRecovery(disk, true, false, 8*segmentIndex)
+		}
+	})
 }
 
 func TestManifestSurvivesOneCorruptSlot(t *testing.T) {
@@ -118,7 +142,7 @@ func TestOnlyValidManifestSlotIsOverwrittenLast(t *testing.T) {
 			flipBit(disk, manifestPath, int(seed%2)*640)
 			disk.CrashAfter(operationCount)
 			completed = m.reopen(makeOptions(disk)) == nil
-			disk.Crash(seed)
+			disk.CrashAndCorrupt(seed)
 			m.requireReopen(makeOptions(disk), false, false)
 		}
 	}
@@ -134,19 +158,21 @@ func TestLostManifestIsDamage(t *testing.T) {
 }
 
 func TestOlderManifestIsDamage(t *testing.T) {
-	for _, restart := range []bool{false, true} {
-		disk, m := createLog(t, 3)
-		older := readFile(disk, manifestPath)
-		appendCount, expectedCount := 20, 8 // The older manifest lists one segment.
-		if restart {
-			disk.KillProcess()
-			m.requireReopen(makeOptions(disk), false, false)
-			appendCount, expectedCount = 3, 3
+	runInBothFormats(t, func(t *testing.T, isLegacy bool) {
+		for _, restart := range []bool{false, true} {
+			disk, m := createLogInFormat(t, 3, isLegacy)
+			older := readFile(disk, manifestPath)
+			appendCount, expectedCount := 20, 8 // The older manifest lists one segment.
+			if restart {
+				disk.KillProcess()
+				m.requireReopen(makeOptions(disk), false, false)
+				appendCount, expectedCount = 3, 3
+			}
+			m.requireAppends(appendCount, blockPayloadBytes)
+			disk.EditFile(manifestPath, func([]byte) []byte { return older })
+			m.requireRecovery(disk, true, false, expectedCount)
 		}
-		m.requireAppends(appendCount, blockPayloadBytes)
-		disk.EditFile(manifestPath, func([]byte) []byte { return older })
-		m.requireRecovery(disk, true, false, expectedCount)
-	}
+	})
 }
 
 func TestFlagsSurviveCrashAtEveryRecoveryOperation(t *testing.T) {
@@ -165,6 +191,9 @@ func TestImageRollbackIsNotCopied(t *testing.T) {
 	m.requireRecovery(disk.Clone(memfs.AsImage), false, false, 10)
 }
 
+// tornSectorCount is the size of the batches that tearBatch tears.
+const tornSectorCount = 8
+
 // tearBatch appends batch without completing its flush, and keeps only the sectors in sectorMask.
 func (m *model) tearBatch(disk *memfs.FS, batch []byte, sectorMask uint) {
 	path := listPaths(disk, "log-")[0]
@@ -172,7 +201,7 @@ func (m *model) tearBatch(disk *memfs.FS, batch []byte, sectorMask uint) {
 	requireNoError(m.t, m.appendBatch(batch))
 	m.durableCount--
 	disk.EditFile(path, func(written []byte) []byte {
-		for sector := range 8 {
+		for sector := range tornSectorCount {
 			if offset := (1+m.durableCount)*memfs.BlockBytes + sector*memfs.SectorBytes; sectorMask>>sector&1 == 1 {
 				copy(torn[offset:], written[offset:offset+memfs.SectorBytes])
 			}
@@ -183,43 +212,55 @@ func (m *model) tearBatch(disk *memfs.FS, batch []byte, sectorMask uint) {
 }
 
 func TestTornBatchIsDroppedAndNeverResurrected(t *testing.T) {
-	batch := makeBytes(1, 2*blockPayloadBytes)
-	for sectorMask := range uint(255) {
-		disk, m := createLog(t, 3)
-		m.tearBatch(disk, batch, sectorMask)
-		m.requireReopen(makeOptions(disk), false, false)
-		// A different batch is torn next, and supplies exactly the payload sectors that the first lacked.
-		second := slices.Clone(batch)
-		for index, sector := range []int{1, 2, 3, 5, 6, 7} {
-			second[index*memfs.SectorBytes] ^= byte(sectorMask >> sector & 1)
+	runInBothFormats(t, func(t *testing.T, isLegacy bool) {
+		// The batch reaches into the last sector in both formats.
+		batch := makeBytes(1, tornSectorCount*memfs.SectorBytes/memfs.BlockBytes*blockPayloadBytes)
+		for sectorMask := range uint(1<<tornSectorCount - 1) {
+			disk, m := createLogInFormat(t, 3, isLegacy)
+			m.tearBatch(disk, batch, sectorMask)
+			m.requireReopen(makeOptions(disk), false, false)
+			// A different batch is torn next, and supplies exactly the payload sectors that the first lacked.
+			second := slices.Clone(batch)
+			payloadBytes := blockPayloadBytes
+			if isLegacy {
+				payloadBytes = memfs.BlockBytes - 32
+			}
+			for sector := range tornSectorCount {
+				// A block has two sectors, and the first has a header of 32 bytes.
+				second[sector/2*payloadBytes+sector%2*32] ^= byte(sectorMask >> sector & 1)
+			}
+			if sectorMask != 0 {
+				m.tearBatch(disk, second, ^sectorMask)
+			}
+			m.requireRecovery(disk, false, false, 3)
 		}
-		if sectorMask != 0 {
-			m.tearBatch(disk, second, ^sectorMask)
-		}
-		m.requireRecovery(disk, false, false, 3)
-	}
+	})
 }
 
 func TestValuesThatLookLikeBlocksAreNeverReplayed(t *testing.T) {
-	source, _ := createLog(t, 8)
-	blocks := readFile(source, listPaths(source, "log-")[0])[memfs.BlockBytes:]
-	for shift := range memfs.BlockBytes {
-		disk, m := createLog(t, 1)
-		requireNoError(t, m.appendBatch(blocks[2*memfs.BlockBytes-shift:6*memfs.BlockBytes]))
-		m.durableCount--
-		flipBit(disk, listPaths(disk, "log-")[0], 2*memfs.BlockBytes)
-		m.requireRecovery(disk, false, false, 1)
-	}
+	runInBothFormats(t, func(t *testing.T, isLegacy bool) {
+		source, _ := createLogInFormat(t, 8, isLegacy)
+		blocks := readFile(source, listPaths(source, "log-")[0])[memfs.BlockBytes:]
+		for shift := range memfs.BlockBytes {
+			disk, m := createLogInFormat(t, 1, isLegacy)
+			requireNoError(t, m.appendBatch(blocks[2*memfs.BlockBytes-shift:6*memfs.BlockBytes]))
+			m.durableCount--
+			flipBit(disk, listPaths(disk, "log-")[0], 2*memfs.BlockBytes)
+			m.requireRecovery(disk, !isLegacy, false, 1)
+		}
+	})
 }
 
 func TestRecycledSegmentsAreNotReplayed(t *testing.T) {
-	disk, m := createLog(t, 32)
-	staleContent := readFile(disk, listPaths(disk, "log-")[0])
-	requireNoError(t, m.truncate(25))
-	if !bytes.Equal(readFile(disk, listPaths(disk, "log-")[1]), staleContent) {
-		t.Fatal("the first segment was not recycled to the end of the log")
-	}
-	m.requireRecovery(disk, false, false, 32)
+	runInBothFormats(t, func(t *testing.T, isLegacy bool) {
+		disk, m := createLogInFormat(t, 32, isLegacy)
+		staleContent := readFile(disk, listPaths(disk, "log-")[0])
+		requireNoError(t, m.truncate(25))
+		if !bytes.Equal(readFile(disk, listPaths(disk, "log-")[1]), staleContent) {
+			t.Fatal("the first segment was not recycled to the end of the log")
+		}
+		m.requireRecovery(disk, false, false, 32)
+	})
 }
 
 func TestCorruptCheckpointIsNeverServed(t *testing.T) {

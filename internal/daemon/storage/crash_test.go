@@ -23,31 +23,43 @@ func (m *model) runProcess(disk *memfs.FS, random *rand.Rand, stepCount int) err
 	return m.store.Close()
 }
 
+// cutPower also corrupts torn sectors in the legacy format, which takes them for a torn write.
+func (m *model) cutPower(disk *memfs.FS, seed uint64) {
+	if m.isLegacy {
+		disk.CrashAndCorrupt(seed)
+	} else {
+		disk.Crash(seed)
+	}
+}
+
 func TestFaultAtEveryOperationLosesNothing(t *testing.T) {
 	for name, scheduleFault := range map[string]func(*memfs.FS, int){"crash": (*memfs.FS).CrashAfter, "error": (*memfs.FS).FailAfter} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			for seed := range uint64(4) {
-				operationCount := 0
-				for runWithFault(t, seed, operationCount, scheduleFault) {
-					operationCount++
+			runInBothFormats(t, func(t *testing.T, isLegacy bool) {
+				for seed := range uint64(4) {
+					operationCount := 0
+					for runWithFault(t, seed, operationCount, scheduleFault, isLegacy) {
+						operationCount++
+					}
+					if operationCount < 200 {
+						t.Fatalf("seed %d ran %d operations, expected at least 200", seed, operationCount)
+					}
 				}
-				if operationCount < 200 {
-					t.Fatalf("seed %d ran %d operations, expected at least 200", seed, operationCount)
-				}
-			}
+			})
 		})
 	}
 }
 
 // runWithFault reports whether the workload reached the fault.
-func runWithFault(t *testing.T, seed uint64, operationCount int, scheduleFault func(*memfs.FS, int)) bool {
+func runWithFault(t *testing.T, seed uint64, operationCount int, scheduleFault func(*memfs.FS, int), isLegacy bool) bool {
 	defer func() {
 		if t.Failed() {
 			t.Logf("seed %d, fault after %d operations", seed, operationCount)
 		}
 	}()
 	disk, m, random := memfs.New(), newModel(t), rand.New(rand.NewPCG(seed, 0))
+	m.isLegacy = isLegacy
 	scheduleFault(disk, operationCount)
 	err := m.runProcess(disk, random, 25)
 	if err == nil {
@@ -63,7 +75,7 @@ func runWithFault(t *testing.T, seed uint64, operationCount int, scheduleFault f
 		m.verifyBlobs()
 	}
 	for range 2 {
-		disk.Crash(seed<<32 + uint64(operationCount))
+		m.cutPower(disk, seed<<32+uint64(operationCount))
 		m.requireReopen(makeOptions(disk), false, false)
 		m.verifyBlobs()
 		m.requireAppends(3, 200)
@@ -72,21 +84,23 @@ func runWithFault(t *testing.T, seed uint64, operationCount int, scheduleFault f
 }
 
 func TestRepeatedCrashesLoseNothing(t *testing.T) {
-	t.Parallel()
-	for seed := range uint64(300) {
-		disk, m, random := memfs.New(), newModel(t), rand.New(rand.NewPCG(seed, 1))
-		for range 15 {
-			disk.CrashAfter(random.IntN(150))
-			requireError(t, m.runProcess(disk, random, 1000), memfs.ErrCrashed)
-			if random.IntN(3) == 0 {
-				disk.KillProcess()
-			} else {
-				disk.Crash(random.Uint64())
+	runInBothFormats(t, func(t *testing.T, isLegacy bool) {
+		for seed := range uint64(300) {
+			disk, m, random := memfs.New(), newModel(t), rand.New(rand.NewPCG(seed, 1))
+			m.isLegacy = isLegacy
+			for range 15 {
+				disk.CrashAfter(random.IntN(150))
+				requireError(t, m.runProcess(disk, random, 1000), memfs.ErrCrashed)
+				if random.IntN(3) == 0 {
+					disk.KillProcess()
+				} else {
+					m.cutPower(disk, random.Uint64())
+				}
 			}
+			m.requireReopen(makeOptions(disk), false, false)
+			m.verifyBlobs()
 		}
-		m.requireReopen(makeOptions(disk), false, false)
-		m.verifyBlobs()
-	}
+	})
 }
 
 func TestSameSeedGivesSameFiles(t *testing.T) {

@@ -16,7 +16,13 @@ func FinishExtension(store Store) error {
 	return log.extendTo(targetBlock)
 }
 
+// GetFileVersion returns the version in a file header.
+var GetFileVersion = getFileVersion
+
 // ClearFilledFlag rewrites the manifest as an earlier release would.
 func ClearFilledFlag(store Store) error {
 	return store.(*fileStore).saveManifest(func(m *manifest) { m.isFilled = false })
 }
+
+// ExtendLog creates segments until they reach endBlock.
+func ExtendLog(store Store, endBlock uint64) error { return store.(*fileStore).extendTo(endBlock) }

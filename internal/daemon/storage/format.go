@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// formatVersion is written to segments and blobs. The manifest has the version of its Binding.
+	// formatVersion is written to blobs and legacy segments. The manifest has the version of its Binding.
 	formatVersion    = 1
 	maxFormatVersion = uint32(protocol.Latest)
 
@@ -26,6 +26,8 @@ const (
 	checksumBytes   = 8
 
 	osBlockBytes = 4096
+	// osSectorBytes is the smallest sector of any disk. A larger one is atomic in each of these too.
+	osSectorBytes = 512
 	// maxIOBytes is the largest bulk read or write, and so the most that a log flush queues behind.
 	maxIOBytes = 256 << 10
 )
@@ -38,11 +40,13 @@ func putFileHeader(dst []byte, magic string, version uint32) {
 	byteOrder.PutUint32(dst[12:], uint32(xxh3.Hash(dst[:12])))
 }
 
+func getFileVersion(header []byte) uint32 { return byteOrder.Uint32(header[8:]) }
+
 func checkFileHeader(src []byte, magic string) error {
 	if len(src) < fileHeaderBytes || string(src[:8]) != magic || byteOrder.Uint32(src[12:]) != uint32(xxh3.Hash(src[:12])) {
 		return fmt.Errorf("%w: invalid file header", ErrCorrupt)
 	}
-	if version := byteOrder.Uint32(src[8:]); version > maxFormatVersion {
+	if version := getFileVersion(src); version > maxFormatVersion {
 		return fmt.Errorf("%w: found version %d, this binary reads up to version %d; upgrade wqkv", ErrNewerFormat, version, maxFormatVersion)
 	}
 	return nil

@@ -6,6 +6,8 @@ import "io"
 type FS interface {
 	// BlockBytes is the unit of every write. A torn write affects no block outside its range.
 	BlockBytes() int
+	// SectorBytes divides BlockBytes. A torn write leaves each sector with its old or its new content.
+	SectorBytes() int
 	// LockDirectory durably creates the directory if it is absent and locks it, or returns ErrLocked.
 	LockDirectory(path string) (io.Closer, error)
 	// ListDirectory returns the file names in ascending order.

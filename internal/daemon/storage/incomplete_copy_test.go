@@ -19,26 +19,30 @@ func zeroLastSegment(disk *memfs.FS, offset int) {
 }
 
 func TestCopyWithZeroedTailIsDamaged(t *testing.T) {
-	// The manifest records none of the last 6 batches.
-	const batchCount = 22
-	for offset := memfs.BlockBytes; offset < 7*memfs.BlockBytes; offset += memfs.BlockBytes / 2 {
-		original, m := createLog(t, batchCount)
-		copied := original.Clone(memfs.AsCopy)
-		zeroLastSegment(copied, offset)
-		m.requireRecovery(copied, true, true, 15+offset/memfs.BlockBytes)
-	}
+	runInBothFormats(t, func(t *testing.T, isLegacy bool) {
+		// The manifest records none of the last 6 batches.
+		const batchCount = 22
+		for offset := memfs.BlockBytes; offset < 7*memfs.BlockBytes; offset += memfs.BlockBytes / 2 {
+			original, m := createLogInFormat(t, batchCount, isLegacy)
+			copied := original.Clone(memfs.AsCopy)
+			zeroLastSegment(copied, offset)
+			m.requireRecovery(copied, true, true, 15+offset/memfs.BlockBytes)
+		}
+	})
 }
 
 func TestCompleteCopyOfCrashedDiskIsNotDamaged(t *testing.T) {
-	for batchCount := range 25 {
-		original, m := createLog(t, batchCount)
-		m.requireRecovery(original.Clone(memfs.AsCopy), false, true, batchCount)
-	}
+	runInBothFormats(t, func(t *testing.T, isLegacy bool) {
+		for batchCount := range 25 {
+			original, m := createLogInFormat(t, batchCount, isLegacy)
+			m.requireRecovery(original.Clone(memfs.AsCopy), false, true, batchCount)
+		}
+	})
 }
 
-// A torn write may leave a zero block, and an earlier release prepares its segments with them.
+// In the legacy format a zero block may be from a torn write, and an earlier release prepares its segments with them.
 func TestZeroBlocksOfOriginalAreNoDamageOfItsCopy(t *testing.T) {
-	original, m := createLog(t, 22)
+	original, m := createLegacyLog(t, 22)
 	zeroLastSegment(original, 7*memfs.BlockBytes)
 	original.Crash(0)
 	m.requireReopen(makeOptions(original), false, false)
@@ -99,7 +103,7 @@ func TestMarkerExposesIncompleteCopyAfterDiscardedAttempts(t *testing.T) {
 
 // createZeroFilledLog returns a log of 17 batches whose unwritten blocks are zero, as an earlier release leaves them.
 func createZeroFilledLog(t *testing.T) (*memfs.FS, *model) {
-	disk, m := createLog(t, 17)
+	disk, m := createLegacyLog(t, 17)
 	requireNoError(t, storage.ClearFilledFlag(m.store))
 	zeroLastSegment(disk, 2*memfs.BlockBytes)
 	disk.Crash(0)
@@ -123,38 +127,40 @@ func TestInterruptedFillOfZeroBlocksIsNoDamage(t *testing.T) {
 		original, m := createZeroFilledLog(t)
 		original.CrashAfter(operationCount)
 		err = (&machine{t: t, marker: new(storage.FlushMarker), lastBootID: new(uint64)}).start(original)
-		original.Crash(uint64(operationCount))
+		original.CrashAndCorrupt(uint64(operationCount))
 		m.requireReopen(makeOptions(original.Clone(memfs.AsCopy)), false, true)
 		m.requireRecovery(original, false, false, 17)
 	}
 }
 
 func TestRepairedSegmentsAreNotRecycled(t *testing.T) {
-	// The scrub reports only the first. Segment 3 is being written, so it outlives the repair.
-	for _, segmentIndexes := range [][]int{{1}, {0, 2}, {3}, {1, 3}} {
-		for _, restartsAfterRepair := range []bool{false, true} {
-			t.Run(fmt.Sprint(segmentIndexes, restartsAfterRepair), func(t *testing.T) {
-				disk, m := createLog(t, 28)
-				for _, index := range segmentIndexes {
-					disk.EditFile(listPaths(disk, "log-")[index], func(data []byte) []byte {
-						clear(data[2*memfs.BlockBytes : 3*memfs.BlockBytes])
-						return data
-					})
-				}
-				var damage storage.Damage
-				requireNoError(t, m.store.Scrub(func() bool { return true }, func(reported storage.Damage) { damage = reported }))
-				m.requireAppends(1, blockPayloadBytes)
-				requireNoError(t, m.truncate(damage.TruncateTo))
-				if restartsAfterRepair {
-					disk.Crash(0)
-					m.requireReopen(makeOptions(disk), false, false)
-				}
-				m.requireAppends(4, blockPayloadBytes)
-				requireNoError(t, m.truncate(33))
-				m.requireReopen(makeOptions(disk.Clone(memfs.AsCopy)), false, true)
-			})
+	runInBothFormats(t, func(t *testing.T, isLegacy bool) {
+		// The scrub reports only the first. Segment 3 is being written, so it outlives the repair.
+		for _, segmentIndexes := range [][]int{{1}, {0, 2}, {3}, {1, 3}} {
+			for _, restartsAfterRepair := range []bool{false, true} {
+				t.Run(fmt.Sprint(segmentIndexes, restartsAfterRepair), func(t *testing.T) {
+					disk, m := createLogInFormat(t, 28, isLegacy)
+					for _, index := range segmentIndexes {
+						disk.EditFile(listPaths(disk, "log-")[index], func(data []byte) []byte {
+							clear(data[2*memfs.BlockBytes : 3*memfs.BlockBytes])
+							return data
+						})
+					}
+					var damage storage.Damage
+					requireNoError(t, m.store.Scrub(func() bool { return true }, func(reported storage.Damage) { damage = reported }))
+					m.requireAppends(1, blockPayloadBytes)
+					requireNoError(t, m.truncate(damage.TruncateTo))
+					if restartsAfterRepair {
+						disk.Crash(0)
+						m.requireReopen(makeOptions(disk), false, false)
+					}
+					m.requireAppends(4, blockPayloadBytes)
+					requireNoError(t, m.truncate(33))
+					m.requireReopen(makeOptions(disk.Clone(memfs.AsCopy)), false, true)
+				})
+			}
 		}
-	}
+	})
 }
 
 func TestOnlySegmentWithRepairedHeaderIsRemoved(t *testing.T) {

@@ -4,8 +4,8 @@ package storage
 // flush changes no file system metadata and cannot run out of space. segments.go keeps such
 // blocks ahead of it.
 //
-// Lock order: manifestMutex, then stateMutex. Only manifestMutex is held during I/O, and Append
-// takes it only when it has run out of blocks or has found a file changed.
+// Lock order: appendMutex, manifestMutex, stateMutex. stateMutex is never held during I/O. Append takes
+// manifestMutex only when it switches the format, has run out of blocks or has found a file changed.
 
 import (
 	"cmp"
@@ -15,6 +15,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"bunting.example/wqkv/internal/base/invariant"
 )
 
 // maxRetainedBufferBytes bounds the memory that one large batch leaves allocated.
@@ -25,9 +27,11 @@ var errNotReplayed = errors.New("storage: Replay must succeed before Append or T
 // segment is a file of one header block and the log blocks from firstBlock up to endBlock.
 type segment struct {
 	firstBlock, endBlock uint64
+	// format is set by the header of the file, and survives recycling.
+	format blockFormat
 	// firstBatch is the first batch that starts in this segment, or the first after damage; its sequence is 0 if there is none.
 	firstBatch logPosition
-	// isFaulty prevents recycling: the file may have a zero block or an unreadable sector. A change requires both mutexes.
+	// isFaulty prevents recycling: the file may have a corrupt or unreadable sector. A change requires both mutexes.
 	isFaulty bool
 }
 
@@ -35,6 +39,11 @@ type segmentedLog struct {
 	*directory
 	ownerHash         uint64
 	fullSegmentBlocks uint64
+
+	// isSectorFormatEnabled only rises. It is set whenever a replayed manifest has hasSectorChecksums.
+	isSectorFormatEnabled atomic.Bool
+	// appendMutex keeps Append from the blocks that the scrub repairs.
+	appendMutex sync.Mutex
 
 	manifestMutex sync.Mutex
 	manifest      *manifestFile
@@ -55,12 +64,14 @@ type segmentedLog struct {
 	markerState
 
 	// Only Append uses these after Replay.
-	epoch          uint32
-	buffer         []byte
-	openFile       File
-	openFirstBlock uint64
-	openName       string
-	openInfo       FileInfo
+	epoch uint32
+	// hasSwitchedFormat means that all blocks after the end of the log have sector checksums.
+	hasSwitchedFormat bool
+	buffer            []byte
+	openFile          File
+	openFirstBlock    uint64
+	openName          string
+	openInfo          FileInfo
 	// openChangeTimeNs is the open segment's change time after the last flush.
 	openChangeTimeNs int64
 
@@ -79,6 +90,16 @@ func (l *segmentedLog) findSegment(block uint64) *segment {
 	return &l.segments[sort.Search(len(l.segments), func(i int) bool { return l.segments[i].endBlock > block })]
 }
 
+// getSegment returns the segment that holds block, if it is listed.
+func (l *segmentedLog) getSegment(block uint64) (target segment, ok bool) {
+	l.stateMutex.Lock()
+	defer l.stateMutex.Unlock()
+	if len(l.segments) == 0 || block < l.segments[0].firstBlock || block >= l.endBlock {
+		return segment{}, false
+	}
+	return *l.findSegment(block), true
+}
+
 // noteBatch records that a durable batch starts at start. The caller holds stateMutex.
 func (l *segmentedLog) noteBatch(start logPosition) {
 	if target := l.findSegment(start.block); target.firstBatch.sequence == 0 || l.needsTruncationPoint {
@@ -91,6 +112,8 @@ func (l *segmentedLog) computeOffset(target segment, block uint64) int64 {
 }
 
 func (l *segmentedLog) Append(sequence uint64, batch []byte) error {
+	l.appendMutex.Lock()
+	defer l.appendMutex.Unlock()
 	if err := l.getFailure(); err != nil {
 		return err
 	}
@@ -103,16 +126,17 @@ func (l *segmentedLog) Append(sequence uint64, batch []byte) error {
 	case len(batch) > maxBatchBytes:
 		return fmt.Errorf("storage: batch of %d bytes exceeds the limit of %d", len(batch), maxBatchBytes)
 	}
-	blockCount := countBlocks(len(batch), l.blockBytes)
+	if err := l.switchToSectorFormat(); err != nil {
+		return err
+	}
+	blockCount := countBlocks(len(batch), l.getPayloadBytes(l.hasSwitchedFormat))
 	next := logPosition{block: start.block + uint64(blockCount), sequence: sequence + 1}
 	if !l.claimBlocks(next.block) {
 		if err := l.extendTo(next.block); err != nil {
 			return err
 		}
 	}
-	blocks := l.getBuffer(blockCount * l.blockBytes)
-	encodeBlocks(blocks, l.blockBytes, blockHeader{tag: l.ownerHash + start.block, sequence: sequence, epoch: l.epoch}, batch)
-	if err := l.writeBlocks(start.block, blocks); err != nil {
+	if err := l.writeBatch(start, next.block, batch); err != nil {
 		return l.recordFailure(fmt.Errorf("flush batch %d to the log in %s: %w", sequence, l.path, err))
 	}
 	l.stateMutex.Lock()
@@ -133,7 +157,7 @@ func (l *segmentedLog) claimBlocks(endBlock uint64) bool {
 }
 
 func (l *segmentedLog) MeasureBatch(batchBytes int) int {
-	return countBlocks(batchBytes, l.blockBytes) * l.blockBytes
+	return countBlocks(batchBytes, l.getPayloadBytes(l.isSectorFormatEnabled.Load())) * l.blockBytes
 }
 
 func (l *segmentedLog) getBuffer(sizeBytes int) []byte {
@@ -146,24 +170,27 @@ func (l *segmentedLog) getBuffer(sizeBytes int) []byte {
 	return l.buffer[:sizeBytes]
 }
 
-// writeBlocks makes blocks durable, with one flush for each segment that they touch.
-func (l *segmentedLog) writeBlocks(block uint64, blocks []byte) error {
-	for len(blocks) > 0 {
-		l.stateMutex.Lock()
-		target := *l.findSegment(block)
-		l.stateMutex.Unlock()
+// writeBatch makes batch durable in the blocks from start up to endBlock, with one flush for each segment that they touch.
+func (l *segmentedLog) writeBatch(start logPosition, endBlock uint64, batch []byte) error {
+	for block := start.block; block < endBlock; {
+		target, _ := l.getSegment(block)
 		if err := l.openSegment(target.firstBlock); err != nil {
 			return err
 		}
-		byteCount := min(len(blocks), int(target.endBlock-block)*l.blockBytes)
+		partEndBlock := min(endBlock, target.endBlock)
+		blocks := l.getBuffer(int(partEndBlock-block) * l.blockBytes)
+		batch = l.encodeBlocks(target, block, blocks, start.sequence, batch)
+		if partEndBlock == endBlock && len(batch) > 0 {
+			invariant.Failf("batch %d has %d bytes left after its last block, %d", start.sequence, len(batch), endBlock-1)
+		}
 		timeBeforeNs, startTime := l.fs.GetChangeTimeNs(l.joinPath(l.openName)), time.Now()
-		if err := writeAndSync(l.openFile, blocks[:byteCount], l.computeOffset(target, block)); err != nil {
+		if err := writeAndSync(l.openFile, blocks, l.computeOffset(target, block)); err != nil {
 			return err
 		}
-		if err := l.checkForeignChanges(block, block+uint64(byteCount/l.blockBytes), startTime, timeBeforeNs); err != nil {
+		if err := l.checkForeignChanges(block, partEndBlock, startTime, timeBeforeNs); err != nil {
 			return err
 		}
-		block, blocks = target.endBlock, blocks[byteCount:]
+		block = partEndBlock
 	}
 	return nil
 }

@@ -44,11 +44,14 @@ type manifest struct {
 	binding         Binding
 	// bootID began the epoch.
 	bootID uint64
-	// isFilled means that no block after the end of the log is zero. An earlier release,
+	// isFilled means that no legacy block after the end of the log is zero. An earlier release,
 	// whose new segments are zero, clears it.
 	isFilled bool
 	// isFirstSegmentFaulty stores segment.isFaulty, since Replay does not read the blocks before start.
 	isFirstSegmentFaulty bool
+	// hasSectorChecksums selects the format of new segments, and is never cleared. Unless the log
+	// is damaged, every batch in a legacy segment then precedes durableSequence.
+	hasSectorChecksums bool
 }
 
 func (m *manifest) listIntegerFields() []*uint64 {
@@ -57,7 +60,11 @@ func (m *manifest) listIntegerFields() []*uint64 {
 }
 
 func (m *manifest) encodeSlot(slot []byte) {
-	putFileHeader(slot, manifestMagic, max(formatVersion, uint32(m.binding.ProtocolVersion)))
+	version := max(formatVersion, uint32(m.binding.ProtocolVersion))
+	if m.hasSectorChecksums {
+		version = max(version, uint32(protocol.Version5))
+	}
+	putFileHeader(slot, manifestMagic, version)
 	body := slot[:fileHeaderBytes+checksumBytes]
 	for _, field := range m.listIntegerFields() {
 		body = codec.AppendUint64(body, *field)
@@ -67,7 +74,7 @@ func (m *manifest) encodeSlot(slot []byte) {
 	body = codec.AppendBytes(codec.AppendBytes(body, m.clusterName), m.nodeName)
 	body = append(codec.AppendUint64(body, m.binding.ClusterID), byte(m.binding.ProtocolVersion))
 	body = codec.AppendBool(codec.AppendUint64(body, m.bootID), m.isFilled)
-	body = codec.AppendBool(body, m.isFirstSegmentFaulty)
+	body = codec.AppendBool(codec.AppendBool(body, m.isFirstSegmentFaulty), m.hasSectorChecksums)
 	clear(slot[len(body):])
 	putChecksum(slot[fileHeaderBytes:])
 }
@@ -89,6 +96,7 @@ func decodeManifestSlot(slot []byte) (m manifest, err error) {
 	// Version 1 has zeros here, and its binary ignores these bytes.
 	m.binding = Binding{reader.Uint64(), protocol.Version(reader.Byte())}
 	m.bootID, m.isFilled, m.isFirstSegmentFaulty = reader.Uint64(), reader.Bool(), reader.Bool()
+	m.hasSectorChecksums = reader.Bool()
 	if reader.Err() != nil {
 		return m, ErrCorrupt
 	}

@@ -15,8 +15,8 @@ import (
 const (
 	testDirectory    = "/data"
 	testSegmentBytes = 8 * memfs.BlockBytes
-	// blockPayloadBytes is the size of a batch that fills one memfs block.
-	blockPayloadBytes = memfs.BlockBytes - 32
+	// blockPayloadBytes is the size of a batch that fills one memfs block with sector checksums.
+	blockPayloadBytes = memfs.BlockBytes - 32 - 4*memfs.BlockBytes/memfs.SectorBytes
 )
 
 func makeOptions(disk *memfs.FS) storage.Options {
@@ -58,6 +58,8 @@ type model struct {
 	t      testing.TB
 	store  storage.Store
 	report storage.ReplayReport
+	// isLegacy keeps reopen from enabling sector checksums.
+	isLegacy bool
 	// batches[i] has sequence i+1. Those from durableCount on may or may not survive.
 	batches        [][]byte
 	durableCount   int
@@ -78,6 +80,9 @@ func (m *model) reopen(options storage.Options) (err error) {
 	m.t.Helper()
 	if m.store, err = storage.Open(options); err != nil {
 		return err
+	}
+	if !m.isLegacy {
+		m.store.EnableSectorChecksums()
 	}
 	var expectedSequence uint64
 	m.report, err = m.store.Replay(func(sequence uint64, batch []byte) error {

@@ -16,6 +16,8 @@ type osFS struct{}
 
 func (osFS) BlockBytes() int { return osBlockBytes }
 
+func (osFS) SectorBytes() int { return osSectorBytes }
+
 func (o osFS) LockDirectory(path string) (io.Closer, error) {
 	if err := o.createDirectory(filepath.Clean(path)); err != nil {
 		return nil, err

@@ -139,13 +139,8 @@ func (l *segmentedLog) checkLastBlock() error {
 
 // requireBlock fails the store unless a written block is valid, or is not part of the log.
 func (l *segmentedLog) requireBlock(block uint64) error {
-	l.stateMutex.Lock()
-	var target segment
-	if block >= l.startBlock.Load() && block < l.endBlock {
-		target = *l.findSegment(block)
-	}
-	l.stateMutex.Unlock()
-	if target.endBlock == 0 {
+	target, ok := l.getSegment(block)
+	if !ok || block < l.startBlock.Load() {
 		return nil
 	}
 	err := l.verifyBlocks(target, block, allocateAligned(l.blockBytes, l.blockBytes))
@@ -155,20 +150,28 @@ func (l *segmentedLog) requireBlock(block uint64) error {
 	return err
 }
 
-// verifyBlocks fills buffer with the blocks of target from firstBlock on, and returns ErrCorrupt unless all are valid.
+// verifyBlocks reads the blocks of target from firstBlock on into buffer, and returns ErrCorrupt unless all are complete.
 func (l *segmentedLog) verifyBlocks(target segment, firstBlock uint64, buffer []byte) error {
-	return l.useFile(formatName(segmentPrefix, target.firstBlock), ModeRead, func(file File) error {
-		content, err := readAvailable(file, buffer, l.computeOffset(target, firstBlock))
-		if err != nil {
-			return err
-		}
-		isValid := len(content) == len(buffer)
-		for index := 0; isValid && index < len(buffer)/l.blockBytes; index++ {
-			_, isValid = decodeBlock(buffer[index*l.blockBytes:][:l.blockBytes], l.ownerHash+firstBlock+uint64(index))
-		}
-		if !isValid {
+	if err := l.readBlocks(target, firstBlock, buffer); err != nil {
+		return err
+	}
+	block := firstBlock
+	for content := range slices.Chunk(buffer, l.blockBytes) {
+		if l.decodeBlock(target, block, content).state != blockComplete {
 			return ErrCorrupt
 		}
-		return nil
+		block++
+	}
+	return nil
+}
+
+// readBlocks fills buffer with the blocks of target from firstBlock on, and returns ErrCorrupt if the file lacks one.
+func (l *segmentedLog) readBlocks(target segment, firstBlock uint64, buffer []byte) error {
+	return l.useFile(formatName(segmentPrefix, target.firstBlock), ModeRead, func(file File) error {
+		content, err := readAvailable(file, buffer, l.computeOffset(target, firstBlock))
+		if err == nil && len(content) < len(buffer) {
+			return ErrCorrupt
+		}
+		return err
 	})
 }

@@ -22,7 +22,7 @@ func (l *segmentedLog) Replay(visit func(sequence uint64, batch []byte) error) (
 	}
 	firstBlocks := parseNames(names, segmentPrefix)
 	stored := l.manifest.current
-	decoder := logDecoder{ownerHash: l.ownerHash, epoch: uint32(stored.epoch), epochSequence: stored.epochSequence, next: stored.start}
+	decoder := logDecoder{epoch: uint32(stored.epoch), epochSequence: stored.epochSequence, next: stored.start}
 	decoder.visit = func(start logPosition, batch []byte) error {
 		l.stateMutex.Lock()
 		l.noteBatch(start)
@@ -41,10 +41,12 @@ func (l *segmentedLog) Replay(visit func(sequence uint64, batch []byte) error) (
 	lacksOwnFlush := isBehind && isSameBoot || next.sequence < l.marker.findReplacedSequence(stored.bootID)
 	isNewCopy := stored.identity != l.manifest.actualIdentity || isBehind || lacksOwnFlush
 	updated.copied = stored.copied && flagsPending || isNewCopy
-	// The marker of another boot may count the flushes of a discarded copy. A zero block counts
+	// The marker of another boot may count the flushes of a discarded copy. A legacy zero block counts
 	// only in a copy, which needs its peers or an operator anyway: a torn write may leave one too.
 	isIncomplete := lacksOwnFlush || updated.copied && stored.isFilled && len(decoder.zeroBlocks) > 0
-	updated.damaged = stored.damaged && flagsPending || isIncomplete ||
+	// After the switch, the legacy segments end with the log, so a further block of that format is from an older file.
+	hasCorruptTail := len(decoder.corruptBlocks) > 0 || stored.hasSectorChecksums && l.hasLegacySegmentFrom(next.block)
+	updated.damaged = stored.damaged && flagsPending || isIncomplete || hasCorruptTail ||
 		decoder.foundLoss || next.sequence < stored.durableSequence || l.endBlock != stored.endBlock
 	updated.isFilled = len(decoder.zeroBlocks) == 0
 	isVerified = isVerified && !updated.damaged
@@ -74,9 +76,17 @@ func (l *segmentedLog) Replay(visit func(sequence uint64, batch []byte) error) (
 	if err := l.removeFiles(segmentPrefix, unlisted); err != nil {
 		return ReplayReport{}, l.recordFailure(err)
 	}
+	// This erases the evidence of damage, so it follows the manifest update.
+	err = l.resetBlocks(decoder.corruptBlocks)
+	if err == nil {
+		err = l.fillZeroBlocks(decoder.zeroBlocks)
+	}
 	// A sparse copy on a full disk must still start. The next start tries again.
-	if err := l.fillZeroBlocks(decoder.zeroBlocks); err != nil && !isOutOfSpace(err) && !IsRetryable(err) {
+	if err != nil && !isOutOfSpace(err) && !IsRetryable(err) {
 		return ReplayReport{}, l.recordFailure(err)
+	}
+	if updated.hasSectorChecksums {
+		l.EnableSectorChecksums()
 	}
 
 	l.epoch = uint32(updated.epoch)
@@ -89,38 +99,6 @@ func (l *segmentedLog) Replay(visit func(sequence uint64, batch []byte) error) (
 	l.stateMutex.Unlock()
 	l.requestExtension()
 	return ReplayReport{NextSequence: next.sequence, Damaged: updated.damaged, Copied: updated.copied, Verified: isVerified}, nil
-}
-
-// fillZeroBlocks overwrites blocks, which ascend and follow the end of the log, with fillByte, and then sets isFilled.
-func (l *segmentedLog) fillZeroBlocks(blocks []uint64) error {
-	if len(blocks) == 0 {
-		return nil
-	}
-	buffer := ioBuffers.Get().(*ioBuffer)
-	defer ioBuffers.Put(buffer)
-	fillBytes(buffer[:maxIOBytes])
-	for len(blocks) > 0 {
-		target := *l.findSegment(blocks[0])
-		err := l.useFile(formatName(segmentPrefix, target.firstBlock), ModeOverwrite, func(file File) error {
-			for len(blocks) > 0 && blocks[0] < target.endBlock {
-				count, maxCount := 1, min(len(blocks), maxIOBytes/l.blockBytes, int(target.endBlock-blocks[0]))
-				for count < maxCount && blocks[count] == blocks[count-1]+1 {
-					count++
-				}
-				if _, err := file.WriteAt(buffer[:count*l.blockBytes], l.computeOffset(target, blocks[0])); err != nil {
-					return err
-				}
-				blocks = blocks[count:]
-			}
-			return file.Sync()
-		})
-		if err != nil {
-			return fmt.Errorf("fill the unwritten log blocks in %s: %w", l.path, err)
-		}
-	}
-	updated := l.manifest.current
-	updated.isFilled = true
-	return l.manifest.save(updated)
 }
 
 // scanSegments decodes the listed segments up to the first gap, and sets l.segments and l.endBlock
@@ -157,17 +135,23 @@ func (l *segmentedLog) scanSegments(firstBlocks []uint64, decoder *logDecoder) (
 // examineSegment examines a segment beyond the manifest's end. Append never writes to one, so a valid
 // block there means that older files were restored over this directory.
 func (l *segmentedLog) examineSegment(file File, firstBlock uint64, decoder *logDecoder) error {
-	block, err := readAvailable(file, l.getBuffer(l.blockBytes), int64(l.blockBytes))
-	if len(block) == l.blockBytes {
-		if header, valid := decodeBlock(block, l.ownerHash+firstBlock); valid {
-			decoder.noteUnreachableBlock(header, true)
-		}
+	content, err := readAvailable(file, l.getBuffer(2*l.blockBytes), 0)
+	if len(content) < 2*l.blockBytes {
+		return err
+	}
+	format, headerErr := l.decodeSegmentHeader(content, firstBlock)
+	if headerErr != nil {
+		format = l.newFormat(firstBlock)
+	}
+	block := l.decodeBlock(segment{firstBlock: firstBlock, format: format}, firstBlock, content[l.blockBytes:])
+	if block.state == blockComplete {
+		decoder.noteUnreachableBlock(block.header, true)
 	}
 	return err
 }
 
-// scanSegment adds file as the segment at l.endBlock, unless its header is corrupt or it ends
-// before the start of the log. A truncated file becomes a shorter segment.
+// scanSegment adds file as the segment at l.endBlock, unless its header is corrupt or that of another
+// segment, or it ends before the start of the log. A truncated file becomes a shorter segment.
 func (l *segmentedLog) scanSegment(file File, limitBlock uint64, decoder *logDecoder) error {
 	buffer := ioBuffers.Get().(*ioBuffer)
 	defer ioBuffers.Put(buffer)
@@ -175,14 +159,15 @@ func (l *segmentedLog) scanSegment(file File, limitBlock uint64, decoder *logDec
 	if err != nil {
 		return err
 	}
-	err = checkFileHeader(header, segmentMagic)
+	format, err := l.decodeSegmentHeader(header, l.endBlock)
 	if errors.Is(err, ErrNewerFormat) {
 		return err
 	}
 	blockCount := max(0, info.SizeBytes/int64(l.blockBytes)-1)
-	scanned := segment{firstBlock: l.endBlock, endBlock: min(limitBlock, l.endBlock+uint64(blockCount))}
+	scanned := segment{firstBlock: l.endBlock, endBlock: min(limitBlock, l.endBlock+uint64(blockCount)), format: format}
 	block := max(scanned.firstBlock, decoder.next.block)
-	if err != nil || block >= scanned.endBlock {
+	isDuplicate := !scanned.isLegacy() && slices.ContainsFunc(l.segments, func(earlier segment) bool { return earlier.format == format })
+	if err != nil || isDuplicate || block >= scanned.endBlock {
 		return nil
 	}
 	l.segments, l.endBlock = append(l.segments, scanned), scanned.endBlock
@@ -192,7 +177,7 @@ func (l *segmentedLog) scanSegment(file File, limitBlock uint64, decoder *logDec
 			return err
 		}
 		for content := range slices.Chunk(blocks, l.blockBytes) {
-			if err := decoder.consumeBlock(block, content); err != nil {
+			if err := decoder.consumeBlock(block, l.decodeBlock(scanned, block, content)); err != nil {
 				return err
 			}
 			block++

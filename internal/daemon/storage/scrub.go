@@ -34,7 +34,10 @@ func (s *fileStore) Scrub(pause func() bool, report func(Damage)) error {
 	buffer := ioBuffers.Get().(*ioBuffer)
 	defer ioBuffers.Put(buffer)
 	scrub := scrubber{s, pause, report, buffer}
-	for _, step := range []func() error{s.getFailure, scrub.verifyManifest, scrub.verifyBlobs, scrub.verifySpareSegments, scrub.verifySegments} {
+	steps := []func() error{
+		s.getFailure, scrub.verifyManifest, scrub.verifyBlobs, scrub.verifySpareSegments, scrub.verifySegments, scrub.verifyUnwrittenBlocks,
+	}
+	for _, step := range steps {
 		if err := step(); err != nil {
 			return err
 		}
@@ -172,10 +175,19 @@ func (l *segmentedLog) addTruncationPoint() uint64 {
 func (s scrubber) verifySegmentHeader(target segment) error {
 	s.manifestMutex.Lock()
 	defer s.manifestMutex.Unlock()
+	// Another file may have got the name since the scrub listed target.
+	listed, ok := s.getSegment(target.firstBlock)
+	if !ok || listed.firstBlock != target.firstBlock || listed.format != target.format {
+		return nil
+	}
 	name, header := formatName(segmentPrefix, target.firstBlock), s.buffer[:s.blockBytes]
 	err := s.useFile(name, ModeRead, func(file File) error {
 		content, err := readAvailable(file, header, 0)
-		return cmp.Or(err, checkFileHeader(content, segmentMagic))
+		format, headerErr := s.decodeSegmentHeader(content, target.firstBlock)
+		if headerErr == nil && format != target.format {
+			headerErr = ErrCorrupt
+		}
+		return cmp.Or(err, headerErr)
 	})
 	if !isDamage(err) {
 		return nil
@@ -185,7 +197,6 @@ func (s scrubber) verifySegmentHeader(target segment) error {
 	if err := s.checkWritable(); err != nil {
 		return err
 	}
-	clear(header)
-	putFileHeader(header, segmentMagic, formatVersion)
+	target.format.encodeSegmentHeader(header)
 	return s.useFile(name, ModeOverwrite, func(file File) error { return s.recordFailure(writeAndSync(file, header, 0)) })
 }

@@ -64,7 +64,7 @@ func (l *segmentedLog) extendTo(targetBlock uint64) error {
 		if endBlock >= targetBlock {
 			return nil
 		}
-		added := segment{firstBlock: endBlock, endBlock: endBlock + l.computeSegmentBlocks(endBlock)}
+		added := segment{firstBlock: endBlock, endBlock: endBlock + l.computeSegmentBlocks(endBlock), format: l.newFormat(endBlock)}
 		err := l.createSegment(added)
 		if err == nil {
 			err = l.publishSegments([]segment{added})
@@ -88,23 +88,20 @@ func (l *segmentedLog) createSegment(added segment) error {
 	return l.createFile(formatName(segmentPrefix, added.firstBlock), func(file File) error {
 		buffer := ioBuffers.Get().(*ioBuffer)
 		defer ioBuffers.Put(buffer)
-		fillBytes(buffer[:min(maxIOBytes, sizeBytes)])
-		clear(buffer[:l.blockBytes])
-		putFileHeader(buffer[:], segmentMagic, formatVersion)
 		for offset := int64(0); offset < sizeBytes; offset += maxIOBytes {
-			if _, err := file.WriteAt(buffer[:min(maxIOBytes, sizeBytes-offset)], offset); err != nil {
+			chunk := buffer[:min(maxIOBytes, sizeBytes-offset)]
+			if offset == 0 {
+				added.format.encodeSegmentHeader(chunk[:l.blockBytes])
+				l.encodeUnwrittenBlocks(added, added.firstBlock, chunk[l.blockBytes:])
+			} else {
+				l.encodeUnwrittenBlocks(added, added.firstBlock+uint64(offset)/uint64(l.blockBytes)-1, chunk)
+			}
+			if _, err := file.WriteAt(chunk, offset); err != nil {
 				return err
 			}
-			fillBytes(buffer[:l.blockBytes])
 		}
 		return nil
 	})
-}
-
-func fillBytes(dst []byte) {
-	for index := range dst {
-		dst[index] = fillByte
-	}
 }
 
 // publishSegments hands durable segment files to Append. The caller holds manifestMutex.
@@ -206,10 +203,11 @@ func (l *segmentedLog) recycleSegments(dropped []segment) (obsolete []uint64, er
 	var recycled []segment
 	for _, candidate := range dropped {
 		isReusable := candidate.endBlock-candidate.firstBlock == l.fullSegmentBlocks && !candidate.isFaulty
-		if isReusable && endBlock-next.block < maxSpareSegments*l.fullSegmentBlocks && !l.isTruncated(candidate) {
+		hasCurrentFormat := candidate.isLegacy() != l.manifest.current.hasSectorChecksums
+		if isReusable && hasCurrentFormat && endBlock-next.block < maxSpareSegments*l.fullSegmentBlocks && !l.isTruncated(candidate) {
 			err := l.renameFile(formatName(segmentPrefix, candidate.firstBlock), formatName(segmentPrefix, endBlock))
 			if err == nil {
-				recycled = append(recycled, segment{firstBlock: endBlock, endBlock: endBlock + l.fullSegmentBlocks})
+				recycled = append(recycled, segment{firstBlock: endBlock, endBlock: endBlock + l.fullSegmentBlocks, format: candidate.format})
 				endBlock += l.fullSegmentBlocks
 				continue
 			}

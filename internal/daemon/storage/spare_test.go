@@ -8,21 +8,23 @@ import (
 )
 
 func TestReleaseOfSpareSegmentsSurvivesACrashAtEveryOperation(t *testing.T) {
-	for operationCount, isComplete := 0, false; !isComplete; operationCount++ {
-		disk, m := createLog(t, 3)
-		m.requireAppends(200, memfs.BlockBytes)
-		requireNoError(t, m.truncate(200))
-		initialCount := len(disk.ListPaths())
-		disk.CrashAfter(operationCount)
-		if isComplete = m.store.ReleaseSpareSegments() == nil; isComplete && len(disk.ListPaths()) > initialCount/2 {
-			t.Fatalf("%d of %d files remain", len(disk.ListPaths()), initialCount)
+	runInBothFormats(t, func(t *testing.T, isLegacy bool) {
+		for operationCount, isComplete := 0, false; !isComplete; operationCount++ {
+			disk, m := createLogInFormat(t, 3, isLegacy)
+			m.requireAppends(200, memfs.BlockBytes)
+			requireNoError(t, m.truncate(200))
+			initialCount := len(disk.ListPaths())
+			disk.CrashAfter(operationCount)
+			if isComplete = m.store.ReleaseSpareSegments() == nil; isComplete && len(disk.ListPaths()) > initialCount/2 {
+				t.Fatalf("%d of %d files remain", len(disk.ListPaths()), initialCount)
+			}
+			for range 2 {
+				m.cutPower(disk, uint64(operationCount))
+				m.requireReopen(makeOptions(disk), false, false)
+				m.requireAppends(100, memfs.BlockBytes)
+			}
 		}
-		for range 2 {
-			disk.Crash(uint64(operationCount))
-			m.requireReopen(makeOptions(disk), false, false)
-			m.requireAppends(100, memfs.BlockBytes)
-		}
-	}
+	})
 }
 
 func TestReleaseOfSpareSegmentsRunsConcurrentlyWithAppend(t *testing.T) {

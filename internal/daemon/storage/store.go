@@ -76,6 +76,9 @@ type Store interface {
 	Bind(binding Binding) error
 	// LowerProtocolVersion undoes a Bind to a later version. The directory must have no data of that version.
 	LowerProtocolVersion(version protocol.Version) error
+	// EnableSectorChecksums makes all later batches use the log format of protocol version 5. It does no I/O, and may be
+	// called at any time. After the next Append it is permanent, and earlier releases refuse the directory.
+	EnableSectorChecksums()
 
 	// SaveClusterMap replaces the stored cluster map atomically and durably.
 	SaveClusterMap(encoded []byte) error

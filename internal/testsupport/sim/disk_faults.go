@@ -224,7 +224,7 @@ func (c *cluster) isolateNodes(side nodeSet, duration time.Duration) {
 	c.schedule(duration, reconnect)
 }
 
-// corruptDisk flips bits. After a crash, a flip in the last batch is a rollback without a sign.
+// corruptDisk flips bits. After a crash, a flip in the last batch is a rollback without a sign if that has the legacy format.
 func (c *cluster) corruptDisk() {
 	victim, mode := c.drawVictim(), cleanShutdown
 	if c.drawPercent(50) {

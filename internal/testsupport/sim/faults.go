@@ -52,7 +52,7 @@ var faults = []fault{
 	{"empty disk", (*cluster).wipeDisk},
 	{"rolled-back disk", (*cluster).rollBackDisk},
 	{"last copies hidden", (*cluster).hideLastCopies},
-	{"corrupt disk", (*cluster).corruptDisk},
+	{"corrupt disk", func(c *cluster) { pick(c.random, c.corruptDisk, c.corruptDisk, c.corruptLogTails)() }},
 	{"resource limit", (*cluster).injectResourceLimit},
 	{"map change", (*cluster).changeMap},
 }

@@ -106,6 +106,7 @@ func (n *node) startProcess() error {
 	if encodedMap != nil {
 		p.clusterMap, err = placement.Decode(encodedMap)
 		requireNoError("decode the stored map", err)
+		p.selectLogFormat()
 		p.engine.SetMap(p.clusterMap)
 	}
 	p.observeReplicas()
@@ -165,5 +166,6 @@ func (n *node) adoptMap(next *placement.Map) {
 		return
 	}
 	p.clusterMap = next
+	p.selectLogFormat()
 	p.post(func() { p.engine.SetMap(next) })
 }

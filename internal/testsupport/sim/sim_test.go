@@ -31,7 +31,7 @@ func TestFixedSeeds(t *testing.T) {
 		"append while an apply job is pending", "clock read from an earlier leader",
 		"crash during a disk operation", "crash during start", "flush failed", "flush delayed by a full disk",
 		"disks wiped", "disks restored from a copy", "disks rolled back without a sign", "disks rolled back under a flush marker",
-		"operator trusts the disks", "start with a damaged log or checkpoint",
+		"operator trusts the disks", "start with a damaged log or checkpoint", "log tails corrupted",
 		"forced tables with R < W", "uncommitted configuration truncated", "replica removed", "maps published",
 		"leader elected with lost state", "quorum phase starts with a recovering member",
 		"progress with only a read quorum", "progress with only a write quorum",

@@ -91,8 +91,13 @@ func (m *FS) KillProcess() {
 }
 
 // Crash models a power loss: KillProcess, and then seed selects which unsynced directory updates
-// and sectors survive.
-func (m *FS) Crash(seed uint64) {
+// and sectors survive. Every sector has its old or its new content.
+func (m *FS) Crash(seed uint64) { m.cutPower(seed, false) }
+
+// CrashAndCorrupt is Crash on a faulty device, which may corrupt an unsynced sector. It reports whether it did.
+func (m *FS) CrashAndCorrupt(seed uint64) (isCorrupted bool) { return m.cutPower(seed, true) }
+
+func (m *FS) cutPower(seed uint64, corruptsSectors bool) (isCorrupted bool) {
 	m.KillProcess()
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
@@ -104,8 +109,9 @@ func (m *FS) Crash(seed uint64) {
 	}
 	m.files, m.pendingEntries = maps.Clone(m.durableFiles), nil
 	for _, path := range slices.Sorted(maps.Keys(m.files)) {
-		m.files[path].tearUnsyncedWrites(random)
+		isCorrupted = m.files[path].tearUnsyncedWrites(random, corruptsSectors) || isCorrupted
 	}
+	return isCorrupted
 }
 
 // CloneMode selects what happens to file identities in Clone.
@@ -153,7 +159,7 @@ func (m *FS) EditFile(path string, edit func(data []byte) []byte) {
 }
 
 // Corrupt flips one bit, selected by seed, and returns the path of its file, or "" if there is no
-// data. The bit may be in unused space. After a crash, a flip in the last batch equals a torn tail.
+// data. The bit may be in unused space.
 func (m *FS) Corrupt(seed uint64) string {
 	usedBytes := m.UsedBytes()
 	if usedBytes == 0 {

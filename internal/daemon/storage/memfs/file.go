@@ -31,11 +31,11 @@ func (n *inode) dropUnsyncedWrites() {
 	n.data, n.undoLog = n.data[:n.durableBytes], nil
 }
 
-// tearUnsyncedWrites keeps none, all or a random subset of the unsynced sectors. In a subset, a
-// sector may also contain garbage.
-func (n *inode) tearUnsyncedWrites(random *rand.Rand) {
+// tearUnsyncedWrites keeps none, all or a random subset of the unsynced sectors. With
+// corruptsSectors, a sector outside a subset may also be corrupted, which the result reports.
+func (n *inode) tearUnsyncedWrites(random *rand.Rand, corruptsSectors bool) (isCorrupted bool) {
 	if len(n.undoLog) == 0 {
-		return
+		return false
 	}
 	switch random.IntN(4) {
 	case 0:
@@ -47,8 +47,9 @@ func (n *inode) tearUnsyncedWrites(random *rand.Rand) {
 			for start := 0; start < len(record.previous); start += SectorBytes {
 				if random.IntN(lossOdds) == 0 {
 					copy(n.data[record.offset+start:], record.previous[start:start+SectorBytes])
-					if random.IntN(8) == 0 {
+					if corruptsSectors && random.IntN(8) == 0 {
 						n.data[record.offset+start+random.IntN(SectorBytes)] ^= 0xff
+						isCorrupted = true
 					}
 				}
 			}
@@ -56,6 +57,7 @@ func (n *inode) tearUnsyncedWrites(random *rand.Rand) {
 		n.data = n.data[:n.durableBytes+random.IntN(len(n.data)-n.durableBytes+1)]
 	}
 	n.markSynced()
+	return isCorrupted
 }
 
 func (n *inode) markSynced() { n.durableBytes, n.undoLog = len(n.data), nil }

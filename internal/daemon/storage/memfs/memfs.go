@@ -19,7 +19,7 @@ const (
 	// BlockBytes is small so that simulations are cheap and short batches span several blocks.
 	BlockBytes = 128
 	// SectorBytes is the unit in which Crash tears writes.
-	SectorBytes = 32
+	SectorBytes = 64
 )
 
 // FS implements storage.FS.
@@ -61,6 +61,9 @@ func New() *FS {
 
 // BlockBytes implements storage.FS.
 func (m *FS) BlockBytes() int { return BlockBytes }
+
+// SectorBytes implements storage.FS.
+func (m *FS) SectorBytes() int { return SectorBytes }
 
 // runOperation counts one operation and runs it under the mutex, unless a fault is due.
 func (m *FS) runOperation(operation func() error) error {

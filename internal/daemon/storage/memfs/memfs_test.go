@@ -3,6 +3,7 @@ package memfs
 import (
 	"bytes"
 	"errors"
+	"slices"
 	"testing"
 
 	"bunting.example/wqkv/internal/daemon/storage"
@@ -47,6 +48,30 @@ func TestCrashDropsKeepsAndTears(t *testing.T) {
 	}
 	if len(outcomes) != 8 {
 		t.Fatalf("outcomes are %v, expected all 8 combinations", outcomes)
+	}
+}
+
+func TestOnlyCrashAndCorruptLeavesASectorThatIsNeitherOldNorNew(t *testing.T) {
+	corruptedCount := 0
+	for seed := range uint64(400) {
+		disk, _ := createDisk(t)
+		isCorrupted := false
+		if seed%2 == 0 {
+			disk.Crash(seed)
+		} else if disk.CrashAndCorrupt(seed) {
+			isCorrupted = true
+			corruptedCount++
+		}
+		hasMixedSector := false
+		for sector := range slices.Chunk(disk.files["/a"].data, SectorBytes) {
+			hasMixedSector = hasMixedSector || bytes.Count(sector, sector[:1]) != SectorBytes
+		}
+		if hasMixedSector != isCorrupted {
+			t.Fatalf("seed %d: a sector is corrupt: %t, expected %t", seed, hasMixedSector, isCorrupted)
+		}
+	}
+	if corruptedCount == 0 {
+		t.Fatal("no seed corrupted a sector")
 	}
 }
 
