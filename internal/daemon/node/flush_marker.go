@@ -24,14 +24,14 @@ type markerState struct {
 	hosts      hostHistory
 }
 
-// attachMarker gives the store a marker file, unless it has one that still exists. The file is keyed by
+// attachMarker gives the store a marker file, unless it has one that is still usable. The file is keyed by
 // cluster ID, so a call must precede the first use of a map. Without a file the node runs all the same.
 func (n *Node) attachMarker() {
 	n.updateHosts(func(_, _ host) bool { return false })
 	state, clusterID := &n.marker, n.store.GetBinding().ClusterID
 	state.mutex.Lock()
 	defer state.mutex.Unlock()
-	if clusterID == 0 || n.config.RuntimeDirectory == "" || state.file != nil && state.file.IsLinked() {
+	if clusterID == 0 || n.config.RuntimeDirectory == "" || state.file != nil && state.file.IsUsable() {
 		return
 	}
 	file, err := storage.OpenMarkerFile(n.config.RuntimeDirectory, clusterID, uint64(n.id))

@@ -28,6 +28,9 @@ const (
 	// hysteresisPercent keeps a node at a limit from switching at every check.
 	hysteresisPercent      = 5
 	maxDiskHysteresisBytes = 64 << 20
+	// minFreeInodes leaves a limited node the files for its log segments and checkpoints, so that deletes continue.
+	minFreeInodes   = 64
+	inodeHysteresis = 16
 	// resourceCheckInterval bounds what is admitted between reaching a limit and noticing it.
 	resourceCheckInterval     = 100 * time.Millisecond
 	limitedCollectionInterval = 3 * time.Second
@@ -94,7 +97,9 @@ func computeGCPercent(liveBytes int64) int64 {
 // measureFreeBytes returns the data that the node can add, and the reason to refuse new data, or "".
 func (n *Node) measureFreeBytes(liveBytes int64, wasLimited bool) (freeBytes int64, limitMessage string) {
 	maxLiveBytes, minFreeBytes := n.config.MemoryLimitBytes/100*maxLiveHeapPercent, n.config.MinFreeDiskBytes
+	minInodeCount := uint64(minFreeInodes)
 	if wasLimited {
+		minInodeCount += inodeHysteresis
 		maxLiveBytes -= maxLiveBytes / 100 * hysteresisPercent
 		minFreeBytes += min(minFreeBytes/100*hysteresisPercent, maxDiskHysteresisBytes)
 	}
@@ -110,6 +115,10 @@ func (n *Node) measureFreeBytes(liveBytes int64, wasLimited bool) (freeBytes int
 	}
 	if freeDiskBytes < minFreeBytes {
 		return 0, fmt.Sprintf("node %s has %d MiB of free disk space, below its minimum of %d MiB", n.config.Name, freeDiskBytes>>20, n.config.MinFreeDiskBytes>>20)
+	}
+	inodeCount, err := n.store.CountFreeInodes()
+	if err == nil && inodeCount < minInodeCount {
+		return 0, fmt.Sprintf("node %s has %d free inodes on its disk, below its minimum of %d", n.config.Name, inodeCount, minInodeCount)
 	}
 	return min(maxLiveBytes-liveBytes, freeDiskBytes-minFreeBytes), ""
 }

@@ -9,6 +9,9 @@ func SetNewerVersion(data []byte) []byte {
 // ComputeFreeBytes converts the result of statfs.
 var ComputeFreeBytes = computeFreeBytes
 
+// CountFreeInodes converts the result of statfs.
+var CountFreeInodes = countFreeInodes
+
 // FinishExtension does the work that the store's goroutine has been asked for.
 func FinishExtension(store Store) error {
 	log := &store.(*fileStore).segmentedLog

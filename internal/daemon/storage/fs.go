@@ -22,6 +22,8 @@ type FS interface {
 	Rename(oldPath, newPath string) error
 	Remove(path string) error
 	FreeBytes(path string) (int64, error)
+	// CountFreeInodes returns how many more files fit, or math.MaxUint64 if there is no such limit.
+	CountFreeInodes(path string) (uint64, error)
 }
 
 // OpenMode is the access pattern of an open file.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 	"time"
 	"unsafe"
@@ -121,8 +122,8 @@ func mapMarkerFile(path string) (_ *MarkerFile, err error) {
 	if err := unix.Fstat(int(file.Fd()), &stat); err != nil {
 		return nil, os.NewSyscallError("fstat", err)
 	}
-	if int(stat.Uid) != os.Geteuid() || stat.Mode&0o022 != 0 || stat.Nlink != 1 {
-		return nil, fmt.Errorf("it has owner %d, mode %#o and %d links, expected a file that only user %d can write to, with one link", stat.Uid, stat.Mode&0o777, stat.Nlink, os.Geteuid())
+	if err := checkMarkerAccess(&stat); err != nil {
+		return nil, err
 	}
 	if err := lockFile(file); err != nil {
 		return nil, fmt.Errorf("another process may run under the same cluster ID and node name: %w", err)
@@ -138,11 +139,29 @@ func mapMarkerFile(path string) (_ *MarkerFile, err error) {
 	return &MarkerFile{(*FlushMarker)(unsafe.Pointer(unsafe.SliceData(mapping))), stat.Size == 0, file, mapping}, nil
 }
 
-// IsLinked reports whether the next process would find this file.
-func (f *MarkerFile) IsLinked() bool {
-	opened, openedErr := f.file.Stat()
-	named, namedErr := os.Stat(f.file.Name())
-	return openedErr == nil && namedErr == nil && os.SameFile(opened, named)
+// checkMarkerAccess refuses a file that a stranger could have written. It accepts write access for a group of this
+// process, which only the owner or root can have granted: Kubernetes does so for a pod's volumes if it has an fsGroup.
+func checkMarkerAccess(stat *unix.Stat_t) error {
+	groups, err := os.Getgroups()
+	if err != nil {
+		return err
+	}
+	isOwnGroup := slices.Contains(append(groups, os.Getegid()), int(stat.Gid))
+	isWritableByOthers := stat.Mode&unix.S_IWOTH != 0 || stat.Mode&unix.S_IWGRP != 0 && !isOwnGroup
+	if int(stat.Uid) != os.Geteuid() || isWritableByOthers || stat.Nlink != 1 {
+		return fmt.Errorf("it has owner %d, group %d, mode %#o and %d links, expected a file of user %d with one link, "+
+			"which only that user and its groups can write to", stat.Uid, stat.Gid, stat.Mode&0o777, stat.Nlink, os.Geteuid())
+	}
+	return nil
+}
+
+// IsUsable reports whether the next process would find this file and accept it.
+func (f *MarkerFile) IsUsable() bool {
+	var opened, named unix.Stat_t
+	if unix.Fstat(int(f.file.Fd()), &opened) != nil || unix.Stat(f.file.Name(), &named) != nil {
+		return false
+	}
+	return opened.Dev == named.Dev && opened.Ino == named.Ino && checkMarkerAccess(&opened) == nil
 }
 
 // Close leaves the file for the next process. No store may use the marker any more.

@@ -3,6 +3,7 @@ package storage_test
 import (
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"path/filepath"
 	"testing"
@@ -56,15 +57,43 @@ func TestMarkerFileIsRemovedIfItCannotBeUsed(t *testing.T) {
 		}
 		paths, _ := filepath.Glob(filepath.Join(directory, "*.flush"))
 		requireNoError(t, obstruct(paths[0]))
-		wasLinked := name == "locked" && first.IsLinked()
+		wasLinked := name == "locked" && first.IsUsable()
 		_, err = storage.OpenMarkerFile(directory, 1, 1)
-		if name == "locked" && (!wasLinked || first.IsLinked()) {
-			t.Errorf("IsLinked was %t and is %t, expected it to report the removal", wasLinked, first.IsLinked())
+		if name == "locked" && (!wasLinked || first.IsUsable()) {
+			t.Errorf("IsUsable was %t and is %t, expected it to report the removal", wasLinked, first.IsUsable())
 		}
 		if _, statErr := os.Lstat(paths[0]); err == nil || !errors.Is(statErr, os.ErrNotExist) {
 			t.Errorf("%s: the error is %v, and that of Lstat %v; expected an error and a removal", name, err, statErr)
 		}
 	}
+}
+
+// Kubernetes adds group permissions to the volumes of a pod with an fsGroup.
+func TestMarkerFileMayBeWritableByOwnGroup(t *testing.T) {
+	directory := createMemoryDirectory(t)
+	first, err := storage.OpenMarkerFile(directory, 1, 1)
+	requireNoError(t, err)
+	paths, _ := filepath.Glob(filepath.Join(directory, "*.flush"))
+	if os.Geteuid() == 0 { // only root can give a file to a foreign group
+		requireNoError(t, errors.Join(os.Chown(paths[0], -1, 54321), os.Chmod(paths[0], 0o660)))
+		if first.IsUsable() {
+			t.Error("a marker that group 54321 can write to is usable")
+		}
+	}
+	requireNoError(t, os.Chown(paths[0], -1, os.Getegid()))
+	for _, mode := range []os.FileMode{0o666, 0o660} {
+		requireNoError(t, os.Chmod(paths[0], mode))
+		if expected := mode == 0o660; first.IsUsable() != expected {
+			t.Errorf("a marker with mode %#o is usable: %t, expected %t", mode, !expected, expected)
+		}
+	}
+	requireNoError(t, first.Close())
+	second, err := storage.OpenMarkerFile(directory, 1, 1)
+	requireNoError(t, err)
+	if second.IsNew {
+		t.Error("the marker was replaced")
+	}
+	requireNoError(t, second.Close())
 }
 
 // A Kubernetes emptyDir has mode 0777, and /dev/shm has mode 1777.
@@ -95,7 +124,7 @@ func TestManyOldUnusedMarkerFilesArePruned(t *testing.T) {
 		}
 		opened, err := storage.OpenMarkerFile(directory, 2, 1)
 		requireNoError(t, err)
-		if count := len(readFiles(t, directory, "*")); count != test.expectedCount || !running.IsLinked() {
+		if count := len(readFiles(t, directory, "*")); count != test.expectedCount || !running.IsUsable() {
 			t.Fatalf("%d files remain of %d old ones, expected %d and the one in use", count, test.addedCount, test.expectedCount)
 		}
 		requireNoError(t, opened.Close())
@@ -111,6 +140,14 @@ func TestMarkerFileRequiresTmpfs(t *testing.T) {
 	}
 	if _, err := storage.OpenMarkerFile(directory, 1, 1); err == nil {
 		t.Fatal("a marker file on a persistent file system was accepted")
+	}
+}
+
+func TestFileSystemWithoutInodeCountHasNoLimit(t *testing.T) {
+	for stat, expected := range map[unix.Statfs_t]uint64{{}: math.MaxUint64, {Files: 200}: 0, {Files: 200, Ffree: 7}: 7} {
+		if actual := storage.CountFreeInodes(&stat); actual != expected {
+			t.Errorf("%d of %d inodes count as %d free ones, expected %d", stat.Ffree, stat.Files, actual, expected)
+		}
 	}
 }
 

@@ -164,6 +164,8 @@ func (s *fileStore) LoadClusterMap() (encoded []byte, err error) {
 
 func (s *fileStore) FreeBytes() (int64, error) { return s.fs.FreeBytes(s.path) }
 
+func (s *fileStore) CountFreeInodes() (uint64, error) { return s.fs.CountFreeInodes(s.path) }
+
 func (s *fileStore) Close() (err error) {
 	s.closeOnce.Do(func() {
 		s.stopExtender()

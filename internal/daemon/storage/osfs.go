@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"math"
 	"os"
 	"path/filepath"
 
@@ -108,12 +109,29 @@ func (osFS) Rename(oldPath, newPath string) error { return os.Rename(oldPath, ne
 
 func (osFS) Remove(path string) error { return os.Remove(path) }
 
-func (osFS) FreeBytes(path string) (int64, error) {
-	var stat unix.Statfs_t
+func statFileSystem(path string) (stat unix.Statfs_t, err error) {
 	if err := unix.Statfs(path, &stat); err != nil {
-		return 0, &fs.PathError{Op: "statfs", Path: path, Err: err}
+		return stat, &fs.PathError{Op: "statfs", Path: path, Err: err}
 	}
-	return computeFreeBytes(&stat), nil
+	return stat, nil
+}
+
+func (osFS) FreeBytes(path string) (int64, error) {
+	stat, err := statFileSystem(path)
+	return computeFreeBytes(&stat), err
+}
+
+func (osFS) CountFreeInodes(path string) (uint64, error) {
+	stat, err := statFileSystem(path)
+	return countFreeInodes(&stat), err
+}
+
+func countFreeInodes(stat *unix.Statfs_t) uint64 {
+	// A file system without a fixed number of inodes, such as Btrfs, reports 0 of 0.
+	if stat.Files == 0 {
+		return math.MaxUint64
+	}
+	return stat.Ffree
 }
 
 type osFile struct {

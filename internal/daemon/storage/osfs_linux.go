@@ -65,9 +65,9 @@ func isMemoryFS(stat *unix.Statfs_t) bool {
 }
 
 func requireMemoryFS(path string) error {
-	var stat unix.Statfs_t
-	if err := unix.Statfs(path, &stat); err != nil {
-		return &fs.PathError{Op: "statfs", Path: path, Err: err}
+	stat, err := statFileSystem(path)
+	if err != nil {
+		return err
 	}
 	if stat.Type != unix.TMPFS_MAGIC {
 		return fmt.Errorf("%s is on a file system of type %#x, expected tmpfs", path, stat.Type)

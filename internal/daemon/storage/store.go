@@ -94,6 +94,8 @@ type Store interface {
 	MeasureBatch(batchBytes int) int
 	// FreeBytes returns the space available on the file system.
 	FreeBytes() (int64, error)
+	// CountFreeInodes returns how many more files the file system can hold.
+	CountFreeInodes() (uint64, error)
 	// Close releases the directory. Append must have returned.
 	Close() error
 }

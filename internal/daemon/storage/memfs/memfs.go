@@ -7,6 +7,7 @@ import (
 	"io"
 	"io/fs"
 	"maps"
+	"math"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -180,6 +181,9 @@ func (m *FS) FreeBytes(string) (int64, error) {
 	defer m.mutex.Unlock()
 	return m.computeFreeBytes(), nil
 }
+
+// CountFreeInodes implements storage.FS.
+func (*FS) CountFreeInodes(string) (uint64, error) { return math.MaxUint64, nil }
 
 func (m *FS) computeFreeBytes() int64 {
 	if m.capacityBytes == 0 {
