@@ -58,8 +58,8 @@ func init() {
 			testPackage: "core/kv", testName: "TestRestoredIdempotencyKeysKeepTheRestOfTheirRetention",
 		},
 		{
-			name: "late_reading_confirms_bound", file: "core/engine/peer_clock.go",
-			original: "!known.IsConfirmedBy(next)", replacement: "false",
+			name: "late_reading_confirms_bound", file: "core/shard/clock_bounds.go",
+			original: "lag > maxAnchorError", replacement: "false",
 			testPackage: "core/engine", testName: "TestBoundFromBeforeSuspensionExpiresNoLaterHold",
 		},
 		{

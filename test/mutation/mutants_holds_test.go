@@ -113,7 +113,7 @@ func init() {
 			testPackage: "core/engine", testName: "TestNoHoldIsCapturedLateAfterLongOutage",
 		},
 		{
-			name: "inherited_bound_outlasts_later_advances", file: "core/shard/clock.go",
+			name: "inherited_bound_outlasts_later_advances", file: "core/shard/clock_bounds.go",
 			original: "if b.ConfirmedReading == 0 {", replacement: "if true {",
 			testPackage: "core/engine", testName: "TestInheritedBoundFromBeforeHoldDoesNotExpireIt",
 		},

@@ -41,7 +41,9 @@ func (e *Engine) EncodeClocks() []byte {
 	for _, clock := range slices.Concat(known, previous, e.clock.inherited) {
 		if clock.bootID != 0 && len(bootIDs) < maxEncodedClocks && !slices.Contains(bootIDs, clock.bootID) {
 			bootIDs = append(bootIDs, clock.bootID)
-			encoded = binary.AppendVarint(codec.AppendUint64(encoded, clock.bootID), clock.getMinimum(clock.bounds.ReceivedAt).value.Milliseconds())
+			// The next process takes the reading as confirmed, so it gets only the bound that the last one gives.
+			reading := clock.getMinimum(clock.bounds.ReceivedAt).value - clock.bounds.UnconfirmedLag
+			encoded = binary.AppendVarint(codec.AppendUint64(encoded, clock.bootID), reading.Milliseconds())
 			encoded = binary.AppendVarint(encoded, (e.now.Monotonic - clock.bounds.ReceivedAt).Milliseconds())
 		}
 	}

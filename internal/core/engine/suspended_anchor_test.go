@@ -52,6 +52,23 @@ func TestBoundFromBeforeSuspensionExpiresNoLaterHold(t *testing.T) {
 	}
 }
 
+// Nodes 4 and 5 hear the anchor after its suspension, but it does not hear them, so their earlier bounds stay.
+func TestUnconfirmedBoundIsNotInherited(t *testing.T) {
+	c := startWithHold(t, time.Hour)
+	c.Advance(3 * time.Second)
+	c.intercept = func(sent frame) bool { return sent.from >= 4 && sent.to <= 3 }
+	c.Advance(time.Second)
+	c.suspendMachines(30*time.Second, 1)
+	c.Advance(3 * time.Second)
+	c.ExpectStatus(c.submitByKey(c.WaitForLeader(1, 2, 3), c.buildHold("later", 25*time.Second)), command.StatusOK)
+	c.intercept = nil
+	c.restartWithInheritedClocks(settleDelay, 4, 5)
+	c.restartProcess(1, 2, 3)
+	leader := c.WaitForLeader(allNodes...)
+	c.Advance(3 * time.Second)
+	c.expectCapture(leader, "later")
+}
+
 // Nodes 4 and 5 never hear the anchor. They follow node 2, and count from the readings that it logs.
 func TestLoggedReadingFromBeforeSuspensionExpiresNoLaterHold(t *testing.T) {
 	c := startWithHold(t, time.Hour)
