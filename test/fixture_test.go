@@ -85,7 +85,9 @@ func TestDirectoryOfVersion1RefusesVersionLimit(t *testing.T) {
 
 // The backup has the keys account/0 to account/99, each with its number as the balance.
 func TestCommittedBackupOfVersion1Restores(t *testing.T) {
-	c := startCluster(t, 5, 5)
+	c, config := prepareCluster(t, 5, 5)
+	config.Settings.ForRestore = true
+	c.startNodes(config)
 	c.extractFixture("testdata/backup-1.zip")
 	requireNoError(t, c.runCommand("restore", filepath.Join(c.directory, "backup")))
 	page, err := c.openClient().Scan(t.Context(), client.ScanRequest{Limit: client.MaxScanLimit})

@@ -92,7 +92,9 @@ func (c *testCluster) startNodes(config devcluster.Config) {
 	requireNoError(c.t, err)
 	c.Local = local
 	c.t.Cleanup(func() { requireNoError(c.t, local.Close()) })
-	requireNoError(c.t, c.WaitForRecovery(c.t.Context()))
+	if !config.Settings.GetForRestore() { // such a cluster serves only after its restore
+		requireNoError(c.t, c.WaitForRecovery(c.t.Context()))
+	}
 }
 
 // startProcess runs a node outside the local cluster's control until the test ends.

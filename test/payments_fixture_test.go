@@ -167,6 +167,7 @@ func TestCommittedPaymentBackupRestores(t *testing.T) {
 // restoreFixture starts a cluster, and loads the backup of the fixture at path into it.
 func (c *testCluster) restoreFixture(config devcluster.Config, path string) {
 	config.Settings.IdempotencyRetention = durationpb.New(fixtureRetention)
+	config.Settings.ForRestore = true
 	c.startNodes(config)
 	c.extractFixture(path)
 	requireNoError(c.t, c.runCommand("restore", filepath.Join(c.directory, "backup")))

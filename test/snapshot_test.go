@@ -95,7 +95,7 @@ func (c *testCluster) checkExport(arguments ...string) backup.Consistency {
 // startRestoreTarget kills the running nodes of c, and starts an empty cluster with other replica and shard counts.
 func (c *testCluster) startRestoreTarget(running ...devcluster.Node) *testCluster {
 	config, restored := c.Config, &testCluster{t: c.t, directory: filepath.Join(c.directory, "restored")}
-	config.DataDirectory, config.BasePort, config.Settings = restored.directory, config.BasePort+15, &wqkvv1.ClusterSettings{ReplicaCount: 5, ShardCount: 5}
+	config.DataDirectory, config.BasePort, config.Settings = restored.directory, config.BasePort+15, &wqkvv1.ClusterSettings{ReplicaCount: 5, ShardCount: 5, ForRestore: true}
 	requireNoError(c.t, c.KillNodes(running...))
 	restored.startNodes(config)
 	return restored

@@ -111,6 +111,7 @@ func TestUpgradeFromReleasedCommitFailsNoOperation(t *testing.T) {
 	config := c.Config
 	restored := &testCluster{t: t, directory: filepath.Join(c.directory, "restored")}
 	config.BinaryPath, config.DataDirectory, config.BasePort = binaryPath, restored.directory, config.BasePort+15
+	config.Settings.ForRestore = true
 	requireNoError(t, c.KillNodes(c.Nodes...))
 	restored.startNodes(config)
 	requireNoError(t, restored.runCommand("restore", backupDirectory))

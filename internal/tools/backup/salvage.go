@@ -11,9 +11,11 @@ import (
 
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
 	"bunting.example/wqkv/api/wqkv/v1/wqkvv1connect"
+	"bunting.example/wqkv/internal/core/kv"
 	"bunting.example/wqkv/internal/core/placement"
 	"bunting.example/wqkv/internal/network/identity"
 	"bunting.example/wqkv/internal/network/transport"
+	"bunting.example/wqkv/internal/router"
 )
 
 const salvageStatusTimeout = 10 * time.Second
@@ -51,6 +53,7 @@ func (s *Source) PrepareSalvage(ctx context.Context, dialer transport.Dialer, ad
 		}
 	}
 	replicas := make([][]reportedReplica, len(salvage.clusterMap.Shards))
+	hasOpenReplica := false
 	for index, report := range reports {
 		node := &salvage.clusterMap.Nodes[index]
 		salvage.bootIDs[node.Name] = report.GetInfo().GetBootId()
@@ -60,6 +63,7 @@ func (s *Source) PrepareSalvage(ctx context.Context, dialer transport.Dialer, ad
 		for _, status := range report.GetShards() {
 			if int(status.Shard) < len(replicas) && !status.Halted {
 				replicas[status.Shard] = append(replicas[status.Shard], reportedReplica{status, node})
+				hasOpenReplica = hasOpenReplica || status.Shard != 0 && !status.Restoring
 			}
 		}
 	}
@@ -74,6 +78,11 @@ func (s *Source) PrepareSalvage(ctx context.Context, dialer transport.Dialer, ad
 	}
 	if len(salvage.missingShards) == len(salvage.shards) {
 		return nil, fmt.Errorf("no node that answered has a replica of a data shard; the nodes %q did not answer", salvage.SilentNames)
+	}
+	// A rotation of backups would replace a good one by this empty copy. One replica without data proves nothing: it may have lost its disk.
+	if !hasOpenReplica {
+		refusal := kv.BuildRestoringRefusal()
+		return nil, &router.Error{Status: refusal.Status, Refusal: refusal.Refusal, Message: refusal.Message}
 	}
 	s.NoSnapshot, s.salvage = true, salvage
 	return salvage, nil

@@ -71,6 +71,7 @@ func newBackupCommand() *cobra.Command {
 
 The backup is a consistent snapshot, taken while clients keep writing. It has every write acknowledged
 before it started, with the idempotency keys, the holds and the transfers in flight.
+A backup with a lower consistency than requested is kept, and gives the exit code 3.
 After an interruption, run the same command again.`,
 		Example: `  wqkv backup /backups/2027-01-07
   wqkv restore /backups/2027-01-07 --dry-run   # verify it`,
@@ -130,7 +131,7 @@ func newRestoreCommand() *cobra.Command {
 		Long: `Load a backup into a new cluster of any size. It requires the admin role.
 
 Every checksum is verified before anything is written, and a cluster with other data is refused.
-Create the cluster with 'wqkv init --for-restore', so that it refuses clients until the restore ends.
+The cluster must be from 'wqkv init --for-restore', which makes it refuse clients until the restore ends.
 After an interruption, run the same command again.
 Every key gets a new version, and request IDs from before the restore are refused as expired.
 Idempotency keys and holds carry over, and the transfers in flight are finished.`,

@@ -16,6 +16,7 @@ import (
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
 	"bunting.example/wqkv/client"
 	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/core/quorum"
 	"bunting.example/wqkv/internal/tools/backup"
 	"bunting.example/wqkv/internal/tools/devcluster"
 	"bunting.example/wqkv/internal/tools/devcluster/clustertest"
@@ -24,7 +25,7 @@ import (
 // startRestoreTarget starts a cluster of another size than startTestCluster's, and makes it the default endpoints.
 func startRestoreTarget(t *testing.T) *devcluster.Cluster {
 	t.Helper()
-	cluster := clustertest.Start(t, devcluster.Config{BinaryPath: os.Args[0], NodeCount: 6, Settings: &wqkvv1.ClusterSettings{ReplicaCount: 6, ShardCount: 7}})
+	cluster := clustertest.Start(t, devcluster.Config{BinaryPath: os.Args[0], NodeCount: 6, Settings: &wqkvv1.ClusterSettings{ReplicaCount: 6, ShardCount: 7, ForRestore: true}})
 	t.Setenv("WQKV_ENDPOINTS", strings.Join(cluster.ListEndpoints(), ","))
 	return cluster
 }
@@ -81,7 +82,7 @@ func TestBackupAndRestore(t *testing.T) {
 	failOnError(t, oldCluster.Stop())
 
 	newCluster := startRestoreTarget(t)
-	checkCorruptBackups(t, directory)
+	checkCorruptBackups(t, directory, newCluster)
 	interruptRestore(t, directory, newCluster)
 	requireSubstring(t, runCommand(t, exitFailure, "restore", otherDirectory).stderr, "has started")
 	checkClientsRefused(t, newCluster)
@@ -119,7 +120,7 @@ func TestBackupAndRestore(t *testing.T) {
 }
 
 // checkCorruptBackups requires that damaged copies of directory are refused, with nothing written.
-func checkCorruptBackups(t *testing.T, directory string) {
+func checkCorruptBackups(t *testing.T, directory string, target *devcluster.Cluster) {
 	for _, damage := range []struct {
 		name     string
 		modify   func([]byte) []byte // nil: remove the file
@@ -144,8 +145,15 @@ func checkCorruptBackups(t *testing.T, directory string) {
 		}
 		requireSubstring(t, runCommand(t, exitFailure, "restore", copyDirectory).stderr, damage.expected)
 	}
-	if rows := runCommand(t, exitSuccess, "export", "--format=jsonl").stdout; rows != "" {
-		t.Fatalf("a corrupt backup wrote %.100q", rows)
+	results, err := connectBulkCluster(t, target).RunOnDataShards(t.Context(), func(quorum.ShardID) *command.Command {
+		inspection := command.RestoreArguments{Step: command.RestoreInspect, BackupID: 1}.BuildCommand()
+		return &inspection
+	})
+	failOnError(t, err)
+	for index, result := range results {
+		if result.RestorePhase != command.PhaseEmpty {
+			t.Fatalf("after the corrupt backups, shard %d has the phase %d, expected it to be empty", index+1, result.RestorePhase)
+		}
 	}
 }
 
@@ -153,7 +161,7 @@ func checkCorruptBackups(t *testing.T, directory string) {
 func checkClientsRefused(t *testing.T, cluster *devcluster.Cluster) {
 	for _, arguments := range [][]string{
 		{"get", "account/1"}, {"get", "absent"}, {"scan"}, {"put", "foreign", "1", "--overwrite"}, {"add", "account/1", "1"},
-		{"export", "--retry-timeout=1ms"}, buildImportArguments(t, writeImportFile(t, "key,value\na,1\n"), "--retry-timeout=1ms"),
+		{"backup", t.TempDir(), "--salvage"}, {"export", "--retry-timeout=1ms"}, buildImportArguments(t, writeImportFile(t, "key,value\na,1\n"), "--retry-timeout=1ms"),
 	} {
 		requireSubstring(t, runCommand(t, exitUnavailable, append(arguments, "--timeout=2s")...).stderr, "restore of this cluster has not finished")
 	}

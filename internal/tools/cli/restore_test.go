@@ -29,8 +29,9 @@ func TestRestoreCancelsNoIdempotencyKey(t *testing.T) {
 	}
 	failOnError(t, oldCluster.Stop())
 
-	// An open cluster cancels the saved key, and is then no longer a valid target.
-	openCluster := startRestoreTarget(t)
+	// An open cluster is no valid target, even before it has canceled the saved key.
+	openCluster := startTestCluster(t, 5)
+	requireSubstring(t, runCommand(t, exitFailure, "restore", directory).stderr, "not created with `wqkv init --for-restore`")
 	requireSubstring(t, runCommand(t, exitRejected, "resolve", "account/1", "--idempotency-key=saved", firstSentAt).stdout, "canceled")
 	requireSubstring(t, runCommand(t, exitFailure, "restore", directory).stderr, "--for-restore")
 	failOnError(t, openCluster.Stop())

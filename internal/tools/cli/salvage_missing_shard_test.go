@@ -43,7 +43,7 @@ func TestSalvageKeepsTheShardsThatHaveAReplica(t *testing.T) {
 	if result.KeyCount != expectedCount || expectedCount == 0 {
 		t.Errorf("the salvage has %d keys, expected the %d of the other shards", result.KeyCount, expectedCount)
 	}
-	startTestCluster(t, 5)
+	startRestoreTarget(t)
 	requireSubstring(t, runCommand(t, exitFailure, "restore", directory).stderr, "lacks all keys")
 	runCommand(t, exitSuccess, "restore", directory, "--accept-unmatched")
 	requireSubstring(t, strings.Join(strings.Fields(runCommand(t, exitSuccess, "export", "--sum").stdout), " ")+" ", fmt.Sprintf("rows: %d ", expectedCount))

@@ -24,6 +24,8 @@ type Config struct {
 	Binary, Directory, Host             string
 	BasePort                            int
 	NodeCount, ReplicaCount, ShardCount int
+	// InitFlags are further flags of `wqkv init`.
+	InitFlags []string
 }
 
 // Node is a server process.
@@ -55,6 +57,7 @@ func Create(ctx context.Context, config Config) (c *Cluster, err error) {
 		return c, err
 	}
 	arguments := []string{"init", "--replicas", strconv.Itoa(config.ReplicaCount), "--shards", strconv.Itoa(config.ShardCount)}
+	arguments = append(arguments, config.InitFlags...)
 	for range config.NodeCount {
 		node := c.defineNode()
 		if err := node.Start(); err != nil {
