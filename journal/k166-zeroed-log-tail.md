@@ -35,3 +35,5 @@ A single rolled-back node also reports `disk_damaged` until it has recovered. Be
 
 **Limit.** In the last row nothing on any disk records the lost flushes: the files are those of a power loss that tore one long batch on each node, and that copy must pass.
 Zeros in the original directories of a majority, after a reboot, pass for the same reason. Both need a crash and then disks or copies that lose flushed data.
+
+**Overturned in version 5.** That limit holds only if a torn write can leave arbitrary bytes. [Sector checksums](log-sector-checksums.md) remove it, and the rule for zero blocks now applies only to segments of version 1.

@@ -34,7 +34,7 @@ a client of the first release between two clusters that were both created at pro
 | A failed flush can be repeated | The kernel dropped the pages | It never is | `TestFailedFlushIsNeverRetried` |
 | Any other error is a broken disk | EMFILE, ENOMEM, a brief `chmod` | Errors that precede a write are retried | `TestDescriptorShortageIsNoDiskFailure`, `TestOnlyTransientErrorsBeforeAWriteAreRetryable` |
 | Free space is `Bavail` × `Bsize` | The fragment size differs | `Frsize` | `TestFreeSpaceIsCountedInFragments` |
-| The marker is in memory, private and present | A wrong directory, another user, a cleaner | Checks of type, owner and mode; it is recreated | `TestMarkerFileRequiresTmpfs`, `TestMarkerFileIsRemovedIfItCannotBeUsed`, `TestRestartBesideDeadVotersNeedsOperatorOnlyAfterReboot` |
+| The marker is in memory, private and present | A wrong directory, another user, a cleaner | Checks of type, owner and mode, which since version 5 allow the process's own groups, for Kubernetes' `fsGroup`; it is recreated | `TestMarkerFileRequiresTmpfs`, `TestMarkerFileIsRemovedIfItCannotBeUsed`, `TestRestartBesideDeadVotersNeedsOperatorOnlyAfterReboot` |
 
 Still trusted: a disk keeps what it reports as flushed, which is false for a data directory on tmpfs. A machine's memory is never rolled back. A checkpoint
 that rots is found only at the next start. The operator's word is true. [Guarantees](../docs/guarantees.md#7-old-and-empty-disks) has the two rollbacks that the marker misses.
