@@ -1,0 +1,139 @@
+package archive
+
+// The newest runs are young: they are small, and a node keeps their filters in memory. Each costs a lookup one probe
+// of a filter, so they are merged rarely, in tiers. A run that has reached MaxYoungRecords is old, and so are all
+// before it. Each of those can cost a lookup one read, so there are at most MaxOldRuns.
+
+import (
+	"math"
+	"slices"
+)
+
+// MaxOldRuns bounds the reads of a lookup, apart from false positives, if the filters of the young runs are in memory.
+const MaxOldRuns = 4
+
+// settledOldRuns is the count at which old runs are merged with each other. Such a merge can take hours,
+// and the one further run takes the records that arrive meanwhile.
+const settledOldRuns = MaxOldRuns - 1
+
+// MergePolicy chooses the next merge. Only a leader consults it, so it may differ between nodes and over time.
+type MergePolicy struct {
+	// MaxYoungRecords should be half of the records whose filters fit the shard's share of memory.
+	// The other half is for the tails that arrive while the young runs become an old one.
+	MaxYoungRecords int
+	// TierRunCount young runs of similar size are merged. It is at least 4.
+	TierRunCount int
+	// FileBytes is the intended size of a merged file, which also bounds the memory and the time of a step.
+	FileBytes int
+}
+
+// PlanMerge returns the next step for catalog, or false if it needs none.
+func (p MergePolicy) PlanMerge(catalog *Catalog) (extent Extent, ok bool) {
+	runs := catalog.runs
+	idleStart := len(runs)
+	for idleStart > 0 && !runs[idleStart-1].isMerging() {
+		idleStart--
+	}
+	inputs := p.chooseInputs(runs[:idleStart], runs[idleStart:])
+	if inputs != nil {
+		return p.planStep(inputs, 0), true
+	}
+	if idleStart > 0 {
+		merging := &runs[idleStart-1]
+		return p.planStep(merging.sources, merging.nextHash), true
+	}
+	return Extent{}, false
+}
+
+// chooseInputs returns the runs of a new merge, or nil. They are among idle, which follows the last merge in progress.
+func (p MergePolicy) chooseInputs(earlier, idle []run) []run {
+	// sizes has one element for each run that a lookup can visit, in units of MaxYoungRecords. It ends with idle.
+	var sizes []float64
+	for _, current := range slices.Concat(earlier, idle) {
+		parts := current.sources
+		if !current.isMerging() {
+			parts = []run{current}
+		}
+		for _, part := range parts {
+			recordCount, _ := part.estimateSize()
+			sizes = append(sizes, recordCount/float64(p.MaxYoungRecords))
+		}
+	}
+	oldCount := len(sizes)
+	youngSize := 0.0
+	for oldCount > 0 && sizes[oldCount-1] < 1 {
+		oldCount--
+		youngSize += sizes[oldCount]
+	}
+	youngStart := len(idle) - (len(sizes) - oldCount)
+	switch {
+	case youngStart < 0:
+		return nil // a merge of young runs is short, so it ends first
+	case youngSize >= 1 && oldCount >= settledOldRuns && youngStart > 0:
+		return idle[youngStart-1:]
+	case youngSize >= 1 && oldCount < MaxOldRuns:
+		return idle[youngStart:]
+	}
+	inputs := p.chooseTier(idle[youngStart:])
+	oldInputCount := countOldInputs(sizes[:oldCount])
+	if inputs == nil && len(earlier) == 0 && oldInputCount > 0 {
+		return idle[oldCount-oldInputCount : oldCount]
+	}
+	return inputs
+}
+
+// countOldInputs returns how many of the newest old runs to merge with each other.
+//
+// The newest is rewritten whenever one unit of young records joins it. Reaching the size a thus writes a²/2, and
+// merging it into its predecessor writes that one's size, b. The cost per record is lowest if the merge comes when
+// the two are equal. Summing those costs up to b gives the same rule for a merge into the oldest run, of size c.
+func countOldInputs(sizes []float64) int {
+	if len(sizes) < settledOldRuns {
+		return 0
+	}
+	if len(sizes) > settledOldRuns {
+		return len(sizes) - 1 // MaxYoungRecords has fallen
+	}
+	oldest := sizes[0]
+	middle := sizes[1]
+	newest := sizes[2]
+	combined := middle + newest
+	switch {
+	case newest*newest < 2*middle:
+		return 0
+	case combined*combined*combined < 4.5*oldest*oldest:
+		return 2
+	}
+	return 3
+}
+
+// chooseTier returns the fewest newest runs that together have TierRunCount/2 times the records of their largest,
+// if they are at least TierRunCount. So each rewrite of a record multiplies the size of its run, however uneven the
+// tails are.
+func (p MergePolicy) chooseTier(young []run) []run {
+	var totalCount, largestCount float64
+	for start := range slices.Backward(young) {
+		recordCount, _ := young[start].estimateSize()
+		totalCount += recordCount
+		largestCount = max(largestCount, recordCount)
+		if len(young)-start >= p.TierRunCount && 2*totalCount >= float64(p.TierRunCount)*largestCount {
+			return young[start:]
+		}
+	}
+	return nil
+}
+
+// planStep divides the hashes from firstHash on evenly into files of at most FileBytes, and returns the first.
+func (p MergePolicy) planStep(inputs []run, firstHash uint64) Extent {
+	hashes := Range{First: firstHash, Last: AllHashes.Last}
+	remainingBytes := 0.0
+	for _, input := range inputs {
+		_, fileBytes := input.estimateSize()
+		remainingBytes += fileBytes * hashes.getShare()
+	}
+	stepCount := uint64(math.Ceil(remainingBytes / float64(p.FileBytes)))
+	if stepCount > 1 {
+		hashes.Last = firstHash + (hashes.Last-firstHash)/stepCount
+	}
+	return Extent{Tails: getTails(inputs), Hashes: hashes}
+}

@@ -1,0 +1,181 @@
+package archive
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+)
+
+const (
+	// modelRecordBytes is the measured size on disk of an outcome, with its share of slack and filter.
+	modelRecordBytes = 48
+	modelTailRecords = 24_000
+)
+
+// sizeModel runs the real catalog and policy on descriptors without files, so that it can cover years.
+type sizeModel struct {
+	t       testing.TB
+	policy  MergePolicy
+	catalog Catalog
+	// creditBytes is what merges may write before the next tail.
+	creditBytes                 int64
+	recordCount                 int
+	tailBytes, mergedBytes      int64
+	maxFileBytes                int64
+	maxReadCount, maxProbeCount int
+	totalProbeCount, tailCount  int
+}
+
+func describeFile(extent Extent, recordCount int) Descriptor {
+	pageCount := max(recordCount*modelRecordBytes/pageBytes, 1)
+	return Descriptor{Extent: extent, Summary: Summary{RecordCount: recordCount}, HomePageCount: pageCount, PageCount: pageCount, FilterPageCount: 1}
+}
+
+// addTail adds a tail, and then merges for as long as speedFactor times its size allows.
+func (m *sizeModel) addTail(recordCount int, speedFactor int64) {
+	number := m.catalog.GetLastTail() + 1
+	tail := describeFile(Extent{Tails: Range{First: number, Last: number}, Hashes: AllHashes}, recordCount)
+	m.catalog.AddTail(tail)
+	m.recordCount += recordCount
+	m.tailBytes += tail.GetFileBytes()
+	m.creditBytes = min(m.creditBytes, 0) + speedFactor*tail.GetFileBytes()
+	m.measureLookup()
+	for m.creditBytes > 0 {
+		extent, ok := m.policy.PlanMerge(&m.catalog)
+		if !ok {
+			return
+		}
+		merge, _ := m.catalog.PrepareMerge(extent)
+		mergedCount := 0.0
+		for _, input := range merge.Inputs {
+			overlap := Range{First: max(input.Hashes.First, extent.Hashes.First), Last: min(input.Hashes.Last, extent.Hashes.Last)}
+			mergedCount += float64(input.RecordCount) * overlap.getShare() / input.Hashes.getShare()
+		}
+		output := describeFile(extent, int(mergedCount+0.5))
+		if !m.catalog.AddMerged(output) {
+			m.t.Fatalf("the catalog refused the planned step %+v", extent)
+		}
+		m.mergedBytes += output.GetFileBytes()
+		m.creditBytes -= output.GetFileBytes()
+		m.maxFileBytes = max(m.maxFileBytes, output.GetFileBytes())
+	}
+}
+
+// measureLookup follows the last hash, which every merge reaches last. Filters fit for twice MaxYoungRecords, newest first.
+func (m *sizeModel) measureLookup() {
+	filteredCount := 0.0
+	readCount := 0
+	probeCount := 0
+	for file := range m.catalog.ListFiles(Range{First: AllHashes.Last, Last: AllHashes.Last}) {
+		filteredCount += float64(file.RecordCount) / file.Hashes.getShare()
+		if filteredCount > 2*float64(m.policy.MaxYoungRecords) {
+			readCount++
+		} else {
+			probeCount++
+		}
+	}
+	m.maxReadCount = max(m.maxReadCount, readCount)
+	m.maxProbeCount = max(m.maxProbeCount, probeCount)
+	m.totalProbeCount += probeCount
+	m.tailCount++
+}
+
+func (m *sizeModel) getWriteAmplification() float64 {
+	return 1 + float64(m.mergedBytes)/float64(m.tailBytes)
+}
+
+// measureFiles returns the size of the files that previous lacks, and all files.
+func (m *sizeModel) measureFiles(previous map[*Descriptor]bool) (newBytes, totalBytes int64, files map[*Descriptor]bool) {
+	files = map[*Descriptor]bool{}
+	for file := range m.catalog.ListFiles(AllHashes) {
+		files[file] = true
+		totalBytes += file.GetFileBytes()
+		if !previous[file] {
+			newBytes += file.GetFileBytes()
+		}
+	}
+	return newBytes, totalBytes, files
+}
+
+func TestMergesBoundReadsWritesAndFiles(t *testing.T) {
+	policy := MergePolicy{MaxYoungRecords: 1_000_000, TierRunCount: 16, FileBytes: 16 << 20}
+	random := rand.New(rand.NewPCG(1, 0))
+	for name, drawTailSize := range map[string]func() int{
+		"even tails":   func() int { return modelTailRecords },
+		"uneven tails": func() int { return 1 + int(random.ExpFloat64()*random.ExpFloat64()*modelTailRecords) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			random = rand.New(rand.NewPCG(1, 0))
+			m := sizeModel{t: t, policy: policy}
+			for range 20_000 {
+				m.addTail(drawTailSize(), 100)
+			}
+			_, totalBytes, files := m.measureFiles(nil)
+			if m.maxReadCount > MaxOldRuns || m.maxProbeCount > 80 {
+				t.Errorf("a lookup took up to %d reads and %d probes, expected %d and 80", m.maxReadCount, m.maxProbeCount, MaxOldRuns)
+			}
+			if m.getWriteAmplification() > 18 || m.maxFileBytes > int64(policy.FileBytes)*11/10 {
+				t.Errorf("the write amplification is %.1f, with files of up to %d bytes", m.getWriteAmplification(), m.maxFileBytes)
+			}
+			if int64(len(files)) > totalBytes/int64(policy.FileBytes)*11/10+64 {
+				t.Errorf("%d bytes are in %d files", totalBytes, len(files))
+			}
+		})
+	}
+}
+
+func TestLowerFilterShareReducesTheOldRuns(t *testing.T) {
+	m := sizeModel{t: t, policy: MergePolicy{MaxYoungRecords: 100_000_000, TierRunCount: 16, FileBytes: 16 << 20}}
+	for range 1000 {
+		m.addTail(modelTailRecords, 100)
+	}
+	m.policy.MaxYoungRecords = modelTailRecords / 2
+	m.addTail(modelTailRecords, 100_000)
+	if len(m.catalog.runs) > settledOldRuns {
+		t.Errorf("the catalog has %d runs, expected at most %d", len(m.catalog.runs), settledOldRuns)
+	}
+}
+
+// BenchmarkMergePolicy reports the figures of journal/archive-files.md. Its time means nothing.
+func BenchmarkMergePolicy(b *testing.B) {
+	for _, load := range []struct {
+		name                          string
+		writesPerSecond               float64
+		dayCount, youngMillionsOfKeys int
+	}{
+		{"shard-day-at-peak", 62.5, 1, 4},
+		{"shard-month", 62.5 / 3, 30, 4},
+		{"shard-year", 62.5 / 3, 365, 4},
+		{"shard-year", 62.5 / 3, 365, 1},
+		{"merchant-day", 5000, 1, 25},
+		{"merchant-month", 5000.0 / 3, 30, 25},
+		{"merchant-month", 5000.0 / 3, 30, 4},
+	} {
+		for _, tierRunCount := range []int{8, 16, 32} {
+			b.Run(fmt.Sprintf("%s/young-%dM/tier-%d", load.name, load.youngMillionsOfKeys, tierRunCount), func(b *testing.B) {
+				m := sizeModel{t: b, policy: MergePolicy{load.youngMillionsOfKeys * 1_000_000, tierRunCount, 16 << 20}}
+				var backupBytes, excessBytes int64
+				var files map[*Descriptor]bool
+				for day := 1; day <= load.dayCount; day++ {
+					for float64(m.recordCount) < load.writesPerSecond*86400*float64(day) {
+						m.addTail(modelTailRecords, 100)
+						if m.tailCount%16 == 0 {
+							_, totalBytes, _ := m.measureFiles(nil)
+							excessBytes = max(excessBytes, totalBytes-int64(m.recordCount)*modelRecordBytes)
+						}
+					}
+					var newBytes int64
+					newBytes, _, files = m.measureFiles(files)
+					backupBytes += newBytes
+				}
+				b.ReportMetric(m.getWriteAmplification(), "write-amplification")
+				b.ReportMetric(float64(backupBytes)/float64(m.tailBytes), "backup-amplification")
+				b.ReportMetric(float64(excessBytes)/1e6, "excess-MB")
+				b.ReportMetric(float64(m.tailBytes)/1e9, "stored-GB")
+				b.ReportMetric(float64(len(files)), "files")
+				b.ReportMetric(float64(m.maxReadCount), "max-reads")
+				b.ReportMetric(float64(m.totalProbeCount)/float64(m.tailCount), "mean-probes")
+			})
+		}
+	}
+}
