@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """Runs the expected-failure tests of the README's known issues, and prints each verdict.
 
-It fails only if the README, cases.txt and the scripts disagree. Some scripts depend on timing, so no verdict fails it.
+It fails if the README, cases.txt and the scripts disagree, or if a script reaches no verdict in any attempt.
+Some scripts depend on timing, so neither verdict fails it.
 """
 
 import argparse
@@ -24,6 +25,9 @@ REPOSITORY_ROOT = SCRIPT_DIRECTORY.parents[1]
 RELEASED_COMMITS = {"WQKV_FIRST": "2b31e5e", "WQKV_OLD": "8f30b3f", "WQKV_PREVIOUS": "6a4e5e2"}
 PORTS_PER_JOB = 200
 SCRIPT_TIMEOUT_S = 600
+# A script that overloads its cluster can fail its own setup by chance. A broken one fails it every time.
+MAX_ATTEMPTS = 3
+HARNESS_ERROR = "HARNESS ERROR"
 VERDICTS = {0: "UNEXPECTED PASS", 1: "expected failure"}
 CONTROL_VERDICTS = {0: "control passes", 1: "CONTROL FAILS"}
 
@@ -73,7 +77,10 @@ def run_script(command: list[str], environment: dict[str, str]) -> tuple[int, st
         with contextlib.suppress(ProcessLookupError):
             os.killpg(process.pid, signal.SIGKILL)  # a leftover node would hold the next script's port
         output_file.seek(0)
-        return exit_code, output_file.read().strip().rpartition("\n")[2]
+        output = output_file.read().strip()
+        # Python exits with 1 too, after an exception outside run_scenario, such as a failed import.
+        has_crashed = re.search(r"^Traceback .*\n(?: .*\n)+\S.*\Z", output, re.MULTILINE)
+        return 2 if has_crashed else exit_code, output.rpartition("\n")[2]
 
 
 def run_cases() -> None:
@@ -96,17 +103,23 @@ def run_cases() -> None:
         os.chmod(output_directory, 0o755)  # some scripts run the binary as an unprivileged user
         environment = {**os.environ, **build_binaries(pathlib.Path(output_directory)), "PYTHONDONTWRITEBYTECODE": "1"}
 
-        def run_case(case: Case) -> str:
+        def attempt_case(case: Case) -> str:
             base_port, start_time = base_ports.get(), time.monotonic()
             command = [str(SCRIPT_DIRECTORY / case.script), *case.flags, *["--control"] * arguments.control]
             exit_code, summary = run_script(command, {**environment, "BASE_PORT": str(base_port)})
             base_ports.put(base_port)
-            verdict = (CONTROL_VERDICTS if arguments.control else VERDICTS).get(exit_code, "HARNESS ERROR")
+            verdict = (CONTROL_VERDICTS if arguments.control else VERDICTS).get(exit_code, HARNESS_ERROR)
             print(f"{case.issue_id} {verdict} ({time.monotonic() - start_time:.0f} s): {' '.join([case.script, *case.flags])}: {summary[:200]}", flush=True)
             return verdict
 
+        def run_case(case: Case) -> str:
+            verdicts = (attempt_case(case) for _ in range(MAX_ATTEMPTS))
+            return next((verdict for verdict in verdicts if verdict != HARNESS_ERROR), HARNESS_ERROR)
+
         verdict_counts = collections.Counter(executor.map(run_case, [case for case in cases if not arguments.issue_ids or case.issue_id in arguments.issue_ids]))
     print("known issues:", ", ".join(f"{verdict}: {count}" for verdict, count in verdict_counts.most_common()))
+    if verdict_counts[HARNESS_ERROR]:
+        sys.exit(f"{verdict_counts[HARNESS_ERROR]} scripts had a harness error in each of {MAX_ATTEMPTS} attempts")
 
 
 run_cases()
