@@ -23,14 +23,9 @@ func init() {
 			testPackage: "core/engine", testName: "TestOutcomesExpireAfterRestartWithHalfOfPeersDead",
 		},
 		{
-			name: "slow_half_limits_request_ids", file: "core/engine/clock.go",
-			original: "return nowMs + e.clock.secondLatestMs", replacement: "return nowMs + e.clock.offsetMs",
+			name: "slow_clocks_limit_request_ids", file: "core/engine/request_id.go",
+			original: "e.clock.fastestMs", replacement: "e.clock.secondLatestMs",
 			testPackage: "core/engine", testName: "TestSlowClocksRefuseNoRequestIDAfterLongOutage",
-		},
-		{
-			name: "fast_minority_admits_future_hold", file: "core/engine/request_id.go",
-			original: "EstimateUnixMs().LowerMs", replacement: "EstimateUnixMs().EstimateMs",
-			testPackage: "core/engine", testName: "TestFastMinorityMakesNoClosedHoldLookMissing",
 		},
 		{
 			name: "seal_forgets_future_request_ids", file: "core/kv/future_holds.go",

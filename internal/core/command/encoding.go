@@ -11,11 +11,15 @@ import (
 	"bunting.example/wqkv/internal/base/codec"
 )
 
-// AppendTo appends the encoding of c: header, key, a write's identity, the shard count if needed, arguments.
+// AppendTo appends the encoding of c: header, key, a write's identity and its first send, the shard count if needed, arguments.
 func (c *Command) AppendTo(dst []byte) []byte {
-	dst = codec.AppendBytes(appendHeader(dst, c.Kind, c.Flags), c.Key)
+	flags := c.getHeaderFlags()
+	dst = codec.AppendBytes(appendHeader(dst, c.Kind, flags), c.Key)
 	if c.Kind.IsWrite() {
 		dst = append(dst, c.RequestID[:]...)
+	}
+	if flags&flagFirstSent != 0 {
+		dst = binary.AppendVarint(dst, c.FirstSentMs)
 	}
 	if c.Kind.NeedsShardCount() {
 		dst = binary.AppendUvarint(dst, uint64(c.ShardCount))
@@ -68,6 +72,13 @@ func (c *Command) Decode(src []byte) error {
 		copy(c.RequestID[:], reader.Take(len(c.RequestID)))
 	} else if c.Flags != 0 {
 		reader.Fail()
+	}
+	if c.Flags&flagFirstSent != 0 {
+		c.Flags &^= flagFirstSent
+		c.FirstSentMs = reader.Varint()
+		if !c.hasOwnFirstSend() {
+			reader.Fail()
+		}
 	}
 	if c.Kind.NeedsShardCount() {
 		c.ShardCount = uint32(reader.Count(maxShardID))

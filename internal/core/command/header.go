@@ -17,10 +17,12 @@ const (
 	FlagDefaultMinimum Flags = 1 << 6
 	// FlagIdempotencyKey means that RequestID comes from SetIdempotencyKey.
 	FlagIdempotencyKey Flags = 1 << 7
+	// flagFirstSent announces Command.FirstSentMs after the identity. AppendTo derives it, and Decode removes it.
+	flagFirstSent Flags = 1 << 8
 
 	shortHeaderFlags = FlagSmallOutcome | FlagDefaultMinimum | FlagIdempotencyKey
 	// knownFlags are those that Decode accepts.
-	knownFlags = shortHeaderFlags
+	knownFlags = shortHeaderFlags | flagFirstSent
 )
 
 const (
@@ -89,4 +91,23 @@ func PeekRequestID(encoded []byte) RequestID {
 		copy(id[:], reader.Take(len(id)))
 	}
 	return id
+}
+
+// PeekIdentityMs returns Command.GetIdentityMs of an encoded write.
+func PeekIdentityMs(encoded []byte) int64 {
+	kind, flags, rest := cutHeader(encoded)
+	switch {
+	case flags&FlagIdempotencyKey == 0:
+		return PeekRequestID(encoded).UnixMilli()
+	case kind.NamesEarlierWrite():
+		var request Command
+		_ = request.Decode(encoded) // a malformed command has no timestamp
+		return request.GetIdentityMs()
+	case flags&flagFirstSent == 0:
+		return 0
+	}
+	reader := codec.NewReader(rest)
+	reader.Bytes()
+	reader.Take(len(RequestID{}))
+	return max(reader.Varint(), 0)
 }

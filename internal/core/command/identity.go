@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"time"
 )
 
 // MaxIdempotencyKeyBytes bounds an idempotency key.
@@ -38,6 +39,38 @@ func (c *Command) ParseIdentity(requestID, idempotencyKey string) (err error) {
 
 // HasIdempotencyKey reports whether the identity of c is an idempotency key.
 func (c *Command) HasIdempotencyKey() bool { return c.Flags&FlagIdempotencyKey != 0 }
+
+// GetIdentityMs returns the timestamp of the identity of a write: that of its request ID, or else FirstSentMs.
+// It is 0 if the identity has none.
+func (c *Command) GetIdentityMs() int64 {
+	if c.HasIdempotencyKey() {
+		return max(c.FirstSentMs, 0)
+	}
+	return c.RequestID.UnixMilli()
+}
+
+// hasOwnFirstSend reports whether c needs flagFirstSent. The kinds that name an earlier write have always encoded
+// FirstSentMs among their arguments, and a request ID has its own timestamp.
+func (c *Command) hasOwnFirstSend() bool {
+	return c.HasIdempotencyKey() && c.FirstSentMs != 0 && c.Kind.HasOwnIdentity()
+}
+
+func (c *Command) getHeaderFlags() Flags {
+	if c.hasOwnFirstSend() {
+		return c.Flags | flagFirstSent
+	}
+	return c.Flags
+}
+
+func (c *Command) validateIdentity() error {
+	if !c.HasIdempotencyKey() {
+		return c.RequestID.validate()
+	}
+	if c.hasOwnFirstSend() && c.FirstSentMs < 0 {
+		return fmt.Errorf("first_sent_at is %s; expected a time after 1970", time.UnixMilli(c.FirstSentMs).UTC().Format(time.RFC3339))
+	}
+	return nil
+}
 
 // GetResolvableID returns the request ID by which a Resolve reports the outcome of c, or zero. The ID
 // of a Capture or a Void is that of the hold, which is applied whatever has become of them.

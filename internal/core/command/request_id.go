@@ -8,15 +8,18 @@ import (
 	"time"
 
 	"github.com/google/uuid"
+
+	"bunting.example/wqkv/internal/base/protocol"
 )
 
 // MaxRequestIDLead is how far a request ID may be ahead of the cluster's time. It bounds how long a fast clock keeps an outcome in memory.
 const MaxRequestIDLead = 10 * time.Minute
 
-// RequestID is the UUIDv7 that identifies a write across retries.
+// RequestID is the UUID that identifies a write across retries. It is a UUIDv7 or, from protocol version 5, a UUIDv8
+// with the same layout. No earlier release accepts the latter, so it cannot be the resend of a write in an old backup.
 type RequestID [16]byte
 
-// NewRequestID returns an ID with the current time and 74 random bits. Unlike
+// NewRequestID returns a UUIDv7 with the current time and 74 random bits. Unlike
 // uuid.NewV7 it takes no lock: math/rand/v2 is a per-thread ChaCha8 generator
 // seeded by the operating system.
 func NewRequestID() RequestID {
@@ -32,7 +35,7 @@ func BuildRequestID(unixMilli int64, randomHigh, randomLow uint64) RequestID {
 	return id
 }
 
-// ParseRequestID parses the text form of a UUIDv7.
+// ParseRequestID parses the text form of a UUIDv7 or UUIDv8.
 func ParseRequestID(text string) (RequestID, error) {
 	if text == "" {
 		return RequestID{}, errMissingRequestID
@@ -47,6 +50,20 @@ func ParseRequestID(text string) (RequestID, error) {
 // UnixMilli returns the timestamp of id.
 func (id RequestID) UnixMilli() int64 { return int64(binary.BigEndian.Uint64(id[:8]) >> 16) }
 
+// ConvertFor returns id in the newest UUID version that a cluster at version accepts. The result is another
+// identity, so id must be new.
+func (id RequestID) ConvertFor(version protocol.Version) RequestID {
+	if version >= protocol.Version5 {
+		id[6] = 8<<4 | id[6]&0x0f
+	}
+	return id
+}
+
+// IsVersion8 reports whether id is a UUIDv8.
+func (id RequestID) IsVersion8() bool { return id.getVersion() == 8 }
+
+func (id RequestID) getVersion() byte { return id[6] >> 4 }
+
 func (id RequestID) String() string { return uuid.UUID(id).String() }
 
 var errMissingRequestID = errors.New("request_id is required on a write without an idempotency_key; expected a UUIDv7")
@@ -55,8 +72,8 @@ func (id RequestID) validate() error {
 	if id == (RequestID{}) {
 		return errMissingRequestID
 	}
-	if version := id[6] >> 4; version != 7 {
-		return fmt.Errorf("request_id is a version %d UUID; expected version 7", version)
+	if id.getVersion() != 7 && !id.IsVersion8() {
+		return fmt.Errorf("request_id is a version %d UUID; expected version 7 or 8", id.getVersion())
 	}
 	return nil
 }

@@ -28,8 +28,8 @@ func (c *Command) Validate(maxValueBytes int) error {
 	if err := c.validateArguments(maxValueBytes); err != nil {
 		return err
 	}
-	if c.Kind.IsWrite() && !c.HasIdempotencyKey() {
-		return c.RequestID.validate()
+	if c.Kind.IsWrite() {
+		return c.validateIdentity()
 	}
 	return nil
 }

@@ -73,7 +73,7 @@ func (e *Engine) checkAdmission(target *hostedShard, kind command.Kind, body []b
 		message := fmt.Sprintf("shard %d, which has the key `to`, is not answering, so this attempt did not debit `from`", target.FindStalledDestination(body))
 		*refusal = command.Result{Status: command.StatusUnavailable, Refusal: command.RefusalDestinationUnavailable, Message: message}
 	default:
-		return kind == command.Credit || e.checkIdentityTime(target, kind, body, refusal)
+		return kind == command.Credit || e.checkIdentityTime(kind, body, refusal)
 	}
 	return false
 }
@@ -86,36 +86,4 @@ func (e *Engine) hasPendingShare(target *hostedShard, kind command.Kind) bool {
 	}
 	return admission.HasShare(requestCount, e.env.PendingRequests, e.options.MaxPendingRequests) &&
 		admission.HasShare(sizeBytes, e.env.PendingBytes, e.options.MaxPendingBytes)
-}
-
-// checkIdentityTime compares the timestamp of a write's request ID, or the first send that a Resolve or a closing
-// names, with the cluster's time. Without agreement on the time, the horizon in the log decides alone
-// what is too old, and a refusal is not final, because this node's clock may be the wrong one. Nor is one that a pending jump would lift.
-func (e *Engine) checkIdentityTime(target *hostedShard, kind command.Kind, body []byte, refusal *command.Result) bool {
-	if e.clusterMap == nil {
-		return true
-	}
-	name, unixMs, nowMs := "request_id", command.PeekRequestID(body).UnixMilli(), e.getClusterTimeMs()
-	if command.PeekFlags(body)&command.FlagIdempotencyKey != 0 {
-		var request command.Command
-		if !kind.NamesEarlierWrite() || request.Decode(body) != nil {
-			return true
-		}
-		name, unixMs = "first_sent_at", max(request.FirstSentMs, 0)
-	} else if !e.clock.isAgreed {
-		nowMs = e.chooseUnagreedTimeMs(target, kind, body)
-	}
-	switch age, retention := nowMs-unixMs, e.clusterMap.RequestRetention; {
-	case min(age, e.getEarliestTimeMs()-unixMs) > retention.Milliseconds() && !kind.NamesEarlierWrite() && e.clock.isAgreed:
-		*refusal = command.Result{Status: command.StatusExpired, Message: fmt.Sprintf("request_id is %d ms old, and request_retention is %v", age, retention)}
-	case -age > command.MaxRequestIDLead.Milliseconds():
-		message := fmt.Sprintf("%s is %d ms ahead of the cluster's time, and the limit is %v: check the client's clock", name, -age, command.MaxRequestIDLead)
-		*refusal = command.Result{Status: command.StatusInvalid, Refusal: command.RefusalClockSkew, Message: message}
-		if !e.clock.isAgreed || unixMs-e.getLatestTimeMs() <= command.MaxRequestIDLead.Milliseconds() {
-			refusal.Status = command.StatusUnavailable
-		}
-	default:
-		return true
-	}
-	return false
 }

@@ -136,7 +136,7 @@ func (e *Engine) updateClock() {
 
 // getClusterTimeMs returns the time against which request IDs are admitted. Without agreement it is the later of
 // the median and the last agreed time, so that a bare quorum can write whichever of the two is right.
-// Before the first agreement a slow minority is indistinguishable from a fast one, and secondLatestMs keeps writes available.
+// Before the first agreement it is secondLatestMs, which no single clock can set; see also getAdmissionTimeMs.
 func (e *Engine) getClusterTimeMs() int64 {
 	switch nowMs := e.now.Monotonic.Milliseconds(); {
 	case e.clock.isAgreed:

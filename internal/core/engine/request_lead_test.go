@@ -50,6 +50,15 @@ func TestSlowClocksRefuseNoRequestIDAfterLongOutage(t *testing.T) {
 		c := startCluster(t)
 		c.Put(c.rebootWithClockErrors(2*clockJump, -clockJump, -clockJump, 0, 0), "new")
 	})
+	t.Run("reboot with one right clock", func(t *testing.T) {
+		c := startPaymentCluster(t)
+		leader := c.rebootWithClockErrors(2*clockJump, 0, -clockJump, -clockJump)
+		c.Put(leader, "new")
+		c.ExpectStatus(c.submitByKey(leader, c.buildHoldAhead(0)), command.StatusOK)
+		keyed := c.buildHold("keyed", time.Hour)
+		keyed.FirstSentMs = c.getUnixMs()
+		c.ExpectStatus(c.submitByKey(leader, keyed), command.StatusOK)
+	})
 	t.Run("restart with one right clock", func(t *testing.T) {
 		c := startPaymentCluster(t)
 		c.setWallClockErrors(-clockJump, 1, 2)
@@ -58,15 +67,34 @@ func TestSlowClocksRefuseNoRequestIDAfterLongOutage(t *testing.T) {
 	})
 }
 
-func TestOneFastClockAdmitsNoFutureRequestIDAfterReboot(t *testing.T) {
+func TestFutureRequestIDThatOneFastClockAdmitsAppliesOnce(t *testing.T) {
 	c := startCluster(t)
 	c.Put(1, "0")
-	c.ExpectStatus(c.Submit(1, c.buildIncrementAhead(command.MaxRequestIDLead-time.Second)), command.StatusOK)
 	leader := c.rebootWithClockErrors(0, clockJump, -50*time.Second, -50*time.Second)
-	if result := c.WaitForResult(c.Submit(leader, c.buildIncrementAhead(clockJump))); result.Refusal != command.RefusalClockSkew {
-		t.Errorf("the result is %+v, expected clock_skew", result)
+	result := c.WaitForResult(c.Submit(leader, c.buildIncrementAhead(clockJump+command.MaxRequestIDLead+time.Minute)))
+	if result.Refusal != command.RefusalClockSkew {
+		t.Errorf("a request ID ahead of all clocks got %+v, expected clock_skew", result)
+	}
+	future := c.buildIncrementAhead(clockJump)
+	for range 3 {
+		c.ExpectStatus(c.Submit(leader, future), command.StatusOK)
+		c.Advance(2 * retention)
 	}
 	c.ExpectStatus(c.Submit(leader, c.buildIncrement()), command.StatusOK)
+	c.expectValue("2", leader)
+}
+
+func TestFirstSendFromTheFutureIsRefused(t *testing.T) {
+	c := startPaymentCluster(t)
+	c.Advance(settleDelay)
+	for lead, expected := range map[time.Duration]command.Status{
+		command.MaxRequestIDLead - time.Minute: command.StatusOK,
+		command.MaxRequestIDLead + time.Minute: command.StatusInvalid,
+	} {
+		hold := c.buildHold(lead.String(), time.Hour)
+		hold.FirstSentMs = c.getUnixMs() + lead.Milliseconds()
+		c.ExpectStatus(c.submitByKey(1, hold), expected)
+	}
 }
 
 func (c *paymentCluster) buildHoldAhead(lead time.Duration) command.Command {
@@ -84,16 +112,12 @@ func TestFastMinorityMakesNoClosedHoldLookMissing(t *testing.T) {
 			leader := c.rebootWithClockErrors(0, clockErrors...)
 			c.ExpectStatus(c.submitByKey(leader, c.buildHoldAhead(0)), command.StatusOK)
 			hold := c.buildHoldAhead(lead)
-			result := c.WaitForResult(c.submitByKey(leader, hold))
-			if result.Status == command.StatusUnavailable && result.Refusal == command.RefusalClockSkew {
-				return
-			}
+			c.ExpectStatus(c.submitByKey(leader, hold), command.StatusOK)
 			c.ExpectStatus(c.submitByKey(leader, deriveClosing(command.Void, hold)), command.StatusOK)
 			c.setAllClockErrors(0)
 			c.restartProcess(allNodes[len(clockErrors):]...)
 			c.Advance(3 * idempotencyRetention)
-			result = c.WaitForResult(c.submitByKey(c.WaitForLeader(allNodes...), deriveClosing(command.Void, hold)))
-			t.Errorf("a hold from the future was admitted, and the repeat of its Void got %v with reason %v", result.Status, result.Reason)
+			c.ExpectStatus(c.submitByKey(c.WaitForLeader(allNodes...), deriveClosing(command.Void, hold)), command.StatusExpired)
 		})
 	}
 }
