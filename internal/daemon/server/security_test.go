@@ -93,7 +93,7 @@ func TestRolesApplyToEveryInterface(t *testing.T) {
 			}
 		}
 		// Outside a restore, a permitted Fence is invalid.
-		if result, _ := framed.Do(t.Context(), &command.Command{Kind: command.Fence}); (result.Status == command.StatusDenied) != (role < security.RoleAdmin) ||
+		if result, _ := framed.Do(t.Context(), new(command.FenceArguments{}.BuildCommand())); (result.Status == command.StatusDenied) != (role < security.RoleAdmin) ||
 			(result.Status == command.StatusInvalid) != (role >= security.RoleAdmin) {
 			t.Errorf("role %s, framed fence: status %s", role, result.Status)
 		}
