@@ -36,7 +36,7 @@ Observing a verified voter without the revocation is a mutant: after its restart
 **Cost.** While a recovery is late, replicas send their replies twice. A voter that has revoked its verification counts as rebooted until it has recovered.
 
 **Limits.** A stalled voter beside a dead, lost or second stalled one still counts as dead, as in commit 6a4e5e2; I did not prove that necessary. A stalled voter that runs an older release sends nothing early.
-`trust-disks` on an observed voter, before it has stored the log, lets it form that quorum with two old disks again.
+`trust-disks` on an observed voter, before it has stored the log, let it form that quorum with two old disks again, until [trust was scoped](k205-trusted-observed-voter.md).
 
 ## Is the wait beside a second faulty voter necessary?
 
@@ -57,4 +57,7 @@ The last argument fails if the rebooted member has more votes than the observed 
 3. The first machine of n3 returns with its disk and marker. The three serve without the write.
 
 At step 1 a second machine looks like a reboot. At step 2, n4 has no record of its revocation, since its disk was stalled and its marker is gone. At step 3 the three have the state of a history without step 1, in which they must serve.
-So the guesses were wrong: the wait is necessary while one old disk must cause no loss. `TestTrustedDisksBesideOneDiskThatRanElsewhereHideNoWrite` has both rows, and the attempt is its mutant. The wait stays.
+So the guesses were wrong: the wait is necessary while one old disk must cause no loss. `TestTrustedDisksBesideOneDiskThatRanElsewhereHideNoWrite` has both rows, and the attempt was its mutant. The wait stays.
+
+**Since [trust counts only within one command](k205-trusted-observed-voter.md),** step 3 no longer serves, so this counterexample is gone for the last two rows. The attempt has not been repeated.
+The first row still needs the wait, and `TestObservedOldDiskBesideDeadVoterHidesNoWrite` now catches the mutant.

@@ -20,6 +20,7 @@ with 3 s flushes and no link to n1 they answered, and 48 of 48 writes were lost.
 | Any other | The command fails and names it, until the operator passes `--fenced NODE` |
 
 `clear-lost-state` had the same hole. On an unfenced disk it now clears the marks and leaves the disk unverified, so a cluster that is moved whole still starts with that one command.
+[Later](k205-trusted-observed-voter.md) both commands stopped verifying any disk.
 
 An independent model-run test lost 16 of 16 writes through two holes in the first version. A directory of an earlier release has no list, which I had read as "no earlier host"; it now means an unknown one.
 And a clone of a virtual machine keeps its machine ID and hostname, so the firmware's UUID and the devices' addresses now count too. A clone that keeps even those cannot be told from a reboot.

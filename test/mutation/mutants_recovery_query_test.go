@@ -14,7 +14,7 @@ func init() {
 		},
 		{
 			name: "committed_position_is_not_relayed", file: "core/replica/recovery_query.go",
-			original: "reply.IsRelayed && r.isTrusted()", replacement: "reply.IsRelayed",
+			original: "reply.IsRelayed && r.recovery.ignoresRelays", replacement: "reply.IsRelayed",
 			testPackage: "core/replica", testName: "TestVotersThatAnswerAnyMemberAreNotOverruled",
 		},
 		{
@@ -29,7 +29,7 @@ func init() {
 		},
 		{
 			name: "verified_voter_is_observed", file: "core/replica/observation.go",
-			original: "return flags&quorum.Lost != 0 ||", replacement: "return true ||",
+			original: "isUnverified := flags&quorum.Lost != 0 ||", replacement: "isUnverified := true ||",
 			testPackage: "core/engine", testName: "TestObservedVoterStaysUnverifiedAcrossRestart",
 		},
 		{
@@ -60,7 +60,7 @@ func init() {
 		{
 			name: "observed_voters_are_not_absent", file: "core/quorum/voters.go",
 			original: "missing|replies.Lost", replacement: "missing&^replies.Observed|replies.Lost",
-			testPackage: "core/engine", testName: "TestTrustedDisksBesideOneDiskThatRanElsewhereHideNoWrite",
+			testPackage: "core/engine", testName: "TestObservedOldDiskBesideDeadVoterHidesNoWrite",
 		},
 	}...)
 }

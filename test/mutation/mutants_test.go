@@ -75,7 +75,7 @@ var mutants = []mutant{
 	},
 	{
 		name: "late_witness_overrides_operator", file: "core/engine/engine.go",
-		original: "e.acceptDisk()", replacement: "e.TrustDisk()",
+		original: "e.acceptDisk()", replacement: "e.TrustDisk(0)",
 		testPackage: "core/engine", testName: "TestLateWitnessDoesNotRestoreClearedMarks",
 	},
 	{

@@ -2823,10 +2823,81 @@ func (x *ClearLostStateResponse) GetNodes() []string {
 	return nil
 }
 
+type GrantTrustRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in TrustDisksRequest.
+	FencedNodes []string `protobuf:"bytes,1,rep,name=fenced_nodes,json=fencedNodes,proto3" json:"fenced_nodes,omitempty"`
+	Rebooted    bool     `protobuf:"varint,2,opt,name=rebooted,proto3" json:"rebooted,omitempty"`
+	// The node that was called sets these two when it passes the call on to each node. Callers leave them empty.
+	Node          string `protobuf:"bytes,3,opt,name=node,proto3" json:"node,omitempty"`
+	TrustId       uint64 `protobuf:"fixed64,4,opt,name=trust_id,json=trustId,proto3" json:"trust_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GrantTrustRequest) Reset() {
+	*x = GrantTrustRequest{}
+	mi := &file_wqkv_v1_admin_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GrantTrustRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GrantTrustRequest) ProtoMessage() {}
+
+func (x *GrantTrustRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_wqkv_v1_admin_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GrantTrustRequest.ProtoReflect.Descriptor instead.
+func (*GrantTrustRequest) Descriptor() ([]byte, []int) {
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *GrantTrustRequest) GetFencedNodes() []string {
+	if x != nil {
+		return x.FencedNodes
+	}
+	return nil
+}
+
+func (x *GrantTrustRequest) GetRebooted() bool {
+	if x != nil {
+		return x.Rebooted
+	}
+	return false
+}
+
+func (x *GrantTrustRequest) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *GrantTrustRequest) GetTrustId() uint64 {
+	if x != nil {
+		return x.TrustId
+	}
+	return 0
+}
+
 type TrustDisksRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Node  string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
-	// Trust the disk of every node that answers, instead of one.
+	// Refused, since one node is no quorum.
+	Node string `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	// Required.
 	AllNodes bool `protobuf:"varint,2,opt,name=all_nodes,json=allNodes,proto3" json:"all_nodes,omitempty"`
 	// The nodes whose earlier machines were rebooted or powered off. Any other node that has changed machines refuses.
 	FencedNodes []string `protobuf:"bytes,3,rep,name=fenced_nodes,json=fencedNodes,proto3" json:"fenced_nodes,omitempty"`
@@ -2838,7 +2909,7 @@ type TrustDisksRequest struct {
 
 func (x *TrustDisksRequest) Reset() {
 	*x = TrustDisksRequest{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[30]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2850,7 +2921,7 @@ func (x *TrustDisksRequest) String() string {
 func (*TrustDisksRequest) ProtoMessage() {}
 
 func (x *TrustDisksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[30]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2863,7 +2934,7 @@ func (x *TrustDisksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrustDisksRequest.ProtoReflect.Descriptor instead.
 func (*TrustDisksRequest) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{30}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *TrustDisksRequest) GetNode() string {
@@ -2897,17 +2968,19 @@ func (x *TrustDisksRequest) GetRebooted() bool {
 type TrustDisksResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Nodes []string               `protobuf:"bytes,1,rep,name=nodes,proto3" json:"nodes,omitempty"`
-	// With all_nodes: the nodes that did not answer, refused, or do not support the call.
+	// The nodes that did not answer, refused, or do not support the call.
 	UnconfirmedNodes []string `protobuf:"bytes,2,rep,name=unconfirmed_nodes,json=unconfirmedNodes,proto3" json:"unconfirmed_nodes,omitempty"`
-	// With all_nodes: the error of each node that refused.
-	Refusals      []string `protobuf:"bytes,3,rep,name=refusals,proto3" json:"refusals,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The error of each node that refused.
+	Refusals []string `protobuf:"bytes,3,rep,name=refusals,proto3" json:"refusals,omitempty"`
+	// The shards that do not serve, and in which nodes are no write quorum.
+	WaitingShardCount uint32 `protobuf:"varint,4,opt,name=waiting_shard_count,json=waitingShardCount,proto3" json:"waiting_shard_count,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *TrustDisksResponse) Reset() {
 	*x = TrustDisksResponse{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[31]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2919,7 +2992,7 @@ func (x *TrustDisksResponse) String() string {
 func (*TrustDisksResponse) ProtoMessage() {}
 
 func (x *TrustDisksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[31]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2932,7 +3005,7 @@ func (x *TrustDisksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrustDisksResponse.ProtoReflect.Descriptor instead.
 func (*TrustDisksResponse) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{31}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *TrustDisksResponse) GetNodes() []string {
@@ -2956,6 +3029,13 @@ func (x *TrustDisksResponse) GetRefusals() []string {
 	return nil
 }
 
+func (x *TrustDisksResponse) GetWaitingShardCount() uint32 {
+	if x != nil {
+		return x.WaitingShardCount
+	}
+	return 0
+}
+
 type InstallMapRequest struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	EncodedMap []byte                 `protobuf:"bytes,1,opt,name=encoded_map,json=encodedMap,proto3" json:"encoded_map,omitempty"`
@@ -2967,7 +3047,7 @@ type InstallMapRequest struct {
 
 func (x *InstallMapRequest) Reset() {
 	*x = InstallMapRequest{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[32]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2979,7 +3059,7 @@ func (x *InstallMapRequest) String() string {
 func (*InstallMapRequest) ProtoMessage() {}
 
 func (x *InstallMapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[32]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2992,7 +3072,7 @@ func (x *InstallMapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InstallMapRequest.ProtoReflect.Descriptor instead.
 func (*InstallMapRequest) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{32}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *InstallMapRequest) GetEncodedMap() []byte {
@@ -3017,7 +3097,7 @@ type InstallMapResponse struct {
 
 func (x *InstallMapResponse) Reset() {
 	*x = InstallMapResponse{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[33]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3029,7 +3109,7 @@ func (x *InstallMapResponse) String() string {
 func (*InstallMapResponse) ProtoMessage() {}
 
 func (x *InstallMapResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[33]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3042,7 +3122,7 @@ func (x *InstallMapResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InstallMapResponse.ProtoReflect.Descriptor instead.
 func (*InstallMapResponse) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{33}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{34}
 }
 
 // PaymentStatus describes the money that is in no key. Amounts stop at the largest int64.
@@ -3068,7 +3148,7 @@ type PaymentStatus struct {
 
 func (x *PaymentStatus) Reset() {
 	*x = PaymentStatus{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[34]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3080,7 +3160,7 @@ func (x *PaymentStatus) String() string {
 func (*PaymentStatus) ProtoMessage() {}
 
 func (x *PaymentStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[34]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3093,7 +3173,7 @@ func (x *PaymentStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PaymentStatus.ProtoReflect.Descriptor instead.
 func (*PaymentStatus) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{34}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *PaymentStatus) GetHoldCount() int64 {
@@ -3424,16 +3504,22 @@ const file_wqkv_v1_admin_proto_rawDesc = "" +
 	"\tall_nodes\x18\x02 \x01(\bR\ballNodes\x12#\n" +
 	"\raccept_damage\x18\x03 \x01(\bR\facceptDamage\".\n" +
 	"\x16ClearLostStateResponse\x12\x14\n" +
-	"\x05nodes\x18\x01 \x03(\tR\x05nodes\"\x83\x01\n" +
+	"\x05nodes\x18\x01 \x03(\tR\x05nodes\"\x81\x01\n" +
+	"\x11GrantTrustRequest\x12!\n" +
+	"\ffenced_nodes\x18\x01 \x03(\tR\vfencedNodes\x12\x1a\n" +
+	"\brebooted\x18\x02 \x01(\bR\brebooted\x12\x12\n" +
+	"\x04node\x18\x03 \x01(\tR\x04node\x12\x19\n" +
+	"\btrust_id\x18\x04 \x01(\x06R\atrustId\"\x83\x01\n" +
 	"\x11TrustDisksRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x1b\n" +
 	"\tall_nodes\x18\x02 \x01(\bR\ballNodes\x12!\n" +
 	"\ffenced_nodes\x18\x03 \x03(\tR\vfencedNodes\x12\x1a\n" +
-	"\brebooted\x18\x04 \x01(\bR\brebooted\"s\n" +
+	"\brebooted\x18\x04 \x01(\bR\brebooted\"\xa3\x01\n" +
 	"\x12TrustDisksResponse\x12\x14\n" +
 	"\x05nodes\x18\x01 \x03(\tR\x05nodes\x12+\n" +
 	"\x11unconfirmed_nodes\x18\x02 \x03(\tR\x10unconfirmedNodes\x12\x1a\n" +
-	"\brefusals\x18\x03 \x03(\tR\brefusals\"\xc8\x01\n" +
+	"\brefusals\x18\x03 \x03(\tR\brefusals\x12.\n" +
+	"\x13waiting_shard_count\x18\x04 \x01(\rR\x11waitingShardCount\"\xc8\x01\n" +
 	"\x11InstallMapRequest\x12\x1f\n" +
 	"\vencoded_map\x18\x01 \x01(\fR\n" +
 	"encodedMap\x12Q\n" +
@@ -3452,7 +3538,7 @@ const file_wqkv_v1_admin_proto_rawDesc = "" +
 	"\x0etransit_amount\x18\x05 \x01(\x03R\rtransitAmount\x12#\n" +
 	"\rstalled_count\x18\x06 \x01(\x03R\fstalledCount\x128\n" +
 	"\x18idempotency_record_count\x18\a \x01(\x03R\x16idempotencyRecordCount\x12,\n" +
-	"\x12stopped_link_count\x18\b \x01(\x03R\x10stoppedLinkCount2\x98\b\n" +
+	"\x12stopped_link_count\x18\b \x01(\x03R\x10stoppedLinkCount2\xdf\b\n" +
 	"\x05Admin\x12=\n" +
 	"\vGetNodeInfo\x12\x1b.wqkv.v1.GetNodeInfoRequest\x1a\x11.wqkv.v1.NodeInfo\x123\n" +
 	"\x04Init\x12\x14.wqkv.v1.InitRequest\x1a\x15.wqkv.v1.InitResponse\x12C\n" +
@@ -3468,6 +3554,8 @@ const file_wqkv_v1_admin_proto_rawDesc = "" +
 	"\bSetFault\x12\x18.wqkv.v1.SetFaultRequest\x1a\x19.wqkv.v1.SetFaultResponse\x12T\n" +
 	"\x0fGetShardDigests\x12\x1f.wqkv.v1.GetShardDigestsRequest\x1a .wqkv.v1.GetShardDigestsResponse\x12Q\n" +
 	"\x0eClearLostState\x12\x1e.wqkv.v1.ClearLostStateRequest\x1a\x1f.wqkv.v1.ClearLostStateResponse\x12E\n" +
+	"\n" +
+	"GrantTrust\x12\x1a.wqkv.v1.GrantTrustRequest\x1a\x1b.wqkv.v1.TrustDisksResponse\x12E\n" +
 	"\n" +
 	"TrustDisks\x12\x1a.wqkv.v1.TrustDisksRequest\x1a\x1b.wqkv.v1.TrustDisksResponse\x12E\n" +
 	"\n" +
@@ -3485,7 +3573,7 @@ func file_wqkv_v1_admin_proto_rawDescGZIP() []byte {
 	return file_wqkv_v1_admin_proto_rawDescData
 }
 
-var file_wqkv_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
+var file_wqkv_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_wqkv_v1_admin_proto_goTypes = []any{
 	(*ClusterSettings)(nil),         // 0: wqkv.v1.ClusterSettings
 	(*GetNodeInfoRequest)(nil),      // 1: wqkv.v1.GetNodeInfoRequest
@@ -3517,57 +3605,58 @@ var file_wqkv_v1_admin_proto_goTypes = []any{
 	(*GetShardDigestsResponse)(nil), // 27: wqkv.v1.GetShardDigestsResponse
 	(*ClearLostStateRequest)(nil),   // 28: wqkv.v1.ClearLostStateRequest
 	(*ClearLostStateResponse)(nil),  // 29: wqkv.v1.ClearLostStateResponse
-	(*TrustDisksRequest)(nil),       // 30: wqkv.v1.TrustDisksRequest
-	(*TrustDisksResponse)(nil),      // 31: wqkv.v1.TrustDisksResponse
-	(*InstallMapRequest)(nil),       // 32: wqkv.v1.InstallMapRequest
-	(*InstallMapResponse)(nil),      // 33: wqkv.v1.InstallMapResponse
-	(*PaymentStatus)(nil),           // 34: wqkv.v1.PaymentStatus
-	nil,                             // 35: wqkv.v1.InitResponse.OmittedAddressesEntry
-	nil,                             // 36: wqkv.v1.NodeStatus.CountersEntry
-	nil,                             // 37: wqkv.v1.SetFaultRequest.LinkDelaysEntry
-	nil,                             // 38: wqkv.v1.InstallMapRequest.AddressHintsEntry
-	(*durationpb.Duration)(nil),     // 39: google.protobuf.Duration
-	(*Load)(nil),                    // 40: wqkv.v1.Load
-	(*Event)(nil),                   // 41: wqkv.v1.Event
+	(*GrantTrustRequest)(nil),       // 30: wqkv.v1.GrantTrustRequest
+	(*TrustDisksRequest)(nil),       // 31: wqkv.v1.TrustDisksRequest
+	(*TrustDisksResponse)(nil),      // 32: wqkv.v1.TrustDisksResponse
+	(*InstallMapRequest)(nil),       // 33: wqkv.v1.InstallMapRequest
+	(*InstallMapResponse)(nil),      // 34: wqkv.v1.InstallMapResponse
+	(*PaymentStatus)(nil),           // 35: wqkv.v1.PaymentStatus
+	nil,                             // 36: wqkv.v1.InitResponse.OmittedAddressesEntry
+	nil,                             // 37: wqkv.v1.NodeStatus.CountersEntry
+	nil,                             // 38: wqkv.v1.SetFaultRequest.LinkDelaysEntry
+	nil,                             // 39: wqkv.v1.InstallMapRequest.AddressHintsEntry
+	(*durationpb.Duration)(nil),     // 40: google.protobuf.Duration
+	(*Load)(nil),                    // 41: wqkv.v1.Load
+	(*Event)(nil),                   // 42: wqkv.v1.Event
 }
 var file_wqkv_v1_admin_proto_depIdxs = []int32{
-	39, // 0: wqkv.v1.ClusterSettings.request_retention:type_name -> google.protobuf.Duration
-	39, // 1: wqkv.v1.ClusterSettings.rebuild_delay:type_name -> google.protobuf.Duration
-	39, // 2: wqkv.v1.ClusterSettings.idempotency_retention:type_name -> google.protobuf.Duration
+	40, // 0: wqkv.v1.ClusterSettings.request_retention:type_name -> google.protobuf.Duration
+	40, // 1: wqkv.v1.ClusterSettings.rebuild_delay:type_name -> google.protobuf.Duration
+	40, // 2: wqkv.v1.ClusterSettings.idempotency_retention:type_name -> google.protobuf.Duration
 	0,  // 3: wqkv.v1.InitRequest.settings:type_name -> wqkv.v1.ClusterSettings
 	0,  // 4: wqkv.v1.InitResponse.settings:type_name -> wqkv.v1.ClusterSettings
-	35, // 5: wqkv.v1.InitResponse.omitted_addresses:type_name -> wqkv.v1.InitResponse.OmittedAddressesEntry
+	36, // 5: wqkv.v1.InitResponse.omitted_addresses:type_name -> wqkv.v1.InitResponse.OmittedAddressesEntry
 	5,  // 6: wqkv.v1.ShardStatus.members:type_name -> wqkv.v1.Member
 	5,  // 7: wqkv.v1.ShardStatus.previous_members:type_name -> wqkv.v1.Member
-	34, // 8: wqkv.v1.ShardStatus.payments:type_name -> wqkv.v1.PaymentStatus
+	35, // 8: wqkv.v1.ShardStatus.payments:type_name -> wqkv.v1.PaymentStatus
 	2,  // 9: wqkv.v1.NodeStatus.info:type_name -> wqkv.v1.NodeInfo
 	6,  // 10: wqkv.v1.NodeStatus.shards:type_name -> wqkv.v1.ShardStatus
 	7,  // 11: wqkv.v1.NodeStatus.peers:type_name -> wqkv.v1.PeerHealth
-	36, // 12: wqkv.v1.NodeStatus.counters:type_name -> wqkv.v1.NodeStatus.CountersEntry
-	40, // 13: wqkv.v1.NodeStatus.load:type_name -> wqkv.v1.Load
-	41, // 14: wqkv.v1.NodeStatus.events:type_name -> wqkv.v1.Event
+	37, // 12: wqkv.v1.NodeStatus.counters:type_name -> wqkv.v1.NodeStatus.CountersEntry
+	41, // 13: wqkv.v1.NodeStatus.load:type_name -> wqkv.v1.Load
+	42, // 14: wqkv.v1.NodeStatus.events:type_name -> wqkv.v1.Event
 	8,  // 15: wqkv.v1.NodeStatus.suppressions:type_name -> wqkv.v1.Suppression
 	9,  // 16: wqkv.v1.NodeStatus.blocked_moves:type_name -> wqkv.v1.BlockedMove
-	40, // 17: wqkv.v1.NodeSummary.load:type_name -> wqkv.v1.Load
+	41, // 17: wqkv.v1.NodeSummary.load:type_name -> wqkv.v1.Load
 	8,  // 18: wqkv.v1.NodeSummary.suppressions:type_name -> wqkv.v1.Suppression
 	0,  // 19: wqkv.v1.ClusterStatus.settings:type_name -> wqkv.v1.ClusterSettings
 	13, // 20: wqkv.v1.ClusterStatus.nodes:type_name -> wqkv.v1.NodeSummary
 	6,  // 21: wqkv.v1.ClusterStatus.shards:type_name -> wqkv.v1.ShardStatus
-	40, // 22: wqkv.v1.ClusterStatus.load:type_name -> wqkv.v1.Load
-	41, // 23: wqkv.v1.ClusterStatus.events:type_name -> wqkv.v1.Event
-	34, // 24: wqkv.v1.ClusterStatus.payments:type_name -> wqkv.v1.PaymentStatus
+	41, // 22: wqkv.v1.ClusterStatus.load:type_name -> wqkv.v1.Load
+	42, // 23: wqkv.v1.ClusterStatus.events:type_name -> wqkv.v1.Event
+	35, // 24: wqkv.v1.ClusterStatus.payments:type_name -> wqkv.v1.PaymentStatus
 	9,  // 25: wqkv.v1.ClusterStatus.blocked_moves:type_name -> wqkv.v1.BlockedMove
 	5,  // 26: wqkv.v1.ReweightRequest.members:type_name -> wqkv.v1.Member
-	39, // 27: wqkv.v1.SetFaultRequest.network_delay:type_name -> google.protobuf.Duration
-	39, // 28: wqkv.v1.SetFaultRequest.disk_delay:type_name -> google.protobuf.Duration
-	37, // 29: wqkv.v1.SetFaultRequest.link_delays:type_name -> wqkv.v1.SetFaultRequest.LinkDelaysEntry
+	40, // 27: wqkv.v1.SetFaultRequest.network_delay:type_name -> google.protobuf.Duration
+	40, // 28: wqkv.v1.SetFaultRequest.disk_delay:type_name -> google.protobuf.Duration
+	38, // 29: wqkv.v1.SetFaultRequest.link_delays:type_name -> wqkv.v1.SetFaultRequest.LinkDelaysEntry
 	23, // 30: wqkv.v1.SetFaultRequest.stall_duration:type_name -> wqkv.v1.DurationRange
 	23, // 31: wqkv.v1.SetFaultRequest.late_delay:type_name -> wqkv.v1.DurationRange
-	39, // 32: wqkv.v1.DurationRange.min:type_name -> google.protobuf.Duration
-	39, // 33: wqkv.v1.DurationRange.max:type_name -> google.protobuf.Duration
+	40, // 32: wqkv.v1.DurationRange.min:type_name -> google.protobuf.Duration
+	40, // 33: wqkv.v1.DurationRange.max:type_name -> google.protobuf.Duration
 	26, // 34: wqkv.v1.GetShardDigestsResponse.digests:type_name -> wqkv.v1.ShardDigest
-	38, // 35: wqkv.v1.InstallMapRequest.address_hints:type_name -> wqkv.v1.InstallMapRequest.AddressHintsEntry
-	39, // 36: wqkv.v1.SetFaultRequest.LinkDelaysEntry.value:type_name -> google.protobuf.Duration
+	39, // 35: wqkv.v1.InstallMapRequest.address_hints:type_name -> wqkv.v1.InstallMapRequest.AddressHintsEntry
+	40, // 36: wqkv.v1.SetFaultRequest.LinkDelaysEntry.value:type_name -> google.protobuf.Duration
 	1,  // 37: wqkv.v1.Admin.GetNodeInfo:input_type -> wqkv.v1.GetNodeInfoRequest
 	3,  // 38: wqkv.v1.Admin.Init:input_type -> wqkv.v1.InitRequest
 	10, // 39: wqkv.v1.Admin.GetNodeStatus:input_type -> wqkv.v1.GetNodeStatusRequest
@@ -3581,25 +3670,27 @@ var file_wqkv_v1_admin_proto_depIdxs = []int32{
 	22, // 47: wqkv.v1.Admin.SetFault:input_type -> wqkv.v1.SetFaultRequest
 	25, // 48: wqkv.v1.Admin.GetShardDigests:input_type -> wqkv.v1.GetShardDigestsRequest
 	28, // 49: wqkv.v1.Admin.ClearLostState:input_type -> wqkv.v1.ClearLostStateRequest
-	30, // 50: wqkv.v1.Admin.TrustDisks:input_type -> wqkv.v1.TrustDisksRequest
-	32, // 51: wqkv.v1.Admin.InstallMap:input_type -> wqkv.v1.InstallMapRequest
-	2,  // 52: wqkv.v1.Admin.GetNodeInfo:output_type -> wqkv.v1.NodeInfo
-	4,  // 53: wqkv.v1.Admin.Init:output_type -> wqkv.v1.InitResponse
-	11, // 54: wqkv.v1.Admin.GetNodeStatus:output_type -> wqkv.v1.NodeStatus
-	14, // 55: wqkv.v1.Admin.GetClusterStatus:output_type -> wqkv.v1.ClusterStatus
-	6,  // 56: wqkv.v1.Admin.ShowShard:output_type -> wqkv.v1.ShardStatus
-	6,  // 57: wqkv.v1.Admin.Reweight:output_type -> wqkv.v1.ShardStatus
-	21, // 58: wqkv.v1.Admin.AddNodes:output_type -> wqkv.v1.MembershipResponse
-	21, // 59: wqkv.v1.Admin.DrainNode:output_type -> wqkv.v1.MembershipResponse
-	21, // 60: wqkv.v1.Admin.RemoveNode:output_type -> wqkv.v1.MembershipResponse
-	21, // 61: wqkv.v1.Admin.ReplaceNode:output_type -> wqkv.v1.MembershipResponse
-	24, // 62: wqkv.v1.Admin.SetFault:output_type -> wqkv.v1.SetFaultResponse
-	27, // 63: wqkv.v1.Admin.GetShardDigests:output_type -> wqkv.v1.GetShardDigestsResponse
-	29, // 64: wqkv.v1.Admin.ClearLostState:output_type -> wqkv.v1.ClearLostStateResponse
-	31, // 65: wqkv.v1.Admin.TrustDisks:output_type -> wqkv.v1.TrustDisksResponse
-	33, // 66: wqkv.v1.Admin.InstallMap:output_type -> wqkv.v1.InstallMapResponse
-	52, // [52:67] is the sub-list for method output_type
-	37, // [37:52] is the sub-list for method input_type
+	30, // 50: wqkv.v1.Admin.GrantTrust:input_type -> wqkv.v1.GrantTrustRequest
+	31, // 51: wqkv.v1.Admin.TrustDisks:input_type -> wqkv.v1.TrustDisksRequest
+	33, // 52: wqkv.v1.Admin.InstallMap:input_type -> wqkv.v1.InstallMapRequest
+	2,  // 53: wqkv.v1.Admin.GetNodeInfo:output_type -> wqkv.v1.NodeInfo
+	4,  // 54: wqkv.v1.Admin.Init:output_type -> wqkv.v1.InitResponse
+	11, // 55: wqkv.v1.Admin.GetNodeStatus:output_type -> wqkv.v1.NodeStatus
+	14, // 56: wqkv.v1.Admin.GetClusterStatus:output_type -> wqkv.v1.ClusterStatus
+	6,  // 57: wqkv.v1.Admin.ShowShard:output_type -> wqkv.v1.ShardStatus
+	6,  // 58: wqkv.v1.Admin.Reweight:output_type -> wqkv.v1.ShardStatus
+	21, // 59: wqkv.v1.Admin.AddNodes:output_type -> wqkv.v1.MembershipResponse
+	21, // 60: wqkv.v1.Admin.DrainNode:output_type -> wqkv.v1.MembershipResponse
+	21, // 61: wqkv.v1.Admin.RemoveNode:output_type -> wqkv.v1.MembershipResponse
+	21, // 62: wqkv.v1.Admin.ReplaceNode:output_type -> wqkv.v1.MembershipResponse
+	24, // 63: wqkv.v1.Admin.SetFault:output_type -> wqkv.v1.SetFaultResponse
+	27, // 64: wqkv.v1.Admin.GetShardDigests:output_type -> wqkv.v1.GetShardDigestsResponse
+	29, // 65: wqkv.v1.Admin.ClearLostState:output_type -> wqkv.v1.ClearLostStateResponse
+	32, // 66: wqkv.v1.Admin.GrantTrust:output_type -> wqkv.v1.TrustDisksResponse
+	32, // 67: wqkv.v1.Admin.TrustDisks:output_type -> wqkv.v1.TrustDisksResponse
+	34, // 68: wqkv.v1.Admin.InstallMap:output_type -> wqkv.v1.InstallMapResponse
+	53, // [53:69] is the sub-list for method output_type
+	37, // [37:53] is the sub-list for method input_type
 	37, // [37:37] is the sub-list for extension type_name
 	37, // [37:37] is the sub-list for extension extendee
 	0,  // [0:37] is the sub-list for field type_name
@@ -3626,7 +3717,7 @@ func file_wqkv_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wqkv_v1_admin_proto_rawDesc), len(file_wqkv_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   39,
+			NumMessages:   40,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

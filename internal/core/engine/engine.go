@@ -127,16 +127,13 @@ func (e *Engine) SetResourceLimit(message string) { e.resourceLimit = message }
 func (e *Engine) BeginShutdown() { e.shuttingDown = true }
 
 // ClearLostState removes the lost-state marks, on an operator's word that the data is complete.
+// The disk stays unverified: that word says nothing about the other members of a quorum.
 func (e *Engine) ClearLostState() {
-	e.ClearLostMarks()
-	e.markDiskVerified()
-}
-
-// ClearLostMarks is ClearLostState for a disk that must stay unverified, because its earlier process may return.
-func (e *Engine) ClearLostMarks() {
 	e.setLostState(false)
 	e.acceptDisk()
-	e.env.TrustCount++
+	for _, hosted := range e.shardList {
+		hosted.OverruleCommitReports()
+	}
 }
 
 func (e *Engine) setLostState(lost bool) {

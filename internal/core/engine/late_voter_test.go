@@ -40,7 +40,7 @@ func TestSlowVotersAreNotOverruledByDiskThatRanElsewhere(t *testing.T) {
 		image, marker := c.copyDisk(3, memfs.AsImage), c.nodes[3].marker
 		c.crash(4, 5)
 		c.start(3)
-		c.nodes[3].engine.TrustDisk()
+		c.trustDisks(1, 2, 3)
 		c.waitForRecovery(3)
 		c.Put(c.WaitForLeader(1, 2, 3), "acknowledged")
 		c.crash(3)
@@ -104,7 +104,7 @@ func TestObservedVoterStaysUnverifiedAcrossRestart(t *testing.T) {
 }
 
 // A stalled disk records nothing, so after a reboot node 4 cannot know that it revoked its verification, and the operator's word for it is true.
-// If the second machine of node 3 had committed a write without nodes 4 and 5, the later return of its first disk would hide it.
+// It does not cover the first disk of node 3, which would hide any write of its second machine.
 func TestTrustedDisksBesideOneDiskThatRanElsewhereHideNoWrite(t *testing.T) {
 	for name, stalled := range map[string][]quorum.NodeID{"node 5 is stalled too": {4, 5}, "node 5 is dead": {4}} {
 		t.Run(name, func(t *testing.T) {
@@ -122,14 +122,35 @@ func TestTrustedDisksBesideOneDiskThatRanElsewhereHideNoWrite(t *testing.T) {
 
 			c.crash(allNodes...)
 			c.start(4, 5)
-			c.nodes[4].engine.TrustDisk()
-			c.nodes[5].engine.TrustDisk()
+			c.trustDisks(4, 5)
 			c.nodes[3].disk, c.nodes[3].marker = image, marker
 			c.restartProcess(3)
-			c.waitForRecovery(3, 4, 5)
+			c.expectReadsRefused(3)
+			c.restartProcess(1, 2)
+			c.waitForRecovery(allNodes...)
 			c.expectValue(expected, 3, 4, 5)
 		})
 	}
+}
+
+// Only the dead node 5 has the write, so the old disk of the observed node 4 must count as absent.
+func TestObservedOldDiskBesideDeadVoterHidesNoWrite(t *testing.T) {
+	c := startCluster(t)
+	c.crash(2, 3)
+	first := c.copyDisk(1, memfs.AsImage)
+	fourth := c.copyDisk(4, memfs.AsImage)
+	c.Put(1, "new")
+	c.crash(5)
+	c.replaceDisk(1, first)
+	c.replaceDisk(4, fourth)
+	c.failDisk(4)
+	c.restartProcess(2, 3)
+	c.expectReadsRefused(2)
+	if leader := c.FindLeader(1, 2, 3); leader != 0 {
+		t.Fatalf("node %d leads without the write", leader)
+	}
+	c.restartProcess(4, 5)
+	c.expectValue("new", 2)
 }
 
 func TestRebootsBesideFailedDiskRecoverAlone(t *testing.T) {

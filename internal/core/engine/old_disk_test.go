@@ -27,7 +27,7 @@ func TestOldDiskBehindFlushMarkerHasLostState(t *testing.T) {
 	c := hideLastCopies(t)
 	c.restartProcess(1, 4, 5)
 	c.ExpectFlags(1, true, true)
-	c.nodes[1].engine.TrustDisk()
+	c.trustDisks(1, 4, 5)
 	c.expectReadsRefused(4)
 	c.restartProcess(2)
 	c.expectValue("new", 1, 4, 5)
@@ -92,9 +92,7 @@ func TestPowerLossWithTwoDeadVotersNeedsOperator(t *testing.T) {
 	c.crash(4, 5)
 	c.start(1, 2, 3)
 	c.expectReadsRefused(1)
-	for _, n := range c.nodes[1:4] {
-		n.engine.TrustDisk()
-	}
+	c.trustDisks(1, 2, 3)
 	c.expectValue("old", 1, 2, 3)
 	c.Put(c.WaitForLeader(1, 2, 3), "new")
 }
@@ -134,7 +132,7 @@ func TestReplicaHaltsWhenLeaderContradictsCommittedEntry(t *testing.T) {
 	c.Partition(3, 4, 5)
 	c.replaceDisk(3, image)
 	c.Advance(settleDelay)
-	c.nodes[3].engine.TrustDisk()
+	c.trustDisks(3, 4, 5)
 	c.Put(c.WaitForLeader(3, 4, 5), "other")
 	c.Heal()
 	for range 2 {

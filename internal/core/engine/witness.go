@@ -9,6 +9,7 @@ import (
 	"bunting.example/wqkv/internal/base/codec"
 	"bunting.example/wqkv/internal/core/placement"
 	"bunting.example/wqkv/internal/core/quorum"
+	"bunting.example/wqkv/internal/core/replica"
 )
 
 // Witnesses expose a disk rollback that leaves no local sign. A node numbers its
@@ -160,13 +161,15 @@ func (e *Engine) acceptDisk() {
 	e.log.needsWrite = e.log.needsWrite || len(e.shardList) > 0
 }
 
-// IsDiskVerified reports that the flush marker, a recovery or an operator has shown the disk to be current.
+// IsDiskVerified reports that the flush marker or a recovery has shown the disk to be current.
 func (e *Engine) IsDiskVerified() bool { return e.env.IsDiskVerified }
 
-// TrustDisk takes an operator's word that the disk is current. Lost-state marks stay.
-func (e *Engine) TrustDisk() {
-	e.env.TrustCount++
-	e.markDiskVerified()
+// TrustDisk takes an operator's word that the disks of all nodes that receive id are current.
+// Lost-state marks stay, and the disk is verified only once its replicas have recovered.
+func (e *Engine) TrustDisk(id replica.TrustID) {
+	for _, hosted := range e.shardList {
+		hosted.Trust(id)
+	}
 }
 
 func (h *replicaHost) MarkDiskUnverified() {

@@ -33,11 +33,11 @@ const (
 	Lost
 	// Waiting: a recovering replica has not yet heard from every witness, or waited the recovery timeout.
 	Waiting
-	// Verified: the machine's memory, or an operator, says that the disk of a recovering replica is current.
+	// Verified: the machine's memory says that the disk of a recovering replica is current.
 	// The flag is positive, so that a release without it never looks verified.
 	Verified
-	// Trusted: an operator has said so during this recovery, which overrides a coordinator's doubt about Verified.
-	Trusted
+	// Unobservable: the replica may count in a trusted quorum, so no coordinator may take it for unverified by observing it.
+	Unobservable
 	// Unflushed marks the early copy of a reply that waits for a flush. It can only make a member observed.
 	Unflushed
 )
@@ -49,6 +49,8 @@ type Replies struct {
 	Silent Set
 	// Observed members have not accepted, but have shown that they know of nothing that the coordinator lacks.
 	Observed Set
+	// Trusted members replied from the incarnation that received the same trust command as the coordinator.
+	Trusted Set
 }
 
 // Add records an accepting reply with the flags that it carried.
@@ -159,11 +161,19 @@ func (t *indexedTable) hasQuorum(kind Kind, replies Replies) bool {
 	if missing == 0 && t.sumVotes(replies.Lost) < t.thresholds[Write] {
 		return true
 	}
+	if missing&^replies.Silent != 0 {
+		return false
+	}
+	counted := replies.Accepted &^ replies.Lost &^ replies.Waiting
+	// The operator's word covers only the members that received it, so they must intersect every write quorum by themselves.
+	if t.sumVotes(counted&replies.Trusted) >= threshold {
+		return true
+	}
 	oldDiskCount := t.maxOldDisks
 	if missing&^replies.Observed == 0 {
 		oldDiskCount = 1 // every voter has replied, as under rule B, but not durably
 	}
-	return missing&^replies.Silent == 0 && t.sumVotes(replies.Accepted&^replies.Lost&^replies.Waiting) >= threshold &&
+	return t.sumVotes(counted) >= threshold &&
 		t.toleratesOldDisks(kind, missing|replies.Lost, replies.Recovering&^replies.Verified, oldDiskCount)
 }
 

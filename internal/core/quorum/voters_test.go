@@ -27,22 +27,27 @@ func drawTable(random *rand.Rand) Table {
 
 type memberState struct {
 	accepted, silent bool
+	isVouchedFor     bool
 	flags            Flags
 }
 
-// hasQuorumNaively restates the three rules one member at a time.
+// hasQuorumNaively restates the four rules one member at a time.
 func hasQuorumNaively(table Table, kind Kind, states map[NodeID]memberState) bool {
 	threshold := table.GetEffectiveReadThreshold()
 	if kind == Write {
 		threshold = table.WriteThreshold
 	}
 	normalVotes, lostVotes, trustedVotes, missingVotes, oldVotes := 0, 0, 0, 0, 0
+	vouchedVotes := 0
 	var unverifiedVotes []int
 	allAccepted, allButSilentAccepted := true, true
 	for _, member := range table.Members {
 		state := states[member.Node]
 		if state.accepted && state.flags&(Recovering|Lost|Verified) == Recovering {
 			unverifiedVotes = append(unverifiedVotes, member.Votes)
+		}
+		if state.accepted && state.isVouchedFor && state.flags&(Lost|Waiting) == 0 {
+			vouchedVotes += member.Votes
 		}
 		switch {
 		case member.Votes == 0:
@@ -66,6 +71,7 @@ func hasQuorumNaively(table Table, kind Kind, states map[NodeID]memberState) boo
 	}
 	doubtfulVotes := oldVotes + missingVotes + lostVotes
 	return normalVotes >= threshold || allAccepted && lostVotes < table.WriteThreshold ||
+		allButSilentAccepted && vouchedVotes >= threshold ||
 		allButSilentAccepted && trustedVotes >= threshold && doubtfulVotes < table.WriteThreshold && (kind == Read || doubtfulVotes < table.ReadThreshold)
 }
 
@@ -80,7 +86,10 @@ func TestHasQuorumMatchesNaiveVersion(t *testing.T) {
 		var replies Replies
 		states := map[NodeID]memberState{}
 		for index, node := range voters.Nodes {
-			state := memberState{random.IntN(5) > 0, random.IntN(2) > 0, allFlags[random.IntN(len(allFlags))]}
+			state := memberState{random.IntN(5) > 0, random.IntN(2) > 0, random.IntN(3) == 0, allFlags[random.IntN(len(allFlags))]}
+			if state.isVouchedFor {
+				replies.Trusted = replies.Trusted.With(index)
+			}
 			if states[node] = state; state.accepted {
 				replies.Add(index, state.flags)
 			} else if state.silent {

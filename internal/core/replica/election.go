@@ -214,6 +214,9 @@ func (r *Replica) handleVoteReply(from quorum.NodeID, reply *Message) {
 	case index < 0:
 	case reply.Accepted && !r.election.ballot.replies.Accepted.Has(index):
 		r.election.ballot.replies.Add(index, reply.Flags)
+		if r.isTrusted(from, reply.BootID) {
+			r.election.ballot.replies.Trusted = r.election.ballot.replies.Trusted.With(index)
+		}
 	case !reply.Accepted:
 		r.election.ballot.refused = r.election.ballot.refused.With(index)
 		r.election.ballot.hasRival = r.election.ballot.hasRival || !reply.Position.IsAfter(r.log.last)

@@ -76,8 +76,6 @@ type Env struct {
 	IsDiskVerified bool
 	// LineageID is shared by consecutive processes of which each started on the verified disk of the one before.
 	LineageID uint64
-	// TrustCount rises whenever an operator vouches for the disk.
-	TrustCount uint64
 	// DiskFailed is true after a failed flush; replicas then store and acknowledge nothing.
 	DiskFailed bool
 

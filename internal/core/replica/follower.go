@@ -6,7 +6,7 @@ import (
 	"bunting.example/wqkv/internal/core/quorum"
 )
 
-// acceptLeader returns false, after telling the sender, if the message is from an earlier term.
+// acceptLeader returns false, after telling the sender, if the message is from an earlier term. It also does while the replica must not reply.
 func (r *Replica) acceptLeader(from quorum.NodeID, message *Message) bool {
 	if message.Term < r.state.Term {
 		r.send(from, Message{Kind: NotLeader, Urgent: true})
@@ -21,6 +21,9 @@ func (r *Replica) acceptLeader(from quorum.NodeID, message *Message) bool {
 		r.election.attemptCount = 0
 	}
 	r.election.leaderCheckAt = 0
+	if !r.admitLeaderUnderTrust(from) {
+		return false
+	}
 	if message.BootID == r.recovery.bootID {
 		r.recovery.recoveryIndex = max(r.recovery.recoveryIndex, message.RecoveryIndex)
 	}

@@ -209,7 +209,7 @@ func TestOperatorTrustsDiskThatLacksEntryFromBeforeReboot(t *testing.T) {
 	c.crash(1, 2)
 	c.startOnSecondMachine(3, c.copyDisk(3))
 	c.expectNoLeader(2*recoveryTimeout, 3, 4, 5)
-	c.nodes[3].env.IsDiskVerified, c.nodes[3].env.TrustCount = true, 1
+	c.trustDisks(3, 4, 5)
 	c.Put(c.WaitForLeader(3, 4, 5), "new")
 }
 

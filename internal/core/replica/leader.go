@@ -53,6 +53,7 @@ func (r *Replica) canEverCommit(receivers quorum.Set) bool {
 
 // predictReplies returns the replies of receivers once they no longer wait for witnesses or the recovery timeout.
 func (r *Replica) predictReplies(receivers quorum.Set) (replies quorum.Replies) {
+	replies.Trusted = r.collectTrusted(getLastBootID)
 	for index := range r.members.peers {
 		if receivers.Has(index) {
 			replies.Add(index, r.getLatestFlags(index)&^quorum.Waiting)
@@ -105,7 +106,7 @@ func (r *Replica) AdvanceCommit() {
 	r.leadership.hasNewAcknowledgement = false
 	for candidate := range r.members.peers {
 		index := r.members.peers[candidate].matchIndex
-		if index > r.log.commitIndex && index >= r.leadership.termStartIndex && r.members.hasQuorum(r.env, quorum.Write, r.members.collectAcknowledgements(index)) {
+		if index > r.log.commitIndex && index >= r.leadership.termStartIndex && r.members.hasQuorum(r.env, quorum.Write, r.collectAcknowledgements(index)) {
 			if term := r.log.getTerm(index); term != r.state.Term {
 				invariant.Failf("shard %d: the leader of term %d commits index %d of term %d by counting", r.shard, r.state.Term, index, term)
 			}
@@ -122,7 +123,7 @@ func (r *Replica) AdvanceCommit() {
 func (r *Replica) hedgeWrites() {
 	if r.leadership.broadcastIndex < r.log.last.Index && r.isCommitLate(r.getHedgeDelay(quorum.Write)) {
 		r.leadership.broadcastIndex = r.log.last.Index
-		r.probeMembers(r.getPolicy().Fastest[quorum.Write] &^ r.members.collectAcknowledgements(r.leadership.timedIndex).Accepted)
+		r.probeMembers(r.getPolicy().Fastest[quorum.Write] &^ r.collectAcknowledgements(r.leadership.timedIndex).Accepted)
 		r.env.Counters.Hedges++
 	}
 }

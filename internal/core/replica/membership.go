@@ -67,10 +67,10 @@ func (m *membership) findPeer(node quorum.NodeID) *peer {
 	return nil
 }
 
-func (m *membership) collectAcknowledgements(index uint64) quorum.Replies {
-	var replies quorum.Replies
-	for memberIndex := range m.peers {
-		member := &m.peers[memberIndex]
+func (r *Replica) collectAcknowledgements(index uint64) quorum.Replies {
+	replies := quorum.Replies{Trusted: r.collectTrusted(getAcknowledgedBootID)}
+	for memberIndex := range r.members.peers {
+		member := &r.members.peers[memberIndex]
 		if member.isObserved && !member.mayRecoverEarly {
 			replies.Observed = replies.Observed.With(memberIndex)
 		}

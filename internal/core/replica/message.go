@@ -45,12 +45,14 @@ const (
 	// Probe is between nodes, which answer it at once with Accepted and the same RPCID. It has no shard and no Term.
 	Probe
 	// RecoveryQuery has the sender's Position, and is Urgent if the sender needs a quorum; see recovery_query.go.
-	// With IsAwaited, that quorum needs to observe the receiver. The kinds from here on are extensions.
+	// With IsAwaited, that quorum needs to observe the receiver. RPCID is the sender's TrustID. The kinds from here on are extensions.
 	RecoveryQuery
 	// RecoveryReply has a later Position that is committed, with IsRelayed if the sender lacks it too, or a Payload like PreVoteReply.
 	RecoveryReply
 	// CatchUpNotice asks to keep the entries after Position.Index. With Accepted, the sender has or is receiving the state at that index. It has no Term.
 	CatchUpNotice
+	// TrustReply answers a RecoveryQuery whose TrustID (RPCID) the sender shares. It has BootID and LineageID; see trust.go.
+	TrustReply MessageKind = 56
 )
 
 // Message is a request or reply between two replicas of a shard.

@@ -4,8 +4,8 @@ package replica
 // what its disk has. So it also replies before its flush, and is then observed: it has shown that no quorum of itself and
 // old disks has passed the coordinator. Such a reply is never counted toward a threshold.
 //
-// Only a replica that is itself unverified is observed. Any other could complete a quorum with replaced processes,
-// and might never store the entries that supersede them. So one that a quorum waits for first revokes its verification.
+// Only a replica that is itself unverified, and not trusted, is observed. Any other could complete a quorum with replaced processes,
+// and might never store the entries that supersede them. So one that a quorum waits for first revokes its verification and trust.
 // It must also stay unverified until it has stored those entries, so the leader first moves its recovery entry behind them.
 //
 // Any such reply also ends the wait for its sender, which can say no more after its flush.
@@ -13,7 +13,8 @@ package replica
 import "bunting.example/wqkv/internal/core/quorum"
 
 func canBeObserved(flags quorum.Flags) bool {
-	return flags&quorum.Lost != 0 || flags&(quorum.Recovering|quorum.Verified) == quorum.Recovering
+	isUnverified := flags&quorum.Lost != 0 || flags&(quorum.Recovering|quorum.Verified) == quorum.Recovering
+	return isUnverified && flags&quorum.Unobservable == 0
 }
 
 // sendUnflushedCopy precedes the deferral of reply.
@@ -114,7 +115,7 @@ func (r *Replica) postponeObservedRecoveries() {
 	if !r.isCommitLate(QueueTimeout) {
 		return
 	}
-	replies := r.members.collectAcknowledgements(r.leadership.timedIndex)
+	replies := r.collectAcknowledgements(r.leadership.timedIndex)
 	postponed := r.members.collectObserved() &^ replies.Observed &^ replies.Accepted
 	replies.Silent, replies.Waiting = ^replies.Accepted, 0
 	isBlocked := !r.members.voters.HasQuorum(quorum.Write, replies)

@@ -93,7 +93,7 @@ func TestObservationEndsAtRestartOfAnotherMember(t *testing.T) {
 	second, third := c.copyDisk(2), c.copyDisk(3)
 	c.pause(1)
 	c.pause(4)
-	c.nodes[5].env.IsDiskVerified, c.nodes[5].env.TrustCount = true, 1
+	c.trustDisks(2, 3, 5)
 	c.Put(c.WaitForLeader(2, 3), "new")
 
 	c.crash(5)

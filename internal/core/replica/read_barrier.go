@@ -100,7 +100,7 @@ func (r *Replica) askForPositions(round *readRound, members quorum.Set) (askedCo
 
 // collectPositions returns the members, this replica included, that reported a position not after limit.
 func (r *Replica) collectPositions(round *readRound, limit Position) quorum.Replies {
-	var replies quorum.Replies
+	replies := quorum.Replies{Trusted: r.collectTrusted(round.findBootID)}
 	if r.members.selfIndex >= 0 && !r.getReportedPosition().IsAfter(limit) {
 		replies.Add(r.members.selfIndex, r.getFlags())
 	}

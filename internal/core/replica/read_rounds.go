@@ -37,14 +37,25 @@ type readReply struct {
 	position  Position
 	flags     quorum.Flags
 	lineageID uint64
+	bootID    uint64
 }
 
 func buildReadReply(from quorum.NodeID, reply *Message) readReply {
-	return readReply{from, reply.Position, reply.Flags, reply.LineageID}
+	return readReply{from, reply.Position, reply.Flags, reply.LineageID, reply.BootID}
 }
 
 func (round *readRound) hasReply(node quorum.NodeID) bool {
 	return slices.ContainsFunc(round.replies, func(reply readReply) bool { return reply.node == node })
+}
+
+// findBootID returns that of the member's reply, or 0.
+func (round *readRound) findBootID(member *peer) uint64 {
+	for _, reply := range round.replies {
+		if reply.node == member.node {
+			return reply.bootID
+		}
+	}
+	return 0
 }
 
 func (b *barriers) request() BarrierID {

@@ -12,8 +12,9 @@ type recovery struct {
 	recoveryIndex uint64
 	// flushedIndex is the last flushed entry known to match the current term's leader.
 	flushedIndex uint64
-	// trustCount is Env.TrustCount at the start of the recovery.
-	trustCount uint64
+	trust        trust
+	// ignoresRelays is set by OverruleCommitReports.
+	ignoresRelays bool
 	// isRevoked is set by revokeVerification.
 	isRevoked bool
 	// isLossAccepted is set by AcceptMissingData.
@@ -21,12 +22,9 @@ type recovery struct {
 }
 
 func (r *Replica) beginRecovery() {
-	r.recovery = recovery{bootID: r.env.newBootID(), recovering: true, trustCount: r.env.TrustCount}
+	r.recovery = recovery{bootID: r.env.newBootID(), recovering: true}
 	r.deferred = nil
 }
-
-// isTrusted reports that an operator has vouched for the disk during this recovery.
-func (r *Replica) isTrusted() bool { return r.env.TrustCount != r.recovery.trustCount }
 
 func (r *Replica) finishRecovery() {
 	if !r.recovery.recovering || r.recovery.recoveryIndex == 0 || min(r.recovery.flushedIndex, r.log.commitIndex) < r.recovery.recoveryIndex {
@@ -62,11 +60,11 @@ func (r *Replica) getFlags() quorum.Flags {
 	if !r.env.HasHeardWitnesses {
 		flags |= quorum.Waiting
 	}
-	if r.env.IsDiskVerified && (!r.recovery.isRevoked || r.isTrusted()) {
+	if r.env.IsDiskVerified && !r.recovery.isRevoked {
 		flags |= quorum.Verified
 	}
-	if r.isTrusted() {
-		flags |= quorum.Trusted
+	if r.recovery.trust.id != 0 && canBeObserved(flags) {
+		flags |= quorum.Unobservable
 	}
 	return flags
 }
@@ -103,6 +101,7 @@ func (r *Replica) AcceptMissingData() {
 // NotePeerRestart reacts to a node's new boot ID, so that idle shards recover too.
 func (r *Replica) NotePeerRestart(node quorum.NodeID) {
 	r.forgetLeader(node)
+	r.recovery.trust.forgetMember(node)
 	if member := r.members.findPeer(node); member != nil {
 		member.silence.noteRestart(r.env)
 		member.lastFlags = quorum.Recovering | quorum.Waiting

@@ -20,15 +20,17 @@ type recoveryQueries struct {
 	sendAt time.Duration
 	// lateUntil follows the last query of a member that needs a quorum.
 	lateUntil time.Duration
-	// committed is the latest position that a peer has reported, at Env.TrustCount trustCount. The log has ended before it since behindSince.
+	// committed is the latest position that a peer has reported. The log has ended before it since behindSince.
 	committed   Position
-	trustCount  uint64
 	behindSince time.Duration
 }
 
-// lacksCommittedEntry is false after an operator's word, until a member that has the entry reports it again.
-func (r *Replica) lacksCommittedEntry() bool {
-	return r.queries.committed.IsAfter(r.log.last) && r.queries.trustCount == r.env.TrustCount
+func (r *Replica) lacksCommittedEntry() bool { return r.queries.committed.IsAfter(r.log.last) }
+
+// OverruleCommitReports forgets the reported position on an operator's word, until a member that has the entry reports it again.
+func (r *Replica) OverruleCommitReports() {
+	r.queries.committed = Position{}
+	r.recovery.ignoresRelays = true
 }
 
 func (r *Replica) hasRecoveringMember() bool {
@@ -73,7 +75,10 @@ func (r *Replica) sendRecoveryQueries(needsQuorum bool) {
 		if policy := r.getPolicy(); (policy.Down | policy.Overdue).Has(index) && member.silence.unanswered[quorum.Write].firstAt != 0 {
 			member.silence.noteRequest(r.env, quorum.Write)
 		}
-		r.send(member.node, Message{Kind: RecoveryQuery, Urgent: needsQuorum, IsAwaited: needsQuorum && awaited.Has(index), Position: r.log.last})
+		r.send(member.node, Message{
+			Kind: RecoveryQuery, Urgent: needsQuorum, IsAwaited: needsQuorum && awaited.Has(index),
+			RPCID: uint64(r.recovery.trust.id), Position: r.log.last,
+		})
 	}
 }
 
@@ -90,6 +95,7 @@ func (r *Replica) handleRecoveryQuery(from quorum.NodeID, query *Message) {
 	if !r.HasData() {
 		return
 	}
+	r.answerTrustQuery(from, TrustID(query.RPCID))
 	committed := r.log.getPosition(r.log.commitIndex)
 	switch count := len(r.incarnations); {
 	case committed.IsAfter(query.Position):
@@ -108,13 +114,14 @@ func (r *Replica) handleRecoveryReply(reply *Message) {
 		r.appendEntriesOfVoter(reply.Payload)
 	}
 	// Members that an operator has vouched for would otherwise keep reminding each other.
-	if !reply.Position.IsAfter(r.log.last) || reply.IsRelayed && r.isTrusted() {
+	if !reply.Position.IsAfter(r.log.last) || reply.IsRelayed && r.recovery.ignoresRelays {
 		return
 	}
-	if queries := &r.queries; !r.lacksCommittedEntry() {
-		queries.committed, queries.trustCount, queries.behindSince = reply.Position, r.env.TrustCount, r.env.Now
-	} else if reply.Position.IsAfter(queries.committed) {
-		queries.committed = reply.Position
+	if !r.lacksCommittedEntry() {
+		r.queries.behindSince = r.env.Now
+	}
+	if reply.Position.IsAfter(r.queries.committed) {
+		r.queries.committed = reply.Position
 	}
 	if r.IsLeader() {
 		r.becomeFollower(0)

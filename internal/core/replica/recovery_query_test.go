@@ -9,19 +9,12 @@ import (
 	"bunting.example/wqkv/internal/testsupport/scripted"
 )
 
-func (c *cluster) trustDisks(ids ...quorum.NodeID) {
-	for _, id := range ids {
-		c.nodes[id].env.IsDiskVerified = true
-		c.nodes[id].env.TrustCount++
-	}
-}
-
 // returnDiskThatRanElsewhere commits "new" on nodes 1, 2 and a trusted second machine of node 3.
 // It then restarts nodes 4, 5 and the first machine, whose marker verifies a disk without that write.
 func (c *cluster) returnDiskThatRanElsewhere() {
 	c.crash(4, 5)
 	first := c.startOnSecondMachine(3, c.copyDisk(3))
-	c.trustDisks(3)
+	c.trustDisks(1, 2, 3)
 	c.waitForRecovery(3)
 	c.Put(c.WaitForLeader(1, 2, 3), "new")
 	c.Advance(settleDelay)
@@ -78,7 +71,7 @@ func TestVotersThatMissedTheCommitAreNotOverruled(t *testing.T) {
 	c.crash(4, 5)
 	c.start(1)
 	first := c.startOnSecondMachine(3, c.copyDisk(3))
-	c.trustDisks(3)
+	c.trustDisks(1, 2, 3)
 	c.record(filter{kind: replica.Append, predicate: func(sent *envelope) bool {
 		sent.Commit = 0
 		return false
@@ -105,7 +98,7 @@ func TestOperatorOverrulesReportOfVotersThatHaveDied(t *testing.T) {
 		t.Fatalf("node 4 awaits %v, expected nodes 1 and 2", awaited)
 	}
 	for _, id := range (nodeIDs{3, 4, 5}) {
-		c.trustDisks(id)
+		c.nodes[id].replica.Trust(1)
 		c.Advance(replica.RoundTimeout)
 	}
 	c.Put(c.WaitForLeader(3, 4, 5), "other")

@@ -102,7 +102,7 @@ func (r *Replica) ListAwaitedVoters(kind quorum.Kind) (awaited []quorum.NodeID) 
 	if r.env.RecoveryTimeout == 0 || !r.isCampaignDue() && !r.isCommitLate(QueueTimeout) {
 		return nil
 	}
-	var replies quorum.Replies
+	replies := quorum.Replies{Trusted: r.collectTrusted(getLastBootID)}
 	for index := range r.members.peers {
 		if member := &r.members.peers[index]; !member.silence.isSilent(r.env, kind) && !r.env.isDown(member.node) {
 			replies.Add(index, r.getLatestFlags(index))
@@ -111,7 +111,8 @@ func (r *Replica) ListAwaitedVoters(kind quorum.Kind) (awaited []quorum.NodeID) 
 		}
 	}
 	isBlocked := !r.members.voters.HasQuorum(kind, replies) || r.awaitsCommittedEntry()
-	if replies.Verified = replies.Accepted; isBlocked && r.members.voters.HasQuorum(kind, replies) {
+	replies.Trusted = replies.Accepted
+	if isBlocked && r.members.voters.HasQuorum(kind, replies) {
 		return awaited
 	}
 	return nil

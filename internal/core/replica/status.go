@@ -86,7 +86,7 @@ func (r *Replica) computeShortfall(kind quorum.Kind, reachedMembers quorum.Set) 
 // GetWriteShortfall returns why a write cannot commit.
 func (r *Replica) GetWriteShortfall() *Shortfall {
 	if r.IsLeader() && r.reachesWriteQuorum() {
-		return r.computeShortfall(quorum.Write, r.members.collectAcknowledgements(r.log.commitIndex+1).Accepted)
+		return r.computeShortfall(quorum.Write, r.collectAcknowledgements(r.log.commitIndex+1).Accepted)
 	}
 	return r.computeShortfall(quorum.Write, r.getPolicy().Receivers)
 }

@@ -33,6 +33,8 @@ func (s *Shard) NoteStateCopyProgress(from quorum.NodeID, header *replica.Messag
 }
 func (s *Shard) SetIntendedMembers(members []quorum.NodeID) { s.replica.SetIntendedMembers(members) }
 func (s *Shard) SetLostState(lost bool)                     { s.replica.SetLostState(lost) }
+func (s *Shard) Trust(id replica.TrustID)                   { s.replica.Trust(id) }
+func (s *Shard) OverruleCommitReports()                     { s.replica.OverruleCommitReports() }
 func (s *Shard) AcceptMissingData()                         { s.replica.AcceptMissingData() }
 func (s *Shard) HandOverTo(target quorum.NodeID) error      { return s.replica.HandOverTo(target) }
 func (s *Shard) Halt(reason string)                         { s.replica.Halt(reason) }

@@ -19,6 +19,7 @@ import (
 	"github.com/google/renameio/v2"
 
 	"bunting.example/wqkv/internal/core/engine"
+	"bunting.example/wqkv/internal/core/replica"
 	"bunting.example/wqkv/internal/daemon/storage"
 )
 
@@ -159,10 +160,10 @@ func (n *Node) fenceHosts(isRebootConfirmed bool) (refusal error) {
 	return refusal
 }
 
-// TrustDisk declares that the node's disk was not rolled back.
-func (n *Node) TrustDisk(ctx context.Context, fencing Fencing) error {
+// TrustDisk declares that the disks of the nodes that receive id were not rolled back.
+func (n *Node) TrustDisk(ctx context.Context, id replica.TrustID, fencing Fencing) error {
 	if err := n.fenceHosts(fencing != FenceNoHost); err != nil && fencing != FenceAllHosts {
 		return err
 	}
-	return n.runOnLoop(ctx, (*engine.Engine).TrustDisk)
+	return n.runOnLoop(ctx, func(e *engine.Engine) { e.TrustDisk(id) })
 }

@@ -97,20 +97,16 @@ func (n *Node) watchLogDamage() {
 // With AcceptNoLoss, it returns ErrDamagedLog if the node knows better.
 func (n *Node) ClearLostState(ctx context.Context, acceptance LossAcceptance) error {
 	var refusal error
-	isFenced := n.fenceHosts(false) == nil
 	if err := n.runOnLoop(ctx, func(e *engine.Engine) {
 		n.noteWitnessedRollback(e)
 		if acceptance == AcceptMissingReplicas {
 			e.AcceptMissingReplicas()
 		}
-		switch {
-		case n.hasLogDamage.Load() && e.HasLostData() && acceptance == AcceptNoLoss:
+		if n.hasLogDamage.Load() && e.HasLostData() && acceptance == AcceptNoLoss {
 			refusal = ErrDamagedLog
-		case isFenced:
-			e.ClearLostState()
-		default:
-			e.ClearLostMarks()
+			return
 		}
+		e.ClearLostState()
 		if acceptance == AcceptDamagedLog && e.HasLostData() {
 			refusal = ErrMissingReplicas
 		}

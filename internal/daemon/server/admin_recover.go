@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"strings"
 
@@ -11,25 +12,41 @@ import (
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
 	"bunting.example/wqkv/api/wqkv/v1/wqkvv1connect"
 	"bunting.example/wqkv/internal/core/placement"
+	"bunting.example/wqkv/internal/core/replica"
 	"bunting.example/wqkv/internal/daemon/node"
+	"bunting.example/wqkv/internal/monitoring/clusterstatus"
 )
 
 func (s *server) TrustDisks(ctx context.Context, request *connect.Request[wqkvv1.TrustDisksRequest]) (*connect.Response[wqkvv1.TrustDisksResponse], error) {
-	switch name := request.Msg.Node; {
-	case request.Msg.AllNodes && name != "":
+	switch {
+	case request.Msg.AllNodes && request.Msg.Node != "":
 		return nil, newError(connect.CodeInvalidArgument, "node and all_nodes are mutually exclusive")
-	case request.Msg.AllNodes:
-		return s.trustAllDisks(ctx, request.Msg.FencedNodes, request.Msg.Rebooted)
-	case !s.isLocal(name):
-		return forwardRequest(ctx, s, name, wqkvv1connect.AdminClient.TrustDisks, request)
+	case !request.Msg.AllNodes:
+		// A node of the previous release sends this for all_nodes.
+		return nil, newError(connect.CodeFailedPrecondition,
+			"trust counts only among nodes that receive one command; send all_nodes to a node of this release, as `wqkv recover trust-disks` does")
+	}
+	return s.trustAllDisks(ctx, request.Msg.FencedNodes, request.Msg.Rebooted)
+}
+
+// GrantTrust is a method of its own, since a node of the previous release must not act on any part of it.
+func (s *server) GrantTrust(ctx context.Context, request *connect.Request[wqkvv1.GrantTrustRequest]) (*connect.Response[wqkvv1.TrustDisksResponse], error) {
+	message := request.Msg
+	switch {
+	case (message.TrustId == 0) != (message.Node == ""):
+		return nil, newError(connect.CodeInvalidArgument, "only one of node and trust_id is set, expected neither")
+	case message.TrustId == 0:
+		return s.trustAllDisks(ctx, message.FencedNodes, message.Rebooted)
+	case !s.isLocal(message.Node):
+		return forwardRequest(ctx, s, message.Node, wqkvv1connect.AdminClient.GrantTrust, request)
 	}
 	fencing := node.FenceNoHost
-	if slices.Contains(request.Msg.FencedNodes, s.config.Name) {
+	if slices.Contains(message.FencedNodes, s.config.Name) {
 		fencing = node.FenceAllHosts
-	} else if request.Msg.Rebooted {
+	} else if message.Rebooted {
 		fencing = node.FenceSameMachine
 	}
-	switch err := s.node.TrustDisk(ctx, fencing); {
+	switch err := s.node.TrustDisk(ctx, replica.TrustID(message.TrustId), fencing); {
 	case errors.Is(err, node.ErrUnfencedHost):
 		return nil, newError(connect.CodeFailedPrecondition, "%w; reboot or power off the earlier machine of this and every other cloned or moved node, then pass --fenced %s", err, s.config.Name)
 	case errors.Is(err, node.ErrUnconfirmedReboot):
@@ -37,7 +54,7 @@ func (s *server) TrustDisks(ctx context.Context, request *connect.Request[wqkvv1
 	case err != nil:
 		return nil, connect.NewError(connect.CodeUnknown, err)
 	}
-	s.config.Logger.Warn("an operator declared the disk current")
+	s.config.Logger.Warn("an operator declared the disk current", "trust_id", message.TrustId)
 	return connect.NewResponse(&wqkvv1.TrustDisksResponse{Nodes: []string{s.config.Name}}), nil
 }
 
@@ -55,20 +72,48 @@ func (s *server) trustAllDisks(ctx context.Context, fencedNodes []string, isRebo
 	ctx, cancel := shortenDeadline(ctx, actionTimeout)
 	defer cancel()
 	nodes := listCurrentNodes(clusterMap)
-	_, callErrors := callEach(ctx, nodes, queryTimeout, func(ctx context.Context, target placement.Node) (*connect.Response[wqkvv1.TrustDisksResponse], error) {
-		return s.TrustDisks(ctx, connect.NewRequest(&wqkvv1.TrustDisksRequest{Node: target.Name, FencedNodes: fencedNodes, Rebooted: isRebooted}))
+	trustID := rand.Uint64() | 1
+	statuses, callErrors := callEach(ctx, nodes, queryTimeout, func(ctx context.Context, target placement.Node) (*wqkvv1.NodeStatus, error) {
+		status, err := s.GetNodeStatus(ctx, connect.NewRequest(&wqkvv1.GetNodeStatusRequest{Node: target.Name}))
+		if err != nil {
+			return nil, err
+		}
+		grant := &wqkvv1.GrantTrustRequest{Node: target.Name, TrustId: trustID, FencedNodes: fencedNodes, Rebooted: isRebooted}
+		_, err = s.GrantTrust(ctx, connect.NewRequest(grant))
+		return status.Msg, err
 	})
 	response := &wqkvv1.TrustDisksResponse{}
+	var reports []clusterstatus.Report
 	for index, target := range nodes {
+		reports = append(reports, clusterstatus.Report{Status: statuses[index]})
 		if callErrors[index] == nil {
 			response.Nodes = append(response.Nodes, target.Name)
-		} else {
-			response.UnconfirmedNodes = append(response.UnconfirmedNodes, target.Name)
+			continue
 		}
-		if refusal, found := errors.AsType[*connect.Error](callErrors[index]); found && refusal.Code() == connect.CodeFailedPrecondition {
-			// Without the prefix, the refusals after a power loss are equal, and the command prints one.
-			response.Refusals = append(response.Refusals, strings.TrimPrefix(refusal.Message(), "node "+target.Name+": "))
+		response.UnconfirmedNodes = append(response.UnconfirmedNodes, target.Name)
+		if refusal := describeTrustRefusal(target.Name, callErrors[index]); refusal != "" {
+			response.Refusals = append(response.Refusals, refusal)
 		}
 	}
+	releasedCount, waitingCount := clusterstatus.Merge(clusterMap, reports).CountShardsByTrust(response.Nodes)
+	if releasedCount == 0 && waitingCount > 0 && len(response.Refusals) == 0 {
+		return nil, newError(connect.CodeFailedPrecondition,
+			"%d of %d nodes answered, which are a write quorum of none of the %d shards that do not serve, and trust counts only in such a quorum; start more nodes, then repeat the command",
+			len(response.Nodes), len(nodes), waitingCount)
+	}
+	response.WaitingShardCount = uint32(waitingCount)
 	return connect.NewResponse(response), nil
+}
+
+// describeTrustRefusal returns "" unless the named node answered and refused.
+func describeTrustRefusal(name string, err error) string {
+	refusal, found := errors.AsType[*connect.Error](err)
+	switch {
+	case found && refusal.Code() == connect.CodeFailedPrecondition:
+		// Without the prefix, the refusals after a power loss are equal, and the command prints one.
+		return strings.TrimPrefix(refusal.Message(), "node "+name+": ")
+	case found && refusal.Code() == connect.CodeUnimplemented:
+		return "the node runs the previous release, which cannot take part; restart it with this release"
+	}
+	return ""
 }

@@ -14,7 +14,7 @@ var messageKindNames = map[replica.MessageKind]string{
 	replica.PreVote: "PreVote", replica.PreVoteReply: "PreVoteReply", replica.Vote: "Vote", replica.VoteReply: "VoteReply",
 	replica.CampaignHint: "CampaignHint", replica.Handover: "Handover", replica.LeaderCheck: "LeaderCheck",
 	replica.NotLeader: "NotLeader", replica.Remove: "Remove", replica.Probe: "Probe", replica.CatchUpNotice: "CatchUpNotice",
-	replica.RecoveryQuery: "RecoveryQuery", replica.RecoveryReply: "RecoveryReply",
+	replica.RecoveryQuery: "RecoveryQuery", replica.RecoveryReply: "RecoveryReply", replica.TrustReply: "TrustReply",
 }
 
 func (c *cluster) traceMessages(from, to *node, messages []replica.Message, isLost bool, arrivalAt time.Duration) {

@@ -21,6 +21,8 @@ type damageState struct {
 	hasSecondMachine bool
 	// hasLastingStall keeps cutPowerAndStallDisk from ending its own stall by another reboot.
 	hasLastingStall bool
+	// nextTrustAt lets a trust command take effect before the next one replaces it.
+	nextTrustAt time.Duration
 }
 
 func (c *cluster) crashNodes(victims nodeSet) {

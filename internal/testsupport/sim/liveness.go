@@ -64,14 +64,9 @@ func (c *cluster) overrideIfAsked(shard *shardOracle, kind quorum.Kind, core nod
 		local := n.process.engine.InspectReplica(shard.id)
 		return core.has(n) && local != nil && len(local.ListAwaitedVoters(kind)) > 0
 	}
-	if !slices.ContainsFunc(c.nodes, isAsking) {
-		return
-	}
-	for _, n := range c.nodes {
-		if p := n.process; core.has(n) && !p.isVerified {
-			c.count("operator trusts the disks")
-			p.post(p.engine.TrustDisk)
-		}
+	if c.now >= c.nextTrustAt && slices.ContainsFunc(c.nodes, isAsking) {
+		c.count("operator trusts the disks")
+		c.trustDisks(core)
 	}
 }
 

@@ -44,6 +44,8 @@ func Run(seed uint64, trace io.Writer) (Result, error) {
 			configureRunningStall(&s)
 		} else if isReplacedMinoritySeed(seed) {
 			configureReplacedMinority(&s)
+		} else if isTrustSeed(seed) {
+			configureTrust(&s)
 		}
 		c.start(s)
 		c.runFaultPhase()

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
 
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
@@ -23,8 +24,10 @@ func newTrustDisksCommand() *cobra.Command {
 		Long: `After a reboot a node cannot show that its disk is current. If such disks could be the only ones
 with a write, apart from nodes that are down, the shard waits for one of those nodes.
 
-This command ends the wait, on every node that answers. Prefer starting the nodes that are down: if a disk
-was in fact restored from a snapshot or an image, acknowledged writes can be lost.
+This command declares current the disk of every node that answers, and ends the wait of each shard in which
+those nodes are a quorum. It fails if there is no such shard. A node that starts later needs a repeat of the command.
+Prefer starting the nodes that are down: if a disk was in fact restored from a snapshot or an image,
+acknowledged writes can be lost.
 
 A node refuses while an earlier machine could return with an old disk that it takes for current. A rebooted
 node cannot tell its machine from an identical clone: power off the original of every cloned or moved node in
@@ -38,8 +41,11 @@ For a node that has moved, reboot or power off the earlier machine, then name th
 	fencedNodes := command.Flags().StringSlice("fenced", nil, "`nodes` whose earlier machines were rebooted or powered off")
 	isRebooted := command.Flags().Bool("rebooted", false, "declare that no machine of the cluster is a clone whose original is still on")
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		request := &wqkvv1.TrustDisksRequest{AllNodes: true, FencedNodes: *fencedNodes, Rebooted: *isRebooted}
-		response, err := callAdmin(command.Context(), flags, wqkvv1connect.AdminClient.TrustDisks, request)
+		request := &wqkvv1.GrantTrustRequest{FencedNodes: *fencedNodes, Rebooted: *isRebooted}
+		response, err := callAdmin(command.Context(), flags, wqkvv1connect.AdminClient.GrantTrust, request)
+		if connect.CodeOf(err) == connect.CodeUnimplemented {
+			return fmt.Errorf("the endpoint runs the previous release; restart the nodes that answer with this release: %w", err)
+		}
 		if err != nil {
 			return err
 		}
@@ -49,6 +55,9 @@ For a node that has moved, reboot or power off the earlier machine, then name th
 			}
 			if unconfirmed := response.GetUnconfirmedNodes(); len(unconfirmed) > 0 {
 				fmt.Fprintf(output, "No confirmation from %s.\n", escapeText(strings.Join(unconfirmed, ", ")))
+			}
+			if count := response.GetWaitingShardCount(); count > 0 {
+				fmt.Fprintf(output, "%d shards keep waiting, since the trusted nodes are no quorum of them.\n", count)
 			}
 		})
 		if refusals := response.GetRefusals(); err == nil && len(refusals) > 0 {

@@ -59,6 +59,8 @@ const (
 	AdminGetShardDigestsProcedure = "/wqkv.v1.Admin/GetShardDigests"
 	// AdminClearLostStateProcedure is the fully-qualified name of the Admin's ClearLostState RPC.
 	AdminClearLostStateProcedure = "/wqkv.v1.Admin/ClearLostState"
+	// AdminGrantTrustProcedure is the fully-qualified name of the Admin's GrantTrust RPC.
+	AdminGrantTrustProcedure = "/wqkv.v1.Admin/GrantTrust"
 	// AdminTrustDisksProcedure is the fully-qualified name of the Admin's TrustDisks RPC.
 	AdminTrustDisksProcedure = "/wqkv.v1.Admin/TrustDisks"
 	// AdminInstallMapProcedure is the fully-qualified name of the Admin's InstallMap RPC.
@@ -97,8 +99,10 @@ type AdminClient interface {
 	GetShardDigests(context.Context, *connect.Request[v1.GetShardDigestsRequest]) (*connect.Response[v1.GetShardDigestsResponse], error)
 	// ClearLostState declares that data directories moved by a copy are complete and current.
 	ClearLostState(context.Context, *connect.Request[v1.ClearLostStateRequest]) (*connect.Response[v1.ClearLostStateResponse], error)
-	// TrustDisks declares that the disks of restarted nodes were not rolled back, so that
-	// their shards stop waiting for silent voters. Lost-state marks stay.
+	// GrantTrust declares that the disks of the nodes that answer were not rolled back. A shard in which those nodes
+	// are a quorum stops waiting for silent voters. The call fails if that helps no waiting shard. Lost-state marks stay.
+	GrantTrust(context.Context, *connect.Request[v1.GrantTrustRequest]) (*connect.Response[v1.TrustDisksResponse], error)
+	// TrustDisks is GrantTrust under the name that commit ef65440 answers too, with a trust that counts in any quorum.
 	TrustDisks(context.Context, *connect.Request[v1.TrustDisksRequest]) (*connect.Response[v1.TrustDisksResponse], error)
 	// InstallMap delivers a cluster map. Only nodes may call it.
 	InstallMap(context.Context, *connect.Request[v1.InstallMapRequest]) (*connect.Response[v1.InstallMapResponse], error)
@@ -193,6 +197,12 @@ func NewAdminClient(httpClient connect.HTTPClient, baseURL string, opts ...conne
 			connect.WithSchema(adminMethods.ByName("ClearLostState")),
 			connect.WithClientOptions(opts...),
 		),
+		grantTrust: connect.NewClient[v1.GrantTrustRequest, v1.TrustDisksResponse](
+			httpClient,
+			baseURL+AdminGrantTrustProcedure,
+			connect.WithSchema(adminMethods.ByName("GrantTrust")),
+			connect.WithClientOptions(opts...),
+		),
 		trustDisks: connect.NewClient[v1.TrustDisksRequest, v1.TrustDisksResponse](
 			httpClient,
 			baseURL+AdminTrustDisksProcedure,
@@ -223,6 +233,7 @@ type adminClient struct {
 	setFault         *connect.Client[v1.SetFaultRequest, v1.SetFaultResponse]
 	getShardDigests  *connect.Client[v1.GetShardDigestsRequest, v1.GetShardDigestsResponse]
 	clearLostState   *connect.Client[v1.ClearLostStateRequest, v1.ClearLostStateResponse]
+	grantTrust       *connect.Client[v1.GrantTrustRequest, v1.TrustDisksResponse]
 	trustDisks       *connect.Client[v1.TrustDisksRequest, v1.TrustDisksResponse]
 	installMap       *connect.Client[v1.InstallMapRequest, v1.InstallMapResponse]
 }
@@ -292,6 +303,11 @@ func (c *adminClient) ClearLostState(ctx context.Context, req *connect.Request[v
 	return c.clearLostState.CallUnary(ctx, req)
 }
 
+// GrantTrust calls wqkv.v1.Admin.GrantTrust.
+func (c *adminClient) GrantTrust(ctx context.Context, req *connect.Request[v1.GrantTrustRequest]) (*connect.Response[v1.TrustDisksResponse], error) {
+	return c.grantTrust.CallUnary(ctx, req)
+}
+
 // TrustDisks calls wqkv.v1.Admin.TrustDisks.
 func (c *adminClient) TrustDisks(ctx context.Context, req *connect.Request[v1.TrustDisksRequest]) (*connect.Response[v1.TrustDisksResponse], error) {
 	return c.trustDisks.CallUnary(ctx, req)
@@ -334,8 +350,10 @@ type AdminHandler interface {
 	GetShardDigests(context.Context, *connect.Request[v1.GetShardDigestsRequest]) (*connect.Response[v1.GetShardDigestsResponse], error)
 	// ClearLostState declares that data directories moved by a copy are complete and current.
 	ClearLostState(context.Context, *connect.Request[v1.ClearLostStateRequest]) (*connect.Response[v1.ClearLostStateResponse], error)
-	// TrustDisks declares that the disks of restarted nodes were not rolled back, so that
-	// their shards stop waiting for silent voters. Lost-state marks stay.
+	// GrantTrust declares that the disks of the nodes that answer were not rolled back. A shard in which those nodes
+	// are a quorum stops waiting for silent voters. The call fails if that helps no waiting shard. Lost-state marks stay.
+	GrantTrust(context.Context, *connect.Request[v1.GrantTrustRequest]) (*connect.Response[v1.TrustDisksResponse], error)
+	// TrustDisks is GrantTrust under the name that commit ef65440 answers too, with a trust that counts in any quorum.
 	TrustDisks(context.Context, *connect.Request[v1.TrustDisksRequest]) (*connect.Response[v1.TrustDisksResponse], error)
 	// InstallMap delivers a cluster map. Only nodes may call it.
 	InstallMap(context.Context, *connect.Request[v1.InstallMapRequest]) (*connect.Response[v1.InstallMapResponse], error)
@@ -426,6 +444,12 @@ func NewAdminHandler(svc AdminHandler, opts ...connect.HandlerOption) (string, h
 		connect.WithSchema(adminMethods.ByName("ClearLostState")),
 		connect.WithHandlerOptions(opts...),
 	)
+	adminGrantTrustHandler := connect.NewUnaryHandler(
+		AdminGrantTrustProcedure,
+		svc.GrantTrust,
+		connect.WithSchema(adminMethods.ByName("GrantTrust")),
+		connect.WithHandlerOptions(opts...),
+	)
 	adminTrustDisksHandler := connect.NewUnaryHandler(
 		AdminTrustDisksProcedure,
 		svc.TrustDisks,
@@ -466,6 +490,8 @@ func NewAdminHandler(svc AdminHandler, opts ...connect.HandlerOption) (string, h
 			adminGetShardDigestsHandler.ServeHTTP(w, r)
 		case AdminClearLostStateProcedure:
 			adminClearLostStateHandler.ServeHTTP(w, r)
+		case AdminGrantTrustProcedure:
+			adminGrantTrustHandler.ServeHTTP(w, r)
 		case AdminTrustDisksProcedure:
 			adminTrustDisksHandler.ServeHTTP(w, r)
 		case AdminInstallMapProcedure:
@@ -529,6 +555,10 @@ func (UnimplementedAdminHandler) GetShardDigests(context.Context, *connect.Reque
 
 func (UnimplementedAdminHandler) ClearLostState(context.Context, *connect.Request[v1.ClearLostStateRequest]) (*connect.Response[v1.ClearLostStateResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("wqkv.v1.Admin.ClearLostState is not implemented"))
+}
+
+func (UnimplementedAdminHandler) GrantTrust(context.Context, *connect.Request[v1.GrantTrustRequest]) (*connect.Response[v1.TrustDisksResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("wqkv.v1.Admin.GrantTrust is not implemented"))
 }
 
 func (UnimplementedAdminHandler) TrustDisks(context.Context, *connect.Request[v1.TrustDisksRequest]) (*connect.Response[v1.TrustDisksResponse], error) {

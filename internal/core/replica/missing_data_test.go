@@ -1,0 +1,17 @@
+package replica_test
+
+import "testing"
+
+// The empty replicas are more than a minority, and only the silent node 1 has the write.
+func TestAcceptedLossOutvotesNoSilentVoter(t *testing.T) {
+	c := startCluster(t, buildTable(3, 4, 1, 1, 1, 1, 1, 1))
+	c.Partition(5, 6)
+	c.Put(1, "new")
+	c.crash(1)
+	for _, id := range (nodeIDs{2, 3, 4}) {
+		c.startOnSecondMachine(id, disk{})
+		c.nodes[id].replica.AcceptMissingData()
+	}
+	c.Heal()
+	c.expectReadsRefused(5, 3*recoveryTimeout)
+}
