@@ -6,7 +6,7 @@
 
 **Cause.** The horizon was one number. To drop the outcomes from the future it had to pass the true time, although nothing in between had ever been stored.
 
-**Fix.** From version 4, an `Expire` keeps the *gaps* below the horizon: ranges of at least a minute in which no outcome was ever dropped (`kv/horizon_gaps.go`). Request IDs in a gap are accepted.
+**Fix.** From version 4, an `Expire` keeps the *gaps* below the horizon: ranges of at least a minute in which no outcome was ever dropped (`outcome/horizon_gaps.go`). Request IDs in a gap are accepted.
 Gaps only shrink, so an expired timestamp stays expired and no request applies twice, whatever the clocks do. A restore's fence closes all gaps.
 A shard keeps 16, and closes the one that is furthest away in its own widths. The widest would be old idle nights, and the newest the pauses since the jump.
 

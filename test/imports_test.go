@@ -34,24 +34,42 @@ func requireNoImport(t *testing.T, packages map[string][]string, importer string
 	}
 }
 
-func TestImportsPointOneWay(t *testing.T) {
-	dependencies := listPackages(t, "Deps")
-	layers := [][]string{
-		{"internal/core/quorum"}, {"internal/core/replica", "internal/core/planner"}, {"internal/core/shard"}, {"internal/core/engine"}, {"internal/daemon/node"}, {"internal/daemon/server"}, {"internal/tools/cli"},
-	}
+// requireLayers requires that no package depends on another of its own layer or of a later one.
+func requireLayers(t *testing.T, dependencies map[string][]string, layers [][]string) {
+	t.Helper()
 	for index, layer := range layers {
 		for _, name := range layer {
 			requireNoImport(t, dependencies, name, slices.Concat(layers[index:]...)...)
 		}
 	}
-	requireNoImport(t, dependencies, "internal/core/replica", "internal/core/kv", "internal/core/command")
-	requireNoImport(t, dependencies, "client", append(slices.Concat(layers[1:]...), "internal/daemon/storage", "internal/core/kv")...)
-	requireNoImport(t, dependencies, "cmd/wqkv", "testing", "internal/testsupport/sim", "internal/testsupport/scripted", "internal/daemon/storage/memfs", "test/harness")
+}
+
+// stateLayers are the packages of a shard's state machine.
+var stateLayers = [][]string{
+	{"internal/core/stateformat"},
+	{"internal/core/secret"},
+	{"internal/core/keys", "internal/core/outcome"},
+	{"internal/core/payment"},
+	{"internal/core/kv"},
+}
+
+func TestImportsPointOneWay(t *testing.T) {
+	dependencies := listPackages(t, "Deps")
+	layers := [][]string{
+		{"internal/core/quorum"}, {"internal/core/replica", "internal/core/planner"}, {"internal/core/shard"}, {"internal/core/engine"}, {"internal/daemon/node"}, {"internal/daemon/server"}, {"internal/tools/cli"},
+	}
+	requireLayers(t, dependencies, layers)
+	requireLayers(t, dependencies, slices.Concat(stateLayers, layers[2:]))
+	requireNoImport(t, dependencies, "internal/core/replica", append(slices.Concat(stateLayers...), "internal/core/command")...)
+	requireNoImport(t, dependencies, "client", append(slices.Concat(append(layers[1:], stateLayers...)...), "internal/daemon/storage")...)
+	requireNoImport(t, dependencies, "cmd/wqkv", "testing", "internal/testsupport/sim", "internal/testsupport/scripted", "internal/testsupport/kvtest",
+		"internal/daemon/storage/memfs", "test/harness")
 }
 
 func TestDeterministicCoreImportsNoIO(t *testing.T) {
 	imports := listPackages(t, "Imports")
-	for _, name := range []string{"quorum", "replica", "shard", "kv", "health", "planner", "engine", "event"} {
+	for _, name := range []string{"quorum", "replica", "shard", "health", "planner", "engine", "event",
+		"kv", "keys", "outcome", "payment", "secret", "stateformat"} {
 		requireNoImport(t, imports, "internal/core/"+name, "os", "net", "net/http", "syscall", "crypto/rand", "internal/network/transport")
 	}
 }

@@ -28,19 +28,19 @@ func init() {
 			testPackage: "tools/backup", testName: "TestRestoreSendsIdempotencyHorizonOfItsTime",
 		},
 		{
-			name: "closing_cancels_hold_that_restore_lost", file: "core/kv/hold.go",
-			original: "|| !s.IsRestored())", replacement: "|| true)",
-			testPackage: "core/kv", testName: "TestClosingCancelsNoHoldThatARestoreLost",
+			name: "closing_cancels_hold_that_restore_lost", file: "core/payment/hold.go",
+			original: "|| !s.restore.IsRestored())", replacement: "|| true)",
+			testPackage: "core/payment", testName: "TestClosingCancelsNoHoldThatARestoreLost",
 		},
 		{
-			name: "closing_spares_hold_before_version_3", file: "core/kv/hold.go",
+			name: "closing_spares_hold_before_version_3", file: "core/payment/hold.go",
 			original: "(s.transit.stampMs == 0 || ", replacement: "(",
-			testPackage: "core/kv", testName: "TestClosingCancelsAnyMissingHoldBeforeVersion3",
+			testPackage: "core/payment", testName: "TestClosingCancelsAnyMissingHoldBeforeVersion3",
 		},
 		{
 			name: "resolve_trusts_presumed_cancellation", file: "core/kv/once.go",
 			original: "(!isPresumed || !isForgettable)", replacement: "(!isPresumed || true)",
-			testPackage: "core/kv", testName: "TestResolveDoesNotTrustTheCancellationOfAForgottenHold",
+			testPackage: "core/payment", testName: "TestResolveDoesNotTrustTheCancellationOfAForgottenHold",
 		},
 		{
 			name: "closing_presumes_recent_hold", file: "core/shard/holds.go",
@@ -53,9 +53,9 @@ func init() {
 			testPackage: "core/engine", testName: "TestSettlingIsAdmittedAtResourceLimit",
 		},
 		{
-			name: "restored_key_ages_with_first_reading", file: "core/kv/restored_ages.go",
+			name: "restored_key_ages_with_first_reading", file: "core/outcome/restored_ages.go",
 			original: "clockMs: clockMs + g.seals[index].clockMs", replacement: "clockMs: g.seals[index].clockMs",
-			testPackage: "core/kv", testName: "TestRestoredIdempotencyKeysKeepTheRestOfTheirRetention",
+			testPackage: "core/outcome", testName: "TestRestoredIdempotencyKeysKeepTheRestOfTheirRetention",
 		},
 		{
 			name: "late_reading_confirms_bound", file: "core/shard/clock_bounds.go",

@@ -8,9 +8,9 @@ func init() {
 			testPackage: "core/engine", testName: "TestLongJumpOfClientAndNodeClocksRefusesNoWriteAfterItEnds",
 		},
 		{
-			name: "gap_covers_dropped_outcome", file: "core/kv/horizon_gaps.go",
+			name: "gap_covers_dropped_outcome", file: "core/outcome/horizon_gaps.go",
 			original: "max(gap.startMs, endMs)", replacement: "max(gap.startMs, startMs)",
-			testPackage: "core/kv", testName: "TestExpiredTimestampsStayExpired",
+			testPackage: "core/outcome", testName: "TestExpiredTimestampsStayExpired",
 		},
 		{
 			name: "no_expiry_without_agreed_time", file: "core/engine/clock.go",
@@ -28,9 +28,9 @@ func init() {
 			testPackage: "core/engine", testName: "TestSlowClocksRefuseNoRequestIDAfterLongOutage",
 		},
 		{
-			name: "seal_forgets_future_request_ids", file: "core/kv/future_holds.go",
+			name: "seal_forgets_future_request_ids", file: "core/outcome/future_holds.go",
 			original: " || requestMs < g.futureRequestHorizonMs", replacement: "",
-			testPackage: "core/kv", testName: "TestForgottenHoldWithFutureRequestIDIsNotReportedMissing",
+			testPackage: "core/outcome", testName: "TestForgottenHoldWithFutureRequestIDIsNotReportedMissing",
 		},
 	}...)
 }

@@ -3,18 +3,18 @@ package mutation
 func init() {
 	mutants = append(mutants, []mutant{
 		{
-			name: "capture_ignores_clock_gap", file: "core/kv/clock_gaps.go",
+			name: "capture_ignores_clock_gap", file: "core/payment/clock_gaps.go",
 			original: "(unixMs, s.clockMs) >= open.getCaptureDeadlineMs()", replacement: "(unixMs, s.clockMs) == noDeadline",
 			testPackage: "core/engine", testName: "TestNoHoldIsCapturedLateAfterUncountedOutage",
 		},
 		{
-			name: "capture_believes_reset_wall_clock", file: "core/kv/clock_gaps.go",
+			name: "capture_believes_reset_wall_clock", file: "core/payment/clock_gaps.go",
 			original: "estimatedMs < loggedMs-maxWallClockLagMs", replacement: "false",
 			testPackage: "core/engine", testName: "TestNoHoldIsCapturedLateAfterUncountedOutage",
 		},
 		{
 			name: "closing_is_judged_by_old_clock", file: "core/shard/holds.go",
-			original: "return store.GetClock().Ms < deadlineMs &&", replacement: "return false &&",
+			original: "return store.GetPayments().GetClock().Ms < deadlineMs &&", replacement: "return false &&",
 			testPackage: "core/engine", testName: "TestClosingAfterTimeoutIsRejectedAroundOutage",
 		},
 		{
@@ -33,52 +33,52 @@ func init() {
 			testPackage: "core/engine", testName: "TestRestartedLeaderWithSlowWallClocksRejectsClosingAfterTimeout",
 		},
 		{
-			name: "secret_hides_earlier_records", file: "core/kv/digest.go",
+			name: "secret_hides_earlier_records", file: "core/outcome/digest.go",
 			original: "!s.hasAnyRecord(request, digest) ||", replacement: "true ||",
 			testPackage: "core/kv", testName: "TestWriteFromBeforeSecretFindsItsOutcome",
 		},
 		{
-			name: "hold_is_kept_with_closing_before_version_4", file: "core/kv/store.go",
-			original: "s.transit.stampMs = max(", replacement: "s.idempotency.transit, s.transit.stampMs = &s.transit, max(",
+			name: "hold_is_kept_with_closing_before_version_4", file: "core/outcome/idempotency_table.go",
+			original: "!t.secrets.IsEmpty() && ", replacement: "",
 			testPackage: "core/engine", testName: "TestRerunOfHoldWithDelayedCaptureDebitsOnce",
 		},
 		{
-			name: "backup_omits_hold_of_unexpired_closing", file: "core/kv/backup_records.go",
+			name: "backup_omits_hold_of_unexpired_closing", file: "core/outcome/backup_records.go",
 			original: "!generations.hasUnexpiredClosing(", replacement: "true || generations.hasUnexpiredClosing(",
 			testPackage: "core/kv", testName: "TestHoldAndClosingAreForgottenTogether",
 		},
 		{
-			name: "backup_uses_logged_clock", file: "core/kv/backup_records.go",
-			original: "s.getRemainingMs(open, now)", replacement: "max(open.deadlineMs-s.payments.clockMs, 1)",
+			name: "backup_uses_logged_clock", file: "core/payment/backup_records.go",
+			original: "s.getRemainingMs(open, now)", replacement: "max(open.deadlineMs-s.clock.Ms, 1)",
 			testPackage: "core/engine", testName: "TestBackupRevivesNoOverdueHold",
 		},
 		{
 			name: "overdue_hold_is_open_after_restore", file: "core/shard/holds.go",
-			original: " || s.machine.getStore().WasOverdueInBackup(closing)", replacement: "",
+			original: " || s.machine.getPayments().WasOverdueInBackup(closing)", replacement: "",
 			testPackage: "core/engine", testName: "TestBackupRevivesNoOverdueHold",
 		},
 		{
-			name: "backup_guesses_between_wall_clocks", file: "core/kv/clock_gaps.go",
+			name: "backup_guesses_between_wall_clocks", file: "core/payment/clock_gaps.go",
 			original: " || longestMs-shortestMs > maxWallClockLagMs", replacement: "",
 			testPackage: "core/engine", testName: "TestBackupIsRefusedWhileWallClocksDisagreeOnHold",
 		},
 		{
-			name: "wall_clocks_expire_restored_hold", file: "core/kv/clock_gaps.go",
-			original: "if s.HasSecrets() {", replacement: "if false {",
+			name: "wall_clocks_expire_restored_hold", file: "core/payment/clock_gaps.go",
+			original: "if s.hasSecrets {", replacement: "if false {",
 			testPackage: "core/engine", testName: "TestWrongWallClocksShortenNoRestoredHold",
 		},
 		{
-			name: "backup_has_no_margin", file: "core/kv/backup_records.go",
+			name: "backup_has_no_margin", file: "core/payment/backup_records.go",
 			original: "s.computeMarginMs(open, now, restarted.timeoutMs)", replacement: "0",
 			testPackage: "core/engine", testName: "TestFastMinorityBeforePowerLossLengthensNoRestoredHold",
 		},
 		{
-			name: "margin_takes_slow_wall_clock", file: "core/kv/clock_gaps.go",
+			name: "margin_takes_slow_wall_clock", file: "core/payment/clock_gaps.go",
 			original: "computeLatestClockMs(now.UpperUnixMs,", replacement: "computeLatestClockMs(now.LowerUnixMs,",
 			testPackage: "core/engine", testName: "TestBackupBesideSkewedClocksRevivesNoOverdueHold",
 		},
 		{
-			name: "margin_ignores_gap_after_restore", file: "core/kv/clock_gaps.go",
+			name: "margin_ignores_gap_after_restore", file: "core/payment/clock_gaps.go",
 			original: "(unixMs, s.clockMs) >= open.getCaptureDeadlineMs()", replacement: "(unixMs, s.clockMs) >= open.deadlineMs",
 			testPackage: "core/engine", testName: "TestMarginOfRestoredHoldEndsCapturesOnTime",
 		},
@@ -118,7 +118,7 @@ func init() {
 			testPackage: "core/engine", testName: "TestInheritedBoundFromBeforeHoldDoesNotExpireIt",
 		},
 		{
-			name: "capture_believes_fast_clocks_before_gap", file: "core/kv/clock_gaps.go",
+			name: "capture_believes_fast_clocks_before_gap", file: "core/payment/clock_gaps.go",
 			original: " + before.uncertaintyMs", replacement: "",
 			testPackage: "core/engine", testName: "TestFastMinorityBeforePowerLossAdmitsNoLateCapture",
 		},
@@ -134,7 +134,7 @@ func init() {
 	} {
 		for _, shift := range []struct{ direction, assignment string }{{"late", " += 500"}, {"early", " -= 500"}} {
 			mutants = append(mutants, mutant{
-				name: "restored_hold_expires_" + shift.direction + "_" + test.suffix, file: "core/kv/backup_records.go",
+				name: "restored_hold_expires_" + shift.direction + "_" + test.suffix, file: "core/payment/backup_records.go",
 				original:    computeMargin,
 				replacement: computeMargin + "; if restarted.marginMs > 500 { restarted.timeoutMs" + shift.assignment + "; restarted.marginMs" + shift.assignment + " }",
 				testPackage: "core/engine", testName: test.testName,

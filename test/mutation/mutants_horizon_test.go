@@ -6,8 +6,8 @@ func init() {
 		original: "return math.MaxInt64", replacement: "return min(math.MaxInt64, h.clusterMap.GetIdempotencyRetention())",
 		testPackage: "core/engine", testName: "TestOneWrongClockDoesNotMoveIdempotencyHorizon",
 	}, mutant{
-		name: "request_horizon_omits_transfers_in_transit", file: "core/kv/view.go",
-		original: "unsettled.requestMs+1", replacement: "min(unsettled.requestMs, 0)",
-		testPackage: "core/kv", testName: "TestRequestHorizonCoversTransfersInTransit",
+		name: "request_horizon_omits_transfers_in_transit", file: "core/payment/view.go",
+		original: "unsettled.RequestMs+1", replacement: "min(unsettled.RequestMs, 0)",
+		testPackage: "core/outcome", testName: "TestRequestHorizonCoversTransfersInTransit",
 	})
 }

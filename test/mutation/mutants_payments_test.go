@@ -8,19 +8,19 @@ func init() {
 			testPackage: "core/engine", testName: "TestTransferIsAnsweredOnlyOnceCredited",
 		},
 		{
-			name: "credit_applied_on_every_delivery", file: "core/kv/inbox.go",
+			name: "credit_applied_on_every_delivery", file: "core/payment/inbox.go",
 			original: "if *answer == 0 {", replacement: "{",
 			testPackage: "core/engine", testName: "TestNextLeaderDeliversWithoutDoublingCredit",
 		},
 		{
-			name: "credit_below_floor_applied", file: "core/kv/inbox.go",
-			original:    `setError(result, command.StatusExpired, "the source has already settled this transfer")` + "\n\t\treturn",
+			name: "credit_below_floor_applied", file: "core/payment/inbox.go",
+			original:    `result.SetError(command.StatusExpired, "the source has already settled this transfer")` + "\n\t\treturn",
 			replacement: "link.floor, link.answers = delivery.Sequence, nil",
 			testPackage: "core/engine", testName: "TestNextLeaderDeliversWithoutDoublingCredit",
 		},
 		{
 			name: "next_leader_ignores_transfers", file: "core/shard/delivery.go",
-			original: "len(d.list) < store.CountTransfers()", replacement: "false",
+			original: "len(d.list) < store.GetPayments().CountTransfers()", replacement: "false",
 			testPackage: "core/engine", testName: "TestNextLeaderDeliversWithoutDoublingCredit",
 		},
 		{
@@ -46,24 +46,24 @@ func init() {
 			testPackage: "core/engine", testName: "TestHoldExpiresByElapsedTime",
 		},
 		{
-			name: "hold_timeout_starts_at_old_clock", file: "core/kv/hold.go",
+			name: "hold_timeout_starts_at_old_clock", file: "core/payment/hold.go",
 			original: "&hold{debit: debited, timeoutMs: timeoutMs}", replacement: "&hold{debit: debited, timeoutMs: timeoutMs, deadlineMs: s.clockMs + timeoutMs}",
 			testPackage: "core/engine", testName: "TestHoldExpiresByElapsedTime",
 		},
 		{
 			name: "resolve_records_nothing", file: "core/kv/once.go",
-			original: "s.recordOutcome(&digest, first, nil)", replacement: "",
-			testPackage: "core/kv", testName: "TestResolveReturnsFirstOutcomeOrCancels",
+			original: "s.outcomes.RecordOutcome(&digest, first, nil)", replacement: "",
+			testPackage: "core/outcome", testName: "TestResolveReturnsFirstOutcomeOrCancels",
 		},
 		{
 			name: "resolve_cancels_forgotten_write", file: "core/kv/once.go",
 			original: "|| isForgettable:", replacement: "|| isForgettable && false:",
-			testPackage: "core/kv", testName: "TestResolveNeverCancelsForgottenWrite",
+			testPackage: "core/outcome", testName: "TestResolveNeverCancelsForgottenWrite",
 		},
 		{
-			name: "refund_needs_existing_source", file: "core/kv/hold.go",
-			original: "case amount == 0:", replacement: "case amount == 0 || location.record == nil:",
-			testPackage: "core/kv", testName: "TestChangedSourceLosesNoMoney",
+			name: "refund_needs_existing_source", file: "core/payment/hold.go",
+			original: "case amount == 0:", replacement: "case amount == 0 || location.GetVersion() == 0:",
+			testPackage: "core/payment", testName: "TestChangedSourceLosesNoMoney",
 		},
 	}...)
 }

@@ -13,7 +13,7 @@ func init() {
 			testPackage: "core/engine", testName: "TestLeaderRefusesRestoreAfterCanceledRequestID",
 		},
 		{
-			name: "restore_ignores_expired_cancellation", file: "core/kv/restore.go",
+			name: "restore_ignores_expired_cancellation", file: "core/outcome/state.go",
 			original: " || s.horizonMs > 0", replacement: "",
 			testPackage: "core/engine", testName: "TestLeaderRefusesRestoreAfterCanceledRequestID",
 		},
@@ -24,7 +24,7 @@ func init() {
 		},
 		{
 			name: "lost_horizon_ignores_fast_clocks", file: "core/kv/restore.go",
-			original: "+command.MaxRequestIDLead.Milliseconds()", replacement: "",
+			original: " + command.MaxRequestIDLead.Milliseconds()", replacement: "",
 			testPackage: "core/engine", testName: "TestRestoredShardCancelsNoWriteThatItMayHaveLost",
 		},
 		{

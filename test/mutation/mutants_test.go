@@ -79,7 +79,7 @@ var mutants = []mutant{
 		testPackage: "core/engine", testName: "TestLateWitnessDoesNotRestoreClearedMarks",
 	},
 	{
-		name: "no_request_deduplication", file: "core/kv/once.go",
+		name: "no_request_deduplication", file: "core/outcome/lookup.go",
 		original: "; stored != nil {", replacement: "; false {",
 		testPackage: "core/replica", testName: "TestRetriedWriteAppliesOnce",
 	},

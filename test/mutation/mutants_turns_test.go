@@ -2,7 +2,7 @@ package mutation
 
 func init() {
 	mutants = append(mutants, mutant{
-		name: "base_of_a_turn_is_trusted", file: "core/kv/write.go",
+		name: "base_of_a_turn_is_trusted", file: "core/keys/write.go",
 		original:    " && command.DigestValue(l.record.value()) == request.Condition.ExpectedDigest",
 		testPackage: "core/engine", testName: "TestUpdateFromAValueThatIsNeverCommittedIsRejected",
 	}, mutant{

@@ -150,7 +150,7 @@ type ShardPart struct {
 	IdempotencyHorizonMs int64 `protobuf:"varint,5,opt,name=idempotency_horizon_ms,json=idempotencyHorizonMs,proto3" json:"idempotency_horizon_ms,omitempty"`
 	// The hashes of the deleted keys that an import must not create again.
 	Tombstones []uint64 `protobuf:"fixed64,6,rep,packed,name=tombstones,proto3" json:"tombstones,omitempty"`
-	// Runs of binary records, as in internal/core/kv/backup_records.go and view_links.go.
+	// Runs of binary records, as in internal/core/kv/backup_records.go and payment/view_links.go.
 	Records   []byte `protobuf:"bytes,7,opt,name=records,proto3" json:"records,omitempty"`
 	Links     []byte `protobuf:"bytes,8,opt,name=links,proto3" json:"links,omitempty"`
 	Transfers []byte `protobuf:"bytes,9,opt,name=transfers,proto3" json:"transfers,omitempty"`
@@ -161,7 +161,7 @@ type ShardPart struct {
 	IdempotencyRetentionMs int64 `protobuf:"varint,11,opt,name=idempotency_retention_ms,json=idempotencyRetentionMs,proto3" json:"idempotency_retention_ms,omitempty"`
 	// The transfers that are taken as credited, and whose outcome is restored as expired.
 	InDoubt []*InDoubtTransfer `protobuf:"bytes,12,rep,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
-	// A run of outcomes, as in internal/core/kv/request_outcomes.go.
+	// A run of outcomes, as in internal/core/outcome/request_outcomes.go.
 	RequestOutcomes []byte `protobuf:"bytes,13,opt,name=request_outcomes,json=requestOutcomes,proto3" json:"request_outcomes,omitempty"`
 	// With request_outcomes: request_horizon_ms without the request IDs of all parts' request_outcomes.
 	OtherRequestHorizonMs int64 `protobuf:"varint,14,opt,name=other_request_horizon_ms,json=otherRequestHorizonMs,proto3" json:"other_request_horizon_ms,omitempty"`

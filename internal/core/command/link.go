@@ -1,6 +1,6 @@
 package command
 
-// The commands that stop and reset links; kv/link_recovery.go explains them. They need protocol version 3.
+// The commands that stop and reset links; payment/link_recovery.go explains them. They need protocol version 3.
 
 import (
 	"encoding/binary"

@@ -13,6 +13,7 @@ import (
 	"bunting.example/wqkv/internal/core/quorum"
 	"bunting.example/wqkv/internal/core/replica"
 	"bunting.example/wqkv/internal/core/shard"
+	"bunting.example/wqkv/internal/core/stateformat"
 	"bunting.example/wqkv/internal/daemon/storage"
 )
 
@@ -65,7 +66,7 @@ func readCheckpoint(store storage.Store, id uint64) (*shard.Checkpoint, error) {
 		return err
 	})
 	switch {
-	case errors.Is(err, storage.ErrCorrupt) || errors.Is(err, kv.ErrCorrupt):
+	case errors.Is(err, storage.ErrCorrupt) || errors.Is(err, stateformat.ErrCorrupt):
 		return nil, nil
 	case err != nil:
 		return nil, fmt.Errorf("read checkpoint %016x: %w", id, err)

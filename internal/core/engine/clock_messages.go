@@ -7,7 +7,7 @@ import (
 
 	"bunting.example/wqkv/internal/base/codec"
 	"bunting.example/wqkv/internal/core/command"
-	"bunting.example/wqkv/internal/core/kv"
+	"bunting.example/wqkv/internal/core/payment"
 	"bunting.example/wqkv/internal/core/quorum"
 	"bunting.example/wqkv/internal/core/shard"
 )
@@ -27,9 +27,9 @@ func (h *replicaHost) EstimateUnixMs() shard.WallTime {
 }
 
 // EstimateClock returns the present time on the clock that anchor defines, and the wall time.
-func (e *Engine) EstimateClock(anchor command.ClockAnchor) kv.ClockEstimate {
+func (e *Engine) EstimateClock(anchor command.ClockAnchor) payment.ClockEstimate {
 	nowMs := e.now.Monotonic.Milliseconds()
-	estimate := kv.ClockEstimate{LowerUnixMs: nowMs + e.clock.lowerBoundMs, UpperUnixMs: nowMs + e.clock.upperBoundMs}
+	estimate := payment.ClockEstimate{LowerUnixMs: nowMs + e.clock.lowerBoundMs, UpperUnixMs: nowMs + e.clock.upperBoundMs}
 	if bounds, found := (*replicaHost)(e).FindClockBounds(anchor.BootID); found && anchor.BootID != 0 {
 		estimate.MinimumMs = (e.now.Monotonic + anchor.Offset + bounds.MinOffset).Milliseconds()
 		estimate.DriftMs = ((e.now.Monotonic - bounds.ReceivedAt) / shard.DriftDivisor).Milliseconds()

@@ -15,7 +15,7 @@ func (c *paymentCluster) checkHoldTimeouts(id quorum.NodeID) error {
 	source := c.nodes[id].engine
 	view := source.InspectReplica(dataShard).OpenView()
 	defer view.Release()
-	return view.CheckHoldTimeouts(source.EstimateClock(view.GetClockAnchor()))
+	return view.Payments.CheckHoldTimeouts(source.EstimateClock(view.Payments.GetClockAnchor()))
 }
 
 // restoreRecordsOf returns a new cluster with the records that a backup reads from node id.
@@ -27,7 +27,7 @@ func (c *paymentCluster) restoreRecordsOf(t *testing.T, id quorum.NodeID) *payme
 		t.Fatal(err)
 	}
 	var records []byte
-	for record := range view.IterateRecordsAt(source.EstimateClock(view.GetClockAnchor())) {
+	for record := range view.IterateRecordsAt(source.EstimateClock(view.Payments.GetClockAnchor())) {
 		records = append(records, record.Encoded...)
 	}
 	restored := &paymentCluster{cluster: createCluster(t), from: c.from, to: c.to}

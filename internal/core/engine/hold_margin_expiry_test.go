@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"bunting.example/wqkv/internal/core/command"
-	"bunting.example/wqkv/internal/core/kv"
+	"bunting.example/wqkv/internal/core/payment"
 	"bunting.example/wqkv/internal/core/quorum"
 	"bunting.example/wqkv/internal/testsupport/scripted"
 )
@@ -54,7 +54,7 @@ func (c *paymentCluster) submitCapture(id quorum.NodeID, idempotencyKey string) 
 // The result is at most one Advance interval and one step too low, and never too high.
 func (c *paymentCluster) measureRemainingTimeout(leader quorum.NodeID, idempotencyKey string, backupTime time.Duration) time.Duration {
 	c.T.Helper()
-	const maxExpiryLag = kv.MinGapMs*time.Millisecond + stepInterval
+	const maxExpiryLag = payment.MinGapMs*time.Millisecond + stepInterval
 	for deadline := c.Now + time.Minute; c.Now < deadline; c.Advance(stepInterval) {
 		if capture := c.submitCapture(leader, idempotencyKey); capture.Status != command.StatusUnavailable {
 			c.expectReason(capture, command.StatusRejected, command.ReasonHoldExpired)

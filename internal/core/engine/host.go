@@ -13,6 +13,7 @@ import (
 	"bunting.example/wqkv/internal/core/kv"
 	"bunting.example/wqkv/internal/core/planner"
 	"bunting.example/wqkv/internal/core/quorum"
+	"bunting.example/wqkv/internal/core/secret"
 	"bunting.example/wqkv/internal/core/shard"
 )
 
@@ -69,7 +70,7 @@ type Config struct {
 	// BootID is random, nonzero and new at every start. It seeds all the engine's randomness.
 	BootID uint64
 	// Secret must be unpredictable, also to those who know BootID.
-	Secret  kv.Secret
+	Secret  secret.Secret
 	Options Options
 }
 

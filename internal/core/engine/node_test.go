@@ -11,6 +11,7 @@ import (
 	"bunting.example/wqkv/internal/core/engine"
 	"bunting.example/wqkv/internal/core/kv"
 	"bunting.example/wqkv/internal/core/quorum"
+	"bunting.example/wqkv/internal/core/secret"
 	"bunting.example/wqkv/internal/core/shard"
 	"bunting.example/wqkv/internal/daemon/storage"
 	"bunting.example/wqkv/internal/daemon/storage/memfs"
@@ -70,7 +71,7 @@ func (c *cluster) restartProcess(ids ...quorum.NodeID) {
 		if err != nil {
 			c.T.Fatalf("start node %d: %v", id, err)
 		}
-		n.engine = engine.New(engine.Config{Self: id, BootID: n.bootID, Secret: kv.Secret{byte(n.bootID)}, Options: c.options}, n, n.restored, n.getTime())
+		n.engine = engine.New(engine.Config{Self: id, BootID: n.bootID, Secret: secret.Secret{byte(n.bootID)}, Options: c.options}, n, n.restored, n.getTime())
 		c.nodes[id] = n
 		if c.clusterMap != nil {
 			c.sendMap(id)

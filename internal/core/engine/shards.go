@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"bunting.example/wqkv/internal/base/invariant"
-	"bunting.example/wqkv/internal/core/kv"
+	"bunting.example/wqkv/internal/core/keys"
 	"bunting.example/wqkv/internal/core/placement"
 	"bunting.example/wqkv/internal/core/planner"
 	"bunting.example/wqkv/internal/core/quorum"
@@ -105,7 +105,7 @@ func (e *Engine) queueFlush(target *hostedShard) {
 func (e *Engine) flushShards() {
 	start, keyCount, dirtyCount := 0, 0, len(e.dirtyShards)
 	for index, dirty := range e.dirtyShards {
-		if keyCount += dirty.Prefetch(&e.scratch.prefetcher); keyCount >= kv.PrefetchBatchSize || index == len(e.dirtyShards)-1 {
+		if keyCount += dirty.Prefetch(&e.scratch.prefetcher); keyCount >= keys.PrefetchBatchSize || index == len(e.dirtyShards)-1 {
 			e.scratch.prefetcher.Flush()
 			e.flushShardGroup(e.dirtyShards[start : index+1])
 			start, keyCount = index+1, 0

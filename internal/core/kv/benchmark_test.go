@@ -1,4 +1,4 @@
-package kv
+package kv_test
 
 import (
 	"bytes"
@@ -14,6 +14,9 @@ import (
 	"time"
 
 	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/core/keys"
+	"bunting.example/wqkv/internal/core/kv"
+	"bunting.example/wqkv/internal/testsupport/kvtest"
 )
 
 var benchmarkKeyCount = flag.Int("keys", 1_000_000, "key count of BenchmarkNode and BenchmarkGoMap")
@@ -24,7 +27,7 @@ const peakWritesPerSecond = 150_000
 // workload generates uniformly distributed requests. Timings include the
 // formatting, encoding and hashing, which BenchmarkNode/generate measures alone.
 type workload struct {
-	shards       []*Store
+	shards       []*kv.Store
 	keyCount     int
 	index        uint64
 	random       *rand.Rand
@@ -33,9 +36,9 @@ type workload struct {
 }
 
 func newWorkload(shardCount, keyCount int) *workload {
-	w := &workload{keyCount: keyCount, random: rand.New(rand.NewPCG(1, 2)), key: formatAccountKey(0)}
+	w := &workload{keyCount: keyCount, random: rand.New(rand.NewPCG(1, 2)), key: kvtest.FormatAccountKey(0)}
 	for range shardCount {
-		w.shards = append(w.shards, NewStore())
+		w.shards = append(w.shards, kv.NewStore())
 	}
 	for number := range keyCount {
 		w.execute(command.Put, number)
@@ -61,20 +64,20 @@ func (w *workload) encodeRequest(kind command.Kind, number int) (keyHash uint64)
 	return command.HashKey(w.key)
 }
 
-func (w *workload) findShard(keyHash uint64) *Store {
+func (w *workload) findShard(keyHash uint64) *kv.Store {
 	index, _ := bits.Mul64(keyHash, uint64(len(w.shards)))
 	return w.shards[index]
 }
 
 // executePrefetched generates each key twice, so it overstates the cost.
 func (w *workload) executePrefetched(b *testing.B, kind command.Kind) {
-	var prefetcher Prefetcher
-	var numbers [PrefetchBatchSize]int
+	var prefetcher keys.Prefetcher
+	var numbers [keys.PrefetchBatchSize]int
 	for position := 0; b.Loop(); position = (position + 1) % len(numbers) {
 		for index := 0; position == 0 && index < len(numbers); index++ {
 			numbers[index] = w.random.IntN(w.keyCount)
 			keyHash := w.encodeRequest(command.Get, numbers[index])
-			prefetcher.AddKey(w.findShard(keyHash), keyHash)
+			prefetcher.AddKey(w.findShard(keyHash).GetKeys(), keyHash)
 		}
 		w.execute(kind, numbers[position])
 	}
@@ -148,7 +151,7 @@ func BenchmarkGoMap(b *testing.B) {
 	}
 	w, entries := newWorkload(0, 0), map[string]entry{}
 	for number := range *benchmarkKeyCount {
-		entries[string(formatAccountKey(number))] = entry{slices.Clone(initialBalance), 1}
+		entries[string(kvtest.FormatAccountKey(number))] = entry{slices.Clone(initialBalance), 1}
 	}
 	heapBytes, collectionDuration := collectGarbage()
 	var request command.Command
@@ -170,7 +173,7 @@ func BenchmarkShard(b *testing.B) {
 	}
 	store := w.shards[0]
 	view := store.OpenView()
-	stream := encodeView(b, view)
+	stream := kvtest.EncodeView(b, view)
 	runCase := func(name string, processedBytes int, operation func()) {
 		b.Run(name, func(b *testing.B) {
 			b.SetBytes(int64(processedBytes))
@@ -181,13 +184,13 @@ func BenchmarkShard(b *testing.B) {
 	}
 	b.Logf("%+v, stream of %d bytes", store.Stats(), len(stream))
 	runCase("write", len(stream), func() { _, _ = view.WriteTo(io.Discard) })
-	runCase("read", len(stream), func() { _, _ = ReadStore(bytes.NewReader(stream)) })
+	runCase("read", len(stream), func() { _, _ = kv.ReadStore(bytes.NewReader(stream)) })
 	runCase("digest", len(stream), func() { view.Digest() })
 	view.Release()
 	runCase("view", 0, func() { store.OpenView().Release() })
 	runCase("repeat", 0, func() { store.Apply(w.index, w.encoded, command.HashKey(w.key), &w.result) })
 	for _, limit := range []int{100, command.MaxScanLimit} {
-		runCase("scan-"+strconv.Itoa(limit), 0, func() { store.keys.scanKeys(nil, w.random.Uint64()/2, limit) })
+		runCase("scan-"+strconv.Itoa(limit), 0, func() { store.GetKeys().ReadPage(nil, w.random.Uint64()/2, limit) })
 	}
 	b.Run("add-with-views", func(b *testing.B) {
 		var durations []time.Duration

@@ -91,7 +91,7 @@ func (s *Store) findSavepoint(number uint64) *savepoint {
 func (s *Store) applySnapshotStep(index uint64, encoded []byte, result *command.Result) {
 	request, err := command.DecodeSnapshotRequest(encoded)
 	if err != nil {
-		setError(result, command.StatusInvalid, "the snapshot request is malformed")
+		result.SetError(command.StatusInvalid, "the snapshot request is malformed")
 		return
 	}
 	answer := command.SnapshotAnswer{Index: index, ChangeIndex: s.savepoints.changeIndex}

@@ -1,10 +1,13 @@
-package kv
+package kv_test
 
 import (
 	"math/rand/v2"
 	"testing"
 
 	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/core/keys"
+	"bunting.example/wqkv/internal/core/kv"
+	"bunting.example/wqkv/internal/testsupport/kvtest"
 )
 
 // BenchmarkTransfer is the work of one replica per transfer. Like a follower at 300,000
@@ -20,13 +23,13 @@ func BenchmarkTransfer(b *testing.B) {
 		var settlements [shardCount][]byte
 		for range tickTransfers {
 			w.index++
-			from, to := formatAccountKey(random.IntN(w.keyCount)), formatAccountKey(random.IntN(w.keyCount))
+			from, to := kvtest.FormatAccountKey(random.IntN(w.keyCount)), kvtest.FormatAccountKey(random.IntN(w.keyCount))
 			source, destination := command.FindDataShard(command.HashKey(from), shardCount), command.FindDataShard(command.HashKey(to), shardCount)
 			transfer := command.Command{
 				Kind: command.Transfer, Key: from, ShardCount: shardCount,
 				Transfer: command.TransferArguments{Destination: to, Amount: 1},
 			}
-			transfer.RequestID = command.BuildRequestID(testStartMs+int64(w.index)/300, 0, w.index)
+			transfer.RequestID = command.BuildRequestID(kvtest.StartMs+int64(w.index)/300, 0, w.index)
 			delivery := command.Delivery{Peer: source, Sequence: sequences[source-1][destination], Floor: floors[source-1][destination]}
 			credit := command.Command{Kind: command.Credit, Key: to, Credit: command.CreditArguments{Amount: 1, Delivery: delivery}}
 			logs[source-1] = append(logs[source-1], transfer.AppendTo(nil))
@@ -46,11 +49,11 @@ func BenchmarkTransfer(b *testing.B) {
 	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*tickTransfers), "ns/transfer")
 }
 
-func applyPrefetched(store *Store, entries [][]byte, index uint64) {
-	var prefetcher Prefetcher
+func applyPrefetched(store *kv.Store, entries [][]byte, index uint64) {
+	var prefetcher keys.Prefetcher
 	var result command.Result
 	for _, entry := range entries {
-		prefetcher.AddKey(store, command.HashEncodedKey(entry))
+		prefetcher.AddKey(store.GetKeys(), command.HashEncodedKey(entry))
 	}
 	prefetcher.Flush()
 	for _, entry := range entries {

@@ -1,6 +1,6 @@
 package kv
 
-// The blocks of a view stream (see block.go), with uvarint fields:
+// The blocks of a view stream (see package stateformat), with uvarint fields:
 //
 //	magic and format version
 //	horizon, version offset, page count, bucket count
@@ -13,14 +13,11 @@ package kv
 // and the filters, and checks every invariant that memory safety relies on.
 
 import (
-	"bufio"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
-	"math"
 
-	"bunting.example/wqkv/internal/base/codec"
+	"bunting.example/wqkv/internal/core/stateformat"
 )
 
 const (
@@ -31,8 +28,6 @@ const (
 )
 
 var (
-	// ErrCorrupt reports a view stream that is truncated or damaged.
-	ErrCorrupt = errors.New("corrupt shard state")
 	// ErrNewerFormat reports an intact view stream of a later release.
 	ErrNewerFormat = errors.New("shard state has a newer format")
 
@@ -41,70 +36,38 @@ var (
 
 // WriteTo writes the stream that ReadStore reads.
 func (s *View) WriteTo(output io.Writer) (int64, error) {
-	counter := countingWriter{output: output}
-	writer := blockWriter{output: bufio.NewWriterSize(&counter, streamBufferBytes)}
+	writer := stateformat.NewBlockWriter(output)
 	version := uint64(plainFormatVersion)
 	for range s.iterateSections {
 		version = formatVersion
 		break
 	}
-	writer.writeFields(streamMagic, version)
-	writer.writeFields(uint64(s.horizonMs), s.versionOffset, uint64(len(s.pages)), uint64(len(s.buckets)))
-	for _, source := range s.pages {
-		writer.writeBlock(source.data[slotTableBytes:])
-	}
-	for _, source := range s.buckets {
-		writer.writeFields(uint64(source.number), uint64(len(source.segments)))
-		for _, data := range source.segments {
-			writer.writeBlock(data)
-		}
-	}
+	writer.WriteFields(streamMagic, version)
+	writer.WriteFields(uint64(s.Outcomes.GetHorizonMs()), s.versionOffset, uint64(s.Keys.CountPages()), uint64(s.Outcomes.CountBuckets()))
+	s.Keys.WritePages(writer)
+	s.Outcomes.WriteBuckets(writer)
 	for tag, payload := range s.iterateSections {
-		writer.writeBlock([]byte{byte(tag)})
-		writer.writeBlock(payload)
+		writer.WriteBlock([]byte{byte(tag)})
+		writer.WriteBlock(payload)
 	}
 	// After a Release the pages may have changed; without its last block the stream is unreadable.
 	if s.released.Load() {
-		return counter.byteCount, errReleased
+		return writer.CountBytes(), errReleased
 	}
-	writer.writeFields()
-	err := writer.output.Flush()
-	return counter.byteCount, err
-}
-
-func (w *blockWriter) writeFields(fields ...uint64) {
-	var payload []byte
-	for _, field := range fields {
-		payload = binary.AppendUvarint(payload, field)
-	}
-	w.writeBlock(payload)
-}
-
-// readFields reads a block of exactly len(fields) values, none above math.MaxInt64.
-func (r *blockReader) readFields(fields ...*int64) error {
-	payload, err := r.readBlock(0)
-	if err != nil {
-		return err
-	}
-	reader := codec.NewReader(payload)
-	for _, field := range fields {
-		*field = int64(reader.Count(math.MaxInt))
-	}
-	if reader.Finish() != nil {
-		return fmt.Errorf("%w: expected a block of %d fields", ErrCorrupt, len(fields))
-	}
-	return nil
+	writer.WriteFields()
+	err := writer.Flush()
+	return writer.CountBytes(), err
 }
 
 // openStream checks the first block of input.
-func openStream(input io.Reader) (*blockReader, error) {
-	reader := &blockReader{input: bufio.NewReaderSize(input, streamBufferBytes)}
+func openStream(input io.Reader) (*stateformat.BlockReader, error) {
+	reader := stateformat.NewBlockReader(input)
 	var magic, version int64
-	if err := reader.readFields(&magic, &version); err != nil {
+	if err := reader.ReadFields(&magic, &version); err != nil {
 		return nil, err
 	}
 	if magic != streamMagic || version == 0 {
-		return nil, fmt.Errorf("%w: magic %#x, format version %d", ErrCorrupt, magic, version)
+		return nil, fmt.Errorf("%w: magic %#x, format version %d", stateformat.ErrCorrupt, magic, version)
 	}
 	if version > formatVersion {
 		return nil, fmt.Errorf("%w: version %d; this release reads up to %d", ErrNewerFormat, version, formatVersion)
@@ -115,12 +78,11 @@ func openStream(input io.Reader) (*blockReader, error) {
 // VerifyStream reads input to its end, and checks its format version and checksums without building a store.
 func VerifyStream(input io.Reader) error {
 	reader, err := openStream(input)
-	for err == nil {
+	for isAtEnd := false; err == nil && !isAtEnd; {
 		var payload []byte
-		if payload, err = reader.readBlock(0); err == nil && len(payload) == 0 {
-			if _, err = reader.input.Peek(1); errors.Is(err, io.EOF) {
-				return nil
-			}
+		payload, err = reader.ReadBlock(0)
+		if err == nil && len(payload) == 0 {
+			isAtEnd, err = reader.IsAtEnd()
 		}
 	}
 	return err
@@ -132,80 +94,27 @@ func ReadStore(input io.Reader) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	var versionOffset, pageCount, bucketCount int64
+	var horizonMs, versionOffset, pageCount, bucketCount int64
 	store := NewStore()
-	if err := reader.readFields(&store.horizonMs, &versionOffset, &pageCount, &bucketCount); err != nil {
+	if err := reader.ReadFields(&horizonMs, &versionOffset, &pageCount, &bucketCount); err != nil {
 		return nil, err
 	}
 	store.versionOffset = uint64(versionOffset)
-	if err := store.keys.readPages(reader, pageCount); err != nil {
+	if err := store.keys.ReadPages(reader, pageCount); err != nil {
 		return nil, err
 	}
-	for range bucketCount {
-		if err := store.outcomes.readBucket(reader); err != nil {
-			return nil, err
-		}
+	if err := store.outcomes.ReadBuckets(reader, bucketCount, horizonMs); err != nil {
+		return nil, err
 	}
 	if err := store.readSections(reader); err != nil {
 		return nil, err
 	}
-	if _, err := reader.input.ReadByte(); err == nil {
-		return nil, fmt.Errorf("%w: data follows the last block", ErrCorrupt)
-	} else if !errors.Is(err, io.EOF) {
+	isAtEnd, err := reader.IsAtEnd()
+	if err != nil {
 		return nil, err
 	}
+	if !isAtEnd {
+		return nil, fmt.Errorf("%w: data follows the last block", stateformat.ErrCorrupt)
+	}
 	return store, nil
-}
-
-func (t *keyTable) readPages(reader *blockReader, pageCount int64) error {
-	var previousMaxHash uint64
-	for index := range int(pageCount) {
-		data, err := reader.readBlock(slotTableBytes)
-		if err != nil {
-			return err
-		}
-		loaded := page{data: data}
-		minHash, maxHash, valid := loaded.rebuildSlots()
-		validSize := len(data) <= maxPageBytes || minHash == maxHash && loaded.keyCount <= maxEqualHashKeys
-		if !valid || !validSize || loaded.keyCount == 0 || index > 0 && minHash <= previousMaxHash {
-			return fmt.Errorf("%w: page %d is malformed or out of order", ErrCorrupt, index)
-		}
-		t.insertPage(index, minHash, loaded)
-		t.keyCount += int64(loaded.keyCount)
-		t.recordBytes += int64(len(data) - slotTableBytes)
-		previousMaxHash = maxHash
-	}
-	return nil
-}
-
-func (t *outcomeTable) readBucket(reader *blockReader) error {
-	var loaded bucket
-	var segmentCount int64
-	if err := reader.readFields(&loaded.number, &segmentCount); err != nil {
-		return err
-	}
-	if segmentCount == 0 || len(t.buckets) > 0 && loaded.number <= t.buckets[len(t.buckets)-1].number {
-		return fmt.Errorf("%w: bucket %d is empty or out of order", ErrCorrupt, loaded.number)
-	}
-	for index := range int(segmentCount) {
-		data, err := reader.readBlock(0)
-		if err != nil {
-			return err
-		}
-		validBytes := 0
-		for current := range iterateOutcomes(data) {
-			if findSegmentIndex(current.identity(), int(segmentCount)) == index {
-				validBytes += len(current)
-				loaded.outcomeCount++
-			}
-		}
-		if validBytes != len(data) {
-			return fmt.Errorf("%w: segment %d of bucket %d is malformed", ErrCorrupt, index, loaded.number)
-		}
-		loaded.segments = append(loaded.segments, newSegment(data))
-		loaded.dataBytes += int64(len(data))
-		loaded.memoryBytes += loaded.segments[index].getMemoryBytes()
-	}
-	t.insertBucket(len(t.buckets), loaded)
-	return nil
 }

@@ -1,7 +1,6 @@
-package kv
+package kv_test
 
 import (
-	"bufio"
 	"bytes"
 	"errors"
 	"io"
@@ -11,53 +10,37 @@ import (
 	"testing/iotest"
 
 	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/core/kv"
+	"bunting.example/wqkv/internal/core/stateformat"
+	"bunting.example/wqkv/internal/testsupport/kvtest"
 )
 
 // buildSampleShard returns a shard with two pages and a bucket of two segments.
-func buildSampleShard() *testShard {
-	shard := newTestShard()
+func buildSampleShard() *kvtest.Shard {
+	shard := kvtest.NewShard()
 	for number := range 260 {
-		shard.overwriteKey(formatAccountKey(number%110), []byte("42"))
+		shard.OverwriteKey(kvtest.FormatAccountKey(number%110), []byte("42"))
 	}
-	shard.execute(command.FenceArguments{VersionFloor: 1000, HorizonMs: 5}.BuildCommand())
+	shard.Execute(command.FenceArguments{VersionFloor: 1000, HorizonMs: 5}.BuildCommand())
 	return shard
-}
-
-func splitBlocks(stream []byte) [][]byte {
-	reader := blockReader{input: bufio.NewReader(bytes.NewReader(stream))}
-	var blocks [][]byte
-	for block, err := reader.readBlock(0); err == nil; block, err = reader.readBlock(0) {
-		blocks = append(blocks, block)
-	}
-	return blocks
-}
-
-func joinBlocks(blocks [][]byte) []byte {
-	var stream bytes.Buffer
-	writer := blockWriter{output: bufio.NewWriter(&stream)}
-	for _, block := range blocks {
-		writer.writeBlock(block)
-	}
-	_ = writer.output.Flush() // bytes.Buffer does not fail.
-	return stream.Bytes()
 }
 
 func assertReadError(t *testing.T, stream []byte, expected error) {
 	t.Helper()
-	if _, err := ReadStore(bytes.NewReader(stream)); !errors.Is(err, expected) {
+	if _, err := kv.ReadStore(bytes.NewReader(stream)); !errors.Is(err, expected) {
 		t.Fatalf("ReadStore of %d bytes: error = %v, expected %v", len(stream), err, expected)
 	}
 }
 
 func TestReadStoreRejectsCorruptionAtEveryOffset(t *testing.T) {
-	stream := encodeView(t, buildSampleShard().OpenView())
+	stream := kvtest.EncodeView(t, buildSampleShard().OpenView())
 	for offset := range stream {
-		assertReadError(t, stream[:offset], ErrCorrupt)
+		assertReadError(t, stream[:offset], stateformat.ErrCorrupt)
 		stream[offset] ^= 1 << (offset % 8)
-		assertReadError(t, stream, ErrCorrupt)
+		assertReadError(t, stream, stateformat.ErrCorrupt)
 		stream[offset] ^= 1 << (offset % 8)
 	}
-	assertReadError(t, append(stream, 0), ErrCorrupt)
+	assertReadError(t, append(stream, 0), stateformat.ErrCorrupt)
 }
 
 func TestReadStoreRejectsInvalidBlocksWithValidChecksums(t *testing.T) {
@@ -71,18 +54,18 @@ func TestReadStoreRejectsInvalidBlocksWithValidChecksums(t *testing.T) {
 		"truncated outcome": func(blocks [][]byte) { blocks[firstSegment] = blocks[firstSegment][:14] },
 	} {
 		t.Run(name, func(t *testing.T) {
-			blocks := splitBlocks(encodeView(t, buildSampleShard().OpenView()))
+			blocks := kvtest.SplitBlocks(kvtest.EncodeView(t, buildSampleShard().OpenView()))
 			mutate(blocks)
-			assertReadError(t, joinBlocks(blocks), ErrCorrupt)
+			assertReadError(t, kvtest.JoinBlocks(blocks), stateformat.ErrCorrupt)
 		})
 	}
 }
 
 func TestReadStoreDistinguishesOtherErrors(t *testing.T) {
-	blocks := splitBlocks(encodeView(t, NewStore().OpenView()))
-	blocks[0][len(blocks[0])-1] = formatVersion + 1
-	assertReadError(t, joinBlocks(blocks), ErrNewerFormat)
-	if _, err := ReadStore(iotest.ErrReader(io.ErrClosedPipe)); !errors.Is(err, io.ErrClosedPipe) || errors.Is(err, ErrCorrupt) {
+	blocks := kvtest.SplitBlocks(kvtest.EncodeView(t, kv.NewStore().OpenView()))
+	blocks[0][len(blocks[0])-1] = kv.FormatVersion + 1
+	assertReadError(t, kvtest.JoinBlocks(blocks), kv.ErrNewerFormat)
+	if _, err := kv.ReadStore(iotest.ErrReader(io.ErrClosedPipe)); !errors.Is(err, io.ErrClosedPipe) || errors.Is(err, stateformat.ErrCorrupt) {
 		t.Fatalf("error = %v, expected only the reader's error", err)
 	}
 }
@@ -95,16 +78,16 @@ func TestWriteToReportsErrors(t *testing.T) {
 		t.Fatalf("error = %v, expected %v", err, io.ErrClosedPipe)
 	}
 	view.Release()
-	if _, err := view.WriteTo(io.Discard); !errors.Is(err, errReleased) {
-		t.Fatalf("error = %v, expected %v", err, errReleased)
+	if _, err := view.WriteTo(io.Discard); !errors.Is(err, kv.ErrReleased) {
+		t.Fatalf("error = %v, expected %v", err, kv.ErrReleased)
 	}
 }
 
 func TestVersionOffsetSurvivesRoundTrip(t *testing.T) {
 	shard := buildSampleShard()
-	shard.Store = decodeStore(t, encodeView(t, shard.OpenView()))
-	assertResult(t, shard.overwriteKey([]byte("key"), nil), command.Result{Version: 1001})
-	if actual, expected := shard.OpenView().GetVersionOffset(), 1001-shard.index; actual != expected {
+	shard.Store = kvtest.DecodeStore(t, kvtest.EncodeView(t, shard.OpenView()))
+	kvtest.AssertResult(t, shard.OverwriteKey([]byte("key"), nil), command.Result{Version: 1001})
+	if actual, expected := shard.OpenView().GetVersionOffset(), 1001-shard.Index; actual != expected {
 		t.Fatalf("GetVersionOffset = %d, expected %d", actual, expected)
 	}
 }
@@ -112,7 +95,7 @@ func TestVersionOffsetSurvivesRoundTrip(t *testing.T) {
 // A change of the hashes or of the record layout would make replicas of two
 // releases disagree, and must come with a new formatVersion.
 func TestDigestIsStableAcrossReleases(t *testing.T) {
-	if actual, expected := buildSampleShard().computeDigest(), uint64(0xfa0953ce8b5118f8); actual != expected {
+	if actual, expected := buildSampleShard().ComputeDigest(), uint64(0xfa0953ce8b5118f8); actual != expected {
 		t.Fatalf("digest = %#x, expected %#x", actual, expected)
 	}
 }
@@ -127,13 +110,13 @@ func TestViewsAreReadableDuringWrites(t *testing.T) {
 			defer view.Release()
 			var stream bytes.Buffer
 			_, writeErr := view.WriteTo(&stream)
-			if store, err := ReadStore(&stream); writeErr != nil || err != nil || store.computeDigest() != expected {
+			if store, err := kv.ReadStore(&stream); writeErr != nil || err != nil || kvtest.ComputeStoreDigest(store) != expected {
 				t.Errorf("round %d: view changed (write error %v, read error %v)", round, writeErr, err)
 			}
 		})
 		for number := range 500 {
-			shard.overwriteKey(formatAccountKey(number), make([]byte, (round+number)%5))
-			shard.deleteKey(formatAccountKey(number * round % 500))
+			shard.OverwriteKey(kvtest.FormatAccountKey(number), make([]byte, (round+number)%5))
+			shard.DeleteKey(kvtest.FormatAccountKey(number * round % 500))
 		}
 	}
 	readers.Wait()
@@ -142,27 +125,27 @@ func TestViewsAreReadableDuringWrites(t *testing.T) {
 // FuzzReadStore replaces one block and recomputes the checksums, so that the
 // input reaches the structural checks. Any accepted store must be usable.
 func FuzzReadStore(f *testing.F) {
-	blocks := splitBlocks(encodeView(f, buildSampleShard().OpenView()))
+	blocks := kvtest.SplitBlocks(kvtest.EncodeView(f, buildSampleShard().OpenView()))
 	for index, block := range blocks {
 		f.Add(uint(index), block)
 	}
 	f.Fuzz(func(t *testing.T, index uint, block []byte) {
 		mutated := slices.Clone(blocks)
 		mutated[index%uint(len(blocks))] = block
-		store, err := ReadStore(bytes.NewReader(joinBlocks(mutated)))
+		store, err := kv.ReadStore(bytes.NewReader(kvtest.JoinBlocks(mutated)))
 		if err != nil {
-			if !errors.Is(err, ErrCorrupt) && !errors.Is(err, ErrNewerFormat) {
+			if !errors.Is(err, stateformat.ErrCorrupt) && !errors.Is(err, kv.ErrNewerFormat) {
 				t.Fatalf("unclassified error: %v", err)
 			}
 			return
 		}
-		shard := &testShard{Store: store}
-		for _, entry := range shard.scanAll(t, "", 50) {
-			actual := shard.execute(command.Command{Kind: command.Get, Key: entry.Key})
-			assertResult(t, actual, command.Result{Value: entry.Value, Version: entry.Version})
+		shard := &kvtest.Shard{Store: store}
+		for _, entry := range shard.ScanAll(t, "", 50) {
+			actual := shard.Execute(command.Command{Kind: command.Get, Key: entry.Key})
+			kvtest.AssertResult(t, actual, command.Result{Value: entry.Value, Version: entry.Version})
 		}
 		for number := range 300 {
-			shard.overwriteKey(formatAccountKey(number%110), []byte("42"))
+			shard.OverwriteKey(kvtest.FormatAccountKey(number%110), []byte("42"))
 		}
 	})
 }

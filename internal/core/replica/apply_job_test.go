@@ -7,13 +7,14 @@ import (
 	"testing"
 
 	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/core/keys"
 	"bunting.example/wqkv/internal/core/kv"
 	"bunting.example/wqkv/internal/core/shard"
 	"bunting.example/wqkv/internal/testsupport/scripted"
 )
 
 // jobEntryCount spans several prefetch batches and a partial one.
-const jobEntryCount = 3*kv.PrefetchBatchSize + 1
+const jobEntryCount = 3*keys.PrefetchBatchSize + 1
 
 // startJobOnStore returns the job that node 2 has passed to startJob in the last tick. Its last entry writes "in job".
 func (c *cluster) startJobOnStore(startJob func(*shard.ApplyJob)) (started *shard.ApplyJob) {

@@ -9,7 +9,10 @@ import (
 	"sync"
 
 	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/core/keys"
 	"bunting.example/wqkv/internal/core/kv"
+	"bunting.example/wqkv/internal/core/outcome"
+	"bunting.example/wqkv/internal/core/payment"
 	"bunting.example/wqkv/internal/core/replica"
 )
 
@@ -56,13 +59,13 @@ func (j *ApplyJob) applyPending() {
 	if j.store == nil {
 		return
 	}
-	var prefetcher kv.Prefetcher
+	var prefetcher keys.Prefetcher
 	var result command.Result
 	offset := 0
 	for payload, isCommand := range j.entries.IterateEntries {
-		if offset%kv.PrefetchBatchSize == 0 {
-			for _, keyHash := range j.keyHashes[offset:min(offset+kv.PrefetchBatchSize, len(j.keyHashes))] {
-				prefetcher.AddKey(j.store, keyHash)
+		if offset%keys.PrefetchBatchSize == 0 {
+			for _, keyHash := range j.keyHashes[offset:min(offset+keys.PrefetchBatchSize, len(j.keyHashes))] {
+				prefetcher.AddKey(j.store.GetKeys(), keyHash)
 			}
 			prefetcher.Flush()
 		}
@@ -92,6 +95,10 @@ func (m *stateMachine) getStore() *kv.Store {
 	}
 	return m.store
 }
+
+func (m *stateMachine) getOutcomes() *outcome.State { return m.getStore().GetOutcomes() }
+
+func (m *stateMachine) getPayments() *payment.State { return m.getStore().GetPayments() }
 
 func (m *stateMachine) finishJob() {
 	m.job.mutex.Lock()

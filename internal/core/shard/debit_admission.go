@@ -63,14 +63,14 @@ func (d *destinationState) noteResult(result *CreditResult, now time.Duration) {
 func (s *Shard) proposeChange(admitted request, write *command.Command, body []byte) bool {
 	to := write.Transfer.Destination
 	if write.Kind == command.Capture {
-		to = s.machine.getStore().FindCapturableDestination(write)
+		to = s.machine.getPayments().FindCapturableDestination(write)
 	}
 	var refusal command.Result
 	if len(to) > 0 && write.Kind != command.Void && write.ShardCount != 0 && int(write.ShardCount) == s.env.DataShardCount {
 		refusal = s.checkDestination(to)
 	}
 	switch {
-	case refusal.Status == command.StatusOK || write.Kind == command.Transfer && s.machine.getStore().HasRecord(write):
+	case refusal.Status == command.StatusOK || write.Kind == command.Transfer && s.machine.getOutcomes().HasRecord(write):
 		s.proposeWrite(admitted, body)
 	// Most probes end before their caller need retry.
 	case refusal.Refusal == command.RefusalNone && s.env.Now-admitted.receivedAt < replica.QueueTimeout/2:

@@ -1,7 +1,7 @@
 package shard
 
 // The leader of a transfer's source shard sends the credit to the destination, and logs the answer.
-// Everything here is volatile: the store has the unsettled transfers (see kv/transfer.go), and any
+// Everything here is volatile: the store has the unsettled transfers (see payment/transfer.go), and any
 // later leader starts again from them.
 //
 // Invariants:
@@ -17,6 +17,7 @@ import (
 	"bunting.example/wqkv/internal/core/admission"
 	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/core/kv"
+	"bunting.example/wqkv/internal/core/payment"
 	"bunting.example/wqkv/internal/core/quorum"
 )
 
@@ -44,7 +45,7 @@ const (
 
 // delivery is the leader's state for one unsettled transfer.
 type delivery struct {
-	*kv.Transfer
+	*payment.Transfer
 	// deliveryID repeats two fields of Transfer, which has left the CPU cache by the next tick.
 	deliveryID
 	// entryIndex is that of the Settle or the Refund, in state deliveryProposed.
@@ -94,7 +95,7 @@ type deliveries struct {
 }
 
 // findOrStartDelivery returns the delivery of an unsettled transfer.
-func (s *Shard) findOrStartDelivery(unsettled *kv.Transfer) *delivery {
+func (s *Shard) findOrStartDelivery(unsettled *payment.Transfer) *delivery {
 	d, id := &s.deliveries, deliveryID{unsettled.Destination, unsettled.Sequence}
 	if found := d.byID[id]; found != nil {
 		return found
@@ -139,14 +140,14 @@ func (s *Shard) isSilentSince(since time.Duration) bool {
 
 // isLinkThrottled reports whether the link to destination may have only one credit in flight.
 func (s *Shard) isLinkThrottled(store *kv.Store, destination quorum.ShardID) bool {
-	return s.env.Now-s.deliveries.links[destination].progressAt > linkStallTimeout || store.IsLinkStalled(destination)
+	return s.env.Now-s.deliveries.links[destination].progressAt > linkStallTimeout || store.GetPayments().IsLinkStalled(destination)
 }
 
 // sendCredit sends a queued delivery, unless a limit defers it to a later tick.
 func (s *Shard) sendCredit(queued *delivery) {
 	link := s.deliveries.links[queued.Destination]
 	store := s.machine.getStore()
-	floor, _ := store.GetOutbox(queued.Destination)
+	floor, _ := store.GetPayments().GetOutbox(queued.Destination)
 	// Every link may have one credit in flight, so that dead destinations cannot starve the others.
 	isLimited := link.inFlightCount > 0 && (s.isLinkThrottled(store, queued.Destination) || s.env.CreditsInFlight >= maxCreditsInFlight)
 	// Only a restore can make an outbox longer than the destination's window.
@@ -185,7 +186,7 @@ func (s *Shard) CompleteCredit(result CreditResult) {
 	if sent == nil || sent.state != deliveryInFlight || !sent.IsDeliveredBy(result.Delivery) {
 		return
 	}
-	link, wasStalled := s.deliveries.links[sent.destination], s.isLinkStalled(sent.destination) || s.machine.getStore().IsLinkStalled(sent.destination)
+	link, wasStalled := s.deliveries.links[sent.destination], s.isLinkStalled(sent.destination) || s.machine.getPayments().IsLinkStalled(sent.destination)
 	switch link.inFlightCount--; {
 	case result.status == command.StatusOK || result.status == command.StatusRejected:
 		sent.state, sent.refusal = deliveryAnswered, result.reason
@@ -225,20 +226,20 @@ func (s *Shard) proposeRefund(refused *delivery) {
 // tickDeliveries forgets the settled transfers, adopts those without a delivery, resends, and proposes the settlements.
 func (s *Shard) tickDeliveries(store *kv.Store) {
 	d := &s.deliveries
-	if d.stalledCount = 0; len(d.list) == 0 && store.CountTransfers() == 0 {
+	if d.stalledCount = 0; len(d.list) == 0 && store.GetPayments().CountTransfers() == 0 {
 		return
 	}
 	d.list = slices.DeleteFunc(d.list, func(tracked *delivery) bool {
 		// If an earlier leader has settled a transfer in another state, that leads to one of these two. A reset ends a suspended one.
 		isSettled := tracked.state == deliveryProposed && tracked.entryIndex <= s.GetAppliedIndex() ||
-			(tracked.state == deliveryQueued || tracked.state == deliverySuspended) && store.FindTransfer(tracked.destination, tracked.sequence) == nil
+			(tracked.state == deliveryQueued || tracked.state == deliverySuspended) && store.GetPayments().FindTransfer(tracked.destination, tracked.sequence) == nil
 		if isSettled {
 			s.forgetDelivery(tracked)
 		}
 		return isSettled
 	})
-	if len(d.list) < store.CountTransfers() {
-		for unsettled := range store.IterateTransfers {
+	if len(d.list) < store.GetPayments().CountTransfers() {
+		for unsettled := range store.GetPayments().IterateTransfers {
 			s.findOrStartDelivery(unsettled)
 		}
 	}
@@ -316,8 +317,8 @@ func (s *Shard) FindStalledDestination(body []byte) quorum.ShardID {
 	}
 	destination := command.FindDataShard(command.HashKey(transfer.Transfer.Destination), int(transfer.ShardCount))
 	store := s.machine.getStore()
-	isStillStalled := store.IsLinkStalled(destination) && s.deliveries.hasOpenDelivery(destination)
-	if (isStillStalled || s.isLinkStalled(destination)) && !store.HasRecord(&transfer) {
+	isStillStalled := store.GetPayments().IsLinkStalled(destination) && s.deliveries.hasOpenDelivery(destination)
+	if (isStillStalled || s.isLinkStalled(destination)) && !store.GetOutcomes().HasRecord(&transfer) {
 		return destination
 	}
 	return 0

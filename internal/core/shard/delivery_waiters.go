@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"bunting.example/wqkv/internal/core/command"
-	"bunting.example/wqkv/internal/core/kv"
+	"bunting.example/wqkv/internal/core/payment"
 	"bunting.example/wqkv/internal/core/quorum"
 	"bunting.example/wqkv/internal/core/replica"
 )
@@ -21,12 +21,12 @@ const (
 type waiter struct {
 	request
 	isResolve bool
-	relation  kv.Relation
+	relation  payment.Relation
 }
 
 // awaitDelivery defers the answer to an entry for which the store has reported a pending transfer.
 func (s *Shard) awaitDelivery(applied request, payload []byte) {
-	unsettled, relation := s.machine.getStore().GetPendingTransfer()
+	unsettled, relation := s.machine.getPayments().GetPendingTransfer()
 	pending := s.findOrStartDelivery(unsettled)
 	if pending.state == deliveryQueued {
 		s.sendCredit(pending)
@@ -49,12 +49,12 @@ func (s *Shard) reportRefund(payload []byte) {
 		delivery := refund.GetRefund().Delivery
 		refunded := s.deliveries.byID[deliveryID{delivery.Peer, delivery.Sequence}]
 		if refunded != nil {
-			s.answerWaiters(refunded, func(kv.Relation, *command.Result) {})
+			s.answerWaiters(refunded, func(payment.Relation, *command.Result) {})
 		}
 	}
 }
 
-func (s *Shard) answerWaiters(finished *delivery, fillResult func(kv.Relation, *command.Result)) {
+func (s *Shard) answerWaiters(finished *delivery, fillResult func(payment.Relation, *command.Result)) {
 	for _, waiting := range finished.waiters {
 		fillResult(waiting.relation, &s.env.result)
 		s.env.result.Successor, s.env.result.IsCongested = s.replica.GetSuccessor(), finished.isCongested

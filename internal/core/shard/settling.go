@@ -15,7 +15,7 @@ func (s *Shard) ReserveCapacity(body []byte) bool {
 	request := s.decodeWrite(body)
 	switch store := s.machine.getStore(); request.Kind {
 	case command.Put, command.Add, command.Import, command.Transfer:
-		return store.HasRecord(&request)
+		return store.GetOutcomes().HasRecord(&request)
 	case command.Restore:
 		return len(request.GetRestore().Records) == 0
 	case command.Resolve, command.Capture, command.Void:

@@ -15,6 +15,7 @@ import (
 	"bunting.example/wqkv/internal/core/kv"
 	"bunting.example/wqkv/internal/core/quorum"
 	"bunting.example/wqkv/internal/core/replica"
+	"bunting.example/wqkv/internal/core/secret"
 )
 
 // Host is what a shard needs from its node. No method does I/O or calls
@@ -44,7 +45,7 @@ type Env struct {
 	Host Host
 	// DataShardCount is 0 until the node has a map. Secret is for the shards that have none when this process leads them.
 	DataShardCount int
-	Secret         kv.Secret
+	Secret         secret.Secret
 	// PendingRequests and PendingBytes measure the requests that are submitted and not answered.
 	PendingRequests, PendingBytes int
 	// CreditsInFlight counts the calls of Host.SendCredit without a result. The driver decrements it.

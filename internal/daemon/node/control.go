@@ -11,6 +11,7 @@ import (
 	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/core/engine"
 	"bunting.example/wqkv/internal/core/kv"
+	"bunting.example/wqkv/internal/core/payment"
 	"bunting.example/wqkv/internal/core/quorum"
 )
 
@@ -133,9 +134,9 @@ func (n *Node) OpenSavepoint(ctx context.Context, shard quorum.ShardID, number u
 }
 
 // EstimateClock returns the present time for the holds of view.
-func (n *Node) EstimateClock(ctx context.Context, view *kv.View) (kv.ClockEstimate, error) {
-	anchor := view.GetClockAnchor()
-	return queryLoop(ctx, n, func(e *engine.Engine) (kv.ClockEstimate, error) { return e.EstimateClock(anchor), nil })
+func (n *Node) EstimateClock(ctx context.Context, view *kv.View) (payment.ClockEstimate, error) {
+	anchor := view.Payments.GetClockAnchor()
+	return queryLoop(ctx, n, func(e *engine.Engine) (payment.ClockEstimate, error) { return e.EstimateClock(anchor), nil })
 }
 
 func (n *Node) queryView(ctx context.Context, query func(*engine.Engine) (uint64, *kv.View, error)) (index uint64, view *kv.View, err error) {

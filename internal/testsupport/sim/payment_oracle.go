@@ -17,6 +17,7 @@ import (
 	"bunting.example/wqkv/internal/base/codec"
 	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/core/kv"
+	paymentstate "bunting.example/wqkv/internal/core/payment"
 	"bunting.example/wqkv/internal/core/quorum"
 )
 
@@ -140,7 +141,7 @@ func (o *shardOracle) isExpired(write *command.Command) bool {
 	if o.expiredIDs == nil {
 		o.expiredIDs = map[command.RequestID]bool{}
 	}
-	if write.RequestID.UnixMilli() < o.gaplessHorizonMs || o.store.IsExpired(write.AppendTo(nil)) {
+	if write.RequestID.UnixMilli() < o.gaplessHorizonMs || o.store.GetOutcomes().IsExpired(write.AppendTo(nil)) {
 		o.expiredIDs[write.RequestID] = true
 	}
 	return o.expiredIDs[write.RequestID]
@@ -222,8 +223,8 @@ func (c *cluster) checkConservation() {
 		for record := range snapshot.IterateRecords {
 			total += record.Amount
 		}
-		for _, unsettled := range snapshot.GetTransfers() {
-			if !slices.ContainsFunc(snapshots[unsettled.Destination].GetLinks(), func(link kv.Link) bool {
+		for _, unsettled := range snapshot.Payments.GetTransfers() {
+			if !slices.ContainsFunc(snapshots[unsettled.Destination].Payments.GetLinks(), func(link paymentstate.Link) bool {
 				return int(link.Peer) == id && link.IsCredited(unsettled.Sequence)
 			}) {
 				total += unsettled.Amount

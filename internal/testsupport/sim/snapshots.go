@@ -13,6 +13,7 @@ import (
 
 	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/core/kv"
+	paymentstate "bunting.example/wqkv/internal/core/payment"
 	"bunting.example/wqkv/internal/router/core"
 	"bunting.example/wqkv/internal/tools/keymodel"
 )
@@ -29,7 +30,7 @@ type observedSavepoint struct {
 	number, index, digest uint64
 	// surplus is the money in the keys and holds, less what Put, Delete and Add had created there.
 	surplus int64
-	transit kv.ShardTransit
+	transit paymentstate.ShardTransit
 }
 
 type observedChange struct {
@@ -72,10 +73,10 @@ func (o *shardOracle) recordSavepoint() {
 	for record := range view.IterateHolds {
 		saved.surplus += record.Amount
 	}
-	for _, link := range view.GetLinks() {
+	for _, link := range view.Payments.GetLinks() {
 		saved.transit.Links, saved.transit.Proofs = link.AppendTo(saved.transit.Links), link.AppendProofs(saved.transit.Proofs)
 	}
-	for _, unsettled := range view.GetTransfers() {
+	for _, unsettled := range view.Payments.GetTransfers() {
 		saved.transit.Transfers = unsettled.AppendTo(saved.transit.Transfers)
 	}
 	o.savepoints = append(o.savepoints, saved)
@@ -91,7 +92,7 @@ func (o *shardOracle) findSavepoint(number uint64) *observedSavepoint {
 // checkSnapshotSum does nothing until every data shard has reached number.
 func (c *cluster) checkSnapshotSum(number uint64) {
 	var surplus int64
-	var transits []kv.ShardTransit
+	var transits []paymentstate.ShardTransit
 	for _, oracle := range c.shards[1:] {
 		saved := oracle.findSavepoint(number)
 		if saved == nil {

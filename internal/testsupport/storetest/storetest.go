@@ -6,6 +6,7 @@ import (
 
 	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/core/kv"
+	"bunting.example/wqkv/internal/core/payment"
 	"bunting.example/wqkv/internal/core/quorum"
 )
 
@@ -67,7 +68,7 @@ func (c *Cluster) PutValue(key, value string) {
 }
 
 // DebitTransfer begins a transfer, and returns it, or nil if the source has rejected it.
-func (c *Cluster) DebitTransfer(idempotencyKey, from, to string, amount int64) *kv.Transfer {
+func (c *Cluster) DebitTransfer(idempotencyKey, from, to string, amount int64) *payment.Transfer {
 	result := c.ApplyWrite(idempotencyKey, command.Command{
 		Kind: command.Transfer, Key: []byte(from),
 		Transfer: command.TransferArguments{Destination: []byte(to), Amount: amount},
@@ -75,19 +76,19 @@ func (c *Cluster) DebitTransfer(idempotencyKey, from, to string, amount int64) *
 	if result.Refusal != command.RefusalTransferPending {
 		return nil
 	}
-	pending, _ := c.Stores[c.FindShard([]byte(from))-1].GetPendingTransfer()
+	pending, _ := c.Stores[c.FindShard([]byte(from))-1].GetPayments().GetPendingTransfer()
 	return pending
 }
 
 // CreditTransfer makes the destination answer sent, which stays unsettled.
-func (c *Cluster) CreditTransfer(sent *kv.Transfer) command.Result {
+func (c *Cluster) CreditTransfer(sent *payment.Transfer) command.Result {
 	source := c.FindShard(sent.From)
-	floor, _ := c.Stores[source-1].GetOutbox(sent.Destination)
+	floor, _ := c.Stores[source-1].GetPayments().GetOutbox(sent.Destination)
 	return c.ApplyToShard(sent.Destination, sent.BuildCredit(source, floor))
 }
 
 // FinishTransfer credits sent, and then settles or refunds it.
-func (c *Cluster) FinishTransfer(sent *kv.Transfer) {
+func (c *Cluster) FinishTransfer(sent *payment.Transfer) {
 	delivery := command.Delivery{Peer: sent.Destination, Sequence: sent.Sequence, Reason: c.CreditTransfer(sent).Reason}
 	entry := command.Command{Kind: command.Settle, Value: command.AppendSettlement(nil, delivery)}
 	if delivery.Reason != command.ReasonNone {

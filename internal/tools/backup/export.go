@@ -9,6 +9,7 @@ import (
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
 	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/core/kv"
+	"bunting.example/wqkv/internal/core/payment"
 	"bunting.example/wqkv/internal/tools/bulk"
 )
 
@@ -68,7 +69,7 @@ func (s *Source) VisitRows(ctx context.Context, prefix string, progress bulk.Pro
 			summary.heldByKey.addRecord(transfer)
 		}
 	}
-	if _, ok := errors.AsType[*kv.UnmatchedLinksError](err); ok && s.NoSnapshot {
+	if _, ok := errors.AsType[*payment.UnmatchedLinksError](err); ok && s.NoSnapshot {
 		return summary, nil // shards that are read at different times need not agree
 	}
 	return summary, err

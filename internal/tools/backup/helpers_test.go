@@ -36,10 +36,10 @@ func listParts(store *kv.Store, repeatsProofs bool) []*wqkvv1.ShardPart {
 		parts[0].Entries = append(parts[0].Entries, &wqkvv1.Entry{Key: string(key), Value: []byte(string(value))})
 		return true
 	})
-	for _, transfer := range view.GetTransfers() {
+	for _, transfer := range view.Payments.GetTransfers() {
 		parts[0].Transfers = transfer.AppendTo(parts[0].Transfers)
 	}
-	for _, link := range view.GetLinks() {
+	for _, link := range view.Payments.GetLinks() {
 		var repeated []byte
 		if repeatsProofs {
 			repeated = append(repeated, parts[len(parts)-1].LinkProofs...)
@@ -103,7 +103,7 @@ func restoreIntoStore(t *testing.T, b *Backup) *storetest.Cluster {
 	}
 	view := c.Stores[0].OpenView()
 	defer view.Release()
-	for _, sent := range view.GetTransfers() {
+	for _, sent := range view.Payments.GetTransfers() {
 		c.FinishTransfer(sent)
 	}
 	return c

@@ -17,7 +17,7 @@ import (
 
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
 	"bunting.example/wqkv/internal/core/command"
-	"bunting.example/wqkv/internal/core/kv"
+	"bunting.example/wqkv/internal/core/payment"
 	"bunting.example/wqkv/internal/core/quorum"
 )
 
@@ -84,7 +84,7 @@ func (b *Backup) expireDoubtedOutcomes() {
 func (b *Backup) removeDuplicateTransfers() {
 	isAnswered := map[uint64]bool{}
 	for _, shard := range b.shards {
-		for proofs := shard.proofs; shard.hasMisreadProofs && len(proofs) >= kv.ProofBytes; proofs = proofs[kv.ProofBytes:] {
+		for proofs := shard.proofs; shard.hasMisreadProofs && len(proofs) >= payment.ProofBytes; proofs = proofs[payment.ProofBytes:] {
 			isAnswered[binary.LittleEndian.Uint64(proofs)] = true
 		}
 	}
@@ -112,7 +112,7 @@ func (b *Backup) removeDuplicateTransfers() {
 
 // getMaxCreditOnlyCount returns the link's count, or the total for a link after the end of a truncated list.
 func (u *Unmatched) getMaxCreditOnlyCount(source, destination quorum.ShardID) int {
-	index, found := slices.BinarySearchFunc(u.Links, kv.UnmatchedLink{Source: source, Destination: destination}, func(a, b kv.UnmatchedLink) int {
+	index, found := slices.BinarySearchFunc(u.Links, payment.UnmatchedLink{Source: source, Destination: destination}, func(a, b payment.UnmatchedLink) int {
 		return cmp.Or(cmp.Compare(a.Source, b.Source), cmp.Compare(a.Destination, b.Destination))
 	})
 	if found {

@@ -5,6 +5,7 @@ import (
 
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
 	"bunting.example/wqkv/internal/core/kv"
+	"bunting.example/wqkv/internal/core/payment"
 	"bunting.example/wqkv/internal/tools/bulk"
 )
 
@@ -21,7 +22,7 @@ type Totals struct {
 // shardContent is what remains in memory of one shard after its parts have been passed on.
 type shardContent struct {
 	balances, held bulk.Sum
-	transit        kv.ShardTransit
+	transit        payment.ShardTransit
 	writtenOff     []*wqkvv1.InDoubtTransfer
 }
 
@@ -30,7 +31,7 @@ func (c *shardContent) addPart(part *wqkvv1.ShardPart) error {
 		c.balances.AddValue(entry.Value)
 	}
 	c.writtenOff = append(c.writtenOff, part.WrittenOff...)
-	if err := c.transit.AppendPart(kv.ShardTransit{Links: part.Links, Transfers: part.Transfers, Proofs: part.LinkProofs, Suspensions: part.Suspensions}); err != nil {
+	if err := c.transit.AppendPart(payment.ShardTransit{Links: part.Links, Transfers: part.Transfers, Proofs: part.LinkProofs, Suspensions: part.Suspensions}); err != nil {
 		return err
 	}
 	return visitRecords(part.Records, func(record kv.Record) error {
@@ -57,7 +58,7 @@ func visitRecords(encoded []byte, visit func(kv.Record) error) error {
 // An amount in transit counts if the key that it was debited from starts with prefix.
 func joinShards(shards []shardContent, prefix string) (*Totals, []kv.Record, error) {
 	var balances, held, inTransit, sum bulk.Sum
-	transits := make([]kv.ShardTransit, len(shards))
+	transits := make([]payment.ShardTransit, len(shards))
 	for index := range shards {
 		balances.AddSum(&shards[index].balances)
 		held.AddSum(&shards[index].held)

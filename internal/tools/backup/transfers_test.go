@@ -9,7 +9,7 @@ import (
 
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
 	"bunting.example/wqkv/internal/core/command"
-	"bunting.example/wqkv/internal/core/kv"
+	"bunting.example/wqkv/internal/core/payment"
 	"bunting.example/wqkv/internal/testsupport/storetest"
 )
 
@@ -119,7 +119,7 @@ func TestOpenReadsPartsAboveFourMiB(t *testing.T) {
 // rewriteDoubtedOutcomes saves only the transfers in doubt, as applied.
 func rewriteDoubtedOutcomes(t *testing.T, output *outputDirectory, manifest *Manifest, contents []shardContent) {
 	_, _, err := joinShards(contents, "")
-	unmatched, _ := errors.AsType[*kv.UnmatchedLinksError](err)
+	unmatched, _ := errors.AsType[*payment.UnmatchedLinksError](err)
 	*manifest.Transfers, err = output.writeShardFile(transfersName, func(write partVisitor) error {
 		for _, doubted := range unmatched.InDoubt {
 			requireNoError(t, write(&wqkvv1.ShardPart{Records: doubted.BuildRecord(true).Encoded}))

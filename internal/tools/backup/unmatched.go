@@ -4,7 +4,7 @@ import (
 	"fmt"
 
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
-	"bunting.example/wqkv/internal/core/kv"
+	"bunting.example/wqkv/internal/core/payment"
 )
 
 // maxListedLinks bounds the manifest: a cluster has a link for each pair of shards.
@@ -14,16 +14,16 @@ const maxListedLinks = 1000
 type Unmatched struct {
 	LinkCount int `json:"link_count"`
 	// LinkMismatch is the sum over all links.
-	kv.LinkMismatch
+	payment.LinkMismatch
 	// Links lists the first maxListedLinks.
-	Links []kv.UnmatchedLink `json:"links"`
+	Links []payment.UnmatchedLink `json:"links"`
 	// MissingShards had no replica during a salvage, and are empty in the backup.
 	MissingShards []int `json:"missing_shards,omitempty"`
 	// MisreadCount is the part of CreditOnlyCount that Open attributes to misread proofs; see repair.go. No manifest file has it.
 	MisreadCount int `json:"misread,omitempty"`
 }
 
-func summarizeUnmatched(links []kv.UnmatchedLink) *Unmatched {
+func summarizeUnmatched(links []payment.UnmatchedLink) *Unmatched {
 	summary := &Unmatched{LinkCount: len(links), Links: links[:min(len(links), maxListedLinks)]}
 	for _, link := range links {
 		summary.AddMismatch(link.LinkMismatch)
@@ -47,12 +47,12 @@ func (u *Unmatched) String() string {
 	defect := fmt.Sprintf("the wqkv that made the backup duplicated proofs at a part boundary, and so did not save whether up to %d transfers were credited or refused. "+
 		"A restore infers that from the value of each destination key: the sum is exact, unless such a key was created or deleted, "+
 		"or otherwise began or ceased to accept credits, during its transfer", u.MisreadCount)
-	if u.LinkMismatch == (kv.LinkMismatch{CreditOnlyCount: u.MisreadCount}) {
+	if u.LinkMismatch == (payment.LinkMismatch{CreditOnlyCount: u.MisreadCount}) {
 		return defect
 	}
 	return disagreement + ". One cause is that " + defect
 }
 
-func describeTransfer(transfer *kv.Transfer) *wqkvv1.InDoubtTransfer {
+func describeTransfer(transfer *payment.Transfer) *wqkvv1.InDoubtTransfer {
 	return &wqkvv1.InDoubtTransfer{From: string(transfer.From), To: string(transfer.To), Amount: transfer.Amount}
 }

@@ -48,7 +48,7 @@ func (s *memoryStore) apply(request *command.Command, result *command.Result) {
 }
 
 func (s *memoryStore) deliverTransfer(result *command.Result) {
-	pending, relation := s.state.GetPendingTransfer()
+	pending, relation := s.state.GetPayments().GetPendingTransfer()
 	s.apply(new(pending.BuildCredit(1, pending.Sequence)), new(command.Result))
 	settlement := command.AppendSettlement(nil, command.Delivery{Peer: pending.Destination, Sequence: pending.Sequence})
 	s.apply(&command.Command{Kind: command.Settle, Value: settlement}, new(command.Result))

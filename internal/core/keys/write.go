@@ -1,0 +1,134 @@
+package keys
+
+import (
+	"math"
+	"strconv"
+
+	"bunting.example/wqkv/internal/core/command"
+)
+
+// maxBalanceBytes is the length of the decimal form of math.MinInt64.
+const maxBalanceBytes = 20
+
+// ApplyWrite executes a Put, Delete, Add or Import whose identity has no record.
+func (s *State) ApplyWrite(request *command.Command, keyHash, version uint64, result *command.Result) {
+	location := s.table.findKey(keyHash, request.Key)
+	if request.Kind == command.Import {
+		result.Reason = s.evaluateImport(request, &location)
+	} else if request.Kind == command.Add {
+		result.Balance, result.Reason = evaluateAdd(request, &location)
+	} else if !location.meetsCondition(request) {
+		result.Reason = command.ReasonVersionMismatch
+	}
+	if result.Reason != command.ReasonNone {
+		RejectWrite(request.Kind, &location, result)
+		return
+	}
+	result.Version = version
+	switch {
+	case request.Kind == command.Delete:
+		if location.record != nil {
+			s.applyChange(&location, &change{key: request.Key, version: version, isDelete: true})
+		}
+	case !location.IsWritable():
+		result.SetError(command.StatusInvalid, "too many keys have the same 64-bit hash as this key")
+	case request.Kind == command.Add:
+		s.PutBalance(&location, request.Key, result.Balance, version)
+	default:
+		s.applyChange(&location, &change{key: request.Key, value: request.Value, version: version, isImport: request.Kind == command.Import})
+	}
+}
+
+// meetsCondition evaluates the condition of a Put or a Delete.
+func (l *Location) meetsCondition(request *command.Command) bool {
+	if request.HasExpectedDigest() {
+		return l.record != nil && command.DigestValue(l.record.value()) == request.Condition.ExpectedDigest
+	}
+	return request.Condition.Overwrite || request.Condition.ExpectedVersion == l.GetVersion()
+}
+
+// RejectWrite adds the key's current version to result and, for a Put, its value. Callers use the two as their next base.
+func RejectWrite(kind command.Kind, location *Location, result *command.Result) {
+	result.Status, result.Version = command.StatusRejected, location.GetVersion()
+	if kind == command.Put && location.record != nil && len(location.record.value()) > 0 {
+		result.Value = location.record.value()
+	}
+}
+
+// IsWritable is false for a missing key whose hash has too many other keys.
+func (l *Location) IsWritable() bool {
+	return l.record != nil || l.collisionCount < maxEqualHashKeys
+}
+
+// PutBalance sets the key at location, which must be writable, to the decimal form of balance.
+func (s *State) PutBalance(location *Location, key []byte, balance int64, version uint64) {
+	s.scratch = strconv.AppendInt(s.scratch[:0], balance, 10)
+	s.applyChange(location, &change{key: key, value: s.scratch, version: version})
+}
+
+// evaluateAdd returns the new balance, or the unchanged balance and the reason for the rejection.
+func evaluateAdd(request *command.Command, location *Location) (int64, command.Reason) {
+	add := BalanceChange{request.Add.Delta, request.Add.MinBalance, request.Add.MaxBalance, request.Add.Create}
+	if request.Flags&command.FlagDefaultMinimum != 0 && request.Add.Delta >= 0 {
+		add.MinBalance = math.MinInt64
+	}
+	return add.Evaluate(location)
+}
+
+// BalanceChange is the condition that Add and every step of a transfer share.
+type BalanceChange struct {
+	Delta, MinBalance, MaxBalance int64
+	// CreatesKey treats a missing key as a zero balance.
+	CreatesKey bool
+}
+
+// BuildCredit returns a change by amount without bounds.
+func BuildCredit(amount int64, createsKey bool) BalanceChange {
+	return BalanceChange{amount, math.MinInt64, command.NoMaxBalance, createsKey}
+}
+
+// Evaluate returns the new balance, or the unchanged balance and the reason for the rejection.
+func (c BalanceChange) Evaluate(location *Location) (int64, command.Reason) {
+	current := location.record
+	var balance int64
+	if current != nil {
+		var valid bool
+		if balance, valid = ParseBalance(current.value()); !valid {
+			return 0, command.ReasonNotANumber
+		}
+	} else if !c.CreatesKey {
+		return 0, command.ReasonNotFound
+	}
+	switch sum := balance + c.Delta; {
+	case (sum < balance) != (c.Delta < 0):
+		return balance, command.ReasonOverflow
+	case sum < c.MinBalance:
+		return balance, command.ReasonBelowMinBalance
+	case sum > c.MaxBalance:
+		return balance, command.ReasonAboveMaxBalance
+	default:
+		return sum, command.ReasonNone
+	}
+}
+
+// GetBalance returns the key's balance, or 0 if it has none.
+func (l *Location) GetBalance() int64 {
+	balance, _ := BuildCredit(0, true).Evaluate(l)
+	return balance
+}
+
+// ParseBalance accepts only the form that Add writes: no plus sign, leading zero or "-0".
+func ParseBalance(value []byte) (balance int64, valid bool) {
+	if len(value) > maxBalanceBytes {
+		return 0, false
+	}
+	balance, err := strconv.ParseInt(string(value), 10, 64)
+	if err != nil {
+		return 0, false
+	}
+	firstDigit := value[0]
+	if firstDigit == '-' {
+		firstDigit = value[1]
+	}
+	return balance, firstDigit > '0' || len(value) == 1
+}

@@ -1,0 +1,180 @@
+package outcome
+
+// An outcome is the stored result of a write:
+//
+//	identity (8)     hash of the request ID and the key
+//	fingerprint (4)  low half of the hash of the whole command
+//	size (uvarint)   of the rest: reason (1), high half (0 or 4), version (uvarint), balance (varint), value
+//
+// Only a rejected Put of protocol version 1 has a value. It is never read, and keeps the digest equal to that of every replica that replays the same log.
+//
+// A new request meets another's identity with probability n/2^64, where n is the
+// outcome count of its bucket, and is then refused as reused. To be answered
+// with the other's outcome it must match the fingerprint too: n/2^128. Arguments
+// that differ under one request ID go unnoticed with probability 2^-64. A fingerprint from before protocol version 4
+// has 32 bits. No collision can apply a request twice.
+
+import (
+	"cmp"
+	"encoding/binary"
+
+	"bunting.example/wqkv/internal/base/codec"
+	"bunting.example/wqkv/internal/core/command"
+)
+
+const outcomeHeaderBytes = 12
+
+type storedOutcome []byte
+
+// Identity names a write, or the closing of a hold, among all keys. The outcome table uses only hash.
+type Identity struct {
+	// Hash covers the key and Command.RequestID. keyHash is the routing hash, by which a restore finds the shard.
+	Hash, KeyHash uint64
+	// check is 29 further bits of Command.RequestID, and the three marks.
+	check uint32
+}
+
+const (
+	idempotencyKeyMark = 1 << iota
+	// closingMark turns the identity of a hold into that of its Capture, Void or expiry.
+	closingMark
+	// refundMark names a deferred refund. Its hash is the version of the entry that deferred it.
+	refundMark
+
+	identityBytes = 20
+)
+
+// BuildRefundIdentity returns the identity of the refund to the key with keyHash that the entry with version has deferred.
+func BuildRefundIdentity(version, keyHash uint64) Identity {
+	return Identity{version, keyHash, refundMark}
+}
+
+// IsRefund reports whether i names a deferred refund.
+func (i Identity) IsRefund() bool { return i.check&refundMark != 0 }
+
+// CompareIdentities orders identities alike on every replica.
+func CompareIdentities(a, b Identity) int {
+	return cmp.Or(cmp.Compare(a.Hash, b.Hash), cmp.Compare(a.KeyHash, b.KeyHash), cmp.Compare(a.check, b.check))
+}
+
+// DeriveClosing returns the identity of the Capture, Void or expiry of the hold with the identity i.
+func (i Identity) DeriveClosing() Identity {
+	i.check |= closingMark
+	return i
+}
+
+// AppendTo appends the encoding of i, which has identityBytes.
+func (i Identity) AppendTo(dst []byte) []byte {
+	return binary.LittleEndian.AppendUint32(codec.AppendUint64(codec.AppendUint64(dst, i.Hash), i.KeyHash), i.check)
+}
+
+// ReadIdentity reads what Identity.AppendTo wrote.
+func ReadIdentity(reader *codec.Reader) Identity {
+	return Identity{Hash: reader.Uint64(), KeyHash: reader.Uint64(), check: readUint32(reader)}
+}
+
+// Digest stands for a write request in the tables of outcomes.
+type Digest struct {
+	Identity
+	Fingerprint uint64
+	// RequestMs is the timestamp of a request ID, or retained.
+	RequestMs int64
+}
+
+// Retained is the RequestMs of a digest whose outcome belongs in the idempotency table.
+const Retained = -1
+
+// First is what both tables keep of a result.
+type First struct {
+	Fingerprint uint64
+	Reason      command.Reason
+	Version     uint64
+	Balance     int64
+}
+
+// FillResult overwrites result with the answer that o stands for.
+func (o First) FillResult(result *command.Result) {
+	*result = command.Result{Reason: o.Reason, Version: o.Version, Balance: o.Balance}
+	if o.Reason == command.ReasonExpired {
+		result.SetError(command.StatusExpired, "the outcome of the transfer was lost in a rollback; it may have been applied")
+	} else if o.Reason != command.ReasonNone {
+		result.Status = command.StatusRejected
+	}
+}
+
+const (
+	// wideFingerprintBit, in the byte of the reason, announces the high half of the fingerprint. It needs protocol version 4.
+	wideFingerprintBit   = 0x80
+	maxOutcomeFieldBytes = 1 + 4 + 2*binary.MaxVarintLen64
+)
+
+// AppendTo appends the encoding of o.
+func (o First) AppendTo(dst []byte) []byte {
+	return o.appendFields(binary.LittleEndian.AppendUint32(dst, uint32(o.Fingerprint)))
+}
+
+// ReadFirst reads what First.AppendTo wrote.
+func ReadFirst(reader *codec.Reader) First { return readOutcomeFields(readUint32(reader), reader) }
+
+// appendFields appends all but the low half of the fingerprint.
+func (o First) appendFields(dst []byte) []byte {
+	if highHalf := uint32(o.Fingerprint >> 32); highHalf == 0 {
+		dst = append(dst, byte(o.Reason))
+	} else {
+		dst = binary.LittleEndian.AppendUint32(append(dst, byte(o.Reason)|wideFingerprintBit), highHalf)
+	}
+	return binary.AppendVarint(binary.AppendUvarint(dst, o.Version), o.Balance)
+}
+
+func readOutcomeFields(lowHalf uint32, reader *codec.Reader) First {
+	fingerprint, reason := uint64(lowHalf), reader.Byte()
+	if reason&wideFingerprintBit != 0 {
+		fingerprint |= uint64(readUint32(reader)) << 32
+	}
+	return First{fingerprint, command.Reason(reason &^ wideFingerprintBit), reader.Uvarint(), reader.Varint()}
+}
+
+// appendOutcomePrefix appends all of an outcome except its value of valueBytes, which must follow.
+func appendOutcomePrefix(dst []byte, hash uint64, first First, valueBytes int) []byte {
+	var buffer [maxOutcomeFieldBytes]byte
+	fields := first.appendFields(buffer[:0])
+	dst = binary.LittleEndian.AppendUint32(codec.AppendUint64(dst, hash), uint32(first.Fingerprint))
+	return append(binary.AppendUvarint(dst, uint64(len(fields)+valueBytes)), fields...)
+}
+
+// getFirstOutcome returns the outcome that data starts with, or nil if data is
+// empty or truncated.
+func getFirstOutcome(data []byte) storedOutcome {
+	if len(data) <= outcomeHeaderBytes {
+		return nil
+	}
+	size, prefixSize := binary.Uvarint(data[outcomeHeaderBytes:])
+	if prefixSize <= 0 || size > uint64(len(data)-outcomeHeaderBytes-prefixSize) {
+		return nil
+	}
+	return data[:outcomeHeaderBytes+prefixSize+int(size)]
+}
+
+// iterateOutcomes yields the outcomes in data, up to the first truncated one.
+func iterateOutcomes(data []byte) func(yield func(storedOutcome) bool) {
+	return func(yield func(storedOutcome) bool) {
+		for current := getFirstOutcome(data); current != nil && yield(current); current = getFirstOutcome(data) {
+			data = data[len(current):]
+		}
+	}
+}
+
+func (o storedOutcome) identity() uint64 { return binary.LittleEndian.Uint64(o) }
+
+func (o storedOutcome) decode() First {
+	reader := codec.NewReader(o[outcomeHeaderBytes:])
+	reader.Uvarint()
+	return readOutcomeFields(binary.LittleEndian.Uint32(o[8:]), &reader)
+}
+
+// readUint32 reads four bytes in little-endian order.
+func readUint32(reader *codec.Reader) uint32 {
+	var word [4]byte
+	copy(word[:], reader.Take(len(word)))
+	return binary.LittleEndian.Uint32(word[:])
+}

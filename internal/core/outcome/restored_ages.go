@@ -1,0 +1,43 @@
+package outcome
+
+// A restore puts each outcome into the generation of its age, so that it keeps the rest of its retention and the
+// table does not double. The shard's clock has no reading yet, so these seals are relative to the first Advance.
+
+import "slices"
+
+// relativeSealMark, as the unixMs of a seal, means that its clockMs is relative. Either all seals have it or none.
+const relativeSealMark = -1
+
+func (g *generations) hasRelativeSeals() bool {
+	return len(g.seals) > 0 && g.seals[0].unixMs == relativeSealMark
+}
+
+// getAgeMs returns the time since generation was sealed. It must not be expired.
+func (g *generations) getAgeMs(generation uint16, clockMs int64) int64 {
+	if g.hasRelativeSeals() {
+		clockMs = 0
+	}
+	if generation == g.current {
+		return 0
+	}
+	return max(clockMs-g.seals[len(g.seals)-int(g.current-generation)].clockMs, 0)
+}
+
+// findRestoredGeneration returns a generation that is at most AgeMs old.
+func (g *generations) findRestoredGeneration(ageMs, retentionMs int64) uint16 {
+	widthMs := max(retentionMs/generationsPerRetention, 1)
+	count := int(min(ageMs/widthMs, generationsPerRetention))
+	if count == 0 || len(g.seals) > 0 && !g.hasRelativeSeals() {
+		return g.current
+	}
+	for len(g.seals) < count {
+		g.seals = slices.Insert(g.seals, 0, generationSeal{clockMs: -int64(len(g.seals)+1) * widthMs, unixMs: relativeSealMark})
+	}
+	return g.current - uint16(count)
+}
+
+func (g *generations) startRelativeSeals(clockMs int64) {
+	for index := 0; index < len(g.seals) && g.seals[index].unixMs == relativeSealMark; index++ {
+		g.seals[index] = generationSeal{clockMs: clockMs + g.seals[index].clockMs}
+	}
+}

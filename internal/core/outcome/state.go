@@ -1,0 +1,80 @@
+// Package outcome remembers the first outcome of each write of one shard, by the write's identity, and knows which
+// outcomes it may have forgotten.
+//
+// A write takes effect at most once because its identity has at most one record. The record is,
+// in this order over time: a transfer in transit or an open hold, if the write is one; then its
+// first outcome, in the outcome table for a request ID and in the idempotency table otherwise.
+// A Resolve that finds no record writes one, so that the write can never apply.
+package outcome
+
+import "bunting.example/wqkv/internal/core/secret"
+
+// OpenWrites finds the writes that have taken effect and are not finished. The payments implement it.
+type OpenWrites interface {
+	// FindTransferOutcome returns the outcome that the transfer in transit with the identity id has if it succeeds.
+	FindTransferOutcome(id Identity) (first First, found bool)
+	// FindHoldOutcome returns the outcome of the write that opened the hold with the identity id, while that is open.
+	FindHoldOutcome(id Identity) (first First, found bool)
+}
+
+// State is not safe for concurrent use; its views are.
+type State struct {
+	// requests has the outcomes of request IDs, and idempotency all others.
+	requests    outcomeTable
+	idempotency idempotencyTable
+	// horizonMs is the lowest request ID timestamp that is accepted outside horizonGaps. It only rises.
+	horizonMs   int64
+	horizonGaps []horizonGap
+	// lostHorizonMs is above the timestamp of every request ID that a restore may have lost.
+	lostHorizonMs int64
+	// secrets belongs to the store, and is only read here.
+	secrets    *secret.Ranges
+	openWrites OpenWrites
+	scratch    []byte
+}
+
+// NewState returns a state without outcomes. SetOpenWrites must follow.
+func NewState(secrets *secret.Ranges) *State { return &State{secrets: secrets} }
+
+// SetOpenWrites completes a new state. It is no parameter of NewState, because the payments need the state too.
+func (s *State) SetOpenWrites(openWrites OpenWrites) {
+	s.openWrites = openWrites
+	s.idempotency.secrets = s.secrets
+	s.idempotency.isInTransit = func(id Identity) bool {
+		_, found := openWrites.FindTransferOutcome(id)
+		return found
+	}
+}
+
+// CountRequestOutcomes returns the number of outcomes of request IDs.
+func (s *State) CountRequestOutcomes() int64 { return s.requests.outcomeCount }
+
+// CountRetainedOutcomes returns the number of records in the idempotency table.
+func (s *State) CountRetainedOutcomes() int64 { return s.idempotency.recordCount }
+
+// CountDataBytes returns the size of the outcomes. It is equal on equal replicas.
+func (s *State) CountDataBytes() int64 { return s.requests.dataBytes + s.idempotency.dataBytes }
+
+// CountMemoryBytes returns the allocated memory, unused capacity included.
+func (s *State) CountMemoryBytes() int64 {
+	return s.requests.getMemoryBytes() + s.idempotency.getMemoryBytes()
+}
+
+// HasAnswered reports whether any write or Resolve has had an outcome. An expiry raises a horizon, so this stays true.
+func (s *State) HasAnswered() bool {
+	return s.requests.outcomeCount > 0 || s.idempotency.recordCount > 0 || s.horizonMs > 0 || s.idempotency.horizonMs > 0
+}
+
+// GetIdempotencyHorizonMs returns the wall time after which every first send of an idempotency key still has its record.
+func (s *State) GetIdempotencyHorizonMs() int64 { return s.idempotency.horizonMs }
+
+// RaiseIdempotencyHorizon records that idempotency keys that were first sent before horizonMs may lack their record.
+func (s *State) RaiseIdempotencyHorizon(horizonMs int64) {
+	s.idempotency.horizonMs = max(s.idempotency.horizonMs, horizonMs)
+}
+
+// GetLostHorizonMs returns a time after every request ID that a restore may have lost, or 0.
+func (s *State) GetLostHorizonMs() int64 { return s.lostHorizonMs }
+
+// RaiseLostHorizon records that a restore may have lost the request IDs before horizonMs.
+func (s *State) RaiseLostHorizon(horizonMs int64) { s.lostHorizonMs = max(s.lostHorizonMs, horizonMs) }

@@ -1,0 +1,86 @@
+package payment
+
+import (
+	"encoding/binary"
+	"math"
+	"math/bits"
+
+	"bunting.example/wqkv/internal/base/codec"
+	"bunting.example/wqkv/internal/base/invariant"
+	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/core/keys"
+	"bunting.example/wqkv/internal/core/outcome"
+)
+
+// debit is money that has left a key and that the shard still answers for: a hold, or a transfer in transit.
+type debit struct {
+	outcome.Digest
+	// From and To must not be modified.
+	From, To []byte
+	Amount   int64
+	// version and balance are those of From after the debit.
+	version uint64
+	balance int64
+}
+
+const (
+	// debitDataBytes is about the encoded size of a debit without its keys.
+	debitDataBytes = 48
+	// debitOverheadBytes is about the further memory of its struct and its index entries.
+	debitOverheadBytes = 160
+)
+
+// setKeys copies both keys into one allocation.
+func (d *debit) setKeys(from, to []byte) {
+	keys := append(append(make([]byte, 0, len(from)+len(to)), from...), to...)
+	d.From, d.To = keys[:len(from):len(from)], keys[len(from):]
+}
+
+// getOutcome returns the outcome of the write if it succeeds.
+func (d *debit) getOutcome() outcome.First {
+	return outcome.First{Fingerprint: d.Fingerprint, Version: d.version, Balance: d.balance}
+}
+
+func (d *debit) appendTo(dst []byte) []byte {
+	id := d.Identity
+	dst = d.getOutcome().AppendTo(id.AppendTo(dst))
+	dst = binary.AppendUvarint(binary.AppendVarint(dst, d.RequestMs), uint64(d.Amount))
+	return codec.AppendBytes(codec.AppendBytes(dst, d.From), d.To)
+}
+
+func readDebit(reader *codec.Reader) debit {
+	id, first := outcome.ReadIdentity(reader), outcome.ReadFirst(reader)
+	decoded := debit{Digest: outcome.Digest{Identity: id, Fingerprint: first.Fingerprint, RequestMs: reader.Varint()}, version: first.Version, balance: first.Balance}
+	decoded.Amount = int64(reader.Count(math.MaxInt64))
+	decoded.setKeys(reader.Bytes(), reader.Bytes())
+	if !keys.IsWithinLimits(decoded.From, nil) || !keys.IsWithinLimits(decoded.To, nil) || id.KeyHash != command.HashKey(decoded.From) {
+		reader.Fail()
+	}
+	return decoded
+}
+
+// debitTotals sums debits. The amount has 128 bits, because each one may be math.MaxInt64.
+type debitTotals struct {
+	count, dataBytes      int64
+	amountHigh, amountLow uint64
+}
+
+// addDebit adds counted to the totals if sign is 1, and subtracts it if sign is -1.
+func (t *debitTotals) addDebit(counted *debit, sign int64) {
+	t.count, t.dataBytes = t.count+sign, t.dataBytes+sign*int64(debitDataBytes+len(counted.From)+len(counted.To))
+	amount := sign * counted.Amount
+	low, carry := bits.Add64(t.amountLow, uint64(amount), 0)
+	t.amountHigh, t.amountLow = t.amountHigh+uint64(amount>>63)+carry, low
+	if t.count < 0 || int64(t.amountHigh) < 0 || t.count == 0 && *t != (debitTotals{}) {
+		invariant.Failf("after a change by %d, the totals of the debits are %+v", amount, *t)
+	}
+}
+
+func (t *debitTotals) getAmount() int64 {
+	if t.amountHigh != 0 {
+		return math.MaxInt64
+	}
+	return int64(min(t.amountLow, math.MaxInt64))
+}
+
+func (t *debitTotals) getMemoryBytes() int64 { return t.dataBytes + t.count*debitOverheadBytes }

@@ -1,0 +1,269 @@
+package payment
+
+// A hold is a debit that stays in the source's shard until a Capture, a Void or its deadline closes it.
+// The closing has a record of its own, under the hold's identity with closingMark.
+//
+// No write to a key is refused because of its holds, so money may have to return to a key that has
+// changed. A deleted key is recreated. If the key is no balance, or would overflow, the amount
+// becomes a deferred refund: a hold that only a Release closes, and that is retried until it fits.
+
+import (
+	"encoding/binary"
+
+	"bunting.example/wqkv/internal/base/codec"
+	"bunting.example/wqkv/internal/base/invariant"
+	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/core/keys"
+	"bunting.example/wqkv/internal/core/outcome"
+)
+
+// The fingerprint of a closing says what closed the hold. That of a Capture covers its amount, and is odd.
+// From protocol version 3, that of a Capture of the whole hold covers the hold's amount, is even and has wholeCaptureMark.
+const (
+	voidFingerprint   = 0
+	expiryFingerprint = 2
+	wholeCaptureMark  = 4
+)
+
+func markWholeCapture(fingerprint uint64) uint64 { return fingerprint&^1 | wholeCaptureMark }
+
+// Relation says how a request relates to the one whose outcome decides its answer.
+type Relation uint8
+
+const (
+	// RelationSame is that of the request itself, of a repeat and of a Resolve.
+	RelationSame Relation = iota
+	// RelationVoid is that of a Void to a Capture.
+	RelationVoid
+	// RelationOtherAmount is that of a Capture to one with another amount.
+	RelationOtherAmount
+)
+
+// fillRelatedResult says that a hold is captured only if the money has arrived. Otherwise every closing gets the Capture's rejection.
+func fillRelatedResult(o outcome.First, relation Relation, result *command.Result) {
+	switch {
+	case relation == RelationSame || o.Reason != command.ReasonNone:
+		o.FillResult(result)
+	case relation == RelationVoid:
+		outcome.First{Reason: command.ReasonHoldCaptured}.FillResult(result)
+	default:
+		result.SetError(command.StatusReused, "the hold was already captured with another amount")
+	}
+}
+
+// relateToCapture compares a Capture or a Void, whose fingerprint is own, with the Capture that has the fingerprint first.
+func relateToCapture(request *command.Command, own, first uint64) Relation {
+	switch isWhole := first == markWholeCapture(first); {
+	case request.Kind == command.Void:
+		return RelationVoid
+	case own == first || isWhole && (request.Capture.Amount == 0 || markWholeCapture(own) == first):
+		return RelationSame
+	}
+	return RelationOtherAmount
+}
+
+// The interval between the attempts of a deferred refund doubles within these bounds.
+const (
+	minRefundRetryMs = 250
+	maxRefundRetryMs = 10_000
+)
+
+func (s *State) openHold(debited debit, startMs, timeoutMs int64, result *command.Result) {
+	opened := &hold{debit: debited, timeoutMs: timeoutMs}
+	if startMs != 0 {
+		opened.deadlineMs = s.wallClock.delayStartMs(startMs) + timeoutMs
+	}
+	s.holds.addHold(opened)
+	if debited.RequestMs != outcome.Retained {
+		s.outcomes.RecordOutcome(&debited.Digest, debited.getOutcome(), nil)
+	}
+	debited.getOutcome().FillResult(result)
+}
+
+// ApplyClosing executes a Capture or a Void.
+func (s *State) ApplyClosing(request *command.Command, keyHash, version uint64, result *command.Result) {
+	digest := s.outcomes.DigestRequest(request, keyHash)
+	closing := outcome.Digest{Identity: digest.DeriveClosing(), Fingerprint: voidFingerprint, RequestMs: outcome.Retained}
+	if request.Kind == command.Capture {
+		closing.Fingerprint = digest.Fingerprint | 1
+	}
+	open := s.holds.byIdentity[digest.Identity]
+	if open != nil && open.isDue(s.clockMs) {
+		s.returnHold(open, expiryFingerprint, version)
+		open = nil
+	}
+	first, isPending, isClosed := s.outcomes.FindFirstOutcome(&closing)
+	switch {
+	case open != nil && !isPending && request.Kind == command.Capture:
+		s.captureHold(open, request, closing, version, result)
+	case open != nil && !isPending:
+		s.returnHold(open, voidFingerprint, version).FillResult(result)
+	case !isClosed:
+		s.closeMissingHold(request, digest, result)
+	case first.Fingerprint == voidFingerprint && request.Kind == command.Void:
+		first.FillResult(result)
+	case first.Fingerprint == voidFingerprint:
+		outcome.First{Reason: command.ReasonHoldVoided}.FillResult(result)
+	case first.Fingerprint == expiryFingerprint:
+		outcome.First{Reason: command.ReasonHoldExpired}.FillResult(result)
+	case isPending:
+		s.ReportTransfer(closing.Identity, relateToCapture(request, closing.Fingerprint, first.Fingerprint), result)
+	default:
+		fillRelatedResult(first, relateToCapture(request, closing.Fingerprint, first.Fingerprint), result)
+	}
+}
+
+// GetHoldFirstSentMs returns the first send of the hold that closing names. Without one, the hold is presumed to be
+// recent, as in protocol version 2, except in a restored shard, which can lack a hold of any age.
+func (s *State) GetHoldFirstSentMs(closing *command.Command) int64 {
+	if closing.FirstSentMs == 0 && (s.transit.stampMs == 0 || !s.restore.IsRestored()) {
+		return noDeadline
+	}
+	return closing.FirstSentMs
+}
+
+// closeMissingHold answers a closing whose hold is neither open nor closed. A rejection is final, so it cancels a hold
+// that is still on its way. A hold that may have been lost must stay open to its resend, so its closing gets no outcome.
+func (s *State) closeMissingHold(closing *command.Command, digest outcome.Digest, result *command.Result) {
+	first, _, found, isForgettable := s.outcomes.FindEarlierWrite(digest, s.GetHoldFirstSentMs(closing))
+	switch {
+	case s.hasSecrets() && !closing.HasIdempotencyKey() && s.mayHaveLostClosing(digest):
+		refuseLostClosing(result)
+		return
+	case (!found || s.hasSecrets() && first.IsPresumedCancellation()) && isForgettable && closing.HasIdempotencyKey():
+		result.SetError(command.StatusExpired, "idempotency_key has no hold, and a restore or idempotency_retention may have removed one: "+
+			"if it is recent, resend it first or pass its first_sent_at; an older one would apply again, so reconcile it by reading")
+		return
+	case !found && !isForgettable:
+		cancellation := outcome.First{Reason: command.ReasonCanceled}
+		if closing.HasIdempotencyKey() && closing.FirstSentMs == 0 && s.outcomes.GetIdempotencyHorizonMs() > 0 && s.transit.stampMs != 0 {
+			cancellation.Fingerprint = outcome.PresumedCancellation
+		}
+		s.outcomes.RecordOutcome(&digest, cancellation, nil)
+	}
+	outcome.First{Reason: command.ReasonHoldNotFound}.FillResult(result)
+}
+
+func (s *State) captureHold(open *hold, request *command.Command, closing outcome.Digest, version uint64, result *command.Result) {
+	captured, destination := open.debit, findDestination(open.To, request.ShardCount)
+	if request.Capture.Amount > open.Amount {
+		outcome.First{Reason: command.ReasonAmountExceedsHold}.FillResult(result)
+		return
+	} else if !s.admitTransfer(destination, result) {
+		return
+	}
+	if captured.Digest = closing; request.Capture.Amount > 0 {
+		captured.Amount = request.Capture.Amount
+	}
+	if captured.Amount == open.Amount && s.transit.stampMs != 0 {
+		explicit := *request
+		explicit.Capture.Amount = open.Amount
+		captured.Fingerprint = markWholeCapture(s.outcomes.DigestRequest(&explicit, open.KeyHash).Fingerprint)
+	}
+	s.closeHold(open)
+	captured.version, captured.balance = s.returnAmount(&open.debit, open.Amount-captured.Amount, version, 0)
+	s.reportPending(s.transit.addTransfer(captured, destination), RelationSame, result)
+}
+
+// closeHold starts the retention of the outcome of the Transfer that opened the hold.
+func (s *State) closeHold(open *hold) {
+	if s.holds.byIdentity[open.Identity] != open {
+		invariant.Failf("a hold of %d is closed twice", open.Amount)
+	}
+	s.holds.removeHold(open)
+	s.outcomes.RetainOutcome(open.Identity, open.getOutcome())
+}
+
+// returnHold closes a hold in favor of its source, and returns the outcome of that.
+func (s *State) returnHold(open *hold, fingerprint uint64, version uint64) outcome.First {
+	s.closeHold(open)
+	first := outcome.First{Fingerprint: fingerprint}
+	first.Version, first.Balance = s.returnAmount(&open.debit, open.Amount, version, 0)
+	s.outcomes.RetainOutcome(open.DeriveClosing(), first)
+	return first
+}
+
+// returnAmount credits amount to the source of debited, or defers that. It returns the key's version and balance.
+func (s *State) returnAmount(debited *debit, amount int64, version uint64, lastRetryMs int64) (uint64, int64) {
+	if amount < 0 || amount > debited.Amount {
+		invariant.Failf("%d returns from a debit of %d", amount, debited.Amount)
+	}
+	location := s.keys.FindKey(debited.KeyHash, debited.From)
+	balance, reason := keys.BuildCredit(amount, true).Evaluate(&location)
+	switch {
+	case amount == 0:
+	case reason == command.ReasonNone && location.IsWritable():
+		s.keys.PutBalance(&location, debited.From, balance, version)
+		return version, balance
+	default:
+		digest := outcome.Digest{Identity: outcome.BuildRefundIdentity(version, debited.KeyHash), RequestMs: outcome.Retained}
+		retryMs := min(max(2*lastRetryMs, minRefundRetryMs), maxRefundRetryMs)
+		s.holds.addHold(&hold{debit: debit{Digest: digest, From: debited.From, Amount: amount}, timeoutMs: retryMs})
+	}
+	return location.GetVersion(), location.GetBalance()
+}
+
+// ApplyRelease returns a hold or a deferred refund to its key, unless it is closed or not due.
+func (s *State) ApplyRelease(request *command.Command, keyHash, version uint64) {
+	reader := codec.NewReader(request.Value)
+	switch open := s.holds.byIdentity[outcome.ReadIdentity(&reader)]; {
+	case open == nil || open.KeyHash != keyHash || !open.isDue(s.clockMs):
+	case open.IsRefund():
+		s.holds.removeHold(open)
+		s.returnAmount(&open.debit, open.Amount, version, open.timeoutMs)
+	default:
+		s.returnHold(open, expiryFingerprint, version)
+	}
+}
+
+// ListReleases returns the Release commands of up to limit holds whose deadline has passed.
+func (s *State) ListReleases(limit int) (releases []command.Command) {
+	for _, due := range s.holds.listDue(s.clockMs, limit) {
+		id := due.Identity
+		releases = append(releases, command.Command{Kind: command.Release, Key: due.From, Value: id.AppendTo(nil)})
+	}
+	return releases
+}
+
+// hold is immutable, except for heapIndex, which no view reads.
+type hold struct {
+	debit
+	timeoutMs int64
+	// deadlineMs is on the shard's clock. If the hold's entry has no start, it is 0 until the next Advance, since the clock may be old when the hold opens.
+	deadlineMs int64
+	// marginMs is the end of the timeout that may have passed before the hold's backup, in an outage that only wall clocks
+	// measured. The hold neither expires nor is captured in it. It is 0 unless the hold was restored.
+	marginMs  int64
+	heapIndex int
+}
+
+func (h *hold) isDue(clockMs int64) bool { return h.deadlineMs != 0 && h.deadlineMs <= clockMs }
+
+// getCaptureDeadlineMs returns the start of the margin of a hold whose timeout has started. The timeout
+// starts at an upper bound on the clock, so it returns 0, and not that bound, if the margin covers it all.
+func (h *hold) getCaptureDeadlineMs() int64 {
+	if h.marginMs >= h.timeoutMs {
+		return 0
+	}
+	return h.deadlineMs - h.marginMs
+}
+
+func (h *hold) appendTo(dst []byte) []byte {
+	return binary.AppendUvarint(binary.AppendUvarint(h.debit.appendTo(dst), uint64(h.timeoutMs)), uint64(h.deadlineMs))
+}
+
+func (h *hold) appendWithMargin(dst []byte) []byte {
+	return binary.AppendUvarint(h.appendTo(dst), uint64(h.marginMs))
+}
+
+const maxHoldTimeMs = 1 << 60
+
+func readHold(reader *codec.Reader) *hold {
+	return &hold{debit: readDebit(reader), timeoutMs: max(int64(reader.Count(maxHoldTimeMs)), 1), deadlineMs: int64(reader.Count(maxHoldTimeMs))}
+}
+
+func readHoldWithMargin(reader *codec.Reader) *hold {
+	decoded := readHold(reader)
+	decoded.marginMs = int64(reader.Count(maxHoldTimeMs))
+	return decoded
+}

@@ -1,0 +1,66 @@
+package payment
+
+// Apply must keep its effect for the entries of earlier releases. So a leader answers the holds and
+// closings that their rules would get wrong from its applied state, and does not log them.
+
+import (
+	"bytes"
+
+	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/core/outcome"
+)
+
+// AnswerClosedHold reports whether the identity of hold has a closing and no open hold, and then sets *result.
+// In the log, such a request would open a second hold if the record of the first were forgotten by then.
+func (s *State) AnswerClosedHold(hold *command.Command, result *command.Result) bool {
+	digest := s.outcomes.DigestRequest(hold, command.HashKey(hold.Key))
+	if !s.outcomes.HasClosing(digest.Identity) || s.holds.byIdentity[digest.Identity] != nil {
+		return false
+	}
+	switch first, isPending, found, _ := s.outcomes.FindEarlierWrite(digest, 0); {
+	case !found:
+		result.SetError(command.StatusExpired, "the hold with this identity is closed, and its first outcome is forgotten: repeat its Capture or Void")
+	case s.hasSecrets() || isPending || first.Reason != command.ReasonNone:
+		return false
+	case first.Fingerprint != digest.Fingerprint:
+		outcome.RefuseReuse(hold, result)
+	default:
+		first.FillResult(result)
+	}
+	return true
+}
+
+// RefuseClosing reports whether closing names another key's hold, or one that may be forgotten, and then sets *result.
+// From protocol version 4, Apply refuses the latter, which a deposed leader cannot tell from a hold that its successor has opened.
+func (s *State) RefuseClosing(closing *command.Command, result *command.Result) bool {
+	digest := s.outcomes.DigestRequest(closing, command.HashKey(closing.Key))
+	switch open := s.holds.byIdentity[digest.Identity]; {
+	case open != nil && !bytes.Equal(open.From, closing.Key):
+		result.SetError(command.StatusReused, "the identity was already used for a hold on another key with the same hash as `from`")
+	case open == nil && !s.hasSecrets() && !closing.HasIdempotencyKey() && !s.outcomes.HasClosing(digest.Identity) && s.mayHaveLostClosing(digest):
+		refuseLostClosing(result)
+	default:
+		return false
+	}
+	return true
+}
+
+// FindCapturableDestination returns the key that capture would credit, or nil if its hold is not open or is due.
+func (s *State) FindCapturableDestination(capture *command.Command) []byte {
+	if open := s.holds.byIdentity[s.outcomes.DigestRequest(capture, command.HashKey(capture.Key)).Identity]; open != nil && !open.IsRefund() && !open.isDue(s.GetClock().Ms) {
+		return open.To
+	}
+	return nil
+}
+
+// mayHaveLostClosing reports whether the request ID of digest, which has no hold and no closing, may have had both.
+func (s *State) mayHaveLostClosing(digest outcome.Digest) bool {
+	first, isPending, found, isForgettable := s.outcomes.FindEarlierWrite(digest, 0)
+	mayHaveOpened := !found && isForgettable || found && !isPending && first.Reason == command.ReasonNone
+	// A closing is kept for idempotency_retention, whatever its identity. A backup can have the outcome of a future request ID without its closing.
+	return mayHaveOpened && (s.outcomes.MayHaveForgottenClosing(digest.RequestMs) || s.restore.IsRestored() && (!found || s.hasSecrets()))
+}
+
+func refuseLostClosing(result *command.Result) {
+	result.SetError(command.StatusExpired, "request_id has no hold, and a restore or idempotency_retention may have removed one that was captured or voided")
+}

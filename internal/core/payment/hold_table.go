@@ -1,0 +1,101 @@
+package payment
+
+import (
+	"container/heap"
+
+	"bunting.example/wqkv/internal/base/sliceutil"
+	"bunting.example/wqkv/internal/core/outcome"
+)
+
+type holdTable struct {
+	byIdentity  map[outcome.Identity]*hold
+	byDeadline  holdHeap
+	totals      debitTotals
+	refundCount int64
+}
+
+func (t *holdTable) addHold(added *hold) {
+	if t.byIdentity == nil {
+		t.byIdentity = map[outcome.Identity]*hold{}
+	}
+	t.byIdentity[added.Identity] = added
+	heap.Push(&t.byDeadline, added)
+	t.countHold(added, 1)
+}
+
+func (t *holdTable) removeHold(removed *hold) {
+	delete(t.byIdentity, removed.Identity)
+	heap.Remove(&t.byDeadline, removed.heapIndex)
+	if t.countHold(removed, -1); len(t.byDeadline) == 0 {
+		*t = holdTable{} // a Go map never shrinks
+	}
+}
+
+func (t *holdTable) countHold(counted *hold, sign int64) {
+	if t.totals.addDebit(&counted.debit, sign); counted.IsRefund() {
+		t.refundCount += sign
+	}
+}
+
+func (t *holdTable) getNextDeadlineMs() int64 {
+	if len(t.byDeadline) == 0 {
+		return noDeadline
+	}
+	return t.byDeadline[0].deadlineMs
+}
+
+// findNextExpiryMs returns the lowest deadline that is set, in the heap below index.
+func (t *holdTable) findNextExpiryMs(index int) int64 {
+	if index >= len(t.byDeadline) {
+		return noDeadline
+	} else if deadlineMs := t.byDeadline[index].deadlineMs; deadlineMs != 0 {
+		return deadlineMs
+	}
+	return min(t.findNextExpiryMs(2*index+1), t.findNextExpiryMs(2*index+2))
+}
+
+// startTimeouts gives a deadline to each hold that has none.
+func (t *holdTable) startTimeouts(clockMs int64) {
+	for t.getNextDeadlineMs() == 0 {
+		started := *t.byDeadline[0]
+		started.deadlineMs = clockMs + started.timeoutMs
+		t.byIdentity[started.Identity], t.byDeadline[0] = &started, &started
+		heap.Fix(&t.byDeadline, 0)
+	}
+}
+
+// listDue returns up to limit holds whose deadline is not after clockMs.
+func (t *holdTable) listDue(clockMs int64, limit int) (due []*hold) {
+	for indexes := []int{0}; len(indexes) > 0 && len(due) < limit; {
+		index := indexes[len(indexes)-1]
+		if indexes = indexes[:len(indexes)-1]; index < len(t.byDeadline) && t.byDeadline[index].deadlineMs <= clockMs {
+			if indexes = append(indexes, 2*index+1, 2*index+2); t.byDeadline[index].isDue(clockMs) {
+				due = append(due, t.byDeadline[index])
+			}
+		}
+	}
+	return due
+}
+
+// holdHeap implements heap.Interface. Its order among equal deadlines differs between replicas, so no result depends on it.
+type holdHeap []*hold
+
+func (h holdHeap) Len() int           { return len(h) }
+func (h holdHeap) Less(i, j int) bool { return h[i].deadlineMs < h[j].deadlineMs }
+
+func (h holdHeap) Swap(i, j int) {
+	h[i], h[j] = h[j], h[i]
+	h[i].heapIndex, h[j].heapIndex = i, j
+}
+
+func (h *holdHeap) Push(added any) {
+	added.(*hold).heapIndex = len(*h)
+	*h = append(*h, added.(*hold))
+}
+
+func (h *holdHeap) Pop() any {
+	last := len(*h) - 1
+	removed := (*h)[last]
+	*h = sliceutil.DeleteElements(*h, last, last+1)
+	return removed
+}

@@ -1,0 +1,103 @@
+// Package payment has the money that has left a key of one shard and is in no other key yet: holds, and transfers in
+// transit. It also has both ends of the shard's links, and the shard's clock, which times the holds.
+// It changes balances through package keys, and records outcomes through package outcome.
+package payment
+
+import (
+	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/core/keys"
+	"bunting.example/wqkv/internal/core/outcome"
+	"bunting.example/wqkv/internal/core/secret"
+)
+
+// RestoreStatus says whether the shard's state comes from a backup.
+type RestoreStatus interface {
+	IsRestoring() bool
+	IsRestored() bool
+}
+
+// State is not safe for concurrent use; its views are.
+type State struct {
+	holds   holdTable
+	transit transitState
+	// writtenOff lists the transfers in doubt that a reset has ended, until an operator acknowledges them. Views share it.
+	writtenOff []command.ReportedTransfer
+	// clockMs, clockAnchor and clockUnixMs are the fields of Clock.
+	clockMs, clockUnixMs int64
+	clockAnchor          command.ClockAnchor
+	wallClock            wallClock
+	// unloggedWallClock is nil unless the last applied Advance was below protocol version 4. Replicas can differ in it.
+	unloggedWallClock *wallClock
+	// scratch has the Value of the last result.
+	scratch []byte
+
+	// These belong to the store.
+	keys     *keys.State
+	outcomes *outcome.State
+	secrets  *secret.Ranges
+	restore  RestoreStatus
+}
+
+// NewState returns a state without payments, and makes it the open writes of outcomes.
+func NewState(keyState *keys.State, outcomes *outcome.State, secrets *secret.Ranges, restore RestoreStatus) *State {
+	s := &State{keys: keyState, outcomes: outcomes, secrets: secrets, restore: restore}
+	outcomes.SetOpenWrites(s)
+	return s
+}
+
+func (s *State) hasSecrets() bool { return !s.secrets.IsEmpty() }
+
+// IsStamped reports that a Stamp has switched on the rules of protocol version 3.
+func (s *State) IsStamped() bool { return s.transit.stampMs != 0 }
+
+// ApplyStamp makes unixMs the stamp of the transfers that follow.
+func (s *State) ApplyStamp(unixMs int64) { s.transit.stampMs = max(unixMs, 1) }
+
+// FindTransferOutcome implements outcome.OpenWrites.
+func (s *State) FindTransferOutcome(id outcome.Identity) (first outcome.First, found bool) {
+	pending := s.transit.byIdentity[id]
+	if pending == nil {
+		return first, false
+	}
+	return pending.getOutcome(), true
+}
+
+// FindHoldOutcome implements outcome.OpenWrites.
+func (s *State) FindHoldOutcome(id outcome.Identity) (first outcome.First, found bool) {
+	open := s.holds.byIdentity[id]
+	if open == nil {
+		return first, false
+	}
+	return open.getOutcome(), true
+}
+
+// Stats describes the holds and the transfers. Amounts stop at math.MaxInt64.
+type Stats struct {
+	// HoldCount and HeldAmount include the deferred refunds, which wait for their key to be a balance again.
+	HoldCount, HeldAmount, DeferredRefundCount int64
+	// TransitCount and TransitAmount cover the transfers that are debited and not settled.
+	TransitCount, TransitAmount int64
+	// StoppedLinkCount counts the links from the shard whose two ends disagree.
+	StoppedLinkCount int64
+}
+
+// GetStats takes constant time.
+func (s *State) GetStats() Stats {
+	return Stats{
+		HoldCount:           s.holds.totals.count,
+		HeldAmount:          s.holds.totals.getAmount(),
+		DeferredRefundCount: s.holds.refundCount,
+		TransitCount:        s.transit.totals.count,
+		TransitAmount:       s.transit.totals.getAmount(),
+		StoppedLinkCount:    int64(s.transit.stoppedCount),
+	}
+}
+
+// CountDataBytes returns the size of the holds and the transfers. It is equal on equal replicas.
+func (s *State) CountDataBytes() int64 { return s.holds.totals.dataBytes + s.transit.totals.dataBytes }
+
+// CountMemoryBytes returns about the allocated memory, that of the links included.
+func (s *State) CountMemoryBytes() int64 {
+	debitBytes := s.holds.totals.getMemoryBytes() + s.transit.totals.getMemoryBytes()
+	return debitBytes + s.transit.outboxes.getMemoryBytes() + s.transit.inboxes.getMemoryBytes()
+}

@@ -1,0 +1,296 @@
+package payment
+
+// A transfer is three entries, each of which changes at most one key:
+//
+//	source:       Transfer debits the key, and gives the amount the next sequence of the link to the destination's shard.
+//	destination:  Credit adds the amount or refuses it, and remembers which. A repeat gets the same answer.
+//	source:       Settle, or Refund after a refusal, records the outcome and frees the sequence.
+//
+// Invariants, for each link:
+//   - The outbox has every transfer from its floor on that is not settled.
+//   - The inbox has the answer to every Credit from its floor on, and applies none below it.
+//   - The inbox's floor is at most the outbox's, since a Credit carries a committed floor.
+//
+// So a Credit may be lost, repeated, reordered or delayed without bound. link_recovery.go covers the loss of committed entries.
+
+import (
+	"fmt"
+	"slices"
+
+	"bunting.example/wqkv/internal/base/codec"
+	"bunting.example/wqkv/internal/base/invariant"
+	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/core/keys"
+	"bunting.example/wqkv/internal/core/outcome"
+	"bunting.example/wqkv/internal/core/quorum"
+)
+
+const (
+	// maxShardTransfers bounds the memory of the unsettled transfers of one source shard, over all its links.
+	maxShardTransfers = 64 << 10
+	// reservedLinkTransfers are open to each link even above that, so that stalled links block no other.
+	reservedLinkTransfers = 256
+)
+
+// Transfer is an amount in transit. It is immutable.
+type Transfer struct {
+	debit
+	Destination quorum.ShardID
+	Sequence    uint64
+	// stampMs is that of the shard at the debit.
+	stampMs int64
+	// Suspension is set once the destination has answered that the link's ends disagree.
+	Suspension command.Suspension
+}
+
+// GetStampMs returns the stamp that the credits of t carry.
+func (t *Transfer) GetStampMs() int64 { return t.stampMs }
+
+func (t *Transfer) getDelivery() command.Delivery {
+	return command.Delivery{Peer: t.Destination, Sequence: t.Sequence}
+}
+
+// BuildCredit returns the delivery of t from the shard source, whose link to the destination has floor.
+func (t *Transfer) BuildCredit(source quorum.ShardID, floor uint64) command.Command {
+	delivery := command.Delivery{Peer: source, Sequence: t.Sequence, Floor: floor}
+	if t.stampMs != 0 {
+		delivery.StampMs, delivery.IdentityHash = t.stampMs, t.Hash
+	}
+	return command.Command{Kind: command.Credit, Key: t.To, Credit: command.CreditArguments{Amount: t.Amount, Delivery: delivery}}
+}
+
+// IsDeliveredBy reports whether delivery, which has the sequence of t, is that of a credit of t.
+func (t *Transfer) IsDeliveredBy(delivery command.Delivery) bool {
+	return delivery.StampMs == t.stampMs && (t.stampMs == 0 || delivery.IdentityHash == t.Hash)
+}
+
+// FillResult sets result to the answer to a request that has waited for t, once its destination has credited it.
+func (t *Transfer) FillResult(relation Relation, result *command.Result) {
+	fillRelatedResult(t.getOutcome(), relation, result)
+}
+
+// outbox is the source's end of a link. transfers[i] has sequence floor+i, and is nil if it is settled.
+type outbox struct {
+	floor     uint64
+	transfers []*Transfer
+	outboxFlags
+}
+
+// outboxFlags each make a link refuse new transfers.
+type outboxFlags struct {
+	// isStalled lasts until the next settlement, and isStopped until the next epoch.
+	isStalled, isStopped bool
+}
+
+func (o *outbox) getNext() uint64 { return o.floor + uint64(len(o.transfers)) }
+
+type transitState struct {
+	outboxes linkTable[outbox]
+	inboxes  linkTable[inbox]
+	// resetFloor is the floor of each link to the shards 1 to resetShardCount that outboxes lacks.
+	resetFloor      uint64
+	resetShardCount quorum.ShardID
+	byIdentity      map[outcome.Identity]*Transfer
+	totals          debitTotals
+	stoppedCount    int
+	// stampMs is that of the last Stamp. It is 0 until protocol version 3, whose rules it switches on.
+	stampMs int64
+	// reported and reportedRelation describe the last pending result.
+	reported         *Transfer
+	reportedRelation Relation
+}
+
+// addTransfer gives source the next sequence of the link to destination.
+func (t *transitState) addTransfer(source debit, destination quorum.ShardID) *Transfer {
+	link := t.findOrAddOutbox(destination)
+	added := &Transfer{debit: source, Destination: destination, Sequence: link.getNext(), stampMs: t.stampMs}
+	link.transfers = append(link.transfers, nil)
+	t.insertTransfer(added)
+	return added
+}
+
+// insertTransfer requires that the outbox has a slot for the sequence of added.
+func (t *transitState) insertTransfer(added *Transfer) {
+	if t.byIdentity == nil {
+		t.byIdentity = map[outcome.Identity]*Transfer{}
+	}
+	link := t.outboxes.findEnd(added.Destination)
+	if link.transfers[added.Sequence-link.floor] != nil || t.byIdentity[added.Identity] != nil {
+		invariant.Failf("transfer %d to shard %d has the sequence or the identity of another", added.Sequence, added.Destination)
+	}
+	link.transfers[added.Sequence-link.floor], t.byIdentity[added.Identity] = added, added
+	t.totals.addDebit(&added.debit, 1)
+}
+
+func (t *transitState) removeTransfer(removed *Transfer) {
+	link := t.outboxes.findEnd(removed.Destination)
+	if link.transfers[removed.Sequence-link.floor] != removed {
+		invariant.Failf("transfer %d to shard %d is finished twice", removed.Sequence, removed.Destination)
+	}
+	link.transfers[removed.Sequence-link.floor] = nil
+	delete(t.byIdentity, removed.Identity)
+	t.totals.addDebit(&removed.debit, -1)
+}
+
+// CountTransfers returns the number of unsettled transfers.
+func (s *State) CountTransfers() int { return int(s.transit.totals.count) }
+
+// IterateTransfers yields the unsettled transfers, ordered by destination and sequence.
+func (s *State) IterateTransfers(yield func(*Transfer) bool) {
+	for _, link := range s.transit.outboxes.iterateEnds {
+		for _, unsettled := range link.transfers {
+			if unsettled != nil && !yield(unsettled) {
+				return
+			}
+		}
+	}
+}
+
+// GetOutbox returns the floor of the link to destination, and the sequence that its next transfer will have.
+func (s *State) GetOutbox(destination quorum.ShardID) (floor, next uint64) {
+	link := s.transit.getOutbox(destination)
+	return link.floor, link.getNext()
+}
+
+// IsLinkStalled reports that a leader has logged the silence of destination, and no answer since.
+func (s *State) IsLinkStalled(destination quorum.ShardID) bool {
+	return s.transit.getOutbox(destination).isStalled
+}
+
+// FindTransfer returns the transfer with sequence on the link to destination, or nil unless it is unsettled.
+func (s *State) FindTransfer(destination quorum.ShardID, sequence uint64) *Transfer {
+	if link := s.transit.getOutbox(destination); sequence >= link.floor && sequence < link.getNext() {
+		return link.transfers[sequence-link.floor]
+	}
+	return nil
+}
+
+// GetPendingTransfer returns the transfer for which the last Apply gave command.RefusalTransferPending, and the relation of that entry to it.
+func (s *State) GetPendingTransfer() (*Transfer, Relation) {
+	return s.transit.reported, s.transit.reportedRelation
+}
+
+// ReportTransfer answers a request that must wait for the transfer in transit with the identity id.
+func (s *State) ReportTransfer(id outcome.Identity, relation Relation, result *command.Result) {
+	pending := s.transit.byIdentity[id]
+	if pending == nil {
+		invariant.Failf("the identity %+v has no transfer in transit", id)
+	}
+	s.reportPending(pending, relation, result)
+}
+
+func (s *State) reportPending(pending *Transfer, relation Relation, result *command.Result) {
+	*result = command.Result{Status: command.StatusUnknown, Refusal: command.RefusalTransferPending}
+	s.transit.reported, s.transit.reportedRelation = pending, relation
+}
+
+// getLinkLimit returns the length at which an outbox is full.
+func (t *transitState) getLinkLimit() int {
+	switch {
+	case t.totals.count < maxShardTransfers:
+		return command.MaxLinkTransfers
+	case t.stampMs == 0:
+		return 0
+	}
+	return reservedLinkTransfers
+}
+
+// admitTransfer reports whether the link to destination takes a transfer. A refusal is not an outcome, so a resend may succeed.
+func (s *State) admitTransfer(destination quorum.ShardID, result *command.Result) bool {
+	switch link := s.transit.getOutbox(destination); {
+	case link.isStopped:
+		*result = refuseDestination(destination, "disagrees with the shard of `from` after a rollback (see `wqkv status`)")
+	case link.isStalled:
+		*result = refuseDestination(destination, "is not answering")
+	case len(link.transfers) >= s.transit.getLinkLimit():
+		result.SetError(command.StatusExhausted, "too many transfers from the shard of `from` are in transit")
+		result.Refusal = command.RefusalTransitLimit
+	default:
+		return true
+	}
+	return false
+}
+
+// refuseDestination returns the refusal of a transfer or a capture whose destination has the given fault.
+func refuseDestination(destination quorum.ShardID, fault string) command.Result {
+	message := fmt.Sprintf("shard %d, which has the key `to`, %s, so this attempt moved no money", destination, fault)
+	return command.Result{Status: command.StatusUnavailable, Refusal: command.RefusalDestinationUnavailable, Message: message}
+}
+
+func findDestination(key []byte, shardCount uint32) quorum.ShardID {
+	return command.FindDataShard(command.HashKey(key), int(shardCount))
+}
+
+// ApplyTransfer executes the debit of a transfer or a hold whose identity has no record.
+func (s *State) ApplyTransfer(request *command.Command, digest outcome.Digest, version uint64, result *command.Result) {
+	location := s.keys.FindKey(digest.KeyHash, request.Key)
+	balance, reason := keys.BalanceChange{Delta: -request.Transfer.Amount, MinBalance: request.Transfer.MinBalance, MaxBalance: command.NoMaxBalance, CreatesKey: false}.Evaluate(&location)
+	if reason != command.ReasonNone {
+		rejection := outcome.First{Fingerprint: digest.Fingerprint, Reason: reason, Version: location.GetVersion(), Balance: balance}
+		s.outcomes.RecordOutcome(&digest, rejection, nil)
+		rejection.FillResult(result)
+		return
+	}
+	destination := findDestination(request.Transfer.Destination, request.ShardCount)
+	if request.Transfer.HoldTimeoutMs == 0 && !s.admitTransfer(destination, result) {
+		return
+	}
+	s.keys.PutBalance(&location, request.Key, balance, version)
+	debited := debit{Digest: digest, Amount: request.Transfer.Amount, version: version, balance: balance}
+	debited.setKeys(request.Key, request.Transfer.Destination)
+	if request.Transfer.HoldTimeoutMs > 0 {
+		s.openHold(debited, request.Transfer.ClockMs, request.Transfer.HoldTimeoutMs, result)
+	} else {
+		s.reportPending(s.transit.addTransfer(debited, destination), RelationSame, result)
+	}
+}
+
+// ApplySettle ends the transfers that their destinations have credited, and records their outcomes.
+func (s *State) ApplySettle(settlements []byte) {
+	for reader := codec.NewReader(settlements); reader.Len() > 0; {
+		delivery := command.ReadSettlement(&reader)
+		if settled := s.FindTransfer(delivery.Peer, delivery.Sequence); settled != nil && reader.Err() == nil {
+			s.finishTransfer(settled, settled.getOutcome(), delivery.IsUnanswered)
+		}
+	}
+	// A second pass moves each outbox once, not once for each transfer.
+	for reader := codec.NewReader(settlements); reader.Len() > 0; {
+		s.raiseFloor(command.ReadSettlement(&reader).Peer)
+	}
+}
+
+// ApplyRefund answers with the outcome of the transfer.
+func (s *State) ApplyRefund(delivery command.Delivery, keyHash, version uint64, result *command.Result) {
+	refused := s.FindTransfer(delivery.Peer, delivery.Sequence)
+	if refused == nil || refused.KeyHash != keyHash {
+		result.SetError(command.StatusUnknown, "another leader has settled the transfer")
+		return
+	}
+	first := outcome.First{Fingerprint: refused.Fingerprint, Reason: delivery.Reason}
+	first.Version, first.Balance = s.returnAmount(&refused.debit, refused.Amount, version, 0)
+	s.finishTransfer(refused, first, delivery.IsUnanswered)
+	s.raiseFloor(refused.Destination)
+	first.FillResult(result)
+}
+
+func (s *State) finishTransfer(finished *Transfer, first outcome.First, isUnanswered bool) {
+	s.transit.removeTransfer(finished)
+	s.transit.outboxes.findEnd(finished.Destination).isStalled = false
+	s.outcomes.RecordOutcome(&finished.Digest, first, nil)
+	if finished.RequestMs != outcome.Retained && (isUnanswered || s.outcomes.IsTimestampExpired(finished.RequestMs)) {
+		s.outcomes.RetainOutcome(finished.Identity, first)
+	}
+}
+
+func (s *State) raiseFloor(destination quorum.ShardID) {
+	link, count := s.transit.outboxes.findEnd(destination), 0
+	for link != nil && count < len(link.transfers) && link.transfers[count] == nil {
+		count++
+	}
+	if count > 0 {
+		link.floor, link.transfers = link.floor+uint64(count), slices.Delete(link.transfers, 0, count)
+		if len(link.transfers) == 0 && cap(link.transfers) > maxIdleLinkCapacity {
+			link.transfers = nil
+		}
+	}
+}

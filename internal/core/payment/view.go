@@ -1,0 +1,116 @@
+package payment
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"bunting.example/wqkv/internal/base/codec"
+	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/core/outcome"
+	"bunting.example/wqkv/internal/core/stateformat"
+)
+
+// View is a frozen State. Any goroutine may use it.
+type View struct {
+	transitView
+	holds      []*hold
+	writtenOff []command.ReportedTransfer
+	clock      Clock
+	wallClock  wallClock
+	// hasSecrets means that the rules of protocol version 4 apply.
+	hasSecrets bool
+}
+
+// OpenView audits s, and copies one pointer for each hold and each transfer.
+func (s *State) OpenView() View {
+	s.assertPayments()
+	return View{
+		transitView: s.transit.buildView(),
+		holds:       slices.Clone(s.holds.byDeadline),
+		writtenOff:  s.writtenOff,
+		clock:       s.GetClock(),
+		wallClock:   s.wallClock,
+		hasSecrets:  s.hasSecrets(),
+	}
+}
+
+// GetTransitHorizonMs returns a time after the request ID of every transfer in transit, which has no outcome yet, or 0.
+func (s *View) GetTransitHorizonMs() (horizonMs int64) {
+	for _, unsettled := range s.transfers {
+		horizonMs = max(horizonMs, unsettled.RequestMs+1)
+	}
+	return horizonMs
+}
+
+// YieldClock yields the sections that relate the shard's clock to other clocks. The reading itself is in stateformat.ClockSection.
+func (s *View) YieldClock(yield stateformat.YieldSection) bool {
+	if s.clock.Anchor.BootID != 0 && !yield(stateformat.ClockAnchorSection, binary.AppendVarint(s.clock.Anchor.AppendTo(nil), s.clock.UnixMs)) {
+		return false
+	}
+	if (s.wallClock.offsetMs != 0 || len(s.wallClock.gaps) > 0) && !yield(stateformat.WallClockSection, s.wallClock.appendTo(nil)) {
+		return false
+	}
+	return !s.wallClock.hasUncertainty() || yield(stateformat.WallClockUncertaintySection, s.wallClock.appendUncertainties(nil))
+}
+
+// YieldWriteOffs yields the sections of the written-off transfers.
+func (s *View) YieldWriteOffs(yield stateformat.YieldSection) bool {
+	for transfers := range slices.Chunk(s.writtenOff, command.MaxReportedTransfers) {
+		if !yield(stateformat.WrittenOffSection, command.AppendReportedTransfers(nil, transfers)) {
+			return false
+		}
+	}
+	return true
+}
+
+// YieldHolds yields the sections of the holds, ordered by identity: first those without a margin.
+func (s *View) YieldHolds(yield stateformat.YieldSection) bool {
+	holds := slices.SortedFunc(slices.Values(s.holds), func(a, b *hold) int { return outcome.CompareIdentities(a.Identity, b.Identity) })
+	var marginHolds []*hold
+	holds = slices.DeleteFunc(holds, func(open *hold) bool {
+		if open.marginMs != 0 {
+			marginHolds = append(marginHolds, open)
+		}
+		return open.marginMs != 0
+	})
+	return stateformat.YieldRuns(stateformat.HoldSection, holds, (*hold).appendTo, yield) && stateformat.YieldRuns(stateformat.MarginHoldSection, marginHolds, (*hold).appendWithMargin, yield)
+}
+
+// LoadClockMs sets the reading of the shard's clock, while a view is loaded.
+func (s *State) LoadClockMs(clockMs int64) { s.clockMs = clockMs }
+
+// LoadSection reads a section, or returns false if tag belongs to another package.
+func (s *State) LoadSection(tag stateformat.SectionTag, fields *codec.Reader) bool {
+	switch tag {
+	case stateformat.ClockAnchorSection:
+		s.clockAnchor = command.ReadClockAnchor(fields)
+		s.clockUnixMs = fields.Varint()
+	case stateformat.WallClockSection:
+		s.wallClock = readWallClock(fields)
+	case stateformat.WallClockUncertaintySection:
+		s.wallClock.readUncertainties(fields)
+	case stateformat.WrittenOffSection:
+		s.writtenOff = append(s.writtenOff, command.ReadReportedTransfers(fields)...)
+	case stateformat.HoldSection:
+		for fields.Len() > 0 {
+			s.holds.addHold(readHold(fields))
+		}
+	case stateformat.MarginHoldSection:
+		for fields.Len() > 0 {
+			s.holds.addHold(readHoldWithMargin(fields))
+		}
+	default:
+		return s.loadTransitSection(tag, fields)
+	}
+	return true
+}
+
+// FinishLoad follows the last section, and fails unless the money and the links are consistent.
+func (s *State) FinishLoad() error {
+	s.transit.compactOutboxes()
+	if err := s.checkPayments(); err != nil {
+		return fmt.Errorf("%w: %w", stateformat.ErrCorrupt, err)
+	}
+	return nil
+}

@@ -1,0 +1,30 @@
+package stateformat
+
+// A record is the part of a backup that is not a key: a retained outcome, a hold or a transfer in
+// transit. It does not depend on the shard count or on the shard's clock, so any cluster can take it.
+// A restore sends each one to the shard of its KeyHash, in a command.RestoreRecords step.
+
+// RecordKind is the first byte of a record. Its values are a stored format.
+type RecordKind uint8
+
+const (
+	OutcomeRecord RecordKind = iota + 1
+	HoldRecord
+	TransferRecord
+	// AgedOutcomeRecord is an age in milliseconds, followed by an OutcomeRecord. It needs protocol version 3.
+	AgedOutcomeRecord
+	// SecretRecord and the later kinds need protocol version 4.
+	SecretRecord
+	KeyedTombstoneRecord
+	// MarginHoldRecord is a HoldRecord's fields, followed by the hold's margin.
+	MarginHoldRecord
+)
+
+// Record is an encoded record, and what a backup must know of it.
+type Record struct {
+	Encoded []byte
+	KeyHash uint64
+	// Amount is the money that the record carries, which is in no key, and From is the key that it was debited from.
+	Amount int64
+	From   []byte
+}

@@ -1,0 +1,56 @@
+package stateformat
+
+import "slices"
+
+// SectionTag values are a stored format.
+type SectionTag uint8
+
+const (
+	RestoreSection SectionTag = iota + 1
+	TombstoneSection
+	ClockSection
+	IdempotencySection
+	LinkSection
+	TransferSection
+	HoldSection
+	SnapshotNumberSection
+	StampSection
+	LinkStateSection
+	TransferStateSection
+	ClockAnchorSection
+)
+
+// These sections need protocol version 4.
+const (
+	SecretSection               SectionTag = 13
+	KeyedTombstoneSection       SectionTag = 14
+	LostHorizonSection          SectionTag = 18
+	WrittenOffSection           SectionTag = 19
+	HorizonGapSection           SectionTag = 24
+	WallClockSection            SectionTag = 25
+	WallClockUncertaintySection SectionTag = 26
+	MarginHoldSection           SectionTag = 27
+	FutureRequestSection        SectionTag = 28
+)
+
+// YieldSection takes one section, whose payload is valid until it returns. It returns false to end the iteration,
+// and so does every function that takes it.
+type YieldSection = func(tag SectionTag, payload []byte) bool
+
+// maxRunItems keeps the blocks of YieldRuns small. It is part of the digest.
+const maxRunItems = 256
+
+// YieldRuns yields items in as many sections as they need.
+func YieldRuns[Item any](tag SectionTag, items []Item, appendTo func(Item, []byte) []byte, yield YieldSection) bool {
+	var payload []byte
+	for run := range slices.Chunk(items, maxRunItems) {
+		payload = payload[:0]
+		for _, current := range run {
+			payload = appendTo(current, payload)
+		}
+		if !yield(tag, payload) {
+			return false
+		}
+	}
+	return true
+}
