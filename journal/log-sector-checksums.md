@@ -46,6 +46,8 @@ A block holds 0.8% less. A scrub pass also reads the spare segments, which adds 
 
 - CRC-32C was expected to be faster on 508 bytes. In three alternating runs, 8,000 bytes took 2.3, 1.8 and 1.4 µs, against 1.3, 1.2 and 1.7 µs with XXH3, which also keeps 64 bits for the block.
 - The last file of version 1 is longer than its segment. If the first segment of version 2 is missing, the rest of that file can stand in for it, with blocks that look unwritten. So after the switch, a block of version 1 after the end of the log is damage.
+- The blocks before the start of the log seemed not to matter, since a start does not read them. One of the first 20,000 seeds corrupted such a block. Recycling moved it after the end of the log, and a later start reported damage on a recovered disk.
+  A start now excludes a partly read segment from recycling, which costs one new segment. A sector that decays there while the node runs is still recycled, and counts as damage until the scrub's next pass rewrites it.
 - The test of a segment with another's content passed without the checks that it was written for. Its setup had extended the log, which records the end in the manifest. Two surviving mutants showed that.
 
 ## Remainder

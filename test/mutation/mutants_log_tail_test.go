@@ -38,6 +38,11 @@ func init() {
 			testPackage: "daemon/storage", testName: "TestTailDamageSurvivesCrashAtEveryOperationOfItsRecovery",
 		},
 		{
+			name: "unread_blocks_are_recycled", file: "daemon/storage/replay.go",
+			original: "stored.start.block > stored.firstBlock", replacement: "false",
+			testPackage: "daemon/storage", testName: "TestCorruptSectorBeforeTheStartOfTheLogIsNoLaterDamage",
+		},
+		{
 			name: "scrub_resets_written_block", file: "daemon/storage/unwritten.go",
 			original: "firstBlock = max(firstBlock, next.block)", replacement: "_ = next",
 			testPackage: "daemon/storage", testName: "TestScrubKeepsBatchThatReplacedACorruptSector",

@@ -54,7 +54,9 @@ func (l *segmentedLog) Replay(visit func(sequence uint64, batch []byte) error) (
 		l.endBlock, next.block = stored.endBlock, stored.endBlock
 		updated.firstBlock, updated.start, updated.isFirstSegmentFaulty = next.block, next, false
 	} else {
-		l.segments[0].isFaulty = stored.isFirstSegmentFaulty
+		// The blocks before the start were not read. Recycling would move a corrupt one after the end, where it is damage.
+		hasUnreadBlocks := stored.start.block > stored.firstBlock
+		l.segments[0].isFaulty = stored.isFirstSegmentFaulty || hasUnreadBlocks
 	}
 	updated.endBlock, updated.identity = l.endBlock, l.manifest.actualIdentity
 	updated.epoch = max(stored.epoch, uint64(decoder.highestEpoch)) + 1

@@ -211,3 +211,17 @@ func TestScrubRestoresHeaderOfRecycledSegment(t *testing.T) {
 		}
 	}
 }
+
+// Replay skips the blocks before the start of the log. Recycling would move them after its end, where they count.
+func TestCorruptSectorBeforeTheStartOfTheLogIsNoLaterDamage(t *testing.T) {
+	disk, m := createLog(t, 7)
+	m.requireAppends(1, 3*blockPayloadBytes)
+	m.requireAppends(1, blockPayloadBytes)
+	requireNoError(t, m.truncate(9))
+	corruptSector(disk, listPaths(disk, "log-")[0], memfs.BlockBytes, memfs.ZeroSector)
+	disk.Crash(0)
+	m.requireReopen(makeOptions(disk), false, false)
+	m.requireAppends(6, blockPayloadBytes)
+	requireNoError(t, m.truncate(15))
+	m.requireRecovery(disk, false, false, 15)
+}
