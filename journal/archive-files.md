@@ -1,6 +1,6 @@
 # The archive's files, and how they are merged
 
-**State.** `internal/core/archive` has the file format, the catalog and the merge policy. No shard uses them yet.
+**State.** `internal/core/archive` has the file format, the catalog and the merge policy, and `storage.Archive` keeps the files on disk. No shard uses them yet.
 
 ## The problem
 
@@ -106,3 +106,5 @@ The amplifications are computed, for the year's shard, without the young tiers.
 - A member can check a merged file against its own inputs with `Builder.Summarize`, for the price of reading them. Without that, a builder whose memory fails before it sums the records goes unnoticed.
 - After `DropFile`, a write without `first_sent_at` cannot be told from a resend of a lost one. The command that drops a file must therefore make that field required, as a finite retention does.
 - With a finite retention, records stay until their run is merged or has expired as a whole. How much longer that is was not measured.
+- `storage.Archive` reads with direct I/O, like every other file, so there is no page cache to be cold, and each read opens its file. Neither cost was measured.
+- Still to build: the tail in the shard's state, the `Freeze` entry and the two that add a file, copying between replicas, the choice of filters to keep, checked writes, backups, and the simulator's oracles.

@@ -17,5 +17,9 @@ func init() {
 		name: "dropped_archive_file_keeps_horizon", file: "core/archive/catalog.go",
 		original: "max(c.lossHorizon, file.MaxTime+1)", replacement: "max(c.lossHorizon, file.MaxTime)",
 		testPackage: "core/archive", testName: "TestDroppedFileRaisesTheHorizonAndExpiresNoOther",
+	}, mutant{
+		name: "archive_lists_unflushed_rename", file: "daemon/storage/archive.go",
+		original: "if err := a.directory.syncEntries(); err != nil {", replacement: "if err := error(nil); err != nil {",
+		testPackage: "daemon/storage", testName: "TestListedArchiveFileSurvivesPowerLoss",
 	})
 }

@@ -1,0 +1,183 @@
+package storage
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"maps"
+	"path/filepath"
+	"slices"
+	"sync"
+
+	"bunting.example/wqkv/internal/core/archive"
+	"bunting.example/wqkv/internal/core/quorum"
+)
+
+// archiveDirectoryName is a subdirectory, because the log lists its own directory often, and a full disk has
+// tens of thousands of archive files. No node opens it yet.
+const archiveDirectoryName = "archive"
+
+// ArchiveKey names a replica's copy of an archive file.
+type ArchiveKey struct {
+	Shard quorum.ShardID
+	Name  archive.Name
+}
+
+func (k ArchiveKey) formatName() string { return fmt.Sprintf("%d-%s", k.Shard, k.Name) }
+
+func parseArchiveKey(fileName string) (key ArchiveKey, ok bool) {
+	var digits string
+	_, scanErr := fmt.Sscanf(fileName, "%d-%s", &key.Shard, &digits)
+	name, decodeErr := hex.DecodeString(digits)
+	copy(key.Name[:], name)
+	return key, scanErr == nil && decodeErr == nil && key.formatName() == fileName
+}
+
+// Archive is a node's directory of archive files. Other replicas have each file too, so one that is missing or
+// damaged fails only its own reads, and never the node. Calls for different keys may be concurrent.
+type Archive struct {
+	directory *directory
+	lock      io.Closer
+
+	mutex sync.Mutex
+	// durable has a key only once its content and its directory entry are flushed, since a replica reports it then.
+	durable map[ArchiveKey]bool
+}
+
+// OpenArchive creates or opens the archive in options.Directory, which Open must have accepted.
+// It deletes no file for being unknown: an entry that the replica has yet to apply may name it.
+func OpenArchive(options Options) (*Archive, error) {
+	d := &directory{fs: cmp.Or[FS](options.FS, osFS{}), path: filepath.Join(options.Directory, archiveDirectoryName)}
+	d.blockBytes = d.fs.BlockBytes()
+	lock, err := d.fs.LockDirectory(d.path)
+	if err != nil {
+		return nil, fmt.Errorf("open archive directory %s: %w", d.path, err)
+	}
+	opened := &Archive{directory: d, lock: lock, durable: map[ArchiveKey]bool{}}
+	if err := opened.loadKeys(); err != nil {
+		return nil, errors.Join(fmt.Errorf("open archive directory %s: %w", d.path, err), lock.Close())
+	}
+	return opened, nil
+}
+
+func (a *Archive) loadKeys() error {
+	// A killed process can leave a rename that a later power loss would take back.
+	if err := a.directory.syncEntries(); err != nil {
+		return err
+	}
+	fileNames, err := a.directory.fs.ListDirectory(a.directory.path)
+	if err != nil {
+		return err
+	}
+	for _, fileName := range fileNames {
+		if key, ok := parseArchiveKey(fileName); ok {
+			a.durable[key] = true
+		}
+	}
+	return a.directory.removeFiles(temporaryPrefix, parseNames(fileNames, temporaryPrefix))
+}
+
+// Close releases the directory.
+func (a *Archive) Close() error { return a.lock.Close() }
+
+// ListKeys returns the durable files in ascending order. Their content may have been damaged since it was saved.
+func (a *Archive) ListKeys() []ArchiveKey {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return slices.SortedFunc(maps.Keys(a.durable), func(left, right ArchiveKey) int {
+		return cmp.Or(cmp.Compare(left.Shard, right.Shard), bytes.Compare(left.Name[:], right.Name[:]))
+	})
+}
+
+// SaveFile durably stores the file of descriptor, and replaces a damaged copy. If source has other content or ends
+// early, it returns an *archive.DamageError and changes nothing.
+func (a *Archive) SaveFile(shard quorum.ShardID, descriptor *archive.Descriptor, source io.Reader) error {
+	key := ArchiveKey{Shard: shard, Name: descriptor.Name}
+	err := a.directory.createFile(key.formatName(), func(file File) error { return copyArchiveFile(file, descriptor, source) })
+	if err != nil {
+		return err
+	}
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.durable[key] = true
+	return nil
+}
+
+func copyArchiveFile(file File, descriptor *archive.Descriptor, source io.Reader) error {
+	buffer := ioBuffers.Get().(*ioBuffer)
+	defer ioBuffers.Put(buffer)
+	digest := sha256.New()
+	for offset := int64(0); offset < descriptor.GetFileBytes(); offset += maxIOBytes {
+		chunk := buffer[:min(maxIOBytes, descriptor.GetFileBytes()-offset)]
+		_, err := io.ReadFull(source, chunk)
+		if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+			break
+		}
+		if err != nil {
+			return err
+		}
+		digest.Write(chunk)
+		if _, err := file.WriteAt(chunk, offset); err != nil {
+			return err
+		}
+	}
+	actual := archive.Name(digest.Sum(nil))
+	if actual != descriptor.Name {
+		return &archive.DamageError{Name: descriptor.Name, Cause: fmt.Errorf("its source has the SHA-256 %s", actual)}
+	}
+	return nil
+}
+
+// DeleteFile removes a file, if it exists. A power loss can bring it back.
+func (a *Archive) DeleteFile(key ArchiveKey) error {
+	a.mutex.Lock()
+	delete(a.durable, key)
+	a.mutex.Unlock()
+	if err := a.directory.removeFile(key.formatName()); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+// GetData returns the content of a file, for an archive.File. Each read opens the file, so the archive keeps no
+// descriptor, and a read of a missing file returns an *archive.DamageError.
+func (a *Archive) GetData(key ArchiveKey) io.ReaderAt {
+	return archiveData{directory: a.directory, key: key}
+}
+
+type archiveData struct {
+	directory *directory
+	key       ArchiveKey
+}
+
+// ReadAt copies through an aligned buffer, as direct I/O requires.
+func (d archiveData) ReadAt(dst []byte, offset int64) (byteCount int, err error) {
+	buffer := ioBuffers.Get().(*ioBuffer)
+	defer ioBuffers.Put(buffer)
+	blockBytes := d.directory.blockBytes
+	err = d.directory.useFile(d.key.formatName(), ModeRead, func(file File) error {
+		for byteCount < len(dst) {
+			start := offset + int64(byteCount)
+			skippedBytes := int(start % int64(blockBytes))
+			sizeBytes := min(divideRoundingUp(skippedBytes+len(dst)-byteCount, blockBytes)*blockBytes, maxIOBytes)
+			content, err := readAvailable(file, buffer[:sizeBytes], start-int64(skippedBytes))
+			if err != nil || len(content) <= skippedBytes {
+				return err
+			}
+			byteCount += copy(dst[byteCount:], content[skippedBytes:])
+		}
+		return nil
+	})
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return byteCount, &archive.DamageError{Name: d.key.Name, Cause: err}
+	case err == nil && byteCount < len(dst):
+		return byteCount, io.EOF
+	}
+	return byteCount, err
+}
