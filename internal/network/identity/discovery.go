@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// maxComparedEndpoints bounds the maps that a starting client downloads, unless it needs more for a majority.
+	// maxComparedEndpoints bounds the maps that a starting client downloads, unless the first ones do not list the other endpoints.
 	maxComparedEndpoints = 7
 	// memberGracePeriod is how long endpoints may answer after the first, once a map is confirmed.
 	// Until then, one more endpoint is asked in each such period. So it is all that a slow node costs.

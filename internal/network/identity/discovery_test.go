@@ -49,8 +49,8 @@ func startEndpoints(t *testing.T, kinds, listedKinds string, changeNode ...func(
 	return addresses
 }
 
-func TestDiscoveryRefusesMapOfMinorityThatOmitsOtherEndpoints(t *testing.T) {
-	for _, kinds := range []string{"as", "af", "aass", "asf", "aee", "aef", "aaaaffffs"} {
+func TestDiscoveryRefusesMapThatOmitsOtherEndpoints(t *testing.T) {
+	for _, kinds := range []string{"as", "af", "aass", "asf", "aee", "aef", "aaaaffffs", "saa", "aaf", "aaaaaas"} {
 		t.Run(kinds, func(t *testing.T) {
 			t.Parallel()
 			addresses := startEndpoints(t, kinds, "a")
@@ -67,11 +67,11 @@ func TestDiscoveryRefusesMapOfMinorityThatOmitsOtherEndpoints(t *testing.T) {
 	}
 }
 
-func TestDiscoveryAcceptsMajorityOrMapThatListsOtherEndpoints(t *testing.T) {
+func TestDiscoveryAcceptsMapThatListsOtherEndpoints(t *testing.T) {
 	for name, test := range map[string]struct{ kinds, listedKinds, host string }{
 		"one endpoint":                  {"a", "", "127.0.0.1"},
-		"majority":                      {"saa", "", "127.0.0.1"},
-		"majority of many":              {"ssssaaaaa", "", "127.0.0.1"},
+		"all serve it":                  {"aaaaaaaaa", "", "127.0.0.1"},
+		"listed among many":             {"ssssaaaaa", "s", "127.0.0.1"},
 		"a node to add":                 {"ae", "a", "127.0.0.1"},
 		"listed":                        {"ssa", "as", "127.0.0.1"},
 		"listed under their IP address": {"ssa", "as", "localhost"},
@@ -92,13 +92,15 @@ func TestDiscoveryAcceptsMajorityOrMapThatListsOtherEndpoints(t *testing.T) {
 
 func TestDiscoveryComparesEndpointsWithCurrentNodesByIPAddress(t *testing.T) {
 	for name, test := range map[string]struct {
+		kinds      string
 		changeNode func(*placement.Node)
 		expected   error
 	}{
-		"removed nodes": {func(node *placement.Node) { node.State = placement.Removed }, ErrUnconfirmedCluster},
-		"host names":    {func(node *placement.Node) { node.Address = strings.Replace(node.Address, "127.0.0.1", "localhost", 1) }, nil},
+		"removed nodes":      {"aff", func(node *placement.Node) { node.State = placement.Removed }, ErrUnconfirmedCluster},
+		"a removed minority": {"aaf", func(node *placement.Node) { node.State = placement.Removed }, nil},
+		"host names":         {"aff", func(node *placement.Node) { node.Address = strings.Replace(node.Address, "127.0.0.1", "localhost", 1) }, nil},
 	} {
-		if _, err := DiscoverCluster(t.Context(), transport.Dialer{}, startEndpoints(t, "aff", "f", test.changeNode), 0); !errors.Is(err, test.expected) {
+		if _, err := DiscoverCluster(t.Context(), transport.Dialer{}, startEndpoints(t, test.kinds, "f", test.changeNode), 0); !errors.Is(err, test.expected) {
 			t.Errorf("%s: the error is %v; expected %v", name, err, test.expected)
 		}
 	}

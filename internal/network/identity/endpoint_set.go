@@ -14,7 +14,7 @@ import (
 var ErrSeveralClusters = errors.New("the endpoints belong to different clusters")
 
 // ErrUnconfirmedCluster reports a map that may come from another cluster's node at a reused address.
-var ErrUnconfirmedCluster = errors.New("without a cluster ID, a map counts only if most endpoints serve it or it lists the others")
+var ErrUnconfirmedCluster = errors.New("without a cluster ID, a map counts only if every endpoint serves it or is listed in it")
 
 // endpointSet is what a discovery knows of its endpoints.
 type endpointSet struct {
@@ -38,15 +38,16 @@ func (e *endpointSet) listAddressesToResolve(clusterMap *placement.Map) []string
 	return addresses
 }
 
-// isListed ignores removed nodes, whose addresses are free for another cluster.
-func (e *endpointSet) isListed(address string, clusterMap *placement.Map) bool {
+// isListed ignores removed nodes, whose addresses are free for another cluster, unless includesRemoved is set.
+func (e *endpointSet) isListed(address string, clusterMap *placement.Map, includesRemoved bool) bool {
 	isEndpoint := func(other string) bool { return other == address || slices.Contains(e.resolved[address], other) }
 	return slices.ContainsFunc(clusterMap.Nodes, func(node placement.Node) bool {
-		return node.State != placement.Removed && (isEndpoint(node.Address) || slices.ContainsFunc(e.resolved[node.Address], isEndpoint))
+		return (includesRemoved || node.State != placement.Removed) && (isEndpoint(node.Address) || slices.ContainsFunc(e.resolved[node.Address], isEndpoint))
 	})
 }
 
-// selectConfirmedSource requires a majority of the endpoints to serve the selected cluster, or its map to list the others.
+// selectConfirmedSource requires the selected cluster to account for every endpoint. A majority is not enough:
+// the one endpoint that is silent or down may be the only one that is still in the caller's cluster.
 func (e *endpointSet) selectConfirmedSource() (Source, error) {
 	selected, err := e.selectSource()
 	if err != nil {
@@ -59,10 +60,12 @@ func (e *endpointSet) selectConfirmedSource() (Source, error) {
 	})
 	// Empty nodes wait to be added, unless they outnumber the members: then they are a new cluster, and those members foreign.
 	areEmptyNodesJoining := len(e.empty) <= len(e.addresses)-len(others)
+	// A replaced node stays among the endpoints until the caller is reconfigured.
+	hasMajority := 2*len(others) < len(e.addresses)
 	unlistedIndex := slices.IndexFunc(others, func(address string) bool {
-		return !e.isListed(address, selected.Map) && (!areEmptyNodesJoining || !slices.Contains(e.empty, address))
+		return !e.isListed(address, selected.Map, hasMajority) && (!areEmptyNodesJoining || !slices.Contains(e.empty, address))
 	})
-	if unlistedIndex < 0 || 2*len(others) < len(e.addresses) {
+	if unlistedIndex < 0 {
 		return selected, nil
 	}
 	return Source{}, fmt.Errorf("%w: %d of %d serve cluster %016x (%q), whose map lacks %s; correct the endpoints, or set the cluster ID",
@@ -85,7 +88,7 @@ func (e *endpointSet) selectSource() (Source, error) {
 		return newest[0], nil
 	}
 	complete := slices.DeleteFunc(slices.Clone(newest), func(candidate Source) bool {
-		return slices.ContainsFunc(e.sources, func(source Source) bool { return !e.isListed(source.Address, candidate.Map) })
+		return slices.ContainsFunc(e.sources, func(source Source) bool { return !e.isListed(source.Address, candidate.Map, false) })
 	})
 	if len(complete) == 1 {
 		return complete[0], nil

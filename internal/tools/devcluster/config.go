@@ -71,9 +71,9 @@ type Node struct {
 // GetAddress returns the node's host:port.
 func (n Node) GetAddress() string { return strings.TrimPrefix(n.APIURL, "http://") }
 
-// ListDefaultEndpoints returns the URLs of a cluster with the default size and ports.
+// ListDefaultEndpoints returns the URLs that every cluster with the default ports has, since a client refuses endpoints outside its cluster.
 func ListDefaultEndpoints() []string {
-	endpoints := make([]string, DefaultNodeCount)
+	endpoints := make([]string, placement.MinReplicaCount)
 	for index := range endpoints {
 		endpoints[index] = "http://" + formatAddress(DefaultBasePort+index)
 	}
