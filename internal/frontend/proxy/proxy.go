@@ -75,6 +75,9 @@ func Run(ctx context.Context, config Config) error {
 	})
 
 	config.Logger.Info("listening", "address", config.Listener.Addr().String(), "tls_to_cluster", config.Router.Dialer.TLS != nil)
+	if config.Router.Dialer.TLS != nil && port.IsLoopback(config.Listener.Addr()) {
+		config.Logger.Warn("every user of this machine can act with the proxy's certificate; --listen unix:PATH admits only its own user")
+	}
 	if err := p.port.Serve(ctx, config.Listener); err != nil {
 		return fmt.Errorf("serve %s: %w", config.Listener.Addr(), err)
 	}

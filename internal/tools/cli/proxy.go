@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"io/fs"
 	"log/slog"
@@ -15,6 +16,13 @@ import (
 	"bunting.example/wqkv/internal/router"
 )
 
+// Without a certificate the proxy gives a local user nothing that the nodes do not.
+const (
+	defaultProxyAddress = "127.0.0.1:7390"
+	// defaultProxySocket is in the working directory. In a shared one such as /tmp, another user could create it first.
+	defaultProxySocket = "unix:wqkv-proxy.sock"
+)
+
 func newProxyCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "proxy",
@@ -23,15 +31,16 @@ func newProxyCommand() *cobra.Command {
 request straight to its replicas, avoids slow nodes, and stores nothing.
 
 Every caller acts with the proxy's certificate, so it listens only on loopback or on a Unix socket.
-Any user of the machine can reach loopback; a socket admits only those whom --socket-mode allows.`,
-		Example: `  wqkv proxy --listen 127.0.0.1:7390 --endpoints https://10.0.0.1:7400,https://10.0.0.2:7400 \
+Any user of the machine can reach loopback, so with a certificate the default is a socket, which admits
+only those whom --socket-mode allows.`,
+		Example: `  wqkv proxy --listen unix:/run/payments/wqkv.sock --endpoints https://10.0.0.1:7400,https://10.0.0.2:7400 \
     --tls-ca certs/ca.crt --tls-cert certs/payments.crt --tls-key certs/payments.key
-  wqkv proxy --listen unix:/run/payments/wqkv.sock`,
+  wqkv proxy    # for the local dev cluster, on 127.0.0.1:7390`,
 		Args: cobra.NoArgs,
 	}
 	connection := addClientFlags(command)
 	flags := pflag.NewFlagSet("", pflag.ContinueOnError)
-	address := flags.String("listen", "127.0.0.1:7390", "loopback `host:port`, or unix:PATH")
+	address := flags.String("listen", "", "loopback `host:port`, or unix:PATH (default: "+defaultProxySocket+" with a certificate, else "+defaultProxyAddress+")")
 	modeText := flags.String("socket-mode", "600", "octal `permissions` of a Unix socket; 660 admits the proxy's group")
 	shutdownTimeout := flags.Duration("shutdown-timeout", defaultClientTimeout+5*time.Second, "how long a shutdown waits for the requests in flight")
 	var logLevel slog.Level
@@ -48,7 +57,11 @@ Any user of the machine can reach loopback; a socket admits only those whom --so
 		if *shutdownTimeout <= 0 {
 			return newUsageError("--shutdown-timeout is %v, expected a positive duration", *shutdownTimeout)
 		}
-		listener, err := proxy.Listen(*address, fs.FileMode(mode))
+		defaultAddress := defaultProxyAddress
+		if connection.tlsConfig != nil {
+			defaultAddress = defaultProxySocket
+		}
+		listener, err := proxy.Listen(cmp.Or(*address, defaultAddress), fs.FileMode(mode))
 		if errors.Is(err, proxy.ErrInvalidAddress) {
 			return usageError{err}
 		} else if err != nil {
