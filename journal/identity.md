@@ -47,4 +47,4 @@ whose map lists every endpoint that answered, or refuse. It costs a starting cli
 - A node that lost only its `cluster-map` file kept its log and adopted any cluster's map. The manifest now has the cluster ID.
 - An empty node checked a caller's cluster ID before it had a map, and its name afterwards. If two clusters dialed it at once, the loser was admitted. It now checks again.
 - A session with an empty node outlived that node's joining another cluster. An empty node now matches no cluster ID and no released client's map.
-- An empty node that two clusters list cannot know which is meant: that is exactly the state after a lost disk. Only `cluster-name` separates them.
+- An empty node that two clusters list cannot know which is meant: that is exactly the state after a lost disk. So it now waits for an [admission](node-admission.md).

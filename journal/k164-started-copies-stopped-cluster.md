@@ -1,5 +1,7 @@
 # K164: started copies of the data directories stopped the running cluster
 
+A copy now waits for its [admission](node-admission.md), which ends the limit below. The checks here guard an admitted copy and a block-level clone.
+
 **Found by** an independent model-run test of the operator's tools. Copies of five running nodes' directories were started at other ports. They exited as duplicates, but 3 to 15 of 16 shards stayed stopped.
 
 **Cause.** A process dialed its peers at once, and checked its address in parallel. A leader heard the copy's boot ID and logged it, which [fences](k3-second-process.md) the live process as lost state. With three of five fenced, nothing recovers.

@@ -1,4 +1,6 @@
-# K189: a start on empty mount points marks the intact disks as rolled back (open)
+# K189: a start on empty mount points marks the intact disks as rolled back
+
+Fixed since by [node admission](node-admission.md): the empty process no longer joins. The rest applies to a node with `rejoin-cluster-id`.
 
 **Found by** an independent model-run test of the operator's procedures. Commit 6a4e5e2 has it too.
 

@@ -2,6 +2,8 @@
 
 **Found** as a caveat of the manual, and reproduced by an independent model-run test of the known losses.
 
+Both remainders below are now closed: see [node admission](node-admission.md), which also replaces the majority rule.
+
 ## The client: fixed
 
 **Symptom.** One of two endpoints had passed to another cluster's node, and the other paused for 2 s. `wqkv add` exited with 0, and the foreign cluster had the money.

@@ -83,3 +83,12 @@ included. Three alternating runs on a 32-core AMD EPYC that was busy with other 
 On the framed path TLS adds 15 to 21% CPU at this low concurrency, where frames are small. On gRPC it is lost in
 the noise. In a profile of the plaintext gRPC run, everything under the server's `ServeHTTP` (role check, connect, routing)
 is 19% of the samples, so tuning the handlers alone cannot make plain gRPC much faster.
+
+## Two defaults that extended a credential
+
+**A connection outlived its certificate,** since TLS checks one only in the handshake, and sessions last for months. A node now closes each accepted connection when the caller's chain or its own expires. That covers both ends, since only nodes accept connections.
+A check per request would have missed upgraded sessions, and cost time on the hot path; a timer per connection costs none. It runs on the monotonic clock, so a later step of the wall clock shifts the close by that step.
+A connection from before a renewal is closed at the old expiry too, and its client dials again.
+
+**Every local user could act with a proxy's certificate,** through its default loopback port. With a certificate the default is now a socket of mode 600 in the working directory. In `/tmp` another user could create it first, and a service often has no `XDG_RUNTIME_DIR`.
+Without a certificate the port stays the default, since the nodes are then as open as the proxy.

@@ -27,8 +27,9 @@ func (c *testCluster) waitForAddress(node devcluster.Node) {
 func TestClusterFollowsNodesToNewAddresses(t *testing.T) {
 	c := startCluster(t, 5, 5)
 	data, staleClient := dataSet{"key", 64, 20}, c.openClient()
-	load := c.startReleasedLoad("released", c.Endpoints)
+	// The load keeps opening clients, and one without a cluster ID refuses the former addresses.
 	c.Endpoints = c.Endpoints[3:]
+	load := c.startReleasedLoad("released", c.Endpoints)
 	for index, test := range []struct {
 		host         string
 		isAdvertised bool

@@ -98,6 +98,8 @@ func (c *testCluster) clearLostState(nodes []devcluster.Node) {
 	for _, node := range nodes {
 		c.startProcess(node)
 	}
+	// A copy that rejoins by itself closes its port while it replays its log.
+	c.waitUntil(func(context.Context) error { return c.runCommand(append([]string{"node", "add"}, c.Endpoints...)...) })
 	reader := c.openClient()
 	c.waitUntil(func(ctx context.Context) error {
 		entry, err := reader.Get(ctx, "any")

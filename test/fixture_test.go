@@ -67,11 +67,11 @@ func TestDirectoryOfVersion1IsBoundOnlyByAPeer(t *testing.T) {
 		}
 		return err
 	}
-	c.startProcess(nodes[0])
+	c.startAdmittedCopy(nodes[0])
 	c.startExecutable(c.getReleasedBuild().binaryPath, nodes[1])
 	c.waitForLogLine(nodes[0], "requires protocol version 5 of its peers")
 	requireNoError(t, expectFormatVersion(protocol.Version1))
-	c.startProcess(nodes[2])
+	c.startAdmittedCopy(nodes[2])
 	c.waitUntil(func(context.Context) error { return expectFormatVersion(protocol.Version5) })
 }
 

@@ -33,12 +33,16 @@ func startReleasedCluster(t *testing.T, nodeCount int, replicaCount uint32) *upg
 	return c
 }
 
-// restartWith follows the documented procedure for each node in turn.
+// restartWith follows the documented procedure for each node in turn, and admits a wiped node of this release.
 func (c *upgradeCluster) restartWith(path string, nodes ...devcluster.Node) {
 	c.t.Helper()
 	requireNoError(c.t, errors.Join(os.Remove(c.installedPath), os.Symlink(path, c.installedPath)))
 	for _, node := range nodes {
+		_, statError := os.Stat(node.DataDirectory)
 		requireNoError(c.t, c.RestartNodes(c.t.Context(), node))
+		if errors.Is(statError, os.ErrNotExist) && path == binaryPath {
+			requireNoError(c.t, c.runCommand("node", "add", node.GetAddress()))
+		}
 		c.waitForReadiness(node, http.StatusOK, "ok")
 		c.waitUntil(func(context.Context) error { return c.runCommand("status", "--check") })
 	}

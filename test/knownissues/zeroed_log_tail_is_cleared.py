@@ -48,6 +48,7 @@ def move_and_clear(ports: list[int], suffix: str, kept_counts: list[int] | None)
                 segment.write(os.urandom(BLOCK_BYTES) if "--garbage" in sys.argv else bytes(BLOCK_BYTES))
     nodes = [common.start_node(name, port, directory=name + suffix) for name, port in zip(NAMES, ports)]
     common.wait_for_status(ports, "/healthz")
+    common.run_cli(ports, "node", "add", *map(common.format_address, ports))
     return *common.run_cli(ports, "recover", "clear-lost-state", "--all"), nodes
 
 

@@ -200,6 +200,8 @@ type NodeInfo struct {
 	LogDamaged bool `protobuf:"varint,20,opt,name=log_damaged,json=logDamaged,proto3" json:"log_damaged,omitempty"`
 	// The setting advertise-address, or empty.
 	AdvertiseAddress string `protobuf:"bytes,15,opt,name=advertise_address,json=advertiseAddress,proto3" json:"advertise_address,omitempty"`
+	// The data directory is a copy from the cluster cluster_id. The node serves only this call and AdmitNode.
+	IsUnadmittedCopy bool `protobuf:"varint,16,opt,name=is_unadmitted_copy,json=isUnadmittedCopy,proto3" json:"is_unadmitted_copy,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -344,6 +346,13 @@ func (x *NodeInfo) GetAdvertiseAddress() string {
 		return x.AdvertiseAddress
 	}
 	return ""
+}
+
+func (x *NodeInfo) GetIsUnadmittedCopy() bool {
+	if x != nil {
+		return x.IsUnadmittedCopy
+	}
+	return false
 }
 
 type InitRequest struct {
@@ -1396,9 +1405,11 @@ type NodeSummary struct {
 	// While cause is "on probation": the least time until that ends.
 	ProbationSeconds float64 `protobuf:"fixed64,29,opt,name=probation_seconds,json=probationSeconds,proto3" json:"probation_seconds,omitempty"`
 	// The suppressed changes that concern the node, one entry for each kind.
-	Suppressions  []*Suppression `protobuf:"bytes,30,rep,name=suppressions,proto3" json:"suppressions,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Suppressions []*Suppression `protobuf:"bytes,30,rep,name=suppressions,proto3" json:"suppressions,omitempty"`
+	// The process at the node's address has an empty or copied data directory, and waits for AddNodes.
+	AwaitsAdmission bool `protobuf:"varint,40,opt,name=awaits_admission,json=awaitsAdmission,proto3" json:"awaits_admission,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *NodeSummary) Reset() {
@@ -1639,6 +1650,13 @@ func (x *NodeSummary) GetSuppressions() []*Suppression {
 		return x.Suppressions
 	}
 	return nil
+}
+
+func (x *NodeSummary) GetAwaitsAdmission() bool {
+	if x != nil {
+		return x.AwaitsAdmission
+	}
+	return false
 }
 
 type ClusterStatus struct {
@@ -2090,6 +2108,86 @@ func (x *AddNodesRequest) GetAddresses() []string {
 	return nil
 }
 
+type AdmitNodeRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ClusterId     uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AdmitNodeRequest) Reset() {
+	*x = AdmitNodeRequest{}
+	mi := &file_wqkv_v1_admin_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AdmitNodeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AdmitNodeRequest) ProtoMessage() {}
+
+func (x *AdmitNodeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_wqkv_v1_admin_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AdmitNodeRequest.ProtoReflect.Descriptor instead.
+func (*AdmitNodeRequest) Descriptor() ([]byte, []int) {
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *AdmitNodeRequest) GetClusterId() uint64 {
+	if x != nil {
+		return x.ClusterId
+	}
+	return 0
+}
+
+type AdmitNodeResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AdmitNodeResponse) Reset() {
+	*x = AdmitNodeResponse{}
+	mi := &file_wqkv_v1_admin_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AdmitNodeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AdmitNodeResponse) ProtoMessage() {}
+
+func (x *AdmitNodeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_wqkv_v1_admin_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AdmitNodeResponse.ProtoReflect.Descriptor instead.
+func (*AdmitNodeResponse) Descriptor() ([]byte, []int) {
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{19}
+}
+
 type DrainNodeRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Node          string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
@@ -2099,7 +2197,7 @@ type DrainNodeRequest struct {
 
 func (x *DrainNodeRequest) Reset() {
 	*x = DrainNodeRequest{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[18]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2111,7 +2209,7 @@ func (x *DrainNodeRequest) String() string {
 func (*DrainNodeRequest) ProtoMessage() {}
 
 func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[18]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2124,7 +2222,7 @@ func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainNodeRequest.ProtoReflect.Descriptor instead.
 func (*DrainNodeRequest) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{18}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *DrainNodeRequest) GetNode() string {
@@ -2143,7 +2241,7 @@ type RemoveNodeRequest struct {
 
 func (x *RemoveNodeRequest) Reset() {
 	*x = RemoveNodeRequest{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[19]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2155,7 +2253,7 @@ func (x *RemoveNodeRequest) String() string {
 func (*RemoveNodeRequest) ProtoMessage() {}
 
 func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[19]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2168,7 +2266,7 @@ func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeRequest.ProtoReflect.Descriptor instead.
 func (*RemoveNodeRequest) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{19}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RemoveNodeRequest) GetNode() string {
@@ -2189,7 +2287,7 @@ type ReplaceNodeRequest struct {
 
 func (x *ReplaceNodeRequest) Reset() {
 	*x = ReplaceNodeRequest{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[20]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2201,7 +2299,7 @@ func (x *ReplaceNodeRequest) String() string {
 func (*ReplaceNodeRequest) ProtoMessage() {}
 
 func (x *ReplaceNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[20]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2214,7 +2312,7 @@ func (x *ReplaceNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceNodeRequest.ProtoReflect.Descriptor instead.
 func (*ReplaceNodeRequest) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{20}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ReplaceNodeRequest) GetNode() string {
@@ -2242,14 +2340,16 @@ type MembershipResponse struct {
 	// AddNodes and ReplaceNode: the names of the nodes at the given addresses.
 	JoiningNodes []string `protobuf:"bytes,4,rep,name=joining_nodes,json=joiningNodes,proto3" json:"joining_nodes,omitempty"`
 	// A limit that the change exceeds, or empty.
-	Warning       string `protobuf:"bytes,5,opt,name=warning,proto3" json:"warning,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Warning string `protobuf:"bytes,5,opt,name=warning,proto3" json:"warning,omitempty"`
+	// AddNodes: those of joining_nodes that were members already, and that this call has admitted again.
+	ReadmittedNodes []string `protobuf:"bytes,6,rep,name=readmitted_nodes,json=readmittedNodes,proto3" json:"readmitted_nodes,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *MembershipResponse) Reset() {
 	*x = MembershipResponse{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[21]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2261,7 +2361,7 @@ func (x *MembershipResponse) String() string {
 func (*MembershipResponse) ProtoMessage() {}
 
 func (x *MembershipResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[21]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2274,7 +2374,7 @@ func (x *MembershipResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembershipResponse.ProtoReflect.Descriptor instead.
 func (*MembershipResponse) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{21}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *MembershipResponse) GetMapVersion() uint64 {
@@ -2312,6 +2412,13 @@ func (x *MembershipResponse) GetWarning() string {
 	return ""
 }
 
+func (x *MembershipResponse) GetReadmittedNodes() []string {
+	if x != nil {
+		return x.ReadmittedNodes
+	}
+	return nil
+}
+
 // A request with only node set clears the faults.
 type SetFaultRequest struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -2345,7 +2452,7 @@ type SetFaultRequest struct {
 
 func (x *SetFaultRequest) Reset() {
 	*x = SetFaultRequest{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[22]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2357,7 +2464,7 @@ func (x *SetFaultRequest) String() string {
 func (*SetFaultRequest) ProtoMessage() {}
 
 func (x *SetFaultRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[22]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2370,7 +2477,7 @@ func (x *SetFaultRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetFaultRequest.ProtoReflect.Descriptor instead.
 func (*SetFaultRequest) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{22}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SetFaultRequest) GetNode() string {
@@ -2482,7 +2589,7 @@ type DurationRange struct {
 
 func (x *DurationRange) Reset() {
 	*x = DurationRange{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[23]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2494,7 +2601,7 @@ func (x *DurationRange) String() string {
 func (*DurationRange) ProtoMessage() {}
 
 func (x *DurationRange) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[23]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2507,7 +2614,7 @@ func (x *DurationRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DurationRange.ProtoReflect.Descriptor instead.
 func (*DurationRange) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{23}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *DurationRange) GetMin() *durationpb.Duration {
@@ -2534,7 +2641,7 @@ type SetFaultResponse struct {
 
 func (x *SetFaultResponse) Reset() {
 	*x = SetFaultResponse{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[24]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2546,7 +2653,7 @@ func (x *SetFaultResponse) String() string {
 func (*SetFaultResponse) ProtoMessage() {}
 
 func (x *SetFaultResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[24]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2559,7 +2666,7 @@ func (x *SetFaultResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetFaultResponse.ProtoReflect.Descriptor instead.
 func (*SetFaultResponse) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{24}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SetFaultResponse) GetSupportsRandomFaults() bool {
@@ -2578,7 +2685,7 @@ type GetShardDigestsRequest struct {
 
 func (x *GetShardDigestsRequest) Reset() {
 	*x = GetShardDigestsRequest{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[25]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2590,7 +2697,7 @@ func (x *GetShardDigestsRequest) String() string {
 func (*GetShardDigestsRequest) ProtoMessage() {}
 
 func (x *GetShardDigestsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[25]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2603,7 +2710,7 @@ func (x *GetShardDigestsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetShardDigestsRequest.ProtoReflect.Descriptor instead.
 func (*GetShardDigestsRequest) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{25}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *GetShardDigestsRequest) GetNode() string {
@@ -2624,7 +2731,7 @@ type ShardDigest struct {
 
 func (x *ShardDigest) Reset() {
 	*x = ShardDigest{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[26]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2636,7 +2743,7 @@ func (x *ShardDigest) String() string {
 func (*ShardDigest) ProtoMessage() {}
 
 func (x *ShardDigest) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[26]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2649,7 +2756,7 @@ func (x *ShardDigest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardDigest.ProtoReflect.Descriptor instead.
 func (*ShardDigest) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{26}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ShardDigest) GetShard() uint32 {
@@ -2682,7 +2789,7 @@ type GetShardDigestsResponse struct {
 
 func (x *GetShardDigestsResponse) Reset() {
 	*x = GetShardDigestsResponse{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[27]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2694,7 +2801,7 @@ func (x *GetShardDigestsResponse) String() string {
 func (*GetShardDigestsResponse) ProtoMessage() {}
 
 func (x *GetShardDigestsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[27]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2707,7 +2814,7 @@ func (x *GetShardDigestsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetShardDigestsResponse.ProtoReflect.Descriptor instead.
 func (*GetShardDigestsResponse) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{27}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *GetShardDigestsResponse) GetDigests() []*ShardDigest {
@@ -2730,7 +2837,7 @@ type ClearLostStateRequest struct {
 
 func (x *ClearLostStateRequest) Reset() {
 	*x = ClearLostStateRequest{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[28]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2742,7 +2849,7 @@ func (x *ClearLostStateRequest) String() string {
 func (*ClearLostStateRequest) ProtoMessage() {}
 
 func (x *ClearLostStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[28]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2755,7 +2862,7 @@ func (x *ClearLostStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClearLostStateRequest.ProtoReflect.Descriptor instead.
 func (*ClearLostStateRequest) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{28}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ClearLostStateRequest) GetNode() string {
@@ -2788,7 +2895,7 @@ type ClearLostStateResponse struct {
 
 func (x *ClearLostStateResponse) Reset() {
 	*x = ClearLostStateResponse{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[29]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2800,7 +2907,7 @@ func (x *ClearLostStateResponse) String() string {
 func (*ClearLostStateResponse) ProtoMessage() {}
 
 func (x *ClearLostStateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[29]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2813,7 +2920,7 @@ func (x *ClearLostStateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClearLostStateResponse.ProtoReflect.Descriptor instead.
 func (*ClearLostStateResponse) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{29}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ClearLostStateResponse) GetNodes() []string {
@@ -2837,7 +2944,7 @@ type GrantTrustRequest struct {
 
 func (x *GrantTrustRequest) Reset() {
 	*x = GrantTrustRequest{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[30]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2849,7 +2956,7 @@ func (x *GrantTrustRequest) String() string {
 func (*GrantTrustRequest) ProtoMessage() {}
 
 func (x *GrantTrustRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[30]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2862,7 +2969,7 @@ func (x *GrantTrustRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GrantTrustRequest.ProtoReflect.Descriptor instead.
 func (*GrantTrustRequest) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{30}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *GrantTrustRequest) GetFencedNodes() []string {
@@ -2909,7 +3016,7 @@ type TrustDisksRequest struct {
 
 func (x *TrustDisksRequest) Reset() {
 	*x = TrustDisksRequest{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[31]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2921,7 +3028,7 @@ func (x *TrustDisksRequest) String() string {
 func (*TrustDisksRequest) ProtoMessage() {}
 
 func (x *TrustDisksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[31]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2934,7 +3041,7 @@ func (x *TrustDisksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrustDisksRequest.ProtoReflect.Descriptor instead.
 func (*TrustDisksRequest) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{31}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *TrustDisksRequest) GetNode() string {
@@ -2980,7 +3087,7 @@ type TrustDisksResponse struct {
 
 func (x *TrustDisksResponse) Reset() {
 	*x = TrustDisksResponse{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[32]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2992,7 +3099,7 @@ func (x *TrustDisksResponse) String() string {
 func (*TrustDisksResponse) ProtoMessage() {}
 
 func (x *TrustDisksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[32]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3005,7 +3112,7 @@ func (x *TrustDisksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrustDisksResponse.ProtoReflect.Descriptor instead.
 func (*TrustDisksResponse) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{32}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *TrustDisksResponse) GetNodes() []string {
@@ -3047,7 +3154,7 @@ type InstallMapRequest struct {
 
 func (x *InstallMapRequest) Reset() {
 	*x = InstallMapRequest{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[33]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3059,7 +3166,7 @@ func (x *InstallMapRequest) String() string {
 func (*InstallMapRequest) ProtoMessage() {}
 
 func (x *InstallMapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[33]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3072,7 +3179,7 @@ func (x *InstallMapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InstallMapRequest.ProtoReflect.Descriptor instead.
 func (*InstallMapRequest) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{33}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *InstallMapRequest) GetEncodedMap() []byte {
@@ -3097,7 +3204,7 @@ type InstallMapResponse struct {
 
 func (x *InstallMapResponse) Reset() {
 	*x = InstallMapResponse{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[34]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3109,7 +3216,7 @@ func (x *InstallMapResponse) String() string {
 func (*InstallMapResponse) ProtoMessage() {}
 
 func (x *InstallMapResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[34]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3122,7 +3229,7 @@ func (x *InstallMapResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InstallMapResponse.ProtoReflect.Descriptor instead.
 func (*InstallMapResponse) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{34}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{36}
 }
 
 // PaymentStatus describes the money that is in no key. Amounts stop at the largest int64.
@@ -3148,7 +3255,7 @@ type PaymentStatus struct {
 
 func (x *PaymentStatus) Reset() {
 	*x = PaymentStatus{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[35]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3160,7 +3267,7 @@ func (x *PaymentStatus) String() string {
 func (*PaymentStatus) ProtoMessage() {}
 
 func (x *PaymentStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[35]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3173,7 +3280,7 @@ func (x *PaymentStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PaymentStatus.ProtoReflect.Descriptor instead.
 func (*PaymentStatus) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{35}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *PaymentStatus) GetHoldCount() int64 {
@@ -3249,7 +3356,7 @@ const file_wqkv_v1_admin_proto_rawDesc = "" +
 	"\x15idempotency_retention\x18\b \x01(\v2\x19.google.protobuf.DurationR\x14idempotencyRetention\x12\x1f\n" +
 	"\vfor_restore\x18\t \x01(\bR\n" +
 	"forRestore\"\x14\n" +
-	"\x12GetNodeInfoRequest\"\x84\x04\n" +
+	"\x12GetNodeInfoRequest\"\xb2\x04\n" +
 	"\bNodeInfo\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04zone\x18\x02 \x01(\tR\x04zone\x12\x18\n" +
@@ -3271,7 +3378,8 @@ const file_wqkv_v1_admin_proto_rawDesc = "" +
 	"\aunix_ms\x18\x0e \x01(\x03R\x06unixMs\x12\x1f\n" +
 	"\vlog_damaged\x18\x14 \x01(\bR\n" +
 	"logDamaged\x12+\n" +
-	"\x11advertise_address\x18\x0f \x01(\tR\x10advertiseAddress\"a\n" +
+	"\x11advertise_address\x18\x0f \x01(\tR\x10advertiseAddress\x12,\n" +
+	"\x12is_unadmitted_copy\x18\x10 \x01(\bR\x10isUnadmittedCopy\"a\n" +
 	"\vInitRequest\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\x124\n" +
 	"\bsettings\x18\x02 \x01(\v2\x18.wqkv.v1.ClusterSettingsR\bsettings\"\xbb\x02\n" +
@@ -3376,7 +3484,7 @@ const file_wqkv_v1_admin_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"g\n" +
 	"\x17GetClusterStatusRequest\x12%\n" +
 	"\x0einclude_shards\x18\x01 \x01(\bR\rincludeShards\x12%\n" +
-	"\x0einclude_events\x18\x02 \x01(\bR\rincludeEvents\"\xf3\a\n" +
+	"\x0einclude_events\x18\x02 \x01(\bR\rincludeEvents\"\x9e\b\n" +
 	"\vNodeSummary\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -3411,7 +3519,8 @@ const file_wqkv_v1_admin_proto_rawDesc = "" +
 	"\x0efaulty_seconds\x18\x1b \x01(\x01R\rfaultySeconds\x12!\n" +
 	"\x04load\x18\x1c \x01(\v2\r.wqkv.v1.LoadR\x04load\x12+\n" +
 	"\x11probation_seconds\x18\x1d \x01(\x01R\x10probationSeconds\x128\n" +
-	"\fsuppressions\x18\x1e \x03(\v2\x14.wqkv.v1.SuppressionR\fsuppressions\"\xec\x06\n" +
+	"\fsuppressions\x18\x1e \x03(\v2\x14.wqkv.v1.SuppressionR\fsuppressions\x12)\n" +
+	"\x10awaits_admission\x18( \x01(\bR\x0fawaitsAdmission\"\xec\x06\n" +
 	"\rClusterStatus\x12!\n" +
 	"\fcluster_name\x18\x01 \x01(\tR\vclusterName\x12\x1d\n" +
 	"\n" +
@@ -3448,21 +3557,26 @@ const file_wqkv_v1_admin_proto_rawDesc = "" +
 	"\x05local\x18\x04 \x01(\bR\x05localB\b\n" +
 	"\x06target\"/\n" +
 	"\x0fAddNodesRequest\x12\x1c\n" +
-	"\taddresses\x18\x01 \x03(\tR\taddresses\"&\n" +
+	"\taddresses\x18\x01 \x03(\tR\taddresses\"1\n" +
+	"\x10AdmitNodeRequest\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x01 \x01(\x06R\tclusterId\"\x13\n" +
+	"\x11AdmitNodeResponse\"&\n" +
 	"\x10DrainNodeRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\"'\n" +
 	"\x11RemoveNodeRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\"B\n" +
 	"\x12ReplaceNodeRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x18\n" +
-	"\aaddress\x18\x02 \x01(\tR\aaddress\"\xb3\x01\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\"\xde\x01\n" +
 	"\x12MembershipResponse\x12\x1f\n" +
 	"\vmap_version\x18\x01 \x01(\x04R\n" +
 	"mapVersion\x12\x12\n" +
 	"\x04done\x18\x02 \x01(\bR\x04done\x12)\n" +
 	"\x10shards_remaining\x18\x03 \x01(\rR\x0fshardsRemaining\x12#\n" +
 	"\rjoining_nodes\x18\x04 \x03(\tR\fjoiningNodes\x12\x18\n" +
-	"\awarning\x18\x05 \x01(\tR\awarning\"\xe7\x05\n" +
+	"\awarning\x18\x05 \x01(\tR\awarning\x12)\n" +
+	"\x10readmitted_nodes\x18\x06 \x03(\tR\x0freadmittedNodes\"\xe7\x05\n" +
 	"\x0fSetFaultRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12>\n" +
 	"\rnetwork_delay\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\fnetworkDelay\x128\n" +
@@ -3538,7 +3652,7 @@ const file_wqkv_v1_admin_proto_rawDesc = "" +
 	"\x0etransit_amount\x18\x05 \x01(\x03R\rtransitAmount\x12#\n" +
 	"\rstalled_count\x18\x06 \x01(\x03R\fstalledCount\x128\n" +
 	"\x18idempotency_record_count\x18\a \x01(\x03R\x16idempotencyRecordCount\x12,\n" +
-	"\x12stopped_link_count\x18\b \x01(\x03R\x10stoppedLinkCount2\xdf\b\n" +
+	"\x12stopped_link_count\x18\b \x01(\x03R\x10stoppedLinkCount2\xa3\t\n" +
 	"\x05Admin\x12=\n" +
 	"\vGetNodeInfo\x12\x1b.wqkv.v1.GetNodeInfoRequest\x1a\x11.wqkv.v1.NodeInfo\x123\n" +
 	"\x04Init\x12\x14.wqkv.v1.InitRequest\x1a\x15.wqkv.v1.InitResponse\x12C\n" +
@@ -3546,7 +3660,8 @@ const file_wqkv_v1_admin_proto_rawDesc = "" +
 	"\x10GetClusterStatus\x12 .wqkv.v1.GetClusterStatusRequest\x1a\x16.wqkv.v1.ClusterStatus\x12<\n" +
 	"\tShowShard\x12\x19.wqkv.v1.ShowShardRequest\x1a\x14.wqkv.v1.ShardStatus\x12:\n" +
 	"\bReweight\x12\x18.wqkv.v1.ReweightRequest\x1a\x14.wqkv.v1.ShardStatus\x12A\n" +
-	"\bAddNodes\x12\x18.wqkv.v1.AddNodesRequest\x1a\x1b.wqkv.v1.MembershipResponse\x12C\n" +
+	"\bAddNodes\x12\x18.wqkv.v1.AddNodesRequest\x1a\x1b.wqkv.v1.MembershipResponse\x12B\n" +
+	"\tAdmitNode\x12\x19.wqkv.v1.AdmitNodeRequest\x1a\x1a.wqkv.v1.AdmitNodeResponse\x12C\n" +
 	"\tDrainNode\x12\x19.wqkv.v1.DrainNodeRequest\x1a\x1b.wqkv.v1.MembershipResponse\x12E\n" +
 	"\n" +
 	"RemoveNode\x12\x1a.wqkv.v1.RemoveNodeRequest\x1a\x1b.wqkv.v1.MembershipResponse\x12G\n" +
@@ -3573,7 +3688,7 @@ func file_wqkv_v1_admin_proto_rawDescGZIP() []byte {
 	return file_wqkv_v1_admin_proto_rawDescData
 }
 
-var file_wqkv_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
+var file_wqkv_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
 var file_wqkv_v1_admin_proto_goTypes = []any{
 	(*ClusterSettings)(nil),         // 0: wqkv.v1.ClusterSettings
 	(*GetNodeInfoRequest)(nil),      // 1: wqkv.v1.GetNodeInfoRequest
@@ -3593,70 +3708,72 @@ var file_wqkv_v1_admin_proto_goTypes = []any{
 	(*ShowShardRequest)(nil),        // 15: wqkv.v1.ShowShardRequest
 	(*ReweightRequest)(nil),         // 16: wqkv.v1.ReweightRequest
 	(*AddNodesRequest)(nil),         // 17: wqkv.v1.AddNodesRequest
-	(*DrainNodeRequest)(nil),        // 18: wqkv.v1.DrainNodeRequest
-	(*RemoveNodeRequest)(nil),       // 19: wqkv.v1.RemoveNodeRequest
-	(*ReplaceNodeRequest)(nil),      // 20: wqkv.v1.ReplaceNodeRequest
-	(*MembershipResponse)(nil),      // 21: wqkv.v1.MembershipResponse
-	(*SetFaultRequest)(nil),         // 22: wqkv.v1.SetFaultRequest
-	(*DurationRange)(nil),           // 23: wqkv.v1.DurationRange
-	(*SetFaultResponse)(nil),        // 24: wqkv.v1.SetFaultResponse
-	(*GetShardDigestsRequest)(nil),  // 25: wqkv.v1.GetShardDigestsRequest
-	(*ShardDigest)(nil),             // 26: wqkv.v1.ShardDigest
-	(*GetShardDigestsResponse)(nil), // 27: wqkv.v1.GetShardDigestsResponse
-	(*ClearLostStateRequest)(nil),   // 28: wqkv.v1.ClearLostStateRequest
-	(*ClearLostStateResponse)(nil),  // 29: wqkv.v1.ClearLostStateResponse
-	(*GrantTrustRequest)(nil),       // 30: wqkv.v1.GrantTrustRequest
-	(*TrustDisksRequest)(nil),       // 31: wqkv.v1.TrustDisksRequest
-	(*TrustDisksResponse)(nil),      // 32: wqkv.v1.TrustDisksResponse
-	(*InstallMapRequest)(nil),       // 33: wqkv.v1.InstallMapRequest
-	(*InstallMapResponse)(nil),      // 34: wqkv.v1.InstallMapResponse
-	(*PaymentStatus)(nil),           // 35: wqkv.v1.PaymentStatus
-	nil,                             // 36: wqkv.v1.InitResponse.OmittedAddressesEntry
-	nil,                             // 37: wqkv.v1.NodeStatus.CountersEntry
-	nil,                             // 38: wqkv.v1.SetFaultRequest.LinkDelaysEntry
-	nil,                             // 39: wqkv.v1.InstallMapRequest.AddressHintsEntry
-	(*durationpb.Duration)(nil),     // 40: google.protobuf.Duration
-	(*Load)(nil),                    // 41: wqkv.v1.Load
-	(*Event)(nil),                   // 42: wqkv.v1.Event
+	(*AdmitNodeRequest)(nil),        // 18: wqkv.v1.AdmitNodeRequest
+	(*AdmitNodeResponse)(nil),       // 19: wqkv.v1.AdmitNodeResponse
+	(*DrainNodeRequest)(nil),        // 20: wqkv.v1.DrainNodeRequest
+	(*RemoveNodeRequest)(nil),       // 21: wqkv.v1.RemoveNodeRequest
+	(*ReplaceNodeRequest)(nil),      // 22: wqkv.v1.ReplaceNodeRequest
+	(*MembershipResponse)(nil),      // 23: wqkv.v1.MembershipResponse
+	(*SetFaultRequest)(nil),         // 24: wqkv.v1.SetFaultRequest
+	(*DurationRange)(nil),           // 25: wqkv.v1.DurationRange
+	(*SetFaultResponse)(nil),        // 26: wqkv.v1.SetFaultResponse
+	(*GetShardDigestsRequest)(nil),  // 27: wqkv.v1.GetShardDigestsRequest
+	(*ShardDigest)(nil),             // 28: wqkv.v1.ShardDigest
+	(*GetShardDigestsResponse)(nil), // 29: wqkv.v1.GetShardDigestsResponse
+	(*ClearLostStateRequest)(nil),   // 30: wqkv.v1.ClearLostStateRequest
+	(*ClearLostStateResponse)(nil),  // 31: wqkv.v1.ClearLostStateResponse
+	(*GrantTrustRequest)(nil),       // 32: wqkv.v1.GrantTrustRequest
+	(*TrustDisksRequest)(nil),       // 33: wqkv.v1.TrustDisksRequest
+	(*TrustDisksResponse)(nil),      // 34: wqkv.v1.TrustDisksResponse
+	(*InstallMapRequest)(nil),       // 35: wqkv.v1.InstallMapRequest
+	(*InstallMapResponse)(nil),      // 36: wqkv.v1.InstallMapResponse
+	(*PaymentStatus)(nil),           // 37: wqkv.v1.PaymentStatus
+	nil,                             // 38: wqkv.v1.InitResponse.OmittedAddressesEntry
+	nil,                             // 39: wqkv.v1.NodeStatus.CountersEntry
+	nil,                             // 40: wqkv.v1.SetFaultRequest.LinkDelaysEntry
+	nil,                             // 41: wqkv.v1.InstallMapRequest.AddressHintsEntry
+	(*durationpb.Duration)(nil),     // 42: google.protobuf.Duration
+	(*Load)(nil),                    // 43: wqkv.v1.Load
+	(*Event)(nil),                   // 44: wqkv.v1.Event
 }
 var file_wqkv_v1_admin_proto_depIdxs = []int32{
-	40, // 0: wqkv.v1.ClusterSettings.request_retention:type_name -> google.protobuf.Duration
-	40, // 1: wqkv.v1.ClusterSettings.rebuild_delay:type_name -> google.protobuf.Duration
-	40, // 2: wqkv.v1.ClusterSettings.idempotency_retention:type_name -> google.protobuf.Duration
+	42, // 0: wqkv.v1.ClusterSettings.request_retention:type_name -> google.protobuf.Duration
+	42, // 1: wqkv.v1.ClusterSettings.rebuild_delay:type_name -> google.protobuf.Duration
+	42, // 2: wqkv.v1.ClusterSettings.idempotency_retention:type_name -> google.protobuf.Duration
 	0,  // 3: wqkv.v1.InitRequest.settings:type_name -> wqkv.v1.ClusterSettings
 	0,  // 4: wqkv.v1.InitResponse.settings:type_name -> wqkv.v1.ClusterSettings
-	36, // 5: wqkv.v1.InitResponse.omitted_addresses:type_name -> wqkv.v1.InitResponse.OmittedAddressesEntry
+	38, // 5: wqkv.v1.InitResponse.omitted_addresses:type_name -> wqkv.v1.InitResponse.OmittedAddressesEntry
 	5,  // 6: wqkv.v1.ShardStatus.members:type_name -> wqkv.v1.Member
 	5,  // 7: wqkv.v1.ShardStatus.previous_members:type_name -> wqkv.v1.Member
-	35, // 8: wqkv.v1.ShardStatus.payments:type_name -> wqkv.v1.PaymentStatus
+	37, // 8: wqkv.v1.ShardStatus.payments:type_name -> wqkv.v1.PaymentStatus
 	2,  // 9: wqkv.v1.NodeStatus.info:type_name -> wqkv.v1.NodeInfo
 	6,  // 10: wqkv.v1.NodeStatus.shards:type_name -> wqkv.v1.ShardStatus
 	7,  // 11: wqkv.v1.NodeStatus.peers:type_name -> wqkv.v1.PeerHealth
-	37, // 12: wqkv.v1.NodeStatus.counters:type_name -> wqkv.v1.NodeStatus.CountersEntry
-	41, // 13: wqkv.v1.NodeStatus.load:type_name -> wqkv.v1.Load
-	42, // 14: wqkv.v1.NodeStatus.events:type_name -> wqkv.v1.Event
+	39, // 12: wqkv.v1.NodeStatus.counters:type_name -> wqkv.v1.NodeStatus.CountersEntry
+	43, // 13: wqkv.v1.NodeStatus.load:type_name -> wqkv.v1.Load
+	44, // 14: wqkv.v1.NodeStatus.events:type_name -> wqkv.v1.Event
 	8,  // 15: wqkv.v1.NodeStatus.suppressions:type_name -> wqkv.v1.Suppression
 	9,  // 16: wqkv.v1.NodeStatus.blocked_moves:type_name -> wqkv.v1.BlockedMove
-	41, // 17: wqkv.v1.NodeSummary.load:type_name -> wqkv.v1.Load
+	43, // 17: wqkv.v1.NodeSummary.load:type_name -> wqkv.v1.Load
 	8,  // 18: wqkv.v1.NodeSummary.suppressions:type_name -> wqkv.v1.Suppression
 	0,  // 19: wqkv.v1.ClusterStatus.settings:type_name -> wqkv.v1.ClusterSettings
 	13, // 20: wqkv.v1.ClusterStatus.nodes:type_name -> wqkv.v1.NodeSummary
 	6,  // 21: wqkv.v1.ClusterStatus.shards:type_name -> wqkv.v1.ShardStatus
-	41, // 22: wqkv.v1.ClusterStatus.load:type_name -> wqkv.v1.Load
-	42, // 23: wqkv.v1.ClusterStatus.events:type_name -> wqkv.v1.Event
-	35, // 24: wqkv.v1.ClusterStatus.payments:type_name -> wqkv.v1.PaymentStatus
+	43, // 22: wqkv.v1.ClusterStatus.load:type_name -> wqkv.v1.Load
+	44, // 23: wqkv.v1.ClusterStatus.events:type_name -> wqkv.v1.Event
+	37, // 24: wqkv.v1.ClusterStatus.payments:type_name -> wqkv.v1.PaymentStatus
 	9,  // 25: wqkv.v1.ClusterStatus.blocked_moves:type_name -> wqkv.v1.BlockedMove
 	5,  // 26: wqkv.v1.ReweightRequest.members:type_name -> wqkv.v1.Member
-	40, // 27: wqkv.v1.SetFaultRequest.network_delay:type_name -> google.protobuf.Duration
-	40, // 28: wqkv.v1.SetFaultRequest.disk_delay:type_name -> google.protobuf.Duration
-	38, // 29: wqkv.v1.SetFaultRequest.link_delays:type_name -> wqkv.v1.SetFaultRequest.LinkDelaysEntry
-	23, // 30: wqkv.v1.SetFaultRequest.stall_duration:type_name -> wqkv.v1.DurationRange
-	23, // 31: wqkv.v1.SetFaultRequest.late_delay:type_name -> wqkv.v1.DurationRange
-	40, // 32: wqkv.v1.DurationRange.min:type_name -> google.protobuf.Duration
-	40, // 33: wqkv.v1.DurationRange.max:type_name -> google.protobuf.Duration
-	26, // 34: wqkv.v1.GetShardDigestsResponse.digests:type_name -> wqkv.v1.ShardDigest
-	39, // 35: wqkv.v1.InstallMapRequest.address_hints:type_name -> wqkv.v1.InstallMapRequest.AddressHintsEntry
-	40, // 36: wqkv.v1.SetFaultRequest.LinkDelaysEntry.value:type_name -> google.protobuf.Duration
+	42, // 27: wqkv.v1.SetFaultRequest.network_delay:type_name -> google.protobuf.Duration
+	42, // 28: wqkv.v1.SetFaultRequest.disk_delay:type_name -> google.protobuf.Duration
+	40, // 29: wqkv.v1.SetFaultRequest.link_delays:type_name -> wqkv.v1.SetFaultRequest.LinkDelaysEntry
+	25, // 30: wqkv.v1.SetFaultRequest.stall_duration:type_name -> wqkv.v1.DurationRange
+	25, // 31: wqkv.v1.SetFaultRequest.late_delay:type_name -> wqkv.v1.DurationRange
+	42, // 32: wqkv.v1.DurationRange.min:type_name -> google.protobuf.Duration
+	42, // 33: wqkv.v1.DurationRange.max:type_name -> google.protobuf.Duration
+	28, // 34: wqkv.v1.GetShardDigestsResponse.digests:type_name -> wqkv.v1.ShardDigest
+	41, // 35: wqkv.v1.InstallMapRequest.address_hints:type_name -> wqkv.v1.InstallMapRequest.AddressHintsEntry
+	42, // 36: wqkv.v1.SetFaultRequest.LinkDelaysEntry.value:type_name -> google.protobuf.Duration
 	1,  // 37: wqkv.v1.Admin.GetNodeInfo:input_type -> wqkv.v1.GetNodeInfoRequest
 	3,  // 38: wqkv.v1.Admin.Init:input_type -> wqkv.v1.InitRequest
 	10, // 39: wqkv.v1.Admin.GetNodeStatus:input_type -> wqkv.v1.GetNodeStatusRequest
@@ -3664,33 +3781,35 @@ var file_wqkv_v1_admin_proto_depIdxs = []int32{
 	15, // 41: wqkv.v1.Admin.ShowShard:input_type -> wqkv.v1.ShowShardRequest
 	16, // 42: wqkv.v1.Admin.Reweight:input_type -> wqkv.v1.ReweightRequest
 	17, // 43: wqkv.v1.Admin.AddNodes:input_type -> wqkv.v1.AddNodesRequest
-	18, // 44: wqkv.v1.Admin.DrainNode:input_type -> wqkv.v1.DrainNodeRequest
-	19, // 45: wqkv.v1.Admin.RemoveNode:input_type -> wqkv.v1.RemoveNodeRequest
-	20, // 46: wqkv.v1.Admin.ReplaceNode:input_type -> wqkv.v1.ReplaceNodeRequest
-	22, // 47: wqkv.v1.Admin.SetFault:input_type -> wqkv.v1.SetFaultRequest
-	25, // 48: wqkv.v1.Admin.GetShardDigests:input_type -> wqkv.v1.GetShardDigestsRequest
-	28, // 49: wqkv.v1.Admin.ClearLostState:input_type -> wqkv.v1.ClearLostStateRequest
-	30, // 50: wqkv.v1.Admin.GrantTrust:input_type -> wqkv.v1.GrantTrustRequest
-	31, // 51: wqkv.v1.Admin.TrustDisks:input_type -> wqkv.v1.TrustDisksRequest
-	33, // 52: wqkv.v1.Admin.InstallMap:input_type -> wqkv.v1.InstallMapRequest
-	2,  // 53: wqkv.v1.Admin.GetNodeInfo:output_type -> wqkv.v1.NodeInfo
-	4,  // 54: wqkv.v1.Admin.Init:output_type -> wqkv.v1.InitResponse
-	11, // 55: wqkv.v1.Admin.GetNodeStatus:output_type -> wqkv.v1.NodeStatus
-	14, // 56: wqkv.v1.Admin.GetClusterStatus:output_type -> wqkv.v1.ClusterStatus
-	6,  // 57: wqkv.v1.Admin.ShowShard:output_type -> wqkv.v1.ShardStatus
-	6,  // 58: wqkv.v1.Admin.Reweight:output_type -> wqkv.v1.ShardStatus
-	21, // 59: wqkv.v1.Admin.AddNodes:output_type -> wqkv.v1.MembershipResponse
-	21, // 60: wqkv.v1.Admin.DrainNode:output_type -> wqkv.v1.MembershipResponse
-	21, // 61: wqkv.v1.Admin.RemoveNode:output_type -> wqkv.v1.MembershipResponse
-	21, // 62: wqkv.v1.Admin.ReplaceNode:output_type -> wqkv.v1.MembershipResponse
-	24, // 63: wqkv.v1.Admin.SetFault:output_type -> wqkv.v1.SetFaultResponse
-	27, // 64: wqkv.v1.Admin.GetShardDigests:output_type -> wqkv.v1.GetShardDigestsResponse
-	29, // 65: wqkv.v1.Admin.ClearLostState:output_type -> wqkv.v1.ClearLostStateResponse
-	32, // 66: wqkv.v1.Admin.GrantTrust:output_type -> wqkv.v1.TrustDisksResponse
-	32, // 67: wqkv.v1.Admin.TrustDisks:output_type -> wqkv.v1.TrustDisksResponse
-	34, // 68: wqkv.v1.Admin.InstallMap:output_type -> wqkv.v1.InstallMapResponse
-	53, // [53:69] is the sub-list for method output_type
-	37, // [37:53] is the sub-list for method input_type
+	18, // 44: wqkv.v1.Admin.AdmitNode:input_type -> wqkv.v1.AdmitNodeRequest
+	20, // 45: wqkv.v1.Admin.DrainNode:input_type -> wqkv.v1.DrainNodeRequest
+	21, // 46: wqkv.v1.Admin.RemoveNode:input_type -> wqkv.v1.RemoveNodeRequest
+	22, // 47: wqkv.v1.Admin.ReplaceNode:input_type -> wqkv.v1.ReplaceNodeRequest
+	24, // 48: wqkv.v1.Admin.SetFault:input_type -> wqkv.v1.SetFaultRequest
+	27, // 49: wqkv.v1.Admin.GetShardDigests:input_type -> wqkv.v1.GetShardDigestsRequest
+	30, // 50: wqkv.v1.Admin.ClearLostState:input_type -> wqkv.v1.ClearLostStateRequest
+	32, // 51: wqkv.v1.Admin.GrantTrust:input_type -> wqkv.v1.GrantTrustRequest
+	33, // 52: wqkv.v1.Admin.TrustDisks:input_type -> wqkv.v1.TrustDisksRequest
+	35, // 53: wqkv.v1.Admin.InstallMap:input_type -> wqkv.v1.InstallMapRequest
+	2,  // 54: wqkv.v1.Admin.GetNodeInfo:output_type -> wqkv.v1.NodeInfo
+	4,  // 55: wqkv.v1.Admin.Init:output_type -> wqkv.v1.InitResponse
+	11, // 56: wqkv.v1.Admin.GetNodeStatus:output_type -> wqkv.v1.NodeStatus
+	14, // 57: wqkv.v1.Admin.GetClusterStatus:output_type -> wqkv.v1.ClusterStatus
+	6,  // 58: wqkv.v1.Admin.ShowShard:output_type -> wqkv.v1.ShardStatus
+	6,  // 59: wqkv.v1.Admin.Reweight:output_type -> wqkv.v1.ShardStatus
+	23, // 60: wqkv.v1.Admin.AddNodes:output_type -> wqkv.v1.MembershipResponse
+	19, // 61: wqkv.v1.Admin.AdmitNode:output_type -> wqkv.v1.AdmitNodeResponse
+	23, // 62: wqkv.v1.Admin.DrainNode:output_type -> wqkv.v1.MembershipResponse
+	23, // 63: wqkv.v1.Admin.RemoveNode:output_type -> wqkv.v1.MembershipResponse
+	23, // 64: wqkv.v1.Admin.ReplaceNode:output_type -> wqkv.v1.MembershipResponse
+	26, // 65: wqkv.v1.Admin.SetFault:output_type -> wqkv.v1.SetFaultResponse
+	29, // 66: wqkv.v1.Admin.GetShardDigests:output_type -> wqkv.v1.GetShardDigestsResponse
+	31, // 67: wqkv.v1.Admin.ClearLostState:output_type -> wqkv.v1.ClearLostStateResponse
+	34, // 68: wqkv.v1.Admin.GrantTrust:output_type -> wqkv.v1.TrustDisksResponse
+	34, // 69: wqkv.v1.Admin.TrustDisks:output_type -> wqkv.v1.TrustDisksResponse
+	36, // 70: wqkv.v1.Admin.InstallMap:output_type -> wqkv.v1.InstallMapResponse
+	54, // [54:71] is the sub-list for method output_type
+	37, // [37:54] is the sub-list for method input_type
 	37, // [37:37] is the sub-list for extension type_name
 	37, // [37:37] is the sub-list for extension extendee
 	0,  // [0:37] is the sub-list for field type_name
@@ -3717,7 +3836,7 @@ func file_wqkv_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wqkv_v1_admin_proto_rawDesc), len(file_wqkv_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   40,
+			NumMessages:   42,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

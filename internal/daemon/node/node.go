@@ -28,6 +28,7 @@ import (
 	"bunting.example/wqkv/internal/core/shard"
 	"bunting.example/wqkv/internal/daemon/fault"
 	"bunting.example/wqkv/internal/daemon/storage"
+	"bunting.example/wqkv/internal/network/identity"
 	"bunting.example/wqkv/internal/network/poll"
 	"bunting.example/wqkv/internal/network/transport"
 	"bunting.example/wqkv/internal/network/transport/mesh"
@@ -42,6 +43,10 @@ type Config struct {
 	Name, ClusterName, DataDirectory string
 	// RuntimeDirectory is on tmpfs and receives the flush marker. If it is empty, no start is verified.
 	RuntimeDirectory string
+	// AdmittedClusterID is the cluster that an empty directory may join from the start, or 0.
+	AdmittedClusterID identity.ClusterID
+	// IsCopyAdmitted lets Open replay a copied directory. Otherwise it returns a *CopyError.
+	IsCopyAdmitted bool
 	// FS replaces the operating system's file system in tests.
 	FS storage.FS
 	// Dialer contains the credentials for other nodes. Its Wrap is ignored.
@@ -71,6 +76,7 @@ type Node struct {
 	loop   *eventLoop
 
 	maps        mapState
+	admission   admissionState
 	disk        diskQueues
 	reserve     diskReserve
 	marker      markerState
@@ -131,6 +137,10 @@ func Open(config Config) (*Node, error) {
 }
 
 func (n *Node) start() error {
+	if err := n.checkCopy(); err != nil {
+		return err
+	}
+	n.Admit(n.config.AdmittedClusterID)
 	stored, err := n.loadMap()
 	if err != nil {
 		return err

@@ -18,6 +18,7 @@ import (
 	"bunting.example/wqkv/internal/daemon/fault"
 	"bunting.example/wqkv/internal/daemon/storage"
 	"bunting.example/wqkv/internal/daemon/storage/memfs"
+	"bunting.example/wqkv/internal/network/identity"
 	"bunting.example/wqkv/internal/network/transport"
 	"bunting.example/wqkv/internal/router"
 )
@@ -72,6 +73,7 @@ func TestWipedNodeRecoversFromStateCopies(t *testing.T) {
 	wiped.Close()
 	wiped.disk = memfs.New()
 	wiped.openNode()
+	wiped.Admit(identity.ClusterID(c.clusterMap.ClusterID))
 	c.waitUntilRecovered()
 	if wiped.getStatus().Counters.StateCopiesInstalled == 0 {
 		t.Fatal("node recovered without a state copy")
@@ -185,6 +187,7 @@ func TestMapSpreadsAndRemovedNodeIsRefused(t *testing.T) {
 	c := startCluster(t)
 	runOnAccounts(t, c.client, buildAdd, 1)
 	removed, added := c.nodes[4], startNode(t, "n6")
+	added.Admit(identity.ClusterID(c.clusterMap.ClusterID))
 	grown, err := c.clusterMap.AddNodes(added.getMapEntry())
 	requireNoError(t, err)
 	shrunk, err := grown.RemoveNode(removed.name)

@@ -40,7 +40,7 @@ func startIncompleteCopies(t *testing.T, pattern string, incompleteCount int) []
 				requireNoError(t, os.Remove(path))
 			}
 		}
-		nodes[index] = startNode(t, node.config, nil)
+		nodes[index] = startCopy(t, node.config)
 	}
 	waitForMaps(t, nodes, 1)
 	return nodes

@@ -34,7 +34,7 @@ func TestClearLostStateRefusesToElectFormerMember(t *testing.T) {
 		node.config.DataDirectory = t.TempDir()
 	}
 	for index, node := range nodes {
-		nodes[index] = startNode(t, node.config, nil)
+		nodes[index] = startCopy(t, node.config)
 	}
 	waitForMaps(t, nodes, mustCall(t, nodes[5].admin.GetNodeInfo, &wqkvv1.GetNodeInfoRequest{}).MapVersion)
 	for _, request := range []*wqkvv1.ClearLostStateRequest{{AllNodes: true, AcceptDamage: true}, {Node: "n2", AcceptDamage: true}} {

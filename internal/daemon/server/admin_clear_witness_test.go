@@ -42,7 +42,7 @@ func TestClearLostStateRefusesCopiesBehindTheirWitnesses(t *testing.T) {
 	request := &wqkvv1.ClearLostStateRequest{AllNodes: true}
 	configs := append(oldCopies, copyDataDirectory(t, originals[2]), copyDataDirectory(t, originals[3]), copyDataDirectory(t, originals[4]))
 	for index, config := range configs {
-		nodes[index] = startNode(t, config, nil)
+		nodes[index] = startCopy(t, config)
 	}
 	expectCallError(t, nodes[2].admin.ClearLostState, request, connect.CodeFailedPrecondition, "no node was cleared")
 	expectCallError(t, nodes[2].admin.ClearLostState, &wqkvv1.ClearLostStateRequest{Node: "n1"}, connect.CodeFailedPrecondition, "--accept-damage")
@@ -52,7 +52,7 @@ func TestClearLostStateRefusesCopiesBehindTheirWitnesses(t *testing.T) {
 			return err == nil
 		})
 		nodes[index].stop()
-		nodes[index] = startNode(t, copyDataDirectory(t, originals[index]), nil)
+		nodes[index] = startCopy(t, copyDataDirectory(t, originals[index]))
 	}
 	mustCall(t, nodes[2].admin.ClearLostState, request)
 	waitForStatus(t, nodes[2], "all shards serve", (*wqkvv1.ClusterStatus).GetAllShardsServing)
@@ -68,10 +68,10 @@ func TestClearLostStateOfAllNodesRequiresAllWitnesses(t *testing.T) {
 	for _, node := range nodes {
 		node.stop()
 	}
-	nodes[2] = startNode(t, copyDataDirectory(t, nodes[2].config), nil)
+	nodes[2] = startCopy(t, copyDataDirectory(t, nodes[2].config))
 	mustCall(t, nodes[2].admin.SetFault, &wqkvv1.SetFaultRequest{DropTo: []string{"n1"}})
 	for _, index := range []int{0, 1, 3, 4} {
-		nodes[index] = startNode(t, copyDataDirectory(t, nodes[index].config), nil)
+		nodes[index] = startCopy(t, copyDataDirectory(t, nodes[index].config))
 	}
 	request := &wqkvv1.ClearLostStateRequest{AllNodes: true}
 	expectCallError(t, nodes[3].admin.ClearLostState, request, connect.CodeUnavailable, "have not heard from all of their peers")

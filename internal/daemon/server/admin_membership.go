@@ -43,14 +43,40 @@ func validateAddress(address string) error {
 	return nil
 }
 
+// AddNodes changes the map only for new nodes, so that members can return while the system shard has no quorum.
 func (s *server) AddNodes(ctx context.Context, request *connect.Request[wqkvv1.AddNodesRequest]) (*membershipResponse, error) {
 	nodes, infos, err := s.discoverJoiningNodes(ctx, request.Msg.Addresses)
-	if err == nil {
-		err = s.reconnectMovedMembers(ctx, nodes, infos)
-	}
 	if err != nil {
 		return nil, err
 	}
+	response := &wqkvv1.MembershipResponse{Done: true}
+	clusterMap := s.node.ClusterMap()
+	if response.ReadmittedNodes, err = s.admitMembers(ctx, clusterMap, nodes, infos); err != nil {
+		return nil, err
+	}
+	if err := s.reconnectMovedMembers(ctx, nodes, infos); err != nil {
+		return nil, err
+	}
+	var newNodes []placement.Node
+	var newInfos []*wqkvv1.NodeInfo
+	for index, node := range nodes {
+		response.JoiningNodes = append(response.JoiningNodes, node.Name)
+		if !slices.Contains(response.ReadmittedNodes, node.Name) && !isRegistered(clusterMap, node, infos[index]) {
+			newNodes = append(newNodes, node)
+			newInfos = append(newInfos, infos[index])
+		}
+	}
+	if len(newNodes) > 0 {
+		if clusterMap, err = s.registerNodes(ctx, newNodes, newInfos); err != nil {
+			return nil, err
+		}
+	}
+	response.MapVersion = clusterMap.Version
+	return connect.NewResponse(response), nil
+}
+
+// registerNodes commits a map that has nodes, admits them and returns that map. infos is indexed like nodes.
+func (s *server) registerNodes(ctx context.Context, nodes []placement.Node, infos []*wqkvv1.NodeInfo) (*placement.Map, error) {
 	clusterMap, err := s.changeMap(ctx, func(current *placement.Map) (*placement.Map, error) {
 		var missing []placement.Node
 		for index, node := range nodes {
@@ -70,11 +96,8 @@ func (s *server) AddNodes(ctx context.Context, request *connect.Request[wqkvv1.A
 	if err != nil {
 		return nil, err
 	}
-	response := &wqkvv1.MembershipResponse{MapVersion: clusterMap.Version, Done: true}
-	for _, node := range nodes {
-		response.JoiningNodes = append(response.JoiningNodes, node.Name)
-	}
-	return connect.NewResponse(response), nil
+	_, err = s.admitMembers(ctx, clusterMap, nodes, infos)
+	return clusterMap, err
 }
 
 // discoverJoiningNodes returns infos indexed like nodes.
@@ -177,7 +200,7 @@ func (s *server) ReplaceNode(ctx context.Context, request *connect.Request[wqkvv
 	if err != nil {
 		return nil, err
 	}
-	_, err = s.changeMap(ctx, func(current *placement.Map) (*placement.Map, error) {
+	clusterMap, err := s.changeMap(ctx, func(current *placement.Map) (*placement.Map, error) {
 		if isRegistered(current, nodes[0], infos[0]) && !hasState(current, name, placement.Active) {
 			return current, nil
 		}
@@ -193,6 +216,9 @@ func (s *server) ReplaceNode(ctx context.Context, request *connect.Request[wqkvv
 		return placement.Decode(next.Encode())
 	})
 	if err != nil {
+		return nil, err
+	}
+	if _, err := s.admitMembers(ctx, clusterMap, nodes, infos); err != nil {
 		return nil, err
 	}
 	response, err := s.RemoveNode(ctx, connect.NewRequest(&wqkvv1.RemoveNodeRequest{Node: name}))

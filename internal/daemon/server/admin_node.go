@@ -13,6 +13,7 @@ import (
 
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
 	"bunting.example/wqkv/api/wqkv/v1/wqkvv1connect"
+	"bunting.example/wqkv/internal/base/protocol"
 	"bunting.example/wqkv/internal/core/engine"
 	"bunting.example/wqkv/internal/core/health"
 	"bunting.example/wqkv/internal/core/placement"
@@ -23,13 +24,18 @@ func (s *server) GetNodeInfo(context.Context, *connect.Request[wqkvv1.GetNodeInf
 	return connect.NewResponse(s.buildNodeInfo(s.node.ClusterMap())), nil
 }
 
-func (s *server) buildNodeInfo(clusterMap *placement.Map) *wqkvv1.NodeInfo {
-	info := &wqkvv1.NodeInfo{
-		Name: s.config.Name, Zone: s.config.Zone, Machine: s.config.Machine, Capacity: uint32(s.config.Capacity),
-		BootId: s.node.BootID(), ClusterName: s.config.ClusterName, CpuCount: uint32(runtime.NumCPU()), AdvertiseAddress: s.config.AdvertiseAddress,
-		BinaryVersion: s.config.BinaryVersion, MaxProtocolVersion: uint32(s.getMaxVersion()), UnixMs: time.Now().UnixMilli(),
-		LogDamaged: s.node.HasLogDamage(),
+// buildProcessInfo returns the fields that need no open node.
+func (c *Config) buildProcessInfo(bootID uint64, maxVersion protocol.Version) *wqkvv1.NodeInfo {
+	return &wqkvv1.NodeInfo{
+		Name: c.Name, Zone: c.Zone, Machine: c.Machine, Capacity: uint32(c.Capacity),
+		BootId: bootID, ClusterName: c.ClusterName, CpuCount: uint32(runtime.NumCPU()), AdvertiseAddress: c.AdvertiseAddress,
+		BinaryVersion: c.BinaryVersion, MaxProtocolVersion: uint32(maxVersion), UnixMs: time.Now().UnixMilli(),
 	}
+}
+
+func (s *server) buildNodeInfo(clusterMap *placement.Map) *wqkvv1.NodeInfo {
+	info := s.config.buildProcessInfo(s.node.BootID(), s.getMaxVersion())
+	info.LogDamaged = s.node.HasLogDamage()
 	if clusterMap != nil {
 		info.Initialized, info.ClusterId = true, clusterMap.ClusterID
 		info.MapVersion, info.ShardCount = clusterMap.Version, uint32(clusterMap.CountDataShards())

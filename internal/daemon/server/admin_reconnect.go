@@ -5,6 +5,7 @@ import (
 
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
 	"bunting.example/wqkv/internal/core/placement"
+	"bunting.example/wqkv/internal/monitoring/clusterstatus"
 )
 
 // reconnectMovedMembers finds the members among nodes that no longer answer at their addresses in the map. Each gets the map
@@ -13,7 +14,7 @@ func (s *server) reconnectMovedMembers(ctx context.Context, nodes []placement.No
 	clusterMap := s.node.ClusterMap()
 	var candidates, moved []placement.Node
 	for index, node := range nodes {
-		if member, err := findNode(clusterMap, node.Name); err == nil && infos[index].Initialized && member.Address != node.Address {
+		if member, err := findNode(clusterMap, node.Name); err == nil && !clusterstatus.AwaitsAdmission(infos[index]) && member.Address != node.Address {
 			candidates = append(candidates, node)
 		}
 	}

@@ -79,6 +79,7 @@ func TestShardsStartFromAFirstMapWithAChangedAddress(t *testing.T) {
 		node.stop()
 	}
 	wiped := startNode(t, buildTestConfig(t, "n2"), nil)
+	mustCall(t, wiped.admin.AdmitNode, &wqkvv1.AdmitNodeRequest{ClusterId: moved.ClusterID})
 	mustCall(t, wiped.admin.InstallMap, &wqkvv1.InstallMapRequest{EncodedMap: moved.Encode()})
 	if count := mustCall(t, wiped.admin.GetNodeStatus, &wqkvv1.GetNodeStatusRequest{}).ReplicaCount; count != 0 {
 		t.Errorf("a wiped node created %d replicas, expected 0", count)
@@ -87,13 +88,9 @@ func TestShardsStartFromAFirstMapWithAChangedAddress(t *testing.T) {
 
 func TestInitIsRepeatableAfterTheFirstMapWasNotSaved(t *testing.T) {
 	nodes := startNodes(t, 5)
-	mustCall(t, nodes[0].admin.GetNodeInfo, &wqkvv1.GetNodeInfoRequest{})
-	mapPath := filepath.Join(nodes[0].config.DataDirectory, "cluster-map")
-	requireNoError(t, os.Mkdir(mapPath, 0o700))
+	restoreDirectory := blockFirstMap(t, nodes[0])
 	expectCallError(t, nodes[1].admin.Init, buildInitRequest(nodes), connect.CodeFailedPrecondition, "save cluster map version 1")
-	nodes[0].stop()
-	requireNoError(t, os.Remove(mapPath))
-	nodes[0] = startNode(t, nodes[0].config, nil)
+	nodes[0] = restoreDirectory()
 	initCluster(t, nodes)
 }
 

@@ -12,18 +12,20 @@ import (
 	"bunting.example/wqkv/internal/core/placement"
 	"bunting.example/wqkv/internal/core/quorum"
 	"bunting.example/wqkv/internal/monitoring/clusterstatus"
+	"bunting.example/wqkv/internal/network/identity"
 )
 
 func TestWipedDrainingNodeStartsUpOnlyWithItsReplicas(t *testing.T) {
 	nodes := startNodes(t, 6)
 	request := buildInitRequest(nodes)
 	request.Settings.ShardCount = 256
-	mustCall(t, nodes[0].admin.Init, request)
+	clusterID := mustCall(t, nodes[0].admin.Init, request).ClusterId
 	waitForStatus(t, nodes[0], "all shards serve", (*wqkvv1.ClusterStatus).GetAllShardsServing)
 	mustCall(t, nodes[0].admin.DrainNode, &wqkvv1.DrainNodeRequest{Node: "n6"})
 	config := nodes[5].config
 	nodes[5].stop()
 	config.DataDirectory = t.TempDir()
+	config.RejoinClusterID = identity.ClusterID(clusterID)
 	wiped := startNode(t, config, nil)
 	waitUntil(t, "/startupz passes", func() bool {
 		statusCode, _ := wiped.sendHTTP(t, "/startupz", "", nil)

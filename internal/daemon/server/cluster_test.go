@@ -18,6 +18,7 @@ import (
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
 	"bunting.example/wqkv/api/wqkv/v1/wqkvv1connect"
 	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/network/identity"
 )
 
 const (
@@ -100,9 +101,13 @@ func buildInitRequest(nodes []*testNode) *wqkvv1.InitRequest {
 	return request
 }
 
+// initCluster sets RejoinClusterID for the nodes' next starts.
 func initCluster(t testing.TB, nodes []*testNode) []*testNode {
 	t.Helper()
-	mustCall(t, nodes[0].admin.Init, buildInitRequest(nodes))
+	response := mustCall(t, nodes[0].admin.Init, buildInitRequest(nodes))
+	for _, node := range nodes {
+		node.config.RejoinClusterID = identity.ClusterID(response.ClusterId)
+	}
 	waitForStatus(t, nodes[0], "all shards serve", (*wqkvv1.ClusterStatus).GetAllShardsServing)
 	return nodes
 }

@@ -13,6 +13,7 @@ import (
 	"bunting.example/wqkv/internal/core/engine"
 	"bunting.example/wqkv/internal/core/placement"
 	"bunting.example/wqkv/internal/daemon/storage"
+	"bunting.example/wqkv/internal/network/identity"
 	"bunting.example/wqkv/internal/network/security"
 )
 
@@ -21,6 +22,10 @@ type Config struct {
 	// Name identifies the node in its cluster. It is required.
 	Name        string
 	ClusterName string
+	// RejoinClusterID, if not 0, is the cluster that the node rejoins by itself with an empty directory, or with a copy at
+	// its registered address. It is off because nodes that start before their volumes are mounted then join too, and a
+	// majority of them stops shards. Turn it on where lost disks are replaced unattended. See journal/node-admission.md.
+	RejoinClusterID identity.ClusterID
 	// DataDirectory is required.
 	DataDirectory string
 	// RuntimeDirectory is on tmpfs and outlives the process. It receives the flush marker.

@@ -37,12 +37,12 @@ func startCopiedCluster(t *testing.T) ([]*testNode, []Config) {
 	return nodes, copies
 }
 
-// openCopy opens a node without a server. It does not exit as a duplicate, so a result depends on no race.
+// openCopy opens an admitted copy without a server. It does not exit as a duplicate, so a result depends on no race.
 func openCopy(t *testing.T, config Config) *node.Node {
 	t.Helper()
 	duplicate, err := node.Open(node.Config{
 		Name: config.Name, ClusterName: config.ClusterName, DataDirectory: config.DataDirectory,
-		Engine: config.Engine, MinFreeDiskBytes: 1, Logger: config.Logger,
+		Engine: config.Engine, MinFreeDiskBytes: 1, Logger: config.Logger, IsCopyAdmitted: true,
 	})
 	requireNoError(t, err)
 	return duplicate
@@ -104,12 +104,7 @@ func TestPeerDialRequiresDialBackResponse(t *testing.T) {
 func TestCopyFromBeforeMoveSupersedesNoRunningNode(t *testing.T) {
 	nodes, copies := startCopiedCluster(t)
 	nodes[0].stop()
-	// The old address refuses requests, and no other test can take its port.
-	listener, err := net.Listen("tcp", nodes[0].address)
-	requireNoError(t, err)
-	oldAddress := &httptest.Server{Listener: listener, Config: &http.Server{Handler: http.NotFoundHandler(), ReadHeaderTimeout: waitTimeout}}
-	oldAddress.Start()
-	defer oldAddress.Close()
+	holdAddress(t, nodes[0].address)
 	moved := nodes[0].config
 	moved.ListenAddress = "127.0.0.1:0"
 	nodes[0] = startNode(t, moved, nil)

@@ -22,15 +22,17 @@ func (c *Config) checkListenAddress() (net.Addr, error) {
 }
 
 // openListener returns the node's listener, with injected faults and the connection limit.
-func (s *server) openListener() (listener net.Listener, err error) {
-	if listener = s.config.Listener; listener == nil {
+func (s *server) openListener(maxPendingCount int) (listener net.Listener, err error) {
+	listener = s.config.Listener
+	s.config.Listener = nil // the caller closes it, and an admitted copy listens a second time
+	if listener == nil {
 		if listener, err = port.ListenTCP(s.address.String()); err != nil {
 			return nil, err
 		}
 	}
 	listener = s.faults.WrapListener(poll.WrapListener(listener))
 	if s.config.TLS.IsSet() {
-		listener = s.connections.WrapListener(listener, s.computeMaxPendingCount())
+		listener = s.connections.WrapListener(listener, maxPendingCount)
 	}
 	return listener, nil
 }

@@ -92,13 +92,13 @@ func TestRefusedClearLostStateClearsNoNode(t *testing.T) {
 		node.config.DataDirectory = filepath.Join(t.TempDir(), "copy")
 		requireNoError(t, os.CopyFS(node.config.DataDirectory, os.DirFS(original)))
 		if index < 4 {
-			nodes[index] = startNode(t, node.config, nil)
+			nodes[index] = startCopy(t, node.config)
 		}
 	}
 	request := &wqkvv1.ClearLostStateRequest{AllNodes: true}
 	expectCallError(t, nodes[0].admin.ClearLostState, request, connect.CodeUnavailable, "no node was cleared")
 	requireNoError(t, os.Truncate(filepath.Join(nodes[4].config.DataDirectory, "log-0000000000000000"), 16*4096))
-	nodes[4] = startNode(t, nodes[4].config, nil)
+	nodes[4] = startCopy(t, nodes[4].config)
 	expectCallError(t, nodes[0].admin.ClearLostState, request, connect.CodeFailedPrecondition, "no node was cleared")
 	for _, node := range nodes {
 		for _, shard := range mustCall(t, node.admin.GetNodeStatus, &wqkvv1.GetNodeStatusRequest{}).Shards {

@@ -2,6 +2,8 @@ package server
 
 import (
 	"cmp"
+	"context"
+	"net"
 	"net/http"
 	"net/http/pprof"
 
@@ -27,14 +29,26 @@ func (s *server) buildPortConfig() port.Config {
 		Router: s.node.Router(), Timeout: s.config.RequestTimeout,
 		MaxResponseBytes: cmp.Or(s.config.maxResponseBytes, int64(min(bufferBytes, dataapi.DefaultMaxResponseBytes))), IsAllowed: s.isAllowed,
 	})
+	config := s.buildBasePortConfig(s.buildHandler(service), s.health, bufferBytes)
+	config.SelectUnary = service.SelectUnary
+	config.SelectJSON = service.SelectJSON
+	config.UnchargedPathPrefix = node.PeerPathPrefix
+	return config
+}
+
+// buildBasePortConfig returns the part of the port's configuration that needs no open node.
+func (s *server) buildBasePortConfig(handler http.Handler, health *port.Health, bufferBytes int) port.Config {
 	config := port.Config{
-		Handler: s.buildHandler(service), SelectUnary: service.SelectUnary, SelectJSON: service.SelectJSON, Health: s.health,
+		Handler: handler, Health: health,
 		ChecksHost:  port.IsLoopback(s.address) && !s.config.TLS.IsSet(),
 		BufferBytes: bufferBytes, StallTimeout: s.config.stallTimeout,
-		UnchargedPathPrefix: node.PeerPathPrefix, Logger: s.config.Logger,
+		Logger: s.config.Logger,
 	}
 	if s.connections != nil {
-		config.TLS, config.ConnContext = s.credential.BuildServerConfig(), security.BuildConnContext
+		config.TLS = s.credential.BuildServerConfig()
+		config.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
+			return security.BuildConnContext(ctx, conn, s.credential.GetLoadedExpiry())
+		}
 	}
 	return config
 }

@@ -61,7 +61,7 @@ func TestRolesApplyToEveryInterface(t *testing.T) {
 		security.RoleWrite: {"/wqkv.v1.KV/Put", "/wqkv.v1.KV/Delete", "/wqkv.v1.KV/Add", "/wqkv.v1.KV/Resolve", "/wqkv.v1.KV/Transfer", "/wqkv.v1.KV/Capture", "/wqkv.v1.KV/Void"},
 		security.RoleAdmin: {
 			"/wqkv.v1.Admin/Init", "/wqkv.v1.Admin/Reweight", "/wqkv.v1.Admin/RemoveNode", "/wqkv.v1.Admin/SetFault",
-			"/wqkv.v1.Admin/ClearLostState", "/debug/pprof/",
+			"/wqkv.v1.Admin/ClearLostState", "/wqkv.v1.Admin/AdmitNode", "/debug/pprof/",
 		},
 		security.RoleNode: {"/wqkv.v1.Admin/InstallMap", "/wqkv.v1.Cell/GatherStatus"},
 	}

@@ -87,20 +87,13 @@ func Run(ctx context.Context, config Config) error {
 	s.adminClient = newAdminClient(s.dialer.TLS)
 	defer s.adminClient.CloseIdleConnections()
 
-	s.node, err = node.Open(node.Config{
-		Name:             config.Name,
-		ClusterName:      config.ClusterName,
-		DataDirectory:    config.DataDirectory,
-		RuntimeDirectory: config.RuntimeDirectory,
-		Dialer:           s.dialer,
-		Faults:           s.faults,
-		Engine:           config.Engine,
-		MemoryLimitBytes: config.MemoryLimitBytes,
-		MinFreeDiskBytes: config.MinFreeDiskBytes,
-
-		MaxProtocolVersion: config.MaxProtocolVersion,
-		Logger:             config.Logger,
-	})
+	s.node, err = s.openNode(false)
+	if copyError, isCopy := errors.AsType[*node.CopyError](err); isCopy {
+		if isAdmitted, err := s.waitForAdmission(ctx, copyError); !isAdmitted {
+			return err
+		}
+		s.node, err = s.openNode(true)
+	}
 	if err != nil {
 		return err
 	}
@@ -108,6 +101,26 @@ func Run(ctx context.Context, config Config) error {
 	err = errors.Join(s.serve(ctx), s.node.Close())
 	config.Logger.Info("stopped")
 	return err
+}
+
+func (s *server) openNode(isCopyAdmitted bool) (*node.Node, error) {
+	config := &s.config
+	return node.Open(node.Config{
+		Name:              config.Name,
+		ClusterName:       config.ClusterName,
+		DataDirectory:     config.DataDirectory,
+		RuntimeDirectory:  config.RuntimeDirectory,
+		AdmittedClusterID: config.RejoinClusterID,
+		IsCopyAdmitted:    isCopyAdmitted,
+		Dialer:            s.dialer,
+		Faults:            s.faults,
+		Engine:            config.Engine,
+		MemoryLimitBytes:  config.MemoryLimitBytes,
+		MinFreeDiskBytes:  config.MinFreeDiskBytes,
+
+		MaxProtocolVersion: config.MaxProtocolVersion,
+		Logger:             config.Logger,
+	})
 }
 
 func (c *Config) validate(address net.Addr) error {
@@ -137,7 +150,7 @@ func (c *Config) validate(address net.Addr) error {
 }
 
 func (s *server) serve(ctx context.Context) error {
-	listener, err := s.openListener()
+	listener, err := s.openListener(s.computeMaxPendingCount())
 	if err != nil {
 		return err
 	}

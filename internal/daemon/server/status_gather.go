@@ -4,6 +4,7 @@ package server
 // The delegate is only a shortcut: whatever it has not delivered after a moment is requested directly.
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -152,7 +153,7 @@ func (g *cellGatherer) askNode(ctx context.Context, name string) {
 	defer cancel()
 	answer := statusAnswer{name: name}
 	if response, err := g.server.GetNodeStatus(ctx, connect.NewRequest(g.query.buildRequest(name))); err != nil {
-		answer.err = err
+		answer.err = cmp.Or(g.server.checkAdmitted(ctx, g.clusterMap, name), err)
 	} else {
 		answer.status = response.Msg
 	}

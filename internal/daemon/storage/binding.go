@@ -30,6 +30,12 @@ func (s *fileStore) LowerProtocolVersion(version protocol.Version) error {
 	return s.manifest.save(updated)
 }
 
+func (s *fileStore) IsCopy() bool {
+	s.manifestMutex.Lock()
+	defer s.manifestMutex.Unlock()
+	return s.manifest.current.identity != s.manifest.actualIdentity
+}
+
 func (s *fileStore) Bind(binding Binding) error {
 	s.manifestMutex.Lock()
 	defer s.manifestMutex.Unlock()

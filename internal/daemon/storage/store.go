@@ -72,6 +72,8 @@ type Store interface {
 
 	// GetBinding returns the binding of the directory. It may be called before Replay.
 	GetBinding() Binding
+	// IsCopy reports that the files were recreated since the last Replay, as by cp or rsync. Replay ends that.
+	IsCopy() bool
 	// Bind durably sets the cluster ID, or returns ErrForeignDirectory if another is set. It never lowers the protocol version.
 	Bind(binding Binding) error
 	// LowerProtocolVersion undoes a Bind to a later version. The directory must have no data of that version.

@@ -29,7 +29,7 @@ const (
 // Config configures a Server.
 type Config struct {
 	Handler http.Handler
-	// SelectUnary and SelectJSON select the gRPC and the JSON calls that bypass Handler. The guard against browsers precedes all three.
+	// SelectUnary and SelectJSON, if set, select the gRPC and the JSON calls that bypass Handler. The guard against browsers precedes all three.
 	SelectUnary h2server.UnarySelector
 	SelectJSON  func(*http.Request) h1server.Handler
 	// Health is the one that Handler serves.
@@ -113,7 +113,7 @@ func (s *Server) serveHTTP(writer http.ResponseWriter, request *http.Request) {
 }
 
 func (s *Server) selectUnary(request *http.Request) h2server.UnaryHandler {
-	if s.checkBrowserRequest(request) != nil {
+	if s.config.SelectUnary == nil || s.checkBrowserRequest(request) != nil {
 		return nil
 	}
 	s.shedder.noteRequest(request)
@@ -122,7 +122,7 @@ func (s *Server) selectUnary(request *http.Request) h2server.UnaryHandler {
 
 // selectJSON leaves a request that names its cluster to RequireTarget, which adds a header to the response.
 func (s *Server) selectJSON(request *http.Request) h1server.Handler {
-	if s.checkBrowserRequest(request) != nil || request.Header.Get(identity.ClusterHeader) != "" {
+	if s.config.SelectJSON == nil || s.checkBrowserRequest(request) != nil || request.Header.Get(identity.ClusterHeader) != "" {
 		return nil
 	}
 	return s.config.SelectJSON(request)

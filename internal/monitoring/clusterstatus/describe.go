@@ -82,6 +82,9 @@ func ListCaveats(status *wqkvv1.ClusterStatus) (caveats []string) {
 	if 2*answerCount <= len(status.Nodes) {
 		caveats = append(caveats, fmt.Sprintf("Only %d of %d nodes answered. The node that was asked may be cut off from the others: ask one of them too.", answerCount, len(status.Nodes)))
 	}
+	if admission := DescribeAdmission(status.Nodes); admission != "" {
+		caveats = append(caveats, admission)
+	}
 	if slices.Sort(awaited); len(awaited) > 0 {
 		caveats = append(caveats, fmt.Sprintf("Restarted nodes cannot show that their disks are current, so shards wait for %s. "+
 			"Start these nodes, or repair their disks and links. If you cannot, no disk was rolled back, and the original of any cloned machine is off, "+

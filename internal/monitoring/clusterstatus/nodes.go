@@ -2,6 +2,7 @@ package clusterstatus
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -107,6 +108,7 @@ func summarizeNode(report Report, verdicts []*wqkvv1.PeerHealth) *wqkvv1.NodeSum
 	}
 	if report.Error != nil {
 		summary.StatusError = report.Error.Error()
+		summary.AwaitsAdmission = errors.Is(report.Error, ErrAwaitsAdmission)
 		if summary.Health == Healthy {
 			summary.Health, summary.Cause = Unknown, ""
 		}

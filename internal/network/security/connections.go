@@ -16,6 +16,7 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"time"
 )
 
 // Errors of Admit.
@@ -50,6 +51,8 @@ type trackedConn struct {
 	pendingElement *list.Element // nil once admitted or removed
 	name           string
 	isClient       bool
+	// expiryTimer closes the connection. It is nil unless the handshake has verified a certificate.
+	expiryTimer *time.Timer
 }
 
 // NetConn returns the wrapped connection.
@@ -58,6 +61,9 @@ func (c *trackedConn) NetConn() net.Conn { return c.Conn }
 func (c *trackedConn) Close() error {
 	c.table.mutex.Lock()
 	c.table.removeConn(c)
+	if c.expiryTimer != nil {
+		c.expiryTimer.Stop()
+	}
 	c.table.mutex.Unlock()
 	return c.Conn.Close()
 }
@@ -110,16 +116,22 @@ func (l trackedListener) Accept() (net.Conn, error) {
 type connContextKey struct{}
 
 // BuildConnContext is the http.Server.ConnContext of a TLS listener above WrapListener. If conn has completed
-// its handshake, the deny list applies to it even if it never calls Admit.
-func BuildConnContext(ctx context.Context, conn net.Conn) context.Context {
-	var name string
-	if secure, isSecure := conn.(*tls.Conn); isSecure {
-		name, _ = Identify(new(secure.ConnectionState()))
+// its handshake, the deny list applies to it even if it never calls Admit. TLS checks a certificate only in the
+// handshake, so conn is closed when the caller's chain expires, or at serverExpiry if that is earlier.
+func BuildConnContext(ctx context.Context, conn net.Conn, serverExpiry time.Time) context.Context {
+	var state tls.ConnectionState
+	if secure, ok := conn.(*tls.Conn); ok {
+		state = secure.ConnectionState()
 	}
 	tracked := findTrackedConn(conn)
 	tracked.table.mutex.Lock()
 	defer tracked.table.mutex.Unlock()
-	tracked.name = name
+	tracked.name, _ = Identify(&state)
+	// A caller without a certificate reaches only the health checks, which must be able to report an expiry.
+	if len(state.VerifiedChains) > 0 {
+		validity := min(time.Until(serverExpiry), time.Until(findExpiry(state.VerifiedChains)))
+		tracked.expiryTimer = time.AfterFunc(validity, func() { tracked.Close() })
+	}
 	return context.WithValue(ctx, connContextKey{}, tracked)
 }
 

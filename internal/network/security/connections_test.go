@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 )
 
 type fakeConn struct {
@@ -39,7 +40,7 @@ func acceptConn(t *testing.T, table *ConnectionTable) acceptedConn {
 	socket := &fakeConn{}
 	tracked, err := table.WrapListener(fakeListener{conn: socket}, 2).Accept()
 	requireNoError(t, err)
-	return acceptedConn{BuildConnContext(t.Context(), tls.Server(tracked, &tls.Config{})), tracked, socket}
+	return acceptedConn{BuildConnContext(t.Context(), tls.Server(tracked, &tls.Config{}), time.Now().Add(time.Hour)), tracked, socket}
 }
 
 func TestClientLimitExemptsPeersAndAdmins(t *testing.T) {

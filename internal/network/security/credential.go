@@ -93,17 +93,23 @@ func (m *material) verifyOwnNodeChain() error {
 	if err != nil {
 		return fmt.Errorf("a node needs the extended key usage clientAuth to connect to its peers: %w", err)
 	}
-	for _, path := range paths {
-		first := slices.MinFunc(path, func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) })
-		if first.NotAfter.After(m.expiry) {
-			m.expiry = first.NotAfter
-		}
-	}
+	m.expiry = findExpiry(paths)
 	return nil
 }
 
+// findExpiry returns when the last of paths, which are verified chains of one certificate, stops being valid.
+func findExpiry(paths [][]*x509.Certificate) (expiry time.Time) {
+	for _, path := range paths {
+		first := slices.MinFunc(path, func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) })
+		if first.NotAfter.After(expiry) {
+			expiry = first.NotAfter
+		}
+	}
+	return expiry
+}
+
 // Credential is a certificate and the CAs that it trusts. New connections use
-// changed files without a restart; established connections are not affected.
+// changed files without a restart; established ones keep their certificates until those expire.
 type Credential struct {
 	load   func() (*material, error)
 	logger *slog.Logger
@@ -202,6 +208,13 @@ func (c *Credential) getMaterial() *material {
 
 // GetExpiry returns the earliest expiry in the chain that a node's new connections use, its CA included.
 func (c *Credential) GetExpiry() time.Time { return c.getMaterial().expiry }
+
+// GetLoadedExpiry is GetExpiry without a reload, for a caller that must not wait for the disk.
+func (c *Credential) GetLoadedExpiry() time.Time {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.current.expiry
+}
 
 // BuildServerConfig returns the TLS configuration of a node's listener. A client
 // certificate is optional so that health checks need none; see Identify.

@@ -18,6 +18,7 @@ import (
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
 	"bunting.example/wqkv/api/wqkv/v1/wqkvv1connect"
 	"bunting.example/wqkv/client"
+	"bunting.example/wqkv/internal/monitoring/clusterstatus"
 	"bunting.example/wqkv/internal/network/identity"
 	"bunting.example/wqkv/internal/network/security"
 	"bunting.example/wqkv/internal/network/transport"
@@ -174,7 +175,7 @@ func (f *clientFlags) findAnsweringEndpoint(ctx context.Context, addresses []str
 		go func() {
 			admin := f.buildAdminClient(identity.Target{Identity: identity.Identity{ClusterID: f.getClusterID()}, Address: address})
 			info, err := admin.GetNodeInfo(ctx, connect.NewRequest(&wqkvv1.GetNodeInfoRequest{}))
-			results <- endpointResult{&adminEndpoint{admin, identity.Source{Address: address}}, err == nil && info.Msg.GetInitialized(), err}
+			results <- endpointResult{&adminEndpoint{admin, identity.Source{Address: address}}, err == nil && !clusterstatus.AwaitsAdmission(info.Msg), err}
 		}()
 	}
 	var emptyNode *adminEndpoint

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -19,12 +20,10 @@ type membershipCall func(ctx context.Context, admin *failoverClient, name string
 func newNodeCommand() *cobra.Command {
 	add := addMembershipAction(&cobra.Command{
 		Use:     "add ADDRESS...",
-		Short:   "Add running, empty nodes and move their share of replicas to them",
+		Short:   "Add running, empty nodes, or admit members with an empty or copied data directory again",
 		Example: "  wqkv node add 10.0.0.8:7400 10.0.0.9:7400",
 		Args:    cobra.MinimumNArgs(1),
-	}, "The nodes are added and have their replicas.", func(ctx context.Context, admin *failoverClient, _ string, addresses []string) (*wqkvv1.MembershipResponse, error) {
-		return callWithFailover(ctx, admin, wqkvv1connect.AdminClient.AddNodes, &wqkvv1.AddNodesRequest{Addresses: addresses})
-	})
+	}, "The nodes are added and have their replicas.", callAddNodes)
 	drain := addMembershipAction(&cobra.Command{
 		Use:     "drain NODE",
 		Short:   "Move all replicas off a node",
@@ -48,9 +47,26 @@ func newNodeCommand() *cobra.Command {
 		if len(addresses) != 1 {
 			return nil, newUsageError("got %d addresses, expected 1", len(addresses))
 		}
-		return callWithFailover(ctx, admin, wqkvv1connect.AdminClient.ReplaceNode, &wqkvv1.ReplaceNodeRequest{Node: name, Address: addresses[0]})
+		response, err := callWithFailover(ctx, admin, wqkvv1connect.AdminClient.ReplaceNode, &wqkvv1.ReplaceNodeRequest{Node: name, Address: addresses[0]})
+		if err == nil {
+			_, err = admin.admitDirectly(ctx, addresses)
+		}
+		return response, err
 	})
 	return newParentCommand("node", "Add, drain, remove or replace nodes", add, drain, remove, replace)
+}
+
+func callAddNodes(ctx context.Context, admin *failoverClient, _ string, addresses []string) (*wqkvv1.MembershipResponse, error) {
+	readmittedNames, err := admin.admitDirectly(ctx, addresses)
+	if err != nil {
+		return nil, err
+	}
+	response, err := callWithFailover(ctx, admin, wqkvv1connect.AdminClient.AddNodes, &wqkvv1.AddNodesRequest{Addresses: addresses})
+	if err != nil {
+		return nil, err
+	}
+	response.ReadmittedNodes = slices.Compact(slices.Sorted(slices.Values(append(readmittedNames, response.ReadmittedNodes...))))
+	return response, nil
 }
 
 func callRemoveNode(ctx context.Context, admin *failoverClient, name string, _ []string) (*wqkvv1.MembershipResponse, error) {
@@ -89,6 +105,7 @@ func addMembershipAction(command *cobra.Command, doneMessage string, call member
 		if command.Name() == "replace" {
 			pollChange = callRemoveNode // the rest does not depend on the new node's address
 		}
+		var message string
 		if err := pollUntilDone(ctx, admin.progress, func() (string, error) {
 			if !response.GetDone() {
 				next, err := pollChange(ctx, admin, name, addresses)
@@ -101,6 +118,11 @@ func addMembershipAction(command *cobra.Command, doneMessage string, call member
 			if !response.GetDone() {
 				return fmt.Sprintf("%d shards have yet to leave the node%s", response.GetShardsRemaining(), describeBlockers(status, name)), err
 			}
+			if command.Name() == "add" && isReadmission(response, status) {
+				message = readmissionMessage
+				return describeAbsentNodes(status, response.GetJoiningNodes()), err
+			}
+			message = doneMessage
 			return moves.describeRemaining(status, response.GetMapVersion()), err
 		}); err != nil {
 			return err
@@ -108,7 +130,7 @@ func addMembershipAction(command *cobra.Command, doneMessage string, call member
 		if moves.deferredCount > 0 {
 			command.PrintErrf("note: after faults, %d shards have a substitute for a new node; their replicas move to it within %v\n", moves.deferredCount, damping.Window)
 		}
-		return printResult(command, response, func(output io.Writer) { fmt.Fprintln(output, doneMessage) })
+		return printResult(command, response, func(output io.Writer) { fmt.Fprintln(output, message) })
 	}
 	return command
 }

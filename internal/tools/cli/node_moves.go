@@ -37,6 +37,9 @@ func (t *moveTracker) describeRemaining(status *wqkvv1.ClusterStatus, mapVersion
 		if !t.isJoining(node) {
 			continue
 		}
+		if node.GetAwaitsAdmission() {
+			return clusterstatus.DescribeAdmission([]*wqkvv1.NodeSummary{node})
+		}
 		if node.GetHealth() != clusterstatus.Healthy {
 			return fmt.Sprintf("waiting for node %s, which is %s: %s", node.GetName(), node.GetHealth(), planner.DescribeRemedy(node.GetName()))
 		}

@@ -8,13 +8,15 @@ import (
 	"github.com/spf13/cobra"
 
 	"bunting.example/wqkv/internal/daemon/server"
+	"bunting.example/wqkv/internal/network/identity"
 )
 
 func newServerCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "server",
 		Short: "Run one node",
-		Long: `Run one node until SIGINT or SIGTERM. A new node waits for 'wqkv init' or 'wqkv node add'.
+		Long: `Run one node until SIGINT or SIGTERM. With an empty or copied data directory, it waits for 'wqkv init'
+or 'wqkv node add'.
 
 Each setting comes from its flag, else from its environment variable (--data-dir is WQKV_DATA_DIR),
 else from the TOML file named by --config (data-dir = "..."). An unknown key in the file is an error.`,
@@ -47,6 +49,7 @@ func addServerFlags(command *cobra.Command) func() (config server.Config, maxPro
 	flags.StringVar(&config.Name, "name", "", "the node's name, never reused in a cluster (required)")
 	flags.StringVar(&config.DataDirectory, "data-dir", "", "`directory` of the node's log and checkpoints (required)")
 	flags.StringVar(&config.ClusterName, "cluster-name", config.ClusterName, "the cluster's name; another cluster's data directory is refused")
+	rejoinClusterID := flags.String("rejoin-cluster-id", "", "rejoin the cluster with this `ID` from an empty or copied data directory, at the same address and without 'wqkv node add'")
 	flags.StringVar(&config.ListenAddress, "listen", config.ListenAddress, "`host:port` for clients, peers, metrics and the status page")
 	flags.StringVar(&config.AdvertiseAddress, "advertise-address", "", "`host:port` at which others now reach the node (default: the address given to init, or a new one if the node has moved)")
 	flags.Uint8Var((*uint8)(&config.MaxProtocolVersion), "max-protocol-version", uint8(config.MaxProtocolVersion), "keep the cluster at or below this protocol `version`, so that an upgrade can be rolled back")
@@ -69,8 +72,12 @@ func addServerFlags(command *cobra.Command) func() (config server.Config, maxPro
 		if config.Name == "" || config.DataDirectory == "" {
 			return config, 0, newUsageError("--name and --data-dir are required")
 		}
+		var err error
+		if config.RejoinClusterID, err = identity.ParseClusterID(*rejoinClusterID); err != nil {
+			return config, 0, newUsageError("--rejoin-cluster-id: %v", err)
+		}
 		config.Logger, config.LogQueue = startLogging(command, tuning.logLevel)
-		err := tuning.applyToConfig(&config)
+		err = tuning.applyToConfig(&config)
 		return config, tuning.maxProcs, err
 	}
 }

@@ -91,6 +91,8 @@ type layout struct {
 	ZoneCount     int    `json:"zone_count"`
 	BasePort      int    `json:"base_port"`
 	IsInitialized bool   `json:"initialized"`
+	// RejoinClusterID is the nodes' rejoin-cluster-id. It is empty while they can go back to a release without that flag.
+	RejoinClusterID string `json:"rejoin_cluster_id,omitempty"`
 }
 
 func resolveLayout(config Config) (layout, error) {
@@ -140,10 +142,17 @@ func (l layout) buildNodes(config Config) []Node {
 				"--listen", address, "--zone", zone, "--max-procs", strconv.Itoa(maxProcs), "--enable-fault-injection",
 				// Stop ends all nodes at once, so no leadership handover can succeed and each waits out this timeout.
 				"--shutdown-timeout", "1s",
-			}, storageArguments, config.ServerArguments),
+			}, storageArguments, l.listRejoinArguments(), config.ServerArguments),
 		}
 	}
 	return nodes
+}
+
+func (l layout) listRejoinArguments() []string {
+	if l.RejoinClusterID == "" {
+		return nil
+	}
+	return []string{"--rejoin-cluster-id", l.RejoinClusterID}
 }
 
 // writeJSONFile replaces the file at path atomically.

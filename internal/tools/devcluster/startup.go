@@ -13,7 +13,9 @@ import (
 
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
 	"bunting.example/wqkv/api/wqkv/v1/wqkvv1connect"
+	"bunting.example/wqkv/internal/base/protocol"
 	"bunting.example/wqkv/internal/monitoring/clusterstatus"
+	"bunting.example/wqkv/internal/network/identity"
 )
 
 const pollInterval = 50 * time.Millisecond
@@ -59,7 +61,7 @@ func (c *Cluster) initializeCluster(ctx context.Context) error {
 		}
 	}
 
-	var settings *wqkvv1.ClusterSettings
+	var lastStatus *wqkvv1.ClusterStatus
 	attemptCount := 0
 	if err := c.waitUntil(ctx, func() error {
 		// The nodes are asked in turn, because one that was removed from the cluster has an old map.
@@ -68,7 +70,8 @@ func (c *Cluster) initializeCluster(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if settings = status.Msg.GetSettings(); len(clusterstatus.ListStartingShards(status.Msg)) > 0 {
+		lastStatus = status.Msg
+		if len(clusterstatus.ListStartingShards(status.Msg)) > 0 {
 			c.reportProgress("waiting for all shards to serve")
 			return fmt.Errorf("%d shards are not serving", len(status.Msg.GetShardsNotServing()))
 		}
@@ -80,12 +83,30 @@ func (c *Cluster) initializeCluster(ctx context.Context) error {
 	}); err != nil {
 		return err
 	}
+	if err := c.enableRejoin(lastStatus); err != nil {
+		return err
+	}
+	settings := lastStatus.GetSettings()
 	requested := proto.CloneOf(settings)
 	if proto.Merge(requested, c.config.Settings); !proto.Equal(requested, settings) {
 		return fmt.Errorf("%s contains a cluster with the settings {%v}, which cannot change to {%v}; use another data directory",
 			c.config.DataDirectory, settings, c.config.Settings)
 	}
 	return nil
+}
+
+// enableRejoin makes every later start of a node name the cluster's ID, so that a wiped node rejoins by itself.
+func (c *Cluster) enableRejoin(status *wqkvv1.ClusterStatus) error {
+	if c.layout.RejoinClusterID != "" || protocol.Version(status.GetProtocolVersion()) < protocol.Version5 {
+		return nil
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.layout.RejoinClusterID = identity.ClusterID(status.GetClusterId()).String()
+	for index, node := range c.layout.buildNodes(c.config) {
+		c.processes[index].node.Command = node.Command
+	}
+	return c.saveLayout()
 }
 
 func hasUnequalVotes(shard *wqkvv1.ShardStatus) bool {

@@ -74,6 +74,7 @@ func Create(ctx context.Context, config Config) (c *Cluster, err error) {
 	}](ctx, c, "status")
 	c.ID = status.ClusterID
 	for _, node := range c.members {
+		node.environment = append(node.environment, "WQKV_REJOIN_CLUSTER_ID="+c.ID) // from its next start, as after a wipe
 		var connectErr error
 		node.Connection, connectErr = driver.Connect(node.Address, c.ID)
 		err = errors.Join(err, connectErr)
@@ -104,6 +105,7 @@ func (c *Cluster) defineNode() *Node {
 // StartEmptyNode starts a node with a new name, which is not a member yet.
 func (c *Cluster) StartEmptyNode() (node *Node, err error) {
 	node = c.defineNode()
+	node.environment = append(node.environment, "WQKV_REJOIN_CLUSTER_ID="+c.ID)
 	node.Connection, err = driver.Connect(node.Address, c.ID)
 	return node, errors.Join(err, node.Start())
 }

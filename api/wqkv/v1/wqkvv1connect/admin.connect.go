@@ -47,6 +47,8 @@ const (
 	AdminReweightProcedure = "/wqkv.v1.Admin/Reweight"
 	// AdminAddNodesProcedure is the fully-qualified name of the Admin's AddNodes RPC.
 	AdminAddNodesProcedure = "/wqkv.v1.Admin/AddNodes"
+	// AdminAdmitNodeProcedure is the fully-qualified name of the Admin's AdmitNode RPC.
+	AdminAdmitNodeProcedure = "/wqkv.v1.Admin/AdmitNode"
 	// AdminDrainNodeProcedure is the fully-qualified name of the Admin's DrainNode RPC.
 	AdminDrainNodeProcedure = "/wqkv.v1.Admin/DrainNode"
 	// AdminRemoveNodeProcedure is the fully-qualified name of the Admin's RemoveNode RPC.
@@ -83,8 +85,12 @@ type AdminClient interface {
 	// A table that policy forbids is invalid_argument, and the message names the rule.
 	Reweight(context.Context, *connect.Request[v1.ReweightRequest]) (*connect.Response[v1.ShardStatus], error)
 	// AddNodes registers running, empty nodes. Replicas then move in the background;
-	// ClusterStatus.shards_moving shows the progress. Members at new addresses are only reconnected.
+	// ClusterStatus.shards_moving shows the progress. Members at new addresses are only reconnected, and
+	// members with an empty or copied data directory are admitted again. Neither needs a quorum.
 	AddNodes(context.Context, *connect.Request[v1.AddNodesRequest]) (*connect.Response[v1.MembershipResponse], error)
+	// AdmitNode lets the node that is asked join a cluster with its empty or copied data directory.
+	// AddNodes calls it. Call it yourself only if every node is a copy, so that none serves AddNodes.
+	AdmitNode(context.Context, *connect.Request[v1.AdmitNodeRequest]) (*connect.Response[v1.AdmitNodeResponse], error)
 	// DrainNode starts to move all replicas off a node.
 	DrainNode(context.Context, *connect.Request[v1.DrainNodeRequest]) (*connect.Response[v1.MembershipResponse], error)
 	// RemoveNode drains a node, and removes it once no vote table names it.
@@ -161,6 +167,12 @@ func NewAdminClient(httpClient connect.HTTPClient, baseURL string, opts ...conne
 			connect.WithSchema(adminMethods.ByName("AddNodes")),
 			connect.WithClientOptions(opts...),
 		),
+		admitNode: connect.NewClient[v1.AdmitNodeRequest, v1.AdmitNodeResponse](
+			httpClient,
+			baseURL+AdminAdmitNodeProcedure,
+			connect.WithSchema(adminMethods.ByName("AdmitNode")),
+			connect.WithClientOptions(opts...),
+		),
 		drainNode: connect.NewClient[v1.DrainNodeRequest, v1.MembershipResponse](
 			httpClient,
 			baseURL+AdminDrainNodeProcedure,
@@ -227,6 +239,7 @@ type adminClient struct {
 	showShard        *connect.Client[v1.ShowShardRequest, v1.ShardStatus]
 	reweight         *connect.Client[v1.ReweightRequest, v1.ShardStatus]
 	addNodes         *connect.Client[v1.AddNodesRequest, v1.MembershipResponse]
+	admitNode        *connect.Client[v1.AdmitNodeRequest, v1.AdmitNodeResponse]
 	drainNode        *connect.Client[v1.DrainNodeRequest, v1.MembershipResponse]
 	removeNode       *connect.Client[v1.RemoveNodeRequest, v1.MembershipResponse]
 	replaceNode      *connect.Client[v1.ReplaceNodeRequest, v1.MembershipResponse]
@@ -271,6 +284,11 @@ func (c *adminClient) Reweight(ctx context.Context, req *connect.Request[v1.Rewe
 // AddNodes calls wqkv.v1.Admin.AddNodes.
 func (c *adminClient) AddNodes(ctx context.Context, req *connect.Request[v1.AddNodesRequest]) (*connect.Response[v1.MembershipResponse], error) {
 	return c.addNodes.CallUnary(ctx, req)
+}
+
+// AdmitNode calls wqkv.v1.Admin.AdmitNode.
+func (c *adminClient) AdmitNode(ctx context.Context, req *connect.Request[v1.AdmitNodeRequest]) (*connect.Response[v1.AdmitNodeResponse], error) {
+	return c.admitNode.CallUnary(ctx, req)
 }
 
 // DrainNode calls wqkv.v1.Admin.DrainNode.
@@ -334,8 +352,12 @@ type AdminHandler interface {
 	// A table that policy forbids is invalid_argument, and the message names the rule.
 	Reweight(context.Context, *connect.Request[v1.ReweightRequest]) (*connect.Response[v1.ShardStatus], error)
 	// AddNodes registers running, empty nodes. Replicas then move in the background;
-	// ClusterStatus.shards_moving shows the progress. Members at new addresses are only reconnected.
+	// ClusterStatus.shards_moving shows the progress. Members at new addresses are only reconnected, and
+	// members with an empty or copied data directory are admitted again. Neither needs a quorum.
 	AddNodes(context.Context, *connect.Request[v1.AddNodesRequest]) (*connect.Response[v1.MembershipResponse], error)
+	// AdmitNode lets the node that is asked join a cluster with its empty or copied data directory.
+	// AddNodes calls it. Call it yourself only if every node is a copy, so that none serves AddNodes.
+	AdmitNode(context.Context, *connect.Request[v1.AdmitNodeRequest]) (*connect.Response[v1.AdmitNodeResponse], error)
 	// DrainNode starts to move all replicas off a node.
 	DrainNode(context.Context, *connect.Request[v1.DrainNodeRequest]) (*connect.Response[v1.MembershipResponse], error)
 	// RemoveNode drains a node, and removes it once no vote table names it.
@@ -408,6 +430,12 @@ func NewAdminHandler(svc AdminHandler, opts ...connect.HandlerOption) (string, h
 		connect.WithSchema(adminMethods.ByName("AddNodes")),
 		connect.WithHandlerOptions(opts...),
 	)
+	adminAdmitNodeHandler := connect.NewUnaryHandler(
+		AdminAdmitNodeProcedure,
+		svc.AdmitNode,
+		connect.WithSchema(adminMethods.ByName("AdmitNode")),
+		connect.WithHandlerOptions(opts...),
+	)
 	adminDrainNodeHandler := connect.NewUnaryHandler(
 		AdminDrainNodeProcedure,
 		svc.DrainNode,
@@ -478,6 +506,8 @@ func NewAdminHandler(svc AdminHandler, opts ...connect.HandlerOption) (string, h
 			adminReweightHandler.ServeHTTP(w, r)
 		case AdminAddNodesProcedure:
 			adminAddNodesHandler.ServeHTTP(w, r)
+		case AdminAdmitNodeProcedure:
+			adminAdmitNodeHandler.ServeHTTP(w, r)
 		case AdminDrainNodeProcedure:
 			adminDrainNodeHandler.ServeHTTP(w, r)
 		case AdminRemoveNodeProcedure:
@@ -531,6 +561,10 @@ func (UnimplementedAdminHandler) Reweight(context.Context, *connect.Request[v1.R
 
 func (UnimplementedAdminHandler) AddNodes(context.Context, *connect.Request[v1.AddNodesRequest]) (*connect.Response[v1.MembershipResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("wqkv.v1.Admin.AddNodes is not implemented"))
+}
+
+func (UnimplementedAdminHandler) AdmitNode(context.Context, *connect.Request[v1.AdmitNodeRequest]) (*connect.Response[v1.AdmitNodeResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("wqkv.v1.Admin.AdmitNode is not implemented"))
 }
 
 func (UnimplementedAdminHandler) DrainNode(context.Context, *connect.Request[v1.DrainNodeRequest]) (*connect.Response[v1.MembershipResponse], error) {
