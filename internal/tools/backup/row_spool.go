@@ -3,19 +3,23 @@ package backup
 import (
 	"bufio"
 	"cmp"
+	"encoding/binary"
 	"errors"
+	"fmt"
 	"io"
 	"maps"
 	"os"
 	"slices"
 
-	"google.golang.org/protobuf/encoding/protodelim"
-
-	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
 	"bunting.example/wqkv/internal/core/command"
 )
 
-const spoolBufferBytes = 256 << 10
+const (
+	// spoolBufferBytes exceeds the largest row.
+	spoolBufferBytes = 256 << 10
+	// A row is the size of its key (4) and of its value (4), followed by both.
+	rowHeaderBytes = 8
+)
 
 // RowSpool keeps the rows of an export in a file until the last shard is read. Only then is it known what each key
 // has in transit, and that no lost snapshot makes the export start again.
@@ -31,7 +35,9 @@ func SpoolRows(file *os.File, read func(visit func(key, value []byte) error) (Ex
 	}
 	output := bufio.NewWriterSize(io.NewOffsetWriter(file, 0), spoolBufferBytes)
 	summary, err := read(func(key, value []byte) error {
-		_, err := protodelim.MarshalTo(output, &wqkvv1.Entry{Key: string(key), Value: value})
+		row := binary.LittleEndian.AppendUint32(output.AvailableBuffer(), uint32(len(key)))
+		row = binary.LittleEndian.AppendUint32(row, uint32(len(value)))
+		_, err := output.Write(append(append(row, key...), value...))
 		return err
 	})
 	if err != nil {
@@ -40,7 +46,7 @@ func SpoolRows(file *os.File, read func(visit func(key, value []byte) error) (Ex
 	return &RowSpool{file: file, summary: summary}, output.Flush()
 }
 
-// VisitRows calls visit with each row, in hash order. held is what the key has on hold or in transit, as a decimal integer.
+// VisitRows calls visit with each row, in hash order; it must not retain key or value. held is what the key has on hold or in transit, as a decimal integer.
 // A key that was deleted after such a debit gets a row with the value 0, so that the rows add up to the summary's Sum.
 func (s *RowSpool) VisitRows(visit func(key, value []byte, held string) error) (ExportSummary, error) {
 	if _, err := s.file.Seek(0, io.SeekStart); err != nil {
@@ -52,13 +58,12 @@ func (s *RowSpool) VisitRows(visit func(key, value []byte, held string) error) (
 		return cmp.Or(cmp.Compare(hashKey(a), hashKey(b)), cmp.Compare(a, b))
 	})
 	for input := bufio.NewReaderSize(s.file, spoolBufferBytes); ; {
-		var entry wqkvv1.Entry
-		err := protodelim.UnmarshalFrom(input, &entry)
+		key, value, err := readSpooledRow(input)
 		isAtEnd := errors.Is(err, io.EOF)
 		if err != nil && !isAtEnd {
 			return summary, err
 		}
-		for ; len(heldKeys) > 0 && (isAtEnd || hashKey(heldKeys[0]) < hashKey(entry.Key)); heldKeys = heldKeys[1:] {
+		for ; len(heldKeys) > 0 && (isAtEnd || hashKey(heldKeys[0]) < command.HashKey(key)); heldKeys = heldKeys[1:] {
 			held, isDeleted := heldByKey[heldKeys[0]]
 			if !isDeleted {
 				continue
@@ -72,12 +77,30 @@ func (s *RowSpool) VisitRows(visit func(key, value []byte, held string) error) (
 			return summary, nil
 		}
 		held := "0"
-		if amount, ok := heldByKey[entry.Key]; ok {
+		if amount, ok := heldByKey[string(key)]; ok {
 			held = amount.String()
-			delete(heldByKey, entry.Key)
+			delete(heldByKey, string(key))
 		}
-		if err := visit([]byte(entry.Key), entry.Value, held); err != nil {
+		if err := visit(key, value, held); err != nil {
 			return summary, err
 		}
 	}
+}
+
+// readSpooledRow returns slices that are valid until the next read of input, or io.EOF after the last row.
+func readSpooledRow(input *bufio.Reader) (key, value []byte, err error) {
+	header, err := input.Peek(rowHeaderBytes)
+	if len(header) == 0 {
+		return nil, nil, err
+	}
+	if err != nil {
+		return nil, nil, fmt.Errorf("read the temporary file: %v", err) // not io.EOF, which would end the export
+	}
+	keyEnd := rowHeaderBytes + int(binary.LittleEndian.Uint32(header))
+	row, err := input.Peek(keyEnd + int(binary.LittleEndian.Uint32(header[4:])))
+	if err != nil {
+		return nil, nil, fmt.Errorf("read the temporary file: %v", err)
+	}
+	_, err = input.Discard(len(row))
+	return row[rowHeaderBytes:keyEnd], row[keyEnd:], err
 }

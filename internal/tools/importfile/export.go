@@ -77,7 +77,7 @@ func (w *rowWriter) completeCSVRow(isLast bool) []byte {
 	if isLast {
 		return fmt.Appendf(row, ",\"%s\"\n", w.pendingHeld)
 	}
-	return fmt.Appendf(row, ",%s\n", w.pendingHeld)
+	return append(append(append(row, ','), w.pendingHeld...), '\n')
 }
 
 func (w *rowWriter) completeJSONRow(isLast bool) []byte {
