@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"io"
 	"maps"
 	"os"
@@ -89,17 +88,20 @@ func (s *RowSpool) VisitRows(visit func(key, value []byte, held string) error) (
 
 // readSpooledRow returns slices that are valid until the next read of input, or io.EOF after the last row.
 func readSpooledRow(input *bufio.Reader) (key, value []byte, err error) {
-	header, err := input.Peek(rowHeaderBytes)
-	if len(header) == 0 {
+	if _, err := input.Peek(1); err != nil {
 		return nil, nil, err
 	}
-	if err != nil {
-		return nil, nil, fmt.Errorf("read the temporary file: %v", err) // not io.EOF, which would end the export
+	keyEnd := rowHeaderBytes
+	row, err := input.Peek(rowHeaderBytes)
+	if err == nil {
+		keyEnd += int(binary.LittleEndian.Uint32(row))
+		row, err = input.Peek(keyEnd + int(binary.LittleEndian.Uint32(row[4:])))
 	}
-	keyEnd := rowHeaderBytes + int(binary.LittleEndian.Uint32(header))
-	row, err := input.Peek(keyEnd + int(binary.LittleEndian.Uint32(header[4:])))
+	if errors.Is(err, io.EOF) {
+		err = io.ErrUnexpectedEOF
+	}
 	if err != nil {
-		return nil, nil, fmt.Errorf("read the temporary file: %v", err)
+		return nil, nil, err
 	}
 	_, err = input.Discard(len(row))
 	return row[rowHeaderBytes:keyEnd], row[keyEnd:], err
