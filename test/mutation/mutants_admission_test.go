@@ -20,7 +20,7 @@ func init() {
 		name: "credit_resends_are_unbounded", file: "core/shard/delivery.go", original: "s.env.CreditResendBudget--",
 		testPackage: "core/engine", testName: "TestNewLeaderSpreadsItsCreditsOverTicks",
 	}, mutant{
-		name: "link_reserve_before_version_3", file: "core/payment/transfer.go", original: "case t.stampMs == 0:", replacement: "case false:",
+		name: "link_reserve_before_version_3", file: "core/payment/transfer.go", original: "case s.legacy != nil && !s.legacy.ReservesLinkTransfers():", replacement: "case false:",
 		testPackage: "core/payment", testName: "TestFullLinksLeaveAReserveFromVersion3",
 	})
 }

@@ -29,12 +29,12 @@ func init() {
 		},
 		{
 			name: "closing_cancels_hold_that_restore_lost", file: "core/payment/hold.go",
-			original: "|| !s.restore.IsRestored())", replacement: "|| true)",
+			original: "== 0 && !s.restore.IsRestored()", replacement: "== 0",
 			testPackage: "core/payment", testName: "TestClosingCancelsNoHoldThatARestoreLost",
 		},
 		{
-			name: "closing_spares_hold_before_version_3", file: "core/payment/hold.go",
-			original: "(s.transit.stampMs == 0 || ", replacement: "(",
+			name: "closing_spares_hold_before_version_3", file: "core/kv/legacy/closing.go",
+			original: "(!r.hasVersion3Rules() || ", replacement: "(",
 			testPackage: "core/payment", testName: "TestClosingCancelsAnyMissingHoldBeforeVersion3",
 		},
 		{

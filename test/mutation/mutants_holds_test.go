@@ -33,14 +33,14 @@ func init() {
 			testPackage: "core/engine", testName: "TestRestartedLeaderWithSlowWallClocksRejectsClosingAfterTimeout",
 		},
 		{
-			name: "secret_hides_earlier_records", file: "core/outcome/digest.go",
-			original: "!s.hasAnyRecord(request, digest) ||", replacement: "true ||",
+			name: "secret_hides_earlier_records", file: "core/kv/legacy/identities.go",
+			original: "!i.hasAnyRecord(request.Kind, digest) ||", replacement: "true ||",
 			testPackage: "core/kv", testName: "TestWriteFromBeforeSecretFindsItsOutcome",
 		},
 		{
 			name: "hold_is_kept_with_closing_before_version_4", file: "core/outcome/idempotency_table.go",
-			original: "!t.secrets.IsEmpty() && ", replacement: "",
-			testPackage: "core/engine", testName: "TestRerunOfHoldWithDelayedCaptureDebitsOnce",
+			original: "t.keepsHoldWithClosing() && ", replacement: "",
+			testPackage: "core/kv", testName: "TestHoldIsForgottenBeforeItsClosingOnlyBelowVersion4",
 		},
 		{
 			name: "backup_omits_hold_of_unexpired_closing", file: "core/outcome/backup_records.go",
@@ -64,7 +64,7 @@ func init() {
 		},
 		{
 			name: "wall_clocks_expire_restored_hold", file: "core/payment/clock_gaps.go",
-			original: "if s.hasSecrets {", replacement: "if false {",
+			original: "if s.hasMargins {", replacement: "if false {",
 			testPackage: "core/engine", testName: "TestWrongWallClocksShortenNoRestoredHold",
 		},
 		{

@@ -64,7 +64,7 @@ func init() {
 		},
 		{
 			name: "whole_capture_marked_before_version_3", file: "core/payment/hold.go",
-			original: "open.Amount && s.transit.stampMs != 0", replacement: "open.Amount",
+			original: "open.Amount && (s.legacy == nil || s.legacy.MarksWholeCapture())", replacement: "open.Amount",
 			testPackage: "core/payment", testName: "TestWholeCaptureKeepsItsFingerprintBeforeVersion3",
 		},
 	}...)

@@ -59,6 +59,8 @@ const (
 	ResetLinks Kind = 23
 	// SetSecret adds the range of key hashes, with its secret, in Value.
 	SetSecret Kind = 24
+	// SetVersion converts the shard's state to a protocol version, whose rules apply to all later entries.
+	SetVersion Kind = 32
 )
 
 // kindProperties is a set of the facts that the methods of Kind report.
@@ -121,6 +123,10 @@ var kinds = [...]kindInfo{
 	Advance:   {name: "advance", properties: isLeaderOnly | preservesSnapshot, decode: adaptDecoder(decodeAdvance)},
 	Stamp:     {name: "stamp", properties: isLeaderOnly | preservesSnapshot, decode: adaptDecoder(decodeStamp)},
 	SetSecret: {name: "set_secret", properties: isLeaderOnly | preservesSnapshot | hasLengthPrefix},
+	SetVersion: {
+		name: "set_version", properties: isLeaderOnly | preservesSnapshot, minVersion: protocol.Version5,
+		decode: adaptDecoder(decodeSetVersion),
+	},
 
 	Fence: {
 		name: "fence", properties: isShardWide | isAllowedOnSystemShard,

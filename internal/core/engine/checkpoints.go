@@ -175,7 +175,7 @@ func (e *Engine) advanceReclaimableBatch(appliedSum, lastBase uint64, limit int6
 // needsRewrite reports that the checkpoint of hosted must be replaced whatever its age.
 // Few writes arrive at a resource limit, so the log's growth would not free the space of deleted data.
 func (e *Engine) needsRewrite(hosted *hostedShard) bool {
-	return hosted.HasDamagedCheckpoint() || e.resourceLimit != "" && hosted.HasOversizedCheckpoint()
+	return hosted.HasDamagedCheckpoint() || hosted.HasOutdatedCheckpoint() || e.resourceLimit != "" && hosted.HasOversizedCheckpoint()
 }
 
 // selectRewrite returns the next shard that needs one, or nil.

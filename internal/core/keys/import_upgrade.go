@@ -2,8 +2,7 @@ package keys
 
 import "encoding/binary"
 
-// MarkKeysImported sets importedFlag of every key, when a shard reaches protocol version 4. Version 1 imported
-// with Put, and a store records neither which keys that were nor that it ever had that version.
+// MarkKeysImported sets importedFlag of every key.
 func (s *State) MarkKeysImported() {
 	t := &s.table
 	for index := range t.pages {

@@ -12,7 +12,7 @@ import (
 )
 
 func buildShardWithKeys(keyCount int) *kvtest.Shard {
-	shard := kvtest.NewShard()
+	shard := kvtest.NewLegacyShard()
 	for index := range keyCount {
 		shard.OverwriteKey(fmt.Append(nil, "account/", index), []byte("1000"))
 	}

@@ -23,6 +23,8 @@ type modelOutcome struct {
 
 // model is the naive specification of Store. It keeps whole requests, forever.
 type model struct {
+	// isLegacy selects the rules of protocol version 2.
+	isLegacy    bool
 	entries     map[string]command.ScanEntry
 	outcomes    map[modelRequestKey]modelOutcome
 	horizonMs   int64
@@ -48,8 +50,11 @@ func (m *model) execute(request command.Command) command.Result {
 	if request.RequestID.UnixMilli() < m.horizonMs {
 		return command.Result{Status: command.StatusExpired}
 	}
-	// The first byte has the flags, which are not arguments.
+	// The first byte has the flags. Only FlagDefaultMinimum is an argument, and only with a secret.
 	requestKey, encoded := modelRequestKey{request.RequestID, string(request.Key)}, append(request.AppendTo(nil)[1:], byte(request.Kind))
+	if !m.isLegacy {
+		encoded = append(encoded, byte(request.Flags&command.FlagDefaultMinimum))
+	}
 	first, found := m.outcomes[requestKey]
 	if !found {
 		first = modelOutcome{encoded, m.applyWrite(request)}

@@ -161,6 +161,11 @@ func (m *storeMachine) verifyStats(t *rapid.T) {
 func TestStoreMatchesModel(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		machine := &storeMachine{shard: kvtest.NewShard(), reference: kvtest.NewShard(), model: newModel(), nowMs: 1 << 40}
+		if rapid.Bool().Draw(t, "isLegacy") {
+			machine.shard = kvtest.NewLegacyShard()
+			machine.reference = kvtest.NewLegacyShard()
+			machine.model.isLegacy = true
+		}
 		t.Repeat(map[string]func(*rapid.T){
 			"applyBatch":     machine.applyBatch,
 			"advanceHorizon": machine.advanceHorizon,

@@ -24,7 +24,7 @@ var benchmarkKeyCount = flag.Int("keys", 1_000_000, "key count of BenchmarkNode 
 // peakWritesPerSecond sets the pace of request ID timestamps, for 128 shards.
 const peakWritesPerSecond = 150_000
 
-// workload generates uniformly distributed requests. Timings include the
+// workload sends uniformly distributed requests to the stores of a new cluster. Timings include the
 // formatting, encoding and hashing, which BenchmarkNode/generate measures alone.
 type workload struct {
 	shards       []*kv.Store
@@ -38,7 +38,7 @@ type workload struct {
 func newWorkload(shardCount, keyCount int) *workload {
 	w := &workload{keyCount: keyCount, random: rand.New(rand.NewPCG(1, 2)), key: kvtest.FormatAccountKey(0)}
 	for range shardCount {
-		w.shards = append(w.shards, kv.NewStore())
+		w.shards = append(w.shards, kvtest.NewShard().Store)
 	}
 	for number := range keyCount {
 		w.execute(command.Put, number)

@@ -17,8 +17,8 @@ func (s *Store) applyWriteOnce(request *command.Command, keyHash, version uint64
 		return
 	}
 	first, isPending, found := s.outcomes.FindFirstOutcome(&digest)
-	// A restore keeps a hold without the outcome of its request ID. Replicas of protocol version 2 would open it again.
-	if !found && request.Transfer.HoldTimeoutMs > 0 && digest.RequestMs != outcome.Retained && s.payments.IsStamped() {
+	// A restore keeps a hold without the outcome of its request ID.
+	if !found && request.Transfer.HoldTimeoutMs > 0 && digest.RequestMs != outcome.Retained && (s.legacy == nil || s.legacy.FindsRestoredHold()) {
 		first, isPending, found = s.outcomes.FindFirstOutcome(&outcome.Digest{Identity: digest.Identity, RequestMs: outcome.Retained})
 	}
 	switch {
@@ -27,9 +27,9 @@ func (s *Store) applyWriteOnce(request *command.Command, keyHash, version uint64
 	case !found:
 		s.keys.ApplyWrite(request, keyHash, version, result)
 		if result.Status.IsDefinite() {
-			value := result.Value
-			if request.Flags&command.FlagSmallOutcome != 0 {
-				value = nil
+			var value []byte
+			if s.legacy != nil {
+				value = s.legacy.SelectOutcomeValue(request.Flags, result.Value)
 			}
 			s.outcomes.RecordOutcome(&digest, outcome.First{Fingerprint: digest.Fingerprint, Reason: result.Reason, Version: result.Version, Balance: result.Balance}, value)
 		}

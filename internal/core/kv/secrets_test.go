@@ -31,7 +31,7 @@ func TestHashRangesMatchShards(t *testing.T) {
 
 func TestKeysWithEqualHashesShareNoRecord(t *testing.T) {
 	kvtest.RunWithEachIdentity(t, func(t *testing.T, identify func(command.Command) command.Command) {
-		c := kvtest.NewCluster(t, 1, map[string]int64{collidingKey: 100, otherCollidingKey: 100, "b": 0})
+		c := kvtest.NewLegacyCluster(t, 1, map[string]int64{collidingKey: 100, otherCollidingKey: 100, "b": 0})
 		c.SetSecrets()
 		moveToOtherKey := func(request command.Command) command.Command {
 			request.Key = []byte(otherCollidingKey)
@@ -49,7 +49,7 @@ func TestKeysWithEqualHashesShareNoRecord(t *testing.T) {
 }
 
 func TestTombstoneSparesKeyWithEqualHash(t *testing.T) {
-	c := kvtest.NewCluster(t, 2, nil)
+	c := kvtest.NewLegacyCluster(t, 2, nil)
 	c.SetSecrets()
 	buildImport := func(key string) command.Command {
 		return command.Command{Kind: command.Import, Key: []byte(key), Value: []byte("5"), RequestID: command.NewRequestID()}
@@ -65,7 +65,7 @@ func TestTombstoneSparesKeyWithEqualHash(t *testing.T) {
 }
 
 func TestOtherArgumentsAreRefusedAsReused(t *testing.T) {
-	c := kvtest.NewCluster(t, 1, nil)
+	c := kvtest.NewLegacyCluster(t, 1, nil)
 	c.SetSecrets()
 	first := kvtest.WithKey("order-1", kvtest.BuildAdd("account/1", 18526))
 	first.Add.Create = true
@@ -81,7 +81,7 @@ func TestOtherArgumentsAreRefusedAsReused(t *testing.T) {
 
 func TestWriteFromBeforeSecretFindsItsOutcome(t *testing.T) {
 	kvtest.RunWithEachIdentity(t, func(t *testing.T, identify func(command.Command) command.Command) {
-		c := kvtest.NewCluster(t, 2, map[string]int64{"a": 100, "b": 0})
+		c := kvtest.NewLegacyCluster(t, 2, map[string]int64{"a": 100, "b": 0})
 		add, canceled := identify(kvtest.BuildAdd("a", 5)), identify(kvtest.BuildAdd("a", 7))
 		hold, transfer := identify(kvtest.BuildTransfer("a", "b", 30, 5000)), identify(kvtest.BuildTransfer("a", "b", 1, 0))
 		add.SetBounds(nil, nil)
@@ -105,7 +105,7 @@ func TestWriteFromBeforeSecretFindsItsOutcome(t *testing.T) {
 
 func TestKeyedOutcomesSurviveRestoresIntoOtherShardCounts(t *testing.T) {
 	const keyCount = 50
-	c := kvtest.NewCluster(t, 5, nil)
+	c := kvtest.NewLegacyCluster(t, 5, nil)
 	c.SetSecret(1, 0) // the others have had no write since the upgrade
 	c.SetSecret(3, 0)
 	var adds []command.Command
@@ -127,7 +127,7 @@ func TestKeyedOutcomesSurviveRestoresIntoOtherShardCounts(t *testing.T) {
 func TestHoldAndClosingAreForgottenTogether(t *testing.T) {
 	const stepMs, settlementStep = kvtest.RetentionMs / 8, 12
 	for _, restoreStep := range []int{-1, settlementStep - 1, settlementStep + 4} {
-		c, hold := kvtest.NewCluster(t, 2, map[string]int64{"a": 100, "b": 0}), kvtest.WithKey("order", kvtest.BuildTransfer("a", "b", 30, 5000))
+		c, hold := kvtest.NewLegacyCluster(t, 2, map[string]int64{"a": 100, "b": 0}), kvtest.WithKey("order", kvtest.BuildTransfer("a", "b", 30, 5000))
 		c.SetSecrets()
 		capture, first := kvtest.DeriveCommand(command.Capture, hold, 0), c.ExpectOutcome(hold, "applied")
 		c.ExpectOutcome(capture, "transfer_pending")
@@ -153,7 +153,7 @@ func TestHoldAndClosingAreForgottenTogether(t *testing.T) {
 
 func TestLoggedClosingDoesNotDenyForgottenCapture(t *testing.T) {
 	kvtest.RunWithEachIdentity(t, func(t *testing.T, identify func(command.Command) command.Command) {
-		c, hold := kvtest.NewCluster(t, 1, map[string]int64{"a": 100, "b": 0}), identify(kvtest.BuildTransfer("a", "b", 30, 5000))
+		c, hold := kvtest.NewLegacyCluster(t, 1, map[string]int64{"a": 100, "b": 0}), identify(kvtest.BuildTransfer("a", "b", 30, 5000))
 		capture := kvtest.DeriveCommand(command.Capture, hold, 0)
 		c.ExpectOutcome(hold, "applied")
 		c.AwaitOutcome(capture)

@@ -4,7 +4,6 @@
 package kv
 
 import (
-	"bunting.example/wqkv/internal/base/codec"
 	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/core/keys"
 	"bunting.example/wqkv/internal/core/outcome"
@@ -20,6 +19,7 @@ type Store struct {
 	// secrets and restore are also read by those three.
 	secrets secret.Ranges
 	restore restoreState
+	versionState
 	// versionOffset is added to a log index to give a version. It only rises.
 	versionOffset uint64
 	savepoints    savepointState
@@ -50,7 +50,8 @@ func NewStore() *Store {
 	s := &Store{}
 	s.keys = keys.NewState(&s.secrets)
 	s.outcomes = outcome.NewState(&s.secrets)
-	s.payments = payment.NewState(s.keys, s.outcomes, &s.secrets, &s.restore)
+	s.payments = payment.NewState(s.keys, s.outcomes, &s.restore)
+	s.setLegacyRules()
 	return s
 }
 
@@ -73,7 +74,13 @@ func (s *Store) Apply(index uint64, encoded []byte, keyHash uint64, result *comm
 		result.SetError(command.StatusInvalid, "log entry is not a well-formed write command")
 		return
 	}
-	switch s.noteEntry(index, &request); {
+	s.noteEntry(index, &request)
+	if request.Kind == command.SetVersion {
+		s.applySetVersion(index, request.GetSetVersion())
+		return
+	}
+	s.hasHistory = true
+	switch {
 	case !keys.IsWithinLimits(request.Key, request.Value) || len(request.Transfer.Destination) > command.MaxKeyBytes ||
 		request.Kind == command.Fence && request.GetFence().VersionFloor > command.MaxVersionFloor:
 		result.SetError(command.StatusInvalid, "key, value or version floor exceeds its limit")
@@ -122,11 +129,7 @@ func (s *Store) applyPaymentStep(request *command.Command, keyHash, version uint
 	case command.Advance:
 		s.payments.ApplyAdvance(new(request.GetAdvance()))
 	case command.SetSecret:
-		hadSecrets := !s.secrets.IsEmpty()
-		s.secrets.LoadRange(new(codec.NewReader(request.Value)))
-		if !hadSecrets && !s.secrets.IsEmpty() {
-			s.keys.MarkKeysImported()
-		}
+		s.applySetSecret(request.Value)
 	}
 }
 

@@ -15,6 +15,9 @@ import (
 func BenchmarkTransfer(b *testing.B) {
 	const shardCount, tickTransfers = 128, 6000
 	w := newWorkload(shardCount, *benchmarkKeyCount)
+	for _, store := range w.shards {
+		store.Apply(w.index, new(command.StampArguments{UnixMs: 1}.BuildCommand()).AppendTo(nil), 0, &w.result)
+	}
 	var sequences, floors [shardCount][shardCount + 1]uint64
 	var logs [shardCount][][]byte
 	random := rand.New(rand.NewPCG(3, 4))
@@ -31,6 +34,7 @@ func BenchmarkTransfer(b *testing.B) {
 			}
 			transfer.RequestID = command.BuildRequestID(kvtest.StartMs+int64(w.index)/300, 0, w.index)
 			delivery := command.Delivery{Peer: source, Sequence: sequences[source-1][destination], Floor: floors[source-1][destination]}
+			delivery.StampMs = 1
 			credit := command.Command{Kind: command.Credit, Key: to, Credit: command.CreditArguments{Amount: 1, Delivery: delivery}}
 			logs[source-1] = append(logs[source-1], transfer.AppendTo(nil))
 			logs[destination-1] = append(logs[destination-1], credit.AppendTo(nil))

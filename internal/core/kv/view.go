@@ -7,6 +7,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"bunting.example/wqkv/internal/base/codec"
+	"bunting.example/wqkv/internal/base/protocol"
 	"bunting.example/wqkv/internal/core/keys"
 	"bunting.example/wqkv/internal/core/outcome"
 	"bunting.example/wqkv/internal/core/payment"
@@ -19,6 +20,7 @@ type View struct {
 	Outcomes outcome.View
 	Payments payment.View
 
+	version       protocol.Version
 	versionOffset uint64
 	secrets       secret.Ranges
 	restore       restoreState
@@ -36,6 +38,7 @@ func (s *Store) OpenView() *View {
 		Keys:          s.keys.OpenView(),
 		Outcomes:      s.outcomes.OpenView(s.payments.GetClock().Ms),
 		Payments:      s.payments.OpenView(),
+		version:       s.version,
 		versionOffset: s.versionOffset,
 		secrets:       s.secrets,
 		restore:       s.restore,

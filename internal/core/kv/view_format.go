@@ -6,7 +6,7 @@ package kv
 //	horizon, version offset, page count, bucket count
 //	per page:   its records, without slots
 //	per bucket: its number and segment count, then one block per segment
-//	per section (format version 2, see view_sections.go): its tag, then its payload
+//	per section (from format version 2, see view_sections.go): its tag, then its payload
 //	an empty block
 //
 // Records and outcomes are stored as in memory. Loading rebuilds only the slots
@@ -17,14 +17,17 @@ import (
 	"fmt"
 	"io"
 
+	"bunting.example/wqkv/internal/base/protocol"
 	"bunting.example/wqkv/internal/core/stateformat"
 )
 
 const (
-	streamMagic   = 0x766b7177 // "wqkv"
-	formatVersion = 2
-	// A store without sections is written as this version, which every release reads.
-	plainFormatVersion = 1
+	streamMagic = 0x766b7177 // "wqkv"
+	// formatVersion is that of a store at protocol version 5.
+	formatVersion = 3
+	// An earlier store is written as commit ef65440 would: in sectionsFormatVersion or, without sections, in plainFormatVersion.
+	sectionsFormatVersion = 2
+	plainFormatVersion    = 1
 )
 
 var (
@@ -37,12 +40,7 @@ var (
 // WriteTo writes the stream that ReadStore reads.
 func (s *View) WriteTo(output io.Writer) (int64, error) {
 	writer := stateformat.NewBlockWriter(output)
-	version := uint64(plainFormatVersion)
-	for range s.iterateSections {
-		version = formatVersion
-		break
-	}
-	writer.WriteFields(streamMagic, version)
+	writer.WriteFields(streamMagic, s.selectFormatVersion())
 	writer.WriteFields(uint64(s.Outcomes.GetHorizonMs()), s.versionOffset, uint64(s.Keys.CountPages()), uint64(s.Outcomes.CountBuckets()))
 	s.Keys.WritePages(writer)
 	s.Outcomes.WriteBuckets(writer)
@@ -57,6 +55,16 @@ func (s *View) WriteTo(output io.Writer) (int64, error) {
 	writer.WriteFields()
 	err := writer.Flush()
 	return writer.CountBytes(), err
+}
+
+func (s *View) selectFormatVersion() uint64 {
+	if s.version >= protocol.Version5 {
+		return formatVersion
+	}
+	for range s.iterateSections {
+		return sectionsFormatVersion
+	}
+	return plainFormatVersion
 }
 
 // openStream checks the first block of input.
@@ -96,6 +104,7 @@ func ReadStore(input io.Reader) (*Store, error) {
 	}
 	var horizonMs, versionOffset, pageCount, bucketCount int64
 	store := NewStore()
+	store.hasHistory = true
 	if err := reader.ReadFields(&horizonMs, &versionOffset, &pageCount, &bucketCount); err != nil {
 		return nil, err
 	}

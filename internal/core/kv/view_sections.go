@@ -9,6 +9,7 @@ import (
 	"fmt"
 
 	"bunting.example/wqkv/internal/base/codec"
+	"bunting.example/wqkv/internal/base/protocol"
 	"bunting.example/wqkv/internal/core/stateformat"
 )
 
@@ -33,6 +34,9 @@ func (s *View) iterateSections(yield stateformat.YieldSection) {
 }
 
 func (s *View) yieldOwnSections(yield stateformat.YieldSection) bool {
+	if s.version >= protocol.Version5 && !yield(stateformat.VersionSection, []byte{byte(s.version)}) {
+		return false
+	}
 	if s.restore.backupID != 0 && !yield(stateformat.RestoreSection, codec.AppendBool(codec.AppendUint64(nil, s.restore.backupID), s.restore.isFinished)) {
 		return false
 	}
@@ -62,6 +66,8 @@ func (s *Store) readSections(reader *stateformat.BlockReader) error {
 
 func (s *Store) loadSection(tag stateformat.SectionTag, fields *codec.Reader) {
 	switch tag {
+	case stateformat.VersionSection:
+		s.loadVersion(fields)
 	case stateformat.RestoreSection:
 		s.restore = restoreState{backupID: fields.Uint64(), isFinished: fields.Bool()}
 	case stateformat.SnapshotNumberSection:

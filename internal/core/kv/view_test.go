@@ -17,7 +17,7 @@ import (
 
 // buildSampleShard returns a shard with two pages and a bucket of two segments.
 func buildSampleShard() *kvtest.Shard {
-	shard := kvtest.NewShard()
+	shard := kvtest.NewLegacyShard()
 	for number := range 260 {
 		shard.OverwriteKey(kvtest.FormatAccountKey(number%110), []byte("42"))
 	}

@@ -65,6 +65,7 @@ func (s *View) YieldRecords(isInTransit func(Identity) bool, yield func(statefor
 
 // RestoreOutcome adds restored with the rest of retentionMs, unless the state has it.
 func (s *State) RestoreOutcome(restored Record, retentionMs int64) {
+	s.CheckRestoredFingerprint(restored.First.Fingerprint)
 	first, found := s.idempotency.findOutcome(restored.Identity)
 	if !found || first != restored.First {
 		s.idempotency.addToGeneration(restored.Identity, restored.First, s.idempotency.findRestoredGeneration(restored.AgeMs, retentionMs))

@@ -17,7 +17,7 @@ func buildDatedHold(requestMs int64) command.Command {
 }
 
 func newVersion4Cluster(t *testing.T) *kvtest.Cluster {
-	c := kvtest.NewCluster(t, 1, map[string]int64{"a": 100, "b": 0})
+	c := kvtest.NewLegacyCluster(t, 1, map[string]int64{"a": 100, "b": 0})
 	c.Shards[0].DropRequestOutcomes(t) // the balances have request IDs of the real time
 	c.SetSecrets()
 	return c

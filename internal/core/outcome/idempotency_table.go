@@ -19,7 +19,6 @@ import (
 
 	"bunting.example/wqkv/internal/base/codec"
 	"bunting.example/wqkv/internal/base/sliceutil"
-	"bunting.example/wqkv/internal/core/secret"
 )
 
 const (
@@ -74,8 +73,8 @@ type idempotencyTable struct {
 	recordCount, dataBytes, capacityBytes int64
 	// loadingCount is the segment count that a view stream has announced.
 	loadingCount int
-	// secrets is empty before protocol version 4.
-	secrets *secret.Ranges
+	// keepsHoldWithClosing is false before protocol version 4.
+	keepsHoldWithClosing func() bool
 	// isInTransit finds the closings that have no record yet.
 	isInTransit func(Identity) bool
 }
@@ -183,7 +182,7 @@ func (t *idempotencyTable) rebuildSegment(index int, sources ...[]byte) {
 	for _, source := range sources {
 		for current := range iterateRetained(source) {
 			if findSegmentIndex(current.getHash(), len(t.segments)) == index &&
-				(!t.isExpired(current.getGeneration()) || !t.secrets.IsEmpty() && t.hasUnexpiredClosing(current, source, t.isInTransit)) {
+				(!t.isExpired(current.getGeneration()) || t.keepsHoldWithClosing() && t.hasUnexpiredClosing(current, source, t.isInTransit)) {
 				kept = append(kept, current...)
 			}
 		}

@@ -95,7 +95,7 @@ func TestIdempotencyKeyIsScopedToItsKey(t *testing.T) {
 
 func TestRejectedPutsHaveSmallOutcomes(t *testing.T) {
 	const putCount = 4400
-	c := kvtest.NewCluster(t, 1, nil)
+	c := kvtest.NewLegacyCluster(t, 1, nil)
 	c.PutValue("large", strings.Repeat("x", command.MaxValueBytes))
 	version := c.Execute(command.Command{Kind: command.Get, Key: []byte("large")}).Version
 	for range putCount {
@@ -112,7 +112,7 @@ func TestRejectedPutsHaveSmallOutcomes(t *testing.T) {
 }
 
 func TestDefaultMinimumStopsOnlyDebits(t *testing.T) {
-	c := kvtest.NewCluster(t, 1, map[string]int64{"a": -100})
+	c := kvtest.NewLegacyCluster(t, 1, map[string]int64{"a": -100})
 	logged := kvtest.WithKey("version 1", kvtest.BuildAdd("a", 30))
 	c.ExpectOutcome(logged, "below_min_balance")
 	logged.SetBounds(nil, nil) // a resend after the upgrade

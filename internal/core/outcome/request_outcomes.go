@@ -58,6 +58,7 @@ func (s *State) RestoreRequestIDs(request *command.RestoreArguments) bool {
 		}
 		digest := Digest{Identity: Identity{Hash: stored.identity()}, RequestMs: number * bucketWidthMs}
 		if number >= s.horizonMs/bucketWidthMs && s.requests.findOutcome(&digest) == nil {
+			s.CheckRestoredFingerprint(stored.decode().Fingerprint)
 			s.requests.addOutcome(number, stored, nil)
 		}
 	}

@@ -12,7 +12,7 @@ func TestRestoreKeepsOutcomesOfFutureRequestIDs(t *testing.T) {
 	const fromMs, futureMs = kvtest.StartMs + 600_000, kvtest.StartMs + 86_400_000
 	current, future := kvtest.BuildAdd("a", 1), kvtest.BuildAdd("a", 10)
 	current.RequestID, future.RequestID = command.BuildRequestID(kvtest.StartMs, 0, 1), command.BuildRequestID(futureMs, 0, 1)
-	old := kvtest.NewCluster(t, 1, nil)
+	old := kvtest.NewLegacyCluster(t, 1, nil)
 	old.Shards[0].OverwriteKey([]byte("a"), []byte("0"))
 	old.ExpectOutcome(current, "applied")
 	old.ExpectOutcome(future, "applied")
@@ -22,7 +22,7 @@ func TestRestoreKeepsOutcomesOfFutureRequestIDs(t *testing.T) {
 		t.Errorf("the horizon is %d, expected the end of the current request ID's bucket", horizonMs)
 	}
 
-	restored := kvtest.NewCluster(t, 1, nil)
+	restored := kvtest.NewLegacyCluster(t, 1, nil)
 	step := command.RestoreArguments{Step: command.RestoreRequestIDs}
 	for encoded := range view.Outcomes.IterateRequestOutcomes(fromMs) {
 		step.Records = append(step.Records, encoded...)

@@ -15,6 +15,8 @@ type OpenWrites interface {
 	FindTransferOutcome(id Identity) (first First, found bool)
 	// FindHoldOutcome returns the outcome of the write that opened the hold with the identity id, while that is open.
 	FindHoldOutcome(id Identity) (first First, found bool)
+	// HasOpenWrites reports whether any hold or transfer is open.
+	HasOpenWrites() bool
 }
 
 // State is not safe for concurrent use; its views are.
@@ -27,6 +29,11 @@ type State struct {
 	horizonGaps []horizonGap
 	// lostHorizonMs is above the timestamp of every request ID that a restore may have lost.
 	lostHorizonMs int64
+	// mayHaveUnkeyedRecords is false only if no key that has a secret has a record under an unkeyed identity.
+	mayHaveUnkeyedRecords bool
+	unkeyed               UnkeyedIdentities
+	// legacy is nil from protocol version 5 on.
+	legacy LegacyRules
 	// secrets belongs to the store, and is only read here.
 	secrets    *secret.Ranges
 	openWrites OpenWrites
@@ -39,7 +46,7 @@ func NewState(secrets *secret.Ranges) *State { return &State{secrets: secrets} }
 // SetOpenWrites completes a new state. It is no parameter of NewState, because the payments need the state too.
 func (s *State) SetOpenWrites(openWrites OpenWrites) {
 	s.openWrites = openWrites
-	s.idempotency.secrets = s.secrets
+	s.idempotency.keepsHoldWithClosing = s.keepsHoldWithClosing
 	s.idempotency.isInTransit = func(id Identity) bool {
 		_, found := openWrites.FindTransferOutcome(id)
 		return found

@@ -14,6 +14,8 @@ type View struct {
 	horizonGaps   []horizonGap
 	lostHorizonMs int64
 	buckets       []bucketView
+	// listsUnkeyedRecords is State.mayHaveUnkeyedRecords, which goes without saying below protocol version 5.
+	listsUnkeyedRecords bool
 	// clockMs is the shard's clock, on which the generations age.
 	clockMs     int64
 	generations generations
@@ -36,6 +38,7 @@ func (s *State) OpenView(clockMs int64) View {
 		generations:   s.idempotency.generations,
 		segments:      make([][]byte, len(s.idempotency.segments)),
 	}
+	view.listsUnkeyedRecords = s.mayHaveUnkeyedRecords && s.legacy == nil
 	view.generations.seals = slices.Clone(view.generations.seals)
 	for index := range view.segments {
 		view.segments[index] = s.idempotency.segments[index].data

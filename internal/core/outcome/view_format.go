@@ -69,8 +69,11 @@ func (t *outcomeTable) readBucket(reader *stateformat.BlockReader) error {
 	return nil
 }
 
-// YieldHorizons yields the sections that say which request IDs are expired or lost.
+// YieldHorizons yields the sections that say which request IDs are expired or lost, and whether records may be unkeyed.
 func (s *View) YieldHorizons(yield stateformat.YieldSection) bool {
+	if s.listsUnkeyedRecords && !yield(stateformat.UnkeyedRecordsSection, nil) {
+		return false
+	}
 	if s.lostHorizonMs != 0 && !yield(stateformat.LostHorizonSection, binary.AppendVarint(nil, s.lostHorizonMs)) {
 		return false
 	}
@@ -125,6 +128,8 @@ func (s *State) LoadClock(fields *codec.Reader) (clockMs int64) {
 // LoadSection reads a section, or returns false if tag belongs to another package.
 func (s *State) LoadSection(tag stateformat.SectionTag, fields *codec.Reader) bool {
 	switch tag {
+	case stateformat.UnkeyedRecordsSection:
+		s.mayHaveUnkeyedRecords = true
 	case stateformat.LostHorizonSection:
 		s.lostHorizonMs = fields.Varint()
 	case stateformat.HorizonGapSection:

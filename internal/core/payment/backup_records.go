@@ -110,6 +110,7 @@ func (r *Record) GetTransfer() *Transfer {
 
 // RestoreDebit adds restored to a cluster of shardCount data shards, unless the state has it.
 func (s *State) RestoreDebit(restored *Record, shardCount uint32) {
+	s.outcomes.CheckRestoredFingerprint(restored.Fingerprint)
 	switch {
 	case restored.isTransfer && s.transit.byIdentity[restored.Identity] == nil:
 		s.transit.addTransfer(restored.debit, findDestination(restored.To, shardCount))

@@ -195,7 +195,7 @@ func (s *View) CheckHoldTimeouts(now ClockEstimate) error {
 		}
 		longestMs, shortestMs := s.computeRemainingMs(open, now, now.LowerUnixMs), s.computeRemainingMs(open, now, now.UpperUnixMs)
 		mayBeRevived := shortestMs == overdueTimeoutMs && longestMs > shortestMs && now.UpperUnixMs-now.LowerUnixMs > maxWallClockReadingErrorMs
-		if mayBeRevived && !s.hasSecrets || longestMs-shortestMs > maxWallClockLagMs {
+		if mayBeRevived && !s.hasMargins || longestMs-shortestMs > maxWallClockLagMs {
 			return fmt.Errorf("a hold spans an outage that only wall clocks have measured, and those of the running nodes differ by %d ms, so it has between %d and %d ms left: "+
 				"correct the clocks, which needs no restart, or start the other nodes", now.UpperUnixMs-now.LowerUnixMs, shortestMs, longestMs)
 		}
@@ -206,7 +206,7 @@ func (s *View) CheckHoldTimeouts(now ClockEstimate) error {
 // getRemainingMs returns the longest possible rest of the timeout of open, which has started. All wall clocks may be fast,
 // so they count only toward the margin, except in a backup below protocol version 4, which has none.
 func (s *View) getRemainingMs(open *hold, now ClockEstimate) int64 {
-	if s.hasSecrets {
+	if s.hasMargins {
 		return max(open.deadlineMs-s.estimateClockMs(open, now, func(wallOffset) int64 { return 0 }), overdueTimeoutMs)
 	}
 	return s.computeRemainingMs(open, now, now.LowerUnixMs)
@@ -225,7 +225,7 @@ func (s *View) computeRemainingMs(open *hold, now ClockEstimate, unixMs int64) i
 
 // computeMarginMs returns the part of remainingMs in which a Capture of open may be late.
 func (s *View) computeMarginMs(open *hold, now ClockEstimate, remainingMs int64) int64 {
-	if !s.hasSecrets || open.IsRefund() || remainingMs == overdueTimeoutMs {
+	if !s.hasMargins || open.IsRefund() || remainingMs == overdueTimeoutMs {
 		return 0
 	}
 	latestMs := s.estimateClockMs(open, now, func(before wallOffset) int64 { return before.computeLatestClockMs(now.UpperUnixMs, s.clock.Ms) })

@@ -39,7 +39,7 @@ func expectCaptureDeadline(t *testing.T, s *kvtest.Shard, capture *command.Comma
 
 func TestUncertaintyOfGapOutlastsCheckpoint(t *testing.T) {
 	const uncertaintyMs = 55_000
-	c := kvtest.NewCluster(t, 1, map[string]int64{"a": 1, "b": 0})
+	c := kvtest.NewLegacyCluster(t, 1, map[string]int64{"a": 1, "b": 0})
 	capture := openTestHold(c, 0)
 	advanceWithWallTime(c.Shards[0], 1, command.WallTime{UnixMs: kvtest.GapTestStartMs + uncertaintyMs, UncertaintyMs: uncertaintyMs})
 	c.ReloadShard(0)
@@ -50,7 +50,7 @@ func TestUncertaintyOfGapOutlastsCheckpoint(t *testing.T) {
 
 func TestUnloggedGapsAreBoundedAndReplicatedOnlyAtVersion4(t *testing.T) {
 	const holdCount, lostMs = payment.MaxUnloggedGaps + 10, 1000
-	c := kvtest.NewCluster(t, 1, map[string]int64{"a": holdCount, "b": 0})
+	c := kvtest.NewLegacyCluster(t, 1, map[string]int64{"a": holdCount, "b": 0})
 	var captures []*command.Command
 	for number := range int64(holdCount) {
 		captures = append(captures, openTestHold(c, int(number)))

@@ -66,7 +66,7 @@ func TestEveryPairOfClosingsMatchesTheMoney(t *testing.T) {
 
 // Until a leader has logged a Stamp, a replica of protocol version 2 may apply the same entries.
 func TestWholeCaptureKeepsItsFingerprintBeforeVersion3(t *testing.T) {
-	c, hold := &kvtest.Cluster{T: t, Shards: []*kvtest.Shard{kvtest.NewShard()}}, kvtest.WithKey("hold", kvtest.BuildTransfer("a", "b", 30, 5000))
+	c, hold := &kvtest.Cluster{T: t, Shards: []*kvtest.Shard{kvtest.NewLegacyShard()}}, kvtest.WithKey("hold", kvtest.BuildTransfer("a", "b", 30, 5000))
 	c.PutValue("a", "100")
 	c.Execute(hold)
 	capture := kvtest.DeriveCommand(command.Capture, hold, 0)
@@ -138,7 +138,7 @@ func TestResolveDoesNotTrustTheCancellationOfAForgottenHold(t *testing.T) {
 }
 
 func TestClosingCancelsAnyMissingHoldBeforeVersion3(t *testing.T) {
-	c, hold := &kvtest.Cluster{T: t, Shards: []*kvtest.Shard{kvtest.NewShard()}}, kvtest.WithKey("lost", kvtest.BuildTransfer("a", "b", 30, 5000))
+	c, hold := &kvtest.Cluster{T: t, Shards: []*kvtest.Shard{kvtest.NewLegacyShard()}}, kvtest.WithKey("lost", kvtest.BuildTransfer("a", "b", 30, 5000))
 	c.Shards[0].MarkRestored(t, kvtest.StartMs)
 	c.ExpectOutcome(kvtest.DeriveCommand(command.Void, hold, 0), "hold_not_found")
 	c.ExpectOutcome(kvtest.DeriveCommand(command.Resolve, hold, 0), "canceled")

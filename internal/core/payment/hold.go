@@ -98,6 +98,8 @@ func (s *State) ApplyClosing(request *command.Command, keyHash, version uint64, 
 		s.captureHold(open, request, closing, version, result)
 	case open != nil && !isPending:
 		s.returnHold(open, voidFingerprint, version).FillResult(result)
+	case !isClosed && s.legacy != nil:
+		*result = s.legacy.CloseMissingHold(*request, digest)
 	case !isClosed:
 		s.closeMissingHold(request, digest, result)
 	case first.Fingerprint == voidFingerprint && request.Kind == command.Void:
@@ -114,9 +116,12 @@ func (s *State) ApplyClosing(request *command.Command, keyHash, version uint64, 
 }
 
 // GetHoldFirstSentMs returns the first send of the hold that closing names. Without one, the hold is presumed to be
-// recent, as in protocol version 2, except in a restored shard, which can lack a hold of any age.
+// recent, except in a restored shard, which can lack a hold of any age.
 func (s *State) GetHoldFirstSentMs(closing *command.Command) int64 {
-	if closing.FirstSentMs == 0 && (s.transit.stampMs == 0 || !s.restore.IsRestored()) {
+	if s.legacy != nil {
+		return s.legacy.GetHoldFirstSentMs(closing.FirstSentMs)
+	}
+	if closing.FirstSentMs == 0 && !s.restore.IsRestored() {
 		return noDeadline
 	}
 	return closing.FirstSentMs
@@ -127,16 +132,16 @@ func (s *State) GetHoldFirstSentMs(closing *command.Command) int64 {
 func (s *State) closeMissingHold(closing *command.Command, digest outcome.Digest, result *command.Result) {
 	first, _, found, isForgettable := s.outcomes.FindEarlierWrite(digest, s.GetHoldFirstSentMs(closing))
 	switch {
-	case s.hasSecrets() && !closing.HasIdempotencyKey() && s.mayHaveLostClosing(digest):
+	case !closing.HasIdempotencyKey() && s.mayHaveLostClosing(digest):
 		refuseLostClosing(result)
 		return
-	case (!found || s.hasSecrets() && first.IsPresumedCancellation()) && isForgettable && closing.HasIdempotencyKey():
+	case (!found || first.IsPresumedCancellation()) && isForgettable && closing.HasIdempotencyKey():
 		result.SetError(command.StatusExpired, "idempotency_key has no hold, and a restore or idempotency_retention may have removed one: "+
 			"if it is recent, resend it first or pass its first_sent_at; an older one would apply again, so reconcile it by reading")
 		return
 	case !found && !isForgettable:
 		cancellation := outcome.First{Reason: command.ReasonCanceled}
-		if closing.HasIdempotencyKey() && closing.FirstSentMs == 0 && s.outcomes.GetIdempotencyHorizonMs() > 0 && s.transit.stampMs != 0 {
+		if closing.HasIdempotencyKey() && closing.FirstSentMs == 0 && s.outcomes.GetIdempotencyHorizonMs() > 0 {
 			cancellation.Fingerprint = outcome.PresumedCancellation
 		}
 		s.outcomes.RecordOutcome(&digest, cancellation, nil)
@@ -155,7 +160,7 @@ func (s *State) captureHold(open *hold, request *command.Command, closing outcom
 	if captured.Digest = closing; request.Capture.Amount > 0 {
 		captured.Amount = request.Capture.Amount
 	}
-	if captured.Amount == open.Amount && s.transit.stampMs != 0 {
+	if captured.Amount == open.Amount && (s.legacy == nil || s.legacy.MarksWholeCapture()) {
 		explicit := *request
 		explicit.Capture.Amount = open.Amount
 		captured.Fingerprint = markWholeCapture(s.outcomes.DigestRequest(&explicit, open.KeyHash).Fingerprint)

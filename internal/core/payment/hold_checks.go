@@ -10,38 +10,27 @@ import (
 	"bunting.example/wqkv/internal/core/outcome"
 )
 
-// AnswerClosedHold reports whether the identity of hold has a closing and no open hold, and then sets *result.
-// In the log, such a request would open a second hold if the record of the first were forgotten by then.
+// AnswerClosedHold reports whether the identity of hold has a closing, but no open hold and no outcome, and then sets *result.
+// In the log, such a request would open a second hold. Only a shard that was below protocol version 4 has such a closing.
 func (s *State) AnswerClosedHold(hold *command.Command, result *command.Result) bool {
 	digest := s.outcomes.DigestRequest(hold, command.HashKey(hold.Key))
-	if !s.outcomes.HasClosing(digest.Identity) || s.holds.byIdentity[digest.Identity] != nil {
+	if !s.outcomes.HasClosing(digest.Identity) {
 		return false
 	}
-	switch first, isPending, found, _ := s.outcomes.FindEarlierWrite(digest, 0); {
-	case !found:
+	_, _, found, _ := s.outcomes.FindEarlierWrite(digest, 0)
+	if !found {
 		result.SetError(command.StatusExpired, "the hold with this identity is closed, and its first outcome is forgotten: repeat its Capture or Void")
-	case s.hasSecrets() || isPending || first.Reason != command.ReasonNone:
-		return false
-	case first.Fingerprint != digest.Fingerprint:
-		outcome.RefuseReuse(hold, result)
-	default:
-		first.FillResult(result)
 	}
-	return true
+	return !found
 }
 
-// RefuseClosing reports whether closing names another key's hold, or one that may be forgotten, and then sets *result.
-// From protocol version 4, Apply refuses the latter, which a deposed leader cannot tell from a hold that its successor has opened.
+// RefuseClosing reports whether closing names the hold of another key, by an unkeyed identity, and then sets *result.
 func (s *State) RefuseClosing(closing *command.Command, result *command.Result) bool {
-	digest := s.outcomes.DigestRequest(closing, command.HashKey(closing.Key))
-	switch open := s.holds.byIdentity[digest.Identity]; {
-	case open != nil && !bytes.Equal(open.From, closing.Key):
-		result.SetError(command.StatusReused, "the identity was already used for a hold on another key with the same hash as `from`")
-	case open == nil && !s.hasSecrets() && !closing.HasIdempotencyKey() && !s.outcomes.HasClosing(digest.Identity) && s.mayHaveLostClosing(digest):
-		refuseLostClosing(result)
-	default:
+	open := s.findHold(closing)
+	if open == nil || bytes.Equal(open.From, closing.Key) {
 		return false
 	}
+	result.SetError(command.StatusReused, "the identity was already used for a hold on another key with the same hash as `from`")
 	return true
 }
 
@@ -58,7 +47,7 @@ func (s *State) mayHaveLostClosing(digest outcome.Digest) bool {
 	first, isPending, found, isForgettable := s.outcomes.FindEarlierWrite(digest, 0)
 	mayHaveOpened := !found && isForgettable || found && !isPending && first.Reason == command.ReasonNone
 	// A closing is kept for idempotency_retention, whatever its identity. A backup can have the outcome of a future request ID without its closing.
-	return mayHaveOpened && (s.outcomes.MayHaveForgottenClosing(digest.RequestMs) || s.restore.IsRestored() && (!found || s.hasSecrets()))
+	return mayHaveOpened && (s.outcomes.MayHaveForgottenClosing(digest.RequestMs) || s.restore.IsRestored())
 }
 
 func refuseLostClosing(result *command.Result) {

@@ -12,13 +12,13 @@ import (
 
 func TestMarginOutlastsBackupAndCheckpoint(t *testing.T) {
 	const skewMs = 5000
-	source := kvtest.NewCluster(t, 1, map[string]int64{"a": 1, "b": 0})
+	source := kvtest.NewLegacyCluster(t, 1, map[string]int64{"a": 1, "b": 0})
 	source.Shards[0].Execute(secret.Range{LastHash: 1<<64 - 1, Secret: secret.Secret{1}}.BuildCommand())
 	capture := openTestHold(source, 0)
 	advanceWithWallTime(source.Shards[0], 1, command.WallTime{UnixMs: kvtest.GapTestStartMs})
 	view := source.Shards[0].OpenView()
 	defer view.Release()
-	restored := kvtest.NewCluster(t, 1, nil)
+	restored := kvtest.NewLegacyCluster(t, 1, nil)
 	sendStep := func(step command.RestoreStep, records []byte) {
 		restored.ExpectOutcome(command.RestoreArguments{BackupID: 1, Step: step, Records: records, RetentionMs: kvtest.RetentionMs}.BuildCommand(), "applied")
 	}

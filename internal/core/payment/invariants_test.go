@@ -30,7 +30,7 @@ func TestBrokenInvariantsStopTheStore(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			secrets := new(secret.Ranges)
-			state := NewState(keys.NewState(secrets), outcome.NewState(secrets), secrets, nil)
+			state := NewState(keys.NewState(secrets), outcome.NewState(secrets), nil)
 			sent := state.transit.addTransfer(debit{Digest: outcome.Digest{Identity: outcome.Identity{Hash: 1}}, Amount: 10}, 1)
 			state.openHold(debit{Digest: outcome.Digest{Identity: outcome.Identity{Hash: 2}, RequestMs: outcome.Retained}, Amount: 10}, 0, 5000, new(command.Result))
 			state.OpenView()

@@ -7,7 +7,6 @@ import (
 	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/core/keys"
 	"bunting.example/wqkv/internal/core/outcome"
-	"bunting.example/wqkv/internal/core/secret"
 )
 
 // RestoreStatus says whether the shard's state comes from a backup.
@@ -28,26 +27,25 @@ type State struct {
 	wallClock            wallClock
 	// unloggedWallClock is nil unless the last applied Advance was below protocol version 4. Replicas can differ in it.
 	unloggedWallClock *wallClock
+	// legacy is nil from protocol version 5 on.
+	legacy LegacyRules
 	// scratch has the Value of the last result.
 	scratch []byte
 
 	// These belong to the store.
 	keys     *keys.State
 	outcomes *outcome.State
-	secrets  *secret.Ranges
 	restore  RestoreStatus
 }
 
 // NewState returns a state without payments, and makes it the open writes of outcomes.
-func NewState(keyState *keys.State, outcomes *outcome.State, secrets *secret.Ranges, restore RestoreStatus) *State {
-	s := &State{keys: keyState, outcomes: outcomes, secrets: secrets, restore: restore}
+func NewState(keyState *keys.State, outcomes *outcome.State, restore RestoreStatus) *State {
+	s := &State{keys: keyState, outcomes: outcomes, restore: restore}
 	outcomes.SetOpenWrites(s)
 	return s
 }
 
-func (s *State) hasSecrets() bool { return !s.secrets.IsEmpty() }
-
-// IsStamped reports that a Stamp has switched on the rules of protocol version 3.
+// IsStamped reports that the shard has applied a Stamp.
 func (s *State) IsStamped() bool { return s.transit.stampMs != 0 }
 
 // ApplyStamp makes unixMs the stamp of the transfers that follow.
@@ -70,6 +68,9 @@ func (s *State) FindHoldOutcome(id outcome.Identity) (first outcome.First, found
 	}
 	return open.getOutcome(), true
 }
+
+// HasOpenWrites implements outcome.OpenWrites.
+func (s *State) HasOpenWrites() bool { return s.HasHolds() || s.CountTransfers() > 0 }
 
 // Stats describes the holds and the transfers. Amounts stop at math.MaxInt64.
 type Stats struct {

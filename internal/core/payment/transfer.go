@@ -93,7 +93,7 @@ type transitState struct {
 	byIdentity      map[outcome.Identity]*Transfer
 	totals          debitTotals
 	stoppedCount    int
-	// stampMs is that of the last Stamp. It is 0 until protocol version 3, whose rules it switches on.
+	// stampMs is that of the last Stamp. A leader logs one before the first transfer of its term.
 	stampMs int64
 	// reported and reportedRelation describe the last pending result.
 	reported         *Transfer
@@ -185,11 +185,11 @@ func (s *State) reportPending(pending *Transfer, relation Relation, result *comm
 }
 
 // getLinkLimit returns the length at which an outbox is full.
-func (t *transitState) getLinkLimit() int {
+func (s *State) getLinkLimit() int {
 	switch {
-	case t.totals.count < maxShardTransfers:
+	case s.transit.totals.count < maxShardTransfers:
 		return command.MaxLinkTransfers
-	case t.stampMs == 0:
+	case s.legacy != nil && !s.legacy.ReservesLinkTransfers():
 		return 0
 	}
 	return reservedLinkTransfers
@@ -202,7 +202,7 @@ func (s *State) admitTransfer(destination quorum.ShardID, result *command.Result
 		*result = refuseDestination(destination, "disagrees with the shard of `from` after a rollback (see `wqkv status`)")
 	case link.isStalled:
 		*result = refuseDestination(destination, "is not answering")
-	case len(link.transfers) >= s.transit.getLinkLimit():
+	case len(link.transfers) >= s.getLinkLimit():
 		result.SetError(command.StatusExhausted, "too many transfers from the shard of `from` are in transit")
 		result.Refusal = command.RefusalTransitLimit
 	default:

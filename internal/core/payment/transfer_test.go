@@ -73,7 +73,7 @@ func TestFullLinksLeaveAReserveFromVersion3(t *testing.T) {
 	const fullLinkCount = payment.MaxShardTransfers / command.MaxLinkTransfers
 	c := &kvtest.Cluster{T: t}
 	for range fullLinkCount + 1 {
-		c.Shards = append(c.Shards, kvtest.NewShard())
+		c.Shards = append(c.Shards, kvtest.NewLegacyShard())
 	}
 	c.PutValue("a", "1000000")
 	transferCount := 0

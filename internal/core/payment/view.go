@@ -18,8 +18,8 @@ type View struct {
 	writtenOff []command.ReportedTransfer
 	clock      Clock
 	wallClock  wallClock
-	// hasSecrets means that the rules of protocol version 4 apply.
-	hasSecrets bool
+	// hasMargins is false below protocol version 4.
+	hasMargins bool
 }
 
 // OpenView audits s, and copies one pointer for each hold and each transfer.
@@ -31,7 +31,7 @@ func (s *State) OpenView() View {
 		writtenOff:  s.writtenOff,
 		clock:       s.GetClock(),
 		wallClock:   s.wallClock,
-		hasSecrets:  s.hasSecrets(),
+		hasMargins:  s.legacy == nil || s.legacy.HasHoldMargins(),
 	}
 }
 

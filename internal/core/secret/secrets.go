@@ -6,8 +6,6 @@
 // Invariants:
 //   - The ranges are sorted and disjoint. A key's secret never changes, except at the start of a restore.
 //   - The slice of ranges is replaced and never modified, so a view shares it.
-//
-// The first secret also switches on the store's other rules of version 4.
 package secret
 
 import (

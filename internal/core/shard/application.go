@@ -22,6 +22,7 @@ func (a *application) NoteStepDown() {
 	(*Shard)(a).abandonDeliveries()
 	a.clock.lastIndex, a.clock.query = 0, clockQuery{}
 	a.isSecretLogged = false
+	a.versionEntry = versionEntry{}
 }
 
 func (a *application) DiscardState() { (*Shard)(a).replaceStore(Checkpoint{}) }

@@ -85,8 +85,9 @@ type stateMachine struct {
 	job   ApplyJob
 	// hasJob is true from the start of a job until the next getStore.
 	hasJob bool
-	// dataBytesBeforeJob is the store's size when that job began.
-	dataBytesBeforeJob int64
+	// These are the store's when that job began.
+	dataBytesBeforeJob       int64
+	conversionIndexBeforeJob uint64
 }
 
 func (m *stateMachine) getStore() *kv.Store {
@@ -115,6 +116,14 @@ func (m *stateMachine) estimateDataBytes() int64 {
 	return m.store.CountDataBytes()
 }
 
+// estimateConversionIndex never waits for a job either.
+func (m *stateMachine) estimateConversionIndex() uint64 {
+	if m.hasJob {
+		return m.conversionIndexBeforeJob
+	}
+	return m.store.GetConversionIndex()
+}
+
 // BeginApplyJob deals with the committed entries that Flush has left unapplied. If it returns a
 // job, the driver should run that in the background. Call it on every tick: it finishes a job that has not begun, which bounds the backlog.
 func (s *Shard) BeginApplyJob() *ApplyJob {
@@ -135,6 +144,7 @@ func (s *Shard) BeginApplyJob() *ApplyJob {
 	job.mutex.Lock()
 	defer job.mutex.Unlock()
 	s.machine.hasJob, s.machine.dataBytesBeforeJob = true, s.machine.store.CountDataBytes()
+	s.machine.conversionIndexBeforeJob = s.machine.store.GetConversionIndex()
 	job.store, job.firstIndex = s.machine.store, s.GetAppliedIndex()+1
 	job.entries = s.replica.TakeCommittedRange(job.entries, s.GetAppliedIndex()+uint64(count))
 	job.keyHashes = append(job.keyHashes[:0], s.unapplied.list()[:count]...)

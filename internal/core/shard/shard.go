@@ -83,6 +83,7 @@ type Shard struct {
 	cancellationsAtLimit int
 	// isSecretLogged means that this leader's log gives every key a secret.
 	isSecretLogged bool
+	versionEntry   versionEntry
 	reads
 	writes
 }
@@ -132,6 +133,7 @@ func (s *Shard) Flush() {
 	if s.mustApply() {
 		s.applyEntries()
 	}
+	s.proposeVersion()
 	s.routeQueuedWrites()
 	s.replica.Flush()
 	s.advanceTurns()
@@ -176,10 +178,11 @@ type Inspection struct {
 	replica.Inspection
 	CheckpointID uint64
 	// HasPendingJob means that AppliedIndex counts entries that the store does not contain yet.
-	HasPendingJob bool
+	HasPendingJob         bool
+	HasOutdatedCheckpoint bool
 }
 
 // Inspect changes nothing, unlike GetStatus, which finishes a pending job.
 func (s *Shard) Inspect() Inspection {
-	return Inspection{s.replica.Inspect(), s.checkpoint.id, s.IsLoading() || s.machine.hasJob && s.machine.job.isPending()}
+	return Inspection{s.replica.Inspect(), s.checkpoint.id, s.IsLoading() || s.machine.hasJob && s.machine.job.isPending(), s.HasOutdatedCheckpoint()}
 }

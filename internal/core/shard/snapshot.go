@@ -20,8 +20,11 @@ type writePause struct {
 
 func (s *Shard) isPaused() bool { return s.env.Now < s.pause.deadline }
 
-// canProposeChange reports whether the leader may now log an entry that would invalidate a snapshot.
-func (s *Shard) canProposeChange() bool { return s.replica.CanPropose() && !s.isPaused() }
+// canProposeChange reports whether the leader may now log an entry that would invalidate a snapshot,
+// or whose rules depend on the protocol version.
+func (s *Shard) canProposeChange() bool {
+	return s.replica.CanPropose() && !s.isPaused() && s.isVersionSettled()
+}
 
 // beginSnapshotStep returns the entry to propose for a validated Snapshot command.
 func (s *Shard) beginSnapshotStep(body []byte) []byte {

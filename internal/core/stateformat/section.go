@@ -33,6 +33,12 @@ const (
 	FutureRequestSection        SectionTag = 28
 )
 
+// These sections need protocol version 5.
+const (
+	VersionSection        SectionTag = 32
+	UnkeyedRecordsSection SectionTag = 33
+)
+
 // YieldSection takes one section, whose payload is valid until it returns. It returns false to end the iteration,
 // and so does every function that takes it.
 type YieldSection = func(tag SectionTag, payload []byte) bool

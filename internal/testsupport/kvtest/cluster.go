@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"testing"
 
+	"bunting.example/wqkv/internal/base/protocol"
 	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/core/kv"
 	"bunting.example/wqkv/internal/core/payment"
@@ -20,21 +21,39 @@ const (
 
 // Cluster is the data shards of a cluster. Its methods do what their leaders would.
 type Cluster struct {
-	T                reporter
+	T                Reporter
 	Shards           []*Shard
 	ClockMs, stampMs int64
 }
 
-func NewCluster(t reporter, shardCount int, balances map[string]int64) *Cluster {
+// NewCluster returns the shards of a new cluster, with balances.
+func NewCluster(t Reporter, shardCount int, balances map[string]int64) *Cluster {
+	return buildCluster(t, shardCount, balances, func(index int) *Shard {
+		return &Shard{Store: NewStore(buildSecretRange(index, shardCount, 0xff))}
+	})
+}
+
+// NewLegacyCluster is NewCluster at protocol version 3. SetSecrets takes it to version 4.
+func NewLegacyCluster(t Reporter, shardCount int, balances map[string]int64) *Cluster {
+	return buildCluster(t, shardCount, balances, func(int) *Shard { return NewLegacyShard() })
+}
+
+func buildCluster(t Reporter, shardCount int, balances map[string]int64, buildShard func(index int) *Shard) *Cluster {
 	c := &Cluster{T: t}
-	for range shardCount {
-		c.Shards = append(c.Shards, NewShard())
+	for index := range shardCount {
+		c.Shards = append(c.Shards, buildShard(index))
 	}
 	c.StampShards()
 	for key, balance := range balances {
 		c.PutValue(key, strconv.FormatInt(balance, 10))
 	}
 	return c
+}
+
+func buildSecretRange(index, shardCount int, seed byte) secret.Range {
+	own := secret.Range{Secret: secret.Secret{seed, byte(index)}}
+	own.FirstHash, own.LastHash = command.GetHashRange(quorum.ShardID(index+1), shardCount)
+	return own
 }
 
 // StampShards starts a new term in every shard.
@@ -284,9 +303,7 @@ func (c *Cluster) AwaitOutcome(request command.Command) command.Result {
 }
 
 func (c *Cluster) SetSecret(index int, seed byte) {
-	own := secret.Range{Secret: secret.Secret{seed, byte(index)}}
-	own.FirstHash, own.LastHash = command.GetHashRange(quorum.ShardID(index+1), len(c.Shards))
-	c.Shards[index].Execute(own.BuildCommand())
+	c.Shards[index].Execute(buildSecretRange(index, len(c.Shards), seed).BuildCommand())
 }
 
 // SetSecrets gives every shard a new secret, and reloads it.
@@ -305,7 +322,11 @@ func (c *Cluster) ListRecordShards(record kv.Record) []*Shard {
 // RestoreInto replaces the shards by shardCount new ones with their backup. No credit may be unsettled.
 func (c *Cluster) RestoreInto(shardCount int) {
 	previous := c.Shards
-	c.Shards = NewCluster(c.T, shardCount, nil).Shards
+	if previous[0].GetVersion() < protocol.Version5 {
+		c.Shards = NewLegacyCluster(c.T, shardCount, nil).Shards
+	} else {
+		c.Shards = NewCluster(c.T, shardCount, nil).Shards
+	}
 	runStep := func(shards []*Shard, step command.RestoreStep, value []byte) {
 		for _, shard := range shards {
 			request := command.RestoreArguments{
@@ -325,6 +346,7 @@ func (c *Cluster) RestoreInto(shardCount int) {
 	runStep(c.Shards, command.RestoreBegin, nil)
 	for _, shard := range previous {
 		view := shard.OpenView()
+		view.IterateRecords(restoreRecord)
 		view.Range(func(key, value []byte, _ uint64) bool {
 			c.Execute(command.Command{
 				Kind: command.Import, Key: key, Value: value, RequestID: command.NewRequestID(),
@@ -332,7 +354,6 @@ func (c *Cluster) RestoreInto(shardCount int) {
 			})
 			return true
 		})
-		view.IterateRecords(restoreRecord)
 		for _, unsettled := range view.Payments.GetTransfers() {
 			restoreRecord(kv.Record(unsettled.BuildRecord(false)))
 		}

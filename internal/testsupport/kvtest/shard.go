@@ -5,15 +5,18 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"math"
 	"slices"
 	"testing"
 
+	"bunting.example/wqkv/internal/base/protocol"
 	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/core/kv"
+	"bunting.example/wqkv/internal/core/secret"
 )
 
-// reporter is the part of testing.TB that rapid.T also implements.
-type reporter interface {
+// Reporter is the part of testing.TB that rapid.T also implements.
+type Reporter interface {
 	Helper()
 	Fatalf(format string, args ...any)
 }
@@ -24,7 +27,27 @@ type Shard struct {
 	Index uint64
 }
 
-func NewShard() *Shard { return &Shard{Store: kv.NewStore()} }
+// NewShard returns an empty shard of a new cluster, with one secret for all keys.
+func NewShard() *Shard {
+	return &Shard{Store: NewStore(secret.Range{LastHash: math.MaxUint64, Secret: secret.Secret{0xff}})}
+}
+
+// NewLegacyShard returns an empty shard with the rules of protocol version 2.
+func NewLegacyShard() *Shard { return &Shard{Store: kv.NewStore()} }
+
+// NewStore returns an empty store of a new cluster. Its next entry may have the index 1.
+func NewStore(own secret.Range) *kv.Store {
+	store := kv.NewStore()
+	for _, entry := range []command.Command{BuildSetVersion(), own.BuildCommand()} {
+		store.Apply(1, entry.AppendTo(nil), 0, new(command.Result))
+	}
+	return store
+}
+
+// BuildSetVersion returns the entry that converts a store to the latest protocol version.
+func BuildSetVersion() command.Command {
+	return command.SetVersionArguments{Version: protocol.Latest}.BuildCommand()
+}
 
 func (s *Shard) Execute(request command.Command) command.Result {
 	// Stale fields show up if the store does not overwrite the result.
@@ -54,7 +77,7 @@ func (s *Shard) DeleteKey(key []byte) {
 	s.Execute(command.Command{Kind: command.Delete, Key: key, RequestID: id, Condition: command.Condition{Overwrite: true}})
 }
 
-func (s *Shard) ScanPage(t reporter, prefix string, cursor uint64, limit uint32) command.ScanPage {
+func (s *Shard) ScanPage(t Reporter, prefix string, cursor uint64, limit uint32) command.ScanPage {
 	t.Helper()
 	var page command.ScanPage
 	result := s.Execute(command.Command{
@@ -70,7 +93,7 @@ func (s *Shard) ScanPage(t reporter, prefix string, cursor uint64, limit uint32)
 	return page
 }
 
-func (s *Shard) ScanAll(t reporter, prefix string, limit uint32) []command.ScanEntry {
+func (s *Shard) ScanAll(t Reporter, prefix string, limit uint32) []command.ScanEntry {
 	t.Helper()
 	var entries []command.ScanEntry
 	for page := (command.ScanPage{}); !page.Done; {
@@ -88,7 +111,7 @@ func ComputeStoreDigest(s *kv.Store) uint64 {
 	return view.Digest()
 }
 
-func EncodeView(t reporter, view *kv.View) []byte {
+func EncodeView(t Reporter, view *kv.View) []byte {
 	t.Helper()
 	var stream bytes.Buffer
 	if size, err := view.WriteTo(&stream); err != nil || size != int64(stream.Len()) {
@@ -97,7 +120,7 @@ func EncodeView(t reporter, view *kv.View) []byte {
 	return stream.Bytes()
 }
 
-func DecodeStore(t reporter, stream []byte) *kv.Store {
+func DecodeStore(t Reporter, stream []byte) *kv.Store {
 	t.Helper()
 	store, err := kv.ReadStore(bytes.NewReader(stream))
 	if err != nil {
@@ -115,7 +138,7 @@ func ListEntries(view *kv.View) []command.ScanEntry {
 	return entries
 }
 
-func AssertEntries(t reporter, actual, expected []command.ScanEntry) {
+func AssertEntries(t Reporter, actual, expected []command.ScanEntry) {
 	t.Helper()
 	if !slices.EqualFunc(actual, expected, func(a, b command.ScanEntry) bool {
 		return bytes.Equal(a.Key, b.Key) && bytes.Equal(a.Value, b.Value) && a.Version == b.Version
@@ -124,7 +147,7 @@ func AssertEntries(t reporter, actual, expected []command.ScanEntry) {
 	}
 }
 
-func AssertResult(t reporter, actual, expected command.Result) {
+func AssertResult(t Reporter, actual, expected command.Result) {
 	t.Helper()
 	actual.Message = ""
 	if !bytes.Equal(actual.AppendTo(nil), expected.AppendTo(nil)) {

@@ -31,14 +31,14 @@ func JoinBlocks(blocks [][]byte) []byte {
 }
 
 // editBlocks replaces the store by one that is read from its edited stream.
-func (s *Shard) editBlocks(t reporter, edit func(blocks [][]byte) [][]byte) {
+func (s *Shard) editBlocks(t Reporter, edit func(blocks [][]byte) [][]byte) {
 	view := s.OpenView()
 	defer view.Release()
 	s.Store = DecodeStore(t, JoinBlocks(edit(SplitBlocks(EncodeView(t, view)))))
 }
 
 // DropRequestOutcomes removes the outcomes of request IDs, and raises no horizon.
-func (s *Shard) DropRequestOutcomes(t reporter) {
+func (s *Shard) DropRequestOutcomes(t Reporter) {
 	s.editBlocks(t, func(blocks [][]byte) [][]byte {
 		header := codec.NewReader(blocks[1])
 		fields := [...]uint64{header.Uvarint(), header.Uvarint(), header.Uvarint(), 0}
@@ -58,7 +58,7 @@ func (s *Shard) DropRequestOutcomes(t reporter) {
 }
 
 // MarkRestored makes the store look restored from a backup that lacks the idempotency keys before horizonMs.
-func (s *Shard) MarkRestored(t reporter, horizonMs int64) {
+func (s *Shard) MarkRestored(t Reporter, horizonMs int64) {
 	s.editBlocks(t, func(blocks [][]byte) [][]byte {
 		return slices.Insert(blocks, len(blocks)-1, []byte{byte(stateformat.RestoreSection)}, codec.AppendBool(codec.AppendUint64(nil, 1), true))
 	})

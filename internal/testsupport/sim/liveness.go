@@ -137,6 +137,9 @@ func (c *cluster) runConvergencePhase() {
 		if unfinished := c.findUnfinishedPayment(); unfinished != "" {
 			return unfinished
 		}
+		if unfinished := c.findUnfinishedUpgrade(); unfinished != "" {
+			return unfinished
+		}
 		if c.now-c.lastMessageAt < idleDuration {
 			return "replicas still exchange messages"
 		}

@@ -161,6 +161,7 @@ func (o *shardOracle) applyCommand(entry *logEntry) {
 	var result command.Result
 	requireNoError("decode a committed command", request.Decode(entry.payload))
 	index := entry.position.Index
+	o.checkVersion(&request, index)
 	o.store.Apply(index, entry.payload, command.HashKey(request.Key), &result)
 	entry.digest = computeDigest(o.store.OpenView())
 	switch request.Kind {

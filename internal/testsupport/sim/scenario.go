@@ -59,6 +59,8 @@ type scenario struct {
 	refusesStateCopies bool
 	// protocolVersion is that of the first map, or zero for the latest.
 	protocolVersion protocol.Version
+	// raisesVersion makes the fault phase raise it to the latest.
+	raisesVersion bool
 	// reweightInterval is zero if no tables are forced.
 	reweightInterval time.Duration
 }

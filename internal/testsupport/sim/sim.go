@@ -47,7 +47,11 @@ func Run(seed uint64, trace io.Writer) (Result, error) {
 		} else if isTrustSeed(seed) {
 			configureTrust(&s)
 		}
+		if seed%upgradeSeedInterval == 0 {
+			configureUpgrade(&s)
+		}
 		c.start(s)
+		c.scheduleUpgrade()
 		c.runFaultPhase()
 		c.runQuorumPhase()
 		c.runConvergencePhase()

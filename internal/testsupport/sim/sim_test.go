@@ -24,6 +24,7 @@ func TestFixedSeeds(t *testing.T) {
 		"answer: unknown", "answer: unavailable", "answer: expired", "answer: resource_exhausted",
 		"router: write reported as never applied", "router: unknown write resent", "router: write relayed", "update from an unapplied value",
 		"checkpoints", "log truncations", "state copies installed", "horizon raised", "repeated request in the log",
+		"version set in a shard with outcomes", "version set in a shard with holds or transfers",
 		"replayed rejection", "canceled request in the log", "resolved as applied", "resolved as rejected", "resolved as canceled", "resolved as expired",
 		"transfer across shards", "credit failed", "repeated credit in the log",
 		"void: hold_captured", "void: destination_not_found",

@@ -1,0 +1,98 @@
+package kv
+
+// A store starts with the rules of protocol versions 1 to 4, since an empty one may replay an old log. A SetVersion ends
+// them. Every replica converts its state at that index, so no conversion may depend on anything but the entry and the state.
+
+import (
+	"bunting.example/wqkv/internal/base/codec"
+	"bunting.example/wqkv/internal/base/protocol"
+	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/core/kv/legacy"
+	"bunting.example/wqkv/internal/core/secret"
+)
+
+// versionState says which rules apply to the next entry.
+type versionState struct {
+	// version is that of the last SetVersion, and protocol.Version4 before the first.
+	version protocol.Version
+	// legacy is nil from protocol.Version5 on.
+	legacy *legacy.Rules
+	// hasHistory means that the store was read from a stream, or has applied an entry other than a SetVersion.
+	// Neither it nor conversionIndex is replicated.
+	hasHistory bool
+	// conversionIndex is that of the last SetVersion that this store applied after hasHistory was set, or 0.
+	conversionIndex uint64
+}
+
+// GetVersion returns the protocol version whose rules apply to the next entry. protocol.Version4 also stands for the earlier ones.
+func (s *Store) GetVersion() protocol.Version { return s.version }
+
+// GetVersion is that of the store.
+func (s *View) GetVersion() protocol.Version { return s.version }
+
+// GetConversionIndex returns the index that a checkpoint must reach to replace all state and entries of an earlier version, or 0.
+func (s *Store) GetConversionIndex() uint64 { return s.conversionIndex }
+
+func (s *Store) setLegacyRules() {
+	s.version = protocol.Version4
+	s.legacy = &legacy.Rules{Keys: s.keys, Outcomes: s.outcomes, Payments: s.payments, Secrets: &s.secrets, Restore: &s.restore}
+	s.outcomes.SetLegacyRules(s.legacy, &legacy.Identities{Outcomes: s.outcomes})
+	s.payments.SetLegacyRules(s.legacy)
+}
+
+// raiseVersion selects the rules of version, and converts nothing.
+func (s *Store) raiseVersion(version protocol.Version) {
+	s.version = version
+	s.legacy = nil
+	s.outcomes.DropLegacyRules()
+	s.payments.DropLegacyRules()
+}
+
+// applySetVersion also runs during a restore. A repeat changes nothing.
+func (s *Store) applySetVersion(index uint64, arguments command.SetVersionArguments) {
+	if arguments.Version <= s.version {
+		return
+	}
+	if !s.isNew() {
+		s.legacy.PrepareSecret() // an idle shard can get its first secret after this entry
+	}
+	s.raiseVersion(arguments.Version)
+	s.outcomes.ConvertToVersion5(arguments)
+	if s.hasHistory {
+		s.conversionIndex = index
+	}
+}
+
+// isNew reports that the shard has never had a key, a payment or an outcome. Unlike hasHistory, it is equal on all replicas.
+func (s *Store) isNew() bool {
+	return s.isEmpty() && !s.outcomes.HasAnswered() && s.restore.backupID == 0
+}
+
+func (s *Store) loadVersion(fields *codec.Reader) {
+	version := protocol.Version(fields.Byte())
+	if version <= s.version || version > protocol.Latest {
+		fields.Fail()
+		return
+	}
+	s.raiseVersion(version)
+}
+
+func (s *Store) applySetSecret(encoded []byte) {
+	reader := codec.NewReader(encoded)
+	added := secret.ReadRange(&reader)
+	if reader.Err() != nil {
+		return
+	}
+	if s.legacy != nil {
+		s.legacy.PrepareSecret()
+	}
+	s.addSecret(added)
+}
+
+// addSecret gives the secret of added to each of its keys that has none. Their records so far are unkeyed.
+func (s *Store) addSecret(added secret.Range) {
+	if s.NeedsSecret(added) {
+		s.outcomes.SuspectUnkeyedRecords()
+		s.secrets.AddRange(added)
+	}
+}
