@@ -2,6 +2,8 @@ package payment
 
 import (
 	"container/heap"
+	"slices"
+	"sort"
 
 	"bunting.example/wqkv/internal/base/sliceutil"
 	"bunting.example/wqkv/internal/core/outcome"
@@ -64,15 +66,27 @@ func (t *holdTable) startTimeouts(clockMs int64) {
 	}
 }
 
-// listDue returns up to limit holds whose deadline is not after clockMs.
+// listDue returns up to limit holds whose deadline is not after clockMs, earliest first, so that a backlog starves none.
 func (t *holdTable) listDue(clockMs int64, limit int) (due []*hold) {
-	for indexes := []int{0}; len(indexes) > 0 && len(due) < limit; {
-		index := indexes[len(indexes)-1]
-		if indexes = indexes[:len(indexes)-1]; index < len(t.byDeadline) && t.byDeadline[index].deadlineMs <= clockMs {
-			if indexes = append(indexes, 2*index+1, 2*index+2); t.byDeadline[index].isDue(clockMs) {
-				due = append(due, t.byDeadline[index])
-			}
+	// candidates has the indexes whose parent in the heap was visited, latest deadline first.
+	var candidates []int
+	addCandidate := func(index int) {
+		if index >= len(t.byDeadline) || t.byDeadline[index].deadlineMs > clockMs {
+			return
 		}
+		// A hold goes after those with its deadline, so many equal deadlines move few elements.
+		position := sort.Search(len(candidates), func(position int) bool { return t.byDeadline.Less(candidates[position], index) })
+		candidates = slices.Insert(candidates, position, index)
+	}
+	addCandidate(0)
+	for len(candidates) > 0 && len(due) < limit {
+		index := candidates[len(candidates)-1]
+		candidates = candidates[:len(candidates)-1]
+		if t.byDeadline[index].isDue(clockMs) {
+			due = append(due, t.byDeadline[index])
+		}
+		addCandidate(2*index + 1)
+		addCandidate(2*index + 2)
 	}
 	return due
 }
