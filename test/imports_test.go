@@ -50,6 +50,7 @@ var stateLayers = [][]string{
 	{"internal/core/secret"},
 	{"internal/core/keys", "internal/core/outcome"},
 	{"internal/core/payment"},
+	{"internal/core/kv/legacy"},
 	{"internal/core/kv"},
 }
 
@@ -69,7 +70,19 @@ func TestImportsPointOneWay(t *testing.T) {
 func TestDeterministicCoreImportsNoIO(t *testing.T) {
 	imports := listPackages(t, "Imports")
 	for _, name := range []string{"quorum", "replica", "shard", "health", "planner", "engine", "event",
-		"kv", "keys", "outcome", "payment", "secret", "stateformat"} {
+		"kv", "kv/legacy", "keys", "outcome", "payment", "secret", "stateformat"} {
 		requireNoImport(t, imports, "internal/core/"+name, "os", "net", "net/http", "syscall", "crypto/rand", "internal/network/transport")
+	}
+}
+
+func TestCodeForEarlierReleasesHasOneImporter(t *testing.T) {
+	expected := map[string]string{"internal/core/kv/legacy": "internal/core/kv", "internal/migrate": "internal/tools/backup"}
+	imports := listPackages(t, "Imports")
+	for imported, allowed := range expected {
+		for importer := range imports {
+			if importer != allowed {
+				requireNoImport(t, imports, importer, imported)
+			}
+		}
 	}
 }

@@ -10,6 +10,7 @@ import (
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
 	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/core/payment"
+	"bunting.example/wqkv/internal/migrate"
 	"bunting.example/wqkv/internal/testsupport/storetest"
 )
 
@@ -72,11 +73,12 @@ func TestBackupWithRepeatedProofsRestoresExactSum(t *testing.T) {
 
 func TestOlderCommandMisreadsNoProofsOfCurrentNodes(t *testing.T) {
 	for index, store := range generateTransfers(0).Stores {
-		var evidence repairEvidence
+		var repair migrate.UnmatchedBackup
+		repair.BeginShards(1)
 		for _, part := range listParts(store, false) {
-			evidence.collectEvidence(part, map[string]bool{"account/0": true})
+			addRepairEvidence(&repair, 0, part)
 		}
-		if evidence.hasMisreadProofs {
+		if repair.HasMisreadProofs(0) {
 			t.Errorf("the proofs of shard %d count as misread, although none is repeated", index+1)
 		}
 	}
@@ -146,5 +148,23 @@ func TestTransferWithForgottenAnswerRestoresAsExpired(t *testing.T) {
 		if result := restoreIntoStore(t, opened).ApplyWrite("rejected", command.Command{Kind: command.Resolve, Key: []byte(payer)}); result.Reason != command.ReasonExpired {
 			t.Errorf("isLegacy %t: Resolve of a rejected transfer returned %+v, expected the reason expired", isLegacy, result)
 		}
+	}
+}
+
+// TestNewClusterRunsNoLegacyCode, in test/mutation, also runs this.
+func TestUnmatchedBackupOfThisReleaseIsNotRepaired(t *testing.T) {
+	c := storetest.NewCluster(2)
+	payer, payee := c.FindKey(1, "payer"), c.FindKey(2, "payee")
+	c.PutValue(payer, "100")
+	c.PutValue(payee, "0")
+	earlyCopy := listParts(c.Stores[0], false)
+	c.FinishTransfer(c.DebitTransfer("", payer, payee, 10))
+	directory, _ := writeBackup(t, false, earlyCopy, listParts(c.Stores[1], false))
+	opened := openBackup(t, directory)
+	if unmatched := opened.Manifest.Unmatched; unmatched == nil || unmatched.CreditOnlyCount != 1 || unmatched.MisreadCount != 0 {
+		t.Fatalf("the manifest reports %+v, expected one credit without its debit", unmatched)
+	}
+	if totals := sumShards(t, restoreIntoStore(t, opened), false); totals.Sum != "110" {
+		t.Errorf("the restored sum is %s, expected 110", totals.Sum)
 	}
 }

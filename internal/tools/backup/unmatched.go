@@ -19,7 +19,7 @@ type Unmatched struct {
 	Links []payment.UnmatchedLink `json:"links"`
 	// MissingShards had no replica during a salvage, and are empty in the backup.
 	MissingShards []int `json:"missing_shards,omitempty"`
-	// MisreadCount is the part of CreditOnlyCount that Open attributes to misread proofs; see repair.go. No manifest file has it.
+	// MisreadCount is the part of CreditOnlyCount that Open attributes to misread proofs; see package migrate. No manifest file has it.
 	MisreadCount int `json:"misread,omitempty"`
 }
 
