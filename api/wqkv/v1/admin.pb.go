@@ -137,6 +137,264 @@ func (x *ClusterSettings) GetForRestore() bool {
 	return false
 }
 
+type GetSettingsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetSettingsRequest) Reset() {
+	*x = GetSettingsRequest{}
+	mi := &file_wqkv_v1_admin_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetSettingsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetSettingsRequest) ProtoMessage() {}
+
+func (x *GetSettingsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_wqkv_v1_admin_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetSettingsRequest.ProtoReflect.Descriptor instead.
+func (*GetSettingsRequest) Descriptor() ([]byte, []int) {
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{1}
+}
+
+type SetSettingsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The new values by name, such as "api_version": "5".
+	Values        map[string]string `protobuf:"bytes,1,rep,name=values,proto3" json:"values,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetSettingsRequest) Reset() {
+	*x = SetSettingsRequest{}
+	mi := &file_wqkv_v1_admin_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetSettingsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetSettingsRequest) ProtoMessage() {}
+
+func (x *SetSettingsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_wqkv_v1_admin_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetSettingsRequest.ProtoReflect.Descriptor instead.
+func (*SetSettingsRequest) Descriptor() ([]byte, []int) {
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *SetSettingsRequest) GetValues() map[string]string {
+	if x != nil {
+		return x.Values
+	}
+	return nil
+}
+
+type Setting struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Value string                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	// False if the value is fixed at Init.
+	Changeable    bool   `protobuf:"varint,3,opt,name=changeable,proto3" json:"changeable,omitempty"`
+	Description   string `protobuf:"bytes,4,opt,name=description,proto3" json:"description,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Setting) Reset() {
+	*x = Setting{}
+	mi := &file_wqkv_v1_admin_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Setting) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Setting) ProtoMessage() {}
+
+func (x *Setting) ProtoReflect() protoreflect.Message {
+	mi := &file_wqkv_v1_admin_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Setting.ProtoReflect.Descriptor instead.
+func (*Setting) Descriptor() ([]byte, []int) {
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Setting) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Setting) GetValue() string {
+	if x != nil {
+		return x.Value
+	}
+	return ""
+}
+
+func (x *Setting) GetChangeable() bool {
+	if x != nil {
+		return x.Changeable
+	}
+	return false
+}
+
+func (x *Setting) GetDescription() string {
+	if x != nil {
+		return x.Description
+	}
+	return ""
+}
+
+type SettingList struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Settings      []*Setting             `protobuf:"bytes,1,rep,name=settings,proto3" json:"settings,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SettingList) Reset() {
+	*x = SettingList{}
+	mi := &file_wqkv_v1_admin_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SettingList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SettingList) ProtoMessage() {}
+
+func (x *SettingList) ProtoReflect() protoreflect.Message {
+	mi := &file_wqkv_v1_admin_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SettingList.ProtoReflect.Descriptor instead.
+func (*SettingList) Descriptor() ([]byte, []int) {
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *SettingList) GetSettings() []*Setting {
+	if x != nil {
+		return x.Settings
+	}
+	return nil
+}
+
+// OldFormUse counts the accepted requests in one form that api_version 5 refuses.
+type OldFormUse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// transfer_with_hold_timeout, capture_without_amount, resolve_by_key or decimal_value.
+	Form string `protobuf:"bytes,1,opt,name=form,proto3" json:"form,omitempty"`
+	// The attempts since the nodes started. A retry or a redirect is a further attempt.
+	Count uint64 `protobuf:"varint,2,opt,name=count,proto3" json:"count,omitempty"`
+	// The time since the latest of them.
+	IdleSeconds   float64 `protobuf:"fixed64,3,opt,name=idle_seconds,json=idleSeconds,proto3" json:"idle_seconds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OldFormUse) Reset() {
+	*x = OldFormUse{}
+	mi := &file_wqkv_v1_admin_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OldFormUse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OldFormUse) ProtoMessage() {}
+
+func (x *OldFormUse) ProtoReflect() protoreflect.Message {
+	mi := &file_wqkv_v1_admin_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OldFormUse.ProtoReflect.Descriptor instead.
+func (*OldFormUse) Descriptor() ([]byte, []int) {
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *OldFormUse) GetForm() string {
+	if x != nil {
+		return x.Form
+	}
+	return ""
+}
+
+func (x *OldFormUse) GetCount() uint64 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+func (x *OldFormUse) GetIdleSeconds() float64 {
+	if x != nil {
+		return x.IdleSeconds
+	}
+	return 0
+}
+
 type GetNodeInfoRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -145,7 +403,7 @@ type GetNodeInfoRequest struct {
 
 func (x *GetNodeInfoRequest) Reset() {
 	*x = GetNodeInfoRequest{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[1]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -157,7 +415,7 @@ func (x *GetNodeInfoRequest) String() string {
 func (*GetNodeInfoRequest) ProtoMessage() {}
 
 func (x *GetNodeInfoRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[1]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -170,7 +428,7 @@ func (x *GetNodeInfoRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeInfoRequest.ProtoReflect.Descriptor instead.
 func (*GetNodeInfoRequest) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{1}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{6}
 }
 
 type NodeInfo struct {
@@ -208,7 +466,7 @@ type NodeInfo struct {
 
 func (x *NodeInfo) Reset() {
 	*x = NodeInfo{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[2]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -220,7 +478,7 @@ func (x *NodeInfo) String() string {
 func (*NodeInfo) ProtoMessage() {}
 
 func (x *NodeInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[2]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -233,7 +491,7 @@ func (x *NodeInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeInfo.ProtoReflect.Descriptor instead.
 func (*NodeInfo) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{2}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *NodeInfo) GetName() string {
@@ -366,7 +624,7 @@ type InitRequest struct {
 
 func (x *InitRequest) Reset() {
 	*x = InitRequest{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[3]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -378,7 +636,7 @@ func (x *InitRequest) String() string {
 func (*InitRequest) ProtoMessage() {}
 
 func (x *InitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[3]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -391,7 +649,7 @@ func (x *InitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitRequest.ProtoReflect.Descriptor instead.
 func (*InitRequest) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{3}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *InitRequest) GetAddresses() []string {
@@ -423,7 +681,7 @@ type InitResponse struct {
 
 func (x *InitResponse) Reset() {
 	*x = InitResponse{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[4]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -435,7 +693,7 @@ func (x *InitResponse) String() string {
 func (*InitResponse) ProtoMessage() {}
 
 func (x *InitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[4]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -448,7 +706,7 @@ func (x *InitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitResponse.ProtoReflect.Descriptor instead.
 func (*InitResponse) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{4}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *InitResponse) GetClusterId() uint64 {
@@ -496,7 +754,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[5]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -508,7 +766,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[5]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -521,7 +779,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{5}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Member) GetNode() string {
@@ -588,7 +846,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[6]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -600,7 +858,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[6]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -613,7 +871,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{6}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ShardStatus) GetShard() uint32 {
@@ -825,7 +1083,7 @@ type PeerHealth struct {
 
 func (x *PeerHealth) Reset() {
 	*x = PeerHealth{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[7]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -837,7 +1095,7 @@ func (x *PeerHealth) String() string {
 func (*PeerHealth) ProtoMessage() {}
 
 func (x *PeerHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[7]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -850,7 +1108,7 @@ func (x *PeerHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerHealth.ProtoReflect.Descriptor instead.
 func (*PeerHealth) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{7}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *PeerHealth) GetNode() string {
@@ -925,7 +1183,7 @@ type Suppression struct {
 
 func (x *Suppression) Reset() {
 	*x = Suppression{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[8]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -937,7 +1195,7 @@ func (x *Suppression) String() string {
 func (*Suppression) ProtoMessage() {}
 
 func (x *Suppression) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[8]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -950,7 +1208,7 @@ func (x *Suppression) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Suppression.ProtoReflect.Descriptor instead.
 func (*Suppression) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{8}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Suppression) GetChange() string {
@@ -995,7 +1253,7 @@ type BlockedMove struct {
 
 func (x *BlockedMove) Reset() {
 	*x = BlockedMove{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[9]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1007,7 +1265,7 @@ func (x *BlockedMove) String() string {
 func (*BlockedMove) ProtoMessage() {}
 
 func (x *BlockedMove) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[9]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1020,7 +1278,7 @@ func (x *BlockedMove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockedMove.ProtoReflect.Descriptor instead.
 func (*BlockedMove) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{9}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *BlockedMove) GetNode() string {
@@ -1057,7 +1315,7 @@ type GetNodeStatusRequest struct {
 
 func (x *GetNodeStatusRequest) Reset() {
 	*x = GetNodeStatusRequest{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[10]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1069,7 +1327,7 @@ func (x *GetNodeStatusRequest) String() string {
 func (*GetNodeStatusRequest) ProtoMessage() {}
 
 func (x *GetNodeStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[10]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1082,7 +1340,7 @@ func (x *GetNodeStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetNodeStatusRequest) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{10}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetNodeStatusRequest) GetNode() string {
@@ -1136,14 +1394,15 @@ type NodeStatus struct {
 	// One entry for each led shard and each node that its move waits for.
 	BlockedMoves []*BlockedMove `protobuf:"bytes,18,rep,name=blocked_moves,json=blockedMoves,proto3" json:"blocked_moves,omitempty"`
 	// Since the node's start, a peer has not yet returned the last flush that it witnessed.
-	AwaitsWitnesses bool `protobuf:"varint,25,opt,name=awaits_witnesses,json=awaitsWitnesses,proto3" json:"awaits_witnesses,omitempty"`
+	AwaitsWitnesses bool          `protobuf:"varint,25,opt,name=awaits_witnesses,json=awaitsWitnesses,proto3" json:"awaits_witnesses,omitempty"`
+	OldForms        []*OldFormUse `protobuf:"bytes,40,rep,name=old_forms,json=oldForms,proto3" json:"old_forms,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[11]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1155,7 +1414,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[11]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1168,7 +1427,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *NodeStatus) GetInfo() *NodeInfo {
@@ -1304,6 +1563,13 @@ func (x *NodeStatus) GetAwaitsWitnesses() bool {
 	return false
 }
 
+func (x *NodeStatus) GetOldForms() []*OldFormUse {
+	if x != nil {
+		return x.OldForms
+	}
+	return nil
+}
+
 type GetClusterStatusRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Also return each shard's vote table.
@@ -1316,7 +1582,7 @@ type GetClusterStatusRequest struct {
 
 func (x *GetClusterStatusRequest) Reset() {
 	*x = GetClusterStatusRequest{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[12]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1328,7 +1594,7 @@ func (x *GetClusterStatusRequest) String() string {
 func (*GetClusterStatusRequest) ProtoMessage() {}
 
 func (x *GetClusterStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[12]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1341,7 +1607,7 @@ func (x *GetClusterStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClusterStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetClusterStatusRequest) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GetClusterStatusRequest) GetIncludeShards() bool {
@@ -1414,7 +1680,7 @@ type NodeSummary struct {
 
 func (x *NodeSummary) Reset() {
 	*x = NodeSummary{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[13]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1426,7 +1692,7 @@ func (x *NodeSummary) String() string {
 func (*NodeSummary) ProtoMessage() {}
 
 func (x *NodeSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[13]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1439,7 +1705,7 @@ func (x *NodeSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeSummary.ProtoReflect.Descriptor instead.
 func (*NodeSummary) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *NodeSummary) GetName() string {
@@ -1697,14 +1963,18 @@ type ClusterStatus struct {
 	// The sum over the shards that serve. Absent if every figure is zero.
 	Payments *PaymentStatus `protobuf:"bytes,19,opt,name=payments,proto3" json:"payments,omitempty"`
 	// What the shards_moving wait for, one entry for each node and reason.
-	BlockedMoves  []*BlockedMove `protobuf:"bytes,20,rep,name=blocked_moves,json=blockedMoves,proto3" json:"blocked_moves,omitempty"`
+	BlockedMoves []*BlockedMove `protobuf:"bytes,20,rep,name=blocked_moves,json=blockedMoves,proto3" json:"blocked_moves,omitempty"`
+	// The setting of that name. Below 5, the cluster accepts the old forms of requests.
+	ApiVersion uint32 `protobuf:"varint,40,opt,name=api_version,json=apiVersion,proto3" json:"api_version,omitempty"`
+	// The sum over the nodes that answered. Empty at api_version 5.
+	OldForms      []*OldFormUse `protobuf:"bytes,41,rep,name=old_forms,json=oldForms,proto3" json:"old_forms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[14]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1716,7 +1986,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[14]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1729,7 +1999,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{14}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ClusterStatus) GetClusterName() string {
@@ -1872,6 +2142,20 @@ func (x *ClusterStatus) GetBlockedMoves() []*BlockedMove {
 	return nil
 }
 
+func (x *ClusterStatus) GetApiVersion() uint32 {
+	if x != nil {
+		return x.ApiVersion
+	}
+	return 0
+}
+
+func (x *ClusterStatus) GetOldForms() []*OldFormUse {
+	if x != nil {
+		return x.OldForms
+	}
+	return nil
+}
+
 type ShowShardRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Target:
@@ -1887,7 +2171,7 @@ type ShowShardRequest struct {
 
 func (x *ShowShardRequest) Reset() {
 	*x = ShowShardRequest{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[15]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1899,7 +2183,7 @@ func (x *ShowShardRequest) String() string {
 func (*ShowShardRequest) ProtoMessage() {}
 
 func (x *ShowShardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[15]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1912,7 +2196,7 @@ func (x *ShowShardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShowShardRequest.ProtoReflect.Descriptor instead.
 func (*ShowShardRequest) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ShowShardRequest) GetTarget() isShowShardRequest_Target {
@@ -1980,7 +2264,7 @@ type ReweightRequest struct {
 
 func (x *ReweightRequest) Reset() {
 	*x = ReweightRequest{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[16]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1992,7 +2276,7 @@ func (x *ReweightRequest) String() string {
 func (*ReweightRequest) ProtoMessage() {}
 
 func (x *ReweightRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[16]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2005,7 +2289,7 @@ func (x *ReweightRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReweightRequest.ProtoReflect.Descriptor instead.
 func (*ReweightRequest) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{16}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ReweightRequest) GetTarget() isReweightRequest_Target {
@@ -2073,7 +2357,7 @@ type AddNodesRequest struct {
 
 func (x *AddNodesRequest) Reset() {
 	*x = AddNodesRequest{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[17]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2085,7 +2369,7 @@ func (x *AddNodesRequest) String() string {
 func (*AddNodesRequest) ProtoMessage() {}
 
 func (x *AddNodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[17]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2098,7 +2382,7 @@ func (x *AddNodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddNodesRequest.ProtoReflect.Descriptor instead.
 func (*AddNodesRequest) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{17}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *AddNodesRequest) GetAddresses() []string {
@@ -2117,7 +2401,7 @@ type AdmitNodeRequest struct {
 
 func (x *AdmitNodeRequest) Reset() {
 	*x = AdmitNodeRequest{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[18]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2129,7 +2413,7 @@ func (x *AdmitNodeRequest) String() string {
 func (*AdmitNodeRequest) ProtoMessage() {}
 
 func (x *AdmitNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[18]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2142,7 +2426,7 @@ func (x *AdmitNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdmitNodeRequest.ProtoReflect.Descriptor instead.
 func (*AdmitNodeRequest) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{18}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *AdmitNodeRequest) GetClusterId() uint64 {
@@ -2160,7 +2444,7 @@ type AdmitNodeResponse struct {
 
 func (x *AdmitNodeResponse) Reset() {
 	*x = AdmitNodeResponse{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[19]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2172,7 +2456,7 @@ func (x *AdmitNodeResponse) String() string {
 func (*AdmitNodeResponse) ProtoMessage() {}
 
 func (x *AdmitNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[19]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2185,7 +2469,7 @@ func (x *AdmitNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdmitNodeResponse.ProtoReflect.Descriptor instead.
 func (*AdmitNodeResponse) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{19}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{24}
 }
 
 type DrainNodeRequest struct {
@@ -2197,7 +2481,7 @@ type DrainNodeRequest struct {
 
 func (x *DrainNodeRequest) Reset() {
 	*x = DrainNodeRequest{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[20]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2209,7 +2493,7 @@ func (x *DrainNodeRequest) String() string {
 func (*DrainNodeRequest) ProtoMessage() {}
 
 func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[20]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2222,7 +2506,7 @@ func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainNodeRequest.ProtoReflect.Descriptor instead.
 func (*DrainNodeRequest) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{20}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *DrainNodeRequest) GetNode() string {
@@ -2241,7 +2525,7 @@ type RemoveNodeRequest struct {
 
 func (x *RemoveNodeRequest) Reset() {
 	*x = RemoveNodeRequest{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[21]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2253,7 +2537,7 @@ func (x *RemoveNodeRequest) String() string {
 func (*RemoveNodeRequest) ProtoMessage() {}
 
 func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[21]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2266,7 +2550,7 @@ func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeRequest.ProtoReflect.Descriptor instead.
 func (*RemoveNodeRequest) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{21}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RemoveNodeRequest) GetNode() string {
@@ -2287,7 +2571,7 @@ type ReplaceNodeRequest struct {
 
 func (x *ReplaceNodeRequest) Reset() {
 	*x = ReplaceNodeRequest{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[22]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2299,7 +2583,7 @@ func (x *ReplaceNodeRequest) String() string {
 func (*ReplaceNodeRequest) ProtoMessage() {}
 
 func (x *ReplaceNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[22]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2312,7 +2596,7 @@ func (x *ReplaceNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceNodeRequest.ProtoReflect.Descriptor instead.
 func (*ReplaceNodeRequest) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{22}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ReplaceNodeRequest) GetNode() string {
@@ -2349,7 +2633,7 @@ type MembershipResponse struct {
 
 func (x *MembershipResponse) Reset() {
 	*x = MembershipResponse{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[23]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2361,7 +2645,7 @@ func (x *MembershipResponse) String() string {
 func (*MembershipResponse) ProtoMessage() {}
 
 func (x *MembershipResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[23]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2374,7 +2658,7 @@ func (x *MembershipResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembershipResponse.ProtoReflect.Descriptor instead.
 func (*MembershipResponse) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{23}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *MembershipResponse) GetMapVersion() uint64 {
@@ -2452,7 +2736,7 @@ type SetFaultRequest struct {
 
 func (x *SetFaultRequest) Reset() {
 	*x = SetFaultRequest{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[24]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2464,7 +2748,7 @@ func (x *SetFaultRequest) String() string {
 func (*SetFaultRequest) ProtoMessage() {}
 
 func (x *SetFaultRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[24]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2477,7 +2761,7 @@ func (x *SetFaultRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetFaultRequest.ProtoReflect.Descriptor instead.
 func (*SetFaultRequest) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{24}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *SetFaultRequest) GetNode() string {
@@ -2589,7 +2873,7 @@ type DurationRange struct {
 
 func (x *DurationRange) Reset() {
 	*x = DurationRange{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[25]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2601,7 +2885,7 @@ func (x *DurationRange) String() string {
 func (*DurationRange) ProtoMessage() {}
 
 func (x *DurationRange) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[25]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2614,7 +2898,7 @@ func (x *DurationRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DurationRange.ProtoReflect.Descriptor instead.
 func (*DurationRange) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{25}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *DurationRange) GetMin() *durationpb.Duration {
@@ -2641,7 +2925,7 @@ type SetFaultResponse struct {
 
 func (x *SetFaultResponse) Reset() {
 	*x = SetFaultResponse{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[26]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2653,7 +2937,7 @@ func (x *SetFaultResponse) String() string {
 func (*SetFaultResponse) ProtoMessage() {}
 
 func (x *SetFaultResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[26]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2666,7 +2950,7 @@ func (x *SetFaultResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetFaultResponse.ProtoReflect.Descriptor instead.
 func (*SetFaultResponse) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{26}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *SetFaultResponse) GetSupportsRandomFaults() bool {
@@ -2685,7 +2969,7 @@ type GetShardDigestsRequest struct {
 
 func (x *GetShardDigestsRequest) Reset() {
 	*x = GetShardDigestsRequest{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[27]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2697,7 +2981,7 @@ func (x *GetShardDigestsRequest) String() string {
 func (*GetShardDigestsRequest) ProtoMessage() {}
 
 func (x *GetShardDigestsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[27]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2710,7 +2994,7 @@ func (x *GetShardDigestsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetShardDigestsRequest.ProtoReflect.Descriptor instead.
 func (*GetShardDigestsRequest) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{27}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *GetShardDigestsRequest) GetNode() string {
@@ -2731,7 +3015,7 @@ type ShardDigest struct {
 
 func (x *ShardDigest) Reset() {
 	*x = ShardDigest{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[28]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2743,7 +3027,7 @@ func (x *ShardDigest) String() string {
 func (*ShardDigest) ProtoMessage() {}
 
 func (x *ShardDigest) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[28]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2756,7 +3040,7 @@ func (x *ShardDigest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardDigest.ProtoReflect.Descriptor instead.
 func (*ShardDigest) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{28}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ShardDigest) GetShard() uint32 {
@@ -2789,7 +3073,7 @@ type GetShardDigestsResponse struct {
 
 func (x *GetShardDigestsResponse) Reset() {
 	*x = GetShardDigestsResponse{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[29]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2801,7 +3085,7 @@ func (x *GetShardDigestsResponse) String() string {
 func (*GetShardDigestsResponse) ProtoMessage() {}
 
 func (x *GetShardDigestsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[29]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2814,7 +3098,7 @@ func (x *GetShardDigestsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetShardDigestsResponse.ProtoReflect.Descriptor instead.
 func (*GetShardDigestsResponse) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{29}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *GetShardDigestsResponse) GetDigests() []*ShardDigest {
@@ -2837,7 +3121,7 @@ type ClearLostStateRequest struct {
 
 func (x *ClearLostStateRequest) Reset() {
 	*x = ClearLostStateRequest{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[30]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2849,7 +3133,7 @@ func (x *ClearLostStateRequest) String() string {
 func (*ClearLostStateRequest) ProtoMessage() {}
 
 func (x *ClearLostStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[30]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2862,7 +3146,7 @@ func (x *ClearLostStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClearLostStateRequest.ProtoReflect.Descriptor instead.
 func (*ClearLostStateRequest) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{30}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ClearLostStateRequest) GetNode() string {
@@ -2895,7 +3179,7 @@ type ClearLostStateResponse struct {
 
 func (x *ClearLostStateResponse) Reset() {
 	*x = ClearLostStateResponse{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[31]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2907,7 +3191,7 @@ func (x *ClearLostStateResponse) String() string {
 func (*ClearLostStateResponse) ProtoMessage() {}
 
 func (x *ClearLostStateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[31]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2920,7 +3204,7 @@ func (x *ClearLostStateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClearLostStateResponse.ProtoReflect.Descriptor instead.
 func (*ClearLostStateResponse) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{31}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ClearLostStateResponse) GetNodes() []string {
@@ -2944,7 +3228,7 @@ type GrantTrustRequest struct {
 
 func (x *GrantTrustRequest) Reset() {
 	*x = GrantTrustRequest{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[32]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2956,7 +3240,7 @@ func (x *GrantTrustRequest) String() string {
 func (*GrantTrustRequest) ProtoMessage() {}
 
 func (x *GrantTrustRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[32]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2969,7 +3253,7 @@ func (x *GrantTrustRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GrantTrustRequest.ProtoReflect.Descriptor instead.
 func (*GrantTrustRequest) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{32}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *GrantTrustRequest) GetFencedNodes() []string {
@@ -3016,7 +3300,7 @@ type TrustDisksRequest struct {
 
 func (x *TrustDisksRequest) Reset() {
 	*x = TrustDisksRequest{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[33]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3028,7 +3312,7 @@ func (x *TrustDisksRequest) String() string {
 func (*TrustDisksRequest) ProtoMessage() {}
 
 func (x *TrustDisksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[33]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3041,7 +3325,7 @@ func (x *TrustDisksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrustDisksRequest.ProtoReflect.Descriptor instead.
 func (*TrustDisksRequest) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{33}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *TrustDisksRequest) GetNode() string {
@@ -3087,7 +3371,7 @@ type TrustDisksResponse struct {
 
 func (x *TrustDisksResponse) Reset() {
 	*x = TrustDisksResponse{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[34]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3099,7 +3383,7 @@ func (x *TrustDisksResponse) String() string {
 func (*TrustDisksResponse) ProtoMessage() {}
 
 func (x *TrustDisksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[34]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3112,7 +3396,7 @@ func (x *TrustDisksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrustDisksResponse.ProtoReflect.Descriptor instead.
 func (*TrustDisksResponse) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{34}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *TrustDisksResponse) GetNodes() []string {
@@ -3154,7 +3438,7 @@ type InstallMapRequest struct {
 
 func (x *InstallMapRequest) Reset() {
 	*x = InstallMapRequest{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[35]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3166,7 +3450,7 @@ func (x *InstallMapRequest) String() string {
 func (*InstallMapRequest) ProtoMessage() {}
 
 func (x *InstallMapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[35]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3179,7 +3463,7 @@ func (x *InstallMapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InstallMapRequest.ProtoReflect.Descriptor instead.
 func (*InstallMapRequest) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{35}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *InstallMapRequest) GetEncodedMap() []byte {
@@ -3204,7 +3488,7 @@ type InstallMapResponse struct {
 
 func (x *InstallMapResponse) Reset() {
 	*x = InstallMapResponse{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[36]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3216,7 +3500,7 @@ func (x *InstallMapResponse) String() string {
 func (*InstallMapResponse) ProtoMessage() {}
 
 func (x *InstallMapResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[36]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3229,7 +3513,7 @@ func (x *InstallMapResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InstallMapResponse.ProtoReflect.Descriptor instead.
 func (*InstallMapResponse) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{36}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{41}
 }
 
 // PaymentStatus describes the money that is in no key. Amounts stop at the largest int64.
@@ -3255,7 +3539,7 @@ type PaymentStatus struct {
 
 func (x *PaymentStatus) Reset() {
 	*x = PaymentStatus{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[37]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3267,7 +3551,7 @@ func (x *PaymentStatus) String() string {
 func (*PaymentStatus) ProtoMessage() {}
 
 func (x *PaymentStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[37]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3280,7 +3564,7 @@ func (x *PaymentStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PaymentStatus.ProtoReflect.Descriptor instead.
 func (*PaymentStatus) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{37}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *PaymentStatus) GetHoldCount() int64 {
@@ -3356,6 +3640,26 @@ const file_wqkv_v1_admin_proto_rawDesc = "" +
 	"\x15idempotency_retention\x18\b \x01(\v2\x19.google.protobuf.DurationR\x14idempotencyRetention\x12\x1f\n" +
 	"\vfor_restore\x18\t \x01(\bR\n" +
 	"forRestore\"\x14\n" +
+	"\x12GetSettingsRequest\"\x90\x01\n" +
+	"\x12SetSettingsRequest\x12?\n" +
+	"\x06values\x18\x01 \x03(\v2'.wqkv.v1.SetSettingsRequest.ValuesEntryR\x06values\x1a9\n" +
+	"\vValuesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"u\n" +
+	"\aSetting\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value\x12\x1e\n" +
+	"\n" +
+	"changeable\x18\x03 \x01(\bR\n" +
+	"changeable\x12 \n" +
+	"\vdescription\x18\x04 \x01(\tR\vdescription\";\n" +
+	"\vSettingList\x12,\n" +
+	"\bsettings\x18\x01 \x03(\v2\x10.wqkv.v1.SettingR\bsettings\"Y\n" +
+	"\n" +
+	"OldFormUse\x12\x12\n" +
+	"\x04form\x18\x01 \x01(\tR\x04form\x12\x14\n" +
+	"\x05count\x18\x02 \x01(\x04R\x05count\x12!\n" +
+	"\fidle_seconds\x18\x03 \x01(\x01R\vidleSeconds\"\x14\n" +
 	"\x12GetNodeInfoRequest\"\xb2\x04\n" +
 	"\bNodeInfo\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -3454,7 +3758,7 @@ const file_wqkv_v1_admin_proto_rawDesc = "" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12!\n" +
 	"\fleaders_only\x18\x02 \x01(\bR\vleadersOnly\x12\x1f\n" +
 	"\vevent_limit\x18\x03 \x01(\rR\n" +
-	"eventLimit\"\xe6\x06\n" +
+	"eventLimit\"\x98\a\n" +
 	"\n" +
 	"NodeStatus\x12%\n" +
 	"\x04info\x18\x01 \x01(\v2\x11.wqkv.v1.NodeInfoR\x04info\x12,\n" +
@@ -3478,7 +3782,8 @@ const file_wqkv_v1_admin_proto_rawDesc = "" +
 	"\x06events\x18\x10 \x03(\v2\x0e.wqkv.v1.EventR\x06events\x128\n" +
 	"\fsuppressions\x18\x11 \x03(\v2\x14.wqkv.v1.SuppressionR\fsuppressions\x129\n" +
 	"\rblocked_moves\x18\x12 \x03(\v2\x14.wqkv.v1.BlockedMoveR\fblockedMoves\x12)\n" +
-	"\x10awaits_witnesses\x18\x19 \x01(\bR\x0fawaitsWitnesses\x1a;\n" +
+	"\x10awaits_witnesses\x18\x19 \x01(\bR\x0fawaitsWitnesses\x120\n" +
+	"\told_forms\x18( \x03(\v2\x13.wqkv.v1.OldFormUseR\boldForms\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"g\n" +
@@ -3520,7 +3825,7 @@ const file_wqkv_v1_admin_proto_rawDesc = "" +
 	"\x04load\x18\x1c \x01(\v2\r.wqkv.v1.LoadR\x04load\x12+\n" +
 	"\x11probation_seconds\x18\x1d \x01(\x01R\x10probationSeconds\x128\n" +
 	"\fsuppressions\x18\x1e \x03(\v2\x14.wqkv.v1.SuppressionR\fsuppressions\x12)\n" +
-	"\x10awaits_admission\x18( \x01(\bR\x0fawaitsAdmission\"\xec\x06\n" +
+	"\x10awaits_admission\x18( \x01(\bR\x0fawaitsAdmission\"\xbf\a\n" +
 	"\rClusterStatus\x12!\n" +
 	"\fcluster_name\x18\x01 \x01(\tR\vclusterName\x12\x1d\n" +
 	"\n" +
@@ -3544,7 +3849,10 @@ const file_wqkv_v1_admin_proto_rawDesc = "" +
 	"\x04load\x18\x11 \x01(\v2\r.wqkv.v1.LoadR\x04load\x12&\n" +
 	"\x06events\x18\x12 \x03(\v2\x0e.wqkv.v1.EventR\x06events\x122\n" +
 	"\bpayments\x18\x13 \x01(\v2\x16.wqkv.v1.PaymentStatusR\bpayments\x129\n" +
-	"\rblocked_moves\x18\x14 \x03(\v2\x14.wqkv.v1.BlockedMoveR\fblockedMoves\"^\n" +
+	"\rblocked_moves\x18\x14 \x03(\v2\x14.wqkv.v1.BlockedMoveR\fblockedMoves\x12\x1f\n" +
+	"\vapi_version\x18( \x01(\rR\n" +
+	"apiVersion\x120\n" +
+	"\told_forms\x18) \x03(\v2\x13.wqkv.v1.OldFormUseR\boldForms\"^\n" +
 	"\x10ShowShardRequest\x12\x12\n" +
 	"\x03key\x18\x01 \x01(\tH\x00R\x03key\x12\x16\n" +
 	"\x05shard\x18\x02 \x01(\rH\x00R\x05shard\x12\x14\n" +
@@ -3652,7 +3960,8 @@ const file_wqkv_v1_admin_proto_rawDesc = "" +
 	"\x0etransit_amount\x18\x05 \x01(\x03R\rtransitAmount\x12#\n" +
 	"\rstalled_count\x18\x06 \x01(\x03R\fstalledCount\x128\n" +
 	"\x18idempotency_record_count\x18\a \x01(\x03R\x16idempotencyRecordCount\x12,\n" +
-	"\x12stopped_link_count\x18\b \x01(\x03R\x10stoppedLinkCount2\xa3\t\n" +
+	"\x12stopped_link_count\x18\b \x01(\x03R\x10stoppedLinkCount2\xa7\n" +
+	"\n" +
 	"\x05Admin\x12=\n" +
 	"\vGetNodeInfo\x12\x1b.wqkv.v1.GetNodeInfoRequest\x1a\x11.wqkv.v1.NodeInfo\x123\n" +
 	"\x04Init\x12\x14.wqkv.v1.InitRequest\x1a\x15.wqkv.v1.InitResponse\x12C\n" +
@@ -3665,7 +3974,9 @@ const file_wqkv_v1_admin_proto_rawDesc = "" +
 	"\tDrainNode\x12\x19.wqkv.v1.DrainNodeRequest\x1a\x1b.wqkv.v1.MembershipResponse\x12E\n" +
 	"\n" +
 	"RemoveNode\x12\x1a.wqkv.v1.RemoveNodeRequest\x1a\x1b.wqkv.v1.MembershipResponse\x12G\n" +
-	"\vReplaceNode\x12\x1b.wqkv.v1.ReplaceNodeRequest\x1a\x1b.wqkv.v1.MembershipResponse\x12?\n" +
+	"\vReplaceNode\x12\x1b.wqkv.v1.ReplaceNodeRequest\x1a\x1b.wqkv.v1.MembershipResponse\x12@\n" +
+	"\vGetSettings\x12\x1b.wqkv.v1.GetSettingsRequest\x1a\x14.wqkv.v1.SettingList\x12@\n" +
+	"\vSetSettings\x12\x1b.wqkv.v1.SetSettingsRequest\x1a\x14.wqkv.v1.SettingList\x12?\n" +
 	"\bSetFault\x12\x18.wqkv.v1.SetFaultRequest\x1a\x19.wqkv.v1.SetFaultResponse\x12T\n" +
 	"\x0fGetShardDigests\x12\x1f.wqkv.v1.GetShardDigestsRequest\x1a .wqkv.v1.GetShardDigestsResponse\x12Q\n" +
 	"\x0eClearLostState\x12\x1e.wqkv.v1.ClearLostStateRequest\x1a\x1f.wqkv.v1.ClearLostStateResponse\x12E\n" +
@@ -3688,131 +3999,145 @@ func file_wqkv_v1_admin_proto_rawDescGZIP() []byte {
 	return file_wqkv_v1_admin_proto_rawDescData
 }
 
-var file_wqkv_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
+var file_wqkv_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
 var file_wqkv_v1_admin_proto_goTypes = []any{
 	(*ClusterSettings)(nil),         // 0: wqkv.v1.ClusterSettings
-	(*GetNodeInfoRequest)(nil),      // 1: wqkv.v1.GetNodeInfoRequest
-	(*NodeInfo)(nil),                // 2: wqkv.v1.NodeInfo
-	(*InitRequest)(nil),             // 3: wqkv.v1.InitRequest
-	(*InitResponse)(nil),            // 4: wqkv.v1.InitResponse
-	(*Member)(nil),                  // 5: wqkv.v1.Member
-	(*ShardStatus)(nil),             // 6: wqkv.v1.ShardStatus
-	(*PeerHealth)(nil),              // 7: wqkv.v1.PeerHealth
-	(*Suppression)(nil),             // 8: wqkv.v1.Suppression
-	(*BlockedMove)(nil),             // 9: wqkv.v1.BlockedMove
-	(*GetNodeStatusRequest)(nil),    // 10: wqkv.v1.GetNodeStatusRequest
-	(*NodeStatus)(nil),              // 11: wqkv.v1.NodeStatus
-	(*GetClusterStatusRequest)(nil), // 12: wqkv.v1.GetClusterStatusRequest
-	(*NodeSummary)(nil),             // 13: wqkv.v1.NodeSummary
-	(*ClusterStatus)(nil),           // 14: wqkv.v1.ClusterStatus
-	(*ShowShardRequest)(nil),        // 15: wqkv.v1.ShowShardRequest
-	(*ReweightRequest)(nil),         // 16: wqkv.v1.ReweightRequest
-	(*AddNodesRequest)(nil),         // 17: wqkv.v1.AddNodesRequest
-	(*AdmitNodeRequest)(nil),        // 18: wqkv.v1.AdmitNodeRequest
-	(*AdmitNodeResponse)(nil),       // 19: wqkv.v1.AdmitNodeResponse
-	(*DrainNodeRequest)(nil),        // 20: wqkv.v1.DrainNodeRequest
-	(*RemoveNodeRequest)(nil),       // 21: wqkv.v1.RemoveNodeRequest
-	(*ReplaceNodeRequest)(nil),      // 22: wqkv.v1.ReplaceNodeRequest
-	(*MembershipResponse)(nil),      // 23: wqkv.v1.MembershipResponse
-	(*SetFaultRequest)(nil),         // 24: wqkv.v1.SetFaultRequest
-	(*DurationRange)(nil),           // 25: wqkv.v1.DurationRange
-	(*SetFaultResponse)(nil),        // 26: wqkv.v1.SetFaultResponse
-	(*GetShardDigestsRequest)(nil),  // 27: wqkv.v1.GetShardDigestsRequest
-	(*ShardDigest)(nil),             // 28: wqkv.v1.ShardDigest
-	(*GetShardDigestsResponse)(nil), // 29: wqkv.v1.GetShardDigestsResponse
-	(*ClearLostStateRequest)(nil),   // 30: wqkv.v1.ClearLostStateRequest
-	(*ClearLostStateResponse)(nil),  // 31: wqkv.v1.ClearLostStateResponse
-	(*GrantTrustRequest)(nil),       // 32: wqkv.v1.GrantTrustRequest
-	(*TrustDisksRequest)(nil),       // 33: wqkv.v1.TrustDisksRequest
-	(*TrustDisksResponse)(nil),      // 34: wqkv.v1.TrustDisksResponse
-	(*InstallMapRequest)(nil),       // 35: wqkv.v1.InstallMapRequest
-	(*InstallMapResponse)(nil),      // 36: wqkv.v1.InstallMapResponse
-	(*PaymentStatus)(nil),           // 37: wqkv.v1.PaymentStatus
-	nil,                             // 38: wqkv.v1.InitResponse.OmittedAddressesEntry
-	nil,                             // 39: wqkv.v1.NodeStatus.CountersEntry
-	nil,                             // 40: wqkv.v1.SetFaultRequest.LinkDelaysEntry
-	nil,                             // 41: wqkv.v1.InstallMapRequest.AddressHintsEntry
-	(*durationpb.Duration)(nil),     // 42: google.protobuf.Duration
-	(*Load)(nil),                    // 43: wqkv.v1.Load
-	(*Event)(nil),                   // 44: wqkv.v1.Event
+	(*GetSettingsRequest)(nil),      // 1: wqkv.v1.GetSettingsRequest
+	(*SetSettingsRequest)(nil),      // 2: wqkv.v1.SetSettingsRequest
+	(*Setting)(nil),                 // 3: wqkv.v1.Setting
+	(*SettingList)(nil),             // 4: wqkv.v1.SettingList
+	(*OldFormUse)(nil),              // 5: wqkv.v1.OldFormUse
+	(*GetNodeInfoRequest)(nil),      // 6: wqkv.v1.GetNodeInfoRequest
+	(*NodeInfo)(nil),                // 7: wqkv.v1.NodeInfo
+	(*InitRequest)(nil),             // 8: wqkv.v1.InitRequest
+	(*InitResponse)(nil),            // 9: wqkv.v1.InitResponse
+	(*Member)(nil),                  // 10: wqkv.v1.Member
+	(*ShardStatus)(nil),             // 11: wqkv.v1.ShardStatus
+	(*PeerHealth)(nil),              // 12: wqkv.v1.PeerHealth
+	(*Suppression)(nil),             // 13: wqkv.v1.Suppression
+	(*BlockedMove)(nil),             // 14: wqkv.v1.BlockedMove
+	(*GetNodeStatusRequest)(nil),    // 15: wqkv.v1.GetNodeStatusRequest
+	(*NodeStatus)(nil),              // 16: wqkv.v1.NodeStatus
+	(*GetClusterStatusRequest)(nil), // 17: wqkv.v1.GetClusterStatusRequest
+	(*NodeSummary)(nil),             // 18: wqkv.v1.NodeSummary
+	(*ClusterStatus)(nil),           // 19: wqkv.v1.ClusterStatus
+	(*ShowShardRequest)(nil),        // 20: wqkv.v1.ShowShardRequest
+	(*ReweightRequest)(nil),         // 21: wqkv.v1.ReweightRequest
+	(*AddNodesRequest)(nil),         // 22: wqkv.v1.AddNodesRequest
+	(*AdmitNodeRequest)(nil),        // 23: wqkv.v1.AdmitNodeRequest
+	(*AdmitNodeResponse)(nil),       // 24: wqkv.v1.AdmitNodeResponse
+	(*DrainNodeRequest)(nil),        // 25: wqkv.v1.DrainNodeRequest
+	(*RemoveNodeRequest)(nil),       // 26: wqkv.v1.RemoveNodeRequest
+	(*ReplaceNodeRequest)(nil),      // 27: wqkv.v1.ReplaceNodeRequest
+	(*MembershipResponse)(nil),      // 28: wqkv.v1.MembershipResponse
+	(*SetFaultRequest)(nil),         // 29: wqkv.v1.SetFaultRequest
+	(*DurationRange)(nil),           // 30: wqkv.v1.DurationRange
+	(*SetFaultResponse)(nil),        // 31: wqkv.v1.SetFaultResponse
+	(*GetShardDigestsRequest)(nil),  // 32: wqkv.v1.GetShardDigestsRequest
+	(*ShardDigest)(nil),             // 33: wqkv.v1.ShardDigest
+	(*GetShardDigestsResponse)(nil), // 34: wqkv.v1.GetShardDigestsResponse
+	(*ClearLostStateRequest)(nil),   // 35: wqkv.v1.ClearLostStateRequest
+	(*ClearLostStateResponse)(nil),  // 36: wqkv.v1.ClearLostStateResponse
+	(*GrantTrustRequest)(nil),       // 37: wqkv.v1.GrantTrustRequest
+	(*TrustDisksRequest)(nil),       // 38: wqkv.v1.TrustDisksRequest
+	(*TrustDisksResponse)(nil),      // 39: wqkv.v1.TrustDisksResponse
+	(*InstallMapRequest)(nil),       // 40: wqkv.v1.InstallMapRequest
+	(*InstallMapResponse)(nil),      // 41: wqkv.v1.InstallMapResponse
+	(*PaymentStatus)(nil),           // 42: wqkv.v1.PaymentStatus
+	nil,                             // 43: wqkv.v1.SetSettingsRequest.ValuesEntry
+	nil,                             // 44: wqkv.v1.InitResponse.OmittedAddressesEntry
+	nil,                             // 45: wqkv.v1.NodeStatus.CountersEntry
+	nil,                             // 46: wqkv.v1.SetFaultRequest.LinkDelaysEntry
+	nil,                             // 47: wqkv.v1.InstallMapRequest.AddressHintsEntry
+	(*durationpb.Duration)(nil),     // 48: google.protobuf.Duration
+	(*Load)(nil),                    // 49: wqkv.v1.Load
+	(*Event)(nil),                   // 50: wqkv.v1.Event
 }
 var file_wqkv_v1_admin_proto_depIdxs = []int32{
-	42, // 0: wqkv.v1.ClusterSettings.request_retention:type_name -> google.protobuf.Duration
-	42, // 1: wqkv.v1.ClusterSettings.rebuild_delay:type_name -> google.protobuf.Duration
-	42, // 2: wqkv.v1.ClusterSettings.idempotency_retention:type_name -> google.protobuf.Duration
-	0,  // 3: wqkv.v1.InitRequest.settings:type_name -> wqkv.v1.ClusterSettings
-	0,  // 4: wqkv.v1.InitResponse.settings:type_name -> wqkv.v1.ClusterSettings
-	38, // 5: wqkv.v1.InitResponse.omitted_addresses:type_name -> wqkv.v1.InitResponse.OmittedAddressesEntry
-	5,  // 6: wqkv.v1.ShardStatus.members:type_name -> wqkv.v1.Member
-	5,  // 7: wqkv.v1.ShardStatus.previous_members:type_name -> wqkv.v1.Member
-	37, // 8: wqkv.v1.ShardStatus.payments:type_name -> wqkv.v1.PaymentStatus
-	2,  // 9: wqkv.v1.NodeStatus.info:type_name -> wqkv.v1.NodeInfo
-	6,  // 10: wqkv.v1.NodeStatus.shards:type_name -> wqkv.v1.ShardStatus
-	7,  // 11: wqkv.v1.NodeStatus.peers:type_name -> wqkv.v1.PeerHealth
-	39, // 12: wqkv.v1.NodeStatus.counters:type_name -> wqkv.v1.NodeStatus.CountersEntry
-	43, // 13: wqkv.v1.NodeStatus.load:type_name -> wqkv.v1.Load
-	44, // 14: wqkv.v1.NodeStatus.events:type_name -> wqkv.v1.Event
-	8,  // 15: wqkv.v1.NodeStatus.suppressions:type_name -> wqkv.v1.Suppression
-	9,  // 16: wqkv.v1.NodeStatus.blocked_moves:type_name -> wqkv.v1.BlockedMove
-	43, // 17: wqkv.v1.NodeSummary.load:type_name -> wqkv.v1.Load
-	8,  // 18: wqkv.v1.NodeSummary.suppressions:type_name -> wqkv.v1.Suppression
-	0,  // 19: wqkv.v1.ClusterStatus.settings:type_name -> wqkv.v1.ClusterSettings
-	13, // 20: wqkv.v1.ClusterStatus.nodes:type_name -> wqkv.v1.NodeSummary
-	6,  // 21: wqkv.v1.ClusterStatus.shards:type_name -> wqkv.v1.ShardStatus
-	43, // 22: wqkv.v1.ClusterStatus.load:type_name -> wqkv.v1.Load
-	44, // 23: wqkv.v1.ClusterStatus.events:type_name -> wqkv.v1.Event
-	37, // 24: wqkv.v1.ClusterStatus.payments:type_name -> wqkv.v1.PaymentStatus
-	9,  // 25: wqkv.v1.ClusterStatus.blocked_moves:type_name -> wqkv.v1.BlockedMove
-	5,  // 26: wqkv.v1.ReweightRequest.members:type_name -> wqkv.v1.Member
-	42, // 27: wqkv.v1.SetFaultRequest.network_delay:type_name -> google.protobuf.Duration
-	42, // 28: wqkv.v1.SetFaultRequest.disk_delay:type_name -> google.protobuf.Duration
-	40, // 29: wqkv.v1.SetFaultRequest.link_delays:type_name -> wqkv.v1.SetFaultRequest.LinkDelaysEntry
-	25, // 30: wqkv.v1.SetFaultRequest.stall_duration:type_name -> wqkv.v1.DurationRange
-	25, // 31: wqkv.v1.SetFaultRequest.late_delay:type_name -> wqkv.v1.DurationRange
-	42, // 32: wqkv.v1.DurationRange.min:type_name -> google.protobuf.Duration
-	42, // 33: wqkv.v1.DurationRange.max:type_name -> google.protobuf.Duration
-	28, // 34: wqkv.v1.GetShardDigestsResponse.digests:type_name -> wqkv.v1.ShardDigest
-	41, // 35: wqkv.v1.InstallMapRequest.address_hints:type_name -> wqkv.v1.InstallMapRequest.AddressHintsEntry
-	42, // 36: wqkv.v1.SetFaultRequest.LinkDelaysEntry.value:type_name -> google.protobuf.Duration
-	1,  // 37: wqkv.v1.Admin.GetNodeInfo:input_type -> wqkv.v1.GetNodeInfoRequest
-	3,  // 38: wqkv.v1.Admin.Init:input_type -> wqkv.v1.InitRequest
-	10, // 39: wqkv.v1.Admin.GetNodeStatus:input_type -> wqkv.v1.GetNodeStatusRequest
-	12, // 40: wqkv.v1.Admin.GetClusterStatus:input_type -> wqkv.v1.GetClusterStatusRequest
-	15, // 41: wqkv.v1.Admin.ShowShard:input_type -> wqkv.v1.ShowShardRequest
-	16, // 42: wqkv.v1.Admin.Reweight:input_type -> wqkv.v1.ReweightRequest
-	17, // 43: wqkv.v1.Admin.AddNodes:input_type -> wqkv.v1.AddNodesRequest
-	18, // 44: wqkv.v1.Admin.AdmitNode:input_type -> wqkv.v1.AdmitNodeRequest
-	20, // 45: wqkv.v1.Admin.DrainNode:input_type -> wqkv.v1.DrainNodeRequest
-	21, // 46: wqkv.v1.Admin.RemoveNode:input_type -> wqkv.v1.RemoveNodeRequest
-	22, // 47: wqkv.v1.Admin.ReplaceNode:input_type -> wqkv.v1.ReplaceNodeRequest
-	24, // 48: wqkv.v1.Admin.SetFault:input_type -> wqkv.v1.SetFaultRequest
-	27, // 49: wqkv.v1.Admin.GetShardDigests:input_type -> wqkv.v1.GetShardDigestsRequest
-	30, // 50: wqkv.v1.Admin.ClearLostState:input_type -> wqkv.v1.ClearLostStateRequest
-	32, // 51: wqkv.v1.Admin.GrantTrust:input_type -> wqkv.v1.GrantTrustRequest
-	33, // 52: wqkv.v1.Admin.TrustDisks:input_type -> wqkv.v1.TrustDisksRequest
-	35, // 53: wqkv.v1.Admin.InstallMap:input_type -> wqkv.v1.InstallMapRequest
-	2,  // 54: wqkv.v1.Admin.GetNodeInfo:output_type -> wqkv.v1.NodeInfo
-	4,  // 55: wqkv.v1.Admin.Init:output_type -> wqkv.v1.InitResponse
-	11, // 56: wqkv.v1.Admin.GetNodeStatus:output_type -> wqkv.v1.NodeStatus
-	14, // 57: wqkv.v1.Admin.GetClusterStatus:output_type -> wqkv.v1.ClusterStatus
-	6,  // 58: wqkv.v1.Admin.ShowShard:output_type -> wqkv.v1.ShardStatus
-	6,  // 59: wqkv.v1.Admin.Reweight:output_type -> wqkv.v1.ShardStatus
-	23, // 60: wqkv.v1.Admin.AddNodes:output_type -> wqkv.v1.MembershipResponse
-	19, // 61: wqkv.v1.Admin.AdmitNode:output_type -> wqkv.v1.AdmitNodeResponse
-	23, // 62: wqkv.v1.Admin.DrainNode:output_type -> wqkv.v1.MembershipResponse
-	23, // 63: wqkv.v1.Admin.RemoveNode:output_type -> wqkv.v1.MembershipResponse
-	23, // 64: wqkv.v1.Admin.ReplaceNode:output_type -> wqkv.v1.MembershipResponse
-	26, // 65: wqkv.v1.Admin.SetFault:output_type -> wqkv.v1.SetFaultResponse
-	29, // 66: wqkv.v1.Admin.GetShardDigests:output_type -> wqkv.v1.GetShardDigestsResponse
-	31, // 67: wqkv.v1.Admin.ClearLostState:output_type -> wqkv.v1.ClearLostStateResponse
-	34, // 68: wqkv.v1.Admin.GrantTrust:output_type -> wqkv.v1.TrustDisksResponse
-	34, // 69: wqkv.v1.Admin.TrustDisks:output_type -> wqkv.v1.TrustDisksResponse
-	36, // 70: wqkv.v1.Admin.InstallMap:output_type -> wqkv.v1.InstallMapResponse
-	54, // [54:71] is the sub-list for method output_type
-	37, // [37:54] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	48, // 0: wqkv.v1.ClusterSettings.request_retention:type_name -> google.protobuf.Duration
+	48, // 1: wqkv.v1.ClusterSettings.rebuild_delay:type_name -> google.protobuf.Duration
+	48, // 2: wqkv.v1.ClusterSettings.idempotency_retention:type_name -> google.protobuf.Duration
+	43, // 3: wqkv.v1.SetSettingsRequest.values:type_name -> wqkv.v1.SetSettingsRequest.ValuesEntry
+	3,  // 4: wqkv.v1.SettingList.settings:type_name -> wqkv.v1.Setting
+	0,  // 5: wqkv.v1.InitRequest.settings:type_name -> wqkv.v1.ClusterSettings
+	0,  // 6: wqkv.v1.InitResponse.settings:type_name -> wqkv.v1.ClusterSettings
+	44, // 7: wqkv.v1.InitResponse.omitted_addresses:type_name -> wqkv.v1.InitResponse.OmittedAddressesEntry
+	10, // 8: wqkv.v1.ShardStatus.members:type_name -> wqkv.v1.Member
+	10, // 9: wqkv.v1.ShardStatus.previous_members:type_name -> wqkv.v1.Member
+	42, // 10: wqkv.v1.ShardStatus.payments:type_name -> wqkv.v1.PaymentStatus
+	7,  // 11: wqkv.v1.NodeStatus.info:type_name -> wqkv.v1.NodeInfo
+	11, // 12: wqkv.v1.NodeStatus.shards:type_name -> wqkv.v1.ShardStatus
+	12, // 13: wqkv.v1.NodeStatus.peers:type_name -> wqkv.v1.PeerHealth
+	45, // 14: wqkv.v1.NodeStatus.counters:type_name -> wqkv.v1.NodeStatus.CountersEntry
+	49, // 15: wqkv.v1.NodeStatus.load:type_name -> wqkv.v1.Load
+	50, // 16: wqkv.v1.NodeStatus.events:type_name -> wqkv.v1.Event
+	13, // 17: wqkv.v1.NodeStatus.suppressions:type_name -> wqkv.v1.Suppression
+	14, // 18: wqkv.v1.NodeStatus.blocked_moves:type_name -> wqkv.v1.BlockedMove
+	5,  // 19: wqkv.v1.NodeStatus.old_forms:type_name -> wqkv.v1.OldFormUse
+	49, // 20: wqkv.v1.NodeSummary.load:type_name -> wqkv.v1.Load
+	13, // 21: wqkv.v1.NodeSummary.suppressions:type_name -> wqkv.v1.Suppression
+	0,  // 22: wqkv.v1.ClusterStatus.settings:type_name -> wqkv.v1.ClusterSettings
+	18, // 23: wqkv.v1.ClusterStatus.nodes:type_name -> wqkv.v1.NodeSummary
+	11, // 24: wqkv.v1.ClusterStatus.shards:type_name -> wqkv.v1.ShardStatus
+	49, // 25: wqkv.v1.ClusterStatus.load:type_name -> wqkv.v1.Load
+	50, // 26: wqkv.v1.ClusterStatus.events:type_name -> wqkv.v1.Event
+	42, // 27: wqkv.v1.ClusterStatus.payments:type_name -> wqkv.v1.PaymentStatus
+	14, // 28: wqkv.v1.ClusterStatus.blocked_moves:type_name -> wqkv.v1.BlockedMove
+	5,  // 29: wqkv.v1.ClusterStatus.old_forms:type_name -> wqkv.v1.OldFormUse
+	10, // 30: wqkv.v1.ReweightRequest.members:type_name -> wqkv.v1.Member
+	48, // 31: wqkv.v1.SetFaultRequest.network_delay:type_name -> google.protobuf.Duration
+	48, // 32: wqkv.v1.SetFaultRequest.disk_delay:type_name -> google.protobuf.Duration
+	46, // 33: wqkv.v1.SetFaultRequest.link_delays:type_name -> wqkv.v1.SetFaultRequest.LinkDelaysEntry
+	30, // 34: wqkv.v1.SetFaultRequest.stall_duration:type_name -> wqkv.v1.DurationRange
+	30, // 35: wqkv.v1.SetFaultRequest.late_delay:type_name -> wqkv.v1.DurationRange
+	48, // 36: wqkv.v1.DurationRange.min:type_name -> google.protobuf.Duration
+	48, // 37: wqkv.v1.DurationRange.max:type_name -> google.protobuf.Duration
+	33, // 38: wqkv.v1.GetShardDigestsResponse.digests:type_name -> wqkv.v1.ShardDigest
+	47, // 39: wqkv.v1.InstallMapRequest.address_hints:type_name -> wqkv.v1.InstallMapRequest.AddressHintsEntry
+	48, // 40: wqkv.v1.SetFaultRequest.LinkDelaysEntry.value:type_name -> google.protobuf.Duration
+	6,  // 41: wqkv.v1.Admin.GetNodeInfo:input_type -> wqkv.v1.GetNodeInfoRequest
+	8,  // 42: wqkv.v1.Admin.Init:input_type -> wqkv.v1.InitRequest
+	15, // 43: wqkv.v1.Admin.GetNodeStatus:input_type -> wqkv.v1.GetNodeStatusRequest
+	17, // 44: wqkv.v1.Admin.GetClusterStatus:input_type -> wqkv.v1.GetClusterStatusRequest
+	20, // 45: wqkv.v1.Admin.ShowShard:input_type -> wqkv.v1.ShowShardRequest
+	21, // 46: wqkv.v1.Admin.Reweight:input_type -> wqkv.v1.ReweightRequest
+	22, // 47: wqkv.v1.Admin.AddNodes:input_type -> wqkv.v1.AddNodesRequest
+	23, // 48: wqkv.v1.Admin.AdmitNode:input_type -> wqkv.v1.AdmitNodeRequest
+	25, // 49: wqkv.v1.Admin.DrainNode:input_type -> wqkv.v1.DrainNodeRequest
+	26, // 50: wqkv.v1.Admin.RemoveNode:input_type -> wqkv.v1.RemoveNodeRequest
+	27, // 51: wqkv.v1.Admin.ReplaceNode:input_type -> wqkv.v1.ReplaceNodeRequest
+	1,  // 52: wqkv.v1.Admin.GetSettings:input_type -> wqkv.v1.GetSettingsRequest
+	2,  // 53: wqkv.v1.Admin.SetSettings:input_type -> wqkv.v1.SetSettingsRequest
+	29, // 54: wqkv.v1.Admin.SetFault:input_type -> wqkv.v1.SetFaultRequest
+	32, // 55: wqkv.v1.Admin.GetShardDigests:input_type -> wqkv.v1.GetShardDigestsRequest
+	35, // 56: wqkv.v1.Admin.ClearLostState:input_type -> wqkv.v1.ClearLostStateRequest
+	37, // 57: wqkv.v1.Admin.GrantTrust:input_type -> wqkv.v1.GrantTrustRequest
+	38, // 58: wqkv.v1.Admin.TrustDisks:input_type -> wqkv.v1.TrustDisksRequest
+	40, // 59: wqkv.v1.Admin.InstallMap:input_type -> wqkv.v1.InstallMapRequest
+	7,  // 60: wqkv.v1.Admin.GetNodeInfo:output_type -> wqkv.v1.NodeInfo
+	9,  // 61: wqkv.v1.Admin.Init:output_type -> wqkv.v1.InitResponse
+	16, // 62: wqkv.v1.Admin.GetNodeStatus:output_type -> wqkv.v1.NodeStatus
+	19, // 63: wqkv.v1.Admin.GetClusterStatus:output_type -> wqkv.v1.ClusterStatus
+	11, // 64: wqkv.v1.Admin.ShowShard:output_type -> wqkv.v1.ShardStatus
+	11, // 65: wqkv.v1.Admin.Reweight:output_type -> wqkv.v1.ShardStatus
+	28, // 66: wqkv.v1.Admin.AddNodes:output_type -> wqkv.v1.MembershipResponse
+	24, // 67: wqkv.v1.Admin.AdmitNode:output_type -> wqkv.v1.AdmitNodeResponse
+	28, // 68: wqkv.v1.Admin.DrainNode:output_type -> wqkv.v1.MembershipResponse
+	28, // 69: wqkv.v1.Admin.RemoveNode:output_type -> wqkv.v1.MembershipResponse
+	28, // 70: wqkv.v1.Admin.ReplaceNode:output_type -> wqkv.v1.MembershipResponse
+	4,  // 71: wqkv.v1.Admin.GetSettings:output_type -> wqkv.v1.SettingList
+	4,  // 72: wqkv.v1.Admin.SetSettings:output_type -> wqkv.v1.SettingList
+	31, // 73: wqkv.v1.Admin.SetFault:output_type -> wqkv.v1.SetFaultResponse
+	34, // 74: wqkv.v1.Admin.GetShardDigests:output_type -> wqkv.v1.GetShardDigestsResponse
+	36, // 75: wqkv.v1.Admin.ClearLostState:output_type -> wqkv.v1.ClearLostStateResponse
+	39, // 76: wqkv.v1.Admin.GrantTrust:output_type -> wqkv.v1.TrustDisksResponse
+	39, // 77: wqkv.v1.Admin.TrustDisks:output_type -> wqkv.v1.TrustDisksResponse
+	41, // 78: wqkv.v1.Admin.InstallMap:output_type -> wqkv.v1.InstallMapResponse
+	60, // [60:79] is the sub-list for method output_type
+	41, // [41:60] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_wqkv_v1_admin_proto_init() }
@@ -3822,11 +4147,11 @@ func file_wqkv_v1_admin_proto_init() {
 	}
 	file_wqkv_v1_kv_proto_init()
 	file_wqkv_v1_monitoring_proto_init()
-	file_wqkv_v1_admin_proto_msgTypes[15].OneofWrappers = []any{
+	file_wqkv_v1_admin_proto_msgTypes[20].OneofWrappers = []any{
 		(*ShowShardRequest_Key)(nil),
 		(*ShowShardRequest_Shard)(nil),
 	}
-	file_wqkv_v1_admin_proto_msgTypes[16].OneofWrappers = []any{
+	file_wqkv_v1_admin_proto_msgTypes[21].OneofWrappers = []any{
 		(*ReweightRequest_Key)(nil),
 		(*ReweightRequest_Shard)(nil),
 	}
@@ -3836,7 +4161,7 @@ func file_wqkv_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wqkv_v1_admin_proto_rawDesc), len(file_wqkv_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   42,
+			NumMessages:   48,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

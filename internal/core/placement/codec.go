@@ -55,6 +55,10 @@ func (m *Map) EncodeFor(readerVersion protocol.Version) []byte {
 	if version >= protocol.Version3 {
 		dst = codec.AppendBool(dst, m.IsForRestore)
 	}
+	if version >= protocol.Version5 {
+		dst = appendCounts(dst, m.APIVersion)
+		dst = binary.AppendVarint(dst, int64(m.MaxConcurrentMoves))
+	}
 	return dst
 }
 
@@ -109,6 +113,10 @@ func Decode(data []byte) (*Map, error) {
 	}
 	if version >= protocol.Version3 {
 		m.IsForRestore = reader.Bool()
+	}
+	if version >= protocol.Version5 {
+		m.APIVersion = reader.Count(LatestAPIVersion)
+		m.MaxConcurrentMoves = int(reader.Varint())
 	}
 	if m.Version == 0 || m.CountDataShards() < 1 || len(m.nodeIndex) != len(m.Nodes) || m.FindNode(0) != nil {
 		reader.Fail()

@@ -32,6 +32,9 @@ type Config struct {
 func NewMap(config Config, nodes []Node) (*Map, error) {
 	m := &Map{ClusterID: config.ClusterID, ClusterName: config.ClusterName, Version: 1, Settings: config.applyDefaults()}
 	m.ProtocolVersion = cmp.Or(config.ProtocolVersion, protocol.Latest)
+	if m.Supports(protocol.Version5) {
+		m.APIVersion = cmp.Or(m.APIVersion, LatestAPIVersion)
+	}
 	if err := m.validate(); err != nil {
 		return nil, err
 	}

@@ -13,6 +13,14 @@ const (
 	DefaultRequestRetention     = 10 * time.Minute
 	DefaultIdempotencyRetention = 24 * time.Hour
 	DefaultRebuildDelay         = time.Minute
+	DefaultMaxConcurrentMoves   = 2
+)
+
+// The values of Settings.APIVersion.
+const (
+	// OldAPIVersion also accepts the forms of requests in package oldapi.
+	OldAPIVersion    = 4
+	LatestAPIVersion = 5
 )
 
 // A cluster that starts with a node of at most MaxSmallNodeCPUs has cells of SmallNodeCellSize by default.
@@ -32,13 +40,18 @@ const (
 	MaxCapacity     = 1000
 	MaxLabelBytes   = 255
 
+	// MaxMoveLimit bounds Settings.MaxConcurrentMoves.
+	MaxMoveLimit = 16
+	// MaxRebuildDelay bounds a changed Settings.RebuildDelay, so that the planner's multiples of it do not overflow.
+	MaxRebuildDelay = 365 * 24 * time.Hour
+
 	// MaxInitialNodeReplicas bounds the data replicas that the map gives one node, unless a dead node has left. See journal/shard-count.md.
 	MaxInitialNodeReplicas = 1 << 14
 
 	maxPreviousMembers = 12
 )
 
-// Settings are the cluster-wide parameters, fixed at init.
+// Settings are the cluster-wide parameters. settings_table.go names them, and says which can change after init.
 type Settings struct {
 	ReplicaCount     int
 	MinWriteCopies   int           // 0: a majority of ReplicaCount, rounded as in the default vote policy
@@ -50,6 +63,26 @@ type Settings struct {
 	IdempotencyRetention time.Duration
 	// IsForRestore makes the data shards refuse clients until a restore has finished. It needs protocol version 3.
 	IsForRestore bool
+
+	// The remaining fields are encoded from protocol version 5 on, and are zero in a map below that version.
+
+	// APIVersion is 0 in an upgraded cluster whose operator has not set it: see GetAPIVersion.
+	APIVersion int
+	// MaxConcurrentMoves is 0 for the default, and pausedMoves for none: see GetMaxConcurrentMoves.
+	MaxConcurrentMoves int
+}
+
+const pausedMoves = -1
+
+// GetAPIVersion returns the version of the data API that clients must follow.
+func (s Settings) GetAPIVersion() int { return cmp.Or(s.APIVersion, OldAPIVersion) }
+
+// GetMaxConcurrentMoves returns how many of the shards that one node leads may rebuild or move a replica at once.
+func (s Settings) GetMaxConcurrentMoves() int {
+	if s.MaxConcurrentMoves == pausedMoves {
+		return 0
+	}
+	return cmp.Or(s.MaxConcurrentMoves, DefaultMaxConcurrentMoves)
 }
 
 // GetIdempotencyRetention returns how long the outcome of a write with an idempotency key is kept.

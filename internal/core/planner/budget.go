@@ -22,9 +22,8 @@ const (
 const (
 	maxCorrectiveChanges = 32
 	maxOptionalChanges   = 4
-	// A join copies a whole shard, so few run at once on one leader. A corrective
-	// one spends most of its time waiting for slow voters.
-	maxOptionalJoins   = 2
+	// A join copies a whole shard, so the setting max_concurrent_moves allows few optional ones at once on one
+	// leader. A corrective one spends most of its time waiting for slow voters.
 	maxCorrectiveJoins = 24
 )
 
@@ -61,7 +60,7 @@ func (b *budget) admitChange(level priority, now time.Duration) bool {
 	return true
 }
 
-func (b *budget) hasJoinSlot(level priority) bool {
+func (b *budget) hasJoinSlot(level priority, maxOptionalJoins int) bool {
 	return len(b.joins) < maxOptionalJoins || level != optional && len(b.joins) < maxCorrectiveJoins
 }
 

@@ -48,7 +48,11 @@ func (s *shardPlan) planJoin() Action {
 	if !feasible && s.view.TableAge >= slowMoveDelay {
 		s.noteMissingTable(&joiner)
 	}
-	if !feasible || !s.budget.hasJoinSlot(level) || !s.admitAction(level) {
+	maxMoves := s.clusterMap.GetMaxConcurrentMoves()
+	if maxMoves == 0 && level == optional {
+		s.noteBlockedMove(&joiner, "gets no replica while max_concurrent_moves is 0: raise it with 'wqkv settings set'")
+	}
+	if !feasible || !s.budget.hasJoinSlot(level, maxMoves) || !s.admitAction(level) {
 		s.scheduleRetry()
 		return Action{}
 	}

@@ -77,7 +77,8 @@ func (s *server) buildHandler(service *dataapi.Service) http.Handler {
 	route(security.RoleNode, admin, wqkvv1connect.AdminInstallMapProcedure)
 	route(security.RoleMonitor, admin,
 		wqkvv1connect.AdminGetNodeInfoProcedure, wqkvv1connect.AdminGetNodeStatusProcedure,
-		wqkvv1connect.AdminGetClusterStatusProcedure, wqkvv1connect.AdminShowShardProcedure)
+		wqkvv1connect.AdminGetClusterStatusProcedure, wqkvv1connect.AdminShowShardProcedure,
+		wqkvv1connect.AdminGetSettingsProcedure)
 
 	snapshotsPath, snapshots := wqkvv1connect.NewSnapshotsHandler(s, port.BuildHandlerOptions(maxAdminRequestBytes, port.JSONHooks{}))
 	snapshots = port.CheckBody(snapshots, maxAdminRequestBytes)

@@ -63,7 +63,7 @@ func newRootCommand() *cobra.Command {
 	addCommandGroup(root, "Data", newGetCommand(), newPutCommand(), newAddCommand(), newDeleteCommand(), newScanCommand(),
 		newTransferCommand(), newCaptureCommand(), newVoidCommand(), newResolveCommand(), newRequestIDCommand())
 	addCommandGroup(root, "Cluster", newDevCommand(), newServerCommand(), newProxyCommand(), newInitCommand(), newCertsCommand(),
-		newStatusCommand(), newShardCommand(), newNodeCommand(), newRecoverCommand())
+		newStatusCommand(), newSettingsCommand(), newShardCommand(), newNodeCommand(), newRecoverCommand())
 	addCommandGroup(root, "Bulk data", newImportCommand(), newExportCommand(), newBackupCommand(), newRestoreCommand())
 	addCommandGroup(root, "Testing", newDemoCommand(), newBenchCommand(), newFaultCommand())
 	root.AddCommand(newVersionCommand())

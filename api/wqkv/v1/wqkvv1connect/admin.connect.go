@@ -55,6 +55,10 @@ const (
 	AdminRemoveNodeProcedure = "/wqkv.v1.Admin/RemoveNode"
 	// AdminReplaceNodeProcedure is the fully-qualified name of the Admin's ReplaceNode RPC.
 	AdminReplaceNodeProcedure = "/wqkv.v1.Admin/ReplaceNode"
+	// AdminGetSettingsProcedure is the fully-qualified name of the Admin's GetSettings RPC.
+	AdminGetSettingsProcedure = "/wqkv.v1.Admin/GetSettings"
+	// AdminSetSettingsProcedure is the fully-qualified name of the Admin's SetSettings RPC.
+	AdminSetSettingsProcedure = "/wqkv.v1.Admin/SetSettings"
 	// AdminSetFaultProcedure is the fully-qualified name of the Admin's SetFault RPC.
 	AdminSetFaultProcedure = "/wqkv.v1.Admin/SetFault"
 	// AdminGetShardDigestsProcedure is the fully-qualified name of the Admin's GetShardDigests RPC.
@@ -99,6 +103,10 @@ type AdminClient interface {
 	// ReplaceNode gives a node's replicas to a new node, then removes it like RemoveNode.
 	// Repeat the call until done is true.
 	ReplaceNode(context.Context, *connect.Request[v1.ReplaceNodeRequest]) (*connect.Response[v1.MembershipResponse], error)
+	// GetSettings returns the cluster's settings, from the map of the node that is asked.
+	GetSettings(context.Context, *connect.Request[v1.GetSettingsRequest]) (*connect.Response[v1.SettingList], error)
+	// SetSettings changes settings in one step, under load, and returns all of them. A repeat changes nothing.
+	SetSettings(context.Context, *connect.Request[v1.SetSettingsRequest]) (*connect.Response[v1.SettingList], error)
 	// SetFault replaces a node's injected faults. It requires --enable-fault-injection.
 	SetFault(context.Context, *connect.Request[v1.SetFaultRequest]) (*connect.Response[v1.SetFaultResponse], error)
 	// GetShardDigests hashes a node's replicas. Replicas at one applied index have equal digests.
@@ -191,6 +199,18 @@ func NewAdminClient(httpClient connect.HTTPClient, baseURL string, opts ...conne
 			connect.WithSchema(adminMethods.ByName("ReplaceNode")),
 			connect.WithClientOptions(opts...),
 		),
+		getSettings: connect.NewClient[v1.GetSettingsRequest, v1.SettingList](
+			httpClient,
+			baseURL+AdminGetSettingsProcedure,
+			connect.WithSchema(adminMethods.ByName("GetSettings")),
+			connect.WithClientOptions(opts...),
+		),
+		setSettings: connect.NewClient[v1.SetSettingsRequest, v1.SettingList](
+			httpClient,
+			baseURL+AdminSetSettingsProcedure,
+			connect.WithSchema(adminMethods.ByName("SetSettings")),
+			connect.WithClientOptions(opts...),
+		),
 		setFault: connect.NewClient[v1.SetFaultRequest, v1.SetFaultResponse](
 			httpClient,
 			baseURL+AdminSetFaultProcedure,
@@ -243,6 +263,8 @@ type adminClient struct {
 	drainNode        *connect.Client[v1.DrainNodeRequest, v1.MembershipResponse]
 	removeNode       *connect.Client[v1.RemoveNodeRequest, v1.MembershipResponse]
 	replaceNode      *connect.Client[v1.ReplaceNodeRequest, v1.MembershipResponse]
+	getSettings      *connect.Client[v1.GetSettingsRequest, v1.SettingList]
+	setSettings      *connect.Client[v1.SetSettingsRequest, v1.SettingList]
 	setFault         *connect.Client[v1.SetFaultRequest, v1.SetFaultResponse]
 	getShardDigests  *connect.Client[v1.GetShardDigestsRequest, v1.GetShardDigestsResponse]
 	clearLostState   *connect.Client[v1.ClearLostStateRequest, v1.ClearLostStateResponse]
@@ -306,6 +328,16 @@ func (c *adminClient) ReplaceNode(ctx context.Context, req *connect.Request[v1.R
 	return c.replaceNode.CallUnary(ctx, req)
 }
 
+// GetSettings calls wqkv.v1.Admin.GetSettings.
+func (c *adminClient) GetSettings(ctx context.Context, req *connect.Request[v1.GetSettingsRequest]) (*connect.Response[v1.SettingList], error) {
+	return c.getSettings.CallUnary(ctx, req)
+}
+
+// SetSettings calls wqkv.v1.Admin.SetSettings.
+func (c *adminClient) SetSettings(ctx context.Context, req *connect.Request[v1.SetSettingsRequest]) (*connect.Response[v1.SettingList], error) {
+	return c.setSettings.CallUnary(ctx, req)
+}
+
 // SetFault calls wqkv.v1.Admin.SetFault.
 func (c *adminClient) SetFault(ctx context.Context, req *connect.Request[v1.SetFaultRequest]) (*connect.Response[v1.SetFaultResponse], error) {
 	return c.setFault.CallUnary(ctx, req)
@@ -366,6 +398,10 @@ type AdminHandler interface {
 	// ReplaceNode gives a node's replicas to a new node, then removes it like RemoveNode.
 	// Repeat the call until done is true.
 	ReplaceNode(context.Context, *connect.Request[v1.ReplaceNodeRequest]) (*connect.Response[v1.MembershipResponse], error)
+	// GetSettings returns the cluster's settings, from the map of the node that is asked.
+	GetSettings(context.Context, *connect.Request[v1.GetSettingsRequest]) (*connect.Response[v1.SettingList], error)
+	// SetSettings changes settings in one step, under load, and returns all of them. A repeat changes nothing.
+	SetSettings(context.Context, *connect.Request[v1.SetSettingsRequest]) (*connect.Response[v1.SettingList], error)
 	// SetFault replaces a node's injected faults. It requires --enable-fault-injection.
 	SetFault(context.Context, *connect.Request[v1.SetFaultRequest]) (*connect.Response[v1.SetFaultResponse], error)
 	// GetShardDigests hashes a node's replicas. Replicas at one applied index have equal digests.
@@ -454,6 +490,18 @@ func NewAdminHandler(svc AdminHandler, opts ...connect.HandlerOption) (string, h
 		connect.WithSchema(adminMethods.ByName("ReplaceNode")),
 		connect.WithHandlerOptions(opts...),
 	)
+	adminGetSettingsHandler := connect.NewUnaryHandler(
+		AdminGetSettingsProcedure,
+		svc.GetSettings,
+		connect.WithSchema(adminMethods.ByName("GetSettings")),
+		connect.WithHandlerOptions(opts...),
+	)
+	adminSetSettingsHandler := connect.NewUnaryHandler(
+		AdminSetSettingsProcedure,
+		svc.SetSettings,
+		connect.WithSchema(adminMethods.ByName("SetSettings")),
+		connect.WithHandlerOptions(opts...),
+	)
 	adminSetFaultHandler := connect.NewUnaryHandler(
 		AdminSetFaultProcedure,
 		svc.SetFault,
@@ -514,6 +562,10 @@ func NewAdminHandler(svc AdminHandler, opts ...connect.HandlerOption) (string, h
 			adminRemoveNodeHandler.ServeHTTP(w, r)
 		case AdminReplaceNodeProcedure:
 			adminReplaceNodeHandler.ServeHTTP(w, r)
+		case AdminGetSettingsProcedure:
+			adminGetSettingsHandler.ServeHTTP(w, r)
+		case AdminSetSettingsProcedure:
+			adminSetSettingsHandler.ServeHTTP(w, r)
 		case AdminSetFaultProcedure:
 			adminSetFaultHandler.ServeHTTP(w, r)
 		case AdminGetShardDigestsProcedure:
@@ -577,6 +629,14 @@ func (UnimplementedAdminHandler) RemoveNode(context.Context, *connect.Request[v1
 
 func (UnimplementedAdminHandler) ReplaceNode(context.Context, *connect.Request[v1.ReplaceNodeRequest]) (*connect.Response[v1.MembershipResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("wqkv.v1.Admin.ReplaceNode is not implemented"))
+}
+
+func (UnimplementedAdminHandler) GetSettings(context.Context, *connect.Request[v1.GetSettingsRequest]) (*connect.Response[v1.SettingList], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("wqkv.v1.Admin.GetSettings is not implemented"))
+}
+
+func (UnimplementedAdminHandler) SetSettings(context.Context, *connect.Request[v1.SetSettingsRequest]) (*connect.Response[v1.SettingList], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("wqkv.v1.Admin.SetSettings is not implemented"))
 }
 
 func (UnimplementedAdminHandler) SetFault(context.Context, *connect.Request[v1.SetFaultRequest]) (*connect.Response[v1.SetFaultResponse], error) {

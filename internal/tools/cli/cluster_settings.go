@@ -1,0 +1,87 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"strconv"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
+	"bunting.example/wqkv/api/wqkv/v1/wqkvv1connect"
+)
+
+func newSettingsCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "settings",
+		Short: "Show or change the cluster's settings",
+		Example: `  wqkv settings
+  wqkv settings set api_version=5`,
+		Args: cobra.NoArgs,
+	}
+	flags := addClientFlags(command)
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		list, err := callAdmin(command.Context(), flags, wqkvv1connect.AdminClient.GetSettings, &wqkvv1.GetSettingsRequest{})
+		if err != nil {
+			return err
+		}
+		return printSettings(command, list)
+	}
+	command.AddCommand(newSettingsSetCommand())
+	return command
+}
+
+func newSettingsSetCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "set NAME=VALUE...",
+		Short: "Change settings under load",
+		Long: "Change all the named settings, or none, and print the result. The change is in effect on every node\n" +
+			"that answers when the command returns, and reaches the others when they do.",
+		Example: `  wqkv settings set api_version=5
+  wqkv settings set rebuild_delay=30m max_concurrent_moves=1`,
+		Args: cobra.MinimumNArgs(1),
+	}
+	flags := addClientFlags(command)
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		request := &wqkvv1.SetSettingsRequest{Values: map[string]string{}}
+		for _, argument := range arguments {
+			name, value, isAssignment := strings.Cut(strings.ToValidUTF8(argument, "\ufffd"), "=")
+			if !isAssignment {
+				return newUsageError("argument is %q, expected NAME=VALUE", argument)
+			}
+			if _, ok := request.Values[name]; ok {
+				return newUsageError("setting %q is given twice", name)
+			}
+			request.Values[name] = value
+		}
+		list, err := callAdmin(command.Context(), flags, wqkvv1connect.AdminClient.SetSettings, request)
+		if err != nil {
+			return err
+		}
+		return printSettings(command, list)
+	}
+	return command
+}
+
+// printSettings prints, under --json, one object with each setting's value, in which an integer is a number.
+func printSettings(command *cobra.Command, list *wqkvv1.SettingList) error {
+	values := map[string]any{}
+	for _, setting := range list.Settings {
+		values[setting.Name] = setting.Value
+		if number, err := strconv.Atoi(setting.Value); err == nil {
+			values[setting.Name] = number
+		}
+	}
+	return printResult(command, values, func(output io.Writer) {
+		fmt.Fprintln(output, "SETTING\tVALUE\tCHANGEABLE\tDESCRIPTION")
+		for _, setting := range list.Settings {
+			changeable := "no"
+			if setting.Changeable {
+				changeable = "yes"
+			}
+			fmt.Fprintf(output, "%s\t%s\t%s\t%s\n",
+				escapeText(setting.Name), escapeText(setting.Value), changeable, escapeText(setting.Description))
+		}
+	})
+}
