@@ -36,7 +36,7 @@ func (c *Client) AddAsync(request AddRequest, callback func(WriteResult, error))
 
 // TransferAsync is the asynchronous Transfer; see [Client.GetAsync].
 func (c *Client) TransferAsync(request TransferRequest, callback func(WriteResult, error)) {
-	c.writeAsync(request.prepareWrite(), callback)
+	c.writeAsync(request.prepareTransfer(false), callback)
 }
 
 // HoldAsync is the asynchronous Hold; see [Client.GetAsync].

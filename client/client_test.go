@@ -176,7 +176,7 @@ func TestUnknownErrorCarriesRequestID(t *testing.T) {
 func TestUnknownCaptureOffersNoIDToResolve(t *testing.T) {
 	cluster, c := startCluster(t)
 	cluster.ListReplicas(testKey)[0].SetScript(func(*routertest.Call) { go c.Close() })
-	_, err := c.Capture(t.Context(), client.CaptureRequest{From: testKey, RequestID: client.NewRequestID()})
+	_, err := c.Capture(t.Context(), client.CaptureRequest{From: testKey, RequestID: client.NewRequestID(), CaptureAll: true})
 	expectError(t, err, client.ErrUnknown)
 	if failure, _ := errors.AsType[*client.Error](err); failure.RequestID != (client.RequestID{}) {
 		t.Errorf("the error has the request ID of the hold: %v", err)

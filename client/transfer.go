@@ -2,39 +2,42 @@ package client
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"bunting.example/wqkv/internal/core/command"
 )
 
-// TransferRequest moves Amount between two different keys, both of which must hold a balance.
+// TransferRequest is the request of a Transfer or a Hold. It moves Amount between two different keys, both of which must hold a balance.
 type TransferRequest struct {
 	From, To string
 	// Amount is at least 1.
 	Amount int64
 	// MinBalance is the lowest balance of From allowed afterward.
 	MinBalance int64
-	// HoldTimeout is the time after which a hold expires, at most 366 days. [Client.Hold] requires it.
-	// [Client.Transfer] also opens a hold if it is set, but pays at once if it is zero.
+	// HoldTimeout is the time after which a hold expires, at most 366 days.
+	// [Client.Hold] requires it, and [Client.Transfer] refuses it.
 	HoldTimeout time.Duration
 	// RequestID is generated if it is zero and IdempotencyKey, which is scoped to From, is empty.
 	RequestID      RequestID
 	IdempotencyKey string
 }
 
-// CaptureRequest names a hold by From and by the identity of its Transfer.
+// CaptureRequest names a hold by From and by the identity of its Hold. Exactly one of Amount and CaptureAll is required.
 type CaptureRequest struct {
 	From           string
 	RequestID      RequestID
 	IdempotencyKey string
-	// Amount is from 1 to the held amount; nil: all of it. The rest returns to From.
+	// Amount is from 1 to the held amount. The rest returns to From.
 	Amount *int64
+	// CaptureAll captures the whole held amount.
+	CaptureAll bool
 	// FirstSentAt goes with IdempotencyKey, and is not after the hold's first send. If it is zero and the shard has forgotten
 	// any idempotency key or was restored, a hold without a record is not canceled, and the error is [ErrFailedPrecondition].
 	FirstSentAt time.Time
 }
 
-// VoidRequest names a hold by From and by the identity of its Transfer.
+// VoidRequest names a hold by From and by the identity of its Hold.
 type VoidRequest struct {
 	From           string
 	RequestID      RequestID
@@ -63,15 +66,16 @@ const (
 	ReasonAmountExceedsHold Reason = "amount_exceeds_hold"
 )
 
-func (r *TransferRequest) prepareWrite() preparedWrite { return r.prepareTransfer(r.HoldTimeout != 0) }
-
 func (r *TransferRequest) prepareTransfer(isHold bool) preparedWrite {
 	write := preparedWrite{Command: command.Command{
 		Kind: command.Transfer, Key: []byte(r.From),
 		Transfer: command.TransferArguments{Destination: []byte(r.To), Amount: r.Amount, MinBalance: r.MinBalance},
 	}}
-	if write.setIdentity(r.RequestID, r.IdempotencyKey); isHold {
+	write.setIdentity(r.RequestID, r.IdempotencyKey)
+	if isHold {
 		write.noteError(write.SetHoldTimeout(r.HoldTimeout))
+	} else if r.HoldTimeout != 0 {
+		write.noteError(errors.New("HoldTimeout is set in a Transfer; call Hold to open a hold"))
 	}
 	return write
 }
@@ -81,7 +85,7 @@ func (r *CaptureRequest) prepareWrite() preparedWrite {
 		Kind: command.Capture, Key: []byte(r.From), FirstSentMs: convertFirstSend(r.FirstSentAt),
 	}}
 	write.setIdentity(r.RequestID, r.IdempotencyKey)
-	write.noteError(write.SetCaptureAmount(r.Amount))
+	write.noteError(write.SetCaptureAmount(r.Amount, r.CaptureAll))
 	return write
 }
 
@@ -97,7 +101,7 @@ func (r *VoidRequest) prepareWrite() preparedWrite {
 // lock: a reader can see the debit before the credit, and a debit that is later refunded. The cluster
 // finishes a transfer whether or not its caller waits. The result's Balance is that of From.
 func (c *Client) Transfer(ctx context.Context, request TransferRequest) (WriteResult, error) {
-	return c.write(ctx, request.prepareWrite())
+	return c.write(ctx, request.prepareTransfer(false))
 }
 
 // Hold debits From and keeps the amount until a Capture, a Void, or HoldTimeout, which must be positive.

@@ -82,7 +82,8 @@ func TestWalletPayments(t *testing.T) {
 		{"alice/payments/captured/capture", `null`, "400"},
 		{"alice/payments/captured/capture", `{"amount":20}`, applied},
 		{"alice/payments/voided/void", "", applied},
-		{"alice/payments/voided/capture", "", "hold_voided"},
+		{"alice/payments/voided/capture", "", "400"},
+		{"alice/payments/voided/capture", `{"capture_all":true}`, "hold_voided"},
 	} {
 		expectResponse(t, "PUT", firstURL+step.path, step.body, step.expected)
 	}

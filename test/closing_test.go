@@ -60,7 +60,7 @@ func (c *testCluster) listCloseFuncs(holdID command.RequestID) map[string]closeF
 				result, err := store.Void(ctx, client.VoidRequest{From: from, RequestID: client.RequestID(holdID)})
 				return describeAnswer(string(result.Reason), err)
 			}
-			request := client.CaptureRequest{From: from, RequestID: client.RequestID(holdID)}
+			request := client.CaptureRequest{From: from, RequestID: client.RequestID(holdID), CaptureAll: amount == 0}
 			if amount > 0 {
 				request.Amount = &amount
 			}
@@ -73,6 +73,8 @@ func (c *testCluster) listCloseFuncs(holdID command.RequestID) map[string]closeF
 				arguments[0] = "void"
 			} else if amount > 0 {
 				arguments = append(arguments, fmt.Sprint("--amount=", amount))
+			} else {
+				arguments = append(arguments, "--all")
 			}
 			output, exitCode := c.runBinary(arguments...)
 			var result struct{ Reason string }
@@ -115,7 +117,7 @@ func TestClosingsMatchTheMoneyOnEveryInterface(t *testing.T) {
 				_, err := store.Put(t.Context(), client.PutRequest{Key: key, Balance: &balance})
 				requireNoError(t, err)
 			}
-			_, err := store.Transfer(t.Context(), hold)
+			_, err := store.Hold(t.Context(), hold)
 			if requireNoError(t, err); name == "expiry" {
 				c.waitForOutput("100", "get", hold.From, "--raw")
 			}

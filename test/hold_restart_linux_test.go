@@ -26,7 +26,7 @@ func TestHoldExpiresDuringOutageOfAllProcesses(t *testing.T) {
 			return nil
 		})
 	}
-	opened, err := store.Transfer(ctx, client.TransferRequest{From: "payer", To: "payee", Amount: 1, IdempotencyKey: "hold", HoldTimeout: timeout})
+	opened, err := store.Hold(ctx, client.TransferRequest{From: "payer", To: "payee", Amount: 1, IdempotencyKey: "hold", HoldTimeout: timeout})
 	if err != nil || !opened.Applied {
 		t.Fatalf("the hold returned %+v and %v", opened, err)
 	}

@@ -71,11 +71,15 @@ func (c *testCluster) sendClosedPayments(store *client.Client) {
 			{buildFixtureTransfer(pair, "open", 200, command.MaxHoldTimeout), 690},
 			{buildFixtureTransfer(pair, "voided", 300, command.MaxHoldTimeout), 390},
 		} {
-			if result, err := store.Transfer(ctx, step.request); err != nil || result.Applied != (step.request.IdempotencyKey != "rejected") || result.Balance != step.expectedBalance {
+			send := store.Transfer
+			if step.request.HoldTimeout != 0 {
+				send = store.Hold
+			}
+			if result, err := send(ctx, step.request); err != nil || result.Applied != (step.request.IdempotencyKey != "rejected") || result.Balance != step.expectedBalance {
 				c.t.Fatalf("Transfer %+v returned %+v, error %v; expected the balance %d", step.request, result, err, step.expectedBalance)
 			}
 		}
-		captured, captureErr := store.Capture(ctx, client.CaptureRequest{From: from, IdempotencyKey: "captured"})
+		captured, captureErr := store.Capture(ctx, client.CaptureRequest{From: from, IdempotencyKey: "captured", CaptureAll: true})
 		voided, voidErr := store.Void(ctx, client.VoidRequest{From: from, IdempotencyKey: "voided"})
 		if err := errors.Join(captureErr, voidErr); err != nil || !captured.Applied || !voided.Applied {
 			c.t.Fatalf("Capture returned %+v and Void %+v, error %v; expected both to be applied", captured, voided, err)
@@ -117,7 +121,7 @@ func (c *testCluster) verifyFixturePayments(fixture paymentsFixture) {
 	requireNoError(c.t, errors.Join(sendFixtureTransfers(ctx, store, "backup"), sendFixtureTransfers(ctx, store, "kill")))
 	for pair := range fixturePairCount {
 		request, paid := buildFixtureTransfer(pair, "", 0, 0), 110+2*fixtureTransferCount
-		captured, err := store.Capture(ctx, client.CaptureRequest{From: request.From, IdempotencyKey: "open"})
+		captured, err := store.Capture(ctx, client.CaptureRequest{From: request.From, IdempotencyKey: "open", CaptureAll: true})
 		if captured.Applied {
 			paid += 200
 		} else if err != nil || time.Since(writtenAt) < command.MaxHoldTimeout-time.Hour {

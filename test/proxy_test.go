@@ -16,14 +16,19 @@ import (
 	"bunting.example/wqkv/internal/tools/devcluster"
 )
 
+func (c *testCluster) startProxy() devcluster.Node {
+	proxy := c.buildSpareNode()
+	process := exec.CommandContext(c.t.Context(), binaryPath, "proxy", "--listen="+proxy.GetAddress(), "--endpoints="+strings.Join(c.Endpoints, ","))
+	process.Stderr = c.t.Output()
+	requireNoError(c.t, process.Start())
+	c.t.Cleanup(func() { _ = process.Wait() }) // the test's context has killed it
+	c.waitForProbe("/readyz", http.StatusOK, proxy)
+	return proxy
+}
+
 func TestStreamsAndProxyStayCorrectWhileNodesFail(t *testing.T) {
 	c := startCluster(t, 7, 6)
-	endpointsFlag, proxy := "--endpoints="+strings.Join(c.Endpoints, ","), c.buildSpareNode()
-	process := exec.CommandContext(t.Context(), binaryPath, "proxy", "--listen="+proxy.GetAddress(), endpointsFlag)
-	process.Stderr = t.Output()
-	requireNoError(t, process.Start())
-	t.Cleanup(func() { _ = process.Wait() }) // the test's context has killed it
-	c.waitForProbe("/readyz", http.StatusOK, proxy)
+	endpointsFlag, proxy := "--endpoints="+strings.Join(c.Endpoints, ","), c.startProxy()
 
 	var generators sync.WaitGroup
 	defer generators.Wait()

@@ -77,13 +77,13 @@ func (c *testCluster) verifyRareState(store *client.Client, writtenAt time.Time)
 	if err != nil || added.Reason != client.ReasonCanceled {
 		c.t.Errorf("the canceled Add returned %+v, error %v; expected the reason canceled", added, err)
 	}
-	expired, err := store.Capture(ctx, client.CaptureRequest{From: rarePayerKey, IdempotencyKey: "expired"})
+	expired, err := store.Capture(ctx, client.CaptureRequest{From: rarePayerKey, IdempotencyKey: "expired", CaptureAll: true})
 	if err != nil || expired.Reason != client.ReasonHoldExpired {
 		c.t.Errorf("the capture of the expired hold returned %+v, error %v; expected the reason hold_expired", expired, err)
 	}
 
 	paid := partialCaptureAmount
-	logged, err := store.Capture(ctx, client.CaptureRequest{From: rarePayerKey, IdempotencyKey: "logged"})
+	logged, err := store.Capture(ctx, client.CaptureRequest{From: rarePayerKey, IdempotencyKey: "logged", CaptureAll: true})
 	if logged.Applied {
 		paid += loggedHoldAmount
 	} else if err != nil || time.Since(writtenAt) < command.MaxHoldTimeout-time.Hour {

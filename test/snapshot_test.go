@@ -115,7 +115,7 @@ func TestSnapshotAddsUpAndRestoresPayments(t *testing.T) {
 	payment := client.TransferRequest{From: "account/1", To: "account/2", Amount: 5, IdempotencyKey: "payment"}
 	paid, err := store.Transfer(ctx, payment)
 	requireNoError(t, err)
-	_, err = store.Transfer(ctx, client.TransferRequest{From: "account/3", To: "account/4", Amount: 70, IdempotencyKey: "hold", HoldTimeout: time.Hour})
+	_, err = store.Hold(ctx, client.TransferRequest{From: "account/3", To: "account/4", Amount: 70, IdempotencyKey: "hold", HoldTimeout: time.Hour})
 	requireNoError(t, err)
 
 	stopTransfers := c.startTransfers()
@@ -149,7 +149,7 @@ func TestSnapshotAddsUpAndRestoresPayments(t *testing.T) {
 	if replayed, err := store.Transfer(ctx, payment); err != nil || !replayed.Applied || replayed.Balance != paid.Balance {
 		t.Errorf("the repeated payment returned %+v and %v, expected its first outcome %+v", replayed, err, paid)
 	}
-	if captured, err := store.Capture(ctx, client.CaptureRequest{From: "account/3", IdempotencyKey: "hold"}); err != nil || !captured.Applied {
+	if captured, err := store.Capture(ctx, client.CaptureRequest{From: "account/3", IdempotencyKey: "hold", CaptureAll: true}); err != nil || !captured.Applied {
 		t.Errorf("the capture of the restored hold returned %+v and %v", captured, err)
 	}
 	restored.waitUntil(func(context.Context) error {

@@ -77,7 +77,7 @@ func TestTransferToStoppedCellFinishesAfterRestartOfAllNodes(t *testing.T) {
 	expectRefusal(transfer("refused", 5*time.Second))
 	captureContext, cancel := context.WithTimeout(t.Context(), 5*time.Second)
 	defer cancel()
-	expectRefusal(store.Capture(captureContext, client.CaptureRequest{From: from, IdempotencyKey: "hold"}))
+	expectRefusal(store.Capture(captureContext, client.CaptureRequest{From: from, IdempotencyKey: "hold", CaptureAll: true}))
 	c.waitUntil(func(ctx context.Context) error {
 		status, err := c.GetStatus(ctx)
 		if payments := status.GetPayments(); err == nil && (payments.GetTransitAmount() != 10 || payments.GetStalledCount() != 1) {

@@ -53,7 +53,7 @@ async function update(kv, key, computeValue) {
   const deadline = performance.now() + UPDATE_TIMEOUT_MS;
   for (let conflictCount = 0; performance.now() < deadline; await backOff(conflictCount++)) {
     const { value, version } = await callMethod(kv, "Get", { key });
-    const fields = { key, value: computeValue(value), expected_version: version };
+    const fields = { key, binary_value: computeValue(value), expected_version: version };
     if ((await sendWrite(kv, "Put", fields, createIdentity())).applied) return true;
   }
   return false;

@@ -88,7 +88,9 @@ def update(kv, key, compute_value):
     for conflict_count in itertools.count():
         entry = kv.Get(kv_pb2.GetRequest(key=key), timeout=CALL_TIMEOUT_SECONDS, wait_for_ready=True)
         idempotency_key, first_sent_at = create_identity()
-        request = kv_pb2.PutRequest(key=key, value=compute_value(entry.value), expected_version=entry.version, idempotency_key=idempotency_key)
+        request = kv_pb2.PutRequest(
+            key=key, binary_value=compute_value(entry.value), expected_version=entry.version, idempotency_key=idempotency_key
+        )
         if send_write(kv, kv.Put, request, first_sent_at).applied:
             return True
         if time.monotonic() > deadline:

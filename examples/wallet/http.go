@@ -30,7 +30,7 @@ func (w *wallet) buildHandler() http.Handler {
 }
 
 // decodeBody treats an empty body as an empty object. It refuses null, which JavaScript writes for NaN
-// and encoding/json ignores: a null amount would capture the whole hold.
+// and encoding/json ignores: a null "hold" would pay at once.
 func decodeBody[Input any](body io.Reader) (input Input, err error) {
 	encoded, err := io.ReadAll(body)
 	if err != nil || len(encoded) == 0 {

@@ -30,9 +30,10 @@ type paymentOrder struct {
 	IsHold bool `json:"hold"`
 }
 
+// captureOrder needs exactly one of its fields, which the client checks.
 type captureOrder struct {
-	// Amount is nil for the whole hold.
-	Amount *int64 `json:"amount"`
+	Amount     *int64 `json:"amount"`
+	CaptureAll bool   `json:"capture_all"`
 }
 
 type outcome struct {
@@ -82,7 +83,10 @@ func (w *wallet) submitPayment(request *http.Request, order paymentOrder) (outco
 }
 
 func (w *wallet) capturePayment(request *http.Request, order captureOrder) (outcome, error) {
-	return buildOutcome(w.store.Capture(request.Context(), client.CaptureRequest{From: getAccountKey(request), IdempotencyKey: getIdempotencyKey(request), Amount: order.Amount}))
+	capture := client.CaptureRequest{
+		From: getAccountKey(request), IdempotencyKey: getIdempotencyKey(request), Amount: order.Amount, CaptureAll: order.CaptureAll,
+	}
+	return buildOutcome(w.store.Capture(request.Context(), capture))
 }
 
 func (w *wallet) voidPayment(request *http.Request, _ struct{}) (outcome, error) {

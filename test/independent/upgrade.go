@@ -10,7 +10,9 @@ import (
 	"time"
 
 	"bunting.example/independent/cluster"
+	"bunting.example/independent/driver"
 	"bunting.example/independent/record"
+	api "bunting.example/wqkv/api/wqkv/v1"
 )
 
 // upgradeCluster follows docs/upgrading.md under load. All later phases therefore run on data of the released commit.
@@ -41,7 +43,8 @@ func (r *run) upgradeCluster() error {
 	stopPayments()
 	cluster.Stop(syscall.SIGTERM, r.proxy)
 	r.proxy.SetBinary(r.binary)
-	return errors.Join(err, r.proxy.Start())
+	settings := &api.SetSettingsRequest{Values: map[string]string{"api_version": "5"}}
+	return errors.Join(err, r.proxy.Start(), r.cluster.ListMembers()[0].CallAdmin(r.ctx, "SetSettings", settings, &api.SettingList{}))
 }
 
 func (r *run) upgradeNodes() error {
@@ -79,7 +82,9 @@ func (r *run) restartWith(binary string, nodes []*cluster.Node) error {
 
 // sendDuringUpgrade uses this commit's Go client or the released one. The call must not fail, and is resent if it does.
 func (r *run) sendDuringUpgrade(request record.Request) {
-	call := r.sendUnrecorded(pickRandom([]target{r.targets.goClient, r.targets.proxy[0]}), request, 5*time.Second)
+	releasedProxy := r.targets.proxy[0]
+	releasedProxy.Driver = driver.NewGRPC(r.targets.proxyConnection).UseOldAPI()
+	call := r.sendUnrecorded(pickRandom([]target{r.targets.goClient, releasedProxy}), request, 5*time.Second)
 	call.IsDuringUpgrade = true
 	r.addCall(call)
 	for deadline := r.getTime() + recoveryTimeout; request.Method != record.Get && call.Code != "" && r.getTime() < deadline && r.ctx.Err() == nil; {

@@ -26,18 +26,18 @@ def check_holds() -> tuple[bool, str]:
     for key in ("account", "merchant"):
         require_applied(ports[0], "Add", {"key": key, "delta": 1000, "create": True, "idempotency_key": "deposit"})
     for hold in HOLDS:
-        require_applied(ports[0], "Transfer", {**hold, "to": "merchant", "amount": 100, "hold_timeout": "3600s"})
+        require_applied(ports[0], "Hold", {**hold, "to": "merchant", "amount": 100, "hold_timeout": "3600s"})
     power_off(ports, nodes)
     launcher = create_launcher("fast", OFFSET_S)
     nodes = [start_node(get_name(port), port, binary=BINARY if port in ports[:2] else launcher) for port in ports]
     require_applied(ports[0], "Add", {"key": "account", "delta": 1, "idempotency_key": "restart"})
     run_checked(ports, "backup", build_path("backup"))
     set_clock_offset("fast", 0)
-    require_applied(ports[0], "Capture", HOLDS[0])  # the source has kept the hold
+    require_applied(ports[0], "Capture", {**HOLDS[0], "capture_all": True})  # the source has kept the hold
     stop_processes(nodes)
     ports, _ = start_cluster(5, init_flags=(*INIT_FLAGS, "--for-restore"), first_index=5)
     run_checked(ports, "restore", build_path("backup"))
-    failures = [response for hold in HOLDS if not (response := call_method(ports[0], "Capture", hold)).get("applied")]
+    failures = [response for hold in HOLDS if not (response := call_method(ports[0], "Capture", {**hold, "capture_all": True})).get("applied")]
     return not failures, f"{len(failures)} of {len(HOLDS)} restored holds of one hour cannot be captured: {str(failures[:1])[:200]}"
 
 

@@ -38,8 +38,8 @@ def check_collisions() -> tuple[bool, str]:
         response = call_until_outcome(port, "Add", {"key": key, "delta": 500, "idempotency_key": "salary-2"})
     if "code" in response:
         failures.append(f"a first Add on the second key gets {response['code']}")
-    call_until_outcome(port, "Transfer", {"from": owner, "to": "merchant/7", "amount": 100, "hold_timeout": "3600s", "idempotency_key": "order-2"})
-    if call_until_outcome(port, "Capture", {"from": other, "idempotency_key": "order-2"}).get("applied"):
+    call_until_outcome(port, "Hold", {"from": owner, "to": "merchant/7", "amount": 100, "hold_timeout": "3600s", "idempotency_key": "order-2"})
+    if call_until_outcome(port, "Capture", {"from": other, "idempotency_key": "order-2", "capture_all": True}).get("applied"):
         failures.append(f"a Capture on the second key pays the first key's hold of {get_balance(port, 'merchant/7')}")
 
     deleted, imported = KEYS[-2:]

@@ -47,7 +47,11 @@ func main() {
 		for index := 0; ; index++ {
 			// The holds of one turn arrive together. Different timeouts spread their expiries again.
 			request := client.TransferRequest{From: sourceKey, To: *destinationKey, Amount: 1, HoldTimeout: *holdTimeout * time.Duration(8+index%8) / 8}
-			payer.TransferAsync(request, func(client.WriteResult, error) {})
+			send := payer.TransferAsync
+			if request.HoldTimeout != 0 {
+				send = payer.HoldAsync
+			}
+			send(request, func(client.WriteResult, error) {})
 			time.Sleep(*paymentInterval)
 		}
 	}()

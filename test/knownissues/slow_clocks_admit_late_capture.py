@@ -26,7 +26,7 @@ def check_captures() -> tuple[bool, str]:
     for key in ("merchant", *KEYS):
         require_applied(ports[4], "Put", {"key": key, "balance": 100, "overwrite": True, "idempotency_key": "open"})
     for key in KEYS:
-        require_applied(ports[4], "Transfer", {"from": key, "to": "merchant", "amount": 100, "hold_timeout": f"{HOLD_TIMEOUT_S}s", "idempotency_key": "order"})
+        require_applied(ports[4], "Hold", {"from": key, "to": "merchant", "amount": 100, "hold_timeout": f"{HOLD_TIMEOUT_S}s", "idempotency_key": "order"})
     deadline = time.monotonic() + HOLD_TIMEOUT_S
     power_off(ports, nodes)
     time.sleep(32)
@@ -36,7 +36,8 @@ def check_captures() -> tuple[bool, str]:
     for key in KEYS:
         require_applied(ports[4], "Add", {"key": key, "delta": 0, "idempotency_key": "probe"})
     lateness_s = time.monotonic() - deadline
-    captured_count = sum(bool(common.call_method(ports[4], "Capture", {"from": key, "idempotency_key": "order"}).get("applied")) for key in KEYS)
+    capture = {"idempotency_key": "order", "capture_all": True}
+    captured_count = sum(bool(common.call_method(ports[4], "Capture", {**capture, "from": key}).get("applied")) for key in KEYS)
     return captured_count == 0, f"{captured_count} of {len(KEYS)} holds were captured {lateness_s:.0f} s after their timeout"
 
 

@@ -21,7 +21,7 @@ def check_holds() -> tuple[bool, str]:
     time.sleep(2)
     deadline = time.monotonic() + TIMEOUT_S
     hold = {"to": "merchant", "amount": 10, "idempotency_key": "hold", "hold_timeout": f"{TIMEOUT_S}s"}
-    run_parallel(lambda key: require_applied(ports[4], "Transfer", {**hold, "from": key}), keys)
+    run_parallel(lambda key: require_applied(ports[4], "Hold", {**hold, "from": key}), keys)
     time.sleep(1)
     run_parallel(lambda port: set_fault(port, network_delay="0.2s" if IS_CONTROL else "0.6s"), ports)
     time.sleep(8)

@@ -142,7 +142,7 @@ func (d goDriver) sendPayment(ctx context.Context, request history.Request) (cli
 	id, idempotencyKey := selectIdentity(request)
 	switch request.Kind {
 	case history.Capture:
-		capture := client.CaptureRequest{From: request.Key, RequestID: id, IdempotencyKey: idempotencyKey}
+		capture := client.CaptureRequest{From: request.Key, RequestID: id, IdempotencyKey: idempotencyKey, CaptureAll: request.Amount == 0}
 		if request.Amount != 0 {
 			capture.Amount = &request.Amount
 		}
@@ -150,7 +150,11 @@ func (d goDriver) sendPayment(ctx context.Context, request history.Request) (cli
 	case history.Void:
 		return d.client.Void(ctx, client.VoidRequest{From: request.Key, RequestID: id, IdempotencyKey: idempotencyKey})
 	default:
-		return d.client.Transfer(ctx, client.TransferRequest{
+		send := d.client.Transfer
+		if request.HoldTimeout != 0 {
+			send = d.client.Hold
+		}
+		return send(ctx, client.TransferRequest{
 			From: request.Key, To: request.To, Amount: request.Amount, MinBalance: request.MinBalance, HoldTimeout: request.HoldTimeout,
 			RequestID: id, IdempotencyKey: idempotencyKey,
 		})

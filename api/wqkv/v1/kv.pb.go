@@ -291,8 +291,13 @@ func (x *BatchGetResult) GetVersion() uint64 {
 type PutRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Key   string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	// At most 64 KiB. In JSON it is base64, and text that is also a decimal number, such as "1250", is refused.
-	Value []byte `protobuf:"bytes,2,opt,name=value,proto3,oneof" json:"value,omitempty"`
+	// At most 64 KiB. JSON and tools such as grpcurl take it as base64, so bytes whose base64 is a decimal number,
+	// such as "1250", are refused. Use binary_value for arbitrary bytes.
+	Value []byte `protobuf:"bytes,10,opt,name=value,proto3,oneof" json:"value,omitempty"`
+	// The number that value had until API version 4. It has no such check, so that compiled programs keep working.
+	//
+	// Deprecated: Marked as deprecated in wqkv/v1/kv.proto.
+	CompiledValue []byte `protobuf:"bytes,2,opt,name=compiled_value,json=compiledValue,proto3,oneof" json:"compiled_value,omitempty"`
 	// A UUIDv7. A repeat returns the first outcome.
 	RequestId string `protobuf:"bytes,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// Apply only if the key has this version. 0: only if the key does not exist.
@@ -303,8 +308,10 @@ type PutRequest struct {
 	IdempotencyKey string `protobuf:"bytes,6,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
 	// Stores a decimal int64, as Add and Transfer need it.
 	Balance *int64 `protobuf:"varint,7,opt,name=balance,proto3,oneof" json:"balance,omitempty"`
-	// The same as value, for a JSON caller whose base64 may consist of digits.
-	BinaryValue   []byte `protobuf:"bytes,8,opt,name=binary_value,json=binaryValue,proto3,oneof" json:"binary_value,omitempty"`
+	// The same as value, but any bytes are accepted.
+	BinaryValue []byte `protobuf:"bytes,8,opt,name=binary_value,json=binaryValue,proto3,oneof" json:"binary_value,omitempty"`
+	// With idempotency_key: the time of the first send, which every resend repeats.
+	FirstSentAt   *timestamppb.Timestamp `protobuf:"bytes,9,opt,name=first_sent_at,json=firstSentAt,proto3" json:"first_sent_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -353,6 +360,14 @@ func (x *PutRequest) GetValue() []byte {
 	return nil
 }
 
+// Deprecated: Marked as deprecated in wqkv/v1/kv.proto.
+func (x *PutRequest) GetCompiledValue() []byte {
+	if x != nil {
+		return x.CompiledValue
+	}
+	return nil
+}
+
 func (x *PutRequest) GetRequestId() string {
 	if x != nil {
 		return x.RequestId
@@ -391,6 +406,13 @@ func (x *PutRequest) GetBalance() int64 {
 func (x *PutRequest) GetBinaryValue() []byte {
 	if x != nil {
 		return x.BinaryValue
+	}
+	return nil
+}
+
+func (x *PutRequest) GetFirstSentAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.FirstSentAt
 	}
 	return nil
 }
@@ -478,8 +500,10 @@ type DeleteRequest struct {
 	Overwrite bool `protobuf:"varint,4,opt,name=overwrite,proto3" json:"overwrite,omitempty"`
 	// 1 to 255 bytes, scoped to key, in place of request_id. It is kept for idempotency_retention.
 	IdempotencyKey string `protobuf:"bytes,5,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// With idempotency_key: the time of the first send, which every resend repeats.
+	FirstSentAt   *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=first_sent_at,json=firstSentAt,proto3" json:"first_sent_at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DeleteRequest) Reset() {
@@ -545,6 +569,13 @@ func (x *DeleteRequest) GetIdempotencyKey() string {
 		return x.IdempotencyKey
 	}
 	return ""
+}
+
+func (x *DeleteRequest) GetFirstSentAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.FirstSentAt
+	}
+	return nil
 }
 
 type DeleteResponse struct {
@@ -624,8 +655,10 @@ type AddRequest struct {
 	Create bool `protobuf:"varint,6,opt,name=create,proto3" json:"create,omitempty"`
 	// 1 to 255 bytes, scoped to key, in place of request_id. It is kept for idempotency_retention.
 	IdempotencyKey string `protobuf:"bytes,7,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// With idempotency_key: the time of the first send, which every resend repeats.
+	FirstSentAt   *timestamppb.Timestamp `protobuf:"bytes,8,opt,name=first_sent_at,json=firstSentAt,proto3" json:"first_sent_at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AddRequest) Reset() {
@@ -705,6 +738,13 @@ func (x *AddRequest) GetIdempotencyKey() string {
 		return x.IdempotencyKey
 	}
 	return ""
+}
+
+func (x *AddRequest) GetFirstSentAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.FirstSentAt
+	}
+	return nil
 }
 
 type AddResponse struct {
@@ -937,7 +977,7 @@ func (x *ResolveResponse) GetBalance() int64 {
 
 type TransferRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Two different keys. Both must exist and hold a balance. A hold's to is checked only by its Capture.
+	// Two different keys. Both must exist and hold a balance.
 	From string `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
 	To   string `protobuf:"bytes,2,opt,name=to,proto3" json:"to,omitempty"`
 	// At least 1.
@@ -948,9 +988,12 @@ type TransferRequest struct {
 	IdempotencyKey string `protobuf:"bytes,5,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
 	// The lowest allowed balance of from. Default: 0.
 	MinBalance int64 `protobuf:"varint,6,opt,name=min_balance,json=minBalance,proto3" json:"min_balance,omitempty"`
-	// Makes the transfer a hold: from is debited, and the amount stays held until a Capture,
-	// a Void, or this much time has passed. At most 366 days.
-	HoldTimeout   *durationpb.Duration `protobuf:"bytes,7,opt,name=hold_timeout,json=holdTimeout,proto3" json:"hold_timeout,omitempty"`
+	// Refused from API version 5 on: call Hold. The field stays so that no hold is ever paid at once.
+	//
+	// Deprecated: Marked as deprecated in wqkv/v1/kv.proto.
+	HoldTimeout *durationpb.Duration `protobuf:"bytes,7,opt,name=hold_timeout,json=holdTimeout,proto3" json:"hold_timeout,omitempty"`
+	// With idempotency_key: the time of the first send, which every resend repeats.
+	FirstSentAt   *timestamppb.Timestamp `protobuf:"bytes,8,opt,name=first_sent_at,json=firstSentAt,proto3" json:"first_sent_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1027,9 +1070,17 @@ func (x *TransferRequest) GetMinBalance() int64 {
 	return 0
 }
 
+// Deprecated: Marked as deprecated in wqkv/v1/kv.proto.
 func (x *TransferRequest) GetHoldTimeout() *durationpb.Duration {
 	if x != nil {
 		return x.HoldTimeout
+	}
+	return nil
+}
+
+func (x *TransferRequest) GetFirstSentAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.FirstSentAt
 	}
 	return nil
 }
@@ -1041,7 +1092,9 @@ type TransferResponse struct {
 	FromBalance int64 `protobuf:"varint,2,opt,name=from_balance,json=fromBalance,proto3" json:"from_balance,omitempty"`
 	// If not applied: not_found, not_a_number, below_min_balance or overflow for from;
 	// destination_not_found, destination_not_a_number or destination_overflow for to; or canceled.
-	Reason        string `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
+	Reason string `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
+	// The version of from that goes with from_balance.
+	Version       uint64 `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1097,25 +1150,212 @@ func (x *TransferResponse) GetReason() string {
 	return ""
 }
 
-// A repeat returns the first outcome.
+func (x *TransferResponse) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+type HoldRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Two different keys. from must exist and hold a balance. to is checked only by the Capture.
+	From string `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
+	To   string `protobuf:"bytes,2,opt,name=to,proto3" json:"to,omitempty"`
+	// At least 1.
+	Amount int64 `protobuf:"varint,3,opt,name=amount,proto3" json:"amount,omitempty"`
+	// A UUIDv7. A repeat returns the first outcome.
+	RequestId string `protobuf:"bytes,4,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// 1 to 255 bytes, scoped to from, in place of request_id. It is kept for idempotency_retention.
+	IdempotencyKey string `protobuf:"bytes,5,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
+	// The lowest allowed balance of from. Default: 0.
+	MinBalance int64 `protobuf:"varint,6,opt,name=min_balance,json=minBalance,proto3" json:"min_balance,omitempty"`
+	// Required: the time after which the amount returns to from, from 1 ms to 366 days.
+	HoldTimeout *durationpb.Duration `protobuf:"bytes,7,opt,name=hold_timeout,json=holdTimeout,proto3" json:"hold_timeout,omitempty"`
+	// With idempotency_key: the time of the first send, which every resend repeats.
+	FirstSentAt   *timestamppb.Timestamp `protobuf:"bytes,8,opt,name=first_sent_at,json=firstSentAt,proto3" json:"first_sent_at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HoldRequest) Reset() {
+	*x = HoldRequest{}
+	mi := &file_wqkv_v1_kv_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HoldRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HoldRequest) ProtoMessage() {}
+
+func (x *HoldRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_wqkv_v1_kv_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HoldRequest.ProtoReflect.Descriptor instead.
+func (*HoldRequest) Descriptor() ([]byte, []int) {
+	return file_wqkv_v1_kv_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *HoldRequest) GetFrom() string {
+	if x != nil {
+		return x.From
+	}
+	return ""
+}
+
+func (x *HoldRequest) GetTo() string {
+	if x != nil {
+		return x.To
+	}
+	return ""
+}
+
+func (x *HoldRequest) GetAmount() int64 {
+	if x != nil {
+		return x.Amount
+	}
+	return 0
+}
+
+func (x *HoldRequest) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
+	}
+	return ""
+}
+
+func (x *HoldRequest) GetIdempotencyKey() string {
+	if x != nil {
+		return x.IdempotencyKey
+	}
+	return ""
+}
+
+func (x *HoldRequest) GetMinBalance() int64 {
+	if x != nil {
+		return x.MinBalance
+	}
+	return 0
+}
+
+func (x *HoldRequest) GetHoldTimeout() *durationpb.Duration {
+	if x != nil {
+		return x.HoldTimeout
+	}
+	return nil
+}
+
+func (x *HoldRequest) GetFirstSentAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.FirstSentAt
+	}
+	return nil
+}
+
+type HoldResponse struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Applied bool                   `protobuf:"varint,1,opt,name=applied,proto3" json:"applied,omitempty"`
+	// The balance of from after the debit or, if not applied, without it.
+	FromBalance int64 `protobuf:"varint,2,opt,name=from_balance,json=fromBalance,proto3" json:"from_balance,omitempty"`
+	// If not applied: not_found, not_a_number, below_min_balance, overflow or canceled.
+	Reason string `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
+	// The version of from that goes with from_balance.
+	Version       uint64 `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HoldResponse) Reset() {
+	*x = HoldResponse{}
+	mi := &file_wqkv_v1_kv_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HoldResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HoldResponse) ProtoMessage() {}
+
+func (x *HoldResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_wqkv_v1_kv_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HoldResponse.ProtoReflect.Descriptor instead.
+func (*HoldResponse) Descriptor() ([]byte, []int) {
+	return file_wqkv_v1_kv_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *HoldResponse) GetApplied() bool {
+	if x != nil {
+		return x.Applied
+	}
+	return false
+}
+
+func (x *HoldResponse) GetFromBalance() int64 {
+	if x != nil {
+		return x.FromBalance
+	}
+	return 0
+}
+
+func (x *HoldResponse) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+func (x *HoldResponse) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+// Exactly one of amount and capture_all is required. A repeat returns the first outcome.
 type CaptureRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	From  string                 `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
-	// Exactly one of these two is the identity of the hold's Transfer.
+	// Exactly one of these two is the identity of the Hold.
 	RequestId      string `protobuf:"bytes,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	IdempotencyKey string `protobuf:"bytes,3,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
-	// From 1 to the held amount, which is the default. The rest returns to from.
+	// From 1 to the held amount. The rest returns to from.
 	Amount *int64 `protobuf:"varint,4,opt,name=amount,proto3,oneof" json:"amount,omitempty"`
 	// With idempotency_key: a time not after the hold's first send. Without it, a hold that has no record
 	// is not canceled, and the call fails as expired, once the shard has forgotten any key or was restored.
-	FirstSentAt   *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=first_sent_at,json=firstSentAt,proto3" json:"first_sent_at,omitempty"`
+	FirstSentAt *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=first_sent_at,json=firstSentAt,proto3" json:"first_sent_at,omitempty"`
+	// Captures the whole held amount.
+	CaptureAll    *bool `protobuf:"varint,6,opt,name=capture_all,json=captureAll,proto3,oneof" json:"capture_all,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CaptureRequest) Reset() {
 	*x = CaptureRequest{}
-	mi := &file_wqkv_v1_kv_proto_msgTypes[15]
+	mi := &file_wqkv_v1_kv_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1127,7 +1367,7 @@ func (x *CaptureRequest) String() string {
 func (*CaptureRequest) ProtoMessage() {}
 
 func (x *CaptureRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_kv_proto_msgTypes[15]
+	mi := &file_wqkv_v1_kv_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1140,7 +1380,7 @@ func (x *CaptureRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CaptureRequest.ProtoReflect.Descriptor instead.
 func (*CaptureRequest) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_kv_proto_rawDescGZIP(), []int{15}
+	return file_wqkv_v1_kv_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CaptureRequest) GetFrom() string {
@@ -1178,6 +1418,13 @@ func (x *CaptureRequest) GetFirstSentAt() *timestamppb.Timestamp {
 	return nil
 }
 
+func (x *CaptureRequest) GetCaptureAll() bool {
+	if x != nil && x.CaptureAll != nil {
+		return *x.CaptureAll
+	}
+	return false
+}
+
 type CaptureResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Applied bool                   `protobuf:"varint,1,opt,name=applied,proto3" json:"applied,omitempty"`
@@ -1190,7 +1437,7 @@ type CaptureResponse struct {
 
 func (x *CaptureResponse) Reset() {
 	*x = CaptureResponse{}
-	mi := &file_wqkv_v1_kv_proto_msgTypes[16]
+	mi := &file_wqkv_v1_kv_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1202,7 +1449,7 @@ func (x *CaptureResponse) String() string {
 func (*CaptureResponse) ProtoMessage() {}
 
 func (x *CaptureResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_kv_proto_msgTypes[16]
+	mi := &file_wqkv_v1_kv_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1215,7 +1462,7 @@ func (x *CaptureResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CaptureResponse.ProtoReflect.Descriptor instead.
 func (*CaptureResponse) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_kv_proto_rawDescGZIP(), []int{16}
+	return file_wqkv_v1_kv_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CaptureResponse) GetApplied() bool {
@@ -1236,7 +1483,7 @@ func (x *CaptureResponse) GetReason() string {
 type VoidRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	From  string                 `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
-	// Exactly one of these two is the identity of the hold's Transfer.
+	// Exactly one of these two is the identity of the Hold.
 	RequestId      string `protobuf:"bytes,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	IdempotencyKey string `protobuf:"bytes,3,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
 	// As in CaptureRequest.
@@ -1247,7 +1494,7 @@ type VoidRequest struct {
 
 func (x *VoidRequest) Reset() {
 	*x = VoidRequest{}
-	mi := &file_wqkv_v1_kv_proto_msgTypes[17]
+	mi := &file_wqkv_v1_kv_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1259,7 +1506,7 @@ func (x *VoidRequest) String() string {
 func (*VoidRequest) ProtoMessage() {}
 
 func (x *VoidRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_kv_proto_msgTypes[17]
+	mi := &file_wqkv_v1_kv_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1272,7 +1519,7 @@ func (x *VoidRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VoidRequest.ProtoReflect.Descriptor instead.
 func (*VoidRequest) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_kv_proto_rawDescGZIP(), []int{17}
+	return file_wqkv_v1_kv_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *VoidRequest) GetFrom() string {
@@ -1315,7 +1562,7 @@ type VoidResponse struct {
 
 func (x *VoidResponse) Reset() {
 	*x = VoidResponse{}
-	mi := &file_wqkv_v1_kv_proto_msgTypes[18]
+	mi := &file_wqkv_v1_kv_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1327,7 +1574,7 @@ func (x *VoidResponse) String() string {
 func (*VoidResponse) ProtoMessage() {}
 
 func (x *VoidResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_kv_proto_msgTypes[18]
+	mi := &file_wqkv_v1_kv_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1340,7 +1587,7 @@ func (x *VoidResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VoidResponse.ProtoReflect.Descriptor instead.
 func (*VoidResponse) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_kv_proto_rawDescGZIP(), []int{18}
+	return file_wqkv_v1_kv_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *VoidResponse) GetApplied() bool {
@@ -1370,7 +1617,7 @@ type ScanRequest struct {
 
 func (x *ScanRequest) Reset() {
 	*x = ScanRequest{}
-	mi := &file_wqkv_v1_kv_proto_msgTypes[19]
+	mi := &file_wqkv_v1_kv_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1382,7 +1629,7 @@ func (x *ScanRequest) String() string {
 func (*ScanRequest) ProtoMessage() {}
 
 func (x *ScanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_kv_proto_msgTypes[19]
+	mi := &file_wqkv_v1_kv_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1395,7 +1642,7 @@ func (x *ScanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanRequest.ProtoReflect.Descriptor instead.
 func (*ScanRequest) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_kv_proto_rawDescGZIP(), []int{19}
+	return file_wqkv_v1_kv_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ScanRequest) GetPrefix() string {
@@ -1430,7 +1677,7 @@ type ScanResponse struct {
 
 func (x *ScanResponse) Reset() {
 	*x = ScanResponse{}
-	mi := &file_wqkv_v1_kv_proto_msgTypes[20]
+	mi := &file_wqkv_v1_kv_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1442,7 +1689,7 @@ func (x *ScanResponse) String() string {
 func (*ScanResponse) ProtoMessage() {}
 
 func (x *ScanResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_kv_proto_msgTypes[20]
+	mi := &file_wqkv_v1_kv_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1455,7 +1702,7 @@ func (x *ScanResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanResponse.ProtoReflect.Descriptor instead.
 func (*ScanResponse) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_kv_proto_rawDescGZIP(), []int{20}
+	return file_wqkv_v1_kv_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ScanResponse) GetEntries() []*Entry {
@@ -1483,7 +1730,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_wqkv_v1_kv_proto_msgTypes[21]
+	mi := &file_wqkv_v1_kv_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1495,7 +1742,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_kv_proto_msgTypes[21]
+	mi := &file_wqkv_v1_kv_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1508,7 +1755,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_kv_proto_rawDescGZIP(), []int{21}
+	return file_wqkv_v1_kv_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Entry) GetKey() string {
@@ -1552,19 +1799,23 @@ const file_wqkv_v1_kv_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05found\x18\x02 \x01(\bR\x05found\x12\x14\n" +
 	"\x05value\x18\x03 \x01(\fR\x05value\x12\x18\n" +
-	"\aversion\x18\x04 \x01(\x04R\aversion\"\xd2\x02\n" +
+	"\aversion\x18\x04 \x01(\x04R\aversion\"\xd5\x03\n" +
 	"\n" +
 	"PutRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x19\n" +
-	"\x05value\x18\x02 \x01(\fH\x00R\x05value\x88\x01\x01\x12\x1d\n" +
+	"\x05value\x18\n" +
+	" \x01(\fH\x00R\x05value\x88\x01\x01\x12.\n" +
+	"\x0ecompiled_value\x18\x02 \x01(\fB\x02\x18\x01H\x01R\rcompiledValue\x88\x01\x01\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x03 \x01(\tR\trequestId\x12.\n" +
-	"\x10expected_version\x18\x04 \x01(\x04H\x01R\x0fexpectedVersion\x88\x01\x01\x12\x1c\n" +
+	"\x10expected_version\x18\x04 \x01(\x04H\x02R\x0fexpectedVersion\x88\x01\x01\x12\x1c\n" +
 	"\toverwrite\x18\x05 \x01(\bR\toverwrite\x12'\n" +
 	"\x0fidempotency_key\x18\x06 \x01(\tR\x0eidempotencyKey\x12\x1d\n" +
-	"\abalance\x18\a \x01(\x03H\x02R\abalance\x88\x01\x01\x12&\n" +
-	"\fbinary_value\x18\b \x01(\fH\x03R\vbinaryValue\x88\x01\x01B\b\n" +
-	"\x06_valueB\x13\n" +
+	"\abalance\x18\a \x01(\x03H\x03R\abalance\x88\x01\x01\x12&\n" +
+	"\fbinary_value\x18\b \x01(\fH\x04R\vbinaryValue\x88\x01\x01\x12>\n" +
+	"\rfirst_sent_at\x18\t \x01(\v2\x1a.google.protobuf.TimestampR\vfirstSentAtB\b\n" +
+	"\x06_valueB\x11\n" +
+	"\x0f_compiled_valueB\x13\n" +
 	"\x11_expected_versionB\n" +
 	"\n" +
 	"\b_balanceB\x0f\n" +
@@ -1573,19 +1824,20 @@ const file_wqkv_v1_kv_proto_rawDesc = "" +
 	"\aapplied\x18\x01 \x01(\bR\aapplied\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05value\x18\x03 \x01(\fR\x05value\x12\x16\n" +
-	"\x06reason\x18\x04 \x01(\tR\x06reason\"\xcc\x01\n" +
+	"\x06reason\x18\x04 \x01(\tR\x06reason\"\x8c\x02\n" +
 	"\rDeleteRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x02 \x01(\tR\trequestId\x12.\n" +
 	"\x10expected_version\x18\x03 \x01(\x04H\x00R\x0fexpectedVersion\x88\x01\x01\x12\x1c\n" +
 	"\toverwrite\x18\x04 \x01(\bR\toverwrite\x12'\n" +
-	"\x0fidempotency_key\x18\x05 \x01(\tR\x0eidempotencyKeyB\x13\n" +
+	"\x0fidempotency_key\x18\x05 \x01(\tR\x0eidempotencyKey\x12>\n" +
+	"\rfirst_sent_at\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\vfirstSentAtB\x13\n" +
 	"\x11_expected_version\"\\\n" +
 	"\x0eDeleteResponse\x12\x18\n" +
 	"\aapplied\x18\x01 \x01(\bR\aapplied\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x16\n" +
-	"\x06reason\x18\x03 \x01(\tR\x06reason\"\x8f\x02\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\"\xcf\x02\n" +
 	"\n" +
 	"AddRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x19\n" +
@@ -1597,7 +1849,8 @@ const file_wqkv_v1_kv_proto_rawDesc = "" +
 	"\vmax_balance\x18\x05 \x01(\x03H\x02R\n" +
 	"maxBalance\x88\x01\x01\x12\x16\n" +
 	"\x06create\x18\x06 \x01(\bR\x06create\x12'\n" +
-	"\x0fidempotency_key\x18\a \x01(\tR\x0eidempotencyKeyB\b\n" +
+	"\x0fidempotency_key\x18\a \x01(\tR\x0eidempotencyKey\x12>\n" +
+	"\rfirst_sent_at\x18\b \x01(\v2\x1a.google.protobuf.TimestampR\vfirstSentAtB\b\n" +
 	"\x06_deltaB\x0e\n" +
 	"\f_min_balanceB\x0e\n" +
 	"\f_max_balance\"s\n" +
@@ -1619,7 +1872,7 @@ const file_wqkv_v1_kv_proto_rawDesc = "" +
 	"\aversion\x18\x04 \x01(\x04R\aversion\x12\x18\n" +
 	"\abalance\x18\x05 \x01(\x03R\abalanceB\n" +
 	"\n" +
-	"\b_applied\"\xf4\x01\n" +
+	"\b_applied\"\xb8\x02\n" +
 	"\x0fTransferRequest\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12\x16\n" +
@@ -1628,20 +1881,41 @@ const file_wqkv_v1_kv_proto_rawDesc = "" +
 	"request_id\x18\x04 \x01(\tR\trequestId\x12'\n" +
 	"\x0fidempotency_key\x18\x05 \x01(\tR\x0eidempotencyKey\x12\x1f\n" +
 	"\vmin_balance\x18\x06 \x01(\x03R\n" +
-	"minBalance\x12<\n" +
-	"\fhold_timeout\x18\a \x01(\v2\x19.google.protobuf.DurationR\vholdTimeout\"g\n" +
+	"minBalance\x12@\n" +
+	"\fhold_timeout\x18\a \x01(\v2\x19.google.protobuf.DurationB\x02\x18\x01R\vholdTimeout\x12>\n" +
+	"\rfirst_sent_at\x18\b \x01(\v2\x1a.google.protobuf.TimestampR\vfirstSentAt\"\x81\x01\n" +
 	"\x10TransferResponse\x12\x18\n" +
 	"\aapplied\x18\x01 \x01(\bR\aapplied\x12!\n" +
 	"\ffrom_balance\x18\x02 \x01(\x03R\vfromBalance\x12\x16\n" +
-	"\x06reason\x18\x03 \x01(\tR\x06reason\"\xd4\x01\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\x12\x18\n" +
+	"\aversion\x18\x04 \x01(\x04R\aversion\"\xb0\x02\n" +
+	"\vHoldRequest\x12\x12\n" +
+	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
+	"\x02to\x18\x02 \x01(\tR\x02to\x12\x16\n" +
+	"\x06amount\x18\x03 \x01(\x03R\x06amount\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x04 \x01(\tR\trequestId\x12'\n" +
+	"\x0fidempotency_key\x18\x05 \x01(\tR\x0eidempotencyKey\x12\x1f\n" +
+	"\vmin_balance\x18\x06 \x01(\x03R\n" +
+	"minBalance\x12<\n" +
+	"\fhold_timeout\x18\a \x01(\v2\x19.google.protobuf.DurationR\vholdTimeout\x12>\n" +
+	"\rfirst_sent_at\x18\b \x01(\v2\x1a.google.protobuf.TimestampR\vfirstSentAt\"}\n" +
+	"\fHoldResponse\x12\x18\n" +
+	"\aapplied\x18\x01 \x01(\bR\aapplied\x12!\n" +
+	"\ffrom_balance\x18\x02 \x01(\x03R\vfromBalance\x12\x16\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\x12\x18\n" +
+	"\aversion\x18\x04 \x01(\x04R\aversion\"\x8a\x02\n" +
 	"\x0eCaptureRequest\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x02 \x01(\tR\trequestId\x12'\n" +
 	"\x0fidempotency_key\x18\x03 \x01(\tR\x0eidempotencyKey\x12\x1b\n" +
 	"\x06amount\x18\x04 \x01(\x03H\x00R\x06amount\x88\x01\x01\x12>\n" +
-	"\rfirst_sent_at\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\vfirstSentAtB\t\n" +
-	"\a_amount\"C\n" +
+	"\rfirst_sent_at\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\vfirstSentAt\x12$\n" +
+	"\vcapture_all\x18\x06 \x01(\bH\x01R\n" +
+	"captureAll\x88\x01\x01B\t\n" +
+	"\a_amountB\x0e\n" +
+	"\f_capture_all\"C\n" +
 	"\x0fCaptureResponse\x12\x18\n" +
 	"\aapplied\x18\x01 \x01(\bR\aapplied\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\"\xa9\x01\n" +
@@ -1664,7 +1938,7 @@ const file_wqkv_v1_kv_proto_rawDesc = "" +
 	"\x05Entry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +
-	"\aversion\x18\x03 \x01(\x04R\aversion2\xbd\x04\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion2\xf2\x04\n" +
 	"\x02KV\x120\n" +
 	"\x03Get\x12\x13.wqkv.v1.GetRequest\x1a\x14.wqkv.v1.GetResponse\x12?\n" +
 	"\bBatchGet\x12\x18.wqkv.v1.BatchGetRequest\x1a\x19.wqkv.v1.BatchGetResponse\x120\n" +
@@ -1672,7 +1946,8 @@ const file_wqkv_v1_kv_proto_rawDesc = "" +
 	"\x06Delete\x12\x16.wqkv.v1.DeleteRequest\x1a\x17.wqkv.v1.DeleteResponse\x120\n" +
 	"\x03Add\x12\x13.wqkv.v1.AddRequest\x1a\x14.wqkv.v1.AddResponse\x12<\n" +
 	"\aResolve\x12\x17.wqkv.v1.ResolveRequest\x1a\x18.wqkv.v1.ResolveResponse\x12?\n" +
-	"\bTransfer\x12\x18.wqkv.v1.TransferRequest\x1a\x19.wqkv.v1.TransferResponse\x12<\n" +
+	"\bTransfer\x12\x18.wqkv.v1.TransferRequest\x1a\x19.wqkv.v1.TransferResponse\x123\n" +
+	"\x04Hold\x12\x14.wqkv.v1.HoldRequest\x1a\x15.wqkv.v1.HoldResponse\x12<\n" +
 	"\aCapture\x12\x17.wqkv.v1.CaptureRequest\x1a\x18.wqkv.v1.CaptureResponse\x123\n" +
 	"\x04Void\x12\x14.wqkv.v1.VoidRequest\x1a\x15.wqkv.v1.VoidResponse\x123\n" +
 	"\x04Scan\x12\x14.wqkv.v1.ScanRequest\x1a\x15.wqkv.v1.ScanResponseB)Z'bunting.example/wqkv/api/wqkv/v1;wqkvv1b\x06proto3"
@@ -1689,7 +1964,7 @@ func file_wqkv_v1_kv_proto_rawDescGZIP() []byte {
 	return file_wqkv_v1_kv_proto_rawDescData
 }
 
-var file_wqkv_v1_kv_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_wqkv_v1_kv_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_wqkv_v1_kv_proto_goTypes = []any{
 	(*GetRequest)(nil),            // 0: wqkv.v1.GetRequest
 	(*GetResponse)(nil),           // 1: wqkv.v1.GetResponse
@@ -1706,48 +1981,58 @@ var file_wqkv_v1_kv_proto_goTypes = []any{
 	(*ResolveResponse)(nil),       // 12: wqkv.v1.ResolveResponse
 	(*TransferRequest)(nil),       // 13: wqkv.v1.TransferRequest
 	(*TransferResponse)(nil),      // 14: wqkv.v1.TransferResponse
-	(*CaptureRequest)(nil),        // 15: wqkv.v1.CaptureRequest
-	(*CaptureResponse)(nil),       // 16: wqkv.v1.CaptureResponse
-	(*VoidRequest)(nil),           // 17: wqkv.v1.VoidRequest
-	(*VoidResponse)(nil),          // 18: wqkv.v1.VoidResponse
-	(*ScanRequest)(nil),           // 19: wqkv.v1.ScanRequest
-	(*ScanResponse)(nil),          // 20: wqkv.v1.ScanResponse
-	(*Entry)(nil),                 // 21: wqkv.v1.Entry
-	(*timestamppb.Timestamp)(nil), // 22: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),   // 23: google.protobuf.Duration
+	(*HoldRequest)(nil),           // 15: wqkv.v1.HoldRequest
+	(*HoldResponse)(nil),          // 16: wqkv.v1.HoldResponse
+	(*CaptureRequest)(nil),        // 17: wqkv.v1.CaptureRequest
+	(*CaptureResponse)(nil),       // 18: wqkv.v1.CaptureResponse
+	(*VoidRequest)(nil),           // 19: wqkv.v1.VoidRequest
+	(*VoidResponse)(nil),          // 20: wqkv.v1.VoidResponse
+	(*ScanRequest)(nil),           // 21: wqkv.v1.ScanRequest
+	(*ScanResponse)(nil),          // 22: wqkv.v1.ScanResponse
+	(*Entry)(nil),                 // 23: wqkv.v1.Entry
+	(*timestamppb.Timestamp)(nil), // 24: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),   // 25: google.protobuf.Duration
 }
 var file_wqkv_v1_kv_proto_depIdxs = []int32{
 	4,  // 0: wqkv.v1.BatchGetResponse.results:type_name -> wqkv.v1.BatchGetResult
-	22, // 1: wqkv.v1.ResolveRequest.first_sent_at:type_name -> google.protobuf.Timestamp
-	23, // 2: wqkv.v1.TransferRequest.hold_timeout:type_name -> google.protobuf.Duration
-	22, // 3: wqkv.v1.CaptureRequest.first_sent_at:type_name -> google.protobuf.Timestamp
-	22, // 4: wqkv.v1.VoidRequest.first_sent_at:type_name -> google.protobuf.Timestamp
-	21, // 5: wqkv.v1.ScanResponse.entries:type_name -> wqkv.v1.Entry
-	0,  // 6: wqkv.v1.KV.Get:input_type -> wqkv.v1.GetRequest
-	2,  // 7: wqkv.v1.KV.BatchGet:input_type -> wqkv.v1.BatchGetRequest
-	5,  // 8: wqkv.v1.KV.Put:input_type -> wqkv.v1.PutRequest
-	7,  // 9: wqkv.v1.KV.Delete:input_type -> wqkv.v1.DeleteRequest
-	9,  // 10: wqkv.v1.KV.Add:input_type -> wqkv.v1.AddRequest
-	11, // 11: wqkv.v1.KV.Resolve:input_type -> wqkv.v1.ResolveRequest
-	13, // 12: wqkv.v1.KV.Transfer:input_type -> wqkv.v1.TransferRequest
-	15, // 13: wqkv.v1.KV.Capture:input_type -> wqkv.v1.CaptureRequest
-	17, // 14: wqkv.v1.KV.Void:input_type -> wqkv.v1.VoidRequest
-	19, // 15: wqkv.v1.KV.Scan:input_type -> wqkv.v1.ScanRequest
-	1,  // 16: wqkv.v1.KV.Get:output_type -> wqkv.v1.GetResponse
-	3,  // 17: wqkv.v1.KV.BatchGet:output_type -> wqkv.v1.BatchGetResponse
-	6,  // 18: wqkv.v1.KV.Put:output_type -> wqkv.v1.PutResponse
-	8,  // 19: wqkv.v1.KV.Delete:output_type -> wqkv.v1.DeleteResponse
-	10, // 20: wqkv.v1.KV.Add:output_type -> wqkv.v1.AddResponse
-	12, // 21: wqkv.v1.KV.Resolve:output_type -> wqkv.v1.ResolveResponse
-	14, // 22: wqkv.v1.KV.Transfer:output_type -> wqkv.v1.TransferResponse
-	16, // 23: wqkv.v1.KV.Capture:output_type -> wqkv.v1.CaptureResponse
-	18, // 24: wqkv.v1.KV.Void:output_type -> wqkv.v1.VoidResponse
-	20, // 25: wqkv.v1.KV.Scan:output_type -> wqkv.v1.ScanResponse
-	16, // [16:26] is the sub-list for method output_type
-	6,  // [6:16] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	24, // 1: wqkv.v1.PutRequest.first_sent_at:type_name -> google.protobuf.Timestamp
+	24, // 2: wqkv.v1.DeleteRequest.first_sent_at:type_name -> google.protobuf.Timestamp
+	24, // 3: wqkv.v1.AddRequest.first_sent_at:type_name -> google.protobuf.Timestamp
+	24, // 4: wqkv.v1.ResolveRequest.first_sent_at:type_name -> google.protobuf.Timestamp
+	25, // 5: wqkv.v1.TransferRequest.hold_timeout:type_name -> google.protobuf.Duration
+	24, // 6: wqkv.v1.TransferRequest.first_sent_at:type_name -> google.protobuf.Timestamp
+	25, // 7: wqkv.v1.HoldRequest.hold_timeout:type_name -> google.protobuf.Duration
+	24, // 8: wqkv.v1.HoldRequest.first_sent_at:type_name -> google.protobuf.Timestamp
+	24, // 9: wqkv.v1.CaptureRequest.first_sent_at:type_name -> google.protobuf.Timestamp
+	24, // 10: wqkv.v1.VoidRequest.first_sent_at:type_name -> google.protobuf.Timestamp
+	23, // 11: wqkv.v1.ScanResponse.entries:type_name -> wqkv.v1.Entry
+	0,  // 12: wqkv.v1.KV.Get:input_type -> wqkv.v1.GetRequest
+	2,  // 13: wqkv.v1.KV.BatchGet:input_type -> wqkv.v1.BatchGetRequest
+	5,  // 14: wqkv.v1.KV.Put:input_type -> wqkv.v1.PutRequest
+	7,  // 15: wqkv.v1.KV.Delete:input_type -> wqkv.v1.DeleteRequest
+	9,  // 16: wqkv.v1.KV.Add:input_type -> wqkv.v1.AddRequest
+	11, // 17: wqkv.v1.KV.Resolve:input_type -> wqkv.v1.ResolveRequest
+	13, // 18: wqkv.v1.KV.Transfer:input_type -> wqkv.v1.TransferRequest
+	15, // 19: wqkv.v1.KV.Hold:input_type -> wqkv.v1.HoldRequest
+	17, // 20: wqkv.v1.KV.Capture:input_type -> wqkv.v1.CaptureRequest
+	19, // 21: wqkv.v1.KV.Void:input_type -> wqkv.v1.VoidRequest
+	21, // 22: wqkv.v1.KV.Scan:input_type -> wqkv.v1.ScanRequest
+	1,  // 23: wqkv.v1.KV.Get:output_type -> wqkv.v1.GetResponse
+	3,  // 24: wqkv.v1.KV.BatchGet:output_type -> wqkv.v1.BatchGetResponse
+	6,  // 25: wqkv.v1.KV.Put:output_type -> wqkv.v1.PutResponse
+	8,  // 26: wqkv.v1.KV.Delete:output_type -> wqkv.v1.DeleteResponse
+	10, // 27: wqkv.v1.KV.Add:output_type -> wqkv.v1.AddResponse
+	12, // 28: wqkv.v1.KV.Resolve:output_type -> wqkv.v1.ResolveResponse
+	14, // 29: wqkv.v1.KV.Transfer:output_type -> wqkv.v1.TransferResponse
+	16, // 30: wqkv.v1.KV.Hold:output_type -> wqkv.v1.HoldResponse
+	18, // 31: wqkv.v1.KV.Capture:output_type -> wqkv.v1.CaptureResponse
+	20, // 32: wqkv.v1.KV.Void:output_type -> wqkv.v1.VoidResponse
+	22, // 33: wqkv.v1.KV.Scan:output_type -> wqkv.v1.ScanResponse
+	23, // [23:34] is the sub-list for method output_type
+	12, // [12:23] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_wqkv_v1_kv_proto_init() }
@@ -1759,14 +2044,14 @@ func file_wqkv_v1_kv_proto_init() {
 	file_wqkv_v1_kv_proto_msgTypes[7].OneofWrappers = []any{}
 	file_wqkv_v1_kv_proto_msgTypes[9].OneofWrappers = []any{}
 	file_wqkv_v1_kv_proto_msgTypes[12].OneofWrappers = []any{}
-	file_wqkv_v1_kv_proto_msgTypes[15].OneofWrappers = []any{}
+	file_wqkv_v1_kv_proto_msgTypes[17].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wqkv_v1_kv_proto_rawDesc), len(file_wqkv_v1_kv_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   22,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

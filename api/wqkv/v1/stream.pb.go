@@ -90,6 +90,7 @@ type StreamOperation struct {
 	//	*StreamOperation_Transfer
 	//	*StreamOperation_Capture
 	//	*StreamOperation_Void
+	//	*StreamOperation_Hold
 	Request       isStreamOperation_Request `protobuf_oneof:"request"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -211,6 +212,15 @@ func (x *StreamOperation) GetVoid() *VoidRequest {
 	return nil
 }
 
+func (x *StreamOperation) GetHold() *HoldRequest {
+	if x != nil {
+		if x, ok := x.Request.(*StreamOperation_Hold); ok {
+			return x.Hold
+		}
+	}
+	return nil
+}
+
 type isStreamOperation_Request interface {
 	isStreamOperation_Request()
 }
@@ -247,6 +257,10 @@ type StreamOperation_Void struct {
 	Void *VoidRequest `protobuf:"bytes,10,opt,name=void,proto3,oneof"`
 }
 
+type StreamOperation_Hold struct {
+	Hold *HoldRequest `protobuf:"bytes,11,opt,name=hold,proto3,oneof"`
+}
+
 func (*StreamOperation_Get) isStreamOperation_Request() {}
 
 func (*StreamOperation_Put) isStreamOperation_Request() {}
@@ -262,6 +276,8 @@ func (*StreamOperation_Transfer) isStreamOperation_Request() {}
 func (*StreamOperation_Capture) isStreamOperation_Request() {}
 
 func (*StreamOperation_Void) isStreamOperation_Request() {}
+
+func (*StreamOperation_Hold) isStreamOperation_Request() {}
 
 type StreamResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -333,6 +349,7 @@ type StreamResult struct {
 	//	*StreamResult_Transfer
 	//	*StreamResult_Capture
 	//	*StreamResult_Void
+	//	*StreamResult_Hold
 	Outcome       isStreamResult_Outcome `protobuf_oneof:"outcome"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -463,6 +480,15 @@ func (x *StreamResult) GetVoid() *VoidResponse {
 	return nil
 }
 
+func (x *StreamResult) GetHold() *HoldResponse {
+	if x != nil {
+		if x, ok := x.Outcome.(*StreamResult_Hold); ok {
+			return x.Hold
+		}
+	}
+	return nil
+}
+
 type isStreamResult_Outcome interface {
 	isStreamResult_Outcome()
 }
@@ -503,6 +529,10 @@ type StreamResult_Void struct {
 	Void *VoidResponse `protobuf:"bytes,10,opt,name=void,proto3,oneof"`
 }
 
+type StreamResult_Hold struct {
+	Hold *HoldResponse `protobuf:"bytes,11,opt,name=hold,proto3,oneof"`
+}
+
 func (*StreamResult_Error) isStreamResult_Outcome() {}
 
 func (*StreamResult_Get) isStreamResult_Outcome() {}
@@ -520,6 +550,8 @@ func (*StreamResult_Transfer) isStreamResult_Outcome() {}
 func (*StreamResult_Capture) isStreamResult_Outcome() {}
 
 func (*StreamResult_Void) isStreamResult_Outcome() {}
+
+func (*StreamResult_Hold) isStreamResult_Outcome() {}
 
 // StreamError is the error with which the operation would have failed as a call of KV.
 type StreamError struct {
@@ -593,7 +625,7 @@ const file_wqkv_v1_stream_proto_rawDesc = "" +
 	"\n" +
 	"operations\x18\x01 \x03(\v2\x18.wqkv.v1.StreamOperationR\n" +
 	"operations\x123\n" +
-	"\atimeout\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\atimeout\"\xa7\x03\n" +
+	"\atimeout\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\atimeout\"\xd3\x03\n" +
 	"\x0fStreamOperation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12'\n" +
 	"\x03get\x18\x03 \x01(\v2\x13.wqkv.v1.GetRequestH\x00R\x03get\x12'\n" +
@@ -604,11 +636,12 @@ const file_wqkv_v1_stream_proto_rawDesc = "" +
 	"\btransfer\x18\b \x01(\v2\x18.wqkv.v1.TransferRequestH\x00R\btransfer\x123\n" +
 	"\acapture\x18\t \x01(\v2\x17.wqkv.v1.CaptureRequestH\x00R\acapture\x12*\n" +
 	"\x04void\x18\n" +
-	" \x01(\v2\x14.wqkv.v1.VoidRequestH\x00R\x04voidB\t\n" +
+	" \x01(\v2\x14.wqkv.v1.VoidRequestH\x00R\x04void\x12*\n" +
+	"\x04hold\x18\v \x01(\v2\x14.wqkv.v1.HoldRequestH\x00R\x04holdB\t\n" +
 	"\arequest\"]\n" +
 	"\x0eStreamResponse\x12/\n" +
 	"\aresults\x18\x01 \x03(\v2\x15.wqkv.v1.StreamResultR\aresults\x12\x1a\n" +
-	"\bdraining\x18\x02 \x01(\bR\bdraining\"\xda\x03\n" +
+	"\bdraining\x18\x02 \x01(\bR\bdraining\"\x87\x04\n" +
 	"\fStreamResult\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12,\n" +
 	"\x05error\x18\x02 \x01(\v2\x14.wqkv.v1.StreamErrorH\x00R\x05error\x12(\n" +
@@ -620,7 +653,8 @@ const file_wqkv_v1_stream_proto_rawDesc = "" +
 	"\btransfer\x18\b \x01(\v2\x19.wqkv.v1.TransferResponseH\x00R\btransfer\x124\n" +
 	"\acapture\x18\t \x01(\v2\x18.wqkv.v1.CaptureResponseH\x00R\acapture\x12+\n" +
 	"\x04void\x18\n" +
-	" \x01(\v2\x15.wqkv.v1.VoidResponseH\x00R\x04voidB\t\n" +
+	" \x01(\v2\x15.wqkv.v1.VoidResponseH\x00R\x04void\x12+\n" +
+	"\x04hold\x18\v \x01(\v2\x15.wqkv.v1.HoldResponseH\x00R\x04holdB\t\n" +
 	"\aoutcome\"S\n" +
 	"\vStreamError\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\rR\x04code\x12\x18\n" +
@@ -657,14 +691,16 @@ var file_wqkv_v1_stream_proto_goTypes = []any{
 	(*TransferRequest)(nil),     // 11: wqkv.v1.TransferRequest
 	(*CaptureRequest)(nil),      // 12: wqkv.v1.CaptureRequest
 	(*VoidRequest)(nil),         // 13: wqkv.v1.VoidRequest
-	(*GetResponse)(nil),         // 14: wqkv.v1.GetResponse
-	(*PutResponse)(nil),         // 15: wqkv.v1.PutResponse
-	(*DeleteResponse)(nil),      // 16: wqkv.v1.DeleteResponse
-	(*AddResponse)(nil),         // 17: wqkv.v1.AddResponse
-	(*ResolveResponse)(nil),     // 18: wqkv.v1.ResolveResponse
-	(*TransferResponse)(nil),    // 19: wqkv.v1.TransferResponse
-	(*CaptureResponse)(nil),     // 20: wqkv.v1.CaptureResponse
-	(*VoidResponse)(nil),        // 21: wqkv.v1.VoidResponse
+	(*HoldRequest)(nil),         // 14: wqkv.v1.HoldRequest
+	(*GetResponse)(nil),         // 15: wqkv.v1.GetResponse
+	(*PutResponse)(nil),         // 16: wqkv.v1.PutResponse
+	(*DeleteResponse)(nil),      // 17: wqkv.v1.DeleteResponse
+	(*AddResponse)(nil),         // 18: wqkv.v1.AddResponse
+	(*ResolveResponse)(nil),     // 19: wqkv.v1.ResolveResponse
+	(*TransferResponse)(nil),    // 20: wqkv.v1.TransferResponse
+	(*CaptureResponse)(nil),     // 21: wqkv.v1.CaptureResponse
+	(*VoidResponse)(nil),        // 22: wqkv.v1.VoidResponse
+	(*HoldResponse)(nil),        // 23: wqkv.v1.HoldResponse
 }
 var file_wqkv_v1_stream_proto_depIdxs = []int32{
 	1,  // 0: wqkv.v1.StreamRequest.operations:type_name -> wqkv.v1.StreamOperation
@@ -677,23 +713,25 @@ var file_wqkv_v1_stream_proto_depIdxs = []int32{
 	11, // 7: wqkv.v1.StreamOperation.transfer:type_name -> wqkv.v1.TransferRequest
 	12, // 8: wqkv.v1.StreamOperation.capture:type_name -> wqkv.v1.CaptureRequest
 	13, // 9: wqkv.v1.StreamOperation.void:type_name -> wqkv.v1.VoidRequest
-	3,  // 10: wqkv.v1.StreamResponse.results:type_name -> wqkv.v1.StreamResult
-	4,  // 11: wqkv.v1.StreamResult.error:type_name -> wqkv.v1.StreamError
-	14, // 12: wqkv.v1.StreamResult.get:type_name -> wqkv.v1.GetResponse
-	15, // 13: wqkv.v1.StreamResult.put:type_name -> wqkv.v1.PutResponse
-	16, // 14: wqkv.v1.StreamResult.delete:type_name -> wqkv.v1.DeleteResponse
-	17, // 15: wqkv.v1.StreamResult.add:type_name -> wqkv.v1.AddResponse
-	18, // 16: wqkv.v1.StreamResult.resolve:type_name -> wqkv.v1.ResolveResponse
-	19, // 17: wqkv.v1.StreamResult.transfer:type_name -> wqkv.v1.TransferResponse
-	20, // 18: wqkv.v1.StreamResult.capture:type_name -> wqkv.v1.CaptureResponse
-	21, // 19: wqkv.v1.StreamResult.void:type_name -> wqkv.v1.VoidResponse
-	0,  // 20: wqkv.v1.KVStream.Execute:input_type -> wqkv.v1.StreamRequest
-	2,  // 21: wqkv.v1.KVStream.Execute:output_type -> wqkv.v1.StreamResponse
-	21, // [21:22] is the sub-list for method output_type
-	20, // [20:21] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	14, // 10: wqkv.v1.StreamOperation.hold:type_name -> wqkv.v1.HoldRequest
+	3,  // 11: wqkv.v1.StreamResponse.results:type_name -> wqkv.v1.StreamResult
+	4,  // 12: wqkv.v1.StreamResult.error:type_name -> wqkv.v1.StreamError
+	15, // 13: wqkv.v1.StreamResult.get:type_name -> wqkv.v1.GetResponse
+	16, // 14: wqkv.v1.StreamResult.put:type_name -> wqkv.v1.PutResponse
+	17, // 15: wqkv.v1.StreamResult.delete:type_name -> wqkv.v1.DeleteResponse
+	18, // 16: wqkv.v1.StreamResult.add:type_name -> wqkv.v1.AddResponse
+	19, // 17: wqkv.v1.StreamResult.resolve:type_name -> wqkv.v1.ResolveResponse
+	20, // 18: wqkv.v1.StreamResult.transfer:type_name -> wqkv.v1.TransferResponse
+	21, // 19: wqkv.v1.StreamResult.capture:type_name -> wqkv.v1.CaptureResponse
+	22, // 20: wqkv.v1.StreamResult.void:type_name -> wqkv.v1.VoidResponse
+	23, // 21: wqkv.v1.StreamResult.hold:type_name -> wqkv.v1.HoldResponse
+	0,  // 22: wqkv.v1.KVStream.Execute:input_type -> wqkv.v1.StreamRequest
+	2,  // 23: wqkv.v1.KVStream.Execute:output_type -> wqkv.v1.StreamResponse
+	23, // [23:24] is the sub-list for method output_type
+	22, // [22:23] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_wqkv_v1_stream_proto_init() }
@@ -711,6 +749,7 @@ func file_wqkv_v1_stream_proto_init() {
 		(*StreamOperation_Transfer)(nil),
 		(*StreamOperation_Capture)(nil),
 		(*StreamOperation_Void)(nil),
+		(*StreamOperation_Hold)(nil),
 	}
 	file_wqkv_v1_stream_proto_msgTypes[3].OneofWrappers = []any{
 		(*StreamResult_Error)(nil),
@@ -722,6 +761,7 @@ func file_wqkv_v1_stream_proto_init() {
 		(*StreamResult_Transfer)(nil),
 		(*StreamResult_Capture)(nil),
 		(*StreamResult_Void)(nil),
+		(*StreamResult_Hold)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -4,6 +4,7 @@ package command
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 
 	"bunting.example/wqkv/internal/base/codec"
@@ -15,15 +16,17 @@ type CaptureArguments struct {
 	Amount int64
 }
 
-// SetCaptureAmount sets the amount of a Capture; nil captures the whole hold.
-func (c *Command) SetCaptureAmount(amount *int64) error {
-	if amount == nil {
+// SetCaptureAmount sets the amount of a Capture from the two fields of the API, of which exactly one must be set.
+func (c *Command) SetCaptureAmount(amount *int64, capturesAll bool) error {
+	switch {
+	case (amount != nil) == capturesAll:
+		return errors.New("exactly one of amount and capture_all is required")
+	case capturesAll:
 		return nil
+	case *amount <= 0:
+		return fmt.Errorf("amount is %d; expected at least 1", *amount)
 	}
 	c.Capture.Amount = *amount
-	if *amount <= 0 {
-		return fmt.Errorf("amount is %d; expected at least 1, or none for the whole hold", *amount)
-	}
 	return nil
 }
 

@@ -26,9 +26,11 @@ const (
 	SessionRelay SessionFlags = 1 << iota
 	// SessionPing marks a request with no command. The result has StatusOK and MapVersion.
 	SessionPing
+	// SessionOldForm carries Command.IsOldForm to the node's oldapi.Gate. It needs protocol version 5.
+	SessionOldForm
 
 	// KnownSessionFlags is the set of flags of this protocol version.
-	KnownSessionFlags = SessionRelay | SessionPing
+	KnownSessionFlags = SessionRelay | SessionPing | SessionOldForm
 )
 
 // SessionRequest is one command for one shard.

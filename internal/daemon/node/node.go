@@ -27,6 +27,7 @@ import (
 	"bunting.example/wqkv/internal/core/quorum"
 	"bunting.example/wqkv/internal/core/shard"
 	"bunting.example/wqkv/internal/daemon/fault"
+	"bunting.example/wqkv/internal/daemon/oldapi"
 	"bunting.example/wqkv/internal/daemon/storage"
 	"bunting.example/wqkv/internal/network/identity"
 	"bunting.example/wqkv/internal/network/poll"
@@ -83,6 +84,7 @@ type Node struct {
 	applyJobs   chan *shard.ApplyJob
 	stateCopies stateCopyLimits
 	traffic     trafficCounters
+	oldForms    oldapi.Gate
 	statusLimit *semaphore.Weighted
 	// loadSamples belongs to the event loop. It contains the latest totals, oldest first.
 	loadSamples []RecentLoad

@@ -1,6 +1,10 @@
 package node
 
-import "sync/atomic"
+import (
+	"sync/atomic"
+
+	"bunting.example/wqkv/internal/daemon/oldapi"
+)
 
 // FrameCount counts frames and their payload bytes.
 type FrameCount struct{ Frames, Bytes uint64 }
@@ -47,3 +51,6 @@ func (n *Node) GetTraffic() Traffic {
 		ClientSessions:    int(n.traffic.clientSessions.Load()),
 	}
 }
+
+// ListOldFormUses returns the requests that the node has accepted and that api_version 5 would refuse.
+func (n *Node) ListOldFormUses() []oldapi.Use { return n.oldForms.ListUses() }

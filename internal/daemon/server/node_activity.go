@@ -8,7 +8,7 @@ import (
 	"bunting.example/wqkv/internal/daemon/node"
 )
 
-// addActivity sets the load and the events of status.
+// addActivity sets the load, the old forms in use and the events of status.
 func (s *server) addActivity(ctx context.Context, status *wqkvv1.NodeStatus, eventLimit int) error {
 	load, err := s.node.GetRecentLoad(ctx)
 	if err != nil {
@@ -18,6 +18,9 @@ func (s *server) addActivity(ctx context.Context, status *wqkvv1.NodeStatus, eve
 	status.Load = &wqkvv1.Load{
 		WindowSeconds: seconds, FailuresPerSecond: float64(load.FailureCount) / seconds,
 		Reads: convertHistogram(&load.Reads, seconds), Writes: convertHistogram(&load.Writes, seconds),
+	}
+	for _, use := range s.node.ListOldFormUses() {
+		status.OldForms = append(status.OldForms, &wqkvv1.OldFormUse{Form: use.Form, Count: use.Count, IdleSeconds: use.IdleTime.Seconds()})
 	}
 	if eventLimit == 0 {
 		return nil

@@ -95,13 +95,14 @@ func TestPaymentAPI(t *testing.T) {
 			first.expectJSON(t, "Transfer", `{"from":"payer","idempotency_key":"invalid",`+fields+`}`, `{"code":"invalid_argument"}`)
 		}
 		id := newRequestID()
-		hold := &wqkvv1.TransferRequest{From: "payer", To: "k", Amount: 50, RequestId: id, HoldTimeout: durationpb.New(time.Hour)}
-		expectMessage(t, mustCall(t, first.kv.Transfer, hold), &wqkvv1.TransferResponse{Applied: true, FromBalance: 20})
+		hold := &wqkvv1.HoldRequest{From: "payer", To: "k", Amount: 50, RequestId: id, HoldTimeout: durationpb.New(time.Hour)}
+		held := mustCall(t, first.kv.Hold, hold)
+		expectMessage(t, held, &wqkvv1.HoldResponse{Applied: true, FromBalance: 20, Version: mustCall(t, last.kv.Get, &wqkvv1.GetRequest{Key: "payer"}).Version})
 		waitForStatus(t, last, "the status shows the hold", func(status *wqkvv1.ClusterStatus) bool { return status.GetPayments().GetHeldAmount() == 50 })
 		expectCallError(t, last.kv.Capture, &wqkvv1.CaptureRequest{From: "payer", RequestId: id, Amount: new(int64(0))}, connect.CodeInvalidArgument, "amount")
 		expectMessage(t, mustCall(t, last.kv.Capture, &wqkvv1.CaptureRequest{From: "payer", RequestId: id, Amount: new(int64(40))}), &wqkvv1.CaptureResponse{Applied: true})
 		expectMessage(t, mustCall(t, last.kv.Void, &wqkvv1.VoidRequest{From: "payer", RequestId: id}), &wqkvv1.VoidResponse{Reason: "hold_captured"})
-		first.expectJSON(t, "Transfer", `{"from":"payer","to":"k","amount":5,"hold_timeout":"0.05s","idempotency_key":"short"}`, `{"from_balance":"25"}`)
+		first.expectJSON(t, "Hold", `{"from":"payer","to":"k","amount":5,"hold_timeout":"0.05s","idempotency_key":"short"}`, `{"from_balance":"25"}`)
 		waitUntil(t, "the hold has expired", func() bool { return string(mustCall(t, last.kv.Get, &wqkvv1.GetRequest{Key: "payer"}).Value) == "30" })
 		first.expectJSON(t, "Get", `{"key":"k"}`, `{"value":"MA=="}`)
 	})
@@ -136,7 +137,9 @@ func TestOnlyNodesDeliverCreditsUnderTLS(t *testing.T) {
 	for index := range payeeCount {
 		transfer := &wqkvv1.TransferRequest{From: "payer", To: fmt.Sprint("payee/", index), Amount: 1, RequestId: newRequestID()}
 		mustCall(t, writer.kv.Put, buildOverwrite(transfer.To, "0"))
-		expectMessage(t, mustCall(t, writer.kv.Transfer, transfer), &wqkvv1.TransferResponse{Applied: true, FromBalance: int64(99 - index)})
+		response := mustCall(t, writer.kv.Transfer, transfer)
+		version := mustCall(t, writer.kv.Get, &wqkvv1.GetRequest{Key: "payer"}).Version
+		expectMessage(t, response, &wqkvv1.TransferResponse{Applied: true, FromBalance: int64(99 - index), Version: version})
 	}
 	framed := router.New(router.Config{Endpoints: []string{nodes[0].url}, Dialer: transport.Dialer{TLS: writerTLS}})
 	defer framed.Close()

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"strconv"
 
+	"google.golang.org/protobuf/types/known/durationpb"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
@@ -19,6 +20,7 @@ var keyMethods = []*keyMethod{
 	defineMethod("Add", security.RoleWrite, buildAddCommand, buildAddResponse),
 	defineMethod("Resolve", security.RoleWrite, buildResolveCommand, buildResolveResponse),
 	defineMethod("Transfer", security.RoleWrite, buildTransferCommand, buildTransferResponse),
+	defineMethod("Hold", security.RoleWrite, buildHoldCommand, buildHoldResponse),
 	defineMethod("Capture", security.RoleWrite, buildCaptureCommand, buildCaptureResponse),
 	defineMethod("Void", security.RoleWrite, buildVoidCommand, buildVoidResponse),
 }
@@ -59,17 +61,21 @@ func buildGetResponse(result *command.Result) *wqkvv1.GetResponse {
 
 func buildPutCommand(request *wqkvv1.PutRequest) (command.Command, error) {
 	put, err := buildConditionalWrite(command.Put, request.Key, request, request.ExpectedVersion, request.Overwrite)
-	switch hasValue, hasBinaryValue, hasBalance := request.Value != nil, request.BinaryValue != nil, request.Balance != nil; {
-	case err != nil:
-	case hasValue && !hasBinaryValue && !hasBalance:
-		put.Value = request.Value
-	case hasBinaryValue && !hasValue && !hasBalance:
-		put.Value = request.BinaryValue
-	case hasBalance && !hasValue && !hasBinaryValue:
+	valueCount := 0
+	for _, value := range [...][]byte{request.Value, request.BinaryValue, request.CompiledValue} { //nolint:staticcheck // old programs send it
+		if value != nil {
+			put.Value = value
+			valueCount++
+		}
+	}
+	if request.Balance != nil {
 		put.Value = strconv.AppendInt(nil, *request.Balance, 10)
-	default:
+		valueCount++
+	}
+	if err == nil && valueCount != 1 {
 		err = errors.New("exactly one of value, binary_value and balance is required; an empty value must be explicit")
 	}
+	put.IsOldForm = isDecodedDecimal(request.Value)
 	return put, err
 }
 
@@ -120,23 +126,54 @@ func buildResolveResponse(result *command.Result) *wqkvv1.ResolveResponse {
 	return response
 }
 
-func buildTransferCommand(request *wqkvv1.TransferRequest) (command.Command, error) {
-	transfer, err := buildWrite(command.Transfer, request.From, request)
-	transfer.Transfer.Destination, transfer.Transfer.Amount, transfer.Transfer.MinBalance = []byte(request.To), request.Amount, request.MinBalance
-	if err == nil && request.HoldTimeout != nil {
-		err = transfer.SetHoldTimeout(request.HoldTimeout.AsDuration())
+// debitRequest is the request of a Transfer or a Hold.
+type debitRequest interface {
+	identifiedRequest
+	GetFrom() string
+	GetTo() string
+	GetAmount() int64
+	GetMinBalance() int64
+	GetHoldTimeout() *durationpb.Duration
+}
+
+// buildDebit returns a hold if request has a hold_timeout, and otherwise a transfer.
+func buildDebit(request debitRequest) (command.Command, error) {
+	debit, err := buildWrite(command.Transfer, request.GetFrom(), request)
+	debit.Transfer.Destination = []byte(request.GetTo())
+	debit.Transfer.Amount = request.GetAmount()
+	debit.Transfer.MinBalance = request.GetMinBalance()
+	if err == nil && request.GetHoldTimeout() != nil {
+		err = debit.SetHoldTimeout(request.GetHoldTimeout().AsDuration())
 	}
+	return debit, err
+}
+
+func buildTransferCommand(request *wqkvv1.TransferRequest) (command.Command, error) {
+	transfer, err := buildDebit(request)
+	transfer.IsOldForm = transfer.Transfer.HoldTimeoutMs != 0
 	return transfer, err
 }
 
 func buildTransferResponse(result *command.Result) *wqkvv1.TransferResponse {
-	return &wqkvv1.TransferResponse{Applied: isApplied(result), FromBalance: result.Balance, Reason: result.GetRejection()}
+	return &wqkvv1.TransferResponse{Applied: isApplied(result), FromBalance: result.Balance, Version: result.Version, Reason: result.GetRejection()}
+}
+
+func buildHoldCommand(request *wqkvv1.HoldRequest) (command.Command, error) {
+	if request.HoldTimeout == nil {
+		return command.Command{}, errors.New("hold_timeout is required")
+	}
+	return buildDebit(request)
+}
+
+func buildHoldResponse(result *command.Result) *wqkvv1.HoldResponse {
+	return &wqkvv1.HoldResponse{Applied: isApplied(result), FromBalance: result.Balance, Version: result.Version, Reason: result.GetRejection()}
 }
 
 func buildCaptureCommand(request *wqkvv1.CaptureRequest) (command.Command, error) {
 	capture, err := buildWrite(command.Capture, request.From, request)
+	capture.IsOldForm = request.Amount == nil && request.CaptureAll == nil
 	if err == nil {
-		err = capture.SetCaptureAmount(request.Amount)
+		err = capture.SetCaptureAmount(request.Amount, request.GetCaptureAll() || capture.IsOldForm)
 	}
 	return addFirstSend(capture, err, request.FirstSentAt)
 }

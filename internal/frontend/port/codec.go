@@ -23,7 +23,7 @@ type JSONHooks struct {
 	AppendResponse JSONAppender
 	// CheckSize can refuse a request before it is decoded into message.
 	CheckSize func(encoded []byte, message proto.Message) error
-	// CheckRequest can refuse a decoded message for something that only its text shows.
+	// CheckRequest can refuse or amend a decoded message for something that only its text shows.
 	CheckRequest func(encoded []byte, message proto.Message) error
 }
 

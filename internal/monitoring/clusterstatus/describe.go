@@ -109,5 +109,5 @@ func ListCaveats(status *wqkvv1.ClusterStatus) (caveats []string) {
 	if upgrade := describeUpgrade(status); upgrade != "" {
 		caveats = append(caveats, upgrade)
 	}
-	return caveats
+	return append(caveats, listAPIVersionCaveats(status)...)
 }

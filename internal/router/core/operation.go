@@ -70,6 +70,7 @@ type operationState struct {
 	isUncertain          bool           // an attempt that is no longer in flight may take effect
 	creditSource         quorum.ShardID // of a credit, or of the read that probes its destination
 	hasTwoCommits        bool           // the leader answers only after another shard has committed the credit
+	isOldForm            bool           // every attempt has command.SessionOldForm
 	attemptMask          uint8
 	sendCount            int
 
@@ -137,6 +138,9 @@ func (p *partition) send(op *operation, conn *Connection, role attemptRole, now 
 	request := command.SessionRequest{ID: uint64(p.buildAttemptID(op, index)), Shard: op.route.shard, Body: op.body}
 	if role.isRelayed() {
 		request.Flags = command.SessionRelay
+	}
+	if op.isOldForm {
+		request.Flags |= command.SessionOldForm
 	}
 	if !conn.enqueue(&request) {
 		return false

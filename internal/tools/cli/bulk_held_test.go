@@ -15,7 +15,7 @@ func TestExportHasHeldAmounts(t *testing.T) {
 	runCommand(t, exitSuccess, buildImportArguments(t, writeImportFile(t, "key,value\na/1,1000\na/2,50\na/3,7\nb/1,9\n"))...)
 	for _, hold := range []client.TransferRequest{{From: "a/1", Amount: 100}, {From: "a/1", Amount: 200}, {From: "a/2", Amount: 50}, {From: "b/1", Amount: 4}} {
 		hold.To, hold.HoldTimeout = "a/3", time.Hour
-		_, err := store.Transfer(t.Context(), hold)
+		_, err := store.Hold(t.Context(), hold)
 		failOnError(t, err)
 	}
 	runCommand(t, exitSuccess, "delete", "a/2", "--overwrite")

@@ -104,7 +104,7 @@ func TestScanThatFailsAfterAPagePrintsOneJSONObject(t *testing.T) {
 
 func TestJSONErrorOfEveryWriteHasItsIdentity(t *testing.T) {
 	endpoint, requestID := fmt.Sprint("127.0.0.1:", clustertest.ReservePorts(t)), client.NewRequestID().String()
-	for _, write := range []string{"put a 1", "add a 1", "delete a --overwrite", "transfer a b 1", "capture a", "void a"} {
+	for _, write := range []string{"put a 1", "add a 1", "delete a --overwrite", "transfer a b 1", "hold a b 1 --hold-timeout=1h", "capture a --all", "void a"} {
 		for _, test := range []struct{ flag, field, expected string }{
 			{"--request-id=" + requestID, "request_id", requestID},
 			{"--idempotency-key=order $1", "idempotency_key", "order $1"},

@@ -15,17 +15,21 @@ func TestPaymentCommands(t *testing.T) {
 	}
 	runCommand(t, exitFailedPrecondition, "transfer", "a", "b", "31", "--idempotency-key", "first")
 	requireSubstring(t, runCommand(t, exitRejected, "transfer", "a", "missing", "1").stderr, "destination_not_found")
-	for _, arguments := range [][]string{{"a", "a", "1"}, {"a", "b", "0"}, {"a", "b", "1", "--hold-timeout", "0"}, {"a", "b", "1", "--idempotency-key", ""}} {
+	for _, arguments := range [][]string{{"a", "a", "1"}, {"a", "b", "0"}, {"a", "b", "1", "--hold-timeout", "1h"}, {"a", "b", "1", "--idempotency-key", ""}} {
 		runCommand(t, exitUsage, append([]string{"transfer"}, arguments...)...)
 	}
 
-	id := runJSONCommand[jsonWriteResult](t, exitSuccess, "transfer", "a", "b", "50", "--hold-timeout", "1h").RequestID.String()
-	runCommand(t, exitSuccess, "transfer", "a", "b", "20", "--hold-timeout", "1h", "--idempotency-key", "second")
+	id := runJSONCommand[jsonWriteResult](t, exitSuccess, "hold", "a", "b", "50", "--hold-timeout", "1h").RequestID.String()
+	runCommand(t, exitSuccess, "hold", "a", "b", "20", "--hold-timeout", "1h", "--idempotency-key", "second")
 	requireSubstring(t, runCommand(t, exitSuccess, "status").stdout, "70 in 2 holds")
-	runCommand(t, exitUsage, "capture", "a")
+	runCommand(t, exitUsage, "capture", "a", "--all")
+	runCommand(t, exitUsage, "hold", "a", "b", "1")
+	for _, amountFlags := range [][]string{nil, {"--all=false"}, {"--all", "--amount=50"}} {
+		runCommand(t, exitUsage, append([]string{"capture", "a", "--request-id", id}, amountFlags...)...)
+	}
 	runCommand(t, exitSuccess, "capture", "a", "--request-id", id, "--amount", "40")
 	runCommand(t, exitSuccess, "void", "a", "--idempotency-key", "second")
-	requireSubstring(t, runCommand(t, exitRejected, "capture", "a", "--idempotency-key", "second").stderr, "hold_voided")
+	requireSubstring(t, runCommand(t, exitRejected, "capture", "a", "--idempotency-key", "second", "--all").stderr, "hold_voided")
 
 	requireSubstring(t, runCommand(t, exitSuccess, "resolve", "a", "--idempotency-key", "first").stdout, "applied")
 	requireSubstring(t, runCommand(t, exitRejected, "resolve", "a", "--idempotency-key", "lost", "--first-sent-at", "2020-01-01T00:00:00Z").stdout, "canceled")

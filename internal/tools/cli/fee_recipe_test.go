@@ -22,11 +22,11 @@ func TestFeeRecipePaysBothOrNeither(t *testing.T) {
 	t.Setenv("WQKV_TIMEOUT", "1m")
 	t.Setenv("sent_at", time.Now().Format(time.RFC3339))
 	for name, test := range map[string]struct{ faultBefore, fault, expected string }{
-		"paid":             {"transfer", "get fees", "48 50 2"},
-		"no_fee_account":   {"transfer", "delete fees --overwrite", "100 0 absent"},
+		"paid":             {"hold", "get fees", "48 50 2"},
+		"no_fee_account":   {"hold", "delete fees --overwrite", "100 0 absent"},
 		"fees_deleted":     {"capture", "delete fees --overwrite", "100 0 absent"},
 		"merchant_deleted": {"capture", "delete merchant/7 --overwrite", "100 absent 0"},
-		"fee_not_covered":  {"transfer", "add account/1 -49 --idempotency-key fault", "51 0 0"},
+		"fee_not_covered":  {"hold", "add account/1 -49 --idempotency-key fault", "51 0 0"},
 		"fees_swept":       {"void", "transfer fees bank 2 --idempotency-key sweep", "100 absent -2"},
 		"payment_voided":   {"capture", "void account/1 --idempotency-key order-1", "100 0 0"},
 	} {

@@ -112,14 +112,15 @@ func TestUsageErrorsSendNoRequest(t *testing.T) {
 		"server":                   "--name and --data-dir",
 		"dev --nodes 0":            "--nodes is 0",
 
-		"recover clear-lost-state":                                    "exactly one of NODE and --all",
-		"recover clear-lost-state n1 --all":                           "exactly one of NODE and --all",
-		"put a 1 --overwrite --expected-version 1":                    "none of the others",
-		"transfer a b 1 --hold-timeout 0s":                            "expected a positive duration, such as",
-		"transfer a b 1 --idempotency-key --hold-timeout=1h":          "followed by the flag --hold-timeout",
-		"add a -1 --idempotency-key --create":                         "followed by the flag --create",
-		"shard reweight --key a --votes n1=-1":                        "NODE=VOTES",
-		"status --endpoints https://" + node.Listener.Addr().String(): "--tls-ca",
+		"recover clear-lost-state":                                       "exactly one of NODE and --all",
+		"recover clear-lost-state n1 --all":                              "exactly one of NODE and --all",
+		"put a 1 --overwrite --expected-version 1":                       "none of the others",
+		"transfer a b 1 --hold-timeout 1h":                               "run `wqkv hold`",
+		"hold a b 1 --hold-timeout 0s":                                   "expected a positive duration, such as",
+		"hold a b 1 --hold-timeout=1h --idempotency-key --min-balance=1": "followed by the flag --min-balance",
+		"add a -1 --idempotency-key --create":                            "followed by the flag --create",
+		"shard reweight --key a --votes n1=-1":                           "NODE=VOTES",
+		"status --endpoints https://" + node.Listener.Addr().String():    "--tls-ca",
 	} {
 		requireSubstring(t, runCommand(t, exitUsage, strings.Fields(commandLine)...).stderr, expected)
 	}

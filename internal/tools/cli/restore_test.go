@@ -22,7 +22,7 @@ func TestRestoreCancelsNoIdempotencyKey(t *testing.T) {
 	lostSentAt := "--first-sent-at=" + time.Now().Add(5*time.Minute).Format(time.RFC3339)
 	lostWrites := [][]string{
 		{"add", "account/1", "7", "--idempotency-key=lost"},
-		{"transfer", "account/1", "merchant", "30", "--hold-timeout=1h", "--idempotency-key=lost hold"},
+		{"hold", "account/1", "merchant", "30", "--hold-timeout=1h", "--idempotency-key=lost hold"},
 	}
 	for _, arguments := range lostWrites {
 		runCommand(t, exitSuccess, arguments...)
@@ -48,9 +48,10 @@ func TestRestoreCancelsNoIdempotencyKey(t *testing.T) {
 	requireSubstring(t, runCommand(t, exitSuccess, initArguments...).stdout, "All shards are serving")
 
 	requireSubstring(t, runCommand(t, exitSuccess, "resolve", "account/1", "--idempotency-key=saved", firstSentAt).stdout, "applied")
-	for _, closing := range []string{"capture", "void"} {
-		runCommand(t, exitFailedPrecondition, closing, "account/1", "--idempotency-key=lost hold")
-		runCommand(t, exitFailedPrecondition, closing, "account/1", "--idempotency-key=lost hold", lostSentAt)
+	for _, closing := range [][]string{{"capture", "--all"}, {"void"}} {
+		closing = append(closing, "account/1", "--idempotency-key=lost hold")
+		runCommand(t, exitFailedPrecondition, closing...)
+		runCommand(t, exitFailedPrecondition, append(closing, lostSentAt)...)
 	}
 	for _, arguments := range lostWrites {
 		requireSubstring(t, runCommand(t, exitFailedPrecondition, "resolve", "account/1", arguments[len(arguments)-1], lostSentAt).stdout, "expired")

@@ -39,6 +39,9 @@ func Call(ctx context.Context, channel Channel, request *command.Command) (comma
 	case *wqkvv1.StreamOperation_Transfer:
 		response := &wqkvv1.TransferResponse{}
 		result.Outcome, err = &wqkvv1.StreamResult_Transfer{Transfer: response}, channel.Invoke(ctx, wqkvv1connect.KVTransferProcedure, message.Transfer, response)
+	case *wqkvv1.StreamOperation_Hold:
+		response := &wqkvv1.HoldResponse{}
+		result.Outcome, err = &wqkvv1.StreamResult_Hold{Hold: response}, channel.Invoke(ctx, wqkvv1connect.KVHoldProcedure, message.Hold, response)
 	case *wqkvv1.StreamOperation_Capture:
 		response := &wqkvv1.CaptureResponse{}
 		result.Outcome, err = &wqkvv1.StreamResult_Capture{Capture: response}, channel.Invoke(ctx, wqkvv1connect.KVCaptureProcedure, message.Capture, response)

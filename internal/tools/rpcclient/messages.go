@@ -28,7 +28,7 @@ func BuildOperation(request *command.Command) *wqkvv1.StreamOperation {
 	switch request.Kind {
 	case command.Put:
 		operation.Request = &wqkvv1.StreamOperation_Put{Put: &wqkvv1.PutRequest{
-			Key: key, Value: append([]byte{}, request.Value...), RequestId: id, IdempotencyKey: idempotencyKey,
+			Key: key, BinaryValue: append([]byte{}, request.Value...), RequestId: id, IdempotencyKey: idempotencyKey,
 			ExpectedVersion: expectedVersion, Overwrite: request.Condition.Overwrite,
 		}}
 	case command.Delete:
@@ -48,18 +48,24 @@ func BuildOperation(request *command.Command) *wqkvv1.StreamOperation {
 	case command.Resolve:
 		operation.Request = &wqkvv1.StreamOperation_Resolve{Resolve: &wqkvv1.ResolveRequest{Key: key, RequestId: id, IdempotencyKey: idempotencyKey}}
 	case command.Transfer:
-		transfer := &wqkvv1.TransferRequest{
+		if request.Transfer.HoldTimeoutMs != 0 {
+			operation.Request = &wqkvv1.StreamOperation_Hold{Hold: &wqkvv1.HoldRequest{
+				From: key, To: string(request.Transfer.Destination), Amount: request.Transfer.Amount,
+				MinBalance: request.Transfer.MinBalance, RequestId: id, IdempotencyKey: idempotencyKey,
+				HoldTimeout: durationpb.New(time.Duration(request.Transfer.HoldTimeoutMs) * time.Millisecond),
+			}}
+			break
+		}
+		operation.Request = &wqkvv1.StreamOperation_Transfer{Transfer: &wqkvv1.TransferRequest{
 			From: key, To: string(request.Transfer.Destination), Amount: request.Transfer.Amount,
 			MinBalance: request.Transfer.MinBalance, RequestId: id, IdempotencyKey: idempotencyKey,
-		}
-		if request.Transfer.HoldTimeoutMs != 0 {
-			transfer.HoldTimeout = durationpb.New(time.Duration(request.Transfer.HoldTimeoutMs) * time.Millisecond)
-		}
-		operation.Request = &wqkvv1.StreamOperation_Transfer{Transfer: transfer}
+		}}
 	case command.Capture:
 		capture := &wqkvv1.CaptureRequest{From: key, RequestId: id, IdempotencyKey: idempotencyKey}
 		if request.Capture.Amount != 0 {
 			capture.Amount = new(request.Capture.Amount)
+		} else {
+			capture.CaptureAll = new(true)
 		}
 		operation.Request = &wqkvv1.StreamOperation_Capture{Capture: capture}
 	case command.Void:
@@ -89,7 +95,9 @@ func ConvertResult(result *wqkvv1.StreamResult) command.Result {
 		}
 		return resolved
 	case *wqkvv1.StreamResult_Transfer:
-		return command.Result{Status: getWriteStatus(outcome.Transfer.Applied), Reason: parseReason(outcome.Transfer.Reason), Balance: outcome.Transfer.FromBalance}
+		return convertDebitResponse(outcome.Transfer)
+	case *wqkvv1.StreamResult_Hold:
+		return convertDebitResponse(outcome.Hold)
 	case *wqkvv1.StreamResult_Capture:
 		return command.Result{Status: getWriteStatus(outcome.Capture.Applied), Reason: parseReason(outcome.Capture.Reason)}
 	case *wqkvv1.StreamResult_Void:
@@ -100,6 +108,21 @@ func ConvertResult(result *wqkvv1.StreamResult) command.Result {
 		status = command.StatusUnknown
 	}
 	return command.Result{Status: status, Message: result.GetError().GetMessage()}
+}
+
+// debitResponse is the response of a Transfer or a Hold.
+type debitResponse interface {
+	GetApplied() bool
+	GetReason() string
+	GetFromBalance() int64
+	GetVersion() uint64
+}
+
+func convertDebitResponse(response debitResponse) command.Result {
+	return command.Result{
+		Status: getWriteStatus(response.GetApplied()), Reason: parseReason(response.GetReason()),
+		Balance: response.GetFromBalance(), Version: response.GetVersion(),
+	}
 }
 
 var resolveResults = map[string]command.Result{

@@ -72,10 +72,15 @@ func (c GoClient) Send(ctx context.Context, r record.Request) record.Response {
 		result, err = c.Add(ctx, client.AddRequest{Key: r.Key, Delta: r.Amount, MaxBalance: getOptional(r.MaxBalance),
 			Create: r.Create, RequestID: id, IdempotencyKey: r.IdempotencyKey})
 	case record.Transfer:
-		result, err = c.Transfer(ctx, client.TransferRequest{From: r.Key, To: r.To, Amount: r.Amount,
+		send := c.Transfer
+		if r.HoldTimeout != 0 {
+			send = c.Hold
+		}
+		result, err = send(ctx, client.TransferRequest{From: r.Key, To: r.To, Amount: r.Amount,
 			HoldTimeout: r.HoldTimeout, RequestID: id, IdempotencyKey: r.IdempotencyKey})
 	case record.Capture:
-		result, err = c.Capture(ctx, client.CaptureRequest{From: r.Key, Amount: getOptional(r.Amount), RequestID: id, IdempotencyKey: r.IdempotencyKey})
+		result, err = c.Capture(ctx, client.CaptureRequest{From: r.Key, Amount: getOptional(r.Amount), CaptureAll: r.Amount == 0,
+			RequestID: id, IdempotencyKey: r.IdempotencyKey})
 	case record.Void:
 		result, err = c.Void(ctx, client.VoidRequest{From: r.Key, RequestID: id, IdempotencyKey: r.IdempotencyKey})
 	}

@@ -34,19 +34,28 @@ func buildMessages(r record.Request) (request, response proto.Message) {
 		return &api.AddRequest{Key: r.Key, Delta: &r.Amount, MaxBalance: getOptional(r.MaxBalance), Create: r.Create,
 			RequestId: r.RequestID, IdempotencyKey: r.IdempotencyKey}, &api.AddResponse{}
 	case record.Transfer:
-		transfer := &api.TransferRequest{From: r.Key, To: r.To, Amount: r.Amount, RequestId: r.RequestID, IdempotencyKey: r.IdempotencyKey}
 		if r.HoldTimeout != 0 {
-			transfer.HoldTimeout = durationpb.New(r.HoldTimeout)
+			return &api.HoldRequest{From: r.Key, To: r.To, Amount: r.Amount, HoldTimeout: durationpb.New(r.HoldTimeout),
+				RequestId: r.RequestID, IdempotencyKey: r.IdempotencyKey}, &api.HoldResponse{}
 		}
-		return transfer, &api.TransferResponse{}
+		return &api.TransferRequest{From: r.Key, To: r.To, Amount: r.Amount, RequestId: r.RequestID, IdempotencyKey: r.IdempotencyKey}, &api.TransferResponse{}
 	case record.Capture:
-		return &api.CaptureRequest{From: r.Key, Amount: getOptional(r.Amount), RequestId: r.RequestID, IdempotencyKey: r.IdempotencyKey}, &api.CaptureResponse{}
+		capture := &api.CaptureRequest{From: r.Key, Amount: getOptional(r.Amount), RequestId: r.RequestID, IdempotencyKey: r.IdempotencyKey}
+		if r.Amount == 0 {
+			capture.CaptureAll = new(true)
+		}
+		return capture, &api.CaptureResponse{}
 	case record.Void:
 		return &api.VoidRequest{From: r.Key, RequestId: r.RequestID, IdempotencyKey: r.IdempotencyKey}, &api.VoidResponse{}
 	case record.Resolve:
 		return &api.ResolveRequest{Key: r.Key, RequestId: r.RequestID, IdempotencyKey: r.IdempotencyKey}, &api.ResolveResponse{}
 	}
 	panic("no message for method " + r.Method)
+}
+
+// getMethodName returns the method that takes request.
+func getMethodName(request proto.Message) string {
+	return strings.TrimSuffix(string(request.ProtoReflect().Descriptor().Name()), "Request")
 }
 
 // convertMessage relies on the responses of all methods using the same field names.

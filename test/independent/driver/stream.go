@@ -120,7 +120,7 @@ func (s *Stream) Send(ctx context.Context, r record.Request) record.Response {
 
 	request, _ := buildMessages(r)
 	message := operation.ProtoReflect()
-	field := message.Descriptor().Fields().ByName(protoreflect.Name(strings.ToLower(string(r.Method))))
+	field := message.Descriptor().Fields().ByName(protoreflect.Name(strings.ToLower(getMethodName(request))))
 	message.Set(field, protoreflect.ValueOfMessage(request.ProtoReflect()))
 	for queue := s.operations; ; {
 		select {

@@ -29,10 +29,23 @@ type Unary func(ctx context.Context, method string, request, response proto.Mess
 // Send implements Driver.
 func (invoke Unary) Send(ctx context.Context, r record.Request) record.Response {
 	request, response := buildMessages(r)
-	if failure := invoke(ctx, string(r.Method), request, response); failure.Code != "" {
+	if failure := invoke(ctx, getMethodName(request), request, response); failure.Code != "" {
 		return failure
 	}
 	return convertMessage(response.ProtoReflect())
+}
+
+// UseOldAPI returns a driver that sends holds and captures in the forms of API version 4, as the released proxy needs.
+func (invoke Unary) UseOldAPI() Unary {
+	return func(ctx context.Context, method string, request, response proto.Message) record.Response {
+		switch request := request.(type) {
+		case *api.HoldRequest:
+			method = "Transfer" // Its messages have the same field numbers.
+		case *api.CaptureRequest:
+			request.CaptureAll = nil
+		}
+		return invoke(ctx, method, request, response)
+	}
 }
 
 // ReadKeys implements BatchReader.

@@ -47,6 +47,8 @@ const (
 	KVResolveProcedure = "/wqkv.v1.KV/Resolve"
 	// KVTransferProcedure is the fully-qualified name of the KV's Transfer RPC.
 	KVTransferProcedure = "/wqkv.v1.KV/Transfer"
+	// KVHoldProcedure is the fully-qualified name of the KV's Hold RPC.
+	KVHoldProcedure = "/wqkv.v1.KV/Hold"
 	// KVCaptureProcedure is the fully-qualified name of the KV's Capture RPC.
 	KVCaptureProcedure = "/wqkv.v1.KV/Capture"
 	// KVVoidProcedure is the fully-qualified name of the KV's Void RPC.
@@ -68,10 +70,12 @@ type KVClient interface {
 	// Add adds delta to a value that contains a decimal int64.
 	Add(context.Context, *connect.Request[v1.AddRequest]) (*connect.Response[v1.AddResponse], error)
 	// Resolve settles a write that has no outcome: it returns the first one, or cancels the write.
-	// For a hold it describes the Transfer that opened it, never a Capture or a Void.
+	// For a hold it describes the Hold that opened it, never a Capture or a Void.
 	Resolve(context.Context, *connect.Request[v1.ResolveRequest]) (*connect.Response[v1.ResolveResponse], error)
-	// Transfer moves an amount between two balances, all or nothing and exactly once, or holds it.
+	// Transfer moves an amount between two balances, all or nothing and exactly once.
 	Transfer(context.Context, *connect.Request[v1.TransferRequest]) (*connect.Response[v1.TransferResponse], error)
+	// Hold debits an amount, and keeps it until a Capture, a Void or its timeout.
+	Hold(context.Context, *connect.Request[v1.HoldRequest]) (*connect.Response[v1.HoldResponse], error)
 	// Capture moves a held amount to the hold's destination.
 	Capture(context.Context, *connect.Request[v1.CaptureRequest]) (*connect.Response[v1.CaptureResponse], error)
 	// Void returns a held amount to its source.
@@ -133,6 +137,12 @@ func NewKVClient(httpClient connect.HTTPClient, baseURL string, opts ...connect.
 			connect.WithSchema(kVMethods.ByName("Transfer")),
 			connect.WithClientOptions(opts...),
 		),
+		hold: connect.NewClient[v1.HoldRequest, v1.HoldResponse](
+			httpClient,
+			baseURL+KVHoldProcedure,
+			connect.WithSchema(kVMethods.ByName("Hold")),
+			connect.WithClientOptions(opts...),
+		),
 		capture: connect.NewClient[v1.CaptureRequest, v1.CaptureResponse](
 			httpClient,
 			baseURL+KVCaptureProcedure,
@@ -163,6 +173,7 @@ type kVClient struct {
 	add      *connect.Client[v1.AddRequest, v1.AddResponse]
 	resolve  *connect.Client[v1.ResolveRequest, v1.ResolveResponse]
 	transfer *connect.Client[v1.TransferRequest, v1.TransferResponse]
+	hold     *connect.Client[v1.HoldRequest, v1.HoldResponse]
 	capture  *connect.Client[v1.CaptureRequest, v1.CaptureResponse]
 	void     *connect.Client[v1.VoidRequest, v1.VoidResponse]
 	scan     *connect.Client[v1.ScanRequest, v1.ScanResponse]
@@ -203,6 +214,11 @@ func (c *kVClient) Transfer(ctx context.Context, req *connect.Request[v1.Transfe
 	return c.transfer.CallUnary(ctx, req)
 }
 
+// Hold calls wqkv.v1.KV.Hold.
+func (c *kVClient) Hold(ctx context.Context, req *connect.Request[v1.HoldRequest]) (*connect.Response[v1.HoldResponse], error) {
+	return c.hold.CallUnary(ctx, req)
+}
+
 // Capture calls wqkv.v1.KV.Capture.
 func (c *kVClient) Capture(ctx context.Context, req *connect.Request[v1.CaptureRequest]) (*connect.Response[v1.CaptureResponse], error) {
 	return c.capture.CallUnary(ctx, req)
@@ -231,10 +247,12 @@ type KVHandler interface {
 	// Add adds delta to a value that contains a decimal int64.
 	Add(context.Context, *connect.Request[v1.AddRequest]) (*connect.Response[v1.AddResponse], error)
 	// Resolve settles a write that has no outcome: it returns the first one, or cancels the write.
-	// For a hold it describes the Transfer that opened it, never a Capture or a Void.
+	// For a hold it describes the Hold that opened it, never a Capture or a Void.
 	Resolve(context.Context, *connect.Request[v1.ResolveRequest]) (*connect.Response[v1.ResolveResponse], error)
-	// Transfer moves an amount between two balances, all or nothing and exactly once, or holds it.
+	// Transfer moves an amount between two balances, all or nothing and exactly once.
 	Transfer(context.Context, *connect.Request[v1.TransferRequest]) (*connect.Response[v1.TransferResponse], error)
+	// Hold debits an amount, and keeps it until a Capture, a Void or its timeout.
+	Hold(context.Context, *connect.Request[v1.HoldRequest]) (*connect.Response[v1.HoldResponse], error)
 	// Capture moves a held amount to the hold's destination.
 	Capture(context.Context, *connect.Request[v1.CaptureRequest]) (*connect.Response[v1.CaptureResponse], error)
 	// Void returns a held amount to its source.
@@ -292,6 +310,12 @@ func NewKVHandler(svc KVHandler, opts ...connect.HandlerOption) (string, http.Ha
 		connect.WithSchema(kVMethods.ByName("Transfer")),
 		connect.WithHandlerOptions(opts...),
 	)
+	kVHoldHandler := connect.NewUnaryHandler(
+		KVHoldProcedure,
+		svc.Hold,
+		connect.WithSchema(kVMethods.ByName("Hold")),
+		connect.WithHandlerOptions(opts...),
+	)
 	kVCaptureHandler := connect.NewUnaryHandler(
 		KVCaptureProcedure,
 		svc.Capture,
@@ -326,6 +350,8 @@ func NewKVHandler(svc KVHandler, opts ...connect.HandlerOption) (string, http.Ha
 			kVResolveHandler.ServeHTTP(w, r)
 		case KVTransferProcedure:
 			kVTransferHandler.ServeHTTP(w, r)
+		case KVHoldProcedure:
+			kVHoldHandler.ServeHTTP(w, r)
 		case KVCaptureProcedure:
 			kVCaptureHandler.ServeHTTP(w, r)
 		case KVVoidProcedure:
@@ -367,6 +393,10 @@ func (UnimplementedKVHandler) Resolve(context.Context, *connect.Request[v1.Resol
 
 func (UnimplementedKVHandler) Transfer(context.Context, *connect.Request[v1.TransferRequest]) (*connect.Response[v1.TransferResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("wqkv.v1.KV.Transfer is not implemented"))
+}
+
+func (UnimplementedKVHandler) Hold(context.Context, *connect.Request[v1.HoldRequest]) (*connect.Response[v1.HoldResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("wqkv.v1.KV.Hold is not implemented"))
 }
 
 func (UnimplementedKVHandler) Capture(context.Context, *connect.Request[v1.CaptureRequest]) (*connect.Response[v1.CaptureResponse], error) {
