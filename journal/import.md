@@ -74,6 +74,8 @@ Validating 2 million rows of four columns, alternately on a busy machine: 2.13 a
 
 ## Totals in JSON Lines
 
+Version 5 [requires control totals](k10-totals-and-truncated-imports.md#version-5-refuse-what-is-ambiguous), and knows an export only by its marks. That replaces this section and the next.
+
 A file with only `key` and `value` was taken for an export, so its total row became an account. Released exports have no marker, and must import as they are.
 The check is now skipped only if every row has an export's syntax and the keys ascend by hash. A file of n rows in that syntax has that order by chance once in n! cases,
 and is then what an export of those rows would be.

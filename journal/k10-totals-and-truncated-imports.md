@@ -2,6 +2,37 @@
 
 **Found** in the documents' caveats, and shown by an independent model-run test.
 
+The first section describes the present design. The later ones are the attempts of version 4, which kept every documented command working and so had to guess.
+
+## Version 5: refuse what is ambiguous
+
+**Control totals are mandatory,** unless the file is a complete export. That removed the hash-order statistics, the label rules for exports, three guesses at truncation and four patterns for text that resembles an amount.
+
+| Question | Decision |
+|---|---|
+| Delete every check that a matching sum overrules, about 600 lines? | No. `--dry-run` and the question on a terminal show totals that come from the file itself, and people copy them. Those checks still refuse such a file, and name the line |
+| `--allow-text` only beside integers? | For any text. A column that is all `NULL` has the sum 0 in SQL too |
+| Is a file with both marks complete? | Only with the end mark on its last row, an export's syntax in every row, and hash order. Otherwise an appended total, or `12O0` typed into an export, needed no flag. JSON Lines marks its text rows with a space for that |
+| Do the totals reveal every cut? | No: `500,cut/25` cut to `500,cut/2` keeps both. So a CSV file that ends in a key or text needs a line ending. `TestFileCutAtAnyByteFailsItsControlTotals` tries every byte |
+
+A wrong digit typed into a complete export still passes. A checksum has no place in syntax that parsers ignore.
+
+**A repeated `--overwrite`.** The proof below holds only while the two intentions share one command; `--new-run` separates them. Each shard records a run's ID and its own version at the start, and a row replaces only a key with at most that version.
+
+| Option | Verdict |
+|---|---|
+| The ID is a hash of the file's bytes | A file that was saved again or sorted would be a new run. It is the sum of the rows' hashes instead. 64 bits suffice, since a collision only refuses |
+| The records are keys of the system shard | No change to the store, but a backup omits that shard |
+| `--new-run` resets the version unconditionally | A delayed resend would move it past a client's write. It is a compare-and-set, after an inspection |
+| One ID for both flags | The usual order is `--overwrite`, a report of deleted keys, then `--recreate-deleted`. That would be a repeat, and its `--new-run` would undo writes. Each flag has its own ID |
+| Drop the oldest record silently at the bound | Its repeat would undo writes. A full list makes every unknown run need `--new-run`. The bound of 4,096 costs 64 KiB per replica, and lasts 11 years of daily runs |
+| Presume forgotten runs in every upgraded cluster | Each `--overwrite` would need `--new-run` for good, and scripts that always pass it have no protection. So a run from before version 5 is a stated limit |
+
+The first run is conditional too, so it spares a write that arrives while it runs, and a row whose request ID has expired can be sent again.
+A restore gives every key a new version, so it keeps only the IDs, with a start version below all keys.
+
+**Tests.** `TestRepeatedImportUndoesNoLaterWrite`, and the schedule `TestRepeatedImportUndoesNoWriteAfterDelayedBeginAndRestarts` with its mutants. The simulator sends no import, so its seeds cover only the flag that deletions set.
+
 ## Totals
 
 **Cause.** Among keys that are all words, a row was compared only with the sum of the rows above it. A file in the form of an export skipped the checks, and for CSV the column `escaped` sufficed.

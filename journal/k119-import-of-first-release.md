@@ -16,7 +16,7 @@ Every key from before the upgrade leaves a tombstone when it is deleted, and the
 A keyed tombstone takes about 66 bytes of memory, not the 32 that the manual stated, as an independent model-run test found. Deleting 10,000 balances from before the upgrade raised a node's key memory from 400,856 to 644,904 bytes.
 The runbook therefore advises deletion only for large values.
 
-**Remains.** A key of 2b31e5e that was deleted before version 4 has left no trace, so it equals a row that an interrupted import never wrote.
+**Remained until [version 5](#version-5-refuse-missing-keys).** A key of 2b31e5e that was deleted before version 4 has left no trace, so it equals a row that an interrupted import never wrote.
 That includes the seconds between the start of the new binary and the raise, in which the original test deletes its key.
 
 ## An attempt to refuse instead
@@ -60,3 +60,16 @@ A flag in backups would cover the restore, and a digest of each started file the
 
 **No fix both prevents it and accepts ordinary imports.** In one history, 2b31e5e imports 50 rows, and account 9 is deleted. In another, it imports the same file without that row, and two other entries are logged.
 Once the outcomes have expired and the log is compacted, the shards can be equal, with equal origins. The import of the 50 rows must then skip account 9 in the first, and create it in the second.
+
+## Version 5: refuse missing keys
+
+The proof stands, so version 5 gives up the ordinary import where it is ambiguous. The same hole was open in every release for a key that no import had named: an export, a spent and deleted account, and an import of that export gave it 1,000 again.
+
+Each shard has one flag. A deletion without a tombstone sets it, and so does the raise to version 5 of a shard with earlier entries. A missing key then needs `--create-absent`, which, unlike the remedy of the first attempt, leaves the tombstones in force.
+A restore sets it at its start, and clears it only if every shard of the backup says that it was clear. So an old backup, a salvage with a missing shard and the command of an earlier release all err on the safe side.
+
+**Rejected on paper.** A Bloom filter of the deleted keys would refuse fewer new rows. But short-lived keys fill it, and an upgraded cluster would need the flag anyway.
+
+**Cost.** One deletion of an unnamed key makes new rows in its shard need the flag for good, and whoever always passes it has only the protection of version 4.
+
+**Tests.** `TestImportCreatesNoKeyThatMayHaveBeenDeleted`, `TestImportRecreatesNoKeyThatWasDeletedBeforeVersion5`.

@@ -26,3 +26,5 @@ That now counts from the last answered attempt (`TestAnsweredAttemptsDoNotUseThe
 **Cost.** Only a snapshot that would have been `transfers` pays: up to four deferrals of at most 1 s each, and up to about 30 s more.
 
 **Limit.** A round of 1 s or more, and an export with the read role whose round exceeds the default pause, still give `transfers`, with the note.
+
+**Version 5** keeps such a copy, as scheduled backups need, but exits with 3 unless `--max-pause 0s` requested that level. A note on standard error had let a job take it for a snapshot.

@@ -13,9 +13,9 @@ The error was a fixed list of causes, which dropped the nodes' answers.
 **Test.** `TestExportNamesDrainOfKeepers`.
 
 **Fix, of an export to a file.** Its rows are in a temporary file, so it now discards that and starts again from a new snapshot, by [the rule of a backup](k208-moves-use-up-snapshots.md). So does `--sum` without rows.
-Like a backup, it then waits only 10 s for two silent keepers, except in its last attempt. `TestExportToFileStartsAgainAfterLossOfSnapshot` shows it.
+Like a backup, it then waits only 10 s for two silent keepers, except in its last attempt. `TestExportStartsAgainAfterLossOfSnapshot` shows it.
 
-**Open.** An export to standard output still fails, with exit code 1, and must be repeated. No option below was implemented:
+**An export to standard output** still failed in version 4, which rejected all of these:
 
 | Option | Why not |
 |---|---|
@@ -24,4 +24,10 @@ Like a backup, it then waits only 10 s for two silent keepers, except in its las
 | Continue from a new snapshot | Rows of two instants can count a transfer twice or not at all |
 | Spool the rows to a temporary file | Every piped export would need its whole size on a disk that may be a node's, and a long download would still fail |
 
-A complete fix needs the first option with a new call that renews and releases a lease at the keeper, and a `node remove` that reports or awaits such leases.
+**Version 5 spools after all.** The column `held` needs it anyway: a key's amount in transit is known only once the links of all shards are joined, after the last row was read.
+The alternative, a first pass over all shards for the links alone, makes each keeper scan its keys twice. With the spool the download no longer waits for the reader, and a lost snapshot starts it again, as for a file.
+
+**Cost.** Temporary space of about the export's size, and no row appears before the last one is read.
+A first spool of protobuf messages nearly doubled the command's CPU time. For 2 million rows, alternately on a busy machine: 5.2, 4.6 and 4.7 s for `ef65440`; 7.9, 8.8 and 8.7 s with messages; 4.1, 5.3 and 4.7 s with two plain sizes per row.
+
+`--no-snapshot` read its rows with `Scan`, which has no holds. It now reads whole shards too. A retry can then see other rows, so it skips by key hash and no longer by count.

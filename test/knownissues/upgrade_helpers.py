@@ -1,14 +1,11 @@
-"""Helpers that the scripts of this directory share. WQKV_OLD is the binary of commit 8f30b3f, and WQKV_FIRST that of 2b31e5e."""
+"""Helpers that the scripts of this directory share. WQKV_OLD is the binary of commit 8f30b3f."""
 
-import base64
 import json
 import os
 import subprocess
 import time
 
 from common import BASE_PORT, BINARY, ENVIRONMENT, WORK_DIRECTORY, call_method, format_address, wait_until
-
-FIVE_REPLICAS = ("--shards", "8", "--replicas", "5")
 
 
 def build_path(*names: str) -> str:
@@ -59,8 +56,3 @@ def require_applied(port: int, method: str, body: dict) -> dict:
 
 def put_balance(port: int, key: str, balance: int) -> None:
     require_applied(port, "Put", {"key": key, "balance": balance, "overwrite": True, "idempotency_key": os.urandom(8).hex()})
-
-
-def get_balance(port: int, key: str) -> int | None:
-    response = call_until_outcome(port, "Get", {"key": key})
-    return int(base64.b64decode(response["value"])) if response["found"] else None

@@ -168,9 +168,13 @@ type ShardPart struct {
 	// One Suspension of internal/core/command/link.go for each element of transfers. Nodes up to commit 6a4e5e2 omit it.
 	Suspensions []byte `protobuf:"bytes,15,opt,name=suspensions,proto3" json:"suspensions,omitempty"`
 	// The transfers that `wqkv recover reset-links` has written off, and that no operator has acknowledged. Only ReadShard sends them.
-	WrittenOff    []*InDoubtTransfer `protobuf:"bytes,16,rep,name=written_off,json=writtenOff,proto3" json:"written_off,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	WrittenOff []*InDoubtTransfer `protobuf:"bytes,16,rep,name=written_off,json=writtenOff,proto3" json:"written_off,omitempty"`
+	// The IDs of the imports that could undo writes, oldest first. Only ReadShard sends these two fields, from protocol version 5 on.
+	ImportRuns []uint64 `protobuf:"fixed64,30,rep,packed,name=import_runs,json=importRuns,proto3" json:"import_runs,omitempty"`
+	// Set in some part if every key that the shard has ever deleted has a tombstone.
+	HasAllTombstones bool `protobuf:"varint,31,opt,name=has_all_tombstones,json=hasAllTombstones,proto3" json:"has_all_tombstones,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ShardPart) Reset() {
@@ -315,6 +319,20 @@ func (x *ShardPart) GetWrittenOff() []*InDoubtTransfer {
 	return nil
 }
 
+func (x *ShardPart) GetImportRuns() []uint64 {
+	if x != nil {
+		return x.ImportRuns
+	}
+	return nil
+}
+
+func (x *ShardPart) GetHasAllTombstones() bool {
+	if x != nil {
+		return x.HasAllTombstones
+	}
+	return false
+}
+
 type InDoubtTransfer struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	From          string                 `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
@@ -389,7 +407,7 @@ const file_wqkv_v1_snapshot_proto_rawDesc = "" +
 	"\rsalvage_index\x18\x06 \x01(\x04R\fsalvageIndex\x127\n" +
 	"\x18request_outcomes_from_ms\x18\a \x01(\x03R\x15requestOutcomesFromMs\x12+\n" +
 	"\x11reads_suspensions\x18\b \x01(\bR\x10readsSuspensions\x12#\n" +
-	"\rreads_secrets\x18\t \x01(\bR\freadsSecrets\"\x9e\x05\n" +
+	"\rreads_secrets\x18\t \x01(\bR\freadsSecrets\"\xed\x05\n" +
 	"\tShardPart\x12#\n" +
 	"\rapplied_index\x18\x01 \x01(\x04R\fappliedIndex\x12(\n" +
 	"\aentries\x18\x02 \x03(\v2\x0e.wqkv.v1.EntryR\aentries\x12\x1f\n" +
@@ -412,7 +430,10 @@ const file_wqkv_v1_snapshot_proto_rawDesc = "" +
 	"\x18other_request_horizon_ms\x18\x0e \x01(\x03R\x15otherRequestHorizonMs\x12 \n" +
 	"\vsuspensions\x18\x0f \x01(\fR\vsuspensions\x129\n" +
 	"\vwritten_off\x18\x10 \x03(\v2\x18.wqkv.v1.InDoubtTransferR\n" +
-	"writtenOff\"M\n" +
+	"writtenOff\x12\x1f\n" +
+	"\vimport_runs\x18\x1e \x03(\x06R\n" +
+	"importRuns\x12,\n" +
+	"\x12has_all_tombstones\x18\x1f \x01(\bR\x10hasAllTombstones\"M\n" +
 	"\x0fInDoubtTransfer\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12\x16\n" +

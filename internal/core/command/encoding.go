@@ -42,7 +42,7 @@ func (c *Command) appendArguments(dst []byte) []byte {
 	case Add:
 		return c.Add.appendTo(dst)
 	case Import:
-		return codec.AppendBytes(c.Import.appendTo(dst), c.Value)
+		return c.Import.appendTrailer(codec.AppendBytes(c.Import.appendTo(dst), c.Value))
 	case Resolve:
 		return binary.AppendVarint(dst, c.FirstSentMs)
 	case Transfer:
@@ -104,6 +104,7 @@ func (c *Command) readArguments(reader *codec.Reader) {
 	case Import:
 		c.Import.readFrom(reader)
 		c.Value = reader.Bytes()
+		c.Import.readTrailer(reader)
 	case Resolve:
 		c.FirstSentMs = reader.Varint()
 	case Transfer:

@@ -61,6 +61,8 @@ const (
 	SetSecret Kind = 24
 	// SetVersion converts the shard's state to a protocol version, whose rules apply to all later entries.
 	SetVersion Kind = 32
+	// BeginImport records the shard's version at the start of an import that can undo writes.
+	BeginImport Kind = 52
 )
 
 // kindProperties is a set of the facts that the methods of Kind report.
@@ -139,6 +141,10 @@ var kinds = [...]kindInfo{
 	Snapshot: {
 		name: "snapshot", properties: isShardWide | preservesSnapshot | hasLengthPrefix,
 		validate: validateSnapshot,
+	},
+	BeginImport: {
+		name: "begin_import", properties: isShardWide, minVersion: protocol.Version5,
+		decode: adaptDecoder(decodeBeginImport),
 	},
 	ResetLinks: {
 		name: "reset_links", properties: isShardWide | needsShardCount | hasLengthPrefix,

@@ -49,7 +49,7 @@ func decodeRestore(value []byte) (RestoreArguments, error) {
 
 func validateRestore(value []byte, maxValueBytes int) error {
 	a, err := decodeRestore(value)
-	if err == nil && (a.BackupID == 0 || a.Step > RestoreRequestHorizon || len(a.Records) > maxValueBytes) {
+	if err == nil && (a.BackupID == 0 || a.Step > RestoreRequestHorizon && a.Step != RestoreImports || len(a.Records) > maxValueBytes) {
 		const format = "restore step %d has backup ID %x and %d bytes of records; expected a known step, a nonzero ID and at most %d bytes"
 		return fmt.Errorf(format, a.Step, a.BackupID, len(a.Records), maxValueBytes)
 	}
@@ -83,6 +83,8 @@ const (
 	RestoreWriteOffs
 	// RestoreRequestHorizon keeps a restoring shard from canceling a request ID below HorizonMs. It needs protocol version 4.
 	RestoreRequestHorizon
+	// RestoreImports sets what a restoring shard knows of earlier imports to the ImportHistory in Records. It needs protocol version 5.
+	RestoreImports RestoreStep = 52
 )
 
 // RestorePhase is the state of a shard with respect to one backup.

@@ -19,6 +19,8 @@ func (s *State) applyChange(location *Location, applied *change) {
 	case applied.isDelete:
 		if location.record.getImportedFlag() != 0 {
 			s.addTombstone(applied.key, location.hash)
+		} else {
+			s.SuspectDeletions()
 		}
 		s.table.deleteKey(location)
 	case applied.isImport:

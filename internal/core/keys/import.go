@@ -54,10 +54,15 @@ func (s *View) GetTombstones() []uint64 { return s.tombstones }
 
 // evaluateImport returns the reason not to write request's value. It flags a key that it leaves unchanged.
 func (s *State) evaluateImport(request *command.Command, location *Location) (reason command.Reason) {
-	switch current := location.record; {
-	case current == nil && !request.Import.Create && s.hasTombstone(request.Key, location.hash):
+	arguments, current := &request.Import, location.record
+	switch {
+	case current == nil && arguments.Create:
+		return command.ReasonNone
+	case current == nil && s.hasTombstone(request.Key, location.hash):
 		return command.ReasonDeleted
-	case current == nil || request.Import.Overwrite:
+	case current == nil:
+		return s.imports.evaluateAbsentKey(arguments)
+	case arguments.Overwrite && (arguments.MaxVersion == 0 || current.version() <= arguments.MaxVersion):
 		return command.ReasonNone
 	case string(current.value()) == string(request.Value):
 		reason = command.ReasonSameValue

@@ -12,6 +12,7 @@ type State struct {
 	table           keyTable
 	tombstones      tombstoneSet
 	keyedTombstones keyedTombstoneSet
+	imports         importHistory
 	// secrets belongs to the store, and is only read here.
 	secrets *secret.Ranges
 	// scratch has the decimal form of the last balance that was written.
@@ -50,5 +51,6 @@ func (s *State) CountDataBytes() int64 {
 
 // CountMemoryBytes returns the allocated memory, unused capacity included.
 func (s *State) CountMemoryBytes() int64 {
-	return s.table.getMemoryBytes() + s.tombstones.getMemoryBytes() + s.keyedTombstones.getMemoryBytes()
+	return s.table.getMemoryBytes() + s.tombstones.getMemoryBytes() + s.keyedTombstones.getMemoryBytes() +
+		importRunBytes*int64(cap(s.imports.runs))
 }

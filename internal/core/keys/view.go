@@ -17,6 +17,7 @@ type View struct {
 	pages           []page
 	tombstones      []uint64
 	keyedTombstones [][]keyedTombstone
+	imports         importHistory
 	liveViews       *atomic.Int32
 }
 
@@ -28,6 +29,7 @@ func (s *State) OpenView() View {
 		pages:           slices.Clone(s.table.pages),
 		tombstones:      s.tombstones.hashes,
 		keyedTombstones: slices.Clone(s.keyedTombstones.runs),
+		imports:         s.imports,
 		liveViews:       &s.table.liveViews,
 	}
 }
@@ -116,6 +118,10 @@ func (s *State) LoadSection(tag stateformat.SectionTag, fields *codec.Reader) bo
 		for fields.Len() > 0 {
 			s.keyedTombstones.addHash(readKeyedTombstone(fields))
 		}
+	case stateformat.MissingTombstonesSection:
+		s.imports.lacksTombstones = fields.Bool()
+	case stateformat.ImportRunSection:
+		s.imports.loadRuns(fields)
 	default:
 		return false
 	}

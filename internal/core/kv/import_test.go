@@ -33,7 +33,7 @@ func TestImportNeverRecreatesDeletedKey(t *testing.T) {
 		kvtest.AssertResult(t, shard.ImportKey(command.ImportArguments{Create: true}, key, "7"), command.Result{Version: shard.Index})
 	}
 	shard.DeleteKey([]byte("unnamed"))
-	kvtest.AssertResult(t, shard.ImportKey(command.ImportArguments{}, "unnamed", "7"), command.Result{Version: shard.Index})
+	kvtest.AssertResult(t, shard.ImportKey(command.ImportArguments{Absent: command.AbsentCreated}, "unnamed", "7"), command.Result{Version: shard.Index})
 }
 
 func TestRestoreRefusesClientsUntilItFinishes(t *testing.T) {

@@ -101,6 +101,8 @@ func (s *Store) Apply(index uint64, encoded []byte, keyHash uint64, result *comm
 		s.refuseForRestore(result)
 	case request.Kind.HasOwnIdentity():
 		s.applyWriteOnce(&request, keyHash, index+s.versionOffset, result)
+	case request.Kind == command.BeginImport:
+		s.applyBeginImport(request.GetBeginImport(), index+s.versionOffset, result)
 	case request.Kind == command.Snapshot:
 		s.applySnapshotStep(index, request.Value, result)
 	default:

@@ -44,6 +44,7 @@ func (s *Store) setLegacyRules() {
 func (s *Store) raiseVersion(version protocol.Version) {
 	s.version = version
 	s.legacy = nil
+	s.keys.EnableImportHistory()
 	s.outcomes.DropLegacyRules()
 	s.payments.DropLegacyRules()
 }
@@ -53,10 +54,14 @@ func (s *Store) applySetVersion(index uint64, arguments command.SetVersionArgume
 	if arguments.Version <= s.version {
 		return
 	}
-	if !s.isNew() {
+	isNew := s.isNew()
+	if !isNew {
 		s.legacy.PrepareSecret() // an idle shard can get its first secret after this entry
 	}
 	s.raiseVersion(arguments.Version)
+	if !isNew {
+		s.keys.SuspectDeletions() // the earlier versions kept no such record
+	}
 	s.outcomes.ConvertToVersion5(arguments)
 	if s.hasHistory {
 		s.conversionIndex = index

@@ -94,8 +94,9 @@ func TestKeysWithoutSecretCountAsImportedAtVersion5(t *testing.T) {
 	shard.Execute(kvtest.BuildSetVersion())
 	shard.DeleteKey([]byte("old"))
 	shard.DeleteKey([]byte("new"))
-	kvtest.AssertResult(t, shard.ImportKey(command.ImportArguments{}, "old", "1"), command.Result{Status: command.StatusRejected, Reason: command.ReasonDeleted})
-	if shard.ImportKey(command.ImportArguments{}, "new", "1").Reason != command.ReasonNone {
+	arguments := command.ImportArguments{Absent: command.AbsentCreated} // only a tombstone refuses it
+	kvtest.AssertResult(t, shard.ImportKey(arguments, "old", "1"), command.Result{Status: command.StatusRejected, Reason: command.ReasonDeleted})
+	if shard.ImportKey(arguments, "new", "1").Reason != command.ReasonNone {
 		t.Error("a key from after the SetVersion has left a tombstone")
 	}
 }

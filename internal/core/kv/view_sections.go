@@ -23,6 +23,7 @@ func (s *View) iterateSections(yield stateformat.YieldSection) {
 		s.Keys.YieldTombstones,
 		s.secrets.YieldSections,
 		s.Keys.YieldKeyedTombstones,
+		s.Keys.YieldImportHistory,
 		s.Outcomes.YieldIdempotencyTable,
 		s.Payments.YieldTransit,
 		s.Payments.YieldHolds,

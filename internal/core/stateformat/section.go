@@ -39,6 +39,12 @@ const (
 	UnkeyedRecordsSection SectionTag = 33
 )
 
+// These sections have the history of imports, from protocol version 5 on.
+const (
+	MissingTombstonesSection SectionTag = 52
+	ImportRunSection         SectionTag = 53
+)
+
 // YieldSection takes one section, whose payload is valid until it returns. It returns false to end the iteration,
 // and so does every function that takes it.
 type YieldSection = func(tag SectionTag, payload []byte) bool

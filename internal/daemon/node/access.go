@@ -29,7 +29,7 @@ func getRequiredAccess(shard quorum.ShardID, request *command.Command, clusterMa
 	switch request.Kind {
 	case command.Get, command.Scan:
 		return AccessRead
-	case command.Put, command.Delete, command.Add, command.Import, command.Resolve, command.Transfer, command.Capture, command.Void,
+	case command.Put, command.Delete, command.Add, command.Import, command.BeginImport, command.Resolve, command.Transfer, command.Capture, command.Void,
 		command.Turn: // it changes nothing, but other writers of the key wait for it
 		return AccessWrite
 	case command.Snapshot:

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/core/quorum"
 	"bunting.example/wqkv/internal/router"
 )
 
@@ -28,11 +29,7 @@ type Record struct {
 
 // WriteOptions configure WriteRecords.
 type WriteOptions struct {
-	Overwrite bool
-	// RecreateDeleted writes a key that an earlier import named and a client has deleted since.
-	RecreateDeleted bool
-	// BackupID is that of the restore in progress, or 0 for an import.
-	BackupID uint64
+	Plan ImportPlan
 	// MaxInFlight bounds the unanswered writes; each KiB counts as one more. Default: DefaultMaxInFlight.
 	MaxInFlight int
 }
@@ -48,7 +45,10 @@ type WriteSummary struct {
 	// DeletedCount records were skipped, because their key was deleted after an earlier import.
 	DeletedCount int64      `json:"deleted"`
 	FirstDeleted []Conflict `json:"first_deleted,omitempty"`
-	RetryCount   int64      `json:"retries"`
+	// AbsentCount records were skipped, because their key is missing and may have been deleted.
+	AbsentCount int64      `json:"absent"`
+	FirstAbsent []Conflict `json:"first_absent,omitempty"`
+	RetryCount  int64      `json:"retries"`
 }
 
 // Conflict is a record that was not written.
@@ -69,7 +69,7 @@ type writer struct {
 
 	writtenCount, unchangedCount, retryCount atomic.Int64
 
-	conflicts, deleted conflictList
+	conflicts, deleted, absent conflictList
 }
 
 type conflictList struct {
@@ -80,6 +80,7 @@ type conflictList struct {
 
 type pendingWrite struct {
 	record        Record
+	shard         quorum.ShardID
 	requestID     command.RequestID
 	weight        int64
 	failureCount  int
@@ -102,7 +103,7 @@ func (c Cluster) WriteRecords(ctx context.Context, options WriteOptions, produce
 			return context.Cause(w.ctx)
 		}
 		// The ID is created only now, so that request_retention does not limit the length of a run.
-		w.submitWrite(&pendingWrite{record: record, requestID: w.cluster.NewRequestID(), weight: weight, startTime: time.Now()})
+		w.submitWrite(&pendingWrite{record: record, shard: c.Router.FindShard(record.Key), requestID: c.NewRequestID(), weight: weight, startTime: time.Now()})
 		return nil
 	})
 	if err != nil {
@@ -112,6 +113,7 @@ func (c Cluster) WriteRecords(ctx context.Context, options WriteOptions, produce
 	summary := WriteSummary{
 		WrittenCount: w.writtenCount.Load(), UnchangedCount: w.unchangedCount.Load(), RetryCount: w.retryCount.Load(),
 		ConflictCount: w.conflicts.count, FirstConflicts: w.conflicts.first, DeletedCount: w.deleted.count, FirstDeleted: w.deleted.first,
+		AbsentCount: w.absent.count, FirstAbsent: w.absent.first,
 	}
 	return summary, context.Cause(w.ctx)
 }
@@ -119,9 +121,9 @@ func (c Cluster) WriteRecords(ctx context.Context, options WriteOptions, produce
 func (w *writer) submitWrite(write *pendingWrite) {
 	request := command.Command{
 		Kind: command.Import, Key: write.record.Key, Value: write.record.Value, RequestID: write.requestID,
-		Import: command.ImportArguments{Overwrite: w.options.Overwrite, Create: w.options.RecreateDeleted, BackupID: w.options.BackupID},
+		Import: w.options.Plan[write.shard-1],
 	}
-	w.cluster.Router.Submit(w.cluster.Router.FindShard(request.Key), &request, time.Time{}, func(result *command.Result) {
+	w.cluster.Router.Submit(write.shard, &request, time.Time{}, func(result *command.Result) {
 		switch {
 		case result.Status == command.StatusOK:
 			w.writtenCount.Add(1)
@@ -129,6 +131,8 @@ func (w *writer) submitWrite(write *pendingWrite) {
 			w.unchangedCount.Add(1)
 		case result.Reason == command.ReasonDeleted:
 			w.deleted.addConflict(write.record)
+		case result.Reason == command.ReasonPossiblyDeleted:
+			w.absent.addConflict(write.record)
 		case result.Status == command.StatusRejected:
 			w.conflicts.addConflict(write.record)
 		case w.scheduleRetry(write, result):
@@ -164,7 +168,8 @@ func (w *writer) scheduleRetry(write *pendingWrite, result *command.Result) bool
 // noteFailure reports whether write can be repeated. After an unknown outcome it keeps its ID, so that it applies at most once.
 // Once that ID has expired, a repeat is safe only if it cannot undo a client's write.
 func (w *writer) noteFailure(write *pendingWrite, status command.Status) bool {
-	undoesWrites := w.options.BackupID == 0 && (w.options.Overwrite || w.options.RecreateDeleted)
+	arguments := w.options.Plan[write.shard-1]
+	undoesWrites := arguments.BackupID == 0 && (arguments.Overwrite && arguments.MaxVersion == 0 || arguments.Create)
 	if status == command.StatusExpired && write.mayBeApplied && undoesWrites {
 		return false
 	}

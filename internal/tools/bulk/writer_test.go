@@ -11,8 +11,10 @@ import (
 )
 
 func TestRowWithUnknownOutcomeAppliesAtMostOnce(t *testing.T) {
-	for options, isRepeatable := range map[WriteOptions]bool{{}: true, {BackupID: 1, RecreateDeleted: true}: true, {Overwrite: true}: false, {RecreateDeleted: true}: false} {
-		w, write := &writer{options: options}, &pendingWrite{}
+	for options, isRepeatable := range map[command.ImportArguments]bool{
+		{}: true, {BackupID: 1, Create: true}: true, {Overwrite: true, MaxVersion: 1}: true, {Overwrite: true}: false, {Create: true}: false,
+	} {
+		w, write := &writer{options: WriteOptions{Plan: ImportPlan{options}}}, &pendingWrite{shard: 1}
 		if !w.noteFailure(write, command.StatusExpired) || write.mayBeApplied {
 			t.Errorf("%+v: a refused row does not get a new request ID", options)
 		}
@@ -50,7 +52,7 @@ func TestRowsHaveRequestIDsOfTheClusterTime(t *testing.T) {
 			}
 		})
 	}
-	_, err := cluster.WriteRecords(t.Context(), WriteOptions{MaxInFlight: 8, BackupID: 1, RecreateDeleted: true}, func(write func(Record) error) error {
+	_, err := cluster.WriteRecords(t.Context(), WriteOptions{MaxInFlight: 8, Plan: cluster.BuildUniformPlan(command.ImportArguments{BackupID: 1, Create: true})}, func(write func(Record) error) error {
 		return write(Record{Key: []byte("k"), Value: []byte("1")})
 	})
 	if err != nil || attemptCount.Load() < 2 {

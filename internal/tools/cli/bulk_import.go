@@ -29,9 +29,9 @@ func newImportCommand() *cobra.Command {
 		Long: `Write the keys and values of a CSV or JSON Lines file; "-" is standard input.
 
 The whole file is validated first, so a bad row or a duplicate key writes nothing. A key that
-exists keeps its value unless --overwrite is set; the exit code is 3 if that value differs from
-the file's. A key that was deleted after an earlier import is not created again. After an
-interruption, run the same command again; with --overwrite, that undoes clients' updates.
+exists keeps its value unless --overwrite is set, and one that was or may have been deleted is not
+created again; the exit code is then 3. After an interruption, run the same command again: without
+--new-run, a repeat undoes no later write.
 
 A file that is not a complete export needs the control totals of its source, as --expect-rows and
 --expect-sum: only they reveal a truncated file, a total among the accounts or a wrong digit.
@@ -46,8 +46,12 @@ On a terminal, the command shows the file's totals and asks instead.`,
 	flags.addMaxInFlightFlag(command)
 	var options importfile.ReadOptions
 	formatName := addFormatFlag(command)
-	overwrite := command.Flags().Bool("overwrite", false, "replace the values of keys that exist")
-	recreateDeleted := command.Flags().Bool("recreate-deleted", false, "also write keys that were deleted after an earlier import")
+	var importOptions bulk.ImportOptions
+	// These four are off because each can undo a client's write or deletion; see journal/k10-totals-and-truncated-imports.md.
+	command.Flags().BoolVar(&importOptions.Overwrite, "overwrite", false, "replace the values of keys that exist, except those written since the first such run of the same rows")
+	command.Flags().BoolVar(&importOptions.CreateAbsent, "create-absent", false, "create missing keys although the cluster cannot tell whether they were deleted")
+	command.Flags().BoolVar(&importOptions.RecreateDeleted, "recreate-deleted", false, "also write keys that are known to be deleted, in the first such run of the same rows; implies --create-absent")
+	command.Flags().BoolVar(&importOptions.IsNewRun, "new-run", false, "count this --overwrite or --recreate-deleted as the first run of its rows, which undoes later writes")
 	expectedRowCount := command.Flags().Int64("expect-rows", 0, "import nothing unless the file has this many rows, the header excluded")
 	expectedSum := command.Flags().String("expect-sum", "", "import nothing unless the integer values have this `total`: in stored units, or with decimals as in the file")
 	isDryRun := command.Flags().Bool("dry-run", false, "validate the file without contacting the cluster")
@@ -74,6 +78,9 @@ On a terminal, the command shows the file's totals and asks instead.`,
 		}
 		if err := options.Validate(); err != nil {
 			return usageError{err}
+		}
+		if importOptions.IsNewRun && !importOptions.Overwrite && !importOptions.RecreateDeleted {
+			return newUsageError("--new-run requires --overwrite or --recreate-deleted")
 		}
 		var expected importfile.Expectations
 		if command.Flags().Changed("expect-rows") {
@@ -121,13 +128,19 @@ On a terminal, the command shows the file's totals and asks instead.`,
 				return fmt.Errorf("%s: %w\nNothing was imported", path, err)
 			}
 		}
-		err = flags.runOnCluster(ctx, func(cluster bulk.Cluster) (err error) {
-			writeOptions := bulk.WriteOptions{Overwrite: *overwrite, RecreateDeleted: *recreateDeleted, MaxInFlight: int(flags.maxInFlight)}
-			result.WriteSummary, err = source.ImportRows(ctx, cluster, writeOptions)
+		err = flags.runOnCluster(ctx, func(cluster bulk.Cluster) error {
+			plan, err := cluster.BeginImport(ctx, result.Digest, importOptions)
+			if _, ok := errors.AsType[bulk.PreconditionError](err); ok {
+				err = classifiedError{err, connect.NewError(connect.CodeFailedPrecondition, nil)}
+			}
+			if err != nil {
+				return fmt.Errorf("%w\nNothing was imported", err)
+			}
+			result.WriteSummary, err = source.ImportRows(ctx, cluster, bulk.WriteOptions{Plan: plan, MaxInFlight: int(flags.maxInFlight)})
 			if err != nil {
 				remedy := "run the same command to finish it"
-				if *overwrite || *recreateDeleted {
-					remedy = "a repeat finishes it, but also undoes clients' later changes of the written keys"
+				if importOptions.IsNewRun {
+					remedy += ", without --new-run, which would undo clients' later writes"
 				}
 				return fmt.Errorf("the import stopped after writing %d of %d rows; %s: %w", result.WrittenCount, result.RowCount, remedy, err)
 			}
@@ -137,7 +150,7 @@ On a terminal, the command shows the file's totals and asks instead.`,
 			return err
 		}
 		progress.endLine()
-		return printImportResult(command, result)
+		return printImportResult(command, result, importOptions)
 	}
 	return command
 }
@@ -188,17 +201,27 @@ func addFormatFlag(command *cobra.Command) *string {
 	return command.Flags().String("format", "", "csv or jsonl (default: jsonl for .jsonl, .ndjson and .json files, otherwise csv)")
 }
 
-func printImportResult(command *cobra.Command, result importResult) error {
+func printImportResult(command *cobra.Command, result importResult, options bulk.ImportOptions) error {
 	err := printResult(command, result, func(output io.Writer) {
-		fmt.Fprintf(output, "rows:\t%d\nsum:\t%s\nwritten:\t%d\nunchanged:\t%d\nconflicts:\t%d\ndeleted:\t%d\n",
-			result.RowCount, result.Sum, result.WrittenCount, result.UnchangedCount, result.ConflictCount, result.DeletedCount)
+		fmt.Fprintf(output, "rows:\t%d\nsum:\t%s\nwritten:\t%d\nunchanged:\t%d\nconflicts:\t%d\ndeleted:\t%d\nabsent:\t%d\n",
+			result.RowCount, result.Sum, result.WrittenCount, result.UnchangedCount, result.ConflictCount, result.DeletedCount, result.AbsentCount)
 	})
-	if err != nil || result.ConflictCount+result.DeletedCount == 0 {
+	if err != nil || result.ConflictCount+result.DeletedCount+result.AbsentCount == 0 {
 		return err
 	}
+	conflictCause := "exist with another value and were not changed; --overwrite replaces them"
+	if options.Overwrite {
+		conflictCause = "have been written since the first --overwrite of these rows began, and were not changed; --new-run undoes those writes"
+	}
+	deletedCause := "were deleted after an earlier import and were not created again; --recreate-deleted creates them"
+	if options.RecreateDeleted {
+		deletedCause = "were deleted, possibly after the first --recreate-deleted of these rows, and were not created again; --new-run creates them"
+	}
+	const absentCause = "do not exist and were not created, because the cluster cannot tell whether they were deleted; if they are new, pass --create-absent"
 	return rejectionError{errors.Join(
-		describeSkippedRows(result.ConflictCount, "exist with another value and were not changed; --overwrite replaces them", result.FirstConflicts),
-		describeSkippedRows(result.DeletedCount, "were deleted after an earlier import and were not created again; --recreate-deleted creates them", result.FirstDeleted),
+		describeSkippedRows(result.ConflictCount, conflictCause, result.FirstConflicts),
+		describeSkippedRows(result.DeletedCount, deletedCause, result.FirstDeleted),
+		describeSkippedRows(result.AbsentCount, absentCause, result.FirstAbsent),
 	)}
 }
 

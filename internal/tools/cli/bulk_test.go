@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/router"
 	"bunting.example/wqkv/internal/tools/backup"
 	"bunting.example/wqkv/internal/tools/bulk"
@@ -92,7 +93,8 @@ func TestImportAndExport(t *testing.T) {
 	}
 	_, err := source.ValidateRows(ctx)
 	failOnError(t, err)
-	first, err := source.ImportRows(ctx, connectBulkCluster(t, cluster), bulk.WriteOptions{MaxInFlight: 1000})
+	target := connectBulkCluster(t, cluster)
+	first, err := source.ImportRows(ctx, target, bulk.WriteOptions{Plan: target.BuildUniformPlan(command.ImportArguments{}), MaxInFlight: 1000})
 	if !errors.Is(err, context.Canceled) || first.WrittenCount == 0 || first.WrittenCount == bulkRowCount {
 		t.Fatalf("the interrupted import returned %+v and %v, expected a part of the rows", first, err)
 	}
@@ -127,7 +129,7 @@ func TestImportAndExport(t *testing.T) {
 		if result := runJSONCommand[importResult](t, exitRejected, "import", exportPath); result.UnchangedCount != bulkRowCount || result.ConflictCount != 1 {
 			t.Errorf("the import of %s returned %+v, expected one conflict", name, result)
 		}
-		runCommand(t, exitSuccess, "import", exportPath, "--overwrite")
+		runCommand(t, exitSuccess, "import", exportPath, "--overwrite", "--new-run")
 		if value := runCommand(t, exitSuccess, "get", "=1+1", "--raw").stdout; value != "\x00\xff\r\n" {
 			t.Errorf("the value from %s is %q, expected the exported bytes", name, value)
 		}
@@ -142,7 +144,7 @@ func TestImportRetriesUnderOverload(t *testing.T) {
 	defer limited.Close()
 	const rowCount = 1000
 	writeRows := func(target bulk.Cluster) (bulk.WriteSummary, error) {
-		return target.WriteRecords(t.Context(), bulk.WriteOptions{MaxInFlight: 512}, func(write func(bulk.Record) error) (err error) {
+		return target.WriteRecords(t.Context(), bulk.WriteOptions{Plan: target.BuildUniformPlan(command.ImportArguments{}), MaxInFlight: 512}, func(write func(bulk.Record) error) (err error) {
 			for index := 0; index < rowCount && err == nil; index++ {
 				err = write(bulk.Record{Key: fmt.Append(nil, index), Value: []byte("1")})
 			}

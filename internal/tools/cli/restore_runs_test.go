@@ -111,7 +111,8 @@ func TestRestoreRuns(t *testing.T) {
 			return new(command.RestoreArguments{Step: command.RestoreBegin, BackupID: backupID}.BuildCommand())
 		})
 		failOnError(t, err)
-		_, err = cluster.WriteRecords(t.Context(), bulk.WriteOptions{BackupID: backupID}, func(write func(bulk.Record) error) error {
+		plan := cluster.BuildUniformPlan(command.ImportArguments{BackupID: backupID, Create: true})
+		_, err = cluster.WriteRecords(t.Context(), bulk.WriteOptions{Plan: plan}, func(write func(bulk.Record) error) error {
 			return write(bulk.Record{Key: []byte("account/1"), Value: []byte("99")})
 		})
 		failOnError(t, err)

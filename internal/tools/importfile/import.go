@@ -40,7 +40,8 @@ type FileSummary struct {
 	// IsCompleteExport means that the file has both marks of an export, and only its rows between them, in hash order.
 	IsCompleteExport bool `json:"complete_export"`
 	// Notes name what was ignored, or may be unintended.
-	Notes []string `json:"notes,omitempty"`
+	Notes  []string       `json:"notes,omitempty"`
+	Digest bulk.RowDigest `json:"-"`
 }
 
 // rowTally accumulates what ValidateRows needs of the rows of one file.
@@ -49,6 +50,7 @@ type rowTally struct {
 	rowCount, textCount int64
 	lastLine            int
 	sum                 bulk.Sum
+	digest              bulk.RowDigest
 	keyHashes           hashSet
 	lastKeyHash         uint64
 	isUnordered         bool
@@ -60,6 +62,7 @@ type rowTally struct {
 func (t *rowTally) observeRecord(record Record) error {
 	t.rowCount++
 	t.lastLine = record.Line
+	t.digest.AddRow(record.Key, record.Value)
 	keyHash := command.HashKey(record.Key)
 	t.keyHashes.AddHash(keyHash)
 	t.isUnordered = t.isUnordered || keyHash < t.lastKeyHash
@@ -104,7 +107,7 @@ func (s *Source) summarizeRows(ctx context.Context) (FileSummary, error) {
 		return FileSummary{}, err
 	}
 	summary := FileSummary{
-		RowCount: tally.rowCount, Sum: tally.sum.String(), TextCount: tally.textCount,
+		RowCount: tally.rowCount, Sum: tally.sum.String(), TextCount: tally.textCount, Digest: tally.digest,
 		IsCompleteExport: remarks.marks.isComplete() && !tally.isUnordered, Notes: remarks.notes,
 	}
 	if err := s.checkDoubts(summary, tally, remarks); err != nil {

@@ -1,0 +1,91 @@
+package command
+
+import (
+	"encoding/binary"
+
+	"bunting.example/wqkv/internal/base/codec"
+)
+
+// MaxImportRuns bounds the runs that a shard records. Their IDs fit into one RestoreImports step.
+const MaxImportRuns = 4096
+
+// ImportRunID identifies the rows of a file, together with what a run may undo.
+type ImportRunID uint64
+
+// BeginImportArguments are those of a BeginImport. It is a compare-and-set of the run's start version,
+// so a resend or a delayed copy cannot move that past a client's write.
+type BeginImportArguments struct {
+	RunID ImportRunID
+	// IsInspection changes nothing.
+	IsInspection bool
+	// ExpectedStartVersion is the ImportRunState.StartVersion that an inspection returned.
+	ExpectedStartVersion uint64
+}
+
+// BuildCommand returns the command that carries a.
+func (a BeginImportArguments) BuildCommand() Command {
+	value := codec.AppendBool(codec.AppendUint64(nil, uint64(a.RunID)), a.IsInspection)
+	return Command{Kind: BeginImport, Value: binary.AppendUvarint(value, a.ExpectedStartVersion)}
+}
+
+// GetBeginImport returns the arguments of a BeginImport, and zeros for another kind.
+func (c *Command) GetBeginImport() BeginImportArguments {
+	return getArguments(c, BeginImport, decodeBeginImport)
+}
+
+func decodeBeginImport(value []byte) (BeginImportArguments, error) {
+	reader := codec.NewReader(value)
+	arguments := BeginImportArguments{
+		RunID:                ImportRunID(reader.Uint64()),
+		IsInspection:         reader.Bool(),
+		ExpectedStartVersion: reader.Uvarint(),
+	}
+	return arguments, reader.Finish()
+}
+
+// ImportRunState is the Value of the result of a BeginImport. It describes the shard after the command.
+type ImportRunState struct {
+	// StartVersion is below the version of every write since the run began. It is 0 for a run without a record.
+	StartVersion uint64
+	// IsFull means that the shard has MaxImportRuns records, so that it may have dropped this run's.
+	IsFull bool
+}
+
+// AppendTo appends the encoding of s.
+func (s ImportRunState) AppendTo(dst []byte) []byte {
+	return codec.AppendBool(binary.AppendUvarint(dst, s.StartVersion), s.IsFull)
+}
+
+// DecodeImportRunState parses the Value of the result of a BeginImport.
+func DecodeImportRunState(value []byte) (ImportRunState, error) {
+	reader := codec.NewReader(value)
+	state := ImportRunState{StartVersion: reader.Uvarint(), IsFull: reader.Bool()}
+	return state, reader.Finish()
+}
+
+// ImportHistory is what a restore carries over of all earlier imports, as the Records of a RestoreImports step.
+type ImportHistory struct {
+	// HasAllTombstones means that every key that was ever deleted has a tombstone.
+	HasAllTombstones bool
+	// RunIDs has at most MaxImportRuns elements, and no duplicate.
+	RunIDs []ImportRunID
+}
+
+// AppendTo appends the encoding of h.
+func (h ImportHistory) AppendTo(dst []byte) []byte {
+	dst = codec.AppendBool(dst, h.HasAllTombstones)
+	for _, id := range h.RunIDs {
+		dst = codec.AppendUint64(dst, uint64(id))
+	}
+	return dst
+}
+
+// DecodeImportHistory parses the Records of a RestoreImports step.
+func DecodeImportHistory(records []byte) (ImportHistory, error) {
+	reader := codec.NewReader(records)
+	history := ImportHistory{HasAllTombstones: reader.Bool()}
+	for reader.Len() > 0 && len(history.RunIDs) < MaxImportRuns {
+		history.RunIDs = append(history.RunIDs, ImportRunID(reader.Uint64()))
+	}
+	return history, reader.Finish()
+}
