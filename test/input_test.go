@@ -16,6 +16,7 @@ import (
 
 	"bunting.example/wqkv/client"
 	"bunting.example/wqkv/internal/base/codec"
+	"bunting.example/wqkv/internal/base/protocol"
 	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/network/transport"
 	"bunting.example/wqkv/test/harness"
@@ -35,8 +36,8 @@ func TestBadInputCrashesNothingAndLosesNothing(t *testing.T) {
 }
 
 func (c *testCluster) checkMalformedFrames() {
-	upgrade := fmt.Sprintf("GET %s HTTP/1.1\r\nHost: %s\r\nConnection: Upgrade\r\nUpgrade: %s\r\nWqkv-Protocol-Version: 2\r\n\r\n",
-		transport.SessionPath, c.Nodes[0].GetAddress(), transport.Protocol)
+	upgrade := fmt.Sprintf("GET %s HTTP/1.1\r\nHost: %s\r\nConnection: Upgrade\r\nUpgrade: %s\r\nWqkv-Protocol-Version: %d\r\n\r\n",
+		transport.SessionPath, c.Nodes[0].GetAddress(), transport.Protocol, protocol.Oldest)
 	for name, testCase := range map[string]struct{ input, expected string }{
 		"not HTTP":        {"\x00\x01\x02 garbage\r\n\r\n", "400 Bad Request"},
 		"wrong checksum":  {upgrade + "\x04\x00\x00\x00\x00\x00\x00\x00abcd", "101"},

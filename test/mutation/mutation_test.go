@@ -5,6 +5,7 @@ package mutation
 import (
 	"encoding/json"
 	"flag"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -12,6 +13,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"bunting.example/wqkv/internal/base/invariant"
 )
@@ -62,7 +64,9 @@ func buildBaselines() map[string]func() (output string, err error) {
 
 func runTests(testPackage string, testNames []string, flags ...string) (output string, err error) {
 	// Most of a mutant's time is compilation, which is quicker without inlining and debug information.
-	arguments := []string{"test", "-v", "-vet=off", "-gcflags=bunting.example/wqkv/...=-l -dwarf=false", "-timeout=2m", "-run=^(" + strings.Join(testNames, "|") + ")$"}
+	arguments := []string{"test", "-v", "-vet=off", "-gcflags=bunting.example/wqkv/...=-l -dwarf=false", "-run=^(" + strings.Join(testNames, "|") + ")$"}
+	// A baseline runs over a hundred tests in sequence, each of which has this timeout when it runs alone.
+	arguments = append(arguments, fmt.Sprint("-timeout=", time.Duration(len(testNames))*2*time.Minute))
 	combined, err := exec.Command("go", slices.Concat(arguments, flags, []string{"../../internal/" + testPackage})...).CombinedOutput()
 	return string(combined), err
 }
