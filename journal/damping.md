@@ -45,3 +45,24 @@ beyond the median node's, is now excused 48 ms of late frames, like one that is 
 
 **The wiped node** awaited every replica that the map gives it, because the notices of its removal were on the lost disk. A leader now repeats the notice to a replaced member each second. Ending the
 suppression at a restart was rejected: a node that crashes repeatedly would evade the limit.
+
+## Returns that delayed each other
+
+Seeds 160, 173 and 192 of `checkRandomFaults` did not reach the intended state 5.5 minutes after the last fault. Each had a shard with three to five replaced members.
+They returned one at a time, and each return added a penalty, so the fourth or fifth, or the move of the extra vote after them, waited for a second period of 5 minutes.
+
+| Option | Result |
+|---|---|
+| No penalty for a return | Breaks the limit of 4 changes, which the other tests count |
+| **All members that may return join together, and their substitutes leave in one table** | One penalty for any number. Chosen |
+
+**Failed attempt.** A leader that the combined table removes first handed over to any healthy voter, as for a single move. In seed 192 every voter was a substitute, and two of them passed the shard back and forth every 50 ms.
+It now hands over only to an intended voter, and otherwise removes itself, which the protocol allows.
+
+With that alone, 3 of the first 1,000 seeds still failed, for two more reasons.
+
+- In seed 667, a member whose fault was old needed room for one change and the others for two, so they returned apart after all. A return now needs the room that any member returning with it needs.
+- In seeds 606 and 659, the shard went to its preferred leader just before the last member's return. That leader had been away, and dated the changes that it had missed at its own return.
+  The handover already waited for a suppressed return; it now also waits for one that only a probation or the budget delays.
+
+**Cost.** Such a shard sends several state copies at once, as it already did to replace several slow members.

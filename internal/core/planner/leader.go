@@ -109,10 +109,11 @@ func (s *shardPlan) computeReturnDelay(replaced *member) time.Duration {
 	return firstReturnDelay
 }
 
-// isReturnPending reports that a replaced member is joining again, or that the limit on changes delays a replica's move.
+// isReturnPending reports that a replaced member is joining again or is about to, or that the limit on changes delays a replica's move.
 // The next leader may have been away itself. It would date the changes that it missed at its own return, and delay that member by a whole damping.Window.
 func (s *shardPlan) isReturnPending() bool {
-	return len(s.history.replaced) > 0 && (len(s.members) > len(s.intended) || len(s.state.suppressions) > 0 && s.state.suppressions[0].Change == changeReplica)
+	isSuppressed := len(s.state.suppressions) > 0 && s.state.suppressions[0].Change == changeReplica
+	return len(s.history.replaced) > 0 && (len(s.members) > len(s.intended) || isSuppressed || len(s.listReturningMembers()) > 0)
 }
 
 // planHandoverToDesignated moves leadership to the designated leader.

@@ -10,6 +10,7 @@ import (
 
 // A move has two steps: a member joins with zero votes, then the least useful member
 // leaves. The table does not record which member is which; both steps derive it.
+// Replaced members that may return at the same time share the two steps.
 
 func (s *shardPlan) planMembership() Action {
 	// A responsive member that the map does not list was added under a newer map than ours.
@@ -44,6 +45,9 @@ func (s *shardPlan) planJoin() Action {
 		return Action{}
 	}
 	members := s.listMembersAfterJoin(joiner, level)
+	if level == optional {
+		members = s.addOtherReturns(members)
+	}
 	table, _, _, feasible := s.findNextTable(members)
 	if !feasible && s.view.TableAge >= slowMoveDelay {
 		s.noteMissingTable(&joiner)
@@ -85,6 +89,40 @@ func (s shardPlan) listMembersAfterJoin(joiner member, level priority) []member 
 	return s.members
 }
 
+// addOtherReturns adds the other replaced members that may join now, if the last of members is a replaced one too.
+// Their substitutes then leave in one change. One change each would use up the limit, and delay the rest by a damping.Window.
+func (s *shardPlan) addOtherReturns(members []member) []member {
+	if !slices.Contains(s.history.replaced, members[len(members)-1].id) {
+		return members
+	}
+	for _, other := range s.listReturningMembers() {
+		if len(members) < quorum.MaxMembers && findMember(members, other.id) == nil && !other.verdict.Probation && !s.isReturnSuppressed(&other) {
+			members = append(members, other)
+		}
+	}
+	return members
+}
+
+// listReturningMembers returns the missing members that were replaced for a fault and could join now, or after their probation.
+func (s *shardPlan) listReturningMembers() (returning []member) {
+	for _, id := range s.intended {
+		if findMember(s.members, id) != nil || !slices.Contains(s.history.replaced, id) {
+			continue
+		}
+		missing := s.describeNode(id, s.intended)
+		if s.describeJoinObstacle(&missing, false) == "" {
+			returning = append(returning, missing)
+		}
+	}
+	return returning
+}
+
+// isReturnSuppressed leaves room for another change if node, or a member that returns with it, has had a recent fault.
+func (s *shardPlan) isReturnSuppressed(node *member) bool {
+	mayFailAgain := s.hadRecentFault(node.verdict) || slices.ContainsFunc(s.listReturningMembers(), func(m member) bool { return s.hadRecentFault(m.verdict) })
+	return s.isSuppressed(changeReplica, node.id, 1+countIf(mayFailAgain))
+}
+
 // findMissingMember returns an intended member that is not in the table and may join now. One whose join has failed comes last.
 // None can harm the spread: if its zone or machine is full, that has an unintended member, which listLeavers puts first.
 func (s *shardPlan) findMissingMember(level priority) (best member, found bool) {
@@ -100,8 +138,7 @@ func (s *shardPlan) findMissingMember(level priority) (best member, found bool) 
 			continue
 		}
 		isReturn := isDamped && level == optional && missing.verdict.FaultStart > 0 && slices.Contains(s.history.replaced, id) && !s.isNewlyAssigned(s.view.ID, id)
-		if (!found || s.state.joinAfter[id] < s.state.joinAfter[best.id]) &&
-			(!isReturn || !s.isSuppressed(changeReplica, id, 1+countIf(s.hadRecentFault(missing.verdict)))) {
+		if (!found || s.state.joinAfter[id] < s.state.joinAfter[best.id]) && (!isReturn || !s.isReturnSuppressed(&missing)) {
 			best, found = missing, true
 		}
 	}
@@ -117,9 +154,11 @@ func (s *shardPlan) planLeave() Action {
 		if rank > 0 && leaver.votes == 0 && leaver.isFast() && !isCatchingUp(leaver) {
 			continue // it has just joined
 		}
-		remaining := slices.DeleteFunc(slices.Clone(s.members), func(m member) bool { return m.id == leaver.id })
-		s.designateNextLeader(remaining, leaver)
+		remaining := s.listMembersAfterLeave(s.members, leaver)
 		if table, _, _, found := s.findNextTable(remaining); found {
+			if leaver.id != s.self {
+				table = s.removeOtherSubstitutes(remaining, table)
+			}
 			return s.planRemoval(leaver, table)
 		}
 	}
@@ -134,12 +173,52 @@ func (s *shardPlan) planLeave() Action {
 	return Action{}
 }
 
-func (s *shardPlan) planRemoval(leaver *member, table quorum.Table) Action {
-	if leaver.id == s.self {
-		if action := s.planHandover(triggerMembership, leaver.describeStatus()); action.Kind != None {
-			s.budget.releaseJoinSlot(s.view.ID) // the copy is complete, and the next leader ends the move
-			return action
+func (s *shardPlan) listMembersAfterLeave(members []member, leaver *member) []member {
+	remaining := slices.DeleteFunc(slices.Clone(members), func(m member) bool { return m.id == leaver.id })
+	s.designateNextLeader(remaining, leaver)
+	return remaining
+}
+
+// removeOtherSubstitutes extends table, that of remaining, by the further leaves that members who have returned make possible.
+func (s *shardPlan) removeOtherSubstitutes(remaining []member, table quorum.Table) quorum.Table {
+	next := *s
+	for len(remaining) > len(s.intended) && len(s.history.replaced) > 0 {
+		next.members = remaining
+		leavers := next.listLeavers()
+		if len(leavers) == 0 || leavers[0].intended || !leavers[0].isFast() || leavers[0].votes == 0 {
+			break
 		}
+		remaining = s.listMembersAfterLeave(remaining, leavers[0])
+		smaller, _, _, found := s.findNextTable(remaining)
+		if !found {
+			break
+		}
+		table = smaller
+	}
+	return table
+}
+
+// planHandoverBeforeRemoval avoids the delay of a leader that removes itself, and hands over only afterwards.
+func (s *shardPlan) planHandoverBeforeRemoval(leaver *member, table quorum.Table) Action {
+	if leaver.id == s.self {
+		return s.planHandover(triggerMembership, leaver.describeStatus())
+	}
+	self := findMember(s.members, s.self)
+	if self == nil || table.FindMember(s.self) >= 0 || s.now < s.state.handoverAfter {
+		return Action{}
+	}
+	// Another substitute that leaves would hand the shard back.
+	target := s.selectLeader(func(m *member) bool { return m.intended && m.ready && m.votes > 0 && m.class == classHealthy })
+	if target == nil {
+		return Action{}
+	}
+	return s.buildHandover(target, triggerMembership, self.describeStatus())
+}
+
+func (s *shardPlan) planRemoval(leaver *member, table quorum.Table) Action {
+	if action := s.planHandoverBeforeRemoval(leaver, table); action.Kind != None {
+		s.budget.releaseJoinSlot(s.view.ID) // the copy is complete, and the next leader ends the move
+		return action
 	}
 	if !s.admitAction(corrective) {
 		return Action{}

@@ -150,7 +150,12 @@ func TestRandomFaultsEndInIntendedState(t *testing.T) {
 }
 
 // Under these seeds the preferred leader returns before another replaced member.
-func TestReturnedLeaderDelaysNoOtherReturn(t *testing.T) { checkRandomFaults(t, 17, 28, 62, 71) }
+func TestReturnedLeaderDelaysNoOtherReturn(t *testing.T) {
+	checkRandomFaults(t, 17, 28, 62, 71, 606, 659)
+}
+
+// Under these seeds, a shard has more replaced members than the limit on changes lets return one at a time.
+func TestReplacedMembersReturnTogether(t *testing.T) { checkRandomFaults(t, 160, 173, 192, 667) }
 
 func checkRandomFaults(t *testing.T, seeds ...uint64) {
 	for _, seed := range seeds {
