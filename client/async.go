@@ -74,6 +74,7 @@ func (c *Client) writeAsync(request preparedWrite, callback func(WriteResult, er
 		runCallback(c, callback, WriteResult{}, request.err)
 		return
 	}
+	c.completeIdentity(&request)
 	kind, id, resolvableID := request.Kind, request.GetRequestID(), request.GetResolvableID()
 	c.router.Submit(c.router.FindShard(request.Key), &request.Command, time.Time{}, func(result *command.Result) {
 		runCallback(c, callback, buildWriteResult(result, kind, id), checkResult(result, resolvableID))

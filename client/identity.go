@@ -7,7 +7,7 @@ import (
 // MaxIdempotencyKeyBytes bounds an idempotency key.
 const MaxIdempotencyKeyBytes = command.MaxIdempotencyKeyBytes
 
-// RequestID is the UUIDv7 that identifies a write. A write that is repeated
+// RequestID is the UUID that identifies a write. A write that is repeated
 // with the same ID and arguments is not applied again, and returns its first outcome.
 //
 // Every write can take an IdempotencyKey in its place: any string, such as a payment
@@ -16,9 +16,15 @@ const MaxIdempotencyKeyBytes = command.MaxIdempotencyKeyBytes
 // idempotency_retention (24 hours). After that it refuses the former, and treats the latter as new.
 type RequestID [16]byte
 
-// NewRequestID returns a fresh ID. Store it before the write to make the write
-// repeatable after a crash.
+// NewRequestID returns a fresh UUIDv7. Store it before the write to make the write
+// repeatable after a crash. Prefer [Client.NewRequestID].
 func NewRequestID() RequestID { return RequestID(command.NewRequestID()) }
+
+// NewRequestID returns a fresh ID like those that the client generates itself: a UUIDv8 once the cluster has protocol
+// version 5, and before that a UUIDv7. A cluster that was restored from an old backup can refuse the latter for a time.
+func (c *Client) NewRequestID() RequestID {
+	return RequestID(command.NewRequestID().ConvertFor(c.router.GetMap().ProtocolVersion))
+}
 
 // ParseRequestID parses the result of RequestID.String.
 func ParseRequestID(text string) (RequestID, error) {
@@ -44,9 +50,10 @@ func (id *RequestID) UnmarshalText(text []byte) (err error) {
 type preparedWrite struct {
 	command.Command
 	err error
+	// needsRequestID means that the caller has given the write no identity.
+	needsRequestID bool
 }
 
-// setIdentity generates a request ID for a new write that has no identity.
 func (w *preparedWrite) setIdentity(id RequestID, idempotencyKey string) {
 	switch hasID := id != (RequestID{}); {
 	case hasID && idempotencyKey != "":
@@ -56,7 +63,14 @@ func (w *preparedWrite) setIdentity(id RequestID, idempotencyKey string) {
 	case hasID || w.Kind.NamesEarlierWrite():
 		w.RequestID = command.RequestID(id)
 	default:
-		w.RequestID = command.NewRequestID()
+		w.needsRequestID = true
+	}
+}
+
+// completeIdentity generates the request ID of a new write that has no identity.
+func (c *Client) completeIdentity(write *preparedWrite) {
+	if write.needsRequestID {
+		write.RequestID = command.RequestID(c.NewRequestID())
 	}
 }
 

@@ -146,7 +146,7 @@ func (m *updateMerger) readBase(step command.TurnStep) (isBusy, isRead bool) {
 // commitChanges evaluates the batch on the base. It returns false, and writes nothing, if every function declines.
 func (m *updateMerger) commitChanges() bool {
 	request := command.Command{
-		Kind: command.Put, Key: []byte(m.key), RequestID: command.NewRequestID(),
+		Kind: command.Put, Key: []byte(m.key), RequestID: command.RequestID(m.client.NewRequestID()),
 		Condition: command.Condition{ExpectedVersion: m.base.Version},
 	}
 	request.SetBase(m.base.Value, m.base.Found)

@@ -154,6 +154,7 @@ func (c *Client) write(ctx context.Context, request preparedWrite) (WriteResult,
 	if request.err != nil {
 		return WriteResult{}, request.err
 	}
+	c.completeIdentity(&request)
 	result, err := c.router.Do(ctx, &request.Command)
 	return buildWriteResult(&result, request.Kind, request.GetRequestID()), convertError(err)
 }

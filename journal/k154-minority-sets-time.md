@@ -77,3 +77,10 @@ The two tests with slow clocks and refusals fail only without the comparison wit
 
 `/readyz` once failed for 60 s after a start with two fast clocks. In 70 starts with them and 70 with right ones, the longest waits were 8.3 s and 7.6 s.
 Every recorded reason was "repeated stalls" on a node under the emulator that shifts its clock. No wall clock enters that verdict.
+
+## The latest clock sets the limit after all
+
+The rule that "no rule serves both" weighed two unequal costs. Refusing a right request ID stops every write. Admitting one from the future keeps one outcome longer, and needs a fast client as well as a fast node.
+So until a node's first agreement the latest clock that answers sets the limit, for holds and `first_sent_at` too. The comparison with the log and the special case of holds are deleted: since version 4 a seal [bounds the request IDs of its holds](k215-future-hold-reported-missing.md) whatever admitted them.
+
+`TestOneFastClockAdmitsNoFutureRequestIDAfterReboot` required the opposite, and became `TestFutureRequestIDThatOneFastClockAdmitsAppliesOnce`. The case "reboot with one right clock" of `TestSlowClocksRefuseNoRequestIDAfterLongOutage` is the fix's test, with a mutant.

@@ -33,6 +33,9 @@ In a restored shard the latter always does.
 | Limit a hold's ID by the time that expiry has settled on | A longer jump has the same effect, and a true correction would refuse holds for `request_retention` |
 | Track the IDs of holds when they close | The bound of the unsealed generation would be new state in every shard, and replicas that replay a log of `5b398fd` from different checkpoints would differ in it |
 
-## Open
+## Closings from before version 4
 
-A closing that was sealed below protocol version 4 has no bound. A later seal at version 4 covers it only once that seal has expired too, and only if the ID was still over 10 minutes ahead.
+Those have no bound. The conversion to version 5 stores the shard's highest applied request ID as one for all of them, so below it a closing whose hold may have opened fails with `failed_precondition`.
+Later holds need none of this, since [each generation knows its timestamps](identity-timestamps.md). The limit on a hold's request ID without an agreed time [is gone](k154-minority-sets-time.md#the-latest-clock-sets-the-limit-after-all).
+
+**Test.** `TestFutureHoldFromBeforeVersion4IsNotReportedMissing`, with a mutant.

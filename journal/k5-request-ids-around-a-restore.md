@@ -55,3 +55,25 @@ It also occurs at version 4 if the flag is passed to the `restore` of commit 6a4
 They could only refuse every restore by that command, or never cancel a request ID after one. A gap of one minute in the second restore was [K210](k210-second-restore-canceled-ignored-ids.md).
 
 Tests: `TestDeposedLeaderOfRestoredShardRefusesNoClosing`, and `TestRestoreRuns/ignored_request_IDs`, which expected `canceled` at 48 hours. It now expects that of an idempotency key, and `expired` of a request ID.
+
+## Version 5: no flag, and no wait
+
+The argument above assumes that a new request ID looks like an old one. Every release up to `ef65440` accepts only UUIDv7, so version 5 also accepts UUIDv8 with the same layout, and a shard that is restored from an old backup refuses only UUIDv7 up to H.
+`--ignore-future-request-ids` and the wait of up to 11 minutes are gone. A restore waits 5 s at most, so that a backup which has just been made refuses nothing.
+
+That trick works once, since a backup of version 5 has UUIDv8 too. Such a backup therefore has the outcomes of all request IDs that are dated after its start, where it had those 10 minutes ahead,
+and the set of all other applied timestamps as a horizon with up to 16 gaps. With right clocks that set is in the past.
+
+| Decision | Other option, and why not |
+|---|---|
+| The client picks the UUID version by the cluster's protocol version | Always UUIDv8: nodes of `ef65440` refuse it during the upgrade. So `client.NewRequestID` and `wqkv request-id`, which know no cluster, still give UUIDv7 by default |
+| | UUIDv7, and a second attempt as UUIDv8 after the refusal: only safe if no earlier attempt reached the old cluster, and it changes the ID that a caller has been told |
+| The backup has the gaps | Only a bound, as before: after [a long jump](k17-long-clock-jump.md) of a year, the source cluster works and its restore would refuse every request ID for that year |
+| A `Fence` keeps the gaps above it | It closed them all. A second run of an interrupted restore would then have had the effect of the row above |
+| The restore's own writes skip the expiry check | They have request IDs of the present time, which the old cluster's horizon can cover. A repeat of one changes nothing |
+
+**Costs.** After the restore of an old backup with a request ID of the year 2099, callers must use UUIDv8 or idempotency keys until then. If the old cluster's own clocks were ahead, the restored one refuses the timestamps that it had used, as the old one would after a correction.
+A transfer in transit has no outcome yet, so its second is refused too. The restore prints a note if either applies to the present time.
+A cluster that an earlier release has restored with the flag is not changed by its upgrade, since its clients all send UUIDv7; its backups carry H.
+
+Tests: `backup_horizons_test.go` with six mutants, and `restore_request_ids_test.go` on real processes, with a backup by `ef65440`.

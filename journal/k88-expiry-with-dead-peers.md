@@ -65,3 +65,8 @@ Each part of the fix was undone by itself.
 | That they cannot set the time, as in the first attempt | `TestSlowMinorityAfterRestartCancelsNoAppliedWrite`, `TestFastMinorityMovesNoHorizon` |
 | The expiry without an agreed time | `TestOutcomesExpireAfterRestartWithHalfOfPeersDead` |
 | The inherited time, or the check that live clocks match it | `TestKeysExpireAfterRestartWithHalfOfPeersDeadIfClocksConfirmAgreedTime` |
+
+## Version 5
+
+The two histories differ once a write carries its own time, so a key with `first_sent_at` [expires under any clocks](identity-timestamps.md), and a lost write is still canceled.
+For keys without it, the open horizon above is used after all, but only after twice the retention, so that an outage must last 48 hours by default to stop a cancellation.

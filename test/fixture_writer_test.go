@@ -38,7 +38,7 @@ func TestWritePaymentsFixture(t *testing.T) {
 
 	ctx, cancel := context.WithCancel(t.Context())
 	var senders sync.WaitGroup
-	senders.Go(func() { _ = sendFixtureTransfers(ctx, store, "backup") }) // the reader repeats them
+	senders.Go(func() { _ = sendFixtureTransfers(ctx, store, "backup", false) }) // the reader repeats them
 	c.waitUntil(func(context.Context) error {
 		directory := filepath.Join(staging, "backup")
 		requireNoError(t, os.RemoveAll(directory))
@@ -48,7 +48,7 @@ func TestWritePaymentsFixture(t *testing.T) {
 		return nil
 	})
 	senders.Wait()
-	senders.Go(func() { _ = sendFixtureTransfers(ctx, store, "kill") })
+	senders.Go(func() { _ = sendFixtureTransfers(ctx, store, "kill", false) })
 	time.Sleep(500 * time.Millisecond)
 	requireNoError(t, c.KillNodes(c.Nodes...))
 	cancel()

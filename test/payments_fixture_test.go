@@ -34,14 +34,22 @@ type paymentsFixture struct {
 	name string
 	// hasRareState means that the fixture also has the state of writeRareState.
 	hasRareState bool
+	// hasUnkeyedOutcomes means that the writes are from before protocol version 4. From version 5, their repeats are refused.
+	hasUnkeyedOutcomes bool
+	// isKeptAtVersion4 means that the cluster under test does not raise its protocol version.
+	isKeptAtVersion4 bool
 }
 
 var paymentsFixtures = []paymentsFixture{
-	{name: "payments-2"},                     // commit 8f30b3f
-	{name: "payments-3", hasRareState: true}, // commit 6a4e5e2
-	{name: "payments-4", hasRareState: true}, // commit ef65440
+	{name: "payments-2", hasUnkeyedOutcomes: true},                     // commit 8f30b3f
+	{name: "payments-3", hasRareState: true, hasUnkeyedOutcomes: true}, // commit 6a4e5e2
+	{name: "payments-4", hasRareState: true},                           // commit ef65440
 	// Commit ef65440 restored the backup of payments-3, so it has restored holds and identities of both versions.
-	{name: "restored-4", hasRareState: true},
+	{name: "restored-4", hasRareState: true, hasUnkeyedOutcomes: true},
+}
+
+func (f paymentsFixture) refusesRepeats() bool {
+	return f.hasUnkeyedOutcomes && !f.isKeptAtVersion4
 }
 
 func (f paymentsFixture) getPath() string { return filepath.Join("testdata", f.name+".zip") }
@@ -87,14 +95,32 @@ func (c *testCluster) sendClosedPayments(store *client.Client) {
 	}
 }
 
-// sendFixtureTransfers sends the transfers of a phase, each pair's in sequence.
-func sendFixtureTransfers(ctx context.Context, store *client.Client, phase string) error {
+// expectRefusedRepeats is sendClosedPayments for outcomes that do not name their key.
+func (c *testCluster) expectRefusedRepeats(store *client.Client) {
+	ctx := c.t.Context()
+	for pair := range fixturePairCount {
+		paid := buildFixtureTransfer(pair, "paid", 10, 0)
+		_, addErr := store.Add(ctx, client.AddRequest{Key: paid.From, Delta: fixtureBalance, Create: true, IdempotencyKey: "opening"})
+		_, transferErr := store.Transfer(ctx, paid)
+		_, voidErr := store.Void(ctx, client.VoidRequest{From: paid.From, IdempotencyKey: "voided"})
+		for _, err := range []error{addErr, transferErr, voidErr} {
+			if !errors.Is(err, client.ErrFailedPrecondition) {
+				c.t.Fatalf("a repeat on %s returned %v, expected %v", paid.From, err, client.ErrFailedPrecondition)
+			}
+		}
+	}
+}
+
+// sendFixtureTransfers sends the transfers of a phase, each pair's in sequence. With mayBeRefused, those that have an outcome may fail.
+func sendFixtureTransfers(ctx context.Context, store *client.Client, phase string, mayBeRefused bool) error {
 	pairErrors := make([]error, fixturePairCount)
 	var workers sync.WaitGroup
 	for pair := range fixturePairCount {
 		workers.Go(func() {
 			for index := 0; index < fixtureTransferCount && pairErrors[pair] == nil; index++ {
-				if result, err := store.Transfer(ctx, buildFixtureTransfer(pair, fmt.Sprint(phase, index), 1, 0)); err != nil || !result.Applied {
+				result, err := store.Transfer(ctx, buildFixtureTransfer(pair, fmt.Sprint(phase, index), 1, 0))
+				isRefused := mayBeRefused && errors.Is(err, client.ErrFailedPrecondition)
+				if !isRefused && (err != nil || !result.Applied) {
 					pairErrors[pair] = errors.Join(err, fmt.Errorf("transfer %s%d of pair %d returned %+v", phase, index, pair, result))
 				}
 			}
@@ -117,8 +143,14 @@ func (c *testCluster) verifyFixturePayments(fixture paymentsFixture) {
 		}
 		return nil
 	})
-	c.sendClosedPayments(store)
-	requireNoError(c.t, errors.Join(sendFixtureTransfers(ctx, store, "backup"), sendFixtureTransfers(ctx, store, "kill")))
+	if fixture.refusesRepeats() {
+		c.expectRefusedRepeats(store)
+	} else {
+		c.sendClosedPayments(store)
+	}
+	for _, phase := range []string{"backup", "kill"} {
+		requireNoError(c.t, sendFixtureTransfers(ctx, store, phase, fixture.refusesRepeats()))
+	}
 	for pair := range fixturePairCount {
 		request, paid := buildFixtureTransfer(pair, "", 0, 0), 110+2*fixtureTransferCount
 		captured, err := store.Capture(ctx, client.CaptureRequest{From: request.From, IdempotencyKey: "open", CaptureAll: true})
@@ -134,7 +166,7 @@ func (c *testCluster) verifyFixturePayments(fixture paymentsFixture) {
 		}
 	}
 	if fixture.hasRareState {
-		c.verifyRareState(store, writtenAt)
+		c.verifyRareState(store, writtenAt, fixture)
 	}
 	c.verifyData(checkpointedData)
 	requireNoError(c.t, c.CompareDigests(ctx))
@@ -150,21 +182,29 @@ func TestCommittedPaymentDirectoriesOpen(t *testing.T) {
 		t.Run(fixture.name, func(t *testing.T) {
 			c, nodes := prepareFixtureCluster(t, fixture.getPath())
 			c.clearLostState(nodes)
-			c.verifyFixturePayments(fixture)
 			c.waitForProtocolVersion(protocol.Latest, nodes...)
+			c.verifyFixturePayments(fixture)
 		})
 	}
 }
 
 func TestCommittedPaymentBackupRestores(t *testing.T) {
 	t.Parallel()
-	for _, fixture := range paymentsFixtures {
-		t.Run(fixture.name, func(t *testing.T) {
+	runRestore := func(name string, fixture paymentsFixture, serverArguments ...string) {
+		t.Run(name, func(t *testing.T) {
 			c, config := prepareCluster(t, 5, 5)
 			config.Settings.ShardCount = 5
+			config.ServerArguments = append(config.ServerArguments, serverArguments...)
 			c.restoreFixture(config, fixture.getPath())
 			c.verifyFixturePayments(fixture)
 		})
+	}
+	for _, fixture := range paymentsFixtures {
+		runRestore(fixture.name, fixture)
+		if fixture.hasUnkeyedOutcomes { // only version 4 shows those outcomes
+			fixture.isKeptAtVersion4 = true
+			runRestore(fixture.name+" at version 4", fixture, "--max-protocol-version", "4")
+		}
 	}
 }
 

@@ -5,6 +5,7 @@ package test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -65,20 +66,28 @@ func (c *testCluster) writeRareState(store *client.Client) {
 	})
 }
 
-func (c *testCluster) verifyRareState(store *client.Client, writtenAt time.Time) {
+func (c *testCluster) verifyRareState(store *client.Client, writtenAt time.Time, fixture paymentsFixture) {
 	ctx := c.t.Context()
-	output, exitCode := c.importRareAccounts()
-	deleted, err := store.Get(ctx, rareDeletedKey)
-	if exitCode != 3 || err != nil || deleted.Found {
-		c.t.Errorf("the repeated import exited with code %d and left %+v, error %v; expected code 3 and no such key: %s",
-			exitCode, deleted, err, output)
+	if !fixture.isKeptAtVersion4 { // an import needs version 5
+		output, exitCode := c.importRareAccounts()
+		deleted, err := store.Get(ctx, rareDeletedKey)
+		if exitCode != 3 || err != nil || deleted.Found {
+			c.t.Errorf("the repeated import exited with code %d and left %+v, error %v; expected code 3 and no such key: %s",
+				exitCode, deleted, err, output)
+		}
+	}
+	isExpected := func(result client.WriteResult, err error, reason client.Reason) bool {
+		if fixture.refusesRepeats() {
+			return errors.Is(err, client.ErrFailedPrecondition)
+		}
+		return err == nil && result.Reason == reason
 	}
 	added, err := store.Add(ctx, canceledAdd)
-	if err != nil || added.Reason != client.ReasonCanceled {
+	if !isExpected(added, err, client.ReasonCanceled) {
 		c.t.Errorf("the canceled Add returned %+v, error %v; expected the reason canceled", added, err)
 	}
 	expired, err := store.Capture(ctx, client.CaptureRequest{From: rarePayerKey, IdempotencyKey: "expired", CaptureAll: true})
-	if err != nil || expired.Reason != client.ReasonHoldExpired {
+	if !isExpected(expired, err, client.ReasonHoldExpired) {
 		c.t.Errorf("the capture of the expired hold returned %+v, error %v; expected the reason hold_expired", expired, err)
 	}
 

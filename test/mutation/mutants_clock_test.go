@@ -29,7 +29,7 @@ func init() {
 		},
 		{
 			name: "closing_cancels_hold_that_restore_lost", file: "core/payment/hold.go",
-			original: "== 0 && !s.restore.IsRestored()", replacement: "== 0",
+			original: "digest, closing.FirstSentMs)", replacement: "digest, noDeadline)",
 			testPackage: "core/payment", testName: "TestClosingCancelsNoHoldThatARestoreLost",
 		},
 		{
@@ -54,7 +54,7 @@ func init() {
 		},
 		{
 			name: "restored_key_ages_with_first_reading", file: "core/outcome/restored_ages.go",
-			original: "clockMs: clockMs + g.seals[index].clockMs", replacement: "clockMs: g.seals[index].clockMs",
+			original: ".clockMs += clockMs", replacement: ".clockMs += 0",
 			testPackage: "core/outcome", testName: "TestRestoredIdempotencyKeysKeepTheRestOfTheirRetention",
 		},
 		{

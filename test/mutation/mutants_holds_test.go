@@ -44,7 +44,7 @@ func init() {
 		},
 		{
 			name: "backup_omits_hold_of_unexpired_closing", file: "core/outcome/backup_records.go",
-			original: "!generations.hasUnexpiredClosing(", replacement: "true || generations.hasUnexpiredClosing(",
+			original: "!generations.hasUnexpiredPartner(current, data, isInTransit)", replacement: "true",
 			testPackage: "core/kv", testName: "TestHoldAndClosingAreForgottenTogether",
 		},
 		{

@@ -173,6 +173,9 @@ type ShardPart struct {
 	ImportRuns []uint64 `protobuf:"fixed64,30,rep,packed,name=import_runs,json=importRuns,proto3" json:"import_runs,omitempty"`
 	// Set in some part if every key that the shard has ever deleted has a tombstone.
 	HasAllTombstones bool `protobuf:"varint,31,opt,name=has_all_tombstones,json=hasAllTombstones,proto3" json:"has_all_tombstones,omitempty"`
+	// From protocol version 5, in one part of a backup: the identities that were applied and have no record here,
+	// as in internal/core/outcome/backup_horizons.go.
+	IdentityHorizons []byte `protobuf:"bytes,40,opt,name=identity_horizons,json=identityHorizons,proto3" json:"identity_horizons,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -333,6 +336,13 @@ func (x *ShardPart) GetHasAllTombstones() bool {
 	return false
 }
 
+func (x *ShardPart) GetIdentityHorizons() []byte {
+	if x != nil {
+		return x.IdentityHorizons
+	}
+	return nil
+}
+
 type InDoubtTransfer struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	From          string                 `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
@@ -407,7 +417,7 @@ const file_wqkv_v1_snapshot_proto_rawDesc = "" +
 	"\rsalvage_index\x18\x06 \x01(\x04R\fsalvageIndex\x127\n" +
 	"\x18request_outcomes_from_ms\x18\a \x01(\x03R\x15requestOutcomesFromMs\x12+\n" +
 	"\x11reads_suspensions\x18\b \x01(\bR\x10readsSuspensions\x12#\n" +
-	"\rreads_secrets\x18\t \x01(\bR\freadsSecrets\"\xed\x05\n" +
+	"\rreads_secrets\x18\t \x01(\bR\freadsSecrets\"\x9a\x06\n" +
 	"\tShardPart\x12#\n" +
 	"\rapplied_index\x18\x01 \x01(\x04R\fappliedIndex\x12(\n" +
 	"\aentries\x18\x02 \x03(\v2\x0e.wqkv.v1.EntryR\aentries\x12\x1f\n" +
@@ -433,7 +443,8 @@ const file_wqkv_v1_snapshot_proto_rawDesc = "" +
 	"writtenOff\x12\x1f\n" +
 	"\vimport_runs\x18\x1e \x03(\x06R\n" +
 	"importRuns\x12,\n" +
-	"\x12has_all_tombstones\x18\x1f \x01(\bR\x10hasAllTombstones\"M\n" +
+	"\x12has_all_tombstones\x18\x1f \x01(\bR\x10hasAllTombstones\x12+\n" +
+	"\x11identity_horizons\x18( \x01(\fR\x10identityHorizons\"M\n" +
 	"\x0fInDoubtTransfer\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12\x16\n" +

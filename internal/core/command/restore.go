@@ -49,7 +49,7 @@ func decodeRestore(value []byte) (RestoreArguments, error) {
 
 func validateRestore(value []byte, maxValueBytes int) error {
 	a, err := decodeRestore(value)
-	if err == nil && (a.BackupID == 0 || a.Step > RestoreRequestHorizon && a.Step != RestoreImports || len(a.Records) > maxValueBytes) {
+	if err == nil && (a.BackupID == 0 || !a.Step.isKnown() || len(a.Records) > maxValueBytes) {
 		const format = "restore step %d has backup ID %x and %d bytes of records; expected a known step, a nonzero ID and at most %d bytes"
 		return fmt.Errorf(format, a.Step, a.BackupID, len(a.Records), maxValueBytes)
 	}
@@ -81,11 +81,19 @@ const (
 	// RestoreWriteOffs adds the written-off transfers in Records, as lists of AppendReportedTransfers. Each has
 	// the Destination 0, which no link has, and a Sequence that is unique in the backup. It needs protocol version 4.
 	RestoreWriteOffs
-	// RestoreRequestHorizon keeps a restoring shard from canceling a request ID below HorizonMs. It needs protocol version 4.
+	// RestoreRequestHorizon keeps a restoring shard from canceling a request ID below HorizonMs. Only commit ef65440 sends it.
 	RestoreRequestHorizon
+	// RestoreIdentityHorizons merges the outcome.Horizons in Records. HorizonMs is the present time. It needs protocol version 5.
+	RestoreIdentityHorizons RestoreStep = 40
 	// RestoreImports sets what a restoring shard knows of earlier imports to the ImportHistory in Records. It needs protocol version 5.
 	RestoreImports RestoreStep = 52
 )
+
+func (s RestoreStep) isKnown() bool {
+	return s <= RestoreRequestHorizon || s.needsVersion5()
+}
+
+func (s RestoreStep) needsVersion5() bool { return s == RestoreIdentityHorizons || s == RestoreImports }
 
 // RestorePhase is the state of a shard with respect to one backup.
 type RestorePhase uint8

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"bunting.example/wqkv/internal/base/protocol"
 	"bunting.example/wqkv/internal/core/command"
 )
 
@@ -65,7 +66,7 @@ func TestBriefJumpOfAllClocksDoesNotMoveIdempotencyHorizon(t *testing.T) {
 
 // No transfer has logged a stamp before this Void.
 func TestFirstVoidOfAShardDoesNotReportAForgottenKeyAsCanceled(t *testing.T) {
-	c := startPaymentCluster(t)
+	c := startPaymentClusterAt(t, protocol.Version4) // from version 5, Apply presumes nothing either
 	firstSentMs := c.getUnixMs()
 	c.ExpectStatus(c.submitByKey(1, c.buildKeyedIncrement("applied")), command.StatusOK)
 	c.waitForIdempotencyExpiry()

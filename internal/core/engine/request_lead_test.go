@@ -117,6 +117,9 @@ func TestFastMinorityMakesNoClosedHoldLookMissing(t *testing.T) {
 			c.setAllClockErrors(0)
 			c.restartProcess(allNodes[len(clockErrors):]...)
 			c.Advance(3 * idempotencyRetention)
+			c.ExpectStatus(c.submitByKey(c.WaitForLeader(allNodes...), deriveClosing(command.Void, hold)), command.StatusOK)
+			c.restartAfterSkip(lead)
+			c.Advance(idempotencyRetention)
 			c.ExpectStatus(c.submitByKey(c.WaitForLeader(allNodes...), deriveClosing(command.Void, hold)), command.StatusExpired)
 		})
 	}

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"bunting.example/wqkv/internal/base/protocol"
 	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/core/placement"
 	"bunting.example/wqkv/internal/core/quorum"
@@ -78,12 +79,22 @@ func TestSlowMinorityAfterRestartCancelsNoAppliedWrite(t *testing.T) {
 }
 
 func TestFastMinorityMovesNoHorizon(t *testing.T) {
-	c := startPaymentCluster(t)
+	t.Run("undated key at version 4", func(t *testing.T) {
+		c := startPaymentClusterAt(t, protocol.Version4)
+		c.expectNoHorizonFromFastMinority(c.buildKeyedIncrement("applied"))
+	})
+	t.Run("dated key", func(t *testing.T) {
+		c := startPaymentCluster(t)
+		c.expectNoHorizonFromFastMinority(c.buildDatedIncrement("applied"))
+	})
+}
+
+func (c *paymentCluster) expectNoHorizonFromFastMinority(write command.Command) {
 	c.Advance(2 * retention)
 	c.addDeadNodes()
 	c.shiftClocks(clockJump)
 	put := c.BuildPut("1")
-	c.ExpectStatus(c.submitByKey(1, c.buildKeyedIncrement("applied")), command.StatusOK)
+	c.ExpectStatus(c.submitByKey(1, write), command.StatusOK)
 	c.Advance(2 * idempotencyRetention)
 	put.Key, put.RequestID = c.from, c.BuildWrite(command.Put).RequestID
 	for range 2 {

@@ -12,8 +12,9 @@ import (
 // applyWriteOnce executes a write, unless its request ID is expired or its identity already has a record.
 func (s *Store) applyWriteOnce(request *command.Command, keyHash, version uint64, result *command.Result) {
 	digest := s.outcomes.DigestRequest(request, keyHash)
-	if digest.RequestMs != outcome.Retained && s.outcomes.IsTimestampExpired(digest.RequestMs) {
-		*result = outcome.BuildExpiredRefusal()
+	// A restore can expire the timestamps of its own request IDs, and a repeat of one of its keys changes nothing.
+	isRestoredKey := request.Import.BackupID != 0 && s.legacy == nil
+	if !isRestoredKey && s.outcomes.RefuseExpiredRequestID(&digest, result) {
 		return
 	}
 	first, isPending, found := s.outcomes.FindFirstOutcome(&digest)
@@ -22,6 +23,9 @@ func (s *Store) applyWriteOnce(request *command.Command, keyHash, version uint64
 		first, isPending, found = s.outcomes.FindFirstOutcome(&outcome.Digest{Identity: digest.Identity, RequestMs: outcome.Retained})
 	}
 	switch {
+	case s.payments.IsAmbiguous(&digest, request.Key):
+		outcome.RefuseAmbiguous(result)
+	case !found && s.outcomes.RefuseForgottenKey(&digest, result):
 	case !found && request.Kind == command.Transfer:
 		s.payments.ApplyTransfer(request, digest, version, result)
 	case !found:
@@ -49,11 +53,14 @@ func (s *Store) applyWriteOnce(request *command.Command, keyHash, version uint64
 	}
 }
 
-// resolveWrite answers with the first outcome of digest. Without one it cancels the write, unless the record may have been forgotten.
-func (s *Store) resolveWrite(digest outcome.Digest, firstSentMs int64, result *command.Result) {
-	first, isPending, found, isForgettable := s.outcomes.FindEarlierWrite(digest, firstSentMs)
+// resolveWrite answers with the first outcome of the write that request names. Without one it cancels the write, unless the record may have been forgotten.
+func (s *Store) resolveWrite(request *command.Command, keyHash uint64, result *command.Result) {
+	digest := s.outcomes.DigestRequest(request, keyHash)
+	first, isPending, found, isForgettable := s.outcomes.FindEarlierWrite(digest, request.FirstSentMs)
 	isPresumed := first.IsPresumedCancellation()
 	switch {
+	case s.payments.IsAmbiguous(&digest, request.Key):
+		*result = command.Result{Status: command.StatusNotFound, Reason: command.ReasonExpired}
 	case isPending:
 		s.payments.ReportTransfer(digest.Identity, payment.RelationSame, result)
 	case found && first.Reason != command.ReasonExpired && (!isPresumed || !isForgettable):

@@ -94,7 +94,11 @@ func (s *Store) Apply(index uint64, encoded []byte, keyHash uint64, result *comm
 		if fence.VersionFloor > index+s.versionOffset {
 			s.versionOffset = fence.VersionFloor - index
 		}
-		s.outcomes.ExpireOutcomes(fence.HorizonMs, false)
+		if s.legacy == nil {
+			s.outcomes.FenceRequestIDs(fence.HorizonMs)
+		} else {
+			s.outcomes.ExpireOutcomes(fence.HorizonMs, false)
+		}
 	case request.Kind == command.Stamp:
 		s.payments.ApplyStamp(request.GetStamp().UnixMs)
 	case request.Import.BackupID != s.restore.getActiveID():
@@ -113,7 +117,7 @@ func (s *Store) Apply(index uint64, encoded []byte, keyHash uint64, result *comm
 func (s *Store) applyPaymentStep(request *command.Command, keyHash, version uint64, result *command.Result) {
 	switch request.Kind {
 	case command.Resolve:
-		s.resolveWrite(s.outcomes.DigestRequest(request, keyHash), request.FirstSentMs, result)
+		s.resolveWrite(request, keyHash, result)
 	case command.Capture, command.Void:
 		s.payments.ApplyClosing(request, keyHash, version, result)
 	case command.Credit:

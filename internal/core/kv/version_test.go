@@ -52,7 +52,7 @@ func TestUnkeyedRecordsOutlastVersion5(t *testing.T) {
 			c.ExpectOutcome(add, "applied")
 			c.ExpectOutcome(hold, "applied")
 			test.after(c)
-			c.ExpectOutcome(add, "applied")
+			c.ExpectOutcome(add, "expired") // the record does not name its key
 			c.ExpectOutcome(hold, "applied")
 			c.ExpectValues("a", "71")
 			c.ExpectOutcome(kvtest.DeriveCommand(command.Void, hold, 0), "applied")

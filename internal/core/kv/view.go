@@ -59,6 +59,15 @@ func (s *View) GetVersionOffset() uint64 { return s.versionOffset }
 // GetRequestHorizonMs returns a time after the timestamp of every request ID that was ever applied.
 func (s *View) GetRequestHorizonMs() int64 { return s.FindRequestHorizonMs(math.MaxInt64) }
 
+// EncodeHorizons returns the outcome.Horizons of a backup that has Outcomes.IterateRequestOutcomes(fromMs), or nil below protocol version 5.
+func (s *View) EncodeHorizons(fromMs int64) []byte {
+	if s.version < protocol.Version5 {
+		return nil
+	}
+	horizons := s.Outcomes.BuildHorizons(fromMs, s.Payments.ListUnsettled())
+	return horizons.AppendTo(nil)
+}
+
 // FindRequestHorizonMs is GetRequestHorizonMs without the request IDs of Outcomes.IterateRequestOutcomes(fromMs).
 func (s *View) FindRequestHorizonMs(fromMs int64) int64 {
 	return max(s.Outcomes.FindRequestHorizonMs(fromMs), s.Payments.GetTransitHorizonMs())

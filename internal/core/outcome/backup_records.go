@@ -46,11 +46,8 @@ func (s *View) YieldRecords(isInTransit func(Identity) bool, yield func(statefor
 	for _, data := range s.segments {
 		for current := range iterateRetained(data) {
 			generation := current.getGeneration()
-			if generations.isExpired(generation) {
-				if !generations.hasUnexpiredClosing(current, data, isInTransit) {
-					continue
-				}
-				generation = generations.current - uint16(len(generations.seals))
+			if generations.isExpired(generation) && !generations.hasUnexpiredPartner(current, data, isInTransit) {
+				continue
 			}
 			id, first := current.decode()
 			encoded = binary.AppendUvarint(append(encoded[:0], byte(stateformat.AgedOutcomeRecord)), uint64(generations.getAgeMs(generation, s.clockMs)))

@@ -16,6 +16,9 @@ func (s *State) DigestRequest(request *command.Command, keyHash uint64) Digest {
 	if request.HasIdempotencyKey() {
 		digest.check |= idempotencyKeyMark
 		digest.RequestMs = Retained
+		digest.FirstSentMs = request.GetIdentityMs()
+	} else {
+		digest.isFenced = s.isFencedVersion7(request.RequestID)
 	}
 	keySecret := s.secrets.FindSecret(keyHash)
 	if keySecret == nil {
@@ -25,12 +28,19 @@ func (s *State) DigestRequest(request *command.Command, keyHash uint64) Digest {
 	digest.Hash = keySecret.HashBytes(s.scratch)
 	if s.mayHaveUnkeyedRecords {
 		if unkeyed, ok := s.unkeyed.FindDigest(*request, digest); ok {
+			unkeyed.IsUnkeyedMatch = s.legacy == nil
 			return unkeyed
 		}
 	}
 	s.scratch = AppendArguments(s.scratch[:0], request, command.FlagDefaultMinimum, keySecret.HashBytes(request.Value))
 	digest.Fingerprint = keySecret.HashBytes(s.scratch)
 	return digest
+}
+
+// HashKeyedIdentity returns the Identity.Hash that request has under its key's secret, which must exist.
+func (s *State) HashKeyedIdentity(request *command.Command, keyHash uint64) uint64 {
+	s.scratch = AppendIdentityInput(s.scratch[:0], request)
+	return s.secrets.FindSecret(keyHash).HashBytes(s.scratch)
 }
 
 // AppendIdentityInput appends what Identity.Hash covers.

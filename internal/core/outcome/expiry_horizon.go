@@ -10,8 +10,8 @@ func (s *State) FindExpiryHorizon(limitMs int64) (horizonMs int64, found bool) {
 	return (s.requests.buckets[count-1].number + 1) * bucketWidthMs, true
 }
 
-// GetLatestRequestMs returns about the highest timestamp of a request ID that has or had an outcome, or 0.
-func (s *State) GetLatestRequestMs() int64 {
+// getLatestRequestMs returns about the highest timestamp of a request ID that has or had an outcome, or 0.
+func (s *State) getLatestRequestMs() int64 {
 	if count := len(s.requests.buckets); count > 0 {
 		return max(s.horizonMs, s.requests.buckets[count-1].number*bucketWidthMs)
 	}

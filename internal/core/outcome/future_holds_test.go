@@ -85,7 +85,7 @@ func TestRestoredHoldWithFutureRequestIDIsNotReportedMissing(t *testing.T) {
 	view := source.Shards[0].OpenView()
 	defer view.Release()
 
-	restored := kvtest.NewCluster(t, 1, nil)
+	restored := kvtest.NewLegacyCluster(t, 1, nil)
 	runStep := func(step command.RestoreStep, value []byte) {
 		restored.ExpectOutcome(command.RestoreArguments{BackupID: 1, Step: step, Records: value}.BuildCommand(), "applied")
 	}

@@ -1,10 +1,11 @@
 package outcome
 
 // A record's age starts at the first Advance that seals its generation, which is after the record was
-// written, and is measured on the shard's clock. So no wall clock can shorten the retention. Wall
-// clocks only set horizonMs, below which a Resolve answers "expired" instead of canceling.
+// written, and is measured on the shard's clock. So no wall clock can shorten the retention.
+// sent_horizon.go has what the table remembers of the records that it removes.
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -26,6 +27,7 @@ type generationSeal struct {
 	clockMs, unixMs int64
 	// futureRequestHorizonMs is 0, or after the request ID of every hold that was closed until the seal.
 	futureRequestHorizonMs int64
+	sent                   sentTimes
 }
 
 type generations struct {
@@ -34,9 +36,10 @@ type generations struct {
 	hasUnsealed bool
 	// seals describes the unexpired generations before current, oldest first.
 	seals []generationSeal
-	// horizonMs is a wall-clock time: every write that was first sent after it still has its record.
+	// horizonMs is a wall-clock time: every undated write that was first sent after it still has its record.
 	horizonMs int64
-	// futureRequestHorizonMs is the highest of the expired seals that horizonMs did not cover.
+	sentHorizon
+	// futureRequestHorizonMs is above the request ID of every forgotten hold from before protocol version 5 that horizonMs does not cover.
 	futureRequestHorizonMs int64
 	// A sweep has the segments below sweepCursor left. needsSweep asks for another one.
 	sweepCursor int
@@ -44,6 +47,11 @@ type generations struct {
 }
 
 func (g *generations) isExpired(generation uint16) bool {
+	return g.isRetired(generation) && !g.isDeferred(generation)
+}
+
+// isRetired reports whether generation has outlived the retention on the shard's clock.
+func (g *generations) isRetired(generation uint16) bool {
 	return int(g.current-generation) > len(g.seals)
 }
 
@@ -70,22 +78,27 @@ func (t *idempotencyTable) getNextDeadlineMs(retentionMs int64) int64 {
 	if t.sweepCursor > 0 || t.needsSweep || t.isUnderfull() {
 		return 0
 	}
-	return min(t.getSealDeadlineMs(retentionMs), t.getExpiryDeadlineMs(retentionMs))
+	return min(t.getSealDeadlineMs(retentionMs), t.getExpiryDeadlineMs(retentionMs), cmp.Or(t.recheckMs, math.MaxInt64))
 }
 
-// advance seals and expires the generations that are due, and does a bounded part of the sweep.
-func (t *idempotencyTable) advance(clockMs, uncertaintyMs, retentionMs, unixMs, futureRequestHorizonMs int64) {
-	t.startRelativeSeals(clockMs + uncertaintyMs)
-	if clockMs >= t.getSealDeadlineMs(retentionMs) {
-		t.seals, t.current, t.hasUnsealed = append(t.seals, generationSeal{clockMs + uncertaintyMs, unixMs, futureRequestHorizonMs}), t.current+1, false
+// sealGeneration ends the current generation if that is due. startMs is the upper bound of the reading clockMs.
+func (g *generations) sealGeneration(advance *command.AdvanceArguments, clockMs, startMs, futureRequestHorizonMs int64) {
+	g.startRelativeSeals(startMs)
+	if clockMs >= g.getSealDeadlineMs(advance.RetentionMs) {
+		g.seals = append(g.seals, generationSeal{startMs, advance.UnixMs, futureRequestHorizonMs, g.unsealed})
+		g.current++
+		g.hasUnsealed = false
+		g.unsealed = sentTimes{}
 	}
-	for clockMs >= t.getExpiryDeadlineMs(retentionMs) {
-		// Either reading of the wall clock may have been behind, so the later one counts.
-		sealedAtMs := max(t.seals[0].unixMs, unixMs-retentionMs)
-		t.horizonMs = max(t.horizonMs, ComputeIdempotencyHorizonMs(sealedAtMs, retentionMs))
-		t.futureRequestHorizonMs = max(t.futureRequestHorizonMs, omitCoveredHorizon(t.seals[0].futureRequestHorizonMs, t.horizonMs))
-		t.seals, t.needsSweep = slices.Delete(t.seals, 0, 1), true
-	}
+}
+
+func (g *generations) removeOldestSeal() {
+	g.seals = slices.Delete(g.seals, 0, 1)
+	g.needsSweep = true
+}
+
+// sweepSegments does a bounded part of the removal of expired records.
+func (t *idempotencyTable) sweepSegments() {
 	if t.sweepCursor == 0 && t.needsSweep {
 		t.sweepCursor, t.needsSweep = len(t.segments), false
 	}
@@ -108,7 +121,15 @@ func ComputeIdempotencyHorizonMs(unixMs, retentionMs int64) int64 {
 
 // AdvanceRetention executes the part of advance that ages the idempotency table. clockMs is the shard's clock after it.
 func (s *State) AdvanceRetention(advance *command.AdvanceArguments, clockMs, uncertaintyMs int64) {
-	s.idempotency.advance(clockMs, uncertaintyMs, advance.RetentionMs, advance.UnixMs, s.findFutureRequestHorizonMs(advance))
+	table := &s.idempotency
+	if s.legacy == nil {
+		table.sealGeneration(advance, clockMs, clockMs+uncertaintyMs, 0)
+		table.expireGenerations(advance, clockMs)
+	} else {
+		table.sealGeneration(advance, clockMs, clockMs+uncertaintyMs, s.findFutureRequestHorizonMs(advance))
+		table.expireByWallTime(advance, clockMs)
+	}
+	table.sweepSegments()
 }
 
 // GetRetentionDeadlineMs returns the lowest clock at which AdvanceRetention has an effect, or math.MaxInt64.

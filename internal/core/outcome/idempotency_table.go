@@ -158,21 +158,24 @@ func (t *idempotencyTable) mergeSegment() {
 	}
 }
 
-// hasUnexpiredClosing reports whether record is that of a hold whose closing is in transit or unexpired. Both have one hash, and so one segment.
-func (g *generations) hasUnexpiredClosing(record retainedOutcome, segment []byte, isInTransit func(Identity) bool) bool {
+// hasUnexpiredPartner reports whether record is that of a hold whose closing is in transit or unexpired, or that of a
+// closing whose hold's record is deferred. Both have one hash, and so one segment.
+func (g *generations) hasUnexpiredPartner(record retainedOutcome, segment []byte, isInTransit func(Identity) bool) bool {
 	id, _ := record.decode()
 	closing := id.DeriveClosing()
-	if id == closing {
-		return false
-	}
 	for current := range iterateRetained(segment) {
-		if current.getHash() == id.Hash && !g.isExpired(current.getGeneration()) {
-			if candidate, _ := current.decode(); candidate == closing {
-				return true
-			}
+		if current.getHash() != id.Hash {
+			continue
+		}
+		candidate, _ := current.decode()
+		if id != closing && candidate == closing && !g.isExpired(current.getGeneration()) {
+			return true
+		}
+		if id == closing && candidate.DeriveClosing() == id && g.isDeferred(current.getGeneration()) {
+			return true
 		}
 	}
-	return isInTransit(closing)
+	return id != closing && isInTransit(closing)
 }
 
 // rebuildSegment sets the segment at index to the unexpired records of sources that it addresses.
@@ -182,7 +185,7 @@ func (t *idempotencyTable) rebuildSegment(index int, sources ...[]byte) {
 	for _, source := range sources {
 		for current := range iterateRetained(source) {
 			if findSegmentIndex(current.getHash(), len(t.segments)) == index &&
-				(!t.isExpired(current.getGeneration()) || t.keepsHoldWithClosing() && t.hasUnexpiredClosing(current, source, t.isInTransit)) {
+				(!t.isExpired(current.getGeneration()) || t.keepsHoldWithClosing() && t.hasUnexpiredPartner(current, source, t.isInTransit)) {
 				kept = append(kept, current...)
 			}
 		}

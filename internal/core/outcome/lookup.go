@@ -1,6 +1,11 @@
 package outcome
 
-import "bunting.example/wqkv/internal/core/command"
+import (
+	"fmt"
+	"time"
+
+	"bunting.example/wqkv/internal/core/command"
+)
 
 // BuildExpiredRefusal returns the answer to a write whose request ID is below the horizon.
 func BuildExpiredRefusal() command.Result {
@@ -17,6 +22,29 @@ func (s *State) IsBelowHorizon(encoded []byte) bool {
 	kind := command.PeekKind(encoded)
 	return kind.IsWrite() && !kind.NamesEarlierWrite() && command.PeekFlags(encoded)&command.FlagIdempotencyKey == 0 &&
 		command.PeekRequestID(encoded).UnixMilli() < s.horizonMs
+}
+
+// RefuseExpiredRequestID reports whether digest is that of a request ID whose outcome may be forgotten, and then sets *result.
+func (s *State) RefuseExpiredRequestID(digest *Digest, result *command.Result) bool {
+	switch {
+	case digest.RequestMs == Retained:
+		return false
+	case s.IsTimestampExpired(digest.RequestMs):
+		*result = BuildExpiredRefusal()
+	case digest.isFenced:
+		const format = "request_id is a UUIDv7 from before %s, like writes in the backup that the cluster was restored from; " +
+			"an earlier attempt may have been applied. Give a new write a UUIDv8 or an idempotency_key"
+		result.SetError(command.StatusExpired, fmt.Sprintf(format, time.UnixMilli(s.version7HorizonMs).UTC().Format(time.RFC3339)))
+	default:
+		return false
+	}
+	return true
+}
+
+// RefuseAmbiguous answers a request whose identity matches a record that may be another key's.
+func RefuseAmbiguous(result *command.Result) {
+	result.SetError(command.StatusExpired, "the identity matches an outcome from before protocol version 4, which does not name its key; "+
+		"an earlier attempt may have been applied, so reconcile it by reading")
 }
 
 // RefuseReuse answers a write whose identity has the record of other arguments.
@@ -57,7 +85,7 @@ func (s *State) FindFirstOutcome(digest *Digest) (first First, isPending, found 
 // RecordOutcome stores the first outcome of digest, unless its request ID has expired.
 func (s *State) RecordOutcome(digest *Digest, first First, value []byte) {
 	if digest.RequestMs == Retained {
-		s.idempotency.addOutcome(digest.Identity, first)
+		s.RetainOutcome(digest, first)
 	} else if !s.IsTimestampExpired(digest.RequestMs) {
 		s.scratch = appendOutcomePrefix(s.scratch[:0], digest.Hash, first, len(value))
 		s.requests.addOutcome(digest.RequestMs/bucketWidthMs, s.scratch, value)
@@ -76,10 +104,10 @@ func (o First) IsPresumedCancellation() bool {
 // record that is gone: that depends on the request ID's timestamp, or else on firstSentMs.
 func (s *State) FindEarlierWrite(digest Digest, firstSentMs int64) (first First, isPending, found, isForgettable bool) {
 	first, isPending, found = s.FindFirstOutcome(&digest)
-	isForgettable = max(firstSentMs, 0) < s.idempotency.horizonMs
+	isForgettable = s.idempotency.mayHaveForgottenKey(firstSentMs)
 	if !found && digest.RequestMs != Retained {
 		// A hold, and a transfer whose caller got no answer, outlive their request ID.
-		isForgettable = s.IsTimestampExpired(digest.RequestMs) || digest.RequestMs < s.lostHorizonMs
+		isForgettable = digest.isFenced || s.IsTimestampExpired(digest.RequestMs) || digest.RequestMs < s.lostHorizonMs
 		first, isPending, found = s.FindFirstOutcome(&Digest{Identity: digest.Identity, RequestMs: Retained})
 	}
 	return first, isPending, found, isForgettable
@@ -91,5 +119,10 @@ func (s *State) HasClosing(id Identity) bool {
 	return found
 }
 
-// RetainOutcome keeps first for idempotency_retention, whatever kind of identity id is.
-func (s *State) RetainOutcome(id Identity, first First) { s.idempotency.addOutcome(id, first) }
+// RetainOutcome keeps first for idempotency_retention, whatever kind of identity digest has.
+func (s *State) RetainOutcome(digest *Digest, first First) {
+	if s.legacy == nil {
+		s.idempotency.recordSentTime(digest)
+	}
+	s.idempotency.addOutcome(digest.Identity, first)
+}

@@ -79,6 +79,27 @@ type Digest struct {
 	Fingerprint uint64
 	// RequestMs is the timestamp of a request ID, or retained.
 	RequestMs int64
+	// FirstSentMs is the first_sent_at of an idempotency key, or 0.
+	FirstSentMs int64
+	// isFenced marks a request's UUIDv7 that an old backup may have applied. It is not stored.
+	isFenced bool
+	// IsUnkeyedMatch marks, from protocol version 5, a request whose only record is from before its key had a secret. It is not stored.
+	IsUnkeyedMatch bool
+}
+
+// getIdentityMs returns the timestamp of the identity, or 0 if it has none.
+func (d *Digest) getIdentityMs() int64 { return max(d.RequestMs, d.FirstSentMs) }
+
+// AppendTimestamp appends RequestMs and FirstSentMs as one number, since a digest has at most one of them.
+func (d *Digest) AppendTimestamp(dst []byte) []byte {
+	return binary.AppendVarint(dst, d.RequestMs-d.FirstSentMs)
+}
+
+// ReadTimestamp reads what AppendTimestamp wrote.
+func (d *Digest) ReadTimestamp(reader *codec.Reader) {
+	number := reader.Varint()
+	d.RequestMs = max(number, Retained)
+	d.FirstSentMs = d.RequestMs - number
 }
 
 // Retained is the RequestMs of a digest whose outcome belongs in the idempotency table.

@@ -1,7 +1,7 @@
 package outcome
 
-// A restore fences out the request IDs of the old cluster, and waits for those that are dated a little ahead. A backup carries
-// the outcomes of those that are too far ahead to wait for. Each is its bucket's number, followed by the outcome as a byte string.
+// A restore expires the request IDs from before its own time. So a backup has the outcomes of those that are dated
+// after its start. Each is its bucket's number, followed by the outcome as a byte string.
 
 import (
 	"encoding/binary"
@@ -57,7 +57,7 @@ func (s *State) RestoreRequestIDs(request *command.RestoreArguments) bool {
 			return false
 		}
 		digest := Digest{Identity: Identity{Hash: stored.identity()}, RequestMs: number * bucketWidthMs}
-		if number >= s.horizonMs/bucketWidthMs && s.requests.findOutcome(&digest) == nil {
+		if !s.IsTimestampExpired(digest.RequestMs+bucketWidthMs-1) && s.requests.findOutcome(&digest) == nil {
 			s.CheckRestoredFingerprint(stored.decode().Fingerprint)
 			s.requests.addOutcome(number, stored, nil)
 		}

@@ -12,10 +12,13 @@ func (g *generations) hasRelativeSeals() bool {
 	return len(g.seals) > 0 && g.seals[0].unixMs == relativeSealMark
 }
 
-// getAgeMs returns the time since generation was sealed. It must not be expired.
+// getAgeMs returns the time since generation was sealed. A retired one counts as the oldest that is not.
 func (g *generations) getAgeMs(generation uint16, clockMs int64) int64 {
 	if g.hasRelativeSeals() {
 		clockMs = 0
+	}
+	if g.isRetired(generation) {
+		generation = g.current - uint16(len(g.seals))
 	}
 	if generation == g.current {
 		return 0
@@ -31,13 +34,16 @@ func (g *generations) findRestoredGeneration(ageMs, retentionMs int64) uint16 {
 		return g.current
 	}
 	for len(g.seals) < count {
-		g.seals = slices.Insert(g.seals, 0, generationSeal{clockMs: -int64(len(g.seals)+1) * widthMs, unixMs: relativeSealMark})
+		seal := generationSeal{clockMs: -int64(len(g.seals)+1) * widthMs, unixMs: relativeSealMark}
+		seal.sent.latestMs = g.unsealed.latestMs
+		g.seals = slices.Insert(g.seals, 0, seal)
 	}
 	return g.current - uint16(count)
 }
 
 func (g *generations) startRelativeSeals(clockMs int64) {
 	for index := 0; index < len(g.seals) && g.seals[index].unixMs == relativeSealMark; index++ {
-		g.seals[index] = generationSeal{clockMs: clockMs + g.seals[index].clockMs}
+		g.seals[index].clockMs += clockMs
+		g.seals[index].unixMs = 0
 	}
 }

@@ -24,9 +24,10 @@ type State struct {
 	// requests has the outcomes of request IDs, and idempotency all others.
 	requests    outcomeTable
 	idempotency idempotencyTable
-	// horizonMs is the lowest request ID timestamp that is accepted outside horizonGaps. It only rises.
-	horizonMs   int64
-	horizonGaps []horizonGap
+	requestHorizon
+	// version7HorizonMs is above the timestamp of every UUIDv7 that an old backup, from which the shard descends, has applied.
+	// It is 0 until the shard has received Horizons.
+	version7HorizonMs int64
 	// lostHorizonMs is above the timestamp of every request ID that a restore may have lost.
 	lostHorizonMs int64
 	// mayHaveUnkeyedRecords is false only if no key that has a secret has a record under an unkeyed identity.
@@ -69,7 +70,7 @@ func (s *State) CountMemoryBytes() int64 {
 
 // HasAnswered reports whether any write or Resolve has had an outcome. An expiry raises a horizon, so this stays true.
 func (s *State) HasAnswered() bool {
-	return s.requests.outcomeCount > 0 || s.idempotency.recordCount > 0 || s.horizonMs > 0 || s.idempotency.horizonMs > 0
+	return s.requests.outcomeCount > 0 || s.idempotency.recordCount > 0 || s.horizonMs > 0 || s.idempotency.mayHaveForgottenKey(0)
 }
 
 // GetIdempotencyHorizonMs returns the wall time after which every first send of an idempotency key still has its record.

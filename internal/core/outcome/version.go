@@ -39,6 +39,7 @@ func (s *State) DropLegacyRules() {
 // ConvertToVersion5 follows DropLegacyRules when the shard applies its SetVersion.
 func (s *State) ConvertToVersion5(command.SetVersionArguments) {
 	s.SuspectUnkeyedRecords()
+	s.boundUndatedHolds()
 }
 
 // SuspectUnkeyedRecords makes every later write look up its unkeyed identity too, unless the shard has no record.

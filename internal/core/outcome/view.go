@@ -10,10 +10,10 @@ import (
 
 // View is a frozen State. Any goroutine may use it.
 type View struct {
-	horizonMs     int64
-	horizonGaps   []horizonGap
-	lostHorizonMs int64
-	buckets       []bucketView
+	requestHorizon
+	version7HorizonMs int64
+	lostHorizonMs     int64
+	buckets           []bucketView
 	// listsUnkeyedRecords is State.mayHaveUnkeyedRecords, which goes without saying below protocol version 5.
 	listsUnkeyedRecords bool
 	// clockMs is the shard's clock, on which the generations age.
@@ -30,13 +30,13 @@ type bucketView struct {
 // OpenView copies one slice header for each segment. clockMs is the shard's clock.
 func (s *State) OpenView(clockMs int64) View {
 	view := View{
-		horizonMs:     s.horizonMs,
-		horizonGaps:   s.horizonGaps,
-		lostHorizonMs: s.lostHorizonMs,
-		buckets:       s.requests.freezeBuckets(),
-		clockMs:       clockMs,
-		generations:   s.idempotency.generations,
-		segments:      make([][]byte, len(s.idempotency.segments)),
+		requestHorizon:    s.requestHorizon,
+		version7HorizonMs: s.version7HorizonMs,
+		lostHorizonMs:     s.lostHorizonMs,
+		buckets:           s.requests.freezeBuckets(),
+		clockMs:           clockMs,
+		generations:       s.idempotency.generations,
+		segments:          make([][]byte, len(s.idempotency.segments)),
 	}
 	view.listsUnkeyedRecords = s.mayHaveUnkeyedRecords && s.legacy == nil
 	view.generations.seals = slices.Clone(view.generations.seals)

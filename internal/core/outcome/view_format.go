@@ -77,6 +77,9 @@ func (s *View) YieldHorizons(yield stateformat.YieldSection) bool {
 	if s.lostHorizonMs != 0 && !yield(stateformat.LostHorizonSection, binary.AppendVarint(nil, s.lostHorizonMs)) {
 		return false
 	}
+	if s.version7HorizonMs != 0 && !yield(stateformat.Version7HorizonSection, binary.AppendVarint(nil, s.version7HorizonMs)) {
+		return false
+	}
 	return stateformat.YieldRuns(stateformat.HorizonGapSection, s.horizonGaps, horizonGap.appendTo, yield)
 }
 
@@ -87,6 +90,10 @@ func (s *View) YieldIdempotencyTable(yield stateformat.YieldSection) bool {
 		return false
 	}
 	if s.generations.hasFutureRequestIDs() && !yield(stateformat.FutureRequestSection, s.generations.encodeFutureRequestHorizons()) {
+		return false
+	}
+	sentHorizon := s.generations.encodeSentHorizon()
+	if sentHorizon != nil && !yield(stateformat.SentHorizonSection, sentHorizon) {
 		return false
 	}
 	for _, data := range s.segments {
@@ -132,6 +139,10 @@ func (s *State) LoadSection(tag stateformat.SectionTag, fields *codec.Reader) bo
 		s.mayHaveUnkeyedRecords = true
 	case stateformat.LostHorizonSection:
 		s.lostHorizonMs = fields.Varint()
+	case stateformat.Version7HorizonSection:
+		s.version7HorizonMs = fields.Varint()
+	case stateformat.SentHorizonSection:
+		s.idempotency.readSentHorizon(fields)
 	case stateformat.HorizonGapSection:
 		s.readHorizonGaps(fields)
 	case stateformat.FutureRequestSection:

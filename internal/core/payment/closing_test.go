@@ -124,13 +124,17 @@ func TestClosingCancelsNoHoldThatARestoreLost(t *testing.T) {
 }
 
 func TestResolveDoesNotTrustTheCancellationOfAForgottenHold(t *testing.T) {
-	c, hold := kvtest.NewCluster(t, 1, map[string]int64{"a": 100, "b": 0}), kvtest.WithKey("paid", kvtest.BuildTransfer("a", "b", 30, 5000))
+	c := kvtest.NewLegacyCluster(t, 1, map[string]int64{"a": 100, "b": 0})
+	c.SetSecrets()
+	hold := kvtest.WithKey("paid", kvtest.BuildTransfer("a", "b", 30, 5000))
 	capture, resolve := kvtest.DeriveCommand(command.Capture, hold, 0), kvtest.DeriveCommand(command.Resolve, hold, 0)
 	c.ExpectOutcome(hold, "applied")
 	c.AwaitOutcome(capture)
 	c.AdvanceClock(2 * kvtest.RetentionMs)
 	c.ExpectOutcome(capture, "hold_not_found")
+	c.Shards[0].Execute(kvtest.BuildSetVersion())
 	c.ReloadShard(0)
+	c.ExpectOutcome(capture, "expired")
 	resolve.FirstSentMs = kvtest.StartMs
 	c.ExpectOutcome(resolve, "expired")
 	resolve.FirstSentMs += c.ClockMs

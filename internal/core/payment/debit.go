@@ -44,13 +44,14 @@ func (d *debit) getOutcome() outcome.First {
 func (d *debit) appendTo(dst []byte) []byte {
 	id := d.Identity
 	dst = d.getOutcome().AppendTo(id.AppendTo(dst))
-	dst = binary.AppendUvarint(binary.AppendVarint(dst, d.RequestMs), uint64(d.Amount))
+	dst = binary.AppendUvarint(d.AppendTimestamp(dst), uint64(d.Amount))
 	return codec.AppendBytes(codec.AppendBytes(dst, d.From), d.To)
 }
 
 func readDebit(reader *codec.Reader) debit {
 	id, first := outcome.ReadIdentity(reader), outcome.ReadFirst(reader)
-	decoded := debit{Digest: outcome.Digest{Identity: id, Fingerprint: first.Fingerprint, RequestMs: reader.Varint()}, version: first.Version, balance: first.Balance}
+	decoded := debit{Digest: outcome.Digest{Identity: id, Fingerprint: first.Fingerprint}, version: first.Version, balance: first.Balance}
+	decoded.ReadTimestamp(reader)
 	decoded.Amount = int64(reader.Count(math.MaxInt64))
 	decoded.setKeys(reader.Bytes(), reader.Bytes())
 	if !keys.IsWithinLimits(decoded.From, nil) || !keys.IsWithinLimits(decoded.To, nil) || id.KeyHash != command.HashKey(decoded.From) {

@@ -82,7 +82,11 @@ func (s *State) openHold(debited debit, startMs, timeoutMs int64, result *comman
 
 // ApplyClosing executes a Capture or a Void.
 func (s *State) ApplyClosing(request *command.Command, keyHash, version uint64, result *command.Result) {
-	digest := s.outcomes.DigestRequest(request, keyHash)
+	digest := s.digestClosing(request, keyHash)
+	if s.IsAmbiguous(&digest, request.Key) {
+		outcome.RefuseAmbiguous(result)
+		return
+	}
 	closing := outcome.Digest{Identity: digest.DeriveClosing(), Fingerprint: voidFingerprint, RequestMs: outcome.Retained}
 	if request.Kind == command.Capture {
 		closing.Fingerprint = digest.Fingerprint | 1
@@ -115,14 +119,10 @@ func (s *State) ApplyClosing(request *command.Command, keyHash, version uint64, 
 	}
 }
 
-// GetHoldFirstSentMs returns the first send of the hold that closing names. Without one, the hold is presumed to be
-// recent, except in a restored shard, which can lack a hold of any age.
+// GetHoldFirstSentMs returns the first send of the hold that closing names. Without one, the hold may be of any age.
 func (s *State) GetHoldFirstSentMs(closing *command.Command) int64 {
 	if s.legacy != nil {
 		return s.legacy.GetHoldFirstSentMs(closing.FirstSentMs)
-	}
-	if closing.FirstSentMs == 0 && !s.restore.IsRestored() {
-		return noDeadline
 	}
 	return closing.FirstSentMs
 }
@@ -130,7 +130,7 @@ func (s *State) GetHoldFirstSentMs(closing *command.Command) int64 {
 // closeMissingHold answers a closing whose hold is neither open nor closed. A rejection is final, so it cancels a hold
 // that is still on its way. A hold that may have been lost must stay open to its resend, so its closing gets no outcome.
 func (s *State) closeMissingHold(closing *command.Command, digest outcome.Digest, result *command.Result) {
-	first, _, found, isForgettable := s.outcomes.FindEarlierWrite(digest, s.GetHoldFirstSentMs(closing))
+	first, _, found, isForgettable := s.outcomes.FindEarlierWrite(digest, closing.FirstSentMs)
 	switch {
 	case !closing.HasIdempotencyKey() && s.mayHaveLostClosing(digest):
 		refuseLostClosing(result)
@@ -140,11 +140,7 @@ func (s *State) closeMissingHold(closing *command.Command, digest outcome.Digest
 			"if it is recent, resend it first or pass its first_sent_at; an older one would apply again, so reconcile it by reading")
 		return
 	case !found && !isForgettable:
-		cancellation := outcome.First{Reason: command.ReasonCanceled}
-		if closing.HasIdempotencyKey() && closing.FirstSentMs == 0 && s.outcomes.GetIdempotencyHorizonMs() > 0 {
-			cancellation.Fingerprint = outcome.PresumedCancellation
-		}
-		s.outcomes.RecordOutcome(&digest, cancellation, nil)
+		s.outcomes.RecordOutcome(&digest, outcome.First{Reason: command.ReasonCanceled}, nil)
 	}
 	outcome.First{Reason: command.ReasonHoldNotFound}.FillResult(result)
 }
@@ -176,7 +172,7 @@ func (s *State) closeHold(open *hold) {
 		invariant.Failf("a hold of %d is closed twice", open.Amount)
 	}
 	s.holds.removeHold(open)
-	s.outcomes.RetainOutcome(open.Identity, open.getOutcome())
+	s.outcomes.RetainOutcome(&open.Digest, open.getOutcome())
 }
 
 // returnHold closes a hold in favor of its source, and returns the outcome of that.
@@ -184,7 +180,7 @@ func (s *State) returnHold(open *hold, fingerprint uint64, version uint64) outco
 	s.closeHold(open)
 	first := outcome.First{Fingerprint: fingerprint}
 	first.Version, first.Balance = s.returnAmount(&open.debit, open.Amount, version, 0)
-	s.outcomes.RetainOutcome(open.DeriveClosing(), first)
+	s.outcomes.RetainOutcome(&outcome.Digest{Identity: open.DeriveClosing(), RequestMs: outcome.Retained}, first)
 	return first
 }
 

@@ -278,7 +278,7 @@ func (s *State) finishTransfer(finished *Transfer, first outcome.First, isUnansw
 	s.transit.outboxes.findEnd(finished.Destination).isStalled = false
 	s.outcomes.RecordOutcome(&finished.Digest, first, nil)
 	if finished.RequestMs != outcome.Retained && (isUnanswered || s.outcomes.IsTimestampExpired(finished.RequestMs)) {
-		s.outcomes.RetainOutcome(finished.Identity, first)
+		s.outcomes.RetainOutcome(&finished.Digest, first)
 	}
 }
 

@@ -35,6 +35,15 @@ func (s *State) OpenView() View {
 	}
 }
 
+// ListUnsettled returns the digests of the transfers in transit.
+func (s *View) ListUnsettled() []outcome.Digest {
+	digests := make([]outcome.Digest, len(s.transfers))
+	for index, unsettled := range s.transfers {
+		digests[index] = unsettled.Digest
+	}
+	return digests
+}
+
 // GetTransitHorizonMs returns a time after the request ID of every transfer in transit, which has no outcome yet, or 0.
 func (s *View) GetTransitHorizonMs() (horizonMs int64) {
 	for _, unsettled := range s.transfers {

@@ -15,6 +15,7 @@ func (n *node) SendCredit(quorum.ShardID, *command.Command) { panic("unexpected 
 func (n *node) GetStampMs() int64 { return 0 }
 
 func (n *node) GetIdempotencyRetention() time.Duration { return 0 }
+func (n *node) IsTimeSettled() bool                    { return true }
 
 func (n *node) GetUnixMs() int64 { return 0 }
 

@@ -35,8 +35,10 @@ const (
 
 // These sections need protocol version 5.
 const (
-	VersionSection        SectionTag = 32
-	UnkeyedRecordsSection SectionTag = 33
+	VersionSection         SectionTag = 32
+	UnkeyedRecordsSection  SectionTag = 33
+	SentHorizonSection     SectionTag = 40
+	Version7HorizonSection SectionTag = 41
 )
 
 // These sections have the history of imports, from protocol version 5 on.

@@ -320,7 +320,7 @@ func (c *Cluster) ListRecordShards(record kv.Record) []*Shard {
 }
 
 // RestoreInto replaces the shards by shardCount new ones with their backup. No credit may be unsettled.
-func (c *Cluster) RestoreInto(shardCount int) {
+func (c *Cluster) RestoreInto(shardCount int, firstSteps ...command.Command) {
 	previous := c.Shards
 	if previous[0].GetVersion() < protocol.Version5 {
 		c.Shards = NewLegacyCluster(c.T, shardCount, nil).Shards
@@ -344,6 +344,11 @@ func (c *Cluster) RestoreInto(shardCount int) {
 		return true
 	}
 	runStep(c.Shards, command.RestoreBegin, nil)
+	for _, shard := range c.Shards {
+		for _, step := range firstSteps {
+			shard.Execute(step)
+		}
+	}
 	for _, shard := range previous {
 		view := shard.OpenView()
 		view.IterateRecords(restoreRecord)

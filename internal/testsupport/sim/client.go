@@ -45,6 +45,8 @@ func (k *key) applyWrite(request *command.Command, version uint64) outcome {
 
 // operation is one read, or one write with all its retries.
 type operation struct {
+	// dated is nil unless the write has first_sent_at.
+	dated   *datedWrite
 	key     *key
 	command command.Command
 	body    []byte
@@ -154,6 +156,7 @@ func (c *cluster) newOperation(target *key, request command.Command) *operation 
 		if c.paymentInterval > 0 && c.drawPercent(25) {
 			requireNoError("set an idempotency key", created.command.SetIdempotencyKey(created.command.RequestID.String()))
 		}
+		c.maybeDateWrite(created)
 		c.writes[created.command.RequestID] = created
 	}
 	created.body = created.command.AppendTo(nil)

@@ -184,6 +184,8 @@ func (o *shardOracle) applyCommand(entry *logEntry) {
 	case write == nil:
 		o.applyPaymentCommand(&request, &result, index)
 		return
+	case write.dated != nil && o.followDatedWrite(write, entry, &result):
+		return
 	case request.Kind == command.Resolve:
 		o.applyResolve(write, &result)
 		return

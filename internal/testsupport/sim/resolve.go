@@ -12,6 +12,7 @@ func (c *cluster) sendResolve(write *operation) {
 		return
 	}
 	resolve := command.Command{Kind: command.Resolve, RequestID: write.command.RequestID, Flags: write.command.Flags}
+	resolve.FirstSentMs = write.command.FirstSentMs
 	c.sendOperation(c.newCheckedOperation(write.key, resolve, func(result *command.Result) {
 		if !slices.Contains(write.resolvedOutcomes, result.GetResolveOutcome()) {
 			failf("a Resolve of request %v was answered with %s, and its entries gave %v", write.command.RequestID, result.GetResolveOutcome(), write.resolvedOutcomes)

@@ -101,6 +101,8 @@ func drawScenario(random *rand.Rand) scenario {
 	if s.paymentInterval = pick(random, 0, 0, 0, 10*millisecond, 50*millisecond); s.paymentInterval > 0 {
 		s.snapshotInterval = pick(random, 100*millisecond, 500*millisecond)
 		s.dataShardCount, s.keyCount, s.settings.IdempotencyRetention = pick(random, 1, 2, 2), max(s.keyCount, 2), idempotencyRetention
+	} else {
+		s.settings.IdempotencyRetention = datedWriteRetention
 	}
 	s.routerCount = pick(random, 1, 2, 3)
 	s.nodeCount = s.settings.ReplicaCount + pick(random, 0, 0, 1) + s.spareCount

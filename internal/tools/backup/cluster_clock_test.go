@@ -31,13 +31,3 @@ func TestClockOffsetFollowsMajorityOfNodes(t *testing.T) {
 		t.Errorf("the offset is %v, expected %v", offset, expected)
 	}
 }
-
-func TestRestoreIgnoresDateOfBackupFromFastClock(t *testing.T) {
-	now := time.Now().Truncate(time.Millisecond)
-	dated := &Backup{Manifest: &Manifest{FinishedAt: now.Add(24 * time.Hour), Shards: []ShardFile{{RequestHorizonMs: now.UnixMilli()}}}}
-	if horizon, err := dated.FindRequestHorizon(RestoreOptions{}); err != nil || !horizon.Equal(now) {
-		t.Errorf("the horizon is %v with error %v, expected %v", horizon, err, now)
-	}
-	_, err := dated.FindRequestHorizon(RestoreOptions{ClockOffset: -time.Hour})
-	requireErrorText(t, err, "request IDs dated up to")
-}

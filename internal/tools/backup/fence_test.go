@@ -23,20 +23,20 @@ func TestVersionFloorExceedsVersionsIssuedAfterBackup(t *testing.T) {
 	}
 }
 
-func TestRestoreWaitsOnlyForRequestIDsThatCorrectClocksAdmit(t *testing.T) {
-	now := time.Now().Truncate(time.Millisecond)
-	findHorizon := func(lead time.Duration, options RestoreOptions) (time.Time, error) {
-		manifest := &Manifest{FinishedAt: now, Shards: []ShardFile{{}, {RequestHorizonMs: now.Add(lead).UnixMilli()}}}
-		return (&Backup{Manifest: manifest}).FindRequestHorizon(options)
+func TestRestoreNamesFutureRequestIDsOfOldBackup(t *testing.T) {
+	now := time.Now()
+	describeRefusals := func(lead time.Duration) string {
+		// The manifest's dates are those of the machine that made the backup, so they must not count.
+		manifest := &Manifest{FinishedAt: now.Add(24 * time.Hour), Shards: []ShardFile{{}, {RequestHorizonMs: now.Add(lead).UnixMilli()}}}
+		return (&Backup{Manifest: manifest, shards: make([]verifiedShard, 2)}).DescribeRefusedRequestIDs(now)
 	}
-	if horizon, err := findHorizon(10*time.Minute, RestoreOptions{}); err != nil || horizon.Sub(now) != 10*time.Minute {
-		t.Errorf("the horizon is %v ahead with error %v, expected 10m", horizon.Sub(now), err)
+	note := describeRefusals(time.Second)
+	if note != "" {
+		t.Errorf("the note is %q, expected none", note)
 	}
 	const year = 365 * 24 * time.Hour
-	if _, err := findHorizon(year, RestoreOptions{}); err == nil || !strings.Contains(err.Error(), now.Add(year).UTC().Format(time.DateOnly)) {
-		t.Errorf("the error is %v, expected it to name the date of the request ID", err)
-	}
-	if horizon, err := findHorizon(year, RestoreOptions{IgnoresFutureRequestIDs: true}); err != nil || horizon.Sub(now) != maxHorizonWait {
-		t.Errorf("the horizon is %v ahead with error %v, expected %v", horizon.Sub(now), err, maxHorizonWait)
+	note = describeRefusals(year)
+	if !strings.Contains(note, "UUIDv7 until "+now.Add(year).UTC().Format(time.DateOnly)) {
+		t.Errorf("the note is %q, expected it to name the UUID version and the date", note)
 	}
 }

@@ -41,7 +41,7 @@ func (c Cluster) GetTime() time.Time { return time.Now().Add(c.ClockOffset) }
 
 // NewRequestID returns an ID with the cluster's time.
 func (c Cluster) NewRequestID() command.RequestID {
-	return command.BuildRequestID(c.GetTime().UnixMilli(), rand.Uint64(), rand.Uint64())
+	return command.BuildRequestID(c.GetTime().UnixMilli(), rand.Uint64(), rand.Uint64()).ConvertFor(c.Router.GetMap().ProtocolVersion)
 }
 
 // Progress reports the completed part of a phase, from 0 to 1. It may be called concurrently.

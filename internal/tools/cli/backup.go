@@ -141,8 +141,6 @@ Idempotency keys and holds carry over, and the transfers in flight are finished.
 	flags := addBulkFlags(command)
 	flags.addMaxInFlightFlag(command)
 	var options backup.RestoreOptions
-	// It is off because the request IDs lose their protection against a second application; see journal/backup.md.
-	command.Flags().BoolVar(&options.IgnoresFutureRequestIDs, "ignore-future-request-ids", false, "restore a backup that has request IDs dated too far ahead to wait for")
 	// It lets a restore lower the retention. It is off because a later resend then applies again; see journal/k53-restore-into-shorter-retention.md.
 	command.Flags().BoolVar(&options.AcceptsShorterRetention, "accept-shorter-retention", false, "restore into a cluster that forgets idempotency keys earlier than the backup's cluster")
 	// It recovers the only copy of a cluster. It is off because the balances are then wrong; see journal/snapshot.md.
@@ -166,13 +164,11 @@ Idempotency keys and holds carry over, and the transfers in flight are finished.
 		if progress.endLine(); verified.HasUnknownRetention() {
 			command.PrintErrln("note: this backup does not record its cluster's --idempotency-retention; the new cluster's must be at least as long")
 		}
+		note := verified.DescribeRefusedRequestIDs(time.Now())
+		if note != "" {
+			command.PrintErrln("note:", note)
+		}
 		if *isDryRun {
-			horizon, err := verified.FindRequestHorizon(options)
-			if err != nil {
-				return err
-			} else if time.Now().Before(horizon) {
-				command.PrintErrf("note: a restore waits until %s, the time of the newest request ID\n", horizon.Format(time.DateTime))
-			}
 			return printBackupResult(command, "verified", verified.Manifest)
 		}
 		status := "restored"

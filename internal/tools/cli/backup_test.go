@@ -59,10 +59,10 @@ func TestBackupAndRestore(t *testing.T) {
 	}()
 	acknowledged, err := oldStore.Add(t.Context(), increment)
 	failOnError(t, err)
-	// This client's clock is ahead, so the restore must wait before it sets the horizon.
-	fastID := command.BuildRequestID(time.Now().Add(8*time.Second).UnixMilli(), 1, 2)
+	// This client's clock is ahead, so the backup must have the outcome.
+	fastID := command.BuildRequestID(time.Now().Add(9*time.Minute).UnixMilli(), 1, 2)
 	fromFastClock := client.AddRequest{Key: "counter", Delta: 1, RequestID: client.RequestID(fastID)}
-	_, err = oldStore.Add(t.Context(), fromFastClock)
+	fastResult, err := oldStore.Add(t.Context(), fromFastClock)
 	failOnError(t, err)
 	directory := filepath.Join(t.TempDir(), "backup")
 	if result := runJSONCommand[backupResult](t, exitSuccess, "backup", directory); result.KeyCount != bulkRowCount+1 {
@@ -96,10 +96,12 @@ func TestBackupAndRestore(t *testing.T) {
 	restoredCounter, err := newStore.Get(t.Context(), "counter")
 	failOnError(t, err)
 	increment.RequestID = beforeBackup.RequestID
-	for _, request := range []client.AddRequest{fromFastClock, increment} {
-		if _, err := newStore.Add(t.Context(), request); !errors.Is(err, client.ErrFailedPrecondition) {
-			t.Errorf("request %v from before the backup returned %v, expected failed_precondition", request.RequestID, err)
-		}
+	if _, err := newStore.Add(t.Context(), increment); !errors.Is(err, client.ErrFailedPrecondition) {
+		t.Errorf("a request from before the backup returned %v, expected failed_precondition", err)
+	}
+	repeated, err := newStore.Add(t.Context(), fromFastClock)
+	if err != nil || repeated.Balance != fastResult.Balance {
+		t.Errorf("the request from a fast clock returned %+v, %v; expected its first outcome %+v", repeated, err, fastResult)
 	}
 	if counter, err := newStore.Get(t.Context(), "counter"); err != nil || counter.Version != restoredCounter.Version {
 		t.Errorf("after the refused requests, counter has version %d with error %v, expected %d", counter.Version, err, restoredCounter.Version)

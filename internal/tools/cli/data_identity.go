@@ -9,12 +9,16 @@ import (
 	"github.com/spf13/cobra"
 
 	"bunting.example/wqkv/client"
+	"bunting.example/wqkv/internal/base/protocol"
+	"bunting.example/wqkv/internal/core/command"
 )
 
 // writeIdentity has one of its fields set.
 type writeIdentity struct {
 	RequestID      client.RequestID
 	IdempotencyKey string
+	// isGenerated means that the user has passed no identity.
+	isGenerated bool
 }
 
 // jsonIdentity is a writeIdentity in JSON, whose strings cannot contain invalid UTF-8.
@@ -42,6 +46,14 @@ func (i writeIdentity) formatFlag() string {
 	return "--idempotency-key=" + shellescape.Quote(i.IdempotencyKey)
 }
 
+func generateRequestID(isVersion8 bool) client.RequestID {
+	id := command.NewRequestID()
+	if isVersion8 {
+		id = id.ConvertFor(protocol.Version5)
+	}
+	return client.RequestID(id)
+}
+
 // writeError carries the identity of a failed write to the JSON report.
 type writeError struct {
 	error
@@ -67,13 +79,13 @@ func addIdentityFlags(command *cobra.Command, requestIDUsage, idempotencyKeyUsag
 }
 
 func addWriteFlags(command *cobra.Command) *writeFlags {
-	return addIdentityFlags(command, "`UUIDv7` of the write; a repeat returns the first outcome (default: a new one)",
+	return addIdentityFlags(command, "`UUID` of the write; a repeat returns the first outcome (default: a new one)",
 		"any `text` of up to 255 bytes in place of --request-id; it is remembered for idempotency_retention")
 }
 
 // addEarlierWriteFlags requires the identity of the write that subject describes.
 func addEarlierWriteFlags(command *cobra.Command, subject string) *writeFlags {
-	flags := addIdentityFlags(command, "`UUIDv7` of the "+subject, "idempotency `key` of the "+subject)
+	flags := addIdentityFlags(command, "`UUID` of the "+subject, "idempotency `key` of the "+subject)
 	command.MarkFlagsOneRequired("request-id", "idempotency-key")
 	flags.namesEarlierWrite = true
 	return flags
@@ -86,25 +98,25 @@ func (f *writeFlags) readIdentity(command *cobra.Command) (id writeIdentity, err
 		id.RequestID, err = client.ParseRequestID(f.requestID)
 	case !command.Flags().Changed("idempotency-key"):
 		id.RequestID = client.NewRequestID()
+		id.isGenerated = true
 	}
 	id.IdempotencyKey = f.idempotencyKey
 	return id, err
 }
 
 // explainFailure adds to the error of a write its identity, and how to settle it.
-func (f *writeFlags) explainFailure(command *cobra.Command, id writeIdentity, err error) error {
-	isGenerated := id.IdempotencyKey == "" && !command.Flags().Changed("request-id")
+func (f *writeFlags) explainFailure(id writeIdentity, err error) error {
 	advice := "repeat the command with " + id.formatFlag()
 	if f.namesEarlierWrite {
 		advice = "repeat the command"
-	} else if isGenerated { // resolve compares no arguments, so for a reused identity it reports the other write
+	} else if id.isGenerated { // resolve compares no arguments, so for a reused identity it reports the other write
 		advice = "run `wqkv resolve` or " + advice
 	}
 	isRefusal := errors.Is(err, client.ErrUnavailable) || errors.Is(err, client.ErrResourceExhausted)
 	switch {
 	case errors.Is(err, client.ErrUnknown):
 		err = fmt.Errorf("%w\nTo learn the outcome, %s", err, advice)
-	case isRefusal && !isGenerated:
+	case isRefusal && !id.isGenerated:
 		err = fmt.Errorf("%w\nThis attempt had no effect; an earlier one may have been applied. To learn the outcome, %s", err, advice)
 	}
 	return writeError{err, id}

@@ -36,12 +36,15 @@ func (f *writeFlags) runWrite(
 	}
 	store, err := f.openClient(command.Context())
 	if err != nil {
-		return f.explainFailure(command, id, err)
+		return f.explainFailure(id, err)
 	}
 	defer store.Close()
+	if id.isGenerated {
+		id.RequestID = store.NewRequestID() // its UUID version depends on the cluster
+	}
 	result, err := write(command.Context(), store, id)
 	if err != nil {
-		return f.explainFailure(command, id, err)
+		return f.explainFailure(id, err)
 	}
 	report := jsonWriteResult{Applied: result.Applied, Reason: result.Reason, Version: result.Version, jsonIdentity: id.convertToJSON()}
 	addDetails(result, &report)
@@ -66,7 +69,7 @@ func (f *writeFlags) runWrite(
 	case err != nil:
 		// The caller lacks the result, as after a lost response, and must not repeat the write with a new identity.
 		message := fmt.Sprintf("the result (applied: %t) was not printed: %v", result.Applied, err)
-		return f.explainFailure(command, id, &client.Error{Class: client.ErrUnknown, Message: message})
+		return f.explainFailure(id, &client.Error{Class: client.ErrUnknown, Message: message})
 	case !result.Applied:
 		return rejectionError{fmt.Errorf("%s rejected: %s", command.Name(), result.Reason)}
 	}
@@ -213,10 +216,13 @@ func newRequestIDCommand() *cobra.Command {
 		Example: `  id=$(wqkv request-id)
   wqkv add account/1 -30 --request-id "$id"`,
 		Args: cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error {
-			id := client.NewRequestID()
-			return printResult(command, map[string]client.RequestID{"request_id": id}, func(output io.Writer) { fmt.Fprintln(output, id) })
-		},
+	}
+	// It gives an ID that no restore of an old backup refuses. It is off because a cluster below protocol version 5
+	// refuses that ID; see journal/k5-request-ids-around-a-restore.md.
+	isVersion8 := command.Flags().Bool("v8", false, "print a UUIDv8 instead of a UUIDv7; it needs protocol version 5")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		id := generateRequestID(*isVersion8)
+		return printResult(command, map[string]client.RequestID{"request_id": id}, func(output io.Writer) { fmt.Fprintln(output, id) })
 	}
 	// A script can then pass the same flags to every data command.
 	addClientFlags(command)

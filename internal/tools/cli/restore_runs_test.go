@@ -57,40 +57,6 @@ func TestRestoreRuns(t *testing.T) {
 		requireSubstring(t, runCommand(t, exitSuccess, "add", "account/1", "1").stdout, "101")
 	})
 
-	// Beyond a day, the new cluster's writes with idempotency keys must stay cancelable.
-	for lead, expectedForKey := range map[time.Duration]string{time.Hour: "expired", 48 * time.Hour: "canceled"} {
-		t.Run("ignored request IDs "+lead.String()+" ahead", func(t *testing.T) {
-			cluster := startClosedCluster(t, &wqkvv1.ClusterSettings{})
-			verified, err := backup.Open(t.Context(), directory, ignoreProgress)
-			failOnError(t, err)
-			verified.Manifest.FinishedAt, verified.Manifest.Shards[0].RequestHorizonMs = time.Now().Add(-time.Hour), time.Now().Add(lead).UnixMilli()
-			_, err = verified.Restore(t.Context(), cluster, backup.RestoreOptions{IgnoresFutureRequestIDs: true})
-			failOnError(t, err)
-			// This request ID is past the horizon that a Fence sets. It is at the limit of admission, so a node may refuse it at first.
-			resolve := &command.Command{Kind: command.Resolve, Key: []byte("account/1"), RequestID: command.BuildRequestID(time.Now().Add(command.MaxRequestIDLead).UnixMilli(), 0, 1)}
-			shard := cluster.Router.GetMap().FindShard(command.HashKey(resolve.Key))
-			result, err := cluster.Router.DoOnShard(t.Context(), shard, resolve)
-			for deadline := time.Now().Add(time.Minute); err != nil && time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {
-				result, err = cluster.Router.DoOnShard(t.Context(), shard, resolve)
-			}
-			if failOnError(t, err); result.GetResolveOutcome() != "expired" {
-				t.Errorf("Resolve of the request ID returned %+v, expected expired", result)
-			}
-			resolve.FirstSentMs = resolve.RequestID.UnixMilli()
-			failOnError(t, resolve.SetIdempotencyKey("new"))
-			result, err = cluster.Router.DoOnShard(t.Context(), shard, resolve)
-			if failOnError(t, err); result.GetResolveOutcome() != expectedForKey {
-				t.Errorf("Resolve of the idempotency key returned %+v, expected %s", result, expectedForKey)
-			}
-			runCommand(t, exitSuccess, "add", "account/1", "1")
-
-			// A backup of this cluster lacks the same outcomes.
-			secondDirectory := filepath.Join(t.TempDir(), "backup")
-			runCommand(t, exitSuccess, "backup", secondDirectory)
-			requireSubstring(t, runCommand(t, exitFailure, "restore", secondDirectory, "--dry-run").stderr, "--ignore-future-request-ids")
-		})
-	}
-
 	t.Run("overtaken run", func(t *testing.T) {
 		cluster := startClosedCluster(t, &wqkvv1.ClusterSettings{})
 		var once sync.Once

@@ -1,0 +1,31 @@
+# Every identity has a timestamp
+
+**Problem.** A resend after `idempotency_retention` paid twice, since a forgotten key equals a new one. `Resolve` trusted a `first_sent_at` that no record had seen. And as the horizon of forgotten keys came from the nodes' clocks,
+keys [could not expire without an agreed time](k88-expiry-with-dead-peers.md). Request IDs have none of these faults, because they carry their time.
+
+**Design.** A keyed write may carry `first_sent_at`. Each generation of the idempotency table keeps the latest timestamp among its records, and the horizon rises above that when the generation goes.
+A write without a record is refused below the horizon, and the same comparison decides `canceled` against `expired`. The rule reads no clock. It needs one number per generation and none per record, so it also fits outcomes in files.
+A dated write costs 8 bytes more in the log: 2 for the long header and 6 for the time. Nothing was timed.
+
+| Question | Choice | Other options |
+|---|---|---|
+| Is the time part of the fingerprint? | No. A resend with another time gets the first outcome while that is stored | Refusing it as reused would expose a caller that passes the present time on each retry. But it would also refuse a time that a database has rounded, and the resend of a write from before the caller's upgrade |
+| A later time than the write's own | The horizon also covers the generation's seal, so any time up to the write's arrival is safe if the nodes' clocks were right | No check can notice a time after the arrival |
+| A timestamp from the future | Its generation is deferred until the wall clock has passed it by the retention. Later generations expire past it | Removing it on time raises the horizon into the future, and refuses every dated write until then. Making the later generations wait lets one jump of 10 s stop all expiry for a year |
+| Too many deferred generations | At 192, the one with the lowest timestamp goes | Without a bound, slow clocks would keep every key |
+| Keys without a time, while the clocks disagree | They expire after twice the retention, and nothing is canceled until the clocks agree | Keeping them fills the memory. Dating them by the live clocks cancels applied writes |
+| A write that is older than the retention, but above the horizon | It applies, since it is provably new | Refusing it by the clock would add refusals and no safety |
+| A cluster below version 5 | A dated write is refused | Dropping the time would silently withdraw the guarantee |
+
+**Two mistakes in the first design,** both found on paper.
+
+- It noted a hold's timestamp in the generation of its opening, and stored nothing in the hold. The hold's record is filed later, at its closing. With the first generation deferred, that record would go while the horizon was still below it.
+  So holds and transfers in transit keep the time, in the field that otherwise has the request ID's.
+- A `Capture` is recorded when it settles, which can be one generation after its hold. With the hold's generation deferred, the shard would find the hold and no closing, and say `hold_not_found`. So a closing stays while its hold's record is deferred.
+
+**Backups** have the horizon and the latest timestamp of each shard, and no timestamp per record. Every restored generation gets that latest one, so once a cluster has dated writes, its restored keys stay until one retention after the backup.
+The `restore` of `ef65440` sends neither. A shard then refuses every first send up to 10 minutes after the restore.
+
+**Checks.** `TestNoScheduleOfClocksAppliesTwiceOrCancelsFalsely` runs 300 seeded schedules of resends, closings, wrong clocks, reloads and restores. Simulator runs without payments have a retention of 1 s and resend dated writes after it. Eight mutants cover the rules above.
+
+**Open.** A write without `first_sent_at` still counts as new after the retention. Requiring the field would break every program that uses idempotency keys, so that check is written and switched off until the retention can be unlimited.

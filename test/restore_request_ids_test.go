@@ -1,0 +1,53 @@
+package test
+
+import (
+	"errors"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"bunting.example/wqkv/client"
+	"bunting.example/wqkv/internal/core/command"
+)
+
+// depositFromFastClock applies a deposit of 100 whose request ID is nine minutes ahead, and returns it.
+func (c *testCluster) depositFromFastClock() client.AddRequest {
+	requestID := command.BuildRequestID(time.Now().Add(9*time.Minute).UnixMilli(), 0, 1)
+	deposit := client.AddRequest{Key: "account/1", Delta: 100, Create: true, RequestID: client.RequestID(requestID)}
+	_, err := c.openClient().Add(c.t.Context(), deposit)
+	requireNoError(c.t, err)
+	return deposit
+}
+
+func expectNewBalance(t *testing.T, kv *client.Client, add client.AddRequest, expected int64) {
+	t.Helper()
+	result, err := kv.Add(t.Context(), add)
+	if err != nil || !result.Applied || result.Balance != expected {
+		t.Errorf("%+v returned %+v, %v; expected the balance %d", add, result, err, expected)
+	}
+}
+
+func TestRestoreOfReleasedBackupRefusesResendAndAppliesNewWrites(t *testing.T) {
+	old := startReleasedCluster(t, 5, 5)
+	deposit := old.depositFromFastClock()
+	directory := filepath.Join(old.directory, "backup")
+	output, exitCode := old.runReleasedCommand("backup", directory, "--endpoints", old.Endpoints[0])
+	if exitCode != 0 {
+		t.Fatalf("the backup has the exit code %d: %s", exitCode, output)
+	}
+
+	old.Config.BinaryPath = binaryPath
+	restored := old.startRestoreTarget(old.Nodes...)
+	output, exitCode = restored.runBinary("restore", directory, "--endpoints", restored.Endpoints[0])
+	if exitCode != 0 || !strings.Contains(output, "refuses every UUIDv7 until") {
+		t.Fatalf("the restore has the exit code %d and printed %q, expected 0 and a note on UUIDv7", exitCode, output)
+	}
+	kv := restored.openClient()
+	if _, err := kv.Add(t.Context(), deposit); !errors.Is(err, client.ErrFailedPrecondition) {
+		t.Errorf("the resend returned %v, expected %v", err, client.ErrFailedPrecondition)
+	}
+	expectNewBalance(t, kv, client.AddRequest{Key: deposit.Key, Delta: 1}, 101)
+	requireNoError(t, restored.runCommand("add", deposit.Key, "1"))
+	expectNewBalance(t, kv, client.AddRequest{Key: deposit.Key, Delta: 1, RequestID: kv.NewRequestID()}, 103)
+}
