@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -9,12 +10,14 @@ import (
 	"strings"
 	"time"
 
+	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
-	"bunting.example/wqkv/api/wqkv/v1/wqkvv1connect"
 	"bunting.example/wqkv/internal/daemon/fault"
 )
 
@@ -66,7 +69,7 @@ func newFaultCommand() *cobra.Command {
 		Use:   "fault NODE...",
 		Short: "Stall a node, or delay, limit or drop what it sends or flushes",
 		Long: "Inject faults into nodes that run with --enable-fault-injection, as the nodes of 'wqkv dev' do.\n" +
-			"Each call replaces all of a node's faults. A restart clears them.",
+			"Each call replaces all faults of the named nodes, at the same time. A restart clears them.",
 		Example: `  wqkv fault n3 --network-delay 800ms
   wqkv fault n3 --stall 20 --stall-duration 10ms-100ms
   wqkv fault n3 --loss 3 --late-flushes 10
@@ -88,10 +91,8 @@ func newFaultCommand() *cobra.Command {
 				return err
 			}
 		}
-		for _, request.Node = range nodes {
-			if _, err := callAdmin(ctx, flags.clientFlags, wqkvv1connect.AdminClient.SetFault, request); err != nil {
-				return err
-			}
+		if err := flags.setFaults(ctx, nodes); err != nil {
+			return err
 		}
 		request.Node = strings.Join(nodes, ",")
 		return printResult(command, request, func(output io.Writer) {
@@ -103,6 +104,41 @@ func newFaultCommand() *cobra.Command {
 		})
 	}
 	return command
+}
+
+// setFaults sets the faults of all nodes concurrently, so that no vote moves between their onsets.
+// One endpoint forwards the requests. Its own fault would delay them, so that follows their replies.
+func (f *faultFlags) setFaults(ctx context.Context, nodes []string) error {
+	admin, err := f.openAdmin(ctx, f.endpoints)
+	if err != nil {
+		return err
+	}
+	infoContext, cancel := context.WithTimeout(ctx, f.timeout)
+	defer cancel()
+	info, err := admin.GetNodeInfo(infoContext, connect.NewRequest(&wqkvv1.GetNodeInfoRequest{}))
+	if err != nil {
+		return err
+	}
+	setFault := func(node string) error {
+		ctx, cancel := context.WithTimeout(ctx, f.timeout)
+		defer cancel()
+		request := proto.CloneOf(&f.request)
+		request.Node = node
+		_, err := admin.SetFault(ctx, connect.NewRequest(request))
+		return err
+	}
+	endpointName := info.Msg.Name
+	var forwarded errgroup.Group
+	for _, node := range nodes {
+		if node != endpointName {
+			forwarded.Go(func() error { return setFault(node) })
+		}
+	}
+	err = forwarded.Wait()
+	if slices.Contains(nodes, endpointName) {
+		err = cmp.Or(err, setFault(endpointName))
+	}
+	return err
 }
 
 func listSetFlags(flags *pflag.FlagSet) (settings []string) {

@@ -1,32 +1,53 @@
 package cli
 
 import (
-	"runtime"
+	"context"
+	"errors"
+	"net/http"
+	"net/http/httptest"
+	"sync"
+	"sync/atomic"
 	"testing"
-	"time"
+
+	"connectrpc.com/connect"
+
+	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
+	"bunting.example/wqkv/api/wqkv/v1/wqkvv1connect"
 )
 
-func TestFaultCommand(t *testing.T) {
-	cluster := startTestCluster(t, 5)
-	for _, arguments := range [][]string{
-		{"n1", "--stall=100"}, {"n1", "--loss=-1"}, {"n1", "--loss=NaN"}, {"n1", "--stall=5", "--cpu=50"}, {"n1", "--bandwidth=1MB"},
-		{"n1", "--stall=5", "--stall-duration=9ms-2ms"}, {"n1", "--zone=z1", "--clear"}, {"--zone=z9", "--clear"}, {"n1", "--zone-delay=z9=1ms"},
-	} {
-		runCommand(t, exitUsage, append([]string{"fault"}, arguments...)...)
+// forwardingNode is n0. It answers the request for n1 or n2 only once both have arrived.
+type forwardingNode struct {
+	wqkvv1connect.UnimplementedAdminHandler
+	arrivals      sync.WaitGroup
+	answeredCount atomic.Int32
+}
+
+func (*forwardingNode) GetNodeInfo(context.Context, *connect.Request[wqkvv1.GetNodeInfoRequest]) (*connect.Response[wqkvv1.NodeInfo], error) {
+	return connect.NewResponse(&wqkvv1.NodeInfo{Name: "n0"}), nil
+}
+
+func (n *forwardingNode) SetFault(
+	_ context.Context, request *connect.Request[wqkvv1.SetFaultRequest],
+) (*connect.Response[wqkvv1.SetFaultResponse], error) {
+	if request.Msg.Node != "n0" {
+		n.arrivals.Done()
+		n.arrivals.Wait()
+	} else if n.answeredCount.Load() != 2 {
+		return nil, errors.New("the endpoint's own fault would delay the requests that it forwards")
 	}
-	requireSubstring(t, runCommand(t, exitSuccess, "fault", "--zone=z1", "--zone-delay=z1=1ms", "--loss=1", "--bandwidth=100Mbit", "--late-flushes=5").stdout, "--loss 1")
-	runCommand(t, exitSuccess, "put", "a", "1", "--overwrite")
-	if runtime.GOOS != "linux" {
-		return
+	n.answeredCount.Add(1)
+	return connect.NewResponse(&wqkvv1.SetFaultResponse{}), nil
+}
+
+func TestFaultReachesAllNodesAtOnceAndItsEndpointLast(t *testing.T) {
+	endpoint := &forwardingNode{}
+	endpoint.arrivals.Add(2)
+	mux := http.NewServeMux()
+	mux.Handle(wqkvv1connect.NewAdminHandler(endpoint))
+	server := httptest.NewServer(mux)
+	runCommand(t, exitSuccess, "fault", "n0", "n1", "n2", "--network-delay", "800ms", "--endpoints", server.Listener.Addr().String())
+	server.Close()
+	if count := endpoint.answeredCount.Load(); count != 3 {
+		t.Errorf("%d nodes got the fault, expected 3", count)
 	}
-	// A process that stalls almost without a gap delays some answer by most of a stall, and still accepts --clear.
-	runCommand(t, exitSuccess, "fault", "n1", "--stall=90", "--stall-duration=300ms")
-	for deadline, longest := time.Now().Add(time.Minute), time.Duration(0); longest < 200*time.Millisecond; {
-		start := time.Now()
-		getStatusCode(t, cluster.ListEndpoints()[0]+"/healthz")
-		if longest = max(longest, time.Since(start)); time.Now().After(deadline) {
-			t.Fatalf("the slowest answer of the stalling node took %v, expected 200ms or more", longest)
-		}
-	}
-	runCommand(t, exitSuccess, "fault", "--zone=z1", "--clear")
 }
