@@ -79,7 +79,7 @@ func parseOptions() *options {
 	isList := pflag.Bool("list", false, "list the cases")
 	pflag.Parse()
 	if *isList {
-		for _, listed := range slices.Concat(scenarios, tailScenarios) {
+		for _, listed := range listScenarios() {
 			fmt.Printf("%-20s %s\n", listed.name, listed.description)
 		}
 		os.Exit(0)
@@ -90,12 +90,17 @@ func parseOptions() *options {
 	return o
 }
 
+func listScenarios() []scenario { return slices.Concat(scenarios, listOnsetScenarios(), tailScenarios) }
+
 // selectScenarios returns the cases that match a name or a pattern such as "stall-*". The name "tail" is a group.
 func selectScenarios(patterns []string) (selected []scenario, err error) {
 	for _, pattern := range patterns {
 		count := len(selected)
-		for index, candidate := range slices.Concat(scenarios, tailScenarios) {
-			if isMatch, _ := path.Match(pattern, candidate.name); isMatch || pattern == "tail" && index >= len(scenarios) {
+		if pattern == "tail" {
+			selected = append(selected, tailScenarios...)
+		}
+		for _, candidate := range listScenarios() {
+			if isMatch, _ := path.Match(pattern, candidate.name); isMatch {
 				selected = append(selected, candidate)
 			}
 		}

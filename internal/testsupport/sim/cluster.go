@@ -23,7 +23,7 @@ const (
 )
 
 // nodeSet is a bit mask over cluster.nodes.
-type nodeSet uint32
+type nodeSet uint64
 
 func (s nodeSet) has(n *node) bool { return s&n.bit != 0 }
 

@@ -70,13 +70,18 @@ func (c *cluster) newLoadGroup(name string, pattern Pattern, routerCount int, ti
 	for index := range routerCount {
 		g.routers = append(g.routers, c.newRouter(c.nodes[index%len(c.nodes)], nil, time.Minute))
 	}
+	g.createAccounts(name, accountsPerGroup)
+	return g
+}
+
+func (g *loadGroup) createAccounts(prefix string, count int) {
 	var deposits []*loadOperation
-	for index := range accountsPerGroup {
-		g.accounts = append(g.accounts, &account{name: fmt.Appendf(nil, "%s/%d", name, index)})
-		deposits = append(deposits, g.buildAdd(g.accounts[index], initialBalance))
+	for index := range count {
+		created := &account{name: fmt.Appendf(nil, "%s/%d", prefix, index)}
+		g.accounts = append(g.accounts, created)
+		deposits = append(deposits, g.buildAdd(created, initialBalance))
 	}
 	g.settleOperations(deposits)
-	return g
 }
 
 func (g *loadGroup) buildWrite(request command.Command, target, destination *account) *loadOperation {
@@ -150,11 +155,15 @@ func (g *loadGroup) startCall(onEnd func()) {
 
 // startOpenLoop starts calls as a Poisson process, for duration from now.
 func (g *loadGroup) startOpenLoop(rate float64, duration time.Duration) {
-	c, endAt := g.cluster, g.cluster.now+duration
+	g.cluster.startPoissonProcess(rate, duration, func() { g.startCall(func() {}) })
+}
+
+func (c *cluster) startPoissonProcess(rate float64, duration time.Duration, startCall func()) {
+	endAt := c.now + duration
 	var scheduleCall func()
 	scheduleCall = func() {
 		if delay := time.Duration(c.random.ExpFloat64() * float64(time.Second) / rate); c.now+delay < endAt {
-			c.schedule(delay, func() { g.startCall(func() {}); scheduleCall() })
+			c.schedule(delay, func() { startCall(); scheduleCall() })
 		}
 	}
 	scheduleCall()

@@ -1,0 +1,128 @@
+package sim
+
+import (
+	"io"
+	"slices"
+	"time"
+
+	"bunting.example/wqkv/internal/base/protocol"
+	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/testsupport/onset"
+)
+
+const (
+	onsetTimeout = 5 * time.Second
+	// onsetHealthyDuration of load precedes the onset. Its last second is not part of the healthy reference.
+	onsetHealthyDuration = 3 * time.Second
+	onsetAccountsPerNode = 200
+)
+
+// OnsetConfig describes one run of an onset.Case. The same config always gives the same report.
+type OnsetConfig struct {
+	onset.Case
+	Seed uint64
+	// Seconds of load follow the onset.
+	Seconds int
+	// ShardsPerNode and RatePerNode, in operations per second, scale with the case.
+	ShardsPerNode int
+	RatePerNode   float64
+	// Spread bounds the random time between the onset and that of each slow node.
+	Spread time.Duration
+	// ProtocolVersion is zero for the latest.
+	ProtocolVersion protocol.Version
+	// HasFixedVotes turns reweighting off.
+	HasFixedVotes bool
+	// Trace, if set, receives the events from the onset on.
+	Trace io.Writer
+}
+
+// NewOnsetConfig returns a run with the default timeout and the operations of the wallet workload.
+func NewOnsetConfig(selected onset.Case, seed uint64) OnsetConfig {
+	return OnsetConfig{Case: selected, Seed: seed, Seconds: onset.WindowSeconds, ShardsPerNode: 8, RatePerNode: 400, Spread: 2 * millisecond}
+}
+
+// OnsetReport is the result of RunOnset. A failed call counts with its duration.
+type OnsetReport struct {
+	onset.Exposure
+	HealthyWriteP99, HealthyWriteP999 time.Duration
+	// WriteP99, WriteP999 and ReadP999 cover the calls that started after the onset.
+	WriteP99, WriteP999, ReadP999 time.Duration
+	WriteP999BySecond             []time.Duration
+	LongestCall                   time.Duration
+	HealthySecond, FailedCount    int
+	Healthy, Faulty               Changes
+}
+
+// RunOnset returns an error for a wrong answer, or if the cluster does not answer after the load.
+func RunOnset(config OnsetConfig) (report OnsetReport, err error) {
+	c := newCluster(config.Seed, nil)
+	s := buildProductionScenario(config.NodeCount, 6, config.ShardsPerNode*config.NodeCount)
+	s.zoneCount = onset.ZoneCount
+	s.isOracleOff = true
+	s.protocolVersion = config.ProtocolVersion
+	s.options.Mechanisms.MoveVotes = !config.HasFixedVotes
+	err = c.catchViolation(func() {
+		c.start(s)
+		c.runFor(2 * time.Second)
+		wallet := c.newWalletLoad(onsetAccountsPerNode * config.NodeCount)
+		faultDuration := time.Duration(config.Seconds) * time.Second
+		c.startPoissonProcess(config.RatePerNode*float64(config.NodeCount), onsetHealthyDuration+faultDuration, wallet.startOperation)
+		watcher := changeWatcher{cluster: c, faultStarts: map[[2]int]time.Duration{}}
+		report.Healthy = watcher.runFor(onsetHealthyDuration)
+
+		onsetAt := c.now
+		c.trace = config.Trace
+		slowNodes := config.SelectSlowNodes(c.clusterMap)
+		report.Exposure = onset.MeasureExposure(c.clusterMap, slowNodes)
+		for _, id := range slowNodes {
+			c.schedule(c.drawDuration(config.Spread), func() { c.delayNode(c.findNode(id), config.DelaysDisks) })
+		}
+		report.Faulty = watcher.runFor(faultDuration)
+		wallet.verifyBalances()
+		report.summarizeCalls(wallet, onsetAt, config.Seconds)
+	})
+	return report, err
+}
+
+func (c *cluster) delayNode(delayed *node, delaysDisk bool) {
+	c.tracef("%s turns slow", delayed.name)
+	if delaysDisk {
+		delayed.diskDelay = onset.Delay
+	} else {
+		delayed.sendDelay = onset.Delay
+	}
+}
+
+func (r *OnsetReport) summarizeCalls(wallet *walletLoad, onsetAt time.Duration, seconds int) {
+	endAt := onsetAt + time.Duration(seconds)*time.Second
+	r.HealthyWriteP99 = findLatencyQuantile(wallet.writes, 0, onsetAt-time.Second, 0.99)
+	r.HealthyWriteP999 = findLatencyQuantile(wallet.writes, 0, onsetAt-time.Second, 0.999)
+	r.WriteP99 = findLatencyQuantile(wallet.writes, onsetAt, endAt, 0.99)
+	r.WriteP999 = findLatencyQuantile(wallet.writes, onsetAt, endAt, 0.999)
+	r.ReadP999 = findLatencyQuantile(wallet.reads, onsetAt, endAt, 0.999)
+	for from := onsetAt; from < endAt; from += time.Second {
+		r.WriteP999BySecond = append(r.WriteP999BySecond, findLatencyQuantile(wallet.writes, from, from+time.Second, 0.999))
+	}
+	r.HealthySecond = onset.FindHealthySecond(r.WriteP999BySecond, r.HealthyWriteP999)
+	for _, finished := range slices.Concat(wallet.reads, wallet.writes) {
+		r.LongestCall = max(r.LongestCall, finished.endedAt-finished.startedAt)
+		if finished.status != command.StatusOK {
+			r.FailedCount++
+		}
+	}
+}
+
+// findLatencyQuantile covers the calls that started in [from, to).
+func findLatencyQuantile(calls []call, from, to time.Duration, quantile float64) time.Duration {
+	var latencies []time.Duration
+	for _, finished := range calls {
+		if finished.startedAt >= from && finished.startedAt < to {
+			latencies = append(latencies, finished.endedAt-finished.startedAt)
+		}
+	}
+	if len(latencies) == 0 {
+		return 0
+	}
+	slices.Sort(latencies)
+	return latencies[int(quantile*float64(len(latencies)))]
+}
