@@ -79,9 +79,13 @@ func New(config Config) *Router {
 	}
 	r.batchQueue = &batchQueue{window: r.batchWindow, maxQueuedCalls: config.MaxInFlight, keyLimit: maxActiveBatchKeys}
 	r.ctx, r.cancel = context.WithCancel(context.Background())
-	r.core = core.New(core.Config{
+	coreConfig := core.Config{
 		MaxInFlight: config.MaxInFlight, IdleTimeout: config.IdleTimeout, DisableHedging: config.DisableHedging, Seed: rand.Uint64(),
-	}, coreHost{r})
+	}
+	if config.GetMap == nil { // a node's clock counts already, and must not refuse a Capture by itself
+		coreConfig.ReadUnixMs = func() int64 { return time.Now().UnixMilli() }
+	}
+	r.core = core.New(coreConfig, coreHost{r})
 	r.workers.Go(r.runTicks)
 	return r
 }

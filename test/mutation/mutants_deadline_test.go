@@ -17,5 +17,70 @@ func init() {
 			original: " - clock.bounds.UnconfirmedLag", replacement: "",
 			testPackage: "core/engine", testName: "TestUnconfirmedBoundIsNotInherited",
 		},
+		{
+			name: "capture_ignores_expires_at", file: "core/payment/expires_at.go",
+			original: "return l.expiresAtMs - now.LatestMs", replacement: "return 1",
+			testPackage: "core/engine", testName: "TestJumpOfAllClocksPastExpiresAtRefusesCaptureAndExpiresNothing",
+		},
+		{
+			name: "capture_ignores_second_latest_clock", file: "core/engine/wall_time.go",
+			original: "max(h.clock.upperBoundMs, h.clock.secondLatestMs)", replacement: "h.clock.upperBoundMs",
+			testPackage: "core/engine", testName: "TestTwoRightClocksPreventLateCaptureAfterPowerLoss",
+		},
+		{
+			name: "one_fast_clock_refuses_capture", file: "core/engine/wall_time.go",
+			original: "h.clock.secondLatestMs", replacement: "h.clock.fastestMs",
+			testPackage: "core/engine", testName: "TestOneFastClockRefusesNoCaptureAfterPowerLoss",
+		},
+		{
+			name: "capture_ignores_callers_clock", file: "core/shard/holds.go",
+			original: "closing.Capture.SentAtMs)", replacement: "0)",
+			testPackage: "core/engine", testName: "TestCallersClockCountsOnlyAfterOutage",
+		},
+		{
+			name: "callers_clock_is_logged", file: "core/shard/holds.go",
+			original: "closing.Capture.SentAtMs = 0", replacement: "",
+			testPackage: "core/engine", testName: "TestCallersClockCountsOnlyAfterOutage",
+		},
+		{
+			name: "outage_starts_no_epoch", file: "core/payment/clock.go",
+			original: "c.epoch++", replacement: "",
+			testPackage: "core/engine", testName: "TestTwoRightClocksPreventLateCaptureAfterPowerLoss",
+		},
+		{
+			name: "checkpoint_forgets_outage", file: "core/payment/view.go",
+			original: "open.epoch != s.clock.epoch", replacement: "false",
+			testPackage: "core/payment", testName: "TestSecondLatestClockCountsOnlyAfterOutage",
+		},
+		{
+			name: "backup_omits_expires_at", file: "core/payment/hold_records.go",
+			original: "restarted.expiresAtMs = limit.expiresAtMs", replacement: "",
+			testPackage: "core/engine", testName: "TestClocksAtBackupChangeNoRestoredHold",
+		},
+		{
+			name: "old_backup_is_not_dated", file: "core/payment/hold_records.go",
+			original: "if dated.isUndated() {", replacement: "if false {",
+			testPackage: "core/engine", testName: "TestTimeUntilRestoreCountsForCaptureAndNotForExpiry",
+		},
+		{
+			name: "delayed_readings_set_expires_at", file: "core/engine/clock.go",
+			original: "offsetMs+known.health.RoundTrip.Milliseconds()", replacement: "offsetMs",
+			testPackage: "core/engine", testName: "TestNetworkDelayDoesNotAdvanceExpiresAt",
+		},
+		{
+			name: "upgrade_forgets_gaps", file: "core/payment/expires_at.go",
+			original: "limit := s.clock.getCaptureLimit(open)\n\t\tif", replacement: "limit := captureLimit{}\n\t\tif",
+			testPackage: "core/engine", testName: "TestHoldFromBeforeUpgradeIsNotCapturedLate",
+		},
+		{
+			name: "hold_from_before_version_4_ignores_first_send", file: "core/payment/expires_at.go",
+			original: "firstSentMs + open.timeoutMs", replacement: "math.MaxInt64 / 2",
+			testPackage: "core/payment", testName: "TestHoldFromBeforeVersion4ExpiresByItsFirstSend",
+		},
+		{
+			name: "old_entries_ignore_gaps", file: "core/kv/legacy/wallclock/wall_clock.go",
+			original: "if len(c.gaps) == 0 {", replacement: "if true {",
+			testPackage: "core/payment", testName: "TestEntriesBeforeVersion5ReplayAsReleased",
+		},
 	}...)
 }

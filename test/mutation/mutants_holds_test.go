@@ -3,19 +3,19 @@ package mutation
 func init() {
 	mutants = append(mutants, []mutant{
 		{
-			name: "capture_ignores_clock_gap", file: "core/payment/clock_gaps.go",
-			original: "(unixMs, s.clockMs) >= open.getCaptureDeadlineMs()", replacement: "(unixMs, s.clockMs) == noDeadline",
+			name: "capture_ignores_expires_at_after_outage", file: "core/payment/expires_at.go",
+			original: "return l.expiresAtMs - now.LatestAfterOutageMs", replacement: "return 1",
 			testPackage: "core/engine", testName: "TestNoHoldIsCapturedLateAfterUncountedOutage",
 		},
 		{
-			name: "capture_believes_reset_wall_clock", file: "core/payment/clock_gaps.go",
-			original: "estimatedMs < loggedMs-maxWallClockLagMs", replacement: "false",
+			name: "capture_believes_reset_wall_clock", file: "core/payment/expires_at.go",
+			original: "> maxRemainingMs+maxWallClockLagMs", replacement: "== 0",
 			testPackage: "core/engine", testName: "TestNoHoldIsCapturedLateAfterUncountedOutage",
 		},
 		{
 			name: "closing_is_judged_by_old_clock", file: "core/shard/holds.go",
-			original: "return store.GetPayments().GetClock().Ms < deadlineMs &&", replacement: "return false &&",
-			testPackage: "core/engine", testName: "TestClosingAfterTimeoutIsRejectedAroundOutage",
+			original: " || remaining <= 0 || s.isAnchorChanging() {", replacement: " {",
+			testPackage: "core/engine", testName: "TestRestartedLeaderWithSlowWallClocksRejectsClosingAfterTimeout",
 		},
 		{
 			name: "closing_is_judged_by_time_of_its_iteration", file: "core/shard/holds.go",
@@ -48,39 +48,19 @@ func init() {
 			testPackage: "core/kv", testName: "TestHoldAndClosingAreForgottenTogether",
 		},
 		{
-			name: "backup_uses_logged_clock", file: "core/payment/backup_records.go",
-			original: "s.getRemainingMs(open, now)", replacement: "max(open.deadlineMs-s.clock.Ms, 1)",
+			name: "backup_uses_logged_clock", file: "core/payment/hold_records.go",
+			original: "max(s.clock.logged.Ms, minClockMs)", replacement: "s.clock.logged.Ms",
 			testPackage: "core/engine", testName: "TestBackupRevivesNoOverdueHold",
 		},
 		{
-			name: "overdue_hold_is_open_after_restore", file: "core/shard/holds.go",
-			original: " || s.machine.getPayments().WasOverdueInBackup(closing)", replacement: "",
-			testPackage: "core/engine", testName: "TestBackupRevivesNoOverdueHold",
+			name: "overdue_hold_is_open_after_restore", file: "core/payment/expires_at.go",
+			original: "open.timeoutMs == overdueTimeoutMs", replacement: "false",
+			testPackage: "core/engine", testName: "TestHoldThatWasDueAtBackupIsNotCapturedBesideSlowClocks",
 		},
 		{
-			name: "backup_guesses_between_wall_clocks", file: "core/payment/clock_gaps.go",
-			original: " || longestMs-shortestMs > maxWallClockLagMs", replacement: "",
-			testPackage: "core/engine", testName: "TestBackupIsRefusedWhileWallClocksDisagreeOnHold",
-		},
-		{
-			name: "wall_clocks_expire_restored_hold", file: "core/payment/clock_gaps.go",
-			original: "if s.hasMargins {", replacement: "if false {",
-			testPackage: "core/engine", testName: "TestWrongWallClocksShortenNoRestoredHold",
-		},
-		{
-			name: "backup_has_no_margin", file: "core/payment/backup_records.go",
-			original: "s.computeMarginMs(open, now, restarted.timeoutMs)", replacement: "0",
-			testPackage: "core/engine", testName: "TestFastMinorityBeforePowerLossLengthensNoRestoredHold",
-		},
-		{
-			name: "margin_takes_slow_wall_clock", file: "core/payment/clock_gaps.go",
-			original: "computeLatestClockMs(now.UpperUnixMs,", replacement: "computeLatestClockMs(now.LowerUnixMs,",
-			testPackage: "core/engine", testName: "TestBackupBesideSkewedClocksRevivesNoOverdueHold",
-		},
-		{
-			name: "margin_ignores_gap_after_restore", file: "core/payment/clock_gaps.go",
-			original: "(unixMs, s.clockMs) >= open.getCaptureDeadlineMs()", replacement: "(unixMs, s.clockMs) >= open.deadlineMs",
-			testPackage: "core/engine", testName: "TestMarginOfRestoredHoldEndsCapturesOnTime",
+			name: "backup_has_no_margin", file: "core/payment/hold_records.go",
+			original: "s.computeMarginMs(open, limit, restarted.timeoutMs, options)", replacement: "0",
+			testPackage: "core/payment", testName: "TestMarginOfOldBackupLowersExpiresAt",
 		},
 		{
 			name: "median_of_running_clocks_admits_capture", file: "core/engine/clock.go",
@@ -118,25 +98,26 @@ func init() {
 			testPackage: "core/engine", testName: "TestInheritedBoundFromBeforeHoldDoesNotExpireIt",
 		},
 		{
-			name: "capture_believes_fast_clocks_before_gap", file: "core/payment/clock_gaps.go",
-			original: " + before.uncertaintyMs", replacement: "",
+			name: "expires_at_follows_fast_clocks", file: "core/shard/holds.go",
+			original: "ReadWallTime().EarliestMs", replacement: "ReadWallTime().LatestMs",
 			testPackage: "core/engine", testName: "TestFastMinorityBeforePowerLossAdmitsNoLateCapture",
 		},
 	}...)
-	// Each test of a restored hold's expiry must catch a shift in either direction. The start of the margin stays the same.
-	const computeMargin = "restarted.marginMs = s.computeMarginMs(open, now, restarted.timeoutMs)"
+	// Each test of a restored hold's expiry must catch a shift in either direction.
+	const complete = "complete(open, &restarted)"
 	for _, test := range []struct{ suffix, testName string }{
 		{"after_outage", "TestBackupRevivesNoOverdueHold"},
 		{"after_wrong_minority", "TestWrongMinorityBeforePowerLossMisleadsNoCaptureOrBackup"},
+		{"after_upgrade", "TestHoldFromBeforeUpgradeIsNotCapturedLate"},
 		{"after_long_outage", "TestSalvageAfterLongOutageRevivesNoHold"},
-		{"after_retried_backup", "TestRetriedBackupWithMarginRevivesNoOverdueHold"},
-		{"after_partial_margin", "TestRestoredHoldWithMarginExpiresWithSource"},
+		{"beside_slow_clocks", "TestBackupBesideSlowHalfOfClocksRevivesNoOverdueHold"},
+		{"beside_fast_clocks", "TestRestoredHoldExpiresWithSource"},
 	} {
 		for _, shift := range []struct{ direction, assignment string }{{"late", " += 500"}, {"early", " -= 500"}} {
 			mutants = append(mutants, mutant{
-				name: "restored_hold_expires_" + shift.direction + "_" + test.suffix, file: "core/payment/backup_records.go",
-				original:    computeMargin,
-				replacement: computeMargin + "; if restarted.marginMs > 500 { restarted.timeoutMs" + shift.assignment + "; restarted.marginMs" + shift.assignment + " }",
+				name: "restored_hold_expires_" + shift.direction + "_" + test.suffix, file: "core/payment/hold_records.go",
+				original:    complete,
+				replacement: complete + "; if restarted.timeoutMs > 500 { restarted.timeoutMs" + shift.assignment + " }",
 				testPackage: "core/engine", testName: test.testName,
 			})
 		}

@@ -47,7 +47,7 @@ func init() {
 		},
 		{
 			name: "hold_timeout_starts_at_old_clock", file: "core/payment/hold.go",
-			original: "&hold{debit: debited, timeoutMs: timeoutMs}", replacement: "&hold{debit: debited, timeoutMs: timeoutMs, deadlineMs: s.clockMs + timeoutMs}",
+			original: "&hold{debit: debited, timeoutMs: request.HoldTimeoutMs,", replacement: "&hold{debit: debited, timeoutMs: request.HoldTimeoutMs, deadlineMs: s.clock.logged.Ms + request.HoldTimeoutMs,",
 			testPackage: "core/engine", testName: "TestHoldExpiresByElapsedTime",
 		},
 		{

@@ -39,7 +39,9 @@ type ReadShardRequest struct {
 	// The caller reads ShardPart.suspensions. Without that, a shard with a stopped link is refused.
 	ReadsSuspensions bool `protobuf:"varint,8,opt,name=reads_suspensions,json=readsSuspensions,proto3" json:"reads_suspensions,omitempty"`
 	// The caller reads the records of protocol version 4. Without that, ReadShard refuses a shard that has any.
-	ReadsSecrets  bool `protobuf:"varint,9,opt,name=reads_secrets,json=readsSecrets,proto3" json:"reads_secrets,omitempty"`
+	ReadsSecrets bool `protobuf:"varint,9,opt,name=reads_secrets,json=readsSecrets,proto3" json:"reads_secrets,omitempty"`
+	// The format version of the backup that the caller writes, or 0 for version 4. The node sends no record that needs a later one.
+	FormatVersion uint32 `protobuf:"varint,10,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -135,6 +137,13 @@ func (x *ReadShardRequest) GetReadsSecrets() bool {
 		return x.ReadsSecrets
 	}
 	return false
+}
+
+func (x *ReadShardRequest) GetFormatVersion() uint32 {
+	if x != nil {
+		return x.FormatVersion
+	}
+	return 0
 }
 
 // Every stream has at least one part. It is complete only if it ends without an error.
@@ -407,7 +416,7 @@ var File_wqkv_v1_snapshot_proto protoreflect.FileDescriptor
 
 const file_wqkv_v1_snapshot_proto_rawDesc = "" +
 	"\n" +
-	"\x16wqkv/v1/snapshot.proto\x12\awqkv.v1\x1a\x10wqkv/v1/kv.proto\"\xd6\x02\n" +
+	"\x16wqkv/v1/snapshot.proto\x12\awqkv.v1\x1a\x10wqkv/v1/kv.proto\"\xfd\x02\n" +
 	"\x10ReadShardRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12'\n" +
 	"\x0fsnapshot_number\x18\x02 \x01(\x04R\x0esnapshotNumber\x12\x16\n" +
@@ -417,7 +426,9 @@ const file_wqkv_v1_snapshot_proto_rawDesc = "" +
 	"\rsalvage_index\x18\x06 \x01(\x04R\fsalvageIndex\x127\n" +
 	"\x18request_outcomes_from_ms\x18\a \x01(\x03R\x15requestOutcomesFromMs\x12+\n" +
 	"\x11reads_suspensions\x18\b \x01(\bR\x10readsSuspensions\x12#\n" +
-	"\rreads_secrets\x18\t \x01(\bR\freadsSecrets\"\x9a\x06\n" +
+	"\rreads_secrets\x18\t \x01(\bR\freadsSecrets\x12%\n" +
+	"\x0eformat_version\x18\n" +
+	" \x01(\rR\rformatVersion\"\x9a\x06\n" +
 	"\tShardPart\x12#\n" +
 	"\rapplied_index\x18\x01 \x01(\x04R\fappliedIndex\x12(\n" +
 	"\aentries\x18\x02 \x03(\v2\x0e.wqkv.v1.EntryR\aentries\x12\x1f\n" +

@@ -14,6 +14,8 @@ import (
 type CaptureArguments struct {
 	// Amount is the part of the hold to deliver, or 0 for all of it.
 	Amount int64
+	// SentAtMs is the caller's wall clock, or 0. It needs protocol version 5. The leader removes it, so no entry has it.
+	SentAtMs int64
 }
 
 // SetCaptureAmount sets the amount of a Capture from the two fields of the API, of which exactly one must be set.

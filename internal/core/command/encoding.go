@@ -21,6 +21,9 @@ func (c *Command) AppendTo(dst []byte) []byte {
 	if flags&flagFirstSent != 0 {
 		dst = binary.AppendVarint(dst, c.FirstSentMs)
 	}
+	if flags&flagSentAt != 0 {
+		dst = binary.AppendVarint(dst, c.Capture.SentAtMs)
+	}
 	if c.Kind.NeedsShardCount() {
 		dst = binary.AppendUvarint(dst, uint64(c.ShardCount))
 	}
@@ -77,6 +80,13 @@ func (c *Command) Decode(src []byte) error {
 		c.Flags &^= flagFirstSent
 		c.FirstSentMs = reader.Varint()
 		if !c.hasOwnFirstSend() {
+			reader.Fail()
+		}
+	}
+	if c.Flags&flagSentAt != 0 {
+		c.Flags &^= flagSentAt
+		c.Capture.SentAtMs = reader.Varint()
+		if c.Kind != Capture || c.Capture.SentAtMs == 0 {
 			reader.Fail()
 		}
 	}

@@ -42,7 +42,7 @@ func TestEncodingsEqualVersion4(t *testing.T) {
 		"04016bID0100":       {Kind: Delete, Key: key, Condition: Condition{Overwrite: true}},
 		"08016bID0001020176": {Kind: Import, Key: key, Value: value, Import: ImportArguments{Create: true, BackupID: 2}},
 		"0a016bID02":         {Kind: Resolve, Key: key, FirstSentMs: 1},
-		"0c016bID010206":     {Kind: Capture, Key: key, ShardCount: 1, FirstSentMs: 3, Capture: CaptureArguments{2}},
+		"0c016bID010206":     {Kind: Capture, Key: key, ShardCount: 1, FirstSentMs: 3, Capture: CaptureArguments{Amount: 2}},
 		"0d016bID01":         {Kind: Void, Key: key, FirstSentMs: -1},
 		"0f000303010200":     {Kind: Settle, Value: AppendSettlement(nil, delivery), Settle: SettleArguments{3}},
 		"10016b040203010a":   RefundArguments{refused}.BuildCommand(key),

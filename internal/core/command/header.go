@@ -19,10 +19,12 @@ const (
 	FlagIdempotencyKey Flags = 1 << 7
 	// flagFirstSent announces Command.FirstSentMs after the identity. AppendTo derives it, and Decode removes it.
 	flagFirstSent Flags = 1 << 8
+	// flagSentAt announces CaptureArguments.SentAtMs after the identity, in the same way.
+	flagSentAt Flags = 1 << 9
 
 	shortHeaderFlags = FlagSmallOutcome | FlagDefaultMinimum | FlagIdempotencyKey
 	// knownFlags are those that Decode accepts.
-	knownFlags = shortHeaderFlags | flagFirstSent
+	knownFlags = shortHeaderFlags | flagFirstSent | flagSentAt
 )
 
 const (

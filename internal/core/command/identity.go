@@ -59,6 +59,9 @@ func (c *Command) getHeaderFlags() Flags {
 	if c.hasOwnFirstSend() {
 		return c.Flags | flagFirstSent
 	}
+	if c.Kind == Capture && c.Capture.SentAtMs != 0 {
+		return c.Flags | flagSentAt
+	}
 	return c.Flags
 }
 

@@ -103,7 +103,7 @@ type Result struct {
 	Reason Reason
 	// Refusal is the cause of an error status.
 	Refusal Refusal
-	// IsCongested means that the request waited in a queue, so that its sender should send less. It needs protocol version 3.
+	// IsCongested means that the request waited in a queue, so that its sender should send less.
 	IsCongested bool
 	// RestorePhase answers a Restore.
 	RestorePhase RestorePhase
@@ -116,6 +116,9 @@ type Result struct {
 	Version uint64
 	// Balance is the balance after an Add or after the debit of a Transfer, unchanged if it was rejected.
 	Balance int64
+	// ExpiresAtMs is the wall time from which a hold cannot be captured. It answers the hold while that is open, and
+	// is otherwise 0. It needs protocol version 5.
+	ExpiresAtMs int64
 	// Value is the value of a Get or a rejected Put, or the encoded page of a Scan.
 	Value []byte
 	// Message describes an error status.
@@ -160,6 +163,8 @@ const (
 	// extensionFlag announces Refusal and Successor, which most results lack.
 	extensionFlag = 0x80
 	congestedFlag = 0x40
+	// expiresAtFlag announces ExpiresAtMs, at the end.
+	expiresAtFlag = 0x20
 )
 
 // AppendTo appends the encoding of r.
@@ -171,6 +176,9 @@ func (r *Result) AppendTo(dst []byte) []byte {
 	if r.Refusal != RefusalNone || r.Successor != 0 {
 		status |= extensionFlag
 	}
+	if r.ExpiresAtMs != 0 {
+		status |= expiresAtFlag
+	}
 	dst = binary.AppendUvarint(append(dst, status, byte(r.Reason)), r.Version|r.MapVersion|r.SnapshotNumber|uint64(r.RestorePhase))
 	dst = codec.AppendBytes(binary.AppendVarint(dst, r.Balance), r.Value)
 	dst = binary.AppendUvarint(codec.AppendBytes(dst, r.Message), uint64(r.Leader))
@@ -180,6 +188,9 @@ func (r *Result) AppendTo(dst []byte) []byte {
 	}
 	if status&extensionFlag != 0 {
 		dst = binary.AppendUvarint(append(dst, byte(r.Refusal)), uint64(r.Successor))
+	}
+	if r.ExpiresAtMs != 0 {
+		dst = binary.AppendVarint(dst, r.ExpiresAtMs)
 	}
 	return dst
 }
@@ -202,7 +213,7 @@ func (r *Result) AssignMapVersion() { r.Version, r.MapVersion = 0, r.Version }
 func (r *Result) Decode(src []byte) error {
 	reader := codec.NewReader(src)
 	status := reader.Byte()
-	*r = Result{Status: Status(status &^ (extensionFlag | congestedFlag)), IsCongested: status&congestedFlag != 0, Reason: Reason(reader.Byte())}
+	*r = Result{Status: Status(status &^ (extensionFlag | congestedFlag | expiresAtFlag)), IsCongested: status&congestedFlag != 0, Reason: Reason(reader.Byte())}
 	r.Version = reader.Uvarint()
 	r.Balance = reader.Varint()
 	if value := reader.Bytes(); len(value) > 0 {
@@ -215,6 +226,9 @@ func (r *Result) Decode(src []byte) error {
 	}
 	if status&extensionFlag != 0 {
 		r.Refusal, r.Successor = Refusal(reader.Byte()), quorum.NodeID(reader.Uvarint())
+	}
+	if status&expiresAtFlag != 0 {
+		r.ExpiresAtMs = reader.Varint()
 	}
 	if r.Status > StatusUnknown {
 		reader.Fail()

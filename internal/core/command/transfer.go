@@ -25,6 +25,8 @@ type TransferArguments struct {
 	// ClockMs is the start of a hold's timeout on the shard's clock. The leader sets it. It is 0, and
 	// not encoded, in a caller's command and in the entries of protocol versions below 4.
 	ClockMs int64
+	// ExpiresAtMs is the wall time from which a hold cannot be captured. The leader sets it, with ClockMs, from protocol version 5.
+	ExpiresAtMs int64
 }
 
 // SetHoldTimeout makes a Transfer a hold. It rounds up to a millisecond, so that no timeout means none.
@@ -41,8 +43,12 @@ func (a *TransferArguments) appendTo(dst []byte) []byte {
 	dst = binary.AppendUvarint(dst, uint64(a.Amount))
 	dst = binary.AppendVarint(dst, a.MinBalance)
 	dst = binary.AppendUvarint(dst, uint64(a.HoldTimeoutMs))
-	if a.ClockMs != 0 {
-		dst = binary.AppendUvarint(dst, uint64(a.ClockMs))
+	if a.ClockMs == 0 {
+		return dst
+	}
+	dst = binary.AppendUvarint(dst, uint64(a.ClockMs))
+	if a.ExpiresAtMs != 0 {
+		dst = binary.AppendUvarint(dst, uint64(a.ExpiresAtMs))
 	}
 	return dst
 }
@@ -52,12 +58,20 @@ func (a *TransferArguments) readFrom(reader *codec.Reader) {
 	a.Amount = readAmount(reader)
 	a.MinBalance = reader.Varint()
 	a.HoldTimeoutMs = readDurationMs(reader)
-	if reader.Len() > 0 {
-		a.ClockMs = readDurationMs(reader)
-		if a.ClockMs == 0 {
-			reader.Fail()
-		}
+	a.ClockMs = readOptionalMs(reader)
+	a.ExpiresAtMs = readOptionalMs(reader)
+}
+
+// readOptionalMs reads a last field that is omitted if it is 0.
+func readOptionalMs(reader *codec.Reader) int64 {
+	if reader.Len() == 0 {
+		return 0
 	}
+	ms := readDurationMs(reader)
+	if ms == 0 {
+		reader.Fail()
+	}
+	return ms
 }
 
 func (a *TransferArguments) validate(source []byte) error {
@@ -72,6 +86,8 @@ func (a *TransferArguments) validate(source []byte) error {
 		return fmt.Errorf("amount is %d; expected at least 1", a.Amount)
 	case a.HoldTimeoutMs < 0 || a.HoldTimeoutMs > MaxHoldTimeout.Milliseconds():
 		return fmt.Errorf("hold_timeout is %d ms; expected 1 ms to %v", a.HoldTimeoutMs, MaxHoldTimeout)
+	case a.ExpiresAtMs != 0:
+		return fmt.Errorf("expires_at is %d ms; expected none, since the leader sets it", a.ExpiresAtMs)
 	}
 	return nil
 }

@@ -90,11 +90,14 @@ func (c *clusterClock) computeNarrowedBounds() (lowerMs, upperMs int64) {
 }
 
 func (e *Engine) updateClock() {
-	offsets := append(e.scratch.clocks[:0], e.now.UnixMs-e.now.Monotonic.Milliseconds())
+	ownOffsetMs := e.now.UnixMs - e.now.Monotonic.Milliseconds()
+	offsets := append(e.scratch.clocks[:0], ownOffsetMs)
 	for _, known := range e.peerList {
 		// An unreachable peer's last reading would outvote clocks that were corrected since.
 		if known.receivedAt != 0 && e.now.Monotonic-known.receivedAt <= maxClockReadingAge {
-			offsets = append(offsets, e.getPeerClocks(known).unixOffsetMs)
+			// A reading is behind by its delay, which is at most the round trip. Within that, this node's clock decides.
+			offsetMs := e.getPeerClocks(known).unixOffsetMs
+			offsets = append(offsets, min(max(ownOffsetMs, offsetMs), offsetMs+known.health.RoundTrip.Milliseconds()))
 		}
 	}
 	if len(e.clock.peers) > len(e.peerList) {

@@ -6,31 +6,33 @@ import (
 	"testing"
 	"time"
 
+	"bunting.example/wqkv/internal/base/protocol"
 	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/core/quorum"
 )
 
-// checkHoldTimeouts returns the error with which node id refuses a backup.
-func (c *paymentCluster) checkHoldTimeouts(id quorum.NodeID) error {
-	source := c.nodes[id].engine
-	view := source.InspectReplica(dataShard).OpenView()
-	defer view.Release()
-	return view.Payments.CheckHoldTimeouts(source.EstimateClock(view.Payments.GetClockAnchor()))
-}
-
 // restoreRecordsOf returns a new cluster with the records that a backup reads from node id.
 func (c *paymentCluster) restoreRecordsOf(t *testing.T, id quorum.NodeID) *paymentCluster {
+	return c.restoreRecordsAfter(t, id, 0, c.clusterMap.ProtocolVersion)
+}
+
+// restoreRecordsAfter is restoreRecordsOf with a delay between the backup and the restore, into a cluster of version.
+func (c *paymentCluster) restoreRecordsAfter(t *testing.T, id quorum.NodeID, delay time.Duration, version protocol.Version) *paymentCluster {
 	source := c.nodes[id].engine
 	view := source.InspectReplica(dataShard).OpenView()
 	defer view.Release()
-	if err := c.checkHoldTimeouts(id); err != nil {
-		t.Fatal(err)
-	}
+	options := source.BuildRecordOptions(view.Payments.GetClock())
+	options.OmitsExpiresAt = !c.clusterMap.Supports(protocol.Version5)
 	var records []byte
-	for record := range view.IterateRecordsAt(source.EstimateClock(view.Payments.GetClockAnchor())) {
+	for record := range view.IterateRecordsWith(options) {
+		if version >= protocol.Version5 {
+			record = record.DateHold(c.getUnixMs())
+		}
 		records = append(records, record.Encoded...)
 	}
 	restored := &paymentCluster{cluster: createCluster(t), from: c.from, to: c.to}
+	restored.Now = c.Now + delay
+	restored.clusterMap.ProtocolVersion = version
 	restored.clusterMap.Shards, restored.clusterMap.IdempotencyRetention = c.clusterMap.Shards, idempotencyRetention
 	restored.sendMap(allNodes...)
 	restored.waitForRecovery(allNodes...)
@@ -101,9 +103,9 @@ func TestBackupRevivesNoOverdueHold(t *testing.T) {
 				restored.expectReason(restored.submitByKey(1, restored.buildPayment(command.Capture, "overdue")), command.StatusRejected, command.ReasonHoldExpired)
 			case name == "salvage of a restarted node":
 				// The crash precedes the first Advance after the hold, so the log counts none of the timeout.
-				restored.expectMarginUntilExpiryAt("overdue", restored.Now+timeout)
+				restored.expectRefusalUntilExpiryAt("overdue", restored.Now+timeout)
 			default:
-				restored.expectMarginUntilExpiryAt("overdue", restored.Now+c.measureRemainingTimeout(source, "overdue", c.Now))
+				restored.expectRefusalUntilExpiryAt("overdue", restored.Now+c.measureRemainingTimeout(source, "overdue", c.Now))
 			}
 			restored.expectCapture(1, "long")
 		})
@@ -116,32 +118,6 @@ func startWithHold(t *testing.T, timeout time.Duration) *paymentCluster {
 	c.ExpectStatus(c.submitByKey(1, c.buildHold("a", timeout)), command.StatusOK)
 	c.Advance(time.Second)
 	return c
-}
-
-func TestBackupIsRefusedWhileWallClocksDisagreeOnHold(t *testing.T) {
-	// Two running nodes have no quorum, as in a salvage.
-	for _, test := range []struct {
-		runningCount, wrongCount int
-		clockError               time.Duration
-	}{{4, 2, 2 * time.Hour}, {4, 2, 5 * time.Minute}, {4, 2, -5 * time.Minute}, {3, 2, 2 * time.Hour}, {3, 2, -5 * time.Minute}, {2, 1, 2 * time.Hour}} {
-		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
-			c := startWithHold(t, time.Hour)
-			running := allNodes[:test.runningCount]
-			c.crash(allNodes...)
-			c.Now += 10 * time.Minute
-			c.setWallClockErrors(test.clockError, running[:test.wrongCount]...)
-			c.restartProcess(running...)
-			c.Advance(recoveryTimeout + settleDelay)
-			for _, id := range running {
-				if c.checkHoldTimeouts(id) == nil {
-					t.Errorf("node %d serves the backup, expected a refusal", id)
-				}
-			}
-			c.setWallClockErrors(0, running...)
-			c.Advance(settleDelay)
-			c.restoreRecordsOf(t, 1).expectCapture(1, "a")
-		})
-	}
 }
 
 func TestWrongWallClocksRefuseNoBackupWithoutOutage(t *testing.T) {
@@ -230,7 +206,7 @@ func TestBackupBesideSkewedClocksRevivesNoOverdueHold(t *testing.T) {
 	}
 }
 
-func TestRetriedBackupWithMarginRevivesNoOverdueHold(t *testing.T) {
+func TestBackupBesideSlowHalfOfClocksRevivesNoOverdueHold(t *testing.T) {
 	const timeout = 10 * time.Second
 	c := startWithHold(t, timeout)
 	c.crash(allNodes...)
@@ -239,9 +215,8 @@ func TestRetriedBackupWithMarginRevivesNoOverdueHold(t *testing.T) {
 	c.restartProcess(1, 2, 3, 4)
 	leader := c.WaitForLeader(1, 2, 3, 4)
 	c.Advance(settleDelay)
-	c.WaitUntil("the backup is served", func() bool { return c.checkHoldTimeouts(leader) == nil })
 	restored := c.restoreRecordsOf(t, leader)
-	restored.expectMarginUntilExpiryAt("a", restored.Now+c.measureRemainingTimeout(leader, "a", c.Now))
+	restored.expectRefusalUntilExpiryAt("a", restored.Now+c.measureRemainingTimeout(leader, "a", c.Now))
 }
 
 func TestFastMinorityBeforePowerLossLengthensNoRestoredHold(t *testing.T) {
@@ -265,7 +240,7 @@ func TestResetWallClocksLengthenNoRestoredHold(t *testing.T) {
 	c.restoreRecordsOf(t, 1).expectNoCaptureUntilExpiry(timeout)
 }
 
-func TestMarginOfRestoredHoldEndsCapturesOnTime(t *testing.T) {
+func TestRestoredHoldEndsCapturesOnTime(t *testing.T) {
 	const timeout, skew = time.Minute, 15 * time.Second
 	for name, advance := range map[string]func(c *paymentCluster, until time.Duration) quorum.NodeID{
 		"no fault": func(c *paymentCluster, until time.Duration) quorum.NodeID {
@@ -294,7 +269,6 @@ func TestMarginOfRestoredHoldEndsCapturesOnTime(t *testing.T) {
 			c.restartProcess(1, 2)
 			c.Advance(settleDelay)
 			restored := c.restoreRecordsOf(t, 1)
-			deadline += restored.Now - c.Now
 			leader := advance(restored, deadline-300*time.Millisecond)
 			restored.expectCapture(leader, "timely")
 			restored.Advance(deadline + 200*time.Millisecond - restored.Now)

@@ -245,7 +245,7 @@ func TestWrongMinorityBeforePowerLossMisleadsNoCaptureOrBackup(t *testing.T) {
 			restored := c.restoreRecordsOf(t, leader)
 			backupTime := c.Now
 			c.expectCapture(leader, "long")
-			restored.expectMarginUntilExpiryAt("a", restored.Now+c.measureRemainingTimeout(leader, "a", backupTime))
+			restored.expectRefusalUntilExpiryAt("a", restored.Now+c.measureRemainingTimeout(leader, "a", backupTime))
 			restored.expectCapture(1, "long")
 		})
 	}

@@ -176,7 +176,7 @@ func TestSalvageAfterLongOutageRevivesNoHold(t *testing.T) {
 				expectedTime := restored.Now + deadline - c.Now + (c.Now-crashTime)/1000
 				restored.ExpectStatus(restored.submitByKey(1, restored.buildPayment(command.Capture, "a")), command.StatusUnavailable)
 				restored.expectCapture(1, "long")
-				restored.expectMarginUntilExpiryAt("a", expectedTime)
+				restored.expectRefusalUntilExpiryAt("a", expectedTime)
 			})
 		}
 	}

@@ -50,6 +50,9 @@ func (s *Store) applyWriteOnce(request *command.Command, keyHash, version uint64
 		keys.RejectWrite(request.Kind, &location, result)
 	default:
 		first.FillResult(result)
+		if request.Transfer.HoldTimeoutMs > 0 {
+			result.ExpiresAtMs = s.payments.FindExpiresAtMs(digest.Identity)
+		}
 	}
 }
 

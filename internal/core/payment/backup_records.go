@@ -17,30 +17,6 @@ func (t *Transfer) OmitFingerprint() *Transfer {
 	return &exported
 }
 
-// YieldHoldRecords yields the record of each hold, with the rest of its timeout at now. Each is valid until the next one.
-// Without isComplete, they have no fingerprints or margins.
-func (s *View) YieldHoldRecords(yield func(stateformat.Record) bool, now ClockEstimate, isComplete bool) {
-	var encoded []byte
-	for _, open := range s.holds {
-		restarted := hold{debit: open.debit, timeoutMs: open.timeoutMs, marginMs: open.marginMs}
-		if restarted.RequestMs = outcome.Retained; open.deadlineMs != 0 {
-			restarted.timeoutMs = s.getRemainingMs(open, now)
-			restarted.marginMs = s.computeMarginMs(open, now, restarted.timeoutMs)
-		}
-		if !isComplete {
-			restarted.Fingerprint, restarted.marginMs = 0, 0
-		}
-		if restarted.marginMs == 0 {
-			encoded = restarted.appendTo(append(encoded[:0], byte(stateformat.HoldRecord)))
-		} else {
-			encoded = restarted.appendWithMargin(append(encoded[:0], byte(stateformat.MarginHoldRecord)))
-		}
-		if !yield(stateformat.Record{Encoded: encoded, KeyHash: open.KeyHash, Amount: open.Amount, From: open.From}) {
-			return
-		}
-	}
-}
-
 // BuildRecord returns the record of t: its outcome if the backup of its destination has the credit, and
 // otherwise a transfer that the restored cluster delivers. No caller has been told of a refusal that is not refunded.
 func (t *Transfer) BuildRecord(isCredited bool) stateformat.Record {
@@ -91,6 +67,9 @@ func ReadRecord(kind stateformat.RecordKind, reader *codec.Reader) (decoded Reco
 		decoded.hold = *readHold(reader)
 	case stateformat.MarginHoldRecord:
 		decoded.hold = *readHoldWithMargin(reader)
+	case stateformat.DatedHoldRecord:
+		decoded.hold = *readHoldWithExpiresAt(reader)
+		decoded.epoch = earlierEpoch // no clock of this cluster has measured the time since the backup
 	case stateformat.TransferRecord:
 		decoded.debit = readDebit(reader)
 		decoded.isTransfer = true

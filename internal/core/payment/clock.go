@@ -1,12 +1,17 @@
 package payment
 
 import (
+	"iter"
 	"math"
 
 	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/core/kv/legacy/wallclock"
 )
 
 const noDeadline = math.MaxInt64
+
+// DriftDivisor lets the rates of two clocks differ by 0.1%. NTP slews each by at most 0.05%.
+const DriftDivisor = 1000
 
 // Clock is the latest reading of the shard's clock that a leader has logged; see shard/clock.go.
 type Clock struct {
@@ -16,20 +21,51 @@ type Clock struct {
 	UnixMs int64
 }
 
+// holdClock is all that times the holds. A copy does not change with its original.
+type holdClock struct {
+	logged Clock
+	epoch  clockEpoch
+	// legacyWallClock is empty from the first Advance of protocol version 5.
+	legacyWallClock wallclock.History
+}
+
+func (c *holdClock) getLegacyClock() wallclock.LoggedClock {
+	return wallclock.LoggedClock{Ms: c.logged.Ms, UnixMs: c.logged.UnixMs, HasAnchor: c.logged.Anchor.BootID != 0}
+}
+
 // ApplyAdvance starts timeouts at the upper bound of the reading, and ends them at its lower bound.
 func (s *State) ApplyAdvance(request *command.AdvanceArguments) {
-	s.advanceWallClock(request)
+	c := &s.clock
 	anchor, uncertaintyMs := request.GetAnchor()
-	s.clockMs, s.clockAnchor, s.clockUnixMs = max(s.clockMs, request.ClockMs), anchor, 0
-	s.holds.startTimeouts(s.wallClock.delayStartMs(s.clockMs + uncertaintyMs))
-	s.outcomes.AdvanceRetention(request, s.clockMs, uncertaintyMs)
+	clockMs := max(c.logged.Ms, request.ClockMs)
+	if s.legacy != nil {
+		var holdStarts iter.Seq[int64]
+		if s.HasHolds() {
+			holdStarts = s.holds.iterateStarts
+		}
+		c.legacyWallClock.ApplyAdvance(request, c.getLegacyClock(), holdStarts)
+	}
+	s.holds.startTimeouts(c.legacyWallClock.DelayStartMs(clockMs + uncertaintyMs))
+	wall := request.GetWallTime()
+	if s.legacy == nil && wall.UnixMs != 0 {
+		s.dateHolds(wall.UnixMs - wall.UncertaintyMs - request.ClockMs)
+		c.legacyWallClock = wallclock.History{}
+		if wall.MayFollowGap {
+			c.epoch++
+		}
+	}
+	c.logged = Clock{Ms: clockMs, Anchor: anchor}
+	s.outcomes.AdvanceRetention(request, clockMs, uncertaintyMs)
 	if _, hasDeadline := s.GetNextDeadlineMs(request.RetentionMs); hasDeadline && anchor.BootID != 0 {
-		s.clockUnixMs = request.UnixMs
+		c.logged.UnixMs = request.UnixMs
 	}
 }
 
 // GetClock returns the reading of the latest Advance.
-func (s *State) GetClock() Clock { return Clock{s.clockMs, s.clockAnchor, s.clockUnixMs} }
+func (s *State) GetClock() Clock { return s.clock.logged }
+
+// GetClock returns the reading of the latest Advance.
+func (s *View) GetClock() Clock { return s.clock.logged }
 
 // GetNextDeadlineMs returns the lowest ClockMs at which an Advance has an effect, if there is one.
 func (s *State) GetNextDeadlineMs(retentionMs int64) (deadlineMs int64, hasDeadline bool) {

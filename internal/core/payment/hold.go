@@ -68,16 +68,17 @@ const (
 	maxRefundRetryMs = 10_000
 )
 
-func (s *State) openHold(debited debit, startMs, timeoutMs int64, result *command.Result) {
-	opened := &hold{debit: debited, timeoutMs: timeoutMs}
-	if startMs != 0 {
-		opened.deadlineMs = s.wallClock.delayStartMs(startMs) + timeoutMs
+func (s *State) openHold(debited debit, request *command.TransferArguments, result *command.Result) {
+	opened := &hold{debit: debited, timeoutMs: request.HoldTimeoutMs, expiresAtMs: request.ExpiresAtMs, epoch: s.clock.epoch}
+	if request.ClockMs != 0 {
+		opened.deadlineMs = s.clock.legacyWallClock.DelayStartMs(request.ClockMs) + opened.timeoutMs
 	}
 	s.holds.addHold(opened)
 	if debited.RequestMs != outcome.Retained {
 		s.outcomes.RecordOutcome(&debited.Digest, debited.getOutcome(), nil)
 	}
 	debited.getOutcome().FillResult(result)
+	result.ExpiresAtMs = opened.expiresAtMs
 }
 
 // ApplyClosing executes a Capture or a Void.
@@ -92,7 +93,7 @@ func (s *State) ApplyClosing(request *command.Command, keyHash, version uint64, 
 		closing.Fingerprint = digest.Fingerprint | 1
 	}
 	open := s.holds.byIdentity[digest.Identity]
-	if open != nil && open.isDue(s.clockMs) {
+	if open != nil && open.isDue(s.clock.logged.Ms) {
 		s.returnHold(open, expiryFingerprint, version)
 		open = nil
 	}
@@ -208,7 +209,7 @@ func (s *State) returnAmount(debited *debit, amount int64, version uint64, lastR
 func (s *State) ApplyRelease(request *command.Command, keyHash, version uint64) {
 	reader := codec.NewReader(request.Value)
 	switch open := s.holds.byIdentity[outcome.ReadIdentity(&reader)]; {
-	case open == nil || open.KeyHash != keyHash || !open.isDue(s.clockMs):
+	case open == nil || open.KeyHash != keyHash || !open.isDue(s.clock.logged.Ms):
 	case open.IsRefund():
 		s.holds.removeHold(open)
 		s.returnAmount(&open.debit, open.Amount, version, open.timeoutMs)
@@ -219,7 +220,7 @@ func (s *State) ApplyRelease(request *command.Command, keyHash, version uint64) 
 
 // ListReleases returns the Release commands of up to limit holds whose deadline has passed.
 func (s *State) ListReleases(limit int) (releases []command.Command) {
-	for _, due := range s.holds.listDue(s.clockMs, limit) {
+	for _, due := range s.holds.listDue(s.clock.logged.Ms, limit) {
 		id := due.Identity
 		releases = append(releases, command.Command{Kind: command.Release, Key: due.From, Value: id.AppendTo(nil)})
 	}
@@ -232,29 +233,32 @@ type hold struct {
 	timeoutMs int64
 	// deadlineMs is on the shard's clock. If the hold's entry has no start, it is 0 until the next Advance, since the clock may be old when the hold opens.
 	deadlineMs int64
-	// marginMs is the end of the timeout that may have passed before the hold's backup, in an outage that only wall clocks
-	// measured. The hold neither expires nor is captured in it. It is 0 unless the hold was restored.
-	marginMs  int64
-	heapIndex int
+	// expiresAtMs is the wall time from which no Capture is proposed; see expires_at.go. It is 0 in
+	// a deferred refund, and in a hold from before protocol version 5 until the first Advance of that version.
+	expiresAtMs int64
+	// legacyMarginMs is the end of the timeout that may have passed before a backup of format version 4. It is 0 if expiresAtMs is set.
+	legacyMarginMs int64
+	heapIndex      int
+	// epoch is that of the shard's clock when the timeout started, or earlierEpoch.
+	epoch clockEpoch
 }
+
+func (h *hold) isUndated() bool { return h.expiresAtMs == 0 && !h.IsRefund() }
+
+func (h *hold) getStartMs() int64 { return h.deadlineMs - h.timeoutMs }
 
 func (h *hold) isDue(clockMs int64) bool { return h.deadlineMs != 0 && h.deadlineMs <= clockMs }
-
-// getCaptureDeadlineMs returns the start of the margin of a hold whose timeout has started. The timeout
-// starts at an upper bound on the clock, so it returns 0, and not that bound, if the margin covers it all.
-func (h *hold) getCaptureDeadlineMs() int64 {
-	if h.marginMs >= h.timeoutMs {
-		return 0
-	}
-	return h.deadlineMs - h.marginMs
-}
 
 func (h *hold) appendTo(dst []byte) []byte {
 	return binary.AppendUvarint(binary.AppendUvarint(h.debit.appendTo(dst), uint64(h.timeoutMs)), uint64(h.deadlineMs))
 }
 
 func (h *hold) appendWithMargin(dst []byte) []byte {
-	return binary.AppendUvarint(h.appendTo(dst), uint64(h.marginMs))
+	return binary.AppendUvarint(h.appendTo(dst), uint64(h.legacyMarginMs))
+}
+
+func (h *hold) appendWithExpiresAt(dst []byte) []byte {
+	return binary.AppendUvarint(h.appendTo(dst), uint64(h.expiresAtMs))
 }
 
 const maxHoldTimeMs = 1 << 60
@@ -265,6 +269,12 @@ func readHold(reader *codec.Reader) *hold {
 
 func readHoldWithMargin(reader *codec.Reader) *hold {
 	decoded := readHold(reader)
-	decoded.marginMs = int64(reader.Count(maxHoldTimeMs))
+	decoded.legacyMarginMs = int64(reader.Count(maxHoldTimeMs))
+	return decoded
+}
+
+func readHoldWithExpiresAt(reader *codec.Reader) *hold {
+	decoded := readHold(reader)
+	decoded.expiresAtMs = int64(reader.Count(maxHoldTimeMs))
 	return decoded
 }

@@ -14,6 +14,8 @@ type holdTable struct {
 	byDeadline  holdHeap
 	totals      debitTotals
 	refundCount int64
+	// undatedCount counts the holds for which hold.isUndated is true.
+	undatedCount int64
 }
 
 func (t *holdTable) addHold(added *hold) {
@@ -36,6 +38,28 @@ func (t *holdTable) removeHold(removed *hold) {
 func (t *holdTable) countHold(counted *hold, sign int64) {
 	if t.totals.addDebit(&counted.debit, sign); counted.IsRefund() {
 		t.refundCount += sign
+	} else if counted.isUndated() {
+		t.undatedCount += sign
+	}
+}
+
+// replaceHold puts a changed copy of a hold in its position. Views share the original, so that must not change.
+func (t *holdTable) replaceHold(original, changed *hold) {
+	t.countHold(original, -1)
+	t.countHold(changed, 1)
+	t.byIdentity[changed.Identity] = changed
+	t.byDeadline[changed.heapIndex] = changed
+	if changed.deadlineMs != original.deadlineMs {
+		heap.Fix(&t.byDeadline, changed.heapIndex)
+	}
+}
+
+// iterateStarts yields the start of each hold's timeout on the shard's clock, if it has started.
+func (t *holdTable) iterateStarts(yield func(int64) bool) {
+	for _, open := range t.byDeadline {
+		if open.deadlineMs != 0 && !open.IsRefund() && !yield(open.getStartMs()) {
+			return
+		}
 	}
 }
 
@@ -61,8 +85,7 @@ func (t *holdTable) startTimeouts(clockMs int64) {
 	for t.getNextDeadlineMs() == 0 {
 		started := *t.byDeadline[0]
 		started.deadlineMs = clockMs + started.timeoutMs
-		t.byIdentity[started.Identity], t.byDeadline[0] = &started, &started
-		heap.Fix(&t.byDeadline, 0)
+		t.replaceHold(t.byDeadline[0], &started)
 	}
 }
 

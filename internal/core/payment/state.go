@@ -21,12 +21,7 @@ type State struct {
 	transit transitState
 	// writtenOff lists the transfers in doubt that a reset has ended, until an operator acknowledges them. Views share it.
 	writtenOff []command.ReportedTransfer
-	// clockMs, clockAnchor and clockUnixMs are the fields of Clock.
-	clockMs, clockUnixMs int64
-	clockAnchor          command.ClockAnchor
-	wallClock            wallClock
-	// unloggedWallClock is nil unless the last applied Advance was below protocol version 4. Replicas can differ in it.
-	unloggedWallClock *wallClock
+	clock      holdClock
 	// legacy is nil from protocol version 5 on.
 	legacy LegacyRules
 	// scratch has the Value of the last result.

@@ -239,7 +239,7 @@ func (s *State) ApplyTransfer(request *command.Command, digest outcome.Digest, v
 	debited := debit{Digest: digest, Amount: request.Transfer.Amount, version: version, balance: balance}
 	debited.setKeys(request.Key, request.Transfer.Destination)
 	if request.Transfer.HoldTimeoutMs > 0 {
-		s.openHold(debited, request.Transfer.ClockMs, request.Transfer.HoldTimeoutMs, result)
+		s.openHold(debited, &request.Transfer, result)
 	} else {
 		s.reportPending(s.transit.addTransfer(debited, destination), RelationSame, result)
 	}

@@ -17,8 +17,6 @@ type LegacyRules interface {
 	MarksWholeCapture() bool
 	// ReservesLinkTransfers reports whether each link takes reservedLinkTransfers in a shard that is at its limit.
 	ReservesLinkTransfers() bool
-	// HasHoldMargins reports whether a backup gives a hold a margin, or else shortens it by the wall clocks.
-	HasHoldMargins() bool
 }
 
 // SetLegacyRules completes a new state, whose shard has not applied a SetVersion.

@@ -16,10 +16,7 @@ type View struct {
 	transitView
 	holds      []*hold
 	writtenOff []command.ReportedTransfer
-	clock      Clock
-	wallClock  wallClock
-	// hasMargins is false below protocol version 4.
-	hasMargins bool
+	clock      holdClock
 }
 
 // OpenView audits s, and copies one pointer for each hold and each transfer.
@@ -29,9 +26,7 @@ func (s *State) OpenView() View {
 		transitView: s.transit.buildView(),
 		holds:       slices.Clone(s.holds.byDeadline),
 		writtenOff:  s.writtenOff,
-		clock:       s.GetClock(),
-		wallClock:   s.wallClock,
-		hasMargins:  s.legacy == nil || s.legacy.HasHoldMargins(),
+		clock:       s.clock,
 	}
 }
 
@@ -54,13 +49,11 @@ func (s *View) GetTransitHorizonMs() (horizonMs int64) {
 
 // YieldClock yields the sections that relate the shard's clock to other clocks. The reading itself is in stateformat.ClockSection.
 func (s *View) YieldClock(yield stateformat.YieldSection) bool {
-	if s.clock.Anchor.BootID != 0 && !yield(stateformat.ClockAnchorSection, binary.AppendVarint(s.clock.Anchor.AppendTo(nil), s.clock.UnixMs)) {
+	logged := s.clock.logged
+	if logged.Anchor.BootID != 0 && !yield(stateformat.ClockAnchorSection, binary.AppendVarint(logged.Anchor.AppendTo(nil), logged.UnixMs)) {
 		return false
 	}
-	if (s.wallClock.offsetMs != 0 || len(s.wallClock.gaps) > 0) && !yield(stateformat.WallClockSection, s.wallClock.appendTo(nil)) {
-		return false
-	}
-	return !s.wallClock.hasUncertainty() || yield(stateformat.WallClockUncertaintySection, s.wallClock.appendUncertainties(nil))
+	return s.clock.legacyWallClock.YieldSections(yield)
 }
 
 // YieldWriteOffs yields the sections of the written-off transfers.
@@ -73,32 +66,40 @@ func (s *View) YieldWriteOffs(yield stateformat.YieldSection) bool {
 	return true
 }
 
-// YieldHolds yields the sections of the holds, ordered by identity: first those without a margin.
+// YieldHolds yields the sections of the holds. Each kind is ordered by identity.
 func (s *View) YieldHolds(yield stateformat.YieldSection) bool {
-	holds := slices.SortedFunc(slices.Values(s.holds), func(a, b *hold) int { return outcome.CompareIdentities(a.Identity, b.Identity) })
-	var marginHolds []*hold
-	holds = slices.DeleteFunc(holds, func(open *hold) bool {
-		if open.marginMs != 0 {
+	var plainHolds, marginHolds, datedHolds []*hold
+	for _, open := range slices.SortedFunc(slices.Values(s.holds), func(a, b *hold) int { return outcome.CompareIdentities(a.Identity, b.Identity) }) {
+		switch {
+		case open.expiresAtMs != 0:
+			datedHolds = append(datedHolds, open)
+		case open.legacyMarginMs != 0:
 			marginHolds = append(marginHolds, open)
+		default:
+			plainHolds = append(plainHolds, open)
 		}
-		return open.marginMs != 0
-	})
-	return stateformat.YieldRuns(stateformat.HoldSection, holds, (*hold).appendTo, yield) && stateformat.YieldRuns(stateformat.MarginHoldSection, marginHolds, (*hold).appendWithMargin, yield)
+	}
+	appendDated := func(open *hold, dst []byte) []byte {
+		return codec.AppendBool(open.appendWithExpiresAt(dst), open.epoch != s.clock.epoch)
+	}
+	return stateformat.YieldRuns(stateformat.HoldSection, plainHolds, (*hold).appendTo, yield) &&
+		stateformat.YieldRuns(stateformat.MarginHoldSection, marginHolds, (*hold).appendWithMargin, yield) &&
+		stateformat.YieldRuns(stateformat.DatedHoldSection, datedHolds, appendDated, yield)
 }
 
 // LoadClockMs sets the reading of the shard's clock, while a view is loaded.
-func (s *State) LoadClockMs(clockMs int64) { s.clockMs = clockMs }
+func (s *State) LoadClockMs(clockMs int64) { s.clock.logged.Ms = clockMs }
 
 // LoadSection reads a section, or returns false if tag belongs to another package.
 func (s *State) LoadSection(tag stateformat.SectionTag, fields *codec.Reader) bool {
 	switch tag {
 	case stateformat.ClockAnchorSection:
-		s.clockAnchor = command.ReadClockAnchor(fields)
-		s.clockUnixMs = fields.Varint()
+		s.clock.logged.Anchor = command.ReadClockAnchor(fields)
+		s.clock.logged.UnixMs = fields.Varint()
 	case stateformat.WallClockSection:
-		s.wallClock = readWallClock(fields)
+		s.clock.legacyWallClock.LoadOffsets(fields)
 	case stateformat.WallClockUncertaintySection:
-		s.wallClock.readUncertainties(fields)
+		s.clock.legacyWallClock.LoadUncertainties(fields)
 	case stateformat.WrittenOffSection:
 		s.writtenOff = append(s.writtenOff, command.ReadReportedTransfers(fields)...)
 	case stateformat.HoldSection:
@@ -108,6 +109,14 @@ func (s *State) LoadSection(tag stateformat.SectionTag, fields *codec.Reader) bo
 	case stateformat.MarginHoldSection:
 		for fields.Len() > 0 {
 			s.holds.addHold(readHoldWithMargin(fields))
+		}
+	case stateformat.DatedHoldSection:
+		for fields.Len() > 0 {
+			loaded := readHoldWithExpiresAt(fields)
+			if fields.Bool() {
+				loaded.epoch = earlierEpoch
+			}
+			s.holds.addHold(loaded)
 		}
 	default:
 		return s.loadTransitSection(tag, fields)

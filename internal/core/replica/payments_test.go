@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/core/payment"
 	"bunting.example/wqkv/internal/core/quorum"
 	"bunting.example/wqkv/internal/core/shard"
 )
@@ -19,7 +20,7 @@ func (n *node) IsTimeSettled() bool                    { return true }
 
 func (n *node) GetUnixMs() int64 { return 0 }
 
-func (n *node) EstimateUnixMs() shard.WallTime { return shard.WallTime{} }
+func (n *node) ReadWallTime() payment.WallTime { return payment.WallTime{} }
 
 func (n *node) GetAnchorBootID() uint64 { return 0 }
 

@@ -43,14 +43,14 @@ func (b ClockBounds) Intersect(reading ClockBounds) ClockBounds {
 
 // SelectFor returns the closest bounds that are valid once the clock of anchor has logged loggedMs.
 func (b ClockBounds) SelectFor(anchor command.ClockAnchor, loggedMs int64) (selected ClockBounds, isValid bool) {
-	if loggedMs > b.GetMaxLoggedMs(anchor) && b.UnconfirmedReading != 0 {
+	if loggedMs > b.getMaxLoggedMs(anchor) && b.UnconfirmedReading != 0 {
 		b = ClockBounds{MinOffset: b.MinOffset - b.UnconfirmedLag, MaxOffset: b.MaxOffset, ReceivedAt: b.ReceivedAt, ConfirmedReading: b.UnconfirmedReading}
 	}
-	return b, loggedMs <= b.GetMaxLoggedMs(anchor)
+	return b, loggedMs <= b.getMaxLoggedMs(anchor)
 }
 
-// GetMaxLoggedMs returns the latest logged reading of the clock of anchor for which MinOffset is valid.
-func (b ClockBounds) GetMaxLoggedMs(anchor command.ClockAnchor) int64 {
+// getMaxLoggedMs returns the latest logged reading of the clock of anchor for which MinOffset is valid.
+func (b ClockBounds) getMaxLoggedMs(anchor command.ClockAnchor) int64 {
 	if b.ConfirmedReading == 0 {
 		return math.MaxInt64
 	}

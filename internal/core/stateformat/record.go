@@ -20,6 +20,9 @@ const (
 	MarginHoldRecord
 )
 
+// DatedHoldRecord is a HoldRecord's fields, followed by the hold's expires_at. It needs protocol version 5.
+const DatedHoldRecord RecordKind = 36
+
 // Record is an encoded record, and what a backup must know of it.
 type Record struct {
 	Encoded []byte

@@ -37,6 +37,7 @@ const (
 const (
 	VersionSection         SectionTag = 32
 	UnkeyedRecordsSection  SectionTag = 33
+	DatedHoldSection       SectionTag = 36
 	SentHorizonSection     SectionTag = 40
 	Version7HorizonSection SectionTag = 41
 )

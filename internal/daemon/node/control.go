@@ -133,10 +133,10 @@ func (n *Node) OpenSavepoint(ctx context.Context, shard quorum.ShardID, number u
 	})
 }
 
-// EstimateClock returns the present time for the holds of view.
-func (n *Node) EstimateClock(ctx context.Context, view *kv.View) (payment.ClockEstimate, error) {
-	anchor := view.Payments.GetClockAnchor()
-	return queryLoop(ctx, n, func(e *engine.Engine) (payment.ClockEstimate, error) { return e.EstimateClock(anchor), nil })
+// BuildRecordOptions returns the present time for the holds of view.
+func (n *Node) BuildRecordOptions(ctx context.Context, view *kv.View) (payment.RecordOptions, error) {
+	logged := view.Payments.GetClock()
+	return queryLoop(ctx, n, func(e *engine.Engine) (payment.RecordOptions, error) { return e.BuildRecordOptions(logged), nil })
 }
 
 func (n *Node) queryView(ctx context.Context, query func(*engine.Engine) (uint64, *kv.View, error)) (index uint64, view *kv.View, err error) {

@@ -43,6 +43,8 @@ type Config struct {
 	DisableHedging bool
 	// Seed determines the jitter of all backoffs.
 	Seed uint64
+	// ReadUnixMs, unless it is nil, reads the wall clock that each Capture carries.
+	ReadUnixMs func() int64
 }
 
 // Core is the state of one router.

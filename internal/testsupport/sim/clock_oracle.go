@@ -16,9 +16,12 @@ const maxExpiryLag = 2 * time.Second
 type clockHistory struct {
 	minStartOffset time.Duration
 	hasAdvance     bool
+	// advanceUnixMs is the wall time of the last Advance.
+	advanceUnixMs int64
 }
 
 func (o *shardOracle) checkAdvance(advance *command.AdvanceArguments, appendedAt time.Duration) {
+	o.advanceUnixMs = advance.GetWallTime().UnixMs
 	offset := time.Duration(advance.ClockMs)*millisecond - appendedAt
 	if o.hasAdvance && offset > o.minStartOffset {
 		failf("shard %d: the clock at %d ms would end an earlier timeout %v early", o.id, advance.ClockMs, offset-o.minStartOffset)
@@ -34,7 +37,8 @@ func (o *shardOracle) checkAdvance(advance *command.AdvanceArguments, appendedAt
 
 func (o *shardOracle) noteTimeoutStart(startMs int64, appendedAt time.Duration) {
 	if startOffset := time.Duration(startMs)*millisecond - appendedAt; !o.hasAdvance || startOffset < o.minStartOffset {
-		o.clockHistory = clockHistory{startOffset, true}
+		o.minStartOffset = startOffset
+		o.hasAdvance = true
 	}
 }
 

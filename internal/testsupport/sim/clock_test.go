@@ -73,6 +73,7 @@ func TestLeaderChangesDelayNoExpiry(t *testing.T) {
 				inject(c)
 				// Short holds make every leader log the clock, so that a loss per change adds up.
 				c.repeatWhileInjecting(2*time.Second, func() { c.startHold(2 * time.Second) })
+				c.hasClockJumped = true
 				c.repeatWhileInjecting(5*time.Second, func() { pick(c.random, c.nodes...).clockOffsetMs = pick[int64](c.random, -20_000, 20_000) })
 				c.repeatWhileInjecting(100*millisecond, c.checkExpiryLag)
 				c.runUntil(2*longTimeout, func() string {

@@ -62,6 +62,7 @@ type faultState struct {
 	// repairs undo the faults. Each runs at its own time or at the end of the fault phase, and only once.
 	repairs          []func()
 	maxClockOffsetMs int64
+	hasClockJumped   bool
 	damageState
 }
 
@@ -207,6 +208,7 @@ func (c *cluster) injectClockJump() {
 	limitMs := pick[int64](c.random, 2_000, 3_600_000)
 	victim := c.drawVictim()
 	victim.clockOffsetMs += c.random.Int64N(2*limitMs) - limitMs
+	c.hasClockJumped = true
 	c.maxClockOffsetMs = max(c.maxClockOffsetMs, victim.clockOffsetMs)
 }
 

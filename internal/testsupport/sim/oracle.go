@@ -182,6 +182,7 @@ func (o *shardOracle) applyCommand(entry *logEntry) {
 	write, expected := o.cluster.writes[request.RequestID], outcome{status: command.StatusExpired}
 	switch {
 	case write == nil:
+		o.checkHoldDeadline(&request, &result, entry.appendedAt)
 		o.applyPaymentCommand(&request, &result, index)
 		return
 	case write.dated != nil && o.followDatedWrite(write, entry, &result):

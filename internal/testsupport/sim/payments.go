@@ -42,7 +42,9 @@ type payment struct {
 	to *key
 	// heldAt is when a hold was committed.
 	startTime, heldAt time.Duration
-	phase             paymentPhase
+	// holdAppendedAt is when its entry was first seen in a log.
+	holdAppendedAt time.Duration
+	phase          paymentPhase
 	// captureAmount is that of every Capture of a hold, and transitAmount what is or was in transit.
 	captureAmount, transitAmount int64
 	isSettled                    bool

@@ -55,6 +55,3 @@ func (r *Rules) MarksWholeCapture() bool { return r.hasVersion3Rules() }
 
 // ReservesLinkTransfers implements payment.LegacyRules.
 func (r *Rules) ReservesLinkTransfers() bool { return r.hasVersion3Rules() }
-
-// HasHoldMargins implements payment.LegacyRules.
-func (r *Rules) HasHoldMargins() bool { return r.hasVersion4Rules() }

@@ -7,12 +7,11 @@ import (
 	"time"
 
 	"bunting.example/wqkv/internal/core/command"
-	"bunting.example/wqkv/internal/core/payment"
 	"bunting.example/wqkv/internal/core/quorum"
 	"bunting.example/wqkv/internal/testsupport/scripted"
 )
 
-func TestRestoredHoldWithMarginExpiresWithSource(t *testing.T) {
+func TestRestoredHoldExpiresWithSource(t *testing.T) {
 	const timeout, skew = 22 * time.Second, 5 * time.Second
 	c := startPaymentCluster(t)
 	deadline := c.Now + timeout
@@ -54,7 +53,7 @@ func (c *paymentCluster) submitCapture(id quorum.NodeID, idempotencyKey string) 
 // The result is at most one Advance interval and one step too low, and never too high.
 func (c *paymentCluster) measureRemainingTimeout(leader quorum.NodeID, idempotencyKey string, backupTime time.Duration) time.Duration {
 	c.T.Helper()
-	const maxExpiryLag = payment.MinGapMs*time.Millisecond + stepInterval
+	const maxExpiryLag = 50*time.Millisecond + stepInterval
 	for deadline := c.Now + time.Minute; c.Now < deadline; c.Advance(stepInterval) {
 		if capture := c.submitCapture(leader, idempotencyKey); capture.Status != command.StatusUnavailable {
 			c.expectReason(capture, command.StatusRejected, command.ReasonHoldExpired)
@@ -79,9 +78,9 @@ func (c *paymentCluster) readRefundedAmount() int64 {
 	return amount
 }
 
-// expectMarginUntilExpiryAt requires that the margin of a restored hold refuses every Capture as unavailable until the hold
+// expectRefusalUntilExpiryAt requires that a restored hold refuses every Capture as unavailable until the hold
 // expires, and that hold_expired and the refund to c.from both come within 150 ms after expectedTime.
-func (c *paymentCluster) expectMarginUntilExpiryAt(idempotencyKey string, expectedTime time.Duration) {
+func (c *paymentCluster) expectRefusalUntilExpiryAt(idempotencyKey string, expectedTime time.Duration) {
 	c.T.Helper()
 	const maxLag = 150 * time.Millisecond
 	if c.Now >= expectedTime {
@@ -97,8 +96,8 @@ func (c *paymentCluster) expectMarginUntilExpiryAt(idempotencyKey string, expect
 			c.expectReason(capture, command.StatusRejected, command.ReasonHoldExpired)
 			break
 		}
-		if !strings.Contains(capture.Message, "outage before its backup") {
-			c.T.Fatalf("the Capture is unavailable with the message %q, expected that of the margin", capture.Message)
+		if !strings.Contains(capture.Message, "expires_at") {
+			c.T.Fatalf("the Capture is unavailable with the message %q, expected it to name expires_at", capture.Message)
 		}
 		c.Advance(min(max(expectedTime-c.Now-stepInterval, stepInterval), 100*time.Millisecond))
 	}
