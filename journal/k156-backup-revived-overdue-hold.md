@@ -1,5 +1,7 @@
 # A backup revived an overdue hold
 
+**Superseded** by [an absolute deadline for each hold](hold-expires-at.md), which closed this issue. The rest describes protocol version 4.
+
 **Found by** an independent model-run test of the operator's tools. A hold timed out during an outage. After a backup or a salvage and a restore, its `Capture` paid.
 
 **Cause.** A backup computed the remaining time from the last logged reading of the clock. That stands still without a quorum, and omits a [gap](k48-outage-not-counted.md).

@@ -1,5 +1,7 @@
 # A hold from before an upgrade was captured late
 
+**Superseded** by [an absolute deadline for each hold](hold-expires-at.md), which closed this issue. The rest describes protocol version 4.
+
 **Found by** an independent model-run test of upgrades. Holds that `8f30b3f` or `6a4e5e2` had opened were captured after their timeout, although the version had risen to 4.
 
 **Cause.** Those versions lose time at a restart of all nodes, and version 2 at every change of leader. The upgrade itself does that, before version 4 can record a [gap](k48-outage-not-counted.md#unreachable-survivors).

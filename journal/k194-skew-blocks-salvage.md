@@ -1,5 +1,7 @@
 # A small skew can block a backup after a power loss
 
+**Superseded** by [an absolute deadline for each hold](hold-expires-at.md), which closed this issue. The rest describes protocol version 4.
+
 **Found by** an independent model-run test of [the refusal of a backup](k156-backup-revived-overdue-hold.md#regression-a-backup-shortened-holds). Two nodes were left, with clocks 3 s apart, and a hold came due each second. `backup --salvage` failed after 60 s.
 
 **Cause.** At every instant some hold is due by one clock and not by the other. Either clock can be the right one, so either value is a wrong answer in one of two histories that look the same: a capture after the timeout, or an early expiry.

@@ -1,5 +1,7 @@
 # K207: a backup lengthened holds after two fast clocks of three
 
+**Superseded** by [an absolute deadline for each hold](hold-expires-at.md), which closed this issue. The rest describes protocol version 4.
+
 **Found by** a model's reading of [K48's sixth fix](k48-outage-not-counted.md#a-fast-minority-before-a-power-loss), and then reproduced on real processes.
 
 **How it showed.** Three of five machines rebooted, two with clocks 55 s fast, and opened holds of 10 s. After a power loss all clocks were right, and the source refused the overdue captures. After a backup and a restore, 4 of 4 paid.

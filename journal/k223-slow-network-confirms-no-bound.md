@@ -1,4 +1,6 @@
-# K223: holds expire late after a crash on a slow network (open)
+# K223: holds expire late after a crash on a slow network
+
+**Superseded** by [an absolute deadline for each hold](hold-expires-at.md), which closed this issue. The rest describes protocol version 4.
 
 **Found by** an independent model-run test of the [fix for a suspended anchor](k214-cut-off-node-counted-suspension.md), which caused it.
 

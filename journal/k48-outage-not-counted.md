@@ -1,5 +1,7 @@
 # An outage of a majority did not count toward a hold's timeout
 
+**Superseded** by [an absolute deadline for each hold](hold-expires-at.md), which closed this issue. The rest describes protocol version 4.
+
 **Found by** a model-run test of payments, and one that followed its leads.
 
 **Symptoms and causes.**

@@ -80,7 +80,7 @@ type WallTime struct {
 	UnixMs, UncertaintyMs int64
 	// MayFollowGap means that ClockMs may omit time since the previous Advance.
 	MayFollowGap bool
-	// UnloggedGaps are those from before protocol version 4; see payment/unlogged_gaps.go.
+	// UnloggedGaps are those from before protocol version 4. Only commit ef65440 logged them; see package wallclock.
 	UnloggedGaps []byte
 	// TracksRequestIDs makes a seal keep a bound on request IDs from the future; see outcome/future_holds.go. Logs of commit 5b398fd lack it.
 	TracksRequestIDs bool
