@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"strconv"
+	"time"
 
 	"bunting.example/wqkv/internal/core/command"
 )
@@ -82,6 +83,9 @@ type WriteResult struct {
 	Value []byte
 	// Balance is the balance after an Add, or that of From after a Transfer, whether or not it was applied.
 	Balance int64
+	// ExpiresAt is the time from which a hold cannot be captured. A Hold and its repeats
+	// return it while the hold is open, once the cluster has protocol version 5. It is otherwise zero.
+	ExpiresAt time.Time
 	// RequestID is zero if the write has an idempotency key.
 	RequestID RequestID
 }
@@ -128,8 +132,13 @@ func (r *AddRequest) prepareWrite() preparedWrite {
 func buildWriteResult(result *command.Result, kind command.Kind, id command.RequestID) WriteResult {
 	reason := Reason(result.GetRejection())
 	hasValue := kind == command.Put && reason == ReasonVersionMismatch && result.Version != 0
+	var expiresAt time.Time
+	if result.ExpiresAtMs != 0 {
+		expiresAt = time.UnixMilli(result.ExpiresAtMs)
+	}
 	return WriteResult{
-		Applied: result.Status == command.StatusOK, Reason: reason,
+		ExpiresAt: expiresAt,
+		Applied:   result.Status == command.StatusOK, Reason: reason,
 		Version: result.Version, Value: normalizeValue(result.Value, hasValue), Balance: result.Balance, RequestID: RequestID(id),
 	}
 }

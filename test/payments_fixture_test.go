@@ -153,11 +153,8 @@ func (c *testCluster) verifyFixturePayments(fixture paymentsFixture) {
 	}
 	for pair := range fixturePairCount {
 		request, paid := buildFixtureTransfer(pair, "", 0, 0), 110+2*fixtureTransferCount
-		captured, err := store.Capture(ctx, client.CaptureRequest{From: request.From, IdempotencyKey: "open", CaptureAll: true})
-		if captured.Applied {
+		if c.closeFixtureHold(store, request.From, "open", writtenAt) {
 			paid += 200
-		} else if err != nil || time.Since(writtenAt) < command.MaxHoldTimeout-time.Hour {
-			c.t.Errorf("the capture of the open hold of %s returned %+v, error %v", request.From, captured, err)
 		}
 		for key, expected := range map[string]int{request.From: fixtureBalance - paid, request.To: paid} {
 			if entry, err := store.Get(ctx, key); err != nil || string(entry.Value) != fmt.Sprint(expected) {
@@ -170,6 +167,22 @@ func (c *testCluster) verifyFixturePayments(fixture paymentsFixture) {
 	}
 	c.verifyData(checkpointedData)
 	requireNoError(c.t, c.CompareDigests(ctx))
+}
+
+// closeFixtureHold captures a hold of a fixture that was written at writtenAt, or voids it if the fixture has outlived its timeout.
+func (c *testCluster) closeFixtureHold(store *client.Client, from, idempotencyKey string, writtenAt time.Time) (isCaptured bool) {
+	firstSentAt := writtenAt.Add(-time.Hour)
+	if time.Since(firstSentAt) > command.MaxHoldTimeout-time.Hour {
+		_, err := store.Void(c.t.Context(), client.VoidRequest{From: from, IdempotencyKey: idempotencyKey})
+		requireNoError(c.t, err)
+		return false
+	}
+	request := client.CaptureRequest{From: from, IdempotencyKey: idempotencyKey, CaptureAll: true, FirstSentAt: firstSentAt}
+	captured, err := store.Capture(c.t.Context(), request)
+	if err != nil || !captured.Applied {
+		c.t.Errorf("the capture of the hold %s of %s returned %+v, error %v", idempotencyKey, from, captured, err)
+	}
+	return captured.Applied
 }
 
 func (c *testCluster) readBackupTime(directory string) time.Time {

@@ -92,11 +92,8 @@ func (c *testCluster) verifyRareState(store *client.Client, writtenAt time.Time,
 	}
 
 	paid := partialCaptureAmount
-	logged, err := store.Capture(ctx, client.CaptureRequest{From: rarePayerKey, IdempotencyKey: "logged", CaptureAll: true})
-	if logged.Applied {
+	if c.closeFixtureHold(store, rarePayerKey, "logged", writtenAt) {
 		paid += loggedHoldAmount
-	} else if err != nil || time.Since(writtenAt) < command.MaxHoldTimeout-time.Hour {
-		c.t.Errorf("the capture of the logged hold returned %+v, error %v", logged, err)
 	}
 	c.waitUntil(func(ctx context.Context) error { return checkBalance(ctx, store, rarePayerKey, fixtureBalance-paid) })
 	requireNoError(c.t, checkBalance(ctx, store, rarePayeeKey, paid))

@@ -55,7 +55,7 @@ func init() {
 		{
 			name: "overdue_hold_is_open_after_restore", file: "core/payment/expires_at.go",
 			original: "open.timeoutMs == overdueTimeoutMs", replacement: "false",
-			testPackage: "core/engine", testName: "TestHoldThatWasDueAtBackupIsNotCapturedBesideSlowClocks",
+			testPackage: "core/payment", testName: "TestHoldThatWasDueAtBackupIsNeverCapturable",
 		},
 		{
 			name: "backup_has_no_margin", file: "core/payment/hold_records.go",
@@ -70,7 +70,7 @@ func init() {
 		{
 			name: "log_takes_slow_half_of_wall_clocks", file: "core/engine/clock.go",
 			original: "if !c.isNarrowed {", replacement: "if true {",
-			testPackage: "core/engine", testName: "TestSlowWallClocksBeforeOutageShortenNoRestoredHold",
+			testPackage: "core/engine", testName: "TestExpiresAtFollowsRightClocks",
 		},
 		{
 			name: "restart_forgets_clocks", file: "core/engine/inherited_clocks.go",
@@ -100,7 +100,7 @@ func init() {
 		{
 			name: "expires_at_follows_fast_clocks", file: "core/shard/holds.go",
 			original: "ReadWallTime().EarliestMs", replacement: "ReadWallTime().LatestMs",
-			testPackage: "core/engine", testName: "TestFastMinorityBeforePowerLossAdmitsNoLateCapture",
+			testPackage: "core/engine", testName: "TestFastMinorityBeforePowerLossLengthensNoRestoredHold",
 		},
 	}...)
 	// Each test of a restored hold's expiry must catch a shift in either direction.

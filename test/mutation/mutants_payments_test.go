@@ -48,7 +48,7 @@ func init() {
 		{
 			name: "hold_timeout_starts_at_old_clock", file: "core/payment/hold.go",
 			original: "&hold{debit: debited, timeoutMs: request.HoldTimeoutMs,", replacement: "&hold{debit: debited, timeoutMs: request.HoldTimeoutMs, deadlineMs: s.clock.logged.Ms + request.HoldTimeoutMs,",
-			testPackage: "core/engine", testName: "TestHoldExpiresByElapsedTime",
+			testPackage: "core/payment", testName: "TestEntriesBeforeVersion5ReplayAsReleased",
 		},
 		{
 			name: "resolve_records_nothing", file: "core/kv/once.go",

@@ -1272,7 +1272,9 @@ type HoldResponse struct {
 	// If not applied: not_found, not_a_number, below_min_balance, overflow or canceled.
 	Reason string `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
 	// The version of from that goes with from_balance.
-	Version       uint64 `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"`
+	Version uint64 `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"`
+	// No Capture applies from this time on. It is set while the hold is open, from protocol version 5.
+	ExpiresAt     *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1333,6 +1335,13 @@ func (x *HoldResponse) GetVersion() uint64 {
 		return x.Version
 	}
 	return 0
+}
+
+func (x *HoldResponse) GetExpiresAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.ExpiresAt
+	}
+	return nil
 }
 
 // Exactly one of amount and capture_all is required. A repeat returns the first outcome.
@@ -1899,12 +1908,14 @@ const file_wqkv_v1_kv_proto_rawDesc = "" +
 	"\vmin_balance\x18\x06 \x01(\x03R\n" +
 	"minBalance\x12<\n" +
 	"\fhold_timeout\x18\a \x01(\v2\x19.google.protobuf.DurationR\vholdTimeout\x12>\n" +
-	"\rfirst_sent_at\x18\b \x01(\v2\x1a.google.protobuf.TimestampR\vfirstSentAt\"}\n" +
+	"\rfirst_sent_at\x18\b \x01(\v2\x1a.google.protobuf.TimestampR\vfirstSentAt\"\xb8\x01\n" +
 	"\fHoldResponse\x12\x18\n" +
 	"\aapplied\x18\x01 \x01(\bR\aapplied\x12!\n" +
 	"\ffrom_balance\x18\x02 \x01(\x03R\vfromBalance\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12\x18\n" +
-	"\aversion\x18\x04 \x01(\x04R\aversion\"\x8a\x02\n" +
+	"\aversion\x18\x04 \x01(\x04R\aversion\x129\n" +
+	"\n" +
+	"expires_at\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\texpiresAt\"\x8a\x02\n" +
 	"\x0eCaptureRequest\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x1d\n" +
 	"\n" +
@@ -2003,36 +2014,37 @@ var file_wqkv_v1_kv_proto_depIdxs = []int32{
 	24, // 6: wqkv.v1.TransferRequest.first_sent_at:type_name -> google.protobuf.Timestamp
 	25, // 7: wqkv.v1.HoldRequest.hold_timeout:type_name -> google.protobuf.Duration
 	24, // 8: wqkv.v1.HoldRequest.first_sent_at:type_name -> google.protobuf.Timestamp
-	24, // 9: wqkv.v1.CaptureRequest.first_sent_at:type_name -> google.protobuf.Timestamp
-	24, // 10: wqkv.v1.VoidRequest.first_sent_at:type_name -> google.protobuf.Timestamp
-	23, // 11: wqkv.v1.ScanResponse.entries:type_name -> wqkv.v1.Entry
-	0,  // 12: wqkv.v1.KV.Get:input_type -> wqkv.v1.GetRequest
-	2,  // 13: wqkv.v1.KV.BatchGet:input_type -> wqkv.v1.BatchGetRequest
-	5,  // 14: wqkv.v1.KV.Put:input_type -> wqkv.v1.PutRequest
-	7,  // 15: wqkv.v1.KV.Delete:input_type -> wqkv.v1.DeleteRequest
-	9,  // 16: wqkv.v1.KV.Add:input_type -> wqkv.v1.AddRequest
-	11, // 17: wqkv.v1.KV.Resolve:input_type -> wqkv.v1.ResolveRequest
-	13, // 18: wqkv.v1.KV.Transfer:input_type -> wqkv.v1.TransferRequest
-	15, // 19: wqkv.v1.KV.Hold:input_type -> wqkv.v1.HoldRequest
-	17, // 20: wqkv.v1.KV.Capture:input_type -> wqkv.v1.CaptureRequest
-	19, // 21: wqkv.v1.KV.Void:input_type -> wqkv.v1.VoidRequest
-	21, // 22: wqkv.v1.KV.Scan:input_type -> wqkv.v1.ScanRequest
-	1,  // 23: wqkv.v1.KV.Get:output_type -> wqkv.v1.GetResponse
-	3,  // 24: wqkv.v1.KV.BatchGet:output_type -> wqkv.v1.BatchGetResponse
-	6,  // 25: wqkv.v1.KV.Put:output_type -> wqkv.v1.PutResponse
-	8,  // 26: wqkv.v1.KV.Delete:output_type -> wqkv.v1.DeleteResponse
-	10, // 27: wqkv.v1.KV.Add:output_type -> wqkv.v1.AddResponse
-	12, // 28: wqkv.v1.KV.Resolve:output_type -> wqkv.v1.ResolveResponse
-	14, // 29: wqkv.v1.KV.Transfer:output_type -> wqkv.v1.TransferResponse
-	16, // 30: wqkv.v1.KV.Hold:output_type -> wqkv.v1.HoldResponse
-	18, // 31: wqkv.v1.KV.Capture:output_type -> wqkv.v1.CaptureResponse
-	20, // 32: wqkv.v1.KV.Void:output_type -> wqkv.v1.VoidResponse
-	22, // 33: wqkv.v1.KV.Scan:output_type -> wqkv.v1.ScanResponse
-	23, // [23:34] is the sub-list for method output_type
-	12, // [12:23] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	24, // 9: wqkv.v1.HoldResponse.expires_at:type_name -> google.protobuf.Timestamp
+	24, // 10: wqkv.v1.CaptureRequest.first_sent_at:type_name -> google.protobuf.Timestamp
+	24, // 11: wqkv.v1.VoidRequest.first_sent_at:type_name -> google.protobuf.Timestamp
+	23, // 12: wqkv.v1.ScanResponse.entries:type_name -> wqkv.v1.Entry
+	0,  // 13: wqkv.v1.KV.Get:input_type -> wqkv.v1.GetRequest
+	2,  // 14: wqkv.v1.KV.BatchGet:input_type -> wqkv.v1.BatchGetRequest
+	5,  // 15: wqkv.v1.KV.Put:input_type -> wqkv.v1.PutRequest
+	7,  // 16: wqkv.v1.KV.Delete:input_type -> wqkv.v1.DeleteRequest
+	9,  // 17: wqkv.v1.KV.Add:input_type -> wqkv.v1.AddRequest
+	11, // 18: wqkv.v1.KV.Resolve:input_type -> wqkv.v1.ResolveRequest
+	13, // 19: wqkv.v1.KV.Transfer:input_type -> wqkv.v1.TransferRequest
+	15, // 20: wqkv.v1.KV.Hold:input_type -> wqkv.v1.HoldRequest
+	17, // 21: wqkv.v1.KV.Capture:input_type -> wqkv.v1.CaptureRequest
+	19, // 22: wqkv.v1.KV.Void:input_type -> wqkv.v1.VoidRequest
+	21, // 23: wqkv.v1.KV.Scan:input_type -> wqkv.v1.ScanRequest
+	1,  // 24: wqkv.v1.KV.Get:output_type -> wqkv.v1.GetResponse
+	3,  // 25: wqkv.v1.KV.BatchGet:output_type -> wqkv.v1.BatchGetResponse
+	6,  // 26: wqkv.v1.KV.Put:output_type -> wqkv.v1.PutResponse
+	8,  // 27: wqkv.v1.KV.Delete:output_type -> wqkv.v1.DeleteResponse
+	10, // 28: wqkv.v1.KV.Add:output_type -> wqkv.v1.AddResponse
+	12, // 29: wqkv.v1.KV.Resolve:output_type -> wqkv.v1.ResolveResponse
+	14, // 30: wqkv.v1.KV.Transfer:output_type -> wqkv.v1.TransferResponse
+	16, // 31: wqkv.v1.KV.Hold:output_type -> wqkv.v1.HoldResponse
+	18, // 32: wqkv.v1.KV.Capture:output_type -> wqkv.v1.CaptureResponse
+	20, // 33: wqkv.v1.KV.Void:output_type -> wqkv.v1.VoidResponse
+	22, // 34: wqkv.v1.KV.Scan:output_type -> wqkv.v1.ScanResponse
+	24, // [24:35] is the sub-list for method output_type
+	13, // [13:24] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_wqkv_v1_kv_proto_init() }

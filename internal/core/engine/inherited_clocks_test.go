@@ -140,8 +140,9 @@ func TestNoHoldIsCapturedLateAfterLongOutage(t *testing.T) {
 			c.restartProcess(1, 2, 3)
 		},
 	} {
-		t.Run(name, func(t *testing.T) {
-			c := startWithHold(t, outage)
+		runCase := func(_ *testing.T, c *paymentCluster) {
+			c.ExpectStatus(c.submitByKey(1, c.buildHold("a", outage)), command.StatusOK)
+			c.Advance(time.Second)
 			c.ExpectStatus(c.submitByKey(1, c.buildHold("long", outage+time.Minute)), command.StatusOK)
 			runOutage(c)
 			for end := c.Now + recoveryTimeout + settleDelay; c.Now < end; c.Advance(20 * time.Millisecond) {
@@ -152,7 +153,8 @@ func TestNoHoldIsCapturedLateAfterLongOutage(t *testing.T) {
 			leader := c.WaitForLeader(allNodes...)
 			c.ExpectStatus(c.submitByKey(leader, c.buildPayment(command.Capture, "a")), command.StatusUnavailable)
 			c.expectCapture(leader, "long")
-		})
+		}
+		t.Run(name, func(t *testing.T) { runAtEachVersion(t, runCase) })
 	}
 }
 

@@ -153,3 +153,15 @@ func TestMarginOfOldBackupLowersExpiresAt(t *testing.T) {
 	atVersion4.advanceClock(command.WallTime{UnixMs: restoredAtMs})
 	atVersion4.expectCaptureLimit(restoredAtMs + holdTimeoutMs - skewMs)
 }
+
+// A restored timeout has at least 1 ms, in which slow wall clocks would admit the Capture.
+func TestHoldThatWasDueAtBackupIsNeverCapturable(t *testing.T) {
+	source := openOldHold(t, true)
+	source.advanceClock(command.WallTime{UnixMs: openedAtMs})
+	restored := source.restoreRecords(t, payment.RecordOptions{MinClockMs: 2 * holdTimeoutMs}, keepRecord)
+	const slowUnixMs = openedAtMs + holdTimeoutMs - 1000
+	restored.raiseVersion(command.WallTime{UnixMs: slowUnixMs})
+	if result := restored.checkCapture(buildWallTime(slowUnixMs)); result.Status != command.StatusUnavailable {
+		t.Fatalf("the Capture gets %+v, expected unavailable", result)
+	}
+}

@@ -97,7 +97,11 @@ func TestPaymentAPI(t *testing.T) {
 		id := newRequestID()
 		hold := &wqkvv1.HoldRequest{From: "payer", To: "k", Amount: 50, RequestId: id, HoldTimeout: durationpb.New(time.Hour)}
 		held := mustCall(t, first.kv.Hold, hold)
-		expectMessage(t, held, &wqkvv1.HoldResponse{Applied: true, FromBalance: 20, Version: mustCall(t, last.kv.Get, &wqkvv1.GetRequest{Key: "payer"}).Version})
+		if remaining := time.Until(held.ExpiresAt.AsTime()); remaining < 55*time.Minute || remaining > time.Hour {
+			t.Errorf("expires_at is %v, expected it in one hour", held.ExpiresAt.AsTime())
+		}
+		expectMessage(t, mustCall(t, last.kv.Hold, hold), held)
+		expectMessage(t, held, &wqkvv1.HoldResponse{Applied: true, ExpiresAt: held.ExpiresAt, FromBalance: 20, Version: mustCall(t, last.kv.Get, &wqkvv1.GetRequest{Key: "payer"}).Version})
 		waitForStatus(t, last, "the status shows the hold", func(status *wqkvv1.ClusterStatus) bool { return status.GetPayments().GetHeldAmount() == 50 })
 		expectCallError(t, last.kv.Capture, &wqkvv1.CaptureRequest{From: "payer", RequestId: id, Amount: new(int64(0))}, connect.CodeInvalidArgument, "amount")
 		expectMessage(t, mustCall(t, last.kv.Capture, &wqkvv1.CaptureRequest{From: "payer", RequestId: id, Amount: new(int64(40))}), &wqkvv1.CaptureResponse{Applied: true})

@@ -3,6 +3,7 @@ package dataapi
 import (
 	"errors"
 	"strconv"
+	"time"
 
 	"google.golang.org/protobuf/types/known/durationpb"
 	"google.golang.org/protobuf/types/known/timestamppb"
@@ -166,7 +167,11 @@ func buildHoldCommand(request *wqkvv1.HoldRequest) (command.Command, error) {
 }
 
 func buildHoldResponse(result *command.Result) *wqkvv1.HoldResponse {
-	return &wqkvv1.HoldResponse{Applied: isApplied(result), FromBalance: result.Balance, Version: result.Version, Reason: result.GetRejection()}
+	response := &wqkvv1.HoldResponse{Applied: isApplied(result), FromBalance: result.Balance, Version: result.Version, Reason: result.GetRejection()}
+	if result.ExpiresAtMs != 0 {
+		response.ExpiresAt = timestamppb.New(time.UnixMilli(result.ExpiresAtMs))
+	}
+	return response
 }
 
 func buildCaptureCommand(request *wqkvv1.CaptureRequest) (command.Command, error) {

@@ -1,6 +1,9 @@
 package cli
 
-import "testing"
+import (
+	"testing"
+	"time"
+)
 
 func TestPaymentCommands(t *testing.T) {
 	startTestCluster(t, 5)
@@ -19,8 +22,12 @@ func TestPaymentCommands(t *testing.T) {
 		runCommand(t, exitUsage, append([]string{"transfer"}, arguments...)...)
 	}
 
-	id := runJSONCommand[jsonWriteResult](t, exitSuccess, "hold", "a", "b", "50", "--hold-timeout", "1h").RequestID.String()
-	runCommand(t, exitSuccess, "hold", "a", "b", "20", "--hold-timeout", "1h", "--idempotency-key", "second")
+	held := runJSONCommand[jsonWriteResult](t, exitSuccess, "hold", "a", "b", "50", "--hold-timeout", "1h")
+	if remaining := time.Until(held.ExpiresAt); remaining < 55*time.Minute || remaining > time.Hour {
+		t.Errorf("expires_at is %v, expected it in one hour", held.ExpiresAt)
+	}
+	id := held.RequestID.String()
+	requireSubstring(t, runCommand(t, exitSuccess, "hold", "a", "b", "20", "--hold-timeout", "1h", "--idempotency-key", "second").stdout, "expires at:")
 	requireSubstring(t, runCommand(t, exitSuccess, "status").stdout, "70 in 2 holds")
 	runCommand(t, exitUsage, "capture", "a", "--all")
 	runCommand(t, exitUsage, "hold", "a", "b", "1")

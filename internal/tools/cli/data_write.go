@@ -7,6 +7,7 @@ import (
 	"os/signal"
 	"strconv"
 	"syscall"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -19,6 +20,7 @@ type jsonWriteResult struct {
 	Reason      client.Reason `json:"reason,omitempty"`
 	Balance     *int64        `json:"balance,omitempty"`
 	FromBalance *int64        `json:"from_balance,omitempty"`
+	ExpiresAt   time.Time     `json:"expires_at,omitzero"`
 	bulk.JSONValue
 	Version uint64 `json:"version"`
 	jsonIdentity
@@ -47,6 +49,7 @@ func (f *writeFlags) runWrite(
 		return f.explainFailure(id, err)
 	}
 	report := jsonWriteResult{Applied: result.Applied, Reason: result.Reason, Version: result.Version, jsonIdentity: id.convertToJSON()}
+	report.ExpiresAt = result.ExpiresAt.UTC()
 	addDetails(result, &report)
 	signal.Ignore(syscall.SIGPIPE) // a closed pipe would end the process before it reports the identity
 	err = printResult(command, report, func(output io.Writer) {
@@ -61,6 +64,9 @@ func (f *writeFlags) runWrite(
 			fmt.Fprintf(output, "value:\t%s\n", escapeText(string(result.Value)))
 		}
 		fmt.Fprintf(output, "version:\t%d\n", result.Version)
+		if !report.ExpiresAt.IsZero() {
+			fmt.Fprintf(output, "expires at:\t%s\n", report.ExpiresAt.Format(time.RFC3339Nano))
+		}
 		if command.Flags().Changed("hold-timeout") && id.IdempotencyKey == "" {
 			fmt.Fprintf(output, "request id:\t%s\n", id.RequestID) // capture and void need it
 		}

@@ -1,0 +1,52 @@
+package test
+
+import (
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"bunting.example/wqkv/client"
+)
+
+// The released command reads the holds in format version 4, without their expires_at.
+func TestRestoreRevivesNoHoldAfterItsExpiresAt(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"current", "released"} {
+		t.Run(name+" backup command", func(t *testing.T) {
+			c := startCluster(t, 5, 5)
+			backupBinary := binaryPath
+			if name == "released" {
+				backupBinary = c.getReleasedBuild().binaryPath
+			}
+			ctx, store, directory := t.Context(), c.openClient(), filepath.Join(c.directory, "backup")
+			for _, key := range []string{"payer", "payee"} {
+				requireNoError(t, c.runCommand("add", key, "100", "--create"))
+			}
+			longHold := client.TransferRequest{From: "payer", To: "payee", Amount: 1, IdempotencyKey: "long", HoldTimeout: time.Hour}
+			long, err := store.Hold(ctx, longHold)
+			requireNoError(t, err)
+			short, err := store.Hold(ctx, client.TransferRequest{From: "payer", To: "payee", Amount: 2, IdempotencyKey: "short", HoldTimeout: 8 * time.Second})
+			requireNoError(t, err)
+			if output, exitCode := c.runExecutable(backupBinary, "backup", directory, "--endpoints", strings.Join(c.Endpoints, ",")); exitCode != 0 {
+				t.Fatalf("the backup failed: %s", output)
+			}
+
+			restored := c.startRestoreTarget(c.Nodes...)
+			time.Sleep(time.Until(short.ExpiresAt))
+			requireNoError(t, restored.runCommand("restore", directory))
+			store = restored.openClient()
+			if late, _ := store.Capture(ctx, client.CaptureRequest{From: "payer", IdempotencyKey: "short", CaptureAll: true}); late.Applied {
+				t.Errorf("the hold was captured %v after its expires_at", time.Since(short.ExpiresAt))
+			}
+			repeat, err := store.Hold(ctx, longHold)
+			shift := repeat.ExpiresAt.Sub(long.ExpiresAt)
+			if err != nil || name == "current" && shift != 0 || shift > time.Second || shift < -time.Minute {
+				t.Errorf("the repeated Hold returned %+v, error %v; expected the expires_at %v", repeat, err, long.ExpiresAt)
+			}
+			if timely, err := store.Capture(ctx, client.CaptureRequest{From: "payer", IdempotencyKey: "long", CaptureAll: true}); err != nil || !timely.Applied {
+				t.Errorf("the timely Capture returned %+v, error %v", timely, err)
+			}
+		})
+	}
+}
