@@ -108,7 +108,7 @@ func TestBuildingWriteDoesNotAllocate(t *testing.T) {
 		key := [...]byte{'k'}
 		add := Command{Kind: Add, Key: key[:], RequestID: sampleID, Add: AddArguments{Delta: 1}}
 		add.SetBounds(nil, nil)
-		if add.Validate(MaxValueBytes) != nil || len(add.AppendForCluster(buffer, 1)) == 0 {
+		if add.Validate(MaxValueBytes) != nil || add.GetMinVersion() == 0 || len(add.AppendForCluster(buffer, 1)) == 0 {
 			t.Error("the command is invalid")
 		}
 	})
