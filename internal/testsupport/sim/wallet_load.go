@@ -2,9 +2,10 @@ package sim
 
 import (
 	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/testsupport/onset"
 )
 
-// walletLoad has the operations of `wqkv bench`: 80% reads, 10% Adds, and 10% writes that follow a read within one timeout.
+// walletLoad has the operations of `wqkv bench`: 80% reads, 10% Adds, and 10% writes that follow a read.
 // Those writes are Adds too, so they never conflict.
 type walletLoad struct {
 	*loadGroup
@@ -27,13 +28,13 @@ func (w *walletLoad) startOperation() {
 	startedAt := c.now
 	recordCall := func(calls *[]call, status command.Status) {
 		*calls = append(*calls, call{startedAt, c.now, status})
-		if status != command.StatusOK {
+		if c.now-startedAt > onset.Delay || status != command.StatusOK {
 			c.tracef("shard %d: a call that started %v ago gave %v", c.clusterMap.FindShard(command.HashKey(target.name)), c.now-startedAt, status)
 		}
 	}
 	startAdd := func() {
 		add := w.buildAdd(target, 1)
-		w.submit(add, w.timeout-(c.now-startedAt), func(result *command.Result) {
+		w.submit(add, w.timeout, func(result *command.Result) {
 			recordCall(&w.writes, result.Status)
 			if result.Status == command.StatusUnknown {
 				w.unknownWrites = append(w.unknownWrites, add)
