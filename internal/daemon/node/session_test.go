@@ -69,6 +69,7 @@ func TestRequestsAreCheckedBeforeTheEngine(t *testing.T) {
 	key := buildKey(0)
 	get, add := c.buildRequest(buildGet(key)), c.buildRequest(buildAdd(key))
 	oversized := &command.Command{Kind: command.Put, Key: key, Value: make([]byte, command.MaxValueBytes+1), RequestID: command.NewRequestID()}
+	beginImport := command.SessionRequest{Shard: get.Shard, Body: new(command.BeginImportArguments{}.BuildCommand()).AppendTo(nil)}
 	for name, test := range map[string]struct {
 		access   Access
 		request  command.SessionRequest
@@ -87,6 +88,8 @@ func TestRequestsAreCheckedBeforeTheEngine(t *testing.T) {
 		"backup as writer":      {AccessWrite, c.buildRequest(new(command.SnapshotRequest{IsBackup: true}.BuildCommand())), command.StatusDenied},
 		"system read as writer": {AccessWrite, command.SessionRequest{Body: get.Body}, command.StatusDenied},
 		"read as reader":        {AccessRead, get, command.StatusNotFound},
+		"import run as reader":  {AccessRead, beginImport, command.StatusDenied},
+		"import run as writer":  {AccessWrite, beginImport, command.StatusOK},
 	} {
 		leader, _ := c.findLeader(key)
 		conn := leader.openSession(transport.Dialer{}, test.access)
